@@ -1,0 +1,45 @@
+// Package cluster names the things that all three roles agree on: members, shards, log positions and the map that says
+// who holds what. It has no I/O. A published Map is never changed; a change makes a new one.
+package cluster
+
+// ID names a member for as long as its data folder lives.
+type ID string
+
+// ShardID is an index into Map.Shards.
+type ShardID uint32
+
+// Position is a place in one shard's log. The zero value is before the first entry.
+type Position struct {
+	Epoch uint32 `json:"epoch"` // of the primary that wrote the entry; a failover can reuse an Index, never the pair
+	Index uint64 `json:"index"`
+}
+
+// Role is what a process does.
+type Role string
+
+// The three roles.
+const (
+	Controller Role = "controller"
+	Node       Role = "node"
+	Gateway    Role = "gateway"
+)
+
+// State is the controller's opinion of a member. Nothing that keeps an answer right depends on it.
+type State string
+
+// The states of a member.
+const (
+	Up      State = "up"
+	Down    State = "down"
+	Leaving State = "leaving"
+)
+
+// Member is one process of the cluster.
+type Member struct {
+	ID      ID     `json:"id"`
+	Role    Role   `json:"role"`
+	Address string `json:"address"` // where other members reach it
+	Zone    string `json:"zone,omitempty"`
+	PID     int    `json:"pid"`
+	State   State  `json:"state"`
+}

@@ -1,0 +1,90 @@
+package leaf
+
+import (
+	"math"
+	"slices"
+	"strconv"
+
+	"github.com/prometheus/common/model"
+	"github.com/prometheus/prometheus/model/labels"
+)
+
+// Family is shared by every pair of leaves of which one Serves the other.
+func (l *Leaf) Family() string {
+	return l.metric + "\x00" + l.Series + "\x00" + strconv.FormatInt(l.Reach, 10)
+}
+
+// Serves reports whether q can be answered from l's partial results. If so, q's are the groups of l that match filter,
+// merged by q.GroupLabels.
+func (l *Leaf) Serves(q *Leaf) (filter []*labels.Matcher, ok bool) {
+	if l.key == q.key {
+		return nil, true
+	}
+	if l.metric != q.metric || l.Series != q.Series || l.Reach != q.Reach || l.Sketch && !q.Sketch || !l.holdsStateOf(q) || !l.finerThan(q) {
+		return nil, false
+	}
+	// Both lists are sorted: l's matchers must all be among q's, and q's others must be on labels that l keeps.
+	own := l.Matchers
+	for _, m := range q.Matchers {
+		switch {
+		case len(own) > 0 && sameMatcher(own[0], m):
+			own = own[1:]
+		case l.GroupsBy(m.Name):
+			filter = append(filter, m)
+		default:
+			return nil, false
+		}
+	}
+	if len(own) > 0 {
+		return nil, false
+	}
+	return filter, true
+}
+
+func (l *Leaf) holdsStateOf(q *Leaf) bool {
+	switch l.Op {
+	case None:
+		return true
+	case Avg:
+		return q.Op == Avg || q.Op == Sum || q.Op == Count || q.Op == Group
+	case Count:
+		return q.Op == Count || q.Op == Group
+	case Stddev, Stdvar:
+		return q.Op == Stddev || q.Op == Stdvar
+	case TopK, BottomK:
+		return q.Op == l.Op && math.Float64bits(q.Param) == math.Float64bits(l.Param)
+	case Distinct:
+		return q.Op == Distinct && slices.Equal(l.Of, q.Of)
+	}
+	return q.Op == l.Op
+}
+
+// finerThan reports whether every label that tells q's groups apart tells l's apart too.
+func (l *Leaf) finerThan(q *Leaf) bool {
+	switch {
+	case l.Op == None:
+		return true
+	case q.Without:
+		return l.Without && !slices.ContainsFunc(l.Grouping, q.GroupsBy)
+	}
+	return !slices.ContainsFunc(q.Grouping, func(name string) bool { return q.GroupsBy(name) && !l.GroupsBy(name) })
+}
+
+// Liftable reports whether Lift can move the matchers on a label into the grouping.
+func (l *Leaf) Liftable(name string) bool {
+	return name != model.MetricNameLabel && name != model.MetricTypeLabel && name != model.MetricUnitLabel && !slices.Contains(l.Of, name)
+}
+
+// Lift returns the leaf that Serves l whatever its matchers on the given Liftable labels are: it has no such matchers,
+// and groups by those labels instead.
+func (l *Leaf) Lift(names []string) *Leaf {
+	lifted := func(name string) bool { return slices.Contains(names, name) }
+	out := *l
+	out.Matchers = slices.DeleteFunc(slices.Clone(l.Matchers), func(m *labels.Matcher) bool { return lifted(m.Name) })
+	if l.Without {
+		out.Grouping = slices.DeleteFunc(slices.Clone(l.Grouping), lifted)
+	} else {
+		out.Grouping = slices.Concat(l.Grouping, names)
+	}
+	return New(out)
+}

@@ -1,0 +1,193 @@
+package rpc
+
+import (
+	"context"
+	"crypto/tls"
+	"net"
+	"sync"
+	"time"
+
+	"harborline.example/tidemark/internal/fault"
+)
+
+// redialPause is how long a failed dial stands as the answer for its address.
+const redialPause = 50 * time.Millisecond
+
+// Pool holds a process's connections to other members, and dials them on first use.
+type Pool struct {
+	security *Security
+	ctx      context.Context
+	stop     context.CancelFunc
+	running  sync.WaitGroup
+
+	mu    sync.Mutex
+	links map[route]*link
+}
+
+type route struct {
+	addr string
+	lane Lane
+}
+
+// link is one connection, from before it is dialled until it fails.
+type link struct {
+	out outbox
+
+	mu      sync.Mutex
+	lastID  uint64
+	waiting map[uint64]chan result
+	err     error // set once; no call is accepted after that
+}
+
+type result struct {
+	reply []byte
+	err   error
+}
+
+// NewPool returns a pool that uses TLS if sec is not nil.
+func NewPool(sec *Security) *Pool {
+	ctx, stop := context.WithCancel(context.Background())
+	return &Pool{security: sec, ctx: ctx, stop: stop, links: map[route]*link{}}
+}
+
+// Close ends all connections and fails the calls on them.
+func (p *Pool) Close() error {
+	p.mu.Lock()
+	p.stop()
+	p.mu.Unlock()
+	p.running.Wait()
+	return nil
+}
+
+// Call runs a method on the member at addr. It copies req, and the reply is the caller's. It has no timeout but ctx.
+func (p *Pool) Call(ctx context.Context, addr string, m Method, req []byte) ([]byte, error) {
+	if len(req) > MaxPayload {
+		return nil, fault.Limit("a request of %d bytes is over the limit of %d", len(req), MaxPayload)
+	}
+	l, done := p.link(route{addr, m.Lane}), make(chan result, 1)
+	id, err := l.expect(done)
+	if err != nil {
+		return nil, err
+	}
+	if !l.out.post(frame{kind: kindCall, id: id, method: m.Name, payload: req}) {
+		l.settle(id, result{err: fault.Refused("%s is too far behind", addr)})
+	}
+	select {
+	case r := <-done:
+		return r.reply, r.err
+	case <-ctx.Done():
+		l.settle(id, result{})
+		l.out.post(frame{kind: kindCancel, id: id})
+		return nil, ctx.Err()
+	}
+}
+
+// Send queues a copy of a one-way message and never blocks. Messages on one connection arrive in order. Any may be
+// lost, and those of a broken connection may still arrive after those of its successor.
+func (p *Pool) Send(addr string, m Method, msg []byte) {
+	p.link(route{addr, m.Lane}).out.post(frame{kind: kindMessage, method: m.Name, payload: msg})
+}
+
+func (p *Pool) link(to route) *link {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	if l := p.links[to]; l != nil {
+		return l
+	}
+	l := &link{waiting: map[uint64]chan result{}}
+	if p.ctx.Err() != nil {
+		l.err = fault.Refused("shutting down")
+		return l
+	}
+	p.links[to] = l
+	p.running.Go(func() { p.run(to, l) })
+	return l
+}
+
+func (p *Pool) run(to route, l *link) {
+	forget := func() {
+		p.mu.Lock()
+		delete(p.links, to)
+		p.mu.Unlock()
+	}
+	ctx, stop := context.WithCancel(p.ctx)
+	defer stop()
+	conn, err := p.dial(ctx, to.addr)
+	if err != nil {
+		l.fail(fault.Refused("cannot reach %s: %w", to.addr, err))
+		select {
+		case <-time.After(redialPause):
+		case <-ctx.Done():
+		}
+		forget()
+		return
+	}
+	l.out.attach(conn)
+	err = l.readReplies(conn)
+	forget()
+	l.fail(fault.Refused("lost the connection to %s: %w", to.addr, err))
+}
+
+// dial returns a connection that closes when ctx ends.
+func (p *Pool) dial(ctx context.Context, addr string) (net.Conn, error) {
+	d := net.Dialer{Timeout: connectTimeout, KeepAliveConfig: keepAlive(), Control: limitUnacknowledged}
+	conn, err := d.DialContext(ctx, "tcp", addr)
+	if err != nil {
+		return nil, err
+	}
+	context.AfterFunc(ctx, func() { conn.Close() })
+	if p.security == nil {
+		return conn, nil
+	}
+	secured := tls.Client(conn, p.security.config)
+	return secured, handshake(ctx, secured)
+}
+
+func (l *link) readReplies(conn net.Conn) error {
+	for r := newFrameReader(conn); ; {
+		f, err := readFrame(r)
+		switch {
+		case err != nil:
+			return err
+		case f.kind == kindError && len(f.payload) > 0:
+			l.settle(f.id, result{err: fault.New(fault.Kind(f.payload[0]), "%s", f.payload[1:])})
+		default:
+			l.settle(f.id, result{reply: f.payload})
+		}
+	}
+}
+
+func (l *link) expect(done chan result) (uint64, error) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	if l.err != nil {
+		return 0, l.err
+	}
+	l.lastID++
+	l.waiting[l.lastID] = done
+	return l.lastID, nil
+}
+
+func (l *link) settle(id uint64, r result) {
+	l.mu.Lock()
+	done := l.waiting[id]
+	delete(l.waiting, id)
+	l.mu.Unlock()
+	if done != nil {
+		done <- r
+	}
+}
+
+func (l *link) fail(err error) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	l.err = err
+	for _, done := range l.waiting {
+		done <- result{err: err}
+	}
+	clear(l.waiting)
+}
+
+func keepAlive() net.KeepAliveConfig {
+	return net.KeepAliveConfig{Enable: true, Idle: 15 * time.Second, Interval: 2 * time.Second, Count: 3}
+}

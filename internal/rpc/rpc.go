@@ -1,0 +1,105 @@
+// Package rpc carries calls and one-way messages between members, as frames on long-lived TCP connections.
+//
+// Frames that are queued while a connection is busy go out in one write, so wake-ups grow more slowly than traffic.
+// Each peer has one connection per Lane, so a bulk copy never delays a lease. A caller that gives up cancels the
+// handler. Errors keep their fault.Kind, and every transport error is a fault.Refused: the call may or may not have run.
+package rpc
+
+import (
+	"bufio"
+	"encoding/binary"
+	"fmt"
+	"io"
+	"time"
+
+	"harborline.example/tidemark/internal/wire"
+)
+
+// Lane is a class of traffic with a connection of its own.
+type Lane uint8
+
+// The lanes.
+const (
+	Control Lane = iota
+	Write
+	Read
+	Bulk
+)
+
+// Method names a handler.
+type Method struct {
+	Name string
+	Lane Lane
+}
+
+// MaxPayload is the largest request, reply or message.
+const MaxPayload = 1 << 30
+
+const (
+	frameVersion = 1
+	headerSize   = 19 // version, kind, length of the method's name, id (8), length of the payload (4), checksum (4)
+
+	connectTimeout = 3 * time.Second
+	// writeTimeout ends a connection whose peer has taken nothing for this long.
+	writeTimeout = 20 * time.Second
+)
+
+type kind byte
+
+const (
+	kindCall kind = iota
+	kindMessage
+	kindCancel
+	kindReply
+	kindError // the payload is a fault.Kind and the error's text
+)
+
+type frame struct {
+	kind    kind
+	id      uint64
+	method  string
+	payload []byte
+}
+
+func (f frame) append(b []byte) []byte {
+	b = append(b, frameVersion, byte(f.kind), byte(len(f.method)))
+	b = binary.LittleEndian.AppendUint64(b, f.id)
+	b = binary.LittleEndian.AppendUint32(b, uint32(len(f.payload)))
+	b = binary.LittleEndian.AppendUint32(b, wire.Checksum(f.payload))
+	return append(append(b, f.method...), f.payload...)
+}
+
+// readFrame returns a frame whose payload is the caller's to keep.
+func readFrame(r *bufio.Reader) (frame, error) {
+	h, err := r.Peek(headerSize)
+	if err != nil {
+		return frame{}, err
+	}
+	f := frame{kind: kind(h[1]), id: binary.LittleEndian.Uint64(h[3:])}
+	nameLen, size, sum := int(h[2]), int(binary.LittleEndian.Uint32(h[11:])), binary.LittleEndian.Uint32(h[15:])
+	if h[0] != frameVersion || f.kind > kindError || size > MaxPayload {
+		return frame{}, fmt.Errorf("%w: not a Tidemark frame of version %d", wire.ErrMalformed, frameVersion)
+	}
+	if h, err = r.Peek(headerSize + nameLen); err != nil {
+		return frame{}, err
+	}
+	f.method = string(h[headerSize:])
+	if _, err = r.Discard(len(h)); err != nil {
+		return frame{}, err
+	}
+	// A large payload grows as it arrives, so that a header alone cannot claim a gigabyte.
+	for len(f.payload) < size {
+		have := len(f.payload)
+		f.payload = append(make([]byte, 0, min(size, max(4<<20, 8*have))), f.payload...)
+		f.payload = f.payload[:cap(f.payload)]
+		if _, err := io.ReadFull(r, f.payload[have:]); err != nil {
+			return frame{}, err
+		}
+	}
+	if wire.Checksum(f.payload) != sum {
+		return frame{}, fmt.Errorf("%w: frame checksum", wire.ErrMalformed)
+	}
+	return f, nil
+}
+
+func newFrameReader(r io.Reader) *bufio.Reader { return bufio.NewReaderSize(r, 16<<10) }

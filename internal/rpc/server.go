@@ -1,0 +1,145 @@
+package rpc
+
+import (
+	"context"
+	"crypto/tls"
+	"errors"
+	"fmt"
+	"net"
+	"sync"
+	"time"
+
+	"harborline.example/tidemark/internal/fault"
+)
+
+// Handler answers a call. It owns req, and ctx ends when the caller gives up or the connection does.
+type Handler func(ctx context.Context, req []byte) ([]byte, error)
+
+// Server accepts connections from other members.
+type Server struct {
+	listener  net.Listener
+	security  *Security
+	ctx       context.Context
+	stop      context.CancelFunc
+	running   sync.WaitGroup
+	handlers  sync.Map // method name to Handler
+	receivers sync.Map // method name to func([]byte)
+}
+
+// Listen serves on addr at once; a call to a method that has no handler yet is refused. Without Security, addr must be
+// a loopback address.
+func Listen(addr string, sec *Security) (*Server, error) {
+	if sec == nil && !IsLoopback(addr) {
+		return nil, fmt.Errorf("%s is not a loopback address, so a cluster secret is required", addr)
+	}
+	ctx, stop := context.WithCancel(context.Background())
+	l, err := (&net.ListenConfig{KeepAliveConfig: keepAlive(), Control: limitUnacknowledged}).Listen(ctx, "tcp", addr)
+	if err != nil {
+		stop()
+		return nil, err
+	}
+	s := &Server{listener: l, security: sec, ctx: ctx, stop: stop}
+	s.running.Go(s.accept)
+	return s, nil
+}
+
+// Addr returns the address that the server listens on.
+func (s *Server) Addr() string { return s.listener.Addr().String() }
+
+// Handle sets the handler of a method's calls. Each runs in a goroutine of its own.
+func (s *Server) Handle(m Method, h Handler) { s.handlers.Store(m.Name, h) }
+
+// Receive sets the receiver of a method's one-way messages. It owns msg. It runs on the connection's reader, in the
+// order of sending, and holds up the lane until it returns.
+func (s *Server) Receive(m Method, h func(msg []byte)) { s.receivers.Store(m.Name, h) }
+
+// Close ends all connections and waits for the handlers.
+func (s *Server) Close() error {
+	s.stop()
+	err := s.listener.Close()
+	s.running.Wait()
+	return err
+}
+
+func (s *Server) accept() {
+	for {
+		conn, err := s.listener.Accept()
+		switch {
+		case errors.Is(err, net.ErrClosed):
+			return
+		case err != nil: // out of file descriptors, most likely
+			time.Sleep(50 * time.Millisecond)
+		default:
+			s.running.Go(func() { s.serve(conn) })
+		}
+	}
+}
+
+func (s *Server) serve(conn net.Conn) {
+	ctx, stop := context.WithCancel(s.ctx)
+	defer stop()
+	raw := conn
+	context.AfterFunc(ctx, func() { raw.Close() })
+	if s.security != nil {
+		secured := tls.Server(conn, s.security.config)
+		if handshake(ctx, secured) != nil {
+			return
+		}
+		conn = secured
+	}
+
+	out := &outbox{conn: conn}
+	var calls sync.Map // id to context.CancelFunc
+	for r := newFrameReader(conn); ; {
+		f, err := readFrame(r)
+		if err != nil {
+			return
+		}
+		switch f.kind {
+		case kindMessage:
+			if h, ok := s.receivers.Load(f.method); ok {
+				h.(func([]byte))(f.payload)
+			}
+		case kindCancel:
+			if cancel, ok := calls.Load(f.id); ok {
+				cancel.(context.CancelFunc)()
+			}
+		case kindCall:
+			ctx, cancel := context.WithCancel(ctx)
+			calls.Store(f.id, cancel)
+			s.running.Go(func() {
+				ok, mustFlush := out.put(s.answer(ctx, f))
+				calls.Delete(f.id)
+				cancel()
+				if mustFlush {
+					out.flush()
+				} else if !ok {
+					stop() // the caller must not wait for a reply that was dropped
+				}
+			})
+		default:
+			return
+		}
+	}
+}
+
+func (s *Server) answer(ctx context.Context, call frame) frame {
+	var reply []byte
+	var err error
+	if h, ok := s.handlers.Load(call.method); ok {
+		reply, err = h.(Handler)(ctx, call.payload)
+	} else {
+		err = fault.Refused("%s does not serve %s", s.Addr(), call.method)
+	}
+	if len(reply) > MaxPayload {
+		err = fault.Limit("a reply of %d bytes is over the limit of %d", len(reply), MaxPayload)
+	}
+	if err == nil {
+		return frame{kind: kindReply, id: call.id, payload: reply}
+	}
+	kind := fault.KindOf(err)
+	if kind == fault.KindOther && s.ctx.Err() != nil {
+		kind = fault.KindRefused
+	}
+	return frame{kind: kindError, id: call.id, payload: append([]byte{byte(kind)}, err.Error()...)}
+}

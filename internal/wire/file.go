@@ -1,0 +1,63 @@
+package wire
+
+import (
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"hash/crc32"
+	"os"
+	"path/filepath"
+)
+
+// Checksum is CRC-32C.
+func Checksum(p []byte) uint32 { return crc32.Checksum(p, crc32.MakeTable(crc32.Castagnoli)) }
+
+// WriteFile replaces path with magic, version, payload and a checksum of the three. After a crash the file is the old
+// one or the new one; once WriteFile returns it is the new one. Calls for one path must not overlap.
+func WriteFile(path, magic string, version byte, payload []byte) error {
+	b := make([]byte, 0, len(magic)+len(payload)+5)
+	b = append(append(append(b, magic...), version), payload...)
+	b = binary.LittleEndian.AppendUint32(b, Checksum(b))
+
+	f, err := os.OpenFile(path+".tmp", os.O_WRONLY|os.O_CREATE|os.O_TRUNC, 0o600)
+	if err != nil {
+		return err
+	}
+	_, err = f.Write(b)
+	if err = errors.Join(err, f.Sync(), f.Close()); err != nil {
+		return errors.Join(err, os.Remove(f.Name()))
+	}
+	if err := os.Rename(f.Name(), path); err != nil {
+		return err
+	}
+	return SyncDir(filepath.Dir(path))
+}
+
+// ErrVersion means that a file is whole but of a format version that the caller does not read. It is not damage, and
+// the file must be left alone.
+var ErrVersion = errors.New("unknown format version")
+
+// ReadFile returns the payload that WriteFile stored. A missing file gives fs.ErrNotExist, and a damaged one ErrMalformed.
+func ReadFile(path, magic string, version byte) ([]byte, error) {
+	b, err := os.ReadFile(path)
+	if err != nil {
+		return nil, err
+	}
+	end := len(b) - 4
+	if end <= len(magic) || string(b[:len(magic)]) != magic || binary.LittleEndian.Uint32(b[end:]) != Checksum(b[:end]) {
+		return nil, fmt.Errorf("%s: %w: bad magic or checksum", path, ErrMalformed)
+	}
+	if got := b[len(magic)]; got != version {
+		return nil, fmt.Errorf("%s: %w %d (this release reads %d)", path, ErrVersion, got, version)
+	}
+	return b[len(magic)+1 : end], nil
+}
+
+// SyncDir makes the creates, renames and removals in dir durable.
+func SyncDir(dir string) error {
+	d, err := os.Open(dir)
+	if err != nil {
+		return err
+	}
+	return errors.Join(d.Sync(), d.Close())
+}
