@@ -1,0 +1,167 @@
+// Package batch defines the bytes of the write path: the entry that a gateway
+// builds for one shard, the frame that carries entries to a node, and the reply.
+//
+// An entry is appended to the shard's log unchanged, and every replica decodes
+// it to the same Batch. Decoders accept any input without panicking and allocate
+// in proportion to its size. They check structure only: the gateway validates
+// labels and histograms before it builds an entry. docs/formats/batch.md gives
+// the layout.
+package batch
+
+import (
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"math"
+
+	"github.com/prometheus/common/model"
+	"github.com/prometheus/prometheus/model/histogram"
+	"github.com/prometheus/prometheus/model/labels"
+	"github.com/prometheus/prometheus/model/metadata"
+
+	"harborline.example/tidemark/internal/wire"
+)
+
+const version = 1
+
+// The second byte of an entry.
+const (
+	kindSamples = iota
+	kindSweep
+)
+
+// ProvisionalGen is the generation of the refs that Builder.Define returns. A
+// store must never give it to a series.
+const ProvisionalGen = math.MaxUint32
+
+// Ref names a series within one shard. The store chooses it and must never give
+// a committed ref to another series. A gateway learns a ref only after the entry
+// that defined it has committed, so refs need no epoch.
+type Ref uint64
+
+// MakeRef joins a slot and its generation.
+func MakeRef(slot, gen uint32) Ref { return Ref(gen)<<32 | Ref(slot) }
+
+// Slot is the store's index of the series or, if the ref is provisional, an
+// index into Batch.Defines.
+func (r Ref) Slot() uint32 { return uint32(r) }
+
+// Gen tells apart the series that have used one slot.
+func (r Ref) Gen() uint32 { return uint32(r >> 32) }
+
+// Provisional reports whether r stands for Defines[r.Slot()] of its own batch.
+func (r Ref) Provisional() bool { return r.Gen() == ProvisionalGen }
+
+// Float is one float sample, or a stale marker.
+type Float struct {
+	Ref Ref
+	T   int64
+	V   float64
+}
+
+// Histogram is one native histogram sample. Exactly one of H and FH is set.
+type Histogram struct {
+	Ref Ref
+	T   int64
+	H   *histogram.Histogram
+	FH  *histogram.FloatHistogram
+}
+
+// Metadata describes the metric family Name.
+type Metadata struct {
+	Name string
+	metadata.Metadata
+}
+
+// Batch is a decoded entry. It shares no memory with the entry, and the labels,
+// histograms and strings in it may be kept after the next Decode.
+type Batch struct {
+	// Defines may repeat a label set, or hold one that the shard already knows.
+	Defines []labels.Labels
+	// A provisional ref in Floats or Histograms is always within Defines.
+	Floats     []Float
+	Histograms []Histogram
+	Metadata   []Metadata
+
+	// Sweep marks an entry that holds only Floor, the new retention floor.
+	Sweep bool
+	Floor int64
+}
+
+// Sweep returns the entry by which a primary moves the retention floor and
+// retires idle series.
+func Sweep(floor int64) []byte {
+	return binary.AppendVarint([]byte{version, kindSweep}, floor)
+}
+
+// Decode replaces b with the contents of entry, reusing b's slices.
+func (b *Batch) Decode(entry []byte) error {
+	*b = Batch{Defines: b.Defines[:0], Floats: b.Floats[:0], Histograms: b.Histograms[:0], Metadata: b.Metadata[:0]}
+	_, err := walk(entry, b)
+	return err
+}
+
+// Check returns the number of series that entry defines, and an error exactly
+// when Decode would. It allocates nothing for known series' floats.
+func Check(entry []byte) (defines int, err error) { return walk(entry, nil) }
+
+// IsSweep reports whether entry came from Sweep.
+func IsSweep(entry []byte) bool { return len(entry) >= 2 && entry[1] == kindSweep }
+
+// walk validates entry and, unless b is nil, appends its contents to b.
+func walk(entry []byte, b *Batch) (defines int, err error) {
+	r := wire.NewReader(entry)
+	r.Version(version)
+	switch kind := r.Byte(); kind {
+	case kindSweep:
+		if floor := r.Varint(); b != nil {
+			b.Sweep, b.Floor = true, floor
+		}
+	case kindSamples:
+		defines = readDefines(r, b)
+		err = readSamples(r, defines, b)
+		readMetadata(r, b)
+	default:
+		r.Failf("unknown kind %d", kind)
+	}
+	if err = errors.Join(err, r.Done()); err != nil {
+		return 0, fmt.Errorf("batch entry: %w", err)
+	}
+	return defines, nil
+}
+
+func readDefines(r *wire.Reader, b *Batch) int {
+	n := r.Count()
+	for i := 0; i < n && r.Err() == nil; i++ {
+		if lset := r.Labels(); b != nil {
+			b.Defines = append(b.Defines, lset)
+		}
+	}
+	return n
+}
+
+func readSamples(r *wire.Reader, defines int, b *Batch) error {
+	if err := readFloats(r.Bytes(), defines, b); err != nil {
+		return fmt.Errorf("floats: %w", err)
+	}
+	for n := r.Count(); n > 0 && r.Err() == nil; n-- {
+		h, ok := readHistogram(r)
+		if !ok || h.Ref.Provisional() && int(h.Ref.Slot()) >= defines {
+			return fmt.Errorf("histograms: %w", wire.ErrMalformed)
+		}
+		if b != nil {
+			b.Histograms = append(b.Histograms, h)
+		}
+	}
+	return nil
+}
+
+func readMetadata(r *wire.Reader, b *Batch) {
+	for n := r.Count(); n > 0 && r.Err() == nil; n-- {
+		name, kind, unit, help := r.Bytes(), r.Bytes(), r.Bytes(), r.Bytes()
+		if b != nil {
+			md := metadata.Metadata{Type: model.MetricType(kind), Unit: string(unit), Help: string(help)}
+			b.Metadata = append(b.Metadata, Metadata{Name: string(name), Metadata: md})
+		}
+	}
+}

@@ -1,0 +1,101 @@
+package batch
+
+import (
+	"encoding/binary"
+	"fmt"
+
+	"harborline.example/tidemark/internal/cluster"
+	"harborline.example/tidemark/internal/rpc"
+	"harborline.example/tidemark/internal/wire"
+)
+
+// WriteMethod carries a Frame from a gateway to a node and returns a Reply.
+var WriteMethod = rpc.Method{Name: "write", Lane: rpc.Write}
+
+// Entry is one shard's part of a frame.
+type Entry struct {
+	Shard cluster.ShardID
+	Data  []byte // from Builder.Append
+}
+
+// Frame holds a gateway's entries for the shards that one node leads. A shard
+// appears at most once.
+type Frame []Entry
+
+// Append appends the encoding of f to dst.
+func (f Frame) Append(dst []byte) []byte {
+	return appendList(append(dst, version), f, func(dst []byte, e Entry) []byte {
+		return wire.AppendBytes(binary.AppendUvarint(dst, uint64(e.Shard)), e.Data)
+	})
+}
+
+// Decode replaces f with what Append wrote. The entries point into data and are
+// not yet checked.
+func (f *Frame) Decode(data []byte) (err error) {
+	*f, err = decodeMessage("write frame", data, func(r *wire.Reader) Entry {
+		return Entry{Shard: cluster.ShardID(r.Uvarint()), Data: r.Bytes()}
+	})
+	return err
+}
+
+// Status says what became of an entry. After any but Committed the entry may or
+// may not be stored, and it is safe to send again.
+type Status uint8
+
+const (
+	// Committed means that the entry is durable and every in-sync replica can
+	// answer with it.
+	Committed Status = iota + 1
+	// NotPrimary means that the node does not lead the shard, or stopped
+	// leading it before the entry committed.
+	NotPrimary
+	// Refused means that the node cannot take the entry now.
+	Refused
+)
+
+// Outcome answers one Entry.
+type Outcome struct {
+	Status Status
+	Result Result // if Committed
+	Cause  string // if Refused; shown to the sender
+}
+
+// Reply has one Outcome for each entry of a Frame, in the same order.
+type Reply []Outcome
+
+// Append appends the encoding of r to dst.
+func (r Reply) Append(dst []byte) []byte {
+	return appendList(append(dst, version), r, func(dst []byte, o Outcome) []byte {
+		if dst = append(dst, byte(o.Status)); o.Status == Committed {
+			return o.Result.Append(dst)
+		}
+		return wire.AppendString(dst, o.Cause)
+	})
+}
+
+// Decode replaces r with what Append wrote.
+func (r *Reply) Decode(data []byte) (err error) {
+	*r, err = decodeMessage("write reply", data, func(in *wire.Reader) Outcome {
+		o := Outcome{Status: Status(in.Byte())}
+		if o.Status == Committed {
+			o.Result.read(in)
+		} else {
+			o.Cause = in.String()
+		}
+		return o
+	})
+	return err
+}
+
+func decodeMessage[T any](what string, data []byte, readOne func(*wire.Reader) T) ([]T, error) {
+	r := wire.NewReader(data)
+	r.Version(version)
+	var list []T
+	for n := r.Count(); n > 0 && r.Err() == nil; n-- {
+		list = append(list, readOne(r))
+	}
+	if err := r.Done(); err != nil {
+		return nil, fmt.Errorf("%s: %w", what, err)
+	}
+	return list, nil
+}

@@ -1,0 +1,74 @@
+package batch
+
+import (
+	"encoding/binary"
+	"fmt"
+
+	"harborline.example/tidemark/internal/wire"
+)
+
+// Cause says why a sample was not stored.
+type Cause uint8
+
+const (
+	// Conflict means that the series has another value at that time.
+	Conflict Cause = iota + 1
+	// TooOld means that the sample is before the retention floor.
+	TooOld
+	// UnknownRef means that the series was retired. The gateway sends the
+	// sample again with its labels.
+	UnknownRef
+)
+
+func (c Cause) String() string {
+	switch c {
+	case Conflict:
+		return "conflict"
+	case TooOld:
+		return "too_old"
+	case UnknownRef:
+		return "unknown_ref"
+	}
+	return fmt.Sprintf("cause_%d", uint8(c))
+}
+
+// Reject names a sample that was not stored.
+type Reject struct {
+	Index     int // into Batch.Floats or, if Histogram is set, Batch.Histograms
+	Histogram bool
+	Cause     Cause
+}
+
+// Result is the outcome of applying an entry.
+type Result struct {
+	Refs    []Ref    // one for each of Batch.Defines
+	Rejects []Reject // every sample that is not listed is stored
+}
+
+// Reset empties r and keeps its memory.
+func (r *Result) Reset() { r.Refs, r.Rejects = r.Refs[:0], r.Rejects[:0] }
+
+// Append appends the encoding of r to dst.
+func (r *Result) Append(dst []byte) []byte {
+	dst = appendList(dst, r.Refs, func(dst []byte, ref Ref) []byte { return binary.AppendUvarint(dst, uint64(ref)) })
+	return appendList(dst, r.Rejects, func(dst []byte, x Reject) []byte {
+		return append(wire.AppendBool(binary.AppendUvarint(dst, uint64(x.Index)), x.Histogram), byte(x.Cause))
+	})
+}
+
+// Decode replaces r with what Append wrote.
+func (r *Result) Decode(data []byte) error {
+	in := wire.NewReader(data)
+	r.read(in)
+	if err := in.Done(); err != nil {
+		return fmt.Errorf("batch result: %w", err)
+	}
+	return nil
+}
+
+func (r *Result) read(in *wire.Reader) {
+	r.Refs = readList(in, func(in *wire.Reader) Ref { return Ref(in.Uvarint()) })
+	r.Rejects = readList(in, func(in *wire.Reader) Reject {
+		return Reject{Index: int(uint32(in.Uvarint())), Histogram: in.Bool(), Cause: Cause(in.Byte())}
+	})
+}
