@@ -1,6 +1,10 @@
 package cluster
 
 import (
+	"cmp"
+	"maps"
+	"slices"
+
 	"github.com/prometheus/prometheus/model/labels"
 
 	"harborline.example/tidemark/internal/cluster/placement"
@@ -11,6 +15,11 @@ type Shard struct {
 	Replicas []ID `json:"replicas"` // where the controller wants it; the first is the preferred primary
 	Warm     []ID `json:"warm"`     // the replicas that keep its summaries
 	View     View `json:"view"`
+
+	// A move changes one replica at a time, and only the controller reads these. Target is what Replicas will be at
+	// the end. Joining is the last of Replicas while it is being filled, before the replica that it replaces goes.
+	Target  []ID `json:"target,omitempty"`
+	Joining ID   `json:"joining,omitempty"`
 }
 
 // Map is the cluster at one version. It is immutable.
@@ -22,6 +31,15 @@ type Map struct {
 	Floor   int64            `json:"floor"` // samples before this time are past retention
 	Members map[ID]Member    `json:"members"`
 	Shards  []Shard          `json:"shards"`
+
+	// Tag is random, and tells apart two maps that controllers with different pasts gave the same Version.
+	Tag uint64 `json:"tag"`
+	// Clock is the time that the members' clocks were last trusted to show. Floor follows it.
+	Clock int64 `json:"clock"`
+	// Leaving lists the members being decommissioned, up or not. Departed lists the latest of those that are gone,
+	// so that one which is started again on its old data folder does not rejoin.
+	Leaving  []ID `json:"leaving,omitempty"`
+	Departed []ID `json:"departed,omitempty"`
 }
 
 // ShardOf returns the shard that holds a series.
@@ -33,4 +51,35 @@ func (m *Map) HomeOf(metric string) ShardID { return ShardID(m.Layout.HomeOf(met
 // ShardsFor returns, in order, every shard that can hold a series which the matchers select.
 func (m *Map) ShardsFor(ms []*labels.Matcher) []ShardID {
 	return placement.ShardsFor[ShardID](m.Layout, ms)
+}
+
+// Clone returns a copy whose fields, members and shards may be replaced before it is published. The lists of ids
+// inside it are still shared.
+func (m *Map) Clone() *Map {
+	c := *m
+	c.Members, c.Shards = maps.Clone(m.Members), slices.Clone(m.Shards)
+	return &c
+}
+
+// WithRole returns the members that have a role, ordered by id.
+func (m *Map) WithRole(r Role) []Member {
+	var out []Member
+	for _, mb := range m.Members {
+		if mb.Role == r {
+			out = append(out, mb)
+		}
+	}
+	slices.SortFunc(out, func(a, b Member) int { return cmp.Compare(a.ID, b.ID) })
+	return out
+}
+
+// Live reports whether the controller was hearing from a member when it made this map.
+func (m *Map) Live(id ID) bool {
+	mb, ok := m.Members[id]
+	return ok && mb.State != Down
+}
+
+// Involves reports whether a node holds the shard or is meant to.
+func (s *Shard) Involves(id ID) bool {
+	return slices.Contains(s.Replicas, id) || slices.Contains(s.View.InSync, id)
 }

@@ -1,0 +1,97 @@
+// Package assign decides which nodes hold each shard, which of them should lead it, and which keep its summaries warm.
+// It is pure: the same map and reports give the same answer, and every move in progress is recorded in the map, so a new
+// leader carries on where the last one stopped.
+//
+// It only says what is wanted. The nodes copy the data and change the views, and no replica is taken out of
+// Shard.Replicas before the one that replaces it is in sync. Shards go to teams, small sets of nodes that share many
+// shards, so that each node talks to few peers.
+package assign
+
+import (
+	"cmp"
+	"slices"
+
+	"harborline.example/tidemark/internal/cluster"
+)
+
+const (
+	// MaxCopies is the number of replicas of a shard once the cluster has that many nodes.
+	MaxCopies = 3
+	// warmCopies is the number of replicas that keep a shard's summaries: the first ones of Replicas.
+	warmCopies = 2
+	// emptyWeight is what a shard costs besides its series, counted in series. It keeps a nearly empty cluster
+	// balanced by the number of shards, instead of chasing every new series.
+	emptyWeight = 1000
+)
+
+// Reports is what the controller has measured and the map does not say.
+type Reports struct {
+	// Loads is the number of live series of each shard, or nil if that is not known yet. Until it is, nothing moves
+	// for the sake of balance alone.
+	Loads []int64
+	// Warm reports whether a node has all of a shard's summaries warm.
+	Warm func(cluster.ID, cluster.ShardID) bool
+	// Away holds the nodes that have been down for longer than a restart takes, and Lost those of them whose
+	// replicas should be rebuilt elsewhere.
+	Away, Lost map[cluster.ID]bool
+}
+
+// First gives out the shards of a new map, which must have a live node and a valid layout.
+func First(m *cluster.Map) {
+	m.Shards = make([]cluster.Shard, m.Layout.Shards)
+	f := survey(m, Reports{})
+	m.Copies = f.copies
+	for s := range m.Shards {
+		team := f.arrange(nil, f.bestTeam(s, nil, true).team)
+		f.place(s, team)
+		ids := f.ids(team)
+		m.Shards[s] = cluster.Shard{Replicas: ids, Warm: slices.Clone(ids[:min(warmCopies, len(ids))])}
+	}
+}
+
+// Next advances the moves in progress and starts as many new ones as the throttle allows. It edits m, which the caller
+// has cloned, and leaves it as it is when there is nothing to gain.
+func Next(m *cluster.Map, r Reports) {
+	for s := range m.Shards {
+		finishStep(m, cluster.ShardID(s), r)
+	}
+	f := survey(m, r)
+	f.repair()
+	if r.Loads != nil {
+		f.balance()
+		f.balanceRoles()
+	}
+	inSync := MaxCopies
+	for s := range m.Shards {
+		startStep(m, &m.Shards[s], r)
+		chooseWarm(m, cluster.ShardID(s), r)
+		inSync = min(inSync, len(m.Shards[s].View.InSync), len(settled(&m.Shards[s])))
+	}
+	// Copies decides how many replicas a write waits for, so it rises only when every shard has them.
+	m.Copies = max(m.Copies, inSync)
+}
+
+// Unused returns, in order, the nodes that no shard needs.
+func Unused(m *cluster.Map) []cluster.ID {
+	used := map[cluster.ID]bool{}
+	for i := range m.Shards {
+		s := &m.Shards[i]
+		for _, list := range [][]cluster.ID{s.Replicas, s.Target, s.View.InSync} {
+			for _, id := range list {
+				used[id] = true
+			}
+		}
+	}
+	var out []cluster.ID
+	for _, mb := range m.WithRole(cluster.Node) {
+		if !used[mb.ID] {
+			out = append(out, mb.ID)
+		}
+	}
+	return out
+}
+
+// byKey orders by a key, lowest first, and keeps the order of equals.
+func byKey[T any](list []T, key func(T) int64) {
+	slices.SortStableFunc(list, func(a, b T) int { return cmp.Compare(key(a), key(b)) })
+}

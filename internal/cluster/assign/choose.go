@@ -1,0 +1,220 @@
+package assign
+
+import "slices"
+
+// Shares of a node's mean load, in percent.
+const (
+	heavyAbove = 108 // a node above this sheds shards
+	lightBelow = 85  // a node below this is given some
+	worthwhile = 4   // what a move must gain for each replica that it copies
+	copyCost   = 1   // these two only rank the candidates
+	peerCost   = 4
+)
+
+func (f *fleet) percent(p int64) int64 { return f.mean * p / 100 }
+
+// choice is a candidate team for one shard.
+type choice struct {
+	team   []*node
+	load   int64 // of its nodes, not counting the shard. A move changes the sum of squared loads in proportion to this
+	copies int64
+	score  int64 // load, plus the cost of the copies and of nodes that become peers
+}
+
+// bestTeam returns the best place for shard s that keeps the given nodes. If anywhere is set it may also be a team
+// that does not keep them. The team is nil if there is no such place.
+func (f *fleet) bestTeam(s int, keep []*node, anywhere bool) choice {
+	var best choice
+	consider := func(nodes []*node, isNew bool) {
+		if c := f.rate(s, nodes, isNew); c.team != nil && (best.team == nil || c.score < best.score) {
+			best = c
+		}
+	}
+	for _, t := range f.teams {
+		if t.shards > 0 && (anywhere || containsAll(t.nodes, keep)) {
+			consider(t.nodes, false)
+		}
+	}
+	consider(f.fill(s, keep), true)
+	if anywhere && len(keep) > 0 {
+		consider(f.fill(s, nil), true)
+	}
+	return best
+}
+
+func containsAll(set, sub []*node) bool {
+	return !slices.ContainsFunc(sub, func(n *node) bool { return !slices.Contains(set, n) })
+}
+
+func (f *fleet) rate(s int, nodes []*node, isNew bool) choice {
+	c := choice{team: nodes}
+	for i, n := range nodes {
+		if !n.staying || !f.fits(nodes[:i], n) {
+			return choice{}
+		}
+		c.load += n.load
+		switch {
+		case slices.Contains(f.placed[s], n):
+			c.load -= f.weights[s]
+		case !n.live:
+			return choice{}
+		default:
+			c.copies++
+		}
+		for _, peer := range nodes[:i] {
+			if isNew && n.peers[peer] == 0 && len(n.shards)+len(peer.shards) > 0 {
+				c.score += f.percent(peerCost)
+			}
+		}
+	}
+	c.score += c.load + c.copies*f.percent(copyCost)
+	return c
+}
+
+// fits reports whether n's zone has room beside these replicas.
+func (f *fleet) fits(nodes []*node, n *node) bool {
+	same := 0
+	for _, other := range nodes {
+		if other.zone == n.zone {
+			same++
+		}
+	}
+	return same < f.perZone
+}
+
+// fill completes a team with the lightest nodes that do not hold shard s, or returns nil if there are too few.
+func (f *fleet) fill(s int, keep []*node) []*node {
+	nodes := slices.Clone(keep)
+	for len(nodes) < f.copies {
+		var best *node
+		for _, n := range f.nodes {
+			if n.open() && (best == nil || n.load < best.load) &&
+				f.fits(nodes, n) && !slices.Contains(nodes, n) && !slices.Contains(f.placed[s], n) {
+				best = n
+			}
+		}
+		if best == nil {
+			return nil
+		}
+		nodes = append(nodes, best)
+	}
+	return nodes
+}
+
+// repair moves the shards that have too few replicas, one on a lost or leaving node, or too many in one zone. Those with
+// the fewest replicas in sync go first.
+func (f *fleet) repair() {
+	keeps := map[int][]*node{}
+	var broken []int
+	for s, nodes := range f.placed {
+		var keep []*node
+		for _, live := range []bool{true, false} { // of two in one zone, keep one that is up
+			for _, n := range nodes {
+				if n.live == live && n.staying && f.fits(keep, n) {
+					keep = append(keep, n)
+				}
+			}
+		}
+		if len(keep) < f.copies {
+			keeps[s], broken = keep, append(broken, s)
+		}
+	}
+	byKey(broken, func(s int) int64 { return int64(len(f.m.Shards[s].View.InSync)) })
+	for _, s := range broken {
+		if f.movable(s) {
+			// A shard that is short of a copy gets it by the shortest way.
+			whole := len(f.placed[s]) == f.copies && f.healthy(s)
+			f.start(s, f.bestTeam(s, keeps[s], whole).team)
+		}
+	}
+}
+
+// healthy reports whether every replica of shard s is up and in sync.
+func (f *fleet) healthy(s int) bool {
+	return !slices.ContainsFunc(f.placed[s], func(n *node) bool { return !serves(f.m, &f.m.Shards[s], n.id) })
+}
+
+// balance moves shards off heavy nodes. Each move lowers the sum of squared loads, so with steady loads it ends.
+func (f *fleet) balance() {
+	open := slices.DeleteFunc(slices.Clone(f.nodes), func(n *node) bool { return !n.open() })
+	byKey(open, func(n *node) int64 { return -n.load })
+	for _, n := range open {
+		for f.shouldShed(n, open) && f.shed(n) {
+		}
+	}
+}
+
+func (f *fleet) shouldShed(n *node, open []*node) bool {
+	if n.load <= f.mean || f.busy(n) {
+		return false
+	}
+	light := func(o *node) bool { return o.load < f.percent(lightBelow) && !f.busy(o) }
+	return n.load > f.percent(heavyAbove) || slices.ContainsFunc(open, light)
+}
+
+// shed starts the most useful move of a shard off n, among a few of different weights.
+func (f *fleet) shed(n *node) bool {
+	const tries = 8
+	shards := slices.DeleteFunc(slices.Clone(n.shards), func(s int) bool { return !f.movable(s) || !f.healthy(s) })
+	byKey(shards, func(s int) int64 { return -f.weights[s] })
+	var (
+		bestShard int
+		bestTeam  []*node
+		bestGain  float64
+	)
+	for i := 0; i < len(shards); i += 1 + len(shards)/(tries+1) {
+		s := shards[i]
+		keep := slices.DeleteFunc(slices.Clone(f.placed[s]), func(o *node) bool { return o == n })
+		to := f.bestTeam(s, keep, true)
+		gain := f.rate(s, f.placed[s], false).load - to.load
+		if to.team == nil || to.copies == 0 || gain < to.copies*f.percent(worthwhile) {
+			continue
+		}
+		if g := float64(gain) * float64(f.weights[s]); g > bestGain {
+			bestShard, bestTeam, bestGain = s, to.team, g
+		}
+	}
+	return f.start(bestShard, bestTeam)
+}
+
+// balanceRoles reorders replicas, which copies nothing, so that nodes lead equal loads and then keep equal loads warm.
+func (f *fleet) balanceRoles() {
+	for s := range f.placed {
+		sh := &f.m.Shards[s]
+		if len(sh.Warm) > warmCopies { // the last change is still warming
+			for _, n := range f.placed[s] {
+				n.moves++
+			}
+		}
+	}
+	for s, nodes := range f.placed {
+		sh := &f.m.Shards[s]
+		if sh.Target != nil || len(sh.Warm) > warmCopies || slices.ContainsFunc(nodes, f.busy) || !f.healthy(s) {
+			continue
+		}
+		if order := f.betterOrder(s); order != nil {
+			f.place(s, order)
+			countMove(nodes, nil)
+			sh.Replicas = f.ids(order)
+		}
+	}
+}
+
+// betterOrder returns shard s's replicas with one of them promoted, or nil if that would not be clearly better.
+func (f *fleet) betterOrder(s int) []*node {
+	nodes := f.placed[s]
+	for slot := range min(warmCopies, len(nodes)-1) {
+		best := slot
+		for i := slot + 1; i < len(nodes); i++ {
+			if nodes[i].warmth(slot) < nodes[best].warmth(slot) {
+				best = i
+			}
+		}
+		if nodes[slot].warmth(slot)-nodes[best].warmth(slot) > f.weights[s]+f.percent(worthwhile) {
+			order := slices.Clone(nodes)
+			order[slot], order[best] = order[best], order[slot]
+			return order
+		}
+	}
+	return nil
+}

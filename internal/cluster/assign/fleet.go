@@ -1,0 +1,227 @@
+package assign
+
+import (
+	"slices"
+
+	"harborline.example/tidemark/internal/cluster"
+)
+
+// maxMoves bounds the moves that one node takes part in at once. Below it, the bound is an eighth of the node's shards.
+const maxMoves = 64
+
+// node is one member's share of the work once every move in progress has ended.
+type node struct {
+	id      cluster.ID
+	index   int
+	zone    int
+	live    bool
+	staying bool // neither lost nor leaving
+
+	load   int64
+	roles  [warmCopies]int64 // the load for which it is the first, and the second, replica
+	shards []int
+	peers  map[*node]int // shards in common
+	moves  int           // in progress, as a source, a target or a replica that stays
+}
+
+// open reports whether the node can be given a replica.
+func (n *node) open() bool { return n.live && n.staying }
+
+type team struct {
+	nodes  []*node
+	shards int
+}
+
+// fleet is the working state of one round.
+type fleet struct {
+	m       *cluster.Map
+	nodes   []*node // zones take turns, so that equally loaded nodes are used up evenly across zones
+	byID    map[cluster.ID]*node
+	weights []int64
+	placed  [][]*node // for each shard, its Target if it has one, or else its Replicas
+	teams   []*team
+	teamOf  map[[MaxCopies]int]*team
+
+	staying int
+	copies  int   // wanted, for this many nodes
+	perZone int   // the most replicas of one shard that a zone has to hold
+	mean    int64 // load of a staying node
+}
+
+func survey(m *cluster.Map, r Reports) *fleet {
+	f := &fleet{
+		m: m, byID: map[cluster.ID]*node{}, teamOf: map[[MaxCopies]int]*team{},
+		weights: make([]int64, len(m.Shards)), placed: make([][]*node, len(m.Shards)),
+	}
+	f.listNodes(r)
+	var total int64
+	for s := range m.Shards {
+		sh := &m.Shards[s]
+		f.weights[s] = emptyWeight
+		if r.Loads != nil {
+			f.weights[s] += r.Loads[s]
+		}
+		total += f.weights[s]
+		if sh.Target == nil {
+			f.place(s, f.lookUp(sh.Replicas))
+			continue
+		}
+		f.place(s, f.lookUp(sh.Target))
+		countMove(f.lookUp(sh.Replicas), f.placed[s])
+	}
+	f.mean = total * int64(f.copies) / int64(max(f.staying, 1))
+	return f
+}
+
+func (f *fleet) listNodes(r Reports) {
+	zones, sizes, turn := map[string]int{}, []int{}, map[*node]int64{}
+	for _, mb := range f.m.WithRole(cluster.Node) {
+		zone, known := zones[mb.Zone]
+		if !known || mb.Zone == "" { // a node with no zone is its own
+			zone, zones[mb.Zone], sizes = len(sizes), len(sizes), append(sizes, 0)
+		}
+		n := &node{id: mb.ID, zone: zone, live: mb.State != cluster.Down, peers: map[*node]int{}}
+		n.staying, turn[n] = !r.Lost[mb.ID] && !slices.Contains(f.m.Leaving, mb.ID), int64(sizes[zone])
+		if n.staying {
+			sizes[zone]++
+			f.staying++
+		}
+		f.nodes, f.byID[mb.ID] = append(f.nodes, n), n
+	}
+	byKey(f.nodes, func(n *node) int64 { return turn[n] })
+	for i, n := range f.nodes {
+		n.index = i
+	}
+	f.copies = max(f.m.Copies, min(MaxCopies, f.staying))
+	for f.perZone = 1; f.perZone < f.copies; f.perZone++ {
+		room := 0
+		for _, size := range sizes {
+			room += min(size, f.perZone)
+		}
+		if room >= f.copies {
+			break
+		}
+	}
+}
+
+func (f *fleet) lookUp(ids []cluster.ID) []*node {
+	out := make([]*node, len(ids))
+	for i, id := range ids {
+		if f.byID[id] == nil { // not a member any more: treated as lost
+			f.byID[id] = &node{id: id, index: -1 - len(f.byID), zone: -1, peers: map[*node]int{}}
+		}
+		out[i] = f.byID[id]
+	}
+	return out
+}
+
+func (f *fleet) ids(nodes []*node) []cluster.ID {
+	out := make([]cluster.ID, len(nodes))
+	for i, n := range nodes {
+		out[i] = n.id
+	}
+	return out
+}
+
+// place records where shard s will be, in place of where it was.
+func (f *fleet) place(s int, nodes []*node) {
+	f.account(s, -1)
+	f.placed[s] = nodes
+	f.account(s, +1)
+}
+
+func (f *fleet) account(s, sign int) {
+	nodes, weight := f.placed[s], int64(sign)*f.weights[s]
+	for slot, n := range nodes {
+		n.load += weight
+		if slot < warmCopies {
+			n.roles[slot] += weight
+		}
+		if sign > 0 {
+			n.shards = append(n.shards, s)
+		} else {
+			n.shards = slices.DeleteFunc(n.shards, func(x int) bool { return x == s })
+		}
+		for _, peer := range nodes {
+			if peer != n {
+				n.peers[peer] += sign
+			}
+		}
+	}
+	if len(nodes) != f.copies {
+		return
+	}
+	var key [MaxCopies]int
+	for i, n := range nodes {
+		key[i] = n.index
+	}
+	slices.Sort(key[:len(nodes)])
+	if f.teamOf[key] == nil {
+		f.teamOf[key] = &team{nodes: nodes}
+		f.teams = append(f.teams, f.teamOf[key])
+	}
+	f.teamOf[key].shards += sign
+}
+
+func countMove(from, to []*node) {
+	for _, n := range from {
+		n.moves++
+	}
+	for _, n := range to {
+		if !slices.Contains(from, n) {
+			n.moves++
+		}
+	}
+}
+
+// busy reports whether a node takes part in as many moves as it may. One that is down does no work for them.
+func (f *fleet) busy(n *node) bool {
+	share := max(len(n.shards), len(f.placed)*f.copies/max(f.staying, 1))
+	return n.live && n.moves >= min(max(share/8, 2), maxMoves)
+}
+
+// movable reports whether a move of shard s could start now, as far as its present replicas go.
+func (f *fleet) movable(s int) bool {
+	sh := &f.m.Shards[s]
+	return sh.Target == nil && !slices.ContainsFunc(f.placed[s], f.busy) && slices.ContainsFunc(sh.View.InSync, f.m.Live)
+}
+
+// start begins to move shard s to a team, unless that must wait for the throttle.
+func (f *fleet) start(s int, to []*node) bool {
+	if to == nil || slices.ContainsFunc(to, f.busy) {
+		return false
+	}
+	from := f.placed[s]
+	f.place(s, nil)
+	to = f.arrange(from, to)
+	f.place(s, to)
+	countMove(from, to)
+	f.m.Shards[s].Target = f.ids(to)
+	return true
+}
+
+// arrange orders a team. A node that stays keeps its slot, and each free slot goes to the node with least of its role.
+func (f *fleet) arrange(from, to []*node) []*node {
+	out := make([]*node, len(to))
+	fresh := slices.DeleteFunc(slices.Clone(to), func(n *node) bool { return slices.Contains(from, n) })
+	for slot := range out {
+		if slot < len(from) && slices.Contains(to, from[slot]) {
+			out[slot] = from[slot]
+			continue
+		}
+		if slot < warmCopies {
+			byKey(fresh, func(n *node) int64 { return n.warmth(slot) })
+		}
+		out[slot], fresh = fresh[0], fresh[1:]
+	}
+	return out
+}
+
+// warmth is the load for which the node has this slot or an earlier one: what it leads, or what it keeps warm.
+func (n *node) warmth(slot int) int64 {
+	var sum int64
+	for _, load := range n.roles[:slot+1] {
+		sum += load
+	}
+	return sum
+}

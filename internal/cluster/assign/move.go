@@ -1,0 +1,98 @@
+package assign
+
+import (
+	"slices"
+
+	"harborline.example/tidemark/internal/cluster"
+)
+
+// settled returns a shard's replicas without the one that is still being filled.
+func settled(s *cluster.Shard) []cluster.ID {
+	if s.Joining != "" {
+		return s.Replicas[:len(s.Replicas)-1]
+	}
+	return s.Replicas
+}
+
+func serves(m *cluster.Map, s *cluster.Shard, id cluster.ID) bool {
+	return m.Live(id) && slices.Contains(s.View.InSync, id)
+}
+
+// finishStep lets the joining replica take its place once it is ready, and calls off a move to a node that has gone.
+func finishStep(m *cluster.Map, id cluster.ShardID, r Reports) {
+	s := &m.Shards[id]
+	have := settled(s)
+	gone := func(n cluster.ID) bool {
+		_, member := m.Members[n]
+		return !slices.Contains(have, n) && (!member || r.Away[n] || slices.Contains(m.Leaving, n))
+	}
+	if slices.ContainsFunc(s.Target, gone) {
+		s.Replicas, s.Target, s.Joining = have, nil, ""
+		return
+	}
+	if s.Joining == "" || !serves(m, s, s.Joining) {
+		return
+	}
+	switch slot := slices.Index(s.Target, s.Joining); {
+	case slot >= len(have):
+		s.Joining = ""
+	case r.Warm(s.Joining, id) || !m.Live(have[slot]): // a source that is down has no warm summaries to wait for
+		s.Replicas = slices.Clone(have)
+		s.Replicas[slot], s.Joining = s.Joining, ""
+	}
+	if s.Joining == "" && slices.Equal(s.Replicas, s.Target) {
+		s.Target = nil
+	}
+}
+
+// startStep adds the next replica of a move, once the one that the last step replaced has left the view. So a view
+// never has more than one member above the number of copies.
+func startStep(m *cluster.Map, s *cluster.Shard, r Reports) {
+	if s.Target == nil || s.Joining != "" {
+		return
+	}
+	if slices.ContainsFunc(s.View.InSync, func(id cluster.ID) bool { return !slices.Contains(s.Replicas, id) }) {
+		return
+	}
+	next := -1
+	for slot, id := range s.Target {
+		if slices.Contains(s.Replicas, id) {
+			continue
+		}
+		if next < 0 {
+			next = slot
+		}
+		if slot >= len(s.Replicas) || !m.Live(s.Replicas[slot]) { // a missing copy comes first
+			next = slot
+			break
+		}
+	}
+	if next >= 0 && !r.Away[s.Target[next]] {
+		s.Joining = s.Target[next]
+		s.Replicas = append(slices.Clone(s.Replicas), s.Joining)
+	}
+}
+
+// chooseWarm names the first two replicas, a stand-in for each that is away, and the joining one. A replica that is no
+// longer wanted stays until the wanted ones are warm.
+func chooseWarm(m *cluster.Map, id cluster.ShardID, r Reports) {
+	s := &m.Shards[id]
+	var want []cluster.ID
+	present, ready := 0, true
+	for _, n := range settled(s) {
+		if present == warmCopies {
+			break
+		}
+		want = append(want, n)
+		if !r.Away[n] {
+			present++
+			ready = ready && m.Live(n) && r.Warm(n, id)
+		}
+	}
+	for _, n := range s.Replicas {
+		if !slices.Contains(want, n) && (n == s.Joining || !ready && slices.Contains(s.Warm, n)) {
+			want = append(want, n)
+		}
+	}
+	s.Warm = want
+}

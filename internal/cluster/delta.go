@@ -1,0 +1,153 @@
+package cluster
+
+import (
+	"errors"
+	"fmt"
+	"maps"
+	"reflect"
+	"slices"
+)
+
+// MapDelta turns one map into a later one. With no Parent it holds a whole map.
+type MapDelta struct {
+	Parent  MapStamp          `json:"parent,omitzero"`
+	Head    Map               `json:"head"` // the new map without its shards, and with only the members that changed
+	Removed []ID              `json:"removed,omitempty"`
+	Shards  map[ShardID]Shard `json:"shards,omitempty"`
+	// SameDeparted stands for the parent's Departed, which is long and seldom changes.
+	SameDeparted bool `json:"same_departed,omitempty"`
+}
+
+// MapStamp identifies one map. The zero value is no map.
+type MapStamp struct {
+	Version uint64 `json:"version"`
+	Tag     uint64 `json:"tag"`
+}
+
+// ErrWrongParent means that a delta was made from another map than the one it was applied to.
+var ErrWrongParent = errors.New("the delta is for another map")
+
+// Stamp identifies m, which may be nil.
+func (m *Map) Stamp() MapStamp {
+	if m == nil {
+		return MapStamp{}
+	}
+	return MapStamp{m.Version, m.Tag}
+}
+
+// Diff returns the delta from old, which may be nil, to next.
+func Diff(old, next *Map) MapDelta {
+	d := MapDelta{Parent: old.Stamp(), Head: *next, Shards: map[ShardID]Shard{}}
+	d.Head.Shards, d.Head.Members = nil, map[ID]Member{}
+	if old == nil {
+		old = &Map{}
+	} else if slices.Equal(old.Departed, next.Departed) {
+		d.Head.Departed, d.SameDeparted = nil, true
+	}
+	for id, mb := range next.Members {
+		if old.Members[id] != mb {
+			d.Head.Members[id] = mb
+		}
+	}
+	for id := range old.Members {
+		if _, ok := next.Members[id]; !ok {
+			d.Removed = append(d.Removed, id)
+		}
+	}
+	for i := range next.Shards {
+		if i >= len(old.Shards) || !reflect.DeepEqual(&old.Shards[i], &next.Shards[i]) {
+			d.Shards[ShardID(i)] = next.Shards[i]
+		}
+	}
+	return d
+}
+
+// Apply returns the map that the deltas make of m, which may be nil. However many there are, it copies m once.
+func (m *Map) Apply(deltas ...MapDelta) (*Map, error) {
+	ownShards, ownMembers := false, false
+	for _, d := range deltas {
+		if d.Parent == (MapStamp{}) {
+			if err := d.checkWhole(); err != nil {
+				return nil, err
+			}
+			m = &Map{Layout: d.Head.Layout, Members: map[ID]Member{}, Shards: make([]Shard, len(d.Shards))}
+			ownShards, ownMembers = true, true
+		}
+		if d.Parent != m.Stamp() || d.Head.Version <= m.Version || d.Head.Layout != m.Layout {
+			return nil, fmt.Errorf("map version %d: %w", d.Head.Version, ErrWrongParent)
+		}
+		next := d.Head
+		next.Members, next.Shards = m.Members, m.Shards
+		if d.SameDeparted {
+			next.Departed = m.Departed
+		}
+		if !ownMembers && len(d.Head.Members)+len(d.Removed) > 0 {
+			next.Members, ownMembers = make(map[ID]Member, len(m.Members)), true
+			maps.Copy(next.Members, m.Members)
+		}
+		maps.Copy(next.Members, d.Head.Members)
+		for _, id := range d.Removed {
+			delete(next.Members, id)
+		}
+		if !ownShards && len(d.Shards) > 0 {
+			next.Shards, ownShards = slices.Clone(m.Shards), true
+		}
+		for id, s := range d.Shards {
+			if int(id) >= len(next.Shards) {
+				return nil, fmt.Errorf("map version %d names shard %d of %d", next.Version, id, len(next.Shards))
+			}
+			next.Shards[id] = s
+		}
+		m = &next
+	}
+	return m, nil
+}
+
+func (d *MapDelta) checkWhole() error {
+	if err := d.Head.Layout.Validate(); err != nil {
+		return fmt.Errorf("map version %d: %w", d.Head.Version, err)
+	}
+	if len(d.Shards) != d.Head.Layout.Shards {
+		return fmt.Errorf("map version %d has %d of its %d shards", d.Head.Version, len(d.Shards), d.Head.Layout.Shards)
+	}
+	return nil
+}
+
+// Follows reports whether a member that holds old, which may be nil, can take m in its place: m is of the same
+// cluster, is later, and takes back neither a view nor the retention floor.
+func (m *Map) Follows(old *Map) bool {
+	if old == nil {
+		return true
+	}
+	if m.Cluster != old.Cluster || m.Layout != old.Layout || m.Version <= old.Version || m.Floor < old.Floor {
+		return false
+	}
+	for i := range m.Shards {
+		if m.Shards[i].View.Epoch < old.Shards[i].View.Epoch {
+			return false
+		}
+	}
+	return true
+}
+
+// Merge returns an unpublished map that takes back nothing of a or b, two maps of one cluster: the later of them,
+// with each shard from whichever has the higher epoch. The caller gives it a higher Version and a new Tag.
+func Merge(a, b *Map) *Map {
+	if a.Version < b.Version {
+		a, b = b, a
+	}
+	m := a.Clone()
+	m.Floor, m.Clock = max(a.Floor, b.Floor), max(a.Clock, b.Clock)
+	for i, s := range b.Shards {
+		if s.View.Epoch <= m.Shards[i].View.Epoch {
+			continue
+		}
+		m.Shards[i] = s
+		for _, id := range slices.Concat(s.Replicas, s.View.InSync) {
+			if _, ok := m.Members[id]; !ok && b.Members[id].ID == id {
+				m.Members[id] = b.Members[id]
+			}
+		}
+	}
+	return m
+}
