@@ -191,12 +191,12 @@ func (l *Leaf) GroupLabels(ls labels.Labels) labels.Labels {
 // GroupsBy reports whether a stored label takes part in GroupLabels.
 func (l *Leaf) GroupsBy(name string) bool {
 	switch {
-	case l.DropName && schema.IsMetadataLabel(name):
+	case (l.DropName || l.Without) && schema.IsMetadataLabel(name):
 		return false
 	case l.Op == None:
 		return true
 	case l.Without:
-		return name != model.MetricNameLabel && !slices.Contains(l.Grouping, name)
+		return !slices.Contains(l.Grouping, name)
 	}
 	return slices.Contains(l.Grouping, name)
 }

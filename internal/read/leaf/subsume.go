@@ -88,3 +88,18 @@ func (l *Leaf) Lift(names []string) *Leaf {
 	}
 	return New(out)
 }
+
+// Fits reports whether l, which Serves q, does so by picking groups rather than by merging many: q filters on every
+// label that l groups by and q does not.
+func (l *Leaf) Fits(q *Leaf) bool {
+	picked := func(name string) bool {
+		return slices.ContainsFunc(q.Matchers, func(m *labels.Matcher) bool { return m.Name == name })
+	}
+	switch {
+	case l.Op == None || l.Without != q.Without:
+		return q.Op == None
+	case l.Without:
+		return !slices.ContainsFunc(q.Grouping, func(name string) bool { return l.GroupsBy(name) && !picked(name) })
+	}
+	return !slices.ContainsFunc(l.Grouping, func(name string) bool { return !q.GroupsBy(name) && !picked(name) })
+}
