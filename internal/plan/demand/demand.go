@@ -1,0 +1,221 @@
+// Package demand turns a gateway's queries into one bounded digest a second, so that the controller's load depends on
+// the number of gateways and not on the number of misses. It decides what counts as a repeat, which window a request
+// needs, and when many texts that differ in their matchers are cheaper as one lifted shape. It has no I/O of its own.
+package demand
+
+import (
+	"context"
+	"sync"
+	"time"
+
+	"github.com/hashicorp/golang-lru/v2/simplelru"
+
+	"harborline.example/tidemark/internal/plan"
+	"harborline.example/tidemark/internal/read/leaf"
+)
+
+const (
+	// MaxDigestBytes bounds the needs in one digest. Those that do not fit wait their turn.
+	MaxDigestBytes = 1 << 20
+	// maxHits bounds the summaries in one digest.
+	maxHits = 10_000
+	// maxPending is how many repeated shapes can wait for a digest with exact counts.
+	maxPending = 100_000
+	// maxFirsts is how many shapes that this gateway has seen only once go into a digest. Another gateway may have
+	// seen them too; the rest are only remembered here.
+	maxFirsts = 500
+
+	maxDashboardName = 64
+)
+
+// Observation is one leaf of one query.
+type Observation struct {
+	Leaf           *leaf.Leaf
+	Grid           leaf.Grid // the whole range, also if a cache supplied part of it
+	Summary        plan.ID   // the one that answered; 0 is a miss
+	Samples        int64     // raw samples read
+	Series, Groups int64     // series selected and groups returned; 0 if the query was refused
+	Dashboard      string
+}
+
+// Size is how many series a leaf selects, and how many groups it returns.
+type Size struct{ Series, Groups int64 }
+
+// Config is what a Table needs. The zero value counts every request as a need and lifts nothing.
+type Config struct {
+	Plan func() *plan.Plan // may return nil
+	Now  func() time.Time
+}
+
+// Table counts one gateway's demand. It is safe for concurrent use.
+type Table struct {
+	cfg       Config
+	toMeasure chan *template
+
+	mu        sync.Mutex
+	seen      seen
+	templates *simplelru.LRU[string, *template]
+	pending   map[string]*pendingNeed
+	queue     []*pendingNeed // all of pending, in order of arrival
+	firsts    int            // shapes in pending that were new when they arrived, since the last digest
+	hits      map[plan.ID]*Hit
+}
+
+type pendingNeed struct {
+	Need
+	leaf     *leaf.Leaf
+	template *template
+}
+
+// New returns an empty table.
+func New(cfg Config) *Table {
+	if cfg.Now == nil {
+		cfg.Now = time.Now
+	}
+	if cfg.Plan == nil {
+		cfg.Plan = func() *plan.Plan { return nil }
+	}
+	templates, _ := simplelru.NewLRU[string, *template](maxTemplates, nil) // it fails only for a size below 1
+	return &Table{
+		cfg: cfg, toMeasure: make(chan *template, 1024), seen: newSeen(), templates: templates,
+		pending: map[string]*pendingNeed{}, hits: map[plan.ID]*Hit{},
+	}
+}
+
+// Record counts one request.
+func (t *Table) Record(o Observation) {
+	if o.Grid.N == 0 {
+		return
+	}
+	now := t.cfg.Now().UnixMilli()
+	windows := Windows(o.Grid, now)
+	use := Use{Requests: 1, Dashboards: []string{o.Dashboard[:min(len(o.Dashboard), maxDashboardName)]}}
+	content := t.suits(o, windows)
+
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	if o.Summary != 0 {
+		hit := t.hits[o.Summary]
+		if hit == nil {
+			hit = &Hit{ID: o.Summary}
+			t.hits[o.Summary] = hit
+		}
+		hit.Add(use)
+		hit.Work += exactWork(o)
+	} else {
+		t.seen.add(o.Leaf.Key(), now)
+	}
+	if content {
+		return
+	}
+	tm := t.template(o, now)
+	n := Need{Use: use, First: o.Grid.End(), Last: o.Grid.End(), Series: o.Series, Groups: o.Groups, Work: exactWork(o)}
+	if o.Summary == 0 {
+		n.Misses = 1
+	}
+	for _, n.Window = range windows {
+		t.need(o.Leaf, tm, n, now)
+	}
+}
+
+// suits reports whether the summary that answered is the one that the request would get, or as good.
+func (t *Table) suits(o Observation, windows []plan.Window) bool {
+	p := t.cfg.Plan()
+	if p == nil {
+		return false
+	}
+	s := p.Get(o.Summary)
+	if s == nil || s.State != plan.Active || !s.Leaf.Fits(o.Leaf) {
+		return false
+	}
+	return s.Window.Contains(windows[0]) || s.Window.Contains(windows[len(windows)-1])
+}
+
+// exactWork estimates the samples that a request reads with no summary and no cache. What it did read is no guide,
+// since a cached refresh reads only a tail.
+func exactWork(o Observation) int64 {
+	const scrapeInterval, perRequest = 10 * second, 10_000
+	return perRequest + max(o.Samples, o.Series*((o.Grid.End()-o.Grid.Start+o.Leaf.Reach)/scrapeInterval+1))
+}
+
+// need counts n for l, or for the lifted leaf that stands for l.
+func (t *Table) need(l *leaf.Leaf, tm *template, n Need, now int64) {
+	if tm.covers(l) {
+		l, n.Series, n.Groups, n.Lifted = tm.lifted, tm.size.Series, tm.size.Groups, true
+	}
+	n.Key, n.Leaf = shapeKey(l, n.Window), len(l.Key())
+	n.Seen = max(int64(t.seen.add(n.Key, now)), n.Seen)
+	if p := t.pending[n.Key]; p != nil {
+		p.Add(&n)
+		return
+	}
+	if n.Seen == 1 {
+		t.firsts++
+	}
+	if len(t.pending) < maxPending && (n.Seen > 1 || t.firsts <= maxFirsts) {
+		n.Dashboards = append([]string(nil), n.Dashboards...)
+		p := &pendingNeed{Need: n, leaf: l, template: tm}
+		t.pending[n.Key], t.queue = p, append(t.queue, p)
+	}
+}
+
+// Misses returns how often l has missed on this gateway in about the last five minutes.
+func (t *Table) Misses(l *leaf.Leaf) int {
+	now := t.cfg.Now().UnixMilli()
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	return t.seen.count(l.Key(), now)
+}
+
+// Digest removes and returns as much of the counted demand as one digest holds, longest waiting first.
+func (t *Table) Digest() Digest {
+	now := t.cfg.Now().UnixMilli()
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	var d Digest
+	queue, size := t.queue, 0
+	t.queue, t.firsts = nil, 0
+	for _, p := range queue {
+		if size >= MaxDigestBytes || p.template.holdsBack(now) {
+			t.queue = append(t.queue, p)
+			continue
+		}
+		delete(t.pending, p.Key)
+		if p.leaf != p.template.lifted && p.template.covers(p.leaf) {
+			t.need(p.leaf, p.template, p.Need, now) // it was lifted while it waited
+			continue
+		}
+		d.Needs, size = append(d.Needs, &p.Need), size+len(p.Key)+100
+	}
+	for id, hit := range t.hits {
+		if len(d.Hits) == maxHits {
+			break
+		}
+		d.Hits = append(d.Hits, hit)
+		delete(t.hits, id)
+	}
+	return d
+}
+
+// Run measures the leaves that lifting would give, one at a time, until ctx ends. Without it nothing is lifted.
+func (t *Table) Run(ctx context.Context, measure func(context.Context, *leaf.Leaf) (Size, error)) {
+	for {
+		select {
+		case <-ctx.Done():
+			return
+		case tm := <-t.toMeasure:
+			t.mu.Lock()
+			l := tm.proposed
+			t.mu.Unlock()
+			size, err := measure(ctx, l)
+			t.mu.Lock()
+			tm.measured(size, err == nil, t.forbids(l))
+			t.mu.Unlock()
+		}
+	}
+}
+
+func (t *Table) forbids(l *leaf.Leaf) bool {
+	p := t.cfg.Plan()
+	return p != nil && p.Policy.Forbids(l)
+}

@@ -1,0 +1,105 @@
+package demand
+
+import (
+	"encoding/binary"
+	"slices"
+
+	"harborline.example/tidemark/internal/plan"
+	"harborline.example/tidemark/internal/wire"
+)
+
+// maxDashboards is how many users of one shape or summary are named.
+const maxDashboards = 5
+
+// Use is a number of requests and who sent them.
+type Use struct {
+	Requests   int64
+	Dashboards []string
+}
+
+// Add merges o into u.
+func (u *Use) Add(o Use) {
+	u.Requests += o.Requests
+	for _, d := range o.Dashboards {
+		if d != "" && len(u.Dashboards) < maxDashboards && !slices.Contains(u.Dashboards, d) {
+			u.Dashboards = append(u.Dashboards, d)
+		}
+	}
+}
+
+// Need is the demand for one summary that the plan lacks, since the gateway last reported it.
+type Need struct {
+	Key    string // the same for repeats; it starts with the leaf's key
+	Leaf   int    // the length of the leaf's key
+	Window plan.Window
+	Use
+	Misses         int64 // the other requests were answered by a summary that suits them badly, or soon will not reach
+	Seen           int64 // requests in the last five minutes, even those that a full digest left out
+	First, Last    int64 // the oldest and newest end of the requests; if they differ, the range slides
+	Series, Groups int64 // the size of the leaf's input and output
+	Work           int64 // what the requests would cost on the exact path, in samples
+	Lifted         bool  // it stands for many texts that differ in their matchers
+}
+
+// Add merges a later report of the same Key into n.
+func (n *Need) Add(o *Need) {
+	n.Use.Add(o.Use)
+	n.Window = Refine(n.Window, o.Window)
+	n.Misses, n.Work = n.Misses+o.Misses, n.Work+o.Work
+	n.Seen, n.First, n.Last = max(n.Seen, o.Seen), min(n.First, o.First), max(n.Last, o.Last)
+	n.Series, n.Groups, n.Lifted = max(n.Series, o.Series), max(n.Groups, o.Groups), n.Lifted || o.Lifted
+}
+
+// Hit is the use of one summary since the gateway last reported it.
+type Hit struct {
+	ID plan.ID
+	Use
+	Work int64 // what the requests would have cost on the exact path, in samples
+}
+
+// Digest is what one gateway tells the controller each second.
+type Digest struct {
+	Needs []*Need
+	Hits  []*Hit
+}
+
+// Append encodes d.
+func (d Digest) Append(b []byte) []byte {
+	b = binary.AppendUvarint(b, uint64(len(d.Needs)))
+	for _, n := range d.Needs {
+		b = n.Use.append(n.Window.Append(wire.AppendBool(wire.AppendString(b, n.Key), n.Lifted)))
+		for _, v := range [...]int64{int64(n.Leaf), n.Misses, n.Seen, n.First, n.Last, n.Series, n.Groups, n.Work} {
+			b = binary.AppendVarint(b, v)
+		}
+	}
+	b = binary.AppendUvarint(b, uint64(len(d.Hits)))
+	for _, h := range d.Hits {
+		b = binary.AppendVarint(h.Use.append(binary.AppendUvarint(b, uint64(h.ID))), h.Work)
+	}
+	return b
+}
+
+// ReadDigest decodes what Digest.Append wrote.
+func ReadDigest(r *wire.Reader) Digest {
+	var d Digest
+	for i := r.Count(); i > 0 && r.Err() == nil; i-- {
+		n := &Need{
+			Key: r.String(), Lifted: r.Bool(), Window: plan.ReadWindow(r), Use: readUse(r), Leaf: int(r.Varint()), Misses: r.Varint(),
+			Seen: r.Varint(), First: r.Varint(), Last: r.Varint(), Series: r.Varint(), Groups: r.Varint(), Work: r.Varint(),
+		}
+		if n.Leaf < 0 || n.Leaf > len(n.Key) {
+			r.Failf("a leaf of %d bytes in a key of %d", n.Leaf, len(n.Key))
+		}
+		d.Needs = append(d.Needs, n)
+	}
+	for i := r.Count(); i > 0 && r.Err() == nil; i-- {
+		d.Hits = append(d.Hits, &Hit{ID: plan.ID(r.Uvarint()), Use: readUse(r), Work: r.Varint()})
+	}
+	return d
+}
+
+func (u Use) append(b []byte) []byte {
+	return wire.AppendStrings(binary.AppendVarint(b, u.Requests), u.Dashboards)
+}
+
+func readUse(r *wire.Reader) Use { return Use{Requests: r.Varint(), Dashboards: r.Strings()} }

@@ -1,0 +1,131 @@
+package demand
+
+import (
+	"hash/maphash"
+	"slices"
+
+	"github.com/prometheus/prometheus/model/labels"
+
+	"harborline.example/tidemark/internal/read/leaf"
+)
+
+const (
+	maxTemplates = 20_000
+	// templateLife is how long a template's variants and sizes are trusted.
+	templateLife = 10 * minute
+	// minVariants is the fewest texts that are worth a look at the lifted leaf. maxVariants are lifted at any price.
+	minVariants = 4
+	maxVariants = 1024
+	// holdBack is how long variants stay out of digests while their lifted leaf is measured.
+	holdBack = 3 * second
+)
+
+// template is a leaf with the values of its matchers left open. Its variants are the leaves that fill them in.
+type template struct {
+	first *leaf.Leaf
+	born  int64
+
+	// The variants that lifted does not serve, what their own summaries would cost, and the labels on which they differ.
+	variants map[uint64]struct{}
+	separate int64
+	varying  []string
+
+	// proposed lifts all of varying. It is being measured from askedAt until that is 0 again.
+	proposed     *leaf.Leaf
+	proposedSize Size
+	askedAt      int64
+
+	lifted *leaf.Leaf // nil while separate summaries are cheaper
+	size   Size
+}
+
+// cost is a summary's price in series: a group stores a value per step, and a summary has bookkeeping on every shard.
+func (s Size) cost() int64 { return s.Series + 4*s.Groups + 64 }
+
+// template counts o's leaf as a variant of its template.
+func (t *Table) template(o Observation, now int64) *template {
+	var names []string
+	for _, m := range o.Leaf.Matchers {
+		if o.Leaf.Liftable(m.Name) {
+			names = append(names, m.Name)
+		}
+	}
+	key := o.Leaf.Lift(names).Key()
+	for _, name := range o.Leaf.Grouping { // lifting hides which labels the query itself groups by
+		key += "\x00" + name
+	}
+	tm, ok := t.templates.Get(key)
+	if !ok || now-tm.born > templateLife {
+		tm = &template{first: o.Leaf, born: now, variants: map[uint64]struct{}{}}
+		t.templates.Add(key, tm)
+	}
+	id := maphash.String(t.seen.seed, o.Leaf.Key())
+	if _, known := tm.variants[id]; known || tm.covers(o.Leaf) || len(tm.variants) >= maxVariants {
+		return tm
+	}
+	tm.variants[id] = struct{}{}
+	tm.separate += Size{o.Series, o.Groups}.cost()
+	for _, name := range names {
+		if !slices.Contains(tm.varying, name) && !slices.Equal(matchersOn(o.Leaf, name), matchersOn(tm.first, name)) {
+			tm.varying = append(tm.varying, name)
+		}
+	}
+	if len(tm.variants) >= minVariants && tm.askedAt == 0 {
+		t.propose(tm, now)
+	}
+	return tm
+}
+
+func matchersOn(l *leaf.Leaf, name string) []string {
+	var out []string
+	for _, m := range l.Matchers {
+		if m.Name == name {
+			out = append(out, m.String())
+		}
+	}
+	return out
+}
+
+// propose lifts if the size of the lifted leaf is known and low enough, and otherwise asks for it.
+func (t *Table) propose(tm *template, now int64) {
+	l := tm.first.Lift(tm.varying)
+	if tm.proposed != nil && tm.proposed.Key() == l.Key() {
+		tm.decide(t.forbids(l))
+		return
+	}
+	if !slices.ContainsFunc(l.Matchers, func(m *labels.Matcher) bool { return !m.Matches("") }) {
+		return // it would select every series
+	}
+	select {
+	case t.toMeasure <- tm:
+		tm.proposed, tm.askedAt = l, now
+	default: // the next variant asks again
+	}
+}
+
+func (tm *template) measured(size Size, ok, forbidden bool) {
+	tm.askedAt, tm.proposedSize = 0, size
+	if !ok {
+		tm.proposed = nil
+		return
+	}
+	tm.decide(forbidden)
+}
+
+// decide lifts once the variants seen so far cost half as much as the lifted leaf, since more of them tend to follow.
+func (tm *template) decide(forbidden bool) {
+	if !forbidden && (2*tm.separate >= tm.proposedSize.cost() || len(tm.variants) >= maxVariants) {
+		tm.lifted, tm.size, tm.separate = tm.proposed, tm.proposedSize, 0
+		clear(tm.variants)
+	}
+}
+
+func (tm *template) covers(l *leaf.Leaf) bool {
+	if tm.lifted == nil {
+		return false
+	}
+	_, ok := tm.lifted.Serves(l)
+	return ok
+}
+
+func (tm *template) holdsBack(now int64) bool { return tm.askedAt != 0 && now-tm.askedAt < holdBack }

@@ -1,0 +1,62 @@
+package demand
+
+import "hash/maphash"
+
+const (
+	seenBuckets = 1 << 20
+	seenWays    = 4
+	// A slot is forgotten once it has gone unused for seenLife ticks, which is a little over five minutes.
+	seenTick = 30 * second
+	seenLife = 11
+)
+
+// seen counts recent requests per shape in 32 MiB, of which only the pages in use are resident. It holds about four
+// million shapes, which is five minutes of 10,000 new ones a second, and drops the least recent first.
+type seen struct {
+	seed  maphash.Seed
+	slots []seenSlot
+}
+
+type seenSlot struct {
+	tag   uint32
+	tick  uint16
+	count uint16
+}
+
+func newSeen() seen {
+	return seen{seed: maphash.MakeSeed(), slots: make([]seenSlot, seenBuckets*seenWays)}
+}
+
+// find returns the slot that key has or should take, and the value that it has as of now.
+func (s seen) find(key string, now int64) (*seenSlot, seenSlot) {
+	h, tick := maphash.String(s.seed, key), uint16(now/seenTick)
+	fresh := seenSlot{tag: uint32(h>>32) | 1, tick: tick}
+	bucket := s.slots[h%seenBuckets*seenWays:][:seenWays]
+	oldest := &bucket[0]
+	for i := range bucket {
+		slot := &bucket[i]
+		if slot.tag == fresh.tag {
+			if tick-slot.tick <= seenLife {
+				fresh.count = slot.count
+			}
+			return slot, fresh
+		}
+		if slot.tag == 0 || oldest.tag != 0 && tick-slot.tick > tick-oldest.tick {
+			oldest = slot
+		}
+	}
+	return oldest, fresh
+}
+
+// add counts one request and returns the count with it.
+func (s seen) add(key string, now int64) int {
+	slot, value := s.find(key, now)
+	value.count = max(value.count, value.count+1) // it stops at its largest value
+	*slot = value
+	return int(value.count)
+}
+
+func (s seen) count(key string, now int64) int {
+	_, value := s.find(key, now)
+	return int(value.count)
+}
