@@ -1,0 +1,143 @@
+package column
+
+import (
+	"cmp"
+	"math"
+	"slices"
+	"strconv"
+
+	"github.com/prometheus/prometheus/model/labels"
+	"github.com/prometheus/prometheus/promql"
+	"github.com/prometheus/prometheus/promql/parser"
+	"github.com/prometheus/prometheus/util/annotations"
+
+	"harborline.example/tidemark/internal/read/split"
+)
+
+func (ev *evaluator) call(n *parser.Call) (vector, bool) {
+	switch n.Func.Name {
+	case "histogram_quantile":
+		return ev.histogramQuantile(n)
+	case "vector":
+		v, ok := ev.scalar(n.Args[0])
+		return vector{{labels.EmptyLabels(), v}}, ok
+	}
+	if f := floatFunction(n); f != nil {
+		return ev.pointwise(n.Args[0], f)
+	}
+	return nil, false
+}
+
+// floatFunction returns what a call with constant parameters does to each value, or nil.
+func floatFunction(n *parser.Call) func(float64) float64 {
+	var p [3]float64
+	for i := 1; i < len(n.Args); i++ {
+		c, ok := split.Constant(n.Args[i])
+		if !ok || i >= len(p) {
+			return nil
+		}
+		p[i] = c
+	}
+	switch n.Func.Name {
+	case "abs":
+		return math.Abs
+	case "ceil":
+		return math.Ceil
+	case "floor":
+		return math.Floor
+	case "sqrt":
+		return math.Sqrt
+	case "clamp":
+		return clamp(p[1], p[2])
+	case "clamp_min":
+		return clamp(p[1], math.Inf(1))
+	case "clamp_max":
+		return clamp(math.Inf(-1), p[1])
+	case "round":
+		scale := 1.0
+		if len(n.Args) > 1 {
+			scale /= p[1]
+		}
+		return func(v float64) float64 { return math.Floor(v*scale+0.5) / scale }
+	}
+	return nil
+}
+
+func clamp(low, high float64) func(float64) float64 {
+	if high < low {
+		return nil
+	}
+	return func(v float64) float64 { return math.Max(low, math.Min(high, v)) }
+}
+
+func (ev *evaluator) pointwise(e parser.Expr, f func(float64) float64) (vector, bool) {
+	vec, ok := ev.vector(e)
+	if !ok {
+		return nil, false
+	}
+	for _, s := range vec {
+		for j, v := range s.v {
+			if has(v) {
+				s.v[j] = f(v)
+			}
+		}
+	}
+	return dropNames(vec)
+}
+
+type bucket struct {
+	bound  float64
+	counts []float64
+}
+
+func (ev *evaluator) histogramQuantile(n *parser.Call) (vector, bool) {
+	q, ok := split.Constant(n.Args[0])
+	if !ok || !(q >= 0 && q <= 1) {
+		return nil, false
+	}
+	vec, ok := ev.vector(n.Args[1])
+	if !ok {
+		return nil, false
+	}
+	// Unlike `without (le)`, this tells metrics apart.
+	histograms := &grouper{names: []string{labels.BucketLabel}, without: true, index: map[string]int{}}
+	var out vector
+	var buckets []bucket
+	for _, group := range histograms.add(vec).members {
+		buckets = buckets[:0]
+		for _, s := range group {
+			bound, err := strconv.ParseFloat(s.labels.Get(labels.BucketLabel), 64)
+			if err != nil || math.IsNaN(bound) {
+				return nil, false
+			}
+			buckets = append(buckets, bucket{bound, s.v})
+		}
+		slices.SortFunc(buckets, func(a, b bucket) int { return cmp.Compare(a.bound, b.bound) })
+		out = append(out, series{histograms.labels(group[0].labels), ev.quantiles(n, q, buckets)})
+	}
+	return dropNames(out)
+}
+
+// quantiles returns one histogram's quantile at each step, in its first bucket's column.
+func (ev *evaluator) quantiles(n *parser.Call, q float64, buckets []bucket) []float64 {
+	out := buckets[0].counts
+	now := make(promql.Buckets, 0, len(buckets))
+	for j := range out {
+		now = now[:0]
+		for _, b := range buckets {
+			if has(b.counts[j]) {
+				now = append(now, promql.Bucket{UpperBound: b.bound, Count: b.counts[j]})
+			}
+		}
+		if len(now) == 0 {
+			continue
+		}
+		v, forced, _, low, high, diff := promql.BucketQuantile(q, now)
+		if out[j] = v; forced {
+			t := ev.grid.At(j)
+			ev.out.Notes.Add(annotations.NewHistogramQuantileForcedMonotonicityInfo("", n.Args[1].PositionRange(), t, low, high, diff))
+			ev.out.NotesFrom = min(ev.out.NotesFrom, t)
+		}
+	}
+	return out
+}

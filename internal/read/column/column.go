@@ -1,0 +1,253 @@
+// Package column evaluates the commonest expressions above the leaves a whole series at a time, where Prometheus'
+// engine goes a step at a time and matches labels anew at each.
+//
+// It is only a fast path. Whatever it does not know, and whatever might be an error, it declines, and the caller runs
+// the engine. When it does answer, values, labels and annotations are the engine's, up to summation order.
+package column
+
+import (
+	"math"
+	"slices"
+
+	"github.com/prometheus/prometheus/model/labels"
+	"github.com/prometheus/prometheus/model/value"
+	"github.com/prometheus/prometheus/promql"
+	"github.com/prometheus/prometheus/promql/parser"
+	"github.com/prometheus/prometheus/schema"
+	"github.com/prometheus/prometheus/util/annotations"
+
+	"harborline.example/tidemark/internal/read/leaf"
+	"harborline.example/tidemark/internal/read/split"
+)
+
+// maxCells bounds the memory of one evaluation. Columns are dense, so brief series cost more here than in the engine.
+const maxCells = 32 << 20
+
+// Result is the value of a vector expression on a grid.
+type Result struct {
+	Matrix promql.Matrix // in the engine's order for an instant, where it promises one
+	Notes  annotations.Annotations
+	// NotesFrom is the first step that drew a note, or MaxInt64.
+	NotesFrom int64
+}
+
+// A series has one value per step. The stale marker, which no expression yields, stands for none.
+type series struct {
+	labels labels.Labels
+	v      []float64
+}
+
+type vector []series
+
+func none() float64      { return math.Float64frombits(value.StaleNaN) }
+func has(v float64) bool { return !value.IsStaleNaN(v) }
+
+type evaluator struct {
+	q      *split.Query
+	grid   leaf.Grid
+	leaves []promql.Matrix
+	cells  int
+	out    Result
+}
+
+// Eval evaluates q.Above on grid, given the results of q.Parts, which it does not modify. It returns false to decline.
+func Eval(q *split.Query, grid leaf.Grid, leaves []promql.Matrix) (Result, bool) {
+	if q.Above.Type() != parser.ValueTypeVector {
+		return Result{}, false
+	}
+	ev := evaluator{q: q, grid: grid, leaves: leaves, out: Result{NotesFrom: math.MaxInt64}}
+	vec, ok := ev.vector(q.Above)
+	if !ok {
+		return Result{}, false
+	}
+	ev.out.Matrix = ev.matrix(vec)
+	return ev.out, true
+}
+
+// vector returns e's series, which the caller may modify. No two have the same labels.
+func (ev *evaluator) vector(e parser.Expr) (vector, bool) {
+	switch n := e.(type) {
+	case *parser.VectorSelector:
+		if i, ok := ev.q.PartOf(n); ok {
+			return ev.load(ev.leaves[i])
+		}
+	case *parser.ParenExpr:
+		return ev.vector(n.Expr)
+	case *parser.StepInvariantExpr:
+		if !ev.q.Pinned { // Then it has no leaves, like vector(0), and is the same at every step anyway.
+			return ev.vector(n.Expr)
+		}
+	case *parser.UnaryExpr:
+		if n.Op == parser.SUB {
+			return ev.pointwise(n.Expr, func(v float64) float64 { return -v })
+		}
+	case *parser.BinaryExpr:
+		return ev.binary(n)
+	case *parser.AggregateExpr:
+		return ev.aggregate(n)
+	case *parser.Call:
+		return ev.call(n)
+	}
+	return nil, false
+}
+
+func (ev *evaluator) filled(v float64) []float64 {
+	ev.cells += ev.grid.N
+	return slices.Repeat([]float64{v}, ev.grid.N)
+}
+
+func (ev *evaluator) load(m promql.Matrix) (vector, bool) {
+	n := ev.grid.N
+	if ev.cells += len(m) * n; ev.cells > maxCells {
+		return nil, false
+	}
+	cells := make([]float64, len(m)*n)
+	vec := make(vector, len(m))
+	for i, s := range m {
+		if len(s.Histograms) > 0 {
+			return nil, false
+		}
+		v, points, t := cells[i*n:(i+1)*n], s.Floats, ev.grid.Start
+		for j := range v {
+			if len(points) > 0 && points[0].T == t {
+				v[j], points = points[0].F, points[1:]
+			} else {
+				v[j] = none()
+			}
+			t += ev.grid.Step
+		}
+		vec[i] = series{s.Metric, v}
+	}
+	return vec, true
+}
+
+func (ev *evaluator) matrix(vec vector) promql.Matrix {
+	count := 0
+	for _, s := range vec {
+		for _, v := range s.v {
+			if has(v) {
+				count++
+			}
+		}
+	}
+	points := make([]promql.FPoint, 0, count)
+	m := make(promql.Matrix, 0, len(vec))
+	for _, s := range vec {
+		from := len(points)
+		for j, v := range s.v {
+			if has(v) {
+				points = append(points, promql.FPoint{T: ev.grid.At(j), F: v})
+			}
+		}
+		if len(points) > from {
+			m = append(m, promql.Series{Metric: s.labels, Floats: slices.Clip(points[from:])})
+		}
+	}
+	return m
+}
+
+// dropNames removes the metric names, and unites the series that this makes equal.
+func dropNames(vec vector) (vector, bool) {
+	changed := false
+	for i, s := range vec {
+		vec[i].labels = s.labels.DropReserved(schema.IsMetadataLabel)
+		changed = changed || !labels.Equal(vec[i].labels, s.labels)
+	}
+	if !changed {
+		return vec, true
+	}
+	return unite(vec)
+}
+
+// unite merges series that have equal labels. It declines if two of them share a step.
+func unite(vec vector) (vector, bool) {
+	if len(vec) < 2 {
+		return vec, true
+	}
+	index := make(map[uint64]int, len(vec))
+	out := vec[:0]
+	for _, s := range vec {
+		hash := s.labels.Hash()
+		i, seen := index[hash]
+		if !seen {
+			index[hash] = len(out)
+			out = append(out, s)
+		} else if !labels.Equal(out[i].labels, s.labels) || !overlay(out[i].v, s.v) {
+			return nil, false
+		}
+	}
+	return out, true
+}
+
+// overlay copies src's values into dst, and reports whether dst had none at those steps.
+func overlay(dst, src []float64) bool {
+	for j, v := range src {
+		if has(v) {
+			if has(dst[j]) {
+				return false
+			}
+			dst[j] = v
+		}
+	}
+	return true
+}
+
+// A grouper sorts series by some of their labels.
+type grouper struct {
+	names   []string
+	without bool
+	index   map[string]int
+	members []vector // by group, in the order of first appearance
+	buf     []byte
+}
+
+// newGrouper groups as by or without do, or as on and ignoring.
+func newGrouper(names []string, without bool) *grouper {
+	names = slices.Clone(names)
+	if without {
+		names = append(names, schemaLabels()...)
+	}
+	slices.Sort(names)
+	return &grouper{names: names, without: without, index: map[string]int{}}
+}
+
+func schemaLabels() []string { return []string{"__name__", "__type__", "__unit__"} }
+
+func (g *grouper) key(ls labels.Labels) []byte {
+	if g.without {
+		g.buf = ls.BytesWithoutLabels(g.buf, g.names...)
+	} else {
+		g.buf = ls.BytesWithLabels(g.buf, g.names...)
+	}
+	return g.buf
+}
+
+func (g *grouper) add(vec vector) *grouper {
+	for _, s := range vec {
+		key := g.key(s.labels)
+		i, ok := g.index[string(key)]
+		if !ok {
+			i = len(g.members)
+			g.index[string(key)] = i
+			g.members = append(g.members, nil)
+		}
+		g.members[i] = append(g.members[i], s)
+	}
+	return g
+}
+
+// find returns the members of the group that ls would join.
+func (g *grouper) find(ls labels.Labels) vector {
+	if i, ok := g.index[string(g.key(ls))]; ok {
+		return g.members[i]
+	}
+	return nil
+}
+
+// labels returns the labels that the members of ls's group share.
+func (g *grouper) labels(ls labels.Labels) labels.Labels {
+	if g.without {
+		return labels.NewBuilder(ls).Del(g.names...).Labels()
+	}
+	return labels.NewBuilder(ls).Keep(g.names...).Labels()
+}
