@@ -1,0 +1,122 @@
+package shardapi
+
+import (
+	"encoding/binary"
+
+	"harborline.example/tidemark/internal/cluster"
+	"harborline.example/tidemark/internal/fault"
+	"harborline.example/tidemark/internal/plan"
+	"harborline.example/tidemark/internal/read/leaf"
+	"harborline.example/tidemark/internal/wire"
+)
+
+// Request carries all the leaves that a gateway wants from one node.
+type Request struct {
+	Class Class
+	Reads []Read
+}
+
+// Read asks for one leaf over some shards.
+type Read struct {
+	Leaf    *leaf.Leaf
+	Grid    leaf.Grid // the steps to return; N may be 0
+	Summary plan.ID   // the summary to read, or 0 for the exact path
+	Cover   leaf.Grid // the whole range that the summary must cover, besides Grid
+	Shards  []Ask
+}
+
+// Ask names a shard, and the position at which the asker last read it (zero if never).
+type Ask struct {
+	ID    cluster.ShardID
+	Since cluster.Position
+}
+
+// Response answers a Request.
+type Response struct {
+	PlanVersion uint64   // applied on the node before any of the reads began
+	Answers     []Answer // in the request's order
+}
+
+// Answer answers one Read.
+type Answer struct {
+	// Err is why this read failed as a whole: it was shed, passed a limit or met an
+	// error in evaluation. It keeps its fault kind. If set, the other fields are empty.
+	Err    error
+	Shards []Attest // in the read's order
+	// Table is the encoded partial.Table for the read's Leaf and Grid, merged over
+	// exactly the shards whose status is OK. It is empty if they have no series.
+	Table []byte
+	// Series and Samples count the raw series and samples that were read.
+	Series, Samples int64
+}
+
+// Append encodes the request onto b.
+func (r *Request) Append(b []byte) []byte {
+	b = binary.AppendUvarint(append(b, version, byte(r.Class)), uint64(len(r.Reads)))
+	for i := range r.Reads {
+		rd := &r.Reads[i]
+		b = rd.Cover.Append(rd.Grid.Append(rd.Leaf.Append(b)))
+		b = binary.AppendUvarint(b, uint64(rd.Summary))
+		b = binary.AppendUvarint(b, uint64(len(rd.Shards)))
+		for _, a := range rd.Shards {
+			b = appendPosition(binary.AppendUvarint(b, uint64(a.ID)), a.Since)
+		}
+	}
+	return b
+}
+
+// Decode replaces r with the request in b.
+func (r *Request) Decode(b []byte) error { return r.DecodeWith(b, leaf.Decode) }
+
+// DecodeWith is Decode with leafOf in the place of leaf.Decode, so that a node
+// need not compile the same matchers for every request.
+func (r *Request) DecodeWith(b []byte, leafOf func(key []byte) (*leaf.Leaf, error)) error {
+	d := newDecoder(b)
+	*r = Request{Class: enum(d, Displaced), Reads: list(d, func() Read { return d.read(leafOf) })}
+	return d.finish("read request")
+}
+
+// Append encodes the response onto b.
+func (r *Response) Append(b []byte) []byte {
+	b = binary.AppendUvarint(append(b, version), r.PlanVersion)
+	b = binary.AppendUvarint(b, uint64(len(r.Answers)))
+	for i := range r.Answers {
+		a := &r.Answers[i]
+		b = wire.AppendBool(b, a.Err != nil)
+		if a.Err != nil {
+			b = wire.AppendString(append(b, byte(fault.KindOf(a.Err))), a.Err.Error())
+			continue
+		}
+		b = wire.AppendBytes(appendAttests(b, a.Shards), a.Table)
+		b = binary.AppendVarint(binary.AppendVarint(b, a.Series), a.Samples)
+	}
+	return b
+}
+
+// Decode replaces r with the response in b.
+func (r *Response) Decode(b []byte) error {
+	d := newDecoder(b)
+	*r = Response{PlanVersion: d.Uvarint(), Answers: list(d, d.answer)}
+	return d.finish("read response")
+}
+
+func (d decoder) read(leafOf func([]byte) (*leaf.Leaf, error)) Read {
+	l, err := leafOf(d.Bytes())
+	if err != nil {
+		d.Failf("leaf: %v", err)
+	}
+	return Read{
+		Leaf:    l,
+		Grid:    leaf.ReadGrid(d.Reader),
+		Cover:   leaf.ReadGrid(d.Reader),
+		Summary: plan.ID(d.Uvarint()),
+		Shards:  list(d, func() Ask { return Ask{ID: d.shard(), Since: d.position()} }),
+	}
+}
+
+func (d decoder) answer() Answer {
+	if d.Bool() {
+		return Answer{Err: fault.New(fault.Kind(d.Byte()), "%s", d.String())}
+	}
+	return Answer{Shards: d.attests(), Table: d.Bytes(), Series: d.Varint(), Samples: d.Varint()}
+}

@@ -1,0 +1,133 @@
+package shardapi
+
+import (
+	"encoding/binary"
+
+	"github.com/prometheus/prometheus/model/histogram"
+	"github.com/prometheus/prometheus/model/labels"
+	"github.com/prometheus/prometheus/prompb"
+
+	"harborline.example/tidemark/internal/cluster"
+	"harborline.example/tidemark/internal/wire"
+)
+
+// SamplesRequest asks for the raw samples in [Start, End] of the series that match.
+type SamplesRequest struct {
+	Class      Class
+	Matchers   []*labels.Matcher
+	Start, End int64
+	Shards     []cluster.ShardID
+}
+
+// SamplesResponse holds the series of the shards whose status is OK, in no
+// particular order. Series with no sample in the range are left out.
+type SamplesResponse struct {
+	PlanVersion uint64
+	Shards      []Attest // in the request's order
+	Series      []Series
+}
+
+// Series is one series' samples in time order, stale markers included.
+type Series struct {
+	Labels labels.Labels
+	T      []int64
+	V      []float64
+	H      []*histogram.FloatHistogram // empty, or parallel to T with nil for floats
+}
+
+// Append encodes the request onto b.
+func (r *SamplesRequest) Append(b []byte) []byte {
+	b = append(b, version, byte(r.Class))
+	b = wire.AppendMatchers(b, r.Matchers)
+	b = binary.AppendVarint(binary.AppendVarint(b, r.Start), r.End)
+	return appendShards(b, r.Shards)
+}
+
+// Decode replaces r with the request in b.
+func (r *SamplesRequest) Decode(b []byte) error {
+	d := newDecoder(b)
+	*r = SamplesRequest{
+		Class:    enum(d, Displaced),
+		Matchers: d.Matchers(),
+		Start:    d.Varint(),
+		End:      d.Varint(),
+		Shards:   list(d, d.shard),
+	}
+	return d.finish("samples request")
+}
+
+// Append encodes the response onto b.
+func (r *SamplesResponse) Append(b []byte) []byte {
+	b = binary.AppendUvarint(append(b, version), r.PlanVersion)
+	b = appendAttests(b, r.Shards)
+	b = binary.AppendUvarint(b, uint64(len(r.Series)))
+	for i := range r.Series {
+		b = r.Series[i].append(b)
+	}
+	return b
+}
+
+// Decode replaces r with the response in b.
+func (r *SamplesResponse) Decode(b []byte) error {
+	d := newDecoder(b)
+	*r = SamplesResponse{PlanVersion: d.Uvarint(), Shards: d.attests(), Series: list(d, d.series)}
+	return d.finish("samples response")
+}
+
+func (s *Series) append(b []byte) []byte {
+	b = wire.AppendLabels(b, s.Labels)
+	b = binary.AppendUvarint(b, uint64(len(s.T)))
+	b = wire.AppendBool(b, len(s.H) > 0)
+	var prev int64
+	for i, t := range s.T {
+		b = binary.AppendVarint(b, t-prev)
+		prev = t
+		if len(s.H) > 0 {
+			b = wire.AppendBool(b, s.H[i] != nil)
+			if s.H[i] != nil {
+				b = appendHistogram(b, s.H[i])
+				continue
+			}
+		}
+		b = wire.AppendFloat(b, s.V[i])
+	}
+	return b
+}
+
+func appendHistogram(b []byte, h *histogram.FloatHistogram) []byte {
+	p := prompb.FromFloatHistogram(0, h)
+	enc, err := p.Marshal()
+	if err != nil {
+		panic(err) // the message has no field that can fail to encode
+	}
+	return wire.AppendBytes(b, enc)
+}
+
+func (d decoder) series() Series {
+	s := Series{Labels: d.Labels()}
+	n := d.Count()
+	s.T, s.V = make([]int64, n), make([]float64, n)
+	if d.Bool() {
+		s.H = make([]*histogram.FloatHistogram, n)
+	}
+	var t int64
+	for i := 0; i < n && d.Err() == nil; i++ {
+		t += d.Varint()
+		s.T[i] = t
+		if s.H != nil && d.Bool() {
+			s.H[i] = d.histogram()
+		} else {
+			s.V[i] = d.Float()
+		}
+	}
+	return s
+}
+
+func (d decoder) histogram() *histogram.FloatHistogram {
+	var p prompb.Histogram
+	if err := p.Unmarshal(d.Bytes()); err != nil {
+		d.Failf("histogram: %v", err)
+		return nil
+	}
+	return p.ToFloatHistogram()
+}

@@ -1,0 +1,173 @@
+// Package shardapi defines the read messages between a gateway and a node.
+//
+// Every reply says, shard by shard, whether that shard is in the data, and the
+// data is merged over exactly the shards that are. A caller needs one OK per
+// shard, from any replica, before it may use the data.
+//
+// Decoders never panic, and allocate in proportion to their input. A decoded
+// Answer's Table aliases the input; everything else is copied.
+package shardapi
+
+import (
+	"encoding/binary"
+	"fmt"
+
+	"harborline.example/tidemark/internal/cluster"
+	"harborline.example/tidemark/internal/rpc"
+	"harborline.example/tidemark/internal/wire"
+)
+
+// The calls that a node answers.
+var (
+	// ReadMethod takes a Request and returns a Response.
+	ReadMethod = rpc.Method{Name: "read.leaves", Lane: rpc.Read}
+	// SamplesMethod takes a SamplesRequest and returns a SamplesResponse.
+	SamplesMethod = rpc.Method{Name: "read.samples", Lane: rpc.Read}
+	// LookupMethod takes a LookupRequest and returns a LookupResponse.
+	LookupMethod = rpc.Method{Name: "read.lookup", Lane: rpc.Read}
+)
+
+// version is the first byte of every message.
+const version = 1
+
+// Class says what an overloaded node may do with a read on the exact path.
+type Class uint8
+
+const (
+	// FirstTime is a query that has not missed lately, such as one typed during an incident.
+	FirstTime Class = iota
+	// Repeat is a query that keeps missing. It is shed first, because a summary is on its way.
+	Repeat
+	// Displaced is a query that a plan change sent to the exact path. It waits and is never shed.
+	Displaced
+)
+
+func (c Class) String() string {
+	return [...]string{"first_time", "repeat", "displaced"}[c]
+}
+
+// Status says whether a shard is in a reply's data, or why not.
+type Status uint8
+
+const (
+	// Unavailable means that this replica is not in sync or has no lease. It is
+	// the zero value, so that a shard is never counted by omission.
+	Unavailable Status = iota
+	// OK means that the shard is in the data.
+	OK
+	// NoSummary means that this replica does not hold the summary for the shard.
+	NoSummary
+	// NotCovered means that it holds the summary, but not for the whole range.
+	NotCovered
+)
+
+func (s Status) String() string {
+	return [...]string{"unavailable", "ok", "no summary", "not covered"}[s]
+}
+
+// Attest is one shard's statement about a read.
+type Attest struct {
+	ID     cluster.ShardID
+	Status Status
+	// Position was taken before the read: the data reflects at least this much of the log.
+	Position cluster.Position
+	// Oldest is no later than the oldest sample of the leaf's metric written after
+	// Ask.Since. It is MaxInt64 if there is none, and MinInt64 if Since is unknown.
+	Oldest int64
+	// Floor is the shard's retention floor.
+	Floor int64
+	// From and To are the summary's coverage, both inclusive: the evaluation times
+	// that it answers on this replica. From > To if there are none. They are set
+	// for a summary read whose status is OK or NotCovered.
+	From, To int64
+}
+
+func appendAttests(b []byte, as []Attest) []byte {
+	b = binary.AppendUvarint(b, uint64(len(as)))
+	var prev Attest // the times of neighbouring shards are mostly equal, so deltas are one byte
+	for _, a := range as {
+		b = binary.AppendUvarint(b, uint64(a.ID))
+		b = append(b, byte(a.Status))
+		b = appendPosition(b, a.Position)
+		b = binary.AppendVarint(b, a.Oldest-prev.Oldest)
+		b = binary.AppendVarint(b, a.Floor-prev.Floor)
+		b = binary.AppendVarint(b, a.From-prev.From)
+		b = binary.AppendVarint(b, a.To-prev.To)
+		prev = a
+	}
+	return b
+}
+
+func appendPosition(b []byte, p cluster.Position) []byte {
+	return binary.AppendUvarint(binary.AppendUvarint(b, uint64(p.Epoch)), p.Index)
+}
+
+func appendShards(b []byte, ids []cluster.ShardID) []byte {
+	b = binary.AppendUvarint(b, uint64(len(ids)))
+	for _, id := range ids {
+		b = binary.AppendUvarint(b, uint64(id))
+	}
+	return b
+}
+
+// decoder adds this package's parts to a wire.Reader.
+type decoder struct{ *wire.Reader }
+
+func newDecoder(b []byte) decoder {
+	d := decoder{wire.NewReader(b)}
+	d.Version(version)
+	return d
+}
+
+func (d decoder) finish(what string) error {
+	if err := d.Done(); err != nil {
+		return fmt.Errorf("decode %s: %w", what, err)
+	}
+	return nil
+}
+
+// list reads a count and that many items. It grows with the items that are
+// really there, so a false count costs nothing.
+func list[T any](d decoder, item func() T) []T {
+	n := d.Count()
+	if n == 0 {
+		return nil
+	}
+	out := make([]T, 0, min(n, 64))
+	for ; n > 0 && d.Err() == nil; n-- {
+		out = append(out, item())
+	}
+	return out
+}
+
+// enum reads a byte that must not be above last.
+func enum[T ~uint8](d decoder, last T) T {
+	v := d.Byte()
+	if T(v) > last {
+		d.Failf("unknown %T %d", last, v)
+		return 0
+	}
+	return T(v)
+}
+
+func (d decoder) shard() cluster.ShardID { return cluster.ShardID(d.Uvarint()) }
+
+func (d decoder) position() cluster.Position {
+	return cluster.Position{Epoch: uint32(d.Uvarint()), Index: d.Uvarint()}
+}
+
+func (d decoder) attests() []Attest {
+	var a Attest
+	return list(d, func() Attest {
+		a = Attest{
+			ID:       d.shard(),
+			Status:   enum(d, NotCovered),
+			Position: d.position(),
+			Oldest:   a.Oldest + d.Varint(),
+			Floor:    a.Floor + d.Varint(),
+			From:     a.From + d.Varint(),
+			To:       a.To + d.Varint(),
+		}
+		return a
+	})
+}
