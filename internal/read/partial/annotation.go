@@ -1,0 +1,83 @@
+package partial
+
+import (
+	"fmt"
+	"strings"
+
+	"github.com/prometheus/prometheus/promql/parser"
+	"github.com/prometheus/prometheus/promql/parser/posrange"
+	"github.com/prometheus/prometheus/util/annotations"
+)
+
+// annotation is a warning or info of Prometheus that has travelled as text. It has the methods
+// through which Annotations.AsStrings adds a position.
+type annotation struct {
+	text    string
+	pos     posrange.PositionRange
+	located bool
+	query   string
+}
+
+func (a *annotation) Error() string {
+	if !a.located || a.query == "" {
+		return a.text
+	}
+	return fmt.Sprintf("%s (%s)", a.text, a.pos.StartPosInput(a.query, 0))
+}
+
+func (a *annotation) Unwrap() error {
+	if strings.HasPrefix(a.text, annotations.PromQLInfo.Error()) {
+		return annotations.PromQLInfo
+	}
+	return annotations.PromQLWarning
+}
+
+func (a *annotation) SetQuery(query string) { a.query = query }
+func (a *annotation) Merge(error) error     { return a }
+
+// Locate returns a copy of a Result's notes that point into the user's query, as Prometheus' do.
+// expr is the part of the parsed query that the leaf stands for.
+func Locate(notes annotations.Annotations, expr parser.Expr) annotations.Annotations {
+	var located annotations.Annotations
+	for text := range notes {
+		located.Add(&annotation{text: text, pos: culprit(text, expr).PositionRange(), located: true})
+	}
+	return located
+}
+
+// culprit returns the node of expr that Prometheus blames for an annotation.
+func culprit(text string, expr parser.Expr) parser.Node {
+	var found parser.Node
+	is := func(kind error) bool { return strings.HasPrefix(text, kind.Error()) }
+	parser.Inspect(expr, func(node parser.Node, _ []parser.Node) error {
+		switch n := node.(type) {
+		case *parser.AggregateExpr:
+			switch {
+			case is(annotations.InvalidQuantileWarning) && n.Op == parser.QUANTILE:
+				found = n.Param
+			case is(annotations.HistogramIgnoredInAggregationInfo) && (n.Op == parser.TOPK || n.Op == parser.BOTTOMK):
+				found = n
+			case strings.HasSuffix(text, " aggregation"), is(annotations.MixedExponentialCustomHistogramsWarning):
+				found = n.Expr
+			}
+		case *parser.BinaryExpr:
+			if is(annotations.IncompatibleTypesInBinOpInfo) && strings.Contains(text, `"`+n.Op.String()+`"`) {
+				found = n
+			}
+		case *parser.Call:
+			if is(annotations.InvalidQuantileWarning) && n.Func.Name == "quantile_over_time" {
+				found = n.Args[0]
+			}
+		case *parser.MatrixSelector:
+			// An aggregation over a window has no metric name to give.
+			if found == nil || is(annotations.MixedExponentialCustomHistogramsWarning) && !strings.HasSuffix(text, `""`) {
+				found = n
+			}
+		}
+		return nil
+	})
+	if found == nil {
+		return expr
+	}
+	return found
+}

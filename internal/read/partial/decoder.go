@@ -1,0 +1,136 @@
+package partial
+
+import (
+	"encoding/binary"
+	"math/bits"
+	"slices"
+	"unsafe"
+
+	"github.com/prometheus/prometheus/model/labels"
+)
+
+// decoder reads packed groups. Unlike wire.Reader it bounds each number as it reads it, and lends
+// its input without copying. After a failure it has no input left, and returns zeros.
+type decoder struct {
+	b      []byte
+	failed bool
+
+	series []rankedSeries // the group's dictionary
+}
+
+// rankedSeries is decoded when first used, since most reads touch few steps of a group.
+type rankedSeries struct {
+	encoded []byte
+	labels  labels.Labels
+}
+
+// maxCount bounds counts of series.
+const maxCount = 1 << 40
+
+func (d *decoder) fail() { d.b, d.failed = nil, true }
+
+func (d *decoder) take(n int) []byte {
+	if n > len(d.b) {
+		d.fail()
+		return nil
+	}
+	p := d.b[:n]
+	d.b = d.b[n:]
+	return p
+}
+
+func (d *decoder) byte() byte {
+	for _, b := range d.take(1) {
+		return b
+	}
+	return 0
+}
+
+func (d *decoder) uvarint() uint64 {
+	v, n := binary.Uvarint(d.b)
+	if n <= 0 {
+		d.fail()
+		return 0
+	}
+	d.b = d.b[n:]
+	return v
+}
+
+func (d *decoder) varint() int64 {
+	v := d.uvarint()
+	return int64(v>>1) ^ -int64(v&1)
+}
+
+// upTo reads a number in [0, limit].
+func (d *decoder) upTo(limit int) int {
+	v := d.uvarint()
+	if limit < 0 || v > uint64(limit) {
+		d.fail()
+		return 0
+	}
+	return int(v)
+}
+
+// count reads the length of a list whose items take at least a byte each.
+func (d *decoder) count() int { return d.upTo(len(d.b)) }
+
+func (d *decoder) bytes() []byte { return d.take(d.count()) }
+
+// appendWord writes the bits of a float so that its trailing zeros cost nothing.
+func appendWord(b []byte, w uint64) []byte { return binary.AppendUvarint(b, bits.ReverseBytes64(w)) }
+
+func (d *decoder) word() uint64 { return bits.ReverseBytes64(d.uvarint()) }
+
+// prefixLength turns b[start:] into a byte string with its length in front.
+func prefixLength(b []byte, start int) []byte {
+	var buf [binary.MaxVarintLen64]byte
+	return slices.Insert(b, start, binary.AppendUvarint(buf[:0], uint64(len(b)-start))...)
+}
+
+func appendLabels(b []byte, lset labels.Labels) []byte {
+	start := len(b)
+	lset.Range(func(l labels.Label) {
+		b = append(binary.AppendUvarint(b, uint64(len(l.Name))), l.Name...)
+		b = append(binary.AppendUvarint(b, uint64(len(l.Value))), l.Value...)
+	})
+	return prefixLength(b, start)
+}
+
+// maxLabelBytes is the longest name or value that Prometheus' labels can hold.
+const maxLabelBytes = 1<<24 - 1
+
+// readLabels fills sb with names and values that point into encoded, and reports success.
+func readLabels(sb *labels.ScratchBuilder, encoded []byte) bool {
+	sb.Reset()
+	d := decoder{b: encoded}
+	for last := ""; len(d.b) > 0; {
+		name, value := d.borrowString(), d.borrowString()
+		if name <= last {
+			return false
+		}
+		sb.Add(name, value)
+		last = name
+	}
+	return !d.failed
+}
+
+func (d *decoder) borrowString() string {
+	p := d.take(d.upTo(maxLabelBytes))
+	return unsafe.String(unsafe.SliceData(p), len(p))
+}
+
+func (d *decoder) seriesByNumber() labels.Labels {
+	i := d.upTo(len(d.series) - 1)
+	if d.failed {
+		return labels.EmptyLabels()
+	}
+	s := &d.series[i]
+	if s.encoded != nil {
+		sb := labels.NewScratchBuilder(8)
+		if !readLabels(&sb, s.encoded) {
+			d.fail()
+		}
+		s.encoded, s.labels = nil, sb.Labels()
+	}
+	return s.labels
+}

@@ -1,0 +1,254 @@
+package partial
+
+import (
+	"errors"
+	"fmt"
+	"math"
+	"slices"
+
+	"github.com/prometheus/prometheus/model/labels"
+	"github.com/prometheus/prometheus/promql"
+	"github.com/prometheus/prometheus/promql/parser/posrange"
+	"github.com/prometheus/prometheus/util/annotations"
+
+	"harborline.example/tidemark/internal/read/leaf"
+)
+
+var (
+	// ErrBound means that a sketch cannot answer within its bound. Take the exact path.
+	ErrBound = errors.New("a sketch cannot keep its error bound here")
+	// ErrSameLabelset is the evaluation error, in Prometheus' words, for two series that have a
+	// value at one step and the same labels once their names are dropped.
+	ErrSameLabelset = errors.New("vector cannot contain metrics with the same labelset")
+)
+
+// Result is a finished table. It shares no mutable memory with the table.
+type Result struct {
+	// Matrix has the series with any value, ordered by labels. For topk and bottomk at an instant
+	// it is ordered by group, and then best first.
+	Matrix promql.Matrix
+	// Notes have Prometheus' texts. Locate gives them positions.
+	Notes annotations.Annotations
+	// ErrorBound is the relative error of a sketch, or 0 if the result is exact.
+	ErrorBound float64
+}
+
+// Finish computes the result, and leaves the table as it is.
+func (t *Table) Finish() (Result, error) {
+	f := finisher{leaf: t.leaf, grid: t.grid}
+	f.Matrix = make(promql.Matrix, 0, len(t.groups))
+	if err := f.checkParam(); err != nil {
+		return Result{}, err
+	}
+	order := make([]*group, len(t.groups))
+	for i := range order {
+		order[i] = &t.groups[i]
+	}
+	slices.SortFunc(order, func(a, b *group) int { return labels.Compare(a.labels, b.labels) })
+	for _, g := range order {
+		if err := f.group(t, g); err != nil {
+			return Result{}, err
+		}
+	}
+	if f.ErrorBound > 0 && !t.leaf.Sketch {
+		return Result{}, ErrBound
+	}
+	if f.ranked.Len() > 0 && t.grid.N > 1 {
+		slices.SortFunc(f.Matrix, func(a, b promql.Series) int { return labels.Compare(a.Metric, b.Metric) })
+	}
+	return f.Result, nil
+}
+
+type finisher struct {
+	Result
+	leaf *leaf.Leaf
+	grid leaf.Grid
+
+	ranked  Table // numbers the series of topk as Matrix does
+	entries []entry
+	values  []float64
+}
+
+func (f *finisher) annotate(text string) {
+	if _, ok := f.Notes[text]; !ok {
+		f.Notes.Add(&annotation{text: text})
+	}
+}
+
+func (f *finisher) checkParam() error {
+	switch p := f.leaf.Param; f.leaf.Op {
+	case leaf.Quantile:
+		if _, invalid := invalidQuantile(p); invalid {
+			f.annotate(annotations.NewInvalidQuantileWarning(p, posrange.PositionRange{}).Error())
+		}
+	case leaf.TopK, leaf.BottomK:
+		// Both texts are the engine's.
+		if math.IsNaN(p) {
+			return errors.New("Parameter value is NaN") //nolint:staticcheck // see above
+		}
+		if p >= math.Nextafter(math.MaxInt64, 0) {
+			return fmt.Errorf("Scalar value %v overflows int64", p) //nolint:staticcheck // see above
+		}
+	}
+	return nil
+}
+
+func (f *finisher) group(t *Table, g *group) error {
+	c := g.open
+	if g.packed != nil {
+		c = t.decodePacked(g, 0, t.grid.N)
+		defer c.release()
+	}
+	if c == nil {
+		return nil
+	}
+	if err := f.notes(c.notes); err != nil {
+		return err
+	}
+	var err error
+	s := promql.Series{Metric: g.labels}
+	switch f.leaf.Op {
+	case leaf.TopK, leaf.BottomK:
+		return f.rankings(c)
+	case leaf.Quantile:
+		s.Floats, err = f.quantiles(c)
+	case leaf.Distinct:
+		s.Floats = f.distinct(c.members)
+	default:
+		s.Floats = f.rows(c)
+		s.Histograms, err = f.histograms(c)
+	}
+	if len(s.Floats)+len(s.Histograms) > 0 {
+		f.Matrix = append(f.Matrix, s)
+	}
+	return err
+}
+
+func (f *finisher) notes(ns notes) error {
+	for _, n := range ns {
+		switch n.text {
+		case noteCollision:
+			return ErrSameLabelset
+		case noteIgnored:
+			if op := f.leaf.Op; op != leaf.TopK && op != leaf.BottomK || f.leaf.Param >= 1 {
+				f.annotate(annotations.NewHistogramIgnoredInAggregationInfo(op.String(), posrange.PositionRange{}).Error())
+			}
+		default:
+			f.annotate(n.text)
+		}
+	}
+	return nil
+}
+
+func (f *finisher) rows(c *cells) []promql.FPoint {
+	op := rowOpOf(f.leaf.Op)
+	lo, hi := trim(c.rows.v, op.width)
+	if lo == hi {
+		return nil
+	}
+	points := make([]promql.FPoint, 0, hi-lo)
+	for i := lo; i < hi; i++ {
+		row, step := c.rows.v[i*op.width:][:op.width], c.rows.lo+i
+		if !IsAbsent(row[0]) && (len(c.objects.v) == 0 || c.histogramAt(step) == nil) {
+			points = append(points, promql.FPoint{T: f.grid.At(step), F: op.value(row)})
+		}
+	}
+	return points
+}
+
+func (f *finisher) histograms(c *cells) (points []promql.HPoint, err error) {
+	var nowhere posrange.PositionRange
+	for i, obj := range c.objects.v {
+		if obj == nil {
+			continue
+		}
+		s, step := obj.(*histogramSum), c.objects.lo+i
+		if s.flags&malformed != 0 {
+			return nil, errors.New("cannot add a native histogram whose buckets are malformed")
+		}
+		if s.flags&reconciled != 0 {
+			f.annotate(annotations.NewMismatchedCustomBucketsHistogramsInfo(nowhere, annotations.HistogramAgg).Error())
+		}
+		if s.flags&incompatible != 0 {
+			f.annotate(annotations.NewMixedExponentialCustomHistogramsWarning(f.metricName(), nowhere).Error())
+		}
+		mixed := c.rowAt(step, rowWidth(f.leaf.Op)) != nil
+		if mixed {
+			f.annotate(annotations.NewMixedFloatsHistogramsAggWarning(nowhere).Error())
+		}
+		if mixed || s.flags&incompatible != 0 {
+			continue
+		}
+		if s.flags&sawReset != 0 && s.flags&sawNoReset != 0 {
+			f.annotate(annotations.NewHistogramCounterResetCollisionWarning(nowhere, annotations.HistogramAgg).Error())
+		}
+		h, err := s.value(f.leaf.Op)
+		if err != nil {
+			return nil, fmt.Errorf("summing native histograms: %w", err)
+		}
+		points = append(points, promql.HPoint{T: f.grid.At(step), H: h})
+	}
+	return points, nil
+}
+
+// metricName is the name that the aggregation's input series have.
+func (f *finisher) metricName() string {
+	if f.leaf.DropName {
+		return ""
+	}
+	return f.leaf.Metric()
+}
+
+func (f *finisher) quantiles(c *cells) (points []promql.FPoint, err error) {
+	for i, obj := range c.objects.v {
+		if obj == nil {
+			continue
+		}
+		v, bound, err := obj.(*distribution).quantile(f.leaf.Param, &f.values)
+		if err != nil {
+			return nil, err
+		}
+		f.ErrorBound = max(f.ErrorBound, bound)
+		points = append(points, promql.FPoint{T: f.grid.At(c.objects.lo + i), F: v})
+	}
+	return points, nil
+}
+
+func (f *finisher) rankings(c *cells) error {
+	for i, obj := range c.objects.v {
+		if obj == nil {
+			continue
+		}
+		at := f.grid.At(c.objects.lo + i)
+		f.entries = obj.(*ranking).bestFirst(f.leaf.Op, f.entries)
+		for _, e := range f.entries {
+			n := f.ranked.Group(e.series)
+			if n == len(f.Matrix) {
+				f.Matrix = append(f.Matrix, promql.Series{Metric: e.series})
+			}
+			s := &f.Matrix[n]
+			if len(s.Floats) > 0 && s.Floats[len(s.Floats)-1].T == at {
+				return ErrSameLabelset
+			}
+			s.Floats = append(s.Floats, promql.FPoint{T: at, F: e.v})
+		}
+	}
+	return nil
+}
+
+func (f *finisher) distinct(m *members) (points []promql.FPoint) {
+	if m.empty() {
+		return nil
+	}
+	if m.sketched {
+		f.ErrorBound = DistinctBound
+	}
+	for i, block := range m.blocks.v {
+		for j, n := range m.counts(block) {
+			if n > 0 {
+				points = append(points, promql.FPoint{T: f.grid.At((m.blocks.lo+i)*blockSteps + j), F: n})
+			}
+		}
+	}
+	return points
+}

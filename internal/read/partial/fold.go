@@ -1,0 +1,156 @@
+package partial
+
+import (
+	"fmt"
+
+	"github.com/prometheus/prometheus/model/labels"
+
+	"harborline.example/tidemark/internal/read/leaf"
+)
+
+// Add folds one series into a group, at the times that both grids share. series matters only if
+// NeedsSeries, and may be the stored labels or the leaf's SeriesLabels of them.
+func (t *Table) Add(group int, series labels.Labels, s *Steps) {
+	o := align(t.grid, s.Grid)
+	if o.n == 0 || s.Empty() {
+		return
+	}
+	c := t.open(group)
+	c.notes.fold(o, s.notes)
+	if len(s.H) == 0 {
+		c.addFloats(t.leaf, o, series, span[float64]{v: s.V})
+		return
+	}
+	floats := scratchCells.Get().(*cells)
+	floats.rows = span[float64]{v: append(floats.rows.v, s.V...)}
+	for i, h := range s.H {
+		if h != nil {
+			floats.rows.v[i] = Absent()
+			c.addHistogram(t.leaf, o.clip(i, i+1), series, h)
+		}
+	}
+	c.addFloats(t.leaf, o, series, floats.rows)
+	floats.release()
+}
+
+func (c *cells) addFloats(l *leaf.Leaf, o overlap, series labels.Labels, v span[float64]) {
+	switch l.Op {
+	case leaf.Quantile:
+		c.addToDistributions(l, o, v)
+	case leaf.TopK, leaf.BottomK:
+		c.addToRankings(l, o, series, v)
+	case leaf.Distinct:
+		c.addMember(l, o, series, v)
+	case leaf.None:
+		c.noteCollisions(o, v)
+		fallthrough
+	default:
+		op := rowOpOf(l.Op)
+		c.combine(op.width, o, v, 1, op.add)
+	}
+}
+
+// Fold merges group from of src into a group of t, at the times that both grids share. src's
+// leaf must serve t's, and src must not be t. It leaves src as it is, packed or not.
+func (t *Table) Fold(group int, src *Table, from int) {
+	t.foldGroup(group, align(t.grid, src.grid), src, from)
+}
+
+// Merge folds in every group of o, whose leaf must serve t's with no filter.
+func (t *Table) Merge(o *Table) {
+	shared := align(t.grid, o.grid)
+	regroup := o.leaf != t.leaf && o.leaf.Key() != t.leaf.Key()
+	for i := range o.groups {
+		if shared.n == 0 || o.Empty(i) {
+			continue
+		}
+		lset := o.groups[i].labels
+		if regroup {
+			lset = t.leaf.GroupLabels(lset)
+		}
+		t.foldGroup(t.Group(lset), shared, o, i)
+	}
+}
+
+func (t *Table) foldGroup(group int, o overlap, src *Table, from int) {
+	switch g := &src.groups[from]; {
+	case o.n == 0:
+	case g.open != nil:
+		t.open(group).fold(t.leaf, o, source{g.open, src.leaf, g.labels})
+	case g.packed != nil:
+		lo, hi := o.srcRange()
+		c := src.decodePacked(g, lo, hi)
+		t.open(group).fold(t.leaf, o, source{c, src.leaf, g.labels})
+		c.release()
+	}
+}
+
+// source is a group that is being read.
+type source struct {
+	*cells
+	leaf   *leaf.Leaf
+	labels labels.Labels
+}
+
+func (c *cells) fold(l *leaf.Leaf, o overlap, src source) {
+	c.notes.fold(o, src.notes)
+	switch from := src.leaf.Op; {
+	case from == leaf.None:
+		c.addFloats(l, o, src.labels, src.rows)
+		src.eachObject(o, func(at overlap, obj object) {
+			c.addHistogram(l, at, src.labels, obj.(*histogramSum).sum)
+		})
+	case from == leaf.Distinct && l.Op == leaf.Distinct:
+		c.foldMembers(l, o, src)
+	case from == l.Op, isMoments(from) && isMoments(l.Op):
+		if op := rowOpOf(l.Op); op.width > 0 {
+			c.combine(op.width, o, src.rows, op.width, op.merge)
+		}
+		c.mergeObjects(l, o, src)
+	case from == leaf.Avg && l.Op == leaf.Sum:
+		c.combine(sumWidth, o, src.rows, avgWidth, mergeAvgIntoSum)
+		c.mergeObjects(l, o, src)
+	case from == leaf.Avg && l.Op == leaf.Count:
+		c.combine(1, o, src.rows, avgWidth, mergeAvgIntoCount)
+		src.eachObject(o, func(at overlap, obj object) {
+			c.combineOne(at, obj.(*histogramSum).n, mergeCount)
+		})
+	case l.Op == leaf.Group && (from == leaf.Count || from == leaf.Sum || from == leaf.Avg):
+		c.combine(1, o, src.rows, rowWidth(from), addGroup)
+		src.eachObject(o, func(at overlap, _ object) { c.combineOne(at, 1, addGroup) })
+	default:
+		panic(fmt.Sprintf("partial: %s does not serve %s", src.leaf, l))
+	}
+}
+
+func (c *cells) mergeObjects(l *leaf.Leaf, o overlap, src source) {
+	src.eachObject(o, func(at overlap, obj object) { c.objectAt(l.Op, at.dst).merge(l, obj) })
+}
+
+// eachObject calls f for each object at a shared time, with the overlap of that one time.
+func (c *cells) eachObject(o overlap, f func(at overlap, obj object)) {
+	if len(c.objects.v) == 0 {
+		return
+	}
+	o = o.clip(c.objects.lo, c.objects.hi(1))
+	for k := range o.n {
+		if obj := c.objects.v[o.srcAt(k)-c.objects.lo]; obj != nil {
+			f(overlap{dst: o.dstAt(k), dstStride: 1, src: o.srcAt(k), srcStride: 1, n: 1}, obj)
+		}
+	}
+}
+
+// eachValue calls f for each value of v at a shared time, with its step in the destination.
+func eachValue(o overlap, v span[float64], f func(step int, x float64)) {
+	o = o.clip(v.lo, v.hi(1))
+	for k := range o.n {
+		if x := v.v[o.srcAt(k)-v.lo]; !IsAbsent(x) {
+			f(o.dstAt(k), x)
+		}
+	}
+}
+
+// combineOne is combine for one number at one time, and rows that are one wide.
+func (c *cells) combineOne(at overlap, x float64, f func(rows, src []float64)) {
+	c.combine(1, at, span[float64]{at.src, []float64{x}}, 1, f)
+}

@@ -1,0 +1,237 @@
+package partial
+
+import (
+	"encoding/binary"
+	"math"
+	"slices"
+	"strings"
+
+	"harborline.example/tidemark/internal/read/leaf"
+)
+
+// The first byte of a packed group says which parts follow, in this order.
+const (
+	partNotes = 1 << iota
+	partRows
+	partGaps // the rows have a bitmap of presence
+	partObjects
+	partMembers
+	partSketched // the members are a sketch
+)
+
+// Pack compresses the table in place. A packed group is read as it is, and unpacked when written.
+func (t *Table) Pack() {
+	var buf []byte
+	for i := range t.groups {
+		g := &t.groups[i]
+		if g.open == nil {
+			continue
+		}
+		if !t.Empty(i) {
+			if len(g.open.notes) > 0 {
+				t.ensureExtra().texts = g.open.notes.listTexts(t.texts())
+			}
+			buf = g.open.append(buf[:0], t.leaf, t.texts())
+			g.packed = slices.Clone(buf)
+		}
+		g.open = nil
+	}
+	if cap(t.groups) > len(t.groups)+len(t.groups)/8 {
+		t.groups = slices.Clone(t.groups)
+	}
+}
+
+// decodePacked returns scratch cells with at least the steps in [lo, hi) of one of t's groups.
+func (t *Table) decodePacked(g *group, lo, hi int) *cells {
+	c := scratchCells.Get().(*cells)
+	if !c.read(g.packed, t.leaf.Op, t.texts(), t.grid.N, lo, hi) {
+		panic("partial: cannot read back a packed group of " + t.leaf.String())
+	}
+	return c
+}
+
+// append packs c. texts must hold those of its notes.
+func (c *cells) append(b []byte, l *leaf.Leaf, texts []string) []byte {
+	head := len(b)
+	b = append(b, 0)
+	if len(c.notes) > 0 {
+		b[head] |= partNotes
+		b = binary.AppendUvarint(b, uint64(len(c.notes)))
+		for _, n := range c.notes {
+			b = binary.AppendUvarint(b, uint64(slices.Index(texts, n.text)))
+			b = appendRange(b, n.lo, n.hi)
+		}
+	}
+	if len(c.rows.v) > 0 {
+		b = c.appendRows(b, head, l)
+	}
+	if c.hasObjects() {
+		b[head] |= partObjects
+		b = c.appendObjects(b)
+	}
+	if !c.members.empty() {
+		b[head] |= partMembers
+		if c.members.sketched {
+			b[head] |= partSketched
+		}
+		b = c.members.append(b)
+	}
+	return b
+}
+
+func appendRange(b []byte, lo, hi int) []byte {
+	return binary.AppendUvarint(binary.AppendUvarint(b, uint64(lo)), uint64(hi-lo-1))
+}
+
+// stepRange reads a range of one or more steps of a grid of n.
+func (d *decoder) stepRange(n int) (lo, hi int) {
+	lo = d.upTo(n - 1)
+	return lo, lo + d.upTo(n-1-lo) + 1
+}
+
+func (c *cells) appendRows(b []byte, head int, l *leaf.Leaf) []byte {
+	w := rowWidth(l.Op)
+	lo, hi := trim(c.rows.v, w)
+	if lo == hi {
+		return b
+	}
+	b[head] |= partRows
+	b = appendRange(b, c.rows.lo+lo, c.rows.lo+hi)
+
+	scratch := scratchCells.Get().(*cells)
+	defer scratch.release()
+	rows := append(scratch.rows.v, c.rows.v[lo*w:hi*w]...)
+	scratch.rows.v = rows
+	isSum, exact := l.Op == leaf.Sum || l.Op == leaf.Avg, mayCancel(l)
+	bitmap := len(b)
+	b = append(b, make([]byte, ceilDiv(hi-lo, 8))...)
+	for i := range hi - lo {
+		if row := rows[i*w:][:w]; IsAbsent(row[0]) {
+			fill(row, Absent())
+			b[bitmap+i/8] |= 1 << (i % 8)
+			b[head] |= partGaps
+		} else if isSum {
+			normalize(row, exact)
+		}
+	}
+	if b[head]&partGaps == 0 {
+		b = b[:bitmap]
+	}
+	for col := range w {
+		b = appendColumn(b, rows[col:], w)
+	}
+	return b
+}
+
+// normalize moves into a row's sum all of its error that fits. It keeps the rest only if exact.
+func normalize(row []float64, exact bool) {
+	if row[1] == 0 || math.IsNaN(row[1]) {
+		row[1] = 0
+		return
+	}
+	if row[0], row[1] = TwoSum(row[0], row[1]); !exact || math.IsNaN(row[1]) {
+		row[1] = 0
+	}
+}
+
+// mayCancel reports whether a leaf's values can have both signs. Counters' rates do not, so the
+// last half bit of one partial sum can never show in the total.
+func mayCancel(l *leaf.Leaf) bool {
+	name, rest, _ := strings.Cut(l.Series, "(_[")
+	return name != "rate" && name != "irate" && name != "increase" || strings.Index(rest, "])") != len(rest)-2
+}
+
+func (c *cells) appendObjects(b []byte) []byte {
+	var dict dictionary
+	b = appendRange(b, c.objects.lo, c.objects.hi(1))
+	start := len(b)
+	for _, obj := range c.objects.v {
+		at := len(b)
+		if obj != nil {
+			b = obj.append(b, &dict)
+		}
+		b = prefixLength(b, at)
+	}
+	series := binary.AppendUvarint(nil, uint64(dict.series.Len()))
+	for i := range dict.series.Len() {
+		series = appendLabels(series, dict.series.Labels(i))
+	}
+	return slices.Insert(b, start, series...)
+}
+
+// read fills empty cells with at least the steps in [lo, hi) of a packed group on a grid of n
+// steps, and reports success. The cells may then only be read.
+func (c *cells) read(packed []byte, op leaf.Op, texts []string, n, lo, hi int) bool {
+	d := decoder{b: packed}
+	parts := d.byte()
+	if parts&partNotes != 0 {
+		for range d.count() {
+			i := d.upTo(len(texts) - 1)
+			from, to := d.stepRange(n)
+			if d.failed {
+				return false
+			}
+			c.notes = append(c.notes, note{texts[i], from, to})
+		}
+	}
+	if parts&partRows != 0 {
+		c.readRows(&d, rowWidth(op), parts&partGaps != 0, n, lo, hi)
+	}
+	if parts&partObjects != 0 {
+		rest := d // a copy, so that only this rarer path puts a decoder on the heap
+		c.readObjects(&rest, op, n, lo, hi)
+		d = rest
+	}
+	if parts&partMembers != 0 && op == leaf.Distinct {
+		c.members = d.members(parts&partSketched != 0, n, lo, hi)
+	}
+	return !d.failed && len(d.b) == 0
+}
+
+func (c *cells) readRows(d *decoder, w int, gaps bool, n, lo, hi int) {
+	first, end := d.stepRange(n)
+	var bitmap []byte
+	if gaps {
+		bitmap = d.take(ceilDiv(end-first, 8))
+	}
+	if d.failed || w == 0 {
+		d.fail()
+		return
+	}
+	lo = min(max(lo, first), end)
+	hi = max(min(hi, end), lo)
+	rows := slices.Grow(c.rows.v, (hi-lo)*w)[:(hi-lo)*w]
+	c.rows = span[float64]{lo, rows}
+	for col := range w {
+		d.column(end-first, lo-first, rows[min(col, len(rows)):], w)
+	}
+	for i := lo - first; gaps && i < hi-first; i++ {
+		if bitmap[i/8]>>(i%8)&1 != 0 {
+			rows[(first+i-lo)*w] = Absent()
+		}
+	}
+}
+
+func (c *cells) readObjects(d *decoder, op leaf.Op, n, lo, hi int) {
+	first, end := d.stepRange(n)
+	d.series = make([]rankedSeries, d.count())
+	for i := range d.series {
+		d.series[i].encoded = d.bytes()
+	}
+	for step := first; step < end && !d.failed; step++ {
+		encoded := d.bytes()
+		if len(encoded) == 0 || step < lo || step >= hi {
+			continue
+		}
+		obj, rest := c.objectAt(op, step), d.b
+		if obj == nil {
+			d.fail()
+			return
+		}
+		d.b = encoded
+		if obj.read(d); len(d.b) > 0 {
+			d.fail()
+		}
+		d.b = rest
+	}
+}

@@ -1,0 +1,104 @@
+package partial
+
+import (
+	"math"
+	"slices"
+	"unsafe"
+
+	"harborline.example/tidemark/internal/read/leaf"
+)
+
+// maxExactValues is the most values that a step keeps if its leaf allows a sketch.
+const maxExactValues = 512
+
+// distribution is the values of one step of quantile. One of its fields is empty.
+type distribution struct {
+	values []float64
+	sketch sketch
+}
+
+func (c *cells) addToDistributions(l *leaf.Leaf, o overlap, v span[float64]) {
+	eachValue(o, v, func(step int, x float64) { c.objectAt(l.Op, step).(*distribution).add(l, x) })
+}
+
+func (d *distribution) add(l *leaf.Leaf, x float64) {
+	if len(d.sketch) > 0 {
+		d.sketch.add(x)
+	} else if d.values = append(d.values, x); l.Sketch && len(d.values) > maxExactValues {
+		d.toSketch()
+	}
+}
+
+func (d *distribution) merge(l *leaf.Leaf, from object) {
+	src := from.(*distribution)
+	d.values = append(d.values, src.values...)
+	d.sketch.merge(src.sketch)
+	if len(d.sketch) > 0 || l.Sketch && len(d.values) > maxExactValues {
+		d.toSketch()
+	}
+}
+
+func (d *distribution) toSketch() {
+	for _, x := range d.values {
+		d.sketch.add(x)
+	}
+	d.values = nil
+}
+
+// quantile returns the q-quantile and its relative error bound. It may use and grow *scratch.
+func (d *distribution) quantile(q float64, scratch *[]float64) (v, bound float64, err error) {
+	if v, ok := invalidQuantile(q); ok {
+		return v, 0, nil
+	}
+	if len(d.sketch) > 0 {
+		v, err = d.sketch.quantile(q)
+		return v, QuantileBound, err
+	}
+	*scratch = append((*scratch)[:0], d.values...)
+	slices.Sort(*scratch)
+	return SortedQuantile(q, *scratch), 0, nil
+}
+
+// SortedQuantile is PromQL's quantile of one or more values that are in the order of slices.Sort,
+// NaN first. q must be in [0, 1].
+func SortedQuantile(q float64, sorted []float64) float64 {
+	rank, weight := rankOf(q, len(sorted))
+	if weight == 0 {
+		return sorted[rank]
+	}
+	return interpolate(sorted[rank], sorted[rank+1], weight)
+}
+
+// rankOf places the q-quantile of n values a fraction weight of the way from rank to rank+1.
+func rankOf(q float64, n int) (rank int, weight float64) {
+	whole, weight := math.Modf(q * float64(n-1))
+	return int(whole), weight
+}
+
+func interpolate(below, above, weight float64) float64 { return below*(1-weight) + above*weight }
+
+// invalidQuantile returns PromQL's result for a q outside [0, 1], and whether q is such.
+func invalidQuantile(q float64) (float64, bool) {
+	switch {
+	case q < 0:
+		return math.Inf(-1), true
+	case q > 1:
+		return math.Inf(1), true
+	}
+	return q, math.IsNaN(q)
+}
+
+func (d *distribution) append(b []byte, _ *dictionary) []byte {
+	return d.sketch.append(appendList(b, d.values))
+}
+
+func (d *distribution) read(dec *decoder) {
+	d.values, d.sketch = dec.list(), dec.sketch()
+	if (len(d.values) == 0) == (len(d.sketch) == 0) {
+		dec.fail()
+	}
+}
+
+func (d *distribution) bytes() int {
+	return int(unsafe.Sizeof(*d)) + capBytes(d.values) + capBytes(d.sketch)
+}

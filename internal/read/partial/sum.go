@@ -1,0 +1,49 @@
+package partial
+
+import "math"
+
+// A row of sum is the running sum, and the rounding error that it has shed.
+const sumWidth = 2
+
+// TwoSum returns a+b and the exact error of that addition (Knuth). It has no branch, unlike
+// Neumaier's form. The error is NaN if the sum is not finite.
+func TwoSum(a, b float64) (sum, err float64) {
+	sum = a + b
+	part := sum - a
+	return sum, (a - (sum - part)) + (b - part)
+}
+
+// Settle returns the value of a sum whose additions shed err.
+func Settle(sum, err float64) float64 {
+	if err == 0 || math.IsNaN(err) {
+		return sum
+	}
+	return sum + err
+}
+
+func addSum(rows, v []float64) {
+	for i, x := range v {
+		if !IsAbsent(x) {
+			sumInto((*[sumWidth]float64)(rows[i*sumWidth:]), x, 0)
+		}
+	}
+}
+
+func mergeSum(rows, src []float64) {
+	for i := 0; i+sumWidth <= len(src); i += sumWidth {
+		if !IsAbsent(src[i]) {
+			sumInto((*[sumWidth]float64)(rows[i:]), src[i], src[i+1])
+		}
+	}
+}
+
+func sumInto(row *[sumWidth]float64, x, err float64) {
+	if !IsAbsent(row[0]) {
+		var shed float64
+		x, shed = TwoSum(row[0], x)
+		err += row[1] + shed
+	}
+	row[0], row[1] = x, err
+}
+
+func sumValue(row []float64) float64 { return Settle(row[0], row[1]) }

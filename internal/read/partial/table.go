@@ -1,0 +1,167 @@
+package partial
+
+import (
+	"math/bits"
+	"unsafe"
+
+	"github.com/prometheus/prometheus/model/labels"
+
+	"harborline.example/tidemark/internal/read/leaf"
+)
+
+// Table is the partial result of one leaf on one grid.
+type Table struct {
+	leaf   *leaf.Leaf
+	grid   leaf.Grid
+	groups []group
+	extra  *extra // nil in most small tables
+}
+
+// group has at most one of packed and open.
+type group struct {
+	labels labels.Labels
+	packed []byte
+	open   *cells
+}
+
+type extra struct {
+	index []int32  // open addressing by label hash: a group's number plus one, or 0. At most half full.
+	texts []string // the notes to which packed groups refer by number
+}
+
+// maxUnindexed is the number of groups up to which comparing labels in turn beats hashing them.
+const maxUnindexed = 12
+
+// New returns an empty table.
+func New(l *leaf.Leaf, g leaf.Grid) *Table { return &Table{leaf: l, grid: g} }
+
+// NeedsSeries reports whether Add looks at a series' labels.
+func NeedsSeries(l *leaf.Leaf) bool {
+	return l.Op == leaf.TopK || l.Op == leaf.BottomK || l.Op == leaf.Distinct
+}
+
+// Leaf returns the leaf given to New.
+func (t *Table) Leaf() *leaf.Leaf { return t.leaf }
+
+// Grid returns the grid given to New.
+func (t *Table) Grid() leaf.Grid { return t.grid }
+
+// Len returns the number of groups, empty ones included. They are numbered from 0 in the order
+// of their addition, and keep their numbers.
+func (t *Table) Len() int { return len(t.groups) }
+
+// Labels returns the labels of group i.
+func (t *Table) Labels(i int) labels.Labels { return t.groups[i].labels }
+
+// Empty reports whether group i holds nothing at any step.
+func (t *Table) Empty(i int) bool {
+	g := &t.groups[i]
+	return g.packed == nil && (g.open == nil || g.open.empty(rowWidth(t.leaf.Op)))
+}
+
+// Find returns the number of the group with these labels.
+func (t *Table) Find(lset labels.Labels) (int, bool) {
+	if len(t.groups) > maxUnindexed {
+		i := int(*t.slot(lset)) - 1
+		return i, i >= 0
+	}
+	for i := range t.groups {
+		if labels.Equal(t.groups[i].labels, lset) {
+			return i, true
+		}
+	}
+	return -1, false
+}
+
+// Group finds or adds the group with these labels, which it keeps.
+func (t *Table) Group(lset labels.Labels) int {
+	if i, ok := t.Find(lset); ok {
+		return i
+	}
+	return t.addGroup(lset)
+}
+
+func (t *Table) addGroup(lset labels.Labels) int {
+	t.groups = append(t.groups, group{labels: lset})
+	n := len(t.groups)
+	if n <= maxUnindexed {
+		return n - 1
+	}
+	first := n - 1
+	if x := t.ensureExtra(); len(x.index) < 2*n {
+		x.index, first = make([]int32, 2<<bits.Len(uint(n))), 0
+	}
+	for i := first; i < n; i++ {
+		*t.slot(t.groups[i].labels) = int32(i + 1)
+	}
+	return n - 1
+}
+
+// slot returns the entry of the index that has lset, or else the free one that would.
+func (t *Table) slot(lset labels.Labels) *int32 {
+	index := t.extra.index
+	for h := lset.Hash(); ; h++ {
+		s := &index[h&uint64(len(index)-1)]
+		if *s == 0 || labels.Equal(t.groups[*s-1].labels, lset) {
+			return s
+		}
+	}
+}
+
+func (t *Table) ensureExtra() *extra {
+	if t.extra == nil {
+		t.extra = &extra{}
+	}
+	return t.extra
+}
+
+func (t *Table) texts() []string {
+	if t.extra == nil {
+		return nil
+	}
+	return t.extra.texts
+}
+
+// Clear empties a group's steps with times in [from, to], and forgets what they raised.
+func (t *Table) Clear(group int, from, to int64) {
+	g := &t.groups[group]
+	switch lo, hi := stepRange(t.grid, from, to); {
+	case lo >= hi, g.open == nil && g.packed == nil:
+	case lo == 0 && hi == t.grid.N:
+		g.open, g.packed = nil, nil
+	default:
+		t.open(group).clear(rowWidth(t.leaf.Op), lo, hi)
+	}
+}
+
+// Bytes estimates the table's memory. It counts labels in full, although tables may share them.
+func (t *Table) Bytes() int {
+	n := int(unsafe.Sizeof(*t)) + capBytes(t.groups)
+	if t.extra != nil {
+		n += int(unsafe.Sizeof(*t.extra)) + capBytes(t.extra.index) + capBytes(t.extra.texts)
+	}
+	for i := range t.groups {
+		g := &t.groups[i]
+		n += int(g.labels.ByteSize()) + cap(g.packed)
+		if g.open != nil {
+			n += g.open.bytes()
+		}
+	}
+	return n
+}
+
+// open returns a group's cells for writing.
+func (t *Table) open(i int) *cells {
+	g := &t.groups[i]
+	if g.open == nil {
+		g.open = new(cells)
+		if g.packed != nil {
+			// What is decoded may only be read, so it reaches the group as any other source does.
+			src, all := t.decodePacked(g, 0, t.grid.N), identity(t.grid.N)
+			g.packed = nil
+			g.open.fold(t.leaf, all, source{src, t.leaf, g.labels})
+			src.release()
+		}
+	}
+	return g.open
+}
