@@ -1,0 +1,69 @@
+package otlp
+
+import (
+	"cmp"
+	"errors"
+
+	"github.com/prometheus/common/model"
+	"github.com/prometheus/prometheus/model/histogram"
+	"github.com/prometheus/prometheus/model/labels"
+	"github.com/prometheus/prometheus/storage"
+
+	"harborline.example/tidemark/internal/wire"
+	"harborline.example/tidemark/internal/write/batch"
+	"harborline.example/tidemark/internal/write/route"
+)
+
+// appender takes the translator's output. It is the storage.AppenderV2 of the
+// translator and the route.Body of the request, and a token indexes items.
+type appender struct {
+	req     *route.Request
+	hasher  route.Hasher
+	items   []item
+	scratch []byte
+}
+
+type item struct {
+	lset labels.Labels
+	md   batch.Metadata
+}
+
+var errFull = errors.New("the request is too large")
+
+func (a *appender) Append(_ storage.SeriesRef, lset labels.Labels, _, t int64, v float64,
+	h *histogram.Histogram, fh *histogram.FloatHistogram, opts storage.AOptions,
+) (storage.SeriesRef, error) {
+	md := batch.Metadata{Name: cmp.Or(opts.MetricFamilyName, lset.Get(model.MetricNameLabel)), Metadata: opts.Metadata}
+	if a.req.Hold(128 + int64(lset.ByteSize())); a.req.Full() {
+		return 0, errFull
+	}
+	token := uint32(len(a.items))
+	if !md.IsEmpty() && (token == 0 || a.items[token-1].md != md) {
+		a.scratch = wire.AppendStrings(a.scratch[:0], []string{md.Name, string(md.Type), md.Unit, md.Help})
+		a.req.Describe(a.hasher.Sum(a.scratch).With(keySpace), token)
+	}
+	a.items = append(a.items, item{lset, md})
+	a.scratch = lset.Bytes(a.scratch)
+	a.req.Series(a.hasher.Sum(a.scratch).With(keySpace), token)
+	if h != nil || fh != nil {
+		a.req.Histogram(t, h, fh)
+	} else {
+		a.req.Float(t, v)
+	}
+	a.req.Exemplars(len(opts.Exemplars))
+	return 0, nil
+}
+
+// keySpace keeps these keys apart from those of equal bytes in another encoding.
+const keySpace = 'o'
+
+// Commit and Rollback complete storage.AppenderV2. The translator calls neither.
+func (*appender) Commit() error   { return nil }
+func (*appender) Rollback() error { return nil }
+
+func (a *appender) Labels(dst []labels.Label, token uint32) ([]labels.Label, error) {
+	a.items[token].lset.Range(func(l labels.Label) { dst = append(dst, l) })
+	return dst, nil
+}
+
+func (a *appender) Metadata(token uint32) (batch.Metadata, error) { return a.items[token].md, nil }

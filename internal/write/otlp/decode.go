@@ -1,0 +1,70 @@
+package otlp
+
+import (
+	"errors"
+	"io"
+
+	"github.com/klauspost/compress/gzip"
+	"go.opentelemetry.io/collector/pdata/pmetric/pmetricotlp"
+
+	"harborline.example/tidemark/internal/fault"
+	"harborline.example/tidemark/internal/write/route"
+)
+
+func decode(req *route.Request, f Format, src io.Reader) (pmetricotlp.ExportRequest, error) {
+	export := pmetricotlp.NewExportRequest()
+	// Only the network's errors are worth a retry, so they are marked at the source.
+	src = &meter{src: src, wrap: fault.Refused}
+	if f.Gzip {
+		unzipped, err := gzip.NewReader(src)
+		if err != nil {
+			return export, classify(err, fault.Invalid)
+		}
+		src = unzipped
+	}
+	data, err := io.ReadAll(&meter{src: src, wrap: fault.Invalid, req: req})
+	if err != nil {
+		return export, err
+	}
+	if f.JSON {
+		err = export.UnmarshalJSON(data)
+	} else {
+		err = export.UnmarshalProto(data)
+	}
+	if err != nil {
+		return export, fault.Invalid("the body is not an OTLP metrics request: %.300q", err.Error())
+	}
+	return export, nil
+}
+
+// meter enforces MaxBodyBytes and, if it has a request, reserves memory for what
+// passes through it.
+type meter struct {
+	src  io.Reader
+	wrap func(format string, args ...any) error
+	req  *route.Request
+	read int64
+}
+
+func (m *meter) Read(p []byte) (int, error) {
+	n, err := m.src.Read(p)
+	if m.read += int64(n); m.read > MaxBodyBytes {
+		return 0, fault.Limit("the body is over %d MiB: send smaller batches", MaxBodyBytes>>20)
+	}
+	if m.req != nil {
+		if err := m.req.Reserve(expansion * m.read); err != nil {
+			return 0, err
+		}
+	}
+	if err == nil || errors.Is(err, io.EOF) {
+		return n, err
+	}
+	return n, classify(err, m.wrap)
+}
+
+func classify(err error, wrap func(format string, args ...any) error) error {
+	if fault.KindOf(err) != fault.KindOther {
+		return err
+	}
+	return wrap("reading the body: %v", err)
+}

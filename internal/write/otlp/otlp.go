@@ -1,0 +1,103 @@
+// Package otlp decodes OTLP/HTTP metrics into a route.Request.
+//
+// Prometheus' own translator names the series, with Prometheus' default settings:
+// underscores and unit suffixes, job and instance from the resource, and the rest
+// of it in target_info. Delta temporality is rejected, as it is there. What can be
+// translated is stored, whatever else the request holds.
+package otlp
+
+import (
+	"context"
+	"encoding/json"
+	"fmt"
+	"io"
+	"mime"
+
+	"github.com/prometheus/prometheus/config"
+	translator "github.com/prometheus/prometheus/storage/remote/otlptranslator/prometheusremotewrite"
+	"google.golang.org/protobuf/encoding/protowire"
+
+	"harborline.example/tidemark/internal/fault"
+	"harborline.example/tidemark/internal/write/route"
+)
+
+// MaxBodyBytes limits a body, both before and after decompression.
+const MaxBodyBytes = 32 << 20
+
+// expansion is about how much larger than its bytes a decoded request is.
+const expansion = 16
+
+// Format is how a request is encoded.
+type Format struct{ JSON, Gzip bool }
+
+// Negotiate returns the format that a request's Content-Type and Content-Encoding
+// select. An error calls for status 415.
+func Negotiate(contentType, encoding string) (Format, error) {
+	media, _, _ := mime.ParseMediaType(contentType)
+	f := Format{JSON: media == "application/json", Gzip: encoding == "gzip"}
+	if media != f.ContentType() {
+		return Format{}, fmt.Errorf("content type %q is not supported: use application/x-protobuf or application/json", contentType)
+	}
+	if !f.Gzip && encoding != "" && encoding != "identity" {
+		return f, fmt.Errorf("content encoding %q is not supported: use gzip or none", encoding)
+	}
+	return f, nil
+}
+
+// ContentType is that of the request and of its response.
+func (f Format) ContentType() string {
+	if f.JSON {
+		return "application/json"
+	}
+	return "application/x-protobuf"
+}
+
+// Success returns the body of a response with status 200.
+func (f Format) Success() []byte {
+	if f.JSON {
+		return []byte("{}")
+	}
+	return nil
+}
+
+// Failure returns the body of any other response: a google.rpc.Status.
+func (f Format) Failure(message string) []byte {
+	if f.JSON {
+		body, _ := json.Marshal(map[string]string{"message": message}) // strings always encode
+		return body
+	}
+	return protowire.AppendString(protowire.AppendTag(nil, 2, protowire.BytesType), message)
+}
+
+// Write stores the request that src holds. Its errors are those of route.
+func Write(ctx context.Context, w *route.Writer, f Format, src io.Reader) error {
+	req, err := w.Begin(ctx, 1<<20)
+	if err != nil {
+		return err
+	}
+	defer req.Release()
+	export, err := decode(req, f, src)
+	if err != nil {
+		return err
+	}
+
+	app := &appender{req: req, hasher: w.Hasher()}
+	defaults := config.DefaultOTLPConfig
+	_, untranslated := translator.NewPrometheusConverter(app).FromMetrics(ctx, export.Metrics(), translator.Settings{
+		AddMetricSuffixes:                    defaults.TranslationStrategy.ShouldAddSuffixes(),
+		AllowUTF8:                            !defaults.TranslationStrategy.ShouldEscape(),
+		PromoteResourceAttributes:            translator.NewPromoteResourceAttributes(defaults),
+		LabelNameUnderscoreSanitization:      defaults.LabelNameUnderscoreSanitization,
+		LabelNamePreserveMultipleUnderscores: defaults.LabelNamePreserveMultipleUnderscores,
+	})
+	if ctx.Err() != nil {
+		return fault.Refused("translating the request: %w", ctx.Err())
+	}
+	if err := req.Resolve(app); err != nil {
+		return err
+	}
+	if _, err := req.Commit(); err != nil || untranslated == nil {
+		return err
+	}
+	return fault.Invalid("%.1000s (the other metrics are stored)", untranslated.Error())
+}

@@ -1,0 +1,159 @@
+package remotewrite
+
+import (
+	"encoding/binary"
+	"math"
+	"unsafe"
+
+	"github.com/prometheus/common/model"
+	"github.com/prometheus/prometheus/prompb"
+	"google.golang.org/protobuf/encoding/protowire"
+
+	"harborline.example/tidemark/internal/fault"
+	"harborline.example/tidemark/internal/write/route"
+)
+
+// A protobuf tag is a field number, shifted left by three, and one of these.
+const (
+	varint    = 0
+	fixed64   = 1
+	delimited = 2
+)
+
+// maxHistogramBytes holds some 30,000 buckets, and bounds what decoding one
+// histogram allocates.
+const maxHistogramBytes = 256 << 10
+
+var errMalformed = fault.Invalid("the body is not a well-formed remote write request of the version that its content type names")
+
+// fields walks the fields of one protobuf message.
+type fields struct {
+	data  []byte
+	at    int // where the next field starts
+	start int // where the current field starts
+	from  int // where its value starts, after any length
+	tag   uint64
+	bad   bool
+}
+
+// next moves to the next field. It returns false at the end, or with bad set.
+func (f *fields) next() bool {
+	data, at := f.data, f.at
+	if at >= len(data) {
+		return false
+	}
+	// Nearly every field has a one-byte tag and a length of one or two bytes.
+	if at+2 < len(data) && data[at]&0x87 == delimited && data[at] > 7 {
+		from, size := at+2, int(data[at+1])
+		if size >= 0x80 {
+			from, size = at+3, size&0x7f|int(data[at+2])<<7
+		}
+		if size < 1<<14 && from+size <= len(data) {
+			f.tag, f.start, f.from, f.at = uint64(data[at]), at, from, from+size
+			return true
+		}
+	}
+	return f.nextAny()
+}
+
+func (f *fields) nextAny() bool {
+	number, kind, n := protowire.ConsumeTag(f.data[f.at:])
+	size := -1
+	if n > 0 && kind != protowire.StartGroupType {
+		size = protowire.ConsumeFieldValue(number, kind, f.data[f.at+n:])
+	}
+	if f.bad = size < 0; f.bad {
+		return false
+	}
+	f.tag, f.start, f.from, f.at = protowire.EncodeTag(number, kind), f.at, f.at+n, f.at+n+size
+	if kind == delimited {
+		_, n = binary.Uvarint(f.bytes())
+		f.from += n
+	}
+	return true
+}
+
+func (f *fields) bytes() []byte { return f.data[f.from:f.at] }
+
+func (f *fields) uint() uint64 {
+	v, _ := binary.Uvarint(f.bytes())
+	return v
+}
+
+// unknown skips a field, unless its number is one that the message defines: then
+// its type is wrong, and skipping it would drop data silently.
+func (f *fields) unknown(first, last uint64) {
+	if number := f.tag >> 3; first <= number && number <= last {
+		f.fail()
+	}
+}
+
+func (f *fields) fail() { f.bad, f.at = true, len(f.data) }
+
+func (f *fields) err() error {
+	if f.bad {
+		return errMalformed
+	}
+	return nil
+}
+
+// view returns p as a string that lasts only as long as the message does.
+func view(p []byte) string { return unsafe.String(unsafe.SliceData(p), len(p)) }
+
+// addSample decodes a Sample of either version.
+func addSample(req *route.Request, p []byte) bool {
+	// The usual form: a value, then a time between 1971 and 2109.
+	if len(p) == 16 && p[0] == 1<<3|fixed64 && p[9] == 2<<3|varint {
+		if x := binary.LittleEndian.Uint64(p[8:]) >> 16; x&0x8080_8080_8080 == 0x0080_8080_8080 {
+			t := x&0x7f | x>>1&(0x7f<<7) | x>>2&(0x7f<<14) | x>>3&(0x7f<<21) | x>>4&(0x7f<<28) | x>>5&(0x7f<<35)
+			req.Float(int64(t), math.Float64frombits(binary.LittleEndian.Uint64(p[1:])))
+			return true
+		}
+	}
+	var t, v uint64
+	f := fields{data: p}
+	for f.next() {
+		switch f.tag {
+		case 1<<3 | fixed64:
+			v = binary.LittleEndian.Uint64(f.bytes())
+		case 2<<3 | varint:
+			t = f.uint()
+		default:
+			f.unknown(1, 2)
+		}
+	}
+	req.Float(int64(t), math.Float64frombits(v))
+	return !f.bad
+}
+
+// addHistogram decodes a Histogram, whose fields are the same in both versions.
+func addHistogram(req *route.Request, p []byte) error {
+	if len(p) > maxHistogramBytes {
+		return fault.Limit("a native histogram is over %d KiB", maxHistogramBytes>>10)
+	}
+	var h prompb.Histogram
+	if h.Unmarshal(p) != nil {
+		return errMalformed
+	}
+	if h.ResetHint < prompb.Histogram_UNKNOWN || h.ResetHint > prompb.Histogram_GAUGE {
+		h.ResetHint = prompb.Histogram_UNKNOWN
+	}
+	if h.IsFloatHistogram() {
+		req.Histogram(h.Timestamp, nil, h.ToFloatHistogram())
+	} else {
+		req.Histogram(h.Timestamp, h.ToIntHistogram(), nil)
+	}
+	return nil
+}
+
+// metricType decodes the enum that both versions share.
+func metricType(n uint64) model.MetricType {
+	types := [...]model.MetricType{
+		model.MetricTypeUnknown, model.MetricTypeCounter, model.MetricTypeGauge, model.MetricTypeHistogram,
+		model.MetricTypeGaugeHistogram, model.MetricTypeSummary, model.MetricTypeInfo, model.MetricTypeStateset,
+	}
+	if n >= uint64(len(types)) {
+		n = 0
+	}
+	return types[n]
+}

@@ -1,0 +1,240 @@
+// Package remotewrite decodes Prometheus remote write 1.0 and 2.0 into a
+// route.Request.
+//
+// It walks the protobuf in place and names each series by a hash of its encoded
+// labels, so a series that the gateway knows costs no allocation. A body that is
+// not well formed is rejected whole. Exemplars are counted and start timestamps
+// are ignored.
+package remotewrite
+
+import (
+	"context"
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"io"
+	"mime"
+	"slices"
+	"strings"
+	"sync"
+
+	"github.com/klauspost/compress/s2"
+	"github.com/prometheus/prometheus/model/labels"
+
+	"harborline.example/tidemark/internal/fault"
+	"harborline.example/tidemark/internal/write/batch"
+	"harborline.example/tidemark/internal/write/route"
+)
+
+// Limits on a body, before and after decompression.
+const (
+	MaxBodyBytes    = 32 << 20
+	MaxDecodedBytes = 64 << 20
+)
+
+// Version is a version of the protocol.
+type Version int
+
+// The versions that are understood.
+const (
+	V1 Version = 1
+	V2 Version = 2
+)
+
+// Negotiate returns the version that a request's Content-Type and
+// Content-Encoding select. An error calls for status 415. Like Prometheus, it
+// takes missing headers to mean 1.0 and snappy.
+func Negotiate(contentType, encoding string) (Version, error) {
+	if encoding != "" && !strings.EqualFold(encoding, "snappy") {
+		return 0, fmt.Errorf("content encoding %q is not supported: use snappy", encoding)
+	}
+	if contentType == "" || contentType == "application/x-protobuf" {
+		return V1, nil
+	}
+	if media, params, err := mime.ParseMediaType(contentType); err == nil && media == "application/x-protobuf" {
+		switch params["proto"] {
+		case "", "prometheus.WriteRequest":
+			return V1, nil
+		case "io.prometheus.write.v2.Request":
+			return V2, nil
+		}
+	}
+	return 0, fmt.Errorf("content type %q is not supported: use application/x-protobuf, "+
+		"with proto=prometheus.WriteRequest or proto=io.prometheus.write.v2.Request", contentType)
+}
+
+// Receiver is safe for concurrent use.
+type Receiver struct {
+	writer           *route.Writer
+	bodies, messages sync.Pool
+}
+
+// New returns a Receiver that writes to w.
+func New(w *route.Writer) *Receiver {
+	r := &Receiver{writer: w}
+	r.bodies.New = func() any { return &body{receiver: r} }
+	r.messages.New = func() any { return &message{hasher: w.Hasher()} }
+	return r
+}
+
+// Write stores the request that src holds. Its errors are those of route.
+func (r *Receiver) Write(ctx context.Context, v Version, src io.Reader) (route.Written, error) {
+	b := r.bodies.Get().(*body)
+	defer r.bodies.Put(b)
+	defer b.close()
+	b.version = v
+
+	// The first bytes give the decoded size, so memory is reserved before the
+	// rest is read and an overloaded gateway pushes back through TCP.
+	size, err := b.readHead(src)
+	if err != nil {
+		return route.Written{}, err
+	}
+	req, err := r.writer.Begin(ctx, 4*int64(size))
+	if err != nil {
+		return route.Written{}, err
+	}
+	defer req.Release()
+	if err := b.readRest(src, size); err != nil {
+		return route.Written{}, err
+	}
+	if err := b.decode(req); err != nil {
+		return route.Written{}, err
+	}
+	// The next request reuses the decompressed buffer while it is still in the
+	// CPU's cache. Should Commit need labels, the body is decompressed again.
+	b.close()
+	return req.Commit()
+}
+
+// body is a compressed request. It implements route.Body.
+type body struct {
+	receiver   *Receiver
+	version    Version
+	compressed []byte
+	message    *message // nil unless open
+}
+
+// message is a decompressed request.
+type message struct {
+	hasher route.Hasher
+	data   []byte
+	// 2.0 only.
+	symbols []symbol
+	refs    []uint32
+}
+
+// fill reads until the body has n bytes or ends.
+func (b *body) fill(src io.Reader, n int) error {
+	for len(b.compressed) < n {
+		b.compressed = slices.Grow(b.compressed, min(n-len(b.compressed), 4096))
+		got, err := src.Read(b.compressed[len(b.compressed):min(n, cap(b.compressed))])
+		b.compressed = b.compressed[:len(b.compressed)+got]
+		if errors.Is(err, io.EOF) {
+			break
+		} else if err != nil {
+			return fault.Refused("reading the body: %w", err)
+		}
+	}
+	return nil
+}
+
+func (b *body) readHead(src io.Reader) (size int, err error) {
+	b.compressed = b.compressed[:0]
+	if err := b.fill(src, binary.MaxVarintLen32); err != nil {
+		return 0, err
+	}
+	if size, err = s2.DecodedLen(b.compressed); err != nil {
+		return 0, errNotSnappy
+	}
+	if size > MaxDecodedBytes {
+		return 0, fault.Limit("the body is over %d MiB once decompressed: send smaller batches", MaxDecodedBytes>>20)
+	}
+	return size, nil
+}
+
+func (b *body) readRest(src io.Reader, size int) error {
+	limit := min(MaxBodyBytes, 2*size+64)
+	switch err := b.fill(src, limit+1); {
+	case len(b.compressed) > MaxBodyBytes:
+		return fault.Limit("the body is over %d MiB: send smaller batches", MaxBodyBytes>>20)
+	case len(b.compressed) > limit:
+		return errNotSnappy
+	default:
+		return err
+	}
+}
+
+var errNotSnappy = fault.Invalid("the body is not in snappy's block format")
+
+func (b *body) open() error {
+	if b.message != nil {
+		return nil
+	}
+	m := b.receiver.messages.Get().(*message)
+	b.message = m
+	size, _ := s2.DecodedLen(b.compressed) // readHead has checked it
+	data, err := s2.Decode(slices.Grow(m.data[:0], size)[:size], b.compressed)
+	if err != nil {
+		return errNotSnappy
+	}
+	if m.data = data; b.version == V2 {
+		return m.readSymbols()
+	}
+	return nil
+}
+
+func (b *body) close() {
+	if b.message != nil {
+		b.receiver.messages.Put(b.message)
+		b.message = nil
+	}
+}
+
+func (b *body) decode(req *route.Request) error {
+	err := b.open()
+	if err == nil && b.version == V2 {
+		err = b.message.decodeV2(req)
+	} else if err == nil {
+		err = b.message.decodeV1(req)
+	}
+	if err != nil {
+		return err
+	}
+	req.Hold(int64(len(b.compressed)))
+	return req.Resolve(b)
+}
+
+// A token is the offset in the message of a series' or a metadata's field.
+func (b *body) at(token uint32) ([]byte, error) {
+	if err := b.open(); err != nil {
+		return nil, err
+	}
+	f := fields{data: b.message.data, at: int(token)}
+	f.next()
+	return f.bytes(), nil
+}
+
+// Labels implements route.Body.
+func (b *body) Labels(dst []labels.Label, token uint32) ([]labels.Label, error) {
+	series, err := b.at(token)
+	switch {
+	case err != nil:
+		return dst, err
+	case b.version == V2:
+		return b.message.labelsV2(dst, series)
+	}
+	return labelsV1(dst, series)
+}
+
+// Metadata implements route.Body.
+func (b *body) Metadata(token uint32) (batch.Metadata, error) {
+	data, err := b.at(token)
+	switch {
+	case err != nil:
+		return batch.Metadata{}, err
+	case b.version == V2:
+		return b.message.metadataV2(data)
+	}
+	return metadataV1(data)
+}

@@ -1,0 +1,103 @@
+package route
+
+import (
+	"time"
+
+	"harborline.example/tidemark/internal/fault"
+	"harborline.example/tidemark/internal/write/batch"
+)
+
+// Commit sends the request and waits until it is durable or out of patience. It
+// takes no context: a round cannot give back a request that it has merged.
+func (r *Request) Commit() (Written, error) {
+	var written Written
+	for len(r.floats)+len(r.histograms)+len(r.descriptions) > 0 {
+		r.w.pacer.submit(r, r.w.cfg.Source.Map())
+		err := <-r.done
+		r.w.pacer.leave()
+		if err != nil {
+			return Written{}, err
+		}
+		r.remember()
+		r.settle(&written)
+		if len(r.floats)+len(r.histograms) == 0 {
+			break
+		}
+		if time.Now().After(r.deadline) {
+			return Written{}, fault.Refused("shards keep retiring this request's series")
+		}
+		if err := r.defineUnknown(); err != nil || r.Full() {
+			return Written{}, fault.Refused("could not send retired series again with their labels")
+		}
+	}
+	r.w.metrics.floats.Add(float64(written.Floats))
+	r.w.metrics.histograms.Add(float64(written.Histograms))
+	return written, r.firstRejection()
+}
+
+// remember records what the shards now know.
+func (r *Request) remember() {
+	r.w.metrics.defines.Add(float64(len(r.defines)))
+	for _, d := range r.defines {
+		if s := &r.series[d.series]; !s.ref.Provisional() {
+			r.w.series.put(s.key, s.place)
+		}
+	}
+	for _, d := range r.descriptions {
+		r.w.described.put(d.key, place{})
+	}
+	r.defines, r.descriptions = nil, nil
+}
+
+// settle counts the samples that were stored or rejected, and leaves in the
+// request only those that must be sent again with their labels.
+func (r *Request) settle(written *Written) {
+	written.Floats += len(r.floats)
+	written.Histograms += len(r.histograms)
+	var (
+		floats     []floatSample
+		histograms []histogramSample
+	)
+	for _, x := range r.rejects {
+		if x.Histogram {
+			written.Histograms--
+			if s := r.histograms[x.Index]; r.again(s.series, s.t, x.Cause) {
+				histograms = append(histograms, s)
+			}
+		} else {
+			written.Floats--
+			if s := r.floats[x.Index]; r.again(s.series, s.t, x.Cause) {
+				floats = append(floats, s)
+			}
+		}
+	}
+	r.floats, r.histograms, r.rejects = append(r.floats[:0], floats...), histograms, r.rejects[:0]
+}
+
+// again handles one sample that a shard did not store, and reports whether to
+// send it again.
+func (r *Request) again(series uint32, t int64, cause batch.Cause) bool {
+	switch cause {
+	case batch.Conflict:
+		r.reject(int(series), t, cause.String(), errConflict)
+	case batch.TooOld:
+		r.reject(int(series), t, cause.String(), errTooOld)
+	default:
+		if s := &r.series[series]; s.ref != noRef {
+			s.ref = noRef
+			r.w.series.put(s.key, s.place)
+		}
+		return true
+	}
+	return false
+}
+
+func (r *Request) firstRejection() error {
+	if r.rejected == 0 {
+		return nil
+	}
+	// Labels that cannot be read in full are shown as far as they go.
+	list, _ := r.body.Labels(r.list[:0], r.first.token)
+	return fault.Invalid("%w, for series %s at timestamp %d (samples rejected: %d; the others are stored)",
+		r.first.why, show(list), r.first.t, r.rejected)
+}

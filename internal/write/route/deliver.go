@@ -1,0 +1,179 @@
+package route
+
+import (
+	"context"
+	"fmt"
+	"time"
+
+	"harborline.example/tidemark/internal/cluster"
+	"harborline.example/tidemark/internal/write/batch"
+)
+
+const (
+	// checkPeriod is how often a round that is not done looks at its deadlines.
+	checkPeriod = 100 * time.Millisecond
+	// A failed entry waits from checkPeriod up to maxBackoff, or for a new view.
+	maxBackoff = time.Second
+	// A round that has lasted this long suspects its map.
+	suspectAfter = time.Second
+)
+
+// attempt is the latest try at committing a parcel.
+type attempt struct {
+	number  int // 0 before the first
+	to      cluster.Member
+	epoch   uint32
+	failure error // nil while it is in flight
+	retryAt time.Time
+}
+
+func (a attempt) why() string {
+	switch {
+	case a.number == 0:
+		return "it has no primary"
+	case a.failure == nil:
+		return fmt.Sprintf("its primary, %s, has not answered", a.to.ID)
+	}
+	return fmt.Sprintf("its primary, %s: %v", a.to.ID, a.failure)
+}
+
+// due reports whether to send the parcel to the shard's present primary. A call
+// to an earlier primary is not waited for, as that one may be paused or cut off.
+// Should both commit the entry, it counts once.
+func (a attempt) due(primary cluster.Member, epoch uint32, now time.Time) bool {
+	if a.number == 0 || a.to.ID != primary.ID || a.to.Address != primary.Address {
+		return true
+	}
+	return a.failure != nil && (a.epoch != epoch || !now.Before(a.retryAt))
+}
+
+// call is one frame and, later, its reply.
+type call struct {
+	shards   []cluster.ShardID
+	attempts []int
+	reply    batch.Reply
+	err      error
+}
+
+// delivery is the I/O of one round.
+type delivery struct {
+	*Writer
+	round   *round
+	ctx     context.Context // ends with the round, and with it the calls in flight
+	replies chan *call
+}
+
+// deliver sends a round's entries until every request has been given back.
+func (w *Writer) deliver(r *round) {
+	ctx, cancel := context.WithCancel(w.ctx)
+	defer cancel()
+	defer r.end()
+	d := delivery{w, r, ctx, make(chan *call, 16)}
+	tick := time.NewTicker(checkPeriod)
+	defer tick.Stop()
+
+	suspectAt := time.Now().Add(suspectAfter)
+	for changed := d.send(); r.left > 0; r.giveBack(time.Now()) {
+		select {
+		case c := <-d.replies:
+			d.receive(c)
+		case <-changed:
+			changed = d.send()
+		case now := <-tick.C:
+			if now.After(suspectAt) {
+				suspectAt = now.Add(suspectAfter)
+				w.cfg.Source.Refresh()
+			}
+			changed = d.send()
+		case <-ctx.Done():
+			return
+		}
+	}
+}
+
+// send starts one call to each node that has entries due, and returns a channel
+// that closes when the map that it used is out of date.
+func (d *delivery) send() <-chan struct{} {
+	changed := d.cfg.Source.Changed()
+	m, now := d.cfg.Source.Map(), time.Now()
+	calls := map[string]*call{}
+	for id := range d.round.pending.all() {
+		a, epoch := &d.round.parcels[id].attempt, m.Shards[id].View.Epoch
+		primary, ok := primaryOf(m, id)
+		if !ok || !a.due(primary, epoch, now) {
+			continue
+		}
+		if a.number > 0 {
+			d.metrics.resends.Inc()
+		}
+		*a = attempt{number: a.number + 1, to: primary, epoch: epoch}
+		c := calls[primary.Address]
+		if c == nil {
+			c = new(call)
+			calls[primary.Address] = c
+		}
+		c.shards, c.attempts = append(c.shards, id), append(c.attempts, a.number)
+	}
+	for addr, c := range calls {
+		frame := d.frame(c.shards)
+		d.running.Go(func() { d.call(addr, frame, c) })
+	}
+	return changed
+}
+
+func (d *delivery) frame(shards []cluster.ShardID) []byte {
+	frame, size := make(batch.Frame, len(shards)), 8
+	for i, id := range shards {
+		frame[i] = batch.Entry{Shard: id, Data: d.round.parcels[id].entry}
+		size += len(frame[i].Data) + 8
+	}
+	d.metrics.frames.Inc()
+	d.metrics.frameBytes.Add(float64(size))
+	return frame.Append(make([]byte, 0, size))
+}
+
+// call may outlive the round, so it does not touch it.
+func (d *delivery) call(addr string, frame []byte, c *call) {
+	reply, err := d.cfg.Pool.Call(d.ctx, addr, batch.WriteMethod, frame)
+	if err == nil {
+		err = c.reply.Decode(reply)
+	}
+	if c.err = err; err == nil && len(c.reply) != len(c.shards) {
+		c.err = fmt.Errorf("%d outcomes for %d entries", len(c.reply), len(c.shards))
+	}
+	select {
+	case d.replies <- c:
+	case <-d.ctx.Done():
+	}
+}
+
+func (d *delivery) receive(c *call) {
+	var failure error
+	for i, id := range c.shards {
+		if !d.round.pending.has(id) {
+			continue
+		}
+		err := c.err
+		if err == nil {
+			err = d.settle(id, &c.reply[i])
+		}
+		if a := &d.round.parcels[id].attempt; err != nil && a.number == c.attempts[i] {
+			a.failure, failure = err, err
+			a.retryAt = time.Now().Add(min(time.Duration(a.number-1)*checkPeriod, maxBackoff))
+		}
+	}
+	if failure != nil {
+		d.cfg.Logger.Debug("a write frame will be sent again", "err", failure)
+		d.cfg.Source.Refresh()
+	}
+}
+
+func (d *delivery) settle(id cluster.ShardID, o *batch.Outcome) error {
+	switch o.Status {
+	case batch.Committed:
+		return d.round.commit(id, &o.Result)
+	case batch.NotPrimary:
+		return fmt.Errorf("it does not lead shard %d", id)
+	}
+	return fmt.Errorf("refused: %s", o.Cause)
+}

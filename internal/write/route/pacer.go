@@ -1,0 +1,106 @@
+package route
+
+import (
+	"sync"
+	"time"
+
+	"harborline.example/tidemark/internal/cluster"
+)
+
+const (
+	// maxTick is the longest time between rounds while requests wait.
+	maxTick = 200 * time.Millisecond
+	// lull is the gap in arrivals after which waiting is unlikely to gather more.
+	lull = 25 * time.Millisecond
+
+	// A round is large enough at this size for each member, or at largeRound.
+	largeFrame = 2 << 20
+	largeRound = 64 << 20
+	// A request of this size is an import rather than a scrape's worth, and its
+	// sender's rate is set by our latency.
+	bulkRequest = 2 << 20
+)
+
+// pacer decides when the waiting requests leave as a round. Fewer rounds mean
+// fewer messages and fsyncs on every node, but a sender that waits for each reply
+// is slowed by every millisecond. So a round leaves at once if the last was a tick
+// ago, if it is large, or if as many requests wait as were ever in progress since
+// the last round: then every connection is waiting, and no more can come. Steady
+// arrivals keep raising that number, and so stretch rounds to the full tick.
+type pacer struct {
+	depart func([]*Request) // must not block
+
+	mu       sync.Mutex
+	waiting  []*Request
+	size     int64 // of waiting
+	bulk     bool  // whether one of them is a bulk request
+	active   int   // waiting or in a round
+	expected int   // the last round's size, or the peak of active since
+	departed time.Time
+	due      time.Time
+	timer    *time.Timer
+	closed   bool
+}
+
+// submit queues r. The caller must receive from r.done, then call leave.
+func (p *pacer) submit(r *Request, m *cluster.Map) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	p.active++
+	if p.closed {
+		r.done <- errClosed
+		return
+	}
+	p.waiting = append(p.waiting, r)
+	p.size += r.size
+	p.bulk = p.bulk || r.size >= bulkRequest
+	p.expected = max(p.expected, p.active)
+
+	now, tick := time.Now(), maxTick
+	if p.bulk {
+		tick = lull
+	}
+	wait := min(lull, tick-now.Sub(p.departed))
+	if wait <= 0 || len(p.waiting) >= p.expected || p.size >= min(largeRound, largeFrame*int64(len(m.Members))) {
+		p.departLocked(now)
+		return
+	}
+	if p.due = now.Add(wait); p.timer == nil {
+		p.timer = time.AfterFunc(wait, p.expire)
+	} else {
+		p.timer.Reset(wait)
+	}
+}
+
+func (p *pacer) leave() {
+	p.mu.Lock()
+	p.active--
+	p.mu.Unlock()
+}
+
+func (p *pacer) expire() {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	if now := time.Now(); !now.Before(p.due) {
+		p.departLocked(now)
+	}
+}
+
+func (p *pacer) close() {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	p.closed = true
+	p.departLocked(time.Now())
+}
+
+func (p *pacer) departLocked(now time.Time) {
+	if len(p.waiting) == 0 {
+		return
+	}
+	if p.timer != nil {
+		p.timer.Stop()
+	}
+	p.depart(p.waiting)
+	p.expected, p.departed = len(p.waiting), now
+	p.waiting, p.size, p.bulk = nil, 0, false
+}

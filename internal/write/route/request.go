@@ -1,0 +1,344 @@
+package route
+
+import (
+	"errors"
+	"fmt"
+	"math"
+	"slices"
+	"time"
+
+	"github.com/prometheus/prometheus/model/histogram"
+	"github.com/prometheus/prometheus/model/labels"
+
+	"harborline.example/tidemark/internal/cluster"
+	"harborline.example/tidemark/internal/fault"
+	"harborline.example/tidemark/internal/write/batch"
+)
+
+const (
+	// MaxAhead is how far past the gateway's clock a sample may be.
+	MaxAhead = 10 * time.Minute
+	// MaxRequestBytes bounds a request once decoded, which a few bytes of
+	// protobuf can otherwise make arbitrarily large.
+	MaxRequestBytes = 512 << 20
+
+	// What an item is taken to occupy, in its request and in its round.
+	seriesBytes    = 48
+	floatBytes     = 64
+	histogramBytes = 320
+	bucketBytes    = 16
+	labelCopies    = 3
+
+	// describePeriod is how often unchanged metadata is sent to its shard again.
+	describePeriod = 10 * time.Minute
+)
+
+// Body gives a Request what a decoder has left encoded. A token is the decoder's
+// own name for an item, and tokens grow in the order of the body. The strings
+// need to last only until the Request method that asked for them returns.
+type Body interface {
+	// Labels appends a series' labels as they were sent, or MaxLabels+1 of them.
+	Labels(dst []labels.Label, token uint32) ([]labels.Label, error)
+	// Metadata returns what Describe announced. The result is kept.
+	Metadata(token uint32) (batch.Metadata, error)
+}
+
+// Written counts what a request stored.
+type Written struct{ Floats, Histograms int }
+
+// Request is one sender's batch, for use by one goroutine: Series and the samples
+// of each, then Resolve, Commit and Release.
+type Request struct {
+	w        *Writer
+	layout   *cluster.Map // only for placement, which never changes
+	body     Body
+	deadline time.Time
+	oldest   int64 // inclusive bounds on sample times
+	newest   int64
+	reserved int64 // of w.memory
+	size     int64 // what the items occupy
+	held     int64 // what the decoder keeps
+
+	series       []series
+	floats       []floatSample
+	histograms   []histogramSample
+	defines      []define
+	announced    []announcement
+	descriptions []description
+	lastUsed     bool // whether the last series has a sample
+
+	rejected int
+	first    rejection // the one with the lowest token
+
+	list    []labels.Label
+	scratch labels.ScratchBuilder
+
+	// A round owns the whole request from submit until it sends on done.
+	touched shardSet
+	rejects []batch.Reject // indexed into floats and histograms
+	done    chan error
+}
+
+type series struct {
+	key Key
+	place
+	token uint32
+	bad   bool // its labels are invalid
+}
+
+type floatSample struct {
+	series uint32
+	t      int64
+	v      float64
+}
+
+type histogramSample struct {
+	series uint32
+	t      int64
+	h      *histogram.Histogram
+	fh     *histogram.FloatHistogram
+}
+
+type define struct {
+	series uint32
+	lset   labels.Labels
+}
+
+type announcement struct {
+	key   Key
+	token uint32
+}
+
+type description struct {
+	key   Key
+	shard cluster.ShardID
+	batch.Metadata
+}
+
+// rejection is a sample that can never be stored.
+type rejection struct {
+	token uint32
+	t     int64
+	why   error
+}
+
+var (
+	errAhead    = errors.New("out of bounds: more than 10 minutes in the future")
+	errTooOld   = errors.New("too old sample: before the retention period")
+	errConflict = errors.New("duplicate sample for timestamp: another value is stored, and stays")
+)
+
+func (r *Request) begin(w *Writer, m *cluster.Map, reserved int64, deadline time.Time) {
+	r.w, r.layout, r.reserved, r.deadline = w, m, reserved, deadline
+	r.newest = w.cfg.Now().Add(MaxAhead).UnixMilli()
+	// A floor of 0 is one that was never set. Differences of times must not overflow.
+	if r.oldest = m.Floor; m.Floor <= 0 {
+		r.oldest = math.MinInt64 / 4
+	}
+	if r.done == nil {
+		r.done = make(chan error, 1)
+	}
+}
+
+// Release returns the request's memory. It must not be used again.
+func (r *Request) Release() {
+	w := r.w
+	r.reserve(0)
+	*r = Request{
+		series: r.series[:0], floats: r.floats[:0], announced: r.announced[:0], rejects: r.rejects[:0],
+		touched: r.touched, done: r.done,
+	}
+	w.requests.Put(r)
+}
+
+// reserve changes the request's share of the Writer's memory without waiting,
+// since requests that hold memory and wait for more would deadlock.
+func (r *Request) reserve(size int64) bool {
+	size = min(size, r.w.cfg.Memory)
+	more := size - r.reserved
+	if more < 0 {
+		r.w.memory.Release(-more)
+	} else if more > 0 && !r.w.memory.TryAcquire(more) {
+		return false
+	}
+	r.reserved = size
+	r.w.metrics.held.Add(float64(more))
+	return true
+}
+
+// Reserve raises what Begin reserved to size, for a decoder that learns the size
+// of a body as it reads.
+func (r *Request) Reserve(size int64) error {
+	if size > r.reserved && !r.reserve(size) {
+		return errNoMemory
+	}
+	return nil
+}
+
+// Hold counts bytes that the decoder keeps until the request is released.
+func (r *Request) Hold(size int64) { r.held += size }
+
+// Full reports whether the request has outgrown MaxRequestBytes. The decoder must
+// then stop, and Resolve will fail.
+func (r *Request) Full() bool { return r.size+r.held > MaxRequestBytes }
+
+// Series starts a series, to which the next samples belong. One with no samples
+// is ignored.
+func (r *Request) Series(key Key, token uint32) {
+	r.dropUnused()
+	r.series = append(r.series, series{key: key, token: token})
+	r.size += seriesBytes
+	r.lastUsed = false
+}
+
+// Rekey replaces the key of the current series, for a decoder that finds more of
+// its labels after a sample.
+func (r *Request) Rekey(key Key) { r.series[len(r.series)-1].key = key }
+
+func (r *Request) dropUnused() {
+	if !r.lastUsed && len(r.series) > 0 {
+		r.series = r.series[:len(r.series)-1]
+		r.lastUsed = true
+	}
+}
+
+// Float adds a float sample or a stale marker.
+func (r *Request) Float(t int64, v float64) {
+	if t < r.oldest || t > r.newest {
+		r.rejectTime(t)
+		return
+	}
+	r.floats = append(r.floats, floatSample{uint32(len(r.series) - 1), t, v})
+	r.size += floatBytes
+	r.lastUsed = true
+}
+
+// Histogram adds h or, if that is nil, fh. The request takes it over.
+func (r *Request) Histogram(t int64, h *histogram.Histogram, fh *histogram.FloatHistogram) {
+	if t < r.oldest || t > r.newest {
+		r.rejectTime(t)
+		return
+	}
+	var err error
+	if h != nil {
+		err = checkHistogram(h, h.Schema)
+		r.size += bucketBytes * int64(len(h.PositiveBuckets)+len(h.NegativeBuckets)+len(h.CustomValues))
+	} else {
+		err = checkHistogram(fh, fh.Schema)
+		r.size += bucketBytes * int64(len(fh.PositiveBuckets)+len(fh.NegativeBuckets)+len(fh.CustomValues))
+	}
+	last := len(r.series) - 1
+	if err != nil {
+		r.reject(last, t, "invalid_histogram", err)
+		return
+	}
+	r.histograms = append(r.histograms, histogramSample{uint32(last), t, h, fh})
+	r.size += histogramBytes
+	r.lastUsed = true
+}
+
+// Exemplars counts exemplars, which are not stored.
+func (r *Request) Exemplars(n int) { r.w.metrics.exemplars.Add(float64(n)) }
+
+// Describe announces metadata. Its key must cover the name, type, unit and help.
+func (r *Request) Describe(key Key, token uint32) {
+	if n := len(r.announced); n == 0 || r.announced[n-1].key != key {
+		r.announced = append(r.announced, announcement{key, token})
+		r.size += seriesBytes
+	}
+}
+
+func (r *Request) rejectTime(t int64) {
+	if t > r.newest {
+		r.reject(len(r.series)-1, t, "too_new", errAhead)
+	} else {
+		r.reject(len(r.series)-1, t, batch.TooOld.String(), errTooOld)
+	}
+}
+
+func (r *Request) reject(series int, t int64, reason string, why error) {
+	if token := r.series[series].token; r.rejected == 0 || token < r.first.token {
+		r.first = rejection{token, t, why}
+	}
+	r.rejected++
+	r.w.metrics.rejected.WithLabelValues(reason).Inc()
+}
+
+// Resolve finds each series' shard, asking body for the labels of new ones. The
+// request keeps body, but Commit needs it only when something goes wrong. After
+// an error nothing has been stored.
+func (r *Request) Resolve(body Body) error {
+	r.dropUnused()
+	r.body = body
+	r.w.series.lookUp(r.series)
+	if err := errors.Join(r.defineUnknown(), r.resolveMetadata()); err != nil {
+		return err
+	}
+	if r.Full() {
+		return fault.Limit("the request takes more than %d MiB once decoded: send smaller batches", MaxRequestBytes>>20)
+	}
+	if !r.reserve(r.size + r.held) {
+		return errNoMemory
+	}
+	return nil
+}
+
+// defineUnknown builds the labels of the series that have no ref, and drops the
+// samples of those whose labels are invalid.
+func (r *Request) defineUnknown() error {
+	var firstBad error
+	for i := 0; i < len(r.series) && !r.Full(); i++ {
+		s := &r.series[i]
+		if s.ref != noRef || s.bad {
+			continue
+		}
+		var err error
+		if r.list, err = r.body.Labels(r.list[:0], s.token); err != nil {
+			return err
+		}
+		lset, err := canonical(r.list, &r.scratch)
+		if s.bad = err != nil; s.bad {
+			if firstBad == nil {
+				firstBad = fmt.Errorf("invalid labels: %w", err)
+			}
+			continue
+		}
+		s.shard = r.layout.ShardOf(lset)
+		r.defines = append(r.defines, define{uint32(i), lset})
+		r.size += seriesBytes + labelCopies*int64(lset.ByteSize())
+	}
+	if firstBad != nil {
+		drop := func(series uint32, t int64) bool {
+			if r.series[series].bad {
+				r.reject(int(series), t, "invalid_labels", firstBad)
+			}
+			return r.series[series].bad
+		}
+		r.floats = slices.DeleteFunc(r.floats, func(s floatSample) bool { return drop(s.series, s.t) })
+		r.histograms = slices.DeleteFunc(r.histograms, func(s histogramSample) bool { return drop(s.series, s.t) })
+	}
+	return nil
+}
+
+// resolveMetadata keeps the metadata that no shard has been sent lately.
+// Metadata that is not valid is dropped, as it must not cost a sender its samples.
+func (r *Request) resolveMetadata() error {
+	period := uint64(r.newest / describePeriod.Milliseconds())
+	seen := map[Key]bool{}
+	for _, a := range r.announced {
+		key := a.key.With(period)
+		if r.w.described.get(key).ref != noRef || seen[key] || r.Full() {
+			continue
+		}
+		seen[key] = true
+		md, err := r.body.Metadata(a.token)
+		if err != nil {
+			return err
+		}
+		if md.Name != "" && validMetadata(md.Name, md.Unit, md.Help) {
+			r.descriptions = append(r.descriptions, description{key, r.layout.HomeOf(md.Name), md})
+		}
+		r.size += seriesBytes + labelCopies*int64(len(md.Name)+len(md.Unit)+len(md.Help))
+	}
+	return nil
+}

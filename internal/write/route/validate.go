@@ -1,0 +1,92 @@
+package route
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+	"strings"
+	"unicode/utf8"
+
+	"github.com/prometheus/common/model"
+	"github.com/prometheus/prometheus/model/histogram"
+	"github.com/prometheus/prometheus/model/labels"
+)
+
+// Limits on one series. Labels with empty values count.
+const (
+	MaxLabels      = 128
+	MaxNameBytes   = 1 << 10
+	MaxValueBytes  = 16 << 10
+	MaxSeriesBytes = 64 << 10 // all names and values together
+)
+
+// canonical returns the label set that list stands for: sorted, and without
+// empty values. It sorts list, and the result shares no memory with it.
+func canonical(list []labels.Label, b *labels.ScratchBuilder) (labels.Labels, error) {
+	if len(list) > MaxLabels {
+		return labels.EmptyLabels(), fmt.Errorf("more than %d labels", MaxLabels)
+	}
+	slices.SortFunc(list, func(x, y labels.Label) int { return strings.Compare(x.Name, y.Name) })
+	b.Reset()
+	size, named := 0, false
+	for i, l := range list {
+		var err error
+		switch size += len(l.Name) + len(l.Value); {
+		case len(l.Name) > MaxNameBytes:
+			err = fmt.Errorf("a label name is longer than %d bytes", MaxNameBytes)
+		case len(l.Value) > MaxValueBytes:
+			err = fmt.Errorf("the value of label %q is longer than %d bytes", l.Name, MaxValueBytes)
+		case size > MaxSeriesBytes:
+			err = fmt.Errorf("the labels are longer than %d bytes in all", MaxSeriesBytes)
+		case l.Name == "":
+			err = errors.New("a label has no name")
+		case !utf8.ValidString(l.Name) || !utf8.ValidString(l.Value):
+			err = fmt.Errorf("label %q is not valid UTF-8", l.Name)
+		case i > 0 && l.Name == list[i-1].Name:
+			err = fmt.Errorf("label %q appears twice", l.Name)
+		case l.Value != "":
+			b.Add(l.Name, l.Value)
+			named = named || l.Name == model.MetricNameLabel
+		}
+		if err != nil {
+			return labels.EmptyLabels(), err
+		}
+	}
+	if !named {
+		return labels.EmptyLabels(), errors.New("no metric name")
+	}
+	return b.Labels(), nil
+}
+
+// show quotes labels that may be invalid or huge, for an error message.
+func show(list []labels.Label) string {
+	parts := make([]string, min(len(list), 32))
+	for i := range parts {
+		name := list[i].Name
+		if len(name) > 100 || !model.LegacyValidation.IsValidLabelName(name) {
+			name = fmt.Sprintf("%.100q", name)
+		}
+		parts[i] = fmt.Sprintf("%s=%.200q", name, list[i].Value)
+	}
+	return "{" + strings.Join(parts, ", ") + "}"
+}
+
+type anyHistogram interface {
+	ReduceResolution(schema int32) error
+	Validate() error
+}
+
+// checkHistogram validates h. Like Prometheus, it first merges the buckets of a
+// schema that is finer than PromQL handles.
+func checkHistogram(h anyHistogram, schema int32) error {
+	if schema > histogram.ExponentialSchemaMax && histogram.IsExponentialSchemaReserved(schema) {
+		if err := h.ReduceResolution(histogram.ExponentialSchemaMax); err != nil {
+			return err
+		}
+	}
+	return h.Validate()
+}
+
+func validMetadata(texts ...string) bool {
+	return !slices.ContainsFunc(texts, func(s string) bool { return len(s) > MaxValueBytes || !utf8.ValidString(s) })
+}

@@ -1,0 +1,186 @@
+// Package route takes samples from a gateway's decoders to the shards' primaries.
+//
+// A decoder fills a Request, naming each series by a Key. The Writer remembers
+// which shard and ref a key stands for, so labels are built, validated and sent
+// only for a series that it does not know. Requests that wait together form a
+// round, which sends one frame to each node and follows failovers until every
+// entry has committed.
+//
+// Commit returns nil only when every sample is durable. After an error of
+// fault.KindInvalid all the valid ones are. After any other error the sender
+// must repeat the request, which is always safe.
+package route
+
+import (
+	"cmp"
+	"context"
+	"log/slog"
+	"sync"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+	"golang.org/x/sync/semaphore"
+
+	"harborline.example/tidemark/internal/cluster"
+	"harborline.example/tidemark/internal/fault"
+	"harborline.example/tidemark/internal/rpc"
+)
+
+const (
+	defaultMemory = 1 << 30
+	// defaultPatience outlasts a failover and is half of Prometheus' timeout.
+	defaultPatience = 15 * time.Second
+)
+
+// Source supplies the cluster map. All its maps are of one cluster.
+type Source interface {
+	Map() *cluster.Map        // nil until known
+	Changed() <-chan struct{} // closed at the next change
+	Refresh()                 // hints that the map is stale, without blocking
+}
+
+// Caller is the part of rpc.Pool that a Writer uses.
+type Caller interface {
+	Call(ctx context.Context, addr string, m rpc.Method, req []byte) ([]byte, error)
+}
+
+// Config holds what a Writer needs. Only Source and Pool are required.
+type Config struct {
+	Source Source
+	Pool   Caller
+	// Memory bounds the bytes that requests in progress hold; 1 GiB by default.
+	Memory int64
+	// Patience is how long a request waits for memory and for its shards before
+	// it is refused; 15 s by default.
+	Patience time.Duration
+	// Now is the clock against which samples are too far ahead.
+	Now        func() time.Time
+	Logger     *slog.Logger
+	Registerer prometheus.Registerer
+}
+
+// Writer is safe for concurrent use.
+type Writer struct {
+	cfg     Config
+	metrics metrics
+	hasher  Hasher
+	memory  *semaphore.Weighted
+	pacer   pacer
+
+	series    table
+	described table // the metadata that the shards have
+
+	requests, rounds sync.Pool
+
+	ctx     context.Context // ends at Close
+	stop    context.CancelFunc
+	running sync.WaitGroup
+}
+
+// New starts a Writer.
+func New(cfg Config) *Writer {
+	cfg.Memory = cmp.Or(cfg.Memory, defaultMemory)
+	cfg.Patience = cmp.Or(cfg.Patience, defaultPatience)
+	cfg.Logger = cmp.Or(cfg.Logger, slog.New(slog.DiscardHandler))
+	if cfg.Now == nil {
+		cfg.Now = time.Now
+	}
+	w := &Writer{cfg: cfg, hasher: newHasher(), memory: semaphore.NewWeighted(cfg.Memory)}
+	w.metrics = newMetrics(cfg.Registerer, &w.series)
+	w.requests.New = func() any { return new(Request) }
+	w.rounds.New = func() any { return new(round) }
+	w.pacer.depart = func(requests []*Request) { w.running.Go(func() { w.runRound(requests) }) }
+	w.ctx, w.stop = context.WithCancel(context.Background())
+	w.running.Go(w.forgetIdle)
+	return w
+}
+
+// Close refuses the requests in progress and all later ones.
+func (w *Writer) Close() error {
+	w.stop()
+	w.pacer.close()
+	w.running.Wait()
+	return nil
+}
+
+// Hasher returns the hasher from which this Writer's keys must come.
+func (w *Writer) Hasher() Hasher { return w.hasher }
+
+// Ready returns nil if every shard has a primary that is not known to be down.
+func (w *Writer) Ready() error {
+	m := w.cfg.Source.Map()
+	if !usable(m) {
+		return errNoMap
+	}
+	for id := range m.Shards {
+		if p, ok := primaryOf(m, cluster.ShardID(id)); !ok || p.State == cluster.Down {
+			return fault.Refused("shard %d has no primary", id)
+		}
+	}
+	return nil
+}
+
+var (
+	errNoMap    = fault.Refused("this gateway has no cluster map yet")
+	errNoMemory = fault.Refused("too many writes are in progress on this gateway")
+	errClosed   = fault.Refused("this gateway is shutting down")
+)
+
+// Begin waits until a request that will hold about size bytes fits in memory.
+// The caller must Release the request.
+func (w *Writer) Begin(ctx context.Context, size int64) (*Request, error) {
+	deadline := time.Now().Add(w.cfg.Patience)
+	size = min(size, w.cfg.Memory)
+	m := w.cfg.Source.Map()
+	if !usable(m) || !w.memory.TryAcquire(size) {
+		ctx, cancel := context.WithDeadline(ctx, deadline)
+		defer cancel()
+		if m = w.awaitMap(ctx); m == nil {
+			return nil, errNoMap
+		}
+		if w.memory.Acquire(ctx, size) != nil {
+			return nil, errNoMemory
+		}
+	}
+	w.metrics.held.Add(float64(size))
+	r := w.requests.Get().(*Request)
+	r.begin(w, m, size, deadline)
+	return r, nil
+}
+
+func (w *Writer) awaitMap(ctx context.Context) *cluster.Map {
+	for {
+		changed := w.cfg.Source.Changed()
+		if m := w.cfg.Source.Map(); usable(m) {
+			return m
+		}
+		select {
+		case <-changed:
+		case <-ctx.Done():
+			return nil
+		case <-w.ctx.Done():
+			return nil
+		}
+	}
+}
+
+func usable(m *cluster.Map) bool { return m != nil && len(m.Shards) > 0 }
+
+func primaryOf(m *cluster.Map, id cluster.ShardID) (cluster.Member, bool) {
+	member, ok := m.Members[m.Shards[id].View.Primary]
+	return member, ok
+}
+
+func (w *Writer) forgetIdle() {
+	tick := time.NewTicker(agePeriod)
+	defer tick.Stop()
+	for {
+		select {
+		case <-tick.C:
+			w.series.age()
+			w.described.age()
+		case <-w.ctx.Done():
+			return
+		}
+	}
+}
