@@ -1,0 +1,150 @@
+// Package planner decides the next plan version from demand, measured costs and the current plan. It has no I/O, and
+// takes its time from the caller. One Planner lives for one term of a controller's leadership and starts from nothing,
+// so a new leader removes no summary until it has watched demand for a minimum life itself.
+package planner
+
+import (
+	"log/slog"
+	"math"
+	"sync"
+	"time"
+
+	"github.com/hashicorp/golang-lru/v2/simplelru"
+
+	"harborline.example/tidemark/internal/cluster"
+	"harborline.example/tidemark/internal/plan"
+	"harborline.example/tidemark/internal/plan/telemetry"
+)
+
+const (
+	// Interval is the least time between two versions that follow from demand.
+	Interval = 10 * time.Second
+	// MinLife is how long a summary stays whatever happens, and how long it may go unused.
+	MinLife = 10 * time.Minute
+	// grace is the least time that a summary drains.
+	grace = time.Minute
+	// halfLife is how fast past demand stops counting. It is long beside MinLife, so that demand which switches on
+	// and off is judged by its average.
+	halfLife = 30 * time.Minute
+	// margin is how many times more a newcomer must save, per unit of budget, than what it evicts.
+	margin = 2
+	// MaxSummaries bounds a plan.
+	MaxSummaries = 100_000
+)
+
+// Config is what a Planner needs.
+type Config struct {
+	Now    func() time.Time
+	Logger *slog.Logger
+}
+
+// Planner is safe for concurrent use.
+type Planner struct {
+	cfg Config
+
+	mu       sync.Mutex
+	wants    *wants
+	usage    map[plan.ID]*usage
+	budgets  map[cluster.ID]telemetry.Budget
+	removed  *simplelru.LRU[string, memory] // by shape
+	commands []Command
+	// The next round is at due, or once a shape has ripened and Interval has passed since published.
+	due, published time.Time
+}
+
+// memory is what outlives a summary, so that recurring demand is not taken for new.
+type memory struct {
+	removals int
+	saved    fading
+}
+
+// New returns a planner that knows nothing yet.
+func New(cfg Config) *Planner {
+	return &Planner{
+		cfg: cfg, wants: newWants(), usage: map[plan.ID]*usage{},
+		budgets: map[cluster.ID]telemetry.Budget{}, removed: newLRU[memory](MaxSummaries),
+	}
+}
+
+func newLRU[V any](size int) *simplelru.LRU[string, V] {
+	c, _ := simplelru.NewLRU[string, V](size, nil) // it fails only for a size below 1
+	return c
+}
+
+// Observe takes in one heartbeat's telemetry.
+func (pl *Planner) Observe(from cluster.Member, encoded []byte) {
+	if len(encoded) == 0 {
+		return
+	}
+	rep, err := telemetry.Decode(encoded)
+	if err != nil {
+		pl.cfg.Logger.Warn("ignoring telemetry", "member", from.ID, "err", err)
+		return
+	}
+	now := pl.cfg.Now()
+	pl.mu.Lock()
+	defer pl.mu.Unlock()
+	for _, n := range rep.Demand.Needs {
+		pl.wants.add(n, now)
+	}
+	for _, h := range rep.Demand.Hits {
+		u := pl.usageOf(h.ID, now)
+		u.hits += h.Requests
+		u.use(h.Dashboards, h.Work, now)
+	}
+	if from.Role != cluster.Node {
+		return
+	}
+	if _, known := pl.budgets[from.ID]; known && rep.Full {
+		pl.forget(from.ID)
+	}
+	pl.budgets[from.ID] = rep.Budget
+	for _, h := range rep.Holdings {
+		pl.usageOf(h.ID, now).holdings[from.ID] = h
+	}
+}
+
+func (pl *Planner) forget(node cluster.ID) {
+	delete(pl.budgets, node)
+	for _, u := range pl.usage {
+		delete(u.holdings, node)
+	}
+}
+
+// Round returns the next version, if there should be one now. It is cheap to call often.
+func (pl *Planner) Round(now time.Time, p *plan.Plan, f plan.Fleet) (plan.Delta, bool) {
+	pl.mu.Lock()
+	defer pl.mu.Unlock()
+	if pl.published.IsZero() && len(p.History) > 0 { // keep the last leader's pace, unless its clock ran ahead
+		pl.published = time.UnixMilli(min(p.History[len(p.History)-1].Time, now.UnixMilli()))
+	}
+	commanded := len(pl.commands) > 0
+	if !commanded && (now.Sub(pl.published) < Interval || now.Before(pl.due) && !pl.wants.ripened) {
+		return plan.Delta{}, false
+	}
+	r := pl.newRound(now, p, f)
+	if commanded {
+		r.obey(pl.commands[0])
+		pl.commands = pl.commands[1:]
+	} else if pl.due, pl.wants.ripened = now.Add(Interval), false; !p.Policy.Frozen {
+		r.retire()
+		r.admit()
+	}
+	if !commanded && len(r.delta.Changes) == 0 && r.delta.Reason == "" {
+		return plan.Delta{}, false
+	}
+	pl.published = now
+	return r.delta, true
+}
+
+// fading is a sum whose terms halve every halfLife.
+type fading struct {
+	value float64
+	asOf  time.Time
+}
+
+func (f fading) at(now time.Time) float64 {
+	return f.value * math.Exp2(-float64(now.Sub(f.asOf))/float64(halfLife))
+}
+
+func (f *fading) add(v float64, now time.Time) { *f = fading{f.at(now) + v, now} }

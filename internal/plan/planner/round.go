@@ -1,0 +1,178 @@
+package planner
+
+import (
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/prometheus/common/model"
+
+	"harborline.example/tidemark/internal/plan"
+	"harborline.example/tidemark/internal/plan/telemetry"
+	"harborline.example/tidemark/internal/read/leaf"
+)
+
+// fewGroups is how many stored groups a query may merge before a summary of its own is worth having.
+const fewGroups = 2000
+
+// round builds one delta.
+type round struct {
+	*Planner
+	now   time.Time
+	plan  *plan.Plan
+	fleet plan.Fleet
+	delta plan.Delta
+
+	states map[plan.ID]plan.State     // that the delta sets
+	added  map[string][]*plan.Summary // by family
+	gone   map[plan.ID]bool
+
+	budget, used telemetry.Budget // used counts active summaries only
+	size         int              // of the plan after the delta
+}
+
+func (pl *Planner) newRound(now time.Time, p *plan.Plan, f plan.Fleet) *round {
+	r := &round{
+		Planner: pl, now: now, plan: p, fleet: f, delta: p.Next(now.UnixMilli()), size: len(p.All()),
+		states: map[plan.ID]plan.State{}, added: map[string][]*plan.Summary{}, gone: map[plan.ID]bool{},
+	}
+	for node, b := range pl.budgets {
+		if _, live := f.Applied[node]; !live {
+			pl.forget(node)
+			continue
+		}
+		// Nodes fill unevenly, and draining summaries still take room, so a fifth stays free.
+		r.budget.Bytes, r.budget.Upkeep = r.budget.Bytes+b.Bytes/5*4, r.budget.Upkeep+b.Upkeep/5*4
+	}
+	for id := range pl.usage {
+		if p.Get(id) == nil {
+			delete(pl.usage, id)
+		}
+	}
+	for _, s := range p.All() {
+		if u := pl.usageOf(s.ID, now); s.State == plan.Active {
+			u.drained = time.Time{}
+			r.charge(u.cost(), 1)
+		} else if u.drained.IsZero() {
+			u.drained = now
+		}
+	}
+	return r
+}
+
+func (r *round) charge(cost telemetry.Budget, sign int64) {
+	r.used.Bytes, r.used.Upkeep = r.used.Bytes+sign*cost.Bytes, r.used.Upkeep+time.Duration(sign)*cost.Upkeep
+}
+
+func (r *round) state(s *plan.Summary) plan.State {
+	if state, ok := r.states[s.ID]; ok {
+		return state
+	}
+	return s.State
+}
+
+func (r *round) change(kind plan.Kind, s *plan.Summary, reason string) {
+	r.delta.Changes = append(r.delta.Changes, plan.Change{Kind: kind, ID: s.ID, Reason: reason})
+}
+
+func (r *round) add(l *leaf.Leaf, w plan.Window, cost telemetry.Budget, reason string) *plan.Summary {
+	s := &plan.Summary{ID: r.delta.Add(r.plan, l, w, reason), Leaf: l, Window: w}
+	r.added[l.Family()] = append(r.added[l.Family()], s)
+	r.usageOf(s.ID, r.now).estimate = cost
+	r.charge(cost, 1)
+	r.size++
+	return s
+}
+
+func (r *round) drain(s *plan.Summary, reason string) {
+	r.change(plan.Drain, s, reason)
+	r.states[s.ID] = plan.Draining
+	u := r.usage[s.ID]
+	r.charge(u.cost(), -1)
+	past, _ := r.removed.Get(shapeOf(s.Leaf, s.Window))
+	r.removed.Add(shapeOf(s.Leaf, s.Window), memory{removals: past.removals + 1, saved: u.saved})
+}
+
+func (r *round) revive(s *plan.Summary, reason string) {
+	r.change(plan.Revive, s, reason)
+	r.states[s.ID] = plan.Active
+	u := r.usage[s.ID]
+	u.born, u.used, u.succeeded = r.now, r.now, false
+	r.charge(u.cost(), 1)
+}
+
+// standsFor reports whether s makes a summary of l over w needless.
+func (r *round) standsFor(s *plan.Summary, l *leaf.Leaf, w plan.Window) bool {
+	if !s.Window.Contains(w) {
+		return false
+	}
+	if _, ok := s.Leaf.Serves(l); !ok {
+		return false
+	}
+	if s.Leaf.Fits(l) {
+		return true
+	}
+	t := r.usage[s.ID].total()
+	return t.Serving && t.Groups <= fewGroups
+}
+
+// find returns a summary in the given state that stands for l over w, or nil.
+func (r *round) find(l *leaf.Leaf, w plan.Window, state plan.State) *plan.Summary {
+	for _, family := range [...][]*plan.Summary{r.plan.Family(l), r.added[l.Family()]} {
+		for _, s := range family {
+			if r.state(s) == state && !r.gone[s.ID] && r.standsFor(s, l, w) {
+				return s
+			}
+		}
+	}
+	return nil
+}
+
+// retire drains what is unused or replaced, and deletes what has drained.
+func (r *round) retire() {
+	applied := r.plan.Version
+	for _, v := range r.fleet.Applied {
+		applied = min(applied, v)
+	}
+	for _, s := range r.plan.All() {
+		u := r.usage[s.ID]
+		switch {
+		case s.State == plan.Draining:
+			r.finishDraining(s, u, applied)
+		case r.state(s) != plan.Active:
+		case !s.Pinned && r.now.Sub(u.used) > r.patience(s):
+			r.drain(s, fmt.Sprintf("unused for %s", model.Duration(r.patience(s))))
+		case !u.succeeded && u.warmEverywhere(s, r.fleet):
+			u.succeeded = true
+			r.drainPredecessors(s)
+		}
+	}
+}
+
+// patience is how long a summary may go unused. It doubles each time that the same one has had to come back.
+func (r *round) patience(s *plan.Summary) time.Duration {
+	past, _ := r.removed.Peek(shapeOf(s.Leaf, s.Window))
+	return MinLife << min(past.removals, 4)
+}
+
+func (r *round) finishDraining(s *plan.Summary, u *usage, applied uint64) {
+	switch {
+	case u.used.After(u.drained) && r.fits(u.cost()) && !r.plan.Policy.Forbids(s.Leaf) && r.find(s.Leaf, s.Window, plan.Active) == nil:
+		r.revive(s, "asked for again while draining")
+	case r.now.Sub(u.drained) >= grace && applied >= s.Changed:
+		r.change(plan.Delete, s, "drained, and every live member knows")
+		r.gone[s.ID] = true
+		r.size--
+	}
+}
+
+// drainPredecessors is the break of make before break.
+func (r *round) drainPredecessors(s *plan.Summary) {
+	replaced := slices.DeleteFunc(slices.Clone(r.plan.Family(s.Leaf)), func(old *plan.Summary) bool {
+		return old.ID >= s.ID || old.Pinned || r.state(old) != plan.Active || !s.Leaf.Fits(old.Leaf) || !r.standsFor(s, old.Leaf, old.Window)
+	})
+	for _, old := range replaced {
+		r.drain(old, fmt.Sprintf("replaced by summary %d, which is warm", s.ID))
+		r.usage[s.ID].saved.add(r.usage[old.ID].saved.at(r.now), r.now)
+	}
+}

@@ -1,0 +1,88 @@
+package planner
+
+import (
+	"math"
+	"time"
+
+	"harborline.example/tidemark/internal/cluster"
+	"harborline.example/tidemark/internal/plan"
+	"harborline.example/tidemark/internal/plan/demand"
+	"harborline.example/tidemark/internal/plan/telemetry"
+)
+
+// usage is what this leader knows of one summary.
+type usage struct {
+	born, used, drained time.Time // born is when this leader first heard of it
+	hits                int64
+	users               demand.Use
+	saved               fading // samples that the exact path would have read
+	estimate            telemetry.Budget
+	holdings            map[cluster.ID]plan.Holding
+	succeeded           bool // it has been warm everywhere, and what it replaces has been drained
+}
+
+func (pl *Planner) usageOf(id plan.ID, now time.Time) *usage {
+	u := pl.usage[id]
+	if u == nil {
+		u = &usage{born: now, used: now, holdings: map[cluster.ID]plan.Holding{}}
+		pl.usage[id] = u
+	}
+	return u
+}
+
+func (u *usage) use(dashboards []string, work int64, now time.Time) {
+	u.used = now
+	u.users.Add(demand.Use{Dashboards: dashboards})
+	u.saved.add(float64(work), now)
+}
+
+// total sums the holdings of all nodes, and so counts each warm copy. From is the latest of theirs.
+func (u *usage) total() plan.Holding {
+	t := plan.Holding{Serving: len(u.holdings) > 0, From: math.MinInt64}
+	for _, h := range u.holdings {
+		t.Serving, t.OverBudget, t.From = t.Serving && h.Serving, t.OverBudget || h.OverBudget, max(t.From, h.From)
+		t.Bytes, t.Series, t.Groups, t.Upkeep = t.Bytes+h.Bytes, t.Series+h.Series, t.Groups+h.Groups, t.Upkeep+h.Upkeep
+	}
+	return t
+}
+
+// cost is measured once the summary serves, and at least the estimate until then.
+func (u *usage) cost() telemetry.Budget {
+	t := u.total()
+	if t.Serving && !t.OverBudget {
+		return telemetry.Budget{Bytes: t.Bytes, Upkeep: t.Upkeep}
+	}
+	return telemetry.Budget{Bytes: max(t.Bytes, u.estimate.Bytes), Upkeep: max(t.Upkeep, u.estimate.Upkeep)}
+}
+
+// warmEverywhere reports whether each of the summary's shards has a live warm replica that covers its whole window.
+func (u *usage) warmEverywhere(s *plan.Summary, f plan.Fleet) bool {
+	if !u.total().Serving {
+		return false
+	}
+	for _, id := range f.Map.ShardsFor(s.Leaf.Matchers) {
+		covered := false
+		for _, node := range f.Map.Shards[id].Warm {
+			covered = covered || u.holdings[node].Serving
+		}
+		if !covered {
+			return false
+		}
+	}
+	return true
+}
+
+// estimate guesses what a summary will cost, from the size of the leaf that the gateways saw.
+func estimate(size demand.Size, w plan.Window, m *cluster.Map) telemetry.Budget {
+	const (
+		bytesPerSeries, bytesPerGroup, bytesPerValue, bytesPerShard = 32, 200, 6, 300
+		perValue                                                    = 300 * time.Nanosecond
+	)
+	copies, spread := int64(min(m.Copies, 2)), int64(m.Layout.Spread)
+	groups := min(size.Series, size.Groups*spread) // a group has a part on each shard that holds one of its series
+	b := telemetry.Budget{Bytes: copies * (size.Series*bytesPerSeries + groups*(bytesPerGroup+w.Steps()*bytesPerValue) + min(size.Series+1, spread)*bytesPerShard)}
+	if w.Step > 0 && w.Until == 0 {
+		b.Upkeep = time.Duration(copies*size.Series*time.Minute.Milliseconds()/w.Step) * perValue
+	}
+	return b
+}

@@ -1,0 +1,84 @@
+package planner
+
+import (
+	"time"
+
+	"github.com/hashicorp/golang-lru/v2/simplelru"
+
+	"harborline.example/tidemark/internal/plan"
+	"harborline.example/tidemark/internal/plan/demand"
+	"harborline.example/tidemark/internal/read/leaf"
+	"harborline.example/tidemark/internal/wire"
+)
+
+const (
+	// A shape keeps missing after repeats requests within repeatWithin, which allows for late digests.
+	repeats      = 3
+	repeatWithin = 5*time.Minute + 15*time.Second
+
+	maxUnripe = 200_000
+	maxRipe   = 200_000
+)
+
+// want is the demand for one shape, over all gateways.
+type want struct {
+	demand.Need
+	recent [repeats]time.Time // of the latest requests, newest first
+	work   fading
+	leaf   *leaf.Leaf // decoded once the shape is ripe
+}
+
+// wants holds the shapes that the plan lacks. Those that keep missing are ripe, and shapes that are seen once or
+// twice cannot push them out.
+type wants struct {
+	unripe, ripe *simplelru.LRU[string, *want]
+	ripened      bool // since the last round
+}
+
+func newWants() *wants { return &wants{unripe: newLRU[*want](maxUnripe), ripe: newLRU[*want](maxRipe)} }
+
+func (ws *wants) add(n *demand.Need, now time.Time) {
+	w, ripe := ws.ripe.Get(n.Key)
+	if !ripe {
+		w, _ = ws.unripe.Get(n.Key)
+	}
+	if w == nil {
+		w = &want{Need: *n}
+		ws.unripe.Add(n.Key, w)
+	} else {
+		w.Add(n)
+	}
+	w.work.add(float64(n.Work), now)
+	for range min(n.Requests, repeats) {
+		copy(w.recent[1:], w.recent[:])
+		w.recent[0] = now
+	}
+	repeated := n.Seen >= repeats || now.Sub(w.recent[repeats-1]) <= repeatWithin
+	if slides := w.First != w.Last; ripe || !repeated || w.Window.Lag != 0 && !slides {
+		return
+	}
+	ws.unripe.Remove(w.Key)
+	if l, err := leaf.Decode([]byte(w.Key[:w.Leaf])); err == nil {
+		w.leaf, ws.ripened = l, true
+		ws.ripe.Add(w.Key, w)
+	}
+}
+
+// current returns the ripe shapes, and drops those that nobody asks for any more.
+func (ws *wants) current(now time.Time) []*want {
+	var out []*want
+	for _, w := range ws.ripe.Values() {
+		if now.Sub(w.recent[0]) > repeatWithin {
+			ws.ripe.Remove(w.Key)
+		} else {
+			out = append(out, w)
+		}
+	}
+	return out
+}
+
+// askedStep returns the step of the requests, of which the window's is a divisor.
+func (w *want) askedStep() int64 { return plan.ReadWindow(wire.NewReader([]byte(w.Key[w.Leaf:]))).Step }
+
+// shapeOf identifies a summary by what it computes, across removal and return.
+func shapeOf(l *leaf.Leaf, w plan.Window) string { return string(w.Append([]byte(l.Key()))) }

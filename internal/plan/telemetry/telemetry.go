@@ -1,0 +1,74 @@
+// Package telemetry encodes what a member's heartbeat tells the planner: a gateway's demand, or a node's budget and
+// holdings. Losing a report delays a plan and nothing else.
+package telemetry
+
+import (
+	"encoding/binary"
+	"fmt"
+	"time"
+
+	"github.com/klauspost/compress/s2"
+
+	"harborline.example/tidemark/internal/plan"
+	"harborline.example/tidemark/internal/plan/demand"
+	"harborline.example/tidemark/internal/wire"
+)
+
+const (
+	formatVersion = 1
+	maxDecoded    = 64 << 20
+)
+
+// Budget is what one node gives to summaries.
+type Budget struct {
+	Bytes  int64
+	Upkeep time.Duration // CPU time a minute
+}
+
+// Report is one heartbeat's worth.
+type Report struct {
+	Demand   demand.Digest
+	Budget   Budget
+	Holdings []plan.Holding
+	Full     bool // Holdings is all that the node has, not only what changed
+}
+
+// Encode returns the compressed report.
+func (rep Report) Encode() []byte {
+	b := wire.AppendBool(rep.Demand.Append(nil), rep.Full)
+	b = binary.AppendVarint(binary.AppendVarint(b, rep.Budget.Bytes), int64(rep.Budget.Upkeep))
+	b = binary.AppendUvarint(b, uint64(len(rep.Holdings)))
+	for _, h := range rep.Holdings {
+		b = wire.AppendBool(wire.AppendBool(binary.AppendUvarint(b, uint64(h.ID)), h.Serving), h.OverBudget)
+		for _, v := range [...]int64{h.From, h.Bytes, h.Series, h.Groups, int64(h.Upkeep)} {
+			b = binary.AppendVarint(b, v)
+		}
+	}
+	return append([]byte{formatVersion}, s2.Encode(nil, b)...)
+}
+
+// Decode reads what Report.Encode wrote.
+func Decode(b []byte) (Report, error) {
+	r := wire.NewReader(b)
+	r.Version(formatVersion)
+	packed := r.Take(r.Len())
+	if n, err := s2.DecodedLen(packed); err != nil || n > maxDecoded {
+		r.Failf("telemetry of %d bytes", n)
+	}
+	if r.Err() != nil {
+		return Report{}, r.Err()
+	}
+	b, err := s2.Decode(nil, packed)
+	if err != nil {
+		return Report{}, fmt.Errorf("telemetry: %w", err)
+	}
+	r = wire.NewReader(b)
+	rep := Report{Demand: demand.ReadDigest(r), Full: r.Bool(), Budget: Budget{Bytes: r.Varint(), Upkeep: time.Duration(r.Varint())}}
+	for n := r.Count(); n > 0 && r.Err() == nil; n-- {
+		rep.Holdings = append(rep.Holdings, plan.Holding{
+			ID: plan.ID(r.Uvarint()), Serving: r.Bool(), OverBudget: r.Bool(),
+			From: r.Varint(), Bytes: r.Varint(), Series: r.Varint(), Groups: r.Varint(), Upkeep: time.Duration(r.Varint()),
+		})
+	}
+	return rep, r.Done()
+}
