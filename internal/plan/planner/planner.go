@@ -56,6 +56,7 @@ type Planner struct {
 type memory struct {
 	removals int
 	saved    fading
+	cost     telemetry.Budget // as measured, which an estimate can be far below
 }
 
 // New returns a planner that knows nothing yet.

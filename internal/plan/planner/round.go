@@ -90,7 +90,7 @@ func (r *round) drain(s *plan.Summary, reason string) {
 	u := r.usage[s.ID]
 	r.charge(u.cost(), -1)
 	past, _ := r.removed.Get(shapeOf(s.Leaf, s.Window))
-	r.removed.Add(shapeOf(s.Leaf, s.Window), memory{removals: past.removals + 1, saved: u.saved})
+	r.removed.Add(shapeOf(s.Leaf, s.Window), memory{removals: past.removals + 1, saved: u.saved, cost: u.cost()})
 }
 
 func (r *round) revive(s *plan.Summary, reason string) {

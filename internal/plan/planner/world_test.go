@@ -1,0 +1,157 @@
+package planner_test
+
+import (
+	"context"
+	"encoding/json"
+	"log/slog"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/prometheus/prometheus/model/labels"
+	"github.com/stretchr/testify/require"
+
+	"harborline.example/tidemark/internal/cluster"
+	"harborline.example/tidemark/internal/cluster/placement"
+	"harborline.example/tidemark/internal/plan"
+	"harborline.example/tidemark/internal/plan/demand"
+	"harborline.example/tidemark/internal/plan/planner"
+	"harborline.example/tidemark/internal/plan/telemetry"
+	"harborline.example/tidemark/internal/read/leaf"
+)
+
+// summaryBytes is what the model node reports for every summary.
+const summaryBytes = 100_000
+
+// world joins real demand tables and a real planner to a model node, on the fake clock of synctest.
+type world struct {
+	*testing.T
+	planner  *planner.Planner
+	gateways []*demand.Table
+	plan     *plan.Plan
+	fleet    plan.Fleet
+	budget   int64
+	warmUp   time.Duration
+	born     map[plan.ID]time.Time
+
+	versions   []time.Time
+	added      map[string]int // times, by expression
+	maxInbound int            // bytes in one second
+	turn       int
+}
+
+func run(t *testing.T, gateways int, body func(*world)) {
+	synctest.Test(t, func(t *testing.T) {
+		w := &world{T: t, plan: plan.Empty(), budget: 1 << 40, warmUp: 2 * time.Second, born: map[plan.ID]time.Time{}, added: map[string]int{}}
+		w.fleet = plan.Fleet{
+			Map:     &cluster.Map{Layout: placement.Layout{Shards: 1, Spread: 1}, Copies: 1, Shards: []cluster.Shard{{Warm: []cluster.ID{"n"}}}},
+			Applied: map[cluster.ID]uint64{"n": 0},
+		}
+		w.newLeader()
+		for range gateways {
+			table := demand.New(demand.Config{Plan: func() *plan.Plan { return w.plan }})
+			w.gateways = append(w.gateways, table)
+			go table.Run(t.Context(), func(_ context.Context, l *leaf.Leaf) (demand.Size, error) {
+				if l.Metric() == "huge" {
+					return demand.Size{Series: 1_000_000, Groups: 100_000}, nil
+				}
+				return demand.Size{Series: 10_000, Groups: 1000}, nil
+			})
+		}
+		body(w)
+	})
+}
+
+func (w *world) newLeader() {
+	w.planner = planner.New(planner.Config{Now: time.Now, Logger: slog.New(slog.DiscardHandler)})
+}
+
+func sumOf(metric string, pairs ...string) *leaf.Leaf {
+	ms := []*labels.Matcher{labels.MustNewMatcher(labels.MatchEqual, "__name__", metric)}
+	for i := 0; i < len(pairs); i += 2 {
+		ms = append(ms, labels.MustNewMatcher(labels.MatchEqual, pairs[i], pairs[i+1]))
+	}
+	return leaf.New(leaf.Leaf{Matchers: ms, Series: "rate(_[1m])", Reach: 60_000, DropName: true, Op: leaf.Sum})
+}
+
+// panel is the last hour at 15 s, aligned as Grafana does it.
+func panel() leaf.Grid {
+	end := time.Now().UnixMilli() / 15_000 * 15_000
+	return leaf.Between(end-3600_000, end, 15_000)
+}
+
+// ask sends one request to the next gateway and reports whether a summary answered.
+func (w *world) ask(l *leaf.Leaf, g leaf.Grid) bool {
+	o := demand.Observation{Leaf: l, Grid: g, Series: 10, Groups: 1, Dashboard: "fleet"}
+	for _, s := range w.plan.Candidates(l, g, time.Now().UnixMilli()) {
+		if o.Summary == 0 && time.Since(w.born[s.ID]) >= w.warmUp {
+			o.Summary = s.ID
+		}
+	}
+	w.turn++
+	w.gateways[w.turn%len(w.gateways)].Record(o)
+	return o.Summary != 0
+}
+
+// pass lets d go by in heartbeats of one second, calling each before every one.
+func (w *world) pass(d time.Duration, each func(second int)) {
+	for i := range int(d / time.Second) {
+		if each != nil {
+			each(i)
+		}
+		time.Sleep(time.Second)
+		inbound := 0
+		for _, g := range w.gateways {
+			b := telemetry.Report{Demand: g.Digest()}.Encode()
+			inbound += len(b)
+			w.planner.Observe(cluster.Member{ID: "g", Role: cluster.Gateway}, b)
+		}
+		w.maxInbound = max(w.maxInbound, inbound)
+		rep := telemetry.Report{Budget: telemetry.Budget{Bytes: w.budget, Upkeep: time.Hour}}
+		for _, s := range w.plan.All() {
+			rep.Holdings = append(rep.Holdings, plan.Holding{ID: s.ID, Serving: time.Since(w.born[s.ID]) >= w.warmUp, Bytes: summaryBytes, Groups: 1})
+		}
+		w.planner.Observe(cluster.Member{ID: "n", Role: cluster.Node}, rep.Encode())
+		if d, ok := w.planner.Round(time.Now(), w.plan, w.fleet); ok {
+			w.commit(d)
+		}
+	}
+}
+
+func (w *world) commit(d plan.Delta) {
+	d, err := plan.DecodeDelta(d.Encode())
+	require.NoError(w, err)
+	w.plan, err = w.plan.Apply(d)
+	require.NoError(w, err)
+	w.fleet.Applied["n"] = d.Version
+	w.versions = append(w.versions, time.Now())
+	for _, c := range d.Changes {
+		if c.Kind == plan.Add {
+			w.born[c.ID] = time.Now()
+			w.added[c.Leaf.String()]++
+		}
+	}
+}
+
+func (w *world) command(c planner.Command) []byte {
+	req, err := json.Marshal(c)
+	require.NoError(w, err)
+	reply, err := w.planner.Ask(req, w.plan, w.fleet)
+	require.NoError(w, err)
+	w.pass(time.Second, nil)
+	return reply
+}
+
+func (w *world) report() (rep planner.Report) {
+	require.NoError(w, json.Unmarshal(w.command(planner.Command{Op: planner.OpReport}), &rep))
+	return rep
+}
+
+// every calls f each n seconds.
+func every(n int, f func()) func(int) {
+	return func(second int) {
+		if second%n == 0 {
+			f()
+		}
+	}
+}

@@ -1,0 +1,32 @@
+package telemetry
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"harborline.example/tidemark/internal/plan"
+	"harborline.example/tidemark/internal/plan/demand"
+)
+
+func FuzzDecode(f *testing.F) {
+	use := demand.Use{Requests: 3, Dashboards: []string{"fleet"}}
+	rep := Report{
+		Demand: demand.Digest{
+			Needs: []*demand.Need{{Key: "leaf+window", Leaf: 4, Use: use, Misses: 1, Seen: 2, First: 3, Last: 4, Series: 5, Groups: 6, Work: 7, Lifted: true}},
+			Hits:  []*demand.Hit{{ID: 9, Use: use, Work: 8}},
+		},
+		Budget: Budget{1, 2}, Full: true, Holdings: []plan.Holding{{ID: 1, Serving: true, From: -2, Bytes: 3, Series: 4, Groups: 5, Upkeep: 6}},
+	}
+	decoded, err := Decode(rep.Encode())
+	require.NoError(f, err)
+	require.Equal(f, rep, decoded)
+	f.Add(rep.Encode())
+	f.Fuzz(func(t *testing.T, b []byte) {
+		if rep, err := Decode(b); err == nil {
+			again, err := Decode(rep.Encode())
+			require.NoError(t, err)
+			require.Equal(t, rep, again)
+		}
+	})
+}

@@ -1,0 +1,48 @@
+package wire
+
+import (
+	"os"
+	"path/filepath"
+	"testing"
+
+	"github.com/prometheus/prometheus/model/labels"
+	"github.com/stretchr/testify/require"
+)
+
+func TestFileDetectsEveryFlippedBit(t *testing.T) {
+	path := filepath.Join(t.TempDir(), "f")
+	require.NoError(t, WriteFile(path, "TEST", 1, []byte("payload")))
+	got, err := ReadFile(path, "TEST", 1)
+	require.NoError(t, err)
+	require.Equal(t, "payload", string(got))
+	_, err = ReadFile(path, "TEST", 2)
+	require.ErrorIs(t, err, ErrVersion)
+
+	b, err := os.ReadFile(path)
+	require.NoError(t, err)
+	for bit := range 8 * len(b) {
+		b[bit/8] ^= 1 << (bit % 8)
+		require.NoError(t, os.WriteFile(path, b, 0o600))
+		_, err = ReadFile(path, "TEST", 1)
+		require.ErrorIs(t, err, ErrMalformed)
+		b[bit/8] ^= 1 << (bit % 8)
+	}
+}
+
+func FuzzReader(f *testing.F) {
+	encode := func(ls labels.Labels, ms []*labels.Matcher, ss []string) []byte {
+		return AppendStrings(AppendMatchers(AppendLabels(nil, ls), ms), ss)
+	}
+	seed := encode(labels.FromStrings("a", "1", "b", "ü"), []*labels.Matcher{labels.MustNewMatcher(labels.MatchRegexp, "a", "x|y")}, []string{"", "z"})
+	r := NewReader(seed)
+	require.Equal(f, seed, encode(r.Labels(), r.Matchers(), r.Strings()))
+	f.Add(seed)
+	f.Fuzz(func(t *testing.T, b []byte) {
+		r := NewReader(b)
+		if once := encode(r.Labels(), r.Matchers(), r.Strings()); r.Err() == nil {
+			r = NewReader(once)
+			require.Equal(t, once, encode(r.Labels(), r.Matchers(), r.Strings()))
+			require.NoError(t, r.Done())
+		}
+	})
+}
