@@ -1,10 +1,31 @@
 package cluster
 
+import "slices"
+
 // View says who serves a shard under one epoch. Nodes propose views, and the controller only compares and sets them.
 type View struct {
 	Epoch   uint32 `json:"epoch"` // 0: the shard has never been led, so nothing has been acknowledged
 	Primary ID     `json:"primary,omitempty"`
-	InSync  []ID   `json:"in_sync,omitempty"` // includes Primary; each holds every acknowledged entry
+	InSync  []ID   `json:"in_sync,omitempty"` // includes Primary; no write is acknowledged until each of them has it
+
+	// Tokens is parallel to InSync, and names the copy that was seen to be whole. A replica changes its token whenever
+	// it may have lost data, as at every restart, so a member with another token is waited for but not trusted.
+	Tokens []uint64 `json:"tokens,omitempty"`
+	// Dropped is the one former member that may still hold a read lease.
+	Dropped ID `json:"dropped,omitempty"`
+	// Base had committed when the view was proposed. A log that ends before it has lost data.
+	Base Position `json:"base,omitzero"`
+}
+
+// Has reports whether a node is in the in-sync set.
+func (v *View) Has(id ID) bool { return slices.Contains(v.InSync, id) }
+
+// Token returns a member's token, or 0.
+func (v *View) Token(id ID) uint64 {
+	if i := slices.Index(v.InSync, id); i >= 0 && i < len(v.Tokens) {
+		return v.Tokens[i]
+	}
+	return 0
 }
 
 // Proposal is accepted only if View.Epoch is one above the shard's current epoch.

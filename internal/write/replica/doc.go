@@ -1,0 +1,30 @@
+// Package replica is the primary-backup protocol of one node, for all of its shards. It has no I/O, goroutines or timers.
+//
+// # Driving it
+//
+// A Node is not safe for concurrent use. The caller feeds it maps (SetMap), frames (Receive), writes (Submit) and a Tick
+// every TickEvery, and calls Flush after each. It takes one Work at a time to the disk and returns it with Finish, and
+// takes Proposals to the controller. The Node speaks back through Env. Frames may be lost, repeated, delayed or reordered.
+//
+// # What it guarantees
+//
+// A write that resolves as Committed is durable on, and applied by, every member of the shard's view. A read made under
+// a Permit that is Valid afterwards has seen every write that was committed before the read began. Both hold under any
+// crashes, pauses and partitions, while at most one member of a view has lost data and clock rates differ by under 5%.
+//
+// # Why
+//
+//  1. An epoch has one primary, and it is one process: the view names the primary's token, which a restart changes. So a
+//     position is written once, and two logs that share a position share everything before it.
+//  2. A primary commits only what every member has, and every node that it has proposed to add. So whoever a view
+//     trusts holds all that was committed, and any of them may lead the next epoch.
+//  3. An epoch opens with an empty entry, written once all members have accepted the view, and nothing commits before
+//     that entry does. So of two logs the one that ends later, by epoch and then index, lacks nothing committed that
+//     the other has.
+//  4. A log is cut only where it differs from that of a trusted member in the same epoch, never to a commit mark.
+//  5. A member answers reads under a lease from any other member. At most one former member, View.Dropped, may still
+//     believe that it is in the view. So each of its grantors is a member, and accepts the view only once its own
+//     grants have lapsed.
+//  6. A restarted replica is trusted again when a view names its new token; or, without a controller, when it has caught
+//     up and at least two other members, which must be all of them, confirm that the epoch is current.
+package replica

@@ -1,0 +1,142 @@
+package replica
+
+import (
+	"encoding/binary"
+	"math"
+	"time"
+
+	"harborline.example/tidemark/internal/cluster"
+	"harborline.example/tidemark/internal/wire"
+)
+
+const frameVersion = 1
+
+// Frame is everything that one node has to say to another at one moment. An empty one is a heartbeat and renews leases.
+type Frame struct {
+	Cluster      string
+	From, To     cluster.ID
+	Boot, ToBoot uint64 // the two processes; ToBoot is 0 until the sender has heard from the receiver
+
+	// The receiver chooses a stream's number, and asks for a new one when it misses a frame. The first frame of a
+	// stream restates everything, so nothing is ever retransmitted.
+	Stream, Seq uint64
+	First       bool
+	Want        uint64 // the stream that the sender expects in return
+	Drained     uint64 // bytes of that stream's entries that the sender has dealt with
+
+	// Echo is the latest Sent that the sender has seen from the receiver. It grants a lease, from that moment on the
+	// receiver's clock, on the shards for which the sender vouches.
+	Sent, Echo time.Duration
+	Unfit      bool // the sender is stopping, or its disk has stalled
+
+	Messages []Message
+}
+
+// Kind says what a Message means.
+type Kind uint8
+
+// The kinds of message.
+const (
+	KindState  Kind = iota + 1 // Epoch, Flags, N is the token and Pos the end of the log
+	KindFollow                 // request N, in Epoch: send me what follows Pos
+	KindStream                 // request N is granted; the source's log ends at Pos
+	KindCut                    // request N is denied: our logs differ after Pos, if not before
+	KindCopy                   // request N is denied or has ended: the entries are gone
+	KindEntry                  // Data at Pos; N is the commit index
+	KindAck                    // my log is durable and applied up to index N
+	KindCommit                 // N is the commit index
+)
+
+// Flags describe the sender's copy of a shard.
+type Flags uint8
+
+// The flags.
+const (
+	Trusted  Flags = 1 << iota // it holds all that has committed
+	Vouches                    // it counts the receiver as a member, so its grants cover this shard
+	Ready                      // no grant of its to the dropped member is alive
+	Serving                    // it is the primary and takes followers
+	Intact                     // nothing suggests that it has lost data
+	Unusable                   // its log cannot be read at present
+)
+
+// Message concerns one shard. Kind says which fields matter.
+type Message struct {
+	Kind  Kind
+	Flags Flags
+	Shard cluster.ShardID
+	Epoch uint32
+	Pos   cluster.Position
+	N     uint64
+	Data  []byte
+}
+
+// Append appends the encoding of f to b.
+func (f *Frame) Append(b []byte) []byte {
+	b = append(b, frameVersion)
+	for _, s := range [...]string{f.Cluster, string(f.From), string(f.To)} {
+		b = wire.AppendString(b, s)
+	}
+	for _, u := range [...]uint64{f.Boot, f.ToBoot, f.Stream, f.Seq, f.Want, f.Drained, uint64(f.Sent), uint64(f.Echo)} {
+		b = binary.AppendUvarint(b, u)
+	}
+	b = wire.AppendBool(wire.AppendBool(b, f.First), f.Unfit)
+	b = binary.AppendUvarint(b, uint64(len(f.Messages)))
+	for i := range f.Messages {
+		b = f.Messages[i].append(b)
+	}
+	return b
+}
+
+func (m *Message) append(b []byte) []byte {
+	b = binary.AppendUvarint(binary.AppendUvarint(append(b, byte(m.Kind)), uint64(m.Shard)), m.N)
+	if m.Kind >= KindAck {
+		return b
+	}
+	b = binary.AppendUvarint(binary.AppendUvarint(b, uint64(m.Pos.Epoch)), m.Pos.Index)
+	if m.Kind == KindEntry {
+		return wire.AppendBytes(b, m.Data)
+	}
+	return binary.AppendUvarint(append(b, byte(m.Flags)), uint64(m.Epoch))
+}
+
+// Decode replaces f with what Append wrote. Entries point into b.
+func (f *Frame) Decode(b []byte) error {
+	r := wire.NewReader(b)
+	r.Version(frameVersion)
+	*f = Frame{
+		Cluster: r.String(), From: cluster.ID(r.String()), To: cluster.ID(r.String()),
+		Boot: r.Uvarint(), ToBoot: r.Uvarint(), Stream: r.Uvarint(), Seq: r.Uvarint(), Want: r.Uvarint(), Drained: r.Uvarint(),
+		Sent: time.Duration(r.Uvarint()), Echo: time.Duration(r.Uvarint()), First: r.Bool(), Unfit: r.Bool(),
+		Messages: f.Messages[:0],
+	}
+	for n := r.Count(); n > 0 && r.Err() == nil; n-- {
+		f.Messages = append(f.Messages, readMessage(r))
+	}
+	return r.Done()
+}
+
+func readMessage(r *wire.Reader) Message {
+	m := Message{Kind: Kind(r.Byte()), Shard: cluster.ShardID(read32(r)), N: r.Uvarint()}
+	if m.Kind < KindState || m.Kind > KindCommit {
+		r.Failf("message of kind %d", m.Kind)
+	}
+	if m.Kind >= KindAck {
+		return m
+	}
+	m.Pos = cluster.Position{Epoch: read32(r), Index: r.Uvarint()}
+	if m.Kind == KindEntry {
+		m.Data = r.Bytes()
+	} else {
+		m.Flags, m.Epoch = Flags(r.Byte()), read32(r)
+	}
+	return m
+}
+
+func read32(r *wire.Reader) uint32 {
+	u := r.Uvarint()
+	if u > math.MaxUint32 {
+		r.Failf("%d does not fit 32 bits", u)
+	}
+	return uint32(u)
+}

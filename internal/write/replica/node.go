@@ -1,0 +1,225 @@
+package replica
+
+import (
+	"math/rand/v2"
+	"slices"
+	"time"
+
+	"harborline.example/tidemark/internal/cluster"
+	"harborline.example/tidemark/internal/write/batch"
+)
+
+// TickEvery is how often the caller must call Tick.
+const TickEvery = 250 * time.Millisecond
+
+// LeaseTerm is how long a grant binds the node that gave it. It is the only period that safety depends on.
+const LeaseTerm = 3 * time.Second
+
+// These periods are measured on Node.awake, so a node that was itself starved or paused accuses no one.
+const (
+	beatEvery    = 2 * TickEvery
+	suspectAfter = 2500 * time.Millisecond // of silence, until a peer counts as dead
+	stuckAfter   = 5 * time.Second         // for a live member to learn of a view
+	stallAfter   = 3 * time.Second         // for one Work, until the node asks to be left out
+	unfitFor     = 5 * time.Second         // after a stall, so that a slow disk does not flap
+	catchUpGrace = time.Second             // that writes wait for a restarted member before it is dropped
+	rankDelay    = 750 * time.Millisecond  // between the turns of rival proposers
+	patience     = 4 * time.Second         // that a write waits before it is refused
+	copyRetry    = time.Second
+	linger       = 30 * time.Second // after a start, when the map may be too old to delete anything on its word
+)
+
+// Env is how a Node acts. Its methods must not block or call the Node.
+type Env interface {
+	// Now reads a monotonic clock that is above zero.
+	Now() time.Duration
+	// Send sends a frame, which is valid only during the call.
+	Send(f *Frame)
+	// Permit publishes the right to read a shard, or with nil withdraws it. Readers must see it before it returns.
+	Permit(id cluster.ShardID, p *Permit)
+	// Resolve gives the outcome of a Submit, exactly once. cause explains a refusal.
+	Resolve(client any, status batch.Status, cause string)
+	// Copy starts to replace a shard with a peer's checkpoint. No Work touches the shard until the caller calls Copied.
+	Copy(id cluster.ShardID, from cluster.ID)
+	// Refresh says that a peer has a newer map.
+	Refresh()
+}
+
+// Found is a shard as the disk had it at start-up.
+type Found struct {
+	Shard    cluster.ShardID
+	Log      History
+	Commit   uint64 // known to be committed; the store has applied no further
+	Doubtful bool   // the disk is known to have lost something
+	Broken   bool   // the store cannot open the shard
+}
+
+// Config configures a Node.
+type Config struct {
+	ID    cluster.ID
+	Env   Env
+	Rand  *rand.Rand // must differ at each start
+	Found []Found
+}
+
+// Node is one process's part in the protocol.
+type Node struct {
+	id    cluster.ID
+	env   Env
+	boot  uint64 // names this process to its peers
+	token uint64 // the first token of each shard
+	noop  []byte // the entry that opens an epoch
+
+	now      time.Duration // as of the current call
+	started  time.Duration
+	lastTick time.Duration
+	awake    time.Duration // time that this process has been running, without its pauses
+
+	m      *cluster.Map
+	byID   map[cluster.ShardID]*shard
+	shards []*shard // in a fixed order, as are peers, so that a run can be repeated
+	byName map[cluster.ID]*peer
+	peers  []*peer
+
+	dirty   []*shard // to review before the current call returns
+	queued  []*shard // with a task for the next Work
+	behind  []*link  // feeds that need entries from the disk
+	wishing bool     // some shard may want a new view
+	serial  uint64   // numbers streams and follow requests
+	waiting int      // bytes of unresolved writes
+
+	working    bool
+	workSince  time.Duration
+	unfitUntil time.Duration
+	leaving    bool
+}
+
+// New returns a Node that trusts nothing it found.
+func New(cfg Config) *Node {
+	n := &Node{
+		id: cfg.ID, env: cfg.Env, token: cfg.Rand.Uint64()>>20 + 1, boot: cfg.Rand.Uint64() | 1,
+		noop: new(batch.Builder).Append(nil), now: cfg.Env.Now(),
+		byID: map[cluster.ShardID]*shard{}, byName: map[cluster.ID]*peer{},
+	}
+	n.started, n.lastTick = n.now, n.now
+	for _, f := range cfg.Found {
+		s := n.shard(f.Shard)
+		s.log, s.commit, s.doubtful, s.broken, s.stored = f.Log, f.Commit, f.Doubtful, f.Broken, true
+	}
+	return n
+}
+
+// SetMap adopts a map. A view older than one already adopted is ignored.
+func (n *Node) SetMap(m *cluster.Map) {
+	if m == nil || m == n.m {
+		return
+	}
+	n.now, n.m = n.env.Now(), m
+	for i := range m.Shards {
+		id, want := cluster.ShardID(i), &m.Shards[i]
+		if n.byID[id] != nil || want.Involves(n.id) || want.View.Dropped == n.id {
+			n.adopt(n.shard(id), want)
+		}
+	}
+	n.choosePeers()
+	n.reviewDirty()
+}
+
+// Tick advances the timers.
+func (n *Node) Tick() {
+	n.now = n.env.Now()
+	n.awake += min(n.now-n.lastTick, 2*TickEvery)
+	n.lastTick = n.now
+	if n.working && n.awake-n.workSince >= stallAfter {
+		n.unfitUntil = n.awake + unfitFor
+	}
+	for _, p := range n.peers {
+		if !n.working && len(n.queued) == 0 {
+			p.in.drained = p.in.received // entries that were ignored never reach a Work
+		}
+		p.urgent = p.urgent || p.active && n.now-p.lastSent >= beatEvery-TickEvery/2
+	}
+	for _, s := range n.shards {
+		n.expireWrites(s)
+		n.announceCommit(s)
+		n.touch(s)
+	}
+	n.reviewDirty()
+}
+
+// Damaged says that a shard's files are partly unreadable. It is replaced as soon as another member can do without it.
+func (n *Node) Damaged(id cluster.ShardID) {
+	if s := n.byID[id]; s != nil && s.stored && !s.copying {
+		n.now, s.damaged = n.env.Now(), true
+		n.review(s)
+	}
+}
+
+// Leave asks the peers to take this node out of every view that can spare it.
+func (n *Node) Leave() {
+	n.leaving = true
+	for _, p := range n.peers {
+		p.urgent = p.urgent || p.active
+	}
+}
+
+// HandedOver reports whether nothing is left for Leave to achieve.
+func (n *Node) HandedOver() bool {
+	return !slices.ContainsFunc(n.shards, func(s *shard) bool {
+		helped := slices.ContainsFunc(s.links, func(l *link) bool { return l.member && n.whole(l) && !l.peer.unfit })
+		return helped && (s.view.Dropped == n.id || s.member && n.spared(s, n.id))
+	})
+}
+
+// Leads reports whether this node takes writes for a shard.
+func (n *Node) Leads(id cluster.ShardID) bool {
+	s := n.byID[id]
+	return s != nil && s.lead != nil && s.lead.opening != 0
+}
+
+// Committed reports whether a position of a shard has committed. If not, possible says whether it still may.
+func (n *Node) Committed(id cluster.ShardID, pos cluster.Position) (done, possible bool) {
+	s := n.byID[id]
+	possible = s != nil && s.log.Contains(pos)
+	return possible && pos.Index <= s.commit, possible
+}
+
+// Census counts the shards that this node is meant to hold.
+type Census struct{ Leading, Backing, CatchingUp, WaitingBytes int }
+
+// Census takes one.
+func (n *Node) Census() Census {
+	c := Census{WaitingBytes: n.waiting}
+	for _, s := range n.shards {
+		switch {
+		case s.lead != nil:
+			c.Leading++
+		case s.trusted:
+			c.Backing++
+		case s.involved:
+			c.CatchingUp++
+		}
+	}
+	return c
+}
+
+func (n *Node) unfit() bool { return n.leaving || n.awake < n.unfitUntil }
+
+func (n *Node) next() uint64 {
+	n.serial++
+	return n.serial
+}
+
+func (n *Node) touch(s *shard) {
+	if !s.dirty {
+		s.dirty, n.dirty = true, append(n.dirty, s)
+	}
+}
+
+func (n *Node) reviewDirty() {
+	for _, s := range n.dirty {
+		s.dirty = false
+		n.review(s)
+	}
+	n.dirty = n.dirty[:0]
+}

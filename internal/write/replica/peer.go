@@ -1,0 +1,205 @@
+package replica
+
+import (
+	"time"
+
+	"harborline.example/tidemark/internal/cluster"
+)
+
+// peer is what one node shares with another across all shards: an ordered stream each way, liveness and leases.
+type peer struct {
+	id     cluster.ID
+	boot   uint64
+	links  []*link
+	active bool // we share a shard, and so exchange heartbeats
+	unfit  bool
+
+	in  inbound
+	out outbound
+
+	urgent   bool // send a frame even if there are no messages
+	lastSent time.Duration
+	echo     time.Duration // its latest Sent, on its clock
+	granted  time.Duration // when that arrived; no lease that we gave it outlives this by LeaseTerm
+	echoed   time.Duration // our latest Sent that it has echoed
+	heardAt  time.Duration // Node.awake when echoed last moved, which takes a path in both directions
+	lease    lease         // that it gave us
+}
+
+type inbound struct {
+	want              uint64
+	open              bool
+	next              uint64
+	received, drained uint64 // bytes of entries
+}
+
+type outbound struct {
+	stream        uint64 // 0 until the peer asks for one
+	first         bool
+	seq           uint64 // never restarts, so two beginnings of one stream cannot be confused
+	sent, drained uint64 // bytes of entries
+	messages      []Message
+}
+
+func (o *outbound) inFlight() uint64 { return o.sent - min(o.sent, o.drained) }
+
+func (n *Node) peer(id cluster.ID) *peer {
+	p := n.byName[id]
+	if p == nil {
+		p = &peer{id: id, in: inbound{want: n.next()}}
+		n.byName[id], n.peers = p, append(n.peers, p)
+	}
+	return p
+}
+
+// choosePeers starts and stops heartbeats after a change of map.
+func (n *Node) choosePeers() {
+	for _, p := range n.peers {
+		was := p.active
+		p.active = false
+		for _, l := range p.links {
+			p.active = p.active || l.near
+		}
+		if p.active && !was {
+			p.heardAt, p.urgent = n.awake, true
+		}
+	}
+}
+
+func (n *Node) alive(p *peer) bool { return n.awake-p.heardAt < suspectAfter }
+
+// send queues a message. Without a stream it is dropped, since opening one restates everything.
+func (l *link) send(m Message) {
+	if out := &l.peer.out; out.stream != 0 {
+		m.Shard = l.shard.id
+		out.messages = append(out.messages, m)
+	}
+}
+
+// Flush sends one frame to each peer for which there is news.
+func (n *Node) Flush() {
+	for _, p := range n.peers {
+		if !p.urgent && len(p.out.messages) == 0 {
+			continue
+		}
+		p.out.seq++
+		p.lastSent = n.env.Now()
+		n.env.Send(&Frame{
+			Cluster: n.m.Cluster, From: n.id, To: p.id, Boot: n.boot, ToBoot: p.boot,
+			Stream: p.out.stream, Seq: p.out.seq, First: p.out.first, Want: p.in.want, Drained: p.in.drained,
+			Sent: p.lastSent, Echo: p.echo, Unfit: n.unfit(), Messages: p.out.messages,
+		})
+		clear(p.out.messages)
+		p.urgent, p.out.first, p.out.messages = false, false, p.out.messages[:0]
+	}
+}
+
+// Receive takes a frame. The Node keeps the Data of its entries, but not the frame.
+func (n *Node) Receive(f *Frame) {
+	if n.m == nil || f.Cluster != n.m.Cluster || f.To != n.id || f.From == n.id {
+		return
+	}
+	n.now = n.env.Now()
+	p := n.peer(f.From)
+	n.greet(p, f)
+	if !n.inOrder(p, f) {
+		n.reviewDirty()
+		return
+	}
+	if f.First {
+		n.forget(p)
+	}
+	if f.Want == p.out.stream {
+		p.out.drained = f.Drained
+	}
+	advanced := f.Echo > p.echoed && f.Echo <= n.now
+	if f.Unfit != p.unfit || advanced && !n.alive(p) {
+		for _, l := range p.links {
+			n.touch(l.shard)
+		}
+	}
+	if p.unfit = f.Unfit; advanced {
+		p.echoed, p.heardAt = f.Echo, n.awake
+	}
+	for i := range f.Messages {
+		n.dispatch(p, &f.Messages[i])
+	}
+	n.reviewDirty()
+	p.lease.renew(p.echoed) // only now that the permits reflect what the frame revoked
+}
+
+// greet handles what a frame means even when it is out of order.
+func (n *Node) greet(p *peer, f *Frame) {
+	if f.Boot != p.boot {
+		p.boot, p.echo, p.out.stream, p.out.messages = f.Boot, 0, 0, nil
+		n.reopen(p)
+		n.forget(p)
+	}
+	if f.Sent > p.echo {
+		p.echo, p.granted = f.Sent, n.now
+	}
+	if f.ToBoot != n.boot {
+		p.urgent = true
+	} else if f.Want > p.out.stream {
+		p.out, p.urgent = outbound{stream: f.Want, first: true, seq: p.out.seq}, true
+		for _, l := range p.links {
+			l.told = state{}
+			n.hangUp(l)
+		}
+	}
+}
+
+// inOrder reports whether f is the next frame of the stream, and asks for a new stream if one was missed.
+func (n *Node) inOrder(p *peer, f *Frame) bool {
+	in := &p.in
+	switch {
+	case f.ToBoot != n.boot || f.Stream != in.want || in.open && f.Seq < in.next:
+		return false
+	case !in.open && f.First, in.open && !f.First && f.Seq == in.next:
+		in.open, in.next = true, f.Seq+1
+		return true
+	}
+	n.reopen(p)
+	return false
+}
+
+func (n *Node) reopen(p *peer) { p.in, p.urgent = inbound{want: n.next()}, true }
+
+// forget drops all that a peer has said, its acknowledgements included.
+func (n *Node) forget(p *peer) {
+	for _, l := range p.links {
+		l.heard = state{}
+		n.hangUp(l)
+	}
+}
+
+// hangUp ends the flow of entries over a link, whichever way it went.
+func (n *Node) hangUp(l *link) {
+	l.feed = feed{}
+	if s := l.shard; s.pull.from == l {
+		s.pull = pull{}
+	}
+	n.touch(l.shard)
+}
+
+func (n *Node) dispatch(p *peer, m *Message) {
+	if int(m.Shard) >= len(n.m.Shards) {
+		return
+	}
+	l := n.shard(m.Shard).link(p)
+	switch m.Kind {
+	case KindState:
+		n.onState(l, state{epoch: m.Epoch, token: m.N, flags: m.Flags, last: m.Pos})
+	case KindFollow:
+		n.onFollow(l, m)
+	case KindStream, KindCut, KindCopy:
+		n.onAnswer(l, m)
+	case KindEntry:
+		p.in.received += cost(m.Data)
+		n.onEntry(l, m)
+	case KindAck:
+		n.onAck(l, m.N)
+	case KindCommit:
+		n.onCommit(l, m.N)
+	}
+}

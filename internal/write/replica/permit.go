@@ -1,0 +1,70 @@
+package replica
+
+import (
+	"slices"
+	"sync/atomic"
+	"time"
+)
+
+// leaseHeld is how long the holder relies on a grant: less than LeaseTerm, since its clock may run slower.
+const leaseHeld = LeaseTerm * 95 / 100
+
+// lease is the end of the latest grant from one peer. One grant covers many shards, so idle shards cost nothing.
+type lease struct{ until atomic.Int64 }
+
+func (l *lease) renew(asked time.Duration) {
+	if asked > 0 {
+		l.until.Store(int64(asked + leaseHeld))
+	}
+}
+
+// Permit is the right to read a shard while one of its leases lasts. It is immutable and safe for concurrent use.
+//
+// A reader loads the shard's permit, reads, and then checks that the permit is Valid and still the published one, in
+// that order: a lease may be renewed for other shards just after this one's permit was replaced. If it was replaced, the
+// check may be made again on a successor with the same Ticket.
+type Permit struct {
+	Ticket uint64 // changes whenever the shard has been unreadable in between
+
+	sole   bool // the view has no other member, and cannot change without this node
+	leases []*lease
+}
+
+// Valid reports whether the permit holds at a reading of Env.Now.
+func (p *Permit) Valid(now time.Duration) bool {
+	for _, l := range p.leases {
+		if int64(now) < l.until.Load() {
+			return true
+		}
+	}
+	return p.sole
+}
+
+// publishPermit brings a shard's permit up to date.
+func (n *Node) publishPermit(s *shard) {
+	old := s.permit
+	if !s.trusted || !s.applied {
+		if old != nil {
+			s.permit = nil
+			n.env.Permit(s.id, nil)
+		}
+		return
+	}
+	leases, sole := make([]*lease, 0, 4), true
+	for _, l := range s.links {
+		sole = sole && !l.member && !l.proposed
+		if l.member && l.heard.is(Vouches) {
+			leases = append(leases, &l.peer.lease)
+		}
+	}
+	if old != nil && old.sole == sole && slices.Equal(old.leases, leases) {
+		return
+	}
+	s.permit = &Permit{sole: sole, leases: slices.Clone(leases)}
+	if old != nil {
+		s.permit.Ticket = old.Ticket
+	} else {
+		s.permit.Ticket = n.next()
+	}
+	n.env.Permit(s.id, s.permit)
+}

@@ -1,0 +1,296 @@
+package replica
+
+import (
+	"slices"
+	"time"
+
+	"harborline.example/tidemark/internal/cluster"
+)
+
+// shard is this node's copy of one shard, and what it knows of the others.
+type shard struct {
+	id    cluster.ShardID
+	links []*link
+
+	view      cluster.View
+	wanted    []cluster.ID
+	member    bool          // of view.InSync
+	involved  bool          // a member, or wanted
+	adoptedAt time.Duration // Node.awake
+	fence     time.Duration // Node.now at which our grants to view.Dropped have lapsed
+
+	log     History
+	commit  uint64 // log.Base <= commit <= log.Last
+	done    uint64 // durable and applied; meaningful only if applied
+	applied bool   // the store holds a prefix of log, through done
+	edition uint64 // counts the changes to log that were not appends
+
+	token    uint64
+	trusted  bool // our log holds all that has committed, and nothing can commit without us while we are a member
+	stored   bool // there may be something on disk
+	doubtful bool
+	damaged  bool // parts of the store are unreadable
+	broken   bool // all of it is
+	copying  bool
+	copyAt   time.Duration // no copy starts before this
+
+	pull    pull
+	lead    *leadership
+	writes  []write
+	stalled bool // writes in the log have timed out, and nothing has committed since
+	permit  *Permit
+	task    Task // for the next Work, if queued
+
+	troubleSince time.Duration // when the primary was last seen in order
+	reported     cluster.Position
+
+	queued, inWork, dirty, wishing bool
+}
+
+// link is one shard's dealings with one peer.
+type link struct {
+	shard *shard
+	peer  *peer
+
+	member, wanted bool
+	near           bool // both ends are members, wanted or dropped, and so tell each other their states
+	told, heard    state
+	tokenSince     time.Duration
+
+	feed     feed
+	listed   bool // in Node.behind
+	awaited  bool // a learner without whose acknowledgement nothing commits
+	proposed bool // a view with it may be accepted at any time, so it stays awaited for the rest of the epoch
+}
+
+// state is what a node says about its copy. The zero value is silence.
+type state struct {
+	epoch uint32
+	token uint64
+	flags Flags
+	last  cluster.Position // not kept up while entries flow, so it may be too low
+}
+
+func (st state) is(f Flags) bool { return st.flags&f == f }
+
+// current reports whether the peer has spoken in our epoch.
+func (l *link) current() bool { return l.heard.token != 0 && l.heard.epoch == l.shard.view.Epoch }
+
+// says reports whether the peer has claimed f in our epoch.
+func (l *link) says(f Flags) bool { return l.current() && l.heard.is(f) }
+
+func (n *Node) shard(id cluster.ShardID) *shard {
+	s := n.byID[id]
+	if s == nil {
+		s = &shard{id: id, token: n.token}
+		n.byID[id], n.shards = s, append(n.shards, s)
+	}
+	return s
+}
+
+func (s *shard) link(p *peer) *link {
+	for _, l := range s.links {
+		if l.peer == p {
+			return l
+		}
+	}
+	l := &link{shard: s, peer: p}
+	s.links, p.links = append(s.links, l), append(p.links, l)
+	return l
+}
+
+// linkTo returns the link to a node, or nil.
+func (s *shard) linkTo(id cluster.ID) *link {
+	for _, l := range s.links {
+		if l.peer.id == id {
+			return l
+		}
+	}
+	return nil
+}
+
+// adopt takes a shard's entry from a new map.
+func (n *Node) adopt(s *shard, want *cluster.Shard) {
+	if want.View.Epoch < s.view.Epoch || want.View.Epoch == s.view.Epoch && slices.Equal(want.Replicas, s.wanted) {
+		return
+	}
+	if want.View.Epoch > s.view.Epoch || s.view.Epoch == 0 {
+		n.enter(s, want.View)
+	}
+	s.wanted = want.Replicas
+	s.involved = want.Involves(n.id)
+	near := s.involved || s.view.Dropped == n.id
+	if near {
+		for _, id := range slices.Concat(s.wanted, s.view.InSync, []cluster.ID{s.view.Dropped}) {
+			if id != n.id && id != "" {
+				s.link(n.peer(id))
+			}
+		}
+	}
+	for _, l := range s.links {
+		l.member, l.wanted = s.view.Has(l.peer.id), slices.Contains(s.wanted, l.peer.id)
+		l.near = near && (l.member || l.wanted || l.peer.id == s.view.Dropped)
+	}
+	n.touch(s)
+}
+
+// enter begins an epoch. From here on nothing is taken from an older primary.
+func (n *Node) enter(s *shard, v cluster.View) {
+	if v.Dropped != s.view.Dropped {
+		s.fence = n.started + LeaseTerm // the grants of our last life are forgotten
+		if p := n.byName[v.Dropped]; p != nil {
+			s.fence = max(s.fence, p.granted+LeaseTerm)
+		} else if v.Dropped == n.id {
+			s.fence = n.now + LeaseTerm // the grants that we gave as a member
+		}
+	}
+	s.view, s.member = v, v.Has(n.id)
+	s.adoptedAt, s.troubleSince = n.awake, n.awake
+	s.trusted = v.Token(n.id) == s.token
+	s.lead = nil
+	for _, l := range s.links {
+		l.awaited, l.proposed = false, false
+		n.hangUp(l)
+	}
+	if s.trusted && v.Primary == n.id {
+		s.lead = &leadership{}
+	} else {
+		n.abandonWrites(s)
+	}
+}
+
+// distrust gives up all that rested on our copy being whole.
+func (n *Node) distrust(s *shard) {
+	s.token++
+	s.trusted, s.lead = false, nil
+	for _, l := range s.links {
+		l.awaited = false
+		n.hangUp(l)
+	}
+	n.abandonWrites(s)
+}
+
+func (n *Node) onState(l *link, st state) {
+	if st.token != l.heard.token {
+		l.tokenSince = n.awake
+	}
+	// The first state of a stream, or of our epoch, comes before any request in it, so it ends nothing that is current.
+	if st.token != l.heard.token || st.epoch != l.heard.epoch {
+		n.hangUp(l)
+	}
+	l.heard = st
+	n.touch(l.shard)
+}
+
+// review does whatever a shard's situation calls for. It may be called at any time, and does nothing twice.
+func (n *Node) review(s *shard) {
+	if n.m == nil {
+		return
+	}
+	if s.damaged && s.trusted && slices.ContainsFunc(s.links, func(l *link) bool { return l.member && n.whole(l) }) {
+		n.distrust(s)
+	}
+	n.confirm(s)
+	if s.trusted && !s.applied && !s.inWork {
+		n.enqueue(s)
+	}
+	if s.lead != nil {
+		n.reviewLead(s)
+	}
+	n.tell(s) // before any request, so that the source knows our epoch and token
+	n.follow(s)
+	n.publishPermit(s)
+
+	if n.outdated(s) {
+		s.wishing = false
+		n.env.Refresh()
+		return
+	}
+	_, s.wishing = n.wish(s)
+	n.wishing = n.wishing || s.wishing
+	n.discard(s)
+}
+
+// outdated reports whether there is evidence of an epoch that our map lacks.
+func (n *Node) outdated(s *shard) bool {
+	return s.log.last.Epoch > s.view.Epoch || slices.ContainsFunc(s.links, func(l *link) bool {
+		return s.involved && max(l.heard.epoch, l.heard.last.Epoch) > s.view.Epoch && l.near && n.alive(l.peer)
+	})
+}
+
+// confirm trusts a restarted member without the controller. It must have caught up, and all the others must have said,
+// since it started, that the epoch is current: a later view would have kept one of them. A single other would not do,
+// because a view could have dropped it and kept us, before the disk made us forget.
+func (n *Node) confirm(s *shard) {
+	if s.trusted || !s.member || len(s.view.InSync) < 3 || !s.pull.streaming || !s.applied || s.done < s.pull.target {
+		return
+	}
+	s.trusted = !slices.ContainsFunc(s.links, func(l *link) bool { return l.member && !l.says(Trusted) })
+}
+
+// ready reports whether the dropped member can no longer be reading under a grant of ours. On the dropped member
+// itself, it reports whether its own grants have lapsed.
+func (n *Node) ready(s *shard) bool {
+	if s.view.Dropped == "" || n.now >= s.fence {
+		return true
+	}
+	if l := s.linkTo(s.view.Dropped); l != nil && l.current() {
+		s.fence = 0 // it knows that it is out
+		return true
+	}
+	return false
+}
+
+func (s *shard) intact() bool {
+	return !s.doubtful && s.log.last.Index > 0 && compare(s.log.last, s.view.Base) >= 0
+}
+
+// tell sends our state to each peer for which it has changed.
+func (n *Node) tell(s *shard) {
+	if s.trusted {
+		s.doubtful = false
+	}
+	if !s.pull.streaming && (s.lead == nil || !s.lead.serving) {
+		s.reported = s.log.last
+	}
+	flags := flag(Trusted, s.trusted) | flag(Ready, n.ready(s)) | flag(Serving, s.lead != nil && s.lead.serving) |
+		flag(Intact, s.intact()) | flag(Unusable, s.broken || s.copying)
+	for _, l := range s.links {
+		st := state{s.view.Epoch, s.token, flags | flag(Vouches, s.trusted && l.member), s.reported}
+		if !l.near {
+			st = state{}
+		}
+		if st != l.told {
+			l.told = st
+			l.send(Message{Kind: KindState, Epoch: st.epoch, N: st.token, Flags: st.flags, Pos: st.last})
+		}
+	}
+}
+
+func flag(f Flags, on bool) Flags {
+	if on {
+		return f
+	}
+	return 0
+}
+
+// discard deletes a copy that is no longer wanted, once the shard is complete without it.
+func (n *Node) discard(s *shard) {
+	if !s.stored || s.involved || s.copying || s.queued || s.inWork || s.view.Dropped != "" || n.awake < linger {
+		return
+	}
+	if s.view.Epoch == 0 || slices.ContainsFunc(s.wanted, func(id cluster.ID) bool { return !s.view.Has(id) }) {
+		return
+	}
+	n.replaceLog(s, cluster.Position{})
+	n.enqueue(s)
+	s.task.Drop, s.stored = true, false
+}
+
+// replaceLog starts the log afresh, after a committed position.
+func (n *Node) replaceLog(s *shard, pos cluster.Position) {
+	n.distrust(s)
+	s.log, s.commit, s.applied = HistoryAt(pos), pos.Index, false
+	s.damaged, s.broken = false, false
+	s.edition++
+}

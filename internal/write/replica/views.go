@@ -1,0 +1,252 @@
+package replica
+
+import (
+	"slices"
+	"time"
+
+	"harborline.example/tidemark/internal/cluster"
+)
+
+// HasProposals reports whether Proposals may return any.
+func (n *Node) HasProposals() bool { return n.wishing }
+
+// Proposals returns the views that this node wants now. A proposal is safe however late it reaches the controller. It
+// is made again until the map changes, so the caller need not remember those that failed.
+func (n *Node) Proposals() []cluster.Proposal {
+	n.now, n.wishing = n.env.Now(), false
+	var out []cluster.Proposal
+	for _, s := range n.shards {
+		if !s.wishing {
+			continue
+		}
+		c, ok := n.wish(s)
+		if s.wishing = ok; ok {
+			n.wishing = true
+			out = append(out, cluster.Proposal{Shard: s.id, View: n.propose(s, c)})
+		}
+	}
+	return out
+}
+
+// change is how the next view differs from this one. Every change also names the token of each member that is whole.
+type change struct {
+	primary cluster.ID
+	drop    cluster.ID
+}
+
+// wish returns the change that this node should propose, if any.
+func (n *Node) wish(s *shard) (change, bool) {
+	switch {
+	case s.broken || s.copying:
+		return change{}, false
+	case s.view.Epoch == 0:
+		return change{primary: n.id}, n.mayFound(s)
+	case s.lead != nil:
+		return n.upkeep(s)
+	case s.trusted:
+		return n.takeOver(s)
+	}
+	return change{primary: n.id}, s.member && n.mayRecover(s)
+}
+
+// propose builds the view for a change, and takes on the duties that come with sending it.
+func (n *Node) propose(s *shard, c change) cluster.View {
+	v := cluster.View{Epoch: s.view.Epoch + 1, Primary: c.primary, Dropped: c.drop, Base: s.view.Base}
+	if committed := s.log.At(s.commit); compare(committed, v.Base) > 0 {
+		v.Base = committed
+	}
+	v.InSync, v.Tokens = []cluster.ID{n.id}, []uint64{s.token}
+	for _, l := range s.links {
+		founds := s.view.Epoch == 0 && l.wanted && n.offers(l)
+		if l.peer.id == c.drop || !l.member && !founds && !l.joins() {
+			continue
+		}
+		token := s.view.Token(l.peer.id)
+		if founds || l.verified() {
+			token = l.heard.token
+		}
+		l.proposed = l.proposed || l.joins()
+		v.InSync, v.Tokens = append(v.InSync, l.peer.id), append(v.Tokens, token)
+	}
+	if c.drop == "" && !n.mayForgetDropped(s) {
+		v.Dropped = s.view.Dropped
+	}
+	n.publishPermit(s)
+	return v
+}
+
+// caughtUp reports whether a follower of ours has all that has committed, and the log that the epoch began with.
+func (l *link) caughtUp() bool {
+	lead := l.shard.lead
+	return lead != nil && lead.serving && l.current() && l.feed.has(max(l.shard.commit, lead.floor))
+}
+
+func (l *link) joins() bool { return l.awaited && l.caughtUp() }
+
+// verified reports whether a view may name the peer's present token.
+func (l *link) verified() bool {
+	return l.member && (l.says(Trusted) || l.caughtUp()) || l.joins()
+}
+
+// whole reports whether a peer is alive and counts as a copy.
+func (n *Node) whole(l *link) bool {
+	return !n.unresponsive(l) && (l.member && l.heard.is(Trusted) || l.verified())
+}
+
+// unresponsive reports whether a peer is dead, or has long failed to learn of the view.
+func (n *Node) unresponsive(l *link) bool {
+	return !n.alive(l.peer) || !l.current() && n.awake-max(l.shard.adoptedAt, l.tokenSince) >= stuckAfter
+}
+
+// excused reports whether a peer has asked to be left out. It is no use if we are no better.
+func (n *Node) excused(l *link) bool { return l.peer.unfit && !n.unfit() }
+
+// writtenOff reports whether the operator has decommissioned a node that no one hears from. That is the way out when
+// two members are gone for good, since nothing else can show that they are not granting each other leases.
+func (n *Node) writtenOff(l *link) bool {
+	return !n.alive(l.peer) && !n.m.Live(l.peer.id) && slices.Contains(n.m.Leaving, l.peer.id)
+}
+
+// mayForgetDropped reports whether the next view need not name this one's dropped member.
+func (n *Node) mayForgetDropped(s *shard) bool {
+	if s.view.Dropped == "" || s.log.At(s.commit).Epoch == s.view.Epoch {
+		return true
+	}
+	l := s.linkTo(s.view.Dropped)
+	return l.joins() || l.says(Ready) || n.writtenOff(l)
+}
+
+// copiesWithout counts the whole copies that a view would have without one member.
+func (n *Node) copiesWithout(s *shard, id cluster.ID) int {
+	count := 0
+	if id != n.id {
+		count++
+	}
+	for _, l := range s.links {
+		if l.peer.id != id && n.whole(l) {
+			count++
+		}
+	}
+	return count
+}
+
+// spared reports whether enough whole copies would be left without a member.
+func (n *Node) spared(s *shard, id cluster.ID) bool {
+	return n.copiesWithout(s, id) >= min(2, max(n.m.Copies, len(s.wanted)))
+}
+
+func (n *Node) mayDrop(s *shard, id cluster.ID) bool { return n.spared(s, id) && n.mayForgetDropped(s) }
+
+// myTurn reports whether the rivals who are preferred to us have had their time to propose.
+func (n *Node) myTurn(s *shard, since time.Duration, rival func(*link) bool) bool {
+	var wait time.Duration
+	for _, l := range s.links {
+		if rival(l) && s.prefers(l.peer.id, n.id) {
+			wait += rankDelay
+		}
+	}
+	return n.awake-since >= wait
+}
+
+// prefers orders nodes as primaries: the wanted ones as the map lists them, and then the rest.
+func (s *shard) prefers(a, b cluster.ID) bool {
+	i, j := uint(slices.Index(s.wanted, a)), uint(slices.Index(s.wanted, b))
+	return i < j || i == j && a < b
+}
+
+// mayFound reports whether we should propose a shard's first view, with the wanted nodes that answer.
+func (n *Node) mayFound(s *shard) bool {
+	present := 1
+	for _, l := range s.links {
+		if l.wanted && n.offers(l) {
+			present++
+		} else if l.wanted && !n.unresponsive(l) && !l.current() {
+			s.troubleSince = n.awake
+			return false
+		}
+	}
+	return s.involved && present >= min(2, len(s.wanted)) && n.myTurn(s, s.troubleSince, func(l *link) bool { return l.wanted && n.offers(l) })
+}
+
+// upkeep is the primary's wish: to drop who holds writes up, add who has caught up, and converge on the map.
+func (n *Node) upkeep(s *shard) (change, bool) {
+	c, due := change{primary: n.id}, s.view.Dropped != "" && s.lead.opening != 0 && s.commit >= s.lead.opening
+	for _, l := range s.links {
+		renamed := l.verified() && l.deposed()
+		abandoned := l.proposed && (!n.alive(l.peer) || n.excused(l) || !l.feed.heard) // only a new epoch ends the wait for it
+		due = due || renamed || abandoned
+		if l.member && (c.drop == "" || !n.alive(l.peer)) && n.burden(s, l) && n.mayDrop(s, l.peer.id) {
+			c.drop = l.peer.id
+		}
+	}
+	if due || c.drop != "" {
+		return c, true
+	}
+	return n.handOver(s)
+}
+
+// burden reports whether the view would be better without a member.
+func (n *Node) burden(s *shard, l *link) bool {
+	restarted := l.current() && !l.verified() && n.awake-max(s.adoptedAt, l.tokenSince) >= catchUpGrace
+	surplus := !l.wanted && n.copiesWithout(s, l.peer.id) >= len(s.wanted)
+	return n.unresponsive(l) || n.excused(l) || restarted || surplus
+}
+
+// handOver passes a quiet shard to the preferred primary or, if we are not wanted at all, to the best that is ready.
+func (n *Node) handOver(s *shard) (change, bool) {
+	if s.lead.opening == 0 || s.commit < s.lead.opening {
+		return change{}, false
+	}
+	wanted := slices.Contains(s.wanted, n.id)
+	for _, id := range s.wanted {
+		if l := s.linkTo(id); l != nil && l.member && l.says(Trusted) && n.offers(l) {
+			return change{primary: id}, true
+		}
+		if wanted {
+			break
+		}
+	}
+	return change{}, false
+}
+
+// takeOver is a trusted backup's wish: to replace a primary that is dead, has restarted, or is stopping.
+func (n *Node) takeOver(s *shard) (change, bool) {
+	c, p := change{primary: n.id}, s.linkTo(s.view.Primary)
+	failed := p == nil || n.unresponsive(p) || p.deposed() // without a link, the primary was our last life
+	if !failed && !n.excused(p) {
+		s.troubleSince = n.awake
+		return c, false
+	}
+	if p != nil && (!n.whole(p) || n.excused(p)) && n.mayDrop(s, p.peer.id) {
+		c.drop = p.peer.id
+	}
+	// A node that reaches no one is more likely the one at fault, and could not commit anyway.
+	company := slices.ContainsFunc(s.links, func(l *link) bool { return (l.member || l.wanted) && n.alive(l.peer) })
+	return c, company && (failed || c.drop != "") &&
+		n.myTurn(s, s.troubleSince, func(l *link) bool { return l != p && l.member && l.says(Trusted) && n.offers(l) })
+}
+
+// mayRecover reports whether we should lead a shard whose members have all restarted. At most one of them has lost
+// data, so the best of two intact logs, or of all, holds everything that has committed.
+func (n *Node) mayRecover(s *shard) bool {
+	intact, missing, best := 0, false, compare(s.log.last, s.view.Base) >= 0
+	if s.intact() {
+		intact++
+	}
+	for _, l := range s.links {
+		switch {
+		case !l.member || n.writtenOff(l):
+		case n.unresponsive(l):
+			missing = true
+		case !l.current() || l.heard.is(Trusted) || compare(l.heard.last, s.log.last) > 0:
+			best = false
+		case l.heard.is(Intact):
+			intact++
+		}
+	}
+	if !best || missing && intact < 2 {
+		s.troubleSince = n.awake
+		return false
+	}
+	return n.myTurn(s, s.troubleSince, func(l *link) bool { return l.member && n.offers(l) && l.heard.last == s.log.last })
+}

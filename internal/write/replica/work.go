@@ -1,0 +1,180 @@
+package replica
+
+import (
+	"slices"
+
+	"harborline.example/tidemark/internal/cluster"
+)
+
+// maxEpochs bounds what a History remembers. A follower that is further behind takes a copy.
+const maxEpochs = 64
+
+// Entry is one record of a shard's log.
+type Entry struct {
+	Pos    cluster.Position
+	Data   []byte
+	Client any // from Submit, if the entry was made here
+}
+
+// Task changes one shard. The caller must:
+//
+//  1. make the log end at After, and bring the store to After, from its checkpoint if it is further on;
+//  2. append Entries to the log, durably, and apply them.
+//
+// The two may overlap in time, as may the tasks of different shards.
+type Task struct {
+	Shard   cluster.ShardID
+	After   cluster.Position
+	Entries []Entry
+	Commit  uint64 // an index that is known to have committed, for Found.Commit after a restart
+	Drop    bool   // first delete the shard; if there are no Entries, leave it deleted
+
+	Failed bool // set by the caller: the store's copy is unusable
+
+	edition uint64
+}
+
+// Fetch asks for entries of the log as it is after the tasks. The caller may return any prefix of them, and should
+// stop serving the fetches of a Work, which come in order of urgency, after a few megabytes.
+type Fetch struct {
+	Shard    cluster.ShardID
+	From, To uint64
+
+	Entries []Entry // set by the caller
+	Gone    bool    // set by the caller: the first entry is trimmed or unreadable
+
+	link    *link
+	request uint64
+}
+
+// Work is everything that the node wants of its disk at one moment.
+type Work struct {
+	Tasks   []Task
+	Fetches []Fetch
+
+	drains []drain
+}
+
+// drain is how much of a peer's stream will have been dealt with when a Work is finished.
+type drain struct {
+	peer          *peer
+	stream, bytes uint64
+}
+
+// enqueue gives a shard a task in the next Work.
+func (n *Node) enqueue(s *shard) {
+	if !s.queued {
+		s.queued, s.task = true, Task{Shard: s.id, After: s.log.last}
+		n.queued = append(n.queued, s)
+	}
+	s.stored = true
+}
+
+// appendEntry adds an entry to the log and passes it on. It returns the entry's index.
+func (n *Node) appendEntry(s *shard, epoch uint32, data []byte, client any) uint64 {
+	n.enqueue(s)
+	pos := s.log.Append(epoch)
+	s.task.Entries = append(s.task.Entries, Entry{pos, data, client})
+	if len(s.log.starts) > maxEpochs {
+		s.log.Trim(min(s.commit, s.log.starts[0].Index))
+	}
+	for _, l := range s.links {
+		n.pump(l)
+	}
+	return pos.Index
+}
+
+func (l *link) lagging() bool { return l.feed.request != 0 && l.feed.sent < l.shard.log.last.Index }
+
+func (l *link) fetchable() bool { return l.lagging() && l.peer.out.inFlight() < catchUpWindow }
+
+// HasWork reports whether TakeWork would return any.
+func (n *Node) HasWork() bool {
+	return !n.working && (len(n.queued) > 0 || slices.ContainsFunc(n.behind, (*link).fetchable))
+}
+
+// TakeWork returns the next Work, or nil if there is none or the last one is not finished.
+func (n *Node) TakeWork() *Work {
+	if !n.HasWork() {
+		return nil
+	}
+	n.working, n.workSince = true, n.awake
+	w := &Work{Tasks: make([]Task, len(n.queued))}
+	for i, s := range n.queued {
+		s.task.Commit, s.task.edition = s.commit, s.edition
+		w.Tasks[i], s.task, s.queued, s.inWork = s.task, Task{}, false, true
+	}
+	n.queued = n.queued[:0]
+	n.behind = slices.DeleteFunc(n.behind, func(l *link) bool {
+		l.listed = l.lagging()
+		return !l.listed
+	})
+	for _, blocking := range [...]bool{true, false} {
+		for _, l := range n.behind {
+			if s := l.shard; (l.member || l.awaited) == blocking && l.fetchable() {
+				w.Fetches = append(w.Fetches, Fetch{Shard: s.id, From: l.feed.sent + 1, To: s.log.last.Index, link: l, request: l.feed.request})
+			}
+		}
+	}
+	for _, p := range n.peers {
+		if p.in.received != p.in.drained {
+			w.drains = append(w.drains, drain{p, p.in.want, p.in.received})
+		}
+	}
+	return w
+}
+
+// Finish says that a Work is done: what it appended is durable, and readers of the store see what it applied.
+func (n *Node) Finish(w *Work) {
+	n.now, n.working = n.env.Now(), false
+	for _, d := range w.drains {
+		if in := &d.peer.in; in.want == d.stream {
+			in.drained, d.peer.urgent = d.bytes, true
+		}
+	}
+	for i := range w.Tasks {
+		n.finishTask(&w.Tasks[i])
+	}
+	for i := range w.Fetches {
+		n.finishFetch(&w.Fetches[i])
+	}
+	n.reviewDirty()
+}
+
+func (n *Node) finishTask(t *Task) {
+	s := n.byID[t.Shard]
+	s.inWork = false
+	if !s.trusted || !s.applied || t.Failed {
+		n.touch(s)
+	}
+	if t.Failed {
+		n.replaceLog(s, cluster.Position{})
+		s.broken, s.queued, s.task = true, false, Task{}
+		n.queued = slices.DeleteFunc(n.queued, func(q *shard) bool { return q == s })
+		return
+	}
+	if t.edition != s.edition || t.Drop && len(t.Entries) == 0 {
+		return
+	}
+	s.applied, s.done = true, t.After.Index+uint64(len(t.Entries))
+	if s.pull.streaming {
+		s.pull.from.send(Message{Kind: KindAck, N: s.done})
+	}
+	if s.lead != nil {
+		n.advanceCommit(s)
+	}
+}
+
+func (n *Node) finishFetch(f *Fetch) {
+	l := f.link
+	if l.feed.request != f.request || l.feed.sent+1 != f.From {
+		return
+	}
+	if f.Gone {
+		l.feed = feed{}
+		l.send(Message{Kind: KindCopy, N: f.request})
+		return
+	}
+	l.sendEntries(f.Entries)
+	n.pump(l)
+}
