@@ -1,0 +1,105 @@
+package kernel
+
+import (
+	"slices"
+
+	"harborline.example/tidemark/internal/read/leaf"
+	"harborline.example/tidemark/internal/read/partial"
+)
+
+// frame is what a kernel works on: one series' samples, a grid, and room for the results.
+type frame struct {
+	window *window
+	grid   leaf.Grid
+	reach  int64
+	t      []int64
+	v      []float64
+	out    []float64
+
+	// The window of step i is the samples in [lo[i], hi[i]). Both lists rise, and lie in cuts.
+	lo, hi []int32
+	cuts   []int32
+
+	// Scratch for kernels.
+	marks   []int32
+	numbers []float64
+	pairs   []pair
+	moments []moments
+}
+
+func resize[T any](s []T, n int) []T { return slices.Grow(s[:0], n)[:n] }
+
+func (f *frame) fillAbsent() {
+	for i := range f.out {
+		f.out[i] = partial.Absent()
+	}
+}
+
+// prepare drops stale markers, which windows do not hold, and finds each step's window.
+func (f *frame) prepare() {
+	f.dropStale()
+	f.findWindows()
+}
+
+// dropStale leaves the frame as it is if called again, although it moves the loaded samples.
+func (f *frame) dropStale() {
+	kept := 0
+	for kept < len(f.v) && !partial.IsAbsent(f.v[kept]) {
+		kept++
+	}
+	for i := kept + 1; i < len(f.v); i++ {
+		if !partial.IsAbsent(f.v[i]) {
+			f.t[kept], f.v[kept] = f.t[i], f.v[i]
+			kept++
+		}
+	}
+	f.t, f.v = f.t[:kept], f.v[:kept]
+}
+
+// findEnds sets hi only.
+func (f *frame) findEnds() {
+	f.cuts = resize(f.cuts, f.grid.N)
+	f.hi = f.cuts
+	countUpTo(f.hi, f.t, f.grid.Start, f.grid.Step)
+}
+
+func (f *frame) findWindows() {
+	g := f.grid
+	f.cuts = resize(f.cuts, 2*g.N)
+	f.lo, f.hi = f.cuts[:g.N], f.cuts[g.N:]
+	switch {
+	case g.N == 1: // the samples were loaded for this window
+		f.lo[0], f.hi[0] = 0, int32(len(f.t))
+	case f.reach%g.Step == 0 && f.reach/g.Step < int64(g.N): // each window starts where another ends
+		cuts := f.cuts[:g.N+int(f.reach/g.Step)]
+		countUpTo(cuts, f.t, g.Start-f.reach, g.Step)
+		f.hi = cuts[len(cuts)-g.N:]
+	default:
+		countUpTo(f.lo, f.t, g.Start-f.reach, g.Step)
+		countUpTo(f.hi, f.t, g.Start, g.Step)
+	}
+}
+
+// countUpTo sets counts[i] to the number of times that are at most start+i*step.
+func countUpTo(counts []int32, times []int64, start, step int64) {
+	n := 0
+	for i := range counts {
+		for n < len(times) && times[n] <= start {
+			n++
+		}
+		counts[i] = int32(n)
+		start += step
+	}
+}
+
+// eachWindow sets each step to the value of its window, or absent if that has too few samples.
+func (f *frame) eachWindow(atLeast int32, value func(lo, hi int32) float64) bool {
+	for i, hi := range f.hi {
+		if lo := f.lo[i]; hi-lo >= atLeast {
+			f.out[i] = value(lo, hi)
+		} else {
+			f.out[i] = partial.Absent()
+		}
+	}
+	return true
+}

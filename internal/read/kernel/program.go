@@ -1,0 +1,202 @@
+// Package kernel evaluates a leaf's per-series expression over one stored series.
+//
+// The result is that of Prometheus' engine, annotations included: bit for bit for selectors,
+// rates and pointwise operations, and up to summation order for functions that add up a window.
+// Our kernels slide, so their cost grows with samples plus steps. Functions that have no kernel,
+// and windows over native histograms, call Prometheus' own implementation for each step.
+//
+// A Program is immutable and may be shared. Each goroutine needs its own Runner.
+package kernel
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+	"strings"
+	"sync/atomic"
+
+	"github.com/cespare/xxhash/v2"
+	"github.com/prometheus/prometheus/promql"
+	"github.com/prometheus/prometheus/promql/parser"
+	"github.com/prometheus/prometheus/promql/parser/posrange"
+	"github.com/prometheus/prometheus/util/annotations"
+
+	"harborline.example/tidemark/internal/fault"
+	"harborline.example/tidemark/internal/read/leaf"
+)
+
+// Program is a compiled Leaf.Series.
+type Program struct {
+	*expression
+	reach int64
+	// If the leaf fixes the metric's name, notCounter is what a rate of it raises, or "".
+	named      bool
+	notCounter string
+}
+
+// expression is the part of a Program that depends only on the text.
+type expression struct {
+	text   string
+	window window
+	stages []stage // pointwise operations, innermost first
+}
+
+// parsed remembers recent expressions by the hash of their text. It is a memo of a pure function,
+// so it can change only how long Compile takes. A fleet's dashboards use a few hundred texts.
+var parsed [1024]atomic.Pointer[expression]
+
+// Compile prepares the per-series expression of l.
+func Compile(l *leaf.Leaf) (*Program, error) {
+	slot := &parsed[xxhash.Sum64String(l.Series)%uint64(len(parsed))]
+	e := slot.Load()
+	if e == nil || e.text != l.Series {
+		var err error
+		if e, err = parse(l.Series); err != nil {
+			return nil, fault.Invalid("per-series expression %q: %v", l.Series, err)
+		}
+		slot.Store(e)
+	}
+	if l.Reach < 1 || e.window.length != 0 && e.window.length.Milliseconds() != l.Reach {
+		return nil, fault.Invalid("per-series expression %q cannot reach back %d ms", l.Series, l.Reach)
+	}
+	p := &Program{expression: e, reach: l.Reach, named: l.Metric() != ""}
+	if e.window.wantsCounter {
+		p.notCounter = notCounterNote(l.Metric())
+	}
+	return p, nil
+}
+
+// notCounterNote returns the info that rate and increase raise for a metric, or "".
+func notCounterNote(metric string) string {
+	for _, suffix := range [...]string{"_total", "_bucket", "_sum", "_count"} {
+		if strings.HasSuffix(metric, suffix) {
+			return ""
+		}
+	}
+	if metric == "" {
+		return ""
+	}
+	return annotations.NewPossibleNonCounterInfo(metric, posrange.PositionRange{}).Error()
+}
+
+func parse(text string) (*expression, error) {
+	node, err := parser.NewParser(parser.Options{EnableExperimentalFunctions: true}).ParseExpr(text)
+	if err != nil {
+		return nil, err
+	}
+	e := &expression{text: text}
+	for node != nil && err == nil {
+		node, err = e.peel(node)
+	}
+	slices.Reverse(e.stages)
+	return e, err
+}
+
+var errNotPerSeries = errors.New("it is not a function of one series and constants")
+
+// peel compiles the outermost operation, and returns its operand, or nil after the selector.
+func (e *expression) peel(node parser.Expr) (parser.Expr, error) {
+	switch n := node.(type) {
+	case *parser.ParenExpr:
+		return n.Expr, nil
+	case *parser.VectorSelector:
+		e.window = window{kernel: selectValue, selects: true, tail: 1}
+		return nil, checkSelector(n)
+	case *parser.UnaryExpr:
+		if n.Op == parser.SUB {
+			e.stages = append(e.stages, negation())
+		}
+		return n.Expr, nil
+	case *parser.BinaryExpr:
+		operand, other, swapped := n.LHS, n.RHS, n.LHS.Type() == parser.ValueTypeScalar
+		if swapped {
+			operand, other = other, operand
+		}
+		c, ok := constant(other)
+		if !ok {
+			return nil, errNotPerSeries
+		}
+		s, err := binaryStage(n, c, swapped)
+		e.stages = append(e.stages, s)
+		return operand, err
+	case *parser.Call:
+		return e.peelCall(n)
+	}
+	return nil, errNotPerSeries
+}
+
+func (e *expression) peelCall(n *parser.Call) (parser.Expr, error) {
+	c, err := newCall(n)
+	if err != nil {
+		return nil, err
+	}
+	switch operand := unwrap(n.Args[c.operand]).(type) {
+	case *parser.MatrixSelector:
+		n.Args[c.operand] = operand
+		e.window = windowOf(c, operand.Range)
+		return nil, checkSelector(operand.VectorSelector.(*parser.VectorSelector))
+	case *parser.VectorSelector:
+		if n.Func.Name == "timestamp" {
+			e.window = window{kernel: selectTimestamp, tail: 1}
+			return nil, checkSelector(operand)
+		}
+	}
+	e.stages = append(e.stages, functionStage(c))
+	return n.Args[c.operand], nil
+}
+
+func checkSelector(vs *parser.VectorSelector) error {
+	if vs.Name != leaf.Placeholder || len(vs.LabelMatchers) != 1 || vs.OriginalOffset != 0 || vs.Timestamp != nil || vs.StartOrEnd != 0 {
+		return fmt.Errorf("its selector must be a bare %s", leaf.Placeholder)
+	}
+	return nil
+}
+
+// call is one of Prometheus' functions, with constants for all arguments but one.
+type call struct {
+	*parser.Call
+	run     promql.FunctionCall
+	operand int       // the argument that is not constant
+	params  []float64 // the others
+}
+
+func newCall(n *parser.Call) (*call, error) {
+	c := &call{Call: n, run: promql.FunctionCalls[n.Func.Name], operand: -1}
+	for i, arg := range n.Args {
+		if v, ok := constant(arg); ok {
+			c.params = append(c.params, v)
+		} else {
+			c.operand = i
+		}
+	}
+	if c.run == nil || len(c.params) != len(n.Args)-1 || needsOtherSeries(n.Func.Name) {
+		return nil, errNotPerSeries
+	}
+	return c, nil
+}
+
+func needsOtherSeries(function string) bool {
+	switch function {
+	case "absent", "absent_over_time", "scalar", "histogram_quantile", "histogram_fraction", "start_timestamp":
+		return true
+	}
+	return false
+}
+
+func constant(node parser.Expr) (float64, bool) {
+	n, ok := unwrap(node).(*parser.NumberLiteral)
+	if !ok {
+		return 0, false
+	}
+	return n.Val, true
+}
+
+func unwrap(node parser.Expr) parser.Expr {
+	for {
+		p, ok := node.(*parser.ParenExpr)
+		if !ok {
+			return node
+		}
+		node = p.Expr
+	}
+}

@@ -1,0 +1,190 @@
+package kernel
+
+import (
+	"math"
+	"sync"
+
+	"github.com/prometheus/prometheus/model/labels"
+
+	"harborline.example/tidemark/internal/read/leaf"
+	"harborline.example/tidemark/internal/read/partial"
+	"harborline.example/tidemark/internal/store"
+)
+
+// Runner evaluates one Program, series after series, in buffers that it reuses.
+type Runner struct {
+	// Newest is the time of the series' newest sample as of the last Eval, which saw every sample
+	// that the series had then. It is store.Retired for a series that is not live.
+	Newest int64
+	// SamplesRead is how many samples the last Eval covered.
+	SamplesRead int64
+
+	program *Program
+	steps   partial.Steps
+	samples store.Samples
+	stats   store.Stats
+	frame   frame
+	stock   stock
+
+	// For a leaf over several metrics: the last one's name, and what a rate of it raises.
+	metric, notCounter string
+}
+
+var runners = sync.Pool{New: func() any { return new(Runner) }}
+
+// Runner returns a runner for one goroutine, which should Release it.
+func (p *Program) Runner() *Runner {
+	r := runners.Get().(*Runner)
+	r.program = p
+	return r
+}
+
+// Release gives up r and the steps that it returned.
+func (r *Runner) Release() {
+	r.program = nil
+	runners.Put(r)
+}
+
+const (
+	// tailReach is how far back a function of the newest samples looks at first. Most series have
+	// the samples that it needs there, which saves decoding the whole lookback.
+	tailReach = 32_000
+
+	// loadCost is the price of starting a load, as the milliseconds of samples that it could have
+	// decoded instead. With longer gaps between windows, each step loads its own.
+	loadCost = 600_000
+)
+
+// Eval returns the values of s on g. They are valid until the next call.
+func (r *Runner) Eval(sh *store.Shard, s store.Series, g leaf.Grid) (*partial.Steps, error) {
+	r.steps.Resize(g)
+	r.SamplesRead, r.Newest = 0, math.MaxInt64
+	if err := r.evalWindows(sh, s, g); err != nil {
+		return nil, err
+	}
+	p := r.program
+	if p.window.wantsCounter {
+		r.noteNotCounter(sh, s)
+	}
+	for i := range p.stages {
+		if err := r.apply(&p.stages[i]); err != nil {
+			return nil, err
+		}
+	}
+	return &r.steps, nil
+}
+
+func (r *Runner) evalWindows(sh *store.Shard, s store.Series, g leaf.Grid) error {
+	p := r.program
+	switch {
+	case g.N == 0:
+		r.readNewest(sh, s)
+		return nil
+	case p.prefersStats(g):
+		return r.evalStats(sh, s, g)
+	case g.N == 1 || g.Step-p.firstReach() < loadCost:
+		return r.evalSteps(sh, s, g, 0)
+	}
+	for i := range g.N {
+		if err := r.evalSteps(sh, s, leaf.Instant(g.At(i)), i); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (r *Runner) readNewest(sh *store.Shard, s store.Series) {
+	var newest [1]int64
+	r.Newest = sh.Newest(newest[:0], []store.Series{s})[0]
+}
+
+// firstReach is how far before the first step the first load starts.
+func (p *Program) firstReach() int64 {
+	if p.window.tail > 0 {
+		return min(p.reach, tailReach*int64(p.window.tail))
+	}
+	return p.reach
+}
+
+// evalSteps writes the window function's values on g to the steps from first on.
+func (r *Runner) evalSteps(sh *store.Shard, s store.Series, g leaf.Grid, first int) error {
+	if err := r.load(sh, s, g); err != nil {
+		return err
+	}
+	p, f := r.program, &r.frame
+	f.grid, f.reach, f.window = g, p.reach, &p.window
+	f.t, f.v, f.out = r.samples.T, r.samples.V, r.steps.V[first:first+g.N]
+	switch {
+	case len(f.t) == 0:
+		f.fillAbsent()
+	case p.window.call == nil:
+		p.window.kernel(f)
+		r.selectHistograms(first)
+	case len(r.samples.H) > 0 || p.window.kernel == nil || !p.window.kernel(f):
+		return r.evalStock(sh.Labels(s), first)
+	}
+	return nil
+}
+
+func (r *Runner) load(sh *store.Shard, s store.Series, g leaf.Grid) error {
+	p := r.program
+	reach, oldest := p.firstReach(), g.Start-p.reach+1
+	err := sh.Load(s, g.Start-reach+1, g.End(), &r.samples)
+	if newest := r.samples.Newest; err == nil && reach < p.reach && (newest >= oldest || newest == store.Retired) && !r.hasTail(g.Start) {
+		err = sh.Load(s, oldest, g.End(), &r.samples)
+	}
+	r.Newest = min(r.Newest, r.samples.Newest)
+	r.SamplesRead += int64(len(r.samples.T))
+	return err
+}
+
+// hasTail reports whether the loaded samples include all that the step at t needs.
+func (r *Runner) hasTail(t int64) bool {
+	w, found := &r.program.window, 0
+	for i, at := range r.samples.T {
+		if at > t || found == w.tail {
+			break
+		}
+		// A stale marker settles a selector, but a window looks past it.
+		if w.call == nil || !partial.IsAbsent(r.samples.V[i]) {
+			found++
+		}
+	}
+	return found == w.tail
+}
+
+// selectHistograms completes a plain selector, whose kernel took only the floats.
+func (r *Runner) selectHistograms(first int) {
+	if len(r.samples.H) == 0 || !r.program.window.selects {
+		return
+	}
+	for i, end := range r.frame.hi {
+		if end > 0 && r.samples.H[end-1] != nil && !partial.IsAbsent(r.frame.out[i]) {
+			r.steps.SetHistogram(first+i, r.samples.H[end-1])
+		}
+	}
+}
+
+// noteNotCounter raises Prometheus' doubt about a metric's name at the steps that have a float.
+func (r *Runner) noteNotCounter(sh *store.Shard, s store.Series) {
+	text := r.program.notCounter
+	if !r.program.named {
+		if metric := sh.Labels(s).Get(labels.MetricName); metric != r.metric {
+			r.metric, r.notCounter = metric, notCounterNote(metric)
+		}
+		text = r.notCounter
+	}
+	if text == "" {
+		return
+	}
+	v, h := r.steps.V, r.steps.H
+	for i := 0; i < len(v); i++ {
+		start := i
+		for i < len(v) && !partial.IsAbsent(v[i]) && (len(h) == 0 || h[i] == nil) {
+			i++
+		}
+		if start < i {
+			r.steps.Annotate(text, start, i)
+		}
+	}
+}
