@@ -1,0 +1,127 @@
+package local
+
+import (
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io/fs"
+	"math/rand/v2"
+	"net"
+	"os"
+	"path/filepath"
+
+	"harborline.example/tidemark/internal/cluster"
+	"harborline.example/tidemark/internal/wire"
+)
+
+const (
+	layoutFile, layoutMagic, layoutVersion = "processes", "TMUP", 1
+
+	// Members' ports lie below the range from which Linux and macOS take those of outgoing connections, so that none
+	// is taken while its member restarts.
+	firstPort, portCount = 17000, 15000
+)
+
+// Slot is one process of a local cluster, and the addresses that it keeps from run to run.
+type Slot struct {
+	ID      cluster.ID   `json:"id"`
+	Role    cluster.Role `json:"role"`
+	Address string       `json:"address"`
+	HTTP    string       `json:"http"`
+}
+
+// Counts is how many processes of each role to run. 0 means as many as last time, or the default.
+type Counts struct{ Nodes, Gateways, Controllers int }
+
+// arrange returns the processes to run in dir, controllers first, and records them there.
+func arrange(dir string, want Counts) ([]Slot, error) {
+	path := filepath.Join(dir, layoutFile)
+	var last []Slot
+	b, err := wire.ReadFile(path, layoutMagic, layoutVersion)
+	if err == nil {
+		err = json.Unmarshal(b, &last)
+	}
+	if err != nil && !errors.Is(err, fs.ErrNotExist) {
+		return nil, err
+	}
+
+	var slots []Slot
+	ports := portPicker{}
+	defer ports.release()
+	for _, role := range []struct {
+		cluster.Role
+		want, usual int
+	}{{cluster.Controller, want.Controllers, 1}, {cluster.Node, want.Nodes, 3}, {cluster.Gateway, want.Gateways, 1}} {
+		have := ofRole(last, role.Role)
+		n, err := count(dir, role.Role, have, role.want, role.usual)
+		if err != nil {
+			return nil, err
+		}
+		for i := range n {
+			s := Slot{ID: cluster.ID(fmt.Sprintf("%s-%d", role.Role, i+1)), Role: role.Role}
+			if i < len(have) {
+				s = have[i]
+			}
+			s.Address, s.HTTP = ports.keepOrPick(s.Address), ports.keepOrPick(s.HTTP)
+			if s.Address == "" || s.HTTP == "" {
+				return nil, errors.New("cannot find a free port on 127.0.0.1")
+			}
+			slots = append(slots, s)
+		}
+	}
+	if b, err = json.Marshal(slots); err != nil {
+		return nil, err
+	}
+	return slots, wire.WriteFile(path, layoutMagic, layoutVersion, b)
+}
+
+func count(dir string, role cluster.Role, have []Slot, want, usual int) (int, error) {
+	switch {
+	case want == 0 && len(have) == 0:
+		return usual, nil
+	case want == 0:
+		return len(have), nil
+	case role == cluster.Controller && len(have) > 0 && want != len(have):
+		return 0, fmt.Errorf("the cluster in %s has %d controllers, and `up` cannot change that", dir, len(have))
+	case role == cluster.Node && want < len(have):
+		for _, s := range have[want:] {
+			if _, err := os.Stat(filepath.Join(dir, string(s.ID))); err == nil {
+				return 0, fmt.Errorf("the cluster in %s has %d nodes; to run fewer, first `tidemark decommission %s` and delete its folder", dir, len(have), s.ID)
+			}
+		}
+	}
+	return want, nil
+}
+
+func ofRole(slots []Slot, role cluster.Role) []Slot {
+	var out []Slot
+	for _, s := range slots {
+		if s.Role == role {
+			out = append(out, s)
+		}
+	}
+	return out
+}
+
+// portPicker holds each port that it hands out until release, so that none is handed out twice.
+type portPicker struct{ held []net.Listener }
+
+// keepOrPick returns addr if that is free, or else another free address, or "".
+func (p *portPicker) keepOrPick(addr string) string {
+	for range 100 {
+		if addr != "" {
+			if l, err := net.Listen("tcp", addr); err == nil {
+				p.held = append(p.held, l)
+				return addr
+			}
+		}
+		addr = fmt.Sprintf("127.0.0.1:%d", firstPort+rand.IntN(portCount))
+	}
+	return ""
+}
+
+func (p *portPicker) release() {
+	for _, l := range p.held {
+		l.Close()
+	}
+}
