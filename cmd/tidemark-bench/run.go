@@ -1,0 +1,127 @@
+package main
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"os"
+	"time"
+
+	"harborline.example/tidemark/internal/bench/client"
+	"harborline.example/tidemark/internal/bench/feed"
+	"harborline.example/tidemark/internal/bench/report"
+	"harborline.example/tidemark/internal/bench/run"
+	"harborline.example/tidemark/internal/bench/usage"
+	"harborline.example/tidemark/internal/bench/world"
+)
+
+// workloadFlags choose the data and the queries.
+type workloadFlags struct {
+	Scale            float64       `default:"0.01" help:"Share of full load: 1 is 12 million series and 40,000 queries a minute."`
+	Seed             uint64        `default:"1" help:"Chooses the fleet, its samples and the queries."`
+	QuerySeed        uint64        `help:"Chooses other dashboards and queries over the same samples."`
+	Queries          float64       `placeholder:"N" help:"Queries a minute, in place of 40,000 times the scale."`
+	History          time.Duration `default:"1h" help:"How much history to load first."`
+	Warmup           time.Duration `default:"3m" help:"How long queries run before the timed part."`
+	NativeHistograms bool          `help:"Give every pod two native histograms."`
+	RemoteWrite      string        `default:"1.0" enum:"1.0,2.0" help:"Version of remote write: 1.0 or 2.0."`
+	Checks           int           `default:"300" help:"About how many answers to compare with Prometheus' engine."`
+}
+
+func (f workloadFlags) config(duration time.Duration) run.Config {
+	return run.Config{
+		World: world.Config{Seed: f.Seed, Scale: f.Scale, Native: f.NativeHistograms},
+		V2:    f.RemoteWrite == "2.0", PerMinute: f.Queries, TrafficSeed: f.QuerySeed,
+		History: f.History, Warmup: f.Warmup, Duration: duration, Checks: f.Checks, Progress: os.Stderr,
+	}
+}
+
+// targetFlags describe a system that is already running.
+type targetFlags struct {
+	URL      []string `name:"url" default:"http://127.0.0.1:9290" help:"Base URLs of the query API. Requests take turns."`
+	WriteURL []string `name:"write-url" placeholder:"URL" help:"Remote-write URLs. The default is /api/v1/write under each --url."`
+	Token    string   `env:"TIDEMARK_TOKEN" help:"Bearer token."`
+	PID      []int    `name:"pid" help:"Processes to measure. Members of a Tidemark cluster on this machine are found without it."`
+	Data     string   `type:"existingdir" placeholder:"DIR" help:"The system's data folder, whose size is reported."`
+	Resume   string   `type:"existingfile" placeholder:"FILE" help:"JSON report of the last run on this store. Its samples serve as the history."`
+}
+
+func (f targetFlags) apply(cfg *run.Config) (err error) {
+	cfg.Target = client.Config{QueryURLs: f.URL, WriteURLs: f.WriteURL, Token: f.Token}
+	cfg.DataDir, cfg.Processes = f.Data, usage.Roles{}
+	for _, pid := range f.PID {
+		cfg.Processes[pid] = "given"
+	}
+	if f.Resume != "" {
+		cfg.Resume, err = report.Read(f.Resume)
+	}
+	return err
+}
+
+// part is a feed.Part, written I/N with I from 1.
+type part feed.Part
+
+func (p *part) UnmarshalText(text []byte) error {
+	var i, n int
+	if _, err := fmt.Sscanf(string(text)+"\n", "%d/%d\n", &i, &n); err != nil || i < 1 || i > n {
+		return fmt.Errorf("%q is not I/N with I from 1 to N", text)
+	}
+	*p = part{Index: i - 1, Of: n}
+	return nil
+}
+
+type runCommand struct {
+	Target   targetFlags   `embed:""`
+	Workload workloadFlags `embed:""`
+	Output   outputFlags   `embed:""`
+
+	Duration time.Duration `default:"5m" help:"Length of the timed part."`
+	Part     part          `default:"1/1" placeholder:"I/N" help:"Be one of N processes that share the load."`
+	Start    time.Time     `placeholder:"TIME" help:"When queries begin, in RFC 3339. Parts need the same one, late enough to load the history."`
+	Lenient  bool          `help:"Report answers that differ without failing, for a system whose functions differ by design."`
+}
+
+func (c *runCommand) Run(ctx context.Context) error {
+	cfg := c.Workload.config(c.Duration)
+	cfg.Part, cfg.Start = feed.Part(c.Part), c.Start
+	if err := c.Target.apply(&cfg); err != nil {
+		return err
+	}
+	r, err := run.Run(ctx, cfg)
+	if err != nil {
+		return err
+	}
+	return finish(r, c.Output, c.Lenient)
+}
+
+// finish prints and saves a report, and fails if it has wrong answers.
+func finish(r *report.Report, output outputFlags, lenient bool) error {
+	r.Print(os.Stdout)
+	if lenient {
+		return output.save(r)
+	}
+	return errors.Join(output.save(r), r.Verdict())
+}
+
+type mergeCommand struct {
+	Output  outputFlags `embed:""`
+	Lenient bool        `help:"Report answers that differ without failing."`
+	Reports []string    `arg:"" type:"existingfile" help:"The JSON report of each part."`
+}
+
+func (c *mergeCommand) Run() error {
+	whole, err := report.Read(c.Reports[0])
+	if err != nil {
+		return err
+	}
+	for _, path := range c.Reports[1:] {
+		r, err := report.Read(path)
+		if err != nil {
+			return err
+		}
+		if err := whole.Merge(r); err != nil {
+			return fmt.Errorf("merge %s: %w", path, err)
+		}
+	}
+	return finish(whole, c.Output, c.Lenient)
+}

@@ -1,0 +1,87 @@
+package client
+
+import (
+	"bytes"
+	"context"
+	"io"
+	"net/http"
+	"net/url"
+	"strconv"
+)
+
+// Query is one request to the query API. Times are Unix milliseconds.
+type Query struct {
+	Expr string `json:"expr"`
+	// Step 0 asks for the instant End.
+	Start int64 `json:"start"`
+	End   int64 `json:"end"`
+	Step  int64 `json:"step"`
+	// Label, if set, asks for that label's values among the series that Expr selects.
+	Label string `json:"label,omitempty"`
+	// Dashboard and Alert become the headers by which Grafana says who is asking.
+	Dashboard string `json:"dashboard,omitempty"`
+	Alert     bool   `json:"alert,omitempty"`
+	// Exact bypasses Tidemark's summaries and caches.
+	Exact bool `json:"exact,omitempty"`
+}
+
+// Answer is a successful reply. The fields from Tidemark's headers are zero for other systems.
+type Answer struct {
+	Path        string
+	PlanVersion uint64
+	ErrorBound  float64
+	// Body is the JSON, if it was asked for.
+	Body []byte
+}
+
+// Query sends q and reads the whole answer. It keeps the body only if keep is set.
+func (c *Client) Query(ctx context.Context, q Query, keep bool) (Answer, error) {
+	header := http.Header{}
+	if q.Dashboard != "" {
+		header.Set("X-Dashboard-Uid", q.Dashboard)
+	}
+	if q.Alert {
+		header.Set("FromAlert", "true")
+	}
+	method, target := http.MethodPost, next(c.cfg.QueryURLs, &c.queries)
+	path, form := q.form()
+	var request []byte
+	if q.Label != "" {
+		method, path = http.MethodGet, path+"?"+form.Encode()
+	} else {
+		header.Set("Content-Type", "application/x-www-form-urlencoded")
+		request = []byte(form.Encode())
+	}
+	var body bytes.Buffer
+	sink := io.Discard
+	if keep {
+		sink = &body
+	}
+	reply, err := c.exchange(ctx, method, target+path, header, request, sink)
+	if err != nil {
+		return Answer{}, err
+	}
+	a := Answer{Path: reply.Get("Tidemark-Path"), Body: body.Bytes()}
+	a.PlanVersion, _ = strconv.ParseUint(reply.Get("Tidemark-Plan-Version"), 10, 64)
+	a.ErrorBound, _ = strconv.ParseFloat(reply.Get("Tidemark-Error-Bound"), 64)
+	return a, nil
+}
+
+func (q Query) form() (path string, form url.Values) {
+	switch {
+	case q.Label != "":
+		return "/api/v1/label/" + q.Label + "/values",
+			url.Values{"match[]": {q.Expr}, "start": {seconds(q.Start)}, "end": {seconds(q.End)}, "limit": {"40000"}}
+	case q.Step == 0:
+		path, form = "/api/v1/query", url.Values{"time": {seconds(q.End)}}
+	default:
+		path, form = "/api/v1/query_range", url.Values{"start": {seconds(q.Start)}, "end": {seconds(q.End)}, "step": {seconds(q.Step)}}
+	}
+	form.Set("query", q.Expr)
+	if q.Exact {
+		form.Set("exact", "true")
+	}
+	return path, form
+}
+
+func seconds(ms int64) string { return strconv.FormatFloat(float64(ms)/1000, 'f', -1, 64) }

@@ -1,0 +1,174 @@
+package feed
+
+import (
+	"encoding/binary"
+	"math"
+
+	"github.com/klauspost/compress/s2"
+	"github.com/prometheus/prometheus/model/labels"
+	"github.com/prometheus/prometheus/prompb"
+	"google.golang.org/protobuf/encoding/protowire"
+
+	"harborline.example/tidemark/internal/bench/world"
+)
+
+// Protobuf tags, which are a field number and a wire type. Samples and histograms are alike in both versions.
+const (
+	tagSeriesV1    = 1<<3 | 2
+	tagSymbolV2    = 4<<3 | 2
+	tagSeriesV2    = 5<<3 | 2
+	tagLabels      = 1<<3 | 2 // a label in 1.0, all label references in 2.0
+	tagSample      = 2<<3 | 2
+	tagHistogramV1 = 4<<3 | 2
+	tagHistogramV2 = 3<<3 | 2
+	tagLabelName   = 1<<3 | 2
+	tagLabelValue  = 2<<3 | 2
+	tagValue       = 1<<3 | 1
+	tagTimestamp   = 2 << 3
+)
+
+// label is a label with its 1.0 encoding.
+type label struct {
+	labels.Label
+	encoded []byte
+}
+
+func encodeLabels(lset labels.Labels) []label {
+	encoded := make([]label, 0, lset.Len())
+	lset.Range(func(l labels.Label) {
+		pair := protowire.AppendString([]byte{tagLabelName}, l.Name)
+		pair = protowire.AppendString(append(pair, tagLabelValue), l.Value)
+		encoded = append(encoded, label{l, protowire.AppendBytes([]byte{tagLabels}, pair)})
+	})
+	return encoded
+}
+
+// layout is the sorted labels of a template's series. A place without a label is for the source's next one.
+type layout []*label
+
+func newLayouts(svc *world.Service) []layout {
+	source := svc.Sources[0].Labels(0)
+	shared := map[labels.Label]*label{}
+	layouts := make([]layout, len(svc.Templates))
+	for i, t := range svc.Templates {
+		for _, l := range encodeLabels(world.SeriesLabels(source, t)) {
+			if !world.IsSourceLabel(l.Name) && shared[l.Label] == nil {
+				shared[l.Label] = &l
+			}
+			layouts[i] = append(layouts[i], shared[l.Label])
+		}
+	}
+	return layouts
+}
+
+// encoder builds one remote-write request at a time, reusing its buffers.
+type encoder struct {
+	v2      bool
+	layouts map[*world.Service][]layout
+
+	samples int
+	body    []byte
+	series  []byte
+	refs    []byte
+	symbols map[string]uint64
+	table   []byte // the symbols, encoded
+	scrapes []world.Scrape
+	packed  []byte
+}
+
+func (e *encoder) reset() {
+	e.samples, e.body, e.table = 0, e.body[:0], e.table[:0]
+	if e.v2 {
+		clear(e.symbols)
+		e.symbol("")
+	}
+}
+
+// add appends a run's samples for some of its service's templates.
+func (e *encoder) add(run world.Run, templates []*world.Template) {
+	e.scrapes = e.scrapes[:0]
+	for k := run.From; k < run.To; k++ {
+		e.scrapes = append(e.scrapes, run.Scrape(k))
+	}
+	source := encodeLabels(run.Source.Labels(run.Generation))
+	layouts := e.layouts[run.Source.Service]
+	tag := byte(tagSeriesV1)
+	if e.v2 {
+		tag = tagSeriesV2
+	}
+	for _, t := range templates {
+		e.series = e.appendLabels(e.series[:0], layouts[t.ID], source)
+		if t.Family.Kind == world.Native {
+			e.series = e.appendHistograms(e.series, t)
+		} else {
+			e.series = e.appendFloats(e.series, t)
+		}
+		e.body = protowire.AppendBytes(append(e.body, tag), e.series)
+	}
+	e.samples += len(templates) * len(e.scrapes)
+}
+
+func (e *encoder) appendLabels(b []byte, places layout, source []label) []byte {
+	e.refs = e.refs[:0]
+	for _, l := range places {
+		if l == nil {
+			l, source = &source[0], source[1:]
+		}
+		if e.v2 {
+			e.refs = binary.AppendUvarint(binary.AppendUvarint(e.refs, e.symbol(l.Name)), e.symbol(l.Value))
+		} else {
+			b = append(b, l.encoded...)
+		}
+	}
+	if e.v2 {
+		b = protowire.AppendBytes(append(b, tagLabels), e.refs)
+	}
+	return b
+}
+
+func (e *encoder) symbol(s string) uint64 {
+	ref, ok := e.symbols[s]
+	if !ok {
+		ref = uint64(len(e.symbols))
+		e.symbols[s] = ref
+		e.table = protowire.AppendString(append(e.table, tagSymbolV2), s)
+	}
+	return ref
+}
+
+func (e *encoder) appendFloats(b []byte, t *world.Template) []byte {
+	for i := range e.scrapes {
+		sc := &e.scrapes[i]
+		b = append(b, tagSample, byte(10+protowire.SizeVarint(uint64(sc.Time))), tagValue)
+		b = binary.LittleEndian.AppendUint64(b, math.Float64bits(t.Value(sc)))
+		b = protowire.AppendVarint(append(b, tagTimestamp), uint64(sc.Time))
+	}
+	return b
+}
+
+func (e *encoder) appendHistograms(b []byte, t *world.Template) []byte {
+	tag := byte(tagHistogramV1)
+	if e.v2 {
+		tag = tagHistogramV2
+	}
+	for i := range e.scrapes {
+		h := prompb.FromIntHistogram(e.scrapes[i].Time, t.Histogram(&e.scrapes[i]))
+		encoded, err := h.Marshal()
+		if err != nil {
+			panic(err) // generated marshalling of plain numbers cannot fail
+		}
+		b = protowire.AppendBytes(append(b, tag), encoded)
+	}
+	return b
+}
+
+// finish returns the compressed request. The caller owns it, since an HTTP transport may read it after a failed call.
+func (e *encoder) finish() []byte {
+	plain := e.body
+	if e.v2 {
+		e.table = append(e.table, e.body...)
+		plain = e.table
+	}
+	e.packed = s2.EncodeSnappy(e.packed[:cap(e.packed)], plain)
+	return append([]byte(nil), e.packed...)
+}

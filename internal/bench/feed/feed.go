@@ -1,0 +1,142 @@
+// Package feed writes a world's samples to a remote-write receiver, and knows at every moment which of them have been
+// acknowledged and which are in flight.
+//
+// Sources are dealt out to senders. A sender acts as one queue of a Prometheus: it has one request in flight, sends
+// scrapes in time order and retries until the receiver accepts them. So its progress is two times, which is what Marks
+// holds. Call Load, and then Live.
+package feed
+
+import (
+	"context"
+	"fmt"
+	"math/rand/v2"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"harborline.example/tidemark/internal/bench/client"
+	"harborline.example/tidemark/internal/bench/world"
+)
+
+const sourcesPerSender = 16
+
+// Part is one of several processes that share a workload. Index counts from 0. The zero value is the whole.
+type Part struct{ Index, Of int }
+
+// Owns reports whether the i-th of anything falls to this part.
+func (p Part) Owns(i int) bool { return p.Of <= 1 || i%p.Of == p.Index }
+
+// Receiver takes remote-write requests, as *client.Client does.
+type Receiver interface {
+	Write(ctx context.Context, body []byte, v2 bool) error
+}
+
+// Config describes a feed.
+type Config struct {
+	World    *world.World
+	Receiver Receiver
+	// V2 chooses remote write 2.0.
+	V2   bool
+	Part Part
+	// Origin is the time of the oldest sample to write.
+	Origin int64
+	// Loaded, if not 0, is an earlier feed's Loaded: what that one wrote is not sent again.
+	Loaded int64
+	// OnAck, if set, is told of every live request once it is acknowledged. It is called concurrently.
+	OnAck func(Ack)
+}
+
+// Ack describes an acknowledged request.
+type Ack struct {
+	// Due is when the request should have been sent.
+	Due     time.Time
+	Wait    time.Duration
+	Samples int
+	// Failure is the error of the first attempt, if it took several.
+	Failure error
+}
+
+// Feed writes one part of a world.
+type Feed struct {
+	cfg      Config
+	senders  []*sender // of all parts
+	senderOf []int     // by source
+	encoders sync.Pool
+	written  atomic.Int64
+	holding  sync.Mutex // one Hold gathers turns at a time
+}
+
+type sender struct {
+	sources []*world.Source
+	lag     int64
+	own     bool
+	// Every sample up to acked has been acknowledged, and none after sent has left. acked <= sent.
+	acked, sent atomic.Int64
+	// turn holds a token while a live request is in flight or the sender is held back.
+	turn chan struct{}
+	// released is when the last hold ended. It is guarded by turn.
+	released time.Time
+}
+
+// New deals out the sources. It sends nothing.
+func New(cfg Config) *Feed {
+	w := cfg.World
+	f := &Feed{cfg: cfg, senderOf: make([]int, len(w.Sources))}
+	filling := map[int64]int{} // by lag
+	for _, i := range rand.New(rand.NewPCG(w.Seed, 2)).Perm(len(w.Sources)) {
+		source := w.Sources[i]
+		n, ok := filling[source.Lag]
+		if !ok || len(f.senders[n].sources) == sourcesPerSender {
+			n = len(f.senders)
+			filling[source.Lag] = n
+			s := &sender{lag: source.Lag, own: cfg.Part.Owns(n), turn: make(chan struct{}, 1)}
+			s.acked.Store(max(cfg.Origin-1, cfg.Loaded-s.lag))
+			s.sent.Store(s.acked.Load())
+			f.senders = append(f.senders, s)
+		}
+		f.senders[n].sources = append(f.senders[n].sources, source)
+		f.senderOf[i] = n
+	}
+	layouts := map[*world.Service][]layout{w.Hosts: newLayouts(w.Hosts)}
+	for _, svc := range w.Services {
+		layouts[svc] = newLayouts(svc)
+	}
+	f.encoders.New = func() any { return &encoder{v2: cfg.V2, layouts: layouts, symbols: map[string]uint64{}} }
+	return f
+}
+
+// Written returns the number of samples acknowledged so far.
+func (f *Feed) Written() int64 { return f.written.Load() }
+
+// encode builds one request from what fill adds.
+func (f *Feed) encode(fill func(*encoder)) (body []byte, samples int) {
+	e := f.encoders.Get().(*encoder)
+	defer f.encoders.Put(e)
+	e.reset()
+	fill(e)
+	return e.finish(), e.samples
+}
+
+// patience is how long a request is retried before the feed gives up.
+const patience = 3 * time.Minute
+
+// deliver sends a request until it is accepted, with Prometheus' backoff. It returns the first failure on the way.
+func (f *Feed) deliver(ctx context.Context, body []byte, samples int) (failure, err error) {
+	began := time.Now()
+	for backoff := 30 * time.Millisecond; ; backoff = min(2*backoff, 5*time.Second) {
+		err := f.cfg.Receiver.Write(ctx, body, f.cfg.V2)
+		if err == nil {
+			f.written.Add(int64(samples))
+			return failure, nil
+		}
+		if failure == nil {
+			failure = err
+		}
+		if !client.Retryable(err) || time.Since(began) > patience {
+			return failure, fmt.Errorf("remote write: %w", err)
+		}
+		if !client.SleepUntil(ctx, time.Now().Add(backoff)) {
+			return failure, ctx.Err()
+		}
+	}
+}

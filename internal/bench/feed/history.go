@@ -1,0 +1,104 @@
+package feed
+
+import (
+	"context"
+	"slices"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"harborline.example/tidemark/internal/bench/world"
+)
+
+const (
+	// historyWindow is how much of every series is written before any series goes further, in milliseconds.
+	historyWindow = 10 * 60_000
+	// historySamples bounds a request of history, which comes to about a megabyte before compression.
+	historySamples = 50_000
+	// historyRequests are in flight at once: enough to cover a receiver that acknowledges a few times a second.
+	historyRequests = 96
+	// caughtUp is the backlog, in milliseconds, that is left for Live.
+	caughtUp = 2 * world.Interval
+)
+
+// Load writes the history from Origin to about now, oldest first, with many samples of a series in each request.
+// It calls progress with the time reached after each window.
+func (f *Feed) Load(ctx context.Context, progress func(reached int64)) error {
+	reached := max(f.cfg.Origin-1, f.cfg.Loaded)
+	for previous := int64(1 << 62); ; {
+		// A pass takes time, which leaves a new backlog. Stop when that is small, or when the receiver cannot shrink it.
+		backlog := time.Now().UnixMilli() - reached
+		if backlog <= caughtUp || backlog >= previous {
+			return nil
+		}
+		previous = backlog
+		reached += min(backlog, historyWindow)
+		if err := f.LoadUntil(ctx, reached); err != nil {
+			return err
+		}
+		progress(reached)
+	}
+}
+
+// LoadUntil writes all that is due by t. After an error, the feed must not be used to write again.
+func (f *Feed) LoadUntil(ctx context.Context, t int64) error {
+	group, ctx := errgroup.WithContext(ctx)
+	group.SetLimit(historyRequests)
+	for _, s := range f.senders {
+		if !s.own || t-s.lag <= s.sent.Load() {
+			continue
+		}
+		s.sent.Store(t - s.lag)
+		var runs []world.Run
+		for _, source := range s.sources {
+			runs = source.Runs(runs, source.After(s.acked.Load()), source.After(t-s.lag))
+		}
+		for _, request := range packRuns(runs) {
+			group.Go(func() error { return f.loadRequest(ctx, request) })
+		}
+	}
+	if err := group.Wait(); err != nil {
+		return err
+	}
+	for _, s := range f.senders {
+		s.acked.Store(s.sent.Load())
+	}
+	return nil
+}
+
+// piece is some of the series of a run.
+type piece struct {
+	run       world.Run
+	templates []*world.Template
+}
+
+// packRuns cuts runs into requests. A series is in only one of them, so they can be sent in any order.
+func packRuns(runs []world.Run) [][]piece {
+	var requests [][]piece
+	room := 0
+	for _, run := range runs {
+		// A series' labels weigh about as much as a dozen samples.
+		weight := int(run.To-run.From) + 12
+		for templates := range slices.Chunk(run.Source.Service.Templates, max(1, historySamples/4/weight)) {
+			if room < weight*len(templates) {
+				requests, room = append(requests, nil), historySamples
+			}
+			room -= weight * len(templates)
+			requests[len(requests)-1] = append(requests[len(requests)-1], piece{run, templates})
+		}
+	}
+	return requests
+}
+
+func (f *Feed) loadRequest(ctx context.Context, pieces []piece) error {
+	if err := ctx.Err(); err != nil {
+		return err
+	}
+	body, samples := f.encode(func(e *encoder) {
+		for _, p := range pieces {
+			e.add(p.run, p.templates)
+		}
+	})
+	_, err := f.deliver(ctx, body, samples)
+	return err
+}

@@ -1,0 +1,101 @@
+package feed
+
+import (
+	"context"
+	"math"
+	"sync"
+	"time"
+
+	"harborline.example/tidemark/internal/bench/world"
+)
+
+// Settle is how far behind another part's senders are assumed to be, at most, with the error of its clock. A merged
+// report says whether that held.
+const Settle = 30 * time.Second
+
+// Marks gives a time for every source: its samples up to that time are in some state, and later ones are not.
+type Marks struct {
+	senderOf []int
+	times    []int64
+}
+
+// Of returns the mark of a source.
+func (m Marks) Of(s *world.Source) int64 { return m.times[m.senderOf[s.ID]] }
+
+// Acked marks the samples that have been acknowledged. Take it before sending a query: the answer must count them.
+func (f *Feed) Acked() Marks {
+	return f.marks(-Settle, func(s *sender) int64 { return s.acked.Load() })
+}
+
+// Sent marks the samples that have left. Take it after reading an answer: that cannot have counted any others.
+func (f *Feed) Sent() Marks {
+	return f.marks(Settle, func(s *sender) int64 { return s.sent.Load() })
+}
+
+func (f *Feed) marks(margin time.Duration, own func(*sender) int64) Marks {
+	m := Marks{f.senderOf, make([]int64, len(f.senders))}
+	foreign := time.Now().Add(margin).UnixMilli()
+	for i, s := range f.senders {
+		m.times[i] = foreign - s.lag
+		if s.own {
+			m.times[i] = own(s)
+		}
+	}
+	return m
+}
+
+// Loaded returns a time by which everything that was due from this part has been acknowledged.
+func (f *Feed) Loaded() int64 {
+	loaded := int64(math.MaxInt64)
+	for _, s := range f.senders {
+		if s.own {
+			loaded = min(loaded, s.acked.Load()+s.lag)
+		}
+	}
+	return min(loaded, time.Now().UnixMilli())
+}
+
+// Share returns the share of all senders that carry the sources, and whether they all belong to this part.
+func (f *Feed) Share(sources []*world.Source) (share float64, own bool) {
+	senders := f.sendersOf(sources)
+	own = true
+	for s := range senders {
+		own = own && s.own
+	}
+	return float64(len(senders)) / float64(len(f.senders)), own
+}
+
+func (f *Feed) sendersOf(sources []*world.Source) map[*sender]bool {
+	senders := map[*sender]bool{}
+	for _, source := range sources {
+		senders[f.senders[f.senderOf[source.ID]]] = true
+	}
+	return senders
+}
+
+// Hold waits until the sources have nothing in flight, and keeps them from sending while during runs. If ctx ends
+// first, during is not called.
+func (f *Feed) Hold(ctx context.Context, sources []*world.Source, during func()) {
+	f.holding.Lock()
+	defer f.holding.Unlock()
+	var stopped, released sync.WaitGroup
+	done := make(chan struct{})
+	for s := range f.sendersOf(sources) {
+		stopped.Add(1)
+		released.Go(func() {
+			taken := s.take(ctx)
+			stopped.Done()
+			if taken {
+				<-done
+				s.released = time.Now()
+				<-s.turn
+			}
+		})
+	}
+	stopped.Wait()
+	if ctx.Err() == nil {
+		during()
+	}
+	close(done)
+	released.Wait()
+}

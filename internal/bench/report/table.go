@@ -1,0 +1,156 @@
+package report
+
+import (
+	"fmt"
+	"io"
+	"maps"
+	"slices"
+	"text/tabwriter"
+	"time"
+
+	"harborline.example/tidemark/internal/bench/client"
+	"harborline.example/tidemark/internal/bench/traffic"
+)
+
+const slowestPrinted = 10
+
+// Print writes the report as tables.
+func (r *Report) Print(out io.Writer) {
+	s := r.Setup
+	fmt.Fprintf(out, "\nScale %g, seed %d: %d series, %.0f s timed, %d of %d parts\n", s.Scale, s.Seed, s.Series, s.Seconds(), len(r.Parts), s.Of)
+	fmt.Fprintf(out, "History: %d samples in %.1f s. Live: %.0f samples a second\n\n",
+		r.Writes.History, r.Writes.HistorySeconds, float64(r.Writes.Timed)/s.Seconds())
+	r.printClasses(out)
+	r.printUsage(out)
+	r.printSlowest(out)
+	for _, message := range slices.Sorted(maps.Keys(r.Errors)) {
+		fmt.Fprintf(out, "Failed %d times: %q\n", r.Errors[message], message)
+	}
+	c := r.Check
+	fmt.Fprintf(out, "Check: %d wrong of %d answers (%d at the live edge, %d from summaries, %d empty); %d points on %d steps, %d steps unsettled\n",
+		c.Wrong, c.Answers, c.Edge, c.Paths["summary"], c.Empty, c.Points, c.Steps, c.Unsettled)
+	for _, m := range c.Mismatches[:min(5, len(c.Mismatches))] {
+		fmt.Fprintf(out, "  %s, %s %s\n    %s\n", m.Query.Expr, extent(m.Query), m.Path, m.Difference)
+	}
+}
+
+func table(out io.Writer, rows func(io.Writer)) {
+	w := tabwriter.NewWriter(out, 0, 0, 2, ' ', 0)
+	rows(w)
+	w.Flush()
+	fmt.Fprintln(out)
+}
+
+// Percentile formats Millis(q).
+func (l *Latency) Percentile(q float64) string {
+	ms, failed := l.Millis(q)
+	switch {
+	case failed:
+		return "failed"
+	case l.Count == 0:
+		return "-"
+	case ms >= 100:
+		return fmt.Sprintf("%.0f", ms)
+	}
+	return fmt.Sprintf("%.1f", ms)
+}
+
+func (r *Report) printClasses(out io.Writer) {
+	order := []string{
+		Panel, string(traffic.Panel), string(traffic.InstantPanel), Dashboard, FirstLoad,
+		string(traffic.Alert), string(traffic.AdHoc), string(traffic.Lookup), WriteAck, SendDelay,
+	}
+	for _, name := range slices.Sorted(maps.Keys(r.Classes)) {
+		if !slices.Contains(order, name) {
+			order = append(order, name)
+		}
+	}
+	table(out, func(w io.Writer) {
+		fmt.Fprintln(w, "wait in ms\tcount\tfailed\tp50\tp90\tp99\tp99.9\tmax\tsummary\tmixed\texact")
+		for _, name := range order {
+			l := r.Classes[name]
+			if l == nil {
+				continue
+			}
+			fmt.Fprintf(w, "%s\t%d\t%d", name, l.Count, l.Failed)
+			for _, q := range []float64{0.5, 0.9, 0.99, 0.999, 1} {
+				fmt.Fprint(w, "\t", l.Percentile(q))
+			}
+			if len(l.Paths) == 0 {
+				fmt.Fprintln(w, "\t-\t-\t-")
+			} else {
+				fmt.Fprintf(w, "\t%.1f%%\t%.1f%%\t%.1f%%\n", 100*l.Share("summary"), 100*l.Share("mixed"), 100*l.Share("exact"))
+			}
+		}
+	})
+}
+
+func (r *Report) printUsage(out io.Writer) {
+	roles := map[string]bool{"": true}
+	for _, p := range r.Processes {
+		roles[p.Role] = true
+	}
+	table(out, func(w io.Writer) {
+		fmt.Fprintln(w, "use\tprocesses\tcores\tpeak resident MB")
+		for _, role := range slices.Sorted(maps.Keys(roles)) {
+			cores, rss, processes := r.Usage(role)
+			if role == "" {
+				role = "system under test"
+			}
+			if processes > 0 {
+				fmt.Fprintf(w, "%s\t%d\t%.2f\t%d\n", role, processes, cores, rss/1e6)
+			}
+		}
+	})
+	if r.DiskBytes > 0 {
+		fmt.Fprintf(out, "Disk: %d MB, %.2f bytes a sample over all copies\n\n", r.DiskBytes/1e6, r.bytesPerSample())
+	}
+}
+
+func (r *Report) bytesPerSample() float64 {
+	return float64(r.DiskBytes) / float64(max(1, r.Writes.Stored))
+}
+
+func (r *Report) printSlowest(out io.Writer) {
+	table(out, func(w io.Writer) {
+		fmt.Fprintln(w, "slowest, ms\tclass\tshape\textent\tpath\tquery")
+		for _, s := range r.Slowest[:min(slowestPrinted, len(r.Slowest))] {
+			if s.First {
+				s.Class += ", first load"
+			}
+			fmt.Fprintf(w, "%.1f\t%s\t%s\t%s\t%s\t%.110s\n", s.Millis, s.Class, s.Shape, extent(s.Query), s.Path, s.Query.Expr)
+		}
+	})
+}
+
+func extent(q client.Query) string {
+	if q.Step == 0 {
+		return "instant"
+	}
+	return fmt.Sprintf("%v by %v", time.Duration(q.End-q.Start)*time.Millisecond, time.Duration(q.Step)*time.Millisecond)
+}
+
+// PrintSideBySide writes the main figures of several runs, one column each.
+func PrintSideBySide(out io.Writer, reports []*Report) {
+	fmt.Fprintln(out)
+	table(out, func(w io.Writer) {
+		row := func(name string, cell func(*Report) string) {
+			fmt.Fprint(w, name)
+			for _, r := range reports {
+				fmt.Fprint(w, "\t", cell(r))
+			}
+			fmt.Fprintln(w)
+		}
+		row("", func(r *Report) string { return r.System })
+		row("panel p50, ms", func(r *Report) string { return r.Class(Panel).Percentile(0.5) })
+		for _, class := range []string{Panel, Dashboard, FirstLoad, string(traffic.InstantPanel), string(traffic.Alert), string(traffic.AdHoc), WriteAck} {
+			row(class+" p99, ms", func(r *Report) string { return r.Class(class).Percentile(0.99) })
+		}
+		row("failed panels", func(r *Report) string { return fmt.Sprint(r.Class(Panel).Failed) })
+		row("cores", func(r *Report) string { cores, _, _ := r.Usage(""); return fmt.Sprintf("%.2f", cores) })
+		row("peak resident MB", func(r *Report) string { _, rss, _ := r.Usage(""); return fmt.Sprint(rss / 1e6) })
+		row("disk bytes a sample, all copies", func(r *Report) string { return fmt.Sprintf("%.2f", r.bytesPerSample()) })
+		row("history load, s", func(r *Report) string { return fmt.Sprintf("%.1f", r.Writes.HistorySeconds) })
+		row("answers that differ", func(r *Report) string { return fmt.Sprintf("%d of %d", r.Check.Wrong, r.Check.Answers) })
+	})
+}

@@ -1,0 +1,213 @@
+// Package run conducts a benchmark: it loads history, keeps writing, sends the scheduled queries open loop, measures the
+// timed part, and afterwards checks a sample of the answers.
+//
+// Scenarios such as a storm or a series of faults are built on Config.Beside and Config.OnOutcome.
+package run
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"maps"
+	"os"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"harborline.example/tidemark/internal/bench/check"
+	"harborline.example/tidemark/internal/bench/client"
+	"harborline.example/tidemark/internal/bench/feed"
+	"harborline.example/tidemark/internal/bench/report"
+	"harborline.example/tidemark/internal/bench/traffic"
+	"harborline.example/tidemark/internal/bench/usage"
+	"harborline.example/tidemark/internal/bench/world"
+)
+
+// Config describes a run.
+type Config struct {
+	World  world.Config
+	Target client.Config
+	// V2 chooses remote write 2.0.
+	V2 bool
+	// PerMinute is the rate of queries. 0 means the world's share of full load.
+	PerMinute float64
+	// TrafficSeed is added to the world's seed for the queries.
+	TrafficSeed uint64
+	// History is loaded first. Queries then run for Warmup, untimed, and for Duration.
+	History, Warmup, Duration time.Duration
+	// Start, if set, is when queries begin. Parts must share one. By default they begin once the history is loaded.
+	Start time.Time
+	Part  feed.Part
+	// Resume is the report of the last run against the same store, whose samples are then kept and continued.
+	Resume *report.Report
+	// Checks is about how many answers to check, over all parts.
+	Checks int
+
+	// Processes are measured, with any members of a Tidemark cluster on this machine. DataDir is measured at the end.
+	Processes usage.Roles
+	DataDir   string
+
+	// Progress gets a line now and then. It may be nil.
+	Progress io.Writer
+	// Beside, if set, is called when the timed part begins, which ends early if it returns. Its context ends with that part.
+	Beside func(context.Context, *Session) error
+	// OnOutcome, if set, is told of every scheduled query, concurrently.
+	OnOutcome func(Outcome)
+}
+
+func (cfg *Config) validate() error {
+	switch {
+	case cfg.Duration <= 0 || cfg.History < 0 || cfg.Warmup < 0:
+		return errors.New("the duration must be positive, and the history and warm-up not negative")
+	case !(cfg.PerMinute >= 0 && cfg.PerMinute <= 1e8) || cfg.Checks < 0:
+		return errors.New("the query rate or the number of checks is out of range")
+	case cfg.Part.Of > 1 && cfg.Start.IsZero():
+		return errors.New("the parts of a run need a shared start time")
+	case cfg.Resume != nil && cfg.Resume.Setup.Config != cfg.World:
+		return fmt.Errorf("the run to resume had other data: %+v", cfg.Resume.Setup.Config)
+	case cfg.Resume != nil && len(cfg.Resume.Parts) != cfg.Resume.Setup.Of:
+		return errors.New("the report to resume lacks some of its parts: merge them first")
+	}
+	return nil
+}
+
+// Run conducts a run. Wrong answers and failed queries are in the report, and are not errors.
+func Run(ctx context.Context, cfg Config) (*report.Report, error) {
+	s, err := newSession(cfg)
+	if err != nil {
+		return nil, err
+	}
+	defer s.Client.Close()
+	if err := s.load(ctx); err != nil {
+		return nil, err
+	}
+	group, running := errgroup.WithContext(ctx)
+	writing, stopWriting := context.WithCancel(running)
+	group.Go(func() error { return s.Feed.Live(writing) })
+	group.Go(func() error {
+		defer stopWriting()
+		return s.measure(running)
+	})
+	if err := errors.Join(group.Wait(), ctx.Err()); err != nil {
+		return nil, err
+	}
+	s.report.Writes.Stored += s.Feed.Written()
+	s.report.Writes.Loaded = s.Feed.Loaded()
+	return s.report, s.verify(ctx)
+}
+
+func newSession(cfg Config) (*Session, error) {
+	if err := cfg.validate(); err != nil {
+		return nil, err
+	}
+	w, err := world.New(cfg.World)
+	if err != nil {
+		return nil, err
+	}
+	c, err := client.New(cfg.Target)
+	if err != nil {
+		return nil, err
+	}
+	if cfg.PerMinute == 0 {
+		cfg.PerMinute = traffic.FullRate * w.Scale
+	}
+	if cfg.Progress == nil {
+		cfg.Progress = io.Discard
+	}
+	start := cfg.Start
+	if start.IsZero() {
+		start = time.Now()
+	}
+	s := &Session{World: w, Client: c, cfg: cfg}
+	setup := report.Setup{
+		Config: w.Config, Series: w.Series, PerMinute: cfg.PerMinute,
+		Origin: start.Add(-cfg.History).UnixMilli(), Of: max(1, cfg.Part.Of),
+	}
+	var earlier report.Writes
+	if cfg.Resume != nil {
+		setup.Origin, earlier = cfg.Resume.Setup.Origin, cfg.Resume.Writes
+	}
+	s.report = report.New(setup, cfg.Part.Index+1)
+	if cfg.Part.Index == 0 {
+		s.report.Writes.Stored = earlier.Stored
+	}
+	s.Checker = check.Checker{World: w, Origin: setup.Origin}
+	s.Feed = feed.New(feed.Config{
+		World: w, Receiver: c, V2: cfg.V2, Part: cfg.Part, Origin: setup.Origin, Loaded: earlier.Loaded, OnAck: s.recordAck,
+	})
+	return s, nil
+}
+
+// load makes sure that the store holds nothing older than the origin, and writes the history.
+func (s *Session) load(ctx context.Context) error {
+	origin := s.Checker.Origin
+	older := client.Query{Expr: `count(count_over_time(up{job="node-exporter",node="rotterdam-node-0000"}[26h]))`, End: origin - 1}
+	answer, err := s.Client.Query(ctx, older, true)
+	if err != nil {
+		return fmt.Errorf("first query: %w", err)
+	}
+	if s.cfg.Checks > 0 && bytes.Contains(answer.Body, []byte(`"value"`)) {
+		return errors.New("the store holds samples of an earlier run, which the check would not expect: empty it, or resume that run")
+	}
+	s.logf("%d series of %d metrics on %d sources", s.World.Series, len(s.World.Names()), len(s.World.Sources))
+	began := time.Now()
+	err = s.Feed.Load(ctx, func(reached int64) {
+		s.logf("history: %v loaded, %d samples, %.2f million a second",
+			(time.Duration(reached-origin) * time.Millisecond).Round(time.Second), s.Feed.Written(), float64(s.Feed.Written())/1e6/time.Since(began).Seconds())
+	})
+	s.report.Writes.History, s.report.Writes.HistorySeconds = s.Feed.Written(), time.Since(began).Seconds()
+	return err
+}
+
+// measure runs the warm-up, the timed part and the closing probes, while the feed is live.
+func (s *Session) measure(ctx context.Context) error {
+	start := s.cfg.Start
+	if start.IsZero() {
+		start = time.Now().Truncate(time.Millisecond)
+	} else if late := time.Since(start); late > 0 {
+		return fmt.Errorf("the history was loaded %v after the start time: choose a later one", late.Round(time.Second))
+	}
+	from := start.Add(s.cfg.Warmup)
+	s.setTimed(from, from.Add(s.cfg.Duration))
+	s.logf("queries start at %s; warm-up %v, then %v timed", start.Format(time.TimeOnly), s.cfg.Warmup, s.cfg.Duration)
+
+	timed, stop := context.WithDeadline(ctx, from.Add(s.cfg.Duration))
+	defer stop()
+	var group errgroup.Group
+	group.Go(func() error { s.play(ctx, timed, start); return nil })
+	group.Go(func() error { s.probe(ctx, timed, start); return nil })
+	if client.SleepUntil(timed, from) {
+		if s.cfg.Beside != nil {
+			group.Go(func() error {
+				defer stop()
+				return s.cfg.Beside(timed, s)
+			})
+		}
+		s.report.Processes = usage.Watch(timed, func() usage.Roles { return s.Processes(timed) })
+		if now := time.Now(); now.Before(from.Add(s.cfg.Duration)) {
+			s.setTimed(from, now)
+		}
+	}
+	if err := group.Wait(); err != nil {
+		return err
+	}
+	if s.cfg.DataDir != "" {
+		s.report.DiskBytes = usage.Disk(s.cfg.DataDir)
+	}
+	s.probeWide(ctx)
+	return nil
+}
+
+// Processes returns the processes to measure.
+func (s *Session) Processes(ctx context.Context) usage.Roles {
+	roles := usage.Roles{os.Getpid(): report.SelfRole}
+	maps.Copy(roles, s.cfg.Processes)
+	maps.Copy(roles, usage.LocalMembers(ctx, s.Client))
+	return roles
+}
+
+func (s *Session) logf(format string, args ...any) {
+	fmt.Fprintf(s.cfg.Progress, time.Now().Format(time.TimeOnly)+" "+format+"\n", args...)
+}

@@ -1,0 +1,175 @@
+package run
+
+import (
+	"context"
+	"math/rand/v2"
+	"sync"
+	"time"
+
+	"harborline.example/tidemark/internal/bench/check"
+	"harborline.example/tidemark/internal/bench/client"
+	"harborline.example/tidemark/internal/bench/feed"
+	"harborline.example/tidemark/internal/bench/report"
+	"harborline.example/tidemark/internal/bench/traffic"
+	"harborline.example/tidemark/internal/bench/world"
+)
+
+// Session is a run in progress. Its methods are safe for concurrent use.
+type Session struct {
+	World   *world.World
+	Client  *client.Client
+	Feed    *feed.Feed
+	Checker check.Checker
+
+	cfg Config
+
+	mu      sync.Mutex
+	report  *report.Report
+	records []check.Record
+	// recent is a ring of the latest scheduled queries, which probes ask again. sent counts all that entered it.
+	recent [1024]client.Query
+	sent   int
+}
+
+// Outcome is how one query went.
+type Outcome struct {
+	traffic.Request
+	// At is when the query was due, and Wait how long after that its answer had been read.
+	At   time.Time
+	Wait time.Duration
+	// First is set for the queries of a viewer's first load.
+	First  bool
+	Answer client.Answer
+	Err    error
+}
+
+// Send sends a query that was due at a given time, and counts it under its class if that is in the timed part.
+// If checked is set, the answer is kept, and compared after the run.
+func (s *Session) Send(ctx context.Context, at time.Time, r traffic.Request, checked bool) Outcome {
+	return s.send(ctx, Outcome{Request: r, At: at}, checked)
+}
+
+func (s *Session) send(ctx context.Context, o Outcome, checked bool) Outcome {
+	delay := time.Since(o.At)
+	o.Answer, o.Err = s.ask(ctx, o.Query, checked)
+	o.Wait = time.Since(o.At)
+	s.whileTimed(o.At, func(r *report.Report) {
+		classes := []string{string(o.Class)}
+		if o.Class == traffic.Panel || o.Class == traffic.InstantPanel {
+			classes = append(classes, report.Panel)
+		}
+		for _, class := range classes {
+			r.Class(class).Add(o.Wait, o.Answer.Path, o.Err != nil)
+		}
+		r.Shape(string(o.Class)+": "+o.Shape).Add(o.Wait, o.Answer.Path, o.Err != nil)
+		r.Class(report.SendDelay).Add(delay, "", false)
+		r.AddSlow(report.Slow{
+			Millis: float64(o.Wait.Microseconds()) / 1000, Class: string(o.Class), Shape: o.Shape,
+			Path: o.Answer.Path, First: o.First, Query: o.Query,
+		})
+		if o.Err != nil {
+			r.AddError(o.Err.Error(), 1)
+		}
+	})
+	return o
+}
+
+func (s *Session) ask(ctx context.Context, q client.Query, checked bool) (client.Answer, error) {
+	if !checked {
+		return s.Client.Query(ctx, q, false)
+	}
+	record, err := check.Ask(ctx, s.Client, s.Feed, q)
+	if err == nil {
+		s.mu.Lock()
+		defer s.mu.Unlock()
+		s.records = append(s.records, record)
+	}
+	return record.Answer, err
+}
+
+func (s *Session) setTimed(from, to time.Time) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.report.Setup.From, s.report.Setup.To = from.UnixMilli(), to.UnixMilli()
+}
+
+// whileTimed lets record change the report if at lies in the timed part.
+func (s *Session) whileTimed(at time.Time, record func(*report.Report)) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if t := at.UnixMilli(); s.report.Setup.From <= t && t < s.report.Setup.To {
+		record(s.report)
+	}
+}
+
+func (s *Session) recordAck(ack feed.Ack) {
+	s.whileTimed(ack.Due, func(r *report.Report) {
+		// A retried write has not failed, but its wait includes the retries.
+		r.Class(report.WriteAck).Add(ack.Wait, "", false)
+		r.Writes.Timed += int64(ack.Samples)
+		if ack.Failure != nil {
+			r.AddError("write, later accepted: "+ack.Failure.Error(), 1)
+		}
+	})
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if from := s.report.Setup.From; from != 0 && time.Now().Add(s.cfg.Warmup).UnixMilli() >= from {
+		s.report.Writes.WorstMillis = max(s.report.Writes.WorstMillis, ack.Wait.Milliseconds())
+	}
+}
+
+// play sends this part's share of the schedule until timed ends, and waits for the answers.
+func (s *Session) play(ctx, timed context.Context, start time.Time) {
+	schedule := traffic.New(traffic.Config{
+		World: s.World, Seed: s.World.Seed + s.cfg.TrafficSeed, Start: start, PerMinute: s.cfg.PerMinute,
+	})
+	rng := rand.New(rand.NewPCG(s.World.Seed, 4))
+	// Probes make up the other third of the checks.
+	chance := float64(s.cfg.Checks) / 2 / (s.cfg.PerMinute * (s.cfg.Warmup + s.cfg.Duration).Minutes())
+	var sending sync.WaitGroup
+	defer sending.Wait()
+	for i := 0; ; i++ {
+		e := schedule.Next()
+		if !s.cfg.Part.Owns(i) {
+			continue
+		}
+		checked := make([]bool, len(e.Requests))
+		for j, r := range e.Requests {
+			// Ad hoc queries are few, but each is different.
+			checked[j] = r.Class != traffic.Lookup && rng.Float64() < chance || r.Class == traffic.AdHoc && rng.Float64() < 2.5*chance
+		}
+		if !client.SleepUntil(timed, e.At) {
+			return
+		}
+		sending.Go(func() { s.sendEvent(ctx, e, checked) })
+	}
+}
+
+// sendEvent sends all the requests at once, as a browser does with the panels of a dashboard.
+func (s *Session) sendEvent(ctx context.Context, e traffic.Event, checked []bool) {
+	outcomes := make([]Outcome, len(e.Requests))
+	var sending sync.WaitGroup
+	for i, r := range e.Requests {
+		sending.Go(func() { outcomes[i] = s.send(ctx, Outcome{Request: r, At: e.At, First: e.First}, checked[i]) })
+	}
+	sending.Wait()
+	var slowest time.Duration
+	failed := false
+	for _, o := range outcomes {
+		slowest, failed = max(slowest, o.Wait), failed || o.Err != nil
+		if o.Class != traffic.Lookup {
+			s.remember(o.Query)
+		}
+		if s.cfg.OnOutcome != nil {
+			s.cfg.OnOutcome(o)
+		}
+	}
+	s.whileTimed(e.At, func(r *report.Report) {
+		if e.Dashboard {
+			r.Class(report.Dashboard).Add(slowest, "", failed)
+		}
+		if e.First {
+			r.Class(report.FirstLoad).Add(slowest, "", failed)
+		}
+	})
+}

@@ -1,0 +1,112 @@
+package traffic
+
+import (
+	"fmt"
+	"math"
+	"math/rand/v2"
+	"strings"
+	"time"
+
+	"harborline.example/tidemark/internal/bench/client"
+)
+
+type dashboard struct {
+	uid     string
+	scope   scope
+	panels  []panel
+	span    time.Duration
+	refresh time.Duration // 0 is off
+	dead    bool
+}
+
+type panel struct {
+	expression
+	instant bool
+	// width is the share of the screen that the panel takes.
+	width float64
+}
+
+// newDashboard draws the dashboard of a popularity rank. What it looks at, how far back and how often follow from the
+// rank and not from the seed: the first few ranks get so many of the views that seeds would otherwise not be comparable.
+func (s *Schedule) newDashboard(rank int) *dashboard {
+	const m, h = time.Minute, time.Hour
+	levels := []level{
+		oneService, oneHost, onePod, oneService, oneNamespace, onePod, allPods, oneService, oneHost, oneService,
+		onePod, oneService, oneHost, oneNamespace, oneService, onePod, allHosts, oneService, oneHost, onePod,
+	}
+	spans := []time.Duration{h, h, 5 * m, h, 30 * m, 5 * m, h, 24 * h, h, 6 * h, 5 * m, h, 15 * m}
+	refreshes := []time.Duration{30 * time.Second, m, 10 * time.Second, m, 10 * time.Second, 0, m, 10 * time.Second, m, 10 * time.Second, 15 * time.Second}
+	s.born++
+	d := &dashboard{
+		uid:   fmt.Sprintf("harborline-%d", s.born),
+		scope: newScope(s.rng, s.world, levels[rank%len(levels)]),
+		span:  spans[rank%len(spans)], refresh: refreshes[rank%len(refreshes)],
+	}
+	if d.span > h && d.refresh != 0 {
+		d.refresh = m
+	}
+	for range min(80, max(4, int(17*math.Exp(0.55*s.rng.NormFloat64())))) {
+		d.panels = append(d.panels, panel{
+			expression: compose(s.rng, s.grammar, d.scope, false),
+			instant:    s.rng.IntN(100) < 9,
+			width:      oneOf(s.rng, 1.0/3, 0.5, 0.5, 1),
+		})
+	}
+	return d
+}
+
+// viewer is a browser tab that shows a dashboard.
+type viewer struct {
+	dashboard *dashboard
+	variables *strings.Replacer
+	span      time.Duration
+	pixels    float64
+	// loads is how many more times the tab loads the dashboard, and every the time from one to the next.
+	loads  int
+	every  time.Duration
+	loaded bool
+}
+
+const meanVisit = 10 * time.Minute
+
+func newViewer(rng *rand.Rand, d *dashboard, now time.Time) *viewer {
+	v := &viewer{
+		dashboard: d, variables: d.scope.variables(rng, now.UnixMilli()), span: d.span,
+		pixels: oneOf(rng, 1400.0, 1850, 1850, 2500), loads: 1, every: time.Minute,
+	}
+	if rng.IntN(100) < 15 {
+		v.span = oneOf(rng, 15*time.Minute, 30*time.Minute, time.Hour, 3*time.Hour, 6*time.Hour, 24*time.Hour)
+	}
+	if d.refresh != 0 {
+		v.every = d.refresh
+		v.loads += int(rng.ExpFloat64() * float64(meanVisit/d.refresh))
+	}
+	return v
+}
+
+// perMinute returns the viewer's rate of queries.
+func (v *viewer) perMinute() float64 { return float64(len(v.dashboard.panels)) / v.every.Minutes() }
+
+// load returns the requests of one load or refresh.
+func (v *viewer) load(now time.Time) Event {
+	d := v.dashboard
+	e := Event{At: now, Dashboard: true, First: !v.loaded}
+	for _, p := range d.panels {
+		text, step := v.variables.Replace(p.text), Step(v.span, int(v.pixels*p.width))
+		r := Request{Class: Panel, Shape: p.shape, Query: Range(text, now, v.span, step)}
+		if p.instant {
+			r.Class, r.Query = InstantPanel, Instant(r.Query.Expr, now, 0)
+		}
+		r.Query.Dashboard = d.uid
+		e.Requests = append(e.Requests, r)
+	}
+	if e.First && d.scope.single() {
+		e.Requests = append(e.Requests, Request{Class: Lookup, Shape: "label values", Query: client.Query{
+			Label: d.scope.groups[0], Expr: fmt.Sprintf(`up{job=%q}`, d.scope.service.Name),
+			Start: now.Add(-v.span).UnixMilli(), End: now.UnixMilli(), Dashboard: d.uid,
+		}})
+	}
+	v.loaded = true
+	v.loads--
+	return e
+}

@@ -1,0 +1,228 @@
+// Package traffic decides which queries Harborline sends, and when: dashboards with viewers who come and go, alert
+// rules, and ad hoc queries that never repeat.
+//
+// A Schedule follows from the world, the rate and the start time alone, never from the answers. That makes a run open
+// loop, and lets several machines share one schedule without talking. The package does no I/O and reads no clock.
+package traffic
+
+import (
+	"container/heap"
+	"math"
+	"math/rand/v2"
+	"time"
+
+	"harborline.example/tidemark/internal/bench/client"
+	"harborline.example/tidemark/internal/bench/world"
+)
+
+// FullRate is the number of queries a minute at scale 1.
+const FullRate = 40_000
+
+const (
+	queriesPerDashboard = 20 // a minute: full load has 2,000 dashboards
+	adHocShare          = 0.07
+	alertShare          = 0.13
+	// dashboardLife is the mean time for which a dashboard exists: one in a hundred is replaced every minute.
+	dashboardLife = 100 * time.Minute
+)
+
+// Class is a kind of request.
+type Class string
+
+// The classes of request.
+const (
+	Panel        Class = "range panel"
+	InstantPanel Class = "instant panel"
+	Alert        Class = "alert"
+	AdHoc        Class = "ad hoc"
+	Lookup       Class = "label values"
+)
+
+// Request is one query to send.
+type Request struct {
+	Class Class
+	// Shape names the query's form and how much of the fleet it reads.
+	Shape string
+	Query client.Query
+}
+
+// Event is a set of requests that are sent together.
+type Event struct {
+	At       time.Time
+	Requests []Request
+	// Dashboard is set if the requests load a dashboard, and First if its viewer has just opened it.
+	Dashboard, First bool
+}
+
+// Schedule is an endless sequence of events. It is not safe for concurrent use.
+type Schedule struct {
+	world   *world.World
+	rng     *rand.Rand
+	grammar []form
+	agenda  agenda
+	haste   time.Duration
+
+	dashboards []*dashboard // by popularity
+	born       int
+	// Viewers arrive whenever those present send fewer panel queries a minute than wanted.
+	panelRate, wantedRate float64
+	asked                 map[string]bool // ad hoc texts
+}
+
+// Config describes a schedule.
+type Config struct {
+	World *world.World
+	Seed  uint64
+	Start time.Time
+	// PerMinute is the rate of queries, and must be positive. The numbers of dashboards, viewers and rules follow from it.
+	PerMinute float64
+	// Haste, if above 1, makes everything happen so many times sooner: refreshes, visits and births.
+	Haste int
+}
+
+// New returns a schedule.
+func New(cfg Config) *Schedule {
+	start, perMinute := cfg.Start, cfg.PerMinute
+	s := &Schedule{
+		world: cfg.World, rng: rand.New(rand.NewPCG(cfg.Seed, 3)), grammar: forms(), asked: map[string]bool{},
+		haste:      time.Duration(max(1, cfg.Haste)),
+		wantedRate: perMinute * (1 - adHocShare - alertShare),
+	}
+	for rank := range max(4, int(perMinute/queriesPerDashboard)) {
+		s.dashboards = append(s.dashboards, s.newDashboard(rank))
+	}
+	s.admitViewers(start, true)
+	for rate := 0.0; rate < perMinute*alertShare; {
+		rate += s.addRule(start)
+	}
+	s.atRandom(start, perMinute*adHocShare, s.adHoc)
+	s.atRandom(start, float64(len(s.dashboards))/dashboardLife.Minutes(), s.replaceDashboard)
+	return s
+}
+
+// Next returns the next event. Events come in time order.
+func (s *Schedule) Next() Event {
+	for {
+		next := heap.Pop(&s.agenda).(task)
+		if e := next.do(next.at); len(e.Requests) > 0 {
+			return e
+		}
+	}
+}
+
+// after does something once d has passed since t.
+func (s *Schedule) after(t time.Time, d time.Duration, do func(time.Time) Event) {
+	heap.Push(&s.agenda, task{t.Add((d / s.haste).Truncate(time.Millisecond)), do})
+}
+
+// atRandom repeats do as a Poisson process.
+func (s *Schedule) atRandom(t time.Time, perMinute float64, do func(time.Time) Event) {
+	s.after(t, time.Duration(s.rng.ExpFloat64()/perMinute*float64(time.Minute)), func(now time.Time) Event {
+		s.atRandom(now, perMinute, do)
+		return do(now)
+	})
+}
+
+// within returns a random duration shorter than d.
+func (s *Schedule) within(d time.Duration) time.Duration {
+	return time.Duration(s.rng.Int64N(int64(d)))
+}
+
+// admitViewers opens dashboards until the rate is as near to the wanted one as a whole viewer allows. The viewers of
+// the start are spread over their refresh intervals.
+func (s *Schedule) admitViewers(now time.Time, start bool) {
+	const halfViewer = 25 // queries a minute
+	for s.panelRate < math.Max(1, s.wantedRate-halfViewer) {
+		v := newViewer(s.rng, s.dashboards[zipf(s.rng, len(s.dashboards))], now)
+		delay := time.Second
+		if start {
+			delay = v.every
+		}
+		s.open(v, now, s.within(delay))
+	}
+}
+
+func (s *Schedule) open(v *viewer, now time.Time, delay time.Duration) {
+	s.panelRate += v.perMinute()
+	var refresh func(time.Time) Event
+	refresh = func(now time.Time) Event {
+		if v.loads == 0 || v.dashboard.dead {
+			s.panelRate -= v.perMinute()
+			s.admitViewers(now, false)
+			return Event{}
+		}
+		s.after(now, v.every, refresh)
+		return v.load(now)
+	}
+	s.after(now, delay, refresh)
+}
+
+// replaceDashboard deletes a dashboard and creates one, which its author opens at once.
+func (s *Schedule) replaceDashboard(now time.Time) Event {
+	rank := s.rng.IntN(len(s.dashboards))
+	s.dashboards[rank].dead = true
+	s.dashboards[rank] = s.newDashboard(rank)
+	s.open(newViewer(s.rng, s.dashboards[rank], now), now, 0)
+	return Event{}
+}
+
+// addRule adds an alert rule, and returns its evaluations a minute.
+func (s *Schedule) addRule(start time.Time) float64 {
+	l := oneService
+	if s.rng.IntN(100) < 15 {
+		l = oneOf(s.rng, oneNamespace, oneNamespace, oneNamespace, allHosts, allPods)
+	}
+	rule := compose(s.rng, s.grammar, newScope(s.rng, s.world, l), true)
+	every := oneOf(s.rng, 30*time.Second, time.Minute)
+	var evaluate func(time.Time) Event
+	evaluate = func(now time.Time) Event {
+		s.after(now, every, evaluate)
+		q := Instant(rule.text, now, 5*time.Minute)
+		q.Alert = true
+		return Event{At: now, Requests: []Request{{Alert, rule.shape, q}}}
+	}
+	s.after(start, s.within(every), evaluate)
+	return 1 / every.Minutes()
+}
+
+// adHoc is what someone types during an incident: any scope, a window of their own, and a text never seen before.
+func (s *Schedule) adHoc(now time.Time) Event {
+	for {
+		l := oneOf(s.rng, onePod, onePod, onePod, oneHost, oneHost, oneService, oneService, oneService, oneService,
+			oneService, oneService, oneService, oneService, oneNamespace, oneNamespace, oneNamespace, allHosts, allPods)
+		scope := newScope(s.rng, s.world, l)
+		e := compose(s.rng, s.grammar, scope, false)
+		window := time.Duration(30+s.rng.IntN(570)) * time.Second
+		text := withWindow(scope.variables(s.rng, now.UnixMilli()).Replace(e.text), window)
+		if s.asked[text] {
+			continue
+		}
+		s.asked[text] = true
+		q := Instant(text, now, 0)
+		if s.rng.IntN(100) < 75 {
+			const m, h = time.Minute, time.Hour
+			span := oneOf(s.rng, 5*m, 15*m, 15*m, 30*m, 30*m, h, h, h, h, 3*h)
+			q = Range(text, now, span, Step(span, 1500))
+		}
+		return Event{At: now, Requests: []Request{{AdHoc, e.shape, q}}}
+	}
+}
+
+type task struct {
+	at time.Time
+	do func(time.Time) Event
+}
+
+// agenda is a heap of tasks, earliest first.
+type agenda []task
+
+func (a agenda) Len() int           { return len(a) }
+func (a agenda) Less(i, j int) bool { return a[i].at.Before(a[j].at) }
+func (a agenda) Swap(i, j int)      { a[i], a[j] = a[j], a[i] }
+func (a *agenda) Push(t any)        { *a = append(*a, t.(task)) }
+
+func (a *agenda) Pop() any {
+	last := (*a)[len(*a)-1]
+	*a = (*a)[:len(*a)-1]
+	return last
+}
