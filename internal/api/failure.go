@@ -1,0 +1,76 @@
+package api
+
+import (
+	"context"
+	"encoding/json"
+	"errors"
+	"net/http"
+
+	"github.com/prometheus/prometheus/promql"
+
+	"harborline.example/tidemark/internal/fault"
+)
+
+// retryAfter is the hint on every 503, in seconds.
+const retryAfter = "1"
+
+// statusClientGone is what Prometheus records for a cancelled query.
+const statusClientGone = 499
+
+// failure is an error as a client sees it.
+type failure struct {
+	status  int
+	kind    string // Prometheus' errorType
+	message string
+}
+
+func classify(err error) failure {
+	_, timedOut := errors.AsType[promql.ErrQueryTimeout](err)
+	_, cancelled := errors.AsType[promql.ErrQueryCanceled](err)
+	switch kind := fault.KindOf(err); {
+	case kind == fault.KindInvalid:
+		return failure{http.StatusBadRequest, "bad_data", err.Error()}
+	case kind == fault.KindRefused:
+		return refusal("unavailable", err.Error())
+	case timedOut:
+		return refusal("timeout", err.Error())
+	case errors.Is(err, context.DeadlineExceeded):
+		return refusal("timeout", "query timed out")
+	case cancelled || errors.Is(err, context.Canceled):
+		return failure{statusClientGone, "canceled", err.Error()}
+	}
+	return failure{http.StatusUnprocessableEntity, "execution", err.Error()}
+}
+
+// refusal repeats the hint in the text, which is all that Grafana shows.
+func refusal(kind, cause string) failure {
+	return failure{http.StatusServiceUnavailable, kind, cause + "; retry after " + retryAfter + "s"}
+}
+
+func (f failure) send(w http.ResponseWriter, contentType string, body []byte) int {
+	if f.status == http.StatusServiceUnavailable {
+		w.Header().Set("Retry-After", retryAfter)
+	}
+	w.Header().Set("Content-Type", contentType)
+	w.WriteHeader(f.status)
+	_, _ = w.Write(body)
+	return f.status
+}
+
+func sendFailure(w http.ResponseWriter, f failure) int {
+	body, _ := json.Marshal(struct { // strings always encode
+		Status string `json:"status"`
+		Kind   string `json:"errorType"`
+		Error  string `json:"error"`
+	}{"error", f.kind, f.message})
+	return f.send(w, "application/json", body)
+}
+
+// SendError answers with Prometheus' error body and the status that err's
+// fault.Kind calls for. It is for mounted handlers.
+func SendError(w http.ResponseWriter, err error) { sendFailure(w, classify(err)) }
+
+// invalid blames a parameter, in Prometheus' words.
+func invalid(param string, err error) error {
+	return fault.Invalid("invalid parameter %q: %w", param, err)
+}

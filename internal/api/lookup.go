@@ -1,0 +1,133 @@
+package api
+
+import (
+	"context"
+	"errors"
+	"maps"
+	"net/http"
+	"slices"
+	"strconv"
+	"strings"
+
+	"github.com/prometheus/common/model"
+	"github.com/prometheus/prometheus/model/labels"
+	"github.com/prometheus/prometheus/model/metadata"
+
+	"harborline.example/tidemark/internal/fault"
+	"harborline.example/tidemark/internal/read/engine"
+)
+
+// maxSelectors bounds the match[] parameters of one look-up.
+const maxSelectors = 500
+
+// lookup reads what the look-ups share. It returns an error in match[] apart,
+// because Prometheus words that by route.
+func (s *Server) lookup(p *params) (l engine.Lookup, matchErr error) {
+	l = engine.Lookup{Limit: p.limit(), Start: p.timeOr("start", -maxTime), End: p.timeOr("end", maxTime)}
+	texts := p.r.Form["match[]"]
+	if len(texts) > maxSelectors {
+		return l, fault.Invalid("more than %d selectors", maxSelectors)
+	}
+	for _, text := range texts {
+		if err := checkLength(text); err != nil {
+			return l, err
+		}
+		ms, err := s.parser.ParseMetricSelector(text)
+		if err != nil {
+			return l, err
+		}
+		if !slices.ContainsFunc(ms, func(m *labels.Matcher) bool { return m != nil && !m.Matches("") }) {
+			return l, errors.New("match[] must contain at least one non-empty matcher")
+		}
+		l.Matchers = append(l.Matchers, ms)
+	}
+	return l, nil
+}
+
+func (s *Server) series(ctx context.Context, w http.ResponseWriter, p *params) error {
+	if len(p.r.Form["match[]"]) == 0 {
+		return fault.Invalid("no match[] parameter provided")
+	}
+	l, err := s.lookup(p)
+	if p.check("match[]", err); p.err != nil {
+		return p.err
+	}
+	list, err := s.cfg.Engine.Series(ctx, l)
+	if err != nil {
+		return err
+	}
+	out := s.succeed(w, p.r)
+	endList(out, list, l.Limit, out.LabelSets)
+	return nil
+}
+
+func (s *Server) labelNames(ctx context.Context, w http.ResponseWriter, p *params) error {
+	return s.names(w, p, func(l engine.Lookup) ([]string, error) { return s.cfg.Engine.LabelNames(ctx, l) })
+}
+
+func (s *Server) labelValues(ctx context.Context, w http.ResponseWriter, p *params) error {
+	name := p.r.PathValue("name")
+	if strings.HasPrefix(name, "U__") {
+		name = model.UnescapeName(name, model.ValueEncodingEscaping)
+	}
+	if !model.UTF8Validation.IsValidLabelName(name) {
+		return fault.Invalid("invalid label name: %q", name)
+	}
+	return s.names(w, p, func(l engine.Lookup) ([]string, error) { return s.cfg.Engine.LabelValues(ctx, name, l) })
+}
+
+func (s *Server) names(w http.ResponseWriter, p *params, find func(engine.Lookup) ([]string, error)) error {
+	l, err := s.lookup(p)
+	if err != nil {
+		p.fail(fault.Invalid("%w", err))
+	}
+	if p.err != nil {
+		return p.err
+	}
+	list, err := find(l)
+	if err != nil {
+		return err
+	}
+	out := s.succeed(w, p.r)
+	endList(out, list, l.Limit, out.Strings)
+	return nil
+}
+
+func endList[T any](out *reply, list []T, limit int, encode func([]T)) {
+	list, cut := truncate(list, limit)
+	if encode(list); cut {
+		out.notes("warnings", []string{truncated})
+	}
+	out.end()
+}
+
+func (s *Server) metadata(ctx context.Context, w http.ResponseWriter, p *params) error {
+	number := func(name string) int {
+		text := p.get(name)
+		if text == "" {
+			return -1
+		}
+		n, err := strconv.Atoi(text)
+		if err != nil {
+			p.fail(fault.Invalid("%s must be a number", name))
+		}
+		return n
+	}
+	limit, perMetric := number("limit"), number("limit_per_metric")
+	if p.err != nil {
+		return p.err
+	}
+	all, err := s.cfg.Engine.Metadata(ctx, p.get("metric"))
+	if err != nil {
+		return err
+	}
+	// Here, unlike everywhere else in Prometheus' API, a limit of 0 returns nothing.
+	kept := map[string][]metadata.Metadata{}
+	for _, name := range slices.Sorted(maps.Keys(all)) {
+		if len(kept) == limit {
+			break
+		}
+		kept[name], _ = truncate(all[name], perMetric)
+	}
+	return s.sendData(w, p.r, kept)
+}

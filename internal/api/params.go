@@ -1,0 +1,186 @@
+package api
+
+import (
+	"errors"
+	"fmt"
+	"math"
+	"net/http"
+	"strconv"
+	"time"
+
+	"github.com/prometheus/common/model"
+
+	"harborline.example/tidemark/internal/fault"
+)
+
+// Limits on a read.
+const (
+	maxFormBytes  = 1 << 20
+	maxQueryBytes = 256 << 10
+	maxPoints     = 11_000
+	maxTimeout    = 2 * time.Minute
+
+	// maxTime leaves room to add and subtract times and durations.
+	maxTime = math.MaxInt64 / 4
+)
+
+// The first and last times that Prometheus' Go client sends, which package time
+// can print but not parse.
+const (
+	clientMinTime = "-292273086-05-16T16:47:06Z"
+	clientMaxTime = "292277025-08-18T07:12:54.999999999Z"
+)
+
+// params reads the parameters of a request. Its first error sticks, so handlers
+// read them all and check once.
+type params struct {
+	r   *http.Request
+	err error
+}
+
+func readParams(w http.ResponseWriter, r *http.Request) *params {
+	p := &params{r: r}
+	r.Body = http.MaxBytesReader(w, r.Body, maxFormBytes)
+	err := r.ParseForm()
+	if multi := r.ParseMultipartForm(maxFormBytes); err == nil && !errors.Is(multi, http.ErrNotMultipart) {
+		err = multi
+	}
+	if err != nil {
+		p.err = fault.Invalid("error parsing form values: %w", err)
+	}
+	return p
+}
+
+func (p *params) get(name string) string { return p.r.Form.Get(name) }
+
+func (p *params) fail(err error) {
+	if p.err == nil {
+		p.err = err
+	}
+}
+
+// check blames the parameter if err is not nil.
+func (p *params) check(name string, err error) {
+	if err != nil {
+		p.fail(invalid(name, err))
+	}
+}
+
+func (p *params) query() string {
+	text := p.get("query")
+	p.check("query", checkLength(text))
+	return text
+}
+
+func checkLength(text string) error {
+	if len(text) > maxQueryBytes {
+		return fmt.Errorf("longer than %d bytes", maxQueryBytes)
+	}
+	return nil
+}
+
+// limit returns 0 for no limit.
+func (p *params) limit() int {
+	text := p.get("limit")
+	if text == "" {
+		return 0
+	}
+	n, err := strconv.Atoi(text)
+	if err == nil && n < 0 {
+		err = errors.New("limit must be non-negative")
+	}
+	p.check("limit", err)
+	return min(n, math.MaxInt32)
+}
+
+func (p *params) flag(name string) bool {
+	text := p.get(name)
+	if text == "" {
+		return false
+	}
+	on, err := strconv.ParseBool(text)
+	p.check(name, err)
+	return on
+}
+
+func (p *params) time(name string) int64 {
+	t, err := parseTime(p.get(name))
+	p.check(name, err)
+	return t
+}
+
+func (p *params) timeOr(name string, absent int64) int64 {
+	text := p.get(name)
+	if text == "" {
+		return absent
+	}
+	t, err := parseTime(text)
+	if err != nil {
+		p.check(name, fmt.Errorf("invalid time value for '%s': %w", name, err))
+	}
+	return t
+}
+
+func (p *params) timeout() time.Duration {
+	text := p.get("timeout")
+	if text == "" {
+		return maxTimeout
+	}
+	d, err := parseDuration(text)
+	if err == nil && d <= 0 {
+		err = fmt.Errorf("timeout must be positive, got %s", d)
+	}
+	p.check("timeout", err)
+	return min(d, maxTimeout)
+}
+
+// lookback returns 0 for the default.
+func (p *params) lookback() int64 {
+	text := p.get("lookback_delta")
+	if text == "" {
+		return 0
+	}
+	d, err := parseDuration(text)
+	if err != nil {
+		p.fail(fault.Invalid("error parsing lookback delta duration: %w", err))
+	}
+	return max(0, d.Milliseconds())
+}
+
+// parseTime reads Unix seconds or RFC 3339, and returns milliseconds within
+// ±maxTime.
+func parseTime(text string) (int64, error) {
+	if seconds, err := strconv.ParseFloat(text, 64); err == nil && !math.IsNaN(seconds) {
+		if math.Abs(seconds) >= maxTime/1000 {
+			return int64(math.Copysign(1, seconds)) * maxTime, nil
+		}
+		whole, fraction := math.Modf(seconds)
+		return int64(whole)*1000 + int64(math.Round(fraction*1000)), nil
+	}
+	if t, err := time.Parse(time.RFC3339Nano, text); err == nil {
+		return t.UnixMilli(), nil
+	}
+	switch text {
+	case clientMinTime:
+		return -maxTime, nil
+	case clientMaxTime:
+		return maxTime, nil
+	}
+	return 0, fmt.Errorf("cannot parse %.100q to a valid timestamp", text)
+}
+
+// parseDuration reads seconds or a PromQL duration.
+func parseDuration(text string) (time.Duration, error) {
+	seconds, err := strconv.ParseFloat(text, 64)
+	if err != nil {
+		d, err := model.ParseDuration(text)
+		if err != nil {
+			return 0, fmt.Errorf("cannot parse %.100q to a valid duration", text)
+		}
+		return time.Duration(d), nil
+	}
+	if ns := seconds * 1e9; math.Abs(ns) < math.MaxInt64 {
+		return time.Duration(ns), nil
+	}
+	return 0, fmt.Errorf("cannot parse %.100q to a valid duration. It overflows int64", text)
+}

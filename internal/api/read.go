@@ -1,0 +1,61 @@
+package api
+
+import (
+	"context"
+	"encoding/json"
+	"net/http"
+	"runtime"
+)
+
+// prometheusVersion is the release whose PromQL and API we implement. Clients
+// choose features by it.
+const prometheusVersion = "3.16.0"
+
+// readHandler sends a reply, or returns an error before it has sent anything.
+type readHandler func(ctx context.Context, w http.ResponseWriter, p *params) error
+
+func (s *Server) mountReads() {
+	for name, h := range map[string]readHandler{
+		"query":               s.instant,
+		"query_range":         s.ranged,
+		"explain":             s.explain,
+		"format_query":        s.format,
+		"series":              s.series,
+		"labels":              s.labelNames,
+		"label/{name}/values": s.labelValues,
+		"metadata":            s.metadata,
+		// Tidemark stores no exemplars, scrapes nothing and evaluates no rules.
+		"query_exemplars": s.constant(json.RawMessage(`[]`)),
+		"rules":           s.constant(json.RawMessage(`{"groups":[]}`)),
+		"alerts":          s.constant(json.RawMessage(`{"alerts":[]}`)),
+		"alertmanagers":   s.constant(json.RawMessage(`{"activeAlertmanagers":[],"droppedAlertmanagers":[]}`)),
+		"targets":         s.constant(json.RawMessage(`{"activeTargets":[],"droppedTargets":[]}`)),
+		// A features member would make Grafana take us for Mimir.
+		"status/buildinfo": s.constant(map[string]string{
+			"application": "Tidemark", "tidemarkVersion": s.cfg.Version, "version": prometheusVersion,
+			"revision": s.cfg.Revision, "branch": "", "buildUser": "", "buildDate": "", "goVersion": runtime.Version(),
+		}),
+	} {
+		handler := s.measured(name, h.serve)
+		s.Mount("GET /api/v1/"+name, Read, handler)
+		s.Mount("POST /api/v1/"+name, Read, handler)
+	}
+}
+
+func (h readHandler) serve(w http.ResponseWriter, r *http.Request) int {
+	p := readParams(w, r)
+	ctx, cancel := context.WithTimeout(r.Context(), p.timeout())
+	defer cancel()
+	err := p.err
+	if err == nil {
+		err = h(ctx, w, p)
+	}
+	if err != nil {
+		return sendFailure(w, classify(err))
+	}
+	return http.StatusOK
+}
+
+func (s *Server) constant(data any) readHandler {
+	return func(_ context.Context, w http.ResponseWriter, p *params) error { return s.sendData(w, p.r, data) }
+}

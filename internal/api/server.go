@@ -1,0 +1,188 @@
+// Package api is Tidemark's HTTP surface: Prometheus' query API, remote write and
+// OTLP, and the health, metrics and profiling routes of every role.
+//
+// Every route has a Scope, checked before its handler runs. Errors of package
+// fault become status codes here, and every 503 carries a retry hint both in
+// Retry-After and in its text. docs/api.md is the reference.
+package api
+
+import (
+	"cmp"
+	"context"
+	"io"
+	"log/slog"
+	"net/http"
+	"net/http/pprof"
+	"strconv"
+	"sync"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/promauto"
+	"github.com/prometheus/client_golang/prometheus/promhttp"
+	"github.com/prometheus/prometheus/model/labels"
+	"github.com/prometheus/prometheus/model/metadata"
+	"github.com/prometheus/prometheus/promql/parser"
+
+	"harborline.example/tidemark/internal/read/engine"
+	"harborline.example/tidemark/internal/write/remotewrite"
+	"harborline.example/tidemark/internal/write/route"
+)
+
+const (
+	defaultSlowQuery = time.Second
+	readyTimeout     = 3 * time.Second
+)
+
+// Engine answers reads; *engine.Engine is one. Look-ups return sorted lists of up
+// to one item more than the limit.
+type Engine interface {
+	Query(context.Context, engine.Request) (*engine.Result, error)
+	Explain(context.Context, engine.Request) (*engine.Explanation, error)
+	Series(context.Context, engine.Lookup) ([]labels.Labels, error)
+	LabelNames(context.Context, engine.Lookup) ([]string, error)
+	LabelValues(ctx context.Context, name string, l engine.Lookup) ([]string, error)
+	Metadata(ctx context.Context, metric string) (map[string][]metadata.Metadata, error)
+	Ready(context.Context) error
+}
+
+// Config says what a Server serves. With neither Writer nor Engine it has only the
+// health, metrics and profiling routes, as a node or a controller needs.
+type Config struct {
+	Writer *route.Writer
+	Engine Engine
+	// Ready is a condition for /-/ready, besides those of Writer and Engine.
+	Ready  func(context.Context) error
+	Tokens Tokens
+	// Version and Revision are Tidemark's own, for the build information.
+	Version, Revision string
+	// SlowQuery is the duration from which a query is logged; 1 s by default.
+	SlowQuery time.Duration
+	// Now is the time of an instant query that names none.
+	Now        func() time.Time
+	Logger     *slog.Logger
+	Registerer prometheus.Registerer
+	// Gatherer is served at /metrics. By default it is Registerer, if that is one.
+	Gatherer prometheus.Gatherer
+}
+
+// Server is an http.Handler.
+type Server struct {
+	cfg      Config
+	mux      *http.ServeMux
+	guard    *guard
+	parser   parser.Parser
+	receiver *remotewrite.Receiver
+
+	replies, zippers sync.Pool
+
+	requests  *prometheus.CounterVec
+	durations *prometheus.HistogramVec
+	slowLog   sampledLog
+	writeLog  sampledLog
+}
+
+// New returns a Server with all the routes that cfg allows.
+func New(cfg Config) *Server {
+	cfg.Logger = cmp.Or(cfg.Logger, slog.New(slog.DiscardHandler))
+	cfg.SlowQuery = cmp.Or(cfg.SlowQuery, defaultSlowQuery)
+	if cfg.Now == nil {
+		cfg.Now = time.Now
+	}
+	if cfg.Gatherer == nil {
+		cfg.Gatherer, _ = cfg.Registerer.(prometheus.Gatherer)
+	}
+	s := &Server{
+		cfg: cfg, mux: http.NewServeMux(), guard: newGuard(cfg.Tokens), parser: parser.NewParser(parser.Options{}),
+		slowLog: newSampledLog(cfg.Logger), writeLog: newSampledLog(cfg.Logger),
+		requests: promauto.With(cfg.Registerer).NewCounterVec(prometheus.CounterOpts{
+			Name: "tidemark_http_requests_total", Help: "Reads and writes answered.",
+		}, []string{"handler", "code"}),
+		durations: promauto.With(cfg.Registerer).NewHistogramVec(prometheus.HistogramOpts{
+			Name: "tidemark_http_request_seconds", Help: "Time to answer reads and writes.",
+			Buckets: prometheus.ExponentialBuckets(0.00025, 2, 18),
+		}, []string{"handler"}),
+	}
+	s.replies.New = func() any { return new(reply) }
+	s.mountOperations()
+	if cfg.Engine != nil {
+		s.mountReads()
+	}
+	if cfg.Writer != nil {
+		s.mountWrites()
+	}
+	return s
+}
+
+// ServeHTTP implements http.Handler.
+func (s *Server) ServeHTTP(w http.ResponseWriter, r *http.Request) { s.mux.ServeHTTP(w, r) }
+
+// HTTPServer returns a server for s whose timeouts shed stalled clients.
+func (s *Server) HTTPServer() *http.Server {
+	return &http.Server{
+		Handler:           s,
+		ReadHeaderTimeout: 10 * time.Second,
+		ReadTimeout:       time.Minute,
+		WriteTimeout:      2 * maxTimeout,
+		// Longer than senders keep a connection, so that they close it first.
+		IdleTimeout: 6 * time.Minute,
+		ErrorLog:    slog.NewLogLogger(s.cfg.Logger.Handler(), slog.LevelWarn),
+	}
+}
+
+// Mount adds a route, with a pattern of http.ServeMux. One that changes state must
+// not accept GET, since only other methods are guarded against cross-site requests.
+func (s *Server) Mount(pattern string, scope Scope, h http.Handler) {
+	s.mux.HandleFunc(pattern, func(w http.ResponseWriter, r *http.Request) {
+		w.Header().Set("X-Content-Type-Options", "nosniff")
+		if s.guard.admit(w, r, scope) {
+			h.ServeHTTP(w, r)
+		}
+	})
+}
+
+// measured counts and times a handler that returns the status it sent.
+func (s *Server) measured(name string, h func(http.ResponseWriter, *http.Request) int) http.Handler {
+	duration := s.durations.WithLabelValues(name)
+	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		start := time.Now()
+		status := h(w, r)
+		duration.Observe(time.Since(start).Seconds())
+		s.requests.WithLabelValues(name, strconv.Itoa(status)).Inc()
+	})
+}
+
+func (s *Server) mountOperations() {
+	s.Mount("GET /-/healthy", Public, http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) {
+		_, _ = io.WriteString(w, "Tidemark is healthy.\n")
+	}))
+	s.Mount("GET /-/ready", Public, http.HandlerFunc(s.serveReady))
+	if s.cfg.Gatherer != nil {
+		s.Mount("GET /metrics", Read, promhttp.HandlerFor(s.cfg.Gatherer, promhttp.HandlerOpts{}))
+	}
+	// The command line is left out, as it may hold secrets.
+	for name, h := range map[string]http.HandlerFunc{"": pprof.Index, "profile": pprof.Profile, "trace": pprof.Trace} {
+		s.Mount("GET /debug/pprof/"+name, Admin, h)
+	}
+}
+
+func (s *Server) serveReady(w http.ResponseWriter, r *http.Request) {
+	ctx, cancel := context.WithTimeout(r.Context(), readyTimeout)
+	defer cancel()
+	var err error
+	if s.cfg.Ready != nil {
+		err = s.cfg.Ready(ctx)
+	}
+	if err == nil && s.cfg.Writer != nil {
+		err = s.cfg.Writer.Ready()
+	}
+	if err == nil && s.cfg.Engine != nil {
+		err = s.cfg.Engine.Ready(ctx)
+	}
+	if err != nil {
+		w.Header().Set("Retry-After", retryAfter)
+		http.Error(w, "Tidemark is not ready: "+err.Error(), http.StatusServiceUnavailable)
+		return
+	}
+	_, _ = io.WriteString(w, "Tidemark is ready.\n")
+}

@@ -1,0 +1,65 @@
+package api
+
+import (
+	"net/http"
+	"strconv"
+
+	"harborline.example/tidemark/internal/fault"
+	"harborline.example/tidemark/internal/write/otlp"
+	"harborline.example/tidemark/internal/write/remotewrite"
+)
+
+const plainText = "text/plain; charset=utf-8"
+
+func (s *Server) mountWrites() {
+	s.receiver = remotewrite.New(s.cfg.Writer)
+	s.Mount("POST /api/v1/write", Write, s.measured("write", s.remoteWrite))
+	s.Mount("POST /api/v1/otlp/v1/metrics", Write, s.measured("otlp", s.otlpWrite))
+}
+
+func (s *Server) remoteWrite(w http.ResponseWriter, r *http.Request) int {
+	version, err := remotewrite.Negotiate(r.Header.Get("Content-Type"), r.Header.Get("Content-Encoding"))
+	if err != nil {
+		return failure{status: http.StatusUnsupportedMediaType}.send(w, plainText, []byte(err.Error()+"\n"))
+	}
+	written, err := s.receiver.Write(r.Context(), version, r.Body)
+	if version == remotewrite.V2 {
+		w.Header().Set("X-Prometheus-Remote-Write-Samples-Written", strconv.Itoa(written.Floats))
+		w.Header().Set("X-Prometheus-Remote-Write-Histograms-Written", strconv.Itoa(written.Histograms))
+		w.Header().Set("X-Prometheus-Remote-Write-Exemplars-Written", "0")
+	}
+	if err != nil {
+		f := s.writeFailure(r, err)
+		return f.send(w, plainText, []byte(f.message+"\n"))
+	}
+	w.WriteHeader(http.StatusNoContent)
+	return http.StatusNoContent
+}
+
+func (s *Server) otlpWrite(w http.ResponseWriter, r *http.Request) int {
+	format, err := otlp.Negotiate(r.Header.Get("Content-Type"), r.Header.Get("Content-Encoding"))
+	if err != nil {
+		return failure{status: http.StatusUnsupportedMediaType}.send(w, format.ContentType(), format.Failure(err.Error()))
+	}
+	if err := otlp.Write(r.Context(), s.cfg.Writer, format, r.Body); err != nil {
+		f := s.writeFailure(r, err)
+		return f.send(w, format.ContentType(), format.Failure(f.message))
+	}
+	w.Header().Set("Content-Type", format.ContentType())
+	_, _ = w.Write(format.Success())
+	return http.StatusOK
+}
+
+// writeFailure answers 4xx only when a retry cannot help, since senders then drop
+// the batch.
+func (s *Server) writeFailure(r *http.Request, err error) failure {
+	f := refusal("", err.Error())
+	switch fault.KindOf(err) {
+	case fault.KindInvalid:
+		f = failure{status: http.StatusBadRequest, message: err.Error()}
+	case fault.KindLimit:
+		f = failure{status: http.StatusRequestEntityTooLarge, message: err.Error()}
+	}
+	s.writeLog.warn("write failed", "status", f.status, "from", r.RemoteAddr, "err", err)
+	return f
+}
