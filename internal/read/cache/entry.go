@@ -1,0 +1,161 @@
+// Package cache keeps the final results of range queries, so that a refresh evaluates only the steps that are new or
+// have changed.
+//
+// An Entry is never served on trust. Each use needs a fresh Tail, whose shards say what has been written since the
+// entry's log positions, and Check says from that which cached steps still hold. The package has no I/O. Entries are
+// immutable. Callers must use it only for queries whose steps are independent (split.Query.Stepwise).
+package cache
+
+import (
+	"math"
+	"math/bits"
+	"slices"
+
+	"github.com/prometheus/prometheus/promql"
+
+	"harborline.example/tidemark/internal/cluster"
+	"harborline.example/tidemark/internal/plan"
+	"harborline.example/tidemark/internal/read/leaf"
+)
+
+const (
+	// MinSteps is the shortest range that is worth an entry.
+	MinSteps = 8
+	// HeadSteps is how many steps an entry keeps before its range, for viewers whose clocks are a little behind.
+	HeadSteps = 4
+	// firstLateness is the guess at how far back writes reach until a refresh has shown it, and latenessMargin is added
+	// to what one shows, in milliseconds.
+	firstLateness, latenessMargin = 60_000, 10_000
+)
+
+// Key is what requests must share to share an entry.
+type Key struct {
+	Cluster, Query        string
+	Step, Phase, Lookback int64
+	// Size is the magnitude of the number of steps, so that a five-minute view does not cut short an hour's entry.
+	Size int
+}
+
+// KeyOf returns the key of a query on a grid.
+func KeyOf(cluster, query string, g leaf.Grid, lookback int64) Key {
+	return Key{cluster, query, g.Step, leaf.Mod(g.Start, g.Step), lookback, bits.Len(uint(g.N))}
+}
+
+// Source is where one leaf of a result came from.
+type Source struct {
+	Summary   plan.ID            // 0 for the exact path
+	Positions []cluster.Position // of each shard, taken before it was read
+	FloorSum  int64              // differs if any shard's retention floor does
+	// Series and Groups are the leaf's size over the whole range, which a tail understates.
+	Series, Groups int64
+}
+
+// Tail is a query freshly evaluated on the last steps of a range, or on all or none of them.
+type Tail struct {
+	Grid       leaf.Grid
+	Matrix     promql.Matrix // sorted by labels
+	Sources    []Source
+	ErrorBound float64
+
+	// Notes are the annotations that read the same whichever steps raised them. Those that count or name their steps
+	// are left out, and TimedFrom is no later than the first step that raised one, or MaxInt64.
+	Notes     []string
+	TimedFrom int64
+
+	// Changed is no later than the first step that the writes since the entry's positions can touch.
+	Changed int64
+	// NearFloor is set if the range, with HeadSteps more, reads anything before a shard's retention floor.
+	NearFloor bool
+}
+
+// Entry is a result on Grid, right as of its Sources' positions.
+type Entry struct {
+	Grid       leaf.Grid
+	Sources    []Source
+	ErrorBound float64
+
+	columns   []column // sorted by labels
+	notes     []string // includes those of every step
+	timedFrom int64
+	lateness  int64 // how far before the first new step the next refresh should expect changes
+}
+
+// New returns the entry for a tail that is a whole range. prev, which may be nil, lends its experience of lateness.
+func New(t *Tail, prev *Entry) *Entry {
+	lateness := int64(firstLateness)
+	if prev != nil {
+		lateness = prev.lateness
+	}
+	return (&Entry{Grid: t.Grid.Slice(0, 0)}).splice(t.Grid, t, lateness)
+}
+
+// Guess returns how many of want's first steps a refresh should hope to take from e, which may be nil.
+func (e *Entry) Guess(want leaf.Grid) int {
+	if e == nil || want.Start < e.Grid.Start {
+		return 0
+	}
+	keep := want.Search(min(e.Grid.End()+e.Grid.Step-e.lateness, e.timedFrom))
+	if len(e.notes) > 0 {
+		keep = min(keep, want.N-2) // The tail must raise them again, and some need two steps.
+	}
+	return keep
+}
+
+// Check returns how many of want's first steps may be taken from e. If they reach up to the tail, which must have been
+// read with e's positions, the two together are the answer. Otherwise a longer tail is needed.
+func (e *Entry) Check(want leaf.Grid, t *Tail) int {
+	for i, old := range e.Sources {
+		if now := t.Sources[i]; now.Summary != old.Summary || t.NearFloor && now.FloorSum != old.FloorSum {
+			return 0
+		}
+	}
+	// We do not know which steps raised a note, so one that the tail lacks may or may not still be due.
+	for _, note := range e.notes {
+		if !slices.Contains(t.Notes, note) {
+			return 0
+		}
+	}
+	return min(want.Search(t.Changed), want.N-t.Grid.N)
+}
+
+// Extend returns the entry that has e's steps before a tail that passed Check, and then the tail's.
+func (e *Entry) Extend(want leaf.Grid, t *Tail) *Entry {
+	lateness := e.lateness / 4 * 3
+	if next := e.Grid.End() + e.Grid.Step; t.Changed < next {
+		lateness = max(lateness, next-max(t.Changed, want.Start)+latenessMargin)
+	}
+	start := max(e.Grid.Start, want.Start-HeadSteps*want.Step)
+	if t.Changed < want.Start {
+		start = want.Start
+	}
+	out := e.splice(leaf.Between(start, want.End(), want.Step), t, lateness)
+	out.ErrorBound = max(e.ErrorBound, t.ErrorBound)
+	for i, old := range e.Sources {
+		s := &out.Sources[i]
+		s.Series, s.Groups = max(s.Series, old.Series), max(s.Groups, old.Groups)
+	}
+	return out
+}
+
+func (e *Entry) splice(g leaf.Grid, t *Tail, lateness int64) *Entry {
+	until := int64(math.MaxInt64)
+	if t.Grid.N > 0 {
+		until = t.Grid.Start - 1
+	}
+	return &Entry{
+		Grid: g, Sources: slices.Clone(t.Sources), ErrorBound: t.ErrorBound, notes: t.Notes, timedFrom: t.TimedFrom, lateness: lateness,
+		columns: splice(e.columns, g.Within(g.Start, until), t.Matrix),
+	}
+}
+
+// Bytes estimates the memory that e holds.
+func (e *Entry) Bytes() int64 {
+	n := 256
+	for _, s := range e.Sources {
+		n += 64 + 16*len(s.Positions)
+	}
+	for i := range e.columns {
+		n += e.columns[i].bytes()
+	}
+	return int64(n)
+}

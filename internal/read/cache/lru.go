@@ -1,0 +1,70 @@
+package cache
+
+import (
+	"math"
+	"sync"
+	"time"
+
+	"github.com/hashicorp/golang-lru/v2/simplelru"
+)
+
+// maxIdle is how long an unused item stays. Dashboards refresh more often, and one-off queries should not hold memory.
+const maxIdle = 6 * time.Minute
+
+// LRU is a map bounded in bytes, which also lets go of idle items. It is safe for concurrent use.
+type LRU[K comparable, V any] struct {
+	limit int64
+
+	mu    sync.Mutex
+	items *simplelru.LRU[K, *item[V]]
+	bytes int64
+}
+
+type item[V any] struct {
+	value V
+	bytes int64
+	used  time.Time
+}
+
+// NewLRU returns an empty map that holds at most limit bytes.
+func NewLRU[K comparable, V any](limit int64) *LRU[K, V] {
+	c := &LRU[K, V]{limit: limit}
+	// This fails only for a size below 1.
+	c.items, _ = simplelru.NewLRU(math.MaxInt, func(_ K, it *item[V]) { c.bytes -= it.bytes })
+	return c
+}
+
+// Get returns the value of key, or the zero value.
+func (c *LRU[K, V]) Get(key K, now time.Time) (value V) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if it, ok := c.items.Get(key); ok {
+		it.used, value = now, it.value
+	}
+	return value
+}
+
+// Put sets the value of key. A value that would take more than an eighth of the limit only removes the old one.
+func (c *LRU[K, V]) Put(key K, value V, bytes int64, now time.Time) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	c.items.Remove(key)
+	if bytes <= c.limit/8 {
+		c.items.Add(key, &item[V]{value, bytes, now})
+		c.bytes += bytes
+	}
+	for {
+		_, oldest, ok := c.items.GetOldest()
+		if !ok || c.bytes <= c.limit && now.Sub(oldest.used) <= maxIdle {
+			return
+		}
+		c.items.RemoveOldest()
+	}
+}
+
+// Bytes returns the size of what is held.
+func (c *LRU[K, V]) Bytes() int64 {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	return c.bytes
+}

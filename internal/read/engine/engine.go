@@ -1,0 +1,251 @@
+package engine
+
+import (
+	"context"
+	"log/slog"
+	"math"
+	"sync/atomic"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/promauto"
+	"github.com/prometheus/prometheus/promql"
+	"github.com/prometheus/prometheus/promql/parser"
+
+	"harborline.example/tidemark/internal/fault"
+	"harborline.example/tidemark/internal/plan/demand"
+	"harborline.example/tidemark/internal/read/cache"
+	"harborline.example/tidemark/internal/read/gather"
+	"harborline.example/tidemark/internal/read/leaf"
+	"harborline.example/tidemark/internal/read/split"
+)
+
+const (
+	// DefaultLookback is how far back an instant selector looks, in milliseconds, unless the request says.
+	DefaultLookback = 5 * 60_000
+	// DefaultMemory is the default of Config.Memory.
+	DefaultMemory = 4 << 30
+	// MaxPoints is the most intervals between the steps of a range, as in Prometheus.
+	MaxPoints = 11_000
+	// MaxSubquerySteps is the most steps that one subquery may take over a whole range.
+	MaxSubquerySteps = 2_000_000
+	// maxTime bounds times and steps, in milliseconds, so that sums of a few of them cannot overflow.
+	maxTime = 1 << 58
+)
+
+// Source is a member's knowledge of the cluster, as member.Agent has it.
+type Source = gather.Source
+
+// Config is what an Engine needs. Source and Pool are required.
+type Config struct {
+	Source Source
+	Pool   gather.Caller
+	Demand *demand.Table // is told of every leaf of every query that is not Exact
+	Now    func() time.Time
+	// Memory is in bytes. Running queries may take half of it, one query a quarter, and cached results a quarter.
+	Memory   int64
+	NoCache  bool           // turns the result cache off, to measure what it earns
+	Patience time.Duration  // how long a query waits out a failover; 0 means gather.DefaultPatience
+	Syntax   parser.Options // the zero value is Prometheus' default
+
+	Logger     *slog.Logger
+	Registerer prometheus.Registerer
+}
+
+// Engine answers queries and look-ups. It has no background work.
+type Engine struct {
+	cfg      Config
+	parser   parser.Parser
+	promql   *promql.Engine
+	gatherer *gather.Gatherer
+
+	splits  *cache.LRU[splitKey, *query]
+	results *cache.LRU[cache.Key, *cache.Entry]
+	rounds  cache.Rounds[Request, *outcome]
+	inUse   atomic.Int64 // bytes charged to running queries
+
+	answers, cacheUses, evaluations *prometheus.CounterVec
+	sharedRounds                    prometheus.Counter
+}
+
+// New returns an Engine.
+func New(cfg Config) *Engine {
+	if cfg.Now == nil {
+		cfg.Now = time.Now
+	}
+	if cfg.Memory == 0 {
+		cfg.Memory = DefaultMemory
+	}
+	if cfg.Demand == nil {
+		cfg.Demand = demand.New(demand.Config{Now: cfg.Now})
+	}
+	e := &Engine{
+		cfg:      cfg,
+		parser:   parser.NewParser(cfg.Syntax),
+		gatherer: gather.New(gather.Config{Source: cfg.Source, Pool: cfg.Pool, Patience: cfg.Patience, Registerer: cfg.Registerer}),
+		splits:   cache.NewLRU[splitKey, *query](cfg.Memory / 16),
+		results:  cache.NewLRU[cache.Key, *cache.Entry](cfg.Memory / 4),
+		promql: promql.NewEngine(promql.EngineOpts{
+			Logger: cfg.Logger, MaxSamples: int(cfg.Memory / 4 / pointBytes), Timeout: math.MaxInt64, // The caller's context sets the timeout.
+			EnableAtModifier: true, EnableNegativeOffset: true,
+			NoStepSubqueryIntervalFn: func(int64) int64 { return split.SubqueryStep },
+		}),
+	}
+	e.register(promauto.With(cfg.Registerer))
+	return e
+}
+
+func (e *Engine) register(f promauto.Factory) {
+	counter := func(name, help, label string) *prometheus.CounterVec {
+		return f.NewCounterVec(prometheus.CounterOpts{Name: name, Help: help}, []string{label})
+	}
+	e.answers = counter("tidemark_engine_answers_total", "Queries answered, by path.", "path")
+	e.cacheUses = counter("tidemark_engine_cache_requests_total",
+		"Cacheable range queries: a hit, a hit that needed a longer tail, a discarded entry, or a miss.", "result")
+	e.evaluations = counter("tidemark_engine_evaluations_total",
+		"Evaluations above the leaves, by evaluator: none for a query that is one leaf, columns, or prometheus.", "evaluator")
+	e.sharedRounds = f.NewCounter(prometheus.CounterOpts{
+		Name: "tidemark_engine_shared_queries_total", Help: "Queries that shared the evaluation of an identical one.",
+	})
+	f.NewGaugeFunc(prometheus.GaugeOpts{Name: "tidemark_engine_cache_bytes", Help: "Memory held by cached results."},
+		func() float64 { return float64(e.results.Bytes()) })
+}
+
+// Query answers a PromQL query.
+func (e *Engine) Query(ctx context.Context, req Request) (*Result, error) {
+	q, req, err := e.prepare(req)
+	if err != nil {
+		return nil, err
+	}
+	dashboard := req.Dashboard
+	req.Dashboard = ""
+	out, shared, err := e.rounds.Do(ctx, req, func(ctx context.Context) (*outcome, error) {
+		r := run{e: e, q: q, req: req, memory: account{e: e}}
+		defer r.memory.release()
+		return r.answer(ctx)
+	})
+	if shared {
+		e.sharedRounds.Inc()
+	}
+	// A query that was refused or timed out still shows demand, and a summary is its cure.
+	if !req.Exact && (err == nil || fault.KindOf(err) == fault.KindRefused || ctx.Err() != nil) {
+		e.recordDemand(q, gridOf(req), out, dashboard)
+	}
+	if err != nil {
+		return nil, err
+	}
+	e.answers.WithLabelValues(out.Trace.Path).Inc()
+	res := out.Result
+	return &res, nil
+}
+
+func (e *Engine) recordDemand(q *query, root leaf.Grid, out *outcome, dashboard string) {
+	for i, part := range q.Parts {
+		o := demand.Observation{Leaf: part.Leaf, Dashboard: dashboard}
+		o.Grid, _ = part.Grids(root)
+		if out != nil {
+			s := out.sources[i]
+			o.Summary, o.Series, o.Groups, o.Samples = s.Summary, s.Series, s.Groups, out.Trace.Leaves[i].Samples
+		}
+		e.cfg.Demand.Record(o)
+	}
+}
+
+type splitKey struct {
+	text     string
+	lookback int64
+}
+
+// A query is a split, with what this gateway has learned about its leaves.
+type query struct {
+	*split.Query
+	exprs []string // the leaves as PromQL
+	// lastHit is when a summary last answered each leaf, in milliseconds.
+	lastHit []atomic.Int64
+}
+
+// prepare checks a request, fills in its defaults and splits its query.
+func (e *Engine) prepare(req Request) (*query, Request, error) {
+	if req.Step == 0 {
+		req.Start = req.End
+	}
+	if req.Lookback <= 0 {
+		req.Lookback = DefaultLookback
+	}
+	switch {
+	case req.Step < 0 || req.End < req.Start:
+		return nil, req, fault.Invalid("a range needs a positive step, and an end that is not before its start")
+	case req.Start < -maxTime || max(req.End, req.Step, req.Lookback) > maxTime:
+		return nil, req, fault.Invalid("a time, the step or the lookback is out of range")
+	case req.Step > 0 && (req.End-req.Start)/req.Step > MaxPoints:
+		return nil, req, fault.Invalid("the range has more than %d steps; use a longer step", MaxPoints)
+	}
+	q, err := e.split(req)
+	if err != nil {
+		return nil, req, err
+	}
+	return q, req, q.check(req)
+}
+
+func (e *Engine) split(req Request) (*query, error) {
+	key, now := splitKey{req.Query, req.Lookback}, e.cfg.Now()
+	if q := e.splits.Get(key, now); q != nil {
+		return q, nil
+	}
+	s, err := split.New(e.parser, req.Query, split.Times{Start: req.Start, End: req.End, Step: req.Step, Lookback: req.Lookback})
+	if err != nil {
+		return nil, err
+	}
+	q := &query{Query: s, lastHit: make([]atomic.Int64, len(s.Parts))}
+	for _, part := range s.Parts {
+		q.exprs = append(q.exprs, part.Leaf.String())
+	}
+	if !s.Contextual {
+		e.splits.Put(key, q, int64(1024+16*len(req.Query)), now)
+	}
+	return q, nil
+}
+
+func (q *query) check(req Request) error {
+	if t := q.Above.Type(); req.Step > 0 && t != parser.ValueTypeVector && t != parser.ValueTypeScalar {
+		return fault.Invalid("invalid expression type %q for range query, must be Scalar or instant Vector", parser.DocumentedType(t))
+	}
+	root := gridOf(req)
+	if n := q.SubquerySteps(root); n > MaxSubquerySteps {
+		return fault.Limit("a subquery would take %d steps; the limit is %d", n, MaxSubquerySteps)
+	}
+	for _, part := range q.Parts {
+		if g, _ := part.Grids(root); g.Start < -2*maxTime || g.Start > 2*maxTime {
+			return fault.Invalid("the time of an @ modifier is out of range")
+		}
+	}
+	return nil
+}
+
+func gridOf(req Request) leaf.Grid { return leaf.Between(req.Start, req.End, req.Step) }
+
+// pointBytes is the size of a promql.FPoint.
+const pointBytes = 16
+
+// An account is the memory charged to one query. Only that query's goroutine uses it.
+type account struct {
+	e     *Engine
+	bytes int64
+}
+
+func (a *account) charge(bytes int) error {
+	a.bytes += int64(bytes)
+	all, limit := a.e.inUse.Add(int64(bytes)), a.e.cfg.Memory/4
+	switch {
+	case a.bytes > limit:
+		return fault.Limit("the query needs more than %d MiB on the gateway; aggregate, select fewer series or use a longer step", limit>>20)
+	case all > 2*limit && a.bytes > limit/256: // Small queries go on while large ones fill the memory.
+		return fault.Refused("large queries are using all of this gateway's memory")
+	}
+	return nil
+}
+
+func (a *account) release() {
+	a.e.inUse.Add(-a.bytes)
+	a.bytes = 0
+}

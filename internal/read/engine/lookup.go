@@ -1,0 +1,137 @@
+package engine
+
+import (
+	"context"
+	"errors"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/prometheus/prometheus/model/labels"
+	"github.com/prometheus/prometheus/model/metadata"
+
+	"harborline.example/tidemark/internal/cluster"
+	"harborline.example/tidemark/internal/fault"
+	"harborline.example/tidemark/internal/plan/demand"
+	"harborline.example/tidemark/internal/read/gather"
+	"harborline.example/tidemark/internal/read/leaf"
+	"harborline.example/tidemark/internal/read/shardapi"
+)
+
+// readyTimeout is how long Ready gives the shards. Whoever polls it will ask again.
+const readyTimeout = time.Second
+
+// Series returns, sorted, the label sets of the series that have a sample in the range.
+func (e *Engine) Series(ctx context.Context, l Lookup) ([]labels.Labels, error) {
+	replies, err := e.lookup(ctx, shardapi.LookupSeries, "", l)
+	return mergeSorted(replies, l.Limit, labels.Compare, func(r *shardapi.LookupResponse) []labels.Labels { return r.Series }), err
+}
+
+// LabelNames returns the sorted names of the selected series' labels.
+func (e *Engine) LabelNames(ctx context.Context, l Lookup) ([]string, error) {
+	return e.lookupStrings(ctx, shardapi.LookupLabelNames, "", l)
+}
+
+// LabelValues returns the sorted values that the selected series have for a label.
+func (e *Engine) LabelValues(ctx context.Context, name string, l Lookup) ([]string, error) {
+	return e.lookupStrings(ctx, shardapi.LookupLabelValues, name, l)
+}
+
+// Metadata returns the descriptions of one metric, or of all if metric is empty.
+func (e *Engine) Metadata(ctx context.Context, metric string) (map[string][]metadata.Metadata, error) {
+	replies, err := e.lookup(ctx, shardapi.LookupMetadata, metric, Lookup{})
+	out := map[string][]metadata.Metadata{}
+	for _, r := range replies {
+		for _, m := range r.Metadata {
+			if !slices.Contains(out[m.Metric], m.Metadata) {
+				out[m.Metric] = append(out[m.Metric], m.Metadata)
+			}
+		}
+	}
+	return out, err
+}
+
+func (e *Engine) lookupStrings(ctx context.Context, kind shardapi.LookupKind, name string, l Lookup) ([]string, error) {
+	replies, err := e.lookup(ctx, kind, name, l)
+	return mergeSorted(replies, l.Limit, strings.Compare, func(r *shardapi.LookupResponse) []string { return r.Strings }), err
+}
+
+func (e *Engine) lookup(ctx context.Context, kind shardapi.LookupKind, name string, l Lookup) ([]*shardapi.LookupResponse, error) {
+	m, _, err := e.gatherer.Cluster(ctx)
+	if err != nil {
+		return nil, err
+	}
+	req := shardapi.LookupRequest{Kind: kind, Name: name, Matchers: l.Matchers, Start: l.Start, End: l.End}
+	if l.Limit > 0 {
+		req.Limit = l.Limit + 1
+	}
+	switch {
+	case kind == shardapi.LookupMetadata && name != "":
+		req.Shards = []cluster.ShardID{m.HomeOf(name)}
+	case len(l.Matchers) == 0:
+		req.Shards = m.ShardsFor(nil)
+	}
+	for _, ms := range l.Matchers {
+		req.Shards = append(req.Shards, m.ShardsFor(ms)...)
+		slices.Sort(req.Shards)
+		req.Shards = slices.Compact(req.Shards)
+	}
+	memory := account{e: e}
+	defer memory.release()
+	replies, err := e.gatherer.Lookup(ctx, req, memory.charge)
+	if err != nil {
+		return nil, err
+	}
+	return replies, nil
+}
+
+func mergeSorted[T any](replies []*shardapi.LookupResponse, limit int, compare func(a, b T) int, items func(*shardapi.LookupResponse) []T) []T {
+	out := []T{}
+	for _, r := range replies {
+		out = append(out, items(r)...)
+	}
+	slices.SortFunc(out, compare)
+	out = slices.CompactFunc(out, func(a, b T) bool { return compare(a, b) == 0 })
+	if limit > 0 && len(out) > limit {
+		out = out[:limit+1]
+	}
+	return out
+}
+
+// Ready returns nil if every shard has a replica that answers.
+func (e *Engine) Ready(ctx context.Context) error {
+	ctx, cancel := context.WithTimeout(ctx, readyTimeout)
+	defer cancel()
+	_, err := e.readExact(ctx, gather.Read{Leaf: leaf.New(leaf.Leaf{Series: leaf.Placeholder, Reach: 1}), Cover: leaf.Instant(0)})
+	if errors.Is(err, context.DeadlineExceeded) {
+		return fault.Refused("some shards have no replica that answers reads yet")
+	}
+	return err
+}
+
+// Measure returns how many series a leaf selects now, and into how many groups. It suits demand.Table.Run.
+func (e *Engine) Measure(ctx context.Context, l *leaf.Leaf) (demand.Size, error) {
+	count := leaf.Leaf{Matchers: l.Matchers, Series: leaf.Placeholder, Reach: DefaultLookback, Op: leaf.Count, Grouping: l.Grouping, Without: l.Without}
+	now := leaf.Instant(e.cfg.Now().UnixMilli())
+	// It leads to the summary that ends an overload, so it must not be shed.
+	a, err := e.readExact(ctx, gather.Read{Leaf: leaf.New(count), Grid: now, Cover: now, Class: shardapi.Displaced})
+	size := demand.Size{Series: a.Series, Groups: int64(len(a.Result.Matrix))}
+	if l.Op == leaf.None {
+		size.Groups = size.Series
+	}
+	return size, err
+}
+
+func (e *Engine) readExact(ctx context.Context, rd gather.Read) (gather.Answer, error) {
+	m, p, err := e.gatherer.Cluster(ctx)
+	if err != nil {
+		return gather.Answer{}, err
+	}
+	memory := account{e: e}
+	defer memory.release()
+	answers, _, err := e.gatherer.Leaves(ctx, m, p, gather.Query{Reads: []gather.Read{rd}, Charge: memory.charge})
+	if err != nil {
+		return gather.Answer{}, err
+	}
+	return answers[0], nil
+}

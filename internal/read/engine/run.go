@@ -1,0 +1,202 @@
+package engine
+
+import (
+	"context"
+	"errors"
+	"math"
+	"time"
+
+	"github.com/prometheus/prometheus/promql"
+	"github.com/prometheus/prometheus/promql/parser"
+
+	"harborline.example/tidemark/internal/cluster"
+	"harborline.example/tidemark/internal/plan"
+	"harborline.example/tidemark/internal/read/cache"
+	"harborline.example/tidemark/internal/read/gather"
+	"harborline.example/tidemark/internal/read/leaf"
+	"harborline.example/tidemark/internal/read/shardapi"
+)
+
+// displacedFor is how long after a summary last answered a leaf its exact reads are never shed.
+const displacedFor = 2 * time.Minute
+
+// A run is one evaluation of a request, under one map and one plan.
+type run struct {
+	e      *Engine
+	q      *query
+	req    Request
+	memory account
+
+	now   time.Time
+	m     *cluster.Map
+	p     *plan.Plan
+	want  leaf.Grid
+	reads []gather.Read // with Cover set for want
+}
+
+// An outcome is a Result with what the demand table needs.
+type outcome struct {
+	Result
+	sources []cache.Source
+}
+
+// A pass is the query evaluated on the end of the wanted range, or on all of it.
+type pass struct {
+	cache.Tail
+	value           parser.Value
+	warnings, infos []string
+	version         uint64
+	answers         []gather.Answer
+	raw             *rawStorage
+}
+
+func (r *run) answer(ctx context.Context) (*outcome, error) {
+	if err := r.begin(ctx); err != nil {
+		return nil, err
+	}
+	if !r.req.Exact && !r.e.cfg.NoCache && r.q.Stepwise() && len(r.q.Parts) > 0 && r.want.N >= cache.MinSteps {
+		return r.answerCached(ctx)
+	}
+	p, err := r.evaluate(ctx, 0, nil)
+	if errors.Is(err, errVersion) {
+		for i := range r.reads {
+			r.reads[i].Candidates, r.reads[i].Class = nil, shardapi.Displaced
+		}
+		p, err = r.evaluate(ctx, 0, nil)
+	}
+	if err != nil {
+		return nil, err
+	}
+	return r.report(p, 0), nil
+}
+
+// begin fixes the map and the plan, and finds each leaf's candidates. A query with no selector needs neither.
+func (r *run) begin(ctx context.Context) (err error) {
+	r.want = gridOf(r.req)
+	if len(r.q.Parts)+len(r.q.Raw) > 0 {
+		if r.m, r.p, err = r.e.gatherer.Cluster(ctx); err != nil {
+			return err
+		}
+	} else if r.p = r.e.cfg.Source.Plan(); r.p == nil {
+		r.p = plan.Empty()
+	}
+	r.now = r.e.cfg.Now()
+	r.reads = make([]gather.Read, len(r.q.Parts))
+	for i, part := range r.q.Parts {
+		rd := &r.reads[i]
+		rd.Leaf = part.Leaf
+		if rd.Cover, _ = part.Grids(r.want); r.req.Exact {
+			continue
+		}
+		rd.Candidates = r.p.Candidates(rd.Leaf, rd.Cover, r.now.UnixMilli())
+		if hit := r.q.lastHit[i].Load(); hit != 0 && r.now.UnixMilli()-hit < displacedFor.Milliseconds() {
+			rd.Class = shardapi.Displaced
+		} else if r.e.cfg.Demand.Misses(rd.Leaf) > 0 {
+			rd.Class = shardapi.Repeat
+		}
+	}
+	return nil
+}
+
+// answerCached takes the first steps from the cache if it can. It guesses how many still hold, and learns from the
+// same replies that bring the other steps whether they do.
+func (r *run) answerCached(ctx context.Context) (*outcome, error) {
+	key := cache.KeyOf(r.m.Cluster, r.req.Query, r.want, r.req.Lookback)
+	old := r.e.results.Get(key, r.now)
+	use := "miss"
+	for keep, tries := old.Guess(r.want), 0; keep > 0 && tries < 2; tries++ {
+		p, err := r.evaluate(ctx, keep, old.Sources)
+		if err != nil {
+			return nil, err
+		}
+		if holds := old.Check(r.want, &p.Tail); holds < keep {
+			keep, use = holds-1, "discarded" // One more step, since writes go on meanwhile.
+			continue
+		}
+		entry := old.Extend(r.want, &p.Tail)
+		p.value, p.Sources, p.ErrorBound = entry.Matrix(r.want), entry.Sources, entry.ErrorBound
+		r.store(key, old, entry, [...]string{"hit", "longer_tail"}[tries])
+		return r.report(p, keep), nil
+	}
+	p, err := r.evaluate(ctx, 0, nil)
+	if err != nil {
+		return nil, err
+	}
+	r.store(key, old, cache.New(&p.Tail, old), use)
+	return r.report(p, 0), nil
+}
+
+// store replaces old, unless that is a live view and entry is a look at the past.
+func (r *run) store(key cache.Key, old, entry *cache.Entry, use string) {
+	r.e.cacheUses.WithLabelValues(use).Inc()
+	if old != nil && entry.Grid.End() < old.Grid.End() {
+		if age := r.now.UnixMilli() - old.Grid.End(); age >= 0 && age < 2*max(key.Step, time.Minute.Milliseconds()) {
+			return
+		}
+	}
+	r.e.results.Put(key, entry, entry.Bytes()+int64(len(key.Query)), r.now)
+}
+
+// errVersion means that raw samples came from a node whose plan lacks a summary that answered another part.
+var errVersion = errors.New("a shard of the query is behind the plan version of its summaries")
+
+// evaluate runs the query on the wanted steps after the first skip. since has the positions to report changes from.
+func (r *run) evaluate(ctx context.Context, skip int, since []cache.Source) (*pass, error) {
+	r.memory.release()
+	p := &pass{Tail: cache.Tail{Grid: r.want.Slice(skip, r.want.N), TimedFrom: math.MaxInt64}, version: r.p.Version}
+	for i, part := range r.q.Parts {
+		rd := &r.reads[i]
+		if rd.Grid, rd.Since = rd.Cover, nil; since != nil {
+			rd.Grid, _ = part.Grids(p.Grid)
+			rd.Since = since[i].Positions
+		}
+	}
+	if len(r.reads) > 0 {
+		var err error
+		if p.answers, p.version, err = r.e.gatherer.Leaves(ctx, r.m, r.p, gather.Query{Reads: r.reads, Charge: r.memory.charge}); err != nil {
+			return nil, err
+		}
+	}
+	r.describe(p)
+	if p.Grid.N == 0 {
+		return p, nil
+	}
+	if err := r.above(ctx, p); err != nil {
+		return nil, err
+	}
+	p.Matrix, _ = p.value.(promql.Matrix)
+	return p, r.judgeRaw(p)
+}
+
+// describe fills in what the cache needs to know of the leaves.
+func (r *run) describe(p *pass) {
+	p.Changed, p.Sources = math.MaxInt64, make([]cache.Source, len(p.answers))
+	for i := range p.answers {
+		a, part := &p.answers[i], r.q.Parts[i]
+		p.Sources[i] = cache.Source{Positions: a.Positions, FloorSum: a.FloorSum, Series: a.Series, Groups: int64(len(a.Result.Matrix))}
+		if a.Summary != nil {
+			p.Sources[i].Summary = a.Summary.ID
+		}
+		p.ErrorBound = max(p.ErrorBound, a.Result.ErrorBound)
+		// A sample touches no step before its own time plus the leaf's offsets.
+		p.Changed = min(p.Changed, min(max(a.Oldest, -4*maxTime), 4*maxTime)+part.Delay())
+		head, _ := part.Grids(r.want.Slice(-cache.HeadSteps, r.want.N))
+		p.NearFloor = p.NearFloor || head.Start-part.Leaf.Reach < a.Floor
+	}
+}
+
+// judgeRaw extends the read rule to the shards that raw samples came from, which the engine chose while it ran.
+func (r *run) judgeRaw(p *pass) error {
+	if p.raw == nil {
+		return nil
+	}
+	evidence := []gather.Evidence{{Applied: p.raw.applied}}
+	for i := range p.answers {
+		evidence = append(evidence, p.answers[i].Evidence)
+	}
+	w, broken := gather.Judge(p.version, evidence)
+	if p.version = w; len(broken) > 0 {
+		return errVersion
+	}
+	return nil
+}

@@ -1,0 +1,106 @@
+// Package gather collects reads from shards: exactly one valid reply for each shard, or an error.
+//
+// It sends one frame per node, to as few nodes as hold the shards, or to every replica if the read is large. It sends
+// a read again elsewhere if a node is silent or slow, and then avoids that node. It waits out a failover before it
+// refuses. For leaves it chooses between summaries and the exact path, by the read rule in rule.go. Time and guesses
+// decide only whom it asks, never whether a reply counts. A Gatherer is safe for concurrent use.
+package gather
+
+import (
+	"context"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	lru "github.com/hashicorp/golang-lru/v2"
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/promauto"
+
+	"harborline.example/tidemark/internal/cluster"
+	"harborline.example/tidemark/internal/fault"
+	"harborline.example/tidemark/internal/plan"
+	"harborline.example/tidemark/internal/rpc"
+)
+
+// DefaultPatience is how long a read waits for a shard that no replica will answer for. A failover takes less.
+const DefaultPatience = 10 * time.Second
+
+// Source is a member's knowledge of the cluster. Map and Plan return nil until they are known.
+type Source interface {
+	Map() *cluster.Map
+	Plan() *plan.Plan
+	Refresh() // hints that the map is stale
+}
+
+// Caller makes calls to nodes, as rpc.Pool does.
+type Caller interface {
+	Call(ctx context.Context, addr string, m rpc.Method, req []byte) ([]byte, error)
+}
+
+// Config is what a Gatherer needs.
+type Config struct {
+	Source     Source
+	Pool       Caller
+	Patience   time.Duration // 0 means DefaultPatience
+	Registerer prometheus.Registerer
+}
+
+// Gatherer reads from shards and remembers how their nodes have behaved.
+type Gatherer struct {
+	cfg    Config
+	epoch  time.Time // of the monotonic clock
+	routes atomic.Pointer[routes]
+	sizes  *lru.Cache[uint64, int64] // series last selected, by the shape of the selector
+
+	mu    sync.Mutex
+	peers map[string]*peer // by address
+
+	probeTime, summaryTime average
+	hedgeCredit            atomic.Int64
+
+	frames, retries prometheus.Counter
+	hedges          *prometheus.CounterVec
+}
+
+// New returns a Gatherer. It starts no lasting background work.
+func New(cfg Config) *Gatherer {
+	if cfg.Patience == 0 {
+		cfg.Patience = DefaultPatience
+	}
+	sizes, _ := lru.New[uint64, int64](1 << 16) // It fails only for a size below 1.
+	f := promauto.With(cfg.Registerer)
+	g := &Gatherer{
+		cfg: cfg, epoch: time.Now().Add(-time.Hour), sizes: sizes, peers: map[string]*peer{},
+		frames: f.NewCounter(prometheus.CounterOpts{
+			Name: "tidemark_gather_frames_total", Help: "Read frames sent to nodes.",
+		}),
+		retries: f.NewCounter(prometheus.CounterOpts{
+			Name: "tidemark_gather_failover_waits_total", Help: "Times that a read waited because no replica of a shard would answer.",
+		}),
+		hedges: f.NewCounterVec(prometheus.CounterOpts{
+			Name: "tidemark_gather_hedges_total", Help: "Read frames that were overdue, by whether the node was silent or only slow.",
+		}, []string{"cause"}),
+	}
+	g.hedgeCredit.Store(maxHedgeCredit)
+	return g
+}
+
+// now is a monotonic time that is always far above zero.
+func (g *Gatherer) now() time.Duration { return time.Since(g.epoch) }
+
+// Cluster returns the map and the plan. A gateway that has only just started waits for them.
+func (g *Gatherer) Cluster(ctx context.Context) (*cluster.Map, *plan.Plan, error) {
+	for began := g.now(); ; {
+		if m, p := g.cfg.Source.Map(), g.cfg.Source.Plan(); m != nil && p != nil && len(m.Shards) > 0 {
+			return m, p, nil
+		}
+		if g.now()-began >= g.cfg.Patience {
+			return nil, nil, fault.Refused("this gateway has not yet learned the shard map and the plan")
+		}
+		select {
+		case <-ctx.Done():
+			return nil, nil, ctx.Err()
+		case <-time.After(retryPause):
+		}
+	}
+}

@@ -1,0 +1,301 @@
+package gather
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"math"
+	"time"
+
+	"github.com/cespare/xxhash/v2"
+	"github.com/prometheus/common/model"
+	"github.com/prometheus/prometheus/model/labels"
+
+	"harborline.example/tidemark/internal/cluster"
+	"harborline.example/tidemark/internal/plan"
+	"harborline.example/tidemark/internal/read/leaf"
+	"harborline.example/tidemark/internal/read/partial"
+	"harborline.example/tidemark/internal/read/shardapi"
+)
+
+const (
+	// wideSamples is about where the work of an exact read outweighs two more messages.
+	wideSamples = 200_000
+	// scrapeInterval turns a time range into a guess at samples per series.
+	scrapeInterval = 10_000
+	// maxCandidates bounds the summaries that one leaf tries.
+	maxCandidates = 3
+)
+
+// Query is the leaves of one query.
+type Query struct {
+	Reads []Read
+	// AttestOnly finds out which summaries would answer, and reads no data.
+	AttestOnly bool
+	// Charge is told of the memory that replies and their merging take. An error ends the query.
+	Charge func(bytes int) error
+}
+
+// Read is one leaf.
+type Read struct {
+	Leaf       *leaf.Leaf
+	Grid       leaf.Grid          // the steps wanted; may be empty
+	Cover      leaf.Grid          // the whole range, of which Grid is the end
+	Since      []cluster.Position // an earlier Answer's Positions, or nil
+	Candidates []*plan.Summary    // from the plan passed to Leaves, best first
+	Class      shardapi.Class     // if it takes the exact path
+}
+
+// Answer is one leaf, merged over all its shards.
+type Answer struct {
+	Evidence
+	Result partial.Result
+	Miss   Miss // why the first candidate did not answer, if there was one and Summary is nil
+
+	Positions []cluster.Position // one for each shard, taken before it was read
+	Oldest    int64              // no later than any sample written after Read.Since
+	Floor     int64              // the highest retention floor
+	FloorSum  int64              // changes when any shard's floor does
+
+	Series, Samples int64
+}
+
+// Miss says why a summary that is in the plan did not answer, and what will change that.
+type Miss struct {
+	Summary   *plan.Summary
+	Why, Next string
+}
+
+// Leaves reads all the leaves of a query under one plan version, which it returns. m and p come from Cluster.
+func (g *Gatherer) Leaves(ctx context.Context, m *cluster.Map, p *plan.Plan, q Query) ([]Answer, uint64, error) {
+	l := &leaves{g: g, m: m, q: q, answers: make([]Answer, len(q.Reads)), reads: make([]leafRead, len(q.Reads))}
+	var jobs []*job
+	var seed uint64
+	for i, rd := range q.Reads {
+		l.reads[i].candidates = rd.Candidates[:min(len(rd.Candidates), maxCandidates)]
+		jobs = appendJob(jobs, l.start(i))
+		seed ^= xxhash.Sum64String(rd.Leaf.Key())
+	}
+	evidence := make([]Evidence, len(q.Reads))
+	for {
+		r := round{g: g, method: shardapi.ReadMethod, proto: l, seed: seed, jobs: jobs}
+		if err := r.run(ctx); err != nil {
+			return nil, 0, err
+		}
+		for i := range l.answers {
+			evidence[i] = l.answers[i].Evidence
+		}
+		w, broken := Judge(p.Version, evidence)
+		jobs = nil
+		for _, i := range broken {
+			jobs = appendJob(jobs, l.restart(i, brokenRule(evidence[i], w)))
+		}
+		if len(broken) > 0 {
+			continue
+		}
+		var err error
+		if jobs, err = l.finish(); err != nil || len(jobs) == 0 {
+			return l.answers, w, err
+		}
+	}
+}
+
+func appendJob(jobs []*job, j *job) []*job {
+	if j == nil {
+		return jobs
+	}
+	return append(jobs, j)
+}
+
+// leaves is the protocol for reading leaves.
+type leaves struct {
+	g       *Gatherer
+	m       *cluster.Map
+	q       Query
+	answers []Answer
+	reads   []leafRead
+}
+
+// leafRead is the state of one leaf's current source.
+type leafRead struct {
+	leaf       *leaf.Leaf
+	candidates []*plan.Summary // still to try
+	table      *partial.Table  // nil once finished
+	tableBytes int
+}
+
+// start begins leaf i afresh, from its next source. It returns nil if there is nothing to ask.
+func (l *leaves) start(i int) *job {
+	rd, state, a := &l.q.Reads[i], &l.reads[i], &l.answers[i]
+	*a = Answer{
+		Evidence: Evidence{Cover: rd.Cover, Applied: math.MaxUint64, From: math.MinInt64, To: math.MaxInt64},
+		Miss:     a.Miss, Oldest: math.MaxInt64, Floor: math.MinInt64,
+	}
+	if rd.Cover.N == 0 {
+		return nil
+	}
+	j := newJob(i, l.m.ShardsFor(rd.Leaf.Matchers))
+	a.Positions = make([]cluster.Position, len(j.shards))
+	switch {
+	case len(state.candidates) > 0:
+		a.Summary, state.candidates, state.leaf, j.summary = state.candidates[0], state.candidates[1:], rd.Leaf, true
+	case l.q.AttestOnly:
+		return nil
+	default:
+		state.leaf, j.wide, j.shed = rd.Leaf.Exact(), l.g.isWide(rd), rd.Class == shardapi.Repeat
+	}
+	if state.table, state.tableBytes = nil, 0; rd.Grid.N > 0 {
+		state.table = partial.New(state.leaf, rd.Grid)
+	}
+	return j
+}
+
+func (l *leaves) restart(i int, why Miss) *job {
+	if a := &l.answers[i]; a.Miss.Summary == nil {
+		why.Summary = a.Summary
+		a.Miss = why
+	}
+	return l.start(i)
+}
+
+// finish turns the tables into results. It returns jobs for the leaves whose sketch cannot keep its bound.
+func (l *leaves) finish() (again []*job, err error) {
+	for i := range l.reads {
+		state, a := &l.reads[i], &l.answers[i]
+		if state.table == nil {
+			continue
+		}
+		a.Result, err = state.table.Finish()
+		state.table = nil
+		switch {
+		case errors.Is(err, partial.ErrBound) && a.Summary != nil:
+			state.candidates = nil
+			again = appendJob(again, l.restart(i, Miss{
+				Why:  fmt.Sprintf("the sketch of summary %d cannot keep its error bound on this data", a.Summary.ID),
+				Next: "it answers again once the range holds no such step",
+			}))
+		case err != nil:
+			return nil, err
+		case a.Summary == nil:
+			l.g.sizes.Add(selectorShape(state.leaf), a.Series)
+		}
+	}
+	return again, nil
+}
+
+func (l *leaves) encode(items []item) []byte {
+	req := shardapi.Request{Class: shardapi.Repeat, Reads: make([]shardapi.Read, len(items))}
+	for k, it := range items {
+		rd, out := &l.q.Reads[it.job.id], &req.Reads[k]
+		*out = shardapi.Read{Leaf: l.reads[it.job.id].leaf, Grid: rd.Grid, Cover: rd.Cover, Shards: make([]shardapi.Ask, len(it.shards))}
+		if s := l.answers[it.job.id].Summary; s != nil {
+			out.Summary = s.ID
+		} else if req.Class != shardapi.Displaced && rd.Class != shardapi.Repeat {
+			req.Class = rd.Class // A frame has one class: the one that protects most.
+		}
+		for n, i := range it.shards {
+			if out.Shards[n].ID = it.job.shards[i]; len(rd.Since) == len(it.job.shards) {
+				out.Shards[n].Since = rd.Since[i]
+			}
+		}
+	}
+	return req.Append(make([]byte, 0, 512*len(items)))
+}
+
+func (l *leaves) decode(reply []byte, items []item) ([]answer, error) {
+	var resp shardapi.Response
+	if err := resp.Decode(reply); err != nil {
+		return nil, err
+	}
+	if len(resp.Answers) != len(items) {
+		return nil, fmt.Errorf("%d answers to %d reads", len(resp.Answers), len(items))
+	}
+	answers := make([]answer, len(items))
+	for k := range answers {
+		a := &resp.Answers[k]
+		answers[k] = answer{attests: a.Shards, err: a.Err, accept: func() error { return l.accept(items[k], a, resp.PlanVersion) }}
+	}
+	return answers, nil
+}
+
+func (l *leaves) accept(it item, reply *shardapi.Answer, applied uint64) error {
+	state, a := &l.reads[it.job.id], &l.answers[it.job.id]
+	for k, at := range reply.Shards {
+		if at.Status == shardapi.OK {
+			a.add(applied, at)
+			a.Positions[it.shards[k]] = at.Position
+			a.Oldest, a.Floor, a.FloorSum = min(a.Oldest, at.Oldest), max(a.Floor, at.Floor), a.FloorSum+at.Floor/2
+		}
+	}
+	a.Series, a.Samples = a.Series+reply.Series, a.Samples+reply.Samples
+	if state.table == nil || len(reply.Table) == 0 {
+		return nil
+	}
+	if err := state.table.MergeEncoded(reply.Table); err != nil {
+		return fmt.Errorf("merging %s: %w", state.leaf, err)
+	}
+	before := state.tableBytes
+	state.tableBytes = max(before, state.table.Bytes())
+	return l.q.Charge(state.tableBytes - before)
+}
+
+func (l *leaves) giveUp(j *job, shard cluster.ShardID, why outcome) *job {
+	a := &l.answers[j.id]
+	id, at := a.Summary.ID, why.attest
+	miss := Miss{Next: "it answers as soon as every shard has warmed it over the whole range, newest times first"}
+	switch {
+	case at.Status == shardapi.NotCovered && at.From <= at.To:
+		miss.Why = fmt.Sprintf("on shard %d summary %d covers %s, not all of %s", shard, id, interval(at.From, at.To), interval(a.Cover.Start, a.Cover.End()))
+	case at.Status == shardapi.NotCovered:
+		miss.Why = fmt.Sprintf("on shard %d summary %d covers nothing yet", shard, id)
+	case at.Status == shardapi.NoSummary:
+		miss.Why = fmt.Sprintf("shard %d does not hold summary %d yet", shard, id)
+		miss.Next = fmt.Sprintf("it answers once that shard's nodes have applied plan version %d and warmed it", a.Summary.Since)
+	default:
+		miss.Why = fmt.Sprintf("no replica that keeps summary %d for shard %d answers", id, shard)
+		miss.Next = "it answers once one of them is back, or another replica has warmed it"
+	}
+	return l.restart(j.id, miss)
+}
+
+func brokenRule(e Evidence, w uint64) Miss {
+	if e.Summary.Since > w {
+		return Miss{
+			Why:  fmt.Sprintf("summary %d came with plan version %d, and a shard of this query is still at %d", e.Summary.ID, e.Summary.Since, w),
+			Next: "it answers once that version has reached all the query's shards",
+		}
+	}
+	return Miss{
+		Why:  fmt.Sprintf("the shards of summary %d do not all cover %s", e.Summary.ID, interval(e.Cover.Start, e.Cover.End())),
+		Next: "it answers as soon as they do",
+	}
+}
+
+func interval(from, to int64) string {
+	text := func(t int64) string {
+		return time.UnixMilli(min(max(t, 0), 253402300799000)).UTC().Format("2006-01-02T15:04:05.999Z")
+	}
+	return text(from) + " to " + text(to)
+}
+
+// isWide guesses whether an exact read is large, from the last one whose selector had the same shape.
+func (g *Gatherer) isWide(rd *Read) bool {
+	if rd.Grid.N == 0 {
+		return false
+	}
+	series, known := g.sizes.Get(selectorShape(rd.Leaf))
+	perSeries := (rd.Grid.End()-rd.Grid.Start+rd.Leaf.Reach)/scrapeInterval + int64(rd.Grid.N)
+	return !known || series*perSeries > wideSamples
+}
+
+// selectorShape hashes a selector without the values of its equalities, which a dashboard's variables fill in.
+func selectorShape(l *leaf.Leaf) uint64 {
+	var h uint64
+	for _, m := range l.Matchers {
+		h = h*31 + xxhash.Sum64String(m.Name) + uint64(m.Type)
+		if m.Type != labels.MatchEqual || m.Name == model.MetricNameLabel {
+			h = h*31 + xxhash.Sum64String(m.Value)
+		}
+	}
+	return h
+}

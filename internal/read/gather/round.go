@@ -1,0 +1,305 @@
+package gather
+
+import (
+	"context"
+	"fmt"
+	"math/bits"
+	"slices"
+	"time"
+
+	"harborline.example/tidemark/internal/cluster"
+	"harborline.example/tidemark/internal/fault"
+	"harborline.example/tidemark/internal/read/shardapi"
+	"harborline.example/tidemark/internal/rpc"
+)
+
+const (
+	// firstTick is when a round first looks at calls that have not returned. Most rounds end before it.
+	firstTick = 10 * time.Millisecond
+	maxTick   = 50 * time.Millisecond
+	// retryPause is the time between attempts while a shard has no replica that will answer.
+	retryPause = 50 * time.Millisecond
+	// Each frame earns one credit, and each hedge of a node that is merely slow spends hedgeCost. So when all nodes
+	// are slow, hedging adds at most a twentieth to their load.
+	hedgeCost      = 20
+	maxHedgeCredit = 32 * hedgeCost
+)
+
+// A protocol is what differs between kinds of read.
+type protocol interface {
+	encode(items []item) []byte
+	// decode returns one answer for each item.
+	decode(reply []byte, items []item) ([]answer, error)
+	// giveUp is told that no warm replica answers a summary job for a shard. It returns the job to do instead, or nil.
+	giveUp(j *job, shard cluster.ShardID, why outcome) *job
+}
+
+// An answer is the reply to one item.
+type answer struct {
+	attests []shardapi.Attest
+	err     error
+	accept  func() error // adds the data to the result
+}
+
+type call struct {
+	peer    *peer
+	items   []item
+	sent    time.Duration
+	overdue bool
+
+	reply []byte
+	err   error
+}
+
+// A round runs jobs until all their shards have answered. Only its own goroutine touches it.
+type round struct {
+	g      *Gatherer
+	method rpc.Method
+	proto  protocol
+	seed   uint64 // makes the choice among equal replicas repeatable
+	jobs   []*job
+
+	flying   []*call
+	returned chan *call
+	slowest  time.Duration // of the calls that have answered
+	stuckAt  time.Duration // since when some shard has had no replica to ask, or 0
+	retryAt  time.Duration
+}
+
+func (r *round) run(ctx context.Context) error {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	r.returned = make(chan *call, 8)
+	began := r.g.now()
+	tick := time.NewTimer(firstTick)
+	defer tick.Stop()
+	for {
+		if err := r.dispatch(ctx); err != nil {
+			return err
+		}
+		if !slices.ContainsFunc(r.jobs, func(j *job) bool { return j.left > 0 }) {
+			r.avoidLosers()
+			return nil
+		}
+		select {
+		case <-ctx.Done():
+			return ctx.Err()
+		case c := <-r.returned:
+			if err := r.receive(ctx, c); err != nil {
+				return err
+			}
+		case <-tick.C:
+			now := r.g.now()
+			r.watch(now)
+			tick.Reset(min(max((now-began)/4, firstTick/2), maxTick))
+		}
+	}
+}
+
+// dispatch asks for every shard that is wanted.
+func (r *round) dispatch(ctx context.Context) error {
+	p := picker{g: r.g, now: r.g.now()}
+	var choices []choice
+	var stuck error
+	for n := 0; n < len(r.jobs); n++ { // Giving up adds jobs.
+		j, first := r.jobs[n], len(choices)
+		for i := 0; i < len(j.state) && j.left > 0; i++ {
+			if j.state[i] != wanted {
+				continue
+			}
+			options, hope, why := p.options(j, i)
+			switch {
+			case len(options) > 0:
+				choices = append(choices, choice{job: n, shard: i, wide: j.wide, options: options})
+			case hope:
+			case j.summary:
+				j.left, choices = 0, choices[:first]
+				if next := r.proto.giveUp(j, j.shards[i], why); next != nil {
+					r.jobs = append(r.jobs, next)
+				}
+			case why.refused:
+				return why.err
+			case stuck == nil:
+				stuck = unavailable(j.shards[i], why)
+			}
+		}
+	}
+	r.send(ctx, p.routes, choices)
+	return r.waitOut(stuck, p.now)
+}
+
+func unavailable(shard cluster.ShardID, why outcome) error {
+	if why.err != nil {
+		return fmt.Errorf("no replica of shard %d answers (%w)", shard, why.err)
+	}
+	return fmt.Errorf("no replica of shard %d is in sync and holds a read lease", shard)
+}
+
+// waitOut keeps trying a shard that has no replica to ask, until patience runs out.
+func (r *round) waitOut(stuck error, now time.Duration) error {
+	switch {
+	case stuck == nil:
+	case r.stuckAt == 0:
+		r.stuckAt, r.retryAt = now, now+retryPause/4
+		r.g.retries.Inc()
+		r.g.cfg.Source.Refresh()
+	case now-r.stuckAt >= r.g.cfg.Patience:
+		return fault.Refused("%w, and an answer without it would be partial", stuck)
+	case r.retryAt == 0:
+		r.retryAt = now + min(retryPause+(now-r.stuckAt)/8, 5*retryPause)
+		r.g.cfg.Source.Refresh()
+	}
+	return nil
+}
+
+func (r *round) send(ctx context.Context, routes *routes, choices []choice) {
+	if len(choices) == 0 {
+		return
+	}
+	assign(choices, len(routes.peers), func(node int) uint64 {
+		hi, lo := bits.Mul64(routes.peers[node].hash^r.seed, 0x9e3779b97f4a7c15)
+		return hi ^ lo
+	})
+	first, now := len(r.flying), r.g.now()
+	calls := make([]*call, len(routes.peers))
+	for _, ch := range choices {
+		c, j := calls[ch.node], r.jobs[ch.job]
+		if c == nil {
+			c = &call{peer: routes.peers[ch.node], sent: now}
+			calls[ch.node], r.flying = c, append(r.flying, c)
+		}
+		if len(c.items) == 0 || c.items[len(c.items)-1].job != j {
+			c.items = append(c.items, item{job: j, shards: make([]int, 0, min(j.left, 32))})
+		}
+		it := &c.items[len(c.items)-1]
+		it.shards, j.state[ch.shard] = append(it.shards, ch.shard), asked
+	}
+	for _, c := range r.flying[first:] {
+		go r.call(ctx, c, r.proto.encode(c.items))
+	}
+	sent := len(r.flying) - first
+	r.g.frames.Add(float64(sent))
+	if r.g.hedgeCredit.Load() < maxHedgeCredit {
+		r.g.hedgeCredit.Add(int64(sent))
+	}
+}
+
+func (r *round) call(ctx context.Context, c *call, req []byte) {
+	c.reply, c.err = r.g.cfg.Pool.Call(ctx, c.peer.addr, r.method, req)
+	if ctx.Err() == nil {
+		c.peer.record(c.err == nil || fault.KindOf(c.err) != fault.KindRefused, r.g.now())
+	}
+	select {
+	case r.returned <- c:
+	case <-ctx.Done():
+	}
+}
+
+func (r *round) receive(ctx context.Context, c *call) error {
+	r.flying = slices.DeleteFunc(r.flying, func(o *call) bool { return o == c })
+	if ctx.Err() != nil {
+		return ctx.Err()
+	}
+	if kind := fault.KindOf(c.err); kind == fault.KindInvalid || kind == fault.KindLimit {
+		return c.err
+	}
+	var answers []answer
+	if c.err == nil {
+		answers, c.err = r.proto.decode(c.reply, c.items)
+	}
+	for k, it := range c.items {
+		switch {
+		case it.job.left == 0:
+		case c.err != nil:
+			it.missAll(c, outcome{err: fmt.Errorf("%s: %w", c.peer.addr, c.err)})
+		default:
+			if err := r.take(c, it, answers[k]); err != nil {
+				return err
+			}
+		}
+	}
+	return nil
+}
+
+func (r *round) take(c *call, it item, a answer) error {
+	now := r.g.now()
+	if a.err != nil {
+		// A summary's trouble is no reason to fail: the exact path will meet the same error if it is the query's own.
+		refused := fault.KindOf(a.err) == fault.KindRefused
+		if !it.job.summary && (!refused || it.job.shed) {
+			return a.err
+		}
+		it.missAll(c, outcome{refused: refused, err: a.err})
+		return nil
+	}
+	if slices.ContainsFunc(a.attests, func(a shardapi.Attest) bool { return a.Status == shardapi.Unavailable }) {
+		c.peer.avoid(now)
+	}
+	if !it.settle(c, a.attests) {
+		return nil
+	}
+	r.slowest, r.stuckAt = max(r.slowest, now-c.sent), 0
+	if c.summaryOnly() {
+		r.g.summaryTime.add(min(now-c.sent, goneSilence))
+	}
+	return a.accept()
+}
+
+func (c *call) summaryOnly() bool {
+	return !slices.ContainsFunc(c.items, func(it item) bool { return !it.job.summary })
+}
+
+func (c *call) wide() bool {
+	return slices.ContainsFunc(c.items, func(it item) bool { return it.job.wide })
+}
+
+// watch marks calls overdue, so that dispatch asks other replicas too, and ends a pause between attempts.
+func (r *round) watch(now time.Duration) {
+	if r.retryAt != 0 && now >= r.retryAt {
+		r.retryAt = 0
+		for _, j := range r.jobs {
+			j.forget()
+		}
+	}
+	for _, c := range r.flying {
+		age := now - c.sent
+		if age >= firstTick/2 {
+			r.g.probeIfQuiet(c.peer, now-min(age/2, goneSilence/4), now)
+		}
+		if cause := r.whyOverdue(c, age, now); cause != "" {
+			r.g.hedges.WithLabelValues(cause).Inc()
+			for _, it := range c.items {
+				it.missAll(c, outcome{pending: true})
+			}
+			c.overdue = true
+		}
+	}
+}
+
+func (r *round) whyOverdue(c *call, age, now time.Duration) string {
+	// A wide read can keep every core of its node busy, probes included, and is costly to repeat.
+	if c.overdue || c.wide() && age < 4*minSilence {
+		return ""
+	}
+	if r.g.standing(c.peer, now) >= suspect {
+		return "silent"
+	}
+	limit := 250*time.Millisecond + 4*r.slowest
+	if c.summaryOnly() {
+		limit = 2*minSilence + 8*r.g.summaryTime.get()
+	}
+	if age < limit || c.wide() && r.slowest == 0 || r.g.hedgeCredit.Load() < hedgeCost {
+		return ""
+	}
+	r.g.hedgeCredit.Add(-hedgeCost)
+	return "slow"
+}
+
+// avoidLosers remembers the nodes that a hedge overtook.
+func (r *round) avoidLosers() {
+	for _, c := range r.flying {
+		if c.overdue {
+			c.peer.avoid(r.g.now())
+		}
+	}
+}
