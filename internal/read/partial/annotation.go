@@ -2,6 +2,7 @@ package partial
 
 import (
 	"fmt"
+	"slices"
 	"strings"
 
 	"github.com/prometheus/prometheus/promql/parser"
@@ -65,13 +66,10 @@ func culprit(text string, expr parser.Expr) parser.Node {
 				found = n
 			}
 		case *parser.Call:
-			if is(annotations.InvalidQuantileWarning) && n.Func.Name == "quantile_over_time" {
-				found = n.Args[0]
-			}
-		case *parser.MatrixSelector:
 			// An aggregation over a window has no metric name to give.
-			if found == nil || is(annotations.MixedExponentialCustomHistogramsWarning) && !strings.HasSuffix(text, `""`) {
-				found = n
+			named := is(annotations.MixedExponentialCustomHistogramsWarning) && !strings.HasSuffix(text, `""`)
+			if slices.Contains(n.Func.ArgTypes, parser.ValueTypeMatrix) && (found == nil || named) {
+				found = n.Args[0]
 			}
 		}
 		return nil

@@ -14,6 +14,8 @@ type cells struct {
 	objects span[object]  // one a step, or nil
 	members *members      // Distinct
 	notes   notes
+
+	objectBytes int // the sum of objects' bytes
 }
 
 // object is the state of one step that does not fit a row: a histogram sum, the values of a
@@ -38,13 +40,24 @@ func newObject(op leaf.Op) object {
 	return nil
 }
 
-// objectAt returns the object of step i, which it creates if need be.
+// objectAt returns the object of step i, which it creates if need be. A caller that changes the
+// object's size corrects objectBytes.
 func (c *cells) objectAt(op leaf.Op, i int) object {
-	slot := &c.objects.cover(i, i+1, 1, nil)[0]
-	if *slot == nil {
-		*slot = newObject(op)
+	if at := uint(i - c.objects.lo); at < uint(len(c.objects.v)) && c.objects.v[at] != nil {
+		return c.objects.v[at]
 	}
-	return *slot
+	obj := newObject(op)
+	c.objects.cover(i, i+1, 1, nil)[0] = obj
+	c.objectBytes += obj.bytes()
+	return obj
+}
+
+// mergeObject folds src into the object of step i.
+func (c *cells) mergeObject(l *leaf.Leaf, i int, src object) {
+	obj := c.objectAt(l.Op, i)
+	c.objectBytes -= obj.bytes()
+	obj.merge(l, src)
+	c.objectBytes += obj.bytes()
 }
 
 // clear empties the steps in [lo, hi).
@@ -52,7 +65,13 @@ func (c *cells) clear(w, lo, hi int) {
 	if w > 0 {
 		fill(c.rows.within(lo, hi, w), Absent())
 	}
-	clear(c.objects.within(lo, hi, 1))
+	objects := c.objects.within(lo, hi, 1)
+	for i, obj := range objects {
+		if obj != nil {
+			c.objectBytes -= obj.bytes()
+			objects[i] = nil
+		}
+	}
 	if c.members != nil {
 		c.members.clear(lo, hi)
 	}
@@ -73,13 +92,10 @@ func (c *cells) hasObjects() bool {
 }
 
 func (c *cells) bytes() int {
-	n := int(unsafe.Sizeof(*c)) + capBytes(c.rows.v) + capBytes(c.objects.v) + capBytes(c.notes) + c.members.bytes()
-	for _, o := range c.objects.v {
-		if o != nil {
-			n += o.bytes()
-		}
+	if c == nil {
+		return 0
 	}
-	return n
+	return int(unsafe.Sizeof(*c)) + capBytes(c.rows.v) + capBytes(c.objects.v) + c.objectBytes + capBytes(c.notes) + c.members.bytes()
 }
 
 func capBytes[T any](s []T) int {
@@ -94,6 +110,7 @@ var scratchCells = sync.Pool{New: func() any { return new(cells) }}
 func (c *cells) reset() {
 	clear(c.objects.v)
 	c.rows.v, c.objects.v, c.members, c.notes = c.rows.v[:0], c.objects.v[:0], nil, c.notes[:0]
+	c.objectBytes = 0
 }
 
 func (c *cells) release() {

@@ -83,7 +83,7 @@ func (t *Table) MergeEncoded(b []byte) error {
 		if !ok {
 			i = t.addGroup(lset.Copy())
 		}
-		t.open(i).fold(t.leaf, shared, source{src, t.leaf, t.groups[i].labels})
+		t.fold(i, shared, source{src, t.leaf, t.groups[i].labels})
 	}
 	if d.failed || len(d.b) > 0 {
 		return errMalformed

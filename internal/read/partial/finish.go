@@ -113,7 +113,7 @@ func (f *finisher) group(t *Table, g *group) error {
 	case leaf.Quantile:
 		s.Floats, err = f.quantiles(c)
 	case leaf.Distinct:
-		s.Floats = f.distinct(c.members)
+		s.Floats, err = f.distinct(c.members)
 	default:
 		s.Floats = f.rows(c)
 		s.Histograms, err = f.histograms(c)
@@ -236,19 +236,22 @@ func (f *finisher) rankings(c *cells) error {
 	return nil
 }
 
-func (f *finisher) distinct(m *members) (points []promql.FPoint) {
+func (f *finisher) distinct(m *members) (points []promql.FPoint, err error) {
 	if m.empty() {
-		return nil
+		return nil, nil
 	}
 	if m.sketched {
 		f.ErrorBound = DistinctBound
 	}
 	for i, block := range m.blocks.v {
 		for j, n := range m.counts(block) {
+			if m.sketched && n > 0 && n < minEstimate {
+				return nil, ErrBound
+			}
 			if n > 0 {
 				points = append(points, promql.FPoint{T: f.grid.At((m.blocks.lo+i)*blockSteps + j), F: n})
 			}
 		}
 	}
-	return points
+	return points, nil
 }

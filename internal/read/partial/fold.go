@@ -16,9 +16,15 @@ func (t *Table) Add(group int, series labels.Labels, s *Steps) {
 		return
 	}
 	c := t.open(group)
+	t.held -= c.bytes()
+	c.add(t.leaf, o, series, s)
+	t.held += c.bytes()
+}
+
+func (c *cells) add(l *leaf.Leaf, o overlap, series labels.Labels, s *Steps) {
 	c.notes.fold(o, s.notes)
 	if len(s.H) == 0 {
-		c.addFloats(t.leaf, o, series, span[float64]{v: s.V})
+		c.addFloats(l, o, series, span[float64]{v: s.V})
 		return
 	}
 	floats := scratchCells.Get().(*cells)
@@ -26,10 +32,10 @@ func (t *Table) Add(group int, series labels.Labels, s *Steps) {
 	for i, h := range s.H {
 		if h != nil {
 			floats.rows.v[i] = Absent()
-			c.addHistogram(t.leaf, o.clip(i, i+1), series, h)
+			c.addHistogram(l, o.clip(i, i+1), series, h)
 		}
 	}
-	c.addFloats(t.leaf, o, series, floats.rows)
+	c.addFloats(l, o, series, floats.rows)
 	floats.release()
 }
 
@@ -76,13 +82,20 @@ func (t *Table) foldGroup(group int, o overlap, src *Table, from int) {
 	switch g := &src.groups[from]; {
 	case o.n == 0:
 	case g.open != nil:
-		t.open(group).fold(t.leaf, o, source{g.open, src.leaf, g.labels})
+		t.fold(group, o, source{g.open, src.leaf, g.labels})
 	case g.packed != nil:
 		lo, hi := o.srcRange()
 		c := src.decodePacked(g, lo, hi)
-		t.open(group).fold(t.leaf, o, source{c, src.leaf, g.labels})
+		t.fold(group, o, source{c, src.leaf, g.labels})
 		c.release()
 	}
+}
+
+func (t *Table) fold(group int, o overlap, src source) {
+	c := t.open(group)
+	t.held -= c.bytes()
+	c.fold(t.leaf, o, src)
+	t.held += c.bytes()
 }
 
 // source is a group that is being read.
@@ -124,7 +137,7 @@ func (c *cells) fold(l *leaf.Leaf, o overlap, src source) {
 }
 
 func (c *cells) mergeObjects(l *leaf.Leaf, o overlap, src source) {
-	src.eachObject(o, func(at overlap, obj object) { c.objectAt(l.Op, at.dst).merge(l, obj) })
+	src.eachObject(o, func(at overlap, obj object) { c.mergeObject(l, at.dst, obj) })
 }
 
 // eachObject calls f for each object at a shared time, with the overlap of that one time.

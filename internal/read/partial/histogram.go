@@ -44,8 +44,9 @@ func (c *cells) addHistogram(l *leaf.Leaf, at overlap, series labels.Labels, h *
 	switch l.Op {
 	case leaf.None:
 		c.noteCollision(at.dst)
-		one.sum = h.Copy()
-		*c.objectAt(l.Op, at.dst).(*histogramSum) = one
+		if c.histogramAt(at.dst) == nil {
+			c.mergeObject(l, at.dst, &one)
+		}
 	case leaf.Sum, leaf.Avg:
 		switch h.CounterResetHint {
 		case histogram.CounterReset:
@@ -53,7 +54,7 @@ func (c *cells) addHistogram(l *leaf.Leaf, at overlap, series labels.Labels, h *
 		case histogram.NotCounterReset:
 			one.flags = sawNoReset
 		}
-		c.objectAt(l.Op, at.dst).(*histogramSum).merge(l, &one)
+		c.mergeObject(l, at.dst, &one)
 	case leaf.Count, leaf.Group, leaf.Distinct:
 		c.addFloats(l, at, series, span[float64]{at.src, []float64{0}})
 	default:
@@ -176,9 +177,11 @@ func (s *histogramSum) read(d *decoder) {
 }
 
 func (s *histogramSum) bytes() int {
-	n := int(unsafe.Sizeof(*s)) + s.sum.Size()
-	if s.err != nil {
-		n += s.err.Size()
+	n := int(unsafe.Sizeof(*s))
+	for _, h := range [...]*histogram.FloatHistogram{s.sum, s.err} {
+		if h != nil {
+			n += h.Size()
+		}
 	}
 	return n
 }

@@ -15,6 +15,10 @@ const (
 	// DistinctBound is the relative error of a distinct count that comes from a sketch: three of
 	// HyperLogLog's standard errors, each 1.04 over the root of the number of registers.
 	DistinctBound = 3 * 1.04 / (1 << (registerBits / 2))
+
+	// minEstimate is the least count that a sketch may give. Below it the error is a few members
+	// that share a register, which is rare but not within three standard errors.
+	minEstimate = 256
 )
 
 // registerKey reduces a hash to all that HyperLogLog keeps of it: a register, then a rank.

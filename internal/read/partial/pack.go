@@ -27,12 +27,14 @@ func (t *Table) Pack() {
 		if g.open == nil {
 			continue
 		}
+		t.held -= g.open.bytes()
 		if !t.Empty(i) {
 			if len(g.open.notes) > 0 {
 				t.ensureExtra().texts = g.open.notes.listTexts(t.texts())
 			}
 			buf = g.open.append(buf[:0], t.leaf, t.texts())
 			g.packed = slices.Clone(buf)
+			t.held += cap(g.packed)
 		}
 		g.open = nil
 	}
@@ -223,11 +225,12 @@ func (c *cells) readObjects(d *decoder, op leaf.Op, n, lo, hi int) {
 		if len(encoded) == 0 || step < lo || step >= hi {
 			continue
 		}
-		obj, rest := c.objectAt(op, step), d.b
+		obj, rest := newObject(op), d.b
 		if obj == nil {
 			d.fail()
 			return
 		}
+		c.objects.cover(step, step+1, 1, nil)[0] = obj
 		d.b = encoded
 		if obj.read(d); len(d.b) > 0 {
 			d.fail()

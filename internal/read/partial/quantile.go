@@ -18,7 +18,12 @@ type distribution struct {
 }
 
 func (c *cells) addToDistributions(l *leaf.Leaf, o overlap, v span[float64]) {
-	eachValue(o, v, func(step int, x float64) { c.objectAt(l.Op, step).(*distribution).add(l, x) })
+	eachValue(o, v, func(step int, x float64) {
+		d := c.objectAt(l.Op, step).(*distribution)
+		before := d.bytes()
+		d.add(l, x)
+		c.objectBytes += d.bytes() - before
+	})
 }
 
 func (d *distribution) add(l *leaf.Leaf, x float64) {

@@ -15,6 +15,7 @@ type Table struct {
 	grid   leaf.Grid
 	groups []group
 	extra  *extra // nil in most small tables
+	held   int    // bytes of the groups' labels and state
 }
 
 // group has at most one of packed and open.
@@ -83,6 +84,7 @@ func (t *Table) Group(lset labels.Labels) int {
 
 func (t *Table) addGroup(lset labels.Labels) int {
 	t.groups = append(t.groups, group{labels: lset})
+	t.held += int(lset.ByteSize())
 	n := len(t.groups)
 	if n <= maxUnindexed {
 		return n - 1
@@ -128,40 +130,40 @@ func (t *Table) Clear(group int, from, to int64) {
 	switch lo, hi := stepRange(t.grid, from, to); {
 	case lo >= hi, g.open == nil && g.packed == nil:
 	case lo == 0 && hi == t.grid.N:
+		t.held -= g.open.bytes() + cap(g.packed)
 		g.open, g.packed = nil, nil
 	default:
-		t.open(group).clear(rowWidth(t.leaf.Op), lo, hi)
+		c := t.open(group)
+		t.held -= c.bytes()
+		c.clear(rowWidth(t.leaf.Op), lo, hi)
+		t.held += c.bytes()
 	}
 }
 
-// Bytes estimates the table's memory. It counts labels in full, although tables may share them.
+// Bytes estimates the table's memory, in constant time. It counts labels in full, although
+// tables may share them.
 func (t *Table) Bytes() int {
-	n := int(unsafe.Sizeof(*t)) + capBytes(t.groups)
+	n := int(unsafe.Sizeof(*t)) + capBytes(t.groups) + t.held
 	if t.extra != nil {
 		n += int(unsafe.Sizeof(*t.extra)) + capBytes(t.extra.index) + capBytes(t.extra.texts)
-	}
-	for i := range t.groups {
-		g := &t.groups[i]
-		n += int(g.labels.ByteSize()) + cap(g.packed)
-		if g.open != nil {
-			n += g.open.bytes()
-		}
 	}
 	return n
 }
 
-// open returns a group's cells for writing.
+// open returns a group's cells for writing. The caller accounts for any change in their size.
 func (t *Table) open(i int) *cells {
 	g := &t.groups[i]
-	if g.open == nil {
-		g.open = new(cells)
-		if g.packed != nil {
-			// What is decoded may only be read, so it reaches the group as any other source does.
-			src, all := t.decodePacked(g, 0, t.grid.N), identity(t.grid.N)
-			g.packed = nil
-			g.open.fold(t.leaf, all, source{src, t.leaf, g.labels})
-			src.release()
-		}
+	if g.open != nil {
+		return g.open
 	}
+	g.open = new(cells)
+	if g.packed != nil {
+		// What is decoded may only be read, so it reaches the group as any other source does.
+		src := t.decodePacked(g, 0, t.grid.N)
+		g.open.fold(t.leaf, identity(t.grid.N), source{src, t.leaf, g.labels})
+		src.release()
+	}
+	t.held += g.open.bytes() - cap(g.packed)
+	g.packed = nil
 	return g.open
 }

@@ -52,7 +52,9 @@ func (c *cells) addToRankings(l *leaf.Leaf, o overlap, stored labels.Labels, v s
 		if !named {
 			series, named = l.SeriesLabels(stored), true
 		}
+		before := r.bytes()
 		r.offer(l, entry{x, series})
+		c.objectBytes += r.bytes() - before
 	})
 }
 

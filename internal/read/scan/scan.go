@@ -5,7 +5,6 @@ package scan
 
 import (
 	"context"
-	"sync"
 
 	"github.com/prometheus/prometheus/model/labels"
 
@@ -18,30 +17,34 @@ import (
 // Cost is what a scan read. Series counts those that had a sample in range.
 type Cost struct{ Series, Samples int64 }
 
-// scanner holds the buffers of one scan.
-type scanner struct {
-	series  []store.Series
-	builder labels.ScratchBuilder
-	group   labels.Labels // in builder's memory
+// Into adds to t the result of l on g over one shard. It stops soon after ctx ends.
+func Into(ctx context.Context, t *partial.Table, sh *store.Shard, l *leaf.Leaf, g leaf.Grid) (Cost, error) {
+	series, err := Select(nil, sh, l, g)
+	if err != nil {
+		return Cost{}, err
+	}
+	return Series(ctx, t, sh, series, l, g)
 }
 
-var scanners = sync.Pool{New: func() any { return new(scanner) }}
+// Select appends the series that l may read on g.
+func Select(dst []store.Series, sh *store.Shard, l *leaf.Leaf, g leaf.Grid) ([]store.Series, error) {
+	if g.N == 0 {
+		return dst, nil
+	}
+	return sh.Select(dst, l.Matchers, g.Start-l.Reach+1, g.End())
+}
 
-// Into adds to t the result of l on g over one shard. It stops soon after ctx ends.
-func Into(ctx context.Context, t *partial.Table, sh *store.Shard, l *leaf.Leaf, g leaf.Grid) (cost Cost, err error) {
+// Series is Into for some of the selected series, so that a caller can take a large scan in turns.
+func Series(ctx context.Context, t *partial.Table, sh *store.Shard, series []store.Series, l *leaf.Leaf, g leaf.Grid) (cost Cost, err error) {
 	program, err := kernel.Compile(l)
-	if err != nil || g.N == 0 {
+	if err != nil || len(series) == 0 {
 		return cost, err
 	}
-	sc := scanners.Get().(*scanner)
-	defer sc.release()
-	if sc.series, err = sh.Select(sc.series, l.Matchers, g.Start-l.Reach+1, g.End()); err != nil {
-		return cost, err
-	}
+	var groups grouper
 	runner := program.Runner()
 	defer runner.Release()
 	needsLabels := l.Op == leaf.None || l.Without || len(l.Grouping) > 0 || partial.NeedsSeries(l)
-	for _, s := range sc.series {
+	for _, s := range series {
 		if err := ctx.Err(); err != nil {
 			return cost, err
 		}
@@ -58,40 +61,39 @@ func Into(ctx context.Context, t *partial.Table, sh *store.Shard, l *leaf.Leaf, 
 		if needsLabels {
 			stored = sh.Labels(s)
 		}
-		t.Add(sc.groupOf(t, l, stored), stored, steps)
+		t.Add(groups.find(t, l, stored), stored, steps)
 	}
 	return cost, nil
 }
 
-// groupOf is t.Group(l.GroupLabels(stored)), but allocates labels only for a new group.
-func (sc *scanner) groupOf(t *partial.Table, l *leaf.Leaf, stored labels.Labels) int {
+// grouper finds the groups of series.
+type grouper struct {
+	builder labels.ScratchBuilder
+	group   labels.Labels // in builder's memory
+}
+
+// find is t.Group(l.GroupLabels(stored)), but allocates labels only for a new group.
+func (g *grouper) find(t *partial.Table, l *leaf.Leaf, stored labels.Labels) int {
 	if l.Op == leaf.None || stored.IsEmpty() {
 		return t.Group(l.SeriesLabels(stored))
 	}
-	sc.builder.Reset()
+	g.builder.Reset()
 	if l.Without {
 		stored.Range(func(lb labels.Label) {
 			if l.GroupsBy(lb.Name) {
-				sc.builder.Add(lb.Name, lb.Value)
+				g.builder.Add(lb.Name, lb.Value)
 			}
 		})
 	} else {
 		for _, name := range l.Grouping {
 			if value := stored.Get(name); value != "" && l.GroupsBy(name) {
-				sc.builder.Add(name, value)
+				g.builder.Add(name, value)
 			}
 		}
 	}
-	sc.builder.Overwrite(&sc.group)
-	if i, ok := t.Find(sc.group); ok {
+	g.builder.Overwrite(&g.group)
+	if i, ok := t.Find(g.group); ok {
 		return i
 	}
-	return t.Group(sc.group.Copy())
-}
-
-func (sc *scanner) release() {
-	clear(sc.series)
-	sc.series = sc.series[:0]
-	sc.builder.Reset()
-	scanners.Put(sc)
+	return t.Group(g.group.Copy())
 }

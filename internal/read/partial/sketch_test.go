@@ -1,0 +1,178 @@
+package partial
+
+import (
+	"errors"
+	"math"
+	"math/rand/v2"
+	"slices"
+	"strconv"
+	"testing"
+
+	"github.com/prometheus/prometheus/model/labels"
+
+	"harborline.example/tidemark/internal/read/leaf"
+	"harborline.example/tidemark/internal/read/oracle"
+)
+
+func sketching(l *leaf.Leaf, param float64) *leaf.Leaf {
+	c := *l
+	c.Sketch, c.Param = true, param
+	return leaf.New(c)
+}
+
+// scatter adds inputs to a few shards' tables, and merges these as a gateway does.
+func scatter(t *testing.T, r *rand.Rand, l *leaf.Leaf, g leaf.Grid, inputs []input) *Table {
+	total := New(l, g)
+	for len(inputs) > 0 {
+		n := 1 + r.IntN(len(inputs))
+		part := tableOf(l, g, inputs[:n])
+		part.Pack()
+		if err := total.MergeEncoded(part.Append(nil)); err != nil {
+			t.Fatal(err)
+		}
+		inputs = inputs[n:]
+	}
+	return total
+}
+
+func instants(values []float64) (inputs []input) {
+	for _, v := range values {
+		inputs = append(inputs, input{steps: &Steps{Grid: leaf.Instant(0), V: []float64{v}}})
+	}
+	return inputs
+}
+
+func quantileOf(src *Table, q float64) (Result, error) {
+	table := New(sketching(src.leaf, q), src.grid)
+	table.Merge(src)
+	return table.Finish()
+}
+
+func TestQuantileSketchKeepsItsBound(t *testing.T) {
+	for name, draw := range map[string]func(r *rand.Rand) float64{
+		"pareto":    func(r *rand.Rand) float64 { return math.Pow(r.Float64(), -5) },
+		"lognormal": func(r *rand.Rand) float64 { return math.Exp(r.NormFloat64() * 40) },
+		"cauchy":    func(r *rand.Rand) float64 { return r.NormFloat64() / r.NormFloat64() },
+		"negative":  func(r *rand.Rand) float64 { return -r.ExpFloat64() },
+		"bin edges": func(r *rand.Rand) float64 { return math.Pow(gamma, float64(r.IntN(60000)-30000)) },
+		"odd": func(r *rand.Rand) float64 {
+			return oracle.Pick(r, 0, 0, math.NaN(), math.Inf(1), math.Inf(-1), r.NormFloat64())
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			seeds(t, 5, func(t *testing.T, r *rand.Rand) {
+				values := make([]float64, maxExactValues+1+r.IntN(3000))
+				for i := range values {
+					values[i] = draw(r)
+				}
+				table := scatter(t, r, sketching(leafOf(leaf.Quantile), 0), leaf.Instant(0), instants(values))
+				slices.Sort(values)
+				worst, refused := 0.0, 0
+				for i := range 201 {
+					q := float64(i) / 200
+					res, err := quantileOf(table, q)
+					if errors.Is(err, ErrBound) {
+						refused++
+						continue
+					}
+					got, want := res.Matrix[0].Floats[0].F, SortedQuantile(q, values)
+					if res.ErrorBound != QuantileBound || !(oracle.Tolerance{Relative: res.ErrorBound}).Same(got, want) {
+						t.Fatalf("q=%v: got %v within %v, want %v", q, got, res.ErrorBound, want)
+					}
+					if e := math.Abs(got/want - 1); e > worst {
+						worst = e
+					}
+				}
+				if t.Logf("worst error %.5f, %d refused", worst, refused); refused > 1 {
+					t.Errorf("%d quantiles were refused, and at most one lies across zero", refused)
+				}
+			})
+		})
+	}
+}
+
+func TestQuantileSketchRefusesWhatItCannotBound(t *testing.T) {
+	r := rand.New(rand.NewPCG(1, 1))
+	for name, pair := range map[string][]float64{
+		"across zero": {-100, 100.5},
+		"subnormal":   {5e-324, 2e-323},
+		"largest":     {math.MaxFloat64, math.MaxFloat64},
+	} {
+		table := scatter(t, r, sketching(leafOf(leaf.Quantile), 0.5), leaf.Instant(0), instants(slices.Repeat(pair, maxExactValues)))
+		if _, err := table.Finish(); !errors.Is(err, ErrBound) {
+			t.Errorf("%s: got %v, want ErrBound", name, err)
+		}
+	}
+}
+
+func pods(r *rand.Rand, n int, g leaf.Grid) (inputs []input, present []float64) {
+	present = make([]float64, g.N)
+	prefix := strconv.Itoa(r.Int())
+	for i := range n {
+		s := &Steps{}
+		s.Reset(g)
+		for step := range 1 + i%g.N { // later steps have fewer
+			s.V[step] = 1
+			present[step]++
+		}
+		// A heavy tail of repeats, which may fall on other shards.
+		for range min(50, int(math.Pow(r.Float64(), -0.5))) {
+			inputs = append(inputs, input{labels.FromStrings("pod", prefix+strconv.Itoa(i)), s})
+		}
+	}
+	r.Shuffle(len(inputs), func(i, j int) { inputs[i], inputs[j] = inputs[j], inputs[i] })
+	return inputs, present
+}
+
+func TestDistinctSketchKeepsItsBound(t *testing.T) {
+	seeds(t, 4, func(t *testing.T, r *rand.Rand) {
+		g := leaf.Grid{Step: 1, N: 12}
+		inputs, present := pods(r, maxExactMembers+1+r.IntN(50_000), g)
+		res, err := scatter(t, r, sketching(leafOf(leaf.Distinct), 0), g, inputs).Finish()
+		if err != nil || res.ErrorBound != DistinctBound || len(res.Matrix[0].Floats) != g.N {
+			t.Fatalf("got %+v, %v", res, err)
+		}
+		for i, p := range res.Matrix[0].Floats {
+			if math.Abs(p.F/present[i]-1) > DistinctBound {
+				t.Errorf("step %d: got %v, want %v", i, p.F, present[i])
+			}
+		}
+	})
+}
+
+// A sketch covers a whole group, so it also answers for steps at which few members are left. An
+// error of one would be far outside the bound there.
+func TestDistinctSketchRefusesStepsWithFewMembers(t *testing.T) {
+	r, g := rand.New(rand.NewPCG(2, 2)), leaf.Grid{Step: 1, N: 2}
+	inputs, _ := pods(r, maxExactMembers+1, g.Slice(0, 1))
+	few, _ := pods(r, 30, g.Slice(1, 2))
+	table := scatter(t, r, sketching(leafOf(leaf.Distinct), 0), g, append(inputs, few...))
+	if _, err := table.Finish(); !errors.Is(err, ErrBound) {
+		t.Fatalf("got %v, want ErrBound", err)
+	}
+}
+
+func TestSketchesAreExactWhileSmallOrNotAllowed(t *testing.T) {
+	r, g := rand.New(rand.NewPCG(1, 1)), leaf.Instant(0)
+	values := make([]float64, 4*maxExactValues+1)
+	for i := range values {
+		values[i] = float64(i)
+	}
+	few, _ := pods(r, maxExactMembers, g)
+	many, _ := pods(r, 2*maxExactMembers, g)
+	for _, c := range []struct {
+		leaf   *leaf.Leaf
+		inputs []input
+		want   float64
+	}{
+		{sketching(leafOf(leaf.Quantile), 1), instants(values[:maxExactValues]), maxExactValues - 1},
+		{sketching(leafOf(leaf.Quantile), 0.5).Exact(), instants(values), 2 * maxExactValues},
+		{sketching(leafOf(leaf.Distinct), 0), few, maxExactMembers},
+		{leafOf(leaf.Distinct), many, 2 * maxExactMembers},
+	} {
+		res, err := scatter(t, r, c.leaf, g, c.inputs).Finish()
+		if err != nil || res.ErrorBound != 0 || res.Matrix[0].Floats[0].F != c.want {
+			t.Errorf("%s: got %+v, %v, want exactly %v", c.leaf, res, err, c.want)
+		}
+	}
+}

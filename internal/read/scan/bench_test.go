@@ -1,0 +1,95 @@
+package scan_test
+
+import (
+	"math/rand/v2"
+	"strconv"
+	"testing"
+
+	"github.com/prometheus/prometheus/model/labels"
+
+	"harborline.example/tidemark/internal/read/leaf"
+	"harborline.example/tidemark/internal/read/partial"
+	"harborline.example/tidemark/internal/read/scan"
+	"harborline.example/tidemark/internal/store/storetest"
+	"harborline.example/tidemark/internal/write/batch"
+)
+
+// counters writes span milliseconds of counters as scrapes do, every 4 s. A tenth of the
+// timestamps are a few milliseconds late. All but the last minutes are checkpointed.
+func counters(b *testing.B, n int, span int64) *storetest.Shard {
+	sh, r := storetest.New(b), rand.New(rand.NewPCG(1, 1))
+	refs := sh.Write(func(w *batch.Builder) {
+		for i := range n {
+			w.Float(w.Define(labels.FromStrings("__name__", "m", "cluster", "east", "code", "200", "instance", "10.0.0."+strconv.Itoa(i),
+				"job", "api", "pod", "api-"+strconv.Itoa(i/10), "service", "service-"+strconv.Itoa(i%100))), epoch-4000, 0)
+		}
+	}).Refs
+	values := make([]float64, n)
+	for at := epoch; at < epoch+span; at += 4000 {
+		sh.Write(func(w *batch.Builder) {
+			for i, ref := range refs {
+				values[i] += float64(r.IntN(100))
+				w.Float(ref, at+int64(i*37%3900+max(0, r.IntN(50)-44)), values[i])
+			}
+		})
+		if at == epoch+span-5*minute {
+			sh.Flush()
+		}
+	}
+	return sh
+}
+
+func benchmarkScan(b *testing.B, sh *storetest.Shard, l leaf.Leaf, g leaf.Grid) {
+	if l.Op != leaf.None {
+		l.Grouping = []string{"service"}
+	}
+	compiled := leafOf(l)
+	b.Run(compiled.String()+"/steps="+strconv.Itoa(g.N), func(b *testing.B) {
+		var series int64
+		for b.Loop() {
+			cost, err := scan.Into(b.Context(), partial.New(compiled, g), sh.Shard, compiled, g)
+			if err != nil {
+				b.Fatal(err)
+			}
+			series += cost.Series
+		}
+		b.ReportMetric(float64(b.Elapsed())/float64(series), "ns/series")
+	})
+}
+
+func BenchmarkHour(b *testing.B) {
+	sh := counters(b, 20_000, 65*minute)
+	hour, now := leaf.Grid{Start: epoch + 5*minute, Step: 15_000, N: 240}, leaf.Instant(epoch+65*minute)
+	for _, l := range []leaf.Leaf{
+		{Op: leaf.Sum, Series: "rate(_[W])", Reach: minute},
+		{Op: leaf.Sum, Series: "irate(_[W])", Reach: 5 * minute},
+		{Op: leaf.Sum, Series: "_", Reach: 5 * minute},
+	} {
+		benchmarkScan(b, sh, l, hour)
+		benchmarkScan(b, sh, l, now)
+	}
+	for _, l := range []leaf.Leaf{
+		{Op: leaf.Sum, Series: "avg_over_time(_[W])"},
+		{Op: leaf.Max, Series: "max_over_time(_[W])"},
+		{Op: leaf.Avg, Series: "deriv(_[W])"},
+		{Op: leaf.Sum, Series: "quantile_over_time(0.9, _[W])"},
+		{Op: leaf.Sum, Series: "(irate(_[W]) * 8) > 0"},
+		{Op: leaf.TopK, Param: 5, Series: "_"},
+		{Op: leaf.Quantile, Param: 0.9, Series: "_"},
+		{Op: leaf.Distinct, Of: []string{"pod"}, Series: "_"},
+		{Series: "rate(_[W])"},
+	} {
+		l.Reach = 5 * minute
+		benchmarkScan(b, sh, l, hour)
+	}
+}
+
+func BenchmarkDay(b *testing.B) {
+	const day = 24 * 60 * minute
+	sh := counters(b, 500, day)
+	benchmarkScan(b, sh, leaf.Leaf{Op: leaf.Sum, Series: "increase(_[W])", Reach: day}, leaf.Instant(epoch+day))
+	benchmarkScan(b, sh, leaf.Leaf{Op: leaf.Sum, Series: "quantile_over_time(0.9, _[W])", Reach: day}, leaf.Instant(epoch+day))
+	for _, step := range []int64{2 * minute, 15 * minute} {
+		benchmarkScan(b, sh, leaf.Leaf{Op: leaf.Sum, Series: "rate(_[W])", Reach: minute}, leaf.Between(epoch, epoch+day, step))
+	}
+}
