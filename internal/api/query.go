@@ -167,15 +167,24 @@ func (s *Server) logSlow(req engine.Request, res *engine.Result, err error, took
 	s.slowLog.warn("slow query", args...)
 }
 
-// explain takes the parameters of a range query if there is a step, and otherwise
-// those of an instant query.
-func (s *Server) explain(ctx context.Context, w http.ResponseWriter, p *params) error {
-	var req engine.Request
+// eitherRequest takes the parameters of a range query if there is a step, and
+// otherwise those of an instant query.
+func (p *params) eitherRequest(now time.Time) engine.Request {
 	if p.get("step") != "" {
-		req = p.rangeRequest()
-	} else {
-		req = p.instantRequest(s.cfg.Now())
+		return p.rangeRequest()
 	}
+	return p.instantRequest(now)
+}
+
+// ReadQuery returns the range or instant query in r. It is for mounted handlers.
+func ReadQuery(w http.ResponseWriter, r *http.Request, now time.Time) (engine.Request, error) {
+	p := readParams(w, r)
+	req := p.eitherRequest(now)
+	return req, p.err
+}
+
+func (s *Server) explain(ctx context.Context, w http.ResponseWriter, p *params) error {
+	req := p.eitherRequest(s.cfg.Now())
 	if p.err != nil {
 		return p.err
 	}

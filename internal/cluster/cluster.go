@@ -38,7 +38,8 @@ const (
 type Member struct {
 	ID      ID     `json:"id"`
 	Role    Role   `json:"role"`
-	Address string `json:"address"` // where other members reach it
+	Address string `json:"address"`                // where other members reach it
+	HTTP    string `json:"http_address,omitempty"` // its health checks and /metrics, and on a gateway the API
 	Zone    string `json:"zone,omitempty"`
 	PID     int    `json:"pid"`
 	State   State  `json:"state"`

@@ -15,7 +15,9 @@ const (
 	Unpin
 )
 
-func (k Kind) String() string { return [...]string{"add", "drain", "revive", "delete", "pin", "unpin"}[k] }
+func (k Kind) String() string {
+	return [...]string{"add", "drain", "revive", "delete", "pin", "unpin"}[k]
+}
 
 // Change is one step from a version to the next.
 type Change struct {

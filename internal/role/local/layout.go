@@ -52,7 +52,7 @@ func arrange(dir string, want Counts) ([]Slot, error) {
 		cluster.Role
 		want, usual int
 	}{{cluster.Controller, want.Controllers, 1}, {cluster.Node, want.Nodes, 3}, {cluster.Gateway, want.Gateways, 1}} {
-		have := ofRole(last, role.Role)
+		have := OfRole(last, role.Role)
 		n, err := count(dir, role.Role, have, role.want, role.usual)
 		if err != nil {
 			return nil, err
@@ -93,7 +93,8 @@ func count(dir string, role cluster.Role, have []Slot, want, usual int) (int, er
 	return want, nil
 }
 
-func ofRole(slots []Slot, role cluster.Role) []Slot {
+// OfRole returns the slots that have a role, in order.
+func OfRole(slots []Slot, role cluster.Role) []Slot {
 	var out []Slot
 	for _, s := range slots {
 		if s.Role == role {

@@ -1,0 +1,62 @@
+# Demand and the planner
+
+## The problem
+
+Three misses in five minutes must give a summary, on whichever gateways they land. Ten thousand misses a second must
+neither flood the controller nor hide a shape that misses once a minute. And a full budget must not thrash.
+
+All figures here come from the model in `internal/plan/planner/world_test.go`: real demand tables and the real planner
+on a fake clock, with a node that only reports sizes.
+
+## Lifting moved from the controller to the gateway
+
+The first design had the controller lift template labels. But lifting is only right "unless that costs more than
+separate summaries", and the controller cannot know what the lifted leaf costs: misses on `pod="a"` say nothing about
+how many pods there are. Ten dashboards on ten pods of a million-series metric must stay ten small summaries.
+
+A gateway can simply ask. Once a template has four variants it counts the lifted leaf's series and groups with one instant
+read, and lifts when the variants seen so far cost half as much. Variants stay out of digests while that read runs, so a
+storm's first second does not put thousands of small summaries in the plan. It also shrinks the digests: a storm of 5,000
+texts over ten metrics reaches the controller as ten shapes.
+
+The cost model (series + 4 × groups + 64) is a guess at the ratios, not a fit.
+
+Left: nothing un-lifts. If a fleet of 300 dashboards shrinks to one, that one keeps the lifted summary alive until the
+budget is full and something outbids it.
+
+## Counting: a tag table, not a heavy-hitter table
+
+A heavy-hitter table keeps the frequent shapes, and promise 5 is about the rare ones. At 10,000 new shapes a second, a
+SpaceSaving table would need three million counters to be sure of a shape that comes three times in five minutes, and each
+counter holds a key of some 200 bytes.
+
+So a gateway keeps an 8-byte tag, time and count per shape, in a 4-way table of four million slots, and holds the key only
+until the next digest. Shapes that it has seen before always queue; of those that it sees for the first time, 500 a second
+do, since another gateway may have seen them too. The limit of this: during a storm of more than 500 never-repeating
+shapes a second, a quiet shape whose three misses land on three different gateways may need up to two more rounds of them.
+
+## One request cannot tell a fixed range from a sliding one
+
+A range that ends yesterday is either an incident being reviewed or a panel with `offset 1d`. We first meant to wait and
+compare requests, but a panel with a one-minute step sends the same range several times too. Now such a request counts
+toward both windows, and the sliding one qualifies only once its end has moved.
+
+Hits count as demand too when the summary that answered would soon stop reaching them. A one-hour query repeated
+verbatim recedes from "now"; its next window is planned while the first still answers, and in the model it never misses
+again over 40 minutes.
+
+## Thrash: the margin was not the hard part
+
+The test: two fleets of 20 shapes take turns at a budget that holds one fleet, for two hours. We expected a margin of two
+and a half-life of 30 minutes to settle it. With turns of 2, 7 and 12 minutes, some summaries were added 5, 6 and 5 times.
+
+The cause was the estimate. The model node reports 100 KB for summaries that the planner estimates at under 10 KB. So
+the planner admitted everything, found the budget overdrawn, evicted after the minimum life, and then admitted the same
+shapes again at their estimate. It now remembers the measured cost of what it removed. With that no summary is added
+twice at turns of 2 and 7 minutes, and none more than twice at 12 and 30, where a fleet really is idle for longer than a
+minimum life. Each removal also doubles both the margin that the shape must beat and the time that it may then stay idle.
+
+## Rent or buy was not needed
+
+The first design admitted a shape once its wasted work passed its backfill cost, with promise 5 as the deadline. A
+backfill costs about one exact query, so three misses have always paid for it. Only the deadline is left.
