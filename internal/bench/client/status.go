@@ -10,9 +10,12 @@ type Plan struct {
 
 // Summary is one entry of a Plan.
 type Summary struct {
-	ID    uint64 `json:"id"`
-	Expr  string `json:"expr"`
-	State string `json:"state"`
+	ID       uint64 `json:"id"`
+	Expr     string `json:"expr"`
+	State    string `json:"state"`
+	Coverage struct {
+		State string `json:"state"`
+	} `json:"coverage"`
 }
 
 // Plan returns Tidemark's current plan.

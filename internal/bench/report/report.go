@@ -251,18 +251,30 @@ func (c *Check) merge(o Check) {
 	}
 }
 
-// Read reads a report's JSON from a file.
+// Read reads a report's JSON from a file. A scenario's results have it as their member "run".
 func Read(path string) (*Report, error) {
 	data, err := os.ReadFile(path)
 	if err != nil {
 		return nil, err
 	}
-	var stored Report
-	if err := json.Unmarshal(data, &stored); err != nil {
+	r, err := decode(data)
+	if err != nil {
 		return nil, fmt.Errorf("read %s: %w", path, err)
 	}
+	return r, nil
+}
+
+func decode(data []byte) (*Report, error) {
+	var file struct {
+		Report
+		Run *Report
+	}
+	if err := json.Unmarshal(data, &file); err != nil {
+		return nil, err
+	}
+	stored := cmp.Or(file.Run, &file.Report)
 	if stored.Version != Version {
-		return nil, fmt.Errorf("%s is not a report of version %d", path, Version)
+		return nil, fmt.Errorf("it is not a report of version %d", Version)
 	}
 	for _, all := range []map[string]*Latency{stored.Classes, stored.Shapes} {
 		for name := range all {
@@ -271,5 +283,5 @@ func Read(path string) (*Report, error) {
 	}
 	r := New(stored.Setup, 0)
 	r.System, r.Parts, r.Writes.Loaded = stored.System, nil, stored.Writes.Loaded
-	return r, r.Merge(&stored)
+	return r, r.Merge(stored)
 }

@@ -38,7 +38,9 @@ type Outcome struct {
 	At   time.Time
 	Wait time.Duration
 	// First is set for the queries of a viewer's first load.
-	First  bool
+	First bool
+	// Timed is set if At lies in the timed part.
+	Timed  bool
 	Answer client.Answer
 	Err    error
 }
@@ -54,6 +56,7 @@ func (s *Session) send(ctx context.Context, o Outcome, checked bool) Outcome {
 	o.Answer, o.Err = s.ask(ctx, o.Query, checked)
 	o.Wait = time.Since(o.At)
 	s.whileTimed(o.At, func(r *report.Report) {
+		o.Timed = true
 		classes := []string{string(o.Class)}
 		if o.Class == traffic.Panel || o.Class == traffic.InstantPanel {
 			classes = append(classes, report.Panel)
@@ -124,7 +127,7 @@ func (s *Session) play(ctx, timed context.Context, start time.Time) {
 		World: s.World, Seed: s.World.Seed + s.cfg.TrafficSeed, Start: start, PerMinute: s.cfg.PerMinute,
 	})
 	rng := rand.New(rand.NewPCG(s.World.Seed, 4))
-	// Probes make up the other third of the checks.
+	// Probes make a third of the checks.
 	chance := float64(s.cfg.Checks) / 2 / (s.cfg.PerMinute * (s.cfg.Warmup + s.cfg.Duration).Minutes())
 	var sending sync.WaitGroup
 	defer sending.Wait()

@@ -1,0 +1,134 @@
+package storm
+
+import (
+	"context"
+	"encoding/json"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"harborline.example/tidemark/internal/bench/client"
+	"harborline.example/tidemark/internal/bench/run"
+	"harborline.example/tidemark/internal/bench/traffic"
+)
+
+// adapt asks a one-hour panel once a second until a summary answers, and times the two halves of promise 5.
+func adapt(ctx context.Context, session *run.Session, plans *planWatch, expr string) Adaptation {
+	plans.waiting.Add(1)
+	defer plans.waiting.Add(-1)
+	a := Adaptation{Expr: expr}
+	var thirdMiss time.Time
+	for at := time.Now(); client.SleepUntil(ctx, at); at = time.Now().Add(time.Second) {
+		q := hourPanel(expr, at)
+		answer, err := session.Client.Query(ctx, q, true)
+		if err != nil || answer.Path != "summary" {
+			if a.Misses++; a.Misses <= 3 {
+				thirdMiss = time.Now()
+			}
+			continue
+		}
+		answered := time.Now()
+		if a.Served = true; a.Misses > 0 {
+			covered := plans.coveredBy(summaryOf(answer.Body), answered)
+			a.ToCoverage, a.ToAnswer = max(0, covered.Sub(thirdMiss).Seconds()), answered.Sub(covered).Seconds()
+		}
+		session.Send(context.WithoutCancel(ctx), answered, traffic.Request{Class: "quiet", Shape: "sum of rate, service", Query: q}, true)
+		break
+	}
+	return a
+}
+
+// summaryOf returns the id of the summary that answered a query of one leaf.
+func summaryOf(body []byte) uint64 {
+	var answer struct {
+		Tidemark struct{ Leaves []struct{ Summary uint64 } }
+	}
+	if json.Unmarshal(body, &answer) != nil || len(answer.Tidemark.Leaves) == 0 {
+		return 0
+	}
+	return answer.Tidemark.Leaves[0].Summary
+}
+
+// planWatch follows the plan. Listing it costs the controller CPU, so it looks every five seconds, and every second
+// only while a quiet shape is waiting.
+type planWatch struct {
+	waiting atomic.Int32
+
+	mu sync.Mutex
+	// covered holds when each summary was first seen to cover its whole window.
+	covered map[uint64]time.Time
+}
+
+// coveredBy returns when a summary that has answered gained its coverage. The plan may not show that yet.
+func (w *planWatch) coveredBy(id uint64, answered time.Time) time.Time {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	if t, ok := w.covered[id]; ok && t.Before(answered) {
+		return t
+	}
+	return answered
+}
+
+func (w *planWatch) follow(ctx context.Context, c *client.Client) PlanChurn {
+	var history planHistory
+	for second := 0; ctx.Err() == nil; second++ {
+		if second%5 == 0 || w.waiting.Load() > 0 {
+			w.look(ctx, c, &history)
+		}
+		client.SleepUntil(ctx, time.Now().Add(time.Second))
+	}
+	w.look(context.WithoutCancel(ctx), c, &history)
+	return history.churn
+}
+
+func (w *planWatch) look(ctx context.Context, c *client.Client, history *planHistory) {
+	plan, err := c.Plan(ctx)
+	if err != nil {
+		return
+	}
+	now := time.Now()
+	history.add(plan, now)
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	for _, s := range plan.Summaries {
+		if _, known := w.covered[s.ID]; !known && s.Coverage.State == "serving" {
+			w.covered[s.ID] = now
+		}
+	}
+}
+
+// planHistory counts the changes in a sequence of plans.
+type planHistory struct {
+	churn PlanChurn
+	last  client.Plan
+	began time.Time
+	// gone holds the expressions that have lost their last summary.
+	gone map[string]bool
+}
+
+func (h *planHistory) add(plan client.Plan, now time.Time) {
+	if h.began.IsZero() {
+		h.last, h.began, h.gone = plan, now, map[string]bool{}
+	}
+	if plan.Version < h.last.Version {
+		return // from a gateway that is behind
+	}
+	added, removed := plan.Changes(h.last)
+	h.churn.Versions += plan.Version - h.last.Version
+	h.churn.Added, h.churn.Removed = h.churn.Added+len(added), h.churn.Removed+len(removed)
+	h.churn.Summaries, h.last = len(plan.Summaries), plan
+	if elapsed := now.Sub(h.began); elapsed > 0 {
+		h.churn.VersionsPerMinute = float64(h.churn.Versions) / elapsed.Minutes()
+	}
+	for _, s := range added {
+		if h.gone[s.Expr] {
+			h.churn.AddedAgain++
+		}
+	}
+	for _, s := range removed {
+		h.gone[s.Expr] = true
+	}
+	for _, s := range plan.Summaries {
+		delete(h.gone, s.Expr)
+	}
+}
