@@ -1,6 +1,8 @@
 package promjson
 
 import (
+	"bytes"
+	stdgzip "compress/gzip"
 	"encoding/json"
 	"fmt"
 	"io"
@@ -171,6 +173,17 @@ func BenchmarkGzip(b *testing.B) {
 				_ = z.Close()
 			})
 			b.ReportMetric(float64(len(e.Buf))/float64(size), "ratio")
+		})
+		b.Run(fmt.Sprint("level=", level, "/client"), func(b *testing.B) {
+			var zipped bytes.Buffer
+			z, _ := gzip.NewWriterLevel(&zipped, level)
+			_, _ = z.Write(e.Buf)
+			require.NoError(b, z.Close())
+			b.SetBytes(int64(len(e.Buf)))
+			perPoint(b, func() {
+				r, _ := stdgzip.NewReader(bytes.NewReader(zipped.Bytes()))
+				_, _ = io.Copy(io.Discard, r)
+			})
 		})
 	}
 }

@@ -11,10 +11,10 @@ import (
 // takes no context: a round cannot give back a request that it has merged.
 func (r *Request) Commit() (Written, error) {
 	var written Written
-	for len(r.floats)+len(r.histograms)+len(r.descriptions) > 0 {
-		r.w.pacer.submit(r, r.w.cfg.Source.Map())
+	for queue := &r.w.pacer; len(r.floats)+len(r.histograms)+len(r.descriptions) > 0; {
+		queue.submit(r, r.w.cfg.Source.Map())
 		err := <-r.done
-		r.w.pacer.leave()
+		queue.leave()
 		if err != nil {
 			return Written{}, err
 		}
@@ -24,10 +24,13 @@ func (r *Request) Commit() (Written, error) {
 			break
 		}
 		if time.Now().After(r.deadline) {
-			return Written{}, fault.Refused("shards keep retiring this request's series")
+			return Written{}, fault.Refused("the shards did not take all of the write in time")
 		}
 		if err := r.defineUnknown(); err != nil || r.Full() {
 			return Written{}, fault.Refused("could not send retired series again with their labels")
+		}
+		if queue = &r.w.pacer; len(r.defines) == 0 {
+			queue = &r.w.detached
 		}
 	}
 	r.w.metrics.floats.Add(float64(written.Floats))
@@ -50,7 +53,7 @@ func (r *Request) remember() {
 }
 
 // settle counts the samples that were stored or rejected, and leaves in the
-// request only those that must be sent again with their labels.
+// request only those that must be sent again.
 func (r *Request) settle(written *Written) {
 	written.Floats += len(r.floats)
 	written.Histograms += len(r.histograms)
@@ -82,6 +85,8 @@ func (r *Request) again(series uint32, t int64, cause batch.Cause) bool {
 		r.reject(int(series), t, cause.String(), errConflict)
 	case batch.TooOld:
 		r.reject(int(series), t, cause.String(), errTooOld)
+	case detached:
+		return true
 	default:
 		if s := &r.series[series]; s.ref != noRef {
 			s.ref = noRef

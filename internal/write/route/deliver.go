@@ -175,5 +175,6 @@ func (d *delivery) settle(id cluster.ShardID, o *batch.Outcome) error {
 	case batch.NotPrimary:
 		return fmt.Errorf("it does not lead shard %d", id)
 	}
+	d.round.detach(id)
 	return fmt.Errorf("refused: %s", o.Cause)
 }

@@ -65,7 +65,9 @@ type Writer struct {
 	metrics metrics
 	hasher  Hasher
 	memory  *semaphore.Weighted
-	pacer   pacer
+
+	pacer    pacer
+	detached pacer // for samples of known series that a refused entry held up
 
 	series    table
 	described table // the metadata that the shards have
@@ -90,6 +92,7 @@ func New(cfg Config) *Writer {
 	w.requests.New = func() any { return new(Request) }
 	w.rounds.New = func() any { return new(round) }
 	w.pacer.depart = func(requests []*Request) { w.running.Go(func() { w.runRound(requests) }) }
+	w.detached.depart = w.pacer.depart
 	w.ctx, w.stop = context.WithCancel(context.Background())
 	w.running.Go(w.forgetIdle)
 	return w
@@ -99,6 +102,7 @@ func New(cfg Config) *Writer {
 func (w *Writer) Close() error {
 	w.stop()
 	w.pacer.close()
+	w.detached.close()
 	w.running.Wait()
 	return nil
 }

@@ -1,0 +1,221 @@
+// Package routetest is a model of a cluster's write side, for tests of package
+// route and of the decoders in front of it. It starts no goroutine, so it works
+// under testing/synctest.
+package routetest
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"maps"
+	"math"
+	"slices"
+	"sync"
+	"testing"
+
+	"harborline.example/tidemark/internal/cluster"
+	"harborline.example/tidemark/internal/cluster/placement"
+	"harborline.example/tidemark/internal/rpc"
+	"harborline.example/tidemark/internal/write/batch"
+	"harborline.example/tidemark/internal/write/route"
+)
+
+// Cluster is a route.Source and a route.Caller. Its nodes are n0, n1 and so on, and
+// each has its name as its address.
+type Cluster struct {
+	// Before, if set, runs first in each call, which fails if it does.
+	Before func(ctx context.Context, node string) error
+	// RefuseNew makes the nodes refuse entries that define a series.
+	RefuseNew bool
+	// Discard makes the nodes ignore samples, for benchmarks of the gateway.
+	Discard bool
+
+	mu       sync.Mutex
+	m        *cluster.Map
+	changed  chan struct{}
+	refs     map[string]batch.Ref
+	series   map[batch.Ref]string
+	samples  map[Sample]string
+	metadata []batch.Metadata
+	counts   Counts
+}
+
+// Sample names a sample by its series, as labels.Labels prints it, and its time.
+type Sample struct {
+	Series string
+	T      int64
+}
+
+// Counts is what the nodes have received.
+type Counts struct{ Frames, Bytes, Defines int }
+
+// New returns a cluster whose shards are dealt out to the given number of nodes.
+func New(nodes int) *Cluster {
+	c := &Cluster{changed: make(chan struct{}), refs: map[string]batch.Ref{}, series: map[batch.Ref]string{}, samples: map[Sample]string{}}
+	c.m = &cluster.Map{Layout: placement.Default(), Members: map[cluster.ID]cluster.Member{}}
+	for i := range c.m.Layout.Shards {
+		id := cluster.ID(fmt.Sprint("n", i%nodes))
+		c.m.Members[id] = cluster.Member{ID: id, Address: string(id), Role: cluster.Node, State: cluster.Up}
+		c.m.Shards = append(c.m.Shards, cluster.Shard{View: cluster.View{Epoch: 1, Primary: id}})
+	}
+	return c
+}
+
+// Writer returns a Writer on c that closes when the test ends.
+func (c *Cluster) Writer(tb testing.TB, cfg route.Config) *route.Writer {
+	cfg.Source, cfg.Pool = c, c
+	w := route.New(cfg)
+	tb.Cleanup(func() { _ = w.Close() })
+	return w
+}
+
+func locked[T any](c *Cluster, get func() T) T {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	return get()
+}
+
+// Map implements route.Source.
+func (c *Cluster) Map() *cluster.Map { return locked(c, func() *cluster.Map { return c.m }) }
+
+// Changed implements route.Source.
+func (c *Cluster) Changed() <-chan struct{} {
+	return locked(c, func() chan struct{} { return c.changed })
+}
+
+// Refresh implements route.Source. The map is never stale.
+func (*Cluster) Refresh() {}
+
+// Counts returns what the nodes have received.
+func (c *Cluster) Counts() Counts { return locked(c, func() Counts { return c.counts }) }
+
+// Samples returns every stored sample's value, as Value prints it.
+func (c *Cluster) Samples() map[Sample]string {
+	return locked(c, func() map[Sample]string { return maps.Clone(c.samples) })
+}
+
+// Metadata returns every metadata record received.
+func (c *Cluster) Metadata() []batch.Metadata {
+	return locked(c, func() []batch.Metadata { return slices.Clone(c.metadata) })
+}
+
+// Value prints a float with its bits, or a histogram with all its fields.
+func Value(v any) string {
+	if f, ok := v.(float64); ok {
+		return fmt.Sprintf("%v (%x)", f, math.Float64bits(f))
+	}
+	return fmt.Sprintf("%#v", v)
+}
+
+// FailOver makes one node the primary of another's shards.
+func (c *Cluster) FailOver(from, to cluster.ID) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	m := *c.m
+	m.Shards = slices.Clone(m.Shards)
+	for i := range m.Shards {
+		if v := &m.Shards[i].View; v.Primary == from {
+			*v = cluster.View{Epoch: v.Epoch + 1, Primary: to}
+		}
+	}
+	close(c.changed)
+	c.m, c.changed = &m, make(chan struct{})
+}
+
+// Retire makes every ref unknown.
+func (c *Cluster) Retire() {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	clear(c.refs)
+	clear(c.series)
+}
+
+// Call implements route.Caller.
+func (c *Cluster) Call(ctx context.Context, node string, _ rpc.Method, req []byte) ([]byte, error) {
+	if c.Before != nil {
+		if err := c.Before(ctx, node); err != nil {
+			return nil, err
+		}
+	}
+	var frame batch.Frame
+	if err := frame.Decode(req); err != nil {
+		return nil, err
+	}
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	c.counts.Frames++
+	c.counts.Bytes += len(req)
+	reply := make(batch.Reply, len(frame))
+	for i, e := range frame {
+		var b batch.Batch
+		// The third byte of an entry is 0 if it defines nothing.
+		if !c.Discard || e.Data[2] != 0 {
+			if err := b.Decode(e.Data); err != nil {
+				return nil, err
+			}
+		}
+		switch {
+		case c.m.Shards[e.Shard].View.Primary != cluster.ID(node):
+			reply[i].Status = batch.NotPrimary
+		case c.RefuseNew && len(b.Defines) > 0:
+			reply[i] = batch.Outcome{Status: batch.Refused, Cause: "too many series"}
+		default:
+			reply[i] = batch.Outcome{Status: batch.Committed, Result: c.applyLocked(e.Shard, &b)}
+		}
+	}
+	return reply.Append(nil), nil
+}
+
+// applyLocked panics if the gateway sent anything to the wrong shard.
+func (c *Cluster) applyLocked(shard cluster.ShardID, b *batch.Batch) (res batch.Result) {
+	belongs := func(id cluster.ShardID) {
+		if id != shard {
+			panic(fmt.Sprintf("shard %d got what belongs to shard %d", shard, id))
+		}
+	}
+	for _, lset := range b.Defines {
+		belongs(c.m.ShardOf(lset))
+		c.counts.Defines++
+		ref := batch.MakeRef(uint32(c.counts.Defines/len(c.m.Shards)), 1)
+		if name := lset.String(); !c.Discard {
+			ref = cmp.Or(c.refs[name], batch.MakeRef(uint32(c.counts.Defines), uint32(shard)))
+			c.refs[name], c.series[ref] = ref, name
+		}
+		res.Refs = append(res.Refs, ref)
+	}
+	if c.Discard {
+		return res
+	}
+	store := func(x batch.Reject, ref batch.Ref, t int64, v any) {
+		if ref.Provisional() {
+			ref = res.Refs[ref.Slot()]
+		}
+		belongs(cluster.ShardID(ref.Gen()))
+		s := Sample{c.series[ref], t}
+		switch old := c.samples[s]; {
+		case s.Series == "":
+			x.Cause = batch.UnknownRef
+		case old != "" && old != Value(v):
+			x.Cause = batch.Conflict
+		default:
+			c.samples[s] = Value(v)
+			return
+		}
+		res.Rejects = append(res.Rejects, x)
+	}
+	for i, s := range b.Floats {
+		store(batch.Reject{Index: i}, s.Ref, s.T, s.V)
+	}
+	for i, s := range b.Histograms {
+		if x := (batch.Reject{Index: i, Histogram: true}); s.H != nil {
+			store(x, s.Ref, s.T, s.H)
+		} else {
+			store(x, s.Ref, s.T, s.FH)
+		}
+	}
+	for _, md := range b.Metadata {
+		belongs(c.m.HomeOf(md.Name))
+		c.metadata = append(c.metadata, md)
+	}
+	return res
+}
