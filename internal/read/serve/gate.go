@@ -1,0 +1,201 @@
+package serve
+
+import (
+	"container/heap"
+	"context"
+	"sync"
+	"time"
+
+	"harborline.example/tidemark/internal/fault"
+	"harborline.example/tidemark/internal/read/shardapi"
+)
+
+const (
+	// A query's remaining work is unknown, but long ones tend to go on, so the CPU
+	// time that it has used stands in for it, within these bounds. The upper one
+	// keeps a few huge queries from looking like overload.
+	leastBacklog = 250 * time.Microsecond
+	mostBacklog  = 100 * time.Millisecond
+
+	// A class is refused while the backlog per slot is above its limit.
+	repeatLimit    = 500 * time.Millisecond
+	firstTimeLimit = 4 * time.Second
+
+	// repeatWeight is how much faster a Repeat query uses up its share.
+	repeatWeight = 4
+)
+
+// gate shares CPU among the queries on the exact path. They work in slices of
+// about a millisecond, and a free slot goes to the query that has had the least
+// since it arrived. So a small query waits for one slice, not for a large query.
+type gate struct {
+	slots   int // for queries past their first slice
+	express int // further slots, for first slices only
+
+	mu      sync.Mutex
+	running int
+	waiting waiters
+	clock   time.Duration // the share of the query served last, at which a new one starts
+	backlog time.Duration // summed over the admitted queries
+	arrived uint64
+}
+
+// newGate leaves a quarter of the cores to ingest and summaries. Only first slices may borrow them.
+func newGate(cores int) *gate {
+	spare := (cores + 3) / 4
+	return &gate{slots: max(cores-spare, 1), express: spare}
+}
+
+// turn is one admitted query. All its workers share it. Its fields are guarded by gate.mu.
+type turn struct {
+	gate   *gate
+	weight time.Duration
+	used   time.Duration
+	share  time.Duration // on the gate's clock
+}
+
+// admit lets a query in, or sheds it. The caller must call leave.
+func (g *gate) admit(class shardapi.Class) (*turn, error) {
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	t := &turn{gate: g, weight: 1, share: g.clock}
+	switch load := g.backlog / time.Duration(g.slots); {
+	case class == shardapi.Repeat && load > repeatLimit:
+		return nil, fault.Refused("the node is overloaded and this query has no summary yet; retry in a few seconds")
+	case class == shardapi.FirstTime && load > firstTimeLimit:
+		return nil, fault.Refused("the node is overloaded with queries; retry in a few seconds")
+	case class == shardapi.Repeat:
+		t.weight = repeatWeight
+		t.share += time.Millisecond // behind the first slices of other classes
+	}
+	g.backlog += t.backlog()
+	return t, nil
+}
+
+func (t *turn) backlog() time.Duration { return min(leastBacklog+t.used, mostBacklog) }
+
+func (t *turn) leave() {
+	t.gate.mu.Lock()
+	defer t.gate.mu.Unlock()
+	t.gate.backlog -= t.backlog()
+}
+
+// acquire waits for a slot. Unless it fails, the caller holds one.
+func (t *turn) acquire(ctx context.Context) error {
+	t.gate.mu.Lock()
+	return t.waitAndUnlock(ctx)
+}
+
+// yield ends a slice and waits to begin the next. If it fails, the caller holds no slot.
+func (t *turn) yield(ctx context.Context, spent time.Duration) error {
+	t.gate.mu.Lock()
+	t.endSliceLocked(spent)
+	return t.waitAndUnlock(ctx)
+}
+
+// release ends a slice and gives up the slot.
+func (t *turn) release(spent time.Duration) {
+	t.gate.mu.Lock()
+	defer t.gate.mu.Unlock()
+	t.endSliceLocked(spent)
+	t.gate.dispatchLocked()
+}
+
+func (t *turn) endSliceLocked(spent time.Duration) {
+	g := t.gate
+	g.running--
+	g.backlog -= t.backlog()
+	t.used += max(spent, 1)
+	t.share += spent * t.weight
+	g.backlog += t.backlog()
+}
+
+func (t *turn) waitAndUnlock(ctx context.Context) error {
+	g := t.gate
+	if len(g.waiting) == 0 && g.takeLocked(t, t.share) {
+		g.mu.Unlock()
+		return nil
+	}
+	g.arrived++
+	w := &waiter{turn: t, share: t.share, order: g.arrived, granted: make(chan struct{})}
+	heap.Push(&g.waiting, w)
+	g.dispatchLocked()
+	g.mu.Unlock()
+	select {
+	case <-w.granted:
+		return nil
+	case <-ctx.Done():
+	}
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	if w.index >= 0 {
+		heap.Remove(&g.waiting, w.index)
+	} else {
+		g.running-- // granted meanwhile
+	}
+	g.dispatchLocked()
+	return ctx.Err()
+}
+
+// takeLocked gives t a slot if there is one that it may use.
+func (g *gate) takeLocked(t *turn, share time.Duration) bool {
+	limit := g.slots
+	if t.used == 0 && t.weight == 1 {
+		limit += g.express
+	}
+	if g.running >= limit {
+		return false
+	}
+	g.running++
+	g.clock = max(g.clock, share)
+	return true
+}
+
+func (g *gate) dispatchLocked() {
+	for len(g.waiting) > 0 && g.takeLocked(g.waiting[0].turn, g.waiting[0].share) {
+		close(heap.Pop(&g.waiting).(*waiter).granted)
+	}
+}
+
+// queued returns the number of workers that wait for a slot.
+func (g *gate) queued() int {
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	return len(g.waiting)
+}
+
+type waiter struct {
+	turn    *turn
+	share   time.Duration
+	order   uint64
+	index   int // in gate.waiting, or -1 once granted
+	granted chan struct{}
+}
+
+// waiters is a heap with the least share first, and the latest last among equals.
+type waiters []*waiter
+
+func (ws waiters) Len() int { return len(ws) }
+
+func (ws waiters) Less(i, j int) bool {
+	a, b := ws[i], ws[j]
+	return a.share < b.share || a.share == b.share && a.order < b.order
+}
+
+func (ws waiters) Swap(i, j int) {
+	ws[i], ws[j] = ws[j], ws[i]
+	ws[i].index, ws[j].index = i, j
+}
+
+func (ws *waiters) Push(x any) {
+	w := x.(*waiter)
+	w.index = len(*ws)
+	*ws = append(*ws, w)
+}
+
+func (ws *waiters) Pop() any {
+	last := len(*ws) - 1
+	w := (*ws)[last]
+	(*ws)[last], *ws, w.index = nil, (*ws)[:last], -1
+	return w
+}

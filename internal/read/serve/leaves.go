@@ -1,0 +1,156 @@
+package serve
+
+import (
+	"context"
+	"math"
+	"time"
+
+	"harborline.example/tidemark/internal/read/partial"
+	"harborline.example/tidemark/internal/read/scan"
+	"harborline.example/tidemark/internal/read/shardapi"
+	"harborline.example/tidemark/internal/store"
+)
+
+// bytesPerStep is about what evaluating and holding one step of one series takes.
+const bytesPerStep = 32
+
+// Read answers each leaf of a request. A leaf that fails does not fail the others.
+func (s *Service) Read(ctx context.Context, req *shardapi.Request) (*shardapi.Response, error) {
+	q, err := s.begin(ctx, req.Class)
+	if err != nil {
+		return nil, err
+	}
+	defer q.end()
+	resp := &shardapi.Response{PlanVersion: q.plan.Version, Answers: make([]shardapi.Answer, len(req.Reads))}
+	for i := range req.Reads {
+		if resp.Answers[i], err = q.answer(&req.Reads[i]); err != nil {
+			resp.Answers[i] = shardapi.Answer{Err: err}
+		}
+		if err := ctx.Err(); err != nil {
+			return nil, err
+		}
+	}
+	return resp, nil
+}
+
+func (q *query) answer(rd *shardapi.Read) (a shardapi.Answer, err error) {
+	began, before := time.Now(), q.held.used.Load()
+	read, path := q.exact, &q.metrics.exact
+	if q.held.urgent = rd.Summary != 0; q.held.urgent {
+		read, path = q.summary, &q.metrics.summary
+	}
+	var builders []*builder
+	a.Shards, err = q.attested(rd.Shards, func(sources []source) (err error) {
+		if builders, err = read(rd, sources); err != nil {
+			return err
+		}
+		// After the read, so that it tells of every write that the data reflects.
+		for _, src := range sources {
+			oldest, ok := src.Oldest(rd.Leaf.Metric(), src.since)
+			if src.attest.Oldest = oldest; !ok {
+				src.attest.Oldest = math.MinInt64
+			}
+		}
+		return nil
+	})
+	if err != nil {
+		return a, err
+	}
+	for i, b := range builders {
+		a.Series, a.Samples = a.Series+b.cost.Series, a.Samples+b.cost.Samples
+		if i > 0 {
+			builders[0].table.Merge(b.table)
+		}
+	}
+	if len(builders) > 0 && builders[0].table.Len() > 0 {
+		a.Table = builders[0].table.Append(nil)
+	}
+	q.held.shrink(min(before+int64(len(a.Table)), q.held.used.Load()))
+	path.observe(time.Since(began), a.Samples)
+	return a, nil
+}
+
+// builder is one worker's share of a leaf's result.
+type builder struct {
+	table *partial.Table
+	cost  scan.Cost
+	held  *allowance
+	bytes int // charged to held
+	added int // series or groups since the table was last measured
+}
+
+// record accounts for work that has been added to the table.
+func (b *builder) record(cost scan.Cost, newGroups int) error {
+	b.cost.Series += cost.Series
+	b.cost.Samples += cost.Samples
+	// Measuring visits every group, so it is done only after a proportional amount of work.
+	if b.added += int(cost.Series) + newGroups; b.added <= b.table.Len()/8 {
+		return nil
+	}
+	was := b.bytes
+	b.bytes, b.added = b.table.Bytes(), 0
+	return b.held.grow(int64(b.bytes - was))
+}
+
+// build runs a job whose workers each fill a table of their own.
+func (q *query) build(j *job, t func() *partial.Table, sources []source,
+	fill func(*partial.Table, *source, []store.Series) (scan.Cost, error),
+) (builders []*builder, err error) {
+	j.newWorker = func() work {
+		b := &builder{table: t(), held: &q.held}
+		builders = append(builders, b)
+		return func(src *source, series []store.Series) error {
+			groups := b.table.Len()
+			cost, err := fill(b.table, src, series)
+			if err != nil {
+				return err
+			}
+			return b.record(cost, b.table.Len()-groups)
+		}
+	}
+	err = q.run(j, sources)
+	return builders, err
+}
+
+func (q *query) exact(rd *shardapi.Read, sources []source) ([]*builder, error) {
+	l, g := rd.Leaf.Exact(), rd.Grid
+	if g.N == 0 {
+		return nil, nil
+	}
+	if err := q.admit(); err != nil {
+		return nil, err
+	}
+	if err := q.held.grow(int64(g.N) * bytesPerStep); err != nil {
+		return nil, err
+	}
+	mint, maxt := g.Start-l.Reach+1, g.End()
+	j := &job{
+		turn:       q.turn,
+		batch:      batchSize(mint, maxt, g.N),
+		selectFrom: func(src *source) ([]store.Series, error) { return src.Select(nil, l.Matchers, mint, maxt) },
+	}
+	return q.build(j, func() *partial.Table { return partial.New(l, g) }, sources,
+		func(t *partial.Table, src *source, series []store.Series) (scan.Cost, error) {
+			return scan.Series(q.ctx, t, src.Shard, series, l, g)
+		})
+}
+
+func (q *query) summary(rd *shardapi.Read, sources []source) ([]*builder, error) {
+	var read SummaryReader
+	if q.cfg.Summaries != nil && q.plan.Get(rd.Summary) != nil {
+		read = q.cfg.Summaries.Reader(rd)
+	}
+	if read == nil {
+		for _, src := range sources {
+			src.attest.Status = shardapi.NoSummary
+		}
+		return nil, nil
+	}
+	if err := q.held.grow(int64(rd.Grid.N) * bytesPerStep); err != nil {
+		return nil, err
+	}
+	return q.build(&job{}, func() *partial.Table { return partial.New(rd.Leaf, rd.Grid) }, sources,
+		func(t *partial.Table, src *source, _ []store.Series) (scan.Cost, error) {
+			return read(q.ctx, t, src.Shard, src.attest)
+		})
+}

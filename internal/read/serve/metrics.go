@@ -1,0 +1,49 @@
+package serve
+
+import (
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/promauto"
+)
+
+type metrics struct {
+	summary, exact, samples, lookup pathMetrics
+	shed                            *prometheus.CounterVec
+}
+
+type pathMetrics struct {
+	seconds prometheus.Observer
+	samples prometheus.Counter
+}
+
+func (m *pathMetrics) observe(took time.Duration, samples int64) {
+	m.seconds.Observe(took.Seconds())
+	m.samples.Add(float64(samples))
+}
+
+func newMetrics(reg prometheus.Registerer, s *Service) *metrics {
+	f := promauto.With(reg)
+	seconds := f.NewHistogramVec(prometheus.HistogramOpts{
+		Name: "tidemark_node_read_seconds", Help: "Time to answer one read on a node, queueing included.",
+		Buckets: prometheus.ExponentialBuckets(25e-6, 4, 11),
+	}, []string{"path"})
+	samples := f.NewCounterVec(prometheus.CounterOpts{
+		Name: "tidemark_node_read_samples_total", Help: "Raw samples read to answer gateways.",
+	}, []string{"path"})
+	f.NewGaugeFunc(prometheus.GaugeOpts{
+		Name: "tidemark_node_read_memory_bytes", Help: "Memory held by the results of running reads.",
+	}, func() float64 { return float64(s.memory.used.Load()) })
+	f.NewGaugeFunc(prometheus.GaugeOpts{
+		Name: "tidemark_node_read_queued", Help: "Workers of exact reads that wait for a core.",
+	}, func() float64 { return float64(s.gate.queued()) })
+	path := func(name string) pathMetrics {
+		return pathMetrics{seconds.WithLabelValues(name), samples.WithLabelValues(name)}
+	}
+	return &metrics{
+		summary: path("summary"), exact: path("exact"), samples: path("samples"), lookup: path("lookup"),
+		shed: f.NewCounterVec(prometheus.CounterOpts{
+			Name: "tidemark_node_reads_shed_total", Help: "Exact reads refused because the node was overloaded.",
+		}, []string{"class"}),
+	}
+}

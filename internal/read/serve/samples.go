@@ -1,0 +1,95 @@
+package serve
+
+import (
+	"context"
+	"time"
+
+	"harborline.example/tidemark/internal/read/shardapi"
+	"harborline.example/tidemark/internal/store"
+)
+
+// bytesPerSample counts a float sample once as it is held and once as it is encoded.
+const bytesPerSample = 16 + 10
+
+// Samples returns raw samples, for what a gateway must evaluate itself.
+func (s *Service) Samples(ctx context.Context, req *shardapi.SamplesRequest) (*shardapi.SamplesResponse, error) {
+	began := time.Now()
+	q, err := s.begin(ctx, req.Class)
+	if err != nil {
+		return nil, err
+	}
+	defer q.end()
+	resp := &shardapi.SamplesResponse{PlanVersion: q.plan.Version}
+	resp.Series, resp.Shards, err = collect(q, asksOf(req.Shards), func() *job {
+		return &job{
+			batch: batchSize(req.Start, req.End, 0),
+			selectFrom: func(src *source) ([]store.Series, error) {
+				return src.Select(nil, req.Matchers, req.Start, req.End)
+			},
+		}
+	}, func(dst []shardapi.Series, src *source, series []store.Series) ([]shardapi.Series, error) {
+		return q.load(dst, src, series, req.Start, req.End)
+	})
+	if err != nil {
+		return nil, err
+	}
+	var samples int64
+	for _, s := range resp.Series {
+		samples += int64(len(s.T))
+	}
+	s.metrics.samples.observe(time.Since(began), samples)
+	return resp, nil
+}
+
+func (q *query) load(dst []shardapi.Series, src *source, series []store.Series, mint, maxt int64) ([]shardapi.Series, error) {
+	for _, s := range series {
+		var got store.Samples
+		if err := src.Load(s, mint, maxt, &got); err != nil {
+			return nil, err
+		}
+		if len(got.T) == 0 {
+			continue
+		}
+		lset := src.Labels(s)
+		bytes := len(got.T)*bytesPerSample + int(lset.ByteSize())
+		for _, h := range got.H {
+			if h != nil {
+				bytes += 2 * h.Size()
+			}
+		}
+		if err := q.held.grow(int64(bytes)); err != nil {
+			return nil, err
+		}
+		dst = append(dst, shardapi.Series{Labels: lset, T: got.T, V: got.V, H: got.H})
+	}
+	return dst, nil
+}
+
+// collect runs a job on the exact path whose result is a list, in no particular order.
+func collect[T any](q *query, asks []shardapi.Ask, newJob func() *job,
+	add func(dst []T, src *source, series []store.Series) ([]T, error),
+) (all []T, attests []shardapi.Attest, err error) {
+	if err := q.admit(); err != nil {
+		return nil, nil, err
+	}
+	attests, err = q.attested(asks, func(sources []source) error {
+		var lists []*[]T
+		j := newJob()
+		j.turn = q.turn
+		j.newWorker = func() work {
+			list := new([]T)
+			lists = append(lists, list)
+			return func(src *source, series []store.Series) (err error) {
+				*list, err = add(*list, src, series)
+				return err
+			}
+		}
+		err := q.run(j, sources)
+		all = *lists[0]
+		for _, list := range lists[1:] {
+			all = append(all, *list...)
+		}
+		return err
+	})
+	return all, attests, err
+}
