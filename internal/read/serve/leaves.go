@@ -76,19 +76,14 @@ type builder struct {
 	cost  scan.Cost
 	held  *allowance
 	bytes int // charged to held
-	added int // series or groups since the table was last measured
 }
 
 // record accounts for work that has been added to the table.
-func (b *builder) record(cost scan.Cost, newGroups int) error {
+func (b *builder) record(cost scan.Cost) error {
 	b.cost.Series += cost.Series
 	b.cost.Samples += cost.Samples
-	// Measuring visits every group, so it is done only after a proportional amount of work.
-	if b.added += int(cost.Series) + newGroups; b.added <= b.table.Len()/8 {
-		return nil
-	}
 	was := b.bytes
-	b.bytes, b.added = b.table.Bytes(), 0
+	b.bytes = b.table.Bytes()
 	return b.held.grow(int64(b.bytes - was))
 }
 
@@ -100,12 +95,11 @@ func (q *query) build(j *job, t func() *partial.Table, sources []source,
 		b := &builder{table: t(), held: &q.held}
 		builders = append(builders, b)
 		return func(src *source, series []store.Series) error {
-			groups := b.table.Len()
 			cost, err := fill(b.table, src, series)
 			if err != nil {
 				return err
 			}
-			return b.record(cost, b.table.Len()-groups)
+			return b.record(cost)
 		}
 	}
 	err = q.run(j, sources)
@@ -123,11 +117,10 @@ func (q *query) exact(rd *shardapi.Read, sources []source) ([]*builder, error) {
 	if err := q.held.grow(int64(g.N) * bytesPerStep); err != nil {
 		return nil, err
 	}
-	mint, maxt := g.Start-l.Reach+1, g.End()
 	j := &job{
 		turn:       q.turn,
-		batch:      batchSize(mint, maxt, g.N),
-		selectFrom: func(src *source) ([]store.Series, error) { return src.Select(nil, l.Matchers, mint, maxt) },
+		batch:      batchSize(g.Start-l.Reach, g.End(), g.N),
+		selectFrom: func(src *source) ([]store.Series, error) { return scan.Select(nil, src.Shard, l, g) },
 	}
 	return q.build(j, func() *partial.Table { return partial.New(l, g) }, sources,
 		func(t *partial.Table, src *source, series []store.Series) (scan.Cost, error) {

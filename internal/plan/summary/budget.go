@@ -1,0 +1,70 @@
+package summary
+
+import (
+	"cmp"
+	"slices"
+)
+
+// A summary that was evicted is tried again when it looks as if it would fit, but not
+// before a wait that doubles each time: its size is known only up to where it was stopped.
+const (
+	firstRetry = 60_000
+	lastRetry  = 30 * 60_000
+)
+
+type eviction struct {
+	out     bool // it is not kept at present
+	bytes   int64
+	wait    int64
+	retryAt int64
+}
+
+func (k *Keeper) overBudget() bool { return k.bytes.Load() > k.cfg.Budget }
+
+// enforceBudget decides which summaries must go and which may come back, and reports whether there are any.
+func (k *Keeper) enforceBudget(st *state) bool {
+	target := k.cfg.Budget - k.cfg.Budget/16
+	if k.overBudget() {
+		return k.evict(st, k.bytes.Load()-target)
+	}
+	room, acted := target-k.bytes.Load(), false
+	for id, e := range k.evictions {
+		switch need := e.bytes + e.bytes/4; {
+		case st.plan != nil && st.plan.Get(id) == nil:
+			delete(k.evictions, id)
+		case e.out && e.retryAt <= st.clock.Load() && need <= room:
+			e.out, room, acted = false, room-need, true
+			k.evictions[id] = e
+		}
+	}
+	return acted
+}
+
+// evict frees at least excess bytes. It takes the largest summaries, but counts one that is still
+// warming as four times its size: nobody is served by it yet, and it has some way to grow.
+func (k *Keeper) evict(st *state, excess int64) bool {
+	type candidate struct {
+		*summary
+		size, weight int64
+	}
+	var all []candidate
+	for _, s := range st.summaries {
+		c := candidate{summary: s, size: s.bytes.Load()}
+		if c.weight = c.size; s.cold.Load() > 0 {
+			c.weight *= 4
+		}
+		all = append(all, c)
+	}
+	slices.SortFunc(all, func(a, b candidate) int { return cmp.Or(cmp.Compare(b.weight, a.weight), cmp.Compare(b.id, a.id)) })
+	for _, c := range all {
+		if excess <= 0 || c.size == 0 {
+			break
+		}
+		wait := min(max(2*k.evictions[c.id].wait, firstRetry), lastRetry)
+		k.evictions[c.id] = eviction{out: true, bytes: c.size, wait: wait, retryAt: st.clock.Load() + wait}
+		k.cfg.Logger.Warn("the summary budget is full, so a summary loses its coverage", "summary", c.id, "bytes", c.size, "budget", k.cfg.Budget)
+		k.metrics.evictions.Inc()
+		excess -= c.size
+	}
+	return true
+}

@@ -1,0 +1,192 @@
+package summary
+
+import (
+	"cmp"
+	"math"
+	"slices"
+	"sync"
+	"sync/atomic"
+
+	"github.com/prometheus/prometheus/model/labels"
+
+	"harborline.example/tidemark/internal/cluster"
+	"harborline.example/tidemark/internal/store"
+)
+
+// shard is one opening of a replica that is warm here. A reload makes a new one.
+type shard struct {
+	id    cluster.ShardID
+	store *store.Shard // nil while the node has no copy
+	warm  atomic.Bool  // every summary has been warm on it at one time
+}
+
+// feed follows one metric on one shard, and tells each part of the series that
+// concern it. It is all that a summary with no series here costs.
+type feed struct {
+	shard    *shard
+	selector []*labels.Matcher
+	phase    int64 // spreads the feeds' upkeep over time
+
+	// started is the seq up to which summaries are followed. One that is followed and
+	// has no part has no series that matter to its window. It is written under mu.
+	started atomic.Uint64
+	cold    atomic.Int64 // parts that do not cover their window
+	queued  atomic.Bool  // a job to start summaries is waiting or running
+	lost    atomic.Bool  // the store no longer tells what changed, so the feed must be replaced
+	due     atomic.Int64 // the time of the next visit
+
+	mu     sync.Mutex
+	family *family          // nil once closed
+	pos    cluster.Position // the parts' inboxes have been told of everything up to here
+	mark   uint64           // the same, for store.Born
+	parts  []*part          // by seq
+}
+
+// news is a series that became live, or that got samples in [from, to] out of order.
+type news struct {
+	series   store.Series
+	born     bool
+	from, to int64
+}
+
+// part catches up with the shard and returns a summary's part, which is nil if it
+// has no series here. ok is false if the summary is not followed.
+func (f *feed) part(s *summary) (p *part, ok bool) {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	if !f.followLocked() || s.seq > f.started.Load() {
+		return nil, false
+	}
+	if i, found := f.findLocked(s); found {
+		return f.parts[i], true
+	}
+	return nil, !s.gone.Load()
+}
+
+func (f *feed) findLocked(s *summary) (int, bool) {
+	return slices.BinarySearchFunc(f.parts, s.seq, func(p *part, seq uint64) int { return cmp.Compare(p.seq, seq) })
+}
+
+// followLocked hands out what has changed in the shard, and reports whether the feed is still good.
+func (f *feed) followLocked() bool {
+	if f.family == nil || f.lost.Load() || f.shard.store == nil {
+		return false
+	}
+	sh := f.shard.store
+	pos := sh.Position()
+	if f.started.Load() == 0 {
+		f.pos = pos
+		_, f.mark = sh.Born(nil, f.selector, math.MaxUint64)
+		return true
+	}
+	if pos == f.pos {
+		return true
+	}
+	rewrites, ok := sh.Rewrites(nil, f.family.metric, f.pos)
+	if !ok {
+		f.lost.Store(true)
+		return false
+	}
+	born, mark := sh.Born(nil, f.selector, f.mark)
+	for _, s := range born {
+		f.tellLocked(news{series: s, born: true})
+	}
+	for _, r := range rewrites {
+		f.tellLocked(news{series: r.Series, from: r.MinT, to: r.MaxT})
+	}
+	f.pos, f.mark = pos, mark
+	return true
+}
+
+func (f *feed) tellLocked(n news) {
+	f.family.selecting(f.shard.store.Labels(n.series), func(s *summary) {
+		i, found := f.findLocked(s)
+		if !found {
+			if s.seq > f.started.Load() || s.gone.Load() {
+				return
+			}
+			f.parts = slices.Insert(f.parts, i, newEmptyPart(s, f))
+		}
+		p := f.parts[i]
+		p.inbox = append(p.inbox, n)
+		p.hasNews.Store(true)
+	})
+}
+
+// unstarted reports whether there is a summary to follow next.
+func (f *feed) unstarted() bool {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	return f.family != nil && !f.lost.Load() && f.shard.store != nil && f.family.after(f.started.Load()) != nil
+}
+
+// beginNext follows one more summary, and returns its part, which the caller must start. It returns nil if there is none.
+func (f *feed) beginNext() *part {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	if !f.followLocked() {
+		return nil
+	}
+	s := f.family.after(f.started.Load())
+	if s == nil {
+		return nil
+	}
+	p := newPart(s, f)
+	f.parts = append(f.parts, p)
+	f.started.Store(s.seq)
+	return p
+}
+
+// replace puts a part that has yet to be started in the place of p. It returns nil if p has no place any more.
+func (f *feed) replace(p *part) *part {
+	defer p.release()
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	i, found := f.findLocked(p.summary)
+	if !found || f.parts[i] != p {
+		return nil
+	}
+	f.parts[i] = newPart(p.summary, f)
+	return f.parts[i]
+}
+
+// unlinkIfIdle forgets a part that has no members, unless one is on its way. The caller holds p.mu.
+func (f *feed) unlinkIfIdle(p *part) bool {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	i, found := f.findLocked(p.summary)
+	if !found || f.parts[i] != p || len(p.inbox) > 0 {
+		return false
+	}
+	f.parts = slices.Delete(f.parts, i, i+1)
+	return true
+}
+
+// setFamily changes the summaries to follow, and lets go of the parts of those that are
+// gone. nil closes the feed. Reads that have a part go on, and the last one frees it.
+func (f *feed) setFamily(fam *family) {
+	var gone []*part
+	f.mu.Lock()
+	f.family = fam
+	f.parts = slices.DeleteFunc(f.parts, func(p *part) bool {
+		if fam == nil || p.summary.gone.Load() {
+			gone = append(gone, p)
+			return true
+		}
+		return false
+	})
+	f.mu.Unlock()
+	for _, p := range gone {
+		p.release()
+	}
+}
+
+// snapshot catches up with the shard and appends the parts to dst.
+func (f *feed) snapshot(dst []*part) []*part {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	if !f.followLocked() {
+		return dst
+	}
+	return append(dst, f.parts...)
+}

@@ -1,0 +1,103 @@
+package summary
+
+import (
+	"math"
+	"time"
+
+	"harborline.example/tidemark/internal/cluster"
+	"harborline.example/tidemark/internal/plan"
+)
+
+// Holdings accounts for the summaries that have a warm shard here. Unless full is set, it lists
+// only those that differ notably from what it last said. From is as of that time: once a summary
+// is serving, its coverage slides with its window, which is not a change.
+func (k *Keeper) Holdings(full bool) []plan.Holding {
+	k.reportMu.Lock()
+	defer k.reportMu.Unlock()
+	st := k.state.Load()
+	var out []plan.Holding
+	report := func(h plan.Holding) {
+		if old, ok := k.reported[h.ID]; full || !ok || differs(old, h) {
+			k.reported[h.ID], out = h, append(out, h)
+		}
+	}
+	for _, fam := range st.families {
+		started := fam.started()
+		for _, s := range fam.summaries {
+			report(s.holding(fam, started))
+		}
+	}
+	for id, r := range st.refused {
+		report(plan.Holding{ID: id, OverBudget: r.overBudget, From: math.MaxInt64, Bytes: r.bytes})
+	}
+	if len(k.reported) == len(st.summaries)+len(st.refused) {
+		return out
+	}
+	for id := range k.reported {
+		if _, refused := st.refused[id]; refused || st.summaries[id] != nil {
+			continue
+		}
+		delete(k.reported, id)
+		if !full && st.plan != nil && st.plan.Get(id) != nil { // its shards have moved away
+			out = append(out, plan.Holding{ID: id, Serving: true, From: math.MinInt64})
+		}
+	}
+	return out
+}
+
+func (s *summary) holding(fam *family, started uint64) plan.Holding {
+	h := plan.Holding{
+		ID: s.id, From: s.start(), Serving: s.seq <= started && s.cold.Load() == 0,
+		Bytes: s.bytes.Load(), Series: s.series.Load(), Groups: s.groups.Load(), Upkeep: time.Duration(s.upkeep.Load()),
+	}
+	if s.seq > started {
+		h.From = math.MaxInt64
+	}
+	for i := 0; !h.Serving && h.From < math.MaxInt64 && i < len(fam.feeds); i++ {
+		h.From = max(h.From, fam.feeds[i].coveredFrom(s))
+	}
+	return h
+}
+
+// coveredFrom returns where a summary's coverage begins on the feed's shard, or MaxInt64.
+func (f *feed) coveredFrom(s *summary) int64 {
+	p, followed := f.part(s)
+	if !followed {
+		return math.MaxInt64
+	}
+	if p == nil || !p.cold.Load() {
+		return s.start()
+	}
+	p.mu.RLock()
+	defer p.mu.RUnlock()
+	if p.stage != ready {
+		return math.MaxInt64
+	}
+	return p.from
+}
+
+func differs(a, b plan.Holding) bool {
+	far := func(x, y, slack int64) bool { return max(x, y)-min(x, y) > slack+min(x, y)/4 }
+	return a.Serving != b.Serving || a.OverBudget != b.OverBudget || !b.Serving && a.From != b.From ||
+		far(a.Bytes, b.Bytes, 16<<10) || far(a.Series, b.Series, 0) || far(a.Groups, b.Groups, 0) ||
+		far(int64(a.Upkeep), int64(b.Upkeep), int64(time.Millisecond+a.Upkeep/2))
+}
+
+// Warm lists the shards on which every summary has covered its window. A shard stays
+// listed while later summaries warm up, until it is reloaded.
+func (k *Keeper) Warm() []cluster.ShardID {
+	st := k.state.Load()
+	var warm []cluster.ShardID
+	feeds := st.feeds
+	for _, sh := range st.shards {
+		ready := sh.store != nil
+		for ; len(feeds) > 0 && feeds[0].shard == sh; feeds = feeds[1:] {
+			ready = ready && (sh.warm.Load() || !feeds[0].unstarted() && feeds[0].cold.Load() == 0)
+		}
+		if ready {
+			sh.warm.Store(true)
+			warm = append(warm, sh.id)
+		}
+	}
+	return warm
+}

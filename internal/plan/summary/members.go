@@ -1,0 +1,179 @@
+package summary
+
+import (
+	"math"
+	"slices"
+
+	"github.com/prometheus/prometheus/model/labels"
+	"github.com/prometheus/prometheus/model/value"
+
+	"harborline.example/tidemark/internal/store"
+)
+
+// How long a series must have had no new sample before it counts as ended. Silence is
+// timed by this node's clock and not by the samples', so a source that is always late never ends.
+const (
+	endAfterStale   = 60_000 // if its last sample is a stale marker
+	endAfterSilence = 600_000
+)
+
+// member is a series that has, or may get, samples that matter to a part.
+type member struct {
+	series store.Series
+	// through is the watermark. If it is after seen, the series was taken to have
+	// ended, and the panes are right only while its newest sample is still at seen.
+	through int64
+	seen    int64 // the time of its newest sample when last observed, or never
+	changed int64 // when seen last changed
+	group   int32
+	next    int32 // the previous member of its group, or -1
+	retired bool  // seen cannot change unless the feed says that the series is back
+}
+
+// assumed reports whether the panes rely on the series getting no more samples.
+func (m *member) assumed() bool { return m.through > m.seen }
+
+type (
+	memberList struct{ *part }
+	groupList  struct{ *part }
+)
+
+func (l memberList) count() int                 { return len(l.members) }
+func (l memberList) labels(i int) labels.Labels { return l.store().Labels(l.members[i].series) }
+func (l groupList) count() int                  { return len(l.groups) }
+func (l groupList) labels(i int) labels.Labels  { return l.groups[i].labels }
+
+// adoptLocked makes a series a member, unless it is one. born says that s is its newest handle.
+func (p *part) adoptLocked(s store.Series, born bool) *member {
+	lset := p.store().Labels(s)
+	if i, ok := find(p.memberIndex, memberList{p}, lset); ok {
+		m := &p.members[i]
+		if born || m.retired {
+			m.series, m.retired = s, false
+			p.past = min(p.past, i)
+		}
+		return m
+	}
+	m := member{series: s, through: never, seen: never, changed: p.summary.clock.Load()}
+	p.linkLocked(m, p.groupLocked(p.summary.leaf.GroupLabels(lset)))
+	p.memberIndex = extend(p.memberIndex, memberList{p})
+	return &p.members[len(p.members)-1]
+}
+
+func (p *part) groupLocked(lset labels.Labels) int32 {
+	if g, ok := find(p.groupIndex, groupList{p}, lset); ok {
+		return int32(g)
+	}
+	p.groups = append(p.groups, group{labels: lset, last: -1})
+	p.groupIndex = extend(p.groupIndex, groupList{p})
+	p.labelBytes += int64(lset.ByteSize())
+	return int32(len(p.groups) - 1)
+}
+
+func (p *part) linkLocked(m member, group int32) {
+	g := &p.groups[group]
+	m.group, m.next = group, g.last
+	g.last, g.size = int32(len(p.members)), g.size+1
+	p.members = append(p.members, m)
+}
+
+// observeLocked notes the time of a member's newest sample, as store.Newest gave it. If the
+// member was wrongly taken to have ended, its watermark goes back and its group gets dirty.
+func (p *part) observeLocked(m *member, newest int64, sc *scratch) (err error) {
+	retired := newest == store.Retired
+	if retired {
+		if newest, err = p.lastSampleLocked(m, sc); err != nil {
+			return err
+		}
+	}
+	if newest > m.seen && m.assumed() {
+		p.soilLocked(m.group, m.seen+1, min(m.through, m.seen+p.summary.leaf.Reach))
+		m.through = m.seen
+	}
+	if newest > m.seen || retired {
+		m.seen, m.changed = newest, p.summary.clock.Load()
+	}
+	m.retired = retired
+	return nil
+}
+
+// lastSampleLocked returns the time of a retired member's last sample. It returns
+// never if the series has samples only beyond the horizon, where they do not matter yet.
+func (p *part) lastSampleLocked(m *member, sc *scratch) (int64, error) {
+	sh, oldest := p.store(), p.summary.start()-p.summary.leaf.Reach
+	last, err := lastIn(sh, m.series, max(m.seen+1, oldest), math.MaxInt64, sc)
+	if last = max(last, m.seen); err != nil || last <= p.horizon {
+		return last, err
+	}
+	if within, err := lastIn(sh, m.series, oldest, p.horizon, sc); err != nil || within == never {
+		return never, err
+	}
+	return last, nil
+}
+
+// lastIn returns the time of a series' last sample in [from, to], or never.
+func lastIn(sh *store.Shard, s store.Series, from, to int64, sc *scratch) (int64, error) {
+	last := int64(never)
+	stats, ok, err := sh.Stats(s, from, to)
+	if err != nil {
+		return never, err
+	}
+	if ok && stats.Count > 0 { // then only stale markers are left to decode
+		last, from = stats.LastT, stats.LastT+1
+	}
+	if err := sh.Load(s, from, to, &sc.samples); err != nil {
+		return never, err
+	}
+	if n := len(sc.samples.T); n > 0 {
+		last = sc.samples.T[n-1]
+	}
+	return last, nil
+}
+
+// endedLocked reports whether a member is so unlikely to get more samples that it should be folded to its end.
+func (p *part) endedLocked(m *member, sc *scratch) (bool, error) {
+	switch silence := p.summary.clock.Load() - m.changed; {
+	case m.retired || m.assumed() || silence >= endAfterSilence:
+		return true, nil
+	case silence < endAfterStale || m.seen == never:
+		return false, nil
+	}
+	err := p.store().Load(m.series, m.seen, m.seen, &sc.samples)
+	return len(sc.samples.V) == 1 && value.IsStaleNaN(sc.samples.V[0]), err
+}
+
+// compactLocked drops the members and groups that have left the window, and moves those that
+// need no more work out of the way. It renumbers both, so only upkeep may call it.
+func (p *part) compactLocked() {
+	s := p.summary
+	start, openFrom, reach := s.start(), s.openFrom(), s.leaf.Reach
+	expired := func(m *member) bool { return m.retired && m.seen+reach <= start }
+	isPast := func(m *member) bool { return m.retired && m.seen+reach <= min(m.through, openFrom) }
+	movable := 0
+	for i := range p.members {
+		if m := &p.members[i]; expired(m) || i >= p.past && isPast(m) {
+			movable++
+		}
+	}
+	if movable <= (len(p.members)-p.past)/8 || movable <= len(p.members)/64 || p.dirty != nil {
+		return
+	}
+	members, groups := p.members, p.groups
+	p.members, p.groups, p.groupIndex, p.labelBytes = make([]member, 0, len(members)), nil, nil, 0
+	for _, wantPast := range []bool{true, false} {
+		p.past = len(p.members)
+		for i := range members {
+			if m := &members[i]; !expired(m) && isPast(m) == wantPast {
+				p.linkLocked(*m, p.groupLocked(groups[m.group].labels))
+			}
+		}
+	}
+	for i := range p.past {
+		p.labelBytes += int64(memberList{p}.labels(i).ByteSize())
+	}
+	if len(p.members) < cap(p.members)*3/4 {
+		p.members = slices.Clone(p.members)
+	}
+	p.memberIndex = extend(nil, memberList{p})
+	p.postings.Store(nil)
+}

@@ -1,0 +1,37 @@
+package summary
+
+import (
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/promauto"
+)
+
+type metrics struct {
+	upkeep    prometheus.Histogram
+	warmup    prometheus.Counter
+	evictions prometheus.Counter
+}
+
+func newMetrics(reg prometheus.Registerer, k *Keeper) *metrics {
+	f := promauto.With(reg)
+	gauge := func(name, help string, value func() int64) {
+		f.NewGaugeFunc(prometheus.GaugeOpts{Name: name, Help: help}, func() float64 { return float64(value()) })
+	}
+	gauge("tidemark_node_summaries", "Summaries that this node keeps.", func() int64 { return int64(len(k.state.Load().summaries)) })
+	gauge("tidemark_node_summaries_refused", "Summaries of the plan that this node does not keep, mostly for lack of memory.",
+		func() int64 { return int64(len(k.state.Load().refused)) })
+	gauge("tidemark_node_summary_bytes", "Memory held by summaries.", k.bytes.Load)
+	gauge("tidemark_node_summary_budget_bytes", "Memory that summaries may hold.", func() int64 { return k.cfg.Budget })
+	gauge("tidemark_node_summary_jobs", "Warm-up and repair jobs that are waiting.", func() int64 { return int64(k.warmer.len()) })
+	return &metrics{
+		upkeep: f.NewHistogram(prometheus.HistogramOpts{
+			Name: "tidemark_node_summary_tick_seconds", Help: "Length of one tick of summary upkeep.",
+			Buckets: prometheus.ExponentialBuckets(0.001, 4, 8),
+		}),
+		warmup: f.NewCounter(prometheus.CounterOpts{
+			Name: "tidemark_node_summary_warmup_seconds_total", Help: "Time that workers have spent on warm-up and repair.",
+		}),
+		evictions: f.NewCounter(prometheus.CounterOpts{
+			Name: "tidemark_node_summary_evictions_total", Help: "Summaries that lost their coverage because the budget was full.",
+		}),
+	}
+}

@@ -1,0 +1,84 @@
+package summary
+
+import (
+	"sync"
+
+	"harborline.example/tidemark/internal/read/kernel"
+	"harborline.example/tidemark/internal/read/leaf"
+	"harborline.example/tidemark/internal/read/partial"
+	"harborline.example/tidemark/internal/store"
+)
+
+// scratch is one goroutine's buffers while it works on one part.
+type scratch struct {
+	part   *part
+	runner *kernel.Runner // nil until needed
+	read   int64          // raw samples
+
+	samples store.Samples
+	groups  []int32 // that a filter selects
+	picked  []int32 // members
+	newest  []int64 // parallel to picked
+	handles []store.Series
+
+	// rows maps the part's groups to those of a result. Entries with another stamp are void.
+	rows  []row
+	stamp uint64
+}
+
+type row struct {
+	stamp uint64
+	group int
+}
+
+var scratches = sync.Pool{New: func() any { return new(scratch) }}
+
+func newScratch(p *part) *scratch {
+	sc := scratches.Get().(*scratch)
+	sc.part, sc.read = p, 0
+	sc.stamp++
+	return sc
+}
+
+func (sc *scratch) release() {
+	if sc.runner != nil {
+		sc.runner.Release()
+	}
+	sc.part, sc.runner = nil, nil
+	scratches.Put(sc)
+}
+
+// eval returns one series' values on g. They are valid until the next call.
+func (sc *scratch) eval(s store.Series, g leaf.Grid) (*partial.Steps, error) {
+	if sc.runner == nil {
+		sc.runner = sc.part.summary.program.Runner()
+	}
+	steps, err := sc.runner.Eval(sc.part.store(), s, g)
+	sc.read += sc.runner.SamplesRead
+	return steps, err
+}
+
+// askNewest fills sc.newest for the picked members, with one call to the store.
+func (sc *scratch) askNewest() {
+	sc.newest, sc.handles = sc.newest[:0], sc.handles[:0]
+	for _, i := range sc.picked {
+		sc.handles = append(sc.handles, sc.part.members[i].series)
+	}
+	if len(sc.handles) > 0 {
+		sc.newest = sc.part.store().Newest(sc.newest, sc.handles)
+	}
+}
+
+// fold adds a member's steps in [from, to] to panes. It leaves out those that its samples up to m.seen cannot reach.
+func (sc *scratch) fold(panes []pane, m *member, g *group, from, to int64) ([]pane, error) {
+	s := sc.part.summary
+	grid := s.steps(from, min(to, m.seen+s.leaf.Reach-1))
+	if grid.N == 0 {
+		return panes, nil
+	}
+	steps, err := sc.eval(m.series, grid)
+	if err != nil {
+		return panes, err
+	}
+	return s.add(panes, g.labels, sc.part.store().Labels(m.series), steps), nil
+}

@@ -1,0 +1,141 @@
+package summary
+
+import (
+	"time"
+
+	"harborline.example/tidemark/internal/read/leaf"
+)
+
+const (
+	// lazyEvery is the usual time between a part's upkeeps. Evaluating a series has a fixed
+	// cost, so two steps at once cost little more than one, and reads make up the difference.
+	lazyEvery = 30_000
+	// settle is how long after a step most series have a sample at or after it.
+	settle = 5_000
+	// grace is how overdue a part's upkeep may be before its coverage stops growing.
+	grace = 45_000
+
+	// A part that has many members and is being read is sealed at every tick just after a
+	// step, so that a read finds few members left to evaluate.
+	eagerMembers = 64
+	eagerStep    = 10_000 // with shorter steps, most members are behind the last one at any time
+	eagerFor     = 120_000
+
+	// sealBatch is how many members upkeep handles before it lets reads in.
+	sealBatch = 256
+)
+
+// seal moves the members' watermarks up to the edge, as far as their samples allow.
+func (p *part) seal() error {
+	began := time.Now()
+	s, sc := p.summary, newScratch(p)
+	defer sc.release()
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	if !p.usableLocked() {
+		return nil
+	}
+	p.absorbLocked()
+	now, edge := s.clock.Load(), s.edge()
+	review := now-p.reviewed >= lazyEvery-settle
+	behind := 0
+	for i := p.past; i < len(p.members); i += sealBatch {
+		if i > p.past {
+			p.mu.Unlock()
+			p.mu.Lock() //nolint:staticcheck // the pause admits waiting reads
+		}
+		n, err := p.sealLocked(i, min(i+sealBatch, len(p.members)), edge, review, sc)
+		if err != nil {
+			return err
+		}
+		behind += n
+	}
+	p.sealed = edge
+	if review {
+		p.reviewed = now
+		p.compactLocked()
+	}
+	p.tidyPanesLocked()
+	p.due.Store(p.nextUpkeepLocked(now, behind))
+	if len(p.members) == 0 && s.window.Live() && p.from <= s.start() {
+		p.released = p.released || p.feed.unlinkIfIdle(p)
+	}
+	p.accountLocked()
+	s.busy.Add(int64(time.Since(began)))
+	return nil
+}
+
+// sealLocked advances the members in [i, j), and returns how many remain before the last step.
+// Unless review is set, it looks only at those that were.
+func (p *part) sealLocked(i, j int, edge int64, review bool, sc *scratch) (behind int, err error) {
+	last := p.summary.lastStep(edge)
+	sc.picked = sc.picked[:0]
+	for ; i < j; i++ {
+		if review || p.members[i].through < last {
+			sc.picked = append(sc.picked, int32(i))
+		}
+	}
+	sc.askNewest()
+	for k, i := range sc.picked {
+		m := &p.members[i]
+		if !m.retired {
+			if err := p.observeLocked(m, sc.newest[k], sc); err != nil {
+				return 0, err
+			}
+		}
+		if err := p.advanceLocked(m, edge, sc); err != nil {
+			return 0, err
+		}
+		if m.through < last {
+			behind++
+		}
+	}
+	return behind, nil
+}
+
+// advanceLocked folds in the steps of a member that have become final, or all of them if it has ended.
+func (p *part) advanceLocked(m *member, edge int64, sc *scratch) error {
+	through := min(m.seen, edge)
+	if through < edge {
+		ended, err := p.endedLocked(m, sc)
+		if err != nil {
+			return err
+		}
+		if ended || p.summary.dirtyGroups {
+			through = edge
+		}
+	}
+	if p.summary.dirtyGroups {
+		through = min(through, edge-settle)
+	}
+	if through <= m.through {
+		return nil
+	}
+	var err error
+	if p.panes, err = sc.fold(p.panes, m, &p.groups[m.group], max(m.through+1, p.lo), through); err == nil {
+		m.through = through
+	}
+	return err
+}
+
+// nextUpkeepLocked returns when to seal again. Lazy upkeep falls on the feed's
+// own beat, so that all of a metric's summaries read its samples at one time.
+func (p *part) nextUpkeepLocked(now int64, behind int) int64 {
+	s := p.summary
+	w, active := s.window, len(p.members)-p.past
+	earliest := now + 1
+	if w.Until == 0 && w.Step > 0 {
+		since := p.sealed - s.lastStep(p.sealed)
+		next := now - since + w.Step
+		if w.Step >= eagerStep && active >= eagerMembers && now-p.lastRead.Load() < eagerFor {
+			if behind > active/16 && since < 4*settle {
+				return now + 1
+			}
+			return min(next+1, now+lazyEvery)
+		}
+		if w.Step > lazyEvery && since >= settle {
+			earliest = min(next+settle, now+4*lazyEvery)
+		}
+	}
+	return earliest + leaf.Mod(p.feed.phase-earliest, lazyEvery)
+}

@@ -1,0 +1,187 @@
+package summary
+
+import (
+	"cmp"
+	"slices"
+	"sync/atomic"
+
+	"harborline.example/tidemark/internal/cluster"
+	"harborline.example/tidemark/internal/plan"
+	"harborline.example/tidemark/internal/read/kernel"
+)
+
+// maxClockFall is how far the clock may fall behind its highest reading. Windows never move
+// back, so past that everything is started again. It is less than margin.
+const maxClockFall = 60_000
+
+// state is what the keeper holds under one plan and one map. It is immutable, and a tick replaces it.
+type state struct {
+	clock      *atomic.Int64
+	plan       *plan.Plan
+	clusterMap *cluster.Map
+	summaries  map[plan.ID]*summary // those with a warm shard here, unless refused
+	refused    map[plan.ID]refusal
+	families   map[string]*family // by metric; for every metric of the plan
+	shards     []*shard           // the warm ones, in order
+	feeds      []*feed            // by shard
+}
+
+// refusal is why a summary of the plan is not kept.
+type refusal struct {
+	overBudget bool
+	bytes      int64 // that it had reached
+}
+
+func newState(now int64) *state {
+	st := &state{clock: new(atomic.Int64)}
+	st.clock.Store(now)
+	return st
+}
+
+// reconcile advances the clock and, if anything that the state is built from has changed, replaces it.
+func (k *Keeper) reconcile() *state {
+	old, now := k.state.Load(), k.cfg.Now().UnixMilli()
+	if fall := old.clock.Load() - now; fall > maxClockFall {
+		k.cfg.Logger.Warn("the clock went back, so summaries are computed again", "ms", fall)
+		k.publish(old, newState(now))
+		clear(k.evictions)
+		old = k.state.Load()
+	}
+	old.clock.Store(max(old.clock.Load(), now))
+	p, m := k.cfg.Control.Plan(), k.cfg.Control.Map()
+	if p == nil || m == nil {
+		return old
+	}
+	shards := k.warmShards(old, m)
+	budgetActed := k.enforceBudget(old)
+	lost := slices.ContainsFunc(old.feeds, func(f *feed) bool { return f.lost.Load() })
+	if p == old.plan && m == old.clusterMap && slices.Equal(shards, old.shards) && !budgetActed && !lost {
+		return old
+	}
+	st := &state{clock: old.clock, plan: p, clusterMap: m, shards: shards}
+	k.fill(st, old)
+	k.publish(old, st)
+	return st
+}
+
+// warmShards lists the shards that this node should keep warm, reusing those of old that are still open.
+func (k *Keeper) warmShards(old *state, m *cluster.Map) (shards []*shard) {
+	for i := range m.Shards {
+		if id := cluster.ShardID(i); slices.Contains(m.Shards[i].Warm, k.cfg.Self) {
+			sh, held := old.shard(id), k.cfg.Shards.Held(id)
+			if sh == nil || sh.store != held {
+				sh = &shard{id: id, store: held}
+			}
+			shards = append(shards, sh)
+		}
+	}
+	return shards
+}
+
+func (st *state) shard(id cluster.ShardID) *shard {
+	if i, ok := slices.BinarySearchFunc(st.shards, id, func(sh *shard, id cluster.ShardID) int { return cmp.Compare(sh.id, id) }); ok {
+		return st.shards[i]
+	}
+	return nil
+}
+
+// fill gives st its summaries, families and feeds. Whatever it can take from old keeps its coverage.
+func (k *Keeper) fill(st, old *state) {
+	byMetric := map[string][]*plan.Summary{}
+	for _, def := range st.plan.All() {
+		byMetric[def.Leaf.Metric()] = append(byMetric[def.Leaf.Metric()], def)
+	}
+	st.summaries, st.refused = make(map[plan.ID]*summary, len(old.summaries)), map[plan.ID]refusal{}
+	st.families = make(map[string]*family, len(byMetric))
+	for metric, defs := range byMetric {
+		was := old.families[metric]
+		if was == nil {
+			was = newFamily(metric, st.clusterMap.ShardsFor(selector(metric)), nil)
+		}
+		feeds := st.feedsOf(was)
+		var summaries []*summary
+		if len(feeds) > 0 {
+			summaries = k.summariesOf(st, old, defs)
+		}
+		if slices.Equal(summaries, was.summaries) && slices.Equal(feeds, was.feeds) {
+			st.families[metric] = was
+		} else {
+			st.families[metric] = newFamily(metric, was.shards, summaries)
+			st.families[metric].feeds = feeds
+		}
+		st.feeds = append(st.feeds, feeds...)
+	}
+	slices.SortFunc(st.feeds, func(a, b *feed) int { return cmp.Compare(a.shard.id, b.shard.id) })
+}
+
+func (st *state) feedsOf(was *family) (feeds []*feed) {
+	sel := selector(was.metric)
+	for _, id := range was.shards {
+		sh := st.shard(id)
+		if sh == nil {
+			continue
+		}
+		f := was.feed(id)
+		if f == nil || f.shard != sh || f.lost.Load() {
+			// All of a shard's feeds share a beat, and a prime number of milliseconds spreads the shards.
+			f = &feed{shard: sh, selector: sel, phase: int64(id) * 7919 % lazyEvery}
+		}
+		feeds = append(feeds, f)
+	}
+	return feeds
+}
+
+// summariesOf returns the summaries to keep for defs, by seq, and enters them in st.
+func (k *Keeper) summariesOf(st, old *state, defs []*plan.Summary) (list []*summary) {
+	for _, def := range defs {
+		if e := k.evictions[def.ID]; e.out {
+			st.refused[def.ID] = refusal{overBudget: true, bytes: e.bytes}
+			continue
+		}
+		s := old.summaries[def.ID]
+		// An ID is never reused, but the price of being wrong about that would be a wrong answer.
+		if s == nil || s.leaf.Key() != def.Leaf.Key() || s.window != def.Window {
+			program, err := kernel.Compile(def.Leaf)
+			if err != nil {
+				if _, known := old.refused[def.ID]; !known {
+					k.cfg.Logger.Error("cannot keep a summary", "summary", def.ID, "err", err)
+				}
+				st.refused[def.ID] = refusal{}
+				continue
+			}
+			k.seq++
+			s = &summary{id: def.ID, seq: k.seq, leaf: def.Leaf, window: def.Window, program: program, clock: st.clock, total: &k.bytes}
+			s.dirtyGroups = k.cfg.dirtyGroups
+		}
+		st.summaries[def.ID], list = s, append(list, s)
+	}
+	slices.SortFunc(list, func(a, b *summary) int { return cmp.Compare(a.seq, b.seq) })
+	return list
+}
+
+// publish makes st current, lets go of what only old held, and queues the warm-up of what is new.
+func (k *Keeper) publish(old, st *state) {
+	k.state.Store(st)
+	for id, s := range old.summaries {
+		if st.summaries[id] != s {
+			s.gone.Store(true)
+		}
+	}
+	for metric, was := range old.families {
+		if fam := st.families[metric]; fam != was {
+			for _, f := range was.feeds {
+				if fam.feed(f.shard.id) != f {
+					f.setFamily(nil)
+				}
+			}
+		}
+	}
+	for metric, fam := range st.families {
+		if fam != old.families[metric] {
+			for _, f := range fam.feeds {
+				f.setFamily(fam)
+				k.queueFeed(f)
+			}
+		}
+	}
+}

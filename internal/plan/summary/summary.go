@@ -1,0 +1,84 @@
+package summary
+
+import (
+	"math"
+	"sync/atomic"
+
+	"harborline.example/tidemark/internal/plan"
+	"harborline.example/tidemark/internal/read/kernel"
+	"harborline.example/tidemark/internal/read/leaf"
+)
+
+const (
+	// never and forever stand for the ends of time, with room to add a reach.
+	never   = math.MinInt64 / 2
+	forever = math.MaxInt64 / 2
+
+	// margin is kept before a sliding window, for clocks that differ and queries that were delayed.
+	margin = plan.OpenWindow
+)
+
+// summary is one attempt to keep a summary of the plan. After an eviction, the next attempt is a new value.
+type summary struct {
+	id      plan.ID
+	seq     uint64 // feeds start summaries in this order; above 0
+	leaf    *leaf.Leaf
+	window  plan.Window
+	program *kernel.Program
+	clock   *atomic.Int64 // the time of the last tick; it never goes back
+	total   *atomic.Int64 // the bytes of all summaries
+
+	// dirtyGroups seals every member on time, and so recomputes a group whenever one is late.
+	dirtyGroups bool
+
+	// gone is set before any part is unlinked, since a missing part otherwise means "no series".
+	gone atomic.Bool
+
+	// Sums over the parts.
+	bytes, series, groups atomic.Int64
+	cold                  atomic.Int64 // parts that do not cover the whole window
+	busy                  atomic.Int64 // nanoseconds of upkeep since the last account
+	upkeep                atomic.Int64 // nanoseconds a minute, at the last account
+}
+
+func (s *summary) edge() int64 { return s.window.Edge(s.clock.Load()) }
+
+// start returns the oldest evaluation time that is kept. It never goes back.
+func (s *summary) start() int64 {
+	if s.window.Until != 0 {
+		return s.window.Until - s.window.Span
+	}
+	return min(s.edge()-s.window.Span-margin, s.openFrom())
+}
+
+// openFrom returns the oldest instant that the open window answers.
+func (s *summary) openFrom() int64 { return s.edge() - plan.OpenWindow - margin }
+
+// steps returns the stored times in [from, to]. Neither bound may be far outside the window, unless from > to.
+func (s *summary) steps(from, to int64) leaf.Grid {
+	w := s.window
+	if w.Step == 0 || from > to {
+		return leaf.Grid{}
+	}
+	return leaf.Between(from+leaf.Mod(w.Phase-from, w.Step), to, w.Step)
+}
+
+// lastStep returns the latest stored time that is not after t, or t if the window has no steps.
+func (s *summary) lastStep(t int64) int64 {
+	if s.window.Step == 0 {
+		return t
+	}
+	return t - leaf.Mod(t-s.window.Phase, s.window.Step)
+}
+
+// paneOf returns the grid of the pane that holds the stored time t.
+func (s *summary) paneOf(t int64) leaf.Grid {
+	w := s.window
+	return leaf.Grid{Start: t - leaf.Mod(t-w.Phase, w.Step*paneSteps), Step: w.Step, N: paneSteps}
+}
+
+// effort estimates the cost of evaluating n series over [from, to], in samples.
+func (s *summary) effort(n int, from, to int64) int64 {
+	const perSeries, assumedInterval = 100, 4000
+	return int64(n) * (perSeries + (to-from)/s.window.Step + (to-from+s.leaf.Reach)/assumedInterval)
+}

@@ -1,0 +1,234 @@
+package summary
+
+import (
+	"cmp"
+	"container/heap"
+	"context"
+	"math/bits"
+	"runtime"
+	runtimemetrics "runtime/metrics"
+	"sync"
+	"time"
+)
+
+// urgency orders background jobs, the lowest first.
+type urgency uint8
+
+const (
+	goLive urgency = iota
+	repairDirty
+	backfillRecent
+	backfillOld
+)
+
+const (
+	// recent is how much history every summary gets before any gets more. Most panels show an hour.
+	recent = 70 * 60_000
+	// startSlice is how long a job starts a feed's summaries before it goes back into the queue.
+	startSlice = 5 * time.Millisecond
+	// busyPause is how long a spare worker stays away once it has found the node busy.
+	busyPause = 20 * time.Millisecond
+)
+
+// job is background work on a feed, or else on a part. Among equally urgent jobs, small summaries
+// go first and one summary's shards go together, because a summary helps only once it is whole.
+type job struct {
+	urgency urgency
+	size    int // the logarithm of the part's members, to base 8
+	seq     uint64
+	feed    *feed
+	part    *part
+}
+
+type jobs []job
+
+func (js jobs) Len() int      { return len(js) }
+func (js jobs) Swap(i, j int) { js[i], js[j] = js[j], js[i] }
+func (js *jobs) Push(x any)   { *js = append(*js, x.(job)) }
+
+func (js jobs) Less(i, j int) bool {
+	a, b := &js[i], &js[j]
+	return cmp.Or(cmp.Compare(a.urgency, b.urgency), cmp.Compare(a.size, b.size), cmp.Compare(a.seq, b.seq)) < 0
+}
+
+func (js *jobs) Pop() any {
+	last := len(*js) - 1
+	j := (*js)[last]
+	if (*js)[last], *js = (job{}), (*js)[:last]; last == 0 {
+		*js = nil
+	}
+	return j
+}
+
+// warmer is the queue of background jobs.
+type warmer struct {
+	mu   sync.Mutex
+	jobs jobs
+	wake chan struct{} // holds a token while a sleeping worker may have something to do
+}
+
+func (w *warmer) push(j job) {
+	w.mu.Lock()
+	heap.Push(&w.jobs, j)
+	w.mu.Unlock()
+	w.signal()
+}
+
+func (w *warmer) pop() (j job, ok bool) {
+	w.mu.Lock()
+	if ok = len(w.jobs) > 0; ok {
+		j = heap.Pop(&w.jobs).(job)
+	}
+	w.mu.Unlock()
+	w.signal()
+	return j, ok
+}
+
+func (w *warmer) len() int {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	return len(w.jobs)
+}
+
+// signal wakes one worker if there is work.
+func (w *warmer) signal() {
+	if w.len() > 0 {
+		select {
+		case w.wake <- struct{}{}:
+		default:
+		}
+	}
+}
+
+// startWarmers gives warm-up a quarter of the cores, and another quarter while nothing else wants them.
+func (k *Keeper) startWarmers(ctx context.Context) {
+	cores := runtime.GOMAXPROCS(0)
+	for i := range max(cores/2, 1) {
+		share := min(max(float64(cores)/4-float64(i), 0), 1)
+		k.running.Go(func() { k.warm(ctx, share) })
+	}
+}
+
+// warm does jobs: all the time while the node is idle, and otherwise for the given share of it.
+func (k *Keeper) warm(ctx context.Context, share float64) {
+	var worked time.Duration
+	for ctx.Err() == nil {
+		began := time.Now()
+		if !k.warmOnce() {
+			select {
+			case <-k.warmer.wake:
+			case <-ctx.Done():
+			}
+			continue
+		}
+		if worked += time.Since(began); worked < time.Millisecond {
+			continue
+		}
+		runtime.Gosched()
+		if share > 0 && share < 1 && busy() {
+			pause(ctx, time.Duration(float64(worked)*(1/share-1)))
+		}
+		for share == 0 && ctx.Err() == nil && busy() {
+			pause(ctx, busyPause)
+		}
+		worked = 0
+	}
+}
+
+func pause(ctx context.Context, d time.Duration) {
+	select {
+	case <-time.After(d):
+	case <-ctx.Done():
+	}
+}
+
+// busy reports whether goroutines are waiting for a core.
+func busy() bool {
+	sample := []runtimemetrics.Sample{{Name: "/sched/goroutines/runnable:goroutines"}}
+	runtimemetrics.Read(sample)
+	return sample[0].Value.Uint64() > 0
+}
+
+// warmOnce does the most urgent job, and reports whether there was one.
+// Over budget it does none, until the next tick has made room.
+func (k *Keeper) warmOnce() bool {
+	if k.overBudget() {
+		return false
+	}
+	j, ok := k.warmer.pop()
+	if !ok {
+		return false
+	}
+	began := time.Now()
+	if j.feed != nil {
+		k.startSummaries(j.feed, began)
+	} else {
+		k.warmPart(j.part)
+	}
+	k.metrics.warmup.Add(time.Since(began).Seconds())
+	return true
+}
+
+func (k *Keeper) queueFeed(f *feed) {
+	if f.unstarted() && f.queued.CompareAndSwap(false, true) {
+		k.warmer.push(job{urgency: goLive, seq: f.started.Load(), feed: f})
+	}
+}
+
+func (k *Keeper) startSummaries(f *feed, began time.Time) {
+	for time.Since(began) < startSlice && !k.overBudget() {
+		p := f.beginNext()
+		if p == nil {
+			break
+		}
+		k.check(p, p.start())
+		k.queuePart(p)
+	}
+	f.queued.Store(false)
+	k.queueFeed(f)
+}
+
+// queuePart queues a part's repair or backfill, if it needs either.
+func (k *Keeper) queuePart(p *part) {
+	if p.queued.Load() {
+		return
+	}
+	if j, _, ok := k.nextJob(p); ok && p.queued.CompareAndSwap(false, true) {
+		k.warmer.push(j)
+	}
+}
+
+// nextJob says what a part needs, and for a backfill, down to what time.
+func (k *Keeper) nextJob(p *part) (j job, oldest int64, ok bool) {
+	p.mu.RLock()
+	defer p.mu.RUnlock()
+	if !p.usableLocked() {
+		return j, 0, false
+	}
+	j = job{urgency: backfillRecent, size: bits.Len(uint(len(p.members))) / 3, seq: p.seq, part: p}
+	oldest = p.summary.start()
+	if p.from > oldest && k.cfg.BackfillLimit != nil {
+		oldest = max(oldest, p.began+1-k.cfg.BackfillLimit().Milliseconds())
+	}
+	switch {
+	case p.dirty != nil && (p.from <= oldest || !p.repairedLast):
+		j.urgency = repairDirty
+	case p.from <= p.began-recent:
+		j.urgency = backfillOld
+	}
+	return j, oldest, p.dirty != nil || p.from > oldest
+}
+
+func (k *Keeper) warmPart(p *part) {
+	var err error
+	switch j, oldest, ok := k.nextJob(p); {
+	case !ok:
+	case j.urgency == repairDirty:
+		err = p.repair()
+	default:
+		err = p.backfill(oldest)
+	}
+	k.check(p, err)
+	p.queued.Store(false)
+	k.queuePart(p)
+}
