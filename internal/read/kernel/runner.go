@@ -4,7 +4,7 @@ import (
 	"math"
 	"sync"
 
-	"github.com/prometheus/prometheus/model/labels"
+	"github.com/prometheus/common/model"
 
 	"harborline.example/tidemark/internal/read/leaf"
 	"harborline.example/tidemark/internal/read/partial"
@@ -169,7 +169,7 @@ func (r *Runner) selectHistograms(first int) {
 func (r *Runner) noteNotCounter(sh *store.Shard, s store.Series) {
 	text := r.program.notCounter
 	if !r.program.named {
-		if metric := sh.Labels(s).Get(labels.MetricName); metric != r.metric {
+		if metric := sh.Labels(s).Get(model.MetricNameLabel); metric != r.metric {
 			r.metric, r.notCounter = metric, notCounterNote(metric)
 		}
 		text = r.notCounter

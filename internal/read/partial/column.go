@@ -4,6 +4,7 @@ import (
 	"encoding/binary"
 	"math"
 	"math/bits"
+	"slices"
 )
 
 // A column is a run of floats, each stored as a fixed number of bits above a common base. Any
@@ -36,6 +37,15 @@ func columnCode(v []float64, stride int) (code byte) {
 	return code
 }
 
+func isUniform(v []float64, stride int) bool {
+	for i := stride; i < len(v); i += stride {
+		if math.Float64bits(v[i]) != math.Float64bits(v[0]) {
+			return false
+		}
+	}
+	return true
+}
+
 // toWord maps x to a number, such that near floats of one sign get near numbers.
 func toWord(x float64, code byte) int64 {
 	if code == rawBits {
@@ -46,18 +56,19 @@ func toWord(x float64, code byte) int64 {
 
 // appendColumn writes v[0], v[stride] and so on. Absent values come back as arbitrary ones.
 func appendColumn(b []byte, v []float64, stride int) []byte {
+	if isUniform(v, stride) {
+		v = v[:1]
+	}
 	code := columnCode(v, stride)
 	base, top, differing := int64(math.MaxInt64), int64(math.MinInt64), int64(0)
+	inAll := int64(-1)
 	for i := 0; i < len(v); i += stride {
 		if !IsAbsent(v[i]) {
 			w := toWord(v[i], code)
-			if base <= top {
-				differing |= w ^ base
-			}
-			base, top = min(base, w), max(top, w)
+			base, top, differing, inAll = min(base, w), max(top, w), differing|w, inAll&w
 		}
 	}
-	if base > top {
+	if differing &^= inAll; base > top {
 		base, top = 0, 0
 	}
 	shift := bits.TrailingZeros64(uint64(differing)) % 64
@@ -80,9 +91,9 @@ func appendColumn(b []byte, v []float64, stride int) []byte {
 	for i := 0; i < len(v); i += stride {
 		var w uint64
 		if !IsAbsent(v[i]) {
-			w = uint64(toWord(v[i], code)-base) >> shift
+			w = uint64(toWord(v[i], code)-base) >> (shift & 63)
 		}
-		pending |= w << used
+		pending |= w << (used & 63)
 		if used += width; used >= 64 {
 			b = binary.LittleEndian.AppendUint64(b, pending)
 			used -= 64
@@ -121,37 +132,42 @@ func (d *decoder) column(n, first int, dst []float64, stride int) {
 	}
 	shift := d.byte() & 63
 	// Loads may run on into what follows the column, which the mask then drops.
-	data := d.b
+	data := d.b[d.at:]
 	if d.take((n*width + 7) / 8); d.failed {
 		return
 	}
-	mask, scale, at := lowBits(width), powerOfTen(code), uint(first*width)
-	for i := 0; i < len(dst); i, at = i+stride, at+uint(width) {
-		w := base + (load(data, at>>3)>>(at&7)&mask)<<shift
-		switch code {
-		case rawBits:
-			dst[i] = math.Float64frombits(w)
-		case 0:
-			dst[i] = float64(int64(w))
-		default:
-			dst[i] = float64(int64(w)) / scale
+	unpack(dst, stride, data, uint(first*width), uint(width), base, shift)
+	if code == rawBits {
+		return
+	}
+	for i, scale := 0, powerOfTen(code); i < len(dst); i += stride {
+		if dst[i] = float64(int64(math.Float64bits(dst[i]))); code > 0 {
+			dst[i] /= scale
 		}
+	}
+}
+
+// unpack reads numbers from bit at of data on, and stores their bits in dst.
+func unpack(dst []float64, stride int, data []byte, at, width uint, base uint64, shift byte) {
+	mask := lowBits(int(width))
+	for i := 0; i < len(dst); i, at = i+stride, at+width {
+		dst[i] = math.Float64frombits(base + (load(data, at>>3)>>(at&7)&mask)<<(shift&63))
 	}
 }
 
 // load returns the eight bytes at data[at:], with zeros for those past the end.
 func load(data []byte, at uint) (w uint64) {
-	if data = data[at:]; len(data) >= 8 {
-		return binary.LittleEndian.Uint64(data)
+	if at+8 <= uint(len(data)) {
+		return binary.LittleEndian.Uint64(data[at : at+8])
 	}
-	for i, b := range data {
+	for i, b := range data[at:] {
 		w |= uint64(b) << (8 * i)
 	}
 	return w
 }
 
 // maxListChunk limits how far a few bytes can expand: a constant column takes at least two.
-const maxListChunk = 256
+const maxListChunk = 64
 
 // appendList writes any number of floats, none of which may be Absent.
 func appendList(b []byte, v []float64) []byte {
@@ -163,14 +179,12 @@ func appendList(b []byte, v []float64) []byte {
 }
 
 func (d *decoder) list() []float64 {
-	n := d.upTo(len(d.b) / 2 * maxListChunk)
-	if n == 0 {
-		return nil
-	}
-	v := make([]float64, n)
-	for i := 0; i < n && !d.failed; i += maxListChunk {
-		chunk := v[i:min(n, i+maxListChunk)]
-		d.column(len(chunk), 0, chunk, 1)
+	n := d.upTo(d.left() / 2 * maxListChunk)
+	var v []float64 // grows as the input proves to be there
+	for len(v) < n && !d.failed {
+		have, more := len(v), min(n-len(v), maxListChunk)
+		v = slices.Grow(v, more)[:have+more]
+		d.column(more, 0, v[have:], 1)
 	}
 	return v
 }

@@ -13,6 +13,7 @@ import (
 // its input without copying. After a failure it has no input left, and returns zeros.
 type decoder struct {
 	b      []byte
+	at     int // an offset, since reslicing b would cost a write barrier
 	failed bool
 
 	series []rankedSeries // the group's dictionary
@@ -27,16 +28,17 @@ type rankedSeries struct {
 // maxCount bounds counts of series.
 const maxCount = 1 << 40
 
-func (d *decoder) fail() { d.b, d.failed = nil, true }
+func (d *decoder) fail() { d.at, d.failed = len(d.b), true }
+
+func (d *decoder) left() int { return len(d.b) - d.at }
 
 func (d *decoder) take(n int) []byte {
-	if n > len(d.b) {
+	if n > d.left() {
 		d.fail()
 		return nil
 	}
-	p := d.b[:n]
-	d.b = d.b[n:]
-	return p
+	d.at += n
+	return d.b[d.at-n : d.at]
 }
 
 func (d *decoder) byte() byte {
@@ -47,12 +49,12 @@ func (d *decoder) byte() byte {
 }
 
 func (d *decoder) uvarint() uint64 {
-	v, n := binary.Uvarint(d.b)
+	v, n := binary.Uvarint(d.b[d.at:])
 	if n <= 0 {
 		d.fail()
 		return 0
 	}
-	d.b = d.b[n:]
+	d.at += n
 	return v
 }
 
@@ -63,6 +65,12 @@ func (d *decoder) varint() int64 {
 
 // upTo reads a number in [0, limit].
 func (d *decoder) upTo(limit int) int {
+	if d.at < len(d.b) {
+		if v := int(d.b[d.at]); v <= min(limit, 0x7f) {
+			d.at++
+			return v
+		}
+	}
 	v := d.uvarint()
 	if limit < 0 || v > uint64(limit) {
 		d.fail()
@@ -72,7 +80,7 @@ func (d *decoder) upTo(limit int) int {
 }
 
 // count reads the length of a list whose items take at least a byte each.
-func (d *decoder) count() int { return d.upTo(len(d.b)) }
+func (d *decoder) count() int { return d.upTo(d.left()) }
 
 func (d *decoder) bytes() []byte { return d.take(d.count()) }
 
@@ -103,7 +111,7 @@ const maxLabelBytes = 1<<24 - 1
 func readLabels(sb *labels.ScratchBuilder, encoded []byte) bool {
 	sb.Reset()
 	d := decoder{b: encoded}
-	for last := ""; len(d.b) > 0; {
+	for last := ""; d.left() > 0; {
 		name, value := d.borrowString(), d.borrowString()
 		if name <= last {
 			return false

@@ -85,7 +85,7 @@ func (c *cells) foldMembers(l *leaf.Leaf, o overlap, src source) {
 // setShared marks key at the times of o, which are within one block of the source. Bit 0 of
 // steps is the first of them.
 func (m *members) setShared(key uint64, o overlap, steps uint64) {
-	if o.srcStride == 1 && o.dstStride == 1 {
+	if o.isRun() {
 		steps &= lowBits(o.n)
 		block, shift := o.dst/blockSteps, o.dst%blockSteps
 		m.set(block, key, steps<<shift)
@@ -94,7 +94,7 @@ func (m *members) setShared(key uint64, o overlap, steps uint64) {
 	}
 	w := stepWriter{m: m, key: key}
 	for k := range o.n {
-		if steps>>(k*o.srcStride)&1 != 0 {
+		if steps>>(k*int(o.stride.src))&1 != 0 {
 			w.set(o.dstAt(k))
 		}
 	}
@@ -244,13 +244,13 @@ func (d *decoder) members(sketched bool, n, lo, hi int) *members {
 	m := &members{sketched: sketched}
 	blocks := ceilDiv(n, blockSteps)
 	first := d.upTo(blocks)
-	for i := range min(d.upTo(blocks-first), len(d.b)+1) {
+	for i := range min(d.upTo(blocks-first), d.left()+1) {
 		in, base := decoder{b: d.bytes()}, (first+i)*blockSteps
 		if base >= hi || base+blockSteps <= lo {
 			continue
 		}
 		var key, steps uint64
-		for len(in.b) > 0 {
+		for in.left() > 0 {
 			key -= in.uvarint()
 			steps ^= in.uvarint()
 			if sketched && !validRegisterKey(key) {
@@ -258,7 +258,9 @@ func (d *decoder) members(sketched bool, n, lo, hi int) *members {
 			}
 			m.set(first+i, key, steps&lowBits(n-base))
 		}
-		d.failed = d.failed || in.failed
+		if in.failed {
+			d.fail()
+		}
 	}
 	return m
 }

@@ -85,7 +85,7 @@ func (t *Table) MergeEncoded(b []byte) error {
 		}
 		t.fold(i, shared, source{src, t.leaf, t.groups[i].labels})
 	}
-	if d.failed || len(d.b) > 0 {
+	if d.failed || d.left() > 0 {
 		return errMalformed
 	}
 	return nil

@@ -148,7 +148,7 @@ func (c *cells) eachObject(o overlap, f func(at overlap, obj object)) {
 	o = o.clip(c.objects.lo, c.objects.hi(1))
 	for k := range o.n {
 		if obj := c.objects.v[o.srcAt(k)-c.objects.lo]; obj != nil {
-			f(overlap{dst: o.dstAt(k), dstStride: 1, src: o.srcAt(k), srcStride: 1, n: 1}, obj)
+			f(run(o.dstAt(k), o.srcAt(k), 1), obj)
 		}
 	}
 }

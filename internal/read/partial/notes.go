@@ -36,7 +36,7 @@ func (ns *notes) fold(o overlap, src notes) {
 	for _, n := range src {
 		switch at := o.clip(n.lo, n.hi); {
 		case at.n == 0:
-		case at.dstStride == 1:
+		case at.stride.dst == 1:
 			ns.add(n.text, at.dst, at.dst+at.n)
 		default:
 			for k := range at.n {

@@ -2,22 +2,29 @@ package partial
 
 import "harborline.example/tidemark/internal/read/leaf"
 
-// overlap lists the n times that two grids share. The kth is step dst+k*dstStride of the
-// destination, and step src+k*srcStride of the source. Both strides are at least 1.
+// overlap lists the n times that two grids share. The kth is step dst+k*stride.dst of the
+// destination, and step src+k*stride.src of the source. It is small enough to live in registers.
 type overlap struct {
-	dst, dstStride int
-	src, srcStride int
-	n              int
+	dst, src, n int
+	stride      strides
 }
 
-func (o overlap) dstAt(k int) int { return o.dst + k*o.dstStride }
-func (o overlap) srcAt(k int) int { return o.src + k*o.srcStride }
+// strides are at least 1.
+type strides struct{ dst, src int32 }
+
+// run is n consecutive steps of both grids.
+func run(dst, src, n int) overlap { return overlap{dst, src, n, strides{1, 1}} }
+
+func (o overlap) isRun() bool { return o.stride == strides{1, 1} }
+
+func (o overlap) dstAt(k int) int { return o.dst + k*int(o.stride.dst) }
+func (o overlap) srcAt(k int) int { return o.src + k*int(o.stride.src) }
 
 // dstRange and srcRange return the smallest half-open ranges that hold the steps. n must not be 0.
 func (o overlap) dstRange() (lo, hi int) { return o.dst, o.dstAt(o.n-1) + 1 }
 func (o overlap) srcRange() (lo, hi int) { return o.src, o.srcAt(o.n-1) + 1 }
 
-func identity(n int) overlap { return overlap{dstStride: 1, srcStride: 1, n: n} }
+func identity(n int) overlap { return run(0, 0, n) }
 
 func align(dst, src leaf.Grid) overlap {
 	if dst == src {
@@ -28,9 +35,18 @@ func align(dst, src leaf.Grid) overlap {
 		return none
 	}
 	dstStep, srcStep := stepOf(dst), stepOf(src)
+	if dstStep == srcStep || dst.N == 1 || src.N == 1 {
+		step := max(dstStep, srcStep)
+		ahead := (dst.Start - src.Start) / step
+		d, s := max(0, -ahead), max(0, ahead)
+		if n := min(int64(dst.N)-d, int64(src.N)-s); n > 0 && ahead*step == dst.Start-src.Start {
+			return run(int(d), int(s), int(n))
+		}
+		return none
+	}
 	if dstStep < srcStep {
 		o := align(src, dst)
-		return overlap{dst: o.src, dstStride: o.srcStride, src: o.dst, srcStride: o.dstStride, n: o.n}
+		return overlap{o.src, o.dst, o.n, strides{o.stride.src, o.stride.dst}}
 	}
 	// dst is the coarser grid. Its phase against src repeats after dstStride steps.
 	common := gcd(dstStep, srcStep)
@@ -47,7 +63,7 @@ func align(dst, src leaf.Grid) overlap {
 			if n == 1 {
 				dstStride, srcStride = 1, 1
 			}
-			return overlap{dst: int(d), dstStride: int(dstStride), src: int(s), srcStride: int(srcStride), n: int(n)}
+			return overlap{int(d), int(s), int(n), strides{int32(dstStride), int32(srcStride)}}
 		}
 	}
 	return none
@@ -56,8 +72,8 @@ func align(dst, src leaf.Grid) overlap {
 // clip keeps the times whose source step is in [lo, hi).
 func (o overlap) clip(lo, hi int) overlap {
 	first, end := lo-o.src, hi-o.src
-	if o.srcStride > 1 {
-		first, end = ceilDiv(first, o.srcStride), ceilDiv(end, o.srcStride)
+	if o.stride.src > 1 {
+		first, end = ceilDiv(first, int(o.stride.src)), ceilDiv(end, int(o.stride.src))
 	}
 	first, end = max(first, 0), min(end, o.n)
 	o.dst, o.src, o.n = o.dstAt(first), o.srcAt(first), max(0, end-first)

@@ -187,7 +187,7 @@ func (c *cells) read(packed []byte, op leaf.Op, texts []string, n, lo, hi int) b
 	if parts&partMembers != 0 && op == leaf.Distinct {
 		c.members = d.members(parts&partSketched != 0, n, lo, hi)
 	}
-	return !d.failed && len(d.b) == 0
+	return !d.failed && d.left() == 0
 }
 
 func (c *cells) readRows(d *decoder, w int, gaps bool, n, lo, hi int) {
@@ -225,16 +225,15 @@ func (c *cells) readObjects(d *decoder, op leaf.Op, n, lo, hi int) {
 		if len(encoded) == 0 || step < lo || step >= hi {
 			continue
 		}
-		obj, rest := newObject(op), d.b
+		obj, next := newObject(op), d.at
 		if obj == nil {
 			d.fail()
 			return
 		}
 		c.objects.cover(step, step+1, 1, nil)[0] = obj
-		d.b = encoded
-		if obj.read(d); len(d.b) > 0 {
+		d.at -= len(encoded)
+		if obj.read(d); d.at != next {
 			d.fail()
 		}
-		d.b = rest
 	}
 }

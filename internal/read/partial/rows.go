@@ -49,11 +49,11 @@ func (c *cells) combine(w int, o overlap, src span[float64], srcWidth int, f fun
 	}
 	lo, hi = o.dstRange()
 	rows, from := c.rows.cover(lo, hi, w, Absent()), src.v[(o.src-src.lo)*srcWidth:]
-	if o.dstStride == 1 && o.srcStride == 1 {
+	if o.isRun() {
 		f(rows, from[:o.n*srcWidth])
 		return
 	}
 	for k := range o.n {
-		f(rows[k*o.dstStride*w:][:w], from[k*o.srcStride*srcWidth:][:srcWidth])
+		f(rows[k*int(o.stride.dst)*w:][:w], from[k*int(o.stride.src)*srcWidth:][:srcWidth])
 	}
 }

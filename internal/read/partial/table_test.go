@@ -255,7 +255,7 @@ func TestColumnsKeepEveryBit(t *testing.T) {
 		}
 		d := decoder{b: appendList(nil, want)}
 		got := d.list()
-		if d.failed || len(d.b) > 0 || !slices.EqualFunc(got, want, func(a, b float64) bool { return math.Float64bits(a) == math.Float64bits(b) }) {
+		if d.failed || d.left() > 0 || !slices.EqualFunc(got, want, func(a, b float64) bool { return math.Float64bits(a) == math.Float64bits(b) }) {
 			t.Fatalf("got %v, want %v", got, want)
 		}
 	})
@@ -300,8 +300,10 @@ func FuzzMergeEncoded(f *testing.F) {
 			return
 		}
 		table := New(leafOf(leaf.Op(b[1])%(leaf.Distinct+1), "zone"), g)
-		if table.MergeEncoded(b) != nil || table.MergeEncoded(b) != nil {
-			return
+		for range 2 {
+			if table.MergeEncoded(b) != nil {
+				return
+			}
 		}
 		_, before := table.Finish()
 		table.Pack()
