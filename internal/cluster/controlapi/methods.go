@@ -1,0 +1,111 @@
+package controlapi
+
+import (
+	"time"
+
+	"harborline.example/tidemark/internal/cluster"
+	"harborline.example/tidemark/internal/cluster/feed"
+	"harborline.example/tidemark/internal/rpc"
+)
+
+// BeatInterval is the longest time between two beats of a healthy member.
+const BeatInterval = time.Second
+
+// Methods of the leading controller.
+var (
+	BeatMethod    = rpc.Method{Name: "control.beat", Lane: rpc.Control}    // Beat and telemetry; BeatReply and an update
+	ProposeMethod = rpc.Method{Name: "control.propose", Lane: rpc.Control} // Propose; Offer and an update
+	AskMethod     = rpc.Method{Name: "control.ask", Lane: rpc.Bulk}        // From and a request; the planner's reply
+	StatusMethod  = rpc.Method{Name: "control.status", Lane: rpc.Control}  // From; ClusterStatus
+	RemoveMethod  = rpc.Method{Name: "control.remove", Lane: rpc.Control}  // Remove; nothing
+	FetchMethod   = rpc.Method{Name: "control.fetch", Lane: rpc.Bulk}      // From; Offer and an update
+)
+
+// Methods of nodes and gateways.
+var (
+	SyncMethod  = rpc.Method{Name: "member.sync", Lane: rpc.Bulk}     // Sync; Offer and an update
+	ClaimMethod = rpc.Method{Name: "member.claim", Lane: rpc.Control} // Claim; ClaimReply
+)
+
+// From says who calls and what it has.
+type From struct {
+	ID   cluster.ID `json:"id"`
+	Boot uint64     `json:"boot"` // random for each process
+	Have feed.Stamp `json:"have"`
+}
+
+// Caller returns f. Every request to the leader has it, by embedding.
+func (f From) Caller() From { return f }
+
+// Offer says who replies and what it has.
+type Offer = From
+
+// Beat is a heartbeat and a standing request for news: the leader holds it until the map or the plan changes in a way
+// that concerns the member, or Hold has passed.
+type Beat struct {
+	From
+	Member cluster.Member `json:"member"`
+	Clock  int64          `json:"clock"`
+	Hold   time.Duration  `json:"hold"`
+
+	Applied   uint64 `json:"applied"`
+	Witnessed uint64 `json:"witnessed,omitempty"` // the newest plan version that another member claimed here
+	Diverged  bool   `json:"diverged,omitempty"`  // the last map offered would have taken something back
+	Forked    bool   `json:"forked,omitempty"`    // the last plan offered has another history
+	Fetching  bool   `json:"fetching,omitempty"`  // so the reply needs no update
+
+	Report *Report `json:"report,omitempty"` // once each BeatInterval, with telemetry as the body
+}
+
+// Report is the part of a beat that may be a difference from the one before.
+type Report struct {
+	Full    bool                      `json:"full,omitempty"`
+	Loads   map[cluster.ShardID]int64 `json:"loads,omitempty"`
+	Warm    *[]cluster.ShardID        `json:"warm,omitempty"`     // if it has changed
+	AllWarm bool                      `json:"all_warm,omitempty"` // the member keeps no summaries to wait for
+}
+
+// BeatReply answers a beat.
+type BeatReply struct {
+	Leads    bool   `json:"leads"`
+	Redirect string `json:"redirect,omitempty"` // the leader's address, from a controller that does not lead
+	WantFull bool   `json:"want_full,omitempty"`
+	// Admitted means that the member is in the map and the leader has heard from the fleet. Until then there is no update.
+	Admitted bool `json:"admitted,omitempty"`
+	// Newest, if set, is a plan version that no member has gone beyond.
+	Newest *uint64 `json:"newest,omitempty"`
+	Fetch  bool    `json:"fetch,omitempty"`  // the update is too large for this lane
+	Forked bool    `json:"forked,omitempty"` // the member's plan has another history than the leader's
+}
+
+// Propose asks for new views.
+type Propose struct {
+	From
+	Views []cluster.Proposal `json:"views"`
+}
+
+// Remove asks that a member leave the cluster.
+type Remove struct {
+	From
+	Member     cluster.ID `json:"member"`
+	Controller bool       `json:"controller"`
+}
+
+// Sync asks a member for what it knows.
+type Sync struct {
+	From
+	Update bool `json:"update"` // false asks only who is there and what it has
+}
+
+// Claim tells a witness that the caller has a plan version on disk.
+type Claim struct {
+	From
+	Witness cluster.ID `json:"witness"`
+	Version uint64     `json:"version"`
+}
+
+// ClaimReply is sent once the claim is on the witness's disk.
+type ClaimReply struct {
+	Version uint64 `json:"version"` // the caller has claimed none above it
+	Map     uint64 `json:"map"`     // the witness's map version
+}

@@ -1,0 +1,66 @@
+package controlapi
+
+import (
+	"slices"
+
+	"harborline.example/tidemark/internal/cluster"
+	"harborline.example/tidemark/internal/cluster/placement"
+)
+
+// ClusterStatus is the fleet as GET /api/v1/cluster shows it.
+type ClusterStatus struct {
+	Cluster     string           `json:"cluster"`
+	Leader      cluster.ID       `json:"leader"` // empty if no controller answered, and the rest is from the last map
+	Note        string           `json:"note,omitempty"`
+	MapVersion  uint64           `json:"map_version"`
+	PlanVersion uint64           `json:"plan_version"`
+	Layout      placement.Layout `json:"layout"`
+	Copies      int              `json:"copies"`
+	Floor       int64            `json:"floor"`
+	Members     []MemberStatus   `json:"members"`
+	Shards      []ShardStatus    `json:"shards"`
+}
+
+// MemberStatus is one member's line.
+type MemberStatus struct {
+	cluster.Member
+	PlanVersion uint64 `json:"plan_version"`
+	Forked      bool   `json:"forked,omitempty"` // its plan has another history than the controller's
+	Shards      int    `json:"shards"`           // that it holds in sync
+	Series      int64  `json:"series"`           // live, in those
+}
+
+// ShardStatus is one shard's line.
+type ShardStatus struct {
+	ID cluster.ShardID `json:"id"`
+	cluster.View
+	Replicas []cluster.ID `json:"replicas"`
+	Warm     []cluster.ID `json:"warm"`
+	Target   []cluster.ID `json:"target,omitempty"`
+	Series   int64        `json:"series"`
+}
+
+// StatusOf describes a map, which may be nil. loads is the live series of each shard, or nil.
+func StatusOf(m *cluster.Map, loads []int64) ClusterStatus {
+	st := ClusterStatus{Members: []MemberStatus{}, Shards: []ShardStatus{}}
+	if m == nil {
+		return st
+	}
+	st.Cluster, st.MapVersion, st.Layout, st.Copies, st.Floor = m.Cluster, m.Version, m.Layout, m.Copies, m.Floor
+	held, series := map[cluster.ID]int{}, map[cluster.ID]int64{}
+	for i, s := range m.Shards {
+		line := ShardStatus{ID: cluster.ShardID(i), View: s.View, Replicas: s.Replicas, Warm: s.Warm, Target: s.Target}
+		if i < len(loads) {
+			line.Series = loads[i]
+		}
+		for _, id := range s.View.InSync {
+			held[id]++
+			series[id] += line.Series
+		}
+		st.Shards = append(st.Shards, line)
+	}
+	for _, mb := range slices.Concat(m.WithRole(cluster.Controller), m.WithRole(cluster.Gateway), m.WithRole(cluster.Node)) {
+		st.Members = append(st.Members, MemberStatus{Member: mb, Shards: held[mb.ID], Series: series[mb.ID]})
+	}
+	return st
+}

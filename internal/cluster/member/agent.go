@@ -1,0 +1,267 @@
+// Package member is the part of a node or gateway that belongs to the cluster. It sends heartbeats to the leading
+// controller, takes the map and the plan from it as deltas, keeps them on disk, and hands them to the rest of the process.
+//
+// A map is published once it is on disk, and never takes back a view. A plan is published by the rule in package adopt.
+// While no controller answers, the agent learns both from other nodes, so a process can restart without one.
+package member
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"math/rand/v2"
+	"os"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/promauto"
+
+	"harborline.example/tidemark/internal/cluster"
+	"harborline.example/tidemark/internal/cluster/controlapi"
+	"harborline.example/tidemark/internal/cluster/feed"
+	"harborline.example/tidemark/internal/plan"
+	"harborline.example/tidemark/internal/plan/adopt"
+	"harborline.example/tidemark/internal/rpc"
+)
+
+// Config describes one member.
+type Config struct {
+	Self cluster.Member // Address defaults to the server's, and PID to this process's
+	Dir  string         // holds the files member.base and member.log
+	// Controllers is where to look first. The map then supplies the others. A node's address serves too, which lets a
+	// process with an empty disk start while the controllers are down.
+	Controllers []string
+	Server      *rpc.Server
+	Pool        *rpc.Pool
+	Hooks       Hooks
+	Now         func() time.Time // the wall clock; defaults to time.Now
+	Logger      *slog.Logger
+	Registerer  prometheus.Registerer
+}
+
+// Hooks supply what rides on the heartbeat. Each may be nil. They are called from one goroutine, and should be quick.
+type Hooks struct {
+	// Telemetry goes to the planner once a second. full is set after a lost beat or a change of leader.
+	Telemetry func(full bool) []byte
+	// Loads returns the live series of the shards that this node leads.
+	Loads func() map[cluster.ShardID]int64
+	// Warm returns the shards whose summaries are all warm here.
+	Warm func() []cluster.ShardID
+}
+
+// Agent is one process's membership.
+type Agent struct {
+	cfg     Config
+	boot    uint64
+	ctx     context.Context
+	stop    context.CancelCauseFunc
+	running sync.WaitGroup
+
+	hooks                  atomic.Pointer[Hooks]
+	shownMap               atomic.Pointer[cluster.Map]
+	shownPlan              atomic.Pointer[plan.Plan]
+	changed, progress      signal // progress fires at any change of the fields under mu
+	toSave, toClaim, stale kick
+	hinted, fetching       atomic.Bool
+
+	witnesses []cluster.ID // of the saved map; only the saving goroutine uses it
+
+	receiving sync.Mutex // orders updates; taken before mu
+
+	mu       sync.Mutex
+	head     record // received, and to be saved
+	saved    record
+	tried    *feed.State // the last that was saved or failed to be
+	rule     adopt.Member
+	leader   *link
+	oldest   uint64 // map version to publish; 0 until a controller or the peers were asked for a newer one than the disk's
+	admitted bool
+	diverged bool
+	forked   bool
+}
+
+// Start loads what the disk has and returns at once.
+func Start(cfg Config) (*Agent, error) {
+	if cfg.Self.ID == "" || cfg.Dir == "" || len(cfg.Controllers) == 0 {
+		return nil, errors.New("a member needs an id, a data folder and the address of a controller")
+	}
+	cfg.Self.Address, cfg.Self.PID = cmp.Or(cfg.Self.Address, cfg.Server.Addr()), cmp.Or(cfg.Self.PID, os.Getpid())
+	cfg.Logger = cmp.Or(cfg.Logger, slog.New(slog.DiscardHandler))
+	if cfg.Now == nil {
+		cfg.Now = time.Now
+	}
+	disk, loaded, err := openDisk(cfg.Dir, cfg.Logger)
+	if err != nil {
+		return nil, fmt.Errorf("loading the map and the plan: %w", err)
+	}
+	a := &Agent{cfg: cfg, boot: rand.Uint64(), head: loaded, toSave: newKick(), toClaim: newKick(), stale: newKick()}
+	a.ctx, a.stop = context.WithCancelCause(context.Background())
+	a.SetHooks(cfg.Hooks)
+	a.noteSaved(loaded)
+	a.registerMetrics()
+	controlapi.Handle(cfg.Server, controlapi.SyncMethod, a.serveSync)
+	controlapi.Handle(cfg.Server, controlapi.ClaimMethod, a.serveClaim)
+	a.running.Go(func() { a.keepSaving(disk) })
+	a.running.Go(a.keepBeating)
+	a.running.Go(a.keepClaiming)
+	a.running.Go(a.keepFresh)
+	return a, nil
+}
+
+// Close stops the agent. Map and Plan keep their last values.
+func (a *Agent) Close() error {
+	a.stop(nil)
+	a.running.Wait()
+	return nil
+}
+
+// Done is closed when the agent stops, by Close or because the cluster has turned this process away for good: it is of
+// another cluster, its id is in use, or it has been decommissioned. The process should then exit with Err.
+func (a *Agent) Done() <-chan struct{} { return a.ctx.Done() }
+
+// Err returns why the cluster turned this process away, or nil.
+func (a *Agent) Err() error {
+	if err := context.Cause(a.ctx); !errors.Is(err, context.Canceled) {
+		return err
+	}
+	return nil
+}
+
+// Map returns the newest map, or nil until one is known.
+func (a *Agent) Map() *cluster.Map { return a.shownMap.Load() }
+
+// Plan returns the applied plan, or nil until this process has caught up. Its version never goes back.
+func (a *Agent) Plan() *plan.Plan { return a.shownPlan.Load() }
+
+// Changed returns a channel that is closed at the next change of Map or Plan. Call it before reading them.
+func (a *Agent) Changed() <-chan struct{} { return a.changed.wait() }
+
+// Refresh hints that the map is stale. It is cheap and does not wait.
+func (a *Agent) Refresh() {
+	a.hinted.Store(true)
+	a.stale.send()
+}
+
+// SetHooks replaces the hooks.
+func (a *Agent) SetHooks(h Hooks) { a.hooks.Store(&h) }
+
+// from returns this process's introduction.
+func (a *Agent) from() controlapi.From { return a.fromState(a.state()) }
+
+func (a *Agent) fromState(s *feed.State) controlapi.From {
+	return controlapi.From{ID: a.cfg.Self.ID, Boot: a.boot, Have: s.Stamp()}
+}
+
+func (a *Agent) state() *feed.State {
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	return a.head.state
+}
+
+// update runs change under the lock, and publishes whatever that has made ready.
+func (a *Agent) update(change func()) {
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	change()
+	defer a.progress.fire()
+	m, p := a.tried.Map, a.rule.Applied()
+	if m == nil || a.oldest == 0 || m.Version < a.oldest || a.Map() == nil && !a.isMe(m) {
+		return
+	}
+	newMap, newPlan := a.shownMap.Swap(m) != m, a.shownPlan.Swap(p) != p
+	if newMap || newPlan {
+		a.changed.fire()
+	}
+}
+
+// markAsked allows the map that is now in hand to be published. The lock must be held.
+func (a *Agent) markAsked() { a.oldest = cmp.Or(a.oldest, a.head.state.Map.Stamp().Version) }
+
+// isMe reports whether this process may act under its id. A node at another address than the map's could be a second
+// process with that id, and only a controller can tell.
+func (a *Agent) isMe(m *cluster.Map) bool {
+	return a.cfg.Self.Role != cluster.Node || m.Members[a.cfg.Self.ID].Address == a.cfg.Self.Address
+}
+
+// await returns once done, which runs under the lock, is true.
+func (a *Agent) await(ctx context.Context, done func() bool) error {
+	for {
+		a.mu.Lock()
+		next, ok := a.progress.wait(), done()
+		a.mu.Unlock()
+		if ok {
+			return nil
+		}
+		select {
+		case <-next:
+		case <-ctx.Done():
+			return ctx.Err()
+		case <-a.ctx.Done():
+			return errStopped
+		}
+	}
+}
+
+// receive takes an encoded update from a controller or a peer, and has it saved.
+func (a *Agent) receive(encoded []byte) error {
+	u, err := feed.DecodeUpdate(encoded)
+	if err != nil || u.Size() == 0 {
+		return err
+	}
+	a.receiving.Lock()
+	defer a.receiving.Unlock()
+	old := a.state()
+	next, err := old.WithMaps(u.Maps)
+	if err != nil {
+		return err
+	}
+	if next != old && !next.Map.Follows(old.Map) {
+		a.update(func() { a.diverged = true })
+		return fmt.Errorf("map version %d would take back part of version %d", next.Map.Version, old.Map.Version)
+	}
+	// A forked plan does not hold up the map, on which writes depend.
+	withPlan, err := next.WithPlan(u.Plan)
+	if err == nil {
+		next = withPlan
+	} else if !errors.Is(err, plan.ErrFork) {
+		return err
+	}
+	a.update(func() {
+		if err != nil && !a.forked {
+			a.cfg.Logger.Error("refusing a plan with another history; this member stays on its own", "err", err)
+		}
+		a.forked = err != nil || a.forked && next.Plan() == old.Plan()
+		a.head.state, a.diverged = next, a.diverged && next.Map == old.Map
+	})
+	a.toSave.send()
+	return err
+}
+
+func (a *Agent) registerMetrics() {
+	gauge := func(name, help string, value func() uint64) {
+		promauto.With(a.cfg.Registerer).NewGaugeFunc(prometheus.GaugeOpts{Name: name, Help: help}, func() float64 {
+			a.mu.Lock()
+			defer a.mu.Unlock()
+			return float64(value())
+		})
+	}
+	gauge("tidemark_member_map_version", "The version of the shard map in use.", func() uint64 { return a.Map().Stamp().Version })
+	gauge("tidemark_member_plan_version", "The plan version in use.", a.appliedVersion)
+	gauge("tidemark_member_controller_connected", "1 while a leading controller answers heartbeats.", func() uint64 {
+		if a.leader == nil {
+			return 0
+		}
+		return 1
+	})
+}
+
+func (a *Agent) appliedVersion() uint64 {
+	if p := a.Plan(); p != nil {
+		return p.Version
+	}
+	return 0
+}

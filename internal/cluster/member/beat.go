@@ -1,0 +1,165 @@
+package member
+
+import (
+	"context"
+	"math/rand/v2"
+	"slices"
+	"time"
+
+	"harborline.example/tidemark/internal/cluster"
+	"harborline.example/tidemark/internal/cluster/controlapi"
+	"harborline.example/tidemark/internal/fault"
+)
+
+const (
+	// replyPatience is how late the reply to a beat may be before the agent looks for another leader.
+	replyPatience = 1200 * time.Millisecond
+	// loadsEvery is the number of reports from one measurement of the loads to the next.
+	loadsEvery = 5
+)
+
+// link is a controller that has answered as the leader. ctx ends when it stops doing so, and with it every call to it.
+type link struct {
+	addr string
+	ctx  context.Context
+	drop context.CancelFunc
+}
+
+// heart is the state of the heartbeat loop.
+type heart struct {
+	link       *link
+	nextReport time.Time
+	reports    int // since the last full one
+	warm       []cluster.ShardID
+	resting    bool // the last update could not be used, so asking again at once would only spin
+}
+
+func (a *Agent) keepBeating() {
+	var (
+		h        heart
+		failures int
+		turn     = rand.IntN(1 << 16)
+		addr     = a.controller(turn)
+	)
+	for a.ctx.Err() == nil {
+		reply, err := a.beat(&h, addr)
+		if err == nil && reply.Leads {
+			failures = 0
+			continue
+		}
+		if fault.KindOf(err) == fault.KindInvalid {
+			a.cfg.Logger.Error("the cluster has turned this process away", "controller", addr, "err", err)
+			a.stop(err)
+		}
+		a.disconnect(&h, err)
+		if failures++; failures == 3 {
+			a.Refresh()
+		}
+		if reply.Redirect != "" {
+			addr = reply.Redirect
+		} else {
+			turn++
+			addr = a.controller(turn)
+		}
+		if reply.Redirect == "" || failures > 20 {
+			pause(a.ctx, min(time.Duration(failures)*30*time.Millisecond, 300*time.Millisecond))
+		}
+	}
+}
+
+// controller returns the turn-th of the addresses at which a controller may be.
+func (a *Agent) controller(turn int) string {
+	addrs := slices.Clone(a.cfg.Controllers)
+	if m := a.state().Map; m != nil {
+		for _, c := range m.WithRole(cluster.Controller) {
+			if !slices.Contains(addrs, c.Address) {
+				addrs = append(addrs, c.Address)
+			}
+		}
+	}
+	return addrs[turn%len(addrs)]
+}
+
+func (a *Agent) disconnect(h *heart, err error) {
+	if h.link != nil {
+		if a.ctx.Err() == nil {
+			a.cfg.Logger.Warn("lost the leading controller", "controller", h.link.addr, "err", err)
+		}
+		h.link.drop()
+		a.update(func() { a.leader, a.admitted = nil, false })
+	}
+	*h = heart{}
+}
+
+// beat sends one heartbeat and acts on the reply.
+func (a *Agent) beat(h *heart, addr string) (controlapi.BeatReply, error) {
+	b := controlapi.Beat{Member: a.cfg.Self, Fetching: h.resting || a.fetching.Load()}
+	var telemetry []byte
+	// A search for the leader carries no report, so a long outage does not build a full one several times a second.
+	if h.link != nil {
+		if !time.Now().Before(h.nextReport) {
+			b.Report, telemetry = a.report(h)
+			h.nextReport = time.Now().Add(controlapi.BeatInterval)
+		}
+		b.Hold = max(time.Until(h.nextReport), 0)
+	}
+	a.mu.Lock()
+	b.From, b.Applied, b.Witnessed = a.fromState(a.head.state), a.appliedVersion(), a.head.facts.Newest()
+	b.Diverged, b.Forked, b.Clock = a.diverged, a.forked, a.cfg.Now().UnixMilli()
+	a.mu.Unlock()
+
+	ctx, cancel := context.WithTimeout(a.ctx, b.Hold+replyPatience)
+	defer cancel()
+	reply, update, err := controlapi.Call[controlapi.BeatReply](ctx, a.cfg.Pool, addr, controlapi.BeatMethod, controlapi.Encode(b, telemetry))
+	if err == nil && reply.Leads {
+		a.heed(h, addr, reply, update)
+	}
+	return reply, err
+}
+
+func (a *Agent) heed(h *heart, addr string, reply controlapi.BeatReply, update []byte) {
+	if h.link == nil {
+		h.link = &link{addr: addr}
+		h.link.ctx, h.link.drop = context.WithCancel(a.ctx)
+		a.cfg.Logger.Info("found the leading controller", "controller", addr)
+	}
+	if reply.WantFull {
+		h.reports = 0
+	}
+	err := a.receive(update)
+	if h.resting = err != nil; h.resting {
+		a.cfg.Logger.Debug("cannot use the controller's update", "err", err)
+	}
+	a.update(func() {
+		a.leader, a.admitted, a.forked = h.link, reply.Admitted, a.forked || reply.Forked
+		if reply.Admitted && !reply.Fetch {
+			a.markAsked()
+		}
+		if reply.Newest != nil {
+			a.rule.Vouched(*reply.Newest)
+		}
+	})
+	if reply.Fetch {
+		a.fetching.Store(true)
+		a.Refresh()
+	}
+}
+
+func (a *Agent) report(h *heart) (*controlapi.Report, []byte) {
+	hooks := a.hooks.Load()
+	r := &controlapi.Report{Full: h.reports == 0, AllWarm: hooks.Warm == nil}
+	if hooks.Loads != nil && h.reports%loadsEvery == 0 {
+		r.Loads = hooks.Loads()
+	}
+	if hooks.Warm != nil {
+		warm := append([]cluster.ShardID{}, hooks.Warm()...)
+		if slices.Sort(warm); r.Full || !slices.Equal(warm, h.warm) {
+			r.Warm, h.warm = &warm, warm
+		}
+	}
+	h.reports++
+	if hooks.Telemetry == nil {
+		return r, nil
+	}
+	return r, hooks.Telemetry(r.Full)
+}

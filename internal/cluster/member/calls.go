@@ -1,0 +1,103 @@
+package member
+
+import (
+	"context"
+	"time"
+
+	"harborline.example/tidemark/internal/cluster"
+	"harborline.example/tidemark/internal/cluster/controlapi"
+	"harborline.example/tidemark/internal/fault"
+	"harborline.example/tidemark/internal/rpc"
+)
+
+// ClusterStatus is the JSON of GET /api/v1/cluster.
+type ClusterStatus = controlapi.ClusterStatus
+
+const (
+	// electionPatience is how long a call waits for a leader to be found.
+	electionPatience = 5 * time.Second
+	statusPatience   = 2 * time.Second
+)
+
+var (
+	errStopped      = fault.Refused("this process is leaving the cluster")
+	errNoController = fault.Refused("no controller is leading; try again in a few seconds")
+)
+
+// call runs a method on the leader, and gives up as soon as the heartbeat finds that it no longer leads.
+func call[Reply any](ctx context.Context, a *Agent, m rpc.Method, header any, body []byte) (Reply, []byte, error) {
+	var (
+		leader *link
+		none   Reply
+	)
+	search, cancel := context.WithTimeout(ctx, electionPatience)
+	defer cancel()
+	if a.await(search, func() bool { leader = a.leader; return leader != nil }) != nil {
+		return none, nil, errNoController
+	}
+	ctx, cancel = context.WithCancel(ctx)
+	defer cancel()
+	defer context.AfterFunc(leader.ctx, cancel)()
+	reply, body, err := controlapi.Call[Reply](ctx, a.cfg.Pool, leader.addr, m, controlapi.Encode(header, body))
+	if err != nil && leader.ctx.Err() != nil {
+		return none, nil, errNoController
+	}
+	return reply, body, err
+}
+
+// Propose asks for new views, in one Raft entry. Each is accepted only if its epoch is one above the shard's. Without
+// an error, Map shows the outcome of each; with one, any of them may or may not have been accepted.
+func (a *Agent) Propose(ctx context.Context, views []cluster.Proposal) error {
+	offer, update, err := call[controlapi.Offer](ctx, a, controlapi.ProposeMethod, controlapi.Propose{From: a.from(), Views: views}, nil)
+	if err != nil {
+		return err
+	}
+	if err := a.receive(update); a.state().Map.Stamp().Version < offer.Have.Map.Version {
+		return fault.Refused("cannot use the controller's map: %w", err)
+	}
+	return a.await(ctx, func() bool { return a.Map().Stamp().Version >= offer.Have.Map.Version })
+}
+
+// Ask passes a request to the leader's planner.
+func (a *Agent) Ask(ctx context.Context, req []byte) ([]byte, error) {
+	_, reply, err := call[struct{}](ctx, a, controlapi.AskMethod, a.from(), req)
+	return reply, err
+}
+
+// Decommission starts to move every replica off a node, and returns. The node is Leaving until it holds none, and then
+// it is taken out of the map and its agent stops. A gateway is taken out at once.
+func (a *Agent) Decommission(ctx context.Context, id cluster.ID) error {
+	_, _, err := call[struct{}](ctx, a, controlapi.RemoveMethod, controlapi.Remove{From: a.from(), Member: id}, nil)
+	return err
+}
+
+// RemoveController takes a controller out of the Raft group.
+func (a *Agent) RemoveController(ctx context.Context, id cluster.ID) error {
+	_, _, err := call[struct{}](ctx, a, controlapi.RemoveMethod, controlapi.Remove{From: a.from(), Member: id, Controller: true}, nil)
+	return err
+}
+
+// Cluster describes the fleet as the leader sees it, or from the last map if no leader answers.
+func (a *Agent) Cluster(ctx context.Context) ClusterStatus {
+	if a.connected() {
+		ctx, cancel := context.WithTimeout(ctx, statusPatience)
+		defer cancel()
+		if st, _, err := call[ClusterStatus](ctx, a, controlapi.StatusMethod, a.from(), nil); err == nil {
+			return st
+		}
+	}
+	st := controlapi.StatusOf(a.state().Map, nil)
+	st.Note, st.PlanVersion = "no controller answers; this is the last known map, without other members' plan versions", a.appliedVersion()
+	for i := range st.Members {
+		if st.Members[i].ID == a.cfg.Self.ID {
+			st.Members[i].PlanVersion = st.PlanVersion
+		}
+	}
+	return st
+}
+
+func (a *Agent) connected() bool {
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	return a.leader != nil
+}

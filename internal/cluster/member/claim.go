@@ -1,0 +1,99 @@
+package member
+
+import (
+	"context"
+	"time"
+
+	"harborline.example/tidemark/internal/cluster"
+	"harborline.example/tidemark/internal/cluster/controlapi"
+	"harborline.example/tidemark/internal/fault"
+	"harborline.example/tidemark/internal/plan"
+)
+
+const (
+	claimPatience = 2 * time.Second
+	claimRetry    = 300 * time.Millisecond
+)
+
+// keepClaiming tells the witnesses of each saved plan. One that is slow holds up no claim to another.
+func (a *Agent) keepClaiming() {
+	calling := map[cluster.ID]bool{} // under a.mu
+	for a.toClaim.wait(a.ctx, 0) {
+		a.mu.Lock()
+		p, witnesses := a.rule.Claim()
+		for _, id := range witnesses {
+			if m := a.saved.state.Map; !calling[id] && a.isMe(m) {
+				calling[id] = true
+				a.running.Go(func() {
+					if !a.claim(m.Members[id], p) {
+						pause(a.ctx, claimRetry)
+					}
+					a.mu.Lock()
+					delete(calling, id)
+					a.mu.Unlock()
+					a.toClaim.send()
+				})
+			}
+		}
+		a.mu.Unlock()
+	}
+}
+
+func (a *Agent) claim(witness cluster.Member, p *plan.Plan) bool {
+	ctx, cancel := context.WithTimeout(a.ctx, claimPatience)
+	defer cancel()
+	msg := controlapi.Encode(controlapi.Claim{From: a.from(), Witness: witness.ID, Version: p.Version}, nil)
+	reply, _, err := controlapi.Call[controlapi.ClaimReply](ctx, a.cfg.Pool, witness.Address, controlapi.ClaimMethod, msg)
+	if err == nil {
+		err = a.catchUpWith(ctx, witness, reply)
+	}
+	a.update(func() {
+		if err != nil {
+			a.rule.Failed(witness.ID)
+			return
+		}
+		a.rule.Answered(witness.ID, p, reply.Version)
+	})
+	return err == nil
+}
+
+// catchUpWith takes a witness's map and plan if this process is starting without a controller, before the witness's
+// answer counts: a newer map may name other witnesses.
+func (a *Agent) catchUpWith(ctx context.Context, witness cluster.Member, reply controlapi.ClaimReply) error {
+	a.mu.Lock()
+	starting, have := !a.admitted && a.rule.Applied() == nil, a.saved.state.Stamp()
+	a.mu.Unlock()
+	if !starting || reply.Map <= have.Map.Version && reply.Version <= have.Plan {
+		return nil
+	}
+	if _, err := a.syncWith(witness.Address, true, fetchPatience); err != nil {
+		return err
+	}
+	return a.await(ctx, func() bool { return a.saved.state.Map.Version >= reply.Map })
+}
+
+func (a *Agent) serveClaim(ctx context.Context, c controlapi.Claim, _ []byte) (controlapi.ClaimReply, []byte, error) {
+	var reply controlapi.ClaimReply
+	if c.Witness != a.cfg.Self.ID {
+		return reply, nil, fault.Refused("this is %s, not %s", a.cfg.Self.ID, c.Witness)
+	}
+	if err := a.checkCaller(c.From, a.state()); err != nil {
+		return reply, nil, err
+	}
+	a.mu.Lock()
+	unfit, own := a.saved.state.Map == nil || a.forked, a.head.state.Plan().Version
+	if !unfit && a.head.facts.Of(c.ID, own) < c.Version {
+		a.head.facts = a.head.facts.With(c.ID, c.Version, own)
+		a.toSave.send()
+	}
+	a.mu.Unlock()
+	if unfit {
+		return reply, nil, fault.Refused("%s is no witness until it has the cluster's plan", a.cfg.Self.ID)
+	}
+	err := a.await(ctx, func() bool {
+		s := a.saved.state
+		reply = controlapi.ClaimReply{Version: a.saved.facts.Of(c.ID, s.Plan().Version), Map: s.Map.Version}
+		return reply.Version >= c.Version
+	})
+	return reply, nil, err
+}

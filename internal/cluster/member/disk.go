@@ -1,0 +1,150 @@
+package member
+
+import (
+	"bytes"
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"io/fs"
+	"log/slog"
+	"os"
+	"path/filepath"
+
+	"harborline.example/tidemark/internal/cluster/controlapi"
+	"harborline.example/tidemark/internal/cluster/feed"
+	"harborline.example/tidemark/internal/plan/adopt"
+	"harborline.example/tidemark/internal/wire"
+)
+
+const (
+	baseMagic   = "TMKM"
+	baseVersion = 1
+	// The log is folded into the base once it is larger than both the base and this, or has this many plan versions,
+	// each of which costs a copy of the plan to replay.
+	minLogBytes = 256 << 10
+	maxLogPlans = 256
+)
+
+// record is all that a member keeps on disk.
+type record struct {
+	state *feed.State
+	facts adopt.Facts
+}
+
+// disk holds a record as a base file and a log of updates to it, so that a new version costs a write of its delta and
+// not of the whole plan. See docs/formats/member-state.md.
+type disk struct {
+	basePath, logPath string
+
+	log                 *os.File // nil until the first save, and after a failed one
+	baseBytes, logBytes int
+	basePlan            uint64
+}
+
+// openDisk returns as much as can be read. Damage only makes that older, which a restarted member assumes anyway.
+func openDisk(dir string, logger *slog.Logger) (*disk, record, error) {
+	d := &disk{basePath: filepath.Join(dir, "member.base"), logPath: filepath.Join(dir, "member.log")}
+	r := record{state: feed.Empty()}
+	if err := os.MkdirAll(dir, 0o700); err != nil {
+		return nil, r, err
+	}
+	base, err := wire.ReadFile(d.basePath, baseMagic, baseVersion)
+	if err == nil {
+		r, err = r.apply(base)
+	}
+	switch {
+	case errors.Is(err, fs.ErrNotExist):
+		return d, r, nil
+	case errors.Is(err, wire.ErrMalformed):
+		logger.Warn("ignoring a damaged file; its content comes back from the cluster", "file", d.basePath, "err", err)
+		return d, r, nil
+	case err != nil:
+		return nil, r, err
+	}
+	log, err := os.ReadFile(d.logPath)
+	if err != nil && !errors.Is(err, fs.ErrNotExist) {
+		return nil, r, err
+	}
+	if r, err = r.replay(log); err != nil {
+		logger.Warn("ignoring the end of a file; its content comes back from the cluster", "file", d.logPath, "err", err)
+	}
+	return d, r, nil
+}
+
+// replay applies a log up to its first bad entry.
+func (r record) replay(log []byte) (record, error) {
+	for rd := wire.NewReader(log); rd.Len() > 0; {
+		entry, sum := rd.Bytes(), rd.Take(4)
+		if rd.Err() != nil || !bytes.Equal(sum, checksum(entry)) {
+			return r, fmt.Errorf("torn or damaged entry: %w", wire.ErrMalformed)
+		}
+		var err error
+		if r, err = r.apply(entry); err != nil {
+			return r, err
+		}
+	}
+	return r, nil
+}
+
+func checksum(entry []byte) []byte {
+	return binary.LittleEndian.AppendUint32(nil, wire.Checksum(entry))
+}
+
+// apply returns r after one entry, or r and an error. An entry older than r changes nothing, so a crash between the
+// writing of a base and the emptying of the log is harmless.
+func (r record) apply(entry []byte) (record, error) {
+	var facts adopt.Facts
+	update, err := controlapi.Decode(entry, &facts)
+	if err != nil {
+		return r, err
+	}
+	state, err := r.state.Apply(update)
+	if err != nil {
+		return r, err
+	}
+	r.state = state
+	for id, version := range facts {
+		r.facts = r.facts.With(id, version, state.Plan().Version)
+	}
+	return r, nil
+}
+
+// save makes next durable, given that last is.
+func (d *disk) save(last, next record) error {
+	if d.log == nil || d.logBytes > max(d.baseBytes, minLogBytes) || next.state.Plan().Version > d.basePlan+maxLogPlans {
+		return d.rebase(next)
+	}
+	entry := controlapi.Encode(next.facts, next.state.Since(last.state.Stamp()).Encode())
+	n, err := d.log.Write(append(wire.AppendBytes(nil, entry), checksum(entry)...))
+	if err == nil {
+		err = d.log.Sync()
+	}
+	if d.logBytes += n; err != nil {
+		d.close() // what a failed write or fsync left behind is unknown, so the next save starts afresh
+	}
+	return err
+}
+
+func (d *disk) rebase(r record) error {
+	d.close()
+	base := controlapi.Encode(r.facts, r.state.Whole().Encode())
+	if err := wire.WriteFile(d.basePath, baseMagic, baseVersion, base); err != nil {
+		return err
+	}
+	log, err := os.OpenFile(d.logPath, os.O_WRONLY|os.O_CREATE|os.O_TRUNC, 0o600)
+	if err != nil {
+		return err
+	}
+	if err := wire.SyncDir(filepath.Dir(d.logPath)); err != nil {
+		return errors.Join(err, log.Close())
+	}
+	d.log, d.baseBytes, d.logBytes, d.basePlan = log, len(base), 0, r.state.Plan().Version
+	return nil
+}
+
+func (d *disk) close() {
+	if d.log != nil {
+		d.log.Close()
+		d.log = nil
+	}
+}

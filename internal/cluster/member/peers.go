@@ -1,0 +1,139 @@
+package member
+
+import (
+	"context"
+	"math/rand/v2"
+	"slices"
+	"sync"
+	"time"
+
+	"harborline.example/tidemark/internal/cluster"
+	"harborline.example/tidemark/internal/cluster/controlapi"
+	"harborline.example/tidemark/internal/cluster/feed"
+	"harborline.example/tidemark/internal/fault"
+	"harborline.example/tidemark/internal/plan/adopt"
+)
+
+const (
+	refreshPause  = 100 * time.Millisecond // the least between two refreshes
+	askPeersEvery = 2 * time.Second        // while no controller answers
+	probePatience = time.Second
+	fetchPatience = time.Minute
+	peersAtOnce   = 3
+)
+
+// keepFresh fetches what the heartbeat does not bring: large updates, hinted ones, and all of them while no controller
+// has admitted this process.
+func (a *Agent) keepFresh() {
+	for a.stale.wait(a.ctx, askPeersEvery) {
+		a.mu.Lock()
+		admitted := a.admitted
+		a.mu.Unlock()
+		if !admitted {
+			a.askPeers()
+		} else if a.hinted.Swap(false) {
+			a.fetch()
+		}
+		a.fetching.Store(false)
+		pause(a.ctx, refreshPause)
+	}
+}
+
+func (a *Agent) fetch() {
+	ctx, cancel := context.WithTimeout(a.ctx, fetchPatience)
+	defer cancel()
+	_, update, err := call[controlapi.Offer](ctx, a, controlapi.FetchMethod, a.from(), nil)
+	if err == nil {
+		err = a.receive(update)
+	}
+	if err != nil {
+		a.cfg.Logger.Debug("cannot fetch from the controller", "err", err)
+		return
+	}
+	a.update(a.markAsked)
+}
+
+// askPeers asks a few nodes what they have, and fetches from the one that has most.
+func (a *Agent) askPeers() {
+	var (
+		probes  sync.WaitGroup
+		state   = a.state()
+		addrs   = a.peers(state.Map)
+		offers  = make([]feed.Stamp, len(addrs))
+		best    = state.Stamp()
+		fetchAt string
+	)
+	for i, addr := range addrs {
+		probes.Go(func() { offers[i], _ = a.syncWith(addr, false, probePatience) })
+	}
+	probes.Wait()
+	a.mu.Lock()
+	short := a.rule.Need() > state.Plan().Version
+	a.mu.Unlock()
+	for i, o := range offers {
+		// A newer plan alone is left for the controller to push, unless this process cannot start without it.
+		if o.Map.Version > best.Map.Version || short && o.Plan > best.Plan {
+			best, fetchAt = o, addrs[i]
+		}
+	}
+	if fetchAt != "" {
+		if _, err := a.syncWith(fetchAt, true, fetchPatience/6); err != nil {
+			a.cfg.Logger.Debug("cannot fetch from a peer", "peer", fetchAt, "err", err)
+		}
+	}
+	a.update(a.markAsked)
+}
+
+// peers returns the nodes to ask. A node asks those it shares shards with, to which it is connected anyway.
+func (a *Agent) peers(m *cluster.Map) []string {
+	if m == nil {
+		return a.cfg.Controllers
+	}
+	self := a.cfg.Self.ID
+	near := adopt.Witnesses(m, self)
+	for i := range m.Shards {
+		if s := &m.Shards[i]; s.Involves(self) || a.cfg.Self.Role != cluster.Node {
+			near = append(near, s.Replicas...)
+		}
+	}
+	slices.Sort(near)
+	near = slices.DeleteFunc(slices.Compact(near), func(id cluster.ID) bool { return id == self })
+	rand.Shuffle(len(near), func(i, j int) { near[i], near[j] = near[j], near[i] })
+	var addrs []string
+	for _, id := range near[:min(len(near), peersAtOnce)] {
+		addrs = append(addrs, m.Members[id].Address)
+	}
+	return addrs
+}
+
+func (a *Agent) syncWith(addr string, update bool, patience time.Duration) (feed.Stamp, error) {
+	ctx, cancel := context.WithTimeout(a.ctx, patience)
+	defer cancel()
+	msg := controlapi.Encode(controlapi.Sync{From: a.from(), Update: update}, nil)
+	offer, body, err := controlapi.Call[controlapi.Offer](ctx, a.cfg.Pool, addr, controlapi.SyncMethod, msg)
+	if err != nil {
+		return feed.Stamp{}, err
+	}
+	return offer.Have, a.receive(body)
+}
+
+func (a *Agent) serveSync(_ context.Context, req controlapi.Sync, _ []byte) (controlapi.Offer, []byte, error) {
+	state := a.state()
+	if err := a.checkCaller(req.From, state); err != nil {
+		return controlapi.Offer{}, nil, err
+	}
+	if !req.Update {
+		return a.fromState(state), nil, nil
+	}
+	return a.fromState(state), state.Since(req.Have).Encode(), nil
+}
+
+func (a *Agent) checkCaller(from controlapi.From, state *feed.State) error {
+	if a.ctx.Err() != nil {
+		return errStopped
+	}
+	if theirs := from.Have.Cluster; theirs != "" && state.Map != nil && theirs != state.Map.Cluster {
+		return fault.Invalid("%s belongs to cluster %s, not %s", a.cfg.Self.ID, state.Map.Cluster, theirs)
+	}
+	return nil
+}

@@ -1,0 +1,120 @@
+// Package adopt is the rule by which a member moves from one plan version to the next. It has no I/O.
+//
+// A Chain takes versions in order and refuses forks. A Member decides when one of them may be used: once it is on the
+// member's own disk and half of the member's witnesses, a few nodes chosen from the map, have that fact on theirs. A
+// restarted member may have an old or empty disk, so it uses nothing until it has asked its witnesses how far it had got.
+// The version that a member uses therefore never goes back, even across restarts.
+//
+// The caller saves each new plan and says so with Saved, sends Claim to the witnesses, and reports what each of them
+// does with Answered or Failed. A witness keeps Facts.
+package adopt
+
+import (
+	"maps"
+	"slices"
+
+	"harborline.example/tidemark/internal/cluster"
+	"harborline.example/tidemark/internal/plan"
+)
+
+// Member is one process's progress, from its start. It is not safe for concurrent use.
+type Member struct {
+	// Invariant: applied is nil until the member has caught up, and then need <= applied.Version <= saved.Version.
+	applied, saved *plan.Plan
+	need           uint64
+
+	witnesses []cluster.ID
+	answers   map[cluster.ID]uint64 // the version that each has on disk for this member
+	failed    map[cluster.ID]bool
+	vouched   bool // a controller has named a version that no member can have gone beyond
+}
+
+// Applied returns the plan to use, or nil until the member has caught up.
+func (m *Member) Applied() *plan.Plan { return m.applied }
+
+// Need returns the version that the member must reach before it uses any.
+func (m *Member) Need() uint64 { return m.need }
+
+// Saved reports that a plan is on this member's disk, with the map from which these witnesses were chosen.
+func (m *Member) Saved(p *plan.Plan, witnesses []cluster.ID) {
+	if m.answers == nil {
+		m.answers, m.failed = map[cluster.ID]uint64{}, map[cluster.ID]bool{}
+	}
+	m.saved, m.witnesses = p, witnesses
+	maps.DeleteFunc(m.answers, func(id cluster.ID, _ uint64) bool { return !slices.Contains(witnesses, id) })
+	maps.DeleteFunc(m.failed, func(id cluster.ID, _ bool) bool { return !slices.Contains(witnesses, id) })
+	// A map that changes the witnesses comes with the plan of its time, which stands in for what the old ones knew.
+	m.require(p.Version)
+	m.advance(p)
+}
+
+// Vouched reports the newest version of a controller that has heard from the fleet.
+func (m *Member) Vouched(version uint64) {
+	m.vouched = true
+	m.require(version)
+	m.advance(m.saved)
+}
+
+// Claim returns the plan to announce, and the witnesses that are not known to have it on record.
+func (m *Member) Claim() (*plan.Plan, []cluster.ID) {
+	return m.saved, slices.DeleteFunc(slices.Clone(m.witnesses), func(id cluster.ID) bool { return m.holds(id, m.saved) })
+}
+
+// Answered reports a witness's reply to the claim of p: the version that it has on disk for this member.
+func (m *Member) Answered(witness cluster.ID, p *plan.Plan, version uint64) {
+	if !slices.Contains(m.witnesses, witness) {
+		return
+	}
+	m.answers[witness] = max(m.answers[witness], version)
+	m.require(version)
+	m.advance(p)
+	m.advance(m.saved)
+}
+
+// Failed reports that a witness could not be reached.
+func (m *Member) Failed(witness cluster.ID) {
+	if slices.Contains(m.witnesses, witness) {
+		m.failed[witness] = true
+		m.advance(m.saved)
+	}
+}
+
+func (m *Member) require(version uint64) {
+	if m.applied == nil {
+		m.need = max(m.need, version)
+	}
+}
+
+func (m *Member) holds(witness cluster.ID, p *plan.Plan) bool {
+	version, ok := m.answers[witness]
+	return ok && version >= p.Version
+}
+
+func (m *Member) advance(p *plan.Plan) {
+	if p == nil || p.Version < m.need || m.applied != nil && p.Version <= m.applied.Version {
+		return
+	}
+	holding := 0
+	for _, id := range m.witnesses {
+		if m.holds(id, p) {
+			holding++
+		}
+	}
+	if 2*holding >= len(m.witnesses) && (m.applied != nil || m.caughtUp()) {
+		m.applied = p
+	}
+}
+
+// caughtUp reports whether need is at least any version that an earlier process used. Half of the witnesses recorded
+// that version, so any majority of them includes one that did. The rest are given the chance to answer as well, in case
+// the witnesses have changed or one has lost its disk.
+func (m *Member) caughtUp() bool {
+	if m.vouched {
+		return true
+	}
+	tried := !slices.ContainsFunc(m.witnesses, func(id cluster.ID) bool {
+		_, answered := m.answers[id]
+		return !answered && !m.failed[id]
+	})
+	return tried && 2*len(m.answers) > len(m.witnesses)
+}

@@ -1,0 +1,74 @@
+package adopt
+
+import (
+	"cmp"
+	"maps"
+	"slices"
+
+	"github.com/cespare/xxhash/v2"
+
+	"harborline.example/tidemark/internal/cluster"
+)
+
+// maxWitnesses lets a member both apply a version and restart while one witness is down.
+const maxWitnesses = 3
+
+// Witnesses returns the nodes that record a member's progress: live ones, in as many other zones as there are. The
+// choice is by rendezvous hashing, so it changes only when one of the chosen leaves or a better one joins.
+func Witnesses(m *cluster.Map, self cluster.ID) []cluster.ID {
+	type candidate struct {
+		id    cluster.ID
+		zone  string
+		score uint64
+	}
+	seed := xxhash.Sum64String(string(self))
+	rest := make([]candidate, 0, len(m.Members))
+	for id, mb := range m.Members {
+		if id != self && mb.Role == cluster.Node && mb.State != cluster.Down {
+			rest = append(rest, candidate{id, mb.Zone, (xxhash.Sum64String(string(id)) ^ seed) * 0x9e3779b97f4a7c15})
+		}
+	}
+	var chosen []cluster.ID
+	zones := []string{m.Members[self].Zone}
+	taken := func(c candidate) int {
+		if c.zone != "" && slices.Contains(zones, c.zone) {
+			return 1
+		}
+		return 0
+	}
+	for len(chosen) < maxWitnesses && len(rest) > 0 {
+		best := slices.MinFunc(rest, func(a, b candidate) int {
+			return cmp.Or(cmp.Compare(taken(a), taken(b)), cmp.Compare(a.score, b.score))
+		})
+		chosen, zones = append(chosen, best.id), append(zones, best.zone)
+		rest = slices.DeleteFunc(rest, func(c candidate) bool { return c.id == best.id })
+	}
+	return chosen
+}
+
+// Facts is what a witness has on record: the versions that other members claimed before it had them itself. A Facts is
+// never changed, so it can be written to disk without a lock.
+type Facts map[cluster.ID]uint64
+
+// Of returns a version that a member cannot have gone beyond on this witness's word, given the witness's own version.
+// Its own plan being on disk covers every claim up to it, so most claims cost a witness no write.
+func (f Facts) Of(id cluster.ID, own uint64) uint64 { return max(f[id], own) }
+
+// With returns the facts after a claim, without those that the witness's own version covers.
+func (f Facts) With(id cluster.ID, version, own uint64) Facts {
+	next := Facts{id: max(f[id], version)}
+	for other, v := range f {
+		next[other] = max(next[other], v)
+	}
+	maps.DeleteFunc(next, func(_ cluster.ID, v uint64) bool { return v <= own })
+	return next
+}
+
+// Newest returns the highest version on record.
+func (f Facts) Newest() uint64 {
+	var newest uint64
+	for _, v := range f {
+		newest = max(newest, v)
+	}
+	return newest
+}

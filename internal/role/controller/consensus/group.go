@@ -1,0 +1,167 @@
+// Package consensus runs the controllers' Raft group on the process's one rpc port. It founds the group, lets a new
+// member join it, and keeps a restarted member from voting until it has caught up, since its disk may be old or empty.
+// What the log means is the business of the caller's state machine.
+package consensus
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"math/rand/v2"
+	"os"
+	"path/filepath"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/hashicorp/go-hclog"
+	"github.com/hashicorp/raft"
+	raftbolt "github.com/hashicorp/raft-boltdb/v2"
+	"go.etcd.io/bbolt"
+
+	"harborline.example/tidemark/internal/cluster"
+	"harborline.example/tidemark/internal/fault"
+	"harborline.example/tidemark/internal/rpc"
+)
+
+const (
+	// electionTimeout is Raft's unit of patience. A follower notices a dead leader in one to three of them.
+	electionTimeout = 700 * time.Millisecond
+	changeTimeout   = 5 * time.Second
+	clusterKey      = "TidemarkCluster"
+)
+
+// Config describes one member of the group.
+type Config struct {
+	Self   cluster.Member
+	Dir    string
+	Peers  []string // addresses of the group's members, with or without this one
+	Server *rpc.Server
+	Pool   *rpc.Pool
+	Logger *slog.Logger
+
+	Machine raft.FSM
+	// Progress returns the cluster's name, if it has one yet, and the plan version that Machine has reached.
+	Progress func() (string, uint64)
+	// OnHello is called on the leader, about once a second for each other member of the group.
+	OnHello func(Hello)
+}
+
+// Group is one running member.
+type Group struct {
+	*raft.Raft
+
+	cfg     Config
+	boot    uint64
+	store   *raftbolt.BoltStore
+	net     *transport
+	name    atomic.Pointer[string] // of the cluster, as the disk has it
+	refusal atomic.Pointer[error]  // why another controller last turned this one away
+	stop    context.CancelFunc
+	running sync.WaitGroup
+}
+
+// Start opens the member's disk and starts to look for the others.
+func Start(cfg Config) (*Group, error) {
+	if err := os.MkdirAll(cfg.Dir, 0o700); err != nil {
+		return nil, fmt.Errorf("creating the controller's folder: %w", err)
+	}
+	path := filepath.Join(cfg.Dir, "raft.db")
+	store, err := raftbolt.New(raftbolt.Options{Path: path, BoltOptions: &bbolt.Options{Timeout: time.Second}})
+	if err != nil {
+		return nil, fmt.Errorf("opening %s, which only one process may use: %w", path, err)
+	}
+	ctx, stop := context.WithCancel(context.Background())
+	g := &Group{cfg: cfg, boot: rand.Uint64(), store: store, stop: stop}
+	if err := g.open(ctx); err != nil {
+		stop()
+		return nil, errors.Join(fmt.Errorf("starting Raft in %s: %w", cfg.Dir, err), store.Close())
+	}
+	g.net.serve(cfg.Server)
+	g.serveHello()
+	g.running.Go(func() { g.run(ctx) })
+	return g, nil
+}
+
+func (g *Group) open(ctx context.Context) error {
+	name, err := g.store.Get([]byte(clusterKey))
+	if err != nil && !errors.Is(err, raftbolt.ErrKeyNotFound) {
+		return err
+	}
+	g.name.Store(new(string(name)))
+	// Raft repeats its complaints about a dead peer several times a second, so they are for debugging only.
+	logger := hclog.FromStandardLogger(slog.NewLogLogger(g.cfg.Logger.Handler(), slog.LevelDebug), &hclog.LoggerOptions{Name: "raft"})
+	snapshots, err := raft.NewFileSnapshotStoreWithLogger(g.cfg.Dir, 2, logger)
+	if err != nil {
+		return err
+	}
+	logs, err := raft.NewLogCache(128, g.store)
+	if err != nil {
+		return err
+	}
+	c := raft.DefaultConfig()
+	c.LocalID, c.Logger = raft.ServerID(g.cfg.Self.ID), logger
+	c.HeartbeatTimeout, c.ElectionTimeout, c.LeaderLeaseTimeout = 2*electionTimeout, 2*electionTimeout, electionTimeout
+	c.CommitTimeout = 100 * time.Millisecond
+	c.SnapshotInterval, c.SnapshotThreshold, c.TrailingLogs = 15*time.Second, 256, 256
+	g.net = newTransport(ctx, g)
+	g.Raft, err = raft.NewRaft(c, g.cfg.Machine, logs, g.store, snapshots, g.net)
+	return err
+}
+
+// Close stops the member without leaving the group.
+func (g *Group) Close() error {
+	g.stop()
+	err := g.Shutdown().Error()
+	g.running.Wait()
+	return errors.Join(err, g.store.Close())
+}
+
+// Voting reports whether this member has caught up since it started.
+func (g *Group) Voting() bool { return g.net.gate.Load() != nil }
+
+// LeaderAddress returns where the leader is, or "" if none is known.
+func (g *Group) LeaderAddress() string {
+	addr, id := g.LeaderWithID()
+	return g.net.resolve(id, addr)
+}
+
+// Servers returns the group's members as this one knows them.
+func (g *Group) Servers() []raft.Server { return g.GetConfiguration().Configuration().Servers }
+
+// Remove takes a member out of the group. Only the leader can.
+func (g *Group) Remove(id cluster.ID) error {
+	if err := g.RemoveServer(raft.ServerID(id), 0, changeTimeout).Error(); err != nil {
+		return fault.Refused("removing controller %s: %w", id, err)
+	}
+	return nil
+}
+
+// Cluster returns the name of the cluster that this member belongs to, or "" if it has none yet.
+func (g *Group) Cluster() string {
+	if name, _ := g.cfg.Progress(); name != "" {
+		return name
+	}
+	return *g.name.Load()
+}
+
+// rememberCluster writes the cluster's name down, because a restarted member needs it before its log is replayed.
+func (g *Group) rememberCluster() {
+	name := g.Cluster()
+	if name == *g.name.Load() {
+		return
+	}
+	if err := g.store.Set([]byte(clusterKey), []byte(name)); err != nil {
+		g.cfg.Logger.Error("cannot record the cluster's name", "err", err)
+		return
+	}
+	g.name.Store(&name)
+}
+
+func (g *Group) checkCluster(theirs string) error {
+	if ours := g.Cluster(); ours != "" && theirs != "" && ours != theirs {
+		return fault.Invalid("controller %s belongs to cluster %s, not %s", g.cfg.Self.ID, ours, theirs)
+	}
+	return nil
+}

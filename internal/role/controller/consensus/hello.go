@@ -1,0 +1,269 @@
+package consensus
+
+import (
+	"context"
+	"maps"
+	"slices"
+	"strconv"
+	"sync"
+	"time"
+
+	"github.com/hashicorp/raft"
+
+	"harborline.example/tidemark/internal/cluster"
+	"harborline.example/tidemark/internal/cluster/controlapi"
+	"harborline.example/tidemark/internal/fault"
+	"harborline.example/tidemark/internal/rpc"
+)
+
+var helloMethod = rpc.Method{Name: "raft.hello", Lane: rpc.Control}
+
+// Hello is what controllers tell each other about themselves, as a request and as its reply.
+type Hello struct {
+	Member  cluster.Member `json:"member"`
+	Boot    uint64         `json:"boot"` // random for each process
+	Cluster string         `json:"cluster"`
+	Plan    uint64         `json:"plan"`
+
+	Term    uint64        `json:"term"`
+	End     logEnd        `json:"end"`
+	Servers []raft.Server `json:"servers"`
+	Leads   bool          `json:"leads"`
+	Voting  bool          `json:"voting"`
+	Joining bool          `json:"joining"` // asks the leader for a seat; set until the process has had one
+}
+
+func (g *Group) hello() Hello {
+	stats := g.Stats()
+	number := func(key string) uint64 {
+		n, _ := strconv.ParseUint(stats[key], 10, 64)
+		return n
+	}
+	end := logEnd{number("last_log_term"), number("last_log_index")}
+	if snapshot := (logEnd{number("last_snapshot_term"), number("last_snapshot_index")}); end.Index < snapshot.Index {
+		end = snapshot
+	}
+	_, version := g.cfg.Progress()
+	return Hello{
+		Member: g.cfg.Self, Boot: g.boot, Cluster: g.Cluster(), Plan: version,
+		Term: number("term"), End: end, Servers: g.Servers(), Leads: g.State() == raft.Leader, Voting: g.Voting(),
+	}
+}
+
+// seat returns a member's place in a list of servers.
+func seat(servers []raft.Server, id cluster.ID) (raft.Server, bool) {
+	i := slices.IndexFunc(servers, func(s raft.Server) bool { return s.ID == raft.ServerID(id) })
+	if i < 0 {
+		return raft.Server{}, false
+	}
+	return servers[i], true
+}
+
+func (g *Group) serveHello() {
+	controlapi.Handle(g.cfg.Server, helloMethod, func(ctx context.Context, h Hello, _ []byte) (Hello, []byte, error) {
+		if err := g.checkCluster(h.Cluster); err != nil {
+			return Hello{}, nil, err
+		}
+		if h.Boot != g.boot && g.State() == raft.Leader {
+			if err := g.welcome(ctx, h); err != nil {
+				return Hello{}, nil, err
+			}
+		}
+		return g.hello(), nil, nil
+	})
+}
+
+// welcome is the leader's side of a hello.
+func (g *Group) welcome(ctx context.Context, h Hello) error {
+	s, seated := seat(g.Servers(), h.Member.ID)
+	if h.Joining {
+		if err := g.admit(ctx, h, s, seated); err != nil {
+			return err
+		}
+	}
+	if seated && string(s.Address) == h.Member.Address {
+		g.cfg.OnHello(h)
+	}
+	return nil
+}
+
+// admit seats a new member in two steps, without a vote until it has caught up, and follows one that has moved.
+func (g *Group) admit(ctx context.Context, h Hello, s raft.Server, seated bool) error {
+	// The caller will take this leader's log as the one to catch up with, so it must not be a deposed leader's.
+	if err := g.VerifyLeader().Error(); err != nil {
+		return fault.Refused("confirming the leadership: %w", err)
+	}
+	id, addr := raft.ServerID(h.Member.ID), raft.ServerAddress(h.Member.Address)
+	moved := seated && s.Address != addr
+	if moved {
+		other, ok := g.greet(ctx, []string{string(s.Address)}, g.hello())[string(s.Address)]
+		if h.Member.ID == g.cfg.Self.ID || ok && other.Member.ID == h.Member.ID && other.Boot != h.Boot {
+			return fault.Invalid("controller %s is already running at %s", id, s.Address)
+		}
+		g.net.addresses.Store(id, h.Member.Address)
+	}
+	for _, old := range g.Servers() {
+		if !seated && old.Address == addr && old.ID != raft.ServerID(g.cfg.Self.ID) { // replaced under a new id
+			if err := g.Remove(cluster.ID(old.ID)); err != nil {
+				return err
+			}
+		}
+	}
+	switch {
+	case !seated || moved:
+		return g.AddNonvoter(id, addr, 0, changeTimeout).Error() // a voter that has moved stays a voter
+	case h.Voting && s.Suffrage != raft.Voter:
+		return g.AddVoter(id, addr, 0, changeTimeout).Error()
+	}
+	return nil
+}
+
+// greet says hello at each address, and returns the replies by address.
+func (g *Group) greet(ctx context.Context, addrs []string, h Hello) map[string]Hello {
+	ctx, cancel := context.WithTimeout(ctx, time.Second)
+	defer cancel()
+	var (
+		calls   sync.WaitGroup
+		mu      sync.Mutex
+		replies = map[string]Hello{}
+		msg     = controlapi.Encode(h, nil)
+	)
+	for _, addr := range addrs {
+		calls.Go(func() {
+			reply, _, err := controlapi.Call[Hello](ctx, g.cfg.Pool, addr, helloMethod, msg)
+			if fault.KindOf(err) == fault.KindInvalid {
+				g.refusal.Store(&err)
+			}
+			if err == nil {
+				mu.Lock()
+				defer mu.Unlock()
+				replies[addr] = reply
+			}
+		})
+	}
+	calls.Wait()
+	return replies
+}
+
+// arrival is the state of a process from its start until it has a vote.
+type arrival struct {
+	began     time.Time
+	addresses map[string]bool
+	target    gate // what the leader had when this process first heard from it
+	logged    string
+}
+
+func (g *Group) run(ctx context.Context) {
+	a := &arrival{began: time.Now(), addresses: map[string]bool{}}
+	for _, addr := range g.cfg.Peers {
+		a.addresses[addr] = true
+	}
+	for !g.arrive(ctx, a) {
+		if !pause(ctx, 100*time.Millisecond) {
+			return
+		}
+	}
+	for pause(ctx, time.Second) {
+		g.rememberCluster()
+		if addr := g.LeaderAddress(); addr != "" && g.State() != raft.Leader {
+			g.greet(ctx, []string{addr}, g.hello())
+		}
+	}
+}
+
+func pause(ctx context.Context, d time.Duration) bool {
+	select {
+	case <-time.After(d):
+		return true
+	case <-ctx.Done():
+		return false
+	}
+}
+
+// arrive makes one round of hellos, and reports whether this process is a voter at its present address.
+func (g *Group) arrive(ctx context.Context, a *arrival) bool {
+	self := g.hello()
+	self.Joining = true
+	if self.Leads {
+		s, _ := seat(self.Servers, self.Member.ID)
+		return string(s.Address) == self.Member.Address ||
+			g.AddVoter(s.ID, raft.ServerAddress(self.Member.Address), 0, changeTimeout).Error() == nil
+	}
+	a.learn(self)
+	delete(a.addresses, self.Member.Address)
+	replies := g.greet(ctx, slices.Collect(maps.Keys(a.addresses)), self)
+	if err := g.refusal.Swap(nil); err != nil && (*err).Error() != a.logged {
+		a.logged = (*err).Error()
+		g.cfg.Logger.Error("refused by another controller", "err", *err)
+	}
+	var others []Hello
+	for addr, h := range replies {
+		if h.Member.ID != self.Member.ID {
+			g.net.addresses.Store(raft.ServerID(h.Member.ID), addr)
+			a.learn(h)
+			others = append(others, h)
+		}
+	}
+	if i := slices.IndexFunc(others, func(h Hello) bool { return h.Leads }); i >= 0 {
+		return g.catchUp(a, others[i])
+	}
+	if g.Voting() || a.logged != "" && self.End == (logEnd{}) {
+		return false
+	}
+	g.found(self, replies)
+	if open := compareLogs(g.hello(), others, time.Since(a.began)); open != nil {
+		g.startVoting(open)
+	}
+	return false
+}
+
+func (a *arrival) learn(h Hello) {
+	for _, s := range h.Servers {
+		a.addresses[string(s.Address)] = true
+	}
+}
+
+func (g *Group) catchUp(a *arrival, leader Hello) bool {
+	if a.target.term != leader.Term {
+		a.target = gate{term: leader.Term, end: leader.End}
+	}
+	if !g.Voting() && g.AppliedIndex() >= a.target.end.Index {
+		g.startVoting(new(a.target))
+	}
+	s, seated := seat(leader.Servers, g.cfg.Self.ID)
+	return g.Voting() && seated && s.Suffrage == raft.Voter && string(s.Address) == g.cfg.Self.Address
+}
+
+// found creates the group, if every peer has answered with an empty disk and this member has the lowest id.
+func (g *Group) found(self Hello, replies map[string]Hello) {
+	servers := []raft.Server{{ID: raft.ServerID(self.Member.ID), Address: raft.ServerAddress(self.Member.Address)}}
+	if self.End != (logEnd{}) {
+		return
+	}
+	for _, addr := range g.cfg.Peers {
+		h, answered := replies[addr]
+		if addr == self.Member.Address || answered && h.Boot == self.Boot {
+			continue
+		}
+		if !answered || h.End != (logEnd{}) || h.Member.ID <= self.Member.ID {
+			return
+		}
+		if _, listed := seat(servers, h.Member.ID); !listed {
+			servers = append(servers, raft.Server{ID: raft.ServerID(h.Member.ID), Address: raft.ServerAddress(h.Member.Address)})
+		}
+	}
+	if err := g.BootstrapCluster(raft.Configuration{Servers: servers}).Error(); err != nil {
+		g.cfg.Logger.Error("cannot create the controller group", "err", err)
+	}
+}
+
+func (g *Group) startVoting(open *gate) {
+	g.net.gate.Store(open)
+	// Shortening the timeout also makes a member with no leader stand for election at once.
+	c := g.ReloadableConfig()
+	c.HeartbeatTimeout, c.ElectionTimeout = electionTimeout, electionTimeout
+	if err := g.ReloadConfig(c); err != nil {
+		g.cfg.Logger.Error("cannot shorten the election timeout", "err", err)
+	}
+	g.cfg.Logger.Info("caught up with the other controllers, and voting")
+}

@@ -1,0 +1,194 @@
+// Package controller is the role that decides: it keeps the shard map and the plan in a Raft log, and hands them to the
+// members. It is on the path of no write and no query.
+//
+// Only the leader works, and all that it knows besides the log comes from heartbeats, so a new leader needs nothing from
+// the last one. Each term starts by hearing from the fleet and adopting any map or plan newer than the log's, which is what
+// makes a controller with an old or empty disk safe. Nothing reaches a member before it is committed.
+package controller
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"log/slog"
+	"os"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+
+	"harborline.example/tidemark/internal/cluster"
+	"harborline.example/tidemark/internal/cluster/placement"
+	"harborline.example/tidemark/internal/plan"
+	"harborline.example/tidemark/internal/role/controller/consensus"
+	"harborline.example/tidemark/internal/rpc"
+)
+
+// DefaultRebuildAfter outlasts a reboot, which costs far less than a copy of the machine's data.
+const DefaultRebuildAfter = 3 * time.Minute
+
+// Planner writes plan versions. Each term of leadership has its own, which must be safe for concurrent use.
+type Planner interface {
+	// Observe takes a member's telemetry. The first from each process is a full one, and so is the first after a gap.
+	Observe(from cluster.Member, telemetry []byte)
+	// Round is called every 250 ms. The controller commits and pushes the delta that it returns.
+	Round(now time.Time, p *plan.Plan, f plan.Fleet) (plan.Delta, bool)
+	// Ask answers a member's request.
+	Ask(req []byte, p *plan.Plan, f plan.Fleet) ([]byte, error)
+}
+
+// Config describes one controller.
+type Config struct {
+	ID      cluster.ID
+	Dir     string
+	Address string // where others reach Server; defaults to the address it listens on
+	Zone    string
+	Server  *rpc.Server // carries Raft too
+	Pool    *rpc.Pool
+	// Peers holds the controllers' addresses, with or without this one's, and is empty for a group of one. A new group
+	// forms once all of them have answered. A new member of an existing group needs to reach only the leader.
+	Peers []string
+
+	// ExpectNodes and Layout matter only to a new cluster, which is founded once that many nodes have joined.
+	ExpectNodes int
+	Layout      placement.Layout // defaults to placement.Default()
+	// Retention is how far the floor follows behind the members' clocks. Zero keeps everything.
+	Retention time.Duration
+	// RebuildAfter is how long a node is down before its replicas are rebuilt elsewhere.
+	RebuildAfter time.Duration
+
+	NewPlanner func() Planner
+	// Halt is nil except in fault tests.
+	Halt *Halt
+
+	Logger     *slog.Logger
+	Registerer prometheus.Registerer
+}
+
+// Controller is one member of the controller group.
+type Controller struct {
+	cfg     Config
+	self    cluster.Member
+	machine *machine
+	group   *consensus.Group
+	metrics *metrics
+	leader  atomic.Pointer[leader] // nil unless this member leads
+	stop    context.CancelFunc
+	running sync.WaitGroup
+}
+
+// Start opens the controller's disk and returns at once.
+func Start(cfg Config) (*Controller, error) {
+	cfg.Layout, cfg.RebuildAfter = cmp.Or(cfg.Layout, placement.Default()), cmp.Or(cfg.RebuildAfter, DefaultRebuildAfter)
+	cfg.Logger = cmp.Or(cfg.Logger, slog.New(slog.DiscardHandler))
+	if cfg.ID == "" || cfg.Dir == "" || cfg.NewPlanner == nil {
+		return nil, errors.New("a controller needs an id, a data folder and a planner")
+	}
+	if cfg.ExpectNodes < 1 || cfg.Retention < 0 || cfg.RebuildAfter < 0 {
+		return nil, errors.New("a controller must expect at least one node, and its durations cannot be negative")
+	}
+	if err := cfg.Layout.Validate(); err != nil {
+		return nil, err
+	}
+	c := &Controller{cfg: cfg, machine: newMachine(cfg.Logger), self: cluster.Member{
+		ID: cfg.ID, Role: cluster.Controller, Address: cmp.Or(cfg.Address, cfg.Server.Addr()), Zone: cfg.Zone, PID: os.Getpid(),
+	}}
+	var err error
+	c.group, err = consensus.Start(consensus.Config{
+		Self: c.self, Dir: cfg.Dir, Peers: cfg.Peers, Server: cfg.Server, Pool: cfg.Pool, Logger: cfg.Logger,
+		Machine: c.machine, Progress: c.machine.progress,
+		OnHello: func(h consensus.Hello) {
+			if l := c.leader.Load(); l != nil {
+				l.noteController(h.Member, h.Plan)
+			}
+		},
+	})
+	if err != nil {
+		return nil, err
+	}
+	c.metrics = newMetrics(c)
+	c.serve()
+	var ctx context.Context
+	ctx, c.stop = context.WithCancel(context.Background())
+	c.running.Go(func() { c.followLeadership(ctx) })
+	return c, nil
+}
+
+// Close stops the controller. It stays a member of the group.
+func (c *Controller) Close() error {
+	c.stop()
+	err := c.group.Close()
+	c.running.Wait()
+	return err
+}
+
+// Leads reports whether this controller is the leader.
+func (c *Controller) Leads() bool { return c.leader.Load() != nil }
+
+// Ready reports whether this controller has caught up and knows of a leader.
+func (c *Controller) Ready() bool { return c.group.Voting() && c.group.LeaderAddress() != "" }
+
+// Map returns the newest committed map that this controller has, or nil.
+func (c *Controller) Map() *cluster.Map { return c.machine.state().Map }
+
+// Plan returns the newest committed plan that this controller has.
+func (c *Controller) Plan() *plan.Plan { return c.machine.state().Plan() }
+
+// followLeadership runs one term at a time.
+func (c *Controller) followLeadership(ctx context.Context) {
+	endTerm := func() {}
+	for {
+		select {
+		case <-ctx.Done():
+			endTerm()
+			return
+		case leads := <-c.group.LeaderCh():
+			endTerm()
+			if leads {
+				endTerm = c.beginTerm(ctx)
+			}
+		}
+	}
+}
+
+func (c *Controller) beginTerm(ctx context.Context) (end func()) {
+	ctx, cancel := context.WithCancel(ctx)
+	var term sync.WaitGroup
+	term.Go(func() {
+		if err := c.openTerm(); err != nil {
+			c.cfg.Logger.Warn("lost the leadership as it began", "err", err)
+			return
+		}
+		c.cfg.Logger.Info("leading the controllers", "map", c.Map().Stamp().Version, "plan", c.Plan().Version)
+		l := newLeader(ctx, c)
+		c.leader.Store(l)
+		l.run()
+		c.leader.Store(nil)
+		c.cfg.Logger.Info("no longer leading the controllers")
+	})
+	return func() {
+		cancel()
+		term.Wait()
+	}
+}
+
+// openTerm waits for the log to be applied, and then restates the result in it.
+func (c *Controller) openTerm() error {
+	if err := c.group.Barrier(0).Error(); err != nil {
+		return err
+	}
+	return c.commit(restate(c.machine.state()))
+}
+
+// commit returns once an entry is applied here, or the leadership is lost.
+func (c *Controller) commit(entry []byte) error {
+	began := time.Now()
+	f := c.group.Apply(entry, 0)
+	if err := f.Error(); err != nil {
+		return err
+	}
+	c.metrics.commitSeconds.Observe(time.Since(began).Seconds())
+	err, _ := f.Response().(error)
+	return err
+}

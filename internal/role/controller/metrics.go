@@ -1,0 +1,66 @@
+package controller
+
+import (
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/promauto"
+
+	"harborline.example/tidemark/internal/cluster"
+)
+
+type metrics struct {
+	beats, telemetryBytes, sentBytes, views, adoptions prometheus.Counter
+	commitSeconds                                      prometheus.Histogram
+}
+
+func newMetrics(c *Controller) *metrics {
+	const prefix = "tidemark_controller_"
+	with := promauto.With(c.cfg.Registerer)
+	counter := func(name, help string) prometheus.Counter {
+		return with.NewCounter(prometheus.CounterOpts{Name: prefix + name, Help: help})
+	}
+	gauge := func(name, help string, value func(*cluster.Map) int) {
+		with.NewGaugeFunc(prometheus.GaugeOpts{Name: prefix + name, Help: help}, func() float64 {
+			if m := c.Map(); m != nil {
+				return float64(value(m))
+			}
+			return 0
+		})
+	}
+	gauge("leader", "1 on the leading controller.", func(*cluster.Map) int {
+		if c.Leads() {
+			return 1
+		}
+		return 0
+	})
+	gauge("map_version", "The newest committed map version.", func(m *cluster.Map) int { return int(m.Version) })
+	gauge("plan_version", "The newest committed plan version.", func(*cluster.Map) int { return int(c.Plan().Version) })
+	gauge("shards_moving", "Shards on their way to other nodes.", moves)
+	gauge("shards_short", "Shards with fewer replicas in sync than the cluster keeps.", shortShards)
+	gauge("members_down", "Members whose heartbeats have stopped.", membersDown)
+	return &metrics{
+		beats:          counter("heartbeats_total", "Heartbeats received."),
+		telemetryBytes: counter("telemetry_bytes_total", "Bytes of demand digests and summary reports received."),
+		sentBytes:      counter("update_bytes_total", "Bytes of map and plan updates sent to members."),
+		views:          counter("views_total", "Proposed views that were accepted."),
+		adoptions:      counter("adoptions_total", "Times that a member had a newer map or plan than the log."),
+		commitSeconds:  with.NewHistogram(prometheus.HistogramOpts{Name: prefix + "commit_seconds", Help: "Time to commit a log entry."}),
+	}
+}
+
+func shortShards(m *cluster.Map) (n int) {
+	for i := range m.Shards {
+		if len(m.Shards[i].View.InSync) < m.Copies {
+			n++
+		}
+	}
+	return n
+}
+
+func membersDown(m *cluster.Map) (n int) {
+	for id := range m.Members {
+		if !m.Live(id) {
+			n++
+		}
+	}
+	return n
+}

@@ -1,0 +1,152 @@
+package controller_test
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"harborline.example/tidemark/internal/cluster"
+)
+
+func TestControllerWithOldOrEmptyDiskAdoptsTheFleet(t *testing.T) {
+	for _, disk := range []string{"old", "empty"} {
+		t.Run(disk, func(t *testing.T) {
+			t.Parallel()
+			f := newFleet(t, 1, 3)
+			c, n := f.controllers[0], f.members[0]
+			f.awaitPlan(1)
+			f.kill(c)
+			restore := f.backUp(c)
+			f.start(c)
+			f.awaitPlan(3)
+			f.setView(n, 1)
+			f.setView(n, 2)
+			name, first := n.Map().Cluster, n.Plan().All()
+
+			f.kill(c)
+			if restore(); disk == "empty" {
+				f.wipe(c)
+			}
+			f.wanted.Store(4) // a planner that would fork at once if it were let
+			f.start(c)
+			f.awaitPlan(4)
+			if m := c.control.Map(); m.Cluster != name || m.Shards[0].View.Epoch != 2 {
+				t.Fatalf("cluster %s at epoch %d, want %s at 2", m.Cluster, m.Shards[0].View.Epoch, name)
+			}
+			for _, s := range first {
+				if c.control.Plan().Get(s.ID).Leaf.Key() != s.Leaf.Key() {
+					t.Errorf("summary %d changed its meaning", s.ID)
+				}
+			}
+			f.setView(n, 3)
+		})
+	}
+}
+
+func TestEmptyControllerDoesNotVoteUntilCaughtUp(t *testing.T) {
+	t.Parallel()
+	f := newFleet(t, 3, 1)
+	f.awaitPlan(1)
+	leader := f.leader()
+	rest := slices.DeleteFunc(slices.Clone(f.controllers), func(p *process) bool { return p == leader })
+	behind, wiped := rest[0], rest[1]
+	f.until("the followers to vote", func() bool { return behind.control.Ready() && wiped.control.Ready() })
+	f.kill(behind)
+	f.awaitPlan(2) // on the disks of leader and wiped
+	f.kill(leader, wiped, f.members[0])
+	f.wipe(wiped)
+
+	f.start(behind, wiped)
+	for end := time.Now().Add(5 * time.Second); time.Now().Before(end); time.Sleep(20 * time.Millisecond) {
+		if behind.control.Leads() || wiped.control.Leads() {
+			t.Fatal("a controller that lacks a committed entry was elected with the vote of an empty disk")
+		}
+	}
+	f.start(leader)
+	f.until("every controller to have version 2", func() bool {
+		return !slices.ContainsFunc(f.controllers, func(p *process) bool { return p.control.Plan().Version != 2 || !p.control.Ready() })
+	})
+}
+
+func TestTwoControllersRecoverFromPowerCut(t *testing.T) {
+	t.Parallel()
+	f := newFleet(t, 3, 3)
+	f.awaitPlan(2)
+	f.until("the log to be on every disk", func() bool {
+		return !slices.ContainsFunc(f.controllers, func(p *process) bool { return p.control.Plan().Version != 2 })
+	})
+	f.kill(slices.Concat(f.controllers, f.members)...)
+	f.start(slices.Concat(f.controllers[1:], f.members[1:])...)
+	f.awaitPlan(3)
+}
+
+func TestControllerIsReplaced(t *testing.T) {
+	t.Parallel()
+	f := newFleet(t, 3, 3)
+	f.awaitPlan(1)
+	old := f.leader()
+	f.until("every controller to vote", func() bool {
+		return !slices.ContainsFunc(f.controllers, func(p *process) bool { return !p.control.Ready() })
+	})
+	f.kill(old)
+	fresh := f.newProcess("c3", cluster.Controller)
+	f.controllers = append(f.controllers, fresh)
+	f.start(fresh)
+	f.until("the new controller to catch up", func() bool { return fresh.control.Ready() })
+	f.until("the old one to be removed", func() bool { return f.members[0].RemoveController(t.Context(), old.id) == nil })
+	f.awaitMap("the new group", func(m *cluster.Map) bool { return m.Live("c3") && len(m.WithRole(cluster.Controller)) == 3 })
+
+	// Without the newcomer's vote there would be no majority now.
+	f.kill(f.controllers[slices.IndexFunc(f.controllers, func(p *process) bool { return p.running })])
+	f.awaitPlan(2)
+}
+
+func TestMembersRestartWithEveryControllerDown(t *testing.T) {
+	t.Parallel()
+	f := newFleet(t, 1, 5)
+	g, n := f.add("g0", cluster.Gateway), f.members[0]
+	f.awaitPlan(1)
+	f.kill(g, n)
+	restoreGateway, restoreNode := f.backUp(g), f.backUp(n)
+	f.start(g, n)
+	f.awaitPlan(4)
+	f.setView(n, 1)
+	f.awaitMap("epoch 1", func(m *cluster.Map) bool { return m.Shards[0].View.Epoch == 1 })
+	f.kill(f.controllers[0], f.members[4])
+
+	restart := func(p *process, disk func()) {
+		t.Helper()
+		f.kill(p)
+		disk()
+		f.start(p)
+		f.until(string(p.id)+" to catch up", func() bool { return p.Plan() != nil })
+		if p.Plan().Version != 4 || p.Map().Shards[0].View.Epoch != 1 {
+			t.Fatalf("%s came back at plan %d and epoch %d", p.id, p.Plan().Version, p.Map().Shards[0].View.Epoch)
+		}
+	}
+	restart(n, func() {})
+	restart(n, restoreNode)
+	restart(g, restoreGateway)
+	f.peers = append(f.peers, f.members[1].addr)
+	restart(n, func() { f.wipe(n) })
+	if st := g.Cluster(t.Context()); st.Leader != "" || len(st.Members) != 7 {
+		t.Errorf("status without a controller: %+v", st)
+	}
+}
+
+func TestGatewayLearnsNewerMapFromNodes(t *testing.T) {
+	t.Parallel()
+	f := newFleet(t, 1, 3)
+	f.kill(f.controllers[0])
+	f.peers = []string{f.members[0].addr} // so the gateway's first map comes from a node
+	g := f.add("g0", cluster.Gateway)
+	f.awaitPlan(0)
+	f.kill(g)
+
+	f.peers = []string{f.controllers[0].addr}
+	f.start(f.controllers[0])
+	f.setView(f.members[2], 1)
+	f.kill(f.controllers[0])
+	f.start(g)
+	f.awaitMap("epoch 1", func(m *cluster.Map) bool { return m.Shards[0].View.Epoch == 1 })
+}
