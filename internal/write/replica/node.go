@@ -45,15 +45,6 @@ type Env interface {
 	Refresh()
 }
 
-// Found is a shard as the disk had it at start-up.
-type Found struct {
-	Shard    cluster.ShardID
-	Log      History
-	Commit   uint64 // known to be committed; the store has applied no further
-	Doubtful bool   // the disk is known to have lost something
-	Broken   bool   // the store cannot open the shard
-}
-
 // Config configures a Node.
 type Config struct {
 	ID    cluster.ID
@@ -175,6 +166,12 @@ func (n *Node) HandedOver() bool {
 func (n *Node) Leads(id cluster.ShardID) bool {
 	s := n.byID[id]
 	return s != nil && s.lead != nil && s.lead.opening != 0
+}
+
+// Hears reports whether a peer is alive.
+func (n *Node) Hears(id cluster.ID) bool {
+	p := n.byName[id]
+	return p != nil && n.alive(p)
 }
 
 // Committed reports whether a position of a shard has committed. If not, possible says whether it still may.

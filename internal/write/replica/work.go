@@ -148,9 +148,7 @@ func (n *Node) finishTask(t *Task) {
 		n.touch(s)
 	}
 	if t.Failed {
-		n.replaceLog(s, cluster.Position{})
-		s.broken, s.queued, s.task = true, false, Task{}
-		n.queued = slices.DeleteFunc(n.queued, func(q *shard) bool { return q == s })
+		n.breakShard(s)
 		return
 	}
 	if t.edition != s.edition || t.Drop && len(t.Entries) == 0 {
@@ -163,6 +161,13 @@ func (n *Node) finishTask(t *Task) {
 	if s.lead != nil {
 		n.advanceCommit(s)
 	}
+}
+
+// breakShard forgets the log of a shard that has no task in progress, so that it waits for a copy.
+func (n *Node) breakShard(s *shard) {
+	n.replaceLog(s, cluster.Position{})
+	s.broken, s.queued, s.task = true, false, Task{}
+	n.queued = slices.DeleteFunc(n.queued, func(q *shard) bool { return q == s })
 }
 
 func (n *Node) finishFetch(f *Fetch) {

@@ -1,0 +1,212 @@
+package host
+
+import (
+	"errors"
+	"runtime"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"harborline.example/tidemark/internal/cluster"
+	"harborline.example/tidemark/internal/store"
+	"harborline.example/tidemark/internal/write/batch"
+	"harborline.example/tidemark/internal/write/replica"
+	"harborline.example/tidemark/internal/write/wal"
+)
+
+const (
+	bytesPerWorker = 32 << 10 // of entries: about half a millisecond of applying, which is worth a wake-up
+	entryOverhead  = 64       // what an entry costs beyond its bytes, in bytes
+	fetchBytes     = 4 << 20  // read back for lagging peers in one Work
+	diskRetry      = 250 * time.Millisecond
+)
+
+// runDisk does the protocol's Work. What arrives during one makes up the next, so load makes the batches larger.
+func (h *Host) runDisk() {
+	var records []wal.Record
+	for h.await(h.workReady) {
+		var w *replica.Work
+		h.step(func(n *replica.Node) { w = n.TakeWork() })
+		if w == nil {
+			continue
+		}
+		var weight int
+		records, weight = h.prepare(w.Tasks, records[:0])
+		apply := func(i int) { h.applyTask(&w.Tasks[i]) }
+		if workers := weight / bytesPerWorker; workers == 0 {
+			inParallel(len(w.Tasks), 1, apply)
+			h.appendDurably(records)
+		} else {
+			var applying sync.WaitGroup
+			applying.Go(func() { inParallel(len(w.Tasks), workers, apply) })
+			h.appendDurably(records)
+			applying.Wait()
+		}
+		clear(records)
+		h.fetch(w.Fetches)
+		h.step(func(n *replica.Node) { n.Finish(w) })
+	}
+}
+
+// prepare deletes the shards that are to go, lists the records to log, and weighs the rest of the tasks in bytes.
+func (h *Host) prepare(tasks []replica.Task, records []wal.Record) (_ []wal.Record, weight int) {
+	for i := range tasks {
+		t := &tasks[i]
+		s := h.slots.get(t.Shard)
+		if t.Drop {
+			h.drop(s)
+		}
+		if sh := s.held.Load(); sh == nil || sh.Position() != t.After {
+			weight += bytesPerWorker
+		}
+		prev := t.After.Epoch
+		for _, e := range t.Entries {
+			records = append(records, wal.Record{Shard: t.Shard, Pos: e.Pos, PrevEpoch: prev, Commit: min(t.Commit, e.Pos.Index), Data: e.Data})
+			prev, weight = e.Pos.Epoch, weight+len(e.Data)+entryOverhead
+		}
+	}
+	return records, weight
+}
+
+// persist calls f until it succeeds or the host closes. Meanwhile the Work is unfinished, so nothing is acknowledged,
+// and the protocol soon asks its peers to go on without this node.
+func (h *Host) persist(f func() error) {
+	for failures := 0; ; failures++ {
+		err := f()
+		if err == nil {
+			if failures > 0 {
+				h.cfg.Logger.Info("the disk works again")
+			}
+			return
+		}
+		h.metrics.diskErrors.Inc()
+		if failures%240 == 0 {
+			h.cfg.Logger.Error("the disk is failing, so this node acknowledges no writes", "err", err)
+		}
+		if !sleep(h.ctx, diskRetry) {
+			return // and step will not let the Work finish
+		}
+	}
+}
+
+func (h *Host) appendDurably(records []wal.Record) {
+	if len(records) > 0 {
+		start := time.Now()
+		h.persist(func() error { return h.log.Append(records) })
+		h.metrics.appendSeconds.Observe(time.Since(start).Seconds())
+	}
+}
+
+func (h *Host) drop(s *slot) {
+	s.files.Lock()
+	defer s.files.Unlock()
+	s.holdLocked(nil)
+	s.durable.Store(0)
+	h.persist(func() error { return h.cfg.Store.Drop(s.id) })
+	h.log.Forget(s.id)
+}
+
+func (h *Host) applyTask(t *replica.Task) {
+	if t.Drop && len(t.Entries) == 0 {
+		return
+	}
+	s := h.slots.get(t.Shard)
+	sh, err := h.bringTo(s, t.After)
+	for i := 0; err == nil && i < len(t.Entries); i++ {
+		e := &t.Entries[i]
+		var result *batch.Result
+		if w, ok := e.Client.(*pending); ok {
+			result = &w.result
+		}
+		err = sh.Apply(e.Pos, e.Data, result)
+	}
+	if t.Failed = err != nil; t.Failed {
+		h.giveUp(s, err)
+	}
+}
+
+// giveUp withdraws a copy that cannot be used. Its files stay until a peer's replace them.
+func (h *Host) giveUp(s *slot, err error) {
+	h.cfg.Logger.Error("a shard is unusable until it is replaced from a peer", "shard", s.id, "err", err)
+	s.files.Lock()
+	defer s.files.Unlock()
+	s.holdLocked(nil)
+}
+
+// bringTo returns the slot's copy at a position of its log. It reloads one that has applied entries since dropped.
+func (h *Host) bringTo(s *slot, pos cluster.Position) (sh *store.Shard, err error) {
+	if sh = s.held.Load(); sh == nil || sh.Position().Index > pos.Index {
+		if sh != nil {
+			h.metrics.reloads.Inc()
+		}
+		h.persist(func() error {
+			if sh, err = h.open(s); errors.Is(err, store.ErrCorrupt) {
+				return nil
+			}
+			return err
+		})
+	}
+	if err != nil {
+		return nil, err
+	}
+	return sh, h.replay(s.id, sh, pos)
+}
+
+func (h *Host) open(s *slot) (*store.Shard, error) {
+	s.files.Lock()
+	defer s.files.Unlock()
+	sh, err := h.cfg.Store.Open(s.id)
+	s.holdLocked(sh)
+	return sh, err
+}
+
+var errDiverged = errors.New("the store and the log disagree")
+
+// replay applies entries from the log until the shard is at pos.
+func (h *Host) replay(id cluster.ShardID, sh *store.Shard, pos cluster.Position) (err error) {
+	at := sh.Position()
+	if at == pos {
+		return nil
+	}
+	readErr := h.log.Read(id, at.Index+1, pos.Index, func(r *wal.Record) bool {
+		if r.Prev() != at {
+			return false
+		}
+		at, err = r.Pos, sh.Apply(r.Pos, r.Data, nil)
+		return err == nil
+	})
+	if err = errors.Join(err, readErr); err == nil && at != pos {
+		return errDiverged
+	}
+	return err
+}
+
+func (h *Host) fetch(fetches []replica.Fetch) {
+	budget := fetchBytes
+	for i := 0; i < len(fetches) && budget > 0; i++ {
+		f := &fetches[i]
+		err := h.log.Read(f.Shard, f.From, f.To, func(r *wal.Record) bool {
+			f.Entries = append(f.Entries, replica.Entry{Pos: r.Pos, Data: slices.Clone(r.Data)})
+			budget -= len(r.Data) + 4*entryOverhead
+			return budget > 0
+		})
+		f.Gone = err != nil && len(f.Entries) == 0
+	}
+}
+
+// inParallel calls f(0) to f(n-1) on up to that many workers, one of which is the caller.
+func inParallel(n, workers int, f func(i int)) {
+	var next atomic.Int64
+	work := func() {
+		for i := int(next.Add(1)) - 1; i < n; i = int(next.Add(1)) - 1 {
+			f(i)
+		}
+	}
+	var others sync.WaitGroup
+	for range min(n, workers, runtime.GOMAXPROCS(0)) - 1 {
+		others.Go(work)
+	}
+	work()
+	others.Wait()
+}

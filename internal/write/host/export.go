@@ -1,0 +1,159 @@
+package host
+
+import (
+	"context"
+	"encoding/binary"
+	"errors"
+	"io"
+	"math/rand/v2"
+	"sync"
+	"time"
+
+	"harborline.example/tidemark/internal/cluster"
+	"harborline.example/tidemark/internal/fault"
+	"harborline.example/tidemark/internal/rpc"
+	"harborline.example/tidemark/internal/store"
+	"harborline.example/tidemark/internal/wire"
+	"harborline.example/tidemark/internal/write/replica"
+)
+
+var (
+	exportMethod = rpc.Method{Name: "replica.export", Lane: rpc.Bulk}
+	chunkMethod  = rpc.Method{Name: "replica.chunk", Lane: rpc.Bulk}
+)
+
+const (
+	copyVersion = 1
+	chunkBytes  = 1 << 20
+	// exportLife is how long after its last use an export pins its files, and the log that the peer will want next.
+	exportLife = 30 * time.Second
+)
+
+// manifest is the reply to exportMethod.
+type manifest struct {
+	session uint64
+	files   []store.File
+}
+
+func (m *manifest) append(b []byte) []byte {
+	b = binary.AppendUvarint(binary.AppendUvarint(append(b, copyVersion), m.session), uint64(len(m.files)))
+	for _, f := range m.files {
+		b = binary.AppendUvarint(wire.AppendString(b, f.Name), uint64(f.Size))
+	}
+	return b
+}
+
+func (m *manifest) decode(b []byte) error {
+	r := wire.NewReader(b)
+	r.Version(copyVersion)
+	*m = manifest{session: r.Uvarint()}
+	for n := r.Count(); n > 0 && r.Err() == nil; n-- {
+		m.files = append(m.files, store.File{Name: r.String(), Size: int64(r.Uvarint())})
+	}
+	return r.Done()
+}
+
+// exports are the checkpoints that peers are copying.
+type exports struct {
+	mu       sync.Mutex
+	sessions map[uint64]*export
+	closed   bool
+}
+
+type export struct {
+	*store.Export
+	shard  cluster.ShardID
+	usedAt time.Duration
+}
+
+func (es *exports) add(e *export) uint64 {
+	es.mu.Lock()
+	defer es.mu.Unlock()
+	if es.closed {
+		e.Close()
+		return 0
+	}
+	if es.sessions == nil {
+		es.sessions = map[uint64]*export{}
+	}
+	session := rand.Uint64()
+	es.sessions[session] = e
+	return session
+}
+
+func (es *exports) use(session uint64, now time.Duration) *export {
+	es.mu.Lock()
+	defer es.mu.Unlock()
+	e := es.sessions[session]
+	if e != nil {
+		e.usedAt = now
+	}
+	return e
+}
+
+// expire ends the idle exports, and returns for each shard the lowest index that the others are at.
+func (es *exports) expire(now time.Duration) map[cluster.ShardID]uint64 {
+	es.mu.Lock()
+	defer es.mu.Unlock()
+	pinned := map[cluster.ShardID]uint64{}
+	for session, e := range es.sessions {
+		if es.closed || now-e.usedAt > exportLife {
+			e.Close()
+			delete(es.sessions, session)
+		} else if pin, ok := pinned[e.shard]; !ok || e.Position.Index < pin {
+			pinned[e.shard] = e.Position.Index
+		}
+	}
+	return pinned
+}
+
+func (es *exports) close() {
+	es.mu.Lock()
+	es.closed = true
+	es.mu.Unlock()
+	es.expire(0)
+}
+
+func (h *Host) serveExport(_ context.Context, req []byte) ([]byte, error) {
+	r := wire.NewReader(req)
+	r.Version(copyVersion)
+	name, s := r.String(), h.slots.find(cluster.ShardID(r.Uvarint()))
+	if err := r.Done(); err != nil {
+		return nil, fault.Invalid("export request: %v", err)
+	}
+	m := h.cfg.Control.Map()
+	if m == nil || m.Cluster != name || s == nil || s.permit.Load() == nil || !h.step(func(*replica.Node) { h.running.Add(1) }) {
+		return nil, fault.Refused("node %s has no whole copy of the shard", h.cfg.ID)
+	}
+	defer h.running.Done()
+	s.checkpointing.Lock()
+	defer s.checkpointing.Unlock()
+	_ = h.checkpointLocked(s) // an older checkpoint will do, and leaves more to take from the log
+	sh := s.held.Load()
+	if sh == nil {
+		return nil, fault.Refused("node %s no longer holds the shard", h.cfg.ID)
+	}
+	e, err := sh.Export()
+	if err != nil {
+		return nil, err
+	}
+	return (&manifest{h.exports.add(&export{e, s.id, h.now()}), e.Files}).append(nil), nil
+}
+
+func (h *Host) serveChunk(_ context.Context, req []byte) ([]byte, error) {
+	r := wire.NewReader(req)
+	r.Version(copyVersion)
+	e, file, offset := h.exports.use(r.Uvarint(), h.now()), r.Uvarint(), r.Uvarint()
+	if err := r.Done(); err != nil {
+		return nil, fault.Invalid("chunk request: %v", err)
+	}
+	if e == nil || file >= uint64(len(e.Files)) || offset > uint64(e.Files[file].Size) {
+		return nil, fault.Refused("node %s has no such export", h.cfg.ID)
+	}
+	chunk := make([]byte, min(chunkBytes, e.Files[file].Size-int64(offset)))
+	n, err := e.ReadAt(e.Files[file].Name, chunk, int64(offset))
+	if n == len(chunk) && errors.Is(err, io.EOF) {
+		err = nil
+	}
+	return chunk, err
+}

@@ -1,0 +1,215 @@
+// Package host runs the replication protocol on a node: it gives package replica a clock, sockets, the write-ahead log
+// and the store, and it checkpoints, sweeps and copies shards.
+//
+// A write that it answers as Committed is on the disk of every in-sync replica and visible there. A read between a
+// BeginRead and an EndRead that both succeed has seen every write that was answered so before it began. The Host is the
+// store's only writer, and the only one to open, drop or import its shards.
+//
+// Nothing that blocks is done under Host.mu, so heartbeats and leases go on while the disk or the store is busy.
+package host
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"log/slog"
+	"math/rand/v2"
+	"os"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+
+	"harborline.example/tidemark/internal/cluster"
+	"harborline.example/tidemark/internal/rpc"
+	"harborline.example/tidemark/internal/store"
+	"harborline.example/tidemark/internal/write/batch"
+	"harborline.example/tidemark/internal/write/replica"
+	"harborline.example/tidemark/internal/write/wal"
+)
+
+// Control is the host's view of the controller, as member.Agent gives it.
+type Control interface {
+	Map() *cluster.Map
+	Changed() <-chan struct{}
+	Refresh()
+	Propose(ctx context.Context, proposals []cluster.Proposal) error
+}
+
+// Config configures a Host.
+type Config struct {
+	ID        cluster.ID
+	Dir       string // for the write-ahead log alone
+	Store     *store.Store
+	Control   Control
+	Server    *rpc.Server
+	Pool      *rpc.Pool
+	MaxSeries int64 // live series on this node, beyond which new ones are refused; 0 for no limit
+
+	// A shard is checkpointed before its oldest logged entry is this old, or this far from the end of the log.
+	// The defaults are 5 minutes and 512 MiB.
+	CheckpointEvery time.Duration
+	MaxLogBytes     int64
+	Sync            func(*os.File) error // makes the log durable; default (*os.File).Sync
+
+	Logger     *slog.Logger
+	Registerer prometheus.Registerer
+}
+
+// Host is a running node's write side.
+type Host struct {
+	cfg     Config
+	log     *wal.Log
+	origin  time.Time // of the monotonic clock
+	metrics *metrics
+	slots   slots
+	exports exports
+	copies  copier
+
+	ctx     context.Context
+	stop    context.CancelFunc
+	running sync.WaitGroup
+
+	workReady, viewsReady chan struct{}
+	checkpoints           chan struct{} // a token for each checkpoint that is writing files
+	inCheckpoint          atomic.Int32
+
+	mu       sync.Mutex
+	node     *replica.Node
+	m        *cluster.Map // as the node has it
+	frame    []byte
+	outdated bool // the node has asked for a newer map
+}
+
+// Start recovers the shards on disk, and then serves.
+func Start(cfg Config) (*Host, error) {
+	cfg.Logger = cmp.Or(cfg.Logger, slog.New(slog.DiscardHandler))
+	cfg.CheckpointEvery = cmp.Or(cfg.CheckpointEvery, 5*time.Minute)
+	cfg.MaxLogBytes = cmp.Or(cfg.MaxLogBytes, 512<<20)
+	h := &Host{
+		cfg: cfg, origin: time.Now().Add(-time.Second), copies: newCopier(),
+		workReady: make(chan struct{}, 1), viewsReady: make(chan struct{}, 1), checkpoints: make(chan struct{}, checkpointWriters),
+	}
+	found, err := h.recover()
+	if err != nil {
+		return nil, fmt.Errorf("recover the shards of %s: %w", cfg.ID, err)
+	}
+	h.ctx, h.stop = context.WithCancel(context.Background())
+	h.node = replica.New(replica.Config{ID: cfg.ID, Env: env{h}, Rand: rand.New(rand.NewPCG(rand.Uint64(), rand.Uint64())), Found: found})
+	h.metrics = newMetrics(h)
+
+	cfg.Server.Receive(frameMethod, h.receive)
+	cfg.Server.Handle(batch.WriteMethod, h.write)
+	cfg.Server.Handle(exportMethod, h.serveExport)
+	cfg.Server.Handle(chunkMethod, h.serveChunk)
+	for _, loop := range []func(){h.runClock, h.runDisk, h.runProposals, h.runUpkeep} {
+		h.running.Go(loop)
+	}
+	return h, nil
+}
+
+// Close stops the host as a crash would. Call Leave first to spare the peers the wait. It leaves the store open.
+func (h *Host) Close() error {
+	h.mu.Lock()
+	h.stop()
+	h.mu.Unlock()
+	for _, s := range h.slots.all() {
+		s.permit.Store(nil)
+	}
+	h.running.Wait()
+	h.exports.close()
+	return h.log.Close()
+}
+
+// Leave hands this node's shards to its peers, and returns when that is done or cannot be, or ctx ends. The node takes
+// no shard back afterwards.
+func (h *Host) Leave(ctx context.Context) {
+	h.step((*replica.Node).Leave)
+	for done := false; !done && sleep(ctx, 20*time.Millisecond); {
+		done = true
+		h.step(func(n *replica.Node) { done = n.HandedOver() })
+	}
+}
+
+// BeginRead returns a shard to read, and a ticket for EndRead. It fails if this replica may be missing a committed write.
+func (h *Host) BeginRead(id cluster.ShardID) (*store.Shard, uint64, bool) {
+	s := h.slots.find(id)
+	if s == nil {
+		return nil, 0, false
+	}
+	p := s.permit.Load()
+	if p == nil || !p.Valid(h.now()) {
+		return nil, 0, false
+	}
+	sh := s.held.Load()
+	return sh, p.Ticket, sh != nil
+}
+
+// EndRead reports whether what was read since BeginRead may be used.
+func (h *Host) EndRead(id cluster.ShardID, ticket uint64) bool {
+	for s := h.slots.find(id); s != nil; {
+		p := s.permit.Load()
+		if p == nil || p.Ticket != ticket {
+			break
+		}
+		if valid := p.Valid(h.now()); s.permit.Load() == p {
+			return valid
+		}
+	}
+	return false
+}
+
+// Held returns the open copy of a shard, even while it catches up, or nil. A reload gives a new pointer.
+func (h *Host) Held(id cluster.ShardID) *store.Shard {
+	if s := h.slots.find(id); s != nil {
+		return s.held.Load()
+	}
+	return nil
+}
+
+// Damaged reports unreadable data in a shard. The shard is replaced from a peer, if it has one.
+func (h *Host) Damaged(id cluster.ShardID, err error) {
+	s := h.slots.find(id)
+	if s == nil {
+		return
+	}
+	if sh := s.held.Load(); s.reported.Swap(sh) != sh {
+		h.cfg.Logger.Error("a shard is damaged, and will be replaced from a peer if it has one", "shard", id, "err", err)
+	}
+	h.step(func(n *replica.Node) { n.Damaged(id) })
+}
+
+// Loads returns the live series of each shard that this node leads.
+func (h *Host) Loads() map[cluster.ShardID]int64 {
+	loads := map[cluster.ShardID]int64{}
+	for _, s := range h.led() {
+		if sh := s.held.Load(); sh != nil {
+			loads[s.id] = sh.Usage().Series
+		}
+	}
+	return loads
+}
+
+func (h *Host) led() (led []*slot) {
+	h.step(func(n *replica.Node) {
+		for _, s := range h.slots.all() {
+			if n.Leads(s.id) {
+				led = append(led, s)
+			}
+		}
+	})
+	return led
+}
+
+func (h *Host) now() time.Duration { return time.Since(h.origin) }
+
+// sleep waits for d, and returns false if ctx ends first.
+func sleep(ctx context.Context, d time.Duration) bool {
+	select {
+	case <-time.After(d):
+		return true
+	case <-ctx.Done():
+		return false
+	}
+}

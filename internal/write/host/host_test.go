@@ -1,0 +1,236 @@
+package host
+
+import (
+	"io/fs"
+	"os"
+	"path/filepath"
+	"slices"
+	"syscall"
+	"testing"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus/testutil"
+	"github.com/stretchr/testify/require"
+
+	"harborline.example/tidemark/internal/cluster"
+	"harborline.example/tidemark/internal/write/batch"
+)
+
+func shortLog(cfg *Config) { cfg.CheckpointEvery, cfg.MaxLogBytes = 400*time.Millisecond, 64<<10 }
+
+// trimmed waits until every running node has checkpointed all it has and emptied its log.
+func (r *rig) trimmed() {
+	r.eventually("no log holds the first entry", func() bool {
+		r.write()
+		return !slices.ContainsFunc(r.nodes, func(n *node) bool {
+			_, err := os.Stat(filepath.Join(n.dir, "wal", "0000000000000000.wal"))
+			return n.host.Load() != nil && err == nil
+		})
+	})
+}
+
+func TestKilledNodesLoseNothingUnderLoad(t *testing.T) {
+	t.Parallel()
+	r := newRig(t, 3, 6, shortLog)
+	r.heal()
+	r.load()
+	for i := range 2 {
+		r.write()
+		r.kill(i)
+		r.write()
+		r.start(i)
+		r.heal()
+	}
+}
+
+func TestWholeClusterRestarts(t *testing.T) {
+	t.Parallel()
+	for _, nodes := range []int{1, 2, 3} {
+		r := newRig(t, nodes, 6, nil)
+		r.write()
+		stop := r.load()
+		r.write()
+		for i := range nodes {
+			r.kill(i)
+		}
+		for i := range nodes {
+			r.start(i)
+		}
+		r.write()
+		stop()
+		r.heal()
+	}
+}
+
+func TestEmptyAndOldDisksCatchUpBeforeAnswering(t *testing.T) {
+	t.Parallel()
+	r := newRig(t, 3, 6, shortLog)
+	r.write()
+	r.heal()
+	n, old := r.nodes[0], t.TempDir()
+	r.kill(0)
+	require.NoError(t, os.CopyFS(old, os.DirFS(n.dir)))
+	r.start(0)
+	r.heal()
+	r.trimmed()
+	r.load()
+	for _, dir := range []string{old, t.TempDir()} {
+		r.kill(0)
+		n.dir = dir
+		r.start(0)
+		r.heal()
+		require.Positive(t, testutil.ToFloat64(r.host(0).metrics.copies))
+	}
+}
+
+func flipBits(t *testing.T, dir string) {
+	require.NoError(t, filepath.WalkDir(dir, func(path string, d fs.DirEntry, err error) error {
+		if err != nil || d.IsDir() {
+			return err
+		}
+		b, err := os.ReadFile(path)
+		if err != nil || len(b) == 0 {
+			return err
+		}
+		b[len(b)/2] ^= 0x10
+		return os.WriteFile(path, b, 0o600)
+	}))
+}
+
+func TestDamageIsRepairedFromAPeer(t *testing.T) {
+	t.Parallel()
+	for dir, tune := range map[string]func(*Config){"wal": nil, "store": shortLog} {
+		r := newRig(t, 3, 3, tune)
+		r.heal()
+		for range 10 {
+			r.write()
+		}
+		if tune != nil {
+			r.trimmed()
+		}
+		r.kill(1)
+		flipBits(t, filepath.Join(r.nodes[1].dir, dir))
+		r.start(1)
+		require.Equal(t, dir == "wal", r.host(1).log.Damaged())
+		r.heal()
+
+		before := r.host(0).Held(0)
+		r.host(0).Damaged(0, syscall.EIO)
+		r.eventually("the copy is replaced", func() bool { return r.host(0).Held(0) != before })
+		r.write()
+		r.heal()
+	}
+}
+
+func TestFailedFsyncIsNeverAcknowledged(t *testing.T) {
+	t.Parallel()
+	full := error(syscall.ENOSPC)
+	r := newRig(t, 3, 3, nil)
+	r.write()
+	r.heal()
+
+	// Without a controller no one can be left out, so the one bad disk must hold up every shard.
+	r.control.down.Store(true)
+	r.nodes[0].syncErr.Store(&full)
+	require.Len(t, r.tryWrite(r.shards()), 3)
+
+	r.control.down.Store(false)
+	r.write()
+	for _, s := range r.control.Map().Shards {
+		require.False(t, s.View.Has("n0"))
+	}
+	r.nodes[0].syncErr.Store(nil)
+	r.heal()
+}
+
+func TestWithoutControllersReadsGoOnAndABackupRejoins(t *testing.T) {
+	t.Parallel()
+	r := newRig(t, 3, 1, nil)
+	r.write()
+	r.heal()
+	r.control.down.Store(true)
+	r.load()
+	r.kill(1)
+	r.start(1)
+	r.write()
+	r.eventually("the backup answers", func() bool { return r.readAll(1) })
+
+	r.kill(0)
+	r.start(0)
+	r.eventually("all three answer", func() bool { return r.readAll(0) && r.readAll(1) && r.readAll(2) })
+	require.NotEmpty(t, r.tryWrite(r.shards()), "a restarted primary led again in its old epoch")
+	r.control.down.Store(false)
+	r.write()
+}
+
+func TestShardsMoveAndLeavingHandsOver(t *testing.T) {
+	t.Parallel()
+	r := newRig(t, 4, 6, shortLog)
+	r.trimmed()
+	r.load()
+	r.control.edit(func(m *cluster.Map) {
+		for i := range m.Shards {
+			m.Shards[i].Replicas = []cluster.ID{"n3", "n1", "n2"}
+		}
+	})
+	r.heal()
+	require.False(t, r.read(0, 0))
+	require.Len(t, r.host(3).Loads(), 6)
+
+	r.host(3).Leave(t.Context())
+	for _, s := range r.control.Map().Shards {
+		require.ElementsMatch(t, []cluster.ID{"n1", "n2"}, s.View.InSync)
+		require.Empty(t, s.View.Dropped)
+	}
+	r.kill(3)
+	r.write()
+}
+
+func TestLogStaysBounded(t *testing.T) {
+	t.Parallel()
+	r := newRig(t, 1, 4, func(cfg *Config) { cfg.MaxLogBytes = 8 << 10 })
+	for range 100 {
+		r.write()
+	}
+	r.eventually("the log is trimmed", func() bool { return r.host(0).log.Size() <= 10<<10 })
+	r.kill(0)
+	r.start(0)
+	r.heal()
+}
+
+func TestSweepsMoveTheFloorOnEveryReplica(t *testing.T) {
+	t.Parallel()
+	r := newRig(t, 3, 3, nil)
+	r.write()
+	r.heal()
+	r.control.edit(func(m *cluster.Map) { m.Clock, m.Floor = 2000, 1000 })
+	r.eventually("all floors have moved", func() bool {
+		return !slices.ContainsFunc(r.nodes, func(n *node) bool { return n.host.Load().Held(1).Floor() != 1000 })
+	})
+	out := r.send(batch.Frame{{Shard: 1, Data: sampleEntry("up", 999)}})[0]
+	require.Equal(t, []batch.Reject{{Cause: batch.TooOld}}, out.Result.Rejects)
+}
+
+func TestEntriesAreVettedBeforeTheyAreLogged(t *testing.T) {
+	t.Parallel()
+	r := newRig(t, 1, 1, func(cfg *Config) { cfg.MaxSeries = 2 })
+	r.write()
+	offer := func(data []byte) batch.Outcome { return r.send(batch.Frame{{Data: data}})[0] }
+	require.Contains(t, offer([]byte("junk")).Cause, "malformed")
+	require.Contains(t, offer(batch.Sweep(1<<60)).Cause, "retention floor")
+	require.Len(t, offer(sampleEntry("second", 1)).Result.Refs, 1)
+	require.Contains(t, offer(sampleEntry("third", 1)).Cause, "limit of 2 live series")
+	require.Equal(t, batch.Committed, offer(sampleEntry("second", 2)).Status, "a full node must take the series it knows")
+	r.heal()
+}
+
+func FuzzManifest(f *testing.F) {
+	f.Add([]byte{copyVersion, 7, 1, 1, 'a', 9})
+	f.Fuzz(func(t *testing.T, b []byte) {
+		var m, again manifest
+		if m.decode(b) == nil {
+			require.NoError(t, again.decode(m.append(nil)))
+			require.Equal(t, m, again)
+		}
+	})
+}

@@ -1,0 +1,47 @@
+package host
+
+import (
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/promauto"
+
+	"harborline.example/tidemark/internal/write/replica"
+)
+
+type metrics struct {
+	views, refused, reloads, checkpoints, copies, copiedBytes, diskErrors prometheus.Counter
+	appendSeconds                                                         prometheus.Histogram
+}
+
+func newMetrics(h *Host) *metrics {
+	with := promauto.With(h.cfg.Registerer)
+	counter := func(name, help string) prometheus.Counter {
+		return with.NewCounter(prometheus.CounterOpts{Name: "tidemark_replication_" + name + "_total", Help: help})
+	}
+	census := func(name, help string, labels prometheus.Labels, pick func(replica.Census) int) {
+		with.NewGaugeFunc(prometheus.GaugeOpts{Name: "tidemark_replication_" + name, Help: help, ConstLabels: labels}, func() float64 {
+			var c replica.Census
+			h.step(func(n *replica.Node) { c = n.Census() })
+			return float64(pick(c))
+		})
+	}
+	const shardsHelp = "Shards that this node holds or is meant to."
+	census("shards", shardsHelp, prometheus.Labels{"state": "primary"}, func(c replica.Census) int { return c.Leading })
+	census("shards", shardsHelp, prometheus.Labels{"state": "backup"}, func(c replica.Census) int { return c.Backing })
+	census("shards", shardsHelp, prometheus.Labels{"state": "catching_up"}, func(c replica.Census) int { return c.CatchingUp })
+	census("waiting_bytes", "Bytes of writes that are not yet committed or refused.", nil, func(c replica.Census) int { return c.WaitingBytes })
+	with.NewGaugeFunc(prometheus.GaugeOpts{Name: "tidemark_wal_bytes", Help: "Size of the write-ahead log."},
+		func() float64 { return float64(h.log.Size()) })
+	return &metrics{
+		views:       counter("views_proposed", "Views that this node has sent to the controller."),
+		refused:     counter("refused_entries", "Log entries refused for backpressure, a stalled shard or the series limit."),
+		reloads:     counter("reloads", "Shards reloaded because a new epoch dropped entries that they had applied."),
+		checkpoints: counter("checkpoints", "Checkpoints published."),
+		copies:      counter("copies", "Shards copied from a peer."),
+		copiedBytes: counter("copied_bytes", "Bytes of checkpoints copied from peers."),
+		diskErrors:  counter("disk_errors", "Failed writes to the log or of checkpoints."),
+		appendSeconds: with.NewHistogram(prometheus.HistogramOpts{
+			Name: "tidemark_wal_append_seconds", Help: "Time to write and fsync one group of log entries.",
+			Buckets: prometheus.ExponentialBuckets(0.00025, 4, 9),
+		}),
+	}
+}

@@ -1,0 +1,173 @@
+package host
+
+import (
+	"context"
+	"time"
+
+	"harborline.example/tidemark/internal/cluster"
+	"harborline.example/tidemark/internal/rpc"
+	"harborline.example/tidemark/internal/write/batch"
+	"harborline.example/tidemark/internal/write/replica"
+)
+
+var frameMethod = rpc.Method{Name: "replica.frame", Lane: rpc.Write}
+
+const (
+	proposalGather  = 20 * time.Millisecond // so that the shards which one event touches share a Raft entry
+	proposalRetry   = 200 * time.Millisecond
+	proposalTimeout = 2 * time.Second
+	maxKeptFrame    = 4 << 20
+)
+
+// step runs f on the protocol and acts on what follows. It returns false, without running f, once the host is closed.
+func (h *Host) step(f func(*replica.Node)) bool {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	if h.ctx.Err() != nil {
+		return false
+	}
+	f(h.node)
+	h.node.Flush()
+	if h.node.HasWork() {
+		signal(h.workReady)
+	}
+	if h.node.HasProposals() {
+		signal(h.viewsReady)
+	}
+	return true
+}
+
+func signal(c chan struct{}) {
+	select {
+	case c <- struct{}{}:
+	default:
+	}
+}
+
+// await waits for a signal, and returns false if the host closes first.
+func (h *Host) await(c chan struct{}) bool {
+	select {
+	case <-c:
+		return true
+	case <-h.ctx.Done():
+		return false
+	}
+}
+
+func (h *Host) receive(msg []byte) {
+	var f replica.Frame
+	if err := f.Decode(msg); err != nil {
+		h.cfg.Logger.Warn("ignoring a frame from a peer", "err", err)
+		return
+	}
+	h.step(func(n *replica.Node) { n.Receive(&f) })
+}
+
+func (h *Host) adoptMap(n *replica.Node) {
+	if m := h.cfg.Control.Map(); m != nil {
+		h.m = m
+		n.SetMap(m)
+	}
+}
+
+// runClock gives the protocol its ticks and maps.
+func (h *Host) runClock() {
+	ticker := time.NewTicker(replica.TickEvery)
+	defer ticker.Stop()
+	changed := h.cfg.Control.Changed()
+	h.step(h.adoptMap)
+	for {
+		select {
+		case <-h.ctx.Done():
+			return
+		case <-changed:
+			changed = h.cfg.Control.Changed()
+			h.step(h.adoptMap)
+		case <-ticker.C:
+			// A peer is often ahead for a moment, so only what a tick finds is worth a request.
+			var outdated bool
+			h.step(func(n *replica.Node) {
+				h.outdated = false
+				n.Tick()
+				outdated = h.outdated
+			})
+			if outdated {
+				h.cfg.Control.Refresh()
+			}
+		}
+	}
+}
+
+// runProposals takes the protocol's views to the controller, one batch at a time.
+func (h *Host) runProposals() {
+	for failing := false; h.await(h.viewsReady) && sleep(h.ctx, proposalGather); {
+		var proposals []cluster.Proposal
+		var before *cluster.Map
+		h.step(func(n *replica.Node) { proposals, before = n.Proposals(), h.m })
+		if len(proposals) == 0 {
+			continue
+		}
+		ctx, cancel := context.WithTimeout(h.ctx, proposalTimeout)
+		err := h.cfg.Control.Propose(ctx, proposals)
+		cancel()
+		h.step(h.adoptMap)
+		if err == nil {
+			h.logViews(before, proposals)
+		} else if !failing && h.ctx.Err() == nil {
+			h.cfg.Logger.Warn("no controller takes this node's views, so some shards may wait", "shards", len(proposals), "err", err)
+		}
+		if failing = err != nil; failing || h.cfg.Control.Map() == before {
+			sleep(h.ctx, proposalRetry)
+		}
+	}
+}
+
+func (h *Host) logViews(before *cluster.Map, proposals []cluster.Proposal) {
+	h.metrics.views.Add(float64(len(proposals)))
+	tookOver, dropped := 0, map[cluster.ID]int{}
+	for _, p := range proposals {
+		old := &before.Shards[p.Shard].View
+		if old.Epoch > 0 && old.Primary != h.cfg.ID {
+			tookOver++
+		}
+		if old.Has(p.View.Dropped) {
+			dropped[p.View.Dropped]++
+		}
+	}
+	if tookOver > 0 || len(dropped) > 0 {
+		h.cfg.Logger.Info("proposed new views", "shards", len(proposals), "taking_over", tookOver, "dropping", dropped)
+	}
+}
+
+// env is the protocol's way out. Its methods run under Host.mu.
+type env struct{ h *Host }
+
+func (e env) Now() time.Duration { return e.h.now() }
+
+func (e env) Refresh() { e.h.outdated = true }
+
+func (e env) Send(f *replica.Frame) {
+	h := e.h
+	addr := h.m.Members[f.To].Address
+	if addr == "" {
+		return
+	}
+	b := f.Append(h.frame[:0])
+	if cap(b) <= maxKeptFrame {
+		h.frame = b
+	}
+	h.cfg.Pool.Send(addr, frameMethod, b)
+}
+
+func (e env) Permit(id cluster.ShardID, p *replica.Permit) { e.h.slots.get(id).permit.Store(p) }
+
+func (e env) Resolve(client any, status batch.Status, cause string) {
+	if w, ok := client.(*pending); ok {
+		w.resolve(status, cause)
+	}
+}
+
+func (e env) Copy(id cluster.ShardID, from cluster.ID) {
+	h, source, name := e.h, e.h.m.Members[from], e.h.m.Cluster
+	h.running.Go(func() { h.copyShard(name, id, source) })
+}

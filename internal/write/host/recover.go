@@ -1,0 +1,103 @@
+package host
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	"harborline.example/tidemark/internal/cluster"
+	"harborline.example/tidemark/internal/store"
+	"harborline.example/tidemark/internal/write/replica"
+	"harborline.example/tidemark/internal/write/wal"
+)
+
+// recover opens the checkpoints and the log, and applies the entries that are known to have committed. The rest wait
+// until a peer has said whether they survive.
+func (h *Host) recover() ([]replica.Found, error) {
+	start := time.Now()
+	byID, err := h.openCheckpoints()
+	if err != nil {
+		return nil, err
+	}
+	h.log, err = wal.Open(h.cfg.Dir, wal.Options{
+		SegmentBytes: h.cfg.MaxLogBytes / 32, Sync: h.cfg.Sync,
+		Visit: func(r *wal.Record) bool {
+			if byID[r.Shard] == nil {
+				byID[r.Shard] = &replica.Found{Shard: r.Shard}
+			}
+			return byID[r.Shard].Add(r.Prev(), r.Pos.Epoch, r.Commit)
+		},
+	})
+	if err != nil {
+		return nil, err
+	}
+	if h.log.Damaged() {
+		h.cfg.Logger.Error("the write-ahead log is damaged; what it lost will be taken from peers, if there are any")
+	}
+	var found []replica.Found
+	for id, f := range byID {
+		if !f.Anchor() {
+			h.log.Forget(id)
+		}
+		if f.Doubtful = f.Doubtful || h.log.Damaged(); f.Broken || f.Log.Last().Index > 0 {
+			found = append(found, *f)
+		}
+	}
+	slices.SortFunc(found, func(a, b replica.Found) int { return cmp.Compare(a.Shard, b.Shard) })
+	if err := eachShard(len(found), func(i int) error { return h.replayCommitted(&found[i]) }); err != nil {
+		return nil, errors.Join(err, h.log.Close())
+	}
+	if len(found) > 0 {
+		h.cfg.Logger.Info("recovered shards", "shards", len(found), "log_bytes", h.log.Size(), "took", time.Since(start))
+	}
+	return found, nil
+}
+
+func (h *Host) openCheckpoints() (map[cluster.ShardID]*replica.Found, error) {
+	ids := h.cfg.Store.Shards()
+	byID := map[cluster.ShardID]*replica.Found{}
+	for _, id := range ids {
+		byID[id] = &replica.Found{Shard: id}
+	}
+	return byID, eachShard(len(ids), func(i int) error {
+		f, s := byID[ids[i]], h.slots.get(ids[i])
+		sh, err := h.open(s)
+		switch {
+		case err == nil:
+			f.Checkpoint = sh.Position()
+		case errors.Is(err, store.ErrCorrupt):
+			f.Broken = true
+			h.giveUp(s, err)
+		default:
+			return fmt.Errorf("shard %d: %w", s.id, err)
+		}
+		return nil
+	})
+}
+
+func (h *Host) replayCommitted(f *replica.Found) (err error) {
+	if f.Broken {
+		return nil
+	}
+	s := h.slots.get(f.Shard)
+	sh := s.held.Load()
+	if sh == nil {
+		if sh, err = h.open(s); err != nil {
+			return fmt.Errorf("shard %d: %w", s.id, err)
+		}
+	}
+	if err := h.replay(s.id, sh, f.Log.At(f.Commit)); err != nil {
+		*f = replica.Found{Shard: f.Shard, Broken: true}
+		h.giveUp(s, err)
+	}
+	return nil
+}
+
+// eachShard calls f(0) to f(n-1) on all cores, and returns one of the errors.
+func eachShard(n int, f func(i int) error) error {
+	errs := make([]error, n)
+	inParallel(n, n, func(i int) { errs[i] = f(i) })
+	return cmp.Or(errs...)
+}

@@ -1,0 +1,316 @@
+package host
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"math"
+	"os"
+	"path/filepath"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/prometheus/prometheus/model/labels"
+	"github.com/stretchr/testify/require"
+
+	"harborline.example/tidemark/internal/cluster"
+	"harborline.example/tidemark/internal/rpc"
+	"harborline.example/tidemark/internal/store"
+	"harborline.example/tidemark/internal/write/batch"
+)
+
+// control is a controller that only compares and sets views.
+type control struct {
+	mu      sync.Mutex
+	m       *cluster.Map
+	changed chan struct{}
+	down    atomic.Bool
+}
+
+func (c *control) Map() *cluster.Map {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	return c.m
+}
+
+func (c *control) Changed() <-chan struct{} {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	return c.changed
+}
+
+func (c *control) Refresh() {}
+
+func (c *control) Propose(_ context.Context, proposals []cluster.Proposal) error {
+	if c.down.Load() {
+		return errors.New("no controller")
+	}
+	c.edit(func(m *cluster.Map) {
+		for _, p := range proposals {
+			if s := &m.Shards[p.Shard]; p.View.Epoch == s.View.Epoch+1 {
+				s.View = p.View
+			}
+		}
+	})
+	return nil
+}
+
+func (c *control) edit(f func(*cluster.Map)) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	c.m = c.m.Clone()
+	c.m.Version++
+	f(c.m)
+	close(c.changed)
+	c.changed = make(chan struct{})
+}
+
+// rig is a cluster of hosts in this process, over real sockets and files.
+type rig struct {
+	tb      testing.TB
+	control *control
+	pool    *rpc.Pool
+	tune    func(*Config)
+	nodes   []*node
+
+	mu    sync.Mutex
+	acked map[cluster.ShardID][]int64 // times of the acknowledged samples
+	clock int64
+}
+
+type node struct {
+	id       cluster.ID
+	dir      string
+	syncErr  atomic.Pointer[error]
+	host     atomic.Pointer[Host] // nil while down
+	shutdown func()
+}
+
+// newRig starts nodes, and places every shard on the first three.
+func newRig(tb testing.TB, nodes, shards int, tune func(*Config)) *rig {
+	copies := min(3, nodes)
+	m := &cluster.Map{Cluster: "test", Copies: copies, Floor: math.MinInt64, Members: map[cluster.ID]cluster.Member{}, Shards: make([]cluster.Shard, shards)}
+	r := &rig{tb: tb, control: &control{m: m, changed: make(chan struct{})}, pool: rpc.NewPool(nil), tune: tune, acked: map[cluster.ShardID][]int64{}}
+	for i := range nodes {
+		r.nodes = append(r.nodes, &node{id: cluster.ID(fmt.Sprint("n", i)), dir: tb.TempDir()})
+	}
+	for s := range m.Shards {
+		for i := range copies {
+			m.Shards[s].Replicas = append(m.Shards[s].Replicas, r.nodes[(s+i)%copies].id)
+		}
+	}
+	tb.Cleanup(func() {
+		for i := range r.nodes {
+			r.kill(i)
+		}
+		r.pool.Close()
+	})
+	for i := range r.nodes {
+		r.start(i)
+	}
+	return r
+}
+
+func (r *rig) start(i int) {
+	n := r.nodes[i]
+	st, err := store.Open(filepath.Join(n.dir, "store"), store.Options{})
+	require.NoError(r.tb, err)
+	server, err := rpc.Listen("127.0.0.1:0", nil)
+	require.NoError(r.tb, err)
+	cfg := Config{
+		ID: n.id, Dir: filepath.Join(n.dir, "wal"), Store: st, Control: r.control, Server: server, Pool: rpc.NewPool(nil),
+		Sync: func(f *os.File) error {
+			if err := n.syncErr.Load(); err != nil {
+				return *err
+			}
+			return f.Sync()
+		},
+	}
+	if t, ok := r.tb.(*testing.T); ok {
+		cfg.Logger = slog.New(slog.NewTextHandler(t.Output(), nil)).With("node", n.id)
+	}
+	if r.tune != nil {
+		r.tune(&cfg)
+	}
+	h, err := Start(cfg)
+	require.NoError(r.tb, err)
+	n.host.Store(h)
+	n.shutdown = func() { require.NoError(r.tb, errors.Join(h.Close(), server.Close(), cfg.Pool.Close(), st.Close())) }
+	r.control.edit(func(m *cluster.Map) { m.Members[n.id] = cluster.Member{ID: n.id, Address: server.Addr(), State: cluster.Up} })
+}
+
+func (r *rig) kill(i int) {
+	if r.nodes[i].host.Swap(nil) != nil {
+		r.nodes[i].shutdown()
+	}
+}
+
+func (r *rig) host(i int) *Host { return r.nodes[i].host.Load() }
+
+// eventually waits for a condition, for far longer than it should take.
+func (r *rig) eventually(what string, ok func() bool) {
+	r.tb.Helper()
+	for deadline := time.Now().Add(90 * time.Second); !ok(); time.Sleep(10 * time.Millisecond) {
+		if time.Now().After(deadline) {
+			r.tb.Fatalf("still waiting until %s; shard 0 is %+v", what, r.control.Map().Shards[0])
+		}
+	}
+}
+
+// send offers entries to their primaries once, and returns the outcome of each.
+func (r *rig) send(entries batch.Frame) batch.Reply {
+	m, out := r.control.Map(), make(batch.Reply, len(entries))
+	byAddress := map[string][]int{}
+	for i, e := range entries {
+		addr := m.Members[m.Shards[e.Shard].View.Primary].Address
+		byAddress[addr] = append(byAddress[addr], i)
+	}
+	delete(byAddress, "")
+	var calls sync.WaitGroup
+	for addr, indexes := range byAddress {
+		calls.Go(func() {
+			var frame batch.Frame
+			for _, i := range indexes {
+				frame = append(frame, entries[i])
+			}
+			var reply batch.Reply
+			if b, err := r.pool.Call(context.Background(), addr, batch.WriteMethod, frame.Append(nil)); err == nil && reply.Decode(b) == nil {
+				for k, i := range indexes {
+					out[i] = reply[k]
+				}
+			}
+		})
+	}
+	calls.Wait()
+	return out
+}
+
+func sampleEntry(name string, t int64) []byte {
+	var b batch.Builder
+	b.Float(b.Define(labels.FromStrings("__name__", name)), t, float64(t))
+	return b.Append(nil)
+}
+
+// tryWrite offers one new sample to each of the shards, and returns those that did not take it.
+func (r *rig) tryWrite(shards []cluster.ShardID) (left []cluster.ShardID) {
+	r.mu.Lock()
+	r.clock++
+	t := r.clock
+	r.mu.Unlock()
+	var frame batch.Frame
+	for _, id := range shards {
+		frame = append(frame, batch.Entry{Shard: id, Data: sampleEntry("up", t)})
+	}
+	reply := r.send(frame)
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	for i, id := range shards {
+		if reply[i].Status == batch.Committed {
+			r.acked[id] = append(r.acked[id], t)
+		} else {
+			left = append(left, id)
+		}
+	}
+	return left
+}
+
+func (r *rig) shards() (ids []cluster.ShardID) {
+	for i := range r.control.Map().Shards {
+		ids = append(ids, cluster.ShardID(i))
+	}
+	return ids
+}
+
+// write gets one sample acknowledged in every shard.
+func (r *rig) write() {
+	r.tb.Helper()
+	left := r.shards()
+	r.eventually("every shard takes a write", func() bool {
+		left = r.tryWrite(left)
+		return len(left) == 0
+	})
+}
+
+// read reports whether a node answers for a shard, and fails the test if the answer lacks an acknowledged sample.
+func (r *rig) read(i int, id cluster.ShardID) bool {
+	r.mu.Lock()
+	want := r.acked[id]
+	r.mu.Unlock()
+	h := r.host(i)
+	if h == nil {
+		return false
+	}
+	sh, ticket, ok := h.BeginRead(id)
+	if !ok {
+		return false
+	}
+	var got store.Samples
+	series, err := sh.Select(nil, []*labels.Matcher{labels.MustNewMatcher(labels.MatchEqual, "__name__", "up")}, 0, math.MaxInt64)
+	if err == nil && len(series) > 0 {
+		err = sh.Load(series[0], 0, math.MaxInt64, &got)
+	}
+	if !h.EndRead(id, ticket) || err != nil {
+		return false
+	}
+	for _, t := range want {
+		if _, ok := slices.BinarySearch(got.T, t); !ok {
+			r.tb.Errorf("n%d answered for shard %d without the acknowledged sample at %d", i, id, t)
+			break
+		}
+	}
+	return true
+}
+
+func (r *rig) readAll(i int) bool {
+	return !slices.ContainsFunc(r.shards(), func(id cluster.ShardID) bool { return !r.read(i, id) })
+}
+
+// heal waits until the views are as the map wants them and every replica answers.
+func (r *rig) heal() {
+	r.tb.Helper()
+	r.eventually("the cluster has healed", func() bool {
+		for id, s := range r.control.Map().Shards {
+			if s.View.Primary != s.Replicas[0] || len(s.View.InSync) != len(s.Replicas) || s.View.Dropped != "" {
+				return false
+			}
+			for i, n := range r.nodes {
+				if slices.Contains(s.Replicas, n.id) && !r.read(i, cluster.ShardID(id)) {
+					return false
+				}
+			}
+		}
+		return true
+	})
+}
+
+// load writes to every shard and reads from every node until the returned function is called.
+func (r *rig) load() (stop func()) {
+	ctx, cancel := context.WithCancel(context.Background())
+	var clients sync.WaitGroup
+	for range 2 {
+		clients.Go(func() {
+			for sleep(ctx, 10*time.Millisecond) {
+				r.tryWrite(r.shards())
+			}
+		})
+	}
+	clients.Go(func() {
+		for sleep(ctx, 20*time.Millisecond) {
+			for i := range r.nodes {
+				for _, id := range r.shards() {
+					r.read(i, id)
+				}
+			}
+		}
+	})
+	stop = func() {
+		cancel()
+		clients.Wait()
+	}
+	r.tb.Cleanup(stop)
+	return stop
+}

@@ -1,0 +1,85 @@
+package host
+
+import (
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"harborline.example/tidemark/internal/cluster"
+	"harborline.example/tidemark/internal/store"
+	"harborline.example/tidemark/internal/write/replica"
+)
+
+// slot is the host's place for one shard. It outlives any one copy of the shard.
+type slot struct {
+	id       cluster.ShardID
+	permit   atomic.Pointer[replica.Permit]
+	held     atomic.Pointer[store.Shard]
+	durable  atomic.Uint64               // the index of held's checkpoint, or of the last held's
+	reported atomic.Pointer[store.Shard] // the copy whose damage has been logged
+
+	checkpointing sync.Mutex // held from the start of a checkpoint to its end; taken before files
+	files         sync.Mutex // held to replace held, or to publish a checkpoint of it
+
+	failed bool // the last checkpoint did; under checkpointing
+
+	// These belong to the upkeep loop.
+	sweptAt, retryAt time.Duration
+}
+
+// holdLocked makes sh, which may be nil, the slot's copy.
+func (s *slot) holdLocked(sh *store.Shard) {
+	s.held.Store(sh)
+	if sh != nil {
+		s.durable.Store(sh.Durable().Index)
+	}
+}
+
+// phase spreads periodic work over sixteen moments, as a fraction of its period.
+func (s *slot) phase() float64 { return float64(uint32(s.id)*2654435761>>28) / 16 }
+
+// slots finds slots without a lock.
+type slots struct {
+	mu    sync.Mutex // held to add one
+	table atomic.Pointer[slotTable]
+}
+
+type slotTable struct {
+	byID []*slot // nil where there is none
+	list []*slot
+}
+
+func (ss *slots) find(id cluster.ShardID) *slot {
+	if t := ss.table.Load(); t != nil && int(id) < len(t.byID) {
+		return t.byID[id]
+	}
+	return nil
+}
+
+func (ss *slots) all() []*slot {
+	if t := ss.table.Load(); t != nil {
+		return t.list
+	}
+	return nil
+}
+
+// get finds a slot or adds it.
+func (ss *slots) get(id cluster.ShardID) *slot {
+	if s := ss.find(id); s != nil {
+		return s
+	}
+	ss.mu.Lock()
+	defer ss.mu.Unlock()
+	if s := ss.find(id); s != nil {
+		return s
+	}
+	s, t := &slot{id: id}, slotTable{}
+	if old := ss.table.Load(); old != nil {
+		t = slotTable{slices.Clone(old.byID), old.list}
+	}
+	t.byID = append(t.byID, make([]*slot, max(0, int(id)+1-len(t.byID)))...)
+	t.byID[id], t.list = s, append(t.list, s)
+	ss.table.Store(&t)
+	return s
+}

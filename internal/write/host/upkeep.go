@@ -1,0 +1,201 @@
+package host
+
+import (
+	"errors"
+	"fmt"
+	"math"
+	"time"
+
+	"harborline.example/tidemark/internal/cluster"
+	"harborline.example/tidemark/internal/store"
+	"harborline.example/tidemark/internal/write/batch"
+	"harborline.example/tidemark/internal/write/replica"
+	"harborline.example/tidemark/internal/write/wal"
+)
+
+const (
+	checkpointWriters = 4   // at once
+	maxInCheckpoint   = 256 // writing, or waiting for their turn or for their position to commit
+	commitWait        = 2 * time.Second
+	checkpointRetry   = 10 * time.Second
+
+	keepLogFor = 2 * time.Minute // though checkpointed, so that a peer which restarts needs no copies
+
+	minSweepEvery = 5 * time.Second
+	maxSweepEvery = 5 * time.Minute
+)
+
+// runUpkeep keeps the log short and the retention floor moving.
+func (h *Host) runUpkeep() {
+	for sleep(h.ctx, min(time.Second, h.cfg.CheckpointEvery/4)) {
+		h.startCheckpoints()
+		h.trimLog()
+		h.sweep()
+	}
+}
+
+// startCheckpoints checkpoints each shard once its backlog reaches a share of the limits. The share differs between
+// shards, so that they do not all come due together.
+func (h *Host) startCheckpoints() {
+	for _, s := range h.slots.all() {
+		b := h.log.Backlog(s.id, s.durable.Load())
+		share := 1 - s.phase()/2
+		if b.Entries == 0 || h.now() < s.retryAt ||
+			float64(b.Age) < share*float64(h.cfg.CheckpointEvery) && float64(b.Bytes) < share*float64(h.cfg.MaxLogBytes) {
+			continue
+		}
+		if h.inCheckpoint.Load() >= maxInCheckpoint || !s.checkpointing.TryLock() {
+			continue
+		}
+		if s.failed {
+			s.failed, s.retryAt = false, h.now()+min(checkpointRetry, h.cfg.CheckpointEvery)
+			h.carry(s, b)
+			s.checkpointing.Unlock()
+			continue
+		}
+		h.inCheckpoint.Add(1)
+		h.running.Go(func() {
+			defer h.inCheckpoint.Add(-1)
+			defer s.checkpointing.Unlock()
+			s.failed = h.checkpointLocked(s) != nil
+		})
+	}
+}
+
+// carry moves the entries of a shard that is stuck to the end of the log, or they would pin all that follows them.
+func (h *Host) carry(s *slot, b wal.Backlog) {
+	if b.Idle < h.cfg.MaxLogBytes/2 {
+		return
+	}
+	if err := h.log.Carry(s.id, s.durable.Load()); err != nil {
+		h.cfg.Logger.Warn("a shard that cannot be checkpointed keeps the write-ahead log from shrinking", "shard", s.id, "err", err)
+	}
+}
+
+var errNotNow = errors.New("the shard has nothing committed to checkpoint")
+
+// checkpointLocked needs s.checkpointing.
+func (h *Host) checkpointLocked(s *slot) error {
+	sh := s.held.Load()
+	if sh == nil || sh.Position() == sh.Durable() {
+		return errNotNow
+	}
+	var cp *store.Checkpoint
+	err := h.writeFiles(func() (err error) {
+		cp, err = sh.Checkpoint()
+		return err
+	})
+	if err == nil {
+		if !h.awaitCommit(s.id, cp.Position) {
+			cp.Abort()
+			return errNotNow
+		}
+		err = h.writeFiles(func() error { return s.publish(sh, cp) })
+	}
+	switch {
+	case err == nil:
+		h.metrics.checkpoints.Inc()
+	case errors.Is(err, store.ErrCorrupt):
+		h.Damaged(s.id, err)
+	case !errors.Is(err, store.ErrClosed):
+		h.metrics.diskErrors.Inc()
+		h.cfg.Logger.Error("cannot checkpoint a shard", "shard", s.id, "err", err)
+	}
+	return err
+}
+
+// writeFiles runs f as one of the few that may use the disk for checkpoints.
+func (h *Host) writeFiles(f func() error) error {
+	h.checkpoints <- struct{}{}
+	defer func() { <-h.checkpoints }()
+	if h.ctx.Err() != nil {
+		return store.ErrClosed
+	}
+	return f()
+}
+
+func (s *slot) publish(sh *store.Shard, cp *store.Checkpoint) error {
+	s.files.Lock()
+	defer s.files.Unlock()
+	if s.held.Load() != sh {
+		cp.Abort()
+		return store.ErrClosed
+	}
+	if err := cp.Publish(); err != nil {
+		return fmt.Errorf("publish: %w", err)
+	}
+	s.durable.Store(cp.Position.Index)
+	return nil
+}
+
+// awaitCommit reports whether a position commits soon. The store applies entries before they do, and a checkpoint of
+// one that a later epoch drops could never be undone.
+func (h *Host) awaitCommit(id cluster.ShardID, pos cluster.Position) bool {
+	for deadline := h.now() + commitWait; h.now() < deadline; {
+		var done, possible bool
+		h.step(func(n *replica.Node) { done, possible = n.Committed(id, pos) })
+		if done || !possible || !sleep(h.ctx, replica.TickEvery/2) {
+			return done
+		}
+	}
+	return false
+}
+
+func (h *Host) trimLog() {
+	pinned := h.exports.expire(h.now())
+	if h.log.Size() > 4*h.cfg.MaxLogBytes {
+		pinned = nil // the peer is too slow, and will have to copy again
+	}
+	needed := func(id cluster.ShardID) uint64 {
+		index := h.slots.get(id).durable.Load()
+		if pin, ok := pinned[id]; ok {
+			return min(index, pin)
+		}
+		return index
+	}
+	if err := h.log.Trim(needed, min(keepLogFor, h.cfg.CheckpointEvery/2), h.cfg.MaxLogBytes/2); err != nil {
+		h.metrics.diskErrors.Inc()
+		h.cfg.Logger.Error("the write-ahead log is not shrinking", "err", err)
+	}
+}
+
+// sweep logs the map's retention floor in each shard that this node leads, when that is due.
+func (h *Host) sweep() {
+	m := h.cfg.Control.Map()
+	if m == nil {
+		return
+	}
+	every, now := sweepEvery(m), h.now()
+	var due []*slot
+	for _, s := range h.led() {
+		sh := s.held.Load()
+		if sh == nil {
+			continue
+		}
+		if s.sweptAt == 0 { // count from when we first led it, or each failover would age its series
+			s.sweptAt = now - time.Duration(s.phase()*float64(every))
+			if sh.Floor() == math.MinInt64 && m.Floor != math.MinInt64 {
+				due = append(due, s)
+			}
+		} else if now-s.sweptAt >= every {
+			due, s.sweptAt = append(due, s), now
+		}
+	}
+	if len(due) == 0 {
+		return
+	}
+	entry := batch.Sweep(m.Floor)
+	h.step(func(n *replica.Node) {
+		for _, s := range due {
+			n.Submit(s.id, entry, nil)
+		}
+	})
+}
+
+// sweepEvery is a tenth of the retention, within bounds.
+func sweepEvery(m *cluster.Map) time.Duration {
+	if m.Clock == 0 || m.Floor < m.Clock-10*maxSweepEvery.Milliseconds() {
+		return maxSweepEvery
+	}
+	return max(minSweepEvery, time.Duration(m.Clock-m.Floor)*time.Millisecond/10)
+}

@@ -1,0 +1,266 @@
+// Package wal is the write-ahead log that all of a node's shards share, so that one write and one fsync serve them all.
+//
+// When Append returns nil its records are durable; after a crash they are all there or, if it had not returned, perhaps
+// none. A record replaces those of its shard from its index on. Open removes a torn tail and reports any other damage,
+// and Read never returns a record that fails its checksum. The caller keeps the log small by checkpointing the shards
+// that Backlog shows to be behind and then calling Trim. All methods are safe for concurrent use.
+// docs/formats/wal.md gives the layout.
+package wal
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"os"
+	"path/filepath"
+	"slices"
+	"strconv"
+	"strings"
+	"sync"
+	"time"
+
+	"harborline.example/tidemark/internal/cluster"
+	"harborline.example/tidemark/internal/wire"
+)
+
+const (
+	suffix       = ".wal"
+	segmentAge   = 30 * time.Second // after which the next group starts a new segment
+	maxKeptBytes = 4 << 20          // of the encoding buffer, between appends
+)
+
+// Options configures a Log.
+type Options struct {
+	SegmentBytes int64                // a segment ends with the group that passes this size; default 16 MiB
+	Sync         func(*os.File) error // default (*os.File).Sync
+	Now          func() time.Time     // default time.Now
+	// Visit is given every record that Open finds, oldest first, and says whether to keep it. The record is only valid
+	// during the call.
+	Visit func(*Record) bool
+}
+
+// Log is an open log. An offset is a place in the concatenation of all the segments that it has ever had.
+type Log struct {
+	dir     string
+	opts    Options
+	damaged bool
+
+	writing sync.Mutex // held to change the files; taken before mu
+	active  *segment   // the last segment, unless it is sealed
+	ragged  bool       // a failed append may have left bytes after the end of active
+	buf     []byte
+	offsets []int64
+
+	mu       sync.RWMutex
+	segments []*segment
+	end      int64
+	shards   map[cluster.ShardID]*index
+}
+
+type segment struct {
+	file       *os.File
+	start, end int64
+	born       time.Time // or when it was found
+}
+
+// index says where a shard's entries lie. Its offsets increase.
+type index struct {
+	first   uint64
+	offsets []int64
+}
+
+// Open reads the log in dir, which it creates if need be.
+func Open(dir string, opts Options) (*Log, error) {
+	opts.SegmentBytes = cmp.Or(opts.SegmentBytes, 16<<20)
+	if opts.Sync == nil {
+		opts.Sync = (*os.File).Sync
+	}
+	if opts.Now == nil {
+		opts.Now = time.Now
+	}
+	l := &Log{dir: dir, opts: opts, shards: map[cluster.ShardID]*index{}}
+	if err := l.load(); err != nil {
+		l.Close()
+		return nil, fmt.Errorf("open the write-ahead log in %s: %w", dir, err)
+	}
+	return l, nil
+}
+
+func (l *Log) load() error {
+	if err := os.MkdirAll(l.dir, 0o700); err != nil {
+		return err
+	}
+	entries, err := os.ReadDir(l.dir)
+	if err != nil {
+		return err
+	}
+	var starts []int64
+	for _, e := range entries {
+		name, ok := strings.CutSuffix(e.Name(), suffix)
+		if start, err := strconv.ParseUint(name, 16, 62); ok && err == nil {
+			starts = append(starts, int64(start))
+		}
+	}
+	for i, start := range starts {
+		if err := l.loadSegment(start, i == len(starts)-1); err != nil {
+			return fmt.Errorf("segment %s: %w", filepath.Base(l.path(start)), err)
+		}
+	}
+	return errors.Join(wire.SyncDir(l.dir), wire.SyncDir(filepath.Dir(l.dir)))
+}
+
+func (l *Log) path(start int64) string {
+	return filepath.Join(l.dir, fmt.Sprintf("%016x%s", start, suffix))
+}
+
+func (l *Log) loadSegment(start int64, last bool) error {
+	b, err := os.ReadFile(l.path(start))
+	if err == nil {
+		err = checkVersion(b)
+	}
+	if err != nil {
+		return err
+	}
+	end, damaged := scan(b, start, func(r *Record, offset int64) {
+		if l.opts.Visit == nil || l.opts.Visit(r) {
+			l.note(r, offset)
+		}
+	})
+	missing := len(l.segments) > 0 && start != l.end
+	l.damaged = l.damaged || damaged || missing || !last && end < len(b)
+	if last && end <= segmentHeader {
+		l.end = start
+		return os.Remove(l.path(start))
+	}
+	f, err := os.OpenFile(l.path(start), os.O_RDWR, 0)
+	if err != nil {
+		return err
+	}
+	l.end = start + int64(end)
+	l.segments = append(l.segments, &segment{f, start, l.end, l.opts.Now()})
+	if !last {
+		return nil
+	}
+	// What a killed process wrote may still be only in the page cache, and is about to be counted as durable.
+	return errors.Join(f.Truncate(int64(end)), l.opts.Sync(f))
+}
+
+// Damaged reports whether Open found that records other than the last group have been lost.
+func (l *Log) Damaged() bool { return l.damaged }
+
+func (l *Log) note(r *Record, offset int64) {
+	x := l.shards[r.Shard]
+	if x == nil {
+		x = &index{}
+		l.shards[r.Shard] = x
+	}
+	if r.Pos.Index < x.first || r.Pos.Index-x.first > uint64(len(x.offsets)) || len(x.offsets) == 0 {
+		x.first = r.Pos.Index
+	}
+	x.offsets = append(x.offsets[:r.Pos.Index-x.first], offset)
+}
+
+// Append writes records durably. After an error none of them is in the log, and Append may be called again.
+func (l *Log) Append(records []Record) error {
+	l.writing.Lock()
+	defer l.writing.Unlock()
+	return l.appendLocked(records)
+}
+
+func (l *Log) appendLocked(records []Record) error {
+	if len(records) == 0 {
+		return nil
+	}
+	if err := l.prepareLocked(); err != nil {
+		return fmt.Errorf("start a segment of the write-ahead log: %w", err)
+	}
+	seg, b := l.active, l.buf[:0]
+	if seg.end == seg.start {
+		b = appendSegmentHeader(b)
+	}
+	b, l.offsets = appendGroup(b, l.offsets[:0], seg.end+int64(len(b)), records)
+	if cap(b) <= maxKeptBytes {
+		l.buf = b
+	}
+	// A failed fsync may drop the pages that it could not write, so a retry always writes them again.
+	_, err := seg.file.WriteAt(b, seg.end-seg.start)
+	if err == nil {
+		err = l.opts.Sync(seg.file)
+	}
+	if err != nil {
+		l.ragged = true
+		return fmt.Errorf("append to the write-ahead log: %w", err)
+	}
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	seg.end += int64(len(b))
+	l.end = seg.end
+	for i := range records {
+		l.note(&records[i], l.offsets[i])
+	}
+	return nil
+}
+
+// prepareLocked makes l.active a segment that ends cleanly and has room.
+func (l *Log) prepareLocked() error {
+	if err := l.maybeSealLocked(); err != nil || l.active != nil {
+		return err
+	}
+	f, err := os.OpenFile(l.path(l.end), os.O_RDWR|os.O_CREATE|os.O_TRUNC, 0o600)
+	if err != nil {
+		return err
+	}
+	if err := wire.SyncDir(l.dir); err != nil {
+		f.Close()
+		return err
+	}
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	l.active = &segment{f, l.end, l.end, l.opts.Now()}
+	l.segments = append(l.segments, l.active)
+	return nil
+}
+
+// maybeSealLocked ends the active segment if it is full or old.
+func (l *Log) maybeSealLocked() error {
+	seg := l.active
+	if seg == nil {
+		return nil
+	}
+	size := seg.end - seg.start
+	if l.ragged {
+		if err := errors.Join(seg.file.Truncate(size), l.opts.Sync(seg.file)); err != nil {
+			return err
+		}
+		l.ragged = false
+	}
+	if size >= l.opts.SegmentBytes || size > 0 && l.opts.Now().Sub(seg.born) >= segmentAge {
+		l.active = nil
+	}
+	return nil
+}
+
+// Size returns the bytes in the log's files.
+func (l *Log) Size() int64 {
+	l.mu.RLock()
+	defer l.mu.RUnlock()
+	if len(l.segments) == 0 {
+		return 0
+	}
+	return l.end - l.segments[0].start
+}
+
+// segmentAt needs mu.
+func (l *Log) segmentAt(offset int64) *segment {
+	i, _ := slices.BinarySearchFunc(l.segments, offset, func(s *segment, offset int64) int { return cmp.Compare(s.end-1, offset) })
+	return l.segments[i]
+}
+
+// Close closes the files. No other call may be in progress.
+func (l *Log) Close() error {
+	var err error
+	for _, seg := range l.segments {
+		err = errors.Join(err, seg.file.Close())
+	}
+	return err
+}
