@@ -154,7 +154,7 @@ func (r *rig) host(i int) *Host { return r.nodes[i].host.Load() }
 // eventually waits for a condition, for far longer than it should take.
 func (r *rig) eventually(what string, ok func() bool) {
 	r.tb.Helper()
-	for deadline := time.Now().Add(90 * time.Second); !ok(); time.Sleep(10 * time.Millisecond) {
+	for deadline := time.Now().Add(60 * time.Second); !ok(); time.Sleep(10 * time.Millisecond) {
 		if time.Now().After(deadline) {
 			r.tb.Fatalf("still waiting until %s; shard 0 is %+v", what, r.control.Map().Shards[0])
 		}

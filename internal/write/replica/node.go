@@ -142,7 +142,8 @@ func (n *Node) Tick() {
 func (n *Node) Damaged(id cluster.ShardID) {
 	if s := n.byID[id]; s != nil && s.stored && !s.copying {
 		n.now, s.damaged = n.env.Now(), true
-		n.review(s)
+		n.touch(s)
+		n.reviewDirty()
 	}
 }
 
@@ -214,7 +215,8 @@ func (n *Node) touch(s *shard) {
 }
 
 func (n *Node) reviewDirty() {
-	for _, s := range n.dirty {
+	for i := 0; i < len(n.dirty); i++ { // a review may add to the list
+		s := n.dirty[i]
 		s.dirty = false
 		n.review(s)
 	}

@@ -68,9 +68,10 @@ func (l *Log) Carry(shard cluster.ShardID, after uint64) error {
 // for peers to catch up from, unless the log is larger than keepBytes.
 func (l *Log) Trim(needed func(cluster.ShardID) uint64, keepFor time.Duration, keepBytes int64) error {
 	l.writing.Lock()
-	err := l.maybeSealLocked()
+	l.maybeSealLocked()
 	spent := l.detachLocked(needed, keepFor, keepBytes)
 	l.writing.Unlock()
+	var err error
 	for _, seg := range spent {
 		// One at a time, so that a crash cannot leave a hole.
 		err = errors.Join(err, seg.file.Close(), os.Remove(seg.file.Name()), wire.SyncDir(l.dir))

@@ -203,8 +203,14 @@ func (l *Log) appendLocked(records []Record) error {
 
 // prepareLocked makes l.active a segment that ends cleanly and has room.
 func (l *Log) prepareLocked() error {
-	if err := l.maybeSealLocked(); err != nil || l.active != nil {
-		return err
+	if seg := l.active; l.ragged {
+		if err := errors.Join(seg.file.Truncate(seg.end-seg.start), l.opts.Sync(seg.file)); err != nil {
+			return err
+		}
+		l.ragged = false
+	}
+	if l.maybeSealLocked(); l.active != nil {
+		return nil
 	}
 	f, err := os.OpenFile(l.path(l.end), os.O_RDWR|os.O_CREATE|os.O_TRUNC, 0o600)
 	if err != nil {
@@ -222,22 +228,12 @@ func (l *Log) prepareLocked() error {
 }
 
 // maybeSealLocked ends the active segment if it is full or old.
-func (l *Log) maybeSealLocked() error {
+func (l *Log) maybeSealLocked() {
 	seg := l.active
-	if seg == nil {
-		return nil
-	}
-	size := seg.end - seg.start
-	if l.ragged {
-		if err := errors.Join(seg.file.Truncate(size), l.opts.Sync(seg.file)); err != nil {
-			return err
-		}
-		l.ragged = false
-	}
-	if size >= l.opts.SegmentBytes || size > 0 && l.opts.Now().Sub(seg.born) >= segmentAge {
+	if seg != nil && !l.ragged && seg.end > seg.start &&
+		(seg.end-seg.start >= l.opts.SegmentBytes || l.opts.Now().Sub(seg.born) >= segmentAge) {
 		l.active = nil
 	}
-	return nil
 }
 
 // Size returns the bytes in the log's files.
