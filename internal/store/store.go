@@ -1,19 +1,22 @@
-// Package store keeps the samples of a node's shards.
 package store
 
 import (
-	"bytes"
-	"encoding/binary"
+	"cmp"
+	"context"
 	"errors"
 	"fmt"
 	"io/fs"
 	"log/slog"
+	"maps"
 	"os"
 	"path/filepath"
+	"slices"
 	"strconv"
 	"sync"
 
+	"github.com/klauspost/compress/zstd"
 	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/promauto"
 
 	"harborline.example/tidemark/internal/cluster"
 	"harborline.example/tidemark/internal/wire"
@@ -21,36 +24,92 @@ import (
 
 // Options configures a Store. The zero value works.
 type Options struct {
-	// OnDamage is told of damage that background work finds.
+	// OnDamage is told, on a background goroutine and perhaps more than once, of damage that a scrub or a compaction
+	// finds. The shard goes on serving what is undamaged. OnDamage must not close the Store.
 	OnDamage   func(id cluster.ShardID, err error)
 	Logger     *slog.Logger
 	Registerer prometheus.Registerer
 }
 
-// Store owns one directory.
+// Store owns one directory, with a directory for each shard in it.
 type Store struct {
-	dir  string
+	dir, tmp string
+	log      *slog.Logger
+	onDamage func(cluster.ShardID, error)
+	encoder  *zstd.Encoder
+	decoder  *zstd.Decoder
+
+	scratch, samples sync.Pool
+	merged, damages  prometheus.Counter
+
+	ctx                 context.Context // ends at Close
+	cancel              context.CancelFunc
+	workers             sync.WaitGroup
+	compactions, scrubs chore
+
 	mu   sync.Mutex
 	open map[cluster.ShardID]*Shard
 }
 
-// Usage is the size of a shard or of all open shards.
-type Usage struct {
-	Series    int64 // live
-	Bytes     int64 // in files
-	Unflushed int64 // bytes of samples that are only in memory
+// Open uses dir, creating it if need be. It opens no shard.
+func Open(dir string, opts Options) (*Store, error) {
+	s := &Store{
+		dir: dir, tmp: filepath.Join(dir, "tmp"), log: cmp.Or(opts.Logger, slog.New(slog.DiscardHandler)),
+		onDamage:    opts.OnDamage,
+		scratch:     sync.Pool{New: func() any { return new(scratch) }},
+		samples:     sync.Pool{New: func() any { return new(Samples) }},
+		compactions: make(chore, compactors), scrubs: make(chore, 1),
+		open: map[cluster.ShardID]*Shard{},
+	}
+	var encErr, decErr error
+	s.encoder, encErr = zstd.NewWriter(nil, zstd.WithEncoderLevel(zstd.SpeedFastest), zstd.WithEncoderConcurrency(2),
+		zstd.WithWindowSize(256<<10), zstd.WithLowerEncoderMem(true))
+	s.decoder, decErr = zstd.NewReader(nil, zstd.WithDecoderMaxMemory(4<<30))
+	if err := errors.Join(encErr, decErr, os.RemoveAll(s.tmp), os.MkdirAll(s.tmp, 0o700), wire.SyncDir(filepath.Dir(filepath.Clean(dir)))); err != nil {
+		return nil, fmt.Errorf("open the store: %w", err)
+	}
+	s.register(promauto.With(opts.Registerer))
+	s.ctx, s.cancel = context.WithCancel(context.Background())
+	for range compactors {
+		s.workers.Go(s.compactLoop)
+	}
+	s.workers.Go(s.scrubLoop)
+	return s, nil
 }
 
-// Open uses dir, creating it if need be.
-func Open(dir string, _ Options) (*Store, error) {
-	return &Store{dir: dir, open: map[cluster.ShardID]*Shard{}}, os.MkdirAll(dir, 0o700)
+func (s *Store) register(with promauto.Factory) {
+	gauge := func(name, help string, pick func(Usage) int64) {
+		with.NewGaugeFunc(prometheus.GaugeOpts{Name: "tidemark_store_" + name, Help: help}, func() float64 { return float64(pick(s.Stats())) })
+	}
+	gauge("live_series", "Series that have been written recently, in all shards held here.", func(u Usage) int64 { return u.Series })
+	gauge("files", "Segment files in use.", func(u Usage) int64 { return u.Files })
+	gauge("file_bytes", "Size of the files in use.", func(u Usage) int64 { return u.Bytes })
+	gauge("file_samples", "Samples in the files in use.", func(u Usage) int64 { return u.Samples })
+	gauge("unflushed_bytes", "Memory held by samples that are in no file yet.", func(u Usage) int64 { return u.Unflushed })
+	s.merged = with.NewCounter(prometheus.CounterOpts{Name: "tidemark_store_compacted_bytes_total", Help: "Bytes written by compaction."})
+	s.damages = with.NewCounter(prometheus.CounterOpts{Name: "tidemark_store_damaged_shards_total", Help: "Shards in which background work found damage."})
 }
 
-func (s *Store) path(id cluster.ShardID) string { return filepath.Join(s.dir, fmt.Sprint(id)) }
+// Close closes every shard and stops background work. It takes no checkpoint.
+func (s *Store) Close() error {
+	s.cancel()
+	for _, sh := range s.openShards() {
+		s.closeShard(sh.id)
+	}
+	s.workers.Wait()
+	return nil
+}
 
-// Shards lists the shards that have a checkpoint on disk.
+func (s *Store) shardDir(id cluster.ShardID) string {
+	return filepath.Join(s.dir, fmt.Sprintf("%04d", id))
+}
+
+// Shards lists the shards that have files on disk.
 func (s *Store) Shards() (ids []cluster.ShardID) {
-	entries, _ := os.ReadDir(s.dir)
+	entries, err := os.ReadDir(s.dir)
+	if err != nil {
+		s.log.Error("cannot list the shards on disk", "err", err)
+	}
 	for _, e := range entries {
 		if id, err := strconv.ParseUint(e.Name(), 10, 32); err == nil {
 			ids = append(ids, cluster.ShardID(id))
@@ -61,144 +120,77 @@ func (s *Store) Shards() (ids []cluster.ShardID) {
 
 // Stats sums the usage of the open shards.
 func (s *Store) Stats() (u Usage) {
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	for _, sh := range s.open {
+	for _, sh := range s.openShards() {
 		one := sh.Usage()
-		u = Usage{u.Series + one.Series, u.Bytes + one.Bytes, u.Unflushed + one.Unflushed}
+		u = Usage{u.Series + one.Series, u.Files + one.Files, u.Bytes + one.Bytes, u.Samples + one.Samples, u.Unflushed + one.Unflushed}
 	}
 	return u
 }
 
-func (s *Store) replace(id cluster.ShardID, sh *Shard) {
+func (s *Store) openShards() []*Shard {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	if old := s.open[id]; old != nil {
-		old.mu.Lock()
-		old.err = ErrClosed
-		old.mu.Unlock()
-	}
-	if s.open[id] = sh; sh == nil {
-		delete(s.open, id)
-	}
+	return slices.Collect(maps.Values(s.open))
 }
 
-// Close closes every shard.
-func (s *Store) Close() error {
-	for id := range s.open {
-		s.replace(id, nil)
-	}
-	return nil
+func (s *Store) newShard(id cluster.ShardID) *Shard {
+	sh := &Shard{store: s, id: id, dir: s.shardDir(id), nextFile: 1, state: emptyState(), published: nothingPublished()}
+	sh.ctx, sh.cancel = context.WithCancel(s.ctx)
+	return sh
 }
 
-// Open loads a shard from its last checkpoint, and closes an earlier Shard of that id.
+// Open returns a shard as it was at its last published checkpoint, or empty if it has none. It first closes an earlier
+// Shard of that id. ErrCorrupt means that the copy must be dropped or imported.
 func (s *Store) Open(id cluster.ShardID) (*Shard, error) {
-	s.replace(id, nil)
-	log, err := wire.ReadFile(s.path(id), "TMLOG", 1)
-	if err != nil && !errors.Is(err, fs.ErrNotExist) {
-		return nil, fmt.Errorf("%w: %w", ErrCorrupt, err)
+	s.closeShard(id)
+	sh := s.newShard(id)
+	err := s.ctx.Err()
+	if err != nil {
+		err = ErrClosed
+	} else if err = sh.load(sh.dir); err == nil || errors.Is(err, fs.ErrNotExist) {
+		err = sh.removeStrays()
 	}
-	sh := newShard(s.path(id))
-	for r := wire.NewReader(log); r.Len() > 0; {
-		if err := sh.Apply(cluster.Position{Epoch: uint32(r.Uvarint()), Index: r.Uvarint()}, r.Bytes(), nil); err != nil {
-			return nil, err
-		}
+	if err != nil {
+		sh.cancel()
+		return nil, sh.wrap(err)
 	}
-	sh.durable, sh.flushed = sh.pos, len(sh.log)
-	s.replace(id, sh)
+	hasFiles := len(sh.files) > 0
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if s.ctx.Err() != nil {
+		return nil, sh.wrap(ErrClosed)
+	}
+	if s.open[id] = sh; hasFiles {
+		s.compactions.request(&sh.wantsCompaction)
+		s.scrubs.request(&sh.wantsScrub)
+	}
 	return sh, nil
 }
 
-// Drop closes a shard and deletes its files.
+func (s *Store) closeShard(id cluster.ShardID) {
+	s.mu.Lock()
+	sh := s.open[id]
+	delete(s.open, id)
+	s.mu.Unlock()
+	if sh != nil {
+		sh.close()
+	}
+}
+
+// Drop closes a shard and deletes its files. A crash leaves all of them or none.
 func (s *Store) Drop(id cluster.ShardID) error {
-	s.replace(id, nil)
-	return os.RemoveAll(s.path(id))
-}
-
-// Checkpoint is a shard's state at Position.
-type Checkpoint struct {
-	Position cluster.Position
-	sh       *Shard
-	log      []byte
-}
-
-// Checkpoint captures the shard's state.
-func (sh *Shard) Checkpoint() (*Checkpoint, error) {
-	sh.mu.RLock()
-	defer sh.mu.RUnlock()
-	return &Checkpoint{sh.pos, sh, sh.log}, sh.err
-}
-
-// Publish makes the checkpoint the one that Open loads.
-func (cp *Checkpoint) Publish() error {
-	sh := cp.sh
-	sh.mu.Lock()
-	defer sh.mu.Unlock()
-	if sh.err != nil || sh.durable == cp.Position {
-		return sh.err
+	if s.closeShard(id); s.ctx.Err() != nil {
+		return ErrClosed
 	}
-	if err := wire.WriteFile(sh.path, "TMLOG", 1, cp.log); err != nil {
-		return err
+	bin := filepath.Join(s.tmp, fmt.Sprint("dropped", id))
+	err := errors.Join(os.RemoveAll(bin), os.Rename(s.shardDir(id), bin))
+	if err == nil {
+		err = wire.SyncDir(s.dir)
+	} else if errors.Is(err, fs.ErrNotExist) {
+		err = nil
 	}
-	sh.durable, sh.flushed = cp.Position, len(cp.log)
+	if err = errors.Join(err, os.RemoveAll(bin)); err != nil {
+		return fmt.Errorf("drop shard %d: %w", id, err)
+	}
 	return nil
 }
-
-// Abort gives the checkpoint up.
-func (cp *Checkpoint) Abort() { cp.log = nil }
-
-// Export is a published checkpoint, pinned until Close.
-type Export struct {
-	Position cluster.Position
-	Files    []File
-	data     []byte
-}
-
-// Export pins the last published checkpoint.
-func (sh *Shard) Export() (*Export, error) {
-	sh.mu.RLock()
-	defer sh.mu.RUnlock()
-	data := bytes.Clone(sh.log[:sh.flushed])
-	data = binary.LittleEndian.AppendUint32(data, wire.Checksum(data))
-	return &Export{sh.durable, []File{{"log", int64(len(data))}}, data}, sh.err
-}
-
-// ReadAt reads one of Files as io.ReaderAt does.
-func (e *Export) ReadAt(_ string, p []byte, off int64) (int, error) {
-	return bytes.NewReader(e.data).ReadAt(p, off)
-}
-
-// Close releases the files.
-func (e *Export) Close() { e.data = nil }
-
-// Import receives the files of an Export.
-type Import struct {
-	store *Store
-	id    cluster.ShardID
-	data  []byte
-}
-
-// Import starts to replace a shard. Nothing changes until Commit.
-func (s *Store) Import(id cluster.ShardID) (*Import, error) { return &Import{store: s, id: id}, nil }
-
-// Write appends chunk to the named file.
-func (im *Import) Write(_ string, chunk []byte) error {
-	im.data = append(im.data, chunk...)
-	return nil
-}
-
-// Commit verifies the files, swaps them in and opens the shard.
-func (im *Import) Commit() (*Shard, error) {
-	n := len(im.data) - 4
-	if n < 0 || binary.LittleEndian.Uint32(im.data[n:]) != wire.Checksum(im.data[:n]) {
-		return nil, ErrCorrupt
-	}
-	im.store.replace(im.id, nil)
-	if err := wire.WriteFile(im.store.path(im.id), "TMLOG", 1, im.data[:n]); err != nil {
-		return nil, err
-	}
-	return im.store.Open(im.id)
-}
-
-// Abort discards what was written.
-func (im *Import) Abort() { im.data = nil }

@@ -1,0 +1,313 @@
+package store
+
+import (
+	"fmt"
+	"math"
+
+	"github.com/prometheus/prometheus/model/histogram"
+	"github.com/prometheus/prometheus/model/labels"
+	"github.com/prometheus/prometheus/model/value"
+
+	"harborline.example/tidemark/internal/cluster"
+	"harborline.example/tidemark/internal/store/head"
+	"harborline.example/tidemark/internal/store/segment"
+	"harborline.example/tidemark/internal/write/batch"
+)
+
+const (
+	// retireAfter sweeps in a row without a write, a series retires.
+	retireAfter = 3
+	// lateSampleBytes is the memory that an out-of-order float takes.
+	lateSampleBytes = 16
+)
+
+// writeSet gathers what the entry being applied has written, so that the change list is updated once a metric.
+type writeSet struct {
+	oldest   []int64  // by metric; math.MaxInt64 if it was not written
+	metrics  []uint32 // that were written
+	returned []uint32 // slots
+	warmed   uint64   // keeps the loads in warm from being optimized away
+}
+
+// scratch is the memory that one Apply needs.
+type scratch struct {
+	batch  batch.Batch
+	result batch.Result
+	stored Samples
+}
+
+// Apply applies the log entry at pos, which must be past the last. res may be nil. An entry that does not decode
+// changes nothing. After ErrCorrupt the shard is of no more use.
+func (sh *Shard) Apply(pos cluster.Position, entry []byte, res *batch.Result) error {
+	x := sh.store.scratch.Get().(*scratch)
+	defer sh.store.scratch.Put(x)
+	if err := x.batch.Decode(entry); err != nil {
+		return sh.wrap(err)
+	}
+	if res == nil {
+		res = &x.result
+	}
+	res.Reset()
+
+	sh.mu.Lock()
+	defer sh.mu.Unlock()
+	if sh.err != nil {
+		return sh.wrap(sh.err)
+	}
+	if last := sh.history.Last; pos.Index <= last.Index {
+		return sh.wrap(fmt.Errorf("entry %v does not follow %v", pos, last))
+	}
+	sh.history.Add(pos)
+	if x.batch.Sweep {
+		sh.sweep(x.batch.Floor)
+	} else {
+		sh.write(x, res)
+	}
+	return sh.wrap(sh.err)
+}
+
+func (sh *Shard) write(x *scratch, res *batch.Result) {
+	b := &x.batch
+	for _, lset := range b.Defines {
+		res.Refs = append(res.Refs, sh.define(lset))
+	}
+	for len(sh.writes.oldest) < len(sh.live.metrics) {
+		sh.writes.oldest = append(sh.writes.oldest, math.MaxInt64)
+	}
+	resolve := func(ref batch.Ref) batch.Ref {
+		if ref.Provisional() {
+			return res.Refs[ref.Slot()]
+		}
+		return ref
+	}
+	for i, f := range b.Floats {
+		if i%warmRun == 0 {
+			sh.warm(b.Floats[i:min(i+warmRun, len(b.Floats))])
+		}
+		if cause := sh.put(resolve(f.Ref), f.T, f.V, nil, &x.stored); cause != 0 {
+			res.Rejects = append(res.Rejects, batch.Reject{Index: i, Cause: cause})
+		}
+	}
+	for i, h := range b.Histograms {
+		v, fh := floatOrHistogram(h)
+		if cause := sh.put(resolve(h.Ref), h.T, v, fh, &x.stored); cause != 0 {
+			res.Rejects = append(res.Rejects, batch.Reject{Index: i, Histogram: true, Cause: cause})
+		}
+	}
+	for _, m := range b.Metadata {
+		sh.families.note(m.Name, m.Metadata, sh.sweeps)
+	}
+	sh.noteWrites()
+}
+
+// warmRun samples' series fit the first-level cache.
+const warmRun = 128
+
+// warm loads both cache lines of each series. Nothing depends on these loads, so their misses overlap, which those of
+// the branchy code that follows would not.
+func (sh *Shard) warm(floats []batch.Float) {
+	var sum uint64
+	for _, f := range floats {
+		if slot := int(f.Ref.Slot()); slot < len(sh.live.series) {
+			s := &sh.live.series[slot]
+			sum += uint64(s.gen) + uint64(s.buffer.Used())
+		}
+	}
+	sh.writes.warmed = sum
+}
+
+// floatOrHistogram gives a sample as it is stored: a stale histogram is the float marker, and a hint says only whether
+// it is a gauge, because a sender's idea of the sample before it may not be ours.
+func floatOrHistogram(s batch.Histogram) (float64, *histogram.FloatHistogram) {
+	h := s.FH
+	if s.H != nil {
+		h = s.H.ToFloat(nil)
+	}
+	if value.IsStaleNaN(h.Sum) {
+		return h.Sum, nil
+	}
+	if h.CounterResetHint != histogram.GaugeType {
+		h.CounterResetHint = histogram.UnknownCounterReset
+	}
+	return 0, h
+}
+
+// put stores one sample, or says why not. h is nil for a float.
+func (sh *Shard) put(ref batch.Ref, t int64, v float64, h *histogram.FloatHistogram, stored *Samples) batch.Cause {
+	s := sh.live.byRef(ref)
+	if s == nil {
+		return batch.UnknownRef
+	}
+	// The three times at the ends of int64 stand for "none".
+	if s.idle = 0; t < sh.floor || t <= noSamples || t == math.MaxInt64 {
+		return batch.TooOld
+	}
+	if t <= s.newest {
+		return sh.putLate(ref.Slot(), t, v, h, stored)
+	}
+	if s.newest == noSamples {
+		sh.live.identities[ref.Slot()].oldest = t
+	}
+	if s.newest = t; h == nil {
+		sh.unflushed += int64(sh.arena.Append(&s.buffer, t, v))
+	} else {
+		sh.unflushed += int64(sh.extra(s).Histograms.Append(t, h))
+	}
+	if s.returned {
+		sh.noteRewrite(ref.Slot(), t)
+	}
+	sh.writes.note(s.metric, t)
+	return 0
+}
+
+func (sh *Shard) putLate(slot uint32, t int64, v float64, h *histogram.FloatHistogram, stored *Samples) batch.Cause {
+	s, id := &sh.live.series[slot], &sh.live.identities[slot]
+	if t >= id.oldest {
+		files, err := sh.readMemory(s, t, t, stored)
+		if err == nil && len(stored.T) == 0 {
+			err = loadFiles(files, s.key, t, t, stored)
+		}
+		if err != nil {
+			sh.err = err
+			return 0
+		}
+		if len(stored.T) > 0 {
+			return compare(stored, v, h)
+		}
+	}
+	id.oldest = min(id.oldest, t)
+	sh.extra(s).Insert(t, v, h)
+	if sh.unflushed += lateSampleBytes; h != nil {
+		sh.unflushed += int64(h.Size())
+	}
+	sh.noteRewrite(slot, t)
+	sh.writes.note(s.metric, t)
+	return 0
+}
+
+// compare tells a resend of the one stored sample from a conflict. It ignores empty buckets and reset hints, which
+// depend on where this replica cut its chunks.
+func compare(stored *Samples, v float64, h *histogram.FloatHistogram) batch.Cause {
+	old := stored.Histogram(0)
+	switch {
+	case h == nil && old == nil && math.Float64bits(stored.V[0]) == math.Float64bits(v):
+		return 0
+	case h != nil && old != nil && h.Compact(0).Equals(old.Compact(0)):
+		return 0
+	}
+	return batch.Conflict
+}
+
+func (sh *Shard) extra(s *series) *head.Extra {
+	e := sh.extras[s.key]
+	if e == nil {
+		if sh.extras == nil {
+			sh.extras = map[segment.Key]*head.Extra{}
+		}
+		e = new(head.Extra)
+		sh.extras[s.key], s.hasExtra = e, true
+	}
+	return e
+}
+
+func (w *writeSet) note(metric uint32, t int64) {
+	if w.oldest[metric] == math.MaxInt64 {
+		w.metrics = append(w.metrics, metric)
+	}
+	w.oldest[metric] = min(w.oldest[metric], t)
+}
+
+func (sh *Shard) noteRewrite(slot uint32, t int64) {
+	s := &sh.live.series[slot]
+	if s.returned {
+		sh.writes.returned = append(sh.writes.returned, slot)
+	}
+	sh.rewrites.Add(sh.live.metrics[s.metric].name, sh.history.Last.Index, Rewrite{Series: sh.live.handle(slot), MinT: t, MaxT: t})
+}
+
+// noteWrites moves the write set into the change list.
+func (sh *Shard) noteWrites() {
+	w, index, oldest := &sh.writes, sh.history.Last.Index, int64(math.MaxInt64)
+	for _, i := range w.metrics {
+		sh.live.metrics[i].marks.Add(index, w.oldest[i])
+		oldest, w.oldest[i] = min(oldest, w.oldest[i]), math.MaxInt64
+	}
+	if len(w.metrics) > 0 {
+		sh.marks.Add(index, oldest)
+	}
+	for _, slot := range w.returned {
+		sh.live.series[slot].returned = false
+	}
+	w.metrics, w.returned = w.metrics[:0], nil
+}
+
+// define returns the ref of a series, and makes it live if it is not.
+func (sh *Shard) define(lset labels.Labels) batch.Ref {
+	key := segment.KeyOf(lset)
+	slot, ok := sh.live.find(key)
+	if !ok {
+		r := sh.recall(key, lset)
+		sh.births++
+		for uint32(sh.births) == 0 || uint32(sh.births) == batch.ProvisionalGen {
+			sh.births++
+		}
+		r.gen, r.birth, r.returned = uint32(sh.births), sh.births, r.newest != noSamples
+		slot = sh.live.add(r.series, r.identity)
+	}
+	s := &sh.live.series[slot]
+	s.idle = 0
+	return batch.MakeRef(slot, s.gen)
+}
+
+// recall returns what earlier lives have left of a series that is not live.
+func (sh *Shard) recall(key segment.Key, lset labels.Labels) retiree {
+	if peers := sh.limbo[lset.Get(segment.NameLabel)]; peers[key] != nil {
+		defer delete(peers, key)
+		return *peers[key]
+	}
+	span := segment.Range{MinT: math.MaxInt64, MaxT: noSamples}
+	for _, f := range sh.files {
+		if f.MinT <= sh.retiredUntil {
+			if err := f.Span(key, &span); err != nil {
+				sh.err = err
+			}
+		}
+	}
+	return retiree{series{key: key, newest: span.MaxT}, identity{lset: lset, oldest: span.MinT}}
+}
+
+// sweep raises the floor and retires the idle series.
+func (sh *Shard) sweep(floor int64) {
+	sh.floor, sh.sweeps = max(sh.floor, floor), sh.sweeps+1
+	retired := false
+	for slot := range sh.live.series {
+		if s := &sh.live.series[slot]; s.gen != 0 {
+			if s.idle++; s.idle >= retireAfter {
+				sh.retire(&retiree{*s, sh.live.identities[slot]})
+				sh.live.clear(slot)
+				retired = true
+			}
+		}
+	}
+	if retired {
+		sh.live.tidy()
+		sh.writes = writeSet{}
+	}
+	sh.rewrites.Sweep(sh.history.Last.Index)
+	sh.families.expire(sh.sweeps)
+}
+
+func (sh *Shard) retire(r *retiree) {
+	sh.retiredBirth, sh.retiredUntil = max(sh.retiredBirth, r.birth), max(sh.retiredUntil, r.newest)
+	if r.newest == noSamples {
+		return
+	}
+	name := sh.live.metrics[r.metric].name
+	if sh.limbo == nil {
+		sh.limbo = map[string]map[segment.Key]*retiree{}
+	}
+	if sh.limbo[name] == nil {
+		sh.limbo[name] = map[segment.Key]*retiree{}
+	}
+	sh.limbo[name][r.key] = r
+}

@@ -1,0 +1,120 @@
+package store
+
+import (
+	"errors"
+	"path/filepath"
+	"slices"
+	"sync/atomic"
+	"time"
+)
+
+const (
+	// compactors work in parallel, because each spends much of its time waiting for fsync.
+	compactors = 3
+
+	// A shard is scrubbed when it opens, and again scrubPause after the store's last pass has ended.
+	scrubPause          = 10 * time.Minute
+	scrubBytesPerSecond = 32 << 20
+)
+
+// chore wakes the workers of one kind. Which shards need them is a flag on each shard, so there is no queue to bound.
+type chore chan struct{}
+
+func (c chore) request(flag *atomic.Bool) {
+	flag.Store(true)
+	select {
+	case c <- struct{}{}:
+	default:
+	}
+}
+
+func (s *Store) compactLoop() {
+	for {
+		select {
+		case <-s.ctx.Done():
+			return
+		case <-s.compactions:
+		}
+		for _, sh := range s.openShards() {
+			if sh.wantsCompaction.CompareAndSwap(true, false) {
+				s.report(sh, "compaction", sh.Compact())
+			}
+		}
+	}
+}
+
+func (s *Store) scrubLoop() {
+	var debt time.Duration
+	pace := func(bytes int) error {
+		if debt += time.Duration(bytes) * time.Second / scrubBytesPerSecond; debt < 100*time.Millisecond {
+			return nil
+		}
+		defer func() { debt = 0 }()
+		select {
+		case <-s.ctx.Done():
+			return ErrClosed
+		case <-time.After(debt):
+			return nil
+		}
+	}
+	for due := time.After(scrubPause); ; {
+		all := false
+		select {
+		case <-s.ctx.Done():
+			return
+		case <-s.scrubs:
+		case <-due:
+			all = true
+		}
+		for _, sh := range s.openShards() {
+			if sh.wantsScrub.Swap(false) || all {
+				s.report(sh, "scrub", sh.verify(pace))
+			}
+		}
+		if all {
+			due = time.After(scrubPause)
+		}
+	}
+}
+
+func (s *Store) report(sh *Shard, work string, err error) {
+	switch {
+	case err == nil || sh.ctx.Err() != nil:
+	case errors.Is(err, ErrCorrupt):
+		s.log.Error("a shard's files are damaged", "shard", sh.id, "found_by", work, "err", err)
+		if sh.damaged.CompareAndSwap(false, true) {
+			s.damages.Inc()
+		}
+		if s.onDamage != nil {
+			s.onDamage(sh.id, err)
+		}
+	default:
+		s.log.Warn("background work failed and will be tried again", "shard", sh.id, "work", work, "err", err)
+	}
+}
+
+// Verify reads all of the shard's files from disk, as the scrub does. Damage gives ErrCorrupt.
+func (sh *Shard) Verify() error { return sh.verify(unpaced) }
+
+func unpaced(int) error { return nil }
+
+func (sh *Shard) verify(pace func(bytes int) error) error {
+	files, _, err := sh.view()
+	if err != nil {
+		return sh.wrap(err)
+	}
+	for _, f := range files {
+		if f.inMemory() {
+			continue
+		}
+		if err := f.Verify(filepath.Join(sh.dir, f.name()), pace); err != nil {
+			// Compaction may have deleted the file since.
+			if now, _, closed := sh.view(); closed != nil {
+				return sh.wrap(closed)
+			} else if slices.Contains(now, f) {
+				return sh.wrap(err)
+			}
+		}
+	}
+	return sh.wrap(sh.verifyManifest())
+}

@@ -1,0 +1,195 @@
+// Package block packs one series' samples into a record: a directory of block headers, then the blocks.
+//
+// Floats come back bit for bit. The directory and each block have a checksum, which is checked on every read, so a
+// damaged byte gives ErrCorrupt and never a wrong sample. docs/formats/record.md gives the layout.
+package block
+
+import (
+	"errors"
+	"math"
+	"slices"
+
+	"github.com/prometheus/prometheus/model/histogram"
+	"github.com/prometheus/prometheus/model/value"
+)
+
+// ErrCorrupt is the cause of every decoding error.
+var ErrCorrupt = errors.New("damaged data")
+
+// Samples holds one series' samples, in time order.
+type Samples struct {
+	T []int64
+	V []float64
+	// H is empty, or parallel to T with nil for floats. A hint says NotCounterReset only if that is so of the sample
+	// before it here.
+	H []*histogram.FloatHistogram
+	// Newest is the time of the series' newest sample at the instant of the read. This package does not use it.
+	Newest int64
+}
+
+// Reset empties s and keeps its memory.
+func (s *Samples) Reset() { s.T, s.V, s.H = s.T[:0], s.V[:0], s.H[:0] }
+
+// Histogram returns sample i if it is a histogram, or else nil.
+func (s *Samples) Histogram(i int) *histogram.FloatHistogram {
+	if i < len(s.H) {
+		return s.H[i]
+	}
+	return nil
+}
+
+// Insert puts a sample at index i. h is nil for a float.
+func (s *Samples) Insert(i int, t int64, v float64, h *histogram.FloatHistogram) {
+	if h != nil || len(s.H) > 0 {
+		s.padH()
+		s.H = slices.Insert(s.H, i, h)
+	}
+	s.T, s.V = slices.Insert(s.T, i, t), slices.Insert(s.V, i, v)
+}
+
+func (s *Samples) padH() {
+	s.H = append(s.H, make([]*histogram.FloatHistogram, len(s.T)-len(s.H))...)
+}
+
+// Merge adds the samples of o in [mint, maxt], none of whose times may be in s. It copies the histograms.
+func (s *Samples) Merge(o *Samples, mint, maxt int64) {
+	from, to := within(o.T, mint, maxt)
+	if from >= to {
+		return
+	}
+	split := len(s.T)
+	if len(o.H) > 0 {
+		s.padH()
+		for _, h := range o.H[from:to] {
+			if h != nil {
+				h = h.Copy()
+			}
+			s.H = append(s.H, h)
+		}
+	}
+	s.T, s.V = append(s.T, o.T[from:to]...), append(s.V, o.V[from:to]...)
+	s.settle(split)
+}
+
+// settle restores the invariants after an ordered run was appended at split.
+func (s *Samples) settle(split int) {
+	if len(s.H) > 0 {
+		s.padH()
+		doubtHint(s.Histogram(split))
+	}
+	if split > 0 && split < len(s.T) && s.T[split-1] > s.T[split] {
+		s.interleave(split)
+	}
+}
+
+// interleave merges the ordered runs before and after split, from the back.
+func (s *Samples) interleave(split int) {
+	run := Samples{T: slices.Clone(s.T[split:]), V: slices.Clone(s.V[split:])}
+	if len(s.H) > 0 {
+		run.H = slices.Clone(s.H[split:])
+	}
+	i, j := split-1, len(run.T)-1
+	var last *Samples
+	for to := len(s.T) - 1; j >= 0; to-- {
+		src, at := &run, &j
+		if i >= 0 && s.T[i] > run.T[j] {
+			src, at = s, &i
+		}
+		s.T[to], s.V[to] = src.T[*at], src.V[*at]
+		if len(s.H) > 0 {
+			s.H[to] = src.H[*at]
+			if src != last {
+				doubtHint(s.Histogram(to + 1))
+			}
+		}
+		last = src
+		*at--
+	}
+}
+
+// doubtHint is for a histogram whose predecessor has changed. Prometheus' engine then looks for a reset by itself.
+func doubtHint(h *histogram.FloatHistogram) {
+	if h != nil && h.CounterResetHint != histogram.GaugeType {
+		h.CounterResetHint = histogram.UnknownCounterReset
+	}
+}
+
+// within returns the half-open range of the ordered ts that lies in [mint, maxt].
+func within(ts []int64, mint, maxt int64) (from, to int) {
+	to = len(ts)
+	if to > 0 && ts[0] < mint {
+		from, _ = slices.BinarySearch(ts, mint)
+	}
+	if to > 0 && ts[to-1] > maxt {
+		to, _ = slices.BinarySearch(ts, maxt+1)
+	}
+	return from, to
+}
+
+// Stats describes the float samples in a range, leaving out stale markers.
+type Stats struct {
+	Count         int
+	FirstT, LastT int64
+	First, Last   float64
+	Min, Max, Sum float64
+	Resets        float64 // sum of the values before each drop
+}
+
+// Stats describes s. It returns false if s holds a histogram, a NaN or an infinity, or if a sum overflows.
+func (s *Samples) Stats() (Stats, bool) {
+	var st Stats
+	var lost float64
+	for i, v := range s.V {
+		if math.Float64bits(v) == value.StaleNaN {
+			continue
+		}
+		if st.Count++; st.Count == 1 {
+			st.FirstT, st.First, st.Min, st.Max = s.T[i], v, v, v
+		} else if v < st.Last {
+			st.Resets += st.Last
+		}
+		if v < st.Min {
+			st.Min = v
+		}
+		if v > st.Max {
+			st.Max = v
+		}
+		// Knuth's two-sum recovers the rounding error of each addition without a branch.
+		sum := st.Sum + v
+		part := sum - st.Sum
+		lost += (st.Sum - (sum - part)) + (v - part)
+		st.LastT, st.Last, st.Sum = s.T[i], v, sum
+	}
+	st.Sum += lost
+	return st, len(s.H) == 0 && st.finite()
+}
+
+func (st *Stats) finite() bool {
+	return math.Abs(st.Sum) <= math.MaxFloat64 && math.Abs(st.Resets) <= math.MaxFloat64
+}
+
+// Extend adds the stats of later samples. It returns false if they are not all later, or if a sum overflows.
+func (st *Stats) Extend(next Stats) bool {
+	if next.Count == 0 {
+		return true
+	}
+	if st.Count == 0 {
+		*st = next
+		return true
+	}
+	if next.FirstT <= st.LastT {
+		return false
+	}
+	if next.First < st.Last {
+		st.Resets += st.Last
+	}
+	if next.Min < st.Min {
+		st.Min = next.Min
+	}
+	if next.Max > st.Max {
+		st.Max = next.Max
+	}
+	st.Count, st.Sum, st.Resets = st.Count+next.Count, st.Sum+next.Sum, st.Resets+next.Resets
+	st.LastT, st.Last = next.LastT, next.Last
+	return st.finite()
+}

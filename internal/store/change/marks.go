@@ -1,0 +1,159 @@
+// Package change remembers, in bounded memory, what a shard's log has written since a given position.
+//
+// When it has to forget, it errs on the side of reporting more change than there was, or says that it cannot tell.
+// Nothing here locks.
+package change
+
+import (
+	"encoding/binary"
+	"math"
+	"slices"
+
+	"harborline.example/tidemark/internal/cluster"
+	"harborline.example/tidemark/internal/wire"
+)
+
+const (
+	maxMarks = 16
+	// grain is how far apart two times must be, in milliseconds, to get a mark each.
+	grain = 1000
+	// horizon is the age, in milliseconds, past which marks are the first to be joined.
+	horizon   = 3600_000
+	maxEpochs = 64
+)
+
+// Marks answers "what is the oldest time written after this index?". Both fields ascend along the list, because a
+// write makes every earlier mark with a newer time useless.
+type Marks []mark
+
+// A mark says that the entries after the mark before it, up to index, wrote nothing older than t.
+type mark struct {
+	index uint64
+	t     int64
+}
+
+// Add notes that the entry at index wrote nothing older than t.
+func (m *Marks) Add(index uint64, t int64) {
+	list := *m
+	for len(list) > 0 && list[len(list)-1].t >= t {
+		list = list[:len(list)-1]
+	}
+	if n := len(list); n > 0 && uint64(t-list[n-1].t) < grain {
+		list[n-1].index, *m = index, list
+		return
+	}
+	if len(list) >= maxMarks {
+		i := list.cheapestJoin(t)
+		list[i].index = list[i+1].index
+		list = slices.Delete(list, i+1, i+2)
+	}
+	*m = append(list, mark{index, t})
+}
+
+// cheapestJoin picks the mark to join with the next so that each mark's error stays in proportion to its age.
+func (m Marks) cheapestJoin(now int64) (best int) {
+	if uint64(now-m[2].t) > horizon {
+		return 0
+	}
+	bestWidth, bestAge := math.MaxFloat64/horizon, 1.0
+	for i := range len(m) - 2 {
+		width, age := float64(uint64(m[i+2].t-m[i].t)), float64(now-m[i+2].t)
+		if width*bestAge < bestWidth*age {
+			best, bestWidth, bestAge = i, width, age
+		}
+	}
+	return best
+}
+
+// Oldest returns a time no later than the oldest written after the index, or math.MaxInt64 if none was.
+func (m Marks) Oldest(since uint64) int64 {
+	t := int64(math.MaxInt64)
+	for i := len(m) - 1; i >= 0 && m[i].index > since; i-- {
+		t = m[i].t
+	}
+	return t
+}
+
+// Last returns the index of the last write.
+func (m Marks) Last() uint64 {
+	if len(m) == 0 {
+		return 0
+	}
+	return m[len(m)-1].index
+}
+
+// Append encodes m.
+func (m Marks) Append(dst []byte) []byte {
+	dst = binary.AppendUvarint(dst, uint64(len(m)))
+	for _, x := range m {
+		dst = binary.AppendVarint(binary.AppendUvarint(dst, x.index), x.t)
+	}
+	return dst
+}
+
+// ReadMarks decodes what Append wrote.
+func ReadMarks(r *wire.Reader) (m Marks) {
+	for range r.Count() {
+		m = append(m, mark{r.Uvarint(), r.Varint()})
+	}
+	return m
+}
+
+// History tells the positions of this log from those of a log that a failover cut off. It lists the first position of
+// each recent epoch. The zero value is the empty log.
+type History struct {
+	Last   cluster.Position
+	starts []cluster.Position
+}
+
+// Add notes the next entry.
+func (h *History) Add(pos cluster.Position) {
+	if len(h.starts) == 0 {
+		h.starts = []cluster.Position{{}}
+	}
+	if pos.Epoch != h.Last.Epoch {
+		h.starts = append(h.starts[max(0, len(h.starts)-maxEpochs):], pos)
+	}
+	h.Last = pos
+}
+
+// Holds reports whether pos is known to be in the log.
+func (h *History) Holds(pos cluster.Position) bool {
+	if pos.Index >= h.Last.Index {
+		return pos == h.Last
+	}
+	for _, start := range slices.Backward(h.starts) {
+		if start.Index <= pos.Index {
+			return start.Epoch == pos.Epoch
+		}
+	}
+	return false
+}
+
+// Append encodes h.
+func (h *History) Append(dst []byte) []byte {
+	dst = binary.AppendUvarint(AppendPosition(dst, h.Last), uint64(len(h.starts)))
+	for _, start := range h.starts {
+		dst = AppendPosition(dst, start)
+	}
+	return dst
+}
+
+// ReadHistory decodes what Append wrote.
+func ReadHistory(r *wire.Reader) History {
+	h := History{Last: ReadPosition(r)}
+	for range r.Count() {
+		h.starts = append(h.starts, ReadPosition(r))
+	}
+	return h
+}
+
+// AppendPosition encodes pos.
+func AppendPosition(dst []byte, pos cluster.Position) []byte {
+	return binary.AppendUvarint(binary.AppendUvarint(dst, uint64(pos.Epoch)), pos.Index)
+}
+
+// ReadPosition decodes what AppendPosition wrote.
+func ReadPosition(r *wire.Reader) cluster.Position {
+	return cluster.Position{Epoch: uint32(r.Uvarint()), Index: r.Uvarint()}
+}

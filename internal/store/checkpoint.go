@@ -1,0 +1,190 @@
+package store
+
+import (
+	"bytes"
+	"errors"
+	"io"
+	"math"
+	"os"
+	"slices"
+
+	"harborline.example/tidemark/internal/cluster"
+	"harborline.example/tidemark/internal/store/head"
+	"harborline.example/tidemark/internal/store/segment"
+)
+
+// Checkpoint is a shard's state at Position, with its samples on disk.
+type Checkpoint struct {
+	Position cluster.Position
+	sh       *Shard
+	next     *published // nil once aborted
+}
+
+// capture is what a checkpoint takes from the shard in one instant.
+type capture struct {
+	state
+	arena     head.Arena
+	extras    map[segment.Key]*head.Extra
+	retirees  []*retiree
+	unflushed int64
+}
+
+// Checkpoint captures the shard's state and writes the samples that are in no file yet. Apply waits only for the
+// capture, which copies 160 bytes a series. After a failed write the samples stay in memory, packed, for the next try.
+func (sh *Shard) Checkpoint() (*Checkpoint, error) {
+	sh.disk.Lock()
+	defer sh.disk.Unlock()
+	_, p, err := sh.view()
+	if err == nil && p.position != sh.Position() {
+		p, err = sh.flush()
+	}
+	if err != nil {
+		return nil, sh.wrap(err)
+	}
+	return &Checkpoint{p.position, sh, &p}, nil
+}
+
+func (sh *Shard) flush() (published, error) {
+	c, err := sh.capture()
+	if err != nil {
+		return published{}, err
+	}
+	if c.unflushed > 0 || len(c.retirees) > 0 {
+		seg, err := c.pack()
+		if err != nil {
+			sh.fail(err)
+			return published{}, err
+		}
+		sh.release(c, &file{Segment: seg, index: c.history.Last.Index})
+	}
+	if err := sh.writeFiles(); err != nil {
+		return published{}, err
+	}
+	return published{c.history.Last, c.floor, sh.store.encoder.EncodeAll(c.append(nil), nil)}, nil
+}
+
+func (sh *Shard) capture() (*capture, error) {
+	sh.mu.Lock()
+	defer sh.mu.Unlock()
+	if sh.err != nil {
+		return nil, sh.err
+	}
+	c := &capture{extras: sh.extras, unflushed: sh.unflushed}
+	for slot := range sh.live.series {
+		sh.arena.Seal(&sh.live.series[slot].buffer)
+	}
+	sh.eachRetiree(nil, func(r *retiree) {
+		sh.arena.Seal(&r.buffer)
+		c.retirees = append(c.retirees, r)
+	})
+	c.state, c.arena = sh.snapshot(), sh.arena.Snapshot()
+	sh.frozen, sh.extras = sh.extras, nil
+	return c, nil
+}
+
+// pack builds a segment in memory from the captured samples and retirees.
+func (c *capture) pack() (*segment.Segment, error) {
+	all := make([]*series, 0, len(c.live.series)+len(c.retirees))
+	for slot := range c.live.series {
+		if s := &c.live.series[slot]; s.gen != 0 {
+			all = append(all, s)
+		}
+	}
+	var retired []segment.Entry
+	for _, r := range c.retirees {
+		all, retired = append(all, &r.series), append(retired, r.entry())
+	}
+	slices.SortFunc(all, func(a, b *series) int { return a.key.Compare(b.key) })
+
+	var out bytes.Buffer
+	var samples Samples
+	w := segment.NewWriter(&out)
+	for _, s := range all {
+		samples.Reset()
+		c.arena.Load(&s.buffer, math.MinInt64, math.MaxInt64, &samples)
+		if err := c.extras[s.key].Load(math.MinInt64, math.MaxInt64, &samples); err != nil {
+			return nil, err
+		}
+		w.Add(s.key, &samples)
+	}
+	if err := w.Finish(retired); err != nil {
+		return nil, err
+	}
+	return segment.FromBytes(out.Bytes())
+}
+
+// release swaps what c captured for the file that now holds it.
+func (sh *Shard) release(c *capture, f *file) {
+	sh.mu.Lock()
+	defer sh.mu.Unlock()
+	sh.files, sh.frozen = append(slices.Clip(sh.files), f), nil
+	sh.unflushed -= c.unflushed
+	sh.arena.Cut(&c.arena)
+	for key := range c.extras {
+		if slot, ok := sh.live.find(key); ok {
+			sh.live.series[slot].hasExtra = sh.extras[key] != nil
+		}
+	}
+	for _, r := range c.retirees {
+		// One that came back and retired again meanwhile is another retiree, with samples that f lacks.
+		name := r.lset.Get(segment.NameLabel)
+		if sh.limbo[name][r.key] == r {
+			delete(sh.limbo[name], r.key)
+		}
+	}
+	for name, peers := range sh.limbo {
+		if len(peers) == 0 {
+			delete(sh.limbo, name)
+		}
+	}
+}
+
+// writeFiles moves the segments that are in memory to disk. The caller holds disk.
+func (sh *Shard) writeFiles() error {
+	for {
+		files, p, _ := sh.view()
+		i := slices.IndexFunc(files, (*file).inMemory)
+		if i < 0 {
+			return nil
+		}
+		path, seg, err := sh.store.spool(func(out io.Writer) error {
+			_, err := io.CopyBuffer(struct{ io.Writer }{out}, io.NewSectionReader(files[i], 0, files[i].Size()), make([]byte, min(files[i].Size(), 1<<20)))
+			return err
+		})
+		if err != nil {
+			return err
+		}
+		f := &file{Segment: seg, index: files[i].index}
+		if err := sh.adopt(path, f); err != nil {
+			return err
+		}
+		sh.install(slices.Concat(files[:i], []*file{f}, files[i+1:]), p)
+	}
+}
+
+// Publish makes the checkpoint the state that Open returns to, unless a later one is that already. Call it only once
+// Position is committed. When it returns nil, the log up to Position is no longer needed.
+func (cp *Checkpoint) Publish() error {
+	sh := cp.sh
+	if cp.next == nil {
+		return sh.wrap(errors.New("the checkpoint was aborted"))
+	}
+	sh.disk.Lock()
+	defer sh.disk.Unlock()
+	files, p, err := sh.view()
+	if err != nil || cp.Position.Index <= p.position.Index {
+		return sh.wrap(err)
+	}
+	if err := os.MkdirAll(sh.dir, 0o700); err != nil {
+		return sh.wrap(err)
+	}
+	if err := cp.next.write(sh.dir, files); err != nil {
+		return sh.wrap(err)
+	}
+	sh.install(files, *cp.next)
+	sh.store.compactions.request(&sh.wantsCompaction)
+	return nil
+}
+
+// Abort gives the checkpoint up. Its file stays in use, and becomes part of the next checkpoint.
+func (cp *Checkpoint) Abort() { cp.next = nil }

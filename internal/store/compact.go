@@ -1,0 +1,130 @@
+package store
+
+import (
+	"errors"
+	"io"
+	"os"
+	"path/filepath"
+	"slices"
+
+	"harborline.example/tidemark/internal/store/segment"
+)
+
+const (
+	// fanIn files of one level, or up to maxFanIn if more are waiting, merge into one of the next.
+	fanIn, maxFanIn = 4, 16
+	maxFileBytes    = 1 << 30
+	// A file is deleted whole, so one that spans more than this share of the retention would hold much expired data.
+	retentionShare = 8
+	minSpan        = 2 * 3600_000
+	// Past maxFiles, old files merge whatever they span. 1,024 shards then stay under the 65,530 mappings that Linux
+	// allows a process.
+	maxFiles = 40
+)
+
+// Compact deletes the files that are below the floor and merges those that are due. The store calls it after each
+// Publish. It touches only published files and uses the published floor, since a failover may undo anything later.
+func (sh *Shard) Compact() error {
+	sh.compacting.Lock()
+	defer sh.compacting.Unlock()
+	for {
+		files, p, err := sh.view()
+		if err != nil {
+			return sh.wrap(err)
+		}
+		files = p.covered(files)
+		if expired := slices.DeleteFunc(slices.Clone(files), func(f *file) bool { return f.newest() >= p.floor }); len(expired) > 0 {
+			err = sh.replace(expired, "", nil)
+		} else if inputs := pickMerge(files, p.floor); len(inputs) > 0 {
+			err = sh.merge(inputs, p.floor)
+		} else {
+			return nil
+		}
+		if err != nil {
+			return sh.wrap(err)
+		}
+	}
+}
+
+// pickMerge returns the neighbouring files to merge next, if any.
+func pickMerge(files []*file, floor int64) []*file {
+	maxSpan := float64(minSpan)
+	for _, f := range files {
+		maxSpan = max(maxSpan, (float64(f.newest())-float64(floor))/retentionShare)
+	}
+	for i := range files {
+		if run := mergeableRun(files[i:], maxSpan); len(run) >= fanIn {
+			return run
+		}
+	}
+	if len(files) <= maxFiles {
+		return nil
+	}
+	var best []*file
+	for i, least := 0, int64(maxFileBytes); i < len(files)-maxFiles/2; i++ {
+		if size := files[i].Size() + files[i+1].Size(); size < least {
+			best, least = files[i:i+2], size
+		}
+	}
+	return best
+}
+
+// mergeableRun returns the longest prefix that is of one level and within the limits. Files expire by their newest
+// time, so that is what may differ by maxSpan.
+func mergeableRun(files []*file, maxSpan float64) []*file {
+	first, last, size := files[0].newest(), files[0].newest(), int64(0)
+	for n, f := range files {
+		first, last, size = min(first, f.newest()), max(last, f.newest()), size+f.Size()
+		if n == maxFanIn || f.level != files[0].level || size > maxFileBytes || float64(last)-float64(first) > maxSpan {
+			return files[:n]
+		}
+	}
+	return files
+}
+
+func (sh *Shard) merge(inputs []*file, floor int64) error {
+	var segments []*segment.Segment
+	var level byte
+	for _, f := range inputs {
+		segments, level = append(segments, f.Segment), max(level, f.level)
+	}
+	if len(inputs) >= fanIn {
+		level++
+	}
+	path, seg, err := sh.store.spool(func(out io.Writer) error { return segment.Merge(sh.ctx, out, segments, floor) })
+	if sh.ctx.Err() != nil && err != nil {
+		return ErrClosed
+	}
+	if err != nil {
+		return err
+	}
+	sh.store.merged.Add(float64(seg.Size()))
+	return sh.replace(inputs, path, &file{Segment: seg, level: level})
+}
+
+// replace takes old out of the published checkpoint, and puts the spooled file at path, if any, in their place.
+func (sh *Shard) replace(old []*file, path string, merged *file) error {
+	sh.disk.Lock()
+	defer sh.disk.Unlock()
+	files, p, err := sh.view()
+	if err != nil {
+		return errors.Join(err, os.RemoveAll(path))
+	}
+	at := slices.Index(files, old[0])
+	files = slices.DeleteFunc(slices.Clone(files), func(f *file) bool { return slices.Contains(old, f) })
+	if merged != nil {
+		if err := sh.adopt(path, merged); err != nil {
+			return err
+		}
+		files = slices.Insert(files, at, merged)
+	}
+	// After a failure the manifest may be the old one or the new, so the files of both stay until the next Open.
+	if err := p.write(sh.dir, files); err != nil {
+		return err
+	}
+	sh.install(files, p)
+	for _, f := range old {
+		err = errors.Join(err, os.Remove(filepath.Join(sh.dir, f.name())))
+	}
+	return err
+}

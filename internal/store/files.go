@@ -1,0 +1,194 @@
+package store
+
+import (
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"io"
+	"io/fs"
+	"math"
+	"os"
+	"path/filepath"
+	"slices"
+	"strconv"
+	"strings"
+
+	"harborline.example/tidemark/internal/cluster"
+	"harborline.example/tidemark/internal/store/segment"
+	"harborline.example/tidemark/internal/wire"
+)
+
+const (
+	manifestName    = "checkpoint"
+	manifestMagic   = "TMCKP"
+	manifestVersion = 1
+	segmentSuffix   = ".seg"
+)
+
+// file is one of a shard's segments. It never changes.
+type file struct {
+	*segment.Segment
+	number uint64 // in its name; 0 while it is only in memory
+	level  byte   // of compaction
+	index  uint64 // in the log, of the checkpoint that made it; 0 if that is known to be published
+}
+
+func (f *file) inMemory() bool { return f.number == 0 }
+
+func (f *file) name() string { return fmt.Sprintf("%08d%s", f.number, segmentSuffix) }
+
+// newest is the last time that the file has anything to say about.
+func (f *file) newest() int64 { return max(f.MaxT, f.Retired.MaxT) }
+
+func (f *file) wrap(err error) error {
+	if err == nil {
+		return nil
+	}
+	return fmt.Errorf("%s: %w", f.name(), err)
+}
+
+func segmentNumber(name string) (uint64, bool) {
+	digits, ok := strings.CutSuffix(name, segmentSuffix)
+	n, err := strconv.ParseUint(digits, 10, 64)
+	return n, ok && err == nil
+}
+
+// published is a checkpoint as the manifest has it.
+type published struct {
+	position cluster.Position
+	floor    int64
+	state    []byte // compressed; empty for the empty log
+}
+
+// covered returns the files that belong to the checkpoint.
+func (p *published) covered(files []*file) []*file {
+	if i := slices.IndexFunc(files, func(f *file) bool { return f.index > p.position.Index }); i >= 0 {
+		return files[:i:i]
+	}
+	return files
+}
+
+func (p *published) manifest(files []*file) []byte {
+	files = p.covered(files)
+	dst := binary.AppendUvarint(nil, uint64(len(files)))
+	for _, f := range files {
+		dst = binary.AppendUvarint(append(binary.AppendUvarint(dst, f.number), f.level), uint64(f.Checksum))
+	}
+	return wire.AppendBytes(dst, p.state)
+}
+
+// write makes p the checkpoint of dir, whose files must be on disk and synced.
+func (p *published) write(dir string, files []*file) error {
+	if err := errors.Join(wire.SyncDir(dir), wire.SyncDir(filepath.Dir(dir))); err != nil {
+		return err
+	}
+	return wire.WriteFile(filepath.Join(dir, manifestName), manifestMagic, manifestVersion, p.manifest(files))
+}
+
+// load reads the checkpoint in dir into sh, which is new. Without one, the error is fs.ErrNotExist.
+func (sh *Shard) load(dir string) error {
+	payload, err := wire.ReadFile(filepath.Join(dir, manifestName), manifestMagic, manifestVersion)
+	if err == nil {
+		err = sh.readManifest(dir, wire.NewReader(payload))
+	}
+	if errors.Is(err, wire.ErrMalformed) {
+		return fmt.Errorf("%w: %w", ErrCorrupt, err)
+	}
+	return err
+}
+
+func (sh *Shard) readManifest(dir string, r *wire.Reader) (err error) {
+	for range r.Count() {
+		f, checksum := &file{number: r.Uvarint(), level: r.Byte()}, uint32(r.Uvarint())
+		if f.Segment, err = segment.Open(filepath.Join(dir, f.name())); err != nil {
+			return err
+		}
+		if f.Checksum != checksum || f.inMemory() {
+			return f.wrap(fmt.Errorf("%w: not the file that the checkpoint names", ErrCorrupt))
+		}
+		sh.files, sh.nextFile = append(sh.files, f), max(sh.nextFile, f.number+1)
+	}
+	packed := r.Bytes()
+	if err := r.Done(); err != nil || len(packed) == 0 {
+		return err
+	}
+	data, err := sh.store.decoder.DecodeAll(packed, nil)
+	if err != nil {
+		return fmt.Errorf("%w: %w", ErrCorrupt, err)
+	}
+	sh.state, err = decodeState(data)
+	sh.published = published{sh.history.Last, sh.floor, packed}
+	return err
+}
+
+// removeStrays deletes what a crash or an unpublished checkpoint left in the directory.
+func (sh *Shard) removeStrays() error {
+	entries, err := os.ReadDir(sh.dir)
+	if errors.Is(err, fs.ErrNotExist) {
+		return nil
+	}
+	for _, e := range entries {
+		number, ok := segmentNumber(e.Name())
+		if ok && !slices.ContainsFunc(sh.files, func(f *file) bool { return f.number == number }) {
+			err = errors.Join(err, os.Remove(filepath.Join(sh.dir, e.Name())))
+		}
+	}
+	return err
+}
+
+// spool writes a segment to the store's temporary directory, syncs it, and maps it. The caller moves or removes it.
+func (s *Store) spool(fill func(io.Writer) error) (path string, seg *segment.Segment, err error) {
+	f, err := os.CreateTemp(s.tmp, "segment")
+	if err != nil {
+		return "", nil, err
+	}
+	if err = errors.Join(fill(f), f.Sync(), f.Close()); err == nil {
+		seg, err = segment.Open(f.Name())
+	}
+	if err != nil {
+		return "", nil, errors.Join(err, os.Remove(f.Name()))
+	}
+	return f.Name(), seg, nil
+}
+
+// adopt numbers f, and moves it from path into the shard's directory. The caller holds disk.
+func (sh *Shard) adopt(path string, f *file) error {
+	f.number = sh.nextFile
+	sh.nextFile++
+	err := os.MkdirAll(sh.dir, 0o700)
+	if err == nil {
+		err = os.Rename(path, filepath.Join(sh.dir, f.name()))
+	}
+	if err != nil {
+		return errors.Join(err, os.Remove(path))
+	}
+	return nil
+}
+
+// view returns the files and the published checkpoint.
+func (sh *Shard) view() ([]*file, published, error) {
+	sh.mu.RLock()
+	defer sh.mu.RUnlock()
+	return sh.files, sh.published, sh.err
+}
+
+// install changes the files and the published checkpoint. The caller holds disk.
+func (sh *Shard) install(files []*file, p published) {
+	sh.mu.Lock()
+	defer sh.mu.Unlock()
+	sh.files, sh.published = files, p
+}
+
+func nothingPublished() published { return published{floor: math.MinInt64} }
+
+// verifyManifest checks that the published checkpoint could still be read.
+func (sh *Shard) verifyManifest() error {
+	if sh.Durable() == (cluster.Position{}) {
+		return nil
+	}
+	_, err := wire.ReadFile(filepath.Join(sh.dir, manifestName), manifestMagic, manifestVersion)
+	if errors.Is(err, wire.ErrMalformed) || errors.Is(err, fs.ErrNotExist) {
+		return fmt.Errorf("%w: %w", ErrCorrupt, err)
+	}
+	return err
+}

@@ -1,0 +1,43 @@
+package head
+
+import (
+	"slices"
+
+	"github.com/prometheus/prometheus/model/histogram"
+
+	"harborline.example/tidemark/internal/store/block"
+)
+
+// maxShift bounds the samples that one insertion moves, so that a long history sent backwards takes linear time.
+const maxShift = 4096
+
+// Extra holds the samples of one series that a Buffer cannot. The zero value is empty.
+type Extra struct {
+	// Histograms takes the native histograms that arrive in order.
+	Histograms block.Histograms
+	late       []block.Samples // ordered runs, which may overlap
+}
+
+// Insert adds a sample at any time that the series does not have yet. h is nil for a float, and is kept.
+func (e *Extra) Insert(t int64, v float64, h *histogram.FloatHistogram) {
+	if n := len(e.late); n > 0 {
+		run := &e.late[n-1]
+		if i, _ := slices.BinarySearch(run.T, t); len(run.T)-i <= maxShift {
+			run.Insert(i, t, v, h)
+			return
+		}
+	}
+	e.late = append(e.late, block.Samples{})
+	e.late[len(e.late)-1].Insert(0, t, v, h)
+}
+
+// Load merges the samples in [mint, maxt] into dst. A nil Extra has none.
+func (e *Extra) Load(mint, maxt int64, dst *block.Samples) error {
+	if e == nil {
+		return nil
+	}
+	for i := range e.late {
+		dst.Merge(&e.late[i], mint, maxt)
+	}
+	return e.Histograms.Load(mint, maxt, dst)
+}

@@ -1,0 +1,211 @@
+// Package index finds the live series of one metric that match a selector.
+//
+// A metric with few series has no index and is scanned. A larger one gets a column for a label when a query first
+// names it: the label's interned values, with postings. So writes never touch an index, and a label that nobody
+// filters on costs nothing.
+package index
+
+import (
+	"slices"
+	"sync"
+
+	"github.com/prometheus/prometheus/model/labels"
+)
+
+const (
+	// scanLimit is the most series for which testing each one's labels beats looking values up.
+	scanLimit = 16
+	// maxColumns stops queries for made-up label names from using memory without bound.
+	maxColumns = 24
+)
+
+// Metric is a set of series, named by their slots, in the order that they were added. The zero value is empty. Select
+// may run in parallel with itself, but not with Add or Remove.
+type Metric struct {
+	Slots []uint32
+
+	mu      sync.Mutex
+	columns map[string]*column
+}
+
+// column indexes one label of the series Slots[:len(rows)]. A series without the label has the value "".
+type column struct {
+	codes  map[string]int32
+	values []posting // by code
+	rows   []row     // parallel to Slots
+}
+
+// posting lists the rows with one value, as a chain from the last to the first.
+type posting struct {
+	text        string
+	last, count int32
+}
+
+type row struct{ code, previous int32 }
+
+// Add adds a series.
+func (m *Metric) Add(slot uint32) { m.Slots = append(m.Slots, slot) }
+
+// Remove drops the series for which gone is true.
+func (m *Metric) Remove(gone func(slot uint32) bool) {
+	if kept := slices.DeleteFunc(m.Slots, gone); len(kept) < len(m.Slots) {
+		m.Slots, m.columns = slices.Clone(kept), nil
+	}
+}
+
+// column returns the up-to-date column of a label.
+func (m *Metric) column(name string, labelsOf func(uint32) labels.Labels) *column {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	c := m.columns[name]
+	if c == nil {
+		if m.columns == nil || len(m.columns) == maxColumns {
+			m.columns = map[string]*column{}
+		}
+		c = &column{codes: map[string]int32{}, rows: make([]row, 0, len(m.Slots))}
+		m.columns[name] = c
+	}
+	for i := len(c.rows); i < len(m.Slots); i++ {
+		text := labelsOf(m.Slots[i]).Get(name)
+		code, known := c.codes[text]
+		if !known {
+			code = int32(len(c.values))
+			c.codes[text], c.values = code, append(c.values, posting{text: text, last: -1})
+		}
+		p := &c.values[code]
+		c.rows = append(c.rows, row{code, p.last})
+		p.last, p.count = int32(i), p.count+1
+	}
+	return c
+}
+
+// Matches reports whether every matcher accepts lset.
+func Matches(lset labels.Labels, ms []*labels.Matcher) bool {
+	for _, m := range ms {
+		if !m.Matches(lset.Get(m.Name)) {
+			return false
+		}
+	}
+	return true
+}
+
+// term is one matcher on its column.
+type term struct {
+	*column
+	matcher  *labels.Matcher
+	resolved bool
+	accepted []int32 // codes, if resolved
+	count    int     // rows with those codes
+}
+
+func (t *term) accept(code int32) {
+	t.accepted, t.count = append(t.accepted, code), t.count+int(t.values[code].count)
+}
+
+// lookUp resolves a matcher that lists its values.
+func (t *term) lookUp() {
+	texts := []string{t.matcher.Value}
+	switch t.matcher.Type {
+	case labels.MatchEqual:
+	case labels.MatchRegexp:
+		texts = slices.Compact(slices.Sorted(slices.Values(t.matcher.SetMatches())))
+	default:
+		return
+	}
+	t.resolved = len(texts) > 0
+	for _, text := range texts {
+		if code, ok := t.codes[text]; ok {
+			t.accept(code)
+		}
+	}
+}
+
+// test resolves any matcher, by trying every value.
+func (t *term) test() {
+	t.resolved = true
+	for code, p := range t.values {
+		if t.matcher.Matches(p.text) {
+			t.accept(int32(code))
+		}
+	}
+}
+
+// Select visits the series that match, in the order that they were added.
+func (m *Metric) Select(ms []*labels.Matcher, labelsOf func(uint32) labels.Labels, visit func(slot uint32)) {
+	if len(ms) == 0 || len(m.Slots) <= scanLimit {
+		for _, slot := range m.Slots {
+			if len(ms) == 0 || Matches(labelsOf(slot), ms) {
+				visit(slot)
+			}
+		}
+		return
+	}
+	terms := make([]term, len(ms))
+	for i, matcher := range ms {
+		terms[i] = term{column: m.column(matcher.Name, labelsOf), matcher: matcher}
+		terms[i].lookUp()
+	}
+	lead := narrowest(terms, len(m.Slots))
+	rows := lead.list()
+	for i := range terms {
+		if &terms[i] != lead {
+			rows = terms[i].filter(rows)
+		}
+	}
+	for _, i := range rows {
+		visit(m.Slots[i])
+	}
+}
+
+// narrowest returns the resolved term with the fewest rows. It resolves a term only if that takes no more tests than
+// filtering the best candidates so far would.
+func narrowest(terms []term, rows int) (best *term) {
+	consider := func(t *term) {
+		if t.resolved && t.count <= rows {
+			best, rows = t, t.count
+		}
+	}
+	for i := range terms {
+		consider(&terms[i])
+	}
+	for i := range terms {
+		if t := &terms[i]; !t.resolved && len(t.values) <= rows {
+			t.test()
+			consider(t)
+		}
+	}
+	return best
+}
+
+// list returns the rows of a resolved term, in order.
+func (t *term) list() []int32 {
+	if t.count > len(t.rows)/8 {
+		rows := make([]int32, len(t.rows))
+		for i := range rows {
+			rows[i] = int32(i)
+		}
+		return t.filter(rows)
+	}
+	rows := make([]int32, 0, t.count)
+	for _, code := range t.accepted {
+		for i := t.values[code].last; i >= 0; i = t.rows[i].previous {
+			rows = append(rows, i)
+		}
+	}
+	slices.Sort(rows)
+	return rows
+}
+
+func (t *term) filter(rows []int32) []int32 {
+	if !t.resolved {
+		return slices.DeleteFunc(rows, func(i int32) bool { return !t.matcher.Matches(t.values[t.rows[i].code].text) })
+	}
+	accepted := make([]uint64, len(t.values)/64+1)
+	for _, code := range t.accepted {
+		accepted[code>>6] |= 1 << (code & 63)
+	}
+	return slices.DeleteFunc(rows, func(i int32) bool {
+		code := t.rows[i].code
+		return accepted[code>>6]>>(code&63)&1 == 0
+	})
+}

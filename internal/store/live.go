@@ -1,0 +1,216 @@
+package store
+
+import (
+	"math"
+	"math/bits"
+	"slices"
+	"strings"
+
+	"github.com/prometheus/prometheus/model/labels"
+
+	"harborline.example/tidemark/internal/store/change"
+	"harborline.example/tidemark/internal/store/head"
+	"harborline.example/tidemark/internal/store/index"
+	"harborline.example/tidemark/internal/store/segment"
+	"harborline.example/tidemark/internal/write/batch"
+)
+
+// series is all that a write touches: two cache lines, and no pointers.
+type series struct {
+	key      segment.Key
+	newest   int64  // over all its lives, or noSamples
+	gen      uint32 // 0 in a free slot
+	metric   uint32 // indexes liveSet.metrics
+	idle     uint8  // sweeps since the last write
+	returned bool   // back from retirement, and no entry has stored a sample since
+	hasExtra bool   // may have samples in Shard.extras or Shard.frozen
+	buffer   head.Buffer
+}
+
+// identity is the rest of a series, which queries read and writes do not.
+type identity struct {
+	lset   labels.Labels
+	oldest int64  // over all its lives, or math.MaxInt64
+	birth  uint64 // its number among the shard's births; the low half is series.gen
+}
+
+// metric is the live series of one name.
+type metric struct {
+	index.Metric // in order of birth
+	name         string
+	marks        change.Marks
+	marksFrom    uint64 // marks covers the entries after this index
+}
+
+// liveSet holds the live series by slot, key and metric. A new series takes the lowest free slot, so that refs follow
+// from the set's contents and need no history.
+type liveSet struct {
+	series     []series
+	identities []identity // parallel to series
+	count      int
+	free       []uint32 // slots, descending
+	byKey      []uint32 // open addressing; holds slot+1; at most half full
+
+	metrics   []*metric
+	byName    map[string]uint32
+	forgotten uint64 // the last index at which a metric that is gone was written
+}
+
+func (l *liveSet) labels(slot uint32) labels.Labels { return l.identities[slot].lset }
+
+func (l *liveSet) handle(slot uint32) Series {
+	s := &l.series[slot]
+	return Series{s.key, l.labels(slot), batch.MakeRef(slot, s.gen)}
+}
+
+// byRef returns nil unless ref is that of a live series.
+func (l *liveSet) byRef(ref batch.Ref) *series {
+	if slot := int(ref.Slot()); slot < len(l.series) && l.series[slot].gen == ref.Gen() && ref.Gen() != 0 {
+		return &l.series[slot]
+	}
+	return nil
+}
+
+// byHandle returns nil unless h names a series in its current life.
+func (l *liveSet) byHandle(h *Series) *series {
+	if s := l.byRef(h.ref); s != nil && s.key == h.key {
+		return s
+	}
+	return nil
+}
+
+func (l *liveSet) find(k segment.Key) (slot uint32, ok bool) {
+	if l.count == 0 {
+		return 0, false
+	}
+	at := *l.probe(k)
+	return at - 1, at != 0
+}
+
+// probe returns the place in byKey that holds k, or else would.
+func (l *liveSet) probe(k segment.Key) *uint32 {
+	for i := k.Lo; ; i++ {
+		if p := &l.byKey[i&uint64(len(l.byKey)-1)]; *p == 0 || l.series[*p-1].key == k {
+			return p
+		}
+	}
+}
+
+func (l *liveSet) metric(name string) *metric {
+	if i, ok := l.byName[name]; ok {
+		return l.metrics[i]
+	}
+	return nil
+}
+
+func (l *liveSet) add(s series, id identity) (slot uint32) {
+	if n := len(l.free); n > 0 {
+		slot, l.free = l.free[n-1], l.free[:n-1]
+		l.series[slot], l.identities[slot] = s, id
+	} else {
+		slot, l.series, l.identities = uint32(len(l.series)), appendTight(l.series, s), appendTight(l.identities, id)
+	}
+	if l.count++; 2*l.count > len(l.byKey) {
+		l.rehash()
+	}
+	*l.probe(s.key) = slot + 1
+	l.join(slot)
+	return slot
+}
+
+// appendTight grows by an eighth. The built-in append would leave a third of a typical shard's array unused.
+func appendTight[T any](list []T, x T) []T {
+	if n := len(list); n == cap(list) {
+		list = append(make([]T, 0, n+n/8+4), list...)
+	}
+	return append(list, x)
+}
+
+// join adds a series to its metric.
+func (l *liveSet) join(slot uint32) {
+	name := l.labels(slot).Get(segment.NameLabel)
+	i, ok := l.byName[name]
+	if !ok {
+		if l.byName == nil {
+			l.byName = map[string]uint32{}
+		}
+		i, name = uint32(len(l.metrics)), strings.Clone(name)
+		l.byName[name], l.metrics = i, append(l.metrics, &metric{name: name, marksFrom: l.forgotten})
+	}
+	l.series[slot].metric = i
+	l.metrics[i].Add(slot)
+}
+
+func (l *liveSet) rehash() {
+	l.byKey = make([]uint32, 1<<bits.Len(uint(2*l.count)))
+	for slot := range l.series {
+		if s := &l.series[slot]; s.gen != 0 {
+			*l.probe(s.key) = uint32(slot) + 1
+		}
+	}
+}
+
+// clear frees a slot. The set is unusable until tidy.
+func (l *liveSet) clear(slot int) { l.series[slot], l.identities[slot] = series{}, identity{} }
+
+// tidy derives the rest of the set from its slots, and gives up the memory that free ones at the end held.
+func (l *liveSet) tidy() {
+	gone := func(slot uint32) bool { return l.series[slot].gen == 0 }
+	old := l.metrics
+	l.metrics, l.byName = nil, map[string]uint32{}
+	for _, m := range old {
+		if m.Remove(gone); len(m.Slots) == 0 {
+			l.forgotten = max(l.forgotten, m.marks.Last())
+			continue
+		}
+		for _, slot := range m.Slots {
+			l.series[slot].metric = uint32(len(l.metrics))
+		}
+		l.byName[m.name], l.metrics = uint32(len(l.metrics)), append(l.metrics, m)
+	}
+
+	n := len(l.series)
+	for n > 0 && gone(uint32(n-1)) {
+		n--
+	}
+	l.series, l.identities, l.free = shrink(l.series, n), shrink(l.identities, n), nil
+	for slot := n - 1; slot >= 0; slot-- {
+		if gone(uint32(slot)) {
+			l.free = append(l.free, uint32(slot))
+		}
+	}
+	l.count = n - len(l.free)
+	l.rehash()
+}
+
+func shrink[T any](list []T, n int) []T {
+	if n > cap(list)*3/4 {
+		return list[:n]
+	}
+	return append([]T(nil), list[:n]...)
+}
+
+// eachMetric visits the metrics whose names match, and gives the matchers that are left to test.
+func (l *liveSet) eachMetric(ms []*labels.Matcher, visit func(m *metric, rest []*labels.Matcher)) {
+	onName := func(m *labels.Matcher) bool { return m.Name == segment.NameLabel }
+	candidates := l.metrics
+	if name, fixed := segment.MetricOf(ms); fixed {
+		i, ok := l.byName[name]
+		if !ok {
+			return
+		}
+		candidates = l.metrics[i : i+1]
+	}
+	rest := slices.DeleteFunc(slices.Clone(ms), onName)
+	for _, m := range candidates {
+		if !slices.ContainsFunc(ms, func(x *labels.Matcher) bool { return onName(x) && !x.Matches(m.name) }) {
+			visit(m, rest)
+		}
+	}
+}
+
+// overlaps reports whether a series may have a sample in [mint, maxt].
+func (l *liveSet) overlaps(slot uint32, mint, maxt int64) bool {
+	oldest := l.identities[slot].oldest
+	return oldest <= maxt && oldest != math.MaxInt64 && l.series[slot].newest >= mint
+}

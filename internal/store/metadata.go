@@ -1,0 +1,81 @@
+package store
+
+import (
+	"encoding/binary"
+	"maps"
+	"slices"
+
+	"github.com/prometheus/common/model"
+	"github.com/prometheus/prometheus/model/metadata"
+
+	"harborline.example/tidemark/internal/wire"
+)
+
+const (
+	// maxDescriptions is the most that one metric family keeps. The one that was sent longest ago goes first.
+	maxDescriptions = 8
+	// descriptionSweeps is how long a description outlives its last mention: 15 days, at a sweep every 5 minutes.
+	descriptionSweeps = 15 * 24 * 12
+)
+
+type description struct {
+	metadata.Metadata
+	sweep uint64 // at its last mention
+}
+
+// families holds the descriptions of each metric family. Lists are replaced, never changed, so a shallow copy is a snapshot.
+type families map[string][]description
+
+func (fs *families) note(name string, md metadata.Metadata, sweep uint64) {
+	if *fs == nil {
+		*fs = families{}
+	}
+	list := (*fs)[name]
+	if slices.Contains(list, description{md, sweep}) {
+		return
+	}
+	list = slices.DeleteFunc(slices.Clone(list), func(d description) bool { return d.Metadata == md })
+	(*fs)[name] = append(list[max(0, len(list)+1-maxDescriptions):], description{md, sweep})
+}
+
+func (fs families) expire(sweep uint64) {
+	maps.DeleteFunc(fs, func(_ string, list []description) bool { return sweep-list[len(list)-1].sweep > descriptionSweeps })
+}
+
+func (fs families) append(dst []byte) []byte {
+	dst = binary.AppendUvarint(dst, uint64(len(fs)))
+	for name, list := range fs {
+		dst = binary.AppendUvarint(wire.AppendString(dst, name), uint64(len(list)))
+		for _, d := range list {
+			dst = wire.AppendString(wire.AppendString(wire.AppendString(dst, string(d.Type)), d.Unit), d.Help)
+			dst = binary.AppendUvarint(dst, d.sweep)
+		}
+	}
+	return dst
+}
+
+func readFamilies(r *wire.Reader) (fs families) {
+	for range r.Count() {
+		name := r.String()
+		for range r.Count() {
+			fs.note(name, metadata.Metadata{Type: model.MetricType(r.String()), Unit: r.String(), Help: r.String()}, r.Uvarint())
+		}
+	}
+	return fs
+}
+
+// Metadata returns the descriptions of one metric family, or of all if metric is "".
+func (sh *Shard) Metadata(metric string) map[string][]metadata.Metadata {
+	sh.mu.RLock()
+	defer sh.mu.RUnlock()
+	chosen, out := sh.families, map[string][]metadata.Metadata{}
+	if metric != "" {
+		chosen = families{metric: sh.families[metric]}
+	}
+	for name, list := range chosen {
+		for _, d := range list {
+			out[name] = append(out[name], d.Metadata)
+		}
+	}
+	return out
+}

@@ -1,0 +1,148 @@
+package store
+
+import (
+	"harborline.example/tidemark/internal/cluster"
+	"harborline.example/tidemark/internal/store/segment"
+)
+
+// Newest appends the time of each series' newest sample in any life. It gives Retired for a handle whose life has
+// ended, and Retired+1 for a live series without samples.
+func (sh *Shard) Newest(dst []int64, ss []Series) []int64 {
+	sh.mu.RLock()
+	defer sh.mu.RUnlock()
+	for i := range ss {
+		t := int64(Retired)
+		if s := sh.live.byHandle(&ss[i]); s != nil {
+			t = s.newest
+		}
+		dst = append(dst, t)
+	}
+	return dst
+}
+
+// Load replaces dst with the samples of s in [mint, maxt] that are not below the floor. Stale markers are included, and
+// a stale histogram comes as the float marker. dst.Newest is what Newest would have given at that instant.
+func (sh *Shard) Load(s Series, mint, maxt int64, dst *Samples) error {
+	files, mint, err := sh.beginRead(&s, mint, maxt, dst)
+	if err != nil || len(files) == 0 {
+		return sh.wrap(err)
+	}
+	// Files hold the older samples, so setting the recent ones aside lets everything be appended in order.
+	recent := sh.store.samples.Get().(*Samples)
+	defer sh.store.samples.Put(recent)
+	recent.Reset()
+	recent.Merge(dst, mint, maxt)
+	dst.Reset()
+	err = loadFiles(files, s.key, mint, maxt, dst)
+	dst.Merge(recent, mint, maxt)
+	return sh.wrap(err)
+}
+
+// beginRead replaces dst with the samples that are in memory. It returns the files that hold the others, which may be
+// read without a lock, and mint raised to the floor.
+func (sh *Shard) beginRead(h *Series, mint, maxt int64, dst *Samples) ([]*file, int64, error) {
+	sh.mu.RLock()
+	defer sh.mu.RUnlock()
+	dst.Reset()
+	mint, dst.Newest = max(mint, sh.floor), Retired
+	s := sh.live.byHandle(h)
+	if s != nil {
+		dst.Newest = s.newest
+	} else if slot, ok := sh.live.find(h.key); ok {
+		s = &sh.live.series[slot]
+	} else if r := sh.limbo[h.lset.Get(segment.NameLabel)][h.key]; r != nil {
+		s = &r.series
+	}
+	if sh.err != nil || s == nil {
+		return sh.files, mint, sh.err
+	}
+	files, err := sh.readMemory(s, mint, maxt, dst)
+	return files, mint, err
+}
+
+// readMemory is beginRead for a series whose state is at hand. The caller holds mu.
+func (sh *Shard) readMemory(s *series, mint, maxt int64, dst *Samples) (files []*file, err error) {
+	if dst.Reset(); mint > min(s.newest, maxt) {
+		return nil, nil
+	}
+	if from := sh.arena.Load(&s.buffer, mint, maxt, dst); from > mint {
+		files = sh.files
+		for len(files) > 0 && !files[len(files)-1].Overlaps(mint, maxt) {
+			files = files[:len(files)-1]
+		}
+	}
+	if s.hasExtra {
+		if err = sh.frozen[s.key].Load(mint, maxt, dst); err == nil {
+			err = sh.extras[s.key].Load(mint, maxt, dst)
+		}
+	}
+	return files, err
+}
+
+func loadFiles(files []*file, key segment.Key, mint, maxt int64, dst *Samples) error {
+	for _, f := range files {
+		if f.Overlaps(mint, maxt) {
+			if err := f.Load(key, mint, maxt, dst); err != nil {
+				return f.wrap(err)
+			}
+		}
+	}
+	return nil
+}
+
+// Stats describes the samples that Load would give, from block headers where it can. It returns false if they include a
+// histogram, a NaN other than the stale marker, or an infinity, or if their sum overflows.
+func (sh *Shard) Stats(s Series, mint, maxt int64) (Stats, bool, error) {
+	buf := sh.store.samples.Get().(*Samples)
+	defer sh.store.samples.Put(buf)
+	files, mint, err := sh.beginRead(&s, mint, maxt, buf)
+	recent, ok := buf.Stats()
+	if err != nil || !ok {
+		return Stats{}, false, sh.wrap(err)
+	}
+	var st Stats
+	for _, f := range files {
+		if ok && f.Overlaps(mint, maxt) {
+			if ok, err = f.Stats(s.key, mint, maxt, &st, buf); err != nil {
+				return Stats{}, false, sh.wrap(f.wrap(err))
+			}
+		}
+	}
+	if ok && st.Extend(recent) {
+		return st, true, nil
+	}
+	// Late samples lie between those of another source, until compaction merges them.
+	if err := sh.Load(s, mint, maxt, buf); err != nil {
+		return Stats{}, false, err
+	}
+	st, ok = buf.Stats()
+	return st, ok, nil
+}
+
+// Oldest returns a time no later than the oldest sample of a metric that was written after since, or math.MaxInt64 if
+// none was. Metric "" means any. since may come from another replica; ok is false unless this log has it.
+func (sh *Shard) Oldest(metric string, since cluster.Position) (t int64, ok bool) {
+	sh.mu.RLock()
+	defer sh.mu.RUnlock()
+	marks := sh.marks
+	if m := sh.live.metric(metric); metric != "" {
+		if m != nil && since.Index >= m.marksFrom {
+			marks = m.marks
+		} else if m == nil && since.Index >= sh.live.forgotten {
+			marks = nil
+		}
+	}
+	return marks.Oldest(since.Index), sh.err == nil && sh.history.Holds(since)
+}
+
+// Rewrites appends ranges that hold every sample of a metric, written after since, that was not its series' newest or
+// came in the first write after retirement. Metric "" means any. It returns false if this log does not have since, or
+// if a rewrite after it has been forgotten, which takes more than three sweeps.
+func (sh *Shard) Rewrites(dst []Rewrite, metric string, since cluster.Position) ([]Rewrite, bool) {
+	sh.mu.RLock()
+	defer sh.mu.RUnlock()
+	if sh.err != nil || !sh.history.Holds(since) {
+		return dst, false
+	}
+	return sh.rewrites.Since(dst, metric, since.Index)
+}

@@ -1,0 +1,232 @@
+package segment
+
+import (
+	"cmp"
+	"encoding/binary"
+	"maps"
+	"math"
+	"runtime/debug"
+	"slices"
+	"unsafe"
+
+	"github.com/prometheus/prometheus/model/labels"
+
+	"harborline.example/tidemark/internal/store/block"
+	"harborline.example/tidemark/internal/wire"
+)
+
+// pageRows lets one byte name any value of a page's column, or none.
+const pageRows = 255
+
+// Entry is a retired series. Its range holds all the samples that it had then, in whichever files they are.
+type Entry struct {
+	Key Key
+	Range
+	Labels labels.Labels
+}
+
+// pageKey orders pages by metric, then by the newest time in them.
+func pageKey(metric uint32, maxt int64, serial int) Key {
+	t := uint64(maxt) ^ 1<<63
+	return Key{uint64(metric)<<32 | t>>32, t<<32 | uint64(uint32(serial))}
+}
+
+func (w *Writer) addCatalog(rows []Entry) {
+	slices.SortFunc(rows, func(a, b Entry) int {
+		return cmp.Or(cmp.Compare(a.Key.metric(), b.Key.metric()), cmp.Compare(a.MaxT, b.MaxT), a.Key.Compare(b.Key))
+	})
+	var body []byte
+	for serial := 0; len(rows) > 0; serial++ {
+		n := 0
+		for ; n < min(len(rows), pageRows) && rows[n].Key.metric() == rows[0].Key.metric(); n++ {
+			w.retired.widen(rows[n].MinT, rows[n].MaxT)
+		}
+		k := pageKey(rows[0].Key.metric(), rows[n-1].MaxT, serial)
+		w.pages, body = w.appendOffset(k.append(w.pages)), appendPage(body[:0], rows[:n])
+		w.buf = wire.AppendBytes(binary.LittleEndian.AppendUint32(w.buf, wire.Checksum(body)^k.seed()), body)
+		if rows = rows[n:]; len(w.buf) >= flushSize {
+			w.flush()
+		}
+	}
+}
+
+// appendPage stores labels by column: each distinct value once, and a byte for each row.
+func appendPage(dst []byte, rows []Entry) []byte {
+	type dictionary struct {
+		codeOf        map[string]byte
+		codes, values []byte
+	}
+	var mint, maxt block.Column
+	columns := map[string]*dictionary{}
+	dst = append(dst, byte(len(rows)))
+	for i, row := range rows {
+		dst, mint[i], maxt[i] = row.Key.append(dst), row.MinT, row.MaxT
+		row.Labels.Range(func(l labels.Label) {
+			d := columns[l.Name]
+			if d == nil {
+				d = &dictionary{codeOf: map[string]byte{}, codes: make([]byte, len(rows))}
+				columns[l.Name] = d
+			}
+			if d.codeOf[l.Value] == 0 {
+				d.codeOf[l.Value], d.values = byte(len(d.codeOf)+1), wire.AppendString(d.values, l.Value)
+			}
+			d.codes[i] = d.codeOf[l.Value]
+		})
+	}
+	dst = block.AppendWholeColumn(block.AppendWholeColumn(dst, mint[:len(rows)]), maxt[:len(rows)])
+	for _, name := range slices.Sorted(maps.Keys(columns)) {
+		dst = wire.AppendBytes(append(wire.AppendString(dst, name), columns[name].codes...), columns[name].values)
+	}
+	return dst
+}
+
+// page is a decoded page. Its strings point into the mapping, and must be copied before they leave the package.
+type page struct {
+	keys       []byte
+	mint, maxt block.Column
+	columns    []column
+	rows       []byte   // those that are selected
+	texts      []string // backs the columns' values
+}
+
+type column struct {
+	name          string
+	codes, packed []byte
+	values        []string // by code, once page.values has unpacked them
+}
+
+func borrow(p []byte) string { return unsafe.String(unsafe.SliceData(p), len(p)) }
+
+// read decodes a page and selects the rows that overlap [mint, maxt].
+func (p *page) read(body []byte, mint, maxt int64) error {
+	in := block.NewInput(body)
+	n := int(in.Byte())
+	p.keys, p.columns, p.rows, p.texts = in.Take(n*keySize), p.columns[:0], p.rows[:0], p.texts[:0]
+	p.mint.ReadWhole(&in, n)
+	p.maxt.ReadWhole(&in, n)
+	for in.Len() > 0 {
+		p.columns = append(p.columns, column{name: borrow(in.Bytes()), codes: in.Take(n), packed: in.Bytes()})
+	}
+	for i := range n {
+		if p.mint[i] <= maxt && p.maxt[i] >= mint {
+			p.rows = append(p.rows, byte(i))
+		}
+	}
+	return in.Err()
+}
+
+func (p *page) values(c *column) []string {
+	if c.values == nil {
+		start := len(p.texts)
+		p.texts = append(p.texts, "")
+		for in := block.NewInput(c.packed); in.Len() > 0 && len(p.texts)-start <= pageRows; {
+			p.texts = append(p.texts, borrow(in.Bytes()))
+		}
+		c.values = p.texts[start:]
+	}
+	return c.values
+}
+
+func (p *page) value(c *column, row byte) string {
+	if values := p.values(c); int(c.codes[row]) < len(values) {
+		return values[c.codes[row]]
+	}
+	return ""
+}
+
+// filter keeps the selected rows that m matches, testing each distinct value once.
+func (p *page) filter(m *labels.Matcher) {
+	i := slices.IndexFunc(p.columns, func(c column) bool { return c.name == m.Name })
+	if i < 0 {
+		if !m.Matches("") {
+			p.rows = p.rows[:0]
+		}
+		return
+	}
+	var keep [pageRows + 1]bool
+	for code, v := range p.values(&p.columns[i]) {
+		keep[code] = m.Matches(v)
+	}
+	codes := p.columns[i].codes
+	p.rows = slices.DeleteFunc(p.rows, func(row byte) bool { return !keep[codes[row]] })
+}
+
+// MetricOf returns the metric name that the matchers fix, if they do.
+func MetricOf(ms []*labels.Matcher) (string, bool) {
+	for _, m := range ms {
+		if m.Name == NameLabel && m.Type == labels.MatchEqual {
+			return m.Value, true
+		}
+	}
+	return "", false
+}
+
+// scan visits each page that has a row which matches and overlaps [mint, maxt].
+func (s *Segment) scan(ms []*labels.Matcher, mint, maxt int64, visit func(*page)) (err error) {
+	if !s.Retired.Overlaps(mint, maxt) {
+		return nil
+	}
+	defer s.guard(debug.SetPanicOnFault(true), &err)
+	from, to := 0, s.pages.len()
+	if name, ok := MetricOf(ms); ok {
+		from = s.pages.search(pageKey(metricHash(name), mint, 0))
+		to = s.pages.search(pageKey(metricHash(name), math.MaxInt64, -1))
+	}
+	if err := s.pages.verify(min(from, to)-1, max(from, to)); err != nil || from >= to {
+		return err
+	}
+	p := new(page)
+	for i := from; i < to; i++ {
+		in := block.NewInput(s.pages.target(i, s.data))
+		checksum, body := in.Uint32(), in.Bytes()
+		if wire.Checksum(body)^s.pages.key(i).seed() != checksum || p.read(body, mint, maxt) != nil {
+			return block.ErrCorrupt
+		}
+		for j := 0; j < len(ms) && len(p.rows) > 0; j++ {
+			p.filter(ms[j])
+		}
+		if len(p.rows) > 0 {
+			visit(p)
+		}
+	}
+	return nil
+}
+
+// Select visits the retired series that match and whose lives overlap [mint, maxt].
+func (s *Segment) Select(ms []*labels.Matcher, mint, maxt int64, visit func(Entry)) error {
+	var b labels.ScratchBuilder
+	return s.scan(ms, mint, maxt, func(p *page) {
+		for _, row := range p.rows {
+			b.Reset()
+			for i := range p.columns {
+				if c := &p.columns[i]; c.codes[row] != 0 {
+					b.Add(c.name, p.value(c, row))
+				}
+			}
+			visit(Entry{readKey(p.keys[int(row)*keySize:]), Range{p.mint[row], p.maxt[row]}, detach(b.Labels())})
+		}
+	})
+}
+
+// detach copies labels out of the mapping, unless building them has done that already.
+func detach(lset labels.Labels) labels.Labels {
+	if labels.ImplementationName == "stringlabels" {
+		return lset
+	}
+	return wire.NewReader(wire.AppendLabels(nil, lset)).Labels()
+}
+
+// Pairs visits the labels of the series that Select would, with few repeats. visit must copy what it keeps.
+func (s *Segment) Pairs(ms []*labels.Matcher, mint, maxt int64, visit func(labels.Label)) error {
+	return s.scan(ms, mint, maxt, func(p *page) {
+		for i := range p.columns {
+			c, seen := &p.columns[i], [pageRows + 1]bool{0: true}
+			for _, row := range p.rows {
+				if !seen[c.codes[row]] {
+					seen[c.codes[row]] = true
+					visit(labels.Label{Name: c.name, Value: p.value(c, row)})
+				}
+			}
+		}
+	})
+}

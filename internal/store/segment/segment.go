@@ -1,0 +1,204 @@
+// Package segment reads and writes the store's immutable files.
+//
+// A segment holds one record of samples for each series, and a catalog with the labels of series that have retired. It
+// is read in place through a memory mapping, and costs no heap however much it holds. Each read checks the checksums
+// of the bytes that it depends on, so damage gives block.ErrCorrupt and never a wrong or missing sample. A mapping
+// lasts until its Segment is garbage: readers need no lock, and may go on after the file is deleted.
+// docs/formats/segment.md gives the layout.
+package segment
+
+import (
+	"bytes"
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"hash/crc32"
+	"io"
+	"io/fs"
+	"os"
+	"runtime"
+	"runtime/debug"
+
+	"golang.org/x/sys/unix"
+
+	"harborline.example/tidemark/internal/store/block"
+	"harborline.example/tidemark/internal/wire"
+)
+
+const (
+	magic      = "TMSEG"
+	version    = 1
+	headerSize = len(magic) + 1
+	footerSize = 5*8 + 5*4
+)
+
+// Range is an inclusive range of times. It is empty if MinT > MaxT.
+type Range struct{ MinT, MaxT int64 }
+
+// Overlaps reports whether r shares a time with [mint, maxt].
+func (r Range) Overlaps(mint, maxt int64) bool { return max(r.MinT, mint) <= min(r.MaxT, maxt) }
+
+func (r *Range) widen(mint, maxt int64) { r.MinT, r.MaxT = min(r.MinT, mint), max(r.MaxT, maxt) }
+
+// Segment is one open file. It is safe for concurrent use.
+type Segment struct {
+	Range          // of the samples
+	Retired  Range // of the lives of the series in the catalog
+	Samples  int64
+	Checksum uint32 // of the whole file
+
+	data           []byte
+	records, pages table
+}
+
+// Open maps a file and checks its footer.
+func Open(path string) (*Segment, error) {
+	f, size, err := openFile(path)
+	if err != nil {
+		return nil, err
+	}
+	defer f.Close()
+	data, err := unix.Mmap(int(f.Fd()), 0, int(size), unix.PROT_READ, unix.MAP_SHARED)
+	if err != nil {
+		return nil, fmt.Errorf("map %s: %w", path, err)
+	}
+	s := &Segment{data: data}
+	runtime.AddCleanup(s, func(data []byte) { _ = unix.Munmap(data) }, data) // fails only for what is not mapped
+	if err := s.readFooter(); err != nil {
+		return nil, fmt.Errorf("%s: %w", path, err)
+	}
+	return s, nil
+}
+
+func openFile(path string) (*os.File, int64, error) {
+	info, err := os.Stat(path)
+	if errors.Is(err, fs.ErrNotExist) || err == nil && info.Size() < int64(headerSize+footerSize) {
+		return nil, 0, fmt.Errorf("%w: %s is missing or cut short", block.ErrCorrupt, path)
+	}
+	if err != nil {
+		return nil, 0, err
+	}
+	f, err := os.Open(path)
+	return f, info.Size(), err
+}
+
+// FromBytes opens a segment that is in memory.
+func FromBytes(data []byte) (*Segment, error) {
+	if len(data) < headerSize+footerSize {
+		return nil, block.ErrCorrupt
+	}
+	s := &Segment{data: data}
+	return s, s.readFooter()
+}
+
+func (s *Segment) readFooter() (err error) {
+	defer s.guard(debug.SetPanicOnFault(true), &err)
+	header, footer := s.data[:headerSize], s.data[len(s.data)-footerSize:]
+	in := block.NewInput(footer)
+	for _, field := range []*int64{&s.MinT, &s.MaxT, &s.Retired.MinT, &s.Retired.MaxT, &s.Samples} {
+		*field = int64(in.Uint64())
+	}
+	tablesAt, records, pages := in.Uint32(), in.Uint32(), in.Uint32()
+	if in.Uint32() != wire.Checksum(header)^wire.Checksum(footer[:footerSize-8]) || string(header[:len(magic)]) != magic {
+		return block.ErrCorrupt
+	}
+	if got := header[len(magic)]; got != version {
+		return fmt.Errorf("%w %d (this release reads %d)", wire.ErrVersion, got, version)
+	}
+	s.Checksum = in.Uint32()
+
+	in = block.NewInput(s.data)
+	in.Take(int(tablesAt))
+	s.records, s.pages = readTable(&in, records), readTable(&in, pages)
+	return in.Err()
+}
+
+// guard is deferred around every use of the mapping, with the result of debug.SetPanicOnFault(true). It keeps the
+// mapping alive, and turns the fault from a bad sector or a truncated file into an error.
+func (s *Segment) guard(old bool, err *error) {
+	debug.SetPanicOnFault(old)
+	if r := recover(); r != nil {
+		*err = faultError(r)
+	}
+	runtime.KeepAlive(s)
+}
+
+func faultError(recovered any) error {
+	if _, fault := recovered.(interface{ Addr() uintptr }); !fault {
+		panic(recovered)
+	}
+	return fmt.Errorf("%w: a mapped file cannot be read", block.ErrCorrupt)
+}
+
+// Size is the length of the file.
+func (s *Segment) Size() int64 { return int64(len(s.data)) }
+
+// ReadAt reads the file's bytes.
+func (s *Segment) ReadAt(p []byte, off int64) (n int, err error) {
+	defer s.guard(debug.SetPanicOnFault(true), &err)
+	return bytes.NewReader(s.data).ReadAt(p, off)
+}
+
+// withRecord calls use with the record of a series, if the segment has one.
+func (s *Segment) withRecord(k Key, use func(block.Record) error) (err error) {
+	defer s.guard(debug.SetPanicOnFault(true), &err)
+	i := s.records.search(k)
+	if i == s.records.len() || s.records.key(i) != k {
+		return s.records.verify(i-1, i)
+	}
+	var r block.Record
+	if err := r.Open(s.records.target(i, s.data), k.seed()); err != nil {
+		return err
+	}
+	return use(r)
+}
+
+// Load merges a series' samples in [mint, maxt] into dst.
+func (s *Segment) Load(k Key, mint, maxt int64, dst *block.Samples) error {
+	return s.withRecord(k, func(r block.Record) error { return r.Load(mint, maxt, dst) })
+}
+
+// Span widens span to hold all of a series' samples.
+func (s *Segment) Span(k Key, span *Range) error {
+	return s.withRecord(k, func(r block.Record) error { return r.Span(&span.MinT, &span.MaxT) })
+}
+
+// Stats extends st as block.Record.Stats does.
+func (s *Segment) Stats(k Key, mint, maxt int64, st *block.Stats, scratch *block.Samples) (bool, error) {
+	ok := true
+	err := s.withRecord(k, func(r block.Record) (err error) {
+		ok, err = r.Stats(mint, maxt, st, scratch)
+		return err
+	})
+	return ok, err
+}
+
+// Verify reads the file at path and checks that it is the whole of s. It calls pace after each read, and stops with
+// the error that pace returns.
+func (s *Segment) Verify(path string, pace func(bytes int) error) error {
+	f, size, err := openFile(path)
+	if err != nil {
+		return err
+	}
+	defer f.Close()
+	var sum uint32
+	buf := make([]byte, min(size, 256<<10))
+	for left := size - 4; left > 0; {
+		n, err := io.ReadFull(f, buf[:min(left, int64(len(buf)))])
+		if err != nil {
+			return fmt.Errorf("%w: %w", block.ErrCorrupt, err)
+		}
+		if err := pace(n); err != nil {
+			return err
+		}
+		sum, left = extendChecksum(sum, buf[:n]), left-int64(n)
+	}
+	if _, err := io.ReadFull(f, buf[:4]); err != nil || sum != s.Checksum || sum != binary.LittleEndian.Uint32(buf) {
+		return fmt.Errorf("%w: %s fails its checksum", block.ErrCorrupt, path)
+	}
+	return nil
+}
+
+func extendChecksum(sum uint32, p []byte) uint32 {
+	return crc32.Update(sum, crc32.MakeTable(crc32.Castagnoli), p)
+}

@@ -1,0 +1,108 @@
+package segment
+
+import (
+	"bytes"
+	"cmp"
+	"encoding/binary"
+
+	"github.com/prometheus/prometheus/model/labels"
+	"github.com/zeebo/xxh3"
+
+	"harborline.example/tidemark/internal/store/block"
+	"harborline.example/tidemark/internal/wire"
+)
+
+// Key identifies a series on every replica and in every file: 32 bits of a hash of its metric name, which keep a
+// metric's series together, then 96 bits of a hash of all its labels.
+type Key struct{ Hi, Lo uint64 }
+
+// NameLabel holds a series' metric name.
+const NameLabel = "__name__"
+
+// KeyOf returns the key of a series.
+func KeyOf(lset labels.Labels) Key {
+	var buf [512]byte
+	h := xxh3.Hash128(wire.AppendLabels(buf[:0], lset))
+	return Key{uint64(metricHash(lset.Get(NameLabel)))<<32 | h.Hi>>32, h.Lo}
+}
+
+func metricHash(name string) uint32 { return uint32(xxh3.HashString(name)) }
+
+func (k Key) metric() uint32 { return uint32(k.Hi >> 32) }
+
+// seed is mixed into the checksum of what k points to, so that a damaged offset cannot lead to another series' data.
+func (k Key) seed() uint32 { return uint32(k.Hi>>32 ^ k.Hi ^ k.Lo>>32 ^ k.Lo) }
+
+// Compare orders keys as files do.
+func (k Key) Compare(o Key) int {
+	if k.Hi != o.Hi {
+		return cmp.Compare(k.Hi, o.Hi)
+	}
+	return cmp.Compare(k.Lo, o.Lo)
+}
+
+func (k Key) append(dst []byte) []byte {
+	return binary.LittleEndian.AppendUint64(binary.LittleEndian.AppendUint64(dst, k.Hi), k.Lo)
+}
+
+func readKey(p []byte) Key {
+	return Key{binary.LittleEndian.Uint64(p), binary.LittleEndian.Uint64(p[8:])}
+}
+
+const (
+	keySize   = 16
+	entrySize = keySize + 4
+	groupSize = 16 * entrySize // of the entries that share a checksum
+)
+
+// table maps ordered keys to offsets in the file. It is searched in place.
+type table struct{ entries, checksums []byte }
+
+// appendTable appends the entries, then a checksum for each group of them.
+func appendTable(dst, entries []byte) []byte {
+	dst = append(dst, entries...)
+	for rest := bytes.NewBuffer(entries); rest.Len() > 0; {
+		dst = binary.LittleEndian.AppendUint32(dst, wire.Checksum(rest.Next(groupSize)))
+	}
+	return dst
+}
+
+func readTable(in *block.Input, n uint32) table {
+	size := int(n) * entrySize
+	return table{in.Take(size), in.Take((size + groupSize - 1) / groupSize * 4)}
+}
+
+func (t *table) len() int { return len(t.entries) / entrySize }
+
+func (t *table) key(i int) Key { return readKey(t.entries[i*entrySize:]) }
+
+// target returns the file from the offset of entry i on. What lies there knows its own length and checksum.
+func (t *table) target(i int, file []byte) []byte {
+	return file[min(int(binary.LittleEndian.Uint32(t.entries[i*entrySize+keySize:])), len(file)):]
+}
+
+// search returns the first entry whose key is not less than k, if the table is undamaged.
+func (t *table) search(k Key) int {
+	lo, n := 0, t.len()
+	for n > 0 {
+		half := n / 2
+		if at := t.key(lo + half); at.Hi < k.Hi || at.Hi == k.Hi && at.Lo < k.Lo {
+			lo, n = lo+half+1, n-half-1
+		} else {
+			n = half
+		}
+	}
+	return lo
+}
+
+// verify checks the entries from first to last, as far as they exist. A search has compared the two entries around its
+// result, so checking those proves it right.
+func (t *table) verify(first, last int) error {
+	for g := max(first, 0) * entrySize / groupSize; g <= last*entrySize/groupSize && g*4 < len(t.checksums); g++ {
+		group := t.entries[g*groupSize : min((g+1)*groupSize, len(t.entries))]
+		if wire.Checksum(group) != binary.LittleEndian.Uint32(t.checksums[g*4:]) {
+			return block.ErrCorrupt
+		}
+	}
+	return nil
+}

@@ -1,0 +1,91 @@
+package store
+
+import (
+	"cmp"
+	"encoding/binary"
+	"maps"
+	"slices"
+
+	"harborline.example/tidemark/internal/store/change"
+	"harborline.example/tidemark/internal/store/segment"
+	"harborline.example/tidemark/internal/wire"
+	"harborline.example/tidemark/internal/write/batch"
+)
+
+// snapshot returns a copy that is good for append, and that later entries do not touch.
+func (st *state) snapshot() state {
+	out := *st
+	out.marks, out.rewrites, out.families = slices.Clone(st.marks), st.rewrites.Clone(), maps.Clone(st.families)
+	out.live = liveSet{series: slices.Clone(st.live.series), identities: slices.Clone(st.live.identities)}
+	return out
+}
+
+// append encodes the state as docs/formats/checkpoint.md says.
+func (st *state) append(dst []byte) []byte {
+	dst = binary.AppendVarint(binary.AppendVarint(st.history.Append(dst), st.floor), st.retiredUntil)
+	for _, n := range []uint64{st.sweeps, st.births, st.retiredBirth} {
+		dst = binary.AppendUvarint(dst, n)
+	}
+	dst = st.families.append(st.rewrites.Append(st.marks.Append(dst), appendHandle))
+
+	dst = binary.AppendUvarint(dst, uint64(len(st.live.series)))
+	var prev retiree
+	for slot := range st.live.series {
+		r := retiree{st.live.series[slot], st.live.identities[slot]}
+		if dst = wire.AppendBool(dst, r.gen != 0); r.gen != 0 {
+			dst = binary.AppendVarint(wire.AppendBool(append(dst, r.idle), r.returned), int64(r.birth-prev.birth))
+			dst = binary.AppendVarint(binary.AppendVarint(dst, r.oldest-prev.oldest), r.newest-prev.newest)
+			dst, prev = wire.AppendLabels(dst, r.lset), r
+		}
+	}
+	return dst
+}
+
+func appendHandle(dst []byte, s Series) []byte {
+	return binary.AppendUvarint(wire.AppendLabels(dst, s.lset), uint64(s.ref))
+}
+
+func readHandle(r *wire.Reader) Series {
+	lset := r.Labels()
+	return Series{segment.KeyOf(lset), lset, batch.Ref(r.Uvarint())}
+}
+
+func decodeState(data []byte) (state, error) {
+	r := wire.NewReader(data)
+	st := state{
+		history: change.ReadHistory(r), floor: r.Varint(), retiredUntil: r.Varint(),
+		sweeps: r.Uvarint(), births: r.Uvarint(), retiredBirth: r.Uvarint(),
+		marks: change.ReadMarks(r), rewrites: change.ReadRewrites(r, readHandle), families: readFamilies(r),
+	}
+	// The marks of single metrics are not saved, so the shard's stand in for them up to here.
+	st.live.forgotten = st.marks.Last()
+	st.live.read(r)
+	return st, r.Done()
+}
+
+func (l *liveSet) read(r *wire.Reader) {
+	n := r.Count()
+	l.series, l.identities = make([]series, n), make([]identity, n)
+	var slots []uint32
+	var s retiree
+	for slot := range n {
+		if !r.Bool() {
+			continue
+		}
+		s.idle, s.returned = r.Byte(), r.Bool()
+		s.birth += uint64(r.Varint())
+		s.oldest += r.Varint()
+		s.newest += r.Varint()
+		s.lset = r.Labels()
+		if s.key, s.gen = segment.KeyOf(s.lset), uint32(s.birth); s.gen == 0 {
+			r.Failf("a series of generation 0")
+			return
+		}
+		l.series[slot], l.identities[slot], slots = s.series, s.identity, append(slots, uint32(slot))
+	}
+	slices.SortFunc(slots, func(a, b uint32) int { return cmp.Compare(l.identities[a].birth, l.identities[b].birth) })
+	for _, slot := range slots {
+		l.join(slot)
+	}
+	l.tidy()
+}
