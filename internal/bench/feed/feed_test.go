@@ -144,6 +144,7 @@ func TestFailedWritesStayInFlightAndHoldWaitsForThem(t *testing.T) {
 		time.Sleep(10 * time.Second)
 		require.Positive(t, inFlight())
 		require.Zero(t, f.Written())
+		require.Greater(t, f.Overdue(time.Now().UnixMilli()), 3)
 
 		time.AfterFunc(10*time.Second, func() { healed.Store(true) })
 		var held int64
@@ -156,6 +157,7 @@ func TestFailedWritesStayInFlightAndHoldWaitsForThem(t *testing.T) {
 		require.Positive(t, held)
 		time.Sleep(time.Second)
 		require.Greater(t, f.Written(), held)
+		require.Zero(t, f.Overdue(time.Now().UnixMilli()))
 		require.NoError(t, stop())
 	})
 }

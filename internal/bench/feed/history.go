@@ -2,6 +2,7 @@ package feed
 
 import (
 	"context"
+	"math"
 	"slices"
 	"time"
 
@@ -25,10 +26,11 @@ const (
 // It calls progress with the time reached after each window.
 func (f *Feed) Load(ctx context.Context, progress func(reached int64)) error {
 	reached := max(f.cfg.Origin-1, f.cfg.Loaded)
-	for previous := int64(1 << 62); ; {
-		// A pass takes time, which leaves a new backlog. Stop when that is small, or when the receiver cannot shrink it.
+	// A pass takes time, which leaves a new backlog. Stop when that is small, or when the receiver cannot shrink it.
+	// The first pass is never skipped: it overtakes whatever an earlier feed wrote beyond its Loaded.
+	for previous, small := int64(math.MaxInt64), int64(0); ; small = caughtUp {
 		backlog := time.Now().UnixMilli() - reached
-		if backlog <= caughtUp || backlog >= previous {
+		if backlog <= small || backlog >= previous {
 			return nil
 		}
 		previous = backlog

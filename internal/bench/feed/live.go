@@ -34,7 +34,7 @@ func (f *Feed) Live(ctx context.Context) error {
 
 func (f *Feed) runSender(ctx context.Context, s *sender) error {
 	for {
-		runs, through, full := s.nextRequest()
+		runs, through, full := s.nextRequest(s.acked.Load())
 		due := time.UnixMilli(full + s.lag)
 		if !client.SleepUntil(ctx, due) {
 			return ctx.Err()
@@ -65,10 +65,10 @@ func (f *Feed) runSender(ctx context.Context, s *sender) error {
 	}
 }
 
-// nextRequest returns the whole scrapes that follow acked and fit in a request, the time of the last one, and the time
+// nextRequest returns the whole scrapes that follow a time and fit in a request, the time of the last one, and the time
 // at which the request is complete.
-func (s *sender) nextRequest() (runs []world.Run, through, full int64) {
-	through = s.acked.Load()
+func (s *sender) nextRequest(after int64) (runs []world.Run, through, full int64) {
+	through = after
 	deadline := int64(math.MaxInt64)
 	for samples := 0; ; {
 		t := int64(math.MaxInt64)
@@ -92,6 +92,17 @@ func (s *sender) nextRequest() (runs []world.Run, through, full int64) {
 		}
 		runs, through = longer, t
 	}
+}
+
+// Overdue returns how many live requests were due before t and have not been acknowledged.
+func (f *Feed) Overdue(t int64) int {
+	n := 0
+	for _, s := range f.senders {
+		for _, through, full := s.nextRequest(s.acked.Load()); s.own && full+s.lag < t; _, through, full = s.nextRequest(through) {
+			n++
+		}
+	}
+	return n
 }
 
 func (s *sender) take(ctx context.Context) bool {

@@ -27,7 +27,7 @@ func (r *Report) Print(out io.Writer) {
 		fmt.Fprintf(out, "Failed %d times: %q\n", r.Errors[message], message)
 	}
 	c := r.Check
-	fmt.Fprintf(out, "Check: %d wrong of %d answers (%d at the live edge, %d from summaries, %d empty); %d points on %d steps, %d steps unsettled\n",
+	fmt.Fprintf(out, "Check: %d of %d answers differ (%d at the live edge, %d from summaries, %d empty); %d points on %d steps, %d steps unsettled\n",
 		c.Wrong, c.Answers, c.Edge, c.Paths["summary"], c.Empty, c.Points, c.Steps, c.Unsettled)
 	for _, m := range c.Mismatches[:min(5, len(c.Mismatches))] {
 		fmt.Fprintf(out, "  %s, %s %s\n    %s\n", m.Query.Expr, extent(m.Query), m.Path, m.Difference)

@@ -193,6 +193,7 @@ func (s *Session) measure(ctx context.Context) error {
 	if err := group.Wait(); err != nil {
 		return err
 	}
+	s.awaitWrites(ctx)
 	if s.cfg.DataDir != "" {
 		s.report.DiskBytes = usage.Disk(s.cfg.DataDir)
 	}

@@ -29,6 +29,8 @@ type Session struct {
 	// recent is a ring of the latest scheduled queries, which probes ask again. sent counts all that entered it.
 	recent [1024]client.Query
 	sent   int
+	// writesCounted is set once the writes still missing from the timed part have been counted as failed.
+	writesCounted bool
 }
 
 // Outcome is how one query went.
@@ -59,15 +61,16 @@ func (s *Session) send(ctx context.Context, o Outcome, checked bool) Outcome {
 		o.Timed = true
 		classes := []string{string(o.Class)}
 		if o.Class == traffic.Panel || o.Class == traffic.InstantPanel {
-			classes = append(classes, report.Panel)
+			classes = append(classes, report.Panel, report.Panel+": "+o.Scope)
 		}
 		for _, class := range classes {
 			r.Class(class).Add(o.Wait, o.Answer.Path, o.Err != nil)
 		}
-		r.Shape(string(o.Class)+": "+o.Shape).Add(o.Wait, o.Answer.Path, o.Err != nil)
+		shape := o.Form + ", " + o.Scope
+		r.Shape(string(o.Class)+": "+shape).Add(o.Wait, o.Answer.Path, o.Err != nil)
 		r.Class(report.SendDelay).Add(delay, "", false)
 		r.AddSlow(report.Slow{
-			Millis: float64(o.Wait.Microseconds()) / 1000, Class: string(o.Class), Shape: o.Shape,
+			Millis: float64(o.Wait.Microseconds()) / 1000, Class: string(o.Class), Shape: shape,
 			Path: o.Answer.Path, First: o.First, Query: o.Query,
 		})
 		if o.Err != nil {
@@ -107,6 +110,9 @@ func (s *Session) whileTimed(at time.Time, record func(*report.Report)) {
 
 func (s *Session) recordAck(ack feed.Ack) {
 	s.whileTimed(ack.Due, func(r *report.Report) {
+		if s.writesCounted {
+			return
+		}
 		// A retried write has not failed, but its wait includes the retries.
 		r.Class(report.WriteAck).Add(ack.Wait, "", false)
 		r.Writes.Timed += int64(ack.Samples)
@@ -118,6 +124,24 @@ func (s *Session) recordAck(ack feed.Ack) {
 	defer s.mu.Unlock()
 	if from := s.report.Setup.From; from != 0 && time.Now().Add(s.cfg.Warmup).UnixMilli() >= from {
 		s.report.Writes.WorstMillis = max(s.report.Writes.WorstMillis, ack.Wait.Milliseconds())
+	}
+}
+
+// awaitWrites waits for the writes of the timed part. Those that a receiver still owes after that count as failed, or
+// its worst waits would go unseen.
+func (s *Session) awaitWrites(ctx context.Context) {
+	to := s.report.Setup.To
+	ctx, cancel := context.WithTimeout(ctx, client.Timeout)
+	defer cancel()
+	for s.Feed.Overdue(to) > 0 && client.SleepUntil(ctx, time.Now().Add(200*time.Millisecond)) {
+	}
+	missing := s.Feed.Overdue(to)
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.writesCounted = missing > 0
+	for range missing {
+		s.report.Class(report.WriteAck).Add(0, "", true)
+		s.report.Writes.WorstMillis = max(s.report.Writes.WorstMillis, client.Timeout.Milliseconds())
 	}
 }
 

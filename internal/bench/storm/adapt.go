@@ -32,7 +32,7 @@ func adapt(ctx context.Context, session *run.Session, plans *planWatch, expr str
 			covered := plans.coveredBy(summaryOf(answer.Body), answered)
 			a.ToCoverage, a.ToAnswer = max(0, covered.Sub(thirdMiss).Seconds()), answered.Sub(covered).Seconds()
 		}
-		session.Send(context.WithoutCancel(ctx), answered, traffic.Request{Class: "quiet", Shape: "sum of rate, service", Query: q}, true)
+		session.Send(context.WithoutCancel(ctx), answered, traffic.Request{Class: "quiet", Form: "sum of rate", Scope: "service", Query: q}, true)
 		break
 	}
 	return a

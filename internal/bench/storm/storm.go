@@ -138,7 +138,7 @@ func (s *storm) flood(ctx context.Context, session *run.Session) {
 		}
 		select {
 		case room <- struct{}{}:
-			r := traffic.Request{Class: "storm", Shape: "templated, pod", Query: hourPanel(texts.text(i), at)}
+			r := traffic.Request{Class: "storm", Form: "templated", Scope: "pod", Query: hourPanel(texts.text(i), at)}
 			r.Query.Dashboard = "storm"
 			sending.Go(func() {
 				s.count(session.Send(context.WithoutCancel(ctx), at, r, i%checkEvery == 0))

@@ -93,7 +93,7 @@ func (v *viewer) load(now time.Time) Event {
 	e := Event{At: now, Dashboard: true, First: !v.loaded}
 	for _, p := range d.panels {
 		text, step := v.variables.Replace(p.text), Step(v.span, int(v.pixels*p.width))
-		r := Request{Class: Panel, Shape: p.shape, Query: Range(text, now, v.span, step)}
+		r := Request{Class: Panel, Form: p.form, Scope: p.scope, Query: Range(text, now, v.span, step)}
 		if p.instant {
 			r.Class, r.Query = InstantPanel, Instant(r.Query.Expr, now, 0)
 		}
@@ -101,7 +101,7 @@ func (v *viewer) load(now time.Time) Event {
 		e.Requests = append(e.Requests, r)
 	}
 	if e.First && d.scope.single() {
-		e.Requests = append(e.Requests, Request{Class: Lookup, Shape: "label values", Query: client.Query{
+		e.Requests = append(e.Requests, Request{Class: Lookup, Form: "variable", Scope: oneService.String(), Query: client.Query{
 			Label: d.scope.groups[0], Expr: fmt.Sprintf(`up{job=%q}`, d.scope.service.Name),
 			Start: now.Add(-v.span).UnixMilli(), End: now.UnixMilli(), Dashboard: d.uid,
 		}})

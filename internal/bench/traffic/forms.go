@@ -91,7 +91,7 @@ func forms() []form {
 }
 
 // expression is a query with its variables and $window still open.
-type expression struct{ text, shape string }
+type expression struct{ text, form, scope string }
 
 // compose draws a query about a scope.
 func compose(rng *rand.Rand, grammar []form, s scope, rule bool) expression {
@@ -104,7 +104,7 @@ func compose(rng *rand.Rand, grammar []form, s scope, rule bool) expression {
 			weight = f.narrow
 		}
 		if rng.IntN(300) < weight && s.has(f.fits) {
-			return expression{fill(rng, f.text, s, s.family(rng, f.fits)), f.name + ", " + s.level.String()}
+			return expression{fill(rng, f.text, s, s.family(rng, f.fits)), f.name, s.level.String()}
 		}
 	}
 }

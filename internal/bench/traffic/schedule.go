@@ -41,9 +41,9 @@ const (
 // Request is one query to send.
 type Request struct {
 	Class Class
-	// Shape names the query's form and how much of the fleet it reads.
-	Shape string
-	Query client.Query
+	// Form names the way the query is written, and Scope how much of the fleet it reads.
+	Form, Scope string
+	Query       client.Query
 }
 
 // Event is a set of requests that are sent together.
@@ -179,7 +179,7 @@ func (s *Schedule) addRule(start time.Time) float64 {
 		s.after(now, every, evaluate)
 		q := Instant(rule.text, now, 5*time.Minute)
 		q.Alert = true
-		return Event{At: now, Requests: []Request{{Alert, rule.shape, q}}}
+		return Event{At: now, Requests: []Request{{Alert, rule.form, rule.scope, q}}}
 	}
 	s.after(start, s.within(every), evaluate)
 	return 1 / every.Minutes()
@@ -204,7 +204,7 @@ func (s *Schedule) adHoc(now time.Time) Event {
 			span := oneOf(s.rng, 5*m, 15*m, 15*m, 30*m, 30*m, h, h, h, h, 3*h)
 			q = Range(text, now, span, Step(span, 1500))
 		}
-		return Event{At: now, Requests: []Request{{AdHoc, e.shape, q}}}
+		return Event{At: now, Requests: []Request{{AdHoc, e.form, e.scope, q}}}
 	}
 }
 

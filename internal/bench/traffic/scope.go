@@ -88,7 +88,7 @@ func pick[T any](rng *rand.Rand, list []T) T { return list[rng.IntN(len(list))] 
 
 func oneOf[T any](rng *rand.Rand, list ...T) T { return pick(rng, list) }
 
-// zipf draws from [0, n), with a chance that falls as 1/(i+1).
+// zipf draws i from [0, n), with a chance that falls as 1/(i+1).
 func zipf(rng *rand.Rand, n int) int {
 	return min(n-1, int(0.5*math.Pow(2*float64(n)+1, rng.Float64())-0.5))
 }
