@@ -118,3 +118,14 @@ func TestSlidingReducesEachSampleAtMostTwice(t *testing.T) {
 		t.Errorf("reduced %d samples of %d", reduced, samples)
 	}
 }
+
+func TestSecondsIsADivisionByAThousand(t *testing.T) {
+	r := rand.New(rand.NewPCG(1, 1))
+	for i := range int64(2_000_000) {
+		for _, millis := range []int64{i, r.Int64N(1 << 40)} {
+			if got, want := seconds(millis), float64(millis)/1000; got != want {
+				t.Fatalf("%d ms: got %v, want %v", millis, got, want)
+			}
+		}
+	}
+}

@@ -27,29 +27,61 @@ func (e extrapolation) kernel(f *frame) bool {
 	slid := len(drops) > maxListedDrops && len(f.out) > 1
 	if slid {
 		f.sumDrops(drops)
-		drops = nil
 	}
-	t, v, out, los, his := f.t, f.v, f.out, f.lo[:len(f.out)], f.hi[:len(f.out)]
-	end := f.grid.Start - f.grid.Step
-	for i := range out {
-		end += f.grid.Step
-		first, last := los[i], his[i]-1
-		if first >= last {
-			out[i] = partial.Absent()
-			continue
-		}
-		change := v[last] - v[first]
-		if slid {
-			change += out[i]
-		}
-		for _, at := range drops {
-			if first < at && at <= last {
-				change += v[at-1]
+	for i := 0; i < len(f.out); i++ {
+		limit := int32(len(f.v)) // the usual steps end before the next drop
+		if !slid {
+			for len(drops) > 0 && drops[0] <= f.lo[i] {
+				drops = drops[1:]
+			}
+			if len(drops) > 0 {
+				limit = drops[0]
+			}
+			if i = e.usualSteps(f, i, limit); i == len(f.out) {
+				break
 			}
 		}
-		out[i] = change * e.factor(change, v[first], t[first]-(end-f.reach), t[last]-t[first], end-t[last], int64(last-first))
+		first, last := f.lo[i], f.hi[i]-1
+		if first >= last {
+			f.out[i] = partial.Absent()
+			continue
+		}
+		change := f.v[last] - f.v[first]
+		if slid {
+			change += f.out[i]
+		} else {
+			for _, at := range drops {
+				if first < at && at <= last {
+					change += f.v[at-1]
+				}
+			}
+		}
+		end := f.grid.At(i)
+		f.out[i] = change * e.factor(change, f.v[first], f.t[first]-(end-f.reach), f.t[last]-f.t[first], end-f.t[last], int64(last-first))
 	}
 	return true
+}
+
+// usualSteps is the hottest loop of the exact path. From step i on, it computes steps that need
+// none of factor's special cases and have no sample from limit on. It returns the first that does.
+func (e extrapolation) usualSteps(f *frame, i int, limit int32) int {
+	t, out := f.t[:limit], f.out
+	v, los, his := f.v[:len(t)], f.lo[:len(out)], f.hi[:len(out)]
+	start, step, reach := f.grid.At(i)-f.reach, f.grid.Step, f.reach
+	for ; uint(i) < uint(len(out)); i, start = i+1, start+step {
+		first, last := uint(los[i]), uint(his[i]-1)
+		if last >= uint(len(t)) || first >= last {
+			break
+		}
+		head, span := t[first]-start, t[last]-t[first]
+		tail, change := reach-head-span, v[last]-v[first]
+		before, between := seconds(head), seconds(span)
+		if !nearEdges(head, span, tail, int64(last-first)) || !farFromZero(change, v[first], before, between) && e.counter {
+			break
+		}
+		out[i] = change * e.stretch(before, between, seconds(tail))
+	}
+	return i
 }
 
 // findDrops drops stale markers, and for a counter lists the samples that are below the one before.
@@ -112,27 +144,45 @@ func (f *frame) sumDrops(drops []int32) {
 // span and tail are the milliseconds before, between and after them, and span has gaps intervals.
 //
 // Its arithmetic is Prometheus', in the same order, because a result that is one unit off in the
-// last place would change what floor or == make of it. Divisions are its cost, so it first rules
-// out the special cases by multiplying.
+// last place would change what floor or == make of it.
 func (e extrapolation) factor(change, first float64, head, span, tail, gaps int64) float64 {
-	before, between, after := float64(head)/1000, float64(span)/1000, float64(tail)/1000
-	if max(head, tail)*gaps >= span+span>>4 {
-		// An edge that is 1.1 intervals or more away is taken as the series' start or end.
-		interval := between / float64(gaps)
-		if before >= interval*1.1 {
-			before = interval / 2
-		}
-		if after >= interval*1.1 {
-			after = interval / 2
-		}
+	before, between, after := seconds(head), seconds(span), seconds(tail)
+	// An edge that is 1.1 intervals or more away is taken as the series' start or end.
+	interval := between / float64(gaps)
+	if before >= interval*1.1 {
+		before = interval / 2
 	}
-	if e.counter && !(between*first > 1.001*before*change) && change > 0 && first >= 0 {
-		// A counter was not negative before its first sample.
+	if after >= interval*1.1 {
+		after = interval / 2
+	}
+	// A counter was not negative before its first sample.
+	if e.counter && change > 0 && first >= 0 {
 		if toZero := float64(between * (first / change)); toZero < before {
 			before = toZero
 		}
 	}
+	return e.stretch(before, between, after)
+}
+
+func (e extrapolation) stretch(before, between, after float64) float64 {
 	return (between + before + after) / between / e.per
+}
+
+// nearEdges and farFromZero each rule out one of factor's special cases, with room to spare and
+// without dividing.
+func nearEdges(head, span, tail, gaps int64) bool { return max(head, tail)*gaps < span+span>>4 }
+
+func farFromZero(change, first, before, between float64) bool {
+	return between*first > 1.001*before*change || change == 0
+}
+
+// seconds returns the same bits as float64(millis)/1000 for any length of time under 34 years, in
+// a fraction of the time. The first product is exact, and the second is too small for its rounding
+// to matter: a fraction over 125 lies no nearer than 2^-61 of itself to the middle of two floats.
+func seconds(millis int64) float64 {
+	const coarse = 0x1.062p-10 // the first 13 bits of 0.001
+	x := float64(millis)
+	return x*coarse + x*(0.001-coarse)
 }
 
 func (e extrapolation) fromStats(s *store.Stats, start, end int64) (float64, bool) {
@@ -153,7 +203,7 @@ func instantRate(f *frame) bool {
 		if previous := f.v[hi-2]; !(change < previous) {
 			change -= previous
 		}
-		return change / (float64(f.t[hi-1]-f.t[hi-2]) / 1000)
+		return change / seconds(f.t[hi-1]-f.t[hi-2])
 	})
 }
 
