@@ -82,13 +82,39 @@ func (f *frame) findWindows() {
 
 // countUpTo sets counts[i] to the number of times that are at most start+i*step.
 func countUpTo(counts []int32, times []int64, start, step int64) {
-	n := 0
+	for ; len(counts) > 0 && (len(times) == 0 || start < times[0]); start += step {
+		counts[0], counts = 0, counts[1:]
+	}
+	for last := len(counts) - 1; last >= 0 && start+int64(last)*step >= times[len(times)-1]; last-- {
+		counts[last], counts = int32(len(times)), counts[:last]
+	}
+	if len(counts) > 0 {
+		countWithin(counts, times, start, step)
+	}
+}
+
+// countWithin is countUpTo for steps from the first time on and before the last. Scrapes are
+// regular, so it guesses each count from the mean interval, and usually only has to check it.
+func countWithin(counts []int32, times []int64, start, step int64) {
+	const one = 1 << 32 // guesses are in fixed point
+	last := len(times) - 1
+	perMilli := float64(last) / float64(times[last]-times[0])
+	guess := int64(one * float64(start-times[0]) * perMilli)
+	stride := int64(one * min(float64(last), float64(step)*perMilli))
 	for i := range counts {
-		for n < len(times) && times[n] <= start {
-			n++
+		at := min(int(guess>>32), last-1) // of the newest time that counts
+		if times[at] > start || times[at+1] <= start {
+			for times[at] > start {
+				at--
+			}
+			for times[at+1] <= start {
+				at++
+			}
+			// The guess moves no further than it must, which keeps most of its phase.
+			guess = min(max(guess, int64(at)*one), int64(at+1)*one-1)
 		}
-		counts[i] = int32(n)
-		start += step
+		counts[i] = int32(at + 1)
+		start, guess = start+step, guess+stride
 	}
 }
 
