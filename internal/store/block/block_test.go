@@ -1,0 +1,120 @@
+package block
+
+import (
+	"encoding/binary"
+	"math"
+	"math/rand/v2"
+	"slices"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"harborline.example/tidemark/internal/wire"
+)
+
+func encode(s *Samples) []byte {
+	var w Writer
+	w.Add(s)
+	return w.Finish(nil, 0)
+}
+
+func decode(record []byte, mint, maxt int64, dst *Samples) error {
+	var r Record
+	if err := r.Open(record, 0); err != nil {
+		return err
+	}
+	return r.Load(mint, maxt, dst)
+}
+
+func sameBits(a, b float64) bool { return math.Float64bits(a) == math.Float64bits(b) }
+
+func requireRoundTrip(t *testing.T, in *Samples, from, to int) {
+	var out Samples
+	require.NoError(t, decode(encode(in), in.T[from], in.T[to], &out))
+	if !slices.Equal(in.T[from:to+1], out.T) || !slices.EqualFunc(in.V[from:to+1], out.V, sameBits) {
+		t.Fatalf("samples %d to %d of %v came back as %v", from, to, in, out)
+	}
+}
+
+func TestEveryRangeOfEveryShapeComesBackBitForBit(t *testing.T) {
+	for seed := range uint64(300) {
+		r := rand.New(rand.NewPCG(seed, 3))
+		for _, s := range shapes() {
+			in := s.generate(seed, 1+r.IntN(600), 1<<r.IntN(12))
+			for range r.IntN(3) * r.IntN(40) {
+				in.V[r.IntN(len(in.V))] = math.Float64frombits(r.Uint64() >> r.IntN(64) << r.IntN(64))
+			}
+			from := r.IntN(len(in.T))
+			requireRoundTrip(t, in, from, from+r.IntN(len(in.T)-from))
+			requireRoundTrip(t, in, 0, len(in.T)-1)
+		}
+	}
+}
+
+func TestColumnsOfEveryWidth(t *testing.T) {
+	r := rand.New(rand.NewPCG(1, 4))
+	for range 20_000 {
+		xs := make([]int64, 1+r.IntN(MaxSamples))
+		at, slope, factor, width, wander := r.Int64(), int64(r.Uint64())>>r.IntN(64), int64(1+r.IntN(2)*r.IntN(1000)), r.IntN(65), r.IntN(2) == 0
+		for i := range xs {
+			xs[i] = at + int64(r.Uint64()>>(64-width))*factor
+			if at += slope * factor; wander {
+				at = xs[i]
+			}
+		}
+		var got Column
+		in := NewInput(AppendWholeColumn(nil, xs))
+		if got.ReadWhole(&in, len(xs)); in.Err() != nil || in.Len() > 0 || !slices.Equal(xs, got[:len(xs)]) {
+			t.Fatalf("%v came back as %v", xs, got[:len(xs)])
+		}
+	}
+}
+
+func TestATypicalMixTakesUnderOneAndAHalfBytesASample(t *testing.T) {
+	size := 0.0
+	for _, s := range shapes() {
+		size += s.share * float64(len(encode(s.generate(1, 4800, 8)))) / 4800
+	}
+	require.Less(t, size, 1.5)
+}
+
+func TestEveryFlippedBitIsCaught(t *testing.T) {
+	record := encode(shapes()[3].generate(1, 300, 8))
+	for bit := range 8 * len(record) {
+		record[bit/8] ^= 1 << (bit % 8)
+		require.ErrorIs(t, decode(record, math.MinInt64, math.MaxInt64, new(Samples)), ErrCorrupt, "bit %d", bit)
+		record[bit/8] ^= 1 << (bit % 8)
+	}
+}
+
+func FuzzValues(f *testing.F) {
+	f.Add(wire.AppendFloat(wire.AppendFloat(wire.AppendFloat(nil, 0.1), 0.30000000000000004), math.Inf(-1)))
+	f.Fuzz(func(t *testing.T, data []byte) {
+		in := Samples{T: []int64{math.MinInt64}, V: []float64{0}}
+		for ; len(data) >= 8; data = data[8:] {
+			in.T = append(in.T, in.T[len(in.T)-1]+1<<(data[0]%44))
+			in.V = append(in.V, math.Float64frombits(binary.LittleEndian.Uint64(data)))
+		}
+		requireRoundTrip(t, &in, 0, len(in.T)-1)
+	})
+}
+
+// FuzzRecord gets past the checksums, to the decoders behind them.
+func FuzzRecord(f *testing.F) {
+	for _, s := range shapes() {
+		var w Writer
+		w.Add(s.generate(1, 70, 8))
+		f.Add(w.directory, w.bodies)
+	}
+	f.Fuzz(func(t *testing.T, directory, bodies []byte) {
+		r := Record{directory: NewInput(directory), bodies: NewInput(bodies)}
+		for r.next() {
+			var out Samples
+			r.block.Stats()
+			if r.block.kind <= kindBits && r.block.loadFloats(r.block.MinT+5000, r.block.MaxT, &out) == nil {
+				require.Len(t, out.V, len(out.T))
+				require.LessOrEqual(t, len(out.T), r.block.Count)
+			}
+		}
+	})
+}
