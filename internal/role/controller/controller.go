@@ -43,6 +43,7 @@ type Config struct {
 	ID      cluster.ID
 	Dir     string
 	Address string // where others reach Server; defaults to the address it listens on
+	HTTP    string // where its metrics are served
 	Zone    string
 	Server  *rpc.Server // carries Raft too
 	Pool    *rpc.Pool
@@ -92,7 +93,7 @@ func Start(cfg Config) (*Controller, error) {
 		return nil, err
 	}
 	c := &Controller{cfg: cfg, machine: newMachine(cfg.Logger), self: cluster.Member{
-		ID: cfg.ID, Role: cluster.Controller, Address: cmp.Or(cfg.Address, cfg.Server.Addr()), Zone: cfg.Zone, PID: os.Getpid(),
+		ID: cfg.ID, Role: cluster.Controller, Address: cmp.Or(cfg.Address, cfg.Server.Addr()), HTTP: cfg.HTTP, Zone: cfg.Zone, PID: os.Getpid(),
 	}}
 	var err error
 	c.group, err = consensus.Start(consensus.Config{

@@ -1,0 +1,88 @@
+// Package cli is the tidemark command line. It owns every flag and all that is printed; the roles that it starts
+// take plain structs.
+package cli
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"os"
+	"os/signal"
+	"runtime"
+	"syscall"
+
+	"github.com/alecthomas/kong"
+
+	"harborline.example/tidemark/internal/fault"
+	"harborline.example/tidemark/internal/role/process"
+)
+
+// The exit codes.
+const (
+	exitOK          = 0
+	exitFailed      = 1
+	exitUsage       = 2 // a bad flag, query or token
+	exitUnavailable = 3 // the cluster cannot be reached, refuses for now, or is degraded
+)
+
+const description = `A Prometheus-compatible metrics cluster that picks its own summaries.
+
+Start with "tidemark up --demo". Every flag can also be set in the environment. Exit codes: 0 success, 1 failure, ` +
+	`2 a bad flag, query or token, 3 the cluster is unreachable or degraded.`
+
+type commands struct {
+	Up         upCmd         `cmd:"" group:"Run" help:"Run a whole cluster on this machine, one process per member."`
+	Controller controllerCmd `cmd:"" set:"data=tidemark-controller" set:"listen=127.0.0.1:9490" set:"cluster_listen=127.0.0.1:9491" group:"Run" help:"Run a controller, which decides the plan and the shard map."`
+	Node       nodeCmd       `cmd:"" set:"data=tidemark-node" set:"listen=127.0.0.1:9390" set:"cluster_listen=127.0.0.1:9391" group:"Run" help:"Run a node, which stores samples and keeps summaries."`
+	Gateway    gatewayCmd    `cmd:"" set:"data=tidemark-gateway" set:"listen=127.0.0.1:9290" set:"cluster_listen=127.0.0.1:9289" group:"Run" help:"Run a gateway, which takes writes and queries."`
+
+	Status       statusCmd       `cmd:"" group:"Operate" help:"Show the members and the health of the shards."`
+	Plan         planCmd         `cmd:"" group:"Operate" help:"Show the summaries, what they cost and save, and why the plan changed; or steer it."`
+	Query        queryCmd        `cmd:"" group:"Operate" help:"Run a PromQL query."`
+	Explain      explainCmd      `cmd:"" group:"Operate" help:"Say which summary would answer a query, or why none does."`
+	Decommission decommissionCmd `cmd:"" group:"Operate" help:"Move all data off a member and take it out of the cluster."`
+	Version      versionCmd      `cmd:"" group:"Operate" help:"Print the version."`
+}
+
+// console is what a command runs in. Its context ends at SIGINT or SIGTERM.
+type console struct {
+	context.Context
+	out, err io.Writer
+}
+
+// Main runs the command line and returns its exit code.
+func Main(args []string, stdout, stderr io.Writer) int {
+	parser := kong.Must(&commands{}, kong.Name("tidemark"), kong.Description(description), kong.Writers(stdout, stderr),
+		kong.DefaultEnvars("TIDEMARK"), kong.ConfigureHelp(kong.HelpOptions{Compact: true, NoExpandSubcommands: true}))
+	if len(args) == 0 {
+		args = []string{"--help"}
+	}
+	command, err := parser.Parse(args)
+	if err != nil {
+		fmt.Fprintf(stderr, "tidemark: %v (see --help)\n", err)
+		return exitUsage
+	}
+	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
+	defer stop()
+	context.AfterFunc(ctx, stop) // a second signal kills
+	if err = command.Run(console{ctx, stdout, stderr}); err == nil {
+		return exitOK
+	}
+	fmt.Fprintf(stderr, "tidemark: %s\n", printable(err.Error()))
+	switch {
+	case fault.KindOf(err) == fault.KindInvalid:
+		return exitUsage
+	case fault.KindOf(err) == fault.KindRefused || errors.Is(err, context.DeadlineExceeded):
+		return exitUnavailable
+	}
+	return exitFailed
+}
+
+type versionCmd struct{}
+
+func (versionCmd) Run(c console) error {
+	version, revision := process.Build()
+	_, err := fmt.Fprintf(c.out, "tidemark %s (revision %s, %s, %s/%s)\n", version, revision, runtime.Version(), runtime.GOOS, runtime.GOARCH)
+	return err
+}

@@ -1,0 +1,93 @@
+package cli
+
+import (
+	"cmp"
+	"encoding/json"
+	"fmt"
+	"io"
+	"net/http"
+	"net/url"
+	"strings"
+	"time"
+
+	"harborline.example/tidemark/internal/fault"
+)
+
+// remote is the flags of every command that talks to a gateway.
+type remote struct {
+	URL   string `default:"http://127.0.0.1:9290" help:"A gateway."`
+	Token string `help:"The read token, or for a command that changes something the admin token."`
+	JSON  bool   `help:"Print the gateway's JSON instead of a table."`
+}
+
+const requestTimeout = 3 * time.Minute
+
+// do sends a form and returns a 2xx reply for the caller to close. Any other becomes an error of a fitting kind.
+func (r remote) do(c console, method, path string, form url.Values) (*http.Response, error) {
+	target, body := strings.TrimSuffix(r.URL, "/")+path, form.Encode()
+	if !strings.Contains(target, "://") {
+		target = "http://" + target
+	}
+	if method == http.MethodGet {
+		target, body = target+"?"+body, ""
+	}
+	req, err := http.NewRequestWithContext(c, method, target, strings.NewReader(body))
+	if err != nil {
+		return nil, fault.Invalid("--url: %w", err)
+	}
+	req.Header.Set("Content-Type", "application/x-www-form-urlencoded")
+	if r.Token != "" {
+		req.Header.Set("Authorization", "Bearer "+r.Token)
+	}
+	resp, err := (&http.Client{Timeout: requestTimeout}).Do(req)
+	if err != nil {
+		return nil, fault.Refused("cannot reach a gateway (is --url right?): %w", err)
+	}
+	if resp.StatusCode/100 == 2 {
+		return resp, nil
+	}
+	defer resp.Body.Close()
+	text, _ := io.ReadAll(io.LimitReader(resp.Body, 64<<10))
+	var failure struct{ Error string }
+	_ = json.Unmarshal(text, &failure) // a proxy's reply is not JSON, and is shown as it is
+	kind := fault.KindOther
+	switch resp.StatusCode {
+	case http.StatusBadRequest, http.StatusUnauthorized, http.StatusForbidden:
+		kind = fault.KindInvalid
+	case http.StatusServiceUnavailable:
+		kind = fault.KindRefused
+	}
+	return nil, fault.New(kind, "%s", cmp.Or(failure.Error, fmt.Sprintf("%s: %.200s", resp.Status, strings.TrimSpace(string(text)))))
+}
+
+// fetch decodes a reply into v, and also returns it as it came.
+func (r remote) fetch(c console, method, path string, form url.Values, v any) ([]byte, error) {
+	resp, err := r.do(c, method, path, form)
+	if err != nil {
+		return nil, err
+	}
+	defer resp.Body.Close()
+	body, err := io.ReadAll(resp.Body)
+	if err == nil {
+		err = json.Unmarshal(body, v)
+	}
+	if err != nil {
+		return nil, fmt.Errorf("the reply of %s: %w", r.URL, err)
+	}
+	return body, nil
+}
+
+// show fetches into v, then prints the JSON or calls table.
+func (r remote) show(c console, method, path string, form url.Values, v any, table func(*sheet)) error {
+	body, err := r.fetch(c, method, path, form, v)
+	if err != nil {
+		return err
+	}
+	if r.JSON {
+		_, err = fmt.Fprintf(c.out, "%s\n", strings.TrimSpace(string(body)))
+		return err
+	}
+	s := newSheet(c.out)
+	table(s)
+	return s.Flush()
+}

@@ -1,0 +1,89 @@
+package cli
+
+import (
+	"strconv"
+	"time"
+
+	"harborline.example/tidemark/internal/cluster/placement"
+	"harborline.example/tidemark/internal/fault"
+	"harborline.example/tidemark/internal/role/controller"
+	"harborline.example/tidemark/internal/role/gateway"
+	"harborline.example/tidemark/internal/role/node"
+)
+
+// clusterFlags are the settings of the whole cluster, which its controllers hold.
+type clusterFlags struct {
+	Retention    duration `default:"15d" help:"How long samples are kept. Lowering it deletes data."`
+	RebuildAfter duration `default:"3m" help:"How long a node is down before its shards are copied elsewhere. Too low copies at every reboot."`
+	Shards       int      `default:"1024" help:"Shards of a new cluster, a power of two. It cannot change later, and should be at least the most nodes that there will be."`
+	Spread       int      `default:"32" help:"Shards per metric in a new cluster. Too few make a large metric a hot spot; too many make every query ask many nodes."`
+}
+
+func (f clusterFlags) layout() placement.Layout {
+	return placement.Layout{Shards: f.Shards, Spread: min(f.Spread, f.Shards)}
+}
+
+func (f clusterFlags) args() []string {
+	return []string{"--retention", f.Retention.String(), "--rebuild-after", f.RebuildAfter.String(),
+		"--shards", strconv.Itoa(f.Shards), "--spread", strconv.Itoa(f.Spread)}
+}
+
+type controllerCmd struct {
+	Peers []string `placeholder:"HOST:PORT" help:"The --cluster-listen addresses of all three controllers. Leave it out for a single one."`
+	Nodes int      `default:"3" help:"How many nodes a new cluster waits for before it forms."`
+	clusterFlags
+	memberFlags
+}
+
+func (cmd controllerCmd) Run(c console) error {
+	if cmd.Retention == 0 {
+		return fault.Invalid("--retention must be above 0")
+	}
+	ctx, shell, err := cmd.start(c)
+	if err != nil {
+		return err
+	}
+	return controller.Run(ctx, shell, controller.Config{
+		Peers: cmd.Peers, ExpectNodes: cmd.Nodes, Layout: cmd.layout(),
+		Retention: time.Duration(cmd.Retention), RebuildAfter: time.Duration(cmd.RebuildAfter),
+	})
+}
+
+// joinFlags say how a node or a gateway finds the cluster.
+type joinFlags struct {
+	Controllers []string `default:"127.0.0.1:9491" placeholder:"HOST:PORT" help:"The controllers' --cluster-listen addresses (default ${default})."`
+}
+
+type nodeCmd struct {
+	joinFlags
+	Zone string `placeholder:"NAME" help:"The node's failure domain, such as its machine or rack. A shard's copies go to different zones if there are enough."`
+	memberFlags
+
+	TestBackfill *duration `hidden:"" help:"For tests of young summaries: backfill only this far."`
+}
+
+func (cmd nodeCmd) Run(c console) error {
+	ctx, shell, err := cmd.start(c)
+	if err != nil {
+		return err
+	}
+	shell.Zone = cmd.Zone
+	cfg := node.Config{Config: shell, Controllers: cmd.Controllers}
+	if cmd.TestBackfill != nil {
+		cfg.BackfillLimit = func() time.Duration { return time.Duration(*cmd.TestBackfill) }
+	}
+	return node.Run(ctx, cfg)
+}
+
+type gatewayCmd struct {
+	joinFlags
+	memberFlags
+}
+
+func (cmd gatewayCmd) Run(c console) error {
+	ctx, shell, err := cmd.start(c)
+	if err != nil {
+		return err
+	}
+	return gateway.Run(ctx, gateway.Config{Config: shell, Controllers: cmd.Controllers})
+}

@@ -1,0 +1,105 @@
+package cli
+
+import (
+	"cmp"
+	"fmt"
+	"net/http"
+	"net/url"
+	"slices"
+	"time"
+
+	"github.com/dustin/go-humanize"
+
+	"harborline.example/tidemark/internal/cluster"
+	"harborline.example/tidemark/internal/cluster/controlapi"
+	"harborline.example/tidemark/internal/fault"
+)
+
+const clusterPath = "/api/v1/cluster"
+
+type statusCmd struct{ remote }
+
+func (cmd statusCmd) Run(c console) error {
+	var st controlapi.ClusterStatus
+	if err := cmd.show(c, http.MethodGet, clusterPath, nil, &st, func(s *sheet) { printStatus(s, st) }); err != nil {
+		return err
+	}
+	switch h := healthOf(st); {
+	case len(st.Shards) == 0:
+		return fault.Refused("the cluster has not formed yet")
+	case st.Leader == "":
+		return fault.Refused("degraded: no controller leads")
+	case h.short > 0:
+		return fault.Refused("degraded: %d shards have fewer than %d live copies in sync", h.short, st.Copies)
+	}
+	return nil
+}
+
+type health struct {
+	short, moving int
+	series        int64
+}
+
+func healthOf(st controlapi.ClusterStatus) (h health) {
+	live := map[cluster.ID]bool{}
+	for _, m := range st.Members {
+		live[m.ID] = m.State != cluster.Down
+	}
+	for _, s := range st.Shards {
+		h.series += s.Series
+		if len(s.Target) > 0 {
+			h.moving++
+		}
+		if len(slices.DeleteFunc(slices.Clone(s.InSync), func(id cluster.ID) bool { return !live[id] })) < st.Copies {
+			h.short++
+		}
+	}
+	return h
+}
+
+func printStatus(s *sheet, st controlapi.ClusterStatus) {
+	h := healthOf(st)
+	s.line("Cluster %s: plan version %d, %s live series, led by %s", st.Cluster, st.PlanVersion, humanize.Comma(h.series), cmp.Or(st.Leader, "no controller"))
+	s.line("%d shards in %d copies: %d short of a copy, %d moving", len(st.Shards), st.Copies, h.short, h.moving)
+	if st.Copies > 0 && st.Copies < 3 {
+		s.line("With fewer than three nodes, the cluster does not survive the loss of one.")
+	}
+	if st.Note != "" {
+		s.line("Note: %s", st.Note)
+	}
+	s.section("MEMBER", "ROLE", "STATE", "ADDRESS", "ZONE", "PID", "PLAN", "SHARDS", "SERIES")
+	for _, m := range st.Members {
+		s.row(m.ID, m.Role, m.State, m.Address, cmp.Or(m.Zone, "-"), m.PID, m.PlanVersion, m.Shards, humanize.Comma(m.Series))
+	}
+}
+
+type decommissionCmd struct {
+	remote
+	Member cluster.ID `arg:"" help:"The id that status shows."`
+}
+
+func (cmd decommissionCmd) Run(c console) error {
+	var st controlapi.ClusterStatus
+	if _, err := cmd.fetch(c, http.MethodPost, "/api/v1/admin/decommission", url.Values{"id": {string(cmd.Member)}}, &st); err != nil {
+		return err
+	}
+	for shown := -1; ; {
+		i := slices.IndexFunc(st.Members, func(m controlapi.MemberStatus) bool { return m.ID == cmd.Member })
+		if i < 0 {
+			return cmd.show(c, http.MethodGet, clusterPath, nil, &st, func(s *sheet) { s.line("%s has left the cluster.", cmd.Member) })
+		}
+		if left := st.Members[i].Shards; left != shown {
+			fmt.Fprintf(c.err, "%d shards left on %s\n", left, cmd.Member)
+			shown = left
+		}
+		select {
+		case <-c.Done():
+			return fmt.Errorf("stopped watching; %s goes on leaving", cmd.Member)
+		case <-time.After(time.Second):
+		}
+		st = controlapi.ClusterStatus{}
+		if _, err := cmd.fetch(c, http.MethodGet, clusterPath, nil, &st); err != nil {
+			return err
+		}
+	}
+}

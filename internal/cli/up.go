@@ -1,0 +1,178 @@
+package cli
+
+import (
+	"cmp"
+	"context"
+	"crypto/tls"
+	"errors"
+	"fmt"
+	"io"
+	"log/slog"
+	"net"
+	"net/http"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"runtime"
+	"slices"
+	"strconv"
+	"strings"
+	"time"
+
+	"harborline.example/tidemark/internal/bench/demo"
+	"harborline.example/tidemark/internal/cluster"
+	"harborline.example/tidemark/internal/fault"
+	"harborline.example/tidemark/internal/role/local"
+)
+
+type upCmd struct {
+	Nodes       int        `placeholder:"N" help:"Storage nodes: as many as last time, or 3. Fewer than 3 do not survive the loss of one."`
+	Gateways    int        `placeholder:"N" help:"Gateways: as many as last time, or 1."`
+	Controllers int        `placeholder:"N" help:"Controllers: 1 (the default) or 3."`
+	Data        string     `placeholder:"DIR" help:"The data folder: tidemark-data, or with --demo a temporary one."`
+	Listen      string     `default:"127.0.0.1:9290" placeholder:"HOST:PORT" help:"Gateway i listens on PORT+i (default ${default})."`
+	Demo        bool       `help:"Send a small invented workload, and print how the plan follows it."`
+	Memory      size       `placeholder:"8GiB" help:"Memory for the whole cluster. The default is 60% of the machine's."`
+	LogLevel    slog.Level `default:"info" help:"debug, info, warn or error."`
+	clusterFlags
+	accessFlags
+
+	program, host string
+	port          int
+	memory        int64
+}
+
+// prepare checks the flags and works out what follows from them.
+func (cmd *upCmd) prepare() (err error) {
+	var port string
+	if err = errors.Join(cmd.http(cmd.Listen).Validate(), cmd.layout().Validate()); err != nil {
+		return fault.Invalid("%w", err)
+	}
+	cmd.host, port, _ = net.SplitHostPort(cmd.Listen)
+	cmd.port, err = strconv.Atoi(port)
+	switch {
+	case err != nil || cmd.port < 1 || cmd.port+cmd.Gateways > 1<<16:
+		return fault.Invalid("--listen needs a port from 1 to 65535, with room for every gateway")
+	case cmd.Nodes < 0 || cmd.Gateways < 0:
+		return fault.Invalid("--nodes and --gateways must be at least 1")
+	case cmd.Controllers != 0 && cmd.Controllers != 1 && cmd.Controllers != 3:
+		return fault.Invalid("--controllers must be 1 or 3")
+	case cmd.Demo && cmd.ReadToken+cmd.WriteToken+cmd.AdminToken+cmd.TLSCert != "":
+		return fault.Invalid("--demo works without tokens and TLS only")
+	}
+	// Otherwise whatever holds the port could be taken for our gateway.
+	for i := range max(cmd.Gateways, 1) {
+		l, err := net.Listen("tcp", cmd.gatewayAddress(i))
+		if err != nil {
+			return fmt.Errorf("%w; choose another --listen", err)
+		}
+		l.Close()
+	}
+	if cmd.program, err = os.Executable(); err != nil {
+		return err
+	}
+	cmd.memory, err = cmd.Memory.orDefault()
+	return err
+}
+
+func (cmd *upCmd) Run(c console) (err error) {
+	if err := cmd.prepare(); err != nil {
+		return err
+	}
+	if cmd.Demo && cmd.Data == "" {
+		if cmd.Data, err = os.MkdirTemp("", "tidemark-demo-"); err != nil {
+			return err
+		}
+		defer os.RemoveAll(cmd.Data)
+	}
+	cmd.Data = cmp.Or(cmd.Data, "tidemark-data")
+	return local.Run(c, local.Config{
+		Dir: cmd.Data, Counts: local.Counts{Nodes: cmd.Nodes, Gateways: cmd.Gateways, Controllers: cmd.Controllers},
+		Command: cmd.command, Ready: cmd.ready, Out: c.out,
+		OnReady: func(ctx context.Context, all []local.Slot) error {
+			cmd.greet(c.out, all)
+			if cmd.Demo {
+				return demo.Run(ctx, cmd.url(0), c.out)
+			}
+			return nil
+		},
+	})
+}
+
+func (cmd *upCmd) gatewayAddress(i int) string {
+	return net.JoinHostPort(cmd.host, strconv.Itoa(cmd.port+i))
+}
+
+// url is how this machine reaches a gateway.
+func (cmd *upCmd) url(i int) string {
+	scheme, host := "http://", cmd.host
+	if cmd.TLSCert != "" {
+		scheme = "https://"
+	}
+	if host == "" || net.ParseIP(host).IsUnspecified() {
+		host = "127.0.0.1"
+	}
+	return scheme + net.JoinHostPort(host, strconv.Itoa(cmd.port+i))
+}
+
+func (cmd *upCmd) greet(out io.Writer, all []local.Slot) {
+	nodes, gateways := len(local.OfRole(all, cluster.Node)), len(local.OfRole(all, cluster.Gateway))
+	fmt.Fprintf(out, "Tidemark is ready at %s\n", cmd.url(0))
+	fmt.Fprintf(out, "  remote write  %s/api/v1/write\n", cmd.url(0))
+	fmt.Fprintf(out, "  processes     nodes %d, gateways %d, controllers %d\n", nodes, gateways, len(all)-nodes-gateways)
+	fmt.Fprintf(out, "  data, logs    %s\n", cmd.Data)
+	if nodes < 3 {
+		fmt.Fprintf(out, "With fewer than three nodes there are only %d copies, and the cluster does not survive the loss of a node.\n", nodes)
+	}
+}
+
+func (cmd *upCmd) ready(ctx context.Context, all []local.Slot) error {
+	// The check carries no secret and goes to our own child, whose certificate need not name this address.
+	client := http.Client{Timeout: 5 * time.Second, Transport: &http.Transport{TLSClientConfig: &tls.Config{InsecureSkipVerify: true}, DisableKeepAlives: true}}
+	for i := range local.OfRole(all, cluster.Gateway) {
+		req, err := http.NewRequestWithContext(ctx, http.MethodGet, cmd.url(i)+"/-/ready", nil)
+		if err != nil {
+			return err
+		}
+		resp, err := client.Do(req)
+		if err != nil {
+			return err
+		}
+		why, _ := io.ReadAll(resp.Body)
+		resp.Body.Close()
+		if resp.StatusCode != http.StatusOK {
+			return errors.New(strings.TrimSpace(string(why)))
+		}
+	}
+	return nil
+}
+
+// command returns the command line of one member. Secrets go through the environment, and nothing else of ours does.
+func (cmd *upCmd) command(s local.Slot, all []local.Slot) *exec.Cmd {
+	nodes, gateways := local.OfRole(all, cluster.Node), local.OfRole(all, cluster.Gateway)
+	var controllers []string
+	for _, c := range local.OfRole(all, cluster.Controller) {
+		controllers = append(controllers, c.Address)
+	}
+	args := []string{string(s.Role), "--supervised", "--id", string(s.ID), "--data", filepath.Join(cmd.Data, string(s.ID)),
+		"--cluster-listen", s.Address, "--log-level", cmd.LogLevel.String()}
+	listen, memory, cores := s.HTTP, cmd.memory/8, runtime.GOMAXPROCS(0)
+	switch s.Role {
+	case cluster.Controller:
+		args = append(append(args, "--peers", strings.Join(controllers, ","), "--nodes", strconv.Itoa(len(nodes))), cmd.clusterFlags.args()...)
+	case cluster.Node:
+		args = append(args, "--controllers", strings.Join(controllers, ","))
+		memory, cores = cmd.memory/4*3/int64(len(nodes)), min(cores, max(2, 3*cores/len(nodes)))
+	case cluster.Gateway:
+		args = append(args, "--controllers", strings.Join(controllers, ","), "--no-auth="+strconv.FormatBool(cmd.NoAuth))
+		if cmd.TLSCert != "" {
+			args = append(args, "--tls-cert", cmd.TLSCert, "--tls-key", cmd.TLSKey)
+		}
+		listen, memory = cmd.gatewayAddress(slices.Index(gateways, s)), cmd.memory/4/int64(len(gateways))
+	}
+	child := exec.Command(cmd.program, append(args, "--listen", listen, "--memory", strconv.FormatInt(max(memory, minMemory), 10))...)
+	child.Env = append(slices.DeleteFunc(os.Environ(), func(v string) bool { return strings.HasPrefix(v, "TIDEMARK_") }),
+		"GOMAXPROCS="+strconv.Itoa(cores), "TIDEMARK_SECRET="+cmd.Secret,
+		"TIDEMARK_READ_TOKEN="+cmd.ReadToken, "TIDEMARK_WRITE_TOKEN="+cmd.WriteToken, "TIDEMARK_ADMIN_TOKEN="+cmd.AdminToken)
+	return child
+}

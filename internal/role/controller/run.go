@@ -1,0 +1,35 @@
+package controller
+
+import (
+	"context"
+	"errors"
+	"time"
+
+	"harborline.example/tidemark/internal/api"
+	"harborline.example/tidemark/internal/cluster"
+	"harborline.example/tidemark/internal/plan/planner"
+	"harborline.example/tidemark/internal/role/process"
+)
+
+// Run serves as a controller with the real planner until ctx ends. It fills in the fields of cfg that come from the process.
+func Run(ctx context.Context, shell process.Config, cfg Config) error {
+	p, err := process.Open(cluster.Controller, shell)
+	if err != nil {
+		return err
+	}
+	defer p.Close()
+	cfg.ID, cfg.Dir, cfg.Address, cfg.HTTP = p.Self.ID, p.Dir, p.Self.Address, p.Self.HTTP
+	cfg.Server, cfg.Pool, cfg.Logger, cfg.Registerer = p.Server, p.Pool, p.Logger, p.Registry
+	cfg.NewPlanner = func() Planner { return planner.New(planner.Config{Now: time.Now, Logger: p.Logger}) }
+	c, err := Start(cfg)
+	if err != nil {
+		return err
+	}
+	p.Defer(c.Close)
+	return p.Serve(ctx, p.API(api.Config{Ready: func(context.Context) error {
+		if !c.Ready() {
+			return errors.New("it has not caught up with a leader")
+		}
+		return nil
+	}}), ctx)
+}

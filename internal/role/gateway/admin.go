@@ -1,0 +1,152 @@
+package gateway
+
+import (
+	"cmp"
+	"context"
+	"crypto/rand"
+	"encoding/json"
+	"fmt"
+	"net/http"
+	"slices"
+	"strconv"
+	"time"
+
+	"github.com/prometheus/prometheus/promql/parser"
+
+	"harborline.example/tidemark/internal/api"
+	"harborline.example/tidemark/internal/cluster"
+	"harborline.example/tidemark/internal/cluster/member"
+	"harborline.example/tidemark/internal/fault"
+	"harborline.example/tidemark/internal/plan"
+	"harborline.example/tidemark/internal/plan/demand"
+	"harborline.example/tidemark/internal/plan/planner"
+	"harborline.example/tidemark/internal/read/leaf"
+	"harborline.example/tidemark/internal/read/split"
+)
+
+const (
+	reportPatience  = 3 * time.Second
+	commandPatience = 15 * time.Second
+	defaultLookback = 5 * 60_000
+)
+
+// admin serves the routes that are Tidemark's own. Their replies are plain JSON, without Prometheus' envelope.
+type admin struct{ agent *member.Agent }
+
+func (a admin) mount(s *api.Server) {
+	s.Mount("GET /api/v1/plan", api.Read, jsonRoute(a.plan))
+	s.Mount("GET /api/v1/cluster", api.Read, jsonRoute(a.cluster))
+	s.Mount("POST /api/v1/admin/plan/{op}", api.Admin, jsonRoute(a.steer))
+	s.Mount("POST /api/v1/admin/decommission", api.Admin, jsonRoute(a.decommission))
+}
+
+type jsonRoute func(http.ResponseWriter, *http.Request) (any, error)
+
+func (route jsonRoute) ServeHTTP(w http.ResponseWriter, r *http.Request) {
+	reply, err := route(w, r)
+	if err != nil {
+		api.SendError(w, err)
+		return
+	}
+	w.Header().Set("Content-Type", "application/json")
+	_ = json.NewEncoder(w).Encode(reply) // the client has gone
+}
+
+func (a admin) cluster(_ http.ResponseWriter, r *http.Request) (any, error) {
+	return a.agent.Cluster(r.Context()), nil
+}
+
+func (a admin) ask(ctx context.Context, c planner.Command) (json.RawMessage, error) {
+	req, err := json.Marshal(c)
+	if err != nil {
+		return nil, err
+	}
+	return a.agent.Ask(ctx, req)
+}
+
+func (a admin) plan(_ http.ResponseWriter, r *http.Request) (any, error) {
+	limit, err := strconv.Atoi(cmp.Or(r.FormValue("limit"), "0"))
+	if err != nil || limit < 0 {
+		return nil, fault.Invalid("limit must be a number that is not negative")
+	}
+	ctx, cancel := context.WithTimeout(r.Context(), reportPatience)
+	defer cancel()
+	report, err := a.ask(ctx, planner.Command{Op: planner.OpReport, Limit: limit})
+	if p := a.agent.Plan(); err != nil && p != nil {
+		return planner.Describe(p, limit), nil
+	}
+	return report, err
+}
+
+// steer passes an operator's command on, and answers with the version that carries it out.
+func (a admin) steer(w http.ResponseWriter, r *http.Request) (any, error) {
+	c := planner.Command{Op: planner.Op(r.PathValue("op"))}
+	c.Reason = fmt.Sprintf("an operator's %s (request %s)", c.Op, rand.Text()[:6])
+	if c.Op != planner.OpFreeze && c.Op != planner.OpUnfreeze {
+		var err error
+		if c.Shapes, err = shapesOf(w, r); err != nil {
+			return nil, err
+		}
+	}
+	ctx, cancel := context.WithTimeout(r.Context(), commandPatience)
+	defer cancel()
+	if _, err := a.ask(ctx, c); err != nil {
+		return nil, err
+	}
+	for {
+		changed := a.agent.Changed()
+		if p := a.agent.Plan(); p != nil {
+			if i := slices.IndexFunc(p.History, func(e plan.Event) bool { return e.Reason == c.Reason }); i >= 0 {
+				return p.History[i], nil
+			}
+		}
+		select {
+		case <-changed:
+		case <-ctx.Done():
+			return nil, fault.Refused("no plan version has carried out the command yet")
+		}
+	}
+}
+
+// shapesOf returns the summaries that a request's query would get by repeating.
+func shapesOf(w http.ResponseWriter, r *http.Request) ([]planner.Shape, error) {
+	now := time.Now()
+	req, err := api.ReadQuery(w, r, now)
+	if err != nil {
+		return nil, err
+	}
+	times := split.Times{Start: req.Start, End: req.End, Step: req.Step, Lookback: cmp.Or(req.Lookback, defaultLookback)}
+	q, err := split.New(parser.NewParser(parser.Options{}), req.Query, times)
+	if err != nil {
+		return nil, err
+	}
+	var shapes []planner.Shape
+	for _, part := range q.Parts {
+		if grid, _ := part.Grids(leaf.Between(req.Start, req.End, req.Step)); grid.N > 0 {
+			windows := demand.Windows(grid, now.UnixMilli())
+			if q.Pinned {
+				windows = windows[:1]
+			}
+			shapes = append(shapes, planner.Shape{Leaf: []byte(part.Leaf.Key()), Window: windows[len(windows)-1]})
+		}
+	}
+	if len(shapes) == 0 {
+		return nil, fault.Invalid("no part of this query can have a summary")
+	}
+	return shapes, nil
+}
+
+func (a admin) decommission(w http.ResponseWriter, r *http.Request) (any, error) {
+	id, m := cluster.ID(r.FormValue("id")), a.agent.Map()
+	if m == nil {
+		return nil, fault.Refused("this gateway has not joined the cluster yet")
+	}
+	remove := a.agent.Decommission
+	if m.Members[id].Role == cluster.Controller {
+		remove = a.agent.RemoveController
+	}
+	if err := remove(r.Context(), id); err != nil {
+		return nil, err
+	}
+	return a.cluster(w, r)
+}

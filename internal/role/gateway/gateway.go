@@ -1,0 +1,60 @@
+// Package gateway assembles the role that clients talk to: the write path, the read path, the count of demand, and
+// the operators' routes. It stores no samples.
+package gateway
+
+import (
+	"context"
+	"sync"
+
+	"harborline.example/tidemark/internal/api"
+	"harborline.example/tidemark/internal/cluster"
+	"harborline.example/tidemark/internal/cluster/member"
+	"harborline.example/tidemark/internal/plan/demand"
+	"harborline.example/tidemark/internal/plan/telemetry"
+	"harborline.example/tidemark/internal/read/engine"
+	"harborline.example/tidemark/internal/role/process"
+	"harborline.example/tidemark/internal/write/route"
+)
+
+// Config is a gateway's settings.
+type Config struct {
+	process.Config
+	Controllers []string
+	NoCache     bool // for measuring what the result cache earns
+}
+
+// Run serves until ctx ends or the cluster turns the gateway away.
+func Run(ctx context.Context, cfg Config) error {
+	p, err := process.Open(cluster.Gateway, cfg.Config)
+	if err != nil {
+		return err
+	}
+	defer p.Close()
+	agent, err := p.Join(cfg.Controllers)
+	if err != nil {
+		return err
+	}
+	writer := route.New(route.Config{Source: agent, Pool: p.Pool, Memory: cfg.Memory / 8, Logger: p.Logger, Registerer: p.Registry})
+	p.Defer(writer.Close)
+
+	table := demand.New(demand.Config{Plan: agent.Plan})
+	reader := engine.New(engine.Config{
+		Source: agent, Pool: p.Pool, Demand: table, Memory: cfg.Memory / 2, NoCache: cfg.NoCache, Logger: p.Logger, Registerer: p.Registry,
+	})
+	agent.SetHooks(member.Hooks{Telemetry: func(bool) []byte {
+		if d := table.Digest(); len(d.Needs)+len(d.Hits) > 0 {
+			return telemetry.Report{Demand: d}.Encode()
+		}
+		return nil
+	}})
+	var measuring sync.WaitGroup
+	defer measuring.Wait()
+	ctx, stop := context.WithCancel(ctx)
+	defer stop()
+	measuring.Go(func() { table.Run(ctx, reader.Measure) })
+
+	handler := p.API(api.Config{Writer: writer, Engine: reader})
+	admin{agent}.mount(handler)
+	registerPlanMetrics(p.Registry, agent.Plan)
+	return p.Serve(ctx, handler, agent)
+}

@@ -1,0 +1,113 @@
+// Package node assembles the role that holds data: the store, its replication, the summaries over it, and the reads
+// that gateways send.
+package node
+
+import (
+	"context"
+	"errors"
+	"path/filepath"
+	"runtime"
+	"sync/atomic"
+	"time"
+
+	"harborline.example/tidemark/internal/api"
+	"harborline.example/tidemark/internal/cluster"
+	"harborline.example/tidemark/internal/cluster/member"
+	"harborline.example/tidemark/internal/plan/summary"
+	"harborline.example/tidemark/internal/plan/telemetry"
+	"harborline.example/tidemark/internal/read/serve"
+	"harborline.example/tidemark/internal/role/process"
+	"harborline.example/tidemark/internal/store"
+	"harborline.example/tidemark/internal/write/host"
+)
+
+const (
+	// bytesPerSeries sets the series limit: live series may fill about half of a node's memory.
+	bytesPerSeries = 1500
+	// handOverTimeout bounds a clean stop. What is not handed over by then fails over.
+	handOverTimeout = 5 * time.Second
+)
+
+// ErrAllStopping, as the cause of Run's context, says that no other node is left to hand shards over to.
+var ErrAllStopping = errors.New("the whole cluster is stopping")
+
+// Config is a node's settings.
+type Config struct {
+	process.Config
+	Controllers []string
+	// BackfillLimit is nil except in tests of young summaries.
+	BackfillLimit func() time.Duration
+}
+
+// Run serves until ctx ends or the cluster turns the node away.
+func Run(ctx context.Context, cfg Config) error {
+	p, err := process.Open(cluster.Node, cfg.Config)
+	if err != nil {
+		return err
+	}
+	defer p.Close()
+	agent, err := p.Join(cfg.Controllers)
+	if err != nil {
+		return err
+	}
+	shards, err := openShards(p, agent)
+	if err != nil {
+		return err
+	}
+
+	budget := telemetry.Budget{Bytes: cfg.Memory / 4, Upkeep: time.Duration(runtime.GOMAXPROCS(0)) * time.Minute / 4}
+	keeper := summary.New(summary.Config{
+		Self: p.Self.ID, Control: agent, Shards: shards, Budget: budget.Bytes, BackfillLimit: cfg.BackfillLimit,
+		Logger: p.Logger, Registerer: p.Registry,
+	})
+	p.Defer(func() error { keeper.Close(); return nil })
+	serve.New(serve.Config{
+		Shards: shards, Plans: agent, Summaries: keeper, Memory: cfg.Memory / 4, Logger: p.Logger, Registerer: p.Registry,
+	}).Register(p.Server)
+	agent.SetHooks(member.Hooks{Loads: shards.Loads, Warm: keeper.Warm, Telemetry: reporter(keeper, budget)})
+
+	err = p.Serve(ctx, p.API(api.Config{Ready: readiness(p.Self.ID, agent, shards)}), agent)
+	if err == nil && !errors.Is(context.Cause(ctx), ErrAllStopping) {
+		leave, cancel := context.WithTimeout(context.WithoutCancel(ctx), handOverTimeout)
+		defer cancel()
+		shards.Leave(leave)
+	}
+	return err
+}
+
+func openShards(p *process.Process, agent *member.Agent) (*host.Host, error) {
+	var started atomic.Pointer[host.Host]
+	st, err := store.Open(filepath.Join(p.Dir, "shards"), store.Options{
+		Logger: p.Logger, Registerer: p.Registry,
+		OnDamage: func(id cluster.ShardID, err error) {
+			if h := started.Load(); h != nil {
+				h.Damaged(id, err)
+			}
+		},
+	})
+	if err != nil {
+		return nil, err
+	}
+	p.Defer(st.Close)
+	h, err := host.Start(host.Config{
+		ID: p.Self.ID, Dir: filepath.Join(p.Dir, "log"), Store: st, Control: agent, Server: p.Server, Pool: p.Pool,
+		MaxSeries: p.Memory / bytesPerSeries, Logger: p.Logger, Registerer: p.Registry,
+	})
+	if err != nil {
+		return nil, err
+	}
+	p.Defer(h.Close)
+	started.Store(h)
+	return h, nil
+}
+
+// reporter sends nothing while nothing changes.
+func reporter(keeper *summary.Keeper, budget telemetry.Budget) func(full bool) []byte {
+	return func(full bool) []byte {
+		holdings := keeper.Holdings(full)
+		if !full && len(holdings) == 0 {
+			return nil
+		}
+		return telemetry.Report{Budget: budget, Holdings: holdings, Full: full}.Encode()
+	}
+}

@@ -1,0 +1,89 @@
+package process
+
+import (
+	"context"
+	"crypto/tls"
+	"errors"
+	"fmt"
+	"net"
+	"time"
+
+	"harborline.example/tidemark/internal/api"
+	"harborline.example/tidemark/internal/rpc"
+)
+
+// drainTimeout is how long requests in progress get when the process stops.
+const drainTimeout = 5 * time.Second
+
+// HTTPConfig describes the HTTP port.
+type HTTPConfig struct {
+	Listen          string
+	Tokens          api.Tokens
+	NoAuth          bool // lets it listen off loopback without tokens
+	TLSCert, TLSKey string
+}
+
+// Validate reports why the port must not be opened.
+func (h HTTPConfig) Validate() error {
+	if _, _, err := net.SplitHostPort(h.Listen); err != nil {
+		return fmt.Errorf("--listen: %w", err)
+	}
+	switch open := h.Tokens == (api.Tokens{}); {
+	case open && !h.NoAuth && !rpc.IsLoopback(h.Listen):
+		return fmt.Errorf("%s is not a loopback address, so set --read-token, --write-token or --admin-token (or --no-auth, to let anyone in)", h.Listen)
+	case !open && h.NoAuth:
+		return errors.New("--no-auth contradicts the tokens")
+	case (h.TLSCert == "") != (h.TLSKey == ""):
+		return errors.New("--tls-cert and --tls-key go together")
+	}
+	return nil
+}
+
+func (h HTTPConfig) listen() (net.Listener, error) {
+	if err := h.Validate(); err != nil {
+		return nil, err
+	}
+	if h.TLSCert == "" {
+		return net.Listen("tcp", h.Listen)
+	}
+	cert, err := tls.LoadX509KeyPair(h.TLSCert, h.TLSKey)
+	if err != nil {
+		return nil, fmt.Errorf("--tls-cert and --tls-key: %w", err)
+	}
+	return tls.Listen("tcp", h.Listen, &tls.Config{Certificates: []tls.Certificate{cert}, MinVersion: tls.VersionTLS12})
+}
+
+// API returns the HTTP handler, given the part of its settings that is the role's own.
+func (p *Process) API(cfg api.Config) *api.Server {
+	cfg.Tokens, cfg.Logger, cfg.Registerer = p.HTTP.Tokens, p.Logger, p.Registry
+	cfg.Version, cfg.Revision = Build()
+	return api.New(cfg)
+}
+
+// Mortal is a part of a role whose end is the end of the process.
+type Mortal interface {
+	Done() <-chan struct{}
+	Err() error
+}
+
+// Serve answers HTTP until ctx ends or the part does.
+func (p *Process) Serve(ctx context.Context, handler *api.Server, part Mortal) error {
+	server, failed := handler.HTTPServer(), make(chan error, 1)
+	go func() { failed <- server.Serve(p.listener) }()
+	p.Logger.Info("started", "role", p.Self.Role, "http", p.Self.HTTP, "cluster_address", p.Self.Address, "data", p.Dir)
+	var err error
+	select {
+	case <-ctx.Done():
+	case <-part.Done():
+		if ctx.Err() == nil {
+			err = part.Err()
+		}
+	case err = <-failed:
+	}
+	drain, cancel := context.WithTimeout(context.WithoutCancel(ctx), drainTimeout)
+	defer cancel()
+	if server.Shutdown(drain) != nil {
+		server.Close()
+	}
+	return err
+}

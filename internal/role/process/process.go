@@ -1,0 +1,159 @@
+// Package process is what the three roles have in common: a locked data folder that remembers whose it is, the member
+// port and the HTTP port, metrics, and an orderly stop. It refuses settings that would let a stranger in.
+package process
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"io/fs"
+	"log/slog"
+	"net"
+	"os"
+	"path/filepath"
+	"runtime/debug"
+	"slices"
+	"strings"
+
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/collectors"
+	"github.com/prometheus/prometheus/tsdb/fileutil"
+
+	"harborline.example/tidemark/internal/cluster"
+	"harborline.example/tidemark/internal/cluster/member"
+	"harborline.example/tidemark/internal/rpc"
+	"harborline.example/tidemark/internal/wire"
+)
+
+const identityFile, identityMagic, identityVersion = "identity", "TMID", 1
+
+// Config is the settings that every role has.
+type Config struct {
+	ID            cluster.ID // by default what Dir remembers, or else the advertised address
+	Dir           string
+	Zone          string
+	ClusterListen string
+	Advertise     string // by default ClusterListen, with the host's name in place of a wildcard
+	Secret        string
+	HTTP          HTTPConfig
+	Memory        int64 // bytes
+	Logger        *slog.Logger
+}
+
+// Process is a member's shell. The role fills it, then calls Serve and Close.
+type Process struct {
+	Config
+	Self     cluster.Member
+	Security *rpc.Security
+	Server   *rpc.Server
+	Pool     *rpc.Pool
+	Registry *prometheus.Registry
+
+	listener net.Listener
+	closers  []func() error
+}
+
+// Open takes the data folder and both ports.
+func Open(role cluster.Role, cfg Config) (_ *Process, err error) {
+	p := &Process{Config: cfg, Registry: prometheus.NewRegistry()}
+	defer func() {
+		if err != nil {
+			p.Close()
+		}
+	}()
+	if cfg.Secret != "" {
+		if p.Security, err = rpc.NewSecurity(cfg.Secret); err != nil {
+			return nil, err
+		}
+	}
+	if p.listener, err = cfg.HTTP.listen(); err != nil {
+		return nil, err
+	}
+	p.Defer(func() error { p.listener.Close(); return nil }) // Serve has closed it already, if it ran
+	if p.Server, err = rpc.Listen(cfg.ClusterListen, p.Security); err != nil {
+		return nil, err
+	}
+	p.Pool = rpc.NewPool(p.Security)
+	p.Defer(p.Server.Close)
+	p.Defer(p.Pool.Close)
+
+	p.Self = cluster.Member{Role: role, Zone: cfg.Zone, PID: os.Getpid(), Address: cmp.Or(cfg.Advertise, reachable(p.Server.Addr()))}
+	p.Self.HTTP = reachable(p.listener.Addr().String())
+	if err := p.claimFolder(); err != nil {
+		return nil, err
+	}
+	p.Logger = cfg.Logger.With("member", p.Self.ID)
+	p.Registry.MustRegister(collectors.NewGoCollector(), collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}))
+	return p, nil
+}
+
+// reachable puts the host's name in the place of a wildcard.
+func reachable(addr string) string {
+	host, port, _ := net.SplitHostPort(addr)
+	if name, err := os.Hostname(); err == nil && net.ParseIP(host).IsUnspecified() {
+		return net.JoinHostPort(name, port)
+	}
+	return addr
+}
+
+// claimFolder locks the data folder and settles the member's id. One member's data under another's id would be served
+// as that other's.
+func (p *Process) claimFolder() error {
+	if err := os.MkdirAll(p.Dir, 0o700); err != nil {
+		return err
+	}
+	lock, _, err := fileutil.Flock(filepath.Join(p.Dir, "lock"))
+	if err != nil {
+		return fmt.Errorf("%s is in use by another process: %w", p.Dir, err)
+	}
+	p.closers = slices.Insert(p.closers, 0, lock.Release)
+
+	path := filepath.Join(p.Dir, identityFile)
+	stored, err := wire.ReadFile(path, identityMagic, identityVersion)
+	if errors.Is(err, fs.ErrNotExist) || errors.Is(err, wire.ErrMalformed) && p.ID != "" {
+		p.Self.ID = cmp.Or(p.ID, cluster.ID(p.Self.Address))
+		return errors.Join(wire.WriteFile(path, identityMagic, identityVersion, fmt.Appendf(nil, "%s %s", p.Self.Role, p.Self.ID)), wire.SyncDir(filepath.Dir(p.Dir)))
+	} else if err != nil {
+		return fmt.Errorf("%w; if it is damaged, give --id to write it again", err)
+	}
+	role, id, _ := strings.Cut(string(stored), " ")
+	if p.Self.ID = cluster.ID(id); cluster.Role(role) != p.Self.Role || p.ID != "" && p.ID != p.Self.ID {
+		return fmt.Errorf("%s belongs to the %s %q", p.Dir, role, id)
+	}
+	return nil
+}
+
+// Join starts the membership of a node or a gateway.
+func (p *Process) Join(controllers []string) (*member.Agent, error) {
+	agent, err := member.Start(member.Config{
+		Self: p.Self, Dir: p.Dir, Controllers: controllers, Server: p.Server, Pool: p.Pool, Logger: p.Logger, Registerer: p.Registry,
+	})
+	if err == nil {
+		p.Defer(agent.Close)
+	}
+	return agent, err
+}
+
+// Defer adds to what Close does, last in first out.
+func (p *Process) Defer(closer func() error) { p.closers = append(p.closers, closer) }
+
+// Close stops everything, and logs what fails to stop cleanly.
+func (p *Process) Close() {
+	for _, closer := range slices.Backward(p.closers) {
+		if err := closer(); err != nil {
+			p.Logger.Warn("stopping", "err", err)
+		}
+	}
+}
+
+// Build returns the program's version and revision, as the Go toolchain recorded them.
+func Build() (version, revision string) {
+	version, revision = "(devel)", "unknown"
+	if info, ok := debug.ReadBuildInfo(); ok {
+		version = cmp.Or(info.Main.Version, version)
+		if i := slices.IndexFunc(info.Settings, func(s debug.BuildSetting) bool { return s.Key == "vcs.revision" }); i >= 0 {
+			revision = info.Settings[i].Value
+		}
+	}
+	return version, revision
+}
