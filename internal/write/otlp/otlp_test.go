@@ -1,0 +1,96 @@
+package otlp
+
+import (
+	"bytes"
+	"compress/gzip"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+	"go.opentelemetry.io/collector/pdata/pmetric/pmetricotlp"
+
+	"harborline.example/tidemark/internal/fault"
+	"harborline.example/tidemark/internal/write/route"
+	"harborline.example/tidemark/internal/write/routetest"
+)
+
+const export = `{"resourceMetrics":[{"resource":{"attributes":[
+ {"key":"service.name","value":{"stringValue":"api"}},{"key":"host.name","value":{"stringValue":"h1"}}]},
+"scopeMetrics":[{"metrics":[
+ {"name":"sent","unit":"By","description":"Bytes sent.","sum":{"aggregationTemporality":2,"isMonotonic":true,"dataPoints":[
+  {"timeUnixNano":"5000000000","asInt":"7","attributes":[{"key":"http.route","value":{"stringValue":"/"}}]}]}},
+ {"name":"wait","exponentialHistogram":{"aggregationTemporality":2,"dataPoints":[
+  {"timeUnixNano":"5000000000","count":"2","sum":3,"scale":10,"positive":{"offset":1,"bucketCounts":["1","1"]}}]}}
+]}]}]}`
+
+func asProto(tb testing.TB, text string) []byte {
+	req := pmetricotlp.NewExportRequest()
+	require.NoError(tb, req.UnmarshalJSON([]byte(text)))
+	data, err := req.MarshalProto()
+	require.NoError(tb, err)
+	return data
+}
+
+func zip(data []byte) []byte {
+	var out bytes.Buffer
+	z := gzip.NewWriter(&out)
+	_, _ = z.Write(data)
+	_ = z.Close()
+	return out.Bytes()
+}
+
+func newCluster(tb testing.TB) (*routetest.Cluster, *route.Writer) {
+	c := routetest.New(3)
+	return c, c.Writer(tb, route.Config{Now: func() time.Time { return time.Unix(10, 0) }})
+}
+
+func TestNamesFollowPrometheusDefaults(t *testing.T) {
+	for f, body := range map[Format][]byte{{JSON: true}: []byte(export), {}: asProto(t, export), {Gzip: true}: zip(asProto(t, export))} {
+		c, w := newCluster(t)
+		for range 2 {
+			require.NoError(t, Write(t.Context(), w, f, bytes.NewReader(body)))
+		}
+		got := c.Samples()
+		require.Len(t, got, 3)
+		require.Equal(t, routetest.Value(7.0), got[routetest.Sample{Series: `{__name__="sent_bytes_total", http_route="/", job="api"}`, T: 5000}])
+		require.Equal(t, routetest.Value(1.0), got[routetest.Sample{Series: `{__name__="target_info", host_name="h1", job="api"}`, T: 5000}])
+		require.Contains(t, got[routetest.Sample{Series: `{__name__="wait", job="api"}`, T: 5000}], "Schema:8")
+		require.Equal(t, 3, c.Counts().Defines)
+		require.Len(t, c.Metadata(), 3)
+	}
+}
+
+func TestDeltaIsRejectedAndTheRestKept(t *testing.T) {
+	c, w := newCluster(t)
+	err := Write(t.Context(), w, Format{JSON: true}, strings.NewReader(strings.Replace(export, `Temporality":2`, `Temporality":1`, 1)))
+	require.Equal(t, fault.KindInvalid, fault.KindOf(err))
+	require.ErrorContains(t, err, "temporality")
+	require.Len(t, c.Samples(), 2)
+}
+
+func TestBadBodies(t *testing.T) {
+	_, w := newCluster(t)
+	whole := zip(asProto(t, export))
+	for body, want := range map[string]fault.Kind{
+		"plain":                                   fault.KindInvalid,
+		string(whole[:len(whole)-9]):              fault.KindInvalid,
+		string(zip([]byte("plain"))):              fault.KindInvalid,
+		string(zip(make([]byte, MaxBodyBytes+1))): fault.KindLimit,
+	} {
+		err := Write(t.Context(), w, Format{Gzip: true}, strings.NewReader(body))
+		require.Equal(t, want, fault.KindOf(err), err)
+	}
+}
+
+func FuzzWrite(f *testing.F) {
+	f.Add(true, []byte(export))
+	f.Add(false, asProto(f, export))
+	c, w := newCluster(f)
+	c.Discard = true
+	f.Fuzz(func(t *testing.T, json bool, body []byte) {
+		if err := Write(t.Context(), w, Format{JSON: json}, bytes.NewReader(body)); err != nil {
+			require.Contains(t, []fault.Kind{fault.KindInvalid, fault.KindLimit}, fault.KindOf(err), err)
+		}
+	})
+}
