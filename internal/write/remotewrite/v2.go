@@ -140,15 +140,19 @@ func (m *message) walkV2(req *route.Request, data []byte) (md description, err e
 
 func (m *message) readRefs(p []byte) error {
 	refs, symbols := m.refs, uint64(len(m.symbols))
-	for len(p) > 0 && len(refs) < maxRefs {
-		ref, n := uint64(p[0]), 1
-		if ref >= 0x80 {
-			ref, n = binary.Uvarint(p)
+	for at := 0; at < len(p) && len(refs) < maxRefs; {
+		ref, n := uint64(p[at]), 1
+		switch {
+		case ref < 0x80:
+		case at+1 < len(p) && p[at+1] < 0x80:
+			ref, n = ref&0x7f|uint64(p[at+1])<<7, 2
+		default:
+			ref, n = binary.Uvarint(p[at:])
 		}
 		if n <= 0 || ref >= symbols {
 			return errBadRefs
 		}
-		refs, p = append(refs, uint32(ref)), p[n:]
+		refs, at = append(refs, uint32(ref)), at+n
 	}
 	m.refs = refs
 	return nil

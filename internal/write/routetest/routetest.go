@@ -177,7 +177,8 @@ func (c *Cluster) applyLocked(shard cluster.ShardID, b *batch.Batch) (res batch.
 		belongs(c.m.ShardOf(lset))
 		c.counts.Defines++
 		ref := batch.MakeRef(uint32(c.counts.Defines/len(c.m.Shards)), 1)
-		if name := lset.String(); !c.Discard {
+		if !c.Discard {
+			name := lset.String()
 			ref = cmp.Or(c.refs[name], batch.MakeRef(uint32(c.counts.Defines), uint32(shard)))
 			c.refs[name], c.series[ref] = ref, name
 		}
