@@ -15,7 +15,8 @@ const (
 	agePeriod   = 5 * time.Minute
 	idlePeriods = 2
 
-	stripes = 256
+	stripeBits = 6
+	stripes    = 1 << stripeBits
 	// maxStripe stops the table at 64 million keys. Further series work, but
 	// travel with their labels.
 	maxStripe = 64 << 20 / stripes
@@ -56,7 +57,7 @@ type place struct {
 	shard cluster.ShardID
 }
 
-func (k Key) stripe() int { return int(k.b >> 56) }
+func (k Key) stripe() int { return int(k.b >> (64 - stripeBits)) }
 
 func (k Key) home(slots []slot) int {
 	i, _ := bits.Mul64(k.a, uint64(len(slots)))
@@ -154,6 +155,7 @@ func (t *table) live(s *slot) bool {
 // rebuildLocked moves up to n live keys to an array that they fill by half.
 func (t *table) rebuildLocked(stripe, n int) {
 	old, slots, used := t.slots(stripe), make([]slot, 2*n+8), 0
+	preferHugePages(slots)
 	for i := 0; i < len(old) && used < n; i++ {
 		if from := &old[i]; t.live(from) {
 			k := Key{from.a.Load(), from.b}
