@@ -15,7 +15,7 @@ const (
 	agePeriod   = 5 * time.Minute
 	idlePeriods = 2
 
-	stripeBits = 6
+	stripeBits = 8
 	stripes    = 1 << stripeBits
 	// maxStripe stops the table at 64 million keys. Further series work, but
 	// travel with their labels.
@@ -155,7 +155,6 @@ func (t *table) live(s *slot) bool {
 // rebuildLocked moves up to n live keys to an array that they fill by half.
 func (t *table) rebuildLocked(stripe, n int) {
 	old, slots, used := t.slots(stripe), make([]slot, 2*n+8), 0
-	preferHugePages(slots)
 	for i := 0; i < len(old) && used < n; i++ {
 		if from := &old[i]; t.live(from) {
 			k := Key{from.a.Load(), from.b}
