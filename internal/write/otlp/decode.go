@@ -26,6 +26,9 @@ func decode(req *route.Request, f Format, src io.Reader) (pmetricotlp.ExportRequ
 	if err != nil {
 		return export, err
 	}
+	if err := admit(req, f, data); err != nil {
+		return export, err
+	}
 	if f.JSON {
 		err = export.UnmarshalJSON(data)
 	} else {
@@ -35,6 +38,20 @@ func decode(req *route.Request, f Format, src io.Reader) (pmetricotlp.ExportRequ
 		return export, fault.Invalid("the body is not an OTLP metrics request: %.300q", err.Error())
 	}
 	return export, nil
+}
+
+// admit reserves the memory that decoding data will take.
+func admit(req *route.Request, f Format, data []byte) error {
+	var s survey
+	if f.JSON {
+		s.json(data)
+	} else {
+		s.proto(data, 1)
+	}
+	if err := s.err(); err != nil {
+		return err
+	}
+	return req.Reserve(int64(expansion*len(data) + messageBytes*s.messages))
 }
 
 // meter enforces MaxBodyBytes and, if it has a request, reserves memory for what

@@ -24,8 +24,8 @@ import (
 // MaxBodyBytes limits a body, both before and after decompression.
 const MaxBodyBytes = 32 << 20
 
-// expansion is about how much larger than its bytes a decoded request is.
-const expansion = 16
+// expansion covers the copies of a body's bytes, and the labels built from them.
+const expansion = 6
 
 // Format is how a request is encoded.
 type Format struct{ JSON, Gzip bool }

@@ -83,6 +83,17 @@ func TestBadBodies(t *testing.T) {
 	}
 }
 
+func TestDeepOrDenseBodiesAreNotDecoded(t *testing.T) {
+	_, w := newCluster(t)
+	deep := strings.Replace(export, `{"stringValue":"h1"}`, strings.Repeat(`{"arrayValue":{"values":[`, maxDepth)+strings.Repeat(`]}}`, maxDepth), 1)
+	require.ErrorContains(t, Write(t.Context(), w, Format{JSON: true}, strings.NewReader(deep)), "levels deep")
+	require.ErrorContains(t, Write(t.Context(), w, Format{}, bytes.NewReader(asProto(t, deep))), "levels deep")
+	require.ErrorContains(t, Write(t.Context(), w, Format{}, strings.NewReader(strings.Repeat("\x0a\x00", maxMessages))), "items")
+
+	brackets := strings.Replace(export, "h1", `\"`+strings.Repeat("[", 2*maxDepth), 1)
+	require.NoError(t, Write(t.Context(), w, Format{JSON: true}, strings.NewReader(brackets)))
+}
+
 func FuzzWrite(f *testing.F) {
 	f.Add(true, []byte(export))
 	f.Add(false, asProto(f, export))
