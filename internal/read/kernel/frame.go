@@ -1,6 +1,7 @@
 package kernel
 
 import (
+	"math"
 	"slices"
 
 	"harborline.example/tidemark/internal/read/leaf"
@@ -41,12 +42,9 @@ func (f *frame) prepare() {
 	f.findWindows()
 }
 
-// dropStale leaves the frame as it is if called again, although it moves the loaded samples.
+// dropStale moves the loaded samples in place.
 func (f *frame) dropStale() {
-	kept := 0
-	for kept < len(f.v) && !partial.IsAbsent(f.v[kept]) {
-		kept++
-	}
+	kept := nextAbsent(f.v, 0)
 	for i := kept + 1; i < len(f.v); i++ {
 		if !partial.IsAbsent(f.v[i]) {
 			f.t[kept], f.v[kept] = f.t[i], f.v[i]
@@ -54,6 +52,21 @@ func (f *frame) dropStale() {
 		}
 	}
 	f.t, f.v = f.t[:kept], f.v[:kept]
+}
+
+// nextAbsent returns the index of the first absent value from v[i] on, or the length of v.
+func nextAbsent(v []float64, i int) int {
+	// Absent is a NaN, so a sum that is not NaN clears eight values at once.
+	for ; i+8 <= len(v); i += 8 {
+		w := (*[8]float64)(v[i:])
+		if math.IsNaN((w[0] + w[1] + (w[2] + w[3])) + (w[4] + w[5] + (w[6] + w[7]))) {
+			break
+		}
+	}
+	for i < len(v) && !partial.IsAbsent(v[i]) {
+		i++
+	}
+	return i
 }
 
 // findEnds sets hi only.

@@ -13,6 +13,9 @@ func quantileOverTime(f *frame) bool {
 		return false
 	}
 	f.prepare()
+	if len(f.out) == 1 {
+		return f.eachWindow(1, func(lo, hi int32) float64 { return partial.Quantile(q, f.v[lo:hi]) })
+	}
 	var from, to int32 // f.numbers holds these samples
 	f.numbers = f.numbers[:0]
 	return f.eachWindow(1, func(lo, hi int32) float64 {

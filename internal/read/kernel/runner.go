@@ -46,13 +46,14 @@ func (r *Runner) Release() {
 }
 
 const (
-	// tailReach is how far back a function of the newest samples looks at first. Most series have
-	// the samples that it needs there, which saves decoding the whole lookback.
-	tailReach = 32_000
+	// A function of the newest samples first looks back tailReach for each that it needs, and then
+	// tailGrowth times further until it has them. That saves decoding the whole lookback.
+	tailReach  = 8000
+	tailGrowth = 8
 
-	// loadCost is the price of starting a load, as the milliseconds of samples that it could have
-	// decoded instead. With longer gaps between windows, each step loads its own.
-	loadCost = 600_000
+	// loadCost is the price of starting a load, as the milliseconds of 4 s samples that it could
+	// have decoded instead. With longer gaps between windows, each step loads its own.
+	loadCost = 40 * 60_000
 )
 
 // Eval returns the values of s on g. They are valid until the next call.
@@ -82,7 +83,7 @@ func (r *Runner) evalWindows(sh *store.Shard, s store.Series, g leaf.Grid) error
 		return nil
 	case p.prefersStats(g):
 		return r.evalStats(sh, s, g)
-	case g.N == 1 || g.Step-p.firstReach() < loadCost:
+	case g.N == 1 || g.Step-p.reach < loadCost:
 		return r.evalSteps(sh, s, g, 0)
 	}
 	for i := range g.N {
@@ -96,14 +97,6 @@ func (r *Runner) evalWindows(sh *store.Shard, s store.Series, g leaf.Grid) error
 func (r *Runner) readNewest(sh *store.Shard, s store.Series) {
 	var newest [1]int64
 	r.Newest = sh.Newest(newest[:0], []store.Series{s})[0]
-}
-
-// firstReach is how far before the first step the first load starts.
-func (p *Program) firstReach() int64 {
-	if p.window.tail > 0 {
-		return min(p.reach, tailReach*int64(p.window.tail))
-	}
-	return p.reach
 }
 
 // evalSteps writes the window function's values on g to the steps from first on.
@@ -128,14 +121,21 @@ func (r *Runner) evalSteps(sh *store.Shard, s store.Series, g leaf.Grid, first i
 
 func (r *Runner) load(sh *store.Shard, s store.Series, g leaf.Grid) error {
 	p := r.program
-	reach, oldest := p.firstReach(), g.Start-p.reach+1
-	err := sh.Load(s, g.Start-reach+1, g.End(), &r.samples)
-	if newest := r.samples.Newest; err == nil && reach < p.reach && (newest >= oldest || newest == store.Retired) && !r.hasTail(g.Start) {
-		err = sh.Load(s, oldest, g.End(), &r.samples)
+	reach := p.reach
+	if p.window.tail > 0 && g.End()-g.Start < p.reach { // a long grid is not worth loading twice
+		reach = min(reach, tailReach*int64(p.window.tail))
 	}
-	r.Newest = min(r.Newest, r.samples.Newest)
-	r.SamplesRead += int64(len(r.samples.T))
-	return err
+	for ; ; reach = min(p.reach, reach*tailGrowth) {
+		if err := sh.Load(s, g.Start-reach+1, g.End(), &r.samples); err != nil {
+			return err
+		}
+		newest := r.samples.Newest
+		if reach == p.reach || r.hasTail(g.Start) || newest <= g.Start-p.reach && newest != store.Retired {
+			r.Newest = min(r.Newest, newest)
+			r.SamplesRead += int64(len(r.samples.T))
+			return nil
+		}
+	}
 }
 
 // hasTail reports whether the loaded samples include all that the step at t needs.
@@ -180,7 +180,10 @@ func (r *Runner) noteNotCounter(sh *store.Shard, s store.Series) {
 	v, h := r.steps.V, r.steps.H
 	for i := 0; i < len(v); i++ {
 		start := i
-		for i < len(v) && !partial.IsAbsent(v[i]) && (len(h) == 0 || h[i] == nil) {
+		if len(h) == 0 {
+			i = nextAbsent(v, i)
+		}
+		for i < len(h) && h[i] == nil && !partial.IsAbsent(v[i]) {
 			i++
 		}
 		if start < i {

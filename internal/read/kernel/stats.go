@@ -15,8 +15,8 @@ type statsKernel func(s *store.Stats, start, end int64) (float64, bool)
 // The price of one call to Stats, as the milliseconds of samples that a load could have decoded
 // instead: the blocks at the window's two edges, and a header for each block between.
 const (
-	statsEdgeCost       = 2 * loadCost
-	samplesPerStatsCost = 32
+	statsEdgeCost       = loadCost
+	samplesPerStatsCost = 20
 )
 
 func (p *Program) prefersStats(g leaf.Grid) bool {

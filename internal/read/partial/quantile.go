@@ -2,6 +2,7 @@ package partial
 
 import (
 	"math"
+	"math/bits"
 	"slices"
 	"unsafe"
 
@@ -60,8 +61,61 @@ func (d *distribution) quantile(q float64, scratch *[]float64) (v, bound float64
 		return v, QuantileBound, err
 	}
 	*scratch = append((*scratch)[:0], d.values...)
-	slices.Sort(*scratch)
-	return SortedQuantile(q, *scratch), 0, nil
+	return Quantile(q, *scratch), 0, nil
+}
+
+// Quantile is SortedQuantile for values in any order, which it changes. It takes linear time.
+func Quantile(q float64, values []float64) float64 {
+	rank, weight := rankOf(q, len(values))
+	nans := 0
+	for i, x := range values {
+		if math.IsNaN(x) {
+			values[i], values[nans] = values[nans], x
+			nans++
+		}
+	}
+	if rank < nans {
+		return math.NaN()
+	}
+	placeRank(values[nans:], rank-nans)
+	if weight == 0 {
+		return values[rank]
+	}
+	return interpolate(values[rank], slices.Min(values[rank+1:]), weight)
+}
+
+// placeRank moves to v[rank] the value that sorting would, with none greater before it and none
+// smaller after it. It is Hoare's selection, which gives way to sorting if its pivots are poor.
+func placeRank(v []float64, rank int) {
+	for rounds := 2 * bits.Len(uint(len(v))); len(v) > 12 && rounds > 0; rounds-- {
+		a, b, c := v[0], v[len(v)/2], v[len(v)-1]
+		pivot := max(min(a, b), min(max(a, b), c))
+		below := partition(v, pivot)
+		if rank < below {
+			v = v[:below]
+			continue
+		}
+		if below == 0 { // the pivot is the least value, and perhaps a common one
+			if below = partition(v, math.Nextafter(pivot, math.Inf(1))); rank < below || below == 0 {
+				return
+			}
+		}
+		v, rank = v[below:], rank-below
+	}
+	slices.Sort(v)
+}
+
+// partition moves the values under limit to the front and counts them, with no branch on the data.
+func partition(v []float64, limit float64) (n int) {
+	for i, x := range v {
+		v[i], v[n] = v[n], x
+		under := 0
+		if x < limit {
+			under = 1
+		}
+		n += under
+	}
+	return n
 }
 
 // SortedQuantile is PromQL's quantile of one or more values that are in the order of slices.Sort,

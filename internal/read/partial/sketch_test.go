@@ -176,3 +176,22 @@ func TestSketchesAreExactWhileSmallOrNotAllowed(t *testing.T) {
 		}
 	}
 }
+
+func TestQuantileBySelectionEqualsQuantileBySorting(t *testing.T) {
+	seeds(t, 300, func(t *testing.T, r *rand.Rand) {
+		choices := []float64{math.Inf(1), 0, math.Inf(-1), math.NaN()}[:r.IntN(5)]
+		for range r.IntN(3)*r.IntN(200) + 1 {
+			choices = append(choices, r.NormFloat64())
+		}
+		values := make([]float64, 1+r.IntN(400))
+		for i := range values {
+			values[i] = oracle.Pick(r, choices...)
+		}
+		sorted := slices.Sorted(slices.Values(values))
+		for _, q := range []float64{0, 1, r.Float64(), r.Float64(), 0.5} {
+			if got, want := Quantile(q, values), SortedQuantile(q, sorted); !(oracle.Tolerance{}).Same(got, want) {
+				t.Fatalf("q=%v: got %v, want %v", q, got, want)
+			}
+		}
+	})
+}

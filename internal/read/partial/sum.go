@@ -22,9 +22,14 @@ func Settle(sum, err float64) float64 {
 }
 
 func addSum(rows, v []float64) {
-	for i, x := range v {
-		if !IsAbsent(x) {
-			sumInto((*[sumWidth]float64)(rows[i*sumWidth:]), x, 0)
+	for _, x := range v {
+		row := (*[sumWidth]float64)(rows)
+		rows = rows[sumWidth:]
+		// Absent is a NaN, so one test clears both the row and the value.
+		if sum, shed := TwoSum(row[0], x); !math.IsNaN(sum) {
+			row[0], row[1] = sum, row[1]+shed
+		} else if !IsAbsent(x) {
+			sumInto(row, x, 0)
 		}
 	}
 }
