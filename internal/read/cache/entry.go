@@ -122,12 +122,9 @@ func (e *Entry) Check(want leaf.Grid, t *Tail) int {
 func (e *Entry) Extend(want leaf.Grid, t *Tail) *Entry {
 	lateness := e.lateness / 4 * 3
 	if next := e.Grid.End() + e.Grid.Step; t.Changed < next {
-		lateness = max(lateness, next-max(t.Changed, want.Start)+latenessMargin)
+		lateness = max(lateness, next-t.Changed+latenessMargin)
 	}
 	start := max(e.Grid.Start, want.Start-HeadSteps*want.Step)
-	if t.Changed < want.Start {
-		start = want.Start
-	}
 	out := e.splice(leaf.Between(start, want.End(), want.Step), t, lateness)
 	out.ErrorBound = max(e.ErrorBound, t.ErrorBound)
 	for i, old := range e.Sources {

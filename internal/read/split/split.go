@@ -52,7 +52,7 @@ type RawSelector struct{ Expr, Why string }
 
 // New parses and splits a query. Its errors are of fault.KindInvalid or fault.KindLimit.
 func New(p parser.Parser, text string, t Times) (*Query, error) {
-	expr, err := parse(p, text)
+	expr, err := Parse(p, text)
 	if err != nil {
 		return nil, err
 	}
@@ -81,7 +81,8 @@ func (q *Query) PartOf(e parser.Expr) (int, bool) {
 // samples, so that a range may be evaluated in pieces.
 func (q *Query) Stepwise() bool { return !q.Pinned && !q.Contextual && len(q.Raw) == 0 }
 
-func parse(p parser.Parser, text string) (parser.Expr, error) {
+// Parse parses a query within MaxTokens and MaxDepth. Its errors are as New's.
+func Parse(p parser.Parser, text string) (parser.Expr, error) {
 	if len(text) > MaxTokens && countTokens(text) > MaxTokens {
 		return nil, fault.Limit("the query has more than %d tokens", MaxTokens)
 	}

@@ -1,0 +1,149 @@
+package cache_test
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"math"
+	"math/rand/v2"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/prometheus/prometheus/model/histogram"
+	"github.com/prometheus/prometheus/model/labels"
+	"github.com/prometheus/prometheus/promql"
+
+	"harborline.example/tidemark/internal/read/cache"
+	"harborline.example/tidemark/internal/read/leaf"
+)
+
+const step = 15_000
+
+// result is a made-up answer whose value at a step depends only on that step's version.
+func result(g leaf.Grid, version map[int64]uint64) promql.Matrix {
+	m := promql.Matrix{}
+	for i := range uint64(5) {
+		s := promql.Series{Metric: labels.FromStrings("i", fmt.Sprint(i))}
+		for j := range g.N {
+			t := g.At(j)
+			switch rng := rand.New(rand.NewPCG(uint64(t), version[t]*8+i)); {
+			case rng.Uint64N(5) < i || (t/(20*step)+int64(i))%3 == 0:
+			case rng.IntN(10) == 0:
+				s.Histograms = append(s.Histograms, promql.HPoint{T: t, H: &histogram.FloatHistogram{Sum: rng.Float64()}})
+			default:
+				s.Floats = append(s.Floats, promql.FPoint{T: t, F: []float64{rng.Float64(), math.NaN(), math.Inf(1)}[rng.IntN(3)]})
+			}
+		}
+		if len(s.Floats)+len(s.Histograms) > 0 {
+			m = append(m, s)
+		}
+	}
+	return m
+}
+
+func tail(g leaf.Grid, version map[int64]uint64) *cache.Tail {
+	return &cache.Tail{Grid: g, Matrix: result(g, version), Sources: []cache.Source{{}}, TimedFrom: math.MaxInt64, Changed: math.MaxInt64}
+}
+
+func TestSplicedEqualsWhole(t *testing.T) {
+	for seed := range uint64(50) {
+		rng, version := rand.New(rand.NewPCG(seed, 0)), map[int64]uint64{}
+		want := leaf.Grid{Start: 7, Step: step, N: 40}
+		e, hits := cache.New(tail(want, version), nil), 0
+		for range 40 {
+			want.Start += step * int64(rng.IntN(6)-1)
+			changed := want.End() - step*int64(rng.ExpFloat64()*4) - rng.Int64N(step)
+			for t := want.At(want.Search(changed)); t <= want.End()+step; t += step {
+				version[t]++
+			}
+			keep := e.Guess(want)
+			fresh := tail(want.Slice(keep, want.N), version)
+			if fresh.Changed = changed; keep > 0 && e.Check(want, fresh) == keep {
+				e, hits = e.Extend(want, fresh), hits+1
+			} else {
+				e = cache.New(tail(want, version), e)
+			}
+			if got, whole := e.Matrix(want).String(), result(want, version).String(); got != whole {
+				t.Fatalf("seed %d:\n got %s\nwant %s", seed, got, whole)
+			}
+		}
+		if hits < 10 {
+			t.Errorf("seed %d: only %d hits", seed, hits)
+		}
+	}
+}
+
+func TestCheck(t *testing.T) {
+	want := leaf.Grid{Step: step, N: 40}
+	first := tail(want, nil)
+	first.Notes = []string{"a note"}
+	e := cache.New(first, nil)
+	f := func(name string, holds int, change func(*cache.Tail)) {
+		t.Helper()
+		fresh := tail(want.Slice(30, 40), nil)
+		fresh.Notes = []string{"another", "a note"}
+		if change(fresh); e.Check(want, fresh) != holds {
+			t.Errorf("%s: %d steps hold, want %d", name, e.Check(want, fresh), holds)
+		}
+	}
+	f("no change", 30, func(*cache.Tail) {})
+	f("a change at a step", 12, func(t *cache.Tail) { t.Changed = 12 * step })
+	f("a change just after one", 13, func(t *cache.Tail) { t.Changed = 12*step + 1 })
+	f("an unknown position", 0, func(t *cache.Tail) { t.Changed = math.MinInt64 })
+	f("another source", 0, func(t *cache.Tail) { t.Sources[0].Summary = 1 })
+	f("a note that may have slid out", 0, func(t *cache.Tail) { t.Notes = nil })
+	f("a distant floor moved", 30, func(t *cache.Tail) { t.Sources[0].FloorSum++ })
+	f("a near floor stayed", 30, func(t *cache.Tail) { t.NearFloor = true })
+	f("a near floor moved", 0, func(t *cache.Tail) { t.NearFloor, t.Sources[0].FloorSum = true, 1 })
+}
+
+func TestLRUIsBoundedInBytesAndTime(t *testing.T) {
+	c, now := cache.NewLRU[int, int](800), time.Unix(0, 0)
+	for i := 1; i <= 20; i++ {
+		c.Put(i, i, 100, now)
+		c.Get(1, now)
+	}
+	if c.Bytes() != 800 || c.Get(1, now) != 1 || c.Get(13, now) != 0 || c.Get(14, now) != 14 {
+		t.Errorf("it holds %d bytes, or the wrong items", c.Bytes())
+	}
+	if c.Put(1, 1, 101, now); c.Get(1, now) != 0 {
+		t.Error("an oversized value, or the one that it replaces, was kept")
+	}
+	if c.Put(0, 0, 5, now.Add(time.Hour)); c.Bytes() != 5 {
+		t.Errorf("%d bytes are left after an idle hour", c.Bytes())
+	}
+}
+
+func TestSharedRoundsBeginAfterTheirCallersArrive(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		var rounds cache.Rounds[string, time.Time]
+		var runs atomic.Int64
+		var wg sync.WaitGroup
+		for i := range 1000 {
+			ctx, cancel := context.WithTimeout(t.Context(), time.Duration(1+i%7*1000)*5*time.Millisecond)
+			wg.Go(func() {
+				defer cancel()
+				arrived := time.Now()
+				began, _, err := rounds.Do(ctx, "q", func(ctx context.Context) (time.Time, error) {
+					runs.Add(1)
+					began := time.Now()
+					select {
+					case <-ctx.Done():
+					case <-time.After(20 * time.Millisecond):
+					}
+					return began, ctx.Err()
+				})
+				if impatient := i%7 == 0; impatient != errors.Is(err, context.DeadlineExceeded) || err == nil && began.Before(arrived) {
+					t.Errorf("caller %d arrived at %v and got a round from %v, or %v", i, arrived, began, err)
+				}
+			})
+			time.Sleep(time.Millisecond)
+		}
+		if wg.Wait(); runs.Load() > 100 {
+			t.Errorf("1000 callers made %d rounds", runs.Load())
+		}
+	})
+}
