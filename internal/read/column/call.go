@@ -18,6 +18,8 @@ func (ev *evaluator) call(n *parser.Call) (vector, bool) {
 	switch n.Func.Name {
 	case "histogram_quantile":
 		return ev.histogramQuantile(n)
+	case "sort", "sort_desc":
+		return ev.sort(n)
 	case "vector":
 		v, ok := ev.scalar(n.Args[0])
 		return vector{{labels.EmptyLabels(), v}}, ok
@@ -26,6 +28,25 @@ func (ev *evaluator) call(n *parser.Call) (vector, bool) {
 		return ev.pointwise(n.Args[0], f)
 	}
 	return nil, false
+}
+
+func (ev *evaluator) sort(n *parser.Call) (vector, bool) {
+	vec, ok := ev.vector(n.Args[0])
+	if ev.grid.N > 1 {
+		ev.out.Notes.Add(annotations.NewSortInRangeQueryWarning(n.PositionRange()))
+		return vec, ok
+	}
+	highest := n.Func.Name == "sort_desc"
+	slices.SortStableFunc(vec, func(a, b series) int {
+		switch {
+		case beats(a.v[0], b.v[0], highest):
+			return -1
+		case beats(b.v[0], a.v[0], highest):
+			return 1
+		}
+		return 0
+	})
+	return vec, ok
 }
 
 // floatFunction returns what a call with constant parameters does to each value, or nil.
@@ -136,7 +157,7 @@ func (ev *evaluator) quantiles(n *parser.Call, q float64, buckets []bucket) []fl
 		if out[j] = v; forced {
 			t := ev.grid.At(j)
 			ev.out.Notes.Add(annotations.NewHistogramQuantileForcedMonotonicityInfo("", n.Args[1].PositionRange(), t, low, high, diff))
-			ev.out.NotesFrom = min(ev.out.NotesFrom, t)
+			ev.out.TimedFrom = min(ev.out.TimedFrom, t)
 		}
 	}
 	return out

@@ -27,8 +27,8 @@ const maxCells = 32 << 20
 type Result struct {
 	Matrix promql.Matrix // in the engine's order for an instant, where it promises one
 	Notes  annotations.Annotations
-	// NotesFrom is the first step that drew a note, or MaxInt64.
-	NotesFrom int64
+	// TimedFrom is the first step that drew a note whose text names its steps, or MaxInt64.
+	TimedFrom int64
 }
 
 // A series has one value per step. The stale marker, which no expression yields, stands for none.
@@ -55,7 +55,7 @@ func Eval(q *split.Query, grid leaf.Grid, leaves []promql.Matrix) (Result, bool)
 	if q.Above.Type() != parser.ValueTypeVector {
 		return Result{}, false
 	}
-	ev := evaluator{q: q, grid: grid, leaves: leaves, out: Result{NotesFrom: math.MaxInt64}}
+	ev := evaluator{q: q, grid: grid, leaves: leaves, out: Result{TimedFrom: math.MaxInt64}}
 	vec, ok := ev.vector(q.Above)
 	if !ok {
 		return Result{}, false

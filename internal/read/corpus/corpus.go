@@ -1,4 +1,5 @@
-// Package corpus gives tests the public dashboard and rule queries in testdata/corpus at the repository's root.
+// Package corpus gives tests queries: the public dashboard and rule queries in testdata/corpus at the repository's
+// root, and random ones with random series for them to read.
 package corpus
 
 import (
@@ -6,6 +7,7 @@ import (
 	"encoding/json"
 	"os"
 	"path/filepath"
+	"regexp"
 	"testing"
 )
 
@@ -38,4 +40,15 @@ func Load(tb testing.TB) []Query {
 		queries = append(queries, q)
 	}
 	return queries
+}
+
+// WithoutCounts returns annotations without the number of samples that histogram_quantile's info on monotonicity
+// gives. Prometheus' engine doubles that number at each later step of a range, and we give the true one.
+func WithoutCounts(notes []string) []string {
+	count := regexp.MustCompile(`over -?\d+ samples`)
+	out := make([]string, len(notes))
+	for i, note := range notes {
+		out[i] = count.ReplaceAllString(note, "over some samples")
+	}
+	return out
 }

@@ -32,7 +32,7 @@ func (r *run) above(ctx context.Context, p *pass) error {
 	if i, ok := r.q.PartOf(r.q.Above); ok {
 		p.value = r.vectorValue(leaves[i])
 	} else if res, ok := column.Eval(r.q.Query, p.Grid, leaves); ok {
-		evaluator, p.value, timedFrom = "columns", r.vectorValue(res.Matrix), res.NotesFrom
+		evaluator, p.value, timedFrom = "columns", r.vectorValue(res.Matrix), res.TimedFrom
 		notes.Merge(res.Notes)
 	} else {
 		res := r.prometheus(ctx, p, leaves)

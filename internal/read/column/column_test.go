@@ -1,0 +1,92 @@
+package column_test
+
+import (
+	"math"
+	"math/rand/v2"
+	"testing"
+
+	"github.com/prometheus/prometheus/promql"
+	"github.com/prometheus/prometheus/promql/parser"
+
+	"harborline.example/tidemark/internal/read/column"
+	"harborline.example/tidemark/internal/read/corpus"
+	"harborline.example/tidemark/internal/read/leaf"
+	"harborline.example/tidemark/internal/read/oracle"
+	"harborline.example/tidemark/internal/read/split"
+)
+
+const lookback = 300_000
+
+func mustSplit(t *testing.T, text string) *split.Query {
+	t.Helper()
+	q, err := split.New(parser.NewParser(parser.Options{}), text, split.Times{Lookback: lookback})
+	if err != nil {
+		t.Fatalf("%s: %v", text, err)
+	}
+	return q
+}
+
+// leavesOf evaluates q's leaves with Prometheus' engine. It gives up on any that is shifted, fails or has annotations.
+func leavesOf(data []promql.Series, q *split.Query, g leaf.Grid) (leaves []promql.Matrix, ok bool) {
+	for _, part := range q.Parts {
+		a, err := oracle.Query(data, part.Leaf.String(), g, lookback)
+		if read, _ := part.Grids(g); err != nil || read != g || len(a.Notes) > 0 {
+			return nil, false
+		}
+		leaves = append(leaves, a.Matrix)
+	}
+	return leaves, true
+}
+
+func TestColumnsEqualTheEngine(t *testing.T) {
+	compared := 0
+	for seed := range uint64(20) {
+		r := rand.New(rand.NewPCG(seed, 0))
+		data := corpus.RandomSeries(r, 0, 900_000)
+		for _, s := range data {
+			if seed%2 == 0 && s.Metric.Get("__name__") == "meta" && len(s.Floats) > 0 {
+				s.Floats[r.IntN(len(s.Floats))].F = oracle.Pick(r, math.NaN(), math.Inf(1), math.Inf(-1), 0)
+			}
+		}
+		for range 200 {
+			q := mustSplit(t, corpus.RandomQuery(r, 1+r.IntN(3)))
+			g := oracle.Pick(r, leaf.Between(60_000, 900_000, 40_000), leaf.Instant(r.Int64N(900_000)))
+			leaves, ok := leavesOf(data, q, g)
+			if !ok {
+				continue
+			}
+			got, ok := column.Eval(q, g, leaves)
+			if !ok {
+				continue
+			}
+			want, err := oracle.Query(data, q.Text, g, lookback)
+			if err == nil {
+				answer := oracle.Answer{Matrix: got.Matrix, Notes: corpus.WithoutCounts(oracle.Texts(got.Notes, q.Text))}
+				want.Notes = corpus.WithoutCounts(want.Notes)
+				err = oracle.Diff(answer, want, oracle.Tolerance{Relative: 1e-12})
+			}
+			if compared++; err != nil {
+				t.Fatalf("seed %d: %s on %+v: %v", seed, q.Text, g, err)
+			}
+		}
+	}
+	if compared < 500 {
+		t.Errorf("only %d queries were compared", compared)
+	}
+}
+
+func TestTakesNearlyAllOfTheCorpus(t *testing.T) {
+	queries := corpus.Load(t)
+	bare, taken := 0, 0
+	for _, c := range queries {
+		q := mustSplit(t, c.Expr)
+		if _, ok := q.PartOf(q.Above); ok {
+			bare++
+		} else if _, ok := column.Eval(q, leaf.Between(0, 60, 15), make([]promql.Matrix, len(q.Parts))); ok {
+			taken++
+		}
+	}
+	if t.Logf("of %d queries, %d are one leaf and %d take columns", len(queries), bare, taken); bare+taken < len(queries)*95/100 {
+		t.Error("too many need the engine")
+	}
+}
