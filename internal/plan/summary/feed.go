@@ -83,11 +83,11 @@ func (f *feed) followLocked() bool {
 		return true
 	}
 	rewrites, ok := sh.Rewrites(nil, f.family.metric, f.pos)
-	if !ok {
+	born, mark := sh.Born(nil, f.selector, f.mark)
+	if !ok || sh.RetiredSince(f.mark) { // either takes three sweeps without a visit
 		f.lost.Store(true)
 		return false
 	}
-	born, mark := sh.Born(nil, f.selector, f.mark)
 	for _, s := range born {
 		f.tellLocked(news{series: s, born: true})
 	}

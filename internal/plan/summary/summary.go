@@ -16,6 +16,9 @@ const (
 
 	// margin is kept before a sliding window, for clocks that differ and queries that were delayed.
 	margin = plan.OpenWindow
+
+	// seriesEffort is the fixed cost of evaluating a series, in samples.
+	seriesEffort = 100
 )
 
 // summary is one attempt to keep a summary of the plan. After an eviction, the next attempt is a new value.
@@ -79,6 +82,6 @@ func (s *summary) paneOf(t int64) leaf.Grid {
 
 // effort estimates the cost of evaluating n series over [from, to], in samples.
 func (s *summary) effort(n int, from, to int64) int64 {
-	const perSeries, assumedInterval = 100, 4000
-	return int64(n) * (perSeries + (to-from)/s.window.Step + (to-from+s.leaf.Reach)/assumedInterval)
+	const assumedInterval = 4000
+	return int64(n) * (seriesEffort + (to-from)/s.window.Step + (to-from+s.leaf.Reach)/assumedInterval)
 }

@@ -91,19 +91,21 @@ type run struct {
 
 // backfill extends coverage by one run towards the time given.
 func (p *part) backfill(oldest int64) error {
-	r := p.beginRun(oldest)
-	if r == nil {
-		return nil
+	if r := p.beginRun(oldest); r != nil {
+		return p.finishRun(r)
 	}
+	return nil
+}
+
+func (p *part) finishRun(r *run) (err error) {
 	sc := newScratch(p)
 	defer sc.release()
 	for i := range r.members {
 		m := &r.members[i]
-		var err error
 		if r.panes, err = sc.fold(r.panes, m, &r.groups[m.group], r.from, min(r.to, m.through)); err != nil {
 			return err
 		}
-		if sc.read += 100; sc.read > yieldEvery {
+		if sc.read += seriesEffort; sc.read > yieldEvery {
 			if sc.read = 0; p.summary.gone.Load() {
 				return nil
 			}
@@ -113,7 +115,7 @@ func (p *part) backfill(oldest int64) error {
 	for i := range r.panes {
 		r.panes[i].pack()
 	}
-	p.endRun(r)
+	p.install(r)
 	return nil
 }
 
@@ -133,7 +135,7 @@ func (p *part) beginRun(oldest int64) *run {
 	return &run{span: span{p.lo, p.from - 1}, members: slices.Clone(p.members), groups: slices.Clone(p.groups)}
 }
 
-func (p *part) endRun(r *run) {
+func (p *part) install(r *run) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	for _, pn := range r.panes {
