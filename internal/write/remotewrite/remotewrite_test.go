@@ -180,6 +180,22 @@ func TestBadSampleIsNamedAndTheOthersKept(t *testing.T) {
 	})
 }
 
+func TestLaterSamplesOfASeriesTravelWithoutLabels(t *testing.T) {
+	bothVersions(t, func(t *testing.T, v Version, r rig) {
+		points := []point{{labels: []string{"__name__", "m"}}, {labels: []string{"__name__", "m", "long", strings.Repeat("x", 200), "z", "1"}}}
+		for at := range 3 {
+			slices.Reverse(points) // which renumbers the symbols of 2.0
+			for i := range points {
+				points[i].t, points[i].v = int64(at), float64(at)
+			}
+			_, err := r.send(v, encode(v, points...))
+			require.NoError(t, err)
+		}
+		require.Len(t, r.Samples(), 6)
+		require.Equal(t, 2, r.Counts().Defines)
+	})
+}
+
 func TestRetiredSeriesAreDecodedAgain(t *testing.T) {
 	bothVersions(t, func(t *testing.T, v Version, r rig) {
 		for at := range int64(2) {

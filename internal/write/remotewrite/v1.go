@@ -46,7 +46,8 @@ func (m *message) decodeV1(req *route.Request) error {
 func (m *message) seriesV1(req *route.Request, data []byte, token uint32) error {
 	// Senders put the labels first, so one hash covers them all.
 	f := fields{data: data, at: skipShortLabels(data)}
-	end, more := f.at, f.next()
+	end := f.at
+	more := f.next()
 	for ; more && f.tag == v1Label; more = f.next() {
 		end = f.at
 	}
