@@ -13,6 +13,7 @@ import (
 	"harborline.example/tidemark/internal/plan/telemetry"
 	"harborline.example/tidemark/internal/read/engine"
 	"harborline.example/tidemark/internal/role/process"
+	"harborline.example/tidemark/internal/web"
 	"harborline.example/tidemark/internal/write/route"
 )
 
@@ -55,6 +56,8 @@ func Run(ctx context.Context, cfg Config) error {
 
 	handler := p.API(api.Config{Writer: writer, Engine: reader})
 	admin{agent}.mount(handler)
+	handler.Mount("GET /{$}", api.Read, web.Handler())
+	handler.Mount("GET /assets/", api.Read, web.Handler())
 	registerPlanMetrics(p.Registry, agent.Plan)
 	return p.Serve(ctx, handler, agent)
 }
