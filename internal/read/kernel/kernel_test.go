@@ -57,7 +57,6 @@ func oneSeries(tb testing.TB, ts []int64, vs []float64) (*storetest.Shard, store
 }
 
 func TestEveryWayOfReadingReportsTheNewestSample(t *testing.T) {
-	const hour = 3_600_000
 	sh, s := oneSeries(t, []int64{hour, 2 * hour, 9 * hour}, []float64{1, 2, 3})
 	for _, c := range []struct {
 		series string

@@ -26,9 +26,9 @@ const (
 	largest  = 1e300
 )
 
-// sketch is a DDSketch (Masson, Rim and Lee, 2019) that keeps its occupied bins in key order. It
+// Sketch is a DDSketch (Masson, Rim and Lee, 2019) that keeps its occupied bins in key order. It
 // never collapses bins, so its bound holds at every rank.
-type sketch []bin
+type Sketch []bin
 
 type bin struct {
 	key   int32
@@ -71,7 +71,8 @@ func valueOf(key int32) (float64, bool) {
 	return math.Exp(float64(key-keyOfOne)*logGamma) * (2 / (1 + gamma)), true
 }
 
-func (s *sketch) add(x float64) {
+// Add counts one value.
+func (s *Sketch) Add(x float64) {
 	bins, key := *s, keyOf(x)
 	lo, hi := 0, len(bins)
 	for lo < hi {
@@ -89,7 +90,7 @@ func (s *sketch) add(x float64) {
 }
 
 // merge adds in place, from the back. Sketches of like data share most keys, so it seldom grows.
-func (s *sketch) merge(src sketch) {
+func (s *Sketch) merge(src Sketch) {
 	bins, fresh, i := *s, 0, 0
 	for _, b := range src {
 		for i < len(bins) && bins[i].key < b.key {
@@ -116,13 +117,27 @@ func (s *sketch) merge(src sketch) {
 	*s = bins
 }
 
-// quantile needs a q in [0, 1], and a sketch that is not empty.
-func (s sketch) quantile(q float64) (float64, error) {
-	n := 0
+// Count returns the number of values.
+func (s Sketch) Count() (n int) {
 	for _, b := range s {
 		n += int(b.count)
 	}
-	rank, weight := rankOf(q, n)
+	return n
+}
+
+// Bytes returns the sketch's memory.
+func (s Sketch) Bytes() int { return capBytes(s) }
+
+// Pack returns the sketch in about two bytes a bin, for MergePacked.
+func (s Sketch) Pack() []byte { return slices.Clone(s.append(nil)) }
+
+// MergePacked adds the values of what Pack returned in this process.
+func (s *Sketch) MergePacked(packed []byte) { s.merge((&decoder{b: packed}).sketch()) }
+
+// Quantile returns PromQL's q-quantile within QuantileBound, or ErrBound. It needs a q in [0, 1],
+// and at least one value.
+func (s Sketch) Quantile(q float64) (float64, error) {
+	rank, weight := rankOf(q, s.Count())
 	below, ok := valueOf(s.keyAt(rank))
 	if !ok {
 		return 0, ErrBound
@@ -139,7 +154,7 @@ func (s sketch) quantile(q float64) (float64, error) {
 	return v, nil
 }
 
-func (s sketch) keyAt(rank int) int32 {
+func (s Sketch) keyAt(rank int) int32 {
 	for _, b := range s {
 		if rank -= int(b.count); rank < 0 {
 			return b.key
@@ -148,7 +163,7 @@ func (s sketch) keyAt(rank int) int32 {
 	return s[len(s)-1].key
 }
 
-func (s sketch) append(b []byte) []byte {
+func (s Sketch) append(b []byte) []byte {
 	b = binary.AppendUvarint(b, uint64(len(s)))
 	next := int32(keyNaN)
 	for _, bin := range s {
@@ -158,8 +173,8 @@ func (s sketch) append(b []byte) []byte {
 	return b
 }
 
-func (d *decoder) sketch() sketch {
-	s, next := make(sketch, d.count()), int32(keyNaN)
+func (d *decoder) sketch() Sketch {
+	s, next := make(Sketch, d.count()), int32(keyNaN)
 	for i := range s {
 		key := next + int32(d.upTo(keyInf-int(next)))
 		s[i], next = bin{key, uint32(d.upTo(math.MaxUint32-1)) + 1}, key+1

@@ -15,7 +15,7 @@ const maxExactValues = 512
 // distribution is the values of one step of quantile. One of its fields is empty.
 type distribution struct {
 	values []float64
-	sketch sketch
+	sketch Sketch
 }
 
 func (c *cells) addToDistributions(l *leaf.Leaf, o overlap, v span[float64]) {
@@ -29,7 +29,7 @@ func (c *cells) addToDistributions(l *leaf.Leaf, o overlap, v span[float64]) {
 
 func (d *distribution) add(l *leaf.Leaf, x float64) {
 	if len(d.sketch) > 0 {
-		d.sketch.add(x)
+		d.sketch.Add(x)
 	} else if d.values = append(d.values, x); l.Sketch && len(d.values) > maxExactValues {
 		d.toSketch()
 	}
@@ -46,7 +46,7 @@ func (d *distribution) merge(l *leaf.Leaf, from object) {
 
 func (d *distribution) toSketch() {
 	for _, x := range d.values {
-		d.sketch.add(x)
+		d.sketch.Add(x)
 	}
 	d.values = nil
 }
@@ -57,7 +57,7 @@ func (d *distribution) quantile(q float64, scratch *[]float64) (v, bound float64
 		return v, 0, nil
 	}
 	if len(d.sketch) > 0 {
-		v, err = d.sketch.quantile(q)
+		v, err = d.sketch.Quantile(q)
 		return v, QuantileBound, err
 	}
 	*scratch = append((*scratch)[:0], d.values...)

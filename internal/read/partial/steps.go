@@ -54,6 +54,12 @@ func (s *Steps) SetHistogram(i int, h *histogram.FloatHistogram) {
 // Annotate attaches the text of one of Prometheus' warnings or infos to the steps in [lo, hi).
 func (s *Steps) Annotate(text string, lo, hi int) { s.notes.add(text, lo, hi) }
 
+// MarkApproximate says that the value at step i is right only to within QuantileBound.
+func (s *Steps) MarkApproximate(i int) { s.notes.add(noteApproximate, i, i+1) }
+
+// KeepsBound reports whether an op's result is within the relative bound that its inputs are.
+func KeepsBound(op leaf.Op) bool { return op == leaf.None || op == leaf.Min || op == leaf.Max }
+
 // Empty reports whether adding s to a table would change nothing.
 func (s *Steps) Empty() bool {
 	for _, v := range s.V {
