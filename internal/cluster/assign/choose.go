@@ -5,7 +5,7 @@ import "slices"
 // Shares of a node's mean load, in percent.
 const (
 	heavyAbove = 108 // a node above this sheds shards
-	lightBelow = 85  // a node below this is given some
+	lightBelow = 90  // a node below this is given some
 	worthwhile = 4   // what a move must gain for each replica that it copies
 	copyCost   = 1   // these two only rank the candidates
 	peerCost   = 4

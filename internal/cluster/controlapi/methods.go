@@ -23,7 +23,8 @@ var (
 
 // Methods of nodes and gateways.
 var (
-	SyncMethod  = rpc.Method{Name: "member.sync", Lane: rpc.Bulk}     // Sync; Offer and an update
+	PeekMethod  = rpc.Method{Name: "member.peek", Lane: rpc.Control}  // From; Offer
+	SyncMethod  = rpc.Method{Name: "member.sync", Lane: rpc.Bulk}     // From; Offer and an update
 	ClaimMethod = rpc.Method{Name: "member.claim", Lane: rpc.Control} // Claim; ClaimReply
 )
 
@@ -48,6 +49,7 @@ type Beat struct {
 	Clock  int64          `json:"clock"`
 	Hold   time.Duration  `json:"hold"`
 
+	Joined    bool   `json:"joined,omitempty"` // a controller has admitted this process before
 	Applied   uint64 `json:"applied"`
 	Witnessed uint64 `json:"witnessed,omitempty"` // the newest plan version that another member claimed here
 	Diverged  bool   `json:"diverged,omitempty"`  // the last map offered would have taken something back
@@ -89,12 +91,6 @@ type Remove struct {
 	From
 	Member     cluster.ID `json:"member"`
 	Controller bool       `json:"controller"`
-}
-
-// Sync asks a member for what it knows.
-type Sync struct {
-	From
-	Update bool `json:"update"` // false asks only who is there and what it has
 }
 
 // Claim tells a witness that the caller has a plan version on disk.

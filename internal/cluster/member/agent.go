@@ -79,7 +79,8 @@ type Agent struct {
 	rule     adopt.Member
 	leader   *link
 	oldest   uint64 // map version to publish; 0 until a controller or the peers were asked for a newer one than the disk's
-	admitted bool
+	admitted bool   // by the present leader
+	joined   bool   // by any
 	diverged bool
 	forked   bool
 }
@@ -103,6 +104,7 @@ func Start(cfg Config) (*Agent, error) {
 	a.SetHooks(cfg.Hooks)
 	a.noteSaved(loaded)
 	a.registerMetrics()
+	controlapi.Handle(cfg.Server, controlapi.PeekMethod, a.servePeek)
 	controlapi.Handle(cfg.Server, controlapi.SyncMethod, a.serveSync)
 	controlapi.Handle(cfg.Server, controlapi.ClaimMethod, a.serveClaim)
 	a.running.Go(func() { a.keepSaving(disk) })

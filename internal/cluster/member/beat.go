@@ -52,7 +52,7 @@ func (a *Agent) keepBeating() {
 			a.stop(err)
 		}
 		a.disconnect(&h, err)
-		if failures++; failures == 3 {
+		if failures++; failures == 3 && a.Map() == nil {
 			a.Refresh()
 		}
 		if reply.Redirect != "" {
@@ -105,7 +105,7 @@ func (a *Agent) beat(h *heart, addr string) (controlapi.BeatReply, error) {
 	}
 	a.mu.Lock()
 	b.From, b.Applied, b.Witnessed = a.fromState(a.head.state), a.appliedVersion(), a.head.facts.Newest()
-	b.Diverged, b.Forked, b.Clock = a.diverged, a.forked, a.cfg.Now().UnixMilli()
+	b.Joined, b.Diverged, b.Forked, b.Clock = a.joined, a.diverged, a.forked, a.cfg.Now().UnixMilli()
 	a.mu.Unlock()
 
 	ctx, cancel := context.WithTimeout(a.ctx, b.Hold+replyPatience)
@@ -132,7 +132,7 @@ func (a *Agent) heed(h *heart, addr string, reply controlapi.BeatReply, update [
 	}
 	a.update(func() {
 		a.leader, a.admitted, a.forked = h.link, reply.Admitted, a.forked || reply.Forked
-		if reply.Admitted && !reply.Fetch {
+		if a.joined = a.joined || reply.Admitted; reply.Admitted && !reply.Fetch {
 			a.markAsked()
 		}
 		if reply.Newest != nil {

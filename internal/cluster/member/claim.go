@@ -66,7 +66,7 @@ func (a *Agent) catchUpWith(ctx context.Context, witness cluster.Member, reply c
 	if !starting || reply.Map <= have.Map.Version && reply.Version <= have.Plan {
 		return nil
 	}
-	if _, err := a.syncWith(witness.Address, true, fetchPatience); err != nil {
+	if _, err := a.askPeer(witness.Address, controlapi.SyncMethod, fetchPatience); err != nil {
 		return err
 	}
 	return a.await(ctx, func() bool { return a.saved.state.Map.Version >= reply.Map })

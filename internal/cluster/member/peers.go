@@ -12,6 +12,7 @@ import (
 	"harborline.example/tidemark/internal/cluster/feed"
 	"harborline.example/tidemark/internal/fault"
 	"harborline.example/tidemark/internal/plan/adopt"
+	"harborline.example/tidemark/internal/rpc"
 )
 
 const (
@@ -64,7 +65,7 @@ func (a *Agent) askPeers() {
 		fetchAt string
 	)
 	for i, addr := range addrs {
-		probes.Go(func() { offers[i], _ = a.syncWith(addr, false, probePatience) })
+		probes.Go(func() { offers[i], _ = a.askPeer(addr, controlapi.PeekMethod, probePatience) })
 	}
 	probes.Wait()
 	a.mu.Lock()
@@ -77,7 +78,7 @@ func (a *Agent) askPeers() {
 		}
 	}
 	if fetchAt != "" {
-		if _, err := a.syncWith(fetchAt, true, fetchPatience/6); err != nil {
+		if _, err := a.askPeer(fetchAt, controlapi.SyncMethod, fetchPatience/6); err != nil {
 			a.cfg.Logger.Debug("cannot fetch from a peer", "peer", fetchAt, "err", err)
 		}
 	}
@@ -106,26 +107,27 @@ func (a *Agent) peers(m *cluster.Map) []string {
 	return addrs
 }
 
-func (a *Agent) syncWith(addr string, update bool, patience time.Duration) (feed.Stamp, error) {
+func (a *Agent) askPeer(addr string, m rpc.Method, patience time.Duration) (feed.Stamp, error) {
 	ctx, cancel := context.WithTimeout(a.ctx, patience)
 	defer cancel()
-	msg := controlapi.Encode(controlapi.Sync{From: a.from(), Update: update}, nil)
-	offer, body, err := controlapi.Call[controlapi.Offer](ctx, a.cfg.Pool, addr, controlapi.SyncMethod, msg)
+	offer, body, err := controlapi.Call[controlapi.Offer](ctx, a.cfg.Pool, addr, m, controlapi.Encode(a.from(), nil))
 	if err != nil {
 		return feed.Stamp{}, err
 	}
 	return offer.Have, a.receive(body)
 }
 
-func (a *Agent) serveSync(_ context.Context, req controlapi.Sync, _ []byte) (controlapi.Offer, []byte, error) {
+func (a *Agent) servePeek(_ context.Context, from controlapi.From, _ []byte) (controlapi.Offer, []byte, error) {
 	state := a.state()
-	if err := a.checkCaller(req.From, state); err != nil {
+	return a.fromState(state), nil, a.checkCaller(from, state)
+}
+
+func (a *Agent) serveSync(_ context.Context, from controlapi.From, _ []byte) (controlapi.Offer, []byte, error) {
+	state := a.state()
+	if err := a.checkCaller(from, state); err != nil {
 		return controlapi.Offer{}, nil, err
 	}
-	if !req.Update {
-		return a.fromState(state), nil, nil
-	}
-	return a.fromState(state), state.Since(req.Have).Encode(), nil
+	return a.fromState(state), state.Since(from.Have).Encode(), nil
 }
 
 func (a *Agent) checkCaller(from controlapi.From, state *feed.State) error {

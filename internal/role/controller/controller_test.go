@@ -228,3 +228,22 @@ func TestClockJumpDoesNotMoveTheFloor(t *testing.T) {
 		t.Fatalf("the floor is %d ms ahead of the retention", floor-limit)
 	}
 }
+
+func TestStrangeControllersCannotJoin(t *testing.T) {
+	t.Parallel()
+	f, other := newFleet(t, 1, 1), newFleet(t, 1, 1)
+	stray := other.controllers[0]
+	other.kill(stray)
+	twin, fresh := f.newProcess("c0", cluster.Controller), f.newProcess("c1", cluster.Controller)
+	stray.id = "stray"
+	f.start(stray, twin, fresh)
+	f.awaitMap("a controller that may join", func(m *cluster.Map) bool { return m.Live("c1") })
+	f.awaitPlan(1)
+	m := f.members[0].Map()
+	if got := m.WithRole(cluster.Controller); len(got) != 2 || got[0].Address != f.controllers[0].addr {
+		t.Errorf("controllers: %+v", got)
+	}
+	if twin.control.Map() != nil || stray.control.Plan().Version != 0 {
+		t.Error("a stranger was given the log")
+	}
+}

@@ -103,8 +103,8 @@ func (f *fleet) Ask(req []byte, p *plan.Plan, fl plan.Fleet) ([]byte, error) {
 }
 
 func (f *fleet) must(err error) {
-	f.t.Helper()
 	if err != nil {
+		f.t.Helper()
 		f.t.Fatal(err)
 	}
 }

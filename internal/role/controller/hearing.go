@@ -155,7 +155,7 @@ func (l *leader) fetchFrom(mb cluster.Member, ours *feed.State) (finding, error)
 	defer cancel()
 	have := ours.Stamp()
 	have.Map = cluster.MapStamp{} // ask for all of it, since it may not descend from ours
-	msg := controlapi.Encode(controlapi.Sync{From: controlapi.From{ID: l.cfg.ID, Have: have}, Update: true}, nil)
+	msg := controlapi.Encode(controlapi.From{ID: l.cfg.ID, Have: have}, nil)
 	offer, body, err := controlapi.Call[controlapi.Offer](ctx, l.cfg.Pool, mb.Address, controlapi.SyncMethod, msg)
 	if err != nil {
 		return finding{}, err

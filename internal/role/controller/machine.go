@@ -11,6 +11,7 @@ import (
 
 	"harborline.example/tidemark/internal/cluster/controlapi"
 	"harborline.example/tidemark/internal/cluster/feed"
+	"harborline.example/tidemark/internal/wire"
 )
 
 // entry is the header of a log entry or a snapshot. The body is a feed.Update.
@@ -18,13 +19,19 @@ type entry struct {
 	// Whole, if set, names the state that the update makes from nothing, and that replaces the present one. Each term
 	// begins with such an entry, so members agree again even after old disks have made Raft forget a committed entry.
 	Whole *feed.Stamp `json:"whole,omitempty"`
+	// Sum is the checksum of the body, because Raft's store has none.
+	Sum uint32 `json:"sum"`
 }
 
-func step(u feed.Update) []byte { return controlapi.Encode(entry{}, u.Encode()) }
-
-func restate(s *feed.State) []byte {
-	return controlapi.Encode(entry{Whole: new(s.Stamp())}, s.Whole().Encode())
+func (e entry) with(u feed.Update) []byte {
+	body := u.Encode()
+	e.Sum = wire.Checksum(body)
+	return controlapi.Encode(e, body)
 }
+
+func step(u feed.Update) []byte { return entry{}.with(u) }
+
+func restate(s *feed.State) []byte { return entry{Whole: new(s.Stamp())}.with(s.Whole()) }
 
 // machine is the state that Raft replicates. The leader makes every decision, so applying one is only a swap.
 type machine struct {
@@ -51,6 +58,9 @@ func (m *machine) apply(data []byte) error {
 	if err != nil {
 		return err
 	}
+	if e.Sum != wire.Checksum(update) {
+		return fmt.Errorf("wrong checksum: %w", wire.ErrMalformed)
+	}
 	state := m.state()
 	if e.Whole != nil {
 		if e.Whole.Equal(state.Stamp()) {
@@ -65,6 +75,8 @@ func (m *machine) apply(data []byte) error {
 	return nil
 }
 
+// Apply passes over an entry that is damaged or does not fit. That leaves this member with an old state, which the next
+// term replaces, or makes up for from the fleet if this member leads it.
 func (m *machine) Apply(l *raft.Log) any {
 	err := m.apply(l.Data)
 	if err != nil {

@@ -36,7 +36,10 @@ func (l *leader) planRound(now time.Time) error {
 	if p.Version < claimed {
 		// A member once used a version that no disk has any more, and it can start again only on one at least as high.
 		d.Reason = "in place of a version that was lost with the disks that held it"
-	} else if d, publish = l.planner.Round(now, p, l.fleet(state.Map)); !publish {
+	} else {
+		d, publish = l.planner.Round(now, p, l.fleet(state.Map))
+	}
+	if !publish {
 		return nil
 	}
 	if _, err := p.Apply(d); err != nil {

@@ -1,11 +1,15 @@
 package controller_test
 
 import (
+	"bytes"
+	"os"
+	"path/filepath"
 	"slices"
 	"testing"
 	"time"
 
 	"harborline.example/tidemark/internal/cluster"
+	"harborline.example/tidemark/internal/cluster/controlapi"
 )
 
 func TestControllerWithOldOrEmptyDiskAdoptsTheFleet(t *testing.T) {
@@ -149,4 +153,67 @@ func TestGatewayLearnsNewerMapFromNodes(t *testing.T) {
 	f.kill(f.controllers[0])
 	f.start(g)
 	f.awaitMap("epoch 1", func(m *cluster.Map) bool { return m.Shards[0].View.Epoch == 1 })
+}
+
+func TestControllerWithFlippedBitsServesNothingWrong(t *testing.T) {
+	t.Parallel()
+	f := newFleet(t, 1, 3)
+	c := f.controllers[0]
+	f.awaitPlan(2)
+	want := c.control.Plan().Hash()
+	f.kill(c)
+	path := filepath.Join(c.dir, "raft.db")
+	db, err := os.ReadFile(path)
+	f.must(err)
+	damaged := bytes.ReplaceAll(db, []byte("metric_"), []byte("metrik_"))
+	if bytes.Equal(db, damaged) {
+		t.Fatal("the log has no metric name to damage")
+	}
+	f.must(os.WriteFile(path, damaged, 0o600))
+	f.start(c)
+	f.until("the controller to have version 2", func() bool { return c.control.Plan().Version == 2 })
+	if c.control.Plan().Hash() != want {
+		t.Fatal("the controller has a version 2 that it never committed")
+	}
+	f.awaitPlan(3)
+}
+
+// Two controllers that never hear of each other's versions is more than the faults we survive, but it must stay contained.
+func TestMemberRefusesAForkAndKeepsItsMap(t *testing.T) {
+	t.Parallel()
+	f := newFleet(t, 1, 5)
+	c, n := f.controllers[0], f.members[0]
+	f.awaitPlan(1)
+	everyone := slices.Concat(f.controllers, f.members)
+	f.kill(everyone...)
+	var restores []func()
+	for _, p := range everyone {
+		if p != n {
+			restores = append(restores, f.backUp(p))
+		}
+	}
+	f.start(everyone...)
+	f.awaitPlan(2)
+	own := n.Plan().Hash()
+	f.kill(everyone...)
+	for _, restore := range restores {
+		restore()
+	}
+	f.start(c)
+	f.start(f.members[1:]...)
+	f.awaitPlan(3)
+
+	f.start(n)
+	f.setView(f.members[1], 1)
+	f.awaitMap("epoch 1", func(m *cluster.Map) bool { return m.Shards[0].View.Epoch == 1 })
+	f.until("the fork to show in the status", func() bool {
+		return slices.ContainsFunc(n.Cluster(t.Context()).Members, func(mb controlapi.MemberStatus) bool { return mb.ID == n.id && mb.Forked })
+	})
+	if p := n.Plan(); p != nil && p.Hash() != own {
+		t.Fatalf("the member took version %d of another history", p.Version)
+	}
+	f.kill(n)
+	f.wipe(n)
+	f.start(n)
+	f.awaitPlan(4)
 }

@@ -1,6 +1,7 @@
 package controller
 
 import (
+	"cmp"
 	"crypto/rand"
 	"maps"
 	"net"
@@ -164,7 +165,8 @@ func (l *leader) reportsLocked(now time.Time, m *cluster.Map) assign.Reports {
 // floorLocked moves the retention floor, about once a minute.
 func (l *leader) floorLocked(now time.Time, m *cluster.Map) {
 	elapsed := now.Sub(l.lastFloor)
-	if m.Clock != 0 && (l.cfg.Retention == 0 || elapsed < min(max(l.cfg.Retention/100, time.Second), time.Minute)) {
+	every := min(max(cmp.Or(l.cfg.Retention/100, time.Minute), time.Second), time.Minute)
+	if m.Clock != 0 && elapsed < every {
 		return
 	}
 	machines := map[string]int64{} // processes on one machine share a clock, so they share a vote

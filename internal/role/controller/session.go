@@ -102,7 +102,9 @@ func (l *leader) admit(ctx context.Context, b controlapi.Beat) error {
 	if mb.ID == "" || mb.ID != b.ID || mb.Address == "" || mb.Role != cluster.Node && mb.Role != cluster.Gateway {
 		return fault.Invalid("a member needs an id, an address, and the role of a node or a gateway")
 	}
-	if err := l.checkCluster(b.From); err != nil {
+	if err := l.checkCluster(b.From); err != nil && b.Joined {
+		return fault.Refused("%v", err) // this controller is the stranger, and must not stop a working member
+	} else if err != nil {
 		return err
 	}
 	var known cluster.Member
@@ -139,7 +141,7 @@ func (l *leader) checkCluster(from controlapi.From) error {
 func (l *leader) checkGone(ctx context.Context, known cluster.Member, heard time.Time, from controlapi.From) error {
 	ctx, cancel := context.WithTimeout(ctx, probePatience)
 	defer cancel()
-	there, _, err := controlapi.Call[controlapi.Offer](ctx, l.cfg.Pool, known.Address, controlapi.SyncMethod, controlapi.Encode(controlapi.Sync{}, nil))
+	there, _, err := controlapi.Call[controlapi.Offer](ctx, l.cfg.Pool, known.Address, controlapi.PeekMethod, controlapi.Encode(controlapi.From{}, nil))
 	if err == nil && there.ID == known.ID && there.Boot != from.Boot {
 		return fault.Invalid("%s is already running at %s, as process %d", known.ID, known.Address, known.PID)
 	}

@@ -1,0 +1,213 @@
+package assign
+
+import (
+	"fmt"
+	"math"
+	"slices"
+	"testing"
+	"time"
+
+	"harborline.example/tidemark/internal/cluster"
+	"harborline.example/tidemark/internal/cluster/placement"
+)
+
+var small = placement.Layout{Shards: 64, Spread: 32}
+
+func TestFirstAssignmentIsBalancedAndStaysPut(t *testing.T) {
+	for _, c := range []struct{ nodes, zones int }{{1, 0}, {2, 0}, {3, 0}, {4, 0}, {5, 0}, {6, 3}, {7, 0}, {25, 0}, {100, 25}, {400, 100}, {399, 3}, {1000, 250}} {
+		t.Run(fmt.Sprint(c.nodes), func(t *testing.T) {
+			t.Parallel()
+			w := newWorld(t, 1, placement.Default(), c.nodes, c.zones)
+			if w.m.Copies != min(c.nodes, 3) {
+				t.Errorf("%d copies", w.m.Copies)
+			}
+			mean := float64(1024*w.m.Copies) / float64(c.nodes)
+			w.expect("empty", max(1.08, math.Ceil(mean)/mean+0.01), 12)
+			if w.copies > 0 {
+				t.Errorf("%d replicas moved, with nothing changed since the first assignment", w.copies)
+			}
+		})
+	}
+}
+
+func TestGrowAndShrinkUnderSkewedLoad(t *testing.T) {
+	t.Parallel()
+	w := newWorld(t, 2, placement.Default(), 3, 0)
+	w.fill()
+	w.expect("three nodes", 1.01, 2)
+	w.add(1)
+	w.expect("one added", 1.08, 3)
+	w.add(26)
+	w.expect("grown", 1.1, 16)
+	w.add(270)
+	w.expect("grown again", 1.25, 24)
+	w.m.Leaving = w.nodes()[3:]
+	w.expect("back", 1.01, 2)
+	if len(w.m.Members) != 3 {
+		t.Errorf("%d nodes are left", len(w.m.Members))
+	}
+}
+
+func TestFullLoad(t *testing.T) {
+	t.Parallel()
+	w := newWorld(t, 3, placement.Default(), 400, 100)
+	w.fill()
+	floor := float64(slices.Max(w.r.Loads)+emptyWeight) / float64(survey(w.m, w.r).mean) // the largest shard, alone on its nodes
+	limit := max(floor+0.01, 1.25)
+	t.Logf("before: %+v; the largest shard is %.2f of a node", w.figures(), floor)
+	w.expect("loads measured", limit, 24)
+
+	for s := range w.r.Loads {
+		w.r.Loads[s] += w.r.Loads[s] * int64(w.rng.IntN(5)-2) / 100
+	}
+	if w.expect("loads drift by 2%", limit*1.02, 24); w.copies > 30 {
+		t.Errorf("noise moved %d replicas", w.copies)
+	}
+	for _, mb := range w.m.WithRole(cluster.Node) {
+		if mb.Zone == "z7" {
+			w.lose(mb.ID)
+		}
+	}
+	w.expect("a machine lost", limit*1.02, 24)
+	w.add(4)
+	w.expect("a machine added", limit*1.02, 24)
+}
+
+func TestCopiesRiseOnlyOnceEveryShardHasThem(t *testing.T) {
+	w := newWorld(t, 4, small, 1, 0)
+	for want := 2; want <= 3; want++ {
+		for w.add(1); w.round(); {
+			if slices.ContainsFunc(w.m.Shards, func(s cluster.Shard) bool { return len(s.View.InSync) < w.m.Copies }) {
+				t.Fatalf("Copies is %d before every shard has that many", w.m.Copies)
+			}
+		}
+		if w.expect("grown", 1.01, 2); w.m.Copies != want {
+			t.Fatalf("%d copies on %d nodes", w.m.Copies, want)
+		}
+	}
+}
+
+func TestThirdReplicaWarmsWhileOneIsAway(t *testing.T) {
+	w := newWorld(t, 5, small, 6, 0)
+	w.settle()
+	before := w.m.Shards[0]
+	w.copies = 0
+	w.setState(before.Warm[0], cluster.Down)
+	if w.settle(); !slices.Equal(w.m.Shards[0].Warm, before.Warm) {
+		t.Errorf("a restart changed the warm replicas to %v", w.m.Shards[0].Warm)
+	}
+	w.r.Away[before.Warm[0]] = true
+	if w.settle(); !slices.Equal(w.m.Shards[0].Warm, before.Replicas) || w.copies > 0 {
+		t.Errorf("with one away: %+v after %d copies", w.m.Shards[0], w.copies)
+	}
+	w.setState(before.Warm[0], cluster.Up)
+	if w.round(); len(w.m.Shards[0].Warm) != 3 {
+		t.Errorf("the stand-in was let go before the other was warm again: %+v", w.m.Shards[0])
+	}
+	if w.settle(); !slices.Equal(w.m.Shards[0].Warm, before.Warm) {
+		t.Errorf("after its return: %+v", w.m.Shards[0])
+	}
+}
+
+func TestRebuildIsThrottled(t *testing.T) {
+	w := newWorld(t, 6, placement.Default(), 30, 0)
+	w.settle()
+	for w.lose("n0000"); w.round(); {
+		for _, n := range survey(w.m, w.r).nodes {
+			if n.live && n.moves > 16 { // an eighth of its hundred or so shards
+				t.Fatalf("%s takes part in %d moves", n.id, n.moves)
+			}
+		}
+	}
+	if _, ok := w.m.Members["n0000"]; ok {
+		t.Error("the lost node is still needed")
+	}
+}
+
+func TestZoneIsLostAndComesBack(t *testing.T) {
+	w := newWorld(t, 7, small, 9, 3)
+	for _, id := range []cluster.ID{"n0002", "n0005", "n0008"} {
+		w.lose(id)
+	}
+	w.zones = 2
+	if f := w.expect("two zones", 1.15, 5); f.sharedZones != 64 {
+		t.Errorf("%d pairs of replicas share a zone, want one in each shard", f.sharedZones)
+	}
+	w.zones = 3
+	w.add(9)
+	w.expect("three again", 22/12.8+1e-9, 14) // the best possible: one zone has 64 replicas on three nodes, and the mean is 12.8
+}
+
+func TestRandomHistoriesKeepTheRules(t *testing.T) {
+	t.Parallel()
+	for seed := range uint64(20) {
+		w := newWorld(t, seed, small, 6, 0)
+		for range 40 {
+			nodes := w.nodes()
+			switch id := nodes[w.rng.IntN(len(nodes))]; w.rng.IntN(6) {
+			case 0:
+				w.add(1 + w.rng.IntN(3))
+			case 1:
+				w.lose(id)
+				w.add(1)
+			case 2:
+				w.setState(id, cluster.Down)
+			case 3:
+				w.setState(id, cluster.Up)
+			case 4:
+				w.m.Leaving = append(slices.Clone(w.m.Leaving), id)
+				w.add(1)
+			case 5:
+				w.r.Loads[w.rng.IntN(small.Shards)] = w.rng.Int64N(3000)
+			}
+			for range w.rng.IntN(8) {
+				w.round()
+			}
+		}
+		for _, id := range w.nodes() {
+			w.setState(id, cluster.Up)
+		}
+		w.expect("healed", 1.5, 40)
+	}
+}
+
+func TestFloor(t *testing.T) {
+	const now, year, minute = 1_800_000_000_000, 365 * 86_400_000, 60_000
+	for _, c := range []struct {
+		name     string
+		machines []int64
+		moves    int64
+	}{
+		{"right clocks", []int64{now + minute, now + minute, now + minute}, minute},
+		{"one of three ahead", []int64{now + year, now + minute, now + minute}, minute},
+		{"one of three behind", []int64{now - year, now + minute, now + minute}, minute},
+		{"one of two ahead", []int64{now + year, now + minute}, minute},
+		{"the only machine jumps ahead", []int64{now + year}, minute},
+		{"the only machine jumps back", []int64{now - year}, 0},
+		{"after a long shutdown", []int64{now + year, now + year, now + year}, 2 * minute},
+	} {
+		m := &cluster.Map{}
+		MoveFloor(m, []int64{now}, 0, time.Hour)
+		MoveFloor(m, c.machines, time.Minute, time.Hour)
+		if got := m.Floor - (now - 60*minute); got != c.moves {
+			t.Errorf("%s: the floor moved %d ms in a minute, want %d", c.name, got, c.moves)
+		}
+	}
+	m := &cluster.Map{}
+	if MoveFloor(m, []int64{now}, 0, 0); m.Floor != math.MinInt64 {
+		t.Errorf("with no retention the floor is %d", m.Floor)
+	}
+}
+
+func BenchmarkSettledRound(b *testing.B) {
+	for _, nodes := range []int{400, 1000} {
+		b.Run(fmt.Sprint(nodes), func(b *testing.B) {
+			w := newWorld(b, 1, placement.Default(), nodes, nodes/4)
+			w.fill()
+			w.expect("loads measured", math.Inf(1), math.MaxInt)
+			for b.Loop() {
+				Next(w.m.Clone(), w.r)
+			}
+		})
+	}
+}

@@ -1,0 +1,120 @@
+package member
+
+import (
+	"log/slog"
+	"os"
+	"slices"
+	"testing"
+
+	"harborline.example/tidemark/internal/cluster"
+	"harborline.example/tidemark/internal/cluster/feed"
+	"harborline.example/tidemark/internal/cluster/placement"
+	"harborline.example/tidemark/internal/plan/adopt"
+)
+
+func must[T any](t testing.TB, v T, err error) T {
+	t.Helper()
+	if err != nil {
+		t.Fatal(err)
+	}
+	return v
+}
+
+func load(t testing.TB, dir string) (*disk, record) {
+	d, r, err := openDisk(dir, slog.New(slog.DiscardHandler))
+	t.Cleanup(must(t, d, err).close)
+	return d, r
+}
+
+func read(t testing.TB, path string) []byte {
+	b, err := os.ReadFile(path)
+	return must(t, b, err)
+}
+
+func write(t testing.TB, path string, b []byte) { must(t, 0, os.WriteFile(path, b, 0o600)) }
+
+// saveVersions saves n more versions of the map and the plan, each with a peer's claim of the version after it.
+func saveVersions(t testing.TB, d *disk, r record, n int) record {
+	for range n {
+		p := r.state.Plan()
+		m := &cluster.Map{Version: p.Version + 1, Layout: placement.Layout{Shards: 1, Spread: 1}, Shards: make([]cluster.Shard, 1)}
+		u := feed.Update{Maps: [][]byte{feed.EncodeMap(cluster.Diff(r.state.Map, m))}, Plan: adopt.Update{Deltas: [][]byte{p.Next(0).Encode()}}}
+		state, err := r.state.Apply(u.Encode())
+		next := record{must(t, state, err), adopt.Facts{"peer": p.Version + 2}}
+		r = must(t, next, d.save(r, next))
+	}
+	return r
+}
+
+// versionOnDisk also checks that the map, the plan and the facts are of one moment.
+func versionOnDisk(t *testing.T, dir string) uint64 {
+	t.Helper()
+	_, r := load(t, dir)
+	version := r.state.Plan().Version
+	if r.state.Map.Stamp().Version != version || version > 0 && r.facts["peer"] != version+1 {
+		t.Fatalf("plan %d with map %d and facts %v", version, r.state.Map.Stamp().Version, r.facts)
+	}
+	return version
+}
+
+func TestDamageOnlyMakesTheDiskOlder(t *testing.T) {
+	dir := t.TempDir()
+	d, r := load(t, dir)
+	saveVersions(t, d, r, 3)
+	if got := versionOnDisk(t, dir); got != 3 {
+		t.Fatalf("version %d, want 3", got)
+	}
+	for _, path := range []string{d.logPath, d.basePath} {
+		whole := read(t, path)
+		for i := 0; i < len(whole); i += 3 {
+			flipped := slices.Clone(whole)
+			flipped[i] ^= 4
+			for _, damaged := range [][]byte{whole[:i], flipped} {
+				if write(t, path, damaged); versionOnDisk(t, dir) >= 3 {
+					t.Fatalf("damage at byte %d of %s went unnoticed", i, path)
+				}
+			}
+		}
+		write(t, path, whole)
+	}
+}
+
+func TestLogIsFoldedIntoTheBase(t *testing.T) {
+	dir := t.TempDir()
+	d, r := load(t, dir)
+	r = saveVersions(t, d, r, maxLogPlans+1)
+	stale := read(t, d.logPath)
+	r = saveVersions(t, d, r, 1)
+	if size := len(read(t, d.logPath)); size != 0 {
+		t.Fatalf("the log still has %d bytes", size)
+	}
+	write(t, d.logPath, stale) // as after a crash between the two steps
+	if got := versionOnDisk(t, dir); got != r.state.Plan().Version {
+		t.Fatalf("version %d, want %d", got, r.state.Plan().Version)
+	}
+}
+
+func TestSaveAfterFailedWriteStartsAfresh(t *testing.T) {
+	dir := t.TempDir()
+	d, r := load(t, dir)
+	r = saveVersions(t, d, r, 2)
+	d.log.Close()
+	if d.save(r, r) == nil {
+		t.Fatal("a write to a closed file succeeded")
+	}
+	if saveVersions(t, d, r, 2); versionOnDisk(t, dir) != 4 {
+		t.Fatal("versions were lost")
+	}
+}
+
+func FuzzReplay(f *testing.F) {
+	d, r := load(f, f.TempDir())
+	base := saveVersions(f, d, r, 1)
+	saveVersions(f, d, base, 2)
+	f.Add(read(f, d.logPath))
+	f.Fuzz(func(t *testing.T, log []byte) {
+		if got, _ := base.replay(log); got.state.Plan().Version < 1 || got.state.Map.Version < 1 {
+			t.Error("a log took the base back")
+		}
+	})
+}
