@@ -7,8 +7,8 @@ import (
 	"harborline.example/tidemark/internal/cluster"
 )
 
-// History is the shape of a log without its contents: the epoch of each index from Base to Last, both inclusive.
-// The zero value is an empty log.
+// History is the shape of a log without its contents: the epoch of each index from its base, the position before
+// the first entry, to Last, both inclusive. The zero value is an empty log.
 type History struct {
 	base, last cluster.Position
 	starts     []cluster.Position // the first entry of each epoch after base's
@@ -17,14 +17,8 @@ type History struct {
 // HistoryAt returns a log whose next entry follows pos.
 func HistoryAt(pos cluster.Position) History { return History{base: pos, last: pos} }
 
-// Base is the position before the first entry.
-func (h *History) Base() cluster.Position { return h.base }
-
-// Last is the position of the last entry, or Base.
+// Last is the position of the last entry, or the base.
 func (h *History) Last() cluster.Position { return h.last }
-
-// Clone returns a copy that shares nothing with h.
-func (h *History) Clone() History { return History{h.base, h.last, slices.Clone(h.starts)} }
 
 // Append adds an entry and returns its position.
 func (h *History) Append(epoch uint32) cluster.Position {
@@ -36,7 +30,7 @@ func (h *History) Append(epoch uint32) cluster.Position {
 	return pos
 }
 
-// At returns the position of an index from Base to Last.
+// At returns the position of an index from the base to Last.
 func (h *History) At(index uint64) cluster.Position {
 	for _, start := range slices.Backward(h.starts) {
 		if start.Index <= index {
@@ -46,18 +40,18 @@ func (h *History) At(index uint64) cluster.Position {
 	return cluster.Position{Epoch: h.base.Epoch, Index: index}
 }
 
-// Contains reports whether pos is Base or one of the entries.
+// Contains reports whether pos is the base or one of the entries.
 func (h *History) Contains(pos cluster.Position) bool {
 	return h.base.Index <= pos.Index && pos.Index <= h.last.Index && h.At(pos.Index) == pos
 }
 
-// Cut removes the entries after an index from Base to Last.
+// Cut removes the entries after an index from the base to Last.
 func (h *History) Cut(index uint64) {
 	h.last = h.At(index)
 	h.starts = slices.DeleteFunc(h.starts, func(start cluster.Position) bool { return start.Index > index })
 }
 
-// Trim moves Base up to an index from Base to Last.
+// Trim moves the base up to an index from the base to Last.
 func (h *History) Trim(index uint64) {
 	h.base = h.At(index)
 	h.starts = slices.DeleteFunc(h.starts, func(start cluster.Position) bool { return start.Index <= index })

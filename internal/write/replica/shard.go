@@ -20,7 +20,7 @@ type shard struct {
 	fence     time.Duration // Node.now at which our grants to view.Dropped have lapsed
 
 	log     History
-	commit  uint64 // log.Base <= commit <= log.Last
+	commit  uint64 // log.base <= commit <= log.last
 	done    uint64 // durable and applied; meaningful only if applied
 	applied bool   // the store holds a prefix of log, through done
 	edition uint64 // counts the changes to log that were not appends
@@ -187,7 +187,7 @@ func (n *Node) review(s *shard) {
 	if n.m == nil {
 		return
 	}
-	if s.damaged && s.trusted && slices.ContainsFunc(s.links, func(l *link) bool { return l.member && n.whole(l) }) {
+	if s.damaged && s.trusted && slices.ContainsFunc(s.links, func(l *link) bool { return l.member && l.says(Trusted) && n.offers(l) }) {
 		n.distrust(s)
 	}
 	n.confirm(s)
