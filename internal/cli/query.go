@@ -129,7 +129,7 @@ func (cmd explainCmd) Run(c console) error {
 				s.row("  summary", fmt.Sprintf("%d: %s", l.Summary, l.SummaryExpr))
 			}
 			if l.Coverage != nil {
-				s.row("  covers", timeText(l.Coverage.From)+" to "+timeText(l.Coverage.To))
+				s.row("  covers", timeText(l.Coverage.From)+" to "+timeText(min(l.Coverage.To, time.Now().UnixMilli())))
 			}
 			if l.Reason != "" {
 				s.row("  why", l.Reason)

@@ -8,7 +8,7 @@
  */
 export function el(tag, className, ...children) {
   const e = document.createElement(tag);
-  e.className = className;
+  if (className) e.className = className;
   e.append(...children);
   return e;
 }

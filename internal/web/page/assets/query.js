@@ -34,7 +34,7 @@ function result(data, range) {
 
 /** @param {Leaf} leaf */
 function explanation(leaf) {
-  const covers = leaf.coverage ? `, which covers ${clock(leaf.coverage.from)} to ${clock(leaf.coverage.to)}` : "";
+  const covers = leaf.coverage ? `, which covers ${clock(leaf.coverage.from)} to ${leaf.coverage.to > Date.now() ? "now" : clock(leaf.coverage.to)}` : "";
   const cached = leaf.cached_steps ? `; ${leaf.cached_steps} steps from the validated cache` : "";
   return (leaf.summary ? `summary ${leaf.summary}${covers}` : leaf.reason ?? "") + cached;
 }
