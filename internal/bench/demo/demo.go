@@ -6,11 +6,13 @@ package demo
 
 import (
 	"context"
+	"encoding/json"
 	"fmt"
 	"io"
 	"sync"
 	"time"
 
+	"github.com/prometheus/common/model"
 	"golang.org/x/sync/errgroup"
 
 	"harborline.example/tidemark/internal/bench/client"
@@ -40,7 +42,7 @@ func Run(ctx context.Context, url string, out io.Writer) error {
 	defer c.Close()
 	n := newNarrator(out)
 	n.say("Harborline has %d series on %d pods and hosts. Loading %.0f minutes of history.", w.Series, len(w.Sources), history.Minutes())
-	f := feed.New(feed.Config{World: w, Receiver: c, Origin: time.Now().Add(-history).UnixMilli()})
+	f := feed.New(feed.Config{World: w, Receiver: c, Origin: time.Now().Add(-history).UnixMilli(), Loaded: loaded(ctx, c)})
 	if err = f.Load(ctx, func(int64) {}); err == nil {
 		n.say("Loaded %d samples. Writing live, and opening dashboards that nobody has written a rule for.", f.Written())
 		group, running := errgroup.WithContext(ctx)
@@ -53,6 +55,18 @@ func Run(ctx context.Context, url string, out io.Writer) error {
 		return fmt.Errorf("demo: %w", err)
 	}
 	return nil
+}
+
+// loaded returns the time up to which an earlier demo has written the history, or 0.
+func loaded(ctx context.Context, c *client.Client) int64 {
+	const newest = `max(max_over_time(timestamp(up{job="node-exporter"})[$window:10s]))`
+	const unsent = 15 * time.Second // what its senders may still have held
+	answer, err := c.Query(ctx, traffic.Instant(newest, time.Now(), history), true)
+	var body struct{ Data struct{ Result model.Vector } }
+	if err != nil || json.Unmarshal(answer.Body, &body) != nil || len(body.Data.Result) == 0 {
+		return 0
+	}
+	return int64(body.Data.Result[0].Value*1000) - unsent.Milliseconds()
 }
 
 func play(ctx context.Context, c *client.Client, w *world.World, n *narrator) {

@@ -127,7 +127,7 @@ func (s *storm) flood(ctx context.Context, session *run.Session) {
 		return
 	}
 	texts := newFleet(session.World, s.cfg, s.salt, s.began)
-	checkEvery := max(1, s.cfg.PerSecond*int(s.cfg.Length.Seconds())/100)
+	checkEvery := s.cfg.PerSecond*int(s.cfg.Length.Seconds())/100 | 1 // odd, so that every panel gets its turn
 	room := make(chan struct{}, maxInFlight)
 	var sending sync.WaitGroup
 	defer sending.Wait()
