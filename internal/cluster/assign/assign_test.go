@@ -211,3 +211,13 @@ func BenchmarkSettledRound(b *testing.B) {
 		})
 	}
 }
+
+func TestMoveGoesOnWhenAReplicaIsLostBetweenSteps(t *testing.T) {
+	w := newWorld(t, 8, placement.Layout{Shards: 1, Spread: 1}, 3, 0)
+	w.add(2)
+	s := &w.m.Shards[0]
+	s.Replicas, s.Target = []cluster.ID{"n0003", "n0001", "n0002"}, []cluster.ID{"n0003", "n0004", "n0002"}
+	s.View.InSync = []cluster.ID{"n0000", "n0001", "n0002", "n0003"}
+	w.lose("n0001")
+	w.expect("one lost", math.Inf(1), 2)
+}

@@ -183,7 +183,8 @@ func (f *fleet) busy(n *node) bool {
 // movable reports whether a move of shard s could start now, as far as its present replicas go.
 func (f *fleet) movable(s int) bool {
 	sh := &f.m.Shards[s]
-	return sh.Target == nil && !slices.ContainsFunc(f.placed[s], f.busy) && slices.ContainsFunc(sh.View.InSync, f.m.Live)
+	hasSource := sh.View.Epoch == 0 || slices.ContainsFunc(sh.View.InSync, f.m.Live)
+	return sh.Target == nil && hasSource && !slices.ContainsFunc(f.placed[s], f.busy)
 }
 
 // start begins to move shard s to a team, unless that must wait for the throttle.

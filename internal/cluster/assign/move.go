@@ -45,13 +45,10 @@ func finishStep(m *cluster.Map, id cluster.ShardID, r Reports) {
 	}
 }
 
-// startStep adds the next replica of a move, once the one that the last step replaced has left the view. So a view
-// never has more than one member above the number of copies.
+// startStep adds the next replica of a move, once the view has shrunk back from the last step. It does not wait for the
+// replaced member itself to go, because the nodes keep that one for as long as the shard is short without it.
 func startStep(m *cluster.Map, s *cluster.Shard, r Reports) {
-	if s.Target == nil || s.Joining != "" {
-		return
-	}
-	if slices.ContainsFunc(s.View.InSync, func(id cluster.ID) bool { return !slices.Contains(s.Replicas, id) }) {
+	if s.Target == nil || s.Joining != "" || len(s.View.InSync) > len(s.Replicas) {
 		return
 	}
 	next := -1

@@ -137,6 +137,13 @@ func (w *world) progress(id cluster.ShardID) (pending bool) {
 			}
 		}
 	}
+	if len(inSync) < len(s.Replicas) { // a member that is no longer wanted stays while the shard is short without it
+		for _, n := range s.View.InSync {
+			if w.m.Live(n) && !slices.Contains(s.Replicas, n) {
+				inSync = append(inSync, n)
+			}
+		}
+	}
 	if len(inSync) > 0 {
 		s.View.InSync = inSync
 	}
