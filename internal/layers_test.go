@@ -1,0 +1,56 @@
+package internal_test
+
+import (
+	"os/exec"
+	"slices"
+	"strings"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+)
+
+const prefix = "harborline.example/tidemark/internal/"
+
+// imports returns what each package under internal/ imports, tests aside, with our own packages' prefix cut off.
+func imports(t *testing.T) map[string][]string {
+	out, err := exec.CommandContext(t.Context(), "go", "list", "-f", `{{.ImportPath}} {{join .Imports " "}}`, "./...").Output()
+	require.NoError(t, err)
+	all := map[string][]string{}
+	for line := range strings.Lines(strings.ReplaceAll(string(out), prefix, "./")) {
+		fields := strings.Fields(line)
+		all[fields[0]] = fields[1:]
+	}
+	return all
+}
+
+// within reports whether pkg is one of the space-separated folders, or below one.
+func within(pkg, folders string) bool {
+	return slices.ContainsFunc(strings.Fields(folders), func(f string) bool { return strings.HasPrefix(pkg+"/", f+"/") })
+}
+
+func TestImportsRunOneWay(t *testing.T) {
+	all := imports(t)
+	for _, rule := range []struct{ these, mayNotImport, why string }{
+		{"./wire ./fault ./rpc", "./cluster ./store ./read ./write ./plan", "the base knows nothing of the rest"},
+		{"./cluster ./store ./read ./write ./plan", "./api ./web ./role ./cli ./bench", "roles assemble the parts, never the reverse"},
+		{"./api ./web ./role", "./cli ./bench", "flags belong to the command line"},
+		{"./store", "./read ./plan ./write/host ./write/replica ./write/wal", "the store knows log entries, and not who reads or replicates them"},
+		{"./write", "./read ./plan", "a write does no work per summary or query"},
+		{"./read", "./write/host ./write/replica ./write/wal ./write/route ./plan/planner ./cluster/member", "reads get leases and plans through interfaces"},
+		{"./read/engine ./read/gather ./read/cache ./write/route ./role/gateway ./role/controller", "./store", "only nodes hold samples"},
+		{"./bench/check ./bench/oracle ./bench/world", "./store ./read ./write ./plan", "the checker shares no code with what it checks"},
+		{"./write/replica ./plan/adopt ./plan/planner ./cluster/assign ./read/split", "os net syscall ./rpc", "protocol logic has no I/O"},
+	} {
+		checked := 0
+		for pkg, imported := range all {
+			if !within(pkg, rule.these) {
+				continue
+			}
+			checked++
+			for _, other := range imported {
+				require.False(t, within(other, rule.mayNotImport), "%s imports %s, but %s", pkg, other, rule.why)
+			}
+		}
+		require.GreaterOrEqual(t, checked, len(strings.Fields(rule.these)), "a package of %q has gone", rule.these)
+	}
+}
