@@ -90,8 +90,9 @@ func (r *Reply) Decode(data []byte) (err error) {
 func decodeMessage[T any](what string, data []byte, readOne func(*wire.Reader) T) ([]T, error) {
 	r := wire.NewReader(data)
 	r.Version(version)
-	var list []T
-	for n := r.Count(); n > 0 && r.Err() == nil; n-- {
+	n := r.Count()
+	list := make([]T, 0, min(n, 1024))
+	for ; n > 0 && r.Err() == nil; n-- {
 		list = append(list, readOne(r))
 	}
 	if err := r.Done(); err != nil {

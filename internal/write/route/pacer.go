@@ -11,7 +11,7 @@ const (
 	// maxTick is the longest time between rounds while requests wait.
 	maxTick = 200 * time.Millisecond
 	// lull is the gap in arrivals after which waiting is unlikely to gather more.
-	lull = 25 * time.Millisecond
+	lull = 100 * time.Millisecond
 
 	// A round is large enough at this size for each member, or at largeRound.
 	largeFrame = 2 << 20
@@ -19,6 +19,7 @@ const (
 	// A request of this size is an import rather than a scrape's worth, and its
 	// sender's rate is set by our latency.
 	bulkRequest = 2 << 20
+	bulkTick    = 25 * time.Millisecond
 )
 
 // pacer decides when the waiting requests leave as a round. Fewer rounds mean
@@ -58,7 +59,7 @@ func (p *pacer) submit(r *Request, m *cluster.Map) {
 
 	now, tick := time.Now(), maxTick
 	if p.bulk {
-		tick = lull
+		tick = bulkTick
 	}
 	wait := min(lull, tick-now.Sub(p.departed))
 	if wait <= 0 || len(p.waiting) >= p.expected || p.size >= min(largeRound, largeFrame*int64(len(m.Members))) {
