@@ -75,6 +75,12 @@ func valueOf(key int32) (float64, bool) {
 func (s *Sketch) Add(x float64) {
 	bins, key := *s, keyOf(x)
 	lo, hi := 0, len(bins)
+	if hi > 0 { // most values fall in the middle, where no bin is missing
+		if i := hi/2 + int(key-bins[hi/2].key); uint(i) < uint(hi) && bins[i].key == key {
+			bins[i].count++
+			return
+		}
+	}
 	for lo < hi {
 		if mid := int(uint(lo+hi) >> 1); bins[mid].key < key {
 			lo = mid + 1
