@@ -21,19 +21,12 @@ const (
 	lateSampleBytes = 16
 )
 
-// writeSet gathers what the entry being applied has written, so that the change list is updated once a metric.
-type writeSet struct {
-	oldest   []int64  // by metric; math.MaxInt64 if it was not written
-	metrics  []uint32 // that were written
-	returned []uint32 // slots
-	warmed   uint64   // keeps the loads in warm from being optimized away
-}
-
 // scratch is the memory that one Apply needs.
 type scratch struct {
 	batch  batch.Batch
 	result batch.Result
 	stored Samples
+	warmed uint64 // keeps the loads in warm from being optimized away
 }
 
 // Apply applies the log entry at pos, which must be past the last. res may be nil. An entry that does not decode
@@ -71,9 +64,7 @@ func (sh *Shard) write(x *scratch, res *batch.Result) {
 	for _, lset := range b.Defines {
 		res.Refs = append(res.Refs, sh.define(lset))
 	}
-	for len(sh.writes.oldest) < len(sh.live.metrics) {
-		sh.writes.oldest = append(sh.writes.oldest, math.MaxInt64)
-	}
+	sh.live.writes.Begin(sh.history.Last.Index)
 	resolve := func(ref batch.Ref) batch.Ref {
 		if ref.Provisional() {
 			return res.Refs[ref.Slot()]
@@ -82,7 +73,7 @@ func (sh *Shard) write(x *scratch, res *batch.Result) {
 	}
 	for i, f := range b.Floats {
 		if i%warmRun == 0 {
-			sh.warm(b.Floats[i:min(i+warmRun, len(b.Floats))])
+			x.warmed = sh.warm(b.Floats[i:min(i+warmRun, len(b.Floats))])
 		}
 		if cause := sh.put(resolve(f.Ref), f.T, f.V, nil, &x.stored); cause != 0 {
 			res.Rejects = append(res.Rejects, batch.Reject{Index: i, Cause: cause})
@@ -97,7 +88,11 @@ func (sh *Shard) write(x *scratch, res *batch.Result) {
 	for _, m := range b.Metadata {
 		sh.families.note(m.Name, m.Metadata, sh.sweeps)
 	}
-	sh.noteWrites()
+	for _, slot := range sh.returned {
+		sh.live.series[slot].returned = false
+	}
+	sh.returned = nil
+	sh.live.writes.End()
 }
 
 // warmRun samples' series fit the first-level cache.
@@ -105,15 +100,14 @@ const warmRun = 128
 
 // warm loads both cache lines of each series. Nothing depends on these loads, so their misses overlap, which those of
 // the branchy code that follows would not.
-func (sh *Shard) warm(floats []batch.Float) {
-	var sum uint64
+func (sh *Shard) warm(floats []batch.Float) (sum uint64) {
 	for _, f := range floats {
 		if slot := int(f.Ref.Slot()); slot < len(sh.live.series) {
 			s := &sh.live.series[slot]
 			sum += uint64(s.gen) + uint64(s.buffer.Used())
 		}
 	}
-	sh.writes.warmed = sum
+	return sum
 }
 
 // floatOrHistogram gives a sample as it is stored: a stale histogram is the float marker, and a hint says only whether
@@ -156,7 +150,7 @@ func (sh *Shard) put(ref batch.Ref, t int64, v float64, h *histogram.FloatHistog
 	if s.returned {
 		sh.noteRewrite(ref.Slot(), t)
 	}
-	sh.writes.note(s.metric, t)
+	sh.live.writes.Note(s.metric, t)
 	return 0
 }
 
@@ -181,7 +175,7 @@ func (sh *Shard) putLate(slot uint32, t int64, v float64, h *histogram.FloatHist
 		sh.unflushed += int64(h.Size())
 	}
 	sh.noteRewrite(slot, t)
-	sh.writes.note(s.metric, t)
+	sh.live.writes.Note(s.metric, t)
 	return 0
 }
 
@@ -210,35 +204,12 @@ func (sh *Shard) extra(s *series) *head.Extra {
 	return e
 }
 
-func (w *writeSet) note(metric uint32, t int64) {
-	if w.oldest[metric] == math.MaxInt64 {
-		w.metrics = append(w.metrics, metric)
-	}
-	w.oldest[metric] = min(w.oldest[metric], t)
-}
-
 func (sh *Shard) noteRewrite(slot uint32, t int64) {
 	s := &sh.live.series[slot]
 	if s.returned {
-		sh.writes.returned = append(sh.writes.returned, slot)
+		sh.returned = append(sh.returned, slot)
 	}
 	sh.rewrites.Add(sh.live.metrics[s.metric].name, sh.history.Last.Index, Rewrite{Series: sh.live.handle(slot), MinT: t, MaxT: t})
-}
-
-// noteWrites moves the write set into the change list.
-func (sh *Shard) noteWrites() {
-	w, index, oldest := &sh.writes, sh.history.Last.Index, int64(math.MaxInt64)
-	for _, i := range w.metrics {
-		sh.live.metrics[i].marks.Add(index, w.oldest[i])
-		oldest, w.oldest[i] = min(oldest, w.oldest[i]), math.MaxInt64
-	}
-	if len(w.metrics) > 0 {
-		sh.marks.Add(index, oldest)
-	}
-	for _, slot := range w.returned {
-		sh.live.series[slot].returned = false
-	}
-	w.metrics, w.returned = w.metrics[:0], nil
 }
 
 // define returns the ref of a series, and makes it live if it is not.
@@ -291,7 +262,6 @@ func (sh *Shard) sweep(floor int64) {
 	}
 	if retired {
 		sh.live.tidy()
-		sh.writes = writeSet{}
 	}
 	sh.rewrites.Sweep(sh.history.Last.Index)
 	sh.families.expire(sh.sweeps)

@@ -38,8 +38,6 @@ type identity struct {
 type metric struct {
 	index.Metric // in order of birth
 	name         string
-	marks        change.Marks
-	marksFrom    uint64 // marks covers the entries after this index
 }
 
 // liveSet holds the live series by slot, key and metric. A new series takes the lowest free slot, so that refs follow
@@ -51,9 +49,9 @@ type liveSet struct {
 	free       []uint32 // slots, descending
 	byKey      []uint32 // open addressing; holds slot+1; at most half full
 
-	metrics   []*metric
-	byName    map[string]uint32
-	forgotten uint64 // the last index at which a metric that is gone was written
+	metrics []*metric
+	byName  map[string]uint32
+	writes  change.Writes // numbers the metrics as metrics does
 }
 
 func (l *liveSet) labels(slot uint32) labels.Labels { return l.identities[slot].lset }
@@ -96,13 +94,6 @@ func (l *liveSet) probe(k segment.Key) *uint32 {
 	}
 }
 
-func (l *liveSet) metric(name string) *metric {
-	if i, ok := l.byName[name]; ok {
-		return l.metrics[i]
-	}
-	return nil
-}
-
 func (l *liveSet) add(s series, id identity) (slot uint32) {
 	if n := len(l.free); n > 0 {
 		slot, l.free = l.free[n-1], l.free[:n-1]
@@ -135,7 +126,8 @@ func (l *liveSet) join(slot uint32) {
 			l.byName = map[string]uint32{}
 		}
 		i, name = uint32(len(l.metrics)), strings.Clone(name)
-		l.byName[name], l.metrics = i, append(l.metrics, &metric{name: name, marksFrom: l.forgotten})
+		l.byName[name], l.metrics = i, append(l.metrics, &metric{name: name})
+		l.writes.AddMetric()
 	}
 	l.series[slot].metric = i
 	l.metrics[i].Add(slot)
@@ -160,7 +152,6 @@ func (l *liveSet) tidy() {
 	l.metrics, l.byName = nil, map[string]uint32{}
 	for _, m := range old {
 		if m.Remove(gone); len(m.Slots) == 0 {
-			l.forgotten = max(l.forgotten, m.marks.Last())
 			continue
 		}
 		for _, slot := range m.Slots {
@@ -168,6 +159,7 @@ func (l *liveSet) tidy() {
 		}
 		l.byName[m.name], l.metrics = uint32(len(l.metrics)), append(l.metrics, m)
 	}
+	l.writes.Keep(func(i int) bool { return len(old[i].Slots) > 0 })
 
 	n := len(l.series)
 	for n > 0 && gone(uint32(n-1)) {

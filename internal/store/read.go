@@ -124,15 +124,11 @@ func (sh *Shard) Stats(s Series, mint, maxt int64) (Stats, bool, error) {
 func (sh *Shard) Oldest(metric string, since cluster.Position) (t int64, ok bool) {
 	sh.mu.RLock()
 	defer sh.mu.RUnlock()
-	marks := sh.marks
-	if m := sh.live.metric(metric); metric != "" {
-		if m != nil && since.Index >= m.marksFrom {
-			marks = m.marks
-		} else if m == nil && since.Index >= sh.live.forgotten {
-			marks = nil
-		}
+	if ok = sh.err == nil && sh.history.Holds(since); metric == "" {
+		return sh.live.writes.All().Oldest(since.Index), ok
 	}
-	return marks.Oldest(since.Index), sh.err == nil && sh.history.Holds(since)
+	i, known := sh.live.byName[metric]
+	return sh.live.writes.Oldest(i, known, since.Index), ok
 }
 
 // Rewrites appends ranges that hold every sample of a metric, written after since, that was not its series' newest or

@@ -44,7 +44,7 @@ type Shard struct {
 	files     []*file                             // oldest first; replaced, never changed
 	published published
 
-	writes writeSet
+	returned []uint32 // the slots that the entry being applied is the first to write since they came back
 }
 
 // state is what a checkpoint saves besides samples.
@@ -55,7 +55,6 @@ type state struct {
 	births       uint64
 	retiredBirth uint64 // the latest birth among the series that have retired
 	retiredUntil int64  // the newest sample that a series had when it retired
-	marks        change.Marks
 	rewrites     change.Rewrites[Series]
 	families     families
 	live         liveSet

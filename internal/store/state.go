@@ -15,8 +15,9 @@ import (
 // snapshot returns a copy that is good for append, and that later entries do not touch.
 func (st *state) snapshot() state {
 	out := *st
-	out.marks, out.rewrites, out.families = slices.Clone(st.marks), st.rewrites.Clone(), maps.Clone(st.families)
+	out.rewrites, out.families = st.rewrites.Clone(), maps.Clone(st.families)
 	out.live = liveSet{series: slices.Clone(st.live.series), identities: slices.Clone(st.live.identities)}
+	out.live.writes = change.RestoreWrites(slices.Clone(st.live.writes.All()))
 	return out
 }
 
@@ -26,7 +27,7 @@ func (st *state) append(dst []byte) []byte {
 	for _, n := range []uint64{st.sweeps, st.births, st.retiredBirth} {
 		dst = binary.AppendUvarint(dst, n)
 	}
-	dst = st.families.append(st.rewrites.Append(st.marks.Append(dst), appendHandle))
+	dst = st.families.append(st.rewrites.Append(st.live.writes.All().Append(dst), appendHandle))
 
 	dst = binary.AppendUvarint(dst, uint64(len(st.live.series)))
 	var prev retiree
@@ -55,10 +56,9 @@ func decodeState(data []byte) (state, error) {
 	st := state{
 		history: change.ReadHistory(r), floor: r.Varint(), retiredUntil: r.Varint(),
 		sweeps: r.Uvarint(), births: r.Uvarint(), retiredBirth: r.Uvarint(),
-		marks: change.ReadMarks(r), rewrites: change.ReadRewrites(r, readHandle), families: readFamilies(r),
+		live:     liveSet{writes: change.RestoreWrites(change.ReadMarks(r))},
+		rewrites: change.ReadRewrites(r, readHandle), families: readFamilies(r),
 	}
-	// The marks of single metrics are not saved, so the shard's stand in for them up to here.
-	st.live.forgotten = st.marks.Last()
 	st.live.read(r)
 	return st, r.Done()
 }

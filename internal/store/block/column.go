@@ -132,8 +132,8 @@ func appendGroups(dst []byte, xs []int64) []byte {
 	return dst
 }
 
-// Read decodes a column of n integers that starts with first.
-func (c *Column) Read(src *Input, first int64, n int) {
+// read decodes a column of n integers that starts with first. It may leave out those that are not in c[from:to].
+func (c *Column) read(src *Input, first int64, n, from, to int) {
 	mode, factor, origin := src.Byte(), int64(1), first
 	if mode&modeScaled != 0 {
 		factor, origin = src.Varint(), 0
@@ -141,47 +141,53 @@ func (c *Column) Read(src *Input, first int64, n int) {
 	slope := src.Varint()
 	switch mode &^ modeScaled {
 	case modeExact:
-		for i := range c[:n] {
-			c[i] = origin
-			origin += slope
+		for i := from &^ (groupLen - 1); i < to; i += groupLen {
+			fillLine((*[groupLen]int64)(c[i:]), origin+int64(i)*slope, slope)
 		}
 	case modeLine:
-		c.readGroups(src, n, origin, slope, false)
+		c.readGroups(src, n, from, to, origin, slope, false)
 	case modeDelta:
-		c.readGroups(src, n, origin-slope, 0, true)
+		c.readGroups(src, n, 0, to, origin-slope, 0, true)
 	default:
 		src.Fail()
 	}
 	if mode&modeScaled != 0 {
-		for i, x := range c[:n] {
-			c[i] = first + x*factor
+		for i := from; i < to; i++ {
+			c[i] = first + c[i]*factor
 		}
 	}
 }
 
-func (c *Column) readGroups(src *Input, n int, at, slope int64, delta bool) {
+func (c *Column) readGroups(src *Input, n, from, to int, origin, slope int64, delta bool) {
 	var base int64
-	for i := 0; i < n; i += groupLen {
-		width := uint(src.Byte())
-		base += src.Varint()
-		packed, out := src.rest, (*[groupLen]int64)(c[i:])
-		src.Take((min(groupLen, n-i)*int(width) + 7) / 8)
-		if src.failed || width > maxPacked && width != 64 {
+	for i, rest := 0, src.rest; i < n; i += groupLen {
+		step, w := binary.Varint(rest[min(1, len(rest)):])
+		if w <= 0 {
 			src.Fail()
 			return
 		}
-		// The loops below always decode a whole group, by loads that may reach past its end.
-		if len(packed) < groupLen*int(width)/8+8 {
+		width, packed := uint(rest[0]), rest[1+w:]
+		size := (min(groupLen, n-i)*int(width) + 7) / 8
+		if size > len(packed) || width > maxPacked && width != 64 {
+			src.Fail()
+			return
+		}
+		if base, rest = base+step, packed[size:]; i+groupLen >= n {
+			src.rest = rest
+		}
+		if i >= to || i+groupLen <= from {
+			continue
+		}
+		if len(packed) < reach(width) {
 			var padded [groupLen*8 + 8]byte
 			copy(padded[:], packed)
 			packed = padded[:]
 		}
-		if delta {
-			unpackDeltas(out, packed, width, at, base)
-			at = out[groupLen-1]
+		if out := (*[groupLen]int64)(c[i:]); delta {
+			unpackDeltas(out, packed, width, origin, base)
+			origin = out[groupLen-1]
 		} else {
-			unpackLine(out, packed, width, at+base, slope)
-			at += groupLen * slope
+			unpackLine(out, packed, width, origin+int64(i)*slope+base, slope)
 		}
 	}
 }

@@ -94,7 +94,7 @@ func AppendWholeColumn(dst []byte, xs []int64) []byte {
 }
 
 // ReadWhole decodes what AppendWholeColumn wrote.
-func (c *Column) ReadWhole(src *Input, n int) { c.Read(src, src.Varint(), n) }
+func (c *Column) ReadWhole(src *Input, n int) { c.read(src, src.Varint(), n, 0, n) }
 
 // appendValues appends vs and returns the kind that it chose. d is scratch.
 func (d *decimals) appendValues(dst []byte, vs []float64) ([]byte, byte) {
@@ -121,19 +121,25 @@ func (d *decimals) appendValues(dst []byte, vs []float64) ([]byte, byte) {
 func (b *Block) loadFloats(mint, maxt int64, dst *Samples) error {
 	var col Column
 	in := NewInput(b.body)
-	col.Read(&in, b.MinT, b.Count)
-	from, to := within(col[:b.Count], mint, maxt)
+	// The times go straight into dst, and move down if the range starts inside the block.
+	start := len(dst.T)
+	dst.T = slices.Grow(dst.T, MaxSamples)
+	times := (*Column)(dst.T[start : start+MaxSamples])
+	times.read(&in, b.MinT, b.Count, 0, b.Count)
+	from, to := within(times[:b.Count], mint, maxt)
 	if from >= to {
 		return in.Err()
 	}
-	dst.T = append(dst.T, col[from:to]...)
+	if dst.T = dst.T[:start+to-from]; from > 0 {
+		copy(times[:], times[from:to])
+	}
 	dst.V = slices.Grow(dst.V, to-from)[:len(dst.T)]
 
-	col.ReadWhole(&in, b.Count)
+	col.read(&in, in.Varint(), b.Count, from, to)
 	out := dst.V[len(dst.V)-(to-from):]
 	toFloats(out, col[from:to], b.kind)
 	if b.kind != kindBits && in.Byte() != 0 {
-		col.ReadWhole(&in, b.Count)
+		col.read(&in, in.Varint(), b.Count, from, to)
 		for i, fix := range col[from:to] {
 			out[i] = math.Float64frombits(math.Float64bits(out[i]) + uint64(fix))
 		}
@@ -150,6 +156,9 @@ func toFloats(out []float64, ints []int64, kind byte) {
 	out = out[:len(ints)]
 	switch kind {
 	case 0:
+		for ; len(ints) >= 4 && len(out) >= 4; ints, out = ints[4:], out[4:] {
+			out[0], out[1], out[2], out[3] = float64(ints[0]), float64(ints[1]), float64(ints[2]), float64(ints[3])
+		}
 		for i, n := range ints {
 			out[i] = float64(n)
 		}

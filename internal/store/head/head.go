@@ -34,6 +34,9 @@ const (
 	pageLen = 64
 )
 
+// scales is a constant: ten to the power of each number of places.
+var scales = [8]float64{1, 1e1, 1e2, 1e3, 1e4, 1e5, 1e6}
+
 func valueLen(tag byte) uint { return uint(tag&7) + (uint(tag&7)+1)>>3 }
 func timeLen(tag byte) uint  { return 0x8210 >> (4 * (tag >> timeLenShift)) & 15 }
 
@@ -78,7 +81,7 @@ func (b *Buffer) valueStep(v float64) (step uint64, places byte) {
 		return 0, xorPlaces
 	}
 	places = b.open[placesAt]
-	scale := math.Pow10(int(places))
+	scale := scales[places&7]
 	if n, ok := scaled(v, scale); ok {
 		if prev, ok := scaled(b.v, scale); ok {
 			return zigzag(n - prev), places
@@ -174,36 +177,39 @@ func (a *Arena) Load(b *Buffer, mint, maxt int64, dst *block.Samples) (from int6
 	}
 	ts, vs := dst.T, dst.V
 	t, interval, v := b.t, b.interval, b.v
-	for c := &b.open; ; {
-		for end := headerSize + uint(c[usedAt]); end > headerSize && from > mint; {
-			if from = t; t <= maxt && t >= mint {
-				ts, vs = append(ts, t), append(vs, v)
+	// While records have the same places, n is v as an integer, which keeps the division out of the dependency chain.
+	places, n := byte(xorPlaces), int64(0)
+	for c, end := &b.open, headerSize+uint(b.open[usedAt]); ; {
+		if end == headerSize {
+			link := binary.LittleEndian.Uint64(c[:]) >> linkShift
+			if link <= a.cut {
+				break
 			}
-			tag := c[(end-1)&63]
-			tn, vn := timeLen(tag), valueLen(tag)
-			t, interval = t-interval, interval-unzigzag(c.before(end-1, tn))
-			v = valueBefore(v, c.before(end-1-tn, vn), tag>>placesShift&7)
-			end -= 1 + tn + vn
+			c = a.chunk(link)
+			end = headerSize + uint(c[usedAt])
 		}
-		link := binary.LittleEndian.Uint64(c[:]) >> linkShift
-		if from <= mint || link <= a.cut {
+		if from = t; t <= maxt && t >= mint {
+			ts, vs = append(ts, t), append(vs, v)
+		}
+		if t <= mint {
 			break
 		}
-		c = a.chunk(link)
+		tag := c[(end-1)&63]
+		tn, vn := timeLen(tag), valueLen(tag)
+		t, interval = t-interval, interval-unzigzag(c.before(end-1, tn))
+		if step, p := c.before(end-1-tn, vn), tag>>placesShift&7; p != xorPlaces {
+			if p != places {
+				places, n = p, int64(math.RoundToEven(v*scales[p]))
+			}
+			n -= unzigzag(step)
+			v = float64(n) / scales[p]
+		} else if step != 0 {
+			places, v = p, math.Float64frombits(math.Float64bits(v)^step)
+		}
+		end -= 1 + tn + vn
 	}
 	slices.Reverse(ts)
 	slices.Reverse(vs)
 	dst.T, dst.V = ts, vs
 	return from
-}
-
-func valueBefore(v float64, step uint64, places byte) float64 {
-	switch places {
-	case xorPlaces:
-		return math.Float64frombits(math.Float64bits(v) ^ step)
-	case 0:
-		return v - float64(unzigzag(step))
-	}
-	scale := math.Pow10(int(places))
-	return (math.RoundToEven(v*scale) - float64(unzigzag(step))) / scale
 }

@@ -1,0 +1,103 @@
+package change
+
+import "math"
+
+// timely is how far, in milliseconds, a sample may be behind the shard's newest and still share the shard's marks.
+const timely = 10_000
+
+// Writes bounds the oldest time that each metric was given after an index. Metrics are numbered from 0.
+//
+// Marks for every metric would cost an entry two cache misses for each metric in it. So the timely samples, which are
+// nearly all, share one list, and a metric notes only the index of its last. Late samples go to their metric's own
+// list, where they cannot spoil the answers for other metrics.
+type Writes struct {
+	all, shared Marks
+	newest      int64 // of all samples, with its sign bit flipped so that the zero value is math.MinInt64
+	forgotten   uint64
+	lastTimely  []uint64 // by metric
+	metrics     []metricWrites
+
+	// Of the entry that is being applied.
+	index        uint64
+	oldestTimely int64
+	lateMetrics  []uint32
+}
+
+type metricWrites struct {
+	late   Marks
+	from   uint64 // what the metric was given up to this index is only in Writes.all
+	oldest int64  // among the late samples of the entry being applied, or math.MaxInt64
+}
+
+// RestoreWrites resumes from the result of All. Its marks stand in for those of single metrics.
+func RestoreWrites(all Marks) Writes { return Writes{all: all, forgotten: all.Last()} }
+
+// All returns the marks of all metrics together.
+func (w *Writes) All() Marks { return w.all }
+
+// AddMetric adds a metric with the next number.
+func (w *Writes) AddMetric() {
+	w.lastTimely = append(w.lastTimely, 0)
+	w.metrics = append(w.metrics, metricWrites{from: w.forgotten, oldest: math.MaxInt64})
+}
+
+// Keep forgets the metrics for which keep is false, and numbers the others afresh in the same order.
+func (w *Writes) Keep(keep func(metric int) bool) {
+	lastTimely, metrics := w.lastTimely, w.metrics
+	w.lastTimely, w.metrics = nil, nil
+	for i, m := range metrics {
+		if keep(i) {
+			w.lastTimely, w.metrics = append(w.lastTimely, lastTimely[i]), append(w.metrics, m)
+		} else {
+			w.forgotten = max(w.forgotten, lastTimely[i], m.late.Last())
+		}
+	}
+}
+
+// Begin starts the entry at index.
+func (w *Writes) Begin(index uint64) { w.index, w.oldestTimely = index, math.MaxInt64 }
+
+// Note adds a sample to the entry.
+func (w *Writes) Note(metric uint32, t int64) {
+	newest := max(w.newest^math.MinInt64, t)
+	if w.newest = newest ^ math.MinInt64; uint64(newest-t) <= timely {
+		w.lastTimely[metric], w.oldestTimely = w.index, min(w.oldestTimely, t)
+		return
+	}
+	m := &w.metrics[metric]
+	if m.oldest == math.MaxInt64 {
+		w.lateMetrics = append(w.lateMetrics, metric)
+	}
+	m.oldest = min(m.oldest, t)
+}
+
+// End finishes the entry.
+func (w *Writes) End() {
+	oldest := w.oldestTimely
+	if oldest != math.MaxInt64 {
+		w.shared.Add(w.index, oldest)
+	}
+	for _, i := range w.lateMetrics {
+		m := &w.metrics[i]
+		m.late.Add(w.index, m.oldest)
+		oldest, m.oldest = min(oldest, m.oldest), math.MaxInt64
+	}
+	if w.lateMetrics = w.lateMetrics[:0]; oldest != math.MaxInt64 {
+		w.all.Add(w.index, oldest)
+	}
+}
+
+// Oldest is Marks.Oldest for one metric. known is false for a metric that has no number.
+func (w *Writes) Oldest(metric uint32, known bool, since uint64) int64 {
+	if !known && since >= w.forgotten {
+		return math.MaxInt64
+	}
+	if !known || since < w.metrics[metric].from {
+		return w.all.Oldest(since)
+	}
+	t := w.metrics[metric].late.Oldest(since)
+	if w.lastTimely[metric] > since {
+		t = min(t, w.shared.Oldest(since))
+	}
+	return t
+}
