@@ -136,6 +136,10 @@ func (sh *Shard) put(ref batch.Ref, t int64, v float64, h *histogram.FloatHistog
 	if s.idle = 0; t < sh.floor || t <= noSamples || t == math.MaxInt64 {
 		return batch.TooOld
 	}
+	// Gateways refuse these. One that got into the log anyway could not be read back, on any replica.
+	if h != nil && h.Validate() != nil {
+		return batch.Conflict
+	}
 	if t <= s.newest {
 		return sh.putLate(ref.Slot(), t, v, h, stored)
 	}

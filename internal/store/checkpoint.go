@@ -5,7 +5,6 @@ import (
 	"errors"
 	"io"
 	"math"
-	"os"
 	"slices"
 
 	"harborline.example/tidemark/internal/cluster"
@@ -148,7 +147,7 @@ func (sh *Shard) writeFiles() error {
 			return nil
 		}
 		path, seg, err := sh.store.spool(func(out io.Writer) error {
-			_, err := io.CopyBuffer(struct{ io.Writer }{out}, io.NewSectionReader(files[i], 0, files[i].Size()), make([]byte, min(files[i].Size(), 1<<20)))
+			_, err := io.Copy(out, io.NewSectionReader(files[i], 0, files[i].Size()))
 			return err
 		})
 		if err != nil {
@@ -175,7 +174,7 @@ func (cp *Checkpoint) Publish() error {
 	if err != nil || cp.Position.Index <= p.position.Index {
 		return sh.wrap(err)
 	}
-	if err := os.MkdirAll(sh.dir, 0o700); err != nil {
+	if err := sh.makeDir(); err != nil {
 		return sh.wrap(err)
 	}
 	if err := cp.next.write(sh.dir, files); err != nil {

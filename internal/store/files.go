@@ -12,6 +12,7 @@ import (
 	"slices"
 	"strconv"
 	"strings"
+	"syscall"
 
 	"harborline.example/tidemark/internal/cluster"
 	"harborline.example/tidemark/internal/store/segment"
@@ -85,13 +86,32 @@ func (p *published) write(dir string, files []*file) error {
 	return wire.WriteFile(filepath.Join(dir, manifestName), manifestMagic, manifestVersion, p.manifest(files))
 }
 
-// load reads the checkpoint in dir into sh, which is new. Without one, the error is fs.ErrNotExist.
+// restore reads the shard's own directory, if it has one.
+func (sh *Shard) restore() error {
+	if sh.ctx.Err() != nil {
+		return ErrClosed
+	}
+	if _, err := os.Stat(sh.dir); errors.Is(err, fs.ErrNotExist) {
+		return nil
+	}
+	if err := sh.load(sh.dir); err != nil {
+		return err
+	}
+	return sh.removeStrays()
+}
+
+// load reads the checkpoint in dir into sh, which is new.
 func (sh *Shard) load(dir string) error {
 	payload, err := wire.ReadFile(filepath.Join(dir, manifestName), manifestMagic, manifestVersion)
 	if err == nil {
 		err = sh.readManifest(dir, wire.NewReader(payload))
 	}
-	if errors.Is(err, wire.ErrMalformed) {
+	return asDamage(err)
+}
+
+// asDamage marks the errors that mean that a manifest is gone or unreadable.
+func asDamage(err error) error {
+	if errors.Is(err, wire.ErrMalformed) || errors.Is(err, fs.ErrNotExist) || errors.Is(err, syscall.EIO) {
 		return fmt.Errorf("%w: %w", ErrCorrupt, err)
 	}
 	return err
@@ -124,9 +144,6 @@ func (sh *Shard) readManifest(dir string, r *wire.Reader) (err error) {
 // removeStrays deletes what a crash or an unpublished checkpoint left in the directory.
 func (sh *Shard) removeStrays() error {
 	entries, err := os.ReadDir(sh.dir)
-	if errors.Is(err, fs.ErrNotExist) {
-		return nil
-	}
 	for _, e := range entries {
 		number, ok := segmentNumber(e.Name())
 		if ok && !slices.ContainsFunc(sh.files, func(f *file) bool { return f.number == number }) {
@@ -151,11 +168,27 @@ func (s *Store) spool(fill func(io.Writer) error) (path string, seg *segment.Seg
 	return f.Name(), seg, nil
 }
 
+// makeDir creates the shard's directory with an empty checkpoint in it, unless it exists. A directory without a manifest
+// is therefore damage, and its segments are not mistaken for strays. The caller holds disk.
+func (sh *Shard) makeDir() error {
+	if _, err := os.Stat(sh.dir); !errors.Is(err, fs.ErrNotExist) {
+		return err
+	}
+	dir, err := os.MkdirTemp(sh.store.tmp, "shard")
+	if err != nil {
+		return err
+	}
+	if err = wire.WriteFile(filepath.Join(dir, manifestName), manifestMagic, manifestVersion, new(published).manifest(nil)); err == nil {
+		err = os.Rename(dir, sh.dir)
+	}
+	return errors.Join(err, os.RemoveAll(dir))
+}
+
 // adopt numbers f, and moves it from path into the shard's directory. The caller holds disk.
 func (sh *Shard) adopt(path string, f *file) error {
 	f.number = sh.nextFile
 	sh.nextFile++
-	err := os.MkdirAll(sh.dir, 0o700)
+	err := sh.makeDir()
 	if err == nil {
 		err = os.Rename(path, filepath.Join(sh.dir, f.name()))
 	}
@@ -187,8 +220,5 @@ func (sh *Shard) verifyManifest() error {
 		return nil
 	}
 	_, err := wire.ReadFile(filepath.Join(sh.dir, manifestName), manifestMagic, manifestVersion)
-	if errors.Is(err, wire.ErrMalformed) || errors.Is(err, fs.ErrNotExist) {
-		return fmt.Errorf("%w: %w", ErrCorrupt, err)
-	}
-	return err
+	return asDamage(err)
 }

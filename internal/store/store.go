@@ -144,23 +144,16 @@ func (s *Store) newShard(id cluster.ShardID) *Shard {
 func (s *Store) Open(id cluster.ShardID) (*Shard, error) {
 	s.closeShard(id)
 	sh := s.newShard(id)
-	err := s.ctx.Err()
-	if err != nil {
-		err = ErrClosed
-	} else if err = sh.load(sh.dir); err == nil || errors.Is(err, fs.ErrNotExist) {
-		err = sh.removeStrays()
-	}
-	if err != nil {
+	if err := sh.restore(); err != nil {
 		sh.cancel()
 		return nil, sh.wrap(err)
 	}
-	hasFiles := len(sh.files) > 0
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	if s.ctx.Err() != nil {
 		return nil, sh.wrap(ErrClosed)
 	}
-	if s.open[id] = sh; hasFiles {
+	if s.open[id] = sh; len(sh.files) > 0 {
 		s.compactions.request(&sh.wantsCompaction)
 		s.scrubs.request(&sh.wantsScrub)
 	}

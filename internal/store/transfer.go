@@ -102,9 +102,6 @@ func (im *Import) Commit() (*Shard, error) {
 
 func (im *Import) verify(staged *Shard) error {
 	err := staged.load(im.dir)
-	if errors.Is(err, fs.ErrNotExist) {
-		return fmt.Errorf("%w: %w", ErrCorrupt, err)
-	}
 	for i := 0; i < len(staged.files) && err == nil; i++ {
 		path := filepath.Join(im.dir, staged.files[i].name())
 		if err = staged.files[i].Verify(path, unpaced); err == nil {
@@ -116,7 +113,7 @@ func (im *Import) verify(staged *Shard) error {
 
 // moveIn gives the files numbers that the old checkpoint does not use, so that it is whole until its manifest is replaced.
 func (im *Import) moveIn(staged *Shard) error {
-	if err := os.MkdirAll(staged.dir, 0o700); err != nil {
+	if err := staged.makeDir(); err != nil {
 		return err
 	}
 	entries, err := os.ReadDir(staged.dir)

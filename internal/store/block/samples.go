@@ -58,7 +58,7 @@ func (s *Samples) Merge(o *Samples, mint, maxt int64) {
 		return
 	}
 	split := len(s.T)
-	if len(o.H) > 0 {
+	if len(o.H) > 0 && slices.ContainsFunc(o.H[from:to], func(h *histogram.FloatHistogram) bool { return h != nil }) {
 		s.padH()
 		for _, h := range o.H[from:to] {
 			if h != nil {

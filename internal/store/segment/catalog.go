@@ -7,6 +7,7 @@ import (
 	"math"
 	"runtime/debug"
 	"slices"
+	"strings"
 	"unsafe"
 
 	"github.com/prometheus/prometheus/model/labels"
@@ -143,12 +144,28 @@ func (p *page) filter(m *labels.Matcher) {
 		}
 		return
 	}
-	var keep [pageRows + 1]bool
-	for code, v := range p.values(&p.columns[i]) {
-		keep[code] = m.Matches(v)
+	c, keep := &p.columns[i], [pageRows + 1]byte{}
+	if m.Matches("") {
+		keep[0] = 1
 	}
-	codes := p.columns[i].codes
-	p.rows = slices.DeleteFunc(p.rows, func(row byte) bool { return !keep[codes[row]] })
+	for code, in := 1, block.NewInput(c.packed); in.Len() > 0 && code <= pageRows; code++ {
+		if m.Matches(borrow(in.Bytes())) {
+			keep[code] = 1
+		}
+	}
+	rows, n := p.rows, 0
+	for _, row := range rows {
+		rows[n] = row
+		n += int(keep[c.codes[row]])
+	}
+	p.rows = rows[:n]
+}
+
+// mayMatch rules out, by one search of its bytes, a page that lacks a value which a matcher demands.
+func mayMatch(body []byte, ms []*labels.Matcher) bool {
+	return !slices.ContainsFunc(ms, func(m *labels.Matcher) bool {
+		return m.Type == labels.MatchEqual && !strings.Contains(borrow(body), m.Value)
+	})
 }
 
 // MetricOf returns the metric name that the matchers fix, if they do.
@@ -179,8 +196,14 @@ func (s *Segment) scan(ms []*labels.Matcher, mint, maxt int64, visit func(*page)
 	for i := from; i < to; i++ {
 		in := block.NewInput(s.pages.target(i, s.data))
 		checksum, body := in.Uint32(), in.Bytes()
-		if wire.Checksum(body)^s.pages.key(i).seed() != checksum || p.read(body, mint, maxt) != nil {
+		if wire.Checksum(body)^s.pages.key(i).seed() != checksum {
 			return block.ErrCorrupt
+		}
+		if !mayMatch(body, ms) {
+			continue
+		}
+		if err := p.read(body, mint, maxt); err != nil {
+			return err
 		}
 		for j := 0; j < len(ms) && len(p.rows) > 0; j++ {
 			p.filter(ms[j])

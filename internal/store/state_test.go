@@ -1,0 +1,81 @@
+package store
+
+import (
+	"testing"
+	"unsafe"
+
+	"github.com/prometheus/prometheus/model/labels"
+	"github.com/prometheus/prometheus/model/metadata"
+	"github.com/prometheus/prometheus/tsdb/tsdbutil"
+	"github.com/stretchr/testify/require"
+
+	"harborline.example/tidemark/internal/cluster"
+	"harborline.example/tidemark/internal/wire"
+	"harborline.example/tidemark/internal/write/batch"
+)
+
+func TestASeriesIsTwoCacheLines(t *testing.T) { require.EqualValues(t, 128, unsafe.Sizeof(series{})) }
+
+func seedShard(f *testing.F) (*Shard, []byte) {
+	s, err := Open(f.TempDir(), Options{})
+	require.NoError(f, err)
+	f.Cleanup(func() { s.Close() })
+	sh, err := s.Open(0)
+	require.NoError(f, err)
+	var b batch.Builder
+	ref := b.Define(labels.FromStrings("__name__", "g", "a", "b"))
+	b.Float(ref, 2, 1)
+	b.Float(ref, 1, 1)
+	b.Histogram(ref, 3, tsdbutil.GenerateTestHistogram(1), nil)
+	b.Histogram(ref, 4, tsdbutil.GenerateTestHistogram(2), nil)
+	b.Metadata("g", metadata.Metadata{Help: "h"})
+	require.NoError(f, sh.Apply(cluster.Position{Epoch: 1, Index: 1}, b.Append(nil), nil))
+	return sh, b.Append(nil)
+}
+
+func FuzzState(f *testing.F) {
+	sh, _ := seedShard(f)
+	f.Add(sh.append(nil))
+	f.Fuzz(func(t *testing.T, data []byte) {
+		if st, err := decodeState(data); err == nil {
+			again, err := decodeState(st.append(nil))
+			require.NoError(t, err)
+			require.Equal(t, st.live.count, again.live.count)
+		}
+	})
+}
+
+func FuzzManifest(f *testing.F) {
+	sh, _ := seedShard(f)
+	cp, err := sh.Checkpoint()
+	require.NoError(f, err)
+	f.Add(cp.next.manifest(sh.files))
+	f.Fuzz(func(t *testing.T, data []byte) {
+		loaded := sh.store.newShard(0)
+		defer loaded.cancel()
+		if err := loaded.readManifest(sh.dir, wire.NewReader(data)); err != nil {
+			require.ErrorIs(t, asDamage(err), ErrCorrupt)
+		}
+	})
+}
+
+// FuzzApply checks that whatever decodes can be applied and packed, and then applied again.
+func FuzzApply(f *testing.F) {
+	seed, entry := seedShard(f)
+	f.Add(entry)
+	f.Add(batch.Sweep(5))
+	f.Fuzz(func(t *testing.T, entry []byte) {
+		sh := seed.store.newShard(1)
+		defer sh.cancel()
+		if _, err := batch.Check(entry); err != nil {
+			return
+		}
+		require.NoError(t, sh.Apply(cluster.Position{Index: 1}, entry, nil))
+		c, err := sh.capture()
+		require.NoError(t, err)
+		seg, err := c.pack()
+		require.NoError(t, err)
+		sh.release(c, &file{Segment: seg})
+		require.NoError(t, sh.Apply(cluster.Position{Index: 2}, entry, nil))
+	})
+}
