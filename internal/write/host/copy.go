@@ -25,10 +25,11 @@ const (
 type copier struct {
 	turns chan struct{}
 	pace  *rate.Limiter
+	warn  *rate.Limiter
 }
 
 func newCopier() copier {
-	return copier{make(chan struct{}, copiesAtOnce), rate.NewLimiter(copyBytesPerSec, chunkBytes)}
+	return copier{make(chan struct{}, copiesAtOnce), rate.NewLimiter(copyBytesPerSec, chunkBytes), rate.NewLimiter(rate.Every(time.Second), 1)}
 }
 
 // copyShard replaces a shard with a peer's checkpoint, and tells the protocol how that went.
@@ -36,20 +37,15 @@ func (h *Host) copyShard(clusterName string, id cluster.ShardID, from cluster.Me
 	h.copies.turns <- struct{}{}
 	defer func() { <-h.copies.turns }()
 	s := h.slots.get(id)
-	before := s.held.Load()
+	var pos cluster.Position
 	err := h.download(clusterName, s, from)
-	result, pos := replica.CopyFailed, cluster.Position{}
-	switch sh := s.held.Load(); {
-	case err == nil:
-		result, pos = replica.CopyDone, sh.Position()
+	if err == nil {
+		pos = s.held.Load().Position()
 		h.metrics.copies.Inc()
-	case sh != before:
-		result = replica.CopySpoiled
-	}
-	if err != nil && h.ctx.Err() == nil {
+	} else if h.copies.warn.Allow() && h.ctx.Err() == nil {
 		h.cfg.Logger.Warn("cannot copy a shard; will try again", "shard", id, "from", from.ID, "err", err)
 	}
-	h.step(func(n *replica.Node) { n.Copied(id, result, pos) })
+	h.step(func(n *replica.Node) { n.Copied(id, pos, err == nil) })
 }
 
 func (h *Host) download(clusterName string, s *slot, from cluster.Member) error {
@@ -75,8 +71,6 @@ func (h *Host) download(clusterName string, s *slot, from cluster.Member) error 
 	defer s.files.Unlock()
 	sh, err := im.Commit()
 	if err != nil {
-		// The swap may have been half made, so the old copy cannot be relied on either.
-		s.holdLocked(nil)
 		return err
 	}
 	h.log.Forget(s.id)

@@ -15,8 +15,8 @@ import (
 	"log/slog"
 	"math/rand/v2"
 	"os"
+	"runtime"
 	"sync"
-	"sync/atomic"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
@@ -48,7 +48,8 @@ type Config struct {
 	MaxSeries int64 // live series on this node, beyond which new ones are refused; 0 for no limit
 
 	// A shard is checkpointed before its oldest logged entry is this old, or this far from the end of the log.
-	// The defaults are 5 minutes and 512 MiB.
+	// The defaults are 5 minutes and 512 MiB. If checkpoints fall so far behind that the log is three times that size,
+	// writes are refused.
 	CheckpointEvery time.Duration
 	MaxLogBytes     int64
 	Sync            func(*os.File) error // makes the log durable; default (*os.File).Sync
@@ -66,6 +67,7 @@ type Host struct {
 	slots   slots
 	exports exports
 	copies  copier
+	frames  sync.Pool // of *replica.Frame
 
 	ctx     context.Context
 	stop    context.CancelFunc
@@ -73,7 +75,6 @@ type Host struct {
 
 	workReady, viewsReady chan struct{}
 	checkpoints           chan struct{} // a token for each checkpoint that is writing files
-	inCheckpoint          atomic.Int32
 
 	mu       sync.Mutex
 	node     *replica.Node
@@ -89,7 +90,7 @@ func Start(cfg Config) (*Host, error) {
 	cfg.MaxLogBytes = cmp.Or(cfg.MaxLogBytes, 512<<20)
 	h := &Host{
 		cfg: cfg, origin: time.Now().Add(-time.Second), copies: newCopier(),
-		workReady: make(chan struct{}, 1), viewsReady: make(chan struct{}, 1), checkpoints: make(chan struct{}, checkpointWriters),
+		workReady: make(chan struct{}, 1), viewsReady: make(chan struct{}, 1), checkpoints: make(chan struct{}, max(4, runtime.GOMAXPROCS(0)/2)),
 	}
 	found, err := h.recover()
 	if err != nil {

@@ -55,12 +55,19 @@ func (h *Host) await(c chan struct{}) bool {
 }
 
 func (h *Host) receive(msg []byte) {
-	var f replica.Frame
+	f, ok := h.frames.Get().(*replica.Frame)
+	if !ok {
+		f = new(replica.Frame)
+	}
+	defer func() {
+		clear(f.Messages)
+		h.frames.Put(f)
+	}()
 	if err := f.Decode(msg); err != nil {
 		h.cfg.Logger.Warn("ignoring a frame from a peer", "err", err)
 		return
 	}
-	h.step(func(n *replica.Node) { n.Receive(&f) })
+	h.step(func(n *replica.Node) { n.Receive(f) })
 }
 
 func (h *Host) adoptMap(n *replica.Node) {

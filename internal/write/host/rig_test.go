@@ -140,7 +140,9 @@ func (r *rig) start(i int) {
 	require.NoError(r.tb, err)
 	n.host.Store(h)
 	n.shutdown = func() { require.NoError(r.tb, errors.Join(h.Close(), server.Close(), cfg.Pool.Close(), st.Close())) }
-	r.control.edit(func(m *cluster.Map) { m.Members[n.id] = cluster.Member{ID: n.id, Address: server.Addr(), State: cluster.Up} })
+	r.control.edit(func(m *cluster.Map) {
+		m.Members[n.id] = cluster.Member{ID: n.id, Address: server.Addr(), State: cluster.Up}
+	})
 }
 
 func (r *rig) kill(i int) {

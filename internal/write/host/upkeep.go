@@ -14,12 +14,16 @@ import (
 )
 
 const (
-	checkpointWriters = 4   // at once
-	maxInCheckpoint   = 256 // writing, or waiting for their turn or for their position to commit
-	commitWait        = 2 * time.Second
-	checkpointRetry   = 10 * time.Second
+	commitWait      = 2 * time.Second
+	checkpointRetry = 10 * time.Second
 
 	keepLogFor = 2 * time.Minute // though checkpointed, so that a peer which restarts needs no copies
+
+	// At these multiples of MaxLogBytes, the log is no longer kept for a peer that is copying; the node refuses
+	// writes; and it asks to be left out as a backup too.
+	pinLimit, refuseLimit, strainLimit = 2, 3, 4
+
+	reportEvery = time.Minute
 
 	minSweepEvery = 5 * time.Second
 	maxSweepEvery = 5 * time.Minute
@@ -27,11 +31,24 @@ const (
 
 // runUpkeep keeps the log short and the retention floor moving.
 func (h *Host) runUpkeep() {
-	for sleep(h.ctx, min(time.Second, h.cfg.CheckpointEvery/4)) {
+	var behind int
+	for reportAt := h.now() + reportEvery; sleep(h.ctx, min(time.Second, h.cfg.CheckpointEvery/4)); {
+		if h.now() >= reportAt {
+			reportAt, behind = h.now()+reportEvery, h.reportBehind(behind)
+		}
 		h.startCheckpoints()
 		h.trimLog()
 		h.sweep()
 	}
+}
+
+// reportBehind warns if the shards that are catching up have not become fewer, and returns their number.
+func (h *Host) reportBehind(before int) (behind int) {
+	h.step(func(n *replica.Node) { behind = n.Census().CatchingUp })
+	if before > 0 && behind >= before {
+		h.cfg.Logger.Warn("shards are not catching up: they need a controller, and a member that is whole or two that kept their disks", "shards", behind)
+	}
+	return behind
 }
 
 // startCheckpoints checkpoints each shard once its backlog reaches a share of the limits. The share differs between
@@ -44,7 +61,7 @@ func (h *Host) startCheckpoints() {
 			float64(b.Age) < share*float64(h.cfg.CheckpointEvery) && float64(b.Bytes) < share*float64(h.cfg.MaxLogBytes) {
 			continue
 		}
-		if h.inCheckpoint.Load() >= maxInCheckpoint || !s.checkpointing.TryLock() {
+		if !s.checkpointing.TryLock() {
 			continue
 		}
 		if s.failed {
@@ -53,9 +70,7 @@ func (h *Host) startCheckpoints() {
 			s.checkpointing.Unlock()
 			continue
 		}
-		h.inCheckpoint.Add(1)
 		h.running.Go(func() {
-			defer h.inCheckpoint.Add(-1)
 			defer s.checkpointing.Unlock()
 			s.failed = h.checkpointLocked(s) != nil
 		})
@@ -143,7 +158,7 @@ func (h *Host) awaitCommit(id cluster.ShardID, pos cluster.Position) bool {
 
 func (h *Host) trimLog() {
 	pinned := h.exports.expire(h.now())
-	if h.log.Size() > 4*h.cfg.MaxLogBytes {
+	if h.log.Size() > pinLimit*h.cfg.MaxLogBytes {
 		pinned = nil // the peer is too slow, and will have to copy again
 	}
 	needed := func(id cluster.ShardID) uint64 {
@@ -156,6 +171,9 @@ func (h *Host) trimLog() {
 	if err := h.log.Trim(needed, min(keepLogFor, h.cfg.CheckpointEvery/2), h.cfg.MaxLogBytes/2); err != nil {
 		h.metrics.diskErrors.Inc()
 		h.cfg.Logger.Error("the write-ahead log is not shrinking", "err", err)
+	}
+	if h.log.Size() > strainLimit*h.cfg.MaxLogBytes {
+		h.step((*replica.Node).Strained)
 	}
 }
 

@@ -45,7 +45,7 @@ func (h *Host) write(ctx context.Context, req []byte) ([]byte, error) {
 	}
 	c := &call{unresolved: len(frame), done: make(chan struct{})}
 	writes := make([]pending, len(frame))
-	gate := admission{host: h}
+	gate := admission{host: h, logFull: h.log.Size() > refuseLimit*h.cfg.MaxLogBytes}
 	for i, e := range frame {
 		writes[i] = pending{call: c, cause: gate.refusal(e)}
 	}
@@ -86,6 +86,7 @@ func (h *Host) reply(writes []pending) batch.Reply {
 // admission vets the entries of one frame. Whatever it lets into the log, every replica must be able to apply.
 type admission struct {
 	host    *Host
+	logFull bool
 	counted bool
 	room    int64 // for new series
 }
@@ -100,6 +101,9 @@ func (a *admission) refusal(e batch.Entry) string {
 		return "only a shard's primary may move its retention floor"
 	}
 	cfg := &a.host.cfg
+	if a.logFull {
+		return fmt.Sprintf("node %s is behind with its checkpoints; retry shortly", cfg.ID)
+	}
 	if defines == 0 || cfg.MaxSeries == 0 {
 		return ""
 	}

@@ -70,27 +70,14 @@ func (n *Node) startCopy(s *shard, from *link) {
 	n.env.Copy(s.id, from.peer.id)
 }
 
-// CopyResult says how a copy ended.
-type CopyResult uint8
-
-// The results.
-const (
-	CopyDone    CopyResult = iota // the store holds the shard at the given position, and its log is empty
-	CopyFailed                    // nothing has changed
-	CopySpoiled                   // the old copy is unusable too
-)
-
-// Copied ends what Env.Copy began.
-func (n *Node) Copied(id cluster.ShardID, result CopyResult, pos cluster.Position) {
+// Copied ends what Env.Copy began. If ok, the store now holds the shard at pos and its log is empty.
+func (n *Node) Copied(id cluster.ShardID, pos cluster.Position, ok bool) {
 	s := n.byID[id]
 	n.now, s.copying, s.copyAt = n.env.Now(), false, n.awake+copyRetry
-	switch result {
-	case CopyDone:
+	if ok {
 		// A checkpoint may be older than the log that it replaces.
 		s.doubtful = s.doubtful || s.broken || compare(pos, s.log.last) < 0
 		n.replaceLog(s, pos)
-	case CopySpoiled:
-		n.breakShard(s)
 	}
 	n.touch(s)
 	n.reviewDirty()

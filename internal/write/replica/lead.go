@@ -29,7 +29,7 @@ type write struct {
 
 // Submit offers an entry for a shard's log. It keeps data. client comes back in Entry.Client and in Env.Resolve.
 func (n *Node) Submit(id cluster.ShardID, data []byte, client any) {
-	s := n.byID[id]
+	s := n.find(id)
 	switch {
 	case s == nil || s.lead == nil:
 		n.env.Resolve(client, batch.NotPrimary, "")

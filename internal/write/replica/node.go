@@ -67,7 +67,7 @@ type Node struct {
 	awake    time.Duration // time that this process has been running, without its pauses
 
 	m      *cluster.Map
-	byID   map[cluster.ShardID]*shard
+	byID   []*shard // nil where there is none
 	shards []*shard // in a fixed order, as are peers, so that a run can be repeated
 	byName map[cluster.ID]*peer
 	peers  []*peer
@@ -90,7 +90,7 @@ func New(cfg Config) *Node {
 	n := &Node{
 		id: cfg.ID, env: cfg.Env, token: cfg.Rand.Uint64()>>20 + 1, boot: cfg.Rand.Uint64() | 1,
 		noop: new(batch.Builder).Append(nil), now: cfg.Env.Now(),
-		byID: map[cluster.ShardID]*shard{}, byName: map[cluster.ID]*peer{},
+		byName: map[cluster.ID]*peer{},
 	}
 	n.started, n.lastTick = n.now, n.now
 	for _, f := range cfg.Found {
@@ -108,7 +108,7 @@ func (n *Node) SetMap(m *cluster.Map) {
 	n.now, n.m = n.env.Now(), m
 	for i := range m.Shards {
 		id, want := cluster.ShardID(i), &m.Shards[i]
-		if n.byID[id] != nil || want.Involves(n.id) || want.View.Dropped == n.id {
+		if n.find(id) != nil || want.Involves(n.id) || want.View.Dropped == n.id {
 			n.adopt(n.shard(id), want)
 		}
 	}
@@ -122,7 +122,7 @@ func (n *Node) Tick() {
 	n.awake += min(n.now-n.lastTick, 2*TickEvery)
 	n.lastTick = n.now
 	if n.working && n.awake-n.workSince >= stallAfter {
-		n.unfitUntil = n.awake + unfitFor
+		n.Strained()
 	}
 	for _, p := range n.peers {
 		if !n.working && len(n.queued) == 0 {
@@ -140,12 +140,15 @@ func (n *Node) Tick() {
 
 // Damaged says that a shard's files are partly unreadable. It is replaced as soon as another member can do without it.
 func (n *Node) Damaged(id cluster.ShardID) {
-	if s := n.byID[id]; s != nil && s.stored && !s.copying {
+	if s := n.find(id); s != nil && s.stored && !s.copying {
 		n.now, s.damaged = n.env.Now(), true
 		n.touch(s)
 		n.reviewDirty()
 	}
 }
+
+// Strained says that the disk is not keeping up. For a while the node asks to be left out of views that can spare it.
+func (n *Node) Strained() { n.unfitUntil = n.awake + unfitFor }
 
 // Leave asks the peers to take this node out of every view that can spare it.
 func (n *Node) Leave() {
@@ -158,14 +161,14 @@ func (n *Node) Leave() {
 // HandedOver reports whether nothing is left for Leave to achieve.
 func (n *Node) HandedOver() bool {
 	return !slices.ContainsFunc(n.shards, func(s *shard) bool {
-		helped := slices.ContainsFunc(s.links, func(l *link) bool { return l.member && n.whole(l) && !l.peer.unfit })
+		helped := slices.ContainsFunc(s.links, func(l *link) bool { return n.whole(l) && !l.peer.unfit })
 		return helped && (s.view.Dropped == n.id || s.member && n.spared(s, n.id))
 	})
 }
 
 // Leads reports whether this node takes writes for a shard.
 func (n *Node) Leads(id cluster.ShardID) bool {
-	s := n.byID[id]
+	s := n.find(id)
 	return s != nil && s.lead != nil && s.lead.opening != 0
 }
 
@@ -177,7 +180,7 @@ func (n *Node) Hears(id cluster.ID) bool {
 
 // Committed reports whether a position of a shard has committed. If not, possible says whether it still may.
 func (n *Node) Committed(id cluster.ShardID, pos cluster.Position) (done, possible bool) {
-	s := n.byID[id]
+	s := n.find(id)
 	possible = s != nil && s.log.Contains(pos)
 	return possible && pos.Index <= s.commit, possible
 }

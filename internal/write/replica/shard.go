@@ -79,10 +79,19 @@ func (l *link) current() bool { return l.heard.token != 0 && l.heard.epoch == l.
 // says reports whether the peer has claimed f in our epoch.
 func (l *link) says(f Flags) bool { return l.current() && l.heard.is(f) }
 
+func (n *Node) find(id cluster.ShardID) *shard {
+	if int(id) < len(n.byID) {
+		return n.byID[id]
+	}
+	return nil
+}
+
+// shard finds a shard or adds it.
 func (n *Node) shard(id cluster.ShardID) *shard {
-	s := n.byID[id]
+	s := n.find(id)
 	if s == nil {
 		s = &shard{id: id, token: n.token}
+		n.byID = append(n.byID, make([]*shard, max(0, int(id)+1-len(n.byID)))...)
 		n.byID[id], n.shards = s, append(n.shards, s)
 	}
 	return s

@@ -88,9 +88,9 @@ func (l *link) verified() bool {
 	return l.member && (l.says(Trusted) || l.caughtUp()) || l.joins()
 }
 
-// whole reports whether a peer is alive and counts as a copy.
+// whole reports whether a peer is alive and counts as a copy. A joiner does not yet: it may be gone when the view is made.
 func (n *Node) whole(l *link) bool {
-	return !n.unresponsive(l) && (l.member && l.heard.is(Trusted) || l.verified())
+	return l.member && !n.unresponsive(l) && (l.heard.is(Trusted) || l.verified())
 }
 
 // unresponsive reports whether a peer is dead, or has long failed to learn of the view.
@@ -229,7 +229,8 @@ func (n *Node) takeOver(s *shard) (change, bool) {
 // mayRecover reports whether we should lead a shard whose members have all restarted. At most one of them has lost
 // data, so the best of two intact logs, or of all, holds everything that has committed.
 func (n *Node) mayRecover(s *shard) bool {
-	intact, missing, best := 0, false, compare(s.log.last, s.view.Base) >= 0
+	// Entries that are still on their way to the store do not count: once trusted, we would answer without them.
+	intact, missing, best := 0, false, compare(s.log.last, s.view.Base) >= 0 && !s.queued && !s.inWork
 	if s.intact() {
 		intact++
 	}

@@ -318,7 +318,7 @@ func (p *process) Copy(id cluster.ShardID, from cluster.ID) {
 	}
 	p.after(w.between(ms, time.Second), func() {
 		if source.proc == nil || source.proc.permits[id] == nil || w.blocked[[2]int{source.index, p.index}] || w.chance(w.mess) {
-			p.core.Copied(id, replica.CopyFailed, cluster.Position{})
+			p.core.Copied(id, cluster.Position{}, false)
 			return
 		}
 		s := source.disk.checkpoints[id]
@@ -326,7 +326,7 @@ func (p *process) Copy(id cluster.ShardID, from cluster.ID) {
 			w.note("copy", p.id, id, s.position())
 			p.disk.checkpoints[id], p.stores[id], p.open[id], p.logs[id] = s, s, true, nil
 			p.damaged[id] = false
-			p.core.Copied(id, replica.CopyDone, s.position())
+			p.core.Copied(id, s.position(), true)
 		})
 	})
 }
