@@ -15,7 +15,7 @@ import (
 )
 
 // counters writes span milliseconds of counters as scrapes do, every 4 s. A tenth of the
-// timestamps are a few milliseconds late. All but the last minutes are checkpointed.
+// timestamps are a few milliseconds late. As on a node, a checkpoint follows every 5 minutes.
 func counters(b *testing.B, n int, span int64) *storetest.Shard {
 	sh, r := storetest.New(b), rand.New(rand.NewPCG(1, 1))
 	refs := sh.Write(func(w *batch.Builder) {
@@ -32,8 +32,11 @@ func counters(b *testing.B, n int, span int64) *storetest.Shard {
 				w.Float(ref, at+int64(i*37%3900+max(0, r.IntN(50)-44)), values[i])
 			}
 		})
-		if at == epoch+span-5*minute {
+		if (at-epoch+3*minute)%(5*minute) == 0 {
 			sh.Flush()
+			if err := sh.Compact(); err != nil {
+				b.Fatal(err)
+			}
 		}
 	}
 	return sh
