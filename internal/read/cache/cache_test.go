@@ -52,19 +52,19 @@ func TestSplicedEqualsWhole(t *testing.T) {
 	for seed := range uint64(50) {
 		rng, version := rand.New(rand.NewPCG(seed, 0)), map[int64]uint64{}
 		want := leaf.Grid{Start: 7, Step: step, N: 40}
-		e, hits := cache.New(tail(want, version), nil), 0
+		e, hits := cache.New(tail(want, version)), 0
 		for range 40 {
 			want.Start += step * int64(rng.IntN(6)-1)
 			changed := want.End() - step*int64(rng.ExpFloat64()*4) - rng.Int64N(step)
 			for t := want.At(want.Search(changed)); t <= want.End()+step; t += step {
 				version[t]++
 			}
-			keep := e.Guess(want)
+			keep := e.Guess(want, want.End()-step*int64(rng.IntN(20)-2))
 			fresh := tail(want.Slice(keep, want.N), version)
 			if fresh.Changed = changed; keep > 0 && e.Check(want, fresh) == keep {
 				e, hits = e.Extend(want, fresh), hits+1
 			} else {
-				e = cache.New(tail(want, version), e)
+				e = cache.New(tail(want, version))
 			}
 			if got, whole := e.Matrix(want).String(), result(want, version).String(); got != whole {
 				t.Fatalf("seed %d:\n got %s\nwant %s", seed, got, whole)
@@ -80,7 +80,7 @@ func TestCheck(t *testing.T) {
 	want := leaf.Grid{Step: step, N: 40}
 	first := tail(want, nil)
 	first.Notes = []string{"a note"}
-	e := cache.New(first, nil)
+	e := cache.New(first)
 	f := func(name string, holds int, change func(*cache.Tail)) {
 		t.Helper()
 		fresh := tail(want.Slice(30, 40), nil)
@@ -146,4 +146,19 @@ func TestSharedRoundsBeginAfterTheirCallersArrive(t *testing.T) {
 			t.Errorf("1000 callers made %d rounds", runs.Load())
 		}
 	})
+}
+
+func TestLatenessFollowsAMetricsLateSource(t *testing.T) {
+	l, now := cache.NewLateness(), time.Unix(1e6, 0)
+	behind := func(metric string) time.Duration { return now.Sub(time.UnixMilli(l.Oldest(metric, now, now))) }
+	l.Observe("late", now, now.Add(-4*time.Minute).UnixMilli(), now)
+	l.Observe("late", now, now.Add(-time.Second).UnixMilli(), now)
+	l.Observe("unknown", now, math.MinInt64, now)
+	l.Observe("imported", now, 0, now)
+	if behind("late") < 4*time.Minute || behind("unknown") > time.Minute || behind("imported") > 20*time.Minute {
+		t.Errorf("it expects writes %v, %v and %v behind", behind("late"), behind("unknown"), behind("imported"))
+	}
+	if now = now.Add(time.Hour); behind("late") > time.Minute {
+		t.Errorf("an hour later it still expects writes %v behind", behind("late"))
+	}
 }

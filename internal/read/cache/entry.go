@@ -10,6 +10,7 @@ import (
 	"math"
 	"math/bits"
 	"slices"
+	"time"
 
 	"github.com/prometheus/prometheus/promql"
 
@@ -23,9 +24,6 @@ const (
 	MinSteps = 8
 	// HeadSteps is how many steps an entry keeps before its range, for viewers whose clocks are a little behind.
 	HeadSteps = 4
-	// firstLateness is the guess at how far back writes reach until a refresh has shown it, and latenessMargin is added
-	// to what one shows, in milliseconds.
-	firstLateness, latenessMargin = 60_000, 10_000
 )
 
 // Key is what requests must share to share an entry.
@@ -52,6 +50,7 @@ type Source struct {
 
 // Tail is a query freshly evaluated on the last steps of a range, or on all or none of them.
 type Tail struct {
+	Read       time.Time // about when; for Lateness only
 	Grid       leaf.Grid
 	Matrix     promql.Matrix // sorted by labels
 	Sources    []Source
@@ -70,6 +69,7 @@ type Tail struct {
 
 // Entry is a result on Grid, right as of its Sources' positions.
 type Entry struct {
+	Read       time.Time
 	Grid       leaf.Grid
 	Sources    []Source
 	ErrorBound float64
@@ -77,24 +77,18 @@ type Entry struct {
 	columns   []column // sorted by labels
 	notes     []string // includes those of every step
 	timedFrom int64
-	lateness  int64 // how far before the first new step the next refresh should expect changes
 }
 
-// New returns the entry for a tail that is a whole range. prev, which may be nil, lends its experience of lateness.
-func New(t *Tail, prev *Entry) *Entry {
-	lateness := int64(firstLateness)
-	if prev != nil {
-		lateness = prev.lateness
-	}
-	return (&Entry{Grid: t.Grid.Slice(0, 0)}).splice(t.Grid, t, lateness)
-}
+// New returns the entry for a tail that is a whole range.
+func New(t *Tail) *Entry { return new(Entry).splice(t.Grid, t) }
 
-// Guess returns how many of want's first steps a refresh should hope to take from e, which may be nil.
-func (e *Entry) Guess(want leaf.Grid) int {
-	if e == nil || want.Start < e.Grid.Start {
+// Guess returns how many of want's first steps a refresh should hope to take from e, if it expects the steps from a
+// given time on to have changed.
+func (e *Entry) Guess(want leaf.Grid, changed int64) int {
+	if want.Start < e.Grid.Start {
 		return 0
 	}
-	keep := want.Search(min(e.Grid.End()+e.Grid.Step-e.lateness, e.timedFrom))
+	keep := want.Search(min(e.Grid.End()+1, changed, e.timedFrom))
 	if len(e.notes) > 0 {
 		keep = min(keep, want.N-2) // The tail must raise them again, and some need two steps.
 	}
@@ -120,12 +114,8 @@ func (e *Entry) Check(want leaf.Grid, t *Tail) int {
 
 // Extend returns the entry that has e's steps before a tail that passed Check, and then the tail's.
 func (e *Entry) Extend(want leaf.Grid, t *Tail) *Entry {
-	lateness := e.lateness / 4 * 3
-	if next := e.Grid.End() + e.Grid.Step; t.Changed < next {
-		lateness = max(lateness, next-t.Changed+latenessMargin)
-	}
 	start := max(e.Grid.Start, want.Start-HeadSteps*want.Step)
-	out := e.splice(leaf.Between(start, want.End(), want.Step), t, lateness)
+	out := e.splice(leaf.Between(start, want.End(), want.Step), t)
 	out.ErrorBound = max(e.ErrorBound, t.ErrorBound)
 	for i, old := range e.Sources {
 		s := &out.Sources[i]
@@ -134,13 +124,13 @@ func (e *Entry) Extend(want leaf.Grid, t *Tail) *Entry {
 	return out
 }
 
-func (e *Entry) splice(g leaf.Grid, t *Tail, lateness int64) *Entry {
+func (e *Entry) splice(g leaf.Grid, t *Tail) *Entry {
 	until := int64(math.MaxInt64)
 	if t.Grid.N > 0 {
 		until = t.Grid.Start - 1
 	}
 	return &Entry{
-		Grid: g, Sources: slices.Clone(t.Sources), ErrorBound: t.ErrorBound, notes: t.Notes, timedFrom: t.TimedFrom, lateness: lateness,
+		Read: t.Read, Grid: g, Sources: slices.Clone(t.Sources), ErrorBound: t.ErrorBound, notes: t.Notes, timedFrom: t.TimedFrom,
 		columns: splice(e.columns, g.Within(g.Start, until), t.Matrix),
 	}
 }

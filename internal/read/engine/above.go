@@ -61,15 +61,23 @@ func (r *run) above(ctx context.Context, p *pass) error {
 func (r *run) leafResults(p *pass) (leaves []promql.Matrix, notes annotations.Annotations, err error) {
 	leaves = make([]promql.Matrix, len(p.answers))
 	points := 0
+	var noted []int
 	for i, part := range r.q.Parts {
 		res := &p.answers[i].Result
 		if read, use := part.Grids(p.Grid); read.Start != use.Start {
 			shift(res.Matrix, use.Start-read.Start)
 		}
 		if len(res.Notes) > 0 {
-			notes.Merge(partial.Locate(res.Notes, part.Expr))
+			noted = append(noted, i)
 		}
 		leaves[i], points = res.Matrix, points+res.Matrix.TotalSamples()
+	}
+	// Of equal annotations the engine keeps the one that it meets last.
+	slices.SortFunc(noted, func(i, j int) int {
+		return int(r.q.Parts[i].Expr.PositionRange().Start - r.q.Parts[j].Expr.PositionRange().Start)
+	})
+	for _, i := range noted {
+		notes.Merge(partial.Locate(p.answers[i].Result.Notes, r.q.Parts[i].Expr))
 	}
 	return leaves, notes, r.memory.charge(points * pointBytes)
 }

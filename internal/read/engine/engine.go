@@ -59,10 +59,11 @@ type Engine struct {
 	promql   *promql.Engine
 	gatherer *gather.Gatherer
 
-	splits  *cache.LRU[splitKey, *query]
-	results *cache.LRU[cache.Key, *cache.Entry]
-	rounds  cache.Rounds[Request, *outcome]
-	inUse   atomic.Int64 // bytes charged to running queries
+	splits   *cache.LRU[splitKey, *query]
+	results  *cache.LRU[cache.Key, *cache.Entry]
+	lateness *cache.Lateness
+	rounds   cache.Rounds[Request, *outcome]
+	inUse    atomic.Int64 // bytes charged to running queries
 
 	answers, cacheUses, evaluations *prometheus.CounterVec
 	sharedRounds                    prometheus.Counter
@@ -85,6 +86,7 @@ func New(cfg Config) *Engine {
 		gatherer: gather.New(gather.Config{Source: cfg.Source, Pool: cfg.Pool, Patience: cfg.Patience, Registerer: cfg.Registerer}),
 		splits:   cache.NewLRU[splitKey, *query](cfg.Memory / 16),
 		results:  cache.NewLRU[cache.Key, *cache.Entry](cfg.Memory / 4),
+		lateness: cache.NewLateness(),
 		promql: promql.NewEngine(promql.EngineOpts{
 			Logger: cfg.Logger, MaxSamples: int(cfg.Memory / 4 / pointBytes), Timeout: math.MaxInt64, // The caller's context sets the timeout.
 			EnableAtModifier: true, EnableNegativeOffset: true,

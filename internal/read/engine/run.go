@@ -104,10 +104,13 @@ func (r *run) answerCached(ctx context.Context) (*outcome, error) {
 	key := cache.KeyOf(r.m.Cluster, r.req.Query, r.want, r.req.Lookback)
 	old := r.e.results.Get(key, r.now)
 	use := "miss"
-	for keep, tries := old.Guess(r.want), 0; keep > 0 && tries < 2; tries++ {
+	for keep, tries := r.guess(old), 0; keep > 0 && tries < 2; tries++ {
 		p, err := r.evaluate(ctx, keep, old.Sources)
 		if err != nil {
 			return nil, err
+		}
+		for i, part := range r.q.Parts {
+			r.e.lateness.Observe(part.Leaf.Metric(), old.Read, p.answers[i].Oldest, r.now)
 		}
 		if holds := old.Check(r.want, &p.Tail); holds < keep {
 			keep, use = holds-1, "discarded" // One more step, since writes go on meanwhile.
@@ -122,8 +125,20 @@ func (r *run) answerCached(ctx context.Context) (*outcome, error) {
 	if err != nil {
 		return nil, err
 	}
-	r.store(key, old, cache.New(&p.Tail, old), use)
+	r.store(key, old, cache.New(&p.Tail), use)
 	return r.report(p, 0), nil
+}
+
+// guess returns how many steps to hope for from an entry, which may be nil.
+func (r *run) guess(old *cache.Entry) int {
+	if old == nil {
+		return 0
+	}
+	changed := int64(math.MaxInt64)
+	for _, part := range r.q.Parts {
+		changed = min(changed, r.e.lateness.Oldest(part.Leaf.Metric(), old.Read, r.now)+part.Delay())
+	}
+	return old.Guess(r.want, changed)
 }
 
 // store replaces old, unless that is a live view and entry is a look at the past.
@@ -143,7 +158,7 @@ var errVersion = errors.New("a shard of the query is behind the plan version of 
 // evaluate runs the query on the wanted steps after the first skip. since has the positions to report changes from.
 func (r *run) evaluate(ctx context.Context, skip int, since []cache.Source) (*pass, error) {
 	r.memory.release()
-	p := &pass{Tail: cache.Tail{Grid: r.want.Slice(skip, r.want.N), TimedFrom: math.MaxInt64}, version: r.p.Version}
+	p := &pass{Tail: cache.Tail{Read: r.now, Grid: r.want.Slice(skip, r.want.N), TimedFrom: math.MaxInt64}, version: r.p.Version}
 	for i, part := range r.q.Parts {
 		rd := &r.reads[i]
 		if rd.Grid, rd.Since = rd.Cover, nil; since != nil {

@@ -90,7 +90,7 @@ func (a *twinAppender) Append(ref storage.SeriesRef, ls labels.Labels, st, t int
 type suite struct {
 	plain    *promql.Engine
 	featured *promql.Engine // what the suite was written for
-	demand   *demand.Table // one for all gateways, since it is large
+	demand   *demand.Table  // one for all gateways, since it is large
 	queries  atomic.Int64
 
 	mu      sync.Mutex

@@ -41,7 +41,7 @@ type world struct {
 	now    atomic.Int64
 	plan   atomic.Pointer[plan.Plan]
 	calls  atomic.Int64
-	young  atomic.Bool // turns backfill off
+	young  atomic.Bool               // turns backfill off
 	data   map[string]*promql.Series // everything written, for the oracle
 }
 

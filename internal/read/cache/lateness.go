@@ -1,0 +1,60 @@
+package cache
+
+import (
+	"math"
+	"sync"
+	"time"
+
+	"github.com/hashicorp/golang-lru/v2/simplelru"
+)
+
+// In milliseconds.
+const (
+	// latenessMargin is added to what has been seen, for senders' batching and jitter.
+	latenessMargin = 15_000
+	// maxLateness keeps one bulk import from lengthening the refreshes that follow it.
+	maxLateness = 15 * 60_000
+	// latenessHalfLife is how fast a late source is forgotten once it has caught up.
+	latenessHalfLife = 5 * 60_000
+)
+
+// Lateness remembers, for each metric, how far into the past its writes have lately reached. It only guides the choice
+// of a tail: a wrong guess costs a second round, or some steps too many. It is safe for concurrent use.
+type Lateness struct {
+	mu      sync.Mutex
+	metrics *simplelru.LRU[string, peak]
+}
+
+type peak struct{ late, at int64 }
+
+func (p peak) decayed(now int64) int64 {
+	return int64(float64(p.late) * math.Exp2(-float64(max(now-p.at, 0))/latenessHalfLife))
+}
+
+// NewLateness returns a Lateness that expects no late writes.
+func NewLateness() *Lateness {
+	metrics, _ := simplelru.NewLRU[string, peak](1<<16, nil) // It fails only for a size below 1.
+	return &Lateness{metrics: metrics}
+}
+
+// Observe notes the oldest sample time written to a metric since a read. MinInt64, for unknown, teaches nothing.
+func (l *Lateness) Observe(metric string, read time.Time, oldest int64, now time.Time) {
+	if oldest >= read.UnixMilli() || oldest == math.MinInt64 {
+		return
+	}
+	seen := peak{read.UnixMilli() - max(oldest, read.UnixMilli()-maxLateness), now.UnixMilli()}
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	if old, _ := l.metrics.Get(metric); seen.late > old.decayed(seen.at) {
+		l.metrics.Add(metric, seen)
+	}
+}
+
+// Oldest guesses the oldest sample time written to a metric since a read.
+func (l *Lateness) Oldest(metric string, read, now time.Time) int64 {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	p, _ := l.metrics.Get(metric)
+	late := p.decayed(now.UnixMilli())
+	return read.UnixMilli() - late - late/4 - latenessMargin
+}
