@@ -14,18 +14,14 @@ import (
 	"harborline.example/tidemark/internal/write/batch"
 )
 
-const (
-	// retireAfter sweeps in a row without a write, a series retires.
-	retireAfter = 3
-	// lateSampleBytes is the memory that an out-of-order float takes.
-	lateSampleBytes = 16
-)
+// retireAfter sweeps in a row without a write, a series retires.
+const retireAfter = 3
 
 // scratch is the memory that one Apply needs.
 type scratch struct {
 	batch  batch.Batch
 	result batch.Result
-	stored Samples
+	stored windows
 	warmed uint64 // keeps the loads in warm from being optimized away
 }
 
@@ -61,6 +57,7 @@ func (sh *Shard) Apply(pos cluster.Position, entry []byte, res *batch.Result) er
 
 func (sh *Shard) write(x *scratch, res *batch.Result) {
 	b := &x.batch
+	defer x.stored.reset()
 	for _, lset := range b.Defines {
 		res.Refs = append(res.Refs, sh.define(lset))
 	}
@@ -127,7 +124,7 @@ func floatOrHistogram(s batch.Histogram) (float64, *histogram.FloatHistogram) {
 }
 
 // put stores one sample, or says why not. h is nil for a float.
-func (sh *Shard) put(ref batch.Ref, t int64, v float64, h *histogram.FloatHistogram, stored *Samples) batch.Cause {
+func (sh *Shard) put(ref batch.Ref, t int64, v float64, h *histogram.FloatHistogram, stored *windows) batch.Cause {
 	s := sh.live.byRef(ref)
 	if s == nil {
 		return batch.UnknownRef
@@ -156,44 +153,6 @@ func (sh *Shard) put(ref batch.Ref, t int64, v float64, h *histogram.FloatHistog
 	}
 	sh.live.writes.Note(s.metric, t)
 	return 0
-}
-
-func (sh *Shard) putLate(slot uint32, t int64, v float64, h *histogram.FloatHistogram, stored *Samples) batch.Cause {
-	s, id := &sh.live.series[slot], &sh.live.identities[slot]
-	if t >= id.oldest {
-		files, err := sh.readMemory(s, t, t, stored)
-		if err == nil && len(stored.T) == 0 {
-			err = loadFiles(files, s.key, t, t, stored)
-		}
-		if err != nil {
-			sh.err = err
-			return 0
-		}
-		if len(stored.T) > 0 {
-			return compare(stored, v, h)
-		}
-	}
-	id.oldest = min(id.oldest, t)
-	sh.extra(s).Insert(t, v, h)
-	if sh.unflushed += lateSampleBytes; h != nil {
-		sh.unflushed += int64(h.Size())
-	}
-	sh.noteRewrite(slot, t)
-	sh.live.writes.Note(s.metric, t)
-	return 0
-}
-
-// compare tells a resend of the one stored sample from a conflict. It ignores empty buckets and reset hints, which
-// depend on where this replica cut its chunks.
-func compare(stored *Samples, v float64, h *histogram.FloatHistogram) batch.Cause {
-	old := stored.Histogram(0)
-	switch {
-	case h == nil && old == nil && math.Float64bits(stored.V[0]) == math.Float64bits(v):
-		return 0
-	case h != nil && old != nil && h.Compact(0).Equals(old.Compact(0)):
-		return 0
-	}
-	return batch.Conflict
 }
 
 func (sh *Shard) extra(s *series) *head.Extra {

@@ -152,6 +152,24 @@ func BenchmarkHistory(b *testing.B) {
 	}
 }
 
+// BenchmarkResend sends 80 minutes of a small shard again, while they are still in memory.
+func BenchmarkResend(b *testing.B) {
+	const series, samples, perEntry = 12, 1200, 50
+	f := newFleet(b, 1, series)
+	var entries [][]byte
+	for from := 0; from < samples; from += perEntry {
+		var w batch.Builder
+		for i := range series * perEntry {
+			w.Float(f.refs[0][i%series], int64(from+i/series)*step, float64(i))
+		}
+		entries = append(entries, w.Append(nil))
+	}
+	for f.apply(b, entries); b.Loop(); {
+		f.apply(b, entries)
+	}
+	perItem(b, b.N*series*samples, "ns/sample")
+}
+
 func BenchmarkCheckpoint(b *testing.B) {
 	f := newFleet(b, 1, 10*fleetSeries)
 	for b.Loop() {

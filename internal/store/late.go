@@ -1,0 +1,124 @@
+package store
+
+import (
+	"math"
+	"slices"
+
+	"github.com/prometheus/prometheus/model/histogram"
+
+	"harborline.example/tidemark/internal/write/batch"
+)
+
+const (
+	// lateSampleBytes is the memory that an out-of-order float takes.
+	lateSampleBytes = 16
+
+	// A window first holds one instant. Each time that it misses, it reaches four times as far in the direction
+	// of the miss, between these bounds.
+	minReach, maxReach = 5 * 60_000, 4 * 3600_000
+	// maxWindowed bounds the samples that one entry's windows have loaded.
+	maxWindowed = 1 << 20
+	// maxShift bounds the samples that an insertion moves in a window. Past it the window is cut short.
+	maxShift = 4096
+)
+
+// window is everything that a series has in [mint, maxt].
+type window struct {
+	Samples
+	mint, maxt, reach int64
+}
+
+// windows remembers, for one entry, the stored samples around those that are not their series' newest. Finding one
+// sample means decoding a block or walking a buffer, so without it a resent backlog would take quadratic time.
+type windows struct {
+	bySlot map[uint32]*window
+	pool   []*window // the first len(bySlot) are in use
+	loaded int
+}
+
+func (ws *windows) reset() {
+	if len(ws.bySlot) > 0 {
+		clear(ws.bySlot)
+	}
+	if ws.loaded > maxWindowed/16 {
+		ws.pool = nil
+	}
+	ws.loaded = 0
+}
+
+func (ws *windows) of(slot uint32) *window {
+	if ws.loaded > maxWindowed {
+		ws.reset()
+	}
+	w := ws.bySlot[slot]
+	if w == nil {
+		if ws.bySlot == nil {
+			ws.bySlot = map[uint32]*window{}
+		}
+		if len(ws.bySlot) == len(ws.pool) {
+			ws.pool = append(ws.pool, new(window))
+		}
+		w = ws.pool[len(ws.bySlot)]
+		w.mint, w.maxt, w.reach, ws.bySlot[slot] = math.MaxInt64, math.MinInt64, 0, w
+	}
+	return w
+}
+
+// around returns a window of the series that holds t.
+func (sh *Shard) around(ws *windows, slot uint32, t int64) (*window, error) {
+	w, s := ws.of(slot), &sh.live.series[slot]
+	if w.mint <= t && t <= w.maxt {
+		return w, nil
+	}
+	if t < w.mint {
+		w.mint, w.maxt = max(t, math.MinInt64+w.reach)-w.reach, t
+	} else { // It ends by the newest sample, so appends never fall into it.
+		w.mint, w.maxt = t, t+int64(min(uint64(s.newest-t), uint64(w.reach)))
+	}
+	w.reach = min(max(4*w.reach, minReach), maxReach)
+	files, err := sh.readMemory(s, w.mint, w.maxt, &w.Samples)
+	if err == nil && w.maxt >= sh.live.identities[slot].oldest {
+		err = loadFiles(files, s.key, w.mint, w.maxt, &w.Samples)
+	}
+	ws.loaded += len(w.T)
+	return w, err
+}
+
+// putLate is put for a sample that is not later than its series' newest.
+func (sh *Shard) putLate(slot uint32, t int64, v float64, h *histogram.FloatHistogram, ws *windows) batch.Cause {
+	w, err := sh.around(ws, slot, t)
+	if err != nil {
+		sh.err = err
+		return 0
+	}
+	i, stored := slices.BinarySearch(w.T, t)
+	if stored {
+		return compare(w.V[i], v, w.Histogram(i), h)
+	}
+	if len(w.T)-i > maxShift {
+		w.T, w.V, w.H, w.maxt = w.T[:i], w.V[:i], w.H[:min(i, len(w.H))], t
+	}
+	w.Insert(i, t, v, h)
+
+	s, id := &sh.live.series[slot], &sh.live.identities[slot]
+	id.oldest = min(id.oldest, t)
+	sh.extra(s).Insert(t, v, h)
+	if sh.unflushed += lateSampleBytes; h != nil {
+		sh.unflushed += int64(h.Size())
+	}
+	sh.noteRewrite(slot, t)
+	sh.live.writes.Note(s.metric, t)
+	return 0
+}
+
+// compare tells a resend from a conflict. It ignores empty buckets and reset hints, which depend on where this replica
+// cut its chunks.
+func compare(oldV, v float64, oldH, h *histogram.FloatHistogram) batch.Cause {
+	switch {
+	case h == nil && oldH == nil && math.Float64bits(oldV) == math.Float64bits(v):
+		return 0
+	case h != nil && oldH != nil && h.Compact(0).Equals(oldH.Copy().Compact(0)):
+		return 0
+	}
+	return batch.Conflict
+}
