@@ -2,6 +2,8 @@ package host
 
 import (
 	"fmt"
+	"math/rand/v2"
+	"os"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -90,6 +92,45 @@ func BenchmarkWrite(b *testing.B) {
 			b.ReportMetric(float64(failed.Load()), "refusals")
 			b.ReportMetric(float64(r.control.Map().Version-version), "view-changes")
 			b.ReportMetric(float64(r.host(0).log.Size())/(1<<20), "log-MiB")
+		})
+	}
+}
+
+// BenchmarkGateways has open-loop gateways that each send a small frame to each of three nodes, at random moments and
+// every 100 ms on average. CPU includes theirs.
+func BenchmarkGateways(b *testing.B) {
+	for _, gateways := range []int{1, 8, 40} {
+		b.Run(fmt.Sprint("gateways=", gateways), func(b *testing.B) {
+			var syncs atomic.Int64
+			r := newRig(b, 3, 3, func(cfg *Config) {
+				cfg.Sync = func(f *os.File) error { syncs.Add(1); return f.Sync() }
+			})
+			r.heal()
+			var mu sync.Mutex
+			var waits []time.Duration
+			var senders sync.WaitGroup
+			syncs.Store(0)
+			cpu := cpuTime()
+			b.ResetTimer()
+			for i := range gateways {
+				s, rng := r.newScraper(i, 50), rand.New(rand.NewPCG(uint64(i), 0))
+				senders.Go(func() {
+					for start, i := time.Now(), 0; i < b.N; i++ {
+						at := start.Add(time.Duration((float64(i) + rng.Float64()) * float64(100*time.Millisecond)))
+						time.Sleep(time.Until(at))
+						s.scrape()
+						mu.Lock()
+						waits = append(waits, time.Since(at))
+						mu.Unlock()
+					}
+				})
+			}
+			senders.Wait()
+			slices.Sort(waits)
+			b.ReportMetric(100*float64(cpuTime()-cpu)/float64(b.Elapsed())/3, "%core/node")
+			b.ReportMetric(float64(syncs.Load())/b.Elapsed().Seconds()/3, "fsyncs/s/node")
+			b.ReportMetric(waits[len(waits)/2].Seconds()*1000, "p50-ms")
+			b.ReportMetric(waits[len(waits)*99/100].Seconds()*1000, "p99-ms")
 		})
 	}
 }

@@ -124,6 +124,9 @@ func (h *Host) applyTask(t *replica.Task) {
 	if t.Failed = err != nil; t.Failed {
 		h.giveUp(s, err)
 	}
+	if !h.applied.Load() {
+		h.applied.Store(true)
+	}
 }
 
 // giveUp withdraws a copy that cannot be used. Its files stay until a peer's replace them.

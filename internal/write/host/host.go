@@ -17,6 +17,7 @@ import (
 	"os"
 	"runtime"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
@@ -67,7 +68,8 @@ type Host struct {
 	slots   slots
 	exports exports
 	copies  copier
-	frames  sync.Pool // of *replica.Frame
+	applied atomic.Bool // some task has been applied since the last tick
+	frames  sync.Pool   // of *replica.Frame
 
 	ctx     context.Context
 	stop    context.CancelFunc

@@ -18,15 +18,17 @@ import (
 
 func shortLog(cfg *Config) { cfg.CheckpointEvery, cfg.MaxLogBytes = 400*time.Millisecond, 64<<10 }
 
-// trimmed waits until every running node has checkpointed all it has and emptied its log.
+// trimmed writes until no node could bring a peer up from nothing by its log alone.
 func (r *rig) trimmed() {
 	r.eventually("no log holds the first entry", func() bool {
 		r.write()
-		return !slices.ContainsFunc(r.nodes, func(n *node) bool {
-			_, err := os.Stat(filepath.Join(n.dir, "wal", "0000000000000000.wal"))
-			return n.host.Load() != nil && err == nil
-		})
+		return !slices.ContainsFunc(r.nodes, (*node).hasFirstSegment)
 	})
+}
+
+func (n *node) hasFirstSegment() bool {
+	_, err := os.Stat(filepath.Join(n.dir, "wal", "0000000000000000.wal"))
+	return err == nil
 }
 
 func TestKilledNodesLoseNothingUnderLoad(t *testing.T) {
@@ -189,12 +191,33 @@ func TestShardsMoveAndLeavingHandsOver(t *testing.T) {
 func TestLogStaysBounded(t *testing.T) {
 	t.Parallel()
 	r := newRig(t, 1, 4, func(cfg *Config) { cfg.MaxLogBytes = 8 << 10 })
-	for range 100 {
+	for range 300 { // more than the log may hold, so the writer is made to wait for checkpoints
 		r.write()
+		require.Less(t, r.host(0).log.Size(), int64(25<<10))
 	}
 	r.eventually("the log is trimmed", func() bool { return r.host(0).log.Size() <= 10<<10 })
 	r.kill(0)
 	r.start(0)
+	r.heal()
+}
+
+func TestAStuckShardDoesNotPinTheLog(t *testing.T) {
+	t.Parallel()
+	r := newRig(t, 3, 2, func(cfg *Config) { cfg.MaxLogBytes, cfg.CheckpointEvery = 8<<10, time.Second })
+	r.control.edit(func(m *cluster.Map) { m.Shards[1].Replicas = []cluster.ID{"n0", "n1"} })
+	r.heal()
+	r.control.down.Store(true)
+	r.kill(2)
+	require.NotEmpty(t, r.tryWrite([]cluster.ShardID{0}), "the entry is logged and can be neither committed nor checkpointed")
+	r.eventually("the first segment is gone", func() bool {
+		r.tryWrite([]cluster.ShardID{1})
+		return !r.nodes[0].hasFirstSegment()
+	})
+	require.Positive(t, r.host(0).log.Backlog(0, r.host(0).Held(0).Durable().Index).Entries)
+	r.kill(0)
+	r.start(0)
+	r.start(2)
+	r.control.down.Store(false)
 	r.heal()
 }
 

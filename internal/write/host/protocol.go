@@ -94,6 +94,9 @@ func (h *Host) runClock() {
 			// A peer is often ahead for a moment, so only what a tick finds is worth a request.
 			var outdated bool
 			h.step(func(n *replica.Node) {
+				if h.applied.Swap(false) {
+					n.Progress()
+				}
 				h.outdated = false
 				n.Tick()
 				outdated = h.outdated

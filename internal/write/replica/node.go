@@ -20,7 +20,7 @@ const (
 	beatEvery    = 2 * TickEvery
 	suspectAfter = 2500 * time.Millisecond // of silence, until a peer counts as dead
 	stuckAfter   = 5 * time.Second         // for a live member to learn of a view
-	stallAfter   = 3 * time.Second         // for one Work, until the node asks to be left out
+	stallAfter   = 3 * time.Second         // for a Work to make progress, until the node asks to be left out
 	unfitFor     = 5 * time.Second         // after a stall, so that a slow disk does not flap
 	catchUpGrace = time.Second             // that writes wait for a restarted member before it is dropped
 	rankDelay    = 750 * time.Millisecond  // between the turns of rival proposers

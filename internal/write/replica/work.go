@@ -124,6 +124,9 @@ func (n *Node) TakeWork() *Work {
 	return w
 }
 
+// Progress says that the Work in hand is moving. One that takes long because the machine is busy is not a stall.
+func (n *Node) Progress() { n.workSince = n.awake }
+
 // Finish says that a Work is done: what it appended is durable, and readers of the store see what it applied.
 func (n *Node) Finish(w *Work) {
 	n.now, n.working = n.env.Now(), false
