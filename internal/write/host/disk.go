@@ -19,7 +19,6 @@ const (
 	bytesPerWorker = 32 << 10 // of entries: about half a millisecond of applying, which is worth a wake-up
 	entryOverhead  = 64       // what an entry costs beyond its bytes, in bytes
 	fetchBytes     = 4 << 20  // read back for lagging peers in one Work
-	workEvery      = 20 * time.Millisecond
 	diskRetry      = 250 * time.Millisecond
 )
 
@@ -32,7 +31,6 @@ func (h *Host) runDisk() {
 		if w == nil {
 			continue
 		}
-		next := h.now() + workEvery
 		var weight int
 		records, weight = h.prepare(w.Tasks, records[:0])
 		apply := func(i int) { h.applyTask(&w.Tasks[i]) }
@@ -48,9 +46,6 @@ func (h *Host) runDisk() {
 		clear(records)
 		h.fetch(w.Fetches)
 		h.step(func(n *replica.Node) { n.Finish(w) })
-		if rest := next - h.now(); rest > 0 && len(w.Fetches) == 0 {
-			sleep(h.ctx, rest)
-		}
 	}
 }
 
