@@ -201,13 +201,9 @@ func (s *Server) format(_ context.Context, w http.ResponseWriter, p *params) err
 	if p.err != nil {
 		return p.err
 	}
-	// What is too long or too deep to evaluate is also too costly to format.
-	if _, err := split.New(s.parser, text, split.Times{}); fault.KindOf(err) == fault.KindLimit {
-		return err
-	}
-	expr, err := s.parser.ParseExpr(text)
+	expr, err := split.Parse(s.parser, text)
 	if err != nil {
-		return invalid("query", err)
+		return blameQuery(err)
 	}
 	return s.sendData(w, p.r, expr.Pretty(0))
 }

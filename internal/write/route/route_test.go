@@ -47,6 +47,10 @@ func write(w *route.Writer, t int64, series ids) error {
 	if err != nil {
 		return err
 	}
+	return fill(w, req, t, series)
+}
+
+func fill(w *route.Writer, req *route.Request, t int64, series ids) error {
 	defer req.Release()
 	for i, id := range series {
 		req.Series(w.Hasher().Sum(fmt.Append(nil, id)), uint32(i))
@@ -144,6 +148,29 @@ func TestDeadShardRefusesOnlyItsOwnRequests(t *testing.T) {
 				assert.InDelta(t, 15, wait.Seconds(), 0.2)
 			})
 		}
+		wg.Wait()
+	})
+}
+
+func TestRejectsReachTheirRequestAfterOthersGaveUp(t *testing.T) {
+	simulate(t, func(t *testing.T, c *routetest.Cluster, w *route.Writer) {
+		series := span(0, 50)
+		require.NoError(t, write(w, 0, series))
+		c.Retire()
+		c.Before = pause("n1")
+		time.AfterFunc(16*time.Second, func() { c.FailOver("n1", "n2") })
+		tired, err := w.Begin(t.Context(), 1)
+		require.NoError(t, err)
+
+		// The first write leaves alone, and the next two share a round.
+		time.Sleep(10 * time.Second)
+		var wg sync.WaitGroup
+		wg.Go(func() { assert.NoError(t, write(w, 1, series)) })
+		synctest.Wait()
+		wg.Go(func() { assert.Equal(t, fault.KindRefused, fault.KindOf(fill(w, tired, 2, series))) })
+		synctest.Wait()
+		require.NoError(t, write(w, 3, series))
+		requireStored(t, c.Samples(), 3, series)
 		wg.Wait()
 	})
 }
