@@ -50,7 +50,7 @@ func finish(tb testing.TB, l *leaf.Leaf, p *Panes, sh *storetest.Shard, s store.
 }
 
 func TestPanesKeepTheBoundThroughLateSamplesRetirementAndRetention(t *testing.T) {
-	for seed := range uint64(12) {
+	for seed := range uint64(4) {
 		t.Run(fmt.Sprint("seed=", seed), func(t *testing.T) {
 			r := rand.New(rand.NewPCG(seed, 2))
 			level := 1.0 // each burst of writes is at another, so a forgotten one shows

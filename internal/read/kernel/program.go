@@ -1,7 +1,8 @@
 // Package kernel evaluates a leaf's per-series expression over one stored series.
 //
 // The result is that of Prometheus' engine, annotations included: bit for bit for selectors,
-// rates and pointwise operations, and up to summation order for functions that add up a window.
+// rates and pointwise operations, and up to summation order where a window's values, or many of its
+// counter resets, are added up. Only EvalWith may approximate.
 // Our kernels slide, so their cost grows with samples plus steps. Functions that have no kernel,
 // and windows over native histograms, call Prometheus' own implementation for each step.
 //

@@ -157,7 +157,9 @@ func TestFoldServesEveryLeafThatIsSubsumedOnAnyGrid(t *testing.T) {
 				l, g := leafOf(op, []string{"job", "zone"}[:r.IntN(3)]...), randomGrid(r)
 				if _, ok := src.leaf.Serves(l); ok {
 					got := New(l, g)
-					got.Merge(src)
+					for i := range src.Len() {
+						got.Fold(got.Group(l.GroupLabels(src.Labels(i))), src, i)
+					}
 					want := tableOf(l, g, resample(inputs, g, keepAll))
 					requireSame(t, got, want)
 					requireSame(t, tableOf(l, g, inputs), want)
@@ -285,6 +287,22 @@ func TestSmallPanesAreSmall(t *testing.T) {
 	}
 }
 
+func TestAnEncodingThatIsCutShortOrOfAnotherKindIsRefused(t *testing.T) {
+	g, r := leaf.Grid{Step: 10, N: 9}, rand.New(rand.NewPCG(1, 2))
+	for op := leaf.None; op <= leaf.Distinct; op++ {
+		b := tableOf(leafOf(op, "zone"), g, randomInputs(r, g)).Append(nil)
+		bad := [][]byte{append(slices.Clone(b), 0), append([]byte{formatVersion + 1}, b[1:]...), append([]byte{formatVersion, byte(op) + 1}, b[2:]...)}
+		for n := range b {
+			bad = append(bad, b[:n])
+		}
+		for _, b := range bad {
+			if New(leafOf(op, "zone"), g).MergeEncoded(b) == nil {
+				t.Fatalf("%s: accepted %x", op, b)
+			}
+		}
+	}
+}
+
 func FuzzMergeEncoded(f *testing.F) {
 	g, r := leaf.Grid{Step: 10, N: 9}, rand.New(rand.NewPCG(1, 2))
 	for op := leaf.None; op <= leaf.Distinct; op++ {
@@ -293,13 +311,20 @@ func FuzzMergeEncoded(f *testing.F) {
 			f.Add(tableOf(leafOf(op, "zone"), g, inputs[:min(len(inputs), 8)]).Append(nil))
 		}
 	}
-	f.Add([]byte{formatVersion, byte(leaf.Quantile), 0, 1, 1, 0, 1, 0, 9, partObjects, 0, 0, 0, 4, 0, 1, 9, 9})
-	f.Add([]byte{formatVersion, byte(leaf.Distinct), 0, 1, 1, 0, 1, 0, 4, partMembers | partSketched, 0, 1, 0})
+	for _, op := range []leaf.Op{leaf.Quantile, leaf.Distinct} {
+		table := tableOf(leafOf(op), g, randomInputs(r, g))
+		if c := table.groups[0].open; op == leaf.Distinct {
+			c.members.toSketch()
+		} else {
+			c.eachObject(identity(g.N), func(_ overlap, obj object) { obj.(*distribution).toSketch() })
+		}
+		f.Add(table.Append(nil))
+	}
 	f.Fuzz(func(t *testing.T, b []byte) {
 		if len(b) < 2 {
 			return
 		}
-		table := New(leafOf(leaf.Op(b[1])%(leaf.Distinct+1), "zone"), g)
+		table := New(sketching(leafOf(leaf.Op(b[1])%(leaf.Distinct+1), "zone"), 1), g)
 		for range 2 {
 			if table.MergeEncoded(b) != nil {
 				return

@@ -348,3 +348,45 @@ func TestScanReportsItsCostAndStopsWhenCancelled(t *testing.T) {
 var moreSeeds = flag.Uint64("seeds", 0, "run each random test with this many seeds")
 
 func seedCount(usual uint64) uint64 { return cmp.Or(*moreSeeds, usual) }
+
+func TestMeanOfHistogramsSurvivesOverflow(t *testing.T) {
+	seeds(t, 6, func(t *testing.T, r *rand.Rand) {
+		f := newFleet(t, 2)
+		for i, n := range []float64{3, 1e308, 1.5e308, 1.2e308} {
+			h := &histogram.FloatHistogram{Count: n, Sum: n, PositiveSpans: []histogram.Span{{Length: 1}}, PositiveBuckets: []float64{n}}
+			f.add(r.IntN(2), promql.Series{Metric: labels.FromStrings("__name__", "m", "id", strconv.Itoa(i)), Histograms: []promql.HPoint{{T: epoch, H: h}}})
+		}
+		f.check(t, r, leafOf(leaf.Leaf{Op: leaf.Avg, Series: "_", Reach: minute}), leaf.Instant(epoch), oracle.Tolerance{Relative: 1e-12})
+	})
+}
+
+// Long windows with few steps come from the store's block headers, and steps far apart from one
+// load each.
+func TestLongWindowsAndDistantStepsMatchPrometheus(t *testing.T) {
+	const span = 24 * 60 * minute
+	seeds(t, seedCount(16), func(t *testing.T, r *rand.Rand) {
+		f := randomFleet(t, r, 6, span, randomMix(r))
+		f.shards[0].Flush()
+		for _, function := range []string{
+			"rate", "increase", "delta", "irate", "first_over_time", "last_over_time", "count_over_time", "sum_over_time",
+			"avg_over_time", "min_over_time", "max_over_time",
+		} {
+			for _, reach := range []int64{span, span / 6, 20 * minute} {
+				g := leaf.Grid{Start: epoch + r.Int64N(span), Step: span / 5, N: 1 + r.IntN(4)}
+				f.check(t, r, leafOf(leaf.Leaf{Series: function + "(_[W])", Reach: reach}), g, oracle.Tolerance{Relative: 1e-10, Absolute: 1e-9})
+			}
+		}
+	})
+}
+
+func TestRateDoubtsEachMetricThatIsNotNamedAsACounter(t *testing.T) {
+	f := newFleet(t, 1)
+	for _, name := range []string{"a", "b_total", "c", "d_bucket"} {
+		f.add(0, floats([]float64{1, 2}, "__name__", name, "id", name, "job", "j"))
+	}
+	f.add(0, floats([]float64{1}, "__name__", "too_short", "job", "j"))
+	l := leafOf(leaf.Leaf{Matchers: []*labels.Matcher{labels.MustNewMatcher(labels.MatchEqual, "job", "j")}, Series: "rate(_[W])", Reach: minute})
+	if got := f.check(t, rand.New(rand.NewPCG(1, 1)), l, leaf.Instant(epoch+20_000), oracle.Tolerance{}); len(got.Notes) != 2 {
+		t.Fatalf("got %q, want infos about a and c", got.Notes)
+	}
+}
