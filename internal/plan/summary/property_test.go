@@ -199,7 +199,8 @@ func (h *history) randomQuery(s *plan.Summary) (*leaf.Leaf, leaf.Grid) {
 	if w.Live() {
 		g.N += h.IntN(30) * h.IntN(2)
 	}
-	g = g.Slice(oracle.Pick(h.Rand, 0, 0, h.IntN(g.N), g.N-2), g.N-h.IntN(2))
+	first := oracle.Pick(h.Rand, 0, 0, h.IntN(g.N), g.N-2)
+	g = g.Slice(first, max(g.N-h.IntN(2), first+1))
 	return l, leaf.Between(g.Start, g.End(), g.Step*oracle.Pick[int64](h.Rand, 1, 1, 4))
 }
 

@@ -26,14 +26,14 @@ const (
 )
 
 // gate shares CPU among the queries on the exact path. They work in slices of
-// about a millisecond, and a free slot goes to the query that has had the least
+// about half a millisecond, and a free slot goes to the query that has had the least
 // since it arrived. So a small query waits for one slice, not for a large query.
 type gate struct {
-	slots   int // for queries past their first slice
-	express int // further slots, for first slices only
+	slots int
 
 	mu      sync.Mutex
-	running int
+	running int // in slots
+	express int // free slots of a second kind, which go to first slices only and have no queue
 	waiting waiters
 	clock   time.Duration // the share of the query served last, at which a new one starts
 	backlog time.Duration // summed over the admitted queries
@@ -52,21 +52,22 @@ type turn struct {
 	weight time.Duration
 	used   time.Duration
 	share  time.Duration // on the gate's clock
+
+	mayBorrow, borrowed bool // an express slot
 }
 
 // admit lets a query in, or sheds it. The caller must call leave.
 func (g *gate) admit(class shardapi.Class) (*turn, error) {
 	g.mu.Lock()
 	defer g.mu.Unlock()
-	t := &turn{gate: g, weight: 1, share: g.clock}
+	t := &turn{gate: g, weight: 1, share: g.clock - slice, mayBorrow: class != shardapi.Repeat}
 	switch load := g.backlog / time.Duration(g.slots); {
 	case class == shardapi.Repeat && load > repeatLimit:
 		return nil, fault.Refused("the node is overloaded and this query has no summary yet; retry in a few seconds")
 	case class == shardapi.FirstTime && load > firstTimeLimit:
 		return nil, fault.Refused("the node is overloaded with queries; retry in a few seconds")
 	case class == shardapi.Repeat:
-		t.weight = repeatWeight
-		t.share += time.Millisecond // behind the first slices of other classes
+		t.weight, t.share = repeatWeight, g.clock
 	}
 	g.backlog += t.backlog()
 	return t, nil
@@ -82,8 +83,15 @@ func (t *turn) leave() {
 
 // acquire waits for a slot. Unless it fails, the caller holds one.
 func (t *turn) acquire(ctx context.Context) error {
-	t.gate.mu.Lock()
-	return t.waitAndUnlock(ctx)
+	g := t.gate
+	g.mu.Lock()
+	borrow := t.mayBorrow && g.express > 0
+	if t.mayBorrow = false; !borrow {
+		return t.waitAndUnlock(ctx)
+	}
+	g.express, t.borrowed = g.express-1, true
+	g.mu.Unlock()
+	return nil
 }
 
 // yield ends a slice and waits to begin the next. If it fails, the caller holds no slot.
@@ -103,21 +111,25 @@ func (t *turn) release(spent time.Duration) {
 
 func (t *turn) endSliceLocked(spent time.Duration) {
 	g := t.gate
-	g.running--
+	if t.borrowed {
+		g.express, t.borrowed = g.express+1, false
+	} else {
+		g.running--
+	}
 	g.backlog -= t.backlog()
-	t.used += max(spent, 1)
+	t.used += spent
 	t.share += spent * t.weight
 	g.backlog += t.backlog()
 }
 
 func (t *turn) waitAndUnlock(ctx context.Context) error {
 	g := t.gate
-	if len(g.waiting) == 0 && g.takeLocked(t, t.share) {
+	if len(g.waiting) == 0 && g.takeLocked(t.share) {
 		g.mu.Unlock()
 		return nil
 	}
 	g.arrived++
-	w := &waiter{turn: t, share: t.share, order: g.arrived, granted: make(chan struct{})}
+	w := &waiter{share: t.share, order: g.arrived, granted: make(chan struct{})}
 	heap.Push(&g.waiting, w)
 	g.dispatchLocked()
 	g.mu.Unlock()
@@ -137,13 +149,9 @@ func (t *turn) waitAndUnlock(ctx context.Context) error {
 	return ctx.Err()
 }
 
-// takeLocked gives t a slot if there is one that it may use.
-func (g *gate) takeLocked(t *turn, share time.Duration) bool {
-	limit := g.slots
-	if t.used == 0 && t.weight == 1 {
-		limit += g.express
-	}
-	if g.running >= limit {
+// takeLocked takes a slot, if one is free, for a query with the given share.
+func (g *gate) takeLocked(share time.Duration) bool {
+	if g.running >= g.slots {
 		return false
 	}
 	g.running++
@@ -152,7 +160,7 @@ func (g *gate) takeLocked(t *turn, share time.Duration) bool {
 }
 
 func (g *gate) dispatchLocked() {
-	for len(g.waiting) > 0 && g.takeLocked(g.waiting[0].turn, g.waiting[0].share) {
+	for len(g.waiting) > 0 && g.takeLocked(g.waiting[0].share) {
 		close(heap.Pop(&g.waiting).(*waiter).granted)
 	}
 }
@@ -165,7 +173,6 @@ func (g *gate) queued() int {
 }
 
 type waiter struct {
-	turn    *turn
 	share   time.Duration
 	order   uint64
 	index   int // in gate.waiting, or -1 once granted
