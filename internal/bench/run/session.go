@@ -57,6 +57,15 @@ func (s *Session) send(ctx context.Context, o Outcome, checked bool) Outcome {
 	delay := time.Since(o.At)
 	o.Answer, o.Err = s.ask(ctx, o.Query, checked)
 	o.Wait = time.Since(o.At)
+	return s.count(o, delay)
+}
+
+// Fail counts a query that was due but could not be sent.
+func (s *Session) Fail(at time.Time, r traffic.Request, err error) Outcome {
+	return s.count(Outcome{Request: r, At: at, Err: err}, time.Since(at))
+}
+
+func (s *Session) count(o Outcome, delay time.Duration) Outcome {
 	s.whileTimed(o.At, func(r *report.Report) {
 		o.Timed = true
 		classes := []string{string(o.Class)}

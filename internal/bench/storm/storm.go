@@ -136,16 +136,16 @@ func (s *storm) flood(ctx context.Context, session *run.Session) {
 		if at.Sub(s.began) >= s.cfg.Length || !client.SleepUntil(ctx, at) {
 			return
 		}
+		r := traffic.Request{Class: "storm", Form: "templated", Scope: "pod", Query: hourPanel(texts.text(i), at)}
+		r.Query.Dashboard = "storm"
 		select {
 		case room <- struct{}{}:
-			r := traffic.Request{Class: "storm", Form: "templated", Scope: "pod", Query: hourPanel(texts.text(i), at)}
-			r.Query.Dashboard = "storm"
 			sending.Go(func() {
 				s.count(session.Send(context.WithoutCancel(ctx), at, r, i%checkEvery == 0))
 				<-room
 			})
 		default:
-			s.count(run.Outcome{At: at, Err: errors.New("not sent")})
+			s.count(session.Fail(at, r, errors.New("not sent: too many storm queries are waiting")))
 		}
 	}
 }
