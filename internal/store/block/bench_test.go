@@ -6,7 +6,7 @@ import (
 )
 
 // Each benchmark goes round this many series of 80 minutes, so that the branch predictor cannot learn them.
-const benchSeries, benchSamples, benchJitter = 64, 1200, 8
+const benchSeries, benchSamples, benchJitter = 64, 1200, -32
 
 func benchEach(b *testing.B, run func(b *testing.B, series []*Samples, records [][]byte)) {
 	for _, s := range shapes() {

@@ -40,7 +40,7 @@ func TestEveryRangeOfEveryShapeComesBackBitForBit(t *testing.T) {
 	for seed := range uint64(300) {
 		r := rand.New(rand.NewPCG(seed, 3))
 		for _, s := range shapes() {
-			in := s.generate(seed, 1+r.IntN(600), 1<<r.IntN(12))
+			in := s.generate(seed, 1+r.IntN(600), (1-2*r.IntN(2))<<r.IntN(12))
 			for range r.IntN(3) * r.IntN(40) {
 				in.V[r.IntN(len(in.V))] = math.Float64frombits(r.Uint64() >> r.IntN(64) << r.IntN(64))
 			}
@@ -56,8 +56,11 @@ func TestColumnsOfEveryWidth(t *testing.T) {
 	for range 20_000 {
 		xs := make([]int64, 1+r.IntN(MaxSamples))
 		at, slope, factor, width, wander := r.Int64(), int64(r.Uint64())>>r.IntN(64), int64(1+r.IntN(2)*r.IntN(1000)), r.IntN(65), r.IntN(2) == 0
+		rarity := 1 + r.IntN(2)*r.IntN(10)
 		for i := range xs {
-			xs[i] = at + int64(r.Uint64()>>(64-width))*factor
+			if xs[i] = at; r.IntN(rarity) == 0 {
+				xs[i] += int64(r.Uint64()>>(64-width)) * factor
+			}
 			if at += slope * factor; wander {
 				at = xs[i]
 			}

@@ -4,6 +4,7 @@ import (
 	"encoding/binary"
 	"math"
 	"math/bits"
+	"slices"
 )
 
 const (
@@ -13,6 +14,8 @@ const (
 	groupLen = 32
 	// maxPacked is the widest number that one eight-byte load holds at any bit offset. Wider ones take 64 bits.
 	maxPacked = 56
+	// sparseFlag is set in the width byte of a sparse group.
+	sparseFlag = 0x80
 )
 
 // Column receives a decoded column of integers.
@@ -86,50 +89,83 @@ func commonFactor(xs []int64) int64 {
 
 func abs(x int64) int64 { return max(x, -x) }
 
-// frame returns the base and the width in bits of a group.
-func frame(group []int64) (base int64, width uint) {
+// frame is how a group is stored: each number as width bits above base. A sparse group leaves out those that equal
+// base, and has a bitmap of the others. That suits scrapes that are mostly on time, and counters that seldom move.
+type frame struct {
+	base   int64
+	width  uint
+	sparse bool
+	bits   int
+}
+
+func frameOf(group []int64) frame {
 	base, top := group[0], group[0]
 	for _, x := range group {
 		base, top = min(base, x), max(top, x)
 	}
-	if width = uint(bits.Len64(uint64(top - base))); width > maxPacked {
-		width = 64
+	f := frame{base: base, width: uint(bits.Len64(uint64(top - base)))}
+	if f.width > maxPacked {
+		f.width = 64
 	}
-	return base, width
+	// A sparse group is slower to read, so it must save a few bytes.
+	const overhead = groupLen + 24
+	if f.bits = int(f.width) * len(group); f.bits > overhead {
+		if size := overhead + int(f.width)*bits.OnesCount32(above(group, base)); size < f.bits {
+			f.sparse, f.bits = true, size
+		}
+	}
+	return f
+}
+
+// above returns the bitmap of the numbers that are not base.
+func above(group []int64, base int64) (bitmap uint32) {
+	for _, x := range slices.Backward(group) {
+		d := x - base
+		bitmap = bitmap<<1 | uint32(uint64(d|-d)>>63)
+	}
+	return bitmap
 }
 
 func packedBits(xs []int64) (total int) {
 	var prev int64
 	for i := 0; i < len(xs); i += groupLen {
-		group := xs[i:min(i+groupLen, len(xs))]
-		base, width := frame(group)
-		total += int(width)*len(group) + bits.Len64(uint64(abs(base-prev)))
-		prev = base
+		f := frameOf(xs[i:min(i+groupLen, len(xs))])
+		total, prev = total+f.bits+bits.Len64(uint64(abs(f.base-prev))), f.base
 	}
 	return total
 }
 
+// appendGroups overwrites xs.
 func appendGroups(dst []byte, xs []int64) []byte {
 	var prev int64
 	for i := 0; i < len(xs); i += groupLen {
 		group := xs[i:min(i+groupLen, len(xs))]
-		base, width := frame(group)
-		dst = binary.AppendVarint(append(dst, byte(width)), base-prev)
-		prev = base
-		var word uint64
-		var held uint
-		for _, x := range group {
-			u := uint64(x - base)
-			word |= u << (held & 63)
-			if held += width; held >= 64 {
-				dst = binary.LittleEndian.AppendUint64(dst, word)
-				held -= 64
-				word = u >> (width - held)
-			}
+		f := frameOf(group)
+		if f.sparse {
+			dst = binary.AppendVarint(append(dst, byte(f.width)|sparseFlag), f.base-prev)
+			dst = binary.LittleEndian.AppendUint32(dst, above(group, f.base))
+			group = slices.DeleteFunc(group, func(x int64) bool { return x == f.base })
+		} else {
+			dst = binary.AppendVarint(append(dst, byte(f.width)), f.base-prev)
 		}
-		dst = binary.LittleEndian.AppendUint64(dst, word)[:len(dst)+int(held+7)/8]
+		dst, prev = appendPacked(dst, group, f), f.base
 	}
 	return dst
+}
+
+func appendPacked(dst []byte, group []int64, f frame) []byte {
+	var word uint64
+	var held uint
+	for _, x := range group {
+		u := uint64(x - f.base)
+		word |= u << (held & 63)
+		if held += f.width; held >= 64 {
+			dst = binary.LittleEndian.AppendUint64(dst, word)
+			held -= 64
+			word = u >> (f.width - held)
+		}
+	}
+	return binary.LittleEndian.AppendUint64(dst, word)[:len(dst)+int(held+7)/8]
 }
 
 // read decodes a column of n integers that starts with first. It may leave out those that are not in c[from:to].
@@ -166,8 +202,12 @@ func (c *Column) readGroups(src *Input, n, from, to int, origin, slope int64, de
 			src.Fail()
 			return
 		}
-		width, packed := uint(rest[0]), rest[1+w:]
-		size := (min(groupLen, n-i)*int(width) + 7) / 8
+		width, packed, count, bitmap := uint(rest[0]), rest[1+w:], min(groupLen, n-i), uint32(0)
+		if width&sparseFlag != 0 && len(packed) >= 4 {
+			bitmap = binary.LittleEndian.Uint32(packed)
+			width, packed, count = width&^sparseFlag, packed[4:], bits.OnesCount32(bitmap)
+		}
+		size := (count*int(width) + 7) / 8
 		if size > len(packed) || width > maxPacked && width != 64 {
 			src.Fail()
 			return
@@ -183,11 +223,20 @@ func (c *Column) readGroups(src *Input, n, from, to int, origin, slope int64, de
 			copy(padded[:], packed)
 			packed = padded[:]
 		}
-		if out := (*[groupLen]int64)(c[i:]); delta {
+		out, at := (*[groupLen]int64)(c[i:]), origin+int64(i)*slope+base
+		switch {
+		case delta && bitmap != 0:
+			fillLine(out, base, 0)
+			addSparse(out, packed, width, bitmap)
+			origin = accumulate(out, origin)
+		case delta:
 			unpackDeltas(out, packed, width, origin, base)
 			origin = out[groupLen-1]
-		} else {
-			unpackLine(out, packed, width, origin+int64(i)*slope+base, slope)
+		case bitmap != 0:
+			fillLine(out, at, slope)
+			addSparse(out, packed, width, bitmap)
+		default:
+			unpackLine(out, packed, width, at, slope)
 		}
 	}
 }

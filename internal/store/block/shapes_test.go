@@ -24,12 +24,17 @@ func shapes() []shape {
 	}
 }
 
-// generate gives n samples 4 s apart, each up to jitter-1 ms late.
+// generate gives n samples 4 s apart, each up to jitter-1 ms late. With a negative jitter, only one in four is late,
+// as when Prometheus has moved the others onto its schedule.
 func (s shape) generate(seed uint64, n, jitter int) *Samples {
 	r, out, v := rand.New(rand.NewPCG(seed, 2)), new(Samples), 0.0
 	for i := range n {
 		v = s.next(r, v)
-		out.T, out.V = append(out.T, 1_700_000_000_000+int64(i*4000+r.IntN(jitter))), append(out.V, v)
+		late := r.IntN(max(jitter, -jitter))
+		if jitter < 0 && r.IntN(4) > 0 {
+			late = 0
+		}
+		out.T, out.V = append(out.T, 1_700_000_000_000+int64(i*4000+late)), append(out.V, v)
 	}
 	return out
 }

@@ -2,6 +2,7 @@ package block
 
 import (
 	"encoding/binary"
+	"math/bits"
 	"unsafe"
 )
 
@@ -29,6 +30,23 @@ func fillLine(out *[groupLen]int64, at, slope int64) {
 		out[i], out[i+1], out[i+2], out[i+3] = at, at+slope, at+2*slope, at+3*slope
 		at += 4 * slope
 	}
+}
+
+// addSparse adds the packed numbers to the places that the bitmap names.
+func addSparse(out *[groupLen]int64, packed []byte, width uint, bitmap uint32) {
+	src, mask := sourceOf(packed, width), uint64(1)<<width-1
+	for bit := uint(0); bitmap != 0; bit, bitmap = bit+width, bitmap&(bitmap-1) {
+		out[bits.TrailingZeros32(bitmap)%groupLen] += int64(src.word(bit) & mask)
+	}
+}
+
+// accumulate turns differences into running totals from at, and returns the last.
+func accumulate(out *[groupLen]int64, at int64) int64 {
+	for i, d := range out {
+		at += d
+		out[i] = at
+	}
+	return at
 }
 
 // unpackLine sets out[i] to at + i*slope + the packed number i.
