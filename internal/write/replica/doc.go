@@ -25,6 +25,6 @@
 //  5. A member answers reads under a lease from any other member. At most one former member, View.Dropped, may still
 //     believe that it is in the view. So each of its grantors is a member, and accepts the view only once its own
 //     grants have lapsed.
-//  6. A restarted replica is trusted again when a view names its new token; or, without a controller, when it has caught
+//  6. A restarted replica neither answers, grants leases nor lets anything commit until it is trusted again: when a view names its new token; or, without a controller, when it has caught
 //     up and at least two other members, which must be all of them, confirm that the epoch is current.
 package replica

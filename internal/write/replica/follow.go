@@ -20,7 +20,8 @@ func (n *Node) source(s *shard) *link {
 	if s.lead != nil {
 		return s.lead.longer
 	}
-	if !s.involved || s.copying || !s.member && n.unfit() {
+	// A log that is ahead of the map must not be brought in line with a peer that has been left behind too.
+	if !s.involved || s.copying || !s.member && n.unfit() || s.log.last.Epoch > s.view.Epoch {
 		return nil
 	}
 	primary := s.linkTo(s.view.Primary)

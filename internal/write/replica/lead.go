@@ -138,13 +138,14 @@ func (n *Node) offers(l *link) bool {
 }
 
 // advanceCommit commits what every member and every awaited learner has, if that includes the epoch's first entry.
+// A member that is not trusted yet has no say: it may have forgotten a later view, which has dropped us.
 func (n *Node) advanceCommit(s *shard) {
 	if s.lead.opening == 0 || !s.applied {
 		return
 	}
 	index := s.done
 	for _, l := range s.links {
-		if l.member && !l.says(Ready) || (l.member || l.awaited) && !l.feed.heard {
+		if l.member && !l.says(Trusted|Ready) || (l.member || l.awaited) && !l.feed.heard {
 			return
 		}
 		if l.member || l.awaited {

@@ -33,7 +33,7 @@ func simulate(seed uint64, b bugs, story func(string, ...any)) *world {
 		w.checkWound()
 		faults[w.rng.IntN(len(faults))](w.nodes[w.rng.IntN(nodes)])
 	}
-	w.run(longestFault)
+	w.run(2 * longestFault)
 	w.heal()
 	busy = false
 	w.run(12 * time.Second) // for late frames, and for nodes with slow disks to count as fit again
@@ -66,7 +66,7 @@ func (w *world) lasting() time.Duration {
 func (w *world) faults() []func(*node) {
 	return []func(*node){
 		w.crash, w.crash, w.powerCut, w.pause, w.isolate, w.oneWay, w.split, w.stopController, w.disturbNetwork,
-		w.slowDisk, w.backUp, w.swapDisk, w.swapDisk, w.damage, w.move, w.move, w.leave,
+		w.slowDisk, w.backUp, w.swapDisk, w.swapDisk, w.damage, w.move, w.move, w.leave, w.haunt, w.haunt,
 	}
 }
 
@@ -178,6 +178,32 @@ func (w *world) swapDisk(n *node) {
 		w.note("empty disk", n.id)
 		n.disk = newDisk(len(w.ledgers))
 	}
+}
+
+// haunt leaves a node behind, and then has it meet only a restarted node whose map, and perhaps disk, is as old as its own.
+func (w *world) haunt(ghost *node) {
+	other := w.nodes[w.rng.IntN(len(w.nodes))]
+	old, version := other.disk.snapshot(), w.current().Version
+	w.note("left behind", ghost.id)
+	for i := range len(w.nodes) + 1 {
+		w.cut(ghost.index, i)
+	}
+	w.after(w.between(3*time.Second, longestFault), func() {
+		w.note("meeting", ghost.id, other.id)
+		other.kill(true)
+		if w.checkWound(); w.chance(0.5) && w.wound(other) {
+			w.note("old disk", other.id)
+			other.disk = old
+		}
+		other.disk.mapVersion = min(other.disk.mapVersion, version)
+		other.start()
+		for i := range len(w.nodes) + 1 {
+			delete(w.blocked, [2]int{ghost.index, i})
+			delete(w.blocked, [2]int{i, ghost.index})
+		}
+		apart := func(i int) bool { return i == ghost.index || i == other.index }
+		w.block("partition", func(from, to int) bool { return apart(from) != apart(to) })
+	})
 }
 
 func (w *world) damage(n *node) {

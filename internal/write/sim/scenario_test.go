@@ -344,22 +344,3 @@ func TestFreshClusterIsWritableAtOnceAndIdleShardsAreFree(t *testing.T) {
 	}
 	require.InDelta(t, frames[3], frames[300], 6)
 }
-
-func TestRecoveryWaitsForEntriesOnTheirWayToTheStore(t *testing.T) {
-	play(t, func(s scene) {
-		s.want("b", "a")
-		s.await("b leads, with a alone", s.healthy)
-		for range 300 {
-			s.offer(0)
-		}
-		s.commit()
-		s.wipe(s.b)
-		s.b.start()
-		s.await("b has begun to catch up", func() bool { return s.b.proc.stores[0] != nil })
-		s.b.slowUntil = s.now + time.Minute
-		s.run(300 * ms)
-		s.a.kill(false)
-		s.a.start()
-		s.run(5 * time.Second)
-	})
-}

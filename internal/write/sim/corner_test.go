@@ -1,0 +1,125 @@
+package sim
+
+// These are the cases that random faults seldom or never reach. Each fails if one rule of the protocol is taken out.
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"harborline.example/tidemark/internal/cluster"
+	"harborline.example/tidemark/internal/write/batch"
+)
+
+func (s scene) pair() {
+	s.want("a", "b")
+	s.await("a leads, with b alone", s.healthy)
+	s.commit()
+}
+
+// Two logs end at one index, and the follower's last epoch is one that the primary never saw an entry of.
+func TestLogsOfEqualLengthAreComparedByEpoch(t *testing.T) {
+	play(t, func(s scene) {
+		s.pair()
+		tail := s.strand(s.a, s.b)
+		s.a.proc.core.Strained() // so that b does not adopt a's entry
+		s.want("b", "a")
+		s.await("b has the view", func() bool { return s.view(0).Primary == "b" && s.b.proc.m == s.current() && s.a.proc.m == s.current() })
+		clear(s.blocked)
+		s.await("b opens its epoch", func() bool { return s.b.proc.core.Leads(0) })
+		s.cut(s.a.index, s.b.index)
+		s.run(100 * ms)
+		end := s.b.proc.stores[0].pos
+		s.must(end.Index == tail.result.pos.Index && end.Epoch > tail.result.pos.Epoch, "the logs differ in their last entries")
+		s.b.kill(false)
+		clear(s.blocked)
+		s.b.start()
+		s.commit()
+	})
+}
+
+// leaveBehind moves the shard on without a, and then restarts b with its old map, where it can reach only a.
+func (s scene) leaveBehind(oldDisk bool) {
+	s.pair()
+	old, version := s.b.disk.snapshot(), s.current().Version
+	s.isolate(s.a)
+	s.want("b", "d")
+	s.commit()
+	s.b.kill(true)
+	if oldDisk {
+		s.b.disk, s.wounded = old, s.b
+	}
+	s.b.disk.mapVersion = version
+	clear(s.blocked)
+	s.cut(s.a.index, s.c.index, s.d.index, s.controller())
+	s.cut(s.b.index, s.c.index, s.d.index, s.controller())
+	s.b.start()
+	s.run(20 * time.Second)
+}
+
+func TestOneOtherMemberCannotConfirmARestart(t *testing.T) {
+	play(t, func(s scene) {
+		s.leaveBehind(true)
+		c := s.submit(s.a, 0)
+		s.run(time.Second)
+		s.must(!s.a.answers(0) && !s.b.answers(0) && c.status != batch.Committed, "the two neither answer nor commit")
+	})
+}
+
+func TestAnOldMapDoesNotCostAGoodLog(t *testing.T) {
+	play(t, func(s scene) {
+		s.leaveBehind(false)
+		s.must(s.b.disk.has(0, s.ledgers[0].acked), "b has not taken a's older copy")
+	})
+}
+
+func TestADroppedMembersGrantsAreOutwaited(t *testing.T) {
+	play(t, func(s scene) {
+		s.want("a", "b", "c", "d")
+		s.await("d has joined", s.healthy)
+		s.commit()
+		s.cut(s.c.index, s.a.index, s.d.index, s.controller())
+		s.run(1800 * ms) // c will read on b's last grant for longer than on those of a and d
+		s.cut(s.c.index, s.b.index)
+		s.want("a", "c", "d")
+		s.commit()
+		s.must(!s.view(0).Has("b") && !s.view(0).Has("c"), "both are out")
+	})
+}
+
+func TestASoleMemberNeedsALeaseOnceItProposesAnother(t *testing.T) {
+	w := newWorld(1, 3, 1, 1, bugs{})
+	s := scene{world: w, t: t, a: w.nodes[0]}
+	w.requireHealthy()
+	s.want("a", "b")
+	s.cut(s.a.index, s.controller())
+	var late []cluster.Proposal
+	s.await("a proposes b", func() bool { late = s.a.proc.core.Proposals(); return len(late) > 0 })
+	s.isolate(s.a)
+	s.decide(s.a, late)
+	s.want("b", "c")
+	s.commit()
+	s.must(!s.a.answers(0), "a does not answer")
+	w.heal()
+	require.NoError(t, w.err)
+}
+
+func TestRecoveryWaitsForEntriesOnTheirWayToTheStore(t *testing.T) {
+	play(t, func(s scene) {
+		s.want("b", "a")
+		s.await("b leads, with a alone", s.healthy)
+		for range 300 {
+			s.offer(0)
+		}
+		s.commit()
+		s.wipe(s.b)
+		s.b.start()
+		s.await("b has begun to catch up", func() bool { return s.b.proc.stores[0] != nil })
+		s.b.slowUntil = s.now + time.Minute
+		s.run(300 * ms)
+		s.a.kill(false)
+		s.a.start()
+		s.run(5 * time.Second)
+	})
+}
