@@ -37,6 +37,11 @@ func (sh *Shard) Select(dst []Series, ms []*labels.Matcher, mint, maxt int64) ([
 			break
 		}
 	}
+	// Sorting costs about what it saves in one file.
+	overlaps := func(f *file) bool { return f.Overlaps(mint, maxt) }
+	if i := slices.IndexFunc(files, overlaps); i >= 0 && slices.ContainsFunc(files[i+1:], overlaps) {
+		sortAsInFiles(dst[start:])
+	}
 	return dst, sh.wrap(err)
 }
 
@@ -155,4 +160,18 @@ func (sh *Shard) distinct(ms []*labels.Matcher, mint, maxt int64, onePerMetric b
 		return nil, sh.wrap(err)
 	}
 	return slices.Sorted(maps.Keys(set)), nil
+}
+
+// sortAsInFiles orders series by the part of the key that follows the metric's. Loading them in turn then reads each
+// file forwards, and each search takes nearly the path of the one before, which saves most cache misses.
+func sortAsInFiles(series []Series) {
+	order := make([]uint64, len(series))
+	for i := range series {
+		order[i] = series[i].key.Hi<<32 | uint64(i)
+	}
+	slices.Sort(order)
+	unsorted := slices.Clone(series)
+	for i, from := range order {
+		series[i] = unsorted[uint32(from)]
+	}
 }

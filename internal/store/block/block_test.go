@@ -81,6 +81,15 @@ func TestATypicalMixTakesUnderOneAndAHalfBytesASample(t *testing.T) {
 	require.Less(t, size, 1.5)
 }
 
+func TestLoadingAllocatesNothing(t *testing.T) {
+	record, out := slices.Clip(encode(shapes()[6].generate(1, 300, 8))), new(Samples)
+	require.Zero(t, testing.AllocsPerRun(10, func() {
+		if out.Reset(); decode(record, 0, math.MaxInt64, out) != nil {
+			t.Fail()
+		}
+	}))
+}
+
 func TestEveryFlippedBitIsCaught(t *testing.T) {
 	record := encode(shapes()[3].generate(1, 300, 8))
 	for bit := range 8 * len(record) {

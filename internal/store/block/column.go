@@ -218,25 +218,27 @@ func (c *Column) readGroups(src *Input, n, from, to int, origin, slope int64, de
 		if i >= to || i+groupLen <= from {
 			continue
 		}
-		if len(packed) < reach(width) {
+		// What lies past the column only fills unused places. A variable of its own keeps padded off the heap.
+		data := packed[:cap(packed)]
+		if len(data) < reach(width) {
 			var padded [groupLen*8 + 8]byte
-			copy(padded[:], packed)
-			packed = padded[:]
+			copy(padded[:], data)
+			data = padded[:]
 		}
 		out, at := (*[groupLen]int64)(c[i:]), origin+int64(i)*slope+base
 		switch {
 		case delta && bitmap != 0:
 			fillLine(out, base, 0)
-			addSparse(out, packed, width, bitmap)
+			addSparse(out, data, width, bitmap)
 			origin = accumulate(out, origin)
 		case delta:
-			unpackDeltas(out, packed, width, origin, base)
+			unpackDeltas(out, data, width, origin, base)
 			origin = out[groupLen-1]
 		case bitmap != 0:
 			fillLine(out, at, slope)
-			addSparse(out, packed, width, bitmap)
+			addSparse(out, data, width, bitmap)
 		default:
-			unpackLine(out, packed, width, at, slope)
+			unpackLine(out, data, width, at, slope)
 		}
 	}
 }
