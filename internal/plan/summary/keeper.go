@@ -45,8 +45,6 @@ type Config struct {
 	BackfillLimit func() time.Duration
 	Logger        *slog.Logger
 	Registerer    prometheus.Registerer
-
-	dirtyGroups bool
 }
 
 const (

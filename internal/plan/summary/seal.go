@@ -101,12 +101,9 @@ func (p *part) advanceLocked(m *member, edge int64, sc *scratch) error {
 		if err != nil {
 			return err
 		}
-		if ended || p.summary.dirtyGroups {
+		if ended {
 			through = edge
 		}
-	}
-	if p.summary.dirtyGroups {
-		through = min(through, edge-settle)
 	}
 	if through <= m.through {
 		return nil

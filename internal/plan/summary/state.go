@@ -151,7 +151,6 @@ func (k *Keeper) summariesOf(st, old *state, defs []*plan.Summary) (list []*summ
 			}
 			k.seq++
 			s = &summary{id: def.ID, seq: k.seq, leaf: def.Leaf, window: def.Window, program: program, clock: st.clock, total: &k.bytes}
-			s.dirtyGroups = k.cfg.dirtyGroups
 		}
 		st.summaries[def.ID], list = s, append(list, s)
 	}

@@ -31,9 +31,6 @@ type summary struct {
 	clock   *atomic.Int64 // the time of the last tick; it never goes back
 	total   *atomic.Int64 // the bytes of all summaries
 
-	// dirtyGroups seals every member on time, and so recomputes a group whenever one is late.
-	dirtyGroups bool
-
 	// gone is set before any part is unlinked, since a missing part otherwise means "no series".
 	gone atomic.Bool
 

@@ -81,29 +81,27 @@ func timed(total *time.Duration, f func()) {
 // BenchmarkFleetWideSum runs five minutes of one shard with 10,000 members. A reader, if
 // there is one, asks every second for the last four minutes, as a cache does when a source is late.
 func BenchmarkFleetWideSum(b *testing.B) {
-	for _, dirtyGroups := range []bool{false, true} {
-		for _, late := range []bool{false, true} {
-			for _, reading := range []bool{false, true} {
-				b.Run(fmt.Sprintf("dirtyGroups=%v/late=%v/reading=%v", dirtyGroups, late, reading), func(b *testing.B) {
-					w, l := newWorld(b, 1, Config{dirtyGroups: dirtyGroups}), sumOf(true)
-					f := newFeeder(w, 10_000, 10*minute, late, instance)
-					id := w.add(l, anHour())
-					w.settle()
-					var upkeep, reads time.Duration
-					seconds := 0
-					for b.Loop() {
-						for range 300 {
-							f.writeUntil(w.clock.Add(second))
-							timed(&upkeep, w.settle)
-							if seconds++; reading {
-								timed(&reads, func() { require.True(b, w.read(id, l, w.last(4*minute, step)).whole()) })
-							}
+	for _, late := range []bool{false, true} {
+		for _, reading := range []bool{false, true} {
+			b.Run(fmt.Sprintf("late=%v/reading=%v", late, reading), func(b *testing.B) {
+				w, l := newWorld(b, 1, Config{}), sumOf(true)
+				f := newFeeder(w, 10_000, 10*minute, late, instance)
+				id := w.add(l, anHour())
+				w.settle()
+				var upkeep, reads time.Duration
+				seconds := 0
+				for b.Loop() {
+					for range 300 {
+						f.writeUntil(w.clock.Add(second))
+						timed(&upkeep, w.settle)
+						if seconds++; reading {
+							timed(&reads, func() { require.True(b, w.read(id, l, w.last(4*minute, step)).whole()) })
 						}
 					}
-					b.ReportMetric(upkeep.Seconds()*1e3*60/float64(seconds), "upkeep-ms/min")
-					b.ReportMetric(reads.Seconds()*1e6/float64(seconds), "µs/read")
-				})
-			}
+				}
+				b.ReportMetric(upkeep.Seconds()*1e3*60/float64(seconds), "upkeep-ms/min")
+				b.ReportMetric(reads.Seconds()*1e6/float64(seconds), "µs/read")
+			})
 		}
 	}
 }
