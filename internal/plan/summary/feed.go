@@ -42,7 +42,7 @@ type feed struct {
 	parts  []*part          // by seq
 }
 
-// news is a series that became live, or that got samples in [from, to] out of order.
+// news is a series that became live, or else that was written, with any samples out of order in [from, to].
 type news struct {
 	series   store.Series
 	born     bool
@@ -84,7 +84,7 @@ func (f *feed) followLocked() bool {
 	}
 	rewrites, ok := sh.Rewrites(nil, f.family.metric, f.pos)
 	born, mark := sh.Born(nil, f.selector, f.mark)
-	if !ok || sh.RetiredSince(f.mark) { // either takes three sweeps without a visit
+	if !ok || sh.RetiredSince(f.mark) && !f.tellRetiredLocked() { // each takes three sweeps without a visit
 		f.lost.Store(true)
 		return false
 	}
@@ -95,6 +95,22 @@ func (f *feed) followLocked() bool {
 		f.tellLocked(news{series: r.Series, from: r.MinT, to: r.MaxT})
 	}
 	f.pos, f.mark = pos, mark
+	return true
+}
+
+// tellRetiredLocked tells of the series that may have been born and retired since the feed last looked, and reports success.
+func (f *feed) tellRetiredLocked() bool {
+	sh := f.shard.store
+	oldest, ok := sh.Oldest(f.family.metric, f.pos)
+	series, err := sh.Select(nil, f.selector, oldest, math.MaxInt64)
+	if !ok || err != nil {
+		return false
+	}
+	for i, newest := range sh.Newest(nil, series) {
+		if newest == store.Retired {
+			f.tellLocked(news{series: series[i], from: forever, to: never})
+		}
+	}
 	return true
 }
 

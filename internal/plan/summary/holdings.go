@@ -16,33 +16,34 @@ func (k *Keeper) Holdings(full bool) []plan.Holding {
 	defer k.reportMu.Unlock()
 	st := k.state.Load()
 	var out []plan.Holding
-	report := func(h plan.Holding) {
-		if old, ok := k.reported[h.ID]; full || !ok || differs(old, h) {
-			k.reported[h.ID], out = h, append(out, h)
-		}
-	}
 	for _, fam := range st.families {
 		started := fam.started()
 		for _, s := range fam.summaries {
-			report(s.holding(fam, started))
+			if h := s.holding(fam, started); full || differs(s.reported, h) {
+				s.reported, out = h, append(out, h)
+			}
 		}
 	}
+	old := k.reported
 	for id, r := range st.refused {
-		report(plan.Holding{ID: id, OverBudget: r.overBudget, From: math.MaxInt64, Bytes: r.bytes})
+		if was, ok := old.refused[id]; full || !ok || was != r {
+			out = append(out, plan.Holding{ID: id, OverBudget: r.overBudget, From: math.MaxInt64, Bytes: r.bytes})
+		}
 	}
-	if len(k.reported) == len(st.summaries)+len(st.refused) {
+	if k.reported = st; full || old == st || st.plan == nil {
 		return out
 	}
-	for id := range k.reported {
-		if _, refused := st.refused[id]; refused || st.summaries[id] != nil {
-			continue
-		}
-		delete(k.reported, id)
-		if !full && st.plan != nil && st.plan.Get(id) != nil { // its shards have moved away
-			out = append(out, plan.Holding{ID: id, Serving: true, From: math.MinInt64})
+	for _, def := range st.plan.All() {
+		if old.has(def.ID) && !st.has(def.ID) { // its shards have moved away, so this node holds nothing back
+			out = append(out, plan.Holding{ID: def.ID, Serving: true, From: math.MinInt64})
 		}
 	}
 	return out
+}
+
+func (st *state) has(id plan.ID) bool {
+	_, refused := st.refused[id]
+	return refused || st.summaries[id] != nil
 }
 
 func (s *summary) holding(fam *family, started uint64) plan.Holding {
@@ -78,7 +79,7 @@ func (f *feed) coveredFrom(s *summary) int64 {
 
 func differs(a, b plan.Holding) bool {
 	far := func(x, y, slack int64) bool { return max(x, y)-min(x, y) > slack+min(x, y)/4 }
-	return a.Serving != b.Serving || a.OverBudget != b.OverBudget || !b.Serving && a.From != b.From ||
+	return a.ID != b.ID || a.Serving != b.Serving || a.OverBudget != b.OverBudget || !b.Serving && a.From != b.From ||
 		far(a.Bytes, b.Bytes, 16<<10) || far(a.Series, b.Series, 0) || far(a.Groups, b.Groups, 0) ||
 		far(int64(a.Upkeep), int64(b.Upkeep), int64(time.Millisecond+a.Upkeep/2))
 }

@@ -72,7 +72,7 @@ type Keeper struct {
 	accounted int64 // when upkeep was last accounted
 
 	reportMu sync.Mutex
-	reported map[plan.ID]plan.Holding
+	reported *state // at the last call of Holdings
 }
 
 // New starts keeping summaries. The caller must call Close.
@@ -96,7 +96,7 @@ func newKeeper(cfg Config) *Keeper {
 	if cfg.Logger == nil {
 		cfg.Logger = slog.New(slog.DiscardHandler)
 	}
-	k := &Keeper{cfg: cfg, evictions: map[plan.ID]eviction{}, reported: map[plan.ID]plan.Holding{}}
+	k := &Keeper{cfg: cfg, evictions: map[plan.ID]eviction{}, reported: &state{}}
 	k.warmer.wake = make(chan struct{}, 1)
 	k.state.Store(newState(cfg.Now().UnixMilli()))
 	k.metrics = newMetrics(cfg.Registerer, k)

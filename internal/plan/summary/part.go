@@ -7,6 +7,7 @@ import (
 
 	"github.com/prometheus/prometheus/model/labels"
 
+	"harborline.example/tidemark/internal/read/kernel"
 	"harborline.example/tidemark/internal/store"
 )
 
@@ -21,10 +22,11 @@ const (
 
 // part is one summary on one shard.
 type part struct {
-	seq     uint64 // the summary's
-	summary *summary
-	feed    *feed
-	inbox   []news // guarded by feed.mu, and emptied only while mu is held too
+	seq      uint64 // the summary's
+	summary  *summary
+	feed     *feed
+	sketches *kernel.Panes // for long quantile windows, else nil; it has its own locks
+	inbox    []news        // guarded by feed.mu, and emptied only while mu is held too
 
 	hasNews  atomic.Bool  // the inbox is not empty
 	due      atomic.Int64 // the time of the next upkeep
@@ -74,7 +76,7 @@ type group struct {
 
 // newPart returns a part that must be started.
 func newPart(s *summary, f *feed) *part {
-	p := &part{seq: s.seq, summary: s, feed: f, horizon: forever, floor: f.shard.store.Floor()}
+	p := &part{seq: s.seq, summary: s, feed: f, sketches: kernel.NewPanes(s.leaf), horizon: forever, floor: f.shard.store.Floor()}
 	p.due.Store(forever)
 	p.lastRead.Store(never)
 	p.setCold(true)
@@ -124,7 +126,7 @@ func (p *part) bytesLocked() int64 {
 	for i := range p.panes {
 		n += p.panes[i].bytes
 	}
-	return int64(n+p.postings.Load().bytes()) + p.labelBytes
+	return int64(n+p.postings.Load().bytes()) + int64(p.sketches.Bytes()) + p.labelBytes
 }
 
 func sizeOf[T any](s []T) int {

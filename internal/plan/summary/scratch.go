@@ -53,7 +53,7 @@ func (sc *scratch) eval(s store.Series, g leaf.Grid) (*partial.Steps, error) {
 	if sc.runner == nil {
 		sc.runner = sc.part.summary.program.Runner()
 	}
-	steps, err := sc.runner.Eval(sc.part.store(), s, g)
+	steps, err := sc.runner.EvalWith(sc.part.sketches, sc.part.store(), s, g)
 	sc.read += sc.runner.SamplesRead
 	return steps, err
 }

@@ -55,7 +55,7 @@ func (k *Keeper) reconcile() *state {
 	shards := k.warmShards(old, m)
 	budgetActed := k.enforceBudget(old)
 	lost := slices.ContainsFunc(old.feeds, func(f *feed) bool { return f.lost.Load() })
-	if p == old.plan && m == old.clusterMap && slices.Equal(shards, old.shards) && !budgetActed && !lost {
+	if p == old.plan && slices.Equal(shards, old.shards) && !budgetActed && !lost {
 		return old
 	}
 	st := &state{clock: old.clock, plan: p, clusterMap: m, shards: shards}

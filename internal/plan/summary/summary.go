@@ -39,6 +39,8 @@ type summary struct {
 	cold                  atomic.Int64 // parts that do not cover the whole window
 	busy                  atomic.Int64 // nanoseconds of upkeep since the last account
 	upkeep                atomic.Int64 // nanoseconds a minute, at the last account
+
+	reported plan.Holding // what Holdings last said, with ID 0 if nothing; guarded by Keeper.reportMu
 }
 
 func (s *summary) edge() int64 { return s.window.Edge(s.clock.Load()) }

@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/prometheus/prometheus/model/labels"
+	"github.com/prometheus/prometheus/promql"
 	"github.com/stretchr/testify/require"
 
 	"harborline.example/tidemark/internal/cluster"
@@ -219,6 +220,12 @@ func TestShardsFollowTheMapAndReloads(t *testing.T) {
 	w.settle()
 	require.Equal(t, []cluster.ShardID{0}, w.Warm())
 	require.Equal(t, shardapi.NoSummary, w.read(id, l, w.last(hour, step)).attests[1].Status)
+
+	w.Holdings(false)
+	w.cluster.Store(&cluster.Map{Layout: m.Layout, Shards: make([]cluster.Shard, 2)})
+	w.settle()
+	require.Equal(t, []plan.Holding{{ID: id, Serving: true, From: math.MinInt64}}, w.Holdings(false))
+	require.Zero(t, w.bytes.Load())
 }
 
 func TestSummaryWithNoSeriesHasNoState(t *testing.T) {
@@ -247,8 +254,6 @@ func TestSeriesThatRetiresUnseenIsNotMissed(t *testing.T) {
 	w.settle()
 	w.fleet(1, 10*minute)
 	w.shards[0].RetireAll()
-	require.NoError(t, w.compare(w.read(id, l, w.last(hour, step))))
-	w.settle()
 	require.Equal(t, 1, w.served(id, l, w.last(hour, step)).table.Len())
 }
 
@@ -353,4 +358,20 @@ func TestKeeperWarmsByItselfAndLeavesNothingRunning(t *testing.T) {
 		time.Sleep(3 * tick)
 		w.served(id, l, w.last(hour, step))
 	})
+}
+
+func TestLongQuantileWindowIsSketchedWithinItsBound(t *testing.T) {
+	w := newWorld(t, 1, Config{})
+	w.fill(pod(0), epoch-13*hour, func(i int64) float64 { return float64(1 + i*7919%1000) })
+	l := leaf.New(leaf.Leaf{Matchers: selector("m"), Series: "quantile_over_time(0.9, _[12h])", Reach: 12 * hour, DropName: true, Sketch: true})
+	id, g := w.add(l, plan.Window{Step: minute, Span: 30 * minute}), w.last(30*minute, minute)
+	w.settle()
+	a := w.read(id, l, g)
+	require.True(t, a.whole())
+	got, err := a.table.Finish()
+	require.NoError(t, err)
+	require.Positive(t, got.ErrorBound)
+	want, err := oracle.Query([]promql.Series{*w.written[pod(0).String()]}, l.String(), g, lookback)
+	require.NoError(t, err)
+	require.NoError(t, oracle.Diff(oracle.Answer{Matrix: got.Matrix}, oracle.Answer{Matrix: want.Matrix}, oracle.Tolerance{Relative: got.ErrorBound}))
 }

@@ -36,7 +36,7 @@ func (p *part) start() error {
 	if err != nil {
 		return err
 	}
-	p.mu.Lock()
+	// Nobody looks past the stage of a part that is starting, so reads need not wait for this.
 	p.began, p.sealed, p.reviewed, p.horizon = edge, edge, never, horizon
 	p.lo, p.from = edge+1, edge+1
 	p.members = make([]member, 0, max(len(live), len(stored)))
@@ -45,6 +45,7 @@ func (p *part) start() error {
 	if len(p.members) == 0 || s.window.Step == 0 {
 		p.lo, p.from = start, start
 	}
+	p.mu.Lock()
 	p.stage = ready
 	p.mu.Unlock()
 	return p.seal()
