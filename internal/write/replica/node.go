@@ -178,11 +178,13 @@ func (n *Node) Hears(id cluster.ID) bool {
 	return p != nil && n.alive(p)
 }
 
-// Committed reports whether a position of a shard has committed. If not, possible says whether it still may.
+// Committed reports whether a position of a shard has committed, so that no Task will ever go back before it. If not,
+// possible says whether it still may.
 func (n *Node) Committed(id cluster.ShardID, pos cluster.Position) (done, possible bool) {
 	s := n.find(id)
 	possible = s != nil && s.log.Contains(pos)
-	return possible && pos.Index <= s.commit, possible
+	// Entries that were cut can come back and commit while the task that undoes them is still waiting.
+	return possible && s.applied && pos.Index <= min(s.commit, s.done), possible
 }
 
 // Census counts the shards that this node is meant to hold.
