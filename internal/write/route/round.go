@@ -21,7 +21,6 @@ type round struct {
 	left     int        // requests not given back
 	parcels  []parcel   // by shard
 	pending  shardSet
-	traced   bool   // whether the pending parcels know the origins of their samples
 	encoded  []byte // backs every parcel.entry
 }
 
@@ -73,7 +72,7 @@ func (r *round) build(requests []*Request) {
 	if len(r.parcels) != shards {
 		r.parcels = make([]parcel, shards)
 	}
-	r.requests, r.left, r.traced = requests, len(requests), false
+	r.requests, r.left = requests, len(requests)
 	r.cursors = append(r.cursors[:0], make([]int, len(requests))...)
 	r.pending = r.pending.emptied(shards)
 	for i, req := range requests {
@@ -103,43 +102,23 @@ func (r *round) merge(n uint32, req *Request) {
 		p.defines = append(p.defines, origin{n, d.series})
 		req.touched.add(s.shard)
 	}
-	for _, f := range req.floats {
+	for i, f := range req.floats {
 		s := req.series[f.series].place
-		r.parcels[s.shard].builder.Float(s.ref, f.t, f.v)
+		p := &r.parcels[s.shard]
+		p.builder.Float(s.ref, f.t, f.v)
+		p.floats = append(p.floats, origin{n, uint32(i)})
 		req.touched.add(s.shard)
 	}
-	for _, h := range req.histograms {
+	for i, h := range req.histograms {
 		s := req.series[h.series].place
-		r.parcels[s.shard].builder.Histogram(s.ref, h.t, h.h, h.fh)
+		p := &r.parcels[s.shard]
+		p.builder.Histogram(s.ref, h.t, h.h, h.fh)
+		p.histograms = append(p.histograms, origin{n, uint32(i)})
 		req.touched.add(s.shard)
 	}
 	for _, d := range req.descriptions {
 		r.parcels[d.shard].builder.Metadata(d.Name, d.Metadata.Metadata)
 		req.touched.add(d.shard)
-	}
-}
-
-// trace finds the origins of the pending parcels' samples, which most rounds never
-// need. It must run before a request leaves with samples still pending.
-func (r *round) trace() {
-	if r.traced {
-		return
-	}
-	r.traced = true
-	for n, req := range r.requests {
-		if req == nil {
-			continue
-		}
-		for i, f := range req.floats {
-			if id := req.series[f.series].shard; r.pending.has(id) {
-				r.parcels[id].floats = append(r.parcels[id].floats, origin{uint32(n), uint32(i)})
-			}
-		}
-		for i, h := range req.histograms {
-			if id := req.series[h.series].shard; r.pending.has(id) {
-				r.parcels[id].histograms = append(r.parcels[id].histograms, origin{uint32(n), uint32(i)})
-			}
-		}
 	}
 }
 
@@ -153,9 +132,6 @@ func (p *parcel) origins(x batch.Reject) []origin {
 // commit passes a shard's result on to the requests that are still waiting.
 func (r *round) commit(id cluster.ShardID, res *batch.Result) error {
 	p := &r.parcels[id]
-	if len(res.Rejects) > 0 {
-		r.trace()
-	}
 	if len(res.Refs) != len(p.defines) || slices.ContainsFunc(res.Rejects, func(x batch.Reject) bool { return x.Index >= len(p.origins(x)) }) {
 		return errors.New("its result does not fit the entry")
 	}
@@ -186,7 +162,6 @@ func (r *round) detach(id cluster.ShardID) {
 	if len(p.defines) == 0 {
 		return
 	}
-	r.trace()
 	stays := make([]bool, len(r.requests))
 	for i, req := range r.requests {
 		stays[i] = req == nil || !req.touched.has(id)
@@ -227,7 +202,6 @@ func (r *round) giveBack(now time.Time) {
 		if r.cursors[i] = at; at == len(r.pending) {
 			r.finish(i, nil)
 		} else if now.After(req.deadline) {
-			r.trace()
 			id := at*64 + bits.TrailingZeros64(r.pending[at]&req.touched[at])
 			r.finish(i, fault.Refused("shard %d did not take the write in time: %s", id, r.parcels[id].attempt.why()))
 		}
