@@ -152,9 +152,16 @@ func TestLatenessFollowsAMetricsLateSource(t *testing.T) {
 	l, now := cache.NewLateness(), time.Unix(1e6, 0)
 	behind := func(metric string) time.Duration { return now.Sub(time.UnixMilli(l.Oldest(metric, now, now))) }
 	l.Observe("late", now, now.Add(-4*time.Minute).UnixMilli(), now)
+	l.Observe("late", now, now.Add(-4*time.Minute).UnixMilli()+1, now)
 	l.Observe("late", now, now.Add(-time.Second).UnixMilli(), now)
 	l.Observe("unknown", now, math.MinInt64, now)
-	l.Observe("imported", now, 0, now)
+	for i := range int64(3) {
+		l.Observe("imported", now, 1+i, now)
+		l.Observe("stray", now, 1, now)
+	}
+	if behind("stray") > time.Minute {
+		t.Errorf("after one stray sample it expects writes %v behind", behind("stray"))
+	}
 	if behind("late") < 4*time.Minute || behind("unknown") > time.Minute || behind("imported") > 20*time.Minute {
 		t.Errorf("it expects writes %v, %v and %v behind", behind("late"), behind("unknown"), behind("imported"))
 	}

@@ -22,7 +22,14 @@ const (
 // of a tail: a wrong guess costs a second round, or some steps too many. It is safe for concurrent use.
 type Lateness struct {
 	mu      sync.Mutex
-	metrics *simplelru.LRU[string, peak]
+	metrics *simplelru.LRU[string, record]
+}
+
+// A record expects the lesser of two different late writes, so that one stray sample lengthens no refresh.
+type record struct {
+	expected peak
+	stray    peak  // the one write that was later still
+	strayAt  int64 // its sample time, which every query of the metric will report
 }
 
 type peak struct{ late, at int64 }
@@ -33,7 +40,7 @@ func (p peak) decayed(now int64) int64 {
 
 // NewLateness returns a Lateness that expects no late writes.
 func NewLateness() *Lateness {
-	metrics, _ := simplelru.NewLRU[string, peak](1<<16, nil) // It fails only for a size below 1.
+	metrics, _ := simplelru.NewLRU[string, record](1<<16, nil) // It fails only for a size below 1.
 	return &Lateness{metrics: metrics}
 }
 
@@ -45,16 +52,22 @@ func (l *Lateness) Observe(metric string, read time.Time, oldest int64, now time
 	seen := peak{read.UnixMilli() - max(oldest, read.UnixMilli()-maxLateness), now.UnixMilli()}
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	if old, _ := l.metrics.Get(metric); seen.late > old.decayed(seen.at) {
-		l.metrics.Add(metric, seen)
+	r, _ := l.metrics.Get(metric)
+	expected, stray := r.expected.decayed(seen.at), r.stray.decayed(seen.at)
+	if seen.late <= expected || oldest == r.strayAt {
+		return
 	}
+	if r.expected = (peak{max(expected, min(stray, seen.late)), seen.at}); seen.late > stray {
+		r.stray, r.strayAt = seen, oldest
+	}
+	l.metrics.Add(metric, r)
 }
 
 // Oldest guesses the oldest sample time written to a metric since a read.
 func (l *Lateness) Oldest(metric string, read, now time.Time) int64 {
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	p, _ := l.metrics.Get(metric)
-	late := p.decayed(now.UnixMilli())
+	r, _ := l.metrics.Get(metric)
+	late := r.expected.decayed(now.UnixMilli())
 	return read.UnixMilli() - late - late/4 - latenessMargin
 }

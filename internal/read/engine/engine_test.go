@@ -64,10 +64,10 @@ func TestRefreshReadsOnlyTheTail(t *testing.T) {
 		t.Errorf("the first load read %d samples and the refresh %d", a, b)
 	}
 
-	// A sample ten minutes late needs a longer tail. The next one is expected.
-	for i := range 2 {
+	// A sample ten minutes late needs a longer tail. After two of them the next is expected.
+	for i := range 3 {
 		w.load(w.now.Load()-10*minute, fmt.Sprintf(`g{i="late%d"} 1000`, i))
-		if g.wantTrace(lastHour(query, w.now.Add(15*second)), engine.PathExact, true); g.count("cache_requests", "longer_tail") != 1 {
+		if g.wantTrace(lastHour(query, w.now.Add(15*second)), engine.PathExact, true); g.count("cache_requests", "longer_tail") != min(i+1, 2) {
 			t.Errorf("after late sample %d, %d refreshes took two rounds", i, g.count("cache_requests", "longer_tail"))
 		}
 	}

@@ -113,10 +113,12 @@ func (f *fleet) Call(ctx context.Context, addr string, _ rpc.Method, frame []byt
 	if b.paused {
 		b.delay = time.Hour
 	}
-	select {
-	case <-ctx.Done():
-		return nil, ctx.Err()
-	case <-time.After(b.delay):
+	if b.delay > 0 { // Timers that are already due can crash the race detector under synctest.
+		select {
+		case <-ctx.Done():
+			return nil, ctx.Err()
+		case <-time.After(b.delay):
+		}
 	}
 	if b.dead {
 		return nil, fault.Refused("connection refused")
