@@ -18,7 +18,7 @@ import (
 const (
 	bytesPerWorker = 32 << 10 // of entries: about half a millisecond of applying, which is worth a wake-up
 	entryOverhead  = 64       // what an entry costs beyond its bytes, in bytes
-	fetchBytes     = 4 << 20  // read back for lagging peers in one Work
+	fetchBytes     = 2 << 20  // read back for lagging peers in one Work
 	diskRetry      = 250 * time.Millisecond
 )
 

@@ -1,10 +1,11 @@
 package replica
 
 // Bytes of entries that one peer may have been sent and not yet dealt with, over all shards. A feed that meets the
-// first limit falls behind, and goes on from the disk once there is room under the second.
+// first limit falls behind, and goes on from the disk. One that nothing waits for keeps to the second, so that on a slow
+// link writes and leases do not queue behind it.
 const (
 	liveWindow    = 64 << 20
-	catchUpWindow = 16 << 20
+	catchUpWindow = 4 << 20
 )
 
 // feed is the sending end of a flow of entries. The zero value is none.

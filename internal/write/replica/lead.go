@@ -145,10 +145,10 @@ func (n *Node) advanceCommit(s *shard) {
 	}
 	index := s.done
 	for _, l := range s.links {
-		if l.member && !l.says(Trusted|Ready) || (l.member || l.awaited) && !l.feed.heard {
+		if l.member && !l.says(Trusted|Ready) || l.blocking() && !l.feed.heard {
 			return
 		}
-		if l.member || l.awaited {
+		if l.blocking() {
 			index = min(index, l.feed.acked)
 		}
 	}

@@ -86,7 +86,13 @@ func (n *Node) appendEntry(s *shard, epoch uint32, data []byte, client any) uint
 
 func (l *link) lagging() bool { return l.feed.request != 0 && l.feed.sent < l.shard.log.last.Index }
 
-func (l *link) fetchable() bool { return l.lagging() && l.peer.out.inFlight() < catchUpWindow }
+// blocking reports whether commits wait for the peer.
+func (l *link) blocking() bool { return l.member || l.awaited }
+
+func (l *link) fetchable() bool {
+	inFlight := l.peer.out.inFlight()
+	return l.lagging() && (inFlight < catchUpWindow || inFlight < liveWindow && l.blocking())
+}
 
 // HasWork reports whether TakeWork would return any.
 func (n *Node) HasWork() bool {
@@ -111,7 +117,7 @@ func (n *Node) TakeWork() *Work {
 	})
 	for _, blocking := range [...]bool{true, false} {
 		for _, l := range n.behind {
-			if s := l.shard; (l.member || l.awaited) == blocking && l.fetchable() {
+			if s := l.shard; l.blocking() == blocking && l.fetchable() {
 				w.Fetches = append(w.Fetches, Fetch{Shard: s.id, From: l.feed.sent + 1, To: s.log.last.Index, link: l, request: l.feed.request})
 			}
 		}

@@ -105,6 +105,27 @@ func TestASoleMemberNeedsALeaseOnceItProposesAnother(t *testing.T) {
 	require.NoError(t, w.err)
 }
 
+func TestABurstIsHeldBackAndThenDrains(t *testing.T) {
+	w := newWorld(1, 3, 3, 1, bugs{})
+	w.requireHealthy()
+	a, big := w.nodes[0].proc, make([]byte, 1<<20)
+	w.nodes[1].pausedUntil = w.now + time.Second
+	clients := make([]client, 140)
+	for i := range clients {
+		a.after(time.Duration(i)*ms, func() { a.core.Submit(0, big, &clients[i]) })
+	}
+	sent := w.count["byte"]
+	w.run(900 * ms)
+	require.Less(t, w.count["byte"]-sent, (128+66)<<20, "the paused peer is sent no more than its window")
+	w.run(2 * time.Second)
+	outcomes := map[batch.Status]int{}
+	for _, c := range clients {
+		outcomes[c.status]++
+	}
+	require.NoError(t, w.err)
+	require.Equal(t, map[batch.Status]int{batch.Committed: 128, batch.Refused: 12}, outcomes)
+}
+
 func TestRecoveryWaitsForEntriesOnTheirWayToTheStore(t *testing.T) {
 	play(t, func(s scene) {
 		s.want("b", "a")

@@ -285,6 +285,7 @@ func (p *process) Now() time.Duration {
 func (p *process) Send(f *replica.Frame) {
 	w, to, b := p.w, p.w.node(f.To), f.Append(nil)
 	w.count["frame"]++
+	w.count["byte"] += len(b)
 	w.count["message"] += len(f.Messages)
 	w.transmit(p.index, to.index, func() {
 		if q := to.proc; q != nil {
