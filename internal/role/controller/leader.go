@@ -18,8 +18,10 @@ import (
 
 const (
 	tick = 250 * time.Millisecond
-	// commitPause lets the requests of a burst share map versions, each of which costs its members an fsync.
-	commitPause = 15 * time.Millisecond
+	// The pause after a round lets the requests of a burst share map versions. It grows with the fleet, as does the cost
+	// of a version. A request that comes alone does not wait.
+	commitPause    = 15 * time.Millisecond
+	pausePerMember = 100 * time.Microsecond
 	// fetchRate, in bytes a second, paces whole plans to a fleet that starts together, so that they do not all sit in
 	// memory at once.
 	fetchRate = 256 << 20
@@ -83,8 +85,13 @@ func (l *leader) run() {
 		for range len(l.edits) {
 			edits = append(edits, <-l.edits)
 		}
+		before := l.Map().Stamp()
 		l.round(time.Now(), edits)
-		time.Sleep(commitPause)
+		pause := commitPause
+		if m := l.Map(); m.Stamp() != before {
+			pause += time.Duration(len(m.Members)) * pausePerMember
+		}
+		time.Sleep(pause)
 	}
 }
 
