@@ -126,7 +126,7 @@ func (p *part) bytesLocked() int64 {
 	for i := range p.panes {
 		n += p.panes[i].bytes
 	}
-	return int64(n+p.postings.Load().bytes()) + int64(p.sketches.Bytes()) + p.labelBytes
+	return int64(n+p.postings.Load().bytes()) + p.sketches.Bytes() + p.labelBytes
 }
 
 func sizeOf[T any](s []T) int {

@@ -42,7 +42,7 @@ func (p *part) seal() error {
 	for i := p.past; i < len(p.members); i += sealBatch {
 		if i > p.past {
 			p.mu.Unlock()
-			p.mu.Lock() //nolint:staticcheck // the pause admits waiting reads
+			p.mu.Lock() // reads that were waiting have gone first
 		}
 		n, err := p.sealLocked(i, min(i+sealBatch, len(p.members)), edge, review, sc)
 		if err != nil {

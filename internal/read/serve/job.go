@@ -118,6 +118,7 @@ func (j *job) take() (piece, bool) {
 	j.mu.Lock()
 	defer j.mu.Unlock()
 	if j.doneLocked() {
+		j.spare++ // a shard that is still being selected from may bring more work
 		return piece{}, false
 	}
 	if len(j.pending) == 0 {
