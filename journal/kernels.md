@@ -83,6 +83,11 @@ adding to the group 3%.
 Selecting series in the files' order, when a range spans two files or more, gave 6.5 to 7.4 µs against 7.6 to 8.3 µs. Sorting always
 was a mistake: with a plain comparison sort it took an instant query from 0.3 to 0.9 µs a series.
 
+The next profile showed a padding buffer in the store's decoder that had begun to escape to the heap. Side by side, the scan took
+8.7 to 9.0 µs with neither fix, 7.4 to 7.5 µs in file order, and 5.9 to 6.1 µs with both (8390fe8). A later pair on a busier
+machine gave 10.0 to 10.5 µs against 6.7 to 6.8 µs. That is **0.6 to 0.7 s for 100,000 series**, scaled from the 20,000 of
+`BenchmarkHour`, and these are best runs.
+
 An instant `sum by (rate(x[1m]))` takes about 300 ns a series with selecting and grouping, against an aim of 100 ns for the
 evaluation. About 40% is walking 15 samples of the head.
 
