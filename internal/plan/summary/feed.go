@@ -36,7 +36,7 @@ type feed struct {
 	due     atomic.Int64 // the time of the next visit
 
 	mu     sync.Mutex
-	family *family          // nil once closed
+	family *family          // nil until it is opened, and once it is closed
 	pos    cluster.Position // the parts' inboxes have been told of everything up to here
 	mark   uint64           // the same, for store.Born
 	parts  []*part          // by seq
@@ -69,7 +69,7 @@ func (f *feed) findLocked(s *summary) (int, bool) {
 
 // followLocked hands out what has changed in the shard, and reports whether the feed is still good.
 func (f *feed) followLocked() bool {
-	if f.family == nil || f.lost.Load() || f.shard.store == nil {
+	if !f.openLocked() {
 		return false
 	}
 	sh := f.shard.store
@@ -133,8 +133,17 @@ func (f *feed) tellLocked(n news) {
 func (f *feed) unstarted() bool {
 	f.mu.Lock()
 	defer f.mu.Unlock()
-	return f.family != nil && !f.lost.Load() && f.shard.store != nil && f.family.after(f.started.Load()) != nil
+	return f.openLocked() && f.family.after(f.started.Load()) != nil
 }
+
+// warm reports whether every summary is followed and covers its window.
+func (f *feed) warm() bool {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	return f.openLocked() && f.family.after(f.started.Load()) == nil && f.cold.Load() == 0
+}
+
+func (f *feed) openLocked() bool { return f.family != nil && !f.lost.Load() && f.shard.store != nil }
 
 // beginNext follows one more summary, and returns its part, which the caller must start. It returns nil if there is none.
 func (f *feed) beginNext() *part {

@@ -93,7 +93,7 @@ func (k *Keeper) Warm() []cluster.ShardID {
 	for _, sh := range st.shards {
 		ready := sh.store != nil
 		for ; len(feeds) > 0 && feeds[0].shard == sh; feeds = feeds[1:] {
-			ready = ready && (sh.warm.Load() || !feeds[0].unstarted() && feeds[0].cold.Load() == 0)
+			ready = ready && (sh.warm.Load() || feeds[0].warm())
 		}
 		if ready {
 			sh.warm.Store(true)
