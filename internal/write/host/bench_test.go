@@ -73,13 +73,18 @@ func BenchmarkWrite(b *testing.B) {
 			}
 			var senders sync.WaitGroup
 			var failed atomic.Int64
+			var peak int64
 			version, cpu := r.control.Map().Version, cpuTime()
 			b.ResetTimer()
 			for _, s := range scrapers {
 				senders.Go(func() {
 					for range b.N {
-						if s.scrape() {
+						for s.scrape() {
 							failed.Add(1)
+							time.Sleep(100 * time.Millisecond)
+						}
+						if s == scrapers[0] {
+							peak = max(peak, r.host(0).log.Size())
 						}
 					}
 				})
@@ -91,7 +96,7 @@ func BenchmarkWrite(b *testing.B) {
 			b.ReportMetric(float64(cpuTime()-cpu)/samples, "cpu-ns/sample")
 			b.ReportMetric(float64(failed.Load()), "refusals")
 			b.ReportMetric(float64(r.control.Map().Version-version), "view-changes")
-			b.ReportMetric(float64(r.host(0).log.Size())/(1<<20), "log-MiB")
+			b.ReportMetric(float64(peak)/(1<<20), "peak-log-MiB")
 		})
 	}
 }

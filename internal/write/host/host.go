@@ -76,7 +76,8 @@ type Host struct {
 	running sync.WaitGroup
 
 	workReady, viewsReady chan struct{}
-	checkpoints           chan struct{} // a token for each checkpoint that is writing files
+	// Turns at the two halves of a checkpoint. In one queue, none would be published until all that are due were written.
+	capturing, publishing chan struct{}
 
 	mu       sync.Mutex
 	node     *replica.Node
@@ -92,7 +93,8 @@ func Start(cfg Config) (*Host, error) {
 	cfg.MaxLogBytes = cmp.Or(cfg.MaxLogBytes, 512<<20)
 	h := &Host{
 		cfg: cfg, origin: time.Now().Add(-time.Second), copies: newCopier(),
-		workReady: make(chan struct{}, 1), viewsReady: make(chan struct{}, 1), checkpoints: make(chan struct{}, max(4, runtime.GOMAXPROCS(0)/2)),
+		workReady: make(chan struct{}, 1), viewsReady: make(chan struct{}, 1),
+		capturing: make(chan struct{}, max(4, runtime.GOMAXPROCS(0)/2)), publishing: make(chan struct{}, 16),
 	}
 	found, err := h.recover()
 	if err != nil {

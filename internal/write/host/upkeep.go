@@ -96,7 +96,7 @@ func (h *Host) checkpointLocked(s *slot) error {
 		return errNotNow
 	}
 	var cp *store.Checkpoint
-	err := h.writeFiles(func() (err error) {
+	err := h.inTurn(h.capturing, func() (err error) {
 		cp, err = sh.Checkpoint()
 		return err
 	})
@@ -105,7 +105,7 @@ func (h *Host) checkpointLocked(s *slot) error {
 			cp.Abort()
 			return errNotNow
 		}
-		err = h.writeFiles(func() error { return s.publish(sh, cp) })
+		err = h.inTurn(h.publishing, func() error { return s.publish(sh, cp) })
 	}
 	switch {
 	case err == nil:
@@ -119,10 +119,10 @@ func (h *Host) checkpointLocked(s *slot) error {
 	return err
 }
 
-// writeFiles runs f as one of the few that may use the disk for checkpoints.
-func (h *Host) writeFiles(f func() error) error {
-	h.checkpoints <- struct{}{}
-	defer func() { <-h.checkpoints }()
+// inTurn runs f once it has one of the turns.
+func (h *Host) inTurn(turns chan struct{}, f func() error) error {
+	turns <- struct{}{}
+	defer func() { <-turns }()
 	if h.ctx.Err() != nil {
 		return store.ErrClosed
 	}
