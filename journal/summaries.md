@@ -64,7 +64,8 @@ It was back and had recomputed its 1,355 summaries, 417 MB, within 3.4 s of the 
 40 s that held the kill no query failed, 89.9% of panel queries came from summaries (90.6% in a run with no kill and half the
 history), and none of 256 checked answers differed from Prometheus.
 
-A checkpoint would have to write those 417 MB again and again while nothing is wrong; one `dd` with fsync took 0.3 s here. It would
+Loading a checkpoint would probably be much cheaper than those 17 s: `dd` with fsync wrote as many bytes in 0.3 s. But it would
+save at most three seconds of a wait that no query failed in, and be written again and again while nothing is wrong. It would
 also need a format for watermarks and members, and it would be useless whenever the log has moved past the rewrites that the
 store remembers. The other warm replica already covers a single crash.
 
