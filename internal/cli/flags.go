@@ -44,8 +44,25 @@ type memberFlags struct {
 	ID            cluster.ID `placeholder:"NAME" help:"The member's name. The default is the data folder's, or else the advertised address."`
 	Memory        size       `placeholder:"8GiB" help:"Memory to stay within. The default is 60% of the machine's or container's. Too little refuses series, large queries and summaries."`
 	LogLevel      slog.Level `default:"info" help:"debug, info, warn or error."`
-	Supervised    bool       `hidden:"" help:"Stop when standard input closes."`
 	accessFlags
+	lifeline
+}
+
+// lifeline ties a process to the one that started it.
+type lifeline struct {
+	Supervised bool `hidden:"" help:"Stop when standard input closes."`
+}
+
+func (l lifeline) hold(ctx context.Context) context.Context {
+	if !l.Supervised {
+		return ctx
+	}
+	ctx, stop := context.WithCancelCause(ctx)
+	go func() {
+		_, _ = io.Copy(io.Discard, os.Stdin)
+		stop(node.ErrAllStopping)
+	}()
+	return ctx
 }
 
 // start applies the settings that belong to the whole process, and returns the context and settings of the role.
@@ -55,16 +72,7 @@ func (f memberFlags) start(c console) (context.Context, process.Config, error) {
 		return nil, process.Config{}, err
 	}
 	debug.SetMemoryLimit(memory)
-	ctx := c.Context
-	if f.Supervised {
-		var stop context.CancelCauseFunc
-		ctx, stop = context.WithCancelCause(ctx)
-		go func() {
-			_, _ = io.Copy(io.Discard, os.Stdin)
-			stop(node.ErrAllStopping)
-		}()
-	}
-	return ctx, process.Config{
+	return f.hold(c), process.Config{
 		ID: f.ID, Dir: f.Data, ClusterListen: f.ClusterListen, Advertise: f.Advertise, Secret: f.Secret, HTTP: f.http(f.Listen), Memory: memory,
 		Logger: slog.New(slog.NewTextHandler(c.err, &slog.HandlerOptions{Level: f.LogLevel})),
 	}, nil

@@ -33,6 +33,7 @@ type controllerCmd struct {
 	Nodes int      `default:"3" help:"How many nodes a new cluster waits for before it forms."`
 	clusterFlags
 	memberFlags
+	haltFlags
 }
 
 func (cmd controllerCmd) Run(c console) error {
@@ -44,7 +45,7 @@ func (cmd controllerCmd) Run(c console) error {
 		return err
 	}
 	return controller.Run(ctx, shell, controller.Config{
-		Peers: cmd.Peers, ExpectNodes: cmd.Nodes, Layout: cmd.layout(),
+		Peers: cmd.Peers, ExpectNodes: cmd.Nodes, Layout: cmd.layout(), Halt: cmd.halt(shell.Logger),
 		Retention: time.Duration(cmd.Retention), RebuildAfter: time.Duration(cmd.RebuildAfter),
 	})
 }

@@ -36,6 +36,7 @@ type upCmd struct {
 	LogLevel    slog.Level `default:"info" help:"debug, info, warn or error."`
 	clusterFlags
 	accessFlags
+	lifeline
 
 	program, host string
 	port          int
@@ -86,7 +87,7 @@ func (cmd *upCmd) Run(c console) (err error) {
 		defer os.RemoveAll(cmd.Data)
 	}
 	cmd.Data = cmp.Or(cmd.Data, "tidemark-data")
-	return local.Run(c, local.Config{
+	return local.Run(cmd.hold(c), local.Config{
 		Dir: cmd.Data, Counts: local.Counts{Nodes: cmd.Nodes, Gateways: cmd.Gateways, Controllers: cmd.Controllers},
 		Command: cmd.command, Ready: cmd.ready, Out: c.out,
 		OnReady: func(ctx context.Context, all []local.Slot) error {
