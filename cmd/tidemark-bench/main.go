@@ -16,6 +16,7 @@ type commands struct {
 	Compare compareCommand `cmd:"" help:"Start each given system in turn, run the same workload, and print them side by side."`
 	Storm   stormCommand   `cmd:"" help:"Add a miss storm to the load on a running Tidemark, and watch the plan and the controller."`
 	Adapt   adaptCommand   `cmd:"" help:"Time how soon a running Tidemark under load answers new panels from summaries."`
+	Chaos   chaosCommand   `cmd:"" help:"Start a Tidemark cluster, make it fail under load, and check each promise."`
 	Merge   mergeCommand   `cmd:"" help:"Combine the reports of a run's parts."`
 }
 

@@ -60,7 +60,8 @@ type nodeCmd struct {
 	Zone string `placeholder:"NAME" help:"The node's failure domain, such as its machine or rack. A shard's copies go to different zones if there are enough."`
 	memberFlags
 
-	TestBackfill *duration `hidden:"" help:"For tests of young summaries: backfill only this far."`
+	TestBackfill        *duration     `hidden:"" help:"For tests of young summaries: backfill only this far."`
+	TestCheckpointEvery time.Duration `hidden:"" help:"For tests of damaged files: checkpoint this often."`
 }
 
 func (cmd nodeCmd) Run(c console) error {
@@ -69,7 +70,7 @@ func (cmd nodeCmd) Run(c console) error {
 		return err
 	}
 	shell.Zone = cmd.Zone
-	cfg := node.Config{Config: shell, Controllers: cmd.Controllers}
+	cfg := node.Config{Config: shell, Controllers: cmd.Controllers, CheckpointEvery: cmd.TestCheckpointEvery}
 	if cmd.TestBackfill != nil {
 		cfg.BackfillLimit = func() time.Duration { return time.Duration(*cmd.TestBackfill) }
 	}

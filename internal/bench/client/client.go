@@ -108,8 +108,13 @@ func (c *Client) Write(ctx context.Context, body []byte, v2 bool) error {
 
 // Get returns the body of a path under a query URL.
 func (c *Client) Get(ctx context.Context, path string) ([]byte, error) {
+	return c.Do(ctx, http.MethodGet, path)
+}
+
+// Do is Get with another method.
+func (c *Client) Do(ctx context.Context, method, path string) ([]byte, error) {
 	var body bytes.Buffer
-	_, err := c.exchange(ctx, http.MethodGet, next(c.cfg.QueryURLs, &c.queries)+path, http.Header{}, nil, &body)
+	_, err := c.exchange(ctx, method, next(c.cfg.QueryURLs, &c.queries)+path, http.Header{}, nil, &body)
 	return body.Bytes(), err
 }
 

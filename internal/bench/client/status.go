@@ -10,10 +10,11 @@ type Plan struct {
 
 // Summary is one entry of a Plan.
 type Summary struct {
-	ID       uint64 `json:"id"`
-	Expr     string `json:"expr"`
-	State    string `json:"state"`
-	Coverage struct {
+	ID           uint64 `json:"id"`
+	Expr         string `json:"expr"`
+	State        string `json:"state"`
+	SinceVersion uint64 `json:"since_version"`
+	Coverage     struct {
 		State string `json:"state"`
 	} `json:"coverage"`
 }

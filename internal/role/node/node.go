@@ -37,6 +37,8 @@ type Config struct {
 	Controllers []string
 	// BackfillLimit is nil except in tests of young summaries.
 	BackfillLimit func() time.Duration
+	// CheckpointEvery is 0 except in tests that need files soon.
+	CheckpointEvery time.Duration
 }
 
 // Run serves until ctx ends or the cluster turns the node away.
@@ -50,7 +52,7 @@ func Run(ctx context.Context, cfg Config) error {
 	if err != nil {
 		return err
 	}
-	shards, err := openShards(p, agent)
+	shards, err := openShards(p, agent, cfg.CheckpointEvery)
 	if err != nil {
 		return err
 	}
@@ -75,7 +77,7 @@ func Run(ctx context.Context, cfg Config) error {
 	return err
 }
 
-func openShards(p *process.Process, agent *member.Agent) (*host.Host, error) {
+func openShards(p *process.Process, agent *member.Agent, checkpointEvery time.Duration) (*host.Host, error) {
 	var started atomic.Pointer[host.Host]
 	st, err := store.Open(filepath.Join(p.Dir, "shards"), store.Options{
 		Logger: p.Logger, Registerer: p.Registry,
@@ -91,7 +93,7 @@ func openShards(p *process.Process, agent *member.Agent) (*host.Host, error) {
 	p.Defer(st.Close)
 	h, err := host.Start(host.Config{
 		ID: p.Self.ID, Dir: filepath.Join(p.Dir, "log"), Store: st, Control: agent, Server: p.Server, Pool: p.Pool,
-		MaxSeries: p.Memory / bytesPerSeries, Logger: p.Logger, Registerer: p.Registry,
+		MaxSeries: p.Memory / bytesPerSeries, CheckpointEvery: checkpointEvery, Logger: p.Logger, Registerer: p.Registry,
 	})
 	if err != nil {
 		return nil, err

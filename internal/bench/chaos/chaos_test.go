@@ -1,0 +1,46 @@
+package chaos
+
+import (
+	"os/exec"
+	"path/filepath"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+)
+
+func build(t *testing.T) string {
+	program := filepath.Join(t.TempDir(), "tidemark")
+	out, err := exec.CommandContext(t.Context(), "go", "build", "-o", program, "harborline.example/tidemark/cmd/tidemark").CombinedOutput()
+	require.NoError(t, err, "%s", out)
+	return program
+}
+
+func small(t *testing.T, program string, nodes int, faults ...string) Config {
+	return Config{
+		Program: program, Dir: t.TempDir(), Seed: 1, Faults: faults, Hold: 4 * time.Second, Gap: 500 * time.Millisecond,
+		Nodes: nodes, Shards: 64, Memory: 1 << 30, RebuildAfter: time.Minute, CheckpointEvery: 10 * time.Second, Progress: t.Output(),
+	}
+}
+
+func TestRealProcesses(t *testing.T) {
+	if testing.Short() {
+		t.Skip("it starts clusters, and takes a minute")
+	}
+	program := build(t)
+	keepsPromises := func(t *testing.T, cfg Config) {
+		t.Parallel()
+		result, err := Run(t.Context(), cfg)
+		require.NoError(t, err)
+		result.Print(t.Output())
+		require.Empty(t, result.Findings)
+		require.Len(t, result.Episodes, len(cfg.Faults))
+		require.Positive(t, min(result.Writes, result.Answers["summary"], result.Answers["exact"]))
+	}
+	t.Run("six nodes survive the kill of any one process", func(t *testing.T) {
+		keepsPromises(t, small(t, program, 6, "kill-node", "kill-controller", "kill-gateway", "split", "empty-node"))
+	})
+	t.Run("three nodes survive bad disks and the kill of all", func(t *testing.T) {
+		keepsPromises(t, small(t, program, 3, "torn-log", "old-node", "kill-all"))
+	})
+}

@@ -1,0 +1,97 @@
+package chaos
+
+import (
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"net/http"
+	"slices"
+	"time"
+
+	"harborline.example/tidemark/internal/bench/client"
+)
+
+// patience is how long the cluster may take over anything before it counts as stuck.
+const patience = 3 * time.Minute
+
+// status is the part of /api/v1/cluster that says whether the cluster is whole.
+type status struct {
+	Leader  string
+	Members []client.Member
+	Shards  []struct {
+		ID               int
+		Epoch            int
+		InSync           []string `json:"in_sync"`
+		Replicas, Target []string
+	}
+}
+
+func (f *fleet) status(ctx context.Context) (st status, err error) {
+	body, err := f.all(gateway)[0].client.Get(ctx, "/api/v1/cluster")
+	if err == nil {
+		err = json.Unmarshal(body, &st)
+	}
+	return st, err
+}
+
+// await returns once a condition holds, or with the last reason why it does not.
+func await(ctx context.Context, condition func(context.Context) error) error {
+	for deadline := time.Now().Add(patience); ; {
+		err := condition(ctx)
+		if err == nil || time.Now().After(deadline) || !client.SleepUntil(ctx, time.Now().Add(250*time.Millisecond)) {
+			return err
+		}
+	}
+}
+
+// ready holds when every member says that it serves.
+func (f *fleet) ready(ctx context.Context) error {
+	for _, m := range f.all() {
+		if _, err := m.client.Get(ctx, "/-/ready"); err != nil {
+			return fmt.Errorf("%s is not ready: %w", m.id, err)
+		}
+	}
+	return nil
+}
+
+// whole holds when all are ready, nothing is moving, each node holds shards, and each shard is in sync in every zone.
+func (f *fleet) whole(ctx context.Context) error {
+	st, err := f.status(ctx)
+	if err != nil {
+		return err
+	}
+	if st.Leader == "" || len(st.Shards) == 0 {
+		return errors.New("no controller leads a cluster")
+	}
+	zoneOf, holds := map[string]string{}, map[string]bool{}
+	for _, m := range f.all(node) {
+		zoneOf[m.id] = m.zone
+	}
+	for _, s := range st.Shards {
+		seen := map[string]bool{}
+		for _, id := range s.InSync {
+			if zone, ok := zoneOf[id]; ok && slices.Contains(s.Replicas, id) {
+				seen[zone], holds[id] = true, true
+			}
+		}
+		if len(seen) != zones || len(s.InSync) != zones || len(s.Replicas) != zones || len(s.Target) > 0 {
+			return fmt.Errorf("shard %d is in sync on %v, placed on %v and moving to %v", s.ID, s.InSync, s.Replicas, s.Target)
+		}
+	}
+	for _, m := range f.all() {
+		up := slices.ContainsFunc(st.Members, func(o client.Member) bool { return o.ID == m.id && o.State == "up" && o.PID == m.pid() })
+		if !up || m.role == node && !holds[m.id] {
+			return fmt.Errorf("%s is not up, or holds no shard", m.id)
+		}
+	}
+	return f.ready(ctx)
+}
+
+// decommission asks until the cluster agrees to take a member out.
+func (f *fleet) decommission(ctx context.Context, m *member) error {
+	return await(ctx, func(ctx context.Context) error {
+		_, err := f.all(gateway)[0].client.Do(ctx, http.MethodPost, "/api/v1/admin/decommission?id="+m.id)
+		return err
+	})
+}

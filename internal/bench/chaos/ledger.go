@@ -1,0 +1,120 @@
+package chaos
+
+import (
+	"context"
+	"fmt"
+	"math/rand/v2"
+	"strconv"
+	"sync"
+	"time"
+
+	"github.com/klauspost/compress/snappy"
+	"github.com/prometheus/prometheus/prompb"
+
+	"harborline.example/tidemark/internal/bench/client"
+)
+
+// The ledger is a workload whose every answer can be checked by adding up whole numbers. Each writer sends numbered
+// batches, with one sample of each of its series, which lie on most shards of each metric.
+const (
+	metrics         = 4
+	writers         = 4
+	seriesPerWriter = 32  // of each metric
+	batchMillis     = 250 // between a writer's samples
+	// The last writer sends each run of this many batches backwards, so its samples are up to 20 s late.
+	lateRun = 40
+
+	panelStep   = 5000 // milliseconds
+	panelRange  = 5 * 60_000
+	firstPanels = 8
+	// A new panel is born this often, and so the plan keeps changing.
+	panelEvery = 15 * time.Second
+	askEvery   = 40 * time.Millisecond
+)
+
+// value is a sample's value. It is positive, so a missing sample always lowers a sum.
+func value(series, batch int) int { return 1 + series + batch%1000 }
+
+func timeSeries(t int64, v int, pairs ...string) prompb.TimeSeries {
+	s := prompb.TimeSeries{Samples: []prompb.Sample{{Timestamp: t, Value: float64(v)}}}
+	for i := 0; i < len(pairs); i += 2 {
+		s.Labels = append(s.Labels, prompb.Label{Name: pairs[i], Value: pairs[i+1]})
+	}
+	return s
+}
+
+func encode(series []prompb.TimeSeries) []byte {
+	body, _ := (&prompb.WriteRequest{Timeseries: series}).Marshal() // it has no failure
+	return snappy.Encode(nil, body)
+}
+
+// write sends one writer's batches as they fall due, each until it is acknowledged, to the gateways in turn.
+func (r *record) write(ctx context.Context, gateways []*member, writer int) {
+	for i, turn := 0, writer; ; i++ {
+		batch, due := i, r.timeOf(i)
+		if writer == writers-1 {
+			batch, due = i-i%lateRun+lateRun-1-i%lateRun, r.timeOf(i+lateRun)
+		}
+		if !client.SleepUntil(ctx, time.UnixMilli(due)) {
+			return
+		}
+		var series []prompb.TimeSeries
+		for m := range metrics {
+			for s := range seriesPerWriter {
+				series = append(series, timeSeries(r.timeOf(batch), value(s, batch),
+					"__name__", "ledger_"+strconv.Itoa(m), "series", strconv.Itoa(s), "writer", strconv.Itoa(writer)))
+			}
+		}
+		body, w := encode(series), write{Writer: writer, Batch: batch, Sent: time.Now()}
+		for w.Acked.IsZero() && ctx.Err() == nil {
+			turn++
+			err := gateways[turn%len(gateways)].client.Write(ctx, body, false)
+			if err == nil {
+				w.Acked = time.Now()
+			} else if ctx.Err() == nil {
+				w.Errors = append(w.Errors, err.Error())
+				w.Rejected = w.Rejected || !client.Retryable(err)
+				client.SleepUntil(ctx, time.Now().Add(100*time.Millisecond))
+			}
+		}
+		r.add(func() { r.Writes = append(r.Writes, w) })
+	}
+}
+
+// panel is a query shape: a sum by writer over a window of one metric, as a range or at an instant.
+type panel int
+
+func (p panel) windowMillis() int64 { return 20_000 + 1000*int64(p) }
+
+func (p panel) query(now int64) client.Query {
+	q := client.Query{End: now, Expr: fmt.Sprintf("sum by (writer) (sum_over_time(ledger_%d[%dms]))", p%metrics, p.windowMillis())}
+	if p%3 != 2 {
+		q.Step, q.End = panelStep, now+panelStep-now%panelStep // the last step sees the newest sample
+		q.Start = q.End - panelRange
+	}
+	return q
+}
+
+// ask sends queries open loop until ctx ends: the first panels, the newest ones, and one in eight with exact=true.
+func (r *record) ask(ctx context.Context, gateways []*member, rng *rand.Rand) {
+	var asking sync.WaitGroup
+	defer asking.Wait()
+	began := time.Now()
+	for due := began; client.SleepUntil(ctx, due); due = due.Add(askEvery) {
+		p := panel(rng.IntN(firstPanels))
+		if born := int(due.Sub(began) / panelEvery); born > 0 && rng.IntN(5) == 0 {
+			p = panel(firstPanels + born - 1 - rng.IntN(min(born, 6)))
+		}
+		q, g := p.query(due.UnixMilli()), gateways[rng.IntN(len(gateways))]
+		if q.Exact = rng.IntN(8) == 0; q.Exact && q.Step > 0 {
+			q.Start = r.Origin - r.Origin%panelStep
+		}
+		asking.Go(func() {
+			a := read{Panel: p, Query: q, Gateway: g.id, Due: due, Sent: time.Now()}
+			answer, err := g.client.Query(context.WithoutCancel(ctx), q, true)
+			a.Answered = time.Now()
+			a.decode(answer, err)
+			r.add(func() { r.Reads = append(r.Reads, a) })
+		})
+	}
+}

@@ -1,0 +1,112 @@
+package chaos
+
+import (
+	"context"
+	"net"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	psnet "github.com/shirou/gopsutil/v4/net"
+
+	"harborline.example/tidemark/internal/bench/client"
+)
+
+// cut is a network fault between some members and all the others. Bytes that it stops are held, and arrive when it ends.
+type cut struct {
+	side       []*member
+	deaf, mute bool          // nothing reaches the side, or nothing leaves it
+	delay      time.Duration // for each read that crosses
+	over       chan struct{}
+
+	mu     sync.Mutex
+	ports  map[int]bool // from which the side's processes have dialled
+	listed time.Time
+}
+
+// dialled reports whether a connection, accepted at a given time, comes from the side.
+func (c *cut) dialled(port int, accepted time.Time) bool {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if !c.listed.After(accepted) {
+		c.ports, c.listed = map[int]bool{}, time.Now()
+		for _, m := range c.side {
+			conns, _ := psnet.ConnectionsPid("tcp4", int32(m.pid())) // a process that has gone has none
+			for _, conn := range conns {
+				c.ports[int(conn.Laddr.Port)] = true
+			}
+		}
+	}
+	return c.ports[port]
+}
+
+// proxy is an address that outlives a member's processes, and forwards to the current one.
+type proxy struct {
+	listener net.Listener
+	target   atomic.Pointer[string] // nil while no process runs
+	owner    *member
+	cut      *atomic.Pointer[cut]
+}
+
+func newProxy(ctx context.Context, owner *member, cut *atomic.Pointer[cut]) (*proxy, error) {
+	l, err := net.Listen("tcp", "127.0.0.1:0")
+	if err != nil {
+		return nil, err
+	}
+	context.AfterFunc(ctx, func() { l.Close() })
+	p := &proxy{listener: l, owner: owner, cut: cut}
+	go func() {
+		for ctx.Err() == nil {
+			if conn, err := l.Accept(); err == nil {
+				go p.forward(ctx, conn)
+			}
+		}
+	}()
+	return p, nil
+}
+
+func (p *proxy) address() string { return p.listener.Addr().String() }
+
+func (p *proxy) forward(ctx context.Context, from net.Conn) {
+	defer from.Close()
+	accepted, target := time.Now(), p.target.Load()
+	if target == nil {
+		return
+	}
+	to, err := net.Dial("tcp", *target)
+	if err != nil {
+		return
+	}
+	defer to.Close()
+	done := make(chan struct{}, 2)
+	pump := func(dst, src net.Conn, toOwner bool) {
+		defer func() { done <- struct{}{} }()
+		for buf := make([]byte, 32<<10); ; {
+			n, err := src.Read(buf)
+			p.obey(ctx, from.RemoteAddr().(*net.TCPAddr).Port, accepted, toOwner)
+			if _, failed := dst.Write(buf[:n]); err != nil || failed != nil {
+				return
+			}
+		}
+	}
+	go pump(to, from, true)
+	go pump(from, to, false)
+	<-done
+}
+
+// obey waits for as long as the current cut holds bytes that go one way on a connection.
+func (p *proxy) obey(ctx context.Context, port int, accepted time.Time, toOwner bool) {
+	c := p.cut.Load()
+	if c == nil {
+		return
+	}
+	ownerInside := slices.Contains(c.side, p.owner)
+	if ownerInside == c.dialled(port, accepted) {
+		return
+	}
+	if inward := ownerInside == toOwner; inward && c.deaf || !inward && c.mute {
+		<-c.over
+	}
+	client.SleepUntil(ctx, time.Now().Add(c.delay))
+}

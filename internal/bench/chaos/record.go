@@ -1,0 +1,177 @@
+package chaos
+
+import (
+	"context"
+	"encoding/json"
+	"fmt"
+	"regexp"
+	"strconv"
+	"sync"
+	"time"
+
+	"github.com/prometheus/common/model"
+
+	"harborline.example/tidemark/internal/bench/client"
+)
+
+// record is everything that the clients sent and got back. Its times share one monotonic clock.
+type record struct {
+	mu     sync.Mutex
+	Origin int64 // the time of batch 0, in milliseconds
+	Writes []write
+	Reads  []read
+	// Audit is every sample of the ledger, read with exact=true after the last write.
+	Audit model.Matrix
+	// Versions is each member's plan version, every time that it was seen to change.
+	Versions map[string][]uint64
+	// Since is the plan version that added each summary.
+	Since map[uint64]uint64
+	// Panels is how Harborline's dashboard queries went.
+	Panels []outcome
+}
+
+func (r *record) add(change func()) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	change()
+}
+
+func (r *record) timeOf(batch int) int64 { return r.Origin + int64(batch)*batchMillis }
+
+// write is one batch, from its first attempt until it was acknowledged, if ever.
+type write struct {
+	Writer, Batch int
+	Sent, Acked   time.Time
+	Errors        []string `json:",omitempty"`
+	Rejected      bool     `json:",omitempty"` // with a status after which a sender drops the batch
+}
+
+// outcome is how a query went.
+type outcome struct {
+	Due, Answered time.Time
+	Path, Err     string
+}
+
+// read is one query of the ledger.
+type read struct {
+	Panel   panel
+	Query   client.Query
+	Gateway string
+	Due     time.Time
+	Sent    time.Time
+
+	Answered  time.Time
+	Path, Err string
+	Version   uint64
+	Trace     *trace
+	// Sums holds the value of each writer at each step, and 0 where there was none.
+	Sums [writers][]float64
+	// Malformed says why the answer is not one to this query.
+	Malformed string `json:",omitempty"`
+}
+
+type trace struct {
+	Version uint64 `json:"plan_version"`
+	Path    string
+	Leaves  []leafTrace
+}
+
+type leafTrace struct {
+	Summary  uint64
+	Coverage struct{ From, To int64 }
+}
+
+// steps returns the query's evaluation times.
+func (a *read) steps() (first, step int64, n int) {
+	if q := a.Query; q.Step > 0 {
+		return q.Start, q.Step, int((q.End-q.Start)/q.Step) + 1
+	}
+	return a.Query.End, 1, 1
+}
+
+func (a *read) decode(answer client.Answer, err error) {
+	if err != nil {
+		a.Err = err.Error()
+		return
+	}
+	var body struct {
+		Tidemark *trace
+		Data     struct {
+			Result []struct {
+				Metric struct{ Writer string }
+				Value  *model.SamplePair
+				Values []model.SamplePair
+			}
+		}
+	}
+	if err := json.Unmarshal(answer.Body, &body); err != nil {
+		a.Malformed = err.Error()
+	}
+	a.Path, a.Version, a.Trace = answer.Path, answer.PlanVersion, body.Tidemark
+	first, step, n := a.steps()
+	for w := range a.Sums {
+		a.Sums[w] = make([]float64, n)
+	}
+	for _, s := range body.Data.Result {
+		if s.Value != nil {
+			s.Values = append(s.Values, *s.Value)
+		}
+		w, err := strconv.Atoi(s.Metric.Writer)
+		for _, p := range s.Values {
+			i := (int64(p.Timestamp) - first) / step
+			if err != nil || w < 0 || w >= writers || i < 0 || i >= int64(n) || first+i*step != int64(p.Timestamp) || a.Sums[w][i] != 0 || p.Value == 0 {
+				a.Malformed = fmt.Sprintf("writer %q has a stray point, %v", s.Metric.Writer, p)
+				return
+			}
+			a.Sums[w][i] = float64(p.Value)
+		}
+	}
+}
+
+// audit reads back all samples of the ledger.
+func (r *record) audit(ctx context.Context, g *member) error {
+	r.Audit = nil
+	for m := range metrics {
+		now := time.Now().UnixMilli()
+		answer, err := g.client.Query(ctx, client.Query{Expr: fmt.Sprintf("ledger_%d[%dms]", m, now-r.Origin+1), End: now, Exact: true}, true)
+		if err != nil {
+			return err
+		}
+		var body struct{ Data struct{ Result model.Matrix } }
+		if err := json.Unmarshal(answer.Body, &body); err != nil {
+			return err
+		}
+		r.Audit = append(r.Audit, body.Data.Result...)
+	}
+	return nil
+}
+
+// watch notes each member's plan version and the plan's summaries, once a second until ctx ends.
+func (r *record) watch(ctx context.Context, f *fleet) {
+	gauge := regexp.MustCompile(`(?m)^tidemark_member_plan_version ([1-9]\d*)$`)
+	for client.SleepUntil(ctx, time.Now().Add(time.Second)) {
+		round, cancel := context.WithTimeout(ctx, time.Second)
+		var asking sync.WaitGroup
+		for _, m := range f.all(node, gateway) {
+			asking.Go(func() {
+				page, _ := m.client.Get(round, "/metrics") // a member that is down has no version
+				if found := gauge.FindSubmatch(page); found != nil {
+					v, _ := strconv.ParseUint(string(found[1]), 10, 64)
+					r.add(func() {
+						if seen := r.Versions[m.id]; len(seen) == 0 || seen[len(seen)-1] != v {
+							r.Versions[m.id] = append(seen, v)
+						}
+					})
+				}
+			})
+		}
+		plan, _ := f.all(gateway)[0].client.Plan(round)
+		r.add(func() {
+			for _, s := range plan.Summaries {
+				r.Since[s.ID] = s.SinceVersion
+			}
+		})
+		asking.Wait()
+		cancel()
+	}
+}
