@@ -59,6 +59,11 @@ func Run(ctx context.Context, cfg Config) (*Result, error) {
 	if err != nil {
 		return nil, err
 	}
+	return c.run(ctx)
+}
+
+func (c *conductor) run(ctx context.Context) (*Result, error) {
+	cfg := c.cfg
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	defer func() { stop(syscall.SIGKILL, c.all()...) }()

@@ -1,6 +1,7 @@
 package chaos
 
 import (
+	"context"
 	"os/exec"
 	"path/filepath"
 	"testing"
@@ -42,5 +43,15 @@ func TestRealProcesses(t *testing.T) {
 	})
 	t.Run("three nodes survive bad disks and the kill of all", func(t *testing.T) {
 		keepsPromises(t, small(t, program, 3, "torn-log", "old-node", "kill-all"))
+	})
+	t.Run("the check catches writes that every copy has lost", func(t *testing.T) {
+		t.Parallel()
+		c, err := newConductor(small(t, program, 3))
+		require.NoError(t, err)
+		c.faults = []fault{{"old-everything", node, outage, func(s *scene, ctx context.Context) error { return s.rollBack(ctx, s.all()...) }}}
+		result, err := c.run(t.Context())
+		require.NoError(t, err)
+		require.NotEmpty(t, result.Findings[durable])
+		require.Error(t, result.Verdict())
 	})
 }

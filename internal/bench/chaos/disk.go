@@ -2,7 +2,9 @@ package chaos
 
 import (
 	"bytes"
+	"context"
 	"errors"
+	"fmt"
 	"io/fs"
 	"math/rand/v2"
 	"os"
@@ -42,13 +44,28 @@ func damage(pattern string, n int, rng *rand.Rand, harm func(f *os.File, content
 	return result
 }
 
-// flipBits flips one bit in each of at most n files.
-func flipBits(rng *rand.Rand, pattern string, n int) error {
+// flips holds the contents of damaged files, by path.
+type flips map[string][]byte
+
+// flip flips one bit in each of at most n files.
+func (done flips) flip(rng *rand.Rand, pattern string, n int) error {
 	return damage(pattern, n, rng, func(f *os.File, content []byte) error {
 		at := rng.IntN(len(content))
-		_, err := f.WriteAt([]byte{content[at] ^ 1<<rng.IntN(8)}, int64(at))
+		content[at] ^= 1 << rng.IntN(8)
+		done[f.Name()] = content
+		_, err := f.WriteAt(content[at:at+1], int64(at))
 		return err
 	})
+}
+
+// repaired holds once each file has been replaced or deleted.
+func (done flips) repaired(context.Context) error {
+	for path, damaged := range done {
+		if content, _ := os.ReadFile(path); bytes.HasPrefix(content, damaged) {
+			return fmt.Errorf("%s is still damaged", path)
+		}
+	}
+	return nil
 }
 
 // tearTail cuts up to 64 KiB from the newest file, which takes acknowledged entries with it.

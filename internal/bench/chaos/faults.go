@@ -46,6 +46,7 @@ func faults() []fault {
 		{"restart-node", node, timeOnly, stopped(func(*scene) error { return nil })},
 		{"kill-two", node, outage, (*scene).killTwo},
 		{"kill-all", node, outage, killRoles()},
+		{"kill-all-and-tear", node, outage, (*scene).killAllAndTear},
 		{"kill-controllers", leader, timeOnly, killRoles(controller)},
 		{"restart-alone", node, outage, (*scene).restartAlone},
 		{"pause-node", node, timeOnly, (*scene).pause},
@@ -55,6 +56,7 @@ func faults() []fault {
 		{"empty-controller", leader, timeOnly, stopped((*scene).wipe)},
 		{"old-node", node, timeOnly, (*scene).oldDisk},
 		{"old-controller", leader, timeOnly, (*scene).oldDisk},
+		{"old-controllers", leader, timeOnly, func(s *scene, ctx context.Context) error { return s.rollBack(ctx, s.all(controller)...) }},
 		{"old-gateway", gateway, oneGateway, (*scene).oldDisk},
 		{"torn-log", node, timeOnly, stopped(func(s *scene) error { return tearTail(s.rng, s.files("log/*")) })},
 		{"flip-log", node, timeOnly, stopped(flip("log/*", 1))},
@@ -144,6 +146,12 @@ func killRoles(roles ...string) func(*scene, context.Context) error {
 	}
 }
 
+// killAllAndTear leaves no trusted copy, and one of those that compare logs has lost acknowledged entries.
+func (s *scene) killAllAndTear(context.Context) error {
+	stop(syscall.SIGKILL, s.all()...)
+	return tearTail(s.rng, s.files("log/*"))
+}
+
 // restartAlone restarts a node and a gateway while every controller is down.
 func (s *scene) restartAlone(ctx context.Context) error {
 	g := s.another(gateway)
@@ -166,27 +174,40 @@ func stopped(change func(*scene) error) func(*scene, context.Context) error {
 }
 
 func flip(pattern string, files int) func(*scene) error {
-	return func(s *scene) error { return flipBits(s.rng, s.files(pattern), files) }
+	return func(s *scene) error { return flips{}.flip(s.rng, s.files(pattern), files) }
 }
 
-// flipBlock damages files of samples under the running node.
+// flipBlock damages files of samples under the running node. Then it restarts the node, whose scrub must find what no
+// read has, and waits for the repairs.
 func (s *scene) flipBlock(ctx context.Context) error {
-	err := await(ctx, func(context.Context) error { return flipBits(s.rng, s.files("shards/*/*.seg"), 8) })
-	return errors.Join(err, s.hold(ctx))
-}
-
-func (s *scene) oldDisk(ctx context.Context) error {
-	old := s.victim.dir + ".old"
-	err := await(ctx, func(context.Context) error { // a file may go before the signal has arrived
-		s.victim.signal(syscall.SIGSTOP)
-		defer s.victim.signal(syscall.SIGCONT)
-		return errors.Join(os.RemoveAll(old), os.CopyFS(old, os.DirFS(s.victim.dir)))
-	})
+	done := flips{}
+	err := await(ctx, func(context.Context) error { return done.flip(s.rng, s.files("shards/*/*.seg"), 8) })
 	if err := errors.Join(err, s.hold(ctx)); err != nil {
 		return err
 	}
 	stop(syscall.SIGKILL, s.victim)
-	return errors.Join(s.wipe(), os.Rename(old, s.victim.dir))
+	return errors.Join(s.start(s.victim), await(ctx, done.repaired))
+}
+
+func (s *scene) oldDisk(ctx context.Context) error { return s.rollBack(ctx, s.victim) }
+
+// rollBack copies members' disks, lets them run on, and then kills them and puts the copies back.
+func (s *scene) rollBack(ctx context.Context, members ...*member) (err error) {
+	for _, m := range members {
+		err = errors.Join(err, await(ctx, func(context.Context) error { // a file may go before the signal has arrived
+			m.signal(syscall.SIGSTOP)
+			defer m.signal(syscall.SIGCONT)
+			return errors.Join(os.RemoveAll(m.dir+".old"), os.CopyFS(m.dir+".old", os.DirFS(m.dir)))
+		}))
+	}
+	if err := errors.Join(err, s.hold(ctx)); err != nil {
+		return err
+	}
+	stop(syscall.SIGKILL, members...)
+	for _, m := range members {
+		err = errors.Join(err, os.RemoveAll(m.dir), os.Rename(m.dir+".old", m.dir))
+	}
+	return err
 }
 
 func (s *scene) fullDisk(ctx context.Context) error {
