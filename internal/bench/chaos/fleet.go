@@ -16,6 +16,7 @@ import (
 	"syscall"
 
 	"harborline.example/tidemark/internal/bench/client"
+	plain "harborline.example/tidemark/internal/bench/fleet"
 )
 
 const (
@@ -144,6 +145,7 @@ func (f *fleet) start(m *member) error {
 		return err
 	}
 	p := &process{cmd: exec.Command(f.cfg.Program, f.arguments(m)...), ended: make(chan struct{})}
+	p.cmd.Env = plain.Environ()
 	p.cmd.Stderr = &tap{m, log} // through a pipe, so that a full disk spares the log
 	// The member stops when this pipe closes, so it does not outlive a benchmark that is killed.
 	if _, err = p.cmd.StdinPipe(); err == nil {
