@@ -4,6 +4,7 @@ import (
 	"context"
 	"time"
 
+	"harborline.example/tidemark/internal/fault"
 	"harborline.example/tidemark/internal/read/shardapi"
 	"harborline.example/tidemark/internal/store"
 )
@@ -28,7 +29,7 @@ func (s *Service) Samples(ctx context.Context, req *shardapi.SamplesRequest) (*s
 			},
 		}
 	}, func(dst []shardapi.Series, src *source, series []store.Series) ([]shardapi.Series, error) {
-		return q.load(dst, src, series, req.Start, req.End)
+		return q.load(dst, src, series, req)
 	})
 	if err != nil {
 		return nil, err
@@ -41,10 +42,10 @@ func (s *Service) Samples(ctx context.Context, req *shardapi.SamplesRequest) (*s
 	return resp, nil
 }
 
-func (q *query) load(dst []shardapi.Series, src *source, series []store.Series, mint, maxt int64) ([]shardapi.Series, error) {
+func (q *query) load(dst []shardapi.Series, src *source, series []store.Series, req *shardapi.SamplesRequest) ([]shardapi.Series, error) {
 	for _, s := range series {
 		var got store.Samples
-		if err := src.Load(s, mint, maxt, &got); err != nil {
+		if err := src.Load(s, req.Start, req.End, &got); err != nil {
 			return nil, err
 		}
 		if len(got.T) == 0 {
@@ -59,6 +60,9 @@ func (q *query) load(dst []shardapi.Series, src *source, series []store.Series, 
 		}
 		if err := q.held.grow(int64(bytes)); err != nil {
 			return nil, err
+		}
+		if req.MaxBytes > 0 && q.held.used.Load() > req.MaxBytes {
+			return nil, fault.Limit("the samples take more than the %d bytes asked for", req.MaxBytes)
 		}
 		dst = append(dst, shardapi.Series{Labels: lset, T: got.T, V: got.V, H: got.H})
 	}

@@ -17,6 +17,7 @@ type SamplesRequest struct {
 	Matchers   []*labels.Matcher
 	Start, End int64
 	Shards     []cluster.ShardID
+	MaxBytes   int64 // if positive, a reply that takes more memory fails with fault.KindLimit
 }
 
 // SamplesResponse holds the series of the shards whose status is OK, in no
@@ -40,7 +41,7 @@ func (r *SamplesRequest) Append(b []byte) []byte {
 	b = append(b, version, byte(r.Class))
 	b = wire.AppendMatchers(b, r.Matchers)
 	b = binary.AppendVarint(binary.AppendVarint(b, r.Start), r.End)
-	return appendShards(b, r.Shards)
+	return binary.AppendVarint(appendShards(b, r.Shards), r.MaxBytes)
 }
 
 // Decode replaces r with the request in b.
@@ -52,6 +53,7 @@ func (r *SamplesRequest) Decode(b []byte) error {
 		Start:    d.Varint(),
 		End:      d.Varint(),
 		Shards:   list(d, d.shard),
+		MaxBytes: d.Varint(),
 	}
 	return d.finish("samples request")
 }

@@ -36,6 +36,7 @@ type admin struct{ agent *member.Agent }
 func (a admin) mount(s *api.Server) {
 	s.Mount("GET /api/v1/plan", api.Read, jsonRoute(a.plan))
 	s.Mount("GET /api/v1/cluster", api.Read, jsonRoute(a.cluster))
+	s.Mount("GET /api/v1/discovery", api.Read, jsonRoute(a.discovery))
 	s.Mount("POST /api/v1/admin/plan/{op}", api.Admin, jsonRoute(a.steer))
 	s.Mount("POST /api/v1/admin/decommission", api.Admin, jsonRoute(a.decommission))
 }

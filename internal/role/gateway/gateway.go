@@ -5,13 +5,16 @@ package gateway
 import (
 	"context"
 	"sync"
+	"time"
 
 	"harborline.example/tidemark/internal/api"
+	"harborline.example/tidemark/internal/backup/export"
 	"harborline.example/tidemark/internal/cluster"
 	"harborline.example/tidemark/internal/cluster/member"
 	"harborline.example/tidemark/internal/plan/demand"
 	"harborline.example/tidemark/internal/plan/telemetry"
 	"harborline.example/tidemark/internal/read/engine"
+	"harborline.example/tidemark/internal/read/gather"
 	"harborline.example/tidemark/internal/role/process"
 	"harborline.example/tidemark/internal/web"
 	"harborline.example/tidemark/internal/write/route"
@@ -56,6 +59,7 @@ func Run(ctx context.Context, cfg Config) error {
 
 	handler := p.API(api.Config{Writer: writer, Engine: reader})
 	admin{agent}.mount(handler)
+	export.Mount(handler, export.Config{Map: agent.Map, Reader: gather.New(gather.Config{Source: agent, Pool: p.Pool}), Memory: cfg.Memory / 8, Now: time.Now})
 	handler.Mount("GET /{$}", api.Read, web.Handler())
 	handler.Mount("GET /assets/", api.Read, web.Handler())
 	registerPlanMetrics(p.Registry, agent.Plan)

@@ -1,0 +1,130 @@
+// Package backup moves samples between a cluster and files: Save makes a backup, Restore loads one, and Import loads
+// Prometheus blocks. All three are clients of one gateway, and wait out its refusals.
+//
+// A finished backup holds every sample that was acknowledged before Save was first run on its folder, and that has not
+// passed retention since. Restore and Import send remote write, so a repeated sample counts once and both are safe to
+// run again. docs/backup.md is the manual.
+package backup
+
+import (
+	"bytes"
+	"context"
+	"encoding/json"
+	"fmt"
+	"io"
+	"net/http"
+	"strings"
+	"sync/atomic"
+	"time"
+
+	"harborline.example/tidemark/internal/backup/export"
+	"harborline.example/tidemark/internal/fault"
+)
+
+const (
+	requestTimeout = 3 * time.Minute
+	maxReply       = 1 << 30
+	firstPause     = 100 * time.Millisecond
+	longestPause   = 5 * time.Second
+)
+
+// Job is one run against a gateway.
+type Job struct {
+	URL, Token string
+	// Patience is for how long one request is tried again. The very first is not, so that a wrong URL fails at once.
+	Patience time.Duration
+
+	// Progress may be read while the job runs.
+	Progress Progress
+}
+
+// Progress is how far a Job has come.
+type Progress struct {
+	Done, Total atomic.Int64           // parts for Save, and samples otherwise
+	Samples     atomic.Int64           // saved or stored
+	Waiting     atomic.Pointer[string] // why a request was last tried again; the reader may clear it
+}
+
+// reply is an answer that trying again would not change.
+type reply struct {
+	status int
+	header http.Header
+	body   []byte
+}
+
+// err is nil for a 2xx reply.
+func (r reply) err() error {
+	if r.status/100 == 2 {
+		return nil
+	}
+	var failure struct{ Error string }
+	if json.Unmarshal(r.body, &failure) != nil || failure.Error == "" {
+		failure.Error = fmt.Sprintf("%.500s", bytes.TrimSpace(r.body))
+	}
+	kind := fault.KindOther
+	switch {
+	case r.status == http.StatusUnauthorized || r.status == http.StatusForbidden:
+		kind = fault.KindInvalid
+	case r.status >= 500 || r.status == http.StatusTooManyRequests:
+		kind = fault.KindRefused
+	}
+	return fault.New(kind, "the gateway answered %d: %s", r.status, failure.Error)
+}
+
+// once sends a GET, or with a contentType a remote write. Its error is always worth another try.
+func (j *Job) once(ctx context.Context, path, contentType string, body []byte) (reply, error) {
+	ctx, cancel := context.WithTimeout(ctx, requestTimeout)
+	defer cancel()
+	req, err := http.NewRequestWithContext(ctx, http.MethodGet, strings.TrimSuffix(j.URL, "/")+path, bytes.NewReader(body))
+	if err != nil {
+		return reply{}, fault.Invalid("--url: %w", err)
+	}
+	if contentType != "" {
+		req.Method, req.Header = http.MethodPost, http.Header{"Content-Type": {contentType}, "Content-Encoding": {"snappy"}}
+	}
+	if j.Token != "" {
+		req.Header.Set("Authorization", "Bearer "+j.Token)
+	}
+	resp, err := http.DefaultClient.Do(req)
+	if err != nil {
+		return reply{}, fault.Refused("cannot reach a gateway: %w", err)
+	}
+	defer resp.Body.Close()
+	r := reply{status: resp.StatusCode, header: resp.Header}
+	if r.body, err = io.ReadAll(http.MaxBytesReader(nil, resp.Body, maxReply)); err != nil {
+		return reply{}, fault.Refused("the gateway's reply was cut off: %w", err)
+	}
+	if err := r.err(); fault.KindOf(err) == fault.KindRefused {
+		return reply{}, err
+	}
+	return r, nil
+}
+
+// call is once, repeated for as long as the job has patience.
+func (j *Job) call(ctx context.Context, path, contentType string, body []byte) (reply, error) {
+	deadline := time.Now().Add(j.Patience)
+	for pause := firstPause; ; pause = min(2*pause, longestPause) {
+		r, err := j.once(ctx, path, contentType, body)
+		if err == nil || time.Now().After(deadline) {
+			return r, err
+		}
+		select {
+		case <-ctx.Done():
+			return reply{}, context.Cause(ctx)
+		case <-time.After(pause):
+			j.Progress.Waiting.Store(new(err.Error()))
+		}
+	}
+}
+
+// describe asks what the cluster holds, by once or call.
+func describe(ctx context.Context, by func(context.Context, string, string, []byte) (reply, error)) (d export.Description, err error) {
+	r, err := by(ctx, export.Path, "", nil)
+	if err == nil {
+		err = r.err()
+	}
+	if err == nil && (json.Unmarshal(r.body, &d) != nil || d.Parts < 1 || d.Parts > maxParts) {
+		err = fault.Invalid("what answers at --url is not a Tidemark gateway")
+	}
+	return d, err
+}

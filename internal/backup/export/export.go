@@ -1,0 +1,205 @@
+// Package export is a gateway's side of a backup. It divides all the data into parts, and serves each part in pages of
+// bounded size. It keeps no state between requests, so any gateway can serve the next page.
+//
+// A page is read as a query is, from one replica under its lease, so it holds every sample in its span of time that
+// was acknowledged before it was asked for. A part is a shard. Nothing is assumed about which series a shard holds,
+// only that a stored sample stays in its shard.
+package export
+
+import (
+	"context"
+	"encoding/json"
+	"fmt"
+	"math"
+	"net/http"
+	"slices"
+	"strconv"
+	"time"
+
+	"github.com/prometheus/prometheus/model/labels"
+
+	"harborline.example/tidemark/internal/api"
+	"harborline.example/tidemark/internal/backup/frame"
+	"harborline.example/tidemark/internal/cluster"
+	"harborline.example/tidemark/internal/fault"
+	"harborline.example/tidemark/internal/read/gather"
+	"harborline.example/tidemark/internal/read/shardapi"
+)
+
+const (
+	// Path answers with a Description, and Path/N?cluster=C&cursor=K with a page of part N.
+	Path = "/api/v1/admin/backup"
+	// NextHeader is on every page. It holds the cursor of the next one, or Done.
+	NextHeader = "Tidemark-Next"
+	// Done is the cursor after a part's last page. The cursor of its first is empty.
+	Done = "done"
+	// Pages is how many pages a gateway reads at once.
+	Pages = 4
+
+	maxPageBytes = 64 << 20
+	// sampleBytes is about what a node counts for a float.
+	sampleBytes = 26
+	// earliest is before any sample that a gateway accepts, and far enough from MinInt64 to subtract.
+	earliest = math.MinInt64 / 4
+)
+
+// Description says what there is to back up.
+type Description struct {
+	Cluster string    `json:"cluster"`
+	Parts   int       `json:"parts"`
+	Floor   int64     `json:"floor"` // samples before it are past retention
+	Time    time.Time `json:"time"`
+}
+
+// Reader is the part of gather.Gatherer that a Server uses.
+type Reader interface {
+	Samples(context.Context, shardapi.SamplesRequest, func(int) error) (gather.Raw, error)
+	Lookup(context.Context, shardapi.LookupRequest, func(int) error) ([]*shardapi.LookupResponse, error)
+}
+
+// Config is what a Server needs.
+type Config struct {
+	Map    func() *cluster.Map // nil until known
+	Reader Reader
+	Memory int64 // for all pages together
+	Now    func() time.Time
+}
+
+// Server serves the routes.
+type Server struct {
+	cfg       Config
+	pageBytes int64
+	encoders  chan *frame.Encoder // holding one is the right to read a page
+}
+
+// Mount adds the routes to s.
+func Mount(s *api.Server, cfg Config) {
+	e := &Server{cfg: cfg, pageBytes: min(cfg.Memory/Pages/2, maxPageBytes), encoders: make(chan *frame.Encoder, Pages)}
+	for range Pages {
+		e.encoders <- frame.NewEncoder()
+	}
+	s.Mount("GET "+Path, api.Admin, e.route(e.describe))
+	s.Mount("GET "+Path+"/{part}", api.Admin, e.route(e.page))
+}
+
+func (s *Server) route(answer func(http.Header, *http.Request, *cluster.Map) ([]byte, error)) http.HandlerFunc {
+	return func(w http.ResponseWriter, r *http.Request) {
+		m := s.cfg.Map()
+		if m == nil {
+			api.SendError(w, fault.Refused("this gateway has not joined the cluster yet"))
+			return
+		}
+		body, err := answer(w.Header(), r, m)
+		if err != nil {
+			api.SendError(w, err)
+			return
+		}
+		w.Header().Set("Content-Length", strconv.Itoa(len(body))) // so that a cut reply cannot pass for a whole one
+		w.Header().Set("Cache-Control", "no-store")
+		_, _ = w.Write(body) // the client has gone
+	}
+}
+
+func (s *Server) describe(h http.Header, _ *http.Request, m *cluster.Map) ([]byte, error) {
+	h.Set("Content-Type", "application/json")
+	return json.Marshal(Description{Cluster: m.Cluster, Parts: len(m.Shards), Floor: m.Floor, Time: s.cfg.Now().UTC()})
+}
+
+func (s *Server) page(h http.Header, r *http.Request, m *cluster.Map) ([]byte, error) {
+	part, err := strconv.Atoi(r.PathValue("part"))
+	if err != nil || part < 0 || part >= len(m.Shards) {
+		return nil, fault.Invalid("there are parts 0 to %d", len(m.Shards)-1)
+	}
+	if r.FormValue("cluster") != m.Cluster {
+		return nil, fault.Invalid("this gateway belongs to cluster %s, which is not the one being backed up", m.Cluster)
+	}
+	at, first := span{start: max(m.Floor, earliest), width: -2 * earliest}, r.FormValue("cursor") == ""
+	if !first {
+		if _, err := fmt.Sscanf(r.FormValue("cursor"), "%d,%d", &at.start, &at.width); err != nil || !at.valid() {
+			return nil, fault.Invalid("the cursor is not one that a page gave")
+		}
+	}
+	var enc *frame.Encoder
+	select {
+	case enc = <-s.encoders:
+		defer func() { enc.Finish(); s.encoders <- enc }()
+	case <-r.Context().Done():
+		return nil, r.Context().Err()
+	}
+	shard := []cluster.ShardID{cluster.ShardID(part)}
+	if first {
+		if err := s.metadata(r.Context(), shard, enc); err != nil {
+			return nil, err
+		}
+	}
+	next, err := s.samples(r.Context(), shard, at, enc)
+	if err != nil {
+		return nil, err
+	}
+	h.Set("Content-Type", "application/octet-stream")
+	h.Set(NextHeader, next)
+	return enc.Finish(), nil
+}
+
+// span is width milliseconds from start.
+type span struct{ start, width int64 }
+
+func (s span) valid() bool {
+	return earliest <= s.start && s.start <= -earliest && 0 < s.width && s.width <= -2*earliest
+}
+
+// unlimited is for replies whose size the node has bounded.
+func unlimited(int) error { return nil }
+
+func (s *Server) metadata(ctx context.Context, shard []cluster.ShardID, enc *frame.Encoder) error {
+	replies, err := s.cfg.Reader.Lookup(ctx, shardapi.LookupRequest{Kind: shardapi.LookupMetadata, Shards: shard}, unlimited)
+	for _, reply := range replies {
+		for _, m := range reply.Metadata {
+			enc.Describe(frame.Metadata{Metric: m.Metric, Type: m.Type, Unit: m.Unit, Help: m.Help})
+		}
+	}
+	return err
+}
+
+// samples encodes as much of the span as fits in a page, and returns the next cursor.
+func (s *Server) samples(ctx context.Context, shard []cluster.ShardID, at span, enc *frame.Encoder) (string, error) {
+	// A span that reaches the horizon is the last, and has no end, so that a slow clock here loses nothing.
+	horizon := s.cfg.Now().Add(time.Hour).UnixMilli()
+	// Repeat is the class that an overloaded node sheds first.
+	req := shardapi.SamplesRequest{Class: shardapi.Repeat, Start: at.start, Shards: shard, MaxBytes: s.pageBytes}
+	for {
+		if req.End = at.start + at.width - 1; req.End >= horizon {
+			req.End, at.width = math.MaxInt64, horizon-at.start
+		} else if at.width == 1 {
+			req.MaxBytes = 0 // one instant cannot be divided, so only the node's own limit holds
+		}
+		raw, err := s.cfg.Reader.Samples(ctx, req, unlimited)
+		if fault.KindOf(err) == fault.KindLimit && at.width > 1 {
+			at.width = max(at.width/4, 1)
+			continue
+		} else if err != nil {
+			return "", err
+		}
+		if bytes := encode(raw.Series, enc); req.End == math.MaxInt64 {
+			return Done, nil
+		} else if bytes < s.pageBytes/3 {
+			at.width = 2 * min(at.width, -earliest)
+		}
+		return fmt.Sprintf("%d,%d", req.End+1, at.width), nil
+	}
+}
+
+// encode returns about how large the node took the series to be.
+func encode(all []shardapi.Series, enc *frame.Encoder) (bytes int64) {
+	slices.SortFunc(all, func(a, b shardapi.Series) int { return labels.Compare(a.Labels, b.Labels) })
+	for _, s := range all {
+		enc.Add(&frame.Series{Labels: s.Labels, T: s.T, V: s.V, H: s.H})
+		bytes += int64(len(s.T)*sampleBytes) + int64(s.Labels.ByteSize())
+		for _, h := range s.H {
+			if h != nil {
+				bytes += 2 * int64(h.Size())
+			}
+		}
+	}
+	return bytes
+}

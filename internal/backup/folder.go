@@ -1,0 +1,104 @@
+package backup
+
+import (
+	"bufio"
+	"context"
+	"crypto/sha256"
+	"encoding/hex"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"time"
+
+	"harborline.example/tidemark/internal/backup/frame"
+	"harborline.example/tidemark/internal/wire"
+)
+
+const (
+	// A folder has unfinishedFile while it is written, and manifestFile once it is whole.
+	manifestFile, unfinishedFile   = "manifest", "unfinished"
+	manifestMagic, manifestVersion = "TMBK", 1
+
+	maxParts = 1 << 20
+)
+
+// Manifest describes a backup.
+type Manifest struct {
+	Cluster string    `json:"cluster"`
+	Began   time.Time `json:"began"` // by the gateway's clock
+	Parts   []Part    `json:"parts"`
+}
+
+// Part describes one file of frames.
+type Part struct {
+	Samples int64  `json:"samples"`
+	Bytes   int64  `json:"bytes"`
+	SHA256  string `json:"sha256"`
+}
+
+// Size sums the parts.
+func (m *Manifest) Size() (samples, bytes int64) {
+	for _, p := range m.Parts {
+		samples, bytes = samples+p.Samples, bytes+p.Bytes
+	}
+	return samples, bytes
+}
+
+func partPath(dir string, i int) string { return filepath.Join(dir, fmt.Sprintf("%05d.part", i)) }
+
+func (m *Manifest) write(path string) error {
+	payload, err := json.Marshal(m)
+	if err != nil {
+		return err
+	}
+	return wire.WriteFile(path, manifestMagic, manifestVersion, payload)
+}
+
+func readManifest(path string) (*Manifest, error) {
+	payload, err := wire.ReadFile(path, manifestMagic, manifestVersion)
+	if errors.Is(err, wire.ErrVersion) {
+		return nil, fmt.Errorf("%w; a later release of Tidemark made this backup", err)
+	} else if err != nil {
+		return nil, err
+	}
+	m := new(Manifest)
+	if err := json.Unmarshal(payload, m); err != nil {
+		return nil, fmt.Errorf("%s: %w", path, err)
+	}
+	return m, nil
+}
+
+// Open returns the manifest of a finished backup.
+func Open(dir string) (*Manifest, error) {
+	m, err := readManifest(filepath.Join(dir, manifestFile))
+	if !errors.Is(err, fs.ErrNotExist) {
+		return m, err
+	}
+	if _, err := os.Stat(filepath.Join(dir, unfinishedFile)); err == nil {
+		return nil, fmt.Errorf("the backup in %s is unfinished; run `tidemark backup` on it again", dir)
+	}
+	return nil, fmt.Errorf("%s is not a backup: it has no manifest", dir)
+}
+
+// scan checks the frames of a file, passes each to do if that is not nil, and describes the file.
+func scan(ctx context.Context, path string, do func(frame.Frame) error) (p Part, err error) {
+	file, err := os.Open(path)
+	if err != nil {
+		return p, err
+	}
+	defer file.Close()
+	hash := sha256.New()
+	err = frame.Each(bufio.NewReader(io.TeeReader(file, hash)), func(f frame.Frame) error {
+		p.Samples, p.Bytes = p.Samples+int64(f.Samples()), p.Bytes+int64(len(f))
+		if do == nil || ctx.Err() != nil {
+			return context.Cause(ctx)
+		}
+		return do(f)
+	})
+	p.SHA256 = hex.EncodeToString(hash.Sum(nil))
+	return p, err
+}

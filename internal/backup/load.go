@@ -1,0 +1,243 @@
+package backup
+
+import (
+	"context"
+	"encoding/binary"
+	"fmt"
+	"math"
+	"net/http"
+	"slices"
+	"strconv"
+	"sync"
+
+	"github.com/klauspost/compress/snappy"
+	"github.com/prometheus/prometheus/prompb"
+	writev2 "github.com/prometheus/prometheus/prompb/io/prometheus/write/v2"
+	"golang.org/x/sync/errgroup"
+	"google.golang.org/protobuf/encoding/protowire"
+
+	"harborline.example/tidemark/internal/backup/frame"
+)
+
+const (
+	// lanes is how many writes are in flight. A series stays in one lane, so its samples arrive in order.
+	lanes = 8
+	// A write is sent once it is this large, encoded, or has this much metadata.
+	requestBytes, requestMetadata = 2 << 20, 500
+
+	writePath      = "/api/v1/write"
+	writeV1        = "application/x-protobuf"
+	writeV2        = writeV1 + ";proto=io.prometheus.write.v2.Request"
+	writtenHeaders = "X-Prometheus-Remote-Write-%s-Written"
+)
+
+// Loaded says what became of the samples of a restore or an import.
+type Loaded struct {
+	Stored  int64 `json:"stored"`  // or there already
+	Expired int64 `json:"expired"` // left out, since they are before Floor
+	Floor   int64 `json:"floor"`
+	// Rejected are those that the cluster will never take, and Rejection is why, for one of them.
+	Rejected  int64  `json:"rejected"`
+	Rejection string `json:"rejection,omitempty"`
+}
+
+// loader writes samples to a cluster.
+type loader struct {
+	*Job
+	mu     sync.Mutex
+	result Loaded
+}
+
+func (j *Job) newLoader(ctx context.Context, samples int64) (*loader, error) {
+	d, err := describe(ctx, j.once)
+	j.Progress.Total.Store(samples)
+	return &loader{Job: j, result: Loaded{Floor: d.Floor}}, err
+}
+
+// run calls fill once for each lane, all at once, and returns when what they added is stored.
+func (l *loader) run(ctx context.Context, fill func(ctx context.Context, lane int, sink frame.Sink) error) error {
+	group, ctx := errgroup.WithContext(ctx)
+	for i := range lanes {
+		group.Go(func() error {
+			w := &lane{loader: l, ctx: ctx, symbols: writev2.NewSymbolTable(), floor: l.note(Loaded{Floor: math.MinInt64})}
+			if err := fill(ctx, i, w); err != nil {
+				return err
+			}
+			if err := w.sendSamples(); err != nil {
+				return err
+			}
+			return w.sendMetadata()
+		})
+	}
+	return group.Wait()
+}
+
+// note adds to the result, and returns the highest floor that any lane has seen.
+func (l *loader) note(more Loaded) int64 {
+	l.Progress.Samples.Add(more.Stored)
+	l.Progress.Done.Add(more.Stored + more.Expired + more.Rejected)
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	r := &l.result
+	r.Stored, r.Expired, r.Rejected, r.Floor = r.Stored+more.Stored, r.Expired+more.Expired, r.Rejected+more.Rejected, max(r.Floor, more.Floor)
+	if r.Rejection == "" {
+		r.Rejection = more.Rejection
+	}
+	return r.Floor
+}
+
+// lane gathers samples into remote write 2.0 requests, and sends one at a time.
+type lane struct {
+	*loader
+	ctx   context.Context
+	floor int64
+
+	symbols     writev2.SymbolsTable
+	symbolBytes int
+	encoded     []byte  // the request's series
+	times       []int64 // of its samples
+	metadata    []prompb.MetricMetadata
+
+	refs         []uint32
+	one, scratch []byte
+}
+
+// Field numbers of remote write 2.0.
+const (
+	requestSymbols, requestSeries                 = 4, 5
+	seriesLabels, seriesSamples, seriesHistograms = 1, 2, 3
+	sampleValue, sampleTime                       = 1, 2
+)
+
+func appendField(b []byte, field protowire.Number, value []byte) []byte {
+	return protowire.AppendBytes(protowire.AppendTag(b, field, protowire.BytesType), value)
+}
+
+// Add implements frame.Sink.
+func (w *lane) Add(s *frame.Series) error {
+	from, _ := slices.BinarySearch(s.T, w.floor)
+	if from > 0 {
+		w.note(Loaded{Expired: int64(from), Floor: w.floor})
+	}
+	for to := 0; from < len(s.T); from = to {
+		to = s.Run(from)
+		if err := w.encode(s, from, to); err != nil {
+			return err
+		}
+		if len(w.encoded)+w.symbolBytes >= requestBytes {
+			if err := w.sendSamples(); err != nil {
+				return err
+			}
+		}
+	}
+	return nil
+}
+
+// encode adds a run to the request. Floats are not left to the generated code, which turns -0 into 0.
+func (w *lane) encode(s *frame.Series, from, to int) error {
+	known := len(w.symbols.Symbols())
+	w.refs, w.scratch = w.symbols.SymbolizeLabels(s.Labels, w.refs), w.scratch[:0]
+	for _, symbol := range w.symbols.Symbols()[known:] {
+		w.symbolBytes += len(symbol)
+	}
+	for _, ref := range w.refs {
+		w.scratch = binary.AppendUvarint(w.scratch, uint64(ref))
+	}
+	w.one = appendField(w.one[:0], seriesLabels, w.scratch)
+	for i := from; i < to; i++ {
+		if h := s.Histogram(i); h != nil {
+			encoded, err := new(writev2.FromFloatHistogram(0, s.T[i], h)).Marshal()
+			if err != nil {
+				return err
+			}
+			w.one = appendField(w.one, seriesHistograms, encoded)
+			continue
+		}
+		w.scratch = protowire.AppendFixed64(protowire.AppendTag(w.scratch[:0], sampleValue, protowire.Fixed64Type), math.Float64bits(s.V[i]))
+		w.scratch = protowire.AppendVarint(protowire.AppendTag(w.scratch, sampleTime, protowire.VarintType), uint64(s.T[i]))
+		w.one = appendField(w.one, seriesSamples, w.scratch)
+	}
+	w.encoded, w.times = appendField(w.encoded, requestSeries, w.one), append(w.times, s.T[from:to]...)
+	return nil
+}
+
+func (w *lane) sendSamples() error {
+	if len(w.times) == 0 {
+		return nil
+	}
+	w.one = w.one[:0]
+	for _, symbol := range w.symbols.Symbols() {
+		w.one = appendField(w.one, requestSymbols, []byte(symbol))
+	}
+	w.one = append(w.one, w.encoded...)
+	outcome, err := w.write(snappy.Encode(nil, w.one))
+	if err != nil {
+		return err
+	}
+	w.symbols.Reset()
+	w.floor, w.encoded, w.times, w.symbolBytes = w.note(outcome), w.encoded[:0], w.times[:0], 0
+	return nil
+}
+
+// write sends the request and accounts for each of its samples.
+func (w *lane) write(body []byte) (Loaded, error) {
+	out := Loaded{Floor: w.floor}
+	r, err := w.call(w.ctx, writePath, writeV2, body)
+	if err != nil {
+		return out, err
+	}
+	if r.status != http.StatusBadRequest && r.err() != nil {
+		return out, r.err()
+	}
+	for _, kind := range []string{"Samples", "Histograms"} {
+		n, err := strconv.ParseInt(r.header.Get(fmt.Sprintf(writtenHeaders, kind)), 10, 64)
+		if err != nil {
+			return out, fmt.Errorf("a reply (%d) does not say how many samples were written; a proxy must pass its headers on", r.status)
+		}
+		out.Stored += n
+	}
+	missing := int64(len(w.times)) - out.Stored
+	if missing == 0 {
+		return out, nil
+	}
+	// Retention moves on during a long load, and the samples that it overtakes are no fault.
+	d, err := describe(w.ctx, w.call)
+	if err != nil {
+		return out, err
+	}
+	for _, t := range w.times {
+		if t < d.Floor && out.Expired < missing {
+			out.Expired++
+		}
+	}
+	if out.Floor, out.Rejected = d.Floor, missing-out.Expired; out.Rejected > 0 {
+		out.Rejection = fmt.Sprint(r.err())
+	}
+	return out, nil
+}
+
+// Describe implements frame.Sink.
+func (w *lane) Describe(m frame.Metadata) error {
+	w.metadata = append(w.metadata, prompb.MetricMetadata{MetricFamilyName: m.Metric, Type: prompb.FromMetadataType(m.Type), Unit: m.Unit, Help: m.Help})
+	if len(w.metadata) < requestMetadata {
+		return nil
+	}
+	return w.sendMetadata()
+}
+
+// sendMetadata uses remote write 1.0, since 2.0 has no metadata without a series.
+func (w *lane) sendMetadata() error {
+	if len(w.metadata) == 0 {
+		return nil
+	}
+	body, err := (&prompb.WriteRequest{Metadata: w.metadata}).Marshal()
+	if err != nil {
+		return err
+	}
+	w.metadata = w.metadata[:0]
+	r, err := w.call(w.ctx, writePath, writeV1, snappy.Encode(nil, body))
+	if err != nil {
+		return err
+	}
+	return r.err()
+}

@@ -1,0 +1,81 @@
+package backup
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"sync/atomic"
+
+	"harborline.example/tidemark/internal/backup/frame"
+)
+
+// Restore loads the backup in dir. A part that is missing or damaged is left out, and named in the error once all the
+// others are stored.
+func (j *Job) Restore(ctx context.Context, dir string) (Loaded, error) {
+	m, err := Open(dir)
+	if err != nil {
+		return Loaded{}, err
+	}
+	samples, _ := m.Size()
+	l, err := j.newLoader(ctx, samples)
+	if err != nil {
+		return Loaded{}, err
+	}
+	r := newReading(dir, m)
+	if err := l.run(ctx, r.fill); err != nil {
+		return l.result, fmt.Errorf("the restore is unfinished, and safe to run again: %w", err)
+	}
+	return l.result, r.damage()
+}
+
+// Read checks the backup in dir and hands all that it holds to sink. It needs no cluster.
+func Read(ctx context.Context, dir string, m *Manifest, sink frame.Sink) error {
+	r := newReading(dir, m)
+	if err := r.fill(ctx, 0, sink); err != nil {
+		return err
+	}
+	return r.damage()
+}
+
+// reading deals out the parts of a backup.
+type reading struct {
+	dir     string
+	m       *Manifest
+	taken   atomic.Int64
+	damaged []error // by part
+}
+
+func newReading(dir string, m *Manifest) *reading {
+	return &reading{dir: dir, m: m, damaged: make([]error, len(m.Parts))}
+}
+
+// fill reads parts into sink until none is left. A whole part is checked before any of it is used.
+func (r *reading) fill(ctx context.Context, _ int, sink frame.Sink) error {
+	decoder := frame.NewDecoder()
+	for i := int(r.taken.Add(1) - 1); i < len(r.m.Parts); i = int(r.taken.Add(1) - 1) {
+		path := partPath(r.dir, i)
+		found, err := scan(ctx, path, nil)
+		if err == nil && found != r.m.Parts[i] {
+			err = errors.New("it is not the file that the manifest describes")
+		}
+		if ctx.Err() != nil {
+			return context.Cause(ctx)
+		}
+		if err != nil {
+			r.damaged[i] = fmt.Errorf("%s (%d samples): %w", path, r.m.Parts[i].Samples, err)
+		} else if _, err := scan(ctx, path, func(f frame.Frame) error { return decoder.Decode(f, sink) }); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (r *reading) damage() error {
+	const named = 5
+	all := slices.DeleteFunc(r.damaged, func(err error) bool { return err == nil })
+	if len(all) == 0 {
+		return nil
+	}
+	return fmt.Errorf("%d of %d parts are damaged or missing, and were left out: %w", len(all), len(r.m.Parts), errors.Join(all[:min(len(all), named)]...))
+}

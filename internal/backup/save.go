@@ -1,0 +1,154 @@
+package backup
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"fmt"
+	"io/fs"
+	"net/url"
+	"os"
+	"path/filepath"
+	"strings"
+
+	"github.com/prometheus/prometheus/tsdb/fileutil"
+	"golang.org/x/sync/errgroup"
+
+	"harborline.example/tidemark/internal/backup/export"
+	"harborline.example/tidemark/internal/backup/frame"
+	"harborline.example/tidemark/internal/fault"
+	"harborline.example/tidemark/internal/wire"
+)
+
+const lockFile = "lock"
+
+// Save makes a backup in dir, which must be new, empty, or an unfinished backup of the same cluster.
+func (j *Job) Save(ctx context.Context, dir string) (*Manifest, error) {
+	d, err := describe(ctx, j.once)
+	if err != nil {
+		return nil, err
+	}
+	m, release, err := claim(dir, d)
+	if err != nil {
+		return nil, err
+	}
+	defer release()
+	j.Progress.Total.Store(int64(len(m.Parts)))
+	group, ctx := errgroup.WithContext(ctx)
+	group.SetLimit(2 * export.Pages) // the gateway has work while we sync
+	for i := range m.Parts {
+		group.Go(func() (err error) {
+			if m.Parts[i], err = j.savePart(ctx, m.Cluster, i, partPath(dir, i)); err == nil {
+				j.Progress.Done.Add(1)
+			}
+			return err
+		})
+	}
+	if err = group.Wait(); err == nil {
+		err = wire.SyncDir(dir)
+	}
+	if err == nil {
+		err = m.write(filepath.Join(dir, manifestFile))
+	}
+	if err != nil {
+		return nil, fmt.Errorf("the backup is unfinished, and the same command resumes it: %w", err)
+	}
+	return m, os.Remove(filepath.Join(dir, unfinishedFile))
+}
+
+// claim locks dir and returns the manifest to fill in.
+func claim(dir string, d export.Description) (_ *Manifest, release func(), err error) {
+	if err := os.MkdirAll(dir, 0o700); err != nil {
+		return nil, nil, err
+	}
+	if err := checkFree(dir); err != nil {
+		return nil, nil, err
+	}
+	lock, _, err := fileutil.Flock(filepath.Join(dir, lockFile))
+	if err != nil {
+		return nil, nil, fmt.Errorf("another backup is writing to %s: %w", dir, err)
+	}
+	// A lock file that is left behind does no harm.
+	release = func() { _, _ = os.Remove(filepath.Join(dir, lockFile)), lock.Release() }
+	path := filepath.Join(dir, unfinishedFile)
+	m, err := readManifest(path)
+	if errors.Is(err, fs.ErrNotExist) {
+		m = &Manifest{Cluster: d.Cluster, Began: d.Time, Parts: make([]Part, d.Parts)}
+		if err = checkFree(dir); err == nil { // again, now that no other backup can finish
+			err = errors.Join(m.write(path), wire.SyncDir(filepath.Dir(filepath.Clean(dir))))
+		}
+	} else if err == nil && (m.Cluster != d.Cluster || len(m.Parts) != d.Parts) {
+		err = fault.Invalid("%s holds an unfinished backup of another cluster; choose a new folder", dir)
+	}
+	if err != nil {
+		release()
+		return nil, nil, err
+	}
+	return m, release, nil
+}
+
+// checkFree fails if a backup into dir could overwrite anything but its own earlier attempt.
+func checkFree(dir string) error {
+	entries, err := os.ReadDir(dir)
+	var resumes, foreign bool
+	for _, e := range entries {
+		switch name := e.Name(); {
+		case name == manifestFile:
+			return fault.Invalid("%s already holds a finished backup; choose a new folder", dir)
+		case name == unfinishedFile:
+			resumes = true
+		case name != lockFile && name != "lost+found" && !strings.HasPrefix(name, unfinishedFile):
+			foreign = true
+		}
+	}
+	if foreign && !resumes {
+		return fault.Invalid("%s is not empty; choose a new folder", dir)
+	}
+	return err
+}
+
+// savePart downloads a part, unless an earlier attempt has. What it returns is read back from the file.
+func (j *Job) savePart(ctx context.Context, cluster string, i int, path string) (Part, error) {
+	if p, err := scan(ctx, path, nil); err == nil || ctx.Err() != nil {
+		j.Progress.Samples.Add(p.Samples)
+		return p, err
+	}
+	file, err := os.OpenFile(path+".tmp", os.O_WRONLY|os.O_CREATE|os.O_TRUNC, 0o600)
+	if err != nil {
+		return Part{}, err
+	}
+	defer file.Close()
+	for cursor := ""; cursor != export.Done; {
+		var page []byte
+		if page, cursor, err = j.page(ctx, cluster, i, cursor); err != nil {
+			return Part{}, err
+		}
+		if _, err := file.Write(page); err != nil {
+			return Part{}, err
+		}
+	}
+	if err := file.Sync(); err != nil {
+		return Part{}, err
+	}
+	if err := os.Rename(file.Name(), path); err != nil {
+		return Part{}, err
+	}
+	return scan(ctx, path, nil)
+}
+
+func (j *Job) page(ctx context.Context, cluster string, part int, cursor string) (page []byte, next string, err error) {
+	r, err := j.call(ctx, fmt.Sprintf("%s/%d?%s", export.Path, part, url.Values{"cluster": {cluster}, "cursor": {cursor}}.Encode()), "", nil)
+	if err == nil {
+		err = r.err()
+	}
+	if next = r.header.Get(export.NextHeader); err == nil && next == "" {
+		err = fmt.Errorf("a reply has no %s header; a proxy must pass it on", export.NextHeader)
+	}
+	if err == nil {
+		err = frame.Each(bytes.NewReader(r.body), func(f frame.Frame) error {
+			j.Progress.Samples.Add(int64(f.Samples()))
+			return nil
+		})
+	}
+	return r.body, next, err
+}

@@ -1,0 +1,165 @@
+package cli
+
+import (
+	"encoding/json"
+	"errors"
+	"fmt"
+	"os"
+	"path/filepath"
+	"strings"
+	"sync"
+	"time"
+
+	"github.com/dustin/go-humanize"
+	"github.com/prometheus/prometheus/model/labels"
+
+	"harborline.example/tidemark/internal/backup"
+	"harborline.example/tidemark/internal/backup/frame"
+)
+
+const (
+	// transferPatience outlasts a failover, and a full node's wait for the series that were loaded earlier to retire.
+	transferPatience = 30 * time.Minute
+	progressPeriod   = 2 * time.Second
+)
+
+// transferFlags are those of the commands that move samples between a cluster and files.
+type transferFlags struct {
+	URL   string `default:"http://127.0.0.1:9290" help:"A gateway."`
+	Token string `help:"The admin token."`
+	JSON  bool   `help:"Print the outcome as JSON."`
+}
+
+// start returns a job whose progress is printed until stop is called.
+func (f transferFlags) start(c console) (job *backup.Job, stop func()) {
+	job = &backup.Job{URL: f.URL, Token: f.Token, Patience: transferPatience}
+	if !strings.Contains(job.URL, "://") {
+		job.URL = "http://" + job.URL
+	}
+	var printing sync.WaitGroup
+	stopped := make(chan struct{})
+	printing.Go(func() {
+		for p, began := &job.Progress, time.Now(); ; {
+			select {
+			case <-stopped:
+				return
+			case <-time.After(max(progressPeriod, min(time.Since(began)/10, time.Minute))):
+			}
+			samples := p.Samples.Load()
+			line := fmt.Sprintf("%3d%%  %s samples, %s a second", 100*p.Done.Load()/max(p.Total.Load(), 1), humanize.Comma(samples),
+				humanize.Comma(int64(float64(samples)/time.Since(began).Seconds())))
+			if why := p.Waiting.Swap(nil); why != nil {
+				line += "; retrying, as " + *why
+			}
+			fmt.Fprintln(c.err, printable(line))
+		}
+	})
+	return job, func() { close(stopped); printing.Wait() }
+}
+
+func (f transferFlags) print(c console, outcome any, text func(*sheet)) error {
+	if f.JSON {
+		return json.NewEncoder(c.out).Encode(outcome)
+	}
+	s := newSheet(c.out)
+	text(s)
+	return s.Flush()
+}
+
+func (f transferFlags) printBackup(c console, dir string, m *backup.Manifest) error {
+	samples, bytes := m.Size()
+	return f.print(c, map[string]any{"cluster": m.Cluster, "began": m.Began, "samples": samples, "bytes": bytes}, func(s *sheet) {
+		s.line("%s is a whole backup of cluster %s: %s samples in %s.", dir, m.Cluster, humanize.Comma(samples), bytesText(bytes))
+		s.line("It holds every sample acknowledged before %s.", m.Began.Format(time.RFC3339))
+	})
+}
+
+// printLoaded prints the outcome of a restore or an import, and returns the command's error.
+func (f transferFlags) printLoaded(c console, l backup.Loaded, err error) error {
+	if err != nil && l.Stored+l.Expired+l.Rejected == 0 {
+		return err
+	}
+	if l.Rejected > 0 {
+		err = errors.Join(err, fmt.Errorf("%s samples were rejected; for one batch, %s", humanize.Comma(l.Rejected), l.Rejection))
+	} else if err == nil && l.Stored == 0 && l.Expired > 0 {
+		err = errors.New("every sample is older than the cluster's retention")
+	}
+	return errors.Join(err, f.print(c, l, func(s *sheet) {
+		s.line("Stored %s samples.", humanize.Comma(l.Stored))
+		if l.Expired > 0 {
+			s.line("Left out %s samples from before %s, where the cluster's retention ends. To keep them, use a new cluster with a longer --retention.",
+				humanize.Comma(l.Expired), time.UnixMilli(l.Floor).UTC().Format(time.RFC3339))
+		}
+	}))
+}
+
+type backupCmd struct {
+	Dir string `arg:"" help:"A new or empty folder, or an unfinished backup to resume."`
+	transferFlags
+}
+
+func (cmd backupCmd) Run(c console) error {
+	job, stop := cmd.start(c)
+	m, err := job.Save(c, cmd.Dir)
+	if stop(); err != nil {
+		return err
+	}
+	return cmd.printBackup(c, cmd.Dir, m)
+}
+
+type restoreCmd struct {
+	Dir   string `arg:"" help:"A finished backup."`
+	Check bool   `env:"-" help:"Only read the backup and check it. This needs no cluster."`
+	transferFlags
+}
+
+func (cmd restoreCmd) Run(c console) error {
+	job, stop := cmd.start(c)
+	if !cmd.Check {
+		loaded, err := job.Restore(c, cmd.Dir)
+		stop()
+		return cmd.printLoaded(c, loaded, err)
+	}
+	m, err := backup.Open(cmd.Dir)
+	if err == nil {
+		samples, _ := m.Size()
+		job.Progress.Total.Store(samples)
+		err = backup.Read(c, cmd.Dir, m, counter{&job.Progress})
+	}
+	if stop(); err != nil {
+		return err
+	}
+	return cmd.printBackup(c, cmd.Dir, m)
+}
+
+// counter is a sink that only shows progress.
+type counter struct{ *backup.Progress }
+
+func (c counter) Add(s *frame.Series) error {
+	c.Done.Store(c.Samples.Add(int64(len(s.T))))
+	return nil
+}
+
+func (counter) Describe(frame.Metadata) error { return nil }
+
+type importCmd struct {
+	Dirs  []string          `arg:"" name:"dir" help:"A Prometheus snapshot, a data folder, or one block. It is only read."`
+	Label map[string]string `placeholder:"NAME=VALUE" help:"A label for every series that lacks it. Give Prometheus' external_labels here, since blocks do not hold them."`
+	transferFlags
+}
+
+func (cmd importCmd) Run(c console) error {
+	blocks, err := backup.FindBlocks(cmd.Dirs...)
+	if err != nil {
+		return err
+	}
+	for _, dir := range cmd.Dirs {
+		if _, err := os.Stat(filepath.Join(dir, "wal")); err == nil {
+			fmt.Fprintf(c.err, "%s has a write-ahead log, whose last hours of samples are in no block and are not imported. A snapshot includes them.\n", printable(dir))
+		}
+	}
+	job, stop := cmd.start(c)
+	loaded, err := job.Import(c, blocks, labels.FromMap(cmd.Label))
+	stop()
+	return cmd.printLoaded(c, loaded, err)
+}
