@@ -78,6 +78,11 @@ func faults() []fault {
 		{"decommission", node, timeOnly, (*scene).decommission},
 		{"replace-controller", leader, timeOnly, (*scene).replaceController},
 		{"rolling-restart", node, oneGateway, (*scene).rollingRestart},
+		{"flurry", node, outage, (*scene).flurry},
+		{"empty-in-flurry", node, outage, inFlurry(stopped((*scene).wipe))},
+		{"old-in-flurry", node, outage, inFlurry((*scene).oldDisk)},
+		{"add-in-flurry", node, outage, inFlurry((*scene).addNode)},
+		{"lose-in-flurry", node, outage, inFlurry((*scene).loseNode)},
 	}
 }
 
@@ -234,11 +239,59 @@ func (s *scene) split(ctx context.Context) error {
 }
 
 func (s *scene) impose(ctx context.Context, c *cut) error {
-	c.over = make(chan struct{})
-	defer close(c.over)
-	s.cut.Store(c)
-	defer s.cut.Store(nil)
+	s.recut(c)
+	defer s.recut(nil)
 	return s.hold(ctx)
+}
+
+// recut ends the current cut, and begins the next unless it is nil.
+func (s *scene) recut(next *cut) {
+	if next != nil {
+		next.over, next.first = make(chan struct{}), next.list()
+	}
+	if last := s.cut.Swap(next); last != nil {
+		close(last.over)
+	}
+}
+
+// flurry kills, pauses and cuts off any members at random moments, and never waits for a recovery.
+func (s *scene) flurry(ctx context.Context) (err error) {
+	members := s.all()
+	resume := func() {
+		for _, m := range members {
+			m.signal(syscall.SIGCONT)
+		}
+	}
+	defer resume()
+	defer s.recut(nil)
+	for range 20 {
+		switch m := members[s.rng.IntN(len(members))]; s.rng.IntN(8) {
+		case 0, 1, 2:
+			stop(syscall.SIGKILL, m)
+			err = errors.Join(err, s.start(m))
+		case 3:
+			m.signal(syscall.SIGSTOP)
+		case 4:
+			resume()
+		case 5:
+			s.recut(nil)
+		default:
+			way := s.rng.IntN(3)
+			s.recut(&cut{side: []*member{m, members[s.rng.IntN(len(members))]}, deaf: way != 0, mute: way != 1})
+		}
+		client.SleepUntil(ctx, time.Now().Add(time.Duration(s.rng.Int64N(1+int64(s.cfg.Hold/4)))))
+	}
+	return err
+}
+
+// inFlurry follows a fault with a flurry, while the cluster is still dealing with it.
+func inFlurry(first func(*scene, context.Context) error) func(*scene, context.Context) error {
+	return func(s *scene, ctx context.Context) error {
+		if err := errors.Join(first(s, ctx), s.startStopped()); err != nil {
+			return err
+		}
+		return s.flurry(ctx)
+	}
 }
 
 // spare makes sure that the victim's zone has another node.

@@ -20,25 +20,39 @@ type cut struct {
 	delay      time.Duration // for each read that crosses
 	over       chan struct{}
 
+	first  listing
 	mu     sync.Mutex
-	ports  map[int]bool // from which the side's processes have dialled
-	listed time.Time
+	latest listing
+}
+
+// listing holds the ports from which the side's processes had dialled at some time. Taking one is slow.
+type listing struct {
+	ports map[int]bool
+	taken time.Time
+}
+
+func (c *cut) list() listing {
+	l := listing{map[int]bool{}, time.Now()}
+	for _, m := range c.side {
+		conns, _ := psnet.ConnectionsPid("tcp4", int32(m.pid())) // a process that has gone has none
+		for _, conn := range conns {
+			l.ports[int(conn.Laddr.Port)] = true
+		}
+	}
+	return l
 }
 
 // dialled reports whether a connection, accepted at a given time, comes from the side.
 func (c *cut) dialled(port int, accepted time.Time) bool {
+	if c.first.taken.After(accepted) {
+		return c.first.ports[port]
+	}
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	if !c.listed.After(accepted) {
-		c.ports, c.listed = map[int]bool{}, time.Now()
-		for _, m := range c.side {
-			conns, _ := psnet.ConnectionsPid("tcp4", int32(m.pid())) // a process that has gone has none
-			for _, conn := range conns {
-				c.ports[int(conn.Laddr.Port)] = true
-			}
-		}
+	if !c.latest.taken.After(accepted) {
+		c.latest = c.list()
 	}
-	return c.ports[port]
+	return c.latest.ports[port]
 }
 
 // proxy is an address that outlives a member's processes, and forwards to the current one.
