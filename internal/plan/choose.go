@@ -8,26 +8,12 @@ import (
 	"harborline.example/tidemark/internal/read/leaf"
 )
 
-// Family returns the summaries whose leaves might serve l, or be served by it.
-func (p *Plan) Family(l *leaf.Leaf) []*Summary {
-	p.indexOnce.Do(func() {
-		p.families = map[string][]*Summary{}
-		for _, s := range p.summaries {
-			f := s.Leaf.Family()
-			p.families[f] = append(p.families[f], s)
-		}
-	})
-	return p.families[l.Family()]
-}
-
 // Candidates returns the summaries that would answer l on g if they were warm, best first.
 func (p *Plan) Candidates(l *leaf.Leaf, g leaf.Grid, now int64) []*Summary {
 	var out []*Summary
-	for _, s := range p.Family(l) {
+	for s := range p.Serving(l) {
 		if s.Window.Reaches(g, now) {
-			if _, ok := s.Leaf.Serves(l); ok {
-				out = append(out, s)
-			}
+			out = append(out, s)
 		}
 	}
 	slices.SortFunc(out, func(a, b *Summary) int {
@@ -51,10 +37,7 @@ func (s *Summary) rank(l *leaf.Leaf) int {
 // WhyNone says why Candidates is empty, and what would change that.
 func (p *Plan) WhyNone(l *leaf.Leaf, g leaf.Grid, now int64) string {
 	why := "no summary of this shape"
-	for _, s := range p.Family(l) {
-		if _, ok := s.Leaf.Serves(l); !ok {
-			continue
-		}
+	for s := range p.Serving(l) {
 		if !s.Window.OnGrid(g) {
 			why = fmt.Sprintf("summary %d (%s) is on another grid", s.ID, s.Window)
 		} else if !s.Window.Reaches(g, now) {

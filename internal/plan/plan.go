@@ -10,6 +10,7 @@ import (
 	"fmt"
 	"slices"
 	"sync"
+	"sync/atomic"
 
 	"harborline.example/tidemark/internal/read/leaf"
 )
@@ -66,7 +67,8 @@ type Plan struct {
 	summaries []*Summary // by ID
 
 	indexOnce sync.Once
-	families  map[string][]*Summary
+	index     Index
+	searched  atomic.Bool
 }
 
 // Empty returns version 0.
@@ -114,6 +116,9 @@ func (p *Plan) Apply(d Delta) (*Plan, error) {
 	}
 	next.History = append(slices.Clone(p.History[max(len(p.History)-maxHistory+1, 0):]), next.event(d))
 	next.summaries = slices.DeleteFunc(next.summaries, func(s *Summary) bool { return deleted[s.ID] })
+	if p.searched.Load() { // so that no query has to wait for it
+		next.indexOnce.Do(next.buildIndex)
+	}
 	return next, nil
 }
 

@@ -5,9 +5,11 @@ package demand
 
 import (
 	"context"
+	"math"
 	"sync"
 	"time"
 
+	"github.com/cespare/xxhash/v2"
 	"github.com/hashicorp/golang-lru/v2/simplelru"
 
 	"harborline.example/tidemark/internal/plan"
@@ -90,7 +92,15 @@ func (t *Table) Record(o Observation) {
 	now := t.cfg.Now().UnixMilli()
 	windows := Windows(o.Grid, now)
 	use := Use{Requests: 1, Dashboards: []string{o.Dashboard[:min(len(o.Dashboard), maxDashboardName)]}}
-	content := t.suits(o, windows)
+	var answered *plan.Summary
+	if p := t.cfg.Plan(); p != nil {
+		answered = p.Get(o.Summary)
+	}
+	content := suits(answered, o, windows)
+	breadth := Breadth{Variants: math.MaxUint64, Series: o.Series}
+	if answered != nil && len(answered.Leaf.Matchers) < len(o.Leaf.Matchers) {
+		breadth.Variants = 1 << (xxhash.Sum64String(o.Leaf.Key()) % 64)
+	}
 
 	t.mu.Lock()
 	defer t.mu.Unlock()
@@ -102,6 +112,7 @@ func (t *Table) Record(o Observation) {
 		}
 		hit.Add(use)
 		hit.Work += exactWork(o)
+		hit.Widen(breadth)
 	} else {
 		t.seen.add(o.Leaf.Key(), now)
 	}
@@ -119,12 +130,7 @@ func (t *Table) Record(o Observation) {
 }
 
 // suits reports whether the summary that answered is the one that the request would get, or as good.
-func (t *Table) suits(o Observation, windows []plan.Window) bool {
-	p := t.cfg.Plan()
-	if p == nil {
-		return false
-	}
-	s := p.Get(o.Summary)
+func suits(s *plan.Summary, o Observation, windows []plan.Window) bool {
 	if s == nil || s.State != plan.Active || !s.Leaf.Fits(o.Leaf) {
 		return false
 	}

@@ -55,6 +55,18 @@ type Hit struct {
 	ID plan.ID
 	Use
 	Work int64 // what the requests would have cost on the exact path, in samples
+	Breadth
+}
+
+// Breadth is how much of a summary its queries use.
+type Breadth struct {
+	Variants uint64 // each leaf that narrows the summary sets one bit, by its hash; the summary's own leaf sets all
+	Series   int64  // the most that one of them selected
+}
+
+// Widen merges o into b.
+func (b *Breadth) Widen(o Breadth) {
+	b.Variants, b.Series = b.Variants|o.Variants, max(b.Series, o.Series)
 }
 
 // Digest is what one gateway tells the controller each second.
@@ -75,6 +87,7 @@ func (d Digest) Append(b []byte) []byte {
 	b = binary.AppendUvarint(b, uint64(len(d.Hits)))
 	for _, h := range d.Hits {
 		b = binary.AppendVarint(h.Use.append(binary.AppendUvarint(b, uint64(h.ID))), h.Work)
+		b = binary.AppendVarint(binary.AppendUvarint(b, h.Variants), h.Series)
 	}
 	return b
 }
@@ -93,7 +106,7 @@ func ReadDigest(r *wire.Reader) Digest {
 		d.Needs = append(d.Needs, n)
 	}
 	for i := r.Count(); i > 0 && r.Err() == nil; i-- {
-		d.Hits = append(d.Hits, &Hit{ID: plan.ID(r.Uvarint()), Use: readUse(r), Work: r.Varint()})
+		d.Hits = append(d.Hits, &Hit{ID: plan.ID(r.Uvarint()), Use: readUse(r), Work: r.Varint(), Breadth: Breadth{r.Uvarint(), r.Varint()}})
 	}
 	return d
 }

@@ -28,6 +28,7 @@ type template struct {
 	// The variants that lifted does not serve, what their own summaries would cost, and the labels on which they differ.
 	variants map[uint64]struct{}
 	separate int64
+	typical  Size
 	varying  []string
 
 	// proposed lifts all of varying. It is being measured from askedAt until that is 0 again.
@@ -64,7 +65,10 @@ func (t *Table) template(o Observation, now int64) *template {
 		return tm
 	}
 	tm.variants[id] = struct{}{}
-	tm.separate += Size{o.Series, o.Groups}.cost()
+	if o.Series > 0 { // a refused query knows no size, and is taken to be like the last that did
+		tm.typical = Size{o.Series, o.Groups}
+	}
+	tm.separate += tm.typical.cost()
 	for _, name := range names {
 		if !slices.Contains(tm.varying, name) && !slices.Equal(matchersOn(o.Leaf, name), matchersOn(tm.first, name)) {
 			tm.varying = append(tm.varying, name)

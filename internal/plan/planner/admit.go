@@ -77,6 +77,9 @@ func (r *round) grant(b bid) {
 		reason += ", in many texts that differ in their label filters"
 	}
 	s := r.find(b.leaf, b.window, plan.Draining)
+	if s != nil && r.usage[s.ID].shrinking && len(s.Leaf.Matchers) < len(b.leaf.Matchers) {
+		s, reason = nil, fmt.Sprintf("it takes over from summary %d, which is far larger than its queries need", s.ID)
+	}
 	if s != nil && !r.plan.Policy.Forbids(s.Leaf) {
 		r.revive(s, reason)
 	} else {
@@ -117,7 +120,7 @@ func (r *round) bids() []bid {
 // which slides its range ends up with one fine grid and not with a summary per phase.
 func (r *round) gridFor(w *want) plan.Window {
 	window := w.Window
-	for _, s := range r.plan.Family(w.leaf) {
+	for s := range r.plan.Serving(w.leaf) {
 		o := s.Window
 		if s.Leaf.Key() == w.leaf.Key() && o.Step > 0 && o.Until == 0 && window.Until == 0 && o.Lag == window.Lag &&
 			o.Span == window.Span && w.askedStep()%o.Step == 0 && (o.Phase-window.Phase)%1000 == 0 {

@@ -91,6 +91,7 @@ func (pl *Planner) Observe(from cluster.Member, encoded []byte) {
 	for _, h := range rep.Demand.Hits {
 		u := pl.usageOf(h.ID, now)
 		u.hits += h.Requests
+		u.breadth.Widen(h.Breadth)
 		u.use(h.Dashboards, h.Work, now)
 	}
 	if from.Role != cluster.Node {

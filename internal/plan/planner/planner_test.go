@@ -129,6 +129,23 @@ func TestLiftsOnlyWhereItPays(t *testing.T) {
 	})
 }
 
+func TestALiftedSummaryGivesWayToItsLastDashboard(t *testing.T) {
+	run(t, 2, func(w *world) {
+		w.pass(25*time.Minute, every(10, func() {
+			for i := range 400 {
+				w.ask(sumOf("m", "service", fmt.Sprint(i/2)), panel())
+			}
+		}))
+		require.Len(w, w.plan.All(), 1)
+		require.Equal(w, plan.Active, w.plan.All()[0].State)
+		w.pass(35*time.Minute, every(60, func() {
+			require.True(w, w.ask(sumOf("m", "service", "7"), panel()), "it missed during the change")
+		}))
+		require.Len(w, w.plan.All(), 1)
+		require.Equal(w, `sum(rate(m{service="7"}[1m]))`, w.plan.All()[0].Leaf.String())
+	})
+}
+
 func TestMissStorm(t *testing.T) {
 	for _, repeats := range []bool{true, false} {
 		t.Run(fmt.Sprint("repeats=", repeats), func(t *testing.T) {

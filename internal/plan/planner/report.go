@@ -113,7 +113,7 @@ func (pl *Planner) report(p *plan.Plan, f plan.Fleet, limit int) Report {
 		u := pl.usage[s.ID]
 		t := u.total()
 		s.Coverage, s.Bytes, s.Cores = coverage(s.Window, t, now.UnixMilli()), t.Bytes, t.Upkeep.Minutes()
-		s.Series, s.Hits, s.Saves = t.Series/int64(min(max(f.Map.Copies, 1), 2)), u.hits, saves[s.ID]
+		s.Series, s.Hits, s.Saves = t.Series/warmCopies(f.Map), u.hits, saves[s.ID]
 		s.Dashboards = append(s.Dashboards, u.users.Dashboards...)
 	}
 	rep.Misses = r.topMisses()

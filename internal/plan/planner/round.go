@@ -2,12 +2,13 @@ package planner
 
 import (
 	"fmt"
-	"slices"
+	"iter"
 	"time"
 
 	"github.com/prometheus/common/model"
 
 	"harborline.example/tidemark/internal/plan"
+	"harborline.example/tidemark/internal/plan/demand"
 	"harborline.example/tidemark/internal/plan/telemetry"
 	"harborline.example/tidemark/internal/read/leaf"
 )
@@ -23,8 +24,8 @@ type round struct {
 	fleet plan.Fleet
 	delta plan.Delta
 
-	states map[plan.ID]plan.State     // that the delta sets
-	added  map[string][]*plan.Summary // by family
+	states map[plan.ID]plan.State // that the delta sets
+	added  plan.Index
 	gone   map[plan.ID]bool
 
 	budget, used telemetry.Budget // used counts active summaries only
@@ -34,7 +35,7 @@ type round struct {
 func (pl *Planner) newRound(now time.Time, p *plan.Plan, f plan.Fleet) *round {
 	r := &round{
 		Planner: pl, now: now, plan: p, fleet: f, delta: p.Next(now.UnixMilli()), size: len(p.All()),
-		states: map[plan.ID]plan.State{}, added: map[string][]*plan.Summary{}, gone: map[plan.ID]bool{},
+		states: map[plan.ID]plan.State{}, gone: map[plan.ID]bool{},
 	}
 	for node, b := range pl.budgets {
 		if _, live := f.Applied[node]; !live {
@@ -77,7 +78,7 @@ func (r *round) change(kind plan.Kind, s *plan.Summary, reason string) {
 
 func (r *round) add(l *leaf.Leaf, w plan.Window, cost telemetry.Budget, reason string) *plan.Summary {
 	s := &plan.Summary{ID: r.delta.Add(r.plan, l, w, reason), Leaf: l, Window: w}
-	r.added[l.Family()] = append(r.added[l.Family()], s)
+	r.added.Add(s)
 	r.usageOf(s.ID, r.now).estimate = cost
 	r.charge(cost, 1)
 	r.size++
@@ -97,7 +98,7 @@ func (r *round) revive(s *plan.Summary, reason string) {
 	r.change(plan.Revive, s, reason)
 	r.states[s.ID] = plan.Active
 	u := r.usage[s.ID]
-	u.born, u.used, u.succeeded = r.now, r.now, false
+	u.born, u.used, u.reviewed, u.succeeded, u.shrinking = r.now, r.now, r.now, false, false
 	r.charge(u.cost(), 1)
 }
 
@@ -118,8 +119,8 @@ func (r *round) standsFor(s *plan.Summary, l *leaf.Leaf, w plan.Window) bool {
 
 // find returns a summary in the given state that stands for l over w, or nil.
 func (r *round) find(l *leaf.Leaf, w plan.Window, state plan.State) *plan.Summary {
-	for _, family := range [...][]*plan.Summary{r.plan.Family(l), r.added[l.Family()]} {
-		for _, s := range family {
+	for _, family := range [...]iter.Seq[*plan.Summary]{r.plan.Serving(l), r.added.Serving(l)} {
+		for s := range family {
 			if r.state(s) == state && !r.gone[s.ID] && r.standsFor(s, l, w) {
 				return s
 			}
@@ -140,11 +141,16 @@ func (r *round) retire() {
 		case s.State == plan.Draining:
 			r.finishDraining(s, u, applied)
 		case r.state(s) != plan.Active:
-		case !s.Pinned && r.now.Sub(u.used) > r.patience(s):
+		case !s.Pinned && r.now.Sub(u.used) > MinLife && r.now.Sub(u.used) > r.patience(s):
 			r.drain(s, fmt.Sprintf("unused for %s", model.Duration(r.patience(s))))
 		case !u.succeeded && u.warmEverywhere(s, r.fleet):
 			u.succeeded = true
 			r.drainPredecessors(s)
+		case !s.Pinned && r.now.Sub(u.reviewed) > MinLife && r.now.Sub(u.reviewed) > r.patience(s):
+			if u.shrinking = u.oversized(warmCopies(r.fleet.Map)); u.shrinking {
+				r.drain(s, "its few remaining queries read a small part of it, and get summaries of their own")
+			}
+			u.breadth, u.reviewed = demand.Breadth{}, r.now
 		}
 	}
 }
@@ -156,8 +162,13 @@ func (r *round) patience(s *plan.Summary) time.Duration {
 }
 
 func (r *round) finishDraining(s *plan.Summary, u *usage, applied uint64) {
+	wanted := u.used.After(u.drained)
+	if u.shrinking {
+		wanted = r.now.Sub(u.used) < repeatWithin
+	}
 	switch {
-	case u.used.After(u.drained) && r.fits(u.cost()) && !r.plan.Policy.Forbids(s.Leaf) && r.find(s.Leaf, s.Window, plan.Active) == nil:
+	case u.shrinking && r.now.Sub(u.drained) < MinLife: // it answers until its successors are warm
+	case wanted && r.fits(u.cost()) && !r.plan.Policy.Forbids(s.Leaf) && r.find(s.Leaf, s.Window, plan.Active) == nil:
 		r.revive(s, "asked for again while draining")
 	case r.now.Sub(u.drained) >= grace && applied >= s.Changed:
 		r.change(plan.Delete, s, "drained, and every live member knows")
@@ -168,10 +179,13 @@ func (r *round) finishDraining(s *plan.Summary, u *usage, applied uint64) {
 
 // drainPredecessors is the break of make before break.
 func (r *round) drainPredecessors(s *plan.Summary) {
-	replaced := slices.DeleteFunc(slices.Clone(r.plan.Family(s.Leaf)), func(old *plan.Summary) bool {
-		return old.ID >= s.ID || old.Pinned || r.state(old) != plan.Active || !s.Leaf.Fits(old.Leaf) || !r.standsFor(s, old.Leaf, old.Window)
-	})
-	for _, old := range replaced {
+	for _, old := range r.plan.Family(s.Leaf) {
+		if old.ID >= s.ID {
+			break
+		}
+		if old.Pinned || !r.standsFor(s, old.Leaf, old.Window) || r.state(old) != plan.Active || !s.Leaf.Fits(old.Leaf) {
+			continue
+		}
 		r.drain(old, fmt.Sprintf("replaced by summary %d, which is warm", s.ID))
 		r.usage[s.ID].saved.add(r.usage[old.ID].saved.at(r.now), r.now)
 	}

@@ -2,6 +2,7 @@ package planner
 
 import (
 	"math"
+	"math/bits"
 	"time"
 
 	"harborline.example/tidemark/internal/cluster"
@@ -19,12 +20,16 @@ type usage struct {
 	estimate            telemetry.Budget
 	holdings            map[cluster.ID]plan.Holding
 	succeeded           bool // it has been warm everywhere, and what it replaces has been drained
+
+	breadth   demand.Breadth // of its queries since reviewed
+	reviewed  time.Time
+	shrinking bool // it drains so that its few queries get small summaries of their own
 }
 
 func (pl *Planner) usageOf(id plan.ID, now time.Time) *usage {
 	u := pl.usage[id]
 	if u == nil {
-		u = &usage{born: now, used: now, holdings: map[cluster.ID]plan.Holding{}}
+		u = &usage{born: now, used: now, reviewed: now, holdings: map[cluster.ID]plan.Holding{}}
 		pl.usage[id] = u
 	}
 	return u
@@ -55,6 +60,15 @@ func (u *usage) cost() telemetry.Budget {
 	return telemetry.Budget{Bytes: max(t.Bytes, u.estimate.Bytes), Upkeep: max(t.Upkeep, u.estimate.Upkeep)}
 }
 
+// oversized reports whether a few queries kept the summary alive, whose own would together cost an eighth as much.
+func (u *usage) oversized(copies int64) bool {
+	const fewVariants, overhead = 12, 64
+	variants := int64(bits.OnesCount64(u.breadth.Variants))
+	return variants > 0 && variants <= fewVariants && 8*variants*(u.breadth.Series+overhead) < u.total().Series/copies
+}
+
+func warmCopies(m *cluster.Map) int64 { return int64(min(max(m.Copies, 1), 2)) }
+
 // warmEverywhere reports whether each of the summary's shards has a live warm replica that covers its whole window.
 func (u *usage) warmEverywhere(s *plan.Summary, f plan.Fleet) bool {
 	if !u.total().Serving {
@@ -75,10 +89,10 @@ func (u *usage) warmEverywhere(s *plan.Summary, f plan.Fleet) bool {
 // estimate guesses what a summary will cost, from the size of the leaf that the gateways saw.
 func estimate(size demand.Size, w plan.Window, m *cluster.Map) telemetry.Budget {
 	const (
-		bytesPerSeries, bytesPerGroup, bytesPerValue, bytesPerShard = 32, 200, 6, 300
+		bytesPerSeries, bytesPerGroup, bytesPerValue, bytesPerShard = 100, 150, 9, 300
 		perValue                                                    = 300 * time.Nanosecond
 	)
-	copies, spread := int64(min(m.Copies, 2)), int64(m.Layout.Spread)
+	copies, spread := warmCopies(m), int64(m.Layout.Spread)
 	groups := min(size.Series, size.Groups*spread) // a group has a part on each shard that holds one of its series
 	b := telemetry.Budget{Bytes: copies * (size.Series*bytesPerSeries + groups*(bytesPerGroup+w.Steps()*bytesPerValue) + min(size.Series+1, spread)*bytesPerShard)}
 	if w.Step > 0 && w.Until == 0 {

@@ -66,6 +66,13 @@ func (w *world) newLeader() {
 	w.planner = planner.New(planner.Config{Now: time.Now, Logger: slog.New(slog.DiscardHandler)})
 }
 
+func seriesOf(l *leaf.Leaf) int64 {
+	if len(l.Grouping) > 0 {
+		return 10_000
+	}
+	return 10
+}
+
 func sumOf(metric string, pairs ...string) *leaf.Leaf {
 	ms := []*labels.Matcher{labels.MustNewMatcher(labels.MatchEqual, "__name__", metric)}
 	for i := 0; i < len(pairs); i += 2 {
@@ -109,7 +116,7 @@ func (w *world) pass(d time.Duration, each func(second int)) {
 		w.maxInbound = max(w.maxInbound, inbound)
 		rep := telemetry.Report{Budget: telemetry.Budget{Bytes: w.budget, Upkeep: time.Hour}}
 		for _, s := range w.plan.All() {
-			rep.Holdings = append(rep.Holdings, plan.Holding{ID: s.ID, Serving: time.Since(w.born[s.ID]) >= w.warmUp, Bytes: summaryBytes, Groups: 1})
+			rep.Holdings = append(rep.Holdings, plan.Holding{ID: s.ID, Serving: time.Since(w.born[s.ID]) >= w.warmUp, Bytes: summaryBytes, Series: seriesOf(s.Leaf), Groups: 1})
 		}
 		w.planner.Observe(cluster.Member{ID: "n", Role: cluster.Node}, rep.Encode())
 		if d, ok := w.planner.Round(time.Now(), w.plan, w.fleet); ok {
