@@ -43,6 +43,7 @@ func KeyOf(cluster, query string, g leaf.Grid, lookback int64) Key {
 type Source struct {
 	Summary   plan.ID            // 0 for the exact path
 	Positions []cluster.Position // of each shard, taken before it was read
+	Mark      any                // of the shared round that gave it, for the reader to hand back
 	FloorSum  int64              // differs if any shard's retention floor does
 	// Series and Groups are the leaf's size over the whole range, which a tail understates.
 	Series, Groups int64

@@ -46,6 +46,7 @@ type Config struct {
 	Memory   int64
 	NoCache  bool           // turns the result cache off, to measure what it earns
 	Patience time.Duration  // how long a query waits out a failover; 0 means gather.DefaultPatience
+	HotReads int            // reads a second from which a summary's queries share rounds; 0 means gather.DefaultHotReads
 	Syntax   parser.Options // the zero value is Prometheus' default
 
 	Logger     *slog.Logger
@@ -63,10 +64,11 @@ type Engine struct {
 	results  *cache.LRU[cache.Key, *cache.Entry]
 	lateness *cache.Lateness
 	rounds   cache.Rounds[Request, *outcome]
+	storm    *stormGate
 	inUse    atomic.Int64 // bytes charged to running queries
 
 	answers, cacheUses, evaluations *prometheus.CounterVec
-	sharedRounds                    prometheus.Counter
+	sharedRounds, shed              prometheus.Counter
 }
 
 // New returns an Engine.
@@ -81,12 +83,15 @@ func New(cfg Config) *Engine {
 		cfg.Demand = demand.New(demand.Config{Now: cfg.Now})
 	}
 	e := &Engine{
-		cfg:      cfg,
-		parser:   parser.NewParser(cfg.Syntax),
-		gatherer: gather.New(gather.Config{Source: cfg.Source, Pool: cfg.Pool, Patience: cfg.Patience, Registerer: cfg.Registerer}),
+		cfg:    cfg,
+		parser: parser.NewParser(cfg.Syntax),
+		gatherer: gather.New(gather.Config{
+			Source: cfg.Source, Pool: cfg.Pool, Patience: cfg.Patience, HotReads: cfg.HotReads, Registerer: cfg.Registerer,
+		}),
 		splits:   cache.NewLRU[splitKey, *query](cfg.Memory / 16),
 		results:  cache.NewLRU[cache.Key, *cache.Entry](cfg.Memory / 4),
 		lateness: cache.NewLateness(),
+		storm:    newStormGate(),
 		promql: promql.NewEngine(promql.EngineOpts{
 			Logger: cfg.Logger, MaxSamples: int(cfg.Memory / 4 / pointBytes), Timeout: math.MaxInt64, // The caller's context sets the timeout.
 			EnableAtModifier: true, EnableNegativeOffset: true,
@@ -109,6 +114,9 @@ func (e *Engine) register(f promauto.Factory) {
 	e.sharedRounds = f.NewCounter(prometheus.CounterOpts{
 		Name: "tidemark_engine_shared_queries_total", Help: "Queries that shared the evaluation of an identical one.",
 	})
+	e.shed = f.NewCounter(prometheus.CounterOpts{
+		Name: "tidemark_engine_shed_queries_total", Help: "Queries of a miss storm that this gateway refused.",
+	})
 	f.NewGaugeFunc(prometheus.GaugeOpts{Name: "tidemark_engine_cache_bytes", Help: "Memory held by cached results."},
 		func() float64 { return float64(e.results.Bytes()) })
 }
@@ -122,8 +130,8 @@ func (e *Engine) Query(ctx context.Context, req Request) (*Result, error) {
 	dashboard := req.Dashboard
 	req.Dashboard = ""
 	out, shared, err := e.rounds.Do(ctx, req, func(ctx context.Context) (*outcome, error) {
-		r := run{e: e, q: q, req: req, memory: account{e: e}}
-		defer r.memory.release()
+		r := run{e: e, q: q, req: req, memory: account{e: e}, dashboard: dashboard}
+		defer r.end()
 		return r.answer(ctx)
 	})
 	if shared {
@@ -164,6 +172,10 @@ type query struct {
 	exprs []string // the leaves as PromQL
 	// lastHit is when a summary last answered each leaf, in milliseconds.
 	lastHit []atomic.Int64
+	stormed atomic.Int64 // when it last missed as part of a storm, in milliseconds
+	born    time.Time
+	shape   uint64 // of its selectors
+	kept    bool   // its results are worth caching
 }
 
 // prepare checks a request, fills in its defaults and splits its query.
@@ -198,12 +210,13 @@ func (e *Engine) split(req Request) (*query, error) {
 	if err != nil {
 		return nil, err
 	}
-	q := &query{Query: s, lastHit: make([]atomic.Int64, len(s.Parts))}
+	q := &query{Query: s, lastHit: make([]atomic.Int64, len(s.Parts)), born: now, kept: e.storm.keeps(req.Query, now)}
 	for _, part := range s.Parts {
 		q.exprs = append(q.exprs, part.Leaf.String())
+		q.shape = q.shape*31 + gather.SelectorShape(part.Leaf)
 	}
-	if !s.Contextual {
-		e.splits.Put(key, q, int64(1024+16*len(req.Query)), now)
+	if !s.Contextual && q.kept {
+		e.splits.Put(key, q, int64(2048+32*len(req.Query)), now)
 	}
 	return q, nil
 }

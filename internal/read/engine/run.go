@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"math"
+	"slices"
 	"time"
 
 	"github.com/prometheus/prometheus/promql"
@@ -26,6 +27,10 @@ type run struct {
 	q      *query
 	req    Request
 	memory account
+
+	dashboard string
+	inStorm   bool // its exact reads must pass the storm gate
+	admitted  bool // it holds one of that gate's slots
 
 	now   time.Time
 	m     *cluster.Map
@@ -54,7 +59,15 @@ func (r *run) answer(ctx context.Context) (*outcome, error) {
 	if err := r.begin(ctx); err != nil {
 		return nil, err
 	}
-	if !r.req.Exact && !r.e.cfg.NoCache && r.q.Stepwise() && len(r.q.Parts) > 0 && r.want.N >= cache.MinSteps {
+	displaced := func(rd gather.Read) bool { return rd.Class == shardapi.Displaced }
+	r.inStorm = r.e.storm.observe(r.q, r.dashboard, len(r.reads) > 0 && !slices.ContainsFunc(r.reads, displaced), r.now)
+	done, ok := r.e.storm.track(r.q, r.now)
+	defer done()
+	if !ok {
+		r.e.shed.Inc()
+		return nil, errStorm
+	}
+	if !r.req.Exact && !r.e.cfg.NoCache && r.q.kept && r.q.Stepwise() && len(r.q.Parts) > 0 && r.want.N >= cache.MinSteps {
 		return r.answerCached(ctx)
 	}
 	p, err := r.evaluate(ctx, 0, nil)
@@ -68,6 +81,22 @@ func (r *run) answer(ctx context.Context) (*outcome, error) {
 		return nil, err
 	}
 	return r.report(p, 0), nil
+}
+
+// admit lets a query of a storm onto the exact path, or refuses it.
+func (r *run) admit(ctx context.Context) error {
+	err := r.e.storm.enter(ctx)
+	if r.admitted = err == nil; err != nil {
+		r.e.shed.Inc()
+	}
+	return err
+}
+
+func (r *run) end() {
+	r.memory.release()
+	if r.admitted {
+		r.e.storm.leave()
+	}
 }
 
 // begin fixes the map and the plan, and finds each leaf's candidates. A query with no selector needs neither.
@@ -161,14 +190,19 @@ func (r *run) evaluate(ctx context.Context, skip int, since []cache.Source) (*pa
 	p := &pass{Tail: cache.Tail{Read: r.now, Grid: r.want.Slice(skip, r.want.N), TimedFrom: math.MaxInt64}, version: r.p.Version}
 	for i, part := range r.q.Parts {
 		rd := &r.reads[i]
-		if rd.Grid, rd.Since = rd.Cover, nil; since != nil {
+		if rd.Grid, rd.Since, rd.Mark = rd.Cover, nil, (gather.Mark{}); since != nil {
 			rd.Grid, _ = part.Grids(p.Grid)
 			rd.Since = since[i].Positions
+			rd.Mark, _ = since[i].Mark.(gather.Mark)
 		}
 	}
 	if len(r.reads) > 0 {
+		q := gather.Query{Reads: r.reads, Charge: r.memory.charge, Share: true}
+		if r.inStorm && !r.admitted {
+			q.Admit = r.admit
+		}
 		var err error
-		if p.answers, p.version, err = r.e.gatherer.Leaves(ctx, r.m, r.p, gather.Query{Reads: r.reads, Charge: r.memory.charge}); err != nil {
+		if p.answers, p.version, err = r.e.gatherer.Leaves(ctx, r.m, r.p, q); err != nil {
 			return nil, err
 		}
 	}
@@ -188,7 +222,7 @@ func (r *run) describe(p *pass) {
 	p.Changed, p.Sources = math.MaxInt64, make([]cache.Source, len(p.answers))
 	for i := range p.answers {
 		a, part := &p.answers[i], r.q.Parts[i]
-		p.Sources[i] = cache.Source{Positions: a.Positions, FloorSum: a.FloorSum, Series: a.Series, Groups: int64(len(a.Result.Matrix))}
+		p.Sources[i] = cache.Source{Positions: a.Positions, Mark: a.Mark, FloorSum: a.FloorSum, Series: a.Series, Groups: int64(len(a.Result.Matrix))}
 		if a.Summary != nil {
 			p.Sources[i].Summary = a.Summary.ID
 		}

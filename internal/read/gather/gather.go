@@ -2,11 +2,12 @@
 //
 // It sends one frame per node, to as few nodes as hold the shards, or to every replica if the read is large. It sends
 // a read again elsewhere if a node is silent or slow, and then avoids that node. It waits out a failover before it
-// refuses. For leaves it chooses between summaries and the exact path, by the read rule in rule.go. Time and guesses
-// decide only whom it asks, never whether a reply counts. A Gatherer is safe for concurrent use.
+// refuses. For leaves it chooses between summaries and the exact path, by the read rule in rule.go. The queries of a
+// hot summary share rounds, as view.go describes. Time and guesses decide only whom it asks, never whether a reply counts. A Gatherer is safe for concurrent use.
 package gather
 
 import (
+	"cmp"
 	"context"
 	"sync"
 	"sync/atomic"
@@ -42,6 +43,7 @@ type Config struct {
 	Source     Source
 	Pool       Caller
 	Patience   time.Duration // 0 means DefaultPatience
+	HotReads   int           // 0 means DefaultHotReads
 	Registerer prometheus.Registerer
 }
 
@@ -51,6 +53,7 @@ type Gatherer struct {
 	epoch  time.Time // of the monotonic clock
 	routes atomic.Pointer[routes]
 	sizes  *lru.Cache[uint64, int64] // series last selected, by the shape of the selector
+	views  *lru.Cache[plan.ID, *view]
 
 	mu    sync.Mutex
 	peers map[string]*peer // by address
@@ -58,8 +61,8 @@ type Gatherer struct {
 	probeTime, summaryTime average
 	hedgeCredit            atomic.Int64
 
-	frames, retries prometheus.Counter
-	hedges          *prometheus.CounterVec
+	frames, retries, sharedReads prometheus.Counter
+	hedges                       *prometheus.CounterVec
 }
 
 // New returns a Gatherer. It starts no lasting background work.
@@ -67,12 +70,17 @@ func New(cfg Config) *Gatherer {
 	if cfg.Patience == 0 {
 		cfg.Patience = DefaultPatience
 	}
+	cfg.HotReads = cmp.Or(cfg.HotReads, DefaultHotReads)
 	sizes, _ := lru.New[uint64, int64](1 << 16) // It fails only for a size below 1.
+	views, _ := lru.New[plan.ID, *view](maxViews)
 	f := promauto.With(cfg.Registerer)
 	g := &Gatherer{
-		cfg: cfg, epoch: time.Now().Add(-time.Hour), sizes: sizes, peers: map[string]*peer{},
+		cfg: cfg, epoch: time.Now().Add(-time.Hour), sizes: sizes, views: views, peers: map[string]*peer{},
 		frames: f.NewCounter(prometheus.CounterOpts{
 			Name: "tidemark_gather_frames_total", Help: "Read frames sent to nodes.",
+		}),
+		sharedReads: f.NewCounter(prometheus.CounterOpts{
+			Name: "tidemark_gather_shared_reads_total", Help: "Reads of a hot summary that shared a round with other queries.",
 		}),
 		retries: f.NewCounter(prometheus.CounterOpts{
 			Name: "tidemark_gather_failover_waits_total", Help: "Times that a read waited because no replica of a shard would answer.",

@@ -34,6 +34,10 @@ type Query struct {
 	AttestOnly bool
 	// Charge is told of the memory that replies and their merging take. An error ends the query.
 	Charge func(bytes int) error
+	// Admit, if set, is called once before any leaf takes the exact path. It may wait. An error ends the query.
+	Admit func(context.Context) error
+	// Share lets the reads of a hot summary wait a few milliseconds for a round that they share with other queries.
+	Share bool
 }
 
 // Read is one leaf.
@@ -42,6 +46,7 @@ type Read struct {
 	Grid       leaf.Grid          // the steps wanted; may be empty
 	Cover      leaf.Grid          // the whole range, of which Grid is the end
 	Since      []cluster.Position // an earlier Answer's Positions, or nil
+	Mark       Mark               // that Answer's
 	Candidates []*plan.Summary    // from the plan passed to Leaves, best first
 	Class      shardapi.Class     // if it takes the exact path
 }
@@ -53,9 +58,10 @@ type Answer struct {
 	Miss   Miss // why the first candidate did not answer, if there was one and Summary is nil
 
 	Positions []cluster.Position // one for each shard, taken before it was read
-	Oldest    int64              // no later than any sample written after Read.Since
-	Floor     int64              // the highest retention floor
-	FloorSum  int64              // changes when any shard's floor does
+	Mark      Mark
+	Oldest    int64 // no later than any sample written after Read.Since
+	Floor     int64 // the highest retention floor
+	FloorSum  int64 // changes when any shard's floor does
 
 	Series, Samples int64
 }
@@ -68,18 +74,10 @@ type Miss struct {
 
 // Leaves reads all the leaves of a query under one plan version, which it returns. m and p come from Cluster.
 func (g *Gatherer) Leaves(ctx context.Context, m *cluster.Map, p *plan.Plan, q Query) ([]Answer, uint64, error) {
-	l := &leaves{g: g, m: m, q: q, answers: make([]Answer, len(q.Reads)), reads: make([]leafRead, len(q.Reads))}
-	var jobs []*job
-	var seed uint64
-	for i, rd := range q.Reads {
-		l.reads[i].candidates = rd.Candidates[:min(len(rd.Candidates), maxCandidates)]
-		jobs = appendJob(jobs, l.start(i))
-		seed ^= xxhash.Sum64String(rd.Leaf.Key())
-	}
+	l := g.newLeaves(m, q)
 	evidence := make([]Evidence, len(q.Reads))
-	for {
-		r := round{g: g, method: shardapi.ReadMethod, proto: l, seed: seed, jobs: jobs}
-		if err := r.run(ctx); err != nil {
+	for jobs := l.startAll(); ; {
+		if err := l.run(ctx, jobs); err != nil {
 			return nil, 0, err
 		}
 		for i := range l.answers {
@@ -94,8 +92,52 @@ func (g *Gatherer) Leaves(ctx context.Context, m *cluster.Map, p *plan.Plan, q Q
 			continue
 		}
 		var err error
-		if jobs, err = l.finish(); err != nil || len(jobs) == 0 {
+		if jobs, err = l.finish(); err != nil || len(jobs)+len(l.held) == 0 {
 			return l.answers, w, err
+		}
+	}
+}
+
+func (g *Gatherer) newLeaves(m *cluster.Map, q Query) *leaves {
+	l := &leaves{g: g, m: m, q: q, answers: make([]Answer, len(q.Reads)), reads: make([]leafRead, len(q.Reads))}
+	for i, rd := range q.Reads {
+		l.reads[i].candidates = rd.Candidates[:min(len(rd.Candidates), maxCandidates)]
+		l.seed ^= xxhash.Sum64String(rd.Leaf.Key())
+	}
+	return l
+}
+
+func (l *leaves) startAll() (jobs []*job) {
+	for i := range l.reads {
+		jobs = appendJob(jobs, l.start(i))
+	}
+	return jobs
+}
+
+// run does the jobs, and whatever they lead to, until every leaf has been read from some source.
+func (l *leaves) run(ctx context.Context, jobs []*job) (err error) {
+	for {
+		if len(jobs) > 0 {
+			r := round{g: l.g, method: shardapi.ReadMethod, proto: l, seed: l.seed, jobs: jobs}
+			if err := r.run(ctx); err != nil {
+				return err
+			}
+		}
+		if jobs, err = l.collect(ctx); err != nil {
+			return err
+		}
+		if len(l.held) > 0 {
+			if err := l.q.Admit(ctx); err != nil {
+				return err
+			}
+			l.q.Admit = nil
+			for _, i := range l.held {
+				jobs = appendJob(jobs, l.start(i))
+			}
+			l.held = nil
+		}
+		if len(jobs) == 0 {
+			return nil
 		}
 	}
 }
@@ -114,6 +156,9 @@ type leaves struct {
 	q       Query
 	answers []Answer
 	reads   []leafRead
+	seed    uint64
+	forView bool  // it is a shared round, which reads nothing but its summary
+	held    []int // the leaves that wait for Admit
 }
 
 // leafRead is the state of one leaf's current source.
@@ -122,6 +167,8 @@ type leafRead struct {
 	candidates []*plan.Summary // still to try
 	table      *partial.Table  // nil once finished
 	tableBytes int
+	ticket     *ticket // set while it waits for a shared round
+	alone      bool    // it has had a shared round or a failed source, and joins no round
 }
 
 // start begins leaf i afresh, from its next source. It returns nil if there is nothing to ask.
@@ -134,18 +181,33 @@ func (l *leaves) start(i int) *job {
 	if rd.Cover.N == 0 {
 		return nil
 	}
+	if len(state.candidates) > 0 {
+		a.Summary, state.candidates, state.leaf = state.candidates[0], state.candidates[1:], rd.Leaf
+	} else {
+		state.leaf = rd.Leaf.Exact()
+	}
+	state.table, state.tableBytes = nil, 0
+	if a.Summary == nil && l.q.Admit != nil {
+		l.held = append(l.held, i)
+		return nil
+	}
+	if rd.Grid.N > 0 && !l.q.AttestOnly {
+		state.table = partial.New(state.leaf, rd.Grid)
+	}
+	if a.Summary != nil && l.q.Share && !state.alone {
+		if state.ticket = l.g.join(l.m, a.Summary, rd); state.ticket != nil {
+			return nil
+		}
+	}
 	j := newJob(i, l.m.ShardsFor(rd.Leaf.Matchers))
 	a.Positions = make([]cluster.Position, len(j.shards))
 	switch {
-	case len(state.candidates) > 0:
-		a.Summary, state.candidates, state.leaf, j.summary = state.candidates[0], state.candidates[1:], rd.Leaf, true
-	case l.q.AttestOnly:
+	case a.Summary != nil:
+		j.summary = true
+	case l.q.AttestOnly || l.forView:
 		return nil
 	default:
-		state.leaf, j.wide, j.shed = rd.Leaf.Exact(), l.g.isWide(rd), rd.Class == shardapi.Repeat
-	}
-	if state.table, state.tableBytes = nil, 0; rd.Grid.N > 0 {
-		state.table = partial.New(state.leaf, rd.Grid)
+		j.wide, j.shed = l.g.isWide(rd), rd.Class == shardapi.Repeat
 	}
 	return j
 }
@@ -155,6 +217,7 @@ func (l *leaves) restart(i int, why Miss) *job {
 		why.Summary = a.Summary
 		a.Miss = why
 	}
+	l.reads[i].alone = true
 	return l.start(i)
 }
 
@@ -177,7 +240,7 @@ func (l *leaves) finish() (again []*job, err error) {
 		case err != nil:
 			return nil, err
 		case a.Summary == nil:
-			l.g.sizes.Add(selectorShape(state.leaf), a.Series)
+			l.g.sizes.Add(SelectorShape(state.leaf), a.Series)
 		}
 	}
 	return again, nil
@@ -283,13 +346,13 @@ func (g *Gatherer) isWide(rd *Read) bool {
 	if rd.Grid.N == 0 {
 		return false
 	}
-	series, known := g.sizes.Get(selectorShape(rd.Leaf))
+	series, known := g.sizes.Get(SelectorShape(rd.Leaf))
 	perSeries := (rd.Grid.End()-rd.Grid.Start+rd.Leaf.Reach)/scrapeInterval + int64(rd.Grid.N)
 	return !known || series*perSeries > wideSamples
 }
 
-// selectorShape hashes a selector without the values of its equalities, which a dashboard's variables fill in.
-func selectorShape(l *leaf.Leaf) uint64 {
+// SelectorShape hashes a selector without the values of its equalities, which a dashboard's variables fill in.
+func SelectorShape(l *leaf.Leaf) uint64 {
 	var h uint64
 	for _, m := range l.Matchers {
 		h = h*31 + xxhash.Sum64String(m.Name) + uint64(m.Type)
