@@ -62,3 +62,23 @@ wrong. Compaction and retention use only published files and the published floor
 - **Retired series have no postings.** Selecting 1 of 15,000 takes 0.4 ms against 0.2 µs for live ones. Searching a page's bytes for
   the wanted value first gained little (517 to about 420 µs). A filter for each page, with its own checksum, is the next step if
   24-hour panels need it.
+
+## Hardening
+
+**Collisions.** XXH3 has known ways to build collisions, and two series with one key were merged silently. The key is now from
+SHA-256, and a define that finds its key live compares the labels and is refused if they differ. Against a *retired* series there
+is no comparison: it would scan the metric's catalog pages for each series that returns, and replicas that have compacted differently
+must still agree. What is left is 2^96 work to hit another sender's retired series, or 2^48 to merge two of one's own. The cost of
+SHA-256 was not measured; it is paid once for each define and at a restart.
+
+**Refs.** With the birth count as the generation, a shard that went back (all copies old, or written off) gave slot 0, generation 1
+to another series, and a gateway's cached ref wrote into it. Dropping the gateway's refs at each epoch would be exact too, but would
+resend the labels of every series on a failed node in the very minute that matters. So the generation is the epoch and the sweep
+count: a slot is taken once between sweeps, and a shard that goes back goes on under a new epoch. One case remains: the controllers
+and all nodes are put back to old disks while a gateway that they cannot hear keeps running. Restart the gateways after such a restore.
+
+**Syncs.** I followed each cut of the log back to its syncs. Segment, shard folder, store folder and manifest are synced in that order
+before `Publish` returns, and the log syncs its tail on opening. The gap was in `Open`: after a kill between a manifest's rename and
+the folder's sync, the next process read the new manifest from the page cache, cut its log and deleted the older files, and a power
+cut could then bring back the old manifest. `Open` now syncs first. The member's files and `raft.db` had the same gap. This was an
+audit by reading, with one test that fails the sync; no test here drops unsynced writes.

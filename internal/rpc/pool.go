@@ -15,6 +15,7 @@ const redialPause = 50 * time.Millisecond
 
 // Pool holds a process's connections to other members, and dials them on first use.
 type Pool struct {
+	allegiance
 	security *Security
 	ctx      context.Context
 	stop     context.CancelFunc
@@ -69,7 +70,7 @@ func (p *Pool) Call(ctx context.Context, addr string, m Method, req []byte) ([]b
 	if err != nil {
 		return nil, err
 	}
-	if !l.out.post(frame{kind: kindCall, id: id, method: m.Name, payload: req}) {
+	if !l.out.post(frame{kind: kindCall, id: id, cluster: p.cluster.Load(), method: m.Name, payload: req}) {
 		l.settle(id, result{err: fault.Refused("%s is too far behind", addr)})
 	}
 	select {
@@ -85,7 +86,7 @@ func (p *Pool) Call(ctx context.Context, addr string, m Method, req []byte) ([]b
 // Send queues a copy of a one-way message and never blocks. Messages on one connection arrive in order. Any may be
 // lost, and those of a broken connection may still arrive after those of its successor.
 func (p *Pool) Send(addr string, m Method, msg []byte) {
-	p.link(route{addr, m.Lane}).out.post(frame{kind: kindMessage, method: m.Name, payload: msg})
+	p.link(route{addr, m.Lane}).out.post(frame{kind: kindMessage, cluster: p.cluster.Load(), method: m.Name, payload: msg})
 }
 
 func (p *Pool) link(to route) *link {

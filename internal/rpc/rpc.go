@@ -10,7 +10,10 @@ import (
 	"encoding/binary"
 	"fmt"
 	"io"
+	"sync/atomic"
 	"time"
+
+	"github.com/cespare/xxhash/v2"
 
 	"harborline.example/tidemark/internal/wire"
 )
@@ -36,13 +39,25 @@ type Method struct {
 const MaxPayload = 1 << 30
 
 const (
-	frameVersion = 1
-	headerSize   = 19 // version, kind, length of the method's name, id (8), length of the payload (4), checksum (4)
+	frameVersion = 2
+	headerSize   = 27 // version, kind, length of the method's name, id (8), length of the payload (4), checksum (4), cluster (8)
 
 	connectTimeout = 3 * time.Second
 	// writeTimeout ends a connection whose peer has taken nothing for this long.
 	writeTimeout = 20 * time.Second
 )
+
+// allegiance is the cluster that a Pool or a Server belongs to, once that is known.
+type allegiance struct{ cluster atomic.Uint64 }
+
+// SetCluster names the cluster. A Server that has a name takes nothing from a Pool that has another, which it would
+// otherwise do after taking over the port of a member of that cluster.
+func (a *allegiance) SetCluster(name string) { a.cluster.Store(xxhash.Sum64String(name) | 1) }
+
+func (a *allegiance) foreign(f frame) bool {
+	own := a.cluster.Load()
+	return own != 0 && f.cluster != 0 && f.cluster != own
+}
 
 type kind byte
 
@@ -57,6 +72,7 @@ const (
 type frame struct {
 	kind    kind
 	id      uint64
+	cluster uint64 // the sender's, or 0
 	method  string
 	payload []byte
 }
@@ -66,6 +82,7 @@ func (f frame) append(b []byte) []byte {
 	b = binary.LittleEndian.AppendUint64(b, f.id)
 	b = binary.LittleEndian.AppendUint32(b, uint32(len(f.payload)))
 	b = binary.LittleEndian.AppendUint32(b, wire.Checksum(f.payload))
+	b = binary.LittleEndian.AppendUint64(b, f.cluster)
 	return append(append(b, f.method...), f.payload...)
 }
 
@@ -75,7 +92,7 @@ func readFrame(r *bufio.Reader) (frame, error) {
 	if err != nil {
 		return frame{}, err
 	}
-	f := frame{kind: kind(h[1]), id: binary.LittleEndian.Uint64(h[3:])}
+	f := frame{kind: kind(h[1]), id: binary.LittleEndian.Uint64(h[3:]), cluster: binary.LittleEndian.Uint64(h[19:])}
 	nameLen, size, sum := int(h[2]), int(binary.LittleEndian.Uint32(h[11:])), binary.LittleEndian.Uint32(h[15:])
 	if h[0] != frameVersion || f.kind > kindError || size > MaxPayload {
 		return frame{}, fmt.Errorf("%w: not a Tidemark frame of version %d", wire.ErrMalformed, frameVersion)

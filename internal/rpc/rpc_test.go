@@ -123,3 +123,19 @@ func BenchmarkCall(b *testing.B) {
 		require.NoError(b, err)
 	}
 }
+
+func TestAnotherClusterOnTheSamePortIsRefused(t *testing.T) {
+	s, p := pair(t, nil, nil)
+	got := make(chan string, 2)
+	s.Receive(echo, func(msg []byte) { got <- string(msg) })
+	s.SetCluster("ours")
+	p.SetCluster("theirs")
+	p.Send(s.Addr(), echo, []byte("theirs"))
+	_, err := p.Call(t.Context(), s.Addr(), echo, nil)
+	require.ErrorContains(t, err, "belongs to another cluster")
+	require.Equal(t, fault.KindRefused, fault.KindOf(err))
+
+	p.SetCluster("ours")
+	p.Send(s.Addr(), echo, []byte("ours"))
+	require.Equal(t, "ours", <-got)
+}

@@ -17,6 +17,7 @@ type Handler func(ctx context.Context, req []byte) ([]byte, error)
 
 // Server accepts connections from other members.
 type Server struct {
+	allegiance
 	listener  net.Listener
 	security  *Security
 	ctx       context.Context
@@ -97,7 +98,7 @@ func (s *Server) serve(conn net.Conn) {
 		}
 		switch f.kind {
 		case kindMessage:
-			if h, ok := s.receivers.Load(f.method); ok {
+			if h, ok := s.receivers.Load(f.method); ok && !s.foreign(f) {
 				h.(func([]byte))(f.payload)
 			}
 		case kindCancel:
@@ -126,7 +127,9 @@ func (s *Server) serve(conn net.Conn) {
 func (s *Server) answer(ctx context.Context, call frame) frame {
 	var reply []byte
 	var err error
-	if h, ok := s.handlers.Load(call.method); ok {
+	if s.foreign(call) {
+		err = fault.Refused("%s belongs to another cluster", s.Addr())
+	} else if h, ok := s.handlers.Load(call.method); ok {
 		reply, err = h.(Handler)(ctx, call.payload)
 	} else {
 		err = fault.Refused("%s does not serve %s", s.Addr(), call.method)

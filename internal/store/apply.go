@@ -126,7 +126,9 @@ func floatOrHistogram(s batch.Histogram) (float64, *histogram.FloatHistogram) {
 // put stores one sample, or says why not. h is nil for a float.
 func (sh *Shard) put(ref batch.Ref, t int64, v float64, h *histogram.FloatHistogram, stored *windows) batch.Cause {
 	s := sh.live.byRef(ref)
-	if s == nil {
+	if s == nil && ref == collided {
+		return batch.Conflict
+	} else if s == nil {
 		return batch.UnknownRef
 	}
 	// The three times at the ends of int64 stand for "none".
@@ -175,17 +177,28 @@ func (sh *Shard) noteRewrite(slot uint32, t int64) {
 	sh.rewrites.Add(sh.live.metrics[s.metric].name, sh.history.Last.Index, Rewrite{Series: sh.live.handle(slot), MinT: t, MaxT: t})
 }
 
+// collided is the ref of a series whose key another has. Its samples are refused.
+var collided = batch.MakeRef(math.MaxUint32, 0)
+
+// generation tells apart the series that take one slot. Only a sweep frees a slot, and a shard that goes back to an
+// earlier state goes on under a new epoch. So a ref from a lost history names nothing, rather than another series.
+// The values repeat only after 262,144 epochs or 16,382 sweeps, and a gateway drops a ref that is unused for 15 minutes.
+func generation(epoch uint32, sweeps uint64) uint32 {
+	const sweepBits = 14
+	return epoch<<sweepBits | uint32(1+sweeps%(1<<sweepBits-2)) // neither 0 nor batch.ProvisionalGen
+}
+
 // define returns the ref of a series, and makes it live if it is not.
 func (sh *Shard) define(lset labels.Labels) batch.Ref {
 	key := segment.KeyOf(lset)
 	slot, ok := sh.live.find(key)
+	if ok && !labels.Equal(sh.live.labels(slot), lset) {
+		return collided
+	}
 	if !ok {
 		r := sh.recall(key, lset)
 		sh.births++
-		for uint32(sh.births) == 0 || uint32(sh.births) == batch.ProvisionalGen {
-			sh.births++
-		}
-		r.gen, r.birth, r.returned = uint32(sh.births), sh.births, r.newest != noSamples
+		r.gen, r.birth, r.returned = generation(sh.history.Last.Epoch, sh.sweeps), sh.births, r.newest != noSamples
 		slot = sh.live.add(r.series, r.identity)
 	}
 	s := &sh.live.series[slot]

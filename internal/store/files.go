@@ -22,7 +22,7 @@ import (
 const (
 	manifestName    = "checkpoint"
 	manifestMagic   = "TMCKP"
-	manifestVersion = 1
+	manifestVersion = 2
 	segmentSuffix   = ".seg"
 )
 
@@ -93,6 +93,11 @@ func (sh *Shard) restore() error {
 	}
 	if _, err := os.Stat(sh.dir); errors.Is(err, fs.ErrNotExist) {
 		return nil
+	}
+	// A checkpoint that an earlier try renamed into place may not be synced yet. The caller is about to cut its log
+	// on the strength of it, and removeStrays to delete the files of the one before.
+	if err := sh.store.syncDir(sh.dir); err != nil {
+		return err
 	}
 	if err := sh.load(sh.dir); err != nil {
 		return err

@@ -31,7 +31,7 @@ type series struct {
 type identity struct {
 	lset   labels.Labels
 	oldest int64  // over all its lives, or math.MaxInt64
-	birth  uint64 // its number among the shard's births; the low half is series.gen
+	birth  uint64 // its number among the shard's births
 }
 
 // metric is the live series of one name.

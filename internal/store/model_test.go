@@ -14,16 +14,18 @@ import (
 
 // model is the slow twin of a shard: maps, and no files.
 type model struct {
-	floor  int64
-	births uint32
-	series map[string]*modelSeries
-	slots  []*modelSeries
-	writes []modelWrite
+	floor         int64
+	births        uint32
+	epoch, sweeps uint32
+	series        map[string]*modelSeries
+	slots         []*modelSeries
+	writes        []modelWrite
 }
 
 type modelSeries struct {
 	lset    labels.Labels
 	ref     batch.Ref // 0 unless live
+	birth   uint32
 	idle    int
 	newest  int64
 	samples map[int64]sample
@@ -52,7 +54,7 @@ func newModel() *model { return &model{floor: math.MinInt64, series: map[string]
 
 func (m *model) apply(index uint64, b *batch.Batch) (res batch.Result) {
 	if b.Sweep {
-		m.floor = max(m.floor, b.Floor)
+		m.floor, m.sweeps = max(m.floor, b.Floor), m.sweeps+1
 		for slot, s := range m.slots {
 			if s != nil {
 				if s.idle++; s.idle == 3 {
@@ -98,7 +100,7 @@ func (m *model) define(lset labels.Labels) batch.Ref {
 		m.slots = append(m.slots, nil)
 		slot := slices.Index(m.slots, nil)
 		m.births++
-		m.slots[slot], s.ref = s, batch.MakeRef(uint32(slot), m.births)
+		m.slots[slot], s.ref, s.birth = s, batch.MakeRef(uint32(slot), m.epoch<<14+m.sweeps+1), m.births
 	}
 	return s.ref
 }

@@ -139,6 +139,7 @@ func (w *workload) next(t *testing.T, m *model, log []logEntry) []logEntry {
 	e := logEntry{pos: cluster.Position{Epoch: uint32(1 + len(log)/50), Index: uint64(len(log) + 1)}, data: w.entry()}
 	var b batch.Batch
 	require.NoError(t, b.Decode(e.data))
+	m.epoch = e.pos.Epoch
 	e.res = m.apply(e.pos.Index, &b)
 	w.learn(e.res)
 	return append(log, e)
@@ -272,7 +273,7 @@ func checkLive(t *testing.T, sh *store.Shard, m *model, w *workload) {
 	}
 	stillLive := uint32(0)
 	for _, s := range m.series {
-		if s.ref.Gen() > after {
+		if s.ref != 0 && s.birth > after {
 			if stillLive++; index.Matches(s.lset, ms) {
 				want = append(want, s.ref)
 			}

@@ -35,6 +35,7 @@ func (st *state) append(dst []byte) []byte {
 		r := retiree{st.live.series[slot], st.live.identities[slot]}
 		if dst = wire.AppendBool(dst, r.gen != 0); r.gen != 0 {
 			dst = binary.AppendVarint(wire.AppendBool(append(dst, r.idle), r.returned), int64(r.birth-prev.birth))
+			dst = binary.AppendUvarint(dst, uint64(r.gen^prev.gen))
 			dst = binary.AppendVarint(binary.AppendVarint(dst, r.oldest-prev.oldest), r.newest-prev.newest)
 			dst, prev = wire.AppendLabels(dst, r.lset), r
 		}
@@ -74,10 +75,11 @@ func (l *liveSet) read(r *wire.Reader) {
 		}
 		s.idle, s.returned = r.Byte(), r.Bool()
 		s.birth += uint64(r.Varint())
+		s.gen ^= uint32(r.Uvarint())
 		s.oldest += r.Varint()
 		s.newest += r.Varint()
 		s.lset = r.Labels()
-		if s.key, s.gen = segment.KeyOf(s.lset), uint32(s.birth); s.gen == 0 {
+		if s.key = segment.KeyOf(s.lset); s.gen == 0 {
 			r.Failf("a series of generation 0")
 			return
 		}

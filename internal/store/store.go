@@ -36,6 +36,7 @@ type Store struct {
 	dir, tmp string
 	log      *slog.Logger
 	onDamage func(cluster.ShardID, error)
+	syncDir  func(string) error
 	encoder  *zstd.Encoder
 	decoder  *zstd.Decoder
 
@@ -55,7 +56,7 @@ type Store struct {
 func Open(dir string, opts Options) (*Store, error) {
 	s := &Store{
 		dir: dir, tmp: filepath.Join(dir, "tmp"), log: cmp.Or(opts.Logger, slog.New(slog.DiscardHandler)),
-		onDamage:    opts.OnDamage,
+		onDamage: opts.OnDamage, syncDir: wire.SyncDir,
 		scratch:     sync.Pool{New: func() any { return new(scratch) }},
 		samples:     sync.Pool{New: func() any { return new(Samples) }},
 		compactions: make(chore, compactors), scrubs: make(chore, 1),
@@ -65,7 +66,8 @@ func Open(dir string, opts Options) (*Store, error) {
 	s.encoder, encErr = zstd.NewWriter(nil, zstd.WithEncoderLevel(zstd.SpeedFastest), zstd.WithEncoderConcurrency(2),
 		zstd.WithWindowSize(256<<10), zstd.WithLowerEncoderMem(true))
 	s.decoder, decErr = zstd.NewReader(nil, zstd.WithDecoderMaxMemory(4<<30))
-	if err := errors.Join(encErr, decErr, os.RemoveAll(s.tmp), os.MkdirAll(s.tmp, 0o700), wire.SyncDir(filepath.Dir(filepath.Clean(dir)))); err != nil {
+	if err := errors.Join(encErr, decErr, os.RemoveAll(s.tmp), os.MkdirAll(s.tmp, 0o700),
+		wire.SyncDir(dir), wire.SyncDir(filepath.Dir(filepath.Clean(dir)))); err != nil {
 		return nil, fmt.Errorf("open the store: %w", err)
 	}
 	s.register(promauto.With(opts.Registerer))

@@ -102,6 +102,7 @@ func Start(cfg Config) (*Agent, error) {
 	a := &Agent{cfg: cfg, boot: rand.Uint64(), head: loaded, toSave: newKick(), toClaim: newKick(), stale: newKick()}
 	a.ctx, a.stop = context.WithCancelCause(context.Background())
 	a.SetHooks(cfg.Hooks)
+	a.belongTo(loaded.state.Map)
 	a.noteSaved(loaded)
 	a.registerMetrics()
 	controlapi.Handle(cfg.Server, controlapi.PeekMethod, a.servePeek)
@@ -112,6 +113,14 @@ func Start(cfg Config) (*Agent, error) {
 	a.running.Go(a.keepClaiming)
 	a.running.Go(a.keepFresh)
 	return a, nil
+}
+
+// belongTo keeps the process's writes, reads and replication within the map's cluster.
+func (a *Agent) belongTo(m *cluster.Map) {
+	if m != nil {
+		a.cfg.Server.SetCluster(m.Cluster)
+		a.cfg.Pool.SetCluster(m.Cluster)
+	}
 }
 
 // Close stops the agent. Map and Plan keep their last values.
@@ -225,6 +234,7 @@ func (a *Agent) receive(encoded []byte) error {
 		a.update(func() { a.diverged = true })
 		return fmt.Errorf("map version %d would take back part of version %d", next.Map.Version, old.Map.Version)
 	}
+	a.belongTo(next.Map)
 	// A forked plan does not hold up the map, on which writes depend.
 	withPlan, err := next.WithPlan(u.Plan)
 	if err == nil {

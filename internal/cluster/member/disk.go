@@ -65,6 +65,10 @@ func openDisk(dir string, logger *slog.Logger) (*disk, record, error) {
 	if err != nil && !errors.Is(err, fs.ErrNotExist) {
 		return nil, r, err
 	}
+	// A process that was killed may have left writes unsynced, and this one is about to vouch for them.
+	if err := errors.Join(wire.SyncDir(dir), wire.SyncDir(d.logPath)); err != nil && !errors.Is(err, fs.ErrNotExist) {
+		return nil, r, err
+	}
 	if r, err = r.replay(log); err != nil {
 		logger.Warn("ignoring the end of a file; its content comes back from the cluster", "file", d.logPath, "err", err)
 	}

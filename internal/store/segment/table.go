@@ -3,6 +3,7 @@ package segment
 import (
 	"bytes"
 	"cmp"
+	"crypto/sha256"
 	"encoding/binary"
 
 	"github.com/prometheus/prometheus/model/labels"
@@ -13,7 +14,7 @@ import (
 )
 
 // Key identifies a series on every replica and in every file: 32 bits of a hash of its metric name, which keep a
-// metric's series together, then 96 bits of a hash of all its labels.
+// metric's series together, then 96 bits of the SHA-256 of all its labels, so no sender can aim at another's series.
 type Key struct{ Hi, Lo uint64 }
 
 // NameLabel holds a series' metric name.
@@ -22,8 +23,8 @@ const NameLabel = "__name__"
 // KeyOf returns the key of a series.
 func KeyOf(lset labels.Labels) Key {
 	var buf [512]byte
-	h := xxh3.Hash128(wire.AppendLabels(buf[:0], lset))
-	return Key{uint64(metricHash(lset.Get(NameLabel)))<<32 | h.Hi>>32, h.Lo}
+	h := sha256.Sum256(wire.AppendLabels(buf[:0], lset))
+	return Key{uint64(metricHash(lset.Get(NameLabel)))<<32 | uint64(binary.BigEndian.Uint32(h[:])), binary.BigEndian.Uint64(h[4:])}
 }
 
 func metricHash(name string) uint32 { return uint32(xxh3.HashString(name)) }

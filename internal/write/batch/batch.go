@@ -35,8 +35,8 @@ const (
 const ProvisionalGen = math.MaxUint32
 
 // Ref names a series within one shard. The store chooses it and must never give
-// a committed ref to another series. A gateway learns a ref only after the entry
-// that defined it has committed, so refs need no epoch.
+// a committed ref to another series. That holds even if the shard goes back to an
+// earlier state, since a generation includes the epoch of the defining entry.
 type Ref uint64
 
 // MakeRef joins a slot and its generation.

@@ -166,7 +166,7 @@ func TestBadSampleIsNamedAndTheOthersKept(t *testing.T) {
 			"has no name":                                             {m("", "x"), 1, 1.0},
 			"more than 128 labels":                                    {m(many...), 1, 1.0},
 			"longer than 16384":                                       {m("a", strings.Repeat("x", 16385)), 1, 1.0},
-			"spans need":                                              {m(), 1, broken},
+			"invalid histogram: positive side: spans need":            {m(), 1, broken},
 		} {
 			good := point{m("i", want), 30, 4.0}
 			written, err := r.send(v, encode(v, good, bad, point{m("last", "\xfe"), 1, 1.0}))

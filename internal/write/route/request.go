@@ -229,7 +229,7 @@ func (r *Request) Histogram(t int64, h *histogram.Histogram, fh *histogram.Float
 	}
 	last := len(r.series) - 1
 	if err != nil {
-		r.reject(last, t, "invalid_histogram", err)
+		r.reject(last, t, "invalid_histogram", fmt.Errorf("invalid histogram: %w", err))
 		return
 	}
 	r.histograms = append(r.histograms, histogramSample{uint32(last), t, h, fh})

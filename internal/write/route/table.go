@@ -95,6 +95,9 @@ func (t *table) get(k Key) place {
 		return place{ref: noRef}
 	}
 	if now := t.period.Load(); s.seen.Load() != now {
+		if !t.live(s) { // the store's refs are unique over a long time, but not for ever
+			s.ref.Store(uint64(noRef))
+		}
 		s.seen.Store(now)
 	}
 	return place{batch.Ref(s.ref.Load()), s.shard}

@@ -23,6 +23,7 @@ import (
 	"harborline.example/tidemark/internal/cluster"
 	"harborline.example/tidemark/internal/fault"
 	"harborline.example/tidemark/internal/rpc"
+	"harborline.example/tidemark/internal/wire"
 )
 
 const (
@@ -74,7 +75,10 @@ func Start(cfg Config) (*Group, error) {
 	}
 	ctx, stop := context.WithCancel(context.Background())
 	g := &Group{cfg: cfg, boot: rand.Uint64(), store: store, stop: stop}
-	if err := g.open(ctx); err != nil {
+	if err = wire.SyncDir(cfg.Dir); err == nil { // bbolt syncs its file, but not the name
+		err = g.open(ctx)
+	}
+	if err != nil {
 		stop()
 		return nil, errors.Join(fmt.Errorf("starting Raft in %s: %w", cfg.Dir, err), store.Close())
 	}
