@@ -1,6 +1,7 @@
 package cluster
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"maps"
@@ -114,12 +115,12 @@ func (d *MapDelta) checkWhole() error {
 }
 
 // Follows reports whether a member that holds old, which may be nil, can take m in its place: m is of the same
-// cluster, is later, and takes back neither a view nor the retention floor.
+// cluster, is later, and takes back neither a reign, a view nor the retention floor.
 func (m *Map) Follows(old *Map) bool {
 	if old == nil {
 		return true
 	}
-	if m.Cluster != old.Cluster || m.Layout != old.Layout || m.Version <= old.Version || m.Floor < old.Floor {
+	if m.Cluster != old.Cluster || m.Layout != old.Layout || m.Version <= old.Version || m.Reign < old.Reign || m.Floor < old.Floor {
 		return false
 	}
 	for i := range m.Shards {
@@ -133,11 +134,11 @@ func (m *Map) Follows(old *Map) bool {
 // Merge returns an unpublished map that takes back nothing of a or b, two maps of one cluster: the later of them,
 // with each shard from whichever has the higher epoch. The caller gives it a higher Version and a new Tag.
 func Merge(a, b *Map) *Map {
-	if a.Version < b.Version {
+	if cmp.Or(cmp.Compare(a.Reign, b.Reign), cmp.Compare(a.Version, b.Version)) < 0 {
 		a, b = b, a
 	}
 	m := a.Clone()
-	m.Floor, m.Clock = max(a.Floor, b.Floor), max(a.Clock, b.Clock)
+	m.Version, m.Floor, m.Clock = max(a.Version, b.Version), max(a.Floor, b.Floor), max(a.Clock, b.Clock)
 	for i, s := range b.Shards {
 		if s.View.Epoch <= m.Shards[i].View.Epoch {
 			continue

@@ -34,6 +34,8 @@ type Map struct {
 
 	// Tag is random, and tells apart two maps that controllers with different pasts gave the same Version.
 	Tag uint64 `json:"tag"`
+	// Reign orders the terms of leadership that wrote maps. A member takes no map of an earlier reign than its own.
+	Reign uint64 `json:"reign"`
 	// Clock is the time that the members' clocks were last trusted to show. Floor follows it.
 	Clock int64 `json:"clock"`
 	// Leaving lists the members being decommissioned, up or not. Departed lists the latest of those that are gone,

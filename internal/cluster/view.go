@@ -28,7 +28,8 @@ func (v *View) Token(id ID) uint64 {
 	return 0
 }
 
-// Proposal is accepted only if View.Epoch is one above the shard's current epoch.
+// Proposal is accepted only if View.Epoch is one above the shard's current epoch. The controller may store it under a
+// higher epoch, to pass over numbers that a lost view could have.
 type Proposal struct {
 	Shard ShardID `json:"shard"`
 	View  View    `json:"view"`

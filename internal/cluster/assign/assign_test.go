@@ -199,6 +199,20 @@ func TestFloor(t *testing.T) {
 	}
 }
 
+func TestOneMachineMakesUpForDowntime(t *testing.T) {
+	const start, minute, off = 1_800_000_000_000, 60_000, 180
+	var clock LoneClock
+	m := &cluster.Map{}
+	MoveFloor(m, []int64{start}, 0, time.Hour)
+	for i := int64(1); i <= 60+off; i++ {
+		now := start + (off+i)*minute
+		MoveFloor(m, clock.Weigh([]int64{now}, time.Minute), time.Minute, time.Hour)
+		if behind := (now - m.Clock) / minute; behind != off-max(0, i-60) {
+			t.Fatalf("%d minutes after the restart the floor is %d behind", i, behind)
+		}
+	}
+}
+
 func BenchmarkSettledRound(b *testing.B) {
 	for _, nodes := range []int{400, 1000} {
 		b.Run(fmt.Sprint(nodes), func(b *testing.B) {

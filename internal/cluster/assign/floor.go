@@ -30,3 +30,28 @@ func MoveFloor(m *cluster.Map, machines []int64, elapsed, retention time.Duratio
 		m.Floor = max(m.Floor, m.Clock-retention.Milliseconds())
 	}
 }
+
+// steadyFor is how long the only machine's clock must run without a jump before it is believed.
+const steadyFor = time.Hour
+
+// LoneClock lets a cluster on one machine make up for the time that it was off. The zero value has seen no reading.
+type LoneClock struct {
+	last   int64
+	steady time.Duration
+}
+
+// Weigh returns the readings for MoveFloor. A lone one counts as two that agree once it has kept step with the
+// monotonic clock for an hour, which leaves that long to correct a wrong date at no cost.
+func (c *LoneClock) Weigh(machines []int64, elapsed time.Duration) []int64 {
+	if len(machines) != 1 {
+		return machines
+	}
+	drift := machines[0] - c.last - elapsed.Milliseconds()
+	if c.last, c.steady = machines[0], c.steady+elapsed; max(drift, -drift) > time.Minute.Milliseconds() {
+		c.steady = 0
+	}
+	if c.steady < steadyFor {
+		return machines
+	}
+	return []int64{c.last, c.last}
+}

@@ -56,6 +56,9 @@ type Beat struct {
 	Forked    bool   `json:"forked,omitempty"`    // the last plan offered has another history
 	Fetching  bool   `json:"fetching,omitempty"`  // so the reply needs no update
 
+	// Controllers are those of the member's map, sent while it looks for the leader.
+	Controllers []cluster.Member `json:"controllers,omitempty"`
+
 	Report *Report `json:"report,omitempty"` // once each BeatInterval, with telemetry as the body
 }
 

@@ -27,6 +27,7 @@ const (
 type Stamp struct {
 	Cluster  string           `json:"cluster,omitempty"`
 	Map      cluster.MapStamp `json:"map"`
+	Reign    uint64           `json:"reign,omitempty"`
 	Plan     uint64           `json:"plan"`
 	PlanHash []byte           `json:"plan_hash,omitempty"`
 }
@@ -61,7 +62,7 @@ func (s *State) Stamp() Stamp {
 	hash := s.Plan().Hash()
 	stamp := Stamp{Map: s.Map.Stamp(), Plan: s.Plan().Version, PlanHash: hash[:]}
 	if s.Map != nil {
-		stamp.Cluster = s.Map.Cluster
+		stamp.Cluster, stamp.Reign = s.Map.Cluster, s.Map.Reign
 	}
 	return stamp
 }
@@ -137,6 +138,13 @@ func (s *State) WithPlan(u adopt.Update) (*State, error) {
 	next := *s
 	next.Plans = plans
 	return &next, nil
+}
+
+// WithOtherPlan returns the state with a whole plan in the place of its own, whatever their histories.
+func (s *State) WithOtherPlan(u adopt.Update) (*State, error) {
+	blank := *s
+	blank.Plans = Empty().Plans
+	return blank.WithPlan(u)
 }
 
 // Apply returns the state after all of an encoded update.

@@ -68,7 +68,7 @@ type Agent struct {
 	toSave, toClaim, stale kick
 	hinted, fetching       atomic.Bool
 
-	witnesses []cluster.ID // of the saved map; only the saving goroutine uses it
+	witnesses, circle []cluster.ID // of the saved map; only the saving goroutine uses them
 
 	receiving sync.Mutex // orders updates; taken before mu
 
@@ -217,8 +217,13 @@ func (a *Agent) await(ctx context.Context, done func() bool) error {
 	}
 }
 
-// receive takes an encoded update from a controller or a peer, and has it saved.
-func (a *Agent) receive(encoded []byte) error {
+// source is who sent an update. Only the leader may end a fork.
+type source bool
+
+const fromLeader, fromPeer source = true, false
+
+// receive takes an encoded update, and has it saved.
+func (a *Agent) receive(encoded []byte, from source) error {
 	u, err := feed.DecodeUpdate(encoded)
 	if err != nil || u.Size() == 0 {
 		return err
@@ -237,6 +242,11 @@ func (a *Agent) receive(encoded []byte) error {
 	a.belongTo(next.Map)
 	// A forked plan does not hold up the map, on which writes depend.
 	withPlan, err := next.WithPlan(u.Plan)
+	rejoins := from == fromLeader && len(u.Plan.Whole) > 0 && errors.Is(err, plan.ErrFork)
+	if rejoins {
+		a.cfg.Logger.Warn("leaving a plan with another history for the controller's later one", "err", err)
+		withPlan, err = next.WithOtherPlan(u.Plan)
+	}
 	if err == nil {
 		next = withPlan
 	} else if !errors.Is(err, plan.ErrFork) {
@@ -244,7 +254,10 @@ func (a *Agent) receive(encoded []byte) error {
 	}
 	a.update(func() {
 		if err != nil && !a.forked {
-			a.cfg.Logger.Error("refusing a plan with another history; this member stays on its own", "err", err)
+			a.cfg.Logger.Error("refusing a plan with another history; this member stays on its own for now", "err", err)
+		}
+		if rejoins && err == nil {
+			a.head.history++
 		}
 		a.forked = err != nil || a.forked && next.Plan() == old.Plan()
 		a.head.state, a.diverged = next, a.diverged && next.Map == old.Map

@@ -102,6 +102,8 @@ func (a *Agent) beat(h *heart, addr string) (controlapi.BeatReply, error) {
 			h.nextReport = time.Now().Add(controlapi.BeatInterval)
 		}
 		b.Hold = max(time.Until(h.nextReport), 0)
+	} else if m := a.state().Map; m != nil {
+		b.Controllers = m.WithRole(cluster.Controller)
 	}
 	a.mu.Lock()
 	b.From, b.Applied, b.Witnessed = a.fromState(a.head.state), a.appliedVersion(), a.head.facts.Newest()
@@ -112,12 +114,12 @@ func (a *Agent) beat(h *heart, addr string) (controlapi.BeatReply, error) {
 	defer cancel()
 	reply, update, err := controlapi.Call[controlapi.BeatReply](ctx, a.cfg.Pool, addr, controlapi.BeatMethod, controlapi.Encode(b, telemetry))
 	if err == nil && reply.Leads {
-		a.heed(h, addr, reply, update)
+		a.heed(h, addr, b, reply, update)
 	}
 	return reply, err
 }
 
-func (a *Agent) heed(h *heart, addr string, reply controlapi.BeatReply, update []byte) {
+func (a *Agent) heed(h *heart, addr string, b controlapi.Beat, reply controlapi.BeatReply, update []byte) {
 	if h.link == nil {
 		h.link = &link{addr: addr}
 		h.link.ctx, h.link.drop = context.WithCancel(a.ctx)
@@ -126,12 +128,13 @@ func (a *Agent) heed(h *heart, addr string, reply controlapi.BeatReply, update [
 	if reply.WantFull {
 		h.reports = 0
 	}
-	err := a.receive(update)
+	err := a.receive(update, fromLeader)
 	if h.resting = err != nil; h.resting {
 		a.cfg.Logger.Debug("cannot use the controller's update", "err", err)
 	}
 	a.update(func() {
-		a.leader, a.admitted, a.forked = h.link, reply.Admitted, a.forked || reply.Forked
+		a.leader, a.admitted = h.link, reply.Admitted
+		a.forked = a.forked || reply.Forked && a.head.state.Plan().Version == b.Have.Plan
 		if a.joined = a.joined || reply.Admitted; reply.Admitted && !reply.Fetch {
 			a.markAsked()
 		}

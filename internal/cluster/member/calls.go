@@ -52,7 +52,7 @@ func (a *Agent) Propose(ctx context.Context, views []cluster.Proposal) error {
 	if err != nil {
 		return err
 	}
-	if err := a.receive(update); a.state().Map.Stamp().Version < offer.Have.Map.Version {
+	if err := a.receive(update, fromLeader); a.state().Map.Stamp().Version < offer.Have.Map.Version {
 		return fault.Refused("cannot use the controller's map: %w", err)
 	}
 	return a.await(ctx, func() bool { return a.Map().Stamp().Version >= offer.Have.Map.Version })

@@ -1,6 +1,7 @@
 package member
 
 import (
+	"bytes"
 	"context"
 	"time"
 
@@ -82,13 +83,15 @@ func (a *Agent) serveClaim(ctx context.Context, c controlapi.Claim, _ []byte) (c
 	}
 	a.mu.Lock()
 	unfit, own := a.saved.state.Map == nil || a.forked, a.head.state.Plan().Version
+	// This node's own plan stands for the claims up to it, which it must not do for another plan with its number.
+	unfit = unfit || c.Have.Plan == own && !bytes.Equal(c.Have.PlanHash, a.head.state.Stamp().PlanHash)
 	if !unfit && a.head.facts.Of(c.ID, own) < c.Version {
 		a.head.facts = a.head.facts.With(c.ID, c.Version, own)
 		a.toSave.send()
 	}
 	a.mu.Unlock()
 	if unfit {
-		return reply, nil, fault.Refused("%s is no witness until it has the cluster's plan", a.cfg.Self.ID)
+		return reply, nil, fault.Refused("%s is no witness until it shares a plan's history with %s", a.cfg.Self.ID, c.ID)
 	}
 	err := a.await(ctx, func() bool {
 		s := a.saved.state

@@ -29,6 +29,8 @@ const (
 type record struct {
 	state *feed.State
 	facts adopt.Facts
+	// history counts the forks that this process has left. No delta leads from one history to the next.
+	history int
 }
 
 // disk holds a record as a base file and a log of updates to it, so that a new version costs a write of its delta and
@@ -115,7 +117,7 @@ func (r record) apply(entry []byte) (record, error) {
 
 // save makes next durable, given that last is.
 func (d *disk) save(last, next record) error {
-	if d.log == nil || d.logBytes > max(d.baseBytes, minLogBytes) || next.state.Plan().Version > d.basePlan+maxLogPlans {
+	if d.log == nil || next.history != last.history || d.logBytes > max(d.baseBytes, minLogBytes) || next.state.Plan().Version > d.basePlan+maxLogPlans {
 		return d.rebase(next)
 	}
 	entry := controlapi.Encode(next.facts, next.state.Since(last.state.Stamp()).Encode())

@@ -40,7 +40,7 @@ func saveVersions(t testing.TB, d *disk, r record, n int) record {
 		m := &cluster.Map{Version: p.Version + 1, Layout: placement.Layout{Shards: 1, Spread: 1}, Shards: make([]cluster.Shard, 1)}
 		u := feed.Update{Maps: [][]byte{feed.EncodeMap(cluster.Diff(r.state.Map, m))}, Plan: adopt.Update{Deltas: [][]byte{p.Next(0).Encode()}}}
 		state, err := r.state.Apply(u.Encode())
-		next := record{must(t, state, err), adopt.Facts{"peer": p.Version + 2}}
+		next := record{state: must(t, state, err), facts: adopt.Facts{"peer": p.Version + 2}}
 		r = must(t, next, d.save(r, next))
 	}
 	return r

@@ -45,7 +45,7 @@ func (a *Agent) fetch() {
 	defer cancel()
 	_, update, err := call[controlapi.Offer](ctx, a, controlapi.FetchMethod, a.from(), nil)
 	if err == nil {
-		err = a.receive(update)
+		err = a.receive(update, fromLeader)
 	}
 	if err != nil {
 		a.cfg.Logger.Debug("cannot fetch from the controller", "err", err)
@@ -114,7 +114,7 @@ func (a *Agent) askPeer(addr string, m rpc.Method, patience time.Duration) (feed
 	if err != nil {
 		return feed.Stamp{}, err
 	}
-	return offer.Have, a.receive(body)
+	return offer.Have, a.receive(body, fromPeer)
 }
 
 func (a *Agent) servePeek(_ context.Context, from controlapi.From, _ []byte) (controlapi.Offer, []byte, error) {

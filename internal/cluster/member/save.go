@@ -37,11 +37,12 @@ func (a *Agent) keepSaving(d *disk) {
 func (a *Agent) noteSaved(r record) {
 	m := r.state.Map
 	if m != nil && (a.saved.state == nil || a.saved.state.Map == nil || !sameMembers(m, a.saved.state.Map)) {
-		a.witnesses = adopt.Witnesses(m, a.cfg.Self.ID)
+		a.witnesses, a.circle = adopt.Witnesses(m, a.cfg.Self.ID), adopt.Circle(m, a.cfg.Self.ID)
 	}
 	a.update(func() {
 		a.saved, a.tried = r, r.state
 		if m != nil {
+			a.rule.Surround(a.circle)
 			a.rule.Saved(r.state.Plan(), a.witnesses)
 		}
 	})

@@ -24,6 +24,7 @@ type Member struct {
 	need           uint64
 
 	witnesses []cluster.ID
+	circle    []cluster.ID
 	answers   map[cluster.ID]uint64 // the version that each has on disk for this member
 	failed    map[cluster.ID]bool
 	vouched   bool // a controller has named a version that no member can have gone beyond
@@ -35,14 +36,30 @@ func (m *Member) Applied() *plan.Plan { return m.applied }
 // Need returns the version that the member must reach before it uses any.
 func (m *Member) Need() uint64 { return m.need }
 
+// Surround names the member's Circle under the map that the next Saved is for.
+func (m *Member) Surround(circle []cluster.ID) { m.circle = circle }
+
+// asked returns the nodes whose answers count. A member that catches up with no controller cannot know who its last
+// witnesses were, so it asks its circle too.
+func (m *Member) asked() []cluster.ID {
+	ids := slices.Clone(m.witnesses)
+	for _, id := range m.circle {
+		if m.applied == nil && !m.vouched && !slices.Contains(ids, id) {
+			ids = append(ids, id)
+		}
+	}
+	return ids
+}
+
 // Saved reports that a plan is on this member's disk, with the map from which these witnesses were chosen.
 func (m *Member) Saved(p *plan.Plan, witnesses []cluster.ID) {
 	if m.answers == nil {
 		m.answers, m.failed = map[cluster.ID]uint64{}, map[cluster.ID]bool{}
 	}
 	m.saved, m.witnesses = p, witnesses
-	maps.DeleteFunc(m.answers, func(id cluster.ID, _ uint64) bool { return !slices.Contains(witnesses, id) })
-	maps.DeleteFunc(m.failed, func(id cluster.ID, _ bool) bool { return !slices.Contains(witnesses, id) })
+	asked := m.asked()
+	maps.DeleteFunc(m.answers, func(id cluster.ID, _ uint64) bool { return !slices.Contains(asked, id) })
+	maps.DeleteFunc(m.failed, func(id cluster.ID, _ bool) bool { return !slices.Contains(asked, id) })
 	// A map that changes the witnesses comes with the plan of its time, which stands in for what the old ones knew.
 	m.require(p.Version)
 	m.advance(p)
@@ -57,12 +74,12 @@ func (m *Member) Vouched(version uint64) {
 
 // Claim returns the plan to announce, and the witnesses that are not known to have it on record.
 func (m *Member) Claim() (*plan.Plan, []cluster.ID) {
-	return m.saved, slices.DeleteFunc(slices.Clone(m.witnesses), func(id cluster.ID) bool { return m.holds(id, m.saved) })
+	return m.saved, slices.DeleteFunc(m.asked(), func(id cluster.ID) bool { return m.holds(id, m.saved) })
 }
 
 // Answered reports a witness's reply to the claim of p: the version that it has on disk for this member.
 func (m *Member) Answered(witness cluster.ID, p *plan.Plan, version uint64) {
-	if !slices.Contains(m.witnesses, witness) {
+	if !slices.Contains(m.asked(), witness) {
 		return
 	}
 	m.answers[witness] = max(m.answers[witness], version)
@@ -73,7 +90,7 @@ func (m *Member) Answered(witness cluster.ID, p *plan.Plan, version uint64) {
 
 // Failed reports that a witness could not be reached.
 func (m *Member) Failed(witness cluster.ID) {
-	if slices.Contains(m.witnesses, witness) {
+	if slices.Contains(m.asked(), witness) {
 		m.failed[witness] = true
 		m.advance(m.saved)
 	}
@@ -105,16 +122,20 @@ func (m *Member) advance(p *plan.Plan) {
 	}
 }
 
-// caughtUp reports whether need is at least any version that an earlier process used. Half of the witnesses recorded
-// that version, so any majority of them includes one that did. The rest are given the chance to answer as well, in case
-// the witnesses have changed or one has lost its disk.
+// caughtUp reports whether need is at least any version that an earlier process used. Half of the witnesses of the time
+// recorded that version: two nodes, or one in a cluster of three. So it is enough that all but one of those asked have
+// answered. The last is given its chance as well, in case another has lost its disk.
 func (m *Member) caughtUp() bool {
 	if m.vouched {
 		return true
 	}
-	tried := !slices.ContainsFunc(m.witnesses, func(id cluster.ID) bool {
-		_, answered := m.answers[id]
-		return !answered && !m.failed[id]
-	})
-	return tried && 2*len(m.answers) > len(m.witnesses)
+	asked, silent := m.asked(), 0
+	for _, id := range asked {
+		if _, answered := m.answers[id]; !answered {
+			if silent++; !m.failed[id] {
+				return false
+			}
+		}
+	}
+	return len(asked) > 0 && silent == 0 || len(asked) >= maxWitnesses && silent == 1
 }

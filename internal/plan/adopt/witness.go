@@ -16,6 +16,18 @@ const maxWitnesses = 3
 // Witnesses returns the nodes that record a member's progress: live ones, in as many other zones as there are. The
 // choice is by rendezvous hashing, so it changes only when one of the chosen leaves or a better one joins.
 func Witnesses(m *cluster.Map, self cluster.ID) []cluster.ID {
+	return choose(m, self, maxWitnesses, m.Live)
+}
+
+// circleSize covers the witnesses of any later map in which up to five of the nodes before them are down.
+const circleSize = 8
+
+// Circle returns the nodes that are most likely to have been a member's witnesses under maps later than m.
+func Circle(m *cluster.Map, self cluster.ID) []cluster.ID {
+	return choose(m, self, circleSize, func(cluster.ID) bool { return true })
+}
+
+func choose(m *cluster.Map, self cluster.ID, n int, eligible func(cluster.ID) bool) []cluster.ID {
 	type candidate struct {
 		id    cluster.ID
 		zone  string
@@ -24,7 +36,7 @@ func Witnesses(m *cluster.Map, self cluster.ID) []cluster.ID {
 	seed := xxhash.Sum64String(string(self))
 	rest := make([]candidate, 0, len(m.Members))
 	for id, mb := range m.Members {
-		if id != self && mb.Role == cluster.Node && mb.State != cluster.Down {
+		if id != self && mb.Role == cluster.Node && eligible(id) {
 			rest = append(rest, candidate{id, mb.Zone, (xxhash.Sum64String(string(id)) ^ seed) * 0x9e3779b97f4a7c15})
 		}
 	}
@@ -36,7 +48,7 @@ func Witnesses(m *cluster.Map, self cluster.ID) []cluster.ID {
 		}
 		return 0
 	}
-	for len(chosen) < maxWitnesses && len(rest) > 0 {
+	for len(chosen) < n && len(rest) > 0 {
 		best := slices.MinFunc(rest, func(a, b candidate) int {
 			return cmp.Or(cmp.Compare(taken(a), taken(b)), cmp.Compare(a.score, b.score))
 		})

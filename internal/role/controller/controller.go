@@ -69,14 +69,17 @@ type Config struct {
 
 // Controller is one member of the controller group.
 type Controller struct {
-	cfg     Config
-	self    cluster.Member
-	machine *machine
-	group   *consensus.Group
-	metrics *metrics
-	leader  atomic.Pointer[leader] // nil unless this member leads
-	stop    context.CancelFunc
-	running sync.WaitGroup
+	cfg      Config
+	self     cluster.Member
+	machine  *machine
+	group    *consensus.Group
+	metrics  *metrics
+	leader   atomic.Pointer[leader]    // nil unless this member leads
+	veteran  atomic.Pointer[time.Time] // when a node last called that has a map for this group to inherit
+	started  time.Time
+	warnOnce sync.Once
+	stop     context.CancelFunc
+	running  sync.WaitGroup
 }
 
 // Start opens the controller's disk and returns at once.
@@ -92,7 +95,7 @@ func Start(cfg Config) (*Controller, error) {
 	if err := cfg.Layout.Validate(); err != nil {
 		return nil, err
 	}
-	c := &Controller{cfg: cfg, machine: newMachine(cfg.Logger), self: cluster.Member{
+	c := &Controller{cfg: cfg, started: time.Now(), machine: newMachine(cfg.Logger), self: cluster.Member{
 		ID: cfg.ID, Role: cluster.Controller, Address: cmp.Or(cfg.Address, cfg.Server.Addr()), HTTP: cfg.HTTP, Zone: cfg.Zone, PID: os.Getpid(),
 	}}
 	var err error

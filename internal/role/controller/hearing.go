@@ -50,7 +50,7 @@ func (s *session) ahead(state *feed.State) bool {
 	case s.have.Cluster != state.Map.Cluster:
 		return false
 	}
-	return s.diverged || s.have.Map.Version >= ours.Version && s.have.Map != ours || s.have.Plan > state.Plan().Version && !s.forked
+	return s.diverged || s.have.Reign > state.Map.Reign || s.have.Map.Version >= ours.Version && s.have.Map != ours || s.have.Plan > state.Plan().Version && !s.forked
 }
 
 // settleLocked brings the hearing up to date, and reports whether the map may be written now.
@@ -111,6 +111,18 @@ func (l *leader) witnessedLocked(now time.Time) uint64 {
 		}
 	}
 	return newest
+}
+
+// owedLocked returns the plan version without which some member cannot go on: one that it used and no disk has any more,
+// or one beyond a forked member's own.
+func (l *leader) owedLocked(now time.Time) uint64 {
+	owed := l.witnessedLocked(now)
+	for _, s := range l.sessions {
+		if s.forked && s.fresh(now) {
+			owed = max(owed, s.have.Plan+1)
+		}
+	}
+	return owed
 }
 
 // examineLocked reports whether some member is ahead of the log, and has the furthest one asked for what it has.

@@ -11,6 +11,7 @@ import (
 	"golang.org/x/time/rate"
 
 	"harborline.example/tidemark/internal/cluster"
+	"harborline.example/tidemark/internal/cluster/assign"
 	"harborline.example/tidemark/internal/cluster/feed"
 	"harborline.example/tidemark/internal/fault"
 	"harborline.example/tidemark/internal/plan/adopt"
@@ -43,12 +44,14 @@ type leader struct {
 	// Only the map's goroutine uses these.
 	lastTick, lastAssign, lastFloor time.Time
 	moving                          bool
+	clock                           assign.LoneClock
 
 	mu       sync.Mutex
 	sessions map[cluster.ID]*session
 	awake    time.Time // since when this process has run without a stall; no silence before it is held against a member
 	loads    []int64
 	hearing  hearing
+	reign    reign
 	halted   *haltedPush
 }
 
@@ -133,6 +136,7 @@ func (l *leader) round(now time.Time, edits []edit) {
 	l.lastTick = now
 	l.noteControllerLocked(l.self, l.Plan().Version)
 	next := l.draftLocked(now, old)
+	l.claimLocked(now, old, next)
 	for i, e := range edits {
 		if results[i] = fault.Refused("%s", l.noteLocked(old)); next != nil {
 			results[i] = e.change(next)
@@ -182,7 +186,8 @@ func (l *leader) publish(old, next *cluster.Map, p adopt.Update) error {
 	}
 	l.logChanges(old, d)
 	concerned := concerned(old, next, d)
-	l.wakeSessions(func(s *session) bool { return s.member.Role == cluster.Gateway || concerned[s.member.ID] })
+	all := old != nil && old.Reign != next.Reign
+	l.wakeSessions(func(s *session) bool { return all || s.member.Role == cluster.Gateway || concerned[s.member.ID] })
 	return nil
 }
 

@@ -26,7 +26,7 @@ func (l *leader) keepPlanning() {
 
 func (l *leader) planRound(now time.Time) error {
 	l.mu.Lock()
-	state, may, claimed := l.machine.state(), l.hearing.sure && l.halted == nil, l.witnessedLocked(now)
+	state, may, claimed := l.machine.state(), l.hearing.sure && l.halted == nil, l.owedLocked(now)
 	l.mu.Unlock()
 	if !may || state.Map == nil {
 		return nil
@@ -34,7 +34,6 @@ func (l *leader) planRound(now time.Time) error {
 	p := state.Plan()
 	d, publish := p.Next(now.UnixMilli()), true
 	if p.Version < claimed {
-		// A member once used a version that no disk has any more, and it can start again only on one at least as high.
 		d.Reason = "in place of a version that was lost with the disks that held it"
 	} else {
 		d, publish = l.planner.Round(now, p, l.fleet(state.Map))

@@ -178,8 +178,8 @@ func TestControllerWithFlippedBitsServesNothingWrong(t *testing.T) {
 	f.awaitPlan(3)
 }
 
-// Two controllers that never hear of each other's versions is more than the faults we survive, but it must stay contained.
-func TestMemberRefusesAForkAndKeepsItsMap(t *testing.T) {
+// Two controllers that never hear of each other's versions is more than the faults we survive, but it must heal.
+func TestForkedMemberRejoinsAtALaterVersion(t *testing.T) {
 	t.Parallel()
 	f := newFleet(t, 1, 5)
 	c, n := f.controllers[0], f.members[0]
@@ -204,16 +204,93 @@ func TestMemberRefusesAForkAndKeepsItsMap(t *testing.T) {
 	f.awaitPlan(3)
 
 	f.start(n)
+	f.until("the member to use the controller's plan", func() bool {
+		p := n.Plan()
+		if p != nil && p.Version <= 2 && p.Hash() != own {
+			t.Fatalf("the member went to version %d of another history", p.Version)
+		}
+		return p != nil && p.Hash() == c.control.Plan().Hash()
+	})
 	f.setView(f.members[1], 1)
 	f.awaitMap("epoch 1", func(m *cluster.Map) bool { return m.Shards[0].View.Epoch == 1 })
-	f.until("the fork to show in the status", func() bool {
-		return slices.ContainsFunc(n.Cluster(t.Context()).Members, func(mb controlapi.MemberStatus) bool { return mb.ID == n.id && mb.Forked })
-	})
-	if p := n.Plan(); p != nil && p.Hash() != own {
-		t.Fatalf("the member took version %d of another history", p.Version)
-	}
-	f.kill(n)
-	f.wipe(n)
-	f.start(n)
 	f.awaitPlan(4)
+	if slices.ContainsFunc(n.Cluster(t.Context()).Members, func(mb controlapi.MemberStatus) bool { return mb.Forked }) {
+		t.Error("the status still shows a fork")
+	}
+	f.kill(c, n)
+	f.start(n)
+	f.until("the member to start from its own disk", func() bool { return n.Plan() != nil && n.Plan().Hash() == c.control.Plan().Hash() })
+}
+
+// The third view reaches only its proposer before the controller goes back to an old disk.
+func TestLostViewSharesItsEpochWithNoOther(t *testing.T) {
+	t.Parallel()
+	f := newFleet(t, 1, 3)
+	c, holder, rest := f.controllers[0], f.members[0], f.members[1:]
+	f.setView(holder, 1)
+	f.awaitMap("epoch 1", func(m *cluster.Map) bool { return m.Shards[0].View.Epoch == 1 })
+	f.kill(c)
+	restore := f.backUp(c)
+	f.start(c)
+	f.setView(holder, 2)
+	f.awaitMap("epoch 2", func(m *cluster.Map) bool { return m.Shards[0].View.Epoch == 2 })
+	f.kill(rest...)
+	f.setView(holder, 3)
+	lost := holder.Map().Shards[0].View
+	f.kill(c, holder)
+
+	restore()
+	f.start(c)
+	f.start(rest...)
+	f.until("another view", func() bool {
+		m := rest[0].Map()
+		if m == nil {
+			return false
+		}
+		view := cluster.View{Epoch: 3, Primary: rest[0].id, InSync: lost.InSync}
+		return rest[0].Propose(t.Context(), []cluster.Proposal{{View: view}}) == nil && rest[0].Map().Shards[0].View.Primary == rest[0].id
+	})
+	if view := rest[0].Map().Shards[0].View; view.Epoch <= lost.Epoch {
+		t.Fatalf("%+v has taken the epoch of %+v", view, lost)
+	}
+	f.start(holder)
+	f.awaitMap("one view", func(m *cluster.Map) bool { return m.Shards[0].View.Primary == rest[0].id })
+}
+
+func TestEmptiedControllerWithoutPeersFoundsNoRival(t *testing.T) {
+	t.Parallel()
+	f := newFleet(t, 3, 1)
+	f.awaitMap("three controllers", func(m *cluster.Map) bool { return len(m.WithRole(cluster.Controller)) == 3 })
+	f.awaitPlan(1)
+	f.kill(f.controllers...)
+	lone, peers := f.controllers[0], f.peers
+	f.wipe(lone)
+	f.peers = nil
+	f.start(lone)
+	for end := time.Now().Add(4 * time.Second); time.Now().Before(end); time.Sleep(20 * time.Millisecond) {
+		if lone.control.Map() != nil {
+			t.Fatal("one controller of three took the cluster over")
+		}
+	}
+	f.peers = peers
+	f.start(f.controllers[1:]...)
+	f.awaitPlan(2)
+	f.until("the emptied controller to rejoin", func() bool { return lone.control.Ready() && lone.control.Plan().Version == 2 })
+}
+
+func TestEmptiedControllerPrefersOldNodesToNewOnes(t *testing.T) {
+	t.Parallel()
+	f := newFleet(t, 1, 1)
+	c, old := f.controllers[0], f.members[0]
+	name := old.Map().Cluster
+	f.kill(c, old)
+	f.wipe(c)
+	f.start(c)
+	fresh := f.add("fresh", cluster.Node)
+	time.Sleep(500 * time.Millisecond) // the old node is the slower to call
+	f.start(old)
+	f.until("a map", func() bool { return fresh.Map() != nil })
+	if got := fresh.Map().Cluster; got != name {
+		t.Fatalf("the controller founded %s beside %s", got, name)
+	}
 }

@@ -36,7 +36,7 @@ func (l *leader) newcomersLocked(now time.Time) (n int) {
 
 // foundLocked returns the start of a new cluster's map, or nil while too few nodes have joined.
 func (l *leader) foundLocked(now time.Time) *cluster.Map {
-	if l.newcomersLocked(now) < l.cfg.ExpectNodes {
+	if l.newcomersLocked(now) < l.cfg.ExpectNodes || l.mayInherit(now) {
 		return nil
 	}
 	l.hearing.settled, l.hearing.sure = true, true
@@ -184,7 +184,7 @@ func (l *leader) floorLocked(now time.Time, m *cluster.Map) {
 		}
 	}
 	if len(machines) > 0 {
-		assign.MoveFloor(m, slices.Collect(maps.Values(machines)), elapsed, l.cfg.Retention)
+		assign.MoveFloor(m, l.clock.Weigh(slices.Collect(maps.Values(machines)), elapsed), elapsed, l.cfg.Retention)
 		l.lastFloor = now
 	}
 }

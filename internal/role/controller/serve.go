@@ -23,6 +23,9 @@ func (c *Controller) serve() {
 func (c *Controller) serveBeat(ctx context.Context, b controlapi.Beat, telemetry []byte) (controlapi.BeatReply, []byte, error) {
 	c.metrics.beats.Inc()
 	c.metrics.telemetryBytes.Add(float64(len(telemetry)))
+	if err := c.checkInheritance(b); err != nil && c.Leads() {
+		return controlapi.BeatReply{}, nil, err
+	}
 	if l := c.leader.Load(); l != nil {
 		return l.beat(ctx, b, telemetry)
 	}
@@ -63,8 +66,12 @@ func (l *leader) propose(ctx context.Context, req controlapi.Propose, _ []byte) 
 			}
 		}
 		for _, p := range req.Views {
-			if s := &m.Shards[p.Shard]; p.View.Epoch == s.View.Epoch+1 && l.knowsViewLocked(s) {
-				s.View = p.View
+			if p.View.Epoch != m.Shards[p.Shard].View.Epoch+1 {
+				continue
+			}
+			if epoch, ok := l.nextEpochLocked(m, p.Shard); ok {
+				p.View.Epoch = epoch
+				m.Shards[p.Shard].View = p.View
 				l.metrics.views.Inc()
 			}
 		}
@@ -74,18 +81,6 @@ func (l *leader) propose(ctx context.Context, req controlapi.Propose, _ []byte) 
 		return controlapi.Offer{}, nil, err
 	}
 	return l.fetch(ctx, req.From, nil)
-}
-
-// knowsViewLocked reports whether a shard's view is surely its newest. A newer one would have been accepted by most of
-// this one's members, so it is once half of them have been heard. Past RebuildAfter, they are not coming back.
-func (l *leader) knowsViewLocked(s *cluster.Shard) bool {
-	heard := 0
-	for _, id := range s.View.InSync {
-		if l.sessions[id] != nil {
-			heard++
-		}
-	}
-	return 2*heard >= len(s.View.InSync) || time.Since(l.began) > l.cfg.RebuildAfter
 }
 
 func (l *leader) fetch(ctx context.Context, from controlapi.From, _ []byte) (controlapi.Offer, []byte, error) {

@@ -173,6 +173,7 @@ func (l *leader) record(b controlapi.Beat) (s *session, observe, behind bool) {
 	}
 	s.member, s.heard, s.have, s.clock = b.Member, time.Now(), b.Have, b.Clock
 	s.applied, s.witnessed, s.diverged = b.Applied, b.Witnessed, b.Diverged
+	l.reign.note(b.From)
 	if r := b.Report; r != nil {
 		s.hasFull = s.hasFull || r.Full
 		observe, s.allWarm = s.hasFull, r.AllWarm
@@ -223,9 +224,16 @@ func (l *leader) answer(s *session, b controlapi.Beat) (controlapi.BeatReply, fe
 // updateFor returns what a member lacks of a state. It may encode a whole plan, so mu must not be held.
 func (l *leader) updateFor(state *feed.State, from controlapi.From) feed.Update {
 	l.mu.Lock()
-	if s := l.sessions[from.ID]; s != nil && (s.forked || l.offeredLocked(s, state) < state.Plan().Version) {
-		from.Have.Plan = state.Plan().Version
-	}
+	s, version := l.sessions[from.ID], state.Plan().Version
+	withheld, forked := s != nil && l.offeredLocked(s, state) < version, s != nil && s.forked
 	l.mu.Unlock()
-	return state.Since(from.Have)
+	rejoins := forked && !withheld && from.Have.Plan < version
+	if forked || withheld {
+		from.Have.Plan = version
+	}
+	u := state.Since(from.Have)
+	if rejoins {
+		u.Plan = state.Whole().Plan
+	}
+	return u
 }

@@ -43,7 +43,8 @@ func (g *gate) admits(term uint64, end logEnd) (uint64, bool) {
 //
 // Every committed entry is on one of the other voters, so hearing them all is safe whatever this disk has lost. When one
 // stays silent, a majority that still have disks go on, or a power cut that destroyed one machine would be the end of the
-// group. An old disk cannot be told from a good one then, and the leader makes up for it by adopting the fleet's state.
+// group. An old disk cannot be told from a good one then, so the leader adopts the fleet's state, and changes no shard's view
+// until its members have ruled out a lost one.
 func compareLogs(self Hello, others []Hello, waited time.Duration) *gate {
 	best, g := self, &gate{term: self.Term}
 	for _, h := range others {

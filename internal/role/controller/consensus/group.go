@@ -57,8 +57,9 @@ type Group struct {
 	boot    uint64
 	store   *raftbolt.BoltStore
 	net     *transport
-	name    atomic.Pointer[string] // of the cluster, as the disk has it
-	refusal atomic.Pointer[error]  // why another controller last turned this one away
+	name    atomic.Pointer[string]    // of the cluster, as the disk has it
+	refusal atomic.Pointer[error]     // why another controller last turned this one away
+	rumour  atomic.Pointer[time.Time] // when there was last word of an existing group
 	stop    context.CancelFunc
 	running sync.WaitGroup
 }
@@ -163,7 +164,14 @@ func (g *Group) rememberCluster() {
 	g.name.Store(&name)
 }
 
+// SuspectGroup reports a sign that this member belongs to a group which exists already, so it must not found one alone.
+func (g *Group) SuspectGroup() { g.rumour.Store(new(time.Now())) }
+
+// checkCluster vets another controller's message.
 func (g *Group) checkCluster(theirs string) error {
+	if theirs != "" {
+		g.SuspectGroup()
+	}
 	if ours := g.Cluster(); ours != "" && theirs != "" && ours != theirs {
 		return fault.Invalid("controller %s belongs to cluster %s, not %s", g.cfg.Self.ID, ours, theirs)
 	}

@@ -16,6 +16,13 @@ import (
 	"harborline.example/tidemark/internal/rpc"
 )
 
+const (
+	// ListenFirst is how long a controller with an empty disk listens before it founds anything. Its disk may have been
+	// emptied, and then its group or its members call within that time.
+	ListenFirst = time.Second
+	rumourLife  = 5 * time.Second
+)
+
 var helloMethod = rpc.Method{Name: "raft.hello", Lane: rpc.Control}
 
 // Hello is what controllers tell each other about themselves, as a request and as its reply.
@@ -210,7 +217,7 @@ func (g *Group) arrive(ctx context.Context, a *arrival) bool {
 	if g.Voting() || a.logged != "" && self.End == (logEnd{}) {
 		return false
 	}
-	g.found(self, replies)
+	g.found(a, self, replies)
 	if open := compareLogs(g.hello(), others, time.Since(a.began)); open != nil {
 		g.startVoting(open)
 	}
@@ -235,7 +242,7 @@ func (g *Group) catchUp(a *arrival, leader Hello) bool {
 }
 
 // found creates the group, if every peer has answered with an empty disk and this member has the lowest id.
-func (g *Group) found(self Hello, replies map[string]Hello) {
+func (g *Group) found(a *arrival, self Hello, replies map[string]Hello) {
 	servers := []raft.Server{{ID: raft.ServerID(self.Member.ID), Address: raft.ServerAddress(self.Member.Address)}}
 	if self.End != (logEnd{}) {
 		return
@@ -251,6 +258,9 @@ func (g *Group) found(self Hello, replies map[string]Hello) {
 		if _, listed := seat(servers, h.Member.ID); !listed {
 			servers = append(servers, raft.Server{ID: raft.ServerID(h.Member.ID), Address: raft.ServerAddress(h.Member.Address)})
 		}
+	}
+	if last := g.rumour.Load(); len(servers) == 1 && (time.Since(a.began) < ListenFirst || last != nil && time.Since(*last) < rumourLife) {
+		return
 	}
 	if err := g.BootstrapCluster(raft.Configuration{Servers: servers}).Error(); err != nil {
 		g.cfg.Logger.Error("cannot create the controller group", "err", err)

@@ -1,0 +1,54 @@
+package adopt_test
+
+import (
+	"fmt"
+	"slices"
+	"testing"
+
+	"harborline.example/tidemark/internal/cluster"
+	"harborline.example/tidemark/internal/plan"
+	"harborline.example/tidemark/internal/plan/adopt"
+)
+
+// A member's disk is from before some nodes went down, and it used version 1 on the word of two of the witnesses that
+// took their places. Every other node has missed that version, any two nodes may be silent, and no controller answers.
+func TestOldDiskNeverGoesBackWhenWitnessesHaveChanged(t *testing.T) {
+	const nodes = 7
+	id := func(i int) cluster.ID { return cluster.ID(fmt.Sprint("n", i)) }
+	mapWith := func(down int) *cluster.Map {
+		m := &cluster.Map{Members: map[cluster.ID]cluster.Member{}}
+		for i := range nodes {
+			m.Members[id(i)] = cluster.Member{ID: id(i), Role: cluster.Node, State: []cluster.State{cluster.Up, cluster.Down}[down>>i&1]}
+		}
+		return m
+	}
+	restart := func(holders []cluster.ID, silent ...cluster.ID) *adopt.Member {
+		var m adopt.Member
+		m.Surround(adopt.Circle(mapWith(0), "self"))
+		m.Saved(plan.Empty(), adopt.Witnesses(mapWith(0), "self"))
+		p, asked := m.Claim()
+		for _, w := range asked {
+			switch {
+			case slices.Contains(silent, w):
+				m.Failed(w)
+			case slices.Contains(holders, w):
+				m.Answered(w, p, 1)
+			default:
+				m.Answered(w, p, 0)
+			}
+		}
+		return &m
+	}
+	for down := range 1 << nodes {
+		witnesses := adopt.Witnesses(mapWith(down), "self")
+		for i := 0; len(witnesses) == 3 && i < 3*nodes*nodes; i++ {
+			holders, a, b := slices.Delete(slices.Clone(witnesses), i%3, i%3+1), id(i/3%nodes), id(i/3/nodes)
+			if restart(holders, a, b).Applied() != nil {
+				t.Fatalf("went back to version 0 with version 1 on %v, and %s and %s silent", holders, a, b)
+			}
+		}
+	}
+	if restart(nil, "n3").Applied() == nil {
+		t.Error("one silent node holds up a restart")
+	}
+}
