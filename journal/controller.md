@@ -60,8 +60,8 @@ I first meant to do this only after a suspicious restart, but suspicion has to b
 runs at every election gets tested. It also covers a single controller, where the first layer can do nothing. A controller with an
 empty disk takes its cluster's name from the first node that has one.
 
-Three smaller rules follow from the same doubt. A view is accepted only once half of its predecessor's members have been heard in this
-term. The planner waits while a witness knows of a version that the log lacks. And each term's first entry restates the whole state,
+Three smaller rules follow from the same doubt. A view is accepted only once its predecessor's members have ruled out a lost one, as
+described below. The planner waits while a witness knows of a version that the log lacks. And each term's first entry restates the whole state,
 so controllers agree again even if Raft lost a committed entry. Raft's bbolt store has no checksums, which I noticed late: a flipped
 bit in a metric name would have become a plan. Entries now carry their own.
 
@@ -71,11 +71,31 @@ Nodes and controllers with another cluster's data are refused by name. A process
 leader call the old address: if that id answers there, the newcomer is told to exit. Only the secret keeps out a stranger whose disk
 is empty.
 
+## Closing the gaps
+
+**Two views under one epoch.** With one controller silent and one old, or a single controller that is old, the log can lack a view
+that a silent node holds. "Half of the members have been heard" kept the lost view from having committed anything, but a heard node
+could still learn it from a peer later, and the silent one came back with another view under the same number. Replicas compare only
+numbers. After `--rebuild-after` the rule lapsed altogether.
+
+Dropping the 2 s rule was the simple cure, but then a power cut that destroys one machine ends the group, and it does nothing for a single
+controller. So the nodes became the evidence, as Paxos' acceptors are. Each term writes a higher *reign* into the map. A member that
+has taken that map had no view which it lacks, and takes no earlier reign again. A shard's first view in a term waits until all but one
+of its members are fenced in this way, or written off by the operator, with no time limit. If one is not, the epoch leaps by 64 to
+4,096, by the reign, so it cannot equal a lost one. The price is one map version and one beat after each election.
+
+**Rivals.** A controller with no map now refuses members whose map names mostly other controllers, listens for a second before it founds
+a group of one or a cluster, and founds no group within 5 s of any sign that one exists.
+
+**One machine's floor** makes up for downtime at twice the rate once its clock has run an hour without a jump. A date that stays wrong
+for longer than that costs an hour of retention each hour; a lone machine has nothing to check it against.
+
 ## Known limits
 
-- A controller whose disk was emptied, and which is then started *without* `--peers`, founds a group of its own. Nodes that reach it
-  will be adopted by it while the real group still runs.
+- An emptied controller that hears from no old member in its first second, and does hear from `--nodes` empty nodes, founds a new
+  cluster. It has another name, so the two exchange nothing.
 - While the controller cannot dial a member that is ahead of its log, and that member's beats still arrive, the map does not change.
 - A raft.db that bbolt cannot open stops that controller until an operator deletes it.
-- The 30 s rule lets a controller with an old disk go on having heard a minority. Nodes refuse any map that takes back an epoch, and
-  the leader then merges theirs, but it does not reconcile two different views under one epoch.
+- If a leader's log is old twice in a row, and the second time it is the very log that holds the view lost the first time, members that
+  missed both views can be given that one. Leaping at every election would close it.
+- The reign is argued and has tests with real sockets, but no simulation.

@@ -123,3 +123,16 @@ of 800 two-step groups from 365 to 179 µs, in single runs.
 - In a group with several faults at one step, such as floats and two kinds of histogram, Prometheus warns of the first that it
   meets, and we of each.
 - A sum or variance across series that overflows part-way depends on the order of series, there as here.
+
+## Series that differ only in type or unit
+
+`sum(rate(m[1m]))` added two series that Prometheus refuses as one label set. They hash to different shards, so no shard can see
+the pair, and never pushing an aggregation below a name-dropping function would cost every query its summary. So a table carries one
+number for the `__type__` and `__unit__` of all the series it read, filtered ones included. If they differ, the gateway splits the query
+again with the leaf ending at that function, and keeps that split for ten minutes. A metric with one type, or none, pays two label
+look-ups a series, which I did not measure. A summary remembers a mix for as long as it lives.
+
+## A sketch that cannot keep its bound
+
+The gateway went exact and counted a miss for the sketched leaf, which the planner saw as already served, for ever. The miss now
+counts for the leaf without its sketch, and a failed sketch falls to the next candidate that has none.

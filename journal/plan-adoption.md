@@ -27,8 +27,11 @@ one write, three small calls, and a further write only for a claim that arrives 
 A delta names its parent's hash. A member too far behind for deltas gets a whole plan, which has no parent to compare. It is
 checked for the property that matters: every summary id must mean what it meant in the member's own version. A member that meets
 a fork stays on its plan, still takes maps so that writes go on, stops being a witness, and shows as `forked` in the status.
-Nothing heals it by itself; deleting its `member.base` does. It takes the controllers' disks and most members' disks going back
-together, which is how `TestMemberRefusesAForkAndKeepsItsMap` makes one.
+At first nothing healed it but deleting its `member.base`. Now the leader publishes empty versions until it is past the member's, and
+sends a whole plan, which a member takes from the leader alone. Its version still rises, and a node drops its summaries if an id has
+changed meaning. Answers are right meanwhile, as a node checks each read's leaf against the summary's. A witness also refuses a claim
+for another plan with its own number. A fork takes the controllers' disks and most members' disks going back together, which is how
+`TestForkedMemberRejoinsAtALaterVersion` makes one.
 
 ## Cost at 50,000 summaries
 
@@ -57,11 +60,13 @@ disk. 100,000 seeds passed, each also checking that everyone reaches the last ve
 
 ## What is not covered
 
-The simulation keeps each member's witnesses fixed. In a real cluster they change with the map. A map always travels with the plan
-of its time, and a restarting member takes any newer map that a witness has before that witness's answer counts, so the newer map
-stands in for what former witnesses knew. That leaves one gap: the member's disk is old, every controller is down, and every
-witness that it can reach from its old map has itself missed the change. Closing it needs joint consensus over the witness sets,
-which I did not build. Such a member would report an earlier version. Its answers would still be right, by the read rule.
+The simulation keeps each member's witnesses fixed. In a real cluster they change with the map, so a member with an old disk and no
+controller could ask only former witnesses that had missed the change. Joint consensus over the witness sets would close that, and
+asking every node would be a million connections at a cold start. But rendezvous hashing says who the later witnesses are likely to
+be: the next in line. So such a member asks the first eight nodes in that order, up or down, and needs all but one of them. A test
+tries every set of down nodes among seven. It can still go back if six of the eight were down when it last used a version, or if
+the version was recorded on one witness alone (two nodes up) and that one is silent, while every node that answers has missed it.
+Its answers would still be right, by the read rule.
 
 Two old disks at once, a member's and a witness's, with the controllers down, can do the same. A cluster of one node has no
 witness, so its node needs the controller in order to start.

@@ -7,6 +7,7 @@ import (
 	"github.com/prometheus/prometheus/model/labels"
 	"github.com/prometheus/prometheus/model/value"
 
+	"harborline.example/tidemark/internal/read/partial"
 	"harborline.example/tidemark/internal/store"
 )
 
@@ -54,6 +55,7 @@ func (p *part) adoptLocked(s store.Series, born bool) *member {
 		}
 		return m
 	}
+	p.summary.kind.Note(partial.KindOf(lset))
 	m := member{series: s, through: never, seen: never, changed: p.summary.clock.Load()}
 	p.linkLocked(m, p.groupLocked(p.summary.leaf.GroupLabels(lset)))
 	p.memberIndex = extend(p.memberIndex, memberList{p})

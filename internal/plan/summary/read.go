@@ -75,6 +75,9 @@ func (r *reader) read(ctx context.Context, t *partial.Table, sh *store.Shard, a 
 	v := visit{reader: r, ctx: ctx, part: p, sc: newScratch(p), out: t, statement: a}
 	defer v.sc.release()
 	err = v.run()
+	if r.leaf.DropName {
+		t.NoteKind(r.summary.kind.Load())
+	}
 	return scan.Cost{Series: v.series, Samples: v.sc.read}, err
 }
 

@@ -7,6 +7,7 @@ import (
 	"harborline.example/tidemark/internal/plan"
 	"harborline.example/tidemark/internal/read/kernel"
 	"harborline.example/tidemark/internal/read/leaf"
+	"harborline.example/tidemark/internal/read/partial"
 )
 
 const (
@@ -33,6 +34,8 @@ type summary struct {
 
 	// gone is set before any part is unlinked, since a missing part otherwise means "no series".
 	gone atomic.Bool
+
+	kind partial.SharedKind // of every series that has been a member
 
 	// Sums over the parts.
 	bytes, series, groups atomic.Int64

@@ -2,6 +2,7 @@ package engine
 
 import (
 	"context"
+	"errors"
 	"log/slog"
 	"math"
 	"sync/atomic"
@@ -63,7 +64,7 @@ type Engine struct {
 	splits   *cache.LRU[splitKey, *query]
 	results  *cache.LRU[cache.Key, *cache.Entry]
 	lateness *cache.Lateness
-	rounds   cache.Rounds[Request, *outcome]
+	rounds   cache.Rounds[roundKey, *outcome]
 	storm    *stormGate
 	inUse    atomic.Int64 // bytes charged to running queries
 
@@ -127,9 +128,21 @@ func (e *Engine) Query(ctx context.Context, req Request) (*Result, error) {
 	if err != nil {
 		return nil, err
 	}
+	res, err := e.answer(ctx, q, req)
+	if !errors.Is(err, errMayCollide) {
+		return res, err
+	}
+	q.mixed.Store(e.cfg.Now().UnixMilli())
+	if q, err = e.split(req, true); err != nil {
+		return nil, err
+	}
+	return e.answer(ctx, q, req)
+}
+
+func (e *Engine) answer(ctx context.Context, q *query, req Request) (*Result, error) {
 	dashboard := req.Dashboard
 	req.Dashboard = ""
-	out, shared, err := e.rounds.Do(ctx, req, func(ctx context.Context) (*outcome, error) {
+	out, shared, err := e.rounds.Do(ctx, roundKey{req, q.cautious}, func(ctx context.Context) (*outcome, error) {
 		r := run{e: e, q: q, req: req, memory: account{e: e}, dashboard: dashboard}
 		defer r.end()
 		return r.answer(ctx)
@@ -155,13 +168,22 @@ func (e *Engine) recordDemand(q *query, root leaf.Grid, out *outcome, dashboard 
 		o.Grid, _ = part.Grids(root)
 		if out != nil {
 			s := out.sources[i]
+			if out.unsketchable[i] && s.Summary == 0 {
+				o.Leaf = o.Leaf.Exact()
+			}
 			o.Summary, o.Series, o.Groups, o.Samples = s.Summary, s.Series, s.Groups, out.Trace.Leaves[i].Samples
 		}
 		e.cfg.Demand.Record(o)
 	}
 }
 
+type roundKey struct {
+	Request
+	cautious bool
+}
+
 type splitKey struct {
+	cautious bool
 	text     string
 	lookback int64
 }
@@ -171,11 +193,13 @@ type query struct {
 	*split.Query
 	exprs []string // the leaves as PromQL
 	// lastHit is when a summary last answered each leaf, in milliseconds.
-	lastHit []atomic.Int64
-	stormed atomic.Int64 // when it last missed as part of a storm, in milliseconds
-	born    time.Time
-	shape   uint64 // of its selectors
-	kept    bool   // its results are worth caching
+	lastHit  []atomic.Int64
+	stormed  atomic.Int64 // when it last missed as part of a storm, in milliseconds
+	mixed    atomic.Int64 // when a leaf last met series that may collide, in milliseconds
+	cautious bool         // it is from split.NewCautious
+	born     time.Time
+	shape    uint64 // of its selectors
+	kept     bool   // its results are worth caching
 }
 
 // prepare checks a request, fills in its defaults and splits its query.
@@ -194,23 +218,30 @@ func (e *Engine) prepare(req Request) (*query, Request, error) {
 	case req.Step > 0 && (req.End-req.Start)/req.Step > MaxPoints:
 		return nil, req, fault.Invalid("the range has more than %d steps; use a longer step", MaxPoints)
 	}
-	q, err := e.split(req)
+	q, err := e.split(req, false)
+	if err == nil && q.mixed.Load() != 0 && e.cfg.Now().UnixMilli()-q.mixed.Load() < cautiousFor.Milliseconds() {
+		q, err = e.split(req, true)
+	}
 	if err != nil {
 		return nil, req, err
 	}
 	return q, req, q.check(req)
 }
 
-func (e *Engine) split(req Request) (*query, error) {
-	key, now := splitKey{req.Query, req.Lookback}, e.cfg.Now()
+func (e *Engine) split(req Request, cautious bool) (*query, error) {
+	key, now := splitKey{cautious, req.Query, req.Lookback}, e.cfg.Now()
 	if q := e.splits.Get(key, now); q != nil {
 		return q, nil
 	}
-	s, err := split.New(e.parser, req.Query, split.Times{Start: req.Start, End: req.End, Step: req.Step, Lookback: req.Lookback})
+	newSplit := split.New
+	if cautious {
+		newSplit = split.NewCautious
+	}
+	s, err := newSplit(e.parser, req.Query, split.Times{Start: req.Start, End: req.End, Step: req.Step, Lookback: req.Lookback})
 	if err != nil {
 		return nil, err
 	}
-	q := &query{Query: s, lastHit: make([]atomic.Int64, len(s.Parts)), born: now, kept: e.storm.keeps(req.Query, now)}
+	q := &query{Query: s, cautious: cautious, lastHit: make([]atomic.Int64, len(s.Parts)), born: now, kept: e.storm.keeps(req.Query, now)}
 	for _, part := range s.Parts {
 		q.exprs = append(q.exprs, part.Leaf.String())
 		q.shape = q.shape*31 + gather.SelectorShape(part.Leaf)

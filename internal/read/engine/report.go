@@ -20,6 +20,7 @@ func (r *run) report(p *pass, cachedSteps int) *outcome {
 	summaries, floor := 0, int64(math.MinInt64)
 	for i := range p.answers {
 		a := &p.answers[i]
+		out.unsketchable = append(out.unsketchable, a.Unsketchable)
 		t := LeafTrace{Expr: r.q.exprs[i], Path: PathExact, Shards: len(a.Positions), Series: a.Series, Samples: a.Samples, CachedSteps: cachedSteps}
 		if a.Summary != nil {
 			t.Path, t.Summary, t.Coverage = PathSummary, uint64(a.Summary.ID), coverage(a)

@@ -21,6 +21,12 @@ import (
 // displacedFor is how long after a summary last answered a leaf its exact reads are never shed.
 const displacedFor = 2 * time.Minute
 
+// cautiousFor is how long a text keeps its cautious split, before the usual one is tried again.
+const cautiousFor = 10 * time.Minute
+
+// errMayCollide means that the query must be split cautiously.
+var errMayCollide = errors.New("series of a leaf differ in their type or unit")
+
 // A run is one evaluation of a request, under one map and one plan.
 type run struct {
 	e      *Engine
@@ -42,7 +48,8 @@ type run struct {
 // An outcome is a Result with what the demand table needs.
 type outcome struct {
 	Result
-	sources []cache.Source
+	sources      []cache.Source
+	unsketchable []bool
 }
 
 // A pass is the query evaluated on the end of the wanted range, or on all of it.
@@ -131,6 +138,9 @@ func (r *run) begin(ctx context.Context) (err error) {
 // same replies that bring the other steps whether they do.
 func (r *run) answerCached(ctx context.Context) (*outcome, error) {
 	key := cache.KeyOf(r.m.Cluster, r.req.Query, r.want, r.req.Lookback)
+	if r.q.cautious { // its leaves are others
+		key.Query += "\x00"
+	}
 	old := r.e.results.Get(key, r.now)
 	use := "miss"
 	for keep, tries := r.guess(old), 0; keep > 0 && tries < 2; tries++ {
@@ -205,6 +215,9 @@ func (r *run) evaluate(ctx context.Context, skip int, since []cache.Source) (*pa
 		if p.answers, p.version, err = r.e.gatherer.Leaves(ctx, r.m, r.p, q); err != nil {
 			return nil, err
 		}
+	}
+	if slices.ContainsFunc(p.answers, func(a gather.Answer) bool { return a.Result.MayCollide }) {
+		return nil, errMayCollide
 	}
 	r.describe(p)
 	if p.Grid.N == 0 {

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"math"
+	"slices"
 	"time"
 
 	"github.com/cespare/xxhash/v2"
@@ -56,6 +57,9 @@ type Answer struct {
 	Evidence
 	Result partial.Result
 	Miss   Miss // why the first candidate did not answer, if there was one and Summary is nil
+
+	// Unsketchable says that a sketch failed its bound, so the leaf needs a summary without one.
+	Unsketchable bool
 
 	Positions []cluster.Position // one for each shard, taken before it was read
 	Mark      Mark
@@ -176,13 +180,17 @@ func (l *leaves) start(i int) *job {
 	rd, state, a := &l.q.Reads[i], &l.reads[i], &l.answers[i]
 	*a = Answer{
 		Evidence: Evidence{Cover: rd.Cover, Applied: math.MaxUint64, From: math.MinInt64, To: math.MaxInt64},
-		Miss:     a.Miss, Oldest: math.MaxInt64, Floor: math.MinInt64,
+		Miss:     a.Miss, Unsketchable: a.Unsketchable, Oldest: math.MaxInt64, Floor: math.MinInt64,
 	}
 	if rd.Cover.N == 0 {
 		return nil
 	}
 	if len(state.candidates) > 0 {
 		a.Summary, state.candidates, state.leaf = state.candidates[0], state.candidates[1:], rd.Leaf
+		// A summary of this aggregation with no sketch is there because a sketch would not do.
+		if of := a.Summary.Leaf; !of.Sketch && (a.Unsketchable || of.Op == rd.Leaf.Op) {
+			state.leaf = rd.Leaf.Exact()
+		}
 	} else {
 		state.leaf = rd.Leaf.Exact()
 	}
@@ -232,10 +240,11 @@ func (l *leaves) finish() (again []*job, err error) {
 		state.table = nil
 		switch {
 		case errors.Is(err, partial.ErrBound) && a.Summary != nil:
-			state.candidates = nil
+			state.candidates = slices.DeleteFunc(slices.Clone(state.candidates), func(s *plan.Summary) bool { return s.Leaf.Sketch })
+			a.Unsketchable = true
 			again = appendJob(again, l.restart(i, Miss{
 				Why:  fmt.Sprintf("the sketch of summary %d cannot keep its error bound on this data", a.Summary.ID),
-				Next: "it answers again once the range holds no such step",
+				Next: "three such misses within five minutes put a summary with no sketch in the plan",
 			}))
 		case err != nil:
 			return nil, err

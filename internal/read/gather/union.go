@@ -117,6 +117,9 @@ func (u *union) foldInto(dst *partial.Table, s selection) (picked int64) {
 	if u.widest >= 0 {
 		value = s[u.widest].Value
 	}
+	if u.table != nil {
+		dst.NoteKind(u.table.Kind())
+	}
 	for _, i := range u.byValue[value] {
 		if lset := u.table.Labels(i); s.matches(lset) {
 			dst.Fold(dst.Group(dst.Leaf().GroupLabels(lset)), u.table, i)

@@ -13,7 +13,7 @@ import (
 )
 
 const (
-	formatVersion = 1
+	formatVersion = 2
 
 	// maxTime limits an encoded grid, so that its arithmetic cannot overflow.
 	maxTime = 1 << 61
@@ -27,6 +27,7 @@ func (t *Table) Append(b []byte) []byte {
 	b = binary.AppendVarint(b, t.grid.Start)
 	b = binary.AppendUvarint(b, uint64(stepOf(t.grid)))
 	b = binary.AppendUvarint(b, uint64(t.grid.N))
+	b = binary.AppendUvarint(b, uint64(t.kind))
 
 	texts, groups := slices.Clip(t.texts()), 0
 	for i := range t.groups {
@@ -97,6 +98,7 @@ func (t *Table) readHeader(d *decoder) (g leaf.Grid, texts []string, err error) 
 	}
 	op := leaf.Op(d.byte())
 	g = leaf.Grid{Start: d.varint(), Step: int64(d.upTo(maxTime)), N: d.upTo(leaf.MaxSteps)}
+	t.NoteKind(Kind(d.uvarint()))
 	texts = make([]string, d.count())
 	for i := range texts {
 		texts[i] = string(d.bytes())

@@ -31,6 +31,9 @@ type Result struct {
 	Notes annotations.Annotations
 	// ErrorBound is the relative error of a sketch, or 0 if the result is exact.
 	ErrorBound float64
+	// MayCollide means that the result does not count, since it may hide an ErrSameLabelset. Ask for the series
+	// as they are just after their names are dropped.
+	MayCollide bool
 }
 
 // Finish computes the result, and leaves the table as it is.
@@ -50,6 +53,7 @@ func (t *Table) Finish() (Result, error) {
 			return Result{}, err
 		}
 	}
+	f.MayCollide = t.MayCollide()
 	if f.ErrorBound > 0 && !t.leaf.Sketch {
 		return Result{}, ErrBound
 	}

@@ -15,7 +15,8 @@ type Table struct {
 	grid   leaf.Grid
 	groups []group
 	extra  *extra // nil in most small tables
-	held   int    // bytes of the groups' labels and state
+	kind   Kind
+	held   int // bytes of the groups' labels and state
 }
 
 // group has at most one of packed and open.

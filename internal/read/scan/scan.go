@@ -54,6 +54,9 @@ func Series(ctx context.Context, t *partial.Table, sh *store.Shard, series []sto
 		}
 		cost.Series += min(runner.SamplesRead, 1)
 		cost.Samples += runner.SamplesRead
+		if l.DropName {
+			t.NoteKind(partial.KindOf(sh.Labels(s)))
+		}
 		if steps.Empty() {
 			continue
 		}

@@ -62,7 +62,7 @@ func (q *query) answer(rd *shardapi.Read) (a shardapi.Answer, err error) {
 			builders[0].table.Merge(b.table)
 		}
 	}
-	if len(builders) > 0 && builders[0].table.Len() > 0 {
+	if len(builders) > 0 && (builders[0].table.Len() > 0 || builders[0].table.Kind() != partial.NoKind) {
 		a.Table = builders[0].table.Append(nil)
 	}
 	q.held.shrink(min(before+int64(len(a.Table)), q.held.used.Load()))

@@ -18,6 +18,7 @@ type chain struct {
 	offset int64
 	at     *int64
 
+	cautious  bool // series of one metric may collide too
 	pointwise bool // it has a pointwise operation
 	filtered  bool // the outermost one is a comparison that drops samples
 	ranked    bool // its window function is quantile_over_time
@@ -27,7 +28,7 @@ type chain struct {
 // mayCollide reports whether series of different metrics can have lost their names. The engine refuses such series if
 // they meet at a step, so nothing that could hide one of them may go into the same leaf.
 func (c *chain) mayCollide() bool {
-	return c.DropName && !slices.ContainsFunc(c.Matchers, func(m *labels.Matcher) bool {
+	return c.DropName && c.cautious || c.DropName && !slices.ContainsFunc(c.Matchers, func(m *labels.Matcher) bool {
 		return m.Name == model.MetricNameLabel && (m.Type == labels.MatchEqual || m.Type == labels.MatchRegexp && len(m.SetMatches()) == 1)
 	})
 }
@@ -70,9 +71,10 @@ func (s *splitter) under(e parser.Expr, in *scope) (chain, bool) {
 
 func (s *splitter) selector(vs *parser.VectorSelector, in *scope) (chain, bool) {
 	ch := chain{
-		Leaf:   leaf.Leaf{Matchers: vs.LabelMatchers, Series: leaf.Placeholder, Reach: s.lookback},
-		offset: vs.OriginalOffset.Milliseconds(),
-		at:     vs.Timestamp,
+		Leaf:     leaf.Leaf{Matchers: vs.LabelMatchers, Series: leaf.Placeholder, Reach: s.lookback},
+		offset:   vs.OriginalOffset.Milliseconds(),
+		at:       vs.Timestamp,
+		cautious: s.cautious,
 	}
 	pinsOneTime := in != nil && in.once && !in.shifted()
 	return ch, !vs.Anchored && !vs.Smoothed && (vs.Timestamp == nil || pinsOneTime)

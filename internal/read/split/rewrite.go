@@ -16,6 +16,7 @@ const maxK = 1 << 16
 type splitter struct {
 	q        *Query
 	lookback int64
+	cautious bool
 	known    map[string]int // leaf and timing to index in Parts
 }
 

@@ -51,7 +51,15 @@ type Query struct {
 type RawSelector struct{ Expr, Why string }
 
 // New parses and splits a query. Its errors are of fault.KindInvalid or fault.KindLimit.
-func New(p parser.Parser, text string, t Times) (*Query, error) {
+func New(p parser.Parser, text string, t Times) (*Query, error) { return split(p, text, t, false) }
+
+// NewCautious is New for metrics whose series differ in __type__ or __unit__. A leaf then ends where it drops those
+// labels, so that series which collide without them are found.
+func NewCautious(p parser.Parser, text string, t Times) (*Query, error) {
+	return split(p, text, t, true)
+}
+
+func split(p parser.Parser, text string, t Times, cautious bool) (*Query, error) {
 	expr, err := Parse(p, text)
 	if err != nil {
 		return nil, err
@@ -62,7 +70,7 @@ func New(p parser.Parser, text string, t Times) (*Query, error) {
 	if expr, err = promql.PreprocessExpr(expr, time.UnixMilli(t.Start), time.UnixMilli(t.End), step); err != nil {
 		return nil, fault.Invalid("%w", err)
 	}
-	s := splitter{q: q, lookback: t.Lookback, known: map[string]int{}}
+	s := splitter{q: q, lookback: t.Lookback, cautious: cautious, known: map[string]int{}}
 	q.Above = s.rewrite(expr, nil, true)
 	if len(q.Parts) > MaxLeaves {
 		return nil, fault.Limit("the query has %d different selectors; the limit is %d", len(q.Parts), MaxLeaves)
