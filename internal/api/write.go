@@ -1,15 +1,21 @@
 package api
 
 import (
+	"fmt"
 	"net/http"
 	"strconv"
+	"unicode/utf8"
 
 	"harborline.example/tidemark/internal/fault"
 	"harborline.example/tidemark/internal/write/otlp"
 	"harborline.example/tidemark/internal/write/remotewrite"
+	"harborline.example/tidemark/internal/write/route"
 )
 
-const plainText = "text/plain; charset=utf-8"
+const (
+	plainText   = "text/plain; charset=utf-8"
+	maxPairName = 256
+)
 
 func (s *Server) mountWrites() {
 	s.receiver = remotewrite.New(s.cfg.Writer)
@@ -22,7 +28,12 @@ func (s *Server) remoteWrite(w http.ResponseWriter, r *http.Request) int {
 	if err != nil {
 		return failure{status: http.StatusUnsupportedMediaType}.send(w, plainText, []byte(err.Error()+"\n"))
 	}
-	written, err := s.receiver.Write(r.Context(), version, r.Body)
+	status := http.StatusNoContent
+	commit, err := commitFor(r, &status)
+	if err != nil {
+		return failure{status: http.StatusBadRequest}.send(w, plainText, []byte(err.Error()+"\n"))
+	}
+	written, err := s.receiver.WriteBy(r.Context(), version, r.Body, commit)
 	if version == remotewrite.V2 {
 		w.Header().Set("X-Prometheus-Remote-Write-Samples-Written", strconv.Itoa(written.Floats))
 		w.Header().Set("X-Prometheus-Remote-Write-Histograms-Written", strconv.Itoa(written.Histograms))
@@ -32,8 +43,30 @@ func (s *Server) remoteWrite(w http.ResponseWriter, r *http.Request) int {
 		f := s.writeFailure(r, err)
 		return f.send(w, plainText, []byte(f.message+"\n"))
 	}
-	w.WriteHeader(http.StatusNoContent)
-	return http.StatusNoContent
+	w.WriteHeader(status)
+	return status
+}
+
+// commitFor returns how to commit r. For a replica of a pair, that sets status to 202 if any sample is left to the other.
+// Those count as written, or the sender would report them as lost.
+func commitFor(r *http.Request, status *int) (func(*route.Request) (route.Written, error), error) {
+	query := r.URL.Query()
+	if !query.Has("pair") && !query.Has("replica") {
+		return (*route.Request).Commit, nil
+	}
+	replica := route.Replica{Pair: query.Get("pair"), Name: query.Get("replica")}
+	for _, name := range []string{replica.Pair, replica.Name} {
+		if name == "" || len(name) > maxPairName || !utf8.ValidString(name) {
+			return nil, fmt.Errorf("the parameters pair and replica go together, and each is 1 to %d bytes of UTF-8", maxPairName)
+		}
+	}
+	return func(req *route.Request) (route.Written, error) {
+		stored, standby, err := req.CommitFrom(replica)
+		if standby != (route.Written{}) {
+			*status = http.StatusAccepted
+		}
+		return route.Written{Floats: stored.Floats + standby.Floats, Histograms: stored.Histograms + standby.Histograms}, err
+	}, nil
 }
 
 func (s *Server) otlpWrite(w http.ResponseWriter, r *http.Request) int {

@@ -79,6 +79,11 @@ func New(w *route.Writer) *Receiver {
 
 // Write stores the request that src holds. Its errors are those of route.
 func (r *Receiver) Write(ctx context.Context, v Version, src io.Reader) (route.Written, error) {
+	return r.WriteBy(ctx, v, src, (*route.Request).Commit)
+}
+
+// WriteBy is Write with another way to commit.
+func (r *Receiver) WriteBy(ctx context.Context, v Version, src io.Reader, commit func(*route.Request) (route.Written, error)) (route.Written, error) {
 	b := r.bodies.Get().(*body)
 	defer r.bodies.Put(b)
 	defer b.close()
@@ -104,7 +109,7 @@ func (r *Receiver) Write(ctx context.Context, v Version, src io.Reader) (route.W
 	// The next request reuses the decompressed buffer while it is still in the
 	// CPU's cache. Should Commit need labels, the body is decompressed again.
 	b.close()
-	return req.Commit()
+	return commit(req)
 }
 
 // body is a compressed request. It implements route.Body.

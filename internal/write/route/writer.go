@@ -18,6 +18,7 @@ import (
 	"sync"
 	"time"
 
+	lru "github.com/hashicorp/golang-lru/v2"
 	"github.com/prometheus/client_golang/prometheus"
 	"golang.org/x/sync/semaphore"
 
@@ -72,6 +73,8 @@ type Writer struct {
 	series    table
 	described table // the metadata that the shards have
 
+	turns *lru.Cache[turn, bool] // whether each is its replica's
+
 	requests, rounds sync.Pool
 
 	ctx     context.Context // ends at Close
@@ -87,7 +90,7 @@ func New(cfg Config) *Writer {
 	if cfg.Now == nil {
 		cfg.Now = time.Now
 	}
-	w := &Writer{cfg: cfg, hasher: newHasher(), memory: semaphore.NewWeighted(cfg.Memory)}
+	w := &Writer{cfg: cfg, hasher: newHasher(), turns: newTurns(), memory: semaphore.NewWeighted(cfg.Memory)}
 	w.metrics = newMetrics(cfg.Registerer, &w.series)
 	w.requests.New = func() any { return new(Request) }
 	w.rounds.New = func() any { return new(round) }

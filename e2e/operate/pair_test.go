@@ -1,0 +1,66 @@
+package operate
+
+import (
+	"net/http"
+	"testing"
+
+	"github.com/prometheus/prometheus/promql"
+	"github.com/stretchr/testify/require"
+
+	"harborline.example/tidemark/e2e/rig"
+)
+
+// withQuery adds a query string to every request.
+type withQuery string
+
+func (q withQuery) RoundTrip(r *http.Request) (*http.Response, error) {
+	r = r.Clone(r.Context())
+	r.URL.RawQuery = string(q)
+	return http.DefaultTransport.RoundTrip(r)
+}
+
+func TestOneReplicaOfAPairWritesAtATime(t *testing.T) {
+	rig.Parallel(t)
+	c, start := rig.Start(t, rig.Options{Gateways: 2}), rig.Now(minute)-hour
+	sender := func(gateway int, query string) rig.Client {
+		s := c.At(c.Gateways[gateway].HTTP)
+		s.HTTP = &http.Client{Transport: withQuery(query)}
+		return s
+	}
+	// scrape sends one sample, and reports whether it was stored. Only then does it enter the record.
+	scrape := func(s rig.Client, metric string, at int64) bool {
+		var r rig.Reply
+		rig.Until(t, "a write is answered", func() bool {
+			r = s.TryWrite(promql.Series{Metric: rig.Labels(metric), Floats: []promql.FPoint{{T: start + at*second, F: float64(at)}}})
+			return r.Code/100 == 2
+		})
+		return r.Code == http.StatusNoContent
+	}
+	a, b := sender(0, "pair=p&replica=a"), sender(1, "pair=p&replica=b")
+	for at := int64(0); at <= 60; at += 15 {
+		require.True(t, scrape(a, "m", at))
+		require.False(t, scrape(b, "m", at+7))
+	}
+	require.True(t, scrape(sender(1, "pair=other&replica=b"), "n", 7), "pairs have nothing to do with each other")
+
+	// The turns are in the data, so they outlast the gateways, a node, and a sender that changes its gateway.
+	c.Restart(c.Gateways...)
+	c.Nodes[0].Kill()
+	a, b = sender(1, "pair=p&replica=a"), sender(0, "pair=p&replica=b")
+	require.False(t, scrape(b, "m", 37), "b's backlog lies in a's turns")
+	require.True(t, scrape(a, "m", 45), "a resend")
+
+	// a last sent at 60 s, which gave it the turns up to 100 s.
+	require.False(t, scrape(b, "m", 97))
+	require.True(t, scrape(b, "m", 112))
+	require.True(t, scrape(a, "m", 90), "a is back, with its backlog")
+	for at := int64(120); at <= 180; at += 15 {
+		require.False(t, scrape(a, "m", at))
+		require.True(t, scrape(b, "m", at+7))
+	}
+	require.Equal(t, 12, checkSamples(c.Client, "m", start, start+5*minute, second))
+
+	for _, query := range []string{"pair=p", "replica=a", "pair=&replica=a", "pair=%ff&replica=a"} {
+		require.Equal(t, http.StatusBadRequest, sender(0, query).TryWrite(variety(start, start)...).Code)
+	}
+}
