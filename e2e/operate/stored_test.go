@@ -1,0 +1,132 @@
+package operate
+
+import (
+	"archive/zip"
+	"encoding/json"
+	"flag"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"slices"
+	"syscall"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"harborline.example/tidemark/e2e/rig"
+)
+
+var writeFixture = flag.String("write-fixture", "", "make TestStoredFolders write testdata/NAME.zip with this build, before it opens them all")
+
+const (
+	// forever is a retention under which a fixture's samples are kept on any date.
+	forever = "250y"
+	// A fixture has variety from fixtureStart to fixtureEnd, and that after fixtureTail is only in the nodes' logs.
+	fixtureStart            = 1_700_000_010_000
+	fixtureTail, fixtureEnd = fixtureStart + hour, fixtureStart + hour + 10*minute
+	pinnedExpr              = `sum by (job) (rate(requests_total[5m]))`
+)
+
+// fixtureFacts is what a fixture records besides the cluster and the backup.
+type fixtureFacts struct {
+	Cluster              string
+	PlanVersion, Summary uint64
+}
+
+// TestStoredFolders opens what each release wrote: a three-node cluster after a crash, and a backup.
+func TestStoredFolders(t *testing.T) {
+	if *writeFixture != "" {
+		makeFixture(t, filepath.Join("testdata", *writeFixture+".zip"))
+	}
+	paths, err := filepath.Glob("testdata/*.zip")
+	require.NoError(t, err)
+	require.NotEmpty(t, paths)
+	t.Parallel()
+	for _, path := range paths {
+		t.Run(filepath.Base(path)+"/cluster", func(t *testing.T) {
+			rig.Parallel(t)
+			dir, facts := unpack(t, path)
+			c := rig.Up(t, filepath.Join(dir, "cluster"), "--retention", forever)
+			checkFixture(c.Client)
+			require.Equal(t, facts.Cluster, c.Status().Cluster)
+			require.GreaterOrEqual(t, c.Plan().Version, facts.PlanVersion)
+			require.True(t, c.Summary(facts.Summary).Pinned)
+
+			now := rig.Now(second)
+			c.Write(variety(now-10*minute, now)...)
+			a := c.Await("summary", rig.Query{Expr: pinnedExpr})
+			require.Len(t, a.Matrix, 2)
+			c.AwaitHealthy()
+			checkFixture(c.Client)
+		})
+		t.Run(filepath.Base(path)+"/backup", func(t *testing.T) {
+			rig.Parallel(t)
+			dir, _ := unpack(t, path)
+			c := rig.Up(t, t.TempDir(), "--retention", forever, "--nodes", "1", "--shards", "8")
+			load(c.Client, 0, "restore", filepath.Join(dir, "backup"))
+			checkFixture(c.Client)
+		})
+	}
+}
+
+func checkFixture(c rig.Client) {
+	c.Acked.Add(variety(fixtureStart, fixtureEnd)...)
+	checkVariety(c, fixtureStart, fixtureEnd)
+	checkMetadata(c)
+}
+
+func unpack(t *testing.T, path string) (dir string, facts fixtureFacts) {
+	archive, err := zip.OpenReader(path)
+	require.NoError(t, err)
+	defer archive.Close()
+	dir = t.TempDir()
+	require.NoError(t, os.CopyFS(dir, archive))
+	text, err := fs.ReadFile(archive, "facts.json")
+	require.NoError(t, err)
+	require.NoError(t, json.Unmarshal(text, &facts))
+	return dir, facts
+}
+
+func makeFixture(t *testing.T, path string) {
+	dir := t.TempDir()
+	first := rig.Start(t, rig.Options{Shards: 4, Spread: 2, Flags: map[string][]string{
+		"controller": {"--retention", forever}, "node": {"--test-checkpoint-every", "1s"},
+	}})
+	first.Write(variety(fixtureStart, fixtureTail)...)
+	describeMetric(first.Client)
+	first.Steer("pin", rig.Query{Expr: pinnedExpr})
+	for _, node := range first.Nodes {
+		rig.Until(t, "the samples are in segments", func() bool {
+			return first.At(node.HTTP).Metric("tidemark_store_file_samples") == float64(count(variety(fixtureStart, fixtureTail)))
+		})
+	}
+	first.Close()
+	data := filepath.Join(dir, "cluster")
+	for _, p := range first.All() {
+		require.NoError(t, os.CopyFS(filepath.Join(data, p.ID), os.DirFS(p.Dir)))
+	}
+
+	c := rig.Up(t, data, "--retention", forever)
+	c.Write(variety(fixtureStart, fixtureEnd)...)
+	require.Zero(t, c.Run("backup", filepath.Join(dir, "backup")).Code)
+	status, plan := c.Status(), c.Plan()
+	facts, err := json.Marshal(fixtureFacts{status.Cluster, plan.Version, uint64(plan.Summaries[0].ID)})
+	require.NoError(t, err)
+	require.NoError(t, os.WriteFile(filepath.Join(dir, "facts.json"), facts, 0o600))
+
+	// A crash leaves the newest samples in the logs. The supervisor is paused so that it restarts nothing.
+	c.Up.Signal(syscall.SIGSTOP)
+	for _, m := range slices.Backward(status.Members) {
+		require.NoError(t, syscall.Kill(m.PID, syscall.SIGKILL))
+	}
+	c.Up.Kill()
+	require.NoError(t, os.RemoveAll(filepath.Join(data, "logs")))
+
+	require.NoError(t, os.MkdirAll(filepath.Dir(path), 0o755))
+	file, err := os.Create(path)
+	require.NoError(t, err)
+	archive := zip.NewWriter(file)
+	require.NoError(t, archive.AddFS(os.DirFS(dir)))
+	require.NoError(t, archive.Close())
+	require.NoError(t, file.Close())
+}
