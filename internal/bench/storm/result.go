@@ -33,6 +33,8 @@ type Second struct {
 	Due     int `json:"due"`
 	Summary int `json:"summary"`
 	Failed  int `json:"failed"`
+	// Established is the longest wait, in milliseconds, of an established dashboard that was due in that second.
+	Established int64 `json:"slowest_established_ms"`
 }
 
 // ControllerUse is the most that any one controller used. It is measured only for those on this machine.

@@ -78,6 +78,8 @@ func (s *storm) observe(o run.Outcome) {
 		}
 	case s.established[o.Query.Dashboard]:
 		s.result.During.Add(o.Wait, o.Answer.Path, o.Err != nil)
+		second := &s.result.Seconds[min(int(o.At.Sub(s.began)/time.Second), len(s.result.Seconds)-1)]
+		second.Established = max(second.Established, o.Wait.Milliseconds())
 	}
 }
 

@@ -27,6 +27,7 @@ const (
 	// seen them too; the rest are only remembered here.
 	maxFirsts = 500
 
+	maxBacklog       = 1 << 13
 	maxDashboardName = 64
 )
 
@@ -53,6 +54,7 @@ type Config struct {
 type Table struct {
 	cfg       Config
 	toMeasure chan *template
+	backlog   chan unmet // what found mu taken; only its holder receives
 
 	mu        sync.Mutex
 	seen      seen
@@ -60,7 +62,9 @@ type Table struct {
 	pending   map[string]*pendingNeed
 	queue     []*pendingNeed // all of pending, in order of arrival
 	firsts    int            // shapes in pending that were new when they arrived, since the last digest
-	hits      map[plan.ID]*Hit
+
+	hitsMu sync.Mutex
+	hits   map[plan.ID]*Hit
 }
 
 type pendingNeed struct {
@@ -80,7 +84,7 @@ func New(cfg Config) *Table {
 	templates, _ := simplelru.NewLRU[string, *template](maxTemplates, nil) // it fails only for a size below 1
 	return &Table{
 		cfg: cfg, toMeasure: make(chan *template, 1024), seen: newSeen(), templates: templates,
-		pending: map[string]*pendingNeed{}, hits: map[plan.ID]*Hit{},
+		backlog: make(chan unmet, maxBacklog), pending: map[string]*pendingNeed{}, hits: map[plan.ID]*Hit{},
 	}
 }
 
@@ -91,40 +95,74 @@ func (t *Table) Record(o Observation) {
 	}
 	now := t.cfg.Now().UnixMilli()
 	windows := Windows(o.Grid, now)
-	use := Use{Requests: 1, Dashboards: []string{o.Dashboard[:min(len(o.Dashboard), maxDashboardName)]}}
-	var answered *plan.Summary
-	if p := t.cfg.Plan(); p != nil {
-		answered = p.Get(o.Summary)
+	o.Dashboard = o.Dashboard[:min(len(o.Dashboard), maxDashboardName)]
+	if o.Summary != 0 {
+		var answered *plan.Summary
+		if p := t.cfg.Plan(); p != nil {
+			answered = p.Get(o.Summary)
+		}
+		if t.hit(o, answered); suits(answered, o, windows) {
+			return
+		}
 	}
-	content := suits(answered, o, windows)
+	// In a storm there is a crowd at the lock, in which the other queries should not have to stand.
+	u := unmet{o, windows, now}
+	if !t.mu.TryLock() {
+		select {
+		case t.backlog <- u:
+			return
+		default:
+			t.mu.Lock()
+		}
+	}
+	defer t.mu.Unlock()
+	t.count(u)
+	t.catchUp(16)
+}
+
+func (t *Table) hit(o Observation, answered *plan.Summary) {
 	breadth := Breadth{Variants: math.MaxUint64, Series: o.Series}
 	if answered != nil && len(answered.Leaf.Matchers) < len(o.Leaf.Matchers) {
 		breadth.Variants = 1 << (xxhash.Sum64String(o.Leaf.Key()) % 64)
 	}
+	t.hitsMu.Lock()
+	defer t.hitsMu.Unlock()
+	hit := t.hits[o.Summary]
+	if hit == nil {
+		hit = &Hit{ID: o.Summary}
+		t.hits[o.Summary] = hit
+	}
+	hit.Add(Use{Requests: 1, Dashboards: []string{o.Dashboard}})
+	hit.Work += exactWork(o)
+	hit.Widen(breadth)
+}
 
-	t.mu.Lock()
-	defer t.mu.Unlock()
-	if o.Summary != 0 {
-		hit := t.hits[o.Summary]
-		if hit == nil {
-			hit = &Hit{ID: o.Summary}
-			t.hits[o.Summary] = hit
-		}
-		hit.Add(use)
-		hit.Work += exactWork(o)
-		hit.Widen(breadth)
-	} else {
-		t.seen.add(o.Leaf.Key(), now)
+// unmet is a request that the plan does not serve, or not well.
+type unmet struct {
+	Observation
+	windows []plan.Window
+	at      int64
+}
+
+// catchUp counts at most n requests of the backlog. The caller holds mu.
+func (t *Table) catchUp(n int) {
+	for range min(n, len(t.backlog)) {
+		t.count(<-t.backlog)
 	}
-	if content {
-		return
-	}
+}
+
+func (t *Table) count(u unmet) {
+	o, now := u.Observation, u.at
 	tm := t.template(o, now)
-	n := Need{Use: use, First: o.Grid.End(), Last: o.Grid.End(), Series: o.Series, Groups: o.Groups, Work: exactWork(o)}
+	n := Need{
+		Use:   Use{Requests: 1, Dashboards: []string{o.Dashboard}},
+		First: o.Grid.End(), Last: o.Grid.End(), Series: o.Series, Groups: o.Groups, Work: exactWork(o),
+	}
 	if o.Summary == 0 {
 		n.Misses = 1
+		t.seen.add(o.Leaf.Key(), now)
 	}
-	for _, n.Window = range windows {
+	for _, n.Window = range u.windows {
 		t.need(o.Leaf, tm, n, now)
 	}
 }
@@ -167,10 +205,7 @@ func (t *Table) need(l *leaf.Leaf, tm *template, n Need, now int64) {
 
 // Misses returns how often l has missed on this gateway in about the last five minutes.
 func (t *Table) Misses(l *leaf.Leaf) int {
-	now := t.cfg.Now().UnixMilli()
-	t.mu.Lock()
-	defer t.mu.Unlock()
-	return t.seen.count(l.Key(), now)
+	return t.seen.count(l.Key(), t.cfg.Now().UnixMilli())
 }
 
 // Digest removes and returns as much of the counted demand as one digest holds, longest waiting first.
@@ -178,6 +213,7 @@ func (t *Table) Digest() Digest {
 	now := t.cfg.Now().UnixMilli()
 	t.mu.Lock()
 	defer t.mu.Unlock()
+	t.catchUp(maxBacklog)
 	var d Digest
 	queue, size := t.queue, 0
 	t.queue, t.firsts = nil, 0
@@ -193,6 +229,8 @@ func (t *Table) Digest() Digest {
 		}
 		d.Needs, size = append(d.Needs, &p.Need), size+len(p.Key)+100
 	}
+	t.hitsMu.Lock()
+	defer t.hitsMu.Unlock()
 	for id, hit := range t.hits {
 		if len(d.Hits) == maxHits {
 			break

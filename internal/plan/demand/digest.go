@@ -79,14 +79,14 @@ type Digest struct {
 func (d Digest) Append(b []byte) []byte {
 	b = binary.AppendUvarint(b, uint64(len(d.Needs)))
 	for _, n := range d.Needs {
-		b = n.Use.append(n.Window.Append(wire.AppendBool(wire.AppendString(b, n.Key), n.Lifted)))
+		b = n.append(n.Window.Append(wire.AppendBool(wire.AppendString(b, n.Key), n.Lifted)))
 		for _, v := range [...]int64{int64(n.Leaf), n.Misses, n.Seen, n.First, n.Last, n.Series, n.Groups, n.Work} {
 			b = binary.AppendVarint(b, v)
 		}
 	}
 	b = binary.AppendUvarint(b, uint64(len(d.Hits)))
 	for _, h := range d.Hits {
-		b = binary.AppendVarint(h.Use.append(binary.AppendUvarint(b, uint64(h.ID))), h.Work)
+		b = binary.AppendVarint(h.append(binary.AppendUvarint(b, uint64(h.ID))), h.Work)
 		b = binary.AppendVarint(binary.AppendUvarint(b, h.Variants), h.Series)
 	}
 	return b

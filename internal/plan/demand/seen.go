@@ -1,6 +1,9 @@
 package demand
 
-import "hash/maphash"
+import (
+	"hash/maphash"
+	"sync/atomic"
+)
 
 const (
 	seenBuckets = 1 << 20
@@ -12,9 +15,10 @@ const (
 
 // seen counts recent requests per shape in 32 MiB, of which only the pages in use are resident. It holds about four
 // million shapes, which is five minutes of 10,000 new ones a second, and drops the least recent first.
+// One goroutine at a time may add, and any may count meanwhile.
 type seen struct {
 	seed  maphash.Seed
-	slots []seenSlot
+	slots []atomic.Uint64
 }
 
 type seenSlot struct {
@@ -23,36 +27,40 @@ type seenSlot struct {
 	count uint16
 }
 
+func unpack(v uint64) seenSlot { return seenSlot{uint32(v >> 32), uint16(v >> 16), uint16(v)} }
+
+func (s seenSlot) pack() uint64 { return uint64(s.tag)<<32 | uint64(s.tick)<<16 | uint64(s.count) }
+
 func newSeen() seen {
-	return seen{seed: maphash.MakeSeed(), slots: make([]seenSlot, seenBuckets*seenWays)}
+	return seen{seed: maphash.MakeSeed(), slots: make([]atomic.Uint64, seenBuckets*seenWays)}
 }
 
 // find returns the slot that key has or should take, and the value that it has as of now.
-func (s seen) find(key string, now int64) (*seenSlot, seenSlot) {
+func (s seen) find(key string, now int64) (*atomic.Uint64, seenSlot) {
 	h, tick := maphash.String(s.seed, key), uint16(now/seenTick)
 	fresh := seenSlot{tag: uint32(h>>32) | 1, tick: tick}
 	bucket := s.slots[h%seenBuckets*seenWays:][:seenWays]
-	oldest := &bucket[0]
+	victim, oldest := &bucket[0], unpack(bucket[0].Load())
 	for i := range bucket {
-		slot := &bucket[i]
+		slot := unpack(bucket[i].Load())
 		if slot.tag == fresh.tag {
 			if tick-slot.tick <= seenLife {
 				fresh.count = slot.count
 			}
-			return slot, fresh
+			return &bucket[i], fresh
 		}
 		if slot.tag == 0 || oldest.tag != 0 && tick-slot.tick > tick-oldest.tick {
-			oldest = slot
+			victim, oldest = &bucket[i], slot
 		}
 	}
-	return oldest, fresh
+	return victim, fresh
 }
 
 // add counts one request and returns the count with it.
 func (s seen) add(key string, now int64) int {
 	slot, value := s.find(key, now)
 	value.count = max(value.count, value.count+1) // it stops at its largest value
-	*slot = value
+	slot.Store(value.pack())
 	return int(value.count)
 }
 

@@ -48,8 +48,14 @@ func (c *LRU[K, V]) Get(key K, now time.Time) (value V) {
 func (c *LRU[K, V]) Put(key K, value V, bytes int64, now time.Time) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	c.items.Remove(key)
-	if bytes <= c.limit/8 {
+	// Replacing allocates nothing: a goroutine that allocates may be made to help the collector, with the lock held.
+	switch it, ok := c.items.Get(key); {
+	case bytes > c.limit/8:
+		c.items.Remove(key)
+	case ok:
+		c.bytes += bytes - it.bytes
+		*it = item[V]{value, bytes, now}
+	default:
 		c.items.Add(key, &item[V]{value, bytes, now})
 		c.bytes += bytes
 	}

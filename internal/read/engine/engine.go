@@ -8,6 +8,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/cespare/xxhash/v2"
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
 	"github.com/prometheus/prometheus/promql"
@@ -64,7 +65,7 @@ type Engine struct {
 	splits   *cache.LRU[splitKey, *query]
 	results  *cache.LRU[cache.Key, *cache.Entry]
 	lateness *cache.Lateness
-	rounds   cache.Rounds[roundKey, *outcome]
+	rounds   [64]cache.Rounds[roundKey, *outcome] // by the hash of the text, so that few queries share a lock
 	storm    *stormGate
 	inUse    atomic.Int64 // bytes charged to running queries
 
@@ -142,7 +143,7 @@ func (e *Engine) Query(ctx context.Context, req Request) (*Result, error) {
 func (e *Engine) answer(ctx context.Context, q *query, req Request) (*Result, error) {
 	dashboard := req.Dashboard
 	req.Dashboard = ""
-	out, shared, err := e.rounds.Do(ctx, roundKey{req, q.cautious}, func(ctx context.Context) (*outcome, error) {
+	out, shared, err := e.rounds[xxhash.Sum64String(req.Query)%uint64(len(e.rounds))].Do(ctx, roundKey{req, q.cautious}, func(ctx context.Context) (*outcome, error) {
 		r := run{e: e, q: q, req: req, memory: account{e: e}, dashboard: dashboard}
 		defer r.end()
 		return r.answer(ctx)

@@ -207,7 +207,7 @@ func (r *run) evaluate(ctx context.Context, skip int, since []cache.Source) (*pa
 		}
 	}
 	if len(r.reads) > 0 {
-		q := gather.Query{Reads: r.reads, Charge: r.memory.charge, Share: true}
+		q := gather.Query{Reads: r.reads, Charge: r.memory.charge, Share: !r.e.storm.predates(r.q, r.now)}
 		if r.inStorm && !r.admitted {
 			q.Admit = r.admit
 		}

@@ -3,8 +3,8 @@ package engine
 import (
 	"context"
 	"hash/maphash"
+	"math"
 	"runtime"
-	"sync"
 	"sync/atomic"
 	"time"
 
@@ -26,38 +26,48 @@ const (
 	// priorities, so any more would only stand in front of everyone else.
 	stormMemory     = 5 * time.Minute
 	maxStormQueries = 1024
-	// maxDashboards bounds each of the two generations of known dashboards.
-	maxDashboards = 1 << 16
 )
 
 // stormGate keeps a miss storm from crowding out other queries. The storm's exact reads share a few slots and a short
 // queue, and the rest are refused here, before they cost a message. What a summary answers never waits here.
+//
+// Every query passes it, so it takes no lock. Its tables are by hash, and a collision only misjudges who is in a storm.
 type stormGate struct {
-	seed    maphash.Seed
-	slots   chan struct{}
-	waiting atomic.Int64
-	running atomic.Int64
-	until   atomic.Int64 // when the storm ends, in milliseconds
+	seed             maphash.Seed
+	slots            chan struct{}
+	waiting, running atomic.Int64
+	began, until     atomic.Int64 // of the latest storm, in milliseconds
 
-	mu         sync.Mutex
-	began      time.Time
-	second     int64
-	now, last  tally
-	dashboards [2]map[uint64]time.Time // when each was first seen: lately, and before that
-	texts      [1 << 16]uint32         // tags of the texts that were seen during a storm
+	all        rate
+	rates      [1 << 12]rate          // of shapes and of dashboards
+	dashboards [1 << 16]atomic.Uint64 // a tag, and the second in which it was first seen
+	texts      [1 << 16]atomic.Uint32 // tags of the texts that were seen during a storm
 }
 
-// A tally counts one second's queries, in total and by hash.
-type tally struct {
-	all    int
-	byHash [1 << 12]uint32
+// A rate counts events by the second. It holds that second, the count of the one before, and its own count.
+type rate struct{ packed atomic.Uint64 }
+
+// add counts one event, and returns the number in this second or in the last, whichever is greater.
+func (r *rate) add(now time.Time) int {
+	for {
+		old := r.packed.Load()
+		second, last, count := uint32(old>>32), uint16(old>>16), uint16(old)
+		switch at := uint32(now.Unix()); at - second {
+		case 0, math.MaxUint32: // Another caller may have read the clock later.
+		case 1:
+			second, last, count = at, count, 0
+		default:
+			second, last, count = at, 0, 0
+		}
+		count = max(count, count+1)
+		if r.packed.CompareAndSwap(old, uint64(second)<<32|uint64(last)<<16|uint64(count)) {
+			return int(max(last, count))
+		}
+	}
 }
 
 func newStormGate() *stormGate {
-	return &stormGate{
-		seed: maphash.MakeSeed(), slots: make(chan struct{}, max(2, runtime.GOMAXPROCS(0)/4)),
-		dashboards: [2]map[uint64]time.Time{{}, {}},
-	}
+	return &stormGate{seed: maphash.MakeSeed(), slots: make(chan struct{}, max(2, runtime.GOMAXPROCS(0)/4))}
 }
 
 func (g *stormGate) raging(now time.Time) bool { return now.UnixMilli() < g.until.Load() }
@@ -69,33 +79,28 @@ func (g *stormGate) keeps(text string, now time.Time) bool {
 		return true
 	}
 	h := maphash.String(g.seed, text)
-	g.mu.Lock()
-	defer g.mu.Unlock()
 	// Two slots, so that two texts which take turns do not keep each other out.
 	a, b, tag := &g.texts[uint16(h)], &g.texts[uint16(h>>16)], uint32(h>>32)
-	seen := *a == tag || *b == tag
-	*a, *b = tag, tag
-	return seen
+	inA, inB := a.Swap(tag) == tag, b.Swap(tag) == tag
+	return inA || inB
 }
 
 // observe counts a query, and reports whether it is part of a storm. missing says that no summary has answered it lately.
 func (g *stormGate) observe(q *query, dashboard string, missing bool, now time.Time) bool {
 	who := maphash.String(g.seed, dashboard)
-	g.mu.Lock()
-	defer g.mu.Unlock()
 	opened := g.firstSeen(who, now)
 	if !missing {
 		return false
 	}
-	g.turn(now.Unix())
-	ofShape, ofDashboard := g.count(q.shape), g.count(who)
-	if g.now.all++; g.now.all >= stormRate {
+	ofShape, ofDashboard := g.rateOf(q.shape).add(now), g.rateOf(who).add(now)
+	if g.all.add(now) >= stormRate {
 		if !g.raging(now) {
-			g.began = now.Add(-stormOnset)
+			g.began.Store(now.Add(-stormOnset).UnixMilli())
 		}
 		g.until.Store(now.Add(stormLinger).UnixMilli())
 	}
-	established := q.born.Before(g.began) || (dashboard == "" || opened.Before(g.began)) && ofDashboard <= calmDashboard
+	began := time.UnixMilli(g.began.Load())
+	established := q.born.Before(began) || (dashboard == "" || opened.Before(began)) && ofDashboard <= calmDashboard
 	inStorm := g.raging(now) && !established && ofShape > rareShape
 	if inStorm {
 		q.stormed.Store(now.UnixMilli())
@@ -111,36 +116,30 @@ func (g *stormGate) track(q *query, now time.Time) (done func(), ok bool) {
 	return func() { g.running.Add(-1) }, g.running.Add(1) <= maxStormQueries
 }
 
+// predates reports whether a text is older than a storm that began lately. It should not wait for the storm's rounds.
+func (g *stormGate) predates(q *query, now time.Time) bool {
+	began := time.UnixMilli(g.began.Load())
+	return q.born.Before(began) && now.Sub(began) < stormMemory
+}
+
+func (g *stormGate) rateOf(hash uint64) *rate { return &g.rates[hash%uint64(len(g.rates))] }
+
+// firstSeen remembers a dashboard in one of two slots. During a storm it displaces no other.
 func (g *stormGate) firstSeen(dashboard uint64, now time.Time) time.Time {
-	t, ok := g.dashboards[0][dashboard]
-	if ok {
-		return t
+	slots, tag := [...]*atomic.Uint64{&g.dashboards[uint16(dashboard)], &g.dashboards[uint16(dashboard>>16)]}, dashboard>>32
+	for _, slot := range slots {
+		if v := slot.Load(); v>>32 == tag {
+			return time.Unix(int64(uint32(v)), 0)
+		}
 	}
-	if t, ok = g.dashboards[1][dashboard]; !ok {
-		t = now
+	if !g.raging(now) {
+		older := slots[0]
+		if uint32(slots[1].Load()) < uint32(older.Load()) {
+			older = slots[1]
+		}
+		older.Store(tag<<32 | uint64(uint32(now.Unix())))
 	}
-	if len(g.dashboards[0]) == maxDashboards {
-		g.dashboards = [2]map[uint64]time.Time{{}, g.dashboards[0]}
-	}
-	g.dashboards[0][dashboard] = t
-	return t
-}
-
-func (g *stormGate) turn(second int64) {
-	if second == g.second || second == g.second-1 { // Callers read the clock before they take the lock.
-		return
-	}
-	if g.last = g.now; second != g.second+1 {
-		g.last = tally{}
-	}
-	g.now, g.second = tally{}, second
-}
-
-// count adds one for a hash, and returns its rate a second.
-func (g *stormGate) count(hash uint64) uint32 {
-	i := hash % uint64(len(g.now.byHash))
-	g.now.byHash[i]++
-	return max(g.now.byHash[i], g.last.byHash[i])
+	return now
 }
 
 var errStorm = fault.Refused("this query is part of a flood of new queries that the cluster cannot keep up with yet")
