@@ -11,7 +11,6 @@ import (
 
 // Index finds the summaries that serve a leaf, without trying all of its family. The zero value is empty.
 type Index struct {
-	families map[string][]*Summary
 	// A summary serves only leaves that have all its matchers. So each is listed under one of its equalities, or
 	// under the zero label if it has none.
 	buckets map[bucket][]*Summary
@@ -35,8 +34,8 @@ func bucketsOf(l *leaf.Leaf, family string) iter.Seq[bucket] {
 
 // Add lists a summary.
 func (x *Index) Add(s *Summary) {
-	if x.families == nil {
-		x.families, x.buckets = map[string][]*Summary{}, map[bucket][]*Summary{}
+	if x.buckets == nil {
+		x.buckets = map[bucket][]*Summary{}
 	}
 	family := s.Leaf.Family()
 	best := bucket{family: family}
@@ -45,7 +44,7 @@ func (x *Index) Add(s *Summary) {
 			best = b
 		}
 	}
-	x.families[family], x.buckets[best] = append(x.families[family], s), append(x.buckets[best], s)
+	x.buckets[best] = append(x.buckets[best], s)
 }
 
 // Serving yields the summaries whose leaves serve l.
@@ -77,6 +76,3 @@ func (p *Plan) indexed() *Index {
 
 // Serving yields the summaries whose leaves serve l, whatever their windows.
 func (p *Plan) Serving(l *leaf.Leaf) iter.Seq[*Summary] { return p.indexed().Serving(l) }
-
-// Family returns the summaries whose leaves might serve l, or be served by it, in order of ID.
-func (p *Plan) Family(l *leaf.Leaf) []*Summary { return p.indexed().families[l.Family()] }

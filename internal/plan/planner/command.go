@@ -120,8 +120,5 @@ func (r *round) forbid(l *leaf.Leaf) {
 
 // serving returns the summaries that were made for l, alone or among other texts.
 func (r *round) serving(l *leaf.Leaf) []*plan.Summary {
-	return slices.DeleteFunc(slices.Clone(r.plan.Family(l)), func(s *plan.Summary) bool {
-		_, ok := s.Leaf.Serves(l)
-		return !ok || !s.Leaf.Fits(l)
-	})
+	return slices.DeleteFunc(slices.Collect(r.plan.Serving(l)), func(s *plan.Summary) bool { return !s.Leaf.Fits(l) })
 }

@@ -135,6 +135,7 @@ func (r *round) retire() {
 	for _, v := range r.fleet.Applied {
 		applied = min(applied, v)
 	}
+	warm := map[plan.ID]bool{} // since the last round
 	for _, s := range r.plan.All() {
 		u := r.usage[s.ID]
 		switch {
@@ -144,14 +145,16 @@ func (r *round) retire() {
 		case !s.Pinned && r.now.Sub(u.used) > MinLife && r.now.Sub(u.used) > r.patience(s):
 			r.drain(s, fmt.Sprintf("unused for %s", model.Duration(r.patience(s))))
 		case !u.succeeded && u.warmEverywhere(s, r.fleet):
-			u.succeeded = true
-			r.drainPredecessors(s)
+			u.succeeded, warm[s.ID] = true, true
 		case !s.Pinned && r.now.Sub(u.reviewed) > MinLife && r.now.Sub(u.reviewed) > r.patience(s):
 			if u.shrinking = u.oversized(warmCopies(r.fleet.Map)); u.shrinking {
 				r.drain(s, "its few remaining queries read a small part of it, and get summaries of their own")
 			}
 			u.breadth, u.reviewed = demand.Breadth{}, r.now
 		}
+	}
+	if len(warm) > 0 {
+		r.drainPredecessors(warm)
 	}
 }
 
@@ -177,16 +180,19 @@ func (r *round) finishDraining(s *plan.Summary, u *usage, applied uint64) {
 	}
 }
 
-// drainPredecessors is the break of make before break.
-func (r *round) drainPredecessors(s *plan.Summary) {
-	for _, old := range r.plan.Family(s.Leaf) {
-		if old.ID >= s.ID {
-			break
-		}
-		if old.Pinned || !r.standsFor(s, old.Leaf, old.Window) || r.state(old) != plan.Active || !s.Leaf.Fits(old.Leaf) {
+// drainPredecessors is the break of make before break. It goes by the old summaries, since a plan can list what
+// serves a leaf but not what a leaf serves.
+func (r *round) drainPredecessors(warm map[plan.ID]bool) {
+	for _, old := range r.plan.All() {
+		if old.Pinned || r.state(old) != plan.Active {
 			continue
 		}
-		r.drain(old, fmt.Sprintf("replaced by summary %d, which is warm", s.ID))
-		r.usage[s.ID].saved.add(r.usage[old.ID].saved.at(r.now), r.now)
+		for s := range r.plan.Serving(old.Leaf) {
+			if s.ID > old.ID && warm[s.ID] && s.Leaf.Fits(old.Leaf) && r.standsFor(s, old.Leaf, old.Window) {
+				r.drain(old, fmt.Sprintf("replaced by summary %d, which is warm", s.ID))
+				r.usage[s.ID].saved.add(r.usage[old.ID].saved.at(r.now), r.now)
+				break
+			}
+		}
 	}
 }
