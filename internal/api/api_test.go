@@ -16,6 +16,7 @@ import (
 	"strings"
 	"testing"
 	"time"
+	"unicode/utf8"
 
 	"github.com/golang/snappy"
 	promclient "github.com/prometheus/client_golang/api"
@@ -324,5 +325,18 @@ func FuzzReadParameters(f *testing.F) {
 			require.Contains(t, []int{200, 400, 422}, w.Code)
 			require.True(t, json.Valid(w.Body.Bytes()))
 		}
+	})
+}
+
+func FuzzHeaders(f *testing.F) {
+	f.Add("Bearer read", "gzip;q=0.5", "My%20board", "U__a_2e_b")
+	s, _ := newServer(Config{Tokens: Tokens{Read: "read"}})
+	f.Fuzz(func(t *testing.T, auth, encoding, dashboard, label string) {
+		require.True(t, utf8.ValidString(dashboardOf(http.Header{"X-Dashboard-Title": {dashboard}})))
+		acceptsGzip(encoding)
+		w := do(s, http.MethodGet, "/api/v1/label/"+url.PathEscape("a"+label)+"/values", "", "Authorization", auth)
+		require.Contains(t, []int{200, 400, 401}, w.Code)
+		w = do(s, http.MethodGet, "/api/v1/label/"+url.PathEscape(label)+"/values", "", "Authorization", "Bearer read")
+		require.Less(t, w.Code, 500)
 	})
 }

@@ -4,6 +4,7 @@ import (
 	"errors"
 	"os"
 	"path/filepath"
+	"strings"
 	"testing"
 
 	"github.com/prometheus/prometheus/model/labels"
@@ -65,4 +66,15 @@ func TestOpenTrustsNoCheckpointThatItCannotSync(t *testing.T) {
 	_, err = sh.store.Open(0)
 	require.ErrorIs(t, err, failed)
 	require.FileExists(t, earlier)
+}
+
+func TestLongLabelsWeighMore(t *testing.T) {
+	sh := emptyShard(t)
+	writeOne(t, sh, 1, "short", 0)
+	writeOne(t, sh, 1, strings.Repeat("x", 4*WeightBytes), 0)
+	require.EqualValues(t, 1+5, sh.Usage().Weight)
+	for i := range uint64(retireAfter) {
+		require.NoError(t, sh.Apply(cluster.Position{Epoch: 1, Index: 3 + i}, batch.Sweep(0), nil))
+	}
+	require.Zero(t, sh.Usage().Weight)
 }

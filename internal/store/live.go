@@ -46,6 +46,7 @@ type liveSet struct {
 	series     []series
 	identities []identity // parallel to series
 	count      int
+	weight     int64
 	free       []uint32 // slots, descending
 	byKey      []uint32 // open addressing; holds slot+1; at most half full
 
@@ -129,7 +130,7 @@ func (l *liveSet) join(slot uint32) {
 		l.byName[name], l.metrics = i, append(l.metrics, &metric{name: name})
 		l.writes.AddMetric()
 	}
-	l.series[slot].metric = i
+	l.series[slot].metric, l.weight = i, l.weight+Weight(l.labels(slot))
 	l.metrics[i].Add(slot)
 }
 
@@ -143,7 +144,10 @@ func (l *liveSet) rehash() {
 }
 
 // clear frees a slot. The set is unusable until tidy.
-func (l *liveSet) clear(slot int) { l.series[slot], l.identities[slot] = series{}, identity{} }
+func (l *liveSet) clear(slot int) {
+	l.weight -= Weight(l.labels(uint32(slot)))
+	l.series[slot], l.identities[slot] = series{}, identity{}
+}
 
 // tidy derives the rest of the set from its slots, and gives up the memory that free ones at the end held.
 func (l *liveSet) tidy() {

@@ -124,7 +124,7 @@ func (s *Store) Shards() (ids []cluster.ShardID) {
 func (s *Store) Stats() (u Usage) {
 	for _, sh := range s.openShards() {
 		one := sh.Usage()
-		u = Usage{u.Series + one.Series, u.Files + one.Files, u.Bytes + one.Bytes, u.Samples + one.Samples, u.Unflushed + one.Unflushed}
+		u = Usage{u.Series + one.Series, u.Weight + one.Weight, u.Files + one.Files, u.Bytes + one.Bytes, u.Samples + one.Samples, u.Unflushed + one.Unflushed}
 	}
 	return u
 }

@@ -47,9 +47,16 @@ type (
 	Rewrite = change.Rewrite[Series]
 )
 
+// WeightBytes of labels weigh as much as a series.
+const WeightBytes = 512
+
+// Weight is the memory of a live series, in ordinary series.
+func Weight(lset labels.Labels) int64 { return 1 + int64(lset.ByteSize())/WeightBytes }
+
 // Usage is the size of a shard or of all open shards.
 type Usage struct {
 	Series    int64 // live
+	Weight    int64 // of the live series
 	Files     int64
 	Bytes     int64 // in files
 	Samples   int64 // in files

@@ -46,3 +46,17 @@ func FuzzReader(f *testing.F) {
 		}
 	})
 }
+
+func FuzzReadFile(f *testing.F) {
+	path := filepath.Join(f.TempDir(), "file")
+	require.NoError(f, WriteFile(path, "TM", 1, []byte("payload")))
+	seed, err := os.ReadFile(path)
+	require.NoError(f, err)
+	f.Add(seed)
+	f.Fuzz(func(t *testing.T, content []byte) {
+		require.NoError(t, os.WriteFile(path, content, 0o600))
+		if payload, err := ReadFile(path, "TM", 1); err == nil {
+			require.Equal(t, content[3:len(content)-4], payload)
+		}
+	})
+}

@@ -49,12 +49,13 @@ type Beat struct {
 	Clock  int64          `json:"clock"`
 	Hold   time.Duration  `json:"hold"`
 
-	Joined    bool   `json:"joined,omitempty"` // a controller has admitted this process before
-	Applied   uint64 `json:"applied"`
-	Witnessed uint64 `json:"witnessed,omitempty"` // the newest plan version that another member claimed here
-	Diverged  bool   `json:"diverged,omitempty"`  // the last map offered would have taken something back
-	Forked    bool   `json:"forked,omitempty"`    // the last plan offered has another history
-	Fetching  bool   `json:"fetching,omitempty"`  // so the reply needs no update
+	Joined     bool   `json:"joined,omitempty"` // a controller has admitted this process before
+	Applied    uint64 `json:"applied"`
+	CatchingUp bool   `json:"catching_up,omitempty"` // it uses no plan yet, so Applied says nothing
+	Witnessed  uint64 `json:"witnessed,omitempty"`   // the newest plan version that another member claimed here
+	Diverged   bool   `json:"diverged,omitempty"`    // the last map offered would have taken something back
+	Forked     bool   `json:"forked,omitempty"`      // the last plan offered has another history
+	Fetching   bool   `json:"fetching,omitempty"`    // so the reply needs no update
 
 	// Controllers are those of the member's map, sent while it looks for the leader.
 	Controllers []cluster.Member `json:"controllers,omitempty"`

@@ -1,6 +1,7 @@
 package controlapi
 
 import (
+	"encoding/json"
 	"slices"
 
 	"harborline.example/tidemark/internal/cluster"
@@ -24,10 +25,27 @@ type ClusterStatus struct {
 // MemberStatus is one member's line.
 type MemberStatus struct {
 	cluster.Member
-	PlanVersion uint64 `json:"plan_version"`
-	Forked      bool   `json:"forked,omitempty"` // its plan has another history than the controller's
-	Shards      int    `json:"shards"`           // that it holds in sync
-	Series      int64  `json:"series"`           // live, in those
+	PlanVersion    uint64 `json:"plan_version"`
+	VersionUnknown bool   `json:"plan_version_unknown,omitempty"` // it is catching up, or has not been heard
+	Forked         bool   `json:"forked,omitempty"`               // its plan has another history than the controller's
+	Shards         int    `json:"shards"`                         // that it holds in sync
+	Series         int64  `json:"series"`                         // live, in those
+}
+
+// SetPlanVersion records a version that is known.
+func (s *MemberStatus) SetPlanVersion(v uint64) { s.PlanVersion, s.VersionUnknown = v, false }
+
+// MarshalJSON gives an unknown plan version as null, since 0 would read as a step back.
+func (s MemberStatus) MarshalJSON() ([]byte, error) {
+	type plain MemberStatus
+	out := struct {
+		plain
+		PlanVersion *uint64 `json:"plan_version"`
+	}{plain: plain(s)}
+	if !s.VersionUnknown {
+		out.PlanVersion = &s.PlanVersion
+	}
+	return json.Marshal(out)
 }
 
 // ShardStatus is one shard's line.
@@ -60,7 +78,7 @@ func StatusOf(m *cluster.Map, loads []int64) ClusterStatus {
 		st.Shards = append(st.Shards, line)
 	}
 	for _, mb := range slices.Concat(m.WithRole(cluster.Controller), m.WithRole(cluster.Gateway), m.WithRole(cluster.Node)) {
-		st.Members = append(st.Members, MemberStatus{Member: mb, Shards: held[mb.ID], Series: series[mb.ID]})
+		st.Members = append(st.Members, MemberStatus{Member: mb, VersionUnknown: true, Shards: held[mb.ID], Series: series[mb.ID]})
 	}
 	return st
 }

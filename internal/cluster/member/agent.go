@@ -11,6 +11,7 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
+	"math"
 	"math/rand/v2"
 	"os"
 	"sync"
@@ -83,6 +84,7 @@ type Agent struct {
 	joined   bool   // by any
 	diverged bool
 	forked   bool
+	versions map[cluster.ID]uint64 // the members' plan versions in the last status
 }
 
 // Start loads what the disk has and returns at once.
@@ -275,7 +277,14 @@ func (a *Agent) registerMetrics() {
 		})
 	}
 	gauge("tidemark_member_map_version", "The version of the shard map in use.", func() uint64 { return a.Map().Stamp().Version })
-	gauge("tidemark_member_plan_version", "The plan version in use.", a.appliedVersion)
+	promauto.With(a.cfg.Registerer).NewGaugeFunc(prometheus.GaugeOpts{
+		Name: "tidemark_member_plan_version", Help: "The plan version in use, or NaN until the member has caught up.",
+	}, func() float64 {
+		if p := a.Plan(); p != nil {
+			return float64(p.Version)
+		}
+		return math.NaN()
+	})
 	gauge("tidemark_member_controller_connected", "1 while a leading controller answers heartbeats.", func() uint64 {
 		if a.leader == nil {
 			return 0

@@ -107,6 +107,7 @@ func (a *Agent) beat(h *heart, addr string) (controlapi.BeatReply, error) {
 	}
 	a.mu.Lock()
 	b.From, b.Applied, b.Witnessed = a.fromState(a.head.state), a.appliedVersion(), a.head.facts.Newest()
+	b.CatchingUp = a.Plan() == nil
 	b.Joined, b.Diverged, b.Forked, b.Clock = a.joined, a.diverged, a.forked, a.cfg.Now().UnixMilli()
 	a.mu.Unlock()
 

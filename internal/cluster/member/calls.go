@@ -78,7 +78,26 @@ func (a *Agent) RemoveController(ctx context.Context, id cluster.ID) error {
 }
 
 // Cluster describes the fleet as the leader sees it, or from the last map if no leader answers.
+// A member whose plan version is not known now is shown with the last that this process saw, if any.
 func (a *Agent) Cluster(ctx context.Context) ClusterStatus {
+	st := a.cluster(ctx)
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	seen := make(map[cluster.ID]uint64, len(st.Members))
+	for i := range st.Members {
+		mb := &st.Members[i]
+		if last, ok := a.versions[mb.ID]; ok && mb.VersionUnknown {
+			mb.SetPlanVersion(last)
+		}
+		if !mb.VersionUnknown {
+			seen[mb.ID] = mb.PlanVersion
+		}
+	}
+	a.versions = seen
+	return st
+}
+
+func (a *Agent) cluster(ctx context.Context) ClusterStatus {
 	if a.connected() {
 		ctx, cancel := context.WithTimeout(ctx, statusPatience)
 		defer cancel()
@@ -87,10 +106,10 @@ func (a *Agent) Cluster(ctx context.Context) ClusterStatus {
 		}
 	}
 	st := controlapi.StatusOf(a.state().Map, nil)
-	st.Note, st.PlanVersion = "no controller answers; this is the last known map, without other members' plan versions", a.appliedVersion()
+	st.Note, st.PlanVersion = "no controller answers; this is the last known map, with the last known plan versions", a.appliedVersion()
 	for i := range st.Members {
-		if st.Members[i].ID == a.cfg.Self.ID {
-			st.Members[i].PlanVersion = st.PlanVersion
+		if st.Members[i].ID == a.cfg.Self.ID && a.Plan() != nil {
+			st.Members[i].SetPlanVersion(st.PlanVersion)
 		}
 	}
 	return st

@@ -294,3 +294,23 @@ func TestEmptiedControllerPrefersOldNodesToNewOnes(t *testing.T) {
 		t.Fatalf("the controller founded %s beside %s", got, name)
 	}
 }
+
+func TestStatusNeverShowsAPlanVersionGoingBack(t *testing.T) {
+	t.Parallel()
+	f := newFleet(t, 3, 3)
+	f.awaitPlan(3)
+	viewer := f.members[0]
+	notAt3 := func(mb controlapi.MemberStatus) bool { return mb.PlanVersion != 3 }
+	f.until("six members at version 3", func() bool {
+		st := viewer.Cluster(t.Context())
+		return len(st.Members) == 6 && !slices.ContainsFunc(st.Members, notAt3)
+	})
+	leader := f.leader()
+	f.kill(leader, f.members[1])
+	f.start(leader, f.members[1])
+	for end := time.Now().Add(4 * time.Second); time.Now().Before(end); time.Sleep(10 * time.Millisecond) {
+		if st := viewer.Cluster(t.Context()); slices.ContainsFunc(st.Members, notAt3) {
+			t.Fatalf("%+v", st.Members)
+		}
+	}
+}

@@ -122,7 +122,10 @@ func (l *leader) status(context.Context, controlapi.From, []byte) (controlapi.Cl
 	st.Leader, st.PlanVersion, st.Note = l.cfg.ID, state.Plan().Version, l.noteLocked(state.Map)
 	for i := range st.Members {
 		if s := l.sessions[st.Members[i].ID]; s != nil {
-			st.Members[i].PlanVersion, st.Members[i].Forked = s.applied, s.forked
+			st.Members[i].Forked = s.forked
+			if !s.unversioned {
+				st.Members[i].SetPlanVersion(s.applied)
+			}
 		}
 	}
 	return st, nil, nil

@@ -28,12 +28,13 @@ type session struct {
 	heard  time.Time
 	news   chan struct{} // ends the beat that is being held, or else the next one
 
-	have      feed.Stamp
-	clock     int64 // its wall clock, at heard
-	applied   uint64
-	witnessed uint64
-	diverged  bool
-	forked    bool
+	have        feed.Stamp
+	clock       int64 // its wall clock, at heard
+	applied     uint64
+	witnessed   uint64
+	diverged    bool
+	forked      bool
+	unversioned bool // applied is not known, since the process is catching up
 
 	hasFull bool // a full report has arrived, so differences make sense
 	allWarm bool
@@ -63,7 +64,12 @@ func (l *leader) noteController(mb cluster.Member, planVersion uint64) {
 
 func (l *leader) noteControllerLocked(mb cluster.Member, planVersion uint64) {
 	if s := l.sessions[mb.ID]; s == nil || s.member.Role == cluster.Controller {
-		l.sessions[mb.ID] = &session{member: mb, heard: time.Now(), applied: planVersion}
+		// A controller that is behind may be replaying its log, and then it has been further.
+		next := &session{member: mb, heard: time.Now(), applied: planVersion}
+		if next.unversioned = !l.hearing.settled || planVersion < l.Plan().Version; next.unversioned && s != nil {
+			next.applied, next.unversioned = s.applied, s.unversioned
+		}
+		l.sessions[mb.ID] = next
 	}
 }
 
@@ -172,7 +178,7 @@ func (l *leader) record(b controlapi.Beat) (s *session, observe, behind bool) {
 		s.forked = !bytes.Equal(b.Have.PlanHash, ours.PlanHash)
 	}
 	s.member, s.heard, s.have, s.clock = b.Member, time.Now(), b.Have, b.Clock
-	s.applied, s.witnessed, s.diverged = b.Applied, b.Witnessed, b.Diverged
+	s.applied, s.witnessed, s.diverged, s.unversioned = b.Applied, b.Witnessed, b.Diverged, b.CatchingUp
 	l.reign.note(b.From)
 	if r := b.Report; r != nil {
 		s.hasFull = s.hasFull || r.Full

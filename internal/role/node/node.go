@@ -93,7 +93,8 @@ func openShards(p *process.Process, agent *member.Agent, checkpointEvery time.Du
 	p.Defer(st.Close)
 	h, err := host.Start(host.Config{
 		ID: p.Self.ID, Dir: filepath.Join(p.Dir, "log"), Store: st, Control: agent, Server: p.Server, Pool: p.Pool,
-		MaxSeries: p.Memory / bytesPerSeries, CheckpointEvery: checkpointEvery, Logger: p.Logger, Registerer: p.Registry,
+		MaxLogBytes: min(host.DefaultMaxLogBytes, p.Memory/8), // what is logged stays in memory until its checkpoint
+		MaxSeries:   p.Memory / bytesPerSeries, CheckpointEvery: checkpointEvery, Logger: p.Logger, Registerer: p.Registry,
 	})
 	if err != nil {
 		return nil, err

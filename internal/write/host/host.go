@@ -38,6 +38,9 @@ type Control interface {
 	Propose(ctx context.Context, proposals []cluster.Proposal) error
 }
 
+// DefaultMaxLogBytes is the default of Config.MaxLogBytes.
+const DefaultMaxLogBytes = 512 << 20
+
 // Config configures a Host.
 type Config struct {
 	ID        cluster.ID
@@ -46,7 +49,7 @@ type Config struct {
 	Control   Control
 	Server    *rpc.Server
 	Pool      *rpc.Pool
-	MaxSeries int64 // live series on this node, beyond which new ones are refused; 0 for no limit
+	MaxSeries int64 // store.Weight of the live series on this node, beyond which new ones are refused; 0 for no limit
 
 	// A shard is checkpointed before its oldest logged entry is this old, or this far from the end of the log.
 	// The defaults are 5 minutes and 512 MiB. If checkpoints fall so far behind that the log is three times that size,
@@ -90,7 +93,7 @@ type Host struct {
 func Start(cfg Config) (*Host, error) {
 	cfg.Logger = cmp.Or(cfg.Logger, slog.New(slog.DiscardHandler))
 	cfg.CheckpointEvery = cmp.Or(cfg.CheckpointEvery, 5*time.Minute)
-	cfg.MaxLogBytes = cmp.Or(cfg.MaxLogBytes, 512<<20)
+	cfg.MaxLogBytes = cmp.Or(cfg.MaxLogBytes, DefaultMaxLogBytes)
 	h := &Host{
 		cfg: cfg, origin: time.Now().Add(-time.Second), copies: newCopier(),
 		workReady: make(chan struct{}, 1), viewsReady: make(chan struct{}, 1),

@@ -108,21 +108,22 @@ func (a *admission) refusal(e batch.Entry) string {
 		return ""
 	}
 	if !a.counted {
-		a.counted, a.room = true, max(0, cfg.MaxSeries-cfg.Store.Stats().Series)
+		a.counted, a.room = true, max(0, cfg.MaxSeries-cfg.Store.Stats().Weight)
 	}
 	// A gateway that has restarted defines every series again, which must work on a full node.
-	if sh := a.host.Held(e.Shard); int64(defines) > a.room && sh != nil {
-		defines = countNew(sh, e.Data)
+	weight := int64(defines + len(e.Data)/store.WeightBytes) // at most
+	if sh := a.host.Held(e.Shard); weight > a.room && sh != nil {
+		weight = weighNew(sh, e.Data)
 	}
-	if int64(defines) > a.room {
+	if weight > a.room {
 		return fmt.Sprintf("node %s is at its limit of %d live series; add nodes or memory, or send fewer series", cfg.ID, cfg.MaxSeries)
 	}
-	a.room -= int64(defines)
+	a.room -= weight
 	return ""
 }
 
-// countNew returns how many of the series that a checked entry defines are not live.
-func countNew(sh *store.Shard, entry []byte) (count int) {
+// weighNew returns the weight of the series that a checked entry defines and that are not live.
+func weighNew(sh *store.Shard, entry []byte) (weight int64) {
 	var b batch.Batch
 	if err := b.Decode(entry); err != nil {
 		panic(fmt.Sprintf("an entry passed Check but not Decode: %v", err))
@@ -136,8 +137,8 @@ func countNew(sh *store.Shard, entry []byte) (count int) {
 		})
 		live, _ = sh.Born(live[:0], matchers, 0)
 		if !slices.ContainsFunc(live, func(s store.Series) bool { return labels.Equal(sh.Labels(s), lset) }) {
-			count++
+			weight += store.Weight(lset)
 		}
 	}
-	return count
+	return weight
 }

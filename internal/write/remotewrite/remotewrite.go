@@ -100,6 +100,9 @@ func (r *Receiver) WriteBy(ctx context.Context, v Version, src io.Reader, commit
 		return route.Written{}, err
 	}
 	defer req.Release()
+	if err := req.Reserve(int64(size)); err != nil { // a small gateway takes less than MaxDecodedBytes
+		return route.Written{}, err
+	}
 	if err := b.readRest(src, size); err != nil {
 		return route.Written{}, err
 	}

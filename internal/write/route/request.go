@@ -19,7 +19,7 @@ const (
 	// MaxAhead is how far past the gateway's clock a sample may be.
 	MaxAhead = 10 * time.Minute
 	// MaxRequestBytes bounds a request once decoded, which a few bytes of
-	// protobuf can otherwise make arbitrarily large.
+	// protobuf can otherwise make arbitrarily large. So does twice Config.Memory.
 	MaxRequestBytes = 512 << 20
 
 	// What an item is taken to occupy, in its request and in its round.
@@ -58,6 +58,7 @@ type Request struct {
 	reserved int64 // of w.memory
 	size     int64 // what the items occupy
 	held     int64 // what the decoder keeps
+	full     error // why it may hold no more
 
 	series       []series
 	floats       []floatSample
@@ -154,8 +155,7 @@ func (r *Request) Release() {
 // reserve changes the request's share of the Writer's memory without waiting,
 // since requests that hold memory and wait for more would deadlock.
 func (r *Request) reserve(size int64) bool {
-	size = min(size, r.w.cfg.Memory)
-	more := size - r.reserved
+	more := min(size, r.w.cfg.Memory) - min(r.reserved, r.w.cfg.Memory)
 	if more < 0 {
 		r.w.memory.Release(-more)
 	} else if more > 0 && !r.w.memory.TryAcquire(more) {
@@ -169,6 +169,9 @@ func (r *Request) reserve(size int64) bool {
 // Reserve raises what Begin reserved to size, for a decoder that learns the size
 // of a body as it reads.
 func (r *Request) Reserve(size int64) error {
+	if limit := r.w.maxRequest(); size > limit {
+		return tooLarge(limit)
+	}
 	if size > r.reserved && !r.reserve(size) {
 		return errNoMemory
 	}
@@ -178,9 +181,17 @@ func (r *Request) Reserve(size int64) error {
 // Hold counts bytes that the decoder keeps until the request is released.
 func (r *Request) Hold(size int64) { r.held += size }
 
-// Full reports whether the request has outgrown MaxRequestBytes. The decoder must
-// then stop, and Resolve will fail.
-func (r *Request) Full() bool { return r.size+r.held > MaxRequestBytes }
+// Full reports whether the request has outgrown its limit, or the memory that is
+// free. The decoder must then stop, and Resolve will fail.
+func (r *Request) Full() bool { return r.size+r.held > r.reserved && r.grow() != nil }
+
+// grow reserves what the request holds, and an eighth more. Its error sticks.
+func (r *Request) grow() error {
+	if size := r.size + r.held; r.full == nil {
+		r.full = r.Reserve(max(size, min(size+size/8, r.w.maxRequest())))
+	}
+	return r.full
+}
 
 // Series starts a series, to which the next samples belong. One with no samples
 // is ignored.
@@ -275,12 +286,14 @@ func (r *Request) Resolve(body Body) error {
 		return err
 	}
 	if r.Full() {
-		return fault.Limit("the request takes more than %d MiB once decoded: send smaller batches", MaxRequestBytes>>20)
+		return r.full
 	}
-	if !r.reserve(r.size + r.held) {
-		return errNoMemory
-	}
+	r.reserve(r.size + r.held) // gives back the rest
 	return nil
+}
+
+func tooLarge(limit int64) error {
+	return fault.Limit("the request takes more than %d MiB once decoded: send smaller batches", limit>>20)
 }
 
 // defineUnknown builds the labels of the series that have no ref, and drops the

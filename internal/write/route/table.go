@@ -20,6 +20,8 @@ const (
 	// maxStripe stops the table at 64 million keys. Further series work, but
 	// travel with their labels.
 	maxStripe = 64 << 20 / stripes
+	// keyBytes is what a key takes in an array that is half full.
+	keyBytes = 64
 	// prefetchRun is how many cache misses lookUp overlaps.
 	prefetchRun = 32
 
@@ -34,6 +36,7 @@ const (
 // Growing and forgetting build a new array, one stripe at a time. A reader on the
 // old array may see an outdated ref, which a shard answers with UnknownRef.
 type table struct {
+	limit   int // keys in a stripe, if fewer than maxStripe; 0 for no such limit
 	period  atomic.Uint32
 	arrays  [stripes]atomic.Pointer[[]slot]
 	writers [stripes]struct {
@@ -133,7 +136,7 @@ func (t *table) put(k Key, p place) {
 	case found:
 		s.ref.Store(uint64(p.ref))
 		return
-	case w.used >= maxStripe:
+	case w.used >= maxStripe || t.limit > 0 && w.used >= t.limit:
 		return
 	case w.used >= len(t.slots(stripe))*3/4:
 		t.rebuildLocked(stripe, w.used)

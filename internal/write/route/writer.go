@@ -29,6 +29,8 @@ import (
 
 const (
 	defaultMemory = 1 << 30
+	// minRequestLimit holds any sender's default batch.
+	minRequestLimit = 16 << 20
 	// defaultPatience outlasts a failover and is half of Prometheus' timeout.
 	defaultPatience = 15 * time.Second
 )
@@ -49,7 +51,8 @@ type Caller interface {
 type Config struct {
 	Source Source
 	Pool   Caller
-	// Memory bounds the bytes that requests in progress hold; 1 GiB by default.
+	// Memory bounds the bytes that requests in progress hold; 1 GiB by default. The
+	// table of known series may take twice as much again.
 	Memory int64
 	// Patience is how long a request waits for memory and for its shards before
 	// it is refused; 15 s by default.
@@ -91,6 +94,7 @@ func New(cfg Config) *Writer {
 		cfg.Now = time.Now
 	}
 	w := &Writer{cfg: cfg, hasher: newHasher(), turns: newTurns(), memory: semaphore.NewWeighted(cfg.Memory)}
+	w.series.limit, w.described.limit = int(2*cfg.Memory/keyBytes/stripes)+1, int(cfg.Memory/8/keyBytes/stripes)+1
 	w.metrics = newMetrics(cfg.Registerer, &w.series)
 	w.requests.New = func() any { return new(Request) }
 	w.rounds.New = func() any { return new(round) }
@@ -99,6 +103,11 @@ func New(cfg Config) *Writer {
 	w.ctx, w.stop = context.WithCancel(context.Background())
 	w.running.Go(w.forgetIdle)
 	return w
+}
+
+// maxRequest is the most that one request may hold. One that needs more than the Writer's memory runs alone.
+func (w *Writer) maxRequest() int64 {
+	return min(MaxRequestBytes, max(2*w.cfg.Memory, minRequestLimit))
 }
 
 // Close refuses the requests in progress and all later ones.
@@ -137,7 +146,7 @@ var (
 // The caller must Release the request.
 func (w *Writer) Begin(ctx context.Context, size int64) (*Request, error) {
 	deadline := time.Now().Add(w.cfg.Patience)
-	size = min(size, w.cfg.Memory)
+	size = min(size, w.cfg.Memory, MaxRequestBytes)
 	m := w.cfg.Source.Map()
 	if !usable(m) || !w.memory.TryAcquire(size) {
 		ctx, cancel := context.WithDeadline(ctx, deadline)

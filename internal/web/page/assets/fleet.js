@@ -15,8 +15,8 @@ function standing(m, newest) {
 export function showFleet({ members, plan_version }) {
   const newest = Math.max(plan_version, ...members.map((m) => m.plan_version));
   const cell = (/** @type {Member} */ m) => {
-    const e = el("div", `cell ${standing(m, newest)}`, el("span", "", m.state === "down" ? "×" : String(m.plan_version)));
-    e.title = `${m.id} at ${m.address}${m.zone ? ` in ${m.zone}` : ""}: ${m.state}, plan ${m.plan_version}, ${m.shards} shards, ${compact(m.series)} series`;
+    const e = el("div", `cell ${standing(m, newest)}`, el("span", "", m.state === "down" ? "×" : String(m.plan_version ?? "?")));
+    e.title = `${m.id} at ${m.address}${m.zone ? ` in ${m.zone}` : ""}: ${m.state}, plan ${m.plan_version ?? "unknown"}, ${m.shards} shards, ${compact(m.series)} series`;
     return e;
   };
   const roles = ["controller", "gateway", "node"].map((role) => {

@@ -1,0 +1,35 @@
+package route_test
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"harborline.example/tidemark/internal/fault"
+	"harborline.example/tidemark/internal/write/route"
+	"harborline.example/tidemark/internal/write/routetest"
+)
+
+func TestDecodingStopsAtTheMemoryThatIsFree(t *testing.T) {
+	const memory = 16 << 20
+	w := routetest.New(3).Writer(t, route.Config{Memory: memory})
+	decode := func() (samples int, kind fault.Kind) {
+		req, err := w.Begin(t.Context(), 1000)
+		require.NoError(t, err)
+		defer req.Release()
+		for req.Series(route.Key{}, 0); !req.Full(); samples++ {
+			req.Float(1, 1)
+		}
+		return samples, fault.KindOf(req.Resolve(ids{0}))
+	}
+	samples, kind := decode()
+	require.Equal(t, fault.KindLimit, kind, "alone, it is too large")
+	require.InDelta(t, 2*memory/64, samples, 10)
+
+	other, err := w.Begin(t.Context(), memory/2)
+	require.NoError(t, err)
+	defer other.Release()
+	samples, kind = decode()
+	require.Equal(t, fault.KindRefused, kind, "beside another, it may fit later")
+	require.LessOrEqual(t, samples, memory/2/64)
+}
