@@ -12,12 +12,13 @@ import (
 )
 
 type commands struct {
-	Run     runCommand     `cmd:"" help:"Load history into a running system, time queries under live writes, and check the answers."`
-	Compare compareCommand `cmd:"" help:"Start each given system in turn, run the same workload, and print them side by side."`
-	Storm   stormCommand   `cmd:"" help:"Add a miss storm to the load on a running Tidemark, and watch the plan and the controller."`
-	Adapt   adaptCommand   `cmd:"" help:"Time how soon a running Tidemark under load answers new panels from summaries."`
-	Chaos   chaosCommand   `cmd:"" help:"Start a Tidemark cluster, make it fail under load, and check each promise."`
-	Merge   mergeCommand   `cmd:"" help:"Combine the reports of a run's parts."`
+	Run      runCommand      `cmd:"" help:"Load history into a running system, time queries under live writes, and check the answers."`
+	Compare  compareCommand  `cmd:"" help:"Start each given system in turn, run the same workload, and print them side by side."`
+	Storm    stormCommand    `cmd:"" help:"Add a miss storm to the load on a running Tidemark, and watch the plan and the controller."`
+	Adapt    adaptCommand    `cmd:"" help:"Time how soon a running Tidemark under load answers new panels from summaries."`
+	Chaos    chaosCommand    `cmd:"" help:"Start a Tidemark cluster, make it fail under load, and check each promise."`
+	HalfPush halfPushCommand `cmd:"" help:"Start a cluster of many nodes, and kill its controller in the middle of a push."`
+	Merge    mergeCommand    `cmd:"" help:"Combine the reports of a run's parts."`
 }
 
 func main() {

@@ -94,6 +94,13 @@ func (c Client) Ask(q Query) Answer {
 	return a
 }
 
+// Explain asks how a query would be answered. The result is zero if the gateway does not say.
+func (c Client) Explain(q Query) engine.Explanation {
+	var reply struct{ Data engine.Explanation }
+	_ = json.Unmarshal([]byte(c.Post("/api/v1/explain", q.Form()).Body), &reply)
+	return reply.Data
+}
+
 type jsonSeries struct {
 	Metric     map[string]string
 	Value      *model.SamplePair
@@ -192,9 +199,13 @@ func (r *Record) expect(q Query) (want oracle.Answer, err error) {
 	return oracle.Answer{Matrix: flat, Notes: corpus.WithoutCounts(want.Notes)}, nil
 }
 
-// Verify compares an answer with Prometheus' over the record, within the bound that it states.
+// Verify compares an answer with Prometheus' over the record, within the bound that it states. Where
+// Prometheus fails, the answer must be a failure too.
 func (r *Record) Verify(a Answer) error {
 	want, err := r.expect(a.Query)
+	if err != nil && a.Code == http.StatusUnprocessableEntity {
+		return nil
+	}
 	if err == nil && a.Code != http.StatusOK {
 		err = fmt.Errorf("HTTP %d: %s", a.Code, a.Body)
 	}
@@ -213,6 +224,7 @@ func (r *Record) Verify(a Answer) error {
 func (c Client) Check(q Query) (a Answer) {
 	c.T.Helper()
 	Until(c.T, q.Expr+" is answered", func() bool { a = c.Ask(q); return a.Code != http.StatusServiceUnavailable })
+	require.Equal(c.T, http.StatusOK, a.Code, a.Body)
 	require.NoError(c.T, c.Acked.Verify(a))
 	return a
 }

@@ -2,6 +2,8 @@ package cli
 
 import (
 	"cmp"
+	"crypto/tls"
+	"crypto/x509"
 	"encoding/json"
 	"fmt"
 	"io"
@@ -10,14 +12,17 @@ import (
 	"strings"
 	"time"
 
+	"github.com/alecthomas/kong"
+
 	"harborline.example/tidemark/internal/fault"
 )
 
 // remote is the flags of every command that talks to a gateway.
 type remote struct {
-	URL   string `default:"http://127.0.0.1:9290" help:"A gateway."`
-	Token string `help:"The read token, or for a command that changes something the admin token."`
-	JSON  bool   `help:"Print the gateway's JSON instead of a table."`
+	URL   string               `default:"http://127.0.0.1:9290" help:"A gateway."`
+	Token string               `help:"The read token, or for a command that changes something the admin token."`
+	TLSCA kong.FileContentFlag `name:"tls-ca" placeholder:"FILE" help:"Trust the PEM certificates in this file, and not the system's."`
+	JSON  bool                 `help:"Print the gateway's JSON instead of a table."`
 }
 
 const requestTimeout = 3 * time.Minute
@@ -39,7 +44,15 @@ func (r remote) do(c console, method, path string, form url.Values) (*http.Respo
 	if r.Token != "" {
 		req.Header.Set("Authorization", "Bearer "+r.Token)
 	}
-	resp, err := (&http.Client{Timeout: requestTimeout}).Do(req)
+	client := &http.Client{Timeout: requestTimeout}
+	if r.TLSCA != nil {
+		roots := x509.NewCertPool()
+		if !roots.AppendCertsFromPEM(r.TLSCA) {
+			return nil, fault.Invalid("--tls-ca holds no PEM certificate")
+		}
+		client.Transport = &http.Transport{TLSClientConfig: &tls.Config{RootCAs: roots}, Proxy: http.ProxyFromEnvironment, DisableKeepAlives: true}
+	}
+	resp, err := client.Do(req)
 	if err != nil {
 		return nil, fault.Refused("cannot reach a gateway (is --url right?): %w", err)
 	}

@@ -13,6 +13,7 @@ import (
 
 	"harborline.example/tidemark/internal/api"
 	"harborline.example/tidemark/internal/cluster"
+	"harborline.example/tidemark/internal/fault"
 	"harborline.example/tidemark/internal/role/node"
 	"harborline.example/tidemark/internal/role/process"
 )
@@ -44,6 +45,7 @@ type memberFlags struct {
 	ID            cluster.ID `placeholder:"NAME" help:"The member's name. The default is the data folder's, or else the advertised address."`
 	Memory        size       `placeholder:"8GiB" help:"Memory to stay within. The default is 60% of the machine's or container's. Too little refuses series, large queries and summaries."`
 	LogLevel      slog.Level `default:"info" help:"debug, info, warn or error."`
+	Realm         string     `hidden:"" help:"Talk to no member that has another realm."`
 	accessFlags
 	lifeline
 }
@@ -72,10 +74,14 @@ func (f memberFlags) start(c console) (context.Context, process.Config, error) {
 		return nil, process.Config{}, err
 	}
 	debug.SetMemoryLimit(memory)
-	return f.hold(c), process.Config{
+	cfg := process.Config{
 		ID: f.ID, Dir: f.Data, ClusterListen: f.ClusterListen, Advertise: f.Advertise, Secret: f.Secret, HTTP: f.http(f.Listen), Memory: memory,
-		Logger: slog.New(slog.NewTextHandler(c.err, &slog.HandlerOptions{Level: f.LogLevel})),
-	}, nil
+		Realm: f.Realm, Logger: slog.New(slog.NewTextHandler(c.err, &slog.HandlerOptions{Level: f.LogLevel})),
+	}
+	if err := cfg.Validate(); err != nil {
+		return nil, cfg, fault.Invalid("%w", err)
+	}
+	return f.hold(c), cfg, nil
 }
 
 // size is a number of bytes, such as 512MiB or 8GB.

@@ -13,7 +13,7 @@ import (
 
 // clusterFlags are the settings of the whole cluster, which its controllers hold.
 type clusterFlags struct {
-	Retention    duration `default:"15d" help:"How long samples are kept. Lowering it deletes data."`
+	Retention    duration `default:"15d" help:"How long samples are kept. Lowering it deletes data. Without the flag, up keeps to what it was last given."`
 	RebuildAfter duration `default:"3m" help:"How long a node is down before its shards are copied elsewhere. Too low copies at every reboot."`
 	Shards       int      `default:"1024" help:"Shards of a new cluster, a power of two. It cannot change later, and should be at least the most nodes that there will be."`
 	Spread       int      `default:"32" help:"Shards per metric in a new cluster. Too few make a large metric a hot spot; too many make every query ask many nodes."`
@@ -21,6 +21,16 @@ type clusterFlags struct {
 
 func (f clusterFlags) layout() placement.Layout {
 	return placement.Layout{Shards: f.Shards, Spread: min(f.Spread, f.Shards)}
+}
+
+func (f clusterFlags) check() error {
+	if f.Retention == 0 {
+		return fault.Invalid("--retention must be above 0")
+	}
+	if err := f.layout().Validate(); err != nil {
+		return fault.Invalid("%w", err)
+	}
+	return nil
 }
 
 func (f clusterFlags) args() []string {
@@ -37,8 +47,11 @@ type controllerCmd struct {
 }
 
 func (cmd controllerCmd) Run(c console) error {
-	if cmd.Retention == 0 {
-		return fault.Invalid("--retention must be above 0")
+	if err := cmd.check(); err != nil {
+		return err
+	}
+	if cmd.Nodes < 1 {
+		return fault.Invalid("--nodes must be at least 1")
 	}
 	ctx, shell, err := cmd.start(c)
 	if err != nil {

@@ -3,10 +3,12 @@ package cli
 import (
 	"cmp"
 	"context"
+	"crypto/rand"
 	"crypto/tls"
 	"errors"
 	"fmt"
 	"io"
+	"io/fs"
 	"log/slog"
 	"net"
 	"net/http"
@@ -19,10 +21,14 @@ import (
 	"strings"
 	"time"
 
+	"github.com/alecthomas/kong"
+
 	"harborline.example/tidemark/internal/bench/demo"
 	"harborline.example/tidemark/internal/cluster"
 	"harborline.example/tidemark/internal/fault"
 	"harborline.example/tidemark/internal/role/local"
+	"harborline.example/tidemark/internal/role/process"
+	"harborline.example/tidemark/internal/wire"
 )
 
 type upCmd struct {
@@ -38,15 +44,15 @@ type upCmd struct {
 	accessFlags
 	lifeline
 
-	program, host string
-	port          int
-	memory        int64
+	program, host, realm string
+	port                 int
+	memory               int64
 }
 
 // prepare checks the flags and works out what follows from them.
 func (cmd *upCmd) prepare() (err error) {
 	var port string
-	if err = errors.Join(cmd.http(cmd.Listen).Validate(), cmd.layout().Validate()); err != nil {
+	if err = cmp.Or(process.Config{HTTP: cmd.http(cmd.Listen), Secret: cmd.Secret, ClusterListen: "127.0.0.1:0"}.Validate(), cmd.check()); err != nil {
 		return fault.Invalid("%w", err)
 	}
 	cmd.host, port, _ = net.SplitHostPort(cmd.Listen)
@@ -72,11 +78,12 @@ func (cmd *upCmd) prepare() (err error) {
 	if cmd.program, err = os.Executable(); err != nil {
 		return err
 	}
+	cmd.realm = rand.Text()
 	cmd.memory, err = cmd.Memory.orDefault()
 	return err
 }
 
-func (cmd *upCmd) Run(c console) (err error) {
+func (cmd *upCmd) Run(c console, k *kong.Context) (err error) {
 	if err := cmd.prepare(); err != nil {
 		return err
 	}
@@ -87,10 +94,16 @@ func (cmd *upCmd) Run(c console) (err error) {
 		defer os.RemoveAll(cmd.Data)
 	}
 	cmd.Data = cmp.Or(cmd.Data, "tidemark-data")
+	if err := cmd.recallRetention(k); err != nil {
+		return err
+	}
 	return local.Run(cmd.hold(c), local.Config{
 		Dir: cmd.Data, Counts: local.Counts{Nodes: cmd.Nodes, Gateways: cmd.Gateways, Controllers: cmd.Controllers},
 		Command: cmd.command, Ready: cmd.ready, Out: c.out,
 		OnReady: func(ctx context.Context, all []local.Slot) error {
+			if err := wire.WriteFile(filepath.Join(cmd.Data, retentionFile), retentionMagic, retentionVersion, []byte(cmd.Retention.String())); err != nil {
+				return err
+			}
 			cmd.greet(c.out, all)
 			if cmd.Demo {
 				return demo.Run(ctx, cmd.url(0), c.out)
@@ -98,6 +111,23 @@ func (cmd *upCmd) Run(c console) (err error) {
 			return nil
 		},
 	})
+}
+
+const retentionFile, retentionMagic, retentionVersion = "retention", "TMRT", 1
+
+// recallRetention keeps to the last run's retention unless one is given, since falling back to the default could
+// delete data.
+func (cmd *upCmd) recallRetention(k *kong.Context) error {
+	if os.Getenv("TIDEMARK_RETENTION") != "" || slices.ContainsFunc(k.Path, func(p *kong.Path) bool { return p.Flag != nil && p.Flag.Name == "retention" }) {
+		return nil
+	}
+	text, err := wire.ReadFile(filepath.Join(cmd.Data, retentionFile), retentionMagic, retentionVersion)
+	if errors.Is(err, fs.ErrNotExist) {
+		return nil
+	} else if err != nil {
+		return fmt.Errorf("%w; give --retention to write it again", err)
+	}
+	return cmd.Retention.UnmarshalText(text)
 }
 
 func (cmd *upCmd) gatewayAddress(i int) string {
@@ -121,9 +151,10 @@ func (cmd *upCmd) greet(out io.Writer, all []local.Slot) {
 	fmt.Fprintf(out, "Tidemark is ready at %s\n", cmd.url(0))
 	fmt.Fprintf(out, "  remote write  %s/api/v1/write\n", cmd.url(0))
 	fmt.Fprintf(out, "  processes     nodes %d, gateways %d, controllers %d\n", nodes, gateways, len(all)-nodes-gateways)
-	fmt.Fprintf(out, "  data, logs    %s\n", cmd.Data)
+	fmt.Fprintf(out, "  data, logs    %s (samples are kept for %s)\n", cmd.Data, cmd.Retention)
 	if nodes < 3 {
-		fmt.Fprintf(out, "With fewer than three nodes there are only %d copies, and the cluster does not survive the loss of a node.\n", nodes)
+		fmt.Fprintf(out, "With fewer than three nodes there is %s, and the cluster does not survive the loss of a node.\n",
+			[]string{"no second copy of the data", "no third copy of the data"}[nodes-1])
 	}
 }
 
@@ -156,7 +187,7 @@ func (cmd *upCmd) command(s local.Slot, all []local.Slot) *exec.Cmd {
 		controllers = append(controllers, c.Address)
 	}
 	args := []string{string(s.Role), "--supervised", "--id", string(s.ID), "--data", filepath.Join(cmd.Data, string(s.ID)),
-		"--cluster-listen", s.Address, "--log-level", cmd.LogLevel.String()}
+		"--cluster-listen", s.Address, "--realm", cmd.realm, "--log-level", cmd.LogLevel.String()}
 	listen, memory, cores := s.HTTP, cmd.memory/8, runtime.GOMAXPROCS(0)
 	switch s.Role {
 	case cluster.Controller:

@@ -17,6 +17,7 @@ const redialPause = 50 * time.Millisecond
 type Pool struct {
 	allegiance
 	security *Security
+	realm    string
 	ctx      context.Context
 	stop     context.CancelFunc
 	running  sync.WaitGroup
@@ -99,6 +100,9 @@ func (p *Pool) link(to route) *link {
 	if p.ctx.Err() != nil {
 		l.err = fault.Refused("shutting down")
 		return l
+	}
+	if p.realm != "" {
+		l.out.post(frame{kind: kindMessage, method: realmMethod, payload: []byte(p.realm)})
 	}
 	p.links[to] = l
 	p.running.Go(func() { p.run(to, l) })

@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"net"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"harborline.example/tidemark/internal/fault"
@@ -23,6 +24,7 @@ type Server struct {
 	ctx       context.Context
 	stop      context.CancelFunc
 	running   sync.WaitGroup
+	realm     atomic.Pointer[string]
 	handlers  sync.Map // method name to Handler
 	receivers sync.Map // method name to func([]byte)
 }
@@ -93,7 +95,7 @@ func (s *Server) serve(conn net.Conn) {
 	var calls sync.Map // id to context.CancelFunc
 	for r := newFrameReader(conn); ; {
 		f, err := readFrame(r)
-		if err != nil {
+		if err != nil || s.isForeign(f) {
 			return
 		}
 		switch f.kind {

@@ -229,7 +229,7 @@ func checkSeries(t *testing.T, sh *store.Shard, m *model, s store.Series, mint, 
 	if require.Equal(t, plain, ok); ok {
 		require.InDelta(t, wantStats.Sum, stats.Sum, magnitude*1e-12)
 		require.InDelta(t, wantStats.Resets, stats.Resets, magnitude*1e-12)
-		wantStats.Sum, wantStats.Resets = stats.Sum, stats.Resets
+		wantStats.Sum, wantStats.Resets, wantStats.Skipped = stats.Sum, stats.Resets, stats.Skipped
 		require.Equal(t, wantStats, stats)
 	}
 }

@@ -55,6 +55,9 @@ func (a *Agent) keepBeating() {
 		if failures++; failures == 3 && a.Map() == nil {
 			a.Refresh()
 		}
+		if failures%200 == 20 && err != nil {
+			a.cfg.Logger.Warn("no controller answers; if one runs, check its address and that it has the same secret", "controller", addr, "err", err)
+		}
 		if reply.Redirect != "" {
 			addr = reply.Redirect
 		} else {

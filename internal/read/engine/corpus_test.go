@@ -3,13 +3,7 @@ package engine_test
 import (
 	"fmt"
 	"math/rand/v2"
-	"regexp/syntax"
-	"strings"
 	"testing"
-
-	"github.com/prometheus/prometheus/model/labels"
-	"github.com/prometheus/prometheus/promql"
-	"github.com/prometheus/prometheus/promql/parser"
 
 	"harborline.example/tidemark/internal/plan"
 	"harborline.example/tidemark/internal/read/corpus"
@@ -62,60 +56,10 @@ func checkFromSummaries(t *testing.T, g *gateway, requests []engine.Request) {
 	}
 }
 
-// writeMatching writes a series, or a histogram's buckets, for each selector of a query.
 func (w *world) writeMatching(r *rand.Rand, query string) {
-	expr, err := parser.NewParser(parser.Options{}).ParseExpr(query)
-	must(w.tb, err)
-	for _, ms := range parser.ExtractSelectors(expr) {
-		b := labels.NewBuilder(labels.EmptyLabels())
-		for _, m := range ms {
-			if !m.Matches(b.Get(m.Name)) {
-				b.Set(m.Name, witness(w.tb, m))
-			}
-		}
-		bounds := []string{b.Get("le")}
-		if strings.HasSuffix(b.Get("__name__"), "_bucket") && bounds[0] == "" {
-			bounds = []string{"0.5", "2", "+Inf"}
-		}
-		for i, le := range bounds {
-			ls := b.Set("le", le).Labels()
-			var points []promql.FPoint
-			for t, v := noon-3*minute, 0.0; t <= noon && w.data[ls.String()] == nil; t += 15 * second {
-				v += float64(2*i+1) + r.Float64()
-				points = append(points, promql.FPoint{T: t, F: v})
-			}
-			w.write(ls, points...)
+	for _, s := range corpus.Matching(w.tb, r, query, noon-3*minute, noon) {
+		if w.data[s.Metric.String()] == nil {
+			w.write(s.Metric, s.Floats...)
 		}
 	}
-}
-
-// witness returns a value for a matcher that rejects the empty one.
-func witness(tb testing.TB, m *labels.Matcher) string {
-	switch m.Type {
-	case labels.MatchEqual:
-		return m.Value
-	case labels.MatchRegexp:
-		re, err := syntax.Parse(m.Value, syntax.Perl)
-		must(tb, err)
-		return example(re.Simplify())
-	}
-	return "other"
-}
-
-func example(re *syntax.Regexp) (text string) {
-	switch re.Op {
-	case syntax.OpLiteral:
-		return string(re.Rune)
-	case syntax.OpCharClass:
-		return string(re.Rune[0])
-	case syntax.OpAnyChar, syntax.OpAnyCharNotNL:
-		return "0"
-	case syntax.OpCapture, syntax.OpPlus, syntax.OpAlternate:
-		return example(re.Sub[0])
-	case syntax.OpConcat:
-		for _, sub := range re.Sub {
-			text += example(sub)
-		}
-	}
-	return text
 }

@@ -16,7 +16,7 @@ type Runner struct {
 	// Newest is the time of the series' newest sample as of the last Eval, which saw every sample
 	// that the series had then. It is store.Retired for a series that is not live.
 	Newest int64
-	// SamplesRead is how many samples the last Eval covered.
+	// SamplesRead is how many samples the last Eval decoded. A window that block headers settle counts as one.
 	SamplesRead int64
 
 	program *Program

@@ -46,7 +46,7 @@ func (r *Runner) evalStats(sh *store.Shard, s store.Series, g leaf.Grid) error {
 		if !ok {
 			return r.evalSteps(sh, s, g.Slice(i, g.N), i)
 		}
-		r.SamplesRead += int64(r.stats.Count)
+		r.SamplesRead += int64(max(r.stats.Count-r.stats.Skipped, min(r.stats.Count, 1)))
 	}
 	return nil
 }

@@ -27,6 +27,7 @@ type Answer struct {
 func Query(series []promql.Series, query string, g leaf.Grid, lookback int64) (Answer, error) {
 	engine := promql.NewEngine(promql.EngineOpts{
 		MaxSamples: math.MaxInt32, Timeout: time.Hour, LookbackDelta: time.Duration(lookback) * time.Millisecond,
+		EnableNegativeOffset: true, EnableAtModifier: true, NoStepSubqueryIntervalFn: func(int64) int64 { return 60_000 },
 	})
 	step := time.Duration(max(g.Step, 1)) * time.Millisecond
 	q, err := engine.NewRangeQuery(context.Background(), queryable(series), nil, query, time.UnixMilli(g.Start), time.UnixMilli(g.End()), step)

@@ -36,21 +36,34 @@ func (h HTTPConfig) Validate() error {
 	case (h.TLSCert == "") != (h.TLSKey == ""):
 		return errors.New("--tls-cert and --tls-key go together")
 	}
-	return nil
+	_, err := h.tlsConfig()
+	return err
+}
+
+// tlsConfig returns nil for plain HTTP.
+func (h HTTPConfig) tlsConfig() (*tls.Config, error) {
+	if h.TLSCert == "" {
+		return nil, nil
+	}
+	cert, err := tls.LoadX509KeyPair(h.TLSCert, h.TLSKey)
+	if err != nil {
+		return nil, fmt.Errorf("--tls-cert and --tls-key: %w", err)
+	}
+	return &tls.Config{Certificates: []tls.Certificate{cert}, MinVersion: tls.VersionTLS12}, nil
 }
 
 func (h HTTPConfig) listen() (net.Listener, error) {
 	if err := h.Validate(); err != nil {
 		return nil, err
 	}
-	if h.TLSCert == "" {
+	secure, err := h.tlsConfig()
+	switch {
+	case err != nil:
+		return nil, err
+	case secure == nil:
 		return net.Listen("tcp", h.Listen)
 	}
-	cert, err := tls.LoadX509KeyPair(h.TLSCert, h.TLSKey)
-	if err != nil {
-		return nil, fmt.Errorf("--tls-cert and --tls-key: %w", err)
-	}
-	return tls.Listen("tcp", h.Listen, &tls.Config{Certificates: []tls.Certificate{cert}, MinVersion: tls.VersionTLS12})
+	return tls.Listen("tcp", h.Listen, secure)
 }
 
 // API returns the HTTP handler, given the part of its settings that is the role's own.

@@ -35,6 +35,7 @@ type Config struct {
 	ClusterListen string
 	Advertise     string // by default ClusterListen, with the host's name in place of a wildcard
 	Secret        string
+	Realm         string // see rpc.JoinRealm
 	HTTP          HTTPConfig
 	Memory        int64 // bytes
 	Logger        *slog.Logger
@@ -53,6 +54,25 @@ type Process struct {
 	closers  []func() error
 }
 
+// Validate reports why the ports must not be opened.
+func (cfg Config) Validate() error {
+	_, err := cfg.security()
+	return cmp.Or(cfg.HTTP.Validate(), err)
+}
+
+func (cfg Config) security() (*rpc.Security, error) {
+	if cfg.Secret != "" {
+		return rpc.NewSecurity(cfg.Secret)
+	}
+	if _, _, err := net.SplitHostPort(cfg.ClusterListen); err != nil {
+		return nil, fmt.Errorf("--cluster-listen: %w", err)
+	}
+	if !rpc.IsLoopback(cfg.ClusterListen) {
+		return nil, fmt.Errorf("%s is not a loopback address, so set the cluster's --secret", cfg.ClusterListen)
+	}
+	return nil, nil
+}
+
 // Open takes the data folder and both ports.
 func Open(role cluster.Role, cfg Config) (_ *Process, err error) {
 	p := &Process{Config: cfg, Registry: prometheus.NewRegistry()}
@@ -61,10 +81,8 @@ func Open(role cluster.Role, cfg Config) (_ *Process, err error) {
 			p.Close()
 		}
 	}()
-	if cfg.Secret != "" {
-		if p.Security, err = rpc.NewSecurity(cfg.Secret); err != nil {
-			return nil, err
-		}
+	if p.Security, err = cfg.security(); err != nil {
+		return nil, err
 	}
 	if p.listener, err = cfg.HTTP.listen(); err != nil {
 		return nil, err
@@ -74,6 +92,7 @@ func Open(role cluster.Role, cfg Config) (_ *Process, err error) {
 		return nil, err
 	}
 	p.Pool = rpc.NewPool(p.Security)
+	rpc.JoinRealm(cfg.Realm, p.Server, p.Pool)
 	p.Defer(p.Server.Close)
 	p.Defer(p.Pool.Close)
 

@@ -99,6 +99,7 @@ func (r *Record) Stats(mint, maxt int64, st *Stats, scratch *Samples) (bool, err
 		var ok bool
 		if b.MinT >= mint && b.MaxT <= maxt {
 			part, ok = b.Stats()
+			part.Skipped = part.Count
 		}
 		if !ok {
 			scratch.Reset()

@@ -129,6 +129,7 @@ func within(ts []int64, mint, maxt int64) (from, to int) {
 // Stats describes the float samples in a range, leaving out stale markers.
 type Stats struct {
 	Count         int
+	Skipped       int // of Count, those that were not decoded, since a block's header described them
 	FirstT, LastT int64
 	First, Last   float64
 	Min, Max, Sum float64
@@ -190,6 +191,6 @@ func (st *Stats) Extend(next Stats) bool {
 		st.Max = next.Max
 	}
 	st.Count, st.Sum, st.Resets = st.Count+next.Count, st.Sum+next.Sum, st.Resets+next.Resets
-	st.LastT, st.Last = next.LastT, next.Last
+	st.LastT, st.Last, st.Skipped = next.LastT, next.Last, st.Skipped+next.Skipped
 	return st.finite()
 }

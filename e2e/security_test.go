@@ -1,0 +1,103 @@
+package e2e
+
+import (
+	"crypto/x509"
+	"encoding/pem"
+	"net/http"
+	"net/http/httptest"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"harborline.example/tidemark/e2e/rig"
+)
+
+// Each of these must end before it opens a port.
+func TestNothingListensOffLoopbackUnguarded(t *testing.T) {
+	t.Parallel()
+	for _, role := range []string{"up", "controller", "node", "gateway"} {
+		out := rig.Run(t, role, "--data", t.TempDir(), "--listen", "0.0.0.0:0")
+		require.Equal(t, 2, out.Code, out.Err)
+		require.Contains(t, out.Err, "--read-token")
+		if role != "up" {
+			out = rig.Run(t, role, "--data", t.TempDir(), "--listen", "127.0.0.1:0", "--cluster-listen", "0.0.0.0:0")
+			require.Equal(t, 2, out.Code, out.Err)
+			require.Contains(t, out.Err, "secret")
+		}
+	}
+}
+
+// certificate writes a certificate for 127.0.0.1 and its key, and returns a client that trusts it.
+func certificate(t *testing.T) (cert, key string, trusting *http.Client) {
+	server := httptest.NewTLSServer(http.NotFoundHandler())
+	defer server.Close()
+	der, err := x509.MarshalPKCS8PrivateKey(server.TLS.Certificates[0].PrivateKey)
+	require.NoError(t, err)
+	cert, key = filepath.Join(t.TempDir(), "cert.pem"), filepath.Join(t.TempDir(), "key.pem")
+	require.NoError(t, os.WriteFile(cert, pem.EncodeToMemory(&pem.Block{Type: "CERTIFICATE", Bytes: server.Certificate().Raw}), 0o600))
+	require.NoError(t, os.WriteFile(key, pem.EncodeToMemory(&pem.Block{Type: "PRIVATE KEY", Bytes: der}), 0o600))
+	return cert, key, server.Client()
+}
+
+func TestTokensAndTLS(t *testing.T) {
+	rig.Parallel(t)
+	cert, key, trusting := certificate(t)
+	c := rig.Up(t, t.TempDir(), "--shards", "16", "--tls-cert", cert, "--tls-key", key, "--secret", strings.Repeat("s", 32),
+		"--read-token", "reader", "--write-token", "writer", "--admin-token", "admin")
+	require.NotEqual(t, http.StatusOK, c.Get("/-/healthy").Code, "it answers plain HTTP")
+	c.URL, c.HTTP = "https://"+c.Up.HTTP, trusting
+
+	const ok, done, unknown, wrong = http.StatusOK, http.StatusNoContent, http.StatusUnauthorized, http.StatusForbidden
+	for token, want := range map[string][]int{
+		"": {ok, unknown, unknown, unknown, unknown, unknown}, "guess": {ok, unknown, unknown, unknown, unknown, unknown},
+		"reader": {ok, ok, ok, ok, wrong, wrong}, "writer": {ok, wrong, wrong, wrong, done, wrong}, "admin": {ok, ok, ok, ok, done, ok},
+	} {
+		c.Token = token
+		require.Equal(t, want, []int{
+			c.Get("/-/ready").Code, c.Ask(rig.Query{Expr: "guarded"}).Code, c.Get("/api/v1/plan").Code, c.Get("/metrics").Code,
+			c.TryWrite(tick("guarded", rig.Now(1))...).Code, c.Post("/api/v1/admin/plan/freeze", nil).Code,
+		}, "the token %q", token)
+	}
+	c.Token = "reader"
+	require.Len(t, c.Check(rig.Query{Expr: "guarded"}).Matrix, 32)
+	node := c.At(c.Status().Members[2].HTTP)
+	node.Token = ""
+	require.Equal(t, unknown, node.Get("/debug/pprof/").Code)
+
+	require.Contains(t, c.Run("query", "1").Err, "certificate")
+	require.Zero(t, c.Run("query", "1", "--tls-ca", cert).Code)
+	require.Equal(t, 2, c.Run("plan", "unfreeze", "--tls-ca", cert).Code)
+}
+
+func TestStrangersCannotJoin(t *testing.T) {
+	rig.Parallel(t)
+	secret := []string{"TIDEMARK_SECRET=" + strings.Repeat("s", 32)}
+	c, other := rig.Start(t, rig.Options{Nodes: 1, Env: secret}), rig.Start(t, rig.Options{Nodes: 1, Env: secret})
+
+	for _, env := range [][]string{nil, {"TIDEMARK_SECRET=" + strings.Repeat("x", 32)}} {
+		stranger, err := c.Add("node")
+		require.NoError(t, err)
+		stranger.Env = env
+		require.NoError(t, stranger.Start())
+		rig.Until(t, "its log says why it is not in", func() bool { return strings.Contains(stranger.Log(), "secret") })
+		require.Equal(t, http.StatusServiceUnavailable, c.At(stranger.HTTP).Get("/-/ready").Code)
+	}
+
+	// It has the secret and a member's name, but another cluster's data.
+	foreign := other.Nodes[0]
+	foreign.Kill()
+	other.Controllers[0].Kill()
+	foreign.Args[slices.Index(foreign.Args, "--controllers")+1] = c.Controllers[0].Address
+	require.NoError(t, foreign.Start())
+	rig.Until(t, "it is turned away", foreign.Exited)
+	require.NotZero(t, foreign.ExitCode())
+	require.Contains(t, foreign.Log(), other.Status().Cluster)
+
+	require.Len(t, c.Status().Members, 3)
+	c.Write(tick("unharmed", rig.Now(1))...)
+	c.Check(rig.Query{Expr: "unharmed"})
+}
