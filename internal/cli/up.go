@@ -191,7 +191,7 @@ func (cmd *upCmd) command(s local.Slot, all []local.Slot) *exec.Cmd {
 	listen, memory, cores := s.HTTP, cmd.memory/8, runtime.GOMAXPROCS(0)
 	switch s.Role {
 	case cluster.Controller:
-		args = append(append(args, "--peers", strings.Join(controllers, ","), "--nodes", strconv.Itoa(len(nodes))), cmd.clusterFlags.args()...)
+		args = append(append(args, "--peers", strings.Join(controllers, ","), "--nodes", strconv.Itoa(len(nodes))), cmd.args()...)
 	case cluster.Node:
 		args = append(args, "--controllers", strings.Join(controllers, ","))
 		memory, cores = cmd.memory/4*3/int64(len(nodes)), min(cores, max(2, 3*cores/len(nodes)))
