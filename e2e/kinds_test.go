@@ -144,9 +144,9 @@ func TestSummariesServeMoreThanTheirOwnQuery(t *testing.T) {
 
 func TestADayLongWindowCostsBlocks(t *testing.T) {
 	rig.Parallel(t)
-	c := rig.Start(t, rig.Options{Nodes: 1})
+	c := rig.Start(t, packing())
 	c.Write(counters("daily", 8, rig.Now(1)-26*hour, rig.Now(1))...)
-	says(c, words("backup", t.TempDir())) // packs the samples into blocks, which would otherwise take minutes
+	awaitPacked(c)
 	const inWindow = 8 * 24 * hour / scrape
 	for _, q := range []rig.Query{{Expr: `sum(increase(daily[24h]))`}, panel(`sum(increase(daily[24h]))`, hour)} {
 		read := c.Await(summary, q).Leaves[0].Samples

@@ -50,3 +50,14 @@ func panel(expr string, span int64) rig.Query {
 	end := rig.Now(scrape)
 	return rig.Query{Expr: expr, Start: end - span, End: end, Step: scrape}
 }
+
+// packing describes a cluster that packs samples into files within seconds, not minutes.
+func packing() rig.Options {
+	return rig.Options{Flags: map[string][]string{"node": {"--test-checkpoint-every", "2s"}}}
+}
+
+func awaitPacked(c *rig.Cluster) {
+	for _, p := range c.Nodes {
+		rig.Until(c.T, p.ID+" has packed its samples", func() bool { return c.At(p.HTTP).Metric("tidemark_store_unflushed_bytes") == 0 })
+	}
+}

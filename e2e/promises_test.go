@@ -22,7 +22,7 @@ import (
 )
 
 // meanwhile calls each function over and over, until the returned one is called or the test ends.
-func meanwhile(t *testing.T, pause time.Duration, each ...func()) (stop func()) {
+func meanwhile(t testing.TB, pause time.Duration, each ...func()) (stop func()) {
 	ctx, cancel := context.WithCancel(t.Context())
 	var running sync.WaitGroup
 	for _, f := range each {
@@ -198,7 +198,7 @@ func TestPromiseAdaptive(t *testing.T) {
 // Promise 6. Random queries over random series, whose samples arrive in three shuffled parts.
 func TestPromiseSameAnswer(t *testing.T) {
 	rig.Parallel(t)
-	c := rig.Start(t, rig.Options{})
+	c := rig.Start(t, packing())
 	const seed = 1
 	t.Log("seed", seed)
 	r, end := rand.New(rand.NewPCG(seed, 0)), rig.Now(scrape)
@@ -226,6 +226,7 @@ func TestPromiseSameAnswer(t *testing.T) {
 				verify(q)
 			}
 		}
+		awaitPacked(c)
 		for _, q := range queries {
 			rig.Until(t, q.Expr+" is served", func() bool { a := verify(q); return a.Path == summary || a.Code != http.StatusOK })
 		}
