@@ -28,7 +28,7 @@ A delta names its parent's hash. A member too far behind for deltas gets a whole
 checked for the property that matters: every summary id must mean what it meant in the member's own version. A member that meets
 a fork stays on its plan, still takes maps so that writes go on, stops being a witness, and shows as `forked` in the status.
 At first nothing healed it but deleting its `member.base`. Now the leader publishes empty versions until it is past the member's, and
-sends a whole plan, which a member takes from the leader alone. Its version still rises, and a node drops its summaries if an id has
+sends a whole plan, which a member takes from the leader alone. Its version still rises, and a node computes a summary again if its id has
 changed meaning. Answers are right meanwhile, as a node checks each read's leaf against the summary's. A witness also refuses a claim
 for another plan with its own number. A fork takes the controllers' disks and most members' disks going back together, which is how
 `TestForkedMemberRejoinsAtALaterVersion` makes one.

@@ -52,12 +52,6 @@ func (k *Keeper) reconcile() *state {
 	if p == nil || m == nil {
 		return old
 	}
-	if p != old.plan && redefines(p, old.plan) {
-		k.cfg.Logger.Warn("the plan has another history, so summaries are computed again", "version", p.Version)
-		k.publish(old, newState(now))
-		clear(k.evictions)
-		old = k.state.Load()
-	}
 	shards := k.warmShards(old, m)
 	budgetActed := k.enforceBudget(old)
 	lost := slices.ContainsFunc(old.feeds, func(f *feed) bool { return f.lost.Load() })
@@ -68,14 +62,6 @@ func (k *Keeper) reconcile() *state {
 	k.fill(st, old)
 	k.publish(old, st)
 	return st
-}
-
-// redefines reports whether an id of old, which may be nil, means something else in p, as it can after a fork.
-func redefines(p, old *plan.Plan) bool {
-	return old != nil && slices.ContainsFunc(p.All(), func(def *plan.Summary) bool {
-		was := old.Get(def.ID)
-		return was != nil && was != def && (was.Window != def.Window || was.Leaf.Key() != def.Leaf.Key())
-	})
 }
 
 // warmShards lists the shards that this node should keep warm, reusing those of old that are still open.
@@ -180,6 +166,7 @@ func (k *Keeper) publish(old, st *state) {
 			s.gone.Store(true)
 		}
 	}
+	k.warmer.forgetGone()
 	for metric, was := range old.families {
 		if fam := st.families[metric]; fam != was {
 			for _, f := range was.feeds {

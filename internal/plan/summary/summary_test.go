@@ -331,6 +331,20 @@ func TestBudgetCostsCoverage(t *testing.T) {
 	w.served(largeID, large, w.last(hour, step))
 }
 
+func TestEvictionFreesPartsThatWaitForBackfill(t *testing.T) {
+	w := newWorld(t, 2, Config{})
+	w.fleet(60, hour)
+	w.add(sumOf(true, "pod"), anHour())
+	w.tick(t.Context())
+	waits := func(j job) bool { return j.part != nil }
+	for !slices.ContainsFunc(w.warmer.jobs, waits) {
+		require.True(t, w.warmOnce())
+	}
+	w.cfg.Budget = 1
+	w.tick(t.Context())
+	require.False(t, slices.ContainsFunc(w.warmer.jobs, waits))
+}
+
 func TestHoldingsAreChangesOnly(t *testing.T) {
 	w := newWorld(t, 2, Config{})
 	scrape := w.fleet(20, hour)

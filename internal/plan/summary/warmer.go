@@ -7,6 +7,7 @@ import (
 	"math/bits"
 	"runtime"
 	runtimemetrics "runtime/metrics"
+	"slices"
 	"sync"
 	"time"
 )
@@ -82,6 +83,15 @@ func (w *warmer) pop() (j job, ok bool) {
 	w.mu.Unlock()
 	w.signal()
 	return j, ok
+}
+
+// forgetGone drops the jobs of summaries that are gone. Behind more urgent jobs they would hold memory that the budget
+// counts as free.
+func (w *warmer) forgetGone() {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	w.jobs = slices.DeleteFunc(w.jobs, func(j job) bool { return j.part != nil && j.part.summary.gone.Load() })
+	heap.Init(&w.jobs)
 }
 
 func (w *warmer) len() int {
