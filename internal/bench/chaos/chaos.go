@@ -224,18 +224,11 @@ func (c *conductor) endure(ctx context.Context, f fault) error {
 	if e.PeakMemory > uint64(c.cfg.Memory)*3/2 {
 		c.find(bounded, "%s: %s held %d MiB, over one and a half times its --memory", f.name, largest, e.PeakMemory>>20)
 	}
-	if after, err := c.status(ctx); err == nil && f.harm == overload && after.epochs() != before.epochs() {
-		c.find(bounded, "%s: shards began %d new epochs although no member failed", f.name, after.epochs()-before.epochs())
+	if after, err := c.status(ctx); err == nil && f.harm == overload && failovers(before, after) > 0 {
+		c.find(bounded, "%s: %d shards began a new epoch, although no member failed and they were not moved", f.name, failovers(before, after))
 	}
 	e.Cores = c.rest(ctx, c.cfg.Gap)
 	return err
-}
-
-func (st status) epochs() (sum int) {
-	for _, s := range st.Shards {
-		sum += s.Epoch
-	}
-	return sum
 }
 
 // conclude judges the record, and saves it if there is a finding.

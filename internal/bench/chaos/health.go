@@ -19,12 +19,24 @@ const patience = 3 * time.Minute
 type status struct {
 	Leader  string
 	Members []client.Member
-	Shards  []struct {
-		ID               int
-		Epoch            int
-		InSync           []string `json:"in_sync"`
-		Replicas, Target []string
+	Shards  []shard
+}
+
+type shard struct {
+	ID, Epoch        int
+	InSync           []string `json:"in_sync"`
+	Replicas, Target []string
+}
+
+// failovers counts the shards that have a new epoch in the same place. A move for balance starts epochs too.
+func failovers(before, after status) (n int) {
+	for i := range min(len(before.Shards), len(after.Shards)) {
+		a, b := before.Shards[i], after.Shards[i]
+		if a.Epoch != b.Epoch && slices.Equal(a.Replicas, b.Replicas) && len(a.Target)+len(b.Target) == 0 {
+			n++
+		}
 	}
+	return n
 }
 
 func (f *fleet) status(ctx context.Context) (st status, err error) {

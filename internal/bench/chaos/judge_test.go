@@ -114,3 +114,12 @@ func TestScheduleFollowsTheSeed(t *testing.T) {
 	_, err := schedule(nil, []string{"gremlins"}, 0)
 	require.ErrorContains(t, err, "gremlins")
 }
+
+func TestAMoveIsNoFailover(t *testing.T) {
+	one := func(epoch int, replicas ...string) status {
+		return status{Shards: []shard{{Epoch: epoch, Replicas: replicas}}}
+	}
+	require.Zero(t, failovers(one(1, "a", "b"), one(1, "a", "b")))
+	require.Zero(t, failovers(one(1, "a", "b"), one(3, "a", "c")))
+	require.Equal(t, 1, failovers(one(1, "a", "b"), one(3, "a", "b")))
+}

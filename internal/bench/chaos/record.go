@@ -148,7 +148,7 @@ func (r *record) audit(ctx context.Context, g *member) error {
 
 // watch notes each member's plan version and the plan's summaries, once a second until ctx ends.
 func (r *record) watch(ctx context.Context, f *fleet) {
-	gauge := regexp.MustCompile(`(?m)^tidemark_member_plan_version ([1-9]\d*)$`)
+	gauge := regexp.MustCompile(`(?m)^tidemark_member_plan_version (\d+)$`)
 	for client.SleepUntil(ctx, time.Now().Add(time.Second)) {
 		round, cancel := context.WithTimeout(ctx, time.Second)
 		var asking sync.WaitGroup
@@ -157,15 +157,20 @@ func (r *record) watch(ctx context.Context, f *fleet) {
 				page, _ := m.client.Get(round, "/metrics") // a member that is down has no version
 				if found := gauge.FindSubmatch(page); found != nil {
 					v, _ := strconv.ParseUint(string(found[1]), 10, 64)
-					r.add(func() {
-						if seen := r.Versions[m.id]; len(seen) == 0 || seen[len(seen)-1] != v {
-							r.Versions[m.id] = append(seen, v)
-						}
-					})
+					r.noteVersion(m.id, v)
 				}
 			})
 		}
-		plan, _ := f.all(gateway)[0].client.Plan(round)
+		g := f.all(gateway)[0]
+		asking.Go(func() {
+			members, _ := g.client.Members(round)
+			for _, m := range members {
+				if m.PlanVersion != nil {
+					r.noteVersion(m.ID+", as /api/v1/cluster lists it,", *m.PlanVersion)
+				}
+			}
+		})
+		plan, _ := g.client.Plan(round)
 		r.add(func() {
 			for _, s := range plan.Summaries {
 				r.Since[s.ID] = s.SinceVersion
@@ -174,4 +179,12 @@ func (r *record) watch(ctx context.Context, f *fleet) {
 		asking.Wait()
 		cancel()
 	}
+}
+
+func (r *record) noteVersion(of string, v uint64) {
+	r.add(func() {
+		if seen := r.Versions[of]; len(seen) == 0 || seen[len(seen)-1] != v {
+			r.Versions[of] = append(seen, v)
+		}
+	})
 }

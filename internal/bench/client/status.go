@@ -52,6 +52,8 @@ type Member struct {
 	Address string `json:"address"`
 	PID     int    `json:"pid"`
 	State   string `json:"state"`
+	// PlanVersion is nil if it is not known.
+	PlanVersion *uint64 `json:"plan_version"`
 }
 
 // Members returns the processes of a Tidemark cluster.
