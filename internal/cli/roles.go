@@ -1,8 +1,12 @@
 package cli
 
 import (
+	"os"
+	"slices"
 	"strconv"
 	"time"
+
+	"github.com/alecthomas/kong"
 
 	"harborline.example/tidemark/internal/cluster/placement"
 	"harborline.example/tidemark/internal/fault"
@@ -13,7 +17,7 @@ import (
 
 // clusterFlags are the settings of the whole cluster, which its controllers hold.
 type clusterFlags struct {
-	Retention    duration `default:"15d" help:"How long samples are kept. Lowering it deletes data. Without the flag, up keeps to what it was last given."`
+	Retention    duration `default:"15d" help:"How long samples are kept. Lowering it deletes data. Without the flag, a cluster keeps to what it was last given."`
 	RebuildAfter duration `default:"3m" help:"How long a node is down before its shards are copied elsewhere. Too low copies at every reboot."`
 	Shards       int      `default:"1024" help:"Shards of a new cluster, a power of two. It cannot change later, and should be at least the most nodes that there will be."`
 	Spread       int      `default:"32" help:"Shards per metric in a new cluster. Too few make a large metric a hot spot; too many make every query ask many nodes."`
@@ -21,6 +25,10 @@ type clusterFlags struct {
 
 func (f clusterFlags) layout() placement.Layout {
 	return placement.Layout{Shards: f.Shards, Spread: min(f.Spread, f.Shards)}
+}
+
+func retentionGiven(k *kong.Context) bool {
+	return os.Getenv("TIDEMARK_RETENTION") != "" || slices.ContainsFunc(k.Path, func(p *kong.Path) bool { return p.Flag != nil && p.Flag.Name == "retention" })
 }
 
 func (f clusterFlags) check() error {
@@ -46,7 +54,7 @@ type controllerCmd struct {
 	haltFlags
 }
 
-func (cmd controllerCmd) Run(c console) error {
+func (cmd controllerCmd) Run(c console, k *kong.Context) error {
 	if err := cmd.check(); err != nil {
 		return err
 	}
@@ -59,7 +67,7 @@ func (cmd controllerCmd) Run(c console) error {
 	}
 	return controller.Run(ctx, shell, controller.Config{
 		Peers: cmd.Peers, ExpectNodes: cmd.Nodes, Layout: cmd.layout(), Halt: cmd.halt(shell.Logger),
-		Retention: time.Duration(cmd.Retention), RebuildAfter: time.Duration(cmd.RebuildAfter),
+		Retention: time.Duration(cmd.Retention), KeepRetention: !retentionGiven(k), RebuildAfter: time.Duration(cmd.RebuildAfter),
 	})
 }
 

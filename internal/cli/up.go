@@ -118,7 +118,7 @@ const retentionFile, retentionMagic, retentionVersion = "retention", "TMRT", 1
 // recallRetention keeps to the last run's retention unless one is given, since falling back to the default could
 // delete data.
 func (cmd *upCmd) recallRetention(k *kong.Context) error {
-	if os.Getenv("TIDEMARK_RETENTION") != "" || slices.ContainsFunc(k.Path, func(p *kong.Path) bool { return p.Flag != nil && p.Flag.Name == "retention" }) {
+	if retentionGiven(k) {
 		return nil
 	}
 	text, err := wire.ReadFile(filepath.Join(cmd.Data, retentionFile), retentionMagic, retentionVersion)

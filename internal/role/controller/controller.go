@@ -56,6 +56,8 @@ type Config struct {
 	Layout      placement.Layout // defaults to placement.Default()
 	// Retention is how far the floor follows behind the members' clocks. Zero keeps everything.
 	Retention time.Duration
+	// KeepRetention makes Retention yield to the one that the cluster has, so that a forgotten flag deletes nothing.
+	KeepRetention bool
 	// RebuildAfter is how long a node is down before its replicas are rebuilt elsewhere.
 	RebuildAfter time.Duration
 

@@ -165,8 +165,12 @@ func (l *leader) reportsLocked(now time.Time, m *cluster.Map) assign.Reports {
 // floorLocked moves the retention floor, about once a minute.
 func (l *leader) floorLocked(now time.Time, m *cluster.Map) {
 	elapsed := now.Sub(l.lastFloor)
-	every := min(max(cmp.Or(l.cfg.Retention/100, time.Minute), time.Second), time.Minute)
-	if m.Clock != 0 && elapsed < every {
+	retention := l.cfg.Retention
+	if l.cfg.KeepRetention && m.Retention > 0 {
+		retention = time.Duration(m.Retention) * time.Millisecond
+	}
+	every := min(max(cmp.Or(retention/100, time.Minute), time.Second), time.Minute)
+	if m.Clock != 0 && elapsed < every && m.Retention == retention.Milliseconds() {
 		return
 	}
 	machines := map[string]int64{} // processes on one machine share a clock, so they share a vote
@@ -184,7 +188,7 @@ func (l *leader) floorLocked(now time.Time, m *cluster.Map) {
 		}
 	}
 	if len(machines) > 0 {
-		assign.MoveFloor(m, l.clock.Weigh(slices.Collect(maps.Values(machines)), elapsed), elapsed, l.cfg.Retention)
-		l.lastFloor = now
+		assign.MoveFloor(m, l.clock.Weigh(slices.Collect(maps.Values(machines)), elapsed), elapsed, retention)
+		l.lastFloor, m.Retention = now, retention.Milliseconds()
 	}
 }
