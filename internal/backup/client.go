@@ -13,7 +13,6 @@ import (
 	"fmt"
 	"io"
 	"net/http"
-	"strings"
 	"sync/atomic"
 	"time"
 
@@ -22,15 +21,15 @@ import (
 )
 
 const (
-	requestTimeout = 3 * time.Minute
-	maxReply       = 1 << 30
-	firstPause     = 100 * time.Millisecond
-	longestPause   = 5 * time.Second
+	maxReply     = 1 << 30
+	firstPause   = 100 * time.Millisecond
+	longestPause = 5 * time.Second
 )
 
 // Job is one run against a gateway.
 type Job struct {
 	URL, Token string
+	Client     *http.Client // with a timeout
 	// Patience is for how long one request is tried again. The very first is not, so that a wrong URL fails at once.
 	Patience time.Duration
 
@@ -73,9 +72,7 @@ func (r reply) err() error {
 
 // once sends a GET, or with a contentType a remote write. Its error is always worth another try.
 func (j *Job) once(ctx context.Context, path, contentType string, body []byte) (reply, error) {
-	ctx, cancel := context.WithTimeout(ctx, requestTimeout)
-	defer cancel()
-	req, err := http.NewRequestWithContext(ctx, http.MethodGet, strings.TrimSuffix(j.URL, "/")+path, bytes.NewReader(body))
+	req, err := http.NewRequestWithContext(ctx, http.MethodGet, j.URL+path, bytes.NewReader(body))
 	if err != nil {
 		return reply{}, fault.Invalid("--url: %w", err)
 	}
@@ -85,7 +82,7 @@ func (j *Job) once(ctx context.Context, path, contentType string, body []byte) (
 	if j.Token != "" {
 		req.Header.Set("Authorization", "Bearer "+j.Token)
 	}
-	resp, err := http.DefaultClient.Do(req)
+	resp, err := j.Client.Do(req)
 	if err != nil {
 		return reply{}, fault.Refused("cannot reach a gateway: %w", err)
 	}

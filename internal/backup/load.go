@@ -10,7 +10,7 @@ import (
 	"strconv"
 	"sync"
 
-	"github.com/klauspost/compress/snappy"
+	"github.com/klauspost/compress/s2"
 	"github.com/prometheus/prometheus/prompb"
 	writev2 "github.com/prometheus/prometheus/prompb/io/prometheus/write/v2"
 	"golang.org/x/sync/errgroup"
@@ -170,7 +170,7 @@ func (w *lane) sendSamples() error {
 		w.one = appendField(w.one, requestSymbols, []byte(symbol))
 	}
 	w.one = append(w.one, w.encoded...)
-	outcome, err := w.write(snappy.Encode(nil, w.one))
+	outcome, err := w.write(s2.EncodeSnappy(nil, w.one))
 	if err != nil {
 		return err
 	}
@@ -235,7 +235,7 @@ func (w *lane) sendMetadata() error {
 		return err
 	}
 	w.metadata = w.metadata[:0]
-	r, err := w.call(w.ctx, writePath, writeV1, snappy.Encode(nil, body))
+	r, err := w.call(w.ctx, writePath, writeV1, s2.EncodeSnappy(nil, body))
 	if err != nil {
 		return err
 	}

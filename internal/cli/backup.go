@@ -6,7 +6,6 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
-	"strings"
 	"sync"
 	"time"
 
@@ -23,19 +22,13 @@ const (
 	progressPeriod   = 2 * time.Second
 )
 
-// transferFlags are those of the commands that move samples between a cluster and files.
-type transferFlags struct {
-	URL   string `default:"http://127.0.0.1:9290" help:"A gateway."`
-	Token string `help:"The admin token."`
-	JSON  bool   `help:"Print the outcome as JSON."`
-}
-
-// start returns a job whose progress is printed until stop is called.
-func (f transferFlags) start(c console) (job *backup.Job, stop func()) {
-	job = &backup.Job{URL: f.URL, Token: f.Token, Patience: transferPatience}
-	if !strings.Contains(job.URL, "://") {
-		job.URL = "http://" + job.URL
+// transfer runs work, and prints its progress meanwhile.
+func (r remote) transfer(c console, work func(*backup.Job) error) error {
+	client, err := r.client()
+	if err != nil {
+		return err
 	}
+	job := &backup.Job{URL: r.base(), Token: r.Token, Client: client, Patience: transferPatience}
 	var printing sync.WaitGroup
 	stopped := make(chan struct{})
 	printing.Go(func() {
@@ -54,11 +47,13 @@ func (f transferFlags) start(c console) (job *backup.Job, stop func()) {
 			fmt.Fprintln(c.err, printable(line))
 		}
 	})
-	return job, func() { close(stopped); printing.Wait() }
+	defer printing.Wait()
+	defer close(stopped)
+	return work(job)
 }
 
-func (f transferFlags) print(c console, outcome any, text func(*sheet)) error {
-	if f.JSON {
+func (r remote) print(c console, outcome any, text func(*sheet)) error {
+	if r.JSON {
 		return json.NewEncoder(c.out).Encode(outcome)
 	}
 	s := newSheet(c.out)
@@ -66,16 +61,21 @@ func (f transferFlags) print(c console, outcome any, text func(*sheet)) error {
 	return s.Flush()
 }
 
-func (f transferFlags) printBackup(c console, dir string, m *backup.Manifest) error {
+func (r remote) printBackup(c console, dir string, m *backup.Manifest) error {
 	samples, bytes := m.Size()
-	return f.print(c, map[string]any{"cluster": m.Cluster, "began": m.Began, "samples": samples, "bytes": bytes}, func(s *sheet) {
+	return r.print(c, map[string]any{"cluster": m.Cluster, "began": m.Began, "samples": samples, "bytes": bytes}, func(s *sheet) {
 		s.line("%s is a whole backup of cluster %s: %s samples in %s.", dir, m.Cluster, humanize.Comma(samples), bytesText(bytes))
 		s.line("It holds every sample acknowledged before %s.", m.Began.Format(time.RFC3339))
 	})
 }
 
-// printLoaded prints the outcome of a restore or an import, and returns the command's error.
-func (f transferFlags) printLoaded(c console, l backup.Loaded, err error) error {
+// load runs a restore or an import, and prints what became of the samples.
+func (r remote) load(c console, work func(*backup.Job) (backup.Loaded, error)) error {
+	var l backup.Loaded
+	err := r.transfer(c, func(job *backup.Job) (err error) {
+		l, err = work(job)
+		return err
+	})
 	if err != nil && l.Stored+l.Expired+l.Rejected == 0 {
 		return err
 	}
@@ -84,7 +84,7 @@ func (f transferFlags) printLoaded(c console, l backup.Loaded, err error) error 
 	} else if err == nil && l.Stored == 0 && l.Expired > 0 {
 		err = errors.New("every sample is older than the cluster's retention")
 	}
-	return errors.Join(err, f.print(c, l, func(s *sheet) {
+	return errors.Join(err, r.print(c, l, func(s *sheet) {
 		s.line("Stored %s samples.", humanize.Comma(l.Stored))
 		if l.Expired > 0 {
 			s.line("Left out %s samples from before %s, where the cluster's retention ends. To keep them, use a new cluster with a longer --retention.",
@@ -95,13 +95,15 @@ func (f transferFlags) printLoaded(c console, l backup.Loaded, err error) error 
 
 type backupCmd struct {
 	Dir string `arg:"" help:"A new or empty folder, or an unfinished backup to resume."`
-	transferFlags
+	remote
 }
 
 func (cmd backupCmd) Run(c console) error {
-	job, stop := cmd.start(c)
-	m, err := job.Save(c, cmd.Dir)
-	if stop(); err != nil {
+	var m *backup.Manifest
+	if err := cmd.transfer(c, func(job *backup.Job) (err error) {
+		m, err = job.Save(c, cmd.Dir)
+		return err
+	}); err != nil {
 		return err
 	}
 	return cmd.printBackup(c, cmd.Dir, m)
@@ -110,23 +112,22 @@ func (cmd backupCmd) Run(c console) error {
 type restoreCmd struct {
 	Dir   string `arg:"" help:"A finished backup."`
 	Check bool   `env:"-" help:"Only read the backup and check it. This needs no cluster."`
-	transferFlags
+	remote
 }
 
 func (cmd restoreCmd) Run(c console) error {
-	job, stop := cmd.start(c)
 	if !cmd.Check {
-		loaded, err := job.Restore(c, cmd.Dir)
-		stop()
-		return cmd.printLoaded(c, loaded, err)
+		return cmd.load(c, func(job *backup.Job) (backup.Loaded, error) { return job.Restore(c, cmd.Dir) })
 	}
 	m, err := backup.Open(cmd.Dir)
-	if err == nil {
+	if err != nil {
+		return err
+	}
+	if err := cmd.transfer(c, func(job *backup.Job) error {
 		samples, _ := m.Size()
 		job.Progress.Total.Store(samples)
-		err = backup.Read(c, cmd.Dir, m, counter{&job.Progress})
-	}
-	if stop(); err != nil {
+		return backup.Read(c, cmd.Dir, m, counter{&job.Progress})
+	}); err != nil {
 		return err
 	}
 	return cmd.printBackup(c, cmd.Dir, m)
@@ -145,7 +146,7 @@ func (counter) Describe(frame.Metadata) error { return nil }
 type importCmd struct {
 	Dirs  []string          `arg:"" name:"dir" help:"A Prometheus snapshot, a data folder, or one block. It is only read."`
 	Label map[string]string `placeholder:"NAME=VALUE" help:"A label for every series that lacks it. Give Prometheus' external_labels here, since blocks do not hold them."`
-	transferFlags
+	remote
 }
 
 func (cmd importCmd) Run(c console) error {
@@ -158,8 +159,5 @@ func (cmd importCmd) Run(c console) error {
 			fmt.Fprintf(c.err, "%s has a write-ahead log, whose last hours of samples are in no block and are not imported. A snapshot includes them.\n", printable(dir))
 		}
 	}
-	job, stop := cmd.start(c)
-	loaded, err := job.Import(c, blocks, labels.FromMap(cmd.Label))
-	stop()
-	return cmd.printLoaded(c, loaded, err)
+	return cmd.load(c, func(job *backup.Job) (backup.Loaded, error) { return job.Import(c, blocks, labels.FromMap(cmd.Label)) })
 }

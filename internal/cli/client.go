@@ -7,6 +7,7 @@ import (
 	"encoding/json"
 	"fmt"
 	"io"
+	"net"
 	"net/http"
 	"net/url"
 	"strings"
@@ -20,19 +21,35 @@ import (
 // remote is the flags of every command that talks to a gateway.
 type remote struct {
 	URL   string               `default:"http://127.0.0.1:9290" help:"A gateway."`
-	Token string               `help:"The read token, or for a command that changes something the admin token."`
+	Token string               `help:"The read token; or the admin token, to back up or to change something."`
 	TLSCA kong.FileContentFlag `name:"tls-ca" placeholder:"FILE" help:"Trust the PEM certificates in this file, and not the system's."`
-	JSON  bool                 `help:"Print the gateway's JSON instead of a table."`
+	JSON  bool                 `help:"Print JSON instead of text."`
 }
 
 const requestTimeout = 3 * time.Minute
 
+// base returns the gateway's URL, ready for a path.
+func (r remote) base() string {
+	if !strings.Contains(r.URL, "://") {
+		r.URL = "http://" + r.URL
+	}
+	return strings.TrimSuffix(r.URL, "/")
+}
+
+func (r remote) client() (*http.Client, error) {
+	transport := &http.Transport{Proxy: http.ProxyFromEnvironment, MaxIdleConnsPerHost: 16, DialContext: (&net.Dialer{Timeout: 30 * time.Second}).DialContext}
+	if r.TLSCA != nil {
+		transport.TLSClientConfig = &tls.Config{RootCAs: x509.NewCertPool()}
+		if !transport.TLSClientConfig.RootCAs.AppendCertsFromPEM(r.TLSCA) {
+			return nil, fault.Invalid("--tls-ca holds no PEM certificate")
+		}
+	}
+	return &http.Client{Timeout: requestTimeout, Transport: transport}, nil
+}
+
 // do sends a form and returns a 2xx reply for the caller to close. Any other becomes an error of a fitting kind.
 func (r remote) do(c console, method, path string, form url.Values) (*http.Response, error) {
-	target, body := strings.TrimSuffix(r.URL, "/")+path, form.Encode()
-	if !strings.Contains(target, "://") {
-		target = "http://" + target
-	}
+	target, body := r.base()+path, form.Encode()
 	if method == http.MethodGet {
 		target, body = target+"?"+body, ""
 	}
@@ -44,14 +61,11 @@ func (r remote) do(c console, method, path string, form url.Values) (*http.Respo
 	if r.Token != "" {
 		req.Header.Set("Authorization", "Bearer "+r.Token)
 	}
-	client := &http.Client{Timeout: requestTimeout}
-	if r.TLSCA != nil {
-		roots := x509.NewCertPool()
-		if !roots.AppendCertsFromPEM(r.TLSCA) {
-			return nil, fault.Invalid("--tls-ca holds no PEM certificate")
-		}
-		client.Transport = &http.Transport{TLSClientConfig: &tls.Config{RootCAs: roots}, Proxy: http.ProxyFromEnvironment, DisableKeepAlives: true}
+	client, err := r.client()
+	if err != nil {
+		return nil, err
 	}
+	defer client.CloseIdleConnections()
 	resp, err := client.Do(req)
 	if err != nil {
 		return nil, fault.Refused("cannot reach a gateway (is --url right?): %w", err)
