@@ -31,6 +31,7 @@ const description = `A Prometheus-compatible metrics cluster that picks its own 
 Start with "tidemark up --demo". Every flag can also be set in the environment. Exit codes: 0 success, 1 failure, ` +
 	`2 a bad flag, query or token, 3 the cluster is unreachable or degraded.`
 
+//nolint:staticcheck // kong takes a tag more than once
 type commands struct {
 	Up         upCmd         `cmd:"" group:"Run" help:"Run a whole cluster on this machine, one process per member."`
 	Controller controllerCmd `cmd:"" set:"data=tidemark-controller" set:"listen=127.0.0.1:9490" set:"cluster_listen=127.0.0.1:9491" group:"Run" help:"Run a controller, which decides the plan and the shard map."`

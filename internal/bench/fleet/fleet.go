@@ -11,31 +11,44 @@ import (
 	"strconv"
 	"strings"
 	"sync"
-	"sync/atomic"
 )
 
 // Addresses lie below those of `tidemark up` and of outgoing connections, so none is taken while its member is down.
 const firstPort, portCount = 10000, 7000
 
-// Ports hands out free loopback addresses, none of them twice in a row of several thousand.
-type Ports struct{ turn atomic.Uint32 }
+// Ports hands out free loopback addresses. It holds the UDP port of each number for as long as it lives, which keeps
+// every other Ports, in any process, from handing out the address of a member that is down.
+type Ports struct {
+	mu   sync.Mutex
+	held []net.PacketConn
+}
 
 // Next returns an address whose port, and the n-1 after it, are free now.
 func (p *Ports) Next(n int) (string, error) {
-	p.turn.CompareAndSwap(0, 1+rand.Uint32N(portCount))
-	address := func(port int) string { return "127.0.0.1:" + strconv.Itoa(port) }
+	p.mu.Lock()
+	defer p.mu.Unlock()
 	for range portCount {
-		port, free := firstPort+int(p.turn.Add(uint32(n))-uint32(n))%(portCount-n), 0
-		for i := range n {
-			if l, err := net.Listen("tcp", address(port+i)); err == nil && l.Close() == nil {
-				free++
-			}
+		port, free := firstPort+rand.IntN(portCount-n), 0
+		for free < n && p.claim(address(port+free)) {
+			free++
 		}
 		if free == n {
 			return address(port), nil
 		}
 	}
 	return "", fmt.Errorf("no free port from %d to %d", firstPort, firstPort+portCount)
+}
+
+func address(port int) string { return "127.0.0.1:" + strconv.Itoa(port) }
+
+func (p *Ports) claim(address string) bool {
+	marker, err := net.ListenPacket("udp", address)
+	if err != nil {
+		return false
+	}
+	p.held = append(p.held, marker)
+	l, err := net.Listen("tcp", address)
+	return err == nil && l.Close() == nil
 }
 
 // Config describes a cluster.
