@@ -3,6 +3,7 @@ package e2e
 import (
 	"context"
 	"fmt"
+	"math"
 	"math/rand/v2"
 	"net/http"
 	"os"
@@ -112,9 +113,9 @@ func TestPromiseVersioned(t *testing.T) {
 		require.LessOrEqual(t, c.Check(q).PlanVersion, next)
 		version = next
 	}
-	applied := func(address string) uint64 { return uint64(c.At(address).Metric("tidemark_member_plan_version")) }
+	applied := func(address string) float64 { return c.At(address).Metric("tidemark_member_plan_version") }
 	for _, p := range c.Nodes {
-		rig.Until(t, p.ID+" has the plan", func() bool { return applied(p.HTTP) == version })
+		rig.Until(t, p.ID+" has the plan", func() bool { return applied(p.HTTP) == float64(version) })
 	}
 
 	c.Controllers[0].Kill()
@@ -128,8 +129,8 @@ func TestPromiseVersioned(t *testing.T) {
 			return false
 		}
 		got := applied(node.HTTP)
-		require.Contains(t, []uint64{0, version}, got)
-		return got == version
+		require.True(t, math.IsNaN(got) || got == float64(version), "it reports version %v", got) // NaN: it uses none yet
+		return got == float64(version)
 	})
 
 	require.NoError(t, os.RemoveAll(c.Controllers[0].Dir))
