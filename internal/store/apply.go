@@ -83,7 +83,7 @@ func (sh *Shard) write(x *scratch, res *batch.Result) {
 		}
 	}
 	for _, m := range b.Metadata {
-		sh.families.note(m.Name, m.Metadata, sh.sweeps)
+		sh.describe(m.Name, m.Metadata)
 	}
 	for _, slot := range sh.returned {
 		sh.live.series[slot].returned = false
@@ -241,6 +241,7 @@ func (sh *Shard) sweep(floor int64) {
 	}
 	sh.rewrites.Sweep(sh.history.Last.Index)
 	sh.families.expire(sh.sweeps)
+	sh.described = 0
 }
 
 func (sh *Shard) retire(r *retiree) {

@@ -4,10 +4,12 @@ import (
 	"errors"
 	"os"
 	"path/filepath"
+	"strconv"
 	"strings"
 	"testing"
 
 	"github.com/prometheus/prometheus/model/labels"
+	"github.com/prometheus/prometheus/model/metadata"
 	"github.com/stretchr/testify/require"
 
 	"harborline.example/tidemark/internal/cluster"
@@ -77,4 +79,17 @@ func TestLongLabelsWeighMore(t *testing.T) {
 		require.NoError(t, sh.Apply(cluster.Position{Epoch: 1, Index: 3 + i}, batch.Sweep(0), nil))
 	}
 	require.Zero(t, sh.Usage().Weight)
+}
+
+func TestMetadataStopsAtItsLimit(t *testing.T) {
+	sh := emptyShard(t)
+	sh.store.maxMetadata = 10_000
+	var b batch.Builder
+	for i := range 100 {
+		b.Metadata(strconv.Itoa(i), metadata.Metadata{Help: strings.Repeat("h", 850)})
+	}
+	for i, entry := range [][]byte{b.Append(nil), batch.Sweep(0), b.Append(nil)} {
+		require.NoError(t, sh.Apply(cluster.Position{Epoch: 1, Index: uint64(i + 1)}, entry, nil))
+		require.Len(t, sh.Metadata(""), 10)
+	}
 }

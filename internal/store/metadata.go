@@ -38,6 +38,34 @@ func (fs *families) note(name string, md metadata.Metadata, sweep uint64) {
 	(*fs)[name] = append(list[max(0, len(list)+1-maxDescriptions):], description{md, sweep})
 }
 
+// bytes estimates the memory of one family.
+func (fs families) bytes(name string) (n int64) {
+	for _, d := range fs[name] {
+		n += descriptionBytes(name, d.Metadata)
+	}
+	return n
+}
+
+func descriptionBytes(name string, md metadata.Metadata) int64 {
+	return int64(128 + len(name) + len(md.Unit) + len(md.Help))
+}
+
+// describe keeps a description, unless it is new and the shard's share of Options.MaxMetadataBytes is used up.
+func (sh *Shard) describe(name string, md metadata.Metadata) {
+	if sh.described == 0 {
+		for name := range sh.families {
+			sh.described += sh.families.bytes(name)
+		}
+	}
+	known := slices.ContainsFunc(sh.families[name], func(d description) bool { return d.Metadata == md })
+	if !known && sh.described+descriptionBytes(name, md) > sh.store.maxMetadata/max(sh.store.shards.Load(), 1) {
+		return
+	}
+	sh.described -= sh.families.bytes(name)
+	sh.families.note(name, md, sh.sweeps)
+	sh.described += sh.families.bytes(name)
+}
+
 func (fs families) expire(sweep uint64) {
 	maps.DeleteFunc(fs, func(_ string, list []description) bool { return sweep-list[len(list)-1].sweep > descriptionSweeps })
 }

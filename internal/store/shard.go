@@ -44,6 +44,8 @@ type Shard struct {
 	files     []*file                             // oldest first; replaced, never changed
 	published published
 
+	described int64 // bytes of families, or 0 if they must be counted again
+
 	returned []uint32 // the slots that the entry being applied is the first to write since they came back
 }
 

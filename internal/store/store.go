@@ -8,11 +8,13 @@ import (
 	"io/fs"
 	"log/slog"
 	"maps"
+	"math"
 	"os"
 	"path/filepath"
 	"slices"
 	"strconv"
 	"sync"
+	"sync/atomic"
 
 	"github.com/klauspost/compress/zstd"
 	"github.com/prometheus/client_golang/prometheus"
@@ -26,9 +28,12 @@ import (
 type Options struct {
 	// OnDamage is told, on a background goroutine and perhaps more than once, of damage that a scrub or a compaction
 	// finds. The shard goes on serving what is undamaged. OnDamage must not close the Store.
-	OnDamage   func(id cluster.ShardID, err error)
-	Logger     *slog.Logger
-	Registerer prometheus.Registerer
+	OnDamage func(id cluster.ShardID, err error)
+	// MaxMetadataBytes is shared equally by the open shards, and 0 is no limit. Descriptions beyond it are dropped, which
+	// is the one way in which replicas can differ.
+	MaxMetadataBytes int64
+	Logger           *slog.Logger
+	Registerer       prometheus.Registerer
 }
 
 // Store owns one directory, with a directory for each shard in it.
@@ -48,6 +53,9 @@ type Store struct {
 	workers             sync.WaitGroup
 	compactions, scrubs chore
 
+	maxMetadata int64
+	shards      atomic.Int64 // len(open)
+
 	mu   sync.Mutex
 	open map[cluster.ShardID]*Shard
 }
@@ -60,7 +68,7 @@ func Open(dir string, opts Options) (*Store, error) {
 		scratch:     sync.Pool{New: func() any { return new(scratch) }},
 		samples:     sync.Pool{New: func() any { return new(Samples) }},
 		compactions: make(chore, compactors), scrubs: make(chore, 1),
-		open: map[cluster.ShardID]*Shard{},
+		open: map[cluster.ShardID]*Shard{}, maxMetadata: cmp.Or(opts.MaxMetadataBytes, math.MaxInt64),
 	}
 	var encErr, decErr error
 	s.encoder, encErr = zstd.NewWriter(nil, zstd.WithEncoderLevel(zstd.SpeedFastest), zstd.WithEncoderConcurrency(2),
@@ -159,6 +167,7 @@ func (s *Store) Open(id cluster.ShardID) (*Shard, error) {
 		s.compactions.request(&sh.wantsCompaction)
 		s.scrubs.request(&sh.wantsScrub)
 	}
+	s.shards.Store(int64(len(s.open)))
 	return sh, nil
 }
 
@@ -166,6 +175,7 @@ func (s *Store) closeShard(id cluster.ShardID) {
 	s.mu.Lock()
 	sh := s.open[id]
 	delete(s.open, id)
+	s.shards.Store(int64(len(s.open)))
 	s.mu.Unlock()
 	if sh != nil {
 		sh.close()

@@ -80,7 +80,8 @@ func Run(ctx context.Context, cfg Config) error {
 func openShards(p *process.Process, agent *member.Agent, checkpointEvery time.Duration) (*host.Host, error) {
 	var started atomic.Pointer[host.Host]
 	st, err := store.Open(filepath.Join(p.Dir, "shards"), store.Options{
-		Logger: p.Logger, Registerer: p.Registry,
+		MaxMetadataBytes: p.Memory / 16,
+		Logger:           p.Logger, Registerer: p.Registry,
 		OnDamage: func(id cluster.ShardID, err error) {
 			if h := started.Load(); h != nil {
 				h.Damaged(id, err)
