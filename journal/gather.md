@@ -53,5 +53,4 @@ Neither run had a wrong answer among 265 checked. The overload caused no false h
 ## Left
 
 With two warm replicas of three, no single node of a three-node cluster keeps all of a metric's summaries unless the map arranges it,
-so a summary read can take two frames where an exact read takes one. The gateway keeps no merged view of a hot summary: a storm
-costs one small read per distinct query.
+so a summary read can take two frames where an exact read takes one. [storm.md](storm.md) has the shared rounds of a hot summary.

@@ -21,8 +21,16 @@ texts over ten metrics reaches the controller as ten shapes.
 
 The cost model (series + 4 × groups + 64) is a guess at the ratios, not a fit.
 
-Left: nothing un-lifts. If a fleet of 300 dashboards shrinks to one, that one keeps the lifted summary alive until the
-budget is full and something outbids it.
+## Un-lifting
+
+A fleet of 300 dashboards shrinks to one, and that one keeps the lifted summary alive. No gateway can decide this, since another
+may see the other 299. So each hit carries a 64-bit set of the hashes of the leaves that asked, and the most series that one
+selected. These merge by OR and max. If a whole minimum life had at most twelve leaves, which together cost an eighth of the summary,
+the planner drains it.
+
+Draining does the rest. A draining summary still answers, but its hits count as demand, so the small summaries arrive before it goes
+and no query misses. The only new rules are that narrow demand does not revive it, and that it drains for a minimum life. If the
+fleet returns meanwhile, the gateway lifts again and the summary is revived intact. This is tested on the model only.
 
 ## Counting: a tag table, not a heavy-hitter table
 
@@ -60,3 +68,25 @@ minimum life. Each removal also doubles both the margin that the shape must beat
 
 The first design admitted a shape once its wasted work passed its backfill cost, with promise 5 as the deadline. A
 backfill costs about one exact query, so three misses have always paid for it. Only the deadline is left.
+
+## On a running cluster
+
+**Estimates were a third too low.** I compared them with what nodes report, for a plan of 516 summaries at `--scale 0.02`.
+
+| | guessed | measured | now |
+|---|---|---|---|
+| a group on one shard, 261 steps, with its series | 1,800 B | 2,680 B | 2,600 B |
+| each further series | 32 B | about 120 B | 100 B |
+| upkeep for one series and step | 300 ns | 330 ns | 300 ns |
+
+The guess of 6 bytes a step forgot that rates hardly compress and that the newest pane is not packed. Under a small budget the old
+guess admitted eight summaries where five fit, and nodes kept up to four of them out for the whole minimum life.
+
+**A group costs per shard.** A group's series are spread over the metric's 32 shards, and each keeps its own steps. So a summary by
+pod weighs about as much as one of every series, and 100 of 2,973 summaries held 69% of all bytes. Placing a source's series on one
+shard would cut that by an order of magnitude; the planner cannot.
+
+**50,000 summaries** broke one thing. Each newly warm summary was compared with its whole family to find what it replaces, and with
+families of 5,000 the planner held its lock for so long that `/api/v1/plan` gave up on it. A plan now lists each summary under one of
+its equalities, and the search goes from the old summaries to their servers. The same index serves `Candidates`. A gateway builds
+it while applying a version, where before the first query after each version did, with all others waiting.

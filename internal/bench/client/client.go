@@ -40,6 +40,7 @@ type Client struct {
 	http            *http.Client
 	queries, writes atomic.Uint64
 	unzippers       sync.Pool
+	apart           *Client // for Query.Apart
 }
 
 // New checks the URLs and returns a client.
@@ -62,17 +63,26 @@ func New(cfg Config) (*Client, error) {
 			}
 		}
 	}
+	c.apart = &Client{cfg: c.cfg}
+	c.connect()
+	c.apart.connect()
+	return c, nil
+}
+
+func (c *Client) connect() {
 	c.http = &http.Client{Timeout: Timeout, Transport: &http.Transport{
 		MaxIdleConnsPerHost: 8192,
 		IdleConnTimeout:     50 * time.Second,
 		DisableCompression:  true, // exchange unzips, with pooled readers
 	}}
 	c.unzippers.New = func() any { return new(gzip.Reader) }
-	return c, nil
 }
 
 // Close drops the idle connections.
-func (c *Client) Close() { c.http.CloseIdleConnections() }
+func (c *Client) Close() {
+	c.http.CloseIdleConnections()
+	c.apart.http.CloseIdleConnections()
+}
 
 // StatusError is an answer other than 2xx.
 type StatusError struct {

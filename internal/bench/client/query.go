@@ -23,6 +23,8 @@ type Query struct {
 	Alert     bool   `json:"alert,omitempty"`
 	// Exact bypasses Tidemark's summaries and caches.
 	Exact bool `json:"exact,omitempty"`
+	// Apart sends it on connections of their own, as another client would, so that a flood takes nobody else's.
+	Apart bool `json:"-"`
 }
 
 // Answer is a successful reply. The fields from Tidemark's headers are zero for other systems.
@@ -56,6 +58,9 @@ func (c *Client) Query(ctx context.Context, q Query, keep bool) (Answer, error) 
 	sink := io.Discard
 	if keep {
 		sink = &body
+	}
+	if q.Apart {
+		c = c.apart
 	}
 	reply, err := c.exchange(ctx, method, target+path, header, request, sink)
 	if err != nil {

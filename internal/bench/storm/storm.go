@@ -9,6 +9,7 @@ import (
 	"errors"
 	"maps"
 	"math/rand/v2"
+	"runtime/debug"
 	"sync"
 	"time"
 
@@ -52,6 +53,7 @@ func Run(ctx context.Context, base run.Config, cfg Config) (*Result, error) {
 	if cfg.PerSecond < 0 || cfg.Texts < 1 || cfg.Quiet < 0 || cfg.Calm < 0 || cfg.Length < time.Second {
 		return nil, errors.New("a storm lasts a second or more, has at least one text, and has no negative setting")
 	}
+	defer debug.SetGCPercent(debug.SetGCPercent(400)) // the time that our own collector takes would count as waits
 	s := &storm{cfg: cfg, salt: rand.New(rand.NewPCG(uint64(time.Now().UnixNano()), 0)).IntN(1000), established: map[string]bool{}}
 	s.result = Result{Config: cfg, Seconds: make([]Second, cfg.Length/time.Second+1), Quiet: make([]Adaptation, cfg.Quiet)}
 	base.Duration, base.Beside, base.OnOutcome = cfg.Calm+cfg.Length, s.conduct, s.observe
@@ -139,7 +141,7 @@ func (s *storm) flood(ctx context.Context, session *run.Session) {
 			return
 		}
 		r := traffic.Request{Class: "storm", Form: "templated", Scope: "pod", Query: hourPanel(texts.text(i), at)}
-		r.Query.Dashboard = "storm"
+		r.Query.Dashboard, r.Query.Apart = "storm", true
 		select {
 		case room <- struct{}{}:
 			sending.Go(func() {

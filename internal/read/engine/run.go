@@ -68,7 +68,7 @@ func (r *run) answer(ctx context.Context) (*outcome, error) {
 	}
 	displaced := func(rd gather.Read) bool { return rd.Class == shardapi.Displaced }
 	r.inStorm = r.e.storm.observe(r.q, r.dashboard, len(r.reads) > 0 && !slices.ContainsFunc(r.reads, displaced), r.now)
-	done, ok := r.e.storm.track(r.q, r.now)
+	done, ok := r.e.storm.track(r.q, r.inStorm, r.now)
 	defer done()
 	if !ok {
 		r.e.shed.Inc()

@@ -21,11 +21,13 @@ const (
 	rareShape     = 10
 	calmDashboard = 100
 	// waitersPerSlot bounds the queue of a storm's exact reads.
-	waitersPerSlot = 32
-	// A text stays part of its storm for stormMemory, and at most maxStormQueries such queries run at once. Go has no
-	// priorities, so any more would only stand in front of everyone else.
-	stormMemory     = 5 * time.Minute
-	maxStormQueries = 1024
+	waitersPerSlot = 16
+	// coldPerSlot bounds those together with the first reads of a summary, which are of the whole range.
+	coldPerSlot = 32
+	// A text stays part of its storm for stormMemory, and at most maxWarmQueries refreshes of such texts run at once.
+	// Go has no priorities, so any more would only stand in front of everyone else.
+	stormMemory    = 5 * time.Minute
+	maxWarmQueries = 768
 )
 
 // stormGate keeps a miss storm from crowding out other queries. The storm's exact reads share a few slots and a short
@@ -33,10 +35,11 @@ const (
 //
 // Every query passes it, so it takes no lock. Its tables are by hash, and a collision only misjudges who is in a storm.
 type stormGate struct {
-	seed             maphash.Seed
-	slots            chan struct{}
-	waiting, running atomic.Int64
-	began, until     atomic.Int64 // of the latest storm, in milliseconds
+	seed         maphash.Seed
+	slots        chan struct{}
+	waiting      atomic.Int64
+	cold, warm   atomic.Int64 // running queries of a storm: those that no summary has answered yet, and the others
+	began, until atomic.Int64 // of the latest storm, in milliseconds
 
 	all        rate
 	rates      [1 << 12]rate          // of shapes and of dashboards
@@ -108,12 +111,16 @@ func (g *stormGate) observe(q *query, dashboard string, missing bool, now time.T
 	return inStorm
 }
 
-// track counts a running query if it came with a storm, and reports false if too many do. The caller must call done.
-func (g *stormGate) track(q *query, now time.Time) (done func(), ok bool) {
-	if at := q.stormed.Load(); at == 0 || now.UnixMilli()-at > stormMemory.Milliseconds() {
+// track counts a running query if it came with a storm, and reports false if too many do. cold says that observe has
+// just found it to be part of one. The caller must call done.
+func (g *stormGate) track(q *query, cold bool, now time.Time) (done func(), ok bool) {
+	running, limit := &g.warm, int64(maxWarmQueries)
+	if cold {
+		running, limit = &g.cold, int64(coldPerSlot*cap(g.slots))
+	} else if at := q.stormed.Load(); at == 0 || now.UnixMilli()-at > stormMemory.Milliseconds() {
 		return func() {}, true
 	}
-	return func() { g.running.Add(-1) }, g.running.Add(1) <= maxStormQueries
+	return func() { running.Add(-1) }, running.Add(1) <= limit
 }
 
 // predates reports whether a text is older than a storm that began lately. It should not wait for the storm's rounds.
