@@ -16,7 +16,9 @@ import (
 	"errors"
 	"log/slog"
 	"runtime"
+	"sync/atomic"
 
+	"github.com/cespare/xxhash/v2"
 	lru "github.com/hashicorp/golang-lru/v2"
 	"github.com/prometheus/client_golang/prometheus"
 
@@ -79,6 +81,7 @@ type Service struct {
 	gate    *gate
 	memory  *memory
 	leaves  *lru.Cache[string, *leaf.Leaf] // by key, since compiling a matcher can cost more than the read
+	sighted [cachedLeaves]atomic.Uint64    // hashes of keys that were not in leaves
 	metrics *metrics
 }
 
@@ -127,7 +130,9 @@ func (s *Service) leafOf(key []byte) (*leaf.Leaf, error) {
 		return l, nil
 	}
 	l, err := leaf.Decode(key)
-	if err == nil && len(key) <= maxCachedLeaf {
+	// A shared round's leaf, like a query that never repeats, is seen once and would only push others out.
+	h := xxhash.Sum64(key)
+	if err == nil && len(key) <= maxCachedLeaf && s.sighted[h%cachedLeaves].Swap(h) == h {
 		s.leaves.Add(l.Key(), l)
 	}
 	return l, err
