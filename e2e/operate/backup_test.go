@@ -18,6 +18,7 @@ import (
 
 	"github.com/klauspost/compress/snappy"
 	"github.com/prometheus/prometheus/prompb"
+	"github.com/prometheus/prometheus/promql"
 	"github.com/stretchr/testify/require"
 
 	"harborline.example/tidemark/e2e/rig"
@@ -208,4 +209,22 @@ func TestRestoreNeedsTheAdminTokenAndAccountsForEverySample(t *testing.T) {
 	require.Contains(t, to.Run("restore", dir).Out, "Left out 61 samples from before")
 	to.Acked.Add(kept)
 	require.Equal(t, 61, checkSamples(to.Client, "m", now-3*hour, now, minute))
+}
+
+func TestManyShortSeriesPassThroughTheSmallestGateway(t *testing.T) {
+	rig.Parallel(t)
+	small := rig.Options{Nodes: 1, Shards: 1, Spread: 1, Gateways: 2, Flags: map[string][]string{"controller": {"--nodes", "1"}, "gateway-2": {"--memory", "32MiB"}}}
+	from, to, now := rig.Start(t, small), rig.Start(t, small), rig.Now(second)
+	var all []promql.Series
+	for i := range 30_000 { // one instant that is larger than a page
+		all = append(all, rig.Series(fmt.Sprintf(`wide{a="%d",b="%d",long="%0200d"}`, i%200, i/200, 0), now, now, 1, func(int) float64 { return float64(i) }))
+	}
+	from.Write(all...)
+	dir := filepath.Join(t.TempDir(), "backup")
+	out := from.At(from.Gateways[1].HTTP).Run("backup", dir)
+	require.Zero(t, out.Code, out.Err)
+	loaded, _ := load(to.At(to.Gateways[1].HTTP), 0, "restore", dir)
+	require.EqualValues(t, len(all), loaded.Stored)
+	to.Acked = from.Acked
+	require.Len(t, to.Check(rig.Query{Expr: "sum by (a) (wide)", End: now}).Matrix, 200)
 }

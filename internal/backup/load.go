@@ -22,8 +22,10 @@ import (
 const (
 	// lanes is how many writes are in flight. A series stays in one lane, so its samples arrive in order.
 	lanes = 8
-	// A write is sent once it is this large, encoded, or has this much metadata.
-	requestBytes, requestMetadata = 2 << 20, 500
+	// A write is sent at this weight, which is about the memory that it takes in a gateway. The smallest takes twice that.
+	requestWeight = 8 << 20
+	// What one item weighs, besides textWeight for each byte of its labels, metadata or buckets.
+	seriesWeight, floatWeight, histogramWeight, textWeight = 128, 80, 400, 4
 
 	writePath      = "/api/v1/write"
 	writeV1        = "application/x-protobuf"
@@ -92,11 +94,12 @@ type lane struct {
 	ctx   context.Context
 	floor int64
 
-	symbols     writev2.SymbolsTable
-	symbolBytes int
-	encoded     []byte  // the request's series
-	times       []int64 // of its samples
-	metadata    []prompb.MetricMetadata
+	symbols  writev2.SymbolsTable
+	encoded  []byte  // the request's series
+	times    []int64 // of its samples
+	metadata []prompb.MetricMetadata
+
+	weight, metadataWeight int
 
 	refs         []uint32
 	one, scratch []byte
@@ -124,7 +127,7 @@ func (w *lane) Add(s *frame.Series) error {
 		if err := w.encode(s, from, to); err != nil {
 			return err
 		}
-		if len(w.encoded)+w.symbolBytes >= requestBytes {
+		if w.weight >= requestWeight {
 			if err := w.sendSamples(); err != nil {
 				return err
 			}
@@ -135,11 +138,8 @@ func (w *lane) Add(s *frame.Series) error {
 
 // encode adds a run to the request. Floats are not left to the generated code, which turns -0 into 0.
 func (w *lane) encode(s *frame.Series, from, to int) error {
-	known := len(w.symbols.Symbols())
+	w.weight += seriesWeight + textWeight*int(s.Labels.ByteSize()) + floatWeight*(to-from)
 	w.refs, w.scratch = w.symbols.SymbolizeLabels(s.Labels, w.refs), w.scratch[:0]
-	for _, symbol := range w.symbols.Symbols()[known:] {
-		w.symbolBytes += len(symbol)
-	}
 	for _, ref := range w.refs {
 		w.scratch = binary.AppendUvarint(w.scratch, uint64(ref))
 	}
@@ -150,7 +150,7 @@ func (w *lane) encode(s *frame.Series, from, to int) error {
 			if err != nil {
 				return err
 			}
-			w.one = appendField(w.one, seriesHistograms, encoded)
+			w.one, w.weight = appendField(w.one, seriesHistograms, encoded), w.weight+histogramWeight+textWeight*len(encoded)
 			continue
 		}
 		w.scratch = protowire.AppendFixed64(protowire.AppendTag(w.scratch[:0], sampleValue, protowire.Fixed64Type), math.Float64bits(s.V[i]))
@@ -175,7 +175,7 @@ func (w *lane) sendSamples() error {
 		return err
 	}
 	w.symbols.Reset()
-	w.floor, w.encoded, w.times, w.symbolBytes = w.note(outcome), w.encoded[:0], w.times[:0], 0
+	w.floor, w.encoded, w.times, w.weight = w.note(outcome), w.encoded[:0], w.times[:0], 0
 	return nil
 }
 
@@ -219,7 +219,7 @@ func (w *lane) write(body []byte) (Loaded, error) {
 // Describe implements frame.Sink.
 func (w *lane) Describe(m frame.Metadata) error {
 	w.metadata = append(w.metadata, prompb.MetricMetadata{MetricFamilyName: m.Metric, Type: prompb.FromMetadataType(m.Type), Unit: m.Unit, Help: m.Help})
-	if len(w.metadata) < requestMetadata {
+	if w.metadataWeight += seriesWeight + textWeight*(len(m.Metric)+len(m.Unit)+len(m.Help)); w.metadataWeight < requestWeight {
 		return nil
 	}
 	return w.sendMetadata()
@@ -234,7 +234,7 @@ func (w *lane) sendMetadata() error {
 	if err != nil {
 		return err
 	}
-	w.metadata = w.metadata[:0]
+	w.metadata, w.metadataWeight = w.metadata[:0], 0
 	r, err := w.call(w.ctx, writePath, writeV1, s2.EncodeSnappy(nil, body))
 	if err != nil {
 		return err
