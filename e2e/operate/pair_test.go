@@ -1,7 +1,10 @@
 package operate
 
 import (
+	"fmt"
 	"net/http"
+	"slices"
+	"sync"
 	"testing"
 
 	"github.com/prometheus/prometheus/promql"
@@ -60,7 +63,41 @@ func TestOneReplicaOfAPairWritesAtATime(t *testing.T) {
 	}
 	require.Equal(t, 12, checkSamples(c.Client, "m", start, start+5*minute, second))
 
+	for _, gateway := range c.Gateways {
+		require.NotContains(t, c.At(gateway.HTTP).Get("/metrics").Body, `tidemark_write_rejected_samples_total{reason="conflict"}`, "losing a turn is no rejection")
+	}
+
 	for _, query := range []string{"pair=p", "replica=a", "pair=&replica=a", "pair=%ff&replica=a"} {
 		require.Equal(t, http.StatusBadRequest, sender(0, query).TryWrite(variety(start, start)...).Code)
 	}
+}
+
+// Both replicas send every turn at once, each from several queues and through both gateways, while a node dies.
+func TestRacingReplicasNeverShareATurn(t *testing.T) {
+	rig.Parallel(t)
+	const turns, queues = 60, 3
+	c, start := rig.Start(t, rig.Options{Gateways: 2}), rig.Now(minute)-hour
+	var senders sync.WaitGroup
+	for i := range 2 * queues {
+		replica, queue := i%2, i/2
+		s := c.At(c.Gateways[(replica+queue)%2].HTTP)
+		s.HTTP = &http.Client{Transport: withQuery(fmt.Sprintf("pair=p&replica=%d", replica))}
+		senders.Go(func() {
+			// The replicas start from opposite ends, so that both win some.
+			for n := range int64(turns) {
+				if i == 0 && n == 5 {
+					c.Nodes[0].Kill()
+				}
+				at := start + []int64{n, turns - 1 - n}[replica]*10*second + int64(replica)
+				sample := rig.Series(fmt.Sprintf(`m{queue="%d"}`, queue), at, at, 1, func(int) float64 { return float64(replica) })
+				for s.TryWrite(sample).Code == http.StatusServiceUnavailable && t.Context().Err() == nil {
+					continue
+				}
+			}
+		})
+	}
+	senders.Wait()
+	require.Equal(t, turns*queues, checkSamples(c.Client, "m", start, start+turns*10*second, second))
+	each := rig.Query{Expr: "count(count_over_time(m[10s]) == 1) + stddev(last_over_time(m[10s]))", Start: start + 9*second, End: start + turns*10*second, Step: 10 * second}
+	require.Equal(t, slices.Repeat([]float64{queues}, turns), c.Check(each).Values(), "every turn has all the queues of one replica")
 }

@@ -272,7 +272,9 @@ func (r *Request) reject(series int, t int64, reason string, why error) {
 		r.first = rejection{token, t, why}
 	}
 	r.rejected++
-	r.w.metrics.rejected.WithLabelValues(reason).Inc()
+	if _, isClaim := r.body.(claimBody); !isClaim { // a standby loses every turn, which is no fault
+		r.w.metrics.rejected.WithLabelValues(reason).Inc()
+	}
 }
 
 // Resolve finds each series' shard, asking body for the labels of new ones. The
