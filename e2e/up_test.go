@@ -5,6 +5,7 @@ import (
 	"net"
 	"net/http"
 	"os"
+	"slices"
 	"strconv"
 	"strings"
 	"syscall"
@@ -100,7 +101,10 @@ func TestUpBringsBackDataAndPlan(t *testing.T) {
 			}
 			for _, c := range both {
 				c.AwaitHealthy()
-				require.Len(t, c.Status().Members, size.controllers+size.nodes+1)
+				rig.Until(t, "it lists exactly its running members", func() bool { // a follower is listed once it has greeted the leader
+					members := c.Status().Members
+					return len(members) == size.controllers+size.nodes+1 && !slices.ContainsFunc(members, gone)
+				})
 				c.Write(tick("own_too", rig.Now(1))...)
 				c.On(exact, rig.Query{Expr: `{__name__=~"own.*"}`, Exact: true})
 				stopUp(c, syscall.SIGTERM)
