@@ -44,6 +44,7 @@ func faults() []fault {
 		{"kill-controller", leader, timeOnly, (*scene).kill},
 		{"kill-gateway", gateway, oneGateway, (*scene).kill},
 		{"restart-node", node, timeOnly, stopped(func(*scene) error { return nil })},
+		{"kill-zone", node, timeOnly, (*scene).killZone},
 		{"kill-two", node, outage, (*scene).killTwo},
 		{"kill-all", node, outage, killRoles()},
 		{"kill-all-and-tear", node, outage, (*scene).killAllAndTear},
@@ -132,6 +133,12 @@ func (s *scene) another(role string) *member {
 
 func (s *scene) kill(ctx context.Context) error {
 	stop(syscall.SIGKILL, s.victim)
+	return s.hold(ctx)
+}
+
+func (s *scene) killZone(ctx context.Context) error {
+	s.episode.Victims = []string{"zone " + s.victim.zone}
+	stop(syscall.SIGKILL, slices.DeleteFunc(s.all(node), func(m *member) bool { return m.zone != s.victim.zone })...)
 	return s.hold(ctx)
 }
 

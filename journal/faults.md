@@ -1,0 +1,78 @@
+# Faults on real processes
+
+The simulation covers the replication protocol. It does not cover what stands around it: the store's files, the gateway's
+series references and cache, summaries on a replica that reloads, Raft, and start-up order. `tidemark-bench chaos` does.
+The machine was shared throughout, at load averages of 55 to 170 on 32 cores, much of it waiting for one disk.
+
+## What to check answers against
+
+| option | why not, or why |
+|---|---|
+| Harborline and Prometheus' engine alone | It compared 77 and 369 answers in two runs of five to seven minutes, and it skips steps with a sample in flight. A stale read lasts seconds and sits in exactly those steps |
+| A linearizability checker | Samples are never overwritten, so the model is a set that only grows. It needs no search |
+| A ledger of positive whole numbers | Chosen. Each step has a floor (acknowledged before the query was sent) and a ceiling (sent before it was answered), so every step of every answer is checked: about 7,000 answers in five minutes |
+
+The ledger knows only `sum by (sum_over_time)`, so Harborline still runs beside it for other forms, for churn and for the waits.
+
+## Does the check bite?
+
+| planted | what the check said |
+|---|---|
+| `Permit.Valid` always true: no lease check | 44 stale exact answers in one `split` of 8 s, some of them short by one batch |
+| the gateway takes `Unavailable` for an empty answer | 66 partial exact answers and 1 partial summary answer, in `split` and `empty-node` |
+| every disk of the cluster put back by 4 s | lost writes. This one is a test |
+
+The first two were one-line edits, built once and thrown away. Cutting off a node alone would not show the first, because no
+gateway could reach it either. That is why `split` leaves a gateway with it.
+
+## Partitions without privileges
+
+A proxy behind `--advertise` sees only connections to its member, and on loopback all come from 127.0.0.1. A one-way cut needs to
+know who dialled. Network namespaces need root, and a fault hook in `rpc` would put test code on the product's hot path. So the
+proxy looks the source port up among the victim's sockets. Cut bytes are held, and arrive late when the cut ends.
+
+## What went wrong was the harness
+
+- It picked free ports, closed them and passed them to the children. One of the first 44 processes lost that race. Now
+  children listen on port 0, and log where.
+- Cutting off a controller seemed to raise the p99 of queries to 90-750 ms, as if they passed through it. Every proxy was taking one lock,
+  which was held while the sockets were listed for each redial. With old connections exempt, the same faults gave 16 and 20 ms.
+- `flip-block` passed without anything having to find the flipped bit. It now waits until each damaged file has been replaced.
+- At 1,024 shards, checkpoints every 20 s are fsync-bound: a nearly idle cluster took about 4 cores, against 0.5 with checkpoints every
+  5 minutes in memory. Eight such clusters at once swamped the shared disk. Use `--shards 64` and a `TMPDIR` in memory for many seeds.
+
+## What it found in the system
+
+No wrong answer, lost sample, crash or stuck cluster. I expected several, and added the flurries when three seeds of single faults
+had found none. They found none either. The simulation had been over the protocol first, and the rest treats a restart as an empty cache.
+
+| runs | faults | ledger answers checked |
+|---|---|---|
+| seeds 1 to 3: each single fault of that time once, 6 nodes | 108 | 20,869 |
+| seed 4: each fault once, 3 nodes, with Harborline | 43 | 6,699 |
+| seeds 11 and 12: flurries only, 5 and 3 nodes | 30 | 10,136 |
+| seed 5: the same, 4 nodes, faults of 2 s | 43 | 4,629 |
+| the two runs behind `docs/guarantees.md`, and ten minutes without controllers | 15 | 34,555 |
+
+Seed 13 was stopped in its last fault, and six other runs in their first minute, to free the machine. They were not judged.
+
+It missed one thing that the independent check found: `/api/v1/cluster` listed plan versions going back, while the members' own
+gauges never did. It now reads both. Its first test for a false failover was also wrong. It counted every new epoch in a flood, but a
+flood of series makes the controller rebalance. It now counts only shards that stay in place.
+
+Slower than I would like, and left so:
+
+- A node that can send but not hear stalls writes for 5.6 to 6.3 s, against 3.1 s for a kill. I read this as its heartbeats renewing
+  its lease until it is dropped, so that the 2.5 s of suspicion and the 3 s lease follow each other instead of overlapping.
+- Two of the moves on the busy disk stalled a write for 2.9 s. Six moves in memory never passed 0.21 s. I did not find the cause.
+- With only a few milliseconds as normal (the ledger alone), the 7 s around a pause miss the target of three times the p99: the first
+  reads wait some 40 ms to be hedged. Over a minute of dashboards the ratio was 0.8 and 2.7, the second with the machine at its busiest.
+- In the ten minutes without controllers the dashboard p99 went from 13 to 66 ms. The machine's load average went from 60 to 170
+  in the same minutes, so this run cannot say whether the controllers had a part in it.
+- A node is ready before its summaries are warm, so a fast rolling restart sends some queries to the exact path.
+
+## A slow disk is not dropped
+
+A replica whose fsync takes a second or two slows its shards' writes, and stays in their views. I did not change that. Dropping it trades
+a copy for write latency, which senders hardly notice, and a node that is out appends nothing, so it cannot tell when its disk is well again. It
+would have to flap, or stay out for long, and then a second failure would stop writes that would only have been slow. This is an argument, not a measurement.
