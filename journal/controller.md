@@ -84,6 +84,9 @@ has taken that map had no view which it lacks, and takes no earlier reign again.
 of its members are fenced in this way, or written off by the operator, with no time limit. If one is not, the epoch leaps by 64 to
 4,096, by the reign, so it cannot equal a lost one. The price is one map version and one beat after each election.
 
+**A deaf leader.** One that reached the other controllers but no node kept leading, and a node that died meanwhile was not replaced. It
+now hands over after 4 s without any node.
+
 **Rivals.** A controller with no map now refuses members whose map names mostly other controllers, listens for a second before it founds
 a group of one or a cluster, and founds no group within 5 s of any sign that one exists.
 

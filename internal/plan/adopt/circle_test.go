@@ -22,10 +22,11 @@ func TestOldDiskNeverGoesBackWhenWitnessesHaveChanged(t *testing.T) {
 		}
 		return m
 	}
+	circle, old := adopt.Circle(mapWith(0), "self"), adopt.Witnesses(mapWith(0), "self")
 	restart := func(holders []cluster.ID, silent ...cluster.ID) *adopt.Member {
 		var m adopt.Member
-		m.Surround(adopt.Circle(mapWith(0), "self"))
-		m.Saved(plan.Empty(), adopt.Witnesses(mapWith(0), "self"))
+		m.Surround(circle)
+		m.Saved(plan.Empty(), old)
 		p, asked := m.Claim()
 		for _, w := range asked {
 			switch {

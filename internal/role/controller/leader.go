@@ -42,9 +42,9 @@ type leader struct {
 	tasks   sync.WaitGroup
 
 	// Only the map's goroutine uses these.
-	lastTick, lastAssign, lastFloor time.Time
-	moving                          bool
-	clock                           assign.LoneClock
+	lastTick, lastAssign, lastFloor, lastHandOver time.Time
+	moving                                        bool
+	clock                                         assign.LoneClock
 
 	mu       sync.Mutex
 	sessions map[cluster.ID]*session
@@ -136,6 +136,9 @@ func (l *leader) round(now time.Time, edits []edit) {
 	l.lastTick = now
 	l.noteControllerLocked(l.self, l.Plan().Version)
 	next := l.draftLocked(now, old)
+	if len(servers) > 1 && l.cutOffLocked(now, old) {
+		l.tasks.Go(l.handOver)
+	}
 	l.claimLocked(now, old, next)
 	for i, e := range edits {
 		if results[i] = fault.Refused("%s", l.noteLocked(old)); next != nil {

@@ -2,6 +2,8 @@ package controller_test
 
 import (
 	"bytes"
+	"context"
+	"errors"
 	"os"
 	"path/filepath"
 	"slices"
@@ -313,4 +315,17 @@ func TestStatusNeverShowsAPlanVersionGoingBack(t *testing.T) {
 			t.Fatalf("%+v", st.Members)
 		}
 	}
+}
+
+func TestLeaderThatHearsNoNodeHandsOver(t *testing.T) {
+	t.Parallel()
+	f := newFleet(t, 3, 3)
+	f.until("every controller to vote", func() bool {
+		return !slices.ContainsFunc(f.controllers, func(p *process) bool { return !p.control.Ready() })
+	})
+	deaf := f.leader()
+	deaf.server.Handle(controlapi.BeatMethod, func(context.Context, []byte) ([]byte, error) { return nil, errors.New("cut off") })
+	f.until("another leader", func() bool { return f.leader() != deaf })
+	f.awaitPlan(1)
+	f.setView(f.members[0], 1)
 }

@@ -51,6 +51,26 @@ func (l *leader) silenceLocked(now time.Time, id cluster.ID) time.Duration {
 	return now.Sub(l.awake)
 }
 
+// cutOffLocked reports, at most once in downAfter, that every node has been silent for that long. Another controller
+// may be able to hear them. If they are really down, taking turns at leading costs nothing.
+func (l *leader) cutOffLocked(now time.Time, m *cluster.Map) bool {
+	if m == nil || now.Sub(l.lastHandOver) < downAfter {
+		return false
+	}
+	for id, mb := range m.Members {
+		if mb.Role == cluster.Node && l.silenceLocked(now, id) < downAfter {
+			return false
+		}
+	}
+	l.lastHandOver = now
+	return true
+}
+
+func (l *leader) handOver() {
+	err := l.group.LeadershipTransfer().Error()
+	l.cfg.Logger.Warn("no node is heard, so another controller should lead", "err", err)
+}
+
 // rosterLocked brings the map's members into line with the heartbeats and the Raft group.
 func (l *leader) rosterLocked(now time.Time, m *cluster.Map, servers []raft.Server) {
 	for id, s := range l.sessions {

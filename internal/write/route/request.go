@@ -16,7 +16,7 @@ import (
 )
 
 const (
-	// MaxAhead is how far past the gateway's clock a sample may be.
+	// MaxAhead is how far past the gateway's clock, or the cluster's, a sample may be.
 	MaxAhead = 10 * time.Minute
 	// MaxRequestBytes bounds a request once decoded, which a few bytes of
 	// protobuf can otherwise make arbitrarily large. So does twice Config.Memory.
@@ -55,6 +55,8 @@ type Request struct {
 	deadline time.Time
 	oldest   int64 // inclusive bounds on sample times
 	newest   int64
+	behind   bool  // the gateway's clock is, so it cannot tell that a sample is in the future
+	unjudged bool  // and one may be
 	reserved int64 // of w.memory
 	size     int64 // what the items occupy
 	held     int64 // what the decoder keeps
@@ -131,7 +133,9 @@ var (
 
 func (r *Request) begin(w *Writer, m *cluster.Map, reserved int64, deadline time.Time) {
 	r.w, r.layout, r.reserved, r.deadline = w, m, reserved, deadline
-	r.newest = w.cfg.Now().Add(MaxAhead).UnixMilli()
+	// The map's clock never runs ahead of the machines', so it corrects a gateway whose own is behind.
+	now := w.cfg.Now().UnixMilli()
+	r.newest, r.behind = max(now, m.Clock)+MaxAhead.Milliseconds(), now < m.Clock-time.Minute.Milliseconds()
 	// A floor of 0 is one that was never set. Differences of times must not overflow.
 	if r.oldest = m.Floor; m.Floor <= 0 {
 		r.oldest = math.MinInt64 / 4
@@ -260,7 +264,9 @@ func (r *Request) Describe(key Key, token uint32) {
 }
 
 func (r *Request) rejectTime(t int64) {
-	if t > r.newest {
+	if t > r.newest && r.behind {
+		r.unjudged = true
+	} else if t > r.newest {
 		r.reject(len(r.series)-1, t, "too_new", errAhead)
 	} else {
 		r.reject(len(r.series)-1, t, batch.TooOld.String(), errTooOld)
@@ -281,6 +287,9 @@ func (r *Request) reject(series int, t int64, reason string, why error) {
 // request keeps body, but Commit needs it only when something goes wrong. After
 // an error nothing has been stored.
 func (r *Request) Resolve(body Body) error {
+	if r.unjudged {
+		return fault.Refused("this gateway's clock is behind the cluster's, so it cannot tell whether a sample is in the future")
+	}
 	r.dropUnused()
 	r.body = body
 	r.w.series.lookUp(r.series)

@@ -2,6 +2,7 @@ package route_test
 
 import (
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -32,4 +33,12 @@ func TestDecodingStopsAtTheMemoryThatIsFree(t *testing.T) {
 	samples, kind = decode()
 	require.Equal(t, fault.KindRefused, kind, "beside another, it may fit later")
 	require.LessOrEqual(t, samples, memory/2/64)
+}
+
+func TestGatewayWithASlowClockDropsNoSample(t *testing.T) {
+	c, now := routetest.New(3), time.Now()
+	c.Map().Clock = now.UnixMilli()
+	w := c.Writer(t, route.Config{Now: func() time.Time { return now.Add(-72 * time.Hour) }})
+	require.NoError(t, write(w, now.UnixMilli(), ids{1}))
+	require.Equal(t, fault.KindRefused, fault.KindOf(write(w, now.Add(time.Hour).UnixMilli(), ids{1})))
 }
