@@ -54,8 +54,8 @@ down. Another 237 went to a gateway that had been killed. New shapes were served
 ## Findings
 
 1. **`/api/v1/cluster` showed plan versions going back.** A restarted controller went from 17 to 4, and during a change of leader
-   every member showed 0. Neither recurred at 51eb78b, except that a just-restarted member still shows 0 for a moment,
-   and a just-restarted gateway shows 0 for everyone.
+   every member showed 0. Neither recurred at 51eb78b, which reports an unknown version as null. My checker at first read that
+   as 0; corrected, it finds no zero in the clocks and disks run, the one record that I had kept.
 2. **A gateway whose clock is behind rejects good samples with 400**, as being in the future. Prometheus does not retry a 400, so
    this wrong clock costs data, not time. It happened to 41 writes in 8 s.
 3. **Summary reads stalled under some faults, while `exact=true` did not.** With full disks on a node, a controller and a gateway,
@@ -66,7 +66,7 @@ down. Another 237 went to a gateway that had been killed. New shapes were served
    waited for the whole 18 s until the partition healed.
 5. **One broken link between a gateway and a node stalls that gateway's writes** until it heals. Reads go on.
 
-Findings 2 to 5 were open at 51eb78b.
+Findings 2 to 5 were open at 51eb78b. Fixes for 2 and 4 came later and have not been through this check.
 
 ## Two changed tests
 
