@@ -90,3 +90,9 @@ shard would cut that by an order of magnitude; the planner cannot.
 families of 5,000 the planner held its lock for so long that `/api/v1/plan` gave up on it. A plan now lists each summary under one of
 its equalities, and the search goes from the old summaries to their servers. The same index serves `Candidates`. A gateway builds
 it while applying a version, where before the first query after each version did, with all others waiting.
+
+**Thrash**, with the planner as it was before these changes: `--memory 1GiB`, two fleets of 50 shapes of 30 MB each, turns of three
+minutes, 32 minutes, beside a light benchmark load. There were 25 versions. Three of the fleets' summaries were evicted and none came
+back; `explain`, `/api/v1/plan`, `tidemark plan` and `tidemark_plan_budget_full` all said that the budget was full. Two things were
+poor. While the budget was overdrawn, small and useful summaries waited out the large ones' minimum life, ten minutes. And a summary
+that a node has dropped for its own budget stays active and charged, in one case for seven minutes.

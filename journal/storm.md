@@ -55,3 +55,26 @@ collector while it holds it. Every established query stood in the same lines. No
 | the gateway's collector | runs at 200%. At 400% the gateway peaked at 4.7 GB, against 2.2 |
 
 I made these together, so I cannot say what each earned. On quiet cores the next run had 29 ms before and 182 during.
+
+## Where it stands
+
+A thousand whole-hour reads ran at once when the summaries became warm, so a storm's first reads now share a limit of 32 a slot. The
+benchmark had a flaw too: the flood took the timed dashboards' idle connections, and they dialled behind thousands of others. It now
+has its own, and the benchmark collects garbage less often. Both changes came before these runs, of two minutes each:
+
+| storm | established p99, before and during | benchmark's send delay, p99 | served after 60 s |
+|---|---|---|---|
+| never repeats | 24 and 25 ms | 2 ms | |
+| repeats | 21 and 235 ms | 76 ms | 99.9% |
+| repeats, with the gateway pinned to 5 cores and each node to 2 | 39 and 486 ms | 281 ms | 82% |
+
+**The repeating storm has not met its target of twice the p99, and the pinned run also missed 95%.** In most seconds of the unpinned
+run the slowest established query took under 40 ms. The p99 comes from about five seconds. Two are at warm-up and are surely ours:
+three nodes on one machine each take up to half of the same cores for it. The others came with stalls of the benchmark itself. In the
+pinned run those filled the second minute, while the gateway averaged 2.3 of its 5 cores. I suspect the shared machine, and could
+not show it: I had no quiet one.
+
+Next: repeat it on separate machines. If warm-up still shows, give it only its quarter while reads of summaries are waiting.
+
+I did not build rounds that span summaries, so a storm spread over hundreds of summaries, none of them hot, still costs frames per
+query. Nothing here was measured with more than three nodes, and the limits in `serve/gate.go` are as they were.
