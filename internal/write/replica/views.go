@@ -187,9 +187,15 @@ func (n *Node) upkeep(s *shard) (change, bool) {
 
 // burden reports whether the view would be better without a member.
 func (n *Node) burden(s *shard, l *link) bool {
-	restarted := l.current() && !l.verified() && n.awake-max(s.adoptedAt, l.tokenSince) >= catchUpGrace
+	restarted := l.current() && !l.verified() && n.awake-max(s.adoptedAt, l.tokenSince) >= catchUpGrace && !n.anyQuiet(s)
 	surplus := !l.wanted && n.copiesWithout(s, l.peer.id) >= len(s.wanted)
 	return n.unresponsive(l) || n.excused(l) || restarted || surplus
+}
+
+// anyQuiet reports whether a member has missed its heartbeats without being dead yet. To drop a live member then might
+// leave us the only copy, and after a restart one copy cannot prove itself.
+func (n *Node) anyQuiet(s *shard) bool {
+	return slices.ContainsFunc(s.links, func(l *link) bool { return l.member && n.alive(l.peer) && n.awake-l.peer.heardAt > 2*beatEvery })
 }
 
 // handOver passes a quiet shard to the preferred primary or, if we are not wanted at all, to the best that is ready.

@@ -3,6 +3,7 @@ package sim
 // These are the cases that random faults seldom or never reach. Each fails if one rule of the protocol is taken out.
 
 import (
+	"slices"
 	"testing"
 	"time"
 
@@ -142,5 +143,23 @@ func TestRecoveryWaitsForEntriesOnTheirWayToTheStore(t *testing.T) {
 		s.a.kill(false)
 		s.a.start()
 		s.run(5 * time.Second)
+	})
+}
+
+// With b dropped and c gone for good, one restart of a would leave no copy that can prove itself.
+func TestARestartedMemberIsKeptWhileAnotherIsQuiet(t *testing.T) {
+	play(t, func(s scene) {
+		s.commit()
+		s.b.kill(true)
+		s.submit(s.a, 0)
+		s.run(50 * ms)
+		s.c.kill(true)
+		s.run(100 * ms)
+		s.b.slowUntil = s.now + 2500*ms
+		s.b.start()
+		s.must(!s.runUntil(4*time.Second, func() bool { return !slices.Contains(s.view(0).InSync, "b") }), "b stays")
+		s.a.kill(true)
+		s.a.start()
+		s.commit()
 	})
 }
