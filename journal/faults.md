@@ -43,8 +43,8 @@ proxy looks the source port up among the victim's sockets. Cut bytes are held, a
 
 ## What it found in the system
 
-No wrong answer, lost sample, crash or stuck cluster. I expected several, and added the flurries when three seeds of single faults
-had found none. They found none either. The simulation had been over the protocol first, and the rest treats a restart as an empty cache.
+No wrong answer, lost sample or crash, and one stuck shard (below). I expected more, and added the flurries when three seeds of single
+faults had found nothing. The simulation had been over the protocol first, and the rest treats a restart as an empty cache.
 
 | runs | faults | ledger answers checked |
 |---|---|---|
@@ -52,13 +52,25 @@ had found none. They found none either. The simulation had been over the protoco
 | seed 4: each fault once, 3 nodes, with Harborline | 43 | 6,699 |
 | seeds 11 and 12: flurries only, 5 and 3 nodes | 30 | 10,136 |
 | seed 5: the same, 4 nodes, faults of 2 s | 43 | 4,629 |
+| seed 6: the same, 3 nodes, faults of 1 s. **Failed** | 43 | 4,647 |
 | the two runs behind `docs/guarantees.md`, and ten minutes without controllers | 15 | 34,555 |
 
-Seed 13 was stopped in its last fault, and six other runs in their first minute, to free the machine. They were not judged.
+Seed 13 was stopped in its last fault, and seven other runs in their first minute, to free the machine. They were not judged.
 
 It missed one thing that the independent check found: `/api/v1/cluster` listed plan versions going back, while the members' own
 gauges never did. It now reads both. Its first test for a false failover was also wrong. It counted every new epoch in a flood, but a
 flood of series makes the controller rebalance. It now counts only shards that stay in place.
+
+### A shard that waits for an operator
+
+Seed 6 (`--hold 1s --gap 100ms --shards 64 --nodes 3 --rebuild-after 3s --checkpoint-every 2s`) stuck in `lose-in-flurry`. Of a shard on
+A, B and C, C was destroyed. B restarted twice. 1.4 s after C's end, and so before it counted as dead, A dropped B for being slow to catch
+up. Then A restarted. The view was {A, C}, with A distrusted and C gone, and A cannot prove that its disk is not old. So the shard
+refused, rightly, for 60 s, until I decommissioned C by hand. The run then ended with every sample in place, but it counts as failed.
+
+Waiting is the only safe thing in that state. The mistake was the drop, which traded a live copy for a silent one.
+A primary now keeps a restarted member while another has missed its heartbeats for a second. `TestARestartedMemberIsKeptWhileAnotherIsQuiet`
+fails without that. It narrows the window and does not close it: C can still go just before or after the drop, so the guarantees name the case.
 
 Slower than I would like, and left so:
 
@@ -69,6 +81,8 @@ Slower than I would like, and left so:
   reads wait some 40 ms to be hedged. Over a minute of dashboards the ratio was 0.8 and 2.7, the second with the machine at its busiest.
 - In the ten minutes without controllers the dashboard p99 went from 13 to 66 ms. The machine's load average went from 60 to 170
   in the same minutes, so this run cannot say whether the controllers had a part in it.
+- The independent check saw summary reads stall for 3 to 7 s with three full disks at once, and once after clock jumps. I have not
+  reproduced it. One full disk at a time gave a p99 of 8 to 25 ms.
 - A node is ready before its summaries are warm, so a fast rolling restart sends some queries to the exact path.
 
 ## A slow disk is not dropped
