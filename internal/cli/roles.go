@@ -21,10 +21,12 @@ type clusterFlags struct {
 	RebuildAfter duration `default:"3m" help:"How long a node is down before its shards are copied elsewhere. Too low copies at every reboot."`
 	Shards       int      `default:"1024" help:"Shards of a new cluster, a power of two. It cannot change later, and should be at least the most nodes that there will be."`
 	Spread       int      `default:"32" help:"Shards per metric in a new cluster. Too few make a large metric a hot spot; too many make every query ask many nodes."`
+	Bands        int      `hidden:"" help:"Parts of a metric's shards among which the job label chooses."`
+	Rows         int      `hidden:"" help:"Parts of a band among which the instance label chooses."`
 }
 
 func (f clusterFlags) layout() placement.Layout {
-	return placement.Layout{Shards: f.Shards, Spread: min(f.Spread, f.Shards)}
+	return placement.Layout{Shards: f.Shards, Spread: min(f.Spread, f.Shards), Bands: f.Bands, Rows: f.Rows}
 }
 
 func retentionGiven(k *kong.Context) bool {
@@ -43,7 +45,7 @@ func (f clusterFlags) check() error {
 
 func (f clusterFlags) args() []string {
 	return []string{"--retention", f.Retention.String(), "--rebuild-after", f.RebuildAfter.String(),
-		"--shards", strconv.Itoa(f.Shards), "--spread", strconv.Itoa(f.Spread)}
+		"--shards", strconv.Itoa(f.Shards), "--spread", strconv.Itoa(f.Spread), "--bands", strconv.Itoa(f.Bands), "--rows", strconv.Itoa(f.Rows)}
 }
 
 type controllerCmd struct {
@@ -98,8 +100,14 @@ func (cmd nodeCmd) Run(c console) error {
 	return node.Run(ctx, cfg)
 }
 
+// gatewayFlags are those that `up` passes on to its gateways.
+type gatewayFlags struct {
+	NoCache bool `hidden:"" help:"For measuring what the result cache earns: keep no results."`
+}
+
 type gatewayCmd struct {
 	joinFlags
+	gatewayFlags
 	memberFlags
 }
 
@@ -108,5 +116,5 @@ func (cmd gatewayCmd) Run(c console) error {
 	if err != nil {
 		return err
 	}
-	return gateway.Run(ctx, gateway.Config{Config: shell, Controllers: cmd.Controllers})
+	return gateway.Run(ctx, gateway.Config{Config: shell, Controllers: cmd.Controllers, NoCache: cmd.NoCache})
 }

@@ -41,6 +41,7 @@ type upCmd struct {
 	Memory      size       `placeholder:"8GiB" help:"Memory for the whole cluster. The default is 60% of the machine's."`
 	LogLevel    slog.Level `default:"info" help:"debug, info, warn or error."`
 	clusterFlags
+	gatewayFlags
 	accessFlags
 	lifeline
 
@@ -196,7 +197,8 @@ func (cmd *upCmd) command(s local.Slot, all []local.Slot) *exec.Cmd {
 		args = append(args, "--controllers", strings.Join(controllers, ","))
 		memory, cores = cmd.memory/4*3/int64(len(nodes)), min(cores, max(2, 3*cores/len(nodes)))
 	case cluster.Gateway:
-		args = append(args, "--controllers", strings.Join(controllers, ","), "--no-auth="+strconv.FormatBool(cmd.NoAuth))
+		args = append(args, "--controllers", strings.Join(controllers, ","), "--no-auth="+strconv.FormatBool(cmd.NoAuth),
+			"--no-cache="+strconv.FormatBool(cmd.NoCache))
 		if cmd.TLSCert != "" {
 			args = append(args, "--tls-cert", cmd.TLSCert, "--tls-key", cmd.TLSKey)
 		}

@@ -12,10 +12,19 @@ import (
 	"github.com/prometheus/prometheus/model/labels"
 )
 
+const golden = 0x9e3779b97f4a7c15
+
 // Layout is a cluster's fixed geometry.
+//
+// A metric's shards form a grid. The job label picks a band, the instance label a row in it, and all labels together a
+// column, so that one source is never on fewer shards than there are columns. A series without one of the two labels
+// leaves that choice to all its labels too.
 type Layout struct {
 	Shards int `json:"shards"` // a power of two
 	Spread int `json:"spread"` // the shards that one metric uses, at most Shards
+	// Bands and Rows multiply to a divisor of Spread. 0 counts as 1.
+	Bands int `json:"bands,omitempty"`
+	Rows  int `json:"rows,omitempty"`
 }
 
 // Default lets a cluster grow from three nodes to a thousand.
@@ -29,7 +38,22 @@ func (l Layout) Validate() error {
 	if l.Spread < 1 || l.Spread > l.Shards {
 		return fmt.Errorf("the spread must be from 1 to the number of shards (%d), not %d", l.Shards, l.Spread)
 	}
+	if min(l.Bands, l.Rows) < 0 || max(l.Bands, l.Rows) > l.Spread || l.Spread%(l.bands()*l.rows()) != 0 {
+		return fmt.Errorf("a spread of %d does not divide into %d bands of %d rows", l.Spread, l.Bands, l.Rows)
+	}
 	return nil
+}
+
+func (l Layout) bands() int { return max(l.Bands, 1) }
+func (l Layout) rows() int  { return max(l.Rows, 1) }
+
+// cell returns which of a metric's shards is at a place in the grid.
+func (l Layout) cell(band, row, column int) int { return (column*l.rows()+row)*l.bands() + band }
+
+// choose returns the one of n bands or rows that a label's value picks. It differs by metric, so that two large jobs
+// share a band only in some metrics.
+func choose(metric uint64, value string, n int) int {
+	return int(((metric ^ xxhash.Sum64String(value)) * golden >> 32) % uint64(n))
 }
 
 // nth returns a metric's i-th shard. The stride is odd and Shards is a power of two, so no shard comes twice; it
@@ -47,11 +71,19 @@ func (l Layout) ShardOf(ls labels.Labels) int {
 	var rest uint64
 	ls.Range(func(lb labels.Label) {
 		if lb.Name != model.MetricNameLabel && lb.Name != model.MetricTypeLabel && lb.Name != model.MetricUnitLabel {
-			rest = (rest ^ xxhash.Sum64String(lb.Name)*3 ^ xxhash.Sum64String(lb.Value)) * 0x9e3779b97f4a7c15
+			rest = (rest ^ xxhash.Sum64String(lb.Name)*3 ^ xxhash.Sum64String(lb.Value)) * golden
 			rest = bits.RotateLeft64(rest, 29)
 		}
 	})
-	return l.nth(xxhash.Sum64String(ls.Get(model.MetricNameLabel)), int(rest%uint64(l.Spread)))
+	metric, i := xxhash.Sum64String(ls.Get(model.MetricNameLabel)), int(rest%uint64(l.Spread))
+	band, row, column := i%l.bands(), i/l.bands()%l.rows(), i/l.bands()/l.rows()
+	if job := ls.Get(model.JobLabel); job != "" {
+		band = choose(metric, job, l.bands())
+	}
+	if instance := ls.Get(model.InstanceLabel); instance != "" {
+		row = choose(metric, instance, l.rows())
+	}
+	return l.nth(metric, l.cell(band, row, column))
 }
 
 // ShardsFor returns, in order, every shard that can hold a series which the matchers select.
@@ -65,14 +97,38 @@ func ShardsFor[S ~uint32](l Layout, ms []*labels.Matcher) []S {
 		return all
 	}
 	out := make([]S, 0, len(names)*l.Spread)
+	jobs, instances := possibleValues(ms, model.JobLabel), possibleValues(ms, model.InstanceLabel)
 	for _, name := range names {
 		metric := xxhash.Sum64String(name)
-		for i := range l.Spread {
-			out = append(out, S(l.nth(metric, i)))
+		rows := choices(metric, instances, l.rows())
+		for _, band := range choices(metric, jobs, l.bands()) {
+			for _, row := range rows {
+				for column := range l.Spread / l.bands() / l.rows() {
+					out = append(out, S(l.nth(metric, l.cell(band, row, column))))
+				}
+			}
 		}
 	}
 	slices.Sort(out)
 	return slices.Compact(out)
+}
+
+// choices returns those of n bands or rows that can hold a series with one of a label's values. No list means any
+// value, and the empty value a series without the label, which can be anywhere.
+func choices(metric uint64, values []string, n int) []int {
+	out := make([]int, 0, n)
+	if values == nil || slices.Contains(values, "") {
+		for i := range n {
+			out = append(out, i)
+		}
+		return out
+	}
+	for _, v := range values {
+		if i := choose(metric, v, n); !slices.Contains(out, i) {
+			out = append(out, i)
+		}
+	}
+	return out
 }
 
 // possibleValues returns the values that the matchers allow a label, or nil if they do not list them.

@@ -62,6 +62,7 @@ type Gatherer struct {
 	hedgeCredit            atomic.Int64
 
 	frames, retries, sharedReads prometheus.Counter
+	leafReads, shardReads        prometheus.Counter
 	hedges                       *prometheus.CounterVec
 }
 
@@ -78,6 +79,12 @@ func New(cfg Config) *Gatherer {
 		cfg: cfg, epoch: time.Now().Add(-time.Hour), sizes: sizes, views: views, peers: map[string]*peer{},
 		frames: f.NewCounter(prometheus.CounterOpts{
 			Name: "tidemark_gather_frames_total", Help: "Read frames sent to nodes.",
+		}),
+		leafReads: f.NewCounter(prometheus.CounterOpts{
+			Name: "tidemark_gather_leaf_reads_total", Help: "Reads of a leaf from its shards.",
+		}),
+		shardReads: f.NewCounter(prometheus.CounterOpts{
+			Name: "tidemark_gather_shard_reads_total", Help: "Shards that those reads asked.",
 		}),
 		sharedReads: f.NewCounter(prometheus.CounterOpts{
 			Name: "tidemark_gather_shared_reads_total", Help: "Reads of a hot summary that shared a round with other queries.",

@@ -207,7 +207,7 @@ func (l *leaves) start(i int) *job {
 			return nil
 		}
 	}
-	j := newJob(i, l.m.ShardsFor(rd.Leaf.Matchers))
+	j := newJob(i, l.shardsOf(rd.Leaf))
 	a.Positions = make([]cluster.Position, len(j.shards))
 	switch {
 	case a.Summary != nil:
@@ -217,7 +217,18 @@ func (l *leaves) start(i int) *job {
 	default:
 		j.wide, j.shed = l.g.isWide(rd), rd.Class == shardapi.Repeat
 	}
+	l.g.leafReads.Inc()
+	l.g.shardReads.Add(float64(len(j.shards)))
 	return j
+}
+
+// shardsOf returns the shards to ask. A shared round asks all of its metric's, because its unions and the rounds after
+// it use one list of positions. A query's own shards are among those, so a list of the same length is of the same shards.
+func (l *leaves) shardsOf(of *leaf.Leaf) []cluster.ShardID {
+	if l.forView {
+		return l.m.ShardsFor([]*labels.Matcher{labels.MustNewMatcher(labels.MatchEqual, model.MetricNameLabel, of.Metric())})
+	}
+	return l.m.ShardsFor(of.Matchers)
 }
 
 func (l *leaves) restart(i int, why Miss) *job {

@@ -1,0 +1,72 @@
+package placement
+
+import (
+	"fmt"
+	"math/rand/v2"
+	"slices"
+	"testing"
+
+	"github.com/prometheus/prometheus/model/labels"
+	"github.com/stretchr/testify/require"
+)
+
+func pick[T any](r *rand.Rand, list ...T) T { return list[r.IntN(len(list))] }
+
+func TestShardsForOmitsNoMatchingSeries(t *testing.T) {
+	const seed = 1
+	t.Logf("seed %d", seed)
+	r := rand.New(rand.NewPCG(seed, 0))
+	names := []string{"__name__", "job", "instance", "pod", "__type__"}
+	matched, pruned := 0, 0
+	for range 20_000 {
+		l := pick(r, Default(), Layout{1, 1, 0, 0}, Layout{1024, 32, 4, 4}, Layout{64, 30, 3, 5}, Layout{16, 16, 0, 16}, Layout{8, 4, 2, 0})
+		require.NoError(t, l.Validate())
+		ms := []*labels.Matcher{labels.MustNewMatcher(labels.MatchRegexp, "__name__", pick(r, "a", "a", "a|b", ".+"))}
+		for range r.IntN(4) {
+			kind := pick(r, labels.MatchEqual, labels.MatchRegexp, labels.MatchRegexp, labels.MatchNotEqual, labels.MatchNotRegexp)
+			value := pick(r, "", "a", "b", "A", "a|b", "a|", "(a|c)?", "(?i)a", "(?i:a)|b", "[a-c]", "a.*", ".*", ".+", "^a$", "ab?")
+			ms = append(ms, labels.MustNewMatcher(kind, pick(r, names...), value))
+		}
+		shards := ShardsFor[uint32](l, ms)
+		require.NotEmpty(t, shards)
+		require.True(t, slices.IsSorted(shards))
+		for range 30 {
+			b := labels.NewBuilder(labels.FromStrings("n", fmt.Sprint(r.Int())))
+			for _, name := range names {
+				b.Set(name, pick(r, "", "a", "a", "b", "c", "A", "ab", "a|b"))
+			}
+			ls := b.Labels()
+			if slices.ContainsFunc(ms, func(m *labels.Matcher) bool { return !m.Matches(ls.Get(m.Name)) }) {
+				continue
+			}
+			if matched++; len(shards) < l.Spread {
+				pruned++
+			}
+			if !slices.Contains(shards, uint32(l.ShardOf(ls))) {
+				t.Fatalf("%+v: %v matches %v, but its shard %d is not in %v", l, ls, ms, l.ShardOf(ls), shards)
+			}
+		}
+	}
+	require.Greater(t, pruned, 500, "of %d matches", matched)
+}
+
+func TestSeriesFillTheShardsThatAQueryAsks(t *testing.T) {
+	l := Layout{Shards: 1024, Spread: 32, Bands: 2, Rows: 4}
+	for _, c := range []struct {
+		source []string
+		shards int
+	}{{nil, 32}, {[]string{"job", "j"}, 16}, {[]string{"instance", "i"}, 8}, {[]string{"job", "j", "instance", "i"}, 4}} {
+		source := labels.FromStrings(append(c.source, "__name__", "m")...)
+		var ms []*labels.Matcher
+		source.Range(func(lb labels.Label) { ms = append(ms, labels.MustNewMatcher(labels.MatchEqual, lb.Name, lb.Value)) })
+		held := map[int]int{}
+		for i := range 1000 * c.shards {
+			held[l.ShardOf(labels.NewBuilder(source).Set("n", fmt.Sprint(i)).Labels())]++
+		}
+		asked := ShardsFor[uint32](l, ms)
+		require.Len(t, asked, c.shards)
+		for _, s := range asked {
+			require.InDelta(t, 1000, held[int(s)], 150, "%v, shard %d", source, s)
+		}
+	}
+}
