@@ -71,8 +71,8 @@ has its own, and the benchmark collects garbage less often. Both changes came be
 **The repeating storm has not met its target of twice the p99, and the pinned run also missed 95%.** In most seconds of the unpinned
 run the slowest established query took under 40 ms. The p99 comes from about five seconds. Two are at warm-up and are surely ours:
 three nodes on one machine each take up to half of the same cores for it. The others came with stalls of the benchmark itself. In the
-pinned run those filled the second minute, while the gateway averaged 2.3 of its 5 cores. I suspect the shared machine, and could
-not show it: I had no quiet one.
+pinned run those filled the second minute, while the gateway averaged 2.3 of its 5 cores. I learned afterwards that other work was
+given those cores about when that minute began, so the pinned run says little. I had no quiet machine.
 
 Next: repeat it on separate machines. If warm-up still shows, give it only its quarter while reads of summaries are waiting.
 

@@ -121,8 +121,18 @@ func TestASharedRoundObeysTheReadRule(t *testing.T) {
 	req := lastHour(`sum by (code) (g{pod="p.1"})`, noon)
 	g.wantTrace(req, engine.PathSummary, false)
 	req.Query = `max by (code) (g{pod="p.1"})`
-	w.publish(w.nodes[:1], func(p *plan.Plan, d *plan.Delta) { w.summarize(lastHour(`max by (pod, code) (g)`, noon), same, p, d) })
+	// The version reaches only a node that is warm for some of the metric's shards. One warm for all could answer alone.
+	reached := w.nodes[2]
+	require.NotContains(t, w.m.Shards[w.m.HomeOf("g")].Warm, reached.id)
+	w.publish([]*node{reached}, func(p *plan.Plan, d *plan.Delta) { w.summarize(lastHour(`max by (pod, code) (g)`, noon), same, p, d) })
 	require.Equal(t, uint64(1), g.wantTrace(req, engine.PathExact, false).Trace.PlanVersion)
+
+	for _, n := range w.nodes {
+		n.apply(w.Plan())
+	}
+	g.awaitSummary(req)
+	res := g.wantTrace(req, engine.PathSummary, false)
+	require.Equal(t, uint64(2), res.Trace.PlanVersion)
 }
 
 type callFunc func(ctx context.Context, addr string, m rpc.Method, req []byte) ([]byte, error)
