@@ -53,6 +53,7 @@ faults had found nothing. The simulation had been over the protocol first, and t
 | seeds 11 and 12: flurries only, 5 and 3 nodes | 30 | 10,136 |
 | seed 5: the same, 4 nodes, faults of 2 s | 43 | 4,629 |
 | seed 6: the same, 3 nodes, faults of 1 s. **Failed** | 43 | 4,647 |
+| after the fix: seed 6 again, and eight faults with `kill-zone` on seed 7 | 52 | 4,745 |
 | the two runs behind `docs/guarantees.md`, and ten minutes without controllers | 15 | 34,555 |
 
 Seed 13 was stopped in its last fault, and seven other runs in their first minute, to free the machine. They were not judged.
@@ -71,6 +72,7 @@ refused, rightly, for 60 s, until I decommissioned C by hand. The run then ended
 Waiting is the only safe thing in that state. The mistake was the drop, which traded a live copy for a silent one.
 A primary now keeps a restarted member while another has missed its heartbeats for a second. `TestARestartedMemberIsKeptWhileAnotherIsQuiet`
 fails without that. It narrows the window and does not close it: C can still go just before or after the drop, so the guarantees name the case.
+Seed 6 then passed, which says little, since `kill-zone` had been added meanwhile and the seed now deals another order.
 
 Slower than I would like, and left so:
 
