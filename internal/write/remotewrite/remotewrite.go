@@ -22,6 +22,7 @@ import (
 	"github.com/prometheus/prometheus/model/labels"
 
 	"harborline.example/tidemark/internal/fault"
+	"harborline.example/tidemark/internal/wire"
 	"harborline.example/tidemark/internal/write/batch"
 	"harborline.example/tidemark/internal/write/route"
 )
@@ -148,7 +149,7 @@ func (b *body) fill(src io.Reader, n int) error {
 }
 
 func (b *body) readHead(src io.Reader) (size int, err error) {
-	b.compressed = b.compressed[:0]
+	b.compressed = wire.Reuse(b.compressed)
 	if err := b.fill(src, binary.MaxVarintLen32); err != nil {
 		return 0, err
 	}
@@ -182,7 +183,7 @@ func (b *body) open() error {
 	m := b.receiver.messages.Get().(*message)
 	b.message = m
 	size, _ := s2.DecodedLen(b.compressed) // readHead has checked it
-	data, err := s2.Decode(slices.Grow(m.data[:0], size)[:size], b.compressed)
+	data, err := s2.Decode(slices.Grow(wire.Reuse(m.data), size)[:size], b.compressed)
 	if err != nil {
 		return errNotSnappy
 	}

@@ -12,6 +12,7 @@ import (
 
 	"harborline.example/tidemark/internal/cluster"
 	"harborline.example/tidemark/internal/fault"
+	"harborline.example/tidemark/internal/wire"
 	"harborline.example/tidemark/internal/write/batch"
 )
 
@@ -150,7 +151,7 @@ func (r *Request) Release() {
 	w := r.w
 	r.reserve(0)
 	*r = Request{
-		series: r.series[:0], floats: r.floats[:0], announced: r.announced[:0], rejects: r.rejects[:0],
+		series: wire.Reuse(r.series), floats: wire.Reuse(r.floats), announced: r.announced[:0], rejects: r.rejects[:0],
 		touched: r.touched, done: r.done,
 	}
 	w.requests.Put(r)

@@ -9,6 +9,7 @@ import (
 
 	"harborline.example/tidemark/internal/cluster"
 	"harborline.example/tidemark/internal/fault"
+	"harborline.example/tidemark/internal/wire"
 	"harborline.example/tidemark/internal/write/batch"
 )
 
@@ -63,7 +64,9 @@ func (w *Writer) runRound(requests []*Request) {
 	r := w.rounds.Get().(*round)
 	r.build(requests)
 	w.deliver(r)
-	w.rounds.Put(r)
+	if !wire.Oversized(r.encoded) { // and so are the parcels
+		w.rounds.Put(r)
+	}
 	w.metrics.roundTime.Observe(time.Since(start).Seconds())
 }
 

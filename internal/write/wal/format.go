@@ -4,6 +4,7 @@ import (
 	"encoding/binary"
 	"fmt"
 	"math"
+	"slices"
 
 	"harborline.example/tidemark/internal/cluster"
 	"harborline.example/tidemark/internal/wire"
@@ -14,7 +15,8 @@ const (
 	version = 1
 
 	segmentHeader = len(magic) + 1 + 4
-	frameHeader   = 8 // a length and a checksum, before each group and each record
+	frameHeader   = 8  // a length and a checksum, before each group and each record
+	usualNumbers  = 16 // bytes that a record's numbers seldom exceed
 )
 
 // Record is one entry of one shard's log.
@@ -56,8 +58,11 @@ func groupSum(offset int64, size uint32) uint32 {
 
 // appendGroup appends records as one group that will lie at offset in the log, and appends each one's offset to at.
 func appendGroup(b []byte, at []int64, offset int64, records []Record) ([]byte, []int64) {
-	start := len(b)
-	b = binary.LittleEndian.AppendUint64(b, 0)
+	start, room := len(b), frameHeader
+	for i := range records {
+		room += frameHeader + usualNumbers + len(records[i].Data)
+	}
+	b = binary.LittleEndian.AppendUint64(slices.Grow(b, room), 0)
 	for i := range records {
 		at = append(at, offset+int64(len(b)-start))
 		b = records[i].append(b)
