@@ -59,7 +59,16 @@ func (sh *Shard) flush() (published, error) {
 	if err := sh.writeFiles(); err != nil {
 		return published{}, err
 	}
-	return published{c.history.Last, c.floor, sh.store.encoder.EncodeAll(c.append(nil), nil)}, nil
+	return published{c.history.Last, c.floor, sh.store.compress(&c.state)}, nil
+}
+
+// compress encodes a state into memory of just its size, since the shard keeps it until the next checkpoint.
+func (s *Store) compress(st *state) []byte {
+	x := s.buffers.Get().(*[2][]byte)
+	defer s.buffers.Put(x)
+	x[0] = st.append(x[0][:0])
+	x[1] = s.encoder.EncodeAll(x[0], x[1][:0])
+	return slices.Clone(x[1])
 }
 
 func (sh *Shard) capture() (*capture, error) {
@@ -96,6 +105,7 @@ func (c *capture) pack() (*segment.Segment, error) {
 	slices.SortFunc(all, func(a, b *series) int { return a.key.Compare(b.key) })
 
 	var out bytes.Buffer
+	out.Grow(int(c.unflushed)) // which is seldom too little
 	var samples Samples
 	w := segment.NewWriter(&out)
 	for _, s := range all {

@@ -45,8 +45,8 @@ type Store struct {
 	encoder  *zstd.Encoder
 	decoder  *zstd.Decoder
 
-	scratch, samples sync.Pool
-	merged, damages  prometheus.Counter
+	scratch, samples, buffers sync.Pool
+	merged, damages           prometheus.Counter
 
 	ctx                 context.Context // ends at Close
 	cancel              context.CancelFunc
@@ -67,6 +67,7 @@ func Open(dir string, opts Options) (*Store, error) {
 		onDamage: opts.OnDamage, syncDir: wire.SyncDir,
 		scratch:     sync.Pool{New: func() any { return new(scratch) }},
 		samples:     sync.Pool{New: func() any { return new(Samples) }},
+		buffers:     sync.Pool{New: func() any { return new([2][]byte) }},
 		compactions: make(chore, compactors), scrubs: make(chore, 1),
 		open: map[cluster.ShardID]*Shard{}, maxMetadata: cmp.Or(opts.MaxMetadataBytes, math.MaxInt64),
 	}
@@ -84,6 +85,7 @@ func Open(dir string, opts Options) (*Store, error) {
 		s.workers.Go(s.compactLoop)
 	}
 	s.workers.Go(s.scrubLoop)
+	s.workers.Go(s.releaseLoop)
 	return s, nil
 }
 

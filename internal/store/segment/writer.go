@@ -14,7 +14,7 @@ import (
 )
 
 // flushSize is how much a Writer gathers for one write.
-const flushSize = 256 << 10
+const flushSize = 64 << 10
 
 // NoTimes returns the empty range.
 func NoTimes() Range { return Range{math.MaxInt64, math.MinInt64} }
@@ -35,7 +35,8 @@ type Writer struct {
 
 // NewWriter writes to out.
 func NewWriter(out io.Writer) *Writer {
-	return &Writer{out: out, buf: append([]byte(magic), version), span: NoTimes(), retired: NoTimes()}
+	buf := append(make([]byte, 0, flushSize+flushSize/4), magic...)
+	return &Writer{out: out, buf: append(buf, version), span: NoTimes(), retired: NoTimes()}
 }
 
 // Add writes the samples of one series, if there are any. Keys must ascend.
