@@ -4,7 +4,6 @@ package gateway
 
 import (
 	"context"
-	"runtime/debug"
 	"sync"
 	"time"
 
@@ -35,9 +34,6 @@ func Run(ctx context.Context, cfg Config) error {
 		return err
 	}
 	defer p.Close()
-	// Answers are short-lived garbage beside a small heap, and every query slows down while the collector runs. The
-	// process' memory limit still holds.
-	debug.SetGCPercent(200)
 	agent, err := p.Join(cfg.Controllers)
 	if err != nil {
 		return err

@@ -1,0 +1,56 @@
+package process
+
+import (
+	"context"
+	"runtime/debug"
+	"runtime/metrics"
+	"time"
+)
+
+const (
+	// The heap gets room for collectEvery of garbage, at the rate of about the last rateSpan.
+	collectEvery = 8 * time.Second
+	rateSpan     = 10 * time.Second
+	paceEvery    = 500 * time.Millisecond
+
+	// Room is at least minRoom or a minShare-th of the live heap, and at most maxRoom or the live heap, whichever is more.
+	minRoom, minShare = 32 << 20, 8
+	maxRoom           = 512 << 20
+)
+
+// PaceCollector sets the whole process' GOGC from its rate of allocation, until ctx ends. A fixed GOGC gives a large, quiet
+// heap far more room than it needs, and a small, busy one too little. The memory limit still holds.
+func PaceCollector(ctx context.Context) {
+	samples := []metrics.Sample{{Name: "/gc/heap/allocs:bytes"}, {Name: "/gc/heap/live:bytes"}}
+	ticker := time.NewTicker(paceEvery)
+	defer ticker.Stop()
+	var p pacer
+	for percent := 0; ; {
+		select {
+		case <-ctx.Done():
+			return
+		case <-ticker.C:
+		}
+		metrics.Read(samples)
+		// Setting it stops the world, so small changes wait.
+		if want := p.tick(samples[0].Value.Uint64(), samples[1].Value.Uint64()); 8*max(want-percent, percent-want) > percent {
+			percent = want
+			debug.SetGCPercent(percent)
+		}
+	}
+}
+
+type pacer struct {
+	allocated uint64
+	rate      float64 // bytes a second
+}
+
+// tick takes the bytes allocated so far and those live, every paceEvery, and returns GOGC.
+func (p *pacer) tick(allocated, live uint64) int {
+	p.rate += (float64(allocated-p.allocated) - p.rate*paceEvery.Seconds()) / rateSpan.Seconds()
+	p.allocated = allocated
+	// GOGC is a share of a live heap that may have grown by the next collection, so a tiny one must not make it huge.
+	heap := max(float64(live), minRoom)
+	room := min(max(p.rate*collectEvery.Seconds(), minRoom, heap/minShare), max(maxRoom, heap))
+	return min(int(100*room/heap), 400)
+}

@@ -1,0 +1,32 @@
+package process
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/require"
+)
+
+func TestRoomFollowsTheRateOfAllocation(t *testing.T) {
+	const mib = 1 << 20
+	var p pacer
+	var allocated uint64
+	for _, c := range []struct {
+		name            string
+		live, perSecond uint64
+		percent         int
+	}{
+		{"just started", 0, 0, 100},
+		{"large and steady", 1000 * mib, 40 * mib, 32},
+		{"large and busy", 1000 * mib, 2000 * mib, 100},
+		{"large and quiet again", 1000 * mib, mib, 12},
+		{"medium and busy", 256 * mib, 2000 * mib, 200},
+		{"small and busy", 10 * mib, 2000 * mib, 400},
+	} {
+		var percent int
+		for range 10 * rateSpan / paceEvery {
+			allocated += uint64(float64(c.perSecond) * paceEvery.Seconds())
+			percent = p.tick(allocated, c.live)
+		}
+		require.InDelta(t, c.percent, percent, 1, c.name)
+	}
+}
