@@ -145,7 +145,7 @@ func (sh *Shard) put(ref batch.Ref, t int64, v float64, h *histogram.FloatHistog
 	if s.newest == noSamples {
 		sh.live.identities[ref.Slot()].oldest = t
 	}
-	if s.newest = t; h == nil {
+	if s.gap, s.newest = gapBetween(s.newest, t), t; h == nil {
 		sh.unflushed += int64(sh.arena.Append(&s.buffer, t, v))
 	} else {
 		sh.unflushed += int64(sh.extra(s).Histograms.Append(t, h))

@@ -11,7 +11,8 @@
 // folds the panes and evaluates what lies past each watermark from raw samples.
 // A late series thus costs its own evaluation, and not its group's. A series that
 // has ended is folded past its last sample. Steps become dirty only if such a
-// series comes back, a sample is stored out of order, or the retention floor passes.
+// series comes back, a member breaks the beat by which a step was folded early
+// (foresee.go), a sample is stored out of order, or the retention floor passes.
 //
 // Writes do no work here. A feed follows one metric on one shard, and every read
 // first takes in the feed's new series and rewrites. So a read that is covered

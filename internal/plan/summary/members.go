@@ -21,18 +21,22 @@ const (
 // member is a series that has, or may get, samples that matter to a part.
 type member struct {
 	series store.Series
-	// through is the watermark. If it is after seen, the series was taken to have
-	// ended, and the panes are right only while its newest sample is still at seen.
+	// through is the watermark. If it is after seen, the series was taken to have ended or
+	// to keep its beat, and the panes are right only while it has no sample between the two.
 	through int64
 	seen    int64 // the time of its newest sample when last observed, or never
 	changed int64 // when seen last changed
 	group   int32
 	next    int32 // the previous member of its group, or -1
 	retired bool  // seen cannot change unless the feed says that the series is back
+	beat
 }
 
-// assumed reports whether the panes rely on the series getting no more samples.
+// assumed reports whether the panes rely on the series getting no more samples up to its watermark.
 func (m *member) assumed() bool { return m.through > m.seen }
+
+// settles reports whether upkeep has no more to do about the member's value at a step.
+func (m *member) settles(step int64) bool { return m.through >= step && !m.early }
 
 type (
 	memberList struct{ *part }
@@ -79,24 +83,39 @@ func (p *part) linkLocked(m member, group int32) {
 	p.members = append(p.members, m)
 }
 
-// observeLocked notes the time of a member's newest sample, as store.Newest gave it. If the
-// member was wrongly taken to have ended, its watermark goes back and its group gets dirty.
-func (p *part) observeLocked(m *member, newest int64, sc *scratch) (err error) {
-	retired := newest == store.Retired
+// observeLocked notes a member's pulse. If that contradicts
+// what was assumed of it, its watermark goes back and its group gets dirty.
+func (p *part) observeLocked(m *member, now store.Pulse, sc *scratch) (err error) {
+	retired := now.Newest == store.Retired
 	if retired {
-		if newest, err = p.lastSampleLocked(m, sc); err != nil {
+		if now.Newest, err = p.lastSampleLocked(m, sc); err != nil {
 			return err
 		}
 	}
-	if newest > m.seen && m.assumed() {
-		p.soilLocked(m.group, m.seen+1, min(m.through, m.seen+p.summary.leaf.Reach))
-		m.through = m.seen
+	if now.Newest > m.seen && m.assumed() {
+		if err := p.verifyLocked(m, now, sc); err != nil {
+			return err
+		}
 	}
-	if newest > m.seen || retired {
-		m.seen, m.changed = newest, p.summary.clock.Load()
+	if now.Newest > m.seen || retired {
+		m.seen, m.changed = now.Newest, p.summary.clock.Load()
+		m.hear(now.Gap)
 	}
 	m.retired = retired
 	return nil
+}
+
+// verifyLocked settles what was assumed of a member that has a new sample.
+func (p *part) verifyLocked(m *member, now store.Pulse, sc *scratch) error {
+	ok, err := sc.holds(m, now)
+	if !ok {
+		p.soilLocked(m.group, m.seen+1, min(m.through, m.seen+p.summary.leaf.Reach))
+		if m.through = m.seen; m.early {
+			m.wary = waryReviews
+		}
+	}
+	m.early = false
+	return err
 }
 
 // lastSampleLocked returns the time of a retired member's last sample. It returns
@@ -135,7 +154,7 @@ func lastIn(sh *store.Shard, s store.Series, from, to int64, sc *scratch) (int64
 // endedLocked reports whether a member is so unlikely to get more samples that it should be folded to its end.
 func (p *part) endedLocked(m *member, sc *scratch) (bool, error) {
 	switch silence := p.summary.clock.Load() - m.changed; {
-	case m.retired || m.assumed() || silence >= endAfterSilence:
+	case m.retired || m.assumed() && !m.early || silence >= endAfterSilence:
 		return true, nil
 	case silence < endAfterStale || m.seen == never:
 		return false, nil

@@ -30,7 +30,7 @@ type part struct {
 
 	hasNews  atomic.Bool  // the inbox is not empty
 	due      atomic.Int64 // the time of the next upkeep
-	lastRead atomic.Int64 // when a read last wanted stored steps
+	lastRead atomic.Int64 // when a read last wanted the stored steps of many members
 	queued   atomic.Bool  // a job to warm or repair it is waiting or running
 	cold     atomic.Bool  // counted in its summary's and its feed's cold
 	postings atomic.Pointer[postings]
@@ -40,6 +40,7 @@ type part struct {
 	released bool // it is in no account any more
 	// repairedLast makes repair and backfill take turns, so that constant rewrites cannot keep a part young.
 	repairedLast bool
+	eager        bool // at the last upkeep
 
 	// The package's rule holds for steps from lo on, except that those before from still lack
 	// what a running backfill will add. lo <= from, and from is where coverage begins.
@@ -166,7 +167,7 @@ func (p *part) absorbLocked() {
 	}
 	if floor := p.store().Floor(); floor > p.floor {
 		for g := 0; g < len(p.groups) && floor+reach > p.lo; g++ {
-			p.soilLocked(int32(g), p.floor, min(floor+reach, p.summary.edge()))
+			p.soilLocked(int32(g), p.floor, min(floor+reach, p.summary.edge()+lead))
 		}
 		p.floor = floor
 	}

@@ -155,14 +155,23 @@ func (v *visit) readLocked(exclusive bool) (done bool, err error) {
 	if !useStored {
 		return true, v.readOpenLocked()
 	}
-	if p.lastRead.Load() < v.now-settle {
-		p.lastRead.Store(v.now)
-	}
 	if clean, err := v.cleanLocked(exclusive); !clean {
 		return exclusive, err
 	}
+	v.noteUseLocked()
 	v.foldPanesLocked()
 	return true, v.foldPendingLocked()
+}
+
+// noteUseLocked asks for prompt upkeep, unless the read picked so few members that it is cheaper to evaluate those.
+func (v *visit) noteUseLocked() {
+	p, last := v.part, v.part.lastRead.Load()
+	if last >= v.now-settle || v.series < min(eagerMembers, int64(len(p.members)-p.past+3)/4) {
+		return
+	}
+	if p.lastRead.Store(v.now); v.now-last >= eagerFor {
+		p.due.Store(min(p.due.Load(), v.summary.clock.Load()))
+	}
 }
 
 // coverageLocked returns the stored steps that the part answers, and the end of its open window.
@@ -225,24 +234,31 @@ func (v *visit) cleanLocked(exclusive bool) (bool, error) {
 			sc.picked = append(sc.picked, i)
 		}
 	})
-	sc.askNewest()
+	sc.takePulses()
 	for k, i := range sc.picked {
-		m := &p.members[i]
-		if m.retired {
-			sc.newest[k] = m.seen
-		} else if m.assumed() && (sc.newest[k] > m.seen || sc.newest[k] == store.Retired) {
-			if !exclusive {
-				return false, nil
-			}
-			if err := p.observeLocked(m, sc.newest[k], sc); err != nil {
-				return false, err
-			}
+		if ok, err := v.confirmLocked(&p.members[i], &sc.pulses[k], exclusive); !ok {
+			return false, err
 		}
 	}
 	if p.dirty == nil {
 		return true, nil
 	}
 	return v.repairLocked(exclusive)
+}
+
+// confirmLocked reports whether what was assumed of a member holds, or has been taken back under the exclusive lock.
+func (v *visit) confirmLocked(m *member, now *store.Pulse, exclusive bool) (bool, error) {
+	switch {
+	case m.retired:
+		now.Newest = m.seen
+		return true, nil
+	case !m.assumed() || now.Newest <= m.seen && now.Newest != store.Retired:
+		return true, nil
+	case !exclusive:
+		return v.sc.holds(m, *now)
+	}
+	err := v.part.observeLocked(m, *now, v.sc)
+	return err == nil, err
 }
 
 func (v *visit) repairLocked(exclusive bool) (bool, error) {
@@ -258,7 +274,8 @@ func (v *visit) repairLocked(exclusive bool) (bool, error) {
 	if len(groups) > 0 && !exclusive {
 		return false, nil
 	}
-	if effort > maxReadRepair {
+	// One step of every member is what any read may have to evaluate.
+	if effort > maxReadRepair+v.summary.effort(int(v.series), 0, v.summary.window.Step) {
 		v.statement.Status, v.statement.From = shardapi.NotCovered, newest+v.summary.window.Step
 		return false, nil
 	}
@@ -293,7 +310,7 @@ func (v *visit) foldPanesLocked() {
 func (v *visit) foldPendingLocked() error {
 	for k, i := range v.sc.picked {
 		m, last := &v.part.members[i], int64(math.MaxInt64)
-		if newest := v.sc.newest[k]; newest != store.Retired {
+		if newest := v.sc.pulses[k].Newest; newest != store.Retired {
 			last = newest + v.leaf.Reach - 1
 		}
 		if g := v.grid.Within(m.through+1, last); g.N > 0 {

@@ -3,7 +3,7 @@ package summary
 import "time"
 
 const (
-	// maxReadRepair is the most effort that a read spends on one shard's dirty steps.
+	// maxReadRepair is the most effort that a read spends on one shard's dirty steps, beyond one step of each member.
 	// With more than that, coverage shrinks until the background has caught up.
 	maxReadRepair = 4_000_000
 	// repairSlice is the effort after which a background repair lets reads in.

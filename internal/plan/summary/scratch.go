@@ -16,9 +16,9 @@ type scratch struct {
 	read   int64          // raw samples
 
 	samples store.Samples
-	groups  []int32 // that a filter selects
-	picked  []int32 // members
-	newest  []int64 // parallel to picked
+	groups  []int32       // that a filter selects
+	picked  []int32       // members
+	pulses  []store.Pulse // parallel to picked
 	handles []store.Series
 
 	// rows maps the part's groups to those of a result. Entries with another stamp are void.
@@ -58,14 +58,14 @@ func (sc *scratch) eval(s store.Series, g leaf.Grid) (*partial.Steps, error) {
 	return steps, err
 }
 
-// askNewest fills sc.newest for the picked members, with one call to the store.
-func (sc *scratch) askNewest() {
-	sc.newest, sc.handles = sc.newest[:0], sc.handles[:0]
+// takePulses fills sc.pulses for the picked members, with one call to the store.
+func (sc *scratch) takePulses() {
+	sc.pulses, sc.handles = sc.pulses[:0], sc.handles[:0]
 	for _, i := range sc.picked {
 		sc.handles = append(sc.handles, sc.part.members[i].series)
 	}
 	if len(sc.handles) > 0 {
-		sc.newest = sc.part.store().Newest(sc.newest, sc.handles)
+		sc.pulses = sc.part.store().Pulses(sc.pulses, sc.handles)
 	}
 }
 

@@ -10,12 +10,15 @@ const (
 	// lazyEvery is the usual time between a part's upkeeps. Evaluating a series has a fixed
 	// cost, so two steps at once cost little more than one, and reads make up the difference.
 	lazyEvery = 30_000
+	// idleEvery takes its place while no read wants more than a few of the part's members. That is so
+	// on the warm replica that is not asked, and for a summary of which each query picks some groups.
+	idleEvery = 4 * lazyEvery
 	// settle is how long after a step most series have a sample at or after it.
 	settle = 5_000
 	// grace is how overdue a part's upkeep may be before its coverage stops growing.
 	grace = 45_000
 
-	// A part that has many members and is being read is sealed at every tick just after a
+	// A part that has many members and is being read is sealed at every tick around a
 	// step, so that a read finds few members left to evaluate.
 	eagerMembers = 64
 	eagerStep    = 10_000 // with shorter steps, most members are behind the last one at any time
@@ -38,6 +41,7 @@ func (p *part) seal() error {
 	p.absorbLocked()
 	now, edge := s.clock.Load(), s.edge()
 	review := now-p.reviewed >= lazyEvery-settle
+	p.eager = p.wantsEagerLocked(now)
 	behind := 0
 	for i := p.past; i < len(p.members); i += sealBatch {
 		if i > p.past {
@@ -65,50 +69,69 @@ func (p *part) seal() error {
 	return nil
 }
 
-// sealLocked advances the members in [i, j), and returns how many remain before the last step.
-// Unless review is set, it looks only at those that were.
+func (p *part) wantsEagerLocked(now int64) bool {
+	w := p.summary.window
+	return w.Until == 0 && w.Step >= eagerStep && len(p.members)-p.past >= eagerMembers && now-p.lastRead.Load() < eagerFor
+}
+
+// targetLocked returns the step that upkeep is working towards.
+func (p *part) targetLocked(edge int64) int64 {
+	if p.eager {
+		edge += lead
+	}
+	return p.summary.lastStep(edge)
+}
+
+// sealLocked advances the members in [i, j), and returns how many have yet to settle the target.
+// Unless review is set, it looks only at those, and only if they can have news.
 func (p *part) sealLocked(i, j int, edge int64, review bool, sc *scratch) (behind int, err error) {
-	last := p.summary.lastStep(edge)
+	target := p.targetLocked(edge)
 	sc.picked = sc.picked[:0]
 	for ; i < j; i++ {
-		if review || p.members[i].through < last {
-			sc.picked = append(sc.picked, int32(i))
+		switch m := &p.members[i]; {
+		case review:
+			m.wary = max(m.wary, 1) - 1
+		case m.settles(target):
+			continue
+		case !p.expectsLocked(m, edge, target):
+			behind++
+			continue
 		}
+		sc.picked = append(sc.picked, int32(i))
 	}
-	sc.askNewest()
+	sc.takePulses()
 	for k, i := range sc.picked {
 		m := &p.members[i]
 		if !m.retired {
-			if err := p.observeLocked(m, sc.newest[k], sc); err != nil {
+			if err := p.observeLocked(m, sc.pulses[k], sc); err != nil {
 				return 0, err
 			}
 		}
 		if err := p.advanceLocked(m, edge, sc); err != nil {
 			return 0, err
 		}
-		if m.through < last {
+		if !m.settles(target) {
 			behind++
 		}
 	}
 	return behind, nil
 }
 
-// advanceLocked folds in the steps of a member that have become final, or all of them if it has ended.
+// advanceLocked folds in the steps of a member that have become final or are foreseen, or all of them if it has ended.
 func (p *part) advanceLocked(m *member, edge int64, sc *scratch) error {
 	through := min(m.seen, edge)
-	if through < edge {
-		ended, err := p.endedLocked(m, sc)
-		if err != nil {
-			return err
-		}
-		if ended {
-			through = edge
-		}
+	ended, err := p.endedLocked(m, sc)
+	if err != nil {
+		return err
+	}
+	if ended {
+		through, m.early = edge, false
+	} else if step := p.foreseenLocked(m, edge); step > max(through, m.through) {
+		through, m.early = step, step > m.seen
 	}
 	if through <= m.through {
 		return nil
 	}
-	var err error
 	if p.panes, err = sc.fold(p.panes, m, &p.groups[m.group], max(m.through+1, p.lo), through); err == nil {
 		m.through = through
 	}
@@ -121,17 +144,17 @@ func (p *part) nextUpkeepLocked(now int64, behind int) int64 {
 	s := p.summary
 	w, active := s.window, len(p.members)-p.past
 	earliest := now + 1
-	if w.Until == 0 && w.Step > 0 {
-		since := p.sealed - s.lastStep(p.sealed)
+	switch since := p.sealed - p.targetLocked(p.sealed); {
+	case p.eager && behind > active/32 && since < 4*settle:
+		return now + 1
+	case p.eager:
+		return min(now-since+w.Step-lead, now+lazyEvery)
+	case now-p.lastRead.Load() >= eagerFor && len(p.members) > 0:
+		return earliest + leaf.Mod(p.feed.phase-earliest, idleEvery)
+	case w.Until == 0:
 		next := now - since + w.Step
-		if w.Step >= eagerStep && active >= eagerMembers && now-p.lastRead.Load() < eagerFor {
-			if behind > active/16 && since < 4*settle {
-				return now + 1
-			}
-			return min(next+1, now+lazyEvery)
-		}
 		if w.Step > lazyEvery && since >= settle {
-			earliest = min(next+settle, now+4*lazyEvery)
+			earliest = min(next+settle, now+idleEvery)
 		}
 	}
 	return earliest + leaf.Mod(p.feed.phase-earliest, lazyEvery)

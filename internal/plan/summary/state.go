@@ -124,7 +124,7 @@ func (st *state) feedsOf(was *family) (feeds []*feed) {
 		f := was.feed(id)
 		if f == nil || f.shard != sh || f.lost.Load() {
 			// All of a shard's feeds share a beat, and a prime number of milliseconds spreads the shards.
-			f = &feed{shard: sh, selector: sel, phase: int64(id) * 7919 % lazyEvery}
+			f = &feed{shard: sh, selector: sel, phase: int64(id) * 7919 % idleEvery}
 		}
 		feeds = append(feeds, f)
 	}

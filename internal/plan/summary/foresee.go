@@ -1,0 +1,55 @@
+package summary
+
+import "harborline.example/tidemark/internal/store"
+
+// A step is final only once the member's next sample has come, a whole scrape interval later. Until then every read
+// would evaluate it. But a member that is scraped on a steady beat tells when that sample will be, so an eager part
+// folds a step as soon as it has the last sample before it. That is an assumption like the one that a series has
+// ended: reads check it, and a sample that contradicts it makes the step dirty.
+const (
+	// lead is how long before its time a step may be folded.
+	lead = 4_000
+	// waryReviews is for how many reviews a member that broke its beat is not trusted again.
+	waryReviews = 20
+)
+
+// beat is the rhythm of a member's samples.
+type beat struct {
+	interval int32 // between the two newest when last observed, or 0
+	steady   bool  // it was about the same the time before
+	early    bool  // the watermark is past the newest sample because of the beat
+	wary     uint8
+}
+
+func (b *beat) hear(gap int32) {
+	b.steady, b.interval = gap > 0 && max(gap-b.interval, b.interval-gap) <= gap/32, gap
+}
+
+// foreseenLocked returns the last step that m's next sample is expected to leave as it is, or never.
+func (p *part) foreseenLocked(m *member, edge int64) int64 {
+	if !p.eager || !m.steady || m.wary > 0 {
+		return never
+	}
+	return p.summary.lastStep(min(m.seen+int64(m.interval-m.interval/16), edge+lead))
+}
+
+// expectsLocked reports whether m may by now have a sample that settles the step at target, or may do without one.
+func (p *part) expectsLocked(m *member, edge, target int64) bool {
+	if !m.steady || m.seen >= target || p.foreseenLocked(m, edge) > m.through {
+		return true
+	}
+	interval := int64(m.interval)
+	return edge >= m.seen+interval*max((target-m.seen)/interval, 1)
+}
+
+// holds reports whether the panes are right for an assumed member whose newest sample is now later than m.seen.
+func (sc *scratch) holds(m *member, now store.Pulse) (bool, error) {
+	switch {
+	case now.Newest <= m.through:
+		return false, nil
+	case now.Newest-int64(now.Gap) == m.seen:
+		return true, nil
+	}
+	err := sc.part.store().Load(m.series, m.seen+1, m.through, &sc.samples)
+	return err == nil && len(sc.samples.T) == 0, err
+}

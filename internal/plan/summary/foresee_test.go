@@ -1,0 +1,108 @@
+package summary
+
+import (
+	"fmt"
+	"math/rand/v2"
+	"strconv"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"harborline.example/tidemark/internal/plan"
+	"harborline.example/tidemark/internal/read/leaf"
+	"harborline.example/tidemark/internal/read/oracle"
+)
+
+// fleet is enough series on steady beats for a part to be eager.
+type fleet struct {
+	*history
+	interval int64
+}
+
+func newFleet(t *testing.T, seed uint64, interval int64) fleet {
+	f := fleet{&history{Rand: rand.New(rand.NewPCG(seed, 11)), world: newWorld(t, 1, Config{})}, interval}
+	for i := range 2 * eagerMembers {
+		lset := named("m", "pod", strconv.Itoa(i), "service", strconv.Itoa(i%5))
+		f.sources = append(f.sources, &source{labels: lset, next: f.now() - 2*minute + f.Int64N(interval)})
+	}
+	return f
+}
+
+func (f fleet) scrape() {
+	for _, s := range f.sources {
+		for ; s.next+s.delay <= f.now(); s.next += f.interval + f.Int64N(40) - 20 {
+			s.level += f.Float64()
+			f.write(s.labels, s.next, s.level)
+		}
+	}
+}
+
+// breakBeat makes one source do what its beat did not foretell.
+func (f fleet) breakBeat() {
+	switch s := oracle.Pick(f.Rand, f.sources...); f.IntN(8) {
+	case 0:
+		f.write(s.labels, s.next-f.Int64N(f.interval), stale())
+	case 1:
+		f.write(s.labels, s.next-f.Int64N(3*f.interval), s.level)
+	case 2:
+		s.next += f.Int64N(2 * minute)
+	case 3:
+		s.delay = f.Int64N(40 * second)
+	case 4:
+		f.sweep(oracle.Pick(f.Rand, never, never, f.now()-minute+f.Int64N(lead)))
+	default:
+		s.next -= f.Int64N(f.interval)
+	}
+}
+
+func TestStepsFoldedEarlyEqualPrometheus(t *testing.T) {
+	for seed := range uint64(*seeds/4 + 1) {
+		t.Run(fmt.Sprint("seed=", seed), func(t *testing.T) {
+			t.Parallel()
+			f := newFleet(t, seed, [...]int64{4 * second, 4 * second, 20 * second}[seed%3])
+			l := sumOf(true, "service")
+			if f.IntN(2) == 0 {
+				l = leaf.New(leaf.Leaf{Matchers: selector("m"), Series: "_", Reach: lookback, Op: leaf.Sum})
+			}
+			id := f.add(l, plan.Window{Step: 15 * second, Span: 10 * minute})
+			f.scrape()
+			f.settle()
+			early := 0
+			for range 120 {
+				f.clock.Add(oracle.Pick(f.Rand, second, second, second, f.Int64N(10*second)))
+				if f.scrape(); f.IntN(4) > 0 {
+					f.settle()
+				}
+				if f.IntN(2) == 0 {
+					f.breakBeat()
+					f.scrape()
+				}
+				g := f.last(minute, 15*second)
+				g.N++ // the next step, which may have been folded already
+				a := f.read(id, l, g)
+				require.True(t, a.whole())
+				require.NoError(t, f.compare(a))
+				for _, m := range f.parts()[0].members {
+					if m.early {
+						early++
+					}
+				}
+			}
+			require.Greater(t, early, 100, "hardly any step was folded early")
+		})
+	}
+}
+
+func TestAReadJustAfterAStepEvaluatesFewSteadyMembers(t *testing.T) {
+	f := newFleet(t, 1, 4*second)
+	l := sumOf(true)
+	id := f.add(l, plan.Window{Step: 15 * second, Span: 10 * minute})
+	for i := range 90 {
+		f.pass(second, second, f.scrape)
+		a := f.read(id, l, f.last(minute, 15*second))
+		if require.True(t, a.whole()); i > 45 {
+			const samplesInWindow = 15
+			require.Less(t, a.cost.Samples/samplesInWindow, a.cost.Series/8, "second %d", i)
+		}
+	}
+}

@@ -1,0 +1,31 @@
+package store
+
+// Pulse is the newest end of a series.
+type Pulse struct {
+	Newest int64 // as Shard.Newest gives it
+	// Gap is how far the sample at Newest moved the series' newest time, or 0 if that is not known.
+	// A sample between the two is a rewrite.
+	Gap int32
+}
+
+// Pulses appends the pulse of each series.
+func (sh *Shard) Pulses(dst []Pulse, ss []Series) []Pulse {
+	sh.mu.RLock()
+	defer sh.mu.RUnlock()
+	for i := range ss {
+		p := Pulse{Newest: Retired}
+		if s := sh.live.byHandle(&ss[i]); s != nil {
+			p = Pulse{s.newest, s.gap}
+		}
+		dst = append(dst, p)
+	}
+	return dst
+}
+
+// gapBetween returns Pulse.Gap for a series whose newest time moves from one time to a later one.
+func gapBetween(from, to int64) int32 {
+	if gap := uint64(to - from); gap < 1<<31 {
+		return int32(gap)
+	}
+	return 0
+}
