@@ -93,11 +93,16 @@ func TestCheck(t *testing.T) {
 	f("a change at a step", 12, func(t *cache.Tail) { t.Changed = 12 * step })
 	f("a change just after one", 13, func(t *cache.Tail) { t.Changed = 12*step + 1 })
 	f("an unknown position", 0, func(t *cache.Tail) { t.Changed = math.MinInt64 })
-	f("another source", 0, func(t *cache.Tail) { t.Sources[0].Summary = 1 })
+	f("a summary takes over", 30, func(t *cache.Tail) { t.Sources[0].Summary = 1 })
 	f("a note that may have slid out", 0, func(t *cache.Tail) { t.Notes = nil })
 	f("a distant floor moved", 30, func(t *cache.Tail) { t.Sources[0].FloorSum++ })
 	f("a near floor stayed", 30, func(t *cache.Tail) { t.NearFloor = true })
 	f("a near floor moved", 0, func(t *cache.Tail) { t.NearFloor, t.Sources[0].FloorSum = true, 1 })
+	e.Sources[0].Summary = 1
+	f("the exact path takes over", 0, func(*cache.Tail) {})
+	f("a summary succeeds another", 30, func(t *cache.Tail) { t.Sources[0].Summary = 2 })
+	e.ErrorBound = 0.01
+	f("a summary succeeds a sketch", 0, func(t *cache.Tail) { t.Sources[0].Summary = 2 })
 }
 
 func TestLRUIsBoundedInBytesAndTime(t *testing.T) {

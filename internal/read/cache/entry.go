@@ -100,7 +100,9 @@ func (e *Entry) Guess(want leaf.Grid, changed int64) int {
 // read with e's positions, the two together are the answer. Otherwise a longer tail is needed.
 func (e *Entry) Check(want leaf.Grid, t *Tail) int {
 	for i, old := range e.Sources {
-		if now := t.Sources[i]; now.Summary != old.Summary || t.NearFloor && now.FloorSum != old.FloorSum {
+		// A summary that attests the whole range may take over. A sketch's steps go with it, and an exact answer has
+		// no step from a summary.
+		if now := t.Sources[i]; now.Summary != old.Summary && old.Summary != 0 && (now.Summary == 0 || e.ErrorBound > 0) || t.NearFloor && now.FloorSum != old.FloorSum {
 			return 0
 		}
 	}

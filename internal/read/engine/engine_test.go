@@ -141,12 +141,11 @@ func TestYoungSummaryNeverAnswersAnHourEvenThroughTheCache(t *testing.T) {
 	}
 }
 
-func TestAChangeOfSourceDiscardsTheCache(t *testing.T) {
+func TestTheCacheOutlivesTheExactPathButNotItsSummary(t *testing.T) {
 	w, g := anHour(t, engine.Config{})
 	req := lastHour(`sum(g) / count(g)`, noon)
 	g.wantTrace(req, engine.PathExact, false)
 	g.warm(lastHour(`sum(g)`, noon))
-	g.wantTrace(req, engine.PathMixed, false)
 	g.wantTrace(req, engine.PathMixed, true)
 	for _, kind := range []plan.Kind{plan.Drain, plan.Delete} {
 		w.publish(w.nodes, func(_ *plan.Plan, d *plan.Delta) { d.Changes = []plan.Change{{Kind: kind, ID: 1}} })
