@@ -27,6 +27,10 @@ const (
 	// seen them too; the rest are only remembered here.
 	maxFirsts = 500
 
+	// costlyMiss is how many samples a dashboard's live panel must read to earn a summary at once. It will be refreshed,
+	// and each exact refresh would visit all its series again.
+	costlyMiss = 500_000
+
 	maxBacklog       = 1 << 13
 	maxDashboardName = 64
 )
@@ -161,6 +165,9 @@ func (t *Table) count(u unmet) {
 	if o.Summary == 0 {
 		n.Misses = 1
 		t.seen.add(o.Leaf.Key(), now)
+		if o.Dashboard != "" && o.Samples >= costlyMiss && u.windows[0].Live() {
+			n.Costly = true
+		}
 	}
 	for _, n.Window = range u.windows {
 		t.need(o.Leaf, tm, n, now)
@@ -196,7 +203,7 @@ func (t *Table) need(l *leaf.Leaf, tm *template, n Need, now int64) {
 	if n.Seen == 1 {
 		t.firsts++
 	}
-	if len(t.pending) < maxPending && (n.Seen > 1 || t.firsts <= maxFirsts) {
+	if len(t.pending) < maxPending && (n.Seen > 1 || n.Costly || t.firsts <= maxFirsts) {
 		n.Dashboards = append([]string(nil), n.Dashboards...)
 		p := &pendingNeed{Need: n, leaf: l, template: tm}
 		t.pending[n.Key], t.queue = p, append(t.queue, p)

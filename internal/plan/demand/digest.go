@@ -39,11 +39,13 @@ type Need struct {
 	Series, Groups int64 // the size of the leaf's input and output
 	Work           int64 // what the requests would cost on the exact path, in samples
 	Lifted         bool  // it stands for many texts that differ in their matchers
+	Costly         bool  // one miss is enough
 }
 
 // Add merges a later report of the same Key into n.
 func (n *Need) Add(o *Need) {
 	n.Use.Add(o.Use)
+	n.Costly = n.Costly || o.Costly
 	n.Window = Refine(n.Window, o.Window)
 	n.Misses, n.Work = n.Misses+o.Misses, n.Work+o.Work
 	n.Seen, n.First, n.Last = max(n.Seen, o.Seen), min(n.First, o.First), max(n.Last, o.Last)
@@ -79,7 +81,7 @@ type Digest struct {
 func (d Digest) Append(b []byte) []byte {
 	b = binary.AppendUvarint(b, uint64(len(d.Needs)))
 	for _, n := range d.Needs {
-		b = n.append(n.Window.Append(wire.AppendBool(wire.AppendString(b, n.Key), n.Lifted)))
+		b = n.append(n.Window.Append(wire.AppendBool(wire.AppendBool(wire.AppendString(b, n.Key), n.Lifted), n.Costly)))
 		for _, v := range [...]int64{int64(n.Leaf), n.Misses, n.Seen, n.First, n.Last, n.Series, n.Groups, n.Work} {
 			b = binary.AppendVarint(b, v)
 		}
@@ -97,8 +99,8 @@ func ReadDigest(r *wire.Reader) Digest {
 	var d Digest
 	for i := r.Count(); i > 0 && r.Err() == nil; i-- {
 		n := &Need{
-			Key: r.String(), Lifted: r.Bool(), Window: plan.ReadWindow(r), Use: readUse(r), Leaf: int(r.Varint()), Misses: r.Varint(),
-			Seen: r.Varint(), First: r.Varint(), Last: r.Varint(), Series: r.Varint(), Groups: r.Varint(), Work: r.Varint(),
+			Key: r.String(), Lifted: r.Bool(), Costly: r.Bool(), Window: plan.ReadWindow(r), Use: readUse(r), Leaf: int(r.Varint()),
+			Misses: r.Varint(), Seen: r.Varint(), First: r.Varint(), Last: r.Varint(), Series: r.Varint(), Groups: r.Varint(), Work: r.Varint(),
 		}
 		if n.Leaf < 0 || n.Leaf > len(n.Key) {
 			r.Failf("a leaf of %d bytes in a key of %d", n.Leaf, len(n.Key))

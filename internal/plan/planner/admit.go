@@ -73,6 +73,9 @@ func (r *round) credit(w *want, window plan.Window) bool {
 
 func (r *round) grant(b bid) {
 	reason := fmt.Sprintf("%d requests, %d of them misses", max(b.Requests, b.Seen), b.Misses)
+	if b.Costly {
+		reason += ", costly for a dashboard"
+	}
 	if b.Lifted {
 		reason += ", in many texts that differ in their label filters"
 	}

@@ -24,6 +24,24 @@ func TestThreeMissesOverThreeGatewaysEarnASummary(t *testing.T) {
 	})
 }
 
+func TestACostlyPanelEarnsASummaryAtItsFirstMiss(t *testing.T) {
+	run(t, 1, func(w *world) {
+		past := panel()
+		past.Start -= 3600_000
+		for _, o := range []demand.Observation{
+			{Leaf: sumOf("cheap"), Grid: panel(), Samples: 1e4, Dashboard: "fleet"},
+			{Leaf: sumOf("ad_hoc"), Grid: panel(), Samples: 1e7},
+			{Leaf: sumOf("past"), Grid: past, Samples: 1e7, Dashboard: "fleet"},
+			{Leaf: sumOf("costly"), Grid: panel(), Samples: 1e7, Dashboard: "fleet"},
+		} {
+			w.gateways[0].Record(o)
+		}
+		w.pass(4*time.Second, nil)
+		require.Len(w, w.plan.All(), 1)
+		require.True(w, w.ask(sumOf("costly"), panel()))
+	})
+}
+
 func TestRareMissesEarnNothing(t *testing.T) {
 	run(t, 1, func(w *world) {
 		w.pass(time.Hour, every(400, func() { w.ask(sumOf("m"), panel()) }))

@@ -53,7 +53,7 @@ func (ws *wants) add(n *demand.Need, now time.Time) {
 		copy(w.recent[1:], w.recent[:])
 		w.recent[0] = now
 	}
-	repeated := n.Seen >= repeats || now.Sub(w.recent[repeats-1]) <= repeatWithin
+	repeated := n.Costly || n.Seen >= repeats || now.Sub(w.recent[repeats-1]) <= repeatWithin
 	if slides := w.First != w.Last; ripe || !repeated || w.Window.Lag != 0 && !slides {
 		return
 	}
