@@ -205,6 +205,7 @@ func checkReads(t *testing.T, sh *store.Shard, m *model, w *workload) []store.Se
 func checkSeries(t *testing.T, sh *store.Shard, m *model, s store.Series, mint, maxt int64) {
 	var got store.Samples
 	require.NoError(t, sh.Load(s, mint, maxt, &got))
+	require.True(t, slices.IsSorted(got.V[:got.Rising]), "the first %d of %v", got.Rising, got.V)
 	want := m.series[sh.Labels(s).String()]
 	times := m.times(want, mint, maxt)
 	if !slices.Equal(times, got.T) {

@@ -41,6 +41,8 @@ func (s Series) Ref() batch.Ref { return s.ref }
 type (
 	// Samples receives one series' samples. Reuse it, so that Load need not allocate. Its contents are copies.
 	Samples = block.Samples
+	// Memo, in a Samples, saves decoding the times that a series shares with the one loaded before it.
+	Memo = block.Memo
 	// Stats describes the float samples in a range, leaving out stale markers.
 	Stats = block.Stats
 	// Rewrite says that a series got samples in [MinT, MaxT] other than by an append.

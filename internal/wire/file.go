@@ -10,7 +10,9 @@ import (
 )
 
 // Checksum is CRC-32C.
-func Checksum(p []byte) uint32 { return crc32.Checksum(p, crc32.MakeTable(crc32.Castagnoli)) }
+func Checksum(p []byte) uint32 { return crc32.Checksum(p, castagnoli) }
+
+var castagnoli = crc32.MakeTable(crc32.Castagnoli) // never changed
 
 // WriteFile replaces path with magic, version, payload and a checksum of the three. After a crash the file is the old
 // one or the new one; once WriteFile returns it is the new one. Calls for one path must not overlap.

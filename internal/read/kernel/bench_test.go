@@ -43,7 +43,7 @@ func BenchmarkKernel(b *testing.B) {
 			}
 			b.Run(strings.Split(text, "(")[0]+"/"+name, func(b *testing.B) {
 				for i := 0; b.Loop(); i++ {
-					f.t, f.v = series[i%len(series)].T, series[i%len(series)].V
+					f.t, f.v, f.rising = series[i%len(series)].T, series[i%len(series)].V, 0
 					eval()
 				}
 			})

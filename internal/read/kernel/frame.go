@@ -15,11 +15,13 @@ type frame struct {
 	reach  int64
 	t      []int64
 	v      []float64
+	rising int // so many of v are known to be finite, and none below the one before
 	out    []float64
 
 	// The window of step i is the samples in [lo[i], hi[i]). Both lists rise, and lie in cuts.
 	lo, hi []int32
 	cuts   []int32
+	timing timing
 
 	// Scratch for kernels.
 	marks   []int32
@@ -44,7 +46,7 @@ func (f *frame) prepare() {
 
 // dropStale moves the loaded samples in place.
 func (f *frame) dropStale() {
-	kept := nextAbsent(f.v, 0)
+	kept := nextAbsent(f.v, f.rising)
 	for i := kept + 1; i < len(f.v); i++ {
 		if !partial.IsAbsent(f.v[i]) {
 			f.t[kept], f.v[kept] = f.t[i], f.v[i]
@@ -71,12 +73,18 @@ func nextAbsent(v []float64, i int) int {
 
 // findEnds sets hi only.
 func (f *frame) findEnds() {
+	if f.timing.repeats(f, 0) {
+		return
+	}
 	f.cuts = resize(f.cuts, f.grid.N)
 	f.hi = f.cuts
 	countUpTo(f.hi, f.t, f.grid.Start, f.grid.Step)
 }
 
 func (f *frame) findWindows() {
+	if f.timing.repeats(f, f.reach) {
+		return
+	}
 	g := f.grid
 	f.cuts = resize(f.cuts, 2*g.N)
 	f.lo, f.hi = f.cuts[:g.N], f.cuts[g.N:]

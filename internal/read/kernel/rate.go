@@ -27,6 +27,8 @@ func (e extrapolation) kernel(f *frame) bool {
 	slid := len(drops) > maxListedDrops && len(f.out) > 1
 	if slid {
 		f.sumDrops(drops)
+	} else if f.timing.per != e.per {
+		e.findFactors(f)
 	}
 	for i := 0; i < len(f.out); i++ {
 		limit := int32(len(f.v)) // the usual steps end before the next drop
@@ -62,24 +64,42 @@ func (e extrapolation) kernel(f *frame) bool {
 	return true
 }
 
-// usualSteps is the hottest loop of the exact path. From step i on, it computes steps that need
-// none of factor's special cases and have no sample from limit on. It returns the first that does.
-func (e extrapolation) usualSteps(f *frame, i int, limit int32) int {
-	t, out := f.t[:limit], f.out
-	v, los, his := f.v[:len(t)], f.lo[:len(out)], f.hi[:len(out)]
-	start, step, reach := f.grid.At(i)-f.reach, f.grid.Step, f.reach
-	for ; uint(i) < uint(len(out)); i, start = i+1, start+step {
+// findFactors works out each step's factor as it is for a change that is far from zero. That depends only on times.
+func (e extrapolation) findFactors(f *frame) {
+	factors := resize(f.timing.factors, len(f.out))
+	f.timing.factors, f.timing.per = factors, e.per
+	t, los, his := f.t, f.lo[:len(factors)], f.hi[:len(factors)]
+	start, step, reach := f.grid.Start-f.reach, f.grid.Step, f.reach
+	for i := 0; i < len(factors); i, start = i+1, start+step {
 		first, last := uint(los[i]), uint(his[i]-1)
 		if last >= uint(len(t)) || first >= last {
-			break
+			continue
 		}
 		head, span := t[first]-start, t[last]-t[first]
-		tail, change := reach-head-span, v[last]-v[first]
-		before, between := seconds(head), seconds(span)
-		if !nearEdges(head, span, tail, int64(last-first)) || !farFromZero(change, v[first], before, between) && e.counter {
+		tail, gaps := reach-head-span, int64(last-first)
+		before, between, after := seconds(head), seconds(span), seconds(tail)
+		if !nearEdges(head, span, tail, gaps) {
+			before, after = limitEdges(before, between, after, gaps)
+		}
+		factors[i] = e.stretch(before, between, after)
+	}
+}
+
+// usualSteps computes steps from i on that have a factor, are far from zero and have no sample from limit on. It
+// returns the first that is not so.
+func (e extrapolation) usualSteps(f *frame, i int, limit int32) int {
+	v, out := f.v[:limit], f.out
+	factors, los, his := f.timing.factors[:len(out)], f.lo[:len(out)], f.hi[:len(out)]
+	for ; uint(i) < uint(len(out)); i++ {
+		first, last := uint(los[i]), uint(his[i]-1)
+		if last >= uint(len(v)) || first >= last {
 			break
 		}
-		out[i] = change * e.stretch(before, between, seconds(tail))
+		change := v[last] - v[first]
+		if !farFromZero(change, v[first]) && e.counter {
+			break
+		}
+		out[i] = change * factors[i]
 	}
 	return i
 }
@@ -93,7 +113,7 @@ func (f *frame) findDrops(counter bool) []int32 {
 	}
 	// One comparison a sample finds both drops and markers, which are NaN.
 	cleaned := false
-	for i := risingRun(f.v, 0, math.Inf(-1)); i < len(f.v); i = risingRun(f.v, i+1, f.v[i]) {
+	for i := risingRun(f.v, max(f.rising-1, 0), math.Inf(-1)); i < len(f.v); i = risingRun(f.v, i+1, f.v[i]) {
 		if !cleaned && partial.IsAbsent(f.v[i]) {
 			if f.dropStale(); i == len(f.v) {
 				break
@@ -147,14 +167,7 @@ func (f *frame) sumDrops(drops []int32) {
 // last place would change what floor or == make of it.
 func (e extrapolation) factor(change, first float64, head, span, tail, gaps int64) float64 {
 	before, between, after := seconds(head), seconds(span), seconds(tail)
-	// An edge that is 1.1 intervals or more away is taken as the series' start or end.
-	interval := between / float64(gaps)
-	if before >= interval*1.1 {
-		before = interval / 2
-	}
-	if after >= interval*1.1 {
-		after = interval / 2
-	}
+	before, after = limitEdges(before, between, after, gaps)
 	// A counter was not negative before its first sample.
 	if e.counter && change > 0 && first >= 0 {
 		if toZero := float64(between * (first / change)); toZero < before {
@@ -162,6 +175,18 @@ func (e extrapolation) factor(change, first float64, head, span, tail, gaps int6
 		}
 	}
 	return e.stretch(before, between, after)
+}
+
+// limitEdges takes an edge that is 1.1 intervals or more away as the series' start or end.
+func limitEdges(before, between, after float64, gaps int64) (float64, float64) {
+	interval := between / float64(gaps)
+	if before >= interval*1.1 {
+		before = interval / 2
+	}
+	if after >= interval*1.1 {
+		after = interval / 2
+	}
+	return before, after
 }
 
 func (e extrapolation) stretch(before, between, after float64) float64 {
@@ -172,9 +197,8 @@ func (e extrapolation) stretch(before, between, after float64) float64 {
 // without dividing.
 func nearEdges(head, span, tail, gaps int64) bool { return max(head, tail)*gaps < span+span>>4 }
 
-func farFromZero(change, first, before, between float64) bool {
-	return between*first > 1.001*before*change || change == 0
-}
+// A limited edge is under 1.1 intervals, and so under 1.1 times the span of the samples.
+func farFromZero(change, first float64) bool { return first >= 2*change }
 
 // seconds returns the same bits as float64(millis)/1000 for any length of time under 34 years, in
 // a fraction of the time. The first product is exact, and the second is too small for its rounding

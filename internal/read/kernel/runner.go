@@ -22,6 +22,7 @@ type Runner struct {
 	program *Program
 	steps   partial.Steps
 	samples store.Samples
+	memo    store.Memo
 	stats   store.Stats
 	frame   frame
 	stock   stock
@@ -36,7 +37,7 @@ var runners = sync.Pool{New: func() any { return new(Runner) }}
 // Runner returns a runner for one goroutine, which should Release it.
 func (p *Program) Runner() *Runner {
 	r := runners.Get().(*Runner)
-	r.program = p
+	r.program, r.samples.Memo = p, &r.memo
 	return r
 }
 
@@ -108,6 +109,7 @@ func (r *Runner) evalSteps(sh *store.Shard, s store.Series, g leaf.Grid, first i
 	p, f := r.program, &r.frame
 	f.grid, f.reach, f.window = g, p.reach, &p.window
 	f.t, f.v, f.out = r.samples.T, r.samples.V, r.steps.V[first:first+g.N]
+	f.rising = r.samples.Rising
 	switch {
 	case len(f.t) == 0:
 		f.fillAbsent()

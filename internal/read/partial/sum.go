@@ -1,6 +1,9 @@
 package partial
 
-import "math"
+import (
+	"math"
+	"unsafe"
+)
 
 // A row of sum is the running sum, and the rounding error that it has shed.
 const sumWidth = 2
@@ -22,9 +25,9 @@ func Settle(sum, err float64) float64 {
 }
 
 func addSum(rows, v []float64) {
-	for _, x := range v {
-		row := (*[sumWidth]float64)(rows)
-		rows = rows[sumWidth:]
+	pairs := unsafe.Slice((*[sumWidth]float64)(unsafe.Pointer(unsafe.SliceData(rows))), len(rows)/sumWidth)[:len(v)]
+	for i, x := range v {
+		row := &pairs[i]
 		// Absent is a NaN, so one test clears both the row and the value.
 		if sum, shed := TwoSum(row[0], x); !math.IsNaN(sum) {
 			row[0], row[1] = sum, row[1]+shed

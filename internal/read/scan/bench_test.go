@@ -32,18 +32,22 @@ func counters(b *testing.B, n int, span int64) *storetest.Shard {
 				w.Float(ref, at+int64(i*37%3900+max(0, r.IntN(50)-44)), values[i])
 			}
 		})
-		if (at-epoch+3*minute)%(5*minute) == 0 {
-			sh.Flush()
-			if err := sh.Compact(); err != nil {
-				b.Fatal(err)
-			}
-		}
+		checkpointIfDue(b, sh, at-epoch)
 	}
 	return sh
 }
 
+func checkpointIfDue(b *testing.B, sh *storetest.Shard, age int64) {
+	if (age+3*minute)%(5*minute) == 0 {
+		sh.Flush()
+		if err := sh.Compact(); err != nil {
+			b.Fatal(err)
+		}
+	}
+}
+
 func benchmarkScan(b *testing.B, sh *storetest.Shard, l leaf.Leaf, g leaf.Grid) {
-	if l.Op != leaf.None {
+	if l.Op != leaf.None && l.Grouping == nil {
 		l.Grouping = []string{"service"}
 	}
 	compiled := leafOf(l)

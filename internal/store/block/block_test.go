@@ -34,6 +34,36 @@ func requireRoundTrip(t *testing.T, in *Samples, from, to int) {
 	if !slices.Equal(in.T[from:to+1], out.T) || !slices.EqualFunc(in.V[from:to+1], out.V, sameBits) {
 		t.Fatalf("samples %d to %d of %v came back as %v", from, to, in, out)
 	}
+	if rising := out.V[:out.Rising]; !slices.IsSorted(rising) || slices.ContainsFunc(rising, func(v float64) bool { return v*0 != 0 }) {
+		t.Fatalf("%v are said to be finite and to rise", rising)
+	}
+}
+
+func TestOnlyWhatRisesIsSaidToRise(t *testing.T) {
+	for _, c := range []struct {
+		values []float64
+		rising int
+	}{
+		{[]float64{0, 0, 1, 7}, 4}, {[]float64{0.5, 0.75}, 2}, {[]float64{3, 3}, 2}, {[]float64{1, 2, 1, 2}, 0},
+		{[]float64{0, -1, 4}, 0}, {[]float64{-9, 5, -5, -9}, 0}, {[]float64{0, 5e-324, 0, 1}, 0}, {[]float64{1, math.NaN(), 2}, 0},
+	} {
+		var out Samples
+		require.NoError(t, decode(encode(&Samples{T: []int64{1, 2, 3, 4}[:len(c.values)], V: c.values}), 0, 9, &out))
+		require.Equal(t, c.rising, out.Rising, "%v", c.values)
+	}
+}
+
+func TestAMemoChangesNoLoad(t *testing.T) {
+	r, out := rand.New(rand.NewPCG(1, 5)), Samples{Memo: new(Memo)}
+	in := shapes()[3].generate(1, 700, 8)
+	for range 2000 {
+		in.T[r.IntN(len(in.T))] += int64(r.IntN(3) - 1)
+		n := len(in.T) - r.IntN(8)/7
+		from := r.IntN(2) * r.IntN(n)
+		out.Reset()
+		require.NoError(t, decode(encode(&Samples{T: in.T[:n], V: in.V[:n]}), in.T[from], math.MaxInt64, &out))
+		require.True(t, slices.Equal(in.T[from:n], out.T) && slices.Equal(in.V[from:n], out.V))
+	}
 }
 
 func TestEveryRangeOfEveryShapeComesBackBitForBit(t *testing.T) {

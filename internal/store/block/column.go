@@ -170,31 +170,48 @@ func appendPacked(dst []byte, group []int64, f frame) []byte {
 
 // read decodes a column of n integers that starts with first. It may leave out those that are not in c[from:to].
 func (c *Column) read(src *Input, first int64, n, from, to int) {
-	mode, factor, origin := src.Byte(), int64(1), first
-	if mode&modeScaled != 0 {
-		factor, origin = src.Varint(), 0
+	if !scaledColumn(src) {
+		readUnscaled((*[MaxSamples]int64)(c), src, src.Byte(), first, n, from, to)
+		return
 	}
-	slope := src.Varint()
-	switch mode &^ modeScaled {
-	case modeExact:
-		for i := from &^ (groupLen - 1); i < to; i += groupLen {
-			fillLine((*[groupLen]int64)(c[i:]), origin+int64(i)*slope, slope)
-		}
-	case modeLine:
-		c.readGroups(src, n, from, to, origin, slope, false)
-	case modeDelta:
-		c.readGroups(src, n, 0, to, origin-slope, 0, true)
-	default:
-		src.Fail()
-	}
-	if mode&modeScaled != 0 {
-		for i := from; i < to; i++ {
-			c[i] = first + c[i]*factor
-		}
+	mode, factor := src.Byte()&^modeScaled, src.Varint()
+	readUnscaled((*[MaxSamples]int64)(c), src, mode, 0, n, from, to)
+	for i := from; i < to; i++ {
+		c[i] = first + c[i]*factor
 	}
 }
 
-func (c *Column) readGroups(src *Input, n, from, to int, origin, slope int64, delta bool) {
+// readAsFloats is read, but converts each integer as it is unpacked.
+func readAsFloats(out *[MaxSamples]float64, src *Input, first int64, n, from, to int) {
+	if !scaledColumn(src) {
+		readUnscaled(out, src, src.Byte(), first, n, from, to)
+		return
+	}
+	var ints Column
+	ints.read(src, first, n, from, to)
+	for i := from; i < to; i++ {
+		out[i] = float64(ints[i])
+	}
+}
+
+func scaledColumn(src *Input) bool { return src.Len() > 0 && src.rest[0]&modeScaled != 0 }
+
+func readUnscaled[N number](c *[MaxSamples]N, src *Input, mode byte, origin int64, n, from, to int) {
+	switch slope := src.Varint(); mode {
+	case modeExact:
+		for i := from &^ (groupLen - 1); i < to; i += groupLen {
+			fillLine((*[groupLen]N)(c[i:]), origin+int64(i)*slope, slope)
+		}
+	case modeLine:
+		readGroups(c, src, n, from, to, origin, slope, false)
+	case modeDelta:
+		readGroups(c, src, n, 0, to, origin-slope, 0, true)
+	default:
+		src.Fail()
+	}
+}
+
+func readGroups[N number](c *[MaxSamples]N, src *Input, n, from, to int, origin, slope int64, delta bool) {
 	var base int64
 	for i, rest := 0, src.rest; i < n; i += groupLen {
 		step, w := binary.Varint(rest[min(1, len(rest)):])
@@ -225,18 +242,14 @@ func (c *Column) readGroups(src *Input, n, from, to int, origin, slope int64, de
 			copy(padded[:], data)
 			data = padded[:]
 		}
-		out, at := (*[groupLen]int64)(c[i:]), origin+int64(i)*slope+base
+		out, at := (*[groupLen]N)(c[i:]), origin+int64(i)*slope+base
 		switch {
 		case delta && bitmap != 0:
-			fillLine(out, base, 0)
-			addSparse(out, data, width, bitmap)
-			origin = accumulate(out, origin)
+			origin = unpackSparseDeltas(out, data, width, bitmap, origin, base)
 		case delta:
-			unpackDeltas(out, data, width, origin, base)
-			origin = out[groupLen-1]
+			origin = unpackDeltas(out, data, width, origin, base)
 		case bitmap != 0:
-			fillLine(out, at, slope)
-			addSparse(out, data, width, bitmap)
+			unpackSparseLine(out, data, width, bitmap, at, slope)
 		default:
 			unpackLine(out, data, width, at, slope)
 		}

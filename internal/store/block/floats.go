@@ -117,61 +117,68 @@ func (d *decimals) appendValues(dst []byte, vs []float64) ([]byte, byte) {
 	return dst, kind
 }
 
-// loadFloats appends the samples in [mint, maxt] to dst.T and dst.V.
+// loadFloats appends the samples in [mint, maxt] to dst.T and dst.V. Both columns go straight into dst, and move down if
+// the range starts inside the block.
 func (b *Block) loadFloats(mint, maxt int64, dst *Samples) error {
-	var col Column
-	in := NewInput(b.body)
-	// The times go straight into dst, and move down if the range starts inside the block.
-	start := len(dst.T)
-	dst.T = slices.Grow(dst.T, MaxSamples)
-	times := (*Column)(dst.T[start : start+MaxSamples])
-	times.read(&in, b.MinT, b.Count, 0, b.Count)
+	in, start := NewInput(b.body), len(dst.T)
+	dst.T, dst.V = slices.Grow(dst.T, MaxSamples), slices.Grow(dst.V, MaxSamples)
+	times, values := (*Column)(dst.T[start:start+MaxSamples]), (*[MaxSamples]float64)(dst.V[start:start+MaxSamples])
+	dst.Memo.readTimes(times, &in, b)
 	from, to := within(times[:b.Count], mint, maxt)
 	if from >= to {
 		return in.Err()
 	}
-	if dst.T = dst.T[:start+to-from]; from > 0 {
+	plain := b.readValues(values, &in, from, to)
+	if dst.T, dst.V = dst.T[:start+to-from], dst.V[:start+to-from]; from > 0 {
 		copy(times[:], times[from:to])
+		copy(values[:], values[from:to])
 	}
-	dst.V = slices.Grow(dst.V, to-from)[:len(dst.T)]
-
-	col.read(&in, in.Varint(), b.Count, from, to)
-	out := dst.V[len(dst.V)-(to-from):]
-	toFloats(out, col[from:to], b.kind)
-	if b.kind != kindBits && in.Byte() != 0 {
-		col.read(&in, in.Varint(), b.Count, from, to)
-		for i, fix := range col[from:to] {
-			out[i] = math.Float64frombits(math.Float64bits(out[i]) + uint64(fix))
-		}
-	}
-	for in.Len() > 0 {
-		if i, whole := int(in.Byte()), in.Uint64(); i >= from && i < to {
-			out[i-from] = math.Float64frombits(whole)
-		}
+	if dst.Rising == start && plain && (start == 0 || dst.V[start-1] <= values[0]) && b.neverDrops() {
+		dst.Rising = len(dst.V)
 	}
 	return in.Err()
 }
 
-func toFloats(out []float64, ints []int64, kind byte) {
-	out = out[:len(ints)]
-	switch kind {
-	case 0:
-		for ; len(ints) >= 4 && len(out) >= 4; ints, out = ints[4:], out[4:] {
-			out[0], out[1], out[2], out[3] = float64(ints[0]), float64(ints[1]), float64(ints[2]), float64(ints[3])
-		}
-		for i, n := range ints {
-			out[i] = float64(n)
-		}
-	case kindBits:
-		for i, n := range ints {
-			out[i] = math.Float64frombits(uint64(n))
-		}
-	default:
-		scale := math.Pow10(int(kind))
-		for i, n := range ints {
-			out[i] = float64(n) / scale
+// readValues fills out[from:to], and reports whether the block holds only decimals that need no fix.
+func (b *Block) readValues(out *[MaxSamples]float64, in *Input, from, to int) (plain bool) {
+	vs := out[from:to]
+	if b.kind == kindBits {
+		clear(vs)
+		b.addBits(vs, in, from)
+		return false
+	}
+	readAsFloats(out, in, in.Varint(), b.Count, from, to)
+	if b.kind > 0 {
+		scale := math.Pow10(int(b.kind))
+		for i := range vs {
+			vs[i] /= scale
 		}
 	}
+	if plain = in.Byte() == 0; !plain {
+		b.addBits(vs, in, from)
+	}
+	for ; in.Len() > 0; plain = false {
+		i := in.Byte()
+		out[i] = math.Float64frombits(in.Uint64())
+	}
+	return plain
+}
+
+// addBits reads a whole column, and adds its numbers from index from on to the bits of vs.
+func (b *Block) addBits(vs []float64, in *Input, from int) {
+	var col Column
+	col.read(in, in.Varint(), b.Count, from, from+len(vs))
+	for i, x := range col[from:][:len(vs)] {
+		vs[i] = math.Float64frombits(math.Float64bits(vs[i]) + uint64(x))
+	}
+}
+
+// neverDrops reports whether the header of a block of plain decimals shows that no value is below the one before. If
+// none is negative, any drop would have made the sum of the values before drops at least one unit.
+func (b *Block) neverDrops() bool {
+	in := NewInput(b.summary)
+	resets, first, toMin := in.Varint(), in.Varint(), in.Varint()
+	return !in.failed && resets == 0 && first >= 0 && first&1 == 0 && toMin == 0
 }
 
 // appendSummary appends the values of st, each as a difference from the last decimal one where that is exact.

@@ -25,10 +25,17 @@ type Samples struct {
 	H []*histogram.FloatHistogram
 	// Newest is the time of the series' newest sample at the instant of the read. This package does not use it.
 	Newest int64
+	// Rising is a number of leading samples that are known to be finite floats, none below the one before.
+	Rising int
+	// Memo may be set by a caller that loads series after series.
+	Memo *Memo
 }
 
 // Reset empties s and keeps its memory.
-func (s *Samples) Reset() { s.T, s.V, s.H = s.T[:0], s.V[:0], s.H[:0] }
+func (s *Samples) Reset() {
+	s.T, s.V, s.H, s.Rising = s.T[:0], s.V[:0], s.H[:0], 0
+	s.Memo.rewind()
+}
 
 // Histogram returns sample i if it is a histogram, or else nil.
 func (s *Samples) Histogram(i int) *histogram.FloatHistogram {
@@ -44,7 +51,7 @@ func (s *Samples) Insert(i int, t int64, v float64, h *histogram.FloatHistogram)
 		s.padH()
 		s.H = slices.Insert(s.H, i, h)
 	}
-	s.T, s.V = slices.Insert(s.T, i, t), slices.Insert(s.V, i, v)
+	s.T, s.V, s.Rising = slices.Insert(s.T, i, t), slices.Insert(s.V, i, v), min(s.Rising, i)
 }
 
 func (s *Samples) padH() {
@@ -105,6 +112,7 @@ func (s *Samples) interleave(split int) {
 		last = src
 		*at--
 	}
+	s.Rising = min(s.Rising, i+1)
 }
 
 // doubtHint is for a histogram whose predecessor has changed. Prometheus' engine then looks for a reset by itself.

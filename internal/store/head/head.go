@@ -30,6 +30,7 @@ const (
 	placesShift   = 3 // 3 bits: the value is a difference of decimals with this many places, or xorPlaces
 	timeLenShift  = 6 // 2 bits: the time is the change in the interval
 	xorPlaces     = 7
+	unchangedTag  = xorPlaces << placesShift
 
 	pageLen = 64
 )
@@ -178,7 +179,8 @@ func (a *Arena) Load(b *Buffer, mint, maxt int64, dst *block.Samples) (from int6
 	ts, vs := dst.T, dst.V
 	t, interval, v := b.t, b.interval, b.v
 	// While records have the same places, n is v as an integer, which keeps the division out of the dependency chain.
-	places, n := byte(xorPlaces), int64(0)
+	// decimalTags has a bit for each tag that keeps it so. An unchanged value does, so a slow counter takes one branch.
+	n, scale, decimalTags := int64(0), 1.0, uint64(0)
 	for c, end := &b.open, headerSize+uint(b.open[usedAt]); ; {
 		if end == headerSize {
 			link := binary.LittleEndian.Uint64(c[:]) >> linkShift
@@ -197,14 +199,16 @@ func (a *Arena) Load(b *Buffer, mint, maxt int64, dst *block.Samples) (from int6
 		tag := c[(end-1)&63]
 		tn, vn := timeLen(tag), valueLen(tag)
 		t, interval = t-interval, interval-unzigzag(c.before(end-1, tn))
-		if step, p := c.before(end-1-tn, vn), tag>>placesShift&7; p != xorPlaces {
-			if p != places {
-				places, n = p, int64(math.RoundToEven(v*scales[p]))
-			}
+		switch step, p := c.before(end-1-tn, vn), tag>>placesShift&7; {
+		case decimalTags>>(tag&63)&1 != 0:
 			n -= unzigzag(step)
-			v = float64(n) / scales[p]
-		} else if step != 0 {
-			places, v = p, math.Float64frombits(math.Float64bits(v)^step)
+			v = float64(n) / scale
+		case p != xorPlaces:
+			scale, decimalTags = scales[p], 0xff<<(p<<placesShift&63)|1<<unchangedTag
+			n = int64(math.RoundToEven(v*scale)) - unzigzag(step)
+			v = float64(n) / scale
+		default:
+			decimalTags, v = 0, math.Float64frombits(math.Float64bits(v)^step)
 		}
 		end -= 1 + tn + vn
 	}
