@@ -2,6 +2,7 @@ package store
 
 import (
 	"maps"
+	"math"
 	"slices"
 	"sort"
 	"strings"
@@ -165,9 +166,12 @@ func (sh *Shard) distinct(ms []*labels.Matcher, mint, maxt int64, onePerMetric b
 // sortAsInFiles orders series by the part of the key that follows the metric's. Loading them in turn then reads each
 // file forwards, and each search takes nearly the path of the one before, which saves most cache misses.
 func sortAsInFiles(series []Series) {
-	order := make([]uint64, len(series))
+	order, bits := make([]uint64, len(series)), uint64(math.MaxUint64)
+	if len(series) > 0 && series[0].lset.Has(labels.BucketLabel) {
+		bits = segment.SourceBits // a source's buckets stay in order of birth, where those with the same times are together
+	}
 	for i := range series {
-		order[i] = series[i].key.Hi<<32 | uint64(i)
+		order[i] = series[i].key.Hi&bits<<32 | uint64(i)
 	}
 	slices.Sort(order)
 	unsorted := slices.Clone(series)

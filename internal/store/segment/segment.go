@@ -28,7 +28,7 @@ import (
 
 const (
 	magic      = "TMSEG"
-	version    = 2
+	version    = 3
 	headerSize = len(magic) + 1
 	footerSize = 5*8 + 5*4
 )

@@ -6,6 +6,7 @@ import (
 	"crypto/sha256"
 	"encoding/binary"
 
+	"github.com/prometheus/common/model"
 	"github.com/prometheus/prometheus/model/labels"
 	"github.com/zeebo/xxh3"
 
@@ -13,9 +14,13 @@ import (
 	"harborline.example/tidemark/internal/wire"
 )
 
-// Key identifies a series on every replica and in every file: 32 bits of a hash of its metric name, which keep a
-// metric's series together, then 96 bits of the SHA-256 of all its labels, so no sender can aim at another's series.
+// Key identifies a series on every replica and in every file. It is 32 bits of a hash of its metric name and 16 of its
+// source, which keep together the series that are read together, then 80 bits of the SHA-256 of all its labels, so no
+// sender can aim at another's series.
 type Key struct{ Hi, Lo uint64 }
+
+// SourceBits are those of Key.Hi that follow from the job and instance labels.
+const SourceBits = 0xffff_0000
 
 // NameLabel holds a series' metric name.
 const NameLabel = "__name__"
@@ -24,7 +29,9 @@ const NameLabel = "__name__"
 func KeyOf(lset labels.Labels) Key {
 	var buf [512]byte
 	h := sha256.Sum256(wire.AppendLabels(buf[:0], lset))
-	return Key{uint64(metricHash(lset.Get(NameLabel)))<<32 | uint64(binary.BigEndian.Uint32(h[:])), binary.BigEndian.Uint64(h[4:])}
+	job, instance := xxh3.HashString(lset.Get(model.JobLabel))%(1<<6), xxh3.HashString(lset.Get(model.InstanceLabel))%(1<<10)
+	hi := uint64(metricHash(lset.Get(NameLabel)))<<32 | job<<26 | instance<<16 | uint64(binary.BigEndian.Uint16(h[:]))
+	return Key{hi, binary.BigEndian.Uint64(h[2:])}
 }
 
 func metricHash(name string) uint32 { return uint32(xxh3.HashString(name)) }
