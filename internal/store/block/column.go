@@ -4,7 +4,6 @@ import (
 	"encoding/binary"
 	"math"
 	"math/bits"
-	"slices"
 )
 
 const (
@@ -30,42 +29,54 @@ const (
 	modeScaled = 4 // flag: the differences from the first number have a common factor
 )
 
-// AppendColumn appends 1 to MaxSamples integers, but for the first, which the caller must store. All arithmetic
+// packer is the scratch for packing columns. Clearing it for each would cost a short column as much as packing does.
+type packer struct{ plain, line, delta candidate }
+
+// candidate is what is left of a column after one way to predict it.
+type candidate struct {
+	rest   Column
+	frames [MaxSamples / groupLen]frame
+}
+
+// appendColumn appends 1 to MaxSamples integers, but for the first, which the caller must store. All arithmetic
 // wraps, so any integers come back.
-func AppendColumn(dst []byte, xs []int64) []byte {
-	var plain, line, delta Column
+func (p *packer) appendColumn(dst []byte, xs []int64) []byte {
 	n, factor := len(xs), commonFactor(xs)
+	plain, line, delta := p.plain.rest[:n], p.line.rest[:n], p.delta.rest[:n]
 	for i, x := range xs {
 		plain[i] = x - xs[0]
 	}
 	if factor > 1 {
-		for i := range n {
+		for i := range plain {
 			plain[i] /= factor
 		}
 	}
-	slope, off := int64(math.Round(float64(plain[n-1])/float64(max(n-1, 1)))), int64(0)
-	for i := 1; i < n; i++ {
-		line[i], delta[i] = plain[i]-int64(i)*slope, plain[i]-plain[i-1]
-		off |= line[i]
+	slope := int64(math.Round(float64(plain[n-1]) / float64(max(n-1, 1))))
+	var off, prev, onLine int64
+	for i, x := range plain {
+		line[i], delta[i] = x-onLine, x-prev
+		off, prev, onLine = off|(x-onLine), x, onLine+slope
 	}
 	if off == 0 {
 		return binary.AppendVarint(append(dst, modeExact), slope*factor)
 	}
 	delta[0] = delta[1] // so that the unused first place does not widen its group
 
-	mode, rest, cost := byte(modeLine), line[:n], packedBits(line[:n])
-	if c := packedBits(plain[:n]); c <= cost {
-		rest, cost, slope = plain[:n], c, 0
+	mode, best, cost := byte(modeLine), &p.line, p.line.measure(n, math.MaxInt)
+	if slope != 0 {
+		if c := p.plain.measure(n, cost); c <= cost {
+			best, cost, slope = &p.plain, c, 0
+		}
 	}
-	if packedBits(delta[:n]) < cost {
-		mode, rest, slope = modeDelta, delta[:n], delta[0]
+	if p.delta.measure(n, cost) < cost {
+		mode, best, slope = modeDelta, &p.delta, delta[0]
 	}
 	if factor > 1 {
 		dst = binary.AppendVarint(append(dst, mode|modeScaled), factor)
 	} else {
 		dst = append(dst, mode)
 	}
-	return appendGroups(binary.AppendVarint(dst, slope), rest)
+	return best.appendGroups(binary.AppendVarint(dst, slope), n)
 }
 
 func commonFactor(xs []int64) int64 {
@@ -110,41 +121,45 @@ func frameOf(group []int64) frame {
 	// A sparse group is slower to read, so it must save a few bytes.
 	const overhead = groupLen + 24
 	if f.bits = int(f.width) * len(group); f.bits > overhead {
-		if size := overhead + int(f.width)*bits.OnesCount32(above(group, base)); size < f.bits {
+		var others uint64
+		for _, x := range group {
+			others += nonZero(x - base)
+		}
+		if size := overhead + int(f.width)*int(others); size < f.bits {
 			f.sparse, f.bits = true, size
 		}
 	}
 	return f
 }
 
-// above returns the bitmap of the numbers that are not base.
-func above(group []int64, base int64) (bitmap uint32) {
-	for _, x := range slices.Backward(group) {
-		d := x - base
-		bitmap = bitmap<<1 | uint32(uint64(d|-d)>>63)
-	}
-	return bitmap
-}
+// nonZero is 1 or 0, without a branch, which scrape jitter would make unpredictable.
+func nonZero(x int64) uint64 { return uint64(x|-x) >> 63 }
 
-func packedBits(xs []int64) (total int) {
+// measure frames the first n numbers and returns about their size in bits. It gives up once that is over limit.
+func (c *candidate) measure(n, limit int) (total int) {
 	var prev int64
-	for i := 0; i < len(xs); i += groupLen {
-		f := frameOf(xs[i:min(i+groupLen, len(xs))])
+	for i := 0; i < n && total <= limit; i += groupLen {
+		f := frameOf(c.rest[i:min(i+groupLen, n)])
+		c.frames[i/groupLen] = f
 		total, prev = total+f.bits+bits.Len64(uint64(abs(f.base-prev))), f.base
 	}
 	return total
 }
 
-// appendGroups overwrites xs.
-func appendGroups(dst []byte, xs []int64) []byte {
+// appendGroups appends the n numbers that measure has framed, and overwrites them.
+func (c *candidate) appendGroups(dst []byte, n int) []byte {
 	var prev int64
-	for i := 0; i < len(xs); i += groupLen {
-		group := xs[i:min(i+groupLen, len(xs))]
-		f := frameOf(group)
+	for i := 0; i < n; i += groupLen {
+		group, f := c.rest[i:min(i+groupLen, n)], c.frames[i/groupLen]
 		if f.sparse {
+			var bitmap, kept uint64
+			for j, x := range group {
+				bit := nonZero(x - f.base)
+				group[kept] = x
+				bitmap, kept = bitmap|bit<<(j&63), kept+bit
+			}
 			dst = binary.AppendVarint(append(dst, byte(f.width)|sparseFlag), f.base-prev)
-			dst = binary.LittleEndian.AppendUint32(dst, above(group, f.base))
-			group = slices.DeleteFunc(group, func(x int64) bool { return x == f.base })
+			dst, group = binary.LittleEndian.AppendUint32(dst, uint32(bitmap)), group[:kept]
 		} else {
 			dst = binary.AppendVarint(append(dst, byte(f.width)), f.base-prev)
 		}

@@ -47,6 +47,7 @@ type decimals struct {
 	ints, fixes Column
 	fixed       bool   // some fix is not zero
 	odd         []byte // indexes of the values that are stored whole: stale markers, NaNs, outliers
+	packer
 }
 
 // split returns the kind that suits vs. Unless that is kindBits, it fills d.
@@ -79,7 +80,9 @@ func (d *decimals) fill(vs []float64, places int) {
 	d.fixed, d.odd = false, d.odd[:0]
 	var n, fix int64
 	for i, v := range vs {
-		if nextN, nextFix, ok := decimal(v, scale); ok {
+		if whole := int64(v); places == 0 && uint64(whole) < 1<<53 && math.Float64bits(float64(whole)) == math.Float64bits(v) {
+			n, fix = whole, 0
+		} else if nextN, nextFix, ok := decimal(v, scale); ok {
 			n, fix = nextN, nextFix
 		} else {
 			d.odd = append(d.odd, byte(i))
@@ -89,8 +92,10 @@ func (d *decimals) fill(vs []float64, places int) {
 }
 
 // AppendWholeColumn appends the first integer, then the column.
-func AppendWholeColumn(dst []byte, xs []int64) []byte {
-	return AppendColumn(binary.AppendVarint(dst, xs[0]), xs)
+func AppendWholeColumn(dst []byte, xs []int64) []byte { return new(packer).appendWhole(dst, xs) }
+
+func (p *packer) appendWhole(dst []byte, xs []int64) []byte {
+	return p.appendColumn(binary.AppendVarint(dst, xs[0]), xs)
 }
 
 // ReadWhole decodes what AppendWholeColumn wrote.
@@ -103,11 +108,11 @@ func (d *decimals) appendValues(dst []byte, vs []float64) ([]byte, byte) {
 		for i, v := range vs {
 			d.ints[i] = int64(math.Float64bits(v))
 		}
-		return AppendWholeColumn(dst, d.ints[:len(vs)]), kind
+		return d.appendWhole(dst, d.ints[:len(vs)]), kind
 	}
-	dst = AppendWholeColumn(dst, d.ints[:len(vs)])
+	dst = d.appendWhole(dst, d.ints[:len(vs)])
 	if d.fixed {
-		dst = AppendWholeColumn(append(dst, 1), d.fixes[:len(vs)])
+		dst = d.appendWhole(append(dst, 1), d.fixes[:len(vs)])
 	} else {
 		dst = append(dst, 0)
 	}

@@ -62,7 +62,7 @@ func (w *Writer) addFloats(ts []int64, vs []float64) {
 	for left := (len(ts) + MaxSamples - 1) / MaxSamples; left > 0; left-- {
 		n := len(ts) / left
 		part, b := Samples{T: ts[:n], V: vs[:n]}, Block{MinT: ts[0], MaxT: ts[n-1], Count: n}
-		w.body, b.kind = w.decimals.appendValues(AppendColumn(w.body[:0], part.T), part.V)
+		w.body, b.kind = w.decimals.appendValues(w.decimals.appendColumn(w.body[:0], part.T), part.V)
 		b.body, b.checksum = w.body, wire.Checksum(w.body)
 		if st, ok := part.Stats(); ok && st.Count == n {
 			w.summary = appendSummary(w.summary[:0], st, b.kind)
