@@ -25,23 +25,8 @@ type Metric struct {
 	Slots []uint32
 
 	mu      sync.Mutex
-	columns map[string]*column
+	columns []*column
 }
-
-// column indexes one label of the series Slots[:len(rows)]. A series without the label has the value "".
-type column struct {
-	codes  map[string]int32
-	values []posting // by code
-	rows   []row     // parallel to Slots
-}
-
-// posting lists the rows with one value, as a chain from the last to the first.
-type posting struct {
-	text        string
-	last, count int32
-}
-
-type row struct{ code, previous int32 }
 
 // Add adds a series.
 func (m *Metric) Add(slot uint32) { m.Slots = append(m.Slots, slot) }
@@ -57,25 +42,15 @@ func (m *Metric) Remove(gone func(slot uint32) bool) {
 func (m *Metric) column(name string, labelsOf func(uint32) labels.Labels) *column {
 	m.mu.Lock()
 	defer m.mu.Unlock()
-	c := m.columns[name]
-	if c == nil {
-		if m.columns == nil || len(m.columns) == maxColumns {
-			m.columns = map[string]*column{}
+	i := slices.IndexFunc(m.columns, func(c *column) bool { return c.name == name })
+	if i < 0 {
+		if len(m.columns) == maxColumns {
+			m.columns = nil
 		}
-		c = &column{codes: map[string]int32{}, rows: make([]row, 0, len(m.Slots))}
-		m.columns[name] = c
+		i, m.columns = len(m.columns), append(m.columns, newColumn(name))
 	}
-	for i := len(c.rows); i < len(m.Slots); i++ {
-		text := labelsOf(m.Slots[i]).Get(name)
-		code, known := c.codes[text]
-		if !known {
-			code = int32(len(c.values))
-			c.codes[text], c.values = code, append(c.values, posting{text: text, last: -1})
-		}
-		p := &c.values[code]
-		c.rows = append(c.rows, row{code, p.last})
-		p.last, p.count = int32(i), p.count+1
-	}
+	c := m.columns[i]
+	c.extend(m.Slots, labelsOf)
 	return c
 }
 
@@ -114,7 +89,7 @@ func (t *term) lookUp() {
 	}
 	t.resolved = len(texts) > 0
 	for _, text := range texts {
-		if code, ok := t.codes[text]; ok {
+		if code := *t.probe(text) - 1; code >= 0 {
 			t.accept(code)
 		}
 	}
@@ -123,9 +98,9 @@ func (t *term) lookUp() {
 // test resolves any matcher, by trying every value.
 func (t *term) test() {
 	t.resolved = true
-	for code, p := range t.values {
-		if t.matcher.Matches(p.text) {
-			t.accept(int32(code))
+	for code := range int32(len(t.values)) {
+		if t.matcher.Matches(t.text(code)) {
+			t.accept(code)
 		}
 	}
 }
@@ -198,7 +173,7 @@ func (t *term) list() []int32 {
 
 func (t *term) filter(rows []int32) []int32 {
 	if !t.resolved {
-		return slices.DeleteFunc(rows, func(i int32) bool { return !t.matcher.Matches(t.values[t.rows[i].code].text) })
+		return slices.DeleteFunc(rows, func(i int32) bool { return !t.matcher.Matches(t.text(t.rows[i].code)) })
 	}
 	accepted := make([]uint64, len(t.values)/64+1)
 	for _, code := range t.accepted {

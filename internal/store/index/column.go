@@ -1,0 +1,87 @@
+package index
+
+import (
+	"hash/maphash"
+	"slices"
+	"strings"
+	"unsafe"
+
+	"github.com/prometheus/prometheus/model/labels"
+)
+
+// column indexes one label of the series Slots[:len(rows)]. A series without the label has the value "". Most values
+// belong to a series or two, so each must be small, and give the collector no pointer to follow.
+type column struct {
+	name   string
+	seed   maphash.Seed
+	codes  []int32   // open addressing by value; holds code+1; at most three quarters full
+	texts  []byte    // the values, end to end; only appended to
+	values []posting // by code
+	rows   []row     // parallel to Slots
+}
+
+// posting lists the rows with one value, as a chain from the last to the first.
+type posting struct {
+	end         int // of its text
+	last, count int32
+}
+
+type row struct{ code, previous int32 }
+
+func newColumn(name string) *column {
+	return &column{name: strings.Clone(name), seed: maphash.MakeSeed(), codes: make([]int32, 2)}
+}
+
+func (c *column) text(code int32) string {
+	start := 0
+	if code > 0 {
+		start = c.values[code-1].end
+	}
+	p := c.texts[start:c.values[code].end]
+	return unsafe.String(unsafe.SliceData(p), len(p))
+}
+
+// probe returns the place in codes that holds a value, or else would.
+func (c *column) probe(text string) *int32 {
+	for i := maphash.String(c.seed, text); ; i++ {
+		if p := &c.codes[i&uint64(len(c.codes)-1)]; *p == 0 || c.text(*p-1) == text {
+			return p
+		}
+	}
+}
+
+// extend adds the rows that c lacks. It writes nothing if there are none.
+func (c *column) extend(slots []uint32, labelsOf func(uint32) labels.Labels) {
+	have := len(c.rows)
+	if have == len(slots) {
+		return
+	}
+	if len(slots) > cap(c.rows) {
+		c.rows = append(make([]row, 0, len(slots)+have/8), c.rows...)
+	}
+	for i := have; i < len(slots); i++ {
+		code := c.intern(labelsOf(slots[i]).Get(c.name))
+		p := &c.values[code]
+		c.rows = append(c.rows, row{code, p.last})
+		p.last, p.count = int32(i), p.count+1
+	}
+	if have == 0 { // most columns never grow again
+		c.texts, c.values = slices.Clone(c.texts), slices.Clone(c.values)
+	}
+}
+
+func (c *column) intern(text string) (code int32) {
+	p := c.probe(text)
+	if *p != 0 {
+		return *p - 1
+	}
+	code, c.texts = int32(len(c.values)), append(c.texts, text...)
+	*p, c.values = code+1, append(c.values, posting{end: len(c.texts), last: -1})
+	if 4*len(c.values) > 3*len(c.codes) {
+		c.codes = make([]int32, 2*len(c.codes))
+		for old := range code + 1 {
+			*c.probe(c.text(old)) = old + 1
+		}
+	}
+	return code
+}
