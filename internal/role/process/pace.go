@@ -8,13 +8,15 @@ import (
 )
 
 const (
-	// The heap gets room for collectEvery of garbage, at the rate of about the last rateSpan.
-	collectEvery = 8 * time.Second
-	rateSpan     = 10 * time.Second
-	paceEvery    = 500 * time.Millisecond
+	paceEvery = 500 * time.Millisecond
+	rateSpan  = 10 * time.Second // over which the rate of allocation is averaged
+
+	// A larger heap takes longer to mark, so it gets room for more seconds of garbage: one for each liveForASecond.
+	liveForASecond         = 64 << 20
+	minSeconds, maxSeconds = 6, 16
 
 	// Room is at least minRoom or a minShare-th of the live heap, and at most maxRoom or the live heap, whichever is more.
-	minRoom, minShare = 32 << 20, 8
+	minRoom, minShare = 32 << 20, 5
 	maxRoom           = 512 << 20
 )
 
@@ -51,6 +53,7 @@ func (p *pacer) tick(allocated, live uint64) int {
 	p.allocated = allocated
 	// GOGC is a share of a live heap that may have grown by the next collection, so a tiny one must not make it huge.
 	heap := max(float64(live), minRoom)
-	room := min(max(p.rate*collectEvery.Seconds(), minRoom, heap/minShare), max(maxRoom, heap))
+	seconds := min(max(heap/liveForASecond, minSeconds), maxSeconds)
+	room := min(max(p.rate*seconds, minRoom, heap/minShare), max(maxRoom, heap))
 	return min(int(100*room/heap), 400)
 }
