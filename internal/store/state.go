@@ -29,7 +29,12 @@ func (st *state) append(dst []byte) []byte {
 	}
 	dst = st.families.append(st.rewrites.Append(st.live.writes.All().Append(dst), appendHandle))
 
-	dst = binary.AppendUvarint(dst, uint64(len(st.live.series)))
+	const usualNumbers = 24 // bytes of a series besides its labels
+	room := usualNumbers * len(st.live.series)
+	for i := range st.live.identities {
+		room += int(st.live.identities[i].lset.ByteSize())
+	}
+	dst = binary.AppendUvarint(slices.Grow(dst, room), uint64(len(st.live.series)))
 	var prev retiree
 	for slot := range st.live.series {
 		r := retiree{st.live.series[slot], st.live.identities[slot]}
