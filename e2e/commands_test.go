@@ -8,6 +8,7 @@ import (
 	"slices"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/klauspost/compress/snappy"
 	writev2 "github.com/prometheus/prometheus/prompb/io/prometheus/write/v2"
@@ -205,20 +206,29 @@ func TestABudgetThatIsTooSmall(t *testing.T) {
 	c.Write(counters("large", 400, end-30*minute, end)...)
 	small := panel(`sum(large)`, 10*minute)
 	c.Await(summary, small)
-	rig.Until(t, "the budget is full", func() bool {
+	askAll := func() {
 		for i := range 8 { // each asks for a summary of 400 groups and 2,400 steps
 			c.Check(rig.Query{Expr: fmt.Sprintf(`rate(large[%dm])`, i+1), Start: end - 10*minute, End: end - 10*minute + second, Step: second / 2})
+			for _, p := range c.Nodes {
+				node := c.At(p.HTTP)
+				require.LessOrEqual(t, node.Metric("tidemark_node_summary_bytes"), node.Metric("tidemark_node_summary_budget_bytes"), p.ID)
+			}
 		}
 		c.On(summary, small)
+	}
+	rig.Until(t, "the budget is full", func() bool {
+		askAll()
 		return c.Plan().Budget.Full
 	})
 	says(c, words("plan"), "The budget is full")
 	says(c, words("explain", "max(large)"), "budget is full")
 	require.Equal(t, 1.0, c.Metric("tidemark_plan_budget_full"))
-	for _, p := range c.Nodes {
-		node := c.At(p.HTTP)
-		rig.Until(t, p.ID+" has warmed what fits, and is within its budget", func() bool {
-			return node.Metric("tidemark_node_summary_jobs") == 0 && node.Metric("tidemark_node_summary_bytes") <= node.Metric("tidemark_node_summary_budget_bytes")
-		})
-	}
+	version, since := c.Plan().Version, time.Now()
+	rig.Until(t, "the plan has stood for two rounds of the planner under the same demand", func() bool {
+		askAll()
+		if now := c.Plan().Version; now != version {
+			version, since = now, time.Now()
+		}
+		return time.Since(since) > 25*time.Second
+	})
 }

@@ -44,7 +44,8 @@ connection, and a side without one talks to all. I built only that.
 ## Seen and left
 
 - A node was 9% over its summary budget just after warm-up (13.7 of 12.6 MB). It checks between runs of backfill, and evicts at the
-  next tick. The test asks that it settles within the budget.
+  next tick. The test then only asked that it settle within the budget, which the independent check called too loose. Nodes now stop at
+  five sixths of it, and the test checks the budget after every query.
 - With a full budget a small, useful shape got no summary in 150 s, because eight large ones had come with it and were within their
   ten-minute minimum life. That is the design, but a sliver of the budget kept for cheap shapes would serve it sooner.
 - A summary that sees series born with a long past, as in an import, answers that past before it has stored it. The answer is

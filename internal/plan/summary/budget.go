@@ -19,11 +19,15 @@ type eviction struct {
 	retryAt int64
 }
 
-func (k *Keeper) overBudget() bool { return k.bytes.Load() > k.cfg.Budget }
+// limit is where warm-up stops and eviction starts. The rest of the budget is slack for the runs of backfill that are
+// under way by then.
+func (k *Keeper) limit() int64 { return k.cfg.Budget - k.cfg.Budget/6 }
+
+func (k *Keeper) overBudget() bool { return k.bytes.Load() > k.limit() }
 
 // enforceBudget decides which summaries must go and which may come back, and reports whether there are any.
 func (k *Keeper) enforceBudget(st *state) bool {
-	target := k.cfg.Budget - k.cfg.Budget/16
+	target := k.limit() - k.limit()/32
 	if k.overBudget() {
 		return k.evict(st, k.bytes.Load()-target)
 	}

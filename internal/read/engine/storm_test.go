@@ -126,6 +126,7 @@ func TestASharedRoundObeysTheReadRule(t *testing.T) {
 	require.NotContains(t, w.m.Shards[w.m.HomeOf("g")].Warm, reached.id)
 	w.publish([]*node{reached}, func(p *plan.Plan, d *plan.Delta) { w.summarize(lastHour(`max by (pod, code) (g)`, noon), same, p, d) })
 	require.Equal(t, uint64(1), g.wantTrace(req, engine.PathExact, false).Trace.PlanVersion)
+	require.Equal(t, uint64(1), g.wantTrace(lastHour(`sum by (code) (g{pod="p.2"})`, noon), engine.PathSummary, false).Trace.PlanVersion)
 
 	for _, n := range w.nodes {
 		n.apply(w.Plan())
