@@ -10,9 +10,14 @@ import (
 	"harborline.example/tidemark/internal/read/kernel"
 )
 
-// maxClockFall is how far the clock may fall behind its highest reading. Windows never move
-// back, so past that everything is started again. It is less than margin.
-const maxClockFall = 60_000
+// Everything is started again if the clock moves further than this between two ticks.
+const (
+	// maxClockFall is measured from the highest reading, since windows never move back. It is less than margin.
+	maxClockFall = 60_000
+	// maxClockLeap bounds the steps that upkeep must make up for. Unlike warm-up, it works on every step that
+	// was passed over, inside the window or not, and meanwhile holds up reads and the next plan version.
+	maxClockLeap = 600_000
+)
 
 // state is what the keeper holds under one plan and one map. It is immutable, and a tick replaces it.
 type state struct {
@@ -41,8 +46,8 @@ func newState(now int64) *state {
 // reconcile advances the clock and, if anything that the state is built from has changed, replaces it.
 func (k *Keeper) reconcile() *state {
 	old, now := k.state.Load(), k.cfg.Now().UnixMilli()
-	if fall := old.clock.Load() - now; fall > maxClockFall {
-		k.cfg.Logger.Warn("the clock went back, so summaries are computed again", "ms", fall)
+	if moved := now - old.clock.Load(); moved < -maxClockFall || moved > maxClockLeap {
+		k.cfg.Logger.Warn("the clock jumped, so summaries are computed again", "ms", moved)
 		k.publish(old, newState(now))
 		clear(k.evictions)
 		old = k.state.Load()

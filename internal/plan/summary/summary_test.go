@@ -3,6 +3,7 @@ package summary
 import (
 	"math"
 	"math/rand/v2"
+	"runtime"
 	"slices"
 	"strconv"
 	"testing"
@@ -168,6 +169,29 @@ func TestClockJumpsCostOnlyTime(t *testing.T) {
 		w.settle()
 		w.served(id, l, w.last(hour, step))
 	}
+}
+
+// Upkeep holds locks that reads need, and the plan waits for it. Allocations stand in for its work.
+func TestAClockThatLeapsAheadCostsOneWarmUp(t *testing.T) {
+	work := func(startedAt int64) uint64 {
+		w, l := newWorld(t, 2, Config{}), sumOf(true)
+		w.fleet(8, 10*minute)
+		w.clock.Store(startedAt)
+		w.settle()
+		id := w.add(l, anHour())
+		if startedAt != epoch {
+			w.settle()
+		}
+		w.clock.Store(epoch)
+		var before, after runtime.MemStats
+		runtime.ReadMemStats(&before)
+		w.settle()
+		runtime.ReadMemStats(&after)
+		w.served(id, l, w.last(hour, step))
+		return after.TotalAlloc - before.TotalAlloc
+	}
+	warmUp := work(epoch)
+	require.Less(t, work(epoch-30*24*hour), 4*warmUp+1<<20)
 }
 
 func TestUnrelatedChangesKeepCoverage(t *testing.T) {
