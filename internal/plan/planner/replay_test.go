@@ -219,9 +219,10 @@ func (rp *replay) planned(b *testing.B, budget int64) (total bill) {
 			p, err = p.Apply(d)
 			require.NoError(b, err)
 			for _, c := range d.Changes {
-				if c.Kind == plan.Delete {
+				switch c.Kind {
+				case plan.Delete:
 					perSecond -= held[c.ID].upkeep(time.Second)
-				} else if c.Kind == plan.Add {
+				case plan.Add:
 					s := rp.shape(c.Leaf, c.Window, now)
 					held[c.ID], perSecond = s, perSecond+s.upkeep(time.Second)
 					total.build(s)
