@@ -94,10 +94,12 @@ func (t *turn) acquire(ctx context.Context) error {
 	return nil
 }
 
-// yield ends a slice and waits to begin the next. If it fails, the caller holds no slot.
-func (t *turn) yield(ctx context.Context, spent time.Duration) error {
+// yield ends a slice, which counts heft times against the query's share, and waits to begin the next.
+// If it fails, the caller holds no slot.
+func (t *turn) yield(ctx context.Context, spent, heft time.Duration) error {
 	t.gate.mu.Lock()
 	t.endSliceLocked(spent)
+	t.share += spent * t.weight * (heft - 1)
 	return t.waitAndUnlock(ctx)
 }
 

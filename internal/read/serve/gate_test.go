@@ -22,7 +22,7 @@ func spend(ctx context.Context, g *gate, class shardapi.Class, slices int) (time
 		return 0, err
 	}
 	defer t.leave()
-	for err = t.acquire(ctx); err == nil; err = t.yield(ctx, slice) {
+	for err = t.acquire(ctx); err == nil; err = t.yield(ctx, slice, 1) {
 		time.Sleep(slice)
 		if slices--; slices == 0 || ctx.Err() != nil {
 			t.release(slice)

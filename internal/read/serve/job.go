@@ -4,6 +4,7 @@ import (
 	"context"
 	"runtime"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"harborline.example/tidemark/internal/store"
@@ -17,6 +18,11 @@ const (
 	assumedInterval = 4000
 	// seriesOverhead is the fixed cost of a series, in samples.
 	seriesOverhead = 100
+	// A job with less than shortJob of work left has a full share of the gate, and does not offer its core to other
+	// goroutines. A longer one's share falls with its length, by maxHeft at most. So of a dashboard's panels the
+	// small ones finish first, and the last no later.
+	shortJob = 2 * time.Millisecond
+	maxHeft  = 64
 )
 
 // batchSize returns how many series make about a slice of work, when each is read over [mint, maxt] for some steps.
@@ -39,14 +45,35 @@ type job struct {
 	newWorker func() work
 	turn      *turn // nil if the job does not queue
 
-	ctx     context.Context
+	ctx  context.Context
+	crew *crew // bounds the helpers, if the job does not queue
+	// wanted ends once no work is left to begin, which sends away the workers that wait for a slot.
+	wanted  context.Context
+	dismiss context.CancelFunc
 	helpers sync.WaitGroup
 	mu      sync.Mutex
 	spare   int      // workers that may still be added
 	unread  []source // shards that no worker has begun
 	pending []piece  // selected series that no worker has begun
 	err     error
+
+	// Of the shards begun: how many, how many are still being selected from, and the batches that the others gave.
+	begun, selecting, batches int
 }
+
+// crew counts the helpers of all jobs that do not queue. With one for each core and job, a burst of large
+// summary reads would put every small one behind hundreds of runnable goroutines.
+type crew struct{ free atomic.Int32 }
+
+func (c *crew) hire() bool {
+	if c.free.Add(-1) < 0 {
+		c.dismiss()
+		return false
+	}
+	return true
+}
+
+func (c *crew) dismiss() { c.free.Add(1) }
 
 type piece struct {
 	src    *source
@@ -59,6 +86,9 @@ func (q *query) run(j *job, sources []source) error {
 	if j.turn != nil {
 		j.spare = q.gate.slots - 1
 	}
+	j.crew = &q.crew
+	j.wanted, j.dismiss = context.WithCancel(q.ctx)
+	defer j.dismiss()
 	j.work(j.newWorker())
 	j.helpers.Wait()
 	return j.err
@@ -66,13 +96,14 @@ func (q *query) run(j *job, sources []source) error {
 
 func (j *job) work(do work) {
 	if j.turn != nil {
-		if err := j.turn.acquire(j.ctx); err != nil {
-			j.fail(nil, err)
+		if j.turn.acquire(j.wanted) != nil {
+			j.fail(nil, j.ctx.Err())
 			return
 		}
 	}
-	began := time.Now()
+	began, pieces := time.Now(), 0
 	for p, ok := j.take(); ok; p, ok = j.take() {
+		pieces++
 		if err := j.step(p, do); err != nil {
 			j.fail(p.src, err)
 		}
@@ -80,17 +111,18 @@ func (j *job) work(do work) {
 		if spent < slice {
 			continue
 		}
-		if !j.recruit() {
+		left := time.Duration(j.recruit()) * spent / time.Duration(pieces)
+		if left == 0 {
 			break
 		}
-		runtime.Gosched() // ingest and summary reads do not queue, but they do need a core
-		if j.turn != nil {
-			if err := j.turn.yield(j.ctx, spent); err != nil {
-				j.fail(nil, err)
-				return
-			}
+		if left > shortJob {
+			runtime.Gosched() // ingest and summary reads do not queue, but they do need a core
 		}
-		began = time.Now()
+		if j.turn != nil && j.turn.yield(j.wanted, spent, min(1+left/shortJob, maxHeft)) != nil {
+			j.fail(nil, j.ctx.Err())
+			return
+		}
+		began, pieces = time.Now(), 0
 	}
 	if j.turn != nil {
 		j.turn.release(time.Since(began))
@@ -105,10 +137,10 @@ func (j *job) step(p piece, do work) error {
 		return do(p.src, p.series)
 	}
 	series, err := j.selectFrom(p.src)
-	if err == nil && len(series) > 0 {
-		j.mu.Lock()
-		defer j.mu.Unlock()
-		j.pending = append(j.pending, piece{p.src, series})
+	j.mu.Lock()
+	defer j.mu.Unlock()
+	if j.selecting--; err == nil && len(series) > 0 {
+		j.pending, j.batches = append(j.pending, piece{p.src, series}), j.batches+j.batchesIn(series)
 	}
 	return err
 }
@@ -123,7 +155,9 @@ func (j *job) take() (piece, bool) {
 	}
 	if len(j.pending) == 0 {
 		src := &j.unread[0]
-		j.unread = j.unread[1:]
+		if j.unread, j.begun = j.unread[1:], j.begun+1; j.selectFrom != nil {
+			j.selecting++
+		}
 		return piece{src: src}, true
 	}
 	last := &j.pending[len(j.pending)-1]
@@ -136,27 +170,44 @@ func (j *job) take() (piece, bool) {
 	return p, true
 }
 
-func (j *job) doneLocked() bool { return j.err != nil || len(j.unread)+len(j.pending) == 0 }
+// doneLocked reports whether there is no work to begin. If none can come either, it dismisses the waiting workers.
+func (j *job) doneLocked() bool {
+	done := j.err != nil || len(j.unread)+len(j.pending) == 0
+	if j.err != nil || done && j.selecting == 0 {
+		j.dismiss()
+	}
+	return done
+}
 
-// recruit adds workers for what is left, and reports whether anything is.
-func (j *job) recruit() bool {
+func (j *job) batchesIn(series []store.Series) int { return (len(series) + j.batch - 1) / j.batch }
+
+// recruit adds workers for what is left, and estimates how many pieces that is.
+func (j *job) recruit() int {
 	j.mu.Lock()
 	defer j.mu.Unlock()
 	if j.doneLocked() {
-		return false
+		return 0
 	}
 	pieces := len(j.unread)
 	for _, p := range j.pending {
-		pieces += (len(p.series) + j.batch - 1) / j.batch
+		pieces += j.batchesIn(p.series)
 	}
 	for range min(pieces/2, j.spare) {
+		if j.turn == nil && !j.crew.hire() {
+			break
+		}
 		j.spare--
 		do := j.newWorker()
-		j.helpers.Go(func() { j.work(do) })
+		j.helpers.Go(func() {
+			if j.work(do); j.turn == nil {
+				j.crew.dismiss()
+			}
+		})
 	}
-	return true
+	return pieces + len(j.unread)*j.batches/max(j.begun-j.selecting, 1)
 }
 
+// fail records the first error that is not nil.
 func (j *job) fail(src *source, err error) {
 	j.mu.Lock()
 	defer j.mu.Unlock()

@@ -8,7 +8,7 @@
 //
 // A small read runs on the goroutine that received it. A large one spreads over
 // the cores, stops when it is cancelled and has a memory limit. Summary reads
-// never queue. All others share three quarters of the cores fairly.
+// never queue. All others share three quarters of the cores, small ones first.
 package serve
 
 import (
@@ -79,6 +79,7 @@ const (
 type Service struct {
 	cfg     Config
 	gate    *gate
+	crew    crew
 	memory  *memory
 	leaves  *lru.Cache[string, *leaf.Leaf] // by key, since compiling a matcher can cost more than the read
 	sighted [cachedLeaves]atomic.Uint64    // hashes of keys that were not in leaves
@@ -98,6 +99,7 @@ func New(cfg Config) *Service {
 	}
 	leaves, _ := lru.New[string, *leaf.Leaf](cachedLeaves) // fails only for a size below 1
 	s := &Service{cfg: cfg, gate: newGate(cfg.Cores), memory: &memory{limit: cfg.Memory}, leaves: leaves}
+	s.crew.free.Store(int32(cfg.Cores - 1))
 	s.metrics = newMetrics(cfg.Registerer, s)
 	return s
 }
