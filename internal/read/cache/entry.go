@@ -32,11 +32,13 @@ type Key struct {
 	Step, Phase, Lookback int64
 	// Size is the magnitude of the number of steps, so that a five-minute view does not cut short an hour's entry.
 	Size int
+	// Mode tells apart the ways to split one text, which have different leaves.
+	Mode uint8
 }
 
 // KeyOf returns the key of a query on a grid.
 func KeyOf(cluster, query string, g leaf.Grid, lookback int64) Key {
-	return Key{cluster, query, g.Step, leaf.Mod(g.Start, g.Step), lookback, bits.Len(uint(g.N))}
+	return Key{Cluster: cluster, Query: query, Step: g.Step, Phase: leaf.Mod(g.Start, g.Step), Lookback: lookback, Size: bits.Len(uint(g.N))}
 }
 
 // Source is where one leaf of a result came from.

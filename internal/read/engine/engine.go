@@ -129,21 +129,22 @@ func (e *Engine) Query(ctx context.Context, req Request) (*Result, error) {
 	if err != nil {
 		return nil, err
 	}
-	res, err := e.answer(ctx, q, req)
-	if !errors.Is(err, errMayCollide) {
-		return res, err
+	for {
+		res, err := e.answer(ctx, q, req)
+		if !errors.Is(err, errAssumed) || q.mode == split.Cautious {
+			return res, err
+		}
+		q.refuted.Store(e.cfg.Now().UnixMilli())
+		if q, err = e.split(req, q.mode+1); err != nil {
+			return nil, err
+		}
 	}
-	q.mixed.Store(e.cfg.Now().UnixMilli())
-	if q, err = e.split(req, true); err != nil {
-		return nil, err
-	}
-	return e.answer(ctx, q, req)
 }
 
 func (e *Engine) answer(ctx context.Context, q *query, req Request) (*Result, error) {
 	dashboard := req.Dashboard
 	req.Dashboard = ""
-	out, shared, err := e.rounds[xxhash.Sum64String(req.Query)%uint64(len(e.rounds))].Do(ctx, roundKey{req, q.cautious}, func(ctx context.Context) (*outcome, error) {
+	out, shared, err := e.rounds[xxhash.Sum64String(req.Query)%uint64(len(e.rounds))].Do(ctx, roundKey{req, q.mode}, func(ctx context.Context) (*outcome, error) {
 		r := run{e: e, q: q, req: req, memory: account{e: e}, dashboard: dashboard}
 		defer r.end()
 		return r.answer(ctx)
@@ -180,11 +181,11 @@ func (e *Engine) recordDemand(q *query, root leaf.Grid, out *outcome, dashboard 
 
 type roundKey struct {
 	Request
-	cautious bool
+	mode split.Mode
 }
 
 type splitKey struct {
-	cautious bool
+	mode     split.Mode
 	text     string
 	lookback int64
 }
@@ -194,13 +195,13 @@ type query struct {
 	*split.Query
 	exprs []string // the leaves as PromQL
 	// lastHit is when a summary last answered each leaf, in milliseconds.
-	lastHit  []atomic.Int64
-	stormed  atomic.Int64 // when it last missed as part of a storm, in milliseconds
-	mixed    atomic.Int64 // when a leaf last met series that may collide, in milliseconds
-	cautious bool         // it is from split.NewCautious
-	born     time.Time
-	shape    uint64 // of its selectors
-	kept     bool   // its results are worth caching
+	lastHit []atomic.Int64
+	stormed atomic.Int64 // when it last missed as part of a storm, in milliseconds
+	refuted atomic.Int64 // when the data last contradicted what its mode assumes, in milliseconds
+	mode    split.Mode
+	born    time.Time
+	shape   uint64 // of its selectors
+	kept    bool   // its results are worth caching
 }
 
 // prepare checks a request, fills in its defaults and splits its query.
@@ -219,9 +220,9 @@ func (e *Engine) prepare(req Request) (*query, Request, error) {
 	case req.Step > 0 && (req.End-req.Start)/req.Step > MaxPoints:
 		return nil, req, fault.Invalid("the range has more than %d steps; use a longer step", MaxPoints)
 	}
-	q, err := e.split(req, false)
-	if err == nil && q.mixed.Load() != 0 && e.cfg.Now().UnixMilli()-q.mixed.Load() < cautiousFor.Milliseconds() {
-		q, err = e.split(req, true)
+	q, err := e.split(req, split.Bold)
+	for err == nil && q.refuted.Load() != 0 && e.cfg.Now().UnixMilli()-q.refuted.Load() < cautiousFor.Milliseconds() {
+		q, err = e.split(req, q.mode+1)
 	}
 	if err != nil {
 		return nil, req, err
@@ -229,20 +230,16 @@ func (e *Engine) prepare(req Request) (*query, Request, error) {
 	return q, req, q.check(req)
 }
 
-func (e *Engine) split(req Request, cautious bool) (*query, error) {
-	key, now := splitKey{cautious, req.Query, req.Lookback}, e.cfg.Now()
+func (e *Engine) split(req Request, mode split.Mode) (*query, error) {
+	key, now := splitKey{mode, req.Query, req.Lookback}, e.cfg.Now()
 	if q := e.splits.Get(key, now); q != nil {
 		return q, nil
 	}
-	newSplit := split.New
-	if cautious {
-		newSplit = split.NewCautious
-	}
-	s, err := newSplit(e.parser, req.Query, split.Times{Start: req.Start, End: req.End, Step: req.Step, Lookback: req.Lookback})
+	s, err := mode.Split(e.parser, req.Query, split.Times{Start: req.Start, End: req.End, Step: req.Step, Lookback: req.Lookback})
 	if err != nil {
 		return nil, err
 	}
-	q := &query{Query: s, cautious: cautious, lastHit: make([]atomic.Int64, len(s.Parts)), born: now, kept: e.storm.keeps(req.Query, now)}
+	q := &query{Query: s, mode: mode, lastHit: make([]atomic.Int64, len(s.Parts)), born: now, kept: e.storm.keeps(req.Query, now)}
 	for _, part := range s.Parts {
 		q.exprs = append(q.exprs, part.Leaf.String())
 		q.shape = q.shape*31 + gather.SelectorShape(part.Leaf)

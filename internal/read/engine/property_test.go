@@ -47,13 +47,19 @@ func (p *panel) request(now int64) engine.Request {
 
 // summarize adds a summary for each leaf of a request. vary may replace a leaf with one that serves it.
 func (w *world) summarize(req engine.Request, vary func(*leaf.Leaf) *leaf.Leaf, p *plan.Plan, d *plan.Delta) (ids []plan.ID) {
-	q, err := split.New(parser.NewParser(parser.Options{}), req.Query, split.Times{Lookback: engine.DefaultLookback})
-	must(w.tb, err)
+	var parts []*split.Part
+	for _, mode := range []split.Mode{split.Plain, split.Bold} { // The data decides which one answers a join.
+		q, err := mode.Split(parser.NewParser(parser.Options{}), req.Query, split.Times{Lookback: engine.DefaultLookback})
+		must(w.tb, err)
+		if !slices.EqualFunc(parts, q.Parts, func(a, b *split.Part) bool { return a.Leaf.Key() == b.Leaf.Key() }) {
+			parts = append(parts, q.Parts...)
+		}
+	}
 	root := leaf.Between(req.Start, req.End, req.Step)
 	if req.Step == 0 {
 		root = leaf.Instant(req.End)
 	}
-	for _, part := range q.Parts {
+	for _, part := range parts {
 		g, _ := part.Grids(root)
 		windows := demand.Windows(g, w.now.Load())
 		window := windows[len(windows)-1]

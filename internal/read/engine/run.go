@@ -9,6 +9,7 @@ import (
 
 	"github.com/prometheus/prometheus/promql"
 	"github.com/prometheus/prometheus/promql/parser"
+	"github.com/prometheus/prometheus/util/annotations"
 
 	"harborline.example/tidemark/internal/cluster"
 	"harborline.example/tidemark/internal/plan"
@@ -21,11 +22,11 @@ import (
 // displacedFor is how long after a summary last answered a leaf its exact reads are never shed.
 const displacedFor = 2 * time.Minute
 
-// cautiousFor is how long a text keeps its cautious split, before the usual one is tried again.
+// cautiousFor is how long a text keeps a more cautious split, before the usual one is tried again.
 const cautiousFor = 10 * time.Minute
 
-// errMayCollide means that the query must be split cautiously.
-var errMayCollide = errors.New("series of a leaf differ in their type or unit")
+// errAssumed means that the query must be split in a more cautious mode.
+var errAssumed = errors.New("the series of a leaf are not as its split assumed")
 
 // A run is one evaluation of a request, under one map and one plan.
 type run struct {
@@ -60,6 +61,10 @@ type pass struct {
 	version         uint64
 	answers         []gather.Answer
 	raw             *rawStorage
+}
+
+func (p *pass) result(part int) (promql.Matrix, annotations.Annotations) {
+	return p.answers[part].Result.Matrix, p.answers[part].Result.Notes
 }
 
 func (r *run) answer(ctx context.Context) (*outcome, error) {
@@ -138,9 +143,7 @@ func (r *run) begin(ctx context.Context) (err error) {
 // same replies that bring the other steps whether they do.
 func (r *run) answerCached(ctx context.Context) (*outcome, error) {
 	key := cache.KeyOf(r.m.Cluster, r.req.Query, r.want, r.req.Lookback)
-	if r.q.cautious { // its leaves are others
-		key.Query += "\x00"
-	}
+	key.Mode = uint8(r.q.mode)
 	old := r.e.results.Get(key, r.now)
 	use := "miss"
 	for keep, tries := r.guess(old), 0; keep > 0 && tries < 2; tries++ {
@@ -216,8 +219,8 @@ func (r *run) evaluate(ctx context.Context, skip int, since []cache.Source) (*pa
 			return nil, err
 		}
 	}
-	if slices.ContainsFunc(p.answers, func(a gather.Answer) bool { return a.Result.MayCollide }) {
-		return nil, errMayCollide
+	if slices.ContainsFunc(p.answers, func(a gather.Answer) bool { return a.Result.MayCollide }) || !r.q.Holds(p.result) {
+		return nil, errAssumed
 	}
 	r.describe(p)
 	if p.Grid.N == 0 {

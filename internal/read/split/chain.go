@@ -74,7 +74,7 @@ func (s *splitter) selector(vs *parser.VectorSelector, in *scope) (chain, bool) 
 		Leaf:     leaf.Leaf{Matchers: vs.LabelMatchers, Series: leaf.Placeholder, Reach: s.lookback},
 		offset:   vs.OriginalOffset.Milliseconds(),
 		at:       vs.Timestamp,
-		cautious: s.cautious,
+		cautious: s.mode == Cautious,
 	}
 	pinsOneTime := in != nil && in.once && !in.shifted()
 	return ch, !vs.Anchored && !vs.Smoothed && (vs.Timestamp == nil || pinsOneTime)

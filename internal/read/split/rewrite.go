@@ -16,7 +16,7 @@ const maxK = 1 << 16
 type splitter struct {
 	q        *Query
 	lookback int64
-	cautious bool
+	mode     Mode
 	known    map[string]int // leaf and timing to index in Parts
 }
 
@@ -50,6 +50,9 @@ func (s *splitter) rewrite(e parser.Expr, in *scope, rough bool) parser.Expr {
 		rough = rough && (n.Op == parser.MUL && (left || right) || n.Op == parser.DIV && right)
 		n.LHS, n.RHS = s.rewrite(n.LHS, in, rough), s.rewrite(n.RHS, in, rough)
 	case *parser.AggregateExpr:
+		if s.pushUnderJoin(n, in) {
+			break
+		}
 		if n.Param != nil {
 			n.Param = s.rewrite(n.Param, in, false)
 		}

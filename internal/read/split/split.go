@@ -45,21 +45,29 @@ type Query struct {
 
 	standIns   map[*parser.VectorSelector]int
 	subqueries []*scope
+	wagers     []wager
 }
 
 // RawSelector is a selector that needs raw samples on the gateway.
 type RawSelector struct{ Expr, Why string }
 
-// New parses and splits a query. Its errors are of fault.KindInvalid or fault.KindLimit.
-func New(p parser.Parser, text string, t Times) (*Query, error) { return split(p, text, t, false) }
+// Mode is how much a split assumes of the data. Each assumes less than the one before.
+type Mode uint8
 
-// NewCautious is New for metrics whose series differ in __type__ or __unit__. A leaf then ends where it drops those
-// labels, so that series which collide without them are found.
-func NewCautious(p parser.Parser, text string, t Times) (*Query, error) {
-	return split(p, text, t, true)
-}
+const (
+	// Bold also aggregates under joins. Its results count only if Query.Holds.
+	Bold Mode = iota
+	// Plain assumes that no series of a metric differ only in __type__ or __unit__.
+	Plain
+	// Cautious ends a leaf where it drops those labels, so that series which collide without them are found.
+	Cautious
+)
 
-func split(p parser.Parser, text string, t Times, cautious bool) (*Query, error) {
+// New parses a query and splits it in the Plain mode. Its errors are of fault.KindInvalid or fault.KindLimit.
+func New(p parser.Parser, text string, t Times) (*Query, error) { return Plain.Split(p, text, t) }
+
+// Split is New in mode m.
+func (m Mode) Split(p parser.Parser, text string, t Times) (*Query, error) {
 	expr, err := Parse(p, text)
 	if err != nil {
 		return nil, err
@@ -70,7 +78,7 @@ func split(p parser.Parser, text string, t Times, cautious bool) (*Query, error)
 	if expr, err = promql.PreprocessExpr(expr, time.UnixMilli(t.Start), time.UnixMilli(t.End), step); err != nil {
 		return nil, fault.Invalid("%w", err)
 	}
-	s := splitter{q: q, lookback: t.Lookback, cautious: cautious, known: map[string]int{}}
+	s := splitter{q: q, lookback: t.Lookback, mode: m, known: map[string]int{}}
 	q.Above = s.rewrite(expr, nil, true)
 	if len(q.Parts) > MaxLeaves {
 		return nil, fault.Limit("the query has %d different selectors; the limit is %d", len(q.Parts), MaxLeaves)
