@@ -2,6 +2,7 @@ package store
 
 import (
 	"harborline.example/tidemark/internal/cluster"
+	"harborline.example/tidemark/internal/store/head"
 	"harborline.example/tidemark/internal/store/segment"
 )
 
@@ -18,6 +19,26 @@ func (sh *Shard) Newest(dst []int64, ss []Series) []int64 {
 		dst = append(dst, t)
 	}
 	return dst
+}
+
+// PrefetchLen is the most series that Prefetch takes.
+const PrefetchLen = head.PrefetchLen
+
+// Prefetch makes it quicker to read the labels of some series next, and to load more than their last few minutes.
+func (sh *Shard) Prefetch(ss []Series) {
+	var room [PrefetchLen]*head.Buffer
+	buffers := room[:0]
+	for i := range ss {
+		_ = ss[i].lset.Get(segment.NameLabel)
+	}
+	sh.mu.RLock()
+	defer sh.mu.RUnlock()
+	for i := range ss {
+		if s := sh.live.byHandle(&ss[i]); s != nil {
+			buffers = append(buffers, &s.buffer)
+		}
+	}
+	sh.arena.Prefetch(buffers)
 }
 
 // Load replaces dst with the samples of s in [mint, maxt] that are not below the floor. Stale markers are included, and

@@ -85,15 +85,19 @@ func (e extrapolation) findFactors(f *frame) {
 	}
 }
 
-// usualSteps computes steps from i on that have a factor, are far from zero and have no sample from limit on. It
-// returns the first that is not so.
+// usualSteps computes steps from i on that are far from zero and have no sample from limit on. It returns the first
+// that is not so.
 func (e extrapolation) usualSteps(f *frame, i int, limit int32) int {
 	v, out := f.v[:limit], f.out
 	factors, los, his := f.timing.factors[:len(out)], f.lo[:len(out)], f.hi[:len(out)]
 	for ; uint(i) < uint(len(out)); i++ {
 		first, last := uint(los[i]), uint(his[i]-1)
 		if last >= uint(len(v)) || first >= last {
-			break
+			if his[i]-los[i] >= 2 {
+				break
+			}
+			out[i] = partial.Absent()
+			continue
 		}
 		change := v[last] - v[first]
 		if !farFromZero(change, v[first]) && e.counter {

@@ -74,13 +74,15 @@ func windowOf(c *call, length time.Duration) window {
 // selectValue passes a stale marker on, since that is how a step is marked absent.
 func selectValue(f *frame) bool {
 	f.findEnds()
-	oldest := f.grid.Start - f.reach
+	oldest, step := f.grid.Start-f.reach, f.grid.Step
+	t, v, out := f.t, f.v[:len(f.t)], f.out[:len(f.hi)]
 	for i, end := range f.hi {
-		f.out[i] = partial.Absent()
-		if end > 0 && f.t[end-1] > oldest {
-			f.out[i] = f.v[end-1]
+		if last := uint(end - 1); last < uint(len(t)) && t[last] > oldest {
+			out[i] = v[last]
+		} else {
+			out[i] = partial.Absent()
 		}
-		oldest += f.grid.Step
+		oldest += step
 	}
 	return true
 }

@@ -3,6 +3,7 @@ package scan_test
 import (
 	"math/rand/v2"
 	"strconv"
+	"syscall"
 	"testing"
 
 	"github.com/prometheus/prometheus/model/labels"
@@ -46,13 +47,22 @@ func checkpointIfDue(b *testing.B, sh *storetest.Shard, age int64) {
 	}
 }
 
+// cpuTime lets two builds be compared while they take turns on one core, where both meet the same disturbances.
+func cpuTime(b *testing.B) int64 {
+	var usage syscall.Rusage
+	if err := syscall.Getrusage(syscall.RUSAGE_SELF, &usage); err != nil {
+		b.Fatal(err)
+	}
+	return usage.Utime.Nano() + usage.Stime.Nano()
+}
+
 func benchmarkScan(b *testing.B, sh *storetest.Shard, l leaf.Leaf, g leaf.Grid) {
 	if l.Op != leaf.None && l.Grouping == nil {
 		l.Grouping = []string{"service"}
 	}
 	compiled := leafOf(l)
 	b.Run(compiled.String()+"/steps="+strconv.Itoa(g.N), func(b *testing.B) {
-		var series int64
+		series, began := int64(0), cpuTime(b)
 		for b.Loop() {
 			cost, err := scan.Into(b.Context(), partial.New(compiled, g), sh.Shard, compiled, g)
 			if err != nil {
@@ -60,7 +70,7 @@ func benchmarkScan(b *testing.B, sh *storetest.Shard, l leaf.Leaf, g leaf.Grid) 
 			}
 			series += cost.Series
 		}
-		b.ReportMetric(float64(b.Elapsed())/float64(series), "ns/series")
+		b.ReportMetric(float64(cpuTime(b)-began)/float64(series), "ns/series")
 	})
 }
 

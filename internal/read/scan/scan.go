@@ -14,6 +14,9 @@ import (
 	"harborline.example/tidemark/internal/store"
 )
 
+// prefetchFrom is the range in milliseconds from which series come in the files' order, and not in that of memory.
+const prefetchFrom = 10 * 60_000
+
 // Cost is what a scan read. Series counts those that had a sample in range.
 type Cost struct{ Series, Samples int64 }
 
@@ -44,9 +47,12 @@ func Series(ctx context.Context, t *partial.Table, sh *store.Shard, series []sto
 	runner := program.Runner()
 	defer runner.Release()
 	needsLabels := l.Op == leaf.None || l.Without || len(l.Grouping) > 0 || partial.NeedsSeries(l)
-	for _, s := range series {
+	for i, s := range series {
 		if err := ctx.Err(); err != nil {
 			return cost, err
+		}
+		if i%store.PrefetchLen == 0 && g.End()-g.Start > prefetchFrom {
+			sh.Prefetch(series[i:min(i+store.PrefetchLen, len(series))])
 		}
 		steps, err := runner.Eval(sh, s, g)
 		if err != nil {

@@ -183,7 +183,7 @@ func (a *Arena) Load(b *Buffer, mint, maxt int64, dst *block.Samples) (from int6
 	n, scale, decimalTags := int64(0), 1.0, uint64(0)
 	for c, end := &b.open, headerSize+uint(b.open[usedAt]); ; {
 		if end == headerSize {
-			link := binary.LittleEndian.Uint64(c[:]) >> linkShift
+			link := c.link()
 			if link <= a.cut {
 				break
 			}
