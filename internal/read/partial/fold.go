@@ -116,6 +116,9 @@ func (c *cells) fold(l *leaf.Leaf, o overlap, src source) {
 		})
 	case from == leaf.Distinct && l.Op == leaf.Distinct:
 		c.foldMembers(l, o, src)
+	case from == leaf.Sum && l.Op == leaf.Sum && len(c.rows.v) == 0 && o.isRun():
+		c.copyRows(sumWidth, o, src.rows)
+		c.mergeObjects(l, o, src)
 	case from == l.Op, isMoments(from) && isMoments(l.Op):
 		if op := rowOpOf(l.Op); op.width > 0 {
 			c.combine(op.width, o, src.rows, op.width, op.merge)

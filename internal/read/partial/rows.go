@@ -57,3 +57,11 @@ func (c *cells) combine(w int, o overlap, src span[float64], srcWidth int, f fun
 		f(rows[k*int(o.stride.dst)*w:][:w], from[k*int(o.stride.src)*srcWidth:][:srcWidth])
 	}
 }
+
+// copyRows is a merge into cells that have no rows yet, at shared times that form a run.
+func (c *cells) copyRows(w int, o overlap, src span[float64]) {
+	lo, hi := trim(src.v, w)
+	if o = o.clip(src.lo+lo, src.lo+hi); o.n > 0 {
+		c.rows = span[float64]{o.dst, append(c.rows.v, src.v[(o.src-src.lo)*w:][:o.n*w]...)}
+	}
+}

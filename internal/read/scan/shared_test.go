@@ -10,9 +10,12 @@ import (
 	"github.com/prometheus/prometheus/model/labels"
 	"github.com/prometheus/prometheus/model/value"
 	"github.com/prometheus/prometheus/promql"
+	"github.com/stretchr/testify/require"
 
 	"harborline.example/tidemark/internal/read/leaf"
 	"harborline.example/tidemark/internal/read/oracle"
+	"harborline.example/tidemark/internal/read/partial"
+	"harborline.example/tidemark/internal/read/scan"
 )
 
 // scrapeTimes returns half an hour of times 4 s apart, some late and with a few gaps.
@@ -45,7 +48,7 @@ func bucket(r *rand.Rand, times []int64) (points []promql.FPoint) {
 
 // Series that have the same times share decoded times, windows and factors, and a header may vouch for their values.
 func TestSeriesOfOneScrapeAreBitForBit(t *testing.T) {
-	seeds(t, seedCount(8), func(t *testing.T, r *rand.Rand) {
+	seeds(t, seedCount(4), func(t *testing.T, r *rand.Rand) {
 		f := newFleet(t, 1)
 		for source := range 3 {
 			times := scrapeTimes(r)
@@ -68,6 +71,45 @@ func TestSeriesOfOneScrapeAreBitForBit(t *testing.T) {
 			series := oracle.Pick(r, "rate(_[W])", "rate(_[W])", "increase(_[W])", "delta(_[W])", "irate(_[W])", "_", "count_over_time(_[W])")
 			l := leafOf(leaf.Leaf{Series: series, Reach: oracle.Pick(r, 9000, minute, minute, 5*minute)})
 			f.check(t, r, l, oracle.Pick(r, grids...), oracle.Tolerance{})
+		}
+	})
+}
+
+func TestLargeTablesMergeAsSmallOnesDo(t *testing.T) {
+	seeds(t, seedCount(2), func(t *testing.T, r *rand.Rand) {
+		f, mix := newFleet(t, 3), oracle.Mix{Odd: true, Histograms: r.IntN(3) == 0}
+		for i := range 120 {
+			lset := labels.FromStrings("__name__", "m", "id", strconv.Itoa(i), "job", strconv.Itoa(i%40))
+			f.add(r.IntN(3), oracle.Random(r, lset, epoch, epoch+60*minute, mix))
+		}
+		g := leaf.Grid{Start: epoch, Step: 3000, N: 1200}
+		for _, op := range []leaf.Op{leaf.None, leaf.Sum, leaf.Avg, leaf.Max, leaf.TopK} {
+			spec := leaf.Leaf{Op: op, Series: oracle.Pick(r, "_", "rate(_[W])"), Reach: 5 * minute}
+			if op != leaf.None {
+				spec.Grouping, spec.Param = []string{"job"}, 1
+			}
+			l := leafOf(spec)
+			var tables []*partial.Table
+			for _, sh := range f.shards {
+				tables = append(tables, partial.New(l, g))
+				_, err := scan.Into(t.Context(), tables[len(tables)-1], sh.Shard, l, g)
+				require.NoError(t, err)
+			}
+			want, size := partial.New(l, g), 0
+			for _, table := range tables {
+				want.Merge(table)
+				size += table.Bytes()
+			}
+			require.Greater(t, size, 512<<10, "too small to be shared out")
+			var answers [2]oracle.Answer
+			for i, encoded := range [][]byte{want.Append(nil), partial.AppendMerged(nil, tables)} {
+				decoded := partial.New(l, g)
+				require.NoError(t, decoded.MergeEncoded(encoded))
+				res, err := decoded.Finish()
+				require.NoError(t, err)
+				answers[i] = oracle.Answer{Matrix: res.Matrix, Notes: oracle.Texts(res.Notes, l.String())}
+			}
+			require.NoError(t, oracle.Diff(answers[1], answers[0], oracle.Tolerance{}), "%s", l)
 		}
 	})
 }

@@ -56,14 +56,15 @@ func (q *query) answer(rd *shardapi.Read) (a shardapi.Answer, err error) {
 	if err != nil {
 		return a, err
 	}
-	for i, b := range builders {
+	var tables []*partial.Table
+	for _, b := range builders {
 		a.Series, a.Samples = a.Series+b.cost.Series, a.Samples+b.cost.Samples
-		if i > 0 {
-			builders[0].table.Merge(b.table)
+		if b.table.Len() > 0 || b.table.Kind() != partial.NoKind {
+			tables = append(tables, b.table)
 		}
 	}
-	if len(builders) > 0 && (builders[0].table.Len() > 0 || builders[0].table.Kind() != partial.NoKind) {
-		a.Table = builders[0].table.Append(nil)
+	if len(tables) > 0 {
+		a.Table = partial.AppendMerged(nil, tables)
 	}
 	q.held.shrink(min(before+int64(len(a.Table)), q.held.used.Load()))
 	path.observe(time.Since(began), a.Samples)
