@@ -82,7 +82,7 @@ func TestLargeTablesMergeAsSmallOnesDo(t *testing.T) {
 			lset := labels.FromStrings("__name__", "m", "id", strconv.Itoa(i), "job", strconv.Itoa(i%40))
 			f.add(r.IntN(3), oracle.Random(r, lset, epoch, epoch+60*minute, mix))
 		}
-		g := leaf.Grid{Start: epoch, Step: 3000, N: 1200}
+		g := leaf.Grid{Start: epoch, Step: 2250, N: 1600}
 		for _, op := range []leaf.Op{leaf.None, leaf.Sum, leaf.Avg, leaf.Max, leaf.TopK} {
 			spec := leaf.Leaf{Op: op, Series: oracle.Pick(r, "_", "rate(_[W])"), Reach: 5 * minute}
 			if op != leaf.None {
