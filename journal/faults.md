@@ -83,9 +83,47 @@ Slower than I would like, and left so:
   reads wait some 40 ms to be hedged. Over a minute of dashboards the ratio was 0.8 and 2.7, the second with the machine at its busiest.
 - In the ten minutes without controllers the dashboard p99 went from 13 to 66 ms. The machine's load average went from 60 to 170
   in the same minutes, so this run cannot say whether the controllers had a part in it.
-- The independent check saw summary reads stall for 3 to 7 s with three full disks at once, and once after clock jumps. I have not
-  reproduced it. One full disk at a time gave a p99 of 8 to 25 ms.
 - A node is ready before its summaries are warm, so a fast rolling restart sends some queries to the exact path.
+
+## The stall that was blamed on full disks
+
+The independent check saw summary reads stall under three faults: full disks, 5 s fsyncs, and a node restarted 400 days ahead. The
+suspects were a sick node lowering the query's plan version, adoption waiting for a sick witness, and gather's retries. All were wrong.
+Neither the full disks nor the restart stalled anything alone, so the cause had to be something that an earlier fault left behind.
+
+It was the run's first fault. A node's clock had been three days behind and was then put right, which is a leap ahead. Upkeep slides
+a part's window only after it has folded, so it folded three days of steps for every member, under the part's lock. That node's stacks
+showed it there 4, 8 and 11 s after the leap, once with a read waiting for the lock. The same goroutine follows the plan, so the node
+started no new summary either. The other warm replica hid all this, until each later fault took it away.
+
+A leap of over ten minutes now starts every summary again, as a fall already did. Sliding the window before folding would also bound
+the work, but a whole window would still be folded under the lock, while warm-up holds none. I did not build that.
+`TestClockJumpsCostOnlyTime` had missed it, since it leaps away from the samples and never onto them.
+`TestAClockThatLeapsAheadCostsOneWarmUp` took 10 s and failed before the fix.
+
+The check's own run, once before and once after eb5cdc3, as the worst 10 s of each fault. Other work shared the cores both times.
+
+| fault | p99 before | after | from summaries before | after |
+|---|---|---|---|---|
+| a node restarts 400 days ahead | 8.0 s | 0.38 s | 55% | 74% |
+| a node's fsync takes 5 s | 1.3 s | 0.09 s | 30% | 74% |
+| a node, a controller and a gateway have full disks | 7.3 s | 0.46 s | 31% | 76% |
+| one of two gateways is 20 days ahead | 0.08 s | 0.06 s | 41% | 41% |
+| everything is killed, and one node never returns | 4.8 s | 11.2 s | 55% | 13% |
+
+The last row got worse. Replaying the logs took 5 to 6 s instead of 1.7, while I was loading the machine with the tests below; I did not
+separate the two. Left as they are:
+
+- A gateway picks summaries by its own clock, so one that is days off sends its queries down the exact path.
+- A read waits for a warm replica that answers probes but not the read, if there is no other. Going to the exact path after a
+  timeout would add load just when nodes are slow from too much of it.
+
+## A test that failed once
+
+`TestUpBringsBackDataAndPlan/3Controllers3Nodes` failed once at b340123 and its message was lost. Twelve copies at once on two cores made
+it fail in 1 of 84 runs at that commit: the member list had six entries and not seven, because one of the controllers was not yet
+listed. The test had stopped demanding that at once a minute later, in 059ab77. At 7ddf416 the same load passed 120 of 120. That the
+lost failure was this one is likely, and not proven.
 
 ## A slow disk is not dropped
 
