@@ -57,13 +57,14 @@ const (
 
 // Keeper keeps one node's summaries. It is safe for concurrent use.
 type Keeper struct {
-	cfg     Config
-	state   atomic.Pointer[state]
-	bytes   atomic.Int64
-	warmer  warmer
-	metrics *metrics
-	stop    context.CancelFunc
-	running sync.WaitGroup
+	cfg      Config
+	state    atomic.Pointer[state]
+	bytes    atomic.Int64
+	lastRead atomic.Int64 // of any summary
+	warmer   warmer
+	metrics  *metrics
+	stop     context.CancelFunc
+	running  sync.WaitGroup
 
 	// tickMu is held for a whole tick, so that one goroutine at a time seals any part.
 	tickMu    sync.Mutex

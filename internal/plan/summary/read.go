@@ -43,10 +43,12 @@ func (k *Keeper) Reader(rd *shardapi.Read) func(ctx context.Context, t *partial.
 	if !ok {
 		return nil
 	}
+	now := k.cfg.Now().UnixMilli()
+	k.lastRead.Store(now)
 	r := &reader{
 		summary: s, family: st.families[s.leaf.Metric()], leaf: rd.Leaf, regroups: rd.Leaf.Key() != s.leaf.Key(),
 		filter: filter, conditions: conditionsOf(filter), grid: rd.Grid,
-		need: span{math.MaxInt64, math.MinInt64}, onGrid: s.window.Step > 0, now: k.cfg.Now().UnixMilli(),
+		need: span{math.MaxInt64, math.MinInt64}, onGrid: s.window.Step > 0, now: now,
 	}
 	for _, g := range []leaf.Grid{rd.Grid, rd.Cover} {
 		if g.N > 0 {
@@ -166,7 +168,7 @@ func (v *visit) readLocked(exclusive bool) (done bool, err error) {
 // noteUseLocked asks for prompt upkeep, unless the read picked so few members that it is cheaper to evaluate those.
 func (v *visit) noteUseLocked() {
 	p, last := v.part, v.part.lastRead.Load()
-	if last >= v.now-settle || v.series < min(eagerMembers, int64(len(p.members)-p.past+3)/4) {
+	if last >= v.now-settle || v.series < min(v.summary.manyMembers(), int64(len(p.members)-p.past+3)/4) {
 		return
 	}
 	if p.lastRead.Store(v.now); v.now-last >= eagerFor {

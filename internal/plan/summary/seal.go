@@ -21,7 +21,8 @@ const (
 	// A part that has many members and is being read is sealed at every tick around a
 	// step, so that a read finds few members left to evaluate.
 	eagerMembers = 64
-	eagerStep    = 10_000 // with shorter steps, most members are behind the last one at any time
+	eagerStep    = 10_000  // with shorter steps, most members are behind the last one at any time
+	longReach    = 600_000 // a window this long about doubles the cost of a member
 	eagerFor     = 120_000
 
 	// sealBatch is how many members upkeep handles before it lets reads in.
@@ -69,9 +70,12 @@ func (p *part) seal() error {
 	return nil
 }
 
+// manyMembers is eagerMembers, or fewer if a long window makes each costly to evaluate.
+func (s *summary) manyMembers() int64 { return max(eagerMembers/(1+s.leaf.Reach/longReach), 2) }
+
 func (p *part) wantsEagerLocked(now int64) bool {
 	w := p.summary.window
-	return w.Until == 0 && w.Step >= eagerStep && len(p.members)-p.past >= eagerMembers && now-p.lastRead.Load() < eagerFor
+	return w.Until == 0 && w.Step >= eagerStep && int64(len(p.members)-p.past) >= p.summary.manyMembers() && now-p.lastRead.Load() < eagerFor
 }
 
 // targetLocked returns the step that upkeep is working towards.

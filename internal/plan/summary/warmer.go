@@ -138,7 +138,7 @@ func (k *Keeper) warm(ctx context.Context, share float64) {
 		if share > 0 && share < 1 && busy() {
 			pause(ctx, time.Duration(float64(worked)*(1/share-1)))
 		}
-		for share == 0 && ctx.Err() == nil && busy() {
+		for share == 0 && ctx.Err() == nil && (k.beingRead() || busy()) {
 			pause(ctx, busyPause)
 		}
 		worked = 0
@@ -150,6 +150,12 @@ func pause(ctx context.Context, d time.Duration) {
 	case <-time.After(d):
 	case <-ctx.Done():
 	}
+}
+
+// beingRead reports whether queries are coming in. Their gateway, or other nodes, may share this machine's cores.
+func (k *Keeper) beingRead() bool {
+	const quietAfter = 100 // milliseconds
+	return uint64(k.cfg.Now().UnixMilli()-k.lastRead.Load()) < quietAfter
 }
 
 // busy reports whether goroutines are waiting for a core.
