@@ -69,7 +69,8 @@ wrong. Compaction and retention use only published files and the published floor
 SHA-256, and a define that finds its key live compares the labels and is refused if they differ. Against a *retired* series there
 is no comparison: it would scan the metric's catalog pages for each series that returns, and replicas that have compacted differently
 must still agree. What is left is 2^96 work to hit another sender's retired series, or 2^48 to merge two of one's own. The cost of
-SHA-256 was not measured; it is paid once for each define and at a restart.
+SHA-256 was not measured; it is paid once for each define and at a restart. (The key later gave 16 of these bits to the order of
+series: see `exact-path.md`.)
 
 **Refs.** With the birth count as the generation, a shard that went back (all copies old, or written off) gave slot 0, generation 1
 to another series, and a gateway's cached ref wrote into it. Dropping the gateway's refs at each epoch would be exact too, but would
