@@ -23,13 +23,16 @@ var layouts = []placement.Layout{
 	{Shards: 1024, Spread: 64, Bands: 2, Rows: 4}, {Shards: 1024, Spread: 128, Bands: 4, Rows: 8},
 }
 
-// eachSeries gives the benchmark's series at full load, in one of three kinds. "huge" adds one source with a million
-// series in 40 metrics, the largest a quarter of them. "bare" renames job and instance.
+// eachSeries gives the benchmark's series at full load, in one of four kinds. "huge" adds one source with a million
+// series in 40 metrics, the largest a quarter of them. "bare" renames job and instance, and "one job" gives all the same job.
 func eachSeries(data *bench.World, kind string, visit func(labels.Labels)) {
 	for _, s := range data.Sources {
 		source := s.Labels(0)
 		if kind == "bare" {
 			source = labels.NewBuilder(source).Set("app", source.Get("job")).Set("host", source.Get("instance")).Del("job", "instance").Labels()
+		}
+		if kind == "one job" {
+			source = labels.NewBuilder(source).Set("app", source.Get("job")).Set("job", "pods").Labels()
 		}
 		for _, t := range s.Service.Templates {
 			visit(bench.SeriesLabels(source, t))
@@ -68,7 +71,7 @@ func TestBalanceOfLayouts(t *testing.T) {
 		t.Skip("give -layouts")
 	}
 	for seed := range uint64(3) {
-		for _, kind := range []string{"usual", "huge", "bare"} {
+		for _, kind := range []string{"usual", "huge", "bare", "one job"} {
 			t.Run(fmt.Sprint(kind, "/", seed+1), func(t *testing.T) {
 				t.Parallel()
 				raceBalance(t, kind, seed+1)
