@@ -21,12 +21,10 @@ type clusterFlags struct {
 	RebuildAfter duration `default:"3m" help:"How long a node is down before its shards are copied elsewhere. Too low copies at every reboot."`
 	Shards       int      `default:"1024" help:"Shards of a new cluster, a power of two. It cannot change later, and should be at least the most nodes that there will be."`
 	Spread       int      `default:"32" help:"Shards per metric in a new cluster. Too few make a large metric a hot spot; too many make every query ask many nodes."`
-	Bands        int      `hidden:"" help:"Parts of a metric's shards among which the job label chooses."`
-	Rows         int      `hidden:"" help:"Parts of a band among which the instance label chooses."`
 }
 
 func (f clusterFlags) layout() placement.Layout {
-	return placement.Layout{Shards: f.Shards, Spread: min(f.Spread, f.Shards), Bands: f.Bands, Rows: f.Rows}
+	return placement.Layout{Shards: f.Shards, Spread: min(f.Spread, f.Shards)}
 }
 
 func retentionGiven(k *kong.Context) bool {
@@ -45,7 +43,7 @@ func (f clusterFlags) check() error {
 
 func (f clusterFlags) args() []string {
 	return []string{"--retention", f.Retention.String(), "--rebuild-after", f.RebuildAfter.String(),
-		"--shards", strconv.Itoa(f.Shards), "--spread", strconv.Itoa(f.Spread), "--bands", strconv.Itoa(f.Bands), "--rows", strconv.Itoa(f.Rows)}
+		"--shards", strconv.Itoa(f.Shards), "--spread", strconv.Itoa(f.Spread)}
 }
 
 type controllerCmd struct {

@@ -17,11 +17,7 @@ import (
 
 var raceLayouts = flag.Bool("layouts", false, "compare the balance of layouts at full load, which takes minutes")
 
-var layouts = []placement.Layout{
-	{Shards: 1024, Spread: 8}, {Shards: 1024, Spread: 32}, {Shards: 1024, Spread: 64}, {Shards: 1024, Spread: 1024},
-	{Shards: 1024, Spread: 32, Bands: 4, Rows: 4}, {Shards: 1024, Spread: 32, Bands: 2, Rows: 4},
-	{Shards: 1024, Spread: 64, Bands: 2, Rows: 4}, {Shards: 1024, Spread: 128, Bands: 4, Rows: 8},
-}
+var layouts = []placement.Layout{placement.Default(), {Shards: 1024, Spread: 64}, {Shards: 1024, Spread: 128}}
 
 // eachSeries gives the benchmark's series at full load, in one of four kinds. "huge" adds one source with a million
 // series in 40 metrics, the largest a quarter of them. "bare" renames job and instance, and "one job" gives all the same job.

@@ -22,12 +22,9 @@ const golden = 0x9e3779b97f4a7c15
 type Layout struct {
 	Shards int `json:"shards"` // a power of two
 	Spread int `json:"spread"` // the shards that one metric uses, at most Shards
-	// Bands and Rows multiply to a divisor of Spread. 0 counts as 1.
-	Bands int `json:"bands,omitempty"`
-	Rows  int `json:"rows,omitempty"`
 }
 
-// Default lets a cluster grow from three nodes to a thousand.
+// Default lets a cluster grow from three nodes to about 400.
 func Default() Layout { return Layout{Shards: 1024, Spread: 32} }
 
 // Validate reports why a layout cannot be used.
@@ -38,14 +35,13 @@ func (l Layout) Validate() error {
 	if l.Spread < 1 || l.Spread > l.Shards {
 		return fmt.Errorf("the spread must be from 1 to the number of shards (%d), not %d", l.Shards, l.Spread)
 	}
-	if min(l.Bands, l.Rows) < 0 || max(l.Bands, l.Rows) > l.Spread || l.Spread%(l.bands()*l.rows()) != 0 {
-		return fmt.Errorf("a spread of %d does not divide into %d bands of %d rows", l.Spread, l.Bands, l.Rows)
-	}
 	return nil
 }
 
-func (l Layout) bands() int { return max(l.Bands, 1) }
-func (l Layout) rows() int  { return max(l.Rows, 1) }
+// There are two bands of four rows, or as many of those as divide the spread. With more, a metric that comes from one
+// job or one instance would be a hot spot.
+func (l Layout) bands() int { return min(l.Spread&-l.Spread, 2) }
+func (l Layout) rows() int  { return min(l.Spread&-l.Spread, 8) / l.bands() }
 
 // cell returns which of a metric's shards is at a place in the grid.
 func (l Layout) cell(band, row, column int) int { return (column*l.rows()+row)*l.bands() + band }
@@ -66,11 +62,14 @@ func (l Layout) nth(metric uint64, i int) int {
 func (l Layout) HomeOf(metric string) int { return l.nth(xxhash.Sum64String(metric), 0) }
 
 // ShardOf returns the shard of a series. The labels that PromQL drops together with the name take no part, so that
-// series of one metric which collide once those are gone meet on one shard.
+// series of one metric which collide once those are gone meet on one shard. Nor does le: a histogram's buckets have the
+// same timestamps, so a shard that holds them all decodes those and finds their windows once.
 func (l Layout) ShardOf(ls labels.Labels) int {
 	var rest uint64
 	ls.Range(func(lb labels.Label) {
-		if lb.Name != model.MetricNameLabel && lb.Name != model.MetricTypeLabel && lb.Name != model.MetricUnitLabel {
+		switch lb.Name {
+		case model.MetricNameLabel, model.MetricTypeLabel, model.MetricUnitLabel, model.BucketLabel:
+		default:
 			rest = (rest ^ xxhash.Sum64String(lb.Name)*3 ^ xxhash.Sum64String(lb.Value)) * golden
 			rest = bits.RotateLeft64(rest, 29)
 		}

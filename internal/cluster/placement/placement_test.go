@@ -19,7 +19,7 @@ func TestShardsForOmitsNoMatchingSeries(t *testing.T) {
 	names := []string{"__name__", "job", "instance", "pod", "__type__"}
 	matched, pruned := 0, 0
 	for range 20_000 {
-		l := pick(r, Default(), Layout{1, 1, 0, 0}, Layout{1024, 32, 4, 4}, Layout{64, 30, 3, 5}, Layout{16, 16, 0, 16}, Layout{8, 4, 2, 0})
+		l := pick(r, Default(), Layout{1, 1}, Layout{64, 30}, Layout{16, 16}, Layout{8, 4}, Layout{16, 12}, Layout{8, 7})
 		require.NoError(t, l.Validate())
 		ms := []*labels.Matcher{labels.MustNewMatcher(labels.MatchRegexp, "__name__", pick(r, "a", "a", "a|b", ".+"))}
 		for range r.IntN(4) {
@@ -51,7 +51,7 @@ func TestShardsForOmitsNoMatchingSeries(t *testing.T) {
 }
 
 func TestSeriesFillTheShardsThatAQueryAsks(t *testing.T) {
-	l := Layout{Shards: 1024, Spread: 32, Bands: 2, Rows: 4}
+	l := Default()
 	for _, c := range []struct {
 		source []string
 		shards int
@@ -68,5 +68,14 @@ func TestSeriesFillTheShardsThatAQueryAsks(t *testing.T) {
 		for _, s := range asked {
 			require.InDelta(t, 1000, held[int(s)], 150, "%v, shard %d", source, s)
 		}
+	}
+}
+
+func TestAHistogramsBucketsShareAShard(t *testing.T) {
+	bucket := func(le int) int {
+		return Default().ShardOf(labels.FromStrings("__name__", "m_bucket", "path", "/", "le", fmt.Sprint(le)))
+	}
+	for le := range 20 {
+		require.Equal(t, bucket(0), bucket(le))
 	}
 }

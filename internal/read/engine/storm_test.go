@@ -16,6 +16,7 @@ import (
 	"harborline.example/tidemark/internal/fault"
 	"harborline.example/tidemark/internal/plan"
 	"harborline.example/tidemark/internal/read/engine"
+	"harborline.example/tidemark/internal/read/oracle"
 	"harborline.example/tidemark/internal/rpc"
 )
 
@@ -71,6 +72,41 @@ func TestSharedRoundsSeeLateSamplesThroughTheCache(t *testing.T) {
 		}
 	}
 	require.Greater(t, cached, 100, "shared rounds must keep the cache in use")
+}
+
+// The unions of one round, and the queries that go alone, select series on different shards of one summary.
+func TestLateSamplesShowWhenQueriesAskFewerShardsThanTheirSummary(t *testing.T) {
+	w, hot := hotWorld(t)
+	for i := range 16 {
+		for at := noon - 60*minute; at <= noon; at += 4 * minute {
+			w.load(at, fmt.Sprintf(`sourced{job="j%d",instance="i%d"} %d`, i%4, i, i))
+		}
+	}
+	hot.warm(lastHour(`sum by (job, instance) (sourced)`, noon))
+	alone := w.gateway(engine.Config{})
+	forms := []string{
+		`sum(sourced{job="j%[1]d"})`, `sum(sourced{instance="i%[1]d"})`, `sum(sourced{job="j%[1]d",instance=~"i%[1]d|i1%[1]d"})`,
+		`sum(sourced{job=~"j%[1]d|"})`, `sum(sourced{job="j%[1]d",instance=""})`,
+	}
+	rng, pruned, cached := rand.New(rand.NewPCG(1, 2)), 0, 0
+	for wave := range 16 {
+		var reqs []engine.Request
+		for range 12 {
+			reqs = append(reqs, lastHour(fmt.Sprintf(forms[rng.IntN(len(forms))], rng.IntN(4)), noon))
+		}
+		for _, res := range append(hot.together(reqs), alone.together(reqs)...) {
+			if l := res.Trace.Leaves[0]; l.Path == engine.PathSummary {
+				cached += min(l.CachedSteps, 1)
+				if l.Shards < small.Spread {
+					pruned++
+				}
+			}
+		}
+		i := rng.IntN(4)
+		w.load(noon-rng.Int64N(30*minute), fmt.Sprintf(`sourced{job="j%d",instance="%s",late="%d"} 1000`, i, oracle.Pick(rng, "", fmt.Sprint("i", i)), wave))
+	}
+	require.Greater(t, pruned, 50)
+	require.Greater(t, cached, 50)
 }
 
 func TestAQueryJoinsNoRoundThatHasBegun(t *testing.T) {
