@@ -25,7 +25,8 @@ import (
 	"harborline.example/tidemark/internal/wire"
 )
 
-const identityFile, identityMagic, identityVersion = "identity", "TMID", 1
+// The identity file's version is also that of the placement function, so that a folder placed otherwise is refused.
+const identityFile, identityMagic, identityVersion = "identity", "TMID", 2
 
 // Config is the settings that every role has.
 type Config struct {
