@@ -79,7 +79,7 @@ type group struct {
 func newPart(s *summary, f *feed) *part {
 	p := &part{seq: s.seq, summary: s, feed: f, sketches: kernel.NewPanes(s.leaf), horizon: forever, floor: f.shard.store.Floor()}
 	p.due.Store(forever)
-	p.lastRead.Store(never)
+	p.lastRead.Store(s.clock.Load() - eagerFor/2) // someone has asked for it, and will refresh within a minute
 	p.setCold(true)
 	return p
 }
