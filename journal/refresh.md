@@ -13,7 +13,13 @@ panels is one or two wide dashboards. No checked answer differed in any run.
 | joins | 6.7 | 18.1 | 37 | 116 | 1.14 |
 | the same with `GOMAXPROCS=4`, not kept | 5.7 | 14.1 | 37 | 126 | 1.12 |
 
-SEED1
+| seed 1 | panel p50 | p90 | p99 | whole dashboard p99 | slowest panel | cores |
+|---|---|---|---|---|---|---|
+| before | 7.2 | 19.9 | 281 | 100 | 1,026 | 1.02 |
+| all of the above, and eager long windows | 7.0 | 19.5 | 89 | 110 | 910 | 1.09 |
+| new summaries start eager | 5.9 | 13.8 | 43 | 38 | 482 | 1.00 |
+
+All of these runs were before placement by source.
 
 ## How I knew
 
@@ -44,6 +50,9 @@ step of all its members whatever their number, since that is what it used to eva
 With no late series, reads went from 883 to 166 µs and upkeep while read from 24 to 35 ms. The last column is the other change:
 a part that nobody reads broadly is kept up every two minutes. That covers the second warm replica and summaries from which each
 query picks a pod. A read of such a part evaluated nearly every member that it picked anyway.
+
+I overlooked that a new summary has no reader either. A wide dashboard's first summary refresh then found every member behind, and
+took up to 450 ms. A summary now counts as read for its first minute, and the same refresh took 100 ms.
 
 ## A burst starved its own small panels
 
@@ -86,8 +95,8 @@ two series to a pod, so I could measure no gain. It is there for metrics with do
 
 ## Left
 
-- First loads of wide dashboards are about half of the slowest 1%, and the largest panel of one is the slowest of all.
+- On seed 2, first loads of wide dashboards are about half of the slowest 1%, and the largest panel of one is the slowest of all.
 - An instant over 90,000 series takes 35 to 60 ms from its summary, at every refresh.
 - `quantile by` with groups of 500 to 1,500 series takes 60 to 130 ms a refresh. Each node has too few values to make a sketch,
   so all of them travel. I think that the gateway's merge is most of it.
-- Upkeep is about a tenth of the cluster's CPU. Summaries of one metric each load the same samples.
+- Upkeep was 15% of the nodes' CPU on seed 2, and 28% on seed 1, where it is their largest read-side cost. Summaries of one metric each load the same samples.
