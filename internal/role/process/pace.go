@@ -9,7 +9,9 @@ import (
 
 const (
 	paceEvery = 500 * time.Millisecond
-	rateSpan  = 10 * time.Second // over which the rate of allocation is averaged
+
+	// The rate of allocation rises slowly and falls fast. Room that one wide query won would be resident long after it.
+	riseSpan, fallSpan = time.Minute, 10 * time.Second
 
 	// A larger heap takes longer to mark, so it gets room for more seconds of garbage: one for each liveForASecond.
 	liveForASecond         = 64 << 20
@@ -43,14 +45,17 @@ func PaceCollector(ctx context.Context) {
 }
 
 type pacer struct {
-	allocated uint64
-	rate      float64 // bytes a second
+	allocated    uint64
+	rate, recent float64 // bytes a second, averaged over riseSpan and fallSpan
 }
 
 // tick takes the bytes allocated so far and those live, every paceEvery, and returns GOGC.
 func (p *pacer) tick(allocated, live uint64) int {
-	p.rate += (float64(allocated-p.allocated) - p.rate*paceEvery.Seconds()) / rateSpan.Seconds()
-	p.allocated = allocated
+	average := func(rate float64, span time.Duration) float64 {
+		return rate + (float64(allocated-p.allocated)-rate*paceEvery.Seconds())/span.Seconds()
+	}
+	p.recent = average(p.recent, fallSpan)
+	p.rate, p.allocated = min(average(p.rate, riseSpan), p.recent), allocated
 	// GOGC is a share of a live heap that may have grown by the next collection, so a tiny one must not make it huge.
 	heap := max(float64(live), minRoom)
 	seconds := min(max(heap/liveForASecond, minSeconds), maxSeconds)

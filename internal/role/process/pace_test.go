@@ -24,10 +24,16 @@ func TestRoomFollowsTheRateOfAllocation(t *testing.T) {
 		{"small and busy", 10 * mib, 2000 * mib, 400},
 	} {
 		var percent int
-		for range 10 * rateSpan / paceEvery {
+		for range 10 * riseSpan / paceEvery {
 			allocated += uint64(float64(c.perSecond) * paceEvery.Seconds())
 			percent = p.tick(allocated, c.live)
 		}
 		require.InDelta(t, c.percent, percent, 1, c.name)
 	}
+}
+
+func TestOneBurstWinsLittleRoom(t *testing.T) {
+	const gib = 1 << 30
+	var p pacer
+	require.InDelta(t, 27, p.tick(gib, gib), 1)
 }
