@@ -18,7 +18,7 @@ const (
 	minSeconds, maxSeconds = 6, 16
 
 	// Room is at least minRoom or a minShare-th of the live heap, and at most maxRoom or the live heap, whichever is more.
-	minRoom, minShare = 32 << 20, 5
+	minRoom, minShare = 128 << 20, 5
 	maxRoom           = 512 << 20
 )
 

@@ -19,7 +19,7 @@ func TestRoomFollowsTheRateOfAllocation(t *testing.T) {
 		{"large and steady", 2000 * mib, 40 * mib, 32},
 		{"large and busy", 1000 * mib, 2000 * mib, 100},
 		{"large and quiet again", 1000 * mib, mib, 20},
-		{"medium and steady", 200 * mib, 20 * mib, 60},
+		{"medium and steady", 200 * mib, 25 * mib, 75},
 		{"medium and busy", 256 * mib, 2000 * mib, 200},
 		{"small and busy", 10 * mib, 2000 * mib, 400},
 	} {
