@@ -55,6 +55,10 @@ at the peak. Had nothing been released, up to 6.6 GB of files could have counted
 It has a price. `BenchmarkRelease` reads one series from a file in 2.7 µs, and in 25 to 32 µs if the file is released each time, the
 release included. Reading all of its 1,200 series takes 3.0 to 3.4 ms against 3.5 to 3.6. Releasing is 2.5% of a node's CPU.
 
+So we took it out again; it and its benchmark last stand in e584f09. It made the resident figure meet its target, and gave users no
+memory. The resident sizes above that were measured with it are therefore lower than the code now shows, and docs/performance.md gives
+anonymous memory beside resident for both systems.
+
 ## The collector's room
 
 | rule | result at 0.1 |

@@ -3,7 +3,7 @@
 Cluster runs are `tidemark-bench run --scale 0.03 --queries 4000 --warmup 80s --duration 60s` against three nodes, with the
 benchmark, on 8 cores of a shared machine. Each was made once. Others' changes to the scan and the collector landed between them,
 and my own test runs disturbed the first two of seed 2, so they show a trend and not what each change earned. The p99 of 3,200
-panels is one or two wide dashboards. No checked answer differed in any run.
+panels is one or two wide dashboards. No checked answer differed in the runs whose check I read; I did not read it for two runs of seed 2.
 
 | seed 2, waits in ms | panel p50 | p90 | p99 | whole dashboard p99 | cores |
 |---|---|---|---|---|---|

@@ -15,9 +15,6 @@ const (
 	// A shard is scrubbed when it opens, and again scrubPause after the store's last pass has ended.
 	scrubPause          = 10 * time.Minute
 	scrubBytesPerSecond = 32 << 20
-
-	// Each shard gives up its mapped pages every releaseTurns ticks, a few shards at a time.
-	releaseTick, releaseTurns = 500 * time.Millisecond, 20
 )
 
 // chore wakes the workers of one kind. Which shards need them is a flag on each shard, so there is no queue to bound.
@@ -76,28 +73,6 @@ func (s *Store) scrubLoop() {
 		}
 		if all {
 			due = time.After(scrubPause)
-		}
-	}
-}
-
-// releaseLoop keeps resident only what was read lately. A fault maps many pages around the one that a read wants, and
-// they would stay until the machine ran short, so in time every file would count as the node's memory.
-func (s *Store) releaseLoop() {
-	ticker := time.NewTicker(releaseTick)
-	defer ticker.Stop()
-	for turn := 0; ; turn = (turn + 1) % releaseTurns {
-		select {
-		case <-s.ctx.Done():
-			return
-		case <-ticker.C:
-		}
-		for _, sh := range s.openShards() {
-			if int(sh.id)%releaseTurns == turn {
-				files, _, _ := sh.view()
-				for _, f := range files {
-					f.Release()
-				}
-			}
 		}
 	}
 }

@@ -85,7 +85,6 @@ func Open(dir string, opts Options) (*Store, error) {
 		s.workers.Go(s.compactLoop)
 	}
 	s.workers.Go(s.scrubLoop)
-	s.workers.Go(s.releaseLoop)
 	return s, nil
 }
 

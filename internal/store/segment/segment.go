@@ -18,7 +18,6 @@ import (
 	"os"
 	"runtime"
 	"runtime/debug"
-	"sync/atomic"
 
 	"golang.org/x/sys/unix"
 
@@ -50,8 +49,6 @@ type Segment struct {
 
 	data           []byte
 	records, pages table
-	mapped         bool
-	touched        atomic.Bool // since the last Release
 }
 
 // Open maps a file and checks its footer.
@@ -65,8 +62,7 @@ func Open(path string) (*Segment, error) {
 	if err != nil {
 		return nil, fmt.Errorf("map %s: %w", path, err)
 	}
-	s := &Segment{data: data, mapped: true}
-	defer s.Release()
+	s := &Segment{data: data}
 	runtime.AddCleanup(s, func(data []byte) { _ = unix.Munmap(data) }, data) // fails only for what is not mapped
 	if err := s.readFooter(); err != nil {
 		return nil, fmt.Errorf("%s: %w", path, err)
@@ -123,18 +119,6 @@ func (s *Segment) guard(old bool, err *error) {
 	debug.SetPanicOnFault(old)
 	if r := recover(); r != nil {
 		*err = faultError(r)
-	}
-	if !s.touched.Load() {
-		s.touched.Store(true)
-	}
-	runtime.KeepAlive(s)
-}
-
-// Release hands the pages that reads have mapped back to the page cache, where the next read finds them. Reads may go
-// on meanwhile.
-func (s *Segment) Release() {
-	if s.mapped && s.touched.Swap(false) {
-		_ = unix.Madvise(s.data, unix.MADV_DONTNEED) // only advice
 	}
 	runtime.KeepAlive(s)
 }
