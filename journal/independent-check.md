@@ -91,7 +91,7 @@ Earlier runs found no loss or wrong answer either: five at 1c5646d and 51eb78b w
 5. **One broken link between a gateway and a node stalls that gateway's writes** until it heals. Reads go on. It is still so, and the
    guarantees say it.
 
-The author of 4e852dc reports that data folders from before it open and give wrong answers, since placement changed. I did not run that.
+The author of 4e852dc reports that data folders from before it open and give wrong answers, since placement changed. I did not run that. Since 85114ba a member refuses such a folder.
 Once anyone keeps a folder, such a change must raise a format version.
 
 ## Not tested
