@@ -130,3 +130,12 @@ lost failure was this one is likely, and not proven.
 A replica whose fsync takes a second or two slows its shards' writes, and stays in their views. I did not change that. Dropping it trades
 a copy for write latency, which senders hardly notice, and a node that is out appends nothing, so it cannot tell when its disk is well again. It
 would have to flap, or stay out for long, and then a second failure would stop writes that would only have been slow. This is an argument, not a measurement.
+
+## After the work on speed: one run on starved cores, which failed
+
+`GOMAXPROCS=2 taskset -c 10-11 bin/tidemark-bench chaos --scale 0.005 --seed 11 --queries 600 --calm 20s` at 75c7198 ran all 44
+faults with every process and the benchmark on two cores, which stayed 80 to 90% busy. The six promises held over 16,922 acknowledged
+writes and 33,448 answers. **The run failed "no failed query":** in `flip-block` six queries at one instant were refused with "the node
+is overloaded and this query has no summary yet". Our guess is that the shedding of repeated misses fired while copying shards took the
+cores; nobody has looked. It was not rerun, and it is not fixed. The same run missed the target for the share of summary answers in
+three faults, and writes took 6 s to resume after one pause.

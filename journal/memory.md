@@ -57,7 +57,7 @@ release included. Reading all of its 1,200 series takes 3.0 to 3.4 ms against 3.
 
 So we took it out again; it and its benchmark last stand in e584f09. It made the resident figure meet its target, and gave users no
 memory. The resident sizes above that were measured with it are therefore lower than the code now shows, and docs/performance.md gives
-anonymous memory beside resident for both systems.
+the figures without it.
 
 ## The collector's room
 

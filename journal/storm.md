@@ -78,3 +78,9 @@ Next: repeat it on separate machines. If warm-up still shows, give it only its q
 
 I did not build rounds that span summaries, so a storm spread over hundreds of summaries, none of them hot, still costs frames per
 query. Nothing here was measured with more than three nodes, and the limits in `serve/gate.go` are as they were.
+
+## Later: on a quiet machine
+
+At 75c7198, with 24 idle cores for the cluster and eight for the benchmark, the repeating storm took the established p99 from 13.1 to
+16.2 ms, and summaries served 95% after 5 s. That meets the target. Warm-up by then took fewer cores while summaries were being read, but
+the machine differed too, so the run does not say which helped.
