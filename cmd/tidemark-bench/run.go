@@ -38,16 +38,19 @@ func (f workloadFlags) config(duration time.Duration) run.Config {
 
 // targetFlags describe a system that is already running.
 type targetFlags struct {
-	URL      []string `name:"url" default:"http://127.0.0.1:9290" help:"Base URLs of the query API. Requests take turns."`
-	WriteURL []string `name:"write-url" placeholder:"URL" help:"Remote-write URLs. The default is /api/v1/write under each --url."`
-	Token    string   `env:"TIDEMARK_TOKEN" help:"Bearer token."`
-	PID      []int    `name:"pid" help:"Processes to measure. Members of a Tidemark cluster on this machine are found without it."`
-	Data     string   `type:"existingdir" placeholder:"DIR" help:"The system's data folder, whose size is reported."`
-	Resume   string   `type:"existingfile" placeholder:"FILE" help:"JSON report of the last run on this store. Its samples serve as the history."`
+	URL      []string  `name:"url" default:"http://127.0.0.1:9290" help:"Base URLs of the query API. Requests take turns."`
+	WriteURL []string  `name:"write-url" placeholder:"URL" help:"Remote-write URLs. The default is /api/v1/write under each --url."`
+	Token    string    `env:"TIDEMARK_TOKEN" help:"Bearer token."`
+	PID      []int     `name:"pid" help:"Processes to measure. Members of a Tidemark cluster on this machine are found without it."`
+	Data     string    `type:"existingdir" placeholder:"DIR" help:"The system's data folder, whose size is reported."`
+	Resume   string    `type:"existingfile" placeholder:"FILE" help:"JSON report of the last run on this store. Its samples serve as the history."`
+	Part     part      `default:"1/1" placeholder:"I/N" help:"Be one of N processes that share the load."`
+	Start    time.Time `placeholder:"TIME" help:"When queries begin, in RFC 3339. Parts need the same one, late enough to load the history."`
 }
 
 func (f targetFlags) apply(cfg *run.Config) (err error) {
 	cfg.Target = client.Config{QueryURLs: f.URL, WriteURLs: f.WriteURL, Token: f.Token}
+	cfg.Part, cfg.Start = feed.Part(f.Part), f.Start
 	cfg.DataDir, cfg.Processes = f.Data, usage.Roles{}
 	for _, pid := range f.PID {
 		cfg.Processes[pid] = "given"
@@ -75,15 +78,12 @@ type runCommand struct {
 	Workload workloadFlags `embed:""`
 	Output   outputFlags   `embed:""`
 
-	Duration time.Duration `default:"5m" help:"Length of the timed part."`
-	Part     part          `default:"1/1" placeholder:"I/N" help:"Be one of N processes that share the load."`
-	Start    time.Time     `placeholder:"TIME" help:"When queries begin, in RFC 3339. Parts need the same one, late enough to load the history."`
+	Duration time.Duration `default:"5m" help:"Length of the timed part. With 0, only the history is loaded, for a later --resume."`
 	Lenient  bool          `help:"Report answers that differ without failing, for a system whose functions differ by design."`
 }
 
 func (c *runCommand) Run(ctx context.Context) error {
 	cfg := c.Workload.config(c.Duration)
-	cfg.Part, cfg.Start = feed.Part(c.Part), c.Start
 	if err := c.Target.apply(&cfg); err != nil {
 		return err
 	}
@@ -104,9 +104,10 @@ func finish(r *report.Report, output outputFlags, lenient bool) error {
 }
 
 type mergeCommand struct {
-	Output  outputFlags `embed:""`
-	Lenient bool        `help:"Report answers that differ without failing."`
-	Reports []string    `arg:"" type:"existingfile" help:"The JSON report of each part."`
+	Output  outputFlags   `embed:""`
+	Lenient bool          `help:"Report answers that differ without failing."`
+	Every   time.Duration `placeholder:"1m" help:"Also print the waits for each stretch of this length, a multiple of 10 s."`
+	Reports []string      `arg:"" type:"existingfile" help:"The JSON report of each part."`
 }
 
 func (c *mergeCommand) Run() error {
@@ -122,6 +123,9 @@ func (c *mergeCommand) Run() error {
 		if err := whole.Merge(r); err != nil {
 			return fmt.Errorf("merge %s: %w", path, err)
 		}
+	}
+	if c.Every > 0 {
+		whole.PrintTimeline(os.Stdout, c.Every)
 	}
 	return finish(whole, c.Output, c.Lenient)
 }

@@ -61,6 +61,8 @@ type Report struct {
 
 	Writes  Writes              `json:"writes"`
 	Classes map[string]*Latency `json:"classes"`
+	// Timeline divides the main classes by when their requests were due, in ticks from Setup.From.
+	Timeline map[string]map[int]*Latency `json:"timeline,omitempty"`
 	// Shapes divides the queries by class, form and scope.
 	Shapes  map[string]*Latency `json:"shapes"`
 	Slowest []Slow              `json:"slowest"`
@@ -135,6 +137,7 @@ func New(setup Setup, part int) *Report {
 	return &Report{
 		Version: Version, Setup: setup, Parts: []int{part}, Check: Check{Paths: map[string]int{}},
 		Classes: map[string]*Latency{}, Shapes: map[string]*Latency{}, Errors: map[string]int{},
+		Timeline: map[string]map[int]*Latency{},
 	}
 }
 
@@ -144,7 +147,7 @@ func (r *Report) Class(name string) *Latency { return entry(r.Classes, name) }
 // Shape returns the distribution of a shape, which it adds if need be.
 func (r *Report) Shape(name string) *Latency { return entry(r.Shapes, name) }
 
-func entry(all map[string]*Latency, name string) *Latency {
+func entry[K comparable](all map[K]*Latency, name K) *Latency {
 	if all[name] == nil {
 		all[name] = &Latency{}
 	}
@@ -221,6 +224,7 @@ func (r *Report) Merge(o *Report) error {
 	for name, l := range o.Shapes {
 		r.Shape(name).Merge(l)
 	}
+	r.mergeTimeline(o)
 	for _, s := range o.Slowest {
 		r.AddSlow(s)
 	}

@@ -18,8 +18,11 @@ const slowestPrinted = 10
 func (r *Report) Print(out io.Writer) {
 	s := r.Setup
 	fmt.Fprintf(out, "\nScale %g, seed %d: %d series, %.0f s timed, %d of %d parts\n", s.Scale, s.Seed, s.Series, s.Seconds(), len(r.Parts), s.Of)
-	fmt.Fprintf(out, "History: %d samples in %.1f s. Live: %.0f samples a second\n\n",
-		r.Writes.History, r.Writes.HistorySeconds, float64(r.Writes.Timed)/s.Seconds())
+	fmt.Fprintf(out, "History: %d samples in %.1f s\n", r.Writes.History, r.Writes.HistorySeconds)
+	if s.Seconds() == 0 {
+		return
+	}
+	fmt.Fprintf(out, "Live: %.0f samples a second\n\n", float64(r.Writes.Timed)/s.Seconds())
 	r.printClasses(out)
 	r.printUsage(out)
 	r.printSlowest(out)

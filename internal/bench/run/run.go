@@ -12,6 +12,7 @@ import (
 	"io"
 	"maps"
 	"os"
+	"slices"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -35,7 +36,7 @@ type Config struct {
 	PerMinute float64
 	// TrafficSeed is added to the world's seed for the queries.
 	TrafficSeed uint64
-	// History is loaded first. Queries then run for Warmup, untimed, and for Duration.
+	// History is loaded first. Queries then run for Warmup, untimed, and for Duration. With no Duration there are none.
 	History, Warmup, Duration time.Duration
 	// Start, if set, is when queries begin. Parts must share one. By default they begin once the history is loaded.
 	Start time.Time
@@ -59,18 +60,22 @@ type Config struct {
 
 func (cfg *Config) validate() error {
 	switch {
-	case cfg.Duration <= 0 || cfg.History < 0 || cfg.Warmup < 0:
-		return errors.New("the duration must be positive, and the history and warm-up not negative")
+	case cfg.Duration < 0 || cfg.History < 0 || cfg.Warmup < 0:
+		return errors.New("the duration, history and warm-up must not be negative")
 	case !(cfg.PerMinute >= 0 && cfg.PerMinute <= 1e8) || cfg.Checks < 0:
 		return errors.New("the query rate or the number of checks is out of range")
 	case cfg.Part.Of > 1 && cfg.Start.IsZero():
 		return errors.New("the parts of a run need a shared start time")
 	case cfg.Resume != nil && cfg.Resume.Setup.Config != cfg.World:
 		return fmt.Errorf("the run to resume had other data: %+v", cfg.Resume.Setup.Config)
-	case cfg.Resume != nil && len(cfg.Resume.Parts) != cfg.Resume.Setup.Of:
-		return errors.New("the report to resume lacks some of its parts: merge them first")
+	case cfg.Resume != nil && len(cfg.Resume.Parts) != cfg.Resume.Setup.Of && !cfg.resumesOwnPart():
+		return errors.New("the report to resume is neither a whole run's nor this part's: merge the parts first")
 	}
 	return nil
+}
+
+func (cfg *Config) resumesOwnPart() bool {
+	return cfg.Resume != nil && cfg.Resume.Setup.Of == cfg.Part.Of && slices.Equal(cfg.Resume.Parts, []int{cfg.Part.Index + 1})
 }
 
 // Run conducts a run. Wrong answers and failed queries are in the report, and are not errors.
@@ -83,6 +88,18 @@ func Run(ctx context.Context, cfg Config) (*report.Report, error) {
 	if err := s.load(ctx); err != nil {
 		return nil, err
 	}
+	if cfg.Duration > 0 {
+		if err := s.live(ctx); err != nil {
+			return nil, err
+		}
+	}
+	s.report.Writes.Stored += s.Feed.Written()
+	s.report.Writes.Loaded = s.Feed.Loaded()
+	return s.report, s.verify(ctx)
+}
+
+// live keeps writing while it measures.
+func (s *Session) live(ctx context.Context) error {
 	group, running := errgroup.WithContext(ctx)
 	writing, stopWriting := context.WithCancel(running)
 	group.Go(func() error { return s.Feed.Live(writing) })
@@ -90,12 +107,7 @@ func Run(ctx context.Context, cfg Config) (*report.Report, error) {
 		defer stopWriting()
 		return s.measure(running)
 	})
-	if err := errors.Join(group.Wait(), ctx.Err()); err != nil {
-		return nil, err
-	}
-	s.report.Writes.Stored += s.Feed.Written()
-	s.report.Writes.Loaded = s.Feed.Loaded()
-	return s.report, s.verify(ctx)
+	return errors.Join(group.Wait(), ctx.Err())
 }
 
 func newSession(cfg Config) (*Session, error) {
@@ -130,7 +142,7 @@ func newSession(cfg Config) (*Session, error) {
 		setup.Origin, earlier = cfg.Resume.Setup.Origin, cfg.Resume.Writes
 	}
 	s.report = report.New(setup, cfg.Part.Index+1)
-	if cfg.Part.Index == 0 {
+	if cfg.Part.Index == 0 || cfg.resumesOwnPart() {
 		s.report.Writes.Stored = earlier.Stored
 	}
 	s.Checker = check.Checker{World: w, Origin: setup.Origin}

@@ -73,7 +73,7 @@ func (s *Session) count(o Outcome, delay time.Duration) Outcome {
 			classes = append(classes, report.Panel, report.Panel+": "+o.Scope)
 		}
 		for _, class := range classes {
-			r.Class(class).Add(o.Wait, o.Answer.Path, o.Err != nil)
+			r.Add(class, o.At, o.Wait, o.Answer.Path, o.Err != nil)
 		}
 		shape := o.Form + ", " + o.Scope
 		r.Shape(string(o.Class)+": "+shape).Add(o.Wait, o.Answer.Path, o.Err != nil)
@@ -123,7 +123,7 @@ func (s *Session) recordAck(ack feed.Ack) {
 			return
 		}
 		// A retried write has not failed, but its wait includes the retries.
-		r.Class(report.WriteAck).Add(ack.Wait, "", false)
+		r.Add(report.WriteAck, ack.Due, ack.Wait, "", false)
 		r.Writes.Timed += int64(ack.Samples)
 		if ack.Failure != nil {
 			r.AddError("write, later accepted: "+ack.Failure.Error(), 1)

@@ -13,15 +13,16 @@ import (
 )
 
 // adapt asks a one-hour panel once a second until a summary answers, and times the two halves of promise 5.
+// Every answer is checked, so a summary that answered while it was too young would show.
 func adapt(ctx context.Context, session *run.Session, plans *planWatch, expr string) Adaptation {
 	plans.waiting.Add(1)
 	defer plans.waiting.Add(-1)
 	a := Adaptation{Expr: expr}
 	var thirdMiss time.Time
 	for at := time.Now(); client.SleepUntil(ctx, at); at = time.Now().Add(time.Second) {
-		q := hourPanel(expr, at)
-		answer, err := session.Client.Query(ctx, q, true)
-		if err != nil || answer.Path != "summary" {
+		r := traffic.Request{Class: "quiet", Form: "sum of rate", Scope: "service", Query: hourPanel(expr, at)}
+		o := session.Send(context.WithoutCancel(ctx), at, r, true)
+		if o.Err != nil || o.Answer.Path != "summary" {
 			if a.Misses++; a.Misses <= 3 {
 				thirdMiss = time.Now()
 			}
@@ -29,10 +30,9 @@ func adapt(ctx context.Context, session *run.Session, plans *planWatch, expr str
 		}
 		answered := time.Now()
 		if a.Served = true; a.Misses > 0 {
-			covered := plans.coveredBy(summaryOf(answer.Body), answered)
+			covered := plans.coveredBy(summaryOf(o.Answer.Body), answered)
 			a.ToCoverage, a.ToAnswer = max(0, covered.Sub(thirdMiss).Seconds()), answered.Sub(covered).Seconds()
 		}
-		session.Send(context.WithoutCancel(ctx), answered, traffic.Request{Class: "quiet", Form: "sum of rate", Scope: "service", Query: q}, true)
 		break
 	}
 	return a

@@ -5,6 +5,7 @@
 package storm
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"maps"
@@ -14,6 +15,7 @@ import (
 	"time"
 
 	"harborline.example/tidemark/internal/bench/client"
+	"harborline.example/tidemark/internal/bench/feed"
 	"harborline.example/tidemark/internal/bench/run"
 	"harborline.example/tidemark/internal/bench/traffic"
 	"harborline.example/tidemark/internal/bench/usage"
@@ -38,6 +40,8 @@ type Config struct {
 
 type storm struct {
 	cfg Config
+	// part says which of the flood's queries this process sends.
+	part feed.Part
 	// salt makes the shapes differ from those of an earlier storm on the same cluster.
 	salt int
 
@@ -54,7 +58,8 @@ func Run(ctx context.Context, base run.Config, cfg Config) (*Result, error) {
 		return nil, errors.New("a storm lasts a second or more, has at least one text, and has no negative setting")
 	}
 	defer debug.SetGCPercent(debug.SetGCPercent(400)) // the time that our own collector takes would count as waits
-	s := &storm{cfg: cfg, salt: rand.New(rand.NewPCG(uint64(time.Now().UnixNano()), 0)).IntN(1000), established: map[string]bool{}}
+	start := cmp.Or(base.Start, time.Now())           // all parts get the same salt
+	s := &storm{cfg: cfg, part: base.Part, salt: rand.New(rand.NewPCG(uint64(start.UnixNano()), 0)).IntN(1000), established: map[string]bool{}}
 	s.result = Result{Config: cfg, Seconds: make([]Second, cfg.Length/time.Second+1), Quiet: make([]Adaptation, cfg.Quiet)}
 	base.Duration, base.Beside, base.OnOutcome = cfg.Calm+cfg.Length, s.conduct, s.observe
 	var err error
@@ -103,7 +108,7 @@ func (s *storm) conduct(ctx context.Context, session *run.Session) error {
 	for i := range s.cfg.Quiet {
 		all.Go(func() {
 			client.SleepUntil(ctx, s.began.Add(s.cfg.Length/3*time.Duration(i+1)/time.Duration(s.cfg.Quiet)))
-			s.result.Quiet[i] = adapt(ctx, session, plans, quietText(session.World, i, s.salt))
+			s.result.Quiet[i] = adapt(ctx, session, plans, quietText(session.World, s.part.Index*s.cfg.Quiet+i, s.salt))
 		})
 	}
 	all.Wait()
@@ -136,6 +141,9 @@ func (s *storm) flood(ctx context.Context, session *run.Session) {
 	var sending sync.WaitGroup
 	defer sending.Wait()
 	for i := 0; ; i++ {
+		if !s.part.Owns(i) {
+			continue
+		}
 		at := s.began.Add(time.Duration(i) * time.Second / time.Duration(s.cfg.PerSecond))
 		if at.Sub(s.began) >= s.cfg.Length || !client.SleepUntil(ctx, at) {
 			return
