@@ -20,6 +20,7 @@ type compareCommand struct {
 	Prometheus string   `type:"existingfile" placeholder:"PROGRAM" help:"Prometheus."`
 
 	Workload workloadFlags `embed:""`
+	Ramp     rampFlags     `embed:""`
 	Output   outputFlags   `embed:""`
 
 	Duration time.Duration `default:"5m" help:"Length of the timed part."`
@@ -92,6 +93,7 @@ func (c *compareCommand) runOne(ctx context.Context, one contender) (r *report.R
 	fmt.Printf("\n== %s ==\n", system.Name)
 	cfg := c.Workload.config(c.Duration)
 	cfg.Target, cfg.Processes, cfg.DataDir = system.Target, system.Processes, system.DataDir
+	cfg.Ramp = c.Ramp.config()
 	r, err = run.Run(ctx, cfg)
 	system.Stop()
 	if err == nil {

@@ -36,6 +36,17 @@ func (f workloadFlags) config(duration time.Duration) run.Config {
 	}
 }
 
+// rampFlags ask for the highest rate of queries.
+type rampFlags struct {
+	Ramp       int           `placeholder:"STEPS" help:"After the timed part, try so many other rates, to find the highest with p99 under 1 s. Six take five minutes."`
+	RampSettle time.Duration `default:"30s" help:"How long each of those rates runs before it is timed."`
+	RampTimed  time.Duration `default:"20s" help:"How long each is timed."`
+}
+
+func (f rampFlags) config() run.Ramp {
+	return run.Ramp{Steps: f.Ramp, Settle: f.RampSettle, Timed: f.RampTimed}
+}
+
 // targetFlags describe a system that is already running.
 type targetFlags struct {
 	URL      []string  `name:"url" default:"http://127.0.0.1:9290" help:"Base URLs of the query API. Requests take turns."`
@@ -76,6 +87,7 @@ func (p *part) UnmarshalText(text []byte) error {
 type runCommand struct {
 	Target   targetFlags   `embed:""`
 	Workload workloadFlags `embed:""`
+	Ramp     rampFlags     `embed:""`
 	Output   outputFlags   `embed:""`
 
 	Duration time.Duration `default:"5m" help:"Length of the timed part. With 0, only the history is loaded, for a later --resume."`
@@ -84,6 +96,7 @@ type runCommand struct {
 
 func (c *runCommand) Run(ctx context.Context) error {
 	cfg := c.Workload.config(c.Duration)
+	cfg.Ramp = c.Ramp.config()
 	if err := c.Target.apply(&cfg); err != nil {
 		return err
 	}

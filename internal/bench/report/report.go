@@ -68,6 +68,7 @@ type Report struct {
 	Slowest []Slow              `json:"slowest"`
 	Errors  map[string]int      `json:"errors,omitempty"`
 	Check   Check               `json:"check"`
+	Ramp    Ramp                `json:"ramp,omitempty"`
 
 	Processes []Process `json:"processes"`
 	DiskBytes int64     `json:"disk_bytes,omitempty"`
@@ -237,6 +238,7 @@ func (r *Report) Merge(o *Report) error {
 		}
 	}
 	r.DiskBytes += o.DiskBytes
+	r.Ramp = append(r.Ramp, o.Ramp...)
 	return nil
 }
 

@@ -26,6 +26,7 @@ func (r *Report) Print(out io.Writer) {
 	r.printClasses(out)
 	r.printUsage(out)
 	r.printSlowest(out)
+	r.Ramp.print(out)
 	for _, message := range slices.Sorted(maps.Keys(r.Errors)) {
 		fmt.Fprintf(out, "Failed %d times: %q\n", r.Errors[message], message)
 	}
@@ -149,6 +150,7 @@ func PrintSideBySide(out io.Writer, reports []*Report) {
 		for _, class := range []string{Panel, Dashboard, FirstLoad, string(traffic.InstantPanel), string(traffic.Alert), string(traffic.AdHoc), WriteAck} {
 			row(class+" p99, ms", func(r *Report) string { return r.Class(class).Percentile(0.99) })
 		}
+		row("highest queries a minute, p99 under 1 s", func(r *Report) string { return r.Ramp.String() })
 		row("failed panels", func(r *Report) string { return fmt.Sprint(r.Class(Panel).Failed) })
 		row("cores", func(r *Report) string { cores, _, _ := r.Usage(""); return fmt.Sprintf("%.2f", cores) })
 		row("peak resident MB", func(r *Report) string { _, rss, _ := r.Usage(""); return fmt.Sprint(rss / 1e6) })

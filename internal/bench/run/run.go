@@ -45,6 +45,8 @@ type Config struct {
 	Resume *report.Report
 	// Checks is about how many answers to check, over all parts.
 	Checks int
+	// Ramp says how to search for the highest rate after the timed part. The zero value makes no search.
+	Ramp Ramp
 
 	// Processes are measured, with any members of a Tidemark cluster on this machine. DataDir is measured at the end.
 	Processes usage.Roles
@@ -64,6 +66,8 @@ func (cfg *Config) validate() error {
 		return errors.New("the duration, history and warm-up must not be negative")
 	case !(cfg.PerMinute >= 0 && cfg.PerMinute <= 1e8) || cfg.Checks < 0:
 		return errors.New("the query rate or the number of checks is out of range")
+	case cfg.Ramp.Steps > 0 && (cfg.Part.Of > 1 || cfg.Ramp.Settle < 0 || cfg.Ramp.Timed <= 0):
+		return errors.New("a ramp needs a run of one part, a positive timed length and a settling time that is not negative")
 	case cfg.Part.Of > 1 && cfg.Start.IsZero():
 		return errors.New("the parts of a run need a shared start time")
 	case cfg.Resume != nil && cfg.Resume.Setup.Config != cfg.World:
@@ -210,6 +214,7 @@ func (s *Session) measure(ctx context.Context) error {
 		s.report.DiskBytes = usage.Disk(s.cfg.DataDir)
 	}
 	s.probeWide(ctx)
+	s.ramp(ctx)
 	return nil
 }
 

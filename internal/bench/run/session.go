@@ -21,7 +21,8 @@ type Session struct {
 	Feed    *feed.Feed
 	Checker check.Checker
 
-	cfg Config
+	cfg      Config
+	schedule *traffic.Schedule // play's, and after it the ramp's
 
 	mu      sync.Mutex
 	report  *report.Report
@@ -156,7 +157,7 @@ func (s *Session) awaitWrites(ctx context.Context) {
 
 // play sends this part's share of the schedule until timed ends, and waits for the answers.
 func (s *Session) play(ctx, timed context.Context, start time.Time) {
-	schedule := traffic.New(traffic.Config{
+	s.schedule = traffic.New(traffic.Config{
 		World: s.World, Seed: s.World.Seed + s.cfg.TrafficSeed, Start: start, PerMinute: s.cfg.PerMinute,
 	})
 	rng := rand.New(rand.NewPCG(s.World.Seed, 4))
@@ -165,7 +166,7 @@ func (s *Session) play(ctx, timed context.Context, start time.Time) {
 	var sending sync.WaitGroup
 	defer sending.Wait()
 	for i := 0; ; i++ {
-		e := schedule.Next()
+		e := s.schedule.Next()
 		if !s.cfg.Part.Owns(i) {
 			continue
 		}

@@ -62,9 +62,9 @@ type viewer struct {
 	span      time.Duration
 	pixels    float64
 	// loads is how many more times the tab loads the dashboard, and every the time from one to the next.
-	loads  int
-	every  time.Duration
-	loaded bool
+	loads        int
+	every        time.Duration
+	loaded, gone bool
 }
 
 const meanVisit = 10 * time.Minute

@@ -9,6 +9,7 @@ import (
 	"container/heap"
 	"math"
 	"math/rand/v2"
+	"slices"
 	"time"
 
 	"harborline.example/tidemark/internal/bench/client"
@@ -66,6 +67,10 @@ type Schedule struct {
 	born       int
 	// Viewers arrive whenever those present send fewer panel queries a minute than wanted.
 	panelRate, wantedRate float64
+	viewers               []*viewer // those present
+	rules                 []*rule   // oldest first
+	ruleRate              float64
+	changes               int             // of the rate
 	asked                 map[string]bool // ad hoc texts
 }
 
@@ -82,22 +87,36 @@ type Config struct {
 
 // New returns a schedule.
 func New(cfg Config) *Schedule {
-	start, perMinute := cfg.Start, cfg.PerMinute
 	s := &Schedule{
 		world: cfg.World, rng: rand.New(rand.NewPCG(cfg.Seed, 3)), grammar: forms(), asked: map[string]bool{},
-		haste:      time.Duration(max(1, cfg.Haste)),
-		wantedRate: perMinute * (1 - adHocShare - alertShare),
+		haste: time.Duration(max(1, cfg.Haste)),
 	}
-	for rank := range max(4, int(perMinute/queriesPerDashboard)) {
+	s.SetRate(cfg.Start, cfg.PerMinute)
+	return s
+}
+
+// SetRate changes the rate, from a time that is not before the last event. Dashboards, viewers and rules are added or
+// removed until there are as many as a new schedule would have. The others carry on.
+func (s *Schedule) SetRate(now time.Time, perMinute float64) {
+	s.changes++
+	dashboards := max(4, int(perMinute/queriesPerDashboard))
+	for rank := len(s.dashboards); rank < dashboards; rank++ {
 		s.dashboards = append(s.dashboards, s.newDashboard(rank))
 	}
-	s.admitViewers(start, true)
-	for rate := 0.0; rate < perMinute*alertShare; {
-		rate += s.addRule(start)
+	s.dashboards = s.dashboards[:dashboards]
+	for s.wantedRate = perMinute * (1 - adHocShare - alertShare); s.panelRate > s.wantedRate && len(s.viewers) > 0; {
+		s.dismiss(s.viewers[len(s.viewers)-1])
 	}
-	s.atRandom(start, perMinute*adHocShare, s.adHoc)
-	s.atRandom(start, float64(len(s.dashboards))/dashboardLife.Minutes(), s.replaceDashboard)
-	return s
+	s.admitViewers(now, true)
+	for s.ruleRate > perMinute*alertShare && len(s.rules) > 0 {
+		last := s.rules[len(s.rules)-1]
+		last.gone, s.rules, s.ruleRate = true, s.rules[:len(s.rules)-1], s.ruleRate-1/last.every.Minutes()
+	}
+	for s.ruleRate < perMinute*alertShare {
+		s.addRule(now)
+	}
+	s.atRandom(now, perMinute*adHocShare, s.adHoc)
+	s.atRandom(now, float64(dashboards)/dashboardLife.Minutes(), s.replaceDashboard)
 }
 
 // Next returns the next event. Events come in time order.
@@ -115,9 +134,13 @@ func (s *Schedule) after(t time.Time, d time.Duration, do func(time.Time) Event)
 	heap.Push(&s.agenda, task{t.Add((d / s.haste).Truncate(time.Millisecond)), do})
 }
 
-// atRandom repeats do as a Poisson process.
+// atRandom repeats do as a Poisson process, until the rate changes.
 func (s *Schedule) atRandom(t time.Time, perMinute float64, do func(time.Time) Event) {
+	changes := s.changes
 	s.after(t, time.Duration(s.rng.ExpFloat64()/perMinute*float64(time.Minute)), func(now time.Time) Event {
+		if s.changes != changes {
+			return Event{}
+		}
 		s.atRandom(now, perMinute, do)
 		return do(now)
 	})
@@ -143,11 +166,14 @@ func (s *Schedule) admitViewers(now time.Time, start bool) {
 }
 
 func (s *Schedule) open(v *viewer, now time.Time, delay time.Duration) {
-	s.panelRate += v.perMinute()
+	s.panelRate, s.viewers = s.panelRate+v.perMinute(), append(s.viewers, v)
 	var refresh func(time.Time) Event
 	refresh = func(now time.Time) Event {
+		if v.gone {
+			return Event{}
+		}
 		if v.loads == 0 || v.dashboard.dead {
-			s.panelRate -= v.perMinute()
+			s.dismiss(v)
 			s.admitViewers(now, false)
 			return Event{}
 		}
@@ -155,6 +181,11 @@ func (s *Schedule) open(v *viewer, now time.Time, delay time.Duration) {
 		return v.load(now)
 	}
 	s.after(now, delay, refresh)
+}
+
+func (s *Schedule) dismiss(v *viewer) {
+	i := slices.Index(s.viewers, v)
+	v.gone, s.panelRate, s.viewers = true, s.panelRate-v.perMinute(), slices.Delete(s.viewers, i, i+1)
 }
 
 // replaceDashboard deletes a dashboard and creates one, which its author opens at once.
@@ -166,23 +197,31 @@ func (s *Schedule) replaceDashboard(now time.Time) Event {
 	return Event{}
 }
 
-// addRule adds an alert rule, and returns its evaluations a minute.
-func (s *Schedule) addRule(start time.Time) float64 {
+// rule is an alert rule.
+type rule struct {
+	expression
+	every time.Duration
+	gone  bool
+}
+
+func (s *Schedule) addRule(start time.Time) {
 	l := oneService
 	if s.rng.IntN(100) < 15 {
 		l = oneOf(s.rng, oneNamespace, oneNamespace, oneNamespace, allHosts, allPods)
 	}
-	rule := compose(s.rng, s.grammar, newScope(s.rng, s.world, l), true)
-	every := oneOf(s.rng, 30*time.Second, time.Minute)
+	r := &rule{expression: compose(s.rng, s.grammar, newScope(s.rng, s.world, l), true), every: oneOf(s.rng, 30*time.Second, time.Minute)}
+	s.rules, s.ruleRate = append(s.rules, r), s.ruleRate+1/r.every.Minutes()
 	var evaluate func(time.Time) Event
 	evaluate = func(now time.Time) Event {
-		s.after(now, every, evaluate)
-		q := Instant(rule.text, now, 5*time.Minute)
+		if r.gone {
+			return Event{}
+		}
+		s.after(now, r.every, evaluate)
+		q := Instant(r.text, now, 5*time.Minute)
 		q.Alert = true
-		return Event{At: now, Requests: []Request{{Alert, rule.form, rule.scope, q}}}
+		return Event{At: now, Requests: []Request{{Alert, r.form, r.scope, q}}}
 	}
-	s.after(start, s.within(every), evaluate)
-	return 1 / every.Minutes()
+	s.after(start, s.within(r.every), evaluate)
 }
 
 // adHoc is what someone types during an incident: any scope, a window of their own, and a text never seen before.

@@ -97,3 +97,18 @@ func TestRangesAreGrafanas(t *testing.T) {
 	require.Equal(t, "rate(x[2m15s])", q.Expr)
 	require.Equal(t, []int64{120_000, 86_520_000, 120_000}, []int64{q.Start, q.End, q.Step})
 }
+
+func TestTheRateCanRiseAndFall(t *testing.T) {
+	w, err := world.New(world.Config{Seed: 1, Scale: 0.01})
+	require.NoError(t, err)
+	s := New(Config{World: w, Seed: 1, Start: time.UnixMilli(1_800_000_000_000), PerMinute: 4000})
+	e := s.Next()
+	for _, rate := range []float64{16_000, 64_000, 32_000, 8000} {
+		s.SetRate(e.At, rate)
+		sent := 0
+		for end := e.At.Add(time.Minute); e.At.Before(end); e = s.Next() {
+			sent += len(e.Requests)
+		}
+		require.InEpsilon(t, rate, sent, 0.08)
+	}
+}
