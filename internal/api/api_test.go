@@ -122,7 +122,8 @@ func TestParametersReachTheEngineByGetAndPost(t *testing.T) {
 func TestAnswerReportsItsPlanPathAndBound(t *testing.T) {
 	s, e := newServer(Config{})
 	e.result.Trace.ErrorBound, e.result.Infos = 0.01, []string{"approximate"}
-	w := get(s, "query?query=m&limit=1")
+	require.NotContains(t, get(s, "query?query=m").Body.String(), `"stats"`)
+	w := get(s, "query?query=m&limit=1&stats=all")
 	const trace = `{"plan_version":7,"path":"summary","error_bound":0.01,"leaves":[]}`
 	require.Equal(t, `{"status":"success","data":{"resultType":"vector","result":[{"metric":{"a":"1"},"value":[1.500,"2"]}],"stats":{"tidemark":`+trace+
 		`}},"warnings":["results truncated due to limit"],"infos":["approximate"],"tidemark":`+trace+`}`, w.Body.String())

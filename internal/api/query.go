@@ -101,8 +101,11 @@ func (s *Server) query(ctx context.Context, w http.ResponseWriter, p *params, re
 	out := s.succeed(w, p.r)
 	out.Raw(`{"resultType":"` + string(value.Type()) + `","result":`)
 	out.Value(value)
-	// Grafana's query inspector shows data.stats, and no other extra member.
-	out.Raw(`,"stats":{"tidemark":` + trace + `}}`)
+	// Only on request: given stats, Grafana forgets the result type of the first series.
+	if p.get("stats") != "" {
+		out.Raw(`,"stats":{"tidemark":` + trace + `}`)
+	}
+	out.Raw("}")
 	out.notes("warnings", warnings)
 	out.notes("infos", res.Infos)
 	out.Raw(`,"tidemark":` + trace)
