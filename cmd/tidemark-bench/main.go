@@ -18,6 +18,7 @@ type commands struct {
 	Adapt    adaptCommand    `cmd:"" help:"Time how soon a running Tidemark under load answers new panels from summaries."`
 	Chaos    chaosCommand    `cmd:"" help:"Start a Tidemark cluster, make it fail under load, and check each promise."`
 	HalfPush halfPushCommand `cmd:"" help:"Start a cluster of many nodes, and kill its controller in the middle of a push."`
+	Epochs   epochsCommand   `cmd:"" help:"Time plan versions and a failover on a running Tidemark, and measure what its members cost."`
 	Merge    mergeCommand    `cmd:"" help:"Combine the reports of a run's parts."`
 }
 

@@ -16,6 +16,7 @@ const redialPause = 50 * time.Millisecond
 // Pool holds a process's connections to other members, and dials them on first use.
 type Pool struct {
 	allegiance
+	traffic  traffic
 	security *Security
 	realm    string
 	ctx      context.Context
@@ -110,6 +111,8 @@ func (p *Pool) link(to route) *link {
 }
 
 func (p *Pool) run(to route, l *link) {
+	p.traffic.opened.Add(1)
+	defer p.traffic.closed.Add(1)
 	forget := func() {
 		p.mu.Lock()
 		delete(p.links, to)
@@ -128,7 +131,7 @@ func (p *Pool) run(to route, l *link) {
 		return
 	}
 	l.out.attach(conn)
-	err = l.readReplies(conn)
+	err = l.readReplies(conn, &p.traffic)
 	forget()
 	l.fail(fault.Refused("lost the connection to %s: %w", to.addr, err))
 }
@@ -148,15 +151,16 @@ func (p *Pool) dial(ctx context.Context, addr string) (net.Conn, error) {
 	return secured, handshake(ctx, secured)
 }
 
-func (l *link) readReplies(conn net.Conn) error {
+func (l *link) readReplies(conn net.Conn, counts *traffic) error {
 	for r := newFrameReader(conn); ; {
 		f, err := readFrame(r)
-		switch {
-		case err != nil:
+		if err != nil {
 			return err
-		case f.kind == kindError && len(f.payload) > 0:
+		}
+		counts.received(f)
+		if f.kind == kindError && len(f.payload) > 0 {
 			l.settle(f.id, result{err: fault.New(fault.Kind(f.payload[0]), "%s", f.payload[1:])})
-		default:
+		} else {
 			l.settle(f.id, result{reply: f.payload})
 		}
 	}

@@ -19,6 +19,7 @@ type Handler func(ctx context.Context, req []byte) ([]byte, error)
 // Server accepts connections from other members.
 type Server struct {
 	allegiance
+	traffic   traffic
 	listener  net.Listener
 	security  *Security
 	ctx       context.Context
@@ -79,6 +80,8 @@ func (s *Server) accept() {
 }
 
 func (s *Server) serve(conn net.Conn) {
+	s.traffic.opened.Add(1)
+	defer s.traffic.closed.Add(1)
 	ctx, stop := context.WithCancel(s.ctx)
 	defer stop()
 	raw := conn
@@ -98,6 +101,7 @@ func (s *Server) serve(conn net.Conn) {
 		if err != nil || s.isForeign(f) {
 			return
 		}
+		s.traffic.received(f)
 		switch f.kind {
 		case kindMessage:
 			if h, ok := s.receivers.Load(f.method); ok && !s.foreign(f) {

@@ -50,6 +50,7 @@ type Member struct {
 	ID      string `json:"id"`
 	Role    string `json:"role"`
 	Address string `json:"address"`
+	HTTP    string `json:"http_address"`
 	PID     int    `json:"pid"`
 	State   string `json:"state"`
 	// PlanVersion is nil if it is not known.

@@ -78,6 +78,7 @@ type Agent struct {
 	saved    record
 	tried    *feed.State // the last that was saved or failed to be
 	rule     adopt.Member
+	shownAt  time.Time // when Plan last changed
 	leader   *link
 	oldest   uint64 // map version to publish; 0 until a controller or the peers were asked for a newer one than the disk's
 	admitted bool   // by the present leader
@@ -186,6 +187,9 @@ func (a *Agent) update(change func()) {
 		return
 	}
 	newMap, newPlan := a.shownMap.Swap(m) != m, a.shownPlan.Swap(p) != p
+	if newPlan {
+		a.shownAt = time.Now()
+	}
 	if newMap || newPlan {
 		a.changed.fire()
 	}
@@ -284,6 +288,16 @@ func (a *Agent) registerMetrics() {
 			return float64(p.Version)
 		}
 		return math.NaN()
+	})
+	promauto.With(a.cfg.Registerer).NewGaugeFunc(prometheus.GaugeOpts{
+		Name: "tidemark_member_plan_age_seconds", Help: "Time since the member began to use its plan version, or NaN until it has caught up.",
+	}, func() float64 {
+		a.mu.Lock()
+		defer a.mu.Unlock()
+		if a.shownAt.IsZero() {
+			return math.NaN()
+		}
+		return time.Since(a.shownAt).Seconds()
 	})
 	gauge("tidemark_member_controller_connected", "1 while a leading controller answers heartbeats.", func() uint64 {
 		if a.leader == nil {

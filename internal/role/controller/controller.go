@@ -78,6 +78,7 @@ type Controller struct {
 	metrics  *metrics
 	leader   atomic.Pointer[leader]    // nil unless this member leads
 	veteran  atomic.Pointer[time.Time] // when a node last called that has a map for this group to inherit
+	planned  atomic.Pointer[time.Time] // when it last began to commit a plan version
 	started  time.Time
 	warnOnce sync.Once
 	stop     context.CancelFunc
@@ -167,6 +168,7 @@ func (c *Controller) beginTerm(ctx context.Context) (end func()) {
 			return
 		}
 		c.cfg.Logger.Info("leading the controllers", "map", c.Map().Stamp().Version, "plan", c.Plan().Version)
+		c.metrics.terms.Inc()
 		l := newLeader(ctx, c)
 		c.leader.Store(l)
 		l.run()

@@ -239,7 +239,15 @@ func (l *leader) logChanges(old *cluster.Map, d cluster.MapDelta) {
 		l.cfg.Logger.Info("the cluster has a map", "cluster", d.Head.Cluster, "members", len(d.Head.Members), "copies", d.Head.Copies)
 		return
 	}
+	for id, s := range d.Shards {
+		if s.Target != nil && old.Shards[id].Target == nil {
+			l.metrics.moves.Inc()
+		}
+	}
 	for _, mb := range d.Head.Members {
+		if mb.State == cluster.Down && mb.Role != cluster.Controller && old.Live(mb.ID) {
+			l.metrics.markedDown.Inc()
+		}
 		l.cfg.Logger.Info("member changed", "id", mb.ID, "role", mb.Role, "state", mb.State, "address", mb.Address)
 	}
 	for _, id := range d.Removed {

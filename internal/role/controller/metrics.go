@@ -1,6 +1,9 @@
 package controller
 
 import (
+	"math"
+	"time"
+
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
 
@@ -9,6 +12,7 @@ import (
 
 type metrics struct {
 	beats, telemetryBytes, sentBytes, views, adoptions prometheus.Counter
+	terms, markedDown, moves                           prometheus.Counter
 	commitSeconds                                      prometheus.Histogram
 }
 
@@ -37,7 +41,20 @@ func newMetrics(c *Controller) *metrics {
 	gauge("shards_moving", "Shards on their way to other nodes.", moves)
 	gauge("shards_short", "Shards with fewer replicas in sync than the cluster keeps.", shortShards)
 	gauge("members_down", "Members whose heartbeats have stopped.", membersDown)
+	with.NewGaugeFunc(prometheus.GaugeOpts{Name: prefix + "raft_term", Help: "Raft's term, which rises by one with each election, won or not."},
+		func() float64 { return float64(c.group.CurrentTerm()) })
+	with.NewGaugeFunc(prometheus.GaugeOpts{
+		Name: prefix + "plan_age_seconds", Help: "Time since this controller last began to commit a plan version, or NaN if it never has.",
+	}, func() float64 {
+		if at := c.planned.Load(); at != nil {
+			return time.Since(*at).Seconds()
+		}
+		return math.NaN()
+	})
 	return &metrics{
+		terms:          counter("elections_won_total", "Times that this controller became the leader."),
+		markedDown:     counter("marked_down_total", "Times that it marked a node or a gateway as down."),
+		moves:          counter("moves_total", "Shard moves that it began."),
 		beats:          counter("heartbeats_total", "Heartbeats received."),
 		telemetryBytes: counter("telemetry_bytes_total", "Bytes of demand digests and summary reports received."),
 		sentBytes:      counter("update_bytes_total", "Bytes of map and plan updates sent to members."),

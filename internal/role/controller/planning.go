@@ -45,6 +45,7 @@ func (l *leader) planRound(now time.Time) error {
 		return err
 	}
 	l.armHalt(d)
+	l.planned.Store(new(time.Now()))
 	if err := l.commit(step(feed.Update{Plan: adopt.Update{Deltas: [][]byte{d.Encode()}}})); err != nil {
 		return err
 	}
