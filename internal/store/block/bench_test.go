@@ -8,15 +8,15 @@ import (
 // Each benchmark goes round this many series of 80 minutes, so that the branch predictor cannot learn them.
 const benchSeries, benchSamples, benchJitter = 64, 1200, -32
 
-func benchEach(b *testing.B, run func(b *testing.B, series []*Samples, records [][]byte)) {
+func benchEach(b *testing.B, run func(b *testing.B, series []*Samples, records []file)) {
 	for _, s := range shapes() {
 		var series []*Samples
-		var records [][]byte
+		var records []file
 		size := 0
 		for seed := range benchSeries {
 			series = append(series, s.generate(uint64(seed), benchSamples, benchJitter))
 			records = append(records, encode(series[seed]))
-			size += len(records[seed])
+			size += len(records[seed].data)
 		}
 		b.Run(s.name, func(b *testing.B) {
 			run(b, series, records)
@@ -27,18 +27,18 @@ func benchEach(b *testing.B, run func(b *testing.B, series []*Samples, records [
 }
 
 func BenchmarkPack(b *testing.B) {
-	benchEach(b, func(b *testing.B, series []*Samples, _ [][]byte) {
+	benchEach(b, func(b *testing.B, series []*Samples, _ []file) {
 		var w Writer
 		var buf []byte
 		for i := 0; b.Loop(); i++ {
 			w.Add(series[i%benchSeries])
-			buf = w.Finish(buf[:0], 0)
+			buf, _ = w.Finish(buf[:0], 0, 0)
 		}
 	})
 }
 
 func BenchmarkLoad(b *testing.B) {
-	benchEach(b, func(b *testing.B, _ []*Samples, records [][]byte) {
+	benchEach(b, func(b *testing.B, _ []*Samples, records []file) {
 		var out Samples
 		for i := 0; b.Loop(); i++ {
 			out.Reset()

@@ -12,15 +12,23 @@ import (
 	"harborline.example/tidemark/internal/wire"
 )
 
-func encode(s *Samples) []byte {
-	var w Writer
-	w.Add(s)
-	return w.Finish(nil, 0)
+// file holds one record.
+type file struct {
+	data []byte
+	at   int64
 }
 
-func decode(record []byte, mint, maxt int64, dst *Samples) error {
+func encode(s *Samples) (f file) {
+	var w Writer
+	w.Add(s)
+	f.data, f.at = w.Finish(nil, 0, 0)
+	f.data = slices.Clip(f.data)
+	return f
+}
+
+func decode(f file, mint, maxt int64, dst *Samples) error {
 	var r Record
-	if err := r.Open(record, 0); err != nil {
+	if err := r.Open(f.data, int(f.at), 0); err != nil {
 		return err
 	}
 	return r.Load(mint, maxt, dst)
@@ -106,13 +114,13 @@ func TestColumnsOfEveryWidth(t *testing.T) {
 func TestATypicalMixTakesUnderOneAndAHalfBytesASample(t *testing.T) {
 	size := 0.0
 	for _, s := range shapes() {
-		size += s.share * float64(len(encode(s.generate(1, 4800, 8)))) / 4800
+		size += s.share * float64(len(encode(s.generate(1, 4800, 8)).data)) / 4800
 	}
 	require.Less(t, size, 1.5)
 }
 
 func TestLoadingAllocatesNothing(t *testing.T) {
-	record, out := slices.Clip(encode(shapes()[6].generate(1, 300, 8))), new(Samples)
+	record, out := encode(shapes()[6].generate(1, 300, 8)), new(Samples)
 	require.Zero(t, testing.AllocsPerRun(10, func() {
 		if out.Reset(); decode(record, 0, math.MaxInt64, out) != nil {
 			t.Fail()
@@ -122,10 +130,37 @@ func TestLoadingAllocatesNothing(t *testing.T) {
 
 func TestEveryFlippedBitIsCaught(t *testing.T) {
 	record := encode(shapes()[3].generate(1, 300, 8))
-	for bit := range 8 * len(record) {
-		record[bit/8] ^= 1 << (bit % 8)
-		require.ErrorIs(t, decode(record, math.MinInt64, math.MaxInt64, new(Samples)), ErrCorrupt, "bit %d", bit)
-		record[bit/8] ^= 1 << (bit % 8)
+	for _, out := range []*Samples{{}, {Memo: new(Memo)}} {
+		for bit := range 8 * len(record.data) {
+			out.Reset()
+			require.NoError(t, decode(record, math.MinInt64, math.MaxInt64, out))
+			record.data[bit/8] ^= 1 << (bit % 8)
+			out.Reset()
+			require.ErrorIs(t, decode(record, math.MinInt64, math.MaxInt64, out), ErrCorrupt, "bit %d", bit)
+			record.data[bit/8] ^= 1 << (bit % 8)
+		}
+	}
+}
+
+func TestSeriesWithTheSameTimesShareThem(t *testing.T) {
+	var w Writer
+	var data []byte
+	var offsets, sizes []int64
+	// The second has other times, and the last differs from the first in one.
+	series := []*Samples{shapes()[0].generate(1, 600, 32), shapes()[0].generate(2, 600, 32), shapes()[0].generate(1, 600, 32), shapes()[0].generate(1, 600, 32)}
+	series[2].V[7]++
+	series[3].T[400]++
+	for _, s := range series {
+		w.Add(s)
+		record, at := w.Finish(nil, int64(len(data)), 0)
+		data, offsets, sizes = append(data, record...), append(offsets, at), append(sizes, int64(len(record)))
+	}
+	require.Less(t, 3*sizes[2], sizes[0])
+	out := Samples{Memo: new(Memo)}
+	for i, want := range series {
+		out.Reset()
+		require.NoError(t, decode(file{data, offsets[i]}, math.MinInt64, math.MaxInt64, &out))
+		require.True(t, slices.Equal(want.T, out.T) && slices.Equal(want.V, out.V), "series %d", i)
 	}
 }
 
@@ -146,14 +181,14 @@ func FuzzRecord(f *testing.F) {
 	for _, s := range shapes() {
 		var w Writer
 		w.Add(s.generate(1, 70, 8))
-		f.Add(w.directory, w.bodies)
+		f.Add(w.spans, w.times, w.directory, w.bodies)
 	}
-	f.Fuzz(func(t *testing.T, directory, bodies []byte) {
-		r := Record{directory: NewInput(directory), bodies: NewInput(bodies)}
+	f.Fuzz(func(t *testing.T, spans, times, directory, bodies []byte) {
+		r := Record{spans: NewInput(spans), times: NewInput(times), directory: NewInput(directory), bodies: NewInput(bodies)}
 		for r.next() {
 			var out Samples
 			r.block.Stats()
-			if r.block.kind <= kindBits && r.block.loadFloats(r.block.MinT+5000, r.block.MaxT, &out) == nil {
+			if r.block.kind <= kindBits && r.block.loadFloats(r.block.MinT+5000, r.block.MaxT, nil, &out) == nil {
 				require.Len(t, out.V, len(out.T))
 				require.LessOrEqual(t, len(out.T), r.block.Count)
 			}

@@ -123,12 +123,20 @@ func (d *decimals) appendValues(dst []byte, vs []float64) ([]byte, byte) {
 }
 
 // loadFloats appends the samples in [mint, maxt] to dst.T and dst.V. Both columns go straight into dst, and move down if
-// the range starts inside the block.
-func (b *Block) loadFloats(mint, maxt int64, dst *Samples) error {
+// the range starts inside the block. known is nil, or has the times.
+func (b *Block) loadFloats(mint, maxt int64, known *rememberedTimes, dst *Samples) error {
 	in, start := NewInput(b.body), len(dst.T)
 	dst.T, dst.V = slices.Grow(dst.T, MaxSamples), slices.Grow(dst.V, MaxSamples)
 	times, values := (*Column)(dst.T[start:start+MaxSamples]), (*[MaxSamples]float64)(dst.V[start:start+MaxSamples])
-	dst.Memo.readTimes(times, &in, b)
+	if known != nil {
+		copy(times[:b.Count], known.times[:])
+	} else {
+		column := NewInput(b.times)
+		if times.read(&column, b.MinT, b.Count, 0, b.Count); column.failed {
+			return ErrCorrupt
+		}
+		dst.Memo.remember(b, times)
+	}
 	from, to := within(times[:b.Count], mint, maxt)
 	if from >= to {
 		return in.Err()

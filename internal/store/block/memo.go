@@ -1,6 +1,10 @@
 package block
 
-import "bytes"
+import (
+	"bytes"
+
+	"harborline.example/tidemark/internal/wire"
+)
 
 // maxRemembered blocks hold a day of samples 4 s apart, and take a Memo a quarter of a megabyte.
 const maxRemembered = 120
@@ -14,10 +18,11 @@ type Memo struct {
 }
 
 type rememberedTimes struct {
-	first   int64
-	count   int
-	encoded []byte
-	times   Column
+	first    int64
+	count    int
+	encoded  []byte
+	checksum uint32 // of encoded
+	times    Column
 }
 
 func (m *Memo) rewind() {
@@ -26,25 +31,29 @@ func (m *Memo) rewind() {
 	}
 }
 
-// readTimes decodes the column of times with which in starts.
-func (m *Memo) readTimes(out *Column, in *Input, b *Block) {
-	if m == nil || m.next == maxRemembered {
-		out.read(in, b.MinT, b.Count, 0, b.Count)
+// recall returns the times of b, which is the next block of a load, or nil if they are not remembered.
+func (m *Memo) recall(b *Block) *rememberedTimes {
+	if m == nil {
+		return nil
+	}
+	if m.next++; m.next <= len(m.blocks) {
+		if last := m.blocks[m.next-1]; last.first == b.MinT && last.count == b.Count && bytes.Equal(b.times, last.encoded) {
+			return last
+		}
+	}
+	return nil
+}
+
+// remember takes the times of the block that recall has just not known.
+func (m *Memo) remember(b *Block, times *Column) {
+	if m == nil || m.next > maxRemembered {
 		return
 	}
-	if m.next == len(m.blocks) {
+	for len(m.blocks) < m.next {
 		m.blocks = append(m.blocks, new(rememberedTimes))
 	}
-	last, body := m.blocks[m.next], in.rest
-	m.next++
-	if last.first == b.MinT && last.count == b.Count && bytes.HasPrefix(body, last.encoded) {
-		in.Take(len(last.encoded))
-		copy(out[:b.Count], last.times[:])
-		return
-	}
-	if out.read(in, b.MinT, b.Count, 0, b.Count); !in.failed {
-		last.count = 0 // in case reading the mapped bytes faults
-		last.encoded = append(last.encoded[:0], body[:len(body)-in.Len()]...)
-		last.first, last.count = b.MinT, copy(last.times[:], out[:b.Count])
-	}
+	last := m.blocks[m.next-1]
+	last.count = 0 // in case reading the mapped bytes faults
+	last.encoded = append(last.encoded[:0], b.times...)
+	last.first, last.checksum, last.count = b.MinT, wire.Checksum(last.encoded), copy(last.times[:], times[:b.Count])
 }

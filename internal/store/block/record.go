@@ -9,15 +9,18 @@ type Block struct {
 	MinT, MaxT int64
 	Count      int
 	kind       byte
-	checksum   uint32 // of body
+	checksum   uint32 // of times, XOR that of body
 	summary    []byte // empty unless every sample is a finite float
+	times      []byte // empty for histograms, whose body has them
 	body       []byte
 }
 
 func (b *Block) overlaps(mint, maxt int64) bool { return b.MinT <= maxt && b.MaxT >= mint }
 
+func (b *Block) sum() uint32 { return wire.Checksum(b.times) ^ wire.Checksum(b.body) }
+
 func (b *Block) verify() error {
-	if wire.Checksum(b.body) != b.checksum {
+	if b.sum() != b.checksum {
 		return ErrCorrupt
 	}
 	return nil
@@ -25,42 +28,56 @@ func (b *Block) verify() error {
 
 // load appends the samples in [mint, maxt]. The caller settles dst afterwards.
 func (b *Block) load(mint, maxt int64, dst *Samples) error {
+	if b.kind <= kindBits {
+		known := dst.Memo.recall(b)
+		if known != nil && known.checksum^wire.Checksum(b.body) != b.checksum || known == nil && b.verify() != nil {
+			return ErrCorrupt
+		}
+		return b.loadFloats(mint, maxt, known, dst)
+	}
 	if err := b.verify(); err != nil {
 		return err
-	}
-	if b.kind <= kindBits {
-		return b.loadFloats(mint, maxt, dst)
 	}
 	return b.loadHistograms(mint, maxt, dst)
 }
 
 // Record is a cursor over the blocks of one series, which are in time order and do not overlap. The zero value has none.
 type Record struct {
+	spans, times      Input // of the timeline
 	directory, bodies Input
 	block             Block
 }
 
-// Open checks a record's directory and points r before its first block. seed must be the one that it was written with.
-func (r *Record) Open(data []byte, seed uint32) error {
-	r.bodies = NewInput(data)
+// Open checks the directories of the record at an offset in file and of its timeline, and points r before the first
+// block. seed must be the one that the record was written with.
+func (r *Record) Open(file []byte, at int, seed uint32) error {
+	at = min(at, len(file))
+	r.bodies = NewInput(file[at:])
 	checksum, directory := r.bodies.Uint32(), r.bodies.Bytes()
-	if len(directory) == 0 || wire.Checksum(directory)^seed != checksum {
+	r.directory, r.block.MaxT = NewInput(directory), 0
+	back := r.directory.Uvarint()
+	if back > uint64(at) {
 		return ErrCorrupt
 	}
-	r.directory, r.block.MaxT = NewInput(directory), 0
+	r.times = NewInput(file[at-int(back):])
+	spans := r.times.Bytes()
+	if r.spans = NewInput(spans); r.directory.Len() == 0 || wire.Checksum(spans)^wire.Checksum(directory)^seed != checksum {
+		return ErrCorrupt
+	}
 	return nil
 }
 
 func (r *Record) next() bool {
-	in, b := &r.directory, &r.block
+	in, spans, b := &r.directory, &r.spans, &r.block
 	if in.Len() == 0 {
 		return false
 	}
-	b.MinT = b.MaxT + in.Varint()
-	b.MaxT = b.MinT + int64(in.Uvarint())
-	b.Count, b.kind, b.checksum = int(in.Byte())+1, in.Byte(), in.Uint32()
+	b.MinT = b.MaxT + spans.Varint()
+	b.MaxT = b.MinT + int64(spans.Uvarint())
+	b.Count, b.times = int(spans.Byte())+1, r.times.Take(int(spans.Uvarint()))
+	b.kind, b.checksum = in.Byte(), in.Uint32()
 	b.body, b.summary = r.bodies.Take(int(in.Uvarint())), in.Take(int(in.Byte()))
-	if r.bodies.failed || b.kind > kindFloatHistogram {
+	if spans.failed || r.times.failed || r.bodies.failed || b.kind > kindFloatHistogram {
 		in.Fail()
 	}
 	return !in.failed

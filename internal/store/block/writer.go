@@ -9,29 +9,78 @@ import (
 	"harborline.example/tidemark/internal/wire"
 )
 
-// Writer builds records, one after another. The zero value is ready.
+// maxShared bounds the bytes of timelines that a Writer remembers. Series of one scrape are neighbours in a file, so
+// little is lost by forgetting.
+const maxShared = 256 << 10
+
+// Writer builds the records of one file, one after another. The zero value is ready.
 type Writer struct {
 	MinT, MaxT int64 // of the record so far, unless it is Empty
 	Samples    int
+	blockCount int
 
+	spans, times      []byte // of the timeline
 	directory, bodies []byte
+
+	timelines   map[string]int64 // the offsets of recent ones
+	sharedBytes int
+	packed      packedTimes
 
 	// Scratch.
 	body, summary []byte
 	decimals      decimals
 	blocks        []Block
 	pending       Samples
+	memo          Memo
+}
+
+// packedTimes is the times of the last series' blocks, and their columns.
+type packedTimes []struct {
+	times  []int64
+	column []byte
 }
 
 // Empty reports whether the record has no sample yet.
 func (w *Writer) Empty() bool { return w.Samples == 0 }
 
-// Finish appends the record to dst and starts the next. seed ties the record to its series.
-func (w *Writer) Finish(dst []byte, seed uint32) []byte {
-	dst = binary.LittleEndian.AppendUint32(dst, wire.Checksum(w.directory)^seed)
-	dst = append(wire.AppendBytes(dst, w.directory), w.bodies...)
-	w.MaxT, w.Samples, w.directory, w.bodies = 0, 0, w.directory[:0], w.bodies[:0]
-	return dst
+// Finish appends the record to dst, after its timeline unless the file has that already, and starts the next. offset is
+// where dst begins in the file, and at is where the record does. seed ties the record to its series.
+func (w *Writer) Finish(dst []byte, offset int64, seed uint32) (_ []byte, at int64) {
+	start := len(dst)
+	dst = append(wire.AppendBytes(dst, w.spans), w.times...)
+	timeline, shared := w.timelines[string(dst[start:])]
+	if shared {
+		dst = dst[:start]
+	} else {
+		timeline = offset + int64(start)
+		w.share(dst[start:], timeline)
+	}
+	at = offset + int64(len(dst))
+	w.body = append(binary.AppendUvarint(w.body[:0], uint64(at-timeline)), w.directory...)
+	dst = binary.LittleEndian.AppendUint32(dst, wire.Checksum(w.spans)^wire.Checksum(w.body)^seed)
+	dst = append(wire.AppendBytes(dst, w.body), w.bodies...)
+	w.MaxT, w.Samples, w.blockCount = 0, 0, 0
+	w.spans, w.times, w.directory, w.bodies = w.spans[:0], w.times[:0], w.directory[:0], w.bodies[:0]
+	return dst, at
+}
+
+func (w *Writer) share(timeline []byte, at int64) {
+	if w.sharedBytes += len(timeline); w.timelines == nil || w.sharedBytes > maxShared {
+		w.timelines, w.sharedBytes = map[string]int64{}, len(timeline)
+	}
+	w.timelines[string(timeline)] = at
+}
+
+// packTimes returns the column of the next block's times. It packs them only if the series before had others there.
+func (w *Writer) packTimes(ts []int64) []byte {
+	if w.blockCount >= len(w.packed) {
+		w.packed = append(w.packed, make(packedTimes, w.blockCount+1-len(w.packed))...)
+	}
+	last := &w.packed[w.blockCount]
+	if !slices.Equal(last.times, ts) {
+		last.times, last.column = append(last.times[:0], ts...), w.decimals.appendColumn(last.column[:0], ts)
+	}
+	return last.column
 }
 
 // Add packs samples that are later than those added so far. It may change the histograms as Histograms.Append does.
@@ -51,7 +100,7 @@ func (w *Writer) Add(s *Samples) {
 			w.addFloats(s.T[from:to], s.V[from:to])
 		}
 		for _, b := range hs.blocks {
-			b.checksum = wire.Checksum(b.body)
+			b.checksum = b.sum()
 			w.put(&b)
 		}
 	}
@@ -62,8 +111,9 @@ func (w *Writer) addFloats(ts []int64, vs []float64) {
 	for left := (len(ts) + MaxSamples - 1) / MaxSamples; left > 0; left-- {
 		n := len(ts) / left
 		part, b := Samples{T: ts[:n], V: vs[:n]}, Block{MinT: ts[0], MaxT: ts[n-1], Count: n}
-		w.body, b.kind = w.decimals.appendValues(w.decimals.appendColumn(w.body[:0], part.T), part.V)
-		b.body, b.checksum = w.body, wire.Checksum(w.body)
+		w.body, b.kind = w.decimals.appendValues(w.body[:0], part.V)
+		b.times, b.body = w.packTimes(part.T), w.body
+		b.checksum = b.sum()
 		if st, ok := part.Stats(); ok && st.Count == n {
 			w.summary = appendSummary(w.summary[:0], st, b.kind)
 			b.summary = w.summary
@@ -77,11 +127,12 @@ func (w *Writer) put(b *Block) {
 	if w.Empty() {
 		w.MinT = b.MinT
 	}
-	d := binary.AppendUvarint(binary.AppendVarint(w.directory, b.MinT-w.MaxT), uint64(b.MaxT-b.MinT))
-	d = binary.LittleEndian.AppendUint32(append(d, byte(b.Count-1), b.kind), b.checksum)
+	span := binary.AppendUvarint(binary.AppendVarint(w.spans, b.MinT-w.MaxT), uint64(b.MaxT-b.MinT))
+	w.spans, w.times = binary.AppendUvarint(append(span, byte(b.Count-1)), uint64(len(b.times))), append(w.times, b.times...)
+	d := binary.LittleEndian.AppendUint32(append(w.directory, b.kind), b.checksum)
 	d = append(binary.AppendUvarint(d, uint64(len(b.body))), byte(len(b.summary)))
 	w.directory, w.bodies = append(d, b.summary...), append(w.bodies, b.body...)
-	w.MaxT, w.Samples = b.MaxT, w.Samples+b.Count
+	w.MaxT, w.Samples, w.blockCount = b.MaxT, w.Samples+b.Count, w.blockCount+1
 }
 
 // Merge adds the samples at or after floor from several records of one series. It copies the blocks that are nearly
@@ -102,6 +153,7 @@ func (w *Writer) Merge(records []Record, floor int64) error {
 	slices.SortFunc(w.blocks, func(a, b Block) int { return cmp.Compare(a.MinT, b.MinT) })
 
 	pending := &w.pending
+	pending.Memo = &w.memo
 	pending.Reset()
 	for i := range w.blocks {
 		b, split := &w.blocks[i], len(pending.T)

@@ -43,7 +43,7 @@ func (w *Writer) addCatalog(rows []Entry) {
 			w.retired.widen(rows[n].MinT, rows[n].MaxT)
 		}
 		k := pageKey(rows[0].Key.metric(), rows[n-1].MaxT, serial)
-		w.pages, body = w.appendOffset(k.append(w.pages)), appendPage(body[:0], rows[:n])
+		w.pages, body = w.appendOffset(k.append(w.pages), w.size()), appendPage(body[:0], rows[:n])
 		w.buf = wire.AppendBytes(binary.LittleEndian.AppendUint32(w.buf, wire.Checksum(body)^k.seed()), body)
 		if rows = rows[n:]; len(w.buf) >= flushSize {
 			w.flush()
@@ -194,7 +194,7 @@ func (s *Segment) scan(ms []*labels.Matcher, mint, maxt int64, visit func(*page)
 	}
 	p := new(page)
 	for i := from; i < to; i++ {
-		in := block.NewInput(s.pages.target(i, s.data))
+		in := block.NewInput(s.data[min(s.pages.offset(i), len(s.data)):])
 		checksum, body := in.Uint32(), in.Bytes()
 		if wire.Checksum(body)^s.pages.key(i).seed() != checksum {
 			return block.ErrCorrupt

@@ -27,7 +27,7 @@ import (
 
 const (
 	magic      = "TMSEG"
-	version    = 3
+	version    = 4
 	headerSize = len(magic) + 1
 	footerSize = 5*8 + 5*4
 )
@@ -147,7 +147,7 @@ func (s *Segment) withRecord(k Key, use func(block.Record) error) (err error) {
 		return s.records.verify(i-1, i)
 	}
 	var r block.Record
-	if err := r.Open(s.records.target(i, s.data), k.seed()); err != nil {
+	if err := r.Open(s.data, s.records.offset(i), k.seed()); err != nil {
 		return err
 	}
 	return use(r)

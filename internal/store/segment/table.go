@@ -84,9 +84,9 @@ func (t *table) len() int { return len(t.entries) / entrySize }
 
 func (t *table) key(i int) Key { return readKey(t.entries[i*entrySize:]) }
 
-// target returns the file from the offset of entry i on. What lies there knows its own length and checksum.
-func (t *table) target(i int, file []byte) []byte {
-	return file[min(int(binary.LittleEndian.Uint32(t.entries[i*entrySize+keySize:])), len(file)):]
+// offset returns where entry i points. What lies there knows its own length and checksum.
+func (t *table) offset(i int) int {
+	return int(binary.LittleEndian.Uint32(t.entries[i*entrySize+keySize:]))
 }
 
 // search returns the first entry whose key is not less than k, if the table is undamaged.

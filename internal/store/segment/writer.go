@@ -51,14 +51,16 @@ func (w *Writer) endRecord(k Key) {
 	}
 	w.span.widen(w.record.MinT, w.record.MaxT)
 	w.samples += int64(w.record.Samples)
-	w.records = w.appendOffset(k.append(w.records))
-	if w.buf = w.record.Finish(w.buf, k.seed()); len(w.buf) >= flushSize {
+	var at int64
+	w.buf, at = w.record.Finish(w.buf, w.flushed, k.seed())
+	if w.records = w.appendOffset(k.append(w.records), at); len(w.buf) >= flushSize {
 		w.flush()
 	}
 }
 
-func (w *Writer) appendOffset(dst []byte) []byte {
-	at := w.flushed + int64(len(w.buf))
+func (w *Writer) size() int64 { return w.flushed + int64(len(w.buf)) }
+
+func (w *Writer) appendOffset(dst []byte, at int64) []byte {
 	if at > math.MaxUint32 && w.err == nil {
 		w.err = errors.New("segment is larger than 4 GiB")
 	}
@@ -79,7 +81,7 @@ func (w *Writer) Finish(retired []Entry) error {
 	for _, field := range []int64{w.span.MinT, w.span.MaxT, w.retired.MinT, w.retired.MaxT, w.samples} {
 		footer = binary.LittleEndian.AppendUint64(footer, uint64(field))
 	}
-	footer = w.appendOffset(footer)
+	footer = w.appendOffset(footer, w.size())
 	for _, entries := range [][]byte{w.records, w.pages} {
 		w.buf = appendTable(w.buf, entries)
 		footer = binary.LittleEndian.AppendUint32(footer, uint32(len(entries)/entrySize))
@@ -131,7 +133,7 @@ func (w *Writer) mergeRecords(ctx context.Context, inputs []*Segment, floor int6
 		n := 0
 		for i, s := range inputs {
 			if next[i] < s.records.len() && s.records.key(next[i]) == k {
-				if err := records[n].Open(s.records.target(next[i], s.data), k.seed()); err != nil {
+				if err := records[n].Open(s.data, s.records.offset(next[i]), k.seed()); err != nil {
 					return err
 				}
 				next[i], n = next[i]+1, n+1
