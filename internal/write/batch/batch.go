@@ -22,7 +22,7 @@ import (
 	"harborline.example/tidemark/internal/wire"
 )
 
-const version = 1
+const version = 2
 
 // The second byte of an entry.
 const (

@@ -12,11 +12,14 @@ import (
 // A float sample is a 16-bit header and four little-endian fields, whose lengths
 // the header gives. Neither side loops over bytes or branches on a length.
 const (
-	slotShift  = 0  // 3 bits: length of the slot, XOR the previous slot
-	genShift   = 3  // 3 bits: length of the generation, XOR the previous one
-	timeShift  = 6  // 4 bits: length of the zigzag difference from the previous time
-	valueShift = 10 // 4 bits: length of the value
-	wholeFlag  = 1 << 14
+	valueShift = 0 // 4 bits: length of the value
+	wholeFlag  = 1 << 4
+	// With this bit the header is one byte, and only the value follows: the sample is of the next slot, at the same time.
+	// That is how the series of one scrape follow each other.
+	nextShift = 5
+	slotShift = 6  // 3 bits: length of the slot, XOR the previous slot
+	genShift  = 9  // 3 bits: length of the generation, XOR the previous one
+	timeShift = 12 // 4 bits: length of the zigzag difference from the previous time
 
 	// maxFloat bounds what a record touches, as every field is accessed as 8 bytes.
 	maxFloat = 2 + 7 + 7 + 15 + 15 + 8
@@ -34,12 +37,15 @@ func (w *floatWriter) add(ref Ref, t int64, v float64) {
 	if v >= 1 && v < 1<<53 && float64(int64(v)) == v {
 		value, head = uint64(int64(v)), wholeFlag
 	}
-	change, dt := ref^w.ref, t-w.t
+	change, dt, end := ref^w.ref, t-w.t, 2
+	if ref == w.ref+1 && dt == 0 {
+		change, head, end = 0, head|1<<nextShift, 1
+	}
 	w.ref, w.t = ref, t
 
 	start := len(w.data)
 	w.data = slices.Grow(w.data, maxFloat)
-	rec, end := w.data[start:start+maxFloat], 2
+	rec, long := w.data[start:start+maxFloat], end-1
 	put := func(x uint64, shift int) {
 		binary.LittleEndian.PutUint64(rec[end:], x)
 		n := (bits.Len64(x) + 7) >> 3
@@ -50,7 +56,8 @@ func (w *floatWriter) add(ref Ref, t int64, v float64) {
 	put(uint64(change.Gen()), genShift)
 	put(uint64(dt<<1^dt>>63), timeShift)
 	put(value, valueShift)
-	binary.LittleEndian.PutUint16(rec, uint16(head))
+	rec[long] = byte(head >> 8)
+	rec[0] = byte(head)
 	w.data = w.data[:start+end]
 }
 
@@ -66,7 +73,8 @@ func readFloats(data []byte, defines int, b *Batch) error {
 			copy(tail[:], rec)
 			rec = tail[:]
 		}
-		head, end := uint(binary.LittleEndian.Uint16(rec)), uint(2)
+		next := uint(rec[0]) >> nextShift & 1
+		head, end := uint(binary.LittleEndian.Uint16(rec)&(0xffff>>(next*(16-slotShift)))), 2-next
 		get := func(n uint) uint64 {
 			x := binary.LittleEndian.Uint64(rec[end:]) & (1<<(8*n) - 1)
 			end += n
@@ -74,7 +82,7 @@ func readFloats(data []byte, defines int, b *Batch) error {
 		}
 		slot, gen := get(head>>slotShift&7), get(head>>genShift&7)
 		dt, value := get(head>>timeShift&15), get(head>>valueShift&15)
-		s.Ref ^= MakeRef(uint32(slot), uint32(gen))
+		s.Ref = (s.Ref ^ MakeRef(uint32(slot), uint32(gen))) + Ref(next)
 		if end > uint(len(data)) || s.Ref.Provisional() && int(s.Ref.Slot()) >= defines {
 			return wire.ErrMalformed
 		}
