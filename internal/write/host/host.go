@@ -51,8 +51,8 @@ type Config struct {
 	Pool      *rpc.Pool
 	MaxSeries int64 // store.Weight of the live series on this node, beyond which new ones are refused; 0 for no limit
 
-	// A shard is checkpointed before its oldest logged entry is this old, or this far from the end of the log.
-	// The defaults are 5 minutes and 512 MiB. If checkpoints fall so far behind that the log is three times that size,
+	// A shard is checkpointed before its oldest logged entry is this old, or at most this far from the end of the log
+	// (see logLimit). The defaults are 5 minutes and 512 MiB. If checkpoints fall so far behind that the log is three times that size,
 	// writes are refused.
 	CheckpointEvery time.Duration
 	MaxLogBytes     int64
@@ -68,6 +68,7 @@ type Host struct {
 	log     *wal.Log
 	origin  time.Time // of the monotonic clock
 	metrics *metrics
+	limit   logLimit
 	slots   slots
 	exports exports
 	copies  copier
@@ -99,6 +100,7 @@ func Start(cfg Config) (*Host, error) {
 		workReady: make(chan struct{}, 1), viewsReady: make(chan struct{}, 1),
 		capturing: make(chan struct{}, max(4, runtime.GOMAXPROCS(0)/2)), publishing: make(chan struct{}, 16),
 	}
+	h.limit.Store(cfg.MaxLogBytes)
 	found, err := h.recover()
 	if err != nil {
 		return nil, fmt.Errorf("recover the shards of %s: %w", cfg.ID, err)

@@ -19,7 +19,7 @@ const (
 
 	keepLogFor = 2 * time.Minute // though checkpointed, so that a peer which restarts needs no copies
 
-	// At these multiples of MaxLogBytes, the log is no longer kept for a peer that is copying; the node refuses
+	// At these multiples of the log's limit, the log is no longer kept for a peer that is copying; the node refuses
 	// writes; and it asks to be left out as a backup too.
 	pinLimit, refuseLimit, strainLimit = 2, 3, 4
 
@@ -36,6 +36,7 @@ func (h *Host) runUpkeep() {
 		if h.now() >= reportAt {
 			reportAt, behind = h.now()+reportEvery, h.reportBehind(behind)
 		}
+		h.limit.follow(h.cfg.Store.Stats().Series, h.log.Size(), h.cfg.MaxLogBytes)
 		h.startCheckpoints()
 		h.trimLog()
 		h.sweep()
@@ -58,7 +59,7 @@ func (h *Host) startCheckpoints() {
 		b := h.log.Backlog(s.id, s.durable.Load())
 		share := 1 - s.phase()/2
 		if b.Entries == 0 || h.now() < s.retryAt ||
-			float64(b.Age) < share*float64(h.cfg.CheckpointEvery) && float64(b.Bytes) < share*float64(h.cfg.MaxLogBytes) {
+			float64(b.Age) < share*float64(h.cfg.CheckpointEvery) && float64(b.Bytes) < share*float64(h.limit.Load()) {
 			continue
 		}
 		if !s.checkpointing.TryLock() {
@@ -79,7 +80,7 @@ func (h *Host) startCheckpoints() {
 
 // carry moves the entries of a shard that is stuck to the end of the log, or they would pin all that follows them.
 func (h *Host) carry(s *slot, b wal.Backlog) {
-	if b.Idle < h.cfg.MaxLogBytes/2 {
+	if b.Idle < h.limit.Load()/2 {
 		return
 	}
 	if err := h.log.Carry(s.id, s.durable.Load()); err != nil {
@@ -158,7 +159,7 @@ func (h *Host) awaitCommit(id cluster.ShardID, pos cluster.Position) bool {
 
 func (h *Host) trimLog() {
 	pinned := h.exports.expire(h.now())
-	if h.log.Size() > pinLimit*h.cfg.MaxLogBytes {
+	if h.log.Size() > pinLimit*h.limit.Load() {
 		pinned = nil // the peer is too slow, and will have to copy again
 	}
 	needed := func(id cluster.ShardID) uint64 {
@@ -168,11 +169,11 @@ func (h *Host) trimLog() {
 		}
 		return index
 	}
-	if err := h.log.Trim(needed, min(keepLogFor, h.cfg.CheckpointEvery/2), h.cfg.MaxLogBytes/2); err != nil {
+	if err := h.log.Trim(needed, min(keepLogFor, h.cfg.CheckpointEvery/2), h.limit.Load()/2); err != nil {
 		h.metrics.diskErrors.Inc()
 		h.cfg.Logger.Error("the write-ahead log is not shrinking", "err", err)
 	}
-	if h.log.Size() > strainLimit*h.cfg.MaxLogBytes {
+	if h.log.Size() > strainLimit*h.limit.Load() {
 		h.step((*replica.Node).Strained)
 	}
 }

@@ -45,7 +45,7 @@ func (h *Host) write(ctx context.Context, req []byte) ([]byte, error) {
 	}
 	c := &call{unresolved: len(frame), done: make(chan struct{})}
 	writes := make([]pending, len(frame))
-	gate := admission{host: h, logFull: h.log.Size() > refuseLimit*h.cfg.MaxLogBytes}
+	gate := admission{host: h, logFull: h.log.Size() > refuseLimit*h.limit.Load()}
 	for i, e := range frame {
 		writes[i] = pending{call: c, cause: gate.refusal(e)}
 	}
