@@ -17,9 +17,19 @@ const (
 	leastBacklog = 250 * time.Microsecond
 	mostBacklog  = 100 * time.Millisecond
 
-	// A class is refused while the backlog per slot is above its limit.
+	// longestSlice is the most that a slice counts as. Slices are timed by the wall clock, so a longer one mostly
+	// measures how long its thread was kept off a core.
+	longestSlice = 4 * slice
+
+	// A class is refused while the backlog per slot is above its limit. Repeats have burstLimit until each slot has
+	// done burstGrace of work above repeatLimit: dashboards that open together pass, and a storm does not.
 	repeatLimit    = 500 * time.Millisecond
+	burstLimit     = 2 * time.Second
+	burstGrace     = 3 * time.Second
+	calmAfter      = 5 * time.Second // below repeatLimit, which renews the grace
 	firstTimeLimit = 4 * time.Second
+	// While repeats have less backlog than this themselves, shedding them would not help.
+	fewRepeats = repeatLimit / 4
 
 	// repeatWeight is how much faster a Repeat query uses up its share.
 	repeatWeight = 4
@@ -37,7 +47,11 @@ type gate struct {
 	waiting waiters
 	clock   time.Duration // the share of the query served last, at which a new one starts
 	backlog time.Duration // summed over the admitted queries
+	repeats time.Duration // the part of backlog that is the repeats'
 	arrived uint64
+
+	strain     time.Duration // work done above repeatLimit, since the last calm
+	strainedAt time.Time
 }
 
 // newGate leaves a quarter of the cores to ingest and summaries. Only first slices may borrow them.
@@ -53,6 +67,7 @@ type turn struct {
 	used   time.Duration
 	share  time.Duration // on the gate's clock
 
+	repeat              bool
 	mayBorrow, borrowed bool // an express slot
 }
 
@@ -60,25 +75,42 @@ type turn struct {
 func (g *gate) admit(class shardapi.Class) (*turn, error) {
 	g.mu.Lock()
 	defer g.mu.Unlock()
-	t := &turn{gate: g, weight: 1, share: g.clock - slice, mayBorrow: class != shardapi.Repeat}
-	switch load := g.backlog / time.Duration(g.slots); {
-	case class == shardapi.Repeat && load > repeatLimit:
+	t := &turn{gate: g, weight: 1, share: g.clock - slice, repeat: class == shardapi.Repeat, mayBorrow: class != shardapi.Repeat}
+	switch {
+	case t.repeat && g.shedsRepeatsLocked():
 		return nil, fault.Refused("the node is overloaded and this query has no summary yet; retry in a few seconds")
-	case class == shardapi.FirstTime && load > firstTimeLimit:
+	case class == shardapi.FirstTime && g.perSlot(g.backlog) > firstTimeLimit:
 		return nil, fault.Refused("the node is overloaded with queries; retry in a few seconds")
-	case class == shardapi.Repeat:
+	case t.repeat:
 		t.weight, t.share = repeatWeight, g.clock
 	}
-	g.backlog += t.backlog()
+	t.countLocked(t.backlog())
 	return t, nil
+}
+
+func (g *gate) perSlot(d time.Duration) time.Duration { return d / time.Duration(g.slots) }
+
+func (g *gate) shedsRepeatsLocked() bool {
+	load := g.perSlot(g.backlog)
+	if g.perSlot(g.repeats) < fewRepeats {
+		return load > 2*firstTimeLimit
+	}
+	return load > burstLimit || load > repeatLimit && g.perSlot(g.strain) > burstGrace
 }
 
 func (t *turn) backlog() time.Duration { return min(leastBacklog+t.used, mostBacklog) }
 
+// countLocked changes the backlog on this query's account.
+func (t *turn) countLocked(d time.Duration) {
+	if t.gate.backlog += d; t.repeat {
+		t.gate.repeats += d
+	}
+}
+
 func (t *turn) leave() {
 	t.gate.mu.Lock()
 	defer t.gate.mu.Unlock()
-	t.gate.backlog -= t.backlog()
+	t.countLocked(-t.backlog())
 }
 
 // acquire waits for a slot. Unless it fails, the caller holds one.
@@ -118,10 +150,17 @@ func (t *turn) endSliceLocked(spent time.Duration) {
 	} else {
 		g.running--
 	}
-	g.backlog -= t.backlog()
-	t.used += spent
+	before, work := t.backlog(), min(spent, longestSlice)
+	t.used += work
 	t.share += spent * t.weight
-	g.backlog += t.backlog()
+	if t.countLocked(t.backlog() - before); g.perSlot(g.backlog) <= repeatLimit {
+		return
+	}
+	now := time.Now()
+	if now.Sub(g.strainedAt) > calmAfter {
+		g.strain = 0
+	}
+	g.strain, g.strainedAt = g.strain+work, now
 }
 
 func (t *turn) waitAndUnlock(ctx context.Context) error {

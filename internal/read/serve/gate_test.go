@@ -3,10 +3,12 @@ package serve
 import (
 	"context"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"harborline.example/tidemark/internal/fault"
@@ -90,6 +92,73 @@ func TestOverloadShedsRepeatsThenFirstTimersAndNeverDisplaced(t *testing.T) {
 		storm.Wait()
 		require.False(t, shed(shardapi.Repeat))
 	})
+}
+
+// arrive sends repeats of some slices through a gate, each slice taking the given time, and counts those refused.
+func arrive(t *testing.T, g *gate, queries, slices int, each, gap time.Duration) int64 {
+	var all sync.WaitGroup
+	var shed atomic.Int64
+	for range queries {
+		all.Go(func() {
+			turn, err := g.admit(shardapi.Repeat)
+			if err != nil {
+				shed.Add(1)
+				return
+			}
+			defer turn.leave()
+			for range slices {
+				assert.NoError(t, turn.acquire(t.Context()))
+				time.Sleep(each)
+				turn.release(each)
+			}
+		})
+		time.Sleep(gap)
+	}
+	all.Wait()
+	return shed.Load()
+}
+
+func TestDashboardsThatOpenTogetherAreNotShed(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		g := newGate(2)
+		for range 5 {
+			require.Zero(t, arrive(t, g, 90, 60, slice, 10*time.Millisecond), "2.7 s of work within 0.9 s")
+			time.Sleep(10 * time.Second)
+		}
+		require.Positive(t, arrive(t, g, 2000, 60, slice, 10*time.Millisecond), "the same for 20 s is a storm")
+	})
+}
+
+func TestAStarvedNodeShedsNothing(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		require.Zero(t, arrive(t, newGate(2), 90, 4, 60*time.Millisecond, 20*time.Millisecond))
+	})
+}
+
+func TestAFewRepeatsAreNotShedForAFloodOfOthers(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		g := newGate(2)
+		ctx, cancel := context.WithCancel(t.Context())
+		var flood sync.WaitGroup
+		for range 30 {
+			flood.Go(func() { _, _ = spend(ctx, g, shardapi.FirstTime, 1e9) })
+		}
+		time.Sleep(10 * time.Second)
+		shed := arrive(t, g, 20, 2, slice, 100*time.Millisecond)
+		cancel()
+		flood.Wait()
+		require.Zero(t, shed)
+	})
+}
+
+func TestSmallReadsGoOnWhileLargeOnesFillTheMemory(t *testing.T) {
+	m := &memory{limit: 64 << 20}
+	for range 2 {
+		require.NoError(t, (&allowance{memory: m}).grow(32<<20))
+	}
+	small := &allowance{memory: m}
+	require.NoError(t, small.grow(64<<10))
+	require.ErrorIs(t, small.grow(1<<20), errNodeFull)
 }
 
 func TestOverloadSparesSummaryReadsAndAttestations(t *testing.T) {

@@ -37,8 +37,11 @@ func (a *allowance) grow(n int64) error {
 	if own > limit/2 {
 		return fault.Limit("the query needs more than %d MiB on one node; select fewer series, or use a shorter range or a longer step", limit>>21)
 	}
-	if a.urgent {
+	switch {
+	case a.urgent:
 		limit += limit / 4
+	case own <= limit/256: // Small reads go on while large ones fill the memory.
+		limit += limit / 8
 	}
 	if n > 0 && all > limit {
 		return fault.Refused("%w; retry in a few seconds", errNodeFull)
