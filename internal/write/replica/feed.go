@@ -1,5 +1,10 @@
 package replica
 
+import (
+	"slices"
+	"time"
+)
+
 // Bytes of entries that one peer may have been sent and not yet dealt with, over all shards. A feed that meets the
 // first limit falls behind, and goes on from the disk. One that nothing waits for keeps to the second, so that on a slow
 // link writes and leases do not queue behind it.
@@ -15,6 +20,9 @@ type feed struct {
 	acked   uint64 // index; meaningful only if heard
 	heard   bool
 	commit  uint64 // as last told
+
+	target uint64        // where our log ended when it began
+	began  time.Duration // Node.awake
 }
 
 // has reports whether the follower has acknowledged an index.
@@ -35,7 +43,8 @@ func (n *Node) onFollow(l *link, m *Message) {
 	case floor != m.Pos:
 		l.send(Message{Kind: KindCut, N: m.N, Pos: floor})
 	default:
-		l.feed = feed{request: m.N, sent: m.Pos.Index}
+		l.feed = feed{request: m.N, sent: m.Pos.Index, target: s.log.last.Index, began: n.awake}
+		l.peer.pressed = l.peer.pressed || l.replaying()
 		l.send(Message{Kind: KindStream, N: m.N, Pos: s.log.last})
 		n.pump(l)
 	}
@@ -86,4 +95,25 @@ func (n *Node) announceCommit(s *shard) {
 			l.send(Message{Kind: KindCommit, N: f.commit})
 		}
 	}
+}
+
+// replaying reports whether a learner has yet to deal with what it had missed.
+func (l *link) replaying() bool {
+	return !l.member && l.feed.request != 0 && !l.feed.has(l.feed.target)
+}
+
+// gauge notes whether a peer has a backlog. It has one disk queue for all its shards, so a write to any of them would
+// wait for all of that.
+func (n *Node) gauge(p *peer) {
+	out := &p.out
+	p.pressed = n.awake-out.markedAt > keepsUpWithin || slices.ContainsFunc(p.links, (*link).replaying)
+	if out.drained >= out.marked {
+		out.marked, out.markedAt = out.sent, n.awake
+	}
+}
+
+// worthAwaiting reports whether writes should begin to wait for a learner: it keeps up, or they cannot do without it,
+// or it has had its time and is simply slow.
+func (n *Node) worthAwaiting(l *link) bool {
+	return !l.peer.pressed || !n.spared(l.shard, "") || n.awake-l.feed.began >= replayFor
 }

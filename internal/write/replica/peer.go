@@ -13,6 +13,8 @@ type peer struct {
 	links  []*link
 	active bool // we share a shard, and so exchange heartbeats
 	unfit  bool
+	// pressed says that it is working off a backlog, so that it would be slow to acknowledge anything new.
+	pressed bool
 
 	in  inbound
 	out outbound
@@ -38,6 +40,8 @@ type outbound struct {
 	first         bool
 	seq           uint64 // never restarts, so two beginnings of one stream cannot be confused
 	sent, drained uint64 // bytes of entries
+	marked        uint64 // what sent was at markedAt, on Node.awake; renewed once that much has drained
+	markedAt      time.Duration
 	messages      []Message
 }
 
@@ -141,7 +145,7 @@ func (n *Node) greet(p *peer, f *Frame) {
 	if f.ToBoot != n.boot {
 		p.urgent = true
 	} else if f.Want > p.out.stream {
-		p.out, p.urgent = outbound{stream: f.Want, first: true, seq: p.out.seq}, true
+		p.out, p.urgent = outbound{stream: f.Want, first: true, seq: p.out.seq, markedAt: n.awake}, true
 		for _, l := range p.links {
 			l.told = state{}
 			n.hangUp(l)

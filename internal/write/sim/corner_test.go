@@ -163,3 +163,38 @@ func TestARestartedMemberIsKeptWhileAnotherIsQuiet(t *testing.T) {
 		s.commit()
 	})
 }
+
+// A node that is back after a pause has seconds of entries to apply, in one queue for all its shards.
+func TestWritesDoNotWaitForALearnersBacklog(t *testing.T) {
+	for seed := range uint64(10) {
+		w := newWorld(seed, 3, 3, 30, bugs{})
+		w.requireHealthy()
+		back := w.nodes[2]
+		back.perEntry, back.pausedUntil = 5*ms, w.now+20*time.Second
+		var longest time.Duration
+		for end := w.now + 40*time.Second; w.now < end && w.err == nil; w.run(5 * ms) {
+			began := w.now
+			require.True(t, w.write(cluster.ShardID(w.rng.IntN(30)), 10*time.Second))
+			if began > back.pausedUntil {
+				longest = max(longest, w.now-began)
+			}
+		}
+		require.NoError(t, w.err)
+		require.True(t, w.healthy(), "seed %d: the node is back in every view", seed)
+		require.Less(t, longest, time.Second, "seed %d", seed)
+	}
+}
+
+func TestASlowLearnerJoinsInTheEnd(t *testing.T) {
+	play(t, func(s scene) {
+		s.c.kill(true)
+		s.await("c is out", func() bool { return !s.view(0).Has("c") })
+		s.c.perEntry = 800 * ms
+		s.c.start()
+		for end := s.now + 30*time.Second; !s.view(0).Has("c"); s.run(1200 * ms) {
+			s.must(s.now < end, "c joins")
+			s.offer(0)
+		}
+		s.c.perEntry = 0
+	})
+}

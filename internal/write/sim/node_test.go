@@ -22,6 +22,7 @@ type node struct {
 	proc  *process
 
 	pausedUntil, slowUntil time.Duration
+	perEntry               time.Duration // that applying takes, beyond the usual
 }
 
 // process is one life of a node. It does what package host does.
@@ -175,6 +176,7 @@ func (p *process) startWork() {
 		p.disk.records, p.disk.unsynced = append(p.disk.records, p.disk.unsynced...), nil
 	}
 	applyTime, syncTime := w.between(0, 10*ms), w.between(ms, 20*ms)
+	applyTime += time.Duration(len(records)) * p.perEntry
 	if w.now < p.slowUntil {
 		syncTime = w.between(0, p.slowUntil-w.now)
 	}
