@@ -2,6 +2,7 @@ package gather
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"math/bits"
 	"slices"
@@ -17,6 +18,8 @@ const (
 	// firstTick is when a round first looks at calls that have not returned. Most rounds end before it.
 	firstTick = 10 * time.Millisecond
 	maxTick   = 50 * time.Millisecond
+	// hungAfter is how much longer than usual a summary read may take, before the exact path is the better hope.
+	hungAfter = 2 * time.Second
 	// retryPause is the time between attempts while a shard has no replica that will answer.
 	retryPause = 50 * time.Millisecond
 	// Each frame earns one credit, and each hedge of a node that is merely slow spends hedgeCost. So when all nodes
@@ -46,6 +49,7 @@ type call struct {
 	items   []item
 	sent    time.Duration
 	overdue bool
+	hung    bool // its summary reads are no longer waited for
 
 	reply []byte
 	err   error
@@ -273,7 +277,26 @@ func (r *round) watch(now time.Duration) {
 			}
 			c.overdue = true
 		}
+		if !c.hung && age >= hungAfter+8*r.g.summaryTime.get() {
+			r.abandonIfHung(c, now)
+		}
 	}
+}
+
+var errHung = errors.New("the node does not finish the read")
+
+// abandonIfHung stops hoping for a call of which only summary reads are left, although its node may answer probes.
+// When all nodes are slow the usual time rises, so overload does not send everything down the exact path.
+func (r *round) abandonIfHung(c *call, now time.Duration) {
+	if slices.ContainsFunc(c.items, func(it item) bool { return !it.job.summary && it.job.left > 0 }) {
+		return
+	}
+	for _, it := range c.items {
+		it.missAll(c, outcome{err: errHung})
+	}
+	c.overdue, c.hung = true, true
+	c.peer.avoid(now)
+	r.g.summaryTime.add(goneSilence)
 }
 
 func (r *round) whyOverdue(c *call, age, now time.Duration) string {
