@@ -14,7 +14,6 @@ import (
 	"harborline.example/tidemark/internal/api"
 	"harborline.example/tidemark/internal/cluster"
 	"harborline.example/tidemark/internal/fault"
-	"harborline.example/tidemark/internal/role/node"
 	"harborline.example/tidemark/internal/role/process"
 )
 
@@ -62,7 +61,7 @@ func (l lifeline) hold(ctx context.Context) context.Context {
 	ctx, stop := context.WithCancelCause(ctx)
 	go func() {
 		_, _ = io.Copy(io.Discard, os.Stdin)
-		stop(node.ErrAllStopping)
+		stop(process.ErrAllStopping)
 	}()
 	return ctx
 }

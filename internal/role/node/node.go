@@ -28,9 +28,6 @@ const (
 	handOverTimeout = 5 * time.Second
 )
 
-// ErrAllStopping, as the cause of Run's context, says that no other node is left to hand shards over to.
-var ErrAllStopping = errors.New("the whole cluster is stopping")
-
 // Config is a node's settings.
 type Config struct {
 	process.Config
@@ -69,7 +66,7 @@ func Run(ctx context.Context, cfg Config) error {
 	agent.SetHooks(member.Hooks{Loads: shards.Loads, Warm: keeper.Warm, Telemetry: reporter(keeper, budget)})
 
 	err = p.Serve(ctx, p.API(api.Config{Ready: readiness(p.Self.ID, agent, shards)}), agent)
-	if err == nil && !errors.Is(context.Cause(ctx), ErrAllStopping) {
+	if err == nil && !errors.Is(context.Cause(ctx), process.ErrAllStopping) {
 		leave, cancel := context.WithTimeout(context.WithoutCancel(ctx), handOverTimeout)
 		defer cancel()
 		shards.Leave(leave)

@@ -15,6 +15,15 @@ import (
 // drainTimeout is how long requests in progress get when the process stops.
 const drainTimeout = 5 * time.Second
 
+// ErrAllStopping, as the cause of a role's context, says that no other member is left to take over from this one.
+var ErrAllStopping = errors.New("the whole cluster is stopping")
+
+// Farewell is how a process that has others to take over from it stops.
+type Farewell struct {
+	Notice time.Duration // for which it fails /-/ready and goes on serving
+	Finish time.Duration // that requests in progress then get, if that is more than usual
+}
+
 // HTTPConfig describes the HTTP port.
 type HTTPConfig struct {
 	Listen          string
@@ -70,6 +79,15 @@ func (h HTTPConfig) listen() (net.Listener, error) {
 func (p *Process) API(cfg api.Config) *api.Server {
 	cfg.Tokens, cfg.Logger, cfg.Registerer = p.HTTP.Tokens, p.Logger, p.Registry
 	cfg.Version, cfg.Revision = Build()
+	ready := cfg.Ready
+	cfg.Ready = func(ctx context.Context) error {
+		if p.stopping.Load() {
+			return errors.New("it is stopping")
+		} else if ready == nil {
+			return nil
+		}
+		return ready(ctx)
+	}
 	return api.New(cfg)
 }
 
@@ -93,7 +111,14 @@ func (p *Process) Serve(ctx context.Context, handler *api.Server, part Mortal) e
 		}
 	case err = <-failed:
 	}
-	drain, cancel := context.WithTimeout(context.WithoutCancel(ctx), drainTimeout)
+	p.stopping.Store(true)
+	patience := drainTimeout
+	if err == nil && p.Farewell.Notice > 0 && !errors.Is(context.Cause(ctx), ErrAllStopping) {
+		p.Logger.Info("stopping, once load balancers have had time to notice", "in", p.Farewell.Notice)
+		time.Sleep(p.Farewell.Notice)
+		patience = max(patience, p.Farewell.Finish)
+	}
+	drain, cancel := context.WithTimeout(context.WithoutCancel(ctx), patience)
 	defer cancel()
 	if server.Shutdown(drain) != nil {
 		server.Close()

@@ -14,6 +14,7 @@ import (
 	"runtime/debug"
 	"slices"
 	"strings"
+	"sync/atomic"
 
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/collectors"
@@ -50,7 +51,9 @@ type Process struct {
 	Server   *rpc.Server
 	Pool     *rpc.Pool
 	Registry *prometheus.Registry
+	Farewell Farewell
 
+	stopping atomic.Bool
 	listener net.Listener
 	closers  []func() error
 }
