@@ -39,6 +39,8 @@ type Episode struct {
 
 	// Queries are Harborline's panels if there are any, and else the ledger's.
 	Queries report.Latency `json:"queries"`
+	// Errors counts the failed queries of both Harborline and the ledger, by their text.
+	Errors map[string]int `json:"errors,omitempty"`
 	// LongestWrite is the longest that a batch of the ledger took to be acknowledged, with its retries.
 	LongestWrite time.Duration `json:"longest_write_ns"`
 	// PeakMemory is the most that any member had resident, files aside. Cores is what all used in the gap afterwards.
@@ -80,6 +82,18 @@ func (e *Episode) measure(r *record, gap time.Duration) {
 		if measured.overlaps(span{o.Answered, o.Answered}) {
 			e.Queries.Add(o.Answered.Sub(o.Due), o.Path, o.Err != "")
 		}
+	}
+	e.Errors = map[string]int{}
+	note := func(err string, at time.Time) {
+		if err != "" && measured.overlaps(span{at, at}) {
+			e.Errors[err]++
+		}
+	}
+	for _, o := range r.Panels {
+		note(o.Err, o.Answered)
+	}
+	for _, a := range r.Reads {
+		note(a.Err, a.Answered)
 	}
 	for _, w := range r.Writes {
 		if measured.overlaps(span{w.Acked, w.Acked}) {
