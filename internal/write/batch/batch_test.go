@@ -98,10 +98,15 @@ func TestMessagesRoundTrip(t *testing.T) {
 
 func FuzzDecode(f *testing.F) {
 	_, entry := example()
-	for _, seed := range [][]byte{entry, Sweep(1), Frame{{1, entry}}.Append(nil), exampleReply.Append(nil)} {
+	for _, seed := range [][]byte{entry, Sweep(1), Frame{{1, entry}}.Append(nil), exampleReply.Append(nil), Relay{"n", entry}.Append(nil)} {
 		f.Add(seed)
 	}
 	f.Fuzz(func(t *testing.T, data []byte) {
+		var relay, again Relay
+		if relay.Decode(data) == nil {
+			require.NoError(t, again.Decode(relay.Append(nil)))
+			require.Equal(t, relay, again)
+		}
 		var b Batch
 		defines, err := Check(data)
 		require.Equal(t, err == nil, b.Decode(data) == nil)

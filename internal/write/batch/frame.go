@@ -12,6 +12,28 @@ import (
 // WriteMethod carries a Frame from a gateway to a node and returns a Reply.
 var WriteMethod = rpc.Method{Name: "write", Lane: rpc.Write}
 
+// RelayMethod carries a Relay to a node, which passes its frame on and returns the Reply.
+var RelayMethod = rpc.Method{Name: "write.relay", Lane: rpc.Write}
+
+// Relay is an encoded Frame for a node that the gateway cannot reach itself.
+type Relay struct {
+	To    cluster.ID
+	Frame []byte
+}
+
+// Append appends the encoding of r to dst.
+func (r Relay) Append(dst []byte) []byte {
+	return wire.AppendBytes(wire.AppendString(append(dst, version), string(r.To)), r.Frame)
+}
+
+// Decode replaces r with what Append wrote. The frame points into data.
+func (r *Relay) Decode(data []byte) error {
+	in := wire.NewReader(data)
+	in.Version(version)
+	*r = Relay{To: cluster.ID(in.String()), Frame: in.Bytes()}
+	return in.Done()
+}
+
 // Entry is one shard's part of a frame.
 type Entry struct {
 	Shard cluster.ShardID
@@ -51,13 +73,16 @@ const (
 	NotPrimary
 	// Refused means that the node cannot take the entry now.
 	Refused
+	// Full means that the node has no room for the entry's new series, which
+	// waiting a few seconds will not change.
+	Full
 )
 
 // Outcome answers one Entry.
 type Outcome struct {
 	Status Status
 	Result Result // if Committed
-	Cause  string // if Refused; shown to the sender
+	Cause  string // if Refused or Full; shown to the sender
 }
 
 // Reply has one Outcome for each entry of a Frame, in the same order.

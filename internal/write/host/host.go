@@ -111,6 +111,7 @@ func Start(cfg Config) (*Host, error) {
 
 	cfg.Server.Receive(frameMethod, h.receive)
 	cfg.Server.Handle(batch.WriteMethod, h.write)
+	cfg.Server.Handle(batch.RelayMethod, h.relay)
 	cfg.Server.Handle(exportMethod, h.serveExport)
 	cfg.Server.Handle(chunkMethod, h.serveChunk)
 	for _, loop := range []func(){h.runClock, h.runDisk, h.runProposals, h.runUpkeep} {

@@ -177,7 +177,7 @@ func TestShardsMoveAndLeavingHandsOver(t *testing.T) {
 	})
 	r.heal()
 	require.False(t, r.read(0, 0))
-	require.Len(t, r.host(3).Loads(), 6)
+	r.eventually("n3 has opened the epochs that the map gives it", func() bool { return len(r.host(3).Loads()) == 6 })
 
 	r.host(3).Leave(t.Context())
 	for _, s := range r.control.Map().Shards {
@@ -256,4 +256,19 @@ func FuzzManifest(f *testing.F) {
 			require.Equal(t, m, again)
 		}
 	})
+}
+
+func TestANodeRelaysFramesToMembersOnly(t *testing.T) {
+	r := newRig(t, 3, 1, nil)
+	r.heal()
+	via := r.control.Map().Members["n1"].Address
+	relay := batch.Relay{To: "n0", Frame: batch.Frame{{Data: sampleEntry("relayed", 1)}}.Append(nil)}
+	r.eventually("the relayed entry commits", func() bool {
+		var reply batch.Reply
+		b, err := r.pool.Call(t.Context(), via, batch.RelayMethod, relay.Append(nil))
+		return err == nil && reply.Decode(b) == nil && reply[0].Status == batch.Committed
+	})
+	relay.To = "stranger"
+	_, err := r.pool.Call(t.Context(), via, batch.RelayMethod, relay.Append(nil))
+	require.ErrorContains(t, err, "knows of no stranger")
 }

@@ -47,12 +47,13 @@ func (h *Host) write(ctx context.Context, req []byte) ([]byte, error) {
 	writes := make([]pending, len(frame))
 	gate := admission{host: h, logFull: h.log.Size() > refuseLimit*h.limit.Load()}
 	for i, e := range frame {
-		writes[i] = pending{call: c, cause: gate.refusal(e)}
+		writes[i].call = c
+		writes[i].status, writes[i].cause = gate.refusal(e)
 	}
 	h.step(func(n *replica.Node) {
 		for i, e := range frame {
 			if w := &writes[i]; w.cause != "" {
-				w.resolve(batch.Refused, w.cause)
+				w.resolve(w.status, w.cause)
 			} else {
 				n.Submit(e.Shard, e.Data, w)
 			}
@@ -68,6 +69,19 @@ func (h *Host) write(ctx context.Context, req []byte) ([]byte, error) {
 	}
 }
 
+// relay serves batch.RelayMethod. It calls only members of its map.
+func (h *Host) relay(ctx context.Context, req []byte) ([]byte, error) {
+	var r batch.Relay
+	if err := r.Decode(req); err != nil {
+		return nil, fault.Invalid("relayed frame: %v", err)
+	}
+	m := h.cfg.Control.Map()
+	if m == nil || m.Members[r.To].Address == "" {
+		return nil, fault.Refused("node %s knows of no %s", h.cfg.ID, r.To)
+	}
+	return h.cfg.Pool.Call(ctx, m.Members[r.To].Address, batch.WriteMethod, r.Frame)
+}
+
 func (h *Host) reply(writes []pending) batch.Reply {
 	reply := make(batch.Reply, len(writes))
 	for i := range writes {
@@ -76,7 +90,7 @@ func (h *Host) reply(writes []pending) batch.Reply {
 		switch w.status {
 		case batch.Committed:
 			reply[i].Result = w.result
-		case batch.Refused:
+		case batch.Refused, batch.Full:
 			h.metrics.refused.Inc()
 		}
 	}
@@ -92,20 +106,20 @@ type admission struct {
 }
 
 // refusal returns why an entry may not be logged, or "".
-func (a *admission) refusal(e batch.Entry) string {
+func (a *admission) refusal(e batch.Entry) (batch.Status, string) {
 	defines, err := batch.Check(e.Data)
 	if err != nil {
-		return fmt.Sprintf("malformed entry: %v", err)
+		return batch.Refused, fmt.Sprintf("malformed entry: %v", err)
 	}
 	if batch.IsSweep(e.Data) {
-		return "only a shard's primary may move its retention floor"
+		return batch.Refused, "only a shard's primary may move its retention floor"
 	}
 	cfg := &a.host.cfg
 	if a.logFull {
-		return fmt.Sprintf("node %s is behind with its checkpoints; retry shortly", cfg.ID)
+		return batch.Refused, fmt.Sprintf("node %s is behind with its checkpoints; retry shortly", cfg.ID)
 	}
 	if defines == 0 || cfg.MaxSeries == 0 {
-		return ""
+		return 0, ""
 	}
 	if !a.counted {
 		a.counted, a.room = true, max(0, cfg.MaxSeries-cfg.Store.Stats().Weight)
@@ -116,10 +130,10 @@ func (a *admission) refusal(e batch.Entry) string {
 		weight = weighNew(sh, e.Data)
 	}
 	if weight > a.room {
-		return fmt.Sprintf("node %s is at its limit of %d live series; add nodes or memory, or send fewer series", cfg.ID, cfg.MaxSeries)
+		return batch.Full, fmt.Sprintf("node %s is at its limit of %d live series; add nodes or memory, or send fewer series", cfg.ID, cfg.MaxSeries)
 	}
 	a.room -= weight
-	return ""
+	return 0, ""
 }
 
 // weighNew returns the weight of the series that a checked entry defines and that are not live.

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"harborline.example/tidemark/internal/cluster"
+	"harborline.example/tidemark/internal/fault"
 	"harborline.example/tidemark/internal/write/batch"
 )
 
@@ -22,6 +23,7 @@ const (
 type attempt struct {
 	number  int // 0 before the first
 	to      cluster.Member
+	via     string // the address of a node that relays it, or empty
 	epoch   uint32
 	failure error // nil while it is in flight
 	retryAt time.Time
@@ -40,8 +42,8 @@ func (a attempt) why() string {
 // due reports whether to send the parcel to the shard's present primary. A call
 // to an earlier primary is not waited for, as that one may be paused or cut off.
 // Should both commit the entry, it counts once.
-func (a attempt) due(primary cluster.Member, epoch uint32, now time.Time) bool {
-	if a.number == 0 || a.to.ID != primary.ID || a.to.Address != primary.Address {
+func (a attempt) due(primary cluster.Member, via string, epoch uint32, now time.Time) bool {
+	if a.number == 0 || a.to.ID != primary.ID || a.to.Address != primary.Address || via != "" && via != a.via {
 		return true
 	}
 	return a.failure != nil && (a.epoch != epoch || !now.Before(a.retryAt))
@@ -49,6 +51,8 @@ func (a attempt) due(primary cluster.Member, epoch uint32, now time.Time) bool {
 
 // call is one frame and, later, its reply.
 type call struct {
+	to       cluster.Member
+	via      string
 	shards   []cluster.ShardID
 	attempts []int
 	reply    batch.Reply
@@ -83,6 +87,7 @@ func (w *Writer) deliver(r *round) {
 			if now.After(suspectAt) {
 				suspectAt = now.Add(suspectAfter)
 				w.cfg.Source.Refresh()
+				d.suspectLinks()
 			}
 			changed = d.send()
 		case <-ctx.Done():
@@ -96,27 +101,28 @@ func (w *Writer) deliver(r *round) {
 func (d *delivery) send() <-chan struct{} {
 	changed := d.cfg.Source.Changed()
 	m, now := d.cfg.Source.Map(), time.Now()
-	calls := map[string]*call{}
+	calls, detours := map[string]*call{}, d.detours.current()
 	for id := range d.round.pending.all() {
 		a, epoch := &d.round.parcels[id].attempt, m.Shards[id].View.Epoch
 		primary, ok := primaryOf(m, id)
-		if !ok || !a.due(primary, epoch, now) {
+		via := detours[primary.Address]
+		if !ok || !a.due(primary, via, epoch, now) {
 			continue
 		}
 		if a.number > 0 {
 			d.metrics.resends.Inc()
 		}
-		*a = attempt{number: a.number + 1, to: primary, epoch: epoch}
+		*a = attempt{number: a.number + 1, to: primary, via: via, epoch: epoch}
 		c := calls[primary.Address]
 		if c == nil {
-			c = new(call)
+			c = &call{to: primary, via: via}
 			calls[primary.Address] = c
 		}
 		c.shards, c.attempts = append(c.shards, id), append(c.attempts, a.number)
 	}
-	for addr, c := range calls {
+	for _, c := range calls {
 		frame := d.frame(c.shards)
-		d.running.Go(func() { d.call(addr, frame, c) })
+		d.running.Go(func() { d.call(frame, c) })
 	}
 	return changed
 }
@@ -133,8 +139,8 @@ func (d *delivery) frame(shards []cluster.ShardID) []byte {
 }
 
 // call may outlive the round, so it does not touch it.
-func (d *delivery) call(addr string, frame []byte, c *call) {
-	reply, err := d.cfg.Pool.Call(d.ctx, addr, batch.WriteMethod, frame)
+func (d *delivery) call(frame []byte, c *call) {
+	reply, err := d.carry(d.ctx, c.to, c.via, frame)
 	if err == nil {
 		err = c.reply.Decode(reply)
 	}
@@ -176,5 +182,9 @@ func (d *delivery) settle(id cluster.ShardID, o *batch.Outcome) error {
 		return fmt.Errorf("it does not lead shard %d", id)
 	}
 	d.round.detach(id)
+	if o.Status == batch.Full {
+		d.round.refuse(id, fault.Refused("shard %d did not take the write: %s", id, o.Cause))
+		return nil
+	}
 	return fmt.Errorf("refused: %s", o.Cause)
 }

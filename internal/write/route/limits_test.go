@@ -2,6 +2,7 @@ package route_test
 
 import (
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/stretchr/testify/require"
@@ -41,4 +42,27 @@ func TestGatewayWithASlowClockDropsNoSample(t *testing.T) {
 	w := c.Writer(t, route.Config{Now: func() time.Time { return now.Add(-72 * time.Hour) }})
 	require.NoError(t, write(w, now.UnixMilli(), ids{1}))
 	require.Equal(t, fault.KindRefused, fault.KindOf(write(w, now.Add(time.Hour).UnixMilli(), ids{1})))
+}
+
+func TestSmallWritesDoNotQueueBehindHugeOnes(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const memory = 16 << 20
+		w := routetest.New(3).Writer(t, route.Config{Memory: memory})
+		hog, err := w.Begin(t.Context(), memory)
+		require.NoError(t, err)
+		for at := range int64(100) { // more in all than there is to borrow
+			require.NoError(t, write(w, at, span(0, 1000)))
+		}
+		hog.Release()
+		hog, err = w.Begin(t.Context(), memory)
+		require.NoError(t, err, "all was given back")
+		hog.Release()
+	})
+}
+
+func TestAWriteBeyondTheSeriesLimitHoldsNoMemoryForLong(t *testing.T) {
+	simulate(t, func(t *testing.T, c *routetest.Cluster, w *route.Writer) {
+		c.RefuseNew = true
+		require.Zero(t, took(func() { require.Equal(t, fault.KindRefused, fault.KindOf(write(w, 1, span(0, 100)))) }))
+	})
 }

@@ -59,6 +59,7 @@ type Request struct {
 	behind   bool  // the gateway's clock is, so it cannot tell that a sample is in the future
 	unjudged bool  // and one may be
 	reserved int64 // of w.memory
+	borrowed int64 // of reserved, from the spare memory
 	size     int64 // what the items occupy
 	held     int64 // what the decoder keeps
 	full     error // why it may hold no more
@@ -161,9 +162,16 @@ func (r *Request) Release() {
 // since requests that hold memory and wait for more would deadlock.
 func (r *Request) reserve(size int64) bool {
 	more := min(size, r.w.cfg.Memory) - min(r.reserved, r.w.cfg.Memory)
-	if more < 0 {
-		r.w.memory.Release(-more)
-	} else if more > 0 && !r.w.memory.TryAcquire(more) {
+	switch {
+	case more <= 0:
+		repaid := min(-more, r.borrowed)
+		r.borrowed -= repaid
+		r.w.spare.Release(repaid)
+		r.w.memory.Release(-more - repaid)
+	case r.w.memory.TryAcquire(more):
+	case r.w.borrow(more, size):
+		r.borrowed += more
+	default:
 		return false
 	}
 	r.reserved = size

@@ -183,6 +183,16 @@ func (r *round) detach(id cluster.ShardID) {
 	}
 }
 
+// refuse gives up a shard's entry, and with it the requests that are still in it.
+func (r *round) refuse(id cluster.ShardID, err error) {
+	for i, req := range r.requests {
+		if req != nil && req.touched.has(id) {
+			r.finish(i, err)
+		}
+	}
+	r.drop(id)
+}
+
 // drop takes a shard out of the round, leaving its parcel ready for the next.
 func (r *round) drop(id cluster.ShardID) {
 	p := &r.parcels[id]

@@ -51,8 +51,8 @@ type Caller interface {
 type Config struct {
 	Source Source
 	Pool   Caller
-	// Memory bounds the bytes that requests in progress hold; 1 GiB by default. The
-	// table of known series may take twice as much again.
+	// Memory bounds the bytes that requests in progress hold; 1 GiB by default. Small ones
+	// may have a quarter more. The table of known series may take twice as much again.
 	Memory int64
 	// Patience is how long a request waits for memory and for its shards before
 	// it is refused; 15 s by default.
@@ -69,6 +69,8 @@ type Writer struct {
 	metrics metrics
 	hasher  Hasher
 	memory  *semaphore.Weighted
+	spare   *semaphore.Weighted // for small requests while memory is full; no one waits for it
+	detours detours
 
 	pacer    pacer
 	detached pacer // for samples of known series that a refused entry held up
@@ -94,6 +96,7 @@ func New(cfg Config) *Writer {
 		cfg.Now = time.Now
 	}
 	w := &Writer{cfg: cfg, hasher: newHasher(), turns: newTurns(), memory: semaphore.NewWeighted(cfg.Memory)}
+	w.spare = semaphore.NewWeighted(cfg.Memory / 4)
 	w.series.limit, w.described.limit = int(2*cfg.Memory/keyBytes/stripes)+1, int(cfg.Memory/8/keyBytes/stripes)+1
 	w.metrics = newMetrics(cfg.Registerer, &w.series)
 	w.requests.New = func() any { return new(Request) }
@@ -148,7 +151,11 @@ func (w *Writer) Begin(ctx context.Context, size int64) (*Request, error) {
 	deadline := time.Now().Add(w.cfg.Patience)
 	size = min(size, w.cfg.Memory, MaxRequestBytes)
 	m := w.cfg.Source.Map()
-	if !usable(m) || !w.memory.TryAcquire(size) {
+	fits, borrowed := usable(m) && w.memory.TryAcquire(size), int64(0)
+	if !fits && usable(m) && w.borrow(size, size) {
+		fits, borrowed = true, size
+	}
+	if !fits {
 		ctx, cancel := context.WithDeadline(ctx, deadline)
 		defer cancel()
 		if m = w.awaitMap(ctx); m == nil {
@@ -161,7 +168,14 @@ func (w *Writer) Begin(ctx context.Context, size int64) (*Request, error) {
 	w.metrics.held.Add(float64(size))
 	r := w.requests.Get().(*Request)
 	r.begin(w, m, size, deadline)
+	r.borrowed = borrowed
 	return r, nil
+}
+
+// borrow takes more of the spare memory for a request that will hold size bytes, if that is small. So ordinary senders
+// do not queue behind a flood of huge bodies.
+func (w *Writer) borrow(more, size int64) bool {
+	return size <= w.cfg.Memory/16 && w.spare.TryAcquire(more)
 }
 
 func (w *Writer) awaitMap(ctx context.Context) *cluster.Map {

@@ -25,6 +25,8 @@ import (
 type Cluster struct {
 	// Before, if set, runs first in each call, which fails if it does.
 	Before func(ctx context.Context, node string) error
+	// Relays lets a node pass frames on. Before then sees only the first hop.
+	Relays bool
 	// RefuseNew makes the nodes refuse entries that define a series.
 	RefuseNew bool
 	// Discard makes the nodes ignore samples, for benchmarks of the gateway.
@@ -55,8 +57,9 @@ func New(nodes int) *Cluster {
 	c.m = &cluster.Map{Layout: placement.Default(), Members: map[cluster.ID]cluster.Member{}}
 	for i := range c.m.Layout.Shards {
 		id := cluster.ID(fmt.Sprint("n", i%nodes))
+		backup := cluster.ID(fmt.Sprint("n", (i+1)%nodes))
 		c.m.Members[id] = cluster.Member{ID: id, Address: string(id), Role: cluster.Node, State: cluster.Up}
-		c.m.Shards = append(c.m.Shards, cluster.Shard{View: cluster.View{Epoch: 1, Primary: id}})
+		c.m.Shards = append(c.m.Shards, cluster.Shard{View: cluster.View{Epoch: 1, Primary: id, InSync: []cluster.ID{id, backup}}})
 	}
 	return c
 }
@@ -131,11 +134,18 @@ func (c *Cluster) Retire() {
 }
 
 // Call implements route.Caller.
-func (c *Cluster) Call(ctx context.Context, node string, _ rpc.Method, req []byte) ([]byte, error) {
+func (c *Cluster) Call(ctx context.Context, node string, m rpc.Method, req []byte) ([]byte, error) {
 	if c.Before != nil {
 		if err := c.Before(ctx, node); err != nil {
 			return nil, err
 		}
+	}
+	if m == batch.RelayMethod {
+		var relay batch.Relay
+		if err := relay.Decode(req); err != nil || !c.Relays {
+			return nil, fmt.Errorf("%s cannot reach %s", node, relay.To)
+		}
+		node, req = string(relay.To), relay.Frame
 	}
 	var frame batch.Frame
 	if err := frame.Decode(req); err != nil {
@@ -158,7 +168,7 @@ func (c *Cluster) Call(ctx context.Context, node string, _ rpc.Method, req []byt
 		case c.m.Shards[e.Shard].View.Primary != cluster.ID(node):
 			reply[i].Status = batch.NotPrimary
 		case c.RefuseNew && len(b.Defines) > 0:
-			reply[i] = batch.Outcome{Status: batch.Refused, Cause: "too many series"}
+			reply[i] = batch.Outcome{Status: batch.Full, Cause: "too many series"}
 		default:
 			reply[i] = batch.Outcome{Status: batch.Committed, Result: c.applyLocked(e.Shard, &b)}
 		}
