@@ -11,12 +11,14 @@ import (
 )
 
 type chaosCommand struct {
-	Tidemark string        `required:"" type:"existingfile" placeholder:"PROGRAM" help:"The tidemark program to test."`
-	Faults   []string      `placeholder:"NAME" help:"The faults to inject, in order. docs/benchmark.md lists them."`
-	Count    int           `default:"44" help:"How many faults the seed deals, if none is named. The default is one of each."`
-	Calm     time.Duration `default:"1m" help:"Time measured before the first fault, for comparison."`
-	Hold     time.Duration `default:"10s" help:"How long a fault lasts."`
-	Gap      time.Duration `default:"2s" help:"Time between a recovery and the next fault."`
+	Tidemark  string        `required:"" type:"existingfile" placeholder:"PROGRAM" help:"The tidemark program to test."`
+	Faults    []string      `placeholder:"NAME" help:"The faults to inject, in order. docs/benchmark.md lists them."`
+	Count     int           `default:"44" help:"How many faults the seed deals, if none is named. The default is one of each."`
+	Calm      time.Duration `default:"1m" help:"Time measured before the first fault, for comparison."`
+	Hold      time.Duration `default:"10s" help:"How long a fault lasts."`
+	Gap       time.Duration `default:"2s" help:"Time between a recovery and the next fault."`
+	Soak      time.Duration `help:"Deal faults of single members for this long, spare one node and one gateway, and check that use stays flat."`
+	Retention time.Duration `help:"The cluster's --retention. A soak needs one of at most a third of its length."`
 
 	Nodes           int           `default:"6" help:"Nodes at the start, in three zones."`
 	Shards          int           `default:"1024" help:"Shards of the cluster."`
@@ -36,7 +38,7 @@ func (c *chaosCommand) Run(ctx context.Context) error {
 	result, err := chaos.Run(ctx, chaos.Config{
 		Program: c.Tidemark, Dir: dir, Seed: c.Workload.Seed, Faults: c.Faults, Count: c.Count, Calm: c.Calm, Hold: c.Hold, Gap: c.Gap,
 		Nodes: c.Nodes, Shards: c.Shards, Memory: c.Memory << 20, RebuildAfter: c.RebuildAfter, CheckpointEvery: c.CheckpointEvery,
-		Harborline: c.Workload.config(0), Progress: os.Stderr,
+		Soak: c.Soak, Retention: c.Retention, Harborline: c.Workload.config(0), Progress: os.Stderr,
 	})
 	if err == nil {
 		result.Print(os.Stdout)

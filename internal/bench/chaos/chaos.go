@@ -39,6 +39,8 @@ type Config struct {
 	Nodes, Shards                 int
 	Memory                        int64 // of each member
 	RebuildAfter, CheckpointEvery time.Duration
+	// Soak, if set, makes the run a soak of that length, whose faults are its own. Retention is then the cluster's.
+	Soak, Retention time.Duration
 
 	// Harborline runs beside the ledger, if its scale is above 0.
 	Harborline run.Config
@@ -97,12 +99,16 @@ func newConductor(cfg Config) (c *conductor, err error) {
 	}
 	c = &conductor{
 		fleet:  &fleet{cfg: cfg, made: map[string]int{}},
-		record: &record{Versions: map[string][]uint64{}, Since: map[uint64]uint64{}},
+		record: &record{Versions: map[string][]uint64{}, Since: map[uint64]uint64{}, Retention: cfg.Retention},
 		result: &Result{Seed: cfg.Seed, Calm: &Episode{Fault: "none"}, Answers: map[string]int{}, Findings: findings{}},
 		rng:    rand.New(rand.NewPCG(cfg.Seed, 1)),
 	}
 	c.crashed = func(m *member, err error) {
 		c.find(healing, "%s ended by itself at %s: %v", m.id, clock(time.Now()), err)
+	}
+	if cfg.Soak > 0 {
+		c.faults, err = soakSchedule(c.rng, cfg)
+		return c, err
 	}
 	c.faults, err = schedule(c.rng, cfg.Faults, cfg.Count)
 	return c, err
@@ -127,6 +133,7 @@ func (c *conductor) underLoad(ctx context.Context) (err error) {
 		h.Target.QueryURLs = append(h.Target.QueryURLs, g.url())
 	}
 	h.Duration = c.cfg.Calm + patience + time.Duration(len(c.faults))*(c.cfg.Hold+c.cfg.Gap+time.Minute)
+	h.Retention = c.cfg.Retention
 	h.Beside = func(context.Context, *run.Session) error { return c.play(ctx) }
 	h.OnOutcome = func(o run.Outcome) {
 		seen := outcome{Due: time.Now().Add(-time.Since(o.At)), Path: o.Answer.Path}
@@ -166,7 +173,13 @@ func (c *conductor) play(ctx context.Context) error {
 	calm.Began, calm.Cores = time.Now(), c.rest(ctx, c.cfg.Calm)
 	calm.Ended = time.Now()
 	calm.Ready, calm.Whole = calm.Ended, calm.Ended
+	if c.cfg.Soak > 0 {
+		clients.Go(func() { c.result.Trend = c.follow(load) })
+	}
 	for _, f := range c.faults {
+		if c.cfg.Soak > 0 && time.Since(calm.Ended) >= c.cfg.Soak {
+			break
+		}
 		if err := c.endure(ctx, f); err != nil {
 			c.find(healing, "%s: %v", f.name, err)
 			break
@@ -197,7 +210,7 @@ func (c *conductor) endure(ctx context.Context, f fault) error {
 		return err
 	}
 	s := &scene{fleet: c.fleet, rng: rand.New(rand.NewPCG(c.rng.Uint64(), 3))}
-	candidates := c.all(f.role)
+	candidates := slices.DeleteFunc(c.all(f.role), c.spared)
 	if f.role == leader {
 		candidates = slices.DeleteFunc(c.all(controller), func(m *member) bool { return before.Leader != "" && m.id != before.Leader })
 	}
@@ -235,6 +248,7 @@ func (c *conductor) endure(ctx context.Context, f fault) error {
 func (c *conductor) conclude() error {
 	r := c.result
 	c.record.judge(r.Episodes, r.Findings)
+	r.Trend.conclude(c.record, r.Findings)
 	r.Calm.measure(c.record, 0)
 	for _, e := range r.Episodes {
 		e.measure(c.record, c.cfg.Gap)

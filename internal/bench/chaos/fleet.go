@@ -15,6 +15,8 @@ import (
 	"sync/atomic"
 	"syscall"
 
+	"github.com/prometheus/common/model"
+
 	"harborline.example/tidemark/internal/bench/client"
 	plain "harborline.example/tidemark/internal/bench/fleet"
 )
@@ -196,6 +198,9 @@ func (f *fleet) arguments(m *member) []string {
 	case controller:
 		args = append(args, "--peers", controllers, "--nodes", strconv.Itoa(f.cfg.Nodes), "--shards", strconv.Itoa(f.cfg.Shards),
 			"--rebuild-after", f.cfg.RebuildAfter.String())
+		if f.cfg.Retention > 0 {
+			args = append(args, "--retention", model.Duration(f.cfg.Retention).String())
+		}
 	case node:
 		args = append(args, "--controllers", controllers, "--zone", m.zone, "--test-checkpoint-every", f.cfg.CheckpointEvery.String())
 	default:

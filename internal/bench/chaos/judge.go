@@ -98,7 +98,7 @@ func (j *judge) bounds(a *read, writer int, t int64) (least, most float64) {
 			continue
 		}
 		sum := float64(seriesPerWriter * (value(0, batch) + value(seriesPerWriter-1, batch)) / 2)
-		if most += sum; !w.Acked.IsZero() && w.Acked.Before(a.Sent) {
+		if most += sum; !w.Acked.IsZero() && w.Acked.Before(a.Sent) && j.kept(batch, a.Answered) {
 			least += sum
 		}
 	}
@@ -162,7 +162,7 @@ func (j *judge) checkAudit() {
 		}
 	}
 	for _, w := range j.Writes {
-		if n := stored[w.Writer][w.Batch]; !w.Acked.IsZero() && n != metrics*seriesPerWriter {
+		if n := stored[w.Writer][w.Batch]; !w.Acked.IsZero() && j.kept(w.Batch, j.Audited) && n != metrics*seriesPerWriter {
 			j.found.add(durable, "batch %d of writer %d, acknowledged at %s, ends with %d of %d samples", w.Batch, w.Writer, clock(w.Acked), n, metrics*seriesPerWriter)
 		}
 	}

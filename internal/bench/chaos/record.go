@@ -22,6 +22,9 @@ type record struct {
 	Reads  []read
 	// Audit is every sample of the ledger, read with exact=true after the last write.
 	Audit model.Matrix
+	// Audited is when that read ended. Retention is the cluster's, or 0 if nothing expires in the run.
+	Audited   time.Time
+	Retention time.Duration
 	// Versions is each member's plan version, every time that it was seen to change.
 	Versions map[string][]uint64
 	// Since is the plan version that added each summary.
@@ -37,6 +40,11 @@ func (r *record) add(change func()) {
 }
 
 func (r *record) timeOf(batch int) int64 { return r.Origin + int64(batch)*batchMillis }
+
+// kept reports whether retention still promised a batch at a given moment.
+func (r *record) kept(batch int, at time.Time) bool {
+	return r.Retention == 0 || r.timeOf(batch) >= at.Add(-r.Retention).UnixMilli()
+}
 
 // write is one batch, from its first attempt until it was acknowledged, if ever.
 type write struct {
@@ -143,6 +151,7 @@ func (r *record) audit(ctx context.Context, g *member) error {
 		}
 		r.Audit = append(r.Audit, body.Data.Result...)
 	}
+	r.Audited = time.Now()
 	return nil
 }
 

@@ -112,6 +112,8 @@ type Result struct {
 	Answers map[string]int `json:"answers"`
 	// Findings holds what went wrong, by the promise that it breaks.
 	Findings map[string][]string `json:"findings"`
+	// Trend is empty except in a soak.
+	Trend Trend `json:"trend,omitempty"`
 	// Harborline is nil at scale 0.
 	Harborline *report.Report `json:"harborline,omitempty"`
 }
@@ -156,6 +158,7 @@ func (r *Result) Print(out io.Writer) {
 			e.Whole.Sub(e.Ended).Seconds(), e.PeakMemory>>20, e.Cores, strings.Join(r.missed(e), " "), e.Note)
 	}
 	_ = t.Flush() // nobody is left to tell
+	r.Trend.print(out)
 	fmt.Fprintf(out, "\nseed %d: checked %d acknowledged writes, and answers by path %v\n", r.Seed, r.Writes, r.Answers)
 	if h := r.Harborline; h != nil {
 		fmt.Fprintf(out, "Harborline: %d series; compared %d answers with Prometheus' engine\n", h.Setup.Series, h.Check.Answers)

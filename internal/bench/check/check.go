@@ -13,7 +13,9 @@ import (
 	"fmt"
 	"math"
 	"slices"
+	"time"
 
+	"github.com/prometheus/prometheus/promql"
 	"github.com/prometheus/prometheus/promql/parser"
 
 	"harborline.example/tidemark/internal/bench/client"
@@ -28,13 +30,14 @@ type Record struct {
 	Answer client.Answer
 	// Acked was taken before the query was sent, and Sent after its answer was read.
 	Acked, Sent feed.Marks
+	Answered    time.Time
 }
 
 // Ask sends a query and records all that a later Check needs.
 func Ask(ctx context.Context, c *client.Client, f *feed.Feed, q client.Query) (Record, error) {
 	acked := f.Acked()
 	answer, err := c.Query(ctx, q, true)
-	return Record{Query: q, Answer: answer, Acked: acked, Sent: f.Sent()}, err
+	return Record{Query: q, Answer: answer, Acked: acked, Sent: f.Sent(), Answered: time.Now()}, err
 }
 
 // Verdict is the outcome of one check.
@@ -52,6 +55,8 @@ type Checker struct {
 	World *world.World
 	// Origin is the time of the oldest sample in the store.
 	Origin int64
+	// Retention, if set, is the store's. Steps that read older samples are not compared.
+	Retention time.Duration
 }
 
 // sampleBudget is the number of input samples above which an answer is compared on two stretches of its steps: the
@@ -80,6 +85,9 @@ func (c Checker) Check(ctx context.Context, r Record) (Verdict, error) {
 		settled.steps = int(max(0, in.inFlight-all.start+all.step-1) / all.step)
 	}
 	v := Verdict{Unsettled: all.steps - settled.steps}
+	if c.Retention > 0 {
+		settled = settled.from(r.Answered.Add(-c.Retention).UnixMilli() + reach(expr))
+	}
 	v.Edge = settled.steps > 0 && in.series > 0 && settled.end() >= in.newest-world.Interval
 	data := oracle.Data{World: c.World, Origin: c.Origin, Until: r.Acked.Of}
 	for _, g := range c.affordable(settled, in.series, len(r.Answer.Body)) {
@@ -93,6 +101,12 @@ func (c Checker) Check(ctx context.Context, r Record) (Verdict, error) {
 		}
 	}
 	return v, nil
+}
+
+// reach returns how far before a step an expression can read, in milliseconds.
+func reach(expr parser.Expr) int64 {
+	oldest, _ := promql.FindMinMaxTime(&parser.EvalStmt{Expr: expr, Start: time.UnixMilli(0), End: time.UnixMilli(0), LookbackDelta: 5 * time.Minute})
+	return -oldest
 }
 
 // inputs describes the series that a query selects.
@@ -152,6 +166,12 @@ func gridOf(q client.Query) grid {
 
 func (g grid) at(i int) int64 { return g.start + int64(i)*g.step }
 func (g grid) end() int64     { return g.at(g.steps - 1) }
+
+// from returns the steps at or after t.
+func (g grid) from(t int64) grid {
+	before := min(g.steps, int(max(0, t-g.start+g.step-1)/g.step))
+	return grid{g.at(before), g.step, g.steps - before}
+}
 
 // affordable returns the stretches of g to compare. The older one is placed by salt.
 func (c Checker) affordable(g grid, series, salt int) []grid {

@@ -45,6 +45,8 @@ type Config struct {
 	Resume *report.Report
 	// Checks is about how many answers to check, over all parts.
 	Checks int
+	// Retention is the store's, if it is so short that samples of the run expire.
+	Retention time.Duration
 	// Ramp says how to search for the highest rate after the timed part. The zero value makes no search.
 	Ramp Ramp
 
@@ -149,7 +151,7 @@ func newSession(cfg Config) (*Session, error) {
 	if cfg.Part.Index == 0 || cfg.resumesOwnPart() {
 		s.report.Writes.Stored = earlier.Stored
 	}
-	s.Checker = check.Checker{World: w, Origin: setup.Origin}
+	s.Checker = check.Checker{World: w, Origin: setup.Origin, Retention: cfg.Retention}
 	s.Feed = feed.New(feed.Config{
 		World: w, Receiver: c, V2: cfg.V2, Part: cfg.Part, Origin: setup.Origin, Loaded: earlier.Loaded, OnAck: s.recordAck,
 	})
