@@ -220,14 +220,17 @@ func TestEngineErrors(t *testing.T) {
 	require.Contains(t, log.String(), `msg="slow query" query=m`)
 }
 
-func TestLargeRepliesAreCompressedIfAccepted(t *testing.T) {
+func TestRepliesOverOnePacketAreCompressedIfAccepted(t *testing.T) {
 	s, e := newServer(Config{})
 	require.Empty(t, get(s, "query", "Accept-Encoding", "gzip").Header().Get("Content-Encoding"))
-	e.result.Value = make(promql.Vector, spillBytes/20)
-	plain := get(s, "query", "Accept-Encoding", "gzip;q=0").Body.Bytes()
-	require.True(t, json.Valid(plain))
-	for range 2 {
-		z, err := gzip.NewReader(get(s, "query", "Accept-Encoding", "br, gzip").Body)
+	for _, size := range []int{zipBytes, spillBytes, 4 << 20, zipBytes} {
+		e.result.Value = make(promql.Vector, size/20)
+		plain := get(s, "query", "Accept-Encoding", "gzip;q=0").Body.Bytes()
+		require.True(t, json.Valid(plain))
+		w := get(s, "query", "Accept-Encoding", "br, gzip")
+		require.Equal(t, "gzip", w.Result().Header.Get("Content-Encoding"))
+		require.Contains(t, []int64{-1, int64(w.Body.Len())}, w.Result().ContentLength)
+		z, err := gzip.NewReader(w.Body)
 		require.NoError(t, err)
 		got, err := io.ReadAll(z)
 		require.NoError(t, err)

@@ -2,35 +2,39 @@ package api
 
 import (
 	"encoding/json"
-	"io"
 	"net/http"
 	"strconv"
 	"strings"
 
-	"github.com/klauspost/compress/gzip"
-
+	"harborline.example/tidemark/internal/api/pointzip"
 	"harborline.example/tidemark/internal/api/promjson"
 )
 
 const (
-	// spillBytes is the size from which a reply is streamed and, if the client
-	// accepts it, compressed. Deflating and inflating take ten times as long as
-	// encoding, and win that back only on links slower than a gigabit, so panels
-	// of ordinary size go as they are.
-	spillBytes = 4 << 20
-	// gzipLevel is both faster and smaller than level 1 on query results.
-	gzipLevel = 2
+	// spillBytes is the size of the parts in which a reply is sent. A part stays
+	// in the processor's cache, and the client reads one while we write the next.
+	spillBytes = 128 << 10
+	// zipBytes is the size from which a reply is compressed, if the client accepts
+	// that. A smaller one fits one packet as it is.
+	zipBytes = 1200
 )
 
 // reply is the body of a successful read. Its methods ignore the errors of the
 // connection, since nobody is left to tell.
 type reply struct {
 	promjson.Encoder
-	server *Server
-	w      http.ResponseWriter
-	r      *http.Request
-	out    io.Writer // nil until the first spill
-	zipper *gzip.Writer
+	zipper *pointzip.Zipper
+	zipped []byte
+
+	server     *Server
+	w          http.ResponseWriter
+	zip, begun bool
+}
+
+func newReply() any {
+	p := &reply{zipper: pointzip.New()}
+	p.SpillAt, p.Spill = spillBytes, func(part []byte) { p.send(part, false) }
+	return p
 }
 
 // succeed starts a reply, up to the value of its data member. The caller must
@@ -39,24 +43,24 @@ func (s *Server) succeed(w http.ResponseWriter, r *http.Request) *reply {
 	w.Header().Set("Content-Type", "application/json")
 	w.Header().Set("Vary", "Accept-Encoding")
 	p := s.replies.Get().(*reply)
-	p.server, p.w, p.r = s, w, r
-	p.Buf, p.SpillAt, p.Spill = p.Buf[:0], spillBytes, p.spill
+	p.server, p.w, p.Buf = s, w, p.Buf[:0]
+	p.zip, p.begun = acceptsGzip(r.Header.Get("Accept-Encoding")), false
 	p.Raw(`{"status":"success","data":`)
 	return p
 }
 
-func (p *reply) spill(chunk []byte) {
-	if p.out == nil {
-		if p.out = p.w; acceptsGzip(p.r.Header.Get("Accept-Encoding")) {
-			p.w.Header().Set("Content-Encoding", "gzip")
-			if p.zipper, _ = p.server.zippers.Get().(*gzip.Writer); p.zipper == nil {
-				p.zipper, _ = gzip.NewWriterLevel(nil, gzipLevel) // the level is valid
-			}
-			p.zipper.Reset(p.w)
-			p.out = p.zipper
-		}
+func (p *reply) send(part []byte, last bool) {
+	whole := last && !p.begun
+	if p.zip = p.zip && (!whole || len(part) >= zipBytes); p.zip {
+		p.zipped = p.zipper.Append(p.zipped[:0], part, last)
+		part = p.zipped
+		p.w.Header().Set("Content-Encoding", "gzip")
 	}
-	_, _ = p.out.Write(chunk)
+	if whole {
+		p.w.Header().Set("Content-Length", strconv.Itoa(len(part)))
+	}
+	p.begun = true
+	_, _ = p.w.Write(part)
 }
 
 // notes adds a member such as warnings, unless it would be empty.
@@ -69,18 +73,9 @@ func (p *reply) notes(name string, list []string) {
 
 func (p *reply) end() {
 	p.Raw("}")
-	if p.out == nil && len(p.Buf) < spillBytes {
-		p.w.Header().Set("Content-Length", strconv.Itoa(len(p.Buf)))
-		p.out = p.w
-	}
-	p.spill(p.Buf)
-	if p.zipper != nil {
-		_ = p.zipper.Close()
-		p.server.zippers.Put(p.zipper)
-	}
-	s := p.server
-	*p = reply{Encoder: p.Encoder}
-	s.replies.Put(p)
+	p.send(p.Buf, true)
+	p.w = nil
+	p.server.replies.Put(p)
 }
 
 // SendData answers with data in Prometheus' envelope. It is for mounted handlers.

@@ -74,7 +74,7 @@ type Server struct {
 	parser   parser.Parser
 	receiver *remotewrite.Receiver
 
-	replies, zippers sync.Pool
+	replies sync.Pool
 
 	requests  *prometheus.CounterVec
 	durations *prometheus.HistogramVec
@@ -103,7 +103,7 @@ func New(cfg Config) *Server {
 			Buckets: prometheus.ExponentialBuckets(0.00025, 2, 18),
 		}, []string{"handler"}),
 	}
-	s.replies.New = func() any { return new(reply) }
+	s.replies.New = newReply
 	s.mountOperations()
 	if cfg.Engine != nil {
 		s.mountReads()

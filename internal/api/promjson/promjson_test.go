@@ -1,18 +1,13 @@
 package promjson
 
 import (
-	"bytes"
-	stdgzip "compress/gzip"
 	"encoding/json"
-	"fmt"
-	"io"
 	"math"
 	"math/rand/v2"
 	"strconv"
 	"testing"
 
 	jsoniter "github.com/json-iterator/go"
-	"github.com/klauspost/compress/gzip"
 	"github.com/prometheus/prometheus/model/histogram"
 	"github.com/prometheus/prometheus/model/labels"
 	"github.com/prometheus/prometheus/promql"
@@ -148,41 +143,6 @@ func BenchmarkMatrix(b *testing.B) {
 						jsonutil.MarshalFloat(p.F, s)
 					}
 				}
-			})
-		})
-	}
-}
-
-type counter int
-
-func (c *counter) Write(p []byte) (int, error) { *c += counter(len(p)); return len(p), nil }
-
-func BenchmarkGzip(b *testing.B) {
-	var e Encoder
-	e.Value(panel(rate))
-	for _, level := range []int{gzip.HuffmanOnly, gzip.BestSpeed, 2, gzip.DefaultCompression} {
-		b.Run(fmt.Sprint("level=", level), func(b *testing.B) {
-			z, err := gzip.NewWriterLevel(io.Discard, level)
-			require.NoError(b, err)
-			var size counter
-			b.SetBytes(int64(len(e.Buf)))
-			perPoint(b, func() {
-				size = 0
-				z.Reset(&size)
-				_, _ = z.Write(e.Buf)
-				_ = z.Close()
-			})
-			b.ReportMetric(float64(len(e.Buf))/float64(size), "ratio")
-		})
-		b.Run(fmt.Sprint("level=", level, "/client"), func(b *testing.B) {
-			var zipped bytes.Buffer
-			z, _ := gzip.NewWriterLevel(&zipped, level)
-			_, _ = z.Write(e.Buf)
-			require.NoError(b, z.Close())
-			b.SetBytes(int64(len(e.Buf)))
-			perPoint(b, func() {
-				r, _ := stdgzip.NewReader(bytes.NewReader(zipped.Bytes()))
-				_, _ = io.Copy(io.Discard, r)
 			})
 		})
 	}
