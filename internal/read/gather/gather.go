@@ -45,6 +45,8 @@ type Config struct {
 	Patience   time.Duration // 0 means DefaultPatience
 	HotReads   int           // 0 means DefaultHotReads
 	Registerer prometheus.Registerer
+
+	Subscriptions Subscriptions
 }
 
 // Gatherer reads from shards and remembers how their nodes have behaved.
@@ -60,6 +62,8 @@ type Gatherer struct {
 
 	probeTime, summaryTime average
 	hedgeCredit            atomic.Int64
+
+	subscriber *subscriber // nil unless Config.Subscriptions is set
 
 	frames, retries, sharedReads prometheus.Counter
 	leafReads, shardReads        prometheus.Counter
@@ -97,6 +101,7 @@ func New(cfg Config) *Gatherer {
 		}, []string{"cause"}),
 	}
 	g.hedgeCredit.Store(maxHedgeCredit)
+	g.subscriber = newSubscriber(g)
 	return g
 }
 

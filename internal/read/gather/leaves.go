@@ -202,6 +202,9 @@ func (l *leaves) start(i int) *job {
 	if rd.Grid.N > 0 && !l.q.AttestOnly {
 		state.table = partial.New(state.leaf, rd.Grid)
 	}
+	if l.fromSubscription(i) {
+		return nil
+	}
 	if a.Summary != nil && l.q.Share && !state.alone {
 		if state.ticket = l.g.join(l.m, a.Summary, rd); state.ticket != nil {
 			return nil

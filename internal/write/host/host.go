@@ -58,6 +58,8 @@ type Config struct {
 	MaxLogBytes     int64
 	Sync            func(*os.File) error // makes the log durable; default (*os.File).Sync
 
+	Watcher Watcher // may be nil
+
 	Logger     *slog.Logger
 	Registerer prometheus.Registerer
 }
