@@ -40,10 +40,13 @@ func TestOneReplicaOfAPairWritesAtATime(t *testing.T) {
 		return r.Code == http.StatusNoContent
 	}
 	a, b := sender(0, "pair=p&replica=a"), sender(1, "pair=p&replica=b")
-	for at := int64(0); at <= 60; at += 15 {
+	// The standby is answered once the writer has reached its sample's turn, so here it runs one scrape behind.
+	require.True(t, scrape(a, "m", 0))
+	for at := int64(15); at <= 60; at += 15 {
 		require.True(t, scrape(a, "m", at))
-		require.False(t, scrape(b, "m", at+7))
+		require.False(t, scrape(b, "m", at-8))
 	}
+	require.False(t, scrape(b, "m", 67))
 	require.True(t, scrape(sender(1, "pair=other&replica=b"), "n", 7), "pairs have nothing to do with each other")
 
 	// The turns are in the data, so they outlast the gateways, a node, and a sender that changes its gateway.
@@ -53,15 +56,18 @@ func TestOneReplicaOfAPairWritesAtATime(t *testing.T) {
 	require.False(t, scrape(b, "m", 37), "b's backlog lies in a's turns")
 	require.True(t, scrape(a, "m", 45), "a resend")
 
-	// a last sent at 60 s, which gave it the turns up to 100 s.
-	require.False(t, scrape(b, "m", 97))
-	require.True(t, scrape(b, "m", 112))
-	require.True(t, scrape(a, "m", 90), "a is back, with its backlog")
-	for at := int64(120); at <= 180; at += 15 {
-		require.False(t, scrape(a, "m", at))
+	// a last sent at 60 s. b is told to keep its next sample, and no scrape is lost.
+	next := promql.Series{Metric: rig.Labels("m"), Floats: []promql.FPoint{{T: start + 82*second, F: 82}}}
+	require.Equal(t, http.StatusServiceUnavailable, b.TryWrite(next).Code)
+	require.True(t, scrape(b, "m", 82))
+	require.True(t, scrape(b, "m", 97))
+	require.True(t, scrape(a, "m", 75), "a is back, with its backlog")
+	require.False(t, scrape(a, "m", 90))
+	for at := int64(105); at <= 180; at += 15 {
 		require.True(t, scrape(b, "m", at+7))
+		require.False(t, scrape(a, "m", at))
 	}
-	require.Equal(t, 12, checkSamples(c.Client, "m", start, start+5*minute, second))
+	require.Equal(t, 14, checkSamples(c.Client, "m", start, start+5*minute, second))
 
 	for _, gateway := range c.Gateways {
 		require.NotContains(t, c.At(gateway.HTTP).Get("/metrics").Body, `tidemark_write_rejected_samples_total{reason="conflict"}`, "losing a turn is no rejection")

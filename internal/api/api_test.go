@@ -293,6 +293,8 @@ func TestTokensOpenOnlyTheirScopes(t *testing.T) {
 		}
 		require.Equal(t, want+"\n", fmt.Sprintln(got...), request)
 	}
+	denied := do(s, http.MethodPost, otlpPath, "", "Content-Type", "application/x-protobuf")
+	require.Equal(t, "401 application/x-protobuf", fmt.Sprint(denied.Code, " ", denied.Header().Get("Content-Type")), "OTLP has its own errors")
 	s, _ = newServer(Config{Tokens: Tokens{Write: "w"}})
 	require.Equal(t, 401, get(s, "query", "Authorization", "Bearer ").Code, "an unset token is not the empty one")
 }

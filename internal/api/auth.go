@@ -45,10 +45,15 @@ func newGuard(t Tokens) *guard {
 
 // admit reports whether r may go on. If not, it has answered.
 func (g *guard) admit(w http.ResponseWriter, r *http.Request, scope Scope) bool {
-	forbid := func(why string) bool {
-		sendFailure(w, failure{http.StatusForbidden, "forbidden", why})
+	deny := func(f failure) bool {
+		if r.URL.Path == otlpPath {
+			sendOTLPFailure(w, r, f)
+		} else {
+			sendFailure(w, f)
+		}
 		return false
 	}
+	forbid := func(why string) bool { return deny(failure{http.StatusForbidden, "forbidden", why}) }
 	if scope >= Write && g.origins.Check(r) != nil {
 		return forbid("cross-site requests may not change anything")
 	}
@@ -61,8 +66,7 @@ func (g *guard) admit(w http.ResponseWriter, r *http.Request, scope Scope) bool 
 	known, allowed := g.check(tokenOf(r), scope)
 	if !known {
 		w.Header().Set("WWW-Authenticate", `Basic realm="Tidemark", charset="UTF-8"`)
-		sendFailure(w, failure{http.StatusUnauthorized, "unauthorized", "send the " + scope.String() + " token, as a bearer token or as the password of basic auth"})
-		return false
+		return deny(failure{http.StatusUnauthorized, "unauthorized", "send the " + scope.String() + " token, as a bearer token or as the password of basic auth"})
 	}
 	return allowed || forbid("this route needs the "+scope.String()+" token")
 }

@@ -49,7 +49,7 @@ type Engine interface {
 // Config says what a Server serves. With neither Writer nor Engine it has only the
 // health, metrics and profiling routes, as a node or a controller needs.
 type Config struct {
-	Writer *route.Writer
+	Writer *route.Writer // needs an Engine too, to take writes from pairs
 	Engine Engine
 	// Ready is a condition for /-/ready, besides those of Writer and Engine.
 	Ready  func(context.Context) error

@@ -3,6 +3,7 @@ package otlp
 import (
 	"cmp"
 	"errors"
+	"strings"
 
 	"github.com/prometheus/common/model"
 	"github.com/prometheus/prometheus/model/histogram"
@@ -21,11 +22,44 @@ type appender struct {
 	hasher  route.Hasher
 	items   []item
 	scratch []byte
+
+	points   int          // data points translated
+	rejected map[int]bool // those of them that lost a sample
 }
 
 type item struct {
-	lset labels.Labels
-	md   batch.Metadata
+	lset  labels.Labels
+	md    batch.Metadata
+	point int // which data point it came from, counting from 1; 0 for target_info
+}
+
+// suffix tells apart the series of a classic histogram or a summary.
+func (it item) suffix() string {
+	return strings.TrimPrefix(it.lset.Get(model.MetricNameLabel), it.md.Name)
+}
+
+// pointOf numbers the data point of the next item. The translator starts a classic histogram or a summary with its sum,
+// if it has one, and then its count.
+func (a *appender) pointOf(it item, native bool) int {
+	switch it.md.Type {
+	case model.MetricTypeHistogram, model.MetricTypeSummary:
+		afterSum := len(a.items) > 0 && a.items[len(a.items)-1].suffix() == "_sum"
+		if native || it.suffix() == "_sum" || it.suffix() == "_count" && !afterSum {
+			a.points++
+		}
+	default:
+		if it.md.Name == "target_info" {
+			return 0
+		}
+		a.points++
+	}
+	return a.points
+}
+
+func (a *appender) reject(token uint32) {
+	if point := a.items[token].point; point > 0 {
+		a.rejected[point] = true
+	}
 }
 
 var errFull = errors.New("the request is too large")
@@ -42,7 +76,9 @@ func (a *appender) Append(_ storage.SeriesRef, lset labels.Labels, _, t int64, v
 		a.scratch = wire.AppendStrings(a.scratch[:0], []string{md.Name, string(md.Type), md.Unit, md.Help})
 		a.req.Describe(a.hasher.Sum(a.scratch).With(keySpace), token)
 	}
-	a.items = append(a.items, item{lset, md})
+	it := item{lset: lset, md: md}
+	it.point = a.pointOf(it, h != nil || fh != nil)
+	a.items = append(a.items, it)
 	a.scratch = lset.Bytes(a.scratch)
 	a.req.Series(a.hasher.Sum(a.scratch).With(keySpace), token)
 	if h != nil || fh != nil {

@@ -1,6 +1,7 @@
 package otlp
 
 import (
+	"encoding/json"
 	"errors"
 	"io"
 
@@ -29,10 +30,10 @@ func decode(req *route.Request, f Format, src io.Reader) (pmetricotlp.ExportRequ
 	if err := admit(req, f, data); err != nil {
 		return export, err
 	}
-	if f.JSON {
-		err = export.UnmarshalJSON(data)
-	} else {
+	if !f.JSON || len(data) == 0 {
 		err = export.UnmarshalProto(data)
+	} else if err = json.Unmarshal(data, &struct{}{}); err == nil { // the library would ignore all but the first of several objects
+		err = export.UnmarshalJSON(data)
 	}
 	if err != nil {
 		return export, fault.Invalid("the body is not an OTLP metrics request: %.300q", err.Error())

@@ -8,14 +8,14 @@ package otlp
 
 import (
 	"context"
-	"encoding/json"
+	"errors"
 	"fmt"
 	"io"
 	"mime"
+	"strings"
 
 	"github.com/prometheus/prometheus/config"
 	translator "github.com/prometheus/prometheus/storage/remote/otlptranslator/prometheusremotewrite"
-	"google.golang.org/protobuf/encoding/protowire"
 
 	"harborline.example/tidemark/internal/fault"
 	"harborline.example/tidemark/internal/write/route"
@@ -33,6 +33,7 @@ type Format struct{ JSON, Gzip bool }
 // Negotiate returns the format that a request's Content-Type and Content-Encoding
 // select. An error calls for status 415.
 func Negotiate(contentType, encoding string) (Format, error) {
+	encoding = strings.ToLower(encoding)
 	media, _, _ := mime.ParseMediaType(contentType)
 	f := Format{JSON: media == "application/json", Gzip: encoding == "gzip"}
 	if media != f.ContentType() {
@@ -52,36 +53,21 @@ func (f Format) ContentType() string {
 	return "application/x-protobuf"
 }
 
-// Success returns the body of a response with status 200.
-func (f Format) Success() []byte {
-	if f.JSON {
-		return []byte("{}")
-	}
-	return nil
-}
-
-// Failure returns the body of any other response: a google.rpc.Status.
-func (f Format) Failure(message string) []byte {
-	if f.JSON {
-		body, _ := json.Marshal(map[string]string{"message": message}) // strings always encode
-		return body
-	}
-	return protowire.AppendString(protowire.AppendTag(nil, 2, protowire.BytesType), message)
-}
-
-// Write stores the request that src holds. Its errors are those of route.
-func Write(ctx context.Context, w *route.Writer, f Format, src io.Reader) error {
+// Write stores the request that src holds. Its errors are those of route, but
+// rejected data points are an error only if no other is stored.
+func Write(ctx context.Context, w *route.Writer, f Format, src io.Reader) (Partial, error) {
 	req, err := w.Begin(ctx, 1<<20)
 	if err != nil {
-		return err
+		return Partial{}, err
 	}
 	defer req.Release()
 	export, err := decode(req, f, src)
 	if err != nil {
-		return err
+		return Partial{}, err
 	}
 
-	app := &appender{req: req, hasher: w.Hasher()}
+	app := &appender{req: req, hasher: w.Hasher(), rejected: map[int]bool{}}
+	req.OnReject = app.reject
 	defaults := config.DefaultOTLPConfig
 	_, untranslated := translator.NewPrometheusConverter(app).FromMetrics(ctx, export.Metrics(), translator.Settings{
 		AddMetricSuffixes:                    defaults.TranslationStrategy.ShouldAddSuffixes(),
@@ -91,13 +77,24 @@ func Write(ctx context.Context, w *route.Writer, f Format, src io.Reader) error 
 		LabelNamePreserveMultipleUnderscores: defaults.LabelNamePreserveMultipleUnderscores,
 	})
 	if ctx.Err() != nil {
-		return fault.Refused("translating the request: %w", ctx.Err())
+		return Partial{}, fault.Refused("translating the request: %w", ctx.Err())
 	}
 	if err := req.Resolve(app); err != nil {
-		return err
+		return Partial{}, err
 	}
-	if _, err := req.Commit(); err != nil || untranslated == nil {
-		return err
+	_, err = req.Commit()
+	if err != nil && fault.KindOf(err) != fault.KindInvalid {
+		return Partial{}, err
 	}
-	return fault.Invalid("%.1000s (the other metrics are stored)", untranslated.Error())
+	if err = errors.Join(untranslated, err); err == nil {
+		return Partial{}, nil
+	}
+	sent := export.Metrics().DataPointCount()
+	skipped := max(0, sent-app.points)
+	req.Untranslated(skipped)
+	p := Partial{Rejected: skipped + len(app.rejected), Why: fmt.Sprintf("%.2000s", err)}
+	if p.Rejected >= sent {
+		return Partial{}, fault.Invalid("%s", p.Why)
+	}
+	return p, nil
 }

@@ -3,6 +3,7 @@ package otlp
 import (
 	"bytes"
 	"compress/gzip"
+	"io"
 	"strings"
 	"testing"
 	"time"
@@ -49,7 +50,7 @@ func TestNamesFollowPrometheusDefaults(t *testing.T) {
 	for f, body := range map[Format][]byte{{JSON: true}: []byte(export), {}: asProto(t, export), {Gzip: true}: zip(asProto(t, export))} {
 		c, w := newCluster(t)
 		for range 2 {
-			require.NoError(t, Write(t.Context(), w, f, bytes.NewReader(body)))
+			require.NoError(t, writeAll(t, w, f, bytes.NewReader(body)))
 		}
 		got := c.Samples()
 		require.Len(t, got, 3)
@@ -61,12 +62,61 @@ func TestNamesFollowPrometheusDefaults(t *testing.T) {
 	}
 }
 
+// writeAll is Write, with a partial success as an error.
+func writeAll(t *testing.T, w *route.Writer, f Format, src io.Reader) error {
+	p, err := Write(t.Context(), w, f, src)
+	if p != (Partial{}) {
+		return fault.Invalid("%+v", p)
+	}
+	return err
+}
+
 func TestDeltaIsRejectedAndTheRestKept(t *testing.T) {
 	c, w := newCluster(t)
-	err := Write(t.Context(), w, Format{JSON: true}, strings.NewReader(strings.Replace(export, `Temporality":2`, `Temporality":1`, 1)))
-	require.Equal(t, fault.KindInvalid, fault.KindOf(err))
-	require.ErrorContains(t, err, "temporality")
+	p, err := Write(t.Context(), w, Format{JSON: true}, strings.NewReader(strings.Replace(export, `Temporality":2`, `Temporality":1`, 1)))
+	require.NoError(t, err)
+	require.Equal(t, 1, p.Rejected)
+	require.Contains(t, p.Why, "temporality")
 	require.Len(t, c.Samples(), 2)
+
+	_, err = Write(t.Context(), w, Format{JSON: true}, strings.NewReader(strings.ReplaceAll(export, `Temporality":2`, `Temporality":1`)))
+	require.Equal(t, fault.KindInvalid, fault.KindOf(err), "nothing is accepted")
+}
+
+func TestPartialSuccessCountsDataPoints(t *testing.T) {
+	const buckets = `"count":"3","bucketCounts":["1","2"],"explicitBounds":[1]`
+	// Each kind has one point at 5 s and one too far ahead, and the gauge's third conflicts with its first.
+	body := strings.NewReplacer("NOW", `"timeUnixNano":"5000000000"`, "LATER", `"timeUnixNano":"5000000000000"`).Replace(
+		`{"resourceMetrics":[{"scopeMetrics":[{"metrics":[
+		{"name":"g_sum","gauge":{"dataPoints":[{NOW,"asInt":"1"},{LATER,"asInt":"1"},{NOW,"asInt":"2"}]}},
+		{"name":"bare","histogram":{"aggregationTemporality":2,"dataPoints":[{LATER,` + buckets + `},{NOW,` + buckets + `}]}},
+		{"name":"h","histogram":{"aggregationTemporality":2,"dataPoints":[{NOW,"sum":1,` + buckets + `},{LATER,"sum":1,` + buckets + `}]}},
+		{"name":"s","summary":{"dataPoints":[{NOW,"quantileValues":[{"quantile":0.5}]},{LATER,"quantileValues":[{"quantile":0.5}]}]}}
+		]}]}]}`)
+	c, w := newCluster(t)
+	p, err := Write(t.Context(), w, Format{JSON: true}, strings.NewReader(body))
+	require.NoError(t, err)
+	require.Equal(t, 5, p.Rejected)
+	require.Len(t, c.Samples(), 1+3+4+3)
+
+	asJSON, asProto := pmetricotlp.NewExportResponse(), pmetricotlp.NewExportResponse()
+	require.NoError(t, asJSON.UnmarshalJSON(Format{JSON: true}.Success(p)))
+	require.NoError(t, asProto.UnmarshalProto(Format{}.Success(p)))
+	for _, r := range []pmetricotlp.ExportResponse{asJSON, asProto} {
+		require.Equal(t, p, Partial{int(r.PartialSuccess().RejectedDataPoints()), r.PartialSuccess().ErrorMessage()})
+	}
+}
+
+func TestASecondJSONObjectIsNotDroppedSilently(t *testing.T) {
+	c, w := newCluster(t)
+	require.ErrorContains(t, writeAll(t, w, Format{JSON: true}, strings.NewReader(export+"\n"+export)), "after top-level value")
+	require.Empty(t, c.Samples())
+}
+
+func TestAnEmptyRequestSucceeds(t *testing.T) {
+	_, w := newCluster(t)
+	require.NoError(t, writeAll(t, w, Format{JSON: true}, strings.NewReader("")))
+	require.NoError(t, writeAll(t, w, Format{}, strings.NewReader("")))
 }
 
 func TestBadBodies(t *testing.T) {
@@ -78,7 +128,7 @@ func TestBadBodies(t *testing.T) {
 		string(zip([]byte("plain"))):              fault.KindInvalid,
 		string(zip(make([]byte, MaxBodyBytes+1))): fault.KindLimit,
 	} {
-		err := Write(t.Context(), w, Format{Gzip: true}, strings.NewReader(body))
+		err := writeAll(t, w, Format{Gzip: true}, strings.NewReader(body))
 		require.Equal(t, want, fault.KindOf(err), err)
 	}
 }
@@ -86,12 +136,12 @@ func TestBadBodies(t *testing.T) {
 func TestDeepOrDenseBodiesAreNotDecoded(t *testing.T) {
 	_, w := newCluster(t)
 	deep := strings.Replace(export, `{"stringValue":"h1"}`, strings.Repeat(`{"arrayValue":{"values":[`, maxDepth)+strings.Repeat(`]}}`, maxDepth), 1)
-	require.ErrorContains(t, Write(t.Context(), w, Format{JSON: true}, strings.NewReader(deep)), "levels deep")
-	require.ErrorContains(t, Write(t.Context(), w, Format{}, bytes.NewReader(asProto(t, deep))), "levels deep")
-	require.ErrorContains(t, Write(t.Context(), w, Format{}, strings.NewReader(strings.Repeat("\x0a\x00", maxMessages))), "items")
+	require.ErrorContains(t, writeAll(t, w, Format{JSON: true}, strings.NewReader(deep)), "levels deep")
+	require.ErrorContains(t, writeAll(t, w, Format{}, bytes.NewReader(asProto(t, deep))), "levels deep")
+	require.ErrorContains(t, writeAll(t, w, Format{}, strings.NewReader(strings.Repeat("\x0a\x00", maxMessages))), "items")
 
 	brackets := strings.Replace(export, "h1", `\"`+strings.Repeat("[", 2*maxDepth), 1)
-	require.NoError(t, Write(t.Context(), w, Format{JSON: true}, strings.NewReader(brackets)))
+	require.NoError(t, writeAll(t, w, Format{JSON: true}, strings.NewReader(brackets)))
 }
 
 func FuzzWrite(f *testing.F) {
@@ -100,7 +150,7 @@ func FuzzWrite(f *testing.F) {
 	c, w := newCluster(f)
 	c.Discard = true
 	f.Fuzz(func(t *testing.T, json bool, body []byte) {
-		if err := Write(t.Context(), w, Format{JSON: json}, bytes.NewReader(body)); err != nil {
+		if err := writeAll(t, w, Format{JSON: json}, bytes.NewReader(body)); err != nil {
 			require.Contains(t, []fault.Kind{fault.KindInvalid, fault.KindLimit}, fault.KindOf(err), err)
 		}
 	})

@@ -273,6 +273,23 @@ func TestBadBodyStoresNothing(t *testing.T) {
 	})
 }
 
+func TestBadReferencesCostOnlyTheirSeries(t *testing.T) {
+	r, samples := newRig(t), []writev2.Sample{{Value: 1, Timestamp: 5}}
+	message := must((&writev2.Request{Symbols: []string{"", "__name__", "m", "n"}, Timeseries: []writev2.TimeSeries{
+		{LabelsRefs: []uint32{1, 2}, Samples: samples},
+		{LabelsRefs: []uint32{1, 2, 3}, Samples: samples},
+		{LabelsRefs: []uint32{1, 2, 3, 4}, Samples: samples},
+		{LabelsRefs: []uint32{1, 3}, Samples: samples, Metadata: writev2.Metadata{HelpRef: 4}},
+	}}).Marshal())
+	for range 2 { // by labels, then by ref
+		written, err := r.send(V2, message)
+		require.Equal(t, fault.KindInvalid, fault.KindOf(err))
+		require.ErrorIs(t, err, route.ErrBadRefs)
+		require.Equal(t, route.Written{Floats: 2}, written)
+		require.Len(t, r.Samples(), 2)
+	}
+}
+
 func FuzzMessage(f *testing.F) {
 	for _, v := range []Version{V1, V2} {
 		f.Add(v == V2, encode(v, point{[]string{"__name__", "m"}, 1.7e12, 1.0}, point{[]string{"__name__", "h"}, 1, tsdbutil.GenerateTestHistogram(1)}))

@@ -2,6 +2,7 @@ package remotewrite
 
 import (
 	"encoding/binary"
+	"errors"
 	"strings"
 
 	"github.com/prometheus/common/model"
@@ -35,8 +36,6 @@ const (
 	// maxRefs is enough refs to show that a series has too many labels.
 	maxRefs = 2 * (route.MaxLabels + 1)
 )
-
-var errBadRefs = fault.Invalid("a series has an odd number of label references, or a reference outside the symbol table")
 
 type symbol struct {
 	key      route.Key
@@ -81,7 +80,9 @@ func (m *message) decodeV2(req *route.Request) error {
 func (m *message) seriesV2(req *route.Request, data []byte, token uint32) error {
 	req.Series(route.Key{}, token)
 	md, err := m.walkV2(req, data)
-	if err != nil {
+	if errors.Is(err, route.ErrBadRefs) {
+		return nil // no valid series has the zero key, so Resolve asks for the labels and rejects the samples
+	} else if err != nil {
 		return err
 	}
 	var key route.Key
@@ -104,14 +105,14 @@ func (m *message) seriesV2(req *route.Request, data []byte, token uint32) error 
 type description struct{ kind, help, unit uint64 }
 
 // walkV2 leaves a series' label refs in m.refs and returns its metadata. It adds
-// the samples to req, unless that is nil.
+// the samples to req, unless that is nil, even if it then returns route.ErrBadRefs.
 func (m *message) walkV2(req *route.Request, data []byte) (md description, err error) {
 	m.refs = m.refs[:0]
-	f := fields{data: data}
+	f, valid := fields{data: data}, true
 	for err == nil && f.next() {
 		switch tag := f.tag; {
 		case tag == v2Refs || tag == v2Ref:
-			err = m.readRefs(f.bytes())
+			valid = valid && m.readRefs(f.bytes())
 		case tag == v2Metadata:
 			err = m.readDescription(&md, f.bytes())
 		case req == nil:
@@ -129,16 +130,16 @@ func (m *message) walkV2(req *route.Request, data []byte) (md description, err e
 			f.unknown(1, 5)
 		}
 	}
-	if err == nil && len(m.refs)%2 != 0 {
-		err = errBadRefs
-	}
 	if err == nil {
 		err = f.err()
+	}
+	if err == nil && (!valid || len(m.refs)%2 != 0) {
+		m.refs, err = m.refs[:0], route.ErrBadRefs
 	}
 	return md, err
 }
 
-func (m *message) readRefs(p []byte) error {
+func (m *message) readRefs(p []byte) bool {
 	refs, symbols := m.refs, uint64(len(m.symbols))
 	for at := 0; at < len(p) && len(refs) < maxRefs; {
 		ref, n := uint64(p[at]), 1
@@ -150,12 +151,12 @@ func (m *message) readRefs(p []byte) error {
 			ref, n = binary.Uvarint(p[at:])
 		}
 		if n <= 0 || ref >= symbols {
-			return errBadRefs
+			return false
 		}
 		refs, at = append(refs, uint32(ref)), at+n
 	}
 	m.refs = refs
-	return nil
+	return true
 }
 
 func (m *message) readDescription(md *description, p []byte) error {
@@ -172,8 +173,8 @@ func (m *message) readDescription(md *description, p []byte) error {
 	for f.next() {
 		md.set(f.tag, f.uint())
 	}
-	if *md != (description{}) && max(md.help, md.unit) >= uint64(len(m.symbols)) {
-		return errBadRefs
+	if max(md.help, md.unit) >= uint64(len(m.symbols)) {
+		*md = description{} // bad metadata must not cost a sender its samples
 	}
 	return f.err()
 }

@@ -1,15 +1,18 @@
 package route
 
 import (
+	"context"
 	"errors"
 	"maps"
 	"slices"
+	"sync/atomic"
 	"time"
 
 	"github.com/cespare/xxhash/v2"
 	lru "github.com/hashicorp/golang-lru/v2"
 	"github.com/prometheus/common/model"
 	"github.com/prometheus/prometheus/model/labels"
+	"golang.org/x/time/rate"
 
 	"harborline.example/tidemark/internal/fault"
 	"harborline.example/tidemark/internal/write/batch"
@@ -18,41 +21,102 @@ import (
 // Senders that scrape the same targets take turns. Sample time is cut into turns, and a turn belongs to the replica that
 // first stores its name in the pair's series of PairMetric at the turn's start. A shard keeps the first value at a time,
 // so all gateways agree for good, with no clock and no controller.
+//
+// The rest decides only who gets there first. The writer claims a turn when it has a sample in it or after it. A standby
+// is not answered until then, so if the writer has died, the standby still has the samples with which to take over.
 const (
 	// PairMetric records whose turn it is.
 	PairMetric = "tidemark_pair_writer"
 
 	turnMillis = 10_000
-	// turnsAhead are claimed in advance, so that a replica keeps the turn for as long as it keeps sending.
-	turnsAhead = 3
-	// knownTurns is how many outcomes a gateway remembers. Forgetting one costs a write.
+	// reachMillis is how long before a turn the last claim can be, and still say who the writer is.
+	reachMillis = 4 * turnMillis
+	// takeOverAfter is how long a standby waits for the writer to claim a turn.
+	takeOverAfter = 30 * time.Second
+	// lookPeriod is how often a gateway reads the claims for a turn that a standby waits for.
+	lookPeriod = 200 * time.Millisecond
+	// knownTurns is how many turns a gateway remembers. Forgetting one costs a read.
 	knownTurns = 1 << 14
 )
 
 // Replica is one of several senders of the same series, all of which name the same Pair.
 type Replica struct{ Pair, Name string }
 
+// mark is the value of the replica's claims. A float64 holds its 48 bits exactly.
+func (r Replica) mark() float64 { return float64(xxhash.Sum64String(r.Name) >> 16) }
+
+// Ledger reads the samples of a pair's series of PairMetric between two times, inclusive, and returns them by time.
+type Ledger func(ctx context.Context, pair string, from, to int64) (map[int64]float64, error)
+
 type turn struct {
 	Replica
 	start int64
 }
 
-func newTurns() *lru.Cache[turn, bool] {
-	turns, _ := lru.New[turn, bool](knownTurns) // fails only for a size below 1
-	return turns
+// turns is what a gateway knows of the pairs.
+type turns struct {
+	mine  *lru.Cache[turn, bool] // outcomes, which are final
+	waits *lru.Cache[turn, *wait]
 }
 
-func turnOf(t int64) int64 { return t - (t%turnMillis+turnMillis)%turnMillis }
+// wait is shared by a replica's requests, and their resends, that have samples in a turn of unknown outcome.
+type wait struct {
+	since  time.Time
+	pace   rate.Sometimes
+	looked atomic.Bool // the ledger has been read
+}
+
+func newTurns() turns {
+	mine, _ := lru.New[turn, bool](knownTurns) // fails only for a size below 1
+	waits, _ := lru.New[turn, *wait](knownTurns)
+	return turns{mine, waits}
+}
+
+// latest returns the last turn of known outcome within reach, up to t itself.
+func (ts turns) latest(t turn) (start int64, mine, known bool) {
+	for start = t.start; start >= t.start-reachMillis; start -= turnMillis {
+		if mine, known = ts.mine.Get(turn{t.Replica, start}); known {
+			break
+		}
+	}
+	return start, mine, known
+}
+
+// look learns the outcomes within reach of t, unless it has just done so. A failed read only makes the replica wait.
+func (ts turns) look(ctx context.Context, t turn, read Ledger) *wait {
+	w := &wait{since: time.Now(), pace: rate.Sometimes{Interval: lookPeriod}}
+	if first, ok, _ := ts.waits.PeekOrAdd(t, w); ok {
+		w = first
+	}
+	w.pace.Do(func() {
+		if claims, err := read(ctx, t.Pair, t.start-reachMillis, t.start); err == nil {
+			for start, mark := range claims {
+				ts.mine.Add(turn{t.Replica, start}, mark == t.mark())
+			}
+			w.looked.Store(true)
+		}
+	})
+	return w
+}
+
+// turnOf returns the start of the turn that decides a sample. One from the future goes by the present, or a single target
+// with a wrong clock would reserve minutes for a writer that may be dead by then.
+func (r *Request) turnOf(t int64) int64 {
+	if now := r.newest - MaxAhead.Milliseconds(); t > now+turnMillis {
+		t = now
+	}
+	return t - (t%turnMillis+turnMillis)%turnMillis
+}
 
 // CommitFrom is Commit for the samples in the replica's own turns. It also returns how many others it left out.
-func (r *Request) CommitFrom(replica Replica) (stored, standby Written, err error) {
-	owned, err := r.claimTurns(replica)
+func (r *Request) CommitFrom(ctx context.Context, replica Replica, read Ledger) (stored, standby Written, err error) {
+	owned, err := r.settleTurns(ctx, replica, read)
 	if err != nil {
 		return stored, standby, err
 	}
 	used := make([]bool, len(r.series))
 	drop := func(series uint32, t int64, count *int) bool {
-		if owned[turnOf(t)] {
+		if owned[r.turnOf(t)] {
 			used[series] = true
 			return false
 		}
@@ -62,63 +126,85 @@ func (r *Request) CommitFrom(replica Replica) (stored, standby Written, err erro
 	r.floats = slices.DeleteFunc(r.floats, func(s floatSample) bool { return drop(s.series, s.t, &standby.Floats) })
 	r.histograms = slices.DeleteFunc(r.histograms, func(s histogramSample) bool { return drop(s.series, s.t, &standby.Histograms) })
 	r.defines = slices.DeleteFunc(r.defines, func(d define) bool { return !used[d.series] })
+	r.w.metrics.standby.Add(float64(standby.Floats + standby.Histograms))
 	stored, err = r.Commit()
 	return stored, standby, err
 }
 
-// claimTurns says for each turn in which the request has a sample whether it is the replica's.
-func (r *Request) claimTurns(replica Replica) (owned map[int64]bool, err error) {
+// settleTurns says for each turn in which the request has a sample whether it is the replica's.
+func (r *Request) settleTurns(ctx context.Context, replica Replica, read Ledger) (owned map[int64]bool, err error) {
 	owned = map[int64]bool{}
 	for _, s := range r.floats {
-		owned[turnOf(s.t)] = false
+		owned[r.turnOf(s.t)] = false
 	}
 	for _, s := range r.histograms {
-		owned[turnOf(s.t)] = false
+		owned[r.turnOf(s.t)] = false
 	}
-	for _, start := range slices.Sorted(maps.Keys(owned)) {
-		if owned[start], err = r.claim(turn{replica, start}); err != nil {
-			return nil, err
-		}
-		// Stopping at the other's first turn makes one of two that start together give way.
-		for next, mine := start+turnMillis, owned[start]; mine && next <= start+turnsAhead*turnMillis; next += turnMillis {
-			if mine, err = r.claim(turn{replica, next}); err != nil {
-				return nil, err
+	ctx, cancel := context.WithDeadline(ctx, r.deadline)
+	defer cancel()
+	for open := slices.Sorted(maps.Keys(owned)); ; {
+		// A turn that must wait does not hold up the later ones, for which the other replica may be waiting.
+		open = slices.DeleteFunc(open, func(start int64) (settled bool) {
+			if err == nil {
+				owned[start], settled, err = r.advance(ctx, turn{replica, start}, read)
 			}
+			return settled
+		})
+		if err != nil || len(open) == 0 {
+			return owned, err
+		}
+		select {
+		case <-time.After(lookPeriod):
+		case <-ctx.Done():
+			return nil, fault.Refused("the writer of pair %q is late, and this replica takes over once it has waited %s", replica.Pair, takeOverAfter)
+		case <-r.w.ctx.Done():
+			return nil, errClosed
 		}
 	}
-	return owned, nil
+}
+
+// advance settles a turn, unless the replica must wait for the writer.
+func (r *Request) advance(ctx context.Context, t turn, read Ledger) (mine, settled bool, err error) {
+	var w *wait
+	for err == nil {
+		switch last, mine, known := r.w.turns.latest(t); {
+		case known && last == t.start:
+			return mine, true, nil
+		case known && mine: // the writer takes the turns in order, with those in which it has no sample
+			err = r.claim(turn{t.Replica, last + turnMillis})
+		case w == nil:
+			w = r.w.turns.look(ctx, t, read)
+		case !known && w.looked.Load(), time.Since(w.since) >= takeOverAfter:
+			err = r.claim(t)
+		default:
+			return false, false, nil
+		}
+	}
+	return false, false, err
 }
 
 // claim tries to take a turn. Outcomes are remembered, so a request that runs out of time gets further when it is resent.
-func (r *Request) claim(t turn) (bool, error) {
-	if mine, ok := r.w.turns.Get(t); ok {
-		return mine, nil
-	}
-	if t.start > r.newest {
-		return false, nil
-	}
+func (r *Request) claim(t turn) error {
 	if time.Now().After(r.deadline) {
-		return false, fault.Refused("there was no time to settle whose turn all of the samples are in")
+		return fault.Refused("there was no time to settle whose turn all of the samples are in")
 	}
 	// Begin would wait for memory while r holds some, which could deadlock.
 	c := new(Request)
 	c.begin(r.w, r.layout, 0, r.deadline)
 	c.Series(r.w.hasher.Sum([]byte(PairMetric)).Then(r.w.hasher.Sum([]byte(t.Pair))), 0)
-	c.Float(t.start, float64(xxhash.Sum64String(t.Name)>>16))
+	c.Float(t.start, t.mark())
 	defer c.reserve(0)
 	err := c.Resolve(claimBody(t.Pair))
 	if err == nil {
 		_, err = c.Commit()
 	}
-	switch {
-	case errors.Is(err, errTooOld): // nothing is left to count twice
-		return true, nil
-	case err != nil && !errors.Is(err, errConflict):
+	lost := errors.Is(err, errConflict)
+	if err != nil && !lost && !errors.Is(err, errTooOld) { // before the retention period, nothing is left to count twice
 		// Never KindInvalid, which would tell the sender that its valid samples are stored.
-		return false, fault.Refused("cannot settle whose turn it is: %w", err)
+		return fault.Refused("cannot settle whose turn it is: %w", err)
 	}
-	r.w.turns.Add(t, err == nil)
-	return err == nil, nil
+	r.w.turns.mine.Add(t, !lost)
+	return nil
 }
 
 // claimBody is the Body of a claim by the pair that it names.

@@ -44,6 +44,9 @@ type Body interface {
 	Metadata(token uint32) (batch.Metadata, error)
 }
 
+// ErrBadRefs, from Body.Labels, rejects one series. Any other error rejects the request.
+var ErrBadRefs = errors.New("an odd number of label references, or a reference outside the symbol table")
+
 // Written counts what a request stored.
 type Written struct{ Floats, Histograms int }
 
@@ -71,6 +74,9 @@ type Request struct {
 	announced    []announcement
 	descriptions []description
 	lastUsed     bool // whether the last series has a sample
+
+	// OnReject, if set, is told the token of the series of each sample that can never be stored.
+	OnReject func(token uint32)
 
 	rejected int
 	first    rejection // the one with the lowest token
@@ -261,6 +267,11 @@ func (r *Request) Histogram(t int64, h *histogram.Histogram, fh *histogram.Float
 	r.lastUsed = true
 }
 
+// Untranslated counts samples that the decoder could not turn into Prometheus' model.
+func (r *Request) Untranslated(n int) {
+	r.w.metrics.rejected.WithLabelValues("untranslated").Add(float64(n))
+}
+
 // Exemplars counts exemplars, which are not stored.
 func (r *Request) Exemplars(n int) { r.w.metrics.exemplars.Add(float64(n)) }
 
@@ -287,6 +298,9 @@ func (r *Request) reject(series int, t int64, reason string, why error) {
 		r.first = rejection{token, t, why}
 	}
 	r.rejected++
+	if r.OnReject != nil {
+		r.OnReject(r.series[series].token)
+	}
 	if _, isClaim := r.body.(claimBody); !isClaim { // a standby loses every turn, which is no fault
 		r.w.metrics.rejected.WithLabelValues(reason).Inc()
 	}
@@ -325,11 +339,15 @@ func (r *Request) defineUnknown() error {
 		if s.ref != noRef || s.bad {
 			continue
 		}
-		var err error
-		if r.list, err = r.body.Labels(r.list[:0], s.token); err != nil {
+		var (
+			lset labels.Labels
+			err  error
+		)
+		if r.list, err = r.body.Labels(r.list[:0], s.token); err == nil {
+			lset, err = canonical(r.list, &r.scratch)
+		} else if !errors.Is(err, ErrBadRefs) {
 			return err
 		}
-		lset, err := canonical(r.list, &r.scratch)
 		if s.bad = err != nil; s.bad {
 			if firstBad == nil {
 				firstBad = fmt.Errorf("invalid labels: %w", err)

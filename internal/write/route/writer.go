@@ -18,7 +18,6 @@ import (
 	"sync"
 	"time"
 
-	lru "github.com/hashicorp/golang-lru/v2"
 	"github.com/prometheus/client_golang/prometheus"
 	"golang.org/x/sync/semaphore"
 
@@ -78,7 +77,7 @@ type Writer struct {
 	series    table
 	described table // the metadata that the shards have
 
-	turns *lru.Cache[turn, bool] // whether each is its replica's
+	turns turns
 
 	requests, rounds sync.Pool
 
