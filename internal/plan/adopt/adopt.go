@@ -40,15 +40,20 @@ func (m *Member) Need() uint64 { return m.need }
 func (m *Member) Surround(circle []cluster.ID) { m.circle = circle }
 
 // asked returns the nodes whose answers count. A member that catches up with no controller cannot know who its last
-// witnesses were, so it asks its circle too.
+// witnesses were, so it asks its circle too. So does one whose witnesses may be too few of that circle.
 func (m *Member) asked() []cluster.ID {
 	ids := slices.Clone(m.witnesses)
+	short := m.applied != m.saved && len(m.inCircle(m.witnesses)) < min(len(m.circle), maxWitnesses)
 	for _, id := range m.circle {
-		if m.applied == nil && !m.vouched && !slices.Contains(ids, id) {
+		if (short || m.applied == nil && !m.vouched) && !slices.Contains(ids, id) {
 			ids = append(ids, id)
 		}
 	}
 	return ids
+}
+
+func (m *Member) inCircle(ids []cluster.ID) []cluster.ID {
+	return slices.DeleteFunc(slices.Clone(ids), func(id cluster.ID) bool { return !slices.Contains(m.circle, id) })
 }
 
 // Saved reports that a plan is on this member's disk, with the map from which these witnesses were chosen.
@@ -111,20 +116,18 @@ func (m *Member) advance(p *plan.Plan) {
 	if p == nil || p.Version < m.need || m.applied != nil && p.Version <= m.applied.Version {
 		return
 	}
-	holding := 0
-	for _, id := range m.witnesses {
-		if m.holds(id, p) {
-			holding++
-		}
-	}
-	if 2*holding >= len(m.witnesses) && (m.applied != nil || m.caughtUp()) {
+	lacks := func(id cluster.ID) bool { return !m.holds(id, p) }
+	witnesses, circle := slices.DeleteFunc(slices.Clone(m.witnesses), lacks), slices.DeleteFunc(slices.Clone(m.circle), lacks)
+	// Who the witnesses are depends on who is up, which a process with an old disk cannot know. Its circle it can.
+	recorded := 2*len(witnesses) >= len(m.witnesses) && 2*len(circle) >= min(len(m.circle), maxWitnesses)
+	if recorded && (m.applied != nil || m.caughtUp()) {
 		m.applied = p
 	}
 }
 
-// caughtUp reports whether need is at least any version that an earlier process used. Half of the witnesses of the time
-// recorded that version: two nodes, or one in a cluster of three. So it is enough that all but one of those asked have
-// answered. The last is given its chance as well, in case another has lost its disk.
+// caughtUp reports whether need is at least any version that an earlier process used. Two nodes of the circle recorded
+// that version, or one in a circle of under three. So it is enough that all but one of those asked have answered. The
+// last is given its chance as well, in case another has lost its disk.
 func (m *Member) caughtUp() bool {
 	if m.vouched {
 		return true

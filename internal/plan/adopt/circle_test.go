@@ -53,3 +53,55 @@ func TestOldDiskNeverGoesBackWhenWitnessesHaveChanged(t *testing.T) {
 		t.Error("one silent node holds up a restart")
 	}
 }
+
+// Whatever nodes are down, a version that a member uses is on record with enough of its circle for a process with an
+// older disk and no controller to find it, although any one node is silent.
+func TestAVersionInUseIsOnRecordWithTheCircle(t *testing.T) {
+	first := plan.Empty()
+	second, err := first.Apply(first.Next(0))
+	if err != nil {
+		t.Fatal(err)
+	}
+	for _, nodes := range []int{1, 2, 3, 4, 11} {
+		for down := range 1 << nodes {
+			m := &cluster.Map{Members: map[cluster.ID]cluster.Member{}}
+			for i := range nodes {
+				id := cluster.ID(fmt.Sprint("n", i))
+				m.Members[id] = cluster.Member{ID: id, Role: cluster.Node, State: []cluster.State{cluster.Up, cluster.Down}[down>>i&1]}
+			}
+			circle := adopt.Circle(m, "self")
+			var before adopt.Member
+			before.Surround(circle)
+			before.Saved(second, adopt.Witnesses(m, "self"))
+			before.Vouched(second.Version)
+			held := map[cluster.ID]uint64{}
+			_, asked := before.Claim()
+			for _, id := range asked {
+				if m.Live(id) && before.Applied() == nil {
+					held[id] = second.Version
+					before.Answered(id, second, second.Version)
+				}
+			}
+			if up := slices.DeleteFunc(slices.Clone(circle), func(id cluster.ID) bool { return !m.Live(id) }); before.Applied() == nil {
+				if len(up) >= 2 {
+					t.Fatalf("the version is not used, although %v of the circle are up", up)
+				}
+				continue
+			}
+			for _, silent := range append(circle, "") {
+				var after adopt.Member
+				after.Surround(circle)
+				after.Saved(first, circle[:min(3, nodes)])
+				after.Failed(silent)
+				for _, id := range circle {
+					if id != silent {
+						after.Answered(id, first, held[id])
+					}
+				}
+				if after.Applied() != nil {
+					t.Fatalf("went back, with the later version on %v of %d nodes and %q silent", held, nodes, silent)
+				}
+			}
+		}
+	}
+}

@@ -19,10 +19,10 @@ func Witnesses(m *cluster.Map, self cluster.ID) []cluster.ID {
 	return choose(m, self, maxWitnesses, m.Live)
 }
 
-// circleSize covers the witnesses of any later map in which up to five of the nodes before them are down.
+// circleSize lets a member apply versions while six of its circle are down.
 const circleSize = 8
 
-// Circle returns the nodes that are most likely to have been a member's witnesses under maps later than m.
+// Circle returns the nodes that a member's witnesses usually come from, up or down, spread evenly over the zones.
 func Circle(m *cluster.Map, self cluster.ID) []cluster.ID {
 	return choose(m, self, circleSize, func(cluster.ID) bool { return true })
 }
@@ -41,18 +41,19 @@ func choose(m *cluster.Map, self cluster.ID, n int, eligible func(cluster.ID) bo
 		}
 	}
 	var chosen []cluster.ID
-	zones := []string{m.Members[self].Zone}
+	zones := map[string]int{m.Members[self].Zone: 1}
 	taken := func(c candidate) int {
-		if c.zone != "" && slices.Contains(zones, c.zone) {
-			return 1
+		if c.zone == "" {
+			return 0
 		}
-		return 0
+		return zones[c.zone]
 	}
 	for len(chosen) < n && len(rest) > 0 {
 		best := slices.MinFunc(rest, func(a, b candidate) int {
 			return cmp.Or(cmp.Compare(taken(a), taken(b)), cmp.Compare(a.score, b.score))
 		})
-		chosen, zones = append(chosen, best.id), append(zones, best.zone)
+		chosen = append(chosen, best.id)
+		zones[best.zone]++
 		rest = slices.DeleteFunc(rest, func(c candidate) bool { return c.id == best.id })
 	}
 	return chosen
