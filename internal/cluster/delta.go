@@ -120,7 +120,7 @@ func (m *Map) Follows(old *Map) bool {
 	if old == nil {
 		return true
 	}
-	if m.Cluster != old.Cluster || m.Layout != old.Layout || m.Version <= old.Version || m.Reign < old.Reign || m.Floor < old.Floor {
+	if m.Cluster != old.Cluster || m.Layout != old.Layout || m.Version <= old.Version || !m.Reign.Follows(old.Reign) || m.Floor < old.Floor {
 		return false
 	}
 	for i := range m.Shards {
@@ -139,6 +139,9 @@ func Merge(a, b *Map) *Map {
 	}
 	m := a.Clone()
 	m.Version, m.Floor, m.Clock = max(a.Version, b.Version), max(a.Floor, b.Floor), max(a.Clock, b.Clock)
+	if !a.Reign.Follows(b.Reign) {
+		m.Reign = a.Reign.Next(0) // neither's members would take the other's
+	}
 	for i, s := range b.Shards {
 		if s.View.Epoch <= m.Shards[i].View.Epoch {
 			continue

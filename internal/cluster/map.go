@@ -35,7 +35,7 @@ type Map struct {
 	// Tag is random, and tells apart two maps that controllers with different pasts gave the same Version.
 	Tag uint64 `json:"tag"`
 	// Reign orders the terms of leadership that wrote maps. A member takes no map of an earlier reign than its own.
-	Reign uint64 `json:"reign"`
+	Reign Reign `json:"reign"`
 	// Clock is the time that the members' clocks were last trusted to show. Floor follows it.
 	Clock int64 `json:"clock"`
 	// Retention is how many milliseconds Floor stays behind Clock, for a controller that was not told.

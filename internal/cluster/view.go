@@ -15,6 +15,8 @@ type View struct {
 	Dropped ID `json:"dropped,omitempty"`
 	// Base had committed when the view was proposed. A log that ends before it has lost data.
 	Base Position `json:"base,omitzero"`
+	// Reign is the count of the reign that accepted it. Only the controller reads or sets it.
+	Reign uint32 `json:"reign,omitempty"`
 }
 
 // Has reports whether a node is in the in-sync set.

@@ -27,7 +27,7 @@ const (
 type Stamp struct {
 	Cluster  string           `json:"cluster,omitempty"`
 	Map      cluster.MapStamp `json:"map"`
-	Reign    uint64           `json:"reign,omitempty"`
+	Reign    cluster.Reign    `json:"reign,omitempty"`
 	Plan     uint64           `json:"plan"`
 	PlanHash []byte           `json:"plan_hash,omitempty"`
 }

@@ -130,7 +130,7 @@ func (f *fleet) failOver(signal syscall.Signal) (took time.Duration, pid int) {
 	})
 	began := time.Now()
 	f.must(syscall.Kill(pid, signal))
-	f.setView(n, n.Map().Shards[0].View.Epoch+1)
+	f.setView(n, views(n.Map())+1)
 	return time.Since(began), pid
 }
 

@@ -15,6 +15,7 @@ import (
 	"github.com/prometheus/prometheus/model/labels"
 
 	"harborline.example/tidemark/internal/cluster"
+	"harborline.example/tidemark/internal/cluster/fence"
 	"harborline.example/tidemark/internal/cluster/member"
 	"harborline.example/tidemark/internal/cluster/placement"
 	"harborline.example/tidemark/internal/plan"
@@ -244,10 +245,14 @@ func (f *fleet) awaitMap(what string, check func(*cluster.Map) bool) {
 func (f *fleet) setView(by *process, epoch uint32) {
 	f.t.Helper()
 	f.until(fmt.Sprint("epoch ", epoch), func() bool {
-		view := cluster.View{Epoch: epoch, Primary: by.id, InSync: by.Map().Shards[0].Replicas}
-		return by.Propose(context.Background(), []cluster.Proposal{{View: view}}) == nil && by.Map().Shards[0].View.Epoch == epoch
+		s := by.Map().Shards[0]
+		view := cluster.View{Epoch: s.View.Epoch/fence.Leap*fence.Leap + epoch, Primary: by.id, InSync: s.Replicas}
+		return by.Propose(context.Background(), []cluster.Proposal{{View: view}}) == nil && views(by.Map()) == epoch
 	})
 }
+
+// views returns the first shard's epoch, without what changes of leader have added.
+func views(m *cluster.Map) uint32 { return m.Shards[0].View.Epoch % fence.Leap }
 
 // replicate plays a node's part in replication until it stops: the views of the shards that it should lead follow Replicas.
 func (f *fleet) replicate(p *process) {

@@ -50,7 +50,7 @@ func (s *session) ahead(state *feed.State) bool {
 	case s.have.Cluster != state.Map.Cluster:
 		return false
 	}
-	return s.diverged || s.have.Reign > state.Map.Reign || s.have.Map.Version >= ours.Version && s.have.Map != ours || s.have.Plan > state.Plan().Version && !s.forked
+	return s.diverged || !state.Map.Reign.Follows(s.have.Reign) || s.have.Map.Version >= ours.Version && s.have.Map != ours || s.have.Plan > state.Plan().Version && !s.forked
 }
 
 // settleLocked brings the hearing up to date, and reports whether the map may be written now.

@@ -13,6 +13,7 @@ import (
 	"harborline.example/tidemark/internal/cluster"
 	"harborline.example/tidemark/internal/cluster/assign"
 	"harborline.example/tidemark/internal/cluster/feed"
+	"harborline.example/tidemark/internal/cluster/fence"
 	"harborline.example/tidemark/internal/fault"
 	"harborline.example/tidemark/internal/plan/adopt"
 )
@@ -51,7 +52,7 @@ type leader struct {
 	awake    time.Time // since when this process has run without a stall; no silence before it is held against a member
 	loads    []int64
 	hearing  hearing
-	reign    reign
+	term     fence.Term
 	halted   *haltedPush
 }
 
@@ -139,7 +140,9 @@ func (l *leader) round(now time.Time, edits []edit) {
 	if len(servers) > 1 && l.cutOffLocked(now, old) {
 		l.tasks.Go(l.handOver)
 	}
-	l.claimLocked(now, old, next)
+	if next != nil {
+		l.term.Claim(next, old == nil, rand.Uint64())
+	}
 	for i, e := range edits {
 		if results[i] = fault.Refused("%s", l.noteLocked(old)); next != nil {
 			results[i] = e.change(next)

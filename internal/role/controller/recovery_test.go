@@ -36,8 +36,8 @@ func TestControllerWithOldOrEmptyDiskAdoptsTheFleet(t *testing.T) {
 			f.wanted.Store(4) // a planner that would fork at once if it were let
 			f.start(c)
 			f.awaitPlan(4)
-			if m := c.control.Map(); m.Cluster != name || m.Shards[0].View.Epoch != 2 {
-				t.Fatalf("cluster %s at epoch %d, want %s at 2", m.Cluster, m.Shards[0].View.Epoch, name)
+			if m := c.control.Map(); m.Cluster != name || views(m) != 2 {
+				t.Fatalf("cluster %s at epoch %d, want %s at 2", m.Cluster, views(m), name)
 			}
 			for _, s := range first {
 				if c.control.Plan().Get(s.ID).Leaf.Key() != s.Leaf.Key() {
@@ -117,7 +117,7 @@ func TestMembersRestartWithEveryControllerDown(t *testing.T) {
 	f.start(g, n)
 	f.awaitPlan(4)
 	f.setView(n, 1)
-	f.awaitMap("epoch 1", func(m *cluster.Map) bool { return m.Shards[0].View.Epoch == 1 })
+	f.awaitMap("epoch 1", func(m *cluster.Map) bool { return views(m) == 1 })
 	f.kill(f.controllers[0], f.members[4])
 
 	restart := func(p *process, disk func()) {
@@ -126,8 +126,8 @@ func TestMembersRestartWithEveryControllerDown(t *testing.T) {
 		disk()
 		f.start(p)
 		f.until(string(p.id)+" to catch up", func() bool { return p.Plan() != nil })
-		if p.Plan().Version != 4 || p.Map().Shards[0].View.Epoch != 1 {
-			t.Fatalf("%s came back at plan %d and epoch %d", p.id, p.Plan().Version, p.Map().Shards[0].View.Epoch)
+		if p.Plan().Version != 4 || views(p.Map()) != 1 {
+			t.Fatalf("%s came back at plan %d and epoch %d", p.id, p.Plan().Version, views(p.Map()))
 		}
 	}
 	restart(n, func() {})
@@ -154,7 +154,7 @@ func TestGatewayLearnsNewerMapFromNodes(t *testing.T) {
 	f.setView(f.members[2], 1)
 	f.kill(f.controllers[0])
 	f.start(g)
-	f.awaitMap("epoch 1", func(m *cluster.Map) bool { return m.Shards[0].View.Epoch == 1 })
+	f.awaitMap("epoch 1", func(m *cluster.Map) bool { return views(m) == 1 })
 }
 
 func TestControllerWithFlippedBitsServesNothingWrong(t *testing.T) {
@@ -214,7 +214,7 @@ func TestForkedMemberRejoinsAtALaterVersion(t *testing.T) {
 		return p != nil && p.Hash() == c.control.Plan().Hash()
 	})
 	f.setView(f.members[1], 1)
-	f.awaitMap("epoch 1", func(m *cluster.Map) bool { return m.Shards[0].View.Epoch == 1 })
+	f.awaitMap("epoch 1", func(m *cluster.Map) bool { return views(m) == 1 })
 	f.awaitPlan(4)
 	if slices.ContainsFunc(n.Cluster(t.Context()).Members, func(mb controlapi.MemberStatus) bool { return mb.Forked }) {
 		t.Error("the status still shows a fork")
@@ -230,12 +230,12 @@ func TestLostViewSharesItsEpochWithNoOther(t *testing.T) {
 	f := newFleet(t, 1, 3)
 	c, holder, rest := f.controllers[0], f.members[0], f.members[1:]
 	f.setView(holder, 1)
-	f.awaitMap("epoch 1", func(m *cluster.Map) bool { return m.Shards[0].View.Epoch == 1 })
+	f.awaitMap("epoch 1", func(m *cluster.Map) bool { return views(m) == 1 })
 	f.kill(c)
 	restore := f.backUp(c)
 	f.start(c)
 	f.setView(holder, 2)
-	f.awaitMap("epoch 2", func(m *cluster.Map) bool { return m.Shards[0].View.Epoch == 2 })
+	f.awaitMap("epoch 2", func(m *cluster.Map) bool { return views(m) == 2 })
 	f.kill(rest...)
 	f.setView(holder, 3)
 	lost := holder.Map().Shards[0].View
@@ -249,7 +249,7 @@ func TestLostViewSharesItsEpochWithNoOther(t *testing.T) {
 		if m == nil {
 			return false
 		}
-		view := cluster.View{Epoch: 3, Primary: rest[0].id, InSync: lost.InSync}
+		view := cluster.View{Epoch: m.Shards[0].View.Epoch + 1, Primary: rest[0].id, InSync: lost.InSync}
 		return rest[0].Propose(t.Context(), []cluster.Proposal{{View: view}}) == nil && rest[0].Map().Shards[0].View.Primary == rest[0].id
 	})
 	if view := rest[0].Map().Shards[0].View; view.Epoch <= lost.Epoch {

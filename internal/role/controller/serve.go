@@ -66,12 +66,7 @@ func (l *leader) propose(ctx context.Context, req controlapi.Propose, _ []byte) 
 			}
 		}
 		for _, p := range req.Views {
-			if p.View.Epoch != m.Shards[p.Shard].View.Epoch+1 {
-				continue
-			}
-			if epoch, ok := l.nextEpochLocked(m, p.Shard); ok {
-				p.View.Epoch = epoch
-				m.Shards[p.Shard].View = p.View
+			if l.term.Accept(m, p) {
 				l.metrics.views.Inc()
 			}
 		}

@@ -179,7 +179,7 @@ func (l *leader) record(b controlapi.Beat) (s *session, observe, behind bool) {
 	}
 	s.member, s.heard, s.have, s.clock = b.Member, time.Now(), b.Have, b.Clock
 	s.applied, s.witnessed, s.diverged, s.unversioned = b.Applied, b.Witnessed, b.Diverged, b.CatchingUp
-	l.reign.note(b.From)
+	l.term.Heard(b.ID, b.Have.Reign)
 	if r := b.Report; r != nil {
 		s.hasFull = s.hasFull || r.Full
 		observe, s.allWarm = s.hasFull, r.AllWarm

@@ -198,3 +198,29 @@ func TestASlowLearnerJoinsInTheEnd(t *testing.T) {
 		s.c.perEntry = 0
 	})
 }
+
+// To a and b these two histories look the same, and in one of them only c has the last write. So both must wait.
+func TestALoneRestartedCopyCannotTellALostPeerFromAnOldDisk(t *testing.T) {
+	for name, oldDisk := range map[string]bool{"c is gone": false, "c is cut off, and a's disk is old": true} {
+		t.Run(name, func(t *testing.T) {
+			play(t, func(s scene) {
+				s.b.kill(true)
+				s.commit()
+				s.run(time.Second)
+				disk := s.a.disk.snapshot()
+				if oldDisk {
+					s.commit()
+					s.wounded = s.a
+				}
+				s.isolate(s.c)
+				s.a.kill(true)
+				s.a.disk = disk
+				s.a.start()
+				s.b.start()
+				s.refuses("the shard waits")
+				s.must(!s.a.answers(0) && !s.b.answers(0), "neither answers")
+				s.must(s.a.disk.has(0, s.ledgers[0].acked) != oldDisk, "going on would have lost a write, if the disk is old")
+			})
+		})
+	}
+}

@@ -10,6 +10,10 @@ import (
 
 // simulate runs one seed: load and faults, then healing, then the loss of one node.
 func simulate(seed uint64, b bugs, story func(string, ...any)) *world {
+	return simulateWith((*world).faults, seed, b, story)
+}
+
+func simulateWith(kinds func(*world) []func(*node), seed uint64, b bugs, story func(string, ...any)) *world {
 	shape := rand.New(rand.NewPCG(seed, 1))
 	nodes := []int{1, 2, 3, 3, 3, 3, 4, 4, 5, 5, 6}[shape.IntN(11)]
 	copies := min(3, nodes)
@@ -20,7 +24,7 @@ func simulate(seed uint64, b bugs, story func(string, ...any)) *world {
 	w.story = story
 
 	// Each run leaves some kinds of fault out, so that the others come thick enough to meet.
-	faults := slices.DeleteFunc(w.faults(), func(func(*node)) bool { return w.chance(0.4) })
+	faults := slices.DeleteFunc(kinds(w), func(func(*node)) bool { return w.chance(0.4) })
 	gap := []time.Duration{300 * ms, time.Second, 3 * time.Second, 6 * time.Second}[w.rng.IntN(4)]
 	busy := true
 	w.load(&busy)

@@ -120,6 +120,9 @@ func (p *process) enter(do func()) {
 func (p *process) tick() {
 	p.core.Tick()
 	p.w.pushMap(p.node)
+	if p.w.past != nil {
+		p.beat()
+	}
 	if p.w.chance(0.1) {
 		p.checkpoint(cluster.ShardID(p.w.rng.IntN(len(p.stores))))
 	}
@@ -130,11 +133,11 @@ func (p *process) tick() {
 }
 
 func (p *process) setMap(m *cluster.Map) {
-	if p.m == nil || m.Version > p.m.Version {
+	if m.Follows(p.m) {
 		p.m = m
 		p.core.SetMap(m)
-		if p.w.chance(0.7) {
-			p.disk.mapVersion = m.Version
+		if p.w.past != nil || p.w.chance(0.7) {
+			p.disk.mapVersion = m.Tag
 		}
 	}
 }

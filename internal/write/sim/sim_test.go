@@ -15,12 +15,17 @@ import (
 )
 
 var (
-	seeds = flag.Uint64("seeds", 150, "how many seeds TestRandomFaults runs")
+	seeds = flag.Uint64("seeds", 150, "how many seeds each random test runs")
 	first = flag.Uint64("first", 1, "the first of them")
 	story = flag.Bool("story", false, "log what happens")
 )
 
 func TestRandomFaults(t *testing.T) {
+	runSeeds(t, (*world).faults, "takeover", "reload", "copy", "discard", "old disk", "empty disk", "unsynced writes lost")
+}
+
+// runSeeds also requires that some run had each of the given events.
+func runSeeds(t *testing.T, kinds func(*world) []func(*node), events ...string) {
 	var (
 		next, failed atomic.Uint64
 		mu           sync.Mutex
@@ -34,7 +39,7 @@ func TestRandomFaults(t *testing.T) {
 	for range runtime.GOMAXPROCS(0) {
 		workers.Go(func() {
 			for i := next.Add(1) - 1; i < *seeds && failed.Load() < 10; i = next.Add(1) - 1 {
-				w := simulate(*first+i, bugs{}, tell)
+				w := simulateWith(kinds, *first+i, bugs{}, tell)
 				if w.err != nil {
 					failed.Add(1)
 					t.Errorf("seed %d: %v", *first+i, w.err)
@@ -57,7 +62,7 @@ func TestRandomFaults(t *testing.T) {
 		t.Logf("%12d %s", total[kind], kind)
 	}
 	if *seeds >= 150 && !t.Failed() {
-		for _, kind := range []string{"takeover", "reload", "copy", "discard", "old disk", "empty disk", "unsynced writes lost"} {
+		for _, kind := range events {
 			require.Positive(t, total[kind], "no run had a %s", kind)
 		}
 	}

@@ -20,6 +20,10 @@ type bugs struct {
 	trustRestarted  bool // a process keeps the tokens of its last life, and so goes on leading its epoch
 	forgetDropped   bool // views lose their Dropped, so no one waits for leases to lapse
 	eagerCheckpoint bool // checkpoints are published before they commit
+
+	skipFence   bool // a term takes every node for fenced
+	skipLeap    bool // epochs do not rise with the reign
+	fenceInSync bool // a view's dropped member need not be fenced
 }
 
 // world is a cluster and everything around it.
@@ -35,8 +39,9 @@ type world struct {
 	serial uint64
 
 	nodes []*node
-	maps  []*cluster.Map // all that the controller has made
+	maps  []*cluster.Map // all that the controller has made, each at its Tag; the last is its present one
 	down  bool           // the controller
+	past  *past          // nil unless the controller's log can go back
 
 	blocked map[[2]int]bool // from, to; the controller is number len(nodes)
 	mess    float64         // the share of frames that are lost, and again of those repeated, and of those delayed
@@ -165,7 +170,7 @@ func (w *world) controller() int { return len(w.nodes) }
 // publish commits a change to the map and pushes it.
 func (w *world) publish(edit func(*cluster.Map)) {
 	m := w.current().Clone()
-	m.Version++
+	m.Version, m.Tag = m.Version+1, uint64(len(w.maps))
 	edit(m)
 	least := 3
 	for _, s := range m.Shards {
@@ -179,13 +184,17 @@ func (w *world) publish(edit func(*cluster.Map)) {
 }
 
 func (w *world) pushMap(n *node) {
-	if m, p := w.current(), n.proc; !w.down && p != nil && (p.m == nil || p.m.Version < m.Version) {
+	if m, p := w.current(), n.proc; !w.down && p != nil && m.Follows(p.m) {
 		w.transmit(w.controller(), n.index, func() { p.after(w.between(0, 30*ms), func() { p.setMap(m) }) })
 	}
 }
 
 // decide is the controller's compare-and-set.
 func (w *world) decide(from *node, proposals []cluster.Proposal) {
+	if w.past != nil {
+		w.decideFenced(from, proposals)
+		return
+	}
 	proposals = slices.DeleteFunc(slices.Clone(proposals), func(p cluster.Proposal) bool {
 		epoch := w.view(p.Shard).Epoch
 		return p.View.Epoch != epoch+1 && (!w.bugs.reuseEpoch || p.View.Epoch != epoch)

@@ -1,0 +1,75 @@
+// Package fence is the rule by which a controller accepts views although its log may be any that it ever had: an old
+// one, or one that it once lost. It has no I/O.
+//
+// The nodes are the evidence, as the acceptors are in Paxos, and a reign is a ballot:
+//
+//  1. A term's maps have a Reign whose count is above any that it has seen. A member that takes such a map had no view
+//     which the map lacks, and takes no other reign of that count or below again. It is then fenced.
+//  2. A term changes a view of an earlier reign only once all but one of its members, the dropped one included, are
+//     fenced. A view commits nothing until all of its members have accepted it, and has all but one of the members of
+//     the last view that did. So no rival of that view has done anything, or ever will.
+//  3. An epoch rises by Leap for each reign that has begun since the view before. So of two rivals the later reign's
+//     has the higher epoch, and replaces the other wherever they meet.
+//
+// This holds while no node takes back its map as well, and while fewer than Leap views in a row go unaccepted.
+package fence
+
+import (
+	"slices"
+
+	"harborline.example/tidemark/internal/cluster"
+)
+
+// Leap is what each reign adds to an epoch.
+const Leap = 1000
+
+// Term is what one term of leadership knows. The zero value has claimed no reign. It is not safe for concurrent use.
+type Term struct {
+	reign   cluster.Reign
+	founded bool // this term made the cluster, so nothing came before it
+	fenced  map[cluster.ID]bool
+}
+
+// Claim starts a reign in the unpublished map m, unless m has this term's. A map adopted from a member can end that.
+func (t *Term) Claim(m *cluster.Map, founding bool, random uint64) {
+	if t.reign == 0 || m.Reign != t.reign {
+		m.Reign = m.Reign.Next(random)
+		*t = Term{m.Reign, founding, map[cluster.ID]bool{}}
+	}
+}
+
+// Heard notes the reign of a member's map.
+func (t *Term) Heard(id cluster.ID, reign cluster.Reign) {
+	if t.reign != 0 && reign == t.reign {
+		t.fenced[id] = true
+	}
+}
+
+// Accept puts a proposed view into m, which has been through Claim, and reports whether it did. It does not if the
+// proposal is not for the shard's present view, or if that may not change yet.
+func (t *Term) Accept(m *cluster.Map, p cluster.Proposal) bool {
+	s, count := &m.Shards[p.Shard], t.reign.Count()
+	if p.View.Epoch != s.View.Epoch+1 || !t.founded && s.View.Reign != count && !t.isFenced(m, s) {
+		return false
+	}
+	p.View.Epoch += Leap * (count - max(s.View.Reign, 1))
+	p.View.Reign = count
+	s.View = p.View
+	return true
+}
+
+func (t *Term) isFenced(m *cluster.Map, s *cluster.Shard) bool {
+	members := slices.Clone(s.View.InSync)
+	if s.View.Epoch == 0 {
+		members = slices.Clone(s.Replicas)
+	} else if s.View.Dropped != "" {
+		members = append(members, s.View.Dropped)
+	}
+	all := len(members)
+	doubtful := slices.DeleteFunc(members, func(id cluster.ID) bool {
+		writtenOff := !m.Live(id) && (slices.Contains(m.Leaving, id) || slices.Contains(m.Departed, id))
+		return t.fenced[id] || writtenOff
+	})
+	// With one copy, a view can do without any member but one.
+	return len(doubtful) == 0 || len(doubtful) == 1 && (all > 2 || all == 2 && m.Copies >= 2)
+}

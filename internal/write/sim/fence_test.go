@@ -1,0 +1,169 @@
+package sim
+
+// Here the controller's log can go back to any that it ever had, and packages fence and cluster make up for that. The
+// model is harsher than the product: a new term writes at once, without waiting to hear from the nodes.
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"harborline.example/tidemark/internal/cluster"
+	"harborline.example/tidemark/internal/cluster/fence"
+)
+
+// past is a controller with more than one history.
+type past struct {
+	term fence.Term
+	lost []*cluster.Map // the ends of the logs that it has given up
+}
+
+// logFaults has no old disks of nodes, which fencing does not survive at the same time.
+func (w *world) logFaults() []func(*node) {
+	w.past = &past{}
+	w.publish(func(m *cluster.Map) { w.past.term.Claim(m, true, w.rng.Uint64()) })
+	return []func(*node){
+		w.crash, w.powerCut, w.pause, w.isolate, w.oneWay, w.split, w.disturbNetwork, w.move, w.leave,
+		w.elect, w.loseLog, w.loseLog, w.loseLog, w.regainLog, w.regainLog, w.rivals, w.rivals,
+	}
+}
+
+func (w *world) elect(*node) { w.lead(w.current()) }
+
+// lead starts a term on a log.
+func (w *world) lead(log *cluster.Map) {
+	if log != w.current() {
+		w.past.lost = append(w.past.lost, w.current())
+		w.maps = append(w.maps, log)
+	}
+	w.note("term", log.Tag)
+	w.past.term = fence.Term{}
+	w.publish(w.claim)
+}
+
+func (w *world) claim(m *cluster.Map) {
+	w.past.term.Claim(m, false, w.rng.Uint64())
+	for _, n := range w.nodes {
+		if w.bugs.skipFence {
+			w.past.term.Heard(n.id, m.Reign)
+		}
+	}
+}
+
+// loseLog lets views reach only some nodes, and then takes them out of the log.
+func (w *world) loseLog(n *node) {
+	old, deaf := w.current(), w.rng.Uint32()|w.rng.Uint32()
+	w.isolate(n)
+	w.block("one-way partition", func(from, to int) bool { return from == w.controller() && deaf>>to&1 == 1 })
+	w.after(w.lasting(), func() {
+		w.note("log lost")
+		w.split(nil)
+		w.lead(old)
+	})
+}
+
+func (w *world) regainLog(*node) {
+	if lost := w.past.lost; len(lost) > 0 {
+		w.note("lost log back")
+		w.split(nil)
+		w.lead(lost[len(lost)-1-w.rng.IntN(min(len(lost), 2))])
+	}
+}
+
+// rivals arranges what independent faults seldom do. A view drops one node, and is lost before anyone hears of it.
+// Another drops a second node. Then the first comes back, where only the second node and a few others can hear it.
+func (w *world) rivals(first *node) {
+	second, old := w.nodes[w.rng.IntN(len(w.nodes))], w.current()
+	reconnect := func(apart *node) {
+		clear(w.blocked)
+		for i := range len(w.nodes) + 1 {
+			w.cut(apart.index, i)
+		}
+	}
+	reconnect(first)
+	for _, n := range w.nodes {
+		w.blocked[[2]int{w.controller(), n.index}] = true
+	}
+	w.run(4 * time.Second)
+	lost := w.current()
+	w.lead(old)
+	clear(w.blocked)
+	w.run(w.between(0, time.Second))
+	reconnect(second)
+	w.run(w.between(3*time.Second, 6*time.Second))
+	clear(w.blocked)
+	near := w.rng.Uint32()&w.rng.Uint32() | 1<<second.index
+	w.block("one-way partition", func(from, to int) bool {
+		return to == w.controller() && near>>from&1 == 0 || from == w.controller() && near>>to&1 == 0
+	})
+	w.note("lost log back")
+	w.lead(lost)
+	w.run(w.between(0, longestFault))
+}
+
+// beat tells the controller which map the process has.
+func (p *process) beat() {
+	if w, m := p.w, p.m; m != nil {
+		w.transmit(p.index, w.controller(), func() { w.hear(p.id, m) })
+	}
+}
+
+func (w *world) hear(id cluster.ID, theirs *cluster.Map) {
+	w.past.term.Heard(id, theirs.Reign)
+	if ours := w.current(); theirs != ours && !ours.Follows(theirs) {
+		w.note("adoption", id, theirs.Tag)
+		w.publish(func(m *cluster.Map) {
+			tag := m.Tag
+			*m = *cluster.Merge(ours, theirs)
+			m.Version, m.Tag = m.Version+1, tag
+		})
+		w.publish(w.claim)
+	}
+}
+
+func (w *world) decideFenced(from *node, proposals []cluster.Proposal) {
+	draft := w.current().Clone()
+	proposals = slices.DeleteFunc(slices.Clone(proposals), func(p cluster.Proposal) bool {
+		v := &draft.Shards[p.Shard].View
+		before := *v
+		if w.bugs.fenceInSync {
+			v.Dropped = ""
+		}
+		if !w.past.term.Accept(draft, p) {
+			*v = before
+			return true
+		}
+		if w.bugs.skipLeap {
+			v.Epoch = p.View.Epoch
+		}
+		w.note("view", p.Shard, "by", from.id, *v)
+		return false
+	})
+	if len(proposals) > 0 {
+		w.publish(func(m *cluster.Map) { m.Shards = draft.Shards })
+	}
+}
+
+func TestRandomLossesOfTheControllersLog(t *testing.T) {
+	runSeeds(t, (*world).logFaults, "log lost", "lost log back", "adoption")
+}
+
+func TestPlantedBugsOfFencingAreCaught(t *testing.T) {
+	for name, b := range map[string]bugs{
+		"not waiting for the fence": {skipFence: true}, "not leaping": {skipLeap: true},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			for seed := range uint64(1500) {
+				if err := simulateWith((*world).logFaults, seed, b, nil).err; err != nil {
+					t.Logf("seed %d: %v", seed, err)
+					require.NoError(t, simulateWith((*world).logFaults, seed, bugs{}, nil).err)
+					return
+				}
+			}
+			t.Fatal("no seed caught it")
+		})
+	}
+}
