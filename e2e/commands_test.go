@@ -153,7 +153,7 @@ func TestOperatorsSteerThePlan(t *testing.T) {
 	kept, banned, wanted := rig.Query{Expr: `sum(steered)`}, rig.Query{Expr: `max(steered)`}, rig.Query{Expr: `min(steered)`}
 	id := c.Pin(kept).Leaves[0].Summary
 
-	says(c, words("plan", "forbid", banned.Expr))
+	says(c, words("plan", "forbid", banned.Expr), `of max\(steered\)`)
 	require.Equal(t, 2, c.Run("plan", "pin", banned.Expr).Code)
 	says(c, words("plan", "freeze"))
 	for range 3 {

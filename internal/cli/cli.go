@@ -4,12 +4,14 @@ package cli
 
 import (
 	"context"
+	"encoding/json"
 	"errors"
 	"fmt"
 	"io"
 	"os"
 	"os/signal"
 	"runtime"
+	"slices"
 	"syscall"
 
 	"github.com/alecthomas/kong"
@@ -57,13 +59,14 @@ type console struct {
 
 // Main runs the command line and returns its exit code.
 func Main(args []string, stdout, stderr io.Writer) int {
+	tidyEnvironment()
+	helped := false
 	parser := kong.Must(&commands{}, kong.Name("tidemark"), kong.Description(description), kong.Writers(stdout, stderr),
-		kong.DefaultEnvars("TIDEMARK"), kong.ConfigureHelp(kong.HelpOptions{Compact: true, NoExpandSubcommands: true}))
-	if len(args) == 0 {
-		args = []string{"--help"}
-	}
-	command, err := parser.Parse(args)
-	if err != nil {
+		kong.Exit(func(int) { helped = true }), kong.DefaultEnvars("TIDEMARK"), kong.ConfigureHelp(kong.HelpOptions{Compact: true, NoExpandSubcommands: true}))
+	command, err := parser.Parse(withAliases(args))
+	if helped {
+		return exitOK
+	} else if err != nil {
 		fmt.Fprintf(stderr, "tidemark: %v (see --help)\n", err)
 		return exitUsage
 	}
@@ -83,10 +86,29 @@ func Main(args []string, stdout, stderr io.Writer) int {
 	return exitFailed
 }
 
-type versionCmd struct{}
+// withAliases rewrites the other usual ways to ask for help or for the version.
+func withAliases(args []string) []string {
+	switch {
+	case len(args) == 0:
+		return []string{"--help"}
+	case args[0] == "help":
+		return slices.Concat(args[1:], []string{"--help"})
+	case args[0] == "--version":
+		return slices.Concat([]string{"version"}, args[1:])
+	}
+	return args
+}
 
-func (versionCmd) Run(c console) error {
+type versionCmd struct {
+	JSON bool `help:"Print JSON instead of text."`
+}
+
+func (cmd versionCmd) Run(c console) error {
 	version, revision := process.Build()
-	_, err := fmt.Fprintf(c.out, "tidemark %s (revision %s, %s, %s/%s)\n", version, revision, runtime.Version(), runtime.GOOS, runtime.GOARCH)
+	platform := runtime.GOOS + "/" + runtime.GOARCH
+	if cmd.JSON {
+		return json.NewEncoder(c.out).Encode(map[string]string{"version": version, "revision": revision, "go": runtime.Version(), "platform": platform})
+	}
+	_, err := fmt.Fprintf(c.out, "tidemark %s (revision %s, %s, %s)\n", version, revision, runtime.Version(), platform)
 	return err
 }

@@ -79,6 +79,8 @@ func (r remote) do(c console, method, path string, form url.Values) (*http.Respo
 	_ = json.Unmarshal(text, &failure) // a proxy's reply is not JSON, and is shown as it is
 	kind := fault.KindOther
 	switch resp.StatusCode {
+	case http.StatusNotFound:
+		return nil, fault.Invalid("%s was not found (is --url a Tidemark gateway, without /api/v1?)", req.URL.Path)
 	case http.StatusBadRequest, http.StatusUnauthorized, http.StatusForbidden:
 		kind = fault.KindInvalid
 	case http.StatusServiceUnavailable:

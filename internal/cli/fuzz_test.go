@@ -14,6 +14,7 @@ func FuzzInput(f *testing.F) {
 		if s.UnmarshalText(text) == nil && s < minMemory {
 			t.Fatalf("accepted %d bytes of memory", s)
 		}
+		_, _ = new(address).UnmarshalText(text), new(instant).UnmarshalText(text)
 		_ = json.Unmarshal(text, new(queryData))
 	})
 }

@@ -22,7 +22,7 @@ const shownVersions = 10
 type planCmd struct {
 	remote
 	Show     planShowCmd  `cmd:"" default:"withargs" help:"Show the plan (the default)."`
-	Pin      planQueryCmd `cmd:"" help:"Give a query its summaries now, and keep them even if unused."`
+	Pin      planQueryCmd `cmd:"" help:"Give a query its summaries now, and keep them even if unused. For a graph, give its --range and --step."`
 	Unpin    planQueryCmd `cmd:"" help:"Undo pin."`
 	Forbid   planQueryCmd `cmd:"" help:"Remove a query's summaries, and make no more."`
 	Allow    planQueryCmd `cmd:"" help:"Undo forbid."`

@@ -18,14 +18,14 @@ type duration = model.Duration
 
 // queryArgs is a query and the times to ask it for.
 type queryArgs struct {
-	Query string    `arg:"" help:"PromQL."`
-	Range duration  `placeholder:"1h" help:"Make it a range query over this much time, aligned to the step as Grafana does it."`
-	Step  duration  `default:"15s" help:"The step of a range query."`
-	Time  time.Time `placeholder:"RFC3339" help:"The instant, or the end of the range. The default is now."`
+	Query string   `arg:"" help:"PromQL."`
+	Range duration `placeholder:"1h" help:"Make it a range query over this much time, aligned to the step as Grafana does it."`
+	Step  duration `default:"15s" help:"The step of a range query."`
+	Time  instant  `help:"The instant, or the end of the range: RFC 3339, Unix seconds, or a local time as tables print it. The default is now."`
 }
 
 func (q queryArgs) form() url.Values {
-	form, end := url.Values{"query": {q.Query}}, q.Time
+	form, end := url.Values{"query": {q.Query}}, q.Time.at
 	if end.IsZero() {
 		end = time.Now()
 	}
@@ -62,8 +62,10 @@ func (cmd queryCmd) Run(c console) error {
 		for _, note := range append(reply.Warnings, reply.Infos...) {
 			fmt.Fprintln(c.err, printable(note))
 		}
-		s.line("")
-		s.line("path %s, plan version %d", reply.Tidemark.Path, reply.Tidemark.PlanVersion)
+		if reply.Tidemark.Path != "" { // --url may name a Prometheus, to compare
+			s.line("")
+			s.line("path %s, plan version %d", reply.Tidemark.Path, reply.Tidemark.PlanVersion)
+		}
 	})
 }
 

@@ -47,8 +47,8 @@ func (f clusterFlags) args() []string {
 }
 
 type controllerCmd struct {
-	Peers []string `placeholder:"HOST:PORT" help:"The --cluster-listen addresses of all three controllers. Leave it out for a single one."`
-	Nodes int      `default:"3" help:"How many nodes a new cluster waits for before it forms."`
+	Peers []address `placeholder:"HOST:PORT" help:"The --cluster-listen addresses of all three controllers. Leave it out for a single one."`
+	Nodes int       `default:"3" help:"How many nodes a new cluster waits for before it forms."`
 	clusterFlags
 	memberFlags
 	haltFlags
@@ -66,14 +66,14 @@ func (cmd controllerCmd) Run(c console, k *kong.Context) error {
 		return err
 	}
 	return controller.Run(ctx, shell, controller.Config{
-		Peers: cmd.Peers, ExpectNodes: cmd.Nodes, Layout: cmd.layout(), Halt: cmd.halt(shell.Logger),
+		Peers: addressTexts(cmd.Peers), ExpectNodes: cmd.Nodes, Layout: cmd.layout(), Halt: cmd.halt(shell.Logger),
 		Retention: time.Duration(cmd.Retention), KeepRetention: !retentionGiven(k), RebuildAfter: time.Duration(cmd.RebuildAfter),
 	})
 }
 
 // joinFlags say how a node or a gateway finds the cluster.
 type joinFlags struct {
-	Controllers []string `default:"127.0.0.1:9491" placeholder:"HOST:PORT" help:"The controllers' --cluster-listen addresses (default ${default})."`
+	Controllers []address `default:"127.0.0.1:9491" placeholder:"HOST:PORT" help:"The controllers' --cluster-listen addresses (default ${default})."`
 }
 
 type nodeCmd struct {
@@ -92,7 +92,7 @@ func (cmd nodeCmd) Run(c console) error {
 		return err
 	}
 	shell.Zone = cmd.Zone
-	cfg := node.Config{Config: shell, Controllers: cmd.Controllers, CheckpointEvery: cmd.TestCheckpointEvery}
+	cfg := node.Config{Config: shell, Controllers: addressTexts(cmd.Controllers), CheckpointEvery: cmd.TestCheckpointEvery}
 	cfg.Subscriptions = cmd.Subscriptions != ""
 	if cmd.TestBackfill != nil {
 		cfg.BackfillLimit = func() time.Duration { return time.Duration(*cmd.TestBackfill) }
@@ -117,5 +117,5 @@ func (cmd gatewayCmd) Run(c console) error {
 	if err != nil {
 		return err
 	}
-	return gateway.Run(ctx, gateway.Config{Config: shell, Controllers: cmd.Controllers, NoCache: cmd.NoCache, Subscriptions: cmd.subscriptions()})
+	return gateway.Run(ctx, gateway.Config{Config: shell, Controllers: addressTexts(cmd.Controllers), NoCache: cmd.NoCache, Subscriptions: cmd.subscriptions()})
 }

@@ -32,8 +32,8 @@ import (
 )
 
 type upCmd struct {
-	Nodes       int        `placeholder:"N" help:"Storage nodes: as many as last time, or 3. Fewer than 3 do not survive the loss of one."`
-	Gateways    int        `placeholder:"N" help:"Gateways: as many as last time, or 1."`
+	Nodes       count      `placeholder:"N" help:"Storage nodes: as many as last time, or 3. Fewer than 3 do not survive the loss of one."`
+	Gateways    count      `placeholder:"N" help:"Gateways: as many as last time, or 1."`
 	Controllers int        `placeholder:"N" help:"Controllers: 1 (the default) or 3."`
 	Data        string     `placeholder:"DIR" help:"The data folder: tidemark-data, or with --demo a temporary one."`
 	Listen      string     `default:"127.0.0.1:9290" placeholder:"HOST:PORT" help:"Gateway i listens on PORT+i (default ${default})."`
@@ -59,17 +59,15 @@ func (cmd *upCmd) prepare() (err error) {
 	cmd.host, port, _ = net.SplitHostPort(cmd.Listen)
 	cmd.port, err = strconv.Atoi(port)
 	switch {
-	case err != nil || cmd.port < 1 || cmd.port+cmd.Gateways > 1<<16:
+	case err != nil || cmd.port < 1 || cmd.port+int(cmd.Gateways) > 1<<16:
 		return fault.Invalid("--listen needs a port from 1 to 65535, with room for every gateway")
-	case cmd.Nodes < 0 || cmd.Gateways < 0:
-		return fault.Invalid("--nodes and --gateways must be at least 1")
 	case cmd.Controllers != 0 && cmd.Controllers != 1 && cmd.Controllers != 3:
 		return fault.Invalid("--controllers must be 1 or 3")
 	case cmd.Demo && cmd.ReadToken+cmd.WriteToken+cmd.AdminToken+cmd.TLSCert != "":
 		return fault.Invalid("--demo works without tokens and TLS only")
 	}
 	// Otherwise whatever holds the port could be taken for our gateway.
-	for i := range max(cmd.Gateways, 1) {
+	for i := range max(int(cmd.Gateways), 1) {
 		l, err := net.Listen("tcp", cmd.gatewayAddress(i))
 		if err != nil {
 			return fmt.Errorf("%w; choose another --listen", err)
@@ -99,7 +97,7 @@ func (cmd *upCmd) Run(c console, k *kong.Context) (err error) {
 		return err
 	}
 	return local.Run(cmd.hold(c), local.Config{
-		Dir: cmd.Data, Counts: local.Counts{Nodes: cmd.Nodes, Gateways: cmd.Gateways, Controllers: cmd.Controllers},
+		Dir: cmd.Data, Counts: local.Counts{Nodes: int(cmd.Nodes), Gateways: int(cmd.Gateways), Controllers: cmd.Controllers},
 		Command: cmd.command, Ready: cmd.ready, Out: c.out,
 		OnReady: func(ctx context.Context, all []local.Slot) error {
 			if err := wire.WriteFile(filepath.Join(cmd.Data, retentionFile), retentionMagic, retentionVersion, []byte(cmd.Retention.String())); err != nil {

@@ -9,6 +9,7 @@ import (
 	"net/http"
 	"slices"
 	"strconv"
+	"strings"
 	"time"
 
 	"github.com/prometheus/prometheus/promql/parser"
@@ -88,6 +89,9 @@ func (a admin) steer(w http.ResponseWriter, r *http.Request) (any, error) {
 		if c.Shapes, err = shapesOf(w, r); err != nil {
 			return nil, err
 		}
+	}
+	if c.Op == planner.OpForbid || c.Op == planner.OpAllow { // these may change no summary, and then nothing else names the query
+		c.Reason += fmt.Sprintf(" of %.200s", strings.ToValidUTF8(r.Form.Get("query"), "?"))
 	}
 	ctx, cancel := context.WithTimeout(r.Context(), commandPatience)
 	defer cancel()

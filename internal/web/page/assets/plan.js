@@ -31,8 +31,10 @@ export function showSummaries(plan) {
 /** @param {Version} v */
 function version(v) {
   const what = [...Object.entries(v.counts).map(([kind, n]) => `${kind} ${n}`), ...(v.reason ? [v.reason] : [])];
+  const first = v.reason ? undefined : v.changes[0];
   const item = el("details", "",
-    el("summary", "", el("b", "", `Version ${v.version}`), el("span", "faint", ` ${clock(v.time_ms)} `), what.join(", ")),
+    el("summary", "", el("b", "", `Version ${v.version}`), el("span", "faint", ` ${clock(v.time_ms)} `), what.join(", "),
+      el("span", "faint", first ? ` ${v.changes.length > 1 ? "such as " : ""}${first.expr.slice(0, 80)}: ${first.reason}` : "")),
     ...v.changes.map((c) => el("p", "", tag(c.kind), " ", code(c.expr), el("span", "faint", ` ${c.reason}`))));
   item.open = unfolded.has(v.version);
   item.addEventListener("toggle", () => (item.open ? unfolded.add(v.version) : unfolded.delete(v.version)));

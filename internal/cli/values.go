@@ -1,0 +1,77 @@
+package cli
+
+import (
+	"fmt"
+	"math"
+	"net"
+	"os"
+	"strconv"
+	"strings"
+	"time"
+)
+
+// tidyEnvironment trims our variables, since a secret that ends in its file's line break would match nobody's, and unsets
+// the empty ones, which is how templates leave a setting out.
+func tidyEnvironment() {
+	for _, entry := range os.Environ() {
+		name, value, _ := strings.Cut(entry, "=")
+		if !strings.HasPrefix(name, "TIDEMARK_") {
+			continue
+		}
+		// Neither call fails for a name that is in the environment.
+		if value = strings.TrimSpace(value); value == "" {
+			_ = os.Unsetenv(name)
+		} else {
+			_ = os.Setenv(name, value)
+		}
+	}
+}
+
+// address is an item in a list of members. A wrong one would look like a member that is down.
+type address string
+
+func (a *address) UnmarshalText(text []byte) error {
+	*a = address(strings.TrimSpace(string(text)))
+	host, port, err := net.SplitHostPort(string(*a))
+	if n, _ := strconv.Atoi(port); err != nil || n < 1 || n > math.MaxUint16 || strings.ContainsAny(host, " \t/") {
+		return fmt.Errorf("%q is not HOST:PORT; put commas between addresses", text)
+	}
+	return nil
+}
+
+func addressTexts(list []address) (texts []string) {
+	for _, a := range list {
+		texts = append(texts, string(a))
+	}
+	return texts
+}
+
+// count is a number of members, or 0 if it was not given.
+type count int
+
+func (c *count) UnmarshalText(text []byte) error {
+	n, err := strconv.Atoi(string(text))
+	if *c = count(n); err != nil || n < 1 {
+		return fmt.Errorf("%q is not a number of at least 1", text)
+	}
+	return nil
+}
+
+// instant is a time as the HTTP API takes it, or as our tables print it.
+type instant struct{ at time.Time }
+
+// lastSecond ends the year 9999. A larger number is likely to be in milliseconds.
+const lastSecond = 253402300799
+
+func (t *instant) UnmarshalText(text []byte) (err error) {
+	if seconds, err := strconv.ParseFloat(string(text), 64); err == nil && math.Abs(seconds) <= lastSecond {
+		t.at = time.UnixMilli(int64(math.Round(1000 * seconds)))
+		return nil
+	}
+	for _, layout := range []string{time.RFC3339, time.DateTime} {
+		if t.at, err = time.ParseInLocation(layout, string(text), time.Local); err == nil {
+			return nil
+		}
+	}
+	return fmt.Errorf(`%q is not a time like 2027-01-31T15:04:05Z, "2027-01-31 15:04:05" (local), or Unix seconds`, text)
+}
