@@ -6,6 +6,9 @@ type Pulse struct {
 	// Gap is how far the sample at Newest moved the series' newest time, or 0 if that is not known.
 	// A sample between the two is a rewrite.
 	Gap int32
+	// HasValue says that the sample at Newest is the float Value. It is false if that is not known.
+	HasValue bool
+	Value    float64
 }
 
 // Pulses appends the pulse of each series.
@@ -15,7 +18,8 @@ func (sh *Shard) Pulses(dst []Pulse, ss []Series) []Pulse {
 	for i := range ss {
 		p := Pulse{Newest: Retired}
 		if s := sh.live.byHandle(&ss[i]); s != nil {
-			p = Pulse{s.newest, s.gap}
+			t, v, ok := s.buffer.Last()
+			p = Pulse{s.newest, s.gap, ok && t == s.newest && t >= sh.floor && sh.err == nil, v}
 		}
 		dst = append(dst, p)
 	}

@@ -48,8 +48,8 @@ func (l memberList) labels(i int) labels.Labels { return l.store().Labels(l.memb
 func (l groupList) count() int                  { return len(l.groups) }
 func (l groupList) labels(i int) labels.Labels  { return l.groups[i].labels }
 
-// adoptLocked makes a series a member, unless it is one. born says that s is its newest handle.
-func (p *part) adoptLocked(s store.Series, born bool) *member {
+// adoptLocked makes a series a member, unless it is one, and returns its number. born says that s is its newest handle.
+func (p *part) adoptLocked(s store.Series, born bool) int {
 	lset := p.store().Labels(s)
 	if i, ok := find(p.memberIndex, memberList{p}, lset); ok {
 		m := &p.members[i]
@@ -57,13 +57,13 @@ func (p *part) adoptLocked(s store.Series, born bool) *member {
 			m.series, m.retired = s, false
 			p.past = min(p.past, i)
 		}
-		return m
+		return i
 	}
 	p.summary.kind.Note(partial.KindOf(lset))
 	m := member{series: s, through: never, seen: never, changed: p.summary.clock.Load()}
 	p.linkLocked(m, p.groupLocked(p.summary.leaf.GroupLabels(lset)))
 	p.memberIndex = extend(p.memberIndex, memberList{p})
-	return &p.members[len(p.members)-1]
+	return len(p.members) - 1
 }
 
 func (p *part) groupLocked(lset labels.Labels) int32 {
@@ -197,4 +197,5 @@ func (p *part) compactLocked() {
 	}
 	p.memberIndex = extend(nil, memberList{p})
 	p.postings.Store(nil)
+	p.outlooks = nil
 }

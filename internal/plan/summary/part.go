@@ -28,12 +28,13 @@ type part struct {
 	sketches *kernel.Panes // for long quantile windows, else nil; it has its own locks
 	inbox    []news        // guarded by feed.mu, and emptied only while mu is held too
 
-	hasNews  atomic.Bool  // the inbox is not empty
-	due      atomic.Int64 // the time of the next upkeep
-	lastRead atomic.Int64 // when a read last wanted the stored steps of many members
-	queued   atomic.Bool  // a job to warm or repair it is waiting or running
-	cold     atomic.Bool  // counted in its summary's and its feed's cold
-	postings atomic.Pointer[postings]
+	hasNews     atomic.Bool  // the inbox is not empty
+	due         atomic.Int64 // the time of the next upkeep
+	lastRead    atomic.Int64 // when a read last wanted the stored steps of many members
+	lastInstant atomic.Int64 // when one last wanted an instant of many
+	queued      atomic.Bool  // a job to warm or repair it is waiting or running
+	cold        atomic.Bool  // counted in its summary's and its feed's cold
+	postings    atomic.Pointer[postings]
 
 	mu       sync.RWMutex
 	stage    stage
@@ -58,9 +59,11 @@ type part struct {
 	groupIndex  index
 	panes       []pane         // by time
 	dirty       map[int32]span // by group; nil if empty
+	outlooks    []outlook      // of the first members, while instants are read
 
-	labelBytes int64 // of the groups and the members that only this part keeps alive
-	charged    usage
+	outlookBytes int64 // that they point to
+	labelBytes   int64 // of the groups and the members that only this part keeps alive
+	charged      usage
 }
 
 // span is an inclusive range of evaluation times.
@@ -80,6 +83,9 @@ func newPart(s *summary, f *feed) *part {
 	p := &part{seq: s.seq, summary: s, feed: f, sketches: kernel.NewPanes(s.leaf), horizon: forever, floor: f.shard.store.Floor()}
 	p.due.Store(forever)
 	p.lastRead.Store(s.clock.Load() - eagerFor/2) // someone has asked for it, and will refresh within a minute
+	if p.lastInstant.Store(never); s.window.Step == 0 {
+		p.lastInstant.Store(p.lastRead.Load())
+	}
 	p.setCold(true)
 	return p
 }
@@ -123,11 +129,11 @@ func (p *part) accountLocked() {
 }
 
 func (p *part) bytesLocked() int64 {
-	n := int(unsafe.Sizeof(*p)) + sizeOf(p.members) + sizeOf(p.memberIndex) + sizeOf(p.groups) + sizeOf(p.groupIndex) + sizeOf(p.panes)
+	n := int(unsafe.Sizeof(*p)) + sizeOf(p.members) + sizeOf(p.memberIndex) + sizeOf(p.groups) + sizeOf(p.groupIndex) + sizeOf(p.panes) + sizeOf(p.outlooks)
 	for i := range p.panes {
 		n += p.panes[i].bytes
 	}
-	return int64(n+p.postings.Load().bytes()) + p.sketches.Bytes() + p.labelBytes
+	return int64(n+p.postings.Load().bytes()) + p.sketches.Bytes() + p.labelBytes + p.outlookBytes
 }
 
 func sizeOf[T any](s []T) int {
@@ -161,8 +167,12 @@ func (p *part) absorbLocked() {
 
 	reach := p.summary.leaf.Reach
 	for _, n := range inbox {
-		if m := p.adoptLocked(n.series, n.born); !n.born {
+		i := p.adoptLocked(n.series, n.born)
+		if m := &p.members[i]; !n.born {
 			p.soilLocked(m.group, n.from, min(max(n.to, never)+reach, m.through))
+		}
+		if i < len(p.outlooks) {
+			p.outlooks[i].valid = false
 		}
 	}
 	if floor := p.store().Floor(); floor > p.floor {

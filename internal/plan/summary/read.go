@@ -3,6 +3,7 @@ package summary
 import (
 	"context"
 	"math"
+	"sync/atomic"
 
 	"github.com/prometheus/prometheus/model/labels"
 
@@ -160,18 +161,18 @@ func (v *visit) readLocked(exclusive bool) (done bool, err error) {
 	if clean, err := v.cleanLocked(exclusive); !clean {
 		return exclusive, err
 	}
-	v.noteUseLocked()
+	v.noteUseLocked(&p.lastRead)
 	v.foldPanesLocked()
 	return true, v.foldPendingLocked()
 }
 
 // noteUseLocked asks for prompt upkeep, unless the read picked so few members that it is cheaper to evaluate those.
-func (v *visit) noteUseLocked() {
-	p, last := v.part, v.part.lastRead.Load()
+func (v *visit) noteUseLocked(lastUse *atomic.Int64) {
+	p, last := v.part, lastUse.Load()
 	if last >= v.now-settle || v.series < min(v.summary.manyMembers(), int64(len(p.members)-p.past+3)/4) {
 		return
 	}
-	if p.lastRead.Store(v.now); v.now-last >= eagerFor {
+	if lastUse.Store(v.now); v.now-last >= eagerFor {
 		p.due.Store(min(p.due.Load(), v.summary.clock.Load()))
 	}
 }
@@ -216,16 +217,6 @@ func (v *visit) eachMemberLocked(first int, visit func(i int32, m *member)) {
 	}
 }
 
-// readOpenLocked answers an instant from the members' samples. The past members are all out of its reach.
-func (v *visit) readOpenLocked() (err error) {
-	v.eachMemberLocked(v.part.past, func(_ int32, m *member) {
-		if err == nil && (!m.retired || m.seen+v.leaf.Reach > v.grid.Start) {
-			err = v.evalLocked(m, v.grid)
-		}
-	})
-	return err
-}
-
 // cleanLocked picks the members that the panes do not settle for the read's steps, and reports whether
 // the panes are right for the rest. With the exclusive lock it makes them so, or else shrinks coverage.
 func (v *visit) cleanLocked(exclusive bool) (bool, error) {
@@ -236,7 +227,7 @@ func (v *visit) cleanLocked(exclusive bool) (bool, error) {
 			sc.picked = append(sc.picked, i)
 		}
 	})
-	sc.takePulses()
+	sc.takePulses(sc.picked)
 	for k, i := range sc.picked {
 		if ok, err := v.confirmLocked(&p.members[i], &sc.pulses[k], exclusive); !ok {
 			return false, err
@@ -329,10 +320,14 @@ func (v *visit) evalLocked(m *member, g leaf.Grid) error {
 	if err != nil {
 		return err
 	}
+	v.addLocked(m, steps)
+	return v.ctx.Err()
+}
+
+func (v *visit) addLocked(m *member, steps *partial.Steps) {
 	if !steps.Empty() {
 		v.out.Add(v.rowLocked(m.group), v.part.store().Labels(m.series), steps)
 	}
-	return v.ctx.Err()
 }
 
 // rowLocked returns the result's group for one of the part's.

@@ -16,6 +16,8 @@ type scratch struct {
 	read   int64          // raw samples
 
 	samples store.Samples
+	memo    store.Memo
+	stats   store.Stats
 	groups  []int32       // that a filter selects
 	picked  []int32       // members
 	pulses  []store.Pulse // parallel to picked
@@ -37,6 +39,7 @@ func newScratch(p *part) *scratch {
 	sc := scratches.Get().(*scratch)
 	sc.part, sc.read = p, 0
 	sc.stamp++
+	sc.samples.Memo = &sc.memo
 	return sc
 }
 
@@ -48,20 +51,24 @@ func (sc *scratch) release() {
 	scratches.Put(sc)
 }
 
-// eval returns one series' values on g. They are valid until the next call.
-func (sc *scratch) eval(s store.Series, g leaf.Grid) (*partial.Steps, error) {
+func (sc *scratch) ensureRunner() *kernel.Runner {
 	if sc.runner == nil {
 		sc.runner = sc.part.summary.program.Runner()
 	}
-	steps, err := sc.runner.EvalWith(sc.part.sketches, sc.part.store(), s, g)
+	return sc.runner
+}
+
+// eval returns one series' values on g. They are valid until the next call.
+func (sc *scratch) eval(s store.Series, g leaf.Grid) (*partial.Steps, error) {
+	steps, err := sc.ensureRunner().EvalWith(sc.part.sketches, sc.part.store(), s, g)
 	sc.read += sc.runner.SamplesRead
 	return steps, err
 }
 
-// takePulses fills sc.pulses for the picked members, with one call to the store.
-func (sc *scratch) takePulses() {
+// takePulses fills sc.pulses for some members, with one call to the store.
+func (sc *scratch) takePulses(members []int32) {
 	sc.pulses, sc.handles = sc.pulses[:0], sc.handles[:0]
-	for _, i := range sc.picked {
+	for _, i := range members {
 		sc.handles = append(sc.handles, sc.part.members[i].series)
 	}
 	if len(sc.handles) > 0 {

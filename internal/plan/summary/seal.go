@@ -59,6 +59,9 @@ func (p *part) seal() error {
 	if review {
 		p.reviewed = now
 		p.compactLocked()
+		if err := p.reviewOutlooksLocked(now, edge, sc); err != nil {
+			return err
+		}
 	}
 	p.tidyPanesLocked()
 	p.due.Store(p.nextUpkeepLocked(now, behind))
@@ -103,7 +106,7 @@ func (p *part) sealLocked(i, j int, edge int64, review bool, sc *scratch) (behin
 		}
 		sc.picked = append(sc.picked, int32(i))
 	}
-	sc.takePulses()
+	sc.takePulses(sc.picked)
 	for k, i := range sc.picked {
 		m := &p.members[i]
 		if !m.retired {
@@ -153,6 +156,7 @@ func (p *part) nextUpkeepLocked(now int64, behind int) int64 {
 		return now + 1
 	case p.eager:
 		return min(now-since+w.Step-lead, now+lazyEvery)
+	case p.readForInstants(now):
 	case now-p.lastRead.Load() >= eagerFor && len(p.members) > 0:
 		return earliest + leaf.Mod(p.feed.phase-earliest, idleEvery)
 	case w.Until == 0:

@@ -65,6 +65,11 @@ func (r *Runner) Eval(sh *store.Shard, s store.Series, g leaf.Grid) (*partial.St
 	if err := r.evalWindows(sh, s, g); err != nil {
 		return nil, err
 	}
+	return r.finish(sh, s)
+}
+
+// finish turns the window function's values into the expression's.
+func (r *Runner) finish(sh *store.Shard, s store.Series) (*partial.Steps, error) {
 	p := r.program
 	if p.window.wantsCounter {
 		r.noteNotCounter(sh, s)

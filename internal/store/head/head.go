@@ -51,6 +51,9 @@ type Buffer struct {
 // Used returns the bytes of records in the open chunk.
 func (b *Buffer) Used() byte { return b.open[usedAt] }
 
+// Last returns the sample that was appended last, even if it has been cut since. It cannot tell one at time 0 from none.
+func (b *Buffer) Last() (t int64, v float64, ok bool) { return b.t, b.v, b.t != 0 }
+
 // Arena holds the full chunks of a shard's buffers. Chunks are numbered from 1 and never change, so a copy of an Arena
 // is a snapshot that may be read while the original grows. The zero value is empty.
 type Arena struct {
