@@ -208,7 +208,7 @@ func (sh *Shard) define(lset labels.Labels) batch.Ref {
 
 // recall returns what earlier lives have left of a series that is not live.
 func (sh *Shard) recall(key segment.Key, lset labels.Labels) retiree {
-	if peers := sh.limbo[lset.Get(segment.NameLabel)]; peers[key] != nil {
+	if peers := sh.limbo[key.Metric()]; peers[key] != nil {
 		defer delete(peers, key)
 		return *peers[key]
 	}
@@ -249,12 +249,12 @@ func (sh *Shard) retire(r *retiree) {
 	if r.newest == noSamples {
 		return
 	}
-	name := sh.live.metrics[r.metric].name
+	metric := r.key.Metric()
 	if sh.limbo == nil {
-		sh.limbo = map[string]map[segment.Key]*retiree{}
+		sh.limbo = map[uint32]map[segment.Key]*retiree{}
 	}
-	if sh.limbo[name] == nil {
-		sh.limbo[name] = map[segment.Key]*retiree{}
+	if sh.limbo[metric] == nil {
+		sh.limbo[metric] = map[segment.Key]*retiree{}
 	}
-	sh.limbo[name][r.key] = r
+	sh.limbo[metric][r.key] = r
 }

@@ -136,14 +136,13 @@ func (sh *Shard) release(c *capture, f *file) {
 	}
 	for _, r := range c.retirees {
 		// One that came back and retired again meanwhile is another retiree, with samples that f lacks.
-		name := r.lset.Get(segment.NameLabel)
-		if sh.limbo[name][r.key] == r {
-			delete(sh.limbo[name], r.key)
+		if peers := sh.limbo[r.key.Metric()]; peers[r.key] == r {
+			delete(peers, r.key)
 		}
 	}
-	for name, peers := range sh.limbo {
+	for metric, peers := range sh.limbo {
 		if len(peers) == 0 {
-			delete(sh.limbo, name)
+			delete(sh.limbo, metric)
 		}
 	}
 }

@@ -60,7 +60,7 @@ func (l *liveSet) labels(slot uint32) labels.Labels { return l.identities[slot].
 
 func (l *liveSet) handle(slot uint32) Series {
 	s := &l.series[slot]
-	return Series{s.key, l.labels(slot), batch.MakeRef(slot, s.gen)}
+	return Series{ID{s.key, batch.MakeRef(slot, s.gen)}, l.labels(slot)}
 }
 
 // byRef returns nil unless ref is that of a live series.
@@ -72,7 +72,7 @@ func (l *liveSet) byRef(ref batch.Ref) *series {
 }
 
 // byHandle returns nil unless h names a series in its current life.
-func (l *liveSet) byHandle(h *Series) *series {
+func (l *liveSet) byHandle(h *ID) *series {
 	if s := l.byRef(h.ref); s != nil && s.key == h.key {
 		return s
 	}

@@ -12,7 +12,7 @@ type Pulse struct {
 }
 
 // Pulses appends the pulse of each series.
-func (sh *Shard) Pulses(dst []Pulse, ss []Series) []Pulse {
+func (sh *Shard) Pulses(dst []Pulse, ss []ID) []Pulse {
 	sh.mu.RLock()
 	defer sh.mu.RUnlock()
 	for i := range ss {

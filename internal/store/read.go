@@ -13,7 +13,7 @@ func (sh *Shard) Newest(dst []int64, ss []Series) []int64 {
 	defer sh.mu.RUnlock()
 	for i := range ss {
 		t := int64(Retired)
-		if s := sh.live.byHandle(&ss[i]); s != nil {
+		if s := sh.live.byHandle(&ss[i].ID); s != nil {
 			t = s.newest
 		}
 		dst = append(dst, t)
@@ -34,7 +34,7 @@ func (sh *Shard) Prefetch(ss []Series) {
 	sh.mu.RLock()
 	defer sh.mu.RUnlock()
 	for i := range ss {
-		if s := sh.live.byHandle(&ss[i]); s != nil {
+		if s := sh.live.byHandle(&ss[i].ID); s != nil {
 			buffers = append(buffers, &s.buffer)
 		}
 	}
@@ -44,7 +44,7 @@ func (sh *Shard) Prefetch(ss []Series) {
 // Load replaces dst with the samples of s in [mint, maxt] that are not below the floor. Stale markers are included, and
 // a stale histogram comes as the float marker. dst.Newest is what Newest would have given at that instant.
 func (sh *Shard) Load(s Series, mint, maxt int64, dst *Samples) error {
-	files, mint, err := sh.beginRead(&s, mint, maxt, dst)
+	files, mint, err := sh.beginRead(&s.ID, mint, maxt, dst)
 	if err != nil || len(files) == 0 {
 		return sh.wrap(err)
 	}
@@ -61,7 +61,7 @@ func (sh *Shard) Load(s Series, mint, maxt int64, dst *Samples) error {
 
 // beginRead replaces dst with the samples that are in memory. It returns the files that hold the others, which may be
 // read without a lock, and mint raised to the floor.
-func (sh *Shard) beginRead(h *Series, mint, maxt int64, dst *Samples) ([]*file, int64, error) {
+func (sh *Shard) beginRead(h *ID, mint, maxt int64, dst *Samples) ([]*file, int64, error) {
 	sh.mu.RLock()
 	defer sh.mu.RUnlock()
 	dst.Reset()
@@ -71,7 +71,7 @@ func (sh *Shard) beginRead(h *Series, mint, maxt int64, dst *Samples) ([]*file, 
 		dst.Newest = s.newest
 	} else if slot, ok := sh.live.find(h.key); ok {
 		s = &sh.live.series[slot]
-	} else if r := sh.limbo[h.lset.Get(segment.NameLabel)][h.key]; r != nil {
+	} else if r := sh.limbo[h.key.Metric()][h.key]; r != nil {
 		s = &r.series
 	}
 	if sh.err != nil || s == nil {
@@ -116,7 +116,7 @@ func loadFiles(files []*file, key segment.Key, mint, maxt int64, dst *Samples) e
 func (sh *Shard) Stats(s Series, mint, maxt int64) (Stats, bool, error) {
 	buf := sh.store.samples.Get().(*Samples)
 	defer sh.store.samples.Put(buf)
-	files, mint, err := sh.beginRead(&s, mint, maxt, buf)
+	files, mint, err := sh.beginRead(&s.ID, mint, maxt, buf)
 	recent, ok := buf.Stats()
 	if err != nil || !ok {
 		return Stats{}, false, sh.wrap(err)

@@ -31,7 +31,7 @@ func (sh *Shard) Select(dst []Series, ms []*labels.Matcher, mint, maxt int64) ([
 				}
 			}
 			if !seen[e.Key] {
-				seen[e.Key], dst = true, append(dst, Series{key: e.Key, lset: e.Labels})
+				seen[e.Key], dst = true, append(dst, Series{ID{key: e.Key}, e.Labels})
 			}
 		}))
 		if err != nil {
@@ -72,18 +72,19 @@ func (sh *Shard) selectMemory(ms []*labels.Matcher, mint, maxt int64, onePerMetr
 	if mint <= sh.retiredUntil {
 		sh.eachRetiree(ms, func(r *retiree) {
 			if r.entry().Overlaps(mint, maxt) && index.Matches(r.lset, ms) {
-				visit(Series{key: r.key, lset: r.lset})
+				visit(Series{ID{key: r.key}, r.lset})
 			}
 		})
 	}
 	return sh.files, mint, nil
 }
 
-// eachRetiree visits the series in limbo, of one metric if the matchers fix it. The caller holds mu.
+// eachRetiree visits the series in limbo, and skips most other metrics if the matchers fix one. The caller holds mu.
 func (sh *Shard) eachRetiree(ms []*labels.Matcher, visit func(*retiree)) {
 	metrics := sh.limbo
 	if name, fixed := segment.MetricOf(ms); fixed {
-		metrics = map[string]map[segment.Key]*retiree{name: sh.limbo[name]}
+		hash := segment.MetricHash(name)
+		metrics = map[uint32]map[segment.Key]*retiree{hash: sh.limbo[hash]}
 	}
 	for _, peers := range metrics {
 		for _, r := range peers {

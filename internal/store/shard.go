@@ -40,7 +40,7 @@ type Shard struct {
 	extras    map[segment.Key]*head.Extra
 	frozen    map[segment.Key]*head.Extra // the extras that a checkpoint is packing
 	unflushed int64
-	limbo     map[string]map[segment.Key]*retiree // by metric name
+	limbo     map[uint32]map[segment.Key]*retiree // by Key.Metric
 	files     []*file                             // oldest first; replaced, never changed
 	published published
 

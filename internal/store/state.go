@@ -54,7 +54,7 @@ func appendHandle(dst []byte, s Series) []byte {
 
 func readHandle(r *wire.Reader) Series {
 	lset := r.Labels()
-	return Series{segment.KeyOf(lset), lset, batch.Ref(r.Uvarint())}
+	return Series{ID{segment.KeyOf(lset), batch.Ref(r.Uvarint())}, lset}
 }
 
 func decodeState(data []byte) (state, error) {

@@ -29,14 +29,28 @@ const (
 // Series is a handle. It stays usable across checkpoints, compaction and retirement. The handles of a live series are
 // equal; one that retires and comes back gets a new handle, and both load all of its samples.
 type Series struct {
-	key  segment.Key
+	ID
 	lset labels.Labels
-	ref  batch.Ref
 }
+
+// ID is a handle without its labels. It has no pointers, so it costs the collector nothing and keeps nothing alive.
+type ID struct {
+	key segment.Key
+	ref batch.Ref
+}
+
+// With makes a handle for which Shard.Labels gives lset. Reading samples needs no labels.
+func (id ID) With(lset labels.Labels) Series { return Series{id, lset} }
+
+// Same reports whether two handles are of one series, in whichever of its lives.
+func (id ID) Same(o ID) bool { return id.key == o.key }
+
+// Hash is equal for handles that are Same.
+func (id ID) Hash() uint64 { return id.key.Lo }
 
 // Ref identifies a live series within its shard, and is a cheaper map key than the handle. It is 0 if the series was
 // not live when the handle was made.
-func (s Series) Ref() batch.Ref { return s.ref }
+func (id ID) Ref() batch.Ref { return id.ref }
 
 type (
 	// Samples receives one series' samples. Reuse it, so that Load need not allocate. Its contents are copies.

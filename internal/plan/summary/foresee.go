@@ -1,6 +1,10 @@
 package summary
 
-import "harborline.example/tidemark/internal/store"
+import (
+	"math"
+
+	"harborline.example/tidemark/internal/store"
+)
 
 // A step is final only once the member's next sample has come, a whole scrape interval later. Until then every read
 // would evaluate it. But a member that is scraped on a steady beat tells when that sample will be, so an eager part
@@ -15,14 +19,19 @@ const (
 
 // beat is the rhythm of a member's samples.
 type beat struct {
-	interval int32 // between the two newest when last observed, or 0
-	steady   bool  // it was about the same the time before
-	early    bool  // the watermark is past the newest sample because of the beat
+	interval uint16 // between the two newest when last observed, or 0
+	retired  bool   // seen cannot change unless the feed says that the series is back
+	steady   bool   // it was about the same the time before
+	early    bool   // the watermark is past the newest sample because of the beat
 	wary     uint8
 }
 
 func (b *beat) hear(gap int32) {
-	b.steady, b.interval = gap > 0 && max(gap-b.interval, b.interval-gap) <= gap/32, gap
+	if gap > math.MaxUint16 {
+		gap = 0
+	}
+	last := int32(b.interval)
+	b.steady, b.interval = gap > 0 && max(gap-last, last-gap) <= gap/32, uint16(gap)
 }
 
 // foreseenLocked returns the last step that m's next sample is expected to leave as it is, or never.
@@ -50,6 +59,6 @@ func (sc *scratch) holds(m *member, now store.Pulse) (bool, error) {
 	case now.Newest-int64(now.Gap) == m.seen:
 		return true, nil
 	}
-	err := sc.part.store().Load(m.series, m.seen+1, m.through, &sc.samples)
+	err := sc.part.store().Load(m.bare(), m.seen+1, m.through, &sc.samples)
 	return err == nil && len(sc.samples.T) == 0, err
 }

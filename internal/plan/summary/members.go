@@ -18,19 +18,36 @@ const (
 	endAfterSilence = 600_000
 )
 
-// member is a series that has, or may get, samples that matter to a part.
+// member is a series that has, or may get, samples that matter to a part. It is 56 bytes, with no pointers.
 type member struct {
-	series store.Series
+	id store.ID
 	// through is the watermark. If it is after seen, the series was taken to have ended or
 	// to keep its beat, and the panes are right only while it has no sample between the two.
 	through int64
 	seen    int64 // the time of its newest sample when last observed, or never
-	changed int64 // when seen last changed
 	group   int32
-	next    int32 // the previous member of its group, or -1
-	retired bool  // seen cannot change unless the feed says that the series is back
+	next    int32  // the previous member of its group, or -1
+	changed moment // when seen last changed
 	beat
 }
+
+// moment is the clock in seconds, modulo 18 hours. A member that is silent for ten minutes is known to have ended for good.
+type moment uint16
+
+func momentOf(millis int64) moment { return moment(millis / 1000) }
+
+// handle returns the handle of member i, given the part's labels or a copy of them.
+func (s *summary) handle(members []member, lsets []labels.Labels, i int) store.Series {
+	if s.needsLabels {
+		return members[i].id.With(lsets[i])
+	}
+	return members[i].id.With(s.name)
+}
+
+func (p *part) seriesLocked(i int) store.Series { return p.summary.handle(p.members, p.labels, i) }
+
+// bare is the member's handle for reading samples.
+func (m *member) bare() store.Series { return m.id.With(labels.EmptyLabels()) }
 
 // assumed reports whether the panes rely on the series getting no more samples up to its watermark.
 func (m *member) assumed() bool { return m.through > m.seen }
@@ -44,24 +61,26 @@ type (
 )
 
 func (l memberList) count() int                 { return len(l.members) }
-func (l memberList) labels(i int) labels.Labels { return l.store().Labels(l.members[i].series) }
-func (l groupList) count() int                  { return len(l.groups) }
-func (l groupList) labels(i int) labels.Labels  { return l.groups[i].labels }
+func (l memberList) key(i int) store.ID         { return l.members[i].id }
+func (l memberList) is(i int, id store.ID) bool { return l.members[i].id.Same(id) }
+
+func (l groupList) count() int                        { return len(l.groups) }
+func (l groupList) key(i int) labels.Labels           { return l.groups[i].labels }
+func (l groupList) is(i int, lset labels.Labels) bool { return labels.Equal(l.groups[i].labels, lset) }
 
 // adoptLocked makes a series a member, unless it is one, and returns its number. born says that s is its newest handle.
 func (p *part) adoptLocked(s store.Series, born bool) int {
-	lset := p.store().Labels(s)
-	if i, ok := find(p.memberIndex, memberList{p}, lset); ok {
-		m := &p.members[i]
-		if born || m.retired {
-			m.series, m.retired = s, false
+	if i, ok := find(p.memberIndex, memberList{p}, s.ID); ok {
+		if m := &p.members[i]; born || m.retired {
+			m.id, m.retired = s.ID, false
 			p.past = min(p.past, i)
 		}
 		return i
 	}
+	lset := p.store().Labels(s)
 	p.summary.kind.Note(partial.KindOf(lset))
-	m := member{series: s, through: never, seen: never, changed: p.summary.clock.Load()}
-	p.linkLocked(m, p.groupLocked(p.summary.leaf.GroupLabels(lset)))
+	m := member{id: s.ID, through: never, seen: never, changed: momentOf(p.summary.clock.Load())}
+	p.linkLocked(m, lset, p.groupLocked(p.summary.leaf.GroupLabels(lset)))
 	p.memberIndex = extend(p.memberIndex, memberList{p})
 	return len(p.members) - 1
 }
@@ -76,11 +95,16 @@ func (p *part) groupLocked(lset labels.Labels) int32 {
 	return int32(len(p.groups) - 1)
 }
 
-func (p *part) linkLocked(m member, group int32) {
+func (p *part) linkLocked(m member, lset labels.Labels, group int32) {
 	g := &p.groups[group]
 	m.group, m.next = group, g.last
 	g.last, g.size = int32(len(p.members)), g.size+1
-	p.members = append(p.members, m)
+	if n := len(p.members); n == cap(p.members) { // the built-in append would leave a third unused
+		p.members = append(make([]member, 0, n+n/8+1), p.members...)
+	}
+	if p.members = append(p.members, m); p.summary.needsLabels {
+		p.labels = append(p.labels, lset)
+	}
 }
 
 // observeLocked notes a member's pulse. If that contradicts
@@ -98,7 +122,7 @@ func (p *part) observeLocked(m *member, now store.Pulse, sc *scratch) (err error
 		}
 	}
 	if now.Newest > m.seen || retired {
-		m.seen, m.changed = now.Newest, p.summary.clock.Load()
+		m.seen, m.changed = now.Newest, momentOf(p.summary.clock.Load())
 		m.hear(now.Gap)
 	}
 	m.retired = retired
@@ -122,11 +146,11 @@ func (p *part) verifyLocked(m *member, now store.Pulse, sc *scratch) error {
 // never if the series has samples only beyond the horizon, where they do not matter yet.
 func (p *part) lastSampleLocked(m *member, sc *scratch) (int64, error) {
 	sh, oldest := p.store(), p.summary.start()-p.summary.leaf.Reach
-	last, err := lastIn(sh, m.series, max(m.seen+1, oldest), math.MaxInt64, sc)
+	last, err := lastIn(sh, m.bare(), max(m.seen+1, oldest), math.MaxInt64, sc)
 	if last = max(last, m.seen); err != nil || last <= p.horizon {
 		return last, err
 	}
-	if within, err := lastIn(sh, m.series, oldest, p.horizon, sc); err != nil || within == never {
+	if within, err := lastIn(sh, m.bare(), oldest, p.horizon, sc); err != nil || within == never {
 		return never, err
 	}
 	return last, nil
@@ -153,13 +177,13 @@ func lastIn(sh *store.Shard, s store.Series, from, to int64, sc *scratch) (int64
 
 // endedLocked reports whether a member is so unlikely to get more samples that it should be folded to its end.
 func (p *part) endedLocked(m *member, sc *scratch) (bool, error) {
-	switch silence := p.summary.clock.Load() - m.changed; {
+	switch silence := 1000 * int64(momentOf(p.summary.clock.Load())-m.changed); {
 	case m.retired || m.assumed() && !m.early || silence >= endAfterSilence:
 		return true, nil
 	case silence < endAfterStale || m.seen == never:
 		return false, nil
 	}
-	err := p.store().Load(m.series, m.seen, m.seen, &sc.samples)
+	err := p.store().Load(m.bare(), m.seen, m.seen, &sc.samples)
 	return len(sc.samples.V) == 1 && value.IsStaleNaN(sc.samples.V[0]), err
 }
 
@@ -179,20 +203,20 @@ func (p *part) compactLocked() {
 	if movable <= (len(p.members)-p.past)/8 || movable <= len(p.members)/64 || p.dirty != nil {
 		return
 	}
-	members, groups := p.members, p.groups
-	p.members, p.groups, p.groupIndex, p.labelBytes = make([]member, 0, len(members)), nil, nil, 0
+	members, lsets, groups := p.members, p.labels, p.groups
+	p.members, p.labels, p.groups, p.groupIndex, p.labelBytes = make([]member, 0, len(members)), nil, nil, nil, 0
 	for _, wantPast := range []bool{true, false} {
 		p.past = len(p.members)
 		for i := range members {
 			if m := &members[i]; !expired(m) && isPast(m) == wantPast {
-				p.linkLocked(*m, p.groupLocked(groups[m.group].labels))
+				p.linkLocked(*m, p.store().Labels(s.handle(members, lsets, i)), p.groupLocked(groups[m.group].labels))
 			}
 		}
 	}
-	for i := range p.past {
-		p.labelBytes += int64(memberList{p}.labels(i).ByteSize())
+	for _, lset := range p.labels[:min(p.past, len(p.labels))] {
+		p.labelBytes += int64(lset.ByteSize())
 	}
-	if len(p.members) < cap(p.members)*3/4 {
+	if len(p.members) < cap(p.members)*7/8 {
 		p.members = slices.Clone(p.members)
 	}
 	p.memberIndex = extend(nil, memberList{p})

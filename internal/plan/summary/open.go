@@ -30,7 +30,7 @@ func (v *visit) readOpenLocked() error {
 			if err != nil {
 				return err
 			}
-			v.addLocked(&p.members[i], steps)
+			v.addLocked(int(i), steps)
 		}
 		if err := v.ctx.Err(); err != nil {
 			return err
@@ -41,7 +41,7 @@ func (v *visit) readOpenLocked() error {
 
 func (v *visit) evalInstantLocked(i int, pulse *store.Pulse, aboveFloor bool) (steps *partial.Steps, err error) {
 	p, sc, at := v.part, v.sc, v.grid.Start
-	sh, s, start := p.store(), p.members[i].series, at-v.leaf.Reach
+	sh, s, start := p.store(), p.seriesLocked(i), at-v.leaf.Reach
 	if p.sketches != nil {
 		return sc.eval(s, v.grid)
 	}

@@ -100,7 +100,7 @@ func (sc *scratch) review(o *outlook, m *member, end int64, times []int64) error
 	if !o.valid || o.through == through {
 		return nil
 	}
-	more, ok, err := sc.part.store().Stats(m.series, o.through+1, through)
+	more, ok, err := sc.part.store().Stats(m.bare(), o.through+1, through)
 	o.valid, o.through = ok && o.middle.Extend(more), through
 	return err
 }
@@ -111,7 +111,7 @@ func (sc *scratch) renew(o *outlook, m *member, from, through int64, times []int
 	if through-from > maxLoadedReach {
 		through = split
 	}
-	if err := sc.part.store().Load(m.series, from+1, through, s); err != nil {
+	if err := sc.part.store().Load(m.bare(), from+1, through, s); err != nil {
 		return err
 	}
 	n, _ := slices.BinarySearch(s.T, split+1)

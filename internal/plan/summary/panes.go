@@ -39,7 +39,7 @@ func (s *summary) overlapping(panes []pane, from, to int64) []pane {
 }
 
 // add folds one series' steps into panes, making those that are missing.
-func (s *summary) add(panes []pane, group, series labels.Labels, steps *partial.Steps) []pane {
+func (s *summary) add(panes []pane, g *group, series labels.Labels, steps *partial.Steps) []pane {
 	if steps.Empty() {
 		return panes
 	}
@@ -53,15 +53,19 @@ func (s *summary) add(panes []pane, group, series labels.Labels, steps *partial.
 			panes = slices.Insert(panes, i, pane{start: grid.Start, table: partial.New(s.leaf, grid)})
 		}
 		p := &panes[i]
-		p.table.Add(p.table.Group(group), series, steps)
+		if g.row >= p.table.Len() || !labels.Equal(p.table.Labels(g.row), g.labels) {
+			g.row = p.table.Group(g.labels)
+		}
+		p.table.Add(g.row, series, steps)
 		p.written = true
 		t = grid.At(paneSteps)
 	}
 	return panes
 }
 
-// tidyPanesLocked drops the panes before the window, and packs those that have stopped changing.
-func (p *part) tidyPanesLocked() {
+// tidyPanesLocked drops the panes before the window, and packs those that have stopped changing. An idle part
+// packs all of them: opening its newest again every two minutes costs less than a step of one member.
+func (p *part) tidyPanesLocked(idle bool) {
 	s := p.summary
 	start := s.start()
 	p.lo, p.from = max(p.lo, start), max(p.from, start)
@@ -69,6 +73,8 @@ func (p *part) tidyPanesLocked() {
 	for i := range p.panes {
 		pn := &p.panes[i]
 		switch {
+		case idle && (pn.written || !pn.packed):
+			pn.pack()
 		case pn.written:
 			pn.bytes, pn.written, pn.packed = pn.table.Bytes(), false, false
 		case !pn.packed && (pn.table.Grid().End() <= p.sealed || s.window.Until != 0):

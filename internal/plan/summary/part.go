@@ -53,7 +53,8 @@ type part struct {
 	floor    int64 // the retention floor that the panes reflect
 
 	members     []member
-	past        int // members before this one have ended, and are in the panes in full
+	labels      []labels.Labels // of the members, if the summary needs them
+	past        int             // members before this one have ended, and are in the panes in full
 	memberIndex index
 	groups      []group
 	groupIndex  index
@@ -76,6 +77,7 @@ type group struct {
 	labels labels.Labels
 	last   int32
 	size   int32
+	row    int // where it was in the pane that it last wrote to
 }
 
 // newPart returns a part that must be started.
@@ -129,7 +131,7 @@ func (p *part) accountLocked() {
 }
 
 func (p *part) bytesLocked() int64 {
-	n := int(unsafe.Sizeof(*p)) + sizeOf(p.members) + sizeOf(p.memberIndex) + sizeOf(p.groups) + sizeOf(p.groupIndex) + sizeOf(p.panes) + sizeOf(p.outlooks)
+	n := int(unsafe.Sizeof(*p)) + sizeOf(p.members) + sizeOf(p.labels) + sizeOf(p.memberIndex) + sizeOf(p.groups) + sizeOf(p.groupIndex) + sizeOf(p.panes) + sizeOf(p.outlooks)
 	for i := range p.panes {
 		n += p.panes[i].bytes
 	}

@@ -307,7 +307,7 @@ func (v *visit) foldPendingLocked() error {
 			last = newest + v.leaf.Reach - 1
 		}
 		if g := v.grid.Within(m.through+1, last); g.N > 0 {
-			if err := v.evalLocked(m, g); err != nil {
+			if err := v.evalLocked(int(i), g); err != nil {
 				return err
 			}
 		}
@@ -315,18 +315,18 @@ func (v *visit) foldPendingLocked() error {
 	return nil
 }
 
-func (v *visit) evalLocked(m *member, g leaf.Grid) error {
-	steps, err := v.sc.eval(m.series, g)
+func (v *visit) evalLocked(i int, g leaf.Grid) error {
+	steps, err := v.sc.eval(v.part.seriesLocked(i), g)
 	if err != nil {
 		return err
 	}
-	v.addLocked(m, steps)
+	v.addLocked(i, steps)
 	return v.ctx.Err()
 }
 
-func (v *visit) addLocked(m *member, steps *partial.Steps) {
+func (v *visit) addLocked(i int, steps *partial.Steps) {
 	if !steps.Empty() {
-		v.out.Add(v.rowLocked(m.group), v.part.store().Labels(m.series), steps)
+		v.out.Add(v.rowLocked(v.part.members[i].group), v.part.store().Labels(v.part.seriesLocked(i)), steps)
 	}
 }
 

@@ -41,7 +41,7 @@ func (p *part) repairLocked(group int32, from int64, sc *scratch) (err error) {
 	}
 	for i := g.last; i >= 0; i = p.members[i].next {
 		m := &p.members[i]
-		if p.panes, err = sc.fold(p.panes, m, g, from, min(d.to, m.through)); err != nil {
+		if p.panes, err = sc.fold(p.panes, p.seriesLocked(int(i)), m, g, from, min(d.to, m.through)); err != nil {
 			return err
 		}
 	}

@@ -21,7 +21,7 @@ type scratch struct {
 	groups  []int32       // that a filter selects
 	picked  []int32       // members
 	pulses  []store.Pulse // parallel to picked
-	handles []store.Series
+	handles []store.ID
 
 	// rows maps the part's groups to those of a result. Entries with another stamp are void.
 	rows  []row
@@ -69,7 +69,7 @@ func (sc *scratch) eval(s store.Series, g leaf.Grid) (*partial.Steps, error) {
 func (sc *scratch) takePulses(members []int32) {
 	sc.pulses, sc.handles = sc.pulses[:0], sc.handles[:0]
 	for _, i := range members {
-		sc.handles = append(sc.handles, sc.part.members[i].series)
+		sc.handles = append(sc.handles, sc.part.members[i].id)
 	}
 	if len(sc.handles) > 0 {
 		sc.pulses = sc.part.store().Pulses(sc.pulses, sc.handles)
@@ -77,15 +77,15 @@ func (sc *scratch) takePulses(members []int32) {
 }
 
 // fold adds a member's steps in [from, to] to panes. It leaves out those that its samples up to m.seen cannot reach.
-func (sc *scratch) fold(panes []pane, m *member, g *group, from, to int64) ([]pane, error) {
+func (sc *scratch) fold(panes []pane, series store.Series, m *member, g *group, from, to int64) ([]pane, error) {
 	s := sc.part.summary
 	grid := s.steps(from, min(to, m.seen+s.leaf.Reach-1))
 	if grid.N == 0 {
 		return panes, nil
 	}
-	steps, err := sc.eval(m.series, grid)
+	steps, err := sc.eval(series, grid)
 	if err != nil {
 		return panes, err
 	}
-	return s.add(panes, g.labels, sc.part.store().Labels(m.series), steps), nil
+	return s.add(panes, g, sc.part.store().Labels(series), steps), nil
 }

@@ -63,7 +63,7 @@ func (p *part) seal() error {
 			return err
 		}
 	}
-	p.tidyPanesLocked()
+	p.tidyPanesLocked(p.idle(now))
 	p.due.Store(p.nextUpkeepLocked(now, behind))
 	if len(p.members) == 0 && s.window.Live() && p.from <= s.start() {
 		p.released = p.released || p.feed.unlinkIfIdle(p)
@@ -76,9 +76,12 @@ func (p *part) seal() error {
 // manyMembers is eagerMembers, or fewer if a long window makes each costly to evaluate.
 func (s *summary) manyMembers() int64 { return max(eagerMembers/(1+s.leaf.Reach/longReach), 2) }
 
+// idle reports whether no read has lately wanted the stored steps of many members.
+func (p *part) idle(now int64) bool { return now-p.lastRead.Load() >= eagerFor }
+
 func (p *part) wantsEagerLocked(now int64) bool {
 	w := p.summary.window
-	return w.Until == 0 && w.Step >= eagerStep && int64(len(p.members)-p.past) >= p.summary.manyMembers() && now-p.lastRead.Load() < eagerFor
+	return w.Until == 0 && w.Step >= eagerStep && int64(len(p.members)-p.past) >= p.summary.manyMembers() && !p.idle(now)
 }
 
 // targetLocked returns the step that upkeep is working towards.
@@ -114,7 +117,7 @@ func (p *part) sealLocked(i, j int, edge int64, review bool, sc *scratch) (behin
 				return 0, err
 			}
 		}
-		if err := p.advanceLocked(m, edge, sc); err != nil {
+		if err := p.advanceLocked(int(i), edge, sc); err != nil {
 			return 0, err
 		}
 		if !m.settles(target) {
@@ -125,7 +128,8 @@ func (p *part) sealLocked(i, j int, edge int64, review bool, sc *scratch) (behin
 }
 
 // advanceLocked folds in the steps of a member that have become final or are foreseen, or all of them if it has ended.
-func (p *part) advanceLocked(m *member, edge int64, sc *scratch) error {
+func (p *part) advanceLocked(i int, edge int64, sc *scratch) error {
+	m := &p.members[i]
 	through := min(m.seen, edge)
 	ended, err := p.endedLocked(m, sc)
 	if err != nil {
@@ -139,7 +143,7 @@ func (p *part) advanceLocked(m *member, edge int64, sc *scratch) error {
 	if through <= m.through {
 		return nil
 	}
-	if p.panes, err = sc.fold(p.panes, m, &p.groups[m.group], max(m.through+1, p.lo), through); err == nil {
+	if p.panes, err = sc.fold(p.panes, p.seriesLocked(i), m, &p.groups[m.group], max(m.through+1, p.lo), through); err == nil {
 		m.through = through
 	}
 	return err
@@ -157,7 +161,7 @@ func (p *part) nextUpkeepLocked(now int64, behind int) int64 {
 	case p.eager:
 		return min(now-since+w.Step-lead, now+lazyEvery)
 	case p.readForInstants(now):
-	case now-p.lastRead.Load() >= eagerFor && len(p.members) > 0:
+	case p.idle(now) && len(p.members) > 0:
 		return earliest + leaf.Mod(p.feed.phase-earliest, idleEvery)
 	case w.Until == 0:
 		next := now - since + w.Step

@@ -155,7 +155,8 @@ func (k *Keeper) summariesOf(st, old *state, defs []*plan.Summary) (list []*summ
 				continue
 			}
 			k.seq++
-			s = &summary{id: def.ID, seq: k.seq, leaf: def.Leaf, window: def.Window, program: program, clock: st.clock, total: &k.bytes}
+			s = newSummary(def, program)
+			s.seq, s.clock, s.total = k.seq, st.clock, &k.bytes
 		}
 		st.summaries[def.ID], list = s, append(list, s)
 	}

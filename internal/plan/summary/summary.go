@@ -4,6 +4,9 @@ import (
 	"math"
 	"sync/atomic"
 
+	"github.com/prometheus/common/model"
+	"github.com/prometheus/prometheus/model/labels"
+
 	"harborline.example/tidemark/internal/plan"
 	"harborline.example/tidemark/internal/read/kernel"
 	"harborline.example/tidemark/internal/read/leaf"
@@ -29,8 +32,12 @@ type summary struct {
 	leaf    *leaf.Leaf
 	window  plan.Window
 	program *kernel.Program
-	clock   *atomic.Int64 // the time of the last tick; it never goes back
-	total   *atomic.Int64 // the bytes of all summaries
+	// Unless evaluating a series needs its labels, parts do not keep them, and name stands in for them in annotations.
+	needsLabels bool
+	name        labels.Labels
+
+	clock *atomic.Int64 // the time of the last tick; it never goes back
+	total *atomic.Int64 // the bytes of all summaries
 
 	// gone is set before any part is unlinked, since a missing part otherwise means "no series".
 	gone atomic.Bool
@@ -44,6 +51,14 @@ type summary struct {
 	upkeep                atomic.Int64 // nanoseconds a minute, at the last account
 
 	reported plan.Holding // what Holdings last said, with ID 0 if nothing; guarded by Keeper.reportMu
+}
+
+func newSummary(def *plan.Summary, program *kernel.Program) *summary {
+	l := def.Leaf
+	return &summary{
+		id: def.ID, leaf: l, window: def.Window, program: program, name: labels.FromStrings(model.MetricNameLabel, l.Metric()),
+		needsLabels: l.Metric() == "" || partial.NeedsSeries(l) || kernel.NewPanes(l) != nil,
+	}
 }
 
 func (s *summary) edge() int64 { return s.window.Edge(s.clock.Load()) }

@@ -4,6 +4,8 @@ import (
 	"runtime"
 	"slices"
 
+	"github.com/prometheus/prometheus/model/labels"
+
 	"harborline.example/tidemark/internal/store"
 )
 
@@ -86,6 +88,7 @@ func (p *part) lookFurther() error {
 type run struct {
 	span
 	members []member
+	labels  []labels.Labels
 	groups  []group
 	panes   []pane
 }
@@ -103,7 +106,7 @@ func (p *part) finishRun(r *run) (err error) {
 	defer sc.release()
 	for i := range r.members {
 		m := &r.members[i]
-		if r.panes, err = sc.fold(r.panes, m, &r.groups[m.group], r.from, min(r.to, m.through)); err != nil {
+		if r.panes, err = sc.fold(r.panes, p.summary.handle(r.members, r.labels, i), m, &r.groups[m.group], r.from, min(r.to, m.through)); err != nil {
 			return err
 		}
 		if sc.read += seriesEffort; sc.read > yieldEvery {
@@ -133,7 +136,7 @@ func (p *part) beginRun(oldest int64) *run {
 	}
 	from := s.paneOf(s.lastStep(p.from - 1)).At(-(n - 1) * paneSteps)
 	p.lo, p.repairedLast = max(from, oldest), false
-	return &run{span: span{p.lo, p.from - 1}, members: slices.Clone(p.members), groups: slices.Clone(p.groups)}
+	return &run{span: span{p.lo, p.from - 1}, members: slices.Clone(p.members), labels: slices.Clone(p.labels), groups: slices.Clone(p.groups)}
 }
 
 func (p *part) install(r *run) {

@@ -16,9 +16,26 @@ func (t *Table) Add(group int, series labels.Labels, s *Steps) {
 		return
 	}
 	c := t.open(group)
+	if c.addInPlace(t.leaf.Op, o, s) {
+		return
+	}
 	t.held -= c.bytes()
 	c.add(t.leaf, o, series, s)
 	t.held += c.bytes()
+}
+
+// addInPlace is add for plain floats whose rows exist, as they do for all but a group's first series. It reports whether
+// that was the case.
+func (c *cells) addInPlace(op leaf.Op, o overlap, s *Steps) bool {
+	if op == leaf.None || len(s.H) > 0 || len(s.notes) > 0 || !o.isRun() {
+		return false
+	}
+	rows, first := rowOpOf(op), o.dst-c.rows.lo
+	if rows.width == 0 || first < 0 || (first+o.n)*rows.width > len(c.rows.v) {
+		return false
+	}
+	rows.add(c.rows.v[first*rows.width:][:o.n*rows.width], s.V[o.src:][:o.n])
+	return true
 }
 
 func (c *cells) add(l *leaf.Leaf, o overlap, series labels.Labels, s *Steps) {

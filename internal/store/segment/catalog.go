@@ -34,15 +34,15 @@ func pageKey(metric uint32, maxt int64, serial int) Key {
 
 func (w *Writer) addCatalog(rows []Entry) {
 	slices.SortFunc(rows, func(a, b Entry) int {
-		return cmp.Or(cmp.Compare(a.Key.metric(), b.Key.metric()), cmp.Compare(a.MaxT, b.MaxT), a.Key.Compare(b.Key))
+		return cmp.Or(cmp.Compare(a.Key.Metric(), b.Key.Metric()), cmp.Compare(a.MaxT, b.MaxT), a.Key.Compare(b.Key))
 	})
 	var body []byte
 	for serial := 0; len(rows) > 0; serial++ {
 		n := 0
-		for ; n < min(len(rows), pageRows) && rows[n].Key.metric() == rows[0].Key.metric(); n++ {
+		for ; n < min(len(rows), pageRows) && rows[n].Key.Metric() == rows[0].Key.Metric(); n++ {
 			w.retired.widen(rows[n].MinT, rows[n].MaxT)
 		}
-		k := pageKey(rows[0].Key.metric(), rows[n-1].MaxT, serial)
+		k := pageKey(rows[0].Key.Metric(), rows[n-1].MaxT, serial)
 		w.pages, body = w.appendOffset(k.append(w.pages), w.size()), appendPage(body[:0], rows[:n])
 		w.buf = wire.AppendBytes(binary.LittleEndian.AppendUint32(w.buf, wire.Checksum(body)^k.seed()), body)
 		if rows = rows[n:]; len(w.buf) >= flushSize {
@@ -186,8 +186,8 @@ func (s *Segment) scan(ms []*labels.Matcher, mint, maxt int64, visit func(*page)
 	defer s.guard(debug.SetPanicOnFault(true), &err)
 	from, to := 0, s.pages.len()
 	if name, ok := MetricOf(ms); ok {
-		from = s.pages.search(pageKey(metricHash(name), mint, 0))
-		to = s.pages.search(pageKey(metricHash(name), math.MaxInt64, -1))
+		from = s.pages.search(pageKey(MetricHash(name), mint, 0))
+		to = s.pages.search(pageKey(MetricHash(name), math.MaxInt64, -1))
 	}
 	if err := s.pages.verify(min(from, to)-1, max(from, to)); err != nil || from >= to {
 		return err

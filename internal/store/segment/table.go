@@ -30,13 +30,15 @@ func KeyOf(lset labels.Labels) Key {
 	var buf [512]byte
 	h := sha256.Sum256(wire.AppendLabels(buf[:0], lset))
 	job, instance := xxh3.HashString(lset.Get(model.JobLabel))%(1<<6), xxh3.HashString(lset.Get(model.InstanceLabel))%(1<<10)
-	hi := uint64(metricHash(lset.Get(NameLabel)))<<32 | job<<26 | instance<<16 | uint64(binary.BigEndian.Uint16(h[:]))
+	hi := uint64(MetricHash(lset.Get(NameLabel)))<<32 | job<<26 | instance<<16 | uint64(binary.BigEndian.Uint16(h[:]))
 	return Key{hi, binary.BigEndian.Uint64(h[2:])}
 }
 
-func metricHash(name string) uint32 { return uint32(xxh3.HashString(name)) }
+// MetricHash is the Metric of the keys of that name.
+func MetricHash(name string) uint32 { return uint32(xxh3.HashString(name)) }
 
-func (k Key) metric() uint32 { return uint32(k.Hi >> 32) }
+// Metric is a hash of the series' metric name.
+func (k Key) Metric() uint32 { return uint32(k.Hi >> 32) }
 
 // seed is mixed into the checksum of what k points to, so that a damaged offset cannot lead to another series' data.
 func (k Key) seed() uint32 { return uint32(k.Hi>>32 ^ k.Hi ^ k.Lo>>32 ^ k.Lo) }

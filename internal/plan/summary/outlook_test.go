@@ -1,0 +1,71 @@
+package summary
+
+import (
+	"fmt"
+	"math"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"harborline.example/tidemark/internal/plan"
+	"harborline.example/tidemark/internal/read/leaf"
+	"harborline.example/tidemark/internal/read/oracle"
+)
+
+func overTime(series string, reach int64, op leaf.Op) *leaf.Leaf {
+	return leaf.New(leaf.Leaf{Matchers: selector("m"), Series: series, Reach: reach, DropName: series != "_", Op: op})
+}
+
+func TestInstantsStayRightWhileTheirSamplesChange(t *testing.T) {
+	for seed := range uint64(*seeds) {
+		t.Run(fmt.Sprint("seed=", seed), func(t *testing.T) {
+			t.Parallel()
+			h := newHistory(t, seed)
+			for _, l := range []*leaf.Leaf{
+				overTime("_", lookback, leaf.None), overTime("rate(_[5m])", 5*minute, leaf.None), overTime("increase(_[30m]) * 2", 30*minute, leaf.Sum),
+				overTime(oracle.Pick(h.Rand, "avg", "min", "max", "count", "sum")+"_over_time(_[2m])", 2*minute, leaf.None),
+			} {
+				h.add(l, plan.Window{Lag: oracle.Pick(h.Rand, 0, 0, 0, 5*minute)})
+			}
+			used := 0
+			for range 100 {
+				h.clock.Add(h.Int64N(20 * second))
+				h.scrape()
+				h.settle()
+				if h.changeData(); h.IntN(20) == 0 {
+					s := oracle.Pick(h.Rand, h.sources...)
+					h.write(s.labels, s.next-h.Int64N(5*second)-1, oracle.Pick(h.Rand, math.NaN(), math.Inf(1)))
+				} else if h.IntN(50) == 0 {
+					h.sweep(h.now() - 4*minute)
+				}
+				for _, s := range h.Plan().All() {
+					at := s.Window.Edge(h.now()) + 5*second - h.Int64N(25*second)
+					require.NoError(t, h.compare(h.read(s.ID, s.Leaf, leaf.Instant(at))))
+				}
+				for _, p := range h.parts() {
+					for i := range p.outlooks {
+						if edge := p.summary.edge(); p.outlooks[i].answers(edge-p.summary.leaf.Reach, edge) {
+							used++
+						}
+					}
+				}
+			}
+			require.Greater(t, used, 100, "outlooks were hardly kept")
+		})
+	}
+}
+
+func TestAnInstantReadsOnlyTheEndOfALongWindow(t *testing.T) {
+	const series = 20
+	w, l := newWorld(t, 1, Config{}), overTime("increase(_[30m])", 30*minute, leaf.Sum)
+	f := newFeeder(w, series, 40*minute, false, instance)
+	id := w.add(l, plan.Window{})
+	w.settle()
+	for range 20 {
+		w.pass(20*second, second, func() { f.writeUntil(w.now()) })
+		require.LessOrEqual(t, w.read(id, l, leaf.Instant(w.now())).cost.Samples, series*minute/interval)
+	}
+	read := w.bytes.Load()
+	w.pass(3*minute, 5*second, func() { f.writeUntil(w.now()) })
+	require.Less(t, w.bytes.Load(), read/2, "outlooks outlive their readers")
+}
