@@ -59,10 +59,10 @@ func (sh *Shard) flush() (published, error) {
 	if err := sh.writeFiles(); err != nil {
 		return published{}, err
 	}
-	return published{c.history.Last, c.floor, sh.store.compress(&c.state)}, nil
+	return newPublished(c.history.Last, c.floor, sh.store.compress(&c.state)), nil
 }
 
-// compress encodes a state into memory of just its size, since the shard keeps it until the next checkpoint.
+// compress encodes a state into memory of just its size.
 func (s *Store) compress(st *state) []byte {
 	x := s.buffers.Get().(*[2][]byte)
 	defer s.buffers.Put(x)

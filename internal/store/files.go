@@ -58,7 +58,31 @@ func segmentNumber(name string) (uint64, bool) {
 type published struct {
 	position cluster.Position
 	floor    int64
-	state    []byte // compressed; empty for the empty log
+	// The state, compressed, is empty for the empty log. A shard keeps only its size and checksum, and reads it back from
+	// the manifest when that must be written again.
+	state    []byte
+	size     int
+	checksum uint32
+}
+
+func newPublished(position cluster.Position, floor int64, state []byte) published {
+	return published{position, floor, state, len(state), wire.Checksum(state)}
+}
+
+// withState returns p with the state that the manifest in dir has. The caller holds disk.
+func (p *published) withState(dir string) (*published, error) {
+	out := *p
+	if len(p.state) == p.size {
+		return &out, nil
+	}
+	payload, err := wire.ReadFile(filepath.Join(dir, manifestName), manifestMagic, manifestVersion)
+	if err != nil {
+		return nil, asDamage(err)
+	}
+	if out.state = payload[max(len(payload)-p.size, 0):]; wire.Checksum(out.state) != p.checksum {
+		return nil, errors.New("the manifest is of a checkpoint that failed to publish, until the next succeeds")
+	}
+	return &out, nil
 }
 
 // covered returns the files that belong to the checkpoint.
@@ -80,6 +104,10 @@ func (p *published) manifest(files []*file) []byte {
 
 // write makes p the checkpoint of dir, whose files must be on disk and synced.
 func (p *published) write(dir string, files []*file) error {
+	p, err := p.withState(dir)
+	if err != nil {
+		return err
+	}
 	if err := errors.Join(wire.SyncDir(dir), wire.SyncDir(filepath.Dir(dir))); err != nil {
 		return err
 	}
@@ -102,6 +130,7 @@ func (sh *Shard) restore() error {
 	if err := sh.load(sh.dir); err != nil {
 		return err
 	}
+	sh.published.state = nil
 	return sh.removeStrays()
 }
 
@@ -142,7 +171,7 @@ func (sh *Shard) readManifest(dir string, r *wire.Reader) (err error) {
 		return fmt.Errorf("%w: %w", ErrCorrupt, err)
 	}
 	sh.state, err = decodeState(data)
-	sh.published = published{sh.history.Last, sh.floor, packed}
+	sh.published = newPublished(sh.history.Last, sh.floor, packed)
 	return err
 }
 
@@ -214,7 +243,7 @@ func (sh *Shard) view() ([]*file, published, error) {
 func (sh *Shard) install(files []*file, p published) {
 	sh.mu.Lock()
 	defer sh.mu.Unlock()
-	sh.files, sh.published = files, p
+	sh.files, sh.published, sh.published.state = files, p, nil
 }
 
 func nothingPublished() published { return published{floor: math.MinInt64} }

@@ -29,8 +29,15 @@ type Export struct {
 
 // Export pins the last published checkpoint.
 func (sh *Shard) Export() (*Export, error) {
-	files, p, err := sh.view()
+	sh.disk.Lock()
+	defer sh.disk.Unlock()
+	files, last, err := sh.view()
 	if err != nil {
+		return nil, sh.wrap(err)
+	}
+	p, err := last.withState(sh.dir)
+	if err != nil {
+		sh.store.scrubs.request(&sh.wantsScrub) // which reports damage
 		return nil, sh.wrap(err)
 	}
 	e := &Export{Position: p.position, readers: map[string]io.ReaderAt{}}
