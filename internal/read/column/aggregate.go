@@ -4,9 +4,11 @@ import (
 	"math"
 	"slices"
 
+	"github.com/prometheus/prometheus/model/labels"
 	"github.com/prometheus/prometheus/promql/parser"
 	"github.com/prometheus/prometheus/util/kahansum"
 
+	"harborline.example/tidemark/internal/read/fan"
 	"harborline.example/tidemark/internal/read/split"
 )
 
@@ -14,26 +16,31 @@ import (
 const maxRanked = 128
 
 func (ev *evaluator) aggregate(n *parser.AggregateExpr) (vector, bool) {
-	var fold func(group vector) ([]float64, bool)
+	var fold func(group vector, sums []total) ([]float64, bool)
 	switch n.Op {
 	case parser.TOPK, parser.BOTTOMK:
 		return ev.rank(n)
 	case parser.SUM, parser.AVG, parser.COUNT, parser.GROUP:
-		sums := make([]total, ev.grid.N)
-		fold = func(group vector) ([]float64, bool) { return add(n.Op, group, sums) }
+		fold = func(group vector, sums []total) ([]float64, bool) { return add(n.Op, group, sums) }
 	case parser.MIN, parser.MAX:
-		fold = func(group vector) ([]float64, bool) { return extreme(group, n.Op == parser.MAX), true }
+		fold = func(group vector, _ []total) ([]float64, bool) { return extreme(group, n.Op == parser.MAX), true }
 	default:
 		return nil, false
 	}
 	vec, ok := ev.vector(n.Expr)
-	groups := newGrouper(n.Grouping, n.Without).add(vec)
-	out := make(vector, len(groups.members))
-	for i := 0; ok && i < len(out); i++ {
-		out[i].labels = groups.labels(groups.members[i][0].labels)
-		out[i].v, ok = fold(groups.members[i])
+	if !ok {
+		return nil, false
 	}
-	return out, ok
+	groups := newGrouping(n.Grouping, n.Without).sort(vec)
+	out := make(vector, len(groups.members))
+	return out, fan.All(len(out), ev.nanosEach(groups, 3), func(lo, hi int) bool {
+		sums, b, ok := make([]total, ev.grid.N), labels.NewScratchBuilder(8), true
+		for i := lo; ok && i < hi; i++ {
+			out[i].labels = groups.labels(&b, groups.members[i][0].labels)
+			out[i].v, ok = fold(groups.members[i], sums)
+		}
+		return ok
+	})
 }
 
 type total struct{ sum, lost, count float64 }
@@ -98,35 +105,69 @@ func (ev *evaluator) rank(n *parser.AggregateExpr) (vector, bool) {
 		return nil, false
 	}
 	vec, ok := ev.vector(n.Expr)
-	out := make(vector, 0, len(vec))
-	best := make(vector, 0, int(k)+1)
-	for _, group := range newGrouper(n.Grouping, n.Without).add(vec).members {
-		for j := range ev.grid.N {
-			best = keepBest(best[:0], group, j, int(k), n.Op == parser.TOPK)
-		}
-		if ev.grid.N == 1 {
-			group = best
-		}
-		out = append(out, group...)
+	if !ok {
+		return nil, false
 	}
-	return out, ok
+	groups := []vector{vec}
+	if n.Without || len(n.Grouping) > 0 {
+		groups = newGrouping(n.Grouping, n.Without).sort(vec).members
+	}
+	var out vector
+	best := make([][]placed, ev.grid.N)
+	for _, group := range groups {
+		fan.Each(len(best), 2*len(group), func(lo, hi int) { findBest(best[lo:hi], group, lo, int(k), n.Op == parser.TOPK) })
+		out = appendBest(out, best, group)
+	}
+	return out, true
 }
 
-// keepBest appends to best the k members of group that rank first at step j, in order, and erases the others' values.
-func keepBest(best, group vector, j, k int, highest bool) vector {
-	for _, s := range group {
-		if !has(s.v[j]) {
-			continue
-		}
-		at := len(best)
-		for at > 0 && beats(s.v[j], best[at-1].v[j], highest) {
-			at--
-		}
-		if at == k {
-			s.v[j] = none()
-		} else if best = slices.Insert(best, at, s); len(best) > k {
-			best[k].v[j], best = none(), best[:k]
+// placed is a member of a group, with its value at one step.
+type placed struct {
+	v      float64
+	member int
+}
+
+// findBest sets best[j] to the k members of group that rank first at step from+j, in order.
+func findBest(best [][]placed, group vector, from, k int, highest bool) {
+	for j := range best {
+		best[j] = best[j][:0]
+	}
+	for i, s := range group {
+		for j, v := range s.v[from:][:len(best)] {
+			list := best[j]
+			at := len(list)
+			for at > 0 && beats(v, list[at-1].v, highest) {
+				at--
+			}
+			if at < k && has(v) {
+				best[j] = slices.Insert(list[:min(len(list), k-1)], at, placed{v, i})
+			}
 		}
 	}
-	return best
+}
+
+// appendBest appends the members that are among the best, with only those values. An instant has the best first.
+func appendBest(out vector, best [][]placed, group vector) vector {
+	taken := make([]bool, len(group))
+	for j, list := range best {
+		for _, p := range list {
+			s := group[p.member]
+			if !taken[p.member] {
+				for step := range s.v {
+					s.v[step] = none()
+				}
+				taken[p.member] = true
+				if len(best) == 1 {
+					out = append(out, s)
+				}
+			}
+			s.v[j] = p.v
+		}
+	}
+	for i, s := range group {
+		if taken[i] && len(best) > 1 {
+			out = append(out, s)
+		}
+	}
+	return out
 }

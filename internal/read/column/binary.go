@@ -7,7 +7,9 @@ import (
 	"github.com/prometheus/prometheus/model/labels"
 	"github.com/prometheus/prometheus/model/value"
 	"github.com/prometheus/prometheus/promql/parser"
+	"github.com/prometheus/prometheus/schema"
 
+	"harborline.example/tidemark/internal/read/fan"
 	"harborline.example/tidemark/internal/read/split"
 )
 
@@ -88,29 +90,30 @@ func (ev *evaluator) binary(n *parser.BinaryExpr) (vector, bool) {
 	}
 	switch n.Op {
 	case parser.LAND, parser.LUNLESS:
-		mask(left, matcher(n).add(right), n.Op == parser.LAND)
+		ev.mask(left, matching(n).sort(right), n.Op == parser.LAND)
 		return left, true
 	case parser.LOR:
-		mask(right, matcher(n).add(left), false)
+		ev.mask(right, matching(n).sort(left), false)
 		return unite(append(left, right...))
 	}
 	return ev.join(n, left, right)
 }
 
-func matcher(n *parser.BinaryExpr) *grouper {
-	return newGrouper(n.VectorMatching.MatchingLabels, !n.VectorMatching.On)
+func matching(n *parser.BinaryExpr) grouping {
+	return newGrouping(n.VectorMatching.MatchingLabels, !n.VectorMatching.On)
 }
 
 // mask keeps the values of vec at the steps where others has a match, or where it has none.
-func mask(vec vector, others *grouper, whereMatched bool) {
-	for _, s := range vec {
-		group := others.find(s.labels)
-		for j := range s.v {
+func (ev *evaluator) mask(vec vector, others groups, whereMatched bool) {
+	found := others.find(vec)
+	ev.each(vec, func(i int, v []float64) {
+		group := others.at(found[i])
+		for j := range v {
 			if anyAt(group, j) != whereMatched {
-				s.v[j] = none()
+				v[j] = none()
 			}
 		}
-	}
+	})
 }
 
 func anyAt(vec vector, j int) bool {
@@ -129,15 +132,18 @@ func (ev *evaluator) withScalar(n *parser.BinaryExpr, vectorSide, scalarSide par
 		return nil, false
 	}
 	vec, ok := ev.vector(vectorSide)
-	for _, s := range vec {
-		if scalarFirst {
-			combine(s.v, scalar, s.v, op)
-		} else {
-			combine(s.v, s.v, scalar, op)
-		}
+	if !ok {
+		return nil, false
 	}
-	if !ok || filters(n) {
-		return vec, ok
+	ev.each(vec, func(_ int, v []float64) {
+		if scalarFirst {
+			combine(v, scalar, v, op)
+		} else {
+			combine(v, v, scalar, op)
+		}
+	})
+	if filters(n) {
+		return vec, true
 	}
 	return dropNames(vec)
 }
@@ -151,26 +157,33 @@ func (ev *evaluator) join(n *parser.BinaryExpr, many, one vector) (vector, bool)
 		forward := op
 		many, one, op = one, many, func(a, b float64) float64 { return forward(b, a) }
 	}
-	partners := matcher(n).add(one)
-	if overlaps(partners) || card == parser.CardOneToOne && overlaps(matcher(n).add(many)) {
+	partners := matching(n).sort(one)
+	found := partners.find(many)
+	if overlaps(partners.members) || card == parser.CardOneToOne && overlaps(fan.Deal(many, found, len(partners.members))) {
 		return nil, false
 	}
-	out := make(vector, 0, len(many))
-	b := labels.NewBuilder(labels.EmptyLabels())
-	for _, s := range many {
-		group := partners.find(s.labels)
-		for i, partner := range group {
-			dst := s.v
-			if i < len(group)-1 {
-				if dst = ev.filled(0); ev.cells > maxCells {
-					return nil, false
+	for _, i := range found { // A series' last partner takes over its column.
+		ev.cells += max(len(partners.at(i))-1, 0) * ev.grid.N
+	}
+	if ev.cells > maxCells {
+		return nil, false
+	}
+	out := fan.Concat(len(many), 2*labelNanos+3*ev.grid.N, func(lo, hi int) vector {
+		out, b := make(vector, 0, hi-lo), labels.NewBuilder(labels.EmptyLabels())
+		for k, s := range many[lo:hi] {
+			group := partners.at(found[lo+k])
+			for i, partner := range group {
+				dst := s.v
+				if i < len(group)-1 {
+					dst = make([]float64, len(s.v))
+				}
+				if combine(dst, s.v, partner.v, op) {
+					out = append(out, series{joinedLabels(b, n, s.labels, partner.labels), dst})
 				}
 			}
-			if combine(dst, s.v, partner.v, op) {
-				out = append(out, series{joinedLabels(b, n, s.labels, partner.labels), dst})
-			}
 		}
-	}
+		return out
+	})
 	// Pairs that meet under the same labels are an error even where the comparison rejects them.
 	out, ok := unite(out)
 	if filters(n) {
@@ -190,8 +203,8 @@ func dropRejected(vec vector) {
 }
 
 // overlaps reports whether any group has two values at one step.
-func overlaps(g *grouper) bool {
-	for _, group := range g.members {
+func overlaps(groups []vector) bool {
+	for _, group := range groups {
 		if len(group) < 2 {
 			continue
 		}
@@ -204,11 +217,14 @@ func overlaps(g *grouper) bool {
 }
 
 func joinedLabels(b *labels.Builder, n *parser.BinaryExpr, many, one labels.Labels) labels.Labels {
-	b.Reset(many)
 	if !filters(n) {
-		b.Del(schemaLabels()...)
+		many = many.DropReserved(schema.IsMetadataLabel)
 	}
-	switch m := n.VectorMatching; {
+	m := n.VectorMatching
+	if len(m.Include) == 0 && (m.Card != parser.CardOneToOne || !m.On && len(m.MatchingLabels) == 0) {
+		return many
+	}
+	switch b.Reset(many); {
 	case m.Card != parser.CardOneToOne:
 		for _, name := range m.Include {
 			b.Set(name, one.Get(name))

@@ -1,13 +1,10 @@
 package column
 
 import (
-	"cmp"
 	"math"
 	"slices"
-	"strconv"
 
 	"github.com/prometheus/prometheus/model/labels"
-	"github.com/prometheus/prometheus/promql"
 	"github.com/prometheus/prometheus/promql/parser"
 	"github.com/prometheus/prometheus/util/annotations"
 
@@ -96,69 +93,12 @@ func (ev *evaluator) pointwise(e parser.Expr, f func(float64) float64) (vector, 
 	if !ok {
 		return nil, false
 	}
-	for _, s := range vec {
-		for j, v := range s.v {
+	ev.each(vec, func(_ int, column []float64) {
+		for j, v := range column {
 			if has(v) {
-				s.v[j] = f(v)
+				column[j] = f(v)
 			}
 		}
-	}
+	})
 	return dropNames(vec)
-}
-
-type bucket struct {
-	bound  float64
-	counts []float64
-}
-
-func (ev *evaluator) histogramQuantile(n *parser.Call) (vector, bool) {
-	q, ok := split.Constant(n.Args[0])
-	if !ok || !(q >= 0 && q <= 1) {
-		return nil, false
-	}
-	vec, ok := ev.vector(n.Args[1])
-	if !ok {
-		return nil, false
-	}
-	// Unlike `without (le)`, this tells metrics apart.
-	histograms := &grouper{names: []string{labels.BucketLabel}, without: true, index: map[string]int{}}
-	var out vector
-	var buckets []bucket
-	for _, group := range histograms.add(vec).members {
-		buckets = buckets[:0]
-		for _, s := range group {
-			bound, err := strconv.ParseFloat(s.labels.Get(labels.BucketLabel), 64)
-			if err != nil || math.IsNaN(bound) {
-				return nil, false
-			}
-			buckets = append(buckets, bucket{bound, s.v})
-		}
-		slices.SortFunc(buckets, func(a, b bucket) int { return cmp.Compare(a.bound, b.bound) })
-		out = append(out, series{histograms.labels(group[0].labels), ev.quantiles(n, q, buckets)})
-	}
-	return dropNames(out)
-}
-
-// quantiles returns one histogram's quantile at each step, in its first bucket's column.
-func (ev *evaluator) quantiles(n *parser.Call, q float64, buckets []bucket) []float64 {
-	out := buckets[0].counts
-	now := make(promql.Buckets, 0, len(buckets))
-	for j := range out {
-		now = now[:0]
-		for _, b := range buckets {
-			if has(b.counts[j]) {
-				now = append(now, promql.Bucket{UpperBound: b.bound, Count: b.counts[j]})
-			}
-		}
-		if len(now) == 0 {
-			continue
-		}
-		v, forced, _, low, high, diff := promql.BucketQuantile(q, now)
-		if out[j] = v; forced {
-			t := ev.grid.At(j)
-			ev.out.Notes.Add(annotations.NewHistogramQuantileForcedMonotonicityInfo("", n.Args[1].PositionRange(), t, low, high, diff))
-			ev.out.TimedFrom = min(ev.out.TimedFrom, t)
-		}
-	}
-	return out
 }

@@ -16,6 +16,7 @@ import (
 	"github.com/prometheus/prometheus/schema"
 	"github.com/prometheus/prometheus/util/annotations"
 
+	"harborline.example/tidemark/internal/read/fan"
 	"harborline.example/tidemark/internal/read/leaf"
 	"harborline.example/tidemark/internal/read/split"
 )
@@ -101,27 +102,50 @@ func (ev *evaluator) load(m promql.Matrix) (vector, bool) {
 	if ev.cells += len(m) * n; ev.cells > maxCells {
 		return nil, false
 	}
-	cells := make([]float64, len(m)*n)
 	vec := make(vector, len(m))
-	for i, s := range m {
-		if len(s.Histograms) > 0 {
-			return nil, false
-		}
-		v, points, t := cells[i*n:(i+1)*n], s.Floats, ev.grid.Start
-		for j := range v {
-			if len(points) > 0 && points[0].T == t {
-				v[j], points = points[0].F, points[1:]
-			} else {
-				v[j] = none()
+	ok := fan.All(len(m), 20+3*n, func(lo, hi int) bool {
+		cells := make([]float64, (hi-lo)*n)
+		for i, s := range m[lo:hi] {
+			if len(s.Histograms) > 0 {
+				return false
 			}
-			t += ev.grid.Step
+			vec[lo+i] = series{s.Metric, ev.spread(cells[i*n:(i+1)*n], s.Floats)}
 		}
-		vec[i] = series{s.Metric, v}
+		return true
+	})
+	if !ok {
+		return nil, false
 	}
 	return vec, true
 }
 
+func (ev *evaluator) spread(v []float64, points []promql.FPoint) []float64 {
+	t, step := ev.grid.Start, ev.grid.Step
+	for j := range v {
+		if len(points) > 0 && points[0].T == t {
+			v[j], points = points[0].F, points[1:]
+		} else {
+			v[j] = none()
+		}
+		t += step
+	}
+	return v
+}
+
+// each calls f for every series, for which it does about one operation a step.
+func (ev *evaluator) each(vec vector, f func(i int, v []float64)) {
+	fan.Each(len(vec), 20+3*ev.grid.N, func(lo, hi int) {
+		for i := lo; i < hi; i++ {
+			f(i, vec[i].v)
+		}
+	})
+}
+
 func (ev *evaluator) matrix(vec vector) promql.Matrix {
+	return fan.Concat(len(vec), 20+5*ev.grid.N, func(lo, hi int) promql.Matrix { return matrixOf(vec[lo:hi], ev.grid) })
+}
+
+func matrixOf(vec vector, grid leaf.Grid) promql.Matrix {
 	count := 0
 	for _, s := range vec {
 		for _, v := range s.v {
@@ -136,7 +160,7 @@ func (ev *evaluator) matrix(vec vector) promql.Matrix {
 		from := len(points)
 		for j, v := range s.v {
 			if has(v) {
-				points = append(points, promql.FPoint{T: ev.grid.At(j), F: v})
+				points = append(points, promql.FPoint{T: grid.At(j), F: v})
 			}
 		}
 		if len(points) > from {
@@ -159,26 +183,6 @@ func dropNames(vec vector) (vector, bool) {
 	return unite(vec)
 }
 
-// unite merges series that have equal labels. It declines if two of them share a step.
-func unite(vec vector) (vector, bool) {
-	if len(vec) < 2 {
-		return vec, true
-	}
-	index := make(map[uint64]int, len(vec))
-	out := vec[:0]
-	for _, s := range vec {
-		hash := s.labels.Hash()
-		i, seen := index[hash]
-		if !seen {
-			index[hash] = len(out)
-			out = append(out, s)
-		} else if !labels.Equal(out[i].labels, s.labels) || !overlay(out[i].v, s.v) {
-			return nil, false
-		}
-	}
-	return out, true
-}
-
 // overlay copies src's values into dst, and reports whether dst had none at those steps.
 func overlay(dst, src []float64) bool {
 	for j, v := range src {
@@ -190,64 +194,4 @@ func overlay(dst, src []float64) bool {
 		}
 	}
 	return true
-}
-
-// A grouper sorts series by some of their labels.
-type grouper struct {
-	names   []string
-	without bool
-	index   map[string]int
-	members []vector // by group, in the order of first appearance
-	buf     []byte
-}
-
-// newGrouper groups as by or without do, or as on and ignoring.
-func newGrouper(names []string, without bool) *grouper {
-	names = slices.Clone(names)
-	if without {
-		names = append(names, schemaLabels()...)
-	}
-	slices.Sort(names)
-	return &grouper{names: names, without: without, index: map[string]int{}}
-}
-
-func schemaLabels() []string { return []string{"__name__", "__type__", "__unit__"} }
-
-func (g *grouper) key(ls labels.Labels) []byte {
-	if g.without {
-		g.buf = ls.BytesWithoutLabels(g.buf, g.names...)
-	} else {
-		g.buf = ls.BytesWithLabels(g.buf, g.names...)
-	}
-	return g.buf
-}
-
-func (g *grouper) add(vec vector) *grouper {
-	for _, s := range vec {
-		key := g.key(s.labels)
-		i, ok := g.index[string(key)]
-		if !ok {
-			i = len(g.members)
-			g.index[string(key)] = i
-			g.members = append(g.members, nil)
-		}
-		g.members[i] = append(g.members[i], s)
-	}
-	return g
-}
-
-// find returns the members of the group that ls would join.
-func (g *grouper) find(ls labels.Labels) vector {
-	if i, ok := g.index[string(g.key(ls))]; ok {
-		return g.members[i]
-	}
-	return nil
-}
-
-// labels returns the labels that the members of ls's group share.
-func (g *grouper) labels(ls labels.Labels) labels.Labels {
-	if g.without {
-		return labels.NewBuilder(ls).Del(g.names...).Labels()
-	}
-	return labels.NewBuilder(ls).Keep(g.names...).Labels()
 }

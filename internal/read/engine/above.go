@@ -15,6 +15,7 @@ import (
 
 	"harborline.example/tidemark/internal/fault"
 	"harborline.example/tidemark/internal/read/column"
+	"harborline.example/tidemark/internal/read/fan"
 	"harborline.example/tidemark/internal/read/leaf"
 	"harborline.example/tidemark/internal/read/partial"
 )
@@ -96,7 +97,7 @@ func shift(m promql.Matrix, by int64) {
 // vectorValue gives the series of a vector expression the form that the request calls for.
 func (r *run) vectorValue(m promql.Matrix) parser.Value {
 	if r.req.Step > 0 {
-		slices.SortFunc(m, func(a, b promql.Series) int { return labels.Compare(a.Metric, b.Metric) })
+		fan.Sort(m, func(a, b promql.Series) int { return labels.Compare(a.Metric, b.Metric) })
 		return append(promql.Matrix{}, m...)
 	}
 	vec := make(promql.Vector, len(m))

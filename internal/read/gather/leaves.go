@@ -169,7 +169,9 @@ type leaves struct {
 type leafRead struct {
 	leaf       *leaf.Leaf
 	candidates []*plan.Summary // still to try
-	table      *partial.Table  // nil once finished
+	// Until it is finished, a leaf with steps has one of these: the table if it is part of a shared round.
+	replies    *partial.Replies
+	table      *partial.Table
 	tableBytes int
 	ticket     *ticket // set while it waits for a shared round
 	alone      bool    // it has had a shared round or a failed source, and joins no round
@@ -194,21 +196,23 @@ func (l *leaves) start(i int) *job {
 	} else {
 		state.leaf = rd.Leaf.Exact()
 	}
-	state.table, state.tableBytes = nil, 0
+	state.replies, state.table, state.tableBytes = nil, nil, 0
 	if a.Summary == nil && l.q.Admit != nil {
 		l.held = append(l.held, i)
 		return nil
 	}
-	if rd.Grid.N > 0 && !l.q.AttestOnly {
-		state.table = partial.New(state.leaf, rd.Grid)
-	}
-	if l.fromSubscription(i) {
-		return nil
-	}
 	if a.Summary != nil && l.q.Share && !state.alone {
-		if state.ticket = l.g.join(l.m, a.Summary, rd); state.ticket != nil {
-			return nil
-		}
+		state.ticket = l.g.join(l.m, a.Summary, rd)
+	}
+	switch {
+	case rd.Grid.N == 0 || l.q.AttestOnly:
+	case state.ticket != nil || l.forView:
+		state.table = partial.New(state.leaf, rd.Grid)
+	default:
+		state.replies = partial.NewReplies(state.leaf, rd.Grid)
+	}
+	if state.ticket != nil {
+		return nil
 	}
 	j := newJob(i, l.shardsOf(rd.Leaf))
 	a.Positions = make([]cluster.Position, len(j.shards))
@@ -247,11 +251,15 @@ func (l *leaves) restart(i int, why Miss) *job {
 func (l *leaves) finish() (again []*job, err error) {
 	for i := range l.reads {
 		state, a := &l.reads[i], &l.answers[i]
-		if state.table == nil {
+		switch {
+		case state.replies != nil:
+			a.Result, err = state.replies.Finish(l.q.Charge)
+		case state.table != nil:
+			a.Result, err = state.table.Finish()
+		default:
 			continue
 		}
-		a.Result, err = state.table.Finish()
-		state.table = nil
+		state.replies, state.table = nil, nil
 		switch {
 		case errors.Is(err, partial.ErrBound) && a.Summary != nil:
 			state.candidates = slices.DeleteFunc(slices.Clone(state.candidates), func(s *plan.Summary) bool { return s.Leaf.Sketch })
@@ -314,6 +322,13 @@ func (l *leaves) accept(it item, reply *shardapi.Answer, applied uint64) error {
 		}
 	}
 	a.Series, a.Samples = a.Series+reply.Series, a.Samples+reply.Samples
+	if state.replies != nil && len(reply.Table) > 0 {
+		bytes, err := state.replies.Add(reply.Table)
+		if err != nil {
+			return fmt.Errorf("merging %s: %w", state.leaf, err)
+		}
+		return l.q.Charge(bytes)
+	}
 	if state.table == nil || len(reply.Table) == 0 {
 		return nil
 	}

@@ -53,15 +53,22 @@ func (t *Table) Finish() (Result, error) {
 			return Result{}, err
 		}
 	}
+	return f.conclude(t)
+}
+
+// conclude returns the result once every group of t is finished.
+func (f *finisher) conclude(t *Table) (Result, error) {
 	f.MayCollide = t.MayCollide()
 	if f.ErrorBound > 0 && !t.leaf.Sketch {
 		return Result{}, ErrBound
 	}
-	if f.ranked.Len() > 0 && t.grid.N > 1 {
+	if ranks(t.leaf) && t.grid.N > 1 {
 		slices.SortFunc(f.Matrix, func(a, b promql.Series) int { return labels.Compare(a.Metric, b.Metric) })
 	}
 	return f.Result, nil
 }
+
+func ranks(l *leaf.Leaf) bool { return l.Op == leaf.TopK || l.Op == leaf.BottomK }
 
 type finisher struct {
 	Result
@@ -71,6 +78,10 @@ type finisher struct {
 	ranked  Table // numbers the series of topk as Matrix does
 	entries []entry
 	values  []float64
+
+	// Only Replies sets these.
+	room   []promql.FPoint // empty, with capacity for the next points
+	charge func(bytes int) error
 }
 
 func (f *finisher) annotate(text string) {
@@ -106,11 +117,15 @@ func (f *finisher) group(t *Table, g *group) error {
 	if c == nil {
 		return nil
 	}
+	return f.cells(g.labels, c)
+}
+
+func (f *finisher) cells(lset labels.Labels, c *cells) error {
 	if err := f.notes(c.notes); err != nil {
 		return err
 	}
 	var err error
-	s := promql.Series{Metric: g.labels}
+	s := promql.Series{Metric: lset}
 	switch f.leaf.Op {
 	case leaf.TopK, leaf.BottomK:
 		return f.rankings(c)
@@ -156,14 +171,15 @@ func (f *finisher) rows(c *cells) []promql.FPoint {
 	if lo == hi {
 		return nil
 	}
-	points := make([]promql.FPoint, 0, hi-lo)
+	points := slices.Grow(f.room, hi-lo)
 	for i := lo; i < hi; i++ {
 		row, step := c.rows.v[i*op.width:][:op.width], c.rows.lo+i
 		if !IsAbsent(row[0]) && (len(c.objects.v) == 0 || c.histogramAt(step) == nil) {
 			points = append(points, promql.FPoint{T: f.grid.At(step), F: op.value(row)})
 		}
 	}
-	return points
+	f.room = points[len(points):]
+	return slices.Clip(points)
 }
 
 func (f *finisher) histograms(c *cells) (points []promql.HPoint, err error) {

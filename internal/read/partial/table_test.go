@@ -299,6 +299,9 @@ func TestAnEncodingThatIsCutShortOrOfAnotherKindIsRefused(t *testing.T) {
 			if New(leafOf(op, "zone"), g).MergeEncoded(b) == nil {
 				t.Fatalf("%s: accepted %x", op, b)
 			}
+			if _, err := finishReplies(leafOf(op, "zone"), g, free, b); err == nil {
+				t.Fatalf("%s: Replies accepted %x", op, b)
+			}
 		}
 	}
 }
@@ -325,6 +328,8 @@ func FuzzMergeEncoded(f *testing.F) {
 			return
 		}
 		table := New(sketching(leafOf(leaf.Op(b[1])%(leaf.Distinct+1), "zone"), 1), g)
+		_, _ = finishReplies(table.leaf, g, free, b)
+		_, _ = finishReplies(table.leaf, g, free, b, b)
 		for range 2 {
 			if table.MergeEncoded(b) != nil {
 				return
