@@ -15,8 +15,18 @@ type View struct {
 	Dropped ID `json:"dropped,omitempty"`
 	// Base had committed when the view was proposed. A log that ends before it has lost data.
 	Base Position `json:"base,omitzero"`
+	// Prior is the members of the last view that the proposer knew to have opened, unless they are those of InSync.
+	Prior []ID `json:"prior,omitempty"`
 	// Reign is the count of the reign that accepted it. Only the controller reads or sets it.
 	Reign uint32 `json:"reign,omitempty"`
+}
+
+// PriorMembers returns Prior, or what it stands for.
+func (v *View) PriorMembers() []ID {
+	if v.Prior == nil {
+		return v.InSync
+	}
+	return v.Prior
 }
 
 // Has reports whether a node is in the in-sync set.

@@ -5,9 +5,10 @@
 //
 //  1. A term's maps have a Reign whose count is above any that it has seen. A member that takes such a map had no view
 //     which the map lacks, and takes no other reign of that count or below again. It is then fenced.
-//  2. A term changes a view of an earlier reign only once all but one of its members, the dropped one included, are
-//     fenced. A view commits nothing until all of its members have accepted it, and has all but one of the members of
-//     the last view that did. So no rival of that view has done anything, or ever will.
+//  2. Nothing commits under a later view until all but one of a view's members have moved on from it. So a term
+//     changes a view of an earlier reign only once all but one of its members, and at least two, are fenced: then no
+//     successor that the log lacks has done anything, or ever will. If the view may never have opened, it could be a lost
+//     one itself, and the same goes for the members of the last view that did.
 //  3. An epoch rises by Leap for each reign that has begun since the view before. So of two rivals the later reign's
 //     has the higher epoch, and replaces the other wherever they meet.
 //
@@ -49,7 +50,12 @@ func (t *Term) Heard(id cluster.ID, reign cluster.Reign) {
 // proposal is not for the shard's present view, or if that may not change yet.
 func (t *Term) Accept(m *cluster.Map, p cluster.Proposal) bool {
 	s, count := &m.Shards[p.Shard], t.reign.Count()
-	if p.View.Epoch != s.View.Epoch+1 || !t.founded && s.View.Reign != count && !t.isFenced(m, s) {
+	members := s.View.InSync
+	if s.View.Epoch == 0 {
+		members = s.Replicas
+	}
+	ours := t.founded || s.View.Reign == count
+	if p.View.Epoch != s.View.Epoch+1 || !ours && (!t.fences(m, members) || !t.fences(m, p.View.PriorMembers())) {
 		return false
 	}
 	p.View.Epoch += Leap * (count - max(s.View.Reign, 1))
@@ -58,18 +64,13 @@ func (t *Term) Accept(m *cluster.Map, p cluster.Proposal) bool {
 	return true
 }
 
-func (t *Term) isFenced(m *cluster.Map, s *cluster.Shard) bool {
-	members := slices.Clone(s.View.InSync)
-	if s.View.Epoch == 0 {
-		members = slices.Clone(s.Replicas)
-	} else if s.View.Dropped != "" {
-		members = append(members, s.View.Dropped)
-	}
-	all := len(members)
-	doubtful := slices.DeleteFunc(members, func(id cluster.ID) bool {
+func (t *Term) fences(m *cluster.Map, members []cluster.ID) bool {
+	doubtful := 0
+	for _, id := range members {
 		writtenOff := !m.Live(id) && (slices.Contains(m.Leaving, id) || slices.Contains(m.Departed, id))
-		return t.fenced[id] || writtenOff
-	})
-	// With one copy, a view can do without any member but one.
-	return len(doubtful) == 0 || len(doubtful) == 1 && (all > 2 || all == 2 && m.Copies >= 2)
+		if !t.fenced[id] && !writtenOff {
+			doubtful++
+		}
+	}
+	return doubtful == 0 || doubtful == 1 && len(members) > 2
 }

@@ -24,7 +24,7 @@
 //  4. A log is cut only where it differs from that of a trusted member in the same epoch, never to a commit mark.
 //  5. A member answers reads under a lease from any other member. At most one former member, View.Dropped, may still
 //     believe that it is in the view. So each of its grantors is a member, and accepts the view only once its own
-//     grants have lapsed.
+//     grants have lapsed. A joiner neither gives nor gets a lease until a view with it has opened.
 //  6. A restarted replica neither answers, grants leases nor lets anything commit until it is trusted again: when a view names its new token; or, without a controller, when it has caught
 //     up and at least two other members, which must be all of them, confirm that the epoch is current.
 package replica

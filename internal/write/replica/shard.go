@@ -265,7 +265,7 @@ func (n *Node) tell(s *shard) {
 	flags := flag(Trusted, s.trusted) | flag(Ready, n.ready(s)) | flag(Serving, s.lead != nil && s.lead.serving) |
 		flag(Intact, s.intact()) | flag(Unusable, s.broken || s.copying)
 	for _, l := range s.links {
-		st := state{s.view.Epoch, s.token, flags | flag(Vouches, s.trusted && l.member), s.reported}
+		st := state{s.view.Epoch, s.token, flags | flag(Vouches, n.vouches(l)), s.reported}
 		if !l.near {
 			st = state{}
 		}
@@ -274,6 +274,13 @@ func (n *Node) tell(s *shard) {
 			l.send(Message{Kind: KindState, Epoch: st.epoch, N: st.token, Flags: st.flags, Pos: st.last})
 		}
 	}
+}
+
+// vouches reports whether our grants to a peer cover the shard. Until a view has opened it may be one that a controller
+// lost, and the shard may have gone on without its joiners' knowledge, so leases are only between earlier members.
+func (n *Node) vouches(l *link) bool {
+	s, prior := l.shard, l.shard.view.PriorMembers()
+	return s.trusted && l.member && (s.opened() || slices.Contains(prior, n.id) && slices.Contains(prior, l.peer.id))
 }
 
 func flag(f Flags, on bool) Flags {

@@ -71,6 +71,13 @@ func (n *Node) propose(s *shard, c change) cluster.View {
 	if c.drop == "" && !n.mayForgetDropped(s) {
 		v.Dropped = s.view.Dropped
 	}
+	prior := s.view.PriorMembers()
+	if s.opened() {
+		prior = s.view.InSync
+	}
+	if len(prior) != len(v.InSync) || slices.ContainsFunc(prior, func(id cluster.ID) bool { return !v.Has(id) }) {
+		v.Prior = prior
+	}
 	n.publishPermit(s)
 	return v
 }
@@ -135,7 +142,14 @@ func (n *Node) spared(s *shard, id cluster.ID) bool {
 	return n.copiesWithout(s, id) >= min(2, max(n.m.Copies, len(s.wanted)))
 }
 
-func (n *Node) mayDrop(s *shard, id cluster.ID) bool { return n.spared(s, id) && n.mayForgetDropped(s) }
+// opened reports whether we have seen an entry of the present epoch.
+func (s *shard) opened() bool { return s.view.Epoch > 0 && s.log.last.Epoch == s.view.Epoch }
+
+// mayDrop also waits for the others to have the present view, which a controller with an old log then cannot miss.
+func (n *Node) mayDrop(s *shard, id cluster.ID) bool {
+	unaware := func(l *link) bool { return l.member && l.peer.id != id && !l.current() && !n.writtenOff(l) }
+	return n.spared(s, id) && n.mayForgetDropped(s) && (s.opened() || !slices.ContainsFunc(s.links, unaware))
+}
 
 // myTurn reports whether the rivals who are preferred to us have had their time to propose.
 func (n *Node) myTurn(s *shard, since time.Duration, rival func(*link) bool) bool {

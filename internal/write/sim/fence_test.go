@@ -127,12 +127,10 @@ func (w *world) decideFenced(from *node, proposals []cluster.Proposal) {
 	draft := w.current().Clone()
 	proposals = slices.DeleteFunc(slices.Clone(proposals), func(p cluster.Proposal) bool {
 		v := &draft.Shards[p.Shard].View
-		before := *v
-		if w.bugs.fenceInSync {
-			v.Dropped = ""
+		if w.bugs.skipPrior {
+			p.View.Prior = v.InSync
 		}
 		if !w.past.term.Accept(draft, p) {
-			*v = before
 			return true
 		}
 		if w.bugs.skipLeap {
@@ -166,4 +164,82 @@ func TestPlantedBugsOfFencingAreCaught(t *testing.T) {
 			t.Fatal("no seed caught it")
 		})
 	}
+}
+
+// b goes on with c, while a is left behind with the view of a and b. Then the log goes back to that view, and only a and
+// a spare hear it. One fenced member of two proves nothing.
+func TestOneOfTwoMembersIsNoFence(t *testing.T) {
+	for seed := range uint64(20) {
+		s := sceneWithAPast(t, seed, bugs{})
+		s.pair()
+		old := s.current()
+		s.isolate(s.a)
+		s.want("b", "c")
+		s.commit()
+		s.comeBack(old, s.a, s.d)
+		require.NoError(t, s.err, "seed %d", seed)
+	}
+}
+
+// A view that adds d to a and b is lost unheard, and b goes on with c. Then the lost log comes back, and only a and d hear
+// it. Of that view's members all but one are fenced, and yet it must not be built upon.
+func TestALostViewThatComesBackIsNotBuiltUpon(t *testing.T) {
+	run := func(seed uint64, b bugs) error {
+		s := sceneWithAPast(t, seed, b)
+		s.pair()
+		s.want("a", "b", "d")
+		old := s.current()
+		s.await("all have heard", func() bool { return !slices.ContainsFunc(s.nodes, func(n *node) bool { return n.proc.m != old }) })
+		for _, n := range s.nodes {
+			s.blocked[[2]int{s.controller(), n.index}] = true
+		}
+		s.await("d is added", func() bool { return s.view(0).Has("d") })
+		lost := s.current()
+
+		s.isolate(s.d)
+		s.blocked[[2]int{s.a.index, s.controller()}] = true
+		s.run(50 * ms)
+		s.lead(old)
+		delete(s.blocked, [2]int{s.controller(), s.a.index})
+		delete(s.blocked, [2]int{s.controller(), s.b.index})
+		delete(s.blocked, [2]int{s.controller(), s.c.index})
+		s.await("a has the new reign", func() bool { return s.a.proc.m == s.current() })
+		s.hear("a", s.a.proc.m)
+		s.isolate(s.a)
+		s.want("b", "c")
+		s.commit()
+		s.comeBack(lost, s.a, s.d)
+		return s.err
+	}
+	caught := 0
+	for seed := range uint64(20) {
+		require.NoError(t, run(seed, bugs{}), "seed %d", seed)
+		if run(seed, bugs{skipPrior: true}) != nil {
+			caught++
+		}
+	}
+	require.Positive(t, caught, "the script does no harm without the rule")
+}
+
+func sceneWithAPast(t *testing.T, seed uint64, b bugs) scene {
+	w := newWorld(seed, 4, 3, 1, b)
+	w.logFaults()
+	w.requireHealthy()
+	return scene{w, t, w.nodes[0], w.nodes[1], w.nodes[2], w.nodes[3]}
+}
+
+// comeBack has the controller lead two nodes from another log for a while, and then heals the cluster.
+func (s scene) comeBack(log *cluster.Map, x, y *node) {
+	clear(s.blocked)
+	for _, n := range s.nodes {
+		if n != x && n != y {
+			s.cut(n.index, x.index, y.index, s.controller())
+		}
+	}
+	s.run(50 * ms)
+	s.lead(log)
+	s.elect(nil)
+	s.want(x.id, y.id)
+	s.run(10 * time.Second)
+	s.heal()
 }

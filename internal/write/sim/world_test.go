@@ -21,9 +21,9 @@ type bugs struct {
 	forgetDropped   bool // views lose their Dropped, so no one waits for leases to lapse
 	eagerCheckpoint bool // checkpoints are published before they commit
 
-	skipFence   bool // a term takes every node for fenced
-	skipLeap    bool // epochs do not rise with the reign
-	fenceInSync bool // a view's dropped member need not be fenced
+	skipFence bool // a term takes every node for fenced
+	skipLeap  bool // epochs do not rise with the reign
+	skipPrior bool // a view that may never have opened is taken at its word
 }
 
 // world is a cluster and everything around it.
