@@ -6,6 +6,7 @@ import (
 	"github.com/prometheus/prometheus/model/labels"
 	"github.com/prometheus/prometheus/promql"
 
+	"harborline.example/tidemark/internal/read/fan"
 	"harborline.example/tidemark/internal/read/leaf"
 	"harborline.example/tidemark/internal/read/partial"
 )
@@ -69,6 +70,26 @@ func (c column) then(s *promql.Series, step int64) column {
 
 // splice merges the steps of old that lie on head with the later ones in tail. Both are sorted by labels.
 func splice(old []column, head leaf.Grid, tail promql.Matrix) []column {
+	// The part of tail that goes with old[lo:hi] begins at from(lo).
+	from := func(i int) int {
+		if i == len(old) {
+			return len(tail)
+		}
+		at, _ := slices.BinarySearchFunc(tail, old[i].labels, func(s promql.Series, ls labels.Labels) int { return labels.Compare(s.Metric, ls) })
+		return at
+	}
+	if len(old) == 0 && len(tail) > 0 {
+		return fan.Concat(len(tail), 100+4*len(tail[0].Floats), func(lo, hi int) []column { return spliceSome(nil, head, tail[lo:hi]) })
+	}
+	return fan.Concat(len(old), 200+2*head.N, func(lo, hi int) []column {
+		if lo == 0 {
+			return spliceSome(old[:hi], head, tail[:from(hi)])
+		}
+		return spliceSome(old[lo:hi], head, tail[from(lo):from(hi)])
+	})
+}
+
+func spliceSome(old []column, head leaf.Grid, tail promql.Matrix) []column {
 	out := make([]column, 0, max(len(old), len(tail)))
 	for len(old) > 0 || len(tail) > 0 {
 		order := -1
@@ -94,13 +115,17 @@ func splice(old []column, head leaf.Grid, tail promql.Matrix) []column {
 
 // Matrix returns the result on a part of e's grid.
 func (e *Entry) Matrix(g leaf.Grid) promql.Matrix {
+	return fan.Concat(len(e.columns), 50+4*g.N, func(lo, hi int) promql.Matrix { return matrixOf(e.columns[lo:hi], g) })
+}
+
+func matrixOf(columns []column, g leaf.Grid) promql.Matrix {
 	most := 0
-	for i := range e.columns {
-		most += min(len(e.columns[i].v), g.N)
+	for i := range columns {
+		most += min(len(columns[i].v), g.N)
 	}
 	points := make([]promql.FPoint, 0, most)
-	m := make(promql.Matrix, 0, len(e.columns))
-	for _, c := range e.columns {
+	m := make(promql.Matrix, 0, len(columns))
+	for _, c := range columns {
 		c = c.within(g)
 		s, from := promql.Series{Metric: c.labels}, len(points)
 		for i, v := range c.v {

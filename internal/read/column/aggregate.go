@@ -15,6 +15,9 @@ import (
 // maxRanked is the largest k for which keeping a sorted list beats the engine's heap.
 const maxRanked = 128
 
+// maxNanosAStep makes each core that ranks a large group take at least a cache line of steps.
+const maxNanosAStep = 30_000
+
 func (ev *evaluator) aggregate(n *parser.AggregateExpr) (vector, bool) {
 	var fold func(group vector, sums []total) ([]float64, bool)
 	switch n.Op {
@@ -98,7 +101,8 @@ func extreme(group vector, highest bool) []float64 {
 	return out
 }
 
-// rank is topk and bottomk. Of equal values the earlier series wins.
+// rank is topk and bottomk. Of equal values the earlier series wins at an instant. A range's series come in any order, so
+// there the lesser labels win.
 func (ev *evaluator) rank(n *parser.AggregateExpr) (vector, bool) {
 	k, ok := split.Constant(n.Param)
 	if !ok || !(k >= 1 && k <= maxRanked) {
@@ -115,7 +119,12 @@ func (ev *evaluator) rank(n *parser.AggregateExpr) (vector, bool) {
 	var out vector
 	best := make([][]placed, ev.grid.N)
 	for _, group := range groups {
-		fan.Each(len(best), 2*len(group), func(lo, hi int) { findBest(best[lo:hi], group, lo, int(k), n.Op == parser.TOPK) })
+		find := func(lo, hi int) bool { return findBest(best[lo:hi], group, lo, int(k), n.Op == parser.TOPK) }
+		nanos := min(2*len(group), maxNanosAStep)
+		if !fan.All(len(best), nanos, find) && ev.grid.Step > 0 {
+			fan.Sort(group, func(a, b series) int { return labels.Compare(a.labels, b.labels) })
+			fan.All(len(best), nanos, find)
+		}
 		out = appendBest(out, best, group)
 	}
 	return out, true
@@ -127,8 +136,9 @@ type placed struct {
 	member int
 }
 
-// findBest sets best[j] to the k members of group that rank first at step from+j, in order.
-func findBest(best [][]placed, group vector, from, k int, highest bool) {
+// findBest sets best[j] to the k members of group that rank first at step from+j, in order. It reports whether the
+// choice was clear, with no tie for the last place.
+func findBest(best [][]placed, group vector, from, k int, highest bool) bool {
 	for j := range best {
 		best[j] = best[j][:0]
 	}
@@ -139,11 +149,18 @@ func findBest(best [][]placed, group vector, from, k int, highest bool) {
 			for at > 0 && beats(v, list[at-1].v, highest) {
 				at--
 			}
-			if at < k && has(v) {
-				best[j] = slices.Insert(list[:min(len(list), k-1)], at, placed{v, i})
+			if at <= k && has(v) {
+				best[j] = slices.Insert(list[:min(len(list), k)], at, placed{v, i})
 			}
 		}
 	}
+	plain := true
+	for j, list := range best {
+		if len(list) > k {
+			best[j], plain = list[:k], plain && beats(list[k-1].v, list[k].v, highest)
+		}
+	}
+	return plain
 }
 
 // appendBest appends the members that are among the best, with only those values. An instant has the best first.

@@ -97,8 +97,10 @@ func shift(m promql.Matrix, by int64) {
 // vectorValue gives the series of a vector expression the form that the request calls for.
 func (r *run) vectorValue(m promql.Matrix) parser.Value {
 	if r.req.Step > 0 {
-		fan.Sort(m, func(a, b promql.Series) int { return labels.Compare(a.Metric, b.Metric) })
-		return append(promql.Matrix{}, m...)
+		if sortSeries(m); m == nil {
+			return promql.Matrix{}
+		}
+		return m
 	}
 	vec := make(promql.Vector, len(m))
 	for i, s := range m {
@@ -111,12 +113,19 @@ func (r *run) vectorValue(m promql.Matrix) parser.Value {
 	return vec
 }
 
+func sortSeries(m promql.Matrix) {
+	fan.Sort(m, func(a, b promql.Series) int { return labels.Compare(a.Metric, b.Metric) })
+}
+
 // prometheus runs Prometheus' engine on the split expression. Giving it a tree instead of a text saves a parse and
 // keeps the user's positions in annotations.
 func (r *run) prometheus(ctx context.Context, p *pass, leaves []promql.Matrix) *promql.Result {
 	series := make([][]storage.Series, len(leaves))
 	for i, m := range leaves {
 		_, use := r.q.Parts[i].Grids(p.Grid)
+		if r.req.Step > 0 {
+			sortSeries(m) // The engine breaks ties by order.
+		}
 		series[i] = make([]storage.Series, len(m))
 		for j, s := range m {
 			series[i][j] = promql.NewStorageSeries(withStaleMarkers(s, use))

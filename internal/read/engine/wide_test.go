@@ -84,6 +84,14 @@ func TestWidePanelsEqualPrometheus(t *testing.T) {
 		}
 		g.check(engine.Request{Query: panel[1], End: noon})
 	}
+	ties := engine.Request{Query: `topk(3, 1 * max by (pod) (build_info) / max by (pod) (build_info))`, Start: noon - minute, End: noon, Step: minute, Exact: true}
+	first, err := g.Query(t.Context(), ties)
+	require.NoError(t, err)
+	for range 10 { // Replies come in any order, and the same series must win.
+		again, err := g.Query(t.Context(), ties)
+		require.NoError(t, err)
+		require.Equal(t, first.Value, again.Value)
+	}
 	require.Zero(t, g.count("evaluations", "prometheus"))
 	require.Positive(t, g.count("cache_requests", "hit"))
 }

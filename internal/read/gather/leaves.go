@@ -33,6 +33,8 @@ type Query struct {
 	Reads []Read
 	// AttestOnly finds out which summaries would answer, and reads no data.
 	AttestOnly bool
+	// AnyOrder says that the series of the results need not be sorted.
+	AnyOrder bool
 	// Charge is told of the memory that replies and their merging take. An error ends the query.
 	Charge func(bytes int) error
 	// Admit, if set, is called once before any leaf takes the exact path. It may wait. An error ends the query.
@@ -253,7 +255,7 @@ func (l *leaves) finish() (again []*job, err error) {
 		state, a := &l.reads[i], &l.answers[i]
 		switch {
 		case state.replies != nil:
-			a.Result, err = state.replies.Finish(l.q.Charge)
+			a.Result, err = state.replies.Finish(l.q.AnyOrder, l.q.Charge)
 		case state.table != nil:
 			a.Result, err = state.table.Finish()
 		default:

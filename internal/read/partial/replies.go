@@ -17,27 +17,28 @@ import (
 type Replies struct {
 	head   Table // has the leaf, the grid and the kind, and no groups
 	tables []encodedTable
-	groups int // of all tables
+	pieces int // the groups of all tables
 	bytes  int
+
+	// Finish fills these.
+	places []piece
+	keys   []fan.Key // the encoded labels of each piece
 }
 
 type encodedTable struct {
 	shared overlap
 	steps  int
 	texts  []string
+	first  int // the number of its first piece
 	groups int
 	rest   decoder // at the first group
 }
 
-// A piece is one table's part of a group.
+// A piece is one table's part of a group. It has no pointers, so that the collector need not look at it.
 type piece struct {
-	table  *encodedTable
-	packed []byte
-}
-
-type encodedGroup struct {
-	labels labels.Labels
-	pieces []piece
+	at    int // where the packed group is in the table
+	table int32
+	next  int32 // the group's next piece, or 0
 }
 
 // NewReplies returns Replies that hold no table.
@@ -51,126 +52,118 @@ func (r *Replies) Add(b []byte) (bytes int, err error) {
 	if err != nil {
 		return 0, err
 	}
-	t := encodedTable{shared: align(r.head.grid, grid), steps: grid.N, texts: texts, groups: d.upTo(d.left() / 2)}
+	t := encodedTable{shared: align(r.head.grid, grid), steps: grid.N, texts: texts, first: r.pieces, groups: d.upTo(d.left() / 2)}
 	if t.rest = d; t.shared.n == 0 {
 		return 0, nil
 	}
-	r.tables, r.groups, r.bytes = append(r.tables, t), r.groups+t.groups, r.bytes+len(b)
+	r.tables, r.pieces, r.bytes = append(r.tables, t), r.pieces+t.groups, r.bytes+len(b)
 	const perGroup = 200 // keys, pieces, labels and series
 	return len(b) + perGroup*t.groups, nil
 }
 
-// Finish computes the result. charge is told of the memory of its points, one call at a time, and an error ends the work.
-func (r *Replies) Finish(charge func(bytes int) error) (Result, error) {
-	l := r.head.leaf
-	all := finisher{leaf: l, grid: r.head.grid}
+// Finish computes the result. If anyOrder is set its series need not be sorted, which saves a third of the time. charge is
+// told of the memory of the points, one call at a time, and an error ends the work.
+func (r *Replies) Finish(anyOrder bool, charge func(bytes int) error) (Result, error) {
+	all := finisher{leaf: r.head.leaf, grid: r.head.grid}
 	if err := all.checkParam(); err != nil {
 		return Result{}, err
 	}
-	groups, ok := r.sortedGroups()
+	groups, ok := r.groups()
 	if !ok {
 		return Result{}, errMalformed
 	}
-	nanos := 200 + 4*all.grid.N + 2*r.bytes/max(len(groups), 1)
+	if !anyOrder {
+		fan.Sort(groups, func(a, b encodedGroup) int { return labels.Compare(a.labels, b.labels) })
+	}
+	var mu sync.Mutex
+	chargeInTurn := func(bytes int) error {
+		mu.Lock()
+		defer mu.Unlock()
+		return charge(bytes)
+	}
+	if ranks(all.leaf) { // One finisher must number all the series.
+		all.Matrix, all.charge = promql.Matrix{}, charge
+		if err := all.encoded(r, groups); err != nil {
+			return Result{}, err
+		}
+		return all.conclude(&r.head)
+	}
 	type chunk struct {
 		Result
 		err error
 	}
-	var mu sync.Mutex
-	finish := func(lo, hi int) chunk {
-		f := finisher{leaf: l, grid: all.grid, charge: func(bytes int) error {
-			mu.Lock()
-			defer mu.Unlock()
-			return charge(bytes)
-		}}
-		err := f.encoded(groups[lo:hi])
+	room := make(promql.Matrix, len(groups))
+	all.Matrix = room[:0]
+	for _, c := range fan.Map(len(groups), 200+4*all.grid.N+2*r.bytes/max(len(groups), 1), func(lo, hi int) chunk {
+		f := finisher{Result: Result{Matrix: room[lo:lo:hi]}, leaf: all.leaf, grid: all.grid, charge: chargeInTurn}
+		err := f.encoded(r, groups[lo:hi])
 		return chunk{f.Result, err}
-	}
-	var chunks []chunk
-	if ranks(l) { // One finisher must number all the series.
-		chunks = []chunk{finish(0, len(groups))}
-	} else {
-		chunks = fan.Map(len(groups), nanos, finish)
-	}
-	for i, c := range chunks {
+	}) {
 		if c.err != nil {
 			return Result{}, c.err
 		}
-		if all.ErrorBound = max(all.ErrorBound, c.ErrorBound); len(c.Notes) > 0 {
+		all.Matrix, all.ErrorBound = append(all.Matrix, c.Matrix...), max(all.ErrorBound, c.ErrorBound)
+		if len(c.Notes) > 0 {
 			all.Notes.Merge(c.Notes)
-		}
-		if i == 0 {
-			all.Matrix = slices.Grow(c.Matrix, max(len(groups)-len(c.Matrix), 0))
-		} else {
-			all.Matrix = append(all.Matrix, c.Matrix...)
 		}
 	}
 	return all.conclude(&r.head)
 }
 
-// sortedGroups finds each group's pieces.
-func (r *Replies) sortedGroups() (_ []encodedGroup, ok bool) {
-	keys, pieces := make([]fan.Key, r.groups), make([]piece, r.groups)
-	first := make([]int, len(r.tables)+1)
-	for i, t := range r.tables {
-		first[i+1] = first[i] + t.groups
-	}
-	ok = fan.All(len(r.tables), 50*r.groups/max(len(r.tables), 1), func(lo, hi int) bool {
-		for i := lo; i < hi; i++ {
-			d := r.tables[i].rest
-			for at := first[i]; at < first[i+1]; at++ {
-				keys[at] = fan.KeyOf(d.bytes())
-				pieces[at] = piece{&r.tables[i], d.bytes()}
-			}
-			if d.failed || d.left() > 0 {
-				return false
-			}
-		}
-		return true
-	})
-	if !ok {
+type encodedGroup struct {
+	labels labels.Labels
+	piece  int32 // its first
+}
+
+// groups chains the pieces that have the same labels.
+func (r *Replies) groups() (_ []encodedGroup, ok bool) {
+	r.keys, r.places = make([]fan.Key, r.pieces), make([]piece, r.pieces)
+	if !fan.All(len(r.tables), 50*r.pieces/max(len(r.tables), 1), r.findPieces) {
 		return nil, false
 	}
-	index := fan.NewIndex(keys)
-	dealt, groups := fan.Deal(pieces, index.Of, index.Len), make([]encodedGroup, index.Len)
-	keyOf := make([]int32, index.Len)
-	for at, i := range index.Of {
-		keyOf[i] = int32(at)
+	index := fan.NewIndex(r.keys)
+	groups := make([]encodedGroup, index.Len)
+	for at, i := range slices.Backward(index.Of) {
+		r.places[at].next, groups[i].piece = groups[i].piece, int32(at)
 	}
-	ok = fan.All(len(groups), 150, func(lo, hi int) bool {
+	return groups, fan.All(len(groups), 150, func(lo, hi int) bool {
 		sb := labels.NewScratchBuilder(8)
 		for i := lo; i < hi; i++ {
-			if !readLabels(&sb, keys[keyOf[i]].Bytes) {
+			if !readLabels(&sb, r.keys[groups[i].piece].Bytes) {
 				return false
 			}
-			groups[i] = encodedGroup{sb.Labels(), dealt[i]}
+			groups[i].labels = sb.Labels()
 		}
 		return true
 	})
-	fan.Sort(groups, func(a, b encodedGroup) int { return labels.Compare(a.labels, b.labels) })
-	return groups, ok
+}
+
+// findPieces walks the tables in [lo, hi), and reports whether they are well formed.
+func (r *Replies) findPieces(lo, hi int) bool {
+	for i := lo; i < hi; i++ {
+		t := &r.tables[i]
+		d := t.rest
+		for at := t.first; at < t.first+t.groups; at++ {
+			r.keys[at] = fan.KeyOf(d.bytes())
+			r.places[at] = piece{at: d.at, table: int32(i)}
+			d.bytes()
+		}
+		if d.failed || d.left() > 0 {
+			return false
+		}
+	}
+	return true
 }
 
 // encoded finishes groups.
-func (f *finisher) encoded(groups []encodedGroup) error {
+func (f *finisher) encoded(r *Replies, groups []encodedGroup) error {
 	src, sum := scratchCells.Get().(*cells), scratchCells.Get().(*cells)
 	defer src.release()
 	defer sum.release()
-	f.Matrix = make(promql.Matrix, 0, len(groups))
 	for i, g := range groups {
-		sum.reset()
-		whole := sum
-		for _, p := range g.pieces {
-			t := p.table
-			lo, hi := t.shared.srcRange()
-			if src.reset(); !src.read(p.packed, f.leaf.Op, t.texts, t.steps, lo, hi) {
-				return errMalformed
-			}
-			if len(g.pieces) == 1 && t.steps == f.grid.N && t.shared == identity(t.steps) {
-				whole = src
-			} else {
-				sum.fold(f.leaf, t.shared, source{src, f.leaf, g.labels})
-			}
+		whole := r.merge(g, src, sum)
+		if whole == nil {
+			return errMalformed
 		}
 		if err := f.reserve(whole, len(groups)-i); err != nil {
 			return err
@@ -180,6 +173,26 @@ func (f *finisher) encoded(groups []encodedGroup) error {
 		}
 	}
 	return nil
+}
+
+// merge returns a group's cells in the memory of src or of sum, or nil if it is malformed.
+func (r *Replies) merge(g encodedGroup, src, sum *cells) *cells {
+	l := r.head.leaf
+	sum.reset()
+	for p, first := r.places[g.piece], true; ; p, first = r.places[p.next], false {
+		t := &r.tables[p.table]
+		d := decoder{b: t.rest.b, at: p.at}
+		lo, hi := t.shared.srcRange()
+		if src.reset(); !src.read(d.bytes(), l.Op, t.texts, t.steps, lo, hi) {
+			return nil
+		}
+		if first && p.next == 0 && t.steps == r.head.grid.N && t.shared == identity(t.steps) {
+			return src
+		}
+		if sum.fold(l, t.shared, source{src, l, g.labels}); p.next == 0 {
+			return sum
+		}
+	}
 }
 
 // reserve charges for a group's points. It makes room for them, and for those of the next few groups.

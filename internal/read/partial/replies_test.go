@@ -22,7 +22,7 @@ func finishReplies(l *leaf.Leaf, g leaf.Grid, charge func(int) error, tables ...
 			return Result{}, err
 		}
 	}
-	return r.Finish(charge)
+	return r.Finish(false, charge)
 }
 
 func finishMerged(l *leaf.Leaf, g leaf.Grid, tables ...[]byte) (Result, error) {
