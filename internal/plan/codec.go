@@ -49,11 +49,15 @@ func (p *Plan) Encode() []byte {
 	}
 	b := append(binary.AppendUvarint([]byte{formatVersion}, p.Version), p.hash[:]...)
 	b = wire.AppendBytes(p.Policy.append(binary.AppendUvarint(b, uint64(p.NextID))), history)
-	b = binary.AppendUvarint(b, uint64(len(p.summaries)))
-	for _, s := range p.summaries {
-		b = s.Window.Append(s.Leaf.Append(binary.AppendUvarint(b, uint64(s.ID))))
-		b = append(binary.AppendUvarint(b, s.Since), byte(s.State))
-		b = wire.AppendBool(binary.AppendUvarint(b, s.Changed), s.Pinned)
+	count := 0
+	for _, pg := range p.pages {
+		count += len(pg.ids)
+	}
+	b = binary.AppendUvarint(b, uint64(count))
+	for _, pg := range p.pages {
+		for _, rec := range pg.records() {
+			b = rec.append(b)
+		}
 	}
 	return b
 }
@@ -66,16 +70,24 @@ func Decode(b []byte) (*Plan, error) {
 	if err := json.Unmarshal(r.Bytes(), &p.History); err != nil {
 		r.Failf("plan history: %v", err)
 	}
-	var last ID
-	for n := r.Count(); n > 0 && r.Err() == nil; n-- {
-		s := &Summary{
-			ID: ID(r.Uvarint()), Leaf: leaf.Read(r), Window: ReadWindow(r),
-			Since: r.Uvarint(), State: State(r.Byte()), Changed: r.Uvarint(), Pinned: r.Bool(),
-		}
-		if s.ID <= last || s.ID >= p.NextID || s.State > Draining {
+	var (
+		last ID
+		run  []record
+	)
+	for n := r.Count(); n > 0; n-- {
+		s := readRecord(r)
+		var err error
+		if s.Leaf, err = leaf.Decode([]byte(s.key)); err != nil {
+			r.Failf("summary %d: %v", s.ID, err)
+		} else if s.ID <= last || s.ID >= p.NextID || s.State > Draining {
 			r.Failf("summary %d in state %d", s.ID, s.State)
 		}
-		p.summaries, last = append(p.summaries, s), s.ID
+		if r.Err() != nil {
+			break
+		}
+		if run, last = append(run, recordOf(s.Summary)), s.ID; len(run) == pageSize || n == 1 {
+			p.pages, run = pack(p.pages, run, false), run[:0]
+		}
 	}
 	if err := r.Done(); err != nil {
 		return nil, err

@@ -78,13 +78,13 @@ type EventChange struct {
 	Reason string `json:"reason"`
 }
 
-// event describes d, whose summaries p must all still hold.
-func (p *Plan) event(d Delta) Event {
+// eventOf describes d, which has been applied to the draft.
+func eventOf(d Delta, content *draft) Event {
 	e := Event{Version: d.Version, Time: d.Time, Reason: d.Reason, Counts: map[string]int{}, Changes: []EventChange{}}
 	for _, c := range d.Changes {
 		kind := c.Kind.String()
 		if e.Counts[kind]++; e.Counts[kind] <= maxEventChanges {
-			e.Changes = append(e.Changes, EventChange{Kind: kind, ID: c.ID, Expr: p.Get(c.ID).Leaf.String(), Reason: c.Reason})
+			e.Changes = append(e.Changes, EventChange{Kind: kind, ID: c.ID, Expr: content.find(c.ID).summary().Leaf.String(), Reason: c.Reason})
 		}
 	}
 	return e

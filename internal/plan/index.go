@@ -61,7 +61,7 @@ func (x *Index) Serving(l *leaf.Leaf) iter.Seq[*Summary] {
 }
 
 func (p *Plan) buildIndex() {
-	for _, s := range p.summaries {
+	for _, s := range p.All() {
 		p.index.Add(s)
 	}
 }

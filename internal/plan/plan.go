@@ -4,7 +4,6 @@
 package plan
 
 import (
-	"cmp"
 	"crypto/sha256"
 	"errors"
 	"fmt"
@@ -63,8 +62,12 @@ type Plan struct {
 	Policy  Policy
 	History []Event // the latest versions, oldest first
 
-	hash      Hash
-	summaries []*Summary // by ID
+	hash  Hash
+	pages []*page // by ID
+
+	allOnce sync.Once
+	all     []*Summary
+	listed  atomic.Bool // All was called, so it will be on the next version too
 
 	indexOnce sync.Once
 	index     Index
@@ -77,19 +80,51 @@ func Empty() *Plan { return &Plan{NextID: 1} }
 // Hash returns what a child of this version names as its Parent.
 func (p *Plan) Hash() Hash { return p.hash }
 
-// All returns the summaries in order of ID. The caller must not change the slice.
-func (p *Plan) All() []*Summary { return p.summaries }
+// All returns the summaries in order of ID. The caller must not change the slice. All and Get decode summaries for
+// good, so a node uses Has and a Subset instead.
+func (p *Plan) All() []*Summary {
+	p.allOnce.Do(func() {
+		p.listed.Store(true)
+		for _, pg := range p.pages {
+			p.all = append(p.all, pg.open()...)
+		}
+	})
+	return p.all
+}
 
 // Get returns a summary, or nil.
 func (p *Plan) Get(id ID) *Summary {
-	if i, ok := find(p.summaries, id); ok {
-		return p.summaries[i]
+	if n, i, ok := locate(p.pages, id); ok {
+		return p.pages[n].open()[i]
 	}
 	return nil
 }
 
-func find(ss []*Summary, id ID) (int, bool) {
-	return slices.BinarySearchFunc(ss, id, func(s *Summary, id ID) int { return cmp.Compare(s.ID, id) })
+// Has reports whether the version holds a summary.
+func (p *Plan) Has(id ID) bool {
+	_, _, ok := locate(p.pages, id)
+	return ok
+}
+
+// Extends checks a whole plan, which has no parent hash to compare, against an earlier one. It finds every fork that
+// could change an answer: one in which an id would mean two things.
+func (p *Plan) Extends(old *Plan) error {
+	if p.NextID < old.NextID {
+		return fmt.Errorf("%w: version %d would reuse ids of version %d", ErrFork, p.Version, old.Version)
+	}
+	earlier := draft{pages: old.pages, edited: map[int][]record{}}
+	for _, pg := range p.pages {
+		clear(earlier.edited)
+		for _, s := range pg.records() {
+			if s.ID >= old.NextID && s.Since > old.Version {
+				continue
+			}
+			if was := earlier.find(s.ID); was == nil || was.Since != s.Since || was.Window != s.Window || was.key != s.key {
+				return fmt.Errorf("%w: versions %d and %d disagree on summary %d", ErrFork, old.Version, p.Version, s.ID)
+			}
+		}
+	}
+	return nil
 }
 
 // Errors of Apply.
@@ -107,15 +142,16 @@ func (p *Plan) Apply(d Delta) (*Plan, error) {
 	case d.Parent != p.hash:
 		return nil, fmt.Errorf("%w: version %d", ErrFork, d.Version)
 	}
-	next := &Plan{Version: d.Version, NextID: p.NextID, Policy: d.Policy, hash: sha256.Sum256(d.Encode()), summaries: slices.Clone(p.summaries)}
-	deleted := map[ID]bool{}
+	next := &Plan{Version: d.Version, NextID: p.NextID, Policy: d.Policy, hash: sha256.Sum256(d.Encode())}
+	content := &draft{pages: p.pages, edited: map[int][]record{}, deleted: map[ID]bool{}}
 	for _, c := range d.Changes {
-		if err := next.change(c, deleted); err != nil {
+		if err := next.change(c, content); err != nil {
 			return nil, fmt.Errorf("plan version %d: %s of summary %d: %w", d.Version, c.Kind, c.ID, err)
 		}
 	}
-	next.History = append(slices.Clone(p.History[max(len(p.History)-maxHistory+1, 0):]), next.event(d))
-	next.summaries = slices.DeleteFunc(next.summaries, func(s *Summary) bool { return deleted[s.ID] })
+	next.History = append(slices.Clone(p.History[max(len(p.History)-maxHistory+1, 0):]), eventOf(d, content))
+	next.pages = content.finish(p.listed.Load())
+	next.listed.Store(p.listed.Load())
 	if p.searched.Load() { // so that no query has to wait for it
 		next.indexOnce.Do(next.buildIndex)
 	}
@@ -123,20 +159,19 @@ func (p *Plan) Apply(d Delta) (*Plan, error) {
 }
 
 // change applies c to a version that is still being built.
-func (p *Plan) change(c Change, deleted map[ID]bool) error {
+func (p *Plan) change(c Change, content *draft) error {
 	if c.Kind == Add {
 		if c.ID < p.NextID || c.Leaf == nil {
 			return errors.New("it needs a leaf and an unused id")
 		}
-		p.summaries = append(p.summaries, &Summary{ID: c.ID, Leaf: c.Leaf, Window: c.Window, Since: p.Version, Changed: p.Version})
+		content.added = append(content.added, recordOf(Summary{ID: c.ID, Leaf: c.Leaf, Window: c.Window, Since: p.Version, Changed: p.Version}))
 		p.NextID = c.ID + 1
 		return nil
 	}
-	i, ok := find(p.summaries, c.ID)
-	if !ok || deleted[c.ID] {
+	s := content.find(c.ID)
+	if s == nil || content.deleted[c.ID] {
 		return errors.New("no such summary")
 	}
-	s := *p.summaries[i]
 	switch c.Kind {
 	case Drain:
 		s.State, s.Changed, s.Pinned = Draining, p.Version, false
@@ -148,8 +183,7 @@ func (p *Plan) change(c Change, deleted map[ID]bool) error {
 		if s.State != Draining || s.Changed == p.Version {
 			return errors.New("an earlier version must drain it")
 		}
-		deleted[c.ID] = true
+		content.deleted[c.ID] = true
 	}
-	p.summaries[i] = &s
 	return nil
 }

@@ -120,7 +120,7 @@ func (b *bench) steer(ctx context.Context, op string, leaves []string) (uint64, 
 		"start": {strconv.FormatInt(end-3600, 10)}, "end": {strconv.FormatInt(end, 10)},
 	}
 	var event struct{ Version uint64 }
-	err := b.gateway.Post(ctx, "/api/v1/admin/plan/"+op, form, &event)
+	err := retry(ctx, watchEvery, func() error { return b.gateway.Post(ctx, "/api/v1/admin/plan/"+op, form, &event) })
 	return event.Version, err
 }
 

@@ -41,9 +41,9 @@ func (b *bench) failover(ctx context.Context) (*Failover, error) {
 		return nil, err
 	}
 	f := &Failover{From: old.id, To: next.id, Elected: first.received.Sub(last.sent).Seconds()}
-	var version uint64
 	leaves := freshLeaves(b.Summaries)
-	if err := retry(ctx, watchEvery, func() (err error) { version, err = b.steer(ctx, "pin", leaves); return err }); err != nil {
+	version, err := b.steer(ctx, "pin", leaves)
+	if err != nil {
 		return f, err
 	}
 	f.Published = time.Since(last.sent).Seconds()

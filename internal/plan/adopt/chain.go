@@ -52,7 +52,7 @@ func (c Chain) Apply(u Update) (Chain, error) {
 			return c, fmt.Errorf("decoding a plan: %w", err)
 		}
 		if p.Version > head.Version {
-			if err := descends(p, head); err != nil {
+			if err := p.Extends(head); err != nil {
 				return c, err
 			}
 			head, deltas = p, nil
@@ -88,22 +88,4 @@ func Newest[T any](history []T, maxItems, maxBytes int, size func(T) int) []T {
 		}
 	}
 	return slices.Clone(history[from:])
-}
-
-// descends checks a whole plan, which has no parent hash to compare, against an earlier one. It finds every fork that
-// could change an answer: one in which an id would mean two things.
-func descends(p, old *plan.Plan) error {
-	if p.NextID < old.NextID {
-		return fmt.Errorf("%w: version %d would reuse ids of version %d", plan.ErrFork, p.Version, old.Version)
-	}
-	for _, s := range p.All() {
-		if s.ID >= old.NextID && s.Since > old.Version {
-			continue
-		}
-		was := old.Get(s.ID)
-		if was == nil || was.Since != s.Since || was.Window != s.Window || was.Leaf.Key() != s.Leaf.Key() {
-			return fmt.Errorf("%w: versions %d and %d disagree on summary %d", plan.ErrFork, old.Version, p.Version, s.ID)
-		}
-	}
-	return nil
 }

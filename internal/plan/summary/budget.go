@@ -34,7 +34,7 @@ func (k *Keeper) enforceBudget(st *state) bool {
 	room, acted := target-k.bytes.Load(), false
 	for id, e := range k.evictions {
 		switch need := e.bytes + e.bytes/4; {
-		case st.plan != nil && st.plan.Get(id) == nil:
+		case st.plan != nil && !st.plan.Has(id):
 			delete(k.evictions, id)
 		case e.out && e.retryAt <= st.clock.Load() && need <= room:
 			e.out, room, acted = false, room-need, true

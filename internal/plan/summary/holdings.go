@@ -33,8 +33,11 @@ func (k *Keeper) Holdings(full bool) []plan.Holding {
 	if k.reported = st; full || old == st || st.plan == nil {
 		return out
 	}
-	for _, def := range st.plan.All() {
-		if old.has(def.ID) && !st.has(def.ID) { // its shards have moved away, so this node holds nothing back
+	if st.own == old.own {
+		return out
+	}
+	for _, def := range old.defs {
+		if st.plan.Has(def.ID) && !st.has(def.ID) { // its shards have moved away, so this node holds nothing back
 			out = append(out, plan.Holding{ID: def.ID, Serving: true, From: math.MinInt64})
 		}
 	}

@@ -5,9 +5,12 @@ import (
 	"slices"
 	"sync/atomic"
 
+	"github.com/prometheus/prometheus/model/labels"
+
 	"harborline.example/tidemark/internal/cluster"
 	"harborline.example/tidemark/internal/plan"
 	"harborline.example/tidemark/internal/read/kernel"
+	"harborline.example/tidemark/internal/read/leaf"
 )
 
 // Everything is started again if the clock moves further than this between two ticks.
@@ -24,9 +27,11 @@ type state struct {
 	clock      *atomic.Int64
 	plan       *plan.Plan
 	clusterMap *cluster.Map
+	own        *plan.Subset         // of the summaries that can have series on the warm shards; only a tick may use it
+	defs       []*plan.Summary      // what own makes of plan
 	summaries  map[plan.ID]*summary // those with a warm shard here, unless refused
 	refused    map[plan.ID]refusal
-	families   map[string]*family // by metric; for every metric of the plan
+	families   map[string]*family // by metric; for every metric of defs
 	shards     []*shard           // the warm ones, in order
 	feeds      []*feed            // by shard
 }
@@ -63,7 +68,11 @@ func (k *Keeper) reconcile() *state {
 	if p == old.plan && slices.Equal(shards, old.shards) && !budgetActed && !lost {
 		return old
 	}
-	st := &state{clock: old.clock, plan: p, clusterMap: m, shards: shards}
+	st := &state{clock: old.clock, plan: p, clusterMap: m, shards: shards, own: old.own}
+	if st.own == nil || !slices.EqualFunc(shards, old.shards, func(a, b *shard) bool { return a.id == b.id }) {
+		st.own = subsetOn(m, shards)
+	}
+	st.defs = st.own.Of(p)
 	k.fill(st, old)
 	k.publish(old, st)
 	return st
@@ -90,10 +99,28 @@ func (st *state) shard(id cluster.ShardID) *shard {
 	return nil
 }
 
+// subsetOn picks the summaries that concern some shards. It goes by equalities alone, which narrow every query that
+// a summary serves in the same way.
+func subsetOn(m *cluster.Map, shards []*shard) *plan.Subset {
+	warm, geometry := map[cluster.ShardID]bool{}, &cluster.Map{Layout: m.Layout}
+	for _, sh := range shards {
+		warm[sh.id] = true
+	}
+	reaches := func(ms []*labels.Matcher) bool {
+		return slices.ContainsFunc(geometry.ShardsFor(ms), func(id cluster.ShardID) bool { return warm[id] })
+	}
+	return &plan.Subset{
+		Metric: func(metric string) bool { return reaches(selector(metric)) },
+		Leaf: func(l *leaf.Leaf) bool {
+			return reaches(slices.DeleteFunc(slices.Clone(l.Matchers), func(m *labels.Matcher) bool { return m.Type != labels.MatchEqual }))
+		},
+	}
+}
+
 // fill gives st its summaries, families and feeds. Whatever it can take from old keeps its coverage.
 func (k *Keeper) fill(st, old *state) {
 	byMetric := map[string][]*plan.Summary{}
-	for _, def := range st.plan.All() {
+	for _, def := range st.defs {
 		byMetric[def.Leaf.Metric()] = append(byMetric[def.Leaf.Metric()], def)
 	}
 	st.summaries, st.refused = make(map[plan.ID]*summary, len(old.summaries)), map[plan.ID]refusal{}

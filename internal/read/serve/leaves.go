@@ -131,7 +131,7 @@ func (q *query) exact(rd *shardapi.Read, sources []source) ([]*builder, error) {
 
 func (q *query) summary(rd *shardapi.Read, sources []source) ([]*builder, error) {
 	var read SummaryReader
-	if q.cfg.Summaries != nil && q.plan.Get(rd.Summary) != nil {
+	if q.cfg.Summaries != nil && q.plan.Has(rd.Summary) {
 		read = q.cfg.Summaries.Reader(rd)
 	}
 	if read == nil {
