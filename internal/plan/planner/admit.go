@@ -29,7 +29,7 @@ type tenant struct {
 
 // admit gives every shape that keeps missing a summary, and the most useful ones first if there is not room for all.
 func (r *round) admit() {
-	if len(r.budgets) == 0 {
+	if len(r.accounts) == 0 {
 		return // no node has reported to this leader yet
 	}
 	tenants := r.tenants()

@@ -45,7 +45,7 @@ type Planner struct {
 	mu       sync.Mutex
 	wants    *wants
 	usage    map[plan.ID]*usage
-	budgets  map[cluster.ID]telemetry.Budget
+	accounts map[cluster.ID]*account
 	removed  *simplelru.LRU[string, memory] // by shape
 	commands []Command
 	// The next round is at due, or once a shape has ripened and Interval has passed since published.
@@ -63,7 +63,7 @@ type memory struct {
 func New(cfg Config) *Planner {
 	return &Planner{
 		cfg: cfg, wants: newWants(), usage: map[plan.ID]*usage{},
-		budgets: map[cluster.ID]telemetry.Budget{}, removed: newLRU[memory](MaxSummaries),
+		accounts: map[cluster.ID]*account{}, removed: newLRU[memory](MaxSummaries),
 	}
 }
 
@@ -94,22 +94,8 @@ func (pl *Planner) Observe(from cluster.Member, encoded []byte) {
 		u.breadth.Widen(h.Breadth)
 		u.use(h.Dashboards, h.Work, now)
 	}
-	if from.Role != cluster.Node {
-		return
-	}
-	if _, known := pl.budgets[from.ID]; known && rep.Full {
-		pl.forget(from.ID)
-	}
-	pl.budgets[from.ID] = rep.Budget
-	for _, h := range rep.Holdings {
-		pl.usageOf(h.ID, now).holdings[from.ID] = h
-	}
-}
-
-func (pl *Planner) forget(node cluster.ID) {
-	delete(pl.budgets, node)
-	for _, u := range pl.usage {
-		delete(u.holdings, node)
+	if from.Role == cluster.Node {
+		pl.book(from.ID, rep, now)
 	}
 }
 

@@ -112,6 +112,7 @@ func (pl *Planner) report(p *plan.Plan, f plan.Fleet, limit int) Report {
 		s := &rep.Summaries[i]
 		u := pl.usage[s.ID]
 		t := u.total()
+		t.From = u.coveredFrom()
 		s.Coverage, s.Bytes, s.Cores = coverage(s.Window, t, now.UnixMilli()), t.Bytes, t.Upkeep.Minutes()
 		s.Series, s.Hits, s.Saves = t.Series/warmCopies(f.Map), u.hits, saves[s.ID]
 		s.Dashboards = append(s.Dashboards, u.users.Dashboards...)

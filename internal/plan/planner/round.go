@@ -37,19 +37,15 @@ func (pl *Planner) newRound(now time.Time, p *plan.Plan, f plan.Fleet) *round {
 		Planner: pl, now: now, plan: p, fleet: f, delta: p.Next(now.UnixMilli()), size: len(p.All()),
 		states: map[plan.ID]plan.State{}, gone: map[plan.ID]bool{},
 	}
-	for node, b := range pl.budgets {
+	for node, a := range pl.accounts {
 		if _, live := f.Applied[node]; !live {
 			pl.forget(node)
 			continue
 		}
 		// Nodes fill unevenly, and draining summaries still take room, so a fifth stays free.
-		r.budget.Bytes, r.budget.Upkeep = r.budget.Bytes+b.Bytes/5*4, r.budget.Upkeep+b.Upkeep/5*4
+		r.budget.Bytes, r.budget.Upkeep = r.budget.Bytes+a.budget.Bytes/5*4, r.budget.Upkeep+a.budget.Upkeep/5*4
 	}
-	for id := range pl.usage {
-		if p.Get(id) == nil {
-			delete(pl.usage, id)
-		}
-	}
+	pl.forgetDeleted(p)
 	for _, s := range p.All() {
 		if u := pl.usageOf(s.ID, now); s.State == plan.Active {
 			u.drained = time.Time{}
@@ -144,7 +140,7 @@ func (r *round) retire() {
 		case r.state(s) != plan.Active:
 		case !s.Pinned && r.now.Sub(u.used) > MinLife && r.now.Sub(u.used) > r.patience(s):
 			r.drain(s, fmt.Sprintf("unused for %s", model.Duration(r.patience(s))))
-		case !u.succeeded && u.warmEverywhere(s, r.fleet):
+		case !u.succeeded && r.warmEverywhere(s, r.fleet.Map):
 			u.succeeded, warm[s.ID] = true, true
 		case !s.Pinned && r.now.Sub(u.reviewed) > MinLife && r.now.Sub(u.reviewed) > r.patience(s):
 			if u.shrinking = u.oversized(warmCopies(r.fleet.Map)); u.shrinking {

@@ -1,7 +1,6 @@
 package planner
 
 import (
-	"math"
 	"math/bits"
 	"time"
 
@@ -13,12 +12,12 @@ import (
 
 // usage is what this leader knows of one summary.
 type usage struct {
+	tally
 	born, used, drained time.Time // born is when this leader first heard of it
 	hits                int64
 	users               demand.Use
 	saved               fading // samples that the exact path would have read
 	estimate            telemetry.Budget
-	holdings            map[cluster.ID]plan.Holding
 	succeeded           bool // it has been warm everywhere, and what it replaces has been drained
 
 	breadth   demand.Breadth // of its queries since reviewed
@@ -29,7 +28,7 @@ type usage struct {
 func (pl *Planner) usageOf(id plan.ID, now time.Time) *usage {
 	u := pl.usage[id]
 	if u == nil {
-		u = &usage{born: now, used: now, reviewed: now, holdings: map[cluster.ID]plan.Holding{}}
+		u = &usage{born: now, used: now, reviewed: now}
 		pl.usage[id] = u
 	}
 	return u
@@ -39,16 +38,6 @@ func (u *usage) use(dashboards []string, work int64, now time.Time) {
 	u.used = now
 	u.users.Add(demand.Use{Dashboards: dashboards})
 	u.saved.add(float64(work), now)
-}
-
-// total sums the holdings of all nodes, and so counts each warm copy. From is the latest of theirs.
-func (u *usage) total() plan.Holding {
-	t := plan.Holding{Serving: len(u.holdings) > 0, From: math.MinInt64}
-	for _, h := range u.holdings {
-		t.Serving, t.OverBudget, t.From = t.Serving && h.Serving, t.OverBudget || h.OverBudget, max(t.From, h.From)
-		t.Bytes, t.Series, t.Groups, t.Upkeep = t.Bytes+h.Bytes, t.Series+h.Series, t.Groups+h.Groups, t.Upkeep+h.Upkeep
-	}
-	return t
 }
 
 // cost is measured once the summary serves, and at least the estimate until then.
@@ -68,23 +57,6 @@ func (u *usage) oversized(copies int64) bool {
 }
 
 func warmCopies(m *cluster.Map) int64 { return int64(min(max(m.Copies, 1), 2)) }
-
-// warmEverywhere reports whether each of the summary's shards has a live warm replica that covers its whole window.
-func (u *usage) warmEverywhere(s *plan.Summary, f plan.Fleet) bool {
-	if !u.total().Serving {
-		return false
-	}
-	for _, id := range f.Map.ShardsFor(s.Leaf.Matchers) {
-		covered := false
-		for _, node := range f.Map.Shards[id].Warm {
-			covered = covered || u.holdings[node].Serving
-		}
-		if !covered {
-			return false
-		}
-	}
-	return true
-}
 
 // estimate guesses what a summary will cost, from the size of the leaf that the gateways saw.
 func estimate(size demand.Size, w plan.Window, m *cluster.Map) telemetry.Budget {
