@@ -59,6 +59,8 @@ type Beat struct {
 
 	// Controllers are those of the member's map, sent while it looks for the leader.
 	Controllers []cluster.Member `json:"controllers,omitempty"`
+	// Failed is the address that last gave it no answer, sent likewise.
+	Failed string `json:"failed,omitempty"`
 
 	Report *Report `json:"report,omitempty"` // once each BeatInterval, with telemetry as the body
 }

@@ -28,6 +28,7 @@ type link struct {
 // heart is the state of the heartbeat loop.
 type heart struct {
 	link       *link
+	failed     string // the controller that last gave no answer
 	nextReport time.Time
 	reports    int // since the last full one
 	warm       []cluster.ShardID
@@ -52,6 +53,9 @@ func (a *Agent) keepBeating() {
 			a.stop(err)
 		}
 		a.disconnect(&h, err)
+		if err != nil {
+			h.failed = addr
+		}
 		if failures++; failures == 3 && a.Map() == nil {
 			a.Refresh()
 		}
@@ -61,10 +65,12 @@ func (a *Agent) keepBeating() {
 		if reply.Redirect != "" {
 			addr = reply.Redirect
 		} else {
-			turn++
+			if turn++; a.controller(turn) == h.failed { // if it hangs, another try would cost the whole patience
+				turn++
+			}
 			addr = a.controller(turn)
 		}
-		if reply.Redirect == "" || failures > 20 {
+		if err != nil || failures > 20 { // a controller that answered has held the search if there was reason to
 			pause(a.ctx, min(time.Duration(failures)*30*time.Millisecond, 300*time.Millisecond))
 		}
 	}
@@ -91,7 +97,7 @@ func (a *Agent) disconnect(h *heart, err error) {
 		h.link.drop()
 		a.update(func() { a.leader, a.admitted = nil, false })
 	}
-	*h = heart{}
+	*h = heart{failed: h.failed}
 }
 
 // beat sends one heartbeat and acts on the reply.
@@ -105,8 +111,11 @@ func (a *Agent) beat(h *heart, addr string) (controlapi.BeatReply, error) {
 			h.nextReport = time.Now().Add(controlapi.BeatInterval)
 		}
 		b.Hold = max(time.Until(h.nextReport), 0)
-	} else if m := a.state().Map; m != nil {
-		b.Controllers = m.WithRole(cluster.Controller)
+	} else {
+		b.Failed = h.failed
+		if m := a.state().Map; m != nil {
+			b.Controllers = m.WithRole(cluster.Controller)
+		}
 	}
 	a.mu.Lock()
 	b.From, b.Applied, b.Witnessed = a.fromState(a.head.state), a.appliedVersion(), a.head.facts.Newest()
@@ -125,7 +134,7 @@ func (a *Agent) beat(h *heart, addr string) (controlapi.BeatReply, error) {
 
 func (a *Agent) heed(h *heart, addr string, b controlapi.Beat, reply controlapi.BeatReply, update []byte) {
 	if h.link == nil {
-		h.link = &link{addr: addr}
+		h.link, h.failed = &link{addr: addr}, ""
 		h.link.ctx, h.link.drop = context.WithCancel(a.ctx)
 		a.cfg.Logger.Info("found the leading controller", "controller", addr)
 	}

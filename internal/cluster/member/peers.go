@@ -28,12 +28,13 @@ const (
 func (a *Agent) keepFresh() {
 	for a.stale.wait(a.ctx, askPeersEvery) {
 		a.mu.Lock()
-		admitted := a.admitted
+		admitted, founding := a.admitted, a.leader != nil && a.head.state.Map == nil
 		a.mu.Unlock()
-		if !admitted {
-			a.askPeers()
-		} else if a.hinted.Swap(false) {
+		switch {
+		case admitted && a.hinted.Swap(false):
 			a.fetch()
+		case !admitted && !founding: // with no map, the only peers would be the controllers
+			a.askPeers()
 		}
 		a.fetching.Store(false)
 		pause(a.ctx, refreshPause)

@@ -76,9 +76,10 @@ type Controller struct {
 	machine  *machine
 	group    *consensus.Group
 	metrics  *metrics
-	leader   atomic.Pointer[leader]    // nil unless this member leads
-	veteran  atomic.Pointer[time.Time] // when a node last called that has a map for this group to inherit
-	planned  atomic.Pointer[time.Time] // when it last began to commit a plan version
+	leader   atomic.Pointer[leader]        // nil unless this member leads
+	veteran  atomic.Pointer[time.Time]     // when a node last called that has a map for this group to inherit
+	planned  atomic.Pointer[time.Time]     // when it last began to commit a plan version
+	elected  atomic.Pointer[chan struct{}] // closed and replaced at each change of leader
 	started  time.Time
 	warnOnce sync.Once
 	stop     context.CancelFunc
@@ -115,10 +116,12 @@ func Start(cfg Config) (*Controller, error) {
 		return nil, err
 	}
 	c.metrics = newMetrics(c)
+	c.elected.Store(new(make(chan struct{})))
 	c.serve()
 	var ctx context.Context
 	ctx, c.stop = context.WithCancel(context.Background())
 	c.running.Go(func() { c.followLeadership(ctx) })
+	c.running.Go(func() { c.watchElections(ctx) })
 	return c, nil
 }
 
@@ -171,6 +174,7 @@ func (c *Controller) beginTerm(ctx context.Context) (end func()) {
 		c.metrics.terms.Inc()
 		l := newLeader(ctx, c)
 		c.leader.Store(l)
+		c.announceLeader()
 		l.run()
 		c.leader.Store(nil)
 		c.cfg.Logger.Info("no longer leading the controllers")

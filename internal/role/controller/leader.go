@@ -34,13 +34,14 @@ var errNotLeading = fault.Refused("this controller does not lead; try again in a
 // leader is one term of leadership. One goroutine writes the map, and another the plan.
 type leader struct {
 	*Controller
-	ctx     context.Context
-	began   time.Time
-	planner Planner
-	edits   chan edit
-	nudge   chan struct{} // a session needs the map's goroutine before its next tick
-	fetches *rate.Limiter
-	tasks   sync.WaitGroup
+	ctx          context.Context
+	began        time.Time
+	planner      Planner
+	observations chan observation
+	edits        chan edit
+	nudge        chan struct{} // a session needs the map's goroutine before its next tick
+	fetches      *rate.Limiter
+	tasks        sync.WaitGroup
 
 	// Only the map's goroutine uses these.
 	lastTick, lastAssign, lastFloor, lastHandOver time.Time
@@ -67,13 +68,15 @@ func newLeader(ctx context.Context, c *Controller) *leader {
 	return &leader{
 		Controller: c, ctx: ctx, began: now, awake: now, lastTick: now, lastFloor: now,
 		planner: c.cfg.NewPlanner(), edits: make(chan edit, 4096), nudge: make(chan struct{}, 1),
-		fetches: rate.NewLimiter(fetchRate, fetchRate/4), sessions: map[cluster.ID]*session{},
+		observations: make(chan observation, maxObservations),
+		fetches:      rate.NewLimiter(fetchRate, fetchRate/4), sessions: map[cluster.ID]*session{},
 	}
 }
 
 func (l *leader) run() {
 	defer l.tasks.Wait()
 	l.tasks.Go(l.keepPlanning)
+	l.tasks.Go(l.keepObserving)
 	ticker := time.NewTicker(tick)
 	defer ticker.Stop()
 	for {

@@ -9,6 +9,38 @@ import (
 	"harborline.example/tidemark/internal/plan/adopt"
 )
 
+// observation is telemetry on its way to the planner. A round of a large plan can hold the planner for longer than a
+// member waits for its heartbeat's reply, and a member that gives up comes back with a full report.
+type observation struct {
+	from      cluster.Member
+	telemetry []byte
+}
+
+// maxObservations is a few seconds' worth from the largest fleet.
+const maxObservations = 4096
+
+// enqueue never waits. After a report that found no room, the member is asked for a full one.
+func (l *leader) enqueue(s *session, o observation) {
+	select {
+	case l.observations <- o:
+	default:
+		l.mu.Lock()
+		defer l.mu.Unlock()
+		s.hasFull = false
+	}
+}
+
+func (l *leader) keepObserving() {
+	for {
+		select {
+		case <-l.ctx.Done():
+			return
+		case o := <-l.observations:
+			l.planner.Observe(o.from, o.telemetry)
+		}
+	}
+}
+
 func (l *leader) keepPlanning() {
 	ticker := time.NewTicker(tick)
 	defer ticker.Stop()

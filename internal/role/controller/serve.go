@@ -23,17 +23,15 @@ func (c *Controller) serve() {
 func (c *Controller) serveBeat(ctx context.Context, b controlapi.Beat, telemetry []byte) (controlapi.BeatReply, []byte, error) {
 	c.metrics.beats.Inc()
 	c.metrics.telemetryBytes.Add(float64(len(telemetry)))
-	if err := c.checkInheritance(b); err != nil && c.Leads() {
-		return controlapi.BeatReply{}, nil, err
+	refusal := c.checkInheritance(b)
+	l, redirect := c.findLeader(ctx, b.Failed)
+	switch {
+	case l == nil:
+		return controlapi.BeatReply{Redirect: redirect}, nil, nil
+	case refusal != nil:
+		return controlapi.BeatReply{}, nil, refusal
 	}
-	if l := c.leader.Load(); l != nil {
-		return l.beat(ctx, b, telemetry)
-	}
-	var reply controlapi.BeatReply
-	if addr := c.group.LeaderAddress(); addr != c.self.Address {
-		reply.Redirect = addr
-	}
-	return reply, nil, nil
+	return l.beat(ctx, b, telemetry)
 }
 
 // serveAsLeader serves a method to the processes whose heartbeats this term has accepted.

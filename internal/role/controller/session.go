@@ -80,7 +80,7 @@ func (l *leader) beat(ctx context.Context, b controlapi.Beat, telemetry []byte) 
 	}
 	s, observe, behind := l.record(b)
 	if observe && len(telemetry) > 0 {
-		l.planner.Observe(b.Member, telemetry)
+		l.enqueue(s, observation{b.Member, telemetry})
 	}
 	if b.Hold > 0 && !behind {
 		select {
