@@ -12,12 +12,22 @@ import (
 	"harborline.example/tidemark/internal/bench/run"
 )
 
-type compareCommand struct {
+// systemFlags name the systems to start, and say how.
+type systemFlags struct {
 	Tidemark   []string `type:"existingfile" placeholder:"PROGRAM" help:"Tidemark. Give several to compare builds."`
 	VMStorage  string   `name:"vmstorage" type:"existingfile" and:"vm" placeholder:"PROGRAM" help:"VictoriaMetrics' vmstorage."`
 	VMInsert   string   `name:"vminsert" type:"existingfile" and:"vm" placeholder:"PROGRAM" help:"VictoriaMetrics' vminsert."`
 	VMSelect   string   `name:"vmselect" type:"existingfile" and:"vm" placeholder:"PROGRAM" help:"VictoriaMetrics' vmselect."`
 	Prometheus string   `type:"existingfile" placeholder:"PROGRAM" help:"Prometheus."`
+
+	Nodes int      `default:"3" help:"Storage processes in each cluster."`
+	CPUs  string   `name:"cpus" placeholder:"LIST" help:"Pin each system to these CPUs with taskset, such as 0-15."`
+	Dir   string   `type:"existingdir" help:"Where each system gets a folder. It is removed after a run without errors."`
+	UpArg []string `name:"up-arg" sep:"none" placeholder:"ARG" help:"A further argument for tidemark up."`
+}
+
+type compareCommand struct {
+	systemFlags
 
 	Workload workloadFlags `embed:""`
 	Ramp     rampFlags     `embed:""`
@@ -25,10 +35,6 @@ type compareCommand struct {
 
 	Duration time.Duration `default:"5m" help:"Length of the timed part."`
 	Rounds   int           `default:"1" help:"How many times to run each system, in alternation."`
-	Nodes    int           `default:"3" help:"Storage processes in each cluster."`
-	CPUs     string        `name:"cpus" placeholder:"LIST" help:"Pin each system to these CPUs with taskset, such as 0-15."`
-	Dir      string        `type:"existingdir" help:"Where each system gets a folder. It is removed after a run without errors."`
-	UpArg    []string      `name:"up-arg" sep:"none" placeholder:"ARG" help:"A further argument for tidemark up."`
 }
 
 // contender is a system to compare.
@@ -38,7 +44,7 @@ type contender struct {
 	lenient bool
 }
 
-func (c *compareCommand) contenders(ctx context.Context) []contender {
+func (c *systemFlags) contenders(ctx context.Context) []contender {
 	var all []contender
 	for i, program := range c.Tidemark {
 		all = append(all, contender{start: func(o launch.Options) (*launch.System, error) {

@@ -14,6 +14,7 @@ import (
 type commands struct {
 	Run      runCommand      `cmd:"" help:"Load history into a running system, time queries under live writes, and check the answers."`
 	Compare  compareCommand  `cmd:"" help:"Start each given system in turn, run the same workload, and print them side by side."`
+	Survey   surveyCommand   `cmd:"" help:"Time every feature of each given system, small and ten times larger, and check the answers."`
 	Storm    stormCommand    `cmd:"" help:"Add a miss storm to the load on a running Tidemark, and watch the plan and the controller."`
 	Adapt    adaptCommand    `cmd:"" help:"Time how soon a running Tidemark under load answers new panels from summaries."`
 	Chaos    chaosCommand    `cmd:"" help:"Start a Tidemark cluster, make it fail under load, and check each promise."`

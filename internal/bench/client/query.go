@@ -21,7 +21,7 @@ type Query struct {
 	// Dashboard and Alert become the headers by which Grafana says who is asking.
 	Dashboard string `json:"dashboard,omitempty"`
 	Alert     bool   `json:"alert,omitempty"`
-	// Exact bypasses Tidemark's summaries and caches.
+	// Exact bypasses Tidemark's summaries and caches, and VictoriaMetrics' result cache.
 	Exact bool `json:"exact,omitempty"`
 	// Apart sends it on connections of their own, as another client would, so that a flood takes nobody else's.
 	Apart bool `json:"-"`
@@ -85,6 +85,7 @@ func (q Query) form() (path string, form url.Values) {
 	form.Set("query", q.Expr)
 	if q.Exact {
 		form.Set("exact", "true")
+		form.Set("nocache", "1")
 	}
 	return path, form
 }

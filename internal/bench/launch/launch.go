@@ -5,6 +5,7 @@
 package launch
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"net"
@@ -40,6 +41,8 @@ type System struct {
 	Target    client.Config
 	Processes usage.Roles
 	DataDir   string
+	// OTLPURL takes metrics in OTLP over HTTP.
+	OTLPURL string
 
 	options  Options
 	children []*child
@@ -62,6 +65,7 @@ func start(name string, o Options, steps func(*System) error) (*System, error) {
 		s.Stop()
 		return nil, fmt.Errorf("start %s: %w", name, err)
 	}
+	s.OTLPURL = cmp.Or(s.OTLPURL, s.Target.QueryURLs[0]+"/api/v1/otlp/v1/metrics")
 	return s, nil
 }
 

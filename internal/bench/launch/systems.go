@@ -43,6 +43,7 @@ func VictoriaMetrics(ctx context.Context, o Options, vmstorage, vminsert, vmsele
 			}
 		}
 		s.Target.WriteURLs = []string{"http://" + insert + "/insert/0/prometheus/api/v1/write"}
+		s.OTLPURL = "http://" + insert + "/insert/0/opentelemetry/v1/metrics"
 		s.Target.QueryURLs = []string{"http://" + query + "/select/0/prometheus"}
 		err = s.spawn(ctx, "vminsert", insert, "/health", vminsert, "-httpListenAddr="+insert,
 			"-storageNode="+strings.Join(inserts, ","), copies)
@@ -70,7 +71,9 @@ func Prometheus(ctx context.Context, o Options, program string) (*System, error)
 		}
 		s.Target.QueryURLs = []string{"http://" + free[0]}
 		return s.spawn(ctx, "prometheus", free[0], "/-/ready", program, "--config.file="+config,
-			"--web.listen-address="+free[0], "--storage.tsdb.path="+s.DataDir, "--web.enable-remote-write-receiver",
+			"--web.listen-address="+free[0], "--storage.tsdb.path="+s.DataDir, "--web.enable-remote-write-receiver", "--web.enable-otlp-receiver",
+			"--web.remote-write-receiver.accepted-protobuf-messages=prometheus.WriteRequest",
+			"--web.remote-write-receiver.accepted-protobuf-messages=io.prometheus.write.v2.Request",
 			"--query.max-samples=2000000000", "--query.max-concurrency=64", "--web.max-connections=16384")
 	})
 }
