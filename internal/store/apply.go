@@ -199,7 +199,9 @@ func (sh *Shard) define(lset labels.Labels) batch.Ref {
 		r := sh.recall(key, lset)
 		sh.births++
 		r.gen, r.birth, r.returned = generation(sh.history.Last.Epoch, sh.sweeps), sh.births, r.newest != noSamples
-		slot = sh.live.add(r.series, r.identity)
+		if slot = sh.live.add(r.series, r.identity); sh.nameless.index != nil {
+			sh.nameless.index.Add(slot)
+		}
 	}
 	s := &sh.live.series[slot]
 	s.idle = 0
@@ -226,6 +228,7 @@ func (sh *Shard) recall(key segment.Key, lset labels.Labels) retiree {
 // sweep raises the floor and retires the idle series.
 func (sh *Shard) sweep(floor int64) {
 	sh.floor, sh.sweeps = max(sh.floor, floor), sh.sweeps+1
+	sh.nameless.index = nil
 	retired := false
 	for slot := range sh.live.series {
 		if s := &sh.live.series[slot]; s.gen != 0 {

@@ -189,7 +189,6 @@ func shrink[T any](list []T, n int) []T {
 
 // eachMetric visits the metrics whose names match, and gives the matchers that are left to test.
 func (l *liveSet) eachMetric(ms []*labels.Matcher, visit func(m *metric, rest []*labels.Matcher)) {
-	onName := func(m *labels.Matcher) bool { return m.Name == segment.NameLabel }
 	candidates := l.metrics
 	if name, fixed := segment.MetricOf(ms); fixed {
 		i, ok := l.byName[name]

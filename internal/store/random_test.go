@@ -192,13 +192,14 @@ func checkReads(t *testing.T, sh *store.Shard, m *model, w *workload) []store.Se
 		}
 	}
 	// Compaction may join the lives of a series between two calls, so the lists can only be held to contain these.
-	gotNames, err := sh.LabelNames(ms, mint, maxt)
+	listedNames, listedPods := store.ListNames(), store.ListValues("pod")
+	err = sh.List(listedNames, ms, mint, maxt)
 	require.NoError(t, err)
-	gotPods, err := sh.LabelValues("pod", ms, mint, maxt)
+	err = sh.List(listedPods, ms, mint, maxt)
 	require.NoError(t, err)
-	require.Subset(t, gotNames, names)
-	require.Subset(t, gotPods, pods)
-	require.True(t, slices.IsSorted(gotPods))
+	require.Subset(t, listedNames.Sorted(), names)
+	require.Subset(t, listedPods.Sorted(), pods)
+	require.True(t, slices.IsSorted(listedPods.Sorted()))
 	return found
 }
 

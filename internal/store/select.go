@@ -1,11 +1,9 @@
 package store
 
 import (
-	"maps"
 	"math"
 	"slices"
 	"sort"
-	"strings"
 
 	"github.com/prometheus/prometheus/model/labels"
 
@@ -20,7 +18,16 @@ func (sh *Shard) Labels(s Series) labels.Labels { return s.lset }
 // only on both sides of the range.
 func (sh *Shard) Select(dst []Series, ms []*labels.Matcher, mint, maxt int64) ([]Series, error) {
 	start := len(dst)
-	files, mint, err := sh.selectMemory(ms, mint, maxt, false, func(s Series) { dst = append(dst, s) })
+	l := &sh.live
+	files, mint, err := sh.selectMemory(ms, mint, maxt, func(mint int64) {
+		sh.eachIndex(ms, func(m *index.Metric, rest []*labels.Matcher) {
+			m.Select(rest, l.labels, func(slot uint32) {
+				if l.overlaps(slot, mint, maxt) {
+					dst = append(dst, l.handle(slot))
+				}
+			})
+		})
+	}, func(s Series) { dst = append(dst, s) })
 	var seen map[segment.Key]bool
 	for _, f := range files {
 		err = f.wrap(f.Select(ms, mint, maxt, func(e segment.Entry) {
@@ -46,29 +53,15 @@ func (sh *Shard) Select(dst []Series, ms []*labels.Matcher, mint, maxt int64) ([
 	return dst, sh.wrap(err)
 }
 
-// selectMemory visits the matching series that are live or in limbo; with onePerMetric it may skip a metric's others.
+// selectMemory calls live to search the live series, and visits the matching ones in limbo, all under one lock.
 // It returns the files whose catalogs hold the rest, and mint raised to the floor.
-func (sh *Shard) selectMemory(ms []*labels.Matcher, mint, maxt int64, onePerMetric bool, visit func(Series)) ([]*file, int64, error) {
+func (sh *Shard) selectMemory(ms []*labels.Matcher, mint, maxt int64, live func(mint int64), visit func(Series)) ([]*file, int64, error) {
 	sh.mu.RLock()
 	defer sh.mu.RUnlock()
 	if mint = max(mint, sh.floor); sh.err != nil || mint > maxt {
 		return nil, mint, sh.err
 	}
-	l := &sh.live
-	overlaps := func(slot uint32) bool { return l.overlaps(slot, mint, maxt) }
-	l.eachMetric(ms, func(m *metric, rest []*labels.Matcher) {
-		if onePerMetric && len(rest) == 0 {
-			if i := slices.IndexFunc(m.Slots, overlaps); i >= 0 {
-				visit(l.handle(m.Slots[i]))
-			}
-			return
-		}
-		m.Select(rest, l.labels, func(slot uint32) {
-			if overlaps(slot) {
-				visit(l.handle(slot))
-			}
-		})
-	})
+	live(mint)
 	if mint <= sh.retiredUntil {
 		sh.eachRetiree(ms, func(r *retiree) {
 			if r.entry().Overlaps(mint, maxt) && index.Matches(r.lset, ms) {
@@ -124,44 +117,6 @@ func (sh *Shard) RetiredSince(mark uint64) bool {
 	sh.mu.RLock()
 	defer sh.mu.RUnlock()
 	return sh.retiredBirth > mark
-}
-
-// LabelNames returns the sorted label names of the series that Select would give.
-func (sh *Shard) LabelNames(ms []*labels.Matcher, mint, maxt int64) ([]string, error) {
-	return sh.distinct(ms, mint, maxt, false, func(l labels.Label) string { return l.Name })
-}
-
-// LabelValues returns the sorted values of one label among the series that Select would give.
-func (sh *Shard) LabelValues(name string, ms []*labels.Matcher, mint, maxt int64) ([]string, error) {
-	return sh.distinct(ms, mint, maxt, name == segment.NameLabel, func(l labels.Label) string {
-		if l.Name != name {
-			return ""
-		}
-		return l.Value
-	})
-}
-
-// distinct returns the texts, other than "", that pick takes from the labels of the matching series.
-func (sh *Shard) distinct(ms []*labels.Matcher, mint, maxt int64, onePerMetric bool, pick func(labels.Label) string) ([]string, error) {
-	set := map[string]bool{}
-	add := func(l labels.Label) {
-		if text := pick(l); text != "" && !set[text] {
-			set[strings.Clone(text)] = true
-		}
-	}
-	// The sets are walked outside the lock, which would otherwise hold up Apply ten times as long.
-	var lsets []labels.Labels
-	files, mint, err := sh.selectMemory(ms, mint, maxt, onePerMetric, func(s Series) { lsets = append(lsets, s.lset) })
-	for _, lset := range lsets {
-		lset.Range(add)
-	}
-	for i := 0; i < len(files) && err == nil; i++ {
-		err = files[i].wrap(files[i].Pairs(ms, mint, maxt, add))
-	}
-	if err != nil {
-		return nil, sh.wrap(err)
-	}
-	return slices.Sorted(maps.Keys(set)), nil
 }
 
 // sortAsInFiles orders series by the part of the key that follows the metric's. Loading them in turn then reads each

@@ -45,6 +45,7 @@ type Shard struct {
 	published published
 
 	described int64 // bytes of families, or 0 if they must be counted again
+	nameless  nameless
 
 	returned []uint32 // the slots that the entry being applied is the first to write since they came back
 }

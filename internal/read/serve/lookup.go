@@ -30,7 +30,7 @@ func (s *Service) Lookup(ctx context.Context, req *shardapi.LookupRequest) (*sha
 	case shardapi.LookupMetadata:
 		resp.Metadata, resp.Shards, err = lookup(q, req, metadataListing)
 	default:
-		resp.Strings, resp.Shards, err = lookup(q, req, labelListing)
+		resp.Strings, resp.Shards, err = q.listLabels(req)
 	}
 	if err != nil {
 		return nil, err
@@ -47,10 +47,7 @@ type listing[T any] struct {
 }
 
 func lookup[T any](q *query, req *shardapi.LookupRequest, kind func(*shardapi.LookupRequest) listing[T]) ([]T, []shardapi.Attest, error) {
-	k, selectors := kind(req), req.Matchers
-	if len(selectors) == 0 {
-		selectors = [][]*labels.Matcher{nil}
-	}
+	k := kind(req)
 	reduce := func(list []T) []T {
 		slices.SortFunc(list, k.compare)
 		list = slices.CompactFunc(list, func(a, b T) bool { return k.compare(a, b) == 0 })
@@ -67,13 +64,13 @@ func lookup[T any](q *query, req *shardapi.LookupRequest, kind func(*shardapi.Lo
 	}
 	all, attests, err := collect(q, asksOf(req.Shards), func() *job { return &job{} },
 		func(dst []T, src *source, _ []store.Series) (_ []T, err error) {
-			for _, ms := range selectors {
+			for _, ms := range selectorsOf(req) {
 				had, room := len(dst), cap(dst)
 				if dst, err = k.list(dst, src.Shard, ms); err != nil {
 					return nil, err
 				}
 				grown := size(dst[had:])
-				if len(dst) > room { // shards repeat each other, so reduce as often as the list grows
+				if len(dst) > room && (req.Limit > 0 && len(dst) > req.Limit || len(req.Matchers) > 1) { // as often as the list grows
 					grown -= size(dst)
 					dst = reduce(dst)
 					dst, grown = slices.Grow(dst, len(dst)), grown+size(dst)
@@ -87,19 +84,39 @@ func lookup[T any](q *query, req *shardapi.LookupRequest, kind func(*shardapi.Lo
 	return reduce(all), attests, err
 }
 
-func labelListing(req *shardapi.LookupRequest) listing[string] {
-	return listing[string]{
-		compare: cmp.Compare[string],
-		size:    func(s string) int { return len(s) },
-		list: func(dst []string, sh *store.Shard, ms []*labels.Matcher) (found []string, err error) {
-			if req.Kind == shardapi.LookupLabelNames {
-				found, err = sh.LabelNames(ms, req.Start, req.End)
-			} else {
-				found, err = sh.LabelValues(req.Name, ms, req.Start, req.End)
-			}
-			return append(dst, found...), err
-		},
+func selectorsOf(req *shardapi.LookupRequest) [][]*labels.Matcher {
+	if len(req.Matchers) == 0 {
+		return [][]*labels.Matcher{nil}
 	}
+	return req.Matchers
+}
+
+// listLabels gives each worker one Listing for all its shards.
+func (q *query) listLabels(req *shardapi.LookupRequest) (all []string, attests []shardapi.Attest, err error) {
+	listings, attests, err := collect(q, asksOf(req.Shards), func() *job { return &job{} },
+		func(own []*store.Listing, src *source, _ []store.Series) ([]*store.Listing, error) {
+			if own == nil && req.Kind == shardapi.LookupLabelNames {
+				own = append(own, store.ListNames())
+			} else if own == nil {
+				own = append(own, store.ListValues(req.Name))
+			}
+			hadTexts, hadBytes := own[0].Size()
+			for _, ms := range selectorsOf(req) {
+				if err := src.List(own[0], ms, req.Start, req.End); err != nil {
+					return nil, err
+				}
+			}
+			texts, bytes := own[0].Size()
+			return own, q.held.grow(int64((texts-hadTexts)*bytesPerResult + bytes - hadBytes))
+		})
+	for _, l := range listings {
+		all = append(all, l.Sorted()...)
+	}
+	slices.Sort(all)
+	if all = slices.Compact(all); req.Limit > 0 {
+		all = all[:min(len(all), req.Limit)]
+	}
+	return all, attests, err
 }
 
 func seriesListing(req *shardapi.LookupRequest) listing[labels.Labels] {

@@ -12,7 +12,7 @@ import (
 // column indexes one label of the series Slots[:len(rows)]. A series without the label has the value "". Most values
 // belong to a series or two, so each must be small, and give the collector no pointer to follow.
 type column struct {
-	name   string
+	key    Key
 	seed   maphash.Seed
 	codes  []int32   // open addressing by value; holds code+1; at most three quarters full
 	texts  []byte    // the values, end to end; only appended to
@@ -28,8 +28,26 @@ type posting struct {
 
 type row struct{ code, previous int32 }
 
-func newColumn(name string) *column {
-	return &column{name: strings.Clone(name), seed: maphash.MakeSeed(), codes: make([]int32, 2)}
+// Key is what a column tells series apart by: the value of one label, or else the names of all.
+type Key struct {
+	Label string
+	Names bool
+}
+
+// of returns the key's value for a series. It may be in scratch.
+func (k Key) of(lset labels.Labels, scratch *[]byte) string {
+	if !k.Names {
+		return lset.Get(k.Label)
+	}
+	b := (*scratch)[:0]
+	lset.Range(func(l labels.Label) { b = append(append(b, l.Name...), 0xff) }) // no name has that byte
+	*scratch = b
+	return unsafe.String(unsafe.SliceData(b), len(b))
+}
+
+func newColumn(key Key) *column {
+	key.Label = strings.Clone(key.Label)
+	return &column{key: key, seed: maphash.MakeSeed(), codes: make([]int32, 2)}
 }
 
 func (c *column) text(code int32) string {
@@ -59,8 +77,9 @@ func (c *column) extend(slots []uint32, labelsOf func(uint32) labels.Labels) {
 	if len(slots) > cap(c.rows) {
 		c.rows = append(make([]row, 0, len(slots)+have/8), c.rows...)
 	}
+	var scratch []byte
 	for i := have; i < len(slots); i++ {
-		code := c.intern(labelsOf(slots[i]).Get(c.name))
+		code := c.intern(c.key.of(labelsOf(slots[i]), &scratch))
 		p := &c.values[code]
 		c.rows = append(c.rows, row{code, p.last})
 		p.last, p.count = int32(i), p.count+1

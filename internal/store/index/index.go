@@ -39,15 +39,15 @@ func (m *Metric) Remove(gone func(slot uint32) bool) {
 }
 
 // column returns the up-to-date column of a label.
-func (m *Metric) column(name string, labelsOf func(uint32) labels.Labels) *column {
+func (m *Metric) column(key Key, labelsOf func(uint32) labels.Labels) *column {
 	m.mu.Lock()
 	defer m.mu.Unlock()
-	i := slices.IndexFunc(m.columns, func(c *column) bool { return c.name == name })
+	i := slices.IndexFunc(m.columns, func(c *column) bool { return c.key == key })
 	if i < 0 {
 		if len(m.columns) == maxColumns {
 			m.columns = nil
 		}
-		i, m.columns = len(m.columns), append(m.columns, newColumn(name))
+		i, m.columns = len(m.columns), append(m.columns, newColumn(key))
 	}
 	c := m.columns[i]
 	c.extend(m.Slots, labelsOf)
@@ -115,9 +115,47 @@ func (m *Metric) Select(ms []*labels.Matcher, labelsOf func(uint32) labels.Label
 		}
 		return
 	}
+	for _, i := range m.rows(ms, labelsOf) {
+		visit(m.Slots[i])
+	}
+}
+
+// Distinct offers matching series with their values of key, which last only for the call. Once offer has returned true
+// for a value, it may skip the others that have it.
+func (m *Metric) Distinct(key Key, ms []*labels.Matcher, labelsOf func(uint32) labels.Labels, offer func(text string, slot uint32) bool) {
+	var rows []int32
+	if len(m.Slots) > scanLimit && len(ms) > 0 {
+		if rows = m.rows(ms, labelsOf); len(rows) == 0 {
+			return
+		}
+	}
+	if len(m.Slots) <= scanLimit || len(ms) > 0 && len(rows) <= scanLimit {
+		var scratch []byte
+		m.Select(ms, labelsOf, func(slot uint32) { offer(key.of(labelsOf(slot), &scratch), slot) })
+		return
+	}
+	c := m.column(key, labelsOf)
+	if len(ms) == 0 {
+		for code := range int32(len(c.values)) {
+			for i := c.values[code].last; i >= 0 && !offer(c.text(code), m.Slots[i]); {
+				i = c.rows[i].previous
+			}
+		}
+		return
+	}
+	settled := make([]bool, len(c.values))
+	for _, i := range slices.Backward(rows) {
+		if code := c.rows[i].code; !settled[code] {
+			settled[code] = offer(c.text(code), m.Slots[i])
+		}
+	}
+}
+
+// rows returns the places in Slots of the series that one or more matchers accept, in order.
+func (m *Metric) rows(ms []*labels.Matcher, labelsOf func(uint32) labels.Labels) []int32 {
 	terms := make([]term, len(ms))
 	for i, matcher := range ms {
-		terms[i] = term{column: m.column(matcher.Name, labelsOf), matcher: matcher}
+		terms[i] = term{column: m.column(Key{Label: matcher.Name}, labelsOf), matcher: matcher}
 		terms[i].lookUp()
 	}
 	lead := narrowest(terms, len(m.Slots))
@@ -127,9 +165,7 @@ func (m *Metric) Select(ms []*labels.Matcher, labelsOf func(uint32) labels.Label
 			rows = terms[i].filter(rows)
 		}
 	}
-	for _, i := range rows {
-		visit(m.Slots[i])
-	}
+	return rows
 }
 
 // narrowest returns the resolved term with the fewest rows. It resolves a term only if that takes no more tests than

@@ -1,0 +1,131 @@
+package store
+
+import (
+	"maps"
+	"slices"
+	"strings"
+	"sync"
+
+	"github.com/prometheus/prometheus/model/labels"
+
+	"harborline.example/tidemark/internal/store/index"
+	"harborline.example/tidemark/internal/store/segment"
+)
+
+// Listing gathers label names, or the values of one label, from shard after shard. Shards repeat each other, and what
+// it has already costs it one probe.
+type Listing struct {
+	key    index.Key
+	found  map[string]bool
+	shapes map[string]bool // the sets of names that are in found
+	bytes  int
+}
+
+// ListNames returns an empty Listing of label names.
+func ListNames() *Listing {
+	return &Listing{key: index.Key{Names: true}, found: map[string]bool{}, shapes: map[string]bool{}}
+}
+
+// ListValues returns an empty Listing of a label's values.
+func ListValues(name string) *Listing {
+	return &Listing{key: index.Key{Label: name}, found: map[string]bool{}}
+}
+
+// Size returns how many texts l holds, and their length.
+func (l *Listing) Size() (texts, bytes int) { return len(l.found) + len(l.shapes), l.bytes }
+
+// Sorted returns what l has found.
+func (l *Listing) Sorted() []string { return slices.Sorted(maps.Keys(l.found)) }
+
+func (l *Listing) put(set map[string]bool, text string) {
+	if text != "" && !set[text] {
+		set[strings.Clone(text)], l.bytes = true, l.bytes+len(text)
+	}
+}
+
+func (l *Listing) addLabel(lb labels.Label) {
+	if l.key.Names {
+		l.put(l.found, lb.Name)
+	} else if lb.Name == l.key.Label {
+		l.put(l.found, lb.Value)
+	}
+}
+
+// has reports whether a series with this value of the key would add nothing.
+func (l *Listing) has(text string) bool {
+	if l.key.Names {
+		return l.shapes[text]
+	}
+	return text == "" || l.found[text]
+}
+
+func (l *Listing) addSeries(text string, lset labels.Labels) {
+	if l.key.Names {
+		l.put(l.shapes, text)
+		lset.Range(l.addLabel)
+	} else {
+		l.put(l.found, text)
+	}
+}
+
+// List adds to l the labels of the series that Select would give.
+func (sh *Shard) List(l *Listing, ms []*labels.Matcher, mint, maxt int64) error {
+	live := &sh.live
+	files, mint, err := sh.selectMemory(ms, mint, maxt, func(mint int64) {
+		overlaps := func(slot uint32) bool { return live.overlaps(slot, mint, maxt) }
+		if l.key.Label == segment.NameLabel && !slices.ContainsFunc(ms, notOnName) {
+			live.eachMetric(ms, func(m *metric, _ []*labels.Matcher) {
+				if !l.has(m.name) && slices.ContainsFunc(m.Slots, overlaps) {
+					l.put(l.found, m.name)
+				}
+			})
+			return
+		}
+		sh.eachIndex(ms, func(m *index.Metric, rest []*labels.Matcher) {
+			m.Distinct(l.key, rest, live.labels, func(text string, slot uint32) bool {
+				if l.has(text) {
+					return true
+				}
+				ok := overlaps(slot)
+				if ok {
+					l.addSeries(text, live.labels(slot))
+				}
+				return ok
+			})
+		})
+	}, func(s Series) { s.lset.Range(l.addLabel) })
+	for i := 0; i < len(files) && err == nil; i++ {
+		err = files[i].wrap(files[i].Pairs(ms, mint, maxt, l.addLabel))
+	}
+	return sh.wrap(err)
+}
+
+func onName(m *labels.Matcher) bool    { return m.Name == segment.NameLabel }
+func notOnName(m *labels.Matcher) bool { return !onName(m) }
+
+// nameless indexes all the live series of a shard as if they were one metric. It is built by the first query that says
+// nothing of names, and dropped at each sweep, so a shard that gets no such queries pays nothing.
+type nameless struct {
+	build sync.Mutex // readers share the shard's lock, and one of them builds
+	index *index.Metric
+}
+
+// eachIndex visits indexes that together hold every series that can match, and gives the matchers that are left to test.
+// The caller holds mu.
+func (sh *Shard) eachIndex(ms []*labels.Matcher, visit func(m *index.Metric, rest []*labels.Matcher)) {
+	l := &sh.live
+	if slices.ContainsFunc(ms, onName) {
+		l.eachMetric(ms, func(m *metric, rest []*labels.Matcher) { visit(&m.Metric, rest) })
+		return
+	}
+	sh.nameless.build.Lock()
+	if sh.nameless.index == nil {
+		sh.nameless.index = &index.Metric{Slots: make([]uint32, 0, l.count)}
+		for _, m := range l.metrics {
+			sh.nameless.index.Slots = append(sh.nameless.index.Slots, m.Slots...)
+		}
+	}
+	all := sh.nameless.index
+	sh.nameless.build.Unlock()
+	visit(all, ms)
+}
