@@ -52,10 +52,11 @@ func (sh *Shard) Load(s Series, mint, maxt int64, dst *Samples) error {
 	recent := sh.store.samples.Get().(*Samples)
 	defer sh.store.samples.Put(recent)
 	recent.Reset()
-	recent.Merge(dst, mint, maxt)
+	recent.Take(dst)
 	dst.Reset()
 	err = loadFiles(files, s.key, mint, maxt, dst)
-	dst.Merge(recent, mint, maxt)
+	dst.Take(recent)
+	clear(recent.H)
 	return sh.wrap(err)
 }
 

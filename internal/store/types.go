@@ -57,6 +57,8 @@ type (
 	Samples = block.Samples
 	// Memo, in a Samples, saves decoding the times that a series shares with the one loaded before it.
 	Memo = block.Memo
+	// Spare, in a Samples, lends the histograms that Load decodes.
+	Spare = block.Spare
 	// Stats describes the float samples in a range, leaving out stale markers.
 	Stats = block.Stats
 	// Rewrite says that a series got samples in [MinT, MaxT] other than by an append.

@@ -12,6 +12,7 @@ import (
 	"github.com/prometheus/prometheus/util/annotations"
 
 	"harborline.example/tidemark/internal/cluster"
+	"harborline.example/tidemark/internal/fault"
 	"harborline.example/tidemark/internal/plan"
 	"harborline.example/tidemark/internal/read/cache"
 	"harborline.example/tidemark/internal/read/gather"
@@ -228,6 +229,9 @@ func (r *run) evaluate(ctx context.Context, skip int, since []cache.Source) (*pa
 		return p, nil
 	}
 	if err := r.above(ctx, p); err != nil {
+		if r.q.Wagers() && fault.KindOf(err) == fault.KindOther && ctx.Err() == nil {
+			return nil, errAssumed
+		}
 		return nil, err
 	}
 	p.Matrix, _ = p.value.(promql.Matrix)

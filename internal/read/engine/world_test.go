@@ -148,17 +148,20 @@ func (w *world) publish(nodes []*node, edit func(p *plan.Plan, d *plan.Delta)) {
 func (w *world) shardOf(ls labels.Labels) *storetest.Shard { return w.shards[w.m.ShardOf(ls)] }
 
 // write stores float samples, at times that the series does not have yet.
-func (w *world) write(ls labels.Labels, points ...promql.FPoint) {
-	if len(points) == 0 {
+func (w *world) write(ls labels.Labels, points ...promql.FPoint) { w.writeBoth(ls, points, nil) }
+
+// writeBoth is write with histograms too, which must follow those that the series has.
+func (w *world) writeBoth(ls labels.Labels, points []promql.FPoint, histograms []promql.HPoint) {
+	if len(points)+len(histograms) == 0 {
 		return
 	}
-	oracle.Write(w.shardOf(ls), promql.Series{Metric: ls, Floats: points})
+	oracle.Write(w.shardOf(ls), promql.Series{Metric: ls, Floats: points, Histograms: histograms})
 	s := w.data[ls.String()]
 	if s == nil {
 		s = &promql.Series{Metric: ls}
 		w.data[ls.String()] = s
 	}
-	s.Floats = append(s.Floats, points...)
+	s.Floats, s.Histograms = append(s.Floats, points...), append(s.Histograms, histograms...)
 	slices.SortFunc(s.Floats, func(a, b promql.FPoint) int { return int(a.T - b.T) })
 }
 
@@ -167,12 +170,15 @@ func (w *world) load(start int64, text string) {
 	ls, values, err := parser.NewParser(parser.Options{}).ParseSeriesDesc(text)
 	must(w.tb, err)
 	var points []promql.FPoint
+	var histograms []promql.HPoint
 	for i, v := range values {
-		if !v.Omitted {
+		if v.Histogram != nil {
+			histograms = append(histograms, promql.HPoint{T: start + int64(i)*15_000, H: v.Histogram})
+		} else if !v.Omitted {
 			points = append(points, promql.FPoint{T: start + int64(i)*15_000, F: v.Value})
 		}
 	}
-	w.write(ls, points...)
+	w.writeBoth(ls, points, histograms)
 }
 
 type gateway struct {

@@ -19,7 +19,7 @@ import (
 func TestCompileRefusesWhatIsNotPerSeries(t *testing.T) {
 	for _, text := range []string{
 		"", "rate(", "1", "time()", "vector(1)", "other", `_{a="b"}`, "_ offset 1m", "_ @ 5", "_[1m]", "sum(_)", "_ + _", "_ and _",
-		"absent(_)", "scalar(_)", "histogram_quantile(0.9, _)", `label_replace(_, "a", "", "b", "")`, "rate(_[1m:5s])",
+		"absent(_)", "scalar(_)", "histogram_quantile(scalar(_), _)", "max_over_time(max_over_time(_[9s:1s])[9s:1s])", `label_replace(_, "a", "", "b", "")`, "rate(_[1m:5s])",
 		"clamp_max(_, time())", "rate(_[2m])",
 	} {
 		if _, err := Compile(leaf.New(leaf.Leaf{Series: text, Reach: 60_000})); err == nil || fault.KindOf(err) != fault.KindOf(fault.Invalid("")) {

@@ -56,7 +56,7 @@ func NewPanes(l *leaf.Leaf) *Panes {
 		return nil
 	}
 	p, err := Compile(l)
-	if err != nil || len(p.stages) > 0 || p.window.call == nil || p.window.call.Func.Name != "quantile_over_time" {
+	if err != nil || len(p.stages) > 0 || p.inner != nil || p.window.call == nil || p.window.call.Func.Name != "quantile_over_time" {
 		return nil
 	}
 	if q := p.window.call.params[0]; !(q >= 0 && q <= 1) {

@@ -21,11 +21,18 @@ type stage struct {
 	// histogram maps a copy in place. If it is nil, histograms are dropped, and raise note if any.
 	histogram func(h *histogram.FloatHistogram) *histogram.FloatHistogram
 	note      string
+
+	// reduce, in place of all the above, turns a native histogram into a float. The series is assumed to have no floats.
+	reduce func(h *histogram.FloatHistogram) (float64, annotations.Annotations)
 }
 
 func (r *Runner) apply(s *stage) error {
 	if s.call != nil {
 		return r.applyStock(s.call)
+	}
+	if s.reduce != nil {
+		r.reduceHistograms(s)
+		return nil
 	}
 	v, hs := r.steps.V, r.steps.H
 	for i, x := range v {
@@ -164,6 +171,8 @@ func functionStage(c *call) stage {
 		return stage{float: math.Log2}
 	case "log10":
 		return stage{float: math.Log10}
+	case "histogram_quantile", "histogram_fraction":
+		return reduction(c.params)
 	case "round":
 		return rounding(c.params)
 	case "clamp":

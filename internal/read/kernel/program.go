@@ -4,7 +4,7 @@
 // rates and pointwise operations, and up to summation order where a window's values, or many of its
 // counter resets, are added up. Only EvalWith may approximate.
 // Our kernels slide, so their cost grows with samples plus steps. Functions that have no kernel,
-// and windows over native histograms, call Prometheus' own implementation for each step.
+// and windows over native histograms other than the rate of a steady counter, call Prometheus' own implementation for each step.
 //
 // A Program is immutable and may be shared. Each goroutine needs its own Runner.
 package kernel
@@ -29,7 +29,8 @@ import (
 // Program is a compiled Leaf.Series.
 type Program struct {
 	*expression
-	reach int64
+	reach int64    // of the window
+	inner *Program // of the subquery, if the window is one
 	// If the leaf fixes the metric's name, notCounter is what a rate of it raises, or "".
 	named      bool
 	notCounter string
@@ -40,6 +41,10 @@ type expression struct {
 	text   string
 	window window
 	stages []stage // pointwise operations, innermost first
+
+	// If the window is a subquery, it holds the values of inner at the multiples of every.
+	inner *expression
+	every int64
 }
 
 // parsed remembers recent expressions by the hash of their text. It is a memo of a pure function,
@@ -57,14 +62,24 @@ func Compile(l *leaf.Leaf) (*Program, error) {
 		}
 		slot.Store(e)
 	}
-	if l.Reach < 1 || e.window.length != 0 && e.window.length.Milliseconds() != l.Reach {
+	p, ok := e.program(l.Metric(), l.Reach)
+	if !ok {
 		return nil, fault.Invalid("per-series expression %q cannot reach back %d ms", l.Series, l.Reach)
 	}
-	p := &Program{expression: e, reach: l.Reach, named: l.Metric() != ""}
-	if e.window.wantsCounter {
-		p.notCounter = notCounterNote(l.Metric())
-	}
 	return p, nil
+}
+
+func (e *expression) program(metric string, reach int64) (p *Program, ok bool) {
+	p = &Program{expression: e, reach: reach, named: metric != ""}
+	if e.window.counter != nil {
+		p.notCounter = notCounterNote(metric)
+	}
+	if e.inner != nil {
+		p.reach = e.window.length.Milliseconds()
+		p.inner, ok = e.inner.program(metric, reach-p.reach)
+		return p, ok && reach > p.reach
+	}
+	return p, reach >= 1 && (e.window.length == 0 || e.window.length.Milliseconds() == reach)
 }
 
 // notCounterNote returns the info that rate and increase raise for a metric, or "".
@@ -85,7 +100,13 @@ func parse(text string) (*expression, error) {
 	if err != nil {
 		return nil, err
 	}
-	e := &expression{text: text}
+	e, err := expressionOf(node)
+	e.text = text
+	return e, err
+}
+
+func expressionOf(node parser.Expr) (e *expression, err error) {
+	e = new(expression)
 	for node != nil && err == nil {
 		node, err = e.peel(node)
 	}
@@ -136,6 +157,8 @@ func (e *expression) peelCall(n *parser.Call) (parser.Expr, error) {
 		n.Args[c.operand] = operand
 		e.window = windowOf(c, operand.Range)
 		return nil, checkSelector(operand.VectorSelector.(*parser.VectorSelector))
+	case *parser.SubqueryExpr:
+		return nil, e.peelSubquery(c, operand)
 	case *parser.VectorSelector:
 		if n.Func.Name == "timestamp" {
 			e.window = window{kernel: selectTimestamp, tail: 1}
@@ -178,7 +201,7 @@ func newCall(n *parser.Call) (*call, error) {
 
 func needsOtherSeries(function string) bool {
 	switch function {
-	case "absent", "absent_over_time", "scalar", "histogram_quantile", "histogram_fraction", "start_timestamp":
+	case "absent", "absent_over_time", "scalar", "start_timestamp":
 		return true
 	}
 	return false

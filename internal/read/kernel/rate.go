@@ -14,7 +14,11 @@ type extrapolation struct {
 }
 
 func (e extrapolation) window() window {
-	return window{kernel: e.kernel, fromStats: e.fromStats, wantsCounter: e.counter}
+	w := window{kernel: e.kernel, fromStats: e.fromStats}
+	if e.counter {
+		w.counter = &e
+	}
+	return w
 }
 
 // maxListedDrops is the most counter resets in a frame that each window adds up for itself, in

@@ -20,9 +20,11 @@ type Runner struct {
 	SamplesRead int64
 
 	program *Program
+	inner   *Runner // of a subquery, once it has been needed
 	steps   partial.Steps
 	samples store.Samples
 	memo    store.Memo
+	spare   store.Spare
 	stats   store.Stats
 	frame   frame
 	stock   stock
@@ -37,13 +39,16 @@ var runners = sync.Pool{New: func() any { return new(Runner) }}
 // Runner returns a runner for one goroutine, which should Release it.
 func (p *Program) Runner() *Runner {
 	r := runners.Get().(*Runner)
-	r.program, r.samples.Memo = p, &r.memo
+	r.program, r.samples.Memo, r.samples.Spare = p, &r.memo, &r.spare
 	return r
 }
 
 // Release gives up r and the steps that it returned.
 func (r *Runner) Release() {
-	r.program = nil
+	if r.inner != nil {
+		r.inner.Release()
+	}
+	r.program, r.inner = nil, nil
 	runners.Put(r)
 }
 
@@ -61,6 +66,7 @@ const (
 // Eval returns the values of s on g. They are valid until the next call.
 func (r *Runner) Eval(sh *store.Shard, s store.Series, g leaf.Grid) (*partial.Steps, error) {
 	r.steps.Resize(g)
+	r.spare.Reclaim()
 	r.SamplesRead, r.Newest = 0, math.MaxInt64
 	if err := r.evalWindows(sh, s, g); err != nil {
 		return nil, err
@@ -71,7 +77,7 @@ func (r *Runner) Eval(sh *store.Shard, s store.Series, g leaf.Grid) (*partial.St
 // finish turns the window function's values into the expression's.
 func (r *Runner) finish(sh *store.Shard, s store.Series) (*partial.Steps, error) {
 	p := r.program
-	if p.window.wantsCounter {
+	if p.window.counter != nil {
 		r.noteNotCounter(sh, s)
 	}
 	for i := range p.stages {
@@ -88,6 +94,8 @@ func (r *Runner) evalWindows(sh *store.Shard, s store.Series, g leaf.Grid) error
 	case g.N == 0:
 		r.readNewest(sh, s)
 		return nil
+	case p.inner != nil:
+		return r.evalSubquery(sh, s, g)
 	case p.prefersStats(g):
 		return r.evalStats(sh, s, g)
 	case g.N == 1 || g.Step-p.reach < loadCost:
@@ -111,6 +119,11 @@ func (r *Runner) evalSteps(sh *store.Shard, s store.Series, g leaf.Grid, first i
 	if err := r.load(sh, s, g); err != nil {
 		return err
 	}
+	return r.runWindow(sh, s, g, first)
+}
+
+// runWindow is evalSteps once the samples are at hand.
+func (r *Runner) runWindow(sh *store.Shard, s store.Series, g leaf.Grid, first int) error {
 	p, f := r.program, &r.frame
 	f.grid, f.reach, f.window = g, p.reach, &p.window
 	f.t, f.v, f.out = r.samples.T, r.samples.V, r.steps.V[first:first+g.N]

@@ -19,6 +19,7 @@ type stock struct {
 	window     [1]promql.Series
 	floats     []promql.FPoint
 	histograms []promql.HPoint
+	runs       []int32 // parallel to histograms: see findRuns
 }
 
 // setArgs makes a one-sample vector for each of c's constants, and at operand, if that is not
@@ -85,6 +86,10 @@ func (r *Runner) evalStock(series labels.Labels, first int) (err error) {
 		}
 	}
 	s.setArgs(c, -1)
+	counter := r.program.window.counter
+	if counter != nil {
+		s.findRuns()
+	}
 	var floats, histograms cursor
 	for i := range f.out {
 		end := f.grid.At(i)
@@ -92,6 +97,12 @@ func (r *Runner) evalStock(series labels.Labels, first int) (err error) {
 		histograms.advance(len(s.histograms), end-f.reach, end, func(i int) int64 { return s.histograms[i].T })
 		if floats.lo == floats.hi && histograms.lo == histograms.hi {
 			f.out[i] = partial.Absent()
+			continue
+		}
+		if lo, hi := histograms.lo, histograms.hi; counter != nil && floats.lo == floats.hi && hi-lo >= 2 && int(s.runs[hi-1]) <= lo {
+			h := r.spare.Next()
+			counter.ofRun(h, s.histograms[lo:hi], end-f.reach, end)
+			r.steps.SetHistogram(first+i, h)
 			continue
 		}
 		s.window[0] = promql.Series{

@@ -20,7 +20,8 @@ type window struct {
 	// tail, if not 0, says that only so many of a window's newest samples matter.
 	tail int
 
-	wantsCounter bool
+	// counter is set for rate and increase.
+	counter *extrapolation
 }
 
 func windowOf(c *call, length time.Duration) window {

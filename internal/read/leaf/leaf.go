@@ -47,13 +47,17 @@ func (o Op) KeepsSeries() bool { return o == None || o == TopK || o == BottomK }
 // Placeholder stands for the selector in Leaf.Series.
 const Placeholder = "_"
 
+// MaxNestedSteps bounds the steps in one window of a subquery in Leaf.Series.
+const MaxNestedSteps = 2048
+
 // Leaf is `Op by (Grouping) (Series)`. It holds no offset or @; those move the grid that it is evaluated on.
 type Leaf struct {
 	Matchers []*labels.Matcher
 	// Series is per-series PromQL with Placeholder for the selector: a selector, timestamp or one window function,
-	// then pointwise operations with constants. For example `irate(_[1m]) * 8`.
+	// then pointwise operations with constants. For example `irate(_[1m]) * 8`. The window may also be a subquery
+	// of such an expression.
 	Series   string
-	Reach    int64 // the step at t reads the samples in (t-Reach, t]: the window, or the lookback
+	Reach    int64 // the step at t reads the samples in (t-Reach, t]: the window, the lookback, or with a subquery both
 	DropName bool  // Series drops __name__, __type__ and __unit__
 	Op       Op
 	Param    float64 // q of Quantile, k of TopK and BottomK

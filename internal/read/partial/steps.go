@@ -54,6 +54,9 @@ func (s *Steps) SetHistogram(i int, h *histogram.FloatHistogram) {
 // Annotate attaches the text of one of Prometheus' warnings or infos to the steps in [lo, hi).
 func (s *Steps) Annotate(text string, lo, hi int) { s.notes.add(text, lo, hi) }
 
+// Annotated reports whether any step has a note.
+func (s *Steps) Annotated() bool { return len(s.notes) > 0 }
+
 // MarkApproximate says that the value at step i is right only to within QuantileBound.
 func (s *Steps) MarkApproximate(i int) { s.notes.add(noteApproximate, i, i+1) }
 

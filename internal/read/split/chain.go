@@ -21,7 +21,9 @@ type chain struct {
 	cautious  bool // series of one metric may collide too
 	pointwise bool // it has a pointwise operation
 	filtered  bool // the outermost one is a comparison that drops samples
-	ranked    bool // its window function is quantile_over_time
+	ranked    bool // its window function is quantile_over_time, or another that settles Sketch
+	nested    bool // its window is a subquery
+	wagered   bool // it is right only if the shards raise no note
 	infix     bool // Series needs parentheses to be an operand
 }
 
@@ -126,6 +128,9 @@ func (s *splitter) call(n *parser.Call, in *scope) (chain, bool) {
 		ch.Series, ch.DropName = "timestamp("+ch.Series+")", true
 		return ch, ok
 	}
+	if n.Func.Name == "histogram_quantile" || n.Func.Name == "histogram_fraction" {
+		return s.ofNativeHistograms(n, in)
+	}
 	params, ok := constants(n.Args[1:])
 	if !ok || !isPointwise(n.Func.Name) {
 		return chain{}, false
@@ -141,7 +146,13 @@ func (s *splitter) window(n *parser.Call, in *scope) (chain, bool) {
 	i := slices.Index(n.Func.ArgTypes, parser.ValueTypeMatrix)
 	ms, isSelector := n.Args[i].(*parser.MatrixSelector)
 	params, allConstant := constants(slices.Concat(n.Args[:i], n.Args[i+1:]))
-	if !isSelector || !allConstant || name == "absent_over_time" || ms.Range.Milliseconds() < 1 {
+	if !allConstant || name == "absent_over_time" {
+		return chain{}, false
+	}
+	if sub, ok := n.Args[i].(*parser.SubqueryExpr); ok {
+		return s.overSubquery(name, params, i, sub, in)
+	}
+	if !isSelector || ms.Range.Milliseconds() < 1 {
 		return chain{}, false
 	}
 	ch, ok := s.selector(ms.VectorSelector.(*parser.VectorSelector), in)
@@ -155,8 +166,12 @@ func (s *splitter) window(n *parser.Call, in *scope) (chain, bool) {
 	}
 	ch.Reach = ms.Range.Milliseconds()
 	ch.Series = callText(name, params, i, leaf.Placeholder+"["+model.Duration(ms.Range).String()+"]")
-	ch.DropName = name != "last_over_time" && name != "first_over_time"
+	ch.DropName = !keepsName(name)
 	return ch, ok
+}
+
+func keepsName(function string) bool {
+	return function == "last_over_time" || function == "first_over_time"
 }
 
 // isPointwise reports whether a function maps each sample of its first argument to at most one sample, whatever the

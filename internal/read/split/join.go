@@ -10,48 +10,113 @@ import (
 	"github.com/prometheus/prometheus/util/annotations"
 )
 
-// A wager is an aggregation that has been pushed under a join:
+// A wager is what a Bold split assumes of a leaf, and only the data can tell: that it is floats and raises nothing.
+//
+// Most are aggregations that have been pushed under operations which look at only a few labels, such as a join:
 //
 //	sum by (g) (x * on (k) group_left (l) info)
 //	sum by (g) (sum by (g, k, l) (x) * on (k) group_left (l) info)
 //
 // The second brings the gateway one series for each pod, say, and the first every series of x. They are the same if
-// info is all ones, and x is floats with no label l. Only the data can tell.
+// info is all ones, and x has no label l. Series that collide in the first are in groups that collide in the second, but
+// not the reverse. So an error above the leaves loses the wager too.
 type wager struct {
-	many, one int // indexes into Parts
-	include   []string
+	part    int // indexes Parts
+	allOnes bool
+	lacks   []string
 }
 
-// pushUnderJoin rewrites the operands of the join under agg, and reports whether it could.
-func (s *splitter) pushUnderJoin(agg *parser.AggregateExpr, in *scope) bool {
-	join, ok := unparen(agg.Expr).(*parser.BinaryExpr)
-	if !ok || s.mode != Bold || agg.Without || agg.Op != parser.SUM && agg.Op != parser.MIN && agg.Op != parser.MAX || !addsLabels(join) {
+// pushDown has the shards do most of agg, whose operand is no leaf. It reports whether it could, and has then rewritten
+// that operand.
+func (s *splitter) pushDown(agg *parser.AggregateExpr, in *scope) bool {
+	mergeable := slices.Contains([]parser.ItemType{parser.SUM, parser.MIN, parser.MAX, parser.COUNT, parser.GROUP}, agg.Op)
+	if s.mode != Bold || agg.Without || !mergeable || !s.push(&agg.Expr, pushed{inner: *agg}, in) {
 		return false
 	}
-	m := join.VectorMatching
-	inner := *agg
-	inner.Expr, inner.Grouping = join.LHS, slices.Concat(agg.Grouping, m.MatchingLabels, m.Include)
-	many, okMany := s.aggregate(&inner, in)
-	one, okOne := s.leafAt(unparen(join.RHS), in)
-	if !okMany || !okOne || slices.ContainsFunc(inner.Grouping, schema.IsMetadataLabel) {
-		return false
+	if agg.Op == parser.COUNT {
+		agg.Op = parser.SUM
 	}
-	if !many.DropName { // The join drops the name, and the leaf must notice series that collide without it.
-		many.Series, many.DropName = many.operand()+" * 1", true
-	}
-	if many.mayCollide() {
-		return false
-	}
-	many.Sketch, one.Sketch = false, false
-	left, right := s.standIn(&inner, many, in), s.standIn(unparen(join.RHS), one, in)
-	join.LHS, join.RHS = left, right
-	s.q.wagers = append(s.q.wagers, wager{s.q.standIns[left], s.q.standIns[right], m.Include})
 	return true
 }
 
-func addsLabels(n *parser.BinaryExpr) bool {
-	m := n.VectorMatching
-	return n.Op == parser.MUL && m != nil && m.On && m.Card == parser.CardManyToOne && m.FillValues == parser.VectorMatchFillValues{}
+// pushed is an aggregation on its way down. It groups by all the labels that the operations above it look at.
+type pushed struct {
+	inner  parser.AggregateExpr
+	joined bool
+	lacks  []string
+}
+
+func (p pushed) keeping(names ...string) pushed {
+	p.inner.Grouping = slices.Concat(p.inner.Grouping, names)
+	return p
+}
+
+// push puts p under the operations at e. It changes nothing unless it succeeds.
+func (s *splitter) push(e *parser.Expr, p pushed, in *scope) bool {
+	switch n := (*e).(type) {
+	case *parser.ParenExpr:
+		return s.push(&n.Expr, p, in)
+	case *parser.Call:
+		if names, ok := relabelled(n); ok {
+			return s.push(&n.Args[0], p.keeping(names...), in)
+		}
+	case *parser.BinaryExpr:
+		if m := n.VectorMatching; m != nil && m.On && m.FillValues == (parser.VectorMatchFillValues{}) {
+			return s.pushUnderJoin(n, p.keeping(m.MatchingLabels...).keeping(m.Include...), in)
+		}
+	}
+	p.inner.Expr = *e
+	ch, ok := s.aggregate(&p.inner, in)
+	if p.joined && !ch.DropName { // The join drops the name, and the leaf must notice series that collide without it.
+		ch.Series, ch.DropName = ch.operand()+" * 1", true
+	}
+	if !ok || ch.mayCollide() || slices.ContainsFunc(p.inner.Grouping, schema.IsMetadataLabel) {
+		return false
+	}
+	ch.Sketch = false
+	vs := s.standIn(&p.inner, ch, in)
+	*e, s.q.wagers = vs, append(s.q.wagers, wager{part: s.q.standIns[vs], lacks: p.lacks})
+	return true
+}
+
+func (s *splitter) pushUnderJoin(n *parser.BinaryExpr, p pushed, in *scope) bool {
+	if n.Op == parser.LAND || n.Op == parser.LUNLESS {
+		if !s.push(&n.LHS, p, in) {
+			return false
+		}
+		n.RHS = s.rewrite(n.RHS, in, false)
+		return true
+	}
+	one, ok := s.leafAt(unparen(n.RHS), in)
+	p.joined, p.lacks = true, slices.Concat(p.lacks, n.VectorMatching.Include)
+	if !ok || n.Op != parser.MUL || n.VectorMatching.Card != parser.CardManyToOne || !s.push(&n.LHS, p, in) {
+		return false
+	}
+	one.Sketch = false
+	vs := s.standIn(unparen(n.RHS), one, in)
+	n.RHS, s.q.wagers = vs, append(s.q.wagers, wager{part: s.q.standIns[vs], allOnes: true})
+	return true
+}
+
+// relabelled returns the labels that a call of label_replace or label_join writes and reads.
+func relabelled(n *parser.Call) (names []string, ok bool) {
+	var args parser.Expressions
+	switch n.Func.Name {
+	case "label_replace":
+		args = parser.Expressions{n.Args[1], n.Args[3]}
+	case "label_join":
+		args = slices.Concat(n.Args[1:2], n.Args[3:])
+	}
+	for _, arg := range args {
+		text, ok := unparen(arg).(*parser.StringLiteral)
+		if !ok {
+			return nil, false
+		}
+		if text.Val != "" {
+			names = append(names, text.Val)
+		}
+	}
+	return names, len(args) > 0
 }
 
 func unparen(e parser.Expr) parser.Expr {
@@ -61,12 +126,14 @@ func unparen(e parser.Expr) parser.Expr {
 	return e
 }
 
+// Wagers reports whether the split assumes anything that a Plain one would not. If so, an error in evaluating Above
+// does not count.
+func (q *Query) Wagers() bool { return len(q.wagers) > 0 }
+
 // Holds reports whether a Bold split is right for the results of its parts. If not, a Plain one must be evaluated.
 func (q *Query) Holds(result func(part int) (promql.Matrix, annotations.Annotations)) bool {
 	for _, w := range q.wagers {
-		many, notes := result(w.many)
-		one, _ := result(w.one)
-		if !onlyDoubtsName(notes) || slices.ContainsFunc(many, w.spoils) || slices.ContainsFunc(one, notAllOnes) {
+		if m, notes := result(w.part); !w.allOnes && !onlyDoubtsName(notes) || slices.ContainsFunc(m, w.spoils) {
 			return false
 		}
 	}
@@ -74,14 +141,11 @@ func (q *Query) Holds(result func(part int) (promql.Matrix, annotations.Annotati
 }
 
 func (w wager) spoils(s promql.Series) bool {
-	return len(s.Histograms) > 0 || slices.ContainsFunc(w.include, s.Metric.Has)
+	return len(s.Histograms) > 0 || slices.ContainsFunc(w.lacks, s.Metric.Has) ||
+		w.allOnes && slices.ContainsFunc(s.Floats, func(p promql.FPoint) bool { return p.F != 1 })
 }
 
-func notAllOnes(s promql.Series) bool {
-	return len(s.Histograms) > 0 || slices.ContainsFunc(s.Floats, func(p promql.FPoint) bool { return p.F != 1 })
-}
-
-// onlyDoubtsName reports whether a leaf has no note that its aggregation may have raised.
+// onlyDoubtsName reports whether a leaf has no note but the one that does not depend on how the query was split.
 func onlyDoubtsName(notes annotations.Annotations) bool {
 	for text := range notes {
 		if !strings.HasPrefix(text, annotations.PossibleNonCounterInfo.Error()) {

@@ -50,7 +50,7 @@ func (s *splitter) rewrite(e parser.Expr, in *scope, rough bool) parser.Expr {
 		rough = rough && (n.Op == parser.MUL && (left || right) || n.Op == parser.DIV && right)
 		n.LHS, n.RHS = s.rewrite(n.LHS, in, rough), s.rewrite(n.RHS, in, rough)
 	case *parser.AggregateExpr:
-		if s.pushUnderJoin(n, in) {
+		if s.pushDown(n, in) {
 			break
 		}
 		if n.Param != nil {
@@ -197,6 +197,9 @@ func (s *splitter) standIn(e parser.Expr, ch chain, in *scope) *parser.VectorSel
 	s.q.Parts[i] = part // Of equal annotations the engine keeps the last, so the last position is the one to keep.
 	vs := &parser.VectorSelector{Name: "leaf" + strconv.Itoa(i), PosRange: e.PositionRange()}
 	s.q.standIns[vs] = i
+	if ch.wagered {
+		s.q.wagers = append(s.q.wagers, wager{part: i})
+	}
 	return vs
 }
 

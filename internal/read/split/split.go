@@ -55,7 +55,7 @@ type RawSelector struct{ Expr, Why string }
 type Mode uint8
 
 const (
-	// Bold also aggregates under joins. Its results count only if Query.Holds.
+	// Bold also leaves to the shards what is right for usual data only. Its results count only if Query.Holds.
 	Bold Mode = iota
 	// Plain assumes that no series of a metric differ only in __type__ or __unit__.
 	Plain

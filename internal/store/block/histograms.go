@@ -86,8 +86,9 @@ func (b *Block) loadHistograms(mint, maxt int64, dst *Samples) error {
 	it := must(chunkenc.FromData(encodingOf(b.kind), b.body)).Iterator(nil)
 	for it.Next() != chunkenc.ValNone && it.AtT() <= maxt {
 		if it.AtT() >= mint {
-			t, h := it.AtFloatHistogram(new(histogram.FloatHistogram))
-			dst.Insert(len(dst.T), t, 0, h)
+			t, h := it.AtFloatHistogram(dst.Spare.Next())
+			dst.padH()
+			dst.T, dst.V, dst.H = append(dst.T, t), append(dst.V, 0), append(dst.H, h)
 		}
 	}
 	if err := it.Err(); err != nil {

@@ -29,6 +29,8 @@ type Samples struct {
 	Rising int
 	// Memo may be set by a caller that loads series after series.
 	Memo *Memo
+	// Spare, if set, lends the histograms that are decoded.
+	Spare *Spare
 }
 
 // Reset empties s and keeps its memory.
@@ -61,6 +63,13 @@ func (s *Samples) padH() {
 // Merge adds the samples of o in [mint, maxt], none of whose times may be in s. It copies the histograms.
 func (s *Samples) Merge(o *Samples, mint, maxt int64) {
 	from, to := within(o.T, mint, maxt)
+	s.merge(o, from, to, true)
+}
+
+// Take is Merge of all of o, whose histograms become s's own.
+func (s *Samples) Take(o *Samples) { s.merge(o, 0, len(o.T), false) }
+
+func (s *Samples) merge(o *Samples, from, to int, copied bool) {
 	if from >= to {
 		return
 	}
@@ -68,7 +77,7 @@ func (s *Samples) Merge(o *Samples, mint, maxt int64) {
 	if len(o.H) > 0 && slices.ContainsFunc(o.H[from:to], func(h *histogram.FloatHistogram) bool { return h != nil }) {
 		s.padH()
 		for _, h := range o.H[from:to] {
-			if h != nil {
+			if h != nil && copied {
 				h = h.Copy()
 			}
 			s.H = append(s.H, h)
