@@ -69,3 +69,16 @@ func TestAnInstantReadsOnlyTheEndOfALongWindow(t *testing.T) {
 	w.pass(3*minute, 5*second, func() { f.writeUntil(w.now()) })
 	require.Less(t, w.bytes.Load(), read/2, "outlooks outlive their readers")
 }
+
+func TestMembersWithoutLabelsStillServeARanking(t *testing.T) {
+	w, plain := newWorld(t, 1, Config{}), overTime("rate(_[5m])", 5*minute, leaf.None)
+	for i := range 5 {
+		w.fill(instance(i), w.now()-10*minute, func(n int64) float64 { return float64(n * int64(i+1)) })
+	}
+	id, top := w.add(plain, anHour()), *plain
+	top.Op, top.Param = leaf.TopK, 2
+	w.settle()
+	w.clock.Add(20 * second)
+	w.served(id, leaf.New(top), leaf.Instant(w.now()))
+	w.served(id, leaf.New(top), w.last(2*minute, step))
+}

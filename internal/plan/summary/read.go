@@ -325,9 +325,17 @@ func (v *visit) evalLocked(i int, g leaf.Grid) error {
 }
 
 func (v *visit) addLocked(i int, steps *partial.Steps) {
-	if !steps.Empty() {
-		v.out.Add(v.rowLocked(v.part.members[i].group), v.part.store().Labels(v.part.seriesLocked(i)), steps)
+	if steps.Empty() {
+		return
 	}
+	// A summary with no aggregation also serves topk and the like, and its groups are then the series.
+	p := v.part
+	group := p.members[i].group
+	series := p.groups[group].labels
+	if v.summary.needsLabels {
+		series = p.labels[i]
+	}
+	v.out.Add(v.rowLocked(group), series, steps)
 }
 
 // rowLocked returns the result's group for one of the part's.
