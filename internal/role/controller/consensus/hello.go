@@ -96,6 +96,10 @@ func (g *Group) welcome(ctx context.Context, h Hello) error {
 
 // admit seats a new member in two steps, without a vote until it has caught up, and follows one that has moved.
 func (g *Group) admit(ctx context.Context, h Hello, s raft.Server, seated bool) error {
+	// It stopped before it had recorded its cluster's name. Its log is not from this group, in which it has no seat.
+	if !seated && h.Cluster == "" && h.End != (logEnd{}) {
+		return fault.Invalid("controller %s has the log of another group; to use it here, empty its data folder", h.Member.ID)
+	}
 	// The caller will take this leader's log as the one to catch up with, so it must not be a deposed leader's.
 	if err := g.VerifyLeader().Error(); err != nil {
 		return fault.Refused("confirming the leadership: %w", err)
