@@ -206,6 +206,10 @@ func (c *conductor) summarized(context.Context) error {
 // endure injects one fault, and waits for the cluster to recover.
 func (c *conductor) endure(ctx context.Context, f fault) error {
 	before, err := c.status(ctx)
+	var suspected float64
+	if err == nil && f.harm == overload {
+		suspected, err = c.suspicions(ctx)
+	}
 	if err != nil {
 		return err
 	}
@@ -237,10 +241,26 @@ func (c *conductor) endure(ctx context.Context, f fault) error {
 	if e.PeakMemory > uint64(c.cfg.Memory)*3/2 {
 		c.find(bounded, "%s: %s held %d MiB, over one and a half times its --memory", f.name, largest, e.PeakMemory>>20)
 	}
-	if after, err := c.status(ctx); err == nil && f.harm == overload && failovers(before, after) > 0 {
-		c.find(bounded, "%s: %d shards began a new epoch, although no member failed and they were not moved", f.name, failovers(before, after))
+	if f.harm == overload && err == nil {
+		err = c.checkNoFailover(ctx, f, before, suspected)
 	}
 	e.Cores = c.rest(ctx, c.cfg.Gap)
+	return err
+}
+
+// checkNoFailover compares the cluster after a flood with how it was before.
+func (c *conductor) checkNoFailover(ctx context.Context, f fault, before status, suspected float64) error {
+	after, err := c.status(ctx)
+	if err != nil {
+		return err
+	}
+	if n := failovers(before, after); n > 0 {
+		c.find(bounded, "%s: %d shards began a new epoch, although no member failed and they were not moved", f.name, n)
+	}
+	now, err := c.suspicions(ctx)
+	if err == nil && now != suspected {
+		c.find(bounded, "%s: nodes proposed %.0f failovers, although no member failed", f.name, now-suspected)
+	}
 	return err
 }
 

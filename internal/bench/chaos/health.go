@@ -6,7 +6,9 @@ import (
 	"errors"
 	"fmt"
 	"net/http"
+	"regexp"
 	"slices"
+	"strconv"
 	"time"
 
 	"harborline.example/tidemark/internal/bench/client"
@@ -37,6 +39,23 @@ func failovers(before, after status) (n int) {
 		}
 	}
 	return n
+}
+
+// suspicions sums the views that the nodes have proposed for a failure. Unlike epochs, it covers shards that are moving.
+func (f *fleet) suspicions(ctx context.Context) (sum float64, err error) {
+	counter := regexp.MustCompile(`(?m)^tidemark_replication_failovers_total (\S+)$`)
+	for _, m := range f.all(node) {
+		page, err := m.client.Get(ctx, "/metrics")
+		found := counter.FindSubmatch(page)
+		if found == nil {
+			return 0, errors.Join(fmt.Errorf("%s does not count its failovers", m.id), err)
+		}
+		n, err := strconv.ParseFloat(string(found[1]), 64)
+		if sum += n; err != nil {
+			return 0, err
+		}
+	}
+	return sum, nil
 }
 
 func (f *fleet) status(ctx context.Context) (st status, err error) {

@@ -17,13 +17,17 @@ func newMetrics(h *Host) *metrics {
 	counter := func(name, help string) prometheus.Counter {
 		return with.NewCounter(prometheus.CounterOpts{Name: "tidemark_replication_" + name + "_total", Help: help})
 	}
-	census := func(name, help string, labels prometheus.Labels, pick func(replica.Census) int) {
-		with.NewGaugeFunc(prometheus.GaugeOpts{Name: "tidemark_replication_" + name, Help: help, ConstLabels: labels}, func() float64 {
-			var c replica.Census
-			h.step(func(n *replica.Node) { c = n.Census() })
-			return float64(pick(c))
-		})
+	take := func() (c replica.Census) {
+		h.step(func(n *replica.Node) { c = n.Census() })
+		return c
 	}
+	census := func(name, help string, labels prometheus.Labels, pick func(replica.Census) int) {
+		with.NewGaugeFunc(prometheus.GaugeOpts{Name: "tidemark_replication_" + name, Help: help, ConstLabels: labels},
+			func() float64 { return float64(pick(take())) })
+	}
+	with.NewCounterFunc(prometheus.CounterOpts{
+		Name: "tidemark_replication_failovers_total", Help: "Views that this node has proposed because a member seemed to have failed.",
+	}, func() float64 { return float64(take().Failovers) })
 	const shardsHelp = "Shards that this node holds or is meant to."
 	census("shards", shardsHelp, prometheus.Labels{"state": "primary"}, func(c replica.Census) int { return c.Leading })
 	census("shards", shardsHelp, prometheus.Labels{"state": "backup"}, func(c replica.Census) int { return c.Backing })

@@ -74,12 +74,13 @@ type Node struct {
 	byName map[cluster.ID]*peer
 	peers  []*peer
 
-	dirty   []*shard // to review before the current call returns
-	queued  []*shard // with a task for the next Work
-	behind  []*link  // feeds that need entries from the disk
-	wishing bool     // some shard may want a new view
-	serial  uint64   // numbers streams and follow requests
-	waiting int      // bytes of unresolved writes
+	dirty     []*shard // to review before the current call returns
+	queued    []*shard // with a task for the next Work
+	behind    []*link  // feeds that need entries from the disk
+	wishing   bool     // some shard may want a new view
+	serial    uint64   // numbers streams and follow requests
+	failovers int      // proposals that answered a failure
+	waiting   int      // bytes of unresolved writes
 
 	working    bool
 	workSince  time.Duration
@@ -190,12 +191,12 @@ func (n *Node) Committed(id cluster.ShardID, pos cluster.Position) (done, possib
 	return possible && s.applied && pos.Index <= min(s.commit, s.done), possible
 }
 
-// Census counts the shards that this node is meant to hold.
-type Census struct{ Leading, Backing, CatchingUp, WaitingBytes int }
+// Census counts the shards that this node is meant to hold, and the views that it has proposed because a member failed.
+type Census struct{ Leading, Backing, CatchingUp, WaitingBytes, Failovers int }
 
 // Census takes one.
 func (n *Node) Census() Census {
-	c := Census{WaitingBytes: n.waiting}
+	c := Census{WaitingBytes: n.waiting, Failovers: n.failovers}
 	for _, s := range n.shards {
 		switch {
 		case s.lead != nil:

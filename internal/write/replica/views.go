@@ -21,7 +21,9 @@ func (n *Node) Proposals() []cluster.Proposal {
 		}
 		c, ok := n.wish(s)
 		if s.wishing = ok; ok {
-			n.wishing = true
+			if n.wishing = true; c.fault {
+				n.failovers++
+			}
 			out = append(out, cluster.Proposal{Shard: s.id, View: n.propose(s, c)})
 		}
 	}
@@ -32,6 +34,7 @@ func (n *Node) Proposals() []cluster.Proposal {
 type change struct {
 	primary cluster.ID
 	drop    cluster.ID
+	fault   bool // it answers a failure, and not a change of the map
 }
 
 // wish returns the change that this node should propose, if any.
@@ -46,7 +49,7 @@ func (n *Node) wish(s *shard) (change, bool) {
 	case s.trusted:
 		return n.takeOver(s)
 	}
-	return change{primary: n.id}, s.member && n.mayRecover(s)
+	return change{primary: n.id, fault: true}, s.member && n.mayRecover(s)
 }
 
 // propose builds the view for a change, and takes on the duties that come with sending it.
@@ -192,6 +195,7 @@ func (n *Node) upkeep(s *shard) (change, bool) {
 		if l.member && (c.drop == "" || !n.alive(l.peer)) && n.burden(s, l) && n.mayDrop(s, l.peer.id) {
 			c.drop = l.peer.id
 		}
+		c.fault = c.fault || (abandoned || c.drop == l.peer.id) && n.failing(s, l)
 	}
 	if due || c.drop != "" {
 		return c, true
@@ -201,9 +205,13 @@ func (n *Node) upkeep(s *shard) (change, bool) {
 
 // burden reports whether the view would be better without a member.
 func (n *Node) burden(s *shard, l *link) bool {
+	return n.failing(s, l) || !l.wanted && n.copiesWithout(s, l.peer.id) >= len(s.wanted)
+}
+
+// failing reports whether a peer holds writes up.
+func (n *Node) failing(s *shard, l *link) bool {
 	restarted := l.current() && !l.verified() && n.awake-max(s.adoptedAt, l.tokenSince) >= catchUpGrace && !n.anyQuiet(s)
-	surplus := !l.wanted && n.copiesWithout(s, l.peer.id) >= len(s.wanted)
-	return n.unresponsive(l) || n.excused(l) || restarted || surplus
+	return n.unresponsive(l) || n.excused(l) || restarted
 }
 
 // anyQuiet reports whether a member has missed its heartbeats without being dead yet. To drop a live member then might
@@ -231,7 +239,7 @@ func (n *Node) handOver(s *shard) (change, bool) {
 
 // takeOver is a trusted backup's wish: to replace a primary that is dead, has restarted, or is stopping.
 func (n *Node) takeOver(s *shard) (change, bool) {
-	c, p := change{primary: n.id}, s.linkTo(s.view.Primary)
+	c, p := change{primary: n.id, fault: true}, s.linkTo(s.view.Primary)
 	failed := p == nil || n.unresponsive(p) || p.deposed() // without a link, the primary was our last life
 	if !failed && !n.excused(p) {
 		s.troubleSince = n.awake

@@ -224,3 +224,24 @@ func TestALoneRestartedCopyCannotTellALostPeerFromAnOldDisk(t *testing.T) {
 		})
 	}
 }
+
+func TestAFailoverIsCountedEvenDuringAMoveAndAMoveIsNot(t *testing.T) {
+	play(t, func(s scene) {
+		failovers := func() (sum int) {
+			for _, n := range s.nodes {
+				sum += n.proc.core.Census().Failovers
+			}
+			return sum
+		}
+		for _, to := range [][]cluster.ID{{"b", "a", "c"}, {"d", "a", "c"}, {"c", "b", "a"}} {
+			s.want(to...)
+			s.commit()
+			s.await("the move has ended", s.healthy)
+		}
+		s.must(failovers() == 0, "moves are no failovers")
+		s.want("c", "b", "d")
+		s.b.pausedUntil = s.now + 5*time.Second
+		s.await("the move has ended", s.healthy)
+		s.must(failovers() > 0, "a member of a moving shard was given up for dead")
+	})
+}
