@@ -1,0 +1,69 @@
+# Fencing views against any past of the controllers
+
+`controller.md` left two things open: a log that is lost and later comes back could defeat the reign, and the reign had no simulation.
+The rule is now package `cluster/fence`, without I/O, and `write/sim` runs it with the real protocol, `Map.Follows` and `Merge`.
+
+## The model
+
+The controller may start a term on any log that it ever had, older or newer, and writes at once. The product first waits to hear from
+the nodes, so the model is harsher, and safety does not rest on that wait. Nodes crash, pause and are cut off, but keep their maps.
+
+## Options
+
+| option | why not, or why |
+|---|---|
+| leap only when a member is not fenced, by 64 to 4,096 (as it was) | With all fenced the new view took the next epoch, which a lost log could hold too |
+| give each view its reign, and order views by reign and then epoch | An epoch could then go back on a node, and logs and handshakes compare epochs only |
+| put the reign in the epoch's upper bits | 65,536 elections would end the cluster |
+| add 1,000 for each reign since the view before | Chosen. The later reign's rival always has the higher epoch, and there is room for 4 million elections |
+
+Two terms that did not know of each other could have one count. A member now takes only one reign of each count, as a Raft server votes once.
+
+## What I got wrong
+
+I argued on paper that the leap, and counting a view's dropped member in the fence, closed the gap. The first 1,000 seeds agreed.
+The next 8,000 had four stale reads, none of which needed a second loss.
+
+- **One member of two is no fence** (seeds 2,213, 3,885, 4,896 and 6,150). A view of a and b can add c and then drop b, and commit with b
+  knowing nothing. An old log then fenced b alone, which was "all but one", and gave it a view that outranked the real one. The old code had
+  this too, behind its wait for most nodes. Now two members must be fenced, or written off. The price is that a shard which is down to
+  two copies, and loses one across an election, waits for it or for the operator.
+- **A lost view can hide a view of two.** {a, b, d} may be a view that nobody ever took. So a proposal names the members of the last view
+  that its proposer saw open (`View.Prior`), and those must be fenced as well. That replaced the rule for the dropped member.
+- **A joiner's lease.** The script for that rule failed with the rule in place. A lost view came back to a, which had been left behind,
+  and to its joiner d, and the two gave each other leases with no controller involved. A joiner now has none until its view opens.
+- **A drop from a view that only its joiner holds** would go the same way. A view that has not opened now loses a member only once the others
+  have it. This one is argued only: no seed or script fails without it.
+
+| planted | caught by |
+|---|---|
+| every node counts as fenced | a random seed, as a stale read |
+| no leap | a random seed, as a cluster that does not heal |
+| `Prior` ignored | `TestALostViewThatComesBackIsNotBuiltUpon` |
+
+Not covered: a node's map going back together with the controllers' log. A node that has forgotten a view counts as fenced.
+
+## A lost node and two restarts: waiting is the only safe thing
+
+The view is {a, c}, since b was down and has been dropped. Then c falls silent, a restarts, and b returns. Take two histories.
+
+1. c is destroyed. a's disk is good, and has every acknowledged write.
+2. a and c acknowledged one more write. Then c was cut off, and a came back on a copy of its disk from just before that write.
+
+Each has at most one lost disk, so the promises cover both. The write went through no controller and not through b. So a, b and the
+controllers have the same bytes and hear the same messages in both, and must do the same. In the second, answering omits an
+acknowledged sample, and writing forks the log. So they must wait in both, until c returns or someone who knows more says that it will not.
+That is `tidemark decommission`. `TestALoneRestartedCopyCannotTellALostPeerFromAnOldDisk` plays the two.
+
+The ways out all change a premise. Trusting a's disk gives up "an old disk catches up before it answers". A mark of a clean stop is in the
+copy too. Telling a third party of each write is a third copy. Never dropping b gives up writes within 5 s. A timeout is the same guess, later.
+
+## Plan versions after an old disk
+
+A member used a version once half of its live witnesses had it, and a restarted one asked a fixed circle of eight, of which one may be
+silent. With one witness up, or witnesses from outside the circle, the two need not meet. A member now also needs two of the circle (one,
+if it has under three), which is the quorum that the restart assumes. `TestAVersionInUseIsOnRecordWithTheCircle` tries every set of down nodes
+among 1, 2, 3, 4 and 11. The circle is spread evenly over the zones, so that losing one cannot take seven of eight.
+
+The price: with two of four nodes down, a restarted third answers no reads until one returns or is decommissioned. I chose the promise over that.
+Two cases remain, in `docs/limits.md`: a witness that has lost its disk as well, and a circle that has wholly missed the nodes that replaced it.
