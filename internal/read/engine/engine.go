@@ -242,13 +242,13 @@ func (e *Engine) split(req Request, mode split.Mode) (*query, error) {
 	if err != nil {
 		return nil, err
 	}
-	q := &query{Query: s, mode: mode, lastHit: make([]atomic.Int64, len(s.Parts)), born: now, kept: e.storm.keeps(req.Query, now)}
+	q := &query{Query: s, mode: mode, lastHit: make([]atomic.Int64, len(s.Parts)), born: now}
 	for _, part := range s.Parts {
 		q.exprs = append(q.exprs, part.Leaf.String())
 		q.shape = q.shape*31 + gather.SelectorShape(part.Leaf)
 	}
-	if !s.Contextual && q.kept {
-		e.splits.Put(key, q, int64(2048+32*len(req.Query)), now)
+	if q.kept = e.storm.keeps(req, q.shape, now); q.kept && !s.Contextual {
+		e.splits.Put(key, q, int64(1024+20*len(req.Query)), now)
 	}
 	return q, nil
 }

@@ -18,8 +18,10 @@ const (
 	// stormOnset is how long a storm may have been building before it was noticed.
 	stormOnset = 2 * time.Second
 	// A selector shape or a dashboard with at most so many of those queries a second is no part of a storm.
-	rareShape     = 10
+	rareShape     = 25
 	calmDashboard = 100
+	// maxNewTexts a second may enter the caches at first sight during a storm. 400,000 queries a minute bring half as many.
+	maxNewTexts = 1000
 	// waitersPerSlot bounds the queue of a storm's exact reads.
 	waitersPerSlot = 16
 	// coldPerSlot bounds those together with the first reads of a summary, which are of the whole range.
@@ -41,14 +43,19 @@ type stormGate struct {
 	cold, warm   atomic.Int64 // running queries of a storm: those that no summary has answered yet, and the others
 	began, until atomic.Int64 // of the latest storm, in milliseconds
 
-	all        rate
-	rates      [1 << 12]rate          // of shapes and of dashboards
-	dashboards [1 << 16]atomic.Uint64 // a tag, and the second in which it was first seen
-	texts      [1 << 16]atomic.Uint32 // tags of the texts that were seen during a storm
+	all, newTexts        rate
+	ofShape, ofDashboard rates
+	dashboards           [1 << 16]atomic.Uint64 // a tag, and the second in which it was first seen
+	texts                [1 << 16]atomic.Uint32 // tags of the texts that were seen during a storm
 }
 
 // A rate counts events by the second. It holds that second, the count of the one before, and its own count.
 type rate struct{ packed atomic.Uint64 }
+
+// rates are found by hash.
+type rates [1 << 14]rate
+
+func (r *rates) of(hash uint64) *rate { return &r[hash%uint64(len(r))] }
 
 // add counts one event, and returns the number in this second or in the last, whichever is greater.
 func (r *rate) add(now time.Time) int {
@@ -69,6 +76,18 @@ func (r *rate) add(now time.Time) int {
 	}
 }
 
+// recent returns what add would, without counting.
+func (r *rate) recent(now time.Time) int {
+	v := r.packed.Load()
+	switch uint32(now.Unix()) - uint32(v>>32) {
+	case 0, math.MaxUint32:
+		return int(max(uint16(v>>16), uint16(v)))
+	case 1:
+		return int(uint16(v))
+	}
+	return 0
+}
+
 func newStormGate() *stormGate {
 	return &stormGate{seed: maphash.MakeSeed(), slots: make(chan struct{}, max(2, runtime.GOMAXPROCS(0)/4))}
 }
@@ -76,12 +95,13 @@ func newStormGate() *stormGate {
 func (g *stormGate) raging(now time.Time) bool { return now.UnixMilli() < g.until.Load() }
 
 // keeps reports whether a text that is not cached should be. During a storm it must have been seen before, so that
-// texts which never repeat push nothing out.
-func (g *stormGate) keeps(text string, now time.Time) bool {
-	if !g.raging(now) {
+// texts which never repeat push nothing out, or be a dashboard's with a rare shape. A large site has a storm's rate of
+// misses all day.
+func (g *stormGate) keeps(req Request, shape uint64, now time.Time) bool {
+	if !g.raging(now) || req.Dashboard != "" && g.ofShape.of(shape).recent(now) <= rareShape && g.newTexts.add(now) <= maxNewTexts {
 		return true
 	}
-	h := maphash.String(g.seed, text)
+	h := maphash.String(g.seed, req.Query)
 	// Two slots, so that two texts which take turns do not keep each other out.
 	a, b, tag := &g.texts[uint16(h)], &g.texts[uint16(h>>16)], uint32(h>>32)
 	inA, inB := a.Swap(tag) == tag, b.Swap(tag) == tag
@@ -95,7 +115,7 @@ func (g *stormGate) observe(q *query, dashboard string, missing bool, now time.T
 	if !missing {
 		return false
 	}
-	ofShape, ofDashboard := g.rateOf(q.shape).add(now), g.rateOf(who).add(now)
+	ofShape, ofDashboard := g.ofShape.of(q.shape).add(now), g.ofDashboard.of(who).add(now)
 	if g.all.add(now) >= stormRate {
 		if !g.raging(now) {
 			g.began.Store(now.Add(-stormOnset).UnixMilli())
@@ -128,8 +148,6 @@ func (g *stormGate) predates(q *query, now time.Time) bool {
 	began := time.UnixMilli(g.began.Load())
 	return q.born.Before(began) && now.Sub(began) < stormMemory
 }
-
-func (g *stormGate) rateOf(hash uint64) *rate { return &g.rates[hash%uint64(len(g.rates))] }
 
 // firstSeen remembers a dashboard in one of two slots. During a storm it displaces no other.
 func (g *stormGate) firstSeen(dashboard uint64, now time.Time) time.Time {
