@@ -37,14 +37,16 @@ func (r *round) admit() {
 		r.drain(tenants[0].Summary, "the budget is overdrawn, and it saves the least for its cost")
 		tenants = tenants[1:]
 	}
-	full := false
+	full, lender := false, lender{round: r}
 	for _, b := range r.bids() {
 		if r.credit(b.want, b.window) {
 			continue
 		}
 		victims, ok := r.victims(b, tenants)
 		if !ok {
-			full = true
+			if full = true; lender.lends(b) {
+				r.grant(b).borrowed = true
+			}
 			continue
 		}
 		for _, t := range tenants[:victims] {
@@ -71,7 +73,7 @@ func (r *round) credit(w *want, window plan.Window) bool {
 	return s != nil
 }
 
-func (r *round) grant(b bid) {
+func (r *round) grant(b bid) *usage {
 	reason := fmt.Sprintf("%d requests, %d of them misses", max(b.Requests, b.Seen), b.Misses)
 	if b.Costly {
 		reason += ", costly for a dashboard"
@@ -90,6 +92,8 @@ func (r *round) grant(b bid) {
 	}
 	r.usage[s.ID].use(b.Dashboards, int64(b.saved), r.now)
 	r.wants.ripe.Remove(b.Key)
+	r.usage[s.ID].borrowed = false
+	return r.usage[s.ID]
 }
 
 // bids returns the open demand in the order in which to grant it.
@@ -135,9 +139,13 @@ func (r *round) gridFor(w *want) plan.Window {
 
 // tenants returns the summaries that have had their minimum life, least useful first.
 func (r *round) tenants() []tenant {
+	return r.tenantsWhere(func(u *usage) bool { return r.now.Sub(u.born) >= MinLife })
+}
+
+func (r *round) tenantsWhere(pick func(*usage) bool) []tenant {
 	var out []tenant
 	for _, s := range r.plan.All() {
-		if u := r.usage[s.ID]; r.state(s) == plan.Active && !s.Pinned && r.now.Sub(u.born) >= MinLife {
+		if u := r.usage[s.ID]; r.state(s) == plan.Active && !s.Pinned && pick(u) {
 			cost := u.cost()
 			out = append(out, tenant{s, cost, r.worth(u.saved.at(r.now), cost)})
 		}
@@ -147,9 +155,8 @@ func (r *round) tenants() []tenant {
 }
 
 // victims returns how many of the tenants must go for b to fit, and false if b does not beat them all by the margin.
-// The margin doubles each time that b's shape has been removed.
 func (r *round) victims(b bid, tenants []tenant) (int, bool) {
-	limit := r.worth(b.saved, b.cost) / math.Ldexp(margin, b.removals)
+	limit := r.limit(b)
 	need := b.cost
 	for n := 0; ; n++ {
 		if r.fits(need) && (n > 0 || r.size < MaxSummaries) {
@@ -160,6 +167,11 @@ func (r *round) victims(b bid, tenants []tenant) (int, bool) {
 		}
 		need.Bytes, need.Upkeep = need.Bytes-tenants[n].cost.Bytes, need.Upkeep-tenants[n].cost.Upkeep
 	}
+}
+
+// limit is the worth below which b displaces a summary. The margin doubles each time that b's shape has been removed.
+func (r *round) limit(b bid) float64 {
+	return r.worth(b.saved, b.cost) / math.Ldexp(margin, b.removals)
 }
 
 func (r *round) fits(cost telemetry.Budget) bool {

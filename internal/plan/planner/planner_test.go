@@ -251,6 +251,20 @@ func TestTheMostUsefulWinAFullBudget(t *testing.T) {
 	})
 }
 
+func TestACheapShapeDoesNotWaitOutALargeOnesMinimumLife(t *testing.T) {
+	run(t, 1, func(w *world) {
+		w.budget, w.bytes = 100*summaryBytes, map[string]int64{"large": 85 * summaryBytes}
+		w.pass(time.Minute, every(10, func() { w.ask(sumOf("large"), panel()) }))
+		for i := range 5 {
+			w.pass(time.Minute, every(5, func() { w.ask(sumOf(fmt.Sprint("small", i)), panel()) }))
+		}
+		require.True(w, w.ask(sumOf("small0"), panel()))
+		require.True(w, w.ask(sumOf("large"), panel()), "it has not had its minimum life")
+		require.False(w, w.ask(sumOf("small4"), panel()), "only a small share of the budget is lent")
+		require.True(w, w.report().Budget.Full)
+	})
+}
+
 func TestOperatorCommands(t *testing.T) {
 	run(t, 1, func(w *world) {
 		shape := func(metric string) []planner.Shape {

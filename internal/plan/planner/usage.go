@@ -18,6 +18,7 @@ type usage struct {
 	users               demand.Use
 	saved               fading // samples that the exact path would have read
 	estimate            telemetry.Budget
+	borrowed            bool // it was admitted to a full budget by the lender
 	succeeded           bool // it has been warm everywhere, and what it replaces has been drained
 
 	breadth   demand.Breadth // of its queries since reviewed
@@ -61,7 +62,7 @@ func warmCopies(m *cluster.Map) int64 { return int64(min(max(m.Copies, 1), 2)) }
 // estimate guesses what a summary will cost, from the size of the leaf that the gateways saw.
 func estimate(size demand.Size, w plan.Window, m *cluster.Map) telemetry.Budget {
 	const (
-		bytesPerSeries, bytesPerGroup, bytesPerValue, bytesPerShard = 100, 150, 9, 300
+		bytesPerSeries, bytesPerGroup, bytesPerValue, bytesPerShard = 70, 150, 9, 300
 		perValue                                                    = 300 * time.Nanosecond
 	)
 	copies, spread := warmCopies(m), int64(m.Layout.Spread)

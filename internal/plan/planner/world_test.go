@@ -1,6 +1,7 @@
 package planner_test
 
 import (
+	"cmp"
 	"context"
 	"encoding/json"
 	"log/slog"
@@ -31,6 +32,7 @@ type world struct {
 	plan     *plan.Plan
 	fleet    plan.Fleet
 	budget   int64
+	bytes    map[string]int64 // by metric, where not summaryBytes
 	warmUp   time.Duration
 	born     map[plan.ID]time.Time
 
@@ -116,7 +118,7 @@ func (w *world) pass(d time.Duration, each func(second int)) {
 		w.maxInbound = max(w.maxInbound, inbound)
 		rep := telemetry.Report{Budget: telemetry.Budget{Bytes: w.budget, Upkeep: time.Hour}}
 		for _, s := range w.plan.All() {
-			rep.Holdings = append(rep.Holdings, plan.Holding{ID: s.ID, Serving: time.Since(w.born[s.ID]) >= w.warmUp, Bytes: summaryBytes, Series: seriesOf(s.Leaf), Groups: 1})
+			rep.Holdings = append(rep.Holdings, plan.Holding{ID: s.ID, Serving: time.Since(w.born[s.ID]) >= w.warmUp, Bytes: cmp.Or(w.bytes[s.Leaf.Metric()], summaryBytes), Series: seriesOf(s.Leaf), Groups: 1})
 		}
 		w.planner.Observe(cluster.Member{ID: "n", Role: cluster.Node}, rep.Encode())
 		if d, ok := w.planner.Round(time.Now(), w.plan, w.fleet); ok {

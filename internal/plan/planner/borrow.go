@@ -1,0 +1,51 @@
+package planner
+
+import (
+	"harborline.example/tidemark/internal/plan"
+	"harborline.example/tidemark/internal/plan/telemetry"
+)
+
+// maxLent is the share of the budget that may be lent. It lies within what the nodes keep beyond the planner's budget.
+const maxLent = 1.0 / 32
+
+// lender admits a cheap shape to a full budget, if it would displace summaries but for their minimum life. Otherwise one
+// large newcomer would keep every small one out for ten minutes. It evicts nothing, so it cannot make the plan thrash.
+type lender struct {
+	*round
+	counted bool
+	young   []tenant // least useful first
+	lent    telemetry.Budget
+}
+
+// lends reports whether b gets a loan, which lasts for its own minimum life.
+func (l *lender) lends(b bid) bool {
+	if !l.counted {
+		l.count()
+	}
+	lent := telemetry.Budget{Bytes: l.lent.Bytes + b.cost.Bytes, Upkeep: l.lent.Upkeep + b.cost.Upkeep}
+	if l.share(lent) > maxLent || l.size >= MaxSummaries {
+		return false
+	}
+	// Only what is scarce has to be displaced.
+	owed := telemetry.Budget{Bytes: lent.Bytes - max(l.budget.Bytes-l.used.Bytes, 0), Upkeep: lent.Upkeep - max(l.budget.Upkeep-l.used.Upkeep, 0)}
+	limit := l.limit(b)
+	for _, t := range l.young {
+		if t.worth >= limit {
+			break
+		}
+		if owed.Bytes, owed.Upkeep = owed.Bytes-t.cost.Bytes, owed.Upkeep-t.cost.Upkeep; l.share(owed) <= 0 {
+			l.lent = lent
+			return true
+		}
+	}
+	return false
+}
+
+func (l *lender) count() {
+	l.counted, l.young = true, l.tenantsWhere(func(u *usage) bool { return l.now.Sub(u.born) < MinLife && !u.borrowed })
+	for _, s := range l.plan.All() {
+		if u := l.usage[s.ID]; u.borrowed && l.state(s) == plan.Active && l.now.Sub(u.born) < MinLife {
+			l.lent.Bytes, l.lent.Upkeep = l.lent.Bytes+u.cost().Bytes, l.lent.Upkeep+u.cost().Upkeep
+		}
+	}
+}
