@@ -33,7 +33,7 @@ The next 8,000 had four stale reads, none of which needed a second loss.
 - **A joiner's lease.** The script for that rule failed with the rule in place. A lost view came back to a, which had been left behind,
   and to its joiner d, and the two gave each other leases with no controller involved. A joiner now has none until its view opens.
 - **A drop from a view that only its joiner holds** would go the same way. A view that has not opened now loses a member only once the others
-  have it. This one is argued only: no seed or script fails without it.
+  have it. I found this one by argument, and then wrote its script.
 
 | planted | caught by |
 |---|---|

@@ -174,9 +174,39 @@ func TestOneOfTwoMembersIsNoFence(t *testing.T) {
 		s.pair()
 		old := s.current()
 		s.isolate(s.a)
+		s.isolate(s.d)
 		s.want("b", "c")
 		s.commit()
 		s.comeBack(old, s.a, s.d)
+		require.NoError(t, s.err, "seed %d", seed)
+	}
+}
+
+// addUnheard has d added to the view of a and b, and no node hear of it. It returns the map from before.
+func (s scene) addUnheard() *cluster.Map {
+	s.pair()
+	s.want("a", "b", "d")
+	old := s.current()
+	s.await("all have heard", func() bool { return !slices.ContainsFunc(s.nodes, func(n *node) bool { return n.proc.m != old }) })
+	for _, n := range s.nodes {
+		s.blocked[[2]int{s.controller(), n.index}] = true
+	}
+	s.await("d is added", func() bool { return s.view(0).Has("d") })
+	return old
+}
+
+// Had d dropped a from a view that only d had, a and b could be fenced without either view, and a could go on without b.
+// The lost view of b and d would then need no controller to open.
+func TestNoOneIsDroppedFromAViewThatOnlyItsJoinerHas(t *testing.T) {
+	for seed := range uint64(20) {
+		s := sceneWithAPast(t, seed, bugs{})
+		s.noGossip = true
+		s.addUnheard()
+		s.isolate(s.a)
+		delete(s.blocked, [2]int{s.controller(), s.d.index})
+		s.must(!s.runUntil(10*time.Second, func() bool { return !s.view(0).Has("a") }), "a stays")
+		s.must(s.view(0).Primary == "d", "d has taken over")
+		s.heal()
 		require.NoError(t, s.err, "seed %d", seed)
 	}
 }
@@ -186,14 +216,7 @@ func TestOneOfTwoMembersIsNoFence(t *testing.T) {
 func TestALostViewThatComesBackIsNotBuiltUpon(t *testing.T) {
 	run := func(seed uint64, b bugs) error {
 		s := sceneWithAPast(t, seed, b)
-		s.pair()
-		s.want("a", "b", "d")
-		old := s.current()
-		s.await("all have heard", func() bool { return !slices.ContainsFunc(s.nodes, func(n *node) bool { return n.proc.m != old }) })
-		for _, n := range s.nodes {
-			s.blocked[[2]int{s.controller(), n.index}] = true
-		}
-		s.await("d is added", func() bool { return s.view(0).Has("d") })
+		old := s.addUnheard()
 		lost := s.current()
 
 		s.isolate(s.d)

@@ -311,7 +311,7 @@ func (p *process) Resolve(c any, status batch.Status, _ string) { p.w.resolve(c.
 
 // Refresh takes a peer's map, as an agent does that cannot reach the controller.
 func (p *process) Refresh() {
-	if q := p.w.nodes[p.w.rng.IntN(len(p.w.nodes))].proc; q != nil && q.m != nil && p.w.chance(0.2) {
+	if q := p.w.nodes[p.w.rng.IntN(len(p.w.nodes))].proc; q != nil && q.m != nil && !p.w.noGossip && p.w.chance(0.2) {
 		m := q.m
 		p.w.transmit(q.index, p.index, func() { p.enter(func() { p.setMap(m) }) })
 	}

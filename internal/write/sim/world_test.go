@@ -47,6 +47,8 @@ type world struct {
 	mess    float64         // the share of frames that are lost, and again of those repeated, and of those delayed
 	arrival map[[2]int]time.Duration
 
+	noGossip bool // maps do not pass from node to node
+
 	ledgers []ledger
 	wounded *node // has lost data and is not yet whole; the promises allow one such node at a time
 }
