@@ -1,0 +1,115 @@
+package operate
+
+import (
+	"encoding/json"
+	"fmt"
+	"net/http"
+	"net/url"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"harborline.example/tidemark/e2e/rig"
+)
+
+// requestForms has a route and its parameters on each line, unescaped. The first group is what Grafana's data source sends.
+const requestForms = `
+query query=1+1&time=4
+query query=sort_desc(sum by (job) (requests_total))&time=END.123&timeout=60s
+query query=odd&time=END
+query query=latency[1m]&time=END
+query query=absent_metric&time=END
+query_range query=requests_total{pod=~"(p1|p2)"}&start=START&end=END&step=15
+query_range query=count by ("größe") (odd)&start=START&end=END&step=7.5
+query_range query=custom&start=START&end=END&step=60
+query_range query=rate(thirds[1m0s]) > bool 0&start=START&end=END&step=60
+query_range query=quantile(2, thirds)&start=START&end=END&step=60
+labels limit=40000&start=START&end=END&match[]={__name__!=""}
+labels match[]=odd&match[]=thirds&limit=0
+label/__name__/values limit=40000&start=START&end=END
+label/job/values match[]=requests_total{pod="p1"}
+label/größe/values start=START&end=END
+label/U__gr_f6__df_e/values match[]={"odd"}
+series match[]={"größe"!=""}&start=START&end=END&limit=40000
+metadata metric=absent_metric&limit=1
+rules type=record
+query_exemplars query=test&start=START&end=END
+
+query query="text"&time=RFC3339
+query query=thirds&time=END.5&lookback_delta=0.1
+query query=sort(requests_total)&time=END&limit=2
+query query=sum(&time=END
+query query=1&time=yesterday
+query query=1&limit=-1
+query query=1&timeout=soon
+query query=1&lookback_delta=long
+query query=label_replace(thirds,"a","","b","(")&time=END
+query_range query=thirds[1m]&start=START&end=END&step=1m
+query_range query=1&start=END&end=START&step=1
+query_range query=1&start=0&end=11001&step=1
+query_range query=1&start=START&end=END&step=0
+query_range query=1&end=END&step=1
+format_query query=sum(rate(x{a="b"}[5m]))by(job)/2
+format_query query=)
+series start=START
+series match[]={a=""}
+labels match[]=sum(x)
+label/pod/values limit=x
+metadata limit=x
+`
+
+func startPrometheus(t *testing.T) rig.Client {
+	program, err := exec.LookPath("prometheus")
+	if err != nil {
+		t.Skip("prometheus is not on PATH")
+	}
+	address, err := rig.Ports().Next(1)
+	require.NoError(t, err)
+	dir := t.TempDir()
+	config := filepath.Join(dir, "prometheus.yml")
+	require.NoError(t, os.WriteFile(config, nil, 0o600))
+	cmd := exec.CommandContext(t.Context(), program, "--config.file", config, "--storage.tsdb.path", dir,
+		"--web.listen-address", address, "--web.enable-remote-write-receiver")
+	require.NoError(t, cmd.Start())
+	t.Cleanup(func() { _ = cmd.Wait() }) // the context's end has killed it
+	c := rig.NewClient(t, "http://"+address)
+	rig.Until(t, "Prometheus is ready", func() bool { return c.Get("/-/ready").Code == http.StatusOK })
+	return c
+}
+
+func TestRepliesAreThoseOfARealPrometheus(t *testing.T) {
+	rig.Parallel(t)
+	theirs, ours, end := startPrometheus(t), rig.Start(t, rig.Options{}).Client, rig.Now(minute)
+	start := end - 10*minute
+	theirs.Write(variety(start, end)...)
+	ours.Write(variety(start, end)...)
+
+	times := strings.NewReplacer("START", fmt.Sprint(start/second), "END", fmt.Sprint(end/second), "RFC3339", time.UnixMilli(end).Format(time.RFC3339))
+	for line := range strings.Lines(times.Replace(requestForms)) {
+		route, params, ok := strings.Cut(strings.TrimSpace(line), " ")
+		if !ok {
+			continue
+		}
+		path, form := "/api/v1/"+route, url.Values{}
+		for param := range strings.SplitSeq(params, "&") {
+			name, value, _ := strings.Cut(param, "=")
+			form.Add(name, value)
+		}
+		want := theirs.Get(path + "?" + form.Encode())
+		for _, got := range []rig.Reply{ours.Get(path + "?" + form.Encode()), ours.Post(path, form)} {
+			assert.Equal(t, want.Code, got.Code, line)
+			assert.Equal(t, want.Header.Get("Content-Type"), got.Header.Get("Content-Type"), line)
+			var members map[string]json.RawMessage
+			require.NoError(t, json.Unmarshal([]byte(got.Body), &members), line)
+			delete(members, "tidemark")
+			body, _ := json.Marshal(members) // it was just decoded
+			assert.JSONEq(t, want.Body, string(body), line)
+		}
+	}
+}
