@@ -10,6 +10,7 @@ import (
 	"errors"
 	"fmt"
 	"math"
+	"unsafe"
 
 	"github.com/prometheus/prometheus/model/labels"
 )
@@ -185,19 +186,14 @@ func (r *Reader) Labels() labels.Labels {
 		r.scratch = new(labels.NewScratchBuilder(16))
 	}
 	r.scratch.Reset()
-	n := r.Count()
-	// One copy of the whole label set, cut into its strings, is cheaper than one copy per string.
-	start := r.b
-	for range 2 * n {
-		if len(r.Bytes()) > maxLabelBytes {
-			r.Failf("label too long")
-		}
-	}
+	raw, n := r.SkipLabels()
 	if r.err != nil {
 		return labels.EmptyLabels()
 	}
-	raw := start[:len(start)-len(r.b)]
-	text, at := string(raw), 0
+	text, at := unsafe.String(unsafe.SliceData(raw), len(raw)), 0
+	if labels.ImplementationName != "stringlabels" { // which copies what it is given
+		text = string(raw)
+	}
 	next := func() string {
 		size, w := binary.Uvarint(raw[at:])
 		at += w + int(size)
@@ -207,6 +203,20 @@ func (r *Reader) Labels() labels.Labels {
 		r.scratch.Add(next(), next())
 	}
 	return r.scratch.Labels()
+}
+
+// SkipLabels checks what AppendLabels wrote, and returns the encoding of its n labels.
+func (r *Reader) SkipLabels() (raw []byte, n int) {
+	n = r.Count()
+	start := r.b
+	for range 2 * n {
+		if b := r.b; len(b) > 0 && b[0] < 0x80 && int(b[0]) < len(b) {
+			r.b = b[1+b[0]:]
+		} else if len(r.Bytes()) > maxLabelBytes {
+			r.Failf("label too long")
+		}
+	}
+	return start[:len(start)-len(r.b)], n
 }
 
 // maxLabelBytes is the longest name or value that labels.Labels holds without panicking.

@@ -133,8 +133,10 @@ func walk(entry []byte, b *Batch) (defines int, err error) {
 func readDefines(r *wire.Reader, b *Batch) int {
 	n := r.Count()
 	for i := 0; i < n && r.Err() == nil; i++ {
-		if lset := r.Labels(); b != nil {
-			b.Defines = append(b.Defines, lset)
+		if b == nil {
+			r.SkipLabels()
+		} else {
+			b.Defines = append(b.Defines, r.Labels())
 		}
 	}
 	return n
