@@ -6,6 +6,7 @@ import (
 
 	"github.com/prometheus/prometheus/model/histogram"
 
+	"harborline.example/tidemark/internal/store/head"
 	"harborline.example/tidemark/internal/write/batch"
 )
 
@@ -86,6 +87,11 @@ func (sh *Shard) around(ws *windows, slot uint32, t int64) (*window, error) {
 
 // putLate is put for a sample that is not later than its series' newest.
 func (sh *Shard) putLate(slot uint32, t int64, v float64, h *histogram.FloatHistogram, ws *windows) batch.Cause {
+	s := &sh.live.series[slot]
+	if e := sh.extras[s.key]; e != nil && e.Vacant(t) && ws.bySlot[slot] == nil {
+		sh.storeLate(slot, e, t, v, h)
+		return 0
+	}
 	w, err := sh.around(ws, slot, t)
 	if err != nil {
 		sh.err = err
@@ -100,15 +106,40 @@ func (sh *Shard) putLate(slot uint32, t int64, v float64, h *histogram.FloatHist
 	}
 	w.Insert(i, t, v, h)
 
-	s, id := &sh.live.series[slot], &sh.live.identities[slot]
+	e := sh.extra(s)
+	filling := e.Follows(t) && !e.Vacant(t)
+	if sh.storeLate(slot, e, t, v, h); filling {
+		sh.err = sh.findVacancy(ws, w, slot, e, t)
+	}
+	return 0
+}
+
+// findVacancy looks for the sample that follows t, which w holds. A sender that fills a gap in order needs no window
+// until it gets there.
+func (sh *Shard) findVacancy(ws *windows, w *window, slot uint32, e *head.Extra, t int64) (err error) {
+	if w.maxt == t {
+		w.reach = max(w.reach, minReach)
+		if w, err = sh.around(ws, slot, t+1); err != nil {
+			return err
+		}
+	}
+	until := w.maxt
+	if i, _ := slices.BinarySearch(w.T, t+1); i < len(w.T) {
+		until = w.T[i] - 1
+	}
+	e.SetVacant(until)
+	return nil
+}
+
+func (sh *Shard) storeLate(slot uint32, e *head.Extra, t int64, v float64, h *histogram.FloatHistogram) {
+	id := &sh.live.identities[slot]
 	id.oldest = min(id.oldest, t)
-	sh.extra(s).Insert(t, v, h)
+	e.Insert(t, v, h)
 	if sh.unflushed += lateSampleBytes; h != nil {
 		sh.unflushed += int64(h.Size())
 	}
 	sh.noteRewrite(slot, t)
-	sh.live.writes.Note(s.metric, t)
-	return 0
+	sh.live.writes.Note(sh.live.series[slot].metric, t)
 }
 
 // compare tells a resend from a conflict. It ignores empty buckets and reset hints, which depend on where this replica

@@ -254,3 +254,31 @@ func TestReadsSeeEveryAppliedSampleOnce(t *testing.T) {
 	}
 	workers.Wait()
 }
+
+func TestFillingAGapInOrderStillFindsWhatIsStored(t *testing.T) {
+	for _, flush := range []bool{false, true} {
+		sh := storetest.New(t)
+		stored, want := []int64{0, 50_000, 51_000, 900_000, 1_000_000}, []float64(nil)
+		sh.AppendAll(named("g"), stored, make([]float64, len(stored)))
+		if flush {
+			sh.Flush()
+		}
+		for range 2 {
+			want = nil
+			for at := int64(0); at <= 1_000_000; at += 1000 {
+				conflicts := slices.Contains(stored, at)
+				require.Equal(t, conflicts, len(sh.Append(named("g"), at, 1).Rejects) > 0, at)
+				if want = append(want, 1); conflicts {
+					want[len(want)-1] = 0
+				}
+				if at == 400_000 { // into the stretch that is known to be vacant, and then back
+					stored = append(stored, 420_000)
+					require.Empty(t, sh.Append(named("g"), 420_000, 0).Rejects)
+				}
+			}
+		}
+		got, err := dump(sh.Shard)
+		require.NoError(t, err)
+		require.Equal(t, want, got[named("g").String()][1])
+	}
+}

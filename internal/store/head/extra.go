@@ -16,13 +16,34 @@ type Extra struct {
 	// Histograms takes the native histograms that arrive in order.
 	Histograms block.Histograms
 	late       []block.Samples // ordered runs, which may overlap
+
+	// The series has no sample, here or elsewhere, in (last, until]. last is the time of the last Insert.
+	last, until int64
 }
+
+// Follows reports whether t is later than the sample that was inserted last.
+func (e *Extra) Follows(t int64) bool { return len(e.late) > 0 && t > e.last }
+
+// Vacant reports whether the series is known to have no sample at t.
+func (e *Extra) Vacant(t int64) bool { return e.Follows(t) && t <= e.until }
+
+// SetVacant says that the series has no sample from after the one inserted last up to a time, and can get none there
+// except by Insert.
+func (e *Extra) SetVacant(until int64) { e.until = until }
 
 // Insert adds a sample at any time that the series does not have yet. h is nil for a float, and is kept.
 func (e *Extra) Insert(t int64, v float64, h *histogram.FloatHistogram) {
+	if !e.Vacant(t) {
+		e.until = t
+	}
+	e.last = t
 	if n := len(e.late); n > 0 {
 		run := &e.late[n-1]
-		if i, _ := slices.BinarySearch(run.T, t); len(run.T)-i <= maxShift {
+		i := len(run.T)
+		if t < run.T[i-1] {
+			i, _ = slices.BinarySearch(run.T, t)
+		}
+		if len(run.T)-i <= maxShift {
 			run.Insert(i, t, v, h)
 			return
 		}
