@@ -3,6 +3,7 @@ package engine_test
 import (
 	"fmt"
 	"math/rand/v2"
+	"slices"
 	"strings"
 	"testing"
 
@@ -87,4 +88,33 @@ func TestShardsReduceNativeHistogramsAndNothingElse(t *testing.T) {
 		res := w.gateway(engine.Config{}).check(engine.Request{Query: `sum(sum_over_time(h[1m:15s]))`, End: noon})
 		require.Equal(t, "h", res.Trace.Leaves[0].Expr)
 	}
+}
+
+func TestAParameterThatHoldsStillIsLeftToTheShards(t *testing.T) {
+	w := newWorld(t, small)
+	w.now.Store(noon)
+	for _, line := range []string{`m{pod="a"} 1 7 3 9+2x20`, `m{pod="b"} 5-1x24`, `q 0.7x24`, `moving 0+0.03x24`} {
+		w.load(noon-6*minute, line)
+	}
+	g := w.gateway(engine.Config{})
+	for query, settles := range map[string]bool{
+		`quantile_over_time(scalar(q), m[1m])`:                                                 true,
+		`max(predict_linear(m[1m] offset 15s, -scalar(max(q)) * 3)) + rate(m[1m])`:             true,
+		`quantile_over_time(scalar(q) * 2, m[1m]) + quantile_over_time((scalar(none)), m[2m])`: true,
+		`quantile_over_time(scalar(quantile_over_time(scalar(q), q[1m])), m[1m])`:              true,
+		`quantile_over_time(scalar(q)/3, m[1m]) + rate(m[1m])`:                                 false,
+		`quantile_over_time(scalar(moving), m[1m])`:                                            false,
+		`max_over_time(quantile_over_time(scalar(q), m[1m])[1m:15s])`:                          false,
+	} {
+		req := engine.Request{Query: query, Start: noon - 3*minute, End: noon, Step: 15 * second}
+		raw := slices.ContainsFunc(g.check(req).Trace.Leaves, func(l engine.LeafTrace) bool { return strings.Contains(l.Reason, "raw samples") })
+		require.Equal(t, settles, !raw, query)
+		g.check(engine.Request{Query: query, End: noon})
+	}
+	req := engine.Request{Start: noon - 3*minute, End: noon, Step: 15 * second}
+	for _, req.Query = range []string{`q`, `quantile_over_time(0.7, m[1m]) > 0`} {
+		g.warm(req)
+	}
+	req.Query = `quantile_over_time(scalar(q), m[1m]) > 0`
+	require.Equal(t, engine.PathSummary, g.check(req).Trace.Path)
 }

@@ -132,6 +132,11 @@ func (e *Engine) Query(ctx context.Context, req Request) (*Result, error) {
 	if err != nil {
 		return nil, err
 	}
+	if len(q.Parameters) > 0 {
+		if res, err := e.answerSettled(ctx, q, req); res != nil || err != nil {
+			return res, err
+		}
+	}
 	for {
 		res, err := e.answer(ctx, q, req)
 		if !errors.Is(err, errAssumed) || q.mode == split.Cautious {

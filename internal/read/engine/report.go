@@ -95,10 +95,14 @@ func (e *Engine) Explain(ctx context.Context, req Request) (*Explanation, error)
 	for i := range answers {
 		out.Leaves[i] = r.explain(i, &answers[i])
 	}
+	next := "no summary will answer it: the gateway fetches its raw samples"
+	if len(q.Parameters) > 0 {
+		next = "if each parameter has one value over the range, the query is answered as if it said that value; explain it so"
+	}
 	for _, raw := range q.Raw {
 		out.Leaves = append(out.Leaves, LeafExplanation{
 			Expr: raw.Expr, Path: PathExact, Start: req.Start, End: req.End, Step: req.Step,
-			Reason: raw.Why, Next: "no summary will answer it: the gateway fetches its raw samples",
+			Reason: raw.Why, Next: next,
 		})
 	}
 	summaries := slices.DeleteFunc(answers, func(a gather.Answer) bool { return a.Summary == nil })

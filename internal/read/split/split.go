@@ -38,6 +38,8 @@ type Query struct {
 	Above parser.Expr
 	// Raw holds the selectors that are in no leaf.
 	Raw []RawSelector
+	// Parameters are what may stand between some of those and a leaf.
+	Parameters []Parameter
 	// Pinned is set if the query has an @ modifier.
 	Pinned bool
 	// Contextual is set if the split holds only for the Start, End and Step that it was made for.
@@ -80,6 +82,9 @@ func (m Mode) Split(p parser.Parser, text string, t Times) (*Query, error) {
 	}
 	s := splitter{q: q, lookback: t.Lookback, mode: m, known: map[string]int{}}
 	q.Above = s.rewrite(expr, nil, true)
+	if len(q.Raw) > 0 {
+		q.Parameters = parameters(p, text)
+	}
 	if len(q.Parts) > MaxLeaves {
 		return nil, fault.Limit("the query has %d different selectors; the limit is %d", len(q.Parts), MaxLeaves)
 	}
