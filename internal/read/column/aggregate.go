@@ -23,6 +23,8 @@ func (ev *evaluator) aggregate(n *parser.AggregateExpr) (vector, bool) {
 	switch n.Op {
 	case parser.TOPK, parser.BOTTOMK:
 		return ev.rank(n)
+	case parser.COUNT_VALUES:
+		return ev.countValues(n)
 	case parser.SUM, parser.AVG, parser.COUNT, parser.GROUP:
 		fold = func(group vector, sums []total) ([]float64, bool) { return add(n.Op, group, sums) }
 	case parser.MIN, parser.MAX:

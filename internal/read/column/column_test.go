@@ -90,3 +90,22 @@ func TestTakesNearlyAllOfTheCorpus(t *testing.T) {
 		t.Error("too many need the engine")
 	}
 }
+
+func TestCountValuesEqualsTheEngine(t *testing.T) {
+	data, g := corpus.RandomSeries(rand.New(rand.NewPCG(1, 0)), 0, 900_000), leaf.Between(60_000, 900_000, 40_000)
+	for _, text := range []string{
+		`count_values("v", round(g))`, `count_values by (job) ("pod", ceil(-meta))`, `count_values without (job) ("pod", round(g, 5))`,
+		`count_values without (pod) ("v", floor(meta) / floor(meta))`, `count_values by (__name__) ("v", g)`,
+	} {
+		q := mustSplit(t, text)
+		leaves, _ := leavesOf(data, q, g)
+		got, ok := column.Eval(q, g, leaves)
+		want, err := oracle.Query(data, text, g, lookback)
+		if err == nil {
+			err = oracle.Diff(oracle.Answer{Matrix: got.Matrix}, want, oracle.Tolerance{})
+		}
+		if !ok || err != nil {
+			t.Errorf("%s: taken %v: %v", text, ok, err)
+		}
+	}
+}

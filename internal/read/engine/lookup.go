@@ -13,6 +13,7 @@ import (
 	"harborline.example/tidemark/internal/cluster"
 	"harborline.example/tidemark/internal/fault"
 	"harborline.example/tidemark/internal/plan/demand"
+	"harborline.example/tidemark/internal/read/fan"
 	"harborline.example/tidemark/internal/read/gather"
 	"harborline.example/tidemark/internal/read/leaf"
 	"harborline.example/tidemark/internal/read/shardapi"
@@ -90,7 +91,7 @@ func mergeSorted[T any](replies []*shardapi.LookupResponse, limit int, compare f
 	for _, r := range replies {
 		out = append(out, items(r)...)
 	}
-	slices.SortFunc(out, compare)
+	fan.Sort(out, compare)
 	out = slices.CompactFunc(out, func(a, b T) bool { return compare(a, b) == 0 })
 	if limit > 0 && len(out) > limit {
 		out = out[:limit+1]

@@ -8,6 +8,7 @@ import (
 
 	"github.com/prometheus/prometheus/model/labels"
 
+	"harborline.example/tidemark/internal/read/fan"
 	"harborline.example/tidemark/internal/read/shardapi"
 	"harborline.example/tidemark/internal/store"
 )
@@ -49,7 +50,7 @@ type listing[T any] struct {
 func lookup[T any](q *query, req *shardapi.LookupRequest, kind func(*shardapi.LookupRequest) listing[T]) ([]T, []shardapi.Attest, error) {
 	k := kind(req)
 	reduce := func(list []T) []T {
-		slices.SortFunc(list, k.compare)
+		fan.Sort(list, k.compare)
 		list = slices.CompactFunc(list, func(a, b T) bool { return k.compare(a, b) == 0 })
 		if req.Limit > 0 && len(list) > req.Limit {
 			return list[:req.Limit]

@@ -1,0 +1,58 @@
+package column
+
+import (
+	"math"
+	"slices"
+	"strconv"
+
+	"github.com/prometheus/common/model"
+	"github.com/prometheus/prometheus/model/labels"
+	"github.com/prometheus/prometheus/promql/parser"
+	"github.com/prometheus/prometheus/schema"
+)
+
+// maxValueCells bounds the result of count_values, which is sparse if values seldom repeat.
+const maxValueCells = 2 << 20
+
+func (ev *evaluator) countValues(n *parser.AggregateExpr) (vector, bool) {
+	name, ok := n.Param.(*parser.StringLiteral)
+	if !ok || !model.UTF8Validation.IsValidLabelName(name.Val) || schema.IsMetadataLabel(name.Val) || slices.Contains(n.Grouping, name.Val) {
+		return nil, false
+	}
+	vec, ok := ev.vector(n.Expr)
+	if !ok {
+		return nil, false
+	}
+	names := n.Grouping
+	if n.Without { // the value takes that label's place
+		names = append(slices.Clip(names), name.Val)
+	}
+	groups, scratch := newGrouping(names, n.Without).sort(vec), labels.NewScratchBuilder(8)
+	var out vector
+	for _, group := range groups.members {
+		b, columns := labels.NewBuilder(groups.labels(&scratch, group[0].labels)), map[uint64][]float64{}
+		for _, s := range group {
+			for j, v := range s.v {
+				if !has(v) {
+					continue
+				}
+				if math.IsNaN(v) {
+					v = math.NaN() // all are written alike
+				}
+				counts := columns[math.Float64bits(v)]
+				if counts == nil {
+					if len(out)*ev.grid.N > maxValueCells {
+						return nil, false
+					}
+					counts = ev.filled(none())
+					columns[math.Float64bits(v)] = counts
+					out = append(out, series{b.Set(name.Val, strconv.FormatFloat(v, 'f', -1, 64)).Labels(), counts})
+				}
+				if counts[j]++; math.IsNaN(counts[j]) {
+					counts[j] = 1
+				}
+			}
+		}
+	}
+	return out, true
+}
