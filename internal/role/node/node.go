@@ -7,7 +7,6 @@ import (
 	"errors"
 	"path/filepath"
 	"runtime"
-	"sync/atomic"
 	"time"
 
 	"harborline.example/tidemark/internal/api"
@@ -82,15 +81,11 @@ func Run(ctx context.Context, cfg Config) error {
 }
 
 func openShards(p *process.Process, agent *member.Agent, checkpointEvery time.Duration, watcher host.Watcher) (*host.Host, error) {
-	var started atomic.Pointer[host.Host]
+	damage := newDamages()
 	st, err := store.Open(filepath.Join(p.Dir, "shards"), store.Options{
 		MaxMetadataBytes: p.Memory / 16,
 		Logger:           p.Logger, Registerer: p.Registry,
-		OnDamage: func(id cluster.ShardID, err error) {
-			if h := started.Load(); h != nil {
-				h.Damaged(id, err)
-			}
-		},
+		OnDamage: damage.report,
 	})
 	if err != nil {
 		return nil, err
@@ -106,7 +101,7 @@ func openShards(p *process.Process, agent *member.Agent, checkpointEvery time.Du
 		return nil, err
 	}
 	p.Defer(h.Close)
-	started.Store(h)
+	damage.connect(h.Damaged)
 	return h, nil
 }
 
