@@ -126,9 +126,13 @@ func (h *Host) serveExport(_ context.Context, req []byte) ([]byte, error) {
 		return nil, fault.Refused("node %s has no whole copy of the shard", h.cfg.ID)
 	}
 	defer h.running.Done()
-	s.checkpointing.Lock()
-	defer s.checkpointing.Unlock()
-	_ = h.checkpointLocked(s) // an older checkpoint will do, and leaves more to take from the log
+	// An older checkpoint will do, and leaves more to take from the log. On a busy disk a new one would queue behind those
+	// of all other shards.
+	if s.durable.Load() == 0 || len(h.publishing) < cap(h.publishing) {
+		s.checkpointing.Lock()
+		defer s.checkpointing.Unlock()
+		_ = h.checkpointLocked(s)
+	}
 	sh := s.held.Load()
 	if sh == nil {
 		return nil, fault.Refused("node %s no longer holds the shard", h.cfg.ID)
