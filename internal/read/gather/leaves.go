@@ -234,10 +234,13 @@ func (l *leaves) start(i int) *job {
 // shardsOf returns the shards to ask. A shared round asks all of its metric's, because its unions and the rounds after
 // it use one list of positions. A query's own shards are among those, so a list of the same length is of the same shards.
 func (l *leaves) shardsOf(of *leaf.Leaf) []cluster.ShardID {
-	if l.forView {
-		return l.m.ShardsFor([]*labels.Matcher{labels.MustNewMatcher(labels.MatchEqual, model.MetricNameLabel, of.Metric())})
+	if !l.forView {
+		return l.m.ShardsFor(of.Matchers)
 	}
-	return l.m.ShardsFor(of.Matchers)
+	if of.Metric() == "" {
+		return l.m.ShardsFor(nil)
+	}
+	return l.m.ShardsFor([]*labels.Matcher{labels.MustNewMatcher(labels.MatchEqual, model.MetricNameLabel, of.Metric())})
 }
 
 func (l *leaves) restart(i int, why Miss) *job {
