@@ -139,3 +139,39 @@ writes and 33,448 answers. **The run failed "no failed query":** in `flip-block`
 is overloaded and this query has no summary yet". Our guess is that the shedding of repeated misses fired while copying shards took the
 cores; nobody has looked. It was not rerun, and it is not fixed. The same run missed the target for the share of summary answers in
 three faults, and writes took 6 s to resume after one pause.
+
+## What that run's record showed
+
+The guess was wrong. The run's record had been kept, and nothing was being repaired at that instant: `flip-block` was still waiting for a file to damage.
+
+| finding | cause | change |
+|---|---|---|
+| six queries shed | Five dashboards opened within a second, and 89 panels took the exact path. A node sheds repeats above 0.5 s of CPU used by unfinished reads, but timed its slices by the wall clock. On starved cores one descheduled slice counted for up to 100 ms. And one earlier miss made a query a repeat | A slice counts for at most 2 ms. Repeats have 2 s of backlog until the node has worked 3 s above the old limit. The grace is counted in work, so a starved node does not use it up |
+| a write of 6 s | Not the pause, whose writes took 3.3 s, but the return. The node was awaited again as soon as it had been *sent* what it had missed, and it has one disk queue for all shards | A learner is awaited once its node has worked that off, or the view needs it, or after 15 s. In the simulation the longest write went from 4.0 s to under 1 s |
+| summary share | Not the faults. Replaying the schedule names the dashboards behind the exact answers: four had been loaded three times or fewer. A fifth refreshes once a minute, and I take it that the restarts of all gateways and controllers just before kept resetting its count of misses. The ledger's share stayed at 85 to 88% throughout | None. The target compares a few dashboard loads with 20 s of calm, so at this size one new dashboard moves it by 30 points |
+
+My first grace was renewed whenever the backlog fell by half. Under fair sharing a storm's reads end together, so it was renewed for ever, and
+the old test of a storm failed. It is now renewed after 5 s of calm.
+
+## The same command again
+
+A first start was stopped before its first fault, because the simulation had just found the bugs in `fencing.md`. The next, at b21f750, **failed**
+in its eighth fault, with no query failed: after `flip-block` two damaged files were still there three minutes later. The machine's load average was
+about 250, and tasks waited for the disk 30 to 75% of the time.
+
+- The scrub begins when recovery opens a shard, and its findings were dropped until the host had started. A fast recovery wins that race, and
+  this one took 4.6 s. Reads would still have found the damage, but otherwise it stayed for ten minutes. The findings are now kept.
+- In the same run a node with an old disk took 92 s to be whole. Each copy first had its source make a checkpoint, which queued behind those of
+  all other shards, and some requests timed out. With that queue full, a copy now takes the last checkpoint and more of the log.
+
+## Gaps that were left, and are closed
+
+| gap | change | the other way, not built |
+|---|---|---|
+| a broken link between a gateway and a primary | After 1 s the gateway sends an empty frame directly, and failing that through each backup. It relays for as long as only that works | Relaying every slow write would double the load of a primary that is merely busy |
+| the only warm replica hangs | The exact path, after 2 s and eight times the usual wait. Each such case raises the usual wait, so general slowness backs off to 10 s | Hedges, whose credit runs out after 32 queries |
+| a rolling restart fails queries at the gateway | It fails `/-/ready`, serves for 5 s, and gives what is in progress 20 s | |
+| the check for false failovers passed over moving shards | Nodes count the views that they propose for a failure, and a flood must add none. The check of epochs stays | |
+
+`TestStrangeControllersCannotJoin` failed once on busy cores, and was right. A controller records its cluster's name up to a second after its
+first map. One that was stopped in between had no name, and got a seat in another group. A leader now seats no one with a log and no name.

@@ -46,3 +46,23 @@ left at most 181 MiB of anonymous memory. No run logged a takeover or a member g
   sender's slowest write took 5 to 16 s during the worst floods.
 - Up to 4 of about 260 ordinary queries failed during a flood of queries. I did not look into their statuses.
 - Prometheus' engine is bounded for each query, but what it allocates above the leaves is not added up across queries.
+
+## Floods and other clients
+
+The slow writes had two causes. Writes that a full node refused were tried again for 15 s, and held the gateway's memory meanwhile. They now get
+503 at once. And waiters for memory are served in order, so small writes stood behind huge ones. They now have some memory of their own.
+The failed queries were all shed as repeats: a flood of texts that never repeat counts as first-time queries, so the node shed the few innocent
+repeats and kept the flood. It now spares repeats while they are a small part of the backlog.
+
+`chaos --scale 0 --shards 64 --nodes 3 --memory 256 --calm 5s` with the six floods, on two cores of a shared machine, once before and once after:
+
+| flood | longest ordinary write before | after | ordinary queries failed before | after |
+|---|---|---|---|---|
+| bodies | 5.4 s | 0.6 s | 0 | 0 |
+| series | 5.7 s | 1.5 s | 0 | 0 |
+| labels | 0.2 s | 0.7 s | 0 | 0 |
+| queries | 16.3 s | 0.9 s | 1 of 276 | 0 of 282 |
+| cancels | 0.3 s | 0.4 s | 0 | 0 |
+| shapes | 0.7 s | 0.7 s | 10 of 285 | 0 of 279 |
+
+The flood of shapes went differently the second time: 18,352 of its queries were refused and 710 answered, against none and 2,204. I did not find out why.
