@@ -66,16 +66,17 @@ type Config struct {
 
 // Host is a running node's write side.
 type Host struct {
-	cfg     Config
-	log     *wal.Log
-	origin  time.Time // of the monotonic clock
-	metrics *metrics
-	limit   logLimit
-	slots   slots
-	exports exports
-	copies  copier
-	applied atomic.Bool // some task has been applied since the last tick
-	frames  sync.Pool   // of *replica.Frame
+	cfg      Config
+	log      *wal.Log
+	origin   time.Time // of the monotonic clock
+	metrics  *metrics
+	limit    logLimit
+	slots    slots
+	exports  exports
+	copies   copier
+	gatherer gatherer
+	applied  atomic.Bool // some task has been applied since the last tick
+	frames   sync.Pool   // of *replica.Frame
 
 	ctx     context.Context
 	stop    context.CancelFunc

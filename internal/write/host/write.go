@@ -50,7 +50,7 @@ func (h *Host) write(ctx context.Context, req []byte) ([]byte, error) {
 		writes[i].call = c
 		writes[i].status, writes[i].cause = gate.refusal(e)
 	}
-	h.step(func(n *replica.Node) {
+	h.gather(len(req), func(n *replica.Node) {
 		for i, e := range frame {
 			if w := &writes[i]; w.cause != "" {
 				w.resolve(w.status, w.cause)
