@@ -42,6 +42,18 @@ func requireRoundTrip(t *testing.T, in *Samples, from, to int) {
 	if !slices.Equal(in.T[from:to+1], out.T) || !slices.EqualFunc(in.V[from:to+1], out.V, sameBits) {
 		t.Fatalf("samples %d to %d of %v came back as %v", from, to, in, out)
 	}
+	var st Stats
+	var r Record
+	f := encode(in)
+	require.NoError(t, r.Open(f.data, int(f.at), 0))
+	ok, err := r.Stats(in.T[from], in.T[to], &st, new(Samples))
+	require.NoError(t, err)
+	if want, _ := out.Stats(); ok {
+		require.Equal(t, [...]float64{want.First, want.Last, want.Min, want.Max}, [...]float64{st.First, st.Last, st.Min, st.Max})
+		size := 1e-12 * float64(want.Count) * max(-want.Min, want.Max)
+		require.InDelta(t, want.Sum, st.Sum, size)
+		require.InDelta(t, want.Resets, st.Resets, size)
+	}
 	if rising := out.V[:out.Rising]; !slices.IsSorted(rising) || slices.ContainsFunc(rising, func(v float64) bool { return v*0 != 0 }) {
 		t.Fatalf("%v are said to be finite and to rise", rising)
 	}

@@ -15,6 +15,8 @@ const (
 	maxPacked = 56
 	// sparseFlag is set in the width byte of a sparse group.
 	sparseFlag = 0x80
+	// sameBaseFlag is set there if the base is that of the group before, and fullWidth stands for 64 bits.
+	sameBaseFlag, fullWidth = 0x40, 0x3f
 )
 
 // Column receives a decoded column of integers.
@@ -151,6 +153,11 @@ func (c *candidate) appendGroups(dst []byte, n int) []byte {
 	var prev int64
 	for i := 0; i < n; i += groupLen {
 		group, f := c.rest[i:min(i+groupLen, n)], c.frames[i/groupLen]
+		head := len(dst)
+		if dst = append(dst, byte(min(f.width, fullWidth))|sameBaseFlag); f.base != prev {
+			dst[head] &^= sameBaseFlag
+			dst = binary.AppendVarint(dst, f.base-prev)
+		}
 		if f.sparse {
 			var bitmap, kept uint64
 			for j, x := range group {
@@ -158,10 +165,8 @@ func (c *candidate) appendGroups(dst []byte, n int) []byte {
 				group[kept] = x
 				bitmap, kept = bitmap|bit<<(j&63), kept+bit
 			}
-			dst = binary.AppendVarint(append(dst, byte(f.width)|sparseFlag), f.base-prev)
+			dst[head] |= sparseFlag
 			dst, group = binary.LittleEndian.AppendUint32(dst, uint32(bitmap)), group[:kept]
-		} else {
-			dst = binary.AppendVarint(append(dst, byte(f.width)), f.base-prev)
 		}
 		dst, prev = appendPacked(dst, group, f), f.base
 	}
@@ -229,15 +234,24 @@ func readUnscaled[N number](c *[MaxSamples]N, src *Input, mode byte, origin int6
 func readGroups[N number](c *[MaxSamples]N, src *Input, n, from, to int, origin, slope int64, delta bool) {
 	var base int64
 	for i, rest := 0, src.rest; i < n; i += groupLen {
-		step, w := binary.Varint(rest[min(1, len(rest)):])
-		if w <= 0 {
+		if len(rest) == 0 {
 			src.Fail()
 			return
 		}
-		width, packed, count, bitmap := uint(rest[0]), rest[1+w:], min(groupLen, n-i), uint32(0)
-		if width&sparseFlag != 0 && len(packed) >= 4 {
+		head, step, w := rest[0], int64(0), 0
+		if head&sameBaseFlag == 0 {
+			if step, w = binary.Varint(rest[1:]); w <= 0 {
+				src.Fail()
+				return
+			}
+		}
+		width, packed, count, bitmap := uint(head&fullWidth), rest[1+w:], min(groupLen, n-i), uint32(0)
+		if width == fullWidth {
+			width = 64
+		}
+		if head&sparseFlag != 0 && len(packed) >= 4 {
 			bitmap = binary.LittleEndian.Uint32(packed)
-			width, packed, count = width&^sparseFlag, packed[4:], bits.OnesCount32(bitmap)
+			packed, count = packed[4:], bits.OnesCount32(bitmap)
 		}
 		size := (count*int(width) + 7) / 8
 		if size > len(packed) || width > maxPacked && width != 64 {

@@ -27,7 +27,7 @@ import (
 
 const (
 	magic      = "TMSEG"
-	version    = 4
+	version    = 5
 	headerSize = len(magic) + 1
 	footerSize = 5*8 + 5*4
 )
