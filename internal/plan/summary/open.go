@@ -54,7 +54,7 @@ func (v *visit) evalInstantLocked(i int, pulse *store.Pulse, aboveFloor bool) (s
 		}
 		sc.read += int64(len(sc.samples.T))
 		var ok bool
-		if sc.stats, ok = o.stats(start, &sc.samples); ok {
+		if sc.stats, ok = o.stats(start, &sc.samples, &sc.values); ok {
 			return runner.EvalStats(sh, s, at, &sc.stats)
 		}
 	}

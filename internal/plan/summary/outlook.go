@@ -5,6 +5,7 @@ import (
 	"unsafe"
 
 	"harborline.example/tidemark/internal/store"
+	"harborline.example/tidemark/internal/store/block"
 )
 
 // An instant can be at any millisecond, so it has to visit every member. But a member's window changes only at its two
@@ -24,25 +25,32 @@ const (
 // outlook describes one member's samples in (from, through]. Since through is not after the member's newest sample, only
 // a rewrite can change those. It answers the windows that start in [from, split] and end at or after through.
 type outlook struct {
-	from, split, through int64
-	times                []int64 // of the samples in (from, split]; immutable, and shared by the series of a scrape
-	values               []float64
-	middle               store.Stats // of (split, through]
-	valid                bool
+	leaving *leaving     // nil if there is no outlook
+	values  block.Values // at leaving.times
+	middle  store.Stats  // of (split, through]
+	through int64
+}
+
+// leaving is the times of the samples in (from, split]. It is immutable, and shared by the series of a scrape.
+type leaving struct {
+	from, split int64
+	times       []int64
 }
 
 func (o *outlook) answers(start, end int64) bool {
-	return o.valid && o.from <= start && start <= o.split && o.through <= end
+	return o.leaving != nil && o.leaving.from <= start && start <= o.leaving.split && o.through <= end
 }
 
 // stats describes the window that starts after start, given the samples that it has after through.
-func (o *outlook) stats(start int64, recent *store.Samples) (store.Stats, bool) {
-	first := 0
-	for first < len(o.times) && o.times[first] <= start {
-		first++
+func (o *outlook) stats(start int64, recent *store.Samples, room *[block.MaxSamples]float64) (store.Stats, bool) {
+	left := store.Samples{T: o.leaving.times}
+	for len(left.T) > 0 && left.T[0] <= start {
+		left.T = left.T[1:]
 	}
-	leaving := store.Samples{T: o.times[first:], V: o.values[first:]}
-	all, ok := leaving.Stats()
+	if len(left.T) > 0 {
+		left.V = o.values.Unpack(room, len(o.leaving.times)-len(left.T))
+	}
+	all, ok := left.Stats()
 	last, lastOK := recent.Stats()
 	return all, ok && lastOK && all.Extend(o.middle) && all.Extend(last)
 }
@@ -65,27 +73,26 @@ func (p *part) reviewOutlooksLocked(now, edge int64, sc *scratch) error {
 	if n := len(p.members); n > len(p.outlooks) {
 		p.outlooks = append(make([]outlook, 0, n), p.outlooks...)[:n]
 	}
-	var times []int64
+	var last *leaving
 	for i := p.past; i < len(p.outlooks); i++ {
 		if i%sealBatch == sealBatch-1 {
 			p.mu.Unlock()
 			p.mu.Lock() // reads that were waiting have gone first
 		}
 		o := &p.outlooks[i]
-		if err := sc.review(o, &p.members[i], edge-lookBack, times); err != nil {
-			o.valid = false
+		if err := sc.review(o, &p.members[i], edge-lookBack, last); err != nil {
+			o.leaving = nil
 			return err
 		}
-		if unsafe.SliceData(o.times) != unsafe.SliceData(times) {
-			p.outlookBytes += int64(sizeOf(o.times))
+		if p.outlookBytes += int64(cap(o.values)); o.leaving != nil && o.leaving != last {
+			last, p.outlookBytes = o.leaving, p.outlookBytes+int64(unsafe.Sizeof(*last))+int64(sizeOf(o.leaving.times))
 		}
-		times, p.outlookBytes = o.times, p.outlookBytes+int64(sizeOf(o.values))
 	}
 	return nil
 }
 
-// review moves o on to the windows that end from end on. times are those of the member before.
-func (sc *scratch) review(o *outlook, m *member, end int64, times []int64) error {
+// review moves o on to the windows that end from end on. last is that of the member before, or nil.
+func (sc *scratch) review(o *outlook, m *member, end int64, last *leaving) error {
 	const lasts = lookBack + lazyEvery + 2*settle
 	start, through := end-sc.part.summary.leaf.Reach, min(end, m.seen)
 	if through <= start {
@@ -93,20 +100,22 @@ func (sc *scratch) review(o *outlook, m *member, end int64, times []int64) error
 		return nil
 	}
 	if !o.answers(start+lasts, through) {
-		if err := sc.renew(o, m, start, through, times); err != nil {
+		if err := sc.renew(o, m, start, through, last); err != nil {
 			return err
 		}
 	}
-	if !o.valid || o.through == through {
+	if o.leaving == nil || o.through == through {
 		return nil
 	}
 	more, ok, err := sc.part.store().Stats(m.bare(), o.through+1, through)
-	o.valid, o.through = ok && o.middle.Extend(more), through
+	if o.through = through; !ok || !o.middle.Extend(more) {
+		o.leaving = nil
+	}
 	return err
 }
 
 // renew starts o at from. It may stop short of through.
-func (sc *scratch) renew(o *outlook, m *member, from, through int64, times []int64) error {
+func (sc *scratch) renew(o *outlook, m *member, from, through int64, last *leaving) error {
 	split, s := min(from+outlookSpan, through), &sc.samples
 	if through-from > maxLoadedReach {
 		through = split
@@ -118,14 +127,16 @@ func (sc *scratch) renew(o *outlook, m *member, from, through int64, times []int
 	if n > maxLeaving {
 		n, split = maxLeaving, s.T[maxLeaving-1]
 	}
-	if !slices.Equal(times, s.T[:n]) {
-		times = slices.Clone(s.T[:n])
+	if last == nil || last.from != from || last.split != split || !slices.Equal(last.times, s.T[:n]) {
+		last = &leaving{from, split, slices.Clone(s.T[:n])}
 	}
-	rest := store.Samples{T: s.T[n:], V: s.V[n:]}
-	middle, ok := rest.Stats()
-	if cap(o.values) < n {
-		o.values = nil // append would double it
+	if n > 0 {
+		o.values = sc.packer.Pack(o.values, s.V[:n])
 	}
-	*o = outlook{from, split, through, times, append(o.values[:0], s.V[:n]...), middle, ok && len(s.H) == 0}
+	rest, ok := store.Samples{T: s.T[n:], V: s.V[n:]}, false
+	o.leaving, o.through = last, through
+	if o.middle, ok = rest.Stats(); !ok || len(s.H) > 0 {
+		o.leaving = nil
+	}
 	return nil
 }

@@ -61,6 +61,7 @@ func TestAnInstantReadsOnlyTheEndOfALongWindow(t *testing.T) {
 	f := newFeeder(w, series, 40*minute, false, instance)
 	id := w.add(l, plan.Window{})
 	w.settle()
+	w.read(id, l, leaf.Instant(w.now()))
 	for range 20 {
 		w.pass(20*second, second, func() { f.writeUntil(w.now()) })
 		require.LessOrEqual(t, w.read(id, l, leaf.Instant(w.now())).cost.Samples, series*minute/interval)

@@ -85,9 +85,7 @@ func newPart(s *summary, f *feed) *part {
 	p := &part{seq: s.seq, summary: s, feed: f, sketches: kernel.NewPanes(s.leaf), horizon: forever, floor: f.shard.store.Floor()}
 	p.due.Store(forever)
 	p.lastRead.Store(s.clock.Load() - eagerFor/2) // someone has asked for it, and will refresh within a minute
-	if p.lastInstant.Store(never); s.window.Step == 0 {
-		p.lastInstant.Store(p.lastRead.Load())
-	}
+	p.lastInstant.Store(never)
 	p.setCold(true)
 	return p
 }
@@ -174,7 +172,7 @@ func (p *part) absorbLocked() {
 			p.soilLocked(m.group, n.from, min(max(n.to, never)+reach, m.through))
 		}
 		if i < len(p.outlooks) {
-			p.outlooks[i].valid = false
+			p.outlooks[i].leaving = nil
 		}
 	}
 	if floor := p.store().Floor(); floor > p.floor {

@@ -7,6 +7,7 @@ import (
 	"harborline.example/tidemark/internal/read/leaf"
 	"harborline.example/tidemark/internal/read/partial"
 	"harborline.example/tidemark/internal/store"
+	"harborline.example/tidemark/internal/store/block"
 )
 
 // scratch is one goroutine's buffers while it works on one part.
@@ -17,6 +18,9 @@ type scratch struct {
 
 	samples store.Samples
 	memo    store.Memo
+	packer  block.Packer
+	values  [block.MaxSamples]float64
+	series  []store.Series
 	stats   store.Stats
 	groups  []int32       // that a filter selects
 	picked  []int32       // members

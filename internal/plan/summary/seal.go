@@ -59,6 +59,8 @@ func (p *part) seal() error {
 	if review {
 		p.reviewed = now
 		p.compactLocked()
+	}
+	if review || p.outlooks == nil {
 		if err := p.reviewOutlooksLocked(now, edge, sc); err != nil {
 			return err
 		}

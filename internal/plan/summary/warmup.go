@@ -33,17 +33,19 @@ func (p *part) start() error {
 		horizon = edge + lookAhead
 	}
 	// The feed is already collecting births and rewrites, so none can fall in between.
-	live, _ := sh.Born(nil, s.leaf.Matchers, 0)
-	stored, err := sh.Select(nil, s.leaf.Matchers, start-s.leaf.Reach+1, horizon)
-	if err != nil {
+	sc := newScratch(p)
+	defer sc.release()
+	live, _ := sh.Born(sc.series[:0], s.leaf.Matchers, 0)
+	all, err := sh.Select(live, s.leaf.Matchers, start-s.leaf.Reach+1, horizon)
+	if sc.series = all; err != nil {
 		return err
 	}
+	defer clear(all) // or the scratch would keep their labels alive
 	// Nobody looks past the stage of a part that is starting, so reads need not wait for this.
 	p.began, p.sealed, p.reviewed, p.horizon = edge, edge, never, horizon
 	p.lo, p.from = edge+1, edge+1
-	p.members = make([]member, 0, max(len(live), len(stored)))
-	p.adoptAllLocked(live)
-	p.adoptAllLocked(stored)
+	p.members = make([]member, 0, max(len(live), len(all)-len(live)))
+	p.adoptAllLocked(all)
 	if len(p.members) == 0 || s.window.Step == 0 {
 		p.lo, p.from = start, start
 	}
