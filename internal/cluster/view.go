@@ -46,3 +46,9 @@ type Proposal struct {
 	Shard ShardID `json:"shard"`
 	View  View    `json:"view"`
 }
+
+// Thins reports whether a proposal would take a shard down to one copy, although the cluster now keeps more. Its
+// proposer had an older map, and it must be refused.
+func (m *Map) Thins(p Proposal) bool {
+	return len(p.View.InSync) < min(2, m.Copies, len(m.Shards[p.Shard].View.InSync))
+}

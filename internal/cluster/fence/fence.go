@@ -55,7 +55,7 @@ func (t *Term) Accept(m *cluster.Map, p cluster.Proposal) bool {
 		members = s.Replicas
 	}
 	ours := t.founded || s.View.Reign == count
-	if p.View.Epoch != s.View.Epoch+1 || !ours && (!t.fences(m, members) || !t.fences(m, p.View.PriorMembers())) {
+	if p.View.Epoch != s.View.Epoch+1 || m.Thins(p) || !ours && (!t.fences(m, members) || !t.fences(m, p.View.PriorMembers())) {
 		return false
 	}
 	p.View.Epoch += Leap * (count - max(s.View.Reign, 1))

@@ -245,3 +245,25 @@ func TestAFailoverIsCountedEvenDuringAMoveAndAMoveIsNot(t *testing.T) {
 		s.must(failovers() > 0, "a member of a moving shard was given up for dead")
 	})
 }
+
+// A cluster of one copy grows while a move is ending. The view that ends the move must not leave one copy again.
+func TestALateProposalDoesNotUndoTheSecondCopy(t *testing.T) {
+	w := newWorld(1, 3, 1, 1, bugs{})
+	s := scene{world: w, t: t, a: w.nodes[0]}
+	w.requireHealthy()
+	s.want("b")
+	s.await("b has joined", func() bool { return s.view(0).Has("b") })
+	for _, n := range w.nodes {
+		s.blocked[[2]int{n.index, s.controller()}] = true
+	}
+	s.await("a has the view", func() bool { return s.a.proc.m == s.current() })
+	s.isolate(w.nodes[1])
+	var late []cluster.Proposal
+	s.await("a proposes to drop b", func() bool {
+		late = s.a.proc.core.Proposals()
+		return len(late) > 0 && len(late[0].View.InSync) == 1
+	})
+	s.want("a", "b")
+	s.decide(s.a, late)
+	s.must(s.current().Copies == 2 && len(s.view(0).InSync) == 2, "both copies stay")
+}

@@ -199,7 +199,7 @@ func (w *world) decide(from *node, proposals []cluster.Proposal) {
 	}
 	proposals = slices.DeleteFunc(slices.Clone(proposals), func(p cluster.Proposal) bool {
 		epoch := w.view(p.Shard).Epoch
-		return p.View.Epoch != epoch+1 && (!w.bugs.reuseEpoch || p.View.Epoch != epoch)
+		return p.View.Epoch != epoch+1 && (!w.bugs.reuseEpoch || p.View.Epoch != epoch) || w.current().Thins(p)
 	})
 	if w.down || len(proposals) == 0 {
 		return
