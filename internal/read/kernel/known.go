@@ -7,7 +7,7 @@ import (
 )
 
 // TakesStats reports whether EvalStats can evaluate p.
-func (p *Program) TakesStats() bool { return p.window.fromStats != nil }
+func (p *Program) TakesStats() bool { return p.window.fromStats != nil && p.inner == nil }
 
 // EvalStats is Eval at one time, for a caller that has the stats of the window which ends there. It reads no samples,
 // unless the function needs more than their stats.
