@@ -64,14 +64,14 @@ func (p *packer) appendColumn(dst []byte, xs []int64) []byte {
 	}
 	delta[0] = delta[1] // so that the unused first place does not widen its group
 
-	mode, best, cost := byte(modeLine), &p.line, p.line.measure(n, math.MaxInt)
-	if slope != 0 {
-		if c := p.plain.measure(n, cost); c <= cost {
-			best, cost, slope = &p.plain, c, 0
-		}
+	// Differences suit most columns, so they go first and the others give up early. A line is quicker to read, and wins a tie.
+	mode, best, cost, lineSlope := byte(modeDelta), &p.delta, p.delta.measure(n, math.MaxInt), slope
+	slope = delta[0]
+	if c := p.line.measure(n, cost); c <= cost {
+		mode, best, cost, slope = modeLine, &p.line, c, lineSlope
 	}
-	if p.delta.measure(n, cost) < cost {
-		mode, best, slope = modeDelta, &p.delta, delta[0]
+	if lineSlope != 0 && p.plain.measure(n, cost) <= cost {
+		mode, best, slope = modeLine, &p.plain, 0
 	}
 	if factor > 1 {
 		dst = binary.AppendVarint(append(dst, mode|modeScaled), factor)
@@ -112,8 +112,12 @@ type frame struct {
 }
 
 func frameOf(group []int64) frame {
-	base, top := group[0], group[0]
-	for _, x := range group {
+	base, top, rest := group[0], group[0], group
+	for ; len(rest) >= 4; rest = rest[4:] {
+		a, b, c, d := rest[0], rest[1], rest[2], rest[3]
+		base, top = min(base, min(min(a, b), min(c, d))), max(top, max(max(a, b), max(c, d)))
+	}
+	for _, x := range rest {
 		base, top = min(base, x), max(top, x)
 	}
 	f := frame{base: base, width: uint(bits.Len64(uint64(top - base)))}
@@ -124,7 +128,10 @@ func frameOf(group []int64) frame {
 	const overhead = groupLen + 24
 	if f.bits = int(f.width) * len(group); f.bits > overhead {
 		var others uint64
-		for _, x := range group {
+		for rest = group; len(rest) >= 4; rest = rest[4:] {
+			others += nonZero(rest[0]-base) + nonZero(rest[1]-base) + (nonZero(rest[2]-base) + nonZero(rest[3]-base))
+		}
+		for _, x := range rest {
 			others += nonZero(x - base)
 		}
 		if size := overhead + int(f.width)*int(others); size < f.bits {

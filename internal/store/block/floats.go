@@ -77,18 +77,29 @@ func (d *decimals) split(vs []float64) byte {
 
 func (d *decimals) fill(vs []float64, places int) {
 	scale := math.Pow10(places)
-	d.fixed, d.odd = false, d.odd[:0]
+	if d.fixed, d.odd = false, d.odd[:0]; places == 0 && d.fillWhole(vs) {
+		return
+	}
 	var n, fix int64
 	for i, v := range vs {
-		if whole := int64(v); places == 0 && uint64(whole) < 1<<53 && math.Float64bits(float64(whole)) == math.Float64bits(v) {
-			n, fix = whole, 0
-		} else if nextN, nextFix, ok := decimal(v, scale); ok {
+		if nextN, nextFix, ok := decimal(v, scale); ok {
 			n, fix = nextN, nextFix
 		} else {
 			d.odd = append(d.odd, byte(i))
 		}
 		d.ints[i], d.fixes[i], d.fixed = n, fix, d.fixed || fix != 0
 	}
+}
+
+// fillWhole is fill for values that are all whole numbers, and reports whether they were.
+func (d *decimals) fillWhole(vs []float64) bool {
+	var size, differ uint64
+	ints := d.ints[:len(vs)]
+	for i, v := range vs {
+		whole := int64(v)
+		ints[i], size, differ = whole, size|uint64(whole), differ|(math.Float64bits(float64(whole))^math.Float64bits(v))
+	}
+	return size < 1<<53 && differ == 0
 }
 
 // AppendWholeColumn appends the first integer, then the column.

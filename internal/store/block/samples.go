@@ -155,6 +155,9 @@ type Stats struct {
 
 // Stats describes s. It returns false if s holds a histogram, a NaN or an infinity, or if a sum overflows.
 func (s *Samples) Stats() (Stats, bool) {
+	if st, ok := s.risingStats(); ok {
+		return st, true
+	}
 	var st Stats
 	var lost float64
 	for i, v := range s.V {
@@ -180,6 +183,25 @@ func (s *Samples) Stats() (Stats, bool) {
 	}
 	st.Sum += lost
 	return st, len(s.H) == 0 && st.finite()
+}
+
+// risingStats is Stats for the usual counter or constant: whole numbers that never fall, and are small enough to add
+// exactly. It gives up at the first sample that is not so.
+func (s *Samples) risingStats() (Stats, bool) {
+	n := len(s.V)
+	if n == 0 || len(s.H) > 0 || !(s.V[0] > 0 && s.V[n-1]*float64(n) < 1<<53) {
+		return Stats{}, false
+	}
+	var sum, before int64
+	for _, v := range s.V {
+		whole := int64(v)
+		if float64(whole) != v || whole < before {
+			return Stats{}, false
+		}
+		sum, before = sum+whole, whole
+	}
+	first, last := s.V[0], s.V[n-1]
+	return Stats{Count: n, FirstT: s.T[0], LastT: s.T[n-1], First: first, Last: last, Min: first, Max: last, Sum: float64(sum)}, true
 }
 
 func (st *Stats) finite() bool {
