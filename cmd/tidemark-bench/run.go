@@ -24,13 +24,14 @@ type workloadFlags struct {
 	History          time.Duration `default:"1h" help:"How much history to load first."`
 	Warmup           time.Duration `default:"3m" help:"How long queries run before the timed part."`
 	NativeHistograms bool          `help:"Give every pod two native histograms."`
+	Shape            string        `hidden:"" enum:",huge,bare,onejob" default:"" help:"For racing placements: an unusual fleet."`
 	RemoteWrite      string        `default:"1.0" enum:"1.0,2.0" help:"Version of remote write: 1.0 or 2.0."`
 	Checks           int           `default:"300" help:"About how many answers to compare with Prometheus' engine."`
 }
 
 func (f workloadFlags) config(duration time.Duration) run.Config {
 	return run.Config{
-		World: world.Config{Seed: f.Seed, Scale: f.Scale, Native: f.NativeHistograms},
+		World: world.Config{Seed: f.Seed, Scale: f.Scale, Native: f.NativeHistograms, Shape: f.Shape},
 		V2:    f.RemoteWrite == "2.0", PerMinute: f.Queries, TrafficSeed: f.QuerySeed,
 		History: f.History, Warmup: f.Warmup, Duration: duration, Checks: f.Checks, Progress: os.Stderr,
 	}

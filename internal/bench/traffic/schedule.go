@@ -124,6 +124,10 @@ func (s *Schedule) Next() Event {
 	for {
 		next := heap.Pop(&s.agenda).(task)
 		if e := next.do(next.at); len(e.Requests) > 0 {
+			for i := range e.Requests {
+				q := &e.Requests[i].Query
+				q.Expr, q.Label = s.world.Reword(q.Expr), s.world.Reword(q.Label)
+			}
 			return e
 		}
 	}

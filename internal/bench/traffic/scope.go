@@ -80,7 +80,7 @@ func (s scope) family(rng *rand.Rand, accept func(*world.Family) bool) *world.Fa
 // variables returns the values that a viewer picks at a moment.
 func (s scope) variables(rng *rand.Rand, now int64) *strings.Replacer {
 	source := s.service.Sources[zipf(rng, len(s.service.Sources))]
-	lset := source.Labels(source.Generation(source.After(now) - 1))
+	lset := source.UsualLabels(source.Generation(source.After(now) - 1))
 	return strings.NewReplacer("$pod", lset.Get("pod"), "$instance", lset.Get("instance"))
 }
 

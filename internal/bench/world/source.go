@@ -28,6 +28,7 @@ type Source struct {
 	// Lag is how long after a scrape its samples are sent, in milliseconds. It is 0 for 99% of sources.
 	Lag int64
 
+	shape             string
 	host              int
 	key               uint64
 	offset            int64 // of scrapes within the interval, in milliseconds
@@ -38,7 +39,7 @@ type Source struct {
 
 func (w *World) addSource(rng *rand.Rand, svc *Service, host int) *Source {
 	s := &Source{
-		ID: len(w.Sources), Service: svc, host: host, key: rng.Uint64(),
+		ID: len(w.Sources), Service: svc, shape: w.Shape, host: host, key: rng.Uint64(),
 		offset: rng.Int64N(Interval - maxJitter), life: forever, uptime: month,
 		period: 150 + rng.Int64N(750), wavePhase: rng.Int64N(900),
 	}
@@ -54,7 +55,7 @@ func (w *World) addSource(rng *rand.Rand, svc *Service, host int) *Source {
 // IsSourceLabel reports whether a label comes from the source. All others come from the template.
 func IsSourceLabel(name string) bool {
 	switch name {
-	case "cluster", "instance", "job", "namespace", "node", "pod":
+	case "app", "host", "cluster", "instance", "job", "namespace", "node", "pod":
 		return true
 	}
 	return false
@@ -62,6 +63,11 @@ func IsSourceLabel(name string) bool {
 
 // Labels returns the labels that one generation adds to all its series.
 func (s *Source) Labels(generation int64) labels.Labels {
+	return reshape(s.shape, s.UsualLabels(generation))
+}
+
+// UsualLabels is Labels whatever the world's shape.
+func (s *Source) UsualLabels(generation int64) labels.Labels {
 	cluster, _ := word("rotterdam singapore savannah", s.host)
 	node := fmt.Sprintf("%s-node-%04d", cluster, s.host)
 	if s.life == forever {

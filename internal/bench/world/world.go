@@ -30,6 +30,8 @@ type Config struct {
 	Scale float64 `json:"scale"`
 	// Native adds two native histogram series to every pod.
 	Native bool `json:"native_histograms"`
+	// Shape is one of those in shape.go, or "" for the usual fleet.
+	Shape string `json:"shape,omitempty"`
 }
 
 // World is the fleet.
@@ -70,6 +72,9 @@ func New(cfg Config) (*World, error) {
 	w := &World{Config: cfg, byName: map[string][]Export{}}
 	rng := rand.New(rand.NewPCG(cfg.Seed, 1))
 	w.addFleet(rng)
+	if cfg.Shape == Huge {
+		w.addHugeSource(rng)
+	}
 	w.addCatalog(rng)
 	return w, nil
 }

@@ -4,102 +4,214 @@ import (
 	"flag"
 	"fmt"
 	"maps"
-	"math"
 	"slices"
-	"strconv"
 	"testing"
+	"time"
 
 	"github.com/prometheus/prometheus/model/labels"
+	"github.com/prometheus/prometheus/promql/parser"
+	"github.com/stretchr/testify/require"
 
+	"harborline.example/tidemark/internal/bench/traffic"
 	bench "harborline.example/tidemark/internal/bench/world"
+	"harborline.example/tidemark/internal/cluster"
 	"harborline.example/tidemark/internal/cluster/placement"
 )
 
-var raceLayouts = flag.Bool("layouts", false, "compare the balance of layouts at full load, which takes minutes")
+var raceLayouts = flag.Bool("layouts", false, "compare layouts at full load, which takes minutes")
 
-var layouts = []placement.Layout{placement.Default(), {Shards: 1024, Spread: 64}, {Shards: 1024, Spread: 128}}
-
-// eachSeries gives the benchmark's series at full load, in one of four kinds. "huge" adds one source with a million
-// series in 40 metrics, the largest a quarter of them. "bare" renames job and instance, and "one job" gives all the same job.
-func eachSeries(data *bench.World, kind string, visit func(labels.Labels)) {
-	for _, s := range data.Sources {
-		source := s.Labels(0)
-		if kind == "bare" {
-			source = labels.NewBuilder(source).Set("app", source.Get("job")).Set("host", source.Get("instance")).Del("job", "instance").Labels()
-		}
-		if kind == "one job" {
-			source = labels.NewBuilder(source).Set("app", source.Get("job")).Set("job", "pods").Labels()
-		}
-		for _, t := range s.Service.Templates {
-			visit(bench.SeriesLabels(source, t))
-		}
+func layouts() (all []placement.Layout) {
+	for _, l := range []placement.Layout{
+		{}, {Quota: 1000}, {Quota: 4000}, {Quota: 16000}, {Grid: [3]int{2, 4, 8}}, {Grid: [3]int{2, 4, 2}},
+		{Grid: [3]int{2, 4, 3}, Buckets: [3]int{2, 8, 3}},
+		{Grid: [3]int{2, 4, 2}, Buckets: [3]int{4, 4, 4}}, {Grid: [3]int{2, 4, 2}, Buckets: [3]int{2, 8, 4}},
+		{Grid: [3]int{2, 4, 3}, Buckets: [3]int{2, 8, 4}}, {Grid: [3]int{2, 4, 4}, Buckets: [3]int{2, 8, 4}},
+	} {
+		l.Shards, l.Spread = 1024, 32
+		all = append(all, l)
 	}
-	for rank := 1; rank <= 40 && kind == "huge"; rank++ {
-		for i := range 234_000 / rank {
-			visit(labels.FromStrings("__name__", fmt.Sprint("kube_", rank), "job", "state", "instance", "state:8080", "pod", strconv.Itoa(i)))
+	return all
+}
+
+// A filling is a fleet's live series in one layout.
+type filling struct {
+	placement.Layout
+	loads   []int64
+	metrics map[string]*spreading
+	held    [][]uint16 // the shard of each series of each source
+}
+
+// A spreading is where one metric is.
+type spreading struct {
+	series   map[int]int // by shard
+	closed   map[int]bool
+	lastTier int
+}
+
+// add puts a series on the shard that takes it.
+func (f *filling) add(ls labels.Labels) int {
+	name := ls.Get("__name__")
+	m := f.metrics[name]
+	if m == nil {
+		m = &spreading{series: map[int]int{}, closed: map[int]bool{}}
+		f.metrics[name] = m
+	}
+	for tier := 0; ; tier++ {
+		s := f.ShardIn(tier, ls)
+		if q := f.QuotaIn(tier); q == 0 || !m.closed[s] && m.series[s] < q {
+			m.series[s]++
+			f.loads[s]++
+			m.lastTier = max(m.lastTier, tier)
+			return s
 		}
+		m.closed[s] = true
 	}
 }
 
-// tiered estimates a spread that follows size: a metric fills 1, 4, 16, 64 and 256 more shards in turn, to a quota each.
-// It returns the mean number of shards for a metric, and for the metric of a series.
-func (w *world) tiered(sizes map[string]int, quota int) (byMetric, bySeries float64) {
-	series := 0
-	for _, size := range slices.Sorted(maps.Values(sizes)) {
-		order, used := w.rng.Perm(len(w.r.Loads)), 0
-		for left, tier := size, 1; left > 0; tier *= 4 {
-			n := min(left, tier*quota)
-			if tier == 256 {
-				n = left
-			}
-			for _, s := range order[used:][:tier] {
-				w.r.Loads[s] += int64(math.Ceil(float64(n) / float64(tier)))
-			}
-			left, used = left-n, used+tier
-		}
-		byMetric, bySeries, series = byMetric+float64(used), bySeries+float64(used*size), series+size
+// fill adds the fleet's series to each layout. Where there are tiers it then replaces every pod, as four hours of churn do.
+func fill(data *bench.World) (all []*filling) {
+	for _, l := range layouts() {
+		all = append(all, &filling{Layout: l, loads: make([]int64, l.Shards), metrics: map[string]*spreading{}, held: make([][]uint16, len(data.Sources))})
 	}
-	return byMetric / float64(len(sizes)), bySeries / float64(series)
+	var series []labels.Labels
+	for generation := range int64(2) {
+		for n := range data.Sources {
+			s := data.Sources[n*7919%len(data.Sources)]
+			source := s.Labels(generation)
+			series = series[:0]
+			for _, t := range s.Service.Templates {
+				series = append(series, bench.SeriesLabels(source, t))
+			}
+			for _, f := range all {
+				if generation == 0 || f.Quota > 0 && s.Service != data.Hosts {
+					f.replace(s.ID, series)
+				}
+			}
+		}
+	}
+	return all
 }
 
+func (f *filling) replace(source int, series []labels.Labels) {
+	old := f.held[source]
+	f.held[source] = make([]uint16, len(series))
+	for i, ls := range series {
+		f.held[source][i] = uint16(f.add(ls))
+	}
+	for i, shard := range old {
+		f.metrics[series[i].Get("__name__")].series[int(shard)]--
+		f.loads[shard]--
+	}
+}
+
+type selector struct {
+	matchers []*labels.Matcher
+	metric   string
+	series   int // that it selects
+}
+
+// selectors returns those of each query in one minute at full load.
+func selectors(t *testing.T, data *bench.World) (queries [][]*selector) {
+	start, known := time.Unix(1_700_000_000, 0), map[string]*selector{}
+	schedule := traffic.New(traffic.Config{World: data, Seed: data.Seed, Start: start, PerMinute: traffic.FullRate})
+	for e := schedule.Next(); e.At.Sub(start) < time.Minute; e = schedule.Next() {
+		for _, r := range e.Requests {
+			expr, err := parser.NewParser(parser.Options{}).ParseExpr(r.Query.Expr)
+			require.NoError(t, err)
+			var query []*selector
+			for _, ms := range parser.ExtractSelectors(expr) {
+				key := fmt.Sprint(ms)
+				if known[key] == nil {
+					known[key] = newSelector(data, ms, start.UnixMilli())
+				}
+				query = append(query, known[key])
+			}
+			queries = append(queries, query)
+		}
+	}
+	return queries
+}
+
+func newSelector(data *bench.World, ms []*labels.Matcher, now int64) *selector {
+	s := &selector{matchers: ms}
+	for _, m := range ms {
+		if m.Name == "__name__" && m.Type == labels.MatchEqual {
+			s.metric = m.Value
+		}
+	}
+	for _, m := range data.Select(ms, now-bench.Interval, now) {
+		s.series += len(m.Templates)
+	}
+	return s
+}
+
+// ask returns a selector's shards, and about how many of its series the fullest of them has.
+func (f *filling) ask(s *selector) (shards []cluster.ShardID, largest int) {
+	m := f.metrics[s.metric]
+	if m == nil {
+		return placement.ShardsFor[cluster.ShardID](f.Layout, s.matchers), 0
+	}
+	shards = placement.ShardsUpTo[cluster.ShardID](f.Layout, m.lastTier, s.matchers)
+	sum := 0
+	for _, id := range shards {
+		sum, largest = sum+m.series[int(id)], max(largest, m.series[int(id)])
+	}
+	return shards, s.series * largest / max(sum, 1)
+}
+
+// reads gives the shards and the nodes that a query asks. The nodes are a greedy cover of the shards' warm replicas.
+func (w *world) reads(f *filling, queries [][]*selector) string {
+	var frames, parts []int
+	shards, total, byNode := 0, 0, map[cluster.ID]int{}
+	for _, q := range queries {
+		var asked []cluster.ID
+		part := 0
+		for _, sel := range q {
+			ids, largest := f.ask(sel)
+			part = max(part, largest)
+			for _, s := range ids {
+				shards++
+				if warm := w.m.Shards[s].Warm; !slices.ContainsFunc(warm, func(id cluster.ID) bool { return slices.Contains(asked, id) }) {
+					id := warm[w.rng.IntN(len(warm))]
+					asked, byNode[id] = append(asked, id), byNode[id]+1
+				}
+			}
+		}
+		frames, parts, total = append(frames, len(asked)), append(parts, part), total+len(asked)
+	}
+	slices.Sort(frames)
+	slices.Sort(parts)
+	n := float64(len(queries))
+	return fmt.Sprintf("shards %.1f frames %.1f p99 %d busiest %.0f part p99 %d p99.9 %d", float64(shards)/n, float64(total)/n, frames[len(frames)*99/100],
+		float64(slices.Max(slices.Collect(maps.Values(byNode))))/60, parts[len(parts)*99/100], parts[len(parts)*999/1000])
+}
+
+// TestBalanceOfLayouts logs the busiest node's share of the series, what a query asks, the frames a second that the
+// node which is asked most gets, and the series that a query selects on its fullest shard.
 func TestBalanceOfLayouts(t *testing.T) {
 	if !*raceLayouts {
 		t.Skip("give -layouts")
 	}
 	for seed := range uint64(3) {
-		for _, kind := range []string{"usual", "huge", "bare", "one job"} {
-			t.Run(fmt.Sprint(kind, "/", seed+1), func(t *testing.T) {
+		for _, shape := range []string{"", bench.Huge, bench.Bare, bench.OneJob} {
+			t.Run(fmt.Sprint(seed+1, "/", shape, "fleet"), func(t *testing.T) {
 				t.Parallel()
-				raceBalance(t, kind, seed+1)
+				raceBalance(t, shape, seed+1)
 			})
 		}
 	}
 }
 
-func raceBalance(t *testing.T, kind string, seed uint64) {
-	data, err := bench.New(bench.Config{Seed: seed, Scale: 1})
-	if err != nil {
-		t.Fatal(err)
-	}
-	loads, sizes := make([][1024]int64, len(layouts)), map[string]int{}
-	eachSeries(data, kind, func(ls labels.Labels) {
-		sizes[ls.Get("__name__")]++
-		for i, l := range layouts {
-			loads[i][l.ShardOf(ls)]++
-		}
-	})
-	for _, nodes := range []int{400, 1000} {
-		for i := range len(layouts) + 1 {
-			w, name := newWorld(t, seed, placement.Default(), nodes, nodes/4), "tiers"
-			if i < len(layouts) {
-				name, w.r.Loads = fmt.Sprint(layouts[i]), loads[i][:]
-			} else {
-				byMetric, bySeries := w.tiered(sizes, 4000)
-				t.Logf("tiers: %.1f shards for a metric, %.0f for the metric of a series", byMetric, bySeries)
-			}
+func raceBalance(t *testing.T, shape string, seed uint64) {
+	data, err := bench.New(bench.Config{Seed: seed, Scale: 1, Shape: shape})
+	require.NoError(t, err)
+	queries := selectors(t, data)
+	for _, f := range fill(data) {
+		for _, nodes := range []int{400, 1000} {
+			w := newWorld(t, seed, placement.Default(), nodes, nodes/4)
+			w.r.Loads = f.loads
 			w.settle()
-			f := w.figures()
-			t.Logf("%s, %d nodes, %s: held %.2f, led %.2f", kind, nodes, name, f.heaviest, f.leads)
+			t.Logf("%q %d %v, %d nodes: held %.2f %s", shape, seed, f.Layout, nodes, w.figures().heaviest, w.reads(f, queries))
 		}
 	}
 }

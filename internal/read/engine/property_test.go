@@ -101,8 +101,10 @@ type history struct {
 	panels  []*panel
 }
 
-func newHistory(t *testing.T, seed uint64) *history {
-	h := &history{world: newWorld(t, small), r: rand.New(rand.NewPCG(seed, 0))}
+func newHistory(t *testing.T, seed uint64) *history { return newHistoryOn(t, seed, small) }
+
+func newHistoryOn(t *testing.T, seed uint64, layout placement.Layout) *history {
+	h := &history{world: newWorld(t, layout), r: rand.New(rand.NewPCG(seed, 0))}
 	h.now.Store(noon)
 	h.pending = corpus.RandomSeries(h.r, noon-20*minute, noon+6*minute)
 	for range 10 {

@@ -15,6 +15,7 @@ import (
 type Builder struct {
 	floats                        floatWriter
 	defines, histograms, metadata section
+	offers                        section
 }
 
 // section is a count followed by that many records.
@@ -56,14 +57,17 @@ func (b *Builder) Metadata(name string, md metadata.Metadata) {
 
 // Size is the length of the entry less its few header bytes; 0 if nothing was added.
 func (b *Builder) Size() int {
-	return len(b.floats.data) + len(b.defines.data) + len(b.histograms.data) + len(b.metadata.data)
+	return len(b.floats.data) + len(b.defines.data) + len(b.histograms.data) + len(b.metadata.data) + len(b.offers.data)
 }
 
 // Append appends the entry to dst.
 func (b *Builder) Append(dst []byte) []byte {
 	dst = b.defines.append(append(dst, version, kindSamples))
 	dst = wire.AppendBytes(dst, b.floats.data)
-	return b.metadata.append(b.histograms.append(dst))
+	if dst = b.metadata.append(b.histograms.append(dst)); b.offers.n == 0 {
+		return dst
+	}
+	return b.offers.append(dst)
 }
 
 // Reset empties b and keeps its memory.
@@ -72,4 +76,5 @@ func (b *Builder) Reset() {
 	b.defines.reset()
 	b.histograms.reset()
 	b.metadata.reset()
+	b.offers.reset()
 }

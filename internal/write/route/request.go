@@ -94,7 +94,8 @@ type series struct {
 	key Key
 	place
 	token uint32
-	bad   bool // its labels are invalid
+	bad   bool  // its labels are invalid
+	tier  uint8 // to offer it to
 }
 
 type floatSample struct {
@@ -354,7 +355,7 @@ func (r *Request) defineUnknown() error {
 			}
 			continue
 		}
-		s.shard = r.layout.ShardOf(lset)
+		s.shard = cluster.ShardID(r.layout.Layout.ShardIn(int(s.tier), lset))
 		r.defines = append(r.defines, define{uint32(i), lset})
 		r.size += seriesBytes + labelCopies*int64(lset.ByteSize())
 	}
