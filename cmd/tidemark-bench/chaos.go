@@ -22,7 +22,6 @@ type chaosCommand struct {
 
 	Nodes           int           `default:"6" help:"Nodes at the start, in three zones."`
 	Shards          int           `default:"1024" help:"Shards of the cluster."`
-	Quota           int           `hidden:"" help:"The cluster's --quota."`
 	Memory          int64         `default:"2048" placeholder:"MIB" help:"Each member's --memory, in MiB."`
 	RebuildAfter    time.Duration `default:"20s" help:"The cluster's --rebuild-after. Below --hold, a killed node's shards move away."`
 	CheckpointEvery time.Duration `default:"20s" help:"How often nodes checkpoint. Outside tests it is 5m."`
@@ -38,7 +37,7 @@ func (c *chaosCommand) Run(ctx context.Context) error {
 	}
 	result, err := chaos.Run(ctx, chaos.Config{
 		Program: c.Tidemark, Dir: dir, Seed: c.Workload.Seed, Faults: c.Faults, Count: c.Count, Calm: c.Calm, Hold: c.Hold, Gap: c.Gap,
-		Nodes: c.Nodes, Shards: c.Shards, Quota: c.Quota, Memory: c.Memory << 20, RebuildAfter: c.RebuildAfter, CheckpointEvery: c.CheckpointEvery,
+		Nodes: c.Nodes, Shards: c.Shards, Memory: c.Memory << 20, RebuildAfter: c.RebuildAfter, CheckpointEvery: c.CheckpointEvery,
 		Soak: c.Soak, Retention: c.Retention, Harborline: c.Workload.config(0), Progress: os.Stderr,
 	})
 	if err == nil {

@@ -24,7 +24,7 @@ type workloadFlags struct {
 	History          time.Duration `default:"1h" help:"How much history to load first."`
 	Warmup           time.Duration `default:"3m" help:"How long queries run before the timed part."`
 	NativeHistograms bool          `help:"Give every pod two native histograms."`
-	Shape            string        `hidden:"" enum:",huge,bare,onejob" default:"" help:"For racing placements: an unusual fleet."`
+	Shape            string        `enum:",huge,bare,onejob" default:"" placeholder:"NAME" help:"An unusual fleet: huge has one very large source, bare no job or instance labels, and onejob a single job."`
 	RemoteWrite      string        `default:"1.0" enum:"1.0,2.0" help:"Version of remote write: 1.0 or 2.0."`
 	Checks           int           `default:"300" help:"About how many answers to compare with Prometheus' engine."`
 }

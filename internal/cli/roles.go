@@ -1,11 +1,9 @@
 package cli
 
 import (
-	"fmt"
 	"os"
 	"slices"
 	"strconv"
-	"strings"
 	"time"
 
 	"github.com/alecthomas/kong"
@@ -23,13 +21,10 @@ type clusterFlags struct {
 	RebuildAfter duration `default:"3m" help:"How long a node is down before its shards are copied elsewhere. Too low copies at every reboot."`
 	Shards       int      `default:"1024" help:"Shards of a new cluster, a power of two. It cannot change later, and should be at least the most nodes that there will be."`
 	Spread       int      `default:"32" help:"Shards per metric in a new cluster. Too few make a large metric a hot spot; too many make every query ask many nodes."`
-	Quota        int      `hidden:"" help:"For measuring a spread that follows size: the series of a metric that close a shard of a new cluster."`
-	Grids        []int    `hidden:"" default:"0,0,0,0,0,0" help:"For measuring: the bands, rows and columns of a metric, and then of histogram buckets."`
 }
 
 func (f clusterFlags) layout() placement.Layout {
-	grids := append(slices.Clone(f.Grids), make([]int, 6)...)
-	return placement.Layout{Shards: f.Shards, Spread: min(f.Spread, f.Shards), Quota: f.Quota, Grid: [3]int(grids), Buckets: [3]int(grids[3:])}
+	return placement.Layout{Shards: f.Shards, Spread: min(f.Spread, f.Shards)}
 }
 
 func retentionGiven(k *kong.Context) bool {
@@ -48,8 +43,7 @@ func (f clusterFlags) check() error {
 
 func (f clusterFlags) args() []string {
 	return []string{"--retention", f.Retention.String(), "--rebuild-after", f.RebuildAfter.String(),
-		"--shards", strconv.Itoa(f.Shards), "--spread", strconv.Itoa(f.Spread), "--quota", strconv.Itoa(f.Quota),
-		"--grids", strings.ReplaceAll(strings.Trim(fmt.Sprint(f.Grids), "[]"), " ", ",")}
+		"--shards", strconv.Itoa(f.Shards), "--spread", strconv.Itoa(f.Spread)}
 }
 
 type controllerCmd struct {

@@ -58,7 +58,9 @@ func (sh *Shard) Apply(pos cluster.Position, entry []byte, res *batch.Result) er
 func (sh *Shard) write(x *scratch, res *batch.Result) {
 	b := &x.batch
 	defer x.stored.reset()
-	sh.defineAll(b, res)
+	for _, lset := range b.Defines {
+		res.Refs = append(res.Refs, sh.define(lset))
+	}
 	sh.live.writes.Begin(sh.history.Last.Index)
 	resolve := func(ref batch.Ref) batch.Ref {
 		if ref.Provisional() {

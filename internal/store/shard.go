@@ -60,7 +60,6 @@ type state struct {
 	retiredUntil int64  // the newest sample that a series had when it retired
 	rewrites     change.Rewrites[Series]
 	families     families
-	closed       closures
 	live         liveSet
 }
 

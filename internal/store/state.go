@@ -45,7 +45,7 @@ func (st *state) append(dst []byte) []byte {
 			dst, prev = wire.AppendLabels(dst, r.lset), r
 		}
 	}
-	return st.closed.append(dst)
+	return dst
 }
 
 func appendHandle(dst []byte, s Series) []byte {
@@ -66,7 +66,6 @@ func decodeState(data []byte) (state, error) {
 		rewrites: change.ReadRewrites(r, readHandle), families: readFamilies(r),
 	}
 	st.live.read(r)
-	st.closed = readClosures(r)
 	return st, r.Done()
 }
 

@@ -36,7 +36,7 @@ type Config struct {
 	// Calm is measured before the first fault, Hold is how long a fault lasts, and Gap follows each recovery.
 	Calm, Hold, Gap time.Duration
 
-	Nodes, Shards, Quota          int
+	Nodes, Shards                 int
 	Memory                        int64 // of each member
 	RebuildAfter, CheckpointEvery time.Duration
 	// Soak, if set, makes the run a soak of that length, whose faults are its own. Retention is then the cluster's.

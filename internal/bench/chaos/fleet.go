@@ -197,7 +197,7 @@ func (f *fleet) arguments(m *member) []string {
 	switch controllers := strings.Join(addresses, ","); m.role {
 	case controller:
 		args = append(args, "--peers", controllers, "--nodes", strconv.Itoa(f.cfg.Nodes), "--shards", strconv.Itoa(f.cfg.Shards),
-			"--quota", strconv.Itoa(f.cfg.Quota), "--rebuild-after", f.cfg.RebuildAfter.String())
+			"--rebuild-after", f.cfg.RebuildAfter.String())
 		if f.cfg.Retention > 0 {
 			args = append(args, "--retention", model.Duration(f.cfg.Retention).String())
 		}

@@ -20,88 +20,34 @@ import (
 
 var raceLayouts = flag.Bool("layouts", false, "compare layouts at full load, which takes minutes")
 
-func layouts() (all []placement.Layout) {
-	for _, l := range []placement.Layout{
-		{}, {Quota: 1000}, {Quota: 4000}, {Quota: 16000}, {Grid: [3]int{2, 4, 8}}, {Grid: [3]int{2, 4, 2}},
-		{Grid: [3]int{2, 4, 3}, Buckets: [3]int{2, 8, 3}},
-		{Grid: [3]int{2, 4, 2}, Buckets: [3]int{4, 4, 4}}, {Grid: [3]int{2, 4, 2}, Buckets: [3]int{2, 8, 4}},
-		{Grid: [3]int{2, 4, 3}, Buckets: [3]int{2, 8, 4}}, {Grid: [3]int{2, 4, 4}, Buckets: [3]int{2, 8, 4}},
-	} {
-		l.Shards, l.Spread = 1024, 32
-		all = append(all, l)
-	}
-	return all
-}
-
 // A filling is a fleet's live series in one layout.
 type filling struct {
 	placement.Layout
 	loads   []int64
-	metrics map[string]*spreading
-	held    [][]uint16 // the shard of each series of each source
+	metrics map[string]map[int]int // series by shard
 }
 
-// A spreading is where one metric is.
-type spreading struct {
-	series   map[int]int // by shard
-	closed   map[int]bool
-	lastTier int
-}
-
-// add puts a series on the shard that takes it.
-func (f *filling) add(ls labels.Labels) int {
-	name := ls.Get("__name__")
-	m := f.metrics[name]
-	if m == nil {
-		m = &spreading{series: map[int]int{}, closed: map[int]bool{}}
-		f.metrics[name] = m
-	}
-	for tier := 0; ; tier++ {
-		s := f.ShardIn(tier, ls)
-		if q := f.QuotaIn(tier); q == 0 || !m.closed[s] && m.series[s] < q {
-			m.series[s]++
-			f.loads[s]++
-			m.lastTier = max(m.lastTier, tier)
-			return s
-		}
-		m.closed[s] = true
-	}
-}
-
-// fill adds the fleet's series to each layout. Where there are tiers it then replaces every pod, as four hours of churn do.
+// fill places the fleet's series in each of the layouts that are compared.
 func fill(data *bench.World) (all []*filling) {
-	for _, l := range layouts() {
-		all = append(all, &filling{Layout: l, loads: make([]int64, l.Shards), metrics: map[string]*spreading{}, held: make([][]uint16, len(data.Sources))})
+	for _, spread := range []int{16, placement.Default().Spread, 48} {
+		l := placement.Layout{Shards: placement.Default().Shards, Spread: spread}
+		all = append(all, &filling{l, make([]int64, l.Shards), map[string]map[int]int{}})
 	}
-	var series []labels.Labels
-	for generation := range int64(2) {
-		for n := range data.Sources {
-			s := data.Sources[n*7919%len(data.Sources)]
-			source := s.Labels(generation)
-			series = series[:0]
-			for _, t := range s.Service.Templates {
-				series = append(series, bench.SeriesLabels(source, t))
-			}
+	for _, s := range data.Sources {
+		source := s.Labels(0)
+		for _, t := range s.Service.Templates {
+			ls, name := bench.SeriesLabels(source, t), t.Labels.Get("__name__")
 			for _, f := range all {
-				if generation == 0 || f.Quota > 0 && s.Service != data.Hosts {
-					f.replace(s.ID, series)
+				if f.metrics[name] == nil {
+					f.metrics[name] = map[int]int{}
 				}
+				shard := f.ShardOf(ls)
+				f.metrics[name][shard]++
+				f.loads[shard]++
 			}
 		}
 	}
 	return all
-}
-
-func (f *filling) replace(source int, series []labels.Labels) {
-	old := f.held[source]
-	f.held[source] = make([]uint16, len(series))
-	for i, ls := range series {
-		f.held[source][i] = uint16(f.add(ls))
-	}
-	for i, shard := range old {
-		f.metrics[series[i].Get("__name__")].series[int(shard)]--
-		f.loads[shard]--
-	}
 }
 
 type selector struct {
@@ -147,14 +93,11 @@ func newSelector(data *bench.World, ms []*labels.Matcher, now int64) *selector {
 
 // ask returns a selector's shards, and about how many of its series the fullest of them has.
 func (f *filling) ask(s *selector) (shards []cluster.ShardID, largest int) {
-	m := f.metrics[s.metric]
-	if m == nil {
-		return placement.ShardsFor[cluster.ShardID](f.Layout, s.matchers), 0
-	}
-	shards = placement.ShardsUpTo[cluster.ShardID](f.Layout, m.lastTier, s.matchers)
+	shards = placement.ShardsFor[cluster.ShardID](f.Layout, s.matchers)
 	sum := 0
 	for _, id := range shards {
-		sum, largest = sum+m.series[int(id)], max(largest, m.series[int(id)])
+		n := f.metrics[s.metric][int(id)]
+		sum, largest = sum+n, max(largest, n)
 	}
 	return shards, s.series * largest / max(sum, 1)
 }

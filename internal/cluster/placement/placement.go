@@ -22,11 +22,6 @@ const golden = 0x9e3779b97f4a7c15
 type Layout struct {
 	Shards int `json:"shards"` // a power of two
 	Spread int `json:"spread"` // the shards that one metric uses, at most Shards
-	// Quota, if set, replaces Spread with tiers: see tiers.go.
-	Quota int `json:"quota,omitempty"`
-	// Grid and Buckets, if set, replace Spread: the bands, rows and columns of a metric, and of a name that ends in _bucket.
-	Grid    [3]int `json:"grid,omitzero"`
-	Buckets [3]int `json:"buckets,omitzero"`
 }
 
 // Default lets a cluster grow from three nodes to about 400.
@@ -40,9 +35,6 @@ func (l Layout) Validate() error {
 	if l.Spread < 1 || l.Spread > l.Shards {
 		return fmt.Errorf("the spread must be from 1 to the number of shards (%d), not %d", l.Shards, l.Spread)
 	}
-	if l.Quota < 0 || l.Quota > 1<<30 {
-		return fmt.Errorf("the quota must be from 0 to 2^30, not %d", l.Quota)
-	}
 	return nil
 }
 
@@ -51,13 +43,8 @@ func (l Layout) Validate() error {
 func (l Layout) bands() int { return min(l.Spread&-l.Spread, 2) }
 func (l Layout) rows() int  { return min(l.Spread&-l.Spread, 8) / l.bands() }
 
-// A grid is those of a metric's shards that make up one tier.
-type grid struct{ first, bands, rows, columns int }
-
-func (g grid) size() int { return g.bands * g.rows * g.columns }
-
 // cell returns which of a metric's shards is at a place in the grid.
-func (g grid) cell(band, row, column int) int { return g.first + (column*g.rows+row)*g.bands + band }
+func (l Layout) cell(band, row, column int) int { return (column*l.rows()+row)*l.bands() + band }
 
 // choose returns the one of n bands or rows that a label's value picks. It differs by metric, so that two large jobs
 // share a band only in some metrics.
@@ -77,11 +64,7 @@ func (l Layout) HomeOf(metric string) int { return l.nth(xxhash.Sum64String(metr
 // ShardOf returns the shard of a series. The labels that PromQL drops together with the name take no part, so that
 // series of one metric which collide once those are gone meet on one shard. Nor does le: a histogram's buckets have the
 // same timestamps, so a shard that holds them all decodes those and finds their windows once.
-func (l Layout) ShardOf(ls labels.Labels) int { return l.ShardIn(0, ls) }
-
-// ShardIn returns the shard of one tier that a series is offered to.
-func (l Layout) ShardIn(tier int, ls labels.Labels) int {
-	g := l.grid(tier, ls.Get(model.MetricNameLabel))
+func (l Layout) ShardOf(ls labels.Labels) int {
 	var rest uint64
 	ls.Range(func(lb labels.Label) {
 		switch lb.Name {
@@ -91,24 +74,19 @@ func (l Layout) ShardIn(tier int, ls labels.Labels) int {
 			rest = bits.RotateLeft64(rest, 29)
 		}
 	})
-	metric, i := xxhash.Sum64String(ls.Get(model.MetricNameLabel)), int(rest%uint64(g.size()))
-	band, row, column := i%g.bands, i/g.bands%g.rows, i/g.bands/g.rows
+	metric, i := xxhash.Sum64String(ls.Get(model.MetricNameLabel)), int(rest%uint64(l.Spread))
+	band, row, column := i%l.bands(), i/l.bands()%l.rows(), i/l.bands()/l.rows()
 	if job := ls.Get(model.JobLabel); job != "" {
-		band = choose(metric, job, g.bands)
+		band = choose(metric, job, l.bands())
 	}
 	if instance := ls.Get(model.InstanceLabel); instance != "" {
-		row = choose(metric, instance, g.rows)
+		row = choose(metric, instance, l.rows())
 	}
-	return l.nth(metric, g.cell(band, row, column))
+	return l.nth(metric, l.cell(band, row, column))
 }
 
 // ShardsFor returns, in order, every shard that can hold a series which the matchers select.
 func ShardsFor[S ~uint32](l Layout, ms []*labels.Matcher) []S {
-	return ShardsUpTo[S](l, l.LastTier(), ms)
-}
-
-// ShardsUpTo is ShardsFor among the tiers from 0 to last.
-func ShardsUpTo[S ~uint32](l Layout, last int, ms []*labels.Matcher) []S {
 	names := possibleValues(ms, model.MetricNameLabel)
 	if names == nil {
 		all := make([]S, l.Shards)
@@ -121,14 +99,11 @@ func ShardsUpTo[S ~uint32](l Layout, last int, ms []*labels.Matcher) []S {
 	jobs, instances := possibleValues(ms, model.JobLabel), possibleValues(ms, model.InstanceLabel)
 	for _, name := range names {
 		metric := xxhash.Sum64String(name)
-		for tier := range last + 1 {
-			g := l.grid(tier, name)
-			rows := choices(metric, instances, g.rows)
-			for _, band := range choices(metric, jobs, g.bands) {
-				for _, row := range rows {
-					for column := range g.columns {
-						out = append(out, S(l.nth(metric, g.cell(band, row, column))))
-					}
+		rows := choices(metric, instances, l.rows())
+		for _, band := range choices(metric, jobs, l.bands()) {
+			for _, row := range rows {
+				for column := range l.Spread / l.bands() / l.rows() {
+					out = append(out, S(l.nth(metric, l.cell(band, row, column))))
 				}
 			}
 		}

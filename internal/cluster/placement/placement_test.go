@@ -19,7 +19,7 @@ func TestShardsForOmitsNoMatchingSeries(t *testing.T) {
 	names := []string{"__name__", "job", "instance", "pod", "__type__"}
 	matched, pruned := 0, 0
 	for range 20_000 {
-		l := pick(r, Default(), Layout{Shards: 1, Spread: 1}, Layout{Shards: 64, Spread: 30}, Layout{Shards: 16, Spread: 16}, Layout{Shards: 8, Spread: 4}, Layout{Shards: 16, Spread: 12}, Layout{Shards: 8, Spread: 7}, Layout{Shards: 1024, Spread: 32, Quota: 5}, Layout{Shards: 16, Spread: 8, Quota: 5})
+		l := pick(r, Default(), Layout{1, 1}, Layout{64, 30}, Layout{16, 16}, Layout{8, 4}, Layout{16, 12}, Layout{8, 7})
 		require.NoError(t, l.Validate())
 		ms := []*labels.Matcher{labels.MustNewMatcher(labels.MatchRegexp, "__name__", pick(r, "a", "a", "a|b", ".+"))}
 		for range r.IntN(4) {
@@ -42,8 +42,6 @@ func TestShardsForOmitsNoMatchingSeries(t *testing.T) {
 			if matched++; len(shards) < l.Spread {
 				pruned++
 			}
-			tier := r.IntN(l.LastTier() + 1)
-			require.Contains(t, ShardsUpTo[uint32](l, tier, ms), uint32(l.ShardIn(tier, ls)))
 			if !slices.Contains(shards, uint32(l.ShardOf(ls))) {
 				t.Fatalf("%+v: %v matches %v, but its shard %d is not in %v", l, ls, ms, l.ShardOf(ls), shards)
 			}

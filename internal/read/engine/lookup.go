@@ -79,9 +79,6 @@ func (e *Engine) lookup(ctx context.Context, kind shardapi.LookupKind, name stri
 	}
 	memory := account{e: e}
 	defer memory.release()
-	if len(l.Matchers) == 1 {
-		return e.gatherer.LookupOf(ctx, m, req, memory.charge)
-	}
 	replies, err := e.gatherer.Lookup(ctx, req, memory.charge)
 	if err != nil {
 		return nil, err

@@ -38,8 +38,8 @@ func (s *rawStorage) queryable() storage.Queryable {
 }
 
 func (s *rawStorage) fetch(ctx context.Context, ms []*labels.Matcher, start, end int64) ([]shardapi.Series, error) {
-	req := shardapi.SamplesRequest{Matchers: ms, Start: start, End: end}
-	raw, err := s.r.e.gatherer.SamplesOf(ctx, s.r.m, &req, s.r.memory.charge)
+	req := shardapi.SamplesRequest{Matchers: ms, Start: start, End: end, Shards: s.r.m.ShardsFor(ms)}
+	raw, err := s.r.e.gatherer.Samples(ctx, req, s.r.memory.charge)
 	if err != nil {
 		return nil, err
 	}

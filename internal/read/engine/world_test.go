@@ -28,7 +28,6 @@ import (
 	"harborline.example/tidemark/internal/rpc"
 	"harborline.example/tidemark/internal/store"
 	"harborline.example/tidemark/internal/store/storetest"
-	"harborline.example/tidemark/internal/write/batch"
 )
 
 // A world is the real read path over sockets: a store, three nodes that serve it, and gateways. It leaves out
@@ -146,16 +145,7 @@ func (w *world) publish(nodes []*node, edit func(p *plan.Plan, d *plan.Delta)) {
 	}
 }
 
-// shardOf offers a series to each tier in turn, as a gateway does.
-func (w *world) shardOf(ls labels.Labels) *storetest.Shard {
-	for l, tier := w.m.Layout, 0; ; tier++ {
-		sh := w.shards[l.ShardIn(tier, ls)]
-		offer := func(b *batch.Builder) { b.Offer(ls, uint8(tier), l.QuotaIn(tier)) }
-		if tier == l.LastTier() || sh.Write(offer).Refs[0] != batch.PassedOn {
-			return sh
-		}
-	}
-}
+func (w *world) shardOf(ls labels.Labels) *storetest.Shard { return w.shards[w.m.ShardOf(ls)] }
 
 // write stores float samples, at times that the series does not have yet.
 func (w *world) write(ls labels.Labels, points ...promql.FPoint) { w.writeBoth(ls, points, nil) }

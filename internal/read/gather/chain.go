@@ -15,7 +15,6 @@ const maxLinks = 1024
 type Mark struct {
 	chain *chainID
 	round uint64
-	tier  uint8 // the last that the answer's positions are of
 }
 
 // chainID has a size, so that each has its own address.
@@ -64,7 +63,7 @@ func (c *writeChain) extend(unions []*union) Mark {
 	c.positions = furthest
 	c.rounds++
 	c.add(link{c.rounds, oldest})
-	return Mark{chain: c.id, round: c.rounds}
+	return Mark{c.id, c.rounds}
 }
 
 func (c *writeChain) add(l link) {

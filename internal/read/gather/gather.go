@@ -56,7 +56,6 @@ type Gatherer struct {
 	routes atomic.Pointer[routes]
 	sizes  *lru.Cache[uint64, int64] // series last selected, by the shape of the selector
 	views  *lru.Cache[plan.ID, *view]
-	tiers  tierGuesses
 
 	mu    sync.Mutex
 	peers map[string]*peer // by address

@@ -132,9 +132,6 @@ func (l *leaves) run(ctx context.Context, jobs []*job) (err error) {
 		if jobs, err = l.collect(ctx); err != nil {
 			return err
 		}
-		if jobs, err = l.widen(jobs); err != nil {
-			return err
-		}
 		if len(l.held) > 0 {
 			if err := l.q.Admit(ctx); err != nil {
 				return err
@@ -160,15 +157,14 @@ func appendJob(jobs []*job, j *job) []*job {
 
 // leaves is the protocol for reading leaves.
 type leaves struct {
-	g        *Gatherer
-	m        *cluster.Map
-	q        Query
-	answers  []Answer
-	reads    []leafRead
-	seed     uint64
-	forView  bool  // it is a shared round, which reads nothing but its summary
-	held     []int // the leaves that wait for Admit
-	viewTier uint8 // the last tier that a shared round asks
+	g       *Gatherer
+	m       *cluster.Map
+	q       Query
+	answers []Answer
+	reads   []leafRead
+	seed    uint64
+	forView bool  // it is a shared round, which reads nothing but its summary
+	held    []int // the leaves that wait for Admit
 }
 
 // leafRead is the state of one leaf's current source.
@@ -181,7 +177,6 @@ type leafRead struct {
 	tableBytes int
 	ticket     *ticket // set while it waits for a shared round
 	alone      bool    // it has had a shared round or a failed source, and joins no round
-	narrow     bool    // a shard has named a tier that was not asked
 }
 
 // start begins leaf i afresh, from its next source. It returns nil if there is nothing to ask.
@@ -203,7 +198,7 @@ func (l *leaves) start(i int) *job {
 	} else {
 		state.leaf = rd.Leaf.Exact()
 	}
-	state.replies, state.table, state.tableBytes, state.narrow = nil, nil, 0, false
+	state.replies, state.table, state.tableBytes = nil, nil, 0
 	if a.Summary == nil && l.q.Admit != nil {
 		l.held = append(l.held, i)
 		return nil
@@ -221,8 +216,7 @@ func (l *leaves) start(i int) *job {
 	if state.ticket != nil {
 		return nil
 	}
-	a.Mark.tier = l.lastTier(rd.Leaf)
-	j := newJob(i, l.shardsOf(rd.Leaf, a.Mark.tier))
+	j := newJob(i, l.shardsOf(rd.Leaf))
 	a.Positions = make([]cluster.Position, len(j.shards))
 	switch {
 	case a.Summary != nil:
@@ -239,14 +233,14 @@ func (l *leaves) start(i int) *job {
 
 // shardsOf returns the shards to ask. A shared round asks all of its metric's, because its unions and the rounds after
 // it use one list of positions. A query's own shards are among those, so a list of the same length is of the same shards.
-func (l *leaves) shardsOf(of *leaf.Leaf, lastTier uint8) []cluster.ShardID {
+func (l *leaves) shardsOf(of *leaf.Leaf) []cluster.ShardID {
 	if !l.forView {
-		return shardsUpTo(l.m, lastTier, of.Matchers)
+		return l.m.ShardsFor(of.Matchers)
 	}
 	if of.Metric() == "" {
 		return l.m.ShardsFor(nil)
 	}
-	return shardsUpTo(l.m, lastTier, []*labels.Matcher{labels.MustNewMatcher(labels.MatchEqual, model.MetricNameLabel, of.Metric())})
+	return l.m.ShardsFor([]*labels.Matcher{labels.MustNewMatcher(labels.MatchEqual, model.MetricNameLabel, of.Metric())})
 }
 
 func (l *leaves) restart(i int, why Miss) *job {
@@ -299,7 +293,7 @@ func (l *leaves) encode(items []item) []byte {
 			req.Class = rd.Class // A frame has one class: the one that protects most.
 		}
 		for n, i := range it.shards {
-			if out.Shards[n].ID = it.job.shards[i]; len(rd.Since) == len(it.job.shards) && l.sameTiers(it.job.id) {
+			if out.Shards[n].ID = it.job.shards[i]; len(rd.Since) == len(it.job.shards) {
 				out.Shards[n].Since = rd.Since[i]
 			}
 		}
@@ -328,7 +322,6 @@ func (l *leaves) accept(it item, reply *shardapi.Answer, applied uint64) error {
 	for k, at := range reply.Shards {
 		if at.Status == shardapi.OK {
 			a.add(applied, at)
-			state.narrow = l.g.tiers.learn(state.leaf.Metric(), a.Mark.tier, at) || state.narrow
 			a.Positions[it.shards[k]] = at.Position
 			a.Oldest, a.Floor, a.FloorSum = min(a.Oldest, at.Oldest), max(a.Floor, at.Floor), a.FloorSum+at.Floor/2
 		}

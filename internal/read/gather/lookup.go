@@ -16,8 +16,6 @@ type Raw struct {
 	Series  []shardapi.Series // in no order
 	Applied uint64            // the oldest plan version among the replies
 	Floor   int64             // the highest retention floor
-
-	attests []shardapi.Attest
 }
 
 // Samples fetches raw samples from the shards in req. charge is as in Query.
@@ -33,7 +31,6 @@ func (g *Gatherer) Samples(ctx context.Context, req shardapi.SamplesRequest, cha
 			err := resp.Decode(b)
 			return answer{attests: resp.Shards, accept: func() error {
 				raw.Series, raw.Applied = append(raw.Series, resp.Series...), min(raw.Applied, resp.PlanVersion)
-				raw.attests = append(raw.attests, resp.Shards...)
 				for _, a := range resp.Shards {
 					if a.Status == shardapi.OK {
 						raw.Floor = max(raw.Floor, a.Floor)

@@ -157,7 +157,6 @@ func (g *Gatherer) readUnions(s *plan.Summary, r *viewRound, since []cluster.Pos
 	}
 	l := g.newLeaves(r.m, q)
 	l.seed, l.forView = uint64(s.ID)*0x9e3779b97f4a7c15, true
-	l.viewTier = g.tiers.last(r.m, s.Leaf.Metric())
 	if err := l.run(ctx, l.startAll()); err != nil {
 		return err
 	}
@@ -202,7 +201,6 @@ func (l *leaves) takeShare(i int, t *ticket) error {
 	state, a, all := &l.reads[i], &l.answers[i], t.union.answer
 	a.Applied, a.From, a.To = all.Applied, all.From, all.To
 	a.Positions, a.Floor, a.FloorSum, a.Mark = all.Positions, all.Floor, all.FloorSum, t.round.mark
-	a.Mark.tier = all.Mark.tier
 	t.view.mu.Lock()
 	a.Oldest = t.view.writes.oldestSince(l.q.Reads[i].Mark)
 	t.view.mu.Unlock()

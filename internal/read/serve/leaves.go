@@ -46,7 +46,6 @@ func (q *query) answer(rd *shardapi.Read) (a shardapi.Answer, err error) {
 		}
 		// After the read, so that it tells of every write that the data reflects.
 		for _, src := range sources {
-			src.attest.NextTier = src.NextTier(rd.Leaf.Metric())
 			oldest, ok := src.Oldest(rd.Leaf.Metric(), src.since)
 			if src.attest.Oldest = oldest; !ok {
 				src.attest.Oldest = math.MinInt64

@@ -65,7 +65,6 @@ func lookup[T any](q *query, req *shardapi.LookupRequest, kind func(*shardapi.Lo
 	}
 	all, attests, err := collect(q, asksOf(req.Shards), func() *job { return &job{} },
 		func(dst []T, src *source, _ []store.Series) (_ []T, err error) {
-			src.attest.NextTier = src.NextTier(shardapi.MetricOf(selectorsOf(req)[0]))
 			for _, ms := range selectorsOf(req) {
 				had, room := len(dst), cap(dst)
 				if dst, err = k.list(dst, src.Shard, ms); err != nil {
@@ -102,7 +101,6 @@ func (q *query) listLabels(req *shardapi.LookupRequest) (all []string, attests [
 			} else if own == nil {
 				own = append(own, store.ListValues(req.Name))
 			}
-			src.attest.NextTier = src.NextTier(shardapi.MetricOf(selectorsOf(req)[0]))
 			hadTexts, hadBytes := own[0].Size()
 			for _, ms := range selectorsOf(req) {
 				if err := src.List(own[0], ms, req.Start, req.End); err != nil {

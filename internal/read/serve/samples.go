@@ -25,7 +25,6 @@ func (s *Service) Samples(ctx context.Context, req *shardapi.SamplesRequest) (*s
 		return &job{
 			batch: batchSize(req.Start, req.End, 0),
 			selectFrom: func(src *source) ([]store.Series, error) {
-				src.attest.NextTier = src.NextTier(shardapi.MetricOf(req.Matchers))
 				return src.Select(nil, req.Matchers, req.Start, req.End)
 			},
 		}

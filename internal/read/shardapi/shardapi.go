@@ -80,8 +80,6 @@ type Attest struct {
 	// that it answers on this replica. From > To if there are none. They are set
 	// for a summary read whose status is OK or NotCovered.
 	From, To int64
-	// NextTier is the tier to which the shard passes new series of the read's metric, or 0. An answer without it may be partial.
-	NextTier uint8
 }
 
 func appendAttests(b []byte, as []Attest) []byte {
@@ -89,7 +87,7 @@ func appendAttests(b []byte, as []Attest) []byte {
 	var prev Attest // the times of neighbouring shards are mostly equal, so deltas are one byte
 	for _, a := range as {
 		b = binary.AppendUvarint(b, uint64(a.ID))
-		b = append(b, byte(a.Status), a.NextTier)
+		b = append(b, byte(a.Status))
 		b = appendPosition(b, a.Position)
 		b = binary.AppendVarint(b, a.Oldest-prev.Oldest)
 		b = binary.AppendVarint(b, a.Floor-prev.Floor)
@@ -164,7 +162,6 @@ func (d decoder) attests() []Attest {
 		a = Attest{
 			ID:       d.shard(),
 			Status:   enum(d, NotCovered),
-			NextTier: d.Byte(),
 			Position: d.position(),
 			Oldest:   a.Oldest + d.Varint(),
 			Floor:    a.Floor + d.Varint(),

@@ -78,8 +78,6 @@ type Metadata struct {
 type Batch struct {
 	// Defines may repeat a label set, or hold one that the shard already knows.
 	Defines []labels.Labels
-	// Offers are the defines that the shard may pass on, in order.
-	Offers []Offer
 	// A provisional ref in Floats or Histograms is always within Defines.
 	Floats     []Float
 	Histograms []Histogram
@@ -98,7 +96,7 @@ func Sweep(floor int64) []byte {
 
 // Decode replaces b with the contents of entry, reusing b's slices.
 func (b *Batch) Decode(entry []byte) error {
-	*b = Batch{Defines: b.Defines[:0], Offers: b.Offers[:0], Floats: b.Floats[:0], Histograms: b.Histograms[:0], Metadata: b.Metadata[:0]}
+	*b = Batch{Defines: b.Defines[:0], Floats: b.Floats[:0], Histograms: b.Histograms[:0], Metadata: b.Metadata[:0]}
 	_, err := walk(entry, b)
 	return err
 }
@@ -123,7 +121,6 @@ func walk(entry []byte, b *Batch) (defines int, err error) {
 		defines = readDefines(r, b)
 		err = readSamples(r, defines, b)
 		readMetadata(r, b)
-		readOffers(r, b)
 	default:
 		r.Failf("unknown kind %d", kind)
 	}

@@ -15,7 +15,6 @@ import (
 type Builder struct {
 	floats                        floatWriter
 	defines, histograms, metadata section
-	offers                        section
 }
 
 // section is a count followed by that many records.
@@ -57,17 +56,14 @@ func (b *Builder) Metadata(name string, md metadata.Metadata) {
 
 // Size is the length of the entry less its few header bytes; 0 if nothing was added.
 func (b *Builder) Size() int {
-	return len(b.floats.data) + len(b.defines.data) + len(b.histograms.data) + len(b.metadata.data) + len(b.offers.data)
+	return len(b.floats.data) + len(b.defines.data) + len(b.histograms.data) + len(b.metadata.data)
 }
 
 // Append appends the entry to dst.
 func (b *Builder) Append(dst []byte) []byte {
 	dst = b.defines.append(append(dst, version, kindSamples))
 	dst = wire.AppendBytes(dst, b.floats.data)
-	if dst = b.metadata.append(b.histograms.append(dst)); b.offers.n == 0 {
-		return dst
-	}
-	return b.offers.append(dst)
+	return b.metadata.append(b.histograms.append(dst))
 }
 
 // Reset empties b and keeps its memory.
@@ -76,5 +72,4 @@ func (b *Builder) Reset() {
 	b.defines.reset()
 	b.histograms.reset()
 	b.metadata.reset()
-	b.offers.reset()
 }

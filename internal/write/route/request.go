@@ -94,8 +94,7 @@ type series struct {
 	key Key
 	place
 	token uint32
-	bad   bool  // its labels are invalid
-	tier  uint8 // to offer it to
+	bad   bool // its labels are invalid
 }
 
 type floatSample struct {
@@ -355,7 +354,7 @@ func (r *Request) defineUnknown() error {
 			}
 			continue
 		}
-		s.shard = cluster.ShardID(r.layout.Layout.ShardIn(int(s.tier), lset))
+		s.shard = r.layout.ShardOf(lset)
 		r.defines = append(r.defines, define{uint32(i), lset})
 		r.size += seriesBytes + labelCopies*int64(lset.ByteSize())
 	}

@@ -101,7 +101,7 @@ func (r *round) merge(n uint32, req *Request) {
 	for _, d := range req.defines {
 		s := &req.series[d.series]
 		p := &r.parcels[s.shard]
-		s.ref = p.builder.Offer(d.lset, s.tier, req.layout.Layout.QuotaIn(int(s.tier)))
+		s.ref = p.builder.Define(d.lset)
 		p.defines = append(p.defines, origin{n, d.series})
 		req.touched.add(s.shard)
 	}
@@ -140,10 +140,7 @@ func (r *round) commit(id cluster.ShardID, res *batch.Result) error {
 	}
 	for i, from := range p.defines {
 		if req := r.requests[from.request]; req != nil {
-			s := &req.series[from.index]
-			if s.ref = res.Refs[i]; s.ref == batch.PassedOn && int(s.tier) < req.layout.Layout.LastTier() {
-				s.tier++
-			}
+			req.series[from.index].ref = res.Refs[i]
 		}
 	}
 	for _, x := range res.Rejects {

@@ -133,9 +133,6 @@ func (t *table) put(k Key, p place) {
 	defer w.Unlock()
 	s, found := probe(t.slots(stripe), k)
 	switch {
-	case found && s.shard != p.shard: // A closed shard has forgotten it. The new ref would name another series there.
-		s.ref.Store(uint64(noRef))
-		return
 	case found:
 		s.ref.Store(uint64(p.ref))
 		return

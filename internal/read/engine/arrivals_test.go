@@ -8,12 +8,12 @@ import (
 	"harborline.example/tidemark/internal/read/engine"
 )
 
-// Series arrive a few at a time with their whole past, so tiers open under cache entries, summaries and shared rounds.
-func TestEveryPathFindsEveryTier(t *testing.T) {
+// Series arrive a few at a time with their whole past, under cache entries, summaries and shared rounds.
+func TestEveryPathFindsSeriesThatArriveLate(t *testing.T) {
 	for seed := range *seeds {
 		t.Run(fmt.Sprint("seed ", seed), func(t *testing.T) {
 			t.Parallel()
-			h := newHistoryOn(t, seed, placement.Layout{Shards: 32, Spread: 4, Quota: 1 + int(seed%2)})
+			h := newHistoryOn(t, seed, placement.Layout{Shards: 32, Spread: 3 + 3*int(seed%2)})
 			all := h.pending
 			h.r.Shuffle(len(all), func(i, j int) { all[i], all[j] = all[j], all[i] })
 			cached, uncached := h.gateway(engine.Config{HotReads: int(seed / 2 % 2)}), h.gateway(engine.Config{NoCache: true})
