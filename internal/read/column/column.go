@@ -21,7 +21,7 @@ import (
 	"harborline.example/tidemark/internal/read/split"
 )
 
-// maxCells bounds the memory of one evaluation. Columns are dense, so brief series cost more here than in the engine.
+// maxCells bounds the memory of one window. Columns are dense, so brief series cost more here than in the engine.
 const maxCells = 32 << 20
 
 // Result is the value of a vector expression on a grid.
@@ -56,6 +56,13 @@ func Eval(q *split.Query, grid leaf.Grid, leaves []promql.Matrix) (Result, bool)
 	if q.Above.Type() != parser.ValueTypeVector {
 		return Result{}, false
 	}
+	if grid.N >= 2*windowSteps {
+		return evalInWindows(q, grid, leaves)
+	}
+	return evalWindow(q, grid, leaves)
+}
+
+func evalWindow(q *split.Query, grid leaf.Grid, leaves []promql.Matrix) (Result, bool) {
 	ev := evaluator{q: q, grid: grid, leaves: leaves, out: Result{TimedFrom: math.MaxInt64}}
 	vec, ok := ev.vector(q.Above)
 	if !ok {

@@ -39,8 +39,19 @@ func leavesOf(data []promql.Series, q *split.Query, g leaf.Grid) (leaves []promq
 }
 
 func TestColumnsEqualTheEngine(t *testing.T) {
+	compareWithEngine(t, 20, 500, func(r *rand.Rand) leaf.Grid {
+		return oracle.Pick(r, leaf.Between(60_000, 900_000, 40_000), leaf.Instant(r.Int64N(900_000)))
+	})
+}
+
+// The range begins before the data and ends after it, so some windows are empty.
+func TestWindowsEqualTheEngine(t *testing.T) {
+	compareWithEngine(t, 4, 100, func(*rand.Rand) leaf.Grid { return leaf.Between(-1_800_000, 2_700_000, 3500) })
+}
+
+func compareWithEngine(t *testing.T, seeds uint64, least int, grid func(*rand.Rand) leaf.Grid) {
 	compared := 0
-	for seed := range uint64(20) {
+	for seed := range seeds {
 		r := rand.New(rand.NewPCG(seed, 0))
 		data := corpus.RandomSeries(r, 0, 900_000)
 		for _, s := range data {
@@ -50,7 +61,7 @@ func TestColumnsEqualTheEngine(t *testing.T) {
 		}
 		for range 200 {
 			q := mustSplit(t, corpus.RandomQuery(r, 1+r.IntN(3)))
-			g := oracle.Pick(r, leaf.Between(60_000, 900_000, 40_000), leaf.Instant(r.Int64N(900_000)))
+			g := grid(r)
 			leaves, ok := leavesOf(data, q, g)
 			if !ok {
 				continue
@@ -70,7 +81,7 @@ func TestColumnsEqualTheEngine(t *testing.T) {
 			}
 		}
 	}
-	if compared < 500 {
+	if compared < least {
 		t.Errorf("only %d queries were compared", compared)
 	}
 }

@@ -140,8 +140,26 @@ func BenchmarkWide(b *testing.B) {
 			})
 		}
 		run("hour", hour, true)
+		run("day", engine.Request{Query: panel[1], Start: noon - 24*60*minute, End: noon, Step: minute}, true)
 		run("tail", tail, true)
 		run("cached", hour, false)
 		run("instant", engine.Request{Query: panel[1], End: noon}, true)
+	}
+}
+
+// BenchmarkWideSummary times the last 22 steps of those panels from warm summaries, nodes included.
+func BenchmarkWideSummary(b *testing.B) {
+	w := wideWorld(b, 27_000, 10*minute)
+	for _, panel := range widePanels() {
+		b.Run(panel[0], func(b *testing.B) {
+			g := w.gateway(engine.Config{NoCache: true, HotReads: 1 << 30})
+			req := engine.Request{Query: panel[1], Start: noon - 6*minute, End: noon - 45*second, Step: 15 * second}
+			g.warm(req)
+			b.ReportAllocs()
+			for b.Loop() {
+				_, err := g.Query(b.Context(), req)
+				must(b, err)
+			}
+		})
 	}
 }
