@@ -23,13 +23,12 @@ var errMalformed = errors.New("partial result is malformed")
 
 // Append encodes the table's groups that are not empty. It does not encode the leaf.
 func (t *Table) Append(b []byte) []byte {
-	b = append(b, formatVersion, byte(t.leaf.Op))
-	b = binary.AppendVarint(b, t.grid.Start)
-	b = binary.AppendUvarint(b, uint64(stepOf(t.grid)))
-	b = binary.AppendUvarint(b, uint64(t.grid.N))
-	b = binary.AppendUvarint(b, uint64(t.kind))
+	texts, groups := t.census(slices.Clip(t.texts()))
+	return t.appendGroups(t.appendHeader(b, texts, groups), t.groups, texts)
+}
 
-	texts, groups := slices.Clip(t.texts()), 0
+// census adds the open groups' notes to texts, and counts the groups that are not empty.
+func (t *Table) census(texts []string) (_ []string, groups int) {
 	for i := range t.groups {
 		if c := t.groups[i].open; c != nil {
 			texts = c.notes.listTexts(texts)
@@ -38,16 +37,28 @@ func (t *Table) Append(b []byte) []byte {
 			groups++
 		}
 	}
+	return texts, groups
+}
+
+func (t *Table) appendHeader(b []byte, texts []string, groups int) []byte {
+	b = append(b, formatVersion, byte(t.leaf.Op))
+	b = binary.AppendVarint(b, t.grid.Start)
+	b = binary.AppendUvarint(b, uint64(stepOf(t.grid)))
+	b = binary.AppendUvarint(b, uint64(t.grid.N))
+	b = binary.AppendUvarint(b, uint64(t.kind))
 	b = binary.AppendUvarint(b, uint64(len(texts)))
 	for _, text := range texts {
 		b = wire.AppendString(b, text)
 	}
-	b = binary.AppendUvarint(b, uint64(groups))
-	for i := range t.groups {
-		switch g := &t.groups[i]; {
+	return binary.AppendUvarint(b, uint64(groups))
+}
+
+func (t *Table) appendGroups(b []byte, groups []group, texts []string) []byte {
+	for i := range groups {
+		switch g := &groups[i]; {
 		case g.packed != nil:
 			b = wire.AppendBytes(appendLabels(b, g.labels), g.packed)
-		case !t.Empty(i):
+		case g.open != nil && !g.open.empty(rowWidth(t.leaf.Op)):
 			b = appendLabels(b, g.labels)
 			b = prefixLength(g.open.append(b, t.leaf, texts), len(b))
 		}
@@ -82,7 +93,7 @@ func (t *Table) MergeEncoded(b []byte) error {
 		sb.Overwrite(&lset)
 		i, ok := t.Find(lset)
 		if !ok {
-			i = t.addGroup(lset.Copy())
+			i = t.addGroup(lset.Copy(), nil)
 		}
 		t.fold(i, shared, source{src, t.leaf, t.groups[i].labels})
 	}

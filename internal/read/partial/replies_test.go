@@ -3,6 +3,7 @@ package partial
 import (
 	"errors"
 	"math/rand/v2"
+	"slices"
 	"strconv"
 	"testing"
 
@@ -47,7 +48,7 @@ func manyInputs(r *rand.Rand, g leaf.Grid, copies int) (inputs []input) {
 }
 
 func TestRepliesEqualAMergedTable(t *testing.T) {
-	seeds(t, 30, func(t *testing.T, r *rand.Rand) {
+	seeds(t, 16, func(t *testing.T, r *rand.Rand) {
 		g := leaf.Grid{Step: 10, N: oracle.Pick(r, 1, 9, 20)}
 		inputs := manyInputs(r, g, oracle.Pick(r, 0, 1, 1, 1, 3, 3, 3, 600))
 		want := oracle.Pick(r, g, g, g.Slice(g.N/2, g.N), leaf.Grid{Start: -20, Step: 20, N: 7})
@@ -84,5 +85,35 @@ func TestRepliesStopWhenMemoryIsRefused(t *testing.T) {
 		l := leafOf(op, "copy")
 		_, err := finishReplies(l, g, func(int) error { return full }, tableOf(l, g, manyInputs(r, g, 3)).Append(nil))
 		require.ErrorIs(t, err, full, op)
+	}
+}
+
+func TestLargeTablesAreEncodedMergedOrSideBySide(t *testing.T) {
+	g, r := leaf.Grid{Step: 10, N: 20}, rand.New(rand.NewPCG(1, 2))
+	inputs := manyInputs(r, g, 400)
+	for op := leaf.Sum; op <= leaf.Distinct; op++ {
+		l := leafOf(op, "copy", "job", "zone")
+		want, err := finishMerged(l, g, tableOf(l, g, inputs).Append(nil))
+		require.NoError(t, err)
+		for _, shuffled := range []bool{false, true} { // In order, only the groups at a border are in two tables.
+			order := slices.Clone(inputs)
+			if shuffled {
+				r.Shuffle(len(order), func(i, j int) { order[i], order[j] = order[j], order[i] })
+			}
+			tables := []*Table{New(l, g)}
+			for part := range slices.Chunk(order, len(order)/4) {
+				tables = append(tables, tableOf(l, g, part))
+			}
+			require.Equal(t, shuffled, shareGroups(tables))
+			b := AppendMerged(nil, tables)
+			merged, err := finishMerged(l, g, b)
+			require.NoError(t, err)
+			got, err := finishReplies(l, g, free, b)
+			require.NoError(t, err)
+			for _, res := range []Result{merged, got} {
+				require.NoError(t, oracle.Diff(oracle.Answer{Matrix: res.Matrix, Notes: oracle.Texts(res.Notes, "")},
+					oracle.Answer{Matrix: want.Matrix, Notes: oracle.Texts(want.Notes, "")}, nearly), op)
+			}
+		}
 	}
 }

@@ -2,6 +2,7 @@ package partial
 
 import (
 	"math/bits"
+	"slices"
 	"unsafe"
 
 	"github.com/prometheus/prometheus/model/labels"
@@ -33,6 +34,9 @@ type extra struct {
 
 // maxUnindexed is the number of groups up to which comparing labels in turn beats hashing them.
 const maxUnindexed = 12
+
+// From manyGroups on, the list of groups doubles. Growing by a quarter, as append does, would copy it five times over.
+const manyGroups = 256
 
 // New returns an empty table.
 func New(l *leaf.Leaf, g leaf.Grid) *Table { return &Table{leaf: l, grid: g} }
@@ -77,27 +81,50 @@ func (t *Table) Find(lset labels.Labels) (int, bool) {
 
 // Group finds or adds the group with these labels, which it keeps.
 func (t *Table) Group(lset labels.Labels) int {
-	if i, ok := t.Find(lset); ok {
-		return i
+	if len(t.groups) <= maxUnindexed {
+		if i, ok := t.Find(lset); ok {
+			return i
+		}
+		return t.addGroup(lset, nil)
 	}
-	return t.addGroup(lset)
+	slot := t.slot(lset)
+	if *slot != 0 {
+		return int(*slot) - 1
+	}
+	return t.addGroup(lset, slot)
 }
 
-func (t *Table) addGroup(lset labels.Labels) int {
+// addGroup takes the free slot for lset, or nil if that has not been looked for.
+func (t *Table) addGroup(lset labels.Labels, slot *int32) int {
+	if n := len(t.groups); n == cap(t.groups) && n >= manyGroups {
+		t.groups = slices.Grow(t.groups, n)
+	}
 	t.groups = append(t.groups, group{labels: lset})
 	t.held += int(lset.ByteSize())
 	n := len(t.groups)
-	if n <= maxUnindexed {
-		return n - 1
-	}
-	first := n - 1
-	if x := t.ensureExtra(); len(x.index) < 2*n {
-		x.index, first = make([]int32, 2<<bits.Len(uint(n))), 0
-	}
-	for i := first; i < n; i++ {
-		*t.slot(t.groups[i].labels) = int32(i + 1)
+	switch {
+	case n <= maxUnindexed:
+	case len(t.ensureExtra().index) < 2*n:
+		t.reindex()
+	case slot != nil:
+		*slot = int32(n)
+	default:
+		*t.slot(lset) = int32(n)
 	}
 	return n - 1
+}
+
+// reindex makes a larger index. The groups are distinct, so it compares no labels.
+func (t *Table) reindex() {
+	index := make([]int32, 2<<bits.Len(uint(len(t.groups))))
+	for i, mask := 0, uint64(len(index)-1); i < len(t.groups); i++ {
+		h := t.groups[i].labels.Hash()
+		for index[h&mask] != 0 {
+			h++
+		}
+		index[h&mask] = int32(i + 1)
+	}
+	t.extra.index = index
 }
 
 // slot returns the entry of the index that has lset, or else the free one that would.

@@ -3,34 +3,80 @@ package partial
 import (
 	"slices"
 	"sync"
+
+	"harborline.example/tidemark/internal/read/fan"
 )
 
 // bytesPerWorker of tables take about half a millisecond to merge and pack, which is worth a goroutine.
 const bytesPerWorker = 256 << 10
 
-// AppendMerged is Append of the Merge of one or more tables with the same leaf and grid. It uses the tables up. Large
-// ones are merged and packed by as many goroutines as there are tables.
+// AppendMerged encodes one or more tables with the same leaf and grid, so that a reader gets their Merge. It uses the
+// tables up, and none may have been packed. Large ones are merged and encoded on several cores.
 func AppendMerged(b []byte, tables []*Table) []byte {
 	size := 0
 	for _, t := range tables {
 		size += t.Bytes()
 	}
-	t, workers := tables[0], min(len(tables), size/bytesPerWorker)
-	if workers < 2 {
+	t := tables[0]
+	if size < 2*bytesPerWorker {
 		for _, o := range tables[1:] {
 			t.Merge(o)
 		}
 		return t.Append(b)
 	}
-	t.absorb(tables[1:], workers)
-	t.packTogether(workers)
-	const perGroup = 32 // lengths, and room for the header
-	size = 0
-	for _, g := range t.groups {
-		size += len(g.packed) + int(g.labels.ByteSize()) + perGroup
+	for _, o := range tables[1:] {
+		t.NoteKind(o.kind)
 	}
-	return t.Append(slices.Grow(b, size))
+	if shareGroups(tables) {
+		t.absorb(tables[1:], min(len(tables), size/bytesPerWorker))
+		tables = tables[:1]
+	}
+	return appendSideBySide(b, tables, size)
 }
+
+// shareGroups guesses whether merging would leave under three quarters of the groups. If not, as when there is a group
+// for each pod, it is left to the reader, who must look every group up anyway.
+func shareGroups(tables []*Table) bool {
+	const samples = 16
+	groups, repeats := 0, 0
+	for k, t := range tables {
+		groups += t.Len()
+		for i := 0; i < samples && t.Len() > 0; i++ {
+			lset := t.groups[i*t.Len()/samples].labels
+			if slices.ContainsFunc(tables[:k], func(o *Table) bool { _, ok := o.Find(lset); return ok }) {
+				repeats += t.Len()
+			}
+		}
+	}
+	return 4*repeats > samples*groups
+}
+
+// appendSideBySide encodes the groups of all the tables as those of the first. They take about size bytes now.
+func appendSideBySide(b []byte, tables []*Table, size int) []byte {
+	var texts []string
+	first, groups := make([]int, len(tables)+1), 0
+	for k, t := range tables {
+		var n int
+		texts, n = t.census(texts)
+		first[k+1], groups = first[k]+t.Len(), groups+n
+	}
+	all := first[len(tables)]
+	parts := fan.Map(all, 2*size/max(all, 1), func(lo, hi int) []byte {
+		buf := scratchBytes.Get().(*[]byte)
+		defer scratchBytes.Put(buf)
+		*buf = (*buf)[:0]
+		for k, t := range tables {
+			if from, to := max(lo-first[k], 0), min(hi-first[k], t.Len()); from < to {
+				*buf = t.appendGroups(*buf, t.groups[from:to], texts)
+			}
+		}
+		return slices.Clone(*buf)
+	})
+	return slices.Concat(slices.Insert(parts, 0, tables[0].appendHeader(b, texts, groups))...)
+}
+
+// scratchBytes lends buffers, so that an encoding of unknown size is allocated once.
+var scratchBytes = sync.Pool{New: func() any { return new([]byte) }}
 
 // absorb takes over the groups that only others have, and folds in the rest. It leaves t.held wrong.
 func (t *Table) absorb(others []*Table, workers int) {
@@ -40,7 +86,6 @@ func (t *Table) absorb(others []*Table, workers int) {
 	}
 	tasks := make([][]task, workers)
 	for _, o := range others {
-		t.NoteKind(o.kind)
 		for from := range o.groups {
 			g := &o.groups[from]
 			if to := t.Group(g.labels); t.groups[to].open == nil && t.groups[to].packed == nil && g.packed == nil {
@@ -58,23 +103,6 @@ func (t *Table) absorb(others []*Table, workers int) {
 				view.Fold(task.to, task.src, task.from)
 			}
 		})
-	}
-	wg.Wait()
-}
-
-// packTogether is Pack, but leaves t.held wrong.
-func (t *Table) packTogether(workers int) {
-	texts := t.texts()
-	for _, g := range t.groups {
-		if g.open != nil {
-			texts = g.open.notes.listTexts(texts)
-		}
-	}
-	t.ensureExtra().texts = texts
-	var wg sync.WaitGroup
-	for groups := range slices.Chunk(t.groups, len(t.groups)/workers+1) {
-		view := Table{leaf: t.leaf, grid: t.grid, groups: groups, extra: &extra{texts: texts}}
-		wg.Go(view.Pack)
 	}
 	wg.Wait()
 }
