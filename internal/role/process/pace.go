@@ -20,6 +20,9 @@ const (
 	// Room is at least minRoom or a minShare-th of the live heap, and at most maxRoom or the live heap, whichever is more.
 	minRoom, minShare = 128 << 20, 5
 	maxRoom           = 512 << 20
+
+	// A process that allocates less than idleRate a second has no use for minRoom, and a fleet may have a thousand such.
+	idleRate, idlePercent = 512 << 10, 25
 )
 
 // PaceCollector sets the whole process' GOGC from its rate of allocation, until ctx ends. A fixed GOGC gives a large, quiet
@@ -60,5 +63,8 @@ func (p *pacer) tick(allocated, live uint64) int {
 	heap := max(float64(live), minRoom)
 	seconds := min(max(heap/liveForASecond, minSeconds), maxSeconds)
 	room := min(max(p.rate*seconds, minRoom, heap/minShare), max(maxRoom, heap))
+	if live > 0 && p.recent < idleRate {
+		return min(int(100*room/heap), idlePercent)
+	}
 	return min(int(100*room/heap), 400)
 }

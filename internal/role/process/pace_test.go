@@ -22,6 +22,8 @@ func TestRoomFollowsTheRateOfAllocation(t *testing.T) {
 		{"medium and steady", 200 * mib, 25 * mib, 75},
 		{"medium and busy", 256 * mib, 2000 * mib, 200},
 		{"small and busy", 10 * mib, 2000 * mib, 400},
+		{"small and idle", 10 * mib, mib / 10, 25},
+		{"small and in use", 10 * mib, mib, 100},
 	} {
 		var percent int
 		for range 10 * riseSpan / paceEvery {
