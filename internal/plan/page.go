@@ -175,6 +175,13 @@ type Subset struct {
 	last   []*Summary
 }
 
+// Inherit lets a new Subset reuse the leaves that another, which may be nil, has decoded.
+func (sub *Subset) Inherit(from *Subset) {
+	if from != nil {
+		sub.last = from.last
+	}
+}
+
 // Of returns those of p's summaries, in order of ID. The caller must not change the slice.
 func (sub *Subset) Of(p *Plan) []*Summary {
 	byPage, all := make(map[*page][]*Summary, len(p.pages)), make([]*Summary, 0, len(sub.last))

@@ -71,6 +71,7 @@ func (k *Keeper) reconcile() *state {
 	st := &state{clock: old.clock, plan: p, clusterMap: m, shards: shards, own: old.own}
 	if st.own == nil || !slices.EqualFunc(shards, old.shards, func(a, b *shard) bool { return a.id == b.id }) {
 		st.own = subsetOn(m, shards)
+		st.own.Inherit(old.own)
 	}
 	st.defs = st.own.Of(p)
 	k.fill(st, old)
