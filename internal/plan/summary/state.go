@@ -100,8 +100,7 @@ func (st *state) shard(id cluster.ShardID) *shard {
 	return nil
 }
 
-// subsetOn picks the summaries that concern some shards. It goes by equalities alone, which narrow every query that
-// a summary serves in the same way.
+// subsetOn picks the summaries that concern some shards.
 func subsetOn(m *cluster.Map, shards []*shard) *plan.Subset {
 	warm, geometry := map[cluster.ShardID]bool{}, &cluster.Map{Layout: m.Layout}
 	for _, sh := range shards {
@@ -112,9 +111,7 @@ func subsetOn(m *cluster.Map, shards []*shard) *plan.Subset {
 	}
 	return &plan.Subset{
 		Metric: func(metric string) bool { return reaches(selector(metric)) },
-		Leaf: func(l *leaf.Leaf) bool {
-			return reaches(slices.DeleteFunc(slices.Clone(l.Matchers), func(m *labels.Matcher) bool { return m.Type != labels.MatchEqual }))
-		},
+		Leaf:   func(l *leaf.Leaf) bool { return reaches(l.Equalities()) },
 	}
 }
 

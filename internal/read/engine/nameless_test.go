@@ -23,3 +23,18 @@ func TestASharedRoundFindsEveryMetricOfItsSummary(t *testing.T) {
 		require.Equal(t, engine.PathSummary, hot.checkAgainst(req, w.expect(req)).Trace.Path)
 	}
 }
+
+// A node keeps no summary whose job and instance rule out its shards, so a shared round must not ask it.
+func TestASharedRoundAsksOnlyTheShardsOfItsSummary(t *testing.T) {
+	w := newWorld(t, placement.Layout{Shards: 16, Spread: 8})
+	w.now.Store(noon)
+	for i := range 16 {
+		w.load(noon-5*minute, fmt.Sprintf(`m{job="j",instance="%d"} 1x20`, i))
+	}
+	hot := w.gateway(engine.Config{HotReads: 1})
+	for i := range 8 {
+		req := lastHour(fmt.Sprintf(`sum(m{job="j",instance="%d"})`, i), noon)
+		hot.warm(req)
+		require.Equal(t, engine.PathSummary, hot.checkAgainst(req, w.expect(req)).Trace.Path)
+	}
+}

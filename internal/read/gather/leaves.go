@@ -216,7 +216,7 @@ func (l *leaves) start(i int) *job {
 	if state.ticket != nil {
 		return nil
 	}
-	j := newJob(i, l.shardsOf(rd.Leaf))
+	j := newJob(i, l.shardsOf(rd.Leaf, a.Summary))
 	a.Positions = make([]cluster.Position, len(j.shards))
 	switch {
 	case a.Summary != nil:
@@ -231,16 +231,13 @@ func (l *leaves) start(i int) *job {
 	return j
 }
 
-// shardsOf returns the shards to ask. A shared round asks all of its metric's, because its unions and the rounds after
+// shardsOf returns the shards to ask. A shared round asks all that keep its summary, because its unions and the rounds after
 // it use one list of positions. A query's own shards are among those, so a list of the same length is of the same shards.
-func (l *leaves) shardsOf(of *leaf.Leaf) []cluster.ShardID {
-	if !l.forView {
-		return l.m.ShardsFor(of.Matchers)
+func (l *leaves) shardsOf(of *leaf.Leaf, from *plan.Summary) []cluster.ShardID {
+	if l.forView && from != nil {
+		return l.m.ShardsFor(from.Leaf.Equalities())
 	}
-	if of.Metric() == "" {
-		return l.m.ShardsFor(nil)
-	}
-	return l.m.ShardsFor([]*labels.Matcher{labels.MustNewMatcher(labels.MatchEqual, model.MetricNameLabel, of.Metric())})
+	return l.m.ShardsFor(of.Matchers)
 }
 
 func (l *leaves) restart(i int, why Miss) *job {

@@ -128,6 +128,12 @@ func (l *Leaf) Key() string { return l.key }
 // Metric returns the metric name that the selector fixes, or "".
 func (l *Leaf) Metric() string { return l.metric }
 
+// Equalities returns the matchers that fix a label's value. Nodes keep a summary on the shards that these allow, which
+// hold the series of every leaf that it serves.
+func (l *Leaf) Equalities() []*labels.Matcher {
+	return slices.DeleteFunc(slices.Clone(l.Matchers), func(m *labels.Matcher) bool { return m.Type != labels.MatchEqual })
+}
+
 // Exact returns the same leaf with no approximation allowed.
 func (l *Leaf) Exact() *Leaf {
 	if !l.Sketch {
