@@ -31,8 +31,8 @@ func (c *surveyCommand) Run(ctx context.Context) error {
 	var failures []error
 	for _, one := range c.contenders(ctx) {
 		results, err := survey.Run(ctx, survey.Config{
-			Seed: c.Seed, Scale: c.Scale, History: time.Hour, Viewing: 30 * time.Second, Only: c.Only, Dir: c.Dir,
-			Lenient: one.lenient, Log: os.Stderr,
+			Seed: c.Seed, Scale: c.Scale, History: time.Hour, Settle: 15 * time.Second, Viewing: 30 * time.Second,
+			Only: c.Only, Dir: c.Dir, Lenient: one.lenient, Log: os.Stderr,
 			Start: func(dir string) (*launch.System, error) {
 				return one.start(launch.Options{Dir: dir, CPUs: c.CPUs, Nodes: c.Nodes})
 			},

@@ -89,7 +89,8 @@ func hourQuestions() []question {
 		{"subquery, instant", 0, `avg by (job) (avg_over_time(rate(` + requests + `[1m])[$range:1m]))`},
 		{"whole range, instant", 0, `sum by (job) (increase(` + requests + `[$range]))`},
 		{"range selector", 0, grpc + `[5m]`},
-		{"parameter that varies", panel, `max by (job) (quantile_over_time(scalar(avg(up)) / 2, ` + noisy + `[5m]))`},
+		{"parameter that moves at each step", panel, `min by (job) (predict_linear(` + noisy + `[5m], 3600 - time() % 3600))`},
+		{"parameter from a metric", panel, `max by (job) (quantile_over_time(scalar(avg(up)) / 2, ` + noisy + `[5m]))`},
 
 		{"native quantile", panel, `histogram_quantile(0.99, sum by (job) (rate(` + native + `[1m])))`},
 		{"native quantile, instant", 0, `histogram_quantile(0.99, sum by (job) (rate(` + native + `[5m])))`},

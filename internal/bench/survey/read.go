@@ -74,9 +74,7 @@ func (s *scene) load(ctx context.Context, scale float64, history time.Duration) 
 		return err
 	})
 	s.record(historyCase, r, err)
-	if s.Lenient {
-		client.SleepUntil(ctx, time.Now().Add(15*time.Second)) // it shows new series some time after it has taken them
-	}
+	client.SleepUntil(ctx, time.Now().Add(s.Settle))
 	return d, err
 }
 
@@ -98,10 +96,10 @@ func (d *data) query(q question) client.Query {
 	return query
 }
 
-// median times a request five times, or as often as fits in two seconds.
+// median times a request five times, more often if that fits in 200 ms, and less if it takes over two seconds.
 func median(request func() error) (Result, error) {
 	var times []float64
-	for first := time.Now(); len(times) < 5 && time.Since(first) < 2*time.Second; {
+	for first := time.Now(); time.Since(first) < 200*time.Millisecond || len(times) < 5 && time.Since(first) < 2*time.Second; {
 		began := time.Now()
 		if err := request(); err != nil {
 			return Result{}, err

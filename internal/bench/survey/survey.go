@@ -28,6 +28,8 @@ type Config struct {
 	Scale float64
 	// History is how much the read scene loads. The day scene loads 24 times as much.
 	History time.Duration
+	// Settle is the pause after loading a history, in which a system can merge its files and show its new series.
+	Settle time.Duration
 	// Viewing is how long the viewers of a dashboard stay.
 	Viewing time.Duration
 	// Only chooses cases by "scene/name".

@@ -93,7 +93,7 @@ func TestShardsReduceNativeHistogramsAndNothingElse(t *testing.T) {
 func TestAParameterThatHoldsStillIsLeftToTheShards(t *testing.T) {
 	w := newWorld(t, small)
 	w.now.Store(noon)
-	for _, line := range []string{`m{pod="a"} 1 7 3 9+2x20`, `m{pod="b"} 5-1x24`, `q 0.7x24`, `moving 0+0.03x24`} {
+	for _, line := range []string{`m{pod="a"} 1 7 3 9+2x20`, `m{pod="b"} 5-1x24`, `q 0.7x24`, `moving 0+0.03x24`, `changed _x14 0.5x3 0.25x6`} {
 		w.load(noon-6*minute, line)
 	}
 	g := w.gateway(engine.Config{})
@@ -103,6 +103,9 @@ func TestAParameterThatHoldsStillIsLeftToTheShards(t *testing.T) {
 		`quantile_over_time(scalar(q) * 2, m[1m]) + quantile_over_time((scalar(none)), m[2m])`: true,
 		`quantile_over_time(scalar(quantile_over_time(scalar(q), q[1m])), m[1m])`:              true,
 		`quantile_over_time(scalar(q)/3, m[1m]) + rate(m[1m])`:                                 false,
+		`quantile_over_time(scalar(changed), m[1m]) or q`:                                      true,
+		`scalar(sum(predict_linear(m[1m], scalar(changed))))`:                                  true,
+		`quantile_over_time(scalar(changed), m[1m]) * scalar(q @ end())`:                       false,
 		`quantile_over_time(scalar(moving), m[1m])`:                                            false,
 		`max_over_time(quantile_over_time(scalar(q), m[1m])[1m:15s])`:                          false,
 	} {

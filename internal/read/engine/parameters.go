@@ -4,53 +4,59 @@ import (
 	"context"
 	"math"
 	"slices"
+	"strings"
 
+	"github.com/prometheus/prometheus/model/labels"
 	"github.com/prometheus/prometheus/promql"
+	"github.com/prometheus/prometheus/util/annotations"
 
 	"harborline.example/tidemark/internal/fault"
 )
 
+// maxStretches bounds the pieces that a range is cut into. Each is a query of its own.
+const maxStretches = 8
+
+// A stretch is some steps of a request on which each parameter has one value.
+type stretch struct {
+	start, end int64
+	values     []float64
+}
+
 // answerSettled answers a query whose window functions have parameters that are not written as constants. It asks for
 // those first, and then for the query with their values in it, which the shards can evaluate and summarize. It returns
-// nil and no error if that would not be the same answer.
+// nil and no error if that would not be the same answer, or if the values change too often.
 func (e *Engine) answerSettled(ctx context.Context, q *query, req Request) (*Result, error) {
-	var values []float64
-	var first []*Result
+	var params, pieces []*Result
 	for _, p := range q.Parameters {
-		req.Query = p.Expr
-		res, err := e.Query(ctx, req)
-		if err != nil {
+		one := req
+		one.Query = p.Expr
+		res, err := e.Query(ctx, one)
+		if err != nil || res.annotated() {
 			return nil, unlessOfTheText(ctx, err)
 		}
-		v, steady := onlyValue(res)
-		if !steady || len(res.Warnings)+len(res.Infos) > 0 {
-			return nil, nil
-		}
-		values, first = append(values, v), append(first, res)
+		params = append(params, res)
 	}
-	var inPlace bool
-	req.Query, inPlace = q.With(values)
-	res, err := e.Query(ctx, req)
-	if err != nil {
-		return nil, unlessOfTheText(ctx, err)
-	}
-	if !inPlace && len(res.Warnings)+len(res.Infos) > 0 {
+	stretches := stretchesOf(req, params)
+	if len(stretches) > maxStretches || len(stretches) > 1 && (q.Pinned || q.Contextual) {
 		return nil, nil
 	}
-	for _, f := range first {
-		if len(f.Trace.Leaves) > 0 && f.Trace.PlanVersion != res.Trace.PlanVersion {
-			return nil, nil // an answer has one version
+	for _, s := range stretches {
+		var inPlace bool
+		req.Start, req.End = s.start, s.end
+		req.Query, inPlace = q.With(s.values)
+		res, err := e.Query(ctx, req)
+		if err != nil || !inPlace && res.annotated() || len(stretches) > 1 && slices.ContainsFunc(res.Infos, namesItsSteps) {
+			return nil, unlessOfTheText(ctx, err)
 		}
-		res.Trace.Leaves = slices.Concat(res.Trace.Leaves, f.Trace.Leaves)
+		pieces = append(pieces, res)
 	}
-	summaries := 0
-	for _, l := range res.Trace.Leaves {
-		if l.Path == PathSummary {
-			summaries++
-		}
-	}
-	res.Trace.Path = pathOf(summaries, len(res.Trace.Leaves))
-	return res, nil
+	return joined(pieces, params), nil
+}
+
+func (r *Result) annotated() bool { return len(r.Warnings)+len(r.Infos) > 0 }
+
+func namesItsSteps(info string) bool {
+	return strings.HasPrefix(info, annotations.HistogramQuantileForcedMonotonicityInfo.Error())
 }
 
 // unlessOfTheText drops an error that the user's own text should be left to give.
@@ -61,16 +67,72 @@ func unlessOfTheText(ctx context.Context, err error) error {
 	return nil
 }
 
-// onlyValue returns a scalar expression's value, if that is the same at every step.
-func onlyValue(res *Result) (float64, bool) {
-	switch v := res.Value.(type) {
-	case promql.Scalar:
-		return v.V, true
-	case promql.Matrix:
-		if len(v) == 1 && len(v[0].Floats) > 0 {
-			x := v[0].Floats[0].F
-			return x, !slices.ContainsFunc(v[0].Floats, func(p promql.FPoint) bool { return math.Float64bits(p.F) != math.Float64bits(x) })
+// stretchesOf cuts a request where a parameter changes. It stops once there are too many.
+func stretchesOf(req Request, params []*Result) (all []stretch) {
+	g := gridOf(req)
+	for i := 0; i < g.N && len(all) <= maxStretches; i++ {
+		values := make([]float64, len(params))
+		for j, p := range params {
+			if scalar, ok := p.Value.(promql.Scalar); ok {
+				values[j] = scalar.V
+			} else {
+				values[j] = p.Value.(promql.Matrix)[0].Floats[i].F // a scalar has a value at every step
+			}
+		}
+		if n := len(all); n == 0 || !slices.EqualFunc(all[n-1].values, values, sameNumber) {
+			all = append(all, stretch{start: g.At(i), values: values})
+		}
+		all[len(all)-1].end = g.At(i)
+	}
+	all[len(all)-1].end = req.End
+	return all
+}
+
+func sameNumber(a, b float64) bool {
+	return math.Float64bits(a) == math.Float64bits(b) || math.IsNaN(a) && math.IsNaN(b)
+}
+
+// joined makes one answer of those for consecutive stretches, or returns nil if they are of different plan versions.
+func joined(pieces, params []*Result) *Result {
+	out := &Result{Value: pieces[0].Value, Trace: Trace{PlanVersion: pieces[0].Trace.PlanVersion}}
+	for _, r := range slices.Concat(pieces, params) {
+		if len(r.Trace.Leaves) > 0 && r.Trace.PlanVersion != out.Trace.PlanVersion {
+			return nil
+		}
+		out.Trace.Leaves, out.Trace.ErrorBound = append(out.Trace.Leaves, r.Trace.Leaves...), max(out.Trace.ErrorBound, r.Trace.ErrorBound)
+		out.Warnings, out.Infos = appendNew(out.Warnings, r.Warnings), appendNew(out.Infos, r.Infos)
+	}
+	exact := slices.DeleteFunc(slices.Clone(out.Trace.Leaves), func(l LeafTrace) bool { return l.Path == PathSummary })
+	out.Trace.Path = pathOf(len(out.Trace.Leaves)-len(exact), len(out.Trace.Leaves))
+	if len(pieces) > 1 {
+		out.Value = concatenated(pieces)
+	}
+	return out
+}
+
+func appendNew(texts, more []string) []string {
+	for _, text := range more {
+		if !slices.Contains(texts, text) {
+			texts = append(texts, text)
 		}
 	}
-	return 0, false
+	return texts
+}
+
+// concatenated leaves the pieces' series alone, since other queries may share them.
+func concatenated(pieces []*Result) promql.Matrix {
+	var all promql.Matrix
+	for _, r := range pieces {
+		all = append(all, r.Value.(promql.Matrix)...)
+	}
+	slices.SortStableFunc(all, func(a, b promql.Series) int { return labels.Compare(a.Metric, b.Metric) })
+	out := promql.Matrix{}
+	for _, s := range all {
+		if n := len(out) - 1; n >= 0 && labels.Equal(out[n].Metric, s.Metric) {
+			out[n].Floats, out[n].Histograms = slices.Concat(out[n].Floats, s.Floats), slices.Concat(out[n].Histograms, s.Histograms)
+		} else {
+			out = append(out, s)
+		}
+	}
+	return out
 }

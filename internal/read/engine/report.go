@@ -97,7 +97,7 @@ func (e *Engine) Explain(ctx context.Context, req Request) (*Explanation, error)
 	}
 	next := "no summary will answer it: the gateway fetches its raw samples"
 	if len(q.Parameters) > 0 {
-		next = "if each parameter has one value over the range, the query is answered as if it said that value; explain it so"
+		next = "unless the parameters change often, the query is answered as if it said their values; explain it with those"
 	}
 	for _, raw := range q.Raw {
 		out.Leaves = append(out.Leaves, LeafExplanation{
