@@ -16,7 +16,7 @@ import (
 
 // randomTower returns an aggregation over operations that it can be pushed under. Some make series collide.
 func randomTower(r *rand.Rand) string {
-	text := oracle.Pick(r, "g", "rate(c_total[1m])", "c_total > 50", `{__name__=~"g|g2"}`, "irate(c_total[1m] offset 47s)", "max_over_time(g[2m:20s])")
+	text := oracle.Pick(r, "g", "rate(c_total[1m])", "(c_total > 50)", `{__name__=~"g|g2"}`, "irate(c_total[1m] offset 47s)", "max_over_time(g[2m:20s])")
 	for range 1 + r.IntN(3) {
 		text = fmt.Sprintf(oracle.Pick(r,
 			`label_replace(%s, "class", "${1}xx", "code", "(.)..")`, `label_replace(%s, "pod", "$1", "pod", "p(.)")`,
@@ -120,4 +120,28 @@ func TestAParameterThatHoldsStillIsLeftToTheShards(t *testing.T) {
 	}
 	req.Query = `quantile_over_time(scalar(q), m[1m]) > 0`
 	require.Equal(t, engine.PathSummary, g.check(req).Trace.Path)
+}
+
+func TestSummariesOfWhatIsLeftToTheShardsGivePrometheusAnswer(t *testing.T) {
+	for seed := range *seeds / 2 {
+		t.Run(fmt.Sprint("seed ", seed), func(t *testing.T) {
+			t.Parallel()
+			h, seen := newHistory(t, seed), map[string]int{}
+			for i, p := range h.panels {
+				if p.query = randomTower(h.r); i%2 == 0 {
+					// summarize needs a subquery to have several steps at every time.
+					p.query = strings.NewReplacer(":1ms", ":1s", "[10s:", "[30s:", "[20s:", "[2m:").Replace(randomSubquery(h.r))
+				}
+			}
+			cached, uncached := h.gateway(engine.Config{}), h.gateway(engine.Config{NoCache: true})
+			for range 12 {
+				h.advance()
+				pushed := h.replan()
+				for _, p := range h.panels {
+					h.compare(p, cached, uncached, pushed, seen)
+				}
+			}
+			require.Positive(t, seen["summary"])
+		})
+	}
 }
