@@ -38,7 +38,7 @@ type link struct {
 
 	mu      sync.Mutex
 	lastID  uint64
-	waiting map[uint64]chan result
+	waiting map[uint64]func(reply []byte, err error)
 	err     error // set once; no call is accepted after that
 }
 
@@ -64,24 +64,35 @@ func (p *Pool) Close() error {
 
 // Call runs a method on the member at addr. It copies req, and the reply is the caller's. It has no timeout but ctx.
 func (p *Pool) Call(ctx context.Context, addr string, m Method, req []byte) ([]byte, error) {
-	if len(req) > MaxPayload {
-		return nil, fault.Limit("a request of %d bytes is over the limit of %d", len(req), MaxPayload)
-	}
-	l, done := p.link(route{addr, m.Lane}), make(chan result, 1)
-	id, err := l.expect(done)
-	if err != nil {
-		return nil, err
-	}
-	if !l.out.post(frame{kind: kindCall, id: id, cluster: p.cluster.Load(), method: m.Name, payload: req}) {
-		l.settle(id, result{err: fault.Refused("%s is too far behind", addr)})
-	}
+	done := make(chan result, 1)
+	cancel := p.Start(addr, m, req, func(reply []byte, err error) { done <- result{reply, err} })
 	select {
 	case r := <-done:
 		return r.reply, r.err
 	case <-ctx.Done():
-		l.settle(id, result{})
-		l.out.post(frame{kind: kindCancel, id: id})
+		cancel()
 		return nil, ctx.Err()
+	}
+}
+
+// Start is Call for a caller with many calls in flight, which spares it a goroutine for each. It never blocks. Unless
+// the call is cancelled first, done is called once, perhaps before Start returns. done must not block or use the Pool.
+func (p *Pool) Start(addr string, m Method, req []byte, done func(reply []byte, err error)) (cancel func()) {
+	if len(req) > MaxPayload {
+		done(nil, fault.Limit("a request of %d bytes is over the limit of %d", len(req), MaxPayload))
+		return func() {}
+	}
+	l := p.link(route{addr, m.Lane})
+	id, err := l.expect(done)
+	if err != nil {
+		done(nil, err)
+	} else if !l.out.post(frame{kind: kindCall, id: id, cluster: p.cluster.Load(), method: m.Name, payload: req}) {
+		l.settle(id, nil, fault.Refused("%s is too far behind", addr))
+	}
+	return func() {
+		if l.forget(id) != nil {
+			l.out.post(frame{kind: kindCancel, id: id})
+		}
 	}
 }
 
@@ -97,7 +108,7 @@ func (p *Pool) link(to route) *link {
 	if l := p.links[to]; l != nil {
 		return l
 	}
-	l := &link{waiting: map[uint64]chan result{}}
+	l := &link{waiting: map[uint64]func([]byte, error){}}
 	if p.ctx.Err() != nil {
 		l.err = fault.Refused("shutting down")
 		return l
@@ -159,14 +170,14 @@ func (l *link) readReplies(conn net.Conn, counts *traffic) error {
 		}
 		counts.received(f)
 		if f.kind == kindError && len(f.payload) > 0 {
-			l.settle(f.id, result{err: fault.New(fault.Kind(f.payload[0]), "%s", f.payload[1:])})
+			l.settle(f.id, nil, fault.New(fault.Kind(f.payload[0]), "%s", f.payload[1:]))
 		} else {
-			l.settle(f.id, result{reply: f.payload})
+			l.settle(f.id, f.payload, nil)
 		}
 	}
 }
 
-func (l *link) expect(done chan result) (uint64, error) {
+func (l *link) expect(done func([]byte, error)) (uint64, error) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	if l.err != nil {
@@ -177,24 +188,29 @@ func (l *link) expect(done chan result) (uint64, error) {
 	return l.lastID, nil
 }
 
-func (l *link) settle(id uint64, r result) {
+// forget returns the function that waited for a call, or nil.
+func (l *link) forget(id uint64) func([]byte, error) {
 	l.mu.Lock()
+	defer l.mu.Unlock()
 	done := l.waiting[id]
 	delete(l.waiting, id)
-	l.mu.Unlock()
-	if done != nil {
-		done <- r
+	return done
+}
+
+func (l *link) settle(id uint64, reply []byte, err error) {
+	if done := l.forget(id); done != nil {
+		done(reply, err)
 	}
 }
 
 func (l *link) fail(err error) {
 	l.mu.Lock()
-	defer l.mu.Unlock()
-	l.err = err
-	for _, done := range l.waiting {
-		done <- result{err: err}
+	waiting := l.waiting
+	l.err, l.waiting = err, nil
+	l.mu.Unlock()
+	for _, done := range waiting {
+		done(nil, err)
 	}
-	clear(l.waiting)
 }
 
 func keepAlive() net.KeepAliveConfig {
