@@ -118,7 +118,7 @@ func (l *leaves) fromSubscription(i int) bool {
 	if s == nil || a.Summary == nil || state.alone || l.forView || l.q.AttestOnly || rd.Since == nil || rd.Cover.Step == 0 {
 		return false
 	}
-	if lag := time.Now().UnixMilli() - rd.Cover.End(); lag < 0 || lag > 2*rd.Cover.Step || rd.Grid.N > shardapi.WatchSteps/2 {
+	if lag := time.Now().UnixMilli() - rd.Cover.End(); lag < 0 || lag > 2*rd.Cover.Step || rd.Grid.N >= shardapi.WatchSteps/2 {
 		return false
 	}
 	got := *a
@@ -152,7 +152,7 @@ func (s *subscriber) read(m *cluster.Map, of *leaf.Leaf, rd *Read, a *Answer) (p
 		if t.reads < s.g.cfg.Subscriptions.After {
 			return nil, "cold"
 		}
-		tail := rd.Cover.Slice(rd.Cover.N-max(rd.Grid.N, 1)-2, rd.Cover.N)
+		tail := rd.Cover.Slice(rd.Cover.N-shardapi.WatchSteps/2, rd.Cover.N)
 		s.subscribe(t, m, shards, shardapi.Read{Leaf: of, Summary: a.Summary.ID, Grid: tail.Within(rd.Cover.Start, math.MaxInt64)})
 		return nil, "none"
 	}

@@ -48,6 +48,7 @@ type session struct {
 	// Under Watcher.mu. sent and taken count commits.
 	expires     time.Time
 	sent, taken uint64
+	idle        bool // it has no subscription, so no write waits for it
 
 	subs map[uint64]*subscription // belongs to the running poll
 }
@@ -115,7 +116,7 @@ func (w *Watcher) awaited(commit uint64, until time.Time) (time.Time, <-chan str
 	now := time.Now()
 	maps.DeleteFunc(w.sessions, func(_ uint64, s *session) bool { return now.After(s.expires) })
 	for _, s := range w.sessions {
-		if s.taken < commit && s.expires.After(until) {
+		if !s.idle && s.taken < commit && s.expires.After(until) {
 			until = s.expires
 		}
 	}
@@ -140,7 +141,7 @@ func (w *Watcher) renew(p *shardapi.Poll) *session {
 	} else if s == nil || now.After(s.expires) {
 		return nil
 	}
-	s.expires = now.Add(heldLease)
+	s.expires, s.idle = now.Add(heldLease), len(s.subs)+len(p.Add) == 0
 	w.takeLocked(s)
 	return s
 }
