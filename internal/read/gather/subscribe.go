@@ -135,7 +135,7 @@ func (l *leaves) fromSubscription(i int) bool {
 		}
 		table.Merge(steps)
 	}
-	if *a = got; state.table != nil {
+	if *a = got; rd.Grid.N > 0 {
 		state.table = table
 	}
 	return true
