@@ -114,6 +114,11 @@ func (w *world) Call(ctx context.Context, addr string, m rpc.Method, req []byte)
 	return w.pool.Call(ctx, addr, m, req)
 }
 
+func (w *world) Start(addr string, m rpc.Method, req []byte, done func([]byte, error)) func() {
+	w.calls.Add(1)
+	return w.pool.Start(addr, m, req, done)
+}
+
 func (n *node) Plan() *plan.Plan                     { return n.applied.Load() }
 func (n *node) Changed() <-chan struct{}             { return *n.changed.Load() }
 func (n *node) Held(id cluster.ShardID) *store.Shard { return n.shards[id].Shard }

@@ -130,6 +130,17 @@ func (f *fleet) Call(ctx context.Context, addr string, _ rpc.Method, frame []byt
 	return resp.Append(nil), nil
 }
 
+func (f *fleet) Start(addr string, m rpc.Method, frame []byte, done func([]byte, error)) func() {
+	ctx, cancel := context.WithCancel(context.Background())
+	go func() {
+		defer cancel()
+		if reply, err := f.Call(ctx, addr, m, frame); ctx.Err() == nil {
+			done(reply, err)
+		}
+	}()
+	return cancel
+}
+
 func (b behaviour) answer(rd shardapi.Read) shardapi.Answer {
 	a := shardapi.Answer{Err: b.err, Series: b.series}
 	table := partial.New(rd.Leaf, rd.Grid)

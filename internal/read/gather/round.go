@@ -51,8 +51,9 @@ type call struct {
 	overdue bool
 	hung    bool // its summary reads are no longer waited for
 
-	reply []byte
-	err   error
+	cancel func()
+	reply  []byte
+	err    error
 }
 
 // A round runs jobs until all their shards have answered. Only its own goroutine touches it.
@@ -63,36 +64,41 @@ type round struct {
 	seed   uint64 // makes the choice among equal replicas repeatable
 	jobs   []*job
 
-	flying   []*call
-	returned chan *call
-	slowest  time.Duration // of the calls that have answered
-	stuckAt  time.Duration // since when some shard has had no replica to ask, or 0
-	retryAt  time.Duration
+	flying  []*call
+	inbox   inbox
+	slowest time.Duration // of the calls that have answered
+	stuckAt time.Duration // since when some shard has had no replica to ask, or 0
+	retryAt time.Duration
 }
 
 func (r *round) run(ctx context.Context) error {
-	ctx, cancel := context.WithCancel(ctx)
-	defer cancel()
-	r.returned = make(chan *call, 8)
+	defer r.cancelFlying()
+	r.inbox.ready = make(chan struct{}, 1)
 	began := r.g.now()
 	tick := time.NewTimer(firstTick)
 	defer tick.Stop()
 	for {
-		if err := r.dispatch(ctx); err != nil {
+		if err := r.dispatch(); err != nil {
 			return err
 		}
 		if !slices.ContainsFunc(r.jobs, func(j *job) bool { return j.left > 0 }) {
 			r.avoidLosers()
 			return nil
 		}
+		ticked := false
 		select {
 		case <-ctx.Done():
 			return ctx.Err()
-		case c := <-r.returned:
+		case <-r.inbox.ready:
+		case <-tick.C:
+			ticked = true
+		}
+		for _, c := range r.inbox.take(ticked) {
 			if err := r.receive(ctx, c); err != nil {
 				return err
 			}
-		case <-tick.C:
+		}
+		if ticked {
 			now := r.g.now()
 			r.watch(now)
 			tick.Reset(min(max((now-began)/4, firstTick/2), maxTick))
@@ -101,7 +107,7 @@ func (r *round) run(ctx context.Context) error {
 }
 
 // dispatch asks for every shard that is wanted.
-func (r *round) dispatch(ctx context.Context) error {
+func (r *round) dispatch() error {
 	p := picker{g: r.g, now: r.g.now()}
 	var choices []choice
 	var stuck error
@@ -128,7 +134,7 @@ func (r *round) dispatch(ctx context.Context) error {
 			}
 		}
 	}
-	r.send(ctx, p.routes, choices)
+	r.send(p.routes, choices)
 	return r.waitOut(stuck, p.now)
 }
 
@@ -156,7 +162,7 @@ func (r *round) waitOut(stuck error, now time.Duration) error {
 	return nil
 }
 
-func (r *round) send(ctx context.Context, routes *routes, choices []choice) {
+func (r *round) send(routes *routes, choices []choice) {
 	if len(choices) == 0 {
 		return
 	}
@@ -178,24 +184,28 @@ func (r *round) send(ctx context.Context, routes *routes, choices []choice) {
 		it := &c.items[len(c.items)-1]
 		it.shards, j.state[ch.shard] = append(it.shards, ch.shard), asked
 	}
-	for _, c := range r.flying[first:] {
-		go r.call(ctx, c, r.proto.encode(c.items))
-	}
 	sent := len(r.flying) - first
+	r.inbox.expect(sent)
+	for _, c := range r.flying[first:] {
+		r.start(c)
+	}
 	r.g.frames.Add(float64(sent))
 	if r.g.hedgeCredit.Load() < maxHedgeCredit {
 		r.g.hedgeCredit.Add(int64(sent))
 	}
 }
 
-func (r *round) call(ctx context.Context, c *call, req []byte) {
-	c.reply, c.err = r.g.cfg.Pool.Call(ctx, c.peer.addr, r.method, req)
-	if ctx.Err() == nil {
-		c.peer.record(c.err == nil || fault.KindOf(c.err) != fault.KindRefused, r.g.now())
-	}
-	select {
-	case r.returned <- c:
-	case <-ctx.Done():
+func (r *round) start(c *call) {
+	c.cancel = r.g.cfg.Pool.Start(c.peer.addr, r.method, r.proto.encode(c.items), func(reply []byte, err error) {
+		c.reply, c.err = reply, err
+		c.peer.record(err == nil || fault.KindOf(err) != fault.KindRefused, r.g.now())
+		r.inbox.put(c)
+	})
+}
+
+func (r *round) cancelFlying() {
+	for _, c := range r.flying {
+		c.cancel()
 	}
 }
 
