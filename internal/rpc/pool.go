@@ -76,7 +76,7 @@ func (p *Pool) Call(ctx context.Context, addr string, m Method, req []byte) ([]b
 }
 
 // Start is Call for a caller with many calls in flight, which spares it a goroutine for each. It never blocks. Unless
-// the call is cancelled first, done is called once, perhaps before Start returns. done must not block or use the Pool.
+// the call is cancelled first, done is called once, perhaps before Start returns. done must not block.
 func (p *Pool) Start(addr string, m Method, req []byte, done func(reply []byte, err error)) (cancel func()) {
 	if len(req) > MaxPayload {
 		done(nil, fault.Limit("a request of %d bytes is over the limit of %d", len(req), MaxPayload))
