@@ -134,23 +134,11 @@ func (f *fleet) Start(addr string, m rpc.Method, frame []byte, done func([]byte,
 	ctx, cancel := context.WithCancel(context.Background())
 	go func() {
 		defer cancel()
-		if reply, err := f.callEach(ctx, addr, m, frame); ctx.Err() == nil {
+		if reply, err := f.Call(ctx, addr, m, frame); ctx.Err() == nil {
 			done(reply, err)
 		}
 	}()
 	return cancel
-}
-
-func (f *fleet) callEach(ctx context.Context, addr string, m rpc.Method, frame []byte) ([]byte, error) {
-	if m != shardapi.BundleMethod {
-		return f.Call(ctx, addr, m, frame)
-	}
-	var b shardapi.Bundle
-	err := b.Decode(frame)
-	for i := 0; i < len(b) && err == nil; i++ {
-		b[i], err = f.Call(ctx, addr, shardapi.ReadMethod, b[i])
-	}
-	return b.Append(nil), err
 }
 
 func (b behaviour) answer(rd shardapi.Read) shardapi.Answer {

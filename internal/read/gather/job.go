@@ -14,7 +14,6 @@ type job struct {
 	shards  []cluster.ShardID
 	summary bool // only warm replicas can answer, and there is something else to try if they will not
 	wide    bool
-	light   bool // it may share a frame with other queries
 	shed    bool // an overloaded node's refusal is final
 
 	state []shardState

@@ -41,8 +41,6 @@ type Query struct {
 	Admit func(context.Context) error
 	// Share lets the reads of a hot summary wait a few milliseconds for a round that they share with other queries.
 	Share bool
-	// Dashboard, if set, makes queries that come together choose the same replicas.
-	Dashboard string
 }
 
 // Read is one leaf.
@@ -111,9 +109,6 @@ func (g *Gatherer) newLeaves(m *cluster.Map, q Query) *leaves {
 	for i, rd := range q.Reads {
 		l.reads[i].candidates = rd.Candidates[:min(len(rd.Candidates), maxCandidates)]
 		l.seed ^= xxhash.Sum64String(rd.Leaf.Key())
-	}
-	if q.Dashboard != "" {
-		l.seed = xxhash.Sum64String(q.Dashboard)
 	}
 	return l
 }
@@ -228,7 +223,7 @@ func (l *leaves) start(i int) *job {
 	a.Positions = make([]cluster.Position, len(j.shards))
 	switch {
 	case a.Summary != nil:
-		j.summary, j.light = true, !l.forView && l.g.isLight(a.Summary, rd, len(j.shards))
+		j.summary = true
 	case l.q.AttestOnly || l.forView:
 		return nil
 	default:
@@ -282,8 +277,6 @@ func (l *leaves) finish() (again []*job, err error) {
 			return nil, err
 		case a.Summary == nil:
 			l.g.sizes.Add(SelectorShape(state.leaf), a.Series)
-		default:
-			l.g.sizes.Add(summaryShape(a.Summary, state.leaf), a.Series)
 		}
 	}
 	return again, nil

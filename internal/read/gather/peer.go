@@ -38,8 +38,6 @@ type peer struct {
 	addr string
 	hash uint64
 
-	carpool carpool
-
 	mu         sync.Mutex
 	heard      time.Duration // the last reply
 	probed     time.Duration // the start of the last probe

@@ -189,23 +189,18 @@ func (r *round) send(routes *routes, choices []choice) {
 	for _, c := range r.flying[first:] {
 		r.start(c)
 	}
+	r.g.frames.Add(float64(sent))
 	if r.g.hedgeCredit.Load() < maxHedgeCredit {
 		r.g.hedgeCredit.Add(int64(sent))
 	}
 }
 
 func (r *round) start(c *call) {
-	done := func(reply []byte, err error) {
+	c.cancel = r.g.cfg.Pool.Start(c.peer.addr, r.method, r.proto.encode(c.items), func(reply []byte, err error) {
 		c.reply, c.err = reply, err
 		c.peer.record(err == nil || fault.KindOf(err) != fault.KindRefused, r.g.now())
 		r.inbox.put(c)
-	}
-	if req := r.proto.encode(c.items); c.light() {
-		c.cancel = r.g.ride(c.peer, req, done)
-	} else {
-		r.g.frames.Inc()
-		c.cancel = r.g.cfg.Pool.Start(c.peer.addr, r.method, req, done)
-	}
+	})
 }
 
 func (r *round) cancelFlying() {

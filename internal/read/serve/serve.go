@@ -106,14 +106,7 @@ func New(cfg Config) *Service {
 
 // Register makes srv answer the calls of package shardapi.
 func (s *Service) Register(srv *rpc.Server) {
-	read := handler(func(r *shardapi.Request, b []byte) error { return r.DecodeWith(b, s.leafOf) }, s.Read)
-	srv.Handle(shardapi.ReadMethod, read)
-	srv.Handle(shardapi.BundleMethod, handler((*shardapi.Bundle).Decode, func(ctx context.Context, b *shardapi.Bundle) (_ *shardapi.Bundle, err error) {
-		for i := 0; i < len(*b) && err == nil; i++ {
-			(*b)[i], err = read(ctx, (*b)[i])
-		}
-		return b, err
-	}))
+	srv.Handle(shardapi.ReadMethod, handler(func(r *shardapi.Request, b []byte) error { return r.DecodeWith(b, s.leafOf) }, s.Read))
 	srv.Handle(shardapi.SamplesMethod, handler((*shardapi.SamplesRequest).Decode, s.Samples))
 	srv.Handle(shardapi.LookupMethod, handler((*shardapi.LookupRequest).Decode, s.Lookup))
 }
