@@ -154,6 +154,7 @@ func (p *Pool) dial(ctx context.Context, addr string) (net.Conn, error) {
 	if err != nil {
 		return nil, err
 	}
+	conn = quiet(conn)
 	context.AfterFunc(ctx, func() { conn.Close() })
 	if p.security == nil {
 		return conn, nil

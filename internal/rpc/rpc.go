@@ -42,6 +42,8 @@ const (
 	frameVersion = 2
 	headerSize   = 27 // version, kind, length of the method's name, id (8), length of the payload (4), checksum (4), cluster (8)
 
+	readBuffer = 16 << 10
+
 	connectTimeout = 3 * time.Second
 	// writeTimeout ends a connection whose peer has taken nothing for this long.
 	writeTimeout = 20 * time.Second
@@ -119,4 +121,4 @@ func readFrame(r *bufio.Reader) (frame, error) {
 	return f, nil
 }
 
-func newFrameReader(r io.Reader) *bufio.Reader { return bufio.NewReaderSize(r, 16<<10) }
+func newFrameReader(r io.Reader) *bufio.Reader { return bufio.NewReaderSize(r, readBuffer) }

@@ -74,7 +74,7 @@ func (s *Server) accept() {
 		case err != nil: // out of file descriptors, most likely
 			time.Sleep(50 * time.Millisecond)
 		default:
-			s.running.Go(func() { s.serve(conn) })
+			s.running.Go(func() { s.serve(quiet(conn)) })
 		}
 	}
 }

@@ -7,6 +7,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"harborline.example/tidemark/internal/rpc"
 	"harborline.example/tidemark/internal/store"
 )
 
@@ -111,6 +112,7 @@ func (j *job) work(do work) {
 		if spent < slice {
 			continue
 		}
+		rpc.Busy()
 		left := time.Duration(j.recruit()) * spent / time.Duration(pieces)
 		if left == 0 {
 			break
