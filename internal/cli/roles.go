@@ -78,7 +78,6 @@ type joinFlags struct {
 
 type nodeCmd struct {
 	joinFlags
-	subscriptionFlags
 	Zone string `placeholder:"NAME" help:"The node's failure domain, such as its machine or rack. A shard's copies go to different zones if there are enough."`
 	memberFlags
 
@@ -93,7 +92,6 @@ func (cmd nodeCmd) Run(c console) error {
 	}
 	shell.Zone = cmd.Zone
 	cfg := node.Config{Config: shell, Controllers: addressTexts(cmd.Controllers), CheckpointEvery: cmd.TestCheckpointEvery}
-	cfg.Subscriptions = cmd.Subscriptions != ""
 	if cmd.TestBackfill != nil {
 		cfg.BackfillLimit = func() time.Duration { return time.Duration(*cmd.TestBackfill) }
 	}
@@ -103,7 +101,6 @@ func (cmd nodeCmd) Run(c console) error {
 // gatewayFlags are those that `up` passes on to its gateways.
 type gatewayFlags struct {
 	NoCache bool `hidden:"" help:"For measuring what the result cache earns: keep no results."`
-	subscriptionFlags
 }
 
 type gatewayCmd struct {
@@ -117,5 +114,5 @@ func (cmd gatewayCmd) Run(c console) error {
 	if err != nil {
 		return err
 	}
-	return gateway.Run(ctx, gateway.Config{Config: shell, Controllers: addressTexts(cmd.Controllers), NoCache: cmd.NoCache, Subscriptions: cmd.subscriptions()})
+	return gateway.Run(ctx, gateway.Config{Config: shell, Controllers: addressTexts(cmd.Controllers), NoCache: cmd.NoCache})
 }

@@ -202,9 +202,6 @@ func (cmd *upCmd) command(s local.Slot, all []local.Slot) *exec.Cmd {
 		}
 		listen, memory = cmd.gatewayAddress(slices.Index(gateways, s)), cmd.memory/4/int64(len(gateways))
 	}
-	if s.Role != cluster.Controller {
-		args = append(args, cmd.subscriptionArgs()...)
-	}
 	child := exec.Command(cmd.program, append(args, "--listen", listen, "--memory", strconv.FormatInt(max(memory, minMemory), 10))...)
 	child.Env = append(slices.DeleteFunc(os.Environ(), func(v string) bool { return strings.HasPrefix(v, "TIDEMARK_") }),
 		"GOMAXPROCS="+strconv.Itoa(cores), "TIDEMARK_SECRET="+cmd.Secret,

@@ -51,8 +51,6 @@ type Config struct {
 	HotReads int            // reads a second from which a summary's queries share rounds; 0 means gather.DefaultHotReads
 	Syntax   parser.Options // the zero value is Prometheus' default
 
-	Subscriptions gather.Subscriptions
-
 	Logger     *slog.Logger
 	Registerer prometheus.Registerer
 }
@@ -91,7 +89,6 @@ func New(cfg Config) *Engine {
 		parser: parser.NewParser(cfg.Syntax),
 		gatherer: gather.New(gather.Config{
 			Source: cfg.Source, Pool: cfg.Pool, Patience: cfg.Patience, HotReads: cfg.HotReads, Registerer: cfg.Registerer,
-			Subscriptions: cfg.Subscriptions,
 		}),
 		splits:   cache.NewLRU[splitKey, *query](cfg.Memory / 16),
 		results:  cache.NewLRU[cache.Key, *cache.Entry](cfg.Memory / 4),

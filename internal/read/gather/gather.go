@@ -46,8 +46,6 @@ type Config struct {
 	Patience   time.Duration // 0 means DefaultPatience
 	HotReads   int           // 0 means DefaultHotReads
 	Registerer prometheus.Registerer
-
-	Subscriptions Subscriptions
 }
 
 // Gatherer reads from shards and remembers how their nodes have behaved.
@@ -63,8 +61,6 @@ type Gatherer struct {
 
 	probeTime, summaryTime average
 	hedgeCredit            atomic.Int64
-
-	subscriber *subscriber // nil unless Config.Subscriptions is set
 
 	frames, retries, sharedReads prometheus.Counter
 	leafReads, shardReads        prometheus.Counter
@@ -102,7 +98,6 @@ func New(cfg Config) *Gatherer {
 		}, []string{"cause"}),
 	}
 	g.hedgeCredit.Store(maxHedgeCredit)
-	g.subscriber = newSubscriber(g)
 	return g
 }
 

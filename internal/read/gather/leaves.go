@@ -203,9 +203,6 @@ func (l *leaves) start(i int) *job {
 		l.held = append(l.held, i)
 		return nil
 	}
-	if l.fromSubscription(i) {
-		return nil
-	}
 	if a.Summary != nil && l.q.Share && !state.alone {
 		state.ticket = l.g.join(l.m, a.Summary, rd)
 	}

@@ -22,7 +22,7 @@ type message interface {
 }
 
 func blanks() []message {
-	return []message{&Request{}, &Response{}, &SamplesRequest{}, &SamplesResponse{}, &LookupRequest{}, &LookupResponse{}, &Poll{}, &Push{}}
+	return []message{&Request{}, &Response{}, &SamplesRequest{}, &SamplesResponse{}, &LookupRequest{}, &LookupResponse{}}
 }
 
 // examples are in the order of blanks.
@@ -53,12 +53,6 @@ func examples() []message {
 		&LookupRequest{Kind: LookupLabelValues, Name: "job", Matchers: [][]*labels.Matcher{ms}, End: 5, Limit: 3, Shards: []cluster.ShardID{2}},
 		&LookupResponse{PlanVersion: 2, Shards: attests, Series: []labels.Labels{lset}, Strings: []string{"a"},
 			Metadata: []Metadata{{Metric: "up", Metadata: metadata.Metadata{Type: "gauge", Unit: "u", Help: "h"}}}},
-		&Poll{Session: 5, First: true, Drop: []uint64{3}, Add: []Subscription{{ID: 4, Read: Read{
-			Leaf: leaf.New(leaf.Leaf{Matchers: ms, Series: "_", Reach: 300_000}), Summary: 4, Shards: []Ask{{ID: 7}},
-		}}}},
-		&Push{PlanVersion: 2, Ended: []uint64{1}, Patches: []Patch{
-			{ID: 4, Grid: leaf.Grid{Start: 60, Step: 15, N: 2}, Answer: Answer{Shards: attests, Table: []byte{1}}},
-		}},
 	}
 }
 

@@ -25,8 +25,6 @@ type Config struct {
 	process.Config
 	Controllers []string
 	NoCache     bool // for measuring what the result cache earns
-
-	Subscriptions gather.Subscriptions
 }
 
 // Run serves until ctx ends or the cluster turns the gateway away.
@@ -48,7 +46,6 @@ func Run(ctx context.Context, cfg Config) error {
 	table := demand.New(demand.Config{Plan: agent.Plan})
 	reader := engine.New(engine.Config{
 		Source: agent, Pool: p.Pool, Demand: table, Memory: cfg.Memory / 2, NoCache: cfg.NoCache, Logger: p.Logger, Registerer: p.Registry,
-		Subscriptions: cfg.Subscriptions,
 	})
 	agent.SetHooks(member.Hooks{Telemetry: func(bool) []byte {
 		if d := table.Digest(); len(d.Needs)+len(d.Hits) > 0 {

@@ -35,8 +35,6 @@ type Config struct {
 	BackfillLimit func() time.Duration
 	// CheckpointEvery is 0 except in tests that need files soon.
 	CheckpointEvery time.Duration
-	// Subscriptions must be the same on every member.
-	Subscriptions bool
 }
 
 // Run serves until ctx ends or the cluster turns the node away.
@@ -50,8 +48,7 @@ func Run(ctx context.Context, cfg Config) error {
 	if err != nil {
 		return err
 	}
-	var watch lateWatcher
-	shards, err := openShards(p, agent, cfg.CheckpointEvery, watch.hook(cfg.Subscriptions))
+	shards, err := openShards(p, agent, cfg.CheckpointEvery)
 	if err != nil {
 		return err
 	}
@@ -62,13 +59,9 @@ func Run(ctx context.Context, cfg Config) error {
 		Logger: p.Logger, Registerer: p.Registry,
 	})
 	p.Defer(func() error { keeper.Close(); return nil })
-	reads := serve.New(serve.Config{
+	serve.New(serve.Config{
 		Shards: shards, Plans: agent, Summaries: keeper, Memory: cfg.Memory / 4, Logger: p.Logger, Registerer: p.Registry,
-	})
-	reads.Register(p.Server)
-	if cfg.Subscriptions {
-		watch.Store(reads.Watch(p.Server, shards.Leading))
-	}
+	}).Register(p.Server)
 	agent.SetHooks(member.Hooks{Loads: shards.Loads, Warm: keeper.Warm, Telemetry: reporter(keeper, budget)})
 
 	err = p.Serve(ctx, p.API(api.Config{Ready: readiness(p.Self.ID, agent, shards)}), agent)
@@ -80,7 +73,7 @@ func Run(ctx context.Context, cfg Config) error {
 	return err
 }
 
-func openShards(p *process.Process, agent *member.Agent, checkpointEvery time.Duration, watcher host.Watcher) (*host.Host, error) {
+func openShards(p *process.Process, agent *member.Agent, checkpointEvery time.Duration) (*host.Host, error) {
 	damage := newDamages()
 	st, err := store.Open(filepath.Join(p.Dir, "shards"), store.Options{
 		MaxMetadataBytes: p.Memory / 16,
@@ -94,7 +87,6 @@ func openShards(p *process.Process, agent *member.Agent, checkpointEvery time.Du
 	h, err := host.Start(host.Config{
 		ID: p.Self.ID, Dir: filepath.Join(p.Dir, "log"), Store: st, Control: agent, Server: p.Server, Pool: p.Pool,
 		MaxLogBytes: p.Memory / 8, // what is logged stays in memory until its checkpoint
-		Watcher:     watcher,
 		MaxSeries:   p.Memory / bytesPerSeries, CheckpointEvery: checkpointEvery, Logger: p.Logger, Registerer: p.Registry,
 	})
 	if err != nil {

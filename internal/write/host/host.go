@@ -58,8 +58,6 @@ type Config struct {
 	MaxLogBytes     int64
 	Sync            func(*os.File) error // makes the log durable; default (*os.File).Sync
 
-	Watcher Watcher // may be nil
-
 	Logger     *slog.Logger
 	Registerer prometheus.Registerer
 }

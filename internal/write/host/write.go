@@ -61,7 +61,7 @@ func (h *Host) write(ctx context.Context, req []byte) ([]byte, error) {
 	})
 	select {
 	case <-c.done:
-		return h.reply(writes).Append(nil), h.tellWatcher(ctx, frame)
+		return h.reply(writes).Append(nil), nil
 	case <-ctx.Done():
 		return nil, ctx.Err()
 	case <-h.ctx.Done():
