@@ -8,8 +8,12 @@ import (
 	"github.com/hashicorp/golang-lru/v2/simplelru"
 )
 
-// maxIdle is how long an unused item stays. Dashboards refresh more often, and one-off queries should not hold memory.
-const maxIdle = 6 * time.Minute
+// An unused item stays for minIdle. Dashboards refresh more often, and one-off queries should not hold memory. Behind a
+// load balancer each gateway sees fewer of both, so it waits idlePerGateway for each of them.
+const (
+	minIdle, maxIdle = 6 * time.Minute, 30 * time.Minute
+	idlePerGateway   = 3 * time.Minute
+)
 
 // LRU is a map bounded in bytes, which also lets go of idle items. It is safe for concurrent use.
 type LRU[K comparable, V any] struct {
@@ -18,6 +22,7 @@ type LRU[K comparable, V any] struct {
 	mu    sync.Mutex
 	items *simplelru.LRU[K, *item[V]]
 	bytes int64
+	idle  time.Duration
 }
 
 type item[V any] struct {
@@ -28,10 +33,17 @@ type item[V any] struct {
 
 // NewLRU returns an empty map that holds at most limit bytes.
 func NewLRU[K comparable, V any](limit int64) *LRU[K, V] {
-	c := &LRU[K, V]{limit: limit}
+	c := &LRU[K, V]{limit: limit, idle: minIdle}
 	// This fails only for a size below 1.
 	c.items, _ = simplelru.NewLRU(math.MaxInt, func(_ K, it *item[V]) { c.bytes -= it.bytes })
 	return c
+}
+
+// ShareLoad says among how many gateways the requests are spread.
+func (c *LRU[K, V]) ShareLoad(gateways int) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	c.idle = min(max(time.Duration(gateways)*idlePerGateway, minIdle), maxIdle)
 }
 
 // Get returns the value of key, or the zero value.
@@ -61,7 +73,7 @@ func (c *LRU[K, V]) Put(key K, value V, bytes int64, now time.Time) {
 	}
 	for {
 		_, oldest, ok := c.items.GetOldest()
-		if !ok || c.bytes <= c.limit && now.Sub(oldest.used) <= maxIdle {
+		if !ok || c.bytes <= c.limit && now.Sub(oldest.used) <= c.idle {
 			return
 		}
 		c.items.RemoveOldest()

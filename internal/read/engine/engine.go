@@ -14,6 +14,7 @@ import (
 	"github.com/prometheus/prometheus/promql"
 	"github.com/prometheus/prometheus/promql/parser"
 
+	"harborline.example/tidemark/internal/cluster"
 	"harborline.example/tidemark/internal/fault"
 	"harborline.example/tidemark/internal/plan/demand"
 	"harborline.example/tidemark/internal/read/cache"
@@ -67,7 +68,8 @@ type Engine struct {
 	lateness *cache.Lateness
 	rounds   [64]cache.Rounds[roundKey, *outcome] // by the hash of the text, so that few queries share a lock
 	storm    *stormGate
-	inUse    atomic.Int64 // bytes charged to running queries
+	counted  atomic.Pointer[cluster.Map] // the last map whose gateways the caches were told of
+	inUse    atomic.Int64                // bytes charged to running queries
 
 	answers, cacheUses, evaluations *prometheus.CounterVec
 	sharedRounds, shed              prometheus.Counter
@@ -167,6 +169,21 @@ func (e *Engine) answer(ctx context.Context, q *query, req Request) (*Result, er
 	e.answers.WithLabelValues(out.Trace.Path).Inc()
 	res := out.Result
 	return &res, nil
+}
+
+func (e *Engine) countGateways(m *cluster.Map) {
+	if e.counted.Load() == m {
+		return
+	}
+	e.counted.Store(m)
+	n := 0
+	for _, member := range m.Members {
+		if member.Role == cluster.Gateway && member.State != cluster.Down {
+			n++
+		}
+	}
+	e.splits.ShareLoad(n)
+	e.results.ShareLoad(n)
 }
 
 func (e *Engine) recordDemand(q *query, root leaf.Grid, out *outcome, dashboard string) {

@@ -119,6 +119,7 @@ func (r *run) begin(ctx context.Context) (err error) {
 		if r.m, r.p, err = r.e.gatherer.Cluster(ctx); err != nil {
 			return err
 		}
+		r.e.countGateways(r.m)
 	} else if r.p = r.e.cfg.Source.Plan(); r.p == nil {
 		r.p = plan.Empty()
 	}
