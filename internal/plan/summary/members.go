@@ -180,7 +180,8 @@ func (p *part) endedLocked(m *member, sc *scratch) (bool, error) {
 	switch silence := 1000 * int64(momentOf(p.summary.clock.Load())-m.changed); {
 	case m.retired || m.assumed() && !m.early || silence >= endAfterSilence:
 		return true, nil
-	case silence < endAfterStale || m.seen == never:
+	// A new summary finds many series that ended before it began to listen. Until they are folded, every read evaluates them.
+	case m.seen == never || silence < endAfterStale && (m.steady || m.seen > p.summary.edge()-endAfterStale):
 		return false, nil
 	}
 	err := p.store().Load(m.bare(), m.seen, m.seen, &sc.samples)
