@@ -21,6 +21,11 @@ the reads that could be in progress.
 Seeds 1 to 100,000 passed at `1aef188`, in 642 s on 10 cores of a shared machine. They held 38.6 million acknowledged writes, 3.7 million
 views, 2.0 million kills, 386,000 old or empty disks and 395,000 copies. The slowest failover took 3.42 s of simulated time.
 
+After the changes in `fencing.md` and to learners, the same seeds were run again and **two failed**, 47,377 and 84,172. In both, a cluster grew from
+one copy to two while a view that ended a move under the old map was on its way. The shard was left with one copy, the map promised two, and
+the simulator took that disk. "A proposal is safe however late" had this one exception, and the controller now refuses such a view.
+All 100,000 then passed at `f13af80`, in 401 s on 2 cores with `GOGC=1600`: 38.7 million acknowledged writes, 3.8 million views, and a slowest failover of 3.42 s.
+
 ## What it found
 
 | found by | the bug |
