@@ -58,6 +58,7 @@ type Config struct {
 
 // Engine answers queries and look-ups. It has no background work.
 type Engine struct {
+	ready    atomic.Pointer[readiness] // the last probe that passed
 	cfg      Config
 	parser   parser.Parser
 	promql   *promql.Engine

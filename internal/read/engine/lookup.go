@@ -2,7 +2,6 @@ package engine
 
 import (
 	"context"
-	"errors"
 	"slices"
 	"strings"
 	"time"
@@ -11,7 +10,6 @@ import (
 	"github.com/prometheus/prometheus/model/metadata"
 
 	"harborline.example/tidemark/internal/cluster"
-	"harborline.example/tidemark/internal/fault"
 	"harborline.example/tidemark/internal/plan/demand"
 	"harborline.example/tidemark/internal/read/fan"
 	"harborline.example/tidemark/internal/read/gather"
@@ -97,17 +95,6 @@ func mergeSorted[T any](replies []*shardapi.LookupResponse, limit int, compare f
 		out = out[:limit+1]
 	}
 	return out
-}
-
-// Ready returns nil if every shard has a replica that answers.
-func (e *Engine) Ready(ctx context.Context) error {
-	ctx, cancel := context.WithTimeout(ctx, readyTimeout)
-	defer cancel()
-	_, err := e.readExact(ctx, gather.Read{Leaf: leaf.New(leaf.Leaf{Series: leaf.Placeholder, Reach: 1}), Cover: leaf.Instant(0)})
-	if errors.Is(err, context.DeadlineExceeded) {
-		return fault.Refused("some shards have no replica that answers reads yet")
-	}
-	return err
 }
 
 // Measure returns how many series a leaf selects now, and into how many groups. It suits demand.Table.Run.

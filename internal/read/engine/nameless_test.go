@@ -35,6 +35,8 @@ func TestASharedRoundAsksOnlyTheShardsOfItsSummary(t *testing.T) {
 	for i := range 8 {
 		req := lastHour(fmt.Sprintf(`sum(m{job="j",instance="%d"})`, i), noon)
 		hot.warm(req)
+		reads, shards := hot.gathered("leaf_reads"), hot.gathered("shard_reads")
 		require.Equal(t, engine.PathSummary, hot.checkAgainst(req, w.expect(req)).Trace.Path)
+		require.Less(t, hot.gathered("shard_reads")-shards, 8*(hot.gathered("leaf_reads")-reads))
 	}
 }
