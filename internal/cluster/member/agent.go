@@ -180,7 +180,10 @@ func (a *Agent) state() *feed.State {
 func (a *Agent) update(change func()) {
 	a.mu.Lock()
 	defer a.mu.Unlock()
-	change()
+	admitted := a.admitted
+	if change(); admitted && !a.admitted {
+		a.stale.send()
+	}
 	defer a.progress.fire()
 	m, p := a.tried.Map, a.rule.Applied()
 	if m == nil || a.oldest == 0 || m.Version < a.oldest || a.Map() == nil && !a.isMe(m) {

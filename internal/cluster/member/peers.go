@@ -26,15 +26,19 @@ const (
 // keepFresh fetches what the heartbeat does not bring: large updates, hinted ones, and all of them while no controller
 // has admitted this process.
 func (a *Agent) keepFresh() {
-	for a.stale.wait(a.ctx, askPeersEvery) {
+	for every := askPeersEvery; a.stale.wait(a.ctx, every); {
 		a.mu.Lock()
 		admitted, founding := a.admitted, a.leader != nil && a.head.state.Map == nil
 		a.mu.Unlock()
 		switch {
 		case admitted && a.hinted.Swap(false):
 			a.fetch()
+		case every == 0 && !a.hinted.Load(): // the controller has just gone, and another is likely to lead before the peers are due
 		case !admitted && !founding: // with no map, the only peers would be the controllers
 			a.askPeers()
+		}
+		if every = askPeersEvery; admitted {
+			every = 0 // losing the controller sends a kick
 		}
 		a.fetching.Store(false)
 		pause(a.ctx, refreshPause)

@@ -14,6 +14,7 @@ import (
 
 	"harborline.example/tidemark/internal/cluster"
 	"harborline.example/tidemark/internal/plan"
+	"harborline.example/tidemark/internal/pulse"
 	"harborline.example/tidemark/internal/store"
 )
 
@@ -114,7 +115,7 @@ func (k *Keeper) Close() {
 }
 
 func (k *Keeper) run(ctx context.Context) {
-	ticker := time.NewTicker(tick)
+	ticker := pulse.NewTicker(tick)
 	defer ticker.Stop()
 	for {
 		changed := k.cfg.Control.Changed()
@@ -122,6 +123,7 @@ func (k *Keeper) run(ctx context.Context) {
 		select {
 		case <-changed:
 		case <-ticker.C:
+			ticker.Next()
 		case <-ctx.Done():
 			return
 		}

@@ -5,6 +5,8 @@ import (
 	"runtime/debug"
 	"runtime/metrics"
 	"time"
+
+	"harborline.example/tidemark/internal/pulse"
 )
 
 const (
@@ -29,7 +31,7 @@ const (
 // heap far more room than it needs, and a small, busy one too little. The memory limit still holds.
 func PaceCollector(ctx context.Context) {
 	samples := []metrics.Sample{{Name: "/gc/heap/allocs:bytes"}, {Name: "/gc/heap/live:bytes"}}
-	ticker := time.NewTicker(paceEvery)
+	ticker := pulse.NewTicker(paceEvery)
 	defer ticker.Stop()
 	var p pacer
 	for percent := 0; ; {
@@ -37,6 +39,7 @@ func PaceCollector(ctx context.Context) {
 		case <-ctx.Done():
 			return
 		case <-ticker.C:
+			ticker.Next()
 		}
 		metrics.Read(samples)
 		// Setting it stops the world, so small changes wait.

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"harborline.example/tidemark/internal/cluster"
+	"harborline.example/tidemark/internal/pulse"
 	"harborline.example/tidemark/internal/rpc"
 	"harborline.example/tidemark/internal/write/batch"
 	"harborline.example/tidemark/internal/write/replica"
@@ -79,7 +80,7 @@ func (h *Host) adoptMap(n *replica.Node) {
 
 // runClock gives the protocol its ticks and maps.
 func (h *Host) runClock() {
-	ticker := time.NewTicker(replica.TickEvery)
+	ticker := pulse.NewTicker(replica.TickEvery)
 	defer ticker.Stop()
 	changed := h.cfg.Control.Changed()
 	h.step(h.adoptMap)
@@ -91,6 +92,7 @@ func (h *Host) runClock() {
 			changed = h.cfg.Control.Changed()
 			h.step(h.adoptMap)
 		case <-ticker.C:
+			ticker.Next()
 			// A peer is often ahead for a moment, so only what a tick finds is worth a request.
 			var outdated bool
 			h.step(func(n *replica.Node) {

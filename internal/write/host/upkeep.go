@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"harborline.example/tidemark/internal/cluster"
+	"harborline.example/tidemark/internal/pulse"
 	"harborline.example/tidemark/internal/store"
 	"harborline.example/tidemark/internal/write/batch"
 	"harborline.example/tidemark/internal/write/replica"
@@ -32,7 +33,7 @@ const (
 // runUpkeep keeps the log short and the retention floor moving.
 func (h *Host) runUpkeep() {
 	var behind int
-	for reportAt := h.now() + reportEvery; sleep(h.ctx, min(time.Second, h.cfg.CheckpointEvery/4)); {
+	for reportAt := h.now() + reportEvery; sleep(h.ctx, pulse.Until(min(time.Second, h.cfg.CheckpointEvery/4))); {
 		if h.now() >= reportAt {
 			reportAt, behind = h.now()+reportEvery, h.reportBehind(behind)
 		}
