@@ -107,9 +107,16 @@ func (all Results) Print(out io.Writer) {
 				best = min(best, cell[1])
 			}
 		}
-		fmt.Fprintf(table, "\t%s\t%s\n", figure(ours[1]/ours[0]), figure(ours[1]/best))
+		fmt.Fprintf(table, "\t%s\t%s\n", ratio(ours[1], ours[0]), ratio(ours[1], best))
 	}
 	_ = table.Flush() // as with the lines above, nothing can be done about a closed terminal
+}
+
+func ratio(a, b float64) string {
+	if a == 0 {
+		return "-"
+	}
+	return figure(a / b)
 }
 
 func figure(x float64) string {

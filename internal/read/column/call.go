@@ -15,6 +15,8 @@ func (ev *evaluator) call(n *parser.Call) (vector, bool) {
 	switch n.Func.Name {
 	case "histogram_quantile":
 		return ev.histogramQuantile(n)
+	case "label_replace", "label_join":
+		return ev.relabel(n)
 	case "sort", "sort_desc":
 		return ev.sort(n)
 	case "vector":

@@ -102,11 +102,13 @@ func TestTakesNearlyAllOfTheCorpus(t *testing.T) {
 	}
 }
 
-func TestCountValuesEqualsTheEngine(t *testing.T) {
+func TestCountingValuesAndRelabellingEqualTheEngine(t *testing.T) {
 	data, g := corpus.RandomSeries(rand.New(rand.NewPCG(1, 0)), 0, 900_000), leaf.Between(60_000, 900_000, 40_000)
 	for _, text := range []string{
 		`count_values("v", round(g))`, `count_values by (job) ("pod", ceil(-meta))`, `count_values without (job) ("pod", round(g, 5))`,
 		`count_values without (pod) ("v", floor(meta) / floor(meta))`, `count_values by (__name__) ("v", g)`,
+		`label_join(g, "job", "-", "pod", "none", "job")`, `label_join(g, "job", "")`, `label_replace(g, "__name__", "${n}_$2", "pod", "(?P<n>p)([0-3])")`,
+		`label_replace(g, "job", "", "", "")`, `label_replace(g, "job", "x", "pod", "p")`,
 	} {
 		q := mustSplit(t, text)
 		leaves, _ := leavesOf(data, q, g)

@@ -5,7 +5,6 @@ import (
 	"slices"
 	"strconv"
 
-	"github.com/prometheus/common/model"
 	"github.com/prometheus/prometheus/model/labels"
 	"github.com/prometheus/prometheus/promql/parser"
 	"github.com/prometheus/prometheus/schema"
@@ -16,7 +15,7 @@ const maxValueCells = 2 << 20
 
 func (ev *evaluator) countValues(n *parser.AggregateExpr) (vector, bool) {
 	name, ok := n.Param.(*parser.StringLiteral)
-	if !ok || !model.UTF8Validation.IsValidLabelName(name.Val) || schema.IsMetadataLabel(name.Val) || slices.Contains(n.Grouping, name.Val) {
+	if !ok || invalidName(name.Val) || schema.IsMetadataLabel(name.Val) || slices.Contains(n.Grouping, name.Val) {
 		return nil, false
 	}
 	vec, ok := ev.vector(n.Expr)
