@@ -14,7 +14,7 @@ type halfPushCommand struct {
 	Tidemark string        `required:"" type:"existingfile" placeholder:"PROGRAM" help:"The tidemark program."`
 	Nodes    int           `default:"400" help:"Node processes to start on this machine."`
 	Reach    int           `default:"230" help:"How many of them get a version before the controller dies."`
-	Spread   int           `default:"32" help:"Shards per metric. 1024 puts a metric on every shard."`
+	Spread   int           `default:"24" help:"Shards per metric. 1024 puts a metric on every shard."`
 	Hold     time.Duration `default:"20s" help:"How long the controller stays dead."`
 	Output   outputFlags   `embed:""`
 }

@@ -20,7 +20,7 @@ type clusterFlags struct {
 	Retention    duration `default:"15d" help:"How long samples are kept. Lowering it deletes data. Without the flag, a cluster keeps to what it was last given."`
 	RebuildAfter duration `default:"3m" help:"How long a node is down before its shards are copied elsewhere. Too low copies at every reboot."`
 	Shards       int      `default:"1024" help:"Shards of a new cluster, a power of two. It cannot change later, and should be at least the most nodes that there will be."`
-	Spread       int      `default:"32" help:"Shards per metric in a new cluster. Too few make a large metric a hot spot; too many make every query ask many nodes."`
+	Spread       int      `default:"24" help:"Shards per metric in a new cluster, doubled for a histogram's buckets. Too few make a large metric a hot spot; too many make every query ask many nodes."`
 }
 
 func (f clusterFlags) layout() placement.Layout {

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"math/bits"
 	"slices"
+	"strings"
 
 	"github.com/cespare/xxhash/v2"
 	"github.com/prometheus/common/model"
@@ -21,11 +22,11 @@ const golden = 0x9e3779b97f4a7c15
 // leaves that choice to all its labels too.
 type Layout struct {
 	Shards int `json:"shards"` // a power of two
-	Spread int `json:"spread"` // the shards that one metric uses, at most Shards
+	Spread int `json:"spread"` // the shards that a metric uses, at most Shards; see SpreadOf
 }
 
 // Default lets a cluster grow from three nodes to about 400.
-func Default() Layout { return Layout{Shards: 1024, Spread: 32} }
+func Default() Layout { return Layout{Shards: 1024, Spread: 24} }
 
 // Validate reports why a layout cannot be used.
 func (l Layout) Validate() error {
@@ -38,13 +39,27 @@ func (l Layout) Validate() error {
 	return nil
 }
 
-// There are two bands of four rows, or as many of those as divide the spread. With more, a metric that comes from one
-// job or one instance would be a hot spot.
-func (l Layout) bands() int { return min(l.Spread&-l.Spread, 2) }
-func (l Layout) rows() int  { return min(l.Spread&-l.Spread, 8) / l.bands() }
+type grid struct{ bands, rows, columns int }
+
+// gridOf gives a metric two bands of four rows, or as many of those as divide the spread. With more, a metric that
+// comes from one job or one instance would be a hot spot. Histograms' buckets get twice the rows, since they tend to
+// be the largest metrics, and the name is all that tells so in advance.
+func (l Layout) gridOf(metric string) grid {
+	cells := min(l.Spread&-l.Spread, 8)
+	g := grid{bands: min(cells, 2), rows: max(cells/2, 1), columns: l.Spread / cells}
+	if strings.HasSuffix(metric, "_bucket") && 2*l.Spread <= l.Shards {
+		g.rows *= 2
+	}
+	return g
+}
+
+func (g grid) size() int { return g.bands * g.rows * g.columns }
 
 // cell returns which of a metric's shards is at a place in the grid.
-func (l Layout) cell(band, row, column int) int { return (column*l.rows()+row)*l.bands() + band }
+func (g grid) cell(band, row, column int) int { return (column*g.rows+row)*g.bands + band }
+
+// SpreadOf returns how many shards a metric uses.
+func (l Layout) SpreadOf(metric string) int { return l.gridOf(metric).size() }
 
 // choose returns the one of n bands or rows that a label's value picks. It differs by metric, so that two large jobs
 // share a band only in some metrics.
@@ -74,15 +89,17 @@ func (l Layout) ShardOf(ls labels.Labels) int {
 			rest = bits.RotateLeft64(rest, 29)
 		}
 	})
-	metric, i := xxhash.Sum64String(ls.Get(model.MetricNameLabel)), int(rest%uint64(l.Spread))
-	band, row, column := i%l.bands(), i/l.bands()%l.rows(), i/l.bands()/l.rows()
+	name := ls.Get(model.MetricNameLabel)
+	metric, g := xxhash.Sum64String(name), l.gridOf(name)
+	i := int(rest % uint64(g.size()))
+	band, row, column := i%g.bands, i/g.bands%g.rows, i/g.bands/g.rows
 	if job := ls.Get(model.JobLabel); job != "" {
-		band = choose(metric, job, l.bands())
+		band = choose(metric, job, g.bands)
 	}
 	if instance := ls.Get(model.InstanceLabel); instance != "" {
-		row = choose(metric, instance, l.rows())
+		row = choose(metric, instance, g.rows)
 	}
-	return l.nth(metric, l.cell(band, row, column))
+	return l.nth(metric, g.cell(band, row, column))
 }
 
 // ShardsFor returns, in order, every shard that can hold a series which the matchers select.
@@ -98,12 +115,12 @@ func ShardsFor[S ~uint32](l Layout, ms []*labels.Matcher) []S {
 	out := make([]S, 0, len(names)*l.Spread)
 	jobs, instances := possibleValues(ms, model.JobLabel), possibleValues(ms, model.InstanceLabel)
 	for _, name := range names {
-		metric := xxhash.Sum64String(name)
-		rows := choices(metric, instances, l.rows())
-		for _, band := range choices(metric, jobs, l.bands()) {
+		metric, g := xxhash.Sum64String(name), l.gridOf(name)
+		rows := choices(metric, instances, g.rows)
+		for _, band := range choices(metric, jobs, g.bands) {
 			for _, row := range rows {
-				for column := range l.Spread / l.bands() / l.rows() {
-					out = append(out, S(l.nth(metric, l.cell(band, row, column))))
+				for column := range g.columns {
+					out = append(out, S(l.nth(metric, g.cell(band, row, column))))
 				}
 			}
 		}

@@ -21,7 +21,7 @@ func TestShardsForOmitsNoMatchingSeries(t *testing.T) {
 	for range 20_000 {
 		l := pick(r, Default(), Layout{1, 1}, Layout{64, 30}, Layout{16, 16}, Layout{8, 4}, Layout{16, 12}, Layout{8, 7})
 		require.NoError(t, l.Validate())
-		ms := []*labels.Matcher{labels.MustNewMatcher(labels.MatchRegexp, "__name__", pick(r, "a", "a", "a|b", ".+"))}
+		ms := []*labels.Matcher{labels.MustNewMatcher(labels.MatchRegexp, "__name__", pick(r, "a", "a", "a|b", ".+", "a_bucket", "a|a_bucket"))}
 		for range r.IntN(4) {
 			kind := pick(r, labels.MatchEqual, labels.MatchRegexp, labels.MatchRegexp, labels.MatchNotEqual, labels.MatchNotRegexp)
 			value := pick(r, "", "a", "b", "A", "a|b", "a|", "(a|c)?", "(?i)a", "(?i:a)|b", "[a-c]", "a.*", ".*", ".+", "^a$", "ab?")
@@ -33,7 +33,7 @@ func TestShardsForOmitsNoMatchingSeries(t *testing.T) {
 		for range 30 {
 			b := labels.NewBuilder(labels.FromStrings("n", fmt.Sprint(r.Int())))
 			for _, name := range names {
-				b.Set(name, pick(r, "", "a", "a", "b", "c", "A", "ab", "a|b"))
+				b.Set(name, pick(r, "", "a", "a", "b", "c", "A", "ab", "a|b", "a_bucket"))
 			}
 			ls := b.Labels()
 			if slices.ContainsFunc(ms, func(m *labels.Matcher) bool { return !m.Matches(ls.Get(m.Name)) }) {
@@ -52,11 +52,17 @@ func TestShardsForOmitsNoMatchingSeries(t *testing.T) {
 
 func TestSeriesFillTheShardsThatAQueryAsks(t *testing.T) {
 	l := Default()
+	job, instance := []string{"job", "j"}, []string{"instance", "i"}
+	both := slices.Concat(job, instance)
 	for _, c := range []struct {
+		metric string
 		source []string
 		shards int
-	}{{nil, 32}, {[]string{"job", "j"}, 16}, {[]string{"instance", "i"}, 8}, {[]string{"job", "j", "instance", "i"}, 4}} {
-		source := labels.FromStrings(append(c.source, "__name__", "m")...)
+	}{
+		{"m", nil, 24}, {"m", job, 12}, {"m", instance, 6}, {"m", both, 3},
+		{"m_bucket", nil, 48}, {"m_bucket", job, 24}, {"m_bucket", instance, 6}, {"m_bucket", both, 3},
+	} {
+		source := labels.FromStrings(append([]string{"__name__", c.metric}, c.source...)...)
 		var ms []*labels.Matcher
 		source.Range(func(lb labels.Label) { ms = append(ms, labels.MustNewMatcher(labels.MatchEqual, lb.Name, lb.Value)) })
 		held := map[int]int{}
@@ -78,4 +84,15 @@ func TestAHistogramsBucketsShareAShard(t *testing.T) {
 	for le := range 20 {
 		require.Equal(t, bucket(0), bucket(le))
 	}
+}
+
+// Stored series are where these say. A change needs a new version of the identity file.
+func TestTheFunctionIsPartOfTheFormat(t *testing.T) {
+	var got []int
+	for _, name := range []string{"m", "m_bucket"} {
+		for _, more := range [][]string{{"job", "j"}, {"instance", "i"}, {"job", "k", "instance", "h", "n", "1"}, {"n", "2"}} {
+			got = append(got, Default().ShardOf(labels.FromStrings(append(more, "__name__", name)...)))
+		}
+	}
+	require.Equal(t, []int{677, 850, 783, 504, 523, 250, 57, 336}, got)
 }

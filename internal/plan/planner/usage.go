@@ -60,12 +60,12 @@ func (u *usage) oversized(copies int64) bool {
 func warmCopies(m *cluster.Map) int64 { return int64(min(max(m.Copies, 1), 2)) }
 
 // estimate guesses what a summary will cost, from the size of the leaf that the gateways saw.
-func estimate(size demand.Size, w plan.Window, m *cluster.Map) telemetry.Budget {
+func estimate(metric string, size demand.Size, w plan.Window, m *cluster.Map) telemetry.Budget {
 	const (
 		bytesPerSeries, bytesPerGroup, bytesPerValue, bytesPerShard = 70, 150, 9, 300
 		perValue                                                    = 300 * time.Nanosecond
 	)
-	copies, spread := warmCopies(m), int64(m.Layout.Spread)
+	copies, spread := warmCopies(m), int64(m.Layout.SpreadOf(metric))
 	groups := min(size.Series, size.Groups*spread) // a group has a part on each shard that holds one of its series
 	b := telemetry.Budget{Bytes: copies * (size.Series*bytesPerSeries + groups*(bytesPerGroup+w.Steps()*bytesPerValue) + min(size.Series+1, spread)*bytesPerShard)}
 	if w.Step > 0 && w.Until == 0 {

@@ -27,7 +27,7 @@ import (
 )
 
 // The identity file's version is also that of the placement function, so that a folder placed otherwise is refused.
-const identityFile, identityMagic, identityVersion = "identity", "TMID", 2
+const identityFile, identityMagic, identityVersion = "identity", "TMID", 3
 
 // Config is the settings that every role has.
 type Config struct {
