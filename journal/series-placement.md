@@ -1,7 +1,8 @@
 # Which shard holds a series
 
 This decides what is on users' disks, so it was raced before the first release. [placement.md](placement.md) is about the
-next step, shards to nodes.
+next step, shards to nodes. There were two races. The first chose placement by source, and
+[the second](#the-second-race-spread-that-follows-size) chose today's sizes: 24 shards a metric, and 48 for a histogram's buckets.
 
 ## The problem
 
@@ -14,7 +15,7 @@ shards, and each summary had 32 parts, most with nearly all its groups.
 - **By source.** A metric's shards are a grid of bands × rows × columns: `job` picks the band, `instance` the row, and all
   labels the column. Columns are the defence against one huge source. A missing label leaves its choice to all labels, so
   data with neither is placed as before, and `instance=""` prunes nothing.
-- **Spread that follows size.** Not built, for lack of time. Its row below is an estimate by simulation only.
+- **Spread that follows size.** Not built until the second race. Its row below is an estimate by simulation only.
 
 All but the last can be run at `b117b4b`, with `--spread`, `--bands` and `--rows`. `4e852dc` removed the losers.
 
@@ -103,3 +104,134 @@ The rest needed no change. A cache entry is keyed by its text, which fixes its s
 its metric, so a narrower query finds it wherever it asks. Look-ups and raw reads take their shards from the same
 `ShardsFor`, and a property test checks that it omits no matching series. The planner's first guess at a summary's size still
 assumes 32 parts, which errs on the high side.
+
+## The second race: spread that follows size
+
+With 32 shards for every metric, a tiny one costs 32 reads, and the largest leaves the busiest of 1,000 nodes at 2.7 times
+the mean. The estimate above promised to cure both. `dd64785` builds it (`--quota`), along with static grids that depend on
+the name (`--grids`). `97e351d` removes both settings.
+
+### What was built
+
+A metric has tiers of 1, 4, 16 and 64 shards, as grids of 1 × 1 × 1, 2 × 2 × 1, 4 × 4 × 1 and 2 × 8 × 4, so `job` and `instance`
+still prune. A gateway offers a series to one shard of each tier in turn. The shard takes it if it knows it or is still open
+to the metric. Otherwise the gateway sends the labels and samples again, to the next tier.
+
+- **Whole series.** A shard closes for good, in its log, and the entry carries the quota. So racing or restarted gateways are
+  passed on by the same shards. "Knows it" must mean live, or with a sample above the retention floor, since replicas
+  differ in what compaction has deleted below it.
+- **Churn.** The quota counts live series, so steady churn opens no further tier. But a closed shard empties and is still
+  asked. A rollout counts old and new pods together for a quarter of an hour, and a tier never goes away.
+- **Reads.** A gateway guesses a metric's last tier, and each shard's reply names the tier that it passes series to. If
+  that was not asked, the read is repeated. Cache entries record the tier that their log positions belong to. Backups go by shard.
+- **Summaries** had parts on all 85 shards, because a node cannot know which tiers are open. Making them lazily was not built.
+
+It passed a property test in which tiers open under cache entries, summaries and shared rounds (40 seeds), and a test of real
+processes with two racing gateways and a restart. It had lost before it was due for the other end-to-end tests and the fault
+run, so it ran neither. One defect is known from reading: a node at its series limit counts series that it would only
+pass on, and so would refuse them.
+
+### Real clusters
+
+Four clusters and their benchmarks shared three cores of a machine with eight other builds on it, through `scripts/lanes.sh`:
+`--scale 0.004 --queries 1200 --history 10m --warmup 65s --duration 40s`. A quota of 64 is 16,000 scaled down, so it stands
+for full load. 16,000 itself is what a user with these 48,000 series would see. *16, 64* is static: 2 × 4 × 2, and 4 × 4 × 4 for
+names that end in `_bucket`. Each line is one run of 600 to 700 panels, so trust the counts and the cores, and not the waits.
+No request failed, and none of the 78 to 104 answers checked in each run was wrong.
+
+| nodes, seed, fleet | layout | shards | frames | cores | peak GB | disk MB | history load, s | panel p50 / p99, ms |
+|---|---|---|---|---|---|---|---|---|
+| 3, 1 | 32 | 22.1 | 1.6 | 0.21 | 0.7 | 237 | 3 | 13 / 63 |
+| | 16, 64 | 15.9 | 1.6 | 0.21 | 0.8 | 234 | 5 | 15 / 71 |
+| | quota 64 | 20.1 | 1.4 | 0.20 | 0.9 | 463 | 9 | 13 / 36 |
+| | quota 16,000 | 1.0 | 0.9 | 0.19 | 1.0 | 226 | 6 | 10 / 40 |
+| 3, 2 | 32 | 21.4 | 1.6 | 0.22 | 1.0 | 237 | 2 | 8 / 51 |
+| | 16, 64 | 13.6 | 1.6 | 0.20 | 0.8 | 233 | 4 | 8 / 56 |
+| | quota 64 | 20.9 | 1.4 | 0.20 | 1.1 | 467 | 6 | 8 / 31 |
+| | quota 16,000 | 1.0 | 0.9 | 0.18 | 0.7 | 226 | 5 | 6 / 36 |
+| 24, 1 | 32 | 22.2 | 7.9 | 0.48 | 1.6 | 236 | 7 | 57 / 226 |
+| | 16, 64 | 15.9 | 6.2 | 0.47 | 1.6 | 235 | 12 | 56 / 270 |
+| | quota 64 | 19.9 | 5.0 | 0.47 | 1.7 | 480 | 21 | 46 / 135 |
+| | quota 16,000 | 1.0 | 1.0 | 0.43 | 1.5 | 228 | 13 | 30 / 84 |
+| 24, 2 | 32 | 21.3 | 7.9 | 0.54 | 1.6 | 237 | 11 | 49 / 147 |
+| | 16, 64 | 13.6 | 5.8 | 0.53 | 1.6 | 234 | 12 | 27 / 126 |
+| | quota 64 | 18.2 | 5.0 | 0.55 | 1.8 | 557 | 27 | 29 / 224 |
+| | quota 16,000 | 1.0 | 1.0 | 0.47 | 1.6 | 227 | 14 | 12 / 65 |
+| 24, 1, huge | 32 | 17.6 | 6.8 | 0.49 | 1.5 | 229 | 7 | 34 / 121 |
+| | 16, 64 | 11.3 | 4.9 | 0.49 | 1.5 | 228 | 15 | 32 / 144 |
+| | quota 64 | 15.5 | 4.2 | 0.49 | 2.2 | 565 | 26 | 26 / 136 |
+| | quota 16,000 | 1.0 | 1.0 | 0.45 | 1.5 | 218 | 13 | 27 / 97 |
+| 24, 2, bare | 32 | 32.0 | 11.9 | 0.62 | 1.7 | 242 | 9 | 70 / 224 |
+| | 16, 64 | 21.9 | 9.2 | 0.57 | 1.8 | 243 | 18 | 47 / 224 |
+| | quota 64 | 25.4 | 6.3 | 0.57 | 2.3 | 605 | 35 | 20 / 180 |
+| | quota 16,000 | 1.0 | 1.0 | 0.47 | 1.6 | 229 | 18 | 38 / 171 |
+
+The disk doubles because samples go into the log of every tier that passes them on, and these runs end before a checkpoint.
+The clusters started two seconds apart, 32 first, which flatters its load time.
+
+New series were timed by `go test ./e2e -run CostOfNewSeries -new-series 150000 -v` at `dd64785`: one metric that reaches the
+last tier, on three nodes, twice each. The figures are CPU seconds of the whole cluster for one sample of each series.
+
+| | new | known | after a gateway's restart | label sets sent |
+|---|---|---|---|---|
+| 32 | 2.5, 2.4 | 0.50, 0.55 | 1.2, 1.5 | 150,000 |
+| tiers | 5.7, 5.6 | 0.54, 0.52 | 4.3, 4.4 | 573,000 |
+
+All of a metric's series pass through its one first shard, for each gateway and each restart. At full load that is over two million.
+
+### Full load, by simulation
+
+`TestBalanceOfLayouts` now also replays a minute of the benchmark's queries against the settled map, after every pod has
+been replaced once where there are tiers. *Frames* are the nodes that one query asks, of 400. *Part* is an estimate of the
+series that a query selects on its fullest shard, in thousands, which is what an exact read waits for. *Held* is the busiest
+node's series over the mean. Both fleet sizes have 12 million series. The first table is seed 1 of the usual fleet.
+
+| layout (others, `_bucket`) | frames: mean | p99 | part: p99 | p99.9 | held: 400 | 1,000 |
+|---|---|---|---|---|---|---|
+| 32 | 20.6 | 56 | 7.9 | 40 | 1.08 | 2.7 |
+| 16 | 10.6 | 30 | | | 2.1 | 5.2 |
+| 64 | 38.6 | 98 | | | 1.08 | 1.6 |
+| quota 1,000 | 40.5 | 119 | | | 1.08 | 1.7 |
+| quota 4,000 | 23.0 | 83 | | | 1.08 | 1.8 |
+| quota 16,000 | 14.4 | 82 | 13.0 | 21 | 1.13 | 2.0 |
+| 16, 64 | 14.1 | 62 | 9.3 | 80 | 1.10 | 2.3 |
+| 24, 64 | 19.7 | 63 | 5.1 | 54 | 1.05 | 1.8 |
+| 32, 64 | 23.8 | 63 | 4.9 | 40 | 1.07 | 1.6 |
+| **24, 48** | 18.1 | 47 | 6.4 | 54 | 1.08 | 2.1 |
+
+| mean frames; held at 400 and 1,000 | 32 | quota 16,000 | 16, 64 | **24, 48** |
+|---|---|---|---|---|
+| usual, seed 2 | 19.1; 1.10, 2.8 | 14.0; 1.08, 1.7 | 12.6; 1.08, 2.5 | 16.6; 1.07, 2.1 |
+| huge, seed 2 | 19.9; 1.09, 2.7 | 14.4; 1.08, 2.1 | 13.1; 1.33, 3.3 | 17.1; 1.08, 2.3 |
+| bare, seed 1 | 31.6; 1.08, 2.5 | 19.4; 1.11, 1.9 | 23.1; 1.08, 2.6 | 27.7; 1.08, 2.0 |
+| one job, seed 1 | 28.3; 2.0, 4.9 | 25.4; 1.16, 2.9 | 21.1; 1.7, 4.2 | 24.6; 1.5, 3.7 |
+
+I had taken the estimate's quota of 4,000 for granted. It sends more frames than 32 shards do, because dashboards read the
+large metrics, and even a query about one pod asks a shard in every tier.
+
+### The choice
+
+Tiers lost, although not everywhere. For a small user they are the best: one frame a query, and 8 to 24% fewer cores. They
+balance one job best, and on 24 nodes they sent the fewest frames even with the quota scaled. But at 400 nodes they save no more frames than a narrower static grid. The widest queries ask half as many
+nodes again, and the p99 part is two thirds larger, and the p99 is the figure that matters most. New series cost 2.3 times the
+CPU, and a gateway's restart over three times. Each read path must also report tiers or be silently partial. While I worked,
+a new path for label look-ups landed that merged cleanly and did not. That is no clear win, and this choice is permanent.
+
+The name says in advance most of what tiers learn: the largest metrics are histograms' buckets. 16 and 64 saves the most frames,
+but doubles the largest part and balances a huge source worse than before. **24 and 48** beats 32 in frames and in balance at
+1,000 nodes in every fleet. Its price is that a large metric of another name has a third more series on each shard. So if
+histograms are native, or named otherwise, it is only a narrower spread.
+
+On 24 real nodes, with the settings above, 24 and 48 asked 19.7 and 17.8 shards in 7.5 and 7.3 frames on two seeds, against 22.2
+and 21.1 in 7.9 and 7.6. No answer was wrong. Writes stalled for about a minute in all four clusters at once, and 75 requests failed in one of
+those with 32. I suspect the shared disk and did not confirm it, so I report no waits or cores. The gain at 400 nodes is simulated only.
+
+### Two wrong answers found on the way
+
+The property test for tiers feeds series in late, on a gateway where every summary is hot. It failed twice, neither time because
+of tiers, and stays as `TestEveryPathFindsSeriesThatArriveLate`.
+
+- A shared round for a selector with no single metric name asked only the shards of the empty name (`e22de11`). The first race
+  brought that in, in the very fix described under "What pruning could have broken".
+- An instant summary of a window over a subquery used the running stats of the raw samples (`6fb43a2`). Two changes, each
+  right alone, had landed minutes apart.
