@@ -34,6 +34,9 @@ func ListValues(name string) *Listing {
 // Size returns how many texts l holds, and their length.
 func (l *Listing) Size() (texts, bytes int) { return len(l.found) + len(l.shapes), l.bytes }
 
+// Absorb adds what another Listing of the same kind has found.
+func (l *Listing) Absorb(o *Listing) { maps.Copy(l.found, o.found) }
+
 // Sorted returns what l has found.
 func (l *Listing) Sorted() []string { return slices.Sorted(maps.Keys(l.found)) }
 

@@ -90,6 +90,7 @@ func hourQuestions() []question {
 		{"whole range, instant", 0, `sum by (job) (increase(` + requests + `[$range]))`},
 		{"range selector", 0, grpc + `[5m]`},
 		{"parameter that moves at each step", panel, `min by (job) (predict_linear(` + noisy + `[5m], 3600 - time() % 3600))`},
+		{"parameter from a moving metric", panel, `min by (job) (predict_linear(` + noisy + `[5m], scalar(avg(go_goroutines))))`},
 		{"parameter from a metric", panel, `max by (job) (quantile_over_time(scalar(avg(up)) / 2, ` + noisy + `[5m]))`},
 
 		{"native quantile", panel, `histogram_quantile(0.99, sum by (job) (rate(` + native + `[1m])))`},

@@ -31,6 +31,7 @@ func randomTower(r *rand.Rand) string {
 // randomSubquery returns a window function over a subquery of single series.
 func randomSubquery(r *rand.Rand) string {
 	inner := oracle.Pick(r, "g", "rate(c_total[1m])", "(g > 9)", "(-irate(c_total[1m]))", "timestamp(g)", "rate(g[1m])", "predict_linear(g[2m], 9)",
+		"predict_linear(g[2m], 100 - time() % 100)",
 		"last_over_time(g[20s])", "(g offset 10s)", `{__name__=~"g|g2"}`)
 	window := oracle.Pick(r, "[3m:]", "[2m:45s]", "[10s:7s]", "[20s:1m]", "[90s:30s] offset 47s", "[1m:15s] offset -20s", "[2s:1ms]")
 	return oracle.Pick(r, "", "sum by (job) ", "max ") + "(" + fmt.Sprintf(oracle.Pick(r,
@@ -106,6 +107,10 @@ func TestAParameterThatHoldsStillIsLeftToTheShards(t *testing.T) {
 		`quantile_over_time(scalar(changed), m[1m]) or q`:                                      true,
 		`scalar(sum(predict_linear(m[1m], scalar(changed))))`:                                  true,
 		`quantile_over_time(scalar(changed), m[1m]) * scalar(q @ end())`:                       false,
+		`max(predict_linear(m[1m], (-1) ^ 2 * 100 - (time() - 7) % 100))`:                      true,
+		`predict_linear(m[1m], 30 / (time() % 60))`:                                            true,
+		`avg_over_time(predict_linear(m[1m], time() % 99)[1m:20s] offset 7s)`:                  true,
+		`predict_linear(m[1m] offset 15s, time() % 1000)`:                                      false,
 		`quantile_over_time(scalar(moving), m[1m])`:                                            false,
 		`max_over_time(quantile_over_time(scalar(q), m[1m])[1m:15s])`:                          false,
 	} {

@@ -24,10 +24,11 @@ type frame struct {
 	timing timing
 
 	// Scratch for kernels.
-	marks   []int32
-	numbers []float64
-	pairs   []pair
-	moments []moments
+	marks    []int32
+	numbers  []float64
+	pairs    []pair
+	moments  []moments
+	horizons horizons
 }
 
 func resize[T any](s []T, n int) []T { return slices.Grow(s[:0], n)[:n] }

@@ -3,6 +3,7 @@ package kernel
 import (
 	"math"
 
+	"harborline.example/tidemark/internal/read/leaf"
 	"harborline.example/tidemark/internal/read/partial"
 )
 
@@ -72,12 +73,33 @@ func deriv(f *frame) bool {
 }
 
 func predictLinear(f *frame) bool {
-	ahead := f.window.call.params[0]
-	return ahead*0 == 0 && slideMoments(f, func(i int, m moments) float64 {
+	ahead, finite := f.horizons.on(f.window.call, f.grid)
+	return finite && slideMoments(f, func(i int, m moments) float64 {
 		if m.n < 2 {
 			return partial.Absent()
 		}
-		fromMean := float64(f.grid.At(i)-f.t[m.first])/1000 - m.t + ahead
+		fromMean := float64(f.grid.At(i)-f.t[m.first])/1000 - m.t + ahead[i]
 		return f.v[m.first] + (m.v + m.tv/m.tt*fromMean)
 	})
+}
+
+// horizons has predict_linear's parameter at each step, which is the same for series after series.
+type horizons struct {
+	call   *call
+	grid   leaf.Grid
+	ahead  []float64
+	finite bool
+}
+
+func (h *horizons) on(c *call, g leaf.Grid) (ahead []float64, finite bool) {
+	if h.call != c || h.grid != g {
+		h.call, h.grid, h.ahead, h.finite = c, g, resize(h.ahead, g.N), true
+		for i := range h.ahead {
+			if h.ahead[i] = c.params[0]; c.horizon != nil {
+				h.ahead[i] = c.horizon(g.At(i))
+			}
+			h.finite = h.finite && h.ahead[i]*0 == 0
+		}
+	}
+	return h.ahead, h.finite
 }

@@ -24,6 +24,7 @@ import (
 
 	"harborline.example/tidemark/internal/fault"
 	"harborline.example/tidemark/internal/read/leaf"
+	"harborline.example/tidemark/internal/read/split"
 )
 
 // Program is a compiled Leaf.Series.
@@ -182,6 +183,8 @@ type call struct {
 	run     promql.FunctionCall
 	operand int       // the argument that is not constant
 	params  []float64 // the others
+	// horizon, if set, gives predict_linear's parameter for a step's time, in place of params[0].
+	horizon func(t int64) float64
 }
 
 func newCall(n *parser.Call) (*call, error) {
@@ -189,6 +192,8 @@ func newCall(n *parser.Call) (*call, error) {
 	for i, arg := range n.Args {
 		if v, ok := constant(arg); ok {
 			c.params = append(c.params, v)
+		} else if horizon := split.OfTime(arg); horizon != nil && n.Func.Name == "predict_linear" {
+			c.params, c.horizon = append(c.params, 0), horizon
 		} else {
 			c.operand = i
 		}

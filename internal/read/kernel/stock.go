@@ -41,6 +41,9 @@ func (s *stock) setArgs(c *call, operand int) {
 func (r *Runner) callStock(c *call, i int, window promql.Matrix) {
 	s := &r.stock
 	s.helper.Ts = r.steps.Grid.At(i)
+	if c.horizon != nil {
+		s.samples[0].F = c.horizon(s.helper.Ts)
+	}
 	out, notes := c.run(s.args, window, c.Args, &s.helper)
 	s.helper.Out = out[:0]
 	r.clearStep(i)

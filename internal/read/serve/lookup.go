@@ -110,11 +110,13 @@ func (q *query) listLabels(req *shardapi.LookupRequest) (all []string, attests [
 			texts, bytes := own[0].Size()
 			return own, q.held.grow(int64((texts-hadTexts)*bytesPerResult + bytes - hadBytes))
 		})
-	for _, l := range listings {
-		all = append(all, l.Sorted()...)
+	if len(listings) == 0 {
+		return nil, attests, err
 	}
-	slices.Sort(all)
-	if all = slices.Compact(all); req.Limit > 0 {
+	for _, l := range listings[1:] {
+		listings[0].Absorb(l)
+	}
+	if all = listings[0].Sorted(); req.Limit > 0 {
 		all = all[:min(len(all), req.Limit)]
 	}
 	return all, attests, err

@@ -47,3 +47,17 @@ func (s *splitter) ofNativeHistograms(n *parser.Call, in *scope) (chain, bool) {
 	ch.wagered, ch.filtered = true, true // it shrinks the answer as a filter does
 	return ch, ok && metric != "" && !strings.HasSuffix(metric, "_bucket")
 }
+
+// forecast returns the chain of predict_linear with a horizon that follows from the time, such as the end of the day.
+// An offset would move that time in a leaf.
+func (s *splitter) forecast(n *parser.Call, in *scope) (chain, bool) {
+	fixed := *n
+	fixed.Args = parser.Expressions{n.Args[0], &parser.NumberLiteral{}}
+	ms, isSelector := n.Args[0].(*parser.MatrixSelector)
+	if !isSelector || OfTime(n.Args[1]) == nil {
+		return chain{}, false
+	}
+	ch, ok := s.window(&fixed, in)
+	ch.Series = "predict_linear(" + leaf.Placeholder + "[" + model.Duration(ms.Range).String() + "], " + n.Args[1].String() + ")"
+	return ch, ok && ch.offset == 0
+}

@@ -146,6 +146,9 @@ func (s *splitter) window(n *parser.Call, in *scope) (chain, bool) {
 	i := slices.Index(n.Func.ArgTypes, parser.ValueTypeMatrix)
 	ms, isSelector := n.Args[i].(*parser.MatrixSelector)
 	params, allConstant := constants(slices.Concat(n.Args[:i], n.Args[i+1:]))
+	if !allConstant && name == "predict_linear" {
+		return s.forecast(n, in)
+	}
 	if !allConstant || name == "absent_over_time" {
 		return chain{}, false
 	}

@@ -63,3 +63,24 @@ func Arithmetic(op parser.ItemType) func(a, b float64) float64 {
 	}
 	return nil
 }
+
+// OfTime returns e as a function of the step's time in milliseconds, or nil unless it is arithmetic on time() and literals.
+func OfTime(e parser.Expr) func(t int64) float64 {
+	switch n := e.(type) {
+	case *parser.ParenExpr:
+		return OfTime(n.Expr)
+	case *parser.Call:
+		if n.Func.Name == "time" {
+			return func(t int64) float64 { return float64(t) / 1000 }
+		}
+	case *parser.BinaryExpr:
+		if op, a, b := Arithmetic(n.Op), OfTime(n.LHS), OfTime(n.RHS); op != nil && a != nil && b != nil {
+			return func(t int64) float64 { return op(a(t), b(t)) }
+		}
+	default:
+		if c, ok := Constant(e); ok {
+			return func(int64) float64 { return c }
+		}
+	}
+	return nil
+}

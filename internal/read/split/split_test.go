@@ -106,13 +106,14 @@ func TestSketchOnlyWhereTheBoundSurvives(t *testing.T) {
 
 func TestWhatMayBeCached(t *testing.T) {
 	for text, want := range map[string][2]bool{ // Contextual, Stepwise
-		`sum(x offset 1h)`:              {false, true},
-		`rate(x[1m + 30s])`:             {false, true},
-		`x @ 5`:                         {false, false},
-		`x @ start()`:                   {true, false},
-		`rate(x[5m:] @ end())`:          {true, false},
-		`rate(x[4 * step()])`:           {true, false},
-		`predict_linear(x[1m], time())`: {false, false},
+		`sum(x offset 1h)`:                 {false, true},
+		`rate(x[1m + 30s])`:                {false, true},
+		`x @ 5`:                            {false, false},
+		`x @ start()`:                      {true, false},
+		`rate(x[5m:] @ end())`:             {true, false},
+		`rate(x[4 * step()])`:              {true, false},
+		`predict_linear(x[1m], time())`:    {false, true},
+		`predict_linear(x[1m], scalar(y))`: {false, false},
 	} {
 		if q := mustSplit(t, text); q.Contextual != want[0] || q.Stepwise() != want[1] {
 			t.Errorf("%s: contextual %v, stepwise %v", text, q.Contextual, q.Stepwise())
