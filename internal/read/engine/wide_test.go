@@ -1,7 +1,6 @@
 package engine_test
 
 import (
-	"context"
 	"fmt"
 	"math/rand/v2"
 	"sync"
@@ -24,7 +23,7 @@ func wideWorld(tb testing.TB, pods int, span int64) *world {
 	w, r := newWorld(tb, placement.Layout{Shards: 32, Spread: 32}), rand.New(rand.NewPCG(1, 0))
 	w.now.Store(noon)
 	for pod := range pods {
-		job, from, to := "manifest-api", noon-span, int64(noon)
+		job, from, to := "manifest-api", noon-span, noon
 		if pod >= pods/8 {
 			job = fmt.Sprint("service-", pod%299)
 		}
@@ -102,15 +101,18 @@ type replay struct {
 	replies sync.Map
 }
 
-func (r *replay) Call(ctx context.Context, addr string, m rpc.Method, req []byte) ([]byte, error) {
-	if reply, ok := r.replies.Load(addr + string(req)); ok {
-		return reply.([]byte), nil
+func (r *replay) Start(addr string, m rpc.Method, req []byte, done func([]byte, error)) (cancel func()) {
+	key := addr + string(req)
+	if reply, ok := r.replies.Load(key); ok {
+		go done(reply.([]byte), nil)
+		return func() {}
 	}
-	reply, err := r.world.Call(ctx, addr, m, req)
-	if err == nil {
-		r.replies.Store(addr+string(req), reply)
-	}
-	return reply, err
+	return r.world.Start(addr, m, req, func(reply []byte, err error) {
+		if err == nil {
+			r.replies.Store(key, reply)
+		}
+		done(reply, err)
+	})
 }
 
 // BenchmarkWide times the gateway's own work, JSON included, on panels with as many groups as full load has. A refresh

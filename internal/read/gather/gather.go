@@ -60,6 +60,7 @@ type Gatherer struct {
 	peers map[string]*peer // by address
 
 	probeTime, summaryTime average
+	usual                  usualTimes
 	hedgeCredit            atomic.Int64
 
 	frames, retries, sharedReads prometheus.Counter

@@ -64,11 +64,12 @@ type round struct {
 	seed   uint64 // makes the choice among equal replicas repeatable
 	jobs   []*job
 
-	flying  []*call
-	inbox   inbox
-	slowest time.Duration // of the calls that have answered
-	stuckAt time.Duration // since when some shard has had no replica to ask, or 0
-	retryAt time.Duration
+	flying         []*call
+	inbox          inbox
+	slowest        time.Duration // of the calls that have answered
+	slowestSummary time.Duration // of those that read only summaries
+	stuckAt        time.Duration // since when some shard has had no replica to ask, or 0
+	retryAt        time.Duration
 }
 
 func (r *round) run(ctx context.Context) error {
@@ -83,6 +84,7 @@ func (r *round) run(ctx context.Context) error {
 		}
 		if !slices.ContainsFunc(r.jobs, func(j *job) bool { return j.left > 0 }) {
 			r.avoidLosers()
+			r.g.usual.note(r.seed, r.slowestSummary)
 			return nil
 		}
 		ticked := false
@@ -255,6 +257,7 @@ func (r *round) take(c *call, it item, a answer) error {
 	r.slowest, r.stuckAt = max(r.slowest, now-c.sent), 0
 	if c.summaryOnly() {
 		r.g.summaryTime.add(min(now-c.sent, goneSilence))
+		r.slowestSummary = max(r.slowestSummary, now-c.sent)
 	}
 	return a.accept()
 }
@@ -319,7 +322,7 @@ func (r *round) whyOverdue(c *call, age, now time.Duration) string {
 	}
 	limit := 250*time.Millisecond + 4*r.slowest
 	if c.summaryOnly() {
-		limit = 2*minSilence + 8*r.g.summaryTime.get()
+		limit = 2*minSilence + 8*r.g.summaryTime.get() + 2*r.g.usual.of(r.seed)
 	}
 	if age < limit || c.wide() && r.slowest == 0 || r.g.hedgeCredit.Load() < hedgeCost {
 		return ""

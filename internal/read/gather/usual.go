@@ -1,0 +1,31 @@
+package gather
+
+import (
+	"sync/atomic"
+	"time"
+)
+
+const (
+	// Reads quicker than minUsual are left to the average of all. maxUsual bounds what one slow node can teach.
+	minUsual = 10 * time.Millisecond
+	maxUsual = 250 * time.Millisecond
+)
+
+// usualTimes remembers how long each large query's summary reads last took. Such a read takes many times the average, and
+// a hedge would repeat it on the replica that is least prepared. A slot holds part of the query's hash, and milliseconds.
+type usualTimes [1 << 12]atomic.Uint64
+
+const millisMask = 1<<16 - 1
+
+func (u *usualTimes) of(query uint64) time.Duration {
+	if v := u[query%uint64(len(u))].Load(); v&^millisMask == query&^millisMask {
+		return time.Duration(v&millisMask) * time.Millisecond
+	}
+	return 0
+}
+
+func (u *usualTimes) note(query uint64, took time.Duration) {
+	if took >= minUsual || u.of(query) > 0 {
+		u[query%uint64(len(u))].Store(query&^millisMask | uint64(min(took, maxUsual).Milliseconds()))
+	}
+}
