@@ -40,11 +40,11 @@ func (s *summary) overlapping(panes []pane, from, to int64) []pane {
 
 // add folds one series' steps into panes, making those that are missing.
 func (s *summary) add(panes []pane, g *group, series labels.Labels, steps *partial.Steps) []pane {
-	if steps.Empty() {
-		return panes
-	}
 	for t := steps.Grid.Start; t <= steps.Grid.End(); {
 		grid := s.paneOf(t)
+		if t = grid.At(paneSteps); steps.EmptyBetween(grid.Start, t-1) {
+			continue
+		}
 		i, found := len(panes)-1, true
 		if i < 0 || panes[i].start != grid.Start {
 			i, found = searchPanes(panes, grid.Start)
@@ -58,7 +58,6 @@ func (s *summary) add(panes []pane, g *group, series labels.Labels, steps *parti
 		}
 		p.table.Add(g.row, series, steps)
 		p.written = true
-		t = grid.At(paneSteps)
 	}
 	return panes
 }

@@ -12,7 +12,7 @@ import (
 // NeedsSeries, and may be the stored labels or the leaf's SeriesLabels of them.
 func (t *Table) Add(group int, series labels.Labels, s *Steps) {
 	o := align(t.grid, s.Grid)
-	if o.n == 0 || s.Empty() {
+	if o.n == 0 || s.emptyIn(o.srcRange()) {
 		return
 	}
 	c := t.open(group)

@@ -43,11 +43,10 @@ func firstNumber(row []float64) float64 { return row[0] }
 
 // combine applies f to c's rows, each w wide, and to src's, each srcWidth wide, at shared times.
 func (c *cells) combine(w int, o overlap, src span[float64], srcWidth int, f func(rows, src []float64)) {
-	lo, hi := trim(src.v, srcWidth)
-	if o = o.clip(src.lo+lo, src.lo+hi); o.n == 0 {
+	if o = o.trim(src, srcWidth); o.n == 0 {
 		return
 	}
-	lo, hi = o.dstRange()
+	lo, hi := o.dstRange()
 	rows, from := c.rows.cover(lo, hi, w, Absent()), src.v[(o.src-src.lo)*srcWidth:]
 	if o.isRun() {
 		f(rows, from[:o.n*srcWidth])
@@ -60,8 +59,19 @@ func (c *cells) combine(w int, o overlap, src span[float64], srcWidth int, f fun
 
 // copyRows is a merge into cells that have no rows yet, at shared times that form a run.
 func (c *cells) copyRows(w int, o overlap, src span[float64]) {
-	lo, hi := trim(src.v, w)
-	if o = o.clip(src.lo+lo, src.lo+hi); o.n > 0 {
+	if o = o.trim(src, w); o.n > 0 {
 		c.rows = span[float64]{o.dst, append(c.rows.v, src.v[(o.src-src.lo)*w:][:o.n*w]...)}
 	}
+}
+
+// trim drops the first and the last times for as long as src, whose rows are w wide, has none. It looks at no other
+// rows, because a long series is added to one short table after another.
+func (o overlap) trim(src span[float64], w int) overlap {
+	if o.n == 0 {
+		return o
+	}
+	from, to := o.srcRange()
+	from = max(from, src.lo)
+	lo, hi := trim(src.within(from, to, w), w)
+	return o.clip(from+lo, from+hi)
 }

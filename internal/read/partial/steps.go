@@ -64,8 +64,13 @@ func (s *Steps) MarkApproximate(i int) { s.notes.add(noteApproximate, i, i+1) }
 func KeepsBound(op leaf.Op) bool { return op == leaf.None || op == leaf.Min || op == leaf.Max }
 
 // Empty reports whether adding s to a table would change nothing.
-func (s *Steps) Empty() bool {
-	for _, v := range s.V {
+func (s *Steps) Empty() bool { return s.emptyIn(0, len(s.V)) }
+
+// EmptyBetween is Empty for a table whose times are all in [from, to]. Any note makes it false.
+func (s *Steps) EmptyBetween(from, to int64) bool { return s.emptyIn(stepRange(s.Grid, from, to)) }
+
+func (s *Steps) emptyIn(lo, hi int) bool {
+	for _, v := range s.V[lo:hi] {
 		if !IsAbsent(v) {
 			return false
 		}
