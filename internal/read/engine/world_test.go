@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"math"
 	"slices"
+	"sync"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -42,6 +43,7 @@ type world struct {
 	plan   atomic.Pointer[plan.Plan]
 	calls  atomic.Int64
 	young  atomic.Bool               // turns backfill off
+	reopen sync.RWMutex              // held to replace a shard
 	data   map[string]*promql.Series // everything written, for the oracle
 }
 
@@ -53,6 +55,15 @@ type node struct {
 	changed atomic.Pointer[chan struct{}]
 	noLease atomic.Int64 // a bit for each shard
 	keeper  *summary.Keeper
+	ticks   atomic.Int64 // that the keeper has begun
+}
+
+// ticking is a node as its keeper sees it. The keeper asks for Changed once before each tick.
+type ticking struct{ *node }
+
+func (n ticking) Changed() <-chan struct{} {
+	defer n.ticks.Add(1)
+	return n.node.Changed()
 }
 
 func newWorld(tb testing.TB, layout placement.Layout) *world {
@@ -74,7 +85,7 @@ func newWorld(tb testing.TB, layout placement.Layout) *world {
 	}
 	for _, n := range w.nodes {
 		n.apply(w.Plan())
-		n.keeper = summary.New(summary.Config{Self: n.id, Control: n, Shards: n, Now: w.Now, BackfillLimit: w.backfillLimit})
+		n.keeper = summary.New(summary.Config{Self: n.id, Control: ticking{n}, Shards: n, Now: w.Now, BackfillLimit: w.backfillLimit})
 		serve.New(serve.Config{Shards: n, Plans: n, Summaries: n.keeper}).Register(n.server)
 	}
 	tb.Cleanup(w.close)
@@ -121,8 +132,13 @@ func (w *world) Start(addr string, m rpc.Method, req []byte, done func([]byte, e
 
 func (n *node) Plan() *plan.Plan                     { return n.applied.Load() }
 func (n *node) Changed() <-chan struct{}             { return *n.changed.Load() }
-func (n *node) Held(id cluster.ShardID) *store.Shard { return n.shards[id].Shard }
 func (n *node) EndRead(cluster.ShardID, uint64) bool { return true }
+
+func (n *node) Held(id cluster.ShardID) *store.Shard {
+	n.reopen.RLock()
+	defer n.reopen.RUnlock()
+	return n.shards[id].Shard
+}
 
 func (n *node) BeginRead(id cluster.ShardID) (*store.Shard, uint64, bool) {
 	return n.Held(id), 0, n.noLease.Load()>>id&1 == 0
@@ -135,6 +151,15 @@ func (n *node) apply(p *plan.Plan) {
 	n.applied.Store(p)
 	if last := n.changed.Swap(&next); last != nil {
 		close(*last)
+	}
+}
+
+// upkeep returns once every keeper has done a whole tick at the present time.
+func (w *world) upkeep() {
+	for _, n := range w.nodes {
+		for until := n.ticks.Load() + 2; n.ticks.Load() < until; time.Sleep(50 * time.Microsecond) {
+			n.apply(n.Plan())
+		}
 	}
 }
 

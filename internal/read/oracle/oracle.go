@@ -6,6 +6,7 @@ import (
 	"context"
 	"math"
 	"slices"
+	"sort"
 	"time"
 
 	"github.com/prometheus/prometheus/model/histogram"
@@ -47,18 +48,35 @@ func Texts(notes annotations.Annotations, query string) []string {
 }
 
 func queryable(series []promql.Series) storage.Queryable {
-	series = slices.SortedFunc(slices.Values(series), byLabels)
+	sorted := make([]*promql.Series, len(series))
+	for i, s := range slices.SortedFunc(slices.Values(series), byLabels) {
+		sorted[i] = &s
+	}
+	return Queryable(sorted)
+}
+
+// Queryable gives Prometheus' engine the series, in the order that they have. Like Prometheus' own storage it gives
+// only the range that the engine asks for, which under some uses of @ is less than the engine then reads.
+func Queryable(series []*promql.Series) storage.Queryable {
 	return &storage.MockQueryable{MockQuerier: &storage.MockQuerier{
-		SelectMockFunction: func(_ bool, _ *storage.SelectHints, ms ...*labels.Matcher) storage.SeriesSet {
+		SelectMockFunction: func(_ bool, hints *storage.SelectHints, ms ...*labels.Matcher) storage.SeriesSet {
 			set := &seriesSet{}
 			for _, s := range series {
 				if !slices.ContainsFunc(ms, func(m *labels.Matcher) bool { return !m.Matches(s.Metric.Get(m.Name)) }) {
-					set.rest = append(set.rest, s)
+					set.rest = append(set.rest, within(*s, hints.Start, hints.End))
 				}
 			}
 			return set
 		},
 	}}
+}
+
+func within(s promql.Series, from, to int64) promql.Series {
+	float := func(t int64) int { return sort.Search(len(s.Floats), func(i int) bool { return s.Floats[i].T >= t }) }
+	hist := func(t int64) int {
+		return sort.Search(len(s.Histograms), func(i int) bool { return s.Histograms[i].T >= t })
+	}
+	return promql.Series{Metric: s.Metric, Floats: s.Floats[float(from):float(to+1)], Histograms: s.Histograms[hist(from):hist(to+1)]}
 }
 
 func byLabels(a, b promql.Series) int { return labels.Compare(a.Metric, b.Metric) }

@@ -66,8 +66,9 @@ func culprit(text string, expr parser.Expr) parser.Node {
 				found = n
 			}
 		case *parser.Call:
-			// An aggregation over a window has no metric name to give.
-			named := is(annotations.MixedExponentialCustomHistogramsWarning) && !strings.HasSuffix(text, `""`)
+			// An aggregation over a window has no metric name to give, unless the window only picks a sample.
+			picks := n.Func.Name == "last_over_time" || n.Func.Name == "first_over_time"
+			named := is(annotations.MixedExponentialCustomHistogramsWarning) && !strings.HasSuffix(text, `""`) && !picks
 			if slices.Contains(n.Func.ArgTypes, parser.ValueTypeMatrix) && (found == nil || named) {
 				found = n.Args[0]
 			}

@@ -57,8 +57,8 @@ func (t *Table) NoteKind(k Kind) { t.kind = t.kind.with(k) }
 // Kind returns the kind of all that was noted or merged.
 func (t *Table) Kind() Kind { return t.kind }
 
-// MayCollide reports whether series of mixed kinds lost their labels under an aggregation or a comparison, either of
-// which would hide that two of them met.
+// MayCollide reports whether series of mixed kinds lost their labels under an aggregation, a comparison or a subquery,
+// any of which would hide that two of them met.
 func (t *Table) MayCollide() bool {
-	return t.kind == mixedKind && t.leaf.DropName && (t.leaf.Op != leaf.None || strings.ContainsAny(t.leaf.Series, "<=>"))
+	return t.kind == mixedKind && t.leaf.DropName && (t.leaf.Op != leaf.None || strings.ContainsAny(t.leaf.Series, "<=>:"))
 }

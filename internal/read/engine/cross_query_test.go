@@ -1,0 +1,149 @@
+package engine_test
+
+import (
+	"fmt"
+	"maps"
+	"math/rand/v2"
+	"slices"
+	"strings"
+
+	"github.com/prometheus/prometheus/promql/parser"
+
+	"harborline.example/tidemark/internal/read/oracle"
+)
+
+// A grammar writes random PromQL over a crossing's series. $job stands for a dashboard's variable.
+type grammar struct {
+	*rand.Rand
+	windows           []string
+	large             bool // prefers the metrics that every pod has
+	overRange, others []*parser.Function
+}
+
+func newGrammar(r *rand.Rand, windows []string, large bool) *grammar {
+	g := &grammar{Rand: r, windows: windows, large: large}
+	for _, name := range slices.Sorted(maps.Keys(parser.Functions)) {
+		switch f := parser.Functions[name]; {
+		case f.Experimental || f.ReturnType != parser.ValueTypeVector || slices.Contains(f.ArgTypes, parser.ValueTypeString):
+		case slices.Contains(f.ArgTypes, parser.ValueTypeMatrix):
+			g.overRange = append(g.overRange, f)
+		default:
+			g.others = append(g.others, f)
+		}
+	}
+	return g
+}
+
+func (g *grammar) pick(choices ...string) string { return oracle.Pick(g.Rand, choices...) }
+
+// rarely returns one of the choices once in n times.
+func (g *grammar) rarely(n int, choices ...string) string {
+	if g.IntN(n) > 0 {
+		return ""
+	}
+	return g.pick(choices...)
+}
+
+func (g *grammar) selector(metrics ...string) string {
+	filter := g.rarely(2, `job="$job"`, `job="$job"`, `job="$job"`, `job=~"$job|j2"`, `job="$job",instance="i1"`, `pod=~"p.*[0-4]"`,
+		`job!="$job",pod!="p1"`, `code=""`, `code!~"5.."`, `instance=~"i0|i3"`)
+	if len(metrics) == 0 && g.large && g.IntN(4) > 0 {
+		return g.pick("g", "c_total") + "{" + g.pick("", filter) + "}"
+	}
+	if len(metrics) == 0 {
+		if g.IntN(8) == 0 {
+			return "{" + g.pick(`__name__=~"g|g2"`, `__name__=~"g|c_total"`, `__name__=~"c_.*"`, `__name__=~"g"`, `instance="i1",__name__!="meta"`, `pod="p2"`, `node="n1"`, `code=~".+"`, `__name__=~"native|h_bucket"`) + "," + filter + "}"
+		}
+		metrics = []string{"g", "g", "g", "g", "c_total", "c_total", "c_total", "c_total", "g2", "g2", "native", "mixed", "typed", "meta"}
+	}
+	return g.pick(metrics...) + "{" + filter + "}"
+}
+
+func (g *grammar) modifiers() string {
+	return g.rarely(6, " offset 2m", " offset 47s", " offset -30s", " offset 17m") + g.rarely(25, " @ end()", " @ start()", fmt.Sprint(" @ ", noon/second-70))
+}
+
+func (g *grammar) scalar(depth int) string {
+	if g.IntN(8) > 0 {
+		return g.pick("0.5", "0.9", "0.25", "1", "2", "8.8", "-1.5", "0")
+	}
+	return g.pick("time()", "NaN", "Inf", "scalar(max(meta))", "scalar(max(meta)) / 2", "scalar(count(meta)) / 9", "scalar("+g.aggregate(depth-1)+")")
+}
+
+func (g *grammar) call(f *parser.Function, depth int, operand string) string {
+	args := make([]string, len(f.ArgTypes))
+	for i, t := range f.ArgTypes {
+		if args[i] = operand; t == parser.ValueTypeScalar {
+			args[i] = g.scalar(depth)
+		}
+	}
+	return f.Name + "(" + strings.Join(args, ", ") + ")"
+}
+
+func (g *grammar) window(depth int, operand string) string {
+	f := oracle.Pick(g.Rand, g.overRange...)
+	if g.IntN(3) == 0 {
+		f = parser.Functions[g.pick("rate", "rate", "increase", "sum_over_time", "avg_over_time", "max_over_time", "count_over_time", "last_over_time", "quantile_over_time")]
+	}
+	return g.call(f, depth, operand+g.modifiers())
+}
+
+func (g *grammar) aggregate(depth int) string {
+	op := g.pick("sum(", "sum(", "sum(", "avg(", "min(", "max(", "count(", "group(", "stddev(", "stdvar(", "topk(2, ", "topk(scalar(max(meta)), ", "bottomk(1, ", "quantile(0.7, ", `count_values("v", `)
+	return op + g.vector(depth-1) + ")" + g.pick("", " by (job)", " by (job)", " by (pod)", " by (peer)", " by (pod, code)", " by (node, class)", " without (pod, instance)", " without ()", " by (__name__)")
+}
+
+func (g *grammar) binary(depth int) string {
+	a, op := "("+g.vector(depth-1)+")", g.pick(" + ", " - ", " * ", " * ", " / ", " / ", " > ", " <= ", " != ", " < bool ", " % ", " ^ ", " atan2 ")
+	switch g.IntN(6) {
+	case 0:
+		return a + op + g.scalar(depth)
+	case 1:
+		return g.scalar(depth) + op + a
+	case 2:
+		return a + g.pick(op, " * ") + "on (pod) group_left (node) " + g.pick("meta", "max by (pod, node) (meta)", "g")
+	case 3:
+		return g.pick("meta", "g") + op + "on (pod) group_right () " + a
+	case 4:
+		op = g.pick(" and ", " or ", " unless ")
+	}
+	return a + op + g.pick("", "on (job) ", "on (pod) ", "on () ", "ignoring (code, node) ") + "(" + g.vector(depth-1) + ")"
+}
+
+func (g *grammar) quantile() string {
+	histograms := g.selector("h_bucket", "h_bucket", "native", "native", "mixed")
+	if g.IntN(4) > 0 {
+		histograms = g.pick("rate(", "increase(", "irate(", "last_over_time(") + histograms + "[" + g.pick(g.windows...) + "]" + g.modifiers() + ")"
+	}
+	return g.pick("histogram_quantile(0.9, ", "histogram_quantile(0.3, ", "histogram_fraction(0, 1.3, ", "histogram_avg(", "histogram_count(") +
+		g.pick("", "sum by (le) ", "sum by (le, job) ", "avg without (pod) ") + "(" + histograms + "))"
+}
+
+// vector returns an instant vector that nests up to depth operations over its selectors.
+func (g *grammar) vector(depth int) string {
+	roll := g.IntN(20)
+	switch {
+	case depth <= 0 && roll < 6:
+		return g.selector() + g.modifiers()
+	case depth <= 0 && roll == 6 && !g.large:
+		return "timestamp(" + g.selector() + g.modifiers() + ")"
+	case depth <= 0 && roll < 9 && !g.large:
+		return g.quantile()
+	case depth <= 0 || roll == 0:
+		return g.window(0, g.selector()+"["+g.pick(g.windows...)+"]")
+	case roll == 1: // what can be pushed under a join
+		join := fmt.Sprintf(g.pick("(%s) * on (pod) group_left (node) meta", "(%s) and on (pod) g > 9", `label_join(%s, "class", "-", "job", "code")`), g.vector(depth-1))
+		return g.pick("sum", "max", "count") + g.pick(" ", " by (job) ", " by (node, class) ") + "(" + join + ")"
+	case roll < 8:
+		return g.aggregate(depth)
+	case roll < 12:
+		return g.binary(depth)
+	case roll < 15:
+		return g.window(depth, "("+g.vector(depth-1)+")["+g.pick(g.windows[:3]...)+g.pick(":", ":45s", ":30s", ":2m")+"]")
+	case roll < 17:
+		return g.call(oracle.Pick(g.Rand, g.others...), depth, g.vector(depth-1))
+	}
+	return fmt.Sprintf(g.pick(`label_replace(%s, "class", "${1}xx", "code", "(.)..")`, `label_replace(%s, "pod", "$1", "job", "(j1)")`,
+		`label_join(%s, "class", "-", "job", "code")`, `label_replace(%s, "__name__", "x", "", "")`, "-(%s)", "sort(%s)", "sort_desc(%s)", "(%s) or vector(0)", "timestamp(%s)", "(%s) > 7.7",
+		"absent(%s)", "count(count by (pod) (%s))", "count by (job) (group by (job, instance) (%s))"), g.vector(depth-1))
+}

@@ -1,0 +1,400 @@
+package engine_test
+
+import (
+	"bytes"
+	"compress/gzip"
+	"flag"
+	"fmt"
+	"io"
+	"maps"
+	"math"
+	"math/rand/v2"
+	"slices"
+	"strings"
+	"sync"
+	"testing"
+	"time"
+
+	"github.com/prometheus/prometheus/promql"
+	"github.com/prometheus/prometheus/promql/parser"
+	"github.com/stretchr/testify/require"
+
+	"harborline.example/tidemark/internal/api/pointzip"
+	"harborline.example/tidemark/internal/api/promjson"
+	"harborline.example/tidemark/internal/cluster/placement"
+	"harborline.example/tidemark/internal/fault"
+	"harborline.example/tidemark/internal/plan"
+	"harborline.example/tidemark/internal/plan/demand"
+	"harborline.example/tidemark/internal/read/engine"
+	"harborline.example/tidemark/internal/read/leaf"
+	"harborline.example/tidemark/internal/read/oracle"
+	"harborline.example/tidemark/internal/read/split"
+)
+
+var (
+	crossings = flag.Uint64("crossings", 24, "how many random crossings to try")
+	firstSeed = flag.Uint64("first-seed", 0, "the seed of the first crossing")
+)
+
+// A scale is the size of a crossing. Most fast paths start only above some size.
+type scale struct {
+	name                       string
+	layout                     placement.Layout
+	pods, panels, rounds       int
+	interval, past, span, leap int64 // between scrapes; of data at the start; of a panel; the longest time between rounds
+	steps                      []int64
+	windows                    []string
+}
+
+func scaleOf(seed uint64) scale {
+	usual, short := []int64{0, 0, 15 * second, 20 * second, minute}, []string{"20s", "1m", "75s", "3m", "5m"}
+	few := scale{"few", placement.Layout{Shards: 16, Spread: 4}, 8, 24, 14, 10 * second, 25 * minute, 6 * minute, 12 * minute, usual, short}
+	return []scale{
+		few,
+		// Parts with enough members to fold steps early and to keep outlooks.
+		{"dense", placement.Layout{Shards: 1, Spread: 1}, 110, 8, 16, 10 * second, 9 * minute, 3 * minute, 2 * minute, usual, short},
+		// Ranges that are evaluated in windows, and windows that block headers describe.
+		{"long", placement.Layout{Shards: 4, Spread: 2}, 8, 10, 10, 30 * second, 200 * minute, 130 * minute, 20 * minute, []int64{0, 0, 15 * second, 5 * minute}, []string{"2m", "5m", "25m", "1h"}},
+		few,
+		// Tables that are merged, sorted and evaluated on several cores.
+		{"wide", placement.Layout{Shards: 8, Spread: 8}, 2600, 2, 2, 30 * second, 5 * minute, 3 * minute, minute, []int64{0, 2 * second, 2 * second}, short},
+		// Windows that are long enough for sketches.
+		{"day", placement.Layout{Shards: 2, Spread: 2}, 8, 8, 5, 8 * second, 450 * minute, 30 * minute, 20 * minute, []int64{0, 0, 10 * minute}, []string{"2m", "5m", "45m", "6h", "7h"}},
+	}[seed%6]
+}
+
+// A crossing is one random history of data, storage, plans and queries.
+type crossing struct {
+	*world
+	scale
+	r        *rand.Rand
+	series   []*promql.Series // the oracle's, in the order of labels
+	pending  []delivery
+	floor    int64
+	board    []*crossPanel
+	gateways map[string]*gateway
+	grammar  *grammar
+	zipper   *pointzip.Zipper
+	seen     map[string]int
+}
+
+type crossPanel struct {
+	panel
+	lookback, ago int64
+}
+
+// requests returns the panel for each value of its variable.
+func (p *crossPanel) requests(now int64) (all []engine.Request) {
+	for _, job := range []string{"j0", "j1", "nobody"} {
+		req := p.request(now - p.ago)
+		if req.Query, req.Lookback = strings.ReplaceAll(p.query, "$job", job), p.lookback; req.Step == 0 {
+			req.Start = req.End
+		}
+		if all = append(all, req); req.Query == p.query {
+			break
+		}
+	}
+	return all
+}
+
+// TestFeaturesCrossed is promise 6 where features meet: any expression, on any path, over data in any state.
+func TestFeaturesCrossed(t *testing.T) {
+	var mu sync.Mutex
+	seen := map[string]int{}
+	for seed := *firstSeed; seed < *firstSeed+*crossings; seed++ {
+		t.Run(fmt.Sprint("seed ", seed), func(t *testing.T) {
+			t.Parallel()
+			c := newCrossing(t, seed)
+			for range c.rounds {
+				c.round()
+			}
+			mu.Lock()
+			defer mu.Unlock()
+			for what, n := range c.seen {
+				seen[what] += n
+			}
+		})
+	}
+	t.Cleanup(func() { t.Log(seen) })
+}
+
+func newCrossing(t *testing.T, seed uint64) *crossing {
+	s, r := scaleOf(seed), rand.New(rand.NewPCG(seed, 2))
+	c := &crossing{world: newWorld(t, s.layout), scale: s, r: r, floor: math.MinInt64, zipper: pointzip.New(), seen: map[string]int{}}
+	c.gateways = map[string]*gateway{
+		"cached": c.gateway(engine.Config{HotReads: math.MaxInt}), "uncached": c.gateway(engine.Config{NoCache: true, HotReads: math.MaxInt}),
+		"hot": c.gateway(engine.Config{HotReads: 1}),
+	}
+	c.populate(noon-s.past, noon+int64(s.rounds)*20*second+s.leap)
+	for at := noon - s.past; at < noon; at += s.past / 5 {
+		c.now.Store(at)
+		c.deliver()
+		c.disturb()
+	}
+	c.now.Store(noon)
+	c.grammar = newGrammar(r, s.windows, s.pods > 100)
+	for g := c.grammar; len(c.board) < s.panels; {
+		p := &crossPanel{lookback: oracle.Pick(r, 5*minute, 5*minute, 5*minute, 40*second), ago: oracle.Pick(r, 0, 0, 0, 0, 9*second, -10*second, 50*second)}
+		p.panel = panel{query: g.vector(r.IntN(4)), span: s.span, step: oracle.Pick(r, s.steps...), phase: oracle.Pick(r, 0, 0, 7*second)}
+		c.board = append(c.board, p)
+	}
+	return c
+}
+
+// round lets time pass, with or without upkeep, changes the plan, and asks for every panel.
+func (c *crossing) round() {
+	for range 1 + c.r.IntN(4) {
+		if c.now.Add(c.r.Int64N(9 * second)); c.r.IntN(30) == 0 {
+			c.now.Add(c.r.Int64N(c.leap))
+		}
+		if c.deliver(); c.r.IntN(2) == 0 {
+			c.disturb()
+		}
+		if c.r.IntN(5) > 0 {
+			c.upkeep()
+		}
+	}
+	if c.r.IntN(15) == 0 {
+		c.expire(c.now.Load() - c.span/2 - c.r.Int64N(c.past))
+	}
+	if c.replan(); c.r.IntN(4) > 0 {
+		c.settle()
+	}
+	c.now.Add(c.r.Int64N(4 * second))
+	c.deliver()
+	c.askAll()
+	c.checkLookups()
+}
+
+// settle gives warm-up a moment. Answers must be right whether or not it has ended.
+func (c *crossing) settle() {
+	c.upkeep()
+	for range 200 {
+		if !slices.ContainsFunc(c.nodes, (*node).warming) {
+			return
+		}
+		time.Sleep(time.Millisecond)
+	}
+}
+
+func (c *crossing) replan() {
+	c.publish(c.nodes[:oracle.Pick(c.r, 2, 3, 3, 3, 3, 3, 3, 3)], func(p *plan.Plan, d *plan.Delta) {
+		for _, s := range p.All() {
+			if s.State == plan.Draining {
+				d.Changes = append(d.Changes, plan.Change{Kind: plan.Delete, ID: s.ID})
+			}
+		}
+		for _, pn := range c.board {
+			if pn.summaries == nil && c.r.IntN(4) > 0 {
+				pn.summaries = c.summarize(pn.requests(c.now.Load())[0], p, d)
+			} else if c.r.IntN(12) == 0 {
+				for _, id := range pn.summaries {
+					d.Changes = append(d.Changes, plan.Change{Kind: plan.Drain, ID: id})
+				}
+				pn.summaries = nil
+			}
+		}
+	})
+}
+
+// summarize adds a summary that serves each leaf of a request, in whichever mode the data lets it be split.
+func (c *crossing) summarize(req engine.Request, p *plan.Plan, d *plan.Delta) (ids []plan.ID) {
+	added := map[string]bool{}
+	for _, mode := range []split.Mode{split.Bold, split.Plain, split.Cautious} {
+		q, err := mode.Split(parser.NewParser(parser.Options{}), req.Query, split.Times{Start: req.Start, End: req.End, Step: req.Step, Lookback: req.Lookback})
+		must(c.tb, err)
+		for _, part := range q.Parts {
+			g, _ := part.Grids(leaf.Between(req.Start, req.End, req.Step))
+			if key := fmt.Sprint(part.Leaf.Key(), g); g.N > 0 && !added[key] {
+				added[key] = true
+				w := oracle.Pick(c.r, demand.Windows(g, c.now.Load())...)
+				if c.r.IntN(4) == 0 && w.Until == 0 { // A finer grid, or one for an instant to be on or off.
+					w = demand.Refine(w, plan.Window{Step: 30 * second})
+					w.Step, w.Span = max(w.Step, second), max(w.Span, 2*minute)
+				}
+				ids = append(ids, d.Add(p, c.broaden(part.Leaf), w, "test"))
+			}
+		}
+	}
+	return ids
+}
+
+// broaden returns l, or a leaf that serves it and others.
+func (c *crossing) broaden(l *leaf.Leaf) *leaf.Leaf {
+	b := *l
+	switch c.r.IntN(8) {
+	case 0:
+		b.Op, b.Param, b.Of, b.Grouping, b.Without, b.Sketch = leaf.None, 0, nil, nil, false, false
+	case 1:
+		b.Op, b.Param = leaf.Avg, 0
+	case 2:
+		b = *l.Exact()
+	}
+	if _, ok := leaf.New(b).Serves(l); !ok {
+		b = *l
+	}
+	names := oracle.Pick(c.r, nil, []string{"job"}, []string{"job"}, []string{"job", "instance"}, []string{"job", "pod", "code"})
+	lifted := b.Lift(slices.DeleteFunc(names, func(name string) bool { return !l.Liftable(name) }))
+	if _, ok := lifted.Serves(l); ok && len(lifted.Matchers) > 0 {
+		return lifted
+	}
+	return leaf.New(b)
+}
+
+// A reply is what one path answered.
+type reply struct {
+	path string
+	res  *engine.Result
+	err  error
+}
+
+// askAll sends all the queries at once, so that they meet in shared rounds, and meet the store's own work.
+func (c *crossing) askAll() {
+	var reqs []engine.Request
+	for _, p := range c.board {
+		if c.r.IntN(8) > 0 {
+			reqs = append(reqs, p.requests(c.now.Load()-oracle.Pick(c.r, 0, 0, 0, 0, 0, 0, c.now.Load()%second, 40*second))...)
+		}
+	}
+	replies, wants := make([][]reply, len(reqs)), make([]*promql.Result, len(reqs))
+	var wg sync.WaitGroup
+	for i, req := range reqs {
+		replies[i] = []reply{{path: "cached"}, {path: "hot"}, {path: oracle.Pick(c.r, "uncached", "exact")}}
+		for k := range replies[i] {
+			r, req := &replies[i][k], req
+			g := c.gateways[r.path]
+			if req.Exact = g == nil; req.Exact {
+				g = c.gateways["cached"]
+			}
+			wg.Go(func() { r.res, r.err = g.Query(c.tb.Context(), req) })
+		}
+	}
+	if c.r.IntN(3) == 0 {
+		c.disturb()
+		c.upkeep()
+	}
+	for i, req := range reqs {
+		wants[i] = c.prometheus(c.series, req)
+	}
+	wg.Wait()
+	for i, req := range reqs {
+		c.judge(req, replies[i], wants[i])
+	}
+}
+
+func (c *crossing) judge(req engine.Request, replies []reply, want *promql.Result) {
+	for _, r := range replies {
+		c.seen["answers"]++
+		if fault.KindOf(r.err) == fault.KindRefused {
+			c.seen["refused"]++
+			continue
+		}
+		if r.err == nil && r.res.Trace.ErrorBound > 0 {
+			c.seen["sketch"]++
+			bound := oracle.Tolerance{Relative: 2 * r.res.Trace.ErrorBound, Absolute: 1e-9} // a count's bound is statistical
+			require.NoError(c.tb, oracle.Diff(answerOf(r.res.Value, nil), answerOf(want.Value, nil), bound), "%+v", req)
+			continue
+		}
+		if r.err == nil {
+			r.res.Warnings = slices.DeleteFunc(slices.Clone(r.res.Warnings), c.mayDiffer)
+		}
+		if err := differs(req.Query, r.res, r.err, want); err != nil {
+			if c.seen["unstable"]++; c.unstable(req, want, differsInValue(r.res, r.err, want)) {
+				c.tb.Logf("unstable: %s: %.200q", req.Query, err)
+				return
+			}
+			var trace engine.Trace
+			if r.res != nil {
+				trace = r.res.Trace
+			}
+			c.tb.Fatalf("%s, %s, at %d: %+v\n%.1500s\n%+v", c.name, r.path, c.now.Load(), req, err.Error(), trace)
+		}
+		if r.err != nil {
+			c.seen["error"]++
+			continue
+		}
+		c.seen[r.path+" "+r.res.Trace.Path]++
+		if v, ok := r.res.Value.(promql.Vector); ok && strings.HasPrefix(req.Query, "sort") {
+			inOrder := func(a, b promql.Sample) bool { return oracle.Tolerance{Relative: 1e-9, Absolute: 1e-9}.Same(a.F, b.F) }
+			require.True(c.tb, slices.EqualFunc(v, want.Value.(promql.Vector), inOrder), "order of %+v", req)
+		}
+	}
+	if res := replies[0].res; res != nil {
+		c.checkZip(res.Value)
+	}
+}
+
+// unstable reports whether Prometheus' own answer depends on the order of the series or on the last bits of their values,
+// as when ranks tie or a sum is compared with another. Such a query has no one right answer.
+// An annotation that comes and goes is no excuse for a difference in value.
+func (c *crossing) unstable(req engine.Request, want *promql.Result, inValue bool) bool {
+	if !inValue && len(want.Warnings) > 10 { // The API lists any ten.
+		return true
+	}
+	first := &engine.Result{Value: want.Value, Warnings: oracle.Texts(want.Warnings, req.Query)}
+	for try := range uint64(24) {
+		series := slices.Clone(c.series)
+		rand.New(rand.NewPCG(try, 3)).Shuffle(len(series), func(i, j int) { series[i], series[j] = series[j], series[i] })
+		for i := 0; i < len(series) && try%2 == 1; i++ {
+			series[i] = nudged(*series[i], try)
+		}
+		if again := c.prometheus(series, req); differsInValue(first, want.Err, again) || !inValue && differs(req.Query, first, want.Err, again) != nil {
+			return true
+		}
+	}
+	return false
+}
+
+func differsInValue(got *engine.Result, err error, want *promql.Result) bool {
+	if got != nil {
+		got = &engine.Result{Value: got.Value}
+	}
+	return differs("", got, err, &promql.Result{Value: want.Value, Err: want.Err}) != nil
+}
+
+func (c *crossing) prometheus(series []*promql.Series, req engine.Request) *promql.Result {
+	res := execute(stock(parser.Options{}), oracle.Queryable(series), req)
+	maps.DeleteFunc(res.Warnings, func(text string, _ error) bool { return c.mayDiffer(text) })
+	return res
+}
+
+// mayDiffer reports whether a warning is one of the differences that docs/promql.md lists.
+func (c *crossing) mayDiffer(warning string) bool {
+	return strings.Contains(warning, "conflicting counter resets") || c.floor > math.MinInt64 && strings.Contains(warning, "past retention")
+}
+
+// nudged changes the last bits of a series' values. Equal values stay equal, and 0 and 1 stay as they are.
+func nudged(s promql.Series, salt uint64) *promql.Series {
+	nudge := func(v float64) float64 {
+		if v == 1 || math.IsNaN(v) {
+			return v
+		}
+		return v * (1 + 2e-15*(rand.New(rand.NewPCG(math.Float64bits(v), salt)).Float64()-0.5))
+	}
+	s.Floats, s.Histograms = slices.Clone(s.Floats), slices.Clone(s.Histograms)
+	for i, p := range s.Floats {
+		s.Floats[i].F = nudge(p.F)
+	}
+	for i, p := range s.Histograms {
+		s.Histograms[i].H = p.H.Copy().Mul(nudge(p.H.Count) / p.H.Count)
+	}
+	return &s
+}
+
+// checkZip encodes and compresses a result in parts, as the API does, and reads it back.
+func (c *crossing) checkZip(v parser.Value) {
+	var whole promjson.Encoder
+	var zipped []byte
+	parts := promjson.Encoder{SpillAt: 8 << 10, Spill: func(text []byte) { zipped = c.zipper.Append(zipped, text, false) }}
+	whole.Value(v)
+	parts.Value(v)
+	in, err := gzip.NewReader(bytes.NewReader(c.zipper.Append(zipped, parts.Buf, true)))
+	must(c.tb, err)
+	text, err := io.ReadAll(in)
+	must(c.tb, err)
+	require.Equal(c.tb, whole.Buf, text)
+}
+
+func (n *node) warming() bool {
+	return slices.ContainsFunc(n.keeper.Holdings(true), func(h plan.Holding) bool { return !h.Serving })
+}
