@@ -226,6 +226,12 @@ On 24 real nodes, with the settings above, 24 and 48 asked 19.7 and 17.8 shards 
 and 21.1 in 7.9 and 7.6. No answer was wrong. Writes stalled for about a minute in all four clusters at once, and 75 requests failed in one of
 those with 32. I suspect the shared disk and did not confirm it, so I report no waits or cores. The gain at 400 nodes is simulated only.
 
+24 and 48 passed the end-to-end tests. Its one fault run (`chaos --scale 0 --calm 5s`, seed 1, at `4be9569`) **failed**, at the fifth of
+44 faults, so the rest did not run. 190 s after `add-node`, shards were still moving, and the nodes' proposals to the controller kept
+timing out. No answer was wrong and no query failed. The machine's tasks were waiting for its disk over half of the time.
+To see whether the layout was the cause, I ran that fault alone on the builds before and after the change, side by side, as the
+disk calmed down. They settled in 17 and 14 s. That points at the disk and does not prove it, since it leaves out the four earlier faults.
+
 ### Two wrong answers found on the way
 
 The property test for tiers feeds series in late, on a gateway where every summary is hot. It failed twice, neither time because
