@@ -1,0 +1,34 @@
+# gzip for every reply
+
+## The problem
+
+Replies were compressed only from 4 MiB, because deflating and inflating pay only below about half a gigabit ([ingest.md](ingest.md)). But a client that
+asks for gzip expects it, and may be across a VPN or pay for traffic between zones. Under the benchmark's mix a reply has about 2,000
+points, by the time that encoding takes. The library's fastest level would add about 0.35 ms to a query that costs the gateway 0.5.
+
+## A compressor that knows the text
+
+A point is a time that the series before had too, and digits that repeat nothing. A general compressor hashes every digit and builds a
+Huffman code for each block, and learns nothing from either. `pointzip` looks for a match only at a quotation mark, packs eight digits at a time, and
+sends one fixed code. It checks each match against the bytes, so it needs no help from the encoder and is right for any input.
+
+`BenchmarkZip`, one run on one core of a busy machine. The client is Go's standard library, as in Grafana. Level 2 was no better than 1.
+
+| | ours, MB/s | ratio | client, MB/s | klauspost level 1, MB/s | ratio | client, MB/s |
+|---|---|---|---|---|---|---|
+| rates | 811 | 2.9 | 182 | 177 | 2.7 | 149 |
+| whole numbers | 941 | 3.7 | 235 | 261 | 3.3 | 186 |
+| constants | 818 | 5.7 | 377 | 729 | 8.8 | 441 |
+| an instant with four labels | 1,170 | 6.1 | 388 | 544 | 7.6 | 413 |
+
+The library wins on ratio where the text is small anyway. A series of over 900 steps is beyond deflate's reach of the one before, and there the ratios are 2.5 and
+2.7. On a cluster, compression was 4.7% of the gateway's CPU. That is worth 250 lines which a library call would have saved.
+
+The floor is 1,200 bytes, under which a reply is one packet. Replies go out in parts of 128 KiB, so the client inflates while we encode.
+
+## The price
+
+**The client's inflating is now the slow part**, at about 5 ms a megabyte, and the benchmark counts it. From the schedule at full load I estimate that the panel at the
+99th percentile of size has 22,000 to 55,000 points on three seeds. So on loopback this adds 4 to 10 ms to such a panel, and it breaks even near a gigabit.
+
+I did not exempt loopback. That would flatter the benchmark, and a proxy on the same machine passes on what its client asked for.
