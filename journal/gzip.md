@@ -3,8 +3,8 @@
 ## The problem
 
 Replies were compressed only from 4 MiB, because deflating and inflating pay only below about half a gigabit ([ingest.md](ingest.md)). But a client that
-asks for gzip expects it, and may be across a VPN or pay for traffic between zones. Under the benchmark's mix a reply has about 2,000
-points, by the time that encoding takes. The library's fastest level would add about 0.35 ms to a query that costs the gateway 0.5.
+asks for gzip expects it, and may be across a VPN or pay for traffic between zones. Under the benchmark's mix I put the library's fastest level at
+0.17 ms a query, where all else that the gateway does takes 0.75. That is our compressor's time on a cluster, times the ratio below.
 
 ## A compressor that knows the text
 

@@ -13,7 +13,7 @@ absorb from cold**, not the most that it can sustain.
 
 `--scale 0.02`, seed 5, three nodes and a gateway on four cores of a heavily shared machine, one run each. No checked answer differed.
 
-| queries a minute | p99 in ms and cores, at 0a3f1ef's base | at 6dcae77 |
+| queries a minute | p99 in ms and cores, before this work | at 6dcae77 |
 |---|---|---|
 | 32,000 | 343, 3.0 | 53, 1.8 |
 | 45,255 | 299, 2.4 | 222, 2.9; writes fell behind |
