@@ -24,6 +24,8 @@ sends one fixed code. It checks each match against the bytes, so it needs no hel
 The library wins on ratio where the text is small anyway. A series of over 900 steps is beyond deflate's reach of the one before, and there the ratios are 2.5 and
 2.7. On a cluster, compression was 4.7% of the gateway's CPU. That is worth 250 lines which a library call would have saved.
 
+Its code gives a letter nine bits, so label names, metadata and the plan still go through the library.
+
 The floor is 1,200 bytes, under which a reply is one packet. Replies go out in parts of 128 KiB, so the client inflates while we encode.
 
 ## The price

@@ -13,6 +13,7 @@ import (
 	"net/http"
 	"net/http/httptest"
 	"net/url"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -236,6 +237,33 @@ func TestRepliesOverOnePacketAreCompressedIfAccepted(t *testing.T) {
 		require.NoError(t, err)
 		require.True(t, bytes.Equal(plain, got))
 	}
+}
+
+func TestProseIsCompressedToo(t *testing.T) {
+	s, _ := newServer(Config{})
+	for _, lines := range []int{100, 20_000, 100} {
+		prose := strings.Repeat("The number of requests, by status code. ", lines)
+		w, r := httptest.NewRecorder(), httptest.NewRequestWithContext(t.Context(), http.MethodGet, "/", nil)
+		r.Header.Set("Accept-Encoding", "gzip")
+		s.SendData(w, r, prose)
+		require.Less(t, w.Body.Len(), len(prose)/10)
+		z, err := gzip.NewReader(w.Body)
+		require.NoError(t, err)
+		got, err := io.ReadAll(z)
+		require.NoError(t, err)
+		require.True(t, string(got) == `{"status":"success","data":"`+prose+`"}`)
+	}
+	names := slices.Repeat([]string{"http_requests_total"}, 50_000)
+	w, r := httptest.NewRecorder(), httptest.NewRequestWithContext(t.Context(), http.MethodGet, "/", nil)
+	r.Header.Set("Accept-Encoding", "gzip")
+	out := s.succeed(w, r)
+	out.Strings(names) // in several parts
+	out.end()
+	z, err := gzip.NewReader(w.Body)
+	require.NoError(t, err)
+	var body struct{ Data []string }
+	require.NoError(t, json.NewDecoder(z).Decode(&body))
+	require.True(t, slices.Equal(names, body.Data))
 }
 
 func TestWriteStatuses(t *testing.T) {

@@ -99,6 +99,7 @@ func (s *Server) query(ctx context.Context, w http.ResponseWriter, p *params, re
 		value, warnings = v, append(slices.Clip(warnings), truncated)
 	}
 	out := s.succeed(w, p.r)
+	out.points = true
 	out.Raw(`{"resultType":"` + string(value.Type()) + `","result":`)
 	out.Value(value)
 	// Only on request: given stats, Grafana forgets the result type of the first series.

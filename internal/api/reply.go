@@ -1,10 +1,13 @@
 package api
 
 import (
+	"bytes"
 	"encoding/json"
 	"net/http"
 	"strconv"
 	"strings"
+
+	"github.com/klauspost/compress/gzip"
 
 	"harborline.example/tidemark/internal/api/pointzip"
 	"harborline.example/tidemark/internal/api/promjson"
@@ -23,12 +26,14 @@ const (
 // connection, since nobody is left to tell.
 type reply struct {
 	promjson.Encoder
-	zipper *pointzip.Zipper
-	zipped []byte
+	zipper  *pointzip.Zipper
+	general *gzip.Writer // for names and prose, which zipper would hardly shrink; made when first needed
+	zipped  bytes.Buffer
 
 	server     *Server
 	w          http.ResponseWriter
 	zip, begun bool
+	points     bool // it is the result of a query
 }
 
 func newReply() any {
@@ -44,7 +49,7 @@ func (s *Server) succeed(w http.ResponseWriter, r *http.Request) *reply {
 	w.Header().Set("Vary", "Accept-Encoding")
 	p := s.replies.Get().(*reply)
 	p.server, p.w, p.Buf = s, w, p.Buf[:0]
-	p.zip, p.begun = acceptsGzip(r.Header.Get("Accept-Encoding")), false
+	p.zip, p.begun, p.points = acceptsGzip(r.Header.Get("Accept-Encoding")), false, false
 	p.Raw(`{"status":"success","data":`)
 	return p
 }
@@ -52,8 +57,7 @@ func (s *Server) succeed(w http.ResponseWriter, r *http.Request) *reply {
 func (p *reply) send(part []byte, last bool) {
 	whole := last && !p.begun
 	if p.zip = p.zip && (!whole || len(part) >= zipBytes); p.zip {
-		p.zipped = p.zipper.Append(p.zipped[:0], part, last)
-		part = p.zipped
+		part = p.compress(part, last)
 		p.w.Header().Set("Content-Encoding", "gzip")
 	}
 	if whole {
@@ -61,6 +65,23 @@ func (p *reply) send(part []byte, last bool) {
 	}
 	p.begun = true
 	_, _ = p.w.Write(part)
+}
+
+func (p *reply) compress(part []byte, last bool) []byte {
+	if p.zipped.Reset(); p.points {
+		p.zipped.Grow(2*len(part) + 512)
+		return p.zipper.Append(p.zipped.AvailableBuffer(), part, last)
+	}
+	if !p.begun {
+		if p.general == nil {
+			p.general, _ = gzip.NewWriterLevel(nil, gzip.BestSpeed) // the level is valid
+		}
+		p.general.Reset(&p.zipped)
+	}
+	if _, _ = p.general.Write(part); last {
+		_ = p.general.Close()
+	}
+	return p.zipped.Bytes()
 }
 
 // notes adds a member such as warnings, unless it would be empty.
