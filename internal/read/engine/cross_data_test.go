@@ -22,6 +22,7 @@ type delivery struct {
 	t, arrives int64
 	v          float64
 	h          *histogram.FloatHistogram
+	resent     bool
 }
 
 // A scrape is a time at which a pod gives a sample of each of its series, or else stale markers.
@@ -127,7 +128,10 @@ func (c *crossing) populate(start, end int64) {
 				if d.v, d.h = next(); sc.stale || r.IntN(400) == 0 {
 					d.v, d.h = math.Float64frombits(value.StaleNaN), nil
 				}
-				c.pending = append(c.pending, d)
+				if c.pending = append(c.pending, d); r.IntN(200) == 0 {
+					d.arrives, d.resent = d.arrives+1+r.Int64N(3*minute), true
+					c.pending = append(c.pending, d)
+				}
 			}
 		}
 		add("c_total", counterSource(r, 10), "code", "200")
@@ -167,10 +171,15 @@ func (c *crossing) deliver() {
 		}
 		if d.h != nil {
 			b.Histogram(refs[s], d.t, nil, d.h)
-			i, _ := slices.BinarySearchFunc(s.Histograms, d.t, func(p promql.HPoint, t int64) int { return cmp.Compare(p.T, t) })
-			s.Histograms = slices.Insert(s.Histograms, i, promql.HPoint{T: d.t, H: d.h})
 		} else {
 			b.Float(refs[s], d.t, d.v)
+		}
+		switch {
+		case d.resent:
+		case d.h != nil:
+			i, _ := slices.BinarySearchFunc(s.Histograms, d.t, func(p promql.HPoint, t int64) int { return cmp.Compare(p.T, t) })
+			s.Histograms = slices.Insert(s.Histograms, i, promql.HPoint{T: d.t, H: d.h})
+		default:
 			i, _ := slices.BinarySearchFunc(s.Floats, d.t, func(p promql.FPoint, t int64) int { return cmp.Compare(p.T, t) })
 			s.Floats = slices.Insert(s.Floats, i, promql.FPoint{T: d.t, F: d.v})
 		}

@@ -85,6 +85,9 @@ func (g *grammar) window(depth int, operand string) string {
 	if g.IntN(3) == 0 {
 		f = parser.Functions[g.pick("rate", "rate", "increase", "sum_over_time", "avg_over_time", "max_over_time", "count_over_time", "last_over_time", "quantile_over_time")]
 	}
+	if g.IntN(20) == 0 {
+		return fmt.Sprintf(g.pick("predict_linear(%s, time() %% 60)", "predict_linear(%s, 1700007000 - time())", "quantile_over_time(scalar(count(meta)) / 9, %s)"), operand+g.modifiers())
+	}
 	return g.call(f, depth, operand+g.modifiers())
 }
 

@@ -48,7 +48,7 @@ func manyInputs(r *rand.Rand, g leaf.Grid, copies int) (inputs []input) {
 }
 
 func TestRepliesEqualAMergedTable(t *testing.T) {
-	seeds(t, 16, func(t *testing.T, r *rand.Rand) {
+	seeds(t, 30, func(t *testing.T, r *rand.Rand) {
 		g := leaf.Grid{Step: 10, N: oracle.Pick(r, 1, 9, 20)}
 		inputs := manyInputs(r, g, oracle.Pick(r, 0, 1, 1, 1, 3, 3, 3, 600))
 		want := oracle.Pick(r, g, g, g.Slice(g.N/2, g.N), leaf.Grid{Start: -20, Step: 20, N: 7})

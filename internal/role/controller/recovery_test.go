@@ -27,7 +27,7 @@ func TestControllerWithOldOrEmptyDiskAdoptsTheFleet(t *testing.T) {
 			f.awaitPlan(3)
 			f.setView(n, 1)
 			f.setView(n, 2)
-			name, first := n.Map().Cluster, n.Plan().All()
+			name, epoch, first := n.Map().Cluster, n.Map().Shards[0].View.Epoch, n.Plan().All()
 
 			f.kill(c)
 			if restore(); disk == "empty" {
@@ -36,8 +36,8 @@ func TestControllerWithOldOrEmptyDiskAdoptsTheFleet(t *testing.T) {
 			f.wanted.Store(4) // a planner that would fork at once if it were let
 			f.start(c)
 			f.awaitPlan(4)
-			if m := c.control.Map(); m.Cluster != name || views(m) != 2 {
-				t.Fatalf("cluster %s at epoch %d, want %s at 2", m.Cluster, views(m), name)
+			if m := c.control.Map(); m.Cluster != name || m.Shards[0].View.Epoch != epoch {
+				t.Fatalf("cluster %s at epoch %d, want %s at %d", m.Cluster, m.Shards[0].View.Epoch, name, epoch)
 			}
 			for _, s := range first {
 				if c.control.Plan().Get(s.ID).Leaf.Key() != s.Leaf.Key() {
@@ -118,6 +118,7 @@ func TestMembersRestartWithEveryControllerDown(t *testing.T) {
 	f.awaitPlan(4)
 	f.setView(n, 1)
 	f.awaitMap("epoch 1", func(m *cluster.Map) bool { return views(m) == 1 })
+	epoch := n.Map().Shards[0].View.Epoch
 	f.kill(f.controllers[0], f.members[4])
 
 	restart := func(p *process, disk func()) {
@@ -126,8 +127,8 @@ func TestMembersRestartWithEveryControllerDown(t *testing.T) {
 		disk()
 		f.start(p)
 		f.until(string(p.id)+" to catch up", func() bool { return p.Plan() != nil })
-		if p.Plan().Version != 4 || views(p.Map()) != 1 {
-			t.Fatalf("%s came back at plan %d and epoch %d", p.id, p.Plan().Version, views(p.Map()))
+		if p.Plan().Version != 4 || p.Map().Shards[0].View.Epoch != epoch {
+			t.Fatalf("%s came back at plan %d and epoch %d", p.id, p.Plan().Version, p.Map().Shards[0].View.Epoch)
 		}
 	}
 	restart(n, func() {})

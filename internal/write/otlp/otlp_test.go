@@ -128,7 +128,7 @@ func TestBadBodies(t *testing.T) {
 		string(zip([]byte("plain"))):              fault.KindInvalid,
 		string(zip(make([]byte, MaxBodyBytes+1))): fault.KindLimit,
 	} {
-		err := writeAll(t, w, Format{Gzip: true}, strings.NewReader(body))
+		_, err := Write(t.Context(), w, Format{Gzip: true}, strings.NewReader(body))
 		require.Equal(t, want, fault.KindOf(err), err)
 	}
 }
