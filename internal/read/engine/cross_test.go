@@ -108,6 +108,7 @@ func TestFeaturesCrossed(t *testing.T) {
 			for range c.rounds {
 				c.round()
 			}
+			c.tally()
 			mu.Lock()
 			defer mu.Unlock()
 			for what, n := range c.seen {
@@ -115,7 +116,37 @@ func TestFeaturesCrossed(t *testing.T) {
 			}
 		})
 	}
-	t.Cleanup(func() { t.Log(seen) })
+	t.Cleanup(func() {
+		if t.Log(seen); t.Failed() || seen["crossings"] < 24 {
+			return
+		}
+		for _, path := range []string{
+			"exact exact", "cached exact", "cached mixed", "cached summary", "uncached summary", "hot summary", "error",
+			"shared reads", "cache hit", "cache longer_tail", "cache discarded", "evaluator columns", "evaluator prometheus",
+		} {
+			require.Positive(t, seen[path], "never seen: %s", path)
+		}
+		require.Less(t, seen["unstable"]+seen["refused"], seen["answers"]/50, "too many answers were not judged")
+	})
+}
+
+// tally adds the gateways' counters to what the test has seen.
+func (c *crossing) tally() {
+	c.seen["crossings"]++
+	hot := c.gateways["hot"]
+	for _, use := range []string{"hit", "longer_tail", "discarded"} {
+		c.seen["cache "+use] += hot.count("cache_requests", use)
+	}
+	for _, evaluator := range []string{"columns", "prometheus"} {
+		c.seen["evaluator "+evaluator] += hot.count("evaluations", evaluator)
+	}
+	families, err := hot.registry.Gather()
+	must(c.tb, err)
+	for _, f := range families {
+		if strings.Contains(f.GetName(), "_shared_") && strings.HasSuffix(f.GetName(), "_reads_total") {
+			c.seen["shared reads"] += int(f.Metric[0].Counter.GetValue())
+		}
+	}
 }
 
 func newCrossing(t *testing.T, seed uint64) *crossing {

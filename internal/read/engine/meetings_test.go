@@ -3,6 +3,8 @@ package engine_test
 import (
 	"testing"
 
+	"github.com/prometheus/prometheus/promql/parser"
+	"github.com/prometheus/prometheus/promql/promqltest"
 	"github.com/stretchr/testify/require"
 
 	"harborline.example/tidemark/internal/read/engine"
@@ -23,4 +25,22 @@ func TestAWarningOfMixedBucketsBlamesTheSumAndNotLastOverTime(t *testing.T) {
 	w.load(noon-minute, `h{pod="a"} {{schema:1 count:3 sum:4 buckets:[1 0 2]}}x4`)
 	w.load(noon-minute, `h{pod="b"} {{schema:-53 custom_values:[1 2] count:3 sum:4 buckets:[1 0 2]}}x4`)
 	require.Len(t, w.gateway(engine.Config{}).check(engine.Request{Query: `sum(last_over_time(h[1m]))`, End: noon}).Warnings, 1)
+}
+
+func TestAWarningOfAQuantileBlamesTheWindowAndNotTheAggregation(t *testing.T) {
+	w := newWorld(t, small)
+	w.now.Store(noon)
+	w.load(noon-minute, `m 1x4`)
+	require.Len(t, w.gateway(engine.Config{}).check(engine.Request{Query: `quantile(0.5, quantile_over_time(2, m[1m]))`, End: noon}).Warnings, 1)
+}
+
+// The engine selects samples by the offset and then looks without it, so only Prometheus' own storage shows its answer.
+func TestTimestampWithBothAnOffsetAndAnAt(t *testing.T) {
+	w, tsdb := newWorld(t, small), promqltest.LoadedStorage(t, "load 15s\n m 0+1x100")
+	w.now.Store(25 * minute)
+	w.load(0, `m 0+1x100`)
+	for _, query := range []string{`timestamp(m offset 1m @ 1200)`, `timestamp(m offset 10m @ 1200)`, `timestamp(m offset -1m @ 1200)`} {
+		req := engine.Request{Query: query, End: 25 * minute}
+		w.gateway(engine.Config{}).checkAgainst(req, execute(stock(parser.Options{}), tsdb, req))
+	}
 }

@@ -69,7 +69,8 @@ func culprit(text string, expr parser.Expr) parser.Node {
 			// An aggregation over a window has no metric name to give, unless the window only picks a sample.
 			picks := n.Func.Name == "last_over_time" || n.Func.Name == "first_over_time"
 			named := is(annotations.MixedExponentialCustomHistogramsWarning) && !strings.HasSuffix(text, `""`) && !picks
-			if slices.Contains(n.Func.ArgTypes, parser.ValueTypeMatrix) && (found == nil || named) {
+			ranks := is(annotations.InvalidQuantileWarning) && n.Func.Name == "quantile_over_time"
+			if slices.Contains(n.Func.ArgTypes, parser.ValueTypeMatrix) && (found == nil || named || ranks) {
 				found = n.Args[0]
 			}
 		}

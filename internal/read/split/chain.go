@@ -122,9 +122,7 @@ func (s *splitter) call(n *parser.Call, in *scope) (chain, bool) {
 	}
 	if vs, ok := n.Args[0].(*parser.VectorSelector); ok && n.Func.Name == "timestamp" {
 		ch, ok := s.selector(vs, in)
-		if ch.at != nil {
-			ch.offset = 0 // The engine ignores the offset here.
-		}
+		ok = ok && (ch.at == nil || ch.offset == 0) // With both, the engine selects by the offset and then ignores it.
 		ch.Series, ch.DropName = "timestamp("+ch.Series+")", true
 		return ch, ok
 	}
