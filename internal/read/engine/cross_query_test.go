@@ -150,3 +150,12 @@ func (g *grammar) vector(depth int) string {
 		`label_join(%s, "class", "-", "job", "code")`, `label_replace(%s, "__name__", "x", "", "")`, "-(%s)", "sort(%s)", "sort_desc(%s)", "(%s) or vector(0)", "timestamp(%s)", "(%s) > 7.7",
 		"absent(%s)", "count(count by (pod) (%s))", "count by (job) (group by (job, instance) (%s))"), g.vector(depth-1))
 }
+
+// rarePanels returns queries for the fast paths of a scale that random ones seldom reach.
+func rarePanels(scale string) []string {
+	return map[string][]string{
+		"few":  {`max by (job) (histogram_quantile(0.9, rate(native{job="$job"}[1m])))`, `histogram_fraction(0, 1.3, native)`},
+		"wide": {`stddev by (peer) (g)`, `topk by (peer) (1, rate(c_total[2m]))`, `quantile by (peer) (0.7, g)`},
+		"day":  {`quantile_over_time(0.9, g{job="$job"}[6h])`, `max by (job) (quantile_over_time(0.5, c_total[7h]))`},
+	}[scale]
+}

@@ -143,7 +143,7 @@ func (c *crossing) tally() {
 	families, err := hot.registry.Gather()
 	must(c.tb, err)
 	for _, f := range families {
-		if strings.Contains(f.GetName(), "_shared_") && strings.HasSuffix(f.GetName(), "_reads_total") {
+		if f.GetName() == "tidemark_gather_shared_reads_total" {
 			c.seen["shared reads"] += int(f.Metric[0].Counter.GetValue())
 		}
 	}
@@ -168,6 +168,9 @@ func newCrossing(t *testing.T, seed uint64) *crossing {
 		p := &crossPanel{lookback: oracle.Pick(r, 5*minute, 5*minute, 5*minute, 40*second), ago: oracle.Pick(r, 0, 0, 0, 0, 9*second, -10*second, 50*second)}
 		p.panel = panel{query: g.vector(r.IntN(4)), span: s.span, step: oracle.Pick(r, s.steps...), phase: oracle.Pick(r, 0, 0, 7*second)}
 		c.board = append(c.board, p)
+	}
+	if rare := rarePanels(s.name); rare != nil {
+		c.board[0].query = oracle.Pick(r, rare...)
 	}
 	return c
 }
