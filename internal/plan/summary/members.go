@@ -133,13 +133,18 @@ func (p *part) observeLocked(m *member, now store.Pulse, sc *scratch) (err error
 func (p *part) verifyLocked(m *member, now store.Pulse, sc *scratch) error {
 	ok, err := sc.holds(m, now)
 	if !ok {
-		p.soilLocked(m.group, m.seen+1, min(m.through, m.seen+p.summary.leaf.Reach))
-		if m.through = m.seen; m.early {
-			m.wary = waryReviews
-		}
+		p.retractLocked(m)
 	}
 	m.early = false
 	return err
+}
+
+// retractLocked takes an assumed member's watermark back to its newest known sample.
+func (p *part) retractLocked(m *member) {
+	p.soilLocked(m.group, m.seen+1, min(m.through, m.seen+p.summary.leaf.Reach))
+	if m.through = m.seen; m.early {
+		m.early, m.wary = false, waryReviews
+	}
 }
 
 // lastSampleLocked returns the time of a retired member's last sample. It returns

@@ -169,6 +169,10 @@ func (p *part) absorbLocked() {
 	for _, n := range inbox {
 		i := p.adoptLocked(n.series, n.born)
 		if m := &p.members[i]; !n.born {
+			// A repair folds only what the samples up to m.seen reach, so it cannot make up for later ones.
+			if m.assumed() && n.to > m.seen && n.from <= m.through {
+				p.retractLocked(m)
+			}
 			p.soilLocked(m.group, n.from, min(max(n.to, never)+reach, m.through))
 		}
 		if i < len(p.outlooks) {

@@ -1,0 +1,30 @@
+package summary
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"harborline.example/tidemark/internal/plan"
+)
+
+// A series that was taken to have ended comes back with its newest sample first and its backlog second. The background
+// repairs the backlog's steps before upkeep has seen that the series is back.
+func TestABacklogThatIsRepairedBeforeItsSeriesIsSeenAgain(t *testing.T) {
+	w, l, series := newWorld(t, 1, Config{}), sumOf(true), named("m")
+	w.fill(series, w.now()-5*minute, func(i int64) float64 { return float64(i) })
+	w.write(series, w.now()+second, stale())
+	id := w.add(l, plan.Window{Step: 15 * second, Span: hour})
+	w.pass(10*minute, 5*second, nil)
+
+	w.write(series, w.now()+second, 90)
+	w.write(series, w.now()-5*minute, 50)
+	w.write(series, w.now()-5*minute+10*second, 60)
+	for _, p := range w.parts() {
+		p.absorb()
+		require.NoError(t, p.repair())
+	}
+	w.served(id, l, w.last(20*minute, 15*second))
+	w.pass(5*minute, 5*second, nil)
+	w.served(id, l, w.last(20*minute, 15*second))
+}
