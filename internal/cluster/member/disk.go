@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"io/fs"
 	"log/slog"
+	"math/rand/v2"
 	"os"
 	"path/filepath"
 
@@ -19,7 +20,7 @@ import (
 const (
 	baseMagic   = "TMKM"
 	baseVersion = 1
-	// The log is folded into the base once it is larger than both the base and this, or has this many plan versions,
+	// The log is folded into the base by the time that it is larger than both the base and this, or has this many plan versions,
 	// each of which costs a copy of the plan to replay.
 	minLogBytes = 256 << 10
 	maxLogPlans = 256
@@ -41,6 +42,9 @@ type disk struct {
 	log                 *os.File // nil until the first save, and after a failed one
 	baseBytes, logBytes int
 	basePlan            uint64
+	// share is the part of its limits at which this log is folded. All members log the same, and must not all write a
+	// whole plan for the same version.
+	share float64
 }
 
 // openDisk returns as much as can be read. Damage only makes that older, which a restarted member assumes anyway.
@@ -117,7 +121,7 @@ func (r record) apply(entry []byte) (record, error) {
 
 // save makes next durable, given that last is.
 func (d *disk) save(last, next record) error {
-	if d.log == nil || next.history != last.history || d.logBytes > max(d.baseBytes, minLogBytes) || next.state.Plan().Version > d.basePlan+maxLogPlans {
+	if d.log == nil || next.history != last.history || d.full(next) {
 		return d.rebase(next)
 	}
 	entry := controlapi.Encode(next.facts, next.state.Since(last.state.Stamp()).Encode())
@@ -129,6 +133,10 @@ func (d *disk) save(last, next record) error {
 		d.close() // what a failed write or fsync left behind is unknown, so the next save starts afresh
 	}
 	return err
+}
+
+func (d *disk) full(next record) bool {
+	return float64(d.logBytes) > d.share*float64(max(d.baseBytes, minLogBytes)) || next.state.Plan().Version > d.basePlan+uint64(d.share*maxLogPlans)
 }
 
 func (d *disk) rebase(r record) error {
@@ -145,6 +153,7 @@ func (d *disk) rebase(r record) error {
 		return errors.Join(err, log.Close())
 	}
 	d.log, d.baseBytes, d.logBytes, d.basePlan = log, len(base), 0, r.state.Plan().Version
+	d.share = 1 - rand.Float64()/2
 	return nil
 }
 
