@@ -18,7 +18,9 @@ func (f writerFunc) Write(b []byte) (int, error) { f(b); return len(b), nil }
 func TestEpochsTimesVersionsAndAFailover(t *testing.T) {
 	rig.Parallel(t)
 	c := rig.Start(t, rig.Options{Controllers: 3})
-	rig.Until(t, "all controllers are listed", func() bool { return bytes.Count([]byte(c.Get("/api/v1/cluster").Body), []byte(`"role":"controller"`)) == 3 })
+	rig.Until(t, "all controllers are listed", func() bool {
+		return bytes.Count([]byte(c.Get("/api/v1/cluster").Body), []byte(`"role":"controller"`)) == 3
+	})
 	var killed string
 	began := time.Now()
 	res, err := epochs.Run(t.Context(), epochs.Config{

@@ -43,7 +43,7 @@ type disk struct {
 	baseBytes, logBytes int
 	basePlan            uint64
 	// share is the part of its limits at which this log is folded. All members log the same, and must not all write a
-	// whole plan for the same version.
+	// large plan for the same version.
 	share float64
 }
 
@@ -153,7 +153,9 @@ func (d *disk) rebase(r record) error {
 		return errors.Join(err, log.Close())
 	}
 	d.log, d.baseBytes, d.logBytes, d.basePlan = log, len(base), 0, r.state.Plan().Version
-	d.share = 1 - rand.Float64()/2
+	if d.share = 1; len(base) > minLogBytes {
+		d.share -= rand.Float64() / 2
+	}
 	return nil
 }
 

@@ -19,7 +19,8 @@ func TestProbesOfALargeFleetShareAnAnswer(t *testing.T) {
 		require.NoError(t, g.Ready(t.Context()))
 		return g.gathered("leaf_reads") > before
 	}
-	require.True(t, asks() && asks(), "a small cluster is asked each time")
+	require.True(t, asks())
+	require.True(t, asks(), "a small cluster is asked each time")
 
 	for i := range 100 {
 		w.m.Members[cluster.ID(fmt.Sprint(i))] = cluster.Member{Role: cluster.Gateway}

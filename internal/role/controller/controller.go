@@ -80,6 +80,7 @@ type Controller struct {
 	veteran  atomic.Pointer[time.Time]     // when a node last called that has a map for this group to inherit
 	planned  atomic.Pointer[time.Time]     // when it last began to commit a plan version
 	elected  atomic.Pointer[chan struct{}] // closed and replaced at each change of leader
+	sought   atomic.Pointer[time.Time]     // when a node last looked here for another leader
 	started  time.Time
 	warnOnce sync.Once
 	stop     context.CancelFunc
@@ -105,10 +106,10 @@ func Start(cfg Config) (*Controller, error) {
 	var err error
 	c.group, err = consensus.Start(consensus.Config{
 		Self: c.self, Dir: cfg.Dir, Peers: cfg.Peers, Server: cfg.Server, Pool: cfg.Pool, Logger: cfg.Logger,
-		Machine: c.machine, Progress: c.machine.progress,
+		Machine: c.machine, Progress: c.machine.progress, Sought: c.isSought,
 		OnHello: func(h consensus.Hello) {
 			if l := c.leader.Load(); l != nil {
-				l.noteController(h.Member, h.Plan)
+				l.noteController(h)
 			}
 		},
 	})

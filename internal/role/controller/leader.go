@@ -48,13 +48,14 @@ type leader struct {
 	moving                                        bool
 	clock                                         assign.LoneClock
 
-	mu       sync.Mutex
-	sessions map[cluster.ID]*session
-	awake    time.Time // since when this process has run without a stall; no silence before it is held against a member
-	loads    []int64
-	hearing  hearing
-	term     fence.Term
-	halted   *haltedPush
+	mu           sync.Mutex
+	sessions     map[cluster.ID]*session
+	awake        time.Time // since when this process has run without a stall; no silence before it is held against a member
+	othersSought time.Time // when another controller last said that nodes reach it
+	loads        []int64
+	hearing      hearing
+	term         fence.Term
+	halted       *haltedPush
 }
 
 // edit is a change to the map that a caller waits for.

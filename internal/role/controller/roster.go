@@ -51,10 +51,10 @@ func (l *leader) silenceLocked(now time.Time, id cluster.ID) time.Duration {
 	return now.Sub(l.awake)
 }
 
-// cutOffLocked reports, at most once in downAfter, that every node has been silent for that long. Another controller
-// may be able to hear them. If they are really down, taking turns at leading costs nothing.
+// cutOffLocked reports, at most once in downAfter, that every node has been silent for that long, though some
+// reach another controller. If they reach none, as while a fleet restarts, an election would only delay them.
 func (l *leader) cutOffLocked(now time.Time, m *cluster.Map) bool {
-	if m == nil || now.Sub(l.lastHandOver) < downAfter {
+	if m == nil || now.Sub(l.lastHandOver) < downAfter || now.Sub(l.othersSought) > controlapi.BeatInterval {
 		return false
 	}
 	for id, mb := range m.Members {

@@ -27,6 +27,11 @@ func (c *Controller) watchElections(ctx context.Context) {
 	}
 }
 
+func (c *Controller) isSought() bool {
+	last := c.sought.Load()
+	return last != nil && time.Since(*last) < downAfter/2
+}
+
 func (c *Controller) announceLeader() { close(*c.elected.Swap(new(make(chan struct{})))) }
 
 // findLeader returns this controller's term, or else where the leader is, if it knows. Before it names none, or the

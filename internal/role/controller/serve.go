@@ -27,6 +27,9 @@ func (c *Controller) serveBeat(ctx context.Context, b controlapi.Beat, telemetry
 	l, redirect := c.findLeader(ctx, b.Failed)
 	switch {
 	case l == nil:
+		if b.Member.Role == cluster.Node {
+			c.sought.Store(new(time.Now()))
+		}
 		return controlapi.BeatReply{Redirect: redirect}, nil, nil
 	case refusal != nil:
 		return controlapi.BeatReply{}, nil, refusal

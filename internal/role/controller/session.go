@@ -11,6 +11,7 @@ import (
 	"harborline.example/tidemark/internal/cluster/controlapi"
 	"harborline.example/tidemark/internal/cluster/feed"
 	"harborline.example/tidemark/internal/fault"
+	"harborline.example/tidemark/internal/role/controller/consensus"
 )
 
 const (
@@ -56,10 +57,13 @@ func (s *session) listed(m *cluster.Map) bool {
 	return mb == s.member && m.Live(mb.ID)
 }
 
-func (l *leader) noteController(mb cluster.Member, planVersion uint64) {
+func (l *leader) noteController(h consensus.Hello) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	l.noteControllerLocked(mb, planVersion)
+	if h.Sought {
+		l.othersSought = time.Now()
+	}
+	l.noteControllerLocked(h.Member, h.Plan)
 }
 
 func (l *leader) noteControllerLocked(mb cluster.Member, planVersion uint64) {

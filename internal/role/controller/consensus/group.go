@@ -45,6 +45,8 @@ type Config struct {
 	Machine raft.FSM
 	// Progress returns the cluster's name, if it has one yet, and the plan version that Machine has reached.
 	Progress func() (string, uint64)
+	// Sought reports whether a node has lately looked for the leader here.
+	Sought func() bool
 	// OnHello is called on the leader, about once a second for each other member of the group.
 	OnHello func(Hello)
 }

@@ -37,7 +37,8 @@ type Hello struct {
 	Servers []raft.Server `json:"servers"`
 	Leads   bool          `json:"leads"`
 	Voting  bool          `json:"voting"`
-	Joining bool          `json:"joining"` // asks the leader for a seat; set until the process has had one
+	Sought  bool          `json:"sought,omitempty"` // a node has lately looked for the leader at this controller
+	Joining bool          `json:"joining"`          // asks the leader for a seat; set until the process has had one
 }
 
 func (g *Group) hello() Hello {
@@ -52,7 +53,7 @@ func (g *Group) hello() Hello {
 	}
 	_, version := g.cfg.Progress()
 	return Hello{
-		Member: g.cfg.Self, Boot: g.boot, Cluster: g.Cluster(), Plan: version,
+		Member: g.cfg.Self, Boot: g.boot, Cluster: g.Cluster(), Plan: version, Sought: g.cfg.Sought(),
 		Term: number("term"), End: end, Servers: g.Servers(), Leads: g.State() == raft.Leader, Voting: g.Voting(),
 	}
 }
