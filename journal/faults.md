@@ -164,6 +164,21 @@ about 250, and tasks waited for the disk 30 to 75% of the time.
 - In the same run a node with an old disk took 92 s to be whole. Each copy first had its source make a checkpoint, which queued behind those of
   all other shards, and some requests timed out. With that queue full, a copy now takes the last checkpoint and more of the log.
 
+The run at 18ecf34 got through `flip-block` in 14 s, and through 24 faults with the six promises kept and no query failed that was not allowed to.
+It then **failed** too: `add-node` had not finished moving shards after three minutes, which ends a run. The moves never stopped for good, but went from
+1 to 93 in ten seconds, as Raft's commits and copies timed out on the disk. Tasks waited for that disk 58% of the time, partly for a second cluster that I had just started,
+and the load average passed 1,000. Earlier in the run two nodes and the controllers had all stood still for a minute, and gone on within the same two seconds.
+I take the disk for the cause, and changed nothing. **So that command has not passed yet**, and needs a machine of its own.
+
+Three other runs at 246a345, none of which stands in for it:
+
+- I suspected my change to learners. With the disk quiet, 1,024 shards and 60,000 series, new against old: whole 0.8 against 0.6 s after a pause, 0.9 against 0.8 s after a kill, and
+  7.8 against 10.8 s after adding a node. One run each.
+- The recovery table's seed 2 kept every promise and missed the times, as `docs/guarantees.md` says. Its worst write, 29 s, was in the same minute as one of 24 s in the cluster below.
+- The other 20 faults and `add-node`, with 64 shards and the ledger alone, had no finding. One query failed at a stopped gateway in `rolling-restart`, whose clients do not
+  follow `/-/ready`. Two floods after them each **failed** the old check of epochs, for one shard, while the nodes counted no failover. Shards were being rebalanced throughout, so I
+  suspect a move that was ending at the first look, or that went there and back. I did not confirm that, and left the check as it is.
+
 ## Gaps that were left, and are closed
 
 | gap | change | the other way, not built |

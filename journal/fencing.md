@@ -41,6 +41,8 @@ The next 8,000 had four stale reads, none of which needed a second loss.
 | no leap | a random seed, as a cluster that does not heal |
 | `Prior` ignored | `TestALostViewThatComesBackIsNotBuiltUpon` |
 
+Seeds 1 to 37,000 passed at b21f750, and 1 to 12,000 again at f13af80.
+
 Not covered: a node's map going back together with the controllers' log. A node that has forgotten a view counts as fenced.
 
 ## A lost node and two restarts: waiting is the only safe thing
