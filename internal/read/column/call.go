@@ -32,7 +32,9 @@ func (ev *evaluator) call(n *parser.Call) (vector, bool) {
 func (ev *evaluator) sort(n *parser.Call) (vector, bool) {
 	vec, ok := ev.vector(n.Args[0])
 	if ev.grid.N > 1 {
-		ev.out.Notes.Add(annotations.NewSortInRangeQueryWarning(n.PositionRange()))
+		if !ev.once {
+			ev.out.Notes.Add(annotations.NewSortInRangeQueryWarning(n.PositionRange()))
+		}
 		return vec, ok
 	}
 	highest := n.Func.Name == "sort_desc"

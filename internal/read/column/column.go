@@ -48,6 +48,7 @@ type evaluator struct {
 	grid   leaf.Grid
 	leaves []promql.Matrix
 	cells  int
+	once   bool // in an expression that the engine evaluates at one step only
 	out    Result
 }
 
@@ -83,6 +84,8 @@ func (ev *evaluator) vector(e parser.Expr) (vector, bool) {
 		return ev.vector(n.Expr)
 	case *parser.StepInvariantExpr:
 		if !ev.q.Pinned { // Then it has no leaves, like vector(0), and is the same at every step anyway.
+			defer func(was bool) { ev.once = was }(ev.once)
+			ev.once = true
 			return ev.vector(n.Expr)
 		}
 	case *parser.UnaryExpr:

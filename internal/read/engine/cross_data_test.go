@@ -51,6 +51,9 @@ func (c *crossing) scrapes(start, end int64) (all []scrape) {
 		switch s.arrives = s.t + lag; r.IntN(150) {
 		case 0, 1:
 			s.stale, at = r.IntN(3) > 0, at+interval*r.Int64N(50)
+			if r.IntN(2) == 0 { // It comes back with its newest samples first.
+				heldUntil, heldBy = at+r.Int64N(2*minute), 2*minute
+			}
 		case 2:
 			s.arrives += r.Int64N(5 * minute)
 		case 3:
@@ -58,7 +61,7 @@ func (c *crossing) scrapes(start, end int64) (all []scrape) {
 		case 4:
 			at = s.t + 1 + r.Int64N(interval/2) - interval
 		}
-		if s.t < heldUntil {
+		if s.t < heldUntil && !s.stale {
 			s.arrives += heldBy
 		}
 		all = append(all, s)
@@ -97,11 +100,12 @@ func histogramSource(r *rand.Rand, mixed bool) source {
 	return func() (float64, *histogram.FloatHistogram) {
 		if n == 0 || r.IntN(60) == 0 {
 			n, shape = 0, &histogram.FloatHistogram{Schema: r.Int32N(2), PositiveSpans: []histogram.Span{{Offset: r.Int32N(2), Length: 3}}}
+			shape.ZeroThreshold, shape.CounterResetHint = oracle.Pick(r, 0, 0, 0.001, 0.9), oracle.Pick(r, 0, 0, 0, 0, histogram.GaugeType)
 			switch roll := r.IntN(4); {
 			case mixed && roll == 0:
 				shape = nil
 			case mixed && roll == 1:
-				shape.Schema, shape.CustomValues = histogram.CustomBucketsSchema, []float64{1, 2, 5, 10}
+				shape.Schema, shape.ZeroThreshold, shape.CustomValues = histogram.CustomBucketsSchema, 0, []float64{1, 2, oracle.Pick(r, 5.0, 7), 10}
 			}
 		}
 		if n += float64(1 + r.IntN(9)); shape == nil {
@@ -117,11 +121,15 @@ func histogramSource(r *rand.Rand, mixed bool) source {
 func (c *crossing) populate(start, end int64) {
 	r := c.r
 	for pod := range c.pods {
-		scrapes := c.scrapes(start, end)
+		scrapes, lacks := c.scrapes(start, end), oracle.Pick(r, "job", "instance")
 		add := func(name string, next source, more ...string) {
 			more = append(more, "__name__", name, "job", fmt.Sprint("j", pod%3), "pod", fmt.Sprint("p", pod), "instance", fmt.Sprint("i", pod/2),
 				"peer", fmt.Sprint(pod%499))
-			s := &promql.Series{Metric: labels.FromStrings(more...)}
+			ls := labels.NewBuilder(labels.FromStrings(more...))
+			if pod%8 == 6 { // Placement goes by these two.
+				ls.Del(lacks)
+			}
+			s := &promql.Series{Metric: ls.Labels()}
 			c.series = append(c.series, s)
 			for _, sc := range scrapes {
 				d := delivery{series: s, t: sc.t, arrives: sc.arrives}

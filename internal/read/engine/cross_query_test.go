@@ -46,7 +46,7 @@ func (g *grammar) rarely(n int, choices ...string) string {
 
 func (g *grammar) selector(metrics ...string) string {
 	filter := g.rarely(2, `job="$job"`, `job="$job"`, `job="$job"`, `job=~"$job|j2"`, `job="$job",instance="i1"`, `pod=~"p.*[0-4]"`,
-		`job!="$job",pod!="p1"`, `code=""`, `code!~"5.."`, `instance=~"i0|i3"`)
+		`job!="$job",pod!="p1"`, `code=""`, `code!~"5.."`, `instance=~"i0|i3"`, `instance=""`, `__type__="counter"`, `job=~"(?i)J1|"`)
 	if len(metrics) == 0 && g.large && g.IntN(4) > 0 {
 		return g.pick("g", "c_total") + "{" + g.pick("", filter) + "}"
 	}
@@ -60,7 +60,7 @@ func (g *grammar) selector(metrics ...string) string {
 }
 
 func (g *grammar) modifiers() string {
-	return g.rarely(6, " offset 2m", " offset 47s", " offset -30s", " offset 17m") + g.rarely(25, " @ end()", " @ start()", fmt.Sprint(" @ ", noon/second-70))
+	return g.rarely(6, " offset 2m", " offset 47s", " offset -30s", " offset -3m", " offset 17m") + g.rarely(25, " @ end()", " @ start()", fmt.Sprint(" @ ", noon/second-70))
 }
 
 func (g *grammar) scalar(depth int) string {
@@ -93,11 +93,12 @@ func (g *grammar) window(depth int, operand string) string {
 
 func (g *grammar) aggregate(depth int) string {
 	op := g.pick("sum(", "sum(", "sum(", "avg(", "min(", "max(", "count(", "group(", "stddev(", "stdvar(", "topk(2, ", "topk(scalar(max(meta)), ", "bottomk(1, ", "quantile(0.7, ", `count_values("v", `)
-	return op + g.vector(depth-1) + ")" + g.pick("", " by (job)", " by (job)", " by (pod)", " by (peer)", " by (pod, code)", " by (node, class)", " without (pod, instance)", " without ()", " by (__name__)")
+	return op + g.vector(depth-1) + ")" + g.pick("", " by (job)", " by (job)", " by (pod)", " by (peer)", " by (pod, code)", " by (node, class)", " without (pod, instance)", " without ()", " by (__name__)",
+		" by (__type__, job)", " without (job, code, __unit__)")
 }
 
 func (g *grammar) binary(depth int) string {
-	a, op := "("+g.vector(depth-1)+")", g.pick(" + ", " - ", " * ", " * ", " / ", " / ", " > ", " <= ", " != ", " < bool ", " % ", " ^ ", " atan2 ")
+	a, op := "("+g.vector(depth-1)+")", g.pick(" + ", " - ", " * ", " * ", " / ", " / ", " > ", " <= ", " != ", " < bool ", " % ", " ^ ", " atan2 ", " == ", " </ ")
 	switch g.IntN(6) {
 	case 0:
 		return a + op + g.scalar(depth)
@@ -110,7 +111,7 @@ func (g *grammar) binary(depth int) string {
 	case 4:
 		op = g.pick(" and ", " or ", " unless ")
 	}
-	return a + op + g.pick("", "on (job) ", "on (pod) ", "on () ", "ignoring (code, node) ") + "(" + g.vector(depth-1) + ")"
+	return a + op + g.pick("", "on (job) ", "on (pod) ", "on () ", "ignoring (code, node) ", "on (__name__, pod) ") + "(" + g.vector(depth-1) + ")"
 }
 
 func (g *grammar) quantile() string {
@@ -133,9 +134,10 @@ func (g *grammar) vector(depth int) string {
 	case depth <= 0 && roll < 9 && !g.large:
 		return g.quantile()
 	case depth <= 0 || roll == 0:
-		return g.window(0, g.selector()+"["+g.pick(g.windows...)+"]")
+		return g.window(0, g.selector()+"["+g.pick(g.windows...)+g.rarely(20, "+step()")+"]")
 	case roll == 1: // what can be pushed under a join
-		join := fmt.Sprintf(g.pick("(%s) * on (pod) group_left (node) meta", "(%s) and on (pod) g > 9", `label_join(%s, "class", "-", "job", "code")`), g.vector(depth-1))
+		join := fmt.Sprintf(g.pick("(%s) * on (pod) group_left (node) meta", "(%s) and on (pod) g > 9", "(%s) unless on (job) g2 > 9", "(%s) * on (pod) group_left (code) meta",
+			`label_replace(%s, "job", "$1", "code", "(5).*")`, `label_join(%s, "class", "-", "job", "code")`), g.vector(depth-1))
 		return g.pick("sum", "max", "count") + g.pick(" ", " by (job) ", " by (node, class) ") + "(" + join + ")"
 	case roll < 8:
 		return g.aggregate(depth)
@@ -148,6 +150,7 @@ func (g *grammar) vector(depth int) string {
 	}
 	return fmt.Sprintf(g.pick(`label_replace(%s, "class", "${1}xx", "code", "(.)..")`, `label_replace(%s, "pod", "$1", "job", "(j1)")`,
 		`label_join(%s, "class", "-", "job", "code")`, `label_replace(%s, "__name__", "x", "", "")`, "-(%s)", "sort(%s)", "sort_desc(%s)", "(%s) or vector(0)", "timestamp(%s)", "(%s) > 7.7",
+		`label_replace(%s, "job", "", "pod", "p[12]")`, `label_join(%s, "node", "", "code")`,
 		"absent(%s)", "count(count by (pod) (%s))", "count by (job) (group by (job, instance) (%s))"), g.vector(depth-1))
 }
 

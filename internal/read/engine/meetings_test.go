@@ -44,3 +44,20 @@ func TestTimestampWithBothAnOffsetAndAnAt(t *testing.T) {
 		w.gateway(engine.Config{}).checkAgainst(req, execute(stock(parser.Options{}), tsdb, req))
 	}
 }
+
+func TestALostWagerGivesNoErrorOfItsOwn(t *testing.T) {
+	w := newWorld(t, small)
+	w.now.Store(noon)
+	w.load(noon-minute, `m{pod="a",__type__="counter"} 1x4`)
+	w.load(noon-minute, `m{pod="a",__unit__="bytes"} 2x4`)
+	require.NotNil(t, w.gateway(engine.Config{}).check(engine.Request{Query: `histogram_quantile(0.9, m)`, End: noon}))
+}
+
+func TestSortWarnsOnlyWherePrometheusDoes(t *testing.T) {
+	w := newWorld(t, small)
+	w.now.Store(noon)
+	w.load(noon-5*minute, `m 0+0.01x20`)
+	for _, query := range []string{`sort(vector(1))`, `sort(m) + on () sort(vector(1))`, `sort(quantile_over_time(scalar(m), m[1m]))`} {
+		w.gateway(engine.Config{}).check(engine.Request{Query: query, Start: noon - 3*minute, End: noon, Step: minute})
+	}
+}

@@ -37,7 +37,8 @@ func (e *Engine) answerSettled(ctx context.Context, q *query, req Request) (*Res
 		params = append(params, res)
 	}
 	stretches := stretchesOf(req, params)
-	if len(stretches) > maxStretches || len(stretches) > 1 && (q.Pinned || q.Contextual) {
+	// Stretches that all have one step would lack the warnings that only a range draws.
+	if n := len(stretches); n > maxStretches || n > 1 && (q.Pinned || q.Contextual || n == gridOf(req).N) {
 		return nil, nil
 	}
 	for _, s := range stretches {

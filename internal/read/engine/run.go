@@ -17,6 +17,7 @@ import (
 	"harborline.example/tidemark/internal/read/cache"
 	"harborline.example/tidemark/internal/read/gather"
 	"harborline.example/tidemark/internal/read/leaf"
+	"harborline.example/tidemark/internal/read/partial"
 	"harborline.example/tidemark/internal/read/shardapi"
 )
 
@@ -218,7 +219,11 @@ func (r *run) evaluate(ctx context.Context, skip int, since []cache.Source) (*pa
 			q.Admit = r.admit
 		}
 		var err error
-		if p.answers, p.version, err = r.e.gatherer.Leaves(ctx, r.m, r.p, q); err != nil {
+		p.answers, p.version, err = r.e.gatherer.Leaves(ctx, r.m, r.p, q)
+		if errors.Is(err, partial.ErrSameLabelset) && r.q.Wagers() {
+			err = errAssumed
+		}
+		if err != nil {
 			return nil, err
 		}
 	}
