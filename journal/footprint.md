@@ -91,6 +91,21 @@ were 145 MB, series 127, packed panes 97, open panes 90, members 88, samples 58 
 - The peak of a bulk load is the gateway's. It held 0.8 GB of requests and entries, and as much again of garbage. Its limit on writes in
   progress bounds that, and we left it.
 
+## Does the default budget hold full load?
+
+We could not show it. With all 2,000 dashboards on a hundredth of the series (`--scale 0.01 --queries 40000 --seed 5`, three minutes, one
+run each), about 5,700 summaries had 2.76 million members over both warm copies.
+
+| | 2ab3778 | 6912ed1 |
+|---|---|---|
+| summaries' memory, GB | 2.65 | 2.24 |
+| their upkeep, cores | 0.33 | 0.26 |
+| cluster, cores | 1.89 | 1.64 |
+
+The waits do not compare, since our own tests shared the cores of the second. A hundred times 2.24 GB is 224 GB, and 400 nodes of 1 to 2 GB
+have a budget of 80 to 160. That overstates it: at this scale the same 30 services have all the dashboards, and groups have few series.
+From the other side, twenty times the 1.0 GB of scale 0.05 is 20 GB, but with a tenth of the dashboards. Only a run can settle it.
+
 ## Weeks of churn
 
 `BenchmarkWeeksOfChurn` gives one shard 1,200 live series, a quarter of them replaced each hour, a sample every 30 s, and a sweep and a
