@@ -24,6 +24,10 @@ absorb from cold**, not the most that it can sustain.
 that stalled all tasks 45% of the time. The limit in both was the nodes' CPU: the gateway took about a fifth of the cores, and its profile was flat. A node's went to warm-up (23%),
 exact reads (20%), upkeep (14%) and summary reads (12%). The largest single cost was quadratic: backfill scanned a whole series for each pane (4504fe9).
 
+Later, at 6912ed1, with nothing else of mine on the cores and a quieter disk, 64,000 held at a p99 of 80 ms on 2.7 cores. I did not repeat the old build
+under those conditions, and others' work on the nodes had landed meanwhile. VictoriaMetrics held 1,682 and not 2,000 in the same run, so the ratio there is at least 32.
+At 128,000, straight after a failed step at 256,000, writes were still over 10 s behind. I did not find out whether queries had starved them or the backlog was the last step's.
+
 ## The storm gate and honest traffic
 
 No real run reached a rate at which the gateway shed anything. So I played the schedule through the gate alone, with a summary ten seconds after each third miss. At 400,000
