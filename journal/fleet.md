@@ -34,6 +34,17 @@ Reading the code for that storm did find three real faults.
 - `/-/ready` on a gateway read every shard, at each probe of each load balancer: several hundred frames at this size. A success now stands
   until the map changes, or for a second for each 20 members.
 
+## Restarting everything
+
+With 1,000 nodes and 40,000 summaries, half the nodes took over 50 s to load their plans, and meanwhile the controllers held an election every
+5 s, six in all: a leader that heard no node handed over, in case it was deaf. It now does so only if another controller says that nodes reach it.
+That run never became whole. When I stopped it after 98 s, 713 nodes were marked down and the fleet had 35 GB of heap, close to my share of the machine.
+My guess is the first save after a start, which writes the whole plan again, on top of the starvation above. I did not profile it, and left that
+save alone because it also covers a failed fsync of the last process. At 400 nodes with no plan, after the change, a restart took 11.5 s and one election.
+
+A slip in my script restarted only 19 of 1,000 nodes, which cost the time for a repeat at that size. It did show one election in 200 s with nearly
+all nodes down, and that each survivor then dials its dead witnesses and peers about 30 times a second, for 2% of a core. That has no back-off yet.
+
 ## 40,000 summaries
 
 A node decoded the whole plan and regrouped it at each version. At 100 nodes that was 113 MB resident, and 75 MB after the change below;
@@ -49,6 +60,9 @@ A node opens no page for good. It picks out the summaries whose equalities can r
 changed. That narrowing had a cost that I missed: a hot summary's shared round asked all shards of the *metric*, so nodes that had left
 the summary out would have sent it to the exact path. No test saw it, since among three nodes one of a shard's two warm replicas always has it. I
 found it 20 minutes after landing, from a colleague's note about the same function. My first regression test passed without the fix, and now counts shards.
+
+At 1,000 nodes the result was 49 MB at the median and 55 at most, two minutes after the last large version, and 58 and 99 half a minute after it. That includes
+a collector that leaves an idle heap a quarter of its size as room, not as much again. Of four pushes, two took over 2 s.
 
 All members folded their logs into a new base at the same version, which was 16% of the fleet's CPU in one profile. Each now picks its own threshold.
 
