@@ -1,0 +1,89 @@
+# Going wide
+
+## The problem
+
+Every figure so far came from the dashboard workload, which is mostly sums of rates. Nobody had timed a look-up, a `label_replace`, OTLP or a
+restart beside the peers. `tidemark-bench survey` times about a hundred such cases at two sizes, and checks the answers. I ran it on all three
+systems, sorted by the ratio to the better peer, and worked down the list.
+
+## Measuring
+
+All runs were on five cores of a machine that eight others were using, with a load of 90 to 1,500 and a disk that stalled for seconds. They are
+single runs. Ratios under about 1.5 mean little. My own builds and tests ran at the lowest priority on the same cores during the peers' first
+runs, so I ran the peers again, undisturbed, on the cases that were close.
+
+The first survey had a fault: only VictoriaMetrics got a pause after loading. Our first query met the compaction, and a one-pod instant took
+20 ms, 16 times Prometheus' time. With a pause for all it takes 0.67 ms, and I changed nothing for it. It also took five askings where it now takes
+more of a quick one. So "before" below flatters the gains of the small cases. Others changed the gateway, the replies and the files in the same
+hour, which is in "after" too.
+
+## What was wrong, and what was done
+
+| case, ms | before | after | best peer | commit |
+|---|---|---|---|---|
+| label names | 59 | 3.6 | 0.66 | 357d2c9 |
+| label values, all pods | 86 | 5.7 | 1.2 | 357d2c9 |
+| label values of a metric | 15 | 2.5 | 2.7 | 357d2c9 |
+| series of a pod | 24 | 4.9 | 1.7 | 357d2c9 |
+| nameless, one pod | 20 | 5.8 | 4.9 | 357d2c9 |
+| label_replace | 606 | 33 | 739 | d693d2b, 4484b39 |
+| join, and on | 365 | 58 | 680 | d693d2b |
+| subquery of each series | 446 | 30 | 251 | d693d2b |
+| subquery, instant | 290 | 35 | 551 | d693d2b |
+| native quantile | 279 | 152 | 793 | d693d2b |
+| native fraction of each series | 850 | 144 | 1,383 | d693d2b |
+| parameter from a metric | 1,944 | 67 | 352 | c62e474, 0fc064e |
+| count_values | 96 | 17 | 41 | 73b016d |
+| backlog out of order | 9,303 | 5,764 | 6,996 | 0a1bc7e |
+
+**Look-ups were the worst, at up to 58 times.** Each walked the labels of every series, and each shard sorted its own list. Now a worker keeps one
+set for all its shards, and takes values from the index's columns. Label names come from a column of "shapes", the names of a series joined. A
+selector with no name gets one index over the whole shard, built on demand and dropped at each sweep, so that browsing labels cannot hold memory for
+good. What is left is about 3 µs of cache misses for each of 1,024 shards. A cache for the whole node would remove it, but would have to know when a
+time range starts to hide a series. I did not think 5 ms worth that.
+
+**Whatever brought every series to the gateway cost ten times a plain sum.** The split already pushed an aggregation under a join with an info
+metric, as a wager on the data. The same argument covers any tower of operations that look at few labels: group by those too. Series that collide
+under `label_replace` are in groups that collide, but not the reverse, so an error above the leaves now loses the wager. Subqueries of single series
+and quantiles of native histograms go to the shards as wagers too. There the kernel raises a note when the data is not of the kind assumed.
+
+I did not push `sum` under `* on` or `/ on` with any factor but one. The sum of quotients and the quotient of the sum differ by more than the order of
+summation, and wholly so at zero.
+
+**Native histograms** allocated three objects a sample and called Prometheus' `rate` at each step. A runner now lends out the same histograms for
+each series, and subtracts the ends of a window that has one layout and no reset. That gave less than a factor of two. The chunk encoding is still
+Prometheus', and I did not try another.
+
+**Window parameters that are not constants** fetched raw samples, and got no summary although any repeated query is promised one. Three ways:
+
+- Rewrite `predict_linear(x, p)` as `deriv(x) * p + predict_linear(x, 0)`. Not built: the two leaves could see different writes in flight, and give a
+  value that no set of samples has.
+- Ask for the parameter first, and then for the query with its value in it (c62e474). That did **nothing** for the survey's case, 2,309 ms after
+  1,944, because the parameter is NaN at the first step, where there is no data yet. Real parameters change too. So the range is now cut where the value
+  changes, into eight pieces at most (0fc064e).
+- A horizon that is arithmetic on `time()` is a function of the step, so the kernel evaluates it (0a03f9d): 29 ms, to VictoriaMetrics' 83.
+
+**Out-of-order backlogs** searched memory and files for each sample. A series now remembers the gap that is being filled. CPU went from 37 to 22 s,
+which is still 2.6 times that of the same samples in order in the same run. Listing rewrites was a quarter of the profile before, and is untouched.
+
+## A wrong answer that this caused
+
+For some minutes main answered an instant summary of `sum_over_time(rate(x[5m])[1h:])` from the stats of the raw samples. A new fast path of the
+summaries and my new kind of leaf were each right alone. Another's test found it. Summaries of nested leaves now have a random test of their own.
+
+## Wrong guesses
+
+- **Long windows and coarse steps** were suspects, and are among our best cases: 0.03 to 0.09 of the better peer's time. I changed nothing.
+- **Restart** took 10.8 s in the first survey, and I was about to checkpoint on a clean stop. Then it took 3.1 s at half the size, and 1.6, 15.7 and
+  2.5 s at full size. The 15.7 s fell in a time of disk stalls. In the last run 2.0 s were opening shards and replaying 270 MB of log.
+- **New series** cost about 19 µs in all over three replicas and the gateway, and the profile is flat: decoding labels a quarter, growing arrays 13%,
+  SHA-256 keys 10%. Checking labels without building them changed nothing that I could measure.
+
+## Left
+
+- A parameter that follows a moving metric, a bare range selector and some uses of `@` still get no summary. For the range selector the answer is the
+  raw samples. The others would need a leaf that carries a value for each step.
+- OTLP takes 10 µs a sample, ten times what remote write 1.0 does. Two thirds of the gateway's share is OpenTelemetry's decoder and Prometheus'
+  translator. A cache in front of them would repeat their rules.
+- Loading history grows 13 to 15 times for ten times the data. The small size probably ends before the first checkpoint, which is a third of a node's
+  CPU in the large one. From 120,000 to 240,000 series the CPU time doubled (85 to 164 s).
