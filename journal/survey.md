@@ -10,7 +10,7 @@ systems, sorted by the ratio to the better peer, and worked down the list.
 
 All runs were on five cores of a machine that eight others were using, with a load of 90 to 1,500 and a disk that stalled for seconds. They are
 single runs. Ratios under about 1.5 mean little. My own builds and tests ran at the lowest priority on the same cores during the peers' first
-runs, so I ran the peers again, undisturbed, on the cases that were close.
+runs, so I ran the peers again, undisturbed, on the reads that were close. Their writes and their viewers were not repeated.
 
 The first survey had a fault: only VictoriaMetrics got a pause after loading. Our first query met the compaction, and a one-pod instant took
 20 ms, 16 times Prometheus' time. With a pause for all it takes 0.67 ms, and I changed nothing for it. It also took five askings where it now takes
