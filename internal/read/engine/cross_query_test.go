@@ -154,11 +154,15 @@ func (g *grammar) vector(depth int) string {
 		"absent(%s)", "count(count by (pod) (%s))", "count by (job) (group by (job, instance) (%s))"), g.vector(depth-1))
 }
 
-// rarePanels returns queries for the fast paths of a scale that random ones seldom reach.
-func rarePanels(scale string) []string {
-	return map[string][]string{
-		"few":  {`max by (job) (histogram_quantile(0.9, rate(native{job="$job"}[1m])))`, `histogram_fraction(0, 1.3, native)`},
-		"wide": {`stddev by (peer) (g)`, `topk by (peer) (1, rate(c_total[2m]))`, `quantile by (peer) (0.7, g)`},
-		"day":  {`quantile_over_time(0.9, g{job="$job"}[6h])`, `max by (job) (quantile_over_time(0.5, c_total[7h]))`},
+// rarePanels returns panels for the fast paths of a scale that random ones seldom reach.
+func rarePanels(scale string) []panel {
+	return map[string][]panel{
+		"few": {
+			{query: `max by (job) (histogram_quantile(0.9, rate(native{job="$job"}[1m])))`, step: 15 * second},
+			{query: `sum(g offset -3m)`, step: 15 * second}, {query: `sum(sum_over_time(rate(c_total[1m])[30m:1m]))`},
+		},
+		"dense": {{query: `sum_over_time(rate(c_total[1m])[3m:30s])`}, {query: `sum(rate(c_total[3m]))`}, {query: `count_over_time(g[20s])`, step: 15 * second}},
+		"wide":  {{query: `stddev by (peer) (g)`, step: 2 * second}},
+		"day":   {{query: `quantile_over_time(0.9, g{job="$job"}[6h])`}, {query: `max by (job) (quantile_over_time(0.5, c_total[7h]))`, step: 10 * minute}},
 	}[scale]
 }

@@ -168,8 +168,9 @@ func newCrossing(t *testing.T, seed uint64) *crossing {
 		}
 		c.board = append(c.board, p)
 	}
-	if rare := rarePanels(s.name); rare != nil {
-		c.board[0].query = oracle.Pick(r, rare...)
+	for _, p := range rarePanels(s.name) {
+		p.span = s.span
+		c.board = append(c.board, &crossPanel{panel: p, lookback: engine.DefaultLookback})
 	}
 	return c
 }
