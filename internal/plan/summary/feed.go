@@ -34,6 +34,8 @@ type feed struct {
 	queued  atomic.Bool  // a job to start summaries is waiting or running
 	lost    atomic.Bool  // the store no longer tells what changed, so the feed must be replaced
 	due     atomic.Int64 // the time of the next visit
+	// rewrites rises, under mu, after the parts have been told of any. It keeps a memo from outliving one.
+	rewrites atomic.Uint64
 
 	mu     sync.Mutex
 	family *family          // nil until it is opened, and once it is closed
@@ -127,6 +129,9 @@ func (f *feed) tellLocked(n news) {
 		p.inbox = append(p.inbox, n)
 		p.hasNews.Store(true)
 	})
+	if !n.born {
+		f.rewrites.Add(1)
+	}
 }
 
 // unstarted reports whether there is a summary to follow next.

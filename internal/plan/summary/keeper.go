@@ -169,12 +169,17 @@ func (k *Keeper) visitDue(ctx context.Context, st *state) {
 
 func (k *Keeper) visit(f *feed, parts []*part, now int64) {
 	due := now + pollEvery - (now+f.phase)%pollEvery
+	var shared *memo
+	if len(parts) > 1 {
+		shared = newMemo(f)
+		defer shared.release()
+	}
 	for _, p := range parts {
 		if p.hasNews.Load() {
 			p.absorb()
 		}
 		if p.due.Load() <= now {
-			k.upkeep(p)
+			k.upkeep(p, shared)
 		}
 		k.queuePart(p)
 		due = min(due, p.due.Load())
@@ -182,7 +187,7 @@ func (k *Keeper) visit(f *feed, parts []*part, now int64) {
 	f.due.Store(due)
 }
 
-func (k *Keeper) upkeep(p *part) {
+func (k *Keeper) upkeep(p *part, shared *memo) {
 	if p.failed() {
 		if next := p.feed.replace(p); next != nil {
 			k.check(next, next.start())
@@ -191,7 +196,7 @@ func (k *Keeper) upkeep(p *part) {
 	}
 	err := p.lookFurther()
 	if err == nil {
-		err = p.seal()
+		err = p.seal(shared)
 	}
 	k.check(p, err)
 }

@@ -48,7 +48,7 @@ func (v *visit) evalInstantLocked(i int, pulse *store.Pulse, aboveFloor bool) (s
 	runner := sc.ensureRunner()
 	defer func() { sc.read += runner.SamplesRead }()
 	if aboveFloor && i < len(p.outlooks) && p.outlooks[i].answers(start, at) {
-		o := &p.outlooks[i]
+		o := p.outlooks[i]
 		if err := sh.Load(s, o.through+1, at, &sc.samples); err != nil {
 			return nil, err
 		}

@@ -24,8 +24,9 @@ const (
 
 // outlook describes one member's samples in (from, through]. Since through is not after the member's newest sample, only
 // a rewrite can change those. It answers the windows that start in [from, split] and end at or after through.
+// It is immutable, and shared by the parts of a feed that have the same reach.
 type outlook struct {
-	leaving *leaving     // nil if there is no outlook
+	leaving *leaving
 	values  block.Values // at leaving.times
 	middle  store.Stats  // of (split, through]
 	through int64
@@ -38,7 +39,7 @@ type leaving struct {
 }
 
 func (o *outlook) answers(start, end int64) bool {
-	return o.leaving != nil && o.leaving.from <= start && start <= o.leaving.split && o.through <= end
+	return o != nil && o.leaving.from <= start && start <= o.leaving.split && o.through <= end
 }
 
 // stats describes the window that starts after start, given the samples that it has after through.
@@ -65,63 +66,97 @@ func (p *part) readForInstants(now int64) bool {
 }
 
 // reviewOutlooksLocked makes every member's outlook last until the next review, or drops them all if nobody reads them.
-func (p *part) reviewOutlooksLocked(now, edge int64, sc *scratch) error {
+func (p *part) reviewOutlooksLocked(now, edge int64, sc *scratch, shared *memo) error {
 	if p.outlookBytes = 0; !p.readForInstants(now) {
 		p.outlooks = nil
 		return nil
 	}
 	if n := len(p.members); n > len(p.outlooks) {
-		p.outlooks = append(make([]outlook, 0, n), p.outlooks...)[:n]
+		p.outlooks = append(make([]*outlook, 0, n), p.outlooks...)[:n]
 	}
-	var last *leaving
-	for i := p.past; i < len(p.outlooks); i++ {
-		if i%sealBatch == sealBatch-1 {
+	sc.lastLeaving = nil
+	for i := p.past; i < len(p.outlooks); i += sealBatch {
+		if i > p.past {
 			p.mu.Unlock()
 			p.mu.Lock() // reads that were waiting have gone first
 		}
-		o := &p.outlooks[i]
-		if err := sc.review(o, &p.members[i], edge-lookBack, last); err != nil {
-			o.leaving = nil
+		if err := p.reviewSomeLocked(i, min(i+sealBatch, len(p.outlooks)), edge-lookBack, sc, shared); err != nil {
 			return err
-		}
-		if p.outlookBytes += int64(cap(o.values)); o.leaving != nil && o.leaving != last {
-			last, p.outlookBytes = o.leaving, p.outlookBytes+int64(unsafe.Sizeof(*last))+int64(sizeOf(o.leaving.times))
 		}
 	}
 	return nil
 }
 
-// review moves o on to the windows that end from end on. last is that of the member before, or nil.
-func (sc *scratch) review(o *outlook, m *member, end int64, last *leaving) error {
-	const lasts = lookBack + lazyEvery + 2*settle
-	start, through := end-sc.part.summary.leaf.Reach, min(end, m.seen)
-	if through <= start {
-		*o = outlook{}
-		return nil
-	}
-	if !o.answers(start+lasts, through) {
-		if err := sc.renew(o, m, start, through, last); err != nil {
-			return err
+// reviewSomeLocked moves the outlooks in [i, j) on to the windows that end from end on. Whichever part makes one is charged for it.
+func (p *part) reviewSomeLocked(i, j int, end int64, sc *scratch, shared *memo) (err error) {
+	var known *sheet[*outlook]
+	if shared != nil {
+		shared.suitLocked(p)
+		// With news waiting, the part's own outlooks may be void, and must not reach a part that has absorbed it.
+		if !p.hasNews.Load() {
+			known = shared.outlooks.of(p.summary.leaf.Reach)
 		}
 	}
-	if o.leaving == nil || o.through == through {
-		return nil
+	start := end - p.summary.leaf.Reach
+	for ; i < j; i++ {
+		m, last := &p.members[i], sc.lastLeaving
+		through, shares := min(end, m.seen), known != nil && m.id.Ref() != 0
+		if shares {
+			if o := known.find(m.id); o != nil && (*o).lasts(start, end) {
+				p.outlooks[i] = *o
+				continue
+			}
+		}
+		if p.outlooks[i], err = sc.review(p.outlooks[i], m, start, through); err != nil {
+			return err
+		}
+		o := p.outlooks[i]
+		if o == nil {
+			continue
+		}
+		if p.outlookBytes += int64(unsafe.Sizeof(*o)) + int64(cap(o.values)); o.leaving != last {
+			sc.lastLeaving, p.outlookBytes = o.leaving, p.outlookBytes+int64(unsafe.Sizeof(*last))+int64(sizeOf(o.leaving.times))
+		}
+		if shares {
+			known.put(m.id, o)
+		}
 	}
-	more, ok, err := sc.part.store().Stats(m.bare(), o.through+1, through)
-	if o.through = through; !ok || !o.middle.Extend(more) {
-		o.leaving = nil
-	}
-	return err
+	return nil
 }
 
-// renew starts o at from. It may stop short of through.
-func (sc *scratch) renew(o *outlook, m *member, from, through int64, last *leaving) error {
-	split, s := min(from+outlookSpan, through), &sc.samples
+// lasts reports whether o answers the window given, and those after it until the next review.
+func (o *outlook) lasts(start, end int64) bool {
+	return o.answers(start+lookBack+lazyEvery+2*settle, end)
+}
+
+// review returns an outlook of (start, through] that builds on o if it can, or nil if there can be none.
+func (sc *scratch) review(o *outlook, m *member, start, through int64) (*outlook, error) {
+	if through <= start {
+		return nil, nil
+	}
+	var next outlook
+	if o.lasts(start, through) {
+		next = *o
+	} else if ok, err := sc.renew(&next, m, start, through); !ok {
+		return nil, err
+	}
+	if next.through < through {
+		more, ok, err := sc.part.store().Stats(m.bare(), next.through+1, through)
+		if next.through = through; !ok || !next.middle.Extend(more) {
+			return nil, err
+		}
+	}
+	return new(next), nil
+}
+
+// renew starts o at from, and reports whether it could. It may stop short of through.
+func (sc *scratch) renew(o *outlook, m *member, from, through int64) (ok bool, err error) {
+	split, s, last := min(from+outlookSpan, through), &sc.samples, sc.lastLeaving
 	if through-from > maxLoadedReach {
 		through = split
 	}
 	if err := sc.part.store().Load(m.bare(), from+1, through, s); err != nil {
-		return err
+		return false, err
 	}
 	n, _ := slices.BinarySearch(s.T, split+1)
 	if n > maxLeaving {
@@ -131,12 +166,10 @@ func (sc *scratch) renew(o *outlook, m *member, from, through int64, last *leavi
 		last = &leaving{from, split, slices.Clone(s.T[:n])}
 	}
 	if n > 0 {
-		o.values = sc.packer.Pack(o.values, s.V[:n])
+		o.values = sc.packer.Pack(nil, s.V[:n])
 	}
-	rest, ok := store.Samples{T: s.T[n:], V: s.V[n:]}, false
+	rest := store.Samples{T: s.T[n:], V: s.V[n:]}
 	o.leaving, o.through = last, through
-	if o.middle, ok = rest.Stats(); !ok || len(s.H) > 0 {
-		o.leaving = nil
-	}
-	return nil
+	o.middle, ok = rest.Stats()
+	return ok && len(s.H) == 0, nil
 }

@@ -36,6 +36,8 @@ type part struct {
 	cold        atomic.Bool  // counted in its summary's and its feed's cold
 	postings    atomic.Pointer[postings]
 
+	warming sync.Mutex // held for a backfill or a repair, and never waited for
+
 	mu       sync.RWMutex
 	stage    stage
 	released bool // it is in no account any more
@@ -60,7 +62,7 @@ type part struct {
 	groupIndex  index
 	panes       []pane         // by time
 	dirty       map[int32]span // by group; nil if empty
-	outlooks    []outlook      // of the first members, while instants are read
+	outlooks    []*outlook     // of the first members, while instants are read; any may be nil
 
 	outlookBytes int64 // that they point to
 	labelBytes   int64 // of the groups and the members that only this part keeps alive
@@ -176,7 +178,7 @@ func (p *part) absorbLocked() {
 			p.soilLocked(m.group, n.from, min(max(n.to, never)+reach, m.through))
 		}
 		if i < len(p.outlooks) {
-			p.outlooks[i].leaving = nil
+			p.outlooks[i] = nil
 		}
 	}
 	if floor := p.store().Floor(); floor > p.floor {

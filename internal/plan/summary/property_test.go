@@ -35,14 +35,14 @@ type history struct {
 	sources []*source
 	silent  []*source
 	births  int
-	running map[*part]*run // backfills that have begun, while everything else goes on
+	running map[*part][]*run // backfills that have begun, while everything else goes on
 	// sabotage, if set, is called before each read.
 	sabotage    func(*history)
 	whole, some int // answers from all shards, and refused by some
 }
 
 func newHistory(t *testing.T, seed uint64) *history {
-	h := &history{Rand: rand.New(rand.NewPCG(seed, 7)), running: map[*part]*run{}}
+	h := &history{Rand: rand.New(rand.NewPCG(seed, 7)), running: map[*part][]*run{}}
 	h.world = newWorld(t, oracle.Pick(h.Rand, 1, 2, 4), Config{})
 	for range 3 + h.IntN(25) {
 		h.birth(h.now() - h.Int64N(40*minute))
@@ -152,11 +152,12 @@ func (h *history) work() {
 		if !ok {
 			break
 		}
-		if j.urgency >= backfillRecent && h.IntN(2) == 0 {
+		if j.urgency >= backfillRecent && h.IntN(2) == 0 && j.part.warming.TryLock() {
 			if r := j.part.beginRun(never); r != nil {
-				h.running[j.part] = r
+				h.running[j.part] = h.convoyOf(r)
 				continue
 			}
+			j.part.warming.Unlock()
 		}
 		h.warmer.push(j)
 		h.warmOnce()
@@ -167,10 +168,14 @@ func (h *history) work() {
 }
 
 func (h *history) finishRuns() {
-	for p, r := range h.running {
-		h.check(p, p.finishRun(r))
+	for p, runs := range h.running {
+		finishRuns(runs)
 		p.queued.Store(false)
-		h.queuePart(p)
+		for _, r := range runs {
+			h.check(r.part, r.err)
+			r.part.warming.Unlock()
+			h.queuePart(r.part)
+		}
 	}
 	clear(h.running)
 }

@@ -16,6 +16,11 @@ type scratch struct {
 	runner *kernel.Runner // nil until needed
 	read   int64          // raw samples
 
+	shared      *memo             // nil unless upkeep shares its work
+	sheet       *sheet[evaluated] // in shared, if the part can use one
+	view        partial.Steps
+	lastLeaving *leaving // of the last outlook that was made
+
 	samples store.Samples
 	memo    store.Memo
 	packer  block.Packer
@@ -51,7 +56,7 @@ func (sc *scratch) release() {
 	if sc.runner != nil {
 		sc.runner.Release()
 	}
-	sc.part, sc.runner = nil, nil
+	sc.part, sc.runner, sc.shared, sc.sheet, sc.view.V = nil, nil, nil, nil, nil
 	scratches.Put(sc)
 }
 
@@ -83,11 +88,11 @@ func (sc *scratch) takePulses(members []int32) {
 // fold adds a member's steps in [from, to] to panes. It leaves out those that its samples up to m.seen cannot reach.
 func (sc *scratch) fold(panes []pane, series store.Series, m *member, g *group, from, to int64) ([]pane, error) {
 	s := sc.part.summary
-	grid := s.steps(from, min(to, m.seen+s.leaf.Reach-1))
+	grid := s.reached(m, from, to)
 	if grid.N == 0 {
 		return panes, nil
 	}
-	steps, err := sc.eval(series, grid)
+	steps, err := sc.evalShared(series, m, grid)
 	if err != nil {
 		return panes, err
 	}

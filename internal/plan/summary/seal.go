@@ -29,8 +29,8 @@ const (
 	sealBatch = 256
 )
 
-// seal moves the members' watermarks up to the edge, as far as their samples allow.
-func (p *part) seal() error {
+// seal moves the members' watermarks up to the edge, as far as their samples allow. shared may be nil.
+func (p *part) seal(shared *memo) error {
 	began := time.Now()
 	s, sc := p.summary, newScratch(p)
 	defer sc.release()
@@ -49,6 +49,7 @@ func (p *part) seal() error {
 			p.mu.Unlock()
 			p.mu.Lock() // reads that were waiting have gone first
 		}
+		sc.shareLocked(shared)
 		n, err := p.sealLocked(i, min(i+sealBatch, len(p.members)), edge, review, sc)
 		if err != nil {
 			return err
@@ -61,7 +62,7 @@ func (p *part) seal() error {
 		p.compactLocked()
 	}
 	if review || p.outlooks == nil {
-		if err := p.reviewOutlooksLocked(now, edge, sc); err != nil {
+		if err := p.reviewOutlooksLocked(now, edge, sc, shared); err != nil {
 			return err
 		}
 	}

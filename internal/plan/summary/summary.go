@@ -3,6 +3,7 @@ package summary
 import (
 	"math"
 	"sync/atomic"
+	"unique"
 
 	"github.com/prometheus/common/model"
 	"github.com/prometheus/prometheus/model/labels"
@@ -32,6 +33,7 @@ type summary struct {
 	leaf    *leaf.Leaf
 	window  plan.Window
 	program *kernel.Program
+	recipe  unique.Handle[recipe]
 	// Unless evaluating a series needs its labels, parts do not keep them, and name stands in for them in annotations.
 	needsLabels bool
 	name        labels.Labels
@@ -57,6 +59,7 @@ func newSummary(def *plan.Summary, program *kernel.Program) *summary {
 	l := def.Leaf
 	return &summary{
 		id: def.ID, leaf: l, window: def.Window, program: program, name: labels.FromStrings(model.MetricNameLabel, l.Metric()),
+		recipe:      unique.Make(recipe{l.Series, l.Reach, def.Window.Step, def.Window.Phase}),
 		needsLabels: l.Metric() == "" || partial.NeedsSeries(l) || kernel.NewPanes(l) != nil,
 	}
 }
@@ -81,6 +84,11 @@ func (s *summary) steps(from, to int64) leaf.Grid {
 		return leaf.Grid{}
 	}
 	return leaf.Between(from+leaf.Mod(w.Phase-from, w.Step), to, w.Step)
+}
+
+// reached is steps without those that a member's samples up to m.seen cannot reach.
+func (s *summary) reached(m *member, from, to int64) leaf.Grid {
+	return s.steps(from, min(to, m.seen+s.leaf.Reach-1))
 }
 
 // lastStep returns the latest stored time that is not after t, or t if the window has no steps.

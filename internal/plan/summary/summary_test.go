@@ -103,7 +103,7 @@ func TestLateSeriesCostsOnlyItself(t *testing.T) {
 		scrape()
 		w.write(late, w.now()-15*minute, float64(w.now()-epoch))
 		for _, p := range w.parts() {
-			require.NoError(t, p.seal())
+			require.NoError(t, p.seal(nil))
 			require.Nil(t, p.dirty)
 		}
 	})

@@ -236,15 +236,18 @@ func (k *Keeper) nextJob(p *part) (j job, oldest int64, ok bool) {
 }
 
 func (k *Keeper) warmPart(p *part) {
-	var err error
+	if !p.warming.TryLock() { // it is in another part's convoy, which will queue it again
+		p.queued.Store(false)
+		return
+	}
 	switch j, oldest, ok := k.nextJob(p); {
 	case !ok:
 	case j.urgency == repairDirty:
-		err = p.repair()
+		k.check(p, p.repair())
 	default:
-		err = p.backfill(oldest)
+		k.backfill(p, oldest)
 	}
-	k.check(p, err)
+	p.warming.Unlock()
 	p.queued.Store(false)
 	k.queuePart(p)
 }
