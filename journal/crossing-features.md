@@ -27,7 +27,7 @@ A seed fixes the data and the queries. It does not fix the order of background w
 
 ## What it found
 
-About 4,400 seeds were run while the generator grew, at about 650 answers each.
+About 4,800 seeds were run while the generator grew, at about 650 answers each.
 
 | fault | where features met |
 |---|---|
@@ -38,7 +38,7 @@ About 4,400 seeds were run while the generator grew, at about 650 answers each.
 | The warning about `sort` was wrong twice. | It came in a constant expression, and not in a range cut into single steps. |
 | Two warnings had the wrong position. | An aggregation and a window in one leaf could each have raised them. |
 
-The first is the serious one. It showed twice in about 2,800 seeds, because it needs repair to run between two upkeeps. Its seed did
+The first is the serious one. It showed twice in about 2,000 seeds, because it needs repair to run between two upkeeps. Its seed did
 not fail again in four tries, so the cause came from reading, and a test that orders the steps by hand confirmed it.
 
 ## Wrong guesses
