@@ -20,6 +20,10 @@ const (
 	maxTick   = 50 * time.Millisecond
 	// hungAfter is how much longer than usual a summary read may take, before the exact path is the better hope.
 	hungAfter = 2 * time.Second
+	// When several nodes have not answered, load is likelier than a fault, so it is waited once for each, up to so many.
+	mostHungWaits = 5
+	// fewCalls, or a quarter of a round's, can be stragglers. If more are late, the read is large or the cluster busy.
+	fewCalls = 3
 	// retryPause is the time between attempts while a shard has no replica that will answer.
 	retryPause = 50 * time.Millisecond
 	// Each frame earns one credit, and each hedge of a node that is merely slow spends hedgeCost. So when all nodes
@@ -65,6 +69,7 @@ type round struct {
 	jobs   []*job
 
 	flying         []*call
+	sent           int
 	inbox          inbox
 	slowest        time.Duration // of the calls that have answered
 	slowestSummary time.Duration // of those that read only summaries
@@ -187,6 +192,7 @@ func (r *round) send(routes *routes, choices []choice) {
 		it.shards, j.state[ch.shard] = append(it.shards, ch.shard), asked
 	}
 	sent := len(r.flying) - first
+	r.sent += sent
 	r.inbox.expect(sent)
 	for _, c := range r.flying[first:] {
 		r.start(c)
@@ -290,10 +296,14 @@ func (r *round) watch(now time.Duration) {
 			}
 			c.overdue = true
 		}
-		if !c.hung && age >= hungAfter+8*r.g.summaryTime.get() {
+		if !c.hung && age >= r.hungLimit() {
 			r.abandonIfHung(c, now)
 		}
 	}
+}
+
+func (r *round) hungLimit() time.Duration {
+	return hungAfter*time.Duration(min(len(r.flying), mostHungWaits)) + 8*r.g.summaryTime.get() + 2*r.slowestSummary
 }
 
 var errHung = errors.New("the node does not finish the read")
@@ -317,14 +327,15 @@ func (r *round) whyOverdue(c *call, age, now time.Duration) string {
 	if c.overdue || c.wide() && age < 4*minSilence {
 		return ""
 	}
-	if r.g.standing(c.peer, now) >= suspect {
+	straggles := len(r.flying) <= max(fewCalls, r.sent/4)
+	if s := r.g.standing(c.peer, now); s == gone || s == suspect && (!c.wide() || straggles && age >= 2*r.slowest) {
 		return "silent"
 	}
 	limit := 250*time.Millisecond + 4*r.slowest
 	if c.summaryOnly() {
-		limit = 2*minSilence + 8*r.g.summaryTime.get() + 2*r.g.usual.of(r.seed)
+		limit = 2*minSilence + 8*r.g.summaryTime.get() + 2*max(r.g.usual.of(r.seed), r.slowestSummary)
 	}
-	if age < limit || c.wide() && r.slowest == 0 || r.g.hedgeCredit.Load() < hedgeCost {
+	if age < limit || !straggles || c.wide() && r.slowest == 0 || r.g.hedgeCredit.Load() < hedgeCost {
 		return ""
 	}
 	r.g.hedgeCredit.Add(-hedgeCost)
