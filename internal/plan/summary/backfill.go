@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"runtime"
 	"slices"
+	"time"
 
 	"github.com/prometheus/prometheus/model/labels"
 
@@ -146,6 +147,8 @@ func rosterOf(runs []*run) *roster {
 // all the runs began, so each gets what it would have got alone.
 func finishRuns(runs []*run) {
 	slices.SortStableFunc(runs, func(a, b *run) int { return cmp.Compare(len(b.members), len(a.members)) }) // the largest sets the order
+	rest, since := runs[0].part.summary.rest, time.Now()
+	defer func() { rest(time.Since(since)) }()
 	c := convoy{runs: runs, roster: rosterOf(runs), sc: newScratch(runs[0].part)}
 	defer c.sc.release()
 	for _, last := range c.last {
@@ -153,7 +156,9 @@ func finishRuns(runs []*run) {
 			if c.sc.read = 0; !slices.ContainsFunc(runs, (*run).wanted) {
 				return
 			}
+			rest(time.Since(since))
 			runtime.Gosched()
+			since = time.Now()
 		}
 	}
 	for _, r := range runs {

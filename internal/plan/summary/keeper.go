@@ -15,6 +15,7 @@ import (
 	"harborline.example/tidemark/internal/cluster"
 	"harborline.example/tidemark/internal/plan"
 	"harborline.example/tidemark/internal/pulse"
+	"harborline.example/tidemark/internal/spare"
 	"harborline.example/tidemark/internal/store"
 )
 
@@ -41,6 +42,7 @@ type Config struct {
 	Shards  Shards
 	Budget  int64            // bytes for all summaries; 0 is no limit
 	Now     func() time.Time // the default is time.Now
+	Spare   *spare.Cores     // paces warm-up; by default the keeper has its own
 	// BackfillLimit is for tests of young summaries. If set, backfill goes only this far back
 	// from where a summary went live: 0 turns it off. It is asked again every few seconds.
 	BackfillLimit func() time.Duration
@@ -94,6 +96,9 @@ func newKeeper(cfg Config) *Keeper {
 	}
 	if cfg.Budget <= 0 {
 		cfg.Budget = math.MaxInt64 / 2
+	}
+	if cfg.Spare == nil {
+		cfg.Spare = spare.New(runtime.GOMAXPROCS(0))
 	}
 	if cfg.Logger == nil {
 		cfg.Logger = slog.New(slog.DiscardHandler)
@@ -157,10 +162,10 @@ func (k *Keeper) visitDue(ctx context.Context, st *state) {
 		}
 	}
 	var helpers sync.WaitGroup
-	spare, since := runtime.GOMAXPROCS(0)/2-1, time.Now()
+	more, since := min(runtime.GOMAXPROCS(0)/2, k.cfg.Spare.Width())-1, time.Now()
 	work(func() {
-		if spare > 0 && time.Since(since) > recruitEvery {
-			spare, since = spare-1, since.Add(recruitEvery)
+		if more > 0 && time.Since(since) > recruitEvery {
+			more, since = more-1, since.Add(recruitEvery)
 			helpers.Go(func() { work(func() {}) })
 		}
 	})

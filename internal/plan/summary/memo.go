@@ -121,7 +121,7 @@ func (sc *scratch) plain(g leaf.Grid, v []float64) *partial.Steps {
 
 // sheet maps live series to values. Emptying it does not touch its index, since an entry is checked when it is found.
 type sheet[V any] struct {
-	bySlot   []int32
+	bySlot  []int32
 	entries []sheetEntry[V]
 }
 

@@ -3,6 +3,7 @@ package summary
 import (
 	"math"
 	"sync/atomic"
+	"time"
 	"unique"
 
 	"github.com/prometheus/common/model"
@@ -38,8 +39,9 @@ type summary struct {
 	needsLabels bool
 	name        labels.Labels
 
-	clock *atomic.Int64 // the time of the last tick; it never goes back
-	total *atomic.Int64 // the bytes of all summaries
+	clock *atomic.Int64              // the time of the last tick; it never goes back
+	total *atomic.Int64              // the bytes of all summaries
+	rest  func(worked time.Duration) // backfill calls it about every millisecond, with no lock held that reads need
 
 	// gone is set before any part is unlinked, since a missing part otherwise means "no series".
 	gone atomic.Bool

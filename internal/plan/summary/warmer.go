@@ -178,6 +178,7 @@ func (k *Keeper) warmOnce() bool {
 	began := time.Now()
 	if j.feed != nil {
 		k.startSummaries(j.feed, began)
+		k.cfg.Spare.Rest(time.Since(began))
 	} else {
 		k.warmPart(j.part)
 	}
@@ -243,7 +244,9 @@ func (k *Keeper) warmPart(p *part) {
 	switch j, oldest, ok := k.nextJob(p); {
 	case !ok:
 	case j.urgency == repairDirty:
+		began := time.Now()
 		k.check(p, p.repair())
+		k.cfg.Spare.Rest(time.Since(began))
 	default:
 		k.backfill(p, oldest)
 	}

@@ -126,6 +126,13 @@ func (t *turn) acquire(ctx context.Context) error {
 	return nil
 }
 
+// rejoin is called after a wait elsewhere, which earns no claim on the slots.
+func (t *turn) rejoin() {
+	t.gate.mu.Lock()
+	defer t.gate.mu.Unlock()
+	t.share = max(t.share, t.gate.clock)
+}
+
 // yield ends a slice, which counts heft times against the query's share, and waits to begin the next.
 // If it fails, the caller holds no slot.
 func (t *turn) yield(ctx context.Context, spent, heft time.Duration) error {

@@ -2,18 +2,17 @@ package serve
 
 import (
 	"context"
-	"runtime"
 	"sync"
 	"sync/atomic"
 	"time"
 
-	"harborline.example/tidemark/internal/rpc"
+	"harborline.example/tidemark/internal/spare"
 	"harborline.example/tidemark/internal/store"
 )
 
 const (
 	// slice is how long a worker runs before it lets others in and asks for help.
-	slice = 500 * time.Microsecond
+	slice = spare.Slice
 	// samplesPerBatch is about a slice of work, if samples are assumedInterval apart.
 	samplesPerBatch = 40_000
 	assumedInterval = 4000
@@ -46,17 +45,19 @@ type job struct {
 	newWorker func() work
 	turn      *turn // nil if the job does not queue
 
-	ctx  context.Context
-	crew *crew // bounds the helpers, if the job does not queue
+	ctx   context.Context
+	query *query
+	rank  atomic.Pointer[spare.Rank] // set once the job is long
 	// wanted ends once no work is left to begin, which sends away the workers that wait for a slot.
-	wanted  context.Context
-	dismiss context.CancelFunc
-	helpers sync.WaitGroup
-	mu      sync.Mutex
-	spare   int      // workers that may still be added
-	unread  []source // shards that no worker has begun
-	pending []piece  // selected series that no worker has begun
-	err     error
+	wanted        context.Context
+	dismiss       context.CancelFunc
+	helpers       sync.WaitGroup
+	mu            sync.Mutex
+	most, workers int
+	used          time.Duration
+	unread        []source // shards that no worker has begun
+	pending       []piece  // selected series that no worker has begun
+	err           error
 
 	// Of the shards begun: how many, how many are still being selected from, and the batches that the others gave.
 	begun, selecting, batches int
@@ -64,17 +65,17 @@ type job struct {
 
 // crew counts the helpers of all jobs that do not queue. With one for each core and job, a burst of large
 // summary reads would put every small one behind hundreds of runnable goroutines.
-type crew struct{ free atomic.Int32 }
+type crew struct{ hired atomic.Int32 }
 
-func (c *crew) hire() bool {
-	if c.free.Add(-1) < 0 {
+func (c *crew) hire(cores int) bool {
+	if int(c.hired.Add(1)) >= cores {
 		c.dismiss()
 		return false
 	}
 	return true
 }
 
-func (c *crew) dismiss() { c.free.Add(1) }
+func (c *crew) dismiss() { c.hired.Add(-1) }
 
 type piece struct {
 	src    *source
@@ -83,52 +84,15 @@ type piece struct {
 
 // run does the job and returns the first error. No worker outlives it.
 func (q *query) run(j *job, sources []source) error {
-	j.ctx, j.unread, j.spare = q.ctx, sources, q.cfg.Cores-1
+	j.ctx, j.query, j.unread, j.workers, j.most = q.ctx, q, sources, 1, q.cfg.Cores
 	if j.turn != nil {
-		j.spare = q.gate.slots - 1
+		j.most = q.gate.slots
 	}
-	j.crew = &q.crew
 	j.wanted, j.dismiss = context.WithCancel(q.ctx)
 	defer j.dismiss()
 	j.work(j.newWorker())
 	j.helpers.Wait()
 	return j.err
-}
-
-func (j *job) work(do work) {
-	if j.turn != nil {
-		if j.turn.acquire(j.wanted) != nil {
-			j.fail(nil, j.ctx.Err())
-			return
-		}
-	}
-	began, pieces := time.Now(), 0
-	for p, ok := j.take(); ok; p, ok = j.take() {
-		pieces++
-		if err := j.step(p, do); err != nil {
-			j.fail(p.src, err)
-		}
-		spent := time.Since(began)
-		if spent < slice {
-			continue
-		}
-		rpc.Busy()
-		left := time.Duration(j.recruit()) * spent / time.Duration(pieces)
-		if left == 0 {
-			break
-		}
-		if left > shortJob {
-			runtime.Gosched() // ingest and summary reads do not queue, but they do need a core
-		}
-		if j.turn != nil && j.turn.yield(j.wanted, spent, min(1+left/shortJob, maxHeft)) != nil {
-			j.fail(nil, j.ctx.Err())
-			return
-		}
-		began, pieces = time.Now(), 0
-	}
-	if j.turn != nil {
-		j.turn.release(time.Since(began))
-	}
 }
 
 func (j *job) step(p piece, do work) error {
@@ -152,7 +116,7 @@ func (j *job) take() (piece, bool) {
 	j.mu.Lock()
 	defer j.mu.Unlock()
 	if j.doneLocked() {
-		j.spare++ // a shard that is still being selected from may bring more work
+		j.workers-- // a shard that is still being selected from may bring more work
 		return piece{}, false
 	}
 	if len(j.pending) == 0 {
@@ -183,8 +147,9 @@ func (j *job) doneLocked() bool {
 
 func (j *job) batchesIn(series []store.Series) int { return (len(series) + j.batch - 1) / j.batch }
 
-// recruit adds workers for what is left, and estimates how many pieces that is.
-func (j *job) recruit() int {
+// recruit counts a slice, adds workers for what is left, and estimates how many pieces that is.
+func (j *job) recruit(spent time.Duration) int {
+	width, crew := j.query.cfg.Spare.Width(), &j.query.crew
 	j.mu.Lock()
 	defer j.mu.Unlock()
 	if j.doneLocked() {
@@ -194,19 +159,23 @@ func (j *job) recruit() int {
 	for _, p := range j.pending {
 		pieces += j.batchesIn(p.series)
 	}
-	for range min(pieces/2, j.spare) {
-		if j.turn == nil && !j.crew.hire() {
+	left := pieces + len(j.unread)*j.batches/max(j.begun-j.selecting, 1)
+	if j.used += spent; j.used > longAfter && j.begun > j.selecting && j.rank.Load() == nil {
+		j.rank.Store(j.query.rankOf(left))
+	}
+	for range min(pieces/2, min(j.most, width)-j.workers) {
+		if j.turn == nil && !crew.hire(width) {
 			break
 		}
-		j.spare--
+		j.workers++
 		do := j.newWorker()
 		j.helpers.Go(func() {
 			if j.work(do); j.turn == nil {
-				j.crew.dismiss()
+				crew.dismiss()
 			}
 		})
 	}
-	return pieces + len(j.unread)*j.batches/max(j.begun-j.selecting, 1)
+	return left
 }
 
 // fail records the first error that is not nil.
@@ -216,7 +185,8 @@ func (j *job) fail(src *source, err error) {
 	if src != nil && isShardFault(err) {
 		src.failed = err
 	}
-	if j.err == nil {
+	if j.err == nil && err != nil {
 		j.err = err
+		j.dismiss()
 	}
 }

@@ -8,7 +8,8 @@
 //
 // A small read runs on the goroutine that received it. A large one spreads over
 // the cores, stops when it is cancelled and has a memory limit. Summary reads
-// never queue. All others share three quarters of the cores, small ones first.
+// never queue. All others share three quarters of the cores, small ones first,
+// and long ones take turns on those that the machine has spare.
 package serve
 
 import (
@@ -17,6 +18,7 @@ import (
 	"log/slog"
 	"runtime"
 	"sync/atomic"
+	"time"
 
 	"github.com/cespare/xxhash/v2"
 	lru "github.com/hashicorp/golang-lru/v2"
@@ -30,6 +32,7 @@ import (
 	"harborline.example/tidemark/internal/read/scan"
 	"harborline.example/tidemark/internal/read/shardapi"
 	"harborline.example/tidemark/internal/rpc"
+	"harborline.example/tidemark/internal/spare"
 	"harborline.example/tidemark/internal/store"
 )
 
@@ -65,7 +68,8 @@ type Config struct {
 	Summaries Summaries // nil if the node keeps none
 	// Memory bounds the results of all running queries, in bytes; one query may have half. The default is 1 GiB.
 	Memory     int64
-	Cores      int // the default is GOMAXPROCS
+	Cores      int          // the default is GOMAXPROCS
+	Spare      *spare.Cores // shared with warm-up; by default the service has its own
 	Logger     *slog.Logger
 	Registerer prometheus.Registerer
 }
@@ -94,12 +98,14 @@ func New(cfg Config) *Service {
 	if cfg.Cores <= 0 {
 		cfg.Cores = runtime.GOMAXPROCS(0)
 	}
+	if cfg.Spare == nil {
+		cfg.Spare = spare.New(cfg.Cores)
+	}
 	if cfg.Logger == nil {
 		cfg.Logger = slog.New(slog.DiscardHandler)
 	}
 	leaves, _ := lru.New[string, *leaf.Leaf](cachedLeaves) // fails only for a size below 1
 	s := &Service{cfg: cfg, gate: newGate(cfg.Cores), memory: &memory{limit: cfg.Memory}, leaves: leaves}
-	s.crew.free.Store(int32(cfg.Cores - 1))
 	s.metrics = newMetrics(cfg.Registerer, s)
 	return s
 }
@@ -148,6 +154,9 @@ type query struct {
 	plan  *plan.Plan
 	held  allowance
 	turn  *turn // nil until the query needs the exact path
+
+	arrived time.Time   // at the exact path
+	hadTurn atomic.Bool // among the long reads
 }
 
 // begin starts a query. Unless it fails, the caller must call end.
@@ -171,6 +180,7 @@ func (q *query) admit() (err error) {
 	if q.turn != nil {
 		return nil
 	}
+	q.arrived = time.Now()
 	if q.turn, err = q.gate.admit(q.class); err != nil {
 		q.metrics.shed.WithLabelValues(q.class.String()).Inc()
 	}

@@ -16,6 +16,7 @@ import (
 	"harborline.example/tidemark/internal/plan/telemetry"
 	"harborline.example/tidemark/internal/read/serve"
 	"harborline.example/tidemark/internal/role/process"
+	"harborline.example/tidemark/internal/spare"
 	"harborline.example/tidemark/internal/store"
 	"harborline.example/tidemark/internal/write/host"
 )
@@ -54,13 +55,14 @@ func Run(ctx context.Context, cfg Config) error {
 	}
 
 	budget := telemetry.Budget{Bytes: cfg.Memory / 4, Upkeep: time.Duration(runtime.GOMAXPROCS(0)) * time.Minute / 4}
+	cores := spare.New(runtime.GOMAXPROCS(0))
 	keeper := summary.New(summary.Config{
 		Self: p.Self.ID, Control: agent, Shards: shards, Budget: budget.Bytes, BackfillLimit: cfg.BackfillLimit,
-		Logger: p.Logger, Registerer: p.Registry,
+		Spare: cores, Logger: p.Logger, Registerer: p.Registry,
 	})
 	p.Defer(func() error { keeper.Close(); return nil })
 	serve.New(serve.Config{
-		Shards: shards, Plans: agent, Summaries: keeper, Memory: cfg.Memory / 4, Logger: p.Logger, Registerer: p.Registry,
+		Shards: shards, Plans: agent, Summaries: keeper, Memory: cfg.Memory / 4, Spare: cores, Logger: p.Logger, Registerer: p.Registry,
 	}).Register(p.Server)
 	agent.SetHooks(member.Hooks{Loads: shards.Loads, Warm: keeper.Warm, Telemetry: reporter(keeper, budget)})
 

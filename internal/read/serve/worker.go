@@ -1,0 +1,150 @@
+package serve
+
+import (
+	"context"
+	"math/bits"
+	"runtime"
+	"time"
+
+	"harborline.example/tidemark/internal/fault"
+	"harborline.example/tidemark/internal/read/shardapi"
+	"harborline.example/tidemark/internal/rpc"
+	"harborline.example/tidemark/internal/spare"
+)
+
+const (
+	// An exact read is long once it has worked for longAfter. From then on it has only the cores that are spare.
+	longAfter = 5 * time.Millisecond
+	// A long read that has had no turn within patience is refused. Begun any later it would time out half done, and
+	// so would each one behind it.
+	patience = 20 * time.Second
+)
+
+var errLongQueue = fault.Refused("the node is overloaded with large queries; retry in a few seconds")
+
+// A worker is one goroutine of a job.
+type worker struct {
+	*job
+	slot bool        // it holds one of the gate's
+	long *spare.Turn // nil until the job is long
+}
+
+func (j *job) work(do work) {
+	w := worker{job: j}
+	spent, err := w.run(do)
+	if w.slot {
+		j.turn.release(spent)
+	}
+	if w.long != nil {
+		w.long.Leave()
+	}
+	if err != nil && j.wanted.Err() != nil {
+		err = j.ctx.Err() // nil if it was sent away for lack of work
+	}
+	j.fail(nil, err)
+}
+
+// run works until nothing is left, and returns the length of its last slice.
+func (w *worker) run(do work) (time.Duration, error) {
+	if err := w.begin(); err != nil {
+		return 0, err
+	}
+	began, pieces := time.Now(), 0
+	for p, ok := w.take(); ok; p, ok = w.take() {
+		pieces++
+		if err := w.step(p, do); err != nil {
+			w.fail(p.src, err)
+		}
+		spent := time.Since(began)
+		if spent < slice {
+			continue
+		}
+		rpc.Busy()
+		piecesLeft := w.recruit(spent)
+		if piecesLeft == 0 {
+			break
+		}
+		if err := w.pause(spent, time.Duration(piecesLeft)*spent/time.Duration(pieces)); err != nil {
+			return 0, err
+		}
+		began, pieces = time.Now(), 0
+	}
+	return time.Since(began), nil
+}
+
+func (w *worker) begin() error {
+	if w.turn == nil {
+		return nil
+	}
+	if rank := w.rank.Load(); rank != nil {
+		w.long = w.query.cfg.Spare.Join(*rank)
+		return w.awaitTurn()
+	}
+	return w.acquire()
+}
+
+func (w *worker) acquire() error {
+	err := w.turn.acquire(w.wanted)
+	w.slot = err == nil
+	return err
+}
+
+// pause ends a slice, and returns when the next may begin.
+func (w *worker) pause(spent, left time.Duration) error {
+	if left > shortJob {
+		runtime.Gosched() // ingest and summary reads do not queue, but they do need a core
+	}
+	if w.turn == nil {
+		return nil
+	}
+	if w.long != nil {
+		w.long.Again(spent)
+	} else if rank := w.rank.Load(); rank != nil {
+		w.long = w.query.cfg.Spare.Join(*rank)
+	}
+	if w.long != nil && !w.long.Ready() {
+		w.turn.release(spent)
+		w.slot = false
+		return w.awaitTurn()
+	}
+	if w.long != nil {
+		if err := w.wait(); err != nil {
+			return err
+		}
+	}
+	err := w.turn.yield(w.wanted, spent, min(1+left/shortJob, maxHeft))
+	w.slot = err == nil
+	return err
+}
+
+// awaitTurn waits for a spare core, and then for a slot.
+func (w *worker) awaitTurn() error {
+	if err := w.wait(); err != nil {
+		return err
+	}
+	w.turn.rejoin()
+	return w.acquire()
+}
+
+func (w *worker) wait() error {
+	q := w.query
+	if !q.hadTurn.Load() && q.class != shardapi.Displaced && !w.long.Ready() {
+		ctx, cancel := context.WithTimeout(w.wanted, patience)
+		defer cancel()
+		switch err := w.long.Wait(ctx); {
+		case err == nil:
+			q.hadTurn.Store(true)
+			return nil
+		case w.wanted.Err() == nil && !q.hadTurn.Load():
+			return errLongQueue
+		}
+	}
+	err := w.long.Wait(w.wanted)
+	q.hadTurn.Store(true)
+	return err
+}
+
+// rankOf puts reads within a factor of four in one size, so that nodes with a little more or less of each agree.
+func (q *query) rankOf(pieces int) *spare.Rank {
+	return &spare.Rank{Size: bits.Len(uint(pieces)) / 2, Arrived: q.arrived}
+}
