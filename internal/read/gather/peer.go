@@ -57,7 +57,7 @@ func (g *Gatherer) standing(p *peer, now time.Duration) standing {
 			g.probeLocked(p, now)
 		}
 		return gone
-	case silent && now-p.probed >= goneSilence:
+	case silent && now-p.probed >= goneSilence+4*g.probeTime.get():
 		return gone
 	case silent && now-p.probed >= minSilence+4*g.probeTime.get():
 		return suspect

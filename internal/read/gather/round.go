@@ -27,7 +27,8 @@ const (
 	// retryPause is the time between attempts while a shard has no replica that will answer.
 	retryPause = 50 * time.Millisecond
 	// Each frame earns one credit, and each hedge of a node that is merely slow spends hedgeCost. So when all nodes
-	// are slow, hedging adds at most a twentieth to their load.
+	// are slow, hedging adds at most a twentieth to their load. A hedge of a suspect node spends half as much, and may
+	// overdraw by maxHedgeCredit, since busy nodes are late with probes too.
 	hedgeCost      = 20
 	maxHedgeCredit = 32 * hedgeCost
 )
@@ -328,7 +329,11 @@ func (r *round) whyOverdue(c *call, age, now time.Duration) string {
 		return ""
 	}
 	straggles := len(r.flying) <= max(fewCalls, r.sent/4)
-	if s := r.g.standing(c.peer, now); s == gone || s == suspect && (!c.wide() || straggles && age >= 2*r.slowest) {
+	switch s := r.g.standing(c.peer, now); {
+	case s == gone:
+		return "silent"
+	case s == suspect && (!c.wide() || straggles && age >= 2*r.slowest) && r.g.hedgeCredit.Load() > -maxHedgeCredit:
+		r.g.hedgeCredit.Add(-hedgeCost / 2)
 		return "silent"
 	}
 	limit := 250*time.Millisecond + 4*r.slowest
