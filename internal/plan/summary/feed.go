@@ -34,8 +34,9 @@ type feed struct {
 	queued  atomic.Bool  // a job to start summaries is waiting or running
 	lost    atomic.Bool  // the store no longer tells what changed, so the feed must be replaced
 	due     atomic.Int64 // the time of the next visit
-	// rewrites rises, under mu, after the parts have been told of any. It keeps a memo from outliving one.
-	rewrites atomic.Uint64
+	// These count, under mu, the news that the parts have been told, and the rewrites among it. They date a memo.
+	told, rewrites atomic.Uint64
+	starting       atomic.Pointer[memo] // between two jobs that start summaries
 
 	mu     sync.Mutex
 	family *family          // nil until it is opened, and once it is closed
@@ -129,7 +130,7 @@ func (f *feed) tellLocked(n news) {
 		p.inbox = append(p.inbox, n)
 		p.hasNews.Store(true)
 	})
-	if !n.born {
+	if f.told.Add(1); !n.born {
 		f.rewrites.Add(1)
 	}
 }
@@ -165,6 +166,21 @@ func (f *feed) beginNext() *part {
 	f.parts = append(f.parts, p)
 	f.started.Store(s.seq)
 	return p
+}
+
+// start starts a part from beginNext, with a memo that lasts while more are waiting.
+func (f *feed) start(p *part) error {
+	shared := f.starting.Swap(nil)
+	if shared == nil {
+		shared = newMemo(f)
+	}
+	err := p.start(shared)
+	if f.unstarted() {
+		f.starting.Store(shared)
+	} else {
+		shared.release()
+	}
+	return err
 }
 
 // replace puts a part that has yet to be started in the place of p. It returns nil if p has no place any more.

@@ -44,11 +44,11 @@ func (p *part) foreseenLocked(m *member, edge int64) int64 {
 
 // expectsLocked reports whether m may by now have a sample that settles the step at target, or may do without one.
 func (p *part) expectsLocked(m *member, edge, target int64) bool {
-	if !m.steady || m.seen >= target || p.foreseenLocked(m, edge) > m.through {
+	interval := int64(m.interval)
+	if !m.steady || m.seen >= target || m.through < min(target, m.seen+interval) && p.foreseenLocked(m, edge) > m.through {
 		return true
 	}
-	interval := int64(m.interval)
-	return edge >= m.seen+interval*max((target-m.seen)/interval, 1)
+	return edge >= m.seen+interval && edge >= m.seen+interval*((target-m.seen)/interval)
 }
 
 // holds reports whether the panes are right for an assumed member whose newest sample is now later than m.seen.

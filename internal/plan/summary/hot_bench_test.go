@@ -55,6 +55,9 @@ func newReplay(w *world, metric string, history int64) *replay {
 			w.shards[0].Flush()
 			require.NoError(w, w.shards[0].Compact())
 		}
+		if (w.now()-t)%(5*minute) == 3*minute {
+			w.sweep(never)
+		}
 	}
 	return r
 }

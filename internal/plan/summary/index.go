@@ -49,8 +49,12 @@ func extend[K hashable, L keyed[K]](x index, list L) index {
 	if 3*len(x) < 4*n {
 		x, first = make(index, 1<<bits.Len(uint(n+n/3))), 0
 	}
-	for i := first; i < n; i++ {
-		*slot(x, list, list.key(i)) = int32(i + 1)
+	for i, mask := first, uint64(len(x)-1); i < n; i++ {
+		h := list.key(i).Hash()
+		for x[h&mask] != 0 { // the keys are distinct, so none need be compared
+			h++
+		}
+		x[h&mask] = int32(i + 1)
 	}
 	return x
 }

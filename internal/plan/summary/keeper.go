@@ -195,7 +195,7 @@ func (k *Keeper) visit(f *feed, parts []*part, now int64) {
 func (k *Keeper) upkeep(p *part, shared *memo) {
 	if p.failed() {
 		if next := p.feed.replace(p); next != nil {
-			k.check(next, next.start())
+			k.check(next, next.start(shared))
 		}
 		return
 	}

@@ -1,11 +1,9 @@
 package summary
 
 import (
-	"math"
 	"slices"
 
 	"github.com/prometheus/prometheus/model/labels"
-	"github.com/prometheus/prometheus/model/value"
 
 	"harborline.example/tidemark/internal/read/partial"
 	"harborline.example/tidemark/internal/store"
@@ -77,12 +75,17 @@ func (p *part) adoptLocked(s store.Series, born bool) int {
 		}
 		return i
 	}
+	p.admitLocked(s, p.groupLocked(p.summary.leaf.GroupLabels(p.store().Labels(s))))
+	p.memberIndex = extend(p.memberIndex, memberList{p})
+	return len(p.members) - 1
+}
+
+// admitLocked adds a member, and leaves the index to the caller.
+func (p *part) admitLocked(s store.Series, group int32) {
 	lset := p.store().Labels(s)
 	p.summary.kind.Note(partial.KindOf(lset))
 	m := member{id: s.ID, through: never, seen: never, changed: momentOf(p.summary.clock.Load())}
-	p.linkLocked(m, lset, p.groupLocked(p.summary.leaf.GroupLabels(lset)))
-	p.memberIndex = extend(p.memberIndex, memberList{p})
-	return len(p.members) - 1
+	p.linkLocked(m, lset, group)
 }
 
 func (p *part) groupLocked(lset labels.Labels) int32 {
@@ -151,7 +154,7 @@ func (p *part) retractLocked(m *member) {
 // never if the series has samples only beyond the horizon, where they do not matter yet.
 func (p *part) lastSampleLocked(m *member, sc *scratch) (int64, error) {
 	sh, oldest := p.store(), p.summary.start()-p.summary.leaf.Reach
-	last, err := lastIn(sh, m.bare(), max(m.seen+1, oldest), math.MaxInt64, sc)
+	last, err := sc.lastFrom(m, max(m.seen+1, oldest))
 	if last = max(last, m.seen); err != nil || last <= p.horizon {
 		return last, err
 	}
@@ -189,8 +192,7 @@ func (p *part) endedLocked(m *member, sc *scratch) (bool, error) {
 	case m.seen == never || silence < endAfterStale && (m.steady || m.seen > p.summary.edge()-endAfterStale):
 		return false, nil
 	}
-	err := p.store().Load(m.bare(), m.seen, m.seen, &sc.samples)
-	return len(sc.samples.V) == 1 && value.IsStaleNaN(sc.samples.V[0]), err
+	return sc.endsStale(m)
 }
 
 // compactLocked drops the members and groups that have left the window, and moves those that

@@ -13,7 +13,7 @@ import (
 
 // A series is a member of many summaries that differ only in filters, grouping, aggregation and span. Their upkeep
 // falls on the same visits to their feed, so the first part to evaluate the series leaves the result in a memo, and
-// the others only add it to their groups. A memo lasts for one visit.
+// the others only add it to their groups. A memo lasts for one visit, or while summaries wait to be started.
 //
 // To take a result from the memo must be as good as to compute it. A series' samples change in three ways:
 //
@@ -40,6 +40,9 @@ type memo struct {
 	values   sheets[unique.Handle[recipe], evaluated]
 	numbers  []float64
 	outlooks sheets[int64, *outlook] // by reach
+
+	endings map[store.ID]ending
+	told    uint64 // the feed's, from before any of those was found
 }
 
 // evaluated is a series' values at consecutive steps, in memo.numbers.
@@ -59,7 +62,7 @@ func newMemo(f *feed) *memo {
 }
 
 func (m *memo) release() {
-	m.feed = nil
+	m.feed, m.endings = nil, nil
 	m.outlooks.reset()
 	memos.Put(m)
 }
@@ -88,10 +91,11 @@ func (sc *scratch) shareLocked(m *memo) {
 	}
 }
 
-// evalShared is eval for some stored steps of a member, from the memo if that has them.
-func (sc *scratch) evalShared(series store.Series, m *member, g leaf.Grid) (*partial.Steps, error) {
+// evalShared is eval for some stored steps of member i, from the memo if that has them.
+func (sc *scratch) evalShared(i int, g leaf.Grid) (*partial.Steps, error) {
+	m := &sc.part.members[i]
 	if sc.sheet == nil || g.N > maxMemoSteps || m.id.Ref() == 0 {
-		return sc.eval(series, g)
+		return sc.eval(sc.part.seriesLocked(i), g)
 	}
 	memo, last := sc.shared, g.End()
 	if e := sc.sheet.find(m.id); e != nil && e.first <= g.Start && last <= e.last && e.seen >= min(m.seen, last) {
@@ -101,7 +105,7 @@ func (sc *scratch) evalShared(series store.Series, m *member, g leaf.Grid) (*par
 		}
 		return sc.plain(g, memo.numbers[at:at+g.N]), nil
 	}
-	steps, err := sc.eval(series, g)
+	steps, err := sc.eval(sc.part.seriesLocked(i), g)
 	if err == nil && isPlain(steps) && len(memo.numbers) < math.MaxInt32-maxMemoSteps {
 		sc.sheet.put(m.id, evaluated{first: g.Start, last: last, seen: m.seen, at: int32(len(memo.numbers))})
 		memo.numbers = append(memo.numbers, steps.V...)

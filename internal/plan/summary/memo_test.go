@@ -144,3 +144,27 @@ func TestHistoriesCatchAMemoThatIsKeptTooLong(t *testing.T) {
 		})
 	}
 }
+
+func TestAReadKeepsWhatOverdueUpkeepLeftToIt(t *testing.T) {
+	const series = 20
+	w, l := newWorld(t, 1, Config{}), sumOf(true, "service")
+	scrape := func() {
+		for i := range series {
+			w.fill(instance(i), epoch-10*minute, func(n int64) float64 { return float64(n * int64(i)) })
+		}
+	}
+	scrape()
+	id := w.add(l, anHour())
+	w.settle()
+	w.clock.Add(45 * second)
+	scrape()
+	w.reconcile() // the tick has begun, and is held up
+	g := w.last(5*minute, step)
+	require.Greater(t, w.served(id, l, g).cost.Samples, int64(series))
+	require.Zero(t, w.served(id, l, g).cost.Samples)
+
+	w.write(instance(3), w.now()-20*second+1, 5)
+	w.served(id, l, g)
+	w.pass(minute, 5*second, scrape)
+	w.served(id, l, w.last(5*minute, step))
+}

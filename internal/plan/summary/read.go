@@ -116,6 +116,8 @@ type visit struct {
 	out       *partial.Table
 	statement *shardapi.Attest
 	series    int64
+	lagging   bool // it must catch up before it reads
+	caughtUp  bool
 }
 
 // run reads under the shared lock if it can, which is unless the steps that it wants are dirty.
@@ -131,6 +133,12 @@ func (v *visit) run() error {
 	}
 	done, err := v.readLocked(false)
 	p.mu.RUnlock()
+	if v.lagging {
+		if err := v.catchUp(); err != nil {
+			return err
+		}
+		return v.run()
+	}
 	if done || err != nil {
 		return err
 	}
@@ -162,6 +170,9 @@ func (v *visit) readLocked(exclusive bool) (done bool, err error) {
 		return exclusive, err
 	}
 	v.noteUseLocked(&p.lastRead)
+	if v.lagging = !exclusive && v.laggingLocked(); v.lagging {
+		return false, nil
+	}
 	v.foldPanesLocked()
 	return true, v.foldPendingLocked()
 }

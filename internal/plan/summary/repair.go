@@ -29,7 +29,7 @@ func (p *part) soilLocked(group int32, from, to int64) {
 }
 
 // repairLocked recomputes a group's dirty steps from the time given on, which must not be before p.from.
-func (p *part) repairLocked(group int32, from int64, sc *scratch) (err error) {
+func (p *part) repairLocked(group int32, from int64, sc *scratch) error {
 	d, g := p.dirty[group], &p.groups[group]
 	from = max(from, d.from)
 	panes := p.summary.overlapping(p.panes, from, d.to)
@@ -40,8 +40,7 @@ func (p *part) repairLocked(group int32, from int64, sc *scratch) (err error) {
 		}
 	}
 	for i := g.last; i >= 0; i = p.members[i].next {
-		m := &p.members[i]
-		if p.panes, err = sc.fold(p.panes, p.seriesLocked(int(i)), m, g, from, min(d.to, m.through)); err != nil {
+		if err := p.foldLocked(int(i), from, min(d.to, p.members[i].through), sc); err != nil {
 			return err
 		}
 	}

@@ -3,6 +3,8 @@ package summary
 import (
 	"sync"
 
+	"github.com/prometheus/prometheus/model/labels"
+
 	"harborline.example/tidemark/internal/read/kernel"
 	"harborline.example/tidemark/internal/read/leaf"
 	"harborline.example/tidemark/internal/read/partial"
@@ -21,6 +23,7 @@ type scratch struct {
 	view        partial.Steps
 	lastLeaving *leaving // of the last outlook that was made
 
+	builder labels.ScratchBuilder
 	samples store.Samples
 	memo    store.Memo
 	packer  block.Packer
@@ -85,16 +88,21 @@ func (sc *scratch) takePulses(members []int32) {
 	}
 }
 
-// fold adds a member's steps in [from, to] to panes. It leaves out those that its samples up to m.seen cannot reach.
-func (sc *scratch) fold(panes []pane, series store.Series, m *member, g *group, from, to int64) ([]pane, error) {
-	s := sc.part.summary
-	grid := s.reached(m, from, to)
+// foldLocked adds member i's steps in [from, to] to the panes. It leaves out those that its samples up to m.seen cannot reach.
+func (p *part) foldLocked(i int, from, to int64, sc *scratch) error {
+	m := &p.members[i]
+	grid := p.summary.reached(m, from, to)
 	if grid.N == 0 {
-		return panes, nil
+		return nil
 	}
-	steps, err := sc.evalShared(series, m, grid)
+	steps, err := sc.evalShared(i, grid)
 	if err != nil {
-		return panes, err
+		return err
 	}
-	return s.add(panes, g, sc.part.store().Labels(series), steps), nil
+	var lset labels.Labels
+	if p.summary.needsLabels {
+		lset = p.labels[i]
+	}
+	p.panes = p.summary.add(p.panes, &p.groups[m.group], lset, steps)
+	return nil
 }

@@ -112,22 +112,31 @@ func (p *part) sealLocked(i, j int, edge int64, review bool, sc *scratch) (behin
 		}
 		sc.picked = append(sc.picked, int32(i))
 	}
-	sc.takePulses(sc.picked)
-	for k, i := range sc.picked {
-		m := &p.members[i]
-		if !m.retired {
-			if err := p.observeLocked(m, sc.pulses[k], sc); err != nil {
-				return 0, err
-			}
-		}
-		if err := p.advanceLocked(int(i), edge, sc); err != nil {
-			return 0, err
-		}
-		if !m.settles(target) {
+	if err := p.sealSomeLocked(sc.picked, edge, sc); err != nil {
+		return 0, err
+	}
+	for _, i := range sc.picked {
+		if !p.members[i].settles(target) {
 			behind++
 		}
 	}
 	return behind, nil
+}
+
+// sealSomeLocked observes and advances some members.
+func (p *part) sealSomeLocked(members []int32, edge int64, sc *scratch) error {
+	sc.takePulses(members)
+	for k, i := range members {
+		if m := &p.members[i]; !m.retired {
+			if err := p.observeLocked(m, sc.pulses[k], sc); err != nil {
+				return err
+			}
+		}
+		if err := p.advanceLocked(int(i), edge, sc); err != nil {
+			return err
+		}
+	}
+	return nil
 }
 
 // advanceLocked folds in the steps of a member that have become final or are foreseen, or all of them if it has ended.
@@ -146,7 +155,7 @@ func (p *part) advanceLocked(i int, edge int64, sc *scratch) error {
 	if through <= m.through {
 		return nil
 	}
-	if p.panes, err = sc.fold(p.panes, p.seriesLocked(i), m, &p.groups[m.group], max(m.through+1, p.lo), through); err == nil {
+	if err = p.foldLocked(i, max(m.through+1, p.lo), through, sc); err == nil {
 		m.through = through
 	}
 	return err

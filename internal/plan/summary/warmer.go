@@ -198,7 +198,7 @@ func (k *Keeper) startSummaries(f *feed, began time.Time) {
 		if p == nil {
 			break
 		}
-		k.check(p, p.start())
+		k.check(p, f.start(p))
 		k.queuePart(p)
 	}
 	f.queued.Store(false)

@@ -75,4 +75,10 @@ func ReadGrid(r *wire.Reader) Grid {
 }
 
 // Mod is t modulo step, never negative: the phase of t on a grid of that step.
-func Mod(t, step int64) int64 { return (t%step + step) % step }
+func Mod(t, step int64) int64 {
+	r := t % step
+	if r < 0 {
+		r += step
+	}
+	return r
+}
