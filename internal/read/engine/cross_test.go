@@ -246,7 +246,9 @@ func (c *crossing) summarize(req engine.Request, p *plan.Plan, d *plan.Delta) (i
 					w = demand.Refine(w, plan.Window{Step: 30 * second})
 					w.Step, w.Span = max(w.Step, second), max(w.Span, 2*minute)
 				}
-				ids = append(ids, d.Add(p, c.broaden(part.Leaf), w, "test"))
+				for range oracle.Pick(c.r, 1, 1, 2, 3) { // Siblings share their upkeep and backfill.
+					ids = append(ids, d.Add(p, c.broaden(part.Leaf), w, "test"))
+				}
 			}
 		}
 	}
