@@ -17,7 +17,7 @@ used floats only, eight pods, a third of the functions, no shared rounds and no 
 | data | resets, NaN and infinities, stale markers, native and custom histograms, mixed types, `__type__`, missing `job` or `instance` |
 | arrival | jitter, lag, clocks that are ahead, single late samples, backlogs, resends |
 | store | checkpoints, compaction, retirement and return, new epochs, reopening, a rising floor; also while queries run |
-| plan | the leaf itself, a finer or lifted one, a finer grid, fixed and lagging windows, half pushes, warm-up under way |
+| plan | the leaf itself, a finer or lifted one, siblings that share upkeep, a finer grid, fixed and lagging windows, half pushes, warm-up under way |
 | path | `exact=true`, uncached, cached, and shared rounds; then JSON and gzip |
 | scale | few, dense (early folding, outlooks), long (column windows), wide (parallel merges), a day (sketched panes) |
 
@@ -27,7 +27,7 @@ A seed fixes the data and the queries. It does not fix the order of background w
 
 ## What it found
 
-About 4,800 seeds were run while the generator grew, at about 650 answers each.
+About 6,000 seeds were run while the generator grew, at about 650 answers each.
 
 | fault | where features met |
 |---|---|
@@ -36,7 +36,7 @@ About 4,800 seeds were run while the generator grew, at about 650 answers each.
 | An error was missing. | Series that differ only in `__type__` collided inside a subquery that the shards evaluate. |
 | An error was invented. | `histogram_quantile` was left to the shards, met floats, and collided before the split could be taken back. |
 | The warning about `sort` was wrong twice. | It came in a constant expression, and not in a range cut into single steps. |
-| Two warnings had the wrong position. | An aggregation and a window in one leaf could each have raised them. |
+| Three annotations had the wrong position. | An aggregation and a window in one leaf could each have raised them. |
 
 The first is the serious one. It showed twice in about 2,000 seeds, because it needs repair to run between two upkeeps. Its seed did
 not fail again in four tries, so the cause came from reading, and a test that orders the steps by hand confirmed it.
@@ -54,7 +54,7 @@ Ties in `topk`, and `==` or `count_values` over a sum, have no one right answer.
 crossings. So on a difference the test asks Prometheus again, with the series shuffled and their last bits nudged, and excuses
 the difference only if Prometheus disagrees with itself. That excused 546 of 420,706 answers in 600 seeds. The test fails above 2%.
 
-A long run still raises about one false alarm in 1,000 seeds, from rounding that neither change brings out. A real difference
+A long run still raises a rare false alarm, from rounding that neither change brings out (seed 174). A real difference
 remains too: when a leaf and the expression above it raise the same warning, ours may give the position of the other one.
 
 ## Does it reach the fast paths?

@@ -61,3 +61,10 @@ func TestSortWarnsOnlyWherePrometheusDoes(t *testing.T) {
 		w.gateway(engine.Config{}).check(engine.Request{Query: query, Start: noon - 3*minute, End: noon, Step: minute})
 	}
 }
+
+func TestReconciledBucketsAreNotBlamedOnACount(t *testing.T) {
+	w := newWorld(t, small)
+	w.now.Store(noon)
+	w.load(noon-30*second, `h {{schema:-53 custom_values:[1 2] count:3 buckets:[1 0 2]}} {{schema:-53 custom_values:[1 3] count:3 buckets:[1 0 2]}}`)
+	require.Len(t, w.gateway(engine.Config{}).check(engine.Request{Query: `count(sum_over_time(h[1m]))`, End: noon}).Infos, 1)
+}

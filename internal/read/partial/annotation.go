@@ -58,6 +58,7 @@ func culprit(text string, expr parser.Expr) parser.Node {
 				found = n.Param
 			case is(annotations.HistogramIgnoredInAggregationInfo) && (n.Op == parser.TOPK || n.Op == parser.BOTTOMK):
 				found = n
+			case is(annotations.MismatchedCustomBucketsHistogramsInfo) && n.Op != parser.SUM && n.Op != parser.AVG: // the window's
 			case strings.HasSuffix(text, " aggregation"), is(annotations.MixedExponentialCustomHistogramsWarning):
 				found = n.Expr
 			}
