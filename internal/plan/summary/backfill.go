@@ -5,6 +5,7 @@ import (
 	"runtime"
 	"slices"
 	"time"
+	"unsafe"
 
 	"github.com/prometheus/prometheus/model/labels"
 
@@ -21,9 +22,8 @@ const (
 	maxRunCells   = 1 << 20
 	maxRunMembers = 4096
 
-	// A convoy takes no more runs once it has this many values, or members.
-	maxConvoyCells   = 4 * maxRunCells
-	maxConvoyMembers = 1 << 20
+	// A convoy takes no more runs once they need this much memory, or a third of the budget.
+	maxConvoyBytes = 128 << 20
 
 	// yieldEvery is the number of samples after which backfill offers its core to reads.
 	yieldEvery = 50_000
@@ -34,6 +34,7 @@ const (
 type run struct {
 	span
 	part    *part
+	ids     idList
 	members []member
 	labels  []labels.Labels
 	groups  []group
@@ -61,16 +62,16 @@ func (k *Keeper) backfill(p *part, oldest int64) {
 // convoyOf returns first and the runs that it has begun beside it. The caller must unlock their parts' warming.
 func (k *Keeper) convoyOf(first *run) []*run {
 	p, runs := first.part, []*run{first}
-	cells, members := first.cells(), len(first.members)
+	room := min(maxConvoyBytes, k.cfg.Budget/3) - first.bytes()
 	for _, q := range p.feed.snapshot(nil) {
-		if cells >= maxConvoyCells || members >= maxConvoyMembers {
+		if room <= 0 {
 			break
 		}
 		if !q.cold.Load() || q.summary.recipe != p.summary.recipe || q.sketches != nil || p.sketches != nil || !q.warming.TryLock() {
 			continue
 		}
 		if r := k.join(q, first.to); r != nil {
-			runs, cells, members = append(runs, r), cells+r.cells(), members+len(r.members)
+			runs, room = append(runs, r), room-r.bytes()
 		} else {
 			q.warming.Unlock()
 		}
@@ -90,7 +91,11 @@ func (k *Keeper) join(p *part, to int64) *run {
 	return p.beginRun(oldest)
 }
 
-func (r *run) cells() int { return len(r.groups) * r.part.summary.steps(r.from, r.to).N }
+// bytes estimates the memory that the run takes until its panes are packed.
+func (r *run) bytes() int64 {
+	const cell, copied = 16, unsafe.Sizeof(member{}) + unsafe.Sizeof(taker{})
+	return int64(len(r.groups)*r.part.summary.steps(r.from, r.to).N*cell + len(r.members)*int(copied))
+}
 
 func (p *part) beginRun(oldest int64) *run {
 	s := p.summary
@@ -105,7 +110,7 @@ func (p *part) beginRun(oldest int64) *run {
 	}
 	from := s.paneOf(s.lastStep(p.from - 1)).At(-(n - 1) * paneSteps)
 	p.lo, p.repairedLast = max(from, oldest), false
-	return &run{span: span{p.lo, p.from - 1}, part: p, members: slices.Clone(p.members), labels: slices.Clone(p.labels), groups: slices.Clone(p.groups)}
+	return &run{span: span{p.lo, p.from - 1}, part: p, ids: p.ids, members: slices.Clone(p.members), labels: slices.Clone(p.labels), groups: slices.Clone(p.groups)}
 }
 
 // taker is a member of a run. next is the one before it that is the same series, or -1.
@@ -131,9 +136,10 @@ func rosterOf(runs []*run) *roster {
 	var x index
 	for n, r := range runs {
 		for i := range r.members {
-			at, ok := find(x, l, r.members[i].id)
+			id := r.ids[r.members[i].number]
+			at, ok := find(x, l, id)
 			if !ok {
-				at, l.ids, l.last = len(l.ids), append(l.ids, r.members[i].id), append(l.last, -1)
+				at, l.ids, l.last = len(l.ids), append(l.ids, id), append(l.last, -1)
 				x = extend(x, l)
 			}
 			l.takers = append(l.takers, taker{int32(n), int32(i), l.last[at]})
@@ -186,7 +192,7 @@ type need struct {
 }
 
 func (n *need) series() store.Series {
-	return n.run.part.summary.handle(n.run.members, n.run.labels, n.member)
+	return n.run.part.summary.handle(n.run.ids[n.run.members[n.member].number], n.run.labels, n.member)
 }
 
 // foldSeries adds one series to all the runs that have it, given its last taker.

@@ -30,29 +30,29 @@ func (sc *scratch) endings() map[store.ID]ending {
 
 // lastFrom returns the time of a retired member's last sample, or never if that is before from.
 func (sc *scratch) lastFrom(m *member, from int64) (int64, error) {
-	known := sc.endings()
-	if e := known[m.id]; e.retired && e.at < from {
+	known, id := sc.endings(), sc.part.idLocked(m)
+	if e := known[id]; e.retired && e.at < from {
 		return never, nil
 	} else if e.retired {
 		return e.at, nil
 	}
-	last, err := lastIn(sc.part.store(), m.bare(), from, math.MaxInt64, sc)
+	last, err := lastIn(sc.part.store(), sc.part.bareLocked(m), from, math.MaxInt64, sc)
 	if known != nil && last != never {
-		known[m.id] = ending{at: last, retired: true}
+		known[id] = ending{at: last, retired: true}
 	}
 	return last, err
 }
 
 // endsStale reports whether a member's sample at m.seen is a stale marker.
 func (sc *scratch) endsStale(m *member) (bool, error) {
-	known := sc.endings()
-	if e, ok := known[m.id]; ok && !e.retired && e.at == m.seen {
+	known, id := sc.endings(), sc.part.idLocked(m)
+	if e, ok := known[id]; ok && !e.retired && e.at == m.seen {
 		return e.stale, nil
 	}
-	err := sc.part.store().Load(m.bare(), m.seen, m.seen, &sc.samples)
+	err := sc.part.store().Load(sc.part.bareLocked(m), m.seen, m.seen, &sc.samples)
 	stale := err == nil && len(sc.samples.V) == 1 && value.IsStaleNaN(sc.samples.V[0])
 	if known != nil && err == nil {
-		known[m.id] = ending{at: m.seen, stale: stale}
+		known[id] = ending{at: m.seen, stale: stale}
 	}
 	return stale, err
 }

@@ -36,6 +36,7 @@ type feed struct {
 	due     atomic.Int64 // the time of the next visit
 	// These count, under mu, the news that the parts have been told, and the rewrites among it. They date a memo.
 	told, rewrites atomic.Uint64
+	register       atomic.Pointer[register]
 	starting       atomic.Pointer[memo] // between two jobs that start summaries
 
 	mu     sync.Mutex

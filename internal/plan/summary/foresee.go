@@ -20,10 +20,35 @@ const (
 // beat is the rhythm of a member's samples.
 type beat struct {
 	interval uint16 // between the two newest when last observed, or 0
-	retired  bool   // seen cannot change unless the feed says that the series is back
-	steady   bool   // it was about the same the time before
-	early    bool   // the watermark is past the newest sample because of the beat
-	wary     uint8
+	changed  moment // when the member's seen last changed
+	traits   trait
+}
+
+// trait is a set of flags, and above them the number of reviews for which the member is not trusted.
+type trait uint8
+
+const (
+	retired trait = 1 << iota // seen cannot change unless the feed says that the series is back
+	steady                    // the interval was about the same the time before
+	early                     // the watermark is past the newest sample because of the beat
+	oneReview
+)
+
+func (b *beat) is(t trait) bool { return b.traits&t != 0 }
+
+func (b *beat) set(t trait, on bool) {
+	if b.traits &^= t; on {
+		b.traits |= t
+	}
+}
+
+func (b *beat) wary() bool { return b.traits >= oneReview }
+func (b *beat) distrust()  { b.traits = b.traits%oneReview + waryReviews*oneReview }
+
+func (b *beat) forgive() {
+	if b.wary() {
+		b.traits -= oneReview
+	}
 }
 
 func (b *beat) hear(gap int32) {
@@ -31,12 +56,13 @@ func (b *beat) hear(gap int32) {
 		gap = 0
 	}
 	last := int32(b.interval)
-	b.steady, b.interval = gap > 0 && max(gap-last, last-gap) <= gap/32, uint16(gap)
+	b.interval = uint16(gap)
+	b.set(steady, gap > 0 && max(gap-last, last-gap) <= gap/32)
 }
 
 // foreseenLocked returns the last step that m's next sample is expected to leave as it is, or never.
 func (p *part) foreseenLocked(m *member, edge int64) int64 {
-	if !p.eager || !m.steady || m.wary > 0 {
+	if !p.eager || !m.is(steady) || m.wary() {
 		return never
 	}
 	return p.summary.lastStep(min(m.seen+int64(m.interval-m.interval/16), edge+lead))
@@ -45,7 +71,7 @@ func (p *part) foreseenLocked(m *member, edge int64) int64 {
 // expectsLocked reports whether m may by now have a sample that settles the step at target, or may do without one.
 func (p *part) expectsLocked(m *member, edge, target int64) bool {
 	interval := int64(m.interval)
-	if !m.steady || m.seen >= target || m.through < min(target, m.seen+interval) && p.foreseenLocked(m, edge) > m.through {
+	if !m.is(steady) || m.seen >= target || m.through < min(target, m.seen+interval) && p.foreseenLocked(m, edge) > m.through {
 		return true
 	}
 	return edge >= m.seen+interval && edge >= m.seen+interval*((target-m.seen)/interval)
@@ -59,6 +85,6 @@ func (sc *scratch) holds(m *member, now store.Pulse) (bool, error) {
 	case now.Newest-int64(now.Gap) == m.seen:
 		return true, nil
 	}
-	err := sc.part.store().Load(m.bare(), m.seen+1, m.through, &sc.samples)
+	err := sc.part.store().Load(sc.part.bareLocked(m), m.seen+1, m.through, &sc.samples)
 	return err == nil && len(sc.samples.T) == 0, err
 }

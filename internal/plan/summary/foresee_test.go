@@ -67,7 +67,7 @@ func TestStepsFoldedEarlyEqualPrometheus(t *testing.T) {
 			id := f.add(l, plan.Window{Step: 15 * second, Span: 10 * minute})
 			f.scrape()
 			f.settle()
-			early := 0
+			ahead := 0
 			for range 120 {
 				f.clock.Add(oracle.Pick(f.Rand, second, second, second, f.Int64N(10*second)))
 				if f.scrape(); f.IntN(4) > 0 {
@@ -83,12 +83,12 @@ func TestStepsFoldedEarlyEqualPrometheus(t *testing.T) {
 				require.True(t, a.whole())
 				require.NoError(t, f.compare(a))
 				for _, m := range f.parts()[0].members {
-					if m.early {
-						early++
+					if m.is(early) {
+						ahead++
 					}
 				}
 			}
-			require.Greater(t, early, 100, "hardly any step was folded early")
+			require.Greater(t, ahead, 100, "hardly any step was folded early")
 		})
 	}
 }

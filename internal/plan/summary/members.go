@@ -16,42 +16,45 @@ const (
 	endAfterSilence = 600_000
 )
 
-// member is a series that has, or may get, samples that matter to a part. It is 56 bytes, with no pointers.
+// member is a series that has, or may get, samples that matter to a part. It is 32 bytes, with no pointers.
 type member struct {
-	id store.ID
 	// through is the watermark. If it is after seen, the series was taken to have ended or
 	// to keep its beat, and the panes are right only while it has no sample between the two.
 	through int64
 	seen    int64 // the time of its newest sample when last observed, or never
+	number  int32 // in the part's ids
 	group   int32
-	next    int32  // the previous member of its group, or -1
-	changed moment // when seen last changed
+	next    int32 // the previous member of its group, or -1
 	beat
 }
 
-// moment is the clock in seconds, modulo 18 hours. A member that is silent for ten minutes is known to have ended for good.
-type moment uint16
+// moment is the clock in units of momentLength, modulo 17 minutes. A member that is silent for ten is known to have ended for good.
+type moment uint8
 
-func momentOf(millis int64) moment { return moment(millis / 1000) }
+const momentLength = 4_000
 
-// handle returns the handle of member i, given the part's labels or a copy of them.
-func (s *summary) handle(members []member, lsets []labels.Labels, i int) store.Series {
+func momentOf(millis int64) moment { return moment(millis / momentLength) }
+
+// handle returns a handle for member i, given the part's labels or a copy of them.
+func (s *summary) handle(id store.ID, lsets []labels.Labels, i int) store.Series {
 	if s.needsLabels {
-		return members[i].id.With(lsets[i])
+		return id.With(lsets[i])
 	}
-	return members[i].id.With(s.name)
+	return id.With(s.name)
 }
 
-func (p *part) seriesLocked(i int) store.Series { return p.summary.handle(p.members, p.labels, i) }
+func (p *part) seriesLocked(i int) store.Series {
+	return p.summary.handle(p.idLocked(&p.members[i]), p.labels, i)
+}
 
-// bare is the member's handle for reading samples.
-func (m *member) bare() store.Series { return m.id.With(labels.EmptyLabels()) }
+// bareLocked is a member's handle for reading samples.
+func (p *part) bareLocked(m *member) store.Series { return p.idLocked(m).With(labels.EmptyLabels()) }
 
 // assumed reports whether the panes rely on the series getting no more samples up to its watermark.
 func (m *member) assumed() bool { return m.through > m.seen }
 
 // settles reports whether upkeep has no more to do about the member's value at a step.
-func (m *member) settles(step int64) bool { return m.through >= step && !m.early }
+func (m *member) settles(step int64) bool { return m.through >= step && !m.is(early) }
 
 type (
 	memberList struct{ *part }
@@ -59,8 +62,8 @@ type (
 )
 
 func (l memberList) count() int                 { return len(l.members) }
-func (l memberList) key(i int) store.ID         { return l.members[i].id }
-func (l memberList) is(i int, id store.ID) bool { return l.members[i].id.Same(id) }
+func (l memberList) key(i int) store.ID         { return l.idLocked(&l.members[i]) }
+func (l memberList) is(i int, id store.ID) bool { return l.key(i).Same(id) }
 
 func (l groupList) count() int                        { return len(l.groups) }
 func (l groupList) key(i int) labels.Labels           { return l.groups[i].labels }
@@ -69,8 +72,9 @@ func (l groupList) is(i int, lset labels.Labels) bool { return labels.Equal(l.gr
 // adoptLocked makes a series a member, unless it is one, and returns its number. born says that s is its newest handle.
 func (p *part) adoptLocked(s store.Series, born bool) int {
 	if i, ok := find(p.memberIndex, memberList{p}, s.ID); ok {
-		if m := &p.members[i]; born || m.retired {
-			m.id, m.retired = s.ID, false
+		if m := &p.members[i]; born || m.is(retired) {
+			m.number = p.numberLocked(s.ID)
+			m.set(retired, false)
 			p.past = min(p.past, i)
 		}
 		return i
@@ -84,7 +88,7 @@ func (p *part) adoptLocked(s store.Series, born bool) int {
 func (p *part) admitLocked(s store.Series, group int32) {
 	lset := p.store().Labels(s)
 	p.summary.kind.Note(partial.KindOf(lset))
-	m := member{id: s.ID, through: never, seen: never, changed: momentOf(p.summary.clock.Load())}
+	m := member{number: p.numberLocked(s.ID), through: never, seen: never, beat: beat{changed: momentOf(p.summary.clock.Load())}}
 	p.linkLocked(m, lset, group)
 }
 
@@ -103,7 +107,7 @@ func (p *part) linkLocked(m member, lset labels.Labels, group int32) {
 	m.group, m.next = group, g.last
 	g.last, g.size = int32(len(p.members)), g.size+1
 	if n := len(p.members); n == cap(p.members) { // the built-in append would leave a third unused
-		p.members = append(make([]member, 0, n+n/8+1), p.members...)
+		p.members = append(make([]member, 0, n+n/16+1), p.members...)
 	}
 	if p.members = append(p.members, m); p.summary.needsLabels {
 		p.labels = append(p.labels, lset)
@@ -113,8 +117,8 @@ func (p *part) linkLocked(m member, lset labels.Labels, group int32) {
 // observeLocked notes a member's pulse. If that contradicts
 // what was assumed of it, its watermark goes back and its group gets dirty.
 func (p *part) observeLocked(m *member, now store.Pulse, sc *scratch) (err error) {
-	retired := now.Newest == store.Retired
-	if retired {
+	over := now.Newest == store.Retired
+	if over {
 		if now.Newest, err = p.lastSampleLocked(m, sc); err != nil {
 			return err
 		}
@@ -124,11 +128,11 @@ func (p *part) observeLocked(m *member, now store.Pulse, sc *scratch) (err error
 			return err
 		}
 	}
-	if now.Newest > m.seen || retired {
+	if now.Newest > m.seen || over {
 		m.seen, m.changed = now.Newest, momentOf(p.summary.clock.Load())
 		m.hear(now.Gap)
 	}
-	m.retired = retired
+	m.set(retired, over)
 	return nil
 }
 
@@ -138,15 +142,16 @@ func (p *part) verifyLocked(m *member, now store.Pulse, sc *scratch) error {
 	if !ok {
 		p.retractLocked(m)
 	}
-	m.early = false
+	m.set(early, false)
 	return err
 }
 
 // retractLocked takes an assumed member's watermark back to its newest known sample.
 func (p *part) retractLocked(m *member) {
 	p.soilLocked(m.group, m.seen+1, min(m.through, m.seen+p.summary.leaf.Reach))
-	if m.through = m.seen; m.early {
-		m.early, m.wary = false, waryReviews
+	if m.through = m.seen; m.is(early) {
+		m.set(early, false)
+		m.distrust()
 	}
 }
 
@@ -158,7 +163,7 @@ func (p *part) lastSampleLocked(m *member, sc *scratch) (int64, error) {
 	if last = max(last, m.seen); err != nil || last <= p.horizon {
 		return last, err
 	}
-	if within, err := lastIn(sh, m.bare(), oldest, p.horizon, sc); err != nil || within == never {
+	if within, err := lastIn(sh, p.bareLocked(m), oldest, p.horizon, sc); err != nil || within == never {
 		return never, err
 	}
 	return last, nil
@@ -185,11 +190,11 @@ func lastIn(sh *store.Shard, s store.Series, from, to int64, sc *scratch) (int64
 
 // endedLocked reports whether a member is so unlikely to get more samples that it should be folded to its end.
 func (p *part) endedLocked(m *member, sc *scratch) (bool, error) {
-	switch silence := 1000 * int64(momentOf(p.summary.clock.Load())-m.changed); {
-	case m.retired || m.assumed() && !m.early || silence >= endAfterSilence:
+	switch silence := momentLength * int64(momentOf(p.summary.clock.Load())-m.changed); {
+	case m.is(retired) || m.assumed() && !m.is(early) || silence >= endAfterSilence:
 		return true, nil
 	// A new summary finds many series that ended before it began to listen. Until they are folded, every read evaluates them.
-	case m.seen == never || silence < endAfterStale && (m.steady || m.seen > p.summary.edge()-endAfterStale):
+	case m.seen == never || silence < endAfterStale && (m.is(steady) || m.seen > p.summary.edge()-endAfterStale):
 		return false, nil
 	}
 	return sc.endsStale(m)
@@ -200,8 +205,8 @@ func (p *part) endedLocked(m *member, sc *scratch) (bool, error) {
 func (p *part) compactLocked() {
 	s := p.summary
 	start, openFrom, reach := s.start(), s.openFrom(), s.leaf.Reach
-	expired := func(m *member) bool { return m.retired && m.seen+reach <= start }
-	isPast := func(m *member) bool { return m.retired && m.seen+reach <= min(m.through, openFrom) }
+	expired := func(m *member) bool { return m.is(retired) && m.seen+reach <= start }
+	isPast := func(m *member) bool { return m.is(retired) && m.seen+reach <= min(m.through, openFrom) }
 	movable := 0
 	for i := range p.members {
 		if m := &p.members[i]; expired(m) || i >= p.past && isPast(m) {
@@ -217,7 +222,7 @@ func (p *part) compactLocked() {
 		p.past = len(p.members)
 		for i := range members {
 			if m := &members[i]; !expired(m) && isPast(m) == wantPast {
-				p.linkLocked(*m, p.store().Labels(s.handle(members, lsets, i)), p.groupLocked(groups[m.group].labels))
+				p.linkLocked(*m, p.store().Labels(s.handle(p.idLocked(m), lsets, i)), p.groupLocked(groups[m.group].labels))
 			}
 		}
 	}

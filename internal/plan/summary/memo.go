@@ -94,11 +94,12 @@ func (sc *scratch) shareLocked(m *memo) {
 // evalShared is eval for some stored steps of member i, from the memo if that has them.
 func (sc *scratch) evalShared(i int, g leaf.Grid) (*partial.Steps, error) {
 	m := &sc.part.members[i]
-	if sc.sheet == nil || g.N > maxMemoSteps || m.id.Ref() == 0 {
+	id := sc.part.idLocked(m)
+	if sc.sheet == nil || g.N > maxMemoSteps || id.Ref() == 0 {
 		return sc.eval(sc.part.seriesLocked(i), g)
 	}
 	memo, last := sc.shared, g.End()
-	if e := sc.sheet.find(m.id); e != nil && e.first <= g.Start && last <= e.last && e.seen >= min(m.seen, last) {
+	if e := sc.sheet.find(id); e != nil && e.first <= g.Start && last <= e.last && e.seen >= min(m.seen, last) {
 		at := int(e.at)
 		if e.first != g.Start {
 			at += int((g.Start - e.first) / g.Step)
@@ -107,7 +108,7 @@ func (sc *scratch) evalShared(i int, g leaf.Grid) (*partial.Steps, error) {
 	}
 	steps, err := sc.eval(sc.part.seriesLocked(i), g)
 	if err == nil && isPlain(steps) && len(memo.numbers) < math.MaxInt32-maxMemoSteps {
-		sc.sheet.put(m.id, evaluated{first: g.Start, last: last, seen: m.seen, at: int32(len(memo.numbers))})
+		sc.sheet.put(id, evaluated{first: g.Start, last: last, seen: m.seen, at: int32(len(memo.numbers))})
 		memo.numbers = append(memo.numbers, steps.V...)
 	}
 	return steps, err

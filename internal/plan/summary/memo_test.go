@@ -3,6 +3,7 @@ package summary
 import (
 	"fmt"
 	"testing"
+	"unsafe"
 
 	"github.com/stretchr/testify/require"
 
@@ -167,4 +168,20 @@ func TestAReadKeepsWhatOverdueUpkeepLeftToIt(t *testing.T) {
 	w.served(id, l, g)
 	w.pass(minute, 5*second, scrape)
 	w.served(id, l, w.last(5*minute, step))
+}
+
+func TestAFeedForgetsTheSeriesThatNoPartHas(t *testing.T) {
+	w, born := newWorld(t, 1, Config{}), 0
+	ids := []plan.ID{w.add(sumOf(true), plan.Window{Step: step, Span: 5 * minute}), w.add(sumOf(false), plan.Window{Step: step, Span: 5 * minute})}
+	w.pass(4*hour, minute, func() {
+		born++
+		w.write(instance(0), w.now(), float64(born))
+		w.fill(instance(born), w.now()-minute, func(n int64) float64 { return float64(n) })
+		w.sweep(never)
+	})
+	for i, p := range w.parts() {
+		require.Less(t, len(p.ids), born/3)
+		w.served(ids[i], p.summary.leaf, w.last(5*minute, step))
+	}
+	require.EqualValues(t, 32, unsafe.Sizeof(member{}))
 }

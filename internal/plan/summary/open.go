@@ -15,7 +15,7 @@ func (v *visit) readOpenLocked() error {
 	p, sc := v.part, v.sc
 	sc.picked = sc.picked[:0]
 	v.eachMemberLocked(p.past, func(i int32, m *member) {
-		if !m.retired || m.seen+v.leaf.Reach > v.grid.Start {
+		if !m.is(retired) || m.seen+v.leaf.Reach > v.grid.Start {
 			sc.picked = append(sc.picked, i)
 		}
 	})

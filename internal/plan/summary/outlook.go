@@ -100,9 +100,10 @@ func (p *part) reviewSomeLocked(i, j int, end int64, sc *scratch, shared *memo) 
 	start := end - p.summary.leaf.Reach
 	for ; i < j; i++ {
 		m, last := &p.members[i], sc.lastLeaving
-		through, shares := min(end, m.seen), known != nil && m.id.Ref() != 0
+		id := p.idLocked(m)
+		through, shares := min(end, m.seen), known != nil && id.Ref() != 0
 		if shares {
-			if o := known.find(m.id); o != nil && (*o).lasts(start, end) {
+			if o := known.find(id); o != nil && (*o).lasts(start, end) {
 				p.outlooks[i] = *o
 				continue
 			}
@@ -118,7 +119,7 @@ func (p *part) reviewSomeLocked(i, j int, end int64, sc *scratch, shared *memo) 
 			sc.lastLeaving, p.outlookBytes = o.leaving, p.outlookBytes+int64(unsafe.Sizeof(*last))+int64(sizeOf(o.leaving.times))
 		}
 		if shares {
-			known.put(m.id, o)
+			known.put(id, o)
 		}
 	}
 	return nil
@@ -141,7 +142,7 @@ func (sc *scratch) review(o *outlook, m *member, start, through int64) (*outlook
 		return nil, err
 	}
 	if next.through < through {
-		more, ok, err := sc.part.store().Stats(m.bare(), next.through+1, through)
+		more, ok, err := sc.part.store().Stats(sc.part.bareLocked(m), next.through+1, through)
 		if next.through = through; !ok || !next.middle.Extend(more) {
 			return nil, err
 		}
@@ -155,7 +156,7 @@ func (sc *scratch) renew(o *outlook, m *member, from, through int64) (ok bool, e
 	if through-from > maxLoadedReach {
 		through = split
 	}
-	if err := sc.part.store().Load(m.bare(), from+1, through, s); err != nil {
+	if err := sc.part.store().Load(sc.part.bareLocked(m), from+1, through, s); err != nil {
 		return false, err
 	}
 	n, _ := slices.BinarySearch(s.T, split+1)

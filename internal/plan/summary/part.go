@@ -54,6 +54,8 @@ type part struct {
 	horizon  int64 // every series with a sample that matters, up to this time, is a member
 	floor    int64 // the retention floor that the panes reflect
 
+	register    *register
+	ids         idList // of the register, as far as the members need
 	members     []member
 	labels      []labels.Labels // of the members, if the summary needs them
 	past        int             // members before this one have ended, and are in the panes in full
@@ -66,6 +68,7 @@ type part struct {
 
 	outlookBytes int64 // that they point to
 	labelBytes   int64 // of the groups and the members that only this part keeps alive
+	idBytes      int64 // of its entries in the register
 	charged      usage
 }
 
@@ -85,6 +88,7 @@ type group struct {
 // newPart returns a part that must be started.
 func newPart(s *summary, f *feed) *part {
 	p := &part{seq: s.seq, summary: s, feed: f, sketches: kernel.NewPanes(s.leaf), horizon: forever, floor: f.shard.store.Floor()}
+	p.register = f.currentRegister(s.clock.Load())
 	p.due.Store(forever)
 	p.lastRead.Store(s.clock.Load() - eagerFor/2) // someone has asked for it, and will refresh within a minute
 	p.lastInstant.Store(never)
@@ -135,7 +139,7 @@ func (p *part) bytesLocked() int64 {
 	for i := range p.panes {
 		n += p.panes[i].bytes
 	}
-	return int64(n+p.postings.Load().bytes()) + p.sketches.Bytes() + p.labelBytes + p.outlookBytes
+	return int64(n+p.postings.Load().bytes()) + p.sketches.Bytes() + p.labelBytes + p.idBytes + p.outlookBytes
 }
 
 func sizeOf[T any](s []T) int {

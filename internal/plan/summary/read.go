@@ -234,7 +234,7 @@ func (v *visit) cleanLocked(exclusive bool) (bool, error) {
 	p, sc, end := v.part, v.sc, v.grid.End()
 	sc.picked = sc.picked[:0]
 	v.eachMemberLocked(p.past, func(i int32, m *member) {
-		if min(m.through, m.seen) < end && (!m.retired || m.through < m.seen+v.leaf.Reach) {
+		if min(m.through, m.seen) < end && (!m.is(retired) || m.through < m.seen+v.leaf.Reach) {
 			sc.picked = append(sc.picked, i)
 		}
 	})
@@ -253,7 +253,7 @@ func (v *visit) cleanLocked(exclusive bool) (bool, error) {
 // confirmLocked reports whether what was assumed of a member holds, or has been taken back under the exclusive lock.
 func (v *visit) confirmLocked(m *member, now *store.Pulse, exclusive bool) (bool, error) {
 	switch {
-	case m.retired:
+	case m.is(retired):
 		now.Newest = m.seen
 		return true, nil
 	case !m.assumed() || now.Newest <= m.seen && now.Newest != store.Retired:

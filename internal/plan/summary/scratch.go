@@ -81,7 +81,7 @@ func (sc *scratch) eval(s store.Series, g leaf.Grid) (*partial.Steps, error) {
 func (sc *scratch) takePulses(members []int32) {
 	sc.pulses, sc.handles = sc.pulses[:0], sc.handles[:0]
 	for _, i := range members {
-		sc.handles = append(sc.handles, sc.part.members[i].id)
+		sc.handles = append(sc.handles, sc.part.idLocked(&sc.part.members[i]))
 	}
 	if len(sc.handles) > 0 {
 		sc.pulses = sc.part.store().Pulses(sc.pulses, sc.handles)

@@ -60,6 +60,7 @@ func (p *part) seal(shared *memo) error {
 	if review {
 		p.reviewed = now
 		p.compactLocked()
+		p.followRegisterLocked(now)
 	}
 	if review || p.outlooks == nil {
 		if err := p.reviewOutlooksLocked(now, edge, sc, shared); err != nil {
@@ -103,7 +104,7 @@ func (p *part) sealLocked(i, j int, edge int64, review bool, sc *scratch) (behin
 	for ; i < j; i++ {
 		switch m := &p.members[i]; {
 		case review:
-			m.wary = max(m.wary, 1) - 1
+			m.forgive()
 		case m.settles(target):
 			continue
 		case !p.expectsLocked(m, edge, target):
@@ -127,7 +128,7 @@ func (p *part) sealLocked(i, j int, edge int64, review bool, sc *scratch) (behin
 func (p *part) sealSomeLocked(members []int32, edge int64, sc *scratch) error {
 	sc.takePulses(members)
 	for k, i := range members {
-		if m := &p.members[i]; !m.retired {
+		if m := &p.members[i]; !m.is(retired) {
 			if err := p.observeLocked(m, sc.pulses[k], sc); err != nil {
 				return err
 			}
@@ -148,9 +149,11 @@ func (p *part) advanceLocked(i int, edge int64, sc *scratch) error {
 		return err
 	}
 	if ended {
-		through, m.early = edge, false
+		through = edge
+		m.set(early, false)
 	} else if step := p.foreseenLocked(m, edge); step > max(through, m.through) {
-		through, m.early = step, step > m.seen
+		through = step
+		m.set(early, step > m.seen)
 	}
 	if through <= m.through {
 		return nil

@@ -33,10 +33,10 @@ func (p *part) start(shared *memo) error {
 	p.began, p.sealed, p.reviewed, p.horizon = edge, edge, never, horizon
 	p.lo, p.from = edge+1, edge+1
 	// What is live, yet was not a moment before, is on its way through the feed.
-	retired := slices.DeleteFunc(all[len(live):], func(s store.Series) bool { return s.Ref() != 0 })
-	p.members = make([]member, 0, len(live)+len(retired))
+	ended := slices.DeleteFunc(all[len(live):], func(s store.Series) bool { return s.Ref() != 0 })
+	p.members = make([]member, 0, len(live)+len(ended))
 	p.admitAllLocked(all[:len(live)], sc)
-	p.adoptAllLocked(retired)
+	p.adoptAllLocked(ended)
 	if len(p.members) == 0 || s.window.Step == 0 {
 		p.lo, p.from = start, start
 	}
