@@ -186,7 +186,7 @@ func (cp *Checkpoint) Publish() error {
 	if err := sh.makeDir(); err != nil {
 		return sh.wrap(err)
 	}
-	if err := cp.next.write(sh.dir, files); err != nil {
+	if err := sh.publish(cp.next, files); err != nil {
 		return sh.wrap(err)
 	}
 	sh.install(files, *cp.next)

@@ -119,7 +119,7 @@ func (sh *Shard) replace(old []*file, path string, merged *file) error {
 		files = slices.Insert(files, at, merged)
 	}
 	// After a failure the manifest may be the old one or the new, so the files of both stay until the next Open.
-	if err := p.write(sh.dir, files); err != nil {
+	if err := sh.publish(&p, files); err != nil {
 		return err
 	}
 	sh.install(files, p)

@@ -102,16 +102,20 @@ func (p *published) manifest(files []*file) []byte {
 	return wire.AppendBytes(dst, p.state)
 }
 
-// write makes p the checkpoint of dir, whose files must be on disk and synced.
-func (p *published) write(dir string, files []*file) error {
-	p, err := p.withState(dir)
+// publish makes p the checkpoint in the shard's directory. The files must be there and synced. The caller holds disk.
+func (sh *Shard) publish(p *published, files []*file) error {
+	p, err := p.withState(sh.dir)
+	if err == nil {
+		err = wire.SyncDir(sh.dir)
+	}
+	if err == nil && !sh.rooted {
+		err = sh.store.syncDir(sh.store.dir)
+		sh.rooted = err == nil
+	}
 	if err != nil {
 		return err
 	}
-	if err := errors.Join(wire.SyncDir(dir), wire.SyncDir(filepath.Dir(dir))); err != nil {
-		return err
-	}
-	return wire.WriteFile(filepath.Join(dir, manifestName), manifestMagic, manifestVersion, p.manifest(files))
+	return wire.WriteFile(filepath.Join(sh.dir, manifestName), manifestMagic, manifestVersion, p.manifest(files))
 }
 
 // restore reads the shard's own directory, if it has one.
@@ -208,6 +212,7 @@ func (sh *Shard) makeDir() error {
 	if _, err := os.Stat(sh.dir); !errors.Is(err, fs.ErrNotExist) {
 		return err
 	}
+	sh.rooted = false
 	dir, err := os.MkdirTemp(sh.store.tmp, "shard")
 	if err != nil {
 		return err

@@ -29,6 +29,7 @@ type Shard struct {
 	// disk is held to change the directory, files or published. Closing waits for it, so a closed shard writes nothing.
 	disk     sync.Mutex
 	nextFile uint64
+	rooted   bool // the name of the directory has been synced
 
 	mu  sync.RWMutex
 	err error // ErrClosed, or what left an entry half applied

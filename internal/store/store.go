@@ -32,8 +32,10 @@ type Options struct {
 	// MaxMetadataBytes is shared equally by the open shards, and 0 is no limit. Descriptions beyond it are dropped, which
 	// is the one way in which replicas can differ.
 	MaxMetadataBytes int64
-	Logger           *slog.Logger
-	Registerer       prometheus.Registerer
+	// SyncDir stands in for wire.SyncDir where the folders of shards are opened and dropped. It is for tests.
+	SyncDir    func(dir string) error
+	Logger     *slog.Logger
+	Registerer prometheus.Registerer
 }
 
 // Store owns one directory, with a directory for each shard in it.
@@ -70,6 +72,9 @@ func Open(dir string, opts Options) (*Store, error) {
 		buffers:     sync.Pool{New: func() any { return new([2][]byte) }},
 		compactions: make(chore, compactors), scrubs: make(chore, 1),
 		open: map[cluster.ShardID]*Shard{}, maxMetadata: cmp.Or(opts.MaxMetadataBytes, math.MaxInt64),
+	}
+	if opts.SyncDir != nil {
+		s.syncDir = opts.SyncDir
 	}
 	var encErr, decErr error
 	s.encoder, encErr = zstd.NewWriter(nil, zstd.WithEncoderLevel(zstd.SpeedFastest), zstd.WithEncoderConcurrency(2),
@@ -183,20 +188,27 @@ func (s *Store) closeShard(id cluster.ShardID) {
 	}
 }
 
-// Drop closes a shard and deletes its files. A crash leaves all of them or none.
-func (s *Store) Drop(id cluster.ShardID) error {
-	if s.closeShard(id); s.ctx.Err() != nil {
-		return ErrClosed
+// Drop closes shards and deletes their files, with one fsync for all. A crash leaves all of a shard's files or none.
+func (s *Store) Drop(ids ...cluster.ShardID) (err error) {
+	var bins []string
+	for _, id := range ids {
+		if s.closeShard(id); s.ctx.Err() != nil {
+			return ErrClosed
+		}
+		bin := filepath.Join(s.tmp, fmt.Sprint("dropped", id))
+		bins = append(bins, bin)
+		if failed := errors.Join(os.RemoveAll(bin), os.Rename(s.shardDir(id), bin)); !errors.Is(failed, fs.ErrNotExist) {
+			err = errors.Join(err, failed)
+		}
 	}
-	bin := filepath.Join(s.tmp, fmt.Sprint("dropped", id))
-	err := errors.Join(os.RemoveAll(bin), os.Rename(s.shardDir(id), bin))
 	if err == nil {
-		err = wire.SyncDir(s.dir)
-	} else if errors.Is(err, fs.ErrNotExist) {
-		err = nil
+		err = s.syncDir(s.dir)
 	}
-	if err = errors.Join(err, os.RemoveAll(bin)); err != nil {
-		return fmt.Errorf("drop shard %d: %w", id, err)
+	for i := 0; err == nil && i < len(bins); i++ {
+		err = os.RemoveAll(bins[i])
+	}
+	if err != nil {
+		return fmt.Errorf("drop shards %v: %w", ids, err)
 	}
 	return nil
 }

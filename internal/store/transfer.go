@@ -10,6 +10,8 @@ import (
 	"os"
 	"path/filepath"
 
+	"golang.org/x/sync/errgroup"
+
 	"harborline.example/tidemark/internal/cluster"
 	"harborline.example/tidemark/internal/wire"
 )
@@ -110,20 +112,42 @@ func (im *Import) Commit() (*Shard, error) {
 func (im *Import) verify(staged *Shard) error {
 	err := staged.load(im.dir)
 	for i := 0; i < len(staged.files) && err == nil; i++ {
-		path := filepath.Join(im.dir, staged.files[i].name())
-		if err = staged.files[i].Verify(path, unpaced); err == nil {
-			err = wire.SyncDir(path) // syncs a file just as well
-		}
+		err = staged.files[i].Verify(filepath.Join(im.dir, staged.files[i].name()), unpaced)
 	}
-	return err
+	if err != nil {
+		return err
+	}
+	paths := []string{im.dir, filepath.Join(im.dir, manifestName)}
+	for _, f := range staged.files {
+		paths = append(paths, filepath.Join(im.dir, f.name()))
+	}
+	var syncs errgroup.Group // together, so that they share the disk's flushes
+	syncs.SetLimit(syncsAtOnce)
+	for _, path := range paths {
+		syncs.Go(func() error { return wire.SyncDir(path) }) // syncs a file just as well
+	}
+	return syncs.Wait()
+}
+
+const syncsAtOnce = 8
+
+// moveWhole makes the import's directory that of a shard which has none.
+func (im *Import) moveWhole(dir string) error {
+	if err := os.Rename(im.dir, dir); err != nil {
+		return err
+	}
+	if err := im.store.syncDir(im.store.dir); err != nil {
+		return errors.Join(err, os.Rename(dir, im.dir))
+	}
+	return nil
 }
 
 // moveIn gives the files numbers that the old checkpoint does not use, so that it is whole until its manifest is replaced.
 func (im *Import) moveIn(staged *Shard) error {
-	if err := staged.makeDir(); err != nil {
-		return err
-	}
 	entries, err := os.ReadDir(staged.dir)
+	if errors.Is(err, fs.ErrNotExist) {
+		return im.moveWhole(staged.dir)
+	}
 	if err != nil {
 		return err
 	}
@@ -137,7 +161,7 @@ func (im *Import) moveIn(staged *Shard) error {
 			return err
 		}
 	}
-	return staged.published.write(staged.dir, staged.files)
+	return staged.publish(&staged.published, staged.files)
 }
 
 // Abort discards what was written.

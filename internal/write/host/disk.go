@@ -51,12 +51,10 @@ func (h *Host) runDisk() {
 
 // prepare deletes the shards that are to go, lists the records to log, and weighs the rest of the tasks in bytes.
 func (h *Host) prepare(tasks []replica.Task, records []wal.Record) (_ []wal.Record, weight int) {
+	h.drop(tasks)
 	for i := range tasks {
 		t := &tasks[i]
 		s := h.slots.get(t.Shard)
-		if t.Drop {
-			h.drop(s)
-		}
 		if sh := s.held.Load(); sh == nil || sh.Position() != t.After {
 			weight += bytesPerWorker
 		}
@@ -98,13 +96,25 @@ func (h *Host) appendDurably(records []wal.Record) {
 	}
 }
 
-func (h *Host) drop(s *slot) {
-	s.files.Lock()
-	defer s.files.Unlock()
-	s.holdLocked(nil)
-	s.durable.Store(0)
-	h.persist(func() error { return h.cfg.Store.Drop(s.id) })
-	h.log.Forget(s.id)
+// drop deletes the shards that are to go, all at once. Writes wait meanwhile, and an fsync for each would pass for a stall.
+func (h *Host) drop(tasks []replica.Task) {
+	var ids []cluster.ShardID
+	for i := range tasks {
+		if tasks[i].Drop {
+			s := h.slots.get(tasks[i].Shard)
+			s.files.Lock() // no one else holds two
+			defer s.files.Unlock()
+			s.holdLocked(nil)
+			s.durable.Store(0)
+			ids = append(ids, s.id)
+		}
+	}
+	if len(ids) > 0 {
+		h.persist(func() error { return h.cfg.Store.Drop(ids...) })
+	}
+	for _, id := range ids {
+		h.log.Forget(id)
+	}
 }
 
 func (h *Host) applyTask(t *replica.Task) {

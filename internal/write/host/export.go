@@ -126,10 +126,7 @@ func (h *Host) serveExport(_ context.Context, req []byte) ([]byte, error) {
 		return nil, fault.Refused("node %s has no whole copy of the shard", h.cfg.ID)
 	}
 	defer h.running.Done()
-	// An older checkpoint will do, and leaves more to take from the log. On a busy disk a new one would queue behind those
-	// of all other shards.
-	if s.durable.Load() == 0 || len(h.publishing) < cap(h.publishing) {
-		s.checkpointing.Lock()
+	if h.lockForFreshCheckpoint(s) {
 		defer s.checkpointing.Unlock()
 		_ = h.checkpointLocked(s)
 	}
@@ -142,6 +139,17 @@ func (h *Host) serveExport(_ context.Context, req []byte) ([]byte, error) {
 		return nil, err
 	}
 	return (&manifest{h.exports.add(&export{e, s.id, h.now()}), e.Files}).append(nil), nil
+}
+
+// lockForFreshCheckpoint reports whether an export should begin with a checkpoint, and if so holds s.checkpointing. An
+// older one will do, and leaves more to take from the log. On a busy disk a new one would queue behind those of all other
+// shards, until the caller has given up.
+func (h *Host) lockForFreshCheckpoint(s *slot) bool {
+	if s.durable.Load() == 0 {
+		s.checkpointing.Lock()
+		return true
+	}
+	return len(h.capturing) < cap(h.capturing) && len(h.publishing) < cap(h.publishing) && s.checkpointing.TryLock()
 }
 
 func (h *Host) serveChunk(_ context.Context, req []byte) ([]byte, error) {

@@ -7,6 +7,8 @@ import (
 	"slices"
 	"time"
 
+	"golang.org/x/sync/errgroup"
+
 	"harborline.example/tidemark/internal/cluster"
 	"harborline.example/tidemark/internal/store"
 	"harborline.example/tidemark/internal/write/replica"
@@ -61,20 +63,30 @@ func (h *Host) openCheckpoints() (map[cluster.ShardID]*replica.Found, error) {
 	for _, id := range ids {
 		byID[id] = &replica.Found{Shard: id}
 	}
-	return byID, eachShard(len(ids), func(i int) error {
-		f, s := byID[ids[i]], h.slots.get(ids[i])
-		sh, err := h.open(s)
-		switch {
-		case err == nil:
-			f.Checkpoint = sh.Position()
-		case errors.Is(err, store.ErrCorrupt):
-			f.Broken = true
-			h.giveUp(s, err)
-		default:
-			return fmt.Errorf("shard %d: %w", s.id, err)
-		}
-		return nil
-	})
+	var opening errgroup.Group
+	opening.SetLimit(opensAtOnce)
+	for _, f := range byID {
+		opening.Go(func() error { return h.openCheckpoint(f) })
+	}
+	return byID, opening.Wait()
+}
+
+// opensAtOnce does not follow the cores, because opening a shard waits for an fsync.
+const opensAtOnce = 64
+
+func (h *Host) openCheckpoint(f *replica.Found) error {
+	s := h.slots.get(f.Shard)
+	sh, err := h.open(s)
+	switch {
+	case err == nil:
+		f.Checkpoint = sh.Position()
+	case errors.Is(err, store.ErrCorrupt):
+		f.Broken = true
+		h.giveUp(s, err)
+	default:
+		return fmt.Errorf("shard %d: %w", s.id, err)
+	}
+	return nil
 }
 
 func (h *Host) replayCommitted(f *replica.Found) (err error) {

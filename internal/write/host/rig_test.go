@@ -20,6 +20,7 @@ import (
 	"harborline.example/tidemark/internal/cluster"
 	"harborline.example/tidemark/internal/rpc"
 	"harborline.example/tidemark/internal/store"
+	"harborline.example/tidemark/internal/wire"
 	"harborline.example/tidemark/internal/write/batch"
 )
 
@@ -83,11 +84,19 @@ type rig struct {
 }
 
 type node struct {
-	id       cluster.ID
-	dir      string
-	syncErr  atomic.Pointer[error]
-	host     atomic.Pointer[Host] // nil while down
-	shutdown func()
+	id        cluster.ID
+	dir       string
+	syncErr   atomic.Pointer[error]
+	onSyncDir atomic.Pointer[func(dir string)]
+	host      atomic.Pointer[Host] // nil while down
+	shutdown  func()
+}
+
+func (n *node) syncDir(dir string) error {
+	if f := n.onSyncDir.Load(); f != nil {
+		(*f)(dir)
+	}
+	return wire.SyncDir(dir)
 }
 
 // newRig starts nodes, and places every shard on the first three.
@@ -117,7 +126,7 @@ func newRig(tb testing.TB, nodes, shards int, tune func(*Config)) *rig {
 
 func (r *rig) start(i int) {
 	n := r.nodes[i]
-	st, err := store.Open(filepath.Join(n.dir, "store"), store.Options{})
+	st, err := store.Open(filepath.Join(n.dir, "store"), store.Options{SyncDir: n.syncDir})
 	require.NoError(r.tb, err)
 	server, err := rpc.Listen("127.0.0.1:0", nil)
 	require.NoError(r.tb, err)
