@@ -58,16 +58,24 @@ type Group struct {
 	cfg     Config
 	boot    uint64
 	store   *raftbolt.BoltStore
+	disk    *timedDisk // store, as Raft sees it
 	net     *transport
 	name    atomic.Pointer[string]    // of the cluster, as the disk has it
 	refusal atomic.Pointer[error]     // why another controller last turned this one away
 	rumour  atomic.Pointer[time.Time] // when there was last word of an existing group
 	stop    context.CancelFunc
 	running sync.WaitGroup
+
+	retiming sync.Mutex
 }
 
 // Start opens the member's disk and starts to look for the others.
 func Start(cfg Config) (*Group, error) {
+	return start(cfg, func(d disk) disk { return d })
+}
+
+// start lets a test come between Raft and its disk.
+func start(cfg Config, wrap func(disk) disk) (*Group, error) {
 	if err := os.MkdirAll(cfg.Dir, 0o700); err != nil {
 		return nil, fmt.Errorf("creating the controller's folder: %w", err)
 	}
@@ -77,7 +85,7 @@ func Start(cfg Config) (*Group, error) {
 		return nil, fmt.Errorf("opening %s, which only one process may use: %w", path, err)
 	}
 	ctx, stop := context.WithCancel(context.Background())
-	g := &Group{cfg: cfg, boot: rand.Uint64(), store: store, stop: stop}
+	g := &Group{cfg: cfg, boot: rand.Uint64(), store: store, disk: &timedDisk{disk: wrap(store), written: make(chan struct{}, 1)}, stop: stop}
 	if err = wire.SyncDir(cfg.Dir); err == nil { // bbolt syncs its file, but not the name
 		err = g.open(ctx)
 	}
@@ -88,6 +96,7 @@ func Start(cfg Config) (*Group, error) {
 	g.net.serve(cfg.Server)
 	g.serveHello()
 	g.running.Go(func() { g.run(ctx) })
+	g.running.Go(func() { g.followDisk(ctx) })
 	return g, nil
 }
 
@@ -103,7 +112,7 @@ func (g *Group) open(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	logs, err := raft.NewLogCache(128, g.store)
+	logs, err := raft.NewLogCache(128, g.disk)
 	if err != nil {
 		return err
 	}
@@ -113,7 +122,7 @@ func (g *Group) open(ctx context.Context) error {
 	c.CommitTimeout = 100 * time.Millisecond
 	c.SnapshotInterval, c.SnapshotThreshold, c.TrailingLogs = 15*time.Second, 256, 256
 	g.net = newTransport(ctx, g)
-	g.Raft, err = raft.NewRaft(c, g.cfg.Machine, logs, g.store, snapshots, g.net)
+	g.Raft, err = raft.NewRaft(c, g.cfg.Machine, logs, g.disk, snapshots, g.net)
 	return err
 }
 

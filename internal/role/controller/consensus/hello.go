@@ -274,11 +274,6 @@ func (g *Group) found(a *arrival, self Hello, replies map[string]Hello) {
 
 func (g *Group) startVoting(open *gate) {
 	g.net.gate.Store(open)
-	// Shortening the timeout also makes a member with no leader stand for election at once.
-	c := g.ReloadableConfig()
-	c.HeartbeatTimeout, c.ElectionTimeout = electionTimeout, electionTimeout
-	if err := g.ReloadConfig(c); err != nil {
-		g.cfg.Logger.Error("cannot shorten the election timeout", "err", err)
-	}
+	g.retime()
 	g.cfg.Logger.Info("caught up with the other controllers, and voting")
 }

@@ -58,6 +58,8 @@ func send[Request, Reply any](t *transport, id raft.ServerID, addr raft.ServerAd
 	timeout := 2 * electionTimeout
 	if m.Lane == rpc.Bulk {
 		timeout = 30 * time.Second
+	} else if m == voteMethod || m == preVoteMethod {
+		timeout = 2 * t.group.disk.electionTimeout()
 	}
 	ctx, cancel := context.WithTimeout(t.ctx, timeout)
 	defer cancel()
