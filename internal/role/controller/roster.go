@@ -23,6 +23,11 @@ const (
 	// loadsKnownAfter is how long a term waits before it balances: every node's first report has its loads.
 	loadsKnownAfter = 3 * controlapi.BeatInterval
 	maxDeparted     = 4096
+
+	// Processes that start together are slow together, and each that is marked down makes work for the others. So each
+	// that has started within startingFor adds to the silence that is put up with. Up to 80 change nothing.
+	startingFor      = 2 * time.Minute
+	patiencePerStart = 50 * time.Millisecond
 )
 
 func (l *leader) newcomersLocked(now time.Time) (n int) {
@@ -49,6 +54,17 @@ func (l *leader) silenceLocked(now time.Time, id cluster.ID) time.Duration {
 		return now.Sub(s.heard)
 	}
 	return now.Sub(l.awake)
+}
+
+// patienceLocked returns the silence after which a member is marked down. Shards fail over without that.
+func (l *leader) patienceLocked(now time.Time) time.Duration {
+	var patience time.Duration
+	for _, s := range l.sessions {
+		if now.Sub(s.born) < startingFor {
+			patience += patiencePerStart
+		}
+	}
+	return max(downAfter, patience)
 }
 
 // cutOffLocked reports, at most once in downAfter, that every node has been silent for that long, though some
@@ -89,13 +105,14 @@ func (l *leader) rosterLocked(now time.Time, m *cluster.Map, servers []raft.Serv
 			m.Members[id] = mb
 		}
 	}
+	patience := l.patienceLocked(now)
 	for id, mb := range m.Members {
 		silence := l.silenceLocked(now, id)
 		seated := mb.Role != cluster.Controller || slices.ContainsFunc(servers, func(s raft.Server) bool { return s.ID == raft.ServerID(id) })
 		switch {
-		case !seated, mb.Role == cluster.Gateway && silence > max(l.cfg.RebuildAfter, downAfter):
+		case !seated, mb.Role == cluster.Gateway && silence > max(l.cfg.RebuildAfter, patience):
 			l.removeLocked(m, id)
-		case silence >= downAfter:
+		case silence >= patience:
 			mb.State = cluster.Down
 			m.Members[id] = mb
 		}

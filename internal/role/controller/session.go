@@ -27,6 +27,7 @@ type session struct {
 	member cluster.Member
 	boot   uint64
 	heard  time.Time
+	born   time.Time     // when it was first heard, if no leader had admitted it before
 	news   chan struct{} // ends the beat that is being held, or else the next one
 
 	have        feed.Stamp
@@ -174,7 +175,9 @@ func (l *leader) record(b controlapi.Beat) (s *session, observe, behind bool) {
 	state := l.machine.state()
 	if s = l.sessions[b.ID]; s == nil || s.boot != b.Boot {
 		s = &session{boot: b.Boot, news: make(chan struct{}, 1)}
-		l.sessions[b.ID] = s
+		if l.sessions[b.ID] = s; !b.Joined {
+			s.born = time.Now()
+		}
 	}
 	// A fork is a property of one plan, so a member that has moved on is judged afresh.
 	s.forked = s.forked && bytes.Equal(s.have.PlanHash, b.Have.PlanHash) || b.Forked && b.Have.Plan < state.Plan().Version
