@@ -13,23 +13,33 @@ import (
 
 const (
 	claimPatience = 2 * time.Second
-	claimRetry    = 300 * time.Millisecond
+	// The pause after a failed claim doubles from claimRetry. Without a controller the map does not say who is back, and a
+	// restart waits for its witnesses, so it stays short for one that the map has up.
+	claimRetry     = 300 * time.Millisecond
+	claimRetryLive = 4 * claimRetry
+	claimRetryDown = 32 * claimRetry
 )
 
 // keepClaiming tells the witnesses of each saved plan. One that is slow holds up no claim to another.
 func (a *Agent) keepClaiming() {
-	calling := map[cluster.ID]bool{} // under a.mu
+	calling := map[cluster.ID]bool{}         // under a.mu
+	pauses := map[cluster.ID]time.Duration{} // likewise; after the last claim, if it failed
 	for a.toClaim.wait(a.ctx, 0) {
 		a.mu.Lock()
 		p, witnesses := a.rule.Claim()
 		for _, id := range witnesses {
 			if m := a.saved.state.Map; !calling[id] && a.isMe(m) {
 				calling[id] = true
+				wait := nextClaimPause(pauses[id], m.Live(id))
 				a.running.Go(func() {
-					if !a.claim(m.Members[id], p) {
-						pause(a.ctx, claimRetry)
+					ok := a.claim(m.Members[id], p)
+					if !ok {
+						a.awaitReturn(m.Members[id], wait)
 					}
 					a.mu.Lock()
+					if pauses[id] = wait; ok {
+						delete(pauses, id)
+					}
 					delete(calling, id)
 					a.mu.Unlock()
 					a.toClaim.send()
@@ -38,6 +48,21 @@ func (a *Agent) keepClaiming() {
 		}
 		a.mu.Unlock()
 	}
+}
+
+func nextClaimPause(last time.Duration, live bool) time.Duration {
+	limit := claimRetryDown
+	if live {
+		limit = claimRetryLive
+	}
+	return min(max(2*last, claimRetry), limit)
+}
+
+// awaitReturn waits for about d, or until the map has news of a member.
+func (a *Agent) awaitReturn(mb cluster.Member, d time.Duration) {
+	ctx, cancel := context.WithTimeout(a.ctx, jitter(d))
+	defer cancel()
+	_ = a.await(ctx, func() bool { return a.saved.state.Map.Members[mb.ID] != mb })
 }
 
 func (a *Agent) claim(witness cluster.Member, p *plan.Plan) bool {

@@ -39,7 +39,7 @@ type record struct {
 type disk struct {
 	basePath, logPath string
 
-	log                 *os.File // nil until the first save, and after a failed one
+	log                 *os.File // nil if the next save must write a base
 	baseBytes, logBytes int
 	basePlan            uint64
 	// share is the part of its limits at which this log is folded. All members log the same, and must not all write a
@@ -75,10 +75,27 @@ func openDisk(dir string, logger *slog.Logger) (*disk, record, error) {
 	if err := errors.Join(wire.SyncDir(dir), wire.SyncDir(d.logPath)); err != nil && !errors.Is(err, fs.ErrNotExist) {
 		return nil, r, err
 	}
+	d.noteBase(len(base), r)
 	if r, err = r.replay(log); err != nil {
 		logger.Warn("ignoring the end of a file; its content comes back from the cluster", "file", d.logPath, "err", err)
+	} else {
+		d.resume(log)
 	}
 	return d, r, nil
+}
+
+// resume goes on with a log that is whole, so that a fleet which restarts does not write every plan again. The log itself
+// is written again, in place, because a failed fsync of the last process may have left it only in the page cache. If that
+// fails, the first save starts afresh.
+func (d *disk) resume(log []byte) {
+	f, err := os.OpenFile(d.logPath, os.O_WRONLY, 0)
+	if err != nil {
+		return
+	}
+	d.log, d.logBytes = f, len(log)
+	if _, err := f.Write(log); err != nil || f.Sync() != nil {
+		d.close()
+	}
 }
 
 // replay applies a log up to its first bad entry.
@@ -152,11 +169,16 @@ func (d *disk) rebase(r record) error {
 	if err := wire.SyncDir(filepath.Dir(d.logPath)); err != nil {
 		return errors.Join(err, log.Close())
 	}
-	d.log, d.baseBytes, d.logBytes, d.basePlan = log, len(base), 0, r.state.Plan().Version
-	if d.share = 1; len(base) > minLogBytes {
+	d.log, d.logBytes = log, 0
+	d.noteBase(len(base), r)
+	return nil
+}
+
+func (d *disk) noteBase(size int, r record) {
+	d.baseBytes, d.basePlan = size, r.state.Plan().Version
+	if d.share = 1; size > minLogBytes {
 		d.share -= rand.Float64() / 2
 	}
-	return nil
 }
 
 func (d *disk) close() {

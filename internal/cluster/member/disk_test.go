@@ -94,6 +94,23 @@ func TestLogIsFoldedIntoTheBase(t *testing.T) {
 	}
 }
 
+func TestARestartGoesOnWithTheLogUnlessItIsTorn(t *testing.T) {
+	dir := t.TempDir()
+	d, r := load(t, dir)
+	saveVersions(t, d, r, 3)
+	base := read(t, d.basePath)
+	d, r = load(t, dir)
+	if saveVersions(t, d, r, 2); versionOnDisk(t, dir) != 5 || !slices.Equal(base, read(t, d.basePath)) {
+		t.Fatal("versions were lost, or the base was written again")
+	}
+	log := read(t, d.logPath)
+	write(t, d.logPath, log[:len(log)-1])
+	d, r = load(t, dir)
+	if saveVersions(t, d, r, 2); versionOnDisk(t, dir) != 6 {
+		t.Fatal("versions were logged behind a torn entry")
+	}
+}
+
 func TestSaveAfterFailedWriteStartsAfresh(t *testing.T) {
 	dir := t.TempDir()
 	d, r := load(t, dir)

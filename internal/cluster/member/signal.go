@@ -48,7 +48,7 @@ func (k kick) send() {
 func (k kick) wait(ctx context.Context, d time.Duration) bool {
 	var timeout <-chan time.Time
 	if d > 0 {
-		timeout = time.After(d/2 + rand.N(d))
+		timeout = time.After(jitter(d))
 	}
 	select {
 	case <-k:
@@ -59,3 +59,5 @@ func (k kick) wait(ctx context.Context, d time.Duration) bool {
 }
 
 func pause(ctx context.Context, d time.Duration) bool { return kick(nil).wait(ctx, d) }
+
+func jitter(d time.Duration) time.Duration { return d/2 + rand.N(d) }

@@ -28,6 +28,8 @@ const (
 	keepsUpWithin = 3 * TickEvery           // that a peer may take over entries without counting as pressed
 	replayFor     = 15 * time.Second        // that a pressed learner is left out of commits
 	copyRetry     = time.Second
+	goneAfter     = 10 * time.Second // without a frame from a peer that the map has down, until it gets fewer heartbeats
+	goneBeatEvery = 5 * time.Second
 	linger        = 30 * time.Second // after a start, when the map may be too old to delete anything on its word
 )
 
@@ -132,7 +134,7 @@ func (n *Node) Tick() {
 			p.in.drained = p.in.received // entries that were ignored never reach a Work
 		}
 		n.gauge(p)
-		p.urgent = p.urgent || p.active && n.now-p.lastSent >= beatEvery-TickEvery/2
+		p.urgent = p.urgent || p.active && n.now-p.lastSent >= n.beatFor(p)-TickEvery/2
 	}
 	for _, s := range n.shards {
 		n.expireWrites(s)

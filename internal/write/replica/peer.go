@@ -72,6 +72,15 @@ func (n *Node) choosePeers() {
 
 func (n *Node) alive(p *peer) bool { return n.awake-p.heardAt < suspectAfter }
 
+// beatFor returns the time between heartbeats to a peer. Each to one that has gone is a dial, and when it returns it
+// speaks first.
+func (n *Node) beatFor(p *peer) time.Duration {
+	if n.now-max(p.granted, n.started) >= goneAfter && n.m != nil && !n.m.Live(p.id) {
+		return goneBeatEvery
+	}
+	return beatEvery
+}
+
 // send queues a message. Without a stream it is dropped, since opening one restates everything.
 func (l *link) send(m Message) {
 	if out := &l.peer.out; out.stream != 0 {

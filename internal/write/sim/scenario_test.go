@@ -344,3 +344,24 @@ func TestFreshClusterIsWritableAtOnceAndIdleShardsAreFree(t *testing.T) {
 	}
 	require.InDelta(t, frames[3], frames[300], 6)
 }
+
+func TestAPeerThatHasGoneGetsFewHeartbeatsAndIsTakenBackAtOnce(t *testing.T) {
+	play(t, func(s scene) {
+		s.b.kill(false)
+		s.c.kill(false)
+		frames := func() int {
+			s.run(15 * time.Second)
+			before := s.count["frame"]
+			s.run(20 * time.Second)
+			return s.count["frame"] - before
+		}
+		whileListed := frames()
+		s.publish(func(m *cluster.Map) {
+			m.Members["b"], m.Members["c"] = cluster.Member{State: cluster.Down}, cluster.Member{State: cluster.Down}
+		})
+		s.must(whileListed > 0 && 8*frames() <= whileListed, "heartbeats are rarer")
+		s.b.start()
+		s.c.start()
+		s.must(s.runUntil(time.Second, func() bool { return s.a.proc.core.Hears("b") && s.a.proc.core.Hears("c") }), "they are heard")
+	})
+}
