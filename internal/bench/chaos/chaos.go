@@ -227,6 +227,10 @@ func (c *conductor) endure(ctx context.Context, f fault) error {
 	var meter sync.WaitGroup
 	var largest string
 	meter.Go(func() { e.PeakMemory, largest = c.meter(metering) })
+	looks := []status{before}
+	if f.harm == overload {
+		meter.Go(func() { looks = append(looks, c.trail(metering)...) })
+	}
 	err = errors.Join(f.inject(s, ctx), c.startStopped())
 	if e.Ended = time.Now(); err == nil {
 		err = await(ctx, c.ready)
@@ -242,20 +246,20 @@ func (c *conductor) endure(ctx context.Context, f fault) error {
 		c.find(bounded, "%s: %s held %d MiB, over one and a half times its --memory", f.name, largest, e.PeakMemory>>20)
 	}
 	if f.harm == overload && err == nil {
-		err = c.checkNoFailover(ctx, f, before, suspected)
+		err = c.checkNoFailover(ctx, f, looks, suspected)
 	}
 	e.Cores = c.rest(ctx, c.cfg.Gap)
 	return err
 }
 
-// checkNoFailover compares the cluster after a flood with how it was before.
-func (c *conductor) checkNoFailover(ctx context.Context, f fault, before status, suspected float64) error {
+// checkNoFailover compares the cluster after a flood with how it was before and meanwhile.
+func (c *conductor) checkNoFailover(ctx context.Context, f fault, looks []status, suspected float64) error {
 	after, err := c.status(ctx)
 	if err != nil {
 		return err
 	}
-	if n := failovers(before, after); n > 0 {
-		c.find(bounded, "%s: %d shards began a new epoch, although no member failed and they were not moved", f.name, n)
+	if found := failovers(append(looks, after)...); len(found) > 0 {
+		c.find(bounded, "%s: %d shards began a new epoch, although no member failed and they were not moved: %s", f.name, len(found), found[0])
 	}
 	now, err := c.suspicions(ctx)
 	if err == nil && now != suspected {

@@ -26,19 +26,51 @@ type status struct {
 
 type shard struct {
 	ID, Epoch        int
+	Primary, Dropped string
 	InSync           []string `json:"in_sync"`
 	Replicas, Target []string
 }
 
-// failovers counts the shards that have a new epoch in the same place. A move for balance starts epochs too.
-func failovers(before, after status) (n int) {
-	for i := range min(len(before.Shards), len(after.Shards)) {
-		a, b := before.Shards[i], after.Shards[i]
-		if a.Epoch != b.Epoch && slices.Equal(a.Replicas, b.Replicas) && len(a.Target)+len(b.Target) == 0 {
-			n++
+// owed counts the views that a shard still needs to reach its placement, which the controller changes first.
+func (s shard) owed() (views int) {
+	if len(s.Replicas) > 0 && s.Primary != s.Replicas[0] {
+		views++
+	}
+	if s.Dropped != "" {
+		views++ // that forgets it
+	}
+	for _, id := range s.InSync {
+		if !slices.Contains(s.Replicas, id) {
+			views += 2 // to drop it, and to forget it
 		}
 	}
-	return n
+	return views
+}
+
+// failovers describes the shards that began more epochs than they were owed at the first look, although no look found
+// them moving or in another place. A move for balance starts epochs too.
+func failovers(looks ...status) (found []string) {
+	for i, a := range looks[0].Shards {
+		moved := func(st status) bool {
+			return i < len(st.Shards) && (len(st.Shards[i].Target) > 0 || !slices.Equal(st.Shards[i].Replicas, a.Replicas))
+		}
+		if last := looks[len(looks)-1]; i < len(last.Shards) && !slices.ContainsFunc(looks, moved) {
+			if b := last.Shards[i]; b.Epoch < a.Epoch || b.Epoch > a.Epoch+a.owed() {
+				found = append(found, fmt.Sprintf("%+v became %+v", a, b))
+			}
+		}
+	}
+	return found
+}
+
+// trail looks at the cluster until ctx ends, to see the moves that end where they began.
+func (f *fleet) trail(ctx context.Context) (looks []status) {
+	for client.SleepUntil(ctx, time.Now().Add(250*time.Millisecond)) {
+		if st, err := f.status(ctx); err == nil && st.Leader != "" {
+			looks = append(looks, st)
+		}
+	}
+	return looks
 }
 
 // suspicions sums the views that the nodes have proposed for a failure. Unlike epochs, it covers shards that are moving.

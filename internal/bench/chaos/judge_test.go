@@ -117,9 +117,22 @@ func TestScheduleFollowsTheSeed(t *testing.T) {
 
 func TestAMoveIsNoFailover(t *testing.T) {
 	one := func(epoch int, replicas ...string) status {
-		return status{Shards: []shard{{Epoch: epoch, Replicas: replicas}}}
+		return status{Shards: []shard{{Epoch: epoch, Primary: replicas[0], InSync: replicas, Replicas: replicas}}}
 	}
-	require.Zero(t, failovers(one(1, "a", "b"), one(1, "a", "b")))
-	require.Zero(t, failovers(one(1, "a", "b"), one(3, "a", "c")))
-	require.Equal(t, 1, failovers(one(1, "a", "b"), one(3, "a", "b")))
+	require.Empty(t, failovers(one(1, "a", "b"), one(1, "a", "b")))
+	require.Empty(t, failovers(one(1, "a", "b"), one(3, "a", "c")))
+	require.Len(t, failovers(one(1, "a", "b"), one(3, "a", "b")), 1)
+	require.Len(t, failovers(one(1, "a", "b"), one(1, "a", "b"), one(2, "a", "b")), 1)
+	require.Empty(t, failovers(one(1, "a", "b"), one(2, "b", "a"), one(3, "a", "b")), "there and back")
+
+	for owed, ending := range map[int]shard{
+		1: {Primary: "b", InSync: []string{"a", "b"}},
+		2: {Primary: "a", InSync: []string{"a", "b", "c"}},
+		3: {Primary: "c", InSync: []string{"a", "b", "c"}},
+	} {
+		ending.Epoch, ending.Replicas = 1, []string{"a", "b"}
+		before := status{Shards: []shard{ending}}
+		require.Empty(t, failovers(before, one(1+owed, "a", "b")))
+		require.Len(t, failovers(before, one(2+owed, "a", "b")), 1, "one more than the end of the move needs")
+	}
 }
