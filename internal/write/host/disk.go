@@ -34,7 +34,7 @@ func (h *Host) runDisk() {
 		var weight int
 		records, weight = h.prepare(w.Tasks, records[:0])
 		apply := func(i int) { h.applyTask(&w.Tasks[i]) }
-		if workers := weight / bytesPerWorker; workers == 0 {
+		if workers := h.workers(w.Tasks, weight); workers == 0 {
 			inParallel(len(w.Tasks), 1, apply)
 			h.appendDurably(records)
 		} else {
@@ -65,6 +65,17 @@ func (h *Host) prepare(tasks []replica.Task, records []wal.Record) (_ []wal.Reco
 		}
 	}
 	return records, weight
+}
+
+// workers returns how many goroutines the tasks are worth. One that opens its shard again waits for an fsync, not a core.
+func (h *Host) workers(tasks []replica.Task, weight int) int {
+	reloads := 0
+	for i := range tasks {
+		if sh := h.slots.get(tasks[i].Shard).held.Load(); sh != nil && sh.Position().Index > tasks[i].After.Index {
+			reloads++
+		}
+	}
+	return max(min(weight/bytesPerWorker, runtime.GOMAXPROCS(0)), min(reloads, opensAtOnce))
 }
 
 // persist calls f until it succeeds or the host closes. Meanwhile the Work is unfinished, so nothing is acknowledged,
@@ -217,7 +228,7 @@ func inParallel(n, workers int, f func(i int)) {
 		}
 	}
 	var others sync.WaitGroup
-	for range min(n, workers, runtime.GOMAXPROCS(0)) - 1 {
+	for range min(n, workers) - 1 {
 		others.Go(work)
 	}
 	work()

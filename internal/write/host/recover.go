@@ -4,10 +4,9 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
+	"runtime"
 	"slices"
 	"time"
-
-	"golang.org/x/sync/errgroup"
 
 	"harborline.example/tidemark/internal/cluster"
 	"harborline.example/tidemark/internal/store"
@@ -48,7 +47,7 @@ func (h *Host) recover() ([]replica.Found, error) {
 		}
 	}
 	slices.SortFunc(found, func(a, b replica.Found) int { return cmp.Compare(a.Shard, b.Shard) })
-	if err := eachShard(len(found), func(i int) error { return h.replayCommitted(&found[i]) }); err != nil {
+	if err := eachShard(len(found), runtime.GOMAXPROCS(0), func(i int) error { return h.replayCommitted(&found[i]) }); err != nil {
 		return nil, errors.Join(err, h.log.Close())
 	}
 	if len(found) > 0 {
@@ -63,12 +62,7 @@ func (h *Host) openCheckpoints() (map[cluster.ShardID]*replica.Found, error) {
 	for _, id := range ids {
 		byID[id] = &replica.Found{Shard: id}
 	}
-	var opening errgroup.Group
-	opening.SetLimit(opensAtOnce)
-	for _, f := range byID {
-		opening.Go(func() error { return h.openCheckpoint(f) })
-	}
-	return byID, opening.Wait()
+	return byID, eachShard(len(ids), opensAtOnce, func(i int) error { return h.openCheckpoint(byID[ids[i]]) })
 }
 
 // opensAtOnce does not follow the cores, because opening a shard waits for an fsync.
@@ -107,9 +101,9 @@ func (h *Host) replayCommitted(f *replica.Found) (err error) {
 	return nil
 }
 
-// eachShard calls f(0) to f(n-1) on all cores, and returns one of the errors.
-func eachShard(n int, f func(i int) error) error {
+// eachShard calls f(0) to f(n-1) on that many workers, and returns one of the errors.
+func eachShard(n, workers int, f func(i int) error) error {
 	errs := make([]error, n)
-	inParallel(n, n, func(i int) { errs[i] = f(i) })
+	inParallel(n, workers, func(i int) { errs[i] = f(i) })
 	return cmp.Or(errs...)
 }

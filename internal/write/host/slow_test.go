@@ -77,3 +77,15 @@ func TestACopyDoesNotWaitForCheckpointsThatHaveNotBegun(t *testing.T) {
 	r.start(2)
 	r.heal()
 }
+
+func TestShardsThatMustBeReloadedWaitForTheirFsyncsAtOnce(t *testing.T) {
+	t.Parallel()
+	r := checkpointed(t, opensAtOnce)
+	var tasks []replica.Task
+	for _, s := range r.host(0).slots.all() {
+		tasks = append(tasks, replica.Task{Shard: s.id, After: s.held.Load().Position()})
+	}
+	require.Less(t, r.host(0).workers(tasks, 0), 2)
+	r.write()
+	require.Equal(t, opensAtOnce, r.host(0).workers(tasks, 0))
+}
