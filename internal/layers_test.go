@@ -31,7 +31,7 @@ func within(pkg, folders string) bool {
 func TestImportsRunOneWay(t *testing.T) {
 	all := imports(t)
 	for _, rule := range []struct{ these, mayNotImport, why string }{
-		{"./wire ./fault ./rpc ./pulse", "./cluster ./store ./read ./write ./plan", "the base knows nothing of the rest"},
+		{"./wire ./fault ./rpc ./pulse ./spare", "./cluster ./store ./read ./write ./plan", "the base knows nothing of the rest"},
 		{"./cluster ./store ./read ./write ./plan", "./api ./web ./role ./cli ./bench", "roles assemble the parts, never the reverse"},
 		{"./api ./web ./role", "./cli ./bench", "flags belong to the command line"},
 		{"./store", "./read ./plan ./write/host ./write/replica ./write/wal", "the store knows log entries, and not who reads or replicates them"},

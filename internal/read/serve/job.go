@@ -44,6 +44,7 @@ type job struct {
 	// newWorker is called for each worker, never for two at once.
 	newWorker func() work
 	turn      *turn // nil if the job does not queue
+	alone     bool  // it takes no helpers
 
 	ctx   context.Context
 	query *query
@@ -87,6 +88,9 @@ func (q *query) run(j *job, sources []source) error {
 	j.ctx, j.query, j.unread, j.workers, j.most = q.ctx, q, sources, 1, q.cfg.Cores
 	if j.turn != nil {
 		j.most = q.gate.slots
+	}
+	if j.alone {
+		j.most = 1
 	}
 	j.wanted, j.dismiss = context.WithCancel(q.ctx)
 	defer j.dismiss()

@@ -2,6 +2,7 @@ package serve
 
 import (
 	"context"
+	"errors"
 	"math"
 	"time"
 
@@ -88,11 +89,12 @@ func (b *builder) record(cost scan.Cost) error {
 	return b.held.grow(int64(b.bytes - was))
 }
 
-// build runs a job whose workers each fill a table of their own.
-func (q *query) build(j *job, t func() *partial.Table, sources []source,
+// build runs a job whose workers each fill a table of their own. Those can all hold the same groups, so a job that passes
+// its memory limit runs again with one worker: whether a query fits must not depend on the cores.
+func (q *query) build(newJob func() *job, t func() *partial.Table, sources []source,
 	fill func(*partial.Table, *source, []store.Series) (scan.Cost, error),
 ) (builders []*builder, err error) {
-	j.newWorker = func() work {
+	newWorker := func() work {
 		b := &builder{table: t(), held: &q.held}
 		builders = append(builders, b)
 		return func(src *source, series []store.Series) error {
@@ -103,8 +105,14 @@ func (q *query) build(j *job, t func() *partial.Table, sources []source,
 			return b.record(cost)
 		}
 	}
-	err = q.run(j, sources)
-	return builders, err
+	for before, alone := q.held.used.Load(), false; ; builders, alone = nil, true {
+		j := newJob()
+		j.newWorker, j.alone = newWorker, alone
+		if err = q.run(j, sources); alone || len(builders) == 1 || !errors.Is(err, errTooLarge) {
+			return builders, err
+		}
+		q.held.shrink(before)
+	}
 }
 
 func (q *query) exact(rd *shardapi.Read, sources []source) ([]*builder, error) {
@@ -118,12 +126,14 @@ func (q *query) exact(rd *shardapi.Read, sources []source) ([]*builder, error) {
 	if err := q.held.grow(int64(g.N) * bytesPerStep); err != nil {
 		return nil, err
 	}
-	j := &job{
-		turn:       q.turn,
-		batch:      batchSize(g.Start-l.Reach, g.End(), g.N),
-		selectFrom: func(src *source) ([]store.Series, error) { return scan.Select(nil, src.Shard, l, g) },
+	newJob := func() *job {
+		return &job{
+			turn:       q.turn,
+			batch:      batchSize(g.Start-l.Reach, g.End(), g.N),
+			selectFrom: func(src *source) ([]store.Series, error) { return scan.Select(nil, src.Shard, l, g) },
+		}
 	}
-	return q.build(j, func() *partial.Table { return partial.New(l, g) }, sources,
+	return q.build(newJob, func() *partial.Table { return partial.New(l, g) }, sources,
 		func(t *partial.Table, src *source, series []store.Series) (scan.Cost, error) {
 			return scan.Series(q.ctx, t, src.Shard, series, l, g)
 		})
@@ -143,7 +153,7 @@ func (q *query) summary(rd *shardapi.Read, sources []source) ([]*builder, error)
 	if err := q.held.grow(int64(rd.Grid.N) * bytesPerStep); err != nil {
 		return nil, err
 	}
-	return q.build(&job{}, func() *partial.Table { return partial.New(rd.Leaf, rd.Grid) }, sources,
+	return q.build(func() *job { return &job{} }, func() *partial.Table { return partial.New(rd.Leaf, rd.Grid) }, sources,
 		func(t *partial.Table, src *source, _ []store.Series) (scan.Cost, error) {
 			return read(q.ctx, t, src.Shard, src.attest)
 		})

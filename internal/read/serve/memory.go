@@ -12,6 +12,9 @@ import (
 // errNodeFull is inside the refusal of a query that would fit if others were not running.
 var errNodeFull = errors.New("the node's memory for queries is in use")
 
+// errTooLarge is inside the error of a query that passes its own limit.
+var errTooLarge = errors.New("select fewer series, or use a shorter range or a longer step")
+
 // memory accounts for the results that queries are building.
 type memory struct {
 	limit int64 // for all queries; one may have half
@@ -35,7 +38,7 @@ func (a *allowance) grow(n int64) error {
 	limit := a.memory.limit
 	own, all := a.used.Add(n), a.memory.used.Add(n)
 	if own > limit/2 {
-		return fault.Limit("the query needs more than %d MiB on one node; select fewer series, or use a shorter range or a longer step", limit>>21)
+		return fault.Limit("the query needs more than %d MiB on one node; %w", limit>>21, errTooLarge)
 	}
 	switch {
 	case a.urgent:

@@ -145,6 +145,10 @@ func (w *worker) wait() error {
 }
 
 // rankOf puts reads within a factor of four in one size, so that nodes with a little more or less of each agree.
+// One that keeps missing counts as a size larger, since a summary is on its way.
 func (q *query) rankOf(pieces int) *spare.Rank {
+	if q.class == shardapi.Repeat {
+		pieces *= repeatWeight
+	}
 	return &spare.Rank{Size: bits.Len(uint(pieces)) / 2, Arrived: q.arrived}
 }

@@ -12,6 +12,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"harborline.example/tidemark/internal/plan"
+	"harborline.example/tidemark/internal/read/leaf"
 	"harborline.example/tidemark/internal/read/shardapi"
 	"harborline.example/tidemark/internal/store"
 )
@@ -74,4 +75,13 @@ func TestTooManyLongReadsWasteNoWorkAndDelayNoSmallOne(t *testing.T) {
 			require.Zero(t, s.gate.running)
 		})
 	}
+}
+
+func TestAQueryThatFitsWithOneCoreFitsWithMany(t *testing.T) {
+	one, rd := newNode(t, 300, Config{Cores: 1, Memory: 1 << 10}), readOf(rateBy(leaf.Sum))
+	for one.ask(t, shardapi.FirstTime, rd)[0].Err != nil {
+		one.memory.limit += one.memory.limit / 8
+	}
+	many := newNode(t, 300, Config{Cores: 8, Memory: one.memory.limit})
+	many.requireAnswer(t, rd, many.ask(t, shardapi.FirstTime, rd)[0], allShards()...)
 }
