@@ -30,6 +30,7 @@ type queue struct {
 type Turn struct {
 	cores   *Cores
 	rank    Rank
+	worked  time.Duration
 	running bool          // guarded by the lock of cores
 	granted chan struct{} // has a token once running is set
 }
@@ -46,7 +47,11 @@ func (c *Cores) Join(rank Rank) *Turn {
 // Again ends a slice and queues for the next. The owner must then call Wait.
 func (t *Turn) Again(worked time.Duration) {
 	c := t.cores
-	now := c.endSliceAndLock(&c.scans.bucket, worked)
+	times := 1.0
+	if t.worked += worked; t.worked < briefScan {
+		times = favour
+	}
+	now := c.endSliceAndLock(&c.scans.bucket, worked, times)
 	defer c.mu.Unlock()
 	t.running = false
 	c.scans.running--

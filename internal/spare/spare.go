@@ -2,7 +2,7 @@
 //
 // Long work runs in slices. After each, its thread offers its core to the operating system, and the time until it has it
 // back shows whether others were waiting. From that follows a rate, in cores, to which scans and warm-up are each held.
-// They wait between slices, so callers must hold no lock there. The rate never falls below an eighth of a core.
+// They wait between slices, so callers must hold no lock there. The rate never falls below a sixteenth of a core.
 package spare
 
 import (
@@ -15,7 +15,12 @@ const (
 	// Slice is how long work should run between calls.
 	Slice = 500 * time.Microsecond
 
-	leastRate = 0.125
+	leastRate = 1.0 / 16
+	// Warm-up ends the need for scans, and a scan that is over within briefScan should not pay for the wide ones of
+	// other processes. Both may go favour times as fast.
+	favour    = 4
+	briefScan = 50 * time.Millisecond
+
 	// The rate is set once a window. It falls if threads spent more than tolerated of their time waiting for a core.
 	window    = 10 * time.Millisecond
 	tolerated = 0.3
@@ -50,7 +55,7 @@ func New(cores int) *Cores {
 	return &Cores{most: float64(cores), offer: offerCore, rate: float64(cores), judged: time.Now()}
 }
 
-// Rate returns the cores that scans may use at present, and warm-up again.
+// Rate returns the cores that wide scans may use at present.
 func (c *Cores) Rate() float64 {
 	c.mu.Lock()
 	defer c.mu.Unlock()
@@ -61,7 +66,7 @@ func (c *Cores) Rate() float64 {
 // Width returns how many goroutines are worth giving to one piece of work at present. It is at least 1.
 func (c *Cores) Width() int { return int(math.Ceil(c.Rate())) }
 
-// Rest is called by warm-up after it has worked for some time, and returns when it may go on. That is within 80 ms for
+// Rest is called by warm-up after it has worked for some time, and returns when it may go on. That is within 40 ms for
 // each goroutine that warms up.
 func (c *Cores) Rest(worked time.Duration) {
 	c.mu.Lock()
@@ -71,7 +76,7 @@ func (c *Cores) Rest(worked time.Duration) {
 	}
 	worked, c.unpaid = c.unpaid, 0
 	c.mu.Unlock()
-	now := c.endSliceAndLock(&c.warmUp, worked)
+	now := c.endSliceAndLock(&c.warmUp, worked, favour)
 	wait := c.warmUp.next.Sub(now)
 	c.mu.Unlock()
 	time.Sleep(wait)
@@ -80,8 +85,8 @@ func (c *Cores) Rest(worked time.Duration) {
 // A bucket holds work to a rate.
 type bucket struct{ next time.Time } // when the next slice may begin
 
-// endSliceAndLock offers the core, learns from how long that took, and charges the slice to b. It returns the time.
-func (c *Cores) endSliceAndLock(b *bucket, worked time.Duration) time.Time {
+// endSliceAndLock offers the core, learns from how long that took, and charges the slice to b, which may go at so many times the rate. It returns the time.
+func (c *Cores) endSliceAndLock(b *bucket, worked time.Duration, times float64) time.Time {
 	ended := time.Now()
 	c.offer()
 	now := time.Now()
@@ -95,8 +100,8 @@ func (c *Cores) endSliceAndLock(b *bucket, worked time.Duration) time.Time {
 	if earliest := ended.Add(-worked - credit); b.next.Before(earliest) {
 		b.next = earliest
 	}
-	if c.rate < c.most {
-		b.next = b.next.Add(time.Duration(float64(worked) / c.rate))
+	if rate := c.rate * times; rate < c.most {
+		b.next = b.next.Add(time.Duration(float64(worked) / rate))
 	}
 	return now
 }

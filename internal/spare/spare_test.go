@@ -61,9 +61,9 @@ func TestLongWorkFollowsWhatIsSpare(t *testing.T) {
 
 		wait.Store(int64(4 * Slice))
 		used(c, 200*time.Millisecond)
-		scans, warmUp = used(c, time.Second)
+		scans, warmUp = used(c, 10*time.Second)
 		require.InDelta(t, leastRate, scans, 0.01, "a machine that stays busy")
-		require.InDelta(t, leastRate, warmUp, 0.01)
+		require.InDelta(t, favour*leastRate, warmUp, 0.01)
 		require.Equal(t, 1, c.Width())
 
 		wait.Store(int64(Slice / 10))

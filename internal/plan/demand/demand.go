@@ -43,6 +43,7 @@ type Observation struct {
 	Samples        int64     // raw samples read
 	Series, Groups int64     // series selected and groups returned; 0 if the query was refused
 	Dashboard      string
+	Slow           bool // it is still running, so its size is not known
 }
 
 // Size is how many series a leaf selects, and how many groups it returns.
@@ -165,7 +166,7 @@ func (t *Table) count(u unmet) {
 	if o.Summary == 0 {
 		n.Misses = 1
 		t.seen.add(o.Leaf.Key(), now)
-		if o.Dashboard != "" && o.Samples >= costlyMiss && u.windows[0].Live() {
+		if o.Dashboard != "" && (o.Slow || o.Samples >= costlyMiss) && u.windows[0].Live() {
 			n.Costly = true
 		}
 	}

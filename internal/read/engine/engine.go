@@ -69,11 +69,12 @@ type Engine struct {
 	lateness *cache.Lateness
 	rounds   [64]cache.Rounds[roundKey, *outcome] // by the hash of the text, so that few queries share a lock
 	storm    *stormGate
+	looks    rate                        // of slow queries for their summaries
 	counted  atomic.Pointer[cluster.Map] // the last map whose gateways the caches were told of
 	inUse    atomic.Int64                // bytes charged to running queries
 
 	answers, cacheUses, evaluations *prometheus.CounterVec
-	sharedRounds, shed              prometheus.Counter
+	sharedRounds, shed, overtaken   prometheus.Counter
 }
 
 // New returns an Engine.
@@ -122,6 +123,9 @@ func (e *Engine) register(f promauto.Factory) {
 	e.shed = f.NewCounter(prometheus.CounterOpts{
 		Name: "tidemark_engine_shed_queries_total", Help: "Queries of a miss storm that this gateway refused.",
 	})
+	e.overtaken = f.NewCounter(prometheus.CounterOpts{
+		Name: "tidemark_engine_overtaken_queries_total", Help: "Slow queries that left the exact path because their summaries became ready.",
+	})
 	f.NewGaugeFunc(prometheus.GaugeOpts{Name: "tidemark_engine_cache_bytes", Help: "Memory held by cached results."},
 		func() float64 { return float64(e.results.Bytes()) })
 }
@@ -153,9 +157,7 @@ func (e *Engine) answer(ctx context.Context, q *query, req Request) (*Result, er
 	dashboard := req.Dashboard
 	req.Dashboard = ""
 	out, shared, err := e.rounds[xxhash.Sum64String(req.Query)%uint64(len(e.rounds))].Do(ctx, roundKey{req, q.mode}, func(ctx context.Context) (*outcome, error) {
-		r := run{e: e, q: q, req: req, memory: account{e: e}, dashboard: dashboard}
-		defer r.end()
-		return r.answer(ctx)
+		return e.race(ctx, q, req, dashboard)
 	})
 	if shared {
 		e.sharedRounds.Inc()

@@ -40,6 +40,7 @@ type run struct {
 	dashboard string
 	inStorm   bool // its exact reads must pass the storm gate
 	admitted  bool // it holds one of that gate's slots
+	onWide    func()
 
 	now   time.Time
 	m     *cluster.Map
@@ -214,7 +215,7 @@ func (r *run) evaluate(ctx context.Context, skip int, since []cache.Source) (*pa
 	}
 	if len(r.reads) > 0 {
 		// The series of a range are sorted at the end, when there are often far fewer.
-		q := gather.Query{Reads: r.reads, AnyOrder: r.req.Step > 0, Charge: r.memory.charge, Share: !r.e.storm.predates(r.q, r.now)}
+		q := gather.Query{Reads: r.reads, AnyOrder: r.req.Step > 0, Charge: r.memory.charge, Share: !r.e.storm.predates(r.q, r.now), OnWide: r.onWide}
 		if r.inStorm && !r.admitted {
 			q.Admit = r.admit
 		}

@@ -39,6 +39,8 @@ type Query struct {
 	Charge func(bytes int) error
 	// Admit, if set, is called once before any leaf takes the exact path. It may wait. An error ends the query.
 	Admit func(context.Context) error
+	// OnWide, if set, is called on the caller's goroutine whenever an exact read begins that may be large.
+	OnWide func()
 	// Share lets the reads of a hot summary wait a few milliseconds for a round that they share with other queries.
 	Share bool
 }
@@ -225,6 +227,9 @@ func (l *leaves) start(i int) *job {
 		return nil
 	default:
 		j.wide, j.shed = l.g.isWide(rd), rd.Class == shardapi.Repeat
+	}
+	if j.wide && l.q.OnWide != nil {
+		l.q.OnWide()
 	}
 	l.g.leafReads.Inc()
 	l.g.shardReads.Add(float64(len(j.shards)))

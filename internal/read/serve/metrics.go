@@ -38,7 +38,7 @@ func newMetrics(reg prometheus.Registerer, s *Service) *metrics {
 		Name: "tidemark_node_read_queued", Help: "Workers of exact reads that wait for a core.",
 	}, func() float64 { return float64(s.gate.queued()) })
 	f.NewGaugeFunc(prometheus.GaugeOpts{
-		Name: "tidemark_node_spare_cores", Help: "Cores that long reads may use at present, and warm-up again.",
+		Name: "tidemark_node_spare_cores", Help: "Cores that wide exact reads may use at present. Warm-up may use four times as many.",
 	}, s.cfg.Spare.Rate)
 	path := func(name string) pathMetrics {
 		return pathMetrics{seconds.WithLabelValues(name), samples.WithLabelValues(name)}
