@@ -3,11 +3,13 @@ package rpc
 import (
 	"context"
 	"crypto/tls"
+	"fmt"
 	"net"
 	"sync"
 	"time"
 
 	"harborline.example/tidemark/internal/fault"
+	"harborline.example/tidemark/internal/wire"
 )
 
 // redialPause is how long a failed dial stands as the answer for its address.
@@ -17,6 +19,7 @@ const redialPause = 50 * time.Millisecond
 type Pool struct {
 	allegiance
 	traffic  traffic
+	intake   intake
 	security *Security
 	realm    string
 	ctx      context.Context
@@ -34,12 +37,19 @@ type route struct {
 
 // link is one connection, from before it is dialled until it fails.
 type link struct {
-	out outbox
+	out    outbox
+	intake *intake
+	due    int // pieces asked for and not yet here; under intake.mu
 
 	mu      sync.Mutex
 	lastID  uint64
-	waiting map[uint64]func(reply []byte, err error)
+	waiting map[uint64]waiter
 	err     error // set once; no call is accepted after that
+}
+
+type waiter struct {
+	done    func(reply []byte, err error)
+	offered func(Offer)
 }
 
 type result struct {
@@ -65,7 +75,7 @@ func (p *Pool) Close() error {
 // Call runs a method on the member at addr. It copies req, and the reply is the caller's. It has no timeout but ctx.
 func (p *Pool) Call(ctx context.Context, addr string, m Method, req []byte) ([]byte, error) {
 	done := make(chan result, 1)
-	cancel := p.Start(addr, m, req, func(reply []byte, err error) { done <- result{reply, err} })
+	cancel := p.Start(addr, m, req, nil, func(reply []byte, err error) { done <- result{reply, err} })
 	select {
 	case r := <-done:
 		return r.reply, r.err
@@ -77,13 +87,14 @@ func (p *Pool) Call(ctx context.Context, addr string, m Method, req []byte) ([]b
 
 // Start is Call for a caller with many calls in flight, which spares it a goroutine for each. It never blocks. Unless
 // the call is cancelled first, done is called once, perhaps before Start returns. done must not block.
-func (p *Pool) Start(addr string, m Method, req []byte, done func(reply []byte, err error)) (cancel func()) {
+// If offered is not nil, it decides when a large reply is fetched. It must not block either.
+func (p *Pool) Start(addr string, m Method, req []byte, offered func(Offer), done func(reply []byte, err error)) (cancel func()) {
 	if len(req) > MaxPayload {
 		done(nil, fault.Limit("a request of %d bytes is over the limit of %d", len(req), MaxPayload))
 		return func() {}
 	}
 	l := p.link(route{addr, m.Lane})
-	id, err := l.expect(done)
+	id, err := l.expect(waiter{done, offered})
 	if err != nil {
 		done(nil, err)
 	} else if !l.out.post(frame{kind: kindCall, id: id, cluster: p.cluster.Load(), method: m.Name, payload: req}) {
@@ -92,6 +103,7 @@ func (p *Pool) Start(addr string, m Method, req []byte, done func(reply []byte, 
 	return func() {
 		if l.forget(id) != nil {
 			l.out.post(frame{kind: kindCancel, id: id})
+			l.intake.prune(l)
 		}
 	}
 }
@@ -108,7 +120,7 @@ func (p *Pool) link(to route) *link {
 	if l := p.links[to]; l != nil {
 		return l
 	}
-	l := &link{waiting: map[uint64]func([]byte, error){}}
+	l := &link{intake: &p.intake, waiting: map[uint64]waiter{}}
 	if p.ctx.Err() != nil {
 		l.err = fault.Refused("shutting down")
 		return l
@@ -164,28 +176,63 @@ func (p *Pool) dial(ctx context.Context, addr string) (net.Conn, error) {
 }
 
 func (l *link) readReplies(conn net.Conn, counts *traffic) error {
+	var placed bool // the last piece was one that a transfer waited for
+	place := func(id uint64) []byte {
+		b := l.intake.place(l, id)
+		placed = b != nil
+		return b
+	}
 	for r := newFrameReader(conn); ; {
-		f, err := readFrame(r)
+		f, err := readFrameInto(r, place)
 		if err != nil {
 			return err
 		}
 		counts.received(f)
-		if f.kind == kindError && len(f.payload) > 0 {
+		switch {
+		case f.kind == kindOffer:
+			size, ok := offeredSize(f)
+			if !ok {
+				return fmt.Errorf("%w: the size of an offer", wire.ErrMalformed)
+			}
+			l.offered(f.id, size)
+		case f.kind == kindPiece && !placed: // Its call was cancelled.
+		case f.kind == kindPiece:
+			if reply := l.intake.placed(l, f.id); reply != nil {
+				l.settle(f.id, reply, nil)
+			}
+		case f.kind == kindError && len(f.payload) > 0:
 			l.settle(f.id, nil, fault.New(fault.Kind(f.payload[0]), "%s", f.payload[1:]))
-		} else {
+		default:
 			l.settle(f.id, f.payload, nil)
 		}
 	}
 }
 
-func (l *link) expect(done func([]byte, error)) (uint64, error) {
+func (l *link) offered(id uint64, size int) {
+	switch w, waits := l.waiter(id); {
+	case !waits:
+	case w.offered == nil:
+		l.intake.fetch(l, id, size)
+	default:
+		w.offered(Offer{Size: size, Fetch: func() { l.intake.fetch(l, id, size) }})
+	}
+}
+
+func (l *link) waiter(id uint64) (w waiter, waits bool) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	w, waits = l.waiting[id]
+	return w, waits
+}
+
+func (l *link) expect(w waiter) (uint64, error) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	if l.err != nil {
 		return 0, l.err
 	}
 	l.lastID++
-	l.waiting[l.lastID] = done
+	l.waiting[l.lastID] = w
 	return l.lastID, nil
 }
 
@@ -193,7 +240,7 @@ func (l *link) expect(done func([]byte, error)) (uint64, error) {
 func (l *link) forget(id uint64) func([]byte, error) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	done := l.waiting[id]
+	done := l.waiting[id].done
 	delete(l.waiting, id)
 	return done
 }
@@ -209,8 +256,9 @@ func (l *link) fail(err error) {
 	waiting := l.waiting
 	l.err, l.waiting = err, nil
 	l.mu.Unlock()
-	for _, done := range waiting {
-		done(nil, err)
+	l.intake.prune(l)
+	for _, w := range waiting {
+		w.done(nil, err)
 	}
 }
 

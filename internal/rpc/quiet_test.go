@@ -64,13 +64,13 @@ func TestAStartedCallEndsOnceOrIsCancelled(t *testing.T) {
 		ended <- struct{}{}
 		return nil, nil
 	})
-	cancel := p.Start(s.Addr(), echo, nil, func([]byte, error) { t.Error("a cancelled call ended") })
+	cancel := p.Start(s.Addr(), echo, nil, nil, func([]byte, error) { t.Error("a cancelled call ended") })
 	<-began
 	cancel()
 	<-ended
 
 	errs := make(chan error, 2)
-	cancel = p.Start(s.Addr(), echo, nil, func(_ []byte, err error) { errs <- err })
+	cancel = p.Start(s.Addr(), echo, nil, nil, func(_ []byte, err error) { errs <- err })
 	<-began
 	require.NoError(t, p.Close())
 	<-ended

@@ -1,6 +1,7 @@
 // Package rpc carries calls and one-way messages between members, as frames on long-lived TCP connections.
 //
 // Frames that are queued while a connection is busy go out in one write, so wake-ups grow more slowly than traffic.
+// On the Read lane a large reply is offered and then pulled in pieces, so that small ones pass it; see intake.go.
 // Each peer has one connection per Lane, so a bulk copy never delays a lease. A caller that gives up cancels the
 // handler. Errors keep their fault.Kind, and every transport error is a fault.Refused: the call may or may not have run.
 package rpc
@@ -39,7 +40,7 @@ type Method struct {
 const MaxPayload = 1 << 30
 
 const (
-	frameVersion = 2
+	frameVersion = 3
 	headerSize   = 27 // version, kind, length of the method's name, id (8), length of the payload (4), checksum (4), cluster (8)
 
 	readBuffer = 16 << 10
@@ -69,6 +70,9 @@ const (
 	kindCancel
 	kindReply
 	kindError // the payload is a fault.Kind and the error's text
+	kindOffer // the payload is the size of a reply (4)
+	kindPull  // asks for an offered reply's next piece
+	kindPiece
 )
 
 type frame struct {
@@ -89,14 +93,17 @@ func (f frame) append(b []byte) []byte {
 }
 
 // readFrame returns a frame whose payload is the caller's to keep.
-func readFrame(r *bufio.Reader) (frame, error) {
+func readFrame(r *bufio.Reader) (frame, error) { return readFrameInto(r, nil) }
+
+// readFrameInto reads a piece straight into the memory that place returns for its call, unless that is nil.
+func readFrameInto(r *bufio.Reader, place func(id uint64) []byte) (frame, error) {
 	h, err := r.Peek(headerSize)
 	if err != nil {
 		return frame{}, err
 	}
 	f := frame{kind: kind(h[1]), id: binary.LittleEndian.Uint64(h[3:]), cluster: binary.LittleEndian.Uint64(h[19:])}
 	nameLen, size, sum := int(h[2]), int(binary.LittleEndian.Uint32(h[11:])), binary.LittleEndian.Uint32(h[15:])
-	if h[0] != frameVersion || f.kind > kindError || size > MaxPayload {
+	if h[0] != frameVersion || f.kind > kindPiece || size > MaxPayload {
 		return frame{}, fmt.Errorf("%w: not a Tidemark frame of version %d", wire.ErrMalformed, frameVersion)
 	}
 	if h, err = r.Peek(headerSize + nameLen); err != nil {
@@ -105,6 +112,14 @@ func readFrame(r *bufio.Reader) (frame, error) {
 	f.method = string(h[headerSize:])
 	if _, err = r.Discard(len(h)); err != nil {
 		return frame{}, err
+	}
+	if f.kind == kindPiece && place != nil {
+		if f.payload = place(f.id); f.payload != nil && len(f.payload) != size {
+			return frame{}, fmt.Errorf("%w: a piece of %d bytes instead of %d", wire.ErrMalformed, size, len(f.payload))
+		}
+		if _, err := io.ReadFull(r, f.payload); err != nil {
+			return frame{}, err
+		}
 	}
 	// A large payload grows as it arrives, so that a header alone cannot claim a gigabyte.
 	for len(f.payload) < size {

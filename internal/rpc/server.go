@@ -16,6 +16,11 @@ import (
 // Handler answers a call. It owns req, and ctx ends when the caller gives up or the connection does.
 type Handler func(ctx context.Context, req []byte) ([]byte, error)
 
+type handler struct {
+	answer Handler
+	lane   Lane
+}
+
 // Server accepts connections from other members.
 type Server struct {
 	allegiance
@@ -26,7 +31,7 @@ type Server struct {
 	stop      context.CancelFunc
 	running   sync.WaitGroup
 	realm     atomic.Pointer[string]
-	handlers  sync.Map // method name to Handler
+	handlers  sync.Map // method name to handler
 	receivers sync.Map // method name to func([]byte)
 }
 
@@ -51,7 +56,7 @@ func Listen(addr string, sec *Security) (*Server, error) {
 func (s *Server) Addr() string { return s.listener.Addr().String() }
 
 // Handle sets the handler of a method's calls. Each runs in a goroutine of its own.
-func (s *Server) Handle(m Method, h Handler) { s.handlers.Store(m.Name, h) }
+func (s *Server) Handle(m Method, h Handler) { s.handlers.Store(m.Name, handler{h, m.Lane}) }
 
 // Receive sets the receiver of a method's one-way messages. It owns msg. It runs on the connection's reader, in the
 // order of sending, and holds up the lane until it returns.
@@ -94,8 +99,7 @@ func (s *Server) serve(conn net.Conn) {
 		conn = secured
 	}
 
-	out := &outbox{conn: conn}
-	var calls sync.Map // id to context.CancelFunc
+	peer := &session{out: outbox{conn: conn}, hangUp: stop}
 	for r := newFrameReader(conn); ; {
 		f, err := readFrame(r)
 		if err != nil || s.isForeign(f) {
@@ -108,21 +112,24 @@ func (s *Server) serve(conn net.Conn) {
 				h.(func([]byte))(f.payload)
 			}
 		case kindCancel:
-			if cancel, ok := calls.Load(f.id); ok {
+			if cancel, ok := peer.calls.Load(f.id); ok {
 				cancel.(context.CancelFunc)()
+			}
+		case kindPull:
+			if !peer.pull(f.id) {
+				return
 			}
 		case kindCall:
 			ctx, cancel := context.WithCancel(ctx)
-			calls.Store(f.id, cancel)
+			peer.calls.Store(f.id, cancel)
 			s.running.Go(func() {
-				ok, mustFlush := out.put(s.answer(ctx, f))
-				calls.Delete(f.id)
-				cancel()
-				if mustFlush {
-					out.flush()
-				} else if !ok {
-					stop() // the caller must not wait for a reply that was dropped
+				if reply, lane := s.answer(ctx, f); lane == Read && reply.kind == kindReply && len(reply.payload) > pieceSize {
+					peer.offer(ctx, f.id, reply.payload)
+				} else {
+					peer.send(reply)
 				}
+				peer.calls.Delete(f.id)
+				cancel()
 			})
 		default:
 			return
@@ -130,13 +137,14 @@ func (s *Server) serve(conn net.Conn) {
 	}
 }
 
-func (s *Server) answer(ctx context.Context, call frame) frame {
+func (s *Server) answer(ctx context.Context, call frame) (_ frame, lane Lane) {
 	var reply []byte
 	var err error
 	if s.foreign(call) {
 		err = fault.Refused("%s belongs to another cluster", s.Addr())
 	} else if h, ok := s.handlers.Load(call.method); ok {
-		reply, err = h.(Handler)(ctx, call.payload)
+		lane = h.(handler).lane
+		reply, err = h.(handler).answer(ctx, call.payload)
 	} else {
 		err = fault.Refused("%s does not serve %s", s.Addr(), call.method)
 	}
@@ -144,11 +152,11 @@ func (s *Server) answer(ctx context.Context, call frame) frame {
 		err = fault.Limit("a reply of %d bytes is over the limit of %d", len(reply), MaxPayload)
 	}
 	if err == nil {
-		return frame{kind: kindReply, id: call.id, payload: reply}
+		return frame{kind: kindReply, id: call.id, payload: reply}, lane
 	}
 	kind := fault.KindOf(err)
 	if kind == fault.KindOther && s.ctx.Err() != nil {
 		kind = fault.KindRefused
 	}
-	return frame{kind: kindError, id: call.id, payload: append([]byte{byte(kind)}, err.Error()...)}
+	return frame{kind: kindError, id: call.id, payload: append([]byte{byte(kind)}, err.Error()...)}, lane
 }

@@ -302,9 +302,11 @@ type account struct {
 	bytes int64
 }
 
+func (a *account) limit() int64 { return a.e.cfg.Memory / 4 }
+
 func (a *account) charge(bytes int) error {
 	a.bytes += int64(bytes)
-	all, limit := a.e.inUse.Add(int64(bytes)), a.e.cfg.Memory/4
+	all, limit := a.e.inUse.Add(int64(bytes)), a.limit()
 	switch {
 	case a.bytes > limit:
 		return fault.Limit("the query needs more than %d MiB on the gateway; aggregate, select fewer series or use a longer step", limit>>20)

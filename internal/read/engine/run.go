@@ -216,6 +216,7 @@ func (r *run) evaluate(ctx context.Context, skip int, since []cache.Source) (*pa
 	if len(r.reads) > 0 {
 		// The series of a range are sorted at the end, when there are often far fewer.
 		q := gather.Query{Reads: r.reads, AnyOrder: r.req.Step > 0, Charge: r.memory.charge, Share: !r.e.storm.predates(r.q, r.now), OnWide: r.onWide}
+		q.Room = int(r.memory.limit())
 		if r.inStorm && !r.admitted {
 			q.Admit = r.admit
 		}

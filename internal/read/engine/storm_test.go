@@ -174,7 +174,7 @@ func TestASharedRoundObeysTheReadRule(t *testing.T) {
 
 type callFunc func(ctx context.Context, addr string, m rpc.Method, req []byte) ([]byte, error)
 
-func (f callFunc) Start(addr string, m rpc.Method, req []byte, done func([]byte, error)) func() {
+func (f callFunc) Start(addr string, m rpc.Method, req []byte, _ func(rpc.Offer), done func([]byte, error)) func() {
 	ctx, cancel := context.WithCancel(context.Background())
 	go func() {
 		if reply, err := f(ctx, addr, m, req); ctx.Err() == nil {

@@ -101,7 +101,7 @@ type replay struct {
 	replies sync.Map
 }
 
-func (r *replay) Start(addr string, m rpc.Method, req []byte, done func([]byte, error)) (cancel func()) {
+func (r *replay) Start(addr string, m rpc.Method, req []byte, _ func(rpc.Offer), done func([]byte, error)) (cancel func()) {
 	key := addr + string(req)
 	if reply, ok := r.replies.Load(key); ok {
 		go done(reply.([]byte), nil)

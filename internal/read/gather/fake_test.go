@@ -130,7 +130,7 @@ func (f *fleet) Call(ctx context.Context, addr string, _ rpc.Method, frame []byt
 	return resp.Append(nil), nil
 }
 
-func (f *fleet) Start(addr string, m rpc.Method, frame []byte, done func([]byte, error)) func() {
+func (f *fleet) Start(addr string, m rpc.Method, frame []byte, _ func(rpc.Offer), done func([]byte, error)) func() {
 	ctx, cancel := context.WithCancel(context.Background())
 	go func() {
 		defer cancel()

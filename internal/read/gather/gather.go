@@ -36,7 +36,7 @@ type Source interface {
 // Caller makes calls to nodes, as rpc.Pool does.
 type Caller interface {
 	Call(ctx context.Context, addr string, m rpc.Method, req []byte) ([]byte, error)
-	Start(addr string, m rpc.Method, req []byte, done func(reply []byte, err error)) (cancel func())
+	Start(addr string, m rpc.Method, req []byte, offered func(rpc.Offer), done func(reply []byte, err error)) (cancel func())
 }
 
 // Config is what a Gatherer needs.

@@ -28,10 +28,14 @@ func (in *inbox) put(c *call) {
 	defer in.mu.Unlock()
 	in.returned = append(in.returned, c)
 	if in.due--; in.due == 0 || in.prompt || c.err != nil || len(c.reply) >= largeReply {
-		select {
-		case in.ready <- struct{}{}:
-		default:
-		}
+		in.wake()
+	}
+}
+
+func (in *inbox) wake() {
+	select {
+	case in.ready <- struct{}{}:
+	default:
 	}
 }
 

@@ -37,6 +37,8 @@ type Query struct {
 	AnyOrder bool
 	// Charge is told of the memory that replies and their merging take. An error ends the query.
 	Charge func(bytes int) error
+	// Room, if set, is about how much Charge allows. Large replies are then charged before they are fetched.
+	Room int
 	// Admit, if set, is called once before any leaf takes the exact path. It may wait. An error ends the query.
 	Admit func(context.Context) error
 	// OnWide, if set, is called on the caller's goroutine whenever an exact read begins that may be large.
@@ -127,6 +129,9 @@ func (l *leaves) run(ctx context.Context, jobs []*job) (err error) {
 	for {
 		if len(jobs) > 0 {
 			r := round{g: l.g, method: shardapi.ReadMethod, proto: l, seed: l.seed, jobs: jobs}
+			if l.q.Room > 0 {
+				r.offers = offers{charge: l.q.Charge, room: l.q.Room}
+			}
 			if err := r.run(ctx); err != nil {
 				return err
 			}

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"math/bits"
 	"slices"
+	"sync/atomic"
 	"time"
 
 	"harborline.example/tidemark/internal/cluster"
@@ -56,6 +57,9 @@ type call struct {
 	overdue bool
 	hung    bool // its summary reads are no longer waited for
 
+	offer   atomic.Pointer[rpc.Offer] // set if its reply is large
+	fetched bool
+
 	cancel func()
 	reply  []byte
 	err    error
@@ -68,6 +72,7 @@ type round struct {
 	proto  protocol
 	seed   uint64 // makes the choice among equal replicas repeatable
 	jobs   []*job
+	offers offers
 
 	flying         []*call
 	sent           int
@@ -92,6 +97,9 @@ func (r *round) run(ctx context.Context) error {
 			r.avoidLosers()
 			r.g.usual.note(r.seed, r.slowestSummary)
 			return nil
+		}
+		if err := r.fetchOffers(); err != nil {
+			return err
 		}
 		ticked := false
 		select {
@@ -205,7 +213,8 @@ func (r *round) send(routes *routes, choices []choice) {
 }
 
 func (r *round) start(c *call) {
-	c.cancel = r.g.cfg.Pool.Start(c.peer.addr, r.method, r.proto.encode(c.items), func(reply []byte, err error) {
+	offered := func(o rpc.Offer) { r.offered(c, o) }
+	c.cancel = r.g.cfg.Pool.Start(c.peer.addr, r.method, r.proto.encode(c.items), offered, func(reply []byte, err error) {
 		c.reply, c.err = reply, err
 		c.peer.record(err == nil || fault.KindOf(err) != fault.KindRefused, r.g.now())
 		r.inbox.put(c)
@@ -216,10 +225,12 @@ func (r *round) cancelFlying() {
 	for _, c := range r.flying {
 		c.cancel()
 	}
+	_ = r.offers.reserve(0) // Giving back cannot fail.
 }
 
 func (r *round) receive(ctx context.Context, c *call) error {
 	r.flying = slices.DeleteFunc(r.flying, func(o *call) bool { return o == c })
+	r.offers.arrived(c)
 	if ctx.Err() != nil {
 		return ctx.Err()
 	}

@@ -1,0 +1,70 @@
+package gather
+
+import "harborline.example/tidemark/internal/rpc"
+
+// offers is a round's account of the large replies that nodes have announced.
+type offers struct {
+	charge   func(bytes int) error // nil if the round has no budget
+	room     int
+	reserved int
+}
+
+// offered runs on the connection's reader.
+func (r *round) offered(c *call, o rpc.Offer) {
+	c.peer.record(true, r.g.now())
+	if r.offers.charge == nil {
+		o.Fetch()
+		return
+	}
+	c.offer.Store(&o)
+	r.inbox.wake()
+}
+
+// fetchOffers charges for the announced replies, so that a query which cannot hold them ends before they have moved.
+// While it looks as if they will not fit, they wait at their nodes for the other sizes. So a guess may delay a query,
+// but only the true sum refuses one. A call that has been hedged does not count, since its hedge does.
+func (r *round) fetchOffers() error {
+	var bytes, known, unknown int
+	for _, c := range r.flying {
+		switch o := c.offer.Load(); {
+		case c.overdue:
+		case o == nil:
+			unknown++
+		default:
+			bytes, known = bytes+o.Size, known+1
+		}
+	}
+	if err := r.offers.reserve(bytes); err != nil {
+		return err
+	}
+	if known > 0 && unknown > 0 && bytes/known*(known+unknown) > r.offers.room {
+		return nil
+	}
+	for _, c := range r.flying {
+		if o := c.offer.Load(); o != nil && !c.fetched {
+			c.fetched = true
+			o.Fetch()
+		}
+	}
+	return nil
+}
+
+// reserve sets what is charged for replies that have not arrived.
+func (o *offers) reserve(bytes int) error {
+	more := bytes - o.reserved
+	if more == 0 {
+		return nil
+	}
+	o.reserved = bytes
+	if err := o.charge(more); more > 0 {
+		return err
+	}
+	return nil
+}
+
+// arrived returns a reply's reservation, because whoever accepts it charges for what it keeps.
+func (o *offers) arrived(c *call) {
+	if offer := c.offer.Load(); offer != nil && !c.overdue {
+		_ = o.reserve(max(o.reserved-offer.Size, 0)) // Giving back cannot fail.
+	}
+}

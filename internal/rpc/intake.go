@@ -1,0 +1,159 @@
+package rpc
+
+import (
+	"encoding/binary"
+	"slices"
+	"sync"
+	"time"
+)
+
+const (
+	// pieceSize is the largest reply that the Read lane sends unasked, and the unit in which larger ones are pulled.
+	pieceSize = 256 << 10
+	// linkPieces is how many pieces can be ahead of a small reply on its connection.
+	linkPieces = 4
+	// poolPieces is how many pieces can be on their way to one process. They take 11 ms at 3 Gbit/s.
+	poolPieces = 16
+	// stalledAfter is when pieces that have not come stop counting, so that frozen peers cannot hold up the others.
+	stalledAfter = 500 * time.Millisecond
+)
+
+// An Offer is a large reply that waits at its sender until it is fetched or its call is cancelled.
+type Offer struct {
+	Size int
+	// Fetch starts the transfer, and never blocks. It must be called at most once.
+	Fetch func()
+}
+
+// An intake pulls a pool's large replies, the smallest first, and bounds the bytes that are on their way.
+type intake struct {
+	mu        sync.Mutex
+	downloads []*download // by size
+	recheck   *time.Timer
+}
+
+type download struct {
+	link        *link
+	id          uint64
+	reply       []byte
+	asked, have int       // in pieces
+	moved       time.Time // when a piece last came, or was asked for while none was due
+}
+
+func (t *download) pieces() int { return (len(t.reply) + pieceSize - 1) / pieceSize }
+
+func offerFrame(id uint64, size int) frame {
+	return frame{kind: kindOffer, id: id, payload: binary.LittleEndian.AppendUint32(nil, uint32(size))}
+}
+
+func offeredSize(f frame) (size int, ok bool) {
+	if len(f.payload) != 4 {
+		return 0, false
+	}
+	size = int(binary.LittleEndian.Uint32(f.payload))
+	return size, size > pieceSize && size <= MaxPayload
+}
+
+// fetch allocates in a goroutine of its own, because the collector makes whoever takes that much memory work for it.
+func (in *intake) fetch(l *link, id uint64, size int) {
+	go func() {
+		t := &download{link: l, id: id, reply: make([]byte, size)}
+		in.mu.Lock()
+		defer in.mu.Unlock()
+		if _, waits := l.waiter(id); !waits {
+			return
+		}
+		at, _ := slices.BinarySearchFunc(in.downloads, size+1, func(o *download, size int) int { return len(o.reply) - size })
+		in.downloads = slices.Insert(in.downloads, at, t)
+		in.pullLocked()
+	}()
+}
+
+func (in *intake) findLocked(l *link, id uint64) *download {
+	for _, t := range in.downloads {
+		if t.link == l && t.id == id {
+			return t
+		}
+	}
+	return nil
+}
+
+// place returns where a call's next piece belongs, or nil if none is due.
+func (in *intake) place(l *link, id uint64) []byte {
+	in.mu.Lock()
+	defer in.mu.Unlock()
+	t := in.findLocked(l, id)
+	if t == nil || t.have == t.asked {
+		return nil
+	}
+	return t.reply[t.have*pieceSize : min((t.have+1)*pieceSize, len(t.reply))]
+}
+
+// placed notes that a piece is where place said. It returns the reply if that is now whole.
+func (in *intake) placed(l *link, id uint64) (reply []byte) {
+	in.mu.Lock()
+	defer in.mu.Unlock()
+	t := in.findLocked(l, id)
+	if t == nil {
+		return nil
+	}
+	t.have, t.moved = t.have+1, time.Now()
+	if l.due--; t.have == t.pieces() {
+		reply, in.downloads = t.reply, slices.DeleteFunc(in.downloads, func(o *download) bool { return o == t })
+	}
+	in.pullLocked()
+	return reply
+}
+
+// prune drops a link's downloads for which nobody waits any more.
+func (in *intake) prune(l *link) {
+	in.mu.Lock()
+	defer in.mu.Unlock()
+	in.downloads = slices.DeleteFunc(in.downloads, func(t *download) bool {
+		if t.link != l {
+			return false
+		}
+		_, waits := l.waiter(t.id)
+		if !waits {
+			l.due -= t.asked - t.have
+		}
+		return !waits
+	})
+	in.pullLocked()
+}
+
+func (in *intake) pull() {
+	in.mu.Lock()
+	defer in.mu.Unlock()
+	in.pullLocked()
+}
+
+// pullLocked asks for as many pieces as the bounds allow.
+func (in *intake) pullLocked() {
+	now, room := time.Now(), poolPieces
+	for _, t := range in.downloads {
+		if now.Sub(t.moved) < stalledAfter {
+			room -= t.asked - t.have
+		}
+	}
+	for _, t := range in.downloads {
+		for ; room > 0 && t.link.due < linkPieces && t.asked < t.pieces(); room-- {
+			if !t.link.out.post(frame{kind: kindPull, id: t.id}) {
+				room = 0 // The peer is far behind. Try again later.
+				break
+			}
+			if t.asked == t.have {
+				t.moved = now
+			}
+			t.asked++
+			t.link.due++
+		}
+	}
+	switch {
+	case room > 0:
+	case in.recheck == nil:
+		in.recheck = time.AfterFunc(stalledAfter, in.pull)
+	default:
+		in.recheck.Reset(stalledAfter)
+	}
+}
