@@ -16,12 +16,12 @@ import (
 // endlessScans is a world in which exact reads never get their turn.
 type endlessScans struct{ *world }
 
-func (w endlessScans) Start(addr string, m rpc.Method, frame []byte, _ func(rpc.Offer), done func([]byte, error)) func() {
+func (w endlessScans) Start(addr string, m rpc.Method, frame []byte, offered func(rpc.Offer), done func([]byte, error)) func() {
 	var req shardapi.Request
 	if req.Decode(frame) == nil && len(req.Reads) > 0 && req.Reads[0].Summary == 0 {
 		return func() {}
 	}
-	return w.world.Start(addr, m, frame, done)
+	return w.world.Start(addr, m, frame, offered, done)
 }
 
 func TestASlowScanAsksForItsSummaryAndIsOvertakenByIt(t *testing.T) {

@@ -101,13 +101,13 @@ type replay struct {
 	replies sync.Map
 }
 
-func (r *replay) Start(addr string, m rpc.Method, req []byte, _ func(rpc.Offer), done func([]byte, error)) (cancel func()) {
+func (r *replay) Start(addr string, m rpc.Method, req []byte, offered func(rpc.Offer), done func([]byte, error)) (cancel func()) {
 	key := addr + string(req)
 	if reply, ok := r.replies.Load(key); ok {
 		go done(reply.([]byte), nil)
 		return func() {}
 	}
-	return r.world.Start(addr, m, req, func(reply []byte, err error) {
+	return r.world.Start(addr, m, req, offered, func(reply []byte, err error) {
 		if err == nil {
 			r.replies.Store(key, reply)
 		}

@@ -125,9 +125,9 @@ func (w *world) Call(ctx context.Context, addr string, m rpc.Method, req []byte)
 	return w.pool.Call(ctx, addr, m, req)
 }
 
-func (w *world) Start(addr string, m rpc.Method, req []byte, _ func(rpc.Offer), done func([]byte, error)) func() {
+func (w *world) Start(addr string, m rpc.Method, req []byte, offered func(rpc.Offer), done func([]byte, error)) func() {
 	w.calls.Add(1)
-	return w.pool.Start(addr, m, req, done)
+	return w.pool.Start(addr, m, req, offered, done)
 }
 
 func (n *node) Plan() *plan.Plan                     { return n.applied.Load() }
