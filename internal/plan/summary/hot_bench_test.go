@@ -6,6 +6,7 @@ import (
 	"flag"
 	"os"
 	"runtime/pprof"
+	"slices"
 	"syscall"
 	"testing"
 	"time"
@@ -24,12 +25,16 @@ import (
 
 var planFile = flag.String("plan", "", "for BenchmarkHotShard: a saved answer of /api/v1/plan at full load")
 
+// wideRead is the number of members from which a read is timed.
+const wideRead = 10_000
+
 // replay writes one shard's part of one metric of the benchmark's world.
 type replay struct {
 	w       *world
 	matches []harborline.Match
-	own     [][]replayed // by match
-	next    int64        // the number of the next scrape
+	own     [][]replayed       // by match
+	waits   [2][]time.Duration // of wide reads: instants, and ranges
+	next    int64              // the number of the next scrape
 }
 
 type replayed struct {
@@ -147,6 +152,7 @@ func BenchmarkHotShard(b *testing.B) {
 			})
 			charged("backfill", &backfill, w.settle)
 			r.run(minute, "other", &other, &other)
+			clear(r.waits[:])
 			r.run(2*minute, "upkeep", &upkeep, &reads)
 			heap, members := heapInUse()-before, 0
 			for _, p := range w.parts() {
@@ -157,6 +163,11 @@ func BenchmarkHotShard(b *testing.B) {
 			r.run(idleEvery, "idle", &idle, nil)
 			b.ReportMetric(float64(w.shards[0].Usage().Series), "series")
 			b.ReportMetric(float64(members), "members")
+			for i, kind := range []string{"instant", "range"} {
+				slices.Sort(r.waits[i])
+				b.ReportMetric(r.waits[i][len(r.waits[i])/2].Seconds()*1e3, kind+"-p50-ms")
+				b.ReportMetric(r.waits[i][len(r.waits[i])*9/10].Seconds()*1e3, kind+"-p90-ms")
+			}
 			b.ReportMetric(heap/1e6, "heap-MB")
 			b.ReportMetric(start.Seconds()*1e3, "start-ms")
 			b.ReportMetric(backfill.Seconds()*1e3, "backfill-ms")
@@ -184,7 +195,11 @@ func (r *replay) run(d int64, name string, upkeep, reads *time.Duration) {
 					g = g.Slice(max(g.N-8, 0), g.N)
 				}
 				if (int64(s.ID)+w.now()/second)%30 == 0 {
-					require.True(w, w.read(s.ID, s.Leaf, g).whole())
+					began := time.Now()
+					a := w.read(s.ID, s.Leaf, g)
+					if require.True(w, a.whole()); a.cost.Series >= wideRead {
+						r.waits[min(s.Window.Step, 1)] = append(r.waits[min(s.Window.Step, 1)], time.Since(began))
+					}
 				}
 			}
 		})

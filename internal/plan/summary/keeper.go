@@ -64,6 +64,7 @@ type Keeper struct {
 	state    atomic.Pointer[state]
 	bytes    atomic.Int64
 	lastRead atomic.Int64 // of any summary
+	helpers  helpers
 	warmer   warmer
 	metrics  *metrics
 	stop     context.CancelFunc
@@ -104,6 +105,7 @@ func newKeeper(cfg Config) *Keeper {
 		cfg.Logger = slog.New(slog.DiscardHandler)
 	}
 	k := &Keeper{cfg: cfg, evictions: map[plan.ID]eviction{}, reported: &state{}}
+	k.helpers.cores, k.helpers.each = cfg.Spare, membersPerHelper
 	k.warmer.wake = make(chan struct{}, 1)
 	k.state.Store(newState(cfg.Now().UnixMilli()))
 	k.metrics = newMetrics(cfg.Registerer, k)
@@ -179,12 +181,14 @@ func (k *Keeper) visit(f *feed, parts []*part, now int64) {
 		shared = newMemo(f)
 		defer shared.release()
 	}
+	var c courtesy
 	for _, p := range parts {
 		if p.hasNews.Load() {
 			p.absorb()
 		}
 		if p.due.Load() <= now {
 			k.upkeep(p, shared)
+			c.offer()
 		}
 		k.queuePart(p)
 		due = min(due, p.due.Load())

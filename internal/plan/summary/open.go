@@ -1,8 +1,6 @@
 package summary
 
 import (
-	"slices"
-
 	"harborline.example/tidemark/internal/read/partial"
 	"harborline.example/tidemark/internal/store"
 )
@@ -23,20 +21,29 @@ func (v *visit) readOpenLocked() error {
 		v.noteUseLocked(&p.lastInstant)
 	}
 	aboveFloor := v.grid.Start-v.leaf.Reach >= p.store().Floor()
-	for run := range slices.Chunk(sc.picked, pulseRun) {
-		sc.takePulses(run)
-		for k, i := range run {
-			steps, err := v.evalInstantLocked(int(i), &sc.pulses[k], aboveFloor)
-			if err != nil {
-				return err
-			}
-			v.addLocked(int(i), steps)
-		}
-		if err := v.ctx.Err(); err != nil {
+	return v.spreadLocked(func(w *visit, i, j int) error { return w.readInstantsLocked(sc.picked[i:j], aboveFloor) })
+}
+
+func (v *visit) readInstantsLocked(members []int32, aboveFloor bool) error {
+	v.sc.takePulses(members)
+	v.touchOutlooksLocked(members)
+	for k, i := range members {
+		steps, err := v.evalInstantLocked(int(i), &v.sc.pulses[k], aboveFloor)
+		if err != nil {
 			return err
 		}
+		v.addLocked(int(i), steps)
 	}
 	return nil
+}
+
+// touchOutlooksLocked brings some members' outlooks into the cache, with the misses overlapping.
+func (v *visit) touchOutlooksLocked(members []int32) {
+	for _, i := range members {
+		if outlooks := v.part.outlooks; int(i) < len(outlooks) && outlooks[i] != nil && len(outlooks[i].values) > 0 {
+			v.sc.touched += outlooks[i].through + int64(outlooks[i].values[0])
+		}
+	}
 }
 
 func (v *visit) evalInstantLocked(i int, pulse *store.Pulse, aboveFloor bool) (steps *partial.Steps, err error) {

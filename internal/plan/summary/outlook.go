@@ -77,8 +77,7 @@ func (p *part) reviewOutlooksLocked(now, edge int64, sc *scratch, shared *memo) 
 	sc.lastLeaving = nil
 	for i := p.past; i < len(p.outlooks); i += sealBatch {
 		if i > p.past {
-			p.mu.Unlock()
-			p.mu.Lock() // reads that were waiting have gone first
+			p.makeWayLocked(sc)
 		}
 		if err := p.reviewSomeLocked(i, min(i+sealBatch, len(p.outlooks)), edge-lookBack, sc, shared); err != nil {
 			return err

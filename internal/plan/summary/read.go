@@ -27,6 +27,7 @@ type reader struct {
 	need       span // that must be covered
 	onGrid     bool
 	now        int64
+	helpers    *helpers
 }
 
 // Reader returns a function that reads one shard for rd, or nil if rd's summary is not held or does not serve its leaf.
@@ -49,7 +50,7 @@ func (k *Keeper) Reader(rd *shardapi.Read) func(ctx context.Context, t *partial.
 	r := &reader{
 		summary: s, family: st.families[s.leaf.Metric()], leaf: rd.Leaf, regroups: rd.Leaf.Key() != s.leaf.Key(),
 		filter: filter, conditions: conditionsOf(filter), grid: rd.Grid,
-		need: span{math.MaxInt64, math.MinInt64}, onGrid: s.window.Step > 0, now: now,
+		need: span{math.MaxInt64, math.MinInt64}, onGrid: s.window.Step > 0, now: now, helpers: &k.helpers,
 	}
 	for _, g := range []leaf.Grid{rd.Grid, rd.Cover} {
 		if g.N > 0 {
@@ -312,21 +313,26 @@ func (v *visit) foldPanesLocked() {
 
 // foldPendingLocked evaluates the picked members past their watermarks.
 func (v *visit) foldPendingLocked() error {
-	for k, i := range v.sc.picked {
-		m, last := &v.part.members[i], int64(math.MaxInt64)
-		if newest := v.sc.pulses[k].Newest; newest != store.Retired {
-			last = newest + v.leaf.Reach - 1
-		}
-		if g := v.grid.Within(m.through+1, last); g.N > 0 {
-			if err := v.evalLocked(int(i), g); err != nil {
+	picked, pulses := v.sc.picked, v.sc.pulses
+	return v.spreadLocked(func(w *visit, from, to int) error {
+		for k := from; k < to; k++ {
+			if err := w.evalPendingLocked(int(picked[k]), pulses[k].Newest); err != nil {
 				return err
 			}
 		}
-	}
-	return nil
+		return nil
+	})
 }
 
-func (v *visit) evalLocked(i int, g leaf.Grid) error {
+func (v *visit) evalPendingLocked(i int, newest int64) error {
+	last := int64(math.MaxInt64)
+	if newest != store.Retired {
+		last = newest + v.leaf.Reach - 1
+	}
+	g := v.grid.Within(v.part.members[i].through+1, last)
+	if g.N == 0 {
+		return nil
+	}
 	steps, err := v.sc.eval(v.part.seriesLocked(i), g)
 	if err != nil {
 		return err

@@ -23,17 +23,19 @@ type scratch struct {
 	view        partial.Steps
 	lastLeaving *leaving // of the last outlook that was made
 
-	builder labels.ScratchBuilder
-	samples store.Samples
-	memo    store.Memo
-	packer  block.Packer
-	values  [block.MaxSamples]float64
-	series  []store.Series
-	stats   store.Stats
-	groups  []int32       // that a filter selects
-	picked  []int32       // members
-	pulses  []store.Pulse // parallel to picked
-	handles []store.ID
+	touched  int64 // keeps loads that only warm the cache from being dropped
+	courtesy courtesy
+	builder  labels.ScratchBuilder
+	samples  store.Samples
+	memo     store.Memo
+	packer   block.Packer
+	values   [block.MaxSamples]float64
+	series   []store.Series
+	stats    store.Stats
+	groups   []int32       // that a filter selects
+	picked   []int32       // members
+	pulses   []store.Pulse // parallel to picked
+	handles  []store.ID
 
 	// rows maps the part's groups to those of a result. Entries with another stamp are void.
 	rows  []row
@@ -49,7 +51,7 @@ var scratches = sync.Pool{New: func() any { return new(scratch) }}
 
 func newScratch(p *part) *scratch {
 	sc := scratches.Get().(*scratch)
-	sc.part, sc.read = p, 0
+	sc.part, sc.read, sc.courtesy = p, 0, courtesy{}
 	sc.stamp++
 	sc.samples.Memo = &sc.memo
 	return sc

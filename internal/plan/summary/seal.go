@@ -46,8 +46,7 @@ func (p *part) seal(shared *memo) error {
 	behind := 0
 	for i := p.past; i < len(p.members); i += sealBatch {
 		if i > p.past {
-			p.mu.Unlock()
-			p.mu.Lock() // reads that were waiting have gone first
+			p.makeWayLocked(sc)
 		}
 		sc.shareLocked(shared)
 		n, err := p.sealLocked(i, min(i+sealBatch, len(p.members)), edge, review, sc)
@@ -75,6 +74,13 @@ func (p *part) seal(shared *memo) error {
 	p.accountLocked()
 	s.busy.Add(int64(time.Since(began)))
 	return nil
+}
+
+// makeWayLocked lets the reads that wait for the part go first, and those that wait for a core.
+func (p *part) makeWayLocked(sc *scratch) {
+	p.mu.Unlock()
+	sc.courtesy.offer()
+	p.mu.Lock()
 }
 
 // manyMembers is eagerMembers, or fewer if a long window makes each costly to evaluate.
