@@ -48,7 +48,7 @@ func (c *Cores) Join(rank Rank) *Turn {
 func (t *Turn) Again(worked time.Duration) {
 	c := t.cores
 	times := 1.0
-	if t.worked += worked; t.worked < briefScan {
+	if t.worked += worked; t.worked < briefScan || time.Since(t.rank.Arrived) > lateScan {
 		times = favour
 	}
 	now := c.endSliceAndLock(&c.scans.bucket, worked, times)

@@ -2,7 +2,7 @@
 //
 // Long work runs in slices. After each, its thread offers its core to the operating system, and the time until it has it
 // back shows whether others were waiting. From that follows a rate, in cores, to which scans and warm-up are each held.
-// They wait between slices, so callers must hold no lock there. The rate never falls below a sixteenth of a core.
+// They wait between slices, so callers must hold no lock there. The rate never falls below a twelfth of a core or so.
 package spare
 
 import (
@@ -15,17 +15,18 @@ const (
 	// Slice is how long work should run between calls.
 	Slice = 500 * time.Microsecond
 
-	leastRate = 1.0 / 16
-	// Warm-up ends the need for scans, and a scan that is over within briefScan should not pay for the wide ones of
-	// other processes. Both may go favour times as fast.
+	// Warm-up ends the need for scans. A scan that is over within briefScan should not pay for the wide ones of other
+	// processes, and one that arrived lateScan ago may soon time out. These may go favour times as fast.
 	favour    = 4
+	lateScan  = 5 * time.Second
 	briefScan = 50 * time.Millisecond
 
 	// The rate is set once a window. It falls if threads spent more than tolerated of their time waiting for a core.
 	window    = 10 * time.Millisecond
-	tolerated = 0.3
-	// Otherwise it rises by a share of itself and a constant, which evens out the processes of a machine.
-	riseShare, riseBy = 0.1, 0.05
+	tolerated = 0.5
+	// Otherwise it rises by a share of itself. Either way it gains a constant, which evens out the processes of a machine
+	// and leaves each at least riseBy/(1-tolerated) of a core.
+	riseShare, riseBy = 0.1, 0.04
 	// forgetAfter is the time without long work in which the rate doubles.
 	forgetAfter = time.Second
 
@@ -66,8 +67,8 @@ func (c *Cores) Rate() float64 {
 // Width returns how many goroutines are worth giving to one piece of work at present. It is at least 1.
 func (c *Cores) Width() int { return int(math.Ceil(c.Rate())) }
 
-// Rest is called by warm-up after it has worked for some time, and returns when it may go on. That is within 40 ms for
-// each goroutine that warms up.
+// Rest is called by warm-up after it has worked for some time, and returns when it may go on. That is within about
+// 30 ms for each goroutine that warms up.
 func (c *Cores) Rest(worked time.Duration) {
 	c.mu.Lock()
 	if c.unpaid += worked; c.unpaid < Slice {
@@ -108,10 +109,11 @@ func (c *Cores) endSliceAndLock(b *bucket, worked time.Duration, times float64) 
 
 func (c *Cores) judgeLocked(now time.Time) {
 	if excess := float64(c.waited)/float64(c.waited+c.worked+1) - tolerated; excess > 0 {
-		c.rate = max(c.rate*(1-excess), leastRate)
+		c.rate *= 1 - excess
 	} else {
-		c.rate = min(c.rate*(1+riseShare)+riseBy, c.most)
+		c.rate *= 1 + riseShare
 	}
+	c.rate = min(c.rate+riseBy, c.most)
 	c.judged, c.worked, c.waited = now, 0, 0
 }
 

@@ -30,16 +30,16 @@ func scan(ctx context.Context, c *Cores, rank Rank, slices int) (done int) {
 	return done
 }
 
-// used returns the cores that eight scanning goroutines and two warming ones get over some time.
+// used returns the cores that eight scanning goroutines and four warming ones get over some time.
 func used(c *Cores, span time.Duration) (scans, warmUp float64) {
 	ctx, cancel := context.WithTimeout(context.Background(), span)
 	defer cancel()
 	var all sync.WaitGroup
 	var scanned, warmed atomic.Int64
 	for range 8 {
-		all.Go(func() { scanned.Add(int64(scan(ctx, c, Rank{}, 1<<30))) })
+		all.Go(func() { scanned.Add(int64(scan(ctx, c, Rank{Arrived: time.Now()}, 1<<30))) })
 	}
-	for range 2 {
+	for range 4 {
 		all.Go(func() {
 			for ; ctx.Err() == nil; warmed.Add(1) {
 				time.Sleep(Slice)
@@ -57,14 +57,17 @@ func TestLongWorkFollowsWhatIsSpare(t *testing.T) {
 		c, wait := machine(4)
 		scans, warmUp := used(c, time.Second)
 		require.InDelta(t, 4, scans, 0.05, "an idle machine")
-		require.InDelta(t, 2, warmUp, 0.05)
+		require.InDelta(t, 4, warmUp, 0.05)
 
-		wait.Store(int64(4 * Slice))
-		used(c, 200*time.Millisecond)
-		scans, warmUp = used(c, 10*time.Second)
-		require.InDelta(t, leastRate, scans, 0.01, "a machine that stays busy")
-		require.InDelta(t, favour*leastRate, warmUp, 0.01)
+		wait.Store(int64(2 * Slice))
+		settled := riseBy / (2.0/3 - tolerated)
+		used(c, time.Second)
+		scans, warmUp = used(c, lateScan)
+		require.InEpsilon(t, settled, scans, 0.05, "a machine that stays busy")
+		require.InEpsilon(t, favour*settled, warmUp, 0.05)
 		require.Equal(t, 1, c.Width())
+		scans, _ = used(c, 20*lateScan)
+		require.InEpsilon(t, 1.0/3, scans, 0.05, "a late scan waits only for its core")
 
 		wait.Store(int64(Slice / 10))
 		used(c, 400*time.Millisecond)

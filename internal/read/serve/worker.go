@@ -17,7 +17,7 @@ const (
 	longAfter = 5 * time.Millisecond
 	// A long read that has had no turn within patience is refused. Begun any later it would time out half done, and
 	// so would each one behind it.
-	patience = 20 * time.Second
+	patience = 25 * time.Second
 )
 
 var errLongQueue = fault.Refused("the node is overloaded with large queries; retry in a few seconds")
