@@ -19,8 +19,12 @@
 // reflects every sample applied before it began, however far behind upkeep is.
 // The clock only decides what is kept and covered, never what an answer holds.
 //
+// The parts of a feed share what they compute from a series: upkeep through a memo
+// (memo.go), and backfill by running together (backfill.go). Watermarks and dirty
+// steps are each part's own, so sharing changes what a fold costs and nothing else.
+//
 // A summary with no series on a shard has no part there. Nothing is kept on disk:
 // a restarted node recomputes, while the other warm replica answers.
 //
-// Lock order: part.mu, then feed.mu. warmer.mu is taken with neither held.
+// Lock order: part.mu, then feed.mu or register.mu. warmer.mu is taken with none held.
 package summary

@@ -70,7 +70,7 @@ type Keeper struct {
 	stop     context.CancelFunc
 	running  sync.WaitGroup
 
-	// tickMu is held for a whole tick, so that one goroutine at a time seals any part.
+	// tickMu is held for a whole tick, so that one goroutine at a time reviews or compacts any part.
 	tickMu    sync.Mutex
 	seq       uint64
 	evictions map[plan.ID]eviction
