@@ -165,7 +165,7 @@ func (ev *evaluator) join(n *parser.BinaryExpr, many, one vector) (vector, bool)
 	for _, i := range found { // A series' last partner takes over its column.
 		ev.cells += max(len(partners.at(i))-1, 0) * ev.grid.N
 	}
-	if ev.cells > maxCells {
+	if ev.cells > ev.limit {
 		return nil, false
 	}
 	out := fan.Concat(len(many), 2*labelNanos+3*ev.grid.N, func(lo, hi int) vector {

@@ -48,29 +48,45 @@ type evaluator struct {
 	grid   leaf.Grid
 	leaves []promql.Matrix
 	cells  int
+	limit  int  // of cells
 	once   bool // in an expression that the engine evaluates at one step only
 	out    Result
 }
 
 // Eval evaluates q.Above on grid, given the results of q.Parts, which it does not modify. It returns false to decline.
 func Eval(q *split.Query, grid leaf.Grid, leaves []promql.Matrix) (Result, bool) {
+	return eval(q, grid, leaves, maxCells)
+}
+
+func eval(q *split.Query, grid leaf.Grid, leaves []promql.Matrix, limit int) (Result, bool) {
 	if q.Above.Type() != parser.ValueTypeVector {
 		return Result{}, false
 	}
 	if grid.N >= 2*windowSteps {
-		return evalInWindows(q, grid, leaves)
+		return evalInWindows(q, grid, leaves, grid.N/windowSteps, limit)
 	}
-	return evalWindow(q, grid, leaves)
+	res, ok, tooLarge := evalWindow(q, grid, leaves, limit)
+	if tooLarge && grid.N >= 2*leastSteps {
+		return evalInWindows(q, grid, leaves, 2, limit)
+	}
+	return res, ok
 }
 
-func evalWindow(q *split.Query, grid leaf.Grid, leaves []promql.Matrix) (Result, bool) {
-	ev := evaluator{q: q, grid: grid, leaves: leaves, out: Result{TimedFrom: math.MaxInt64}}
+func evalWindow(q *split.Query, grid leaf.Grid, leaves []promql.Matrix, limit int) (_ Result, ok, tooLarge bool) {
+	count := 0
+	for _, m := range leaves {
+		count += len(m)
+	}
+	if count*grid.N > limit {
+		return Result{}, false, true
+	}
+	ev := evaluator{q: q, grid: grid, leaves: leaves, limit: limit, out: Result{TimedFrom: math.MaxInt64}}
 	vec, ok := ev.vector(q.Above)
 	if !ok {
-		return Result{}, false
+		return Result{}, false, ev.cells > limit
 	}
 	ev.out.Matrix = ev.matrix(vec)
-	return ev.out, true
+	return ev.out, true, false
 }
 
 // vector returns e's series, which the caller may modify. No two have the same labels.
@@ -109,7 +125,7 @@ func (ev *evaluator) filled(v float64) []float64 {
 
 func (ev *evaluator) load(m promql.Matrix) (vector, bool) {
 	n := ev.grid.N
-	if ev.cells += len(m) * n; ev.cells > maxCells {
+	if ev.cells += len(m) * n; ev.cells > ev.limit {
 		return nil, false
 	}
 	vec := make(vector, len(m))

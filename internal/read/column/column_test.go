@@ -39,17 +39,33 @@ func leavesOf(data []promql.Series, q *split.Query, g leaf.Grid) (leaves []promq
 }
 
 func TestColumnsEqualTheEngine(t *testing.T) {
-	compareWithEngine(t, 20, 500, func(r *rand.Rand) leaf.Grid {
+	compareWithEngine(t, column.Eval, 20, 500, func(r *rand.Rand) leaf.Grid {
 		return oracle.Pick(r, leaf.Between(60_000, 900_000, 40_000), leaf.Instant(r.Int64N(900_000)))
 	})
 }
 
 // The range begins before the data and ends after it, so some windows are empty.
 func TestWindowsEqualTheEngine(t *testing.T) {
-	compareWithEngine(t, 4, 100, func(*rand.Rand) leaf.Grid { return leaf.Between(-1_800_000, 2_700_000, 3500) })
+	compareWithEngine(t, column.Eval, 4, 100, func(*rand.Rand) leaf.Grid { return leaf.Between(-1_800_000, 2_700_000, 3500) })
 }
 
-func compareWithEngine(t *testing.T, seeds uint64, least int, grid func(*rand.Rand) leaf.Grid) {
+// With room for few cells, windows are halved before the first and between later ones.
+func TestNarrowedWindowsEqualTheEngine(t *testing.T) {
+	narrowed := func(q *split.Query, g leaf.Grid, leaves []promql.Matrix) (column.Result, bool) {
+		series := 0
+		for _, m := range leaves {
+			series += len(m)
+		}
+		return column.EvalWithin(q, g, leaves, 30*series)
+	}
+	compareWithEngine(t, narrowed, 6, 150, func(r *rand.Rand) leaf.Grid {
+		return oracle.Pick(r, leaf.Between(0, 900_000, 7000), leaf.Between(-1_800_000, 1_000_000, 5000))
+	})
+}
+
+type evaluator func(*split.Query, leaf.Grid, []promql.Matrix) (column.Result, bool)
+
+func compareWithEngine(t *testing.T, eval evaluator, seeds uint64, least int, grid func(*rand.Rand) leaf.Grid) {
 	compared := 0
 	for seed := range seeds {
 		r := rand.New(rand.NewPCG(seed, 0))
@@ -66,7 +82,7 @@ func compareWithEngine(t *testing.T, seeds uint64, least int, grid func(*rand.Ra
 			if !ok {
 				continue
 			}
-			got, ok := column.Eval(q, g, leaves)
+			got, ok := eval(q, g, leaves)
 			if !ok {
 				continue
 			}

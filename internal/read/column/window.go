@@ -12,20 +12,28 @@ import (
 	"harborline.example/tidemark/internal/read/split"
 )
 
-// windowSteps is the least width of the windows in which a long range is evaluated. Over a day most series are there
+// windowSteps is the usual width of the windows in which a long range is evaluated. Over a day most series are there
 // for only a part of it, and a window has no column for those that it lacks. Each window matches labels anew, which
 // costs about as much as a hundred steps.
 const windowSteps = 250
 
-func evalInWindows(q *split.Query, grid leaf.Grid, leaves []promql.Matrix) (Result, bool) {
-	all, windows := Result{TimedFrom: math.MaxInt64}, grid.N/windowSteps
-	for i := range windows {
+// leastSteps is how narrow windows may get, for so many series that wider ones would not fit.
+const leastSteps = 8
+
+// evalInWindows halves the remaining windows whenever one has more than limit cells.
+func evalInWindows(q *split.Query, grid leaf.Grid, leaves []promql.Matrix, windows, limit int) (Result, bool) {
+	all := Result{TimedFrom: math.MaxInt64}
+	for i := 0; i < windows; {
 		g := grid.Slice(i*grid.N/windows, (i+1)*grid.N/windows)
 		cut := make([]promql.Matrix, len(leaves))
 		for k, m := range leaves {
 			cut[k] = fan.Concat(len(m), labelNanos, func(lo, hi int) promql.Matrix { return within(m[lo:hi], g) })
 		}
-		res, ok := evalWindow(q, g, cut)
+		res, ok, tooLarge := evalWindow(q, g, cut, limit)
+		if tooLarge && grid.N/windows >= 2*leastSteps {
+			i, windows = 2*i, 2*windows
+			continue
+		}
 		if !ok {
 			return Result{}, false
 		}
@@ -33,6 +41,7 @@ func evalInWindows(q *split.Query, grid leaf.Grid, leaves []promql.Matrix) (Resu
 		if len(res.Notes) > 0 {
 			all.Notes.Merge(res.Notes)
 		}
+		i++
 	}
 	all.Matrix = stitch(all.Matrix)
 	return all, true

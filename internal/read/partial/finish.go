@@ -80,8 +80,9 @@ type finisher struct {
 	values  []float64
 
 	// Only Replies sets these.
-	room   []promql.FPoint // empty, with capacity for the next points
-	charge func(bytes int) error
+	room    []promql.FPoint // empty, with capacity for the next points
+	charge  func(bytes int) error
+	largest int // the bytes of the largest group of a quantile so far
 }
 
 func (f *finisher) annotate(text string) {

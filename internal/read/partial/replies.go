@@ -204,6 +204,9 @@ func (f *finisher) reserve(c *cells, groups int) error {
 			bytes += obj.bytes()
 		}
 	}
+	if f.leaf.Op == leaf.Quantile { // Its values are dropped before the next group's are decoded.
+		bytes, f.largest = max(bytes-f.largest, 0), max(bytes, f.largest)
+	}
 	points := 0
 	if need := len(c.rows.v) / max(rowWidth(f.leaf.Op), 1); need > cap(f.room) {
 		points = need * min(groups, max(slabPoints/need, 1))
