@@ -99,7 +99,7 @@ func (c *compareCommand) runOne(ctx context.Context, one contender) (r *report.R
 	fmt.Printf("\n== %s ==\n", system.Name)
 	cfg := c.Workload.config(c.Duration)
 	cfg.Target, cfg.Processes, cfg.DataDir = system.Target, system.Processes, system.DataDir
-	cfg.Ramp = c.Ramp.config()
+	cfg.Ramp, cfg.Settle = c.Ramp.config(), system.Settle
 	r, err = run.Run(ctx, cfg)
 	system.Stop()
 	if err == nil {

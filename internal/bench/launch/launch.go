@@ -43,6 +43,8 @@ type System struct {
 	DataDir   string
 	// OTLPURL takes metrics in OTLP over HTTP.
 	OTLPURL string
+	// Settle, if set, waits until the system has digested a bulk load.
+	Settle func(context.Context) error
 
 	options  Options
 	children []*child

@@ -42,6 +42,7 @@ func VictoriaMetrics(ctx context.Context, o Options, vmstorage, vminsert, vmsele
 				return err
 			}
 		}
+		s.Settle = func(ctx context.Context) error { return awaitMerges(ctx, web) }
 		s.Target.WriteURLs = []string{"http://" + insert + "/insert/0/prometheus/api/v1/write"}
 		s.OTLPURL = "http://" + insert + "/insert/0/opentelemetry/v1/metrics"
 		s.Target.QueryURLs = []string{"http://" + query + "/select/0/prometheus"}

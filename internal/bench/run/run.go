@@ -56,6 +56,8 @@ type Config struct {
 
 	// Progress gets a line now and then. It may be nil.
 	Progress io.Writer
+	// Settle, if set, is called after the history is loaded, under live writes. Queries begin when it returns.
+	Settle func(context.Context) error
 	// Beside, if set, is called when the timed part begins, which ends early if it returns. Its context ends with that part.
 	Beside func(context.Context, *Session) error
 	// OnOutcome, if set, is told of every scheduled query, concurrently.
@@ -181,6 +183,12 @@ func (s *Session) load(ctx context.Context) error {
 
 // measure runs the warm-up, the timed part and the closing probes, while the feed is live.
 func (s *Session) measure(ctx context.Context) error {
+	if s.cfg.Settle != nil {
+		s.logf("waiting for the system to settle")
+		if err := s.cfg.Settle(ctx); err != nil {
+			return err
+		}
+	}
 	start := s.cfg.Start
 	if start.IsZero() {
 		start = time.Now().Truncate(time.Millisecond)
