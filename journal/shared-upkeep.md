@@ -70,11 +70,14 @@ The second row has too few unfolded members to be spread, so its change shows th
 ## On a small cluster
 
 `tidemark-bench run --scale 0.03 --queries 40000 --duration 2m` on three nodes, a gateway and a controller that shared four cores with
-the benchmark, one run each. Nodes had `--memory 2GiB`, and the summary budget was full in every run, so the gain shows as more summaries
-for less work. The last two builds include others' changes, such as the pacing of long scans. Node figures are sums at 330 s.
+the benchmark, one run each. Nodes had `--memory 2GiB`, and the summary budget was full in every run, so the planner chose
+differently each time and the rows compare only roughly. The last two builds include others' changes, such as the pacing of long scans. Node figures are sums after about five minutes of queries.
 
 | Build | Summaries kept | Upkeep, s | Warm-up, s | Panels from summaries | Panel p50, p90, p99, ms | Answers that differ |
 |---|---|---|---|---|---|---|
 | before | 5,834 | 84 | 147 | 57% | 11.4, 48, 255 | 0 of 260 |
 | 74e5cb6 | 7,243 | 61 | 108 | 63% | 11.3, 46, 129 | 0 of 263 |
 | 472e2cb | 8,348 | 56 | 80 | 67% | 9.1, 32, 135 | 0 of 261 |
+| 7753d59 | 5,364 | 58 | 73 | 62% | 8.6, 27, 98 | 0 of 265 |
+
+We did not find out why the last run kept fewer summaries in about the same bytes.
