@@ -1,20 +1,6 @@
 package spare
 
-import (
-	"runtime"
+import "golang.org/x/sys/unix"
 
-	"golang.org/x/sys/unix"
-)
-
-func offerCore() {}
-
-// Demote gives the calling goroutine a thread of the lowest priority. Restoring it needs CAP_SYS_NICE.
-func Demote() (restore func()) {
-	runtime.LockOSThread()
-	_ = unix.Setpriority(unix.PRIO_PROCESS, unix.Gettid(), 19)
-	return func() {
-		if unix.Setpriority(unix.PRIO_PROCESS, unix.Gettid(), 0) == nil {
-			runtime.UnlockOSThread()
-		}
-	}
-}
+// offerCore is a blocking system call to Go's runtime, so a thread that waits in it holds up no garbage collection.
+func offerCore() { _, _, _ = unix.Syscall(unix.SYS_SCHED_YIELD, 0, 0, 0) }

@@ -6,6 +6,3 @@ import "runtime"
 
 // offerCore reaches only this process' goroutines, so other processes go unnoticed.
 func offerCore() { runtime.Gosched() }
-
-// Demote does nothing here.
-func Demote() (restore func()) { return func() {} }

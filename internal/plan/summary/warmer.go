@@ -10,8 +10,6 @@ import (
 	"slices"
 	"sync"
 	"time"
-
-	"harborline.example/tidemark/internal/spare"
 )
 
 // urgency orders background jobs, the lowest first.
@@ -123,7 +121,6 @@ func (k *Keeper) startWarmers(ctx context.Context) {
 
 // warm does jobs: all the time while the node is idle, and otherwise for the given share of it.
 func (k *Keeper) warm(ctx context.Context, share float64) {
-	defer spare.Demote()()
 	var worked time.Duration
 	for ctx.Err() == nil {
 		began := time.Now()

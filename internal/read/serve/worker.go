@@ -25,9 +25,8 @@ var errLongQueue = fault.Refused("the node is overloaded with large queries; ret
 // A worker is one goroutine of a job.
 type worker struct {
 	*job
-	restore func()
-	slot    bool        // it holds one of the gate's
-	long    *spare.Turn // nil until the job is long
+	slot bool        // it holds one of the gate's
+	long *spare.Turn // nil until the job is long
 }
 
 func (j *job) work(do work) {
@@ -38,7 +37,6 @@ func (j *job) work(do work) {
 	}
 	if w.long != nil {
 		w.long.Leave()
-		w.restore()
 	}
 	if err != nil && j.wanted.Err() != nil {
 		err = j.ctx.Err() // nil if it was sent away for lack of work
@@ -79,7 +77,7 @@ func (w *worker) begin() error {
 		return nil
 	}
 	if rank := w.rank.Load(); rank != nil {
-		w.long, w.restore = w.query.cfg.Spare.Join(*rank), spare.Demote()
+		w.long = w.query.cfg.Spare.Join(*rank)
 		return w.awaitTurn()
 	}
 	return w.acquire()
@@ -102,7 +100,7 @@ func (w *worker) pause(spent, left time.Duration) error {
 	if w.long != nil {
 		w.long.Again(spent)
 	} else if rank := w.rank.Load(); rank != nil {
-		w.long, w.restore = w.query.cfg.Spare.Join(*rank), spare.Demote()
+		w.long = w.query.cfg.Spare.Join(*rank)
 	}
 	if w.long != nil && !w.long.Ready() {
 		w.turn.release(spent)
