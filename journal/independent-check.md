@@ -1,14 +1,96 @@
 # The independent check
 
-Two checkers who wrote none of Tidemark, one after the other, recorded clients while members failed, and checked the record against
-each promise. The client and checker share no code with the product or its benchmark, and are kept outside the repository. The
-second wrote this version of the page, and repeated the whole check on 75c7198, the commit at which the round's code was frozen.
+Three checkers, none of which wrote any of Tidemark, recorded clients one after the other while members failed, and checked the record
+against each promise. The client and checker share no code with the product or its benchmark, and are kept outside the repository.
+The third repeated the whole check on 0b2d2c5, the commit at which the latest round's code was frozen.
 
-**At 75c7198 no acknowledged sample was lost, no answer was wrong and nothing crashed,** through 24 power cuts of every member at
-once and the other faults below. Of five earlier findings, four are fixed and one is a stated limit.
+**At 0b2d2c5 no acknowledged sample was lost, no answer was wrong and nothing crashed,** through 27 power cuts of every member at
+once and the other faults below. **One documented time was untrue:** a pair's takeover can take longer than 30 s.
 
-**It all ran on one shared machine.** Separate machines were requested three times and none could be started, so power cuts, clock
-steps, slow disks and lost machines were imitated. Up to seven clusters shared eight cores, so the times here measure nothing about speed.
+**It all ran on one shared machine,** so power cuts, clock steps, slow disks and lost machines were imitated. Up to five clusters shared
+eight cores, with their data in memory, so the times here measure nothing about speed.
+
+## The check at 0b2d2c5
+
+I listed the promises afresh from the pages on guarantees, limits, replication, pairs, operations and the API. [The earlier list](#the-promises) and
+[method](#method) still held, and these were missing:
+
+| promise | checked by |
+|---|---|
+| Summaries that share upkeep and backfill give the same answer | 14 wide queries on each of two metrics of 768 series, born in bunches, with the same window and different filters, groupings and spans. Series end, with or without a stale marker, and come back after 24 to 332 s. Some send their newest sample first and their backlog after it |
+| A stopping gateway fails `/-/ready` and serves for 5 s more | a poll every 250 ms; each request sent within 4.5 s of the last poll that passed gets a reply |
+| Nothing fails in a rolling restart, or when a node is added or decommissioned | every request to a gateway that had passed `/-/ready` in the last 4.5 s succeeds |
+| Writes go round a broken link | nothing fails while links between gateways and nodes break both ways, one way, or on and off |
+| A pair's takeover loses only the rest of a turn, and takes 30 s; a writer that is back within 30 s stays | no gap over 11 s between stored samples; no wait over 40 s while calm; a third pair whose replicas fall silent for 15 s |
+| OTLP's 200 acknowledges all but what `partial_success` counts | a gauge that is read back, sent at times with a delta sum |
+
+Runs in network namespaces and the one with default checkpoints had two gateways. The others had three, the number at which primaries gather frames.
+
+| run | faults | samples acknowledged | answers checked | queries refused |
+|---|---|---|---|---|
+| scripted | as at 75c7198, and the gateways restart too | 2,064,115 | 52,157 | 925 |
+| random | as at 75c7198 | 904,229 | 23,483 | 0 |
+| partitions | the same | 1,252,274 | 31,471 | 868 |
+| clocks and disks | the same | 1,104,571 | 29,051 | 0 |
+| broken links | links from gateways to nodes, then with a node killed, paused or emptied meanwhile | 998,803 | 26,548 | 0 |
+| changing members | all eleven restart in turn, a node is added, one is decommissioned, two restarts with 100 ms an fsync | 786,235 | 20,912 | 0 |
+| power, checkpoints every 8 s | 7 cuts of all, and 5 of a node or of controllers | 1,010,528 | 21,849 | 0 |
+| power, each fsync 15 ms late | 8 and 5 | 872,637 | 21,472 | 0 |
+| power, default checkpoints | 4 and 2 | 1,932,245 | 51,530 | 0 |
+| power, 16 shards, steady scrapes | 8 and 6 | 1,282,477 | 37,765 | 0 |
+
+In all, 24.8 million points were compared exactly, 3.6 million of them for the new wide queries. 8,314 were bounded and 176,470 skipped for a write in
+flight. Queries were refused only where several nodes were out of a gateway's reach, and 7,698 got no reply from a gateway that was down.
+New shapes were served within 11 s when calm, and within 60 s under faults. While members changed, none of 26,754 requests behind
+`/-/ready` failed. A broken link cost a write 2.2 s at most, which closes finding 5 below. The pairs changed writer 56 times, with gaps of 6 s at most.
+
+**The finding.** A standby's 30 s are counted in each gateway's memory, and a request waits there for 15 s. With retries in round robin over three
+gateways, a takeover took 46 s with no fault. In a trial with a rolling restart it took 77 s. In two of the power runs no gateway lived long enough for any takeover, so
+those runs say nothing about it. The standby keeps its samples meanwhile. I found this in a trial before the freeze. **It is not fixed,** and
+[pairs](../docs/pairs.md) now says so.
+
+Other runs at 0b2d2c5:
+
+- [The simulation](simulation.md) passed 100,000 seeds of each of its two random tests.
+- `TestFeaturesCrossed` with 400 crossings **fails at seed 174,** and passes the other 399, with 279,947 answers. I printed the values behind it.
+  At two steps with the same samples, `predict_linear` gives 37.70564217857143 twice, and Prometheus gives …144 and …153. `count_values` then makes one series
+  where Prometheus makes two. That is rounding, which the promise allows. I left the test as it is.
+- [The starved chaos run](faults.md#the-starved-run-at-0b2d2c5) has its own entry.
+
+### Does it still bite?
+
+| planted | what happened |
+|---|---|
+| 16 faults in a clean record | each was noticed. The stale read at first was not, since no write happened to be in flight for the queries that it picked. It now picks ones that always have some |
+| a value that is shared between summaries is changed when it is taken | 1,055 wrong answers, so the load reaches the sharing |
+| shared values are kept after a rewrite or an append | **not noticed** in 130 s. It probably takes a write in the middle of one visit |
+| the fix of 57f75ee, for a backlog that is repaired before its series is seen again, is taken out | **not noticed** in 130 s |
+
+So the record does not see narrow races inside a node. Those rest on the summaries' own tests.
+
+I corrected the new check of gaps once, in the trial: it took samples that a standby still held at the end of a run for lost ones.
+
+Not tested: separate machines, a real device's cache, distinct counts, retention, backup, the limits, overload, TLS, flipped bits, replies of many megabytes,
+and anything near full load. A run had 24,000 to 35,000 series.
+
+### Tests that were changed after cae0bef, and three earlier edits
+
+None is looser, so I changed none.
+
+| test | verdict |
+|---|---|
+| chaos' check of epochs in a flood, and `TestAMoveIsNoFailover` (d2de8c4) | The old one was wrong: balancing may change a primary and change it back. The new one excuses only shards whose placement changed, and the views that a settling shard was owed. A failure cannot hide there: balancing skips a shard with a member that is down, and the nodes' count of failovers must still not rise |
+| `TestLongWorkFollowsWhatIsSpare` (9ac7b45, 5f3a9b3) | Outdated, since the floor that it asserted is gone. It now asserts the new rule's rates to 5%, which is as tight, and a late scan too |
+| the tests of columns, memos, early folding and layers, the host's rig, and the fakes of `Start` | New arguments, names or cases. No assertion is weaker |
+| e16c206 | Right, and stricter. The recovery tests compare whole epochs, and `setView` still asserts the count of views |
+| `oracle.Queryable` gives only the range of the select hints | Right. Prometheus' own storage trims in that way |
+| the hooks in the engine's `world_test.go` | They only add: a count of ticks, a lock for replacing a shard, and histograms |
+| `TestRawSamplesObeyThePlanVersionToo` | It still reaches the raw path, because settled parameters of another plan version fall back to it. It fails if the raw samples' version is ignored, and also if the parameters' is |
+
+# The first two checks
+
+The second checker wrote the rest of this page, at 75c7198. There too no acknowledged sample was lost, no answer was wrong and nothing crashed,
+through 24 power cuts of every member. Separate machines were requested three times, and none could be started.
 
 ## The promises
 

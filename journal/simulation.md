@@ -25,6 +25,7 @@ After the changes in `fencing.md` and to learners, the same seeds were run again
 one copy to two while a view that ended a move under the old map was on its way. The shard was left with one copy, the map promised two, and
 the simulator took that disk. "A proposal is safe however late" had this one exception, and the controller now refuses such a view.
 All 100,000 then passed at `f13af80`, in 401 s on 2 cores with `GOGC=1600`: 38.7 million acknowledged writes, 3.8 million views, and a slowest failover of 3.42 s.
+They passed again at `0b2d2c5`, as did 100,000 seeds of losses of the controllers' log, in 845 s together on 2 shared cores.
 
 ## What it found
 
