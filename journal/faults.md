@@ -168,7 +168,7 @@ The run at 18ecf34 got through `flip-block` in 14 s, and through 24 faults with 
 It then **failed** too: `add-node` had not finished moving shards after three minutes, which ends a run. The moves never stopped for good, but went from
 1 to 93 in ten seconds, as Raft's commits and copies timed out on the disk. Tasks waited for that disk 58% of the time, partly for a second cluster that I had just started,
 and the load average passed 1,000. Earlier in the run two nodes and the controllers had all stood still for a minute, and gone on within the same two seconds.
-I take the disk for the cause, and changed nothing. **So that command has not passed yet**, and needs a machine of its own.
+I take the disk for the cause, and changed nothing. **So that command had not passed then.** It [did later](#the-starved-run-at-0b2d2c5).
 
 Three other runs at 246a345, none of which stands in for it:
 
@@ -178,6 +178,25 @@ Three other runs at 246a345, none of which stands in for it:
 - The other 20 faults and `add-node`, with 64 shards and the ledger alone, had no finding. One query failed at a stopped gateway in `rolling-restart`, whose clients do not
   follow `/-/ready`. Two floods after them each **failed** the old check of epochs, for one shard, while the nodes counted no failover. Shards were being rebalanced throughout, so I
   suspect a move that was ending at the first look, or that went there and back. I did not confirm that, and left the check as it is.
+
+## The starved run at 0b2d2c5
+
+The independent checker ran the same command once, on the frozen commit, and it **passed**: all 44 faults in 20 minutes, with every promise kept.
+
+```sh
+GOMAXPROCS=2 taskset -c 10-11 bin/tidemark-bench chaos --tidemark bin/tidemark --scale 0.005 --seed 11 --queries 600 --calm 20s
+```
+
+It checked 14,152 acknowledged writes and 23,994 answers, and compared 123 more with Prometheus' engine.
+
+- `add-node`, which ended the last run, was whole after 53 s, and `flip-block` after 2 s.
+- 267 queries failed, all in faults that allow it: every process killed, two nodes at once, a flurry, or their own gateway down.
+- It missed two targets, which does not fail a run. The share of summary answers fell to 72% in `restart-node` and to 68% in `pause-node`.
+- The longest write took 3.2 to 4.1 s around a kill, a pause or a restart of one node, 6.4 s with a deaf node, and 26 s in `old-in-flurry`.
+- These 44 faults include no flood, so the replaced check of epochs did not run.
+
+The machine was shared, but its disk was much quieter: tasks waited for it 24% of the time in the worst minute, during the warm-up, and 3 to 18%
+during the faults, against 58% in the last run. The code had also [changed for slow disks](slow-disk.md). This run cannot say which of the two made the difference.
 
 ## Gaps that were left, and are closed
 

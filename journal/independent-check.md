@@ -7,7 +7,7 @@ The third repeated the whole check on 0b2d2c5, the commit at which the latest ro
 **At 0b2d2c5 no acknowledged sample was lost, no answer was wrong and nothing crashed,** through 27 power cuts of every member at
 once and the other faults below. **One documented time was untrue:** a pair's takeover can take longer than 30 s.
 
-**It all ran on one shared machine,** so power cuts, clock steps, slow disks and lost machines were imitated. Up to five clusters shared
+**It all ran on one shared machine,** so power cuts, clock steps, slow disks and lost machines were imitated. Up to six clusters shared
 eight cores, with their data in memory, so the times here measure nothing about speed.
 
 ## The check at 0b2d2c5
@@ -40,7 +40,8 @@ Runs in network namespaces and the one with default checkpoints had two gateways
 | power, 16 shards, steady scrapes | 8 and 6 | 1,282,477 | 37,765 | 0 |
 
 In all, 24.8 million points were compared exactly, 3.6 million of them for the new wide queries. 8,314 were bounded and 176,470 skipped for a write in
-flight. Queries were refused only where several nodes were out of a gateway's reach, and 7,698 got no reply from a gateway that was down.
+flight. Queries were refused only where a gateway was cut off from several nodes, and when everything restarted with one node on an old disk and another down.
+Another 7,698 got no reply from a gateway that was down.
 New shapes were served within 11 s when calm, and within 60 s under faults. While members changed, none of 26,754 requests behind
 `/-/ready` failed. A broken link cost a write 2.2 s at most, which closes finding 5 below. The pairs changed writer 56 times, with gaps of 6 s at most.
 
@@ -55,13 +56,13 @@ Other runs at 0b2d2c5:
 - `TestFeaturesCrossed` with 400 crossings **fails at seed 174,** and passes the other 399, with 279,947 answers. I printed the values behind it.
   At two steps with the same samples, `predict_linear` gives 37.70564217857143 twice, and Prometheus gives …144 and …153. `count_values` then makes one series
   where Prometheus makes two. That is rounding, which the promise allows. I left the test as it is.
-- [The starved chaos run](faults.md#the-starved-run-at-0b2d2c5) has its own entry.
+- [The starved chaos run](faults.md#the-starved-run-at-0b2d2c5) passed.
 
 ### Does it still bite?
 
 | planted | what happened |
 |---|---|
-| 16 faults in a clean record | each was noticed. The stale read at first was not, since no write happened to be in flight for the queries that it picked. It now picks ones that always have some |
+| 16 faults in a clean record | each was noticed. The stale read at first was not, probably since no write happened to be in flight for the queries that it picked. It now picks ones that always have some |
 | a value that is shared between summaries is changed when it is taken | 1,055 wrong answers, so the load reaches the sharing |
 | shared values are kept after a rewrite or an append | **not noticed** in 130 s. It probably takes a write in the middle of one visit |
 | the fix of 57f75ee, for a backlog that is repaired before its series is seen again, is taken out | **not noticed** in 130 s |
