@@ -1,0 +1,73 @@
+# Full load on separate machines
+
+What broke at each size, once nodes had a real network between them. [fleet.md](fleet.md) has the rehearsals on one machine, and
+[docs/scale.md](../docs/scale.md) the current figures. Every figure here is one run.
+
+## The machines that we had
+
+The plan was 100 machines of two cores for 400 nodes, and 250 machines for 1,000. The provider gave about 14 machines every ten or
+fifteen minutes and refused the rest, so we took larger ones and ended with 54 for the nodes: 31 of two cores, 13 of four and 10 of
+eight. That is about the cores that we had planned, in half the failure domains. Traffic runs through user-space tunnels on the
+machines' own cores, with a round trip of at least 2 ms.
+
+## 25 and 100 nodes: nothing broke, and that misled me
+
+| | commit | panel p50 / p99, ms | ad hoc p99 | from summaries | cores |
+|---|---|---|---|---|---|
+| 25 nodes on 6 machines, a sixteenth of full load | f8f8c83 | 13 / 42 | 76 | 93% | 1.8 |
+| 100 nodes on 18 machines, a quarter | 24783bd | 14 / 77 | 158 | 90% | about 8.5 |
+
+I multiplied, and expected 29 to 34 cores at 400 nodes. The warning was in the second report: fleet-wide first loads took 1.4 s, against
+0.08 s at a quarter of the size.
+
+## 400 nodes: a collapse
+
+At 4504fe9, on 28 machines with 116 cores, all 2,000 dashboards started cold. The nodes used 90 cores and never recovered in five minutes:
+the median panel took 180 ms, 1.9% failed, and **writes fell almost four minutes behind**.
+
+The cost of summaries is not linear in the load. A fleet-wide dashboard reads all series of its metrics, and both the series and the
+number of such dashboards grow with the scale. The plan held 142 million member series over 12 million stored ones:
+
+| members of a summary | summaries | members in all, millions | GB |
+|---|---|---|---|
+| under 1,000 | 7,879 | 1.1 | 0.8 |
+| to 10,000 | 1,917 | 6.1 | 3.0 |
+| to 100,000 | 1,030 | 31 | 14.5 |
+| to a million | 156 | 54 | 16.0 |
+| more | 25 | 50 | 9.8 |
+
+Four metrics had 120 million of them, so their shards had nearly all the work. Three things then fed each other.
+
+- Each summary loaded and evaluated its members by itself. When upkeep fell behind, every read did that work again: 46% of a hot node's CPU.
+  See [shared upkeep](shared-upkeep.md).
+- Each of up to 31 nodes on a machine sized its scans as if it had all the cores, wide reads timed out with their work wasted, and hedges
+  repeated them. See [shared cores](shared-cores.md).
+- A sender has one request in flight, and fills one about every second. Once an acknowledgement takes longer than that, its backlog only grows.
+
+The check reported 14 of 43 answers as different. It assumes that the other load generators' writes are at most 30 s late, and they were
+230 s late, so that run says nothing about correctness either way.
+
+## 400 nodes again: one query stalls a gateway
+
+At 74e5cb6, with those fixes, 168 cores and `GOMAXPROCS=2`, a cold start settled in two minutes. It then used 48 cores, and the p99 of
+each 20 s was 116 to 178 ms. I changed the code and the cores together, so I cannot say how much each gave. Answers were not checked.
+
+In one stretch of 20 s the p99 was 12 s, and about 20 queries were refused because nodes "did not reply". One gateway went from 3 to 10.5 GB:
+two ad hoc queries were bringing it gigabytes, on the connections that probes and small replies use. See [bulk replies](bulk-replies.md).
+
+## 1,000 nodes
+
+The control plane needed no change after the rehearsal. What had looked like trouble on six cores (a cold start of 58 s with 1,035 members
+marked down, and a restart that did not finish) did not show on 194, although by then the leader had also been made more patient.
+
+The data plane did not hold the headroom column. At 9ac7b45, 30 million series and 7.5 million samples a second went in, but with only full
+load's 40,000 queries a minute starting cold, the nodes used 141 of their 194 cores, 3.6% of panels failed, and writes fell two minutes behind.
+The largest metrics are still on 24 or 48 shards, so 2.5 times the series is 2.5 times the work for the same few nodes, and the other 600 nodes do
+not help them. That build also throttled long scans too hard (fixed in 5f3a9b3), and its nodes had 1 GiB each. I did not run it again. One of
+eight checked answers differed, with the same broken assumption as above.
+
+## Mistakes of method
+
+- Parts of a run took their start from their own clocks, rounded, and once rounded differently. Twice more the start had passed before the
+  history was loaded. `--duration 0` and `--resume` exist to avoid the guess, and I should have used them so from the first.
+- The sampler of CPU missed five of the 100 nodes, so that figure is 8.1 measured plus their share.
