@@ -71,3 +71,34 @@ eight checked answers differed, with the same broken assumption as above.
 - Parts of a run took their start from their own clocks, rounded, and once rounded differently. Twice more the start had passed before the
   history was loaded. `--duration 0` and `--resume` exist to avoid the guess, and I should have used them so from the first.
 - The sampler of CPU missed five of the 100 nodes, so that figure is 8.1 measured plus their share.
+
+## 400 nodes for twenty minutes
+
+2236416 held full load on 61 cores, with a panel p99 of 135 ms against the target of 100. It had more cores to use than the run that settled at 48,
+the default `GOMAXPROCS`, another seed, and 24 minutes for wide dashboards to pile up; I did not separate those.
+
+1.8% of panels took over 100 ms. Of those 11,630, at least 5,400 were fleet-wide: 1,914 histogram quantiles (median 70 ms), 898 joins (182 ms), 564 sums
+and 525 `topk`. The rest are ordinary panels, which I take to be waiting behind those on a node or a gateway. On the hottest node that I looked at, 1% of
+summary reads took over 25 ms, and a wide panel waits for the slowest of up to 48 such nodes. 41% of range queries missed their gateway's cache, because
+four gateways took turns and each must see a panel for itself.
+
+Most failures were 422 for over 2.4 GiB on the gateway, on fleet-wide panels. The slowest report names one of them, a join of `http_requests_total` with an
+info metric by pod, summed by version and route. The shards can only reduce that to a group for each pod and route.
+
+What I would try next, in this order:
+
+1. Send the small side of an info join to the shards, so that they can finish the aggregation. That should remove the failures and the worst tail.
+2. Let gateways hand a dashboard to the one that has it cached, or tell operators to balance on the dashboard's header.
+3. One watermark for a series instead of one for each summary that it is in, and spreading a wide read over all three replicas.
+
+## Faults at full load: the rolling restart
+
+A destroyed machine, a half push, a power cut and a partition each moved the p99 by a quarter at most. The rolling restart, which I had thought the gentlest, failed
+1,866 panels. At 25 nodes it had failed none and kept 96% of panels on summaries, because a node there warms up in seconds.
+
+Each machine waited for `tidemark status` to pass, as the manual said. That means that every shard has its copies, and nothing about summaries, which are not saved. Machines
+that share shards are neighbours in the order that I restarted them in, so both warm replicas of a shard lost their summaries within ten seconds. The widest panels then took the
+exact path together, and competed with the warm-up that would have cured them. Answers stayed right. **It is not fixed.** `status`, or a stopping node, should wait until the other
+warm replica covers its summaries, as a move already does.
+
+The destroyed machine was rebuilt after five and a half minutes, not three. The leader changed twice meanwhile, and the time fits a count that starts again with each leader.
