@@ -102,3 +102,11 @@ exact path together, and competed with the warm-up that would have cured them. A
 warm replica covers its summaries, as a move already does.
 
 The destroyed machine was rebuilt after five and a half minutes, not three. The leader changed twice meanwhile, and the time fits a count that starts again with each leader.
+
+## Three times the queries
+
+Nine gateways and 120,000 queries a minute saturated the nodes (142 cores), and writes fell three minutes behind again. So pacing the scans has raised the load at which ingest starves,
+and has not put ingest first. The test was harsh: 4,000 new dashboards at once, a minute after the rolling restart.
+
+Eleven of 32 checked answers differed. The five that the report prints are all within seven steps of the newest one compared, where late writes would show. That fits, and is not proof.
+The check should learn the other parts' progress instead of assuming it, since an overload is where one most wants it.
