@@ -117,3 +117,24 @@ At scale 0.02 with 20 minutes of history and two gateways, growing took 59 s and
 None of 1,895 queries and 4,463 writes failed, and 0 of 134 checked answers differed. Panel p99 was 290 ms and the slowest write 1.6 s, on 6 cores. The
 time follows the throttle on moves, not the data. The three first nodes ended with a third of the mean in series: a shard weighs 1,000 series more than it
 holds, which outweighs data this small, and they shed their heaviest first.
+
+## The control plane on one machine
+
+Measured by [`tidemark-bench epochs`](../docs/benchmark.md#plan-epochs), with three controllers, two gateways, the secret and tokens on, and no data.
+All processes shared 6 cores of a busy 32-core AMD EPYC virtual machine, the nodes at the lowest priority and with one thread each. So the
+times are mostly waits for a core. The first two columns are ef3ebe0 on tmpfs, and the third is a build of shortly before, on a disk.
+
+| | 400 nodes | 1,000 nodes | 1,000 nodes, 40,000 summaries |
+|---|---|---|---|
+| a version of 100 summaries, from commit to use everywhere, s | 0.40, 0.26 | 1.4, 0.8 | 2.9, 1.8, 1.8, 2.2 |
+| the leader's cores, and resident MB | 0.15, 150 | 0.25, 460 | 0.29, 850 |
+| an idle node's share of a core: median, most | 0.24%, 0.48% | 0.23%, 0.45% | 0.24%, 0.33% |
+| its resident MB, about 25 of them the program's shared pages: median, most | 35, 38 | 38, 47 | 49, 55 |
+| leader killed, or paused, until the next has published a version, s | | | 3.7, 3.7 |
+| members marked down in those failovers | | | 0, and 1 for 0.1 s |
+| cold start: seconds, elections, members marked down | 9.5, 1, 0 | 58, 1, 1,035 | |
+| connections that a node dialled in it: median, most | 7, 14 | 11, 31 | |
+| kill and restart of everything, the same three | 11.5, 1, 0 | not measured | unfinished after 98 s |
+
+A thousand nodes cannot start together on 6 cores without some falling silent for seconds. The table's starts were measured with a fixed 4 s until a
+member is marked down. With the [longer wait](operations.md) for a fleet that starts together, 200 nodes on one core had none marked down, against 88.
