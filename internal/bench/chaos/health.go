@@ -6,9 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"net/http"
-	"regexp"
 	"slices"
-	"strconv"
 	"time"
 
 	"harborline.example/tidemark/internal/bench/client"
@@ -75,17 +73,12 @@ func (f *fleet) trail(ctx context.Context) (looks []status) {
 
 // suspicions sums the views that the nodes have proposed for a failure. Unlike epochs, it covers shards that are moving.
 func (f *fleet) suspicions(ctx context.Context) (sum float64, err error) {
-	counter := regexp.MustCompile(`(?m)^tidemark_replication_failovers_total (\S+)$`)
 	for _, m := range f.all(node) {
-		page, err := m.client.Get(ctx, "/metrics")
-		found := counter.FindSubmatch(page)
-		if found == nil {
-			return 0, errors.Join(fmt.Errorf("%s does not count its failovers", m.id), err)
-		}
-		n, err := strconv.ParseFloat(string(found[1]), 64)
-		if sum += n; err != nil {
+		n, err := m.metric(ctx, "tidemark_replication_failovers_total")
+		if err != nil {
 			return 0, err
 		}
+		sum += n
 	}
 	return sum, nil
 }

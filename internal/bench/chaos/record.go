@@ -4,7 +4,7 @@ import (
 	"context"
 	"encoding/json"
 	"fmt"
-	"regexp"
+	"math"
 	"strconv"
 	"sync"
 	"time"
@@ -157,16 +157,14 @@ func (r *record) audit(ctx context.Context, g *member) error {
 
 // watch notes each member's plan version and the plan's summaries, once a second until ctx ends.
 func (r *record) watch(ctx context.Context, f *fleet) {
-	gauge := regexp.MustCompile(`(?m)^tidemark_member_plan_version (\d+)$`)
 	for client.SleepUntil(ctx, time.Now().Add(time.Second)) {
 		round, cancel := context.WithTimeout(ctx, time.Second)
 		var asking sync.WaitGroup
 		for _, m := range f.all(node, gateway) {
 			asking.Go(func() {
-				page, _ := m.client.Get(round, "/metrics") // a member that is down has no version
-				if found := gauge.FindSubmatch(page); found != nil {
-					v, _ := strconv.ParseUint(string(found[1]), 10, 64)
-					r.noteVersion(m.id, v)
+				// A member that is down has no version, and one that is catching up reports NaN.
+				if v, err := m.metric(round, "tidemark_member_plan_version"); err == nil && !math.IsNaN(v) {
+					r.noteVersion(m.id, uint64(v))
 				}
 			})
 		}

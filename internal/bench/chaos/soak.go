@@ -7,7 +7,6 @@ import (
 	"io"
 	"maps"
 	"math/rand/v2"
-	"regexp"
 	"slices"
 	"strconv"
 	"text/tabwriter"
@@ -85,7 +84,6 @@ func (f *fleet) follow(ctx context.Context) (trend Trend) {
 func (f *fleet) use(ctx context.Context) map[string]float64 {
 	ctx, cancel := context.WithTimeout(ctx, 5*time.Second)
 	defer cancel()
-	gauge := regexp.MustCompile(`(?m)^go_goroutines (\d+)$`)
 	use := map[string]float64{}
 	f.eachProcess(func(m *member, p procfs.Proc) {
 		if status, err := p.NewStatus(); err == nil {
@@ -96,9 +94,9 @@ func (f *fleet) use(ctx context.Context) map[string]float64 {
 		}
 		use["disk MB"] += float64(usage.Disk(m.dir)) / 1e6
 		if f.spared(m) {
-			page, _ := m.client.Get(ctx, "/metrics") // a missing reading only leaves the median to the others
-			if found := gauge.FindSubmatch(page); found != nil {
-				use[m.id+" goroutines"], _ = strconv.ParseFloat(string(found[1]), 64)
+			// A missing reading only leaves the median to the others.
+			if n, err := m.metric(ctx, "go_goroutines"); err == nil {
+				use[m.id+" goroutines"] = n
 			}
 		}
 	})
