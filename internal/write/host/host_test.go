@@ -272,20 +272,3 @@ func TestANodeRelaysFramesToMembersOnly(t *testing.T) {
 	_, err := r.pool.Call(t.Context(), via, batch.RelayMethod, relay.Append(nil))
 	require.ErrorContains(t, err, "knows of no stranger")
 }
-
-func TestACopyDoesNotWaitForCheckpointsThatAreQueued(t *testing.T) {
-	t.Parallel()
-	r := newRig(t, 3, 1, shortLog)
-	r.trimmed()
-	r.kill(2)
-	require.NoError(t, os.RemoveAll(r.nodes[2].dir))
-	for _, h := range []*Host{r.host(0), r.host(1)} {
-		for range cap(h.publishing) {
-			h.publishing <- struct{}{}
-			defer func() { <-h.publishing }()
-		}
-	}
-	r.write()
-	r.start(2)
-	r.heal()
-}

@@ -61,16 +61,26 @@ func TestShardsThatAreDroppedTogetherShareAnFsync(t *testing.T) {
 	require.Empty(t, r.host(0).cfg.Store.Shards())
 }
 
+func TestACopyDoesNotWaitForCheckpointsThatAreQueued(t *testing.T) {
+	t.Parallel()
+	copiesWhileFull(t, func(h *Host) chan struct{} { return h.publishing })
+}
+
 func TestACopyDoesNotWaitForCheckpointsThatHaveNotBegun(t *testing.T) {
 	t.Parallel()
+	copiesWhileFull(t, func(h *Host) chan struct{} { return h.capturing })
+}
+
+// copiesWhileFull rebuilds an empty node while every slot for one stage of its peers' checkpoints is taken.
+func copiesWhileFull(t *testing.T, slots func(*Host) chan struct{}) {
 	r := newRig(t, 3, 1, shortLog)
 	r.trimmed()
 	r.kill(2)
 	require.NoError(t, os.RemoveAll(r.nodes[2].dir))
 	for _, h := range []*Host{r.host(0), r.host(1)} {
-		for range cap(h.capturing) {
-			h.capturing <- struct{}{}
-			defer func() { <-h.capturing }()
+		for range cap(slots(h)) {
+			slots(h) <- struct{}{}
+			defer func() { <-slots(h) }()
 		}
 	}
 	r.write()
