@@ -90,7 +90,10 @@ func New(cfg Config) *Feed {
 			n = len(f.senders)
 			filling[source.Lag] = n
 			s := &sender{lag: source.Lag, own: cfg.Part.Owns(n), turn: make(chan struct{}, 1)}
-			s.acked.Store(max(cfg.Origin-1, cfg.Loaded-s.lag))
+			s.acked.Store(cfg.Origin - 1)
+			if s.own {
+				s.acked.Store(max(cfg.Origin-1, cfg.Loaded-s.lag))
+			}
 			s.sent.Store(s.acked.Load())
 			f.senders = append(f.senders, s)
 		}

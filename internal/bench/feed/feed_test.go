@@ -194,3 +194,32 @@ func BenchmarkFeed(b *testing.B) {
 		})
 	}
 }
+
+func TestAPartCountsOnlyOnWhatAnotherHasAnnounced(t *testing.T) {
+	w, server := newWorld(t, 0.0005, false), benchtest.Start(t, benchtest.Options{})
+	origin := time.Now().Add(-10 * time.Minute).UnixMilli()
+	part := func(index int, loaded int64) *feed.Feed {
+		return feed.New(feed.Config{World: w, Receiver: server.Client, Part: feed.Part{Index: index, Of: 2}, Origin: origin, Loaded: loaded})
+	}
+	ahead, behind := part(0, origin+590_000), part(1, origin+300_000)
+	var theirs []*world.Source
+	for _, s := range w.Sources {
+		if _, own := behind.Share([]*world.Source{s}); own {
+			theirs = append(theirs, s)
+			require.Equal(t, origin-1, ahead.Acked().Of(s))
+		}
+	}
+	require.NotEmpty(t, theirs)
+
+	ctx, cancel := context.WithCancel(t.Context())
+	var conferring sync.WaitGroup
+	conferring.Go(func() { ahead.Confer(ctx, server.Client) })
+	conferring.Go(func() { behind.Confer(ctx, server.Client) })
+	require.Eventually(t, func() bool { return ahead.Acked().Of(theirs[0]) >= origin }, time.Minute, 10*time.Millisecond)
+	cancel()
+	conferring.Wait()
+	for _, s := range theirs {
+		require.Equal(t, behind.Acked().Of(s), ahead.Acked().Of(s))
+		require.Greater(t, ahead.Sent().Of(s), time.Now().UnixMilli()-s.Lag)
+	}
+}

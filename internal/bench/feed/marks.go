@@ -9,9 +9,8 @@ import (
 	"harborline.example/tidemark/internal/bench/world"
 )
 
-// Settle is how far behind another part's senders are assumed to be, at most, with the error of its clock. A merged
-// report says whether that held.
-const Settle = 30 * time.Second
+// clockError is how far ahead of this part's clock another's is assumed to be, at most.
+const clockError = 30 * time.Second
 
 // Marks gives a time for every source: its samples up to that time are in some state, and later ones are not.
 type Marks struct {
@@ -22,24 +21,27 @@ type Marks struct {
 // Of returns the mark of a source.
 func (m Marks) Of(s *world.Source) int64 { return m.times[m.senderOf[s.ID]] }
 
-// Acked marks the samples that have been acknowledged. Take it before sending a query: the answer must count them.
+// Acked marks the samples that have been acknowledged. Take it before sending a query: the answer must count them. Of
+// other parts it knows what Confer has learnt.
 func (f *Feed) Acked() Marks {
-	return f.marks(-Settle, func(s *sender) int64 { return s.acked.Load() })
+	return f.marks(func(s *sender) int64 { return s.acked.Load() })
 }
 
 // Sent marks the samples that have left. Take it after reading an answer: that cannot have counted any others.
 func (f *Feed) Sent() Marks {
-	return f.marks(Settle, func(s *sender) int64 { return s.sent.Load() })
+	due := time.Now().Add(clockError).UnixMilli()
+	return f.marks(func(s *sender) int64 {
+		if !s.own {
+			return due - s.lag
+		}
+		return s.sent.Load()
+	})
 }
 
-func (f *Feed) marks(margin time.Duration, own func(*sender) int64) Marks {
+func (f *Feed) marks(of func(*sender) int64) Marks {
 	m := Marks{f.senderOf, make([]int64, len(f.senders))}
-	foreign := time.Now().Add(margin).UnixMilli()
 	for i, s := range f.senders {
-		m.times[i] = foreign - s.lag
-		if s.own {
-			m.times[i] = own(s)
-		}
+		m.times[i] = of(s)
 	}
 	return m
 }

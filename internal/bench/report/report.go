@@ -9,10 +9,8 @@ import (
 	"fmt"
 	"os"
 	"slices"
-	"time"
 
 	"harborline.example/tidemark/internal/bench/client"
-	"harborline.example/tidemark/internal/bench/feed"
 	"harborline.example/tidemark/internal/bench/world"
 )
 
@@ -201,11 +199,7 @@ func (r *Report) Verdict() error {
 	if r.Check.Wrong == 0 {
 		return nil
 	}
-	err := fmt.Errorf("%d of %d checked answers differ from Prometheus' engine", r.Check.Wrong, r.Check.Answers)
-	if r.Setup.Of > 1 && time.Duration(r.Writes.WorstMillis)*time.Millisecond > feed.Settle/2 {
-		err = fmt.Errorf("%w, but writes lagged by %d ms, more than the parts assume of each other", err, r.Writes.WorstMillis)
-	}
-	return err
+	return fmt.Errorf("%d of %d checked answers differ from Prometheus' engine", r.Check.Wrong, r.Check.Answers)
 }
 
 // Merge adds other parts of the same run.

@@ -111,6 +111,7 @@ func (s *Session) live(ctx context.Context) error {
 	group, running := errgroup.WithContext(ctx)
 	writing, stopWriting := context.WithCancel(running)
 	group.Go(func() error { return s.Feed.Live(writing) })
+	group.Go(func() error { s.Feed.Confer(writing, s.Client); return nil })
 	group.Go(func() error {
 		defer stopWriting()
 		return s.measure(running)
