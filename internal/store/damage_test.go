@@ -15,6 +15,7 @@ import (
 	"harborline.example/tidemark/internal/store"
 	"harborline.example/tidemark/internal/store/storetest"
 	"harborline.example/tidemark/internal/wire"
+	"harborline.example/tidemark/internal/write/batch"
 )
 
 // onDisk returns a shard with one segment, which holds samples and retired series, and that segment's path.
@@ -145,6 +146,20 @@ func TestAConflictCheckAgainstDamageStopsTheShard(t *testing.T) {
 	entry := entryOf(fleetLabels(0, 5, 100), 5, 9)
 	require.Empty(t, other.Entry(entry).Rejects)
 	require.ErrorIs(t, sh.Apply(cluster.Position{Epoch: 1, Index: 1000}, entry, nil), store.ErrCorrupt)
+	_, err := sh.Checkpoint()
+	require.ErrorIs(t, err, store.ErrCorrupt)
+}
+
+// The entry's first sample could not be checked or stored, so no later one may make the entry look applied.
+func TestABacklogSentOverDamageStopsTheShard(t *testing.T) {
+	sh, seg := onDisk(t)
+	require.NoError(t, os.Truncate(seg, 0))
+	var backlog batch.Builder
+	ref := backlog.Define(fleetLabels(0, 5, 100))
+	for at := int64(6); at < 12; at++ {
+		backlog.Float(ref, at, 9)
+	}
+	require.ErrorIs(t, sh.Apply(cluster.Position{Epoch: 1, Index: 1000}, backlog.Append(nil), nil), store.ErrCorrupt)
 	_, err := sh.Checkpoint()
 	require.ErrorIs(t, err, store.ErrCorrupt)
 }

@@ -87,6 +87,9 @@ func (sh *Shard) around(ws *windows, slot uint32, t int64) (*window, error) {
 
 // putLate is put for a sample that is not later than its series' newest.
 func (sh *Shard) putLate(slot uint32, t int64, v float64, h *histogram.FloatHistogram, ws *windows) batch.Cause {
+	if sh.err != nil { // a window may be half loaded, and Apply fails anyway
+		return 0
+	}
 	s := &sh.live.series[slot]
 	if e := sh.extras[s.key]; e != nil && e.Vacant(t) && ws.bySlot[slot] == nil {
 		sh.storeLate(slot, e, t, v, h)
