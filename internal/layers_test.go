@@ -37,7 +37,7 @@ func TestImportsRunOneWay(t *testing.T) {
 		{"./store", "./read ./plan ./write/host ./write/replica ./write/wal", "the store knows log entries, and not who reads or replicates them"},
 		{"./write", "./read ./plan", "a write does no work per summary or query"},
 		{"./read", "./write/host ./write/replica ./write/wal ./write/route ./plan/planner ./cluster/member", "reads get leases and plans through interfaces"},
-		{"./read/engine ./read/gather ./read/cache ./write/route ./role/gateway ./role/controller", "./store", "only nodes hold samples"},
+		{"./read/engine ./read/gather ./read/cache ./read/exchange ./write/route ./role/gateway ./role/controller", "./store", "only nodes hold samples"},
 		{"./bench/check ./bench/oracle ./bench/world", "./store ./read ./write ./plan", "the checker shares no code with what it checks"},
 		{"./write/replica ./plan/adopt ./plan/planner ./cluster/assign ./cluster/fence ./read/split", "os net syscall ./rpc", "protocol logic has no I/O"},
 	} {

@@ -76,6 +76,8 @@ type Entry struct {
 	Grid       leaf.Grid
 	Sources    []Source
 	ErrorBound float64
+	// Shared is the grid of the last ancestor that came from another gateway or went to one, if any did.
+	Shared leaf.Grid
 
 	columns   []column // sorted by labels
 	notes     []string // includes those of every step
@@ -121,7 +123,7 @@ func (e *Entry) Check(want leaf.Grid, t *Tail) int {
 func (e *Entry) Extend(want leaf.Grid, t *Tail) *Entry {
 	start := max(e.Grid.Start, want.Start-HeadSteps*want.Step)
 	out := e.splice(leaf.Between(start, want.End(), want.Step), t)
-	out.ErrorBound = max(e.ErrorBound, t.ErrorBound)
+	out.ErrorBound, out.Shared = max(e.ErrorBound, t.ErrorBound), e.Shared
 	for i, old := range e.Sources {
 		s := &out.Sources[i]
 		s.Series, s.Groups = max(s.Series, old.Series), max(s.Groups, old.Groups)

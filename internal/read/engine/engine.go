@@ -18,6 +18,7 @@ import (
 	"harborline.example/tidemark/internal/fault"
 	"harborline.example/tidemark/internal/plan/demand"
 	"harborline.example/tidemark/internal/read/cache"
+	"harborline.example/tidemark/internal/read/exchange"
 	"harborline.example/tidemark/internal/read/gather"
 	"harborline.example/tidemark/internal/read/leaf"
 	"harborline.example/tidemark/internal/read/split"
@@ -51,6 +52,8 @@ type Config struct {
 	Patience time.Duration  // how long a query waits out a failover; 0 means gather.DefaultPatience
 	HotReads int            // reads a second from which a summary's queries share rounds; 0 means gather.DefaultHotReads
 	Syntax   parser.Options // the zero value is Prometheus' default
+	// Exchange is how to share cached results with other gateways. New fills in what Config already says.
+	Exchange exchange.Config
 
 	Logger     *slog.Logger
 	Registerer prometheus.Registerer
@@ -67,6 +70,7 @@ type Engine struct {
 	splits   *cache.LRU[splitKey, *query]
 	results  *cache.LRU[cache.Key, *cache.Entry]
 	lateness *cache.Lateness
+	exchange *exchange.Exchange
 	rounds   [64]cache.Rounds[roundKey, *outcome] // by the hash of the text, so that few queries share a lock
 	storm    *stormGate
 	looks    rate                        // of slow queries for their summaries
@@ -104,6 +108,9 @@ func New(cfg Config) *Engine {
 			NoStepSubqueryIntervalFn: func(int64) int64 { return split.SubqueryStep },
 		}),
 	}
+	x := cfg.Exchange
+	x.Pool, x.Results, x.Now, x.Registerer = cfg.Pool, e.results, cfg.Now, cfg.Registerer
+	e.exchange = exchange.New(x)
 	e.register(promauto.With(cfg.Registerer))
 	return e
 }

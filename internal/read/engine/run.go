@@ -148,7 +148,7 @@ func (r *run) begin(ctx context.Context) (err error) {
 func (r *run) answerCached(ctx context.Context) (*outcome, error) {
 	key := cache.KeyOf(r.m.Cluster, r.req.Query, r.want, r.req.Lookback)
 	key.Mode = uint8(r.q.mode)
-	old := r.e.results.Get(key, r.now)
+	old := r.cached(ctx, key)
 	use := "miss"
 	for keep, tries := r.guess(old), 0; keep > 0 && tries < 2; tries++ {
 		p, err := r.evaluate(ctx, keep, old.Sources)
@@ -180,20 +180,26 @@ func (r *run) guess(old *cache.Entry) int {
 	if old == nil {
 		return 0
 	}
+	return old.Guess(r.want, r.changedSince(old.Read))
+}
+
+// changedSince guesses the first step that the writes since a read have touched.
+func (r *run) changedSince(read time.Time) int64 {
 	changed := int64(math.MaxInt64)
 	for _, part := range r.q.Parts {
-		changed = min(changed, r.e.lateness.Oldest(part.Leaf.Metric(), old.Read, r.now)+part.Delay())
+		changed = min(changed, r.e.lateness.Oldest(part.Leaf.Metric(), read, r.now)+part.Delay())
 	}
-	return old.Guess(r.want, changed)
+	return changed
 }
 
 // store replaces old, unless that is a live view and entry is a look at the past.
 func (r *run) store(key cache.Key, old, entry *cache.Entry, use string) {
 	r.e.cacheUses.WithLabelValues(use).Inc()
-	if old != nil && entry.Grid.End() < old.Grid.End() {
-		if age := r.now.UnixMilli() - old.Grid.End(); age >= 0 && age < 2*max(key.Step, time.Minute.Milliseconds()) {
-			return
-		}
+	if old.Outranks(entry, r.now) {
+		return
+	}
+	if r.exchanges(entry) {
+		r.e.exchange.Leave(r.m, key, entry)
 	}
 	r.e.results.Put(key, entry, entry.Bytes()+int64(len(key.Query)), r.now)
 }

@@ -137,10 +137,15 @@ func (g *stormGate) track(q *query, cold bool, now time.Time) (done func(), ok b
 	running, limit := &g.warm, int64(maxWarmQueries)
 	if cold {
 		running, limit = &g.cold, int64(coldPerSlot*cap(g.slots))
-	} else if at := q.stormed.Load(); at == 0 || now.UnixMilli()-at > stormMemory.Milliseconds() {
+	} else if !q.cameWithStorm(now) {
 		return func() {}, true
 	}
 	return func() { running.Add(-1) }, running.Add(1) <= limit
+}
+
+func (q *query) cameWithStorm(now time.Time) bool {
+	at := q.stormed.Load()
+	return at != 0 && now.UnixMilli()-at <= stormMemory.Milliseconds()
 }
 
 // predates reports whether a text is older than a storm that began lately. It should not wait for the storm's rounds.

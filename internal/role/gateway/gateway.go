@@ -14,6 +14,7 @@ import (
 	"harborline.example/tidemark/internal/plan/demand"
 	"harborline.example/tidemark/internal/plan/telemetry"
 	"harborline.example/tidemark/internal/read/engine"
+	"harborline.example/tidemark/internal/read/exchange"
 	"harborline.example/tidemark/internal/read/gather"
 	"harborline.example/tidemark/internal/role/process"
 	"harborline.example/tidemark/internal/web"
@@ -44,9 +45,12 @@ func Run(ctx context.Context, cfg Config) error {
 	p.Defer(writer.Close)
 
 	table := demand.New(demand.Config{Plan: agent.Plan})
+	version, revision := process.Build()
 	reader := engine.New(engine.Config{
 		Source: agent, Pool: p.Pool, Demand: table, Memory: cfg.Memory / 2, NoCache: cfg.NoCache, Logger: p.Logger, Registerer: p.Registry,
+		Exchange: exchange.Config{Self: p.Self.ID, Build: version + " " + revision},
 	})
+	reader.Register(p.Server)
 	agent.SetHooks(member.Hooks{Telemetry: func(bool) []byte {
 		if d := table.Digest(); len(d.Needs)+len(d.Hits) > 0 {
 			return telemetry.Report{Demand: d}.Encode()
