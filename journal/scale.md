@@ -110,3 +110,18 @@ and has not put ingest first. The test was harsh: 4,000 new dashboards at once, 
 
 Eleven of 32 checked answers differed. The five that the report prints are all within seven steps of the newest one compared, where late writes would show. That fits, and is not proof.
 The check should learn the other parts' progress instead of assuming it, since an overload is where one most wants it.
+
+## Were those answers wrong?
+
+No: the check was. Since be9b879 each part writes how far its samples are acknowledged into the store under test, and reads the others' marks back. A side channel
+between the parts would have been independent of the store, but needs ports and addresses. The store cannot cheat by this one, short of inventing a value: hiding a mark only
+makes the check compare fewer steps, and the report counts those.
+
+I overloaded one build (9879a68) twice at the same time, with two parts at `--scale 0.025 --queries 16000 --seed 51`, and twelve nodes and a gateway pinned to one shared core.
+
+| check | writes were late by | answers that differ | steps compared |
+|---|---|---|---|
+| assumes 30 s | 229 s | 12 of 97 | 21,854 |
+| reads the marks | 206 s | 0 of 239 | 63,408 |
+
+The five differences that the old check printed were in the newest six steps, as on the separate machines.
