@@ -44,9 +44,7 @@ func (r *run) above(ctx context.Context, p *pass) error {
 		notes.Merge(res.Warnings)
 	}
 	r.e.evaluations.WithLabelValues(evaluator).Inc()
-	if len(notes) == 0 {
-		return nil
-	}
+	p.notes = notes
 	for text, note := range notes {
 		if errors.Is(note, annotations.HistogramQuantileForcedMonotonicityInfo) {
 			p.TimedFrom = timedFrom
@@ -54,7 +52,6 @@ func (r *run) above(ctx context.Context, p *pass) error {
 			p.Notes = append(p.Notes, text)
 		}
 	}
-	p.warnings, p.infos = notes.AsStrings(r.req.Query, maxNotes, maxNotes)
 	return nil
 }
 
@@ -139,7 +136,8 @@ func (r *run) prometheus(ctx context.Context, p *pass, leaves []promql.Matrix) *
 	}
 	// The query is never closed, since that would recycle the result's memory.
 	stmt := query.Statement().(*parser.EvalStmt)
-	stmt.Expr, stmt.End, stmt.Interval = r.q.Bind(series), time.UnixMilli(r.req.End), time.Duration(r.req.Step)*time.Millisecond
+	end := r.req.End - (r.want.End() - p.Grid.End())
+	stmt.Expr, stmt.End, stmt.Interval = r.q.Bind(series), time.UnixMilli(end), time.Duration(r.req.Step)*time.Millisecond
 	return query.Exec(ctx)
 }
 

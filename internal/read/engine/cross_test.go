@@ -117,6 +117,7 @@ func TestFeaturesCrossed(t *testing.T) {
 		for _, path := range []string{
 			"exact exact", "cached exact", "cached mixed", "cached summary", "uncached summary", "hot summary", "error",
 			"shared reads", "cache hit", "cache longer_tail", "cache discarded", "evaluator columns", "evaluator prometheus",
+			"sliced exact", "sliced mixed", "sliced summary", "slices", "sliced cache hit",
 		} {
 			require.Positive(t, seen[path], "never seen: %s", path)
 		}
@@ -134,13 +135,9 @@ func (c *crossing) tally() {
 	for _, evaluator := range []string{"columns", "prometheus"} {
 		c.seen["evaluator "+evaluator] += hot.count("evaluations", evaluator)
 	}
-	families, err := hot.registry.Gather()
-	must(c.tb, err)
-	for _, f := range families {
-		if f.GetName() == "tidemark_gather_shared_reads_total" {
-			c.seen["shared reads"] += int(f.Metric[0].Counter.GetValue())
-		}
-	}
+	c.seen["shared reads"] += hot.total("gather_shared_reads")
+	c.seen["slices"] += c.gateways["sliced"].total("engine_slices")
+	c.seen["sliced cache hit"] += c.gateways["sliced"].count("cache_requests", "hit")
 }
 
 func newCrossing(t *testing.T, seed uint64) *crossing {
@@ -148,8 +145,9 @@ func newCrossing(t *testing.T, seed uint64) *crossing {
 	c := &crossing{world: newWorld(t, s.layout), scale: s, r: r, floor: math.MinInt64, zipper: pointzip.New(), seen: map[string]int{}}
 	c.gateways = map[string]*gateway{
 		"cached": c.gateway(engine.Config{HotReads: math.MaxInt}), "uncached": c.gateway(engine.Config{NoCache: true, HotReads: math.MaxInt}),
-		"hot": c.gateway(engine.Config{HotReads: 1}),
+		"hot": c.gateway(engine.Config{HotReads: 1}), "sliced": c.gateway(engine.Config{}),
 	}
+	c.gateways["sliced"].SliceAt(max(int(s.span/s.steps[2]/6), 2))
 	c.populate(noon-s.past, noon+int64(s.rounds)*20*second+s.leap)
 	for at := noon - s.past; at < noon; at += s.past / 5 {
 		c.now.Store(at)
@@ -295,7 +293,7 @@ func (c *crossing) askAll() {
 	replies, wants := make([][]reply, len(reqs)), make([]*promql.Result, len(reqs))
 	var wg sync.WaitGroup
 	for i, req := range reqs {
-		replies[i] = []reply{{path: "cached"}, {path: "hot"}, {path: oracle.Pick(c.r, "uncached", "exact")}}
+		replies[i] = []reply{{path: "cached"}, {path: "hot"}, {path: "sliced"}, {path: oracle.Pick(c.r, "uncached", "exact")}}
 		for k := range replies[i] {
 			r, req := &replies[i][k], req
 			g := c.gateways[r.path]

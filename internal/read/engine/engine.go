@@ -46,7 +46,8 @@ type Config struct {
 	Pool   gather.Caller
 	Demand *demand.Table // is told of every leaf of every query that is not Exact
 	Now    func() time.Time
-	// Memory is in bytes. Running queries may take half of it, one query a quarter, and cached results a quarter.
+	// Memory is in bytes. Running queries may take half of it, those that have queued a quarter more, and cached
+	// results a quarter. One query may hold a quarter at a time.
 	Memory   int64
 	NoCache  bool           // turns the result cache off, to measure what it earns
 	Patience time.Duration  // how long a query waits out a failover; 0 means gather.DefaultPatience
@@ -76,9 +77,12 @@ type Engine struct {
 	looks    rate                        // of slow queries for their summaries
 	counted  atomic.Pointer[cluster.Map] // the last map whose gateways the caches were told of
 	inUse    atomic.Int64                // bytes charged to running queries
+	large    largeQueue
+	widest   int // the most steps to evaluate at once, however little memory they take
 
 	answers, cacheUses, evaluations *prometheus.CounterVec
 	sharedRounds, shed, overtaken   prometheus.Counter
+	queued, slices                  prometheus.Counter
 }
 
 // New returns an Engine.
@@ -102,6 +106,8 @@ func New(cfg Config) *Engine {
 		results:  cache.NewLRU[cache.Key, *cache.Entry](cfg.Memory / 4),
 		lateness: cache.NewLateness(),
 		storm:    newStormGate(),
+		large:    largeQueue{turns: make(chan struct{}, largeTurns)},
+		widest:   math.MaxInt,
 		promql: promql.NewEngine(promql.EngineOpts{
 			Logger: cfg.Logger, MaxSamples: int(cfg.Memory / 4 / pointBytes), Timeout: math.MaxInt64, // The caller's context sets the timeout.
 			EnableAtModifier: true, EnableNegativeOffset: true,
@@ -132,6 +138,12 @@ func (e *Engine) register(f promauto.Factory) {
 	})
 	e.overtaken = f.NewCounter(prometheus.CounterOpts{
 		Name: "tidemark_engine_overtaken_queries_total", Help: "Slow queries that left the exact path because their summaries became ready.",
+	})
+	e.queued = f.NewCounter(prometheus.CounterOpts{
+		Name: "tidemark_engine_queued_queries_total", Help: "Queries that took turns because they did not fit in memory, alone or beside others.",
+	})
+	e.slices = f.NewCounter(prometheus.CounterOpts{
+		Name: "tidemark_engine_slices_total", Help: "Slices of time in which ranges were evaluated that did not fit in memory whole.",
 	})
 	f.NewGaugeFunc(prometheus.GaugeOpts{Name: "tidemark_engine_cache_bytes", Help: "Memory held by cached results."},
 		func() float64 { return float64(e.results.Bytes()) })
@@ -230,6 +242,7 @@ type query struct {
 	lastHit []atomic.Int64
 	stormed atomic.Int64 // when it last missed as part of a storm, in milliseconds
 	refuted atomic.Int64 // when the data last contradicted what its mode assumes, in milliseconds
+	width   atomic.Int64 // the most steps that are expected to fit in memory; 0 until some have not
 	mode    split.Mode
 	born    time.Time
 	shape   uint64 // of its selectors
@@ -299,31 +312,3 @@ func (q *query) check(req Request) error {
 }
 
 func gridOf(req Request) leaf.Grid { return leaf.Between(req.Start, req.End, req.Step) }
-
-// pointBytes is the size of a promql.FPoint.
-const pointBytes = 16
-
-// An account is the memory charged to one query. Only that query's goroutine uses it.
-type account struct {
-	e     *Engine
-	bytes int64
-}
-
-func (a *account) limit() int64 { return a.e.cfg.Memory / 4 }
-
-func (a *account) charge(bytes int) error {
-	a.bytes += int64(bytes)
-	all, limit := a.e.inUse.Add(int64(bytes)), a.limit()
-	switch {
-	case a.bytes > limit:
-		return fault.Limit("the query needs more than %d MiB on the gateway; aggregate, select fewer series or use a longer step", limit>>20)
-	case all > 2*limit && a.bytes > limit/256: // Small queries go on while large ones fill the memory.
-		return fault.Refused("large queries are using all of this gateway's memory")
-	}
-	return nil
-}
-
-func (a *account) release() {
-	a.e.inUse.Add(-a.bytes)
-	a.bytes = 0
-}

@@ -2,3 +2,9 @@ package engine
 
 // Leaving reports whether a copy of an entry is on its way to another gateway.
 func (e *Engine) Leaving() bool { return e.exchange.Leaving() > 0 }
+
+// SliceAt makes e evaluate at most so many steps at once, as if more did not fit.
+func (e *Engine) SliceAt(steps int) { e.widest = steps }
+
+// Crowd makes e count more bytes as being in use by other queries.
+func (e *Engine) Crowd(bytes int64) { e.inUse.Add(bytes) }

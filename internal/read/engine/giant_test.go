@@ -10,7 +10,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"harborline.example/tidemark/internal/cluster/placement"
-	"harborline.example/tidemark/internal/fault"
 	"harborline.example/tidemark/internal/read/engine"
 	"harborline.example/tidemark/internal/read/oracle"
 )
@@ -39,9 +38,11 @@ func noisyWorld(tb testing.TB, pods int) *world {
 // The replies are 3 MB, large enough to be pulled in pieces.
 func TestAnExactQuantileNeedsRoomForItsRepliesOnlyOnce(t *testing.T) {
 	w, req := noisyWorld(t, 400), lastHour(`quantile by (job) (0.95, load)`, noon)
-	require.NotNil(t, w.gateway(engine.Config{Memory: 4 * 6 << 20}).check(req))
-	_, err := w.gateway(engine.Config{Memory: 4 * 2 << 20}).Query(t.Context(), req)
-	require.Equal(t, fault.KindLimit, fault.KindOf(err))
+	whole, sliced := w.gateway(engine.Config{Memory: 4 * 6 << 20}), w.gateway(engine.Config{Memory: 4 * 2 << 20})
+	require.NotNil(t, whole.check(req))
+	require.Zero(t, whole.total("engine_queued_queries"))
+	require.NotNil(t, sliced.check(req))
+	require.Positive(t, sliced.total("engine_slices"))
 }
 
 // BenchmarkGiantJoin times the gateway's own work on a join of 155,000 groups, more than one window of an hour holds.

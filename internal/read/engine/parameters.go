@@ -106,7 +106,11 @@ func joined(pieces, params []*Result) *Result {
 	exact := slices.DeleteFunc(slices.Clone(out.Trace.Leaves), func(l LeafTrace) bool { return l.Path == PathSummary })
 	out.Trace.Path = pathOf(len(out.Trace.Leaves)-len(exact), len(out.Trace.Leaves))
 	if len(pieces) > 1 {
-		out.Value = concatenated(pieces)
+		results := make([]promql.Matrix, len(pieces))
+		for i, r := range pieces {
+			results[i] = r.Value.(promql.Matrix)
+		}
+		out.Value = concatenated(results)
 	}
 	return out
 }
@@ -120,18 +124,16 @@ func appendNew(texts, more []string) []string {
 	return texts
 }
 
-// concatenated leaves the pieces' series alone, since other queries may share them.
-func concatenated(pieces []*Result) promql.Matrix {
-	var all promql.Matrix
-	for _, r := range pieces {
-		all = append(all, r.Value.(promql.Matrix)...)
-	}
+// concatenated joins the results of consecutive ranges. It leaves their series alone, since other queries may share them.
+func concatenated(results []promql.Matrix) promql.Matrix {
+	all := slices.Concat(results...)
 	slices.SortStableFunc(all, func(a, b promql.Series) int { return labels.Compare(a.Metric, b.Metric) })
 	out := promql.Matrix{}
 	for _, s := range all {
 		if n := len(out) - 1; n >= 0 && labels.Equal(out[n].Metric, s.Metric) {
-			out[n].Floats, out[n].Histograms = slices.Concat(out[n].Floats, s.Floats), slices.Concat(out[n].Histograms, s.Histograms)
+			out[n].Floats, out[n].Histograms = append(out[n].Floats, s.Floats...), append(out[n].Histograms, s.Histograms...)
 		} else {
+			s.Floats, s.Histograms = slices.Clip(s.Floats), slices.Clip(s.Histograms)
 			out = append(out, s)
 		}
 	}

@@ -1,6 +1,7 @@
 package engine
 
 import (
+	"cmp"
 	"context"
 	"math"
 	"slices"
@@ -26,6 +27,22 @@ type rawStorage struct {
 
 func newRawStorage(r *run) *rawStorage {
 	return &rawStorage{Querier: storage.NoopQuerier(), r: r, applied: math.MaxUint64, floor: math.MinInt64}
+}
+
+// followedBy adds the account of the next slice of a range. Either may be nil.
+func (s *rawStorage) followedBy(next *rawStorage) *rawStorage {
+	if s == nil || next == nil {
+		return cmp.Or(s, next)
+	}
+	s.floor = max(s.floor, next.floor)
+	for _, f := range next.fetches {
+		if i := slices.IndexFunc(s.fetches, func(t LeafTrace) bool { return t.Expr == f.Expr }); i < 0 {
+			s.fetches = append(s.fetches, f)
+		} else {
+			s.fetches[i].Series, s.fetches[i].Samples = max(s.fetches[i].Series, f.Series), s.fetches[i].Samples+f.Samples
+		}
+	}
+	return s
 }
 
 // Select is lazy, because the engine also calls it for the stand-ins of leaves, and then ignores the result.

@@ -14,9 +14,12 @@ import (
 // report makes the answer from a pass whose value is the whole result, of which the cache gave the first steps.
 func (r *run) report(p *pass, cachedSteps int) *outcome {
 	out := &outcome{sources: p.Sources, Result: Result{
-		Value: p.value, Warnings: p.warnings, Infos: p.infos,
+		Value: p.value,
 		Trace: Trace{PlanVersion: p.version, ErrorBound: p.ErrorBound, Leaves: make([]LeafTrace, len(p.answers))},
 	}}
+	if len(p.notes) > 0 {
+		out.Warnings, out.Infos = p.notes.AsStrings(r.req.Query, maxNotes, maxNotes)
+	}
 	summaries, floor := 0, int64(math.MinInt64)
 	for i := range p.answers {
 		a := &p.answers[i]

@@ -47,6 +47,13 @@ type run struct {
 	p     *plan.Plan
 	want  leaf.Grid
 	reads []gather.Read // with Cover set for want
+	tried int           // the steps of the last evaluation
+
+	// These are for a range that is evaluated in slices. The maps are by leaf.
+	kept    account // the results so far
+	ceiling int     // the widest slice to try, or 0
+	fixed   map[int]partial.Result
+	misses  map[int]miss
 }
 
 // An outcome is a Result with what the demand table needs.
@@ -59,11 +66,11 @@ type outcome struct {
 // A pass is the query evaluated on the end of the wanted range, or on all of it.
 type pass struct {
 	cache.Tail
-	value           parser.Value
-	warnings, infos []string
-	version         uint64
-	answers         []gather.Answer
-	raw             *rawStorage
+	value   parser.Value
+	notes   annotations.Annotations
+	version uint64
+	answers []gather.Answer
+	raw     *rawStorage
 }
 
 func (p *pass) result(part int) (promql.Matrix, annotations.Annotations) {
@@ -82,7 +89,25 @@ func (r *run) answer(ctx context.Context) (*outcome, error) {
 		r.e.shed.Inc()
 		return nil, errStorm
 	}
-	if !r.req.Exact && !r.e.cfg.NoCache && r.q.kept && r.q.Stepwise() && len(r.q.Parts) > 0 && r.want.N >= cache.MinSteps {
+	out, err := r.answerOnce(ctx)
+	if r.mayFitInTurns(err) {
+		return r.answerInTurns(ctx, err)
+	}
+	return out, err
+}
+
+func (r *run) cacheable() bool {
+	return !r.req.Exact && !r.e.cfg.NoCache && r.q.kept && r.q.Stepwise() && len(r.q.Parts) > 0 && r.want.N >= cache.MinSteps
+}
+
+func (r *run) key() cache.Key {
+	key := cache.KeyOf(r.m.Cluster, r.req.Query, r.want, r.req.Lookback)
+	key.Mode = uint8(r.q.mode)
+	return key
+}
+
+func (r *run) answerOnce(ctx context.Context) (*outcome, error) {
+	if r.cacheable() {
 		return r.answerCached(ctx)
 	}
 	p, err := r.evaluate(ctx, 0, nil)
@@ -110,6 +135,7 @@ func (r *run) admit(ctx context.Context) error {
 func (r *run) end() {
 	r.memory.release()
 	if r.admitted {
+		r.admitted = false
 		r.e.storm.leave()
 	}
 }
@@ -146,13 +172,13 @@ func (r *run) begin(ctx context.Context) (err error) {
 // answerCached takes the first steps from the cache if it can. It guesses how many still hold, and learns from the
 // same replies that bring the other steps whether they do.
 func (r *run) answerCached(ctx context.Context) (*outcome, error) {
-	key := cache.KeyOf(r.m.Cluster, r.req.Query, r.want, r.req.Lookback)
-	key.Mode = uint8(r.q.mode)
+	key := r.key()
 	old := r.cached(ctx, key)
 	use := "miss"
 	for keep, tries := r.guess(old), 0; keep > 0 && tries < 2; tries++ {
 		p, err := r.evaluate(ctx, keep, old.Sources)
 		if err != nil {
+			r.storeBeginning(key, old, keep, p)
 			return nil, err
 		}
 		for i, part := range r.q.Parts {
@@ -169,10 +195,23 @@ func (r *run) answerCached(ctx context.Context) (*outcome, error) {
 	}
 	p, err := r.evaluate(ctx, 0, nil)
 	if err != nil {
+		r.storeBeginning(key, old, 0, p)
 		return nil, err
 	}
 	r.store(key, old, cache.New(&p.Tail), use)
 	return r.report(p, 0), nil
+}
+
+// storeBeginning keeps the slices, if any, of a request that ran out of time or was refused. The next goes on from there.
+func (r *run) storeBeginning(key cache.Key, old *cache.Entry, keep int, p *pass) {
+	if p == nil {
+		return
+	}
+	if done := r.want.Slice(0, keep+p.Grid.N); keep == 0 {
+		r.store(key, old, cache.New(&p.Tail), "unfinished")
+	} else if old.Check(done, &p.Tail) >= keep {
+		r.store(key, old, old.Extend(done, &p.Tail), "unfinished")
+	}
 }
 
 // guess returns how many steps to hope for from an entry, which may be nil.
@@ -207,22 +246,26 @@ func (r *run) store(key cache.Key, old, entry *cache.Entry, use string) {
 // errVersion means that raw samples came from a node whose plan lacks a summary that answered another part.
 var errVersion = errors.New("a shard of the query is behind the plan version of its summaries")
 
-// evaluate runs the query on the wanted steps after the first skip. since has the positions to report changes from.
-func (r *run) evaluate(ctx context.Context, skip int, since []cache.Source) (*pass, error) {
+// evaluateOn runs the query on some of the wanted steps, all at once.
+func (r *run) evaluateOn(ctx context.Context, g leaf.Grid, since []cache.Source) (*pass, error) {
 	r.memory.release()
-	p := &pass{Tail: cache.Tail{Read: r.now, Grid: r.want.Slice(skip, r.want.N), TimedFrom: math.MaxInt64}, version: r.p.Version}
+	p := &pass{Tail: cache.Tail{Read: r.now, Grid: g, TimedFrom: math.MaxInt64}, version: r.p.Version}
 	for i, part := range r.q.Parts {
 		rd := &r.reads[i]
-		if rd.Grid, rd.Since, rd.Mark = rd.Cover, nil, (gather.Mark{}); since != nil {
-			rd.Grid, _ = part.Grids(p.Grid)
+		rd.Grid, _ = part.Grids(g)
+		if _, known := r.fixed[i]; known {
+			rd.Grid.N = 0
+		}
+		if rd.Since, rd.Mark = nil, (gather.Mark{}); since != nil {
 			rd.Since = since[i].Positions
 			rd.Mark, _ = since[i].Mark.(gather.Mark)
 		}
 	}
 	if len(r.reads) > 0 {
 		// The series of a range are sorted at the end, when there are often far fewer.
-		q := gather.Query{Reads: r.reads, AnyOrder: r.req.Step > 0, Charge: r.memory.charge, Share: !r.e.storm.predates(r.q, r.now), OnWide: r.onWide}
-		q.Room = int(r.memory.limit())
+		q := gather.Query{Reads: r.reads, AnyOrder: r.req.Step > 0, Charge: r.memory.charge, OnWide: r.onWide}
+		// A shared round has positions of its own, which those of other slices could not be compared with.
+		q.Room, q.Share = int(r.memory.limit()), !r.memory.inTurn && !r.e.storm.predates(r.q, r.now)
 		if r.inStorm && !r.admitted {
 			q.Admit = r.admit
 		}
@@ -235,6 +278,7 @@ func (r *run) evaluate(ctx context.Context, skip int, since []cache.Source) (*pa
 			return nil, err
 		}
 	}
+	r.reuseFixed(p)
 	if slices.ContainsFunc(p.answers, func(a gather.Answer) bool { return a.Result.MayCollide }) || !r.q.Holds(p.result) {
 		return nil, errAssumed
 	}
@@ -249,7 +293,10 @@ func (r *run) evaluate(ctx context.Context, skip int, since []cache.Source) (*pa
 		return nil, err
 	}
 	p.Matrix, _ = p.value.(promql.Matrix)
-	return p, r.judgeRaw(p)
+	if err := r.judgeRaw(p); err != nil {
+		return nil, err
+	}
+	return p, nil
 }
 
 // describe fills in what the cache needs to know of the leaves.
@@ -258,6 +305,9 @@ func (r *run) describe(p *pass) {
 	for i := range p.answers {
 		a, part := &p.answers[i], r.q.Parts[i]
 		p.Sources[i] = cache.Source{Positions: a.Positions, Mark: a.Mark, FloorSum: a.FloorSum, Series: a.Series, Groups: int64(len(a.Result.Matrix))}
+		if m, ok := r.misses[i]; ok {
+			a.Miss, a.Unsketchable = m.Miss, a.Unsketchable || m.unsketchable
+		}
 		if a.Summary != nil {
 			p.Sources[i].Summary = a.Summary.ID
 		}

@@ -223,7 +223,10 @@ func (w *world) gateway(cfg engine.Config) *gateway {
 		cfg.Demand = demand.New(demand.Config{Plan: w.Plan, Now: w.Now})
 	}
 	g := &gateway{w: w, registry: prometheus.NewRegistry(), demand: cfg.Demand}
-	cfg.Source, cfg.Pool, cfg.Now, cfg.Registerer = w, w, w.Now, g.registry
+	if cfg.Pool == nil {
+		cfg.Pool = w
+	}
+	cfg.Source, cfg.Now, cfg.Registerer = w, w.Now, g.registry
 	g.Engine = engine.New(cfg)
 	return g
 }
@@ -237,6 +240,18 @@ func (g *gateway) count(name, label string) int {
 			if f.GetName() == "tidemark_engine_"+name+"_total" && m.Label[0].GetValue() == label {
 				return int(m.Counter.GetValue())
 			}
+		}
+	}
+	return 0
+}
+
+// total returns a counter of the gateway that has no label.
+func (g *gateway) total(name string) int {
+	families, err := g.registry.Gather()
+	must(g.w.tb, err)
+	for _, f := range families {
+		if f.GetName() == "tidemark_"+name+"_total" {
+			return int(f.Metric[0].Counter.GetValue())
 		}
 	}
 	return 0

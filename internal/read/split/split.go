@@ -6,6 +6,7 @@
 package split
 
 import (
+	"slices"
 	"time"
 
 	"github.com/prometheus/prometheus/promql"
@@ -44,6 +45,8 @@ type Query struct {
 	Pinned bool
 	// Contextual is set if the split holds only for the Start, End and Step that it was made for.
 	Contextual bool
+	// FromStart is set if every step depends on where the range starts, in a way that the split does not fix.
+	FromStart bool
 
 	standIns   map[*parser.VectorSelector]int
 	subqueries []*scope
@@ -80,10 +83,12 @@ func (m Mode) Split(p parser.Parser, text string, t Times) (*Query, error) {
 	if expr, err = promql.PreprocessExpr(expr, time.UnixMilli(t.Start), time.UnixMilli(t.End), step); err != nil {
 		return nil, fault.Invalid("%w", err)
 	}
+	q.FromStart = freezesParameter(expr)
 	s := splitter{q: q, lookback: t.Lookback, mode: m, known: map[string]int{}}
 	q.Above = s.rewrite(expr, nil, true)
 	if len(q.Raw) > 0 {
 		q.Parameters = parameters(p, text)
+		q.FromStart = q.FromStart || q.Pinned // The engine turns an @ over raw samples into an offset from there.
 	}
 	if len(q.Parts) > MaxLeaves {
 		return nil, fault.Limit("the query has %d different selectors; the limit is %d", len(q.Parts), MaxLeaves)
@@ -100,7 +105,7 @@ func (q *Query) PartOf(e parser.Expr) (int, bool) {
 
 // Stepwise reports whether each step of a range result depends only on that step's time and on the leaves' earlier
 // samples, so that a range may be evaluated in pieces.
-func (q *Query) Stepwise() bool { return !q.Pinned && !q.Contextual && len(q.Raw) == 0 }
+func (q *Query) Stepwise() bool { return !q.Pinned && !q.Contextual && !q.FromStart && len(q.Raw) == 0 }
 
 // Parse parses a query within MaxTokens and MaxDepth. Its errors are as New's.
 func Parse(p parser.Parser, text string) (parser.Expr, error) {
@@ -157,6 +162,22 @@ func timeUse(expr parser.Expr) (pinned, contextual bool) {
 		return nil
 	})
 	return pinned, contextual
+}
+
+// freezesParameter reports whether the engine evaluates a parameter that may vary at the first step only. It does so
+// where the aggregation's operand does not vary.
+func freezesParameter(expr parser.Expr) (frozen bool) {
+	parser.Inspect(expr, func(node parser.Node, path []parser.Node) error {
+		if agg, ok := node.(*parser.AggregateExpr); ok && agg.Param != nil && agg.Param.Type() == parser.ValueTypeScalar {
+			_, constant := Constant(agg.Param)
+			frozen = frozen || !constant && slices.ContainsFunc(path, func(n parser.Node) bool {
+				_, once := n.(*parser.StepInvariantExpr)
+				return once
+			})
+		}
+		return nil
+	})
+	return frozen
 }
 
 func usesContext(e parser.Expr) bool {

@@ -1,0 +1,308 @@
+package engine
+
+import (
+	"context"
+	"errors"
+	"math"
+	"slices"
+
+	"github.com/prometheus/prometheus/promql"
+
+	"harborline.example/tidemark/internal/cluster"
+	"harborline.example/tidemark/internal/fault"
+	"harborline.example/tidemark/internal/plan"
+	"harborline.example/tidemark/internal/read/cache"
+	"harborline.example/tidemark/internal/read/gather"
+	"harborline.example/tidemark/internal/read/leaf"
+	"harborline.example/tidemark/internal/read/partial"
+	"harborline.example/tidemark/internal/read/shardapi"
+)
+
+const (
+	// leastWidth is the narrowest slice, in steps. Some warnings are drawn only by a range of two.
+	leastWidth = 2
+	// After a failure, the next slice is so many times narrower. It is cheap, and tells how wide the rest may be.
+	narrowing = 16
+)
+
+// errWide means that so many steps of a query have not fitted before.
+var errWide = fault.Limit("the range must be evaluated in slices")
+
+// errSource means that the slices of a leaf would have different sources.
+var errSource = errors.New("a summary stopped answering between two slices")
+
+// mayFitInTurns reports whether a query that ended with err can succeed if it queues, and is evaluated in slices.
+func (r *run) mayFitInTurns(err error) bool {
+	return errors.Is(err, errCrowded) || fault.KindOf(err) == fault.KindLimit && r.sliceable()
+}
+
+// sliceable reports whether slices of the range give the same answer in less memory.
+func (r *run) sliceable() bool {
+	if i, whole := r.q.PartOf(r.q.Above); whole && r.q.Parts[i].Leaf.Op == leaf.None {
+		return false // The answer is all that it holds.
+	}
+	return r.want.N > leastWidth && !r.q.FromStart
+}
+
+// answerInTurns answers a query whose first attempt ended with cause.
+func (r *run) answerInTurns(ctx context.Context, cause error) (*outcome, error) {
+	r.end()
+	defer r.e.large.queries.Add(-1)
+	if r.e.large.queries.Add(1) > maxLarge {
+		return nil, errCrowded
+	}
+	if !errors.Is(cause, errWide) && !errors.Is(cause, errCrowded) {
+		r.narrow(r.tried)
+	}
+	if r.cacheable() {
+		done, err := r.e.large.load(ctx, r.key())
+		if err != nil {
+			return nil, err
+		}
+		defer done()
+	}
+	if err := r.begin(ctx); err != nil {
+		return nil, err
+	}
+	r.memory.inTurn, r.kept = true, account{e: r.e, inTurn: true}
+	defer r.kept.release()
+	r.e.queued.Inc()
+	return r.answerOnce(ctx)
+}
+
+// width returns the most steps to evaluate at once.
+func (r *run) width() int {
+	if !r.sliceable() {
+		return math.MaxInt
+	}
+	if learned := int(r.q.width.Load()); learned > 0 {
+		return min(learned, r.e.widest)
+	}
+	return r.e.widest
+}
+
+// narrow notes that so many steps did not fit. Only the failure tells of a node's limit, so no later slice comes near it.
+func (r *run) narrow(failed int) {
+	r.ceiling = max(failed/2, leastWidth)
+	r.q.width.Store(int64(max(failed/narrowing, leastWidth)))
+}
+
+// widen notes what a slice took, and aims the next at half of a query's limit. Part of the cost is for each series and
+// not for each step, so this errs on the narrow side, and the more so the narrower the slice was.
+func (r *run) widen(steps int, bytes int64) {
+	fits := min(int64(steps)*(r.memory.limit()/2)/max(bytes, 1), 2*MaxPoints)
+	if r.ceiling > 0 {
+		fits = min(fits, int64(r.ceiling))
+	}
+	if old := r.q.width.Load(); old > 0 && (int64(steps) >= old || fits > old) {
+		r.q.width.Store(max(fits, leastWidth))
+	}
+}
+
+// evaluate runs the query on the wanted steps after the first skip. since has the positions to report changes from.
+// With an error it may return a pass of the first of those steps, which is right as far as it goes.
+func (r *run) evaluate(ctx context.Context, skip int, since []cache.Source) (*pass, error) {
+	g := r.want.Slice(skip, r.want.N)
+	if r.tried = g.N; !r.memory.inTurn {
+		if g.N > r.width() {
+			return nil, errWide
+		}
+		return r.evaluateOn(ctx, g, since)
+	}
+	for {
+		// Each failure leaves some leaf fewer candidates, so this ends.
+		if p, err := r.evaluateInSlices(ctx, g, since); !errors.Is(err, errSource) {
+			return p, err
+		}
+	}
+}
+
+// evaluateInSlices keeps nothing of a slice but its result. Each leaf has one source in all slices, which attests the
+// whole range in each, and the read rule is applied to all the replies together.
+func (r *run) evaluateInSlices(ctx context.Context, g leaf.Grid, since []cache.Source) (*pass, error) {
+	r.kept.release()
+	if r.q.Pinned {
+		r.fixed = map[int]partial.Result{}
+	}
+	var all *pass
+	var results []promql.Matrix
+	for done := 0; all == nil || done < g.N; {
+		// A subquery also runs at times that lie between its windows, where it can fail or warn. So slices share a step.
+		shared := min(done, r.q.SubquerySteps(g), 1)
+		p, err := r.nextSlice(ctx, g.Slice(done-shared, g.N), since)
+		if err == nil && all == nil && p.Grid.N == g.N {
+			return p, nil
+		}
+		if err == nil {
+			p.skip(shared)
+			err = r.kept.charge(2 * answerBytes(p.Matrix)) // once more for joining them
+		}
+		if err == nil {
+			err = r.judgeSlice(all, p)
+		}
+		if err != nil {
+			if all == nil || fault.KindOf(err) != fault.KindRefused && ctx.Err() == nil {
+				return nil, err
+			}
+			return r.conclude(all, results), err
+		}
+		r.e.slices.Inc()
+		all, results, done = all.followedBy(p), append(results, p.Matrix), done+p.Grid.N
+	}
+	return r.conclude(all, results), nil
+}
+
+// nextSlice waits for a turn, and evaluates as many of the first steps of g as fit.
+func (r *run) nextSlice(ctx context.Context, g leaf.Grid, since []cache.Source) (*pass, error) {
+	if err := r.e.large.takeTurn(ctx); err != nil {
+		return nil, err
+	}
+	defer r.e.large.endTurn()
+	defer r.end()
+	for {
+		steps := min(g.N, r.width())
+		p, err := r.evaluateOn(ctx, g.Slice(0, steps), since)
+		if err == nil {
+			r.widen(steps, r.memory.peak)
+		}
+		if steps <= leastWidth || !r.sliceable() || !r.mayFitInTurns(err) {
+			return p, err
+		}
+		if r.narrow(steps); g.Start == r.want.Start {
+			clear(r.fixed) // The next try may have other sources.
+		}
+	}
+}
+
+// skip drops the first steps of a pass.
+func (p *pass) skip(steps int) {
+	if steps == 0 {
+		return
+	}
+	p.Grid = p.Grid.Slice(steps, p.Grid.N)
+	for i := range p.Matrix {
+		s := &p.Matrix[i]
+		s.Floats = slices.DeleteFunc(s.Floats, func(at promql.FPoint) bool { return at.T < p.Grid.Start })
+		s.Histograms = slices.DeleteFunc(s.Histograms, func(at promql.HPoint) bool { return at.T < p.Grid.Start })
+	}
+	p.Matrix = slices.DeleteFunc(p.Matrix, func(s promql.Series) bool { return len(s.Floats)+len(s.Histograms) == 0 })
+}
+
+func answerBytes(m promql.Matrix) (bytes int) {
+	for _, s := range m {
+		bytes += 64 + int(s.Metric.ByteSize()) + pointBytes*len(s.Floats)
+		for _, p := range s.Histograms {
+			bytes += pointBytes + p.H.Size()
+		}
+	}
+	return bytes
+}
+
+// judgeSlice holds each leaf to the source that it had in p. It returns errSource unless p may follow all, which is nil
+// for the first slice.
+func (r *run) judgeSlice(all, p *pass) (err error) {
+	evidence := make([]gather.Evidence, len(p.answers))
+	for i := range p.answers {
+		a, rd := &p.answers[i], &r.reads[i]
+		evidence[i] = a.Evidence
+		if all != nil && all.answers[i].Summary != a.Summary {
+			err, rd.Class = errSource, shardapi.Displaced
+		}
+		if rd.Candidates = from(rd.Candidates, a.Summary); a.Miss.Summary != nil {
+			r.missed(i, a)
+		}
+	}
+	if all == nil || err != nil {
+		return err
+	}
+	_, broken := gather.Judge(min(all.version, p.version), evidence)
+	for _, i := range broken {
+		err, r.reads[i].Class, r.reads[i].Candidates = errSource, shardapi.Displaced, r.reads[i].Candidates[1:]
+	}
+	return err
+}
+
+// from returns the candidates from s on, or none if s is nil.
+func from(candidates []*plan.Summary, s *plan.Summary) []*plan.Summary {
+	if s == nil {
+		return nil
+	}
+	return candidates[slices.Index(candidates, s):]
+}
+
+// A miss is what is known of the candidates that a leaf no longer tries.
+type miss struct {
+	gather.Miss
+	unsketchable bool
+}
+
+func (r *run) missed(i int, a *gather.Answer) {
+	if r.misses == nil {
+		r.misses = map[int]miss{}
+	}
+	r.misses[i] = miss{a.Miss, a.Unsketchable || r.misses[i].unsketchable}
+}
+
+// followedBy extends a pass, which may be nil, by the next slice. It leaves out the results, and drops the leaves'.
+func (p *pass) followedBy(next *pass) *pass {
+	for i := range next.answers {
+		next.answers[i].Result = partial.Result{}
+	}
+	if p == nil {
+		return next
+	}
+	p.Grid.N += next.Grid.N
+	p.version, p.ErrorBound, p.NearFloor = min(p.version, next.version), max(p.ErrorBound, next.ErrorBound), p.NearFloor || next.NearFloor
+	p.Changed, p.TimedFrom, p.Notes = min(p.Changed, next.Changed), min(p.TimedFrom, next.TimedFrom), appendNew(p.Notes, next.Notes)
+	p.notes.Merge(next.notes)
+	for i := range p.answers {
+		a, b, s := &p.answers[i], &next.answers[i], &p.Sources[i]
+		a.From, a.To, a.Oldest, a.Floor = max(a.From, b.From), min(a.To, b.To), min(a.Oldest, b.Oldest), max(a.Floor, b.Floor)
+		a.Series, a.Samples = max(a.Series, b.Series), a.Samples+b.Samples
+		s.Series, s.Groups = a.Series, max(s.Groups, next.Sources[i].Groups)
+		if b.FloorSum != s.FloorSum {
+			s.FloorSum = math.MaxInt64 // The slices saw different floors, so it must equal neither.
+		}
+		for k, at := range b.Positions {
+			s.Positions[k] = earlier(s.Positions[k], at)
+		}
+	}
+	p.raw = p.raw.followedBy(next.raw)
+	return p
+}
+
+// earlier returns a position that both reads reflect. Of two epochs, either may be a branch of the log that was cut off.
+func earlier(a, b cluster.Position) cluster.Position {
+	if a.Epoch != b.Epoch {
+		return cluster.Position{}
+	}
+	return cluster.Position{Epoch: a.Epoch, Index: min(a.Index, b.Index)}
+}
+
+func (r *run) conclude(all *pass, results []promql.Matrix) *pass {
+	all.Matrix = concatenated(results)
+	all.value = all.Matrix
+	return all
+}
+
+// reuseFixed gives every slice the same result of a leaf whose times do not depend on the slice, as under an @. Read
+// again, it would cost more, and a topk at the live edge could choose other series halfway.
+func (r *run) reuseFixed(p *pass) {
+	if r.fixed == nil || p.Grid == r.want {
+		return
+	}
+	for i, part := range r.q.Parts {
+		res := &p.answers[i].Result
+		if read, _ := part.Grids(p.Grid); read != r.reads[i].Cover {
+			continue
+		}
+		if _, known := r.fixed[i]; !known {
+			r.fixed[i] = *res
+		}
+		*res = r.fixed[i]
+		res.Matrix = slices.Clone(res.Matrix) // Its times are about to be shifted.
+		for k, s := range res.Matrix {
+			res.Matrix[k].Floats, res.Matrix[k].Histograms = slices.Clone(s.Floats), slices.Clone(s.Histograms)
+		}
+	}
+}
