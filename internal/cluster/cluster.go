@@ -8,12 +8,6 @@ type ID string
 // ShardID is an index into Map.Shards.
 type ShardID uint32
 
-// Position is a place in one shard's log. The zero value is before the first entry.
-type Position struct {
-	Epoch uint32 `json:"epoch"` // of the primary that wrote the entry; a failover can reuse an Index, never the pair
-	Index uint64 `json:"index"`
-}
-
 // Role is what a process does.
 type Role string
 

@@ -83,6 +83,16 @@ func (m *Map) Live(id ID) bool {
 	return ok && mb.State != Down
 }
 
+// CountLive returns how many members of a role are Live.
+func (m *Map) CountLive(r Role) (n int) {
+	for _, mb := range m.Members {
+		if mb.Role == r && mb.State != Down {
+			n++
+		}
+	}
+	return n
+}
+
 // Involves reports whether a node holds the shard or is meant to.
 func (s *Shard) Involves(id ID) bool {
 	return slices.Contains(s.Replicas, id) || slices.Contains(s.View.InSync, id)

@@ -3,6 +3,8 @@
 //
 // Chores whose periods divide one another fall due at the same instants. Each process has its own phase, so that those of
 // one machine do not all want its cores at once.
+//
+// Wake and Sleep are the two ways in which such a chore is otherwise made to run or to wait.
 package pulse
 
 import (

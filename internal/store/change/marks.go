@@ -9,7 +9,6 @@ import (
 	"math"
 	"slices"
 
-	"harborline.example/tidemark/internal/cluster"
 	"harborline.example/tidemark/internal/wire"
 )
 
@@ -18,8 +17,7 @@ const (
 	// grain is how far apart two times must be, in milliseconds, to get a mark each.
 	grain = 1000
 	// horizon is the age, in milliseconds, past which marks are the first to be joined.
-	horizon   = 3600_000
-	maxEpochs = 64
+	horizon = 3600_000
 )
 
 // Marks answers "what is the oldest time written after this index?". Both fields ascend along the list, because a
@@ -97,63 +95,4 @@ func ReadMarks(r *wire.Reader) (m Marks) {
 		m = append(m, mark{r.Uvarint(), r.Varint()})
 	}
 	return m
-}
-
-// History tells the positions of this log from those of a log that a failover cut off. It lists the first position of
-// each recent epoch. The zero value is the empty log.
-type History struct {
-	Last   cluster.Position
-	starts []cluster.Position
-}
-
-// Add notes the next entry.
-func (h *History) Add(pos cluster.Position) {
-	if len(h.starts) == 0 {
-		h.starts = []cluster.Position{{}}
-	}
-	if pos.Epoch != h.Last.Epoch {
-		h.starts = append(h.starts[max(0, len(h.starts)-maxEpochs):], pos)
-	}
-	h.Last = pos
-}
-
-// Holds reports whether pos is known to be in the log.
-func (h *History) Holds(pos cluster.Position) bool {
-	if pos.Index >= h.Last.Index {
-		return pos == h.Last
-	}
-	for _, start := range slices.Backward(h.starts) {
-		if start.Index <= pos.Index {
-			return start.Epoch == pos.Epoch
-		}
-	}
-	return false
-}
-
-// Append encodes h.
-func (h *History) Append(dst []byte) []byte {
-	dst = binary.AppendUvarint(AppendPosition(dst, h.Last), uint64(len(h.starts)))
-	for _, start := range h.starts {
-		dst = AppendPosition(dst, start)
-	}
-	return dst
-}
-
-// ReadHistory decodes what Append wrote.
-func ReadHistory(r *wire.Reader) History {
-	h := History{Last: ReadPosition(r)}
-	for range r.Count() {
-		h.starts = append(h.starts, ReadPosition(r))
-	}
-	return h
-}
-
-// AppendPosition encodes pos.
-func AppendPosition(dst []byte, pos cluster.Position) []byte {
-	return binary.AppendUvarint(binary.AppendUvarint(dst, uint64(pos.Epoch)), pos.Index)
-}
-
-// ReadPosition decodes what AppendPosition wrote.
-func ReadPosition(r *wire.Reader) cluster.Position {
-	return cluster.Position{Epoch: uint32(r.Uvarint()), Index: r.Uvarint()}
 }

@@ -55,12 +55,7 @@ func (g *gatherer) crowdedLocked(m *cluster.Map, now time.Time) bool {
 		g.second, g.frames = second, 0
 	}
 	if g.frames++; m != g.counted {
-		g.counted, g.gateways = m, 0
-		for _, mb := range m.Members {
-			if mb.Role == cluster.Gateway && mb.State != cluster.Down {
-				g.gateways++
-			}
-		}
+		g.counted, g.gateways = m, m.CountLive(cluster.Gateway)
 	}
 	return g.gateways >= crowdGateways && max(g.prior, g.frames) > crowdFrames
 }

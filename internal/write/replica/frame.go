@@ -93,7 +93,7 @@ func (m *Message) append(b []byte) []byte {
 	if m.Kind >= KindAck {
 		return b
 	}
-	b = binary.AppendUvarint(binary.AppendUvarint(b, uint64(m.Pos.Epoch)), m.Pos.Index)
+	b = m.Pos.Append(b)
 	if m.Kind == KindEntry {
 		return wire.AppendBytes(b, m.Data)
 	}
@@ -124,7 +124,7 @@ func readMessage(r *wire.Reader) Message {
 	if m.Kind >= KindAck {
 		return m
 	}
-	m.Pos = cluster.Position{Epoch: read32(r), Index: r.Uvarint()}
+	m.Pos = cluster.ReadPosition(r)
 	if m.Kind == KindEntry {
 		m.Data = r.Bytes()
 	} else {
