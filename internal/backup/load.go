@@ -122,11 +122,12 @@ func (w *lane) Add(s *frame.Series) error {
 	if from > 0 {
 		w.note(Loaded{Expired: int64(from), Floor: w.floor})
 	}
-	for to := 0; from < len(s.T); from = to {
-		to = s.Run(from)
+	for from < len(s.T) {
+		to := s.Run(from)
 		if err := w.encode(s, from, to); err != nil {
 			return err
 		}
+		from = to
 		if w.weight >= requestWeight {
 			if err := w.sendSamples(); err != nil {
 				return err

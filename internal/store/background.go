@@ -6,6 +6,8 @@ import (
 	"slices"
 	"sync/atomic"
 	"time"
+
+	"harborline.example/tidemark/internal/pulse"
 )
 
 const (
@@ -22,10 +24,7 @@ type chore chan struct{}
 
 func (c chore) request(flag *atomic.Bool) {
 	flag.Store(true)
-	select {
-	case c <- struct{}{}:
-	default:
-	}
+	pulse.Wake(c)
 }
 
 func (s *Store) compactLoop() {
@@ -50,12 +49,10 @@ func (s *Store) scrubLoop() {
 			return nil
 		}
 		defer func() { debt = 0 }()
-		select {
-		case <-s.ctx.Done():
+		if !pulse.Sleep(s.ctx, debt) {
 			return ErrClosed
-		case <-time.After(debt):
-			return nil
 		}
+		return nil
 	}
 	for due := time.After(scrubPause); ; {
 		all := false
@@ -93,11 +90,7 @@ func (s *Store) report(sh *Shard, work string, err error) {
 	}
 }
 
-// Verify reads all of the shard's files from disk, as the scrub does. Damage gives ErrCorrupt.
-func (sh *Shard) Verify() error { return sh.verify(unpaced) }
-
-func unpaced(int) error { return nil }
-
+// verify reads all of the shard's files from disk. Damage gives ErrCorrupt.
 func (sh *Shard) verify(pace func(bytes int) error) error {
 	files, _, err := sh.view()
 	if err != nil {

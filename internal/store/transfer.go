@@ -2,7 +2,6 @@ package store
 
 import (
 	"bytes"
-	"encoding/binary"
 	"errors"
 	"fmt"
 	"io"
@@ -46,8 +45,7 @@ func (sh *Shard) Export() (*Export, error) {
 	for _, f := range p.covered(files) {
 		e.Files, e.readers[f.name()] = append(e.Files, File{f.name(), f.Size()}), f
 	}
-	manifest := append(append([]byte(manifestMagic), manifestVersion), p.manifest(files)...)
-	manifest = binary.LittleEndian.AppendUint32(manifest, wire.Checksum(manifest))
+	manifest := wire.Seal(manifestMagic, manifestVersion, p.manifest(files))
 	e.Files, e.readers[manifestName] = append(e.Files, File{manifestName, int64(len(manifest))}), bytes.NewReader(manifest)
 	return e, nil
 }
@@ -124,7 +122,7 @@ func (im *Import) verify(staged *Shard) error {
 	var syncs errgroup.Group // together, so that they share the disk's flushes
 	syncs.SetLimit(syncsAtOnce)
 	for _, path := range paths {
-		syncs.Go(func() error { return wire.SyncDir(path) }) // syncs a file just as well
+		syncs.Go(func() error { return wire.SyncDir(path) })
 	}
 	return syncs.Wait()
 }
@@ -170,3 +168,5 @@ func (im *Import) Abort() {
 		im.store.log.Warn("cannot remove an import's files; the next start will", "shard", im.id, "err", err)
 	}
 }
+
+func unpaced(int) error { return nil }

@@ -14,18 +14,21 @@ func Checksum(p []byte) uint32 { return crc32.Checksum(p, castagnoli) }
 
 var castagnoli = crc32.MakeTable(crc32.Castagnoli) // never changed
 
-// WriteFile replaces path with magic, version, payload and a checksum of the three. After a crash the file is the old
-// one or the new one; once WriteFile returns it is the new one. Calls for one path must not overlap.
-func WriteFile(path, magic string, version byte, payload []byte) error {
+// Seal returns the bytes of a small file: magic, version, payload and a checksum of the three.
+func Seal(magic string, version byte, payload []byte) []byte {
 	b := make([]byte, 0, len(magic)+len(payload)+5)
 	b = append(append(append(b, magic...), version), payload...)
-	b = binary.LittleEndian.AppendUint32(b, Checksum(b))
+	return binary.LittleEndian.AppendUint32(b, Checksum(b))
+}
 
+// WriteFile replaces path with what Seal returns. After a crash the file is the old one or the new one; once WriteFile
+// returns it is the new one. Calls for one path must not overlap.
+func WriteFile(path, magic string, version byte, payload []byte) error {
 	f, err := os.OpenFile(path+".tmp", os.O_WRONLY|os.O_CREATE|os.O_TRUNC, 0o600)
 	if err != nil {
 		return err
 	}
-	_, err = f.Write(b)
+	_, err = f.Write(Seal(magic, version, payload))
 	if err = errors.Join(err, f.Sync(), f.Close()); err != nil {
 		return errors.Join(err, os.Remove(f.Name()))
 	}
@@ -55,7 +58,7 @@ func ReadFile(path, magic string, version byte) ([]byte, error) {
 	return b[len(magic)+1 : end], nil
 }
 
-// SyncDir makes the creates, renames and removals in dir durable.
+// SyncDir makes the creates, renames and removals in dir durable. Given a file, it makes its contents so.
 func SyncDir(dir string) error {
 	d, err := os.Open(dir)
 	if err != nil {
