@@ -8,10 +8,9 @@ import (
 	"strings"
 	"testing"
 
-	"github.com/prometheus/common/expfmt"
-	"github.com/prometheus/common/model"
 	"github.com/stretchr/testify/require"
 
+	"harborline.example/tidemark/internal/bench/client"
 	"harborline.example/tidemark/internal/cluster/controlapi"
 	"harborline.example/tidemark/internal/plan/planner"
 )
@@ -109,14 +108,11 @@ func (c Client) Steer(op string, q Query) uint64 {
 }
 
 // Metric returns the sum of a counter or a gauge on /metrics.
-func (c Client) Metric(name string) (sum float64) {
+func (c Client) Metric(name string) float64 {
 	c.T.Helper()
-	parser := expfmt.NewTextParser(model.UTF8Validation)
-	families, err := parser.TextToMetricFamilies(strings.NewReader(c.Get("/metrics").Body))
+	page, err := client.ParseMetrics([]byte(c.Get("/metrics").Body))
 	require.NoError(c.T, err)
-	require.NotNil(c.T, families[name], "no metric %s", name)
-	for _, m := range families[name].GetMetric() {
-		sum += m.GetCounter().GetValue() + m.GetGauge().GetValue()
-	}
+	sum, err := page.Sum(name)
+	require.NoError(c.T, err)
 	return sum
 }

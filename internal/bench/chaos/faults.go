@@ -87,25 +87,6 @@ func faults() []fault {
 	}
 }
 
-// schedule returns the named faults in order, or else n of them, dealt from shuffled decks of all.
-func schedule(rng *rand.Rand, names []string, n int) ([]fault, error) {
-	var chosen []fault
-	known := slices.Concat(faults(), floods())
-	for _, name := range names {
-		i := slices.IndexFunc(known, func(f fault) bool { return f.name == name })
-		if i < 0 {
-			return nil, fmt.Errorf("there is no fault called %q", name)
-		}
-		chosen = append(chosen, known[i])
-	}
-	for len(names) == 0 && len(chosen) < n {
-		deck := faults()
-		rng.Shuffle(len(deck), func(i, j int) { deck[i], deck[j] = deck[j], deck[i] })
-		chosen = append(chosen, deck[:min(len(deck), n-len(chosen))]...)
-	}
-	return chosen, nil
-}
-
 // scene is one fault in progress.
 type scene struct {
 	*fleet

@@ -47,15 +47,12 @@ func (m *member) url() string { return "http://" + m.http.address() }
 
 func (m *member) pid() int { return m.current.Load().cmd.Process.Pid }
 
-// metric reads one series without labels from the member's /metrics.
 func (m *member) metric(ctx context.Context, name string) (float64, error) {
-	page, err := m.client.Get(ctx, "/metrics")
-	for line := range strings.Lines(string(page)) {
-		if value, ok := strings.CutPrefix(line, name+" "); ok {
-			return strconv.ParseFloat(strings.TrimSpace(value), 64)
-		}
+	page, err := m.client.Metrics(ctx)
+	if err != nil {
+		return 0, fmt.Errorf("the metrics of %s: %w", m.id, err)
 	}
-	return 0, errors.Join(fmt.Errorf("%s does not report %s", m.id, name), err)
+	return page.Sum(name)
 }
 
 func (m *member) running() bool {

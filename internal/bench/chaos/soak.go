@@ -32,16 +32,11 @@ func soakSchedule(rng *rand.Rand, cfg Config) ([]fault, error) {
 	if cfg.Retention <= 0 || cfg.Retention > cfg.Soak/periods*settled || len(cfg.Faults) > 0 {
 		return nil, errors.New("a soak chooses its own faults, and needs a retention of at most a third of its length")
 	}
-	deck := []string{
+	deck, err := named(
 		"kill-node", "restart-node", "pause-node", "empty-node", "old-node", "torn-log", "flip-checkpoint", "full-node", "cut-node", "mute-node",
 		"slow-node", "kill-controller", "pause-controller", "old-controller", "cut-controller", "kill-gateway", "pause-gateway", "cut-gateway",
-	}
-	var names []string
-	for len(names) <= int(cfg.Soak/max(time.Second, cfg.Gap)) {
-		rng.Shuffle(len(deck), func(i, j int) { deck[i], deck[j] = deck[j], deck[i] })
-		names = append(names, deck...)
-	}
-	return schedule(rng, names, 0)
+	)
+	return deal(rng, func() []fault { return deck }, 1+int(cfg.Soak/max(time.Second, cfg.Gap))), err
 }
 
 // spared reports whether a member is never a victim. A restart would hide what it leaks.

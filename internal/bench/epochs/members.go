@@ -5,7 +5,6 @@ import (
 	"errors"
 	"fmt"
 	"slices"
-	"strconv"
 	"strings"
 	"time"
 
@@ -51,23 +50,20 @@ func (b *bench) close() {
 	}
 }
 
-// reading is a member's metrics without labels, as they were at some moment between sent and received.
+// reading is a member's metrics, as they were at some moment between sent and received.
 type reading struct {
-	values         map[string]float64
+	values         client.Metrics
 	sent, received time.Time
 }
 
 func (mb member) read(ctx context.Context) (reading, error) {
-	r := reading{values: map[string]float64{}, sent: time.Now()}
-	text, err := mb.http.Get(ctx, "/metrics")
-	if r.received = time.Now(); err != nil {
-		return r, fmt.Errorf("the metrics of %s: %w", mb.id, err)
+	r := reading{sent: time.Now()}
+	page, err := mb.http.Get(ctx, "/metrics")
+	if r.received = time.Now(); err == nil {
+		r.values, err = client.ParseMetrics(page)
 	}
-	for line := range strings.Lines(string(text)) {
-		name, value, _ := strings.Cut(strings.TrimSpace(line), " ")
-		if v, err := strconv.ParseFloat(value, 64); err == nil && !strings.Contains(name, "{") {
-			r.values[name] = v
-		}
+	if err != nil {
+		return r, fmt.Errorf("the metrics of %s: %w", mb.id, err)
 	}
 	return r, nil
 }

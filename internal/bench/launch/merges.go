@@ -1,15 +1,10 @@
 package launch
 
 import (
-	"bytes"
 	"context"
-	"errors"
 	"fmt"
 	"strings"
 	"time"
-
-	"github.com/prometheus/common/expfmt"
-	"github.com/prometheus/common/model"
 
 	"harborline.example/tidemark/internal/bench/client"
 )
@@ -45,25 +40,15 @@ func fileMerges(ctx context.Context, address string) (float64, error) {
 		return 0, err
 	}
 	defer c.Close()
-	body, err := c.Get(ctx, "/metrics")
+	page, err := c.Metrics(ctx)
 	if err != nil {
 		return 0, err
 	}
-	parser := expfmt.NewTextParser(model.UTF8Validation)
-	families, err := parser.TextToMetricFamilies(bytes.NewReader(body))
-	if err != nil {
-		return 0, err
-	}
-	family := families["vm_active_merges"]
-	if family == nil {
-		return 0, errors.New("it has no metric vm_active_merges")
-	}
-	var merges float64
-	for _, m := range family.GetMetric() {
-		// Parts in memory are merged for as long as anything is written.
-		if !strings.Contains(m.String(), "inmemory") {
-			merges += m.GetUntyped().GetValue() + m.GetGauge().GetValue()
+	// Parts in memory are merged for as long as anything is written.
+	for series := range page {
+		if strings.Contains(series, "inmemory") {
+			page[series] = 0
 		}
 	}
-	return merges, nil
+	return page.Sum("vm_active_merges")
 }
