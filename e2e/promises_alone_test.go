@@ -1,0 +1,98 @@
+package e2e
+
+import (
+	"fmt"
+	"math"
+	"net/http"
+	"os"
+	"sync"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"harborline.example/tidemark/e2e/rig"
+)
+
+// In a healthy cluster, peers and warm-up soon make up for a member that breaks a promise, so that no client sees it.
+// These tests take that help away.
+
+// Promise 1. A node outlives its peers and then loses its disk, so only their logs can hold what was acknowledged.
+func TestPromiseDurableWithoutTheLastNodesDisk(t *testing.T) {
+	rig.Parallel(t)
+	c := rig.Start(t, rig.Options{})
+	c.Write(tick("before", rig.Now(1))...)
+	last := c.Nodes[0]
+	c.Nodes[1].Kill()
+	c.Nodes[2].Kill()
+
+	// One series a request, since a request is acknowledged only if all its shards take it.
+	var writing sync.WaitGroup
+	var mu sync.Mutex
+	exprs := []string{`sum_over_time(before[1h])`}
+	for i := range 32 {
+		writing.Go(func() {
+			name := fmt.Sprint("alone_", i)
+			if c.TryWrite(tick(name, rig.Now(1))[0]).Code == http.StatusNoContent {
+				mu.Lock()
+				defer mu.Unlock()
+				exprs = append(exprs, `sum_over_time(`+name+`[1h])`)
+			}
+		})
+	}
+	writing.Wait()
+
+	last.Kill()
+	require.NoError(t, os.RemoveAll(last.Dir))
+	c.Restart(c.Nodes...)
+	for _, expr := range exprs {
+		require.NotEmpty(t, c.On(exact, rig.Query{Expr: expr, Exact: true}).Matrix)
+	}
+}
+
+// Promise 3. A node comes back from an old disk while nobody can tell it so.
+func TestPromiseVersionedWithNobodyToAsk(t *testing.T) {
+	rig.Parallel(t)
+	c := rig.Start(t, rig.Options{})
+	q, node, old := rig.Query{Expr: `sum(versioned)`}, c.Nodes[0], t.TempDir()
+	gauge := func(name string) float64 { return c.At(node.HTTP).Metric("tidemark_member_" + name) }
+	steer := func(op string) (version float64) {
+		version = float64(c.Steer(op, q))
+		rig.Until(t, "the node has the plan", func() bool { return gauge("plan_version") == version })
+		return version
+	}
+	steer("freeze")
+	node.Kill()
+	require.NoError(t, os.CopyFS(old, os.DirFS(node.Dir)))
+	c.Restart(node)
+	used := steer("unfreeze")
+
+	c.Close()
+	require.NoError(t, os.RemoveAll(node.Dir))
+	require.NoError(t, os.Rename(old, node.Dir))
+	require.NoError(t, node.Start())
+	rig.Until(t, "the node has given up asking for a map", func() bool {
+		return c.At(node.HTTP).Get("/-/healthy").Code == http.StatusOK && gauge("map_version") > 0
+	})
+	require.True(t, math.IsNaN(gauge("plan_version")), "it went back from version %v", used)
+
+	require.NoError(t, c.Nodes[1].Start())
+	require.NoError(t, c.Nodes[2].Start())
+	rig.Until(t, "the node uses a plan", func() bool { return !math.IsNaN(gauge("plan_version")) })
+	require.Equal(t, used, gauge("plan_version"))
+}
+
+// Promise 4. A summary that never warms up comes and goes, and the query that it is for is never even refused.
+func TestPromiseUninterruptedByASummaryThatIsNotWarm(t *testing.T) {
+	rig.Parallel(t)
+	c := rig.Start(t, rig.Options{Flags: map[string][]string{"node": {"--test-backfill", "0s"}}})
+	c.Write(counters("cold", 32, rig.Now(1)-40*minute, rig.Now(1))...)
+	c.Write(counters("cold", 32, rig.Now(1)+minute, rig.Now(1)+minute)...) // so that no summary sees a series born
+	q := panel(`sum(rate(cold[1m]))`, 30*minute)
+	c.On(exact, q.Exactly())
+	for _, op := range []string{"pin", "unpin", "forbid", "allow", "pin"} {
+		c.Steer(op, q)
+		a := c.Ask(q)
+		require.NoError(t, c.Acked.Verify(a), op)
+		require.Equal(t, exact, a.Path, op)
+	}
+}
