@@ -36,8 +36,8 @@ func (cmd statusCmd) Run(c console) error {
 }
 
 type health struct {
-	short, moving int
-	series        int64
+	short, moving, warming int
+	series                 int64
 }
 
 func healthOf(st controlapi.ClusterStatus) (h health) {
@@ -50,6 +50,9 @@ func healthOf(st controlapi.ClusterStatus) (h health) {
 		if len(s.Target) > 0 {
 			h.moving++
 		}
+		if len(s.Warming) > 0 {
+			h.warming++
+		}
 		if len(slices.DeleteFunc(slices.Clone(s.InSync), func(id cluster.ID) bool { return !live[id] })) < st.Copies {
 			h.short++
 		}
@@ -60,16 +63,16 @@ func healthOf(st controlapi.ClusterStatus) (h health) {
 func printStatus(s *sheet, st controlapi.ClusterStatus) {
 	h := healthOf(st)
 	s.line("Cluster %s: plan version %d, %s live series, led by %s", st.Cluster, st.PlanVersion, humanize.Comma(h.series), cmp.Or(st.Leader, "no controller"))
-	s.line("%d shards in %d copies: %d short of a copy, %d moving", len(st.Shards), st.Copies, h.short, h.moving)
+	s.line("%d shards in %d copies: %d short of a copy, %d moving, %d warming summaries", len(st.Shards), st.Copies, h.short, h.moving, h.warming)
 	if st.Copies > 0 && st.Copies < 3 {
 		s.line("With fewer than three nodes, the cluster does not survive the loss of one.")
 	}
 	if st.Note != "" {
 		s.line("Note: %s", st.Note)
 	}
-	s.section("MEMBER", "ROLE", "STATE", "ADDRESS", "ZONE", "PID", "PLAN", "SHARDS", "SERIES")
+	s.section("MEMBER", "ROLE", "STATE", "ADDRESS", "ZONE", "PID", "PLAN", "SHARDS", "WARMING", "SERIES")
 	for _, m := range st.Members {
-		s.row(m.ID, m.Role, m.State, m.Address, cmp.Or(m.Zone, "-"), m.PID, m.PlanVersion, m.Shards, humanize.Comma(m.Series))
+		s.row(m.ID, m.Role, m.State, m.Address, cmp.Or(m.Zone, "-"), m.PID, m.PlanVersion, m.Shards, m.Warming, humanize.Comma(m.Series))
 	}
 }
 

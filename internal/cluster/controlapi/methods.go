@@ -28,6 +28,17 @@ var (
 	ClaimMethod = rpc.Method{Name: "member.claim", Lane: rpc.Control} // Claim; ClaimReply
 )
 
+// FitnessMethod is what a stopping node asks of its peers: nothing; Fitness.
+var FitnessMethod = rpc.Method{Name: "node.fitness", Lane: rpc.Control}
+
+// Fitness says how far a node has recovered from its start.
+type Fitness struct {
+	ID       cluster.ID        `json:"id"`
+	Stopping bool              `json:"stopping,omitempty"`
+	CaughtUp bool              `json:"caught_up,omitempty"` // it has been ready since its start
+	Warm     []cluster.ShardID `json:"warm,omitempty"`      // in order; none until it has caught up
+}
+
 // From says who calls and what it has.
 type From struct {
 	ID   cluster.ID `json:"id"`

@@ -30,6 +30,7 @@ type MemberStatus struct {
 	Forked         bool   `json:"forked,omitempty"`               // its plan has another history than the controller's
 	Shards         int    `json:"shards"`                         // that it holds in sync
 	Series         int64  `json:"series"`                         // live, in those
+	Warming        int    `json:"warming"`                        // shards whose summaries it is still computing, after a start or a move
 }
 
 // SetPlanVersion records a version that is known.
@@ -54,8 +55,26 @@ type ShardStatus struct {
 	cluster.View
 	Replicas []cluster.ID `json:"replicas"`
 	Warm     []cluster.ID `json:"warm"`
+	Warming  []cluster.ID `json:"warming,omitempty"` // those of Warm that are up and do not cover its summaries yet
 	Target   []cluster.ID `json:"target,omitempty"`
 	Series   int64        `json:"series"`
+}
+
+// NoteWarming fills in which replicas are warming, given which are warm.
+func (st *ClusterStatus) NoteWarming(m *cluster.Map, warm func(cluster.ID, cluster.ShardID) bool) {
+	counts := map[cluster.ID]int{}
+	for i := range st.Shards {
+		s := &st.Shards[i]
+		for _, id := range s.Warm {
+			if m.Live(id) && !warm(id, s.ID) {
+				s.Warming = append(s.Warming, id)
+				counts[id]++
+			}
+		}
+	}
+	for i := range st.Members {
+		st.Members[i].Warming = counts[st.Members[i].ID]
+	}
 }
 
 // StatusOf describes a map, which may be nil. loads is the live series of each shard, or nil.

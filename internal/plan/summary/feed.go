@@ -17,7 +17,8 @@ import (
 type shard struct {
 	id    cluster.ShardID
 	store *store.Shard // nil while the node has no copy
-	warm  atomic.Bool  // every summary has been warm on it at one time
+	owed  uint64       // the seq of the newest summary at the time of the opening
+	warm  atomic.Bool  // every summary up to owed has been warm on it
 }
 
 // feed follows one metric on one shard, and tells each part of the series that
@@ -143,11 +144,17 @@ func (f *feed) unstarted() bool {
 	return f.openLocked() && f.family.after(f.started.Load()) != nil
 }
 
-// warm reports whether every summary is followed and covers its window.
+// warm reports whether every summary that the shard owes is followed and covers its window.
 func (f *feed) warm() bool {
 	f.mu.Lock()
 	defer f.mu.Unlock()
-	return f.openLocked() && f.family.after(f.started.Load()) == nil && f.cold.Load() == 0
+	if !f.openLocked() {
+		return false
+	}
+	if next := f.family.after(f.started.Load()); next != nil && next.seq <= f.shard.owed {
+		return false
+	}
+	return f.cold.Load() == 0 || !slices.ContainsFunc(f.parts, func(p *part) bool { return p.seq <= f.shard.owed && p.cold.Load() })
 }
 
 func (f *feed) openLocked() bool { return f.family != nil && !f.lost.Load() && f.shard.store != nil }

@@ -87,8 +87,8 @@ func differs(a, b plan.Holding) bool {
 		far(int64(a.Upkeep), int64(b.Upkeep), int64(time.Millisecond+a.Upkeep/2))
 }
 
-// Warm lists the shards on which every summary has covered its window. A shard stays
-// listed while later summaries warm up, until it is reloaded.
+// Warm lists, in order, the shards on which every summary that existed when the shard was opened here has covered its
+// window. Later ones do not count, since under churn one of them is always warming. A shard stays listed until it is reloaded.
 func (k *Keeper) Warm() []cluster.ShardID {
 	st := k.state.Load()
 	var warm []cluster.ShardID

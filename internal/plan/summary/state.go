@@ -75,6 +75,11 @@ func (k *Keeper) reconcile() *state {
 	}
 	st.defs = st.own.Of(p)
 	k.fill(st, old)
+	for _, sh := range shards {
+		if old.shard(sh.id) != sh {
+			sh.owed = k.seq
+		}
+	}
 	k.publish(old, st)
 	return st
 }

@@ -78,6 +78,22 @@ func TestYoungSummaryNeverAnswersAnHour(t *testing.T) {
 	require.Equal(t, []cluster.ShardID{0}, w.Warm())
 }
 
+func TestAShardGetsWarmThoughNewSummariesNeverDo(t *testing.T) {
+	var limit time.Duration
+	w := newWorld(t, 1, Config{BackfillLimit: func() time.Duration { return limit }})
+	scrape := w.fleet(3, 3*hour)
+	w.add(sumOf(true), anHour())
+	w.settle()
+	require.Empty(t, w.Warm())
+
+	l := sumOf(false)
+	young := w.add(l, plan.Window{Step: step, Span: 3 * hour})
+	limit = 90 * time.Minute
+	w.pass(step, step, scrape)
+	require.Equal(t, shardapi.NotCovered, w.read(young, l, w.last(2*hour, step)).attests[0].Status)
+	require.Equal(t, []cluster.ShardID{0}, w.Warm())
+}
+
 func TestAnotherGridIsNotCovered(t *testing.T) {
 	w, l := newWorld(t, 1, Config{}), sumOf(false)
 	w.fleet(1, hour)

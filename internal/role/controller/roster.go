@@ -166,17 +166,13 @@ func moves(m *cluster.Map) (n int) {
 }
 
 func (l *leader) reportsLocked(now time.Time, m *cluster.Map) assign.Reports {
-	r := assign.Reports{Away: map[cluster.ID]bool{}, Lost: map[cluster.ID]bool{}}
-	allWarm, warm := map[cluster.ID]bool{}, map[cluster.ID][]cluster.ShardID{}
+	r := assign.Reports{Away: map[cluster.ID]bool{}, Lost: map[cluster.ID]bool{}, Warm: l.warmthLocked()}
 	nodes, down := 0, 0
 	for id, mb := range m.Members {
 		if mb.Role != cluster.Node {
 			continue
 		}
 		nodes++
-		if s := l.sessions[id]; s != nil {
-			allWarm[id], warm[id] = s.allWarm, s.warm
-		}
 		if silence := l.silenceLocked(now, id); mb.State == cluster.Down {
 			down++
 			r.Away[id] = silence > min(awayAfter, l.cfg.RebuildAfter)
@@ -192,11 +188,19 @@ func (l *leader) reportsLocked(now time.Time, m *cluster.Map) assign.Reports {
 		r.Loads = make([]int64, len(m.Shards))
 		copy(r.Loads, l.loads)
 	}
-	r.Warm = func(id cluster.ID, shard cluster.ShardID) bool {
+	return r
+}
+
+// warmthLocked returns whether a node has reported a shard as warm. The function may be called without the lock.
+func (l *leader) warmthLocked() func(cluster.ID, cluster.ShardID) bool {
+	allWarm, warm := map[cluster.ID]bool{}, map[cluster.ID][]cluster.ShardID{}
+	for id, s := range l.sessions {
+		allWarm[id], warm[id] = s.allWarm, s.warm
+	}
+	return func(id cluster.ID, shard cluster.ShardID) bool {
 		_, ok := slices.BinarySearch(warm[id], shard)
 		return ok || allWarm[id]
 	}
-	return r
 }
 
 // floorLocked moves the retention floor, about once a minute.

@@ -116,6 +116,7 @@ func (l *leader) status(context.Context, controlapi.From, []byte) (controlapi.Cl
 	}
 	st := controlapi.StatusOf(m, l.loads)
 	st.Leader, st.PlanVersion, st.Note = l.cfg.ID, state.Plan().Version, l.noteLocked(state.Map)
+	st.NoteWarming(m, l.warmthLocked())
 	for i := range st.Members {
 		if s := l.sessions[st.Members[i].ID]; s != nil {
 			st.Members[i].Forked = s.forked

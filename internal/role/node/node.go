@@ -45,6 +45,9 @@ func Run(ctx context.Context, cfg Config) error {
 		return err
 	}
 	defer p.Close()
+	ctx, stop := context.WithCancel(ctx)
+	defer stop()
+	relief := newRelief(ctx, p)
 	agent, err := p.Join(cfg.Controllers)
 	if err != nil {
 		return err
@@ -66,7 +69,10 @@ func Run(ctx context.Context, cfg Config) error {
 	}).Register(p.Server)
 	agent.SetHooks(member.Hooks{Loads: shards.Loads, Warm: keeper.Warm, Telemetry: reporter(keeper, budget)})
 
-	err = p.Serve(ctx, p.API(api.Config{Ready: readiness(p.Self.ID, agent, shards)}), agent)
+	ready := readiness(p.Self.ID, agent, shards)
+	go relief.watchStart(ready, keeper.Warm)
+	p.Farewell.Stay = func(ctx context.Context) { relief.await(ctx, agent.Map) }
+	err = p.Serve(ctx, p.API(api.Config{Ready: ready}), agent)
 	if err == nil && !errors.Is(context.Cause(ctx), process.ErrAllStopping) {
 		leave, cancel := context.WithTimeout(context.WithoutCancel(ctx), handOverTimeout)
 		defer cancel()

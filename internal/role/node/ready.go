@@ -12,7 +12,7 @@ import (
 )
 
 // readiness passes once the node answers reads for every shard that is its own, so that a rolling restart can wait
-// for it before it stops the next node.
+// for it before it stops the next node. It does not wait for summaries: only the nodes that share them need to, as they stop.
 func readiness(self cluster.ID, agent *member.Agent, shards *host.Host) func(context.Context) error {
 	return func(context.Context) error {
 		m := agent.Map()

@@ -20,8 +20,9 @@ var ErrAllStopping = errors.New("the whole cluster is stopping")
 
 // Farewell is how a process that has others to take over from it stops.
 type Farewell struct {
-	Notice time.Duration // for which it fails /-/ready and goes on serving
-	Finish time.Duration // that requests in progress then get, if that is more than usual
+	Stay   func(context.Context) // returns once the others can do without it; until then it fails /-/ready and goes on serving
+	Notice time.Duration         // for which it then goes on in the same way
+	Finish time.Duration         // that requests in progress then get, if that is more than usual
 }
 
 // HTTPConfig describes the HTTP port.
@@ -113,7 +114,11 @@ func (p *Process) Serve(ctx context.Context, handler *api.Server, part Mortal) e
 	}
 	p.stopping.Store(true)
 	patience := drainTimeout
-	if err == nil && p.Farewell.Notice > 0 && !errors.Is(context.Cause(ctx), ErrAllStopping) {
+	orderly := err == nil && !errors.Is(context.Cause(ctx), ErrAllStopping)
+	if orderly && p.Farewell.Stay != nil {
+		p.Farewell.Stay(context.WithoutCancel(ctx))
+	}
+	if orderly && p.Farewell.Notice > 0 {
 		p.Logger.Info("stopping, once load balancers have had time to notice", "in", p.Farewell.Notice)
 		time.Sleep(p.Farewell.Notice)
 		patience = max(patience, p.Farewell.Finish)

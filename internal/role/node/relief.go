@@ -1,0 +1,168 @@
+package node
+
+import (
+	"context"
+	"fmt"
+	"maps"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"harborline.example/tidemark/internal/cluster"
+	"harborline.example/tidemark/internal/cluster/controlapi"
+	"harborline.example/tidemark/internal/role/process"
+)
+
+const (
+	// reliefTimeout bounds the wait of a stopping node. The systemd unit's TimeoutStopSec must stay above it.
+	reliefTimeout = 5 * time.Minute
+	// silencePatience is how long a silent peer is expected back. One that was started a moment ago has no port yet.
+	silencePatience = 3 * time.Second
+	askEvery        = 200 * time.Millisecond
+	logWaitEvery    = 10 * time.Second
+)
+
+// relief keeps a node that is told to stop at its post while a peer that shares shards with it recovers from a start.
+// It asks the peers themselves, so it needs no controller and is never misled by a report from before a restart.
+// A node that is stopping, or gone, is not waited for, so no two nodes wait for each other.
+type relief struct {
+	p    *process.Process
+	stop context.Context // ends when the node is told to stop
+	// warm is nil until the node has caught up for the first time. It is not taken back when leases lapse, as they do
+	// while a cluster stops.
+	warm atomic.Pointer[func() []cluster.ShardID]
+}
+
+// newRelief answers peers at once, since opening the store can take longer than they put up with silence.
+func newRelief(stop context.Context, p *process.Process) *relief {
+	r := &relief{p: p, stop: stop}
+	controlapi.Handle(p.Server, controlapi.FitnessMethod, func(context.Context, struct{}, []byte) (controlapi.Fitness, []byte, error) {
+		return r.fitness(), nil, nil
+	})
+	return r
+}
+
+// watchStart returns once the node has been ready, or is told to stop.
+func (r *relief) watchStart(ready func(context.Context) error, warm func() []cluster.ShardID) {
+	for ready(r.stop) != nil {
+		select {
+		case <-r.stop.Done():
+			return
+		case <-time.After(askEvery / 4):
+		}
+	}
+	r.warm.Store(&warm)
+}
+
+func (r *relief) fitness() controlapi.Fitness {
+	f := controlapi.Fitness{ID: r.p.Self.ID, Stopping: r.stop.Err() != nil}
+	if warm := r.warm.Load(); warm != nil {
+		f.CaughtUp, f.Warm = true, (*warm)()
+	}
+	return f
+}
+
+// await returns once the node can go without leaving a shard worse off than it need be, or after reliefTimeout.
+func (r *relief) await(ctx context.Context, current func() *cluster.Map) {
+	if !r.fitness().CaughtUp {
+		return
+	}
+	ctx, cancel := context.WithTimeout(ctx, reliefTimeout)
+	defer cancel()
+	began, logged := time.Now(), time.Time{}
+	peers := map[cluster.ID]heard{}
+	for {
+		m := current()
+		r.ask(ctx, m, peers, began)
+		awaited := awaitedPeers(m, r.fitness(), present(peers, time.Now()))
+		if len(awaited) == 0 {
+			r.p.Logger.Info("no peer needs this node to stay", "waited", time.Since(began).Round(time.Millisecond))
+			return
+		}
+		if time.Since(logged) > logWaitEvery {
+			r.p.Logger.Info("serving on until these peers have caught up and warmed their summaries; a second signal stops at once", "peers", fmt.Sprint(awaited))
+			logged = time.Now()
+		}
+		select {
+		case <-ctx.Done():
+			r.p.Logger.Warn("stopping although peers are not ready", "peers", fmt.Sprint(awaited), "waited", time.Since(began).Round(time.Second))
+			return
+		case <-time.After(askEvery):
+		}
+	}
+}
+
+// heard is a peer's last answer. One that has not answered counts as having just started.
+type heard struct {
+	controlapi.Fitness
+	at time.Time
+}
+
+// ask brings up to date the entries of the nodes that share a shard with this one.
+func (r *relief) ask(ctx context.Context, m *cluster.Map, peers map[cluster.ID]heard, began time.Time) {
+	for i := range m.Shards {
+		for _, id := range partners(&m.Shards[i], r.p.Self.ID) {
+			if _, known := peers[id]; !known {
+				peers[id] = heard{at: began}
+			}
+		}
+	}
+	ctx, cancel := context.WithTimeout(ctx, silencePatience/2)
+	defer cancel()
+	var (
+		asking sync.WaitGroup
+		mu     sync.Mutex
+	)
+	for _, id := range slices.Collect(maps.Keys(peers)) {
+		asking.Go(func() {
+			f, _, err := controlapi.Call[controlapi.Fitness](ctx, r.p.Pool, m.Members[id].Address, controlapi.FitnessMethod, controlapi.Encode(struct{}{}, nil))
+			if err == nil && f.ID == id {
+				mu.Lock()
+				defer mu.Unlock()
+				peers[id] = heard{f, time.Now()}
+			}
+		})
+	}
+	asking.Wait()
+}
+
+// present returns the peers that are there, and mean to stay.
+func present(peers map[cluster.ID]heard, now time.Time) map[cluster.ID]controlapi.Fitness {
+	out := map[cluster.ID]controlapi.Fitness{}
+	for id, h := range peers {
+		if !h.Stopping && now.Sub(h.at) < silencePatience {
+			out[id] = h.Fitness
+		}
+	}
+	return out
+}
+
+// partners returns a shard's other replicas, if self is one. The target of a move counts once the move has ended.
+func partners(s *cluster.Shard, self cluster.ID) []cluster.ID {
+	if !slices.Contains(s.Replicas, self) || s.Joining == self {
+		return nil
+	}
+	return slices.DeleteFunc(slices.Clone(s.Replicas), func(id cluster.ID) bool { return id == self || id == s.Joining })
+}
+
+// awaitedPeers returns, in order, the peers for which self should stay: those that are catching up on one of its shards,
+// and those that are warming a shard whose summaries only self has.
+func awaitedPeers(m *cluster.Map, self controlapi.Fitness, peers map[cluster.ID]controlapi.Fitness) []cluster.ID {
+	awaited := map[cluster.ID]bool{}
+	for i := range m.Shards {
+		s := &m.Shards[i]
+		covers := func(f controlapi.Fitness) bool {
+			_, ok := slices.BinarySearch(f.Warm, cluster.ShardID(i))
+			return ok
+		}
+		others := partners(s, self.ID)
+		alone := covers(self) && !slices.ContainsFunc(others, func(id cluster.ID) bool { return slices.Contains(s.Warm, id) && covers(peers[id]) })
+		for _, id := range others {
+			if f, ok := peers[id]; ok && (!f.CaughtUp || alone && slices.Contains(s.Warm, id)) {
+				awaited[id] = true
+			}
+		}
+	}
+	return slices.Sorted(maps.Keys(awaited))
+}
