@@ -37,4 +37,6 @@ type Member struct {
 	Zone    string `json:"zone,omitempty"`
 	PID     int    `json:"pid"`
 	State   State  `json:"state"`
+	// DownFor is how many milliseconds leaders have listened in vain for a node that is down. It stops once the node counts as lost.
+	DownFor int64 `json:"down_for_ms,omitempty"`
 }

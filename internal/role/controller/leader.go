@@ -44,9 +44,9 @@ type leader struct {
 	tasks        sync.WaitGroup
 
 	// Only the map's goroutine uses these.
-	lastTick, lastAssign, lastFloor, lastHandOver time.Time
-	moving                                        bool
-	clock                                         assign.LoneClock
+	lastTick, lastAssign, lastFloor, lastHandOver, lastTally time.Time
+	moving                                                   bool
+	clock                                                    assign.LoneClock
 
 	mu           sync.Mutex
 	sessions     map[cluster.ID]*session
@@ -67,7 +67,7 @@ type edit struct {
 func newLeader(ctx context.Context, c *Controller) *leader {
 	now := time.Now()
 	return &leader{
-		Controller: c, ctx: ctx, began: now, awake: now, lastTick: now, lastFloor: now,
+		Controller: c, ctx: ctx, began: now, awake: now, lastTick: now, lastFloor: now, lastTally: now,
 		planner: c.cfg.NewPlanner(), edits: make(chan edit, 4096), nudge: make(chan struct{}, 1),
 		observations: make(chan observation, maxObservations),
 		fetches:      rate.NewLimiter(fetchRate, fetchRate/4), sessions: map[cluster.ID]*session{},
@@ -155,6 +155,7 @@ func (l *leader) round(now time.Time, edits []edit) {
 	var decide func()
 	if next != nil {
 		l.rosterLocked(now, next, servers)
+		l.tallyLocked(now, next)
 		l.floorLocked(now, next)
 		decide = l.assignLocked(now, next)
 	}
@@ -252,6 +253,9 @@ func (l *leader) logChanges(old *cluster.Map, d cluster.MapDelta) {
 		}
 	}
 	for _, mb := range d.Head.Members {
+		if mb.State == cluster.Down && old.Members[mb.ID].State == cluster.Down {
+			continue // only its count has grown
+		}
 		if mb.State == cluster.Down && mb.Role != cluster.Controller && old.Live(mb.ID) {
 			l.metrics.markedDown.Inc()
 		}

@@ -167,21 +167,16 @@ func moves(m *cluster.Map) (n int) {
 
 func (l *leader) reportsLocked(now time.Time, m *cluster.Map) assign.Reports {
 	r := assign.Reports{Away: map[cluster.ID]bool{}, Lost: map[cluster.ID]bool{}, Warm: l.warmthLocked()}
-	nodes, down := 0, 0
 	for id, mb := range m.Members {
-		if mb.Role != cluster.Node {
-			continue
-		}
-		nodes++
-		if silence := l.silenceLocked(now, id); mb.State == cluster.Down {
-			down++
-			r.Away[id] = silence > min(awayAfter, l.cfg.RebuildAfter)
-			if silence > l.cfg.RebuildAfter {
+		if mb.Role == cluster.Node && mb.State == cluster.Down {
+			absence := l.absenceLocked(now, mb)
+			r.Away[id] = absence > min(awayAfter, l.cfg.RebuildAfter)
+			if absence > l.cfg.RebuildAfter {
 				r.Lost[id] = true
 			}
 		}
 	}
-	if 2*down > nodes { // more likely this controller is cut off, and the rest could not hold the data anyway
+	if mostDown(m) {
 		clear(r.Lost)
 	}
 	if now.Sub(l.began) > loadsKnownAfter {
