@@ -5,6 +5,7 @@ import (
 	"net"
 	"net/http"
 	"os"
+	"path/filepath"
 	"slices"
 	"strconv"
 	"strings"
@@ -14,6 +15,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"harborline.example/tidemark/e2e/rig"
+	"harborline.example/tidemark/internal/bench/fleet"
 	"harborline.example/tidemark/internal/cluster/controlapi"
 )
 
@@ -125,4 +127,32 @@ func TestUpDemoMovesQueriesToSummaries(t *testing.T) {
 		return false
 	})
 	stopUp(c, syscall.SIGINT)
+}
+
+func TestUpTakesInAMemberStartedByHandOnlyWithItsSecret(t *testing.T) {
+	for name, secret := range map[string]string{"NoSecret": "", "SameSecret": strings.Repeat("s", 32)} {
+		t.Run(name, func(t *testing.T) {
+			rig.Parallel(t)
+			c := rig.Up(t, t.TempDir(), "--nodes", "1", "--shards", "16", "--secret", secret)
+			listen, err := rig.Ports().Next(1)
+			require.NoError(t, err)
+			dir := t.TempDir()
+			g := &fleet.Process{ID: "by-hand", HTTP: listen, Dir: dir, LogPath: filepath.Join(t.TempDir(), "by-hand.log"), Args: []string{
+				rig.Program(), "gateway", "--data", dir, "--listen", listen, "--cluster-listen", "127.0.0.1:0",
+				"--controllers", c.Status().Members[0].Address, "--secret", secret,
+			}}
+			require.NoError(t, g.Start())
+			t.Cleanup(g.Kill)
+			ready := func() bool { return c.At(listen).Get("/-/ready").Code == http.StatusOK }
+			rig.Until(t, "it is in, or says why not", func() bool { return ready() || strings.Contains(g.Log(), "same secret") })
+			if secret == "" {
+				require.False(t, ready())
+				require.Len(t, c.Status().Members, 3)
+				return
+			}
+			rig.Until(t, "it is ready", ready)
+			c.At(listen).Write(tick("by_hand", rig.Now(1))...)
+			require.NotEmpty(t, c.Check(rig.Query{Expr: "by_hand"}).Values())
+		})
+	}
 }

@@ -100,9 +100,9 @@ func (s *Server) serve(conn net.Conn) {
 	}
 
 	peer := &session{out: outbox{conn: conn}, hangUp: stop}
-	for r := newFrameReader(conn); ; {
+	for r, realm := newFrameReader(conn), new(string); ; {
 		f, err := readFrame(r)
-		if err != nil || s.isForeign(f) {
+		if err != nil || !s.admits(f, realm) {
 			return
 		}
 		s.traffic.received(f)
