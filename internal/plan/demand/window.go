@@ -20,12 +20,14 @@ const (
 
 // Windows returns the summary windows that one request argues for. A request that ends in the past is either repeated
 // verbatim or slides with the clock, as under `offset`. One request cannot tell, so it argues for both, in that order.
+// A single time with a long step, as under `@ start()`, jumps too far for a window of instants, and counts as a range.
 func Windows(g leaf.Grid, now int64) []plan.Window {
 	age := now - g.End()
-	if g.N == 1 {
-		if age <= liveInstant {
-			return []plan.Window{{}}
-		}
+	switch {
+	case g.N > 1:
+	case age <= liveInstant:
+		return []plan.Window{{}}
+	case g.Step <= liveInstant:
 		return []plan.Window{
 			{Step: minute, Phase: leaf.Mod(g.Start, minute), Until: nonZero(g.Start), Span: nonZero(g.Start) - g.Start},
 			{Lag: (age + minute/2) / minute * minute},
@@ -38,7 +40,7 @@ func Windows(g leaf.Grid, now int64) []plan.Window {
 	if age > liveRange+g.Step {
 		sliding.Lag = (age - g.Step - minute) / (10 * minute) * (10 * minute)
 	}
-	sliding.Span = roundSpan(now - sliding.Lag - g.Start + minute)
+	sliding.Span = roundSpan(max(now-sliding.Lag-g.Start, g.Step) + minute)
 	switch {
 	case sliding.Steps() > maxSteps:
 		return []plan.Window{fixed}

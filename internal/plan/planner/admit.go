@@ -106,7 +106,7 @@ func (r *round) bids() []bid {
 		}
 		b := bid{want: w, window: r.gridFor(w)}
 		past, _ := r.removed.Peek(shapeOf(w.leaf, b.window))
-		b.cost = estimate(w.leaf.Metric(), demand.Size{Series: w.Series, Groups: w.Groups}, b.window, r.fleet.Map)
+		b.cost = estimate(w.leaf, demand.Size{Series: w.Series, Groups: w.Groups}, b.window, r.fleet.Map)
 		b.cost.Bytes, b.cost.Upkeep = max(b.cost.Bytes, past.cost.Bytes), max(b.cost.Upkeep, past.cost.Upkeep)
 		b.saved, b.removals = w.work.at(r.now)+past.saved.at(r.now), past.removals
 		all.Bytes, all.Upkeep = all.Bytes+b.cost.Bytes, all.Upkeep+b.cost.Upkeep

@@ -87,7 +87,7 @@ func (rp *replay) shape(l *leaf.Leaf, w plan.Window, now time.Time) *shape {
 	key := string(w.Append([]byte(l.Key())))
 	if rp.shapes[key] == nil {
 		size := rp.size(l, now)
-		rp.shapes[key] = &shape{l, w, size, planner.Estimate(l.Metric(), size, w, rp.layout)}
+		rp.shapes[key] = &shape{l, w, size, planner.Estimate(l, size, w, rp.layout)}
 	}
 	return rp.shapes[key]
 }

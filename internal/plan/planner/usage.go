@@ -8,6 +8,7 @@ import (
 	"harborline.example/tidemark/internal/plan"
 	"harborline.example/tidemark/internal/plan/demand"
 	"harborline.example/tidemark/internal/plan/telemetry"
+	"harborline.example/tidemark/internal/read/leaf"
 )
 
 // usage is what this leader knows of one summary.
@@ -60,14 +61,19 @@ func (u *usage) oversized(copies int64) bool {
 func warmCopies(m *cluster.Map) int64 { return int64(min(max(m.Copies, 1), 2)) }
 
 // estimate guesses what a summary will cost, from the size of the leaf that the gateways saw.
-func estimate(metric string, size demand.Size, w plan.Window, m *cluster.Map) telemetry.Budget {
+func estimate(l *leaf.Leaf, size demand.Size, w plan.Window, m *cluster.Map) telemetry.Budget {
 	const (
 		bytesPerSeries, bytesPerGroup, bytesPerValue, bytesPerShard = 70, 150, 9, 300
 		perValue                                                    = 300 * time.Nanosecond
+		assumedInterval                                             = 10_000
 	)
-	copies, spread := warmCopies(m), int64(m.Layout.SpreadOf(metric))
+	copies, spread := warmCopies(m), int64(m.Layout.SpreadOf(l.Metric()))
+	bytesPerStep := int64(bytesPerValue)
+	if l.Op == leaf.Samples {
+		bytesPerStep *= 1 + l.Reach/assumedInterval
+	}
 	groups := min(size.Series, size.Groups*spread) // a group has a part on each shard that holds one of its series
-	b := telemetry.Budget{Bytes: copies * (size.Series*bytesPerSeries + groups*(bytesPerGroup+w.Steps()*bytesPerValue) + min(size.Series+1, spread)*bytesPerShard)}
+	b := telemetry.Budget{Bytes: copies * (size.Series*bytesPerSeries + groups*(bytesPerGroup+w.Steps()*bytesPerStep) + min(size.Series+1, spread)*bytesPerShard)}
 	if w.Step > 0 && w.Until == 0 {
 		b.Upkeep = time.Duration(copies*size.Series*time.Minute.Milliseconds()/w.Step) * perValue
 	}

@@ -221,7 +221,7 @@ func (c *convoy) foldSeries(last int32) {
 // foldOnce serves all the needs from one evaluation, and reports whether it could. An error may be at a step that only some need.
 func (c *convoy) foldOnce(all span) bool {
 	steps, err := c.sc.eval(c.needs[0].series(), c.sc.part.summary.steps(all.from, all.to))
-	if err != nil || !isPlain(steps) {
+	if err != nil || !steps.Plain() {
 		return false
 	}
 	for _, n := range c.needs {

@@ -107,16 +107,13 @@ func (sc *scratch) evalShared(i int, g leaf.Grid) (*partial.Steps, error) {
 		return sc.plain(g, memo.numbers[at:at+g.N]), nil
 	}
 	steps, err := sc.eval(sc.part.seriesLocked(i), g)
-	if err == nil && isPlain(steps) && len(memo.numbers) < math.MaxInt32-maxMemoSteps {
+	// Histograms are on loan from the runner, and a note may quote labels that only some summaries keep.
+	if err == nil && steps.Plain() && len(memo.numbers) < math.MaxInt32-maxMemoSteps {
 		sc.sheet.put(id, evaluated{first: g.Start, last: last, seen: m.seen, at: int32(len(memo.numbers))})
 		memo.numbers = append(memo.numbers, steps.V...)
 	}
 	return steps, err
 }
-
-// isPlain reports whether steps are only floats. Histograms are on loan from the runner, and a note may quote labels that
-// only some summaries keep, so neither is shared.
-func isPlain(steps *partial.Steps) bool { return len(steps.H) == 0 && !steps.Annotated() }
 
 // plain returns floats as steps, until the next call.
 func (sc *scratch) plain(g leaf.Grid, v []float64) *partial.Steps {

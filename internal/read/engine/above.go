@@ -32,7 +32,7 @@ func (r *run) above(ctx context.Context, p *pass) error {
 	evaluator, timedFrom := "none", int64(math.MinInt64)
 	if i, ok := r.q.PartOf(r.q.Above); ok {
 		p.value = r.vectorValue(leaves[i])
-	} else if res, ok := column.Eval(r.q.Query, p.Grid, leaves); ok {
+	} else if res, ok := r.columns(p, leaves); ok {
 		evaluator, p.value, timedFrom = "columns", r.vectorValue(res.Matrix), res.TimedFrom
 		notes.Merge(res.Notes)
 	} else {
@@ -53,6 +53,13 @@ func (r *run) above(ctx context.Context, p *pass) error {
 		}
 	}
 	return nil
+}
+
+func (r *run) columns(p *pass, leaves []promql.Matrix) (column.Result, bool) {
+	if r.q.NeedsSamples {
+		return column.Result{}, false
+	}
+	return column.Eval(r.q.Query, p.Grid, leaves)
 }
 
 // leafResults returns each leaf's series at the times at which the expression above expects them.
@@ -118,7 +125,12 @@ func sortSeries(m promql.Matrix) {
 // keeps the user's positions in annotations.
 func (r *run) prometheus(ctx context.Context, p *pass, leaves []promql.Matrix) *promql.Result {
 	series := make([][]storage.Series, len(leaves))
+	p.raw = newRawStorage(r)
 	for i, m := range leaves {
+		if r.reads[i].Leaf.Op == leaf.Samples {
+			p.raw.hold(&r.reads[i], m, p.answers[i].Floor)
+			continue
+		}
 		_, use := r.q.Parts[i].Grids(p.Grid)
 		if r.req.Step > 0 {
 			sortSeries(m) // The engine breaks ties by order.
@@ -128,7 +140,6 @@ func (r *run) prometheus(ctx context.Context, p *pass, leaves []promql.Matrix) *
 			series[i][j] = promql.NewStorageSeries(withStaleMarkers(s, use))
 		}
 	}
-	p.raw = newRawStorage(r)
 	opts := promql.NewPrometheusQueryOpts(false, time.Duration(r.req.Lookback)*time.Millisecond, nil)
 	query, err := r.e.promql.NewInstantQuery(ctx, p.raw.queryable(), opts, "0", time.UnixMilli(p.Grid.Start))
 	if err != nil {

@@ -115,7 +115,7 @@ func TestAParameterThatHoldsStillIsLeftToTheShards(t *testing.T) {
 		`max_over_time(quantile_over_time(scalar(q), m[1m])[1m:15s])`:                          false,
 	} {
 		req := engine.Request{Query: query, Start: noon - 3*minute, End: noon, Step: 15 * second}
-		raw := slices.ContainsFunc(g.check(req).Trace.Leaves, func(l engine.LeafTrace) bool { return strings.Contains(l.Reason, "raw samples") })
+		raw := slices.ContainsFunc(g.check(req).Trace.Leaves, func(l engine.LeafTrace) bool { return l.Expr == "m[30s]" })
 		require.Equal(t, settles, !raw, query)
 		g.check(engine.Request{Query: query, End: noon})
 	}

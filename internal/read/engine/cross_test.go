@@ -140,8 +140,10 @@ func (c *crossing) tally() {
 	c.seen["sliced cache hit"] += c.gateways["sliced"].count("cache_requests", "hit")
 }
 
-func newCrossing(t *testing.T, seed uint64) *crossing {
-	s, r := scaleOf(seed), rand.New(rand.NewPCG(seed, 2))
+func newCrossing(t *testing.T, seed uint64) *crossing { return scaleOf(seed).crossing(t, seed) }
+
+func (s scale) crossing(t *testing.T, seed uint64) *crossing {
+	r := rand.New(rand.NewPCG(seed, 2))
 	c := &crossing{world: newWorld(t, s.layout), scale: s, r: r, floor: math.MinInt64, zipper: pointzip.New(), seen: map[string]int{}}
 	c.gateways = map[string]*gateway{
 		"cached": c.gateway(engine.Config{HotReads: math.MaxInt}), "uncached": c.gateway(engine.Config{NoCache: true, HotReads: math.MaxInt}),

@@ -1,6 +1,7 @@
 package engine
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"log/slog"
@@ -70,6 +71,7 @@ type Engine struct {
 
 	splits   *cache.LRU[splitKey, *query]
 	results  *cache.LRU[cache.Key, *cache.Entry]
+	drift    *cache.LRU[driftKey, *drift]
 	lateness *cache.Lateness
 	exchange *exchange.Exchange
 	rounds   [64]cache.Rounds[roundKey, *outcome] // by the hash of the text, so that few queries share a lock
@@ -104,6 +106,7 @@ func New(cfg Config) *Engine {
 		}),
 		splits:   cache.NewLRU[splitKey, *query](cfg.Memory / 16),
 		results:  cache.NewLRU[cache.Key, *cache.Entry](cfg.Memory / 4),
+		drift:    cache.NewLRU[driftKey, *drift](cfg.Memory / 256),
 		lateness: cache.NewLateness(),
 		storm:    newStormGate(),
 		large:    largeQueue{turns: make(chan struct{}, largeTurns)},
@@ -183,7 +186,7 @@ func (e *Engine) answer(ctx context.Context, q *query, req Request) (*Result, er
 	}
 	// A query that was refused or timed out still shows demand, and a summary is its cure.
 	if !req.Exact && (err == nil || fault.KindOf(err) == fault.KindRefused || ctx.Err() != nil) {
-		e.recordDemand(q, gridOf(req), out, dashboard)
+		e.recordDemand(q, cmp.Or(req.whole, gridOf(req)), out, dashboard)
 	}
 	if err != nil {
 		return nil, err

@@ -271,7 +271,8 @@ func TestExplain(t *testing.T) {
 	g.awaitSummary(req)
 	f(req, engine.PathSummary, "")
 	f(lastHour(`sum(g)`, noon-second), engine.PathExact, "another grid")
-	f(engine.Request{Query: `g[5m]`, End: noon}, engine.PathExact, "range selector")
+	f(engine.Request{Query: `g[5m]`, End: noon}, engine.PathExact, "no summary of this shape")
+	f(engine.Request{Query: `g[50y]`, End: noon}, engine.PathExact, "too long")
 }
 
 func TestBadRequests(t *testing.T) {

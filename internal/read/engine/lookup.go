@@ -104,7 +104,7 @@ func (e *Engine) Measure(ctx context.Context, l *leaf.Leaf) (demand.Size, error)
 	// It leads to the summary that ends an overload, so it must not be shed.
 	a, err := e.readExact(ctx, gather.Read{Leaf: leaf.New(count), Grid: now, Cover: now, Class: shardapi.Displaced})
 	size := demand.Size{Series: a.Series, Groups: int64(len(a.Result.Matrix))}
-	if l.Op == leaf.None {
+	if l.Op.PerSeries() {
 		size.Groups = size.Series
 	}
 	return size, err

@@ -37,10 +37,14 @@ func (e *Engine) answerSettled(ctx context.Context, q *query, req Request) (*Res
 		params = append(params, res)
 	}
 	stretches := stretchesOf(req, params)
+	if !req.Exact && e.drifts(req, stretches) {
+		return nil, nil
+	}
 	// Stretches that all have one step would lack the warnings that only a range draws.
 	if n := len(stretches); n > maxStretches || n > 1 && (q.Pinned || q.Contextual || n == gridOf(req).N) {
 		return nil, nil
 	}
+	req.whole = gridOf(req)
 	for _, s := range stretches {
 		var inPlace bool
 		req.Start, req.End = s.start, s.end
@@ -103,8 +107,7 @@ func joined(pieces, params []*Result) *Result {
 		out.Trace.Leaves, out.Trace.ErrorBound = append(out.Trace.Leaves, r.Trace.Leaves...), max(out.Trace.ErrorBound, r.Trace.ErrorBound)
 		out.Warnings, out.Infos = appendNew(out.Warnings, r.Warnings), appendNew(out.Infos, r.Infos)
 	}
-	exact := slices.DeleteFunc(slices.Clone(out.Trace.Leaves), func(l LeafTrace) bool { return l.Path == PathSummary })
-	out.Trace.Path = pathOf(len(out.Trace.Leaves)-len(exact), len(out.Trace.Leaves))
+	out.Trace.Path = out.Trace.path()
 	if len(pieces) > 1 {
 		results := make([]promql.Matrix, len(pieces))
 		for i, r := range pieces {

@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"harborline.example/tidemark/internal/read/gather"
+	"harborline.example/tidemark/internal/read/leaf"
 )
 
 // report makes the answer from a pass whose value is the whole result, of which the cache gave the first steps.
@@ -20,7 +21,7 @@ func (r *run) report(p *pass, cachedSteps int) *outcome {
 	if len(p.notes) > 0 {
 		out.Warnings, out.Infos = p.notes.AsStrings(r.req.Query, maxNotes, maxNotes)
 	}
-	summaries, floor := 0, int64(math.MinInt64)
+	floor := int64(math.MinInt64)
 	for i := range p.answers {
 		a := &p.answers[i]
 		out.unsketchable = append(out.unsketchable, a.Unsketchable)
@@ -28,18 +29,17 @@ func (r *run) report(p *pass, cachedSteps int) *outcome {
 		if a.Summary != nil {
 			t.Path, t.Summary, t.Coverage = PathSummary, uint64(a.Summary.ID), coverage(a)
 			r.q.lastHit[i].Store(r.now.UnixMilli())
-			summaries++
 		} else {
-			t.Reason = r.whyExact(i, a)
+			t.Reason, t.unread = r.whyExact(i, a), r.reads[i].Cover.N == 0
 		}
-		if out.Trace.Leaves[i] = t; a.Cover.Start-r.reads[i].Leaf.Reach+1 < a.Floor {
+		if out.Trace.Leaves[i] = t; r.reads[i].Leaf.Op != leaf.Samples && a.Cover.Start-r.reads[i].Leaf.Reach+1 < a.Floor {
 			floor = max(floor, a.Floor)
 		}
 	}
 	if p.raw != nil {
 		out.Trace.Leaves, floor = append(out.Trace.Leaves, p.raw.fetches...), max(floor, p.raw.floor)
 	}
-	out.Trace.Path = pathOf(summaries, len(out.Trace.Leaves))
+	out.Trace.Path = out.Trace.path()
 	// Grafana shows only the last notice of each kind, so ours go last.
 	if floor != math.MinInt64 {
 		text := time.UnixMilli(floor).UTC().Format(time.RFC3339)
@@ -54,6 +54,20 @@ func (r *run) report(p *pass, cachedSteps int) *outcome {
 // coverage keeps to times that JSON readers hold exactly, although a live summary's has no end.
 func coverage(a *gather.Answer) *Coverage {
 	return &Coverage{From: max(a.From, -1<<53), To: min(a.To, 1<<53)}
+}
+
+// path goes by the leaves that had anything to read.
+func (t *Trace) path() string {
+	summaries, read := 0, 0
+	for _, l := range t.Leaves {
+		if l.Path == PathSummary {
+			summaries++
+		}
+		if !l.unread {
+			read++
+		}
+	}
+	return pathOf(summaries, read)
 }
 
 func pathOf(summaries, leaves int) string {
@@ -71,6 +85,8 @@ func (r *run) whyExact(i int, a *gather.Answer) string {
 	switch rd := &r.reads[i]; {
 	case r.req.Exact:
 		return "the request asks for the exact path; without exact=true a summary may answer"
+	case rd.Cover.N == 0 && rd.Leaf.Op == leaf.Samples:
+		return "the range is too long for a summary of samples; a shorter one can have one"
 	case rd.Cover.N == 0:
 		return "no step of the subquery falls in the range; there is nothing to read"
 	case a.Miss.Summary != nil:
@@ -98,18 +114,15 @@ func (e *Engine) Explain(ctx context.Context, req Request) (*Explanation, error)
 	for i := range answers {
 		out.Leaves[i] = r.explain(i, &answers[i])
 	}
-	next := "no summary will answer it: the gateway fetches its raw samples"
-	if len(q.Parameters) > 0 {
-		next = "unless the parameters change often, the query is answered as if it said their values; explain it with those"
-	}
 	for _, raw := range q.Raw {
 		out.Leaves = append(out.Leaves, LeafExplanation{
 			Expr: raw.Expr, Path: PathExact, Start: req.Start, End: req.End, Step: req.Step,
-			Reason: raw.Why, Next: next,
+			Reason: raw.Why, Next: "no summary will answer it: the gateway fetches its raw samples",
 		})
 	}
+	unread := slices.DeleteFunc(r.reads, func(rd gather.Read) bool { return rd.Cover.N > 0 || rd.Leaf.Op == leaf.Samples })
 	summaries := slices.DeleteFunc(answers, func(a gather.Answer) bool { return a.Summary == nil })
-	out.Path = pathOf(len(summaries), len(out.Leaves))
+	out.Path = pathOf(len(summaries), len(out.Leaves)-len(unread))
 	return out, nil
 }
 
@@ -125,6 +138,9 @@ func (r *run) explain(i int, a *gather.Answer) LeafExplanation {
 	x.Reason = r.whyExact(i, a)
 	if cut := strings.LastIndex(x.Reason, "; "); cut >= 0 {
 		x.Reason, x.Next = x.Reason[:cut], x.Reason[cut+2:]
+	}
+	if r.reads[i].Leaf.Op == leaf.Samples && len(r.q.Parameters) > 0 {
+		x.Next = "unless the parameters change often, the query is answered as if it said their values; explain it with those"
 	}
 	return x
 }

@@ -3,6 +3,8 @@ package engine
 import (
 	"github.com/prometheus/prometheus/model/labels"
 	"github.com/prometheus/prometheus/promql/parser"
+
+	"harborline.example/tidemark/internal/read/leaf"
 )
 
 // The values of Trace.Path. A leaf's path is never PathMixed.
@@ -19,6 +21,8 @@ type Request struct {
 	Lookback         int64  // 0 means five minutes.
 	Exact            bool   // Bypasses summaries, sketches and caches.
 	Dashboard        string // Who asked, for the planner's reports. May be empty.
+
+	whole leaf.Grid // If it has steps, the request is a stretch of one for these, and counts as demand for them all.
 }
 
 // Result is the answer to a Request.
@@ -48,6 +52,8 @@ type LeafTrace struct {
 	Series      int64     `json:"series"`
 	Samples     int64     `json:"samples"`                // Raw samples read.
 	CachedSteps int       `json:"cached_steps,omitempty"` // Steps of the answer that the validated cache supplied.
+
+	unread bool // It has no step in the range.
 }
 
 // Coverage is an inclusive interval of evaluation times, in Unix milliseconds.

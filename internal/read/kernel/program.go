@@ -63,6 +63,9 @@ func Compile(l *leaf.Leaf) (*Program, error) {
 		}
 		slot.Store(e)
 	}
+	if e.window.keeps != (l.Op == leaf.Samples) {
+		return nil, fault.Invalid("per-series expression %q does not go with the aggregation %s", l.Series, l.Op)
+	}
 	p, ok := e.program(l.Metric(), l.Reach)
 	if !ok {
 		return nil, fault.Invalid("per-series expression %q cannot reach back %d ms", l.Series, l.Reach)
@@ -125,6 +128,9 @@ func (e *expression) peel(node parser.Expr) (parser.Expr, error) {
 	case *parser.VectorSelector:
 		e.window = window{kernel: selectValue, selects: true, tail: 1}
 		return nil, checkSelector(n)
+	case *parser.MatrixSelector:
+		e.window = window{keeps: true, length: n.Range}
+		return nil, checkSelector(n.VectorSelector.(*parser.VectorSelector))
 	case *parser.UnaryExpr:
 		if n.Op == parser.SUB {
 			e.stages = append(e.stages, negation())

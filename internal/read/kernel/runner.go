@@ -131,6 +131,8 @@ func (r *Runner) runWindow(sh *store.Shard, s store.Series, g leaf.Grid, first i
 	switch {
 	case len(f.t) == 0:
 		f.fillAbsent()
+	case p.window.keeps:
+		r.keepSamples(first)
 	case p.window.call == nil:
 		p.window.kernel(f)
 		r.selectHistograms(first)
@@ -172,6 +174,21 @@ func (r *Runner) hasTail(t int64) bool {
 		}
 	}
 	return found == w.tail
+}
+
+// keepSamples makes each window of the frame the value of its step.
+func (r *Runner) keepSamples(first int) {
+	f := &r.frame
+	f.findWindows()
+	f.fillAbsent()
+	for i, hi := range f.hi {
+		if lo, h := f.lo[i], r.samples.H; lo < hi {
+			if len(h) > 0 {
+				h = h[lo:hi]
+			}
+			r.steps.SetSamples(first+i, f.t[lo:hi], f.v[lo:hi], h)
+		}
+	}
 }
 
 // selectHistograms completes a plain selector, whose kernel took only the floats.

@@ -10,6 +10,7 @@ import (
 type window struct {
 	call    *call // nil for a selector and its timestamp
 	selects bool  // it is the plain selector
+	keeps   bool  // it is a bare range selector, whose steps are the samples themselves
 	length  time.Duration
 
 	// kernel writes all of f.out from float samples, of which there is at least one. It returns

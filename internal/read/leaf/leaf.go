@@ -9,6 +9,7 @@ import (
 	"slices"
 	"strconv"
 	"strings"
+	"time"
 
 	"github.com/prometheus/common/model"
 	"github.com/prometheus/prometheus/model/labels"
@@ -20,7 +21,7 @@ import (
 // Op is a leaf's aggregation. The values are stored in plans.
 type Op uint8
 
-// The aggregations. None keeps each series.
+// The aggregations. None keeps each series. Samples does too, and its value at a step is all the samples since the last.
 const (
 	None Op = iota
 	Sum
@@ -35,14 +36,18 @@ const (
 	TopK
 	BottomK
 	Distinct
+	Samples
 )
 
 func (o Op) String() string {
-	return [...]string{"none", "sum", "count", "min", "max", "avg", "group", "stddev", "stdvar", "quantile", "topk", "bottomk", "distinct"}[o]
+	return [...]string{"none", "sum", "count", "min", "max", "avg", "group", "stddev", "stdvar", "quantile", "topk", "bottomk", "distinct", "samples"}[o]
 }
 
 // KeepsSeries reports whether the result consists of input series, under their own labels.
-func (o Op) KeepsSeries() bool { return o == None || o == TopK || o == BottomK }
+func (o Op) KeepsSeries() bool { return o.PerSeries() || o == TopK || o == BottomK }
+
+// PerSeries reports whether each series is a group of its own.
+func (o Op) PerSeries() bool { return o == None || o == Samples }
 
 // Placeholder stands for the selector in Leaf.Series.
 const Placeholder = "_"
@@ -80,7 +85,7 @@ func New(l Leaf) *Leaf {
 	slices.SortFunc(l.Matchers, compareMatchers)
 	l.Matchers = slices.CompactFunc(l.Matchers, sameMatcher)
 	l.Grouping, l.Of = sortedSet(l.Grouping), sortedSet(l.Of)
-	if l.Op == None {
+	if l.Op.PerSeries() {
 		l.Grouping, l.Without = nil, false
 	}
 	l.metric = ""
@@ -96,6 +101,11 @@ func New(l Leaf) *Leaf {
 	b = wire.AppendStrings(wire.AppendBool(wire.AppendStrings(b, l.Grouping), l.Without), l.Of)
 	l.key = string(wire.AppendBool(b, l.Sketch))
 	return &l
+}
+
+// OfSamples returns the leaf that holds a selector's samples themselves, when it is evaluated at the multiples of step.
+func OfSamples(ms []*labels.Matcher, step time.Duration) *Leaf {
+	return New(Leaf{Matchers: ms, Series: Placeholder + "[" + model.Duration(step).String() + "]", Reach: step.Milliseconds(), Op: Samples})
 }
 
 // simplest turns a regular expression that is one literal, as Grafana writes for a single choice, into an equality.
@@ -163,7 +173,7 @@ func Decode(key []byte) (*Leaf, error) {
 		Matchers: r.Matchers(), Series: r.String(), Reach: r.Varint(), DropName: r.Bool(), Op: Op(r.Byte()), Param: r.Float(),
 		Grouping: r.Strings(), Without: r.Bool(), Of: r.Strings(), Sketch: r.Bool(),
 	}
-	if l.Op > Distinct || l.Reach < 0 {
+	if l.Op > Samples || l.Reach < 0 {
 		r.Failf("aggregation %d, reach %d", l.Op, l.Reach)
 	}
 	if err := r.Done(); err != nil {
@@ -184,7 +194,7 @@ func (l *Leaf) SeriesLabels(stored labels.Labels) labels.Labels {
 // each series is its own group.
 func (l *Leaf) GroupLabels(ls labels.Labels) labels.Labels {
 	switch {
-	case l.Op == None:
+	case l.Op.PerSeries():
 		return l.SeriesLabels(ls)
 	case len(l.Grouping) == 0 && !l.Without:
 		return labels.EmptyLabels()
@@ -203,7 +213,7 @@ func (l *Leaf) GroupsBy(name string) bool {
 	switch {
 	case (l.DropName || l.Without) && schema.IsMetadataLabel(name):
 		return false
-	case l.Op == None:
+	case l.Op.PerSeries():
 		return true
 	case l.Without:
 		return !slices.Contains(l.Grouping, name)
@@ -215,7 +225,7 @@ func (l *Leaf) GroupsBy(name string) bool {
 func (l *Leaf) String() string {
 	series := l.seriesText()
 	switch l.Op {
-	case None:
+	case None, Samples:
 		return series
 	case Distinct:
 		inner := "count" + clause(sortedSet(slices.Concat(l.Grouping, l.Of)), false) + "(" + series + ")"

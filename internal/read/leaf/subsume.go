@@ -44,7 +44,7 @@ func (l *Leaf) Serves(q *Leaf) (filter []*labels.Matcher, ok bool) {
 func (l *Leaf) holdsStateOf(q *Leaf) bool {
 	switch l.Op {
 	case None:
-		return true
+		return q.Op != Samples
 	case Avg:
 		return q.Op == Avg || q.Op == Sum || q.Op == Count || q.Op == Group
 	case Count:
@@ -62,7 +62,7 @@ func (l *Leaf) holdsStateOf(q *Leaf) bool {
 // finerThan reports whether every label that tells q's groups apart tells l's apart too.
 func (l *Leaf) finerThan(q *Leaf) bool {
 	switch {
-	case l.Op == None:
+	case l.Op.PerSeries():
 		return true
 	case q.Without:
 		return l.Without && !slices.ContainsFunc(l.Grouping, q.GroupsBy)
@@ -96,8 +96,8 @@ func (l *Leaf) Fits(q *Leaf) bool {
 		return slices.ContainsFunc(q.Matchers, func(m *labels.Matcher) bool { return m.Name == name })
 	}
 	switch {
-	case l.Op == None || l.Without != q.Without:
-		return q.Op == None
+	case l.Op.PerSeries() || l.Without != q.Without:
+		return q.Op.PerSeries()
 	case l.Without:
 		return !slices.ContainsFunc(q.Grouping, func(name string) bool { return l.GroupsBy(name) && !picked(name) })
 	}

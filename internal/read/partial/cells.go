@@ -19,7 +19,7 @@ type cells struct {
 }
 
 // object is the state of one step that does not fit a row: a histogram sum, the values of a
-// quantile, or the best series of topk.
+// quantile, the best series of topk, or a run of samples.
 type object interface {
 	// merge folds in src, which has the receiver's type, and keeps no mutable part of it.
 	merge(l *leaf.Leaf, src object)
@@ -36,6 +36,8 @@ func newObject(op leaf.Op) object {
 		return &distribution{}
 	case leaf.TopK, leaf.BottomK:
 		return &ranking{}
+	case leaf.Samples:
+		return &sampleRun{}
 	}
 	return nil
 }

@@ -25,7 +25,7 @@ var (
 // Result is a finished table. It shares no mutable memory with the table.
 type Result struct {
 	// Matrix has the series with any value, ordered by labels. For topk and bottomk at an instant
-	// it is ordered by group, and then best first.
+	// it is ordered by group, and then best first. The points of leaf.Samples have their own times, and include stale markers.
 	Matrix promql.Matrix
 	// Notes have Prometheus' texts. Locate gives them positions.
 	Notes annotations.Annotations
@@ -134,6 +134,9 @@ func (f *finisher) cells(lset labels.Labels, c *cells) error {
 		s.Floats, err = f.quantiles(c)
 	case leaf.Distinct:
 		s.Floats, err = f.distinct(c.members)
+	case leaf.Samples:
+		s, err = f.samples(c)
+		s.Metric = lset
 	default:
 		s.Floats = f.rows(c)
 		s.Histograms, err = f.histograms(c)

@@ -40,6 +40,12 @@ func (c *cells) addInPlace(op leaf.Op, o overlap, s *Steps) bool {
 
 func (c *cells) add(l *leaf.Leaf, o overlap, series labels.Labels, s *Steps) {
 	c.notes.fold(o, s.notes)
+	if l.Op == leaf.Samples {
+		for i := range s.runs {
+			c.addRun(l, o.clip(s.runs[i].step, s.runs[i].step+1), &s.runs[i].sampleRun)
+		}
+		return
+	}
 	if len(s.H) == 0 {
 		c.addFloats(l, o, series, span[float64]{v: s.V})
 		return
@@ -131,6 +137,8 @@ func (c *cells) fold(l *leaf.Leaf, o overlap, src source) {
 		src.eachObject(o, func(at overlap, obj object) {
 			c.addHistogram(l, at, src.labels, obj.(*histogramSum).sum)
 		})
+	case from == leaf.Samples && l.Op == leaf.Samples:
+		src.eachObject(o, func(at overlap, obj object) { c.addRun(l, at, obj.(*sampleRun)) })
 	case from == leaf.Distinct && l.Op == leaf.Distinct:
 		c.foldMembers(l, o, src)
 	case from == leaf.Sum && l.Op == leaf.Sum && len(c.rows.v) == 0 && o.isRun():

@@ -208,7 +208,7 @@ func (f *finisher) reserve(c *cells, groups int) error {
 		bytes, f.largest = max(bytes-f.largest, 0), max(bytes, f.largest)
 	}
 	points := 0
-	if need := len(c.rows.v) / max(rowWidth(f.leaf.Op), 1); need > cap(f.room) {
+	if need := len(c.rows.v)/max(rowWidth(f.leaf.Op), 1) + c.sampleCount(); need > cap(f.room) {
 		points = need * min(groups, max(slabPoints/need, 1))
 	}
 	if bytes += points * pointBytes; bytes == 0 {

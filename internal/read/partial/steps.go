@@ -20,12 +20,16 @@ func IsAbsent(v float64) bool { return math.Float64bits(v) == value.StaleNaN }
 // Steps is one series' values on a grid. It is reusable, and a table keeps no part of it.
 type Steps struct {
 	Grid leaf.Grid
-	// V has a value for each step: Absent where there is none, and 0 where there is a histogram.
+	// V has a value for each step: Absent where there is none, and 0 where there is a histogram or a run of samples.
 	V []float64
 	// H is empty, or parallel to V with nil for floats.
 	H []*histogram.FloatHistogram
 
 	notes notes
+	runs  []stepRun // see SetSamples
+
+	encoded []byte // scratch, as is floats
+	floats  []float64
 }
 
 // Reset makes every step of g absent.
@@ -41,6 +45,8 @@ func (s *Steps) Resize(g leaf.Grid) {
 	clear(s.H)
 	s.H = s.H[:0]
 	s.notes = s.notes[:0]
+	clear(s.runs)
+	s.runs = s.runs[:0]
 }
 
 // SetHistogram makes h the value at step i.
@@ -56,6 +62,9 @@ func (s *Steps) Annotate(text string, lo, hi int) { s.notes.add(text, lo, hi) }
 
 // Annotated reports whether any step has a note.
 func (s *Steps) Annotated() bool { return len(s.notes) > 0 }
+
+// Plain reports whether V says all there is.
+func (s *Steps) Plain() bool { return len(s.H)+len(s.notes)+len(s.runs) == 0 }
 
 // MarkApproximate says that the value at step i is right only to within QuantileBound.
 func (s *Steps) MarkApproximate(i int) { s.notes.add(noteApproximate, i, i+1) }

@@ -46,7 +46,7 @@ func Series(ctx context.Context, t *partial.Table, sh *store.Shard, series []sto
 	var groups grouper
 	runner := program.Runner()
 	defer runner.Release()
-	needsLabels := l.Op == leaf.None || l.Without || len(l.Grouping) > 0 || partial.NeedsSeries(l)
+	needsLabels := l.Op.PerSeries() || l.Without || len(l.Grouping) > 0 || partial.NeedsSeries(l)
 	for i, s := range series {
 		if err := ctx.Err(); err != nil {
 			return cost, err
@@ -83,7 +83,7 @@ type grouper struct {
 
 // find is t.Group(l.GroupLabels(stored)), but allocates labels only for a new group.
 func (g *grouper) find(t *partial.Table, l *leaf.Leaf, stored labels.Labels) int {
-	if l.Op == leaf.None || stored.IsEmpty() {
+	if l.Op.PerSeries() || stored.IsEmpty() {
 		return t.Group(l.SeriesLabels(stored))
 	}
 	g.builder.Reset()

@@ -1,6 +1,7 @@
 package split
 
 import (
+	"fmt"
 	"math"
 	"slices"
 	"strconv"
@@ -29,7 +30,7 @@ func (s *splitter) rewrite(e parser.Expr, in *scope, rough bool) parser.Expr {
 	}
 	switch n := e.(type) {
 	case *parser.VectorSelector, *parser.MatrixSelector:
-		s.leaveRaw(e, whyRaw(e))
+		s.needSamples(e, in)
 	case *parser.ParenExpr:
 		n.Expr = s.rewrite(n.Expr, in, rough)
 	case *parser.UnaryExpr:
@@ -40,7 +41,7 @@ func (s *splitter) rewrite(e parser.Expr, in *scope, rough bool) parser.Expr {
 		sub := subqueryScope(in, n)
 		s.q.subqueries = append(s.q.subqueries, sub)
 		if n.Timestamp != nil && in.shifted() {
-			s.leaveRaw(e, whyPinned)
+			s.needSamples(e, in)
 		} else {
 			n.Expr = s.rewrite(n.Expr, sub, false)
 		}
@@ -66,12 +67,12 @@ func (s *splitter) rewrite(e parser.Expr, in *scope, rough bool) parser.Expr {
 func (s *splitter) rewriteCall(n *parser.Call, in *scope, rough bool) parser.Expr {
 	switch n.Func.Name {
 	case "info":
-		s.leaveRaw(n, "info chooses the series that it reads while it runs")
+		s.leaveRaw(n)
 		return n
 	case "timestamp", "start_timestamp":
 		// Over a bare selector these see the samples' own times, which a stand-in does not have.
 		if vs, ok := n.Args[0].(*parser.VectorSelector); ok {
-			s.leaveRaw(vs, whyRaw(vs))
+			s.needSamples(vs, in)
 			return n
 		}
 	case "absent", "absent_over_time":
@@ -186,15 +187,7 @@ func (s *splitter) distinct(n *parser.AggregateExpr, in *scope) (chain, bool) {
 
 // standIn records a leaf and returns the selector that takes its place.
 func (s *splitter) standIn(e parser.Expr, ch chain, in *scope) *parser.VectorSelector {
-	part := &Part{Leaf: leaf.New(ch.Leaf), Expr: e, scope: in, offset: ch.offset, at: ch.at}
-	key := part.Leaf.Key() + in.String() + " " + strconv.FormatInt(ch.offset, 10) + pinText(ch.at)
-	i, ok := s.known[key]
-	if !ok {
-		i = len(s.q.Parts)
-		s.known[key] = i
-		s.q.Parts = append(s.q.Parts, nil)
-	}
-	s.q.Parts[i] = part // Of equal annotations the engine keeps the last, so the last position is the one to keep.
+	i := s.addPart(&Part{Leaf: leaf.New(ch.Leaf), Expr: e, scope: in, offset: ch.offset, at: ch.at})
 	vs := &parser.VectorSelector{Name: "leaf" + strconv.Itoa(i), PosRange: e.PositionRange()}
 	s.q.standIns[vs] = i
 	if ch.wagered {
@@ -203,24 +196,23 @@ func (s *splitter) standIn(e parser.Expr, ch chain, in *scope) *parser.VectorSel
 	return vs
 }
 
-const whyPinned = "its @ modifier is in a place where it does not fix one evaluation time"
-
-func whyRaw(e parser.Expr) string {
-	ms, isRange := e.(*parser.MatrixSelector)
-	if isRange {
-		e = ms.VectorSelector
+// addPart returns the index in Parts of part, or of the equal one that it replaces.
+func (s *splitter) addPart(part *Part) int {
+	key := part.Leaf.Key() + part.scope.String() + " " + strconv.FormatInt(part.offset, 10) + pinText(part.at)
+	if part.margins != nil {
+		key += fmt.Sprint(*part.margins)
 	}
-	switch vs := e.(*parser.VectorSelector); {
-	case vs.Anchored || vs.Smoothed:
-		return "anchored and smoothed selectors read samples outside their window"
-	case isRange:
-		return "the range selector is not directly under a stable function with constant parameters"
-	case vs.Timestamp != nil:
-		return whyPinned
+	i, ok := s.known[key]
+	if !ok {
+		i = len(s.q.Parts)
+		s.known[key] = i
+		s.q.Parts = append(s.q.Parts, nil)
 	}
-	return "the function over it needs the samples themselves"
+	s.q.Parts[i] = part // Of equal annotations the engine keeps the last, so the last position is the one to keep.
+	return i
 }
 
-func (s *splitter) leaveRaw(e parser.Expr, why string) {
-	s.q.Raw = append(s.q.Raw, RawSelector{Expr: e.String(), Why: why})
+func (s *splitter) leaveRaw(info *parser.Call) {
+	s.q.NeedsSamples = true
+	s.q.Raw = append(s.q.Raw, RawSelector{Expr: info.String(), Why: "info chooses the series that it reads while it runs"})
 }

@@ -1,6 +1,7 @@
 package split
 
 import (
+	"cmp"
 	"fmt"
 
 	"github.com/prometheus/prometheus/promql/parser"
@@ -35,7 +36,7 @@ func (s *scope) grid(root leaf.Grid) leaf.Grid {
 	case g.N == 0:
 		return g
 	case s.once:
-		return leaf.Instant(g.Start)
+		return leaf.Grid{Start: g.Start, Step: cmp.Or(root.Step, g.Step), N: 1} // The step tells how the time will move.
 	case s.at != nil:
 		g = leaf.Instant(*s.at)
 	}

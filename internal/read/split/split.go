@@ -1,7 +1,8 @@
 // Package split turns a PromQL query into leaves, which shards evaluate, and the expression that stands above them.
 //
 // It is pure. Evaluating a Query's Parts on their Grids, and then Above with Prometheus' engine, gives what that engine
-// gives for the original text. A selector that cannot become a leaf stays in Above, to be evaluated over raw samples.
+// gives for the original text. A selector under something that shards cannot evaluate stays in Above, and its leaf
+// is the samples themselves.
 // A Query is immutable and may be shared.
 package split
 
@@ -37,9 +38,11 @@ type Query struct {
 	// Above is the expression, preprocessed as the engine does it, with a stand-in selector for each leaf. It is
 	// read-only: evaluate what Bind returns.
 	Above parser.Expr
-	// Raw holds the selectors that are in no leaf.
+	// NeedsSamples is set if Above has selectors that are no stand-ins. Each has a Part of leaf.Samples, or is in Raw.
+	NeedsSamples bool
+	// Raw holds the expressions whose selectors are in no leaf.
 	Raw []RawSelector
-	// Parameters are what may stand between some of those and a leaf.
+	// Parameters are what may stand between some of those selectors and a smaller leaf.
 	Parameters []Parameter
 	// Pinned is set if the query has an @ modifier.
 	Pinned bool
@@ -86,7 +89,7 @@ func (m Mode) Split(p parser.Parser, text string, t Times) (*Query, error) {
 	q.FromStart = freezesParameter(expr)
 	s := splitter{q: q, lookback: t.Lookback, mode: m, known: map[string]int{}}
 	q.Above = s.rewrite(expr, nil, true)
-	if len(q.Raw) > 0 {
+	if q.NeedsSamples {
 		q.Parameters = parameters(p, text)
 		q.FromStart = q.FromStart || q.Pinned // The engine turns an @ over raw samples into an offset from there.
 	}
@@ -105,7 +108,7 @@ func (q *Query) PartOf(e parser.Expr) (int, bool) {
 
 // Stepwise reports whether each step of a range result depends only on that step's time and on the leaves' earlier
 // samples, so that a range may be evaluated in pieces.
-func (q *Query) Stepwise() bool { return !q.Pinned && !q.Contextual && !q.FromStart && len(q.Raw) == 0 }
+func (q *Query) Stepwise() bool { return !q.Pinned && !q.Contextual && !q.FromStart && !q.NeedsSamples }
 
 // Parse parses a query within MaxTokens and MaxDepth. Its errors are as New's.
 func Parse(p parser.Parser, text string) (parser.Expr, error) {
@@ -191,14 +194,19 @@ type Part struct {
 	// Expr is the piece of the query that the leaf replaces, for the positions of annotations.
 	Expr parser.Expr
 
-	scope  *scope
-	offset int64
-	at     *int64
+	scope   *scope
+	offset  int64
+	at      *int64
+	margins *margins // only of leaf.Samples
 }
 
 // Grids returns, for a query evaluated on root, the times at which the leaf is read and the equally many times at
 // which the expression above it expects those values.
 func (p *Part) Grids(root leaf.Grid) (read, use leaf.Grid) {
+	if p.margins != nil {
+		read = p.runs(root)
+		return read, read
+	}
 	use = p.scope.grid(root)
 	read = use
 	if p.at != nil {

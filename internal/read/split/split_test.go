@@ -66,8 +66,9 @@ func TestLeaves(t *testing.T) {
 	f(`sum(rate({__name__=~"x|y"}[1m]) > 0)`, `sum(leaf0 > 0)`, `rate({__name__=~"x|y"}[1m])`)
 	f(`sum({__name__=~"x|y"} > 0)`, `leaf0`, `sum({__name__=~"x|y"} > 0)`)
 
-	f(`x[5m]`, `x[5m]`)
-	f(`quantile_over_time(scalar(y), x[5m])`, `quantile_over_time(scalar(leaf0), x[5m])`, `y`)
+	f(`x[5m]`, `x[5m]`, `x[30s]`)
+	f(`x[2d]`, `x[2d]`, `x[1h]`)
+	f(`quantile_over_time(scalar(y), x[5m])`, `quantile_over_time(scalar(leaf0), x[5m])`, `y`, `x[30s]`)
 }
 
 func TestGrids(t *testing.T) {
@@ -81,8 +82,10 @@ func TestGrids(t *testing.T) {
 	f(`x`, root)
 	f(`x offset 10s`, leaf.Between(3_590_000, 7_190_000, 60_000))
 	f(`rate(x[1m] offset -10s)`, leaf.Between(3_610_000, 7_210_000, 60_000))
-	f(`x @ 100 offset 10s`, leaf.Instant(90_000))
-	f(`sum(x @ end())`, leaf.Instant(7_200_000))
+	f(`x @ 100 offset 10s`, leaf.Grid{Start: 90_000, Step: 60_000, N: 1})
+	f(`sum(x @ end())`, leaf.Grid{Start: 7_200_000, Step: 60_000, N: 1})
+	f(`predict_linear(x[1s] @ 100, 1)`, leaf.Between(90_000, 120_000, 30_000))
+	f(`rate(x[1m] anchored offset 1s)`, leaf.Between(3_240_000, 7_260_000, 30_000))
 	f(`max_over_time(x[10m:7s])`, leaf.Between(3_003_000, 7_200_000, 7_000))
 	f(`max_over_time((x offset 1s)[2m:] offset 1m)`, leaf.Between(3_479_000, 7_139_000, 60_000))
 	f(`max_over_time(x[2m:1m] @ 30)`, leaf.Between(-60_000, 0, 60_000))

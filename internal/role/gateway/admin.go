@@ -129,7 +129,7 @@ func shapesOf(w http.ResponseWriter, r *http.Request) ([]planner.Shape, error) {
 	for _, part := range q.Parts {
 		if grid, _ := part.Grids(leaf.Between(req.Start, req.End, req.Step)); grid.N > 0 {
 			windows := demand.Windows(grid, now.UnixMilli())
-			if q.Pinned {
+			if q.Pinned && !q.Contextual { // start() and end() slide
 				windows = windows[:1]
 			}
 			shapes = append(shapes, planner.Shape{Leaf: []byte(part.Leaf.Key()), Window: windows[len(windows)-1]})

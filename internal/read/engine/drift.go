@@ -1,0 +1,38 @@
+package engine
+
+import (
+	"slices"
+	"time"
+)
+
+// driftWithin is how close together two changes of a query's parameters must be for more to be expected.
+const driftWithin = 30 * time.Minute
+
+type driftKey struct {
+	text string
+	step int64
+}
+
+// A drift is what a gateway remembers of the values that a query's parameters have had. It is immutable.
+type drift struct {
+	stretches []stretch    // of the last request
+	changes   [2]time.Time // when a request last had too many values or a new one, newest first
+}
+
+// drifts notes a request's parameters, and reports whether they keep taking new values. Each would be a new shape that
+// misses, so the query is better served by one summary of its samples.
+func (e *Engine) drifts(req Request, stretches []stretch) bool {
+	key, now := driftKey{req.Query, req.Step}, e.cfg.Now()
+	next := &drift{stretches: stretches}
+	if last := e.drift.Get(key, now); last != nil {
+		if next.changes = last.changes; len(stretches) > maxStretches || slices.ContainsFunc(stretches, last.lacks) {
+			next.changes = [2]time.Time{now, last.changes[0]}
+		}
+	}
+	e.drift.Put(key, next, int64(1024+len(req.Query)), now)
+	return now.Sub(next.changes[1]) < driftWithin
+}
+
+func (d *drift) lacks(s stretch) bool {
+	return !slices.ContainsFunc(d.stretches, func(had stretch) bool { return slices.EqualFunc(had.values, s.values, sameNumber) })
+}
