@@ -30,7 +30,7 @@ func (r *run) report(p *pass, cachedSteps int) *outcome {
 			t.Path, t.Summary, t.Coverage = PathSummary, uint64(a.Summary.ID), coverage(a)
 			r.q.lastHit[i].Store(r.now.UnixMilli())
 		} else {
-			t.Reason, t.unread = r.whyExact(i, a), r.reads[i].Cover.N == 0
+			t.Reason, t.unread = r.whyExact(i, a), hasNoStep(r.reads[i])
 		}
 		if out.Trace.Leaves[i] = t; r.reads[i].Leaf.Op != leaf.Samples && a.Cover.Start-r.reads[i].Leaf.Reach+1 < a.Floor {
 			floor = max(floor, a.Floor)
@@ -55,6 +55,9 @@ func (r *run) report(p *pass, cachedSteps int) *outcome {
 func coverage(a *gather.Answer) *Coverage {
 	return &Coverage{From: max(a.From, -1<<53), To: min(a.To, 1<<53)}
 }
+
+// hasNoStep reports whether there is nothing to read. A leaf of samples has no grid if there is too much.
+func hasNoStep(rd gather.Read) bool { return rd.Cover.N == 0 && rd.Leaf.Op != leaf.Samples }
 
 // path goes by the leaves that had anything to read.
 func (t *Trace) path() string {
@@ -85,10 +88,10 @@ func (r *run) whyExact(i int, a *gather.Answer) string {
 	switch rd := &r.reads[i]; {
 	case r.req.Exact:
 		return "the request asks for the exact path; without exact=true a summary may answer"
-	case rd.Cover.N == 0 && rd.Leaf.Op == leaf.Samples:
-		return "the range is too long for a summary of samples; a shorter one can have one"
-	case rd.Cover.N == 0:
+	case hasNoStep(*rd):
 		return "no step of the subquery falls in the range; there is nothing to read"
+	case rd.Cover.N == 0:
+		return "the range is too long for a summary of samples; a shorter one can have one"
 	case a.Miss.Summary != nil:
 		return a.Miss.Why + "; " + a.Miss.Next
 	default:
@@ -120,7 +123,7 @@ func (e *Engine) Explain(ctx context.Context, req Request) (*Explanation, error)
 			Reason: raw.Why, Next: "no summary will answer it: the gateway fetches its raw samples",
 		})
 	}
-	unread := slices.DeleteFunc(r.reads, func(rd gather.Read) bool { return rd.Cover.N > 0 || rd.Leaf.Op == leaf.Samples })
+	unread := slices.DeleteFunc(r.reads, func(rd gather.Read) bool { return !hasNoStep(rd) })
 	summaries := slices.DeleteFunc(answers, func(a gather.Answer) bool { return a.Summary == nil })
 	out.Path = pathOf(len(summaries), len(out.Leaves)-len(unread))
 	return out, nil
