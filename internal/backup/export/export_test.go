@@ -1,0 +1,88 @@
+package export
+
+import (
+	"bytes"
+	"context"
+	"math/rand/v2"
+	"net/http"
+	"net/http/httptest"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/prometheus/prometheus/model/labels"
+	"github.com/stretchr/testify/require"
+
+	"harborline.example/tidemark/internal/api"
+	"harborline.example/tidemark/internal/backup/frame"
+	"harborline.example/tidemark/internal/cluster"
+	"harborline.example/tidemark/internal/fault"
+	"harborline.example/tidemark/internal/read/gather"
+	"harborline.example/tidemark/internal/read/shardapi"
+)
+
+// times is a shard with one series, and also the sink that a backup of it is read into.
+type times []int64
+
+func (ts *times) Samples(_ context.Context, req shardapi.SamplesRequest, _ func(int) error) (gather.Raw, error) {
+	in := slices.DeleteFunc(slices.Clone(*ts), func(t int64) bool { return t < req.Start || t > req.End })
+	if req.MaxBytes > 0 && int64(len(in))*sampleBytes > req.MaxBytes {
+		return gather.Raw{}, fault.Limit("too large")
+	}
+	return gather.Raw{Series: []shardapi.Series{{Labels: labels.FromStrings("__name__", "m"), T: in, V: make([]float64, len(in))}}}, nil
+}
+
+func (*times) Lookup(context.Context, shardapi.LookupRequest, func(int) error) ([]*shardapi.LookupResponse, error) {
+	return nil, nil
+}
+
+func (ts *times) Add(s *frame.Series) error {
+	*ts = append(*ts, s.T...)
+	return nil
+}
+
+func (*times) Describe(frame.Metadata) error { return nil }
+
+const samplesAPage = 10
+
+func serve(shard *times, now time.Time) func(path string) *httptest.ResponseRecorder {
+	server, m := api.New(api.Config{}), &cluster.Map{Cluster: "c", Shards: make([]cluster.Shard, 1)}
+	Mount(server, Config{
+		Map: func() *cluster.Map { return m }, Now: func() time.Time { return now }, Reader: shard, Memory: 2 * Pages * samplesAPage * sampleBytes,
+	})
+	return func(path string) *httptest.ResponseRecorder {
+		w := httptest.NewRecorder()
+		server.ServeHTTP(w, httptest.NewRequest(http.MethodGet, Path+path, nil))
+		return w
+	}
+}
+
+// Runs of adjacent milliseconds put a sample on each side of many a page's edge, and some are ahead of the gateway's clock.
+func TestPagesHoldEverySampleOnce(t *testing.T) {
+	const seed = 1
+	t.Log("seed", seed)
+	r, shard := rand.New(rand.NewPCG(seed, 0)), times{0}
+	for range 500 {
+		shard = append(shard, shard[len(shard)-1]+[]int64{1, 1, 1, 1, 1, 1, 15_000, 3_600_000}[r.IntN(8)])
+	}
+	now := time.UnixMilli(shard[len(shard)-1])
+	shard = append(shard, now.Add(48*time.Hour).UnixMilli())
+	get, decoder := serve(&shard, now), frame.NewDecoder()
+
+	var saved times
+	for cursor := ""; cursor != Done; {
+		page, before := get("/0?cluster=c&cursor="+cursor), len(saved)
+		require.Equal(t, http.StatusOK, page.Code, page.Body)
+		require.NoError(t, frame.Each(bytes.NewReader(page.Body.Bytes()), func(f frame.Frame) error { return decoder.Decode(f, &saved) }))
+		require.LessOrEqual(t, len(saved)-before, samplesAPage)
+		cursor = page.Header().Get(NextHeader)
+	}
+	require.Equal(t, shard, saved)
+}
+
+func TestBadPagesAreRefused(t *testing.T) {
+	get := serve(&times{}, time.Unix(0, 0))
+	for _, path := range []string{"/1?cluster=c", "/-1?cluster=c", "/0?cluster=d", "/0?cluster=c&cursor=x", "/0?cluster=c&cursor=5,0"} {
+		require.Equal(t, http.StatusBadRequest, get(path).Code, path)
+	}
+}
