@@ -75,6 +75,9 @@ func (j *judge) during(s span) []*Episode {
 }
 
 func (j *judge) checkWrite(w *write) {
+	if w.Abandoned.Sub(w.Sent) > patience {
+		j.found.add(healing, "a write at %s was never acknowledged: %q", clock(w.Sent), slices.Compact(w.Errors))
+	}
 	if w.Rejected || len(w.Errors) > 0 && !w.Acked.IsZero() && len(j.during(span{w.Sent, w.Acked})) == 0 {
 		j.found.add(uninterrupted, "a write at %s was rejected, or failed without a fault: %q", clock(w.Sent), slices.Compact(w.Errors))
 	}

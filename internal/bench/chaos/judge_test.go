@@ -77,6 +77,9 @@ func TestJudgeCatchesEachBrokenPromise(t *testing.T) {
 			r.Audit[0].Values[testBatches-1].Value++
 			r.Writes[testBatches-1].Acked = time.Time{}
 		}, broken: sameAnswer},
+		"writes stop for good": {broken: healing, change: func(r *record, _ *read) {
+			r.Writes = append(r.Writes, write{Writer: 1, Batch: 1000, Sent: at(9), Abandoned: at(9).Add(2 * patience)})
+		}},
 		"a failure without a fault":     {change: func(_ *record, a *read) { a.Err = "503" }, broken: uninterrupted},
 		"a write is rejected":           {change: func(r *record, _ *read) { r.Writes[0].Rejected = true }, broken: uninterrupted},
 		"a failure with one node down":  {change: func(_ *record, a *read) { a.Err = "503" }, episode: killed(timeOnly, "node-1"), broken: available},

@@ -77,6 +77,9 @@ func (r *record) write(ctx context.Context, gateways []*member, writer int) {
 				client.SleepUntil(ctx, time.Now().Add(100*time.Millisecond))
 			}
 		}
+		if w.Acked.IsZero() {
+			w.Abandoned = time.Now()
+		}
 		r.add(func() { r.Writes = append(r.Writes, w) })
 	}
 }

@@ -50,8 +50,9 @@ func (r *record) kept(batch int, at time.Time) bool {
 type write struct {
 	Writer, Batch int
 	Sent, Acked   time.Time
-	Errors        []string `json:",omitempty"`
-	Rejected      bool     `json:",omitempty"` // with a status after which a sender drops the batch
+	Abandoned     time.Time `json:",omitzero"` // when the run ended, if it was not acknowledged by then
+	Errors        []string  `json:",omitempty"`
+	Rejected      bool      `json:",omitempty"` // with a status after which a sender drops the batch
 }
 
 // outcome is how a query went.
