@@ -16,6 +16,7 @@ import (
 	"github.com/prometheus/prometheus/promql/parser"
 	"github.com/stretchr/testify/require"
 
+	"harborline.example/tidemark/internal/bench/client"
 	"harborline.example/tidemark/internal/read/corpus"
 	"harborline.example/tidemark/internal/read/engine"
 	"harborline.example/tidemark/internal/read/leaf"
@@ -101,14 +102,6 @@ func (c Client) Explain(q Query) engine.Explanation {
 	return reply.Data
 }
 
-type jsonSeries struct {
-	Metric     map[string]string
-	Value      *model.SamplePair
-	Values     []model.SamplePair
-	Histogram  *model.SampleHistogramPair
-	Histograms []model.SampleHistogramPair
-}
-
 func (a *Answer) decode() (err error) {
 	var body struct {
 		Data struct {
@@ -125,26 +118,20 @@ func (a *Answer) decode() (err error) {
 	if a.Header.Get("Tidemark-Path") != a.Path || a.Header.Get("Tidemark-Plan-Version") != fmt.Sprint(a.PlanVersion) {
 		return fmt.Errorf("the headers %v disagree with the body", a.Header)
 	}
-	var list []jsonSeries
+	var list []client.Series
 	if body.Data.ResultType == "scalar" {
-		list = make([]jsonSeries, 1)
-		err = json.Unmarshal(body.Data.Result, &list[0].Value)
+		list = []client.Series{{Values: make([]model.SamplePair, 1)}}
+		err = json.Unmarshal(body.Data.Result, &list[0].Values[0])
 	} else {
 		err = json.Unmarshal(body.Data.Result, &list)
 	}
 	for _, s := range list {
-		a.Matrix = append(a.Matrix, s.flatten()...)
+		a.Matrix = append(a.Matrix, flatten(s)...)
 	}
 	return err
 }
 
-func (s jsonSeries) flatten() promql.Matrix {
-	if s.Value != nil {
-		s.Values = append(s.Values, *s.Value)
-	}
-	if s.Histogram != nil {
-		s.Histograms = append(s.Histograms, *s.Histogram)
-	}
+func flatten(s client.Series) promql.Matrix {
 	parts := map[string][]promql.FPoint{}
 	add := func(part string, t model.Time, v float64) {
 		parts[part] = append(parts[part], promql.FPoint{T: int64(t), F: v})
@@ -184,7 +171,7 @@ func (r *Record) expect(q Query) (want oracle.Answer, err error) {
 		if len(s.Floats) > 0 {
 			flat = append(flat, promql.Series{Metric: s.Metric, Floats: s.Floats})
 		}
-		histograms := jsonSeries{Metric: s.Metric.Map(), Histograms: make([]model.SampleHistogramPair, len(s.Histograms))}
+		histograms := client.Series{Metric: s.Metric.Map(), Histograms: make([]model.SampleHistogramPair, len(s.Histograms))}
 		for i, p := range s.Histograms {
 			text, err := p.MarshalJSON()
 			if err == nil {
@@ -194,7 +181,7 @@ func (r *Record) expect(q Query) (want oracle.Answer, err error) {
 				return want, err
 			}
 		}
-		flat = append(flat, histograms.flatten()...)
+		flat = append(flat, flatten(histograms)...)
 	}
 	return oracle.Answer{Matrix: flat, Notes: corpus.WithoutCounts(want.Notes)}, nil
 }

@@ -105,13 +105,7 @@ func (a *read) decode(answer client.Answer, err error) {
 	}
 	var body struct {
 		Tidemark *trace
-		Data     struct {
-			Result []struct {
-				Metric struct{ Writer string }
-				Value  *model.SamplePair
-				Values []model.SamplePair
-			}
-		}
+		Data     struct{ Result []client.Series }
 	}
 	if err := json.Unmarshal(answer.Body, &body); err != nil {
 		a.Malformed = err.Error()
@@ -122,14 +116,11 @@ func (a *read) decode(answer client.Answer, err error) {
 		a.Sums[w] = make([]float64, n)
 	}
 	for _, s := range body.Data.Result {
-		if s.Value != nil {
-			s.Values = append(s.Values, *s.Value)
-		}
-		w, err := strconv.Atoi(s.Metric.Writer)
+		w, err := strconv.Atoi(s.Metric["writer"])
 		for _, p := range s.Values {
 			i := (int64(p.Timestamp) - first) / step
 			if err != nil || w < 0 || w >= writers || i < 0 || i >= int64(n) || first+i*step != int64(p.Timestamp) || a.Sums[w][i] != 0 || p.Value == 0 {
-				a.Malformed = fmt.Sprintf("writer %q has a stray point, %v", s.Metric.Writer, p)
+				a.Malformed = fmt.Sprintf("writer %q has a stray point, %v", s.Metric["writer"], p)
 				return
 			}
 			a.Sums[w][i] = float64(p.Value)

@@ -4,9 +4,10 @@ import (
 	"encoding/json"
 	"fmt"
 
-	"github.com/prometheus/common/model"
 	"github.com/prometheus/prometheus/model/labels"
 	"github.com/prometheus/prometheus/promql"
+
+	"harborline.example/tidemark/internal/bench/client"
 )
 
 // point is the value of one series at one step.
@@ -43,20 +44,11 @@ func (r result) addSample(s promql.Sample) {
 	r.add(s.T, s.Metric, values...)
 }
 
-// jsonSeries is a member of a vector or of a matrix.
-type jsonSeries struct {
-	Metric     map[string]string
-	Value      *model.SamplePair
-	Values     []model.SamplePair
-	Histogram  *model.SampleHistogramPair
-	Histograms []model.SampleHistogramPair
-}
-
 // decode reads the JSON of a vector or a matrix.
 func decode(body []byte) (result, error) {
 	var answer struct {
 		Status string
-		Data   struct{ Result []jsonSeries }
+		Data   struct{ Result []client.Series }
 	}
 	if err := json.Unmarshal(body, &answer); err != nil {
 		return nil, fmt.Errorf("the answer is no vector or matrix: %w", err)
@@ -73,13 +65,7 @@ func decode(body []byte) (result, error) {
 	return r, nil
 }
 
-func (r result) addSeries(s jsonSeries) bool {
-	if s.Value != nil {
-		s.Values = append(s.Values, *s.Value)
-	}
-	if s.Histogram != nil {
-		s.Histograms = append(s.Histograms, *s.Histogram)
-	}
+func (r result) addSeries(s client.Series) bool {
 	lset := labels.FromMap(s.Metric)
 	for _, p := range s.Values {
 		if !r.add(int64(p.Timestamp), lset, float64(p.Value)) {
