@@ -115,6 +115,38 @@ func TestUpBringsBackDataAndPlan(t *testing.T) {
 	}
 }
 
+func TestUpLetsDecommissionedMembersGo(t *testing.T) {
+	rig.Parallel(t)
+	dir := t.TempDir()
+	c := rig.Up(t, dir, "--nodes", "4", "--gateways", "2", "--shards", "16")
+	data := tick("kept", rig.Now(1))
+	c.Write(data...)
+	c.AwaitHealthy()
+	for _, id := range []string{"node-2", "gateway-1"} { // the second is the one that takes the command
+		says(c, words("decommission", id), id+" has left the cluster")
+		rig.Until(t, "up has let "+id+" go", func() bool { return strings.Contains(c.Up.Log(), id+" has left the cluster") })
+	}
+	require.NotContains(t, c.Up.Log(), "restarting")
+	c.Up.Signal(syscall.SIGINT)
+	require.Zero(t, c.Up.ExitCode())
+
+	c = rig.Up(t, dir, "--nodes", "4")
+	c.Acked.Add(data...)
+	out := c.Run("decommission", "gateway-2")
+	require.Equal(t, 2, out.Code)
+	require.Contains(t, out.Err, "no gateway would be up")
+	rig.Until(t, "a new node has taken the place", func() bool {
+		var ids []string
+		for _, m := range c.Status().Members {
+			ids = append(ids, string(m.ID))
+		}
+		slices.Sort(ids)
+		return strings.Join(ids, " ") == "controller-1 gateway-2 node-1 node-3 node-4 node-5"
+	})
+	c.On(exact, rig.Query{Expr: `sum(kept)`, Exact: true})
+	stopUp(c, syscall.SIGINT)
+}
+
 func TestUpDemoMovesQueriesToSummaries(t *testing.T) {
 	rig.Parallel(t)
 	c := rig.Up(t, t.TempDir(), "--demo")

@@ -2,11 +2,8 @@ package cli
 
 import (
 	"cmp"
-	"fmt"
 	"net/http"
-	"net/url"
 	"slices"
-	"time"
 
 	"github.com/dustin/go-humanize"
 
@@ -73,36 +70,5 @@ func printStatus(s *sheet, st controlapi.ClusterStatus) {
 	s.section("MEMBER", "ROLE", "STATE", "ADDRESS", "ZONE", "PID", "PLAN", "SHARDS", "WARMING", "SERIES")
 	for _, m := range st.Members {
 		s.row(m.ID, m.Role, m.State, m.Address, cmp.Or(m.Zone, "-"), m.PID, m.PlanVersion, m.Shards, m.Warming, humanize.Comma(m.Series))
-	}
-}
-
-type decommissionCmd struct {
-	remote
-	Member cluster.ID `arg:"" help:"The id that status shows."`
-}
-
-func (cmd decommissionCmd) Run(c console) error {
-	var st controlapi.ClusterStatus
-	if _, err := cmd.fetch(c, http.MethodPost, "/api/v1/admin/decommission", url.Values{"id": {string(cmd.Member)}}, &st); err != nil {
-		return err
-	}
-	for shown := -1; ; {
-		i := slices.IndexFunc(st.Members, func(m controlapi.MemberStatus) bool { return m.ID == cmd.Member })
-		if i < 0 {
-			return cmd.show(c, http.MethodGet, clusterPath, nil, &st, func(s *sheet) { s.line("%s has left the cluster.", cmd.Member) })
-		}
-		if left := st.Members[i].Shards; left != shown {
-			fmt.Fprintf(c.err, "%d shards left on %s\n", left, cmd.Member)
-			shown = left
-		}
-		select {
-		case <-c.Done():
-			return fmt.Errorf("stopped watching; %s goes on leaving", cmd.Member)
-		case <-time.After(time.Second):
-		}
-		st = controlapi.ClusterStatus{}
-		if _, err := cmd.fetch(c, http.MethodGet, clusterPath, nil, &st); err != nil {
-			return err
-		}
 	}
 }

@@ -97,3 +97,6 @@ func (m *Map) CountLive(r Role) (n int) {
 func (s *Shard) Involves(id ID) bool {
 	return slices.Contains(s.Replicas, id) || slices.Contains(s.View.InSync, id)
 }
+
+// Decommissioned is how the error begins with which a departed member is turned away, and exits.
+func Decommissioned(id ID) string { return string(id) + " has been decommissioned" }

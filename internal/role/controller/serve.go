@@ -144,6 +144,8 @@ func (l *leader) decommissionLocked(m *cluster.Map, id cluster.ID) error {
 		return fault.Invalid("there is no node or gateway %q", id)
 	case mb.Role == cluster.Node && len(m.WithRole(cluster.Node))-len(m.Leaving) <= m.Copies:
 		return fault.Invalid("without %s, too few nodes would be left for %d copies; add a node first", id, m.Copies)
+	case mb.Role == cluster.Gateway && !slices.ContainsFunc(m.WithRole(cluster.Gateway), func(g cluster.Member) bool { return g.ID != id && m.Live(g.ID) }):
+		return fault.Invalid("without %s, no gateway would be up; start another first", id)
 	}
 	if m.Leaving = append(slices.Clone(m.Leaving), id); mb.Role == cluster.Gateway {
 		l.removeLocked(m, id)

@@ -121,7 +121,7 @@ func (l *leader) admit(ctx context.Context, b controlapi.Beat) error {
 	var known cluster.Member
 	if m != nil {
 		if known = m.Members[mb.ID]; b.Have.Cluster != "" && b.Have.Map.Version <= m.Version && slices.Contains(m.Departed, mb.ID) {
-			return fault.Invalid("%s has been decommissioned; to use it again, empty its data folder", mb.ID)
+			return fault.Invalid("%s; to use it again, empty its data folder", cluster.Decommissioned(mb.ID))
 		}
 	}
 	l.mu.Lock()

@@ -7,8 +7,11 @@ import (
 	"fmt"
 	"os"
 	"os/exec"
+	"strings"
 	"syscall"
 	"time"
+
+	"harborline.example/tidemark/internal/cluster"
 )
 
 const (
@@ -35,7 +38,12 @@ type death struct {
 	lastLog string
 }
 
-// supervise runs the child until ctx ends, and again whenever it dies.
+// retired reports whether the child exited because it is a node or a gateway that the cluster has let go.
+func (d death) retired() bool {
+	return d.Role != cluster.Controller && strings.HasPrefix(d.lastLog, "tidemark: "+cluster.Decommissioned(d.ID))
+}
+
+// supervise runs the child until ctx ends or it has retired, and again whenever it dies.
 func (c *child) supervise(ctx context.Context, deaths chan<- death) {
 	for inARow := 1; ; inARow++ {
 		began := time.Now()
@@ -46,9 +54,13 @@ func (c *child) supervise(ctx context.Context, deaths chan<- death) {
 		if ctx.Err() != nil {
 			return
 		}
+		d := death{c, err, inARow, c.lastLogLine()}
 		select {
-		case deaths <- death{c, err, inARow, c.lastLogLine()}:
+		case deaths <- d:
 		case <-ctx.Done():
+		}
+		if d.retired() {
+			return
 		}
 		select {
 		case <-time.After(min(firstPause<<min(inARow-1, 8), lastPause)):

@@ -9,6 +9,8 @@ import (
 	"net"
 	"os"
 	"path/filepath"
+	"strconv"
+	"strings"
 
 	"harborline.example/tidemark/internal/cluster"
 	"harborline.example/tidemark/internal/wire"
@@ -35,9 +37,8 @@ type Counts struct{ Nodes, Gateways, Controllers int }
 
 // arrange returns the processes to run in dir, controllers first, and records them there.
 func arrange(dir string, want Counts) ([]Slot, error) {
-	path := filepath.Join(dir, layoutFile)
 	var last []Slot
-	b, err := wire.ReadFile(path, layoutMagic, layoutVersion)
+	b, err := wire.ReadFile(filepath.Join(dir, layoutFile), layoutMagic, layoutVersion)
 	if err == nil {
 		err = json.Unmarshal(b, &last)
 	}
@@ -58,7 +59,7 @@ func arrange(dir string, want Counts) ([]Slot, error) {
 			return nil, err
 		}
 		for i := range n {
-			s := Slot{ID: cluster.ID(fmt.Sprintf("%s-%d", role.Role, i+1)), Role: role.Role}
+			s := Slot{ID: nextID(role.Role, slots), Role: role.Role}
 			if i < len(have) {
 				s = have[i]
 			}
@@ -69,10 +70,25 @@ func arrange(dir string, want Counts) ([]Slot, error) {
 			slots = append(slots, s)
 		}
 	}
-	if b, err = json.Marshal(slots); err != nil {
-		return nil, err
+	return slots, record(dir, slots)
+}
+
+func record(dir string, slots []Slot) error {
+	b, err := json.Marshal(slots)
+	if err != nil {
+		return err
 	}
-	return slots, wire.WriteFile(path, layoutMagic, layoutVersion, b)
+	return wire.WriteFile(filepath.Join(dir, layoutFile), layoutMagic, layoutVersion, b)
+}
+
+// nextID follows the highest number in use, since a lower one may have left its folder behind.
+func nextID(role cluster.Role, slots []Slot) cluster.ID {
+	highest := 0
+	for _, s := range OfRole(slots, role) {
+		n, _ := strconv.Atoi(strings.TrimPrefix(string(s.ID), string(role)+"-"))
+		highest = max(highest, n)
+	}
+	return cluster.ID(fmt.Sprintf("%s-%d", role, highest+1))
 }
 
 func count(dir string, role cluster.Role, have []Slot, want, usual int) (int, error) {
@@ -86,7 +102,7 @@ func count(dir string, role cluster.Role, have []Slot, want, usual int) (int, er
 	case role == cluster.Node && want < len(have):
 		for _, s := range have[want:] {
 			if _, err := os.Stat(filepath.Join(dir, string(s.ID))); err == nil {
-				return 0, fmt.Errorf("the cluster in %s has %d nodes; to run fewer, first `tidemark decommission %s` and delete its folder", dir, len(have), s.ID)
+				return 0, fmt.Errorf("the cluster in %s has %d nodes; to run fewer, first `tidemark decommission %s`", dir, len(have), s.ID)
 			}
 		}
 	}

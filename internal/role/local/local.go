@@ -1,5 +1,6 @@
-// Package local runs a whole cluster on one machine, one child process per member. It restarts a child that dies, and
-// leaves none behind however it ends itself. It knows which processes there are, but not their flags.
+// Package local runs a whole cluster on one machine, one child process per member. It restarts a child that dies, forgets
+// one that was decommissioned, and leaves none behind however it ends itself. It knows which processes there are, but not
+// their flags.
 package local
 
 import (
@@ -9,10 +10,13 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"slices"
 	"sync"
 	"time"
 
 	"github.com/prometheus/prometheus/tsdb/fileutil"
+
+	"harborline.example/tidemark/internal/cluster"
 )
 
 // giveUpAfter is how often in a row a child may die before the cluster has first been ready.
@@ -62,10 +66,10 @@ func Run(ctx context.Context, cfg Config) error {
 			failed <- cfg.OnReady(ctx, slots)
 		}
 	})
-	return watch(ctx, cfg.Out, deaths, ready, failed)
+	return watch(ctx, cfg, slices.Clone(slots), deaths, ready, failed)
 }
 
-func watch(ctx context.Context, out io.Writer, deaths <-chan death, ready <-chan struct{}, failed <-chan error) error {
+func watch(ctx context.Context, cfg Config, slots []Slot, deaths <-chan death, ready <-chan struct{}, failed <-chan error) error {
 	for {
 		select {
 		case <-ctx.Done():
@@ -77,10 +81,21 @@ func watch(ctx context.Context, out io.Writer, deaths <-chan death, ready <-chan
 				return err
 			}
 		case d := <-deaths:
+			if d.retired() {
+				slots = slices.DeleteFunc(slots, func(s Slot) bool { return s.ID == d.ID })
+				if err := record(cfg.Dir, slots); err != nil {
+					return err
+				}
+				fmt.Fprintf(cfg.Out, "%s has left the cluster; delete %s\n", d.ID, filepath.Join(cfg.Dir, string(d.ID)))
+				if ready != nil && d.Role == cluster.Gateway { // Ready would wait for it
+					return fmt.Errorf("%s; start again without it", cluster.Decommissioned(d.ID))
+				}
+				continue
+			}
 			if ready != nil && d.inARow >= giveUpAfter {
 				return fmt.Errorf("%s cannot start (see %s): %s", d.ID, d.logPath, d.lastLog)
 			}
-			fmt.Fprintf(out, "%s stopped (%v); restarting it. Its log is %s\n", d.ID, d.err, d.logPath)
+			fmt.Fprintf(cfg.Out, "%s stopped (%v); restarting it. Its log is %s\n", d.ID, d.err, d.logPath)
 		}
 	}
 }

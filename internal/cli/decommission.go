@@ -1,0 +1,61 @@
+package cli
+
+import (
+	"fmt"
+	"net/http"
+	"net/url"
+	"slices"
+	"time"
+
+	"harborline.example/tidemark/internal/cluster"
+	"harborline.example/tidemark/internal/cluster/controlapi"
+)
+
+type decommissionCmd struct {
+	remote
+	Member cluster.ID `arg:"" help:"The id that status shows."`
+}
+
+func (cmd decommissionCmd) Run(c console) error {
+	var st controlapi.ClusterStatus
+	if _, err := cmd.fetch(c, http.MethodPost, "/api/v1/admin/decommission", url.Values{"id": {string(cmd.Member)}}, &st); err != nil {
+		return err
+	}
+	for shown := ""; ; {
+		i := slices.IndexFunc(st.Members, func(m controlapi.MemberStatus) bool { return m.ID == cmd.Member })
+		// A gateway is out once the request is taken. It may be the one at --url, which then answers no more.
+		if i >= 0 && st.Members[i].Role == cluster.Gateway {
+			st.Members, i = slices.Delete(st.Members, i, i+1), -1
+		}
+		if i < 0 {
+			return cmd.print(c, st, func(s *sheet) { s.line("%s has left the cluster.", cmd.Member) })
+		}
+		if line := leavingText(st.Members[i], st.Members); line != shown {
+			fmt.Fprintln(c.err, printable(line))
+			shown = line
+		}
+		select {
+		case <-c.Done():
+			return fmt.Errorf("stopped watching; %s goes on leaving", cmd.Member)
+		case <-time.After(time.Second):
+		}
+		st = controlapi.ClusterStatus{}
+		if _, err := cmd.fetch(c, http.MethodGet, clusterPath, nil, &st); err != nil {
+			return err
+		}
+	}
+}
+
+// leavingText says how far a member has got, and what may hold it up.
+func leavingText(leaving controlapi.MemberStatus, all []controlapi.MemberStatus) string {
+	if leaving.Role != cluster.Node {
+		return fmt.Sprintf("waiting for %s to leave", leaving.ID)
+	}
+	text := fmt.Sprintf("%d shards left on %s", leaving.Shards, leaving.ID)
+	for _, m := range all {
+		if m.ID != leaving.ID && m.Role == cluster.Node && m.State == cluster.Down {
+			return fmt.Sprintf("%s; some may wait for %s, which is down, until it is back or --rebuild-after has passed", text, m.ID)
+		}
+	}
+	return text
+}
