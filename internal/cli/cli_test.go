@@ -66,3 +66,40 @@ func TestSettingsAsPeopleWriteThem(t *testing.T) {
 	_, out := run("status")
 	require.Contains(t, out, "is --url a Tidemark gateway")
 }
+
+func TestMistakesNameTheirCure(t *testing.T) {
+	locked := http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) { w.WriteHeader(http.StatusUnauthorized) })
+	plain, secure := httptest.NewServer(locked), httptest.NewTLSServer(locked)
+	defer plain.Close()
+	defer secure.Close()
+	t.Setenv("TIDEMARK_URL", plain.URL)
+	t.Setenv("TIDEMARK_TOKEN", "")
+	for args, want := range map[string]string{
+		"status": "give it as --token", "status --token old": "does not know this token", "status --url " + secure.URL: "--tls-ca",
+		"query up --step 1m": "--step needs --range", "plan pin up --step 1m": "--step needs --range",
+		"plan pin up --step 1m --range 1h": "needs a token",
+	} {
+		code, out := run(strings.Fields(args)...)
+		require.Equal(t, exitUsage, code, args)
+		require.Contains(t, out, want, args)
+	}
+}
+
+func TestWaitsAndEmptyOutcomesAreExplained(t *testing.T) {
+	gateway := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		if r.FormValue("id") == "a" {
+			fmt.Fprint(w, `{"members":[{"id":"a","role":"node","state":"leaving","shards":7},{"id":"b","role":"node","state":"down"}]}`)
+		} else {
+			fmt.Fprint(w, `{}`)
+		}
+	}))
+	defer gateway.Close()
+	t.Setenv("TIDEMARK_URL", gateway.URL)
+	for args, want := range map[string]string{
+		"decommission a": `^7 shards left on a; some may wait for b, .*\na has left`, "plan unpin up": "No pinned summary matches",
+	} {
+		code, out := run(strings.Fields(args)...)
+		require.Equal(t, exitOK, code, out)
+		require.Regexp(t, want, out)
+	}
+}

@@ -5,6 +5,7 @@ import (
 	"crypto/tls"
 	"crypto/x509"
 	"encoding/json"
+	"errors"
 	"fmt"
 	"io"
 	"net"
@@ -67,7 +68,9 @@ func (r remote) do(c console, method, path string, form url.Values) (*http.Respo
 	}
 	defer client.CloseIdleConnections()
 	resp, err := client.Do(req)
-	if err != nil {
+	if errors.As(err, new(x509.UnknownAuthorityError)) {
+		return nil, fault.Invalid("%w; to trust that authority, give its certificate as --tls-ca", err)
+	} else if err != nil {
 		return nil, fault.Refused("cannot reach a gateway (is --url right?): %w", err)
 	}
 	if resp.StatusCode/100 == 2 {
@@ -81,7 +84,12 @@ func (r remote) do(c console, method, path string, form url.Values) (*http.Respo
 	switch resp.StatusCode {
 	case http.StatusNotFound:
 		return nil, fault.Invalid("%s was not found (is --url a Tidemark gateway, without /api/v1?)", req.URL.Path)
-	case http.StatusBadRequest, http.StatusUnauthorized, http.StatusForbidden:
+	case http.StatusUnauthorized:
+		if r.Token != "" {
+			return nil, fault.Invalid("the gateway does not know this token")
+		}
+		return nil, fault.Invalid("the gateway needs a token; give it as --token or TIDEMARK_TOKEN")
+	case http.StatusBadRequest, http.StatusForbidden:
 		kind = fault.KindInvalid
 	case http.StatusServiceUnavailable:
 		kind = fault.KindRefused

@@ -11,6 +11,7 @@ import (
 
 	"github.com/alecthomas/kong"
 	"github.com/dustin/go-humanize"
+	"github.com/dustin/go-humanize/english"
 
 	"harborline.example/tidemark/internal/plan"
 	"harborline.example/tidemark/internal/plan/planner"
@@ -46,7 +47,7 @@ func (cmd planShowCmd) Run(c console, parent *planCmd) error {
 }
 
 func printPlan(s *sheet, rep planner.Report) {
-	s.line("Plan version %d: %d summaries", rep.Version, rep.Total)
+	s.line("Plan version %d: %s", rep.Version, english.Plural(rep.Total, "summary", "summaries"))
 	if b := rep.Budget; rep.Measured {
 		s.line("Budget: %s of %s, %.2f of %.1f cores", bytesText(b.UsedBytes), bytesText(b.Bytes), b.UsedCores, b.Cores)
 	} else {
@@ -116,5 +117,10 @@ func (planFlipCmd) Run(c console, parent *planCmd, k *kong.Context) error {
 
 func steer(c console, parent *planCmd, k *kong.Context, form url.Values) error {
 	var e plan.Event
-	return parent.show(c, http.MethodPost, "/api/v1/admin/plan/"+k.Selected().Name, form, &e, func(s *sheet) { printEvent(s, e) })
+	return parent.show(c, http.MethodPost, "/api/v1/admin/plan/"+k.Selected().Name, form, &e, func(s *sheet) {
+		printEvent(s, e)
+		if k.Selected().Name == "unpin" && len(e.Counts) == 0 {
+			s.line("No pinned summary matches this query; `tidemark plan` lists them.")
+		}
+	})
 }

@@ -2,12 +2,14 @@ package cli
 
 import (
 	"encoding/json"
+	"errors"
 	"fmt"
 	"net/http"
 	"net/url"
 	"strconv"
 	"time"
 
+	"github.com/alecthomas/kong"
 	"github.com/prometheus/common/model"
 
 	"harborline.example/tidemark/internal/read/engine"
@@ -22,6 +24,14 @@ type queryArgs struct {
 	Range duration `placeholder:"1h" help:"Make it a range query over this much time, aligned to the step as Grafana does it."`
 	Step  duration `default:"15s" help:"The step of a range query."`
 	Time  instant  `help:"The instant, or the end of the range: RFC 3339, Unix seconds, or a local time as tables print it. The default is now."`
+}
+
+// Validate refuses a --step that would be ignored: `plan pin` would pin an instant where a graph was meant.
+func (q queryArgs) Validate(k *kong.Context) error {
+	if q.Range == 0 && flagGiven(k, "step") {
+		return errors.New("--step needs --range")
+	}
+	return nil
 }
 
 func (q queryArgs) form() url.Values {

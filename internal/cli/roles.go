@@ -28,7 +28,12 @@ func (f clusterFlags) layout() placement.Layout {
 }
 
 func retentionGiven(k *kong.Context) bool {
-	return os.Getenv("TIDEMARK_RETENTION") != "" || slices.ContainsFunc(k.Path, func(p *kong.Path) bool { return p.Flag != nil && p.Flag.Name == "retention" })
+	return os.Getenv("TIDEMARK_RETENTION") != "" || flagGiven(k, "retention")
+}
+
+// flagGiven reports whether a flag stands on the command line itself.
+func flagGiven(k *kong.Context, name string) bool {
+	return slices.ContainsFunc(k.Path, func(p *kong.Path) bool { return p.Flag != nil && p.Flag.Name == name })
 }
 
 func (f clusterFlags) check() error {
