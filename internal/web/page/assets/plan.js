@@ -34,7 +34,7 @@ function version(v) {
   const first = v.reason ? undefined : v.changes[0];
   const item = el("details", "",
     el("summary", "", el("b", "", `Version ${v.version}`), el("span", "faint", ` ${clock(v.time_ms)} `), what.join(", "),
-      el("span", "faint", first ? ` ${v.changes.length > 1 ? "such as " : ""}${first.expr.slice(0, 80)}: ${first.reason}` : "")),
+      el("span", "faint", first ? ` ${v.changes.length > 1 ? "such as " : ""}${first.expr.replace(/^(.{80}).+/s, "$1…")}: ${first.reason}` : "")),
     ...v.changes.map((c) => el("p", "", tag(c.kind), " ", code(c.expr), el("span", "faint", ` ${c.reason}`))));
   item.open = unfolded.has(v.version);
   item.addEventListener("toggle", () => (item.open ? unfolded.add(v.version) : unfolded.delete(v.version)));
