@@ -103,3 +103,10 @@ func TestWaitsAndEmptyOutcomesAreExplained(t *testing.T) {
 		require.Regexp(t, want, out)
 	}
 }
+
+func TestAProxyWithoutAGatewayCountsAsUnreachable(t *testing.T) {
+	proxy := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) { w.WriteHeader(http.StatusBadGateway) }))
+	defer proxy.Close()
+	code, out := run("status", "--url", proxy.URL)
+	require.Equal(t, exitUnavailable, code, out)
+}

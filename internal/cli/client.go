@@ -91,7 +91,7 @@ func (r remote) do(c console, method, path string, form url.Values) (*http.Respo
 		return nil, fault.Invalid("the gateway needs a token; give it as --token or TIDEMARK_TOKEN")
 	case http.StatusBadRequest, http.StatusForbidden:
 		kind = fault.KindInvalid
-	case http.StatusServiceUnavailable:
+	case http.StatusServiceUnavailable, http.StatusBadGateway, http.StatusGatewayTimeout, http.StatusTooManyRequests: // the last three are a proxy's
 		kind = fault.KindRefused
 	}
 	return nil, fault.New(kind, "%s", cmp.Or(failure.Error, fmt.Sprintf("%s: %.200s", resp.Status, strings.TrimSpace(string(text)))))
