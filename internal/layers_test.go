@@ -9,7 +9,13 @@ import (
 	"github.com/stretchr/testify/require"
 )
 
-const prefix = "harborline.example/tidemark/internal/"
+const (
+	prefix = "harborline.example/tidemark/internal/"
+
+	gatewayReads = "./read/engine ./read/gather ./read/cache ./read/exchange ./read/column"
+	nodeReads    = "./read/serve ./read/scan ./read/kernel ./plan/summary"
+	forTests     = "./store/storetest ./write/routetest ./write/sim ./read/corpus ./read/oracle ./bench/benchtest"
+)
 
 // imports returns what each package under internal/ imports, tests aside, with our own packages' prefix cut off.
 func imports(t *testing.T) map[string][]string {
@@ -31,13 +37,16 @@ func within(pkg, folders string) bool {
 func TestImportsRunOneWay(t *testing.T) {
 	all := imports(t)
 	for _, rule := range []struct{ these, mayNotImport, why string }{
-		{"./wire ./fault ./rpc ./pulse ./spare", "./cluster ./store ./read ./write ./plan", "the base knows nothing of the rest"},
-		{"./cluster ./store ./read ./write ./plan", "./api ./web ./role ./cli ./bench", "roles assemble the parts, never the reverse"},
-		{"./api ./web ./role", "./cli ./bench", "flags belong to the command line"},
+		{"./wire ./fault ./rpc ./pulse ./spare", "./cluster ./store ./read ./write ./plan ./backup ./api ./web ./role ./cli ./bench", "the base knows nothing of the rest"},
+		{"./cluster ./store ./read ./write ./plan", "./backup ./api ./web ./role ./cli ./bench", "roles assemble the parts, never the reverse"},
+		{"./api ./web ./backup", "./role", "roles assemble the parts, never the reverse"},
+		{"./api ./web ./backup ./role", "./cli ./bench", "flags belong to the command line"},
 		{"./store", "./read ./plan ./write/host ./write/replica ./write/wal", "the store knows log entries, and not who reads or replicates them"},
 		{"./write", "./read ./plan", "a write does no work per summary or query"},
 		{"./read", "./write/host ./write/replica ./write/wal ./write/route ./plan/planner ./cluster/member", "reads get leases and plans through interfaces"},
-		{"./read/engine ./read/gather ./read/cache ./read/exchange ./write/route ./role/gateway ./role/controller", "./store", "only nodes hold samples"},
+		{gatewayReads + " ./write/route ./backup ./role/gateway ./role/controller", "./store", "only nodes hold samples"},
+		{gatewayReads, nodeReads, "a gateway and a node share only what they send each other"},
+		{nodeReads, gatewayReads, "a gateway and a node share only what they send each other"},
 		{"./bench/check ./bench/oracle ./bench/world", "./store ./read ./write ./plan", "the checker shares no code with what it checks"},
 		{"./write/replica ./plan/adopt ./plan/planner ./cluster/assign ./cluster/fence ./read/split", "os net syscall ./rpc", "protocol logic has no I/O"},
 	} {
@@ -52,5 +61,13 @@ func TestImportsRunOneWay(t *testing.T) {
 			}
 		}
 		require.GreaterOrEqual(t, checked, len(strings.Fields(rule.these)), "a package of %q has gone", rule.these)
+	}
+}
+
+func TestOnlyTestsImportWhatIsForTests(t *testing.T) {
+	for pkg, imported := range imports(t) {
+		for _, other := range imported {
+			require.False(t, within(other, forTests) && !within(pkg, forTests), "%s imports %s", pkg, other)
+		}
 	}
 }
