@@ -23,6 +23,7 @@ import (
 	"harborline.example/tidemark/internal/read/gather"
 	"harborline.example/tidemark/internal/read/leaf"
 	"harborline.example/tidemark/internal/read/split"
+	"harborline.example/tidemark/internal/spare"
 )
 
 const (
@@ -46,6 +47,7 @@ type Config struct {
 	Source Source
 	Pool   gather.Caller
 	Demand *demand.Table // is told of every leaf of every query that is not Exact
+	Brake  *spare.Brake  // bounds the running queries while it is on; may be nil
 	Now    func() time.Time
 	// Memory is in bytes. Running queries may take half of it, those that have queued a quarter more, and cached
 	// results a quarter. One query may hold a quarter at a time.
@@ -76,6 +78,7 @@ type Engine struct {
 	exchange *exchange.Exchange
 	rounds   [64]cache.Rounds[roundKey, *outcome] // by the hash of the text, so that few queries share a lock
 	storm    *stormGate
+	crowd    crowd
 	looks    rate                        // of slow queries for their summaries
 	counted  atomic.Pointer[cluster.Map] // the last map whose gateways the caches were told of
 	inUse    atomic.Int64                // bytes charged to running queries
@@ -111,6 +114,7 @@ func New(cfg Config) *Engine {
 		storm:    newStormGate(),
 		large:    largeQueue{turns: make(chan struct{}, largeTurns)},
 		widest:   math.MaxInt,
+		crowd:    newCrowd(cfg.Brake),
 		promql: promql.NewEngine(promql.EngineOpts{
 			Logger: cfg.Logger, MaxSamples: int(cfg.Memory / 4 / pointBytes), Timeout: math.MaxInt64, // The caller's context sets the timeout.
 			EnableAtModifier: true, EnableNegativeOffset: true,
@@ -137,7 +141,7 @@ func (e *Engine) register(f promauto.Factory) {
 		Name: "tidemark_engine_shared_queries_total", Help: "Queries that shared the evaluation of an identical one.",
 	})
 	e.shed = f.NewCounter(prometheus.CounterOpts{
-		Name: "tidemark_engine_shed_queries_total", Help: "Queries of a miss storm that this gateway refused.",
+		Name: "tidemark_engine_shed_queries_total", Help: "Queries that this gateway refused in a miss storm, or for lack of CPU.",
 	})
 	e.overtaken = f.NewCounter(prometheus.CounterOpts{
 		Name: "tidemark_engine_overtaken_queries_total", Help: "Slow queries that left the exact path because their summaries became ready.",

@@ -19,6 +19,7 @@ import (
 	"harborline.example/tidemark/internal/read/leaf"
 	"harborline.example/tidemark/internal/read/partial"
 	"harborline.example/tidemark/internal/read/shardapi"
+	"harborline.example/tidemark/internal/spare"
 )
 
 // displacedFor is how long after a summary last answered a leaf its exact reads are never shed.
@@ -38,8 +39,9 @@ type run struct {
 	memory account
 
 	dashboard string
-	inStorm   bool // its exact reads must pass the storm gate
-	admitted  bool // it holds one of that gate's slots
+	inStorm   bool        // its exact reads must pass the storm gate
+	admitted  bool        // it holds one of that gate's slots
+	door      *spare.Door // that it is inside, if it began while the brake was on
 	onWide    func()
 
 	now   time.Time
@@ -81,13 +83,15 @@ func (r *run) answer(ctx context.Context) (*outcome, error) {
 	if err := r.begin(ctx); err != nil {
 		return nil, err
 	}
-	displaced := func(rd gather.Read) bool { return rd.Class == shardapi.Displaced }
-	r.inStorm = r.e.storm.observe(r.q, r.dashboard, len(r.reads) > 0 && !slices.ContainsFunc(r.reads, displaced), r.now)
+	r.inStorm = r.e.storm.observe(r.q, r.dashboard, len(r.reads) > 0 && !r.has(shardapi.Displaced), r.now)
 	done, ok := r.e.storm.track(r.q, r.inStorm, r.now)
 	defer done()
 	if !ok {
 		r.e.shed.Inc()
 		return nil, errStorm
+	}
+	if err := r.enterCrowd(ctx); err != nil {
+		return nil, err
 	}
 	out, err := r.answerOnce(ctx)
 	if r.mayFitInTurns(err) {
@@ -123,8 +127,16 @@ func (r *run) answerOnce(ctx context.Context) (*outcome, error) {
 	return r.report(p, 0), nil
 }
 
-// admit lets a query of a storm onto the exact path, or refuses it.
+// admit lets a query of a storm or a crowd onto the exact path, or refuses it.
 func (r *run) admit(ctx context.Context) error {
+	if r.door == r.e.crowd.all {
+		if err := r.enterExact(ctx); err != nil {
+			return err
+		}
+	}
+	if !r.inStorm || r.admitted {
+		return nil
+	}
 	err := r.e.storm.enter(ctx)
 	if r.admitted = err == nil; err != nil {
 		r.e.shed.Inc()
@@ -133,6 +145,7 @@ func (r *run) admit(ctx context.Context) error {
 }
 
 func (r *run) end() {
+	r.leaveCrowd()
 	r.memory.release()
 	if r.admitted {
 		r.admitted = false
@@ -266,7 +279,7 @@ func (r *run) evaluateOn(ctx context.Context, g leaf.Grid, since []cache.Source)
 		q := gather.Query{Reads: r.reads, AnyOrder: r.req.Step > 0, Charge: r.memory.charge, OnWide: r.onWide}
 		// A shared round has positions of its own, which those of other slices could not be compared with.
 		q.Room, q.Share = int(r.memory.limit()), !r.memory.inTurn && !r.e.storm.predates(r.q, r.now)
-		if r.inStorm && !r.admitted {
+		if r.inStorm && !r.admitted || r.door == r.e.crowd.all {
 			q.Admit = r.admit
 		}
 		var err error

@@ -19,6 +19,8 @@ const (
 	// firstTick is when a round first looks at calls that have not returned. Most rounds end before it.
 	firstTick = 10 * time.Millisecond
 	maxTick   = 50 * time.Millisecond
+	// An old round looks only so often in its age. Under overload there are thousands, whose ticks would fill the cores.
+	oldTicks = 16
 	// hungAfter is how much longer than usual a summary read may take, before the exact path is the better hope.
 	hungAfter = 2 * time.Second
 	// When several nodes have not answered, load is likelier than a fault, so it is waited once for each, up to so many.
@@ -117,7 +119,7 @@ func (r *round) run(ctx context.Context) error {
 		if ticked {
 			now := r.g.now()
 			r.watch(now)
-			tick.Reset(min(max((now-began)/4, firstTick/2), maxTick))
+			tick.Reset(min(max((now-began)/4, firstTick/2), max(maxTick, (now-began)/oldTicks)))
 		}
 	}
 }

@@ -8,6 +8,7 @@ import (
 
 	"harborline.example/tidemark/internal/fault"
 	"harborline.example/tidemark/internal/read/shardapi"
+	"harborline.example/tidemark/internal/spare"
 )
 
 const (
@@ -40,6 +41,7 @@ const (
 // since it arrived. So a small query waits for one slice, not for a large query.
 type gate struct {
 	slots int
+	brake *spare.Brake
 
 	mu      sync.Mutex
 	running int // in slots
@@ -56,8 +58,8 @@ type gate struct {
 
 // newGate leaves a quarter of the cores to ingest and summaries. Only first slices may borrow them.
 func newGate(cores int) *gate {
-	spare := (cores + 3) / 4
-	return &gate{slots: max(cores-spare, 1), express: spare}
+	quarter := (cores + 3) / 4
+	return &gate{slots: max(cores-quarter, 1), express: quarter}
 }
 
 // turn is one admitted query. All its workers share it. Its fields are guarded by gate.mu.
@@ -88,7 +90,10 @@ func (g *gate) admit(class shardapi.Class) (*turn, error) {
 	return t, nil
 }
 
-func (g *gate) perSlot(d time.Duration) time.Duration { return d / time.Duration(g.slots) }
+// perSlot returns how long some work takes on the slots, or on as much of them as the brake allows.
+func (g *gate) perSlot(d time.Duration) time.Duration {
+	return time.Duration(float64(d) / min(float64(g.slots), g.brake.Allowed()))
+}
 
 func (g *gate) shedsRepeatsLocked() bool {
 	load := g.perSlot(g.backlog)
@@ -152,7 +157,7 @@ func (t *turn) release(spent time.Duration) {
 
 func (t *turn) endSliceLocked(spent time.Duration) {
 	g := t.gate
-	if t.borrowed {
+	if g.brake.Charge(spent); t.borrowed {
 		g.express, t.borrowed = g.express+1, false
 	} else {
 		g.running--

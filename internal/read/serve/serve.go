@@ -7,9 +7,10 @@
 // answered until the node has caught up with the plan.
 //
 // A small read runs on the goroutine that received it. A large one spreads over
-// the cores, stops when it is cancelled and has a memory limit. Summary reads
-// never queue. All others share three quarters of the cores, small ones first,
-// and long ones take turns on those that the machine has spare.
+// the cores, stops when it is cancelled and has a memory limit. Exact reads
+// share three quarters of the cores, small ones first, and long ones take turns
+// on those that the machine has spare. Summary reads queue only while the brake
+// is on, which also slows the exact ones and so sheds them sooner.
 package serve
 
 import (
@@ -70,6 +71,7 @@ type Config struct {
 	Memory     int64
 	Cores      int          // the default is GOMAXPROCS
 	Spare      *spare.Cores // shared with warm-up; by default the service has its own
+	Brake      *spare.Brake // may be nil
 	Logger     *slog.Logger
 	Registerer prometheus.Registerer
 }
@@ -83,6 +85,7 @@ const (
 type Service struct {
 	cfg     Config
 	gate    *gate
+	door    *spare.Door // for summary reads, while the brake is on
 	crew    crew
 	memory  *memory
 	leaves  *lru.Cache[string, *leaf.Leaf] // by key, since compiling a matcher can cost more than the read
@@ -106,6 +109,7 @@ func New(cfg Config) *Service {
 	}
 	leaves, _ := lru.New[string, *leaf.Leaf](cachedLeaves) // fails only for a size below 1
 	s := &Service{cfg: cfg, gate: newGate(cfg.Cores), memory: &memory{limit: cfg.Memory}, leaves: leaves}
+	s.gate.brake, s.door = cfg.Brake, spare.NewDoor(cfg.Brake, summariesPerCore)
 	s.metrics = newMetrics(cfg.Registerer, s)
 	return s
 }

@@ -18,6 +18,8 @@ const (
 	// A long read that has had no turn within patience is refused. Begun any later it would time out half done, and
 	// so would each one behind it.
 	patience = 25 * time.Second
+	// While the brake is on, summary reads may have so many times the cores of exact ones.
+	summariesPerCore = 8
 )
 
 var errLongQueue = fault.Refused("the node is overloaded with large queries; retry in a few seconds")
@@ -25,14 +27,15 @@ var errLongQueue = fault.Refused("the node is overloaded with large queries; ret
 // A worker is one goroutine of a job.
 type worker struct {
 	*job
-	slot bool        // it holds one of the gate's
-	long *spare.Turn // nil until the job is long
+	slot   bool        // it holds one of the gate's
+	inside bool        // the door of summary reads
+	long   *spare.Turn // nil until the job is long
 }
 
 func (j *job) work(do work) {
 	w := worker{job: j}
 	spent, err := w.run(do)
-	if w.slot {
+	if w.leaveDoor(); w.slot {
 		j.turn.release(spent)
 	}
 	if w.long != nil {
@@ -74,7 +77,7 @@ func (w *worker) run(do work) (time.Duration, error) {
 
 func (w *worker) begin() error {
 	if w.turn == nil {
-		return nil
+		return w.enterDoor()
 	}
 	if rank := w.rank.Load(); rank != nil {
 		w.long = w.query.cfg.Spare.Join(*rank)
@@ -83,10 +86,31 @@ func (w *worker) begin() error {
 	return w.acquire()
 }
 
-func (w *worker) acquire() error {
-	err := w.turn.acquire(w.wanted)
-	w.slot = err == nil
+// enterDoor has no patience to run out, since a summary read that is refused comes back as an exact one.
+func (w *worker) enterDoor() error {
+	if !w.query.cfg.Brake.On() {
+		return nil
+	}
+	err := w.query.door.Enter(w.wanted, false, 0)
+	w.inside = err == nil
 	return err
+}
+
+func (w *worker) leaveDoor() {
+	if w.inside {
+		w.query.door.Leave()
+		w.inside = false
+	}
+}
+
+func (w *worker) acquire() error { return w.seated(w.turn.acquire(w.wanted)) }
+
+// seated takes the outcome of a wait for a slot. It waits for the brake in the slot, so that the gate's order holds.
+func (w *worker) seated(err error) error {
+	if w.slot = err == nil; !w.slot {
+		return err
+	}
+	return w.query.cfg.Brake.Wait(w.wanted)
 }
 
 // pause ends a slice, and returns when the next may begin.
@@ -95,7 +119,8 @@ func (w *worker) pause(spent, left time.Duration) error {
 		runtime.Gosched() // ingest and summary reads do not queue, but they do need a core
 	}
 	if w.turn == nil {
-		return nil
+		w.leaveDoor()
+		return w.enterDoor()
 	}
 	if w.long != nil {
 		w.long.Again(spent)
@@ -112,9 +137,7 @@ func (w *worker) pause(spent, left time.Duration) error {
 			return err
 		}
 	}
-	err := w.turn.yield(w.wanted, spent, min(1+left/shortJob, maxHeft))
-	w.slot = err == nil
-	return err
+	return w.seated(w.turn.yield(w.wanted, spent, min(1+left/shortJob, maxHeft)))
 }
 
 // awaitTurn waits for a spare core, and then for a slot.

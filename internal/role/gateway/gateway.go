@@ -47,7 +47,7 @@ func Run(ctx context.Context, cfg Config) error {
 	table := demand.New(demand.Config{Plan: agent.Plan})
 	version, revision := process.Build()
 	reader := engine.New(engine.Config{
-		Source: agent, Pool: p.Pool, Demand: table, Memory: cfg.Memory / 2, NoCache: cfg.NoCache, Logger: p.Logger, Registerer: p.Registry,
+		Source: agent, Pool: p.Pool, Demand: table, Brake: p.Brake, Memory: cfg.Memory / 2, NoCache: cfg.NoCache, Logger: p.Logger, Registerer: p.Registry,
 		Exchange: exchange.Config{Self: p.Self.ID, Build: version + " " + revision},
 	})
 	reader.Register(p.Server)

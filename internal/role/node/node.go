@@ -65,7 +65,8 @@ func Run(ctx context.Context, cfg Config) error {
 	})
 	p.Defer(func() error { keeper.Close(); return nil })
 	serve.New(serve.Config{
-		Shards: shards, Plans: agent, Summaries: keeper, Memory: cfg.Memory / 4, Spare: cores, Logger: p.Logger, Registerer: p.Registry,
+		Shards: shards, Plans: agent, Summaries: keeper, Memory: cfg.Memory / 4, Spare: cores, Brake: p.Brake,
+		Logger: p.Logger, Registerer: p.Registry,
 	}).Register(p.Server)
 	agent.SetHooks(member.Hooks{Loads: shards.Loads, Warm: keeper.Warm, Telemetry: reporter(keeper, budget)})
 

@@ -4,6 +4,7 @@ package process
 
 import (
 	"cmp"
+	"context"
 	"errors"
 	"fmt"
 	"io/fs"
@@ -11,6 +12,7 @@ import (
 	"net"
 	"os"
 	"path/filepath"
+	"runtime"
 	"runtime/debug"
 	"slices"
 	"strings"
@@ -23,6 +25,7 @@ import (
 	"harborline.example/tidemark/internal/cluster"
 	"harborline.example/tidemark/internal/cluster/member"
 	"harborline.example/tidemark/internal/rpc"
+	"harborline.example/tidemark/internal/spare"
 	"harborline.example/tidemark/internal/wire"
 )
 
@@ -51,6 +54,7 @@ type Process struct {
 	Server   *rpc.Server
 	Pool     *rpc.Pool
 	Registry *prometheus.Registry
+	Brake    *spare.Brake // puts writes before reads; only nodes and gateways have one
 	Farewell Farewell
 
 	stopping atomic.Bool
@@ -109,7 +113,17 @@ func Open(role cluster.Role, cfg Config) (_ *Process, err error) {
 	p.Logger.Info("listening", "http", p.listener.Addr().String(), "cluster", p.Server.Addr())
 	p.Registry.MustRegister(collectors.NewGoCollector(), collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}))
 	rpc.RegisterMetrics(p.Registry, p.Server, p.Pool)
+	if role != cluster.Controller {
+		p.startBrake()
+	}
 	return p, nil
+}
+
+func (p *Process) startBrake() {
+	p.Brake = spare.NewBrake(runtime.GOMAXPROCS(0), p.Registry)
+	ctx, stop := context.WithCancel(context.Background())
+	go p.Brake.Watch(ctx)
+	p.Defer(func() error { stop(); return nil })
 }
 
 // reachable puts the host's name in the place of a wildcard.

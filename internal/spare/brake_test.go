@@ -1,0 +1,124 @@
+package spare
+
+import (
+	"context"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+)
+
+// observe gives b the same wait at every probe of a span.
+func observe(b *Brake, delay, span time.Duration) {
+	for range span / alertEvery {
+		b.Observe(delay)
+	}
+}
+
+func TestOnlyALastingWaitBrakes(t *testing.T) {
+	b := NewBrake(8, nil)
+	require.False(t, b.Observe(time.Millisecond), "a calm process probes seldom")
+	require.True(t, b.Observe(time.Minute))
+	require.False(t, b.On(), "the process was paused once")
+	observe(b, 0, time.Second)
+	observe(b, tolerableDelay, time.Minute)
+	require.False(t, b.On())
+
+	observe(b, 3*tolerableDelay, 15*alertEvery)
+	require.Less(t, b.Allowed(), 1.0)
+	observe(b, time.Second, time.Hour)
+	require.InDelta(t, 8*leastShare, b.Allowed(), 1e-9, "reads never stop")
+
+	observe(b, 0, time.Second)
+	require.Less(t, b.Allowed(), 2.0, "it eases gradually")
+	observe(b, 0, 3*time.Second)
+	require.False(t, b.On())
+	require.False(t, b.Observe(0))
+}
+
+// Each of 16 processes would keep all of the machine's 8 cores busy, and a thread waits 3 ms for each that is ahead of it.
+func TestProcessesThatShareAMachineSettleBelowTheTolerableWait(t *testing.T) {
+	const cores, probes = 8, 2000
+	brakes := make([]*Brake, 16)
+	for i := range brakes {
+		brakes[i] = NewBrake(cores, nil)
+	}
+	var waited time.Duration
+	for range probes {
+		threads := 0.0
+		for _, b := range brakes {
+			threads += min(b.Allowed(), cores)
+		}
+		require.Greater(t, threads, float64(cores), "no core is left idle")
+		delay := time.Duration(threads / cores * float64(3*time.Millisecond))
+		for _, b := range brakes {
+			b.Observe(delay)
+		}
+		waited += delay
+	}
+	require.Less(t, waited/probes, tolerableDelay)
+}
+
+func TestSlicesKeepToWhatIsAllowed(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		b := NewBrake(8, nil)
+		used := func() float64 {
+			ctx, cancel := context.WithTimeout(t.Context(), time.Second)
+			defer cancel()
+			var all sync.WaitGroup
+			var slices atomic.Int64
+			for range 6 {
+				all.Go(func() {
+					for ; ctx.Err() == nil && b.Wait(ctx) == nil; slices.Add(1) {
+						time.Sleep(Slice)
+						b.Charge(Slice)
+					}
+				})
+			}
+			all.Wait()
+			return float64(slices.Load()) * Slice.Seconds()
+		}
+		require.InDelta(t, 6, used(), 0.01)
+		observe(b, time.Second, time.Second)
+		require.InEpsilon(t, b.Allowed(), used(), 0.05)
+	})
+}
+
+func TestADoorLetsTheUrgentInFirstAndTheRestGiveUp(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		b := NewBrake(1, nil)
+		observe(b, time.Second, time.Second)
+		d, began := NewDoor(b, 1), time.Now()
+		var all sync.WaitGroup
+		for _, v := range []struct {
+			urgent         bool
+			patience, ends time.Duration // in seconds
+			err            error
+		}{{ends: 0}, {ends: 6}, {patience: 3, ends: 3, err: ErrCrowded}, {urgent: true, ends: 2}, {ends: 8}, {urgent: true, patience: 5, ends: 4}} {
+			all.Go(func() {
+				err := d.Enter(t.Context(), v.urgent, v.patience*time.Second)
+				assert.Equal(t, v.err, err)
+				assert.Equal(t, v.ends*time.Second, time.Since(began))
+				if err == nil {
+					time.Sleep(2 * time.Second)
+					d.Leave()
+				}
+			})
+			synctest.Wait()
+		}
+		gone, cancel := context.WithCancel(t.Context())
+		cancel()
+		require.ErrorIs(t, d.Enter(gone, true, 0), context.Canceled)
+		all.Wait()
+		require.Zero(t, d.inside)
+
+		observe(b, 0, time.Minute)
+		for range 1000 {
+			require.NoError(t, d.Enter(t.Context(), false, time.Second), "with the brake off there is room for all")
+		}
+	})
+}
