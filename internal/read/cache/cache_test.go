@@ -174,3 +174,17 @@ func TestLatenessFollowsAMetricsLateSource(t *testing.T) {
 		t.Errorf("an hour later it still expects writes %v behind", behind("late"))
 	}
 }
+
+func TestAShardsCoarseMemoryIsNotTakenForLateWrites(t *testing.T) {
+	l, now := cache.NewLateness(), time.Unix(1e6, 0)
+	read := now.Add(-8 * time.Minute)
+	reported := read.Add(-2 * time.Minute).UnixMilli()
+	if guess := l.Oldest("m", read, now); guess > reported {
+		t.Errorf("the tail of an old entry is %d ms too short", guess-reported)
+	}
+	l.Observe("m", read, reported, now)
+	l.Observe("m", read, reported+1, now)
+	if l.Oldest("m", now, now) != l.Oldest("other", now, now) {
+		t.Error("it lengthened the tail of a fresh entry")
+	}
+}

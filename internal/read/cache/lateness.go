@@ -18,6 +18,9 @@ const (
 	latenessHalfLife = 5 * 60_000
 )
 
+// blur is how much too early a shard may date the writes since a read, because it remembers older ones more coarsely.
+func blur(read, now time.Time) int64 { return max(now.Sub(read).Milliseconds(), 0) / 3 }
+
 // Lateness remembers, for each metric, how far into the past its writes have lately reached. It only guides the choice
 // of a tail: a wrong guess costs a second round, or some steps too many. It is safe for concurrent use.
 type Lateness struct {
@@ -46,10 +49,11 @@ func NewLateness() *Lateness {
 
 // Observe notes the oldest sample time written to a metric since a read. MinInt64, for unknown, teaches nothing.
 func (l *Lateness) Observe(metric string, read time.Time, oldest int64, now time.Time) {
-	if oldest >= read.UnixMilli() || oldest == math.MinInt64 {
+	due := read.UnixMilli() - blur(read, now)
+	if oldest >= due || oldest == math.MinInt64 {
 		return
 	}
-	seen := peak{read.UnixMilli() - max(oldest, read.UnixMilli()-maxLateness), now.UnixMilli()}
+	seen := peak{due - max(oldest, due-maxLateness), now.UnixMilli()}
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	r, _ := l.metrics.Get(metric)
@@ -69,5 +73,5 @@ func (l *Lateness) Oldest(metric string, read, now time.Time) int64 {
 	defer l.mu.Unlock()
 	r, _ := l.metrics.Get(metric)
 	late := r.expected.decayed(now.UnixMilli())
-	return read.UnixMilli() - late - late/4 - latenessMargin
+	return read.UnixMilli() - blur(read, now) - late - late/4 - latenessMargin
 }

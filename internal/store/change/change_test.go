@@ -13,7 +13,7 @@ func TestMarksAreNeverLateAndTheirErrorFollowsTheirAge(t *testing.T) {
 		m.Add(index, int64(index)*period)
 		for back := uint64(1); back < index && back*period < horizon/4 && index%101 == 0; back *= 3 {
 			early := int64(index-back+1)*period - m.Oldest(index-back)
-			if early < 0 || early > 2*grain+3*int64(back)*period {
+			if early < 0 || early > 2*grain+int64(back)*period*2/3 {
 				t.Fatalf("at entry %d, the answer for %d entries back is %d ms early", index, back, early)
 			}
 		}

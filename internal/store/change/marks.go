@@ -13,7 +13,8 @@ import (
 )
 
 const (
-	maxMarks = 16
+	// maxMarks keeps an answer's error within about a third of its age, which is the margin that result caches allow.
+	maxMarks = 32
 	// grain is how far apart two times must be, in milliseconds, to get a mark each.
 	grain = 1000
 	// horizon is the age, in milliseconds, past which marks are the first to be joined.
