@@ -4,7 +4,6 @@ package gateway
 
 import (
 	"context"
-	"os"
 	"sync"
 	"time"
 
@@ -64,13 +63,7 @@ func Run(ctx context.Context, cfg Config) error {
 	defer stop()
 	measuring.Go(func() { table.Run(ctx, reader.Measure) })
 
-	var front api.Engine = reader
-	if os.Getenv("TIDEMARK_FORWARD") != "" {
-		forwarder := engine.Forwarder{Engine: reader}
-		forwarder.Register(p.Server)
-		front = forwarder
-	}
-	handler := p.API(api.Config{Writer: writer, Engine: front})
+	handler := p.API(api.Config{Writer: writer, Engine: reader})
 	admin{agent}.mount(handler)
 	export.Mount(handler, export.Config{Map: agent.Map, Reader: gather.New(gather.Config{Source: agent, Pool: p.Pool}), Memory: cfg.Memory / 8, Now: time.Now})
 	handler.Mount("GET /{$}", api.Read, web.Handler())
