@@ -2,11 +2,11 @@
 //
 // A loop is cut into chunks by its guessed cost alone, so results do not depend on the machine. The caller works too, and
 // waits only for chunks that a helper has begun. So a small loop starts no goroutine, and a large one loses nothing when
-// every core is busy.
+// every core is busy. All the loops of a process together keep to three quarters of its cores: beyond that helpers leave, and
+// callers pause between chunks.
 package fan
 
 import (
-	"runtime"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -26,36 +26,66 @@ func Map[T any](n, nanos int, f func(lo, hi int) T) []T {
 		return []T{f(0, n)}
 	}
 	out := make([]T, (n+size-1)/size)
-	var (
-		next     atomic.Int64
-		chunks   sync.WaitGroup
-		panicked atomic.Pointer[any]
-	)
-	do := func(i int) {
-		defer chunks.Done()
-		defer func() {
-			if r := recover(); r != nil {
-				panicked.Store(&r)
-			}
-		}()
-		out[i] = f(i*size, min((i+1)*size, n))
+	l := loop{n: len(out), allowed: allowance(), chunk: func(i int) { out[i] = f(i*size, min((i+1)*size, n)) }}
+	l.run()
+	return out
+}
+
+// A loop is the chunks of one call.
+type loop struct {
+	n       int
+	chunk   func(i int)
+	allowed int64 // of working
+
+	next, helpers atomic.Int64
+	unfinished    sync.WaitGroup
+	panicked      atomic.Pointer[any]
+}
+
+func (l *loop) run() {
+	l.unfinished.Add(l.n)
+	working.Add(1)
+	for done := 0; l.left() > 0; done++ {
+		if done >= freeChunks {
+			giveWay(l.allowed)
+		}
+		for l.helpers.Load() < min(l.left(), maxWorkers)-1 && claim(l.allowed) {
+			l.helpers.Add(1)
+			go l.help()
+		}
+		l.step()
 	}
-	work := func() {
-		for i := int(next.Add(1)) - 1; i < len(out); i = int(next.Add(1)) - 1 {
-			do(i)
+	working.Add(-1)
+	if l.unfinished.Wait(); l.panicked.Load() != nil {
+		panic(*l.panicked.Load())
+	}
+}
+
+func (l *loop) left() int64 { return int64(l.n) - l.next.Load() }
+
+func (l *loop) help() {
+	defer l.helpers.Add(-1)
+	for l.left() > 0 {
+		if l.step(); resign(l.allowed) {
+			return
 		}
 	}
-	chunks.Add(len(out))
-	// A quarter of the cores stay free for the network and for small queries.
-	cores := runtime.GOMAXPROCS(0)
-	for range min(len(out), cores-cores/4, maxWorkers) - 1 {
-		go work()
+	working.Add(-1)
+}
+
+// step does the next chunk, if one is left.
+func (l *loop) step() {
+	i := int(l.next.Add(1)) - 1
+	if i >= l.n {
+		return
 	}
-	work()
-	if chunks.Wait(); panicked.Load() != nil {
-		panic(*panicked.Load())
-	}
-	return out
+	defer l.unfinished.Done()
+	defer func() {
+		if r := recover(); r != nil {
+			l.panicked.Store(&r)
+		}
+	}()
+	l.chunk(i)
 }
 
 // Each is Map with no results.

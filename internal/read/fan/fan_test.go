@@ -5,7 +5,10 @@ import (
 	"math/rand/v2"
 	"slices"
 	"strconv"
+	"sync"
+	"sync/atomic"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 )
@@ -34,6 +37,19 @@ func TestChunksCoverEverythingInOrder(t *testing.T) {
 
 func TestAHelpersPanicIsTheCallers(t *testing.T) {
 	require.PanicsWithValue(t, "broken", func() { Each(100, chunkNanos, func(int, int) { panic("broken") }) })
+}
+
+func TestCrowdedAndNestedLoopsFinishAndGiveBackTheirCores(t *testing.T) {
+	var callers sync.WaitGroup
+	var items atomic.Int64
+	for range 3 * allowance() {
+		callers.Go(func() {
+			Each(12, chunkNanos, func(int, int) { Each(12, chunkNanos, func(lo, hi int) { items.Add(int64(hi - lo)) }) })
+		})
+	}
+	callers.Wait()
+	require.Equal(t, 3*allowance()*12*12, items.Load())
+	require.Eventually(t, func() bool { return working.Load() == 0 }, time.Minute, time.Millisecond)
 }
 
 func TestSortEqualsTheLibrarys(t *testing.T) {
