@@ -38,6 +38,10 @@ func (c *crossing) judge(req engine.Request, replies []reply, want *promql.Resul
 			r.res.Warnings, r.res.Infos = slices.DeleteFunc(slices.Concat(r.res.Warnings, r.res.Infos), mayDiffer), nil
 		}
 		if err := differs(req.Query, r.res, r.err, want); err != nil {
+			if c.agreesInStages(req, r, want) {
+				c.seen["judged in stages"]++
+				continue
+			}
 			if c.seen["unstable"]++; closeInTime(req, r.res, want) || c.unstable(req, want, differsInValue(r.res, r.err, want)) {
 				c.tb.Logf("unstable: %s: %.200q", req.Query, err)
 				return

@@ -121,7 +121,7 @@ func TestFeaturesCrossed(t *testing.T) {
 		} {
 			require.Positive(t, seen[path], "never seen: %s", path)
 		}
-		require.Less(t, seen["unstable"]+seen["refused"], seen["answers"]/50, "too many answers were not judged")
+		require.Less(t, seen["unstable"]+seen["judged in stages"]+seen["refused"], seen["answers"]/50, "too many answers were not judged whole")
 	})
 }
 
