@@ -156,11 +156,20 @@ func (g *grammar) vector(depth int) string {
 
 // rarePanels returns panels for the fast paths of a scale that random ones seldom reach.
 func rarePanels(scale string) []panel {
+	few := []panel{
+		{query: `max by (job) (histogram_quantile(0.9, rate(native{job="$job"}[1m])))`, step: 15 * second},
+		{query: `sum(g offset -3m)`, step: 15 * second}, {query: `sum(sum_over_time(rate(c_total[1m])[30m:1m]))`},
+	}
 	return map[string][]panel{
-		"few": {
-			{query: `max by (job) (histogram_quantile(0.9, rate(native{job="$job"}[1m])))`, step: 15 * second},
-			{query: `sum(g offset -3m)`, step: 15 * second}, {query: `sum(sum_over_time(rate(c_total[1m])[30m:1m]))`},
-		},
+		"few": few,
+		"awkward": append([]panel{ // Leaves of samples, and a single time that moves by long steps.
+			{query: `{job="$job",__name__=~"g2|mixed"}[3m]`}, {query: `g[45s] offset 47s`}, {query: `c_total{job="$job"}[2d]`},
+			{query: `quantile_over_time(scalar(max(g)) / 20, g2{job="$job"}[2m])`, step: 15 * second},
+			{query: `predict_linear(c_total[3m] @ end(), scalar(min(g)))`, step: 20 * second},
+			{query: `max_over_time(sum(rate(c_total[1m] @ start()))[2m:30s] offset 1m)`, step: minute},
+			{query: `sum(increase(c_total[1m] anchored)) + sum(g2{job="$job"} smoothed)`, step: 20 * second},
+			{query: `g and on (pod) topk(3, avg_over_time(g[3m] @ start()))`, step: minute},
+		}, few...),
 		"dense": {{query: `sum_over_time(rate(c_total[1m])[3m:30s])`}, {query: `sum(rate(c_total[3m]))`}, {query: `count_over_time(g[20s])`, step: 15 * second}},
 		"wide":  {{query: `stddev by (peer) (g)`, step: 2 * second}},
 		"day":   {{query: `quantile_over_time(0.9, g{job="$job"}[6h])`}, {query: `max by (job) (quantile_over_time(0.5, c_total[7h]))`, step: 10 * minute}},

@@ -43,13 +43,15 @@ type scale struct {
 func scaleOf(seed uint64) scale {
 	usual, short := []int64{0, 0, 15 * second, 20 * second, minute}, []string{"20s", "1m", "75s", "3m", "5m"}
 	few := scale{"few", placement.Layout{Shards: 16, Spread: 4}, 8, 24, 14, 10 * second, 25 * minute, 6 * minute, 12 * minute, usual, short}
+	awkward := few
+	awkward.name = "awkward"
 	return []scale{
 		few,
 		// Parts with enough members to fold steps early and to keep outlooks.
 		{"dense", placement.Layout{Shards: 1, Spread: 1}, 110, 8, 16, 10 * second, 9 * minute, 3 * minute, 2 * minute, usual, short},
 		// Ranges that are evaluated in windows, and windows that block headers describe.
 		{"long", placement.Layout{Shards: 4, Spread: 2}, 8, 10, 10, 30 * second, 200 * minute, 130 * minute, 20 * minute, []int64{0, 0, 15 * second, 5 * minute}, []string{"2m", "5m", "25m", "1h"}},
-		few,
+		awkward,
 		// Tables that are merged, sorted and evaluated on several cores.
 		{"wide", placement.Layout{Shards: 8, Spread: 8}, 2600, 2, 2, 30 * second, 5 * minute, 3 * minute, minute, []int64{0, 2 * second, 2 * second}, short},
 		// Windows that are long enough for sketches.
