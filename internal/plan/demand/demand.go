@@ -39,6 +39,7 @@ const (
 type Observation struct {
 	Leaf           *leaf.Leaf
 	Grid           leaf.Grid // the whole range, also if a cache supplied part of it
+	Request        leaf.Grid // the times of the query, from which offset, @ and subqueries make Grid
 	Summary        plan.ID   // the one that answered; 0 is a miss
 	Samples        int64     // raw samples read
 	Series, Groups int64     // series selected and groups returned; 0 if the query was refused
@@ -99,7 +100,7 @@ func (t *Table) Record(o Observation) {
 		return
 	}
 	now := t.cfg.Now().UnixMilli()
-	windows := Windows(o.Grid, now)
+	windows := WindowsWithin(o.Request, o.Grid, now)
 	o.Dashboard = o.Dashboard[:min(len(o.Dashboard), maxDashboardName)]
 	if o.Summary != 0 {
 		var answered *plan.Summary

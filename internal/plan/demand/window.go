@@ -21,7 +21,11 @@ const (
 // Windows returns the summary windows that one request argues for. A request that ends in the past is either repeated
 // verbatim or slides with the clock, as under `offset`. One request cannot tell, so it argues for both, in that order.
 // A single time with a long step, as under `@ start()`, jumps too far for a window of instants, and counts as a range.
-func Windows(g leaf.Grid, now int64) []plan.Window {
+func Windows(g leaf.Grid, now int64) []plan.Window { return WindowsWithin(g, g, now) }
+
+// WindowsWithin is Windows for a leaf whose times g follow from those of a request. A live request with a long step may
+// stand still until its next step is due, so all that it asks until then argues for one sliding window.
+func WindowsWithin(request, g leaf.Grid, now int64) []plan.Window {
 	age := now - g.End()
 	switch {
 	case g.N > 1:
@@ -37,10 +41,14 @@ func Windows(g leaf.Grid, now int64) []plan.Window {
 	fixed, sliding := w, w
 	fixed.Until = nonZero(g.End())
 	fixed.Span = fixed.Until - g.Start
+	until := now
+	if still := now - request.End(); request != g && request.Step > minute && still >= 0 && still <= request.Step+minute {
+		age, until = age-still, max(now, request.End()+request.Step)
+	}
 	if age > liveRange+g.Step {
 		sliding.Lag = (age - g.Step - minute) / (10 * minute) * (10 * minute)
 	}
-	sliding.Span = roundSpan(max(now-sliding.Lag-g.Start, g.Step) + minute)
+	sliding.Span = roundSpan(max(until-sliding.Lag-g.Start, g.Step) + minute)
 	switch {
 	case sliding.Steps() > maxSteps:
 		return []plan.Window{fixed}

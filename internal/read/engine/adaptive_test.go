@@ -1,11 +1,13 @@
 package engine_test
 
 import (
+	"errors"
 	"flag"
 	"fmt"
 	"log/slog"
 	"math"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -37,7 +39,7 @@ var (
 		`predict_linear(g[3m] @ end(), 600)`,
 		`predict_linear(g[3m] @ 1700006000, 600)`,
 		`max_over_time(quantile_over_time(scalar(count(meta)) / 9, g2[1m])[3m:30s])`,
-		`topk(scalar(count(g @ 1700006000)), g)`,
+		`topk(scalar(count(g @ 1700006000) or vector(2)), g)`,
 		`max_over_time((g @ end())[2m:30s] offset 1m)`,
 		`max_over_time(sum_over_time(g[2m:20s] @ start())[2m:30s] @ end())`,
 		`sum(increase(c_total[1m] anchored))`,
@@ -117,28 +119,60 @@ func newSteadyCrossing(t *testing.T, seed uint64) *crossing {
 func repeat(c *crossing, h habit, queries []string) {
 	g := c.gateway(engine.Config{HotReads: math.MaxInt})
 	pl := planner.New(planner.Config{Now: c.Now, Logger: slog.New(slog.DiscardHandler)})
-	missed, due := map[string]bool{}, noon+h.request(noon).Step+2*minute
-	for ; c.now.Load() < due+7*minute; c.now.Add(9*second + c.r.Int64N(2*second)) {
+	step, records := h.request(noon).Step, make([]missRecord, len(queries))
+	for due := noon + step + 2*minute; c.now.Load() < due+7*minute; c.now.Add(9*second + c.r.Int64N(2*second)) {
 		c.deliver()
 		c.upkeep()
-		for _, query := range queries {
-			req := h.request(c.now.Load())
+		for i, query := range queries {
+			now := c.now.Load()
+			req := h.request(now)
 			req.Query, req.Lookback = query, engine.DefaultLookback
 			res, err := g.Query(c.tb.Context(), req)
 			if c.r.IntN(6) == 0 {
 				c.judge(req, []reply{{"cached", res, err}}, c.prometheus(c.series, req))
 			}
-			if err == nil && c.now.Load() > due && !missed[query] && missesSummaries(res) {
-				missed[query] = true
-				c.tb.Errorf("%s, after %d s: %s\n%+v", h.name, (c.now.Load()-noon)/second, query, res.Trace)
+			about := fmt.Sprintf("%s, after %d s: %s", h.name, (now-noon)/second, query)
+			switch {
+			case slices.Contains(awkwardRanges, query) || slices.Contains(awkwardInstants, query):
+				require.NoError(c.tb, err, about)
+				require.True(c.tb, now <= due || res.Trace.Path == engine.PathSummary, "%s\n%+v", about, res.Trace)
+			case err == nil:
+				require.NoError(c.tb, records[i].add(&res.Trace, now, step, now > due), "%s\n%+v", about, res.Trace)
 			}
 		}
 		c.follow(pl, g)
 	}
 }
 
-func missesSummaries(res *engine.Result) bool {
-	return res.Trace.Path != engine.PathSummary && slices.ContainsFunc(res.Trace.Leaves, func(l engine.LeafTrace) bool { return l.Shards > 0 })
+// A missRecord judges a random query. That may first fail for a while, have no step of a subquery in its range, or meet
+// data that changes its leaves, so each leaf has its own clock. That starts at its sixth miss, since a subquery's grid can
+// take two forms in turn, each a shape with three.
+type missRecord struct {
+	times map[string][]int64 // of each leaf's misses
+	late  int                // answers that were due from summaries and were not
+}
+
+func (m *missRecord) add(trace *engine.Trace, now, step int64, due bool) error {
+	if m.times == nil {
+		m.times = map[string][]int64{}
+	}
+	late := m.late
+	for _, l := range trace.Leaves {
+		if l.Path == engine.PathSummary || l.Shards == 0 || strings.Contains(l.Reason, "nothing to read") {
+			continue
+		}
+		times := slices.Compact(append(m.times[l.Expr], now))
+		if m.times[l.Expr] = times; len(times) > 6 && now > times[5]+step+70*second {
+			return fmt.Errorf("%s still misses, as at %v", l.Expr, times)
+		}
+		if due {
+			m.late = late + 1
+		}
+	}
+	if m.late > 14 { // a third of them
+		return errors.New("it keeps getting new leaves that miss")
+	}
+	return nil
 }
 
 // follow does a controller's work once, and waits for what it adds to be warm.

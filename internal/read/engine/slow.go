@@ -53,8 +53,8 @@ func (e *Engine) race(ctx context.Context, q *query, req Request, dashboard stri
 func (e *Engine) awaitSummaries(ctx context.Context, q *query, req Request, dashboard string) error {
 	if dashboard != "" { // It will be refreshed, so its summary should not wait for this answer.
 		for _, part := range q.Parts {
-			o := demand.Observation{Leaf: part.Leaf, Dashboard: dashboard, Slow: true}
-			o.Grid, _ = part.Grids(gridOf(req))
+			o := demand.Observation{Leaf: part.Leaf, Request: gridOf(req), Dashboard: dashboard, Slow: true}
+			o.Grid, _ = part.Grids(o.Request)
 			e.cfg.Demand.Record(o)
 		}
 	}

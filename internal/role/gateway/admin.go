@@ -126,9 +126,10 @@ func shapesOf(w http.ResponseWriter, r *http.Request) ([]planner.Shape, error) {
 		return nil, err
 	}
 	var shapes []planner.Shape
+	root := leaf.Between(req.Start, req.End, req.Step)
 	for _, part := range q.Parts {
-		if grid, _ := part.Grids(leaf.Between(req.Start, req.End, req.Step)); grid.N > 0 {
-			windows := demand.Windows(grid, now.UnixMilli())
+		if grid, _ := part.Grids(root); grid.N > 0 {
+			windows := demand.WindowsWithin(root, grid, now.UnixMilli())
 			if q.Pinned && !q.Contextual { // start() and end() slide
 				windows = windows[:1]
 			}
