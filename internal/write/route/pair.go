@@ -31,8 +31,8 @@ const (
 	turnMillis = 10_000
 	// reachMillis is how long before a turn the last claim can be, and still say who the writer is.
 	reachMillis = 4 * turnMillis
-	// takeOverAfter is how long a standby waits for the writer to claim a turn.
-	takeOverAfter = 30 * time.Second
+	// someoneElse stands for the mark of a holder that has not been read. No replica has it.
+	someoneElse = -1
 	// lookPeriod is how often a gateway reads the claims for a turn that a standby waits for.
 	lookPeriod = 200 * time.Millisecond
 	// knownTurns is how many turns a gateway remembers. Forgetting one costs a read.
@@ -55,49 +55,63 @@ type turn struct {
 
 // turns is what a gateway knows of the pairs.
 type turns struct {
-	mine  *lru.Cache[turn, bool] // outcomes, which are final
-	waits *lru.Cache[turn, *wait]
+	holders *lru.Cache[turn, float64] // outcomes, which are final: a mark, or someoneElse
+	looks   *lru.Cache[turn, *look]
+	waits   *lru.Cache[turn, *wait] // by the turn after which the writer has not been seen
 }
 
-// wait is shared by a replica's requests, and their resends, that have samples in a turn of unknown outcome.
-type wait struct {
-	since  time.Time
-	pace   rate.Sometimes
-	looked atomic.Bool // the ledger has been read
+// look is shared by a replica's requests, and their resends, that have samples in a turn of unknown outcome.
+type look struct {
+	pace rate.Sometimes
+	done atomic.Bool // the ledger has been read
 }
 
 func newTurns() turns {
-	mine, _ := lru.New[turn, bool](knownTurns) // fails only for a size below 1
+	holders, _ := lru.New[turn, float64](knownTurns) // fails only for a size below 1
+	looks, _ := lru.New[turn, *look](knownTurns)
 	waits, _ := lru.New[turn, *wait](knownTurns)
-	return turns{mine, waits}
+	return turns{holders, looks, waits}
 }
 
-// latest returns the last turn of known outcome within reach, up to t itself.
-func (ts turns) latest(t turn) (start int64, mine, known bool) {
-	for start = t.start; start >= t.start-reachMillis; start -= turnMillis {
-		if mine, known = ts.mine.Get(turn{t.Replica, start}); known {
-			break
+// shared returns the cache's value for t, which is fresh if it had none.
+func shared[V any](cache *lru.Cache[turn, V], t turn, fresh V) V {
+	if first, ok, _ := cache.PeekOrAdd(t, fresh); ok {
+		return first
+	}
+	return fresh
+}
+
+// latest returns the last turn of known outcome within reach, up to t itself. If there is none, it returns the one before t.
+func (ts turns) latest(t turn) (last turn, holder float64, known bool) {
+	for last = t; last.start >= t.start-reachMillis; last.start -= turnMillis {
+		if holder, known = ts.holders.Get(last); known {
+			return last, holder, true
 		}
 	}
-	return start, mine, known
+	return turn{t.Replica, t.start - turnMillis}, someoneElse, false
 }
 
-// look learns the outcomes within reach of t, unless it has just done so. A failed read only makes the replica wait.
-func (ts turns) look(ctx context.Context, t turn, read Ledger) *wait {
-	w := &wait{since: time.Now(), pace: rate.Sometimes{Interval: lookPeriod}}
-	if first, ok, _ := ts.waits.PeekOrAdd(t, w); ok {
-		w = first
-	}
-	w.pace.Do(func() {
-		if claims, err := read(ctx, t.Pair, t.start-reachMillis, t.start); err == nil {
-			for start, mark := range claims {
-				ts.mine.Add(turn{t.Replica, start}, mark == t.mark())
+// look learns the outcomes and waits within reach of t, unless it has just done so. A failed read only makes the replica wait.
+func (ts turns) look(ctx context.Context, t turn, read Ledger) *look {
+	l := shared(ts.looks, t, &look{pace: rate.Sometimes{Interval: lookPeriod}})
+	l.pace.Do(func() {
+		samples, err := read(ctx, t.Pair, t.start-reachMillis, t.start)
+		if err != nil {
+			return
+		}
+		for at, mark := range samples {
+			if in := (turn{t.Replica, startOf(at)}); at == in.start {
+				ts.holders.Add(in, mark)
+			} else {
+				ts.waitAfter(in).raise(time.Duration(at-in.start) * waitUnit)
 			}
-			w.looked.Store(true)
 		}
+		l.done.Store(true)
 	})
-	return w
+	return l
 }
+
+func startOf(t int64) int64 { return t - (t%turnMillis+turnMillis)%turnMillis }
 
 // turnOf returns the start of the turn that decides a sample. One from the future goes by the present, or a single target
 // with a wrong clock would reserve minutes for a writer that may be dead by then.
@@ -105,7 +119,7 @@ func (r *Request) turnOf(t int64) int64 {
 	if now := r.newest - MaxAhead.Milliseconds(); t > now+turnMillis {
 		t = now
 	}
-	return t - (t%turnMillis+turnMillis)%turnMillis
+	return startOf(t)
 }
 
 // CommitFrom is Commit for the samples in the replica's own turns. It also returns how many others it left out.
@@ -165,19 +179,19 @@ func (r *Request) settleTurns(ctx context.Context, replica Replica, read Ledger)
 
 // advance settles a turn, unless the replica must wait for the writer.
 func (r *Request) advance(ctx context.Context, t turn, read Ledger) (mine, settled bool, err error) {
-	var w *wait
+	var l *look
 	for err == nil {
-		switch last, mine, known := r.w.turns.latest(t); {
-		case known && last == t.start:
-			return mine, true, nil
-		case known && mine: // the writer takes the turns in order, with those in which it has no sample
-			err = r.claim(turn{t.Replica, last + turnMillis})
-		case w == nil:
-			w = r.w.turns.look(ctx, t, read)
-		case !known && w.looked.Load(), time.Since(w.since) >= takeOverAfter:
+		switch last, holder, known := r.w.turns.latest(t); {
+		case last == t:
+			return holder == t.mark(), true, nil
+		case holder == t.mark(): // the writer takes the turns in order, with those in which it has no sample
+			err = r.claim(turn{t.Replica, last.start + turnMillis})
+		case l == nil:
+			l = r.w.turns.look(ctx, t, read)
+		case !known && l.done.Load(), r.w.turns.waitAfter(last).over():
 			err = r.claim(t)
 		default:
-			return false, false, nil
+			return false, false, r.keepWaiting(last, holder)
 		}
 	}
 	return false, false, err
@@ -185,26 +199,37 @@ func (r *Request) advance(ctx context.Context, t turn, read Ledger) (mine, settl
 
 // claim tries to take a turn. Outcomes are remembered, so a request that runs out of time gets further when it is resent.
 func (r *Request) claim(t turn) error {
+	holder := t.mark()
+	lost, err := r.enter(t.Pair, t.start, holder)
+	if lost {
+		holder = someoneElse
+	}
+	if err == nil {
+		r.w.turns.holders.Add(t, holder)
+	}
+	return err
+}
+
+// enter stores a sample in a pair's ledger, and reports whether another value was there first.
+func (r *Request) enter(pair string, at int64, mark float64) (lost bool, err error) {
 	if time.Now().After(r.deadline) {
-		return fault.Refused("there was no time to settle whose turn all of the samples are in")
+		return false, fault.Refused("there was no time to settle whose turn all of the samples are in")
 	}
 	// Begin would wait for memory while r holds some, which could deadlock.
 	c := new(Request)
 	c.begin(r.w, r.layout, 0, r.deadline)
-	c.Series(r.w.hasher.Sum([]byte(PairMetric)).Then(r.w.hasher.Sum([]byte(t.Pair))), 0)
-	c.Float(t.start, t.mark())
+	c.Series(r.w.hasher.Sum([]byte(PairMetric)).Then(r.w.hasher.Sum([]byte(pair))), 0)
+	c.Float(at, mark)
 	defer c.reserve(0)
-	err := c.Resolve(claimBody(t.Pair))
-	if err == nil {
+	if err = c.Resolve(claimBody(pair)); err == nil {
 		_, err = c.Commit()
 	}
-	lost := errors.Is(err, errConflict)
+	lost = errors.Is(err, errConflict)
 	if err != nil && !lost && !errors.Is(err, errTooOld) { // before the retention period, nothing is left to count twice
 		// Never KindInvalid, which would tell the sender that its valid samples are stored.
-		return fault.Refused("cannot settle whose turn it is: %w", err)
+		return false, fault.Refused("cannot settle whose turn it is: %w", err)
 	}
-	r.w.turns.mine.Add(t, !lost)
-	return nil
+	return lost, nil
 }
 
 // claimBody is the Body of a claim by the pair that it names.

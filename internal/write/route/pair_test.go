@@ -7,6 +7,7 @@ import (
 	"maps"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -19,20 +20,21 @@ import (
 	"harborline.example/tidemark/internal/write/routetest"
 )
 
-// pair is two replicas, 0 and 1, each with a gateway of its own. A sample's value is its replica.
+// pair is two replicas, 0 and 1, by default each with a gateway of its own. A sample's value is its replica.
 type pair struct {
 	*routetest.Cluster
-	t        *testing.T
-	epoch    time.Time
-	gateways [2]*route.Writer
-	ledger   route.Ledger
-	senders  sync.WaitGroup
+	t       *testing.T
+	epoch   time.Time
+	gateway func(replica int) *route.Writer // for the next attempt
+	ledger  route.Ledger
+	senders sync.WaitGroup
 }
 
 func withPair(t *testing.T, test func(*testing.T, *pair)) {
 	synctest.Test(t, func(t *testing.T) {
 		p := &pair{Cluster: routetest.New(3), t: t, epoch: time.Now()}
-		p.gateways = [2]*route.Writer{p.Writer(t, route.Config{}), p.Writer(t, route.Config{})}
+		gateways := []*route.Writer{p.Writer(t, route.Config{}), p.Writer(t, route.Config{})}
+		p.gateway = func(replica int) *route.Writer { return gateways[replica] }
 		p.ledger = func(_ context.Context, name string, from, to int64) (map[int64]float64, error) {
 			claims := p.values(fmt.Sprintf("{__name__=%q, pair=%q}", route.PairMetric, name))
 			maps.DeleteFunc(claims, func(at int64, _ float64) bool { return at < from || at > to })
@@ -56,8 +58,8 @@ func (p *pair) values(series string) map[int64]float64 {
 
 // send repeats a write until it is answered, as a sender does. Series i is stamped at[i].
 func (p *pair) send(replica int, at ...time.Time) {
-	w := p.gateways[replica]
 	for err := fault.Refused("not sent"); err != nil && assert.Equal(p.t, fault.KindRefused, fault.KindOf(err)); {
+		w := p.gateway(replica)
 		req, _ := w.Begin(p.t.Context(), 1000)
 		for i, t := range at {
 			req.Series(w.Hasher().Sum(fmt.Append(nil, i)), uint32(i))
@@ -141,5 +143,53 @@ func TestPairsOutliveTheReadPath(t *testing.T) {
 		p.scrape(0, 0, 95, 5)
 		p.scrape(1, 2, 200, 5)
 		require.Equal(t, [2][]int{seconds(0, 95, 5), seconds(102, 200, 5)}, p.stored())
+	})
+}
+
+func TestTheWaitIsTheSameThroughAnyGateways(t *testing.T) {
+	for _, gateways := range []int{1, 2, 3, 10} { // of 10, each is new to the standby, as after a restart
+		for _, queues := range []int{1, 4} {
+			withPair(t, func(t *testing.T, p *pair) {
+				var all []*route.Writer
+				for range gateways {
+					all = append(all, p.Writer(t, route.Config{}))
+				}
+				var attempts atomic.Int64
+				p.gateway = func(int) *route.Writer { return all[int(attempts.Add(1))%gateways] }
+				p.scrape(0, 0, 5, 5)
+				for queue := range queues {
+					p.scrape(1, 10+queue, 10+queue, 1)
+				}
+				require.Equal(t, [2][]int{{0, 5}, seconds(10, 9+queues, 1)}, p.stored())
+				require.InDelta(t, 10+31.5, time.Since(p.epoch).Seconds(), 1.5, "%d gateways, %d queues", gateways, queues)
+				marks := slices.Sorted(maps.Values(p.values(`{__name__="tidemark_pair_writer", pair="p"}`)))
+				require.Len(t, slices.Compact(marks), 2, "a wait adds no value to the series")
+			})
+		}
+	}
+}
+
+func TestAStandbyWhoseClockIsAheadTakesOverInTime(t *testing.T) {
+	withPair(t, func(t *testing.T, p *pair) {
+		p.scrape(0, 0, 5, 5)
+		time.Sleep(10 * time.Second)
+		p.send(1, time.Now().Add(5*time.Minute))
+		require.InDelta(t, 10+31.5, time.Since(p.epoch).Seconds(), 1.5)
+	})
+}
+
+func TestAnOutageIsNoPartOfTheWait(t *testing.T) {
+	withPair(t, func(t *testing.T, p *pair) {
+		p.Before = func(context.Context, string) error {
+			if s := time.Since(p.epoch).Seconds(); s > 14 && s < 300 {
+				return fault.Refused("down")
+			}
+			return nil
+		}
+		p.scrape(0, 0, 5, 5)
+		p.scrape(1, 12, 12, 1)
+		time.Sleep(315 * time.Second) // the writer is the slower to come back
+		p.scrape(0, 15, 15, 1)
+		require.Equal(t, [2][]int{{0, 5, 15}}, p.stored())
 	})
 }
