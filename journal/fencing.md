@@ -69,3 +69,14 @@ among 1, 2, 3, 4 and 11. The circle is spread evenly over the zones, so that los
 
 The price: with two of four nodes down, a restarted third answers no reads until one returns or is decommissioned. I chose the promise over that.
 Two cases remain, in `docs/limits.md`: a witness that has lost its disk as well, and a circle that has wholly missed the nodes that replaced it.
+
+Both were looked at again, on paper, and left. In each, everything that the restarted member can hear is just what it would hear had it
+never gone further, so a rule that stops it also stops an innocent restart.
+
+| rule | why not |
+|---|---|
+| use no plan after a restart until a controller vouches | It closes both. But a gateway that restarts while the controllers are down then answers no query, to protect a number in a triple fault. |
+| hear all eight | One dead node blocks that restart, and two lost records still get through. |
+| a witness that has not caught up itself counts as silent | After a power cut with no controller, each waits for the others. And catching up restores its own version, not its records of others. |
+| record on three of the circle | It survives one lost witness but not two, and three nodes could not apply a version. |
+| keep the old circle until two of it have the new map | A member that a controller has restarted from an empty disk does not know its old circles, so the controller would have to run the hand-over for every member. Not simple. |

@@ -138,3 +138,19 @@ times are mostly waits for a core. The first two columns are ef3ebe0 on tmpfs, a
 
 A thousand nodes cannot start together on 6 cores without some falling silent for seconds. The table's starts were measured with a fixed 4 s until a
 member is marked down. With the [longer wait](operations.md) for a fleet that starts together, 200 nodes on one core had none marked down, against 88.
+
+## Seeing a half push
+
+The page's test drew a half push from a made-up reply. On 400 real nodes with the controller dead, every cell said "?", and the legend
+counted them as older, since JavaScript has `null < 5`. A gateway knew versions only from the leader.
+
+With three controllers the API had also listed too few. Polling it four times a second showed that to be staleness: a member reports a
+version with its next heartbeat, so the count trailed by up to a second, and then stood at 221 of 230 from the leader's death until the next led.
+
+A gateway now asks the members itself: all of them when nobody leads, and otherwise those that the leader has behind, which is usually none.
+The same poll then read 230 throughout. It asks all at once, since with a pool of workers a few silent nodes would use up everyone's second.
+The bound is one question to a member at a time, whose answer serves for a second. On a shared machine, with the controller dead,
+`/api/v1/cluster` took 25 ms for 400 nodes and 4 ms from those answers. `/api/v1/plan` took 1 ms; it had waited 3 s for an election.
+
+Asking made a new way to fall: a member tells the gateway 5 and dies before its heartbeat, the gateway restarts, and the leader still says 4.
+So the leader's word counts only for the newest version. A silent member that is behind has what this gateway last showed, or null.

@@ -85,6 +85,37 @@ Promise 1 is about acknowledged samples, and a 202 is by its nature not that: th
 since "written" there means accepted. What a 202 now proves is that the other replica reached those ten seconds. What is still lost is the
 rest of the writer's last turn, its unsent batch, and a restart of under 30 seconds. Only keeping the `replica` label loses nothing.
 
+## Whose stopwatch times the standby?
+
+Each gateway's own, at first. A request is held for 15 s, so behind a round-robin proxy the standby started a stopwatch at each
+gateway, and a restart threw one away.
+
+| option | why not, or why |
+|---|---|
+| store the time of the first wait | It compares two gateways' clocks. And after an outage the wait has long run out, so the standby takes over if it is back a moment before the writer. Not built. |
+| go by the age of the sample | The same, with the sender's clock as well. Not built. |
+| one gateway times each pair | Its restart loses the wait. Not built. |
+| store the wait's length in a series of its own | A node at its series limit would refuse it, and then nobody could take over. It also doubles the reads. Not built. |
+| **store the length in the turns' series** | The read that looks for the writer's claim brings it along. Only a monotonic clock is used. Time counts only if it can be written, 3 s at most for one write, so an outage is left out. |
+
+The length is in the sample's time and the value repeats the writer's, so `changes` still counts takeovers. The wait belongs to the writer's
+last turn, not to the turn that the standby wants: a standby whose clock is minutes ahead wants another turn at each retry.
+Who wins a turn is still decided by the compare-and-set alone.
+
+Two real Prometheus, three gateways and a proxy that goes round robin and retries nothing, on a busy shared machine. Seconds from the
+standby's first held request to its first stored sample, after the writer's SIGKILL; each figure is one run:
+
+| | before | now |
+|---|---|---|
+| all gateways up | 48.0 | 34.2, 34.3 |
+| each stopped and started in turn | 64.0 | 34.2 |
+| each killed and started in turn | 64.0 | 31.2 |
+| one dead throughout | 34.5 | 36.4 |
+| all nodes dead for 70 s, and both Prometheus alive | not run | no takeover |
+
+No run had a step of over 5 s between two samples, or a false reset. With one gateway dead, the old way was lucky: the third try met the
+first gateway again. What is over 30 s is Prometheus' pauses and the unstored part of a second at each change of gateway.
+
 ## As a new user
 
 - `variants` on a settings file showed that a trailing space or carriage return broke a variable, and that an empty one was an error.

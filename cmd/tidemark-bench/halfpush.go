@@ -11,12 +11,13 @@ import (
 )
 
 type halfPushCommand struct {
-	Tidemark string        `required:"" type:"existingfile" placeholder:"PROGRAM" help:"The tidemark program."`
-	Nodes    int           `default:"400" help:"Node processes to start on this machine."`
-	Reach    int           `default:"230" help:"How many of them get a version before the controller dies."`
-	Spread   int           `default:"24" help:"Shards per metric. 1024 puts a metric on every shard."`
-	Hold     time.Duration `default:"20s" help:"How long the controller stays dead."`
-	Output   outputFlags   `embed:""`
+	Tidemark    string        `required:"" type:"existingfile" placeholder:"PROGRAM" help:"The tidemark program."`
+	Nodes       int           `default:"400" help:"Node processes to start on this machine."`
+	Reach       int           `default:"230" help:"How many of them get a version before the controller dies."`
+	Controllers int           `default:"1" help:"With 3, another takes over by election."`
+	Spread      int           `default:"24" help:"Shards per metric. 1024 puts a metric on every shard."`
+	Hold        time.Duration `default:"20s" help:"How long the controller stays dead."`
+	Output      outputFlags   `embed:""`
 }
 
 func (c *halfPushCommand) Run(ctx context.Context) error {
@@ -25,7 +26,7 @@ func (c *halfPushCommand) Run(ctx context.Context) error {
 		return err
 	}
 	result, err := halfpush.Run(ctx, halfpush.Config{
-		Program: c.Tidemark, Dir: dir, Ports: &fleet.Ports{}, Nodes: c.Nodes, Reach: c.Reach, Controllers: 1,
+		Program: c.Tidemark, Dir: dir, Ports: &fleet.Ports{}, Nodes: c.Nodes, Reach: c.Reach, Controllers: c.Controllers,
 		Shards: 1024, Spread: c.Spread, Hold: c.Hold, Progress: os.Stdout,
 	})
 	if err != nil {

@@ -2,6 +2,7 @@ package cli
 
 import (
 	"cmp"
+	"fmt"
 	"net/http"
 	"slices"
 
@@ -59,7 +60,11 @@ func healthOf(st controlapi.ClusterStatus) (h health) {
 
 func printStatus(s *sheet, st controlapi.ClusterStatus) {
 	h := healthOf(st)
-	s.line("Cluster %s: plan version %d, %s live series, led by %s", st.Cluster, st.PlanVersion, humanize.Comma(h.series), cmp.Or(st.Leader, "no controller"))
+	if st.Leader == "" {
+		s.line("Cluster %s: plan version %d, led by no controller", st.Cluster, st.PlanVersion)
+	} else {
+		s.line("Cluster %s: plan version %d, %s live series, led by %s", st.Cluster, st.PlanVersion, humanize.Comma(h.series), st.Leader)
+	}
 	s.line("%d shards in %d copies: %d short of a copy, %d moving, %d warming summaries", len(st.Shards), st.Copies, h.short, h.moving, h.warming)
 	if st.Copies > 0 && st.Copies < 3 {
 		s.line("With fewer than three nodes, the cluster does not survive the loss of one.")
@@ -69,6 +74,17 @@ func printStatus(s *sheet, st controlapi.ClusterStatus) {
 	}
 	s.section("MEMBER", "ROLE", "STATE", "ADDRESS", "ZONE", "PID", "PLAN", "SHARDS", "WARMING", "SERIES")
 	for _, m := range st.Members {
-		s.row(m.ID, m.Role, m.State, m.Address, cmp.Or(m.Zone, "-"), m.PID, m.PlanVersion, m.Shards, m.Warming, humanize.Comma(m.Series))
+		s.row(m.ID, m.Role, m.State, m.Address, cmp.Or(m.Zone, "-"), m.PID, versionOf(m), m.Shards, m.Warming, humanize.Comma(m.Series))
 	}
+}
+
+// versionOf marks a version that the member has not confirmed just now.
+func versionOf(m controlapi.MemberStatus) string {
+	switch {
+	case m.VersionUnknown:
+		return "?"
+	case m.Remembered:
+		return fmt.Sprint(m.PlanVersion, "?")
+	}
+	return fmt.Sprint(m.PlanVersion)
 }

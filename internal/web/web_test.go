@@ -38,8 +38,10 @@ func halfPushed(t *testing.T) *httptest.Server {
 		st.Members = append(st.Members, m)
 	}
 	st.Members = append(st.Members, controlapi.MemberStatus{Member: cluster.Member{ID: "c", Role: cluster.Controller, State: cluster.Down}})
+	gateway := cluster.Member{ID: "g", Role: cluster.Gateway, State: cluster.Up}
+	st.Members = append(st.Members, controlapi.MemberStatus{Member: gateway, VersionUnknown: true}, controlapi.MemberStatus{Member: gateway, PlanVersion: 7, Remembered: true})
 	report := planner.Report{
-		Version: 8, Total: 1, Budget: planner.BudgetReport{Full: true},
+		Version: 8, Total: 1, Measured: true, Budget: planner.BudgetReport{Full: true},
 		Summaries: []planner.SummaryReport{{ID: 1, Expr: "summary" + markup, State: "active", Coverage: planner.Coverage{State: "warming", Fraction: 0.4}, Dashboards: []string{"dashboard" + markup}}},
 		Misses:    []planner.MissReport{{Expr: "miss" + markup, Why: "the summary budget is full"}},
 		History:   []plan.Event{{Version: 8, Counts: map[string]int{"add": 1}, Changes: []plan.EventChange{{Kind: "add", Expr: "change" + markup}}}},
@@ -88,6 +90,7 @@ func TestPageShowsAHalfPushAndKeepsTextAsText(t *testing.T) {
 	require.Equal(t, 230, strings.Count(page, `class="cell current"`))
 	require.Equal(t, 170, strings.Count(page, `class="cell behind"`))
 	require.Equal(t, 1, strings.Count(page, `class="cell down"`))
+	require.Equal(t, 2, strings.Count(page, `class="cell unknown"`))
 	for _, want := range []string{"<code>sum(up)</code>", "plan version 7", "still warming", `<path d="M56,`, "width: 40%", "budget is full"} {
 		require.Contains(t, page, want)
 	}

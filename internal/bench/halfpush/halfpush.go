@@ -42,6 +42,8 @@ type Push struct {
 	// Reached counts the nodes that had it at the controller's death, and Held those at the end of the hold.
 	Reached int `json:"nodes_reached"`
 	Held    int `json:"nodes_after_hold"`
+	// Listed counts those that /api/v1/cluster showed up and with it, just after Reached was counted.
+	Listed int `json:"nodes_listed"`
 	// Answers counts those given during the hold, by metric, path and plan version.
 	Answers map[string]int `json:"answers"`
 	// Finished runs from the controller's restart until every node has the version.
@@ -131,8 +133,8 @@ func (s *scenario) conduct(ctx context.Context) (pushes []Push, err error) {
 			return pushes, fmt.Errorf("the version that is to %s: %w", step.change, err)
 		}
 		push.Change = step.change
-		fmt.Fprintf(s.Progress, "Version %d (%s) reached %d of %d nodes, and had %d after %s. The next controller finished in %.1f s. Answers meanwhile: %v\n",
-			push.Version, push.Change, push.Reached, s.Nodes, push.Held, s.Hold, push.Finished, push.Answers)
+		fmt.Fprintf(s.Progress, "Version %d (%s) reached %d of %d nodes (the API listed %d), and had %d after %s. The next controller finished in %.1f s. Answers meanwhile: %v\n",
+			push.Version, push.Change, push.Reached, s.Nodes, push.Listed, push.Held, s.Hold, push.Finished, push.Answers)
 		pushes = append(pushes, push)
 	}
 	return pushes, nil
@@ -158,8 +160,14 @@ func (s *scenario) interrupt(ctx context.Context) (push Push, err error) {
 	push.Version, _ = strconv.ParseUint(last[1], 10, 64)
 	s.probe.takeCounts()
 	push.Reached = s.nodesAt(ctx, push.Version)
+	if push.Listed, err = s.listedAt(ctx, push.Version); err != nil {
+		return push, err
+	}
 	client.SleepUntil(ctx, time.Now().Add(s.Hold))
 	push.Held, push.Answers = s.nodesAt(ctx, push.Version), s.probe.takeCounts()
+	if push.Listed < push.Reached || push.Listed > push.Held {
+		return push, fmt.Errorf("the API lists %d nodes with version %d, but %d had it before and %d after", push.Listed, push.Version, push.Reached, push.Held)
+	}
 
 	began := time.Now()
 	if err := dead.Start(); err != nil {
@@ -177,16 +185,24 @@ func (s *scenario) interrupt(ctx context.Context) (push Push, err error) {
 
 // nodesAt asks the nodes themselves how many use a version, or a later one.
 func (s *scenario) nodesAt(ctx context.Context, version uint64) (n int) {
-	line := regexp.MustCompile(`(?m)^tidemark_member_plan_version (\d+)$`)
 	for _, p := range s.fleet.Nodes {
 		text, _ := get(ctx, p, "/metrics") // one that does not answer does not count
-		if m := line.FindSubmatch(text); m != nil {
-			if v, _ := strconv.ParseUint(string(m[1]), 10, 64); v >= version {
-				n++
-			}
+		if m, _ := client.ParseMetrics(text); m["tidemark_member_plan_version"] >= float64(version) {
+			n++
 		}
 	}
 	return n
+}
+
+// listedAt is nodesAt by the gateway's word.
+func (s *scenario) listedAt(ctx context.Context, version uint64) (n int, err error) {
+	members, err := s.probe.Members(ctx)
+	for _, m := range members {
+		if m.Role == "node" && m.State == "up" && m.PlanVersion != nil && *m.PlanVersion >= version {
+			n++
+		}
+	}
+	return n, err
 }
 
 func (s *scenario) steer(ctx context.Context, op, metric string) error {

@@ -39,6 +39,15 @@ type Fitness struct {
 	Warm     []cluster.ShardID `json:"warm,omitempty"`      // in order; none until it has caught up
 }
 
+// RollMethod is served by every role. It takes a From and returns a Presence.
+var RollMethod = rpc.Method{Name: "member.roll", Lane: rpc.Control}
+
+// Presence is a process's own word on how it stands.
+type Presence struct {
+	ID      cluster.ID `json:"id"`
+	Applied *uint64    `json:"applied,omitempty"` // not from a controller, nor while catching up
+}
+
 // From says who calls and what it has.
 type From struct {
 	ID   cluster.ID `json:"id"`

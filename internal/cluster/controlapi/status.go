@@ -11,7 +11,7 @@ import (
 // ClusterStatus is the fleet as GET /api/v1/cluster shows it.
 type ClusterStatus struct {
 	Cluster     string           `json:"cluster"`
-	Leader      cluster.ID       `json:"leader"` // empty if no controller answered, and the rest is from the last map
+	Leader      cluster.ID       `json:"leader"` // empty if no controller answered, and the rest is from the last map and the members
 	Note        string           `json:"note,omitempty"`
 	MapVersion  uint64           `json:"map_version"`
 	PlanVersion uint64           `json:"plan_version"`
@@ -26,11 +26,12 @@ type ClusterStatus struct {
 type MemberStatus struct {
 	cluster.Member
 	PlanVersion    uint64 `json:"plan_version"`
-	VersionUnknown bool   `json:"plan_version_unknown,omitempty"` // it is catching up, or has not been heard
-	Forked         bool   `json:"forked,omitempty"`               // its plan has another history than the controller's
-	Shards         int    `json:"shards"`                         // that it holds in sync
-	Series         int64  `json:"series"`                         // live, in those
-	Warming        int    `json:"warming"`                        // shards whose summaries it is still computing, after a start or a move
+	VersionUnknown bool   `json:"plan_version_unknown,omitempty"`    // it is catching up, or has not been heard
+	Remembered     bool   `json:"plan_version_remembered,omitempty"` // likewise, but it had got this far before
+	Forked         bool   `json:"forked,omitempty"`                  // its plan has another history than the controller's
+	Shards         int    `json:"shards"`                            // that it holds in sync
+	Series         int64  `json:"series"`                            // live, in those
+	Warming        int    `json:"warming"`                           // shards whose summaries it is still computing, after a start or a move
 }
 
 // SetPlanVersion records a version that is known.

@@ -11,7 +11,6 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
-	"math"
 	"math/rand/v2"
 	"os"
 	"sync"
@@ -19,7 +18,6 @@ import (
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
-	"github.com/prometheus/client_golang/prometheus/promauto"
 
 	"harborline.example/tidemark/internal/cluster"
 	"harborline.example/tidemark/internal/cluster/controlapi"
@@ -71,6 +69,8 @@ type Agent struct {
 
 	witnesses, circle []cluster.ID // of the saved map; only the saving goroutine uses them
 
+	roll roll
+
 	receiving sync.Mutex // orders updates; taken before mu
 
 	mu       sync.Mutex
@@ -85,7 +85,6 @@ type Agent struct {
 	joined   bool   // by any
 	diverged bool
 	forked   bool
-	versions map[cluster.ID]uint64 // the members' plan versions in the last status
 }
 
 // Start loads what the disk has and returns at once.
@@ -109,6 +108,7 @@ func Start(cfg Config) (*Agent, error) {
 	a.noteSaved(loaded)
 	a.registerMetrics()
 	controlapi.Handle(cfg.Server, controlapi.PeekMethod, a.servePeek)
+	controlapi.Handle(cfg.Server, controlapi.RollMethod, a.serveRoll)
 	controlapi.Handle(cfg.Server, controlapi.SyncMethod, a.serveSync)
 	controlapi.Handle(cfg.Server, controlapi.ClaimMethod, a.serveClaim)
 	a.running.Go(func() { a.keepSaving(disk) })
@@ -273,41 +273,6 @@ func (a *Agent) receive(encoded []byte, from source) error {
 	})
 	a.toSave.send()
 	return err
-}
-
-func (a *Agent) registerMetrics() {
-	gauge := func(name, help string, value func() uint64) {
-		promauto.With(a.cfg.Registerer).NewGaugeFunc(prometheus.GaugeOpts{Name: name, Help: help}, func() float64 {
-			a.mu.Lock()
-			defer a.mu.Unlock()
-			return float64(value())
-		})
-	}
-	gauge("tidemark_member_map_version", "The version of the shard map in use.", func() uint64 { return a.Map().Stamp().Version })
-	promauto.With(a.cfg.Registerer).NewGaugeFunc(prometheus.GaugeOpts{
-		Name: "tidemark_member_plan_version", Help: "The plan version in use, or NaN until the member has caught up.",
-	}, func() float64 {
-		if p := a.Plan(); p != nil {
-			return float64(p.Version)
-		}
-		return math.NaN()
-	})
-	promauto.With(a.cfg.Registerer).NewGaugeFunc(prometheus.GaugeOpts{
-		Name: "tidemark_member_plan_age_seconds", Help: "Time since the member began to use its plan version, or NaN until it has caught up.",
-	}, func() float64 {
-		a.mu.Lock()
-		defer a.mu.Unlock()
-		if a.shownAt.IsZero() {
-			return math.NaN()
-		}
-		return time.Since(a.shownAt).Seconds()
-	})
-	gauge("tidemark_member_controller_connected", "1 while a leading controller answers heartbeats.", func() uint64 {
-		if a.leader == nil {
-			return 0
-		}
-		return 1
-	})
 }
 
 func (a *Agent) appliedVersion() uint64 {

@@ -10,14 +10,8 @@ import (
 	"harborline.example/tidemark/internal/rpc"
 )
 
-// ClusterStatus is the JSON of GET /api/v1/cluster.
-type ClusterStatus = controlapi.ClusterStatus
-
-const (
-	// electionPatience is how long a call waits for a leader to be found.
-	electionPatience = 5 * time.Second
-	statusPatience   = 2 * time.Second
-)
+// electionPatience is how long a call waits for a leader to be found.
+const electionPatience = 5 * time.Second
 
 var (
 	errStopped      = fault.Refused("this process is leaving the cluster")
@@ -77,45 +71,8 @@ func (a *Agent) RemoveController(ctx context.Context, id cluster.ID) error {
 	return err
 }
 
-// Cluster describes the fleet as the leader sees it, or from the last map if no leader answers.
-// A member whose plan version is not known now is shown with the last that this process saw, if any.
-func (a *Agent) Cluster(ctx context.Context) ClusterStatus {
-	st := a.cluster(ctx)
-	a.mu.Lock()
-	defer a.mu.Unlock()
-	seen := make(map[cluster.ID]uint64, len(st.Members))
-	for i := range st.Members {
-		mb := &st.Members[i]
-		if last, ok := a.versions[mb.ID]; ok && mb.VersionUnknown {
-			mb.SetPlanVersion(last)
-		}
-		if !mb.VersionUnknown {
-			seen[mb.ID] = mb.PlanVersion
-		}
-	}
-	a.versions = seen
-	return st
-}
-
-func (a *Agent) cluster(ctx context.Context) ClusterStatus {
-	if a.connected() {
-		ctx, cancel := context.WithTimeout(ctx, statusPatience)
-		defer cancel()
-		if st, _, err := call[ClusterStatus](ctx, a, controlapi.StatusMethod, a.from(), nil); err == nil {
-			return st
-		}
-	}
-	st := controlapi.StatusOf(a.state().Map, nil)
-	st.Note, st.PlanVersion = "no controller answers; this is the last known map, with the last known plan versions", a.appliedVersion()
-	for i := range st.Members {
-		if st.Members[i].ID == a.cfg.Self.ID && a.Plan() != nil {
-			st.Members[i].SetPlanVersion(st.PlanVersion)
-		}
-	}
-	return st
-}
-
-func (a *Agent) connected() bool {
+// Connected reports whether a leading controller answered the last heartbeat.
+func (a *Agent) Connected() bool {
 	a.mu.Lock()
 	defer a.mu.Unlock()
 	return a.leader != nil

@@ -58,6 +58,6 @@ func (k kick) wait(ctx context.Context, d time.Duration) bool {
 	return ctx.Err() == nil
 }
 
-func pause(ctx context.Context, d time.Duration) bool { return kick(nil).wait(ctx, d) }
+func pause(ctx context.Context, d time.Duration) { kick(nil).wait(ctx, d) }
 
 func jitter(d time.Duration) time.Duration { return d/2 + rand.N(d) }

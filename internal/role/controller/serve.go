@@ -13,6 +13,9 @@ import (
 
 func (c *Controller) serve() {
 	controlapi.Handle(c.cfg.Server, controlapi.BeatMethod, c.serveBeat)
+	controlapi.Handle(c.cfg.Server, controlapi.RollMethod, func(context.Context, controlapi.From, []byte) (controlapi.Presence, []byte, error) {
+		return controlapi.Presence{ID: c.cfg.ID}, nil, nil
+	})
 	serveAsLeader(c, controlapi.ProposeMethod, (*leader).propose)
 	serveAsLeader(c, controlapi.FetchMethod, (*leader).fetch)
 	serveAsLeader(c, controlapi.AskMethod, (*leader).ask)

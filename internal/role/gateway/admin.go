@@ -71,6 +71,9 @@ func (a admin) plan(_ http.ResponseWriter, r *http.Request) (any, error) {
 	if err != nil || limit < 0 {
 		return nil, fault.Invalid("limit must be a number that is not negative")
 	}
+	if p := a.agent.Plan(); p != nil && !a.agent.Connected() {
+		return planner.Describe(p, limit), nil
+	}
 	ctx, cancel := context.WithTimeout(r.Context(), reportPatience)
 	defer cancel()
 	report, err := a.ask(ctx, planner.Command{Op: planner.OpReport, Limit: limit})

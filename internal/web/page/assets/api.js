@@ -1,8 +1,8 @@
 // The gateway's JSON, as far as the page reads it.
 
 /**
- * @typedef {{id: string, role: string, state: string, address: string, zone?: string, plan_version: number,
- *   shards: number, series: number}} Member
+ * @typedef {{id: string, role: string, state: string, address: string, zone?: string, plan_version: number | null,
+ *   plan_version_remembered?: boolean, shards: number, series: number}} Member
  * @typedef {{leader: string, note?: string, plan_version: number, copies: number, members: Member[],
  *   shards: {in_sync?: string[], series: number}[]}} Cluster
  * @typedef {{id: number, expr: string, state: string, pinned: boolean, since_version: number, window_text: string,
@@ -10,7 +10,7 @@
  *   samples_saved_per_second: number, dashboards: string[]}} Summary
  * @typedef {{version: number, time_ms: number, reason?: string, counts: Record<string, number>,
  *   changes: {kind: string, id: number, expr: string, reason: string}[]}} Version
- * @typedef {{version: number, frozen: boolean, total_summaries: number, summaries: Summary[], history: Version[],
+ * @typedef {{version: number, frozen: boolean, measured: boolean, total_summaries: number, summaries: Summary[], history: Version[],
  *   budget: {full: boolean, bytes: number, used_bytes: number},
  *   misses: {expr: string, window_text: string, misses: number, why: string}[]}} Plan
  * @typedef {{metric: Record<string, string>, value?: [number, string], values?: [number, string][],

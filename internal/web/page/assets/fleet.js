@@ -3,20 +3,22 @@ import { compact, el, fill } from "./dom.js";
 
 /** @import {Cluster, Member} from "./api.js" */
 
-const meanings = { current: "on the newest plan", behind: "on an older plan", leaving: "leaving", down: "down" };
+const meanings = { current: "on the newest plan", behind: "on an older plan", unknown: "on an unknown plan", leaving: "leaving", down: "down" };
 
 /** @param {Member} m @param {number} newest @returns {keyof typeof meanings} */
 function standing(m, newest) {
   if (m.state === "down" || m.state === "leaving") return m.state;
-  return m.plan_version < newest ? "behind" : "current";
+  if (m.plan_version === newest) return "current";
+  return m.plan_version === null || m.plan_version_remembered ? "unknown" : "behind";
 }
 
 /** @param {Cluster} cluster */
 export function showFleet({ members, plan_version }) {
-  const newest = Math.max(plan_version, ...members.map((m) => m.plan_version));
+  const newest = Math.max(plan_version, ...members.map((m) => m.plan_version ?? 0));
   const cell = (/** @type {Member} */ m) => {
-    const e = el("div", `cell ${standing(m, newest)}`, el("span", "", m.state === "down" ? "×" : String(m.plan_version ?? "?")));
-    e.title = `${m.id} at ${m.address}${m.zone ? ` in ${m.zone}` : ""}: ${m.state}, plan ${m.plan_version ?? "unknown"}, ${m.shards} shards, ${compact(m.series)} series`;
+    const stands = standing(m, newest);
+    const e = el("div", `cell ${stands}`, el("span", "", stands === "down" ? "×" : stands === "unknown" ? "?" : String(m.plan_version ?? "?")));
+    e.title = `${m.id} at ${m.address}${m.zone ? ` in ${m.zone}` : ""}: ${m.state}, plan ${m.plan_version ?? "unknown"}${m.plan_version_remembered ? " when last heard" : ""}, ${m.shards} shards, ${compact(m.series)} series`;
     return e;
   };
   const roles = ["controller", "gateway", "node"].map((role) => {

@@ -15,9 +15,9 @@ let latest;
 function showFigures(cluster, plan) {
   const figures = {
     "plan version": String(plan.version),
-    "live series": compact(cluster.shards.reduce((sum, s) => sum + s.series, 0)),
+    "live series": cluster.leader ? compact(cluster.shards.reduce((sum, s) => sum + s.series, 0)) : "?",
     "summaries": compact(plan.total_summaries),
-    "summary memory": `${bytes(plan.budget.used_bytes)} of ${bytes(plan.budget.bytes)}`,
+    "summary memory": plan.measured ? `${bytes(plan.budget.used_bytes)} of ${bytes(plan.budget.bytes)}` : "?",
   };
   fill("figures", ...Object.entries(figures).map(([name, value]) => el("div", "", el("dt", "", name), el("dd", "", value))));
 }

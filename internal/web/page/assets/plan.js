@@ -22,8 +22,10 @@ export function showSummaries(plan) {
   fill("summaries", table(
     ["Id", "Expression", "State", "Window", "Coverage", "Memory", "Millicores", "Hits", "Saves, samples/s", "Dashboards"],
     shown.map((s) => [
-      tight(String(s.id)), code(s.expr), tag(s.pinned ? "pinned" : s.state), tight(s.window_text), coverageBar(s.coverage), tight(bytes(s.bytes)),
-      tight((1000 * s.cores).toFixed(2)), tight(compact(s.hits)), tight(compact(s.samples_saved_per_second)), el("small", "", s.dashboards.join(", ")),
+      tight(String(s.id)), code(s.expr), tag(s.pinned ? "pinned" : s.state), tight(s.window_text),
+      plan.measured ? coverageBar(s.coverage) : tight("?"),
+      ...[bytes(s.bytes), (1000 * s.cores).toFixed(2), compact(s.hits), compact(s.samples_saved_per_second)].map((text) => tight(plan.measured ? text : "?")),
+      el("small", "", s.dashboards.join(", ")),
     ]),
     plan.total_summaries ? "None matches." : "None yet. A query that is asked three times in five minutes gets one."));
 }
@@ -47,5 +49,5 @@ export function showPlan(plan) {
   fill("versions", ...(plan.history.length ? plan.history.toReversed().map(version) : [el("p", "faint", "The plan has not changed yet.")]));
   fill("misses", table(["Expression", "Misses", "Why"],
     plan.misses.map((m) => [el("span", "", code(m.expr), el("span", "faint", ` ${m.window_text}`)), tight(compact(m.misses)), m.why]),
-    "Nothing has missed in the last five minutes."));
+    plan.measured ? "Nothing has missed in the last five minutes." : "Only a controller knows them."));
 }
