@@ -154,3 +154,5 @@ The bound is one question to a member at a time, whose answer serves for a secon
 
 Asking made a new way to fall: a member tells the gateway 5 and dies before its heartbeat, the gateway restarts, and the leader still says 4.
 So the leader's word counts only for the newest version. A silent member that is behind has what this gateway last showed, or null.
+`TestStatusNeverShowsAPlanVersionGoingBack` then failed once in 72 runs, for another reason: a list made from the gateway's own, older map lacked
+two controllers, which erased their versions. Now an older map forgets nobody, and 384 runs passed.

@@ -26,6 +26,7 @@ type roll struct {
 	mu        sync.Mutex
 	questions map[cluster.ID]*question
 	versions  map[cluster.ID]uint64 // the highest shown
+	newestMap uint64                // that has been shown
 }
 
 // question is one call to one member. The other fields may be read once done is closed.
@@ -72,7 +73,7 @@ func (a *Agent) Cluster(ctx context.Context) ClusterStatus {
 			mb.State = cluster.Up
 		}
 	}
-	a.roll.remember(st.Members)
+	a.roll.remember(st.MapVersion, st.Members)
 	return st
 }
 
@@ -128,10 +129,13 @@ func (a *Agent) question(mb cluster.Member, msg []byte) *question {
 }
 
 // remember raises each member's version to the highest shown so far, since its sources differ in age.
-func (r *roll) remember(members []controlapi.MemberStatus) {
+func (r *roll) remember(mapVersion uint64, members []controlapi.MemberStatus) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	shown := make(map[cluster.ID]uint64, len(members))
+	if mapVersion < r.newestMap { // a member that an older map lacks has not left
+		maps.Copy(shown, r.versions)
+	}
 	for i := range members {
 		mb := &members[i]
 		if last, ok := r.versions[mb.ID]; ok {
@@ -142,7 +146,7 @@ func (r *roll) remember(members []controlapi.MemberStatus) {
 			shown[mb.ID] = mb.PlanVersion
 		}
 	}
-	r.versions = shown
+	r.versions, r.newestMap = shown, max(r.newestMap, mapVersion)
 }
 
 func (a *Agent) serveRoll(_ context.Context, from controlapi.From, _ []byte) (controlapi.Presence, []byte, error) {
