@@ -18,6 +18,7 @@ import (
 
 	"harborline.example/tidemark/internal/fault"
 	"harborline.example/tidemark/internal/read/engine"
+	"harborline.example/tidemark/internal/read/fan"
 	"harborline.example/tidemark/internal/read/split"
 )
 
@@ -99,7 +100,9 @@ func (s *Server) query(ctx context.Context, w http.ResponseWriter, p *params, re
 		value, warnings = v, append(slices.Clip(warnings), truncated)
 	}
 	out := s.succeed(w, p.r)
-	out.points = true
+	work := new(fan.Serial)
+	defer work.Rest()
+	out.points, out.work = true, work
 	out.Raw(`{"resultType":"` + string(value.Type()) + `","result":`)
 	out.Value(value)
 	// Only on request: given stats, Grafana forgets the result type of the first series.

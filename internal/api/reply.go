@@ -11,6 +11,7 @@ import (
 
 	"harborline.example/tidemark/internal/api/pointzip"
 	"harborline.example/tidemark/internal/api/promjson"
+	"harborline.example/tidemark/internal/read/fan"
 )
 
 const (
@@ -33,7 +34,8 @@ type reply struct {
 	server     *Server
 	w          http.ResponseWriter
 	zip, begun bool
-	points     bool // it is the result of a query
+	points     bool        // it is the result of a query
+	work       *fan.Serial // if set, a long reply takes turns with large queries
 }
 
 func newReply() any {
@@ -49,7 +51,7 @@ func (s *Server) succeed(w http.ResponseWriter, r *http.Request) *reply {
 	w.Header().Set("Vary", "Accept-Encoding")
 	p := s.replies.Get().(*reply)
 	p.server, p.w, p.Buf = s, w, p.Buf[:0]
-	p.zip, p.begun, p.points = acceptsGzip(r.Header.Get("Accept-Encoding")), false, false
+	p.zip, p.begun, p.points, p.work = acceptsGzip(r.Header.Get("Accept-Encoding")), false, false, nil
 	p.Raw(`{"status":"success","data":`)
 	return p
 }
@@ -64,7 +66,10 @@ func (p *reply) send(part []byte, last bool) {
 		p.w.Header().Set("Content-Length", strconv.Itoa(len(part)))
 	}
 	p.begun = true
-	_, _ = p.w.Write(part)
+	p.work.Rest()
+	if _, _ = p.w.Write(part); !last {
+		p.work.Work()
+	}
 }
 
 func (p *reply) compress(part []byte, last bool) []byte {

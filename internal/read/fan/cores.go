@@ -26,8 +26,8 @@ func allowance() int64 {
 }
 
 // claim counts one more goroutine as working, if there is room.
-func claim(allowed int64) bool {
-	for n := working.Load(); n < allowed; n = working.Load() {
+func claim() bool {
+	for n := working.Load(); n < allowance(); n = working.Load() {
 		if working.CompareAndSwap(n, n+1) {
 			return true
 		}
@@ -36,8 +36,8 @@ func claim(allowed int64) bool {
 }
 
 // resign stops counting a goroutine, if too many are working.
-func resign(allowed int64) bool {
-	for n := working.Load(); n > allowed; n = working.Load() {
+func resign() bool {
+	for n := working.Load(); n > allowance(); n = working.Load() {
 		if working.CompareAndSwap(n, n-1) {
 			return true
 		}
@@ -46,14 +46,43 @@ func resign(allowed int64) bool {
 }
 
 // giveWay lets a caller that is one too many wait for a core.
-func giveWay(allowed int64) {
-	if !resign(allowed) {
+func giveWay() {
+	if !resign() {
 		return
 	}
 	for range maxPauses {
-		if time.Sleep(pause); claim(allowed) {
+		if time.Sleep(pause); claim() {
 			return
 		}
 	}
 	working.Add(1)
+}
+
+// Serial is long work that one goroutine does in chunks of its own, and that takes its turn with the loops. The zero value
+// is at rest. A nil Serial does nothing.
+type Serial struct {
+	chunks int
+	busy   bool
+}
+
+// Work begins a chunk, perhaps after a pause. The caller must call Rest before it blocks, and when it is done.
+func (s *Serial) Work() {
+	if s == nil {
+		return
+	}
+	if !s.busy {
+		s.busy = true
+		working.Add(1)
+	}
+	if s.chunks++; s.chunks > freeChunks {
+		giveWay()
+	}
+}
+
+// Rest gives back the core, if s has one.
+func (s *Serial) Rest() {
+	if s != nil && s.busy {
+		s.busy = false
+		working.Add(-1)
+	}
 }

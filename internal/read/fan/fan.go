@@ -26,16 +26,15 @@ func Map[T any](n, nanos int, f func(lo, hi int) T) []T {
 		return []T{f(0, n)}
 	}
 	out := make([]T, (n+size-1)/size)
-	l := loop{n: len(out), allowed: allowance(), chunk: func(i int) { out[i] = f(i*size, min((i+1)*size, n)) }}
+	l := loop{n: len(out), chunk: func(i int) { out[i] = f(i*size, min((i+1)*size, n)) }}
 	l.run()
 	return out
 }
 
 // A loop is the chunks of one call.
 type loop struct {
-	n       int
-	chunk   func(i int)
-	allowed int64 // of working
+	n     int
+	chunk func(i int)
 
 	next, helpers atomic.Int64
 	unfinished    sync.WaitGroup
@@ -44,18 +43,16 @@ type loop struct {
 
 func (l *loop) run() {
 	l.unfinished.Add(l.n)
-	working.Add(1)
-	for done := 0; l.left() > 0; done++ {
-		if done >= freeChunks {
-			giveWay(l.allowed)
-		}
-		for l.helpers.Load() < min(l.left(), maxWorkers)-1 && claim(l.allowed) {
+	var own Serial
+	for l.left() > 0 {
+		own.Work()
+		for l.helpers.Load() < min(l.left(), maxWorkers)-1 && claim() {
 			l.helpers.Add(1)
 			go l.help()
 		}
 		l.step()
 	}
-	working.Add(-1)
+	own.Rest()
 	if l.unfinished.Wait(); l.panicked.Load() != nil {
 		panic(*l.panicked.Load())
 	}
@@ -66,7 +63,7 @@ func (l *loop) left() int64 { return int64(l.n) - l.next.Load() }
 func (l *loop) help() {
 	defer l.helpers.Add(-1)
 	for l.left() > 0 {
-		if l.step(); resign(l.allowed) {
+		if l.step(); resign() {
 			return
 		}
 	}

@@ -81,3 +81,15 @@ func TestIndexEqualsAMap(t *testing.T) {
 		}
 	}
 }
+
+func TestSerialWorkHoldsACoreOnlyUntilItRests(t *testing.T) {
+	require.Eventually(t, func() bool { return working.Load() == 0 }, time.Minute, time.Millisecond)
+	var s Serial
+	for range 2 * freeChunks {
+		s.Work()
+	}
+	require.EqualValues(t, 1, working.Load())
+	s.Rest()
+	s.Rest()
+	require.Zero(t, working.Load())
+}
