@@ -245,7 +245,7 @@ func TestProseIsCompressedToo(t *testing.T) {
 		prose := strings.Repeat("The number of requests, by status code. ", lines)
 		w, r := httptest.NewRecorder(), httptest.NewRequestWithContext(t.Context(), http.MethodGet, "/", nil)
 		r.Header.Set("Accept-Encoding", "gzip")
-		s.SendData(w, r, prose)
+		require.NoError(t, s.sendData(w, r, prose))
 		require.Less(t, w.Body.Len(), len(prose)/10)
 		z, err := gzip.NewReader(w.Body)
 		require.NoError(t, err)

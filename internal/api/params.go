@@ -17,7 +17,6 @@ import (
 const (
 	maxFormBytes  = 1 << 20
 	maxQueryBytes = 256 << 10
-	maxPoints     = 11_000
 	maxTimeout    = 2 * time.Minute
 
 	// maxTime leaves room to add and subtract times and durations.

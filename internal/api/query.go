@@ -48,7 +48,7 @@ func (p *params) rangeRequest() engine.Request {
 		p.check("step", err)
 	case step <= 0:
 		p.check("step", errors.New("zero or negative query resolution step widths are not accepted. Try a positive integer"))
-	case (end-start)/max(1, step.Milliseconds()) > maxPoints:
+	case (end-start)/max(1, step.Milliseconds()) > engine.MaxPoints:
 		p.fail(fault.Invalid("exceeded maximum resolution of 11,000 points per timeseries. Try decreasing the query resolution (?step=XX)"))
 	case step < time.Millisecond:
 		p.check("step", errors.New("the smallest step is one millisecond"))

@@ -104,13 +104,6 @@ func (p *reply) end() {
 	p.server.replies.Put(p)
 }
 
-// SendData answers with data in Prometheus' envelope. It is for mounted handlers.
-func (s *Server) SendData(w http.ResponseWriter, r *http.Request, data any) {
-	if err := s.sendData(w, r, data); err != nil {
-		SendError(w, err)
-	}
-}
-
 func (s *Server) sendData(w http.ResponseWriter, r *http.Request, data any) error {
 	body, err := json.Marshal(data)
 	if err != nil {

@@ -21,6 +21,7 @@ import (
 	"harborline.example/tidemark/internal/plan"
 	"harborline.example/tidemark/internal/plan/demand"
 	"harborline.example/tidemark/internal/plan/planner"
+	"harborline.example/tidemark/internal/read/engine"
 	"harborline.example/tidemark/internal/read/leaf"
 	"harborline.example/tidemark/internal/read/split"
 )
@@ -28,8 +29,9 @@ import (
 const (
 	reportPatience  = 3 * time.Second
 	commandPatience = 15 * time.Second
-	defaultLookback = 5 * 60_000
 )
+
+var errNotJoined = fault.Refused("this gateway has not joined the cluster yet")
 
 // admin serves the routes that are Tidemark's own. Their replies are plain JSON, without Prometheus' envelope.
 type admin struct{ agent *member.Agent }
@@ -123,7 +125,7 @@ func shapesOf(w http.ResponseWriter, r *http.Request) ([]planner.Shape, error) {
 	if err != nil {
 		return nil, err
 	}
-	times := split.Times{Start: req.Start, End: req.End, Step: req.Step, Lookback: cmp.Or(req.Lookback, defaultLookback)}
+	times := split.Times{Start: req.Start, End: req.End, Step: req.Step, Lookback: cmp.Or(req.Lookback, engine.DefaultLookback)}
 	q, err := split.New(parser.NewParser(parser.Options{}), req.Query, times)
 	if err != nil {
 		return nil, err
@@ -148,7 +150,7 @@ func shapesOf(w http.ResponseWriter, r *http.Request) ([]planner.Shape, error) {
 func (a admin) decommission(w http.ResponseWriter, r *http.Request) (any, error) {
 	id, m := cluster.ID(r.FormValue("id")), a.agent.Map()
 	if m == nil {
-		return nil, fault.Refused("this gateway has not joined the cluster yet")
+		return nil, errNotJoined
 	}
 	remove := a.agent.Decommission
 	if m.Members[id].Role == cluster.Controller {

@@ -4,8 +4,6 @@ import (
 	"maps"
 	"net/http"
 	"slices"
-
-	"harborline.example/tidemark/internal/fault"
 )
 
 // targetGroup is an item of Prometheus' HTTP service discovery.
@@ -19,7 +17,7 @@ type targetGroup struct {
 func (a admin) discovery(http.ResponseWriter, *http.Request) (any, error) {
 	m := a.agent.Map()
 	if m == nil {
-		return nil, fault.Refused("this gateway has not joined the cluster yet")
+		return nil, errNotJoined
 	}
 	groups := []targetGroup{}
 	for _, id := range slices.Sorted(maps.Keys(m.Members)) {
