@@ -159,6 +159,9 @@ func rarePanels(scale string) []panel {
 	few := []panel{
 		{query: `max by (job) (histogram_quantile(0.9, rate(native{job="$job"}[1m])))`, step: 15 * second},
 		{query: `sum(g offset -3m)`, step: 15 * second}, {query: `sum(sum_over_time(rate(c_total[1m])[30m:1m]))`},
+		{query: `sum by (node, code) (rate(c_total{job="$job"}[1m]) * on (pod) group_left (node) meta offset 47s)`, step: 15 * second},
+		{query: `max by (node, job) (g * on (job, pod) group_left (node) meta) / on (node, job) count by (node, job) (c_total * on (job, pod) group_left (node) meta)`, step: 20 * second},
+		{query: `sum by (node) (mixed * on (pod) group_left (node) max by (pod, node) (meta))`}, {query: `group by (node) (g * on (pod) group_left (node) meta)`},
 	}
 	return map[string][]panel{
 		"few": few,
@@ -171,7 +174,7 @@ func rarePanels(scale string) []panel {
 			{query: `g and on (pod) topk(3, avg_over_time(g[3m] @ start()))`, step: minute},
 		}, few...),
 		"dense": {{query: `sum_over_time(rate(c_total[1m])[3m:30s])`}, {query: `sum(rate(c_total[3m]))`}, {query: `count_over_time(g[20s])`, step: 15 * second}},
-		"wide":  {{query: `stddev by (peer) (g)`, step: 2 * second}},
+		"wide":  {{query: `stddev by (peer) (g)`, step: 2 * second}, {query: `sum by (node) (g * on (pod) group_left (node) meta)`, step: 20 * second}},
 		"day":   {{query: `quantile_over_time(0.9, g{job="$job"}[6h])`}, {query: `max by (job) (quantile_over_time(0.5, c_total[7h]))`, step: 10 * minute}},
 	}[scale]
 }

@@ -119,7 +119,7 @@ func TestFeaturesCrossed(t *testing.T) {
 		for _, path := range []string{
 			"exact exact", "cached exact", "cached mixed", "cached summary", "uncached summary", "hot summary", "error",
 			"shared reads", "cache hit", "cache longer_tail", "cache discarded", "evaluator columns", "evaluator prometheus",
-			"sliced exact", "sliced mixed", "sliced summary", "slices", "sliced cache hit",
+			"sliced exact", "sliced mixed", "sliced summary", "slices", "sliced cache hit", "shard joins",
 		} {
 			require.Positive(t, seen[path], "never seen: %s", path)
 		}
@@ -138,6 +138,7 @@ func (c *crossing) tally() {
 		c.seen["evaluator "+evaluator] += hot.count("evaluations", evaluator)
 	}
 	c.seen["shared reads"] += hot.total("gather_shared_reads")
+	c.seen["shard joins"] += c.gateways["sliced"].total("engine_shard_joins")
 	c.seen["slices"] += c.gateways["sliced"].total("engine_slices")
 	c.seen["sliced cache hit"] += c.gateways["sliced"].count("cache_requests", "hit")
 }
@@ -151,6 +152,8 @@ func (s scale) crossing(t *testing.T, seed uint64) *crossing {
 		"cached": c.gateway(engine.Config{HotReads: math.MaxInt}), "uncached": c.gateway(engine.Config{NoCache: true, HotReads: math.MaxInt}),
 		"hot": c.gateway(engine.Config{HotReads: 1}), "sliced": c.gateway(engine.Config{}),
 	}
+	c.gateways["sliced"].JoinOnShards()
+	c.gateways["uncached"].JoinOnShards()
 	c.gateways["sliced"].SliceAt(max(int(s.span/s.steps[2]/6), 2))
 	c.populate(noon-s.past, noon+int64(s.rounds)*20*second+s.leap)
 	for at := noon - s.past; at < noon; at += s.past / 5 {

@@ -71,23 +71,24 @@ type Engine struct {
 	promql   *promql.Engine
 	gatherer *gather.Gatherer
 
-	splits   *cache.LRU[splitKey, *query]
-	results  *cache.LRU[cache.Key, *cache.Entry]
-	drift    *cache.LRU[driftKey, *drift]
-	lateness *cache.Lateness
-	exchange *exchange.Exchange
-	rounds   [64]cache.Rounds[roundKey, *outcome] // by the hash of the text, so that few queries share a lock
-	storm    *stormGate
-	crowd    crowd
-	looks    rate                        // of slow queries for their summaries
-	counted  atomic.Pointer[cluster.Map] // the last map whose gateways the caches were told of
-	inUse    atomic.Int64                // bytes charged to running queries
-	large    largeQueue
-	widest   int // the most steps to evaluate at once, however little memory they take
+	splits    *cache.LRU[splitKey, *query]
+	results   *cache.LRU[cache.Key, *cache.Entry]
+	drift     *cache.LRU[driftKey, *drift]
+	lateness  *cache.Lateness
+	exchange  *exchange.Exchange
+	rounds    [64]cache.Rounds[roundKey, *outcome] // by the hash of the text, so that few queries share a lock
+	storm     *stormGate
+	crowd     crowd
+	looks     rate                        // of slow queries for their summaries
+	counted   atomic.Pointer[cluster.Map] // the last map whose gateways the caches were told of
+	inUse     atomic.Int64                // bytes charged to running queries
+	large     largeQueue
+	widest    int   // the most steps to evaluate at once, however little memory they take
+	leastGain int64 // for which a join is sent to the shards
 
 	answers, cacheUses, evaluations *prometheus.CounterVec
 	sharedRounds, shed, overtaken   prometheus.Counter
-	queued, slices                  prometheus.Counter
+	queued, slices, sentJoins       prometheus.Counter
 }
 
 // New returns an Engine.
@@ -107,14 +108,15 @@ func New(cfg Config) *Engine {
 		gatherer: gather.New(gather.Config{
 			Source: cfg.Source, Pool: cfg.Pool, Patience: cfg.Patience, HotReads: cfg.HotReads, Registerer: cfg.Registerer,
 		}),
-		splits:   cache.NewLRU[splitKey, *query](cfg.Memory / 16),
-		results:  cache.NewLRU[cache.Key, *cache.Entry](cfg.Memory / 4),
-		drift:    cache.NewLRU[driftKey, *drift](cfg.Memory / 256),
-		lateness: cache.NewLateness(),
-		storm:    newStormGate(),
-		large:    largeQueue{turns: make(chan struct{}, largeTurns)},
-		widest:   math.MaxInt,
-		crowd:    newCrowd(cfg.Brake),
+		splits:    cache.NewLRU[splitKey, *query](cfg.Memory / 16),
+		results:   cache.NewLRU[cache.Key, *cache.Entry](cfg.Memory / 4),
+		drift:     cache.NewLRU[driftKey, *drift](cfg.Memory / 256),
+		lateness:  cache.NewLateness(),
+		storm:     newStormGate(),
+		large:     largeQueue{turns: make(chan struct{}, largeTurns)},
+		widest:    math.MaxInt,
+		leastGain: secondRoundCost,
+		crowd:     newCrowd(cfg.Brake),
 		promql: promql.NewEngine(promql.EngineOpts{
 			Logger: cfg.Logger, MaxSamples: int(cfg.Memory / 4 / pointBytes), Timeout: math.MaxInt64, // The caller's context sets the timeout.
 			EnableAtModifier: true, EnableNegativeOffset: true,
@@ -148,6 +150,9 @@ func (e *Engine) register(f promauto.Factory) {
 	})
 	e.queued = f.NewCounter(prometheus.CounterOpts{
 		Name: "tidemark_engine_queued_queries_total", Help: "Queries that took turns because they did not fit in memory, alone or beside others.",
+	})
+	e.sentJoins = f.NewCounter(prometheus.CounterOpts{
+		Name: "tidemark_engine_shard_joins_total", Help: "Joins whose info side was sent to the shards.",
 	})
 	e.slices = f.NewCounter(prometheus.CounterOpts{
 		Name: "tidemark_engine_slices_total", Help: "Slices of time in which ranges were evaluated that did not fit in memory whole.",
@@ -247,9 +252,10 @@ type query struct {
 	exprs []string // the leaves as PromQL
 	// lastHit is when a summary last answered each leaf, in milliseconds.
 	lastHit []atomic.Int64
-	stormed atomic.Int64 // when it last missed as part of a storm, in milliseconds
-	refuted atomic.Int64 // when the data last contradicted what its mode assumes, in milliseconds
-	width   atomic.Int64 // the most steps that are expected to fit in memory; 0 until some have not
+	sizes   []atomic.Int64 // the series that each leaf last read; only for a query with joins
+	stormed atomic.Int64   // when it last missed as part of a storm, in milliseconds
+	refuted atomic.Int64   // when the data last contradicted what its mode assumes, in milliseconds
+	width   atomic.Int64   // the most steps that are expected to fit in memory; 0 until some have not
 	mode    split.Mode
 	born    time.Time
 	shape   uint64 // of its selectors
@@ -292,6 +298,9 @@ func (e *Engine) split(req Request, mode split.Mode) (*query, error) {
 		return nil, err
 	}
 	q := &query{Query: s, mode: mode, lastHit: make([]atomic.Int64, len(s.Parts)), born: now}
+	if len(s.Joins) > 0 {
+		q.sizes = make([]atomic.Int64, len(s.Parts))
+	}
 	for _, part := range s.Parts {
 		q.exprs = append(q.exprs, part.Leaf.String())
 		q.shape = q.shape*31 + gather.SelectorShape(part.Leaf)

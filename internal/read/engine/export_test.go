@@ -8,3 +8,6 @@ func (e *Engine) SliceAt(steps int) { e.widest = steps }
 
 // Crowd makes e count more bytes as being in use by other queries.
 func (e *Engine) Crowd(bytes int64) { e.inUse.Add(bytes) }
+
+// JoinOnShards makes e send every join that it can to the shards, however small.
+func (e *Engine) JoinOnShards() { e.leastGain = -1 << 62 }

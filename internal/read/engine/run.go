@@ -72,6 +72,7 @@ type pass struct {
 	notes   annotations.Annotations
 	version uint64
 	answers []gather.Answer
+	keys    map[int]int // by leaf, the series of its join's info side, if the shards did that join
 	raw     *rawStorage
 }
 
@@ -275,19 +276,7 @@ func (r *run) evaluateOn(ctx context.Context, g leaf.Grid, since []cache.Source)
 		}
 	}
 	if len(r.reads) > 0 {
-		// The series of a range are sorted at the end, when there are often far fewer.
-		q := gather.Query{Reads: r.reads, AnyOrder: r.req.Step > 0, Charge: r.memory.charge, OnWide: r.onWide}
-		// A shared round has positions of its own, which those of other slices could not be compared with.
-		q.Room, q.Share = int(r.memory.limit()), !r.memory.inTurn && !r.e.storm.predates(r.q, r.now)
-		if r.inStorm && !r.admitted || r.door == r.e.crowd.all {
-			q.Admit = r.admit
-		}
-		var err error
-		p.answers, p.version, err = r.e.gatherer.Leaves(ctx, r.m, r.p, q)
-		if errors.Is(err, partial.ErrSameLabelset) && r.q.Wagers() {
-			err = errAssumed
-		}
-		if err != nil {
+		if err := r.read(ctx, p); err != nil {
 			return nil, err
 		}
 	}
@@ -318,6 +307,11 @@ func (r *run) describe(p *pass) {
 	for i := range p.answers {
 		a, part := &p.answers[i], r.q.Parts[i]
 		p.Sources[i] = cache.Source{Positions: a.Positions, Mark: a.Mark, FloorSum: a.FloorSum, Series: a.Series, Groups: int64(len(a.Result.Matrix))}
+		// A summary has the groups from before a join, which are at least one for each key.
+		p.Sources[i].Groups = max(p.Sources[i].Groups, int64(p.keys[i]))
+		if len(r.q.Joins) > 0 && r.reads[i].Grid.N > 0 {
+			r.q.sizes[i].Store(max(a.Series, 1))
+		}
 		if m, ok := r.misses[i]; ok {
 			a.Miss, a.Unsketchable = m.Miss, a.Unsketchable || m.unsketchable
 		}

@@ -56,6 +56,7 @@ type Read struct {
 	Mark       Mark               // that Answer's
 	Candidates []*plan.Summary    // from the plan passed to Leaves, best first
 	Class      shardapi.Class     // if it takes the exact path
+	Join       *partial.Join      // for the shards to apply, or nil
 }
 
 // Answer is one leaf, merged over all its shards.
@@ -210,7 +211,7 @@ func (l *leaves) start(i int) *job {
 		l.held = append(l.held, i)
 		return nil
 	}
-	if a.Summary != nil && l.q.Share && !state.alone {
+	if a.Summary != nil && l.q.Share && !state.alone && rd.Join == nil {
 		state.ticket = l.g.join(l.m, a.Summary, rd)
 	}
 	switch {
@@ -293,7 +294,7 @@ func (l *leaves) encode(items []item) []byte {
 	req := shardapi.Request{Class: shardapi.Repeat, Reads: make([]shardapi.Read, len(items))}
 	for k, it := range items {
 		rd, out := &l.q.Reads[it.job.id], &req.Reads[k]
-		*out = shardapi.Read{Leaf: l.reads[it.job.id].leaf, Grid: rd.Grid, Cover: rd.Cover, Shards: make([]shardapi.Ask, len(it.shards))}
+		*out = shardapi.Read{Leaf: l.reads[it.job.id].leaf, Grid: rd.Grid, Cover: rd.Cover, Join: rd.Join, Shards: make([]shardapi.Ask, len(it.shards))}
 		if s := l.answers[it.job.id].Summary; s != nil {
 			out.Summary = s.ID
 		} else if req.Class != shardapi.Displaced && rd.Class != shardapi.Repeat {
@@ -396,9 +397,14 @@ func (g *Gatherer) isWide(rd *Read) bool {
 	if rd.Grid.N == 0 {
 		return false
 	}
-	series, known := g.sizes.Get(SelectorShape(rd.Leaf))
+	series, known := g.SeriesOf(rd.Leaf)
 	perSeries := (rd.Grid.End()-rd.Grid.Start+rd.Leaf.Reach)/scrapeInterval + int64(rd.Grid.N)
 	return !known || series*perSeries > wideSamples
+}
+
+// SeriesOf returns how many series the last exact read selected whose selector had the shape of l's.
+func (g *Gatherer) SeriesOf(l *leaf.Leaf) (series int64, known bool) {
+	return g.sizes.Get(SelectorShape(l))
 }
 
 // SelectorShape hashes a selector without the values of its equalities, which a dashboard's variables fill in.

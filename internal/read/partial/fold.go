@@ -88,6 +88,10 @@ func (t *Table) Fold(group int, src *Table, from int) {
 // Merge folds in every group of o, whose leaf must serve t's with no filter.
 func (t *Table) Merge(o *Table) {
 	t.NoteKind(o.kind)
+	if j := t.joiner(); j != nil {
+		j.merge(o)
+		return
+	}
 	shared := align(t.grid, o.grid)
 	regroup := o.leaf != t.leaf && o.leaf.Key() != t.leaf.Key()
 	for i := range o.groups {

@@ -24,6 +24,11 @@ func (o overlap) srcAt(k int) int { return o.src + k*int(o.stride.src) }
 func (o overlap) dstRange() (lo, hi int) { return o.dst, o.dstAt(o.n-1) + 1 }
 func (o overlap) srcRange() (lo, hi int) { return o.src, o.srcAt(o.n-1) + 1 }
 
+// flipped swaps the two grids.
+func (o overlap) flipped() overlap {
+	return overlap{o.src, o.dst, o.n, strides{o.stride.src, o.stride.dst}}
+}
+
 func identity(n int) overlap { return run(0, 0, n) }
 
 func align(dst, src leaf.Grid) overlap {
@@ -45,8 +50,7 @@ func align(dst, src leaf.Grid) overlap {
 		return none
 	}
 	if dstStep < srcStep {
-		o := align(src, dst)
-		return overlap{o.src, o.dst, o.n, strides{o.stride.src, o.stride.dst}}
+		return align(src, dst).flipped()
 	}
 	// dst is the coarser grid. Its phase against src repeats after dstStride steps.
 	common := gcd(dstStep, srcStep)

@@ -30,6 +30,8 @@ type group struct {
 type extra struct {
 	index []int32  // open addressing by label hash: a group's number plus one, or 0. At most half full.
 	texts []string // the notes to which packed groups refer by number
+
+	joiner *joiner
 }
 
 // maxUnindexed is the number of groups up to which comparing labels in turn beats hashing them.
@@ -174,6 +176,9 @@ func (t *Table) Bytes() int {
 	n := int(unsafe.Sizeof(*t)) + capBytes(t.groups) + t.held
 	if t.extra != nil {
 		n += int(unsafe.Sizeof(*t.extra)) + capBytes(t.extra.index) + capBytes(t.extra.texts)
+	}
+	if j := t.joiner(); j != nil {
+		n += j.out.Bytes()
 	}
 	return n
 }

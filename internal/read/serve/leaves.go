@@ -60,8 +60,8 @@ func (q *query) answer(rd *shardapi.Read) (a shardapi.Answer, err error) {
 	var tables []*partial.Table
 	for _, b := range builders {
 		a.Series, a.Samples = a.Series+b.cost.Series, a.Samples+b.cost.Samples
-		if b.table.Len() > 0 || b.table.Kind() != partial.NoKind {
-			tables = append(tables, b.table)
+		if t := b.table.Joined(); t.Len() > 0 || t.Kind() != partial.NoKind {
+			tables = append(tables, t)
 		}
 	}
 	if len(tables) > 0 {
@@ -133,7 +133,7 @@ func (q *query) exact(rd *shardapi.Read, sources []source) ([]*builder, error) {
 			selectFrom: func(src *source) ([]store.Series, error) { return scan.Select(nil, src.Shard, l, g) },
 		}
 	}
-	return q.build(newJob, func() *partial.Table { return partial.New(l, g) }, sources,
+	return q.build(newJob, func() *partial.Table { return partial.New(l, g).Join(rd.Join) }, sources,
 		func(t *partial.Table, src *source, series []store.Series) (scan.Cost, error) {
 			return scan.Series(q.ctx, t, src.Shard, series, l, g)
 		})
@@ -153,7 +153,7 @@ func (q *query) summary(rd *shardapi.Read, sources []source) ([]*builder, error)
 	if err := q.held.grow(int64(rd.Grid.N) * bytesPerStep); err != nil {
 		return nil, err
 	}
-	return q.build(func() *job { return &job{} }, func() *partial.Table { return partial.New(rd.Leaf, rd.Grid) }, sources,
+	return q.build(func() *job { return &job{} }, func() *partial.Table { return partial.New(rd.Leaf, rd.Grid).Join(rd.Join) }, sources,
 		func(t *partial.Table, src *source, _ []store.Series) (scan.Cost, error) {
 			return read(q.ctx, t, src.Shard, src.attest)
 		})

@@ -7,6 +7,7 @@ import (
 	"harborline.example/tidemark/internal/fault"
 	"harborline.example/tidemark/internal/plan"
 	"harborline.example/tidemark/internal/read/leaf"
+	"harborline.example/tidemark/internal/read/partial"
 	"harborline.example/tidemark/internal/wire"
 )
 
@@ -23,6 +24,7 @@ type Read struct {
 	Summary plan.ID   // the summary to read, or 0 for the exact path
 	Cover   leaf.Grid // the whole range that the summary must cover, besides Grid
 	Shards  []Ask
+	Join    *partial.Join // nil, or what to apply to the leaf's groups
 }
 
 // Ask names a shard, and the position at which the asker last read it (zero if never).
@@ -60,6 +62,9 @@ func (r *Request) Append(b []byte) []byte {
 		b = binary.AppendUvarint(b, uint64(len(rd.Shards)))
 		for _, a := range rd.Shards {
 			b = appendPosition(binary.AppendUvarint(b, uint64(a.ID)), a.Since)
+		}
+		if b = wire.AppendBool(b, rd.Join != nil); rd.Join != nil {
+			b = rd.Join.Append(b)
 		}
 	}
 	return b
@@ -105,13 +110,17 @@ func (d decoder) read(leafOf func([]byte) (*leaf.Leaf, error)) Read {
 	if err != nil {
 		d.Failf("leaf: %v", err)
 	}
-	return Read{
+	rd := Read{
 		Leaf:    l,
 		Grid:    leaf.ReadGrid(d.Reader),
 		Cover:   leaf.ReadGrid(d.Reader),
 		Summary: plan.ID(d.Uvarint()),
 		Shards:  list(d, func() Ask { return Ask{ID: d.shard(), Since: d.position()} }),
 	}
+	if d.Bool() {
+		rd.Join = partial.ReadJoin(d.Reader, l, rd.Grid)
+	}
+	return rd
 }
 
 func (d decoder) answer() Answer {

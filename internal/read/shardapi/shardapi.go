@@ -28,7 +28,7 @@ var (
 )
 
 // version is the first byte of every message.
-const version = 1
+const version = 2
 
 // Class says what an overloaded node may do with a read on the exact path.
 type Class uint8

@@ -62,7 +62,7 @@ func (s *splitter) push(e *parser.Expr, p pushed, in *scope) bool {
 		}
 	case *parser.BinaryExpr:
 		if m := n.VectorMatching; m != nil && m.On && m.FillValues == (parser.VectorMatchFillValues{}) {
-			return s.pushUnderJoin(n, p.keeping(m.MatchingLabels...).keeping(m.Include...), in)
+			return s.pushUnderJoin(n, p, in)
 		}
 	}
 	p.inner.Expr = *e
@@ -80,6 +80,9 @@ func (s *splitter) push(e *parser.Expr, p pushed, in *scope) bool {
 }
 
 func (s *splitter) pushUnderJoin(n *parser.BinaryExpr, p pushed, in *scope) bool {
+	m := n.VectorMatching
+	spent := slices.DeleteFunc(slices.Clone(m.MatchingLabels), func(name string) bool { return slices.Contains(p.inner.Grouping, name) })
+	p = p.keeping(m.MatchingLabels...).keeping(m.Include...)
 	if n.Op == parser.LAND || n.Op == parser.LUNLESS {
 		if !s.push(&n.LHS, p, in) {
 			return false
@@ -88,13 +91,16 @@ func (s *splitter) pushUnderJoin(n *parser.BinaryExpr, p pushed, in *scope) bool
 		return true
 	}
 	one, ok := s.leafAt(unparen(n.RHS), in)
-	p.joined, p.lacks = true, slices.Concat(p.lacks, n.VectorMatching.Include)
-	if !ok || n.Op != parser.MUL || n.VectorMatching.Card != parser.CardManyToOne || !s.push(&n.LHS, p, in) {
+	p.joined, p.lacks = true, slices.Concat(p.lacks, m.Include)
+	if !ok || n.Op != parser.MUL || m.Card != parser.CardManyToOne || !s.push(&n.LHS, p, in) {
 		return false
 	}
 	one.Sketch = false
 	vs := s.standIn(unparen(n.RHS), one, in)
 	n.RHS, s.q.wagers = vs, append(s.q.wagers, wager{part: s.q.standIns[vs], allOnes: true})
+	if many, direct := s.q.PartOf(unparen(n.LHS)); direct && len(spent) > 0 {
+		s.joins = append(s.joins, Join{Info: s.q.standIns[vs], Parts: []int{many}, On: m.MatchingLabels, Spent: spent, Include: m.Include})
+	}
 	return true
 }
 

@@ -19,6 +19,7 @@ type splitter struct {
 	lookback int64
 	mode     Mode
 	known    map[string]int // leaf and timing to index in Parts
+	joins    []Join
 }
 
 // rewrite replaces the leaves in e, which it may modify, with stand-ins. rough says that a relative error in e's values

@@ -44,6 +44,8 @@ type Query struct {
 	Raw []RawSelector
 	// Parameters are what may stand between some of those selectors and a smaller leaf.
 	Parameters []Parameter
+	// Joins are those that the shards can do.
+	Joins []Join
 	// Pinned is set if the query has an @ modifier.
 	Pinned bool
 	// Contextual is set if the split holds only for the Start, End and Step that it was made for.
@@ -89,6 +91,7 @@ func (m Mode) Split(p parser.Parser, text string, t Times) (*Query, error) {
 	q.FromStart = freezesParameter(expr)
 	s := splitter{q: q, lookback: t.Lookback, mode: m, known: map[string]int{}}
 	q.Above = s.rewrite(expr, nil, true)
+	q.Joins = q.shardJoins(s.joins)
 	if q.NeedsSamples {
 		q.Parameters = parameters(p, text)
 		q.FromStart = q.FromStart || q.Pinned // The engine turns an @ over raw samples into an offset from there.
