@@ -54,7 +54,15 @@ Ties in `topk`, and `==` or `count_values` over a sum, have no one right answer.
 crossings. So on a difference the test asks Prometheus again, with the series shuffled and their last bits nudged, and excuses
 the difference only if Prometheus disagrees with itself. That excused 546 of 420,706 answers in 600 seeds. The test fails above 2%.
 
-A long run still raises a rare false alarm, from rounding that neither change brings out (seed 174). A real difference
+Seed 174 raised an alarm that neither change brought out. It takes `count_values` of `predict_linear(g[5m], T - time())` at two
+steps whose windows hold the same eight samples, so both predict one point of one line. We gave 37.70564217857144 twice, and
+Prometheus that and 37.70564217857153, which made two labels. Such an answer is now judged in stages, before any excuse is tried:
+each leaf must be Prometheus' to 1e-12, and Prometheus' engine must make its answer from its leaves, and ours from ours. In 400
+seeds that settled 456 of 427,705 answers, and 454 more were excused. Both count towards the 2%.
+
+A tie can still raise a false alarm. Where Prometheus takes the order of two series from a Go map, 24 tries can all give the same.
+
+A real difference
 remains too: when a leaf and the expression above it raise the same warning, ours may give the position of the other one.
 
 ## Does it reach the fast paths?
