@@ -86,6 +86,7 @@ type Service struct {
 	cfg     Config
 	gate    *gate
 	door    *spare.Door // for summary reads, while the brake is on
+	lobby   *spare.Door // for exact reads that are not yet long, likewise
 	crew    crew
 	memory  *memory
 	leaves  *lru.Cache[string, *leaf.Leaf] // by key, since compiling a matcher can cost more than the read
@@ -110,6 +111,7 @@ func New(cfg Config) *Service {
 	leaves, _ := lru.New[string, *leaf.Leaf](cachedLeaves) // fails only for a size below 1
 	s := &Service{cfg: cfg, gate: newGate(cfg.Cores), memory: &memory{limit: cfg.Memory}, leaves: leaves}
 	s.gate.brake, s.door = cfg.Brake, spare.NewDoor(cfg.Brake, summariesPerCore)
+	s.lobby = spare.NewDoor(cfg.Brake, shortReadsPerCore)
 	s.metrics = newMetrics(cfg.Registerer, s)
 	return s
 }
@@ -159,7 +161,8 @@ type query struct {
 	held  allowance
 	turn  *turn // nil until the query needs the exact path
 
-	arrived time.Time   // at the exact path
+	arrived time.Time // at the exact path
+	inLobby atomic.Bool
 	hadTurn atomic.Bool // among the long reads
 }
 
@@ -174,7 +177,7 @@ func (s *Service) begin(ctx context.Context, class shardapi.Class) (*query, erro
 
 func (q *query) end() {
 	q.held.shrink(0)
-	if q.turn != nil {
+	if q.leaveLobby(); q.turn != nil {
 		q.turn.leave()
 	}
 }
@@ -185,7 +188,10 @@ func (q *query) admit() (err error) {
 		return nil
 	}
 	q.arrived = time.Now()
-	if q.turn, err = q.gate.admit(q.class); err != nil {
+	if err = q.enterLobby(); err == nil {
+		q.turn, err = q.gate.admit(q.class)
+	}
+	if fault.KindOf(err) == fault.KindRefused {
 		q.metrics.shed.WithLabelValues(q.class.String()).Inc()
 	}
 	return err
