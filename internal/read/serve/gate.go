@@ -36,11 +36,6 @@ const (
 	repeatWeight = 4
 )
 
-var (
-	errRepeatShed    = fault.Refused("the node is overloaded and this query has no summary yet; retry in a few seconds")
-	errFirstTimeShed = fault.Refused("the node is overloaded with queries; retry in a few seconds")
-)
-
 // gate shares CPU among the queries on the exact path. They work in slices of
 // about half a millisecond, and a free slot goes to the query that has had the least
 // since it arrived. So a small query waits for one slice, not for a large query.
@@ -85,9 +80,9 @@ func (g *gate) admit(class shardapi.Class) (*turn, error) {
 	t := &turn{gate: g, weight: 1, share: g.clock - slice, repeat: class == shardapi.Repeat, mayBorrow: class != shardapi.Repeat}
 	switch {
 	case t.repeat && g.shedsRepeatsLocked():
-		return nil, errRepeatShed
+		return nil, fault.Refused("the node is overloaded and this query has no summary yet; retry in a few seconds")
 	case class == shardapi.FirstTime && g.perSlot(g.backlog) > firstTimeLimit:
-		return nil, errFirstTimeShed
+		return nil, fault.Refused("the node is overloaded with queries; retry in a few seconds")
 	case t.repeat:
 		t.weight, t.share = repeatWeight, g.clock
 	}
@@ -95,7 +90,10 @@ func (g *gate) admit(class shardapi.Class) (*turn, error) {
 	return t, nil
 }
 
-func (g *gate) perSlot(d time.Duration) time.Duration { return d / time.Duration(g.slots) }
+// perSlot returns how long some work takes on the slots, or on as much of them as the brake allows.
+func (g *gate) perSlot(d time.Duration) time.Duration {
+	return time.Duration(float64(d) / min(float64(g.slots), g.brake.Allowed()))
+}
 
 func (g *gate) shedsRepeatsLocked() bool {
 	load := g.perSlot(g.backlog)

@@ -166,7 +166,6 @@ func (j *job) recruit(spent time.Duration) int {
 	left := pieces + len(j.unread)*j.batches/max(j.begun-j.selecting, 1)
 	if j.used += spent; j.used > longAfter && j.begun > j.selecting && j.rank.Load() == nil {
 		j.rank.Store(j.query.rankOf(left))
-		j.query.leaveLobby()
 	}
 	for range min(pieces/2, min(j.most, width)-j.workers) {
 		if j.turn == nil && !crew.hire(width) {

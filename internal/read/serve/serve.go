@@ -86,7 +86,6 @@ type Service struct {
 	cfg     Config
 	gate    *gate
 	door    *spare.Door // for summary reads, while the brake is on
-	lobby   *spare.Door // for exact reads that are not yet long, likewise
 	crew    crew
 	memory  *memory
 	leaves  *lru.Cache[string, *leaf.Leaf] // by key, since compiling a matcher can cost more than the read
@@ -111,7 +110,6 @@ func New(cfg Config) *Service {
 	leaves, _ := lru.New[string, *leaf.Leaf](cachedLeaves) // fails only for a size below 1
 	s := &Service{cfg: cfg, gate: newGate(cfg.Cores), memory: &memory{limit: cfg.Memory}, leaves: leaves}
 	s.gate.brake, s.door = cfg.Brake, spare.NewDoor(cfg.Brake, summariesPerCore)
-	s.lobby = spare.NewDoor(cfg.Brake, shortReadsPerCore)
 	s.metrics = newMetrics(cfg.Registerer, s)
 	return s
 }
@@ -161,8 +159,7 @@ type query struct {
 	held  allowance
 	turn  *turn // nil until the query needs the exact path
 
-	arrived time.Time // at the exact path
-	inLobby atomic.Bool
+	arrived time.Time   // at the exact path
 	hadTurn atomic.Bool // among the long reads
 }
 
@@ -177,7 +174,7 @@ func (s *Service) begin(ctx context.Context, class shardapi.Class) (*query, erro
 
 func (q *query) end() {
 	q.held.shrink(0)
-	if q.leaveLobby(); q.turn != nil {
+	if q.turn != nil {
 		q.turn.leave()
 	}
 }
@@ -188,10 +185,7 @@ func (q *query) admit() (err error) {
 		return nil
 	}
 	q.arrived = time.Now()
-	if err = q.enterLobby(); err == nil {
-		q.turn, err = q.gate.admit(q.class)
-	}
-	if fault.KindOf(err) == fault.KindRefused {
+	if q.turn, err = q.gate.admit(q.class); err != nil {
 		q.metrics.shed.WithLabelValues(q.class.String()).Inc()
 	}
 	return err
