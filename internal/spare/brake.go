@@ -25,26 +25,46 @@ const (
 	calmEvery, alertEvery = 250 * time.Millisecond, 25 * time.Millisecond
 
 	// The share of the cores falls at each probe that is late while the average is too. It rises while the average is
-	// not, from leastShare to all in about three seconds.
+	// not, from leastShare to all in under three seconds.
 	fallBy, gainBy, gain = 0.8, 1.02, 0.002
-	leastShare           = 1.0 / 32
+	leastShare           = 1.0 / 64
+
+	// longestCharge is the most that a slice counts as, which bounds the pause after it.
+	longestCharge = 2 * tolerableDelay
 )
+
+// Work is what a Brake holds back.
+type Work uint8
+
+// Each kind has a rate of its own, so that none starves another.
+const (
+	ExactReads Work = iota
+	WarmUp
+	Upkeep
+	SummaryReads
+)
+
+// Times returns how many times the cores of exact reads a kind may use.
+func (w Work) Times() float64 {
+	return [...]float64{ExactReads: 1, WarmUp: 3, Upkeep: 4, SummaryReads: 8}[w]
+}
 
 // A Brake holds reads back while goroutines wait too long for a core, as those of a write then do. Go has no priorities,
 // so the only way to put writes first is to keep the others from being runnable. It is safe for concurrent use.
 // A nil Brake is never on.
 type Brake struct {
-	cores float64
+	cores atomic.Int64
 	held  atomic.Uint64 // the bits of 1 less the share of the cores that reads may use
 	delay atomic.Int64  // the average
 
 	mu   sync.Mutex
-	next time.Time // when the next slice of an exact read may begin
+	next [SummaryReads + 1]time.Time // when the next slice may begin
 }
 
 // NewBrake returns one for a process that may use so many cores. It stays off unless Watch runs.
 func NewBrake(cores int, reg prometheus.Registerer) *Brake {
-	b := &Brake{cores: float64(cores)}
+	b := new(Brake)
+	b.cores.Store(int64(cores))
 	promauto.With(reg).NewGaugeFunc(prometheus.GaugeOpts{
 		Name: "tidemark_core_wait_seconds", Help: "How long a goroutine has lately waited for a core. Above 20 ms, reads are held back.",
 	}, func() float64 { return time.Duration(b.delay.Load()).Seconds() })
@@ -54,7 +74,8 @@ func NewBrake(cores int, reg prometheus.Registerer) *Brake {
 	return b
 }
 
-// Watch measures the wait for a core until ctx ends. A timer's lateness shows the operating system's queue, and a yield Go's own.
+// Watch measures the wait for a core until ctx ends. A probe wakes, and then goes to the back of the operating system's queue
+// and of Go's. Waking alone shows too little, since Linux favours a thread that has slept.
 func (b *Brake) Watch(ctx context.Context) {
 	timer := time.NewTimer(0)
 	defer timer.Stop()
@@ -66,10 +87,12 @@ func (b *Brake) Watch(ctx context.Context) {
 			return
 		case <-timer.C:
 		}
+		offerCore()
 		runtime.Gosched()
 		if wait = alertEvery; !b.Observe(time.Since(due)) {
 			wait = pulse.Until(calmEvery)
 		}
+		b.cores.Store(int64(runtime.GOMAXPROCS(0))) // It follows a container's limit.
 	}
 }
 
@@ -98,30 +121,31 @@ func (b *Brake) Allowed() float64 {
 	if !b.On() {
 		return math.Inf(1)
 	}
-	return b.cores * b.share()
+	return float64(b.cores.Load()) * b.share()
 }
 
-// Charge counts a slice of an exact read.
-func (b *Brake) Charge(worked time.Duration) {
+// Charge counts a slice of work. It is timed by the wall clock, so what is bounded is how many threads want a core.
+func (b *Brake) Charge(w Work, worked time.Duration) {
 	if !b.On() {
 		return
 	}
-	worked = min(worked, longestSlice)
+	worked = min(worked, longestCharge)
 	b.mu.Lock()
 	defer b.mu.Unlock()
-	if earliest := time.Now().Add(-worked - credit); b.next.Before(earliest) {
-		b.next = earliest
+	next := &b.next[w]
+	if earliest := time.Now().Add(-worked - credit); next.Before(earliest) {
+		*next = earliest
 	}
-	b.next = b.next.Add(time.Duration(float64(worked) / b.Allowed()))
+	*next = next.Add(time.Duration(float64(worked) / (w.Times() * b.Allowed())))
 }
 
-// Wait returns when a slice of an exact read may begin. The caller must hold no lock.
-func (b *Brake) Wait(ctx context.Context) error {
+// Wait returns when the next slice may begin. The caller must hold no lock that a read or a write needs.
+func (b *Brake) Wait(ctx context.Context, w Work) error {
 	if !b.On() {
 		return nil
 	}
 	b.mu.Lock()
-	wait := time.Until(b.next)
+	wait := time.Until(b.next[w])
 	b.mu.Unlock()
 	if wait <= 0 {
 		return nil
@@ -132,4 +156,10 @@ func (b *Brake) Wait(ctx context.Context) error {
 	case <-ctx.Done():
 		return ctx.Err()
 	}
+}
+
+// Rest is Charge and then Wait, for background work.
+func (b *Brake) Rest(w Work, worked time.Duration) {
+	b.Charge(w, worked)
+	_ = b.Wait(context.Background(), w) // Only its context could fail it.
 }

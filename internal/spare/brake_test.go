@@ -66,25 +66,27 @@ func TestProcessesThatShareAMachineSettleBelowTheTolerableWait(t *testing.T) {
 func TestSlicesKeepToWhatIsAllowed(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		b := NewBrake(8, nil)
-		used := func() float64 {
+		used := func(w Work) float64 {
 			ctx, cancel := context.WithTimeout(t.Context(), time.Second)
 			defer cancel()
 			var all sync.WaitGroup
 			var slices atomic.Int64
 			for range 6 {
 				all.Go(func() {
-					for ; ctx.Err() == nil && b.Wait(ctx) == nil; slices.Add(1) {
+					for ; ctx.Err() == nil && b.Wait(ctx, w) == nil; slices.Add(1) {
 						time.Sleep(Slice)
-						b.Charge(Slice)
+						b.Charge(w, Slice)
 					}
 				})
 			}
 			all.Wait()
 			return float64(slices.Load()) * Slice.Seconds()
 		}
-		require.InDelta(t, 6, used(), 0.01)
+		require.InDelta(t, 6, used(ExactReads), 0.01)
 		observe(b, time.Second, time.Second)
-		require.InEpsilon(t, b.Allowed(), used(), 0.05)
+		for w := range SummaryReads + 1 {
+			require.InEpsilon(t, w.Times()*b.Allowed(), used(w), 0.05)
+		}
 	})
 }
 

@@ -3,6 +3,8 @@
 // Long work runs in slices. After each, its thread offers its core to the operating system, and the time until it has it
 // back shows whether others were waiting. From that follows a rate, in cores, to which scans and warm-up are each held.
 // They wait between slices, so callers must hold no lock there. The rate never falls below a twelfth of a core or so.
+//
+// That does not bound short reads, of which there can be any number. A Brake does, once they delay writes.
 package spare
 
 import (

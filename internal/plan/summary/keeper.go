@@ -43,6 +43,7 @@ type Config struct {
 	Budget  int64            // bytes for all summaries; 0 is no limit
 	Now     func() time.Time // the default is time.Now
 	Spare   *spare.Cores     // paces warm-up; by default the keeper has its own
+	Brake   *spare.Brake     // slows warm-up and upkeep while it is on; may be nil
 	// BackfillLimit is for tests of young summaries. If set, backfill goes only this far back
 	// from where a summary went live: 0 turns it off. It is asked again every few seconds.
 	BackfillLimit func() time.Duration
@@ -187,7 +188,9 @@ func (k *Keeper) visit(f *feed, parts []*part, now int64) {
 			p.absorb()
 		}
 		if p.due.Load() <= now {
+			began := time.Now()
 			k.upkeep(p, shared)
+			k.cfg.Brake.Rest(spare.Upkeep, time.Since(began))
 			c.offer()
 		}
 		k.queuePart(p)

@@ -186,7 +186,7 @@ func (k *Keeper) summariesOf(st, old *state, defs []*plan.Summary) (list []*summ
 			}
 			k.seq++
 			s = newSummary(def, program)
-			s.seq, s.clock, s.total, s.rest = k.seq, st.clock, &k.bytes, k.cfg.Spare.Rest
+			s.seq, s.clock, s.total, s.rest = k.seq, st.clock, &k.bytes, k.rest
 		}
 		st.summaries[def.ID], list = s, append(list, s)
 	}

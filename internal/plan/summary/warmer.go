@@ -10,6 +10,8 @@ import (
 	"slices"
 	"sync"
 	"time"
+
+	"harborline.example/tidemark/internal/spare"
 )
 
 // urgency orders background jobs, the lowest first.
@@ -145,6 +147,13 @@ func (k *Keeper) warm(ctx context.Context, share float64) {
 	}
 }
 
+// rest follows a slice of warm-up.
+func (k *Keeper) rest(worked time.Duration) {
+	k.cfg.Brake.Charge(spare.WarmUp, worked)
+	k.cfg.Spare.Rest(worked)
+	k.cfg.Brake.Rest(spare.WarmUp, 0)
+}
+
 func pause(ctx context.Context, d time.Duration) {
 	select {
 	case <-time.After(d):
@@ -178,7 +187,7 @@ func (k *Keeper) warmOnce() bool {
 	began := time.Now()
 	if j.feed != nil {
 		k.startSummaries(j.feed, began)
-		k.cfg.Spare.Rest(time.Since(began))
+		k.rest(time.Since(began))
 	} else {
 		k.warmPart(j.part)
 	}
@@ -246,7 +255,7 @@ func (k *Keeper) warmPart(p *part) {
 	case j.urgency == repairDirty:
 		began := time.Now()
 		k.check(p, p.repair())
-		k.cfg.Spare.Rest(time.Since(began))
+		k.rest(time.Since(began))
 	default:
 		k.backfill(p, oldest)
 	}

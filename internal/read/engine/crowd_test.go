@@ -20,7 +20,7 @@ import (
 
 func TestAGatewayShortOfCPURefusesOnlyNewExactReads(t *testing.T) {
 	w, _ := hotWorld(t)
-	brake := spare.NewBrake(1, nil)
+	brake := spare.NewBrake(2, nil)
 	for range 100 {
 		brake.Observe(time.Second)
 	}

@@ -17,13 +17,13 @@ import (
 	"harborline.example/tidemark/internal/store"
 )
 
-// braked returns a service on 8 cores whose brake is fully on, which allows a quarter of one.
+// braked returns a service on 16 cores whose brake is fully on, which allows a quarter of one.
 func braked() *Service {
-	b := spare.NewBrake(8, nil)
+	b := spare.NewBrake(16, nil)
 	for range 100 {
 		b.Observe(time.Second)
 	}
-	return New(Config{Plans: &node{plan: plan.Empty()}, Cores: 8, Brake: b})
+	return New(Config{Plans: &node{plan: plan.Empty()}, Cores: 16, Brake: b})
 }
 
 func TestTheBrakeSlowsExactReadsAndShedsAllButTheDisplaced(t *testing.T) {

@@ -157,7 +157,7 @@ func (t *turn) release(spent time.Duration) {
 
 func (t *turn) endSliceLocked(spent time.Duration) {
 	g := t.gate
-	if g.brake.Charge(spent); t.borrowed {
+	if g.brake.Charge(spare.ExactReads, spent); t.borrowed {
 		g.express, t.borrowed = g.express+1, false
 	} else {
 		g.running--

@@ -109,7 +109,7 @@ func New(cfg Config) *Service {
 	}
 	leaves, _ := lru.New[string, *leaf.Leaf](cachedLeaves) // fails only for a size below 1
 	s := &Service{cfg: cfg, gate: newGate(cfg.Cores), memory: &memory{limit: cfg.Memory}, leaves: leaves}
-	s.gate.brake, s.door = cfg.Brake, spare.NewDoor(cfg.Brake, summariesPerCore)
+	s.gate.brake, s.door = cfg.Brake, spare.NewDoor(cfg.Brake, spare.SummaryReads.Times())
 	s.metrics = newMetrics(cfg.Registerer, s)
 	return s
 }

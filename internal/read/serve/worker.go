@@ -18,8 +18,6 @@ const (
 	// A long read that has had no turn within patience is refused. Begun any later it would time out half done, and
 	// so would each one behind it.
 	patience = 25 * time.Second
-	// While the brake is on, summary reads may have so many times the cores of exact ones.
-	summariesPerCore = 8
 )
 
 var errLongQueue = fault.Refused("the node is overloaded with large queries; retry in a few seconds")
@@ -35,7 +33,7 @@ type worker struct {
 func (j *job) work(do work) {
 	w := worker{job: j}
 	spent, err := w.run(do)
-	if w.leaveDoor(); w.slot {
+	if w.leaveDoor(spent); w.slot {
 		j.turn.release(spent)
 	}
 	if w.long != nil {
@@ -79,11 +77,16 @@ func (w *worker) begin() error {
 	if w.turn == nil {
 		return w.enterDoor()
 	}
-	if rank := w.rank.Load(); rank != nil {
-		w.long = w.query.cfg.Spare.Join(*rank)
+	if w.joinIfLong(); w.long != nil {
 		return w.awaitTurn()
 	}
 	return w.acquire()
+}
+
+func (w *worker) joinIfLong() {
+	if rank := w.rank.Load(); rank != nil {
+		w.long = w.query.cfg.Spare.Join(*rank)
+	}
 }
 
 // enterDoor has no patience to run out, since a summary read that is refused comes back as an exact one.
@@ -92,12 +95,15 @@ func (w *worker) enterDoor() error {
 		return nil
 	}
 	err := w.query.door.Enter(w.wanted, false, 0)
-	w.inside = err == nil
-	return err
+	if w.inside = err == nil; !w.inside {
+		return err
+	}
+	return w.query.cfg.Brake.Wait(w.wanted, spare.SummaryReads)
 }
 
-func (w *worker) leaveDoor() {
+func (w *worker) leaveDoor(spent time.Duration) {
 	if w.inside {
+		w.query.cfg.Brake.Charge(spare.SummaryReads, spent)
 		w.query.door.Leave()
 		w.inside = false
 	}
@@ -110,7 +116,7 @@ func (w *worker) seated(err error) error {
 	if w.slot = err == nil; !w.slot {
 		return err
 	}
-	return w.query.cfg.Brake.Wait(w.wanted)
+	return w.query.cfg.Brake.Wait(w.wanted, spare.ExactReads)
 }
 
 // pause ends a slice, and returns when the next may begin.
@@ -119,13 +125,13 @@ func (w *worker) pause(spent, left time.Duration) error {
 		runtime.Gosched() // ingest and summary reads do not queue, but they do need a core
 	}
 	if w.turn == nil {
-		w.leaveDoor()
+		w.leaveDoor(spent)
 		return w.enterDoor()
 	}
 	if w.long != nil {
 		w.long.Again(spent)
-	} else if rank := w.rank.Load(); rank != nil {
-		w.long = w.query.cfg.Spare.Join(*rank)
+	} else {
+		w.joinIfLong()
 	}
 	if w.long != nil && !w.long.Ready() {
 		w.turn.release(spent)

@@ -61,7 +61,7 @@ func Run(ctx context.Context, cfg Config) error {
 	cores := spare.New(runtime.GOMAXPROCS(0))
 	keeper := summary.New(summary.Config{
 		Self: p.Self.ID, Control: agent, Shards: shards, Budget: budget.Bytes, BackfillLimit: cfg.BackfillLimit,
-		Spare: cores, Logger: p.Logger, Registerer: p.Registry,
+		Spare: cores, Brake: p.Brake, Logger: p.Logger, Registerer: p.Registry,
 	})
 	p.Defer(func() error { keeper.Close(); return nil })
 	serve.New(serve.Config{
