@@ -13,6 +13,7 @@ import (
 	"harborline.example/tidemark/internal/bench/benchtest"
 	"harborline.example/tidemark/internal/bench/launch"
 	"harborline.example/tidemark/internal/bench/survey"
+	"harborline.example/tidemark/internal/bench/world"
 )
 
 func run(t *testing.T, only string, options benchtest.Options) survey.Results {
@@ -42,7 +43,9 @@ func TestRightAnswersPass(t *testing.T) {
 }
 
 func TestALostSampleFailsEveryCaseThatReadsIt(t *testing.T) {
-	results := run(t, some, benchtest.Options{Drop: func(_ labels.Labels, t int64) bool { return t%7 == 0 }})
+	// A seventh of the samples, in every scrape. By time alone, a case of three scrapes could lose none.
+	drop := func(series labels.Labels, t int64) bool { return (series.Hash()+uint64(t/world.Interval))%7 == 0 }
+	results := run(t, some, benchtest.Options{Drop: drop})
 	require.Error(t, results.Verdict())
 	for _, r := range results {
 		require.Equal(t, r.Case != "read/bulk history", r.Wrong, r.Case)
