@@ -1,0 +1,85 @@
+package demand
+
+import (
+	"fmt"
+	"sync"
+	"testing"
+	"time"
+
+	"github.com/prometheus/prometheus/model/labels"
+	"github.com/stretchr/testify/require"
+
+	"harborline.example/tidemark/internal/read/leaf"
+	"harborline.example/tidemark/internal/wire"
+)
+
+const noon = 1_700_006_400_000
+
+func newTable() *Table { return New(Config{Now: func() time.Time { return time.UnixMilli(noon) }}) }
+
+// missOf is the miss of a live one-hour panel.
+func missOf(metric string) Observation {
+	g := leaf.Between(noon-hour, noon, 15*second)
+	name := labels.MustNewMatcher(labels.MatchEqual, "__name__", metric)
+	return Observation{Leaf: leaf.New(leaf.Leaf{Matchers: []*labels.Matcher{name}, Series: leaf.Placeholder, Op: leaf.Sum}), Grid: g, Request: g}
+}
+
+func TestEveryMissIsReportedOnce(t *testing.T) {
+	const senders, each = 8, 2000
+	table, miss := newTable(), missOf("up")
+	var sending sync.WaitGroup
+	for range senders {
+		sending.Go(func() {
+			for range each {
+				table.Record(miss)
+			}
+		})
+	}
+	needs := table.Digest().Needs
+	sending.Wait()
+	var misses int64
+	for _, n := range append(needs, table.Digest().Needs...) {
+		misses += n.Misses
+	}
+	require.EqualValues(t, senders*each, misses)
+	require.Empty(t, table.Digest().Needs)
+}
+
+func TestAStormOfNewShapesHidesNoRepeat(t *testing.T) {
+	table, quiet := newTable(), missOf("quiet")
+	for i := range 30_000 {
+		if table.Record(missOf(fmt.Sprint("storm_", i))); i%10_000 == 9_999 {
+			table.Record(quiet)
+		}
+	}
+	needs := table.Digest().Needs
+	require.Less(t, len(needs), 2*maxFirsts)
+	for _, n := range needs {
+		if n.Key[:n.Leaf] == quiet.Leaf.Key() {
+			require.EqualValues(t, 3, n.Seen, "the first counts too, although no digest had room for it")
+			return
+		}
+	}
+	t.Fatal("the repeated shape is not in the digest")
+}
+
+func TestRepeatsThatDoNotFitWaitForTheNextDigest(t *testing.T) {
+	const shapes = 20_000
+	table := newTable()
+	for i := range 2 * shapes {
+		table.Record(missOf(fmt.Sprint("metric_", i/2)))
+	}
+	reported, digests := map[string]bool{}, 0
+	for d := table.Digest(); len(d.Needs) > 0; d = table.Digest() {
+		encoded := d.Append(nil)
+		require.LessOrEqual(t, len(encoded), MaxDigestBytes)
+		r := wire.NewReader(encoded)
+		for _, n := range ReadDigest(r).Needs {
+			reported[n.Key] = true
+		}
+		require.NoError(t, r.Done())
+		digests++
+	}
+	require.Len(t, reported, shapes)
+	require.Greater(t, digests, 1)
+}
