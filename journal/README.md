@@ -7,7 +7,7 @@ kept up to date. [docs/](../docs/architecture.md) describes the product as it is
 |---|---|
 | plans | [plan epochs](plan-epochs.md), [adopting a version](plan-adoption.md), [demand and the planner](planner.md), [the planner against other policies](planner-replay.md), [the miss storm](storm.md) |
 | summaries | [late data](summaries.md), [shared upkeep](shared-upkeep.md), [sketches](sketches.md), [a summary for every form](every-form.md) |
-| reads | [splitting](splitting.md), [kernels](kernels.md), [the exact path](exact-path.md), [gathering](gather.md), [subscriptions](subscriptions.md), [what a frame costs](messages.md), [the result cache](result-cache.md), [crossing features](crossing-features.md), [admission](admission.md) |
+| reads | [splitting](splitting.md), [kernels](kernels.md), [the exact path](exact-path.md), [gathering](gather.md), [subscriptions](subscriptions.md), [what a frame costs](messages.md), [the result cache](result-cache.md), [one cache for all gateways](one-cache.md), [crossing features](crossing-features.md), [admission](admission.md) |
 | writes | [the gateway's write path](ingest.md), [the specifications, and pairs](specifications.md), [replication](replication.md), [its simulation](simulation.md) |
 | storage | [the store](store.md), [block encodings](block-encoding.md), [backup](backup.md) |
 | the cluster | [series to shards](series-placement.md), [shards to nodes](placement.md), [the controller](controller.md), [100 to 1,000 nodes](fleet.md), [separate machines](scale.md), [fencing](fencing.md) |
