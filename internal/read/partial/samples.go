@@ -75,7 +75,11 @@ func (r *sampleRun) append(b []byte, _ *dictionary) []byte {
 	return append(binary.AppendUvarint(binary.AppendUvarint(b, uint64(r.count)), uint64(len(r.encoded))), r.encoded...)
 }
 
-func (r *sampleRun) read(d *decoder) { r.count, r.encoded = d.count(), slices.Clone(d.bytes()) }
+func (r *sampleRun) read(d *decoder) {
+	if r.count, r.encoded = d.count(), slices.Clone(d.bytes()); r.count > len(r.encoded) {
+		d.fail()
+	}
+}
 
 func (r *sampleRun) bytes() int { return int(unsafe.Sizeof(*r)) + cap(r.encoded) }
 
