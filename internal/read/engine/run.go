@@ -267,7 +267,8 @@ func (r *run) evaluateOn(ctx context.Context, g leaf.Grid, since []cache.Source)
 	for i, part := range r.q.Parts {
 		rd := &r.reads[i]
 		rd.Grid, _ = part.Grids(g)
-		if _, known := r.fixed[i]; known {
+		// A leaf of samples has no Cover if the range is too long, and is then not read for a slice either.
+		if _, known := r.fixed[i]; known && rd.Grid == rd.Cover || rd.Cover.N == 0 {
 			rd.Grid.N = 0
 		}
 		if rd.Since, rd.Mark = nil, (gather.Mark{}); since != nil {

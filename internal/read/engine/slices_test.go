@@ -159,3 +159,20 @@ func TestALoadThatRunsOutOfTimeIsNotLost(t *testing.T) {
 	res := m.wantTrace(req, engine.PathExact, true)
 	require.Equal(t, 80, res.Trace.Leaves[0].CachedSteps)
 }
+
+// The first slice needs every step that the subquery has in the range, and the later ones need only some.
+func TestALeafThatOneSliceReadsWholeIsNotPinned(t *testing.T) {
+	m := newMidway(t)
+	m.SliceAt(8)
+	req := engine.Request{Query: `count_over_time(sum(g)[25m:20m]) + sum(g @ end())`, Start: noon - 19*minute, End: noon - 4*minute, Step: 15 * second}
+	require.NotEmpty(t, m.check(req).Value)
+	require.Positive(t, m.total("engine_slices"))
+}
+
+func TestSlicesOfARangeTooLongForALeafOfSamplesHaveSamples(t *testing.T) {
+	m := newMidway(t)
+	req := engine.Request{Query: `quantile_over_time(time() % 7 / 7, g[5m])`, Start: noon - 60*24*60*minute, End: noon, Step: 24 * 60 * minute}
+	m.SliceAt(20)
+	require.NotEmpty(t, m.check(req).Value)
+	require.Positive(t, m.total("engine_slices"))
+}
