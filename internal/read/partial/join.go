@@ -54,7 +54,7 @@ func NewJoin(info promql.Matrix, g leaf.Grid, on, spent, include []string) (*Joi
 		class, known := numbers[string(buf)]
 		if !known {
 			class, numbers[string(buf)] = len(classes), len(classes)
-			classes = append(classes, promql.Series{Metric: j.inClass(s.Metric, told, class), Floats: ones(g)})
+			classes = append(classes, promql.Series{Metric: j.inClass(s.Metric, told, class)})
 		}
 		var hash uint64
 		hash, buf = s.Metric.HashForLabels(buf, j.on...)
@@ -68,7 +68,18 @@ func NewJoin(info promql.Matrix, g leaf.Grid, on, spent, include []string) (*Joi
 	if !j.pack(entries) {
 		return nil, nil
 	}
+	j.fillClasses(classes, g)
 	return j, classes
+}
+
+// fillClasses gives each class a 1 wherever any of its keys has info. Every step of g would do as well, but where keys
+// are short-lived that is many times the memory that the info itself took.
+func (j *Join) fillClasses(classes promql.Matrix, g leaf.Grid) {
+	filled := make([]int, len(classes))
+	for _, s := range slices.SortedFunc(slices.Values(j.spells), func(a, b spell) int { return a.lo - b.lo }) {
+		c, done := &classes[s.class], &filled[s.class]
+		c.Floats, *done = appendOnes(c.Floats, g.Slice(max(s.lo, *done), s.hi)), max(*done, s.hi)
+	}
 }
 
 func without(names, others []string) []string {
@@ -79,10 +90,10 @@ func (j *Join) inClass(lset labels.Labels, keep []string, class int) labels.Labe
 	return labels.NewBuilder(lset.MatchLabels(true, keep...)).Set(j.spent[0], strconv.Itoa(class)).Labels()
 }
 
-func ones(g leaf.Grid) []promql.FPoint {
-	points := make([]promql.FPoint, g.N)
-	for i := range points {
-		points[i] = promql.FPoint{T: g.At(i), F: 1}
+func appendOnes(points []promql.FPoint, g leaf.Grid) []promql.FPoint {
+	points = slices.Grow(points, g.N)
+	for i := range g.N {
+		points = append(points, promql.FPoint{T: g.At(i), F: 1})
 	}
 	return points
 }

@@ -1,6 +1,7 @@
 package partial
 
 import (
+	"strconv"
 	"testing"
 
 	"github.com/prometheus/prometheus/model/labels"
@@ -14,7 +15,7 @@ import (
 func FuzzReadJoin(f *testing.F) {
 	l, g := leafOf(leaf.Sum, "pod", "zone"), leaf.Grid{Step: 10, N: 4}
 	pod := labels.FromStrings("pod", "a", "zone", "z")
-	j, _ := NewJoin(promql.Matrix{{Metric: pod, Floats: ones(g)[1:]}}, g, []string{"pod"}, []string{"pod"}, nil)
+	j, _ := NewJoin(promql.Matrix{{Metric: pod, Floats: appendOnes(nil, g)[1:]}}, g, []string{"pod"}, []string{"pod"}, nil)
 	f.Add(j.Append(nil))
 	f.Fuzz(func(t *testing.T, b []byte) {
 		r := wire.NewReader(b)
@@ -27,4 +28,17 @@ func FuzzReadJoin(f *testing.F) {
 		_, err := table.Joined().Finish()
 		require.NoError(t, err)
 	})
+}
+
+// Nothing is charged for the classes until they have been made, so they must not outgrow the info that was.
+func TestClassesAreNoLargerThanTheirInfo(t *testing.T) {
+	g := leaf.Grid{Step: 10, N: 1000}
+	var info promql.Matrix
+	for i, spell := range []leaf.Grid{g.Slice(900, 903), g.Slice(5, 8), g.Slice(7, 9), g.Slice(6, 7), g.Slice(40, 42)} {
+		info = append(info, promql.Series{Metric: labels.FromStrings("pod", strconv.Itoa(i), "ip", strconv.Itoa(i/4)), Floats: appendOnes(nil, spell)})
+	}
+	_, classes := NewJoin(info, g, []string{"pod"}, []string{"pod"}, []string{"ip"})
+	require.Len(t, classes, 2)
+	require.Equal(t, appendOnes(appendOnes(nil, g.Slice(5, 9)), g.Slice(900, 903)), classes[0].Floats)
+	require.Equal(t, appendOnes(nil, g.Slice(40, 42)), classes[1].Floats)
 }
