@@ -16,9 +16,9 @@ import (
 
 const (
 	// A write waits for a core about ten times on its way, and for the slowest of its nodes. It has about a second.
-	tolerableDelay = 20 * time.Millisecond
+	tolerableDelay = 35 * time.Millisecond
 	// No probe counts as more than longestDelay, and each as a smoothing-th of the average. So one long pause brakes nothing.
-	longestDelay = 5 * tolerableDelay
+	longestDelay = 4 * tolerableDelay
 	smoothing    = 8
 
 	// Probes share the wake-ups of a calm process' other chores.
@@ -26,11 +26,11 @@ const (
 
 	// The share of the cores falls at each probe that is late while the average is too. It rises while the average is
 	// not, from leastShare to all in under three seconds.
-	fallBy, gainBy, gain = 0.8, 1.02, 0.002
+	fallBy, gainBy, gain = 0.87, 1.02, 0.002
 	leastShare           = 1.0 / 64
 
 	// longestCharge is the most that a slice counts as, which bounds the pause after it.
-	longestCharge = 2 * tolerableDelay
+	longestCharge = 40 * time.Millisecond
 )
 
 // Work is what a Brake holds back.
@@ -56,6 +56,7 @@ type Brake struct {
 	cores atomic.Int64
 	held  atomic.Uint64 // the bits of 1 less the share of the cores that reads may use
 	delay atomic.Int64  // the average
+	onFor prometheus.Counter
 
 	mu   sync.Mutex
 	next [SummaryReads + 1]time.Time // when the next slice may begin
@@ -66,11 +67,12 @@ func NewBrake(cores int, reg prometheus.Registerer) *Brake {
 	b := new(Brake)
 	b.cores.Store(int64(cores))
 	promauto.With(reg).NewGaugeFunc(prometheus.GaugeOpts{
-		Name: "tidemark_core_wait_seconds", Help: "How long a goroutine has lately waited for a core. Above 20 ms, reads are held back.",
+		Name: "tidemark_core_wait_seconds", Help: "How long a goroutine has lately waited for a core. Above 35 ms, reads are held back.",
 	}, func() float64 { return time.Duration(b.delay.Load()).Seconds() })
 	promauto.With(reg).NewGaugeFunc(prometheus.GaugeOpts{
 		Name: "tidemark_read_share", Help: "Below 1 while reads are held back so that writes get a core in time.",
 	}, b.share)
+	b.onFor = promauto.With(reg).NewCounter(prometheus.CounterOpts{Name: "tidemark_brake_seconds_total", Help: "Time for which reads have been held back."})
 	return b
 }
 
@@ -89,7 +91,11 @@ func (b *Brake) Watch(ctx context.Context) {
 		}
 		offerCore()
 		runtime.Gosched()
-		if wait = alertEvery; !b.Observe(time.Since(due)) {
+		delay := time.Since(due)
+		if b.On() {
+			b.onFor.Add((wait + delay).Seconds())
+		}
+		if wait = alertEvery; !b.Observe(delay) {
 			wait = pulse.Until(calmEvery)
 		}
 		b.cores.Store(int64(runtime.GOMAXPROCS(0))) // It follows a container's limit.

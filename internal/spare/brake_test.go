@@ -28,7 +28,7 @@ func TestOnlyALastingWaitBrakes(t *testing.T) {
 	observe(b, tolerableDelay, time.Minute)
 	require.False(t, b.On())
 
-	observe(b, 3*tolerableDelay, 15*alertEvery)
+	observe(b, 3*tolerableDelay, 20*alertEvery)
 	require.Less(t, b.Allowed(), 1.0)
 	observe(b, time.Second, time.Hour)
 	require.InDelta(t, 8*leastShare, b.Allowed(), 1e-9, "reads never stop")
