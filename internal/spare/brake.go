@@ -21,6 +21,11 @@ const (
 	longestDelay = 4 * tolerableDelay
 	smoothing    = 8
 
+	// A burst that fills the cores but leaves writes quick is best over soon. So the brake must first be armed, by a slow
+	// write or by a wait that would make one. It stays armed while it is on, and for armedFor.
+	slowWrite, direDelay = 500 * time.Millisecond, 3 * tolerableDelay
+	armedFor             = 5 * time.Second
+
 	// Probes share the wake-ups of a calm process' other chores.
 	calmEvery, alertEvery = 250 * time.Millisecond, 25 * time.Millisecond
 
@@ -49,13 +54,14 @@ func (w Work) Times() float64 {
 	return [...]float64{ExactReads: 1, WarmUp: 3, Upkeep: 4, SummaryReads: 8}[w]
 }
 
-// A Brake holds reads back while goroutines wait too long for a core, as those of a write then do. Go has no priorities,
+// A Brake holds reads back while writes are slow and goroutines wait too long for a core. Go has no priorities,
 // so the only way to put writes first is to keep the others from being runnable. It is safe for concurrent use.
 // A nil Brake is never on.
 type Brake struct {
 	cores atomic.Int64
-	held  atomic.Uint64 // the bits of 1 less the share of the cores that reads may use
-	delay atomic.Int64  // the average
+	held  atomic.Uint64             // the bits of 1 less the share of the cores that reads may use
+	delay atomic.Int64              // the average
+	armed atomic.Pointer[time.Time] // when it last was
 	onFor prometheus.Counter
 
 	mu   sync.Mutex
@@ -67,7 +73,7 @@ func NewBrake(cores int, reg prometheus.Registerer) *Brake {
 	b := new(Brake)
 	b.cores.Store(int64(cores))
 	promauto.With(reg).NewGaugeFunc(prometheus.GaugeOpts{
-		Name: "tidemark_core_wait_seconds", Help: "How long a goroutine has lately waited for a core. Above 35 ms, reads are held back.",
+		Name: "tidemark_core_wait_seconds", Help: "How long a goroutine has lately waited for a core. Above 35 ms, slow writes hold reads back.",
 	}, func() float64 { return time.Duration(b.delay.Load()).Seconds() })
 	promauto.With(reg).NewGaugeFunc(prometheus.GaugeOpts{
 		Name: "tidemark_read_share", Help: "Below 1 while reads are held back so that writes get a core in time.",
@@ -108,13 +114,28 @@ func (b *Brake) Observe(delay time.Duration) (alert bool) {
 	average += (min(delay, longestDelay) - average) / smoothing
 	b.delay.Store(int64(average))
 	share := b.share()
-	if average <= tolerableDelay {
+	if share < 1 || average > direDelay {
+		b.arm()
+	}
+	if armed := b.armed.Load(); average <= tolerableDelay || armed == nil || time.Since(*armed) > armedFor {
 		share = min(share*gainBy+gain, 1)
 	} else if delay > tolerableDelay {
 		share = max(share*fallBy, leastShare)
 	}
 	b.held.Store(math.Float64bits(1 - share))
 	return share < 1 || max(delay, average) > tolerableDelay/2
+}
+
+// NoteWrite takes the time that a write took in this process, waiting for others included.
+func (b *Brake) NoteWrite(took time.Duration) {
+	if b != nil && took > slowWrite {
+		b.arm()
+	}
+}
+
+func (b *Brake) arm() {
+	now := time.Now()
+	b.armed.Store(&now)
 }
 
 func (b *Brake) share() float64 { return 1 - math.Float64frombits(b.held.Load()) }

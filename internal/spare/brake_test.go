@@ -28,6 +28,7 @@ func TestOnlyALastingWaitBrakes(t *testing.T) {
 	observe(b, tolerableDelay, time.Minute)
 	require.False(t, b.On())
 
+	b.NoteWrite(time.Second)
 	observe(b, 3*tolerableDelay, 20*alertEvery)
 	require.Less(t, b.Allowed(), 1.0)
 	observe(b, time.Second, time.Hour)
@@ -38,6 +39,27 @@ func TestOnlyALastingWaitBrakes(t *testing.T) {
 	observe(b, 0, 3*time.Second)
 	require.False(t, b.On())
 	require.False(t, b.Observe(0))
+}
+
+func TestItTakesBothSlowWritesAndBusyCores(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		b := NewBrake(8, nil)
+		b.NoteWrite(time.Minute)
+		observe(b, time.Millisecond, time.Second)
+		require.False(t, b.On(), "a failover, or a slow disk")
+
+		time.Sleep(2 * armedFor)
+		b.NoteWrite(slowWrite / 2)
+		observe(b, 2*tolerableDelay, time.Minute)
+		require.False(t, b.On(), "a burst that writes get through")
+
+		b.NoteWrite(2 * slowWrite)
+		for range 100 {
+			observe(b, 2*tolerableDelay, time.Second)
+			require.True(t, b.On(), "writes are quick again only because of it")
+			time.Sleep(time.Second)
+		}
+	})
 }
 
 // Each of 16 processes would keep all of the machine's 8 cores busy, and a thread waits 3 ms for each that is ahead of it.
@@ -56,6 +78,7 @@ func TestProcessesThatShareAMachineSettleBelowTheTolerableWait(t *testing.T) {
 		require.Greater(t, threads, float64(cores), "no core is left idle")
 		delay := time.Duration(threads / cores * float64(3*time.Millisecond))
 		for _, b := range brakes {
+			b.NoteWrite(12 * delay)
 			b.Observe(delay)
 		}
 		waited += delay

@@ -41,7 +41,7 @@ func Run(ctx context.Context, cfg Config) error {
 	if err != nil {
 		return err
 	}
-	writer := route.New(route.Config{Source: agent, Pool: p.Pool, Memory: cfg.Memory / 8, Logger: p.Logger, Registerer: p.Registry})
+	writer := route.New(route.Config{Source: agent, Pool: p.Pool, Brake: p.Brake, Memory: cfg.Memory / 8, Logger: p.Logger, Registerer: p.Registry})
 	p.Defer(writer.Close)
 
 	table := demand.New(demand.Config{Plan: agent.Plan})

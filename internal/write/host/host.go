@@ -24,6 +24,7 @@ import (
 
 	"harborline.example/tidemark/internal/cluster"
 	"harborline.example/tidemark/internal/rpc"
+	"harborline.example/tidemark/internal/spare"
 	"harborline.example/tidemark/internal/store"
 	"harborline.example/tidemark/internal/write/batch"
 	"harborline.example/tidemark/internal/write/replica"
@@ -49,7 +50,8 @@ type Config struct {
 	Control   Control
 	Server    *rpc.Server
 	Pool      *rpc.Pool
-	MaxSeries int64 // store.Weight of the live series on this node, beyond which new ones are refused; 0 for no limit
+	Brake     *spare.Brake // is told how long writes take; may be nil
+	MaxSeries int64        // store.Weight of the live series on this node, beyond which new ones are refused; 0 for no limit
 
 	// A shard is checkpointed before its oldest logged entry is this old, or at most this far from the end of the log
 	// (see logLimit). The defaults are 5 minutes and 512 MiB. If checkpoints fall so far behind that the log is three times that size,

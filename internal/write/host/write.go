@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"slices"
+	"time"
 
 	"github.com/prometheus/prometheus/model/labels"
 
@@ -43,6 +44,7 @@ func (h *Host) write(ctx context.Context, req []byte) ([]byte, error) {
 	if len(frame) == 0 {
 		return batch.Reply{}.Append(nil), nil
 	}
+	defer func(began time.Time) { h.cfg.Brake.NoteWrite(time.Since(began)) }(time.Now())
 	c := &call{unresolved: len(frame), done: make(chan struct{})}
 	writes := make([]pending, len(frame))
 	gate := admission{host: h, logFull: h.log.Size() > refuseLimit*h.limit.Load()}

@@ -67,7 +67,9 @@ func (w *Writer) runRound(requests []*Request) {
 	if !wire.Oversized(r.encoded) { // and so are the parcels
 		w.rounds.Put(r)
 	}
-	w.metrics.roundTime.Observe(time.Since(start).Seconds())
+	took := time.Since(start)
+	w.metrics.roundTime.Observe(took.Seconds())
+	w.cfg.Brake.NoteWrite(took)
 }
 
 func (r *round) build(requests []*Request) {
