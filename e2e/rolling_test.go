@@ -46,7 +46,8 @@ func warmPair(t *testing.T) (c *rig.Cluster, q rig.Query, cold, warm *fleet.Proc
 	cold.Args = append(cold.Args, "--test-backfill", "0s")
 	require.NoError(t, cold.Start())
 
-	// The next node is told to stop at once, as by a script that waits for nothing.
+	// The next node is told to stop without a look at status or /-/ready.
+	rig.Until(t, "the restarted node listens", func() bool { return strings.Count(cold.Log(), "msg=listening") > 1 })
 	warm.Signal(syscall.SIGTERM)
 	rig.Until(t, "the restarted node is ready", func() bool { return c.At(cold.HTTP).Get("/-/ready").Code == http.StatusOK })
 	rig.Until(t, "status shows it warming", func() bool { return slices.Equal(c.Status().Shards[0].Warming, pair[:1]) })

@@ -19,8 +19,10 @@ const (
 	reliefTimeout = 5 * time.Minute
 	// silencePatience is how long a silent peer is expected back. One that was started a moment ago has no port yet.
 	silencePatience = 3 * time.Second
-	askEvery        = 200 * time.Millisecond
-	logWaitEvery    = 10 * time.Second
+	// slowPatience takes its place for a peer that is slow to answer, but that the controller still hears.
+	slowPatience = 15 * time.Second
+	askEvery     = 200 * time.Millisecond
+	logWaitEvery = 10 * time.Second
 )
 
 // relief keeps a node that is told to stop at its post while a peer that shares shards with it recovers from a start.
@@ -96,7 +98,8 @@ func (r *relief) await(ctx context.Context, current func() *cluster.Map) {
 // heard is a peer's last answer. One that has not answered counts as having just started.
 type heard struct {
 	controlapi.Fitness
-	at time.Time
+	at   time.Time
+	slow bool // the last call timed out, though the map has it up
 }
 
 // ask brings up to date the entries of the nodes that share a shard with this one.
@@ -117,11 +120,14 @@ func (r *relief) ask(ctx context.Context, m *cluster.Map, peers map[cluster.ID]h
 	for _, id := range slices.Collect(maps.Keys(peers)) {
 		asking.Go(func() {
 			f, _, err := controlapi.Call[controlapi.Fitness](ctx, r.p.Pool, m.Members[id].Address, controlapi.FitnessMethod, controlapi.Encode(struct{}{}, nil))
+			mu.Lock()
+			defer mu.Unlock()
+			h := peers[id]
 			if err == nil && f.ID == id {
-				mu.Lock()
-				defer mu.Unlock()
-				peers[id] = heard{f, time.Now()}
+				h.Fitness, h.at = f, time.Now()
 			}
+			h.slow = err != nil && ctx.Err() != nil && m.Live(id)
+			peers[id] = h
 		})
 	}
 	asking.Wait()
@@ -131,7 +137,7 @@ func (r *relief) ask(ctx context.Context, m *cluster.Map, peers map[cluster.ID]h
 func present(peers map[cluster.ID]heard, now time.Time) map[cluster.ID]controlapi.Fitness {
 	out := map[cluster.ID]controlapi.Fitness{}
 	for id, h := range peers {
-		if !h.Stopping && now.Sub(h.at) < silencePatience {
+		if silence := now.Sub(h.at); !h.Stopping && (silence < silencePatience || h.slow && silence < slowPatience) {
 			out[id] = h.Fitness
 		}
 	}

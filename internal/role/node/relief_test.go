@@ -14,11 +14,13 @@ func TestWhomAStoppingNodeWaitsFor(t *testing.T) {
 	type ids = []cluster.ID
 	now := time.Now()
 	var (
-		warm     = heard{controlapi.Fitness{CaughtUp: true, Warm: []cluster.ShardID{0}}, now}
-		cold     = heard{controlapi.Fitness{CaughtUp: true}, now}
+		warm     = heard{controlapi.Fitness{CaughtUp: true, Warm: []cluster.ShardID{0}}, now, false}
+		cold     = heard{controlapi.Fitness{CaughtUp: true}, now, false}
 		starting = heard{at: now.Add(-silencePatience / 2)}
-		gone     = heard{warm.Fitness, now.Add(-silencePatience)}
-		stopping = heard{controlapi.Fitness{Stopping: true}, now}
+		gone     = heard{warm.Fitness, now.Add(-silencePatience), false}
+		slow     = heard{cold.Fitness, now.Add(-silencePatience), true}
+		hung     = heard{cold.Fitness, now.Add(-slowPatience), true}
+		stopping = heard{controlapi.Fitness{Stopping: true}, now, false}
 
 		usual   = cluster.Shard{Replicas: ids{"a", "b", "c"}, Warm: ids{"a", "b"}}
 		standIn = cluster.Shard{Replicas: ids{"a", "b", "c"}, Warm: ids{"a", "b", "c"}}
@@ -36,6 +38,8 @@ func TestWhomAStoppingNodeWaitsFor(t *testing.T) {
 		"its partner has just started":    {usual, warm, starting, cold, ids{"b"}},
 		"the third replica is behind":     {usual, warm, warm, starting, ids{"c"}},
 		"it has no summaries to offer":    {usual, cold, cold, cold, nil},
+		"its partner is slow":             {usual, warm, slow, cold, ids{"b"}},
+		"its partner hangs":               {usual, warm, hung, cold, nil},
 		"all stop together":               {usual, warm, stopping, stopping, nil},
 		"the others have gone":            {usual, warm, gone, gone, nil},
 		"a stand-in is warming":           {standIn, warm, gone, cold, ids{"c"}},
