@@ -1,0 +1,62 @@
+# A rolling restart that outruns the warm-up
+
+At full load, 53 machines restarted their nodes in turn and 1,866 panels failed ([separate machines](scale.md)). Each had waited for
+`tidemark status`, which knew of copies and not of summaries. Both warm replicas of a shard lost their summaries within ten seconds.
+
+## Reproducing it
+
+My first try showed nothing. Six nodes on four cores, 180,000 series, an hour of history and the benchmark's own dashboards: the roll took 10 s,
+no query failed, and the share from summaries dipped to 74% for five seconds. The failure needs panels that the exact path cannot keep up with.
+
+The second try had six nodes on two cores, 64 shards, three hours of history and 2,000 benchmark queries a minute. A script added 48 wide panels
+(17,000 or 35,000 series over three hours at 15 s steps, each refreshed every 10 s, with a 30 s timeout). From summaries the nodes used 0.6 cores.
+The machine was shared, and each row is one run. A row covers the roll and 60 s more. The script counted the wide panels, and the gateway's metrics all queries.
+
+| nodes | the operator waits for | roll | wide panels failed | wide from summaries | wide p99 | all queries failed | all answers from summaries (before the roll) |
+|---|---|---|---|---|---|---|---|
+| before | `/-/ready` and `status` | 24 s | **387 of 400** | 3% | timeout | 268 of 2,983 | 74% (92%) |
+| after | `/-/ready` and `status` | 74 s | 0 of 639 | 100% | 63 ms | 0 of 5,778 | 93% (95%) |
+| after | nothing: SIGTERM as soon as the last was started | 66 s | 0 of 600 | 100% | 48 ms | 0 of 4,760 | 89% (93%) |
+| after | `/-/ready` and `status`, the two teams taking turns | 48 s | 0 of 516 | 100% | 48 ms | 0 of 4,594 | 91% (89%) |
+
+The old cluster had not recovered 90 s after its roll: the scans of the failing panels held back the warm-up that would have ended them.
+One node alone warmed up in 12 to 20 s. All six at once, with the wide panels paused, took 73 s.
+
+## Who should wait
+
+| option | for | against |
+|---|---|---|
+| `status` and `/-/ready` fail until the node is warm | simple | Does nothing for a script that waits for neither. Every node costs a whole warm-up, even if the next shares no shard with it, and `scripts/fleet restart` would pay that for each node of a machine. |
+| the stopping node asks the controller | It has the reports already, and could let one of two stopping nodes go first. | Reports are a second old, which is just when a node that was warm has been restarted. A new leader has none, and controllers stop along with nodes. |
+| **the stopping node asks its peers** | Always current, needs no controller, and waits only where a shard is shared. | A supervisor must allow for a long stop. |
+| save summaries at a clean stop | No warm-up, so the fastest roll. | A new format for members, groups, sketches and pending repairs, which must be refused after an old disk, a cut log, a new plan or an upgrade that changes a kernel. A mistake there is a wrong answer. Upgrades, the usual reason to roll, would often have to discard it, so the wait is needed anyway. |
+
+I built only the third. In a team of three, the first node stops at once and the next two each wait one warm-up, as the log showed (0, 17, 12, 0, 19, 15 s).
+So a roll in the order of the teams costs about two thirds of a warm-up per machine. For 53 machines in ten minutes, a warm-up must take about 10 s,
+or consecutive machines must share no shard. **I have not measured it at full load.**
+
+## The details that decide it
+
+- **Warm must be reachable.** The keeper called a shard warm once every summary covered its window at the same instant. With a plan version every ten
+  seconds and old history backfilled last, that instant may never come. Now only the summaries that existed when the shard was opened count. Moves use the same test.
+- **No deadlock.** Nobody waits for a peer that is stopping, so there is no cycle. The price is that two warm replicas which are told to stop together both go.
+  Ordering them would make a cluster's stop last a warm-up. With all eight processes signalled at once, no node waited more than 5 ms.
+- **A peer that has just been started has no port yet**, and looks like one that has gone for good. It gets 3 s. A node answers the question before it opens
+  its store, so a long replay does not look like silence. A peer that only hangs gets 15 s while the map has it up.
+- **Catching up counts too.** An operator who waits for nothing could otherwise stop a second of a shard's three copies while the first replays its log.
+  My first design asked whether a peer could serve reads now. But leases lapse while a cluster stops, so a node would have waited five minutes for one that
+  could never recover without it. The question is whether the peer has been ready since its start.
+- **What is left.** A restarted peer that cannot catch up, because no controller leads, holds a stopping node for the whole five minutes.
+
+## The rebuild timer
+
+The count towards `--rebuild-after` was the leader's own silence, so each election began it again: 5.5 minutes for 3. A time of death in the map would
+compare two controllers' clocks, and would count an outage of all controllers against a node that nobody was listening for. Instead the leader adds
+what it has listened to the member's entry every 5 s. The count can only be too low. It stands still while most nodes are down, and a new leader listens for 10 s
+itself before it acts on it. In the test no leader lasts as long as `--rebuild-after`; without the count, nothing was rebuilt in 60 s.
+
+## A stranger in an `up` cluster
+
+A member that was started by hand called a port that somebody's `tidemark up` had taken, joined, and wrote samples. Each run of `up` has a random realm, but
+a side with no realm talked to all, on purpose, so that a member could be added by hand. Now that needs the same secret on both sides, which nobody has by
+accident. Publishing the realm would have done too, but it changes at each run. Two clusters that are both started by hand with no secret can still be confused.
