@@ -9,6 +9,7 @@ import (
 
 	"harborline.example/tidemark/internal/cluster"
 	"harborline.example/tidemark/internal/cluster/controlapi"
+	"harborline.example/tidemark/internal/pulse"
 )
 
 type decommissionCmd struct {
@@ -34,10 +35,8 @@ func (cmd decommissionCmd) Run(c console) error {
 			fmt.Fprintln(c.err, printable(line))
 			shown = line
 		}
-		select {
-		case <-c.Done():
+		if !pulse.Sleep(c, time.Second) {
 			return fmt.Errorf("stopped watching; %s goes on leaving", cmd.Member)
-		case <-time.After(time.Second):
 		}
 		st = controlapi.ClusterStatus{}
 		if _, err := cmd.fetch(c, http.MethodGet, clusterPath, nil, &st); err != nil {

@@ -5,6 +5,8 @@ import (
 	"math/rand/v2"
 	"sync"
 	"time"
+
+	"harborline.example/tidemark/internal/pulse"
 )
 
 // signal wakes every goroutine that is waiting for it.
@@ -36,12 +38,7 @@ type kick chan struct{}
 
 func newKick() kick { return make(kick, 1) }
 
-func (k kick) send() {
-	select {
-	case k <- struct{}{}:
-	default:
-	}
-}
+func (k kick) send() { pulse.Wake(k) }
 
 // wait returns after a kick or about d, whichever is first, and reports whether ctx is still live. A d of 0 is for ever.
 // The time is jittered, so that a fleet which fails together does not retry together.

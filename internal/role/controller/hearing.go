@@ -11,6 +11,7 @@ import (
 	"harborline.example/tidemark/internal/cluster/feed"
 	"harborline.example/tidemark/internal/plan"
 	"harborline.example/tidemark/internal/plan/adopt"
+	"harborline.example/tidemark/internal/pulse"
 )
 
 // A leader cannot know that its log is not an old one, so it writes nothing until it has heard from every live node, or
@@ -159,7 +160,7 @@ func (l *leader) examine(s *session, mb cluster.Member, ours *feed.State) {
 		return
 	}
 	f.session, l.hearing.found = s, &f
-	wake(l.nudge)
+	pulse.Wake(l.nudge)
 }
 
 func (l *leader) fetchFrom(mb cluster.Member, ours *feed.State) (finding, error) {

@@ -16,6 +16,7 @@ import (
 	"harborline.example/tidemark/internal/cluster/fence"
 	"harborline.example/tidemark/internal/fault"
 	"harborline.example/tidemark/internal/plan/adopt"
+	"harborline.example/tidemark/internal/pulse"
 )
 
 const (
@@ -100,13 +101,6 @@ func (l *leader) run() {
 			pause += time.Duration(len(m.Members)) * pausePerMember
 		}
 		time.Sleep(pause)
-	}
-}
-
-func wake(ch chan struct{}) {
-	select {
-	case ch <- struct{}{}:
-	default:
 	}
 }
 
@@ -235,7 +229,7 @@ func (l *leader) wakeSessions(which func(*session) bool) {
 func (l *leader) wakeLocked(which func(*session) bool) {
 	for _, s := range l.sessions {
 		if which(s) {
-			wake(s.news)
+			pulse.Wake(s.news)
 		}
 	}
 }

@@ -11,6 +11,7 @@ import (
 	"harborline.example/tidemark/internal/cluster/controlapi"
 	"harborline.example/tidemark/internal/cluster/feed"
 	"harborline.example/tidemark/internal/fault"
+	"harborline.example/tidemark/internal/pulse"
 	"harborline.example/tidemark/internal/role/controller/consensus"
 )
 
@@ -196,7 +197,7 @@ func (l *leader) record(b controlapi.Beat) (s *session, observe, behind bool) {
 		l.noteLoadsLocked(state.Map, r.Loads)
 	}
 	if !l.hearing.settled || !s.listed(state.Map) || s.ahead(state) {
-		wake(l.nudge)
+		pulse.Wake(l.nudge)
 	}
 	l.noteHaltedLocked()
 	return s, observe, !b.Fetching && !s.forked && l.servesLocked(s, state) && b.Have.Plan < l.offeredLocked(s, state)

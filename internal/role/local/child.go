@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"harborline.example/tidemark/internal/cluster"
+	"harborline.example/tidemark/internal/pulse"
 )
 
 const (
@@ -62,9 +63,7 @@ func (c *child) supervise(ctx context.Context, deaths chan<- death) {
 		if d.retired() {
 			return
 		}
-		select {
-		case <-time.After(min(firstPause<<min(inARow-1, 8), lastPause)):
-		case <-ctx.Done():
+		if !pulse.Sleep(ctx, min(firstPause<<min(inARow-1, 8), lastPause)) {
 			return
 		}
 	}

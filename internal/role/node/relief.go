@@ -11,6 +11,7 @@ import (
 
 	"harborline.example/tidemark/internal/cluster"
 	"harborline.example/tidemark/internal/cluster/controlapi"
+	"harborline.example/tidemark/internal/pulse"
 	"harborline.example/tidemark/internal/role/process"
 )
 
@@ -48,10 +49,8 @@ func newRelief(stop context.Context, p *process.Process) *relief {
 // watchStart returns once the node has been ready, or is told to stop.
 func (r *relief) watchStart(ready func(context.Context) error, warm func() []cluster.ShardID) {
 	for ready(r.stop) != nil {
-		select {
-		case <-r.stop.Done():
+		if !pulse.Sleep(r.stop, askEvery/4) {
 			return
-		case <-time.After(askEvery / 4):
 		}
 	}
 	r.warm.Store(&warm)
@@ -86,11 +85,9 @@ func (r *relief) await(ctx context.Context, current func() *cluster.Map) {
 			r.p.Logger.Info("serving on until these peers have caught up and warmed their summaries; a second signal stops at once", "peers", fmt.Sprint(awaited))
 			logged = time.Now()
 		}
-		select {
-		case <-ctx.Done():
+		if !pulse.Sleep(ctx, askEvery) {
 			r.p.Logger.Warn("stopping although peers are not ready", "peers", fmt.Sprint(awaited), "waited", time.Since(began).Round(time.Second))
 			return
-		case <-time.After(askEvery):
 		}
 	}
 }

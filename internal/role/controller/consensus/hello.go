@@ -13,6 +13,7 @@ import (
 	"harborline.example/tidemark/internal/cluster"
 	"harborline.example/tidemark/internal/cluster/controlapi"
 	"harborline.example/tidemark/internal/fault"
+	"harborline.example/tidemark/internal/pulse"
 	"harborline.example/tidemark/internal/rpc"
 )
 
@@ -171,24 +172,15 @@ func (g *Group) run(ctx context.Context) {
 		a.addresses[addr] = true
 	}
 	for !g.arrive(ctx, a) {
-		if !pause(ctx, 100*time.Millisecond) {
+		if !pulse.Sleep(ctx, 100*time.Millisecond) {
 			return
 		}
 	}
-	for pause(ctx, time.Second) {
+	for pulse.Sleep(ctx, time.Second) {
 		g.rememberCluster()
 		if addr := g.LeaderAddress(); addr != "" && g.State() != raft.Leader {
 			g.greet(ctx, []string{addr}, g.hello())
 		}
-	}
-}
-
-func pause(ctx context.Context, d time.Duration) bool {
-	select {
-	case <-time.After(d):
-		return true
-	case <-ctx.Done():
-		return false
 	}
 }
 

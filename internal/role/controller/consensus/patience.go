@@ -6,6 +6,8 @@ import (
 	"time"
 
 	"github.com/hashicorp/raft"
+
+	"harborline.example/tidemark/internal/pulse"
 )
 
 const (
@@ -30,10 +32,7 @@ type timedDisk struct {
 
 func (d *timedDisk) note(began time.Time) {
 	d.slowest.Store(max(int64(time.Since(began)), d.slowest.Load()/2))
-	select {
-	case d.written <- struct{}{}:
-	default:
-	}
+	pulse.Wake(d.written)
 }
 
 func (d *timedDisk) Set(key, value []byte) error {
