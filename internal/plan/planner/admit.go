@@ -109,7 +109,7 @@ func (r *round) bids() []bid {
 		b.cost = estimate(w.leaf, demand.Size{Series: w.Series, Groups: w.Groups}, b.window, r.fleet.Map)
 		b.cost.Bytes, b.cost.Upkeep = max(b.cost.Bytes, past.cost.Bytes), max(b.cost.Upkeep, past.cost.Upkeep)
 		b.saved, b.removals = w.work.at(r.now)+past.saved.at(r.now), past.removals
-		all.Bytes, all.Upkeep = all.Bytes+b.cost.Bytes, all.Upkeep+b.cost.Upkeep
+		all = all.Plus(b.cost)
 		bids = append(bids, b)
 	}
 	roomForAll := r.share(all) <= 1
@@ -165,7 +165,7 @@ func (r *round) victims(b bid, tenants []tenant) (int, bool) {
 		if n == len(tenants) || tenants[n].worth >= limit {
 			return 0, false
 		}
-		need.Bytes, need.Upkeep = need.Bytes-tenants[n].cost.Bytes, need.Upkeep-tenants[n].cost.Upkeep
+		need = need.Minus(tenants[n].cost)
 	}
 }
 
@@ -175,7 +175,7 @@ func (r *round) limit(b bid) float64 {
 }
 
 func (r *round) fits(cost telemetry.Budget) bool {
-	return r.share(telemetry.Budget{Bytes: r.used.Bytes + cost.Bytes, Upkeep: r.used.Upkeep + cost.Upkeep}) <= 1
+	return r.share(r.used.Plus(cost)) <= 1
 }
 
 // share is the part of the scarcer budget that a cost takes.

@@ -22,7 +22,7 @@ func (l *lender) lends(b bid) bool {
 	if !l.counted {
 		l.count()
 	}
-	lent := telemetry.Budget{Bytes: l.lent.Bytes + b.cost.Bytes, Upkeep: l.lent.Upkeep + b.cost.Upkeep}
+	lent := l.lent.Plus(b.cost)
 	if l.share(lent) > maxLent || l.size >= MaxSummaries {
 		return false
 	}
@@ -33,7 +33,7 @@ func (l *lender) lends(b bid) bool {
 		if t.worth >= limit {
 			break
 		}
-		if owed.Bytes, owed.Upkeep = owed.Bytes-t.cost.Bytes, owed.Upkeep-t.cost.Upkeep; l.share(owed) <= 0 {
+		if owed = owed.Minus(t.cost); l.share(owed) <= 0 {
 			l.lent = lent
 			return true
 		}
@@ -45,7 +45,7 @@ func (l *lender) count() {
 	l.counted, l.young = true, l.tenantsWhere(func(u *usage) bool { return l.now.Sub(u.born) < MinLife && !u.borrowed })
 	for _, s := range l.plan.All() {
 		if u := l.usage[s.ID]; u.borrowed && l.state(s) == plan.Active && l.now.Sub(u.born) < MinLife {
-			l.lent.Bytes, l.lent.Upkeep = l.lent.Bytes+u.cost().Bytes, l.lent.Upkeep+u.cost().Upkeep
+			l.lent = l.lent.Plus(u.cost())
 		}
 	}
 }

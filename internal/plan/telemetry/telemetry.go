@@ -25,6 +25,12 @@ type Budget struct {
 	Upkeep time.Duration // CPU time a minute
 }
 
+// Plus returns the sum.
+func (b Budget) Plus(o Budget) Budget { return Budget{b.Bytes + o.Bytes, b.Upkeep + o.Upkeep} }
+
+// Minus returns the difference, which may be negative.
+func (b Budget) Minus(o Budget) Budget { return Budget{b.Bytes - o.Bytes, b.Upkeep - o.Upkeep} }
+
 // Report is one heartbeat's worth.
 type Report struct {
 	Demand   demand.Digest

@@ -10,6 +10,7 @@ import (
 	"github.com/prometheus/prometheus/util/annotations"
 
 	"harborline.example/tidemark/internal/read/partial"
+	"harborline.example/tidemark/internal/read/split"
 )
 
 // stage is one pointwise operation: a call to Prometheus, or else our own.
@@ -92,23 +93,14 @@ func binaryStage(n *parser.BinaryExpr, c float64, swapped bool) (stage, error) {
 }
 
 func arithmetic(op parser.ItemType, c float64, swapped bool) func(float64) float64 {
-	var f func(a, b float64) float64
 	switch op {
 	case parser.ADD:
 		return func(x float64) float64 { return x + c }
 	case parser.MUL:
 		return func(x float64) float64 { return x * c }
-	case parser.SUB:
-		f = func(a, b float64) float64 { return a - b }
-	case parser.DIV:
-		f = func(a, b float64) float64 { return a / b }
-	case parser.MOD:
-		f = math.Mod
-	case parser.POW:
-		f = math.Pow
-	case parser.ATAN2:
-		f = math.Atan2
-	default:
+	}
+	f := split.Arithmetic(op)
+	if f == nil {
 		return nil
 	}
 	if swapped {

@@ -43,9 +43,6 @@ func (o Op) String() string {
 	return [...]string{"none", "sum", "count", "min", "max", "avg", "group", "stddev", "stdvar", "quantile", "topk", "bottomk", "distinct", "samples"}[o]
 }
 
-// KeepsSeries reports whether the result consists of input series, under their own labels.
-func (o Op) KeepsSeries() bool { return o.PerSeries() || o == TopK || o == BottomK }
-
 // PerSeries reports whether each series is a group of its own.
 func (o Op) PerSeries() bool { return o == None || o == Samples }
 
