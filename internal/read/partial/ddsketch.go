@@ -95,6 +95,35 @@ func (s *Sketch) Add(x float64) {
 	*s = slices.Insert(bins, lo, bin{key, 1})
 }
 
+// addAll is Add for each value. Those within some four orders of magnitude of the first positive one are counted in an
+// array and merged in one pass, which spares each a search and perhaps an insertion.
+func (s *Sketch) addAll(values []float64) {
+	const fewValues, width = 32, 1024
+	first := slices.IndexFunc(values, func(x float64) bool { return x > 0 })
+	if len(values) < fewValues || first < 0 {
+		for _, x := range values {
+			s.Add(x)
+		}
+		return
+	}
+	var counts [width]uint32
+	base := keyOf(values[first]) - width/2
+	for _, x := range values {
+		if i := uint32(keyOf(x) - base); i < width {
+			counts[i]++
+		} else {
+			s.Add(x)
+		}
+	}
+	var bins [width]bin
+	n := 0
+	for i, count := range counts {
+		bins[n] = bin{base + int32(i), count}
+		n += int(min(count, 1))
+	}
+	s.merge(bins[:n])
+}
+
 // merge adds in place, from the back. Sketches of like data share most keys, so it seldom grows.
 func (s *Sketch) merge(src Sketch) {
 	bins, fresh, i := *s, 0, 0

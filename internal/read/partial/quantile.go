@@ -37,17 +37,16 @@ func (d *distribution) add(l *leaf.Leaf, x float64) {
 
 func (d *distribution) merge(l *leaf.Leaf, from object) {
 	src := from.(*distribution)
-	d.values = append(d.values, src.values...)
-	d.sketch.merge(src.sketch)
-	if len(d.sketch) > 0 || l.Sketch && len(d.values) > maxExactValues {
+	if d.sketch.merge(src.sketch); len(d.sketch) > 0 || l.Sketch && len(d.values)+len(src.values) > maxExactValues {
 		d.toSketch()
+		d.sketch.addAll(src.values)
+	} else {
+		d.values = append(d.values, src.values...)
 	}
 }
 
 func (d *distribution) toSketch() {
-	for _, x := range d.values {
-		d.sketch.Add(x)
-	}
+	d.sketch.addAll(d.values)
 	d.values = nil
 }
 

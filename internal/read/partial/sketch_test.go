@@ -195,3 +195,23 @@ func TestQuantileBySelectionEqualsQuantileBySorting(t *testing.T) {
 		}
 	})
 }
+
+func TestAddAllIsAddForEach(t *testing.T) {
+	for seed := range uint64(200) {
+		r := rand.New(rand.NewPCG(seed, 5))
+		var all, each Sketch
+		for range 3 {
+			values := make([]float64, r.IntN(600))
+			for i := range values {
+				if values[i] = math.Exp(float64(seed%12) * r.NormFloat64()); r.IntN(20) == 0 {
+					values[i] *= []float64{0, -1, math.NaN(), math.Inf(1), 1e-300, 1e303}[r.IntN(6)]
+				}
+				each.Add(values[i])
+			}
+			all.addAll(values)
+		}
+		if !slices.Equal(all, each) {
+			t.Fatalf("seed %d: got %v, want %v", seed, all, each)
+		}
+	}
+}
