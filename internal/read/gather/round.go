@@ -2,7 +2,6 @@ package gather
 
 import (
 	"context"
-	"errors"
 	"fmt"
 	"math/bits"
 	"slices"
@@ -288,83 +287,4 @@ func (c *call) summaryOnly() bool {
 
 func (c *call) wide() bool {
 	return slices.ContainsFunc(c.items, func(it item) bool { return it.job.wide })
-}
-
-// watch marks calls overdue, so that dispatch asks other replicas too, and ends a pause between attempts.
-func (r *round) watch(now time.Duration) {
-	if r.retryAt != 0 && now >= r.retryAt {
-		r.retryAt = 0
-		for _, j := range r.jobs {
-			j.forget()
-		}
-	}
-	for _, c := range r.flying {
-		age := now - c.sent
-		if age >= firstTick/2 {
-			r.g.probeIfQuiet(c.peer, now-min(age/2, goneSilence/4), now)
-		}
-		if cause := r.whyOverdue(c, age, now); cause != "" {
-			r.g.hedges.WithLabelValues(cause).Inc()
-			for _, it := range c.items {
-				it.missAll(c, outcome{pending: true})
-			}
-			c.overdue = true
-		}
-		if !c.hung && age >= r.hungLimit() {
-			r.abandonIfHung(c, now)
-		}
-	}
-}
-
-func (r *round) hungLimit() time.Duration {
-	return hungAfter*time.Duration(min(len(r.flying), mostHungWaits)) + 8*r.g.summaryTime.get() + 2*r.slowestSummary
-}
-
-var errHung = errors.New("the node does not finish the read")
-
-// abandonIfHung stops hoping for a call of which only summary reads are left, although its node may answer probes.
-// When all nodes are slow the usual time rises, so overload does not send everything down the exact path.
-func (r *round) abandonIfHung(c *call, now time.Duration) {
-	if slices.ContainsFunc(c.items, func(it item) bool { return !it.job.summary && it.job.left > 0 }) {
-		return
-	}
-	for _, it := range c.items {
-		it.missAll(c, outcome{err: errHung})
-	}
-	c.overdue, c.hung = true, true
-	c.peer.avoid(now)
-	r.g.summaryTime.add(goneSilence)
-}
-
-func (r *round) whyOverdue(c *call, age, now time.Duration) string {
-	// A wide read can keep every core of its node busy, probes included, and is costly to repeat.
-	if c.overdue || c.wide() && age < 4*minSilence {
-		return ""
-	}
-	straggles := len(r.flying) <= max(fewCalls, r.sent/4)
-	switch s := r.g.standing(c.peer, now); {
-	case s == gone:
-		return "silent"
-	case s == suspect && (!c.wide() || straggles && age >= 2*r.slowest) && r.g.hedgeCredit.Load() > -maxHedgeCredit:
-		r.g.hedgeCredit.Add(-hedgeCost / 2)
-		return "silent"
-	}
-	limit := 250*time.Millisecond + 4*r.slowest
-	if c.summaryOnly() {
-		limit = 2*minSilence + 8*r.g.summaryTime.get() + 2*max(r.g.usual.of(r.seed), r.slowestSummary)
-	}
-	if age < limit || !straggles || c.wide() && r.slowest == 0 || r.g.hedgeCredit.Load() < hedgeCost {
-		return ""
-	}
-	r.g.hedgeCredit.Add(-hedgeCost)
-	return "slow"
-}
-
-// avoidLosers remembers the nodes that a hedge overtook.
-func (r *round) avoidLosers() {
-	for _, c := range r.flying {
-		if c.overdue {
-			c.peer.avoid(r.g.now())
-		}
-	}
 }
