@@ -49,7 +49,7 @@ func TestAnExactQuantileNeedsRoomForItsRepliesOnlyOnce(t *testing.T) {
 func BenchmarkGiantJoin(b *testing.B) {
 	w := noisyWorld(b, 31_000)
 	g := engine.New(engine.Config{Source: w, Pool: &replay{world: w}, Now: w.Now, NoCache: true, Memory: 10 << 30})
-	req := lastHour(`sum by (version, method) (load * on (pod) group_left (version) max by (pod, version) (build_info))`, noon)
+	req := lastHour(`sum by (version, method) (load / on (pod) group_left (version) max by (pod, version) (build_info))`, noon)
 	ask := func() {
 		_, err := g.Query(b.Context(), req)
 		must(b, err)

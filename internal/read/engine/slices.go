@@ -23,6 +23,8 @@ const (
 	leastWidth = 2
 	// After a failure, the next slice is so many times narrower. It is cheap, and tells how wide the rest may be.
 	narrowing = 16
+	// Narrower slices spend most of their time on labels, so they may take nearly all of a query's limit to get so wide.
+	goodWidth = 32
 )
 
 // errWide means that so many steps of a query have not fitted before.
@@ -90,7 +92,8 @@ func (r *run) narrow(failed int) {
 // widen notes what a slice took, and aims the next at half of a query's limit. Part of the cost is for each series and
 // not for each step, so this errs on the narrow side, and the more so the narrower the slice was.
 func (r *run) widen(steps int, bytes int64) {
-	fits := min(int64(steps)*(r.memory.limit()/2)/max(bytes, 1), 2*MaxPoints)
+	within := func(room int64) int64 { return int64(steps) * room / max(bytes, 1) }
+	fits := min(max(within(r.memory.limit()/2), min(within(r.memory.limit()/8*7), goodWidth)), 2*MaxPoints)
 	if r.ceiling > 0 {
 		fits = min(fits, int64(r.ceiling))
 	}
