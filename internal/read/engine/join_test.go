@@ -111,8 +111,9 @@ func TestShardsJoinAsPrometheusDoes(t *testing.T) {
 	}
 }
 
+// A node's groups take 6 MB, so it spills them.
 func TestAJoinOnTheShardsNeedsLittleMemory(t *testing.T) {
-	g := noisyWorld(t, 400).gateway(engine.Config{Memory: 4 * 2 << 20})
+	g := noisyWorld(t, 1200).gateway(engine.Config{Memory: 4 * 8 << 20})
 	require.NotNil(t, g.check(lastHour(`sum by (version, method) (load * on (pod) group_left (version) build_info)`, noon)))
 	require.Equal(t, 1, g.total("engine_shard_joins"))
 	require.Zero(t, g.total("engine_queued_queries"))

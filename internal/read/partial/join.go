@@ -14,8 +14,12 @@ import (
 	"harborline.example/tidemark/internal/wire"
 )
 
-// joinEntryBytes is the size of a key's hash and the number of a spell.
-const joinEntryBytes = 12
+const (
+	// joinEntryBytes is the size of a key's hash and the number of a spell.
+	joinEntryBytes = 12
+	// spillBytes of groups still fit a core's cache.
+	spillBytes = 1 << 20
+)
 
 // Join is the side of a many-to-one join that is all ones, as shards need it to finish the aggregation above that join.
 //
@@ -197,6 +201,15 @@ func (t *Table) joiner() *joiner {
 		return nil
 	}
 	return t.extra.joiner
+}
+
+// Spill applies t's Join, if it has one, to its groups once they are large, and drops them. Their numbers are then void.
+func (t *Table) Spill() {
+	if j := t.joiner(); j != nil && t.held >= spillBytes {
+		j.merge(t)
+		clear(t.groups)
+		t.groups, t.extra.index, t.held = t.groups[:0], nil, 0
+	}
 }
 
 // Joined returns all that t was given, with its Join applied. It uses t up. Without a Join it returns t.

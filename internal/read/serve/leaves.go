@@ -84,6 +84,7 @@ type builder struct {
 func (b *builder) record(cost scan.Cost) error {
 	b.cost.Series += cost.Series
 	b.cost.Samples += cost.Samples
+	b.table.Spill()
 	was := b.bytes
 	b.bytes = b.table.Bytes()
 	return b.held.grow(int64(b.bytes - was))
