@@ -83,9 +83,9 @@ func (k *Keeper) convoyOf(first *run) []*run {
 func (k *Keeper) join(p *part, to int64) *run {
 	j, oldest, ok := k.nextJob(p)
 	p.mu.RLock()
-	apart := max(p.from-to, to-p.from)
+	near := p.usableLocked() && max(p.from-to, to-p.from) <= 2*paneSteps*p.summary.window.Step
 	p.mu.RUnlock()
-	if !ok || j.urgency == repairDirty || apart > 2*paneSteps*p.summary.window.Step {
+	if !ok || j.urgency == repairDirty || !near {
 		return nil
 	}
 	return p.beginRun(oldest)
