@@ -85,6 +85,20 @@ panels (126 MB of gzip) every 2 s, and 71 small queries a second. Three nodes an
 | loops | 32, 32, 30 | 71, 58, 57 | 499, 477, 506 | 805, 803, 708 |
 | loops and replies | 15, 16, 15 | 54, 82, 48 | 577, 485, 541 | 880, 858, 813 |
 
+## All of it together
+
+`--scale 0.015 --queries 6000 --seed 25 --warmup 120s --duration 120s`, four gateways, six nodes. One build with and without these changes, side by side on three cores each, and then with the cores swapped.
+
+| | without | with |
+|---|---|---|
+| range queries that missed, from cold | 37%, 37% | 22%, 21% |
+| panel p99, ms | 91, 94 | 89, 82 |
+| whole dashboard p99, ms | 121, 126 | 118, 96 |
+| cores | 0.91, 0.90 | 0.95, 0.88 |
+
+The waits are within this machine's noise. None of 347 checked answers differed. `tidemark-bench chaos` kept every promise through a paused, killed, cut-off and old gateway, a split,
+a restart without controllers, a killed node and a rolling restart.
+
 ## Left
 
 - My first try at that table sent 100 small queries a second, which made their summary hot. Their median went from 2.4 to 15 ms, waiting for shared rounds that had two queries each.
