@@ -156,9 +156,14 @@ func TestTheCacheOutlivesTheExactPathButNotItsSummary(t *testing.T) {
 }
 
 func TestRawSamplesObeyThePlanVersionToo(t *testing.T) {
+	t.Run("in a leaf of samples", func(t *testing.T) { readSamplesFromANodeThatIsBehind(t, "5m") })
+	t.Run("too long for a leaf", func(t *testing.T) { readSamplesFromANodeThatIsBehind(t, "50y") })
+}
+
+func readSamplesFromANodeThatIsBehind(t *testing.T, window string) {
 	w, g := anHour(t, engine.Config{})
 	w.load(noon, `other{i="0"} 1`)
-	req := engine.Request{Query: `quantile_over_time(scalar(min(g)) / 1000, {i="0", __name__!="g"}[5m])`, End: noon}
+	req := engine.Request{Query: `quantile_over_time(scalar(min(g)) / 1000, {i="0", __name__!="g"}[` + window + `])`, End: noon}
 	w.publish(w.nodes[:2], func(p *plan.Plan, d *plan.Delta) { w.summarize(engine.Request{Query: `min(g)`, End: noon}, same, p, d) })
 	g.awaitSummary(engine.Request{Query: `min(g)`, End: noon})
 
