@@ -15,6 +15,7 @@ import (
 	"github.com/prometheus/prometheus/model/value"
 	"github.com/prometheus/prometheus/storage"
 	"github.com/prometheus/prometheus/tsdb/chunkenc"
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"harborline.example/tidemark/internal/bench/benchtest"
@@ -213,8 +214,8 @@ func TestAPartCountsOnlyOnWhatAnotherHasAnnounced(t *testing.T) {
 
 	ctx, cancel := context.WithCancel(t.Context())
 	var conferring sync.WaitGroup
-	conferring.Go(func() { ahead.Confer(ctx, server.Client) })
-	conferring.Go(func() { behind.Confer(ctx, server.Client) })
+	conferring.Go(func() { assert.NoError(t, ahead.Confer(ctx, server.Client)) })
+	conferring.Go(func() { assert.NoError(t, behind.Confer(ctx, server.Client)) })
 	require.Eventually(t, func() bool { return ahead.Acked().Of(theirs[0]) >= origin }, time.Minute, 10*time.Millisecond)
 	cancel()
 	conferring.Wait()

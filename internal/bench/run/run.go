@@ -111,7 +111,12 @@ func (s *Session) live(ctx context.Context) error {
 	group, running := errgroup.WithContext(ctx)
 	writing, stopWriting := context.WithCancel(running)
 	group.Go(func() error { return s.Feed.Live(writing) })
-	group.Go(func() error { s.Feed.Confer(writing, s.Client); return nil })
+	group.Go(func() error {
+		if hidden := s.Feed.Confer(writing, s.Client); hidden != nil {
+			s.recordVerdict(check.Record{}, check.Verdict{Mismatch: hidden.Error()})
+		}
+		return nil
+	})
 	group.Go(func() error {
 		defer stopWriting()
 		return s.measure(running)
