@@ -1,0 +1,96 @@
+# Ingest first
+
+## The problem
+
+With three times the queries on 400 nodes, writes fell three minutes behind ([separate machines](scale.md)). [Pacing](shared-cores.md) bounded long scans
+and warm-up. It did not bound short exact reads, summary reads, upkeep, or anything on a gateway. A sender has one request in flight, so once an
+acknowledgement takes about a second its backlog only grows.
+
+## Method
+
+`tidemark-bench run --seed 23 --warmup 0s` against a fresh cluster with three gateways and 256 shards, in memory, with the generator on another core.
+Every figure is **one run on a shared machine**, whose load average was about 100 when I looked. The same build failed 41% and 56% of panels in two runs of D,
+the second while it was being traced. Other work landed between the builds. None of this has run on separate machines.
+
+| rig | cores | scale, history | queries a minute | spread |
+|---|---|---|---|---|
+| A | 10 nodes on 2, gateways on 2 | 0.04, 30 min | 100,000 | 4 |
+| C | 8 nodes on 1, gateways on 1 | 0.02, 20 min | 45,000 | 4 |
+| D | the same, with `GOMAXPROCS=4` | 0.03, 15 min | 24,000 | 3 |
+| E | 12 nodes and the gateways on 1 | 0.02, 15 min | 13,000 | 24 |
+| N, which is not overloaded once warm | as C | 0.02, 15 min | 5,000 | 4 |
+
+## Where a write waited
+
+Execution traces of 3 to 4 s on A, where the median acknowledgement took 24 s:
+
+| | three nodes | two gateways |
+|---|---|---|
+| most goroutines runnable at once | 163 to 594 | 2,678 to 2,980 |
+| a write goroutine's wait in Go's queue, mean and longest | 5 to 31 ms, 371 ms | 62 to 120 ms, 1,142 ms |
+| its longest wait for a lock | 30 to 879 ms | none, and 1,903 ms |
+| the longest assist to the collector, of any goroutine | 311 ms | 3,241 ms |
+
+A node's threads waited in the kernel ten times as long as they ran. So there are two queues, and their lengths multiply. Locks and assists were long only in the processes
+that were collecting. Each gateway had 13,000 goroutines, and every waiting round woke 20 times a second.
+
+## The options
+
+| rig, seconds | build | write p50 | write p99 | panels failed | from summaries |
+|---|---|---|---|---|---|
+| C, 80 | before | 24,038 | 43,238 | 48% | 9% |
+| C, 80 | 1 | 506 | 2,274 | 54% | 31% |
+| C, 80 | **7** | 399 | 2,229 | 48% | 35% |
+| D, 90 | before | 841 | 4,892 | 27% | 9% |
+| D, 90 | 1, twice | 440, 521 | 2,438, 3,815 | 41%, 56% | 31%, 25% |
+| D, 90 | 2 | 784 | 3,523 | 80% | 12% |
+| D, 90 | 3 | 2,274 | 11,511 | 81% | 14% |
+| D, 90 | 4 | 368 | 1,482 | 42% | 29% |
+| D, 240 | **7** | 317 | 1,773 | 30% | 62% |
+| E, 150 | before | up to 174,124 in a stretch; 74% never acknowledged | | 74% | 3% |
+| E, 150 | 3 | 2,142 | 12,971 | 54% | 42% |
+| E, 100 | 4 | 527 | 2,774 | 37% | 53% |
+| E, 100 and 80 | 5 | 287, 347 | 1,264, 2,079 | 46%, 61% | 48%, 34% |
+| E, 80 | 6 | 387 | 1,468 | 50% | 40% |
+| E, 150 | **7** | 387 | 2,274 | 42% | 51% |
+
+1. **A brake on exact reads** (aa66c3e). A probe times a timer and a yield in Go. Above 20 ms, exact reads get a falling share, and running summary reads and queries are
+   bounded. Old rounds tick less often, which I did not measure apart.
+2. **A short queue with a deadline on each node**, in place of the scaled backlog (9c4a3eb, removed in f945457). It lost. My guess is that nodes refuse different reads,
+   so that few queries get all their shards.
+3. Option 2, with a probe that also yields to the kernel. Exact reads sat at their floor, and writes still took seconds. On E, warm-up had 21% of the nodes' CPU,
+   upkeep 20%, summary reads 11% and exact reads 6%, and each kept a thread runnable.
+4. Option 1, with **a rate for each of the four kinds of work** and half the floor. On E the probe saw 10 ms with about 30 threads waiting for the core.
+5. That with the yielding probe (bd0e581), which saw 35 ms.
+6. A limit of 35 ms, and a slower fall (b5da69c).
+7. **Armed only by a slow write** (9840dd2). Kept.
+
+Not built: threads of low priority, which [lost before](shared-cores.md). And feedback from the gateway's write time alone, which a failover or a slow disk would trip.
+
+## The load that is no overload
+
+On N the cold start is the nodes' busiest time, and writes get through it. Each pair ran at the same time, on different cores.
+
+| build | panel p99, off and on | panels failed | write p99 | nodes' cores |
+|---|---|---|---|---|
+| 5 | 866, 1,882 | 0, 0 | 440, 407 | 0.45, 0.47 |
+| 6 | 1,215, failed | 0, 122 | 611, 761 | 0.56, 0.68 |
+| **7** | 1,721, 1,179 | 0, 0 | 467, 419 | 0.56, 0.51 |
+
+That is why the brake must be armed. With 7 it never came on while queries ran, so the differences in the last row are noise. In the last 30 s, the panels' p99 of
+each 10 s was 100 to 123 ms without it and 86 to 113 ms with it. That pair left 14 s between the history and the queries, and the others none: the import itself arms the brake.
+
+## Wrong guesses
+
+- That exact reads were the load to hold back. What counts is how many threads want a core, whatever they do.
+- That a late timer shows the kernel's queue.
+- That busy cores are reason enough to brake.
+
+## What is left
+
+- **The clusters did not climb all the way out.** On D, failed panels fell from 87% in the worst 10 s to about 11% after 200 s, with 85% from summaries and the nodes' core still
+  full. On E they stayed at 15 to 45%. I did not find the highest rate that these cores can serve warm, so these rates may be above it.
+- Where writes were only late, more reads now fail: 27% against 42% of panels on D, with option 4.
+- An alert rule with no summary is an exact read like any other. On E, 73% of them failed, against 49% before.
+- The acknowledgements' p99 is still about 2 s. It does not grow.
+- A node queues summary reads without limit. If they alone overload it, gateways give them up for the exact path.
