@@ -25,7 +25,7 @@ const maxNotes = 10
 
 // above evaluates what stands above the leaves, in the cheapest way that applies.
 func (r *run) above(ctx context.Context, p *pass) error {
-	leaves, notes, err := r.leafResults(p)
+	leaves, err := r.leafResults(p)
 	if err != nil {
 		return err
 	}
@@ -34,18 +34,18 @@ func (r *run) above(ctx context.Context, p *pass) error {
 		p.value = r.vectorValue(leaves[i])
 	} else if res, ok := r.columns(p, leaves); ok {
 		evaluator, p.value, timedFrom = "columns", r.vectorValue(res.Matrix), res.TimedFrom
-		notes.Merge(res.Notes)
+		p.raised = res.Notes
 	} else {
 		res := r.prometheus(ctx, p, leaves)
 		if res.Err != nil {
 			return engineError(ctx, res.Err)
 		}
 		evaluator, p.value = "prometheus", res.Value
-		notes.Merge(res.Warnings)
+		p.raised = res.Warnings
 	}
 	r.e.evaluations.WithLabelValues(evaluator).Inc()
-	p.notes = notes
-	for text, note := range notes {
+	p.notes = r.notesOf(p)
+	for text, note := range p.notes {
 		if errors.Is(note, annotations.HistogramQuantileForcedMonotonicityInfo) {
 			p.TimedFrom = timedFrom
 		} else {
@@ -63,19 +63,26 @@ func (r *run) columns(p *pass, leaves []promql.Matrix) (column.Result, bool) {
 }
 
 // leafResults returns each leaf's series at the times at which the expression above expects them.
-func (r *run) leafResults(p *pass) (leaves []promql.Matrix, notes annotations.Annotations, err error) {
+func (r *run) leafResults(p *pass) (leaves []promql.Matrix, err error) {
 	leaves = make([]promql.Matrix, len(p.answers))
 	points := 0
-	var noted []int
 	for i, part := range r.q.Parts {
 		res := &p.answers[i].Result
 		if read, use := part.Grids(p.Grid); read.Start != use.Start {
 			shift(res.Matrix, use.Start-read.Start)
 		}
-		if len(res.Notes) > 0 {
+		leaves[i], points = res.Matrix, points+res.Matrix.TotalSamples()
+	}
+	return leaves, r.memory.charge(points * pointBytes)
+}
+
+// notesOf returns the annotations of p's leaves and of the expression above them.
+func (r *run) notesOf(p *pass) (notes annotations.Annotations) {
+	var noted []int
+	for i := range p.answers {
+		if len(p.answers[i].Result.Notes) > 0 {
 			noted = append(noted, i)
 		}
-		leaves[i], points = res.Matrix, points+res.Matrix.TotalSamples()
 	}
 	// Of equal annotations the engine keeps the one that it meets last.
 	slices.SortFunc(noted, func(i, j int) int {
@@ -84,7 +91,7 @@ func (r *run) leafResults(p *pass) (leaves []promql.Matrix, notes annotations.An
 	for _, i := range noted {
 		notes.Merge(partial.Locate(p.answers[i].Result.Notes, r.q.Parts[i].Expr))
 	}
-	return leaves, notes, r.memory.charge(points * pointBytes)
+	return notes.Merge(p.raised)
 }
 
 func shift(m promql.Matrix, by int64) {

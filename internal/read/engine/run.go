@@ -70,6 +70,7 @@ type pass struct {
 	cache.Tail
 	value   parser.Value
 	notes   annotations.Annotations
+	raised  annotations.Annotations // those of notes that arose above the leaves
 	version uint64
 	answers []gather.Answer
 	keys    map[int]int // by leaf, the series of its join's info side, if the shards did that join

@@ -246,10 +246,10 @@ func (r *run) missed(i int, a *gather.Answer) {
 	r.misses[i] = miss{a.Miss, a.Unsketchable || r.misses[i].unsketchable}
 }
 
-// followedBy extends a pass, which may be nil, by the next slice. It leaves out the results, and drops the leaves'.
+// followedBy extends a pass, which may be nil, by the next slice. It leaves out the results, and drops the leaves' series.
 func (p *pass) followedBy(next *pass) *pass {
 	for i := range next.answers {
-		next.answers[i].Result = partial.Result{}
+		next.answers[i].Result = partial.Result{Notes: next.answers[i].Result.Notes}
 	}
 	if p == nil {
 		return next
@@ -257,10 +257,11 @@ func (p *pass) followedBy(next *pass) *pass {
 	p.Grid.N += next.Grid.N
 	p.version, p.ErrorBound, p.NearFloor = min(p.version, next.version), max(p.ErrorBound, next.ErrorBound), p.NearFloor || next.NearFloor
 	p.Changed, p.TimedFrom, p.Notes = min(p.Changed, next.Changed), min(p.TimedFrom, next.TimedFrom), appendNew(p.Notes, next.Notes)
-	p.notes.Merge(next.notes)
+	p.raised.Merge(next.raised)
 	for i := range p.answers {
 		a, b, s := &p.answers[i], &next.answers[i], &p.Sources[i]
 		a.From, a.To, a.Oldest, a.Floor = max(a.From, b.From), min(a.To, b.To), min(a.Oldest, b.Oldest), max(a.Floor, b.Floor)
+		a.Result.Notes.Merge(b.Result.Notes)
 		a.Series, a.Samples = max(a.Series, b.Series), a.Samples+b.Samples
 		s.Series, s.Groups = a.Series, max(s.Groups, next.Sources[i].Groups)
 		if b.FloorSum != s.FloorSum {
@@ -284,7 +285,7 @@ func earlier(a, b cluster.Position) cluster.Position {
 
 func (r *run) conclude(all *pass, results []promql.Matrix) *pass {
 	all.Matrix = concatenated(results)
-	all.value = all.Matrix
+	all.value, all.notes = all.Matrix, r.notesOf(all)
 	return all
 }
 

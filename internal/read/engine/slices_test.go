@@ -176,3 +176,18 @@ func TestSlicesOfARangeTooLongForALeafOfSamplesHaveSamples(t *testing.T) {
 	require.NotEmpty(t, m.check(req).Value)
 	require.Positive(t, m.total("engine_slices"))
 }
+
+// Only the first slices have samples for the second leaf.
+func TestSlicesBlameTheLastLeafThatRaisedAnAnnotation(t *testing.T) {
+	m := newMidway(t)
+	m.load(noon-55*minute, `g{i="brief"} 1 2 3`)
+	require.Len(t, m.check(lastHour(`sum(rate(g[1m])) or sum(rate(g{i="brief"}[1m]))`, noon)).Infos, 1)
+}
+
+// Prometheus runs the inner subquery at all times between the outer one's steps, and no slice has two of those.
+func TestASubqueryInsideASparseOneRunsBetweenItsSteps(t *testing.T) {
+	m := newMidway(t)
+	m.SliceAt(8)
+	m.load(noon-30*minute, `g{i="histogram"} {{count:1 sum:1 buckets:[1]}} stale`)
+	require.Len(t, m.check(lastHour(`count_over_time(count_over_time(sum(g)[1m:15s])[1m:20m])`, noon)).Warnings, 1)
+}
