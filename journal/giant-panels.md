@@ -28,7 +28,7 @@ I had expected trouble from series that collide across steps, but this Prometheu
 | case | what happens |
 |---|---|
 | `topk(scalar(k), x @ end())` | Prometheus takes `k` from the first step. Such queries are not sliced. The cache had the same bug for `topk(scalar(k), vector(1))`. |
-| a subquery whose range is shorter than the step | It also runs between its windows, and can warn or fail there. Slices of a query with a subquery now share a step. A cached tail still skips the gap before it. |
+| a subquery whose range is shorter than the step | It also runs between its windows, and can warn or fail there. Slices of a query with a subquery now share a step. So does a cached tail with its entry. |
 
 ## Joins on the shards (4676959)
 

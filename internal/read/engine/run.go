@@ -234,7 +234,16 @@ func (r *run) guess(old *cache.Entry) int {
 	if old == nil {
 		return 0
 	}
-	return old.Guess(r.want, r.changedSince(old.Read))
+	return old.Guess(r.want, r.changedSince(old.Read)) - r.overlap()
+}
+
+// overlap returns how many steps two parts of the range must share, if they are evaluated apart. A subquery also runs at
+// times that lie between its windows, where it can fail or warn.
+func (r *run) overlap() int {
+	if r.q.HasSubquery {
+		return 1
+	}
+	return 0
 }
 
 // changedSince guesses the first step that the writes since a read have touched.
@@ -322,7 +331,7 @@ func (r *run) describe(p *pass) {
 		}
 		p.ErrorBound = max(p.ErrorBound, a.Result.ErrorBound)
 		// A sample touches no step before its own time plus the leaf's offsets.
-		p.Changed = min(p.Changed, min(max(a.Oldest, -4*maxTime), 4*maxTime)+part.Delay())
+		p.Changed = min(p.Changed, min(max(a.Oldest, -4*maxTime), 4*maxTime)+part.Delay()-int64(r.overlap())*r.want.Step)
 		head, _ := part.Grids(r.want.Slice(-cache.HeadSteps, r.want.N))
 		p.NearFloor = p.NearFloor || head.Start-part.Leaf.Reach < a.Floor
 	}

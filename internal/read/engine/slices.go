@@ -130,8 +130,7 @@ func (r *run) evaluateInSlices(ctx context.Context, g leaf.Grid, since []cache.S
 	var all *pass
 	var results []promql.Matrix
 	for done := 0; all == nil || done < g.N; {
-		// A subquery also runs at times that lie between its windows, where it can fail or warn. So slices share a step.
-		shared := min(done, r.q.SubquerySteps(g), 1)
+		shared := min(done, r.overlap())
 		p, err := r.nextSlice(ctx, g.Slice(done-shared, g.N), since)
 		if err == nil && all == nil && p.Grid.N == g.N {
 			return p, nil

@@ -48,6 +48,8 @@ type Query struct {
 	Joins []Join
 	// Pinned is set if the query has an @ modifier.
 	Pinned bool
+	// HasSubquery is set if it has one, in a leaf or above.
+	HasSubquery bool
 	// Contextual is set if the split holds only for the Start, End and Step that it was made for.
 	Contextual bool
 	// FromStart is set if the answer depends on where the range starts, in a way that the split does not fix.
@@ -88,7 +90,8 @@ func (m Mode) Split(p parser.Parser, text string, t Times) (*Query, error) {
 	if expr, err = promql.PreprocessExpr(expr, time.UnixMilli(t.Start), time.UnixMilli(t.End), step); err != nil {
 		return nil, fault.Invalid("%w", err)
 	}
-	q.FromStart = freezesParameter(expr) || nestsInGaps(expr)
+	q.HasSubquery, q.FromStart = subqueryUse(expr)
+	q.FromStart = q.FromStart || freezesParameter(expr)
 	s := splitter{q: q, lookback: t.Lookback, mode: m, known: map[string]int{}}
 	q.Above = s.rewrite(expr, nil, true)
 	q.Joins = q.shardJoins(s.joins)
@@ -186,19 +189,19 @@ func freezesParameter(expr parser.Expr) (frozen bool) {
 	return frozen
 }
 
-// nestsInGaps reports whether a subquery lies inside one whose step is longer than its range. It then runs, and can fail or
-// warn, all the way from one of those steps to the next, but only if the range reaches both.
-func nestsInGaps(expr parser.Expr) (nests bool) {
+// subqueryUse reports whether expr has a subquery, and whether one lies inside another whose step is longer than its range.
+// It then runs, and can fail or warn, all the way from one of those steps to the next, but only if the range reaches both.
+func subqueryUse(expr parser.Expr) (has, inGaps bool) {
 	parser.Inspect(expr, func(node parser.Node, path []parser.Node) error {
 		if _, ok := node.(*parser.SubqueryExpr); ok {
-			nests = nests || slices.ContainsFunc(path, func(n parser.Node) bool {
+			has, inGaps = true, inGaps || slices.ContainsFunc(path, func(n parser.Node) bool {
 				outer, ok := n.(*parser.SubqueryExpr)
 				return ok && subqueryScope(nil, outer).step > outer.Range.Milliseconds()
 			})
 		}
 		return nil
 	})
-	return nests
+	return has, inGaps
 }
 
 func usesContext(e parser.Expr) bool {
