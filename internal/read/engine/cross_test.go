@@ -95,16 +95,28 @@ func (p *crossPanel) requests(now int64) (all []engine.Request) {
 
 // TestFeaturesCrossed is promise 6 where features meet: any expression, on any path, over data in any state.
 func TestFeaturesCrossed(t *testing.T) {
+	play := func(t *testing.T, seed uint64) *crossing {
+		c := newCrossing(t, seed)
+		for range c.rounds {
+			c.round()
+		}
+		c.tally()
+		return c
+	}
+	crossAll(t, play,
+		"exact exact", "cached exact", "cached mixed", "cached summary", "uncached summary", "hot summary", "error",
+		"shared reads", "cache hit", "cache longer_tail", "cache discarded", "evaluator columns", "evaluator prometheus",
+		"sliced exact", "sliced mixed", "sliced summary", "slices", "sliced cache hit", "shard joins")
+}
+
+// crossAll plays each seed, and demands that together they have seen the given paths.
+func crossAll(t *testing.T, play func(*testing.T, uint64) *crossing, paths ...string) {
 	var mu sync.Mutex
 	seen := map[string]int{}
 	for seed := *firstSeed; seed < *firstSeed+*crossings; seed++ {
 		t.Run(fmt.Sprint("seed ", seed), func(t *testing.T) {
 			t.Parallel()
-			c := newCrossing(t, seed)
-			for range c.rounds {
-				c.round()
-			}
-			c.tally()
+			c := play(t, seed)
 			mu.Lock()
 			defer mu.Unlock()
 			for what, n := range c.seen {
@@ -116,11 +128,7 @@ func TestFeaturesCrossed(t *testing.T) {
 		if t.Log(seen); t.Failed() || seen["crossings"] < 24 {
 			return
 		}
-		for _, path := range []string{
-			"exact exact", "cached exact", "cached mixed", "cached summary", "uncached summary", "hot summary", "error",
-			"shared reads", "cache hit", "cache longer_tail", "cache discarded", "evaluator columns", "evaluator prometheus",
-			"sliced exact", "sliced mixed", "sliced summary", "slices", "sliced cache hit", "shard joins",
-		} {
+		for _, path := range paths {
 			require.Positive(t, seen[path], "never seen: %s", path)
 		}
 		require.Less(t, seen["unstable"]+seen["judged in stages"]+seen["refused"], seen["answers"]/50, "too many answers were not judged whole")
@@ -182,6 +190,12 @@ func (s scale) crossing(t *testing.T, seed uint64) *crossing {
 
 // round lets time pass, with or without upkeep, changes the plan, and asks for every panel.
 func (c *crossing) round() {
+	c.advance()
+	c.askAll()
+	c.checkLookups()
+}
+
+func (c *crossing) advance() {
 	for range 1 + c.r.IntN(4) {
 		if c.now.Add(c.r.Int64N(9 * second)); c.r.IntN(30) == 0 {
 			c.now.Add(c.r.Int64N(c.leap))
@@ -201,8 +215,6 @@ func (c *crossing) round() {
 	}
 	c.now.Add(c.r.Int64N(4 * second))
 	c.deliver()
-	c.askAll()
-	c.checkLookups()
 }
 
 // settle gives warm-up a moment. Answers must be right whether or not it has ended.

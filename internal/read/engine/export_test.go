@@ -11,3 +11,12 @@ func (e *Engine) Crowd(bytes int64) { e.inUse.Add(bytes) }
 
 // JoinOnShards makes e send every join that it can to the shards, however small.
 func (e *Engine) JoinOnShards() { e.leastGain = -1 << 62 }
+
+// Held returns the bytes, turns and places in queues that running queries hold.
+func (e *Engine) Held() []int64 {
+	held := []int64{e.inUse.Load(), e.large.queries.Load(), int64(len(e.large.turns))}
+	for range e.large.loads.Range {
+		held = append(held, 1)
+	}
+	return held
+}

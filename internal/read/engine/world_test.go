@@ -27,6 +27,7 @@ import (
 	"harborline.example/tidemark/internal/read/oracle"
 	"harborline.example/tidemark/internal/read/serve"
 	"harborline.example/tidemark/internal/rpc"
+	"harborline.example/tidemark/internal/spare"
 	"harborline.example/tidemark/internal/store"
 	"harborline.example/tidemark/internal/store/storetest"
 )
@@ -42,6 +43,7 @@ type world struct {
 	now    atomic.Int64
 	plan   atomic.Pointer[plan.Plan]
 	calls  atomic.Int64
+	brake  *spare.Brake              // of the nodes
 	young  atomic.Bool               // turns backfill off
 	reopen sync.RWMutex              // held to replace a shard
 	data   map[string]*promql.Series // everything written, for the oracle
@@ -67,7 +69,7 @@ func (n ticking) Changed() <-chan struct{} {
 }
 
 func newWorld(tb testing.TB, layout placement.Layout) *world {
-	w := &world{tb: tb, pool: rpc.NewPool(nil), data: map[string]*promql.Series{}}
+	w := &world{tb: tb, pool: rpc.NewPool(nil), brake: spare.NewBrake(8, nil), data: map[string]*promql.Series{}}
 	w.plan.Store(plan.Empty())
 	w.m = &cluster.Map{Cluster: "test", Layout: layout, Copies: 3, Floor: math.MinInt64, Members: map[cluster.ID]cluster.Member{}}
 	st := storetest.NewStore(tb)
@@ -85,8 +87,8 @@ func newWorld(tb testing.TB, layout placement.Layout) *world {
 	}
 	for _, n := range w.nodes {
 		n.apply(w.Plan())
-		n.keeper = summary.New(summary.Config{Self: n.id, Control: ticking{n}, Shards: n, Now: w.Now, BackfillLimit: w.backfillLimit})
-		serve.New(serve.Config{Shards: n, Plans: n, Summaries: n.keeper}).Register(n.server)
+		n.keeper = summary.New(summary.Config{Self: n.id, Control: ticking{n}, Shards: n, Now: w.Now, BackfillLimit: w.backfillLimit, Brake: w.brake})
+		serve.New(serve.Config{Shards: n, Plans: n, Summaries: n.keeper, Brake: w.brake}).Register(n.server)
 	}
 	tb.Cleanup(w.close)
 	return w
@@ -226,18 +228,23 @@ func (w *world) gateway(cfg engine.Config) *gateway {
 	if cfg.Pool == nil {
 		cfg.Pool = w
 	}
-	cfg.Source, cfg.Now, cfg.Registerer = w, w.Now, g.registry
+	if cfg.Source == nil {
+		cfg.Source, cfg.Now = w, w.Now
+	}
+	cfg.Registerer = g.registry
 	g.Engine = engine.New(cfg)
 	return g
 }
 
 // count returns the counter of the gateway that has the given value for its one label.
-func (g *gateway) count(name, label string) int {
+func (g *gateway) count(name, label string) int { return g.labelled("engine_"+name, label) }
+
+func (g *gateway) labelled(name, label string) int {
 	families, err := g.registry.Gather()
 	must(g.w.tb, err)
 	for _, f := range families {
 		for _, m := range f.Metric {
-			if f.GetName() == "tidemark_engine_"+name+"_total" && m.Label[0].GetValue() == label {
+			if f.GetName() == "tidemark_"+name+"_total" && m.Label[0].GetValue() == label {
 				return int(m.Counter.GetValue())
 			}
 		}
