@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"harborline.example/tidemark/internal/fault"
+	"harborline.example/tidemark/internal/pulse"
 	"harborline.example/tidemark/internal/wire"
 )
 
@@ -146,10 +147,7 @@ func (p *Pool) run(to route, l *link) {
 	conn, err := p.dial(ctx, to.addr)
 	if err != nil {
 		l.fail(fault.Refused("cannot reach %s: %w", to.addr, err))
-		select {
-		case <-time.After(redialPause):
-		case <-ctx.Done():
-		}
+		pulse.Sleep(ctx, redialPause)
 		forget()
 		return
 	}

@@ -174,15 +174,10 @@ func (b *Brake) Wait(ctx context.Context, w Work) error {
 	b.mu.Lock()
 	wait := time.Until(b.next[w])
 	b.mu.Unlock()
-	if wait <= 0 {
-		return nil
-	}
-	select {
-	case <-time.After(wait):
-		return nil
-	case <-ctx.Done():
+	if wait > 0 && !pulse.Sleep(ctx, wait) {
 		return ctx.Err()
 	}
+	return nil
 }
 
 // Rest is Charge and then Wait, for background work.

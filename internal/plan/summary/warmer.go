@@ -11,6 +11,7 @@ import (
 	"sync"
 	"time"
 
+	"harborline.example/tidemark/internal/pulse"
 	"harborline.example/tidemark/internal/spare"
 )
 
@@ -105,10 +106,7 @@ func (w *warmer) len() int {
 // signal wakes one worker if there is work.
 func (w *warmer) signal() {
 	if w.len() > 0 {
-		select {
-		case w.wake <- struct{}{}:
-		default:
-		}
+		pulse.Wake(w.wake)
 	}
 }
 
@@ -138,10 +136,10 @@ func (k *Keeper) warm(ctx context.Context, share float64) {
 		}
 		runtime.Gosched()
 		if share > 0 && share < 1 && busy() {
-			pause(ctx, time.Duration(float64(worked)*(1/share-1)))
+			pulse.Sleep(ctx, time.Duration(float64(worked)*(1/share-1)))
 		}
 		for share == 0 && ctx.Err() == nil && (k.beingRead() || busy()) {
-			pause(ctx, busyPause)
+			pulse.Sleep(ctx, busyPause)
 		}
 		worked = 0
 	}
@@ -152,13 +150,6 @@ func (k *Keeper) rest(worked time.Duration) {
 	k.cfg.Brake.Charge(spare.WarmUp, worked)
 	k.cfg.Spare.Rest(worked)
 	k.cfg.Brake.Rest(spare.WarmUp, 0)
-}
-
-func pause(ctx context.Context, d time.Duration) {
-	select {
-	case <-time.After(d):
-	case <-ctx.Done():
-	}
 }
 
 // beingRead reports whether queries are coming in. Their gateway, or other nodes, may share this machine's cores.

@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"harborline.example/tidemark/internal/cluster"
+	"harborline.example/tidemark/internal/pulse"
 	"harborline.example/tidemark/internal/store"
 	"harborline.example/tidemark/internal/write/batch"
 	"harborline.example/tidemark/internal/write/replica"
@@ -93,7 +94,7 @@ func (h *Host) persist(f func() error) {
 		if failures%240 == 0 {
 			h.cfg.Logger.Error("the disk is failing, so this node acknowledges no writes", "err", err)
 		}
-		if !sleep(h.ctx, diskRetry) {
+		if !pulse.Sleep(h.ctx, diskRetry) {
 			return // and step will not let the Work finish
 		}
 	}

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"harborline.example/tidemark/internal/cluster"
+	"harborline.example/tidemark/internal/pulse"
 	"harborline.example/tidemark/internal/write/replica"
 )
 
@@ -75,7 +76,7 @@ func (g *gatherer) releaseLocked() (due []func(*replica.Node)) {
 func (h *Host) gather(size int, submit func(*replica.Node)) {
 	due, wait := h.gatherer.offer(submit, size, h.cfg.Control.Map(), time.Now())
 	if wait > 0 {
-		sleep(h.ctx, wait)
+		pulse.Sleep(h.ctx, wait)
 		due = h.gatherer.release()
 	}
 	if len(due) > 0 {

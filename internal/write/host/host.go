@@ -23,6 +23,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 
 	"harborline.example/tidemark/internal/cluster"
+	"harborline.example/tidemark/internal/pulse"
 	"harborline.example/tidemark/internal/rpc"
 	"harborline.example/tidemark/internal/spare"
 	"harborline.example/tidemark/internal/store"
@@ -140,7 +141,7 @@ func (h *Host) Close() error {
 // no shard back afterwards.
 func (h *Host) Leave(ctx context.Context) {
 	h.step((*replica.Node).Leave)
-	for done := false; !done && sleep(ctx, 20*time.Millisecond); {
+	for done := false; !done && pulse.Sleep(ctx, 20*time.Millisecond); {
 		done = true
 		h.step(func(n *replica.Node) { done = n.HandedOver() })
 	}
@@ -217,13 +218,3 @@ func (h *Host) led() (led []*slot) {
 }
 
 func (h *Host) now() time.Duration { return time.Since(h.origin) }
-
-// sleep waits for d, and returns false if ctx ends first.
-func sleep(ctx context.Context, d time.Duration) bool {
-	select {
-	case <-time.After(d):
-		return true
-	case <-ctx.Done():
-		return false
-	}
-}

@@ -30,19 +30,12 @@ func (h *Host) step(f func(*replica.Node)) bool {
 	f(h.node)
 	h.node.Flush()
 	if h.node.HasWork() {
-		signal(h.workReady)
+		pulse.Wake(h.workReady)
 	}
 	if h.node.HasProposals() {
-		signal(h.viewsReady)
+		pulse.Wake(h.viewsReady)
 	}
 	return true
-}
-
-func signal(c chan struct{}) {
-	select {
-	case c <- struct{}{}:
-	default:
-	}
 }
 
 // await waits for a signal, and returns false if the host closes first.
@@ -112,7 +105,7 @@ func (h *Host) runClock() {
 
 // runProposals takes the protocol's views to the controller, one batch at a time.
 func (h *Host) runProposals() {
-	for failing := false; h.await(h.viewsReady) && sleep(h.ctx, proposalGather); {
+	for failing := false; h.await(h.viewsReady) && pulse.Sleep(h.ctx, proposalGather); {
 		var proposals []cluster.Proposal
 		var before *cluster.Map
 		h.step(func(n *replica.Node) { proposals, before = n.Proposals(), h.m })
@@ -129,7 +122,7 @@ func (h *Host) runProposals() {
 			h.cfg.Logger.Warn("no controller takes this node's views, so some shards may wait", "shards", len(proposals), "err", err)
 		}
 		if failing = err != nil; failing || h.cfg.Control.Map() == before {
-			sleep(h.ctx, proposalRetry)
+			pulse.Sleep(h.ctx, proposalRetry)
 		}
 	}
 }

@@ -18,6 +18,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"harborline.example/tidemark/internal/cluster"
+	"harborline.example/tidemark/internal/pulse"
 	"harborline.example/tidemark/internal/rpc"
 	"harborline.example/tidemark/internal/store"
 	"harborline.example/tidemark/internal/wire"
@@ -304,13 +305,13 @@ func (r *rig) load() (stop func()) {
 	var clients sync.WaitGroup
 	for range 2 {
 		clients.Go(func() {
-			for sleep(ctx, 10*time.Millisecond) {
+			for pulse.Sleep(ctx, 10*time.Millisecond) {
 				r.tryWrite(r.shards())
 			}
 		})
 	}
 	clients.Go(func() {
-		for sleep(ctx, 20*time.Millisecond) {
+		for pulse.Sleep(ctx, 20*time.Millisecond) {
 			for i := range r.nodes {
 				for _, id := range r.shards() {
 					r.read(i, id)

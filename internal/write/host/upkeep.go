@@ -33,7 +33,7 @@ const (
 // runUpkeep keeps the log short and the retention floor moving.
 func (h *Host) runUpkeep() {
 	var behind int
-	for reportAt := h.now() + reportEvery; sleep(h.ctx, pulse.Until(min(time.Second, h.cfg.CheckpointEvery/4))); {
+	for reportAt := h.now() + reportEvery; pulse.Sleep(h.ctx, pulse.Until(min(time.Second, h.cfg.CheckpointEvery/4))); {
 		if h.now() >= reportAt {
 			reportAt, behind = h.now()+reportEvery, h.reportBehind(behind)
 		}
@@ -151,7 +151,7 @@ func (h *Host) awaitCommit(id cluster.ShardID, pos cluster.Position) bool {
 	for deadline := h.now() + commitWait; h.now() < deadline; {
 		var done, possible bool
 		h.step(func(n *replica.Node) { done, possible = n.Committed(id, pos) })
-		if done || !possible || !sleep(h.ctx, replica.TickEvery/2) {
+		if done || !possible || !pulse.Sleep(h.ctx, replica.TickEvery/2) {
 			return done
 		}
 	}

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"harborline.example/tidemark/internal/cluster"
+	"harborline.example/tidemark/internal/pulse"
 	"harborline.example/tidemark/internal/write/batch"
 )
 
@@ -85,10 +86,7 @@ func (w *Writer) keepDetour(to cluster.Member, relays []string) {
 			w.cfg.Logger.Warn("a node answers only through another, so its writes go that way", "node", to.ID, "via", relays[0])
 			w.detours.set(to.Address, relays[0])
 		}
-		select {
-		case <-time.After(probePatience):
-		case <-w.ctx.Done():
-		}
+		pulse.Sleep(w.ctx, probePatience)
 	}
 }
 

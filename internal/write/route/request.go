@@ -4,14 +4,12 @@ import (
 	"errors"
 	"fmt"
 	"math"
-	"slices"
 	"time"
 
 	"github.com/prometheus/prometheus/model/histogram"
 	"github.com/prometheus/prometheus/model/labels"
 
 	"harborline.example/tidemark/internal/cluster"
-	"harborline.example/tidemark/internal/fault"
 	"harborline.example/tidemark/internal/wire"
 	"harborline.example/tidemark/internal/write/batch"
 )
@@ -164,54 +162,6 @@ func (r *Request) Release() {
 	w.requests.Put(r)
 }
 
-// reserve changes the request's share of the Writer's memory without waiting,
-// since requests that hold memory and wait for more would deadlock.
-func (r *Request) reserve(size int64) bool {
-	more := min(size, r.w.cfg.Memory) - min(r.reserved, r.w.cfg.Memory)
-	switch {
-	case more <= 0:
-		repaid := min(-more, r.borrowed)
-		r.borrowed -= repaid
-		r.w.spare.Release(repaid)
-		r.w.memory.Release(-more - repaid)
-	case r.w.memory.TryAcquire(more):
-	case r.w.borrow(more, size):
-		r.borrowed += more
-	default:
-		return false
-	}
-	r.reserved = size
-	r.w.metrics.held.Add(float64(more))
-	return true
-}
-
-// Reserve raises what Begin reserved to size, for a decoder that learns the size
-// of a body as it reads.
-func (r *Request) Reserve(size int64) error {
-	if limit := r.w.maxRequest(); size > limit {
-		return tooLarge(limit)
-	}
-	if size > r.reserved && !r.reserve(size) {
-		return errNoMemory
-	}
-	return nil
-}
-
-// Hold counts bytes that the decoder keeps until the request is released.
-func (r *Request) Hold(size int64) { r.held += size }
-
-// Full reports whether the request has outgrown its limit, or the memory that is
-// free. The decoder must then stop, and Resolve will fail.
-func (r *Request) Full() bool { return r.size+r.held > r.reserved && r.grow() != nil }
-
-// grow reserves what the request holds, and an eighth more. Its error sticks.
-func (r *Request) grow() error {
-	if size := r.size + r.held; r.full == nil {
-		r.full = r.Reserve(max(size, min(size+size/8, r.w.maxRequest())))
-	}
-	return r.full
-}
-
 // Series starts a series, to which the next samples belong. One with no samples
 // is ignored.
 func (r *Request) Series(key Key, token uint32) {
@@ -304,92 +254,4 @@ func (r *Request) reject(series int, t int64, reason string, why error) {
 	if _, isClaim := r.body.(claimBody); !isClaim { // a standby loses every turn, which is no fault
 		r.w.metrics.rejected.WithLabelValues(reason).Inc()
 	}
-}
-
-// Resolve finds each series' shard, asking body for the labels of new ones. The
-// request keeps body, but Commit needs it only when something goes wrong. After
-// an error nothing has been stored.
-func (r *Request) Resolve(body Body) error {
-	if r.unjudged {
-		return fault.Refused("this gateway's clock is behind the cluster's, so it cannot tell whether a sample is in the future")
-	}
-	r.dropUnused()
-	r.body = body
-	r.w.series.lookUp(r.series)
-	if err := errors.Join(r.defineUnknown(), r.resolveMetadata()); err != nil {
-		return err
-	}
-	if r.Full() {
-		return r.full
-	}
-	r.reserve(r.size + r.held) // gives back the rest
-	return nil
-}
-
-func tooLarge(limit int64) error {
-	return fault.Limit("the request takes more than %d MiB once decoded: send smaller batches", limit>>20)
-}
-
-// defineUnknown builds the labels of the series that have no ref, and drops the
-// samples of those whose labels are invalid.
-func (r *Request) defineUnknown() error {
-	var firstBad error
-	for i := 0; i < len(r.series) && !r.Full(); i++ {
-		s := &r.series[i]
-		if s.ref != noRef || s.bad {
-			continue
-		}
-		var (
-			lset labels.Labels
-			err  error
-		)
-		if r.list, err = r.body.Labels(r.list[:0], s.token); err == nil {
-			lset, err = canonical(r.list, &r.scratch)
-		} else if !errors.Is(err, ErrBadRefs) {
-			return err
-		}
-		if s.bad = err != nil; s.bad {
-			if firstBad == nil {
-				firstBad = fmt.Errorf("invalid labels: %w", err)
-			}
-			continue
-		}
-		s.shard = r.layout.ShardOf(lset)
-		r.defines = append(r.defines, define{uint32(i), lset})
-		r.size += seriesBytes + labelCopies*int64(lset.ByteSize())
-	}
-	if firstBad != nil {
-		drop := func(series uint32, t int64) bool {
-			if r.series[series].bad {
-				r.reject(int(series), t, "invalid_labels", firstBad)
-			}
-			return r.series[series].bad
-		}
-		r.floats = slices.DeleteFunc(r.floats, func(s floatSample) bool { return drop(s.series, s.t) })
-		r.histograms = slices.DeleteFunc(r.histograms, func(s histogramSample) bool { return drop(s.series, s.t) })
-	}
-	return nil
-}
-
-// resolveMetadata keeps the metadata that no shard has been sent lately.
-// Metadata that is not valid is dropped, as it must not cost a sender its samples.
-func (r *Request) resolveMetadata() error {
-	period := uint64(r.newest / describePeriod.Milliseconds())
-	seen := map[Key]bool{}
-	for _, a := range r.announced {
-		key := a.key.With(period)
-		if r.w.described.get(key).ref != noRef || seen[key] || r.Full() {
-			continue
-		}
-		seen[key] = true
-		md, err := r.body.Metadata(a.token)
-		if err != nil {
-			return err
-		}
-		if md.Name != "" && validMetadata(md.Name, md.Unit, md.Help) {
-			r.descriptions = append(r.descriptions, description{key, r.layout.HomeOf(md.Name), md})
-		}
-		r.size += seriesBytes + labelCopies*int64(len(md.Name)+len(md.Unit)+len(md.Help))
-	}
-	return nil
 }

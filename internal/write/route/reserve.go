@@ -1,0 +1,57 @@
+package route
+
+import (
+	"harborline.example/tidemark/internal/fault"
+)
+
+// reserve changes the request's share of the Writer's memory without waiting,
+// since requests that hold memory and wait for more would deadlock.
+func (r *Request) reserve(size int64) bool {
+	more := min(size, r.w.cfg.Memory) - min(r.reserved, r.w.cfg.Memory)
+	switch {
+	case more <= 0:
+		repaid := min(-more, r.borrowed)
+		r.borrowed -= repaid
+		r.w.spare.Release(repaid)
+		r.w.memory.Release(-more - repaid)
+	case r.w.memory.TryAcquire(more):
+	case r.w.borrow(more, size):
+		r.borrowed += more
+	default:
+		return false
+	}
+	r.reserved = size
+	r.w.metrics.held.Add(float64(more))
+	return true
+}
+
+// Reserve raises what Begin reserved to size, for a decoder that learns the size
+// of a body as it reads.
+func (r *Request) Reserve(size int64) error {
+	if limit := r.w.maxRequest(); size > limit {
+		return tooLarge(limit)
+	}
+	if size > r.reserved && !r.reserve(size) {
+		return errNoMemory
+	}
+	return nil
+}
+
+// Hold counts bytes that the decoder keeps until the request is released.
+func (r *Request) Hold(size int64) { r.held += size }
+
+// Full reports whether the request has outgrown its limit, or the memory that is
+// free. The decoder must then stop, and Resolve will fail.
+func (r *Request) Full() bool { return r.size+r.held > r.reserved && r.grow() != nil }
+
+// grow reserves what the request holds, and an eighth more. Its error sticks.
+func (r *Request) grow() error {
+	if size := r.size + r.held; r.full == nil {
+		r.full = r.Reserve(max(size, min(size+size/8, r.w.maxRequest())))
+	}
+	return r.full
+}
+
+func tooLarge(limit int64) error {
+	return fault.Limit("the request takes more than %d MiB once decoded: send smaller batches", limit>>20)
+}

@@ -1,0 +1,95 @@
+package route
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+
+	"github.com/prometheus/prometheus/model/labels"
+
+	"harborline.example/tidemark/internal/fault"
+)
+
+// Resolve finds each series' shard, asking body for the labels of new ones. The
+// request keeps body, but Commit needs it only when something goes wrong. After
+// an error nothing has been stored.
+func (r *Request) Resolve(body Body) error {
+	if r.unjudged {
+		return fault.Refused("this gateway's clock is behind the cluster's, so it cannot tell whether a sample is in the future")
+	}
+	r.dropUnused()
+	r.body = body
+	r.w.series.lookUp(r.series)
+	if err := errors.Join(r.defineUnknown(), r.resolveMetadata()); err != nil {
+		return err
+	}
+	if r.Full() {
+		return r.full
+	}
+	r.reserve(r.size + r.held) // gives back the rest
+	return nil
+}
+
+// defineUnknown builds the labels of the series that have no ref, and drops the
+// samples of those whose labels are invalid.
+func (r *Request) defineUnknown() error {
+	var firstBad error
+	for i := 0; i < len(r.series) && !r.Full(); i++ {
+		s := &r.series[i]
+		if s.ref != noRef || s.bad {
+			continue
+		}
+		var (
+			lset labels.Labels
+			err  error
+		)
+		if r.list, err = r.body.Labels(r.list[:0], s.token); err == nil {
+			lset, err = canonical(r.list, &r.scratch)
+		} else if !errors.Is(err, ErrBadRefs) {
+			return err
+		}
+		if s.bad = err != nil; s.bad {
+			if firstBad == nil {
+				firstBad = fmt.Errorf("invalid labels: %w", err)
+			}
+			continue
+		}
+		s.shard = r.layout.ShardOf(lset)
+		r.defines = append(r.defines, define{uint32(i), lset})
+		r.size += seriesBytes + labelCopies*int64(lset.ByteSize())
+	}
+	if firstBad != nil {
+		drop := func(series uint32, t int64) bool {
+			if r.series[series].bad {
+				r.reject(int(series), t, "invalid_labels", firstBad)
+			}
+			return r.series[series].bad
+		}
+		r.floats = slices.DeleteFunc(r.floats, func(s floatSample) bool { return drop(s.series, s.t) })
+		r.histograms = slices.DeleteFunc(r.histograms, func(s histogramSample) bool { return drop(s.series, s.t) })
+	}
+	return nil
+}
+
+// resolveMetadata keeps the metadata that no shard has been sent lately.
+// Metadata that is not valid is dropped, as it must not cost a sender its samples.
+func (r *Request) resolveMetadata() error {
+	period := uint64(r.newest / describePeriod.Milliseconds())
+	seen := map[Key]bool{}
+	for _, a := range r.announced {
+		key := a.key.With(period)
+		if r.w.described.get(key).ref != noRef || seen[key] || r.Full() {
+			continue
+		}
+		seen[key] = true
+		md, err := r.body.Metadata(a.token)
+		if err != nil {
+			return err
+		}
+		if md.Name != "" && validMetadata(md.Name, md.Unit, md.Help) {
+			r.descriptions = append(r.descriptions, description{key, r.layout.HomeOf(md.Name), md})
+		}
+		r.size += seriesBytes + labelCopies*int64(len(md.Name)+len(md.Unit)+len(md.Help))
+	}
+	return nil
+}
