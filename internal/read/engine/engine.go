@@ -210,12 +210,7 @@ func (e *Engine) countGateways(m *cluster.Map) {
 		return
 	}
 	e.counted.Store(m)
-	n := 0
-	for _, member := range m.Members {
-		if member.Role == cluster.Gateway && member.State != cluster.Down {
-			n++
-		}
-	}
+	n := m.CountLive(cluster.Gateway)
 	e.splits.ShareLoad(n)
 	e.results.ShareLoad(n)
 }

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"harborline.example/tidemark/internal/plan/demand"
+	"harborline.example/tidemark/internal/pulse"
 	"harborline.example/tidemark/internal/read/gather"
 )
 
@@ -59,10 +60,8 @@ func (e *Engine) awaitSummaries(ctx context.Context, q *query, req Request, dash
 		}
 	}
 	for wait := slowAfter; !e.covered(ctx, q, req); wait += wait / 16 {
-		select {
-		case <-ctx.Done():
+		if !pulse.Sleep(ctx, wait) {
 			return ctx.Err()
-		case <-time.After(wait):
 		}
 	}
 	return errOvertaken

@@ -20,6 +20,7 @@ import (
 	"harborline.example/tidemark/internal/cluster"
 	"harborline.example/tidemark/internal/fault"
 	"harborline.example/tidemark/internal/plan"
+	"harborline.example/tidemark/internal/pulse"
 	"harborline.example/tidemark/internal/rpc"
 )
 
@@ -114,10 +115,8 @@ func (g *Gatherer) Cluster(ctx context.Context) (*cluster.Map, *plan.Plan, error
 		if g.now()-began >= g.cfg.Patience {
 			return nil, nil, fault.Refused("this gateway has not yet learned the shard map and the plan")
 		}
-		select {
-		case <-ctx.Done():
+		if !pulse.Sleep(ctx, retryPause) {
 			return nil, nil, ctx.Err()
-		case <-time.After(retryPause):
 		}
 	}
 }

@@ -1,6 +1,10 @@
 package gather
 
-import "sync"
+import (
+	"sync"
+
+	"harborline.example/tidemark/internal/pulse"
+)
 
 // largeReply is about the size, in bytes, from which merging a reply while others are due is worth a wake-up.
 const largeReply = 4 << 10
@@ -28,14 +32,7 @@ func (in *inbox) put(c *call) {
 	defer in.mu.Unlock()
 	in.returned = append(in.returned, c)
 	if in.due--; in.due == 0 || in.prompt || c.err != nil || len(c.reply) >= largeReply {
-		in.wake()
-	}
-}
-
-func (in *inbox) wake() {
-	select {
-	case in.ready <- struct{}{}:
-	default:
+		pulse.Wake(in.ready)
 	}
 }
 

@@ -1,6 +1,9 @@
 package gather
 
-import "harborline.example/tidemark/internal/rpc"
+import (
+	"harborline.example/tidemark/internal/pulse"
+	"harborline.example/tidemark/internal/rpc"
+)
 
 // offers is a round's account of the large replies that nodes have announced.
 type offers struct {
@@ -17,7 +20,7 @@ func (r *round) offered(c *call, o rpc.Offer) {
 		return
 	}
 	c.offer.Store(&o)
-	r.inbox.wake()
+	pulse.Wake(r.inbox.ready)
 }
 
 // fetchOffers charges for the announced replies, so that a query which cannot hold them ends before they have moved.

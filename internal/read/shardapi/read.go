@@ -61,7 +61,7 @@ func (r *Request) Append(b []byte) []byte {
 		b = binary.AppendUvarint(b, uint64(rd.Summary))
 		b = binary.AppendUvarint(b, uint64(len(rd.Shards)))
 		for _, a := range rd.Shards {
-			b = appendPosition(binary.AppendUvarint(b, uint64(a.ID)), a.Since)
+			b = a.Since.Append(binary.AppendUvarint(b, uint64(a.ID)))
 		}
 		if b = wire.AppendBool(b, rd.Join != nil); rd.Join != nil {
 			b = rd.Join.Append(b)
@@ -115,7 +115,7 @@ func (d decoder) read(leafOf func([]byte) (*leaf.Leaf, error)) Read {
 		Grid:    leaf.ReadGrid(d.Reader),
 		Cover:   leaf.ReadGrid(d.Reader),
 		Summary: plan.ID(d.Uvarint()),
-		Shards:  list(d, func() Ask { return Ask{ID: d.shard(), Since: d.position()} }),
+		Shards:  list(d, func() Ask { return Ask{ID: d.shard(), Since: cluster.ReadPosition(d.Reader)} }),
 	}
 	if d.Bool() {
 		rd.Join = partial.ReadJoin(d.Reader, l, rd.Grid)

@@ -88,7 +88,7 @@ func appendAttests(b []byte, as []Attest) []byte {
 	for _, a := range as {
 		b = binary.AppendUvarint(b, uint64(a.ID))
 		b = append(b, byte(a.Status))
-		b = appendPosition(b, a.Position)
+		b = a.Position.Append(b)
 		b = binary.AppendVarint(b, a.Oldest-prev.Oldest)
 		b = binary.AppendVarint(b, a.Floor-prev.Floor)
 		b = binary.AppendVarint(b, a.From-prev.From)
@@ -96,10 +96,6 @@ func appendAttests(b []byte, as []Attest) []byte {
 		prev = a
 	}
 	return b
-}
-
-func appendPosition(b []byte, p cluster.Position) []byte {
-	return binary.AppendUvarint(binary.AppendUvarint(b, uint64(p.Epoch)), p.Index)
 }
 
 func appendShards(b []byte, ids []cluster.ShardID) []byte {
@@ -152,17 +148,13 @@ func enum[T ~uint8](d decoder, last T) T {
 
 func (d decoder) shard() cluster.ShardID { return cluster.ShardID(d.Uvarint()) }
 
-func (d decoder) position() cluster.Position {
-	return cluster.Position{Epoch: uint32(d.Uvarint()), Index: d.Uvarint()}
-}
-
 func (d decoder) attests() []Attest {
 	var a Attest
 	return list(d, func() Attest {
 		a = Attest{
 			ID:       d.shard(),
 			Status:   enum(d, NotCovered),
-			Position: d.position(),
+			Position: cluster.ReadPosition(d.Reader),
 			Oldest:   a.Oldest + d.Varint(),
 			Floor:    a.Floor + d.Varint(),
 			From:     a.From + d.Varint(),
