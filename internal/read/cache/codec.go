@@ -43,7 +43,7 @@ func (e *Entry) Append(b []byte) []byte {
 		b = appendInts(binary.AppendUvarint(b, uint64(s.Summary)), s.FloorSum, s.Series, s.Groups)
 		b = binary.AppendUvarint(b, uint64(len(s.Positions)))
 		for _, p := range s.Positions {
-			b = binary.AppendUvarint(binary.AppendUvarint(b, uint64(p.Epoch)), p.Index)
+			b = p.Append(b)
 		}
 	}
 	b = binary.AppendUvarint(b, uint64(len(e.columns)))
@@ -79,7 +79,7 @@ func ReadEntry(r *wire.Reader, key Key) *Entry {
 		s := Source{Summary: plan.ID(r.Uvarint()), FloorSum: r.Varint(), Series: r.Varint(), Groups: r.Varint()}
 		s.Positions = make([]cluster.Position, r.Count())
 		for i := range s.Positions {
-			s.Positions[i] = cluster.Position{Epoch: uint32(r.Uvarint()), Index: r.Uvarint()}
+			s.Positions[i] = cluster.ReadPosition(r)
 		}
 		e.Sources = append(e.Sources, s)
 	}
