@@ -4,6 +4,7 @@ import (
 	"slices"
 	"syscall"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -20,6 +21,15 @@ func TestTheFleetIsListedWithNoController(t *testing.T) {
 	rig.Until(t, "the controller dies", c.Controllers[0].Exited)
 	rig.Until(t, "the gateway notices", func() bool { return c.Metric("tidemark_member_controller_connected") == 0 })
 	require.False(t, c.Plan().Measured)
+	// The version has only reached its nodes, which apply it after the controller's death. The gateway keeps an answer for a second.
+	rig.Until(t, "two nodes apply the version", func() bool {
+		applied := 0.0
+		for _, n := range c.Nodes {
+			applied += c.At(n.HTTP).Metric("tidemark_member_plan_version")
+		}
+		return applied >= 2
+	})
+	time.Sleep(time.Second)
 
 	// line waits until a member is listed in a state.
 	line := func(id string, state cluster.State) (mb controlapi.MemberStatus) {
