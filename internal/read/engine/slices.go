@@ -129,7 +129,7 @@ func (r *run) evaluateInSlices(ctx context.Context, g leaf.Grid, since []cache.S
 	}
 	var all *pass
 	var results []promql.Matrix
-	for done := 0; all == nil || done < g.N; {
+	for done, pinned := 0, 0; all == nil || done < g.N; {
 		shared := min(done, r.overlap())
 		p, err := r.nextSlice(ctx, g.Slice(done-shared, g.N), since)
 		if err == nil && all == nil && p.Grid.N == g.N {
@@ -137,7 +137,9 @@ func (r *run) evaluateInSlices(ctx context.Context, g leaf.Grid, since []cache.S
 		}
 		if err == nil {
 			p.skip(shared)
-			err = r.kept.charge(2 * answerBytes(p.Matrix)) // once more for joining them
+			was := pinned
+			pinned = r.fixedBytes()
+			err = r.kept.charge(2*answerBytes(p.Matrix) + pinned - was) // the answer once more for joining them
 		}
 		if err == nil {
 			err = r.judgeSlice(all, p)
@@ -188,6 +190,13 @@ func (p *pass) skip(steps int) {
 		s.Histograms = slices.DeleteFunc(s.Histograms, func(at promql.HPoint) bool { return at.T < p.Grid.Start })
 	}
 	p.Matrix = slices.DeleteFunc(p.Matrix, func(s promql.Series) bool { return len(s.Floats)+len(s.Histograms) == 0 })
+}
+
+func (r *run) fixedBytes() (bytes int) {
+	for _, res := range r.fixed {
+		bytes += answerBytes(res.Matrix)
+	}
+	return bytes
 }
 
 func answerBytes(m promql.Matrix) (bytes int) {
@@ -245,10 +254,13 @@ func (r *run) missed(i int, a *gather.Answer) {
 	r.misses[i] = miss{a.Miss, a.Unsketchable || r.misses[i].unsketchable}
 }
 
-// followedBy extends a pass, which may be nil, by the next slice. It leaves out the results, and drops the leaves' series.
+// followedBy extends a pass, which may be nil, by the next slice. It leaves out the results, and drops the leaves' series and samples.
 func (p *pass) followedBy(next *pass) *pass {
 	for i := range next.answers {
 		next.answers[i].Result = partial.Result{Notes: next.answers[i].Result.Notes}
+	}
+	if next.raw != nil {
+		next.raw.held = nil
 	}
 	if p == nil {
 		return next

@@ -2,6 +2,7 @@ package engine_test
 
 import (
 	"context"
+	"runtime"
 	"sync"
 	"testing"
 
@@ -190,4 +191,28 @@ func TestASubqueryInsideASparseOneRunsBetweenItsSteps(t *testing.T) {
 	m.SliceAt(8)
 	m.load(noon-30*minute, `g{i="histogram"} {{count:1 sum:1 buckets:[1]}} stale`)
 	require.Len(t, m.check(lastHour(`count_over_time(count_over_time(sum(g)[1m:15s])[1m:20m])`, noon)).Warnings, 1)
+}
+
+// Hundreds of queries can be between two slices at once, so what each holds there must be small or charged.
+func TestAQueryBetweenSlicesHoldsLittleThatIsNotCharged(t *testing.T) {
+	w := noisyWorld(t, 1000)
+	heap := func() int64 {
+		var stats runtime.MemStats
+		runtime.GC()
+		runtime.GC() // for what pools hold
+		runtime.ReadMemStats(&stats)
+		return int64(stats.HeapAlloc)
+	}
+	for _, query := range []string{`avg(increase(load[30m] anchored))`, `avg(max_over_time((load * time())[30m:15s] @ end()) + on (pod, method) load)`} {
+		m := &midway{world: w}
+		m.gateway = w.gateway(engine.Config{Pool: m, NoCache: true})
+		m.SliceAt(8)
+		var during, charged int64
+		m.event = func() { during, charged = heap(), m.Held()[0] }
+		_, err := m.Query(t.Context(), engine.Request{Query: query, Start: noon - 6*minute, End: noon, Step: 15 * second})
+		require.NoError(t, err)
+		require.Nil(t, m.event, query)
+		require.Less(t, during-heap(), charged+3<<20, query)
+		runtime.KeepAlive(m)
+	}
 }
