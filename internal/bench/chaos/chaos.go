@@ -272,7 +272,7 @@ func (c *conductor) checkNoFailover(ctx context.Context, f fault, looks []status
 func (c *conductor) conclude() error {
 	r := c.result
 	c.record.judge(r.Episodes, r.Findings)
-	r.Trend.conclude(c.record, r.Findings)
+	r.Trend.conclude(c.record, r.Episodes, r.Findings)
 	r.Calm.measure(c.record, 0)
 	for _, e := range r.Episodes {
 		e.measure(c.record, c.cfg.Gap)

@@ -9,6 +9,7 @@ import (
 	"math/rand/v2"
 	"slices"
 	"strconv"
+	"strings"
 	"text/tabwriter"
 	"time"
 
@@ -53,6 +54,8 @@ type Period struct {
 	To     time.Time          `json:"to"`
 	Use    map[string]float64 `json:"use"`
 	Panels report.Latency     `json:"panels"`
+	// Reachable leaves out the panels that met a gateway's fault, since a client waits for the gateway that it chose.
+	Reachable report.Latency `json:"reachable"`
 }
 
 // follow measures the members until the soak's last period or ctx ends.
@@ -99,11 +102,17 @@ func (f *fleet) use(ctx context.Context) map[string]float64 {
 }
 
 // conclude counts the panels, and finds what grew. The waits are for the reader to judge, as all times are.
-func (t Trend) conclude(r *record, found findings) {
+func (t Trend) conclude(r *record, episodes []*Episode, found findings) {
 	for _, p := range t {
 		for _, o := range r.Panels {
-			if !o.Due.Before(p.From) && o.Due.Before(p.To) {
-				p.Panels.Add(o.Answered.Sub(o.Due), o.Path, o.Err != "")
+			if o.Due.Before(p.From) || !o.Due.Before(p.To) {
+				continue
+			}
+			p.Panels.Add(o.Answered.Sub(o.Due), o.Path, o.Err != "")
+			if !slices.ContainsFunc(episodes, func(e *Episode) bool {
+				return strings.HasSuffix(e.Fault, gateway) && o.Answered.After(e.Began) && o.Due.Before(e.Whole)
+			}) {
+				p.Reachable.Add(o.Answered.Sub(o.Due), o.Path, o.Err != "")
 			}
 		}
 	}
@@ -136,5 +145,7 @@ func (t Trend) print(out io.Writer) {
 	row("panel p50, ms", func(p *Period) string { return p.Panels.Percentile(0.5) })
 	row("panel p99, ms", func(p *Period) string { return p.Panels.Percentile(0.99) })
 	row("failed panels", func(p *Period) string { return strconv.Itoa(p.Panels.Failed) })
+	row("p99 with both gateways, ms", func(p *Period) string { return p.Reachable.Percentile(0.99) })
+	row("failed with both", func(p *Period) string { return strconv.Itoa(p.Reachable.Failed) })
 	_ = w.Flush() // nobody is left to tell
 }

@@ -13,7 +13,7 @@ func TestASoakFindsGrowthOnlyOnceRetentionIsReached(t *testing.T) {
 		trend = append(trend, &Period{Use: map[string]float64{"disk MB": disk, "node-1 goroutines": float64(50 + 10*i)}})
 	}
 	found := findings{}
-	trend.conclude(&record{}, found)
+	trend.conclude(&record{}, nil, found)
 	require.Len(t, found[bounded], 1)
 	require.Contains(t, found[bounded][0], "node-1 goroutines grew from 70 to 100")
 }
