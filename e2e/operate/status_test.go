@@ -1,6 +1,7 @@
 package operate
 
 import (
+	"math"
 	"slices"
 	"syscall"
 	"testing"
@@ -60,4 +61,19 @@ func TestTheFleetIsListedWithNoController(t *testing.T) {
 	require.Regexp(t, n.ID+` +node +down .* \d+\? `, c.Run("status").Out)
 	n.Signal(syscall.SIGCONT)
 	require.Equal(t, before, line(n.ID, cluster.Up))
+}
+
+func TestOnlyTheLeaderReportsTheCommittedVersion(t *testing.T) {
+	rig.Parallel(t)
+	c := rig.Start(t, rig.Options{Controllers: 3})
+	c.Steer("pin", rig.Query{Expr: "sum(m)", End: rig.Now(second)})
+	rig.Until(t, "one controller reports the pin's version, and the others none", func() bool {
+		var versions []float64
+		for _, p := range c.Controllers {
+			if v := c.At(p.HTTP).Metric("tidemark_controller_plan_version"); !math.IsNaN(v) {
+				versions = append(versions, v)
+			}
+		}
+		return len(versions) == 1 && versions[0] > 0
+	})
 }

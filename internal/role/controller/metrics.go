@@ -36,8 +36,19 @@ func newMetrics(c *Controller) *metrics {
 		}
 		return 0
 	})
-	gauge("map_version", "The newest committed map version.", func(m *cluster.Map) int { return int(m.Version) })
-	gauge("plan_version", "The newest committed plan version.", func(*cluster.Map) int { return int(c.Plan().Version) })
+	// Only a leader is sure to have replayed its log, so another's version could seem to fall after a restart.
+	version := func(of string, value func() uint64) {
+		with.NewGaugeFunc(prometheus.GaugeOpts{
+			Name: prefix + of + "_version", Help: "The newest committed " + of + " version, or NaN if this controller does not lead.",
+		}, func() float64 {
+			if !c.Leads() {
+				return math.NaN()
+			}
+			return float64(value())
+		})
+	}
+	version("map", func() uint64 { return c.Map().Stamp().Version })
+	version("plan", func() uint64 { return c.Plan().Version })
 	gauge("shards_moving", "Shards on their way to other nodes.", moves)
 	gauge("shards_short", "Shards with fewer replicas in sync than the cluster keeps.", shortShards)
 	gauge("members_down", "Members whose heartbeats have stopped.", membersDown)
