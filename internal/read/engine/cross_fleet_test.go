@@ -61,7 +61,7 @@ func TestGatewaysCrossed(t *testing.T) {
 		return f.crossing
 	}
 	crossAll(t, play, "cached summary", "hot summary", "sliced summary", "sliced mixed", "small exact", "behind summary", "ahead summary",
-		"fetched", "cache hit", "cache unfinished", "small slices", "sliced shard joins", "given up")
+		"fetched", "cache hit", "cache unfinished", "small slices", "sliced shard joins", "given up", "braked rounds")
 }
 
 func newFleet(t *testing.T, seed uint64) *fleet {
@@ -78,6 +78,12 @@ func newFleet(t *testing.T, seed uint64) *fleet {
 		p := panel{query: f.grammar.crossed(), span: s.span, step: oracle.Pick(f.r, s.steps[2:]...), phase: oracle.Pick(f.r, 0, 7*second)}
 		f.board = append(f.board, &crossPanel{panel: p, lookback: engine.DefaultLookback})
 	}
+	if s.name == "wide" { // Only so many series make a sketch of an aggregation.
+		for _, query := range []string{`quantile(0.9, g)`, `count(count by (pod) (c_total))`} {
+			f.board = append(f.board, &crossPanel{panel: panel{query: query, span: s.span, step: 4 * second}, lookback: engine.DefaultLookback})
+		}
+	}
+	f.young.Store(f.r.IntN(5) == 0)
 	return f
 }
 
@@ -111,9 +117,7 @@ func (f *fleet) start(name string) {
 		cfg.Memory = int64(f.pods)*f.span/f.steps[2]*oracle.Pick[int64](f.r, 200, 600) + 64<<10
 	case "ahead":
 		cfg.Brake = spare.NewBrake(1, nil)
-		for range 8 {
-			cfg.Brake.Observe(time.Second)
-		}
+		setBrake(cfg.Brake, true)
 	}
 	g := f.gateway(cfg)
 	if name == "sliced" || f.r.IntN(2) == 0 {
@@ -152,12 +156,22 @@ func (f *fleet) round() {
 	}
 	steps := int(f.span / f.steps[2])
 	f.gateways["sliced"].SliceAt(max(steps/(2+f.r.IntN(10)), 2))
-	for delay, i := oracle.Pick(f.r, 0, 0, time.Second), 0; i < 3 || delay == 0 && f.brake.On(); i++ {
-		f.brake.Observe(delay)
+	setBrake(f.brake, f.r.IntN(3) == 0)
+	if f.brake.On() {
+		f.seen["braked rounds"]++
 	}
 	f.advance()
 	f.jostle()
 	f.ask()
+}
+
+func setBrake(b *spare.Brake, on bool) {
+	for on && !b.On() {
+		b.Observe(time.Second)
+	}
+	for !on && b.On() {
+		b.Observe(0)
+	}
 }
 
 func (f *fleet) requests() (all []engine.Request) {
