@@ -84,3 +84,54 @@ Faults put in on purpose, and how many of the 24 default seeds failed:
 | the lost steps above | 0 | 0 |
 
 So a new fast path should bring a line in `rarePanels`. Chance alone needs hundreds of seeds.
+
+## A second hunt, after slices, shard joins and shared entries
+
+Slices, joins on the shards, leaves of samples, the exchange of entries and the brake were written side by side in one hour.
+`TestFeaturesCrossed` had gained the first three, and 200 fresh seeds passed. But its gateways did not know of each other, none
+was short of memory or braked, and no query met a write or was given up.
+
+`TestGatewaysCrossed` plays the same histories on six gateways that share entries. One slices at a random width, one has little
+memory, one has an old plan and a clock four minutes slow, one is braked and three minutes fast, and any may restart. Between
+judged rounds, queries run while samples arrive and leases lapse, and some are cancelled. Their answers cannot be judged, but what
+they leave in the caches is. Added panels put joins and raw samples in subqueries and beside an `@`. A gateway must end with
+no memory or turn held.
+
+| fault | where features met | found by |
+|---|---|---|
+| Points were missing. | In a sliced query with an `@`, a subquery whose first slice needed all of its steps passed for pinned. A later slice that needed fewer got none. | reading |
+| The answer was empty. | Beyond 35 days a leaf of samples has no grid and is not read. A slice of it had one, so its empty result counted as held. | reading |
+| A join could take gigabytes. | Each class had a point at every step, made before anything was charged. With short-lived pods that is far more than their info. | reading |
+| Waiting queries held memory that was not charged. | Between turns each kept its first slice's raw samples and its pinned leaves: 10.6 and 8.3 MB in the test, and 256 may wait. | reading |
+| A refresh lacked a warning or an error. | A subquery also runs between its windows, and a tail skipped the gap before it. | known from slices |
+| A sliced range did too. | A subquery inside one like `[1m:5m]` runs between that one's steps, and no slice had two of them. | seed 1212 |
+| An annotation had the position of the wrong leaf. | The last slice that raised it won. | seed 1027 |
+
+Each has a fixed case. The two wrong values came from asking where a slice's grid and the whole range's can disagree. The
+second needs a range that no scale has.
+
+Two differences remain, and `docs/promql.md` lists them. The test does not excuse them, so a fresh seed can fail on one. Each did
+once in about 700 seeds.
+
+- A subquery inside a leaf is evaluated only in its windows, so a warning from between them is missing (seed 3067). Matching it
+  would mean evaluating steps that no value depends on, in every summary.
+- Under `histogram_count` and its like, Prometheus drops the buckets before `rate` sees them. For a gauge histogram it then misses
+  a fall that only they show (seed 3204). In a case of three samples its `histogram_count(increase(h[2m]))` was 6, while the count
+  of its `increase(h[2m])` was 10.5. We give 10.5 for both.
+
+The seeds named here were drawn before the test gained young summaries and the brake, so they now play other histories.
+
+### Looked at and found sound
+
+- By test: entries across gateways with other plans, clocks and restarts, with histograms, NaN and sketched windows in them; entries
+  of loads that were given up or met writes; joins under slices, subqueries and offsets. A node seldom spills a join's groups at
+  these scales, so 72 seeds of each test were also run with the threshold at one byte.
+- By reading only: the doors' and turns' release on every path; the change marks, where only the count changed; the sketch's new
+  `addAll`; the pair's stored wait, which never decides who wins; the wait of a stopping node.
+- Not reached by either test: a sketched distinct count, a home that is late, and `info()`.
+
+One suspicion is unproved. If a gateway can write a pair's ledger but not read it for over a second, it may store a wait with no
+replica's mark, and `changes(tidemark_pair_writer[1h])` would count takeovers that did not happen. No sample depends on it.
+
+My wrong guess was that the new test crossed the brake. Its first form passed 600 seeds with the brake never on, which only coverage
+showed. It now counts the braked rounds.
