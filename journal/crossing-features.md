@@ -133,5 +133,5 @@ The seeds named here were drawn before the test gained young summaries and the b
 One suspicion is unproved. If a gateway can write a pair's ledger but not read it for over a second, it may store a wait with no
 replica's mark, and `changes(tidemark_pair_writer[1h])` would count takeovers that did not happen. No sample depends on it.
 
-My wrong guess was that the new test crossed the brake. Its first form passed 600 seeds with the brake never on, which only coverage
+My wrong guess was that the new test crossed the brake. Its first form ran 600 seeds with the brake never on, which only coverage
 showed. It now counts the braked rounds.
