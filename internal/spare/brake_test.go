@@ -113,11 +113,66 @@ func TestSlicesKeepToWhatIsAllowed(t *testing.T) {
 	})
 }
 
+// stand keeps a door of one place shut for a while, with a visitor coming every 100 ms. It returns when the first and how many were refused.
+func stand(t *testing.T, d *Door, span time.Duration) (first time.Duration, refused int) {
+	require.NoError(t, d.Enter(t.Context(), false, 0))
+	var all sync.WaitGroup
+	var mu sync.Mutex
+	for began := time.Now(); time.Since(began) < span; time.Sleep(100 * time.Millisecond) {
+		all.Go(func() {
+			if d.Enter(t.Context(), false, 2*time.Second) == nil {
+				d.Leave()
+				return
+			}
+			mu.Lock()
+			defer mu.Unlock()
+			if refused++; refused == 1 {
+				first = time.Since(began)
+			}
+		})
+	}
+	d.Leave()
+	all.Wait()
+	return first, refused
+}
+
+func TestADoorRefusesOnlyUnderLastingOverload(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		b := NewBrake(1, nil)
+		observe(b, time.Second, time.Second)
+		d := NewDoor(b, 1)
+		for range 20 {
+			_, refused := stand(t, d, Grace-time.Second)
+			require.Zero(t, refused, "shortages that pass cost only time, however long the brake is on")
+			time.Sleep(Grace)
+		}
+		first, refused := stand(t, d, 2*Grace)
+		require.InDelta(t, (Grace + standingWait).Seconds(), first.Seconds(), 0.5)
+		require.InDelta(t, 580, refused, 2, "all but the last two seconds' visitors")
+
+		time.Sleep(2 * time.Second)
+		first, _ = stand(t, d, Grace)
+		require.Equal(t, 2*time.Second, first, "a lull brings no new grace")
+	})
+}
+
+func TestAHopelessQueueHasNoGrace(t *testing.T) {
+	var o Overload
+	o.Note(true, hopeless)
+	require.False(t, o.Lasting())
+	o.Note(true, hopeless+1)
+	require.True(t, o.Lasting())
+	o.Note(true, 1)
+	require.True(t, o.Lasting(), "shedding shortened it")
+}
+
 func TestADoorLetsTheUrgentInFirstAndTheRestGiveUp(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		b := NewBrake(1, nil)
 		observe(b, time.Second, time.Second)
-		d, began := NewDoor(b, 1), time.Now()
+		d := NewDoor(b, 1)
+		stand(t, d, Grace+2*lull)
+		began := time.Now()
 		var all sync.WaitGroup
 		for _, v := range []struct {
 			urgent         bool

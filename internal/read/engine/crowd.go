@@ -15,7 +15,8 @@ import (
 const (
 	// While the brake is on, so many queries may run for each core that it allows: before any leaf takes the exact path, and after.
 	queriesPerCore, exactPerCore = 256, 256
-	// A query waits so long for room. An established one is one that a summary has answered lately.
+	// Under lasting overload a query waits so long for room, and otherwise until it has some.
+	// An established one is one that a summary has answered lately.
 	crowdPatience, establishedPatience = 2 * time.Second, 10 * time.Second
 )
 

@@ -9,6 +9,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"harborline.example/tidemark/internal/fault"
@@ -19,6 +20,7 @@ import (
 )
 
 func TestAGatewayShortOfCPURefusesOnlyNewExactReads(t *testing.T) {
+	t.Parallel() // It sits out the grace.
 	w, _ := hotWorld(t)
 	brake := spare.NewBrake(2, nil)
 	for range 100 {
@@ -36,12 +38,14 @@ func TestAGatewayShortOfCPURefusesOnlyNewExactReads(t *testing.T) {
 	})})
 	const queries, room = 30, 8
 	var refused, answered atomic.Int64
+	began := time.Now()
 	for i := range queries {
 		flood.Go(func() {
 			if _, err := e.Query(t.Context(), lastHour(fmt.Sprintf(`max(g{flood="%d"})`, i), noon)); err == nil {
 				answered.Add(1)
 			} else if fault.KindOf(err) == fault.KindRefused {
 				refused.Add(1)
+				assert.Greater(t, time.Since(began), spare.Grace)
 			}
 		})
 	}

@@ -40,6 +40,7 @@ func TestTheBrakeSlowsExactReadsAndShedsAllButTheDisplaced(t *testing.T) {
 				done, err := pretend(t.Context(), s, class, 4*time.Millisecond)
 				if worked.Add(int64(done)); err != nil {
 					shed.Add(1)
+					assert.GreaterOrEqual(t, i, 2048, "waiting could still have helped")
 					assert.Equal(t, shardapi.Repeat, class)
 					assert.Equal(t, fault.KindRefused, fault.KindOf(err))
 				}
@@ -49,6 +50,25 @@ func TestTheBrakeSlowsExactReadsAndShedsAllButTheDisplaced(t *testing.T) {
 		all.Wait()
 		require.InEpsilon(t, 0.25, float64(worked.Load())/float64(time.Since(began)), 0.1)
 		require.Greater(t, shed.Load(), int64(3000))
+	})
+}
+
+func TestTheBrakeShedsExactReadsOnlyAfterTheGrace(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		s, began := braked(), time.Now()
+		var all sync.WaitGroup
+		var shed atomic.Int64
+		for i := range 2000 { // 0.4 cores' worth, for 40 s
+			all.Go(func() {
+				if _, err := pretend(t.Context(), s, []shardapi.Class{shardapi.Repeat, shardapi.FirstTime}[i%2], 8*time.Millisecond); err != nil {
+					shed.Add(1)
+					assert.Greater(t, time.Since(began), spare.Grace, err)
+				}
+			})
+			time.Sleep(20 * time.Millisecond)
+		}
+		all.Wait()
+		require.Greater(t, shed.Load(), int64(150))
 	})
 }
 

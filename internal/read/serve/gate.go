@@ -32,6 +32,9 @@ const (
 	// While repeats have less backlog than this themselves, shedding them would not help.
 	fewRepeats = repeatLimit / 4
 
+	// Behind the brake, a queue stands from so many queries. Fewer are a few long reads, which a small one overtakes.
+	standingQueue = 16
+
 	// repeatWeight is how much faster a Repeat query uses up its share.
 	repeatWeight = 4
 )
@@ -52,8 +55,11 @@ type gate struct {
 	repeats time.Duration // the part of backlog that is the repeats'
 	arrived uint64
 
+	admitted int // queries
+
 	strain     time.Duration // work done above repeatLimit, since the last calm
 	strainedAt time.Time
+	overload   spare.Overload // of what the brake allows
 }
 
 // newGate leaves a quarter of the cores to ingest and summaries. Only first slices may borrow them.
@@ -77,6 +83,7 @@ type turn struct {
 func (g *gate) admit(class shardapi.Class) (*turn, error) {
 	g.mu.Lock()
 	defer g.mu.Unlock()
+	g.noteOverloadLocked()
 	t := &turn{gate: g, weight: 1, share: g.clock - slice, repeat: class == shardapi.Repeat, mayBorrow: class != shardapi.Repeat}
 	switch {
 	case t.repeat && g.shedsRepeatsLocked():
@@ -86,13 +93,27 @@ func (g *gate) admit(class shardapi.Class) (*turn, error) {
 	case t.repeat:
 		t.weight, t.share = repeatWeight, g.clock
 	}
+	g.admitted++
 	t.countLocked(t.backlog())
 	return t, nil
 }
 
-// perSlot returns how long some work takes on the slots, or on as much of them as the brake allows.
+// perSlot returns how long some work takes on the slots. The brake slows them at once, but that counts, and so sheds
+// reads, only under lasting overload.
 func (g *gate) perSlot(d time.Duration) time.Duration {
+	if g.overload.Lasting() {
+		return g.braked(d)
+	}
+	return d / time.Duration(g.slots)
+}
+
+// braked returns how long some work takes on as much of the slots as the brake allows.
+func (g *gate) braked(d time.Duration) time.Duration {
 	return time.Duration(float64(d) / min(float64(g.slots), g.brake.Allowed()))
+}
+
+func (g *gate) noteOverloadLocked() {
+	g.overload.Note(g.brake.On() && g.admitted >= standingQueue && g.braked(g.backlog) > repeatLimit/2, g.admitted)
 }
 
 func (g *gate) shedsRepeatsLocked() bool {
@@ -116,6 +137,8 @@ func (t *turn) leave() {
 	t.gate.mu.Lock()
 	defer t.gate.mu.Unlock()
 	t.countLocked(-t.backlog())
+	t.gate.admitted--
+	t.gate.noteOverloadLocked()
 }
 
 // acquire waits for a slot. Unless it fails, the caller holds one.

@@ -10,7 +10,7 @@
 // the cores, stops when it is cancelled and has a memory limit. Exact reads
 // share three quarters of the cores, small ones first, and long ones take turns
 // on those that the machine has spare. Summary reads queue only while the brake
-// is on, which also slows the exact ones and so sheds them sooner.
+// is on, which also slows the exact ones and, if their queue lasts, sheds them sooner.
 package serve
 
 import (
