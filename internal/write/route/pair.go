@@ -116,11 +116,13 @@ func startOf(t int64) int64 { return t - (t%turnMillis+turnMillis)%turnMillis }
 // turnOf returns the start of the turn that decides a sample. One from the future goes by the present, or a single target
 // with a wrong clock would reserve minutes for a writer that may be dead by then.
 func (r *Request) turnOf(t int64) int64 {
-	if now := r.newest - MaxAhead.Milliseconds(); t > now+turnMillis {
-		t = now
+	if r.inFuture(t) {
+		t = r.present
 	}
 	return startOf(t)
 }
+
+func (r *Request) inFuture(t int64) bool { return t > r.present+turnMillis }
 
 // CommitFrom is Commit for the samples in the replica's own turns. It also returns how many others it left out.
 func (r *Request) CommitFrom(ctx context.Context, replica Replica, read Ledger) (stored, standby Written, err error) {
@@ -148,11 +150,15 @@ func (r *Request) CommitFrom(ctx context.Context, replica Replica, read Ledger) 
 // settleTurns says for each turn in which the request has a sample whether it is the replica's.
 func (r *Request) settleTurns(ctx context.Context, replica Replica, read Ledger) (owned map[int64]bool, err error) {
 	owned = map[int64]bool{}
+	newest := r.oldest
 	for _, s := range r.floats {
-		owned[r.turnOf(s.t)] = false
+		owned[r.turnOf(s.t)], newest = false, max(newest, s.t)
 	}
 	for _, s := range r.histograms {
-		owned[r.turnOf(s.t)] = false
+		owned[r.turnOf(s.t)], newest = false, max(newest, s.t)
+	}
+	if r.slow && r.inFuture(newest) { // this gateway's present may be a turn of the other replica
+		return nil, errSlowClock
 	}
 	ctx, cancel := context.WithDeadline(ctx, r.deadline)
 	defer cancel()

@@ -193,3 +193,36 @@ func TestAnOutageIsNoPartOfTheWait(t *testing.T) {
 		require.Equal(t, [2][]int{{0, 5, 15}}, p.stored())
 	})
 }
+
+func TestAGatewayWithASlowClockStoresNothingOfTheStandby(t *testing.T) {
+	for _, slow := range []time.Duration{40 * time.Second, 72 * time.Hour} {
+		withPair(t, func(t *testing.T, p *pair) {
+			p.Map().Clock = p.epoch.UnixMilli() // and it is not updated
+			w := p.Writer(t, route.Config{Now: func() time.Time { return time.Now().Add(-slow) }})
+			writers := p.gateway(0)
+			p.gateway = func(replica int) *route.Writer { return []*route.Writer{writers, w}[replica] }
+			p.scrape(1, 0, 0, 1) // so the turn of the map's clock is the standby's
+			p.scrape(0, 11, 61, 5)
+			p.scrape(1, 47, 57, 5)
+			stored := p.stored()
+			require.Equal(t, seconds(11, 61, 5), stored[0], slow)
+			require.Equal(t, []int{0}, stored[1], slow)
+		})
+	}
+}
+
+func TestAGatewayThatCannotTellThePresentRefusesAPairsSamples(t *testing.T) {
+	withPair(t, func(t *testing.T, p *pair) {
+		p.Map().Clock = p.epoch.Add(-time.Minute).UnixMilli()
+		w := p.Writer(t, route.Config{Now: func() time.Time { return time.Now().Add(-time.Hour) }})
+		req, err := w.Begin(t.Context(), 1000)
+		require.NoError(t, err)
+		defer req.Release()
+		req.Series(w.Hasher().Sum(nil), 0)
+		req.Float(p.epoch.UnixMilli(), 1)
+		require.NoError(t, req.Resolve(span(0, 1)))
+		_, _, err = req.CommitFrom(t.Context(), route.Replica{Pair: "p", Name: "1"}, p.ledger)
+		require.Equal(t, fault.KindRefused, fault.KindOf(err))
+		require.Empty(t, p.Samples())
+	})
+}

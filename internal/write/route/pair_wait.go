@@ -66,6 +66,9 @@ func (r *Request) keepWaiting(last turn, holder float64) error {
 		return nil
 	}
 	if _, err := r.enter(last.Pair, last.start+int64(lasted/waitUnit), holder); err != nil {
+		if !time.Now().Before(r.deadline) { // the request's time went on the wait, so its refusal should not blame a shard
+			return nil
+		}
 		return err
 	}
 	w.mu.Lock()

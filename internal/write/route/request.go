@@ -10,6 +10,7 @@ import (
 	"github.com/prometheus/prometheus/model/labels"
 
 	"harborline.example/tidemark/internal/cluster"
+	"harborline.example/tidemark/internal/fault"
 	"harborline.example/tidemark/internal/wire"
 	"harborline.example/tidemark/internal/write/batch"
 )
@@ -59,6 +60,8 @@ type Request struct {
 	newest   int64
 	behind   bool  // the gateway's clock is, so it cannot tell that a sample is in the future
 	unjudged bool  // and one may be
+	present  int64 // the best guess, which is too early if the gateway's clock is slow
+	slow     bool  // that clock is known to be, by enough to put a sample in the wrong turn
 	reserved int64 // of w.memory
 	borrowed int64 // of reserved, from the spare memory
 	size     int64 // what the items occupy
@@ -135,6 +138,8 @@ var (
 	errAhead    = errors.New("out of bounds: more than 10 minutes in the future")
 	errTooOld   = errors.New("too old sample: before the retention period")
 	errConflict = errors.New("duplicate sample for timestamp: another value is stored, and stays")
+
+	errSlowClock = fault.Refused("this gateway's clock is behind the cluster's, so it cannot tell whether a sample is in the future")
 )
 
 func (r *Request) begin(w *Writer, m *cluster.Map, reserved int64, deadline time.Time) {
@@ -142,6 +147,8 @@ func (r *Request) begin(w *Writer, m *cluster.Map, reserved int64, deadline time
 	// The map's clock never runs ahead of the machines', so it corrects a gateway whose own is behind.
 	now := w.cfg.Now().UnixMilli()
 	r.newest, r.behind = max(now, m.Clock)+MaxAhead.Milliseconds(), now < m.Clock-time.Minute.Milliseconds()
+	known := w.clock.atLeast(m.Clock)
+	r.present, r.slow = max(now, known), now < known-turnMillis/2
 	// A floor of 0 is one that was never set. Differences of times must not overflow.
 	if r.oldest = m.Floor; m.Floor <= 0 {
 		r.oldest = math.MinInt64 / 4

@@ -6,8 +6,6 @@ import (
 	"slices"
 
 	"github.com/prometheus/prometheus/model/labels"
-
-	"harborline.example/tidemark/internal/fault"
 )
 
 // Resolve finds each series' shard, asking body for the labels of new ones. The
@@ -15,7 +13,7 @@ import (
 // an error nothing has been stored.
 func (r *Request) Resolve(body Body) error {
 	if r.unjudged {
-		return fault.Refused("this gateway's clock is behind the cluster's, so it cannot tell whether a sample is in the future")
+		return errSlowClock
 	}
 	r.dropUnused()
 	r.body = body

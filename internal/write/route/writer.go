@@ -80,6 +80,7 @@ type Writer struct {
 	described table // the metadata that the shards have
 
 	turns turns
+	clock mapClock
 
 	requests, rounds sync.Pool
 
