@@ -40,9 +40,10 @@ type Observation struct {
 	Leaf           *leaf.Leaf
 	Grid           leaf.Grid // the whole range, also if a cache supplied part of it
 	Request        leaf.Grid // the times of the query, from which offset, @ and subqueries make Grid
-	Summary        plan.ID   // the one that answered; 0 is a miss
-	Samples        int64     // raw samples read
-	Series, Groups int64     // series selected and groups returned; 0 if the query was refused
+	Course         leaf.Course
+	Summary        plan.ID // the one that answered; 0 is a miss
+	Samples        int64   // raw samples read
+	Series, Groups int64   // series selected and groups returned; 0 if the query was refused
 	Dashboard      string
 	Slow           bool // it is still running, so its size is not known
 }
@@ -100,19 +101,20 @@ func (t *Table) Record(o Observation) {
 		return
 	}
 	now := t.cfg.Now().UnixMilli()
-	windows := WindowsWithin(o.Request, o.Grid, now)
+	windows := WindowsWithin(o.Request, o.Grid, o.Course, now)
 	o.Dashboard = o.Dashboard[:min(len(o.Dashboard), maxDashboardName)]
+	u := unmet{Observation: o, windows: windows, at: now}
 	if o.Summary != 0 {
 		var answered *plan.Summary
 		if p := t.cfg.Plan(); p != nil {
 			answered = p.Get(o.Summary)
 		}
-		if t.hit(o, answered); suits(answered, o, windows) {
+		t.hit(o, answered)
+		if u.suited = suits(answered, o, windows); u.suited && !u.ahead() {
 			return
 		}
 	}
 	// In a storm there is a crowd at the lock, in which the other queries should not have to stand.
-	u := unmet{o, windows, now}
 	if !t.mu.TryLock() {
 		select {
 		case t.backlog <- u:
@@ -148,6 +150,12 @@ type unmet struct {
 	Observation
 	windows []plan.Window
 	at      int64
+	suited  bool // for now; see ahead
+}
+
+// ahead reports whether an @ names a time that is still to come. A live summary serves it until shortly after that.
+func (u unmet) ahead() bool {
+	return len(u.windows) == 2 && u.windows[0].Until > u.at && u.Course.Pinned
 }
 
 // catchUp counts at most n requests of the backlog. The caller holds mu.
@@ -159,19 +167,31 @@ func (t *Table) catchUp(n int) {
 
 func (t *Table) count(u unmet) {
 	o, now := u.Observation, u.at
+	follows := len(u.windows) == 2 && followsClock(o.Request, o.Course, now)
+	if follows || u.ahead() {
+		// The fixed window is not wanted yet. It is counted, so that one request earns it if the times fall behind.
+		t.seen.add(shapeKey(o.Leaf, u.windows[0]), now)
+		u.windows = u.windows[1:]
+	}
+	if u.suited {
+		return
+	}
 	tm := t.template(o, now)
+	end := o.Grid.End() + o.Course.After
 	n := Need{
 		Use:   Use{Requests: 1, Dashboards: []string{o.Dashboard}},
-		First: o.Grid.End(), Last: o.Grid.End(), Series: o.Series, Groups: o.Groups, Work: exactWork(o),
+		First: end, Last: end, Series: o.Series, Groups: o.Groups, Work: exactWork(o),
 	}
 	if o.Summary == 0 {
 		n.Misses = 1
 		t.seen.add(o.Leaf.Key(), now)
-		if o.Dashboard != "" && (o.Slow || o.Samples >= costlyMiss) && u.windows[0].Live() {
-			n.Costly = true
-		}
 	}
+	if follows {
+		n.First-- // it need not be seen to slide
+	}
+	costly := o.Summary == 0 && o.Dashboard != "" && (o.Slow || o.Samples >= costlyMiss)
 	for _, n.Window = range u.windows {
+		n.Costly = costly && n.Window.Live()
 		t.need(o.Leaf, tm, n, now)
 	}
 }

@@ -18,44 +18,88 @@ const (
 	maxSteps = 200_000
 )
 
-// Windows returns the summary windows that one request argues for. A request that ends in the past is either repeated
-// verbatim or slides with the clock, as under `offset`. One request cannot tell, so it argues for both, in that order.
-// A single time with a long step, as under `@ start()`, jumps too far for a window of instants, and counts as a range.
-func Windows(g leaf.Grid, now int64) []plan.Window { return WindowsWithin(g, g, now) }
+// Windows is WindowsWithin for a leaf that is read at the request's own times.
+func Windows(g leaf.Grid, now int64) []plan.Window { return WindowsWithin(g, g, leaf.Course{}, now) }
 
-// WindowsWithin is Windows for a leaf whose times g follow from those of a request. A live request with a long step may
-// stand still until its next step is due, so all that it asks until then argues for one sliding window.
-func WindowsWithin(request, g leaf.Grid, now int64) []plan.Window {
-	age := now - g.End()
-	switch {
-	case g.N > 1:
-	case age <= liveInstant:
-		return []plan.Window{{}}
-	case g.Step <= liveInstant:
-		return []plan.Window{
-			{Step: minute, Phase: leaf.Mod(g.Start, minute), Until: nonZero(g.Start), Span: nonZero(g.Start) - g.Start},
-			{Lag: (age + minute/2) / minute * minute},
-		}
+// WindowsWithin returns the summary windows that one request argues for, on behalf of a leaf that it reads at the times g.
+// Times in the past either stay or slide with the clock. One request cannot always tell, so it argues for both, in that
+// order. The sliding window is the same wherever a live request or a subquery stands between two of its steps, so that
+// all their misses count together.
+func WindowsWithin(request, g leaf.Grid, c leaf.Course, now int64) []plan.Window {
+	if request.N == 1 && request.Step == 0 && g.N == 1 && c.Before == 0 {
+		g.Step = 0 // it moves as freely as its request
 	}
-	w := plan.Window{Step: g.Step, Phase: leaf.Mod(g.Start, g.Step)}
-	fixed, sliding := w, w
-	fixed.Until = nonZero(g.End())
-	fixed.Span = fixed.Until - g.Start
-	until := now
-	if still := now - request.End(); request != g && request.Step > minute && still >= 0 && still <= request.Step+minute {
-		age, until = age-still, max(now, request.End()+request.Step)
+	follows := followsClock(request, c, now)
+	fixed := fixedWindow(g)
+	var sliding plan.Window
+	if isInstant(request, g, c, now) {
+		sliding = slidingInstants(request, g, follows, now)
+	} else {
+		sliding = slidingRange(request, g, c, follows, now)
 	}
-	if age > liveRange+g.Step {
-		sliding.Lag = (age - g.Step - minute) / (10 * minute) * (10 * minute)
-	}
-	sliding.Span = roundSpan(max(until-sliding.Lag-g.Start, g.Step) + minute)
 	switch {
 	case sliding.Steps() > maxSteps:
 		return []plan.Window{fixed}
-	case sliding.Live():
+	case sliding.Live() && !c.Pinned:
 		return []plan.Window{sliding}
 	}
 	return []plan.Window{fixed, sliding}
+}
+
+// followsClock reports whether a leaf moves with a request that ends now, or did when its last step was due.
+func followsClock(request leaf.Grid, c leaf.Course, now int64) bool {
+	still := now - request.End()
+	return !c.Pinned && request.N > 0 && still >= -liveInstant && still <= request.Step+liveInstant
+}
+
+func aligned(g leaf.Grid) bool { return g.Step > 0 && leaf.Mod(g.Start, g.Step) == 0 }
+
+// isInstant reports whether a window of instants suits g. A subquery that has one step now may have two next time, and
+// a single time with a long step, as under `@ start()`, jumps too far. Both count as ranges.
+func isInstant(request, g leaf.Grid, c leaf.Course, now int64) bool {
+	switch {
+	case g.N > 1 || c.Before > 0:
+		return false
+	case g.Step > minute && aligned(request) && followsClock(request, c, now):
+		return false
+	}
+	return g.Step <= liveInstant || now-g.Start <= liveInstant
+}
+
+func fixedWindow(g leaf.Grid) plan.Window {
+	if g.N == 1 {
+		g.Step = minute
+	}
+	until := nonZero(g.End())
+	return plan.Window{Step: g.Step, Phase: leaf.Mod(g.Start, g.Step), Until: until, Span: until - g.Start}
+}
+
+func slidingInstants(request, g leaf.Grid, follows bool, now int64) plan.Window {
+	age := now - g.Start
+	if age <= liveInstant {
+		return plan.Window{}
+	}
+	if distance := request.End() - g.Start; follows && distance > liveInstant && now-request.End() <= liveInstant {
+		age = distance
+	}
+	return plan.Window{Lag: (age + minute/2) / minute * minute}
+}
+
+func slidingRange(request, g leaf.Grid, c leaf.Course, follows bool, now int64) plan.Window {
+	w := plan.Window{Step: g.Step, Phase: leaf.Mod(g.Start, g.Step)}
+	from, to := g.Start-c.Before, g.End()+c.After
+	age, until := now-to, now
+	if follows {
+		age = request.End() - to
+		if aligned(request) || request != g && request.Step > minute { // it may stand still until its next step
+			until = max(now, request.End()+request.Step)
+		}
+	}
+	if age > liveRange+g.Step {
+		w.Lag = (age - g.Step - minute) / (10 * minute) * (10 * minute)
+	}
+	w.Span = roundSpan(max(until-w.Lag-from, g.Step) + minute)
+	return w
 }
 
 // nonZero moves an Until off the value that means "none".

@@ -5,9 +5,12 @@ import (
 	"testing"
 	"time"
 
+	"github.com/prometheus/prometheus/promql/parser"
 	"github.com/stretchr/testify/require"
 
+	"harborline.example/tidemark/internal/plan/demand"
 	"harborline.example/tidemark/internal/read/leaf"
+	"harborline.example/tidemark/internal/read/split"
 )
 
 // A panel with a long step stands still for minutes and then jumps. Its leaves under `offset` or `@` must not be taken
@@ -43,4 +46,41 @@ func TestLeavesThatJumpWithTheirPanelStopMissing(t *testing.T) {
 			})
 		}
 	}
+}
+
+// Wherever a live request and its subqueries stand between their steps, a leaf misses three times and never again.
+func TestALiveQueryMissesThreeTimes(t *testing.T) {
+	const minute = int64(60_000)
+	for _, query := range []string{
+		`m`, `m offset 1d`, `m offset 21m30s`, `m @ end()`, `m @ start()`, `m offset 17m @ end()`, `m @ 946684800`, `m @ 946685000`,
+		`max_over_time(sum(m)[75s:45s])`, `max_over_time(sum(m)[12m:5m])`, `max_over_time(sum(m offset 17m)[1m:2m])`,
+		`max_over_time(sum(m offset 1d)[1h:10m])`, `max_over_time(sum(m offset 5m @ end())[5m:1m])`, `rate(m[1m] anchored offset 21m)`,
+	} {
+		for _, step := range []int64{0, minute / 4, minute, 4 * minute, 10 * minute} {
+			t.Run(fmt.Sprint(query, " every ", step/1000), func(t *testing.T) {
+				run(t, 1, func(w *world) {
+					var misses []time.Time
+					w.pass(45*time.Minute, every(37, func() {
+						end := time.Now().UnixMilli() / max(step, 1) * max(step, 1)
+						if !w.askFor(query, leaf.Between(end-60*step, end, step)) {
+							misses = append(misses, time.Now())
+						}
+					}))
+					w.Log("COUNT", len(misses), w.plan.Version, len(w.born))
+					require.LessOrEqual(w, len(misses), 3, "%v", misses)
+				})
+			})
+		}
+	}
+}
+
+// askFor is ask for a query of one leaf. It reports true if there was nothing to read.
+func (w *world) askFor(query string, root leaf.Grid) bool {
+	times := split.Times{Start: root.Start, End: root.End(), Step: root.Step, Lookback: 300_000}
+	q, err := split.New(parser.NewParser(parser.Options{}), query, times)
+	require.NoError(w, err)
+	o := demand.Observation{Leaf: q.Parts[0].Leaf, Request: root}
+	o.Course = q.Course(q.Parts[0], root)
+	o.Grid, _ = q.Parts[0].Grids(root)
+	return o.Grid.N == 0 || w.observe(o)
 }

@@ -55,8 +55,9 @@ func (s *shape) upkeep(d time.Duration) float64 { return s.cost.Upkeep.Seconds()
 // request is one leaf of one of the benchmark's queries.
 type request struct {
 	*shape
-	at   time.Time
-	grid leaf.Grid
+	at         time.Time
+	grid, root leaf.Grid
+	course     leaf.Course
 }
 
 func (r request) miss() float64 { return r.scan(r.grid.End() - r.grid.Start) }
@@ -107,9 +108,10 @@ func newReplay(b *testing.B, seed uint64) *replay {
 			q, err := split.New(p, r.Query.Expr, times)
 			require.NoError(b, err)
 			for _, part := range q.Parts {
-				g, _ := part.Grids(leaf.Between(times.Start, times.End, times.Step))
+				root := leaf.Between(times.Start, times.End, times.Step)
+				g, _ := part.Grids(root)
 				windows := demand.Windows(g, e.At.UnixMilli())
-				rp.requests = append(rp.requests, request{rp.shape(part.Leaf, windows[len(windows)-1], e.At), e.At, g})
+				rp.requests = append(rp.requests, request{rp.shape(part.Leaf, windows[len(windows)-1], e.At), e.At, g, root, q.Course(part, root)})
 			}
 		}
 	}
@@ -232,7 +234,7 @@ func (rp *replay) planned(b *testing.B, budget int64) (total bill) {
 				}
 			}
 		}
-		o := demand.Observation{Leaf: r.leaf, Grid: r.grid, Series: r.size.Series, Groups: r.size.Groups}
+		o := demand.Observation{Leaf: r.leaf, Grid: r.grid, Request: r.root, Course: r.course, Series: r.size.Series, Groups: r.size.Groups}
 		if found := p.Candidates(r.leaf, r.grid, r.at.UnixMilli()); len(found) > 0 {
 			o.Summary = found[0].ID
 		}

@@ -94,8 +94,12 @@ func (w *world) ask(l *leaf.Leaf, g leaf.Grid) bool { return w.askWithin(g, l, g
 
 // askWithin is ask for a leaf whose times are not those of its request.
 func (w *world) askWithin(root leaf.Grid, l *leaf.Leaf, g leaf.Grid) bool {
-	o := demand.Observation{Leaf: l, Grid: g, Request: root, Series: 10, Groups: 1, Dashboard: "fleet"}
-	for _, s := range w.plan.Candidates(l, g, time.Now().UnixMilli()) {
+	return w.observe(demand.Observation{Leaf: l, Grid: g, Request: root})
+}
+
+func (w *world) observe(o demand.Observation) bool {
+	o.Series, o.Groups, o.Dashboard = 10, 1, "fleet"
+	for _, s := range w.plan.Candidates(o.Leaf, o.Grid, time.Now().UnixMilli()) {
 		if o.Summary == 0 && time.Since(w.born[s.ID]) >= w.warmUp {
 			o.Summary = s.ID
 		}

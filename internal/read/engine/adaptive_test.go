@@ -6,7 +6,6 @@ import (
 	"fmt"
 	"log/slog"
 	"math"
-	"regexp"
 	"slices"
 	"strings"
 	"testing"
@@ -138,7 +137,7 @@ func repeat(c *crossing, h habit, queries []string) {
 				require.NoError(c.tb, err, about)
 				require.True(c.tb, now <= due || res.Trace.Path == engine.PathSummary, "%s\n%+v", about, res.Trace)
 			case err == nil:
-				require.NoError(c.tb, records[i].add(&res.Trace, missesAllowed(query), now, step, now > due), "%s\n%+v", about, res.Trace)
+				require.NoError(c.tb, records[i].add(&res.Trace, now, step, now > due), "%s\n%+v", about, res.Trace)
 			}
 		}
 		c.follow(pl, g)
@@ -146,21 +145,13 @@ func repeat(c *crossing, h habit, queries []string) {
 }
 
 // A missRecord judges a random query. That may first fail for a while, have no step of a subquery in its range, or meet
-// data that changes its leaves, so each leaf has its own clock. That starts at its third miss, as promised. In a query
-// with a subquery it starts at the sixth: the grid can take two forms in turn, and each needs three misses.
+// data that changes its leaves, so each leaf has its own clock. That starts at its third miss, as promised.
 type missRecord struct {
 	times map[string][]int64 // of each leaf's misses
 	late  int                // answers that were due from summaries and were not
 }
 
-func missesAllowed(query string) int {
-	if regexp.MustCompile(`\[[^\]]*:`).MatchString(query) {
-		return 6
-	}
-	return 3
-}
-
-func (m *missRecord) add(trace *engine.Trace, allowed int, now, step int64, due bool) error {
+func (m *missRecord) add(trace *engine.Trace, now, step int64, due bool) error {
 	if m.times == nil {
 		m.times = map[string][]int64{}
 	}
@@ -170,7 +161,7 @@ func (m *missRecord) add(trace *engine.Trace, allowed int, now, step int64, due 
 			continue
 		}
 		times := slices.Compact(append(m.times[l.Expr], now))
-		if m.times[l.Expr] = times; len(times) > allowed && now > times[allowed-1]+step+70*second {
+		if m.times[l.Expr] = times; len(times) > 3 && now > times[2]+step+70*second {
 			return fmt.Errorf("%s still misses, as at %v", l.Expr, times)
 		}
 		if due {

@@ -217,7 +217,7 @@ func (e *Engine) countGateways(m *cluster.Map) {
 
 func (e *Engine) recordDemand(q *query, root leaf.Grid, out *outcome, dashboard string) {
 	for i, part := range q.Parts {
-		o := demand.Observation{Leaf: part.Leaf, Request: root, Dashboard: dashboard}
+		o := demand.Observation{Leaf: part.Leaf, Request: root, Course: q.Course(part, root), Dashboard: dashboard}
 		o.Grid, _ = part.Grids(root)
 		if out != nil {
 			s := out.sources[i]

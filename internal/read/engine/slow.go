@@ -56,6 +56,7 @@ func (e *Engine) awaitSummaries(ctx context.Context, q *query, req Request, dash
 		for _, part := range q.Parts {
 			o := demand.Observation{Leaf: part.Leaf, Request: gridOf(req), Dashboard: dashboard, Slow: true}
 			o.Grid, _ = part.Grids(o.Request)
+			o.Course = q.Course(part, o.Request)
 			e.cfg.Demand.Record(o)
 		}
 	}

@@ -15,6 +15,14 @@ type Grid struct {
 	N           int
 }
 
+// Course says how a leaf's grid moves when its request slides. The zero value keeps its distance from the request.
+type Course struct {
+	// A grid that is cut from the multiples of a step, as a subquery's is, moves in jumps. It stays between two bounds
+	// that do keep their distance, and that now lie Before its start and After its end. In a subquery Before is never 0.
+	Before, After int64
+	Pinned        bool // an @ with a number holds it still
+}
+
 // Instant is the grid of the one time t.
 func Instant(t int64) Grid { return Grid{Start: t, N: 1} }
 

@@ -70,15 +70,20 @@ func (s *scope) selected(from, to int64) (int64, int64) {
 	return from - s.offset - s.span, to - s.offset
 }
 
-// runs returns the steps of a leaf of samples that hold all that the engine selects, or none if they are too many. There
-// are at least two, since a summary may answer a single time without storing anything.
-func (p *Part) runs(root leaf.Grid) leaf.Grid {
+// selected returns the first and last time of the samples that the engine selects for a leaf of samples.
+func (p *Part) selected(root leaf.Grid) (first, last int64) {
 	from, to := p.scope.selected(root.Start, root.End()+max(root.Step-1, 0)) // the request's end may lie between steps
 	if p.at != nil {
 		from, to = *p.at, *p.at
 	}
+	return from - p.offset - p.margins.before + 1, to - p.offset + p.margins.after
+}
+
+// runs returns the steps of a leaf of samples that hold all that the engine selects, or none if they are too many. There
+// are at least two, since a summary may answer a single time without storing anything.
+func (p *Part) runs(root leaf.Grid) leaf.Grid {
 	step := p.Leaf.Reach
-	first, last := from-p.offset-p.margins.before+1, to-p.offset+p.margins.after
+	first, last := p.selected(root)
 	first, last = first+leaf.Mod(-first, step), last+leaf.Mod(-last, step)
 	if last < first || (last-first)/step >= maxRuns {
 		return leaf.Grid{}

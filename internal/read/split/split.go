@@ -55,6 +55,7 @@ type Query struct {
 	// FromStart is set if the answer depends on where the range starts, in a way that the split does not fix.
 	FromStart bool
 
+	times      Times
 	standIns   map[*parser.VectorSelector]int
 	subqueries []*scope
 	wagers     []wager
@@ -84,7 +85,7 @@ func (m Mode) Split(p parser.Parser, text string, t Times) (*Query, error) {
 	if err != nil {
 		return nil, err
 	}
-	q := &Query{Text: text, standIns: map[*parser.VectorSelector]int{}}
+	q := &Query{Text: text, times: t, standIns: map[*parser.VectorSelector]int{}}
 	q.Pinned, q.Contextual = timeUse(expr)
 	step := time.Duration(t.Step) * time.Millisecond
 	if expr, err = promql.PreprocessExpr(expr, time.UnixMilli(t.Start), time.UnixMilli(t.End), step); err != nil {

@@ -134,8 +134,9 @@ func shapesOf(w http.ResponseWriter, r *http.Request) ([]planner.Shape, error) {
 	root := leaf.Between(req.Start, req.End, req.Step)
 	for _, part := range q.Parts {
 		if grid, _ := part.Grids(root); grid.N > 0 {
-			windows := demand.WindowsWithin(root, grid, now.UnixMilli())
-			if q.Pinned && !q.Contextual { // start() and end() slide
+			course := q.Course(part, root)
+			windows := demand.WindowsWithin(root, grid, course, now.UnixMilli())
+			if course.Pinned && grid.End() <= now.UnixMilli() {
 				windows = windows[:1]
 			}
 			shapes = append(shapes, planner.Shape{Leaf: []byte(part.Leaf.Key()), Window: windows[len(windows)-1]})
