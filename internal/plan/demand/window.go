@@ -94,6 +94,9 @@ func slidingRange(request, g leaf.Grid, c leaf.Course, follows bool, now int64) 
 		if aligned(request) || request != g && request.Step > minute { // it may stand still until its next step
 			until = max(now, request.End()+request.Step)
 		}
+	} else if !c.Pinned && aligned(request) && request.Step > minute && request.End() < now { // so may a panel with a time shift
+		still := now % request.Step
+		age, until = age-still, now-still+request.Step
 	}
 	if age > liveRange+g.Step {
 		w.Lag = (age - g.Step - minute) / (10 * minute) * (10 * minute)

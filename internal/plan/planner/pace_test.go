@@ -66,11 +66,28 @@ func TestALiveQueryMissesThreeTimes(t *testing.T) {
 							misses = append(misses, time.Now())
 						}
 					}))
-					w.Log("COUNT", len(misses), w.plan.Version, len(w.born))
 					require.LessOrEqual(w, len(misses), 3, "%v", misses)
 				})
 			})
 		}
+	}
+}
+
+// A panel with a time shift looks verbatim until it first jumps, but not after every jump.
+func TestATimeShiftedPanelStopsMissing(t *testing.T) {
+	for _, step := range []time.Duration{4 * time.Minute, 10 * time.Minute, time.Hour} {
+		t.Run(step.String(), func(t *testing.T) {
+			run(t, 1, func(w *world) {
+				misses := 0
+				w.pass(5*time.Hour, every(37, func() {
+					end := time.Now().Add(-24 * time.Hour).Truncate(step)
+					if !w.ask(sumOf("m"), leaf.Between(end.Add(-60*step).UnixMilli(), end.UnixMilli(), step.Milliseconds())) {
+						misses++
+					}
+				}))
+				require.LessOrEqual(w, misses, 6)
+			})
+		})
 	}
 }
 
