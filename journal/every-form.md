@@ -78,3 +78,53 @@ twenty queries. Those that I read had failed with 422 at first, had a subquery t
 their leaves. So each leaf has its own clock. I first started it at the third miss, and three boards failed. In them a subquery's
 grid took two forms in turn, or its step was longer than the request's. Each form is a shape that needs three misses and one slide,
 so the clock starts at the sixth. That is weaker than the promise, if a user takes a shape to be a text.
+
+## The sixth miss was a bug
+
+An independent check read that allowance as what it was: a broken promise. With the third miss, seeds 22, 47 and 76 of 120 failed.
+The allowance is gone. There were two causes, and the suggested cure (a leaf in a subquery always argues for a range) meets only
+the first.
+
+1. A subquery had one step or two in turn, and so argued for `instants` and for a range in turn.
+2. A subquery's grid stands still and jumps, even when its request slides evenly. Its lag and span followed the jumps, and while
+   it stood still it looked verbatim.
+
+Now `leaf.Course` carries the unrounded bounds of the grid, which slide with the request, and the window follows from them. It also
+says whether an `@` with a number holds the leaf still. If none does and the request ends now, the leaf must slide, so the planner
+does not wait to see it. The fixed window is then only counted on the gateway, so one request earns it if the times do stay.
+
+`TestALiveQueryMissesThreeTimes` is a model of 14 queries at five steps, each asked every 37 s for 45 minutes.
+
+| | before | after |
+|---|---|---|
+| cases with over three misses, of 70 | 28 | 0 |
+| misses | 304 | 210 |
+| summaries added | 119 | 76 |
+| the worst: `max_over_time(sum(m offset 1d)[1h:10m])` | 15 misses, 5 summaries | 3 and 1 |
+
+A throwaway model of other habits found a gap that nobody had listed. A panel with a time shift of a day and a step of 10 m never
+settled: 27 misses and 9 summaries in 90 minutes. It now has 6 and 3. That model also shows the price: a verbatim query with an
+`offset`, first sent while its end is recent, often gets two summaries where it got one.
+
+`BenchmarkReplay` never told the table a leaf's request, so it could not see any of this. Now it does, on both sides of this
+table. Seed 1, one run each, so I do not know how much runs differ.
+
+| budget | | hits | summaries built | modelled cores |
+|---|---|---|---|---|
+| 12 GiB | before | 88.00% | 8,563 | 0.3639 |
+| | after | 88.00% | 8,564 | 0.3640 |
+| 1 GiB, which is full | before | 77.88% | 8,591 | 0.4249 |
+| | without the time-shift fix | 77.62% | 8,435 | 0.4236 |
+| | after | 77.49% | 8,517 | 0.4264 |
+
+Of seeds 0 to 1,319, none misses too often. Seed 1231 fails for another reason, as it did before: an info is missing where the step
+exceeds a subquery's range. `docs/promql.md` lists that difference, and the judge does not excuse it here.
+
+### Not done
+
+| option | why not |
+|---|---|
+| a fixed window at once for an `@` in the future | no node had been given a fixed window that ends after now on purpose, and there was no time to prove it safe |
+| samples at a parameter's first change | that summary was 60 times larger above, for a change that may never come again |
+| hourly runs when the *range* is over 34 days | a split is shared by all ranges of a text, and the default retention is 15 days |
+| a sliding window at once for a request that ends in the past | every graph of an incident would get one that it never uses |
