@@ -86,8 +86,41 @@ each 10 s was 100 to 123 ms without it and 86 to 113 ms with it. That pair left 
 - That a late timer shows the kernel's queue.
 - That busy cores are reason enough to brake.
 
+## Refusing only what lasts
+
+The independent checks then saw 503s with no flood: 3 in a clean rolling restart on shared cores, and about 1,600 in the 20 s after a power cut. A failover's slow write
+arms the brake, busy cores take it to its floor within a second, and a query was refused 2 s later. So the brake now delays at once, but a queue must stand for 30 s
+before any of it is refused (83c02f3). All runs are single, on a shared machine; "before" is option 7.
+
+| rig | build | write p50 | write p99 | panels failed | alerts failed |
+|---|---|---|---|---|---|
+| C | before | 415 | 1,424 | 63% | 58% |
+| C | a. grace, and rules first | 10,953 | 27,908 | 79% | 80% |
+| C | b. a, and no grace above 2,048 waiting | 624 | 3,034 | 65% | 77% |
+| C | **c. b without rules first** | 454 | 3,189 | 71% | 65% |
+| E | before | 427 | 2,229 | 47% | 84% |
+| E | a | 618 | 5,404 | 73% | 54% |
+| E | b | 432 | 4,090 | 62% | 43% |
+| E | **c** | 391 | 3,034 | 49% | 74% |
+
+- **A grace by time alone lost** (a). On C writes collapsed after 30 s, when the first clients timed out. Many open requests seem to be a load of their own.
+- **Rules first** gave one-step queries from no dashboard the front of the gateway's queues and 10 s of patience. On E it halved the failed alerts, but more panels failed and
+  writes were slower. On C, where nodes refuse, it did not help. It was not landed.
+- The node first counted waiting workers, not queries. A unit test caught that helpers multiply them, so that 1,000 reads passed for 2,048. E's row c and the first F run still counted workers.
+
+The checker's restart run, with both builds side by side on three cores, had 790 refusals for overload before and **none** after. Nearly all followed the restart of every member, where queries
+now took up to about 20 s. The rolling restart itself was clean on both. With three such clusters on three cores the shortage never passed: build a refused from about 40 s after
+the old one, and then nearly as often. A stopping node there waited about two minutes for its relief, on both builds.
+
+Rig F is 12 nodes and one gateway on one core, at scale 0.025 with 16,000 queries a minute. **Neither build keeps its writes within seconds.** Their p99 was 25 and 58 s before,
+and 37, 41, 54 and 59 s after, with every write acknowledged. A third run of the old build shared its core with another test, and left writes unacknowledged. With no brake, most were never
+acknowledged. After the first pair I took the difference for a regression; the runs are too noisy to say.
+
 ## What is left
 
+- The starved fault run (seed 11) **failed** with option 7: 374 refusals, and `add-node` was not whole after 180 s, against 53 s with no brake. The grace addresses the refusals only, and that run had
+  not been repeated when this was written. The likely cause of the rest is that the brake stays armed while it is on, so that cores filled by something else hold warm-up at 3/64.
+  Untried: a higher floor for warm-up, or letting go once writes have been quick for a while.
 - **The clusters did not climb all the way out.** On D, failed panels fell from 87% in the worst 10 s to about 11% after 200 s, with 85% from summaries and the nodes' core still
   full. On E they stayed at 15 to 45%. I did not find the highest rate that these cores can serve warm, so these rates may be above it.
 - Where writes were only late, more reads now fail: 27% against 42% of panels on D, with option 4.
