@@ -22,9 +22,14 @@ const (
 	smoothing    = 8
 
 	// A burst that fills the cores but leaves writes quick is best over soon. So the brake must first be armed, by a slow
-	// write or by a wait that would make one. It stays armed while it is on, and for armedFor.
+	// write or by a wait that would make one. That lasts for armedFor, or for heldFor while it is on, since writes may then
+	// be quick only because of it.
 	slowWrite, direDelay = 500 * time.Millisecond, 3 * tolerableDelay
-	armedFor             = 5 * time.Second
+	armedFor, heldFor    = 5 * time.Second, 30 * time.Second
+
+	// Nor is it armed unless reads arrive at manyReads a second, averaged over readsOver. Fewer are either long, which Cores
+	// paces, or not what fills the cores. Braking would then only draw out the warm-up or the repair that does.
+	manyReads, readsOver = 50, 5 * time.Second
 
 	// Probes share the wake-ups of a calm process' other chores.
 	calmEvery, alertEvery = 250 * time.Millisecond, 25 * time.Millisecond
@@ -51,11 +56,11 @@ const (
 
 // Times returns how many times the cores of exact reads a kind may use.
 func (w Work) Times() float64 {
-	return [...]float64{ExactReads: 1, WarmUp: 3, Upkeep: 4, SummaryReads: 8}[w]
+	return [...]float64{ExactReads: 1, WarmUp: 8, Upkeep: 4, SummaryReads: 8}[w]
 }
 
-// A Brake holds reads back while writes are slow and goroutines wait too long for a core. Go has no priorities,
-// so the only way to put writes first is to keep the others from being runnable. It is safe for concurrent use.
+// A Brake holds reads back while they are many, writes are slow and goroutines wait too long for a core. Go has no
+// priorities, so the only way to put writes first is to keep the others from being runnable. It is safe for concurrent use.
 // A nil Brake is never on.
 type Brake struct {
 	cores atomic.Int64
@@ -63,6 +68,10 @@ type Brake struct {
 	delay atomic.Int64              // the average
 	armed atomic.Pointer[time.Time] // when it last was
 	onFor prometheus.Counter
+
+	reads    atomic.Int64 // since the last probe
+	recent   float64      // the reads before it, each fading over readsOver
+	observed time.Time
 
 	mu   sync.Mutex
 	next [SummaryReads + 1]time.Time // when the next slice may begin
@@ -114,16 +123,31 @@ func (b *Brake) Observe(delay time.Duration) (alert bool) {
 	average += (min(delay, longestDelay) - average) / smoothing
 	b.delay.Store(int64(average))
 	share := b.share()
-	if share < 1 || average > direDelay {
+	if average > direDelay {
 		b.arm()
 	}
-	if armed := b.armed.Load(); average <= tolerableDelay || armed == nil || time.Since(*armed) > armedFor {
+	if rate := b.readRate(); rate < manyReads || average <= tolerableDelay || !b.isArmed() {
 		share = min(share*gainBy+gain, 1)
 	} else if delay > tolerableDelay {
 		share = max(share*fallBy, leastShare)
 	}
 	b.held.Store(math.Float64bits(1 - share))
 	return share < 1 || max(delay, average) > tolerableDelay/2
+}
+
+// NoteRead counts a query on a gateway, or a request on a node, whether or not it will be served.
+func (b *Brake) NoteRead() {
+	if b != nil {
+		b.reads.Add(1)
+	}
+}
+
+// readRate brings the average of reads a second up to date, and returns it.
+func (b *Brake) readRate() float64 {
+	now := time.Now()
+	b.recent = b.recent*math.Exp(-now.Sub(b.observed).Seconds()/readsOver.Seconds()) + float64(b.reads.Swap(0))
+	b.observed = now
+	return b.recent / readsOver.Seconds()
 }
 
 // NoteWrite takes the time that a write took in this process, waiting for others included.
@@ -136,6 +160,15 @@ func (b *Brake) NoteWrite(took time.Duration) {
 func (b *Brake) arm() {
 	now := time.Now()
 	b.armed.Store(&now)
+}
+
+func (b *Brake) isArmed() bool {
+	lasts := armedFor
+	if b.On() {
+		lasts = heldFor
+	}
+	armed := b.armed.Load()
+	return armed != nil && time.Since(*armed) <= lasts
 }
 
 func (b *Brake) share() float64 { return 1 - math.Float64frombits(b.held.Load()) }

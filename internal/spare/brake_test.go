@@ -12,8 +12,16 @@ import (
 	"github.com/stretchr/testify/require"
 )
 
-// observe gives b the same wait at every probe of a span.
+// flood tells b of enough reads to count as many at once.
+func flood(b *Brake) {
+	for range 2 * manyReads * readsOver / time.Second {
+		b.NoteRead()
+	}
+}
+
+// observe gives b the same wait at every probe of a span, under a flood of reads.
 func observe(b *Brake, delay, span time.Duration) {
+	flood(b)
 	for range span / alertEvery {
 		b.Observe(delay)
 	}
@@ -54,11 +62,64 @@ func TestItTakesBothSlowWritesAndBusyCores(t *testing.T) {
 		require.False(t, b.On(), "a burst that writes get through")
 
 		b.NoteWrite(2 * slowWrite)
-		for range 100 {
+		for range heldFor / time.Second {
 			observe(b, 2*tolerableDelay, time.Second)
 			require.True(t, b.On(), "writes are quick again only because of it")
 			time.Sleep(time.Second)
 		}
+	})
+}
+
+// A load is what a process sees each second.
+type load struct {
+	reads        int
+	delay, write time.Duration
+}
+
+// bear passes a span under l, and returns for how much of it b was on.
+func bear(b *Brake, l load, span time.Duration) (on time.Duration) {
+	for range span / time.Second {
+		for range l.reads {
+			b.NoteRead()
+		}
+		b.NoteWrite(l.write)
+		for range time.Second / alertEvery {
+			time.Sleep(alertEvery)
+			if b.Observe(l.delay); b.On() {
+				on += alertEvery
+			}
+		}
+	}
+	return on
+}
+
+func TestFewReadsAreNeverBraked(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		b := NewBrake(2, nil)
+		starved := load{reads: manyReads / 2, delay: time.Second, write: time.Minute}
+		require.Zero(t, bear(b, starved, 10*time.Minute), "something else fills the cores")
+		burst := starved
+		burst.reads = 100
+		require.Zero(t, bear(b, burst, time.Second)+bear(b, starved, time.Minute), "a dashboard opens")
+
+		bear(b, burst, 6*time.Second)
+		require.InDelta(t, 2*leastShare, b.Allowed(), 1e-9)
+		require.Equal(t, time.Minute, bear(b, burst, time.Minute))
+		require.Less(t, bear(b, starved, 10*time.Minute), 10*time.Second, "the flood is over")
+	})
+}
+
+func TestItLetsGoOnceWritesStayQuickThoughCoresStayBusy(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		b := NewBrake(2, nil)
+		quick := load{reads: 1000, delay: 2 * tolerableDelay, write: slowWrite / 2}
+		slow := quick
+		slow.write = 2 * slowWrite
+		bear(b, slow, time.Second)
+		for range 10 {
+			require.Equal(t, heldFor, bear(b, slow, time.Second)+bear(b, quick, heldFor-time.Second))
+		}
+		require.Less(t, bear(b, quick, 10*time.Minute), 3*time.Second)
 	})
 }
 
@@ -68,6 +129,7 @@ func TestProcessesThatShareAMachineSettleBelowTheTolerableWait(t *testing.T) {
 	brakes := make([]*Brake, 16)
 	for i := range brakes {
 		brakes[i] = NewBrake(cores, nil)
+		flood(brakes[i])
 	}
 	var waited time.Duration
 	for range probes {
@@ -78,6 +140,7 @@ func TestProcessesThatShareAMachineSettleBelowTheTolerableWait(t *testing.T) {
 		require.Greater(t, threads, float64(cores), "no core is left idle")
 		delay := time.Duration(threads / cores * float64(3*time.Millisecond))
 		for _, b := range brakes {
+			b.NoteRead()
 			b.NoteWrite(12 * delay)
 			b.Observe(delay)
 		}

@@ -167,6 +167,7 @@ func (f *fleet) round() {
 
 func setBrake(b *spare.Brake, on bool) {
 	for on && !b.On() {
+		b.NoteRead()
 		b.Observe(time.Second)
 	}
 	for !on && b.On() {

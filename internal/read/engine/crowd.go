@@ -36,6 +36,7 @@ func (r *run) has(class shardapi.Class) bool {
 
 // enterCrowd lets a query begin, or refuses it.
 func (r *run) enterCrowd(ctx context.Context) error {
+	r.e.cfg.Brake.NoteRead()
 	switch {
 	case !r.e.cfg.Brake.On() || len(r.reads)+len(r.q.Raw) == 0:
 		return nil

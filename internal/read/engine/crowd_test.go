@@ -23,7 +23,8 @@ func TestAGatewayShortOfCPURefusesOnlyNewExactReads(t *testing.T) {
 	t.Parallel() // It sits out the grace.
 	w, _ := hotWorld(t)
 	brake := spare.NewBrake(2, nil)
-	for range 100 {
+	for range 1000 {
+		brake.NoteRead()
 		brake.Observe(time.Second)
 	}
 	stuck, release := context.WithCancel(t.Context())
@@ -64,4 +65,20 @@ func TestAGatewayShortOfCPURefusesOnlyNewExactReads(t *testing.T) {
 	require.Equal(t, before.Value.String(), after.Value.String())
 	flood.Wait()
 	require.EqualValues(t, room, answered.Load())
+}
+
+func TestTheBrakeCountsQueries(t *testing.T) {
+	w, _ := hotWorld(t)
+	brake := spare.NewBrake(2, nil)
+	e := engine.New(engine.Config{Source: w, Now: w.Now, Brake: brake, Pool: w})
+	for range 100 {
+		brake.Observe(time.Second)
+	}
+	require.False(t, brake.On())
+	for range 1000 {
+		_, err := e.Query(t.Context(), lastHour(`1`, noon))
+		require.NoError(t, err)
+	}
+	brake.Observe(time.Second)
+	require.True(t, brake.On())
 }

@@ -20,7 +20,8 @@ import (
 // braked returns a service on 16 cores whose brake is fully on, which allows a quarter of one.
 func braked() *Service {
 	b := spare.NewBrake(16, nil)
-	for range 100 {
+	for range 1000 {
+		b.NoteRead()
 		b.Observe(time.Second)
 	}
 	return New(Config{Plans: &node{plan: plan.Empty()}, Cores: 16, Brake: b})
@@ -87,5 +88,20 @@ func TestTheBrakeBoundsRunningSummaryReadsAndRefusesNone(t *testing.T) {
 		}
 		all.Wait()
 		require.InDelta(t, 20, time.Since(began).Seconds(), 0.1, "40 s of work, two at a time")
+	})
+}
+
+func TestTheBrakeCountsRequests(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		b := spare.NewBrake(16, nil)
+		s := New(Config{Plans: &node{plan: plan.Empty()}, Brake: b})
+		for i := range 1000 {
+			q, err := s.begin(t.Context(), shardapi.Repeat)
+			require.NoError(t, err)
+			q.end()
+			b.Observe(time.Second)
+			require.False(t, i < 100 && b.On())
+		}
+		require.True(t, b.On())
 	})
 }

@@ -165,6 +165,7 @@ type query struct {
 
 // begin starts a query. Unless it fails, the caller must call end.
 func (s *Service) begin(ctx context.Context, class shardapi.Class) (*query, error) {
+	s.cfg.Brake.NoteRead()
 	p := s.cfg.Plans.Plan()
 	if p == nil {
 		return nil, fault.Refused("the node is still catching up with the plan; retry in a few seconds")
