@@ -116,14 +116,37 @@ Rig F is 12 nodes and one gateway on one core, at scale 0.025 with 16,000 querie
 and 37, 41, 54 and 59 s after, with every write acknowledged. A third run of the old build shared its core with another test, and left writes unacknowledged. With no brake, most were never
 acknowledged. After the first pair I took the difference for a regression; the runs are too noisy to say.
 
+## Busy cores that are no query overload
+
+The starved fault run (seed 11) **failed** with option 7: 374 refusals, and `add-node` was not whole after 180 s, against 53 s with no brake. With the grace no query was refused, but `add-node`
+failed again. The brake stayed armed while it was on, and those cores never come free: a trace showed a wait of 45 to 70 ms with no fault, while a gateway's writes took 0.2 s.
+So one slow write held warm-up at 3/64 for as long as the cores stayed busy.
+
+I traced every probe and write, in builds that were otherwise as below. All runs are single, on a shared machine. Another test shared the cores during i and the start of ii, and C's generator
+shared them with the fault run in both. The fault runs are short ones (3 to 7 faults after 60 to 80 s of warm-up). They are diagnosis, and I did not run one on the old build.
+
+| build | `add-node` whole after | C, write p50 and p99 | E, write p50 and p99 |
+|---|---|---|---|
+| before (6001c48) | not in 180 s, in the full run | 454, 3,189 (above) | 299, 1,637 |
+| i. on only while the process' writes average over 0.7 s | 60 s | 25,772, 44,994 | 31,762, 47,762 |
+| ii. as before, but only from 25 reads a second over 10 s, and for 30 s after a slow write | about 60 s | 1,078, 7,655 | 11,173, 25,015 |
+| **iii. ii with 50 reads a second over 5 s, and warm-up at 8 times the allowance** (5fac1c1) | 40 s | 387, 2,121 | 611, 6,861; and 477, 3,221 |
+
+- **Write time alone lost** (i, never committed). A node cannot tell the two cases apart by it: its writes took about 0.1 s in both, while on E the gateways' took 0.7 s and their senders fell behind.
+- **The number of reads** tells them apart better. In the fault run a gateway got about 19 a second and a node about 30, with peaks of 150 in faults. On E they got about 70 and 50 to 200, and on C 250 and 600.
+  I had guessed 5 and 10 from the run's flags, so ii left the nodes braked most of the time. With iii the gateways never braked, and the nodes for at most 16% of any 10 s.
+- **The 50 is fitted to these rigs**, and the margin is under a factor of two on each side. Better, and not built: a gateway that tells nodes when its writes are late.
+- I changed the threshold and warm-up's rate together, and do not know each one's part. Nor do I know why ii did so much worse than iii on the rigs; the shared cores may be all of it.
+- **E got worse.** The import no longer engages the brake, so it comes on a few seconds into the flood, and nodes let go after 30 s. The first run's 6.9 s is its first 10 s, after which the p99 of each 10 s was
+  1.2 to 4.1 s. Over 80 s, 48% of panels failed against 24% before; the second run, of 120 s, failed 36%.
+
 ## What is left
 
-- The starved fault run (seed 11) **failed** with option 7: 374 refusals, and `add-node` was not whole after 180 s, against 53 s with no brake. The grace addresses the refusals only, and that run had
-  not been repeated when this was written. The likely cause of the rest is that the brake stays armed while it is on, so that cores filled by something else hold warm-up at 3/64.
-  Untried: a higher floor for warm-up, or letting go once writes have been quick for a while.
+- The full starved run had not been repeated on iii when this was written.
+- Under 50 reads a second nothing is braked, however heavy they are. Above it, busy cores and one slow write every 30 s still keep the brake on, whatever fills them.
 - **The clusters did not climb all the way out.** On D, failed panels fell from 87% in the worst 10 s to about 11% after 200 s, with 85% from summaries and the nodes' core still
   full. On E they stayed at 15 to 45%. I did not find the highest rate that these cores can serve warm, so these rates may be above it.
 - Where writes were only late, more reads now fail: 27% against 42% of panels on D, with option 4.
 - An alert rule with no summary is an exact read like any other. On E, 73% of them failed, against 49% before.
-- The acknowledgements' p99 is still about 2 s. It does not grow.
+- The acknowledgements' p99 is still 2 to 7 s. It does not grow.
 - A node queues summary reads without limit. If they alone overload it, gateways give them up for the exact path.
