@@ -125,3 +125,44 @@ I overloaded one build (9879a68) twice at the same time, with two parts at `--sc
 | reads the marks | 206 s | 0 of 239 | 63,408 |
 
 The five differences that the old check printed were in the newest six steps, as on the separate machines.
+
+## 400 nodes on 100 small machines
+
+This time the provider gave 74 and then 150 machines at once, so the cluster had the planned shape. Between the two runs came [slices and joins on the shards](giant-panels.md),
+[one cache across gateways](one-cache.md), [the brake](ingest-first.md) and [a stop that waits for warm peers](rolling-restart.md).
+
+| | 2236416, seed 25, 54 machines of 2 to 8 cores | 6001c48, seed 29, 100 machines of 2 |
+|---|---|---|
+| panel p50 / p99, ms | 19 / 135 | 22 / 178 |
+| whole dashboard p99, ms | 1,500 | 477 |
+| failed panels, and ad hoc queries | 194, 3 | 1, 4 |
+| write p99, ms | 506 | 1,100 |
+| cores | 61 | 55 |
+| failed panels in a rolling restart | 1,866 of 150,002 | 0 of 128,264 |
+
+**I expected the p99 to fall below 100 ms, and it rose.** The seed, the machines and the code all changed, and the allowance of machine time did not stretch to a second run, so I cannot say which
+did it. A regression is not ruled out. The brake is not the cause: it was on for 34 s in all, over 400 nodes and 14 minutes. At a quarter of the size the p99 went from 77 to 69 ms.
+
+The tail has moved. Before, about half of the panels over 100 ms were fleet-wide. Now 5,089 of 26,658 are, and the largest groups are ordinary panels of one service: 4,162 ratios (18% of
+their kind), 3,806 sums of rates and 2,543 histogram quantiles. Their medians are 23 to 33 ms. My guess is that they wait for a core: a machine was half busy on average, a wide exact read can fill both of its
+cores, and a panel waits for the slowest of its nodes. In the earlier run 43% of the nodes were on machines of eight cores. The minutes with a write p99 over a second point the same way. Nobody has traced such a panel.
+
+What I would try next:
+
+1. Trace the service ratios that take over 100 ms, before changing anything. If they wait for a core, give summary reads the choice of the less busy warm replica.
+2. Summary upkeep is 29% of the nodes' CPU. One watermark for a series, instead of one for each summary that it is in, is still untried.
+3. An exact `quantile` over a million series moves every value to the gateway. All five failures were that.
+
+The rolling restart is now safe and slow: 21 s a machine at full load, against 5 s at a quarter of it, where all 25 machines restarted and no query failed. Saving summaries at a clean stop would shorten it.
+I started the independent recorder beside it without its tokens, so that it got only 401s. That restart has only the benchmark's own check.
+
+## 1,000 nodes on 250 machines
+
+The control plane met its targets, idle and under overload. The data plane is still short of the headroom column. 150 of the machines had one core for four nodes, and there was time for only 100 s of queries from a cold start.
+Writes were 30 s late at the median, and the p99 of each 10 s went 42, 43, 41, 38, 34 s. So the backlog stopped growing, where it had grown to two minutes, but the brake did not keep it to seconds.
+
+Loading history was slow for another reason: a pass over 30 million series takes the generators 10 s or more however few samples it carries, so catching up with the present took three and a half minutes.
+
+That broke my script. It waited 200 s for the history, and then began a run with no report to resume, which started writing an hour of history of its own. I stopped that after about 25 s, without seeing that it had written anything.
+The check then found 11 of 40 answers different. All eleven first differ by having a value, where none was expected, in the five minutes after that run's origin. I evaluated three of them over the generator from that origin. Two
+were equal to the last digit. The third was 2.13 against 2.21, and sums over several pods, of which the stray run had presumably written only some. The check stops at an answer's first difference, so the later steps of those eleven are unjudged.
