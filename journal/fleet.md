@@ -137,7 +137,7 @@ times are mostly waits for a core. The first two columns are ef3ebe0 on tmpfs, a
 | kill and restart of everything, the same three | 11.5, 1, 0 | not measured | unfinished after 98 s |
 
 A thousand nodes cannot start together on 6 cores without some falling silent for seconds. The table's starts were measured with a fixed 4 s until a
-member is marked down. With the [longer wait](operations.md) for a fleet that starts together, 200 nodes on one core had none marked down, against 88.
+member is marked down. With the [longer wait](../docs/operations.md) for a fleet that starts together, 200 nodes on one core had none marked down, against 88.
 
 ## Seeing a half push
 
