@@ -146,6 +146,50 @@ Seeds differ by more than the builds do in waits and cores, so compare within a 
 | five quiet panels, from the third miss to a summary answer | 1 to 9 s | 1 to 10 s |
 | write acknowledgement, p99 | 185 ms | 187 ms |
 
+### The survey at 0a03f9d
+
+Seed 71, on five cores of a busy machine. Tidemark was the quickest in 86 of 101 cases, and no answer differed, there or with `--seed 905 --scale 0.003`.
+The writes, the viewers and the restart are from a second run. In the first, other programs stalled the disk: OTLP took 62 s, the rollout 6.2 s and the
+restart 16 s. That new series took 187 and 1,022 ms at 2c5b6a6 too is chance: the raw times differ in the next digit.
+
+| ms | small | large |
+|---|---|---|
+| remote write 1.0, 3.6 million samples | 234 | 1,630 |
+| remote write 2.0, the same | 589 | 2,126 |
+| OTLP, 1.9 million | 737 | 4,533 |
+| 240,000 new series | 187 | 1,022 |
+| a rollout of every pod | 198 | 1,024 |
+| a 20-minute backlog, 7 million samples | 740 | 3,024 |
+| the same, out of order | 720 | 5,764 |
+| an hour of history, 216 million | 2,831 | 37,714 |
+| restart | 1,690 | 2,462 |
+| 100 viewers, a whole dashboard | 5.2 | 9.1 |
+| one pod, an instant | 0.62 | 0.67 |
+| `sum` of `rate` | 9.8 | 41 |
+| `histogram_quantile` | 23 | 84 |
+| `rate` of 7,700 series | 30 | 338 |
+| `topk` | 12 | 45 |
+| `sum` of `label_replace` | 11 | 33 |
+| join with an info metric | 20 | 125 |
+| join, `/ on group_left` | 29 | 184 |
+| join, `and on` | 13 | 58 |
+| subquery of each series | 6.7 | 30 |
+| native histograms, a quantile | 28 | 152 |
+| regex on two labels | 2.9 | 13 |
+| regex on names, one host | 4.1 | 6.3 |
+| no name, one pod | 5.1 | 5.8 |
+| no name, all series | 11 | 105 |
+| a bare range selector | 20 | 196 |
+| a window parameter that follows a metric | 56 | 609 |
+| all label names | 3.7 | 3.6 |
+| all metric names | 5.9 | 9.9 |
+| all values of `pod` | 3.6 | 5.7 |
+| label values of a metric and job | 0.52 | 0.88 |
+| series of a pod | 3.9 | 4.9 |
+| series of a metric | 8.7 | 78 |
+| 24 hours, `histogram_quantile` | 20 | 63 |
+| 24 hours, one `increase` | 13 | 27 |
+
 ### Beside VictoriaMetrics at 75c7198
 
 A tenth of full load: 1.2 million series, 300,000 samples a second, 4,000 queries a minute and an hour of history. Tidemark (commit
