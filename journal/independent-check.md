@@ -1,14 +1,112 @@
 # The independent check
 
-Three checkers, none of which wrote any of Tidemark, recorded clients one after the other while members failed, and checked the record
+Four checkers, none of which wrote any of Tidemark, recorded clients one after the other while members failed, and checked the record
 against each promise. The client and checker share no code with the product or its benchmark, and are kept outside the repository.
-The third repeated the whole check on 0b2d2c5, the commit at which the latest round's code was frozen.
+The fourth repeated the whole check on 2c5b6a6, the commit at which the latest round's code was frozen.
 
-**At 0b2d2c5 no acknowledged sample was lost, no answer was wrong and nothing crashed,** through 27 power cuts of every member at
-once and the other faults below. **One documented time was untrue:** a pair's takeover can take longer than 30 s.
+**At 2c5b6a6 no acknowledged sample was lost, no answer was wrong, nothing crashed, and no run broke a promise.** On the way there the check found
+[five faults](#findings-before-2c5b6a6), which were fixed. **Promise 5 still has [known gaps](../docs/promql.md#where-a-repeated-query-misses-again),**
+and this load has none of their cases.
 
-**It all ran on one shared machine,** so power cuts, clock steps, slow disks and lost machines were imitated. Up to six clusters shared
-eight cores, with their data in memory, so the times here measure nothing about speed.
+**It all ran on one shared machine,** so power cuts, clock steps, slow disks and lost machines were imitated. Four clusters shared
+six cores, with their data in memory, so the times here measure nothing about speed. Another checker used [separate machines](separate-machines.md).
+
+## The check at 2c5b6a6
+
+I compared [the earlier list](#the-promises) and [its additions](#the-check-at-0b2d2c5) with the contract and the pages on guarantees, limits,
+operations, pairs, PromQL and the API, and added these. In every run one gateway had `--memory 64MiB`.
+
+| promise | checked by | reached |
+|---|---|---|
+| An entry from another gateway holds every acknowledged sample | Each second a write, a quarter of them held back and sent late, and then the same range through the next gateway. Gateways restart | 7,067 entries fetched; 1,404 first answers of a gateway had cached steps |
+| A range in slices gives the same answer | products, an exact `quantile`, a subquery and a join over 768 series at 500 steps, mostly at the small gateway | 4,360 slices |
+| So does a join on the shards | five forms against 736 info series that go stale, come late and are at times not 1 | 1,861 joins |
+| Bare range selectors and moving parameters get summaries | such panels, and a new one every 15 s | 7,233 answers from summaries |
+| A takeover lasts under 40 s through any gateways | retries in round robin, while the gateways are stopped or killed in turn | 34 s at most |
+| A gateway with a slow clock keeps one writer a turn | 3 days behind for 70 s, and then 40 s behind | |
+| A stopping node serves until its peers are warm | each node is stopped as soon as the last is started, twice round; no request fails and no established panel leaves its summary | 838 such panels |
+| Writes go first | 1,000 clients send heavy queries at gateways and nodes on two cores; no write fails, and a refusal is 503 with `Retry-After` | 29 of 1,960 writes over 1 s, the longest 2.3 s |
+| Status needs no controller | each member is listed up, with the version that its own `/metrics` has | 50 listings |
+
+| run | samples acknowledged | answers checked | queries refused |
+|---|---|---|---|
+| scripted | 2,204,068 | 58,482 | 1,247 |
+| random | 845,552 | 22,061 | 0 |
+| partitions | 1,283,917 | 33,755 | 954 |
+| clocks and disks | 1,150,413 | 31,335 | 0 |
+| broken links | 1,042,080 | 28,880 | 0 |
+| changing members | 985,114 | 26,512 | 0 |
+| power, checkpoints every 8 s | 1,047,187 | 24,187 | 0 |
+| power, each fsync 15 ms late | 868,856 | 21,876 | 0 |
+| power, default checkpoints | 2,042,789 | 56,078 | 0 |
+| power, 16 shards, steady scrapes | 1,336,378 | 39,942 | 0 |
+| new: gateways fail in turn, then all controllers | 1,441,675 | 37,714 | 0 |
+| new: a gateway's clock is behind | 892,005 | 24,892 | 0 |
+| new: nodes stop back to back, then beside a paused or empty peer, then all at once | 742,239 | 17,178 | 526 |
+| new: a flood, in which one node is killed and one stopped | 864,836 | 23,481 | 535 |
+
+In all, 57.1 million points were compared exactly, 15,185 were bounded and 1.65 million skipped for a write in flight. Queries were refused in the flood,
+where a gateway was cut off from several nodes, and while everything stopped or restarted. Another 14,306 got no reply, around the times when
+gateways were down. None of 37,776 requests behind `/-/ready` failed while members changed. New shapes were served within 11 s when calm, and within 60 s under faults.
+Of the flood's own queries, which were not checked, 20,496 were answered, 5,334 refused, and 1,257 got no reply in the 30 s that their clients waited.
+
+| other runs, each once | result |
+|---|---|
+| [the starved chaos run](faults.md#the-starved-run-at-0b2d2c5), seed 11 | passed all 44 faults. `add-node` was whole after 73 s, and `add-in-flurry` after 87 s. It missed the target for the summary share three times |
+| `chaos --scale 0 --calm 5s --seed 4127`, every fault | passed, and missed the p99 target in `pause-node` |
+| the six floods with `--memory 256`, on three nodes and on six | passed, with 260 MiB at most |
+| the simulation, at 6001c48, since when only the brake has changed | passed 100,000 seeds of each random test |
+| `TestFeaturesCrossed` and `TestGatewaysCrossed`, 200 crossings | passed |
+
+### Findings before 2c5b6a6
+
+1. **A gateway whose clock was behind stored a pair's samples twice, and dropped others.** At 9696558, with the clock behind for 135 s, the
+   record had 39 changes of writer within a turn, and gaps of 33 and 39 s. The fault dated from 83f20ac. Earlier checks had a slow clock for only 8 s. Fixed in 72ed353.
+2. **Some queries with a subquery broke promise 5,** and a relaxed test hid that. With the clock at the third miss, 3 of 120 random boards failed.
+   Fixed in 60f973b and 55ee64a, after which 240 boards pass.
+3. **The brake refused queries in rolling restarts, and with no fault,** when clusters shared cores: up to 560 in a run, nearly all at the small gateway. The starved run at 594c85a
+   broke "no failed query" 374 times. Since 83c02f3 the brake refuses only after 30 s.
+4. **The starved run broke "self-healing" at 594c85a and again at 6001c48.** An added node was not whole after 180 s, where 0b2d2c5 took 53 s.
+   Since 5fac1c1 the brake needs 50 reads a second, and leaves warm-up more. That run sends under 20 queries a second to each gateway, so its pass says little about the brake under load.
+5. **A waiting standby's 503 at times blamed a healthy node.** Fixed in 72ed353.
+
+Lasting shortage of CPU still fails queries. At 6001c48 three of my clusters shared their cores with other work for minutes. Nothing was lost or wrong,
+but they refused about 25,000 queries, a write took 19 s and a takeover 77 s. I did not repeat that at 2c5b6a6, where I ran fewer clusters to a core than in the first round.
+
+### Does the new check bite?
+
+| planted | what happened |
+|---|---|
+| 20 faults in a clean record, four of them for the new forms | each was noticed |
+| an entry from another gateway ignores late writes | 55 wrong answers |
+| a stopping node does not wait | 280 established panels left their summaries |
+
+Not tested here: a real device's cache, distinct counts, `@`, retention, backup, TLS, a stop that waits its full five minutes, and anything near full load.
+
+### Tests that were changed after 9879a68
+
+Three had become looser, and are tight again.
+
+| test | verdict |
+|---|---|
+| `TestEveryFormGetsSummaries` (c66fbec) | **Was looser:** a random query's clock began at its sixth miss, which hid finding 2. It begins at the third again. A clock for each leaf is right, since data can change a query's leaves |
+| the check of a run in parts (be9b879) | The old one was wrong, since it blamed right answers once writes lagged by 30 s. But the new one **was looser:** it learned progress from the store, so a store that showed writes late only made it skip steps. Since a25fc5c each part reads back its own |
+| `TestRawSamplesObeyThePlanVersionToo` | Not edited, but **emptied** by bb0c324: it passed with `judgeRaw` switched off. Since cb415c6 it fails then |
+| `TestFeaturesCrossed` judges in stages (35f9802) | Right. Each leaf must agree to twelve digits, and Prometheus' engine must make our answer from our leaves. Such answers count against the 2% that may go unjudged |
+| its new panels, gateway and helpers (ef93129 and later), and `TestGatewaysCrossed` | They only add |
+| `TestAnExactQuantileNeedsRoomForItsRepliesOnlyOnce` (70acc3f) | Right. It demands the answer where it demanded 422, and no queueing with enough memory |
+| `TestLeaves`, `TestGrids`, `TestExplain`, `TestAParameterThatHoldsStillIsLeftToTheShards` (bb0c324) | They follow the design, and are as exact |
+| `TestALostSampleFailsEveryCaseThatReadsIt` (cf90a4b) | Right. The old one lost no sample of one case at some times of day. The share lost and the assertions are the same |
+| `TestTheFleetIsListedWithNoController` (594c85a) | Right. The old one raced with nodes that were still applying. It now allows the second that the docs allow |
+| `TestItTakesBothSlowWritesAndBusyCores` (5fac1c1) | It follows the design, which now holds the brake for 30 s and not for good. A new test checks the release |
+| the brake's other tests (83c02f3, 5fac1c1) | They sit out the grace or supply reads first. No assertion is weaker |
+| the tests of layers, change marks, pairs, the page and the planner's world; chaos' judge; the half push | As strict or stricter |
+| the benchmark's shared decoders, its deal of faults, and the soak's new rows | Same behaviour, by reading |
+
+# The third check
+
+The third checker wrote this part. At 0b2d2c5 no acknowledged sample was lost, no answer was wrong and nothing crashed, through 27 power cuts of every member at
+once. Up to six clusters shared eight cores. One documented time was untrue: a pair's takeover could take longer than 30 s. That was fixed in 856a3ca.
 
 ## The check at 0b2d2c5
 
@@ -47,8 +145,7 @@ New shapes were served within 11 s when calm, and within 60 s under faults. Whil
 
 **The finding.** A standby's 30 s are counted in each gateway's memory, and a request waits there for 15 s. With retries in round robin over three
 gateways, a takeover took 46 s with no fault. In a trial with a rolling restart it took 77 s. In two of the power runs no gateway lived long enough for any takeover, so
-those runs say nothing about it. The standby keeps its samples meanwhile. I found this in a trial before the freeze. **It is not fixed,** and
-[pairs](../docs/pairs.md) now says so.
+those runs say nothing about it. The standby keeps its samples meanwhile. I found this in a trial before the freeze. It was not fixed in that round.
 
 Other runs at 0b2d2c5:
 
