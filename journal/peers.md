@@ -57,6 +57,11 @@ error's text, and gives up on what is still waiting a second after the step. The
 Prometheus was to run on seed 61. I gave it seed 62 once 61 had overloaded VictoriaMetrics, since a second collapse would have said little.
 The brake changed once more (2c5b6a6) while these ran. Only the ramp and the survey were repeated on it. The storms ran at c7735ed, whose code is that of 6001c48.
 
+**Six of the survey's 24-hour queries were 1.3 to 1.6 times slower** than at 0a03f9d, while the median case was unchanged (0.97). I ran that scene twice for
+each commit, all four at once on five cores each, with the data in memory. Most of the gap went: the quantile took 59 and 56 ms before and 55 and 64 now, and one
+`increase` 27 and 26 against 31 and 26. The hourly `increase` stayed slower (60 and 58 against 67 and 69), as did loading the day (31 and 30 s against 34 and 33).
+I did not look for the cause, nor repeat the plain selector, which was 1.5 times slower.
+
 ## Superseded figures
 
 ### Beside the peers at 0b2d2c5
