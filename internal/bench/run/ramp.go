@@ -132,6 +132,8 @@ func (t *trial) send(ctx context.Context, at time.Time, q client.Query, checked 
 	t.step.SendDelay.Add(delay, "", false)
 	if status, ok := errors.AsType[*client.StatusError](err); ok && status.Code == http.StatusServiceUnavailable {
 		t.step.Refused++
-		t.report.AddError("ramp: "+status.Error(), 1)
+	}
+	if err != nil {
+		t.report.AddError("ramp: "+err.Error(), 1)
 	}
 }

@@ -72,6 +72,7 @@ type Table struct {
 
 	hitsMu sync.Mutex
 	hits   map[plan.ID]*Hit
+	lives  lives
 }
 
 type pendingNeed struct {
@@ -260,6 +261,7 @@ func (t *Table) Digest() Digest {
 	}
 	t.hitsMu.Lock()
 	defer t.hitsMu.Unlock()
+	t.lives.follow(t.cfg.Plan(), t.hits, t.cfg.Now())
 	for id, hit := range t.hits {
 		if len(d.Hits) == maxHits {
 			break

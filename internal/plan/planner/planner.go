@@ -21,6 +21,8 @@ const (
 	Interval = 10 * time.Second
 	// MinLife is how long a summary stays whatever happens, and how long it may go unused.
 	MinLife = 10 * time.Minute
+	// listening is how long a new leader drains nothing as unused, so that every gateway has told it what it remembers.
+	listening = time.Minute
 	// grace is the least time that a summary drains.
 	grace = time.Minute
 	// halfLife is how fast past demand stops counting. It is long beside MinLife, so that demand which switches on
@@ -50,6 +52,7 @@ type Planner struct {
 	commands []Command
 	// The next round is at due, or once a shape has ripened and Interval has passed since published.
 	due, published time.Time
+	began          time.Time // the first round
 }
 
 // memory is what outlives a summary, so that recurring demand is not taken for new.
@@ -94,6 +97,9 @@ func (pl *Planner) Observe(from cluster.Member, encoded []byte) {
 		u.breadth.Widen(h.Breadth)
 		u.use(h.Dashboards, h.Work, now)
 	}
+	for _, l := range rep.Demand.Lives {
+		pl.usageOf(l.ID, now).recall(l, now)
+	}
 	if from.Role == cluster.Node {
 		pl.book(from.ID, rep, now)
 	}
@@ -109,6 +115,9 @@ func (pl *Planner) Round(now time.Time, p *plan.Plan, f plan.Fleet) (plan.Delta,
 	commanded := len(pl.commands) > 0
 	if !commanded && (now.Sub(pl.published) < Interval || now.Before(pl.due) && !pl.wants.ripened) {
 		return plan.Delta{}, false
+	}
+	if pl.began.IsZero() {
+		pl.began = now
 	}
 	r := pl.newRound(now, p, f)
 	if commanded {

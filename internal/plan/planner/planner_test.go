@@ -128,8 +128,27 @@ func TestNewLeaderWatchesBeforeItRemoves(t *testing.T) {
 		w.pass(10*time.Second, func(int) { w.ask(sumOf("m"), panel()) })
 		w.pass(planner.MinLife-time.Minute, nil)
 		w.newLeader()
+		w.gateways[0] = demand.New(demand.Config{Plan: func() *plan.Plan { return w.plan }}) // so nobody remembers its last use
 		w.pass(planner.MinLife-time.Minute, nil)
 		require.Equal(w, plan.Active, w.plan.Get(1).State)
+	})
+}
+
+func TestLeadersThatKeepChangingRemoveOnlyWhatIsUnused(t *testing.T) {
+	run(t, 3, func(w *world) {
+		w.pass(10*time.Second, func(int) { w.ask(sumOf("unused"), panel()) })
+		w.pass(10*time.Second, func(int) { w.ask(sumOf("rare"), panel()) })
+		for term := 1; term <= 12; term++ {
+			w.newLeader()
+			w.pass(3*time.Minute, nil)
+			require.Equal(w, term <= 3, w.plan.Has(1), "after term %d", term)
+			require.Equal(w, plan.Active, w.plan.Get(2).State, "after term %d", term)
+			if term%3 == 0 { // every nine minutes, at one gateway of the three
+				require.True(w, w.ask(sumOf("rare"), panel()))
+			}
+		}
+		require.Len(w, w.added, 2)
+		require.Equal(w, 1, w.added[`sum(rate(rare[1m]))`])
 	})
 }
 

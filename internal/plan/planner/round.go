@@ -75,7 +75,8 @@ func (r *round) change(kind plan.Kind, s *plan.Summary, reason string) {
 func (r *round) add(l *leaf.Leaf, w plan.Window, cost telemetry.Budget, reason string) *plan.Summary {
 	s := &plan.Summary{ID: r.delta.Add(r.plan, l, w, reason), Leaf: l, Window: w}
 	r.added.Add(s)
-	r.usageOf(s.ID, r.now).estimate = cost
+	u := r.usageOf(s.ID, r.now)
+	u.estimate, u.inherited = cost, false
 	r.charge(cost, 1)
 	r.size++
 	return s
@@ -94,7 +95,7 @@ func (r *round) revive(s *plan.Summary, reason string) {
 	r.change(plan.Revive, s, reason)
 	r.states[s.ID] = plan.Active
 	u := r.usage[s.ID]
-	u.born, u.used, u.reviewed, u.succeeded, u.shrinking = r.now, r.now, r.now, false, false
+	u.born, u.used, u.reviewed, u.succeeded, u.shrinking, u.inherited = r.now, r.now, r.now, false, false, false
 	r.charge(u.cost(), 1)
 }
 
@@ -138,7 +139,7 @@ func (r *round) retire() {
 		case s.State == plan.Draining:
 			r.finishDraining(s, u, applied)
 		case r.state(s) != plan.Active:
-		case !s.Pinned && r.now.Sub(u.used) > MinLife && r.now.Sub(u.used) > r.patience(s):
+		case !s.Pinned && r.hasListened() && r.now.Sub(u.used) > MinLife && r.now.Sub(u.used) > r.patience(s):
 			r.drain(s, fmt.Sprintf("unused for %s", model.Duration(r.patience(s))))
 		case !u.succeeded && r.warmEverywhere(s, r.fleet.Map):
 			u.succeeded, warm[s.ID] = true, true
@@ -153,6 +154,8 @@ func (r *round) retire() {
 		r.drainPredecessors(warm)
 	}
 }
+
+func (r *round) hasListened() bool { return r.now.Sub(r.began) >= listening }
 
 // patience is how long a summary may go unused. It doubles each time that the same one has had to come back.
 func (r *round) patience(s *plan.Summary) time.Duration {

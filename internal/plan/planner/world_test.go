@@ -40,6 +40,7 @@ type world struct {
 	added      map[string]int // times, by expression
 	maxInbound int            // bytes in one second
 	turn       int
+	wantsFull  bool // the leader has had no report yet
 }
 
 func run(t *testing.T, gateways int, body func(*world)) {
@@ -65,6 +66,7 @@ func run(t *testing.T, gateways int, body func(*world)) {
 }
 
 func (w *world) newLeader() {
+	w.wantsFull = true
 	w.planner = planner.New(planner.Config{Now: time.Now, Logger: slog.New(slog.DiscardHandler)})
 }
 
@@ -118,11 +120,15 @@ func (w *world) pass(d time.Duration, each func(second int)) {
 		time.Sleep(time.Second)
 		inbound := 0
 		for _, g := range w.gateways {
-			b := telemetry.Report{Demand: g.Digest()}.Encode()
+			d := g.Digest()
+			if w.wantsFull {
+				d.Lives = g.Lives()
+			}
+			b := telemetry.Report{Demand: d}.Encode()
 			inbound += len(b)
 			w.planner.Observe(cluster.Member{ID: "g", Role: cluster.Gateway}, b)
 		}
-		w.maxInbound = max(w.maxInbound, inbound)
+		w.maxInbound, w.wantsFull = max(w.maxInbound, inbound), false
 		rep := telemetry.Report{Budget: telemetry.Budget{Bytes: w.budget, Upkeep: time.Hour}}
 		for _, s := range w.plan.All() {
 			rep.Holdings = append(rep.Holdings, plan.Holding{ID: s.ID, Serving: time.Since(w.born[s.ID]) >= w.warmUp, Bytes: cmp.Or(w.bytes[s.Leaf.Metric()], summaryBytes), Series: seriesOf(s.Leaf), Groups: 1})

@@ -15,7 +15,7 @@ import (
 )
 
 const (
-	formatVersion = 3
+	formatVersion = 4
 	maxDecoded    = 64 << 20
 )
 
