@@ -53,6 +53,7 @@ In the timed part the two had panel p99s of 28 and 27 ms, whole dashboards 73 an
 
 **Not explained:** at 16,000, five queries failed in both runs of the newer code and none in the older's. None was a 503. The ramp keeps no other
 error's text, and gives up on what is still waiting a second after the step. The older run had drawn other viewers (15,570 sent a minute, against 16,455).
+The ramp now keeps every error's text. One more run of 2c5b6a6 to that step, on another machine, sent 16,551 a minute and failed none.
 
 Prometheus was to run on seed 61. I gave it seed 62 once 61 had overloaded VictoriaMetrics, since a second collapse would have said little.
 The brake changed once more (2c5b6a6) while these ran. Only the ramp and the survey were repeated on it. The storms ran at c7735ed, whose code is that of 6001c48.

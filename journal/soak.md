@@ -1,0 +1,49 @@
+# The soak
+
+`tidemark-bench chaos --soak` plays churning dashboards and series for an hour, with a short retention and a fault about every 50 s. It fails if the last ten minutes use a quarter more
+of anything than the third ten. All runs here had their data on a memory file system, on a shared machine.
+
+## Two rehearsals, which I misread
+
+| commit | length, retention, scale | result |
+|---|---|---|
+| 9879a68 | 45 min, 15 min, 0.004 | Passed. The node that is never restarted went 162, 182, 182, 203, 219, 221 MB. |
+| be7bcbb | 21 min, 6 min, 0.004 | Failed: a gateway's goroutines went from 67 to 109 in the last period. The test suite ran on its cores then and the median panel took 296 ms, so I take them for waiting queries. |
+
+The first was the warning. I ran the second to look for a leak, took heap profiles ten minutes apart, and saw 17 MB become 28 with no culprit. I also saw that node's summaries go from 66 to 156,
+and took it for a plan that was still filling.
+
+## The hour, which failed
+
+`chaos --soak 1h --retention 20m --history 18m --gap 40s --seed 64` at 6001c48, on four cores, with 120,000 series.
+
+| ten minutes | 1 | 2 | 3 | 4 | 5 | 6 |
+|---|---|---|---|---|---|---|
+| all processes, MB | 2,215 | 2,491 | 2,583 | 2,619 | 3,087 | **3,247** |
+| the spared node, MB | 295 | 333 | 361 | 364 | 409 | 440 |
+| its goroutines | 51 | 207 | 72 | 55 | 54 | 54 |
+| the spared gateway, MB | 158 | 156 | 158 | 160 | 168 | 171 |
+| disk, MB | 327 | 409 | 458 | 398 | 415 | 410 |
+| panel p99 with both gateways up, ms | 140 | 146 | 65 | 87 | 166 | 207 |
+
+The six promises held over 58,808 acknowledged writes and 91,277 answers, and panels failed only at a killed gateway. But memory grew by 26%, and the p99 was rising.
+
+Nodes that were restarted every few minutes grew as much as the spared one, so it was something that outlives a process. The saved plan showed it: **915 of the 949 summaries ever added were still
+active**, 226 of them from the first 50 versions. A summary goes after ten minutes unused, each new leader began that count again, and the longest of the 17 terms was 9 minutes 55 seconds.
+A test even demanded it. The count towards rebuilding a lost node had [the same fault](scale.md#faults-at-full-load-the-rolling-restart), and we had mended that one two hours before without looking for others.
+
+## The cure
+
+| option | why not, or why |
+|---|---|
+| a new leader waits less, say three minutes | A panel that refreshes every five minutes would lose its summary at each failover. |
+| commit idle times through Raft | It is exact, but adds a stored format, and a steady stream of entries for what is only a hint. |
+| nodes report when each summary was last read | Only one of two warm replicas may see the reads, and a summary has many nodes, of which some have always just restarted. |
+| **gateways report each summary's age and idle time to a new leader** | They already count the hits, and send a full report at a change of leader. Nothing is stored. |
+
+Only the last was built (4189245). The leader takes the greatest age and the newest use over all gateways, and drains nothing as unused in its first minute. If the only gateway that used a summary has restarted
+or is cut off, the summary can go early, and its panel misses three times again.
+
+My first version also backdated the ten minutes of minimum life. I took that out before running it: a leader of one minute has counted one minute of savings, and would evict good summaries from a full budget.
+So [a budget that a flood has overdrawn](separate-machines.md) still stays so for longer under changing leaders.
+
