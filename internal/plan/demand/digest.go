@@ -95,7 +95,7 @@ func (d Digest) Append(b []byte) []byte {
 	}
 	b = binary.AppendUvarint(b, uint64(len(d.Lives)))
 	for _, l := range d.Lives {
-		b = binary.AppendVarint(binary.AppendVarint(binary.AppendUvarint(b, uint64(l.ID)), int64(l.Age/time.Second)), int64(l.Idle/time.Second))
+		b = binary.AppendVarint(binary.AppendUvarint(b, uint64(l.ID)), int64(l.Idle/time.Second))
 	}
 	return b
 }
@@ -117,7 +117,7 @@ func ReadDigest(r *wire.Reader) Digest {
 		d.Hits = append(d.Hits, &Hit{ID: plan.ID(r.Uvarint()), Use: readUse(r), Work: r.Varint(), Breadth: Breadth{r.Uvarint(), r.Varint()}})
 	}
 	for i := r.Count(); i > 0 && r.Err() == nil; i-- {
-		d.Lives = append(d.Lives, Life{ID: plan.ID(r.Uvarint()), Age: time.Duration(r.Varint()) * time.Second, Idle: time.Duration(r.Varint()) * time.Second})
+		d.Lives = append(d.Lives, Life{ID: plan.ID(r.Uvarint()), Idle: time.Duration(r.Varint()) * time.Second})
 	}
 	return d
 }

@@ -10,8 +10,7 @@ import (
 // still remove what is unused. It holds lengths of time, so no two clocks are compared.
 type Life struct {
 	ID   plan.ID
-	Age  time.Duration // since the gateway first saw it active
-	Idle time.Duration // since it last answered there; negative if it never has
+	Idle time.Duration // since it last answered there, or else since the gateway first saw it active
 }
 
 // lives follows the plan's active summaries. It is guarded by Table.hitsMu.
@@ -21,8 +20,8 @@ type lives struct {
 }
 
 type life struct {
-	changed      uint64 // the version that made it active
-	began, asked time.Time
+	changed uint64 // the version that made it active
+	used    time.Time
 }
 
 // follow takes in the plan, which may be nil, and the hits that have not been reported yet.
@@ -34,14 +33,14 @@ func (ls *lives) follow(p *plan.Plan, hits map[plan.ID]*Hit, now time.Time) {
 				continue
 			}
 			if next[s.ID] = ls.of[s.ID]; next[s.ID] == nil || next[s.ID].changed != s.Changed {
-				next[s.ID] = &life{changed: s.Changed, began: now}
+				next[s.ID] = &life{changed: s.Changed, used: now}
 			}
 		}
 		ls.plan, ls.of = p, next
 	}
 	for id := range hits {
 		if l := ls.of[id]; l != nil {
-			l.asked = now
+			l.used = now
 		}
 	}
 }
@@ -53,11 +52,7 @@ func (t *Table) Lives() []Life {
 	defer t.hitsMu.Unlock()
 	all := make([]Life, 0, len(t.lives.of))
 	for id, l := range t.lives.of {
-		idle := -time.Second
-		if !l.asked.IsZero() {
-			idle = max(now.Sub(l.asked), 0)
-		}
-		all = append(all, Life{ID: id, Age: now.Sub(l.began), Idle: idle})
+		all = append(all, Life{ID: id, Idle: now.Sub(l.used)})
 	}
 	return all
 }

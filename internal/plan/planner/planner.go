@@ -21,8 +21,6 @@ const (
 	Interval = 10 * time.Second
 	// MinLife is how long a summary stays whatever happens, and how long it may go unused.
 	MinLife = 10 * time.Minute
-	// listening is how long a new leader drains nothing as unused, so that every gateway has told it what it remembers.
-	listening = time.Minute
 	// grace is the least time that a summary drains.
 	grace = time.Minute
 	// halfLife is how fast past demand stops counting. It is long beside MinLife, so that demand which switches on
@@ -44,15 +42,15 @@ type Config struct {
 type Planner struct {
 	cfg Config
 
-	mu       sync.Mutex
-	wants    *wants
-	usage    map[plan.ID]*usage
-	accounts map[cluster.ID]*account
-	removed  *simplelru.LRU[string, memory] // by shape
-	commands []Command
+	mu        sync.Mutex
+	wants     *wants
+	usage     map[plan.ID]*usage
+	accounts  map[cluster.ID]*account
+	removed   *simplelru.LRU[string, memory] // by shape
+	commands  []Command
+	recalling map[cluster.ID]bool // the gateways that have said how long summaries have been idle
 	// The next round is at due, or once a shape has ripened and Interval has passed since published.
 	due, published time.Time
-	began          time.Time // the first round
 }
 
 // memory is what outlives a summary, so that recurring demand is not taken for new.
@@ -66,7 +64,7 @@ type memory struct {
 func New(cfg Config) *Planner {
 	return &Planner{
 		cfg: cfg, wants: newWants(), usage: map[plan.ID]*usage{},
-		accounts: map[cluster.ID]*account{}, removed: newLRU[memory](MaxSummaries),
+		accounts: map[cluster.ID]*account{}, recalling: map[cluster.ID]bool{}, removed: newLRU[memory](MaxSummaries),
 	}
 }
 
@@ -98,7 +96,10 @@ func (pl *Planner) Observe(from cluster.Member, encoded []byte) {
 		u.use(h.Dashboards, h.Work, now)
 	}
 	for _, l := range rep.Demand.Lives {
-		pl.usageOf(l.ID, now).recall(l, now)
+		if u := pl.usageOf(l.ID, now); now.Add(-l.Idle).After(u.recalled) {
+			u.recalled = now.Add(-l.Idle)
+		}
+		pl.recalling[from.ID] = true
 	}
 	if from.Role == cluster.Node {
 		pl.book(from.ID, rep, now)
@@ -115,9 +116,6 @@ func (pl *Planner) Round(now time.Time, p *plan.Plan, f plan.Fleet) (plan.Delta,
 	commanded := len(pl.commands) > 0
 	if !commanded && (now.Sub(pl.published) < Interval || now.Before(pl.due) && !pl.wants.ripened) {
 		return plan.Delta{}, false
-	}
-	if pl.began.IsZero() {
-		pl.began = now
 	}
 	r := pl.newRound(now, p, f)
 	if commanded {

@@ -8,6 +8,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"harborline.example/tidemark/internal/cluster"
 	"harborline.example/tidemark/internal/plan"
 	"harborline.example/tidemark/internal/plan/demand"
 	"harborline.example/tidemark/internal/plan/planner"
@@ -124,11 +125,22 @@ func TestMakeBeforeBreak(t *testing.T) {
 }
 
 func TestNewLeaderWatchesBeforeItRemoves(t *testing.T) {
-	run(t, 1, func(w *world) {
+	run(t, 2, func(w *world) {
 		w.pass(10*time.Second, func(int) { w.ask(sumOf("m"), panel()) })
 		w.pass(planner.MinLife-time.Minute, nil)
 		w.newLeader()
-		w.gateways[0] = demand.New(demand.Config{Plan: func() *plan.Plan { return w.plan }}) // so nobody remembers its last use
+		w.gateways[0] = demand.New(demand.Config{Plan: func() *plan.Plan { return w.plan }}) // it may have had a later use, and forgets
+		w.pass(planner.MinLife-time.Minute, nil)
+		require.Equal(w, plan.Active, w.plan.Get(1).State)
+	})
+}
+
+func TestNewLeaderDoesNotSpeakForASilentGateway(t *testing.T) {
+	run(t, 1, func(w *world) {
+		w.pass(10*time.Second, func(int) { w.ask(sumOf("m"), panel()) })
+		w.pass(planner.MinLife-time.Minute, nil)
+		w.fleet.Map.Members = map[cluster.ID]cluster.Member{"silent": {ID: "silent", Role: cluster.Gateway}}
+		w.newLeader()
 		w.pass(planner.MinLife-time.Minute, nil)
 		require.Equal(w, plan.Active, w.plan.Get(1).State)
 	})

@@ -7,6 +7,7 @@ import (
 
 	"github.com/prometheus/common/model"
 
+	"harborline.example/tidemark/internal/cluster"
 	"harborline.example/tidemark/internal/plan"
 	"harborline.example/tidemark/internal/plan/demand"
 	"harborline.example/tidemark/internal/plan/telemetry"
@@ -133,13 +134,18 @@ func (r *round) retire() {
 		applied = min(applied, v)
 	}
 	warm := map[plan.ID]bool{} // since the last round
+	recalled := r.allRecalled()
 	for _, s := range r.plan.All() {
 		u := r.usage[s.ID]
+		used := u.used
+		if recalled && u.inherited && !u.recalled.IsZero() {
+			used = u.recalled
+		}
 		switch {
 		case s.State == plan.Draining:
 			r.finishDraining(s, u, applied)
 		case r.state(s) != plan.Active:
-		case !s.Pinned && r.hasListened() && r.now.Sub(u.used) > MinLife && r.now.Sub(u.used) > r.patience(s):
+		case !s.Pinned && r.now.Sub(used) > MinLife && r.now.Sub(used) > r.patience(s):
 			r.drain(s, fmt.Sprintf("unused for %s", model.Duration(r.patience(s))))
 		case !u.succeeded && r.warmEverywhere(s, r.fleet.Map):
 			u.succeeded, warm[s.ID] = true, true
@@ -155,7 +161,15 @@ func (r *round) retire() {
 	}
 }
 
-func (r *round) hasListened() bool { return r.now.Sub(r.began) >= listening }
+// allRecalled reports whether every gateway, up or down, has said what it remembers. A silent one may know of a later use.
+func (r *round) allRecalled() bool {
+	for id, mb := range r.fleet.Map.Members {
+		if mb.Role == cluster.Gateway && !r.recalling[id] {
+			return false
+		}
+	}
+	return true
+}
 
 // patience is how long a summary may go unused. It doubles each time that the same one has had to come back.
 func (r *round) patience(s *plan.Summary) time.Duration {

@@ -14,17 +14,17 @@ import (
 // usage is what this leader knows of one summary.
 type usage struct {
 	tally
-	born, used, drained time.Time
-	// born is when this leader first heard of it, which is also how long it has been counting the savings.
-	// An inherited summary was made active by an earlier leader, so used is born until gateways recall better.
-	inherited     bool
-	active, asked time.Time // the earliest that it is known to have been active, and its last known use or zero
-	hits          int64
-	users         demand.Use
-	saved         fading // samples that the exact path would have read
-	estimate      telemetry.Budget
-	borrowed      bool // it was admitted to a full budget by the lender
-	succeeded     bool // it has been warm everywhere, and what it replaces has been drained
+	born, used, drained time.Time // born is when this leader first heard of it
+	// An inherited summary was made active by an earlier leader and has not been used under this one.
+	// recalled is the latest time at which a gateway says that it may have been.
+	inherited bool
+	recalled  time.Time
+	hits      int64
+	users     demand.Use
+	saved     fading // samples that the exact path would have read
+	estimate  telemetry.Budget
+	borrowed  bool // it was admitted to a full budget by the lender
+	succeeded bool // it has been warm everywhere, and what it replaces has been drained
 
 	breadth   demand.Breadth // of its queries since reviewed
 	reviewed  time.Time
@@ -34,32 +34,16 @@ type usage struct {
 func (pl *Planner) usageOf(id plan.ID, now time.Time) *usage {
 	u := pl.usage[id]
 	if u == nil {
-		u = &usage{born: now, used: now, reviewed: now, active: now, inherited: true}
+		u = &usage{born: now, used: now, reviewed: now, inherited: true}
 		pl.usage[id] = u
 	}
 	return u
 }
 
 func (u *usage) use(dashboards []string, work int64, now time.Time) {
-	u.used, u.asked = now, now
+	u.used, u.inherited = now, false
 	u.users.Add(demand.Use{Dashboards: dashboards})
 	u.saved.add(float64(work), now)
-}
-
-// recall takes in what one gateway remembers. The greatest age and the newest use of all gateways count.
-func (u *usage) recall(l demand.Life, now time.Time) {
-	if !u.inherited || !u.drained.IsZero() {
-		return
-	}
-	if active := now.Add(-l.Age); active.Before(u.active) {
-		u.active = active
-	}
-	if asked := now.Add(-l.Idle); l.Idle >= 0 && asked.After(u.asked) {
-		u.asked = asked
-	}
-	if u.used = u.active; u.asked.After(u.active) {
-		u.used = u.asked
-	}
 }
 
 // cost is measured once the summary serves, and at least the estimate until then.
