@@ -39,11 +39,14 @@ A test even demanded it. The count towards rebuilding a lost node had [the same 
 | a new leader waits less, say three minutes | A panel that refreshes every five minutes would lose its summary at each failover. |
 | commit idle times through Raft | It is exact, but adds a stored format, and a steady stream of entries for what is only a hint. |
 | nodes report when each summary was last read | Only one of two warm replicas may see the reads, and a summary has many nodes, of which some have always just restarted. |
-| **gateways report each summary's age and idle time to a new leader** | They already count the hits, and send a full report at a change of leader. Nothing is stored. |
+| **gateways report each summary's idle time to a new leader** | They already count the hits, and send a full report at a change of leader. Nothing is stored. |
 
-Only the last was built (4189245). The leader takes the greatest age and the newest use over all gateways, and drains nothing as unused in its first minute. If the only gateway that used a summary has restarted
-or is cut off, the summary can go early, and its panel misses three times again.
+Only the last was built, and twice. In 4189245 the leader took the greatest age and the newest use over all gateways, so that one gateway's "old, and never asked" counted as disuse. The independent
+check broke promise 5 with that: if the one gateway that served a panel restarts and the leader then changes, a summary asked for every 140 s was deleted, and missed three times. My replacement for the old
+test hid it, by having a single gateway. Since 361be00 a summary is idle only for as long as every gateway can vouch, and nothing is recalled until all have reported. So gateways that restart more often than
+every ten minutes, together with changing leaders, still keep unused summaries.
 
-My first version also backdated the ten minutes of minimum life. I took that out before running it: a leader of one minute has counted one minute of savings, and would evict good summaries from a full budget.
+I also backdated the ten minutes of minimum life at first, and took that out: a leader of one minute has counted one minute of savings, and would evict good summaries from a full budget.
 So [a budget that a flood has overdrawn](separate-machines.md) still stays so for longer under changing leaders.
 
+**The hour has not been repeated,** so whether this was all of the growth is unknown.

@@ -7,7 +7,7 @@ import (
 )
 
 // Life is what a gateway remembers of an active summary. A new leader goes on from it, so that leaders who change often
-// still remove what is unused. It holds lengths of time, so no two clocks are compared.
+// still remove what is unused. It holds a length of time, so no two clocks are compared.
 type Life struct {
 	ID   plan.ID
 	Idle time.Duration // since it last answered there, or else since the gateway first saw it active
