@@ -1,6 +1,7 @@
 // Package planner decides the next plan version from demand, measured costs and the current plan. It has no I/O, and
 // takes its time from the caller. One Planner lives for one term of a controller's leadership and starts from nothing,
-// so a new leader removes no summary until it has watched demand for a minimum life itself.
+// so a new leader evicts no summary until it has watched demand for a minimum life itself. It drains one as unused
+// sooner only if every gateway recalls that it has been.
 package planner
 
 import (
