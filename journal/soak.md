@@ -44,7 +44,7 @@ A test even demanded it. The count towards rebuilding a lost node had [the same 
 Only the last was built, and twice. In 4189245 the leader took the greatest age and the newest use over all gateways, so that one gateway's "old, and never asked" counted as disuse. The independent
 check broke promise 5 with that: if the one gateway that served a panel restarts and the leader then changes, a summary asked for every 140 s was deleted, and missed three times. My replacement for the old
 test hid it, by having a single gateway. Since 361be00 a summary is idle only for as long as every gateway can vouch, and nothing is recalled until all have reported. So gateways that restart more often than
-every ten minutes, together with changing leaders, still keep unused summaries.
+every ten minutes still keep the unused summaries of an earlier leader, and a dead gateway that is not decommissioned turns the cure off.
 
 I also backdated the ten minutes of minimum life at first, and took that out: a leader of one minute has counted one minute of savings, and would evict good summaries from a full budget.
 So [a budget that a flood has overdrawn](separate-machines.md) still stays so for longer under changing leaders.

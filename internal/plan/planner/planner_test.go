@@ -146,6 +146,21 @@ func TestNewLeaderDoesNotSpeakForASilentGateway(t *testing.T) {
 	})
 }
 
+func TestUseUnderANewLeaderOutweighsWhatWasRecalled(t *testing.T) {
+	run(t, 1, func(w *world) {
+		w.fleet.Map.Members = map[cluster.ID]cluster.Member{"g": {ID: "g", Role: cluster.Gateway}}
+		w.pass(10*time.Second, func(int) { w.ask(sumOf("unused"), panel()) })
+		w.pass(planner.MinLife-time.Minute, every(5, func() { w.ask(sumOf("busy"), panel()) }))
+		w.newLeader()
+		keepAsking := every(5, func() { require.True(w, w.ask(sumOf("busy"), panel())) })
+		w.pass(3*time.Minute, keepAsking)
+		require.False(w, w.plan.Has(1))
+		version := w.plan.Version
+		w.pass(2*planner.MinLife, keepAsking)
+		require.Equal(w, version, w.plan.Version)
+	})
+}
+
 func TestLeadersThatKeepChangingRemoveOnlyWhatIsUnused(t *testing.T) {
 	run(t, 3, func(w *world) {
 		w.pass(10*time.Second, func(int) { w.ask(sumOf("unused"), panel()) })
