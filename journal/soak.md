@@ -50,3 +50,10 @@ I also backdated the ten minutes of minimum life at first, and took that out: a 
 So [a budget that a flood has overdrawn](separate-machines.md) still stays so for longer under changing leaders.
 
 **The hour has not been repeated,** so whether this was all of the growth is unknown.
+
+## The independent check of the cure
+
+On one machine, at 361be00: 13 recorded runs with 16,490,095 acknowledged samples and 410,024 answers. Nothing was lost and no answer was wrong, and chaos with every fault (seed 5150) kept every promise.
+**It was not clean.** Eight takeovers of a pair took over 40 s, the worst 47, and 12 requests failed at a stopping gateway, which also broke the promise of `/-/ready`. The runs shared the machine with each other
+at a load average over 200. The change touches neither path, and 6001c48 had a takeover of 77 s on crowded cores, but overload as the cause is not proved. The runs were not repeated.
+A controller with a full disk also panicked in the Raft library ("failed to save current term"), and caught up after its restart.
