@@ -57,3 +57,5 @@ On one machine, at 361be00: 13 recorded runs with 16,490,095 acknowledged sample
 **It was not clean.** Eight takeovers of a pair took over 40 s, the worst 47, and 12 requests failed at a stopping gateway, which also broke the promise of `/-/ready`. The runs shared the machine with each other
 at a load average over 200. The change touches neither path, and 6001c48 had a takeover of 77 s on crowded cores, but overload as the cause is not proved. The runs were not repeated.
 A controller with a full disk also panicked in the Raft library ("failed to save current term"), and caught up after its restart.
+
+On real processes with two gateways, and the leader killed every 140 s, 2c5b6a6 still had an unused summary after six terms. 361be00 had deleted it by the end of the fifth, and kept one that had been asked after seven minutes.
