@@ -3,7 +3,9 @@ package otlp
 import (
 	"cmp"
 	"errors"
+	"slices"
 	"strings"
+	"time"
 
 	"github.com/prometheus/common/model"
 	"github.com/prometheus/prometheus/model/histogram"
@@ -22,6 +24,7 @@ type appender struct {
 	hasher  route.Hasher
 	items   []item
 	scratch []byte
+	times   []int64 // of the current resource's samples, but for those rejected at once
 
 	points   int          // data points translated
 	rejected map[int]bool // those of them that lost a sample
@@ -48,9 +51,6 @@ func (a *appender) pointOf(it item, native bool) int {
 			a.points++
 		}
 	default:
-		if it.md.Name == "target_info" {
-			return 0
-		}
 		a.points++
 	}
 	return a.points
@@ -68,26 +68,64 @@ func (a *appender) Append(_ storage.SeriesRef, lset labels.Labels, _, t int64, v
 	h *histogram.Histogram, fh *histogram.FloatHistogram, opts storage.AOptions,
 ) (storage.SeriesRef, error) {
 	md := batch.Metadata{Name: cmp.Or(opts.MetricFamilyName, lset.Get(model.MetricNameLabel)), Metadata: opts.Metadata}
-	if a.req.Hold(128 + int64(lset.ByteSize())); a.req.Full() {
-		return 0, errFull
-	}
-	token := uint32(len(a.items))
-	if !md.IsEmpty() && (token == 0 || a.items[token-1].md != md) {
-		a.scratch = wire.AppendStrings(a.scratch[:0], []string{md.Name, string(md.Type), md.Unit, md.Help})
-		a.req.Describe(a.hasher.Sum(a.scratch).With(keySpace), token)
-	}
 	it := item{lset: lset, md: md}
+	if md.Name == "target_info" && md.Help == "Target metadata" {
+		return 0, a.targetInfo(it)
+	}
 	it.point = a.pointOf(it, h != nil || fh != nil)
-	a.items = append(a.items, it)
-	a.scratch = lset.Bytes(a.scratch)
-	a.req.Series(a.hasher.Sum(a.scratch).With(keySpace), token)
+	if err := a.begin(it); err != nil {
+		return 0, err
+	}
 	if h != nil || fh != nil {
 		a.req.Histogram(t, h, fh)
 	} else {
 		a.req.Float(t, v)
 	}
+	if n := len(a.times); (n == 0 || a.times[n-1] != t) && !a.rejected[it.point] {
+		a.times = append(a.times, t)
+	}
 	a.req.Exemplars(len(opts.Exemplars))
 	return 0, nil
+}
+
+// infoPeriod is half of a query's lookback.
+const infoPeriod = 150 * time.Second
+
+// targetInfo gives target_info samples only at times of the resource's points: the first, the last, and enough between
+// them that a query finds one from every point.
+func (a *appender) targetInfo(it item) error {
+	times := a.times
+	if a.times = a.times[:0]; len(times) == 0 {
+		return nil
+	}
+	if err := a.begin(it); err != nil {
+		return err
+	}
+	slices.Sort(times)
+	times = slices.Compact(times)
+	for i, due := 0, times[0]; i < len(times); i++ {
+		if times[i] >= due || i == len(times)-1 {
+			a.req.Float(times[i], 1)
+			due = times[i] + infoPeriod.Milliseconds()
+		}
+	}
+	return nil
+}
+
+// begin starts the series of an item.
+func (a *appender) begin(it item) error {
+	if a.req.Hold(128 + int64(it.lset.ByteSize())); a.req.Full() {
+		return errFull
+	}
+	token, md := uint32(len(a.items)), it.md
+	if !md.IsEmpty() && (token == 0 || a.items[token-1].md != md) {
+		a.scratch = wire.AppendStrings(a.scratch[:0], []string{md.Name, string(md.Type), md.Unit, md.Help})
+		a.req.Describe(a.hasher.Sum(a.scratch).With(keySpace), token)
+	}
+	a.items = append(a.items, it)
+	a.scratch = it.lset.Bytes(a.scratch)
+	a.req.Series(a.hasher.Sum(a.scratch).With(keySpace), token)
+	return nil
 }
 
 // keySpace keeps these keys apart from those of equal bytes in another encoding.

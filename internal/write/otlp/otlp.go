@@ -2,20 +2,24 @@
 //
 // Prometheus' own translator names the series, with Prometheus' default settings:
 // underscores and unit suffixes, job and instance from the resource, and the rest
-// of it in target_info. Delta temporality is rejected, as it is there. What can be
-// translated is stored, whatever else the request holds.
+// of it in target_info. Delta temporality is rejected, as it is there. Unlike there,
+// streams that would become one series are kept apart (identity.go), and no sample is
+// made up. What can be translated is stored, whatever else the request holds.
 package otlp
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
 	"io"
+	"math"
 	"mime"
 	"strings"
 
 	"github.com/prometheus/prometheus/config"
 	translator "github.com/prometheus/prometheus/storage/remote/otlptranslator/prometheusremotewrite"
+	"go.opentelemetry.io/collector/pdata/pmetric"
 
 	"harborline.example/tidemark/internal/fault"
 	"harborline.example/tidemark/internal/write/route"
@@ -68,14 +72,8 @@ func Write(ctx context.Context, w *route.Writer, f Format, src io.Reader) (Parti
 
 	app := &appender{req: req, hasher: w.Hasher(), rejected: map[int]bool{}}
 	req.OnReject = app.reject
-	defaults := config.DefaultOTLPConfig
-	_, untranslated := translator.NewPrometheusConverter(app).FromMetrics(ctx, export.Metrics(), translator.Settings{
-		AddMetricSuffixes:                    defaults.TranslationStrategy.ShouldAddSuffixes(),
-		AllowUTF8:                            !defaults.TranslationStrategy.ShouldEscape(),
-		PromoteResourceAttributes:            translator.NewPromoteResourceAttributes(defaults),
-		LabelNameUnderscoreSanitization:      defaults.LabelNameUnderscoreSanitization,
-		LabelNamePreserveMultipleUnderscores: defaults.LabelNamePreserveMultipleUnderscores,
-	})
+	sent := export.Metrics().DataPointCount()
+	untranslated := translate(ctx, export.Metrics(), app)
 	if ctx.Err() != nil {
 		return Partial{}, fault.Refused("translating the request: %w", ctx.Err())
 	}
@@ -89,7 +87,6 @@ func Write(ctx context.Context, w *route.Writer, f Format, src io.Reader) (Parti
 	if err = errors.Join(untranslated, err); err == nil {
 		return Partial{}, nil
 	}
-	sent := export.Metrics().DataPointCount()
 	skipped := max(0, sent-app.points)
 	req.Untranslated(skipped)
 	p := Partial{Rejected: skipped + len(app.rejected), Why: fmt.Sprintf("%.2000s", err)}
@@ -97,4 +94,31 @@ func Write(ctx context.Context, w *route.Writer, f Format, src io.Reader) (Parti
 		return Partial{}, fault.Invalid("%s", p.Why)
 	}
 	return p, nil
+}
+
+// translate hands all to app, and uses it up. It returns the first reason for leaving a point out.
+func translate(ctx context.Context, all pmetric.Metrics, app *appender) (first error) {
+	defaults := config.DefaultOTLPConfig
+	settings := translator.Settings{
+		AddMetricSuffixes:                    defaults.TranslationStrategy.ShouldAddSuffixes(),
+		AllowUTF8:                            !defaults.TranslationStrategy.ShouldEscape(),
+		PromoteResourceAttributes:            translator.NewPromoteResourceAttributes(defaults),
+		LabelNameUnderscoreSanitization:      defaults.LabelNameUnderscoreSanitization,
+		LabelNamePreserveMultipleUnderscores: defaults.LabelNamePreserveMultipleUnderscores,
+		// The translator would fill the time between a resource's points with target_info. The appender picks the times.
+		LookbackDelta: math.MaxInt64,
+	}
+	converter, one := translator.NewPrometheusConverter(app), pmetric.NewMetrics()
+	current := one.ResourceMetrics().AppendEmpty()
+	for _, resource := range all.ResourceMetrics().All() {
+		if ctx.Err() != nil || app.req.Full() {
+			break
+		}
+		resource.MoveTo(current)
+		app.times = app.times[:0]
+		invalid := prepare(current)
+		_, err := converter.FromMetrics(ctx, one, settings)
+		first = cmp.Or(first, invalid, err)
+	}
+	return first
 }

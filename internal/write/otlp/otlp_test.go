@@ -17,7 +17,7 @@ import (
 )
 
 const export = `{"resourceMetrics":[{"resource":{"attributes":[
- {"key":"service.name","value":{"stringValue":"api"}},{"key":"host.name","value":{"stringValue":"h1"}}]},
+ {"key":"service.name","value":{"stringValue":"api"}},{"key":"service.instance.id","value":{"stringValue":"i"}},{"key":"host.name","value":{"stringValue":"h1"}}]},
 "scopeMetrics":[{"metrics":[
  {"name":"sent","unit":"By","description":"Bytes sent.","sum":{"aggregationTemporality":2,"isMonotonic":true,"dataPoints":[
   {"timeUnixNano":"5000000000","asInt":"7","attributes":[{"key":"http.route","value":{"stringValue":"/"}}]}]}},
@@ -54,9 +54,9 @@ func TestNamesFollowPrometheusDefaults(t *testing.T) {
 		}
 		got := c.Samples()
 		require.Len(t, got, 3)
-		require.Equal(t, routetest.Value(7.0), got[routetest.Sample{Series: `{__name__="sent_bytes_total", http_route="/", job="api"}`, T: 5000}])
-		require.Equal(t, routetest.Value(1.0), got[routetest.Sample{Series: `{__name__="target_info", host_name="h1", job="api"}`, T: 5000}])
-		require.Contains(t, got[routetest.Sample{Series: `{__name__="wait", job="api"}`, T: 5000}], "Schema:8")
+		require.Equal(t, routetest.Value(7.0), got[routetest.Sample{Series: `{__name__="sent_bytes_total", http_route="/", instance="i", job="api"}`, T: 5000}])
+		require.Equal(t, routetest.Value(1.0), got[routetest.Sample{Series: `{__name__="target_info", host_name="h1", instance="i", job="api"}`, T: 5000}])
+		require.Contains(t, got[routetest.Sample{Series: `{__name__="wait", instance="i", job="api"}`, T: 5000}], "Schema:8")
 		require.Equal(t, 3, c.Counts().Defines)
 		require.Len(t, c.Metadata(), 3)
 	}

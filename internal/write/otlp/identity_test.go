@@ -1,0 +1,105 @@
+package otlp
+
+import (
+	"fmt"
+	"maps"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"harborline.example/tidemark/internal/write/route"
+	"harborline.example/tidemark/internal/write/routetest"
+)
+
+// attributes turns "a=1 b=2" into JSON.
+func attributes(pairs string) string {
+	var all []string
+	for pair := range strings.FieldsSeq(pairs) {
+		name, value, _ := strings.Cut(pair, "=")
+		all = append(all, fmt.Sprintf(`{"key":%q,"value":{"stringValue":%q}}`, name, value))
+	}
+	return `"attributes":[` + strings.Join(all, ",") + "]"
+}
+
+func gauge(scope string, points ...string) string {
+	return fmt.Sprintf(`{"scope":{"name":%q},"metrics":[{"name":"m","gauge":{"dataPoints":[%s]}}]}`, scope, strings.Join(points, ","))
+}
+
+func at(second int, pairs string) string {
+	return fmt.Sprintf(`{"timeUnixNano":"%d","asInt":"1",%s}`, int64(second)*1e9, attributes(pairs))
+}
+
+func request(resource string, scopes ...string) *strings.Reader {
+	return strings.NewReader(fmt.Sprintf(`{"resourceMetrics":[{"resource":{%s},"scopeMetrics":[%s]}]}`, attributes(resource), strings.Join(scopes, ",")))
+}
+
+// stored returns the seconds of each series of a metric.
+func stored(c *routetest.Cluster, metric string) map[string][]int64 {
+	all := map[string][]int64{}
+	for s := range c.Samples() {
+		if rest, ok := strings.CutPrefix(s.Series, `{__name__="`+metric+`", `); ok {
+			rest = strings.TrimSuffix(rest, "}")
+			all[rest] = append(all[rest], s.T/1000)
+			slices.Sort(all[rest])
+		}
+	}
+	return all
+}
+
+func TestResourcesThatDifferStayApart(t *testing.T) {
+	for _, pair := range [][2]string{
+		{"service.name=api host.name=a", "service.name=api host.name=b"},
+		{"service.name=api host.name=a process.pid=1", "service.name=api host.name=a process.pid=2"},
+		{"service.name=api", "service.name=api region=eu"},
+		{"service.name=api service.instance.id= region=us", "service.name=api service.instance.id= region=eu"},
+		{"service.instance.id=localhost:8888 host.name=a", "service.instance.id=localhost:8888 host.name=b"},
+		{"service.namespace=a", "service.namespace=b"},
+		{"a=bc", "ab=c"},
+	} {
+		c, w := newCluster(t)
+		for i, resource := range pair {
+			require.NoError(t, writeAll(t, w, Format{JSON: true}, request(resource, gauge("", at(1+i, "")))))
+		}
+		require.Len(t, stored(c, "m"), 2, pair)
+	}
+}
+
+func TestADerivedInstanceNeverChanges(t *testing.T) {
+	c, w := newCluster(t)
+	for i, resource := range []string{"service.name=api host.name=a os=linux", "os=linux host.name=a service.name=api", "service.name=api"} {
+		require.NoError(t, writeAll(t, w, Format{JSON: true}, request(resource, gauge("", at(1+i, "")))))
+	}
+	require.Equal(t, map[string][]int64{`instance="a-22dfaf0d0e7cbff4", job="api"`: {1, 2}, `job="api"`: {3}}, stored(c, "m"))
+	require.Equal(t, map[string][]int64{`host_name="a", instance="a-22dfaf0d0e7cbff4", job="api", os="linux"`: {1, 2}}, stored(c, "target_info"))
+}
+
+func TestStreamsOfOneResourceStayApart(t *testing.T) {
+	const resource = "service.name=api service.instance.id=i"
+	for want, scopes := range map[[2]string][]string{
+		{`exported_instance="db", instance="i", job="api"`, `instance="i", job="api"`}:                   {gauge("", at(1, "instance=db"), at(2, "instance=i"))},
+		{`exported_job="a", instance="i", job="api"`, `exported_job="b", instance="i", job="api"`}:       {gauge("", at(1, "job=a"), at(2, "job=b"))},
+		{`instance="i", job="api", otel_scope_name="a"`, `instance="i", job="api", otel_scope_name="b"`}: {gauge("a", at(1, "")), gauge("b", at(2, ""))},
+		{`instance="i", job="api", k="1"`, `instance="i", job="api", k="2"`}:                             {gauge("a", at(1, "k=1")), gauge("a", at(2, "k=2"))},
+	} {
+		c, w := newCluster(t)
+		require.NoError(t, writeAll(t, w, Format{JSON: true}, request(resource, scopes...)))
+		require.Equal(t, want[:], slices.Sorted(maps.Keys(stored(c, "m"))))
+	}
+}
+
+func TestNoSampleIsMadeUp(t *testing.T) {
+	const now = 1_700_000_000
+	c := routetest.New(3)
+	w := c.Writer(t, route.Config{Now: func() time.Time { return time.Unix(now, 0) }})
+	p, err := Write(t.Context(), w, Format{JSON: true}, request("service.instance.id=i os=linux", gauge("",
+		`{"asInt":"1"}`, `{"timeUnixNano":"18000000000000000000","asInt":"1"}`, `{"timeUnixNano":"1700000000000000000"}`, at(now+86400, ""),
+		at(now-864000, ""), at(now-200, ""), at(now-100, ""), at(now-40, ""), at(now-20, ""), at(now-10, ""))))
+	require.NoError(t, err)
+	require.Equal(t, 4, p.Rejected)
+	require.Contains(t, p.Why, `a data point of metric "m" has no`)
+	require.Equal(t, []int64{now - 864000, now - 200, now - 100, now - 40, now - 20, now - 10}, stored(c, "m")[`instance="i"`])
+	require.Equal(t, []int64{now - 864000, now - 200, now - 40, now - 10}, stored(c, "target_info")[`instance="i", os="linux"`])
+}

@@ -1,0 +1,23 @@
+# Keeping OTLP streams apart
+
+Prometheus' translator keeps only `service.name`, `service.namespace` and `service.instance.id` of a resource on a series. Two hosts
+without the id became one series with status 200, and a `sum(rate())` of 2 read 60,421. Reading the translator for more of the kind
+found that it also drops the scope, overwrites a point's own `job`, `instance`, `le` and `quantile`, stores a point with no value as 0,
+and fills the time between a resource's first and last point with `target_info` every 150 s. From a timestamp of 0 that is 12 million samples.
+
+The choice must be stateless, since any gateway may get any request. None of the options was a matter of speed, so none was timed.
+
+| option | verdict |
+|---|---|
+| promote every resource attribute | apart, but 15 to 40 more labels on every series, and every OTLP series is renamed |
+| a hash label on every series | renames the series of senders that do nothing wrong, and `on (job, instance) target_info` still sees duplicates |
+| refuse a resource with no id | loses the samples of most SDKs' defaults |
+| **derive `instance` when the id is missing or a loopback address** | chosen: joins with `target_info` and `by (instance)` work, placement spreads the hosts, and senders with an id see no change |
+
+The hash covers all attributes, since two processes of one host may differ only in `process.pid`. A changed attribute then starts a new
+series, which `rate` handles and a merge would not.
+
+Scopes get labels only for a name that a request has in two of them. An SDK exports all its scopes together, so that is steady. A collector
+that cuts a batch between the two scopes defeats it for that request. Labelling every scope would close that, and rename every OTLP series.
+
+What remains: senders with equal resources, or one real id between them. Only their start times differ, and those are per stream and absent from gauges.
