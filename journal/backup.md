@@ -67,6 +67,16 @@ the first that it loses; without that stop, two that start together would leapfr
 The cost is a gap of 30 to 40 seconds at a takeover, and a 2xx for samples that are not stored. That is why it is asked for in the URL,
 and answered with 202 instead of 204. Lost claims first counted as rejected samples, which would have kept our own alert firing.
 
+## Refusing a load that does not fit
+
+An import left out 75% of its samples as too old and exited 0. Both loads now count first. A block's bounds settle most of that, and
+only one that straddles the floor is read. A backup's manifest has no times, so a restore decodes everything once more, on eight
+goroutines. A new field would not have helped the backups that exist. A `--from` before the floor is refused too, or it would bring the silent
+loss back. A new cluster has no floor for its first moments, in which a load stored what was deleted a second later, so a load waits for it.
+
+The same kind: a data folder's write-ahead log was skipped with a note on standard error. Prometheus' `FlushWAL` works in the source
+folder and leaves out the out-of-order log, so the logs are copied and opened as a database.
+
 ## Not done
 
 - Incremental backups. Late samples make "since yesterday" unsafe without the change lists, which are kept only for minutes.

@@ -12,6 +12,7 @@ import (
 	"net/url"
 	"os"
 	"path/filepath"
+	"strings"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -201,12 +202,17 @@ func TestRestoreNeedsTheAdminTokenAndAccountsForEverySample(t *testing.T) {
 		require.Contains(t, []int{http.StatusUnauthorized, http.StatusForbidden}, to.Get("/api/v1/admin/backup/0").Code)
 	}
 	to.Token = "admin"
-	rig.Until(t, "retention has a floor", func() bool { return to.Status().Floor > 0 })
+	refused := to.Run("restore", dir)
+	require.Equal(t, 2, refused.Code)
+	require.Contains(t, refused.Err, "nothing was written: 61 of 122 samples")
+	require.Contains(t, refused.Err, "--retention 2d")
+	require.Empty(t, to.Ask(rig.Query{Expr: "m", End: now}).Values())
 	to.Write(rig.Series("m", now, now, 1, func(int) float64 { return 2 }))
-	loaded, stderr := load(to.Client, 1, "restore", dir)
-	require.Equal(t, []int64{60, 61, 1}, []int64{loaded.Stored, loaded.Expired, loaded.Rejected})
+	_, since, _ := strings.Cut(strings.TrimSpace(refused.Err), "--from ")
+	loaded, stderr := load(to.Client, 1, "restore", dir, "--from", since)
+	require.Equal(t, []int64{60, 61, 0, 1}, []int64{loaded.Stored, loaded.Skipped, loaded.Expired, loaded.Rejected})
 	require.Contains(t, stderr, "another value is stored")
-	require.Contains(t, to.Run("restore", dir).Out, "Left out 61 samples from before")
+	require.Contains(t, to.Run("restore", dir, "--from", since).Out, "Left out 61 samples before --from")
 	to.Acked.Add(kept)
 	require.Equal(t, 61, checkSamples(to.Client, "m", now-3*hour, now, minute))
 }

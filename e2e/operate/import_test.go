@@ -1,6 +1,8 @@
 package operate
 
 import (
+	"encoding/json"
+	"fmt"
 	"log/slog"
 	"math"
 	"os"
@@ -77,9 +79,8 @@ func TestImportGivesWhatPrometheusWouldRead(t *testing.T) {
 	}
 	c.Acked.Add(data...)
 	for range 2 {
-		loaded, stderr := load(c.Client, 0, "import", dir, "--label", "job=external")
+		loaded, _ := load(c.Client, 0, "import", dir, "--label", "job=external")
 		require.Equal(t, count(data)+count(overlap), loaded.Stored)
-		require.Contains(t, stderr, "write-ahead log")
 		checkVariety(c.Client, start, end)
 		require.NotEmpty(t, c.Check(rig.Query{Expr: "ints", Start: start, End: start + 10*minute, Step: minute}).Matrix)
 		require.Equal(t, []float64{math.Inf(-1)}, c.Check(rig.Query{Expr: "1 / minus_zero", End: end}).Values())
@@ -95,4 +96,57 @@ func TestImportGivesWhatPrometheusWouldRead(t *testing.T) {
 	require.Equal(t, 1, out.Code)
 	require.Contains(t, out.Err, path)
 	checkVariety(c.Client, start, end)
+}
+
+// thanosBlock writes a block as Thanos would, with more in its meta.json.
+func thanosBlock(t *testing.T, dir, thanos string, all ...promql.Series) string {
+	path := writeBlock(t, dir, all, nil)
+	content, err := os.ReadFile(filepath.Join(path, "meta.json"))
+	require.NoError(t, err)
+	var meta map[string]json.RawMessage
+	require.NoError(t, json.Unmarshal(content, &meta))
+	meta["thanos"] = json.RawMessage(thanos)
+	content, err = json.Marshal(meta)
+	require.NoError(t, err)
+	require.NoError(t, os.WriteFile(filepath.Join(path, "meta.json"), content, 0o600))
+	return path
+}
+
+func TestImportLeavesNothingOutUnasked(t *testing.T) {
+	rig.Parallel(t)
+	c, now := rig.Up(t, t.TempDir(), "--nodes", "1", "--shards", "4", "--retention", "4h"), rig.Now(minute)
+	one := func(int) float64 { return 1 }
+	from := func(ms int64) string { return fmt.Sprintf("--from=%d", ms/1000) }
+
+	bucket := t.TempDir()
+	thanosBlock(t, bucket, `{"labels":{"site":"eu","replica":"a","__compactor_shard_id__":"1_of_2"}}`, rig.Series("m", now-6*hour, now, hour/2, one))
+	thanosBlock(t, bucket, `{"labels":{"site":"us"}}`, rig.Series("m", now-hour, now, hour/2, one))
+	for _, args := range [][]string{{"import", bucket}, {"import", bucket, from(now - 5*hour)}} {
+		out := c.Run(args...)
+		require.Equal(t, 2, out.Code)
+		require.Contains(t, out.Err, "nothing was written")
+		require.Empty(t, c.Ask(rig.Query{Expr: "m", End: now}).Values())
+	}
+	loaded, _ := load(c.Client, 0, "import", bucket, from(now-2*hour), "--label", "replica=", "--label", "site=other")
+	require.Equal(t, []int64{5 + 3, 8}, []int64{loaded.Stored, loaded.Skipped})
+	c.Acked.Add(rig.Series(`m{site="eu"}`, now-2*hour, now, hour/2, one), rig.Series(`m{site="us"}`, now-hour, now, hour/2, one))
+	require.Len(t, c.Check(rig.Query{Expr: "m", Start: now - 3*hour, End: now, Step: hour / 2}).Matrix, 2)
+
+	coarse := thanosBlock(t, bucket, `{"downsample":{"resolution":300000}}`, rig.Series("m", now, now, 1, one))
+	require.Contains(t, c.Run("import", bucket, from(now-2*hour)).Err, coarse+" is downsampled")
+
+	data, options := t.TempDir(), tsdb.DefaultOptions()
+	options.OutOfOrderTimeWindow = hour
+	db, err := tsdb.Open(data, nil, nil, options, nil)
+	require.NoError(t, err)
+	for _, at := range []int64{now - 2*minute, now, now - minute} { // the last is out of order
+		app := db.Appender(t.Context())
+		_, err := app.Append(0, rig.Labels("logged"), at, 1)
+		require.NoError(t, err)
+		require.NoError(t, app.Commit())
+	}
+	require.NoError(t, db.Close())
+	loaded, _ = load(c.Client, 0, "import", data)
+	require.EqualValues(t, 3, loaded.Stored)
+	require.Equal(t, []float64{3}, c.Ask(rig.Query{Expr: "count_over_time(logged[5m])", End: now}).Values())
 }

@@ -11,6 +11,7 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"strconv"
 
 	"github.com/prometheus/prometheus/model/histogram"
 	"github.com/prometheus/prometheus/model/labels"
@@ -27,36 +28,60 @@ const pieceSamples = 1024
 
 // Block is a Prometheus block on disk.
 type Block struct {
-	Dir string
+	Dir string `json:"-"`
 	tsdb.BlockMeta
+	Thanos thanosMeta `json:"thanos"`
 }
 
-// FindBlocks returns, oldest first, the blocks that each of paths is or directly holds.
-func FindBlocks(paths ...string) (blocks []Block, err error) {
-	for _, path := range paths {
-		entries, err := os.ReadDir(path)
+// findBlocks returns, oldest first, the blocks that each of paths is or directly holds. What a data folder has only in
+// its write-ahead log becomes blocks under scratch.
+func findBlocks(ctx context.Context, scratch string, paths []string) (blocks []Block, err error) {
+	for i, path := range paths {
+		found, err := blocksIn(path)
 		if err != nil {
-			return nil, fault.Invalid("%w", err)
+			return nil, err
 		}
-		dirs, before := []string{path}, len(blocks)
-		for _, e := range entries {
-			// An extension marks a block that Prometheus is writing or deleting.
-			if !e.Type().IsRegular() && filepath.Ext(e.Name()) == "" {
-				dirs = append(dirs, filepath.Join(path, e.Name()))
+		if _, err := os.Stat(filepath.Join(path, "wal")); err == nil {
+			since := int64(math.MinInt64)
+			for _, b := range found {
+				if !b.Compaction.FromOutOfOrder() && !b.Compaction.FromStaleSeries() {
+					since = max(since, b.MaxTime)
+				}
 			}
-		}
-		for _, dir := range dirs {
-			if b, err := readBlock(dir); err == nil {
-				blocks = append(blocks, b)
-			} else if !errors.Is(err, errNoBlock) {
-				return nil, fmt.Errorf("block %s: %w", dir, err)
+			logged, err := logBlocks(ctx, filepath.Join(scratch, strconv.Itoa(i)), path, since)
+			if err != nil {
+				return nil, fmt.Errorf("the write-ahead log of %s: %w", path, err)
 			}
+			found = append(found, logged...)
 		}
-		if len(blocks) == before {
+		if len(found) == 0 {
 			return nil, fault.Invalid("%s holds no Prometheus block", path)
 		}
+		blocks = append(blocks, found...)
 	}
 	slices.SortFunc(blocks, func(a, b Block) int { return cmp.Compare(a.MinTime, b.MinTime) })
+	return rawOnly(blocks)
+}
+
+func blocksIn(path string) (blocks []Block, err error) {
+	entries, err := os.ReadDir(path)
+	if err != nil {
+		return nil, fault.Invalid("%w", err)
+	}
+	dirs := []string{path}
+	for _, e := range entries {
+		// An extension marks a block that Prometheus is writing or deleting.
+		if !e.Type().IsRegular() && filepath.Ext(e.Name()) == "" {
+			dirs = append(dirs, filepath.Join(path, e.Name()))
+		}
+	}
+	for _, dir := range dirs {
+		if b, err := readBlock(dir); err == nil {
+			blocks = append(blocks, b)
+		} else if !errors.Is(err, errNoBlock) {
+			return nil, fmt.Errorf("block %s: %w", dir, err)
+		}
+	}
 	return blocks, nil
 }
 
@@ -70,28 +95,70 @@ func readBlock(dir string) (Block, error) {
 	} else if err != nil {
 		return b, err
 	}
-	return b, json.Unmarshal(meta, &b.BlockMeta)
+	err = json.Unmarshal(meta, &b)
+	return b, err
 }
 
-// Import loads blocks, less what their tombstones delete, and only reads them. Each series gets those labels of extra
-// that it lacks, as it does from Prometheus' external_labels.
-func (j *Job) Import(ctx context.Context, blocks []Block, extra labels.Labels) (Loaded, error) {
+// overlaps reports whether b may hold a sample in s.
+func (b Block) overlaps(s Span) bool {
+	return s.From <= s.To && b.MinTime <= s.To && s.From < b.MaxTime
+}
+
+// Import loads what the blocks and data folders at paths hold in span, less what their tombstones delete, and only reads
+// them. It writes nothing if any of that is past retention. Each series gets those external labels that it lacks, as it
+// does from Prometheus' remote write: its block's, and those given.
+func (j *Job) Import(ctx context.Context, paths []string, given map[string]string, span Span) (Loaded, error) {
+	scratch, err := os.MkdirTemp("", "tidemark-import")
+	if err != nil {
+		return Loaded{}, err
+	}
+	defer os.RemoveAll(scratch)
+	blocks, err := findBlocks(ctx, scratch, paths)
+	if err != nil {
+		return Loaded{}, err
+	}
 	var samples int64
 	for _, b := range blocks {
 		samples += int64(b.Stats.NumSamples)
 	}
-	l, err := j.newLoader(ctx, samples)
+	l, err := j.newLoader(ctx, span, samples)
 	if err != nil {
 		return Loaded{}, err
 	}
+	old := excess{span: l.tooOld()}
 	for _, b := range blocks {
-		if b.MaxTime <= l.result.Floor {
-			l.note(Loaded{Expired: int64(b.Stats.NumSamples), Floor: l.result.Floor})
-		} else if err := l.importBlock(ctx, b.Dir, extra); err != nil {
+		if err := old.addBlock(ctx, b); err != nil {
+			return Loaded{}, fmt.Errorf("nothing was written: block %s: %w", b.Dir, err)
+		}
+	}
+	if err := l.refuse(old); err != nil {
+		return Loaded{}, err
+	}
+	for _, b := range blocks {
+		if !b.overlaps(span) {
+			l.note(Loaded{Skipped: int64(b.Stats.NumSamples), Floor: math.MinInt64})
+		} else if err := l.importBlock(ctx, b.Dir, b.external(given)); err != nil {
 			return l.result, fmt.Errorf("the import is unfinished, and safe to run again: block %s: %w", b.Dir, err)
 		}
 	}
 	return l.result, nil
+}
+
+// addBlock reads a block only if its bounds do not settle the count.
+func (e *excess) addBlock(ctx context.Context, b Block) error {
+	if !b.overlaps(e.span) {
+		return nil
+	}
+	block, err := tsdb.OpenBlock(nil, b.Dir, nil, nil)
+	if err != nil {
+		return err
+	}
+	defer block.Close()
+	if e.span.From <= b.MinTime && b.MaxTime <= e.span.To && b.Stats.NumTombstones == 0 {
+		e.note(int64(b.Stats.NumSamples), b.MinTime)
+		return nil
+	}
+	return readShare(ctx, block, &storage.SelectHints{Start: e.span.From, End: e.span.To}, labels.EmptyLabels(), e)
 }
 
 func (l *loader) importBlock(ctx context.Context, dir string, extra labels.Labels) error {
@@ -101,14 +168,17 @@ func (l *loader) importBlock(ctx context.Context, dir string, extra labels.Label
 	}
 	defer block.Close()
 	return l.run(ctx, func(ctx context.Context, lane int, sink frame.Sink) error {
-		q, err := tsdb.NewBlockQuerier(block, math.MinInt64, math.MaxInt64)
-		if err != nil {
-			return err
-		}
-		defer q.Close()
-		hints := &storage.SelectHints{Start: math.MinInt64, End: math.MaxInt64, ShardIndex: uint64(lane), ShardCount: lanes}
-		return copySeries(q.Select(ctx, false, hints, labels.MustNewMatcher(labels.MatchEqual, "", "")), extra, sink)
+		return readShare(ctx, block, &storage.SelectHints{Start: math.MinInt64, End: math.MaxInt64, ShardIndex: uint64(lane), ShardCount: lanes}, extra, sink)
 	})
+}
+
+func readShare(ctx context.Context, block *tsdb.Block, share *storage.SelectHints, extra labels.Labels, sink frame.Sink) error {
+	q, err := tsdb.NewBlockQuerier(block, share.Start, share.End)
+	if err != nil {
+		return err
+	}
+	defer q.Close()
+	return copySeries(q.Select(ctx, false, share, labels.MustNewMatcher(labels.MatchEqual, "", "")), extra, sink)
 }
 
 func copySeries(set storage.SeriesSet, extra labels.Labels, sink frame.Sink) error {

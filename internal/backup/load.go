@@ -9,6 +9,7 @@ import (
 	"slices"
 	"strconv"
 	"sync"
+	"time"
 
 	"github.com/klauspost/compress/s2"
 	"github.com/prometheus/prometheus/prompb"
@@ -36,7 +37,8 @@ const (
 // Loaded says what became of the samples of a restore or an import.
 type Loaded struct {
 	Stored  int64 `json:"stored"`  // or there already
-	Expired int64 `json:"expired"` // left out, since they are before Floor
+	Skipped int64 `json:"skipped"` // outside the Span
+	Expired int64 `json:"expired"` // left out, since Floor passed them during the load
 	Floor   int64 `json:"floor"`
 	// Rejected are those that the cluster will never take, and Rejection is why, for one of them.
 	Rejected  int64  `json:"rejected"`
@@ -46,14 +48,11 @@ type Loaded struct {
 // loader writes samples to a cluster.
 type loader struct {
 	*Job
+	span  Span
+	began time.Time // by the gateway's clock
+
 	mu     sync.Mutex
 	result Loaded
-}
-
-func (j *Job) newLoader(ctx context.Context, samples int64) (*loader, error) {
-	d, err := describe(ctx, j.once)
-	j.Progress.Total.Store(samples)
-	return &loader{Job: j, result: Loaded{Floor: d.Floor}}, err
 }
 
 // run calls fill once for each lane, all at once, and returns when what they added is stored.
@@ -77,12 +76,12 @@ func (l *loader) run(ctx context.Context, fill func(ctx context.Context, lane in
 // note adds to the result, and returns the highest floor that any lane has seen.
 func (l *loader) note(more Loaded) int64 {
 	l.Progress.Samples.Add(more.Stored)
-	l.Progress.Done.Add(more.Stored + more.Expired + more.Rejected)
+	l.Progress.Done.Add(more.Stored + more.Skipped + more.Expired + more.Rejected)
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	r := &l.result
 	r.Stored, r.Expired, r.Rejected, r.Floor = r.Stored+more.Stored, r.Expired+more.Expired, r.Rejected+more.Rejected, max(r.Floor, more.Floor)
-	if r.Rejection == "" {
+	if r.Skipped += more.Skipped; r.Rejection == "" {
 		r.Rejection = more.Rejection
 	}
 	return r.Floor
@@ -118,12 +117,13 @@ func appendField(b []byte, field protowire.Number, value []byte) []byte {
 
 // Add implements frame.Sink.
 func (w *lane) Add(s *frame.Series) error {
-	from, _ := slices.BinarySearch(s.T, w.floor)
-	if from > 0 {
-		w.note(Loaded{Expired: int64(from), Floor: w.floor})
+	first, end := w.span.within(s.T)
+	from, _ := slices.BinarySearch(s.T[:end], w.floor)
+	if from = max(from, first); end-from < len(s.T) {
+		w.note(Loaded{Skipped: int64(len(s.T) - (end - first)), Expired: int64(from - first), Floor: w.floor})
 	}
-	for from < len(s.T) {
-		to := s.Run(from)
+	for from < end {
+		to := min(s.Run(from), end)
 		if err := w.encode(s, from, to); err != nil {
 			return err
 		}

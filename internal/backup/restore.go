@@ -1,25 +1,32 @@
 package backup
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
 	"slices"
 	"sync/atomic"
 
+	"golang.org/x/sync/errgroup"
+
 	"harborline.example/tidemark/internal/backup/frame"
 )
 
-// Restore loads the backup in dir. A part that is missing or damaged is left out, and named in the error once all the
-// others are stored.
-func (j *Job) Restore(ctx context.Context, dir string) (Loaded, error) {
+// Restore loads what the backup in dir holds in span. It writes nothing if any of that is past retention. A part that is
+// missing or damaged is left out, and named in the error once all the others are stored.
+func (j *Job) Restore(ctx context.Context, dir string, span Span) (Loaded, error) {
 	m, err := Open(dir)
 	if err != nil {
 		return Loaded{}, err
 	}
 	samples, _ := m.Size()
-	l, err := j.newLoader(ctx, samples)
+	l, err := j.newLoader(ctx, span, samples)
 	if err != nil {
+		return Loaded{}, err
+	}
+	old, err := newReading(dir, m).count(ctx, l.tooOld())
+	if err = cmp.Or(err, l.refuse(old)); err != nil {
 		return Loaded{}, err
 	}
 	r := newReading(dir, m)
@@ -69,6 +76,24 @@ func (r *reading) fill(ctx context.Context, _ int, sink frame.Sink) error {
 		}
 	}
 	return nil
+}
+
+// count reads all parts for their samples in span, since a manifest does not give their times.
+func (r *reading) count(ctx context.Context, span Span) (all excess, err error) {
+	if span.From > span.To {
+		return all, nil
+	}
+	var found [lanes]excess
+	group, ctx := errgroup.WithContext(ctx)
+	for i := range found {
+		found[i].span = span
+		group.Go(func() error { return r.fill(ctx, i, &found[i]) })
+	}
+	err = group.Wait()
+	for _, e := range found {
+		all.note(e.samples, e.oldest)
+	}
+	return all, err
 }
 
 func (r *reading) damage() error {

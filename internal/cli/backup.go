@@ -4,13 +4,10 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
-	"os"
-	"path/filepath"
 	"sync"
 	"time"
 
 	"github.com/dustin/go-humanize"
-	"github.com/prometheus/prometheus/model/labels"
 
 	"harborline.example/tidemark/internal/backup"
 	"harborline.example/tidemark/internal/backup/frame"
@@ -83,11 +80,16 @@ func (r remote) load(c console, work func(*backup.Job) (backup.Loaded, error)) e
 		err = errors.Join(err, fmt.Errorf("%s samples were rejected; for one batch, %s", humanize.Comma(l.Rejected), l.Rejection))
 	} else if err == nil && l.Stored == 0 && l.Expired > 0 {
 		err = errors.New("every sample is older than the cluster's retention")
+	} else if err == nil && l.Stored == 0 && l.Skipped > 0 {
+		err = errors.New("no sample lies between --from and --to")
 	}
 	return errors.Join(err, r.print(c, l, func(s *sheet) {
 		s.line("Stored %s samples.", humanize.Comma(l.Stored))
+		if l.Skipped > 0 {
+			s.line("Left out %s samples before --from or after --to.", humanize.Comma(l.Skipped))
+		}
 		if l.Expired > 0 {
-			s.line("Left out %s samples from before %s, where the cluster's retention ends. To keep them, use a new cluster with a longer --retention.",
+			s.line("Left out %s samples from before %s, which passed the cluster's retention meanwhile.",
 				humanize.Comma(l.Expired), time.UnixMilli(l.Floor).UTC().Format(time.RFC3339))
 		}
 	}))
@@ -109,15 +111,41 @@ func (cmd backupCmd) Run(c console) error {
 	return cmd.printBackup(c, cmd.Dir, m)
 }
 
+// loadRange is the times that a restore or an import loads.
+type loadRange struct {
+	From instant `env:"-" help:"Leave out earlier samples. Without it, nothing is written if any sample is past the cluster's retention."`
+	To   instant `env:"-" help:"Leave out later samples."`
+}
+
+func (r loadRange) span() backup.Span {
+	s := backup.AllTime
+	if !r.From.at.IsZero() {
+		s.From = r.From.at.UnixMilli()
+	}
+	if !r.To.at.IsZero() {
+		s.To = r.To.at.UnixMilli()
+	}
+	return s
+}
+
+// Validate refuses an empty range.
+func (r loadRange) Validate() error {
+	if s := r.span(); s.From > s.To {
+		return errors.New("--from is after --to")
+	}
+	return nil
+}
+
 type restoreCmd struct {
 	Dir   string `arg:"" help:"A finished backup."`
 	Check bool   `env:"-" help:"Only read the backup and check it. This needs no cluster."`
+	loadRange
 	remote
 }
 
 func (cmd restoreCmd) Run(c console) error {
 	if !cmd.Check {
-		return cmd.load(c, func(job *backup.Job) (backup.Loaded, error) { return job.Restore(c, cmd.Dir) })
+		return cmd.load(c, func(job *backup.Job) (backup.Loaded, error) { return job.Restore(c, cmd.Dir, cmd.span()) })
 	}
 	m, err := backup.Open(cmd.Dir)
 	if err != nil {
@@ -144,20 +172,12 @@ func (c counter) Add(s *frame.Series) error {
 func (counter) Describe(frame.Metadata) error { return nil }
 
 type importCmd struct {
-	Dirs  []string          `arg:"" name:"dir" help:"A Prometheus snapshot, a data folder, or one block. It is only read."`
-	Label map[string]string `placeholder:"NAME=VALUE" help:"A label for every series that lacks it. Give Prometheus' external_labels here, since blocks do not hold them."`
+	Dirs  []string          `arg:"" name:"dir" help:"A Prometheus snapshot or data folder, a copy of a Thanos bucket, or one block. It is only read."`
+	Label map[string]string `placeholder:"NAME=VALUE" help:"A label for every series that lacks it. Give Prometheus' external_labels here, which only Thanos blocks hold. An empty value drops that label of a Thanos block."`
+	loadRange
 	remote
 }
 
 func (cmd importCmd) Run(c console) error {
-	blocks, err := backup.FindBlocks(cmd.Dirs...)
-	if err != nil {
-		return err
-	}
-	for _, dir := range cmd.Dirs {
-		if _, err := os.Stat(filepath.Join(dir, "wal")); err == nil {
-			fmt.Fprintf(c.err, "%s has a write-ahead log, whose last hours of samples are in no block and are not imported. A snapshot includes them.\n", printable(dir))
-		}
-	}
-	return cmd.load(c, func(job *backup.Job) (backup.Loaded, error) { return job.Import(c, blocks, labels.FromMap(cmd.Label)) })
+	return cmd.load(c, func(job *backup.Job) (backup.Loaded, error) { return job.Import(c, cmd.Dirs, cmd.Label, cmd.span()) })
 }

@@ -1,0 +1,50 @@
+package backup
+
+import (
+	"slices"
+
+	"github.com/prometheus/prometheus/model/labels"
+
+	"harborline.example/tidemark/internal/fault"
+)
+
+// thanosMeta is what Thanos, Cortex and Mimir add to a block's meta.json.
+type thanosMeta struct {
+	Labels     map[string]string `json:"labels"`
+	Downsample struct {
+		Resolution int64 `json:"resolution"`
+	} `json:"downsample"`
+}
+
+// external returns the labels that b's series get if they lack them: its own, and then those of given. An empty one in
+// given removes the block's.
+func (b Block) external(given map[string]string) labels.Labels {
+	all := labels.NewBuilder(labels.FromMap(given))
+	for name, value := range b.Thanos.Labels {
+		if mine, ok := given[name]; !ok || mine != "" {
+			all.Set(name, value)
+		}
+	}
+	// These say which process wrote a block, and would split one series.
+	return all.Del("__compactor_shard_id__", "__ingester_id__", "__shard_id__").Labels()
+}
+
+// rawOnly drops downsampled blocks, which hold aggregates and no samples. It fails if one stands for a block that is gone.
+func rawOnly(blocks []Block) ([]Block, error) {
+	downsampled := func(b Block) bool { return b.Thanos.Downsample.Resolution > 0 }
+	raw := map[[16]byte]bool{}
+	for _, b := range blocks {
+		for _, id := range b.Compaction.Sources {
+			raw[id] = raw[id] || !downsampled(b)
+		}
+	}
+	for _, b := range blocks {
+		for _, id := range b.Compaction.Sources {
+			if !raw[id] {
+				return nil, fault.Invalid("nothing was written: block %s is downsampled, so it holds no samples, and no raw block here covers it. "+
+					"To go without that time, name only the raw blocks", b.Dir)
+			}
+		}
+	}
+	return slices.DeleteFunc(blocks, downsampled), nil
+}
