@@ -22,6 +22,9 @@ type workloadFlags struct {
 	QuerySeed        uint64        `help:"Chooses other dashboards and queries over the same samples."`
 	Queries          float64       `placeholder:"N" help:"Queries a minute, in place of 40,000 times the scale."`
 	History          time.Duration `default:"1h" help:"How much history to load first."`
+	Past             time.Duration `placeholder:"336h" help:"Load this much thinner history before that: all its series, and few of their samples."`
+	PastEvery        time.Duration `default:"2m" help:"The time between the scrapes of --past, a multiple of 4 s."`
+	PastMetric       string        `placeholder:"NAME" help:"Give only this metric a past."`
 	Warmup           time.Duration `default:"3m" help:"How long queries run before the timed part."`
 	NativeHistograms bool          `help:"Give every pod two native histograms."`
 	Shape            string        `enum:",huge,bare,onejob" default:"" placeholder:"NAME" help:"An unusual fleet: huge has one very large source, bare no job or instance labels, and onejob a single job."`
@@ -34,6 +37,7 @@ func (f workloadFlags) config(duration time.Duration) run.Config {
 		World: world.Config{Seed: f.Seed, Scale: f.Scale, Native: f.NativeHistograms, Shape: f.Shape},
 		V2:    f.RemoteWrite == "2.0", PerMinute: f.Queries, TrafficSeed: f.QuerySeed,
 		History: f.History, Warmup: f.Warmup, Duration: duration, Checks: f.Checks, Progress: os.Stderr,
+		Past: f.Past, PastEvery: f.PastEvery, PastMetric: f.PastMetric,
 	}
 }
 

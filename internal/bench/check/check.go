@@ -55,6 +55,7 @@ type Checker struct {
 	World *world.World
 	// Origin is the time of the oldest sample in the store.
 	Origin int64
+	Past   world.Past
 	// Retention, if set, is the store's. Steps that read older samples are not compared.
 	Retention time.Duration
 }
@@ -89,7 +90,7 @@ func (c Checker) Check(ctx context.Context, r Record) (Verdict, error) {
 		settled = settled.from(r.Answered.Add(-c.Retention).UnixMilli() + reach(expr))
 	}
 	v.Edge = settled.steps > 0 && in.series > 0 && settled.end() >= in.newest-world.Interval
-	data := oracle.Data{World: c.World, Origin: c.Origin, Until: r.Acked.Of}
+	data := oracle.Data{World: c.World, Origin: c.Origin, Past: c.Past, Until: r.Acked.Of}
 	for _, g := range c.affordable(settled, in.series, len(r.Answer.Body)) {
 		points, mismatch, err := compare(ctx, data, expr, g, got, r.Answer.ErrorBound)
 		if err != nil {

@@ -64,6 +64,7 @@ func newLayouts(svc *world.Service) []layout {
 // encoder builds one remote-write request at a time, reusing its buffers.
 type encoder struct {
 	v2      bool
+	past    world.Past
 	layouts map[*world.Service][]layout
 
 	samples int
@@ -87,8 +88,11 @@ func (e *encoder) reset() {
 // add appends a run's samples for some of its service's templates.
 func (e *encoder) add(run world.Run, templates []*world.Template) {
 	e.scrapes = e.scrapes[:0]
-	for k := run.From; k < run.To; k++ {
-		e.scrapes = append(e.scrapes, run.Scrape(k))
+	old := 0
+	for k := e.past.Next(run, run.From); k < run.To; k = e.past.Next(run, k+1) {
+		if e.scrapes = append(e.scrapes, run.Scrape(k)); k < e.past.End {
+			old++
+		}
 	}
 	source := encodeLabels(run.Source.Labels(run.Generation))
 	layouts := e.layouts[run.Source.Service]
@@ -97,15 +101,22 @@ func (e *encoder) add(run world.Run, templates []*world.Template) {
 		tag = tagSeriesV2
 	}
 	for _, t := range templates {
+		scrapes := e.scrapes
+		if old > 0 && !e.past.Has(t) {
+			scrapes = scrapes[old:]
+		}
+		if len(scrapes) == 0 {
+			continue
+		}
+		e.samples += len(scrapes)
 		e.series = e.appendLabels(e.series[:0], layouts[t.ID], source)
 		if t.Family.Kind == world.Native {
-			e.series = e.appendHistograms(e.series, t)
+			e.series = e.appendHistograms(e.series, t, scrapes)
 		} else {
-			e.series = e.appendFloats(e.series, t)
+			e.series = appendFloats(e.series, t, scrapes)
 		}
 		e.body = protowire.AppendBytes(append(e.body, tag), e.series)
 	}
-	e.samples += len(templates) * len(e.scrapes)
 }
 
 func (e *encoder) appendLabels(b []byte, places layout, source []label) []byte {
@@ -136,9 +147,9 @@ func (e *encoder) symbol(s string) uint64 {
 	return ref
 }
 
-func (e *encoder) appendFloats(b []byte, t *world.Template) []byte {
-	for i := range e.scrapes {
-		sc := &e.scrapes[i]
+func appendFloats(b []byte, t *world.Template, scrapes []world.Scrape) []byte {
+	for i := range scrapes {
+		sc := &scrapes[i]
 		b = append(b, tagSample, byte(10+protowire.SizeVarint(uint64(sc.Time))), tagValue)
 		b = binary.LittleEndian.AppendUint64(b, math.Float64bits(t.Value(sc)))
 		b = protowire.AppendVarint(append(b, tagTimestamp), uint64(sc.Time))
@@ -146,13 +157,13 @@ func (e *encoder) appendFloats(b []byte, t *world.Template) []byte {
 	return b
 }
 
-func (e *encoder) appendHistograms(b []byte, t *world.Template) []byte {
+func (e *encoder) appendHistograms(b []byte, t *world.Template, scrapes []world.Scrape) []byte {
 	tag := byte(tagHistogramV1)
 	if e.v2 {
 		tag = tagHistogramV2
 	}
-	for i := range e.scrapes {
-		h := prompb.FromIntHistogram(e.scrapes[i].Time, t.Histogram(&e.scrapes[i]))
+	for i := range scrapes {
+		h := prompb.FromIntHistogram(scrapes[i].Time, t.Histogram(&scrapes[i]))
 		encoded, err := h.Marshal()
 		if err != nil {
 			panic(err) // generated marshalling of plain numbers cannot fail

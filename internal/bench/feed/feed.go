@@ -40,6 +40,7 @@ type Config struct {
 	Part Part
 	// Origin is the time of the oldest sample to write.
 	Origin int64
+	Past   world.Past
 	// Loaded, if not 0, is an earlier feed's Loaded: what that one wrote is not sent again.
 	Loaded int64
 	// OnAck, if set, is told of every live request once it is acknowledged. It is called concurrently.
@@ -104,7 +105,9 @@ func New(cfg Config) *Feed {
 	for _, svc := range w.Services {
 		layouts[svc] = newLayouts(svc)
 	}
-	f.encoders.New = func() any { return &encoder{v2: cfg.V2, layouts: layouts, symbols: map[string]uint64{}} }
+	f.encoders.New = func() any {
+		return &encoder{v2: cfg.V2, past: cfg.Past, layouts: layouts, symbols: map[string]uint64{}}
+	}
 	return f
 }
 

@@ -34,7 +34,11 @@ func (f *Feed) Load(ctx context.Context, progress func(reached int64)) error {
 			return nil
 		}
 		previous = backlog
-		reached += min(backlog, historyWindow)
+		window := int64(historyWindow)
+		if left := f.cfg.Past.End*world.Interval - reached; left > 0 {
+			window = max(window, min(left, window*f.cfg.Past.Stride))
+		}
+		reached += min(backlog, window)
 		if err := f.LoadUntil(ctx, reached); err != nil {
 			return err
 		}
@@ -55,7 +59,7 @@ func (f *Feed) LoadUntil(ctx context.Context, t int64) error {
 		for _, source := range s.sources {
 			runs = source.Runs(runs, source.After(s.acked.Load()), source.After(t-s.lag))
 		}
-		for _, request := range packRuns(runs) {
+		for _, request := range packRuns(runs, f.cfg.Past) {
 			group.Go(func() error { return f.loadRequest(ctx, request) })
 		}
 	}
@@ -75,13 +79,17 @@ type piece struct {
 }
 
 // packRuns cuts runs into requests. A series is in only one of them, so they can be sent in any order.
-func packRuns(runs []world.Run) [][]piece {
+func packRuns(runs []world.Run, past world.Past) [][]piece {
 	var requests [][]piece
 	room := 0
 	for _, run := range runs {
 		// A series' labels weigh about as much as a dozen samples.
-		weight := int(run.To-run.From) + 12
-		for templates := range slices.Chunk(run.Source.Service.Templates, max(1, historySamples/4/weight)) {
+		weight := int(past.Count(run)) + 12
+		all := run.Source.Service.Templates
+		if run.To <= past.End {
+			all = slices.DeleteFunc(slices.Clone(all), func(t *world.Template) bool { return !past.Has(t) })
+		}
+		for templates := range slices.Chunk(all, max(1, historySamples/4/weight)) {
 			if room < weight*len(templates) {
 				requests, room = append(requests, nil), historySamples
 			}
@@ -101,6 +109,9 @@ func (f *Feed) loadRequest(ctx context.Context, pieces []piece) error {
 			e.add(p.run, p.templates)
 		}
 	})
+	if samples == 0 {
+		return nil
+	}
 	_, err := f.deliver(ctx, body, samples)
 	return err
 }

@@ -26,6 +26,7 @@ type Data struct {
 	World *world.World
 	// Origin is the time of the oldest sample.
 	Origin int64
+	Past   world.Past
 	// Until gives the time of a source's newest sample.
 	Until func(*world.Source) int64
 }
@@ -87,7 +88,13 @@ func (q querier) Select(_ context.Context, sorted bool, hints *storage.SelectHin
 			continue
 		}
 		for _, t := range m.Templates {
-			set.rest = append(set.rest, &series{world.SeriesLabels(m.Labels, t), m.Run, t})
+			run, past := m.Run, q.data.Past
+			if run.From < past.End && !past.Has(t) {
+				run.From = past.End
+			}
+			if past.Next(run, run.From) < run.To {
+				set.rest = append(set.rest, &series{world.SeriesLabels(m.Labels, t), run, t, past})
+			}
 		}
 	}
 	if sorted {

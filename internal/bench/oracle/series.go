@@ -12,6 +12,7 @@ type series struct {
 	labels   labels.Labels
 	run      world.Run
 	template *world.Template
+	past     world.Past
 }
 
 func (s *series) Labels() labels.Labels { return s.labels }
@@ -36,10 +37,10 @@ func (it *iterator) Seek(t millis) chunkenc.ValueType {
 }
 
 func (it *iterator) moveTo(index int64) chunkenc.ValueType {
-	if it.index = index; index >= it.run.To {
+	if it.index = it.past.Next(it.run, index); it.index >= it.run.To {
 		return chunkenc.ValNone
 	}
-	it.scrape = it.run.Scrape(index)
+	it.scrape = it.run.Scrape(it.index)
 	if it.template.Family.Kind == world.Native {
 		return chunkenc.ValHistogram
 	}

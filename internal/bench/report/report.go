@@ -45,6 +45,8 @@ type Setup struct {
 	From   int64 `json:"from"`
 	To     int64 `json:"to"`
 	Of     int   `json:"of_parts"`
+
+	Past world.Past `json:"past,omitzero"`
 }
 
 // Seconds returns the length of the timed part.

@@ -38,6 +38,9 @@ type Config struct {
 	TrafficSeed uint64
 	// History is loaded first. Queries then run for Warmup, untimed, and for Duration. With no Duration there are none.
 	History, Warmup, Duration time.Duration
+	// Past is loaded before the history, with a scrape every PastEvery, and only for PastMetric if that is set.
+	Past, PastEvery time.Duration
+	PastMetric      string
 	// Start, if set, is when queries begin. Parts must share one. By default they begin once the history is loaded.
 	Start time.Time
 	Part  feed.Part
@@ -66,8 +69,8 @@ type Config struct {
 
 func (cfg *Config) validate() error {
 	switch {
-	case cfg.Duration < 0 || cfg.History < 0 || cfg.Warmup < 0:
-		return errors.New("the duration, history and warm-up must not be negative")
+	case cfg.Duration < 0 || cfg.History < 0 || cfg.Past < 0 || cfg.Warmup < 0:
+		return errors.New("the duration, history, past and warm-up must not be negative")
 	case !(cfg.PerMinute >= 0 && cfg.PerMinute <= 1e8) || cfg.Checks < 0:
 		return errors.New("the query rate or the number of checks is out of range")
 	case cfg.Ramp.Steps > 0 && (cfg.Part.Of > 1 || cfg.Ramp.Settle < 0 || cfg.Ramp.Timed <= 0):
@@ -149,19 +152,24 @@ func newSession(cfg Config) (*Session, error) {
 	s := &Session{World: w, Client: c, cfg: cfg}
 	setup := report.Setup{
 		Config: w.Config, Series: w.Series, PerMinute: cfg.PerMinute,
-		Origin: start.Add(-cfg.History).UnixMilli(), Of: max(1, cfg.Part.Of),
+		Origin: start.Add(-cfg.History - cfg.Past).UnixMilli(), Of: max(1, cfg.Part.Of),
+	}
+	if cfg.Past > 0 {
+		if setup.Past, err = w.NewPast(start.Add(-cfg.History), cfg.PastEvery, cfg.PastMetric); err != nil {
+			return nil, err
+		}
 	}
 	var earlier report.Writes
 	if cfg.Resume != nil {
-		setup.Origin, earlier = cfg.Resume.Setup.Origin, cfg.Resume.Writes
+		setup.Origin, setup.Past, earlier = cfg.Resume.Setup.Origin, cfg.Resume.Setup.Past, cfg.Resume.Writes
 	}
 	s.report = report.New(setup, cfg.Part.Index+1)
 	if cfg.Part.Index == 0 || cfg.resumesOwnPart() {
 		s.report.Writes.Stored = earlier.Stored
 	}
-	s.Checker = check.Checker{World: w, Origin: setup.Origin, Retention: cfg.Retention}
+	s.Checker = check.Checker{World: w, Origin: setup.Origin, Past: setup.Past, Retention: cfg.Retention}
 	s.Feed = feed.New(feed.Config{
-		World: w, Receiver: c, V2: cfg.V2, Part: cfg.Part, Origin: setup.Origin, Loaded: earlier.Loaded, OnAck: s.recordAck,
+		World: w, Receiver: c, V2: cfg.V2, Part: cfg.Part, Origin: setup.Origin, Past: setup.Past, Loaded: earlier.Loaded, OnAck: s.recordAck,
 	})
 	return s, nil
 }
