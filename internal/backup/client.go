@@ -13,11 +13,13 @@ import (
 	"fmt"
 	"io"
 	"net/http"
+	"strings"
 	"sync/atomic"
 	"time"
 
 	"harborline.example/tidemark/internal/backup/export"
 	"harborline.example/tidemark/internal/fault"
+	"harborline.example/tidemark/internal/write/route"
 )
 
 const (
@@ -64,7 +66,8 @@ func (r reply) err() error {
 	switch {
 	case r.status == http.StatusUnauthorized || r.status == http.StatusForbidden:
 		kind = fault.KindInvalid
-	case r.status >= 500 || r.status == http.StatusTooManyRequests:
+	case r.status >= 500 || r.status == http.StatusTooManyRequests,
+		r.status == http.StatusBadRequest && strings.HasPrefix(failure.Error, route.ErrSeriesLimit.Error()): // until loaded series retire
 		kind = fault.KindRefused
 	}
 	return fault.New(kind, "the gateway answered %d: %s", r.status, failure.Error)

@@ -73,16 +73,13 @@ const (
 	NotPrimary
 	// Refused means that the node cannot take the entry now.
 	Refused
-	// Full means that the node has no room for the entry's new series, which
-	// waiting a few seconds will not change.
-	Full
 )
 
 // Outcome answers one Entry.
 type Outcome struct {
 	Status Status
 	Result Result // if Committed
-	Cause  string // if Refused or Full; shown to the sender
+	Cause  string // if Refused; shown to the sender
 }
 
 // Reply has one Outcome for each entry of a Frame, in the same order.

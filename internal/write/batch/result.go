@@ -18,7 +18,12 @@ const (
 	// UnknownRef means that the series was retired. The gateway sends the
 	// sample again with its labels.
 	UnknownRef
+	// SeriesLimit means that the series is new, and the primary had no room for it.
+	SeriesLimit
 )
+
+// NoRef is the ref of a series that was not defined.
+const NoRef = ^Ref(0)
 
 func (c Cause) String() string {
 	switch c {
@@ -28,6 +33,8 @@ func (c Cause) String() string {
 		return "too_old"
 	case UnknownRef:
 		return "unknown_ref"
+	case SeriesLimit:
+		return "series_limit"
 	}
 	return fmt.Sprintf("cause_%d", uint8(c))
 }
@@ -43,13 +50,15 @@ type Reject struct {
 type Result struct {
 	Refs    []Ref    // one for each of Batch.Defines
 	Rejects []Reject // every sample that is not listed is stored
+	Limit   int64    // the primary's series limit, if it refused any series
 }
 
 // Reset empties r and keeps its memory.
-func (r *Result) Reset() { r.Refs, r.Rejects = r.Refs[:0], r.Rejects[:0] }
+func (r *Result) Reset() { r.Refs, r.Rejects, r.Limit = r.Refs[:0], r.Rejects[:0], 0 }
 
 // Append appends the encoding of r to dst.
 func (r *Result) Append(dst []byte) []byte {
+	dst = binary.AppendVarint(dst, r.Limit)
 	dst = appendList(dst, r.Refs, func(dst []byte, ref Ref) []byte { return binary.AppendUvarint(dst, uint64(ref)) })
 	return appendList(dst, r.Rejects, func(dst []byte, x Reject) []byte {
 		return append(wire.AppendBool(binary.AppendUvarint(dst, uint64(x.Index)), x.Histogram), byte(x.Cause))
@@ -67,6 +76,7 @@ func (r *Result) Decode(data []byte) error {
 }
 
 func (r *Result) read(in *wire.Reader) {
+	r.Limit = in.Varint()
 	r.Refs = readList(in, func(in *wire.Reader) Ref { return Ref(in.Uvarint()) })
 	r.Rejects = readList(in, func(in *wire.Reader) Reject {
 		return Reject{Index: int(uint32(in.Uvarint())), Histogram: in.Bool(), Cause: Cause(in.Byte())}

@@ -52,7 +52,7 @@ type Config struct {
 	Server    *rpc.Server
 	Pool      *rpc.Pool
 	Brake     *spare.Brake // is told how long writes take; may be nil
-	MaxSeries int64        // store.Weight of the live series on this node, beyond which new ones are refused; 0 for no limit
+	MaxSeries int64        // the limit of package quota; 0 for none
 
 	// A shard is checkpointed before its oldest logged entry is this old, or at most this far from the end of the log
 	// (see logLimit). The defaults are 5 minutes and 512 MiB. If checkpoints fall so far behind that the log is three times that size,
@@ -60,6 +60,7 @@ type Config struct {
 	CheckpointEvery time.Duration
 	MaxLogBytes     int64
 	Sync            func(*os.File) error // makes the log durable; default (*os.File).Sync
+	Clock           func() time.Duration // of leases, for tests
 
 	Logger     *slog.Logger
 	Registerer prometheus.Registerer
@@ -69,9 +70,10 @@ type Config struct {
 type Host struct {
 	cfg      Config
 	log      *wal.Log
-	origin   time.Time // of the monotonic clock
+	origin   time.Duration // of Config.Clock
 	metrics  *metrics
 	limit    logLimit
+	series   seriesLimit
 	slots    slots
 	exports  exports
 	copies   copier
@@ -99,8 +101,11 @@ func Start(cfg Config) (*Host, error) {
 	cfg.Logger = cmp.Or(cfg.Logger, slog.New(slog.DiscardHandler))
 	cfg.CheckpointEvery = cmp.Or(cfg.CheckpointEvery, 5*time.Minute)
 	cfg.MaxLogBytes = cmp.Or(cfg.MaxLogBytes, DefaultMaxLogBytes)
+	if cfg.Clock == nil {
+		cfg.Clock = uptime
+	}
 	h := &Host{
-		cfg: cfg, origin: time.Now().Add(-time.Second), copies: newCopier(),
+		cfg: cfg, origin: cfg.Clock() - time.Second, copies: newCopier(),
 		workReady: make(chan struct{}, 1), viewsReady: make(chan struct{}, 1),
 		capturing: make(chan struct{}, max(4, runtime.GOMAXPROCS(0)/2)), publishing: make(chan struct{}, 16),
 	}
@@ -112,6 +117,8 @@ func Start(cfg Config) (*Host, error) {
 	h.ctx, h.stop = context.WithCancel(context.Background())
 	h.node = replica.New(replica.Config{ID: cfg.ID, Env: env{h}, Rand: rand.New(rand.NewPCG(rand.Uint64(), rand.Uint64())), Found: found})
 	h.metrics = newMetrics(h)
+	h.series.max, h.series.store, h.series.held, h.series.refused = cfg.MaxSeries, cfg.Store, h.slots.held, h.metrics.refusedSeries
+	h.series.tick()
 
 	cfg.Server.Receive(frameMethod, h.receive)
 	cfg.Server.Handle(batch.WriteMethod, h.write)
@@ -206,6 +213,14 @@ func (h *Host) Loads() map[cluster.ShardID]int64 {
 	return loads
 }
 
+// Troubles says what an operator should know is wrong with this node.
+func (h *Host) Troubles() (troubles []string) {
+	if t := h.series.trouble(); t != "" {
+		troubles = append(troubles, t)
+	}
+	return troubles
+}
+
 func (h *Host) led() (led []*slot) {
 	h.step(func(n *replica.Node) {
 		for _, s := range h.slots.all() {
@@ -217,4 +232,4 @@ func (h *Host) led() (led []*slot) {
 	return led
 }
 
-func (h *Host) now() time.Duration { return time.Since(h.origin) }
+func (h *Host) now() time.Duration { return h.cfg.Clock() - h.origin }

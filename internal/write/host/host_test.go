@@ -237,13 +237,16 @@ func TestSweepsMoveTheFloorOnEveryReplica(t *testing.T) {
 func TestEntriesAreVettedBeforeTheyAreLogged(t *testing.T) {
 	t.Parallel()
 	r := newRig(t, 1, 1, func(cfg *Config) { cfg.MaxSeries = 2 })
-	r.write()
+	r.heal()
+	now := time.Now().UnixMilli()
 	offer := func(data []byte) batch.Outcome { return r.send(batch.Frame{{Data: data}})[0] }
 	require.Contains(t, offer([]byte("junk")).Cause, "malformed")
 	require.Contains(t, offer(batch.Sweep(1<<60)).Cause, "retention floor")
-	require.Len(t, offer(sampleEntry("second", 1)).Result.Refs, 1)
-	require.Contains(t, offer(sampleEntry("third", 1)).Cause, "limit of 2 live series")
-	require.Equal(t, batch.Committed, offer(sampleEntry("second", 2)).Status, "a full node must take the series it knows")
+	require.Empty(t, offer(sampleEntry("first", now)).Result.Rejects)
+	require.Empty(t, offer(sampleEntry("second", now)).Result.Rejects)
+	require.Equal(t, batch.Result{Refs: []batch.Ref{batch.NoRef}, Rejects: []batch.Reject{{Cause: batch.SeriesLimit}}, Limit: 2},
+		offer(sampleEntry("third", now)).Result)
+	require.Empty(t, offer(sampleEntry("second", now+1)).Result.Rejects, "a full node must take the series it knows")
 	r.heal()
 }
 

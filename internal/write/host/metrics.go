@@ -9,6 +9,7 @@ import (
 
 type metrics struct {
 	views, refused, reloads, checkpoints, copies, copiedBytes, diskErrors prometheus.Counter
+	refusedSeries                                                         prometheus.Counter
 	appendSeconds                                                         prometheus.Histogram
 }
 
@@ -35,14 +36,19 @@ func newMetrics(h *Host) *metrics {
 	census("waiting_bytes", "Bytes of writes that are not yet committed or refused.", nil, func(c replica.Census) int { return c.WaitingBytes })
 	with.NewGaugeFunc(prometheus.GaugeOpts{Name: "tidemark_wal_bytes", Help: "Size of the write-ahead log."},
 		func() float64 { return float64(h.log.Size()) })
+	with.NewGaugeFunc(prometheus.GaugeOpts{Name: "tidemark_series_limit", Help: "Series that this node has room for."},
+		func() float64 { return float64(h.cfg.MaxSeries) })
+	with.NewGaugeFunc(prometheus.GaugeOpts{Name: "tidemark_series_counted", Help: "Series that count against the limit."},
+		func() float64 { return float64(h.series.counted.Load()) })
 	return &metrics{
-		views:       counter("views_proposed", "Views that this node has sent to the controller."),
-		refused:     counter("refused_entries", "Log entries refused for backpressure, a stalled shard or the series limit."),
-		reloads:     counter("reloads", "Shards reloaded because a new epoch dropped entries that they had applied."),
-		checkpoints: counter("checkpoints", "Checkpoints published."),
-		copies:      counter("copies", "Shards copied from a peer."),
-		copiedBytes: counter("copied_bytes", "Bytes of checkpoints copied from peers."),
-		diskErrors:  counter("disk_errors", "Failed writes to the log or of checkpoints."),
+		refusedSeries: with.NewCounter(prometheus.CounterOpts{Name: "tidemark_series_refused_total", Help: "Times that a new series was refused at the limit."}),
+		views:         counter("views_proposed", "Views that this node has sent to the controller."),
+		refused:       counter("refused_entries", "Log entries refused for backpressure or a stalled shard."),
+		reloads:       counter("reloads", "Shards reloaded because a new epoch dropped entries that they had applied."),
+		checkpoints:   counter("checkpoints", "Checkpoints published."),
+		copies:        counter("copies", "Shards copied from a peer."),
+		copiedBytes:   counter("copied_bytes", "Bytes of checkpoints copied from peers."),
+		diskErrors:    counter("disk_errors", "Failed writes to the log or of checkpoints."),
 		appendSeconds: with.NewHistogram(prometheus.HistogramOpts{
 			Name: "tidemark_wal_append_seconds", Help: "Time to write and fsync one group of log entries.",
 			Buckets: prometheus.ExponentialBuckets(0.00025, 4, 9),

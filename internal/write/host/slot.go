@@ -64,6 +64,16 @@ func (ss *slots) all() []*slot {
 	return nil
 }
 
+// held returns the open copies.
+func (ss *slots) held() (shards []*store.Shard) {
+	for _, s := range ss.all() {
+		if sh := s.held.Load(); sh != nil {
+			shards = append(shards, sh)
+		}
+	}
+	return shards
+}
+
 // get finds a slot or adds it.
 func (ss *slots) get(id cluster.ShardID) *slot {
 	if s := ss.find(id); s != nil {

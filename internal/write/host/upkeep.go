@@ -28,6 +28,8 @@ const (
 
 	minSweepEvery = 5 * time.Second
 	maxSweepEvery = 5 * time.Minute
+	// While series that have ended take much memory, they retire after two or three of these.
+	hastySweepEvery = 40 * time.Second
 )
 
 // runUpkeep keeps the log short and the retention floor moving.
@@ -38,6 +40,7 @@ func (h *Host) runUpkeep() {
 			reportAt, behind = h.now()+reportEvery, h.reportBehind(behind)
 		}
 		h.limit.follow(h.cfg.Store.Stats().Series, h.log.Size(), h.cfg.MaxLogBytes)
+		h.series.tick()
 		h.startCheckpoints()
 		h.trimLog()
 		h.sweep()
@@ -186,6 +189,9 @@ func (h *Host) sweep() {
 		return
 	}
 	every, now := sweepEvery(m), h.now()
+	if h.series.cluttered.Load() {
+		every = min(every, hastySweepEvery)
+	}
 	var due []*slot
 	for _, s := range h.led() {
 		sh := s.held.Load()

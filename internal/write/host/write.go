@@ -3,13 +3,9 @@ package host
 import (
 	"context"
 	"fmt"
-	"slices"
 	"time"
 
-	"github.com/prometheus/prometheus/model/labels"
-
 	"harborline.example/tidemark/internal/fault"
-	"harborline.example/tidemark/internal/store"
 	"harborline.example/tidemark/internal/write/batch"
 	"harborline.example/tidemark/internal/write/replica"
 )
@@ -25,6 +21,7 @@ type pending struct {
 	call   *call
 	status batch.Status
 	cause  string
+	cut    *batch.Cut   // if the series limit took anything out
 	result batch.Result // written by the apply, so it may be read only once the entry has committed
 }
 
@@ -47,15 +44,15 @@ func (h *Host) write(ctx context.Context, req []byte) ([]byte, error) {
 	defer func(began time.Time) { h.cfg.Brake.NoteWrite(time.Since(began)) }(time.Now())
 	c := &call{unresolved: len(frame), done: make(chan struct{})}
 	writes := make([]pending, len(frame))
-	gate := admission{host: h, logFull: h.log.Size() > refuseLimit*h.limit.Load()}
+	logFull := h.log.Size() > refuseLimit*h.limit.Load()
 	for i, e := range frame {
 		writes[i].call = c
-		writes[i].status, writes[i].cause = gate.refusal(e)
+		frame[i].Data = h.vet(e, &writes[i], logFull)
 	}
 	h.gather(len(req), func(n *replica.Node) {
 		for i, e := range frame {
 			if w := &writes[i]; w.cause != "" {
-				w.resolve(w.status, w.cause)
+				w.resolve(batch.Refused, w.cause)
 			} else {
 				n.Submit(e.Shard, e.Data, w)
 			}
@@ -91,70 +88,29 @@ func (h *Host) reply(writes []pending) batch.Reply {
 		reply[i] = batch.Outcome{Status: w.status, Cause: w.cause}
 		switch w.status {
 		case batch.Committed:
-			reply[i].Result = w.result
-		case batch.Refused, batch.Full:
+			if reply[i].Result = w.result; w.cut != nil {
+				reply[i].Result = w.cut.Restore(w.result, h.cfg.MaxSeries)
+			}
+		case batch.Refused:
 			h.metrics.refused.Inc()
 		}
 	}
 	return reply
 }
 
-// admission vets the entries of one frame. Whatever it lets into the log, every replica must be able to apply.
-type admission struct {
-	host    *Host
-	logFull bool
-	counted bool
-	room    int64 // for new series
-}
-
-// refusal returns why an entry may not be logged, or "".
-func (a *admission) refusal(e batch.Entry) (batch.Status, string) {
+// vet returns an entry as it may be logged, or sets the cause of its refusal. Whatever it lets into the log, every
+// replica must be able to apply.
+func (h *Host) vet(e batch.Entry, w *pending, logFull bool) (data []byte) {
 	defines, err := batch.Check(e.Data)
-	if err != nil {
-		return batch.Refused, fmt.Sprintf("malformed entry: %v", err)
+	switch {
+	case err != nil:
+		w.cause = fmt.Sprintf("malformed entry: %v", err)
+	case batch.IsSweep(e.Data):
+		w.cause = "only a shard's primary may move its retention floor"
+	case logFull:
+		w.cause = fmt.Sprintf("node %s is behind with its checkpoints; retry shortly", h.cfg.ID)
+	default:
+		data, w.cut = h.series.vet(h.Held(e.Shard), e.Data, defines)
 	}
-	if batch.IsSweep(e.Data) {
-		return batch.Refused, "only a shard's primary may move its retention floor"
-	}
-	cfg := &a.host.cfg
-	if a.logFull {
-		return batch.Refused, fmt.Sprintf("node %s is behind with its checkpoints; retry shortly", cfg.ID)
-	}
-	if defines == 0 || cfg.MaxSeries == 0 {
-		return 0, ""
-	}
-	if !a.counted {
-		a.counted, a.room = true, max(0, cfg.MaxSeries-cfg.Store.Stats().Weight)
-	}
-	// A gateway that has restarted defines every series again, which must work on a full node.
-	weight := int64(defines + len(e.Data)/store.WeightBytes) // at most
-	if sh := a.host.Held(e.Shard); weight > a.room && sh != nil {
-		weight = weighNew(sh, e.Data)
-	}
-	if weight > a.room {
-		return batch.Full, fmt.Sprintf("node %s is at its limit of %d live series; add nodes or memory, or send fewer series", cfg.ID, cfg.MaxSeries)
-	}
-	a.room -= weight
-	return 0, ""
-}
-
-// weighNew returns the weight of the series that a checked entry defines and that are not live.
-func weighNew(sh *store.Shard, entry []byte) (weight int64) {
-	var b batch.Batch
-	if err := b.Decode(entry); err != nil {
-		panic(fmt.Sprintf("an entry passed Check but not Decode: %v", err))
-	}
-	var matchers []*labels.Matcher
-	var live []store.Series
-	for _, lset := range b.Defines {
-		matchers = matchers[:0]
-		lset.Range(func(l labels.Label) {
-			matchers = append(matchers, &labels.Matcher{Type: labels.MatchEqual, Name: l.Name, Value: l.Value})
-		})
-		live, _ = sh.Born(live[:0], matchers, 0)
-		if !slices.ContainsFunc(live, func(s store.Series) bool { return labels.Equal(sh.Labels(s), lset) }) {
-			weight += store.Weight(lset)
-		}
-	}
-	return weight
+	return data
 }

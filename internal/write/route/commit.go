@@ -1,20 +1,25 @@
 package route
 
 import (
+	"errors"
+	"fmt"
 	"time"
 
 	"harborline.example/tidemark/internal/fault"
 	"harborline.example/tidemark/internal/write/batch"
 )
 
+// ErrSeriesLimit rejects the samples of a new series. It outranks other rejections, since a later try may succeed.
+var ErrSeriesLimit = errors.New("over the series limit")
+
 // Commit sends the request and waits until it is durable or out of patience. It
 // takes no context: a round cannot give back a request that it has merged.
 func (r *Request) Commit() (Written, error) {
 	var written Written
-	for queue := &r.w.pacer; len(r.floats)+len(r.histograms)+len(r.descriptions) > 0; {
-		queue.submit(r, r.w.cfg.Source.Map())
+	for len(r.floats)+len(r.histograms)+len(r.descriptions) > 0 {
+		r.w.pacer.submit(r, r.w.cfg.Source.Map())
 		err := <-r.done
-		queue.leave()
+		r.w.pacer.leave()
 		if err != nil {
 			return Written{}, err
 		}
@@ -28,9 +33,6 @@ func (r *Request) Commit() (Written, error) {
 		}
 		if err := r.defineUnknown(); err != nil || r.Full() {
 			return Written{}, fault.Refused("could not send retired series again with their labels")
-		}
-		if queue = &r.w.pacer; len(r.defines) == 0 {
-			queue = &r.w.detached
 		}
 	}
 	r.w.metrics.floats.Add(float64(written.Floats))
@@ -85,8 +87,8 @@ func (r *Request) again(series uint32, t int64, cause batch.Cause) bool {
 		r.reject(int(series), t, cause.String(), errConflict)
 	case batch.TooOld:
 		r.reject(int(series), t, cause.String(), errTooOld)
-	case detached:
-		return true
+	case batch.SeriesLimit:
+		r.reject(int(series), t, cause.String(), ErrSeriesLimit)
 	default:
 		if s := &r.series[series]; s.ref != noRef {
 			s.ref = noRef
@@ -103,6 +105,10 @@ func (r *Request) firstRejection() error {
 	}
 	// Labels that cannot be read in full are shown as far as they go.
 	list, _ := r.body.Labels(r.list[:0], r.first.token)
+	why := r.first.why
+	if errors.Is(why, ErrSeriesLimit) {
+		why = fmt.Errorf("%w: a node is at its limit of %d series, and this metric or job is growing", why, r.limit)
+	}
 	return fault.Invalid("%w, for series %s at timestamp %d (samples rejected: %d; the others are stored)",
-		r.first.why, show(list), r.first.t, r.rejected)
+		why, show(list), r.first.t, r.rejected)
 }

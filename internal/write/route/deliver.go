@@ -6,7 +6,6 @@ import (
 	"time"
 
 	"harborline.example/tidemark/internal/cluster"
-	"harborline.example/tidemark/internal/fault"
 	"harborline.example/tidemark/internal/write/batch"
 )
 
@@ -180,11 +179,6 @@ func (d *delivery) settle(id cluster.ShardID, o *batch.Outcome) error {
 		return d.round.commit(id, &o.Result)
 	case batch.NotPrimary:
 		return fmt.Errorf("it does not lead shard %d", id)
-	}
-	d.round.detach(id)
-	if o.Status == batch.Full {
-		d.round.refuse(id, fault.Refused("shard %d did not take the write: %s", id, o.Cause))
-		return nil
 	}
 	return fmt.Errorf("refused: %s", o.Cause)
 }

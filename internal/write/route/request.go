@@ -88,6 +88,7 @@ type Request struct {
 	// A round owns the whole request from submit until it sends on done.
 	touched shardSet
 	rejects []batch.Reject // indexed into floats and histograms
+	limit   int64          // of a node that refused new series
 	done    chan error
 }
 
@@ -251,7 +252,8 @@ func (r *Request) rejectTime(t int64) {
 }
 
 func (r *Request) reject(series int, t int64, reason string, why error) {
-	if token := r.series[series].token; r.rejected == 0 || token < r.first.token {
+	limit, hadLimit := errors.Is(why, ErrSeriesLimit), errors.Is(r.first.why, ErrSeriesLimit)
+	if token := r.series[series].token; r.rejected == 0 || limit && !hadLimit || limit == hadLimit && token < r.first.token {
 		r.first = rejection{token, t, why}
 	}
 	r.rejected++

@@ -147,52 +147,13 @@ func (r *round) commit(id cluster.ShardID, res *batch.Result) error {
 	}
 	for _, x := range res.Rejects {
 		from := p.origins(x)[x.Index]
-		if req := r.requests[from.request]; req != nil && req.touched.has(id) {
+		if req := r.requests[from.request]; req != nil {
 			x.Index = int(from.index)
-			req.rejects = append(req.rejects, x)
+			req.rejects, req.limit = append(req.rejects, x), max(req.limit, res.Limit)
 		}
 	}
 	r.drop(id)
 	return nil
-}
-
-// detached is the cause given to samples that left their round uncommitted.
-const detached batch.Cause = 0
-
-// detach takes out of a shard's parcel the requests that define no series in it.
-// A node at its series limit refuses the whole entry, and one sender's new series
-// must not hold up another's known ones. The entry itself stays as it is.
-func (r *round) detach(id cluster.ShardID) {
-	p := &r.parcels[id]
-	if len(p.defines) == 0 {
-		return
-	}
-	stays := make([]bool, len(r.requests))
-	for i, req := range r.requests {
-		stays[i] = req == nil || !req.touched.has(id)
-	}
-	for _, from := range p.defines {
-		stays[from.request] = true
-	}
-	for _, x := range []batch.Reject{{Cause: detached}, {Cause: detached, Histogram: true}} {
-		for _, from := range p.origins(x) {
-			if req := r.requests[from.request]; !stays[from.request] {
-				x.Index = int(from.index)
-				req.rejects = append(req.rejects, x)
-				req.touched.remove(id)
-			}
-		}
-	}
-}
-
-// refuse gives up a shard's entry, and with it the requests that are still in it.
-func (r *round) refuse(id cluster.ShardID, err error) {
-	for i, req := range r.requests {
-		if req != nil && req.touched.has(id) {
-			r.finish(i, err)
-		}
-	}
-	r.drop(id)
 }
 
 // drop takes a shard out of the round, leaving its parcel ready for the next.

@@ -182,11 +182,17 @@ func TestSeriesLimitSparesOtherSendersKnownSeries(t *testing.T) {
 		c.RefuseNew = true
 		var wg sync.WaitGroup
 		for at := range int64(10) {
-			wg.Go(func() { assert.ErrorContains(t, write(w, at, span(1000, 100)), "too many series") })
+			wg.Go(func() { assert.ErrorContains(t, write(w, at, span(1000, 100)), "limit of 1000 series") })
 			wg.Go(func() { assert.NoError(t, write(w, at, span(0, 100))) })
 		}
 		wg.Wait()
 		require.Len(t, c.Samples(), 1000)
+		err := write(w, 10, span(50, 100))
+		require.Equal(t, fault.KindInvalid, fault.KindOf(err))
+		require.ErrorContains(t, err, "samples rejected: 50;")
+		require.Len(t, c.Samples(), 1050, "the noisy sender's known series are stored too")
+		c.RefuseNew = false
+		require.NoError(t, write(w, 11, span(1000, 100)))
 	})
 }
 

@@ -73,8 +73,7 @@ type Writer struct {
 	spare   *semaphore.Weighted // for small requests while memory is full; no one waits for it
 	detours detours
 
-	pacer    pacer
-	detached pacer // for samples of known series that a refused entry held up
+	pacer pacer
 
 	series    table
 	described table // the metadata that the shards have
@@ -104,7 +103,6 @@ func New(cfg Config) *Writer {
 	w.requests.New = func() any { return new(Request) }
 	w.rounds.New = func() any { return new(round) }
 	w.pacer.depart = func(requests []*Request) { w.running.Go(func() { w.runRound(requests) }) }
-	w.detached.depart = w.pacer.depart
 	w.ctx, w.stop = context.WithCancel(context.Background())
 	w.running.Go(w.forgetIdle)
 	return w
@@ -119,7 +117,6 @@ func (w *Writer) maxRequest() int64 {
 func (w *Writer) Close() error {
 	w.stop()
 	w.pacer.close()
-	w.detached.close()
 	w.running.Wait()
 	return nil
 }

@@ -27,7 +27,7 @@ type Cluster struct {
 	Before func(ctx context.Context, node string) error
 	// Relays lets a node pass frames on. Before then sees only the first hop.
 	Relays bool
-	// RefuseNew makes the nodes refuse entries that define a series.
+	// RefuseNew makes the nodes refuse every series that an entry defines, as if their limit were 1000.
 	RefuseNew bool
 	// Discard makes the nodes ignore samples, for benchmarks of the gateway.
 	Discard bool
@@ -168,7 +168,11 @@ func (c *Cluster) Call(ctx context.Context, node string, m rpc.Method, req []byt
 		case c.m.Shards[e.Shard].View.Primary != cluster.ID(node):
 			reply[i].Status = batch.NotPrimary
 		case c.RefuseNew && len(b.Defines) > 0:
-			reply[i] = batch.Outcome{Status: batch.Full, Cause: "too many series"}
+			left, cut := b.Without(slices.Repeat([]bool{true}, len(b.Defines)))
+			if err := b.Decode(left); err != nil {
+				return nil, err
+			}
+			reply[i] = batch.Outcome{Status: batch.Committed, Result: cut.Restore(c.applyLocked(e.Shard, &b), 1000)}
 		default:
 			reply[i] = batch.Outcome{Status: batch.Committed, Result: c.applyLocked(e.Shard, &b)}
 		}

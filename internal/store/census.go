@@ -1,0 +1,45 @@
+package store
+
+import (
+	"github.com/prometheus/prometheus/model/labels"
+	"github.com/prometheus/prometheus/model/value"
+
+	"harborline.example/tidemark/internal/store/segment"
+)
+
+// Vitals describe a live series.
+type Vitals struct {
+	Labels         labels.Labels
+	Oldest, Newest int64 // times of samples; Oldest is above Newest if there are none
+	Gap            int32 // as in Pulse
+	Stale          bool  // the sample at Newest is known to be a stale marker
+}
+
+// EachLive visits the live series. It lets writes in every so often, so it may miss those that are born meanwhile.
+func (sh *Shard) EachLive(visit func(Vitals)) {
+	const run = 1024
+	list := make([]Vitals, 0, run)
+	for slot, more := 0, true; more; {
+		sh.mu.RLock()
+		for list = list[:0]; slot < len(sh.live.series) && len(list) < run; slot++ {
+			if s, id := &sh.live.series[slot], &sh.live.identities[slot]; s.gen != 0 {
+				t, v, ok := s.buffer.Last()
+				list = append(list, Vitals{id.lset, id.oldest, s.newest, s.gap, ok && t == s.newest && value.IsStaleNaN(v)})
+			}
+		}
+		more = slot < len(sh.live.series)
+		sh.mu.RUnlock()
+		for _, v := range list {
+			visit(v)
+		}
+	}
+}
+
+// IsLive reports whether a series is live.
+func (sh *Shard) IsLive(lset labels.Labels) bool {
+	key := segment.KeyOf(lset)
+	sh.mu.RLock()
+	defer sh.mu.RUnlock()
+	_, ok := sh.live.find(key)
+	return ok
+}

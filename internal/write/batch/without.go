@@ -1,0 +1,64 @@
+package batch
+
+import "slices"
+
+// Cut relates an entry to the one that it was cut from.
+type Cut struct {
+	defines, floats, histograms []int // of each item that is left, its place in the whole
+	wholeDefines                int
+	rejects                     []Reject
+}
+
+// Without returns an entry that is b without some of its defines and their samples.
+func (b *Batch) Without(refused []bool) ([]byte, *Cut) {
+	var out Builder
+	c := &Cut{wholeDefines: len(b.Defines)}
+	refs := make([]Ref, len(b.Defines))
+	for i, lset := range b.Defines {
+		if !refused[i] {
+			refs[i], c.defines = out.Define(lset), append(c.defines, i)
+		}
+	}
+	keep := func(ref Ref, x Reject, kept *[]int) (Ref, bool) {
+		if ref.Provisional() {
+			if refused[ref.Slot()] {
+				c.rejects = append(c.rejects, x)
+				return 0, false
+			}
+			ref = refs[ref.Slot()]
+		}
+		*kept = append(*kept, x.Index)
+		return ref, true
+	}
+	for i, f := range b.Floats {
+		if ref, ok := keep(f.Ref, Reject{Index: i, Cause: SeriesLimit}, &c.floats); ok {
+			out.Float(ref, f.T, f.V)
+		}
+	}
+	for i, h := range b.Histograms {
+		if ref, ok := keep(h.Ref, Reject{Index: i, Histogram: true, Cause: SeriesLimit}, &c.histograms); ok {
+			out.Histogram(ref, h.T, h.H, h.FH)
+		}
+	}
+	for _, m := range b.Metadata {
+		out.Metadata(m.Name, m.Metadata)
+	}
+	return out.Append(nil), c
+}
+
+// Restore turns the result of the entry that was left into that of the whole.
+func (c *Cut) Restore(part Result, limit int64) Result {
+	whole := Result{Refs: slices.Repeat([]Ref{NoRef}, c.wholeDefines), Rejects: c.rejects, Limit: limit}
+	for i, ref := range part.Refs {
+		whole.Refs[c.defines[i]] = ref
+	}
+	for _, x := range part.Rejects {
+		if x.Histogram {
+			x.Index = c.histograms[x.Index]
+		} else {
+			x.Index = c.floats[x.Index]
+		}
+		whole.Rejects = append(whole.Rejects, x)
+	}
+	return whole
+}

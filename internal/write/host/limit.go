@@ -1,0 +1,168 @@
+package host
+
+import (
+	"fmt"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/common/model"
+	"github.com/prometheus/prometheus/model/labels"
+
+	"harborline.example/tidemark/internal/store"
+	"harborline.example/tidemark/internal/write/batch"
+	"harborline.example/tidemark/internal/write/quota"
+)
+
+const (
+	// Once live series fill half of the limit, they are counted whenever they have changed by this part of it.
+	countPart = 32
+	// They are also counted after this many times as long as the last count took: as a matter of course, and before a refusal.
+	routineCost, refusalCost = 100, 20
+	// refusalShown is how long a refusal stays in the node's status.
+	refusalShown = 5 * time.Minute
+)
+
+// seriesLimit keeps new series that do not fit out of the log. Only a primary consults it, so replicas cannot disagree.
+type seriesLimit struct {
+	max   int64
+	store *store.Store
+	held  func() []*store.Shard
+
+	resident  atomic.Int64 // the store's weight at the last tick, and all that may have been added since
+	counted   atomic.Int64 // against the limit, at the last tick
+	cluttered atomic.Bool  // with series that have ended, so they should retire sooner
+	refusal   atomic.Pointer[refusal]
+	refused   prometheus.Counter
+
+	mu        sync.Mutex
+	ledger    *quota.Ledger // nil while there is ample room
+	countedAt time.Time
+	took      time.Duration
+	weight    int64 // of the store, at that count
+	confirmed bool  // that count left no room for some series
+}
+
+type refusal struct {
+	at          time.Time
+	metric, job string
+}
+
+// tick keeps the count up while nothing is being defined.
+func (l *seriesLimit) tick() {
+	weight := l.store.Stats().Weight
+	l.resident.Store(weight)
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	if l.max == 0 || weight <= l.max/2 {
+		l.ledger = nil
+		l.counted.Store(weight)
+		l.cluttered.Store(false)
+		return
+	}
+	l.refreshLocked(weight)
+	counted, ended := l.ledger.Size()
+	l.counted.Store(counted)
+	l.cluttered.Store(weight > l.max+l.max/4 && ended > l.max/4)
+}
+
+func (l *seriesLimit) refreshLocked(weight int64) {
+	if l.ledger == nil || max(weight-l.weight, l.weight-weight) > l.max/countPart || time.Since(l.countedAt) > routineCost*l.took {
+		l.countLocked()
+	}
+}
+
+func (l *seriesLimit) countLocked() {
+	l.countedAt, l.weight, l.confirmed = time.Now(), l.store.Stats().Weight, false
+	c := quota.NewCensus(l.countedAt)
+	for _, sh := range l.held() {
+		sh.EachLive(c.Add)
+	}
+	if l.ledger == nil {
+		l.ledger = quota.New(l.max)
+	}
+	l.ledger.Update(c)
+	l.took = time.Since(l.countedAt)
+}
+
+// vet returns a checked entry as it may be logged, and if anything was cut from it, how.
+func (l *seriesLimit) vet(sh *store.Shard, entry []byte, defines int) ([]byte, *batch.Cut) {
+	most := int64(defines + len(entry)/store.WeightBytes)
+	if l.max == 0 || defines == 0 || l.resident.Add(most) <= l.max/2 {
+		return entry, nil
+	}
+	var b batch.Batch
+	if err := b.Decode(entry); err != nil {
+		panic(fmt.Sprintf("an entry passed Check but not Decode: %v", err))
+	}
+	// A gateway that has restarted defines every series again, and so does each request that was sent before the first reply.
+	firsts, sameAs := map[string]int{}, map[int]int{}
+	var fresh []int
+	for i, lset := range b.Defines {
+		if sh != nil && sh.IsLive(lset) {
+			continue
+		}
+		name := string(lset.Bytes(nil))
+		if first, seen := firsts[name]; seen {
+			sameAs[i] = first
+		} else {
+			firsts[name], fresh = i, append(fresh, i)
+		}
+	}
+	refused := l.admit(b.Defines, fresh)
+	if refused == nil {
+		return entry, nil
+	}
+	for i, first := range sameAs {
+		refused[i] = refused[first]
+	}
+	return b.Without(refused)
+}
+
+// admit returns which of the series are refused, or nil for none. Only the fresh ones can be.
+func (l *seriesLimit) admit(series []labels.Labels, fresh []int) (refused []bool) {
+	if len(fresh) == 0 {
+		return nil
+	}
+	began := time.Now()
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	l.refreshLocked(l.store.Stats().Weight)
+	count := 0
+	for k, i := range fresh {
+		fits := l.ledger.Fits(series[i])
+		// Series may have ended since the last count. A sender that insists does not get one for each request.
+		if !fits && l.countedAt.Before(began) && (!l.confirmed || l.ledger.InGoodStanding(series[i]) ||
+			began.Sub(l.countedAt) > max(time.Second, refusalCost*l.took)) {
+			l.countLocked()
+			for _, admitted := range fresh[:k] {
+				if refused == nil || !refused[admitted] {
+					l.ledger.Admit(series[admitted])
+				}
+			}
+			fits = l.ledger.Fits(series[i])
+		}
+		if fits {
+			l.ledger.Admit(series[i])
+			continue
+		}
+		if refused == nil {
+			refused = make([]bool, len(series))
+			l.refusal.Store(&refusal{began, series[i].Get(model.MetricNameLabel), series[i].Get(model.JobLabel)})
+		}
+		l.ledger.Refuse(series[i])
+		refused[i], l.confirmed, count = true, true, count+1
+	}
+	l.refused.Add(float64(count))
+	return refused
+}
+
+// trouble says what has been refused lately, or returns "".
+func (l *seriesLimit) trouble() string {
+	r := l.refusal.Load()
+	if r == nil || time.Since(r.at) > refusalShown {
+		return ""
+	}
+	return fmt.Sprintf("it is at its limit of %d series, and refuses new ones of metric %.200q from job %.200q", l.max, r.metric, r.job)
+}

@@ -1,0 +1,87 @@
+package host
+
+import (
+	"fmt"
+	"math"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/prometheus/prometheus/model/histogram"
+	"github.com/prometheus/prometheus/model/labels"
+	"github.com/prometheus/prometheus/model/value"
+	"github.com/stretchr/testify/require"
+
+	"harborline.example/tidemark/internal/write/batch"
+	"harborline.example/tidemark/internal/write/replica"
+)
+
+func TestAFullNodeStoresKnownSeriesAndAllReplicasAgree(t *testing.T) {
+	t.Parallel()
+	r := newRig(t, 3, 1, func(cfg *Config) { cfg.MaxSeries = 160 })
+	r.heal()
+	now := time.Now().UnixMilli()
+	series := func(job string, i int) labels.Labels {
+		return labels.FromStrings("__name__", "x", "job", job, "id", fmt.Sprint(i))
+	}
+	commit := func(b *batch.Builder) batch.Result {
+		out := r.send(batch.Frame{{Data: b.Append(nil)}})[0]
+		require.Equal(t, batch.Committed, out.Status)
+		return out.Result
+	}
+	scrape := func(job string, from, to int, v float64) batch.Result {
+		var b batch.Builder
+		now++
+		for i := from; i < to; i++ {
+			b.Float(b.Define(series(job, i)), now, v)
+		}
+		return commit(&b)
+	}
+	require.Empty(t, r.host(0).Troubles())
+	first := scrape("noisy", 0, 500, 1)
+	require.Len(t, first.Rejects, 500-160)
+	require.Contains(t, r.host(0).Troubles()[0], `limit of 160 series, and refuses new ones of metric "x" from job "noisy"`)
+
+	var b batch.Builder
+	b.Float(b.Define(series("noisy", 900)), now, 1)
+	b.Histogram(b.Define(series("noisy", 900)), now+1, &histogram.Histogram{}, nil)
+	b.Float(b.Define(series("quiet", 0)), now, 1)
+	b.Float(first.Refs[3], now, 2)
+	b.Float(first.Refs[3], now+1, 2)
+	mixed := commit(&b)
+	require.ElementsMatch(t, []batch.Reject{
+		{Cause: batch.SeriesLimit}, {Histogram: true, Cause: batch.SeriesLimit}, {Index: 2, Cause: batch.Conflict},
+	}, mixed.Rejects)
+	require.Equal(t, []batch.Ref{batch.NoRef, batch.NoRef}, mixed.Refs[:2])
+
+	now++
+	require.Empty(t, scrape("noisy", 0, 160, math.Float64frombits(value.StaleNaN)).Rejects)
+	r.eventually("ended series make room", func() bool { return len(scrape("noisy", 1000, 1150, 1).Rejects) == 0 })
+	for i := range r.nodes {
+		require.EqualValues(t, 160+1+150, r.host(i).Held(0).Usage().Series)
+	}
+}
+
+func TestALeaseLapsesWhileTheMachineIsSuspended(t *testing.T) {
+	t.Parallel()
+	var slept atomic.Int64
+	r := newRig(t, 3, 1, func(cfg *Config) {
+		if cfg.ID == "n1" {
+			cfg.Clock = func() time.Duration { return uptime() + time.Duration(slept.Load()) }
+		}
+	})
+	r.heal()
+	h := r.host(1)
+	var ticket uint64
+	r.eventually("a read begins", func() (ok bool) {
+		_, ticket, ok = h.BeginRead(0)
+		return ok
+	})
+	h.step(func(*replica.Node) { // no grant arrives meanwhile
+		slept.Store(int64(replica.LeaseTerm))
+		_, _, ok := h.BeginRead(0)
+		require.False(t, ok)
+		require.False(t, h.EndRead(0, ticket))
+	})
+	r.heal()
+}

@@ -1,0 +1,72 @@
+package quota
+
+import (
+	"time"
+
+	"github.com/cespare/xxhash/v2"
+	"github.com/prometheus/common/model"
+	"github.com/prometheus/prometheus/model/labels"
+
+	"harborline.example/tidemark/internal/store"
+)
+
+const (
+	// A series has ended once it has missed this many samples, and been silent for minSilence, which covers a sender's
+	// batching. One whose interval is not known has maxSilence, after which queries no longer see it either.
+	missedSamples          = 3
+	minSilence, maxSilence = 10 * time.Second, 5 * time.Minute
+)
+
+// The two ways in which series are counted.
+const (
+	active   = iota // those that have not ended
+	resident        // all that take memory
+	measures
+)
+
+// group is the series of one metric from one job, by hashes. With a zero it stands for all jobs or all metrics.
+type group struct{ job, metric uint64 }
+
+func groupOf(lset labels.Labels) group {
+	return group{xxhash.Sum64String(lset.Get(model.JobLabel)) | 1, xxhash.Sum64String(lset.Get(model.MetricNameLabel)) | 1}
+}
+
+// tally weighs a group.
+type tally struct {
+	size     [measures]int64
+	newborns int64 // active, and without a second sample
+}
+
+// Census counts a node's series.
+type Census struct {
+	now    time.Time
+	groups map[group]tally
+	total  [measures]int64
+}
+
+// NewCensus starts an empty one.
+func NewCensus(now time.Time) *Census { return &Census{now: now, groups: map[group]tally{}} }
+
+// Add counts a series.
+func (c *Census) Add(v store.Vitals) {
+	g, weight := groupOf(v.Labels), store.Weight(v.Labels)
+	t := c.groups[g]
+	t.size[resident] += weight
+	c.total[resident] += weight
+	if !c.ended(v) {
+		t.size[active] += weight
+		c.total[active] += weight
+		if v.Oldest == v.Newest {
+			t.newborns += weight
+		}
+	}
+	c.groups[g] = t
+}
+
+func (c *Census) ended(v store.Vitals) bool {
+	silence := maxSilence
+	if v.Gap > 0 {
+		silence = min(max(missedSamples*time.Duration(v.Gap)*time.Millisecond, minSilence), maxSilence)
+	}
+	return v.Stale || v.Newest < c.now.Add(-silence).UnixMilli()
+}

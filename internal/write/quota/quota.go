@@ -1,0 +1,144 @@
+// Package quota decides which new series a node lets in as it nears its series limit. It has no I/O.
+//
+// Below the limit all get in. Above it, a group of series, which is one metric of one job, may keep the size that it had
+// when the node was last comfortably below the limit. A group that had held steady may double, because a rollout may start
+// all its new series before it ends the old. Growth beyond that comes out of a reserve, of which one group, one job or one
+// metric can take only a part. So whatever keeps growing is soon held back, and the rest is not.
+//
+// Series that have ended do not count. They take memory until they retire, so the same rule holds once more for all
+// series, at twice the limit. journal/series-limit.md has the reasons.
+package quota
+
+import (
+	"maps"
+	"time"
+
+	"github.com/prometheus/prometheus/model/labels"
+
+	"harborline.example/tidemark/internal/store"
+)
+
+// Parts of the limit.
+const (
+	groupPart   = 16 // that one group may grow by. As much below the limit, the node is comfortable
+	familyPart  = 8  // that one job, or one metric, may
+	reservePart = 4  // that all may
+)
+
+// distrustFor is how long after a refusal a group does not count as steady. It only looks so.
+const distrustFor = time.Hour
+
+// Ledger follows a node's series from one Census to the next. It is not safe for concurrent use.
+type Ledger struct {
+	limit   int64
+	latest  *Census                   // with what has been admitted since
+	before  [measures]map[group]int64 // sizes when the node was last comfortable
+	excess  [measures]map[group]int64 // what groups, jobs and metrics have taken of the reserve
+	overlap [measures]int64           // what steady groups have grown by, within their allowance
+	steady  map[group]int64           // sizes when last seen not to grow
+	refused map[group]time.Time
+}
+
+// New returns a Ledger, which needs an Update before anything else. The limit is a store.Weight.
+func New(limit int64) *Ledger {
+	return &Ledger{limit: limit, steady: map[group]int64{}, refused: map[group]time.Time{}}
+}
+
+func (l *Ledger) limitOf(measure int) int64 { return l.limit << measure }
+
+// Update takes over a finished census.
+func (l *Ledger) Update(c *Census) {
+	l.latest = c
+	maps.DeleteFunc(l.refused, func(g group, at time.Time) bool { return c.now.Sub(at) > distrustFor })
+	maps.DeleteFunc(l.steady, func(g group, _ int64) bool { return c.groups[g].size[resident] == 0 })
+	if c.total[active] < l.limit-l.limit/64 { // at the limit, a group may be steady because another node refuses it
+		for g, t := range c.groups {
+			// In a rollout the size falls as old series end, and the allowance must outlast that.
+			ended := t.size[resident] - t.size[active]
+			if _, refused := l.refused[g]; !refused && t.newborns <= ended {
+				l.steady[g] = max(t.size[active], min(l.steady[g], t.size[resident]))
+			}
+		}
+	}
+	for m := range measures {
+		if l.before[m] == nil || c.total[m] <= l.limitOf(m)-l.limit/groupPart {
+			l.before[m] = make(map[group]int64, len(c.groups))
+			for g, t := range c.groups {
+				l.before[m][g] = t.size[m]
+			}
+		}
+		l.excess[m], l.overlap[m] = map[group]int64{}, 0
+		for g, t := range c.groups {
+			l.grow(m, g, 0, t.size[m])
+		}
+	}
+}
+
+// allowance is the size that a group may have without the reserve.
+func (l *Ledger) allowance(measure int, g group) int64 {
+	if measure == resident {
+		return l.before[measure][g]
+	}
+	return max(l.before[measure][g], 2*l.steady[g])
+}
+
+// grow accounts for a group's growth from one size to another. What it took beyond its part, while there was room, is
+// not held against its job or its metric.
+func (l *Ledger) grow(measure int, g group, from, to int64) {
+	within := func(start, length int64) int64 { return min(to, start+length) - max(from, start) }
+	if taken := within(l.allowance(measure, g), l.limit/groupPart); taken > 0 {
+		for _, k := range [...]group{g, {job: g.job}, {metric: g.metric}} {
+			l.excess[measure][k] += taken
+		}
+	}
+	if measure == active {
+		l.overlap[measure] += max(0, within(l.steady[g], l.steady[g]))
+	}
+}
+
+// Fits reports whether there is room for a new series.
+func (l *Ledger) Fits(lset labels.Labels) bool {
+	g, weight := groupOf(lset), store.Weight(lset)
+	for m := range measures {
+		if l.latest.total[m]+weight <= l.limitOf(m) || l.latest.groups[g].size[m]+weight <= l.allowance(m, g) {
+			continue
+		}
+		within := func(k group, part int64) bool { return l.excess[m][k]+weight <= l.limit/part }
+		if !within(g, groupPart) || !within(group{job: g.job}, familyPart) || !within(group{metric: g.metric}, familyPart) ||
+			l.latest.total[m]+weight > l.limitOf(m)+l.overlap[m]+l.limit/reservePart {
+			return false
+		}
+	}
+	return true
+}
+
+// Admit counts a new series.
+func (l *Ledger) Admit(lset labels.Labels) {
+	g, weight := groupOf(lset), store.Weight(lset)
+	t := l.latest.groups[g]
+	for m := range measures {
+		t.size[m] += weight
+		l.latest.total[m] += weight
+		l.grow(m, g, t.size[m]-weight, t.size[m])
+	}
+	l.latest.groups[g] = t
+}
+
+// Refuse notes that a series was turned away.
+func (l *Ledger) Refuse(lset labels.Labels) {
+	if g := groupOf(lset); l.latest.groups[g].size[resident] > 0 { // or refused names could fill the memory
+		l.refused[g] = l.latest.now
+	}
+}
+
+// InGoodStanding reports whether a series is of a group that has series here, and has not been refused lately.
+func (l *Ledger) InGoodStanding(lset labels.Labels) bool {
+	g := groupOf(lset)
+	_, refused := l.refused[g]
+	return !refused && l.latest.groups[g].size[resident] > 0
+}
+
+// Size returns the weight of the series that count against the limit, and of those that have ended.
+func (l *Ledger) Size() (counted, ended int64) {
+	return l.latest.total[active], l.latest.total[resident] - l.latest.total[active]
+}

@@ -1,0 +1,58 @@
+# The series limit: who is refused
+
+## The problem
+
+A full node refused a whole entry if it defined one series too many, and the gateway answered 503. Prometheus repeats a 503 for ever,
+and holds everything behind it. One noisy sender so stalled the others for 12 minutes: every sender has a new series now and then, and
+room came back only as series retired. Nothing showed in `status`.
+
+## Where to decide
+
+| option | why not, or why |
+|---|---|
+| in `Apply`, from a limit in the log | Replicas would agree, but the limit is a node's and a shard cannot see its neighbours. It needs a new kind of entry too. |
+| on the gateway, after a refusal | It does not know which of its defines are new, so it takes a second round, for the noisy sender's every request. |
+| **on the primary, before the log** | It cuts the refused series out of the entry and maps the result back. Replicas get only what was admitted, and no format on disk changes. |
+
+## What to refuse
+
+A rollout and an explosion look alike while they happen: a job's series double. I went through these rules on paper, and built the last.
+
+| rule | what breaks it |
+|---|---|
+| first come, ended series not counted | The noisy job takes each place that frees up. A rollout that starts new pods first is refused. |
+| refuse whoever grew most in the last hour | On a young cluster everyone has. A restart forgets the hour. |
+| let new `instance`s overlap | kube-state-metrics and cAdvisor roll out under one instance. |
+| let any series with two samples vouch for one more | A leaking label has those too, so the limit would really be twice as high. |
+| **a small share for each group from the moment the node fills, and doubling for a group that held steady** | A steady job that then explodes gets to twice its size first. |
+
+The last needs no guess at who is noisy: whoever keeps growing uses up a share. A group is steady when it has no more series with a single
+sample than ended ones. A leak has fresh series at every scrape, and churn has ended ones to match.
+
+Two mistakes, one found by a test and one on paper:
+
+- A sender that filled the node with one request had all of that counted against the reserve, and so shut everyone out. A group now
+  counts for its share at most.
+- A group that is held back looks steady, and would have earned its doubling. A refusal now bars that for an hour.
+
+Ended series cannot be free, or a label with a fresh value at each scrape would fill the memory with them. So the rule runs a second time over
+all series at twice the limit, and a node with many ended series sweeps every 40 s. At 479 bytes a series, that ceiling is 72% of `--memory`.
+
+The count is a walk over the live series and not a tally in `Apply`, so that a node under half its limit pays nothing. Above that it takes a
+hundredth of a core, or a twentieth while series are being refused.
+
+## What senders do with a refusal
+
+From their source and their trackers. I did not run vmagent or the collector.
+
+| status | Prometheus | vmagent | OpenTelemetry collector, OTLP |
+|---|---|---|---|
+| 400 | drops | drops | drops |
+| 401, 403, 404 | drops | repeats for ever | drops |
+| 413 | drops | **repeats for ever** | drops |
+| 415 | drops | falls back from zstd to snappy | drops |
+| 429 | drops, by default | repeats | repeats |
+| 503 | repeats | repeats | repeats |
+
+No sender splits a batch on 413, so remote write answers 400 there. Import and restore repeat a 400 that names the series limit, since
+the series that they load soon retire.
