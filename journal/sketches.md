@@ -48,8 +48,11 @@ There are 16,384 registers, so three standard errors are 2.44%. The estimator is
 each at 256, 2,000, 20,000 and 100,000 members, the root mean square error was 0.54%, 0.59%, 0.65% and 0.76%, and 1 of the 1,600
 was outside the bound. That bound is statistical, and a long graph will have the odd step outside it.
 
-A group turns into a sketch as a whole, so it also answers for steps with few members. With 30 of them, one shared register is an
-error of 3%. A step that estimates under 256 therefore gives `ErrBound`.
+At first a group turned into a sketch as a whole, once a block of 64 steps had seen 16,384 values. That was wrong twice. With 300
+live pods, all new at each step, a block sees 19,200, and 51 of 64 steps were off. And one large step made its small neighbours
+approximate, so a step that estimated under 256 had to be refused. Now each block has a bitmap of its sketched steps, and a step is
+sketched only when it has over 16,384 values itself. The same map holds both kinds of key, since their steps never overlap. Counting by step
+starts only once a block has that many keys. The price is that exact state under churn is bounded by 16,384 values a step, not a block.
 
 ## quantile_over_time: panes for each series
 

@@ -9,24 +9,28 @@ import (
 
 	"github.com/cespare/xxhash/v2"
 	"github.com/prometheus/prometheus/model/labels"
+	"github.com/prometheus/prometheus/promql"
 	"github.com/prometheus/prometheus/schema"
 
 	"harborline.example/tidemark/internal/read/leaf"
 )
 
-// maxExactMembers is the most distinct values that a group keeps if its leaf allows a sketch.
+// maxExactMembers is the most distinct values that a group keeps at one step, if its leaf allows a sketch.
 const maxExactMembers = 1 << 14
 
 // members is one group of a distinct count: for each value, the steps at which it is present.
-// A value is known by a 64-bit hash, as a group is in Prometheus' engine. Once sketched, it is
-// known only by its HyperLogLog register and rank (see hll.go), and all else stays the same.
-type members struct {
-	sketched bool
-	// blocks holds 64 steps each, as a bitmap per key. No bitmap is 0, and a block may be nil.
-	blocks span[map[uint64]uint64]
-}
+type members struct{ blocks span[memberBlock] }
 
 const blockSteps = 64
+
+// memberBlock holds 64 steps, as a bitmap for each key. No bitmap is 0. A key is a value's 64-bit hash, as a group's is in
+// Prometheus' engine. At a sketched step it is a HyperLogLog register and rank instead (see hll.go).
+type memberBlock struct {
+	keys     map[uint64]uint64
+	sketched uint64
+	// sizes counts the keys at each exact step. It is nil while they are too few for any step to need a sketch.
+	sizes *[blockSteps]int32
+}
 
 // memberHash hashes the values that a series has for the counted labels.
 func memberHash(l *leaf.Leaf, series labels.Labels) uint64 {
@@ -47,14 +51,10 @@ func (c *cells) ensureMembers() *members {
 }
 
 func (c *cells) addMember(l *leaf.Leaf, o overlap, series labels.Labels, v span[float64]) {
-	m, key := c.ensureMembers(), memberHash(l, series)
-	if m.sketched {
-		key = registerKey(key)
-	}
-	w := stepWriter{m: m, key: key}
+	m, hash := c.ensureMembers(), memberHash(l, series)
+	w := stepWriter{m: m, write: func(b *memberBlock, steps uint64) { b.addHash(l, hash, steps) }}
 	eachValue(o, v, func(step int, _ float64) { w.set(step) })
 	w.flush()
-	m.sketchIfLarge(l)
 }
 
 // foldMembers takes the union.
@@ -63,60 +63,53 @@ func (c *cells) foldMembers(l *leaf.Leaf, o overlap, src source) {
 		return
 	}
 	m := c.ensureMembers()
-	if src.members.sketched {
-		m.toSketch()
-	}
-	for i, block := range src.members.blocks.v {
+	for i, from := range src.members.blocks.v {
 		base := (src.members.blocks.lo + i) * blockSteps
 		shared := o.clip(base, base+blockSteps)
 		if shared.n == 0 {
 			continue
 		}
-		for key, steps := range block {
-			if m.sketched && !src.members.sketched {
-				key = registerKey(key)
-			}
-			m.setShared(key, shared, steps>>(shared.src-base))
+		skip := shared.src - base
+		m.eachShared(shared, from.sketched>>skip, (*memberBlock).toSketch)
+		for key, steps := range from.keys {
+			m.eachShared(shared, steps&from.sketched>>skip, func(b *memberBlock, steps uint64) { b.set(key, steps) })
+			m.eachShared(shared, steps&^from.sketched>>skip, func(b *memberBlock, steps uint64) { b.addHash(l, key, steps) })
 		}
 	}
-	m.sketchIfLarge(l)
 }
 
-// setShared marks key at the times of o, which are within one block of the source. Bit 0 of
-// steps is the first of them.
-func (m *members) setShared(key uint64, o overlap, steps uint64) {
-	if o.isRun() {
+// eachShared moves a bitmap of the times of o, which are within one block of the source, to m's blocks. Bit 0 of steps is
+// the first of those times.
+func (m *members) eachShared(o overlap, steps uint64, write func(b *memberBlock, steps uint64)) {
+	switch {
+	case steps == 0:
+	case o.isRun():
 		steps &= lowBits(o.n)
 		block, shift := o.dst/blockSteps, o.dst%blockSteps
-		m.set(block, key, steps<<shift)
-		m.set(block+1, key, steps>>(blockSteps-shift))
-		return
-	}
-	w := stepWriter{m: m, key: key}
-	for k := range o.n {
-		if steps>>(k*int(o.stride.src))&1 != 0 {
-			w.set(o.dstAt(k))
+		for i, part := range [...]uint64{steps << shift, steps >> (blockSteps - shift)} {
+			if part != 0 {
+				write(m.block(block+i), part)
+			}
 		}
+	default:
+		w := stepWriter{m: m, write: write}
+		for k := range o.n {
+			if steps>>(k*int(o.stride.src))&1 != 0 {
+				w.set(o.dstAt(k))
+			}
+		}
+		w.flush()
 	}
-	w.flush()
 }
 
-func (m *members) set(block int, key, steps uint64) {
-	if steps == 0 {
-		return
-	}
-	slot := &m.blocks.cover(block, block+1, 1, nil)[0]
-	if *slot == nil {
-		*slot = map[uint64]uint64{}
-	}
-	(*slot)[key] |= steps
-}
+func (m *members) block(i int) *memberBlock { return &m.blocks.cover(i, i+1, 1, memberBlock{})[0] }
 
-// stepWriter gathers one key's steps, so that each block is looked up once.
+// stepWriter gathers steps, so that each block is written once.
 type stepWriter struct {
-	m          *members
-	key, steps uint64
-	block      int
+	m     *members
+	write func(b *memberBlock, steps uint64)
+	steps uint64
+	block int
 }
 
 func (w *stepWriter) set(step int) {
@@ -128,41 +121,74 @@ func (w *stepWriter) set(step int) {
 }
 
 func (w *stepWriter) flush() {
-	w.m.set(w.block, w.key, w.steps)
+	if w.steps != 0 {
+		w.write(w.m.block(w.block), w.steps)
+	}
 	w.steps = 0
 }
 
-func (m *members) sketchIfLarge(l *leaf.Leaf) {
-	if l.Sketch && slices.ContainsFunc(m.blocks.v, func(b map[uint64]uint64) bool { return len(b) > maxExactMembers }) {
-		m.toSketch()
+// set marks a key at some steps, and returns those at which it is new.
+func (b *memberBlock) set(key, steps uint64) (added uint64) {
+	old := b.keys[key]
+	if added = steps &^ old; added == 0 {
+		return 0
 	}
+	if b.keys == nil {
+		b.keys = map[uint64]uint64{}
+	}
+	b.keys[key] = old | steps
+	return added
 }
 
-func (m *members) toSketch() {
-	if m.sketched {
+// addHash adds a value at some steps, and sketches those that then have too many.
+func (b *memberBlock) addHash(l *leaf.Leaf, hash, steps uint64) {
+	if steps&b.sketched != 0 {
+		b.set(registerKey(hash), steps&b.sketched)
+	}
+	added := b.set(hash, steps&^b.sketched)
+	switch {
+	case b.sizes != nil:
+		for rest := added; rest != 0; rest &= rest - 1 {
+			b.sizes[bits.TrailingZeros64(rest)]++
+		}
+	case l.Sketch && len(b.keys) > maxExactMembers:
+		b.sizes = new(b.exactCounts())
+	default:
 		return
 	}
-	m.sketched = true
-	for i, block := range m.blocks.v {
-		registers := make(map[uint64]uint64, len(block))
-		for hash, steps := range block {
-			registers[registerKey(hash)] |= steps
+	var full uint64
+	for ; added != 0; added &= added - 1 {
+		if i := bits.TrailingZeros64(added); b.sizes[i] > maxExactMembers {
+			full |= 1 << i
 		}
-		m.blocks.v[i] = registers
+	}
+	b.toSketch(full)
+}
+
+// toSketch turns the keys of some steps into registers.
+func (b *memberBlock) toSketch(which uint64) {
+	if which &^= b.sketched; which == 0 {
+		return
+	}
+	old := b.keys
+	b.keys, b.sketched = nil, b.sketched|which
+	for key, steps := range old {
+		b.set(key, steps&^which)
+		b.set(registerKey(key), steps&which)
 	}
 }
 
-// entries yields a block's keys in descending order, with their steps. In a sketch it leaves out
-// the steps at which the same register has a higher rank.
-func (m *members) entries(block map[uint64]uint64) iter.Seq2[uint64, uint64] {
+// entries yields a block's keys in descending order, with their steps. It leaves out the sketched steps at which the same
+// register has a higher rank.
+func (b *memberBlock) entries() iter.Seq2[uint64, uint64] {
 	return func(yield func(key, steps uint64) bool) {
 		var register, outranked uint64
-		for _, key := range slices.Backward(slices.Sorted(maps.Keys(block))) {
-			if !m.sketched || key>>rankBits != register {
+		for _, key := range slices.Backward(slices.Sorted(maps.Keys(b.keys))) {
+			if key>>rankBits != register {
 				register, outranked = key>>rankBits, 0
 			}
-			steps := block[key] &^ outranked
-			outranked |= steps
+			steps := b.keys[key] &^ outranked
+			outranked |= steps & b.sketched
 			if steps != 0 && !yield(key, steps) {
 				return
 			}
@@ -170,13 +196,11 @@ func (m *members) entries(block map[uint64]uint64) iter.Seq2[uint64, uint64] {
 	}
 }
 
-// counts returns the number of members at each step of a block.
-func (m *members) counts(block map[uint64]uint64) (counts [blockSteps]float64) {
-	if m.sketched {
-		return estimateBlock(m.entries(block))
-	}
-	for _, steps := range block {
+// exactCounts returns the number of members at each step that is not sketched.
+func (b *memberBlock) exactCounts() (counts [blockSteps]int32) {
+	for _, steps := range b.keys {
 		// A member is mostly present in one run, so only the ends of runs are visited.
+		steps &^= b.sketched
 		for starts := steps &^ (steps << 1); starts != 0; starts &= starts - 1 {
 			counts[bits.TrailingZeros64(starts)]++
 		}
@@ -190,26 +214,45 @@ func (m *members) counts(block map[uint64]uint64) (counts [blockSteps]float64) {
 	return counts
 }
 
+func (f *finisher) distinct(m *members) (points []promql.FPoint) {
+	if m.empty() {
+		return nil
+	}
+	for i := range m.blocks.v {
+		b := &m.blocks.v[i]
+		var estimates [blockSteps]float64
+		if b.sketched != 0 {
+			f.ErrorBound, estimates = DistinctBound, estimateBlock(b.entries(), b.sketched)
+		}
+		for j, exact := range b.exactCounts() {
+			if n := float64(exact) + estimates[j]; n > 0 {
+				points = append(points, promql.FPoint{T: f.grid.At((m.blocks.lo+i)*blockSteps + j), F: n})
+			}
+		}
+	}
+	return points
+}
+
 func (m *members) clear(lo, hi int) {
-	for i, block := range m.blocks.v {
-		base := (m.blocks.lo + i) * blockSteps
+	for i := range m.blocks.v {
+		b, base := &m.blocks.v[i], (m.blocks.lo+i)*blockSteps
 		mask := lowBits(max(0, hi-base)) &^ lowBits(max(0, lo-base))
 		if mask == 0 {
 			continue
 		}
-		for key, steps := range block {
+		for key, steps := range b.keys {
 			if steps &^= mask; steps == 0 {
-				delete(block, key)
+				delete(b.keys, key)
 			} else {
-				block[key] = steps
+				b.keys[key] = steps
 			}
 		}
+		b.sketched, b.sizes = b.sketched&^mask, nil
 	}
-	m.sketched = m.sketched && !m.empty()
 }
 
 func (m *members) empty() bool {
-	return m == nil || !slices.ContainsFunc(m.blocks.v, func(b map[uint64]uint64) bool { return len(b) > 0 })
+	return m == nil || !slices.ContainsFunc(m.blocks.v, func(b memberBlock) bool { return len(b.keys) > 0 })
 }
 
 func (m *members) bytes() int {
@@ -218,20 +261,20 @@ func (m *members) bytes() int {
 	}
 	const perMap, perEntry = 192, 26 // of Go's maps, at their mean load
 	n := capBytes(m.blocks.v)
-	for _, block := range m.blocks.v {
-		n += perMap + perEntry*len(block)
+	for i := range m.blocks.v {
+		n += perMap + perEntry*len(m.blocks.v[i].keys)
 	}
 	return n
 }
 
 func (m *members) append(b []byte) []byte {
 	b = binary.AppendUvarint(binary.AppendUvarint(b, uint64(m.blocks.lo)), uint64(len(m.blocks.v)))
-	for _, block := range m.blocks.v {
+	for i := range m.blocks.v {
 		start := len(b)
+		b = binary.AppendUvarint(b, m.blocks.v[i].sketched)
 		var lastKey, lastSteps uint64
-		for key, steps := range m.entries(block) {
-			gap := lastKey - key
-			b = binary.AppendUvarint(binary.AppendUvarint(b, gap), steps^lastSteps)
+		for key, steps := range m.blocks.v[i].entries() {
+			b = binary.AppendUvarint(binary.AppendUvarint(b, lastKey-key), steps^lastSteps)
 			lastKey, lastSteps = key, steps
 		}
 		b = prefixLength(b, start)
@@ -240,8 +283,8 @@ func (m *members) append(b []byte) []byte {
 }
 
 // members decodes the blocks that hold the steps in [lo, hi) of a grid of n.
-func (d *decoder) members(sketched bool, n, lo, hi int) *members {
-	m := &members{sketched: sketched}
+func (d *decoder) members(n, lo, hi int) *members {
+	m := &members{}
 	blocks := ceilDiv(n, blockSteps)
 	first := d.upTo(blocks)
 	for i := range min(d.upTo(blocks-first), d.left()+1) {
@@ -249,14 +292,16 @@ func (d *decoder) members(sketched bool, n, lo, hi int) *members {
 		if base >= hi || base+blockSteps <= lo {
 			continue
 		}
+		b := m.block(first + i)
+		b.sketched = in.uvarint() & lowBits(n-base)
 		var key, steps uint64
 		for in.left() > 0 {
 			key -= in.uvarint()
 			steps ^= in.uvarint()
-			if sketched && !validRegisterKey(key) {
+			if steps&b.sketched != 0 && !validRegisterKey(key) {
 				in.fail()
 			}
-			m.set(first+i, key, steps&lowBits(n-base))
+			b.set(key, steps&lowBits(n-base))
 		}
 		if in.failed {
 			d.fail()

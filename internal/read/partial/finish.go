@@ -133,7 +133,7 @@ func (f *finisher) cells(lset labels.Labels, c *cells) error {
 	case leaf.Quantile:
 		s.Floats, err = f.quantiles(c)
 	case leaf.Distinct:
-		s.Floats, err = f.distinct(c.members)
+		s.Floats = f.distinct(c.members)
 	case leaf.Samples:
 		s, err = f.samples(c)
 		s.Metric = lset
@@ -264,24 +264,4 @@ func (f *finisher) rankings(c *cells) error {
 		}
 	}
 	return nil
-}
-
-func (f *finisher) distinct(m *members) (points []promql.FPoint, err error) {
-	if m.empty() {
-		return nil, nil
-	}
-	if m.sketched {
-		f.ErrorBound = DistinctBound
-	}
-	for i, block := range m.blocks.v {
-		for j, n := range m.counts(block) {
-			if m.sketched && n > 0 && n < minEstimate {
-				return nil, ErrBound
-			}
-			if n > 0 {
-				points = append(points, promql.FPoint{T: f.grid.At((m.blocks.lo+i)*blockSteps + j), F: n})
-			}
-		}
-	}
-	return points, nil
 }

@@ -15,10 +15,6 @@ const (
 	// DistinctBound is the relative error of a distinct count that comes from a sketch: three of
 	// HyperLogLog's standard errors, each 1.04 over the root of the number of registers.
 	DistinctBound = 3 * 1.04 / (1 << (registerBits / 2))
-
-	// minEstimate is the least count that a sketch may give. Below it the error is a few members
-	// that share a register, which is rare but not within three standard errors.
-	minEstimate = 256
 )
 
 // registerKey reduces a hash to all that HyperLogLog keeps of it: a register, then a rank.
@@ -32,15 +28,15 @@ func validRegisterKey(key uint64) bool {
 	return key>>rankBits < registers && rank >= 1 && rank <= maxRank
 }
 
-// estimateBlock takes each register's highest rank at each step, and estimates each step's count.
-func estimateBlock(entries iter.Seq2[uint64, uint64]) (counts [blockSteps]float64) {
+// estimateBlock takes each register's highest rank at each sketched step, and estimates that step's count.
+func estimateBlock(entries iter.Seq2[uint64, uint64], sketched uint64) (counts [blockSteps]float64) {
 	var (
 		occupied [blockSteps]int
 		weight   [blockSteps]float64
 	)
 	for key, steps := range entries {
 		w := 1 / float64(uint64(1)<<(key&lowBits(rankBits)))
-		for ; steps != 0; steps &= steps - 1 {
+		for steps &= sketched; steps != 0; steps &= steps - 1 {
 			i := bits.TrailingZeros64(steps)
 			occupied[i]++
 			weight[i] += w

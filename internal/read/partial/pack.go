@@ -16,7 +16,6 @@ const (
 	partGaps // the rows have a bitmap of presence
 	partObjects
 	partMembers
-	partSketched // the members are a sketch
 )
 
 // Pack compresses the table in place. A packed group is read as it is, and unpacked when written.
@@ -73,9 +72,6 @@ func (c *cells) append(b []byte, l *leaf.Leaf, texts []string) []byte {
 	}
 	if !c.members.empty() {
 		b[head] |= partMembers
-		if c.members.sketched {
-			b[head] |= partSketched
-		}
 		b = c.members.append(b)
 	}
 	return b
@@ -185,7 +181,7 @@ func (c *cells) read(packed []byte, op leaf.Op, texts []string, n, lo, hi int) b
 		d = rest
 	}
 	if parts&partMembers != 0 && op == leaf.Distinct {
-		c.members = d.members(parts&partSketched != 0, n, lo, hi)
+		c.members = d.members(n, lo, hi)
 	}
 	return !d.failed && d.left() == 0
 }

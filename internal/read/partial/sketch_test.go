@@ -140,18 +140,6 @@ func TestDistinctSketchKeepsItsBound(t *testing.T) {
 	})
 }
 
-// A sketch covers a whole group, so it also answers for steps at which few members are left. An
-// error of one would be far outside the bound there.
-func TestDistinctSketchRefusesStepsWithFewMembers(t *testing.T) {
-	r, g := rand.New(rand.NewPCG(2, 2)), leaf.Grid{Step: 1, N: 2}
-	inputs, _ := pods(r, maxExactMembers+1, g.Slice(0, 1))
-	few, _ := pods(r, 30, g.Slice(1, 2))
-	table := scatter(t, r, sketching(leafOf(leaf.Distinct), 0), g, append(inputs, few...))
-	if _, err := table.Finish(); !errors.Is(err, ErrBound) {
-		t.Fatalf("got %v, want ErrBound", err)
-	}
-}
-
 func TestSketchesAreExactWhileSmallOrNotAllowed(t *testing.T) {
 	r, g := rand.New(rand.NewPCG(1, 1)), leaf.Instant(0)
 	values := make([]float64, 4*maxExactValues+1)

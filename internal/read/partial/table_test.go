@@ -317,7 +317,7 @@ func FuzzMergeEncoded(f *testing.F) {
 	for _, op := range []leaf.Op{leaf.Quantile, leaf.Distinct} {
 		table := tableOf(leafOf(op), g, randomInputs(r, g))
 		if c := table.groups[0].open; op == leaf.Distinct {
-			c.members.toSketch()
+			c.members.block(0).toSketch(0b10110)
 		} else {
 			c.eachObject(identity(g.N), func(_ overlap, obj object) { obj.(*distribution).toSketch() })
 		}
