@@ -92,7 +92,7 @@ func TestCommands(t *testing.T) {
 	const expr = `count by (job) (cli)`
 
 	says(c, words("status"), `16 shards in 3 copies: 0 short`, `node-3 +node +up`)
-	says(c, words("query", expr), `\{job="j0"\} +2\n`, `path exact, plan version 0`)
+	says(c, words("query", expr), `\{job="j0"\} +2\n`, `path exact, plan version 0`, `took [0-9.]+ ms: .*; the slowest node was node-`)
 	says(c, words("query", "1+1"), `^2\n`)
 	says(c, words("explain", expr), `Path exact`, `why +no summary`, `misses +1`, `next +three misses`)
 	says(c, words("plan", "pin", expr, "--range", "10m"), `Version 1`, `add 1`)

@@ -20,6 +20,7 @@ import (
 	"harborline.example/tidemark/internal/read/engine"
 	"harborline.example/tidemark/internal/read/fan"
 	"harborline.example/tidemark/internal/read/split"
+	"harborline.example/tidemark/internal/read/timing"
 )
 
 const truncated = "results truncated due to limit"
@@ -83,8 +84,10 @@ func (s *Server) query(ctx context.Context, w http.ResponseWriter, p *params, re
 	}
 	start := time.Now()
 	res, err := s.cfg.Engine.Query(ctx, req)
+	watch := timing.Of(ctx)
+	watch.Lap(timing.Evaluate)
 	if took := time.Since(start); took >= s.cfg.SlowQuery {
-		s.logSlow(req, res, err, took)
+		s.logSlow(req, res, err, took, watch.Breakdown())
 	}
 	if err != nil {
 		return blameQuery(err)
@@ -102,7 +105,7 @@ func (s *Server) query(ctx context.Context, w http.ResponseWriter, p *params, re
 	out := s.succeed(w, p.r)
 	work := new(fan.Serial)
 	defer work.Rest()
-	out.points, out.work = true, work
+	out.points, out.work, out.watch = true, work, watch
 	out.Raw(`{"resultType":"` + string(value.Type()) + `","result":`)
 	out.Value(value)
 	// Only on request: given stats, Grafana forgets the result type of the first series.
@@ -157,10 +160,10 @@ func truncate[S ~[]T, T any](list S, limit int) (S, bool) {
 	return list, false
 }
 
-func (s *Server) logSlow(req engine.Request, res *engine.Result, err error, took time.Duration) {
+func (s *Server) logSlow(req engine.Request, res *engine.Result, err error, took time.Duration, b timing.Breakdown) {
 	args := []any{
 		"query", fmt.Sprintf("%.2000s", req.Query), "took", took.Round(time.Millisecond),
-		"start_ms", req.Start, "end_ms", req.End, "step_ms", req.Step, "dashboard", req.Dashboard,
+		"start_ms", req.Start, "end_ms", req.End, "step_ms", req.Step, "dashboard", req.Dashboard, "timing", b.Header(),
 	}
 	if err != nil {
 		args = append(args, "err", err)

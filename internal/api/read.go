@@ -5,6 +5,8 @@ import (
 	"encoding/json"
 	"net/http"
 	"runtime"
+
+	"harborline.example/tidemark/internal/read/timing"
 )
 
 // prometheusVersion is the release whose PromQL and API we implement. Clients
@@ -43,8 +45,9 @@ func (s *Server) mountReads() {
 }
 
 func (h readHandler) serve(w http.ResponseWriter, r *http.Request) int {
+	ctx := timing.Start(r.Context())
 	p := readParams(w, r)
-	ctx, cancel := context.WithTimeout(r.Context(), p.timeout())
+	ctx, cancel := context.WithTimeout(ctx, p.timeout())
 	defer cancel()
 	err := p.err
 	if err == nil {

@@ -12,6 +12,7 @@ import (
 	"harborline.example/tidemark/internal/api/pointzip"
 	"harborline.example/tidemark/internal/api/promjson"
 	"harborline.example/tidemark/internal/read/fan"
+	"harborline.example/tidemark/internal/read/timing"
 )
 
 const (
@@ -34,8 +35,9 @@ type reply struct {
 	server     *Server
 	w          http.ResponseWriter
 	zip, begun bool
-	points     bool        // it is the result of a query
-	work       *fan.Serial // if set, a long reply takes turns with large queries
+	points     bool          // it is the result of a query
+	work       *fan.Serial   // if set, a long reply takes turns with large queries
+	watch      *timing.Watch // if set, it is reported with the first part
 }
 
 func newReply() any {
@@ -65,7 +67,11 @@ func (p *reply) send(part []byte, last bool) {
 	if whole {
 		p.w.Header().Set("Content-Length", strconv.Itoa(len(part)))
 	}
-	p.begun = true
+	if p.watch != nil {
+		p.watch.Lap(timing.Encode)
+		p.w.Header().Set("Server-Timing", new(p.watch.Breakdown()).Header())
+	}
+	p.begun, p.watch = true, nil
 	p.work.Rest()
 	if _, _ = p.w.Write(part); !last {
 		p.work.Work()

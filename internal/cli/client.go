@@ -25,6 +25,8 @@ type remote struct {
 	Token string               `help:"The read token; or the admin token, to back up or to change something."`
 	TLSCA kong.FileContentFlag `name:"tls-ca" placeholder:"FILE" help:"Trust the PEM certificates in this file, and not the system's."`
 	JSON  bool                 `help:"Print JSON instead of text."`
+
+	onHeader func(http.Header) // if set, fetch shows it the reply's
 }
 
 const requestTimeout = 3 * time.Minute
@@ -104,6 +106,9 @@ func (r remote) fetch(c console, method, path string, form url.Values, v any) ([
 		return nil, err
 	}
 	defer resp.Body.Close()
+	if r.onHeader != nil {
+		r.onHeader(resp.Header)
+	}
 	body, err := io.ReadAll(resp.Body)
 	if err == nil {
 		err = json.Unmarshal(body, v)

@@ -7,12 +7,14 @@ import (
 	"net/http"
 	"net/url"
 	"strconv"
+	"strings"
 	"time"
 
 	"github.com/alecthomas/kong"
 	"github.com/prometheus/common/model"
 
 	"harborline.example/tidemark/internal/read/engine"
+	"harborline.example/tidemark/internal/read/timing"
 )
 
 // duration is a flag in PromQL's notation, which has days and weeks.
@@ -67,6 +69,8 @@ func (cmd queryCmd) Run(c console) error {
 		Warnings, Infos []string
 		Tidemark        engine.Trace
 	}
+	var spent timing.Breakdown
+	cmd.onHeader = func(h http.Header) { spent = timing.ParseHeader(h.Get("Server-Timing")) }
 	return cmd.show(c, http.MethodPost, path, form, &reply, func(s *sheet) {
 		printValue(s, reply.Data.value)
 		for _, note := range append(reply.Warnings, reply.Infos...) {
@@ -75,8 +79,23 @@ func (cmd queryCmd) Run(c console) error {
 		if reply.Tidemark.Path != "" { // --url may name a Prometheus, to compare
 			s.line("")
 			s.line("path %s, plan version %d", reply.Tidemark.Path, reply.Tidemark.PlanVersion)
+			s.line("%s", timingText(spent))
 		}
 	})
+}
+
+func timingText(b timing.Breakdown) string {
+	var stages []string
+	for stage, d := range b.Spent {
+		if d >= 50*time.Microsecond {
+			stages = append(stages, fmt.Sprintf("%s %.1f", timing.Stage(stage), d.Seconds()*1000))
+		}
+	}
+	text := fmt.Sprintf("took %.1f ms: %s", b.Total().Seconds()*1000, strings.Join(stages, ", "))
+	if b.Node != "" {
+		text += "; the slowest node was " + b.Node
+	}
+	return text
 }
 
 // queryData is the data member of an answer.

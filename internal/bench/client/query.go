@@ -5,8 +5,12 @@ import (
 	"context"
 	"io"
 	"net/http"
+	"net/http/httptrace"
 	"net/url"
 	"strconv"
+	"time"
+
+	"harborline.example/tidemark/internal/read/timing"
 )
 
 // Query is one request to the query API. Times are Unix milliseconds.
@@ -32,6 +36,9 @@ type Answer struct {
 	Path        string
 	PlanVersion uint64
 	ErrorBound  float64
+	Timing      timing.Breakdown
+	// BodyTime is from the first byte of the reply to the last.
+	BodyTime time.Duration
 	// Body is the JSON, if it was asked for.
 	Body []byte
 }
@@ -62,11 +69,13 @@ func (c *Client) Query(ctx context.Context, q Query, keep bool) (Answer, error) 
 	if q.Apart {
 		c = c.apart
 	}
+	var began time.Time
+	ctx = httptrace.WithClientTrace(ctx, &httptrace.ClientTrace{GotFirstResponseByte: func() { began = time.Now() }})
 	reply, err := c.exchange(ctx, method, target+path, header, request, sink)
 	if err != nil {
 		return Answer{}, err
 	}
-	a := Answer{Path: reply.Get("Tidemark-Path"), Body: body.Bytes()}
+	a := Answer{Path: reply.Get("Tidemark-Path"), Timing: timing.ParseHeader(reply.Get("Server-Timing")), BodyTime: time.Since(began), Body: body.Bytes()}
 	a.PlanVersion, _ = strconv.ParseUint(reply.Get("Tidemark-Plan-Version"), 10, 64)
 	a.ErrorBound, _ = strconv.ParseFloat(reply.Get("Tidemark-Error-Bound"), 64)
 	return a, nil

@@ -31,10 +31,14 @@ func (l *Latency) Add(wait time.Duration, path string, failed bool) {
 		l.Failed++
 		return
 	}
-	l.Buckets[int(math.Ceil(math.Log(float64(max(1, wait.Microseconds())))/math.Log(bucketRatio)))]++
+	l.Buckets[bucketOf(wait)]++
 	if path != "" {
 		l.Paths[path]++
 	}
+}
+
+func bucketOf(wait time.Duration) int {
+	return int(math.Ceil(math.Log(float64(max(1, wait.Microseconds()))) / math.Log(bucketRatio)))
 }
 
 func (l *Latency) init() {

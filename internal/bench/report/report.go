@@ -64,11 +64,14 @@ type Report struct {
 	// Timeline divides the main classes by when their requests were due, in ticks from Setup.From.
 	Timeline map[string]map[int]*Latency `json:"timeline,omitempty"`
 	// Shapes divides the queries by class, form and scope.
-	Shapes  map[string]*Latency `json:"shapes"`
-	Slowest []Slow              `json:"slowest"`
-	Errors  map[string]int      `json:"errors,omitempty"`
-	Check   Check               `json:"check"`
-	Ramp    Ramp                `json:"ramp,omitempty"`
+	Shapes map[string]*Latency `json:"shapes"`
+	// Stages divides the panels' waits by path, scope and the like, and Nodes by the slowest node.
+	Stages  Stages         `json:"stages,omitempty"`
+	Nodes   Stages         `json:"nodes,omitempty"`
+	Slowest []Slow         `json:"slowest"`
+	Errors  map[string]int `json:"errors,omitempty"`
+	Check   Check          `json:"check"`
+	Ramp    Ramp           `json:"ramp,omitempty"`
 
 	Processes []Process `json:"processes"`
 	DiskBytes int64     `json:"disk_bytes,omitempty"`
@@ -95,6 +98,9 @@ type Slow struct {
 	Path   string       `json:"path,omitempty"`
 	First  bool         `json:"first_load,omitempty"`
 	Query  client.Query `json:"query"`
+	// Node was the slowest to reply, and Stages is from StagesOf.
+	Node   string             `json:"node,omitempty"`
+	Stages map[string]float64 `json:"stages,omitempty"`
 }
 
 // Check sums up the comparison of sampled answers with Prometheus' engine.
@@ -138,7 +144,7 @@ func New(setup Setup, part int) *Report {
 	return &Report{
 		Version: Version, Setup: setup, Parts: []int{part}, Check: Check{Paths: map[string]int{}},
 		Classes: map[string]*Latency{}, Shapes: map[string]*Latency{}, Errors: map[string]int{},
-		Timeline: map[string]map[int]*Latency{},
+		Timeline: map[string]map[int]*Latency{}, Stages: Stages{}, Nodes: Stages{},
 	}
 }
 
@@ -222,6 +228,8 @@ func (r *Report) Merge(o *Report) error {
 		r.Shape(name).Merge(l)
 	}
 	r.mergeTimeline(o)
+	r.Stages.merge(o.Stages)
+	r.Nodes.merge(o.Nodes)
 	for _, s := range o.Slowest {
 		r.AddSlow(s)
 	}

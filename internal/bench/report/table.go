@@ -25,6 +25,7 @@ func (r *Report) Print(out io.Writer) {
 	fmt.Fprintf(out, "Live: %.0f samples a second\n\n", float64(r.Writes.Timed)/s.Seconds())
 	r.printClasses(out)
 	r.printUsage(out)
+	r.printStages(out)
 	r.printSlowest(out)
 	r.Ramp.print(out)
 	for _, message := range slices.Sorted(maps.Keys(r.Errors)) {

@@ -69,9 +69,14 @@ func (s *Session) Fail(at time.Time, r traffic.Request, err error) Outcome {
 func (s *Session) count(o Outcome, delay time.Duration) Outcome {
 	s.whileTimed(o.At, func(r *report.Report) {
 		o.Timed = true
-		classes := []string{string(o.Class)}
+		classes, stages := []string{string(o.Class)}, report.StagesOf(o.Answer, o.Wait, delay)
 		if o.Class == traffic.Panel || o.Class == traffic.InstantPanel {
 			classes = append(classes, report.Panel, report.Panel+": "+o.Scope)
+			load := "refresh"
+			if o.First {
+				load = "first load"
+			}
+			r.AddStages(o.Wait, stages, o.Answer.Timing.Node, o.Answer.Path+", "+o.Scope, o.Answer.Path+", "+string(o.Class)+", "+load, "form "+o.Form)
 		}
 		for _, class := range classes {
 			r.Add(class, o.At, o.Wait, o.Answer.Path, o.Err != nil)
@@ -81,7 +86,7 @@ func (s *Session) count(o Outcome, delay time.Duration) Outcome {
 		r.Class(report.SendDelay).Add(delay, "", false)
 		r.AddSlow(report.Slow{
 			Millis: float64(o.Wait.Microseconds()) / 1000, Class: string(o.Class), Shape: shape,
-			Path: o.Answer.Path, First: o.First, Query: o.Query,
+			Path: o.Answer.Path, First: o.First, Query: o.Query, Node: o.Answer.Timing.Node, Stages: stages,
 		})
 		if o.Err != nil {
 			r.AddError(o.Err.Error(), 1)

@@ -23,6 +23,7 @@ import (
 	"harborline.example/tidemark/internal/read/gather"
 	"harborline.example/tidemark/internal/read/leaf"
 	"harborline.example/tidemark/internal/read/split"
+	"harborline.example/tidemark/internal/read/timing"
 	"harborline.example/tidemark/internal/spare"
 )
 
@@ -167,7 +168,7 @@ func (e *Engine) Query(ctx context.Context, req Request) (*Result, error) {
 	if err != nil {
 		return nil, err
 	}
-	if len(q.Parameters) > 0 {
+	if timing.Of(ctx).Lap(timing.Parse); len(q.Parameters) > 0 {
 		if res, err := e.answerSettled(ctx, q, req); res != nil || err != nil {
 			return res, err
 		}
@@ -191,6 +192,7 @@ func (e *Engine) answer(ctx context.Context, q *query, req Request) (*Result, er
 		return e.race(ctx, q, req, dashboard)
 	})
 	if shared {
+		timing.Of(ctx).Lap(timing.Queue)
 		e.sharedRounds.Inc()
 	}
 	// A query that was refused or timed out still shows demand, and a summary is its cure.

@@ -19,6 +19,7 @@ import (
 	"harborline.example/tidemark/internal/read/leaf"
 	"harborline.example/tidemark/internal/read/partial"
 	"harborline.example/tidemark/internal/read/shardapi"
+	"harborline.example/tidemark/internal/read/timing"
 	"harborline.example/tidemark/internal/spare"
 )
 
@@ -113,7 +114,7 @@ func (r *run) key() cache.Key {
 }
 
 func (r *run) answerOnce(ctx context.Context) (*outcome, error) {
-	if r.cacheable() {
+	if timing.Of(ctx).Lap(timing.Queue); r.cacheable() {
 		return r.answerCached(ctx)
 	}
 	p, err := r.evaluate(ctx, 0, nil)
@@ -189,6 +190,7 @@ func (r *run) begin(ctx context.Context) (err error) {
 func (r *run) answerCached(ctx context.Context) (*outcome, error) {
 	key := r.key()
 	old := r.cached(ctx, key)
+	timing.Of(ctx).Lap(timing.Cache)
 	use := "miss"
 	for keep, tries := r.guess(old), 0; keep > 0 && tries < 2; tries++ {
 		p, err := r.evaluate(ctx, keep, old.Sources)

@@ -10,6 +10,7 @@ import (
 	"harborline.example/tidemark/internal/plan/demand"
 	"harborline.example/tidemark/internal/pulse"
 	"harborline.example/tidemark/internal/read/gather"
+	"harborline.example/tidemark/internal/read/timing"
 )
 
 const (
@@ -37,7 +38,7 @@ func (e *Engine) race(ctx context.Context, q *query, req Request, dashboard stri
 	var watch *time.Timer
 	out, err := attempt(first, func() {
 		if watch == nil {
-			watch = time.AfterFunc(slowAfter, func() { cancel(e.awaitSummaries(first, q, req, dashboard)) })
+			watch = time.AfterFunc(slowAfter, func() { cancel(e.awaitSummaries(timing.Without(first), q, req, dashboard)) })
 		}
 	})
 	if watch != nil {

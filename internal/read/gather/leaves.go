@@ -16,6 +16,7 @@ import (
 	"harborline.example/tidemark/internal/read/leaf"
 	"harborline.example/tidemark/internal/read/partial"
 	"harborline.example/tidemark/internal/read/shardapi"
+	"harborline.example/tidemark/internal/read/timing"
 )
 
 const (
@@ -84,6 +85,7 @@ type Miss struct {
 
 // Leaves reads all the leaves of a query under one plan version, which it returns. m and p come from Cluster.
 func (g *Gatherer) Leaves(ctx context.Context, m *cluster.Map, p *plan.Plan, q Query) ([]Answer, uint64, error) {
+	timing.Of(ctx).Lap(timing.Evaluate)
 	l := g.newLeaves(m, q)
 	evidence := make([]Evidence, len(q.Reads))
 	for jobs := l.startAll(); ; {
@@ -102,7 +104,8 @@ func (g *Gatherer) Leaves(ctx context.Context, m *cluster.Map, p *plan.Plan, q Q
 			continue
 		}
 		var err error
-		if jobs, err = l.finish(); err != nil || len(jobs)+len(l.held) == 0 {
+		jobs, err = l.finish()
+		if timing.Of(ctx).Lap(timing.Merge); err != nil || len(jobs)+len(l.held) == 0 {
 			return l.answers, w, err
 		}
 	}
@@ -143,6 +146,7 @@ func (l *leaves) run(ctx context.Context, jobs []*job) (err error) {
 			if err := l.q.Admit(ctx); err != nil {
 				return err
 			}
+			timing.Of(ctx).Lap(timing.Queue)
 			l.q.Admit = nil
 			for _, i := range l.held {
 				jobs = appendJob(jobs, l.start(i))
@@ -319,7 +323,10 @@ func (l *leaves) decode(reply []byte, items []item) ([]answer, error) {
 	answers := make([]answer, len(items))
 	for k := range answers {
 		a := &resp.Answers[k]
-		answers[k] = answer{attests: a.Shards, err: a.Err, accept: func() error { return l.accept(items[k], a, resp.PlanVersion) }}
+		answers[k] = answer{
+			attests: a.Shards, err: a.Err, took: resp.Took, waited: resp.Waited,
+			accept: func() error { return l.accept(items[k], a, resp.PlanVersion) },
+		}
 	}
 	return answers, nil
 }

@@ -35,8 +35,8 @@ const (
 // A peer is what we remember of one node. A read that takes long says little, since it may be large. So a waiting read
 // sends an empty one, a probe, and only a node that does not answer that either counts as silent.
 type peer struct {
-	addr string
-	hash uint64
+	name, addr string
+	hash       uint64
 
 	mu         sync.Mutex
 	heard      time.Duration // the last reply

@@ -11,6 +11,7 @@ import (
 	"harborline.example/tidemark/internal/cluster"
 	"harborline.example/tidemark/internal/fault"
 	"harborline.example/tidemark/internal/read/shardapi"
+	"harborline.example/tidemark/internal/read/timing"
 	"harborline.example/tidemark/internal/rpc"
 )
 
@@ -49,12 +50,15 @@ type answer struct {
 	attests []shardapi.Attest
 	err     error
 	accept  func() error // adds the data to the result
+	// took and waited are the node's times for the whole frame, if it tells them.
+	took, waited time.Duration
 }
 
 type call struct {
 	peer    *peer
 	items   []item
 	sent    time.Duration
+	late    time.Duration // after its round's first calls
 	overdue bool
 	hung    bool // its summary reads are no longer waited for
 
@@ -82,19 +86,24 @@ type round struct {
 	slowestSummary time.Duration // of those that read only summaries
 	stuckAt        time.Duration // since when some shard has had no replica to ask, or 0
 	retryAt        time.Duration
+
+	began time.Duration
+	timed timing.Round
 }
 
 func (r *round) run(ctx context.Context) error {
 	defer r.cancelFlying()
 	r.inbox.ready = make(chan struct{}, 1)
-	began := r.g.now()
+	r.began = r.g.now()
+	watch := timing.Of(ctx)
+	defer func() { watch.Explain(r.timed) }()
 	tick := time.NewTimer(firstTick)
 	defer tick.Stop()
 	for {
 		if err := r.dispatch(); err != nil {
 			return err
 		}
-		if !slices.ContainsFunc(r.jobs, func(j *job) bool { return j.left > 0 }) {
+		if watch.Lap(timing.Send); !slices.ContainsFunc(r.jobs, func(j *job) bool { return j.left > 0 }) {
 			r.avoidLosers()
 			r.g.usual.note(r.seed, r.slowestSummary)
 			return nil
@@ -110,15 +119,16 @@ func (r *round) run(ctx context.Context) error {
 		case <-tick.C:
 			ticked = true
 		}
+		r.timed.Blocked += watch.Lap(timing.Network)
 		for _, c := range r.inbox.take(ticked) {
 			if err := r.receive(ctx, c); err != nil {
 				return err
 			}
 		}
-		if ticked {
+		if watch.Lap(timing.Merge); ticked {
 			now := r.g.now()
 			r.watch(now)
-			tick.Reset(min(max((now-began)/4, firstTick/2), max(maxTick, (now-began)/oldTicks)))
+			tick.Reset(min(max((now-r.began)/4, firstTick/2), max(maxTick, (now-r.began)/oldTicks)))
 		}
 	}
 }
@@ -193,6 +203,9 @@ func (r *round) send(routes *routes, choices []choice) {
 		c, j := calls[ch.node], r.jobs[ch.job]
 		if c == nil {
 			c = &call{peer: routes.peers[ch.node], sent: now}
+			if r.sent > 0 {
+				c.late = now - r.began
+			}
 			calls[ch.node], r.flying = c, append(r.flying, c)
 		}
 		if len(c.items) == 0 || c.items[len(c.items)-1].job != j {
@@ -202,7 +215,7 @@ func (r *round) send(routes *routes, choices []choice) {
 		it.shards, j.state[ch.shard] = append(it.shards, ch.shard), asked
 	}
 	sent := len(r.flying) - first
-	r.sent += sent
+	r.sent, r.timed.Frames = r.sent+sent, r.timed.Frames+int64(sent)
 	r.inbox.expect(sent)
 	for _, c := range r.flying[first:] {
 		r.start(c)
@@ -232,6 +245,7 @@ func (r *round) cancelFlying() {
 func (r *round) receive(ctx context.Context, c *call) error {
 	r.flying = slices.DeleteFunc(r.flying, func(o *call) bool { return o == c })
 	r.offers.arrived(c)
+	r.timed.Bytes += int64(len(c.reply))
 	if ctx.Err() != nil {
 		return ctx.Err()
 	}
@@ -274,6 +288,7 @@ func (r *round) take(c *call, it item, a answer) error {
 		return nil
 	}
 	r.slowest, r.stuckAt = max(r.slowest, now-c.sent), 0
+	r.timed.Node, r.timed.Late, r.timed.Wait, r.timed.Work = c.peer.name, c.late, a.waited, a.took-a.waited
 	if c.summaryOnly() {
 		r.g.summaryTime.add(min(now-c.sent, goneSilence))
 		r.slowestSummary = max(r.slowestSummary, now-c.sent)

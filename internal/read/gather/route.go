@@ -38,7 +38,7 @@ func (g *Gatherer) currentRoutes() *routes {
 	for id, member := range m.Members {
 		p := g.peers[member.Address]
 		if p == nil {
-			p = &peer{addr: member.Address, hash: xxhash.Sum64String(string(id))}
+			p = &peer{name: string(id), addr: member.Address, hash: xxhash.Sum64String(string(id))}
 		}
 		nodes[id], peers[p.addr] = len(r.peers), p
 		r.peers, r.down = append(r.peers, p), append(r.down, member.State == cluster.Down)

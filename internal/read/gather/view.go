@@ -9,6 +9,7 @@ import (
 	"harborline.example/tidemark/internal/cluster"
 	"harborline.example/tidemark/internal/plan"
 	"harborline.example/tidemark/internal/read/shardapi"
+	"harborline.example/tidemark/internal/read/timing"
 )
 
 const (
@@ -179,6 +180,7 @@ func (l *leaves) collect(ctx context.Context) (again []*job, err error) {
 			return nil, ctx.Err()
 		case <-t.round.done:
 		}
+		timing.Of(ctx).Lap(timing.Queue)
 		state.ticket, state.alone = nil, true
 		switch {
 		// It may be another query's trouble, such as groups that need repair.

@@ -94,7 +94,7 @@ func (q *query) run(j *job, sources []source) error {
 	}
 	j.wanted, j.dismiss = context.WithCancel(q.ctx)
 	defer j.dismiss()
-	j.work(j.newWorker())
+	q.waited += j.work(j.newWorker())
 	j.helpers.Wait()
 	return j.err
 }

@@ -22,6 +22,7 @@ func (s *Service) Read(ctx context.Context, req *shardapi.Request) (*shardapi.Re
 		return nil, err
 	}
 	defer q.end()
+	began := time.Now()
 	resp := &shardapi.Response{PlanVersion: q.plan.Version, Answers: make([]shardapi.Answer, len(req.Reads))}
 	for i := range req.Reads {
 		if resp.Answers[i], err = q.answer(&req.Reads[i]); err != nil {
@@ -31,6 +32,7 @@ func (s *Service) Read(ctx context.Context, req *shardapi.Request) (*shardapi.Re
 			return nil, err
 		}
 	}
+	resp.Took, resp.Waited = time.Since(began), q.waited
 	return resp, nil
 }
 

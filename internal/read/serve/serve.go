@@ -159,8 +159,9 @@ type query struct {
 	held  allowance
 	turn  *turn // nil until the query needs the exact path
 
-	arrived time.Time   // at the exact path
-	hadTurn atomic.Bool // among the long reads
+	arrived time.Time     // at the exact path
+	waited  time.Duration // by the goroutine that received it, for a core
+	hadTurn atomic.Bool   // among the long reads
 }
 
 // begin starts a query. Unless it fails, the caller must call end.

@@ -25,13 +25,15 @@ var errLongQueue = fault.Refused("the node is overloaded with large queries; ret
 // A worker is one goroutine of a job.
 type worker struct {
 	*job
-	slot   bool        // it holds one of the gate's
-	inside bool        // the door of summary reads
-	long   *spare.Turn // nil until the job is long
+	slot   bool          // it holds one of the gate's
+	inside bool          // the door of summary reads
+	long   *spare.Turn   // nil until the job is long
+	worked time.Duration // before its last slice
 }
 
-func (j *job) work(do work) {
-	w := worker{job: j}
+// work returns how much of its time was not work.
+func (j *job) work(do work) (waited time.Duration) {
+	w, began := worker{job: j}, time.Now()
 	spent, err := w.run(do)
 	if w.leaveDoor(spent); w.slot {
 		j.turn.release(spent)
@@ -43,6 +45,7 @@ func (j *job) work(do work) {
 		err = j.ctx.Err() // nil if it was sent away for lack of work
 	}
 	j.fail(nil, err)
+	return max(time.Since(began)-w.worked-spent, 0)
 }
 
 // run works until nothing is left, and returns the length of its last slice.
@@ -65,6 +68,7 @@ func (w *worker) run(do work) (time.Duration, error) {
 		if piecesLeft == 0 {
 			break
 		}
+		w.worked += spent
 		if err := w.pause(spent, time.Duration(piecesLeft)*spent/time.Duration(pieces)); err != nil {
 			return 0, err
 		}

@@ -2,6 +2,7 @@ package shardapi
 
 import (
 	"encoding/binary"
+	"time"
 
 	"harborline.example/tidemark/internal/cluster"
 	"harborline.example/tidemark/internal/fault"
@@ -37,6 +38,8 @@ type Ask struct {
 type Response struct {
 	PlanVersion uint64   // applied on the node before any of the reads began
 	Answers     []Answer // in the request's order
+	// Took is the node's time for the request, of which it queued for a core for Waited. Both are in whole microseconds.
+	Took, Waited time.Duration
 }
 
 // Answer answers one Read.
@@ -95,13 +98,14 @@ func (r *Response) Append(b []byte) []byte {
 		b = wire.AppendBytes(appendAttests(b, a.Shards), a.Table)
 		b = binary.AppendVarint(binary.AppendVarint(b, a.Series), a.Samples)
 	}
-	return b
+	return binary.AppendVarint(binary.AppendVarint(b, r.Took.Microseconds()), r.Waited.Microseconds())
 }
 
 // Decode replaces r with the response in b.
 func (r *Response) Decode(b []byte) error {
 	d := newDecoder(b)
 	*r = Response{PlanVersion: d.Uvarint(), Answers: list(d, d.answer)}
+	r.Took, r.Waited = time.Duration(d.Varint())*time.Microsecond, time.Duration(d.Varint())*time.Microsecond
 	return d.finish("read response")
 }
 
