@@ -27,10 +27,9 @@ func (s *Server) remoteWrite(w http.ResponseWriter, r *http.Request) int {
 		return failure{status: http.StatusUnsupportedMediaType}.send(w, plainText, []byte(err.Error()+"\n"))
 	}
 	var written route.Written
-	status := http.StatusNoContent
-	commit, err := s.commitFor(r, &status)
+	from, err := originOf(r)
 	if err == nil {
-		written, err = s.receiver.WriteBy(r.Context(), version, r.Body, commit)
+		written, err = s.receiver.WriteFrom(r.Context(), version, r.Body, from)
 	}
 	if version == remotewrite.V2 {
 		w.Header().Set("X-Prometheus-Remote-Write-Samples-Written", strconv.Itoa(written.Floats))
@@ -40,6 +39,10 @@ func (s *Server) remoteWrite(w http.ResponseWriter, r *http.Request) int {
 	if err != nil {
 		f := s.writeFailure(r, err)
 		return f.send(w, plainText, []byte(f.message+"\n"))
+	}
+	status := http.StatusNoContent
+	if written.Standby > 0 {
+		status = http.StatusAccepted
 	}
 	w.WriteHeader(status)
 	return status

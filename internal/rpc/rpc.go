@@ -40,8 +40,10 @@ type Method struct {
 const MaxPayload = 1 << 30
 
 const (
-	frameVersion = 3
+	frameVersion = 4
 	headerSize   = 27 // version, kind, length of the method's name, id (8), length of the payload (4), checksum (4), cluster (8)
+
+	tlsHandshake = 22 // the first byte of a peer that has a secret
 
 	readBuffer = 16 << 10
 
@@ -49,6 +51,8 @@ const (
 	// writeTimeout ends a connection whose peer has taken nothing for this long.
 	writeTimeout = 20 * time.Second
 )
+
+var errOtherBuild = fmt.Errorf("%w: a member of another build", wire.ErrMalformed)
 
 // allegiance is the cluster that a Pool or a Server belongs to, once that is known.
 type allegiance struct{ cluster atomic.Uint64 }
@@ -103,6 +107,9 @@ func readFrameInto(r *bufio.Reader, place func(id uint64) []byte) (frame, error)
 	}
 	f := frame{kind: kind(h[1]), id: binary.LittleEndian.Uint64(h[3:]), cluster: binary.LittleEndian.Uint64(h[19:])}
 	nameLen, size, sum := int(h[2]), int(binary.LittleEndian.Uint32(h[11:])), binary.LittleEndian.Uint32(h[15:])
+	if h[0] > 0 && h[0] < ' ' && h[0] != frameVersion && h[0] != tlsHandshake {
+		return frame{}, fmt.Errorf("%w: it speaks version %d, and this build %d", errOtherBuild, h[0], frameVersion)
+	}
 	if h[0] != frameVersion || f.kind > kindPiece || size > MaxPayload {
 		return frame{}, fmt.Errorf("%w: not a Tidemark frame of version %d", wire.ErrMalformed, frameVersion)
 	}

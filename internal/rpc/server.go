@@ -5,10 +5,13 @@ import (
 	"crypto/tls"
 	"errors"
 	"fmt"
+	"log/slog"
 	"net"
 	"sync"
 	"sync/atomic"
 	"time"
+
+	"golang.org/x/time/rate"
 
 	"harborline.example/tidemark/internal/fault"
 )
@@ -33,6 +36,9 @@ type Server struct {
 	realm     atomic.Pointer[string]
 	handlers  sync.Map // method name to handler
 	receivers sync.Map // method name to func([]byte)
+
+	logger     atomic.Pointer[slog.Logger]
+	complaints rate.Sometimes
 }
 
 // Listen serves on addr at once; a call to a method that has no handler yet is refused. Without Security, addr must be
@@ -47,10 +53,14 @@ func Listen(addr string, sec *Security) (*Server, error) {
 		stop()
 		return nil, err
 	}
-	s := &Server{listener: l, security: sec, ctx: ctx, stop: stop}
+	s := &Server{listener: l, security: sec, ctx: ctx, stop: stop, complaints: rate.Sometimes{Interval: time.Minute}}
+	s.SetLogger(slog.New(slog.DiscardHandler))
 	s.running.Go(s.accept)
 	return s, nil
 }
+
+// SetLogger says where to report a peer that is refused.
+func (s *Server) SetLogger(l *slog.Logger) { s.logger.Store(l) }
 
 // Addr returns the address that the server listens on.
 func (s *Server) Addr() string { return s.listener.Addr().String() }
@@ -102,6 +112,11 @@ func (s *Server) serve(conn net.Conn) {
 	peer := &session{out: outbox{conn: conn}, hangUp: stop}
 	for r, realm := newFrameReader(conn), new(string); ; {
 		f, err := readFrame(r)
+		if errors.Is(err, errOtherBuild) {
+			s.complaints.Do(func() {
+				s.logger.Load().Error("refusing a member of another build: stop every member, then start the new build", "from", conn.RemoteAddr(), "err", err)
+			})
+		}
 		if err != nil || !s.admits(f, realm) {
 			return
 		}

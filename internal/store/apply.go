@@ -62,6 +62,10 @@ func (sh *Shard) write(x *scratch, res *batch.Result) {
 		res.Refs = append(res.Refs, sh.define(lset))
 	}
 	sh.live.writes.Begin(sh.history.Last.Index)
+	if len(b.Runs) > 0 {
+		sh.writePaired(b, &x.stored, res)
+		b.Floats, b.Histograms = b.Floats[:0], b.Histograms[:0]
+	}
 	resolve := func(ref batch.Ref) batch.Ref {
 		if ref.Provisional() {
 			return res.Refs[ref.Slot()]
@@ -229,6 +233,7 @@ func (sh *Shard) recall(key segment.Key, lset labels.Labels) retiree {
 func (sh *Shard) sweep(floor int64) {
 	sh.floor, sh.sweeps = max(sh.floor, floor), sh.sweeps+1
 	sh.nameless.index = nil
+	sh.settlePairs()
 	retired := false
 	for slot := range sh.live.series {
 		if s := &sh.live.series[slot]; s.gen != 0 {

@@ -62,6 +62,7 @@ type state struct {
 	rewrites     change.Rewrites[Series]
 	families     families
 	live         liveSet
+	pairs        pairs
 }
 
 func emptyState() state { return state{floor: math.MinInt64, retiredUntil: noSamples} }

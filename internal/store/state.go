@@ -18,6 +18,7 @@ func (st *state) snapshot() state {
 	out.rewrites, out.families = st.rewrites.Clone(), maps.Clone(st.families)
 	out.live = liveSet{series: slices.Clone(st.live.series), identities: slices.Clone(st.live.identities)}
 	out.live.writes = change.RestoreWrites(slices.Clone(st.live.writes.All()))
+	out.pairs = st.pairs.clone()
 	return out
 }
 
@@ -45,7 +46,7 @@ func (st *state) append(dst []byte) []byte {
 			dst, prev = wire.AppendLabels(dst, r.lset), r
 		}
 	}
-	return dst
+	return st.pairs.append(dst)
 }
 
 func appendHandle(dst []byte, s Series) []byte {
@@ -66,6 +67,7 @@ func decodeState(data []byte) (state, error) {
 		rewrites: change.ReadRewrites(r, readHandle), families: readFamilies(r),
 	}
 	st.live.read(r)
+	st.pairs = readPairs(r, &st.live)
 	return st, r.Done()
 }
 

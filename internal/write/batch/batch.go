@@ -28,6 +28,7 @@ const version = 2
 const (
 	kindSamples = iota
 	kindSweep
+	kindPaired
 )
 
 // ProvisionalGen is the generation of the refs that Builder.Define returns. A
@@ -82,6 +83,8 @@ type Batch struct {
 	Floats     []Float
 	Histograms []Histogram
 	Metadata   []Metadata
+	// Runs is empty unless some sample is from a replica of a pair. Then it covers all the samples.
+	Runs []Run
 
 	// Sweep marks an entry that holds only Floor, the new retention floor.
 	Sweep bool
@@ -96,7 +99,7 @@ func Sweep(floor int64) []byte {
 
 // Decode replaces b with the contents of entry, reusing b's slices.
 func (b *Batch) Decode(entry []byte) error {
-	*b = Batch{Defines: b.Defines[:0], Floats: b.Floats[:0], Histograms: b.Histograms[:0], Metadata: b.Metadata[:0]}
+	*b = Batch{Defines: b.Defines[:0], Floats: b.Floats[:0], Histograms: b.Histograms[:0], Metadata: b.Metadata[:0], Runs: b.Runs[:0]}
 	_, err := walk(entry, b)
 	return err
 }
@@ -117,10 +120,13 @@ func walk(entry []byte, b *Batch) (defines int, err error) {
 		if floor := r.Varint(); b != nil {
 			b.Sweep, b.Floor = true, floor
 		}
-	case kindSamples:
+	case kindSamples, kindPaired:
+		var floats, histograms int
 		defines = readDefines(r, b)
-		err = readSamples(r, defines, b)
-		readMetadata(r, b)
+		floats, histograms, err = readSamples(r, defines, b)
+		if readMetadata(r, b); kind == kindPaired {
+			readRuns(r, floats, histograms, b)
+		}
 	default:
 		r.Failf("unknown kind %d", kind)
 	}
@@ -142,20 +148,21 @@ func readDefines(r *wire.Reader, b *Batch) int {
 	return n
 }
 
-func readSamples(r *wire.Reader, defines int, b *Batch) error {
-	if err := readFloats(r.Bytes(), defines, b); err != nil {
-		return fmt.Errorf("floats: %w", err)
+func readSamples(r *wire.Reader, defines int, b *Batch) (floats, histograms int, err error) {
+	if floats, err = readFloats(r.Bytes(), defines, b); err != nil {
+		return 0, 0, fmt.Errorf("floats: %w", err)
 	}
-	for n := r.Count(); n > 0 && r.Err() == nil; n-- {
-		h, ok := readHistogram(r)
+	histograms = r.Count()
+	for n := histograms; n > 0 && r.Err() == nil; n-- {
+		h, ok := ReadHistogram(r)
 		if !ok || h.Ref.Provisional() && int(h.Ref.Slot()) >= defines {
-			return fmt.Errorf("histograms: %w", wire.ErrMalformed)
+			return 0, 0, fmt.Errorf("histograms: %w", wire.ErrMalformed)
 		}
 		if b != nil {
 			b.Histograms = append(b.Histograms, h)
 		}
 	}
-	return nil
+	return floats, histograms, nil
 }
 
 func readMetadata(r *wire.Reader, b *Batch) {

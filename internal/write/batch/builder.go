@@ -15,6 +15,8 @@ import (
 type Builder struct {
 	floats                        floatWriter
 	defines, histograms, metadata section
+	runs                          section // that have ended
+	sender                        Sender  // of the run that has not
 }
 
 // section is a count followed by that many records.
@@ -42,7 +44,7 @@ func (b *Builder) Float(ref Ref, t int64, v float64) { b.floats.add(ref, t, v) }
 
 // Histogram adds h or, if that is nil, fh.
 func (b *Builder) Histogram(ref Ref, t int64, h *histogram.Histogram, fh *histogram.FloatHistogram) {
-	b.histograms.add(appendHistogram(b.histograms.data, Histogram{Ref: ref, T: t, H: h, FH: fh}))
+	b.histograms.add(AppendHistogram(b.histograms.data, Histogram{Ref: ref, T: t, H: h, FH: fh}))
 }
 
 // Metadata adds the description of a metric family.
@@ -56,14 +58,21 @@ func (b *Builder) Metadata(name string, md metadata.Metadata) {
 
 // Size is the length of the entry less its few header bytes; 0 if nothing was added.
 func (b *Builder) Size() int {
-	return len(b.floats.data) + len(b.defines.data) + len(b.histograms.data) + len(b.metadata.data)
+	return len(b.floats.data) + len(b.defines.data) + len(b.histograms.data) + len(b.metadata.data) + len(b.runs.data)
 }
 
 // Append appends the entry to dst.
 func (b *Builder) Append(dst []byte) []byte {
-	dst = b.defines.append(append(dst, version, kindSamples))
+	kind := byte(kindSamples)
+	if b.runs.n > 0 {
+		kind = kindPaired
+	}
+	dst = b.defines.append(append(dst, version, kind))
 	dst = wire.AppendBytes(dst, b.floats.data)
-	return b.metadata.append(b.histograms.append(dst))
+	if dst = b.metadata.append(b.histograms.append(dst)); kind == kindPaired {
+		dst = b.appendRun(append(binary.AppendUvarint(dst, uint64(b.runs.n+1)), b.runs.data...))
+	}
+	return dst
 }
 
 // Reset empties b and keeps its memory.
@@ -72,4 +81,6 @@ func (b *Builder) Reset() {
 	b.defines.reset()
 	b.histograms.reset()
 	b.metadata.reset()
+	b.runs.reset()
+	b.sender = Sender{}
 }

@@ -29,6 +29,7 @@ type floatWriter struct {
 	data []byte
 	ref  Ref
 	t    int64
+	n    int
 }
 
 func (w *floatWriter) add(ref Ref, t int64, v float64) {
@@ -41,7 +42,7 @@ func (w *floatWriter) add(ref Ref, t int64, v float64) {
 	if ref == w.ref+1 && dt == 0 {
 		change, head, end = 0, head|1<<nextShift, 1
 	}
-	w.ref, w.t = ref, t
+	w.ref, w.t, w.n = ref, t, w.n+1
 
 	start := len(w.data)
 	w.data = slices.Grow(w.data, maxFloat)
@@ -61,13 +62,13 @@ func (w *floatWriter) add(ref Ref, t int64, v float64) {
 	w.data = w.data[:start+end]
 }
 
-// readFloats validates data and, unless b is nil, appends its samples to b.
-func readFloats(data []byte, defines int, b *Batch) error {
+// readFloats counts and validates the records in data and, unless b is nil, appends them to b.
+func readFloats(data []byte, defines int, b *Batch) (n int, err error) {
 	var (
 		s    Float
 		tail [maxFloat]byte
 	)
-	for len(data) > 0 {
+	for ; len(data) > 0; n++ {
 		rec := data
 		if len(rec) < maxFloat {
 			copy(tail[:], rec)
@@ -84,7 +85,7 @@ func readFloats(data []byte, defines int, b *Batch) error {
 		dt, value := get(head>>timeShift&15), get(head>>valueShift&15)
 		s.Ref = (s.Ref ^ MakeRef(uint32(slot), uint32(gen))) + Ref(next)
 		if end > uint(len(data)) || s.Ref.Provisional() && int(s.Ref.Slot()) >= defines {
-			return wire.ErrMalformed
+			return 0, wire.ErrMalformed
 		}
 		data = data[end:]
 		if b == nil {
@@ -97,5 +98,5 @@ func readFloats(data []byte, defines int, b *Batch) error {
 		}
 		b.Floats = append(b.Floats, s)
 	}
-	return nil
+	return n, nil
 }

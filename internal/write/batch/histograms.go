@@ -8,7 +8,8 @@ import (
 	"harborline.example/tidemark/internal/wire"
 )
 
-func appendHistogram(dst []byte, s Histogram) []byte {
+// AppendHistogram appends a histogram record.
+func AppendHistogram(dst []byte, s Histogram) []byte {
 	dst = binary.AppendVarint(binary.AppendUvarint(dst, uint64(s.Ref)), s.T)
 	dst = wire.AppendBool(dst, s.H != nil)
 	if h := s.H; h != nil {
@@ -22,9 +23,9 @@ func appendHistogram(dst []byte, s Histogram) []byte {
 	return appendList(appendList(dst, h.PositiveBuckets, wire.AppendFloat), h.NegativeBuckets, wire.AppendFloat)
 }
 
-// readHistogram returns false if the spans and the buckets disagree, since
+// ReadHistogram reads a record. It returns false if the spans and the buckets disagree, since
 // Prometheus' iterators panic on such a histogram.
-func readHistogram(r *wire.Reader) (Histogram, bool) {
+func ReadHistogram(r *wire.Reader) (Histogram, bool) {
 	s := Histogram{Ref: Ref(r.Uvarint()), T: r.Varint()}
 	whole, p := r.Bool(), readShape(r)
 	if whole {

@@ -20,6 +20,11 @@ const (
 	UnknownRef
 	// SeriesLimit means that the series is new, and the primary had no room for it.
 	SeriesLimit
+	// Standby means that another replica of a pair has the series at that time.
+	// Should that one turn out not to, the shard stores the sample later.
+	Standby
+	// Overdue answers a patient Sender. The gateway sends the sample again.
+	Overdue
 )
 
 // NoRef is the ref of a series that was not defined.
@@ -35,6 +40,10 @@ func (c Cause) String() string {
 		return "unknown_ref"
 	case SeriesLimit:
 		return "series_limit"
+	case Standby:
+		return "standby"
+	case Overdue:
+		return "overdue"
 	}
 	return fmt.Sprintf("cause_%d", uint8(c))
 }
@@ -51,14 +60,16 @@ type Result struct {
 	Refs    []Ref    // one for each of Batch.Defines
 	Rejects []Reject // every sample that is not listed is stored
 	Limit   int64    // the primary's series limit, if it refused any series
+	// Takeovers counts the series whose writer changed to another replica of a pair.
+	Takeovers int
 }
 
 // Reset empties r and keeps its memory.
-func (r *Result) Reset() { r.Refs, r.Rejects, r.Limit = r.Refs[:0], r.Rejects[:0], 0 }
+func (r *Result) Reset() { *r = Result{Refs: r.Refs[:0], Rejects: r.Rejects[:0]} }
 
 // Append appends the encoding of r to dst.
 func (r *Result) Append(dst []byte) []byte {
-	dst = binary.AppendVarint(dst, r.Limit)
+	dst = binary.AppendUvarint(binary.AppendVarint(dst, r.Limit), uint64(r.Takeovers))
 	dst = appendList(dst, r.Refs, func(dst []byte, ref Ref) []byte { return binary.AppendUvarint(dst, uint64(ref)) })
 	return appendList(dst, r.Rejects, func(dst []byte, x Reject) []byte {
 		return append(wire.AppendBool(binary.AppendUvarint(dst, uint64(x.Index)), x.Histogram), byte(x.Cause))
@@ -77,6 +88,7 @@ func (r *Result) Decode(data []byte) error {
 
 func (r *Result) read(in *wire.Reader) {
 	r.Limit = in.Varint()
+	r.Takeovers = int(uint32(in.Uvarint()))
 	r.Refs = readList(in, func(in *wire.Reader) Ref { return Ref(in.Uvarint()) })
 	r.Rejects = readList(in, func(in *wire.Reader) Reject {
 		return Reject{Index: int(uint32(in.Uvarint())), Histogram: in.Bool(), Cause: Cause(in.Byte())}

@@ -80,11 +80,11 @@ func New(w *route.Writer) *Receiver {
 
 // Write stores the request that src holds. Its errors are those of route.
 func (r *Receiver) Write(ctx context.Context, v Version, src io.Reader) (route.Written, error) {
-	return r.WriteBy(ctx, v, src, (*route.Request).Commit)
+	return r.WriteFrom(ctx, v, src, route.Origin{})
 }
 
-// WriteBy is Write with another way to commit.
-func (r *Receiver) WriteBy(ctx context.Context, v Version, src io.Reader, commit func(*route.Request) (route.Written, error)) (route.Written, error) {
+// WriteFrom is Write for a sender that may be a replica of a pair.
+func (r *Receiver) WriteFrom(ctx context.Context, v Version, src io.Reader, from route.Origin) (route.Written, error) {
 	b := r.bodies.Get().(*body)
 	defer r.bodies.Put(b)
 	defer b.close()
@@ -101,6 +101,7 @@ func (r *Receiver) WriteBy(ctx context.Context, v Version, src io.Reader, commit
 		return route.Written{}, err
 	}
 	defer req.Release()
+	req.From(from)
 	if err := req.Reserve(int64(size)); err != nil { // a small gateway takes less than MaxDecodedBytes
 		return route.Written{}, err
 	}
@@ -113,7 +114,7 @@ func (r *Receiver) WriteBy(ctx context.Context, v Version, src io.Reader, commit
 	// The next request reuses the decompressed buffer while it is still in the
 	// CPU's cache. Should Commit need labels, the body is decompressed again.
 	b.close()
-	return commit(req)
+	return req.Commit()
 }
 
 // body is a compressed request. It implements route.Body.

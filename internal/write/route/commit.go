@@ -16,6 +16,7 @@ var ErrSeriesLimit = errors.New("over the series limit")
 // takes no context: a round cannot give back a request that it has merged.
 func (r *Request) Commit() (Written, error) {
 	var written Written
+	r.patient = r.hasBacklog()
 	for len(r.floats)+len(r.histograms)+len(r.descriptions) > 0 {
 		r.w.pacer.submit(r, r.w.cfg.Source.Map())
 		err := <-r.done
@@ -25,6 +26,7 @@ func (r *Request) Commit() (Written, error) {
 		}
 		r.remember()
 		r.settle(&written)
+		r.awaitWriter()
 		if len(r.floats)+len(r.histograms) == 0 {
 			break
 		}
@@ -37,6 +39,7 @@ func (r *Request) Commit() (Written, error) {
 	}
 	r.w.metrics.floats.Add(float64(written.Floats))
 	r.w.metrics.histograms.Add(float64(written.Histograms))
+	r.w.metrics.standby.Add(float64(written.Standby))
 	return written, r.firstRejection()
 }
 
@@ -64,7 +67,9 @@ func (r *Request) settle(written *Written) {
 		histograms []histogramSample
 	)
 	for _, x := range r.rejects {
-		if x.Histogram {
+		if x.Cause == batch.Standby {
+			written.Standby++
+		} else if x.Histogram {
 			written.Histograms--
 			if s := r.histograms[x.Index]; r.again(s.series, s.t, x.Cause) {
 				histograms = append(histograms, s)
@@ -89,6 +94,9 @@ func (r *Request) again(series uint32, t int64, cause batch.Cause) bool {
 		r.reject(int(series), t, cause.String(), errTooOld)
 	case batch.SeriesLimit:
 		r.reject(int(series), t, cause.String(), ErrSeriesLimit)
+	case batch.Overdue:
+		r.overdue = r.sender(r.series[series].place).Replica
+		return true
 	default:
 		if s := &r.series[series]; s.ref != noRef {
 			s.ref = noRef

@@ -176,6 +176,9 @@ func (d *delivery) receive(c *call) {
 func (d *delivery) settle(id cluster.ShardID, o *batch.Outcome) error {
 	switch o.Status {
 	case batch.Committed:
+		if o.Result.Takeovers > 0 {
+			d.metrics.takeovers.Add(float64(o.Result.Takeovers))
+		}
 		return d.round.commit(id, &o.Result)
 	case batch.NotPrimary:
 		return fmt.Errorf("it does not lead shard %d", id)

@@ -2,227 +2,126 @@ package route_test
 
 import (
 	"context"
-	"errors"
 	"fmt"
-	"maps"
+	"math"
 	"slices"
 	"sync"
-	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
 
+	"github.com/prometheus/prometheus/model/labels"
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
-	"harborline.example/tidemark/internal/fault"
+	"harborline.example/tidemark/internal/rpc"
+	"harborline.example/tidemark/internal/store"
+	"harborline.example/tidemark/internal/store/storetest"
+	"harborline.example/tidemark/internal/write/batch"
 	"harborline.example/tidemark/internal/write/route"
 	"harborline.example/tidemark/internal/write/routetest"
 )
 
-// pair is two replicas, 0 and 1, by default each with a gateway of its own. A sample's value is its replica.
-type pair struct {
-	*routetest.Cluster
-	t       *testing.T
-	epoch   time.Time
-	gateway func(replica int) *route.Writer // for the next attempt
-	ledger  route.Ledger
-	senders sync.WaitGroup
+// oneShard applies every entry to the same real shard.
+type oneShard struct {
+	*storetest.Shard
+	t  *testing.T
+	mu sync.Mutex
+	w  *route.Writer
 }
 
-func withPair(t *testing.T, test func(*testing.T, *pair)) {
+func (c *oneShard) Call(_ context.Context, _ string, _ rpc.Method, req []byte) ([]byte, error) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	var frame batch.Frame
+	var reply batch.Reply
+	err := frame.Decode(req)
+	for _, e := range frame {
+		reply = append(reply, batch.Outcome{Status: batch.Committed, Result: c.Entry(e.Data)})
+	}
+	return reply.Append(nil), err
+}
+
+func withShard(t *testing.T, test func(*testing.T, *oneShard)) {
+	sh := storetest.New(t)
 	synctest.Test(t, func(t *testing.T) {
-		p := &pair{Cluster: routetest.New(3), t: t, epoch: time.Now()}
-		gateways := []*route.Writer{p.Writer(t, route.Config{}), p.Writer(t, route.Config{})}
-		p.gateway = func(replica int) *route.Writer { return gateways[replica] }
-		p.ledger = func(_ context.Context, name string, from, to int64) (map[int64]float64, error) {
-			claims := p.values(fmt.Sprintf("{__name__=%q, pair=%q}", route.PairMetric, name))
-			maps.DeleteFunc(claims, func(at int64, _ float64) bool { return at < from || at > to })
-			return claims, nil
-		}
-		test(t, p)
+		c := &oneShard{Shard: sh, t: t}
+		c.w = route.New(route.Config{Source: routetest.New(1), Pool: c})
+		defer c.w.Close()
+		test(t, c)
 	})
 }
 
-func (p *pair) values(series string) map[int64]float64 {
-	values := map[int64]float64{}
-	for s, text := range p.Samples() {
-		if s.Series == series {
-			var v float64
-			_, _ = fmt.Sscan(text, &v)
-			values[s.T] = v
-		}
-	}
-	return values
+// labelled is a body of one series, which has a ReplicaLabel unless the text is empty.
+type labelled string
+
+func (b labelled) Labels(dst []labels.Label, _ uint32) ([]labels.Label, error) {
+	return append(dst, labels.Label{Name: "__name__", Value: "m"}, labels.Label{Name: route.ReplicaLabel, Value: string(b)}), nil
 }
 
-// send repeats a write until it is answered, as a sender does. Series i is stamped at[i].
-func (p *pair) send(replica int, at ...time.Time) {
-	for err := fault.Refused("not sent"); err != nil && assert.Equal(p.t, fault.KindRefused, fault.KindOf(err)); {
-		w := p.gateway(replica)
-		req, _ := w.Begin(p.t.Context(), 1000)
-		for i, t := range at {
-			req.Series(w.Hasher().Sum(fmt.Append(nil, i)), uint32(i))
-			req.Float(t.UnixMilli(), float64(replica))
-		}
-		if err = req.Resolve(span(0, len(at))); err == nil {
-			_, _, err = req.CommitFrom(p.t.Context(), route.Replica{Pair: "p", Name: fmt.Sprint(replica)}, p.ledger)
-		}
-		req.Release()
-	}
+func (labelled) Metadata(uint32) (batch.Metadata, error) { return batch.Metadata{}, nil }
+
+func (c *oneShard) send(from route.Origin, body labelled, at time.Time, v float64) route.Written {
+	req, _ := c.w.Begin(context.Background(), 1000)
+	defer req.Release()
+	req.From(from)
+	req.Series(c.w.Hasher().Sum([]byte(body)), 0)
+	req.Float(at.UnixMilli(), v)
+	assert.NoError(c.t, req.Resolve(body))
+	written, err := req.Commit()
+	assert.NoError(c.t, err)
+	return written
 }
 
-// scrape runs a replica over the given seconds. Besides series 0, it has one for each skew, stamped that far ahead.
-func (p *pair) scrape(replica, from, to, every int, skews ...time.Duration) {
-	p.senders.Go(func() {
-		for s := from; s <= to; s += every {
-			at := []time.Time{p.epoch.Add(time.Duration(s) * time.Second)}
-			time.Sleep(time.Until(at[0]))
-			for _, skew := range skews {
-				at = append(at, at[0].Add(skew))
-			}
-			p.send(replica, at...)
+func (c *oneShard) values() map[string][]float64 {
+	found, err := c.Select(nil, []*labels.Matcher{labels.MustNewMatcher(labels.MatchEqual, "__name__", "m")}, math.MinInt64, math.MaxInt64)
+	require.NoError(c.t, err)
+	all := map[string][]float64{}
+	for _, s := range found {
+		var got store.Samples
+		require.NoError(c.t, c.Load(s, math.MinInt64, math.MaxInt64, &got))
+		all[c.Labels(s).String()] = got.V
+	}
+	return all
+}
+
+func TestTheReplicaLabelNamesTheSenderAndIsNotStored(t *testing.T) {
+	withShard(t, func(t *testing.T, c *oneShard) {
+		for range 3 {
+			require.Equal(t, route.Written{Floats: 1}, c.send(route.Origin{}, "a", time.Now(), 0))
+			time.Sleep(7 * time.Second)
+			require.Equal(t, route.Written{Floats: 1, Standby: 1}, c.send(route.Origin{}, "b", time.Now(), 1))
+			require.Equal(t, route.Written{Floats: 1}, c.send(route.Origin{KeepLabel: true}, "b", time.Now(), 2))
+			time.Sleep(8 * time.Second)
 		}
+		require.Equal(t, map[string][]float64{`{__name__="m"}`: {0, 0, 0}, `{__name__="m", __replica__="b"}`: {2, 2, 2}}, c.values())
 	})
 }
 
-// stored returns the seconds of series 0, by the replica that they came from.
-func (p *pair) stored() (seconds [2][]int) {
-	p.senders.Wait()
-	values := p.values(lset(0).String())
-	for _, at := range slices.Sorted(maps.Keys(values)) {
-		replica := int(values[at])
-		seconds[replica] = append(seconds[replica], int(at-p.epoch.UnixMilli())/1000)
-	}
-	return seconds
-}
-
-func seconds(from, to, every int) (list []int) {
-	for s := from; s <= to; s += every {
-		list = append(list, s)
-	}
-	return list
-}
-
-func TestALiveWriterKeepsEveryTurn(t *testing.T) {
-	for _, every := range []int{5, 15, 30} {
-		for _, offset := range []int{1, every / 2, every - 1} {
-			withPair(t, func(t *testing.T, p *pair) {
-				p.scrape(0, 0, 300, every)
-				p.scrape(1, offset, 300, every)
-				require.Equal(t, [2][]int{seconds(0, 300, every)}, p.stored(), "every %d s, %d s apart", every, offset)
+func TestTheWriterStaysWhenBothSendTheirBacklogs(t *testing.T) {
+	withShard(t, func(t *testing.T, c *oneShard) {
+		start := time.Now().Add(-time.Hour)
+		send := func(replica, n int) {
+			c.send(route.Origin{Pair: "p", Replica: fmt.Sprint(replica)}, "", start.Add(time.Duration(15*n+replica)*time.Second), float64(replica))
+		}
+		send(0, 0)
+		var senders sync.WaitGroup
+		for replica, pause := range []time.Duration{4 * time.Second, 0} { // the writer is the slower
+			senders.Go(func() {
+				for n := 1; n < 30; n++ {
+					time.Sleep(pause)
+					send(replica, n)
+				}
 			})
 		}
-	}
-}
+		senders.Wait()
+		require.Equal(t, make([]float64, 30), c.values()[`{__name__="m"}`])
 
-func TestTheStandbyHasEveryTurnAfterTheWritersLast(t *testing.T) {
-	for name, skews := range map[string][]time.Duration{"plain": nil, "a target's clock is ahead": {9 * time.Minute}} {
-		withPair(t, func(t *testing.T, p *pair) {
-			p.scrape(0, 0, 600, 5, skews...)
-			p.scrape(1, 2, 900, 5, skews...)
-			p.scrape(0, 700, 890, 5, skews...) // back, as the standby
-			require.Equal(t, [2][]int{seconds(0, 600, 5), seconds(612, 900, 5)}, p.stored(), name)
-		})
-	}
-}
-
-func TestTheStandbyFillsWhatARestartedWriterNeverSent(t *testing.T) {
-	withPair(t, func(t *testing.T, p *pair) {
-		p.scrape(0, 0, 15, 5)
-		p.scrape(0, 200, 295, 5)
-		time.Sleep(300 * time.Second)
-		p.scrape(1, 2, 300, 5) // its backlog
-		require.Equal(t, [2][]int{append(seconds(0, 15, 5), seconds(200, 295, 5)...), seconds(22, 200, 5)}, p.stored())
-	})
-}
-
-func TestPairsOutliveTheReadPath(t *testing.T) {
-	withPair(t, func(t *testing.T, p *pair) {
-		p.ledger = func(context.Context, string, int64, int64) (map[int64]float64, error) { return nil, errors.New("down") }
-		p.scrape(0, 0, 95, 5)
-		p.scrape(1, 2, 200, 5)
-		require.Equal(t, [2][]int{seconds(0, 95, 5), seconds(102, 200, 5)}, p.stored())
-	})
-}
-
-func TestTheWaitIsTheSameThroughAnyGateways(t *testing.T) {
-	for _, gateways := range []int{1, 2, 3, 10} { // of 10, each is new to the standby, as after a restart
-		for _, queues := range []int{1, 4} {
-			withPair(t, func(t *testing.T, p *pair) {
-				var all []*route.Writer
-				for range gateways {
-					all = append(all, p.Writer(t, route.Config{}))
-				}
-				var attempts atomic.Int64
-				p.gateway = func(int) *route.Writer { return all[int(attempts.Add(1))%gateways] }
-				p.scrape(0, 0, 5, 5)
-				for queue := range queues {
-					p.scrape(1, 10+queue, 10+queue, 1)
-				}
-				require.Equal(t, [2][]int{{0, 5}, seconds(10, 9+queues, 1)}, p.stored())
-				require.InDelta(t, 10+31.5, time.Since(p.epoch).Seconds(), 1.5, "%d gateways, %d queues", gateways, queues)
-				marks := slices.Sorted(maps.Values(p.values(`{__name__="tidemark_pair_writer", pair="p"}`)))
-				require.Len(t, slices.Compact(marks), 2, "a wait adds no value to the series")
-			})
+		began := time.Now()
+		for n := 30; n < 60; n++ {
+			send(1, n)
 		}
-	}
-}
-
-func TestAStandbyWhoseClockIsAheadTakesOverInTime(t *testing.T) {
-	withPair(t, func(t *testing.T, p *pair) {
-		p.scrape(0, 0, 5, 5)
-		time.Sleep(10 * time.Second)
-		p.send(1, time.Now().Add(5*time.Minute))
-		require.InDelta(t, 10+31.5, time.Since(p.epoch).Seconds(), 1.5)
-	})
-}
-
-func TestAnOutageIsNoPartOfTheWait(t *testing.T) {
-	withPair(t, func(t *testing.T, p *pair) {
-		p.Before = func(context.Context, string) error {
-			if s := time.Since(p.epoch).Seconds(); s > 14 && s < 300 {
-				return fault.Refused("down")
-			}
-			return nil
-		}
-		p.scrape(0, 0, 5, 5)
-		p.scrape(1, 12, 12, 1)
-		time.Sleep(315 * time.Second) // the writer is the slower to come back
-		p.scrape(0, 15, 15, 1)
-		require.Equal(t, [2][]int{{0, 5, 15}}, p.stored())
-	})
-}
-
-func TestAGatewayWithASlowClockStoresNothingOfTheStandby(t *testing.T) {
-	for _, slow := range []time.Duration{40 * time.Second, 72 * time.Hour} {
-		withPair(t, func(t *testing.T, p *pair) {
-			p.Map().Clock = p.epoch.UnixMilli() // and it is not updated
-			w := p.Writer(t, route.Config{Now: func() time.Time { return time.Now().Add(-slow) }})
-			writers := p.gateway(0)
-			p.gateway = func(replica int) *route.Writer { return []*route.Writer{writers, w}[replica] }
-			p.scrape(1, 0, 0, 1) // so the turn of the map's clock is the standby's
-			p.scrape(0, 11, 61, 5)
-			p.scrape(1, 47, 57, 5)
-			stored := p.stored()
-			require.Equal(t, seconds(11, 61, 5), stored[0], slow)
-			require.Equal(t, []int{0}, stored[1], slow)
-		})
-	}
-}
-
-func TestAGatewayThatCannotTellThePresentRefusesAPairsSamples(t *testing.T) {
-	withPair(t, func(t *testing.T, p *pair) {
-		p.Map().Clock = p.epoch.Add(-time.Minute).UnixMilli()
-		w := p.Writer(t, route.Config{Now: func() time.Time { return time.Now().Add(-time.Hour) }})
-		req, err := w.Begin(t.Context(), 1000)
-		require.NoError(t, err)
-		defer req.Release()
-		req.Series(w.Hasher().Sum(nil), 0)
-		req.Float(p.epoch.UnixMilli(), 1)
-		require.NoError(t, req.Resolve(span(0, 1)))
-		_, _, err = req.CommitFrom(t.Context(), route.Replica{Pair: "p", Name: "1"}, p.ledger)
-		require.Equal(t, fault.KindRefused, fault.KindOf(err))
-		require.Empty(t, p.Samples())
+		require.Equal(t, slices.Concat(make([]float64, 30), slices.Repeat([]float64{1}, 30)), c.values()[`{__name__="m"}`])
+		require.Less(t, time.Since(began), 7*time.Second, "a backlog waits once for a writer that is gone")
 	})
 }

@@ -47,7 +47,11 @@ type Body interface {
 var ErrBadRefs = errors.New("an odd number of label references, or a reference outside the symbol table")
 
 // Written counts what a request stored.
-type Written struct{ Floats, Histograms int }
+type Written struct {
+	Floats, Histograms int
+	// Standby is how many of them were left to another replica of a pair. They count, or the sender would report them as lost.
+	Standby int
+}
 
 // Request is one sender's batch, for use by one goroutine: Series and the samples
 // of each, then Resolve, Commit and Release.
@@ -60,13 +64,16 @@ type Request struct {
 	newest   int64
 	behind   bool  // the gateway's clock is, so it cannot tell that a sample is in the future
 	unjudged bool  // and one may be
-	present  int64 // the best guess, which is too early if the gateway's clock is slow
-	slow     bool  // that clock is known to be, by enough to put a sample in the wrong turn
 	reserved int64 // of w.memory
 	borrowed int64 // of reserved, from the spare memory
 	size     int64 // what the items occupy
 	held     int64 // what the decoder keeps
 	full     error // why it may hold no more
+
+	replica         uint32 // of the series that name none
+	keepLabel       bool
+	patient         bool   // as in batch.Sender
+	overdue, waited uint32 // a replica whose writer was overdue in the last round, and in any
 
 	series       []series
 	floats       []floatSample
@@ -148,8 +155,6 @@ func (r *Request) begin(w *Writer, m *cluster.Map, reserved int64, deadline time
 	// The map's clock never runs ahead of the machines', so it corrects a gateway whose own is behind.
 	now := w.cfg.Now().UnixMilli()
 	r.newest, r.behind = max(now, m.Clock)+MaxAhead.Milliseconds(), now < m.Clock-time.Minute.Milliseconds()
-	known := w.clock.atLeast(m.Clock)
-	r.present, r.slow = max(now, known), now < known-turnMillis/2
 	// A floor of 0 is one that was never set. Differences of times must not overflow.
 	if r.oldest = m.Floor; m.Floor <= 0 {
 		r.oldest = math.MinInt64 / 4
@@ -260,7 +265,5 @@ func (r *Request) reject(series int, t int64, reason string, why error) {
 	if r.OnReject != nil {
 		r.OnReject(r.series[series].token)
 	}
-	if _, isClaim := r.body.(claimBody); !isClaim { // a standby loses every turn, which is no fault
-		r.w.metrics.rejected.WithLabelValues(reason).Inc()
-	}
+	r.w.metrics.rejected.WithLabelValues(reason).Inc()
 }

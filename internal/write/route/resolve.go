@@ -17,6 +17,11 @@ func (r *Request) Resolve(body Body) error {
 	}
 	r.dropUnused()
 	r.body = body
+	if r.keepLabel { // the same bytes then name another series
+		for i := range r.series {
+			r.series[i].key = r.series[i].key.With(2)
+		}
+	}
 	r.w.series.lookUp(r.series)
 	if err := errors.Join(r.defineUnknown(), r.resolveMetadata()); err != nil {
 		return err
@@ -42,6 +47,7 @@ func (r *Request) defineUnknown() error {
 			err  error
 		)
 		if r.list, err = r.body.Labels(r.list[:0], s.token); err == nil {
+			s.replica = r.cutReplica()
 			lset, err = canonical(r.list, &r.scratch)
 		} else if !errors.Is(err, ErrBadRefs) {
 			return err

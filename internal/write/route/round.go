@@ -110,6 +110,7 @@ func (r *round) merge(n uint32, req *Request) {
 	for i, f := range req.floats {
 		s := req.series[f.series].place
 		p := &r.parcels[s.shard]
+		p.builder.From(req.sender(s))
 		p.builder.Float(s.ref, f.t, f.v)
 		p.floats = append(p.floats, origin{n, uint32(i)})
 		req.touched.add(s.shard)
@@ -117,6 +118,7 @@ func (r *round) merge(n uint32, req *Request) {
 	for i, h := range req.histograms {
 		s := req.series[h.series].place
 		p := &r.parcels[s.shard]
+		p.builder.From(req.sender(s))
 		p.builder.Histogram(s.ref, h.t, h.h, h.fh)
 		p.histograms = append(p.histograms, origin{n, uint32(i)})
 		req.touched.add(s.shard)

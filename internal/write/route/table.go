@@ -47,18 +47,31 @@ type table struct {
 
 // slot is half a cache line.
 type slot struct {
-	a     atomic.Uint64 // Key.a with its low bit set, stored last; 0 if the slot is free
-	b     uint64
-	ref   atomic.Uint64
-	shard cluster.ShardID
-	seen  atomic.Uint32 // the period of the last use
+	a       atomic.Uint64 // Key.a with its low bit set, stored last; 0 if the slot is free
+	b       uint64
+	ref     atomic.Uint64
+	replica uint32
+	use     atomic.Uint32 // the shard, and in the low 16 bits the period of the last use
 }
 
 // place is where a series is stored.
 type place struct {
-	ref   batch.Ref
-	shard cluster.ShardID
+	ref     batch.Ref
+	shard   cluster.ShardID
+	replica uint32 // that the series' ReplicaLabel names, or 0
 }
+
+func (s *slot) place() place {
+	return place{batch.Ref(s.ref.Load()), cluster.ShardID(s.use.Load() >> 16), s.replica}
+}
+
+func (s *slot) seen() uint16 { return uint16(s.use.Load()) }
+
+func (s *slot) touch(shard cluster.ShardID, period uint16) {
+	s.use.Store(uint32(shard)<<16 | uint32(period))
+}
+
+func (t *table) now() uint16 { return uint16(t.period.Load()) }
 
 func (k Key) stripe() int { return int(k.b >> (64 - stripeBits)) }
 
@@ -97,13 +110,13 @@ func (t *table) get(k Key) place {
 	if !found {
 		return place{ref: noRef}
 	}
-	if now := t.period.Load(); s.seen.Load() != now {
+	if now := t.now(); s.seen() != now {
 		if !t.live(s) { // the store's refs are unique over a long time, but not for ever
 			s.ref.Store(uint64(noRef))
 		}
-		s.seen.Store(now)
+		s.touch(s.place().shard, now)
 	}
-	return place{batch.Ref(s.ref.Load()), s.shard}
+	return s.place()
 }
 
 // lookUp sets the place of every series. A probe branches on what it loads and so
@@ -142,20 +155,20 @@ func (t *table) put(k Key, p place) {
 		t.rebuildLocked(stripe, w.used)
 		s, _ = probe(t.slots(stripe), k)
 	}
-	s.fill(k, p, t.period.Load())
+	s.fill(k, p, t.now())
 	w.used++
 }
 
-func (s *slot) fill(k Key, p place, seen uint32) {
-	s.b, s.shard = k.b, p.shard
+func (s *slot) fill(k Key, p place, seen uint16) {
+	s.b, s.replica = k.b, p.replica
 	s.ref.Store(uint64(p.ref))
-	s.seen.Store(seen)
+	s.touch(p.shard, seen)
 	s.a.Store(k.a | 1)
 }
 
 func (t *table) live(s *slot) bool {
-	seen := s.seen.Load()
-	return s.a.Load() != 0 && t.period.Load()-seen <= idlePeriods
+	seen := s.seen()
+	return s.a.Load() != 0 && t.now()-seen <= idlePeriods
 }
 
 // rebuildLocked moves up to n live keys to an array that they fill by half.
@@ -165,7 +178,7 @@ func (t *table) rebuildLocked(stripe, n int) {
 		if from := &old[i]; t.live(from) {
 			k := Key{from.a.Load(), from.b}
 			to, _ := probe(slots, k)
-			to.fill(k, place{batch.Ref(from.ref.Load()), from.shard}, from.seen.Load())
+			to.fill(k, from.place(), from.seen())
 			used++
 		}
 	}

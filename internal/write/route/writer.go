@@ -78,8 +78,7 @@ type Writer struct {
 	series    table
 	described table // the metadata that the shards have
 
-	turns turns
-	clock mapClock
+	graces graces
 
 	requests, rounds sync.Pool
 
@@ -96,7 +95,7 @@ func New(cfg Config) *Writer {
 	if cfg.Now == nil {
 		cfg.Now = time.Now
 	}
-	w := &Writer{cfg: cfg, hasher: newHasher(), turns: newTurns(), memory: semaphore.NewWeighted(cfg.Memory)}
+	w := &Writer{cfg: cfg, hasher: newHasher(), graces: newGraces(), memory: semaphore.NewWeighted(cfg.Memory)}
 	w.spare = semaphore.NewWeighted(cfg.Memory / 4)
 	w.series.limit, w.described.limit = int(2*cfg.Memory/keyBytes/stripes)+1, int(cfg.Memory/8/keyBytes/stripes)+1
 	w.metrics = newMetrics(cfg.Registerer, &w.series)

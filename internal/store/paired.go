@@ -1,0 +1,159 @@
+package store
+
+import (
+	"slices"
+
+	"harborline.example/tidemark/internal/store/pair"
+	"harborline.example/tidemark/internal/store/segment"
+	"harborline.example/tidemark/internal/wire"
+	"harborline.example/tidemark/internal/write/batch"
+)
+
+// pairReach is how far back a series' previous sample is looked for, when a pair first writes to it.
+const pairReach = 15 * 60_000
+
+// pairs holds, by slot, the choice among the replicas of each live series that a pair writes. Others have nil, or are
+// past its end.
+type pairs []*pair.Series
+
+// pairTarget is a pair.Store.
+type pairTarget struct {
+	sh     *Shard
+	ref    batch.Ref
+	stored *windows
+}
+
+func (to *pairTarget) Put(s pair.Sample) batch.Cause {
+	return to.sh.put(to.ref, s.T, s.V, s.H, to.stored)
+}
+
+func (to *pairTarget) Around(t, reach int64) (before, after pair.Sample) {
+	sh := to.sh
+	before.T, after.T = pair.None, pair.None
+	s, near := &sh.live.series[to.ref.Slot()], sh.store.samples.Get().(*Samples)
+	defer sh.store.samples.Put(near)
+	mint, maxt := max(t-reach, sh.floor), t+reach // below the floor, copies differ in what they still have
+	files, err := sh.readMemory(s, mint, maxt, near)
+	if err == nil {
+		err = loadFiles(files, s.key, mint, maxt, near)
+	}
+	if err != nil {
+		sh.err = err
+		return before, after
+	}
+	i, _ := slices.BinarySearch(near.T, t+1)
+	if i > 0 {
+		before = pair.Sample{T: near.T[i-1], V: near.V[i-1], H: near.Histogram(i - 1)}
+	}
+	if i < len(near.T) {
+		after = pair.Sample{T: near.T[i], V: near.V[i], H: near.Histogram(i)}
+	}
+	return before, after
+}
+
+// writePaired stores the samples of an entry in which some are from replicas of pairs.
+func (sh *Shard) writePaired(b *batch.Batch, stored *windows, res *batch.Result) {
+	to := &pairTarget{sh: sh, stored: stored}
+	offer := func(x batch.Reject, from batch.Sender, ref batch.Ref, s pair.Sample) {
+		if to.ref = ref; ref.Provisional() {
+			to.ref = res.Refs[ref.Slot()]
+		}
+		// What put must refuse has no part in the choice.
+		if from.Replica == 0 || sh.live.byRef(to.ref) == nil || s.T < max(sh.floor, pair.None/2) || s.T > -pair.None/2 || s.H != nil && s.H.Validate() != nil {
+			x.Cause = to.Put(s)
+		} else {
+			p := sh.pairOf(to)
+			x.Cause = p.Offer(from, s, to)
+			res.Takeovers, p.Takeovers = res.Takeovers+int(p.Takeovers), 0
+		}
+		if x.Cause != 0 {
+			res.Rejects = append(res.Rejects, x)
+		}
+	}
+	floats, histograms := 0, 0
+	for _, run := range b.Runs {
+		for ; floats < run.Floats; floats++ {
+			f := b.Floats[floats]
+			offer(batch.Reject{Index: floats}, run.Sender, f.Ref, pair.Sample{T: f.T, V: f.V})
+		}
+		for ; histograms < run.Histograms; histograms++ {
+			h := b.Histograms[histograms]
+			v, fh := floatOrHistogram(h)
+			offer(batch.Reject{Index: histograms, Histogram: true}, run.Sender, h.Ref, pair.Sample{T: h.T, V: v, H: fh})
+		}
+	}
+}
+
+func (sh *Shard) pairOf(to *pairTarget) *pair.Series {
+	slot := to.ref.Slot()
+	if int(slot) >= len(sh.pairs) {
+		sh.pairs = append(sh.pairs, make(pairs, int(slot)+1-len(sh.pairs))...)
+	}
+	if sh.pairs[slot] == nil {
+		previous, newest := pair.Sample{T: pair.None}, pair.Sample{T: pair.None}
+		if t := sh.live.series[slot].newest; t >= max(sh.floor, pair.None/2) {
+			previous, _ = to.Around(t-1, pairReach)
+			newest, _ = to.Around(t, 0)
+		}
+		sh.pairs[slot] = pair.New(sh.live.labels(slot).Get(segment.NameLabel) == "up", previous, newest)
+	}
+	return sh.pairs[slot]
+}
+
+// settlePairs ends the choice for the series that this sweep would retire. One that still held samples lives on with them.
+func (sh *Shard) settlePairs() {
+	if len(sh.pairs) == 0 {
+		return
+	}
+	to := &pairTarget{sh: sh, stored: new(windows)}
+	sh.live.writes.Begin(sh.history.Last.Index)
+	defer sh.live.writes.End()
+	for slot, p := range sh.pairs {
+		if p != nil && sh.live.series[slot].idle+1 >= retireAfter {
+			to.ref, sh.pairs[slot] = batch.MakeRef(uint32(slot), sh.live.series[slot].gen), nil
+			p.Settle(to)
+		}
+	}
+	for _, slot := range sh.returned {
+		sh.live.series[slot].returned = false
+	}
+	sh.returned = nil
+	for n := len(sh.pairs); n > 0 && sh.pairs[n-1] == nil; n-- {
+		sh.pairs = sh.pairs[:n-1]
+	}
+}
+
+func (ps pairs) clone() pairs {
+	out := slices.Clone(ps)
+	for slot, p := range out {
+		if p != nil {
+			out[slot] = p.Clone()
+		}
+	}
+	return out
+}
+
+// append writes nothing for a shard without pairs.
+func (ps pairs) append(dst []byte) []byte {
+	for _, p := range ps {
+		if dst = wire.AppendBool(dst, p != nil); p != nil {
+			dst = p.Append(dst)
+		}
+	}
+	return dst
+}
+
+// readPairs reads to the end of r.
+func readPairs(r *wire.Reader, live *liveSet) (ps pairs) {
+	for r.Len() > 0 && r.Err() == nil {
+		var p *pair.Series
+		if r.Bool() {
+			p = pair.Read(r)
+		}
+		if slot := len(ps); slot >= len(live.series) || p != nil && live.series[slot].gen == 0 {
+			r.Failf("a pair's state for slot %d, which is free", slot)
+		}
+		ps = append(ps, p)
+	}
+	return ps
+}

@@ -1,0 +1,197 @@
+package store_test
+
+import (
+	"cmp"
+	"fmt"
+	"math"
+	"math/rand/v2"
+	"slices"
+	"testing"
+
+	"github.com/prometheus/prometheus/model/histogram"
+	"github.com/prometheus/prometheus/model/labels"
+	"github.com/prometheus/prometheus/model/value"
+	"github.com/stretchr/testify/require"
+
+	"harborline.example/tidemark/internal/store"
+	"harborline.example/tidemark/internal/store/storetest"
+	"harborline.example/tidemark/internal/write/batch"
+)
+
+// scraped is a sample of a replica, 'a' or 'b', and when it reaches the shard. Times are in milliseconds.
+type scraped struct {
+	replica     byte
+	t, arrives  int64
+	v           float64
+	asHistogram bool
+}
+
+var staleMarker = math.Float64frombits(value.StaleNaN)
+
+// scrapes returns a replica's samples of a counter over the given seconds. They arrive at once.
+func scrapes(replica byte, from, to, every int64) (list []scraped) {
+	for s := from; s <= to; s += every {
+		list = append(list, scraped{replica: replica, t: s * 1000, arrives: s * 1000, v: float64(s)})
+	}
+	return list
+}
+
+func changed(list []scraped, change func(*scraped)) []scraped {
+	for i := range list {
+		change(&list[i])
+	}
+	return list
+}
+
+func valued(v float64, list []scraped) []scraped { return changed(list, func(s *scraped) { s.v = v }) }
+
+func heldUntil(second int64, list []scraped) []scraped {
+	return changed(list, func(s *scraped) { s.arrives = max(s.arrives, second*1000) })
+}
+
+func offer(sh *storetest.Shard, name string, s scraped) batch.Result {
+	return sh.Write(func(b *batch.Builder) {
+		ref := b.Define(named(name))
+		if b.From(batch.Sender{Replica: uint32(s.replica)}); s.asHistogram {
+			b.Histogram(ref, s.t, nil, &histogram.FloatHistogram{Count: s.v, ZeroCount: s.v, Sum: 1})
+		} else {
+			b.Float(ref, s.t, s.v)
+		}
+	})
+}
+
+func byArrival(lists ...[]scraped) []scraped {
+	all := slices.Concat(lists...)
+	slices.SortStableFunc(all, func(a, b scraped) int { return cmp.Compare(a.arrives, b.arrives) })
+	return all
+}
+
+func storedOf(t *testing.T, sh *storetest.Shard, name string) (out store.Samples) {
+	found, err := sh.Select(nil, []*labels.Matcher{labels.MustNewMatcher(labels.MatchEqual, "__name__", name)}, math.MinInt64, math.MaxInt64)
+	require.NoError(t, err)
+	require.Len(t, found, 1)
+	require.NoError(t, sh.Load(found[0], math.MinInt64, math.MaxInt64, &out))
+	return out
+}
+
+func timesOf(lists ...[]scraped) (ts []int64) {
+	for _, s := range slices.Concat(lists...) {
+		ts = append(ts, s.t)
+	}
+	return ts
+}
+
+func TestWhichReplicaIsStored(t *testing.T) {
+	type runs = [][]scraped
+	a := func(from, to int64) []scraped { return scrapes('a', from, to, 15) }
+	b := func(from, to int64) []scraped { return scrapes('b', from, to, 15) }
+	histograms := func(list []scraped) []scraped { return changed(list, func(s *scraped) { s.asHistogram = true }) }
+	for name, c := range map[string]struct {
+		metric       string
+		sent, stored runs
+	}{
+		"both are well":                 {sent: runs{a(0, 300), b(8, 308)}, stored: runs{a(0, 300)}},
+		"only the standby has it":       {sent: runs{b(8, 98)}, stored: runs{b(8, 98)}},
+		"the same timestamps":           {sent: runs{a(0, 90), b(0, 150)}, stored: runs{a(0, 150)}},
+		"the first to scrape is slower": {sent: runs{heldUntil(4, a(0, 90)), b(2, 92)}, stored: runs{b(2, 2), a(15, 90)}},
+		"the writer dies and returns":   {sent: runs{a(0, 60), a(200, 290), b(8, 293)}, stored: runs{a(0, 60), b(68, 293)}},
+		"histograms":                    {sent: runs{histograms(a(0, 60)), histograms(b(8, 113))}, stored: runs{a(0, 60), b(68, 113)}},
+		"the writer is cut off":         {sent: runs{a(0, 60), heldUntil(200, a(75, 300)), b(8, 293)}, stored: runs{a(0, 60), b(68, 293)}},
+		"the writer restarts quickly":   {sent: runs{a(0, 60), a(82, 142), b(8, 143)}, stored: runs{a(0, 60), b(68, 143)}},
+		"each dies in turn":             {sent: runs{a(0, 60), a(150, 300), b(8, 203)}, stored: runs{a(0, 60), b(68, 203), a(225, 300)}},
+		"a backlog fills a hole":        {sent: runs{a(0, 60), a(210, 300), heldUntil(400, b(8, 293))}, stored: runs{a(0, 60), b(68, 188), a(210, 300)}},
+		"a backlog from before":         {sent: runs{a(300, 390), heldUntil(400, b(7, 382))}, stored: runs{b(7, 292), a(300, 390)}},
+		"one scrape in 5 s is missed": {
+			sent:   runs{scrapes('a', 0, 20, 5), scrapes('a', 30, 50, 5), scrapes('b', 1, 51, 5)},
+			stored: runs{scrapes('a', 0, 20, 5), b(26, 26), scrapes('a', 30, 50, 5)},
+		},
+		"five minutes between scrapes": {
+			sent:   runs{scrapes('a', 0, 1500, 300), scrapes('b', 160, 1660, 300)},
+			stored: runs{a(0, 0), scrapes('b', 160, 1660, 300)},
+		},
+		"the writer loses the target": {sent: runs{a(0, 60), valued(staleMarker, a(75, 75)), a(150, 180), b(8, 188)}, stored: runs{a(0, 60), b(68, 188)}},
+		"the standby loses it":        {sent: runs{a(0, 150), b(8, 53), valued(staleMarker, b(68, 68))}, stored: runs{a(0, 150)}},
+		"the target ends": {
+			sent:   runs{a(0, 60), valued(staleMarker, a(75, 75)), b(8, 68), valued(staleMarker, b(83, 83))},
+			stored: runs{a(0, 60), b(68, 83)},
+		},
+		"up is 1 while either reaches the target": {
+			metric: "up", sent: runs{valued(1, a(0, 60)), valued(0, a(75, 180)), valued(1, b(8, 188))}, stored: runs{a(0, 60), b(68, 188)},
+		},
+		"up is 0 once, if neither does": {metric: "up", sent: runs{valued(0, a(0, 90)), valued(0, b(8, 98))}, stored: runs{a(0, 90)}},
+		"the standby's clock is ahead": {
+			sent:   runs{a(0, 60), changed(b(9, 114), func(s *scraped) { s.v -= 11 })},
+			stored: runs{a(0, 60), b(84, 114)},
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			metric := cmp.Or(c.metric, "m")
+			for _, reopens := range []bool{false, true} {
+				sh := storetest.New(t)
+				for i, s := range byArrival(c.sent...) {
+					offer(sh, metric, s)
+					if offer(sh, metric, s); reopens && i%3 == 0 { // after a resend
+						sh.Reopen()
+					}
+				}
+				require.Equal(t, timesOf(c.stored...), storedOf(t, sh, metric).T)
+			}
+		})
+	}
+}
+
+func TestAPairCarriesOnASeriesThatIsStored(t *testing.T) {
+	sh := storetest.New(t)
+	sh.AppendAll(named("m"), []int64{0, 15_000, 30_000}, []float64{0, 15, 30})
+	for _, s := range byArrival(scrapes('b', 16, 76, 15), scrapes('a', 45, 75, 15)) {
+		offer(sh, "m", s)
+	}
+	require.Equal(t, []int64{0, 15_000, 30_000, 46_000, 61_000, 76_000}, storedOf(t, sh, "m").T)
+}
+
+func TestWhatIsHeldWhenBothEndIsStored(t *testing.T) {
+	sh := storetest.New(t)
+	for _, s := range byArrival(scrapes('a', 0, 30, 15), scrapes('b', 10, 40, 15)) {
+		offer(sh, "m", s)
+	}
+	sh.RetireAll()
+	sh.RetireAll()
+	sh.Reopen()
+	require.Equal(t, []int64{0, 15_000, 30_000, 40_000}, storedOf(t, sh, "m").T)
+	require.Zero(t, sh.Usage().Series)
+}
+
+// Two replicas with Prometheus' batching scrape a counter, a little later than their timestamps say. The writer dies, and returns.
+func TestRandomPairs(t *testing.T) {
+	for seed := range uint64(300) {
+		r, sh := rand.New(rand.NewPCG(seed, 0)), storetest.New(t)
+		every := []int64{1000, 5000, 15_000, 30_000, 60_000}[seed%5]
+		dies, end := 30*every+r.Int64N(every), 90*every
+		phase := map[byte]int64{'a': 0, 'b': 1 + r.Int64N(every-1)}
+		var sent []scraped
+		for _, replica := range []byte("ab") {
+			flush, slow := r.Int64N(5000), r.Int64N(min(every, 4000))
+			for at := phase[replica]; at < end; at += every {
+				s := scraped{replica: replica, t: at, arrives: (at+flush+4999)/5000*5000 - flush, v: float64(at + slow)}
+				if replica == 'b' || s.arrives < dies || at > 60*every {
+					sent = append(sent, s)
+				}
+			}
+		}
+		takeovers, tookOverAt := 0, int64(0)
+		for _, s := range byArrival(sent) {
+			if n := offer(sh, "m", s).Takeovers; n > 0 {
+				takeovers, tookOverAt = takeovers+n, s.arrives
+			}
+		}
+		got, about := storedOf(t, sh, "m"), fmt.Sprintf("seed %d", seed)
+		require.Equal(t, 1, takeovers, about)
+		require.LessOrEqual(t, tookOverAt-dies, 2*every+10_000, about)
+		require.True(t, slices.IsSorted(got.V), "a false reset, %s", about)
+		require.Greater(t, got.T[len(got.T)-1], end-2*every, about)
+		for i := 1; i < len(got.T); i++ {
+			gap := got.T[i] - got.T[i-1]
+			require.True(t, gap >= every/2 && gap <= 2*every, "a gap of %d ms, %s", gap, about)
+		}
+	}
+}

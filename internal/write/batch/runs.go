@@ -1,0 +1,51 @@
+package batch
+
+import (
+	"encoding/binary"
+
+	"harborline.example/tidemark/internal/wire"
+)
+
+// Sender says whose samples follow. The zero value is a sender that is no part of a pair.
+type Sender struct {
+	// Replica is a hash of the name of one replica of a pair, and not 0.
+	Replica uint32
+	// Patient makes a shard answer Overdue where this replica would take over from a silent one.
+	Patient bool
+}
+
+// Run is the samples of one sender: those after the run before it, and below these indexes.
+type Run struct {
+	Sender
+	Floats, Histograms int
+}
+
+// From names the sender of the samples that are added next.
+func (b *Builder) From(s Sender) {
+	if s != b.sender {
+		b.runs.add(b.appendRun(b.runs.data))
+		b.sender = s
+	}
+}
+
+func (b *Builder) appendRun(dst []byte) []byte {
+	dst = wire.AppendBool(binary.AppendUvarint(dst, uint64(b.sender.Replica)), b.sender.Patient)
+	return binary.AppendUvarint(binary.AppendUvarint(dst, uint64(b.floats.n)), uint64(b.histograms.n))
+}
+
+// readRuns checks that the runs cover the given numbers of samples in order.
+func readRuns(r *wire.Reader, floats, histograms int, b *Batch) {
+	var last Run
+	for n := r.Count(); n > 0 && r.Err() == nil; n-- {
+		run := Run{Sender{uint32(r.Uvarint()), r.Bool()}, int(r.Uvarint()), int(r.Uvarint())}
+		if run.Floats < last.Floats || run.Histograms < last.Histograms {
+			r.Failf("runs out of order")
+		}
+		if last = run; b != nil {
+			b.Runs = append(b.Runs, run)
+		}
+	}
+	if last.Floats != floats || last.Histograms != histograms {
+		r.Failf("runs that do not cover the samples")
+	}
+}
