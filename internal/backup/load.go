@@ -28,7 +28,7 @@ const (
 	// What one item weighs, besides textWeight for each byte of its labels, metadata or buckets.
 	seriesWeight, floatWeight, histogramWeight, textWeight = 128, 80, 400, 4
 
-	writePath      = "/api/v1/write"
+	writePath      = "/api/v1/write?replica_label=keep"
 	writeV1        = "application/x-protobuf"
 	writeV2        = writeV1 + ";proto=io.prometheus.write.v2.Request"
 	writtenHeaders = "X-Prometheus-Remote-Write-%s-Written"

@@ -30,15 +30,25 @@ func (b *Batch) Without(refused []bool) ([]byte, *Cut) {
 		*kept = append(*kept, x.Index)
 		return ref, true
 	}
-	for i, f := range b.Floats {
-		if ref, ok := keep(f.Ref, Reject{Index: i, Cause: SeriesLimit}, &c.floats); ok {
-			out.Float(ref, f.T, f.V)
-		}
+	runs, done := b.Runs, Run{}
+	if len(runs) == 0 {
+		runs = []Run{{Floats: len(b.Floats), Histograms: len(b.Histograms)}}
 	}
-	for i, h := range b.Histograms {
-		if ref, ok := keep(h.Ref, Reject{Index: i, Histogram: true, Cause: SeriesLimit}, &c.histograms); ok {
-			out.Histogram(ref, h.T, h.H, h.FH)
+	for _, run := range runs {
+		out.From(run.Sender)
+		for i := done.Floats; i < run.Floats; i++ {
+			f := b.Floats[i]
+			if ref, ok := keep(f.Ref, Reject{Index: i, Cause: SeriesLimit}, &c.floats); ok {
+				out.Float(ref, f.T, f.V)
+			}
 		}
+		for i := done.Histograms; i < run.Histograms; i++ {
+			h := b.Histograms[i]
+			if ref, ok := keep(h.Ref, Reject{Index: i, Histogram: true, Cause: SeriesLimit}, &c.histograms); ok {
+				out.Histogram(ref, h.T, h.H, h.FH)
+			}
+		}
+		done = run
 	}
 	for _, m := range b.Metadata {
 		out.Metadata(m.Name, m.Metadata)
@@ -48,7 +58,7 @@ func (b *Batch) Without(refused []bool) ([]byte, *Cut) {
 
 // Restore turns the result of the entry that was left into that of the whole.
 func (c *Cut) Restore(part Result, limit int64) Result {
-	whole := Result{Refs: slices.Repeat([]Ref{NoRef}, c.wholeDefines), Rejects: c.rejects, Limit: limit}
+	whole := Result{Refs: slices.Repeat([]Ref{NoRef}, c.wholeDefines), Rejects: c.rejects, Limit: limit, Takeovers: part.Takeovers}
 	for i, ref := range part.Refs {
 		whole.Refs[c.defines[i]] = ref
 	}
