@@ -1,12 +1,17 @@
 package e2e
 
 import (
+	"crypto/ecdsa"
+	"crypto/elliptic"
+	"crypto/rand"
+	"crypto/tls"
 	"crypto/x509"
 	"encoding/pem"
 	"net/http"
 	"net/http/httptest"
 	"os"
 	"path/filepath"
+	"regexp"
 	"slices"
 	"strings"
 	"testing"
@@ -71,6 +76,60 @@ func TestTokensAndTLS(t *testing.T) {
 	require.Contains(t, c.Run("query", "1").Err, "certificate")
 	require.Zero(t, c.Run("query", "1", "--tls-ca", cert).Code)
 	require.Equal(t, 2, c.Run("plan", "unfreeze", "--tls-ca", cert).Code)
+}
+
+func TestTokensAndTheCertificateChangeWithoutARestart(t *testing.T) {
+	rig.Parallel(t)
+	cert, key, trusting := certificate(t)
+	tokens := filepath.Join(t.TempDir(), "tokens")
+	put := func(path, text string) { require.NoError(t, os.WriteFile(path, []byte(text), 0o600)) }
+	put(tokens, "write old\n")
+	c := rig.Up(t, t.TempDir(), "--nodes", "1", "--shards", "4", "--tls-cert", cert, "--tls-key", key, "--token-file", tokens, "--read-token", "reader")
+	c.URL, c.HTTP = "https://"+c.Up.HTTP, trusting
+	write := func(token string) int {
+		c.Token = token
+		return c.TryWrite(tick("rotated", rig.Now(1))...).Code
+	}
+	broken := func() int {
+		c.Token = "reader"
+		return len(regexp.MustCompile(`(?m)^tidemark_credentials_broken.* 1$`).FindAll([]byte(c.Get("/metrics").Body), -1))
+	}
+	served := func() []byte {
+		conn, err := tls.Dial("tcp", c.Up.HTTP, &tls.Config{InsecureSkipVerify: true})
+		require.NoError(t, err)
+		defer conn.Close()
+		return conn.ConnectionState().PeerCertificates[0].Raw
+	}
+	require.Equal(t, http.StatusUnauthorized, write("new"))
+	put(tokens, "# both\nwrite old\n\nwrite new")
+	require.Equal(t, []int{http.StatusNoContent, http.StatusNoContent}, []int{write("new"), write("old")}, "a new token works at once")
+	put(tokens, "write new\n")
+	rig.Until(t, "the old token is refused", func() bool { return write("old") == http.StatusUnauthorized })
+
+	private, err := ecdsa.GenerateKey(elliptic.P256(), rand.Reader)
+	require.NoError(t, err)
+	renewed, err := x509.CreateCertificate(rand.Reader, new(x509.Certificate), new(x509.Certificate), private.Public(), private)
+	require.NoError(t, err)
+	first := served()
+	put(tokens, "")
+	put(cert, string(pem.EncodeToMemory(&pem.Block{Type: "CERTIFICATE", Bytes: renewed})))
+	rig.Until(t, "both are reported", func() bool { return broken() == 2 })
+	require.Equal(t, []int{http.StatusNoContent, http.StatusUnauthorized}, []int{write("new"), write("")})
+	require.Equal(t, first, served(), "the key does not fit the new certificate yet")
+
+	der, err := x509.MarshalPKCS8PrivateKey(private)
+	require.NoError(t, err)
+	put(key, string(pem.EncodeToMemory(&pem.Block{Type: "PRIVATE KEY", Bytes: der})))
+	put(tokens, "write new\n")
+	rig.Until(t, "the new certificate is served", func() bool { return slices.Equal(renewed, served()) })
+	c.HTTP = &http.Client{Transport: &http.Transport{TLSClientConfig: &tls.Config{InsecureSkipVerify: true}}}
+	rig.Until(t, "nothing is broken", func() bool { return broken() == 0 })
+
+	put(tokens, "write new\nwirte hush\n")
+	out := rig.Run(t, "gateway", "--data", t.TempDir(), "--token-file", tokens)
+	require.Equal(t, 2, out.Code)
+	require.Contains(t, out.Err, "line 2")
+	require.NotContains(t, out.Err, "hush")
 }
 
 func TestStrangersCannotJoin(t *testing.T) {

@@ -3,9 +3,12 @@ package api
 import (
 	"crypto/sha256"
 	"crypto/subtle"
+	"errors"
+	"fmt"
 	"net"
 	"net/http"
 	"net/url"
+	"slices"
 	"strings"
 )
 
@@ -22,25 +25,47 @@ const (
 
 func (s Scope) String() string { return [...]string{"public", "read", "write", "admin"}[s] }
 
-// Tokens are the secrets of the scopes. Read and Write open only their own, and
-// Admin opens all. If none is set, every scope is open; otherwise a scope whose
-// token is empty is closed to all but Admin.
-type Tokens struct{ Read, Write, Admin string }
+// Tokens are the secrets of the scopes. Read and Write open only their own, and Admin opens all. Each scope may have
+// several, so that one can replace another while both work.
+type Tokens map[Scope][]string
+
+// ParseTokens reads lines of a scope's name and a token. Its errors quote nothing, since any word may be a secret.
+func ParseTokens(text string) (Tokens, error) {
+	tokens := Tokens{}
+	for i, line := range strings.Split(text, "\n") {
+		words := strings.Fields(line)
+		if len(words) == 0 || strings.HasPrefix(words[0], "#") {
+			continue
+		}
+		scope := map[string]Scope{"read": Read, "write": Write, "admin": Admin}[words[0]]
+		if scope == Public || len(words) != 2 {
+			return nil, fmt.Errorf("line %d is not read, write or admin and then one token", i+1)
+		}
+		tokens[scope] = append(tokens[scope], words[1])
+	}
+	if len(tokens) == 0 {
+		return nil, errors.New("it holds no token")
+	}
+	return tokens, nil
+}
+
+// Scopes returns those that have the token. It compares digests, so its time tells nothing of a token's bytes.
+func (t Tokens) Scopes(token string) (scopes []Scope) {
+	got := sha256.Sum256([]byte(token))
+	for scope, held := range t {
+		for _, one := range held {
+			if want := sha256.Sum256([]byte(one)); subtle.ConstantTimeCompare(got[:], want[:]) == 1 && one != "" {
+				scopes = append(scopes, scope)
+			}
+		}
+	}
+	return scopes
+}
 
 // guard decides who may use a route.
 type guard struct {
-	digests map[Scope][sha256.Size]byte
+	scopes  func(token string) []Scope
 	origins http.CrossOriginProtection
-}
-
-func newGuard(t Tokens) *guard {
-	g := &guard{digests: map[Scope][sha256.Size]byte{}}
-	for scope, token := range map[Scope]string{Read: t.Read, Write: t.Write, Admin: t.Admin} {
-		if token != "" {
-			g.digests[scope] = sha256.Sum256([]byte(token))
-		}
-	}
-	return g
 }
 
 // admit reports whether r may go on. If not, it has answered.
@@ -60,26 +85,15 @@ func (g *guard) admit(w http.ResponseWriter, r *http.Request, scope Scope) bool 
 	if scope == Public {
 		return true
 	}
-	if len(g.digests) == 0 {
+	if g.scopes == nil {
 		return scope == Read || !rebound(r) || forbid("without tokens, a browser must address this route by IP address or as localhost")
 	}
-	known, allowed := g.check(tokenOf(r), scope)
-	if !known {
+	held := g.scopes(tokenOf(r))
+	if len(held) == 0 {
 		w.Header().Set("WWW-Authenticate", `Basic realm="Tidemark", charset="UTF-8"`)
 		return deny(failure{http.StatusUnauthorized, "unauthorized", "send the " + scope.String() + " token, as a bearer token or as the password of basic auth"})
 	}
-	return allowed || forbid("this route needs the "+scope.String()+" token")
-}
-
-// check compares digests, so its time tells nothing of a token's bytes or length.
-func (g *guard) check(token string, scope Scope) (known, allowed bool) {
-	got := sha256.Sum256([]byte(token))
-	for held, want := range g.digests {
-		if subtle.ConstantTimeCompare(got[:], want[:]) == 1 {
-			known, allowed = true, allowed || held == scope || held == Admin
-		}
-	}
-	return known, allowed
+	return slices.Contains(held, scope) || slices.Contains(held, Admin) || forbid("this route needs the "+scope.String()+" token")
 }
 
 func tokenOf(r *http.Request) string {

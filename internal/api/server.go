@@ -52,8 +52,9 @@ type Config struct {
 	Writer *route.Writer // needs an Engine too, to take writes from pairs
 	Engine Engine
 	// Ready is a condition for /-/ready, besides those of Writer and Engine.
-	Ready  func(context.Context) error
-	Tokens Tokens
+	Ready func(context.Context) error
+	// Scopes returns those that a token opens. If it is nil, every route is open.
+	Scopes func(token string) []Scope
 	// Version and Revision are Tidemark's own, for the build information.
 	Version, Revision string
 	// SlowQuery is the duration from which a query is logged; 1 s by default.
@@ -93,7 +94,7 @@ func New(cfg Config) *Server {
 		cfg.Gatherer, _ = cfg.Registerer.(prometheus.Gatherer)
 	}
 	s := &Server{
-		cfg: cfg, mux: http.NewServeMux(), guard: newGuard(cfg.Tokens), parser: parser.NewParser(parser.Options{}),
+		cfg: cfg, mux: http.NewServeMux(), guard: &guard{scopes: cfg.Scopes}, parser: parser.NewParser(parser.Options{}),
 		slowLog: newSampledLog(cfg.Logger), writeLog: newSampledLog(cfg.Logger),
 		requests: promauto.With(cfg.Registerer).NewCounterVec(prometheus.CounterOpts{
 			Name: "tidemark_http_requests_total", Help: "Reads and writes answered.",

@@ -22,17 +22,21 @@ type accessFlags struct {
 	ReadToken  string `group:"Security" help:"Opens queries, status and /metrics. Once any token is set, every route but the health checks needs one."`
 	WriteToken string `group:"Security" help:"Opens writes."`
 	AdminToken string `group:"Security" help:"Opens everything, including plan commands and profiling."`
+	TokenFile  string `group:"Security" type:"existingfile" placeholder:"FILE" help:"More tokens, one a line after read, write or admin. A role may have several, and changes need no restart."`
 	NoAuth     bool   `group:"Security" help:"Serve HTTP off loopback without tokens: anyone who reaches the port may read, write and administer."`
-	TLSCert    string `group:"Security" name:"tls-cert" type:"existingfile" placeholder:"FILE" help:"Serve HTTPS with this PEM certificate."`
+	TLSCert    string `group:"Security" name:"tls-cert" type:"existingfile" placeholder:"FILE" help:"Serve HTTPS with this PEM certificate. Changes need no restart."`
 	TLSKey     string `group:"Security" name:"tls-key" type:"existingfile" placeholder:"FILE" help:"The certificate's PEM key."`
 	Secret     string `group:"Security" help:"The cluster secret, from which members authenticate and encrypt their traffic. Required off loopback. Prefer the environment, which other users cannot see."`
 }
 
 func (a accessFlags) http(listen string) process.HTTPConfig {
-	return process.HTTPConfig{
-		Listen: listen, Tokens: api.Tokens{Read: a.ReadToken, Write: a.WriteToken, Admin: a.AdminToken},
-		NoAuth: a.NoAuth, TLSCert: a.TLSCert, TLSKey: a.TLSKey,
+	tokens := api.Tokens{}
+	for scope, token := range map[api.Scope]string{api.Read: a.ReadToken, api.Write: a.WriteToken, api.Admin: a.AdminToken} {
+		if token != "" {
+			tokens[scope] = []string{token}
+		}
 	}
+	return process.HTTPConfig{Listen: listen, Tokens: tokens, TokenFile: a.TokenFile, NoAuth: a.NoAuth, TLSCert: a.TLSCert, TLSKey: a.TLSKey}
 }
 
 // memberFlags are those of every role. The defaults in ${} are the role's own.

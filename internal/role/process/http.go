@@ -29,7 +29,8 @@ type Farewell struct {
 type HTTPConfig struct {
 	Listen          string
 	Tokens          api.Tokens
-	NoAuth          bool // lets it listen off loopback without tokens
+	TokenFile       string // has more tokens, which may change
+	NoAuth          bool   // lets it listen off loopback without tokens
 	TLSCert, TLSKey string
 }
 
@@ -38,47 +39,66 @@ func (h HTTPConfig) Validate() error {
 	if _, _, err := net.SplitHostPort(h.Listen); err != nil {
 		return fmt.Errorf("--listen: %w", err)
 	}
-	switch open := h.Tokens == (api.Tokens{}); {
+	switch open := !h.guarded(); {
 	case open && !h.NoAuth && !rpc.IsLoopback(h.Listen):
-		return fmt.Errorf("%s is not a loopback address, so set --read-token, --write-token or --admin-token (or --no-auth, to let anyone in)", h.Listen)
+		return fmt.Errorf("%s is not a loopback address, so set --token-file, --read-token, --write-token or --admin-token (or --no-auth, to let anyone in)", h.Listen)
 	case !open && h.NoAuth:
 		return errors.New("--no-auth contradicts the tokens")
 	case (h.TLSCert == "") != (h.TLSKey == ""):
 		return errors.New("--tls-cert and --tls-key go together")
 	}
-	_, err := h.tlsConfig()
+	_, _, err := h.readFiles()
 	return err
 }
 
-// tlsConfig returns nil for plain HTTP.
-func (h HTTPConfig) tlsConfig() (*tls.Config, error) {
-	if h.TLSCert == "" {
-		return nil, nil
+func (h HTTPConfig) guarded() bool { return len(h.Tokens) > 0 || h.TokenFile != "" }
+
+// readFiles returns nil for what is not set.
+func (h HTTPConfig) readFiles() (tokens *watched[api.Tokens], cert *watched[tls.Certificate], err error) {
+	if h.TokenFile != "" {
+		tokens, err = newWatched("--token-file", func(texts []string) (api.Tokens, error) { return api.ParseTokens(texts[0]) }, h.TokenFile)
 	}
-	cert, err := tls.LoadX509KeyPair(h.TLSCert, h.TLSKey)
-	if err != nil {
-		return nil, fmt.Errorf("--tls-cert and --tls-key: %w", err)
+	if h.TLSCert != "" && err == nil {
+		cert, err = newWatched("--tls-cert and --tls-key", func(texts []string) (tls.Certificate, error) {
+			return tls.X509KeyPair([]byte(texts[0]), []byte(texts[1]))
+		}, h.TLSCert, h.TLSKey)
 	}
-	return &tls.Config{Certificates: []tls.Certificate{cert}, MinVersion: tls.VersionTLS12}, nil
+	return tokens, cert, err
 }
 
-func (h HTTPConfig) listen() (net.Listener, error) {
-	if err := h.Validate(); err != nil {
-		return nil, err
+func (p *Process) listen() (err error) {
+	if err = p.HTTP.Validate(); err != nil {
+		return err
 	}
-	secure, err := h.tlsConfig()
-	switch {
-	case err != nil:
-		return nil, err
-	case secure == nil:
-		return net.Listen("tcp", h.Listen)
+	if p.tokens, p.cert, err = p.HTTP.readFiles(); err != nil {
+		return err
 	}
-	return tls.Listen("tcp", h.Listen, secure)
+	if p.listener, err = net.Listen("tcp", p.HTTP.Listen); err == nil && p.cert != nil {
+		p.listener = tls.NewListener(p.listener, &tls.Config{
+			GetCertificate: func(*tls.ClientHelloInfo) (*tls.Certificate, error) { return p.cert.value.Load(), nil }, MinVersion: tls.VersionTLS12,
+		})
+	}
+	return err
+}
+
+// scopes looks into the token file itself before it calls a token unknown, because a sender drops the batch that gets a 401.
+func (p *Process) scopes(token string) []api.Scope {
+	scopes := p.HTTP.Tokens.Scopes(token)
+	if p.tokens == nil {
+		return scopes
+	}
+	if scopes = append(scopes, p.tokens.value.Load().Scopes(token)...); len(scopes) > 0 || token == "" {
+		return scopes
+	}
+	latest, _ := p.tokens.parseFiles(p.tokens.read()) // A broken file has no tokens, and watch reports it.
+	return latest.Scopes(token)
 }
 
 // API returns the HTTP handler, given the part of its settings that is the role's own.
 func (p *Process) API(cfg api.Config) *api.Server {
-	cfg.Tokens, cfg.Logger, cfg.Registerer = p.HTTP.Tokens, p.Logger, p.Registry
+	if cfg.Logger, cfg.Registerer = p.Logger, p.Registry; p.HTTP.guarded() {
+		cfg.Scopes = p.scopes
+	}
 	cfg.Version, cfg.Revision = Build()
 	ready := cfg.Ready
 	cfg.Ready = func(ctx context.Context) error {
@@ -102,6 +122,10 @@ type Mortal interface {
 func (p *Process) Serve(ctx context.Context, handler *api.Server, part Mortal) error {
 	server, failed := handler.HTTPServer(), make(chan error, 1)
 	go func() { failed <- server.Serve(p.listener) }()
+	watching, stop := context.WithCancel(context.WithoutCancel(ctx))
+	defer stop()
+	go p.tokens.watch(watching, p.Logger, p.Registry)
+	go p.cert.watch(watching, p.Logger, p.Registry)
 	p.Logger.Info("started", "role", p.Self.Role, "http", p.Self.HTTP, "cluster_address", p.Self.Address, "data", p.Dir)
 	var err error
 	select {

@@ -5,6 +5,7 @@ package process
 import (
 	"cmp"
 	"context"
+	"crypto/tls"
 	"errors"
 	"fmt"
 	"io/fs"
@@ -22,6 +23,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus/collectors"
 	"github.com/prometheus/prometheus/tsdb/fileutil"
 
+	"harborline.example/tidemark/internal/api"
 	"harborline.example/tidemark/internal/cluster"
 	"harborline.example/tidemark/internal/cluster/member"
 	"harborline.example/tidemark/internal/rpc"
@@ -59,6 +61,8 @@ type Process struct {
 
 	stopping atomic.Bool
 	listener net.Listener
+	tokens   *watched[api.Tokens]
+	cert     *watched[tls.Certificate]
 	closers  []func() error
 }
 
@@ -92,7 +96,7 @@ func Open(role cluster.Role, cfg Config) (_ *Process, err error) {
 	if p.Security, err = cfg.security(); err != nil {
 		return nil, err
 	}
-	if p.listener, err = cfg.HTTP.listen(); err != nil {
+	if err = p.listen(); err != nil {
 		return nil, err
 	}
 	p.Defer(func() error { p.listener.Close(); return nil }) // Serve has closed it already, if it ran
