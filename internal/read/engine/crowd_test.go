@@ -58,7 +58,10 @@ func TestAGatewayShortOfCPURefusesOnlyNewExactReads(t *testing.T) {
 	require.Equal(t, engine.PathSummary, before.Trace.Path, "the exact path is full, and a summary answers a new text")
 
 	w.plan.Store(plan.Empty())
-	time.AfterFunc(3*time.Second, release) // longer than any other exact read waits
+	for i := range 4096 { // enough to make the overload last at once
+		flood.Go(func() { _, _ = e.Query(stuck, lastHour(fmt.Sprintf(`min(g{flood="%d"})`, i), noon)) })
+	}
+	time.AfterFunc(5*time.Second, release) // longer than any other exact read waits
 	after, err := e.Query(t.Context(), panel)
 	require.NoError(t, err, "a query that a plan change displaced waits")
 	require.Equal(t, engine.PathExact, after.Trace.Path)
