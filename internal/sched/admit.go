@@ -1,0 +1,256 @@
+package sched
+
+import (
+	"context"
+	"hash/maphash"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	lru "github.com/hashicorp/golang-lru/v2"
+
+	"harborline.example/tidemark/internal/fault"
+)
+
+// These follow from what users wait for, and not from any machine.
+const (
+	// Nothing is refused until a query would wait for hopeless, which is two thirds of Grafana's timeout. Then a flood is on, until
+	// nothing has been refused for settle. In a flood a query may wait for longWait, and less, down to shortWait, the more of the
+	// flood is of its own selectors and dashboard.
+	hopeless            = 20 * time.Second
+	longWait, shortWait = time.Second, time.Second / 4
+	// settle is also how long after its first sight a query can become established. It is Grafana's shortest refresh.
+	settle = 5 * time.Second
+
+	// No dashboard has manyPanels, and no site opens manyTexts new panels in a second. Texts that come faster are a storm's,
+	// and stay so for stormMemory.
+	manyPanels, manyTexts = 100, 1000
+	stormMemory           = 5 * time.Minute
+)
+
+// Calm is the backlog below which no query is refused.
+const Calm = shortWait
+
+// A History is what an Admission knows of one text or dashboard. Its keeper must not change it. The zero value is a stranger's.
+type History struct {
+	first, stormed atomic.Int64 // on the Admission's clock, or 0
+	cost           atomic.Int64
+	established    atomic.Bool
+	texts          rate // of a dashboard: those seen for the first time
+}
+
+// A Query is what Admit needs to know.
+type Query struct {
+	History   *History // of its text
+	Shape     uint64   // equal for queries that should cost about the same
+	Dashboard string
+	Rule      bool // its sender says so
+	Instant   bool
+	Displaced bool // a plan change or a restart has taken its summary, so it is never refused
+	// Delay returns the most that so much work of a class would be held up on any node that the query needs.
+	Delay func(class Class, work time.Duration) time.Duration
+}
+
+// Admission decides which queries a gateway takes on. It is safe for concurrent use.
+type Admission struct {
+	cores   *Cores
+	maxOpen int64
+	epoch   time.Time
+	seed    maphash.Seed
+
+	dashboards *lru.Cache[string, *History]
+	costs      [1 << 14]atomic.Int64 // of a text's first run, by shape
+	usualCost  atomic.Int64          // of all those
+	texts      rate
+	stormed    atomic.Int64
+	open       atomic.Int64 // fresh queries
+	floodUntil [Queries]atomic.Int64
+	demand     demand
+}
+
+// NewAdmission returns one for a gateway that has memory for maxOpen waiting queries.
+func NewAdmission(cores *Cores, maxOpen int) *Admission {
+	dashboards, _ := lru.New[string, *History](1 << 16) // It fails only for a size below 1.
+	return &Admission{cores: cores, maxOpen: int64(maxOpen), epoch: time.Now().Add(-time.Hour), seed: maphash.MakeSeed(), dashboards: dashboards}
+}
+
+func (a *Admission) now() time.Duration { return time.Since(a.epoch) }
+
+func (a *Admission) dashboard(name string) *History {
+	h, ok := a.dashboards.Get(name)
+	if !ok {
+		h = new(History)
+		a.dashboards.Add(name, h)
+	}
+	return h
+}
+
+// Meet starts the History of a text that has none.
+func (a *Admission) Meet(dashboard string) *History {
+	h, now := new(History), a.now()
+	if a.dashboard(dashboard).texts.add(now) > manyPanels || a.texts.add(now) > manyTexts {
+		h.stormed.Store(int64(now))
+		a.stormed.Store(int64(now))
+	}
+	return h
+}
+
+// OfStorm reports whether a text came with a storm lately.
+func (a *Admission) OfStorm(h *History) bool { return a.lately(&h.stormed) }
+
+// Stormy reports whether any text did.
+func (a *Admission) Stormy() bool { return a.lately(&a.stormed) }
+
+func (a *Admission) lately(at *atomic.Int64) bool {
+	return a.now()-time.Duration(at.Load()) < stormMemory
+}
+
+// A Ticket is an admitted query's. Its holder must call Done.
+type Ticket struct {
+	Class Class
+	a     *Admission
+	text  *History
+	shape *atomic.Int64
+}
+
+// Admit returns when a query may begin, or refuses it at once. The Ticket has the query's class either way.
+func (a *Admission) Admit(ctx context.Context, q Query) (Ticket, error) {
+	t := Ticket{a: a, text: q.History, shape: &a.costs[q.Shape%uint64(len(a.costs))]}
+	now, known := a.now(), []*History{q.History, nil}[:1]
+	if q.Dashboard != "" {
+		known = append(known, a.dashboard(q.Dashboard))
+	}
+	t.Class = a.classOf(q, known)
+	cost := t.cost()
+	here, there := a.cores.PressureOf(t.Class).Delay(cost), q.Delay(t.Class, cost)
+	if err := a.judge(q, t.Class, cost, here, there, now); err != nil {
+		return t, err
+	}
+	for _, h := range known {
+		h.first.CompareAndSwap(0, int64(now))
+		if !h.established.Load() && now-time.Duration(h.first.Load()) >= settle && a.isCalm(q, now) {
+			h.established.Store(true)
+		}
+	}
+	if t.Class != Fresh {
+		return t, nil
+	}
+	// What has begun cannot be held back in Go, so a fresh query begins only when the gateway has nothing else to do.
+	a.open.Add(1)
+	w := a.cores.Begin(Fresh)
+	defer w.End()
+	err := w.Wait(ctx)
+	if err != nil {
+		a.open.Add(-1)
+	}
+	return t, err
+}
+
+// classOf takes an instant that keeps coming from no dashboard for a rule, since vmalert does not say who it is.
+func (a *Admission) classOf(q Query, known []*History) Class {
+	established := q.History.established.Load() || known[len(known)-1].established.Load()
+	switch {
+	case q.Rule:
+		return Rule
+	case !established || a.OfStorm(q.History):
+		return Fresh
+	case q.Instant && q.Dashboard == "":
+		return Rule
+	}
+	return Established
+}
+
+// isCalm reports whether there is room for more where a query runs. So what comes with a flood stays fresh while that lasts.
+func (a *Admission) isCalm(q Query, now time.Duration) bool {
+	return int64(now) >= a.floodUntil[Fresh].Load() && max(a.cores.PressureOf(Fresh).Backlog, q.Delay(Fresh, hopeless)) <= Calm
+}
+
+func (a *Admission) judge(q Query, class Class, cost, here, there, now time.Duration) error {
+	until, delay := &a.floodUntil[class], max(here, there)
+	full := class == Fresh && a.open.Load() >= a.maxOpen
+	if delay > hopeless || full {
+		until.Store(int64(now + settle))
+	}
+	if int64(now) >= until.Load() || q.Displaced {
+		return nil
+	}
+	part := a.demand.add(now, float64(cost), q.Shape, maphash.String(a.seed, q.Dashboard))
+	limit := longWait - time.Duration(part*float64(longWait-shortWait))
+	if delay <= limit && (!full || !a.OfStorm(q.History)) {
+		return nil
+	}
+	until.Store(int64(now + settle))
+	const first = "rules and established dashboards go first; retry in a few seconds"
+	switch delay = delay.Round(time.Millisecond); {
+	case max(here, there) <= limit:
+		return fault.Refused("this gateway is overloaded with new queries, of which %d are waiting; %s", a.open.Load(), first)
+	case here > there:
+		return fault.Refused("this gateway is overloaded, and the query would wait %v for a core; %s", delay, first)
+	}
+	return fault.Refused("the nodes that hold this data are overloaded, and the query would wait %v for a core; %s", delay, first)
+}
+
+// cost guesses the work on the query's busiest node: from its text's last run, or its shape's, or that of all new texts.
+func (t Ticket) cost() time.Duration {
+	for _, known := range [...]*atomic.Int64{&t.text.cost, t.shape, &t.a.usualCost} {
+		if cost := known.Load(); cost > 0 {
+			return max(time.Duration(cost), t.Class.Turn())
+		}
+	}
+	return t.Class.Turn()
+}
+
+// Done takes the work that the query cost its busiest node, or 0 if that is not known.
+func (t Ticket) Done(cost time.Duration) {
+	if t.Class == Fresh {
+		t.a.open.Add(-1)
+	}
+	if cost > 0 && t.text.cost.Swap(int64(cost)) == 0 {
+		t.shape.Store(int64(cost))
+		t.a.usualCost.Add((int64(cost) - t.a.usualCost.Load()) / 16)
+	}
+}
+
+// A rate counts events by the second. Racing calls may lose a few.
+type rate struct{ second, last, count atomic.Int64 }
+
+// add counts one, and returns the number in this second or in the last, whichever is greater.
+func (r *rate) add(now time.Duration) int64 {
+	at := int64(now / time.Second)
+	if was := r.second.Load(); at > was && r.second.CompareAndSwap(was, at) {
+		if r.last.Store(r.count.Swap(0)); at > was+1 {
+			r.last.Store(0)
+		}
+	}
+	return max(r.count.Add(1), r.last.Load())
+}
+
+// demand is the work that a flood has asked for lately, by the hashes of shapes and of dashboards. It halves every second.
+type demand struct {
+	mu     sync.Mutex
+	second time.Duration
+	all    float64
+	by     [2][1 << 12]float64
+}
+
+// add counts a query, and returns the part of all demand that is like it, from 0 to 1.
+func (d *demand) add(now time.Duration, cost float64, shape, dashboard uint64) (part float64) {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	if passed := now/time.Second - d.second; passed > 0 {
+		fade := 1 / float64(uint64(1)<<min(passed, 62))
+		d.second, d.all = d.second+passed, d.all*fade
+		for i := range d.by {
+			for k := range d.by[i] {
+				d.by[i][k] *= fade
+			}
+		}
+	}
+	d.all += cost
+	for i, hash := range [...]uint64{shape, dashboard} {
+		own := &d.by[i][hash%uint64(len(d.by[i]))]
+		*own += cost
+		part += *own / d.all / 2
+	}
+	return part
+}

@@ -1,0 +1,170 @@
+package sched
+
+import (
+	"container/heap"
+	"math"
+	"runtime"
+	"sync"
+	"time"
+
+	"harborline.example/tidemark/internal/yield"
+)
+
+// paceSpan is the busy time over which a class' pace is averaged.
+const paceSpan = time.Second
+
+// Cores gives turns to Workers, to as many at a time as there are cores. It is safe for concurrent use. A nil Cores lets
+// everything run at once.
+type Cores struct {
+	count func() int
+	yield func()
+
+	mu      sync.Mutex
+	running int
+	clock   time.Duration // the share of the class that was served last
+	queues  [classes]queue
+}
+
+// Process returns the Cores of this process. Their number follows GOMAXPROCS, and so a container's limit.
+var Process = sync.OnceValue(func() *Cores {
+	return &Cores{count: func() int { return runtime.GOMAXPROCS(0) }, yield: yield.Now}
+})
+
+// New returns so many Cores, for what is not the process' own. They give way to nothing else.
+func New(count int) *Cores { return &Cores{count: func() int { return count }, yield: func() {}} }
+
+// Count returns the number of cores.
+func (c *Cores) Count() int {
+	if c == nil {
+		return runtime.GOMAXPROCS(0)
+	}
+	return c.count()
+}
+
+// A queue is one class. Its jobs run in the order in which they would end if they all shared the cores equally. So none ends
+// later than it would then, and few are under way at a time, each with its memory.
+type queue struct {
+	waiting waiters
+	share   time.Duration // work done over weight; the class with the least goes next
+	served  time.Duration // the work that each job would have had by equal shares, since the start
+	jobs    int
+	left    time.Duration // of all the jobs' work
+	worked  time.Duration
+
+	// The pace is done over busy. Both are in seconds, and fade.
+	done, busy float64
+	noted      time.Time
+}
+
+// note brings the pace up to date. A class that has been idle is expected to get all the cores.
+func (q *queue) note(now time.Time, cores int) {
+	passed := now.Sub(q.noted).Seconds()
+	fade := math.Exp(-passed / paceSpan.Seconds())
+	gained := (1 - fade) * paceSpan.Seconds()
+	q.done, q.busy, q.noted = q.done*fade, q.busy*fade+gained, now
+	if q.jobs == 0 {
+		q.done += gained * float64(cores)
+	}
+}
+
+func (q *queue) pressure() Pressure {
+	if len(q.waiting) == 0 {
+		return Pressure{}
+	}
+	slowness := q.busy / max(q.done, 1e-3)
+	return Pressure{Backlog: time.Duration(float64(q.left) * slowness), Stretch: float64(q.jobs) * slowness}
+}
+
+// Pressure returns that of each class of queries.
+func (c *Cores) Pressure() (all [Queries]Pressure) {
+	for class := range all {
+		all[class] = c.PressureOf(Class(class))
+	}
+	return all
+}
+
+// PressureOf returns that of one class.
+func (c *Cores) PressureOf(class Class) Pressure {
+	if c == nil {
+		return Pressure{}
+	}
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	q := &c.queues[class]
+	if len(q.waiting) > 0 {
+		q.note(time.Now(), c.count())
+	}
+	return q.pressure()
+}
+
+// Free returns how many cores no worker has.
+func (c *Cores) Free() int {
+	if c == nil {
+		return runtime.GOMAXPROCS(0)
+	}
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	return c.count() - c.running
+}
+
+// chargeLocked counts one turn of a class.
+func (c *Cores) chargeLocked(class Class, worked time.Duration) {
+	q, weight := &c.queues[class], traits[class].weight
+	if class == WarmUp && c.queues[Fresh].pressure().Backlog > shortWait {
+		weight = traits[Upkeep].weight // It is the cure for that backlog.
+	}
+	q.share, q.served = q.share+worked/weight, q.served+worked/time.Duration(max(q.jobs, 1))
+	q.done, q.worked = q.done+worked.Seconds(), q.worked+worked
+}
+
+func (c *Cores) enqueueLocked(w *Worker) {
+	q := &c.queues[w.job.class]
+	if len(q.waiting) == 0 {
+		q.share = max(q.share, c.clock) // Time without work earns no claim.
+	}
+	heap.Push(&q.waiting, w)
+}
+
+func (c *Cores) dispatchLocked(cores int) {
+	for c.running < cores {
+		var next *queue
+		for i := range c.queues {
+			if q := &c.queues[i]; len(q.waiting) > 0 && (next == nil || q.share < next.share) {
+				next = q
+			}
+		}
+		if next == nil {
+			return
+		}
+		w := heap.Pop(&next.waiting).(*Worker)
+		c.clock, c.running, w.running = max(c.clock, next.share), c.running+1, true
+		w.granted <- struct{}{}
+	}
+}
+
+// waiters is a heap of the workers that want a core, by their jobs' ends.
+type waiters []*Worker
+
+func (ws waiters) Len() int { return len(ws) }
+
+func (ws waiters) Less(i, j int) bool {
+	a, b := ws[i], ws[j]
+	return a.end < b.end || a.end == b.end && a.job.began.Before(b.job.began)
+}
+
+func (ws waiters) Swap(i, j int) {
+	ws[i], ws[j] = ws[j], ws[i]
+	ws[i].index, ws[j].index = i, j
+}
+
+func (ws *waiters) Push(x any) {
+	x.(*Worker).index = len(*ws)
+	*ws = append(*ws, x.(*Worker))
+}
+
+func (ws *waiters) Pop() any {
+	last := len(*ws) - 1
+	w := (*ws)[last]
+	(*ws)[last], *ws = nil, (*ws)[:last]
+	return w
+}

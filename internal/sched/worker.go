@@ -1,0 +1,157 @@
+package sched
+
+import (
+	"container/heap"
+	"context"
+	"sync/atomic"
+	"time"
+)
+
+// A job is the work of some Workers, which have one fair share between them.
+type job struct {
+	cores *Cores
+	class Class
+	began time.Time
+
+	worked, expected atomic.Int64 // nanoseconds so far, and in all
+
+	// These are guarded by the lock of cores.
+	workers int           // that are running or waiting
+	start   time.Duration // the queue's served when it joined, less what it had worked by then
+	left    time.Duration // as counted in the queue
+}
+
+// A Worker is one goroutine's part in a job. It must call End when it is done and before it blocks, and may go on afterwards.
+// It must hold no lock that other work needs while it waits for a turn.
+type Worker struct {
+	job    *job
+	since  time.Time // the start of this turn; zero after End
+	waited time.Duration
+	joined bool
+
+	// These are guarded by the lock of cores.
+	running bool
+	end     time.Duration
+	index   int
+	granted chan struct{}
+}
+
+// Begin starts a job, on the caller's goroutine. Its first turn is not queued, so small work takes no lock.
+func (c *Cores) Begin(class Class) *Worker {
+	now := time.Now()
+	return &Worker{job: &job{cores: c, class: class, began: now}, since: now}
+}
+
+// Helper returns another worker of the same job, which must begin with Wait.
+func (w *Worker) Helper() *Worker { return &Worker{job: w.job} }
+
+// Expect says how much work the job has left. Without it, a job counts as one that may end in any turn.
+func (w *Worker) Expect(left time.Duration) { w.job.expected.Store(int64(w.Worked() + left)) }
+
+// Worked returns the time that the job's workers have run, this one's present turn included.
+func (w *Worker) Worked() time.Duration { return time.Duration(w.job.worked.Load()) + w.turn() }
+
+// Waited returns how long this worker has waited for turns.
+func (w *Worker) Waited() time.Duration { return w.waited }
+
+func (w *Worker) turn() time.Duration {
+	if w.since.IsZero() {
+		return 0
+	}
+	return time.Since(w.since)
+}
+
+// Due reports whether the worker has used up its turn, or has none.
+func (w *Worker) Due() bool { return w.since.IsZero() || w.turn() >= w.job.class.Turn() }
+
+// Pause is Wait if that is due. It costs a look at the clock otherwise.
+func (w *Worker) Pause(ctx context.Context) error {
+	if !w.Due() {
+		return nil
+	}
+	return w.Wait(ctx)
+}
+
+// Wait ends the worker's turn, and returns when it has the next and all else that was ready has run. It fails only if it
+// has to queue and ctx ends, and has then called End.
+func (w *Worker) Wait(ctx context.Context) error {
+	c, worked, asked := w.job.cores, w.turn(), time.Now()
+	w.job.worked.Add(int64(worked))
+	if w.since = asked; c == nil {
+		return nil
+	}
+	if w.granted == nil {
+		w.granted = make(chan struct{}, 1)
+	}
+	cores := c.count()
+	c.mu.Lock()
+	w.settleLocked(worked, true, cores)
+	c.enqueueLocked(w)
+	c.dispatchLocked(cores)
+	c.mu.Unlock()
+	if len(w.granted) > 0 {
+		<-w.granted
+	} else {
+		select {
+		case <-w.granted:
+		case <-ctx.Done():
+			w.since, w.waited = time.Time{}, w.waited+time.Since(asked)
+			w.leave(0, true)
+			return ctx.Err()
+		}
+	}
+	c.yield()
+	w.since = time.Now()
+	w.waited += w.since.Sub(asked)
+	return nil
+}
+
+// End gives up the worker's core.
+func (w *Worker) End() {
+	worked := w.turn()
+	w.job.worked.Add(int64(worked))
+	if w.since = (time.Time{}); w.joined {
+		w.leave(worked, false)
+	}
+}
+
+func (w *Worker) leave(worked time.Duration, queued bool) {
+	c := w.job.cores
+	cores := c.count()
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if queued && w.running {
+		<-w.granted
+	} else if queued {
+		heap.Remove(&c.queues[w.job.class].waiting, w.index)
+	}
+	w.settleLocked(worked, false, cores)
+	c.dispatchLocked(cores)
+}
+
+// settleLocked counts a turn that has ended, frees its core, and has the worker join or leave its queue's jobs.
+// Every turn counts as a whole one at least, both here and in what is left, since it also costs its messages.
+func (w *Worker) settleLocked(worked time.Duration, stays bool, cores int) {
+	j, c := w.job, w.job.cores
+	q, all := &c.queues[j.class], time.Duration(j.worked.Load())
+	q.note(time.Now(), cores)
+	if w.running {
+		c.chargeLocked(j.class, max(worked, j.class.Turn()))
+		c.running, w.running = c.running-1, false
+	}
+	switch {
+	case stays && !w.joined:
+		if j.workers++; j.workers == 1 {
+			q.jobs, j.start = q.jobs+1, q.served-all
+		}
+	case !stays:
+		if j.workers--; j.workers == 0 {
+			q.jobs--
+		}
+	}
+	left := max(time.Duration(j.expected.Load())-all, j.class.Turn())
+	if w.joined, w.end = stays, j.start+all+left; j.workers == 0 {
+		left = 0
+	}
+	q.left, j.left = q.left+left-j.left, left
+}

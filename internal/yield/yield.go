@@ -1,0 +1,85 @@
+// Package yield lets whatever else is ready have the caller's core: this process' goroutines, those that a message on the
+// network would wake, and on Linux the threads of other processes.
+//
+// Go has no priorities. Kernel priorities would deschedule a thread wherever it stands, under a lock or with the collector
+// waiting for it. So long work gives way by itself, at points that it chooses. journal/scheduler.md compares the two.
+package yield
+
+import (
+	"os"
+	"runtime"
+	"runtime/metrics"
+	"sync"
+	"syscall"
+	"time"
+)
+
+// Every is how long work that cannot wait its turn, since it holds a lock, should run between calls of Now.
+const Every = 250 * time.Microsecond
+
+// Now returns once all that was ready has had a core. It takes about a microsecond if nothing is.
+func Now() {
+	p := pollers.Get().(*poller)
+	defer pollers.Put(p)
+	if p.coresFull() {
+		p.pass()
+	}
+	toOtherProcesses()
+}
+
+// A Clock calls Now at the right pace. The zero value is ready.
+type Clock struct{ since time.Time }
+
+// Tick is cheap enough to call every few microseconds of work.
+func (c *Clock) Tick() {
+	if c.since.IsZero() {
+		c.since = time.Now()
+	} else if time.Since(c.since) >= Every {
+		Now()
+		c.since = time.Now()
+	}
+}
+
+// A poller sends a goroutine through Go's network poller. The runtime looks there only when a core has nothing else to
+// run, and otherwise every 10 ms, so after runtime.Gosched alone a request would still wait unseen in its socket.
+type poller struct {
+	samples [3]metrics.Sample
+	in      syscall.RawConn // of a pipe, which closes when it is collected
+	out     *os.File
+	signal  [1]byte
+}
+
+var pollers = sync.Pool{New: func() any {
+	return &poller{samples: [...]metrics.Sample{
+		{Name: "/sched/goroutines/runnable:goroutines"}, {Name: "/sched/goroutines/running:goroutines"}, {Name: "/sched/goroutines/not-in-go:goroutines"},
+	}}
+}}
+
+// coresFull reports whether no core of the process is left to watch the network.
+func (p *poller) coresFull() bool {
+	metrics.Read(p.samples[:])
+	return p.samples[0].Value.Uint64() > 0 || p.samples[1].Value.Uint64()+p.samples[2].Value.Uint64() >= uint64(runtime.GOMAXPROCS(0))
+}
+
+// pass only loses its effect if the process is out of file descriptors.
+func (p *poller) pass() {
+	defer runtime.Gosched() // The poller runs the newest of what it finds first, which is this goroutine.
+	if p.in == nil {
+		in, out, err := os.Pipe()
+		if err != nil {
+			return
+		}
+		p.in, _ = in.SyscallConn() // It fails only for a nil file.
+		p.out = out
+	}
+	sent := false
+	_ = p.in.Read(func(fd uintptr) (done bool) {
+		if sent {
+			_, _ = syscall.Read(int(fd), p.signal[:])
+			return true
+		}
+		_, err := p.out.Write(p.signal[:])
+		sent = true
+		return err != nil
+	})
+}
