@@ -76,3 +76,9 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: "{{ $labels.instance }} has found damaged files, and copies them from its peers."
+      - alert: TidemarkCredentialsBroken
+        expr: tidemark_credentials_broken == 1
+        for: 2m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} cannot use {{ $labels.file }}, and would not start with it."
