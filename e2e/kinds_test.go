@@ -186,19 +186,27 @@ func TestSketchesStateTheirBound(t *testing.T) {
 		},
 	} {
 		beside(t, c, "Quantile/"+name, func(t *testing.T, c *rig.Cluster) {
-			c.Write(many(name, 3000, value)...)
+			c.Write(many(name, 30_000, value)...)
 			approximate(t, c, steps("quantile(0.75, "+name+")"), 0.01)
+			require.Zero(t, c.Await(summary, rig.Query{Expr: "quantile(0.75, " + name + ")", End: end}).ErrorBound)
 			// The bound would not survive a subtraction.
 			require.Zero(t, c.Await(summary, steps("quantile(0.75, "+name+") - 1")).ErrorBound)
 		})
 	}
+	beside(t, c, "QuantileInventsNoValue", func(t *testing.T, c *rig.Cluster) {
+		c.Write(many("ones", 513, func(*rand.Rand) float64 { return 1 })...)
+		c.Write(many("started", 12_000, func(r *rand.Rand) float64 { return 1.79e9 + 1e5*r.Float64() })...)
+		for _, expr := range []string{"quantile(0.5, ones)", "quantile(1, started)"} {
+			require.Zero(t, c.Await(summary, steps(expr)).ErrorBound, expr)
+		}
+	})
 	beside(t, c, "DistinctCount", func(t *testing.T, c *rig.Cluster) {
 		c.Write(many("visits", 40_000, (*rand.Rand).Float64)...)
 		approximate(t, c, steps("count(count by (user) (visits))"), 0.0244)
 	})
-	beside(t, c, "QuantileOverADay", func(t *testing.T, c *rig.Cluster) {
+	beside(t, c, "QuantileOverADayIsExact", func(t *testing.T, c *rig.Cluster) {
 		r := rand.New(rand.NewPCG(3, 4))
 		c.Write(rig.Series("latency", end-25*hour, end, 5*second, func(int) float64 { return r.ExpFloat64() }))
-		approximate(t, c, steps("quantile_over_time(0.99, latency[24h])"), 0.01)
+		require.Zero(t, c.Await(summary, steps("quantile_over_time(0.99, latency[24h])")).ErrorBound)
 	})
 }

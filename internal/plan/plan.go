@@ -50,9 +50,9 @@ type Policy struct {
 	Forbidden  []*leaf.Leaf // by an operator
 }
 
-// Forbids reports whether an operator has ruled out a summary of l.
+// Forbids reports whether an operator has ruled out a summary of l, with a sketch or without.
 func (p Policy) Forbids(l *leaf.Leaf) bool {
-	return slices.ContainsFunc(p.Forbidden, func(f *leaf.Leaf) bool { return f.Key() == l.Key() })
+	return slices.ContainsFunc(p.Forbidden, func(f *leaf.Leaf) bool { return f.Exact().Key() == l.Exact().Key() })
 }
 
 // Plan is one version. It is immutable and safe for concurrent use.

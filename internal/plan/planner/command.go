@@ -97,7 +97,7 @@ func (r *round) obey(c Command) {
 			}
 		case OpAllow:
 			r.delta.Policy.Forbidden = slices.DeleteFunc(slices.Clone(r.delta.Policy.Forbidden), func(f *leaf.Leaf) bool {
-				_, ok := f.Serves(sh.leaf)
+				_, ok := f.Exact().Serves(sh.leaf)
 				return ok
 			})
 		}

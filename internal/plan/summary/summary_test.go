@@ -414,18 +414,18 @@ func TestKeeperWarmsByItselfAndLeavesNothingRunning(t *testing.T) {
 	})
 }
 
-func TestLongQuantileWindowIsSketchedWithinItsBound(t *testing.T) {
+func TestLongQuantileWindowIsExact(t *testing.T) {
 	w := newWorld(t, 1, Config{})
 	w.fill(pod(0), epoch-13*hour, func(i int64) float64 { return float64(1 + i*7919%1000) })
-	l := leaf.New(leaf.Leaf{Matchers: selector("m"), Series: "quantile_over_time(0.9, _[12h])", Reach: 12 * hour, DropName: true, Sketch: true})
+	l := leaf.New(leaf.Leaf{Matchers: selector("m"), Series: "quantile_over_time(0.9, _[12h])", Reach: 12 * hour, DropName: true})
 	id, g := w.add(l, plan.Window{Step: minute, Span: 30 * minute}), w.last(30*minute, minute)
 	w.settle()
 	a := w.read(id, l, g)
 	require.True(t, a.whole())
 	got, err := a.table.Finish()
 	require.NoError(t, err)
-	require.Positive(t, got.ErrorBound)
+	require.Zero(t, got.ErrorBound)
 	want, err := oracle.Query([]promql.Series{*w.written[pod(0).String()]}, l.String(), g, lookback)
 	require.NoError(t, err)
-	require.NoError(t, oracle.Diff(oracle.Answer{Matrix: got.Matrix}, oracle.Answer{Matrix: want.Matrix}, oracle.Tolerance{Relative: got.ErrorBound}))
+	require.NoError(t, oracle.Diff(oracle.Answer{Matrix: got.Matrix}, oracle.Answer{Matrix: want.Matrix}, oracle.Tolerance{}))
 }

@@ -216,11 +216,9 @@ func TestADeadNodeCostsNoSummary(t *testing.T) {
 }
 
 func TestSketchesStateTheirBound(t *testing.T) {
-	w := newWorld(t, small)
+	w := newWorld(t, narrow)
 	w.now.Store(noon)
-	for i := range 3000 {
-		w.load(noon-2*minute, fmt.Sprintf(`g{i="%d"} %d+1x8`, i, 1+i*i))
-	}
+	w.loadMany("g", func(i int) float64 { return float64(1 + i*i) })
 	g := w.gateway(engine.Config{})
 	req := engine.Request{Query: `quantile(0.9, g) * 2`, Start: noon - 2*minute, End: noon, Step: 15 * second}
 	g.warm(req)

@@ -1,7 +1,6 @@
 package engine_test
 
 import (
-	"fmt"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -42,11 +41,9 @@ func TestSeriesThatDifferOnlyInTypeCollideAsInPrometheus(t *testing.T) {
 }
 
 func TestShapeThatDefeatsItsSketchGetsAnotherSummary(t *testing.T) {
-	w := newWorld(t, small)
+	w := newWorld(t, narrow)
 	w.now.Store(noon)
-	for i := range 3000 {
-		w.load(noon-2*minute, fmt.Sprintf(`g{i="%d"} %d+0x8`, i, (i%2*2-1)*(i+1)))
-	}
+	w.loadMany("g", func(i int) float64 { return float64(i%2*2-1) * (100 + float64(i)/1000) })
 	g := w.gateway(engine.Config{})
 	req := engine.Request{Query: `quantile(0.5, g)`, Start: noon - 2*minute, End: noon, Step: 15 * second}
 	g.warm(req)

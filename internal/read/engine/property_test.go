@@ -49,7 +49,7 @@ func (p *panel) request(now int64) engine.Request {
 func (w *world) summarize(req engine.Request, vary func(*leaf.Leaf) *leaf.Leaf, p *plan.Plan, d *plan.Delta) (ids []plan.ID) {
 	var parts []*split.Part
 	for _, mode := range []split.Mode{split.Plain, split.Bold} { // The data decides which one answers a join.
-		q, err := mode.Split(parser.NewParser(parser.Options{}), req.Query, split.Times{Lookback: engine.DefaultLookback})
+		q, err := mode.Split(parser.NewParser(parser.Options{}), req.Query, split.Times{Start: req.Start, End: req.End, Step: req.Step, Lookback: engine.DefaultLookback})
 		must(w.tb, err)
 		if !slices.EqualFunc(parts, q.Parts, func(a, b *split.Part) bool { return a.Leaf.Key() == b.Leaf.Key() }) {
 			parts = append(parts, q.Parts...)

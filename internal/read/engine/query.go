@@ -16,6 +16,7 @@ type splitKey struct {
 	mode     split.Mode
 	text     string
 	lookback int64
+	instant  bool
 }
 
 // A query is a split, with what this gateway has learned about its leaves.
@@ -61,7 +62,7 @@ func (e *Engine) prepare(req Request) (*query, Request, error) {
 }
 
 func (e *Engine) split(req Request, mode split.Mode) (*query, error) {
-	key, now := splitKey{mode, req.Query, req.Lookback}, e.cfg.Now()
+	key, now := splitKey{mode, req.Query, req.Lookback, req.Step == 0}, e.cfg.Now()
 	if q := e.splits.Get(key, now); q != nil {
 		return q, nil
 	}

@@ -28,7 +28,7 @@ type Runner struct {
 	stats   store.Stats
 	frame   frame
 	stock   stock
-	sketch  partial.Sketch
+	tally   partial.Tally
 
 	// For a leaf over several metrics: the last one's name, and what a rate of it raises.
 	metric, notCounter string

@@ -20,7 +20,7 @@ func (l *Leaf) Serves(q *Leaf) (filter []*labels.Matcher, ok bool) {
 	if l.key == q.key {
 		return nil, true
 	}
-	if l.metric != q.metric || l.Series != q.Series || l.Reach != q.Reach || l.Sketch && !q.Sketch || !l.holdsStateOf(q) || !l.finerThan(q) {
+	if l.metric != q.metric || l.Series != q.Series || l.Reach != q.Reach || l.approximates() && !q.Sketch || !l.holdsStateOf(q) || !l.finerThan(q) {
 		return nil, false
 	}
 	// Both lists are sorted: l's matchers must all be among q's, and q's others must be on labels that l keeps.
@@ -40,6 +40,9 @@ func (l *Leaf) Serves(q *Leaf) (filter []*labels.Matcher, ok bool) {
 	}
 	return filter, true
 }
+
+// approximates looks at the aggregation too, since plans of release 0.1.0 set Sketch on leaves that are now exact.
+func (l *Leaf) approximates() bool { return l.Sketch && (l.Op == Quantile || l.Op == Distinct) }
 
 func (l *Leaf) holdsStateOf(q *Leaf) bool {
 	switch l.Op {

@@ -1,9 +1,7 @@
 package partial
 
 import (
-	"math"
 	"math/rand/v2"
-	"slices"
 	"strconv"
 	"testing"
 
@@ -69,24 +67,5 @@ func BenchmarkGather(b *testing.B) {
 				}
 			}
 		})
-	}
-}
-
-// BenchmarkSketchOfShards merges shards that each have too few values for a sketch of their own.
-func BenchmarkSketchOfShards(b *testing.B) {
-	l, r := leaf.New(leaf.Leaf{Op: leaf.Quantile, Sketch: true}), rand.New(rand.NewPCG(1, 2))
-	shards := make([]distribution, 2400)
-	for i := range shards {
-		for range 270 {
-			shards[i].values = append(shards[i].values, math.Exp(2*r.NormFloat64()))
-		}
-	}
-	for b.Loop() {
-		for step := range slices.Chunk(shards, 8) {
-			var all distribution
-			for i := range step {
-				all.merge(l, &step[i])
-			}
-		}
 	}
 }

@@ -152,12 +152,6 @@ func (f *finisher) notes(ns notes) error {
 		switch n.text {
 		case noteCollision:
 			return ErrSameLabelset
-		case noteApproximate:
-			if op := f.leaf.Op; KeepsBound(op) {
-				f.ErrorBound = QuantileBound
-			} else if op != leaf.Count && op != leaf.Group && op != leaf.Distinct {
-				return ErrBound
-			}
 		case noteIgnored:
 			if op := f.leaf.Op; op != leaf.TopK && op != leaf.BottomK || f.leaf.Param >= 1 {
 				f.annotate(annotations.NewHistogramIgnoredInAggregationInfo(op.String(), posrange.PositionRange{}).Error())

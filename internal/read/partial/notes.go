@@ -4,9 +4,8 @@ import "slices"
 
 // Notes that are not annotations. Finish acts on them.
 const (
-	noteCollision   = "collision"   // two series had the same output labels
-	noteIgnored     = "ignored"     // a histogram was left out; the text names the op that finishes
-	noteApproximate = "approximate" // a value came from a sketch of its series
+	noteCollision = "collision" // two series had the same output labels
+	noteIgnored   = "ignored"   // a histogram was left out; the text names the op that finishes
 )
 
 // note is a text raised at the steps in [lo, hi).

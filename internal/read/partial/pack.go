@@ -28,6 +28,7 @@ func (t *Table) Pack() {
 		}
 		t.held -= g.open.bytes()
 		if !t.Empty(i) {
+			g.open.settleDistributions(t.leaf)
 			if len(g.open.notes) > 0 {
 				t.ensureExtra().texts = g.open.notes.listTexts(t.texts())
 			}

@@ -2,161 +2,115 @@ package partial
 
 import (
 	"math"
-	"math/bits"
 	"slices"
 	"unsafe"
 
 	"harborline.example/tidemark/internal/read/leaf"
 )
 
-// maxExactValues is the most values that a step keeps if its leaf allows a sketch.
-const maxExactValues = 512
+const (
+	// QuantileBound is the error of a quantile that comes from a sketch: relative in value, and as a share of all ranks.
+	QuantileBound = 0.01
+	// maxExactValues is the most distinct values that a step keeps if its leaf allows a sketch.
+	maxExactValues = 4096
+	// fewValues are not worth sorting to find the repeated ones.
+	fewValues = 32
+)
 
-// distribution is the values of one step of quantile. One of its fields is empty.
+// distribution is the values of one step of quantile. Merging loses nothing. Only settle makes a sketch.
 type distribution struct {
-	values []float64
-	sketch Sketch
+	values []float64 // in any order
+	knots  knots     // the repeated values, or a sketch
 }
 
 func (c *cells) addToDistributions(l *leaf.Leaf, o overlap, v span[float64]) {
 	eachValue(o, v, func(step int, x float64) {
 		d := c.objectAt(l.Op, step).(*distribution)
-		before := d.bytes()
-		d.add(l, x)
-		c.objectBytes += d.bytes() - before
+		if len(d.values) == cap(d.values) {
+			c.objectBytes -= d.bytes()
+			d.makeRoom(l)
+			c.objectBytes += d.bytes()
+		}
+		d.values = append(d.values, x)
 	})
 }
 
-func (d *distribution) add(l *leaf.Leaf, x float64) {
-	if len(d.sketch) > 0 {
-		d.sketch.Add(x)
-	} else if d.values = append(d.values, x); l.Sketch && len(d.values) > maxExactValues {
-		d.toSketch()
+// makeRoom leaves room for as many values as there are, so that settling takes constant time a value.
+func (d *distribution) makeRoom(l *leaf.Leaf) {
+	if l.Sketch && len(d.values) > maxExactValues {
+		d.settle(l)
+	}
+	d.values = slices.Grow(d.values, max(len(d.values), 1))
+}
+
+func (c *cells) settleDistributions(l *leaf.Leaf) {
+	for _, obj := range c.objects.v {
+		if d, ok := obj.(*distribution); ok && (len(d.values) > fewValues || len(d.knots) > 0) {
+			d.settle(l)
+		}
 	}
 }
 
-func (d *distribution) merge(l *leaf.Leaf, from object) {
+// settle counts the values that repeat. If too many differ, and the leaf allows it, it leaves a sketch.
+func (d *distribution) settle(l *leaf.Leaf) {
+	all := knotsOf(d.values)
+	all.merge(d.knots)
+	if d.values, d.knots = d.values[:0], d.knots[:0]; !all.exact() || l.Sketch && len(all) > maxExactValues {
+		d.values, d.knots = nil, all.thin()
+		return
+	}
+	for _, k := range all {
+		if k.down > 2 { // A knot takes the memory of two values.
+			d.knots = append(d.knots, k)
+			continue
+		}
+		for range k.down {
+			d.values = append(d.values, valueOf(k.key))
+		}
+	}
+}
+
+func (d *distribution) merge(_ *leaf.Leaf, from object) {
 	src := from.(*distribution)
-	if d.sketch.merge(src.sketch); len(d.sketch) > 0 || l.Sketch && len(d.values)+len(src.values) > maxExactValues {
-		d.toSketch()
-		d.sketch.addAll(src.values)
-	} else {
-		d.values = append(d.values, src.values...)
-	}
+	d.values = append(d.values, src.values...)
+	d.knots.merge(src.knots)
 }
 
-func (d *distribution) toSketch() {
-	d.sketch.addAll(d.values)
-	d.values = nil
-}
-
-// quantile returns the q-quantile and its relative error bound. It may use and grow *scratch.
+// quantile returns the q-quantile and its error bound, or ErrBound. It may use and grow *scratch.
 func (d *distribution) quantile(q float64, scratch *[]float64) (v, bound float64, err error) {
 	if v, ok := invalidQuantile(q); ok {
 		return v, 0, nil
 	}
-	if len(d.sketch) > 0 {
-		v, err = d.sketch.Quantile(q)
-		return v, QuantileBound, err
-	}
 	*scratch = append((*scratch)[:0], d.values...)
-	return Quantile(q, *scratch), 0, nil
-}
-
-// Quantile is SortedQuantile for values in any order, which it changes. It takes linear time.
-func Quantile(q float64, values []float64) float64 {
-	rank, weight := rankOf(q, len(values))
-	nans := 0
-	for i, x := range values {
-		if math.IsNaN(x) {
-			values[i], values[nans] = values[nans], x
-			nans++
-		}
+	if len(d.knots) == 0 {
+		return Quantile(q, *scratch), 0, nil
 	}
-	if rank < nans {
-		return math.NaN()
+	least := d.knots.quantile(q, *scratch, roundedDown)
+	if d.knots.exact() {
+		return least, 0, nil
 	}
-	placeRank(values[nans:], rank-nans)
-	if weight == 0 {
-		return values[rank]
+	most := d.knots.quantile(q, *scratch, roundedUp)
+	if keyOf(least) == keyOf(most) {
+		return least, 0, nil
 	}
-	return interpolate(values[rank], slices.Min(values[rank+1:]), weight)
-}
-
-// placeRank moves to v[rank] the value that sorting would, with none greater before it and none
-// smaller after it. It is Hoare's selection, which gives way to sorting if its pivots are poor.
-func placeRank(v []float64, rank int) {
-	for rounds := 2 * bits.Len(uint(len(v))); len(v) > 12 && rounds > 0; rounds-- {
-		a, b, c := v[0], v[len(v)/2], v[len(v)-1]
-		pivot := max(min(a, b), min(max(a, b), c))
-		below := partition(v, pivot)
-		if rank < below {
-			v = v[:below]
-			continue
-		}
-		if below == 0 { // the pivot is the least value, and perhaps a common one
-			if below = partition(v, math.Nextafter(pivot, math.Inf(1))); rank < below || below == 0 {
-				return
-			}
-		}
-		v, rank = v[below:], rank-below
+	// The truth is between the two. They are too far apart only where values of opposite signs cancel, or floats run out.
+	v = min(max(least/2+most/2, least), most)
+	if math.IsInf(v, 0) || !(v-least <= QuantileBound*math.Abs(least) && most-v <= QuantileBound*math.Abs(most)) {
+		return 0, 0, ErrBound
 	}
-	slices.Sort(v)
-}
-
-// partition moves the values under limit to the front and counts them, with no branch on the data.
-func partition(v []float64, limit float64) (n int) {
-	for i, x := range v {
-		v[i], v[n] = v[n], x
-		under := 0
-		if x < limit {
-			under = 1
-		}
-		n += under
-	}
-	return n
-}
-
-// SortedQuantile is PromQL's quantile of one or more values that are in the order of slices.Sort,
-// NaN first. q must be in [0, 1].
-func SortedQuantile(q float64, sorted []float64) float64 {
-	rank, weight := rankOf(q, len(sorted))
-	if weight == 0 {
-		return sorted[rank]
-	}
-	return interpolate(sorted[rank], sorted[rank+1], weight)
-}
-
-// rankOf places the q-quantile of n values a fraction weight of the way from rank to rank+1.
-func rankOf(q float64, n int) (rank int, weight float64) {
-	whole, weight := math.Modf(q * float64(n-1))
-	return int(whole), weight
-}
-
-func interpolate(below, above, weight float64) float64 { return below*(1-weight) + above*weight }
-
-// invalidQuantile returns PromQL's result for a q outside [0, 1], and whether q is such.
-func invalidQuantile(q float64) (float64, bool) {
-	switch {
-	case q < 0:
-		return math.Inf(-1), true
-	case q > 1:
-		return math.Inf(1), true
-	}
-	return q, math.IsNaN(q)
+	return v, QuantileBound, nil
 }
 
 func (d *distribution) append(b []byte, _ *dictionary) []byte {
-	return d.sketch.append(appendList(b, d.values))
+	return d.knots.append(appendList(b, d.values))
 }
 
 func (d *distribution) read(dec *decoder) {
-	d.values, d.sketch = dec.list(), dec.sketch()
-	if (len(d.values) == 0) == (len(d.sketch) == 0) {
+	if d.values, d.knots = dec.list(), dec.knots(); len(d.values)+len(d.knots) == 0 {
 		dec.fail()
 	}
 }
 
 func (d *distribution) bytes() int {
-	return int(unsafe.Sizeof(*d)) + capBytes(d.values) + capBytes(d.sketch)
+	return int(unsafe.Sizeof(*d)) + capBytes(d.values) + capBytes(d.knots)
 }

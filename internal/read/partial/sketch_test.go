@@ -1,7 +1,6 @@
 package partial
 
 import (
-	"errors"
 	"math"
 	"math/rand/v2"
 	"slices"
@@ -40,69 +39,6 @@ func instants(values []float64) (inputs []input) {
 		inputs = append(inputs, input{steps: &Steps{Grid: leaf.Instant(0), V: []float64{v}}})
 	}
 	return inputs
-}
-
-func quantileOf(src *Table, q float64) (Result, error) {
-	table := New(sketching(src.leaf, q), src.grid)
-	table.Merge(src)
-	return table.Finish()
-}
-
-func TestQuantileSketchKeepsItsBound(t *testing.T) {
-	for name, draw := range map[string]func(r *rand.Rand) float64{
-		"pareto":    func(r *rand.Rand) float64 { return math.Pow(r.Float64(), -5) },
-		"lognormal": func(r *rand.Rand) float64 { return math.Exp(r.NormFloat64() * 40) },
-		"cauchy":    func(r *rand.Rand) float64 { return r.NormFloat64() / r.NormFloat64() },
-		"negative":  func(r *rand.Rand) float64 { return -r.ExpFloat64() },
-		"bin edges": func(r *rand.Rand) float64 { return math.Pow(gamma, float64(r.IntN(60000)-30000)) },
-		"odd": func(r *rand.Rand) float64 {
-			return oracle.Pick(r, 0, 0, math.NaN(), math.Inf(1), math.Inf(-1), r.NormFloat64())
-		},
-	} {
-		t.Run(name, func(t *testing.T) {
-			seeds(t, 5, func(t *testing.T, r *rand.Rand) {
-				values := make([]float64, maxExactValues+1+r.IntN(3000))
-				for i := range values {
-					values[i] = draw(r)
-				}
-				table := scatter(t, r, sketching(leafOf(leaf.Quantile), 0), leaf.Instant(0), instants(values))
-				slices.Sort(values)
-				worst, refused := 0.0, 0
-				for i := range 201 {
-					q := float64(i) / 200
-					res, err := quantileOf(table, q)
-					if errors.Is(err, ErrBound) {
-						refused++
-						continue
-					}
-					got, want := res.Matrix[0].Floats[0].F, SortedQuantile(q, values)
-					if res.ErrorBound != QuantileBound || !(oracle.Tolerance{Relative: res.ErrorBound}).Same(got, want) {
-						t.Fatalf("q=%v: got %v within %v, want %v", q, got, res.ErrorBound, want)
-					}
-					if e := math.Abs(got/want - 1); e > worst {
-						worst = e
-					}
-				}
-				if t.Logf("worst error %.5f, %d refused", worst, refused); refused > 1 {
-					t.Errorf("%d quantiles were refused, and at most one lies across zero", refused)
-				}
-			})
-		})
-	}
-}
-
-func TestQuantileSketchRefusesWhatItCannotBound(t *testing.T) {
-	r := rand.New(rand.NewPCG(1, 1))
-	for name, pair := range map[string][]float64{
-		"across zero": {-100, 100.5},
-		"subnormal":   {5e-324, 2e-323},
-		"largest":     {math.MaxFloat64, math.MaxFloat64},
-	} {
-		table := scatter(t, r, sketching(leafOf(leaf.Quantile), 0.5), leaf.Instant(0), instants(slices.Repeat(pair, maxExactValues)))
-		if _, err := table.Finish(); !errors.Is(err, ErrBound) {
-			t.Errorf("%s: got %v, want ErrBound", name, err)
-		}
-	}
 }
 
 func pods(r *rand.Rand, n int, g leaf.Grid) (inputs []input, present []float64) {
@@ -182,24 +118,4 @@ func TestQuantileBySelectionEqualsQuantileBySorting(t *testing.T) {
 			}
 		}
 	})
-}
-
-func TestAddAllIsAddForEach(t *testing.T) {
-	for seed := range uint64(200) {
-		r := rand.New(rand.NewPCG(seed, 5))
-		var all, each Sketch
-		for range 3 {
-			values := make([]float64, r.IntN(600))
-			for i := range values {
-				if values[i] = math.Exp(float64(seed%12) * r.NormFloat64()); r.IntN(20) == 0 {
-					values[i] *= []float64{0, -1, math.NaN(), math.Inf(1), 1e-300, 1e303}[r.IntN(6)]
-				}
-				each.Add(values[i])
-			}
-			all.addAll(values)
-		}
-		if !slices.Equal(all, each) {
-			t.Fatalf("seed %d: got %v, want %v", seed, all, each)
-		}
-	}
 }

@@ -66,12 +66,6 @@ func (s *Steps) Annotated() bool { return len(s.notes) > 0 }
 // Plain reports whether V says all there is.
 func (s *Steps) Plain() bool { return len(s.H)+len(s.notes)+len(s.runs) == 0 }
 
-// MarkApproximate says that the value at step i is right only to within QuantileBound.
-func (s *Steps) MarkApproximate(i int) { s.notes.add(noteApproximate, i, i+1) }
-
-// KeepsBound reports whether an op's result is within the relative bound that its inputs are.
-func KeepsBound(op leaf.Op) bool { return op == leaf.None || op == leaf.Min || op == leaf.Max }
-
 // Empty reports whether adding s to a table would change nothing.
 func (s *Steps) Empty() bool { return s.emptyIn(0, len(s.V)) }
 

@@ -319,7 +319,9 @@ func FuzzMergeEncoded(f *testing.F) {
 		if c := table.groups[0].open; op == leaf.Distinct {
 			c.members.block(0).toSketch(0b10110)
 		} else {
-			c.eachObject(identity(g.N), func(_ overlap, obj object) { obj.(*distribution).toSketch() })
+			c.eachObject(identity(g.N), func(_ overlap, obj object) {
+				*obj.(*distribution) = distribution{knots: knotsOf(drawn(r, 300, draws["odd"])).thin()}
+			})
 		}
 		f.Add(table.Append(nil))
 	}

@@ -29,7 +29,7 @@ func (s *splitter) overSubquery(name string, params []float64, i int, sub *parse
 	every := model.Duration(time.Duration(within.step) * time.Millisecond)
 	ch.Series = callText(name, params, i, ch.operand()+"["+model.Duration(sub.Range).String()+":"+every.String()+"]")
 	ch.Reach, ch.offset, ch.DropName = ch.Reach+within.span, within.offset, ch.DropName || !keepsName(name)
-	ch.nested, ch.wagered, ch.pointwise, ch.infix, ch.ranked = true, true, false, false, true
+	ch.nested, ch.wagered, ch.pointwise, ch.infix = true, true, false, false
 	return ch, ok
 }
 

@@ -21,7 +21,6 @@ type chain struct {
 	cautious  bool // series of one metric may collide too
 	pointwise bool // it has a pointwise operation
 	filtered  bool // the outermost one is a comparison that drops samples
-	ranked    bool // its window function is quantile_over_time, or another that settles Sketch
 	nested    bool // its window is a subquery
 	wagered   bool // it is right only if the shards raise no note
 	infix     bool // Series needs parentheses to be an operand
@@ -67,7 +66,7 @@ func (s *splitter) perSeries(e parser.Expr, in *scope) (chain, bool) {
 // under returns the chain of the operand of a pointwise operation.
 func (s *splitter) under(e parser.Expr, in *scope) (chain, bool) {
 	ch, ok := s.perSeries(e, in)
-	ch.pointwise, ch.filtered, ch.Sketch = true, false, false
+	ch.pointwise, ch.filtered = true, false
 	return ch, ok && !ch.mayCollide()
 }
 
@@ -157,13 +156,10 @@ func (s *splitter) window(n *parser.Call, in *scope) (chain, bool) {
 		return chain{}, false
 	}
 	ch, ok := s.selector(ms.VectorSelector.(*parser.VectorSelector), in)
-	switch name {
-	case "predict_linear":
+	if name == "predict_linear" {
 		// It predicts from the evaluation time, which the offset moves back in a leaf and not in the engine.
 		params[0] += float64(ch.offset) / 1000
 		ok = ok && ch.at == nil
-	case "quantile_over_time":
-		ch.ranked, ch.Sketch = true, params[0] >= 0 && params[0] <= 1
 	}
 	ch.Reach = ms.Range.Milliseconds()
 	ch.Series = callText(name, params, i, leaf.Placeholder+"["+model.Duration(ms.Range).String()+"]")

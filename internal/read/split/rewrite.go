@@ -127,11 +127,7 @@ func (s *splitter) aggregate(n *parser.AggregateExpr, in *scope) (chain, bool) {
 		return chain{}, false
 	}
 	ch.Op, ch.Param, ch.Grouping, ch.Without = op, param, n.Grouping, n.Without
-	if ch.ranked {
-		ch.Sketch = ch.Sketch && (op == leaf.Min || op == leaf.Max)
-	} else {
-		ch.Sketch = op == leaf.Quantile
-	}
+	ch.Sketch = op == leaf.Quantile
 	return ch, true
 }
 

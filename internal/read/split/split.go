@@ -31,7 +31,7 @@ const (
 // Times are the times that a query is asked for, in milliseconds. Step 0 is an instant, with Start equal to End.
 type Times struct{ Start, End, Step, Lookback int64 }
 
-// Query is a query text, split.
+// Query is a query text, split either for instants or for ranges. Only the leaves of a range allow sketches.
 type Query struct {
 	Text  string
 	Parts []*Part // its distinct leaves
@@ -94,7 +94,7 @@ func (m Mode) Split(p parser.Parser, text string, t Times) (*Query, error) {
 	q.HasSubquery, q.FromStart = subqueryUse(expr)
 	q.FromStart = q.FromStart || freezesParameter(expr)
 	s := splitter{q: q, lookback: t.Lookback, mode: m, known: map[string]int{}}
-	q.Above = s.rewrite(expr, nil, true)
+	q.Above = s.rewrite(expr, nil, t.Step > 0) // Rules and alerts send instants, and store or act on what they get.
 	q.Joins = q.shardJoins(s.joins)
 	if q.NeedsSamples {
 		q.Parameters = parameters(p, text)

@@ -92,7 +92,7 @@ func TestGrids(t *testing.T) {
 }
 
 func TestSketchOnlyWhereTheBoundSurvives(t *testing.T) {
-	for _, inner := range []string{`quantile(0.9, x)`, `count(count by (a) (x))`, `quantile_over_time(0.9, x[1h])`} {
+	for _, inner := range []string{`quantile(0.9, x)`, `count(count by (a) (x))`} {
 		for form, want := range map[string]bool{
 			`%s`: true, `%s * 1000`: true, `-(%s / 8)`: true, `max(%s)`: true, `label_replace(%s, "a", "b", "", "")`: true,
 			`%s > 1`: false, `%s - 1`: false, `%s + 1`: false, `1 / %s`: false, `%s / y`: false, `%s ^ 2`: false, `sum(%s)`: false,
@@ -102,6 +102,10 @@ func TestSketchOnlyWhereTheBoundSurvives(t *testing.T) {
 			text := fmt.Sprintf(form, inner)
 			if got := mustSplit(t, text).Parts[0].Leaf.Sketch; got != want {
 				t.Errorf("%s: sketch allowed = %v", text, got)
+			}
+			instant, err := split.New(parser.NewParser(parser.Options{}), text, split.Times{Lookback: hour.Lookback})
+			if err != nil || instant.Parts[0].Leaf.Sketch {
+				t.Errorf("%s: an instant allows a sketch, or fails: %v", text, err)
 			}
 		}
 	}

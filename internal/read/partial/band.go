@@ -1,0 +1,130 @@
+package partial
+
+import (
+	"math"
+	"slices"
+	"unsafe"
+)
+
+// Band is a range of values, both ends included, in which a quantile is expected. Neither end is NaN.
+type Band struct{ Lo, Hi float64 }
+
+// BandAround returns the band from the (q-margin)-quantile of one or more values to their (q+margin)-quantile. It has no end
+// on a side where that passes 0 or 1. It changes the order of the values.
+func BandAround(q, margin float64, values []float64) Band {
+	nans := moveNaNs(values)
+	at := func(rank int) float64 {
+		if rank < nans {
+			return math.Inf(-1)
+		}
+		if rank >= len(values) {
+			return math.Inf(1)
+		}
+		placeRank(values[nans:], rank-nans)
+		return values[rank]
+	}
+	last := float64(len(values) - 1)
+	return Band{at(int(math.Floor((q - margin) * last))), at(int(math.Ceil((q + margin) * last)))}
+}
+
+// Tally is some values as seen through a band: it keeps those strictly inside, and only counts the rest. So it gives a
+// quantile exactly, or knows that the band has missed it. The zero value is empty.
+type Tally struct {
+	counts [places]int
+	inside []float64
+}
+
+// The places of the values that are only counted, in the order of their ranks. Those inside come after atLo.
+const (
+	notANumber = iota
+	belowLo
+	atLo
+	atHi
+	aboveHi
+	places
+)
+
+// Add takes in the values that are not Absent.
+func (t *Tally) Add(b Band, values []float64) {
+	below, above := 0, 0
+	for _, x := range values {
+		lower, higher := 0, 0 // Counting them takes no branch, which at a median would be a toss of a coin.
+		if x < b.Lo {
+			lower = 1
+		}
+		if x > b.Hi {
+			higher = 1
+		}
+		if below, above = below+lower, above+higher; lower+higher == 0 {
+			t.addWithin(b, x)
+		}
+	}
+	t.counts[belowLo] += below
+	t.counts[aboveHi] += above
+}
+
+// addWithin takes a value that is neither below the band nor above it.
+func (t *Tally) addWithin(b Band, x float64) {
+	switch {
+	case IsAbsent(x):
+	case math.IsNaN(x):
+		t.counts[notANumber]++
+	case math.Float64bits(x) == math.Float64bits(b.Lo):
+		t.counts[atLo]++
+	case math.Float64bits(x) == math.Float64bits(b.Hi):
+		t.counts[atHi]++
+	default: // A zero of the other sign than an end is kept too.
+		t.inside = append(t.inside, x)
+	}
+}
+
+// Merge takes in a tally of the same band.
+func (t *Tally) Merge(o *Tally) {
+	for i, n := range o.counts {
+		t.counts[i] += n
+	}
+	t.inside = append(t.inside, o.inside...)
+}
+
+// Reset empties the tally, and keeps its memory.
+func (t *Tally) Reset() { *t = Tally{inside: t.inside[:0]} }
+
+// Clone returns a copy with no memory to spare.
+func (t *Tally) Clone() *Tally { return &Tally{t.counts, slices.Clone(t.inside)} }
+
+// Bytes returns the tally's memory.
+func (t *Tally) Bytes() int { return int(unsafe.Sizeof(*t)) + capBytes(t.inside) }
+
+// Count returns the number of values.
+func (t *Tally) Count() int {
+	n := len(t.inside)
+	for _, count := range t.counts {
+		n += count
+	}
+	return n
+}
+
+// Quantile returns PromQL's q-quantile, unless it is outside the band. It needs a q in [0, 1], and at least one value.
+// It is a write, since it changes the order of the values.
+func (t *Tally) Quantile(b Band, q float64) (v float64, ok bool) {
+	rank, weight := rankOf(q, t.Count())
+	if v, ok = t.at(b, rank); !ok || weight == 0 {
+		return v, ok
+	}
+	next, ok := t.at(b, rank+1)
+	return interpolate(v, next, weight), ok || math.IsNaN(v)
+}
+
+func (t *Tally) at(b Band, rank int) (v float64, ok bool) {
+	if rank -= t.counts[notANumber]; rank < 0 {
+		return math.NaN(), true
+	}
+	if rank -= t.counts[belowLo]; rank < t.counts[atLo] {
+		return b.Lo, rank >= 0
+	}
+	if rank -= t.counts[atLo]; rank >= len(t.inside) {
+		return b.Hi, rank < len(t.inside)+t.counts[atHi]
+	}
+	placeRank(t.inside, rank)
+	return t.inside[rank], true
+}
