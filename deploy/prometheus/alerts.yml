@@ -81,4 +81,4 @@ groups:
         for: 2m
         labels: {severity: warning}
         annotations:
-          summary: "{{ $labels.instance }} cannot use {{ $labels.file }}, and would not start with it."
+          summary: "{{ $labels.instance }} cannot use its new {{ $labels.file }}, and would not start again."

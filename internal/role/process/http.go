@@ -124,8 +124,8 @@ func (p *Process) Serve(ctx context.Context, handler *api.Server, part Mortal) e
 	go func() { failed <- server.Serve(p.listener) }()
 	watching, stop := context.WithCancel(context.WithoutCancel(ctx))
 	defer stop()
-	go p.tokens.watch(watching, p.Logger, p.Registry)
-	go p.cert.watch(watching, p.Logger, p.Registry)
+	go p.tokens.watch(watching, "tokens", p.Logger, p.Registry)
+	go p.cert.watch(watching, "certificate", p.Logger, p.Registry)
 	p.Logger.Info("started", "role", p.Self.Role, "http", p.Self.HTTP, "cluster_address", p.Self.Address, "data", p.Dir)
 	var err error
 	select {

@@ -56,15 +56,15 @@ func (w *watched[T]) parseFiles(texts []string, err error) (value T, _ error) {
 }
 
 // watch reads the files every second until ctx ends. A change counts once two reads agree, so that a file which is half
-// written does not. A nil watched does nothing.
-func (w *watched[T]) watch(ctx context.Context, log *slog.Logger, reg prometheus.Registerer) {
+// written does not. A nil watched is never broken.
+func (w *watched[T]) watch(ctx context.Context, what string, log *slog.Logger, reg prometheus.Registerer) {
+	broken := promauto.With(reg).NewGauge(prometheus.GaugeOpts{
+		Name: "tidemark_credentials_broken", Help: "1 while the token file or the certificate cannot be used, and the old one stays in use.",
+		ConstLabels: prometheus.Labels{"file": what},
+	})
 	if w == nil {
 		return
 	}
-	broken := promauto.With(reg).NewGauge(prometheus.GaugeOpts{
-		Name: "tidemark_credentials_broken", Help: "1 while the token file or the certificate cannot be used, and the old one stays in use.",
-		ConstLabels: prometheus.Labels{"file": w.paths[0]},
-	})
 	for judged, last := w.first, w.first; pulse.Sleep(ctx, pulse.Until(time.Second)); {
 		texts, err := w.read()
 		settled := slices.Equal(texts, last)
