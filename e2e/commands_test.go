@@ -187,8 +187,7 @@ func TestRetention(t *testing.T) {
 	q := rig.Query{Expr: `count(aging)`, Start: now - 2*hour, End: now, Step: minute}
 	c.Pin(q)
 
-	c.Controllers[0].Args = append(c.Controllers[0].Args, "--retention", "1h")
-	c.Restart(c.Controllers[0])
+	require.Zero(t, c.Run("retention", "1h", "--yes", "--now").Code)
 	for _, q := range []rig.Query{q, q.Exactly()} {
 		var a rig.Answer
 		rig.Until(t, "the old samples have gone", func() bool { a = c.Ask(q); return a.Code == http.StatusOK && len(a.Values()) < 121 })

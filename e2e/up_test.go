@@ -93,7 +93,7 @@ func TestUpBringsBackDataAndPlan(t *testing.T) {
 			var both []*rig.Cluster
 			for i, folder := range []string{dir, twin} {
 				c := rig.Up(t, folder)
-				require.Contains(t, c.Up.Log(), "kept for 1y")
+				require.Contains(t, c.Up.Log(), "kept for 1 year")
 				c.Acked.Add(data...)
 				c.On(exact, q.Exactly())
 				after := c.Await(summary, q)

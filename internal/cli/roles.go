@@ -1,7 +1,6 @@
 package cli
 
 import (
-	"os"
 	"slices"
 	"strconv"
 	"time"
@@ -17,18 +16,22 @@ import (
 
 // clusterFlags are the settings of the whole cluster, which its controllers hold.
 type clusterFlags struct {
-	Retention    duration `default:"15d" help:"How long samples are kept. Lowering it deletes data. Without the flag, a cluster keeps to what it was last given."`
-	RebuildAfter duration `default:"3m" help:"How long a node is down before its shards are copied elsewhere. Too low copies at every reboot."`
-	Shards       int      `default:"1024" help:"Shards of a new cluster, a power of two. It cannot change later, and should be at least the most nodes that there will be."`
-	Spread       int      `default:"24" help:"Shards per metric in a new cluster, doubled for a histogram's buckets. Too few make a large metric a hot spot; too many make every query ask many nodes."`
+	Retention    *duration `placeholder:"15d" help:"How long a new cluster keeps samples (default 15d; m is minutes). It can raise the retention of an existing cluster. Only the retention command lowers it."`
+	RebuildAfter duration  `default:"3m" help:"How long a node is down before its shards are copied elsewhere. Too low copies at every reboot."`
+	Shards       int       `default:"1024" help:"Shards of a new cluster, a power of two. It cannot change later, and should be at least the most nodes that there will be."`
+	Spread       int       `default:"24" help:"Shards per metric in a new cluster, doubled for a histogram's buckets. Too few make a large metric a hot spot; too many make every query ask many nodes."`
 }
 
 func (f clusterFlags) layout() placement.Layout {
 	return placement.Layout{Shards: f.Shards, Spread: min(f.Spread, f.Shards)}
 }
 
-func retentionGiven(k *kong.Context) bool {
-	return os.Getenv("TIDEMARK_RETENTION") != "" || flagGiven(k, "retention")
+// retention returns 0 if none was given.
+func (f clusterFlags) retention() time.Duration {
+	if f.Retention == nil {
+		return 0
+	}
+	return time.Duration(*f.Retention)
 }
 
 // flagGiven reports whether a flag stands on the command line itself.
@@ -37,7 +40,7 @@ func flagGiven(k *kong.Context, name string) bool {
 }
 
 func (f clusterFlags) check() error {
-	if f.Retention == 0 {
+	if f.Retention != nil && *f.Retention == 0 {
 		return fault.Invalid("--retention must be above 0")
 	}
 	if err := f.layout().Validate(); err != nil {
@@ -47,8 +50,11 @@ func (f clusterFlags) check() error {
 }
 
 func (f clusterFlags) args() []string {
-	return []string{"--retention", f.Retention.String(), "--rebuild-after", f.RebuildAfter.String(),
-		"--shards", strconv.Itoa(f.Shards), "--spread", strconv.Itoa(f.Spread)}
+	args := []string{"--rebuild-after", f.RebuildAfter.String(), "--shards", strconv.Itoa(f.Shards), "--spread", strconv.Itoa(f.Spread)}
+	if f.Retention != nil {
+		args = append(args, "--retention", f.Retention.String())
+	}
+	return args
 }
 
 type controllerCmd struct {
@@ -59,7 +65,7 @@ type controllerCmd struct {
 	haltFlags
 }
 
-func (cmd controllerCmd) Run(c console, k *kong.Context) error {
+func (cmd controllerCmd) Run(c console) error {
 	if err := cmd.check(); err != nil {
 		return err
 	}
@@ -72,7 +78,7 @@ func (cmd controllerCmd) Run(c console, k *kong.Context) error {
 	}
 	return controller.Run(ctx, shell, controller.Config{
 		Peers: addressTexts(cmd.Peers), ExpectNodes: cmd.Nodes, Layout: cmd.layout(), Halt: cmd.halt(shell.Logger),
-		Retention: time.Duration(cmd.Retention), KeepRetention: !retentionGiven(k), RebuildAfter: time.Duration(cmd.RebuildAfter),
+		Retention: cmd.retention(), RebuildAfter: time.Duration(cmd.RebuildAfter),
 	})
 }
 

@@ -29,6 +29,8 @@ func (cmd statusCmd) Run(c console) error {
 		return fault.Refused("degraded: no controller leads")
 	case h.short > 0:
 		return fault.Refused("degraded: %d shards have fewer than %d live copies in sync", h.short, st.Copies)
+	case len(h.troubles) > 0:
+		return fault.Refused("degraded: %s", h.troubles[0])
 	}
 	return nil
 }
@@ -36,12 +38,16 @@ func (cmd statusCmd) Run(c console) error {
 type health struct {
 	short, moving, warming int
 	series                 int64
+	troubles               []string
 }
 
 func healthOf(st controlapi.ClusterStatus) (h health) {
 	live := map[cluster.ID]bool{}
 	for _, m := range st.Members {
 		live[m.ID] = m.State != cluster.Down
+		for _, text := range m.Troubles {
+			h.troubles = append(h.troubles, fmt.Sprintf("%s: %s", m.ID, text))
+		}
 	}
 	for _, s := range st.Shards {
 		h.series += s.Series
@@ -68,6 +74,12 @@ func printStatus(s *sheet, st controlapi.ClusterStatus) {
 	s.line("%d shards in %d copies: %d short of a copy, %d moving, %d warming summaries", len(st.Shards), st.Copies, h.short, h.moving, h.warming)
 	if st.Copies > 0 && st.Copies < 3 {
 		s.line("With fewer than three nodes, the cluster does not survive the loss of one.")
+	}
+	if st.Retention > 0 {
+		printRetention(s, st)
+	}
+	for _, text := range h.troubles {
+		s.line("Trouble at %s", text)
 	}
 	if st.Note != "" {
 		s.line("Note: %s", st.Note)

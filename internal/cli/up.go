@@ -8,7 +8,6 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"io/fs"
 	"log/slog"
 	"net"
 	"net/http"
@@ -21,14 +20,12 @@ import (
 	"strings"
 	"time"
 
-	"github.com/alecthomas/kong"
-
 	"harborline.example/tidemark/internal/bench/demo"
 	"harborline.example/tidemark/internal/cluster"
+	"harborline.example/tidemark/internal/cluster/member"
 	"harborline.example/tidemark/internal/fault"
 	"harborline.example/tidemark/internal/role/local"
 	"harborline.example/tidemark/internal/role/process"
-	"harborline.example/tidemark/internal/wire"
 )
 
 type upCmd struct {
@@ -82,7 +79,7 @@ func (cmd *upCmd) prepare() (err error) {
 	return err
 }
 
-func (cmd *upCmd) Run(c console, k *kong.Context) (err error) {
+func (cmd *upCmd) Run(c console) (err error) {
 	if err := cmd.prepare(); err != nil {
 		return err
 	}
@@ -93,40 +90,21 @@ func (cmd *upCmd) Run(c console, k *kong.Context) (err error) {
 		defer os.RemoveAll(cmd.Data)
 	}
 	cmd.Data = cmp.Or(cmd.Data, "tidemark-data")
-	if err := cmd.recallRetention(k); err != nil {
-		return err
-	}
 	return local.Run(cmd.hold(c), local.Config{
 		Dir: cmd.Data, Counts: local.Counts{Nodes: int(cmd.Nodes), Gateways: int(cmd.Gateways), Controllers: cmd.Controllers},
 		Command: cmd.command, Ready: cmd.ready, Out: c.out,
 		OnReady: func(ctx context.Context, all []local.Slot) error {
-			if err := wire.WriteFile(filepath.Join(cmd.Data, retentionFile), retentionMagic, retentionVersion, []byte(cmd.Retention.String())); err != nil {
+			m, err := member.SavedMap(filepath.Join(cmd.Data, string(local.OfRole(all, cluster.Gateway)[0].ID)))
+			if err != nil {
 				return err
 			}
-			cmd.greet(c.out, all)
+			cmd.greet(c.out, all, m.Retention)
 			if cmd.Demo {
 				return demo.Run(ctx, cmd.url(0), c.out)
 			}
 			return nil
 		},
 	})
-}
-
-const retentionFile, retentionMagic, retentionVersion = "retention", "TMRT", 1
-
-// recallRetention keeps to the last run's retention unless one is given, since falling back to the default could
-// delete data.
-func (cmd *upCmd) recallRetention(k *kong.Context) error {
-	if retentionGiven(k) {
-		return nil
-	}
-	text, err := wire.ReadFile(filepath.Join(cmd.Data, retentionFile), retentionMagic, retentionVersion)
-	if errors.Is(err, fs.ErrNotExist) {
-		return nil
-	} else if err != nil {
-		return fmt.Errorf("%w; give --retention to write it again", err)
-	}
-	return cmd.Retention.UnmarshalText(text)
 }
 
 func (cmd *upCmd) gatewayAddress(i int) string {
@@ -145,12 +123,16 @@ func (cmd *upCmd) url(i int) string {
 	return scheme + net.JoinHostPort(host, strconv.Itoa(cmd.port+i))
 }
 
-func (cmd *upCmd) greet(out io.Writer, all []local.Slot) {
+func (cmd *upCmd) greet(out io.Writer, all []local.Slot, retention int64) {
+	retention = max(retention, cmd.retention().Milliseconds()) // the gateway may not have heard of a raise yet
 	nodes, gateways := len(local.OfRole(all, cluster.Node)), len(local.OfRole(all, cluster.Gateway))
 	fmt.Fprintf(out, "Tidemark is ready at %s\n", cmd.url(0))
 	fmt.Fprintf(out, "  remote write  %s/api/v1/write\n", cmd.url(0))
 	fmt.Fprintf(out, "  processes     nodes %d, gateways %d, controllers %d\n", nodes, gateways, len(all)-nodes-gateways)
-	fmt.Fprintf(out, "  data, logs    %s (samples are kept for %s)\n", cmd.Data, cmd.Retention)
+	fmt.Fprintf(out, "  data, logs    %s (samples are kept for %s)\n", cmd.Data, lengthText(retention))
+	if cmd.Retention != nil && cmd.retention().Milliseconds() < retention {
+		fmt.Fprintf(out, "--retention does not lower the retention of a cluster that exists. `tidemark retention %s` does.\n", cmd.Retention)
+	}
 	if nodes < 3 {
 		fmt.Fprintf(out, "With fewer than three nodes there is %s, and the cluster does not survive the loss of a node.\n",
 			[]string{"no second copy of the data", "no third copy of the data"}[nodes-1])

@@ -37,6 +37,8 @@ type Member struct {
 	Zone    string `json:"zone,omitempty"`
 	PID     int    `json:"pid"`
 	State   State  `json:"state"`
+	// RetentionFlag is the retention that a controller was started with, in milliseconds, if any.
+	RetentionFlag int64 `json:"retention_flag_ms,omitempty"`
 	// DownFor is how many milliseconds leaders have listened in vain for a node that is down. It stops once the node counts as lost.
 	DownFor int64 `json:"down_for_ms,omitempty"`
 }

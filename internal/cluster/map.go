@@ -38,8 +38,7 @@ type Map struct {
 	Reign Reign `json:"reign"`
 	// Clock is the time that the members' clocks were last trusted to show. Floor follows it.
 	Clock int64 `json:"clock"`
-	// Retention is how many milliseconds Floor stays behind Clock, for a controller that was not told.
-	Retention int64 `json:"retention,omitempty"`
+	Keeping
 	// Leaving lists the members being decommissioned, up or not. Departed lists the latest of those that are gone,
 	// so that one which is started again on its old data folder does not rejoin.
 	Leaving  []ID `json:"leaving,omitempty"`

@@ -18,6 +18,7 @@ var (
 	AskMethod     = rpc.Method{Name: "control.ask", Lane: rpc.Bulk}        // From and a request; the planner's reply
 	StatusMethod  = rpc.Method{Name: "control.status", Lane: rpc.Control}  // From; ClusterStatus
 	RemoveMethod  = rpc.Method{Name: "control.remove", Lane: rpc.Control}  // Remove; nothing
+	RetainMethod  = rpc.Method{Name: "control.retain", Lane: rpc.Control}  // Retain; nothing
 	FetchMethod   = rpc.Method{Name: "control.fetch", Lane: rpc.Bulk}      // From; Offer and an update
 )
 
@@ -87,10 +88,11 @@ type Beat struct {
 
 // Report is the part of a beat that may be a difference from the one before.
 type Report struct {
-	Full    bool                      `json:"full,omitempty"`
-	Loads   map[cluster.ShardID]int64 `json:"loads,omitempty"`
-	Warm    *[]cluster.ShardID        `json:"warm,omitempty"`     // if it has changed
-	AllWarm bool                      `json:"all_warm,omitempty"` // the member keeps no summaries to wait for
+	Full     bool                      `json:"full,omitempty"`
+	Loads    map[cluster.ShardID]int64 `json:"loads,omitempty"`
+	Warm     *[]cluster.ShardID        `json:"warm,omitempty"`     // if it has changed
+	AllWarm  bool                      `json:"all_warm,omitempty"` // the member keeps no summaries to wait for
+	Troubles []string                  `json:"troubles,omitempty"` // all that it has now
 }
 
 // BeatReply answers a beat.
@@ -117,6 +119,14 @@ type Remove struct {
 	From
 	Member     cluster.ID `json:"member"`
 	Controller bool       `json:"controller"`
+}
+
+// Retain asks for another retention.
+type Retain struct {
+	From
+	Retention time.Duration `json:"retention"`
+	Lower     bool          `json:"lower"` // the operator knows that it deletes samples
+	Now       bool          `json:"now"`   // and wants no time to undo it
 }
 
 // Claim tells a witness that the caller has a plan version on disk.

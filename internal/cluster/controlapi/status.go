@@ -18,6 +18,9 @@ type ClusterStatus struct {
 	Layout      placement.Layout `json:"layout"`
 	Copies      int              `json:"copies"`
 	Floor       int64            `json:"floor"`
+	Clock       int64            `json:"clock"`
+	Retention   int64            `json:"retention_ms"`
+	Lowering    cluster.Lowering `json:"lowering,omitzero"`
 	Members     []MemberStatus   `json:"members"`
 	Shards      []ShardStatus    `json:"shards"`
 }
@@ -25,13 +28,14 @@ type ClusterStatus struct {
 // MemberStatus is one member's line.
 type MemberStatus struct {
 	cluster.Member
-	PlanVersion    uint64 `json:"plan_version"`
-	VersionUnknown bool   `json:"plan_version_unknown,omitempty"`    // it is catching up, or has not been heard
-	Remembered     bool   `json:"plan_version_remembered,omitempty"` // likewise, but it had got this far before
-	Forked         bool   `json:"forked,omitempty"`                  // its plan has another history than the controller's
-	Shards         int    `json:"shards"`                            // that it holds in sync
-	Series         int64  `json:"series"`                            // live, in those
-	Warming        int    `json:"warming"`                           // shards whose summaries it is still computing, after a start or a move
+	PlanVersion    uint64   `json:"plan_version"`
+	VersionUnknown bool     `json:"plan_version_unknown,omitempty"`    // it is catching up, or has not been heard
+	Remembered     bool     `json:"plan_version_remembered,omitempty"` // likewise, but it had got this far before
+	Forked         bool     `json:"forked,omitempty"`                  // its plan has another history than the controller's
+	Shards         int      `json:"shards"`                            // that it holds in sync
+	Series         int64    `json:"series"`                            // live, in those
+	Warming        int      `json:"warming"`                           // shards whose summaries it is still computing, after a start or a move
+	Troubles       []string `json:"troubles,omitempty"`                // in its own words, for an operator to act on
 }
 
 // SetPlanVersion records a version that is known.
@@ -85,6 +89,7 @@ func StatusOf(m *cluster.Map, loads []int64) ClusterStatus {
 		return st
 	}
 	st.Cluster, st.MapVersion, st.Layout, st.Copies, st.Floor = m.Cluster, m.Version, m.Layout, m.Copies, m.Floor
+	st.Clock, st.Retention, st.Lowering = m.Clock, m.Retention, m.Lowering
 	held, series := map[cluster.ID]int{}, map[cluster.ID]int64{}
 	for i, s := range m.Shards {
 		line := ShardStatus{ID: cluster.ShardID(i), View: s.View, Replicas: s.Replicas, Warm: s.Warm, Target: s.Target}

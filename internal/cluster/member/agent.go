@@ -50,6 +50,8 @@ type Hooks struct {
 	Loads func() map[cluster.ShardID]int64
 	// Warm returns the shards whose summaries are all warm here.
 	Warm func() []cluster.ShardID
+	// Troubles returns what an operator should act on, one sentence each. The cluster's status shows them.
+	Troubles func() []string
 }
 
 // Agent is one process's membership.

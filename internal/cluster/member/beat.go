@@ -173,6 +173,9 @@ func (a *Agent) report(h *heart) (*controlapi.Report, []byte) {
 			r.Warm, h.warm = &warm, warm
 		}
 	}
+	if hooks.Troubles != nil {
+		r.Troubles = hooks.Troubles()
+	}
 	h.reports++
 	if hooks.Telemetry == nil {
 		return r, nil

@@ -71,6 +71,13 @@ func (a *Agent) RemoveController(ctx context.Context, id cluster.ID) error {
 	return err
 }
 
+// Retain changes the cluster's retention. It fills in r.From.
+func (a *Agent) Retain(ctx context.Context, r controlapi.Retain) error {
+	r.From = a.from()
+	_, _, err := call[struct{}](ctx, a, controlapi.RetainMethod, r, nil)
+	return err
+}
+
 // Connected reports whether a leading controller answered the last heartbeat.
 func (a *Agent) Connected() bool {
 	a.mu.Lock()

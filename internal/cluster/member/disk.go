@@ -11,6 +11,7 @@ import (
 	"os"
 	"path/filepath"
 
+	"harborline.example/tidemark/internal/cluster"
 	"harborline.example/tidemark/internal/cluster/controlapi"
 	"harborline.example/tidemark/internal/cluster/feed"
 	"harborline.example/tidemark/internal/plan/adopt"
@@ -18,6 +19,8 @@ import (
 )
 
 const (
+	baseFile    = "member.base"
+	logFile     = "member.log"
 	baseMagic   = "TMKM"
 	baseVersion = 1
 	// The log is folded into the base by the time that it is larger than both the base and this, or has this many plan versions,
@@ -49,7 +52,7 @@ type disk struct {
 
 // openDisk returns as much as can be read. Damage only makes that older, which a restarted member assumes anyway.
 func openDisk(dir string, logger *slog.Logger) (*disk, record, error) {
-	d := &disk{basePath: filepath.Join(dir, "member.base"), logPath: filepath.Join(dir, "member.log")}
+	d := &disk{basePath: filepath.Join(dir, baseFile), logPath: filepath.Join(dir, logFile)}
 	r := record{state: feed.Empty()}
 	if err := os.MkdirAll(dir, 0o700); err != nil {
 		return nil, r, err
@@ -186,4 +189,19 @@ func (d *disk) close() {
 		d.log.Close()
 		d.log = nil
 	}
+}
+
+// SavedMap returns the map in the folder of a member, which may be running, or nil if it has none.
+func SavedMap(dir string) (*cluster.Map, error) {
+	base, err := wire.ReadFile(filepath.Join(dir, baseFile), baseMagic, baseVersion)
+	if err != nil {
+		return nil, err
+	}
+	r, err := record{state: feed.Empty()}.apply(base)
+	if err != nil {
+		return nil, err
+	}
+	log, err := os.ReadFile(filepath.Join(dir, logFile))
+	r, _ = r.replay(log) // its last entry may be half written
+	return r.state.Map, err
 }

@@ -54,10 +54,8 @@ type Config struct {
 	// ExpectNodes and Layout matter only to a new cluster, which is founded once that many nodes have joined.
 	ExpectNodes int
 	Layout      placement.Layout // defaults to placement.Default()
-	// Retention is how far the floor follows behind the members' clocks. Zero keeps everything.
+	// Retention, unless it is zero, is that of a new cluster, and raises that of an old one.
 	Retention time.Duration
-	// KeepRetention makes Retention yield to the one that the cluster has, so that a forgotten flag deletes nothing.
-	KeepRetention bool
 	// RebuildAfter is how long a node is down before its replicas are rebuilt elsewhere.
 	RebuildAfter time.Duration
 
@@ -102,6 +100,7 @@ func Start(cfg Config) (*Controller, error) {
 	}
 	c := &Controller{cfg: cfg, started: time.Now(), machine: newMachine(cfg.Logger), self: cluster.Member{
 		ID: cfg.ID, Role: cluster.Controller, Address: cmp.Or(cfg.Address, cfg.Server.Addr()), HTTP: cfg.HTTP, Zone: cfg.Zone, PID: os.Getpid(),
+		RetentionFlag: cfg.Retention.Milliseconds(),
 	}}
 	var err error
 	c.group, err = consensus.Start(consensus.Config{

@@ -150,7 +150,7 @@ func (l *leader) round(now time.Time, edits []edit) {
 	if next != nil {
 		l.rosterLocked(now, next, servers)
 		l.tallyLocked(now, next)
-		l.floorLocked(now, next)
+		l.floorLocked(now, old, next)
 		decide = l.assignLocked(now, next)
 	}
 	l.mu.Unlock()
@@ -237,6 +237,9 @@ func (l *leader) wakeLocked(which func(*session) bool) {
 func everyone(*session) bool { return true }
 
 func (l *leader) logChanges(old *cluster.Map, d cluster.MapDelta) {
+	if k := d.Head.Keeping; old == nil || old.Keeping != k {
+		l.cfg.Logger.Warn("the cluster's retention is set", "retention", time.Duration(k.Retention)*time.Millisecond, "lowering_to", time.Duration(k.Lowering.To)*time.Millisecond)
+	}
 	if old == nil {
 		l.cfg.Logger.Info("the cluster has a map", "cluster", d.Head.Cluster, "members", len(d.Head.Members), "copies", d.Head.Copies)
 		return
@@ -254,6 +257,9 @@ func (l *leader) logChanges(old *cluster.Map, d cluster.MapDelta) {
 			l.metrics.markedDown.Inc()
 		}
 		l.cfg.Logger.Info("member changed", "id", mb.ID, "role", mb.Role, "state", mb.State, "address", mb.Address)
+		if mb.RetentionFlag > 0 && mb.RetentionFlag < d.Head.Retention && mb.State != cluster.Down {
+			l.cfg.Logger.Warn("a --retention below the cluster's has no effect; `tidemark retention` lowers it", "id", mb.ID)
+		}
 	}
 	for _, id := range d.Removed {
 		l.cfg.Logger.Info("member removed", "id", id)

@@ -1,7 +1,6 @@
 package controller
 
 import (
-	"cmp"
 	"crypto/rand"
 	"maps"
 	"net"
@@ -199,14 +198,12 @@ func (l *leader) warmthLocked() func(cluster.ID, cluster.ShardID) bool {
 }
 
 // floorLocked moves the retention floor, about once a minute.
-func (l *leader) floorLocked(now time.Time, m *cluster.Map) {
+func (l *leader) floorLocked(now time.Time, old, m *cluster.Map) {
+	m.SettleRetention(old)
 	elapsed := now.Sub(l.lastFloor)
-	retention := l.cfg.Retention
-	if l.cfg.KeepRetention && m.Retention > 0 {
-		retention = time.Duration(m.Retention) * time.Millisecond
-	}
-	every := min(max(cmp.Or(retention/100, time.Minute), time.Second), time.Minute)
-	if m.Clock != 0 && elapsed < every && m.Retention == retention.Milliseconds() {
+	retention := time.Duration(m.Retention) * time.Millisecond
+	every := min(max(retention/100, time.Second), time.Minute)
+	if m.Clock != 0 && elapsed < every && m.Retention == old.Retention {
 		return
 	}
 	machines := map[string]int64{} // processes on one machine share a clock, so they share a vote
@@ -225,6 +222,6 @@ func (l *leader) floorLocked(now time.Time, m *cluster.Map) {
 	}
 	if len(machines) > 0 {
 		assign.MoveFloor(m, l.clock.Weigh(slices.Collect(maps.Values(machines)), elapsed), elapsed, retention)
-		l.lastFloor, m.Retention = now, retention.Milliseconds()
+		l.lastFloor = now
 	}
 }

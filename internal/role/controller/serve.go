@@ -21,6 +21,7 @@ func (c *Controller) serve() {
 	serveAsLeader(c, controlapi.AskMethod, (*leader).ask)
 	serveAsLeader(c, controlapi.StatusMethod, (*leader).status)
 	serveAsLeader(c, controlapi.RemoveMethod, (*leader).remove)
+	serveAsLeader(c, controlapi.RetainMethod, (*leader).retain)
 }
 
 func (c *Controller) serveBeat(ctx context.Context, b controlapi.Beat, telemetry []byte) (controlapi.BeatReply, []byte, error) {
@@ -123,6 +124,9 @@ func (l *leader) status(context.Context, controlapi.From, []byte) (controlapi.Cl
 	for i := range st.Members {
 		if s := l.sessions[st.Members[i].ID]; s != nil {
 			st.Members[i].Forked = s.forked
+			if s.fresh(time.Now()) {
+				st.Members[i].Troubles = s.troubles
+			}
 			if !s.unversioned {
 				st.Members[i].SetPlanVersion(s.applied)
 			}
@@ -136,6 +140,22 @@ func (l *leader) remove(ctx context.Context, req controlapi.Remove, _ []byte) (s
 		return struct{}{}, nil, l.removeController(req.Member)
 	}
 	return struct{}{}, nil, l.edit(ctx, func(m *cluster.Map) error { return l.decommissionLocked(m, req.Member) })
+}
+
+func (l *leader) retain(ctx context.Context, req controlapi.Retain, _ []byte) (struct{}, []byte, error) {
+	return struct{}{}, nil, l.edit(ctx, func(m *cluster.Map) error {
+		switch asked := req.Retention.Milliseconds(); {
+		case asked <= 0:
+			return fault.Invalid("the retention must be above 0")
+		case asked < m.Retention && !req.Lower:
+			return fault.Invalid("a lower retention deletes samples, so it needs lower=true")
+		case req.Now:
+			m.SetRetention(req.Retention, 0)
+		default:
+			m.SetRetention(req.Retention, cluster.UndoLowering)
+		}
+		return nil
+	})
 }
 
 func (l *leader) decommissionLocked(m *cluster.Map, id cluster.ID) error {

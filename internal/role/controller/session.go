@@ -39,9 +39,10 @@ type session struct {
 	forked      bool
 	unversioned bool // applied is not known, since the process is catching up
 
-	hasFull bool // a full report has arrived, so differences make sense
-	allWarm bool
-	warm    []cluster.ShardID // sorted
+	hasFull  bool // a full report has arrived, so differences make sense
+	allWarm  bool
+	warm     []cluster.ShardID // sorted
+	troubles []string
 
 	examined  feed.Stamp // what it had when it was last asked for a newer map or plan
 	examineAt time.Time  // not before, after a failure
@@ -190,7 +191,7 @@ func (l *leader) record(b controlapi.Beat) (s *session, observe, behind bool) {
 	l.term.Heard(b.ID, b.Have.Reign)
 	if r := b.Report; r != nil {
 		s.hasFull = s.hasFull || r.Full
-		observe, s.allWarm = s.hasFull, r.AllWarm
+		observe, s.allWarm, s.troubles = s.hasFull, r.AllWarm, r.Troubles
 		if r.Warm != nil {
 			s.warm = slices.Sorted(slices.Values(*r.Warm))
 		}

@@ -12,10 +12,12 @@ import (
 	"strings"
 	"time"
 
+	"github.com/prometheus/common/model"
 	"github.com/prometheus/prometheus/promql/parser"
 
 	"harborline.example/tidemark/internal/api"
 	"harborline.example/tidemark/internal/cluster"
+	"harborline.example/tidemark/internal/cluster/controlapi"
 	"harborline.example/tidemark/internal/cluster/member"
 	"harborline.example/tidemark/internal/fault"
 	"harborline.example/tidemark/internal/plan"
@@ -42,6 +44,7 @@ func (a admin) mount(s *api.Server) {
 	s.Mount("GET /api/v1/discovery", api.Read, jsonRoute(a.discovery))
 	s.Mount("POST /api/v1/admin/plan/{op}", api.Admin, jsonRoute(a.steer))
 	s.Mount("POST /api/v1/admin/decommission", api.Admin, jsonRoute(a.decommission))
+	s.Mount("POST /api/v1/admin/retention", api.Admin, jsonRoute(a.retention))
 }
 
 type jsonRoute func(http.ResponseWriter, *http.Request) (any, error)
@@ -158,6 +161,18 @@ func (a admin) decommission(w http.ResponseWriter, r *http.Request) (any, error)
 		remove = a.agent.RemoveController
 	}
 	if err := remove(r.Context(), id); err != nil {
+		return nil, err
+	}
+	return a.cluster(w, r)
+}
+
+func (a admin) retention(w http.ResponseWriter, r *http.Request) (any, error) {
+	length, err := model.ParseDuration(r.FormValue("retention"))
+	if err != nil {
+		return nil, fault.Invalid("retention: %w", err)
+	}
+	req := controlapi.Retain{Retention: time.Duration(length), Lower: r.FormValue("lower") == "true", Now: r.FormValue("now") == "true"}
+	if err := a.agent.Retain(r.Context(), req); err != nil {
 		return nil, err
 	}
 	return a.cluster(w, r)
