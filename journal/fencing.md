@@ -80,3 +80,36 @@ never gone further, so a rule that stops it also stops an innocent restart.
 | a witness that has not caught up itself counts as silent | After a power cut with no controller, each waits for the others. And catching up restores its own version, not its records of others. |
 | record on three of the circle | It survives one lost witness but not two, and three nodes could not apply a version. |
 | keep the old circle until two of it have the new map | A member that a controller has restarted from an empty disk does not know its old circles, so the controller would have to run the hand-over for every member. Not simple. |
+
+## Witnesses that doubt themselves
+
+The table above judged each rule alone, and two of them together work. A restarted witness *doubts* its answer about a member until a
+controller has vouched for it, or until it has *recalled* that member: asked it, while it was using a plan, how far it had got. A doubtful
+answer still records a claim, but counts as silence for a member that is catching up. The recall is what the earlier look missed. Without
+it, one restart with no controller would leave a node doubtful for good, and the second restart in the same circle would hang.
+
+| case, with every controller down | before | now |
+|---|---|---|
+| any number of disks go back, the member's among them | an older version | it waits for a controller |
+| the circle has changed, and the old one missed it because it was down | an older version | it waits: those nodes have restarted, so they doubt |
+| a node and a gateway restart together (`restart-alone`) | start | start: one doubt is allowed, and a gateway is no witness |
+| every member restarts, in turn | start | start |
+| two of a circle and the member restart together, as after a power cut | start | they wait for a controller |
+
+The last row is the price, and it is small. A restarted primary serves nothing without a controller anyway, and an empty controller is
+enough. Reads gain no message: a recall is about eight small calls for each node that starts with no controller.
+
+The simulation now lets every member's disk go back, not one. It catches a witness that never doubts, and one that recalls from a member
+which is itself catching up. One planted bug of old, a witness answering before its fsync, is no longer caught in 3,000 seeds and has left
+the list: a witness that loses a record now doubts, so nothing goes back. The fsync stays, for the leader that reads those records.
+
+**What remains.** The member's disk is from before new nodes entered its circle, it last used a version that only those recorded, and
+all but one of the old circle have run on without a restart, cut off from the controllers and from every peer that has the newer map,
+yet can be reached by the member now. Such a witness cannot tell that from a quiet cluster whose controllers died. So it could only doubt
+whenever it has no controller, which is exactly the state in which `restart-alone` needs it. A hand-over between circles would close it,
+but the member would have to keep its old circles on a disk that may be lost, and would stop taking plans whenever old nodes are
+retired faster than they hear of it.
+
+The other limit also stays: the controllers' log and a node's map going back together. A node that has forgotten a view looks fenced.
+The only witnesses of that view are the shard's other members, so the rule would need all three and not two, and then one dead node would
+stop its shards from failing over after each election.

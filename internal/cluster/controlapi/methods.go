@@ -47,6 +47,7 @@ var RollMethod = rpc.Method{Name: "member.roll", Lane: rpc.Control}
 type Presence struct {
 	ID      cluster.ID `json:"id"`
 	Applied *uint64    `json:"applied,omitempty"` // not from a controller, nor while catching up
+	Saved   uint64     `json:"saved,omitempty"`   // the newest plan version that it may have claimed
 }
 
 // From says who calls and what it has.
@@ -138,6 +139,7 @@ type Claim struct {
 
 // ClaimReply is sent once the claim is on the witness's disk.
 type ClaimReply struct {
-	Version uint64 `json:"version"` // the caller has claimed none above it
-	Map     uint64 `json:"map"`     // the witness's map version
+	Version  uint64 `json:"version"`            // the caller has claimed none above it
+	Map      uint64 `json:"map"`                // the witness's map version
+	Doubtful bool   `json:"doubtful,omitempty"` // unless the witness lost that in a restart
 }

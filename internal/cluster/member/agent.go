@@ -71,7 +71,8 @@ type Agent struct {
 
 	witnesses, circle []cluster.ID // of the saved map; only the saving goroutine uses them
 
-	roll roll
+	roll  roll
+	wards wards
 
 	receiving sync.Mutex // orders updates; taken before mu
 

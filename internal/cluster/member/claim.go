@@ -74,13 +74,16 @@ func (a *Agent) claim(witness cluster.Member, p *plan.Plan) bool {
 		err = a.catchUpWith(ctx, witness, reply)
 	}
 	a.update(func() {
-		if err != nil {
+		switch {
+		case err != nil:
 			a.rule.Failed(witness.ID)
-			return
+		case reply.Doubtful:
+			a.rule.Doubted(witness.ID, p, reply.Version)
+		default:
+			a.rule.Answered(witness.ID, p, reply.Version)
 		}
-		a.rule.Answered(witness.ID, p, reply.Version)
 	})
-	return err == nil
+	return err == nil && (!reply.Doubtful || a.Plan() != nil)
 }
 
 // catchUpWith takes a witness's map and plan if this process is starting without a controller, before the witness's
@@ -111,8 +114,12 @@ func (a *Agent) serveClaim(ctx context.Context, c controlapi.Claim, _ []byte) (c
 	// This node's own plan stands for the claims up to it, which it must not do for another plan with its number.
 	unfit = unfit || c.Have.Plan == own && !bytes.Equal(c.Have.PlanHash, a.head.state.Stamp().PlanHash)
 	if !unfit && a.head.facts.Of(c.ID, own) < c.Version {
-		a.head.facts = a.head.facts.With(c.ID, c.Version, own)
+		a.head.facts = a.head.facts.With(c.ID, c.Version, a.saved.state.Plan().Version)
 		a.toSave.send()
+	}
+	want, doubtful := c.Version, !a.rule.Knows(c.ID, a.saved.state.Plan().Version)
+	if !doubtful {
+		want = max(want, a.head.facts[c.ID]) // what it has recalled may not be saved yet
 	}
 	a.mu.Unlock()
 	if unfit {
@@ -120,8 +127,8 @@ func (a *Agent) serveClaim(ctx context.Context, c controlapi.Claim, _ []byte) (c
 	}
 	err := a.await(ctx, func() bool {
 		s := a.saved.state
-		reply = controlapi.ClaimReply{Version: a.saved.facts.Of(c.ID, s.Plan().Version), Map: s.Map.Version}
-		return reply.Version >= c.Version
+		reply = controlapi.ClaimReply{Version: a.saved.facts.Of(c.ID, s.Plan().Version), Map: s.Map.Version, Doubtful: doubtful}
+		return reply.Version >= want
 	})
 	return reply, nil, err
 }

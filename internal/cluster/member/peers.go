@@ -87,6 +87,7 @@ func (a *Agent) askPeers() {
 			a.cfg.Logger.Debug("cannot fetch from a peer", "peer", fetchAt, "err", err)
 		}
 	}
+	a.recall()
 	a.update(a.markAsked)
 }
 

@@ -152,7 +152,7 @@ func (r *roll) remember(mapVersion uint64, members []controlapi.MemberStatus) {
 func (a *Agent) serveRoll(_ context.Context, from controlapi.From, _ []byte) (controlapi.Presence, []byte, error) {
 	there := controlapi.Presence{ID: a.cfg.Self.ID}
 	if p := a.Plan(); p != nil {
-		there.Applied = new(p.Version)
+		there.Applied, there.Saved = new(p.Version), a.state().Plan().Version
 	}
 	return there, nil, a.checkCaller(from, a.state())
 }

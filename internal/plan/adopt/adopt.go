@@ -6,7 +6,8 @@
 // The version that a member uses therefore never goes back, even across restarts.
 //
 // The caller saves each new plan and says so with Saved, sends Claim to the witnesses, and reports what each of them
-// does with Answered or Failed. A witness keeps Facts.
+// does with Answered, Doubted or Failed. A witness keeps Facts. It too may have lost them in a restart, so it doubts its
+// answer to a member until Knows says otherwise.
 package adopt
 
 import (
@@ -27,7 +28,11 @@ type Member struct {
 	circle    []cluster.ID
 	answers   map[cluster.ID]uint64 // the version that each has on disk for this member
 	failed    map[cluster.ID]bool
-	vouched   bool // a controller has named a version that no member can have gone beyond
+	doubtful  map[cluster.ID]bool // its answer may be lower than one that it gave before it restarted
+
+	vouched   bool                // a controller has named a version that no member can have gone beyond
+	vouchedAt uint64              // the first such version
+	recalled  map[cluster.ID]bool // as a witness: the members that have told this process how far they had got
 }
 
 // Applied returns the plan to use, or nil until the member has caught up.
@@ -59,7 +64,7 @@ func (m *Member) inCircle(ids []cluster.ID) []cluster.ID {
 // Saved reports that a plan is on this member's disk, with the map from which these witnesses were chosen.
 func (m *Member) Saved(p *plan.Plan, witnesses []cluster.ID) {
 	if m.answers == nil {
-		m.answers, m.failed = map[cluster.ID]uint64{}, map[cluster.ID]bool{}
+		m.answers, m.failed, m.doubtful = map[cluster.ID]uint64{}, map[cluster.ID]bool{}, map[cluster.ID]bool{}
 	}
 	m.saved, m.witnesses = p, witnesses
 	asked := m.asked()
@@ -72,21 +77,34 @@ func (m *Member) Saved(p *plan.Plan, witnesses []cluster.ID) {
 
 // Vouched reports the newest version of a controller that has heard from the fleet.
 func (m *Member) Vouched(version uint64) {
-	m.vouched = true
+	if !m.vouched {
+		m.vouched, m.vouchedAt = true, version
+	}
 	m.require(version)
 	m.advance(m.saved)
 }
 
-// Claim returns the plan to announce, and the witnesses that are not known to have it on record.
+// Claim returns the plan to announce, and the witnesses that are not known to have it on record, or may yet lose their doubts.
 func (m *Member) Claim() (*plan.Plan, []cluster.ID) {
-	return m.saved, slices.DeleteFunc(m.asked(), func(id cluster.ID) bool { return m.holds(id, m.saved) })
+	return m.saved, slices.DeleteFunc(m.asked(), func(id cluster.ID) bool { return m.holds(id, m.saved) && (m.applied != nil || !m.doubtful[id]) })
 }
 
 // Answered reports a witness's reply to the claim of p: the version that it has on disk for this member.
 func (m *Member) Answered(witness cluster.ID, p *plan.Plan, version uint64) {
+	m.answer(witness, p, version, false)
+}
+
+// Doubted is Answered for a witness that may have forgotten a higher version.
+func (m *Member) Doubted(witness cluster.ID, p *plan.Plan, version uint64) {
+	m.answer(witness, p, version, true)
+}
+
+func (m *Member) answer(witness cluster.ID, p *plan.Plan, version uint64, doubtful bool) {
 	if !slices.Contains(m.asked(), witness) {
 		return
 	}
+	_, before := m.answers[witness]
+	m.doubtful[witness] = doubtful && (m.doubtful[witness] || !before)
 	m.answers[witness] = max(m.answers[witness], version)
 	m.require(version)
 	m.advance(p)
@@ -99,6 +117,20 @@ func (m *Member) Failed(witness cluster.ID) {
 		m.failed[witness] = true
 		m.advance(m.saved)
 	}
+}
+
+// Recalled reports that this witness's Facts have the saved version of a member that was using a plan when it was asked.
+func (m *Member) Recalled(id cluster.ID) {
+	if m.recalled == nil {
+		m.recalled = map[cluster.ID]bool{}
+	}
+	m.recalled[id] = true
+}
+
+// Knows reports whether this witness, whose own plan has a version, answers a member with no less than any earlier
+// process in its place did.
+func (m *Member) Knows(id cluster.ID, own uint64) bool {
+	return m.vouched && own >= m.vouchedAt || m.recalled[id]
 }
 
 func (m *Member) require(version uint64) {
@@ -126,8 +158,8 @@ func (m *Member) advance(p *plan.Plan) {
 }
 
 // caughtUp reports whether need is at least any version that an earlier process used. Two nodes of the circle recorded
-// that version, or one in a circle of under three. So it is enough that all but one of those asked have answered. The
-// last is given its chance as well, in case another has lost its disk.
+// that version, or one in a circle of under three. So it is enough that all but one of those asked have answered, and
+// without doubts. The last is given its chance as well.
 func (m *Member) caughtUp() bool {
 	if m.vouched {
 		return true
@@ -138,6 +170,8 @@ func (m *Member) caughtUp() bool {
 			if silent++; !m.failed[id] {
 				return false
 			}
+		} else if m.doubtful[id] && slices.Contains(m.circle, id) {
+			silent++
 		}
 	}
 	return len(asked) > 0 && silent == 0 || len(asked) >= maxWitnesses && silent == 1

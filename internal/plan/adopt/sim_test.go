@@ -20,8 +20,9 @@ const (
 	noBug bug = iota
 	trustOwnDisk
 	skipWitnesses
-	answerBeforeSync
 	askOneWitness
+	neverDoubt
+	recallFromAnyone
 )
 
 // durable is what a member has on disk.
@@ -45,8 +46,8 @@ type simMember struct {
 
 // sim has one controller, members that crash, and a network that loses, repeats and reorders.
 //
-// Any member may lose its unsynced writes at any time. One member, chosen by the seed, may also come back with any
-// earlier disk or an empty one, as often as it likes.
+// Any member may lose its unsynced writes at any time. Any may also come back with any earlier disk or an empty one,
+// as often as it likes, and one that the seed chooses does so most often.
 type sim struct {
 	rng          *rand.Rand
 	bug          bug
@@ -87,6 +88,7 @@ func (s *sim) boot(n *simMember) {
 	if s.bug == askOneWitness {
 		witnesses = []cluster.ID{pick(s, witnesses)}
 	}
+	n.rule.Surround(witnesses)
 	n.rule.Saved(n.disk.plans.Head, witnesses)
 }
 
@@ -108,8 +110,10 @@ func (s *sim) offer(n *simMember, source Chain) {
 func (s *sim) sync(n *simMember) {
 	n.disk, n.backups = n.memory, append(n.backups, n.memory)
 	if s.bug == skipWitnesses && n.rule.Applied() != nil {
+		n.rule.Surround(nil)
 		n.rule.Saved(n.disk.plans.Head, nil)
 	}
+	n.rule.Surround(n.witnesses)
 	n.rule.Saved(n.disk.plans.Head, n.witnesses)
 }
 
@@ -123,15 +127,26 @@ func (s *sim) claim(n *simMember) {
 		}
 		boot := n.boot
 		s.send(w, func() {
-			w.memory.facts = w.memory.facts.With(n.id, p.Version, w.memory.plans.Head.Version)
+			w.memory.facts = w.memory.facts.With(n.id, p.Version, w.disk.plans.Head.Version)
 			record := w.disk
-			if s.bug == answerBeforeSync {
-				record = w.memory
-			}
 			// Otherwise the claim is not on disk yet, and a later one is answered.
-			if version := record.facts.Of(n.id, record.plans.Head.Version); version >= p.Version && n.boot == boot {
-				s.send(n, func() { n.rule.Answered(id, p, version) })
+			if version := record.facts.Of(n.id, record.plans.Head.Version); version >= w.memory.facts[n.id] && version >= p.Version && n.boot == boot {
+				reply := n.rule.Doubted
+				if w.rule.Knows(n.id, record.plans.Head.Version) || s.bug == neverDoubt {
+					reply = n.rule.Answered
+				}
+				s.send(n, func() { reply(id, p, version) })
 			}
+		})
+	}
+}
+
+// recall has a witness ask a member how far it has got.
+func (s *sim) recall(w, n *simMember) {
+	if version := n.memory.plans.Head.Version; n.up && (n.rule.Applied() != nil || s.bug == recallFromAnyone) {
+		s.send(w, func() {
+			w.memory.facts = w.memory.facts.With(n.id, version, w.disk.plans.Head.Version)
+			w.rule.Recalled(n.id)
 		})
 	}
 }
@@ -152,10 +167,12 @@ func (s *sim) deliver(faults bool) {
 
 func (s *sim) work(faults bool) {
 	n := pick(s, s.members)
-	switch action := s.rng.IntN(12); {
+	switch action := s.rng.IntN(13); {
 	case action < 6:
 		s.deliver(faults)
 	case !n.up:
+	case action == 12:
+		s.recall(n, pick(s, s.members))
 	case action < 8:
 		s.sync(n)
 	case action < 10:
@@ -186,6 +203,9 @@ func (s *sim) fault() {
 		s.unlucky.disk = pick(s, s.unlucky.backups)
 		s.boot(s.unlucky)
 	case 5:
+		if s.rng.IntN(2) == 0 {
+			n.disk = pick(s, n.backups)
+		}
 		s.boot(n)
 	}
 }
@@ -260,7 +280,8 @@ func TestSimulationCatchesPlantedBugs(t *testing.T) {
 	history := simHistory(t)
 	for name, b := range map[string]bug{
 		"trusting its own disk": trustOwnDisk, "using a version before a witness has it": skipWitnesses,
-		"a witness answering before its fsync": answerBeforeSync, "asking one witness": askOneWitness,
+		"asking one witness":                           askOneWitness,
+		"a restarted witness that is sure of its disk": neverDoubt, "recalling from a member that is catching up": recallFromAnyone,
 	} {
 		var seed uint64
 		for ; newSim(seed, history, b).run() == nil; seed++ {

@@ -27,6 +27,16 @@ func Circle(m *cluster.Map, self cluster.ID) []cluster.ID {
 	return choose(m, self, circleSize, func(cluster.ID) bool { return true })
 }
 
+// Wards returns the members in whose Circle a node is.
+func Wards(m *cluster.Map, self cluster.ID) (wards []cluster.ID) {
+	for id := range m.Members {
+		if m.Members[id].Role != cluster.Controller && slices.Contains(Circle(m, id), self) {
+			wards = append(wards, id)
+		}
+	}
+	return wards
+}
+
 func choose(m *cluster.Map, self cluster.ID, n int, eligible func(cluster.ID) bool) []cluster.ID {
 	type candidate struct {
 		id    cluster.ID

@@ -52,10 +52,11 @@ type fleet struct {
 	members     []*process
 	peers       []string
 
-	wanted atomic.Uint64 // the planner adds summaries until the plan has this version
-	adds   atomic.Int64  // in each version
-	mu     sync.Mutex
-	seen   map[cluster.ID][]string // telemetry
+	wanted    atomic.Uint64              // the planner adds summaries until the plan has this version
+	adds      atomic.Int64               // in each version
+	lastFleet atomic.Pointer[plan.Fleet] // that the planner was shown
+	mu        sync.Mutex
+	seen      map[cluster.ID][]string // telemetry
 }
 
 func newFleet(t testing.TB, controllers, nodes int, tune ...func(*fleet)) *fleet {
@@ -86,7 +87,8 @@ func (f *fleet) Observe(from cluster.Member, telemetry []byte) {
 	f.seen[from.ID] = append(f.seen[from.ID], string(telemetry))
 }
 
-func (f *fleet) Round(now time.Time, p *plan.Plan, _ plan.Fleet) (plan.Delta, bool) {
+func (f *fleet) Round(now time.Time, p *plan.Plan, fl plan.Fleet) (plan.Delta, bool) {
+	f.lastFleet.Store(&fl)
 	if p.Version >= f.wanted.Load() {
 		return plan.Delta{}, false
 	}

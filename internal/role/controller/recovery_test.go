@@ -330,3 +330,46 @@ func TestLeaderThatHearsNoNodeHandsOver(t *testing.T) {
 	f.awaitPlan(1)
 	f.setView(f.members[0], 1)
 }
+
+// The controller dies, one node falls silent, and the gateway and its other witnesses come back on old disks.
+func TestOldDiskWaitsWhenItsWitnessesHaveLostDataToo(t *testing.T) {
+	t.Parallel()
+	f := newFleet(t, 1, 3)
+	c, g := f.controllers[0], f.add("g0", cluster.Gateway)
+	f.awaitPlan(1)
+	forgetful := f.members[1:]
+	f.kill(forgetful...)
+	var restores []func()
+	for _, p := range forgetful {
+		restores = append(restores, f.backUp(p))
+	}
+	f.start(forgetful...)
+	f.awaitPlan(2)
+	f.kill(c)
+	f.kill(f.members...)
+	for _, restore := range restores {
+		restore()
+	}
+	f.start(forgetful...)
+	for end := time.Now().Add(4 * time.Second); time.Now().Before(end); time.Sleep(20 * time.Millisecond) {
+		if p := g.Plan(); p != nil {
+			t.Fatalf("the gateway went from version 2 to %d", p.Version)
+		}
+	}
+	f.start(c)
+	f.awaitPlan(2)
+}
+
+// Each node restores its records from its wards, so restarts in turn need no controller.
+func TestEveryMemberRestartsInTurnWithEveryControllerDown(t *testing.T) {
+	t.Parallel()
+	f := newFleet(t, 1, 3)
+	f.add("g0", cluster.Gateway)
+	f.awaitPlan(2)
+	f.kill(f.controllers[0])
+	for _, p := range slices.Concat(f.members, f.members) {
+		f.kill(p)
+		f.start(p)
+		f.awaitPlan(2)
+	}
+}

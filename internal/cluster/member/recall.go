@@ -1,0 +1,54 @@
+package member
+
+import (
+	"context"
+	"sync"
+
+	"harborline.example/tidemark/internal/cluster"
+	"harborline.example/tidemark/internal/cluster/controlapi"
+	"harborline.example/tidemark/internal/plan/adopt"
+)
+
+// wards caches adopt.Wards, which takes a good part of a second in the largest fleet. Only keepFresh uses it.
+type wards struct {
+	of  *cluster.Map
+	ids []cluster.ID
+}
+
+// recall restores a node's records as a witness while no controller has vouched for it, by asking each of its wards how
+// far it has got.
+func (a *Agent) recall() {
+	a.mu.Lock()
+	m, own := a.head.state.Map, a.saved.state.Plan().Version
+	needless := m == nil || a.cfg.Self.Role != cluster.Node || a.rule.Knows("", own)
+	a.mu.Unlock()
+	if needless {
+		return
+	}
+	if a.wards.of == nil || !sameMembers(m, a.wards.of) {
+		a.wards = wards{m, adopt.Wards(m, a.cfg.Self.ID)}
+	}
+	var calls sync.WaitGroup
+	defer calls.Wait()
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	for _, id := range a.wards.ids {
+		if !a.rule.Knows(id, own) {
+			calls.Go(func() { a.recallOne(m.Members[id]) })
+		}
+	}
+}
+
+func (a *Agent) recallOne(ward cluster.Member) {
+	ctx, cancel := context.WithTimeout(a.ctx, probePatience)
+	defer cancel()
+	there, _, err := controlapi.Call[controlapi.Presence](ctx, a.cfg.Pool, ward.Address, controlapi.RollMethod, controlapi.Encode(a.from(), nil))
+	if err != nil || there.ID != ward.ID || there.Applied == nil {
+		return
+	}
+	a.update(func() {
+		a.head.facts = a.head.facts.With(ward.ID, there.Saved, a.saved.state.Plan().Version)
+		a.rule.Recalled(ward.ID)
+	})
+	a.toSave.send()
+}
