@@ -57,6 +57,7 @@ type sim struct {
 	members      []*simMember
 	unlucky      *simMember
 	network      []func()
+	steadiness   int // of the others: with many restarts they mostly wait, and with few they mostly answer
 }
 
 func newSim(seed uint64, history []Chain, b bug) *sim {
@@ -70,8 +71,9 @@ func newSim(seed uint64, history []Chain, b bug) *sim {
 	for _, n := range s.members {
 		n.witnesses, n.backups = Witnesses(m, n.id), []durable{n.disk}
 		s.boot(n)
+		n.rule.Vouched(0)
 	}
-	s.unlucky = pick(s, s.members)
+	s.unlucky, s.steadiness = pick(s, s.members), pick(s, []int{1, 4, 32})
 	return s
 }
 
@@ -172,7 +174,9 @@ func (s *sim) work(faults bool) {
 		s.deliver(faults)
 	case !n.up:
 	case action == 12:
-		s.recall(n, pick(s, s.members))
+		if ward := pick(s, s.members); !n.rule.Knows(ward.id, n.disk.plans.Head.Version) {
+			s.recall(n, ward)
+		}
 	case action < 8:
 		s.sync(n)
 	case action < 10:
@@ -190,6 +194,9 @@ func (s *sim) work(faults bool) {
 
 func (s *sim) fault() {
 	n := pick(s, s.members)
+	if s.rng.IntN(s.steadiness) > 0 {
+		n = s.unlucky
+	}
 	switch s.rng.IntN(6) {
 	case 0:
 		s.controllerUp = !s.controllerUp
