@@ -65,7 +65,8 @@ func TestOneReplicaOfAPairWritesASeriesAtATime(t *testing.T) {
 		require.True(t, scrape(b, "m", at+7))
 	}
 	require.Equal(t, 13, checkSamples(c.Client, "m", start, start+5*minute, second))
-	require.Equal(t, 10, checkSamples(c.Client, `{__name__=~"n|o"}`, start, start+5*minute, second))
+	require.Equal(t, 5, checkSamples(c.Client, "n", start, start+5*minute, second))
+	require.Equal(t, 5, checkSamples(c.Client, "o", start, start+5*minute, second))
 
 	for _, gateway := range c.Gateways {
 		require.NotContains(t, c.At(gateway.HTTP).Get("/metrics").Body, `tidemark_write_rejected_samples_total{`, "standing by is no rejection")
@@ -80,12 +81,17 @@ func TestRacingReplicasStoreEachScrapeOnce(t *testing.T) {
 	rig.Parallel(t)
 	const scrapes, queues = 60, 3
 	c, start := rig.Start(t, rig.Options{Gateways: 2}), rig.Now(minute)-hour
-	var senders sync.WaitGroup
+	var senders, started sync.WaitGroup
+	started.Add(2 * queues)
 	for i := range 2 * queues {
 		replica, queue := int64(i%2), i/2
 		s := sender(c, (i%2+queue)%2, fmt.Sprintf("pair=p&replica=%d", replica))
 		senders.Go(func() {
 			for n := range int64(scrapes) {
+				if n == 1 { // until the shards have heard both, whoever came first is the writer
+					started.Done()
+					started.Wait()
+				}
 				if i == 0 && n == 5 {
 					c.Nodes[0].Kill()
 				}

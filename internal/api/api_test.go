@@ -284,7 +284,7 @@ func TestWriteStatuses(t *testing.T) {
 	require.Equal(t, "400 ", outcome(post(s, "application/x-protobuf", "snappy", first)))
 	require.Equal(t, "415 ", outcome(post(s, v2, "zstd", first)))
 	require.Equal(t, "415 ", outcome(post(s, v2+"3", "snappy", first)))
-	require.Equal(t, 413, do(s, http.MethodPost, "/api/v1/write", "\xff\xff\xff\x7f").Code)
+	require.Equal(t, 400, do(s, http.MethodPost, "/api/v1/write", "\xff\xff\xff\x7f").Code)
 
 	const otlp = "/api/v1/otlp/v1/metrics"
 	require.Equal(t, "{}", do(s, http.MethodPost, otlp, "{}", "Content-Type", "application/json; charset=utf-8").Body.String())

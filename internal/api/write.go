@@ -37,7 +37,7 @@ func (s *Server) remoteWrite(w http.ResponseWriter, r *http.Request) int {
 		w.Header().Set("X-Prometheus-Remote-Write-Exemplars-Written", "0")
 	}
 	if err != nil {
-		f := s.writeFailure(r, err)
+		f := s.writeFailure(r, err, http.StatusBadRequest) // vmagent would send the request again for ever after a 413
 		return f.send(w, plainText, []byte(f.message+"\n"))
 	}
 	status := http.StatusNoContent
@@ -55,7 +55,7 @@ func (s *Server) otlpWrite(w http.ResponseWriter, r *http.Request) int {
 	}
 	partial, err := otlp.Write(r.Context(), s.cfg.Writer, format, r.Body)
 	if err != nil {
-		return sendOTLPFailure(w, r, s.writeFailure(r, err))
+		return sendOTLPFailure(w, r, s.writeFailure(r, err, http.StatusRequestEntityTooLarge))
 	}
 	if partial.Why != "" {
 		s.writeLog.warn("write failed", "status", http.StatusOK, "from", r.RemoteAddr, "err", partial.Why)
@@ -73,13 +73,13 @@ func sendOTLPFailure(w http.ResponseWriter, r *http.Request, f failure) int {
 
 // writeFailure answers 4xx only when a retry cannot help, since senders then drop
 // the batch.
-func (s *Server) writeFailure(r *http.Request, err error) failure {
+func (s *Server) writeFailure(r *http.Request, err error, overLimit int) failure {
 	f := refusal("", err.Error())
 	switch fault.KindOf(err) {
 	case fault.KindInvalid:
 		f = failure{status: http.StatusBadRequest, message: err.Error()}
 	case fault.KindLimit:
-		f = failure{status: http.StatusRequestEntityTooLarge, message: err.Error()}
+		f = failure{status: overLimit, message: err.Error()}
 	}
 	s.writeLog.warn("write failed", "status", f.status, "from", r.RemoteAddr, "err", err)
 	return f

@@ -114,6 +114,7 @@ func Open(role cluster.Role, cfg Config) (_ *Process, err error) {
 		return nil, err
 	}
 	p.Logger = cfg.Logger.With("member", p.Self.ID)
+	p.Server.SetLogger(p.Logger)
 	p.Logger.Info("listening", "http", p.listener.Addr().String(), "cluster", p.Server.Addr())
 	p.Registry.MustRegister(collectors.NewGoCollector(), collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}))
 	rpc.RegisterMetrics(p.Registry, p.Server, p.Pool)

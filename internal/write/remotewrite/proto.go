@@ -2,6 +2,7 @@ package remotewrite
 
 import (
 	"encoding/binary"
+	"fmt"
 	"math"
 	"unsafe"
 
@@ -23,6 +24,10 @@ const (
 // maxHistogramBytes holds some 30,000 buckets, and bounds what decoding one
 // histogram allocates.
 const maxHistogramBytes = 256 << 10
+
+const histogramTime = 15<<3 | varint
+
+var errHugeHistogram = fmt.Errorf("it is over %d KiB", maxHistogramBytes>>10)
 
 var errMalformed = fault.Invalid("the body is not a well-formed remote write request of the version that its content type names")
 
@@ -129,7 +134,15 @@ func addSample(req *route.Request, p []byte) bool {
 // addHistogram decodes a Histogram, whose fields are the same in both versions.
 func addHistogram(req *route.Request, p []byte) error {
 	if len(p) > maxHistogramBytes {
-		return fault.Limit("a native histogram is over %d KiB", maxHistogramBytes>>10)
+		var t uint64
+		f := fields{data: p}
+		for f.next() {
+			if f.tag == histogramTime {
+				t = f.uint()
+			}
+		}
+		req.BadHistogram(int64(t), errHugeHistogram)
+		return f.err()
 	}
 	var h prompb.Histogram
 	if h.Unmarshal(p) != nil {

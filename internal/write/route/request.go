@@ -220,14 +220,18 @@ func (r *Request) Histogram(t int64, h *histogram.Histogram, fh *histogram.Float
 		err = checkHistogram(fh, fh.Schema)
 		r.size += bucketBytes * int64(len(fh.PositiveBuckets)+len(fh.NegativeBuckets)+len(fh.CustomValues))
 	}
-	last := len(r.series) - 1
 	if err != nil {
-		r.reject(last, t, "invalid_histogram", fmt.Errorf("invalid histogram: %w", err))
+		r.BadHistogram(t, err)
 		return
 	}
-	r.histograms = append(r.histograms, histogramSample{uint32(last), t, h, fh})
+	r.histograms = append(r.histograms, histogramSample{uint32(len(r.series) - 1), t, h, fh})
 	r.size += histogramBytes
 	r.lastUsed = true
+}
+
+// BadHistogram rejects a sample of the current series.
+func (r *Request) BadHistogram(t int64, why error) {
+	r.reject(len(r.series)-1, t, "invalid_histogram", fmt.Errorf("invalid histogram: %w", why))
 }
 
 // Untranslated counts samples that the decoder could not turn into Prometheus' model.
