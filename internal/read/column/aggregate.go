@@ -9,6 +9,7 @@ import (
 	"github.com/prometheus/prometheus/util/kahansum"
 
 	"harborline.example/tidemark/internal/read/fan"
+	"harborline.example/tidemark/internal/read/partial"
 	"harborline.example/tidemark/internal/read/split"
 )
 
@@ -80,7 +81,7 @@ func add(op parser.ItemType, group vector, sums []total) ([]float64, bool) {
 		case math.IsInf(t.sum, 0) || math.IsNaN(t.sum):
 			return nil, false
 		default:
-			out[j] = t.sum/t.count + t.lost/t.count
+			out[j] = partial.Mean(t.sum, t.lost, t.count)
 		}
 	}
 	return out, true

@@ -24,7 +24,7 @@ func BenchmarkKernel(b *testing.B) {
 	}
 	for _, text := range []string{
 		"_", "rate(_[5m])", "irate(_[5m])", "changes(_[5m])", "avg_over_time(_[5m])", "max_over_time(_[5m])",
-		"deriv(_[5m])", "quantile_over_time(0.9, _[5m])",
+		"deriv(_[5m])", "stddev_over_time(_[5m])", "quantile_over_time(0.9, _[5m])",
 	} {
 		p, err := Compile(leaf.New(leaf.Leaf{Series: text, Reach: 300_000}))
 		if err != nil {

@@ -27,7 +27,6 @@ type frame struct {
 	marks    []int32
 	numbers  []float64
 	pairs    []pair
-	moments  []moments
 	horizons horizons
 }
 

@@ -7,79 +7,79 @@ import (
 	"harborline.example/tidemark/internal/read/partial"
 )
 
-// moments describes a run of samples by its means and its sums of products about them. The means
-// are relative to the run's first sample, so a large value or timestamp costs no precision.
-type moments struct {
-	first      int32 // index
-	n          float64
-	t, v       float64 // means, the time in seconds
-	tt, tv, vv float64
-}
+// The functions here repeat Prometheus' arithmetic for each window, operation for operation. Sliding would be quicker
+// for long windows, but it rounds otherwise, and a slope of -1e-18 in place of 0 fires an alert (journal/rounding.md).
 
-func (f *frame) momentsOf(lo, hi int32) moments {
-	m := moments{first: lo, n: float64(hi - lo)}
-	times, values := f.t[lo:hi], f.v[lo:hi]
-	var millis int64
-	for i, x := range values {
-		millis += times[i] - times[0]
-		m.v += x - values[0]
-	}
-	m.t, m.v = float64(millis)/1000/m.n, m.v/m.n
-	for i, x := range values {
-		dt, dv := float64(times[i]-times[0])*1e-3-m.t, x-values[0]-m.v
-		m.tt, m.tv, m.vv = m.tt+dt*dt, m.tv+dt*dv, m.vv+dv*dv
-	}
-	return m
-}
-
-func (f *frame) mergeMoments(a, b moments) moments {
-	dt := float64(f.t[b.first]-f.t[a.first])/1000 + (b.t - a.t)
-	dv := f.v[b.first] - f.v[a.first] + (b.v - a.v)
-	share := b.n / (a.n + b.n)
-	weight := share * a.n
-	return moments{
-		first: a.first, n: a.n + b.n, t: a.t + dt*share, v: a.v + dv*share,
-		tt: a.tt + b.tt + dt*dt*weight, tv: a.tv + b.tv + dt*dv*weight, vv: a.vv + b.vv + dv*dv*weight,
-	}
-}
-
-func slideMoments(f *frame, value func(step int, m moments) float64) bool {
+// eachSpread is eachWindow, but gives flat a window whose samples are one finite value.
+func (f *frame) eachSpread(atLeast int32, flat func(step int, x float64) float64, value func(step int, t []int64, v []float64) float64) bool {
 	f.prepare()
-	slide(f.out, f.lo, f.hi, &f.moments, f.momentsOf, f.mergeMoments, func(i int, m moments) float64 {
-		x := value(i, m)
-		if math.IsInf(x, 0) {
-			return math.NaN() // as an infinite sample always makes it in Prometheus
+	var same, seen int32 // the samples in [same, seen) are equal
+	for i, hi := range f.hi {
+		for ; seen < hi; seen++ {
+			if f.v[seen] != f.v[same] {
+				same = seen
+			}
 		}
-		return x
-	})
+		switch lo := f.lo[i]; {
+		case hi-lo < atLeast:
+			f.out[i] = partial.Absent()
+		case same <= lo && f.v[lo]*0 == 0:
+			f.out[i] = flat(i, f.v[lo])
+		default:
+			f.out[i] = value(i, f.t[lo:hi], f.v[lo:hi])
+		}
+	}
 	return !f.mayHaveOverflowed()
 }
 
+func zero(int, float64) float64 { return 0 }
+
+// variance is Welford's method, with both sums compensated.
+func variance(v []float64) float64 {
+	var mean, squares pair
+	for i, x := range v {
+		gap := x - (mean.a + mean.b)
+		mean = mean.plus(gap / float64(i+1))
+		squares = squares.plus(float64(gap * (x - (mean.a + mean.b))))
+	}
+	return (squares.a + squares.b) / float64(len(v))
+}
+
 func stdvarOverTime(f *frame) bool {
-	return slideMoments(f, func(_ int, m moments) float64 { return m.vv / m.n })
+	return f.eachSpread(1, zero, func(_ int, _ []int64, v []float64) float64 { return variance(v) })
 }
 
 func stddevOverTime(f *frame) bool {
-	return slideMoments(f, func(_ int, m moments) float64 { return math.Sqrt(m.vv / m.n) })
+	return f.eachSpread(1, zero, func(_ int, _ []int64, v []float64) float64 { return math.Sqrt(variance(v)) })
+}
+
+// fit returns the least-squares line through some samples: its slope a second, and its value at origin.
+func fit(t []int64, v []float64, origin int64) (slope, intercept float64) {
+	var xs, ys, xys, xxs pair
+	for i, y := range v[:len(t)] {
+		x := seconds(t[i] - origin)
+		xs = xs.plus(x)
+		ys = ys.plus(y)
+		xys = xys.plus(float64(x * y))
+		xxs = xxs.plus(float64(x * x))
+	}
+	n, x, y, xy, xx := float64(len(t)), xs.a+xs.b, ys.a+ys.b, xys.a+xys.b, xxs.a+xxs.b
+	slope = (xy - x*y/n) / (xx - x*x/n)
+	return slope, y/n - slope*x/n
 }
 
 func deriv(f *frame) bool {
-	return slideMoments(f, func(_ int, m moments) float64 {
-		if m.n < 2 {
-			return partial.Absent()
-		}
-		return m.tv / m.tt
+	return f.eachSpread(2, zero, func(_ int, t []int64, v []float64) float64 {
+		slope, _ := fit(t, v, t[0])
+		return slope
 	})
 }
 
 func predictLinear(f *frame) bool {
 	ahead, finite := f.horizons.on(f.window.call, f.grid)
-	return finite && slideMoments(f, func(i int, m moments) float64 {
-		if m.n < 2 {
-			return partial.Absent()
-		}
-		fromMean := float64(f.grid.At(i)-f.t[m.first])/1000 - m.t + ahead[i]
-		return f.v[m.first] + (m.v + m.tv/m.tt*fromMean)
+	return finite && f.eachSpread(2, func(i int, x float64) float64 { return 0*ahead[i] + x }, func(i int, t []int64, v []float64) float64 {
+		slope, intercept := fit(t, v, f.grid.At(i)+f.window.call.offset)
+		return slope*ahead[i] + intercept
 	})
 }
 

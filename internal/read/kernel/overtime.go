@@ -30,11 +30,14 @@ func countOverTime(f *frame) bool {
 // pair is a sum and the rounding error that it has shed.
 type pair struct{ a, b float64 }
 
+func (s pair) plus(x float64) pair {
+	sum, shed := partial.TwoSum(s.a, x)
+	return pair{sum, s.b + shed}
+}
+
 func sumOf(v []float64) (s pair) {
 	for _, x := range v {
-		var shed float64
-		s.a, shed = partial.TwoSum(s.a, x)
-		s.b += shed
+		s = s.plus(x)
 	}
 	return s
 }
@@ -50,8 +53,7 @@ func sumOverTime(f *frame) bool {
 
 func avgOverTime(f *frame) bool {
 	return slideSums(f, func(i int, s pair) float64 {
-		n := float64(f.hi[i] - f.lo[i])
-		return partial.Settle(s.a/n, s.b/n)
+		return partial.Mean(s.a, s.b, float64(f.hi[i]-f.lo[i]))
 	})
 }
 

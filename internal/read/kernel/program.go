@@ -1,9 +1,8 @@
 // Package kernel evaluates a leaf's per-series expression over one stored series.
 //
-// The result is that of Prometheus' engine, annotations included: bit for bit for selectors,
-// rates and pointwise operations, and up to summation order where a window's values, or many of its
-// counter resets, are added up. Only EvalWith may approximate.
-// Our kernels slide, so their cost grows with samples plus steps. Functions that have no kernel,
+// The result is that of Prometheus' engine, annotations included: bit for bit, except that sums and means of
+// a window are rounded once, whatever the order of their terms. Only EvalWith may approximate.
+// Most kernels slide, so their cost grows with samples plus steps. Functions that have no kernel,
 // and windows over native histograms other than the rate of a steady counter, call Prometheus' own implementation for each step.
 //
 // A Program is immutable and may be shared. Each goroutine needs its own Runner.
@@ -163,7 +162,11 @@ func (e *expression) peelCall(n *parser.Call) (parser.Expr, error) {
 	case *parser.MatrixSelector:
 		n.Args[c.operand] = operand
 		e.window = windowOf(c, operand.Range)
-		return nil, checkSelector(operand.VectorSelector.(*parser.VectorSelector))
+		vs := operand.VectorSelector.(*parser.VectorSelector)
+		if n.Func.Name == "predict_linear" {
+			c.offset, vs.OriginalOffset = vs.OriginalOffset.Milliseconds(), 0
+		}
+		return nil, checkSelector(vs)
 	case *parser.SubqueryExpr:
 		return nil, e.peelSubquery(c, operand)
 	case *parser.VectorSelector:
@@ -191,6 +194,8 @@ type call struct {
 	params  []float64 // the others
 	// horizon, if set, gives predict_linear's parameter for a step's time, in place of params[0].
 	horizon func(t int64) float64
+	// offset is how long after a step's time predict_linear is evaluated. The leaf's grid has been moved back by that.
+	offset int64
 }
 
 func newCall(n *parser.Call) (*call, error) {

@@ -21,31 +21,22 @@ func (e extrapolation) window() window {
 	return w
 }
 
-// maxListedDrops is the most counter resets in a frame that each window adds up for itself, in
-// Prometheus' order. More mean a gauge, and are summed by sliding.
-const maxListedDrops = 32
-
 func (e extrapolation) kernel(f *frame) bool {
 	drops := f.findDrops(e.counter)
 	f.findWindows()
-	slid := len(drops) > maxListedDrops && len(f.out) > 1
-	if slid {
-		f.sumDrops(drops)
-	} else if f.timing.per != e.per {
+	if f.timing.per != e.per {
 		e.findFactors(f)
 	}
 	for i := 0; i < len(f.out); i++ {
+		for len(drops) > 0 && drops[0] <= f.lo[i] {
+			drops = drops[1:]
+		}
 		limit := int32(len(f.v)) // the usual steps end before the next drop
-		if !slid {
-			for len(drops) > 0 && drops[0] <= f.lo[i] {
-				drops = drops[1:]
-			}
-			if len(drops) > 0 {
-				limit = drops[0]
-			}
-			if i = e.usualSteps(f, i, limit); i == len(f.out) {
-				break
-			}
+		if len(drops) > 0 {
+			limit = drops[0]
+		}
+		if i = e.usualSteps(f, i, limit); i == len(f.out) {
+			break
 		}
 		first, last := f.lo[i], f.hi[i]-1
 		if first >= last {
@@ -53,13 +44,12 @@ func (e extrapolation) kernel(f *frame) bool {
 			continue
 		}
 		change := f.v[last] - f.v[first]
-		if slid {
-			change += f.out[i]
-		} else {
-			for _, at := range drops {
-				if first < at && at <= last {
-					change += f.v[at-1]
-				}
+		for _, at := range drops { // in Prometheus' order
+			if at > last {
+				break
+			}
+			if at > first {
+				change += f.v[at-1]
 			}
 		}
 		end := f.grid.At(i)
@@ -150,24 +140,6 @@ func risingRun(v []float64, i int, before float64) int {
 	return i
 }
 
-// sumDrops sets each step to the sum of the values that its window lost in resets.
-func (f *frame) sumDrops(drops []int32) {
-	lost := resize(f.numbers, len(f.v))
-	f.numbers = lost
-	clear(lost)
-	for _, at := range drops {
-		lost[at] = f.v[at-1]
-	}
-	// A drop onto a window's first sample is outside it.
-	starts := resize(f.marks, len(f.lo))
-	f.marks = starts
-	for i, lo := range f.lo {
-		starts[i] = min(lo+1, f.hi[i])
-	}
-	slide(f.out, starts, f.hi, &f.pairs, func(lo, hi int32) pair { return sumOf(lost[lo:hi]) }, mergeSums,
-		func(_ int, s pair) float64 { return partial.Settle(s.a, s.b) })
-}
-
 // factor scales the change between a window's first and last samples to the whole window. head,
 // span and tail are the milliseconds before, between and after them, and span has gaps intervals.
 //
@@ -222,11 +194,16 @@ func (e extrapolation) fromStats(s *store.Stats, start, end int64) (float64, boo
 		return partial.Absent(), true
 	}
 	change := s.Last - s.First
-	if e.counter {
+	if e.counter && s.Resets != 0 {
+		if !whole(s.Resets) || !whole(change) { // the order of adding them would show
+			return 0, false
+		}
 		change += s.Resets
 	}
 	return change * e.factor(change, s.First, s.FirstT-start, s.LastT-s.FirstT, end-s.LastT, int64(s.Count-1)), true
 }
+
+func whole(x float64) bool { return x == math.Trunc(x) && math.Abs(x) < 1<<52 }
 
 func instantRate(f *frame) bool {
 	f.prepare()

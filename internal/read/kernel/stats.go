@@ -60,12 +60,12 @@ func maxOfStats(s *store.Stats, _, _ int64) (float64, bool)   { return s.Max, tr
 // blocks' sums could show.
 func sumOfStats(s *store.Stats, _, _ int64) (float64, bool) {
 	cancelled := s.Min < 0 && s.Max > 0 && math.Abs(s.Sum) < max(-s.Min, s.Max)
-	return s.Sum, !cancelled && s.Sum*0 == 0
+	return s.Sum + 0, !cancelled && s.Sum*0 == 0
 }
 
 func avgOfStats(s *store.Stats, start, end int64) (float64, bool) {
 	if s.Min == s.Max {
-		return s.Min, true
+		return s.Min + 0, true
 	}
 	sum, ok := sumOfStats(s, start, end)
 	return sum / float64(s.Count), ok

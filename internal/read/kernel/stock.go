@@ -40,7 +40,7 @@ func (s *stock) setArgs(c *call, operand int) {
 // callStock runs c for step i, and stores what it gives and raises.
 func (r *Runner) callStock(c *call, i int, window promql.Matrix) {
 	s := &r.stock
-	s.helper.Ts = r.steps.Grid.At(i)
+	s.helper.Ts = r.steps.Grid.At(i) + c.offset
 	if c.horizon != nil {
 		s.samples[0].F = c.horizon(s.helper.Ts)
 	}

@@ -45,8 +45,13 @@ func avgInto(row *[avgWidth]float64, x, err, n float64) {
 }
 
 func avgValue(row []float64) float64 {
-	n := math.Abs(row[2])
-	return Settle(row[0]/n, row[1]/n) * scaleOf(row[2])
+	return Mean(row[0], row[1], math.Abs(row[2])) * scaleOf(row[2])
+}
+
+// Mean returns the mean of n values whose sum shed err. It rounds once, so the order of the values does not show, and
+// the mean of equal values is that value.
+func Mean(sum, err, n float64) float64 {
+	return widen(sum, err).over(n).hi + 0
 }
 
 func scaleOf(count float64) float64 {

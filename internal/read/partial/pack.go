@@ -2,9 +2,7 @@ package partial
 
 import (
 	"encoding/binary"
-	"math"
 	"slices"
-	"strings"
 
 	"harborline.example/tidemark/internal/read/leaf"
 )
@@ -101,7 +99,7 @@ func (c *cells) appendRows(b []byte, head int, l *leaf.Leaf) []byte {
 	defer scratch.release()
 	rows := append(scratch.rows.v, c.rows.v[lo*w:hi*w]...)
 	scratch.rows.v = rows
-	isSum, exact := l.Op == leaf.Sum || l.Op == leaf.Avg, mayCancel(l)
+	isSum := l.Op == leaf.Sum || l.Op == leaf.Avg
 	bitmap := len(b)
 	b = append(b, make([]byte, ceilDiv(hi-lo, 8))...)
 	for i := range hi - lo {
@@ -110,7 +108,7 @@ func (c *cells) appendRows(b []byte, head int, l *leaf.Leaf) []byte {
 			b[bitmap+i/8] |= 1 << (i % 8)
 			b[head] |= partGaps
 		} else if isSum {
-			normalize(row, exact)
+			normalize(row)
 		}
 	}
 	if b[head]&partGaps == 0 {
@@ -122,22 +120,11 @@ func (c *cells) appendRows(b []byte, head int, l *leaf.Leaf) []byte {
 	return b
 }
 
-// normalize moves into a row's sum all of its error that fits. It keeps the rest only if exact.
-func normalize(row []float64, exact bool) {
-	if row[1] == 0 || math.IsNaN(row[1]) {
-		row[1] = 0
-		return
-	}
-	if row[0], row[1] = TwoSum(row[0], row[1]); !exact || math.IsNaN(row[1]) {
-		row[1] = 0
-	}
-}
-
-// mayCancel reports whether a leaf's values can have both signs. Counters' rates do not, so the
-// last half bit of one partial sum can never show in the total.
-func mayCancel(l *leaf.Leaf) bool {
-	name, rest, _ := strings.Cut(l.Series, "(_[")
-	return name != "rate" && name != "irate" && name != "increase" || strings.Index(rest, "])") != len(rest)-2
+// normalize moves into a row's sum all of its error that fits. Without the rest, the last digit of a total would depend
+// on how its terms were split.
+func normalize(row []float64) {
+	sum := widen(row[0], row[1])
+	row[0], row[1] = sum.hi, sum.lo
 }
 
 func (c *cells) appendObjects(b []byte) []byte {

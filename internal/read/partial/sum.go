@@ -16,10 +16,10 @@ func TwoSum(a, b float64) (sum, err float64) {
 	return sum, (a - (sum - part)) + (b - part)
 }
 
-// Settle returns the value of a sum whose additions shed err.
+// Settle returns the value of a sum whose additions shed err. As in Prometheus, it is never -0.
 func Settle(sum, err float64) float64 {
 	if err == 0 || math.IsNaN(err) {
-		return sum
+		return sum + 0
 	}
 	return sum + err
 }

@@ -153,11 +153,9 @@ func TestKernelsMatchPrometheus(t *testing.T) {
 		"abs(_)", "ceil(_)", "floor(_)", "sqrt(_)", "exp(_)", "ln(_)", "log2(_)", "log10(_)", "round(_)", "round(_, 0.5)", "sgn(_)",
 		"sin(_)", "clamp(_, 0, 9)", "clamp(_, 9, 0)", "clamp_min(_, 1)", "clamp_max(_, NaN)", "(irate(_[W]) * 8) > 0",
 		"histogram_count(_)", "histogram_stddev(_ * 2)", "timestamp(-_)",
+		"stddev_over_time(_[W])", "stdvar_over_time(_[W])", "deriv(_[W])", "predict_linear(_[W], 600)", "predict_linear(_[W], -7)",
 	}
-	summed := []string{
-		"rate(_[W])", "increase(_[W])", "sum_over_time(_[W])", "avg_over_time(_[W])", "stddev_over_time(_[W])",
-		"stdvar_over_time(_[W])", "deriv(_[W])", "predict_linear(_[W], 600)", "1 - rate(_[W])",
-	}
+	summed := []string{"rate(_[W])", "increase(_[W])", "sum_over_time(_[W])", "avg_over_time(_[W])", "1 - rate(_[W])"}
 	seeds(t, seedCount(24), func(t *testing.T, r *rand.Rand) {
 		span := oracle.Pick(r, 10*minute, 60*minute, 600*minute)
 		f := randomFleet(t, r, 5, span, randomMix(r))

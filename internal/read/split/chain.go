@@ -4,6 +4,7 @@ import (
 	"slices"
 	"strconv"
 	"strings"
+	"time"
 
 	"github.com/prometheus/common/model"
 	"github.com/prometheus/prometheus/model/labels"
@@ -24,6 +25,10 @@ type chain struct {
 	nested    bool // its window is a subquery
 	wagered   bool // it is right only if the shards raise no note
 	infix     bool // Series needs parentheses to be an operand
+
+	// countsOnly is set for a rate for which the engine reads no buckets. It then misses a fall of a gauge histogram that
+	// only buckets show, and the shards do not.
+	countsOnly bool
 }
 
 // mayCollide reports whether series of different metrics can have lost their names. The engine refuses such series if
@@ -156,13 +161,19 @@ func (s *splitter) window(n *parser.Call, in *scope) (chain, bool) {
 		return chain{}, false
 	}
 	ch, ok := s.selector(ms.VectorSelector.(*parser.VectorSelector), in)
-	if name == "predict_linear" {
+	operand := leaf.Placeholder + "[" + model.Duration(ms.Range).String() + "]"
+	switch name {
+	case "predict_linear":
 		// It predicts from the evaluation time, which the offset moves back in a leaf and not in the engine.
-		params[0] += float64(ch.offset) / 1000
-		ok = ok && ch.at == nil
+		if ok = ok && ch.at == nil; ch.offset != 0 {
+			operand += " offset " + model.Duration(time.Duration(ch.offset)*time.Millisecond).String()
+		}
+	case "rate", "increase", "irate":
+		ch.countsOnly = ms.VectorSelector.(*parser.VectorSelector).SkipHistogramBuckets
+		ok = ok && (!ch.countsOnly || s.mode != Cautious)
 	}
 	ch.Reach = ms.Range.Milliseconds()
-	ch.Series = callText(name, params, i, leaf.Placeholder+"["+model.Duration(ms.Range).String()+"]")
+	ch.Series = callText(name, params, i, operand)
 	ch.DropName = !keepsName(name)
 	return ch, ok
 }

@@ -136,8 +136,16 @@ func unparen(e parser.Expr) parser.Expr {
 // does not count.
 func (q *Query) Wagers() bool { return len(q.wagers) > 0 }
 
-// Holds reports whether a Bold split is right for the results of its parts. If not, a Plain one must be evaluated.
+// Holds reports whether the split is right for the results of its parts. If not, that of the next Mode must be evaluated.
 func (q *Query) Holds(result func(part int) (promql.Matrix, annotations.Annotations)) bool {
+	for _, part := range q.counted {
+		_, notes := result(part)
+		for text := range notes {
+			if strings.HasPrefix(text, annotations.NativeHistogramNotCounterWarning.Error()) {
+				return false
+			}
+		}
+	}
 	for _, w := range q.wagers {
 		if m, notes := result(w.part); !w.allOnes && !onlyDoubtsName(notes) || slices.ContainsFunc(m, w.spoils) {
 			return false

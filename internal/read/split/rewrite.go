@@ -190,6 +190,9 @@ func (s *splitter) standIn(e parser.Expr, ch chain, in *scope) *parser.VectorSel
 	if ch.wagered {
 		s.q.wagers = append(s.q.wagers, wager{part: i})
 	}
+	if ch.countsOnly {
+		s.q.counted = append(s.q.counted, i)
+	}
 	return vs
 }
 

@@ -59,6 +59,7 @@ type Query struct {
 	standIns   map[*parser.VectorSelector]int
 	subqueries []*scope
 	wagers     []wager
+	counted    []int // the Parts that are right unless they meet a gauge histogram
 }
 
 // RawSelector is a selector that needs raw samples on the gateway.
@@ -70,9 +71,11 @@ type Mode uint8
 const (
 	// Bold also leaves to the shards what is right for usual data only. Its results count only if Query.Holds.
 	Bold Mode = iota
-	// Plain assumes that no series of a metric differ only in __type__ or __unit__.
+	// Plain assumes that no series of a metric differ only in __type__ or __unit__, and that no rate under
+	// histogram_count or the like is of a gauge histogram.
 	Plain
-	// Cautious ends a leaf where it drops those labels, so that series which collide without them are found.
+	// Cautious ends a leaf where it drops those labels, so that series which collide without them are found. It
+	// leaves such a rate to the gateway.
 	Cautious
 )
 

@@ -60,7 +60,7 @@ func TestLeaves(t *testing.T) {
 	f(`absent(x{a="b"})`, `absent(leaf0{__name__="x",a="b"})`, `group(x{a="b"})`)
 	f(`absent_over_time(x[5m])`, `absent(leaf0{__name__="x"})`, `group(last_over_time(x[5m]))`)
 	f(`max_over_time(sum(x)[1h:1m])`, `max_over_time(leaf0[1h:1m])`, `sum(x)`)
-	f(`predict_linear(x[1h] offset 1m, 60)`, `leaf0`, `predict_linear(x[1h], 120)`)
+	f(`predict_linear(x[1h] offset 1m, 60)`, `leaf0`, `predict_linear(x[1h] offset 1m, 60)`)
 
 	// Series of two metrics may collide once they lose their names, and the engine must see that.
 	f(`sum(rate({__name__=~"x|y"}[1m]) > 0)`, `sum(leaf0 > 0)`, `rate({__name__=~"x|y"}[1m])`)
