@@ -40,6 +40,17 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: "Samples are rejected for good, as {{ $labels.reason }}."
+      - alert: TidemarkSeriesNearLimit
+        expr: tidemark_series_counted / tidemark_series_limit > 0.85
+        for: 15m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} holds {{ $value | humanizePercentage }} of the series that it has room for."
+      - alert: TidemarkSeriesRefused
+        expr: increase(tidemark_series_refused_total[5m]) > 0
+        labels: {severity: critical}
+        annotations:
+          summary: "{{ $labels.instance }} is at its series limit, and refuses new series. `tidemark status` names the metric."
       - alert: TidemarkQueriesRefused
         expr: >-
           sum(rate(tidemark_http_requests_total{handler=~"query|query_range",code=~"5.."}[5m]))

@@ -28,7 +28,7 @@ func TestANoisySenderAtTheSeriesLimitHarmsNoOneElse(t *testing.T) {
 			}
 			if reply := c.TryWrite(series...); reply.Code != http.StatusNoContent {
 				require.Equal(t, http.StatusBadRequest, reply.Code, "%s", reply.Body)
-				refusal = string(reply.Body)
+				refusal = reply.Body
 			}
 		}
 		return refusal

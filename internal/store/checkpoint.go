@@ -126,6 +126,9 @@ func (c *capture) pack() (*segment.Segment, error) {
 func (sh *Shard) release(c *capture, f *file) {
 	sh.mu.Lock()
 	defer sh.mu.Unlock()
+	if f.after = sh.published.position.Index; len(sh.files) > 0 {
+		f.after = max(f.after, sh.files[len(sh.files)-1].index)
+	}
 	sh.files, sh.frozen = append(slices.Clip(sh.files), f), nil
 	sh.unflushed -= c.unflushed
 	sh.arena.Cut(&c.arena)
@@ -162,7 +165,7 @@ func (sh *Shard) writeFiles() error {
 		if err != nil {
 			return err
 		}
-		f := &file{Segment: seg, index: files[i].index}
+		f := &file{Segment: seg, after: files[i].after, index: files[i].index}
 		if err := sh.adopt(path, f); err != nil {
 			return err
 		}

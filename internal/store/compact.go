@@ -85,8 +85,9 @@ func mergeableRun(files []*file, maxSpan float64) []*file {
 func (sh *Shard) merge(inputs []*file, floor int64) error {
 	var segments []*segment.Segment
 	var level byte
+	span := inputs[0].holding().stretch
 	for _, f := range inputs {
-		segments, level = append(segments, f.Segment), max(level, f.level)
+		segments, level, span = append(segments, f.Segment), max(level, f.level), span.hull(f.holding().stretch)
 	}
 	if len(inputs) >= fanIn {
 		level++
@@ -99,7 +100,7 @@ func (sh *Shard) merge(inputs []*file, floor int64) error {
 		return err
 	}
 	sh.store.merged.Add(float64(seg.Size()))
-	return sh.replace(inputs, path, &file{Segment: seg, level: level})
+	return sh.replace(inputs, path, &file{Segment: seg, level: level, after: span.after, index: span.index})
 }
 
 // replace takes old out of the published checkpoint, and puts the spooled file at path, if any, in their place.

@@ -169,29 +169,27 @@ func TestABadImportLeavesTheOldCopy(t *testing.T) {
 	e, err := source.Export()
 	require.NoError(t, err)
 	target := storetest.Open(t, storetest.NewStore(t), 7)
+	target.Epoch = 2 // another history
 	target.Append(fleetLabels(1, 1, 100), 1, 1)
 	target.Flush()
-	for _, victim := range e.Files {
+	for victim := range 2 { // the state and the segment
 		for _, spoil := range []func([]byte) []byte{
 			func([]byte) []byte { return nil },
 			func(p []byte) []byte { return p[:len(p)-1] },
 			func(p []byte) []byte { return append(p, 0) },
 			func(p []byte) []byte { p[len(p)/3]++; return p },
 		} {
-			_, err := copyShard(t, e, target.Store, func(name string, data []byte) []byte {
-				if name == victim.Name {
-					return spoil(bytes.Clone(data))
+			replies := 0
+			_, err := copyShard(t, e, target.Store, func(reply []byte) ([]byte, error) {
+				if replies++; replies-1 == victim {
+					return spoil(bytes.Clone(reply)), nil
 				}
-				return data
+				return reply, nil
 			})
 			require.ErrorIs(t, err, store.ErrCorrupt)
 			require.NoError(t, target.Verify())
 		}
 	}
-	im, err := target.Store.Import(7)
-	require.NoError(t, err)
-	require.Error(t, im.Write("../00000001.seg", nil))
-	im.Abort()
 }
 
 func TestAFailedCheckpointLosesNothing(t *testing.T) {

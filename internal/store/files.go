@@ -31,7 +31,8 @@ type file struct {
 	*segment.Segment
 	number uint64 // in its name; 0 while it is only in memory
 	level  byte   // of compaction
-	index  uint64 // in the log, of the checkpoint that made it; 0 if that is known to be published
+	// It holds nothing but what entries wrote whose indexes are above after, and up to index.
+	after, index uint64
 }
 
 func (f *file) inMemory() bool { return f.number == 0 }
@@ -106,6 +107,9 @@ func (p *published) manifest(files []*file) []byte {
 func (sh *Shard) publish(p *published, files []*file) error {
 	p, err := p.withState(sh.dir)
 	if err == nil {
+		err = holdingsOf(p.position, p.covered(files)).save(sh.dir)
+	}
+	if err == nil {
 		err = wire.SyncDir(sh.dir)
 	}
 	if err == nil && !sh.rooted {
@@ -135,6 +139,7 @@ func (sh *Shard) restore() error {
 		return err
 	}
 	sh.published.state = nil
+	loadHoldings(sh.dir).place(sh.files, sh.published.position.Index)
 	return sh.removeStrays()
 }
 

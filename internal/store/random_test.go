@@ -3,7 +3,6 @@ package store_test
 import (
 	"flag"
 	"fmt"
-	"io"
 	"math"
 	"os"
 	"path/filepath"
@@ -85,20 +84,19 @@ func (r *replica) crash() {
 }
 
 // copyShard imports the export, through tamper if that is not nil.
-func copyShard(t *testing.T, e *store.Export, to *store.Store, tamper func(name string, data []byte) []byte) (*store.Shard, error) {
-	im, err := to.Import(7)
+func copyShard(t *testing.T, e *store.Export, to *store.Store, tamper func(reply []byte) ([]byte, error)) (*store.Shard, error) {
+	im, err := to.Import(7, true)
 	require.NoError(t, err)
-	for _, f := range e.Files {
-		data := make([]byte, f.Size)
-		if _, err := e.ReadAt(f.Name, data, 0); err != io.EOF { //nolint:errorlint // io.ReaderAt returns it bare
-			require.NoError(t, err)
+	defer im.Close()
+	err = im.Fetch(t.Context(), e.Listing, func(req []byte) ([]byte, error) {
+		reply, err := e.Serve(req)
+		if require.NoError(t, err); tamper != nil {
+			return tamper(reply)
 		}
-		if tamper != nil {
-			data = tamper(f.Name, data)
-		}
-		for chunk := range slices.Chunk(data, 10_000) {
-			require.NoError(t, im.Write(f.Name, chunk))
-		}
+		return reply, nil
+	})
+	if err != nil {
+		return nil, err
 	}
 	return im.Commit()
 }

@@ -60,6 +60,9 @@ type Store struct {
 
 	mu   sync.Mutex
 	open map[cluster.ShardID]*Shard
+
+	importing sync.Mutex
+	imports   map[cluster.ShardID]bool // in progress
 }
 
 // Open uses dir, creating it if need be. It opens no shard.
@@ -71,7 +74,7 @@ func Open(dir string, opts Options) (*Store, error) {
 		samples:     sync.Pool{New: func() any { return new(Samples) }},
 		buffers:     sync.Pool{New: func() any { return new([2][]byte) }},
 		compactions: make(chore, compactors), scrubs: make(chore, 1),
-		open: map[cluster.ShardID]*Shard{}, maxMetadata: cmp.Or(opts.MaxMetadataBytes, math.MaxInt64),
+		open: map[cluster.ShardID]*Shard{}, imports: map[cluster.ShardID]bool{}, maxMetadata: cmp.Or(opts.MaxMetadataBytes, math.MaxInt64),
 	}
 	if opts.SyncDir != nil {
 		s.syncDir = opts.SyncDir

@@ -58,3 +58,8 @@ func ReadHistory(r *wire.Reader) History {
 	}
 	return h
 }
+
+// Refutes reports whether the log is known to have another entry at the index of pos.
+func (h *History) Refutes(pos cluster.Position) bool {
+	return len(h.starts) > 0 && h.starts[0].Index <= pos.Index && pos.Index <= h.Last.Index && !h.Holds(pos)
+}

@@ -4,6 +4,7 @@ import (
 	"context"
 	"encoding/binary"
 	"fmt"
+	"slices"
 	"time"
 
 	"golang.org/x/time/rate"
@@ -29,10 +30,10 @@ type copier struct {
 }
 
 func newCopier() copier {
-	return copier{make(chan struct{}, copiesAtOnce), rate.NewLimiter(copyBytesPerSec, chunkBytes), rate.NewLimiter(rate.Every(time.Second), 1)}
+	return copier{make(chan struct{}, copiesAtOnce), rate.NewLimiter(copyBytesPerSec, store.ChunkBytes), rate.NewLimiter(rate.Every(time.Second), 1)}
 }
 
-// copyShard replaces a shard with a peer's checkpoint, and tells the protocol how that went.
+// copyShard brings a shard to a peer's checkpoint, and tells the protocol how that went.
 func (h *Host) copyShard(clusterName string, id cluster.ShardID, from cluster.Member) {
 	h.copies.turns <- struct{}{}
 	defer func() { <-h.copies.turns }()
@@ -49,23 +50,33 @@ func (h *Host) copyShard(clusterName string, id cluster.ShardID, from cluster.Me
 }
 
 func (h *Host) download(clusterName string, s *slot, from cluster.Member) error {
-	reply, err := h.ask(from, exportMethod, binary.AppendUvarint(wire.AppendString([]byte{copyVersion}, clusterName), uint64(s.id)))
+	if err := h.requireAlive(from); err != nil {
+		return err
+	}
+	old := s.held.Load()
+	im, err := h.cfg.Store.Import(s.id, old == nil || old == s.reported.Load())
 	if err != nil {
 		return err
 	}
-	var m manifest
-	if err := m.decode(reply); err != nil {
-		return fmt.Errorf("manifest: %w", err)
-	}
-	im, err := h.cfg.Store.Import(s.id)
+	defer im.Close()
+	req := binary.AppendUvarint(wire.AppendString([]byte{copyVersion}, clusterName), uint64(s.id))
+	reply, err := h.ask(from, exportMethod, binary.AppendUvarint(req, im.Position().Index))
 	if err != nil {
 		return err
 	}
-	for i, f := range m.files {
-		if err := h.downloadFile(im, from, &m, i); err != nil {
-			im.Abort()
-			return fmt.Errorf("file %s: %w", f.Name, err)
+	if len(reply) < sessionBytes {
+		return fmt.Errorf("node %s sent no listing", from.ID)
+	}
+	err = im.Fetch(h.ctx, reply[sessionBytes:], func(req []byte) ([]byte, error) {
+		chunk, err := h.ask(from, chunkMethod, slices.Concat(reply[:sessionBytes], req))
+		if err != nil {
+			return nil, err
 		}
+		h.metrics.copiedBytes.Add(float64(len(chunk)))
+		return chunk, h.copies.pace.WaitN(h.ctx, len(chunk))
+	})
+	if err != nil {
+		return err
 	}
 	s.files.Lock()
 	defer s.files.Unlock()
@@ -78,37 +89,33 @@ func (h *Host) download(clusterName string, s *slot, from cluster.Member) error 
 	return nil
 }
 
-func (h *Host) downloadFile(im *store.Import, from cluster.Member, m *manifest, i int) error {
-	f := m.files[i]
-	for offset := int64(0); offset == 0 || offset < f.Size; offset += chunkBytes {
-		size := int(max(0, min(chunkBytes, f.Size-offset)))
-		if err := h.copies.pace.WaitN(h.ctx, size); err != nil {
-			return err
-		}
-		req := []byte{copyVersion}
-		for _, u := range [...]uint64{m.session, uint64(i), uint64(offset)} {
-			req = binary.AppendUvarint(req, u)
-		}
-		chunk, err := h.ask(from, chunkMethod, req)
-		if err == nil {
-			err = im.Write(f.Name, chunk)
-		}
-		if err != nil {
-			return err
-		}
-		h.metrics.copiedBytes.Add(float64(len(chunk)))
+// requireAlive gives up early on a source that has gone silent, since many copies may be queued for it.
+func (h *Host) requireAlive(from cluster.Member) error {
+	alive := false
+	if h.step(func(n *replica.Node) { alive = n.Hears(from.ID) }); !alive {
+		return fmt.Errorf("node %s is silent", from.ID)
 	}
 	return nil
 }
 
-// ask calls the source of a copy. It gives up early on one that has gone silent, since many copies may be queued for it.
+// ask calls the source of a copy.
 func (h *Host) ask(from cluster.Member, method rpc.Method, req []byte) ([]byte, error) {
-	alive := false
-	h.step(func(n *replica.Node) { alive = n.Hears(from.ID) })
-	if !alive {
-		return nil, fmt.Errorf("node %s is silent", from.ID)
+	if err := h.requireAlive(from); err != nil {
+		return nil, err
 	}
 	ctx, cancel := context.WithTimeout(h.ctx, copyCallTimeout)
 	defer cancel()
 	return h.cfg.Pool.Call(ctx, from.Address, method, req)
+}
+
+// pruneCopies deletes what interrupted copies have left of shards that have caught up otherwise, or are wanted elsewhere.
+func (h *Host) pruneCopies() {
+	m := h.cfg.Control.Map()
+	err := h.cfg.Store.PruneImports(func(id cluster.ShardID) bool {
+		s := h.slots.find(id)
+		return (m == nil || int(id) < len(m.Shards) && m.Shards[id].Involves(h.cfg.ID)) && (s == nil || s.permit.Load() == nil)
+	})
+	if err != nil {
+		h.cfg.Logger.Warn("cannot remove what a copy has left", "err", err)
+	}
 }

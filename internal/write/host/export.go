@@ -3,8 +3,6 @@ package host
 import (
 	"context"
 	"encoding/binary"
-	"errors"
-	"io"
 	"math/rand/v2"
 	"sync"
 	"time"
@@ -23,35 +21,12 @@ var (
 )
 
 const (
-	copyVersion = 1
-	chunkBytes  = 1 << 20
+	copyVersion = 2
+	// sessionBytes begin the reply to exportMethod, and each request of chunkMethod.
+	sessionBytes = 8
 	// exportLife is how long after its last use an export pins its files, and the log that the peer will want next.
 	exportLife = 30 * time.Second
 )
-
-// manifest is the reply to exportMethod.
-type manifest struct {
-	session uint64
-	files   []store.File
-}
-
-func (m *manifest) append(b []byte) []byte {
-	b = binary.AppendUvarint(binary.AppendUvarint(append(b, copyVersion), m.session), uint64(len(m.files)))
-	for _, f := range m.files {
-		b = binary.AppendUvarint(wire.AppendString(b, f.Name), uint64(f.Size))
-	}
-	return b
-}
-
-func (m *manifest) decode(b []byte) error {
-	r := wire.NewReader(b)
-	r.Version(copyVersion)
-	*m = manifest{session: r.Uvarint()}
-	for n := r.Count(); n > 0 && r.Err() == nil; n-- {
-		m.files = append(m.files, store.File{Name: r.String(), Size: int64(r.Uvarint())})
-	}
-	return r.Done()
-}
 
 // exports are the checkpoints that peers are copying.
 type exports struct {
@@ -117,7 +92,7 @@ func (es *exports) close() {
 func (h *Host) serveExport(_ context.Context, req []byte) ([]byte, error) {
 	r := wire.NewReader(req)
 	r.Version(copyVersion)
-	name, s := r.String(), h.slots.find(cluster.ShardID(r.Uvarint()))
+	name, s, reached := r.String(), h.slots.find(cluster.ShardID(r.Uvarint())), r.Uvarint()
 	if err := r.Done(); err != nil {
 		return nil, fault.Invalid("export request: %v", err)
 	}
@@ -126,7 +101,7 @@ func (h *Host) serveExport(_ context.Context, req []byte) ([]byte, error) {
 		return nil, fault.Refused("node %s has no whole copy of the shard", h.cfg.ID)
 	}
 	defer h.running.Done()
-	if h.lockForFreshCheckpoint(s) {
+	if h.lockForFreshCheckpoint(s, reached) {
 		defer s.checkpointing.Unlock()
 		_ = h.checkpointLocked(s)
 	}
@@ -138,14 +113,15 @@ func (h *Host) serveExport(_ context.Context, req []byte) ([]byte, error) {
 	if err != nil {
 		return nil, err
 	}
-	return (&manifest{h.exports.add(&export{e, s.id, h.now()}), e.Files}).append(nil), nil
+	return append(binary.LittleEndian.AppendUint64(nil, h.exports.add(&export{e, s.id, h.now()})), e.Listing...), nil
 }
 
 // lockForFreshCheckpoint reports whether an export should begin with a checkpoint, and if so holds s.checkpointing. An
-// older one will do, and leaves more to take from the log. On a busy disk a new one would queue behind those of all other
+// older one will do if it is past the index that the peer has reached, and leaves more to take from the log.
+// On a busy disk a new one would queue behind those of all other
 // shards, until the caller has given up.
-func (h *Host) lockForFreshCheckpoint(s *slot) bool {
-	if s.durable.Load() == 0 {
+func (h *Host) lockForFreshCheckpoint(s *slot, reached uint64) bool {
+	if s.durable.Load() <= reached {
 		s.checkpointing.Lock()
 		return true
 	}
@@ -153,19 +129,12 @@ func (h *Host) lockForFreshCheckpoint(s *slot) bool {
 }
 
 func (h *Host) serveChunk(_ context.Context, req []byte) ([]byte, error) {
-	r := wire.NewReader(req)
-	r.Version(copyVersion)
-	e, file, offset := h.exports.use(r.Uvarint(), h.now()), r.Uvarint(), r.Uvarint()
-	if err := r.Done(); err != nil {
-		return nil, fault.Invalid("chunk request: %v", err)
+	if len(req) < sessionBytes {
+		return nil, fault.Invalid("a chunk request without a session")
 	}
-	if e == nil || file >= uint64(len(e.Files)) || offset > uint64(e.Files[file].Size) {
+	e := h.exports.use(binary.LittleEndian.Uint64(req), h.now())
+	if e == nil {
 		return nil, fault.Refused("node %s has no such export", h.cfg.ID)
 	}
-	chunk := make([]byte, min(chunkBytes, e.Files[file].Size-int64(offset)))
-	n, err := e.ReadAt(e.Files[file].Name, chunk, int64(offset))
-	if n == len(chunk) && errors.Is(err, io.EOF) {
-		err = nil
-	}
-	return chunk, err
+	return e.Serve(req[sessionBytes:])
 }

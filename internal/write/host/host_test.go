@@ -250,17 +250,6 @@ func TestEntriesAreVettedBeforeTheyAreLogged(t *testing.T) {
 	r.heal()
 }
 
-func FuzzManifest(f *testing.F) {
-	f.Add([]byte{copyVersion, 7, 1, 1, 'a', 9})
-	f.Fuzz(func(t *testing.T, b []byte) {
-		var m, again manifest
-		if m.decode(b) == nil {
-			require.NoError(t, again.decode(m.append(nil)))
-			require.Equal(t, m, again)
-		}
-	})
-}
-
 func TestANodeRelaysFramesToMembersOnly(t *testing.T) {
 	r := newRig(t, 3, 1, nil)
 	r.heal()

@@ -38,6 +38,7 @@ func (h *Host) runUpkeep() {
 	for reportAt := h.now() + reportEvery; pulse.Sleep(h.ctx, pulse.Until(min(time.Second, h.cfg.CheckpointEvery/4))); {
 		if h.now() >= reportAt {
 			reportAt, behind = h.now()+reportEvery, h.reportBehind(behind)
+			h.pruneCopies()
 		}
 		h.limit.follow(h.cfg.Store.Stats().Series, h.log.Size(), h.cfg.MaxLogBytes)
 		h.series.tick()

@@ -1,0 +1,204 @@
+package store
+
+import (
+	"bytes"
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"math"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+
+	"harborline.example/tidemark/internal/store/segment"
+	"harborline.example/tidemark/internal/wire"
+)
+
+// partSuffix ends the name of a download. The rest of it names the bytes, so one that was cut short can go on.
+const partSuffix = ".part"
+
+// Fetch takes from a peer's export what is missing here. Data that fails its checks gives ErrCorrupt.
+func (im *Import) Fetch(ctx context.Context, listing []byte, peer Peer) error {
+	if err := im.fetch(ctx, listing, peer); err != nil {
+		return fmt.Errorf("import shard %d: %w", im.id, err)
+	}
+	return nil
+}
+
+func (im *Import) fetch(ctx context.Context, listing []byte, peer Peer) error {
+	r := wire.NewReader(listing)
+	stateBlob, theirs := readBlob(r), readHoldings(r)
+	if err := r.Done(); err != nil {
+		return asDamage(err)
+	}
+	packed, st, err := im.fetchState(stateBlob, peer)
+	if err != nil {
+		return err
+	}
+	im.aim(&st)
+	// Only what came from elsewhere can repeat the samples of the peer's files.
+	foreign := slices.DeleteFunc(slices.Clone(im.files), func(f *file) bool {
+		return slices.ContainsFunc(theirs.files, func(h holding) bool { return h.same(f) })
+	})
+	slices.SortStableFunc(theirs.files, func(a, b holding) int { return cmp.Compare(a.after, b.after) })
+	for _, h := range theirs.files {
+		im.fillThrough(h.after)
+		if want, ok := im.wanted(h); ok {
+			if err := im.save(); err != nil {
+				return err
+			}
+			if err := im.fetchFile(ctx, peer, h, want, foreign); err != nil {
+				return err
+			}
+		}
+	}
+	im.gaps, im.state = nil, new(newPublished(st.history.Last, st.floor, packed))
+	return im.save()
+}
+
+func (im *Import) fetchState(b blob, peer Peer) ([]byte, state, error) {
+	if b.size == 0 {
+		return nil, emptyState(), nil
+	}
+	var packed bytes.Buffer
+	if err := peer.download(b, 0, &packed); err != nil {
+		return nil, state{}, err
+	}
+	data, err := im.store.decoder.DecodeAll(packed.Bytes(), nil)
+	if err != nil || wire.Checksum(packed.Bytes()) != b.checksum {
+		return nil, state{}, fmt.Errorf("%w: the state fails its checksum", ErrCorrupt)
+	}
+	st, err := decodeState(data)
+	return packed.Bytes(), st, asDamage(err)
+}
+
+// aim makes the files and gaps account for the log through the position of a peer's state.
+func (im *Import) aim(st *state) {
+	goal, agreed := st.history.Last, im.through.Index
+	if !st.history.Holds(im.through) {
+		// Both the goal and what is sure have committed, so one follows from the other, unless the shard has lost its
+		// history and begun another, under a later epoch.
+		agreed, im.quiet = min(im.sure.Index, goal.Index), math.MinInt64
+		if st.history.Refutes(im.sure) || goal.Index < im.sure.Index && goal.Epoch > im.sure.Epoch {
+			agreed = 0
+		}
+	}
+	whole := agreed
+	im.files = slices.DeleteFunc(im.files, func(f *file) bool {
+		if f.index > agreed {
+			whole = min(whole, f.after)
+		}
+		return f.index > agreed
+	})
+	for i := range im.gaps {
+		im.gaps[i].index = min(im.gaps[i].index, agreed)
+	}
+	// A series that has retired since was either live then, or has been written since.
+	since := st.live.writes.All().Oldest(whole)
+	im.gaps = append(im.gaps, stretch{whole, goal.Index, segment.Extent{
+		Samples: segment.Range{MinT: since, MaxT: math.MaxInt64}, Retired: segment.Range{MinT: min(since, im.quiet), MaxT: math.MaxInt64},
+	}})
+	im.through, im.sure = goal, goal
+}
+
+// fillThrough notes that nothing is missing up to an index.
+func (im *Import) fillThrough(index uint64) {
+	for i := range im.gaps {
+		im.gaps[i].after = max(im.gaps[i].after, index)
+	}
+	im.gaps = slices.DeleteFunc(im.gaps, func(g stretch) bool { return g.after >= g.index })
+}
+
+// wanted returns a stretch that holds all that a peer's file has and is missing here, if anything is.
+func (im *Import) wanted(h holding) (want stretch, ok bool) {
+	if slices.ContainsFunc(im.files, h.same) {
+		return want, false
+	}
+	want = stretch{math.MaxUint64, 0, segment.Extent{Samples: segment.NoTimes(), Retired: segment.NoTimes()}}
+	for _, g := range im.gaps {
+		if g.meets(h.stretch) {
+			want, ok = want.hull(g), true
+		}
+	}
+	want.after, want.index = max(want.after, h.after), min(want.index, h.index)
+	return want, ok
+}
+
+// worthCutting reports whether a part of a file leaves out a tenth of its times or more.
+func worthCutting(file, part segment.Range) bool {
+	length := func(from, to int64) float64 { return max(0, float64(to)-float64(from)+1) }
+	return length(max(file.MinT, part.MinT), min(file.MaxT, part.MaxT)) < 0.9*length(file.MinT, file.MaxT)
+}
+
+func (im *Import) fetchFile(ctx context.Context, peer Peer, h holding, want stretch, foreign []*file) (err error) {
+	b := h.blob
+	if worthCutting(h.Samples, want.Samples) {
+		if b, err = peer.cut(b, want.Extent); err != nil {
+			return err
+		}
+	}
+	path, seg, err := im.download(peer, b)
+	if err != nil {
+		return err
+	}
+	var known []*segment.Segment
+	for _, f := range foreign {
+		if f.holding().sharesEntries(h.stretch) && f.Overlaps(seg.MinT, seg.MaxT) {
+			known = append(known, f.Segment)
+		}
+	}
+	f := &file{Segment: seg, number: im.next, level: h.level, after: want.after, index: want.index}
+	if len(known) == 0 {
+		im.unsynced = append(im.unsynced, f)
+	} else if path, f.Segment, err = im.store.spool(func(out io.Writer) error {
+		return seg.Extract(ctx, out, segment.Extent{Samples: allTimes(), Retired: want.Retired}, known)
+	}); err != nil {
+		return err
+	}
+	if f.Samples == 0 && f.Retired.MinT > f.Retired.MaxT {
+		return os.Remove(path)
+	}
+	if err := os.Rename(path, im.path(f)); err != nil {
+		return errors.Join(err, os.Remove(path))
+	}
+	im.files, im.next = append(im.files, f), im.next+1
+	return nil
+}
+
+// download fetches a segment, or the rest of it, and checks every byte.
+func (im *Import) download(peer Peer, b blob) (string, *segment.Segment, error) {
+	name := fmt.Sprintf("%08x-%d%s", b.checksum, b.size, partSuffix)
+	if err := im.removeParts(name); err != nil {
+		return "", nil, err
+	}
+	out, err := os.OpenFile(filepath.Join(im.dir, name), os.O_WRONLY|os.O_CREATE, 0o600)
+	if err != nil {
+		return "", nil, err
+	}
+	offset, err := out.Seek(0, io.SeekEnd)
+	if err == nil {
+		err = peer.download(b, offset, out)
+	}
+	var seg *segment.Segment
+	if err = errors.Join(err, out.Close()); err == nil {
+		seg, err = openBlob(out.Name(), b, true)
+	}
+	if errors.Is(err, ErrCorrupt) {
+		err = errors.Join(err, os.Remove(out.Name()))
+	}
+	return out.Name(), seg, err
+}
+
+// removeParts deletes the downloads, except for the named one.
+func (im *Import) removeParts(except string) error {
+	entries, err := os.ReadDir(im.dir)
+	for _, e := range entries {
+		if strings.HasSuffix(e.Name(), partSuffix) && e.Name() != except {
+			err = errors.Join(err, os.Remove(filepath.Join(im.dir, e.Name())))
+		}
+	}
+	return err
+}

@@ -1,0 +1,260 @@
+package store
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"io/fs"
+	"math"
+	"os"
+	"path/filepath"
+	"slices"
+	"strconv"
+
+	"golang.org/x/sync/errgroup"
+
+	"harborline.example/tidemark/internal/cluster"
+	"harborline.example/tidemark/internal/store/segment"
+	"harborline.example/tidemark/internal/wire"
+)
+
+const (
+	importsDir  = "imports"
+	syncsAtOnce = 8
+)
+
+// Import brings a shard to a peer's checkpoint. It keeps the files that are here and good, and fetches only what they
+// lack. It works in a folder of its own, which outlasts a failure or a crash, so that the next Import goes on from
+// there, with any peer. It is for one goroutine, and ends with Close.
+type Import struct {
+	store *Store
+	id    cluster.ShardID
+	dir   string
+
+	files []*file
+	gaps  []stretch
+	// The files and gaps account for the log through this position. It has committed if it is sure.
+	through, sure cluster.Position
+	quiet         int64   // no series that was live at through had its newest sample before this
+	unsynced      []*file // or not known to be
+	next          uint64  // numbers the files
+	state         *published
+}
+
+// Import starts to replace a shard, which stays as it is until Commit. If the shard is suspect, all its files are read.
+func (s *Store) Import(id cluster.ShardID, suspect bool) (*Import, error) {
+	s.importing.Lock()
+	s.imports[id] = true
+	s.importing.Unlock()
+	im := &Import{store: s, id: id, dir: s.importDir(id), quiet: math.MinInt64, next: 1}
+	if err := im.begin(suspect); err != nil {
+		im.Close()
+		return nil, fmt.Errorf("import shard %d: %w", id, err)
+	}
+	return im, nil
+}
+
+func (s *Store) importDir(id cluster.ShardID) string {
+	return filepath.Join(s.dir, importsDir, filepath.Base(s.shardDir(id)))
+}
+
+// Position is how far the shard has come here. A checkpoint that is at least as far makes for the least work.
+func (im *Import) Position() cluster.Position { return im.through }
+
+// Close ends the import. What it has fetched stays for the next, unless it was committed.
+func (im *Import) Close() {
+	im.store.importing.Lock()
+	defer im.store.importing.Unlock()
+	delete(im.store.imports, im.id)
+}
+
+// PruneImports deletes what interrupted imports have left, unless it is still wanted.
+func (s *Store) PruneImports(wanted func(cluster.ShardID) bool) error {
+	s.importing.Lock()
+	defer s.importing.Unlock()
+	entries, err := os.ReadDir(filepath.Join(s.dir, importsDir))
+	if errors.Is(err, fs.ErrNotExist) {
+		return nil
+	}
+	for _, e := range entries {
+		n, _ := strconv.ParseUint(e.Name(), 10, 32)
+		if id := cluster.ShardID(n); !s.imports[id] && !wanted(id) {
+			err = errors.Join(err, os.RemoveAll(s.importDir(id)))
+		}
+	}
+	return err
+}
+
+func (im *Import) begin(suspect bool) error {
+	im.store.mu.Lock()
+	sh := im.store.open[im.id]
+	im.store.mu.Unlock()
+	own := loadHoldings(im.store.shardDir(im.id))
+	if earlier := loadHoldings(im.dir); earlier.through.Index > 0 && earlier.through.Index >= own.through.Index {
+		im.through, im.sure = earlier.through, earlier.through
+		err := im.take(earlier, true)
+		im.unsynced = slices.Clone(im.files)
+		return err
+	}
+	if err := errors.Join(os.RemoveAll(im.dir), os.MkdirAll(im.dir, 0o700)); err != nil {
+		return err
+	}
+	own, err := im.link(sh, own)
+	if err != nil {
+		return err
+	}
+	return im.take(own, suspect)
+}
+
+// link gives the shard's files second names in the import's folder, where compaction cannot take them away. A shard that
+// is open has more to offer than its folder lists.
+func (im *Import) link(sh *Shard, listed holdings) (holdings, error) {
+	im.through, im.sure = listed.through, listed.through
+	if sh != nil {
+		quiet := int64(math.MaxInt64) // the caller applies nothing meanwhile
+		sh.EachLive(func(v Vitals) {
+			if v.Oldest <= v.Newest {
+				quiet = min(quiet, v.Newest)
+			}
+		})
+		cp, failed := sh.Checkpoint()
+		sh.disk.Lock()
+		defer sh.disk.Unlock()
+		if files, p, err := sh.view(); err == nil && failed == nil {
+			listed, im.sure, im.quiet = holdingsOf(cp.Position, cp.next.covered(files)), p.position, quiet
+		} else {
+			listed = holdingsOf(p.position, p.covered(files))
+			im.sure = p.position
+		}
+		im.through = listed.through
+	}
+	for _, h := range listed.files {
+		name := (&file{number: h.number}).name()
+		if err := os.Link(filepath.Join(im.store.shardDir(im.id), name), filepath.Join(im.dir, name)); err != nil && !errors.Is(err, fs.ErrNotExist) {
+			return holdings{}, err
+		}
+	}
+	return listed, nil
+}
+
+// take opens the listed files in the import's folder. Each that is missing or damaged leaves a gap.
+func (im *Import) take(listed holdings, verify bool) error {
+	im.gaps = listed.gaps
+	for _, h := range listed.files {
+		f := &file{number: h.number, level: h.level, after: h.after, index: h.index}
+		im.next = max(im.next, h.number+1)
+		var err error
+		switch f.Segment, err = openBlob(im.path(f), h.blob, verify); {
+		case err == nil:
+			im.files = append(im.files, f)
+		case errors.Is(asDamage(err), ErrCorrupt):
+			im.gaps = append(im.gaps, h.stretch)
+		default:
+			return err
+		}
+	}
+	return nil
+}
+
+func (im *Import) path(f *file) string { return filepath.Join(im.dir, f.name()) }
+
+func openBlob(path string, want blob, verify bool) (*segment.Segment, error) {
+	seg, err := segment.Open(path)
+	if err == nil && (blob{seg.Size(), seg.Checksum}) != want {
+		err = fmt.Errorf("%w: %s is not the file that was listed", ErrCorrupt, path)
+	}
+	if err == nil && verify {
+		err = seg.Verify(path, unpaced)
+	}
+	return seg, err
+}
+
+func (im *Import) save() error {
+	h := holdingsOf(im.through, im.files)
+	h.gaps = im.gaps
+	return h.save(im.dir)
+}
+
+// Commit makes what Fetch has completed the shard's checkpoint, and opens it. A crash leaves the old checkpoint or the new.
+func (im *Import) Commit() (*Shard, error) {
+	staged := im.store.newShard(im.id)
+	defer staged.cancel()
+	if im.state == nil {
+		return nil, staged.wrap(errors.New("the import is not complete"))
+	}
+	slices.SortStableFunc(im.files, func(a, b *file) int { return cmp.Or(cmp.Compare(a.index, b.index), cmp.Compare(a.after, b.after)) })
+	_, err := os.Stat(staged.dir)
+	if errors.Is(err, fs.ErrNotExist) {
+		err = im.moveWhole(staged.dir)
+	} else if err == nil {
+		err = im.moveIn(staged)
+	}
+	if err != nil {
+		return nil, staged.wrap(fmt.Errorf("import: %w", err))
+	}
+	return im.store.Open(im.id)
+}
+
+// sync makes the new files durable, and some other paths. They go together, so that they share the disk's flushes.
+func (im *Import) sync(paths ...string) error {
+	for _, f := range im.unsynced {
+		if slices.Contains(im.files, f) {
+			paths = append(paths, im.path(f))
+		}
+	}
+	var syncs errgroup.Group
+	syncs.SetLimit(syncsAtOnce)
+	for _, path := range paths {
+		syncs.Go(func() error { return wire.SyncDir(path) })
+	}
+	return syncs.Wait()
+}
+
+// moveWhole makes the import's folder that of a shard which has none.
+func (im *Import) moveWhole(dir string) error {
+	manifest := filepath.Join(im.dir, manifestName)
+	if err := os.WriteFile(manifest, wire.Seal(manifestMagic, manifestVersion, im.state.manifest(im.files)), 0o600); err != nil {
+		return err
+	}
+	if err := errors.Join(im.removeParts(""), im.sync(im.dir, manifest)); err != nil {
+		return err
+	}
+	im.store.closeShard(im.id)
+	if err := os.Rename(im.dir, dir); err != nil {
+		return err
+	}
+	if err := im.store.syncDir(im.store.dir); err != nil {
+		return errors.Join(err, os.Rename(dir, im.dir))
+	}
+	return nil
+}
+
+// moveIn gives the files numbers that the old checkpoint does not use, so that it is whole until its manifest is replaced.
+func (im *Import) moveIn(staged *Shard) error {
+	if err := im.sync(); err != nil {
+		return err
+	}
+	im.store.closeShard(im.id)
+	entries, err := os.ReadDir(staged.dir)
+	if err != nil {
+		return err
+	}
+	for _, e := range entries {
+		if number, ok := segmentNumber(e.Name()); ok {
+			staged.nextFile = max(staged.nextFile, number+1)
+		}
+	}
+	for _, f := range im.files {
+		from := im.path(f)
+		f.number, staged.nextFile = staged.nextFile, staged.nextFile+1
+		if err := os.Link(from, filepath.Join(staged.dir, f.name())); err != nil {
+			return err
+		}
+	}
+	if err := staged.publish(im.state, im.files); err != nil {
+		return err
+	}
+	return os.RemoveAll(im.dir)
+}
+
+func unpaced(int) error { return nil }

@@ -1,0 +1,190 @@
+package store_test
+
+import (
+	"errors"
+	"fmt"
+	"math"
+	"math/rand/v2"
+	"os"
+	"path/filepath"
+	"testing"
+
+	"github.com/prometheus/prometheus/model/labels"
+	"github.com/stretchr/testify/require"
+
+	"harborline.example/tidemark/internal/cluster"
+	"harborline.example/tidemark/internal/store"
+	"harborline.example/tidemark/internal/store/storetest"
+	"harborline.example/tidemark/internal/write/batch"
+)
+
+var errCut = errors.New("the link is cut")
+
+// spoil damages or removes one of the shard's files, and restarts.
+func (r *replica) spoil(w *workload) {
+	require.NoError(r.t, r.store.Close())
+	if paths, _ := filepath.Glob(filepath.Join(r.dir, "0007", "*")); len(paths) > 0 {
+		if path := paths[w.IntN(len(paths))]; w.IntN(2) == 0 {
+			require.NoError(r.t, os.Remove(path))
+		} else {
+			flip(r.t, path, w.Int64N(sizeOf(r.t, path)), 0)
+		}
+	}
+	r.restart()
+}
+
+// restart opens the store again, and the shard if it can be.
+func (r *replica) restart() {
+	require.NoError(r.t, r.store.Close())
+	s, err := store.Open(r.dir, store.Options{})
+	require.NoError(r.t, err)
+	r.t.Cleanup(func() { require.NoError(r.t, s.Close()) })
+	r.store, r.pending = s, nil
+	r.Shard, _ = s.Open(7)
+}
+
+// Three replicas go away, lose files and copy from each other, through interruptions and while the log goes on.
+func TestCopiesMatchTheModelWhateverIsKept(t *testing.T) {
+	eachSeed(t, func(t *testing.T, seed uint64) {
+		w, m := newWorkload(seed), newModel()
+		replicas := []*replica{newReplica(t, t.TempDir()), newReplica(t, t.TempDir()), newReplica(t, t.TempDir())}
+		var log []logEntry
+		advance := func(entries int, present ...*replica) {
+			for range entries {
+				log = w.next(t, m, log)
+				for _, r := range present {
+					if r.catchUp(log); w.IntN(5) == 0 {
+						require.NoError(t, r.checkpoint().Publish())
+						require.NoError(t, r.Compact())
+					}
+				}
+			}
+		}
+		for range 12 {
+			w.Shuffle(3, func(i, j int) { replicas[i], replicas[j] = replicas[j], replicas[i] })
+			away, peers := replicas[0], replicas[1:]
+			advance(w.IntN(10), replicas...)
+			switch w.IntN(4) {
+			case 0:
+				away.spoil(w)
+			case 1: // an entry that never commits
+				lost := cluster.Position{Epoch: 1000, Index: away.Position().Index + 1}
+				require.NoError(t, away.Apply(lost, entryOf(labels.FromStrings("__name__", "lost"), math.MaxInt64/2, 1), nil))
+			}
+			for done := false; !done; {
+				advance(w.IntN(3)*w.IntN(8), peers...)
+				e, err := peers[w.IntN(2)].Export()
+				require.NoError(t, err)
+				sh, err := copyShard(t, e, away.store, func(reply []byte) ([]byte, error) {
+					if w.IntN(6) == 0 {
+						return nil, errCut
+					}
+					return reply, nil
+				})
+				if done = err == nil; done {
+					away.Shard = sh
+				} else if require.ErrorIs(t, err, errCut); w.IntN(2) == 0 {
+					away.restart()
+				}
+			}
+			away.catchUp(log)
+			all, err := away.Select(nil, nil, math.MinInt64, math.MaxInt64)
+			require.NoError(t, err)
+			for _, s := range all {
+				checkSeries(t, away.Shard, m, s, math.MinInt64, math.MaxInt64)
+			}
+			for range 20 {
+				checkReads(t, away.Shard, m, w)
+			}
+		}
+	})
+}
+
+// scraper writes the same minutes to several shards. Each hour it replaces a quarter of its series.
+type scraper struct {
+	t      *testing.T
+	every  map[*storetest.Shard]int // minutes between checkpoints
+	minute int
+}
+
+func (s *scraper) run(minutes int, shards ...*storetest.Shard) {
+	const series = 200
+	for range minutes {
+		s.minute++
+		var b batch.Builder
+		values := rand.New(rand.NewPCG(1, uint64(s.minute)))
+		for i := s.minute * series / 240; i < s.minute*series/240+series; i++ {
+			ref := b.Define(labels.FromStrings("__name__", "x", "pod", fmt.Sprint(i)))
+			for second := 0; second < 60; second += 4 {
+				b.Float(ref, int64(s.minute*60+second)*1000, values.Float64())
+			}
+		}
+		for _, sh := range shards {
+			if sh.Entry(b.Append(nil)); s.minute%5 == 0 {
+				sh.Sweep(0)
+			}
+			if s.minute%s.every[sh] == 0 {
+				sh.Flush()
+				require.NoError(s.t, sh.Compact())
+			}
+		}
+	}
+}
+
+func TestACopyCostsWhatIsMissing(t *testing.T) {
+	dir := t.TempDir()
+	source, target := storetest.Open(t, storetest.NewStore(t), 7), storetest.Open(t, newReplica(t, dir).store, 7)
+	s := scraper{t: t, every: map[*storetest.Shard]int{source: 5, target: 4}}
+	// copyAll copies through interruptions, and returns the bytes that it received.
+	copyAll := func(cutEvery int) (received int64) {
+		source.Flush()
+		e, err := source.Export()
+		require.NoError(t, err)
+		for tries := 0; ; tries++ {
+			require.Less(t, tries, 100)
+			replies := 0
+			sh, err := copyShard(t, e, target.Store, func(reply []byte) ([]byte, error) {
+				if replies++; replies == cutEvery {
+					return nil, errCut
+				}
+				received += int64(len(reply))
+				return reply, nil
+			})
+			if err == nil {
+				target.Shard = sh
+				break
+			}
+		}
+		t.Log("received", received, "of", source.Usage().Bytes)
+		want, err := dump(source.Shard)
+		require.NoError(t, err)
+		got, err := dump(target.Shard)
+		require.NoError(t, err)
+		require.Len(t, got, len(want))
+		for name := range want {
+			require.Equal(t, want[name][:2], got[name][:2], name)
+		}
+		return received
+	}
+	s.run(312, source, target)
+	perMinute := source.Usage().Bytes / 312
+	s.run(10, source) // and at minute 320 the source merges its last 80 minutes into one file
+	require.EqualValues(t, 4, source.Usage().Files)
+	require.Less(t, copyAll(0), 2*10*perMinute)
+
+	files, _ := filepath.Glob(filepath.Join(dir, "0007", "*.seg"))
+	victim := files[1]
+	size := sizeOf(t, victim)
+	require.Less(t, size, target.Usage().Bytes/4)
+	require.NoError(t, os.Remove(victim))
+	require.Less(t, copyAll(0), 2*size)
+
+	require.NoError(t, os.Remove(filepath.Join(dir, "0007", "checkpoint")))
+	_, err := target.Store.Open(7)
+	require.ErrorIs(t, err, store.ErrCorrupt)
+	require.Less(t, copyAll(0), perMinute)
+
+	require.NoError(t, target.Store.Drop(7))
+	require.Greater(t, source.Usage().Bytes, int64(5*store.ChunkBytes))
+	require.Less(t, copyAll(3), source.Usage().Bytes*11/10, "each try gets the state and one chunk")
+}
