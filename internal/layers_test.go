@@ -37,7 +37,7 @@ func within(pkg, folders string) bool {
 func TestImportsRunOneWay(t *testing.T) {
 	all := imports(t)
 	for _, rule := range []struct{ these, mayNotImport, why string }{
-		{"./wire ./fault ./rpc ./pulse ./spare", "./cluster ./store ./read ./write ./plan ./backup ./api ./web ./role ./cli ./bench", "the base knows nothing of the rest"},
+		{"./wire ./fault ./rpc ./pulse ./sched ./yield", "./cluster ./store ./read ./write ./plan ./backup ./api ./web ./role ./cli ./bench", "the base knows nothing of the rest"},
 		{"./cluster ./store ./read ./write ./plan", "./backup ./api ./web ./role ./cli ./bench", "roles assemble the parts, never the reverse"},
 		{"./api ./web ./backup", "./role", "roles assemble the parts, never the reverse"},
 		{"./api ./web ./backup ./role", "./cli ./bench", "flags belong to the command line"},
@@ -48,7 +48,7 @@ func TestImportsRunOneWay(t *testing.T) {
 		{gatewayReads, nodeReads, "a gateway and a node share only what they send each other"},
 		{nodeReads, gatewayReads, "a gateway and a node share only what they send each other"},
 		{"./bench/check ./bench/oracle ./bench/world", "./store ./read ./write ./plan", "the checker shares no code with what it checks"},
-		{"./write/replica ./plan/adopt ./plan/planner ./cluster/assign ./cluster/fence ./read/split", "os net syscall ./rpc", "protocol logic has no I/O"},
+		{"./write/replica ./plan/adopt ./plan/planner ./cluster/assign ./cluster/fence ./read/split ./sched", "os net syscall ./rpc", "protocol logic has no I/O"},
 	} {
 		checked := 0
 		for pkg, imported := range all {

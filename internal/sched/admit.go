@@ -1,6 +1,7 @@
 package sched
 
 import (
+	"cmp"
 	"context"
 	"hash/maphash"
 	"sync"
@@ -22,8 +23,8 @@ const (
 	// settle is also how long after its first sight a query can become established. It is Grafana's shortest refresh.
 	settle = 5 * time.Second
 
-	// No dashboard has manyPanels, and no site opens manyTexts new panels in a second. Texts that come faster are a storm's,
-	// and stay so for stormMemory.
+	// No dashboard has manyPanels, and no site's own traffic brings a gateway manyTexts new texts in a second. From half that, a
+	// dashboard or a shape with manyPanels new texts a second is a storm, and those texts stay the storm's for stormMemory.
 	manyPanels, manyTexts = 100, 1000
 	stormMemory           = 5 * time.Minute
 )
@@ -36,6 +37,7 @@ type History struct {
 	first, stormed atomic.Int64 // on the Admission's clock, or 0
 	cost           atomic.Int64
 	established    atomic.Bool
+	stranger       bool // it is not established just because its dashboard is
 	texts          rate // of a dashboard: those seen for the first time
 }
 
@@ -46,6 +48,7 @@ type Query struct {
 	Dashboard string
 	Rule      bool // its sender says so
 	Instant   bool
+	Light     bool // it counts as cheap unless its shape is known to be costly
 	Displaced bool // a plan change or a restart has taken its summary, so it is never refused
 	// Delay returns the most that so much work of a class would be held up on any node that the query needs.
 	Delay func(class Class, work time.Duration) time.Duration
@@ -55,13 +58,15 @@ type Query struct {
 type Admission struct {
 	cores   *Cores
 	maxOpen int64
+	clock   func() time.Time
 	epoch   time.Time
 	seed    maphash.Seed
 
 	dashboards *lru.Cache[string, *History]
 	costs      [1 << 14]atomic.Int64 // of a text's first run, by shape
 	usualCost  atomic.Int64          // of all those
-	texts      rate
+	texts      rate                  // those seen for the first time
+	shapes     [1 << 12]rate
 	stormed    atomic.Int64
 	open       atomic.Int64 // fresh queries
 	floodUntil [Queries]atomic.Int64
@@ -69,12 +74,12 @@ type Admission struct {
 }
 
 // NewAdmission returns one for a gateway that has memory for maxOpen waiting queries.
-func NewAdmission(cores *Cores, maxOpen int) *Admission {
+func NewAdmission(cores *Cores, maxOpen int, clock func() time.Time) *Admission {
 	dashboards, _ := lru.New[string, *History](1 << 16) // It fails only for a size below 1.
-	return &Admission{cores: cores, maxOpen: int64(maxOpen), epoch: time.Now().Add(-time.Hour), seed: maphash.MakeSeed(), dashboards: dashboards}
+	return &Admission{cores: cores, maxOpen: int64(maxOpen), clock: clock, epoch: clock().Add(-time.Hour), seed: maphash.MakeSeed(), dashboards: dashboards}
 }
 
-func (a *Admission) now() time.Duration { return time.Since(a.epoch) }
+func (a *Admission) now() time.Duration { return a.clock().Sub(a.epoch) }
 
 func (a *Admission) dashboard(name string) *History {
 	h, ok := a.dashboards.Get(name)
@@ -85,14 +90,18 @@ func (a *Admission) dashboard(name string) *History {
 	return h
 }
 
-// Meet starts the History of a text that has none.
-func (a *Admission) Meet(dashboard string) *History {
-	h, now := new(History), a.now()
-	if a.dashboard(dashboard).texts.add(now) > manyPanels || a.texts.add(now) > manyTexts {
+// Meet starts the History of a text that has none, and reports whether the text is worth room in a cache at first sight.
+func (a *Admission) Meet(dashboard string, shape uint64) (_ *History, keep bool) {
+	now, from := a.now(), a.dashboard(dashboard)
+	all, ofShape, ofDashboard := a.texts.add(now), a.shapes[shape%uint64(len(a.shapes))].add(now), from.texts.add(now)
+	h := &History{stranger: dashboard != "" && ofDashboard > manyPanels}
+	vouched := from.established.Load() || dashboard == "" && ofDashboard <= manyPanels // as is a query typed in an incident
+	if all > manyTexts/2 && (h.stranger || ofShape > manyPanels && !vouched) {
 		h.stormed.Store(int64(now))
 		a.stormed.Store(int64(now))
+		return h, false
 	}
-	return h
+	return h, all <= manyTexts || vouched
 }
 
 // OfStorm reports whether a text came with a storm lately.
@@ -102,12 +111,14 @@ func (a *Admission) OfStorm(h *History) bool { return a.lately(&h.stormed) }
 func (a *Admission) Stormy() bool { return a.lately(&a.stormed) }
 
 func (a *Admission) lately(at *atomic.Int64) bool {
-	return a.now()-time.Duration(at.Load()) < stormMemory
+	then := time.Duration(at.Load())
+	return then != 0 && a.now()-then < stormMemory
 }
 
 // A Ticket is an admitted query's. Its holder must call Done.
 type Ticket struct {
 	Class Class
+	Cost  time.Duration // a guess at the work on its busiest node
 	a     *Admission
 	text  *History
 	shape *atomic.Int64
@@ -116,14 +127,14 @@ type Ticket struct {
 // Admit returns when a query may begin, or refuses it at once. The Ticket has the query's class either way.
 func (a *Admission) Admit(ctx context.Context, q Query) (Ticket, error) {
 	t := Ticket{a: a, text: q.History, shape: &a.costs[q.Shape%uint64(len(a.costs))]}
-	now, known := a.now(), []*History{q.History, nil}[:1]
+	now, known := a.now(), append(make([]*History, 0, 2), q.History)
 	if q.Dashboard != "" {
 		known = append(known, a.dashboard(q.Dashboard))
 	}
 	t.Class = a.classOf(q, known)
-	cost := t.cost()
-	here, there := a.cores.PressureOf(t.Class).Delay(cost), q.Delay(t.Class, cost)
-	if err := a.judge(q, t.Class, cost, here, there, now); err != nil {
+	t.Cost = t.cost(q.Light)
+	here, there := a.cores.PressureOf(t.Class).Delay(t.Cost), q.Delay(t.Class, t.Cost)
+	if err := a.judge(q, t.Class, t.Cost, here, there, now); err != nil {
 		return t, err
 	}
 	for _, h := range known {
@@ -148,7 +159,7 @@ func (a *Admission) Admit(ctx context.Context, q Query) (Ticket, error) {
 
 // classOf takes an instant that keeps coming from no dashboard for a rule, since vmalert does not say who it is.
 func (a *Admission) classOf(q Query, known []*History) Class {
-	established := q.History.established.Load() || known[len(known)-1].established.Load()
+	established := q.History.established.Load() || !q.History.stranger && known[len(known)-1].established.Load()
 	switch {
 	case q.Rule:
 		return Rule
@@ -191,13 +202,12 @@ func (a *Admission) judge(q Query, class Class, cost, here, there, now time.Dura
 }
 
 // cost guesses the work on the query's busiest node: from its text's last run, or its shape's, or that of all new texts.
-func (t Ticket) cost() time.Duration {
-	for _, known := range [...]*atomic.Int64{&t.text.cost, t.shape, &t.a.usualCost} {
-		if cost := known.Load(); cost > 0 {
-			return max(time.Duration(cost), t.Class.Turn())
-		}
+func (t Ticket) cost(light bool) time.Duration {
+	cost := cmp.Or(t.text.cost.Load(), t.shape.Load())
+	if cost == 0 && !light {
+		cost = t.a.usualCost.Load()
 	}
-	return t.Class.Turn()
+	return max(time.Duration(cost), t.Class.Turn())
 }
 
 // Done takes the work that the query cost its busiest node, or 0 if that is not known.

@@ -17,7 +17,7 @@ const paceSpan = time.Second
 // everything run at once.
 type Cores struct {
 	count func() int
-	yield func()
+	yield func() // nil if they are not the process' cores
 
 	mu      sync.Mutex
 	running int
@@ -30,8 +30,8 @@ var Process = sync.OnceValue(func() *Cores {
 	return &Cores{count: func() int { return runtime.GOMAXPROCS(0) }, yield: yield.Now}
 })
 
-// New returns so many Cores, for what is not the process' own. They give way to nothing else.
-func New(count int) *Cores { return &Cores{count: func() int { return count }, yield: func() {}} }
+// New returns Cores that stand for so many places of another kind, such as in memory. A turn there may be of any length.
+func New(count int) *Cores { return &Cores{count: func() int { return count }} }
 
 // Count returns the number of cores.
 func (c *Cores) Count() int {
@@ -67,23 +67,19 @@ func (q *queue) note(now time.Time, cores int) {
 	}
 }
 
-func (q *queue) pressure() Pressure {
+func (c *Cores) pressureLocked(class Class) Pressure {
+	q := &c.queues[class]
 	if len(q.waiting) == 0 {
 		return Pressure{}
 	}
 	slowness := q.busy / max(q.done, 1e-3)
+	if c.yield == nil { // Long turns would make the pace leap.
+		slowness = 1 / float64(c.count())
+	}
 	return Pressure{Backlog: time.Duration(float64(q.left) * slowness), Stretch: float64(q.jobs) * slowness}
 }
 
-// Pressure returns that of each class of queries.
-func (c *Cores) Pressure() (all [Queries]Pressure) {
-	for class := range all {
-		all[class] = c.PressureOf(Class(class))
-	}
-	return all
-}
-
-// PressureOf returns that of one class.
+// PressureOf returns what waits in a class.
 func (c *Cores) PressureOf(class Class) Pressure {
 	if c == nil {
 		return Pressure{}
@@ -94,7 +90,7 @@ func (c *Cores) PressureOf(class Class) Pressure {
 	if len(q.waiting) > 0 {
 		q.note(time.Now(), c.count())
 	}
-	return q.pressure()
+	return c.pressureLocked(class)
 }
 
 // Free returns how many cores no worker has.
@@ -110,7 +106,7 @@ func (c *Cores) Free() int {
 // chargeLocked counts one turn of a class.
 func (c *Cores) chargeLocked(class Class, worked time.Duration) {
 	q, weight := &c.queues[class], traits[class].weight
-	if class == WarmUp && c.queues[Fresh].pressure().Backlog > shortWait {
+	if class == WarmUp && c.pressureLocked(Fresh).Backlog > shortWait {
 		weight = traits[Upkeep].weight // It is the cure for that backlog.
 	}
 	q.share, q.served = q.share+worked/weight, q.served+worked/time.Duration(max(q.jobs, 1))

@@ -100,7 +100,9 @@ func (w *Worker) Wait(ctx context.Context) error {
 			return ctx.Err()
 		}
 	}
-	c.yield()
+	if c.yield != nil {
+		c.yield()
+	}
 	w.since = time.Now()
 	w.waited += w.since.Sub(asked)
 	return nil

@@ -24,6 +24,7 @@ import (
 	"harborline.example/tidemark/internal/fault"
 	"harborline.example/tidemark/internal/read/gather"
 	"harborline.example/tidemark/internal/read/shardapi"
+	"harborline.example/tidemark/internal/sched"
 )
 
 const (
@@ -166,7 +167,7 @@ func (s *Server) samples(ctx context.Context, shard []cluster.ShardID, at span, 
 	// A span that reaches the horizon is the last, and has no end, so that a slow clock here loses nothing.
 	horizon := s.cfg.Now().Add(time.Hour).UnixMilli()
 	// Repeat is the class that an overloaded node sheds first.
-	req := shardapi.SamplesRequest{Class: shardapi.Repeat, Start: at.start, Shards: shard, MaxBytes: s.pageBytes}
+	req := shardapi.SamplesRequest{Class: sched.Fresh, Start: at.start, Shards: shard, MaxBytes: s.pageBytes}
 	for {
 		if req.End = at.start + at.width - 1; req.End >= horizon {
 			req.End, at.width = math.MaxInt64, horizon-at.start

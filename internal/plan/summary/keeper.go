@@ -1,11 +1,11 @@
 package summary
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"log/slog"
 	"math"
-	"runtime"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -15,7 +15,7 @@ import (
 	"harborline.example/tidemark/internal/cluster"
 	"harborline.example/tidemark/internal/plan"
 	"harborline.example/tidemark/internal/pulse"
-	"harborline.example/tidemark/internal/spare"
+	"harborline.example/tidemark/internal/sched"
 	"harborline.example/tidemark/internal/store"
 )
 
@@ -42,8 +42,7 @@ type Config struct {
 	Shards  Shards
 	Budget  int64            // bytes for all summaries; 0 is no limit
 	Now     func() time.Time // the default is time.Now
-	Spare   *spare.Cores     // paces warm-up; by default the keeper has its own
-	Brake   *spare.Brake     // slows warm-up and upkeep while it is on; may be nil
+	Cores   *sched.Cores     // by default the process'
 	// BackfillLimit is for tests of young summaries. If set, backfill goes only this far back
 	// from where a summary went live: 0 turns it off. It is asked again every few seconds.
 	BackfillLimit func() time.Duration
@@ -99,14 +98,12 @@ func newKeeper(cfg Config) *Keeper {
 	if cfg.Budget <= 0 {
 		cfg.Budget = math.MaxInt64 / 2
 	}
-	if cfg.Spare == nil {
-		cfg.Spare = spare.New(runtime.GOMAXPROCS(0))
-	}
+	cfg.Cores = cmp.Or(cfg.Cores, sched.Process())
 	if cfg.Logger == nil {
 		cfg.Logger = slog.New(slog.DiscardHandler)
 	}
 	k := &Keeper{cfg: cfg, evictions: map[plan.ID]eviction{}, reported: &state{}}
-	k.helpers.cores, k.helpers.each = cfg.Spare, membersPerHelper
+	k.helpers.cores, k.helpers.each = cfg.Cores, membersPerHelper
 	k.warmer.wake = make(chan struct{}, 1)
 	k.state.Store(newState(cfg.Now().UnixMilli()))
 	k.metrics = newMetrics(cfg.Registerer, k)
@@ -155,17 +152,19 @@ func (k *Keeper) visitDue(ctx context.Context, st *state) {
 	now := st.clock.Load()
 	var next atomic.Int64
 	work := func(between func()) {
+		w := k.cfg.Cores.Begin(sched.Upkeep)
+		defer w.End()
 		var parts []*part
 		for i := int(next.Add(1)) - 1; i < len(st.feeds) && ctx.Err() == nil; i = int(next.Add(1)) - 1 {
 			if f := st.feeds[i]; f.due.Load() <= now {
 				parts = f.snapshot(parts[:0])
-				k.visit(f, parts, now)
+				k.visit(ctx, w, f, parts, now)
 				between()
 			}
 		}
 	}
 	var helpers sync.WaitGroup
-	more, since := min(runtime.GOMAXPROCS(0)/2, k.cfg.Spare.Width())-1, time.Now()
+	more, since := k.cfg.Cores.Count()/2-1, time.Now()
 	work(func() {
 		if more > 0 && time.Since(since) > recruitEvery {
 			more, since = more-1, since.Add(recruitEvery)
@@ -175,23 +174,20 @@ func (k *Keeper) visitDue(ctx context.Context, st *state) {
 	helpers.Wait()
 }
 
-func (k *Keeper) visit(f *feed, parts []*part, now int64) {
+func (k *Keeper) visit(ctx context.Context, w *sched.Worker, f *feed, parts []*part, now int64) {
 	due := now + pollEvery - (now+f.phase)%pollEvery
 	var shared *memo
 	if len(parts) > 1 {
 		shared = newMemo(f)
 		defer shared.release()
 	}
-	var c courtesy
 	for _, p := range parts {
 		if p.hasNews.Load() {
 			p.absorb()
 		}
 		if p.due.Load() <= now {
-			began := time.Now()
 			k.upkeep(p, shared)
-			k.cfg.Brake.Rest(spare.Upkeep, time.Since(began))
-			c.offer()
+			_ = w.Pause(ctx) // It fails only when the keeper stops.
 		}
 		k.queuePart(p)
 		due = min(due, p.due.Load())

@@ -10,7 +10,7 @@ import (
 	"harborline.example/tidemark/internal/plan"
 	"harborline.example/tidemark/internal/read/leaf"
 	"harborline.example/tidemark/internal/read/oracle"
-	"harborline.example/tidemark/internal/spare"
+	"harborline.example/tidemark/internal/sched"
 )
 
 // kin is a history whose summaries have few recipes, and in which anything may happen in the middle of a visit. Its reads take helpers for a few members.
@@ -25,7 +25,7 @@ type kin struct {
 
 func newKin(t *testing.T, seed uint64) *kin {
 	k := &kin{history: newHistory(t, seed)}
-	k.helpers.cores, k.helpers.each = spare.New(4), 2
+	k.helpers.cores, k.helpers.each = sched.New(4), 2
 	k.leaves = []*leaf.Leaf{k.randomLeaf(), overTime("rate(_[5m])", 5*minute, leaf.Sum)}
 	return k
 }

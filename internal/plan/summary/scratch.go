@@ -10,6 +10,7 @@ import (
 	"harborline.example/tidemark/internal/read/partial"
 	"harborline.example/tidemark/internal/store"
 	"harborline.example/tidemark/internal/store/block"
+	"harborline.example/tidemark/internal/yield"
 )
 
 // scratch is one goroutine's buffers while it works on one part.
@@ -23,19 +24,19 @@ type scratch struct {
 	view        partial.Steps
 	lastLeaving *leaving // of the last outlook that was made
 
-	touched  int64 // keeps loads that only warm the cache from being dropped
-	courtesy courtesy
-	builder  labels.ScratchBuilder
-	samples  store.Samples
-	memo     store.Memo
-	packer   block.Packer
-	values   [block.MaxSamples]float64
-	series   []store.Series
-	stats    store.Stats
-	groups   []int32       // that a filter selects
-	picked   []int32       // members
-	pulses   []store.Pulse // parallel to picked
-	handles  []store.ID
+	touched int64 // keeps loads that only warm the cache from being dropped
+	clock   yield.Clock
+	builder labels.ScratchBuilder
+	samples store.Samples
+	memo    store.Memo
+	packer  block.Packer
+	values  [block.MaxSamples]float64
+	series  []store.Series
+	stats   store.Stats
+	groups  []int32       // that a filter selects
+	picked  []int32       // members
+	pulses  []store.Pulse // parallel to picked
+	handles []store.ID
 
 	// rows maps the part's groups to those of a result. Entries with another stamp are void.
 	rows  []row
@@ -51,7 +52,7 @@ var scratches = sync.Pool{New: func() any { return new(scratch) }}
 
 func newScratch(p *part) *scratch {
 	sc := scratches.Get().(*scratch)
-	sc.part, sc.read, sc.courtesy = p, 0, courtesy{}
+	sc.part, sc.read, sc.clock = p, 0, yield.Clock{}
 	sc.stamp++
 	sc.samples.Memo = &sc.memo
 	return sc

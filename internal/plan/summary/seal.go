@@ -79,7 +79,7 @@ func (p *part) seal(shared *memo) error {
 // makeWayLocked lets the reads that wait for the part go first, and those that wait for a core.
 func (p *part) makeWayLocked(sc *scratch) {
 	p.mu.Unlock()
-	sc.courtesy.offer()
+	sc.clock.Tick()
 	p.mu.Lock()
 }
 

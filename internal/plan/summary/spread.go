@@ -2,13 +2,12 @@ package summary
 
 import (
 	"cmp"
-	"runtime"
 	"sync"
 	"sync/atomic"
-	"time"
 
 	"harborline.example/tidemark/internal/read/partial"
-	"harborline.example/tidemark/internal/spare"
+	"harborline.example/tidemark/internal/sched"
+	"harborline.example/tidemark/internal/yield"
 )
 
 // membersPerHelper is a few milliseconds of evaluation. A read that has more asks for another core.
@@ -16,31 +15,17 @@ const membersPerHelper = 4096
 
 // helpers lends cores to the reads that evaluate many members of one part.
 type helpers struct {
-	cores *spare.Cores
+	cores *sched.Cores
 	each  int // members
 	hired atomic.Int32
 }
 
 func (h *helpers) hire() bool {
-	if int(h.hired.Add(1)) < h.cores.Width() {
+	if int(h.hired.Add(1)) < h.cores.Free() {
 		return true
 	}
 	h.hired.Add(-1)
 	return false
-}
-
-// courtesy offers the core to other goroutines after each slice of work. The runtime would make them wait 10 ms, and a
-// fleet-wide panel waits for the slowest of its nodes.
-type courtesy struct{ since time.Time }
-
-func (c *courtesy) offer() {
-	switch now := time.Now(); {
-	case c.since.IsZero():
-		c.since = now
-	case now.Sub(c.since) >= spare.Slice:
-		runtime.Gosched()
-		c.since = time.Now()
-	}
 }
 
 // spreadLocked calls do for runs of the picked members, given as a range of v.sc.picked. If they are many, it shares the
@@ -55,12 +40,12 @@ func (v *visit) spreadLocked(do func(w *visit, i, j int) error) error {
 	}
 	var next atomic.Int64
 	work := func(w *visit) (err error) {
-		var c courtesy
+		var c yield.Clock
 		for i := int(next.Add(1)-1) * size; i < n && err == nil; i = int(next.Add(1)-1) * size {
 			if err = do(w, i, min(i+size, n)); err == nil {
 				err = v.ctx.Err()
 			}
-			c.offer()
+			c.Tick()
 		}
 		return err
 	}

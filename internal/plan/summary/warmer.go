@@ -5,14 +5,13 @@ import (
 	"container/heap"
 	"context"
 	"math/bits"
-	"runtime"
-	runtimemetrics "runtime/metrics"
 	"slices"
 	"sync"
 	"time"
 
 	"harborline.example/tidemark/internal/pulse"
-	"harborline.example/tidemark/internal/spare"
+	"harborline.example/tidemark/internal/sched"
+	"harborline.example/tidemark/internal/yield"
 )
 
 // urgency orders background jobs, the lowest first.
@@ -110,60 +109,30 @@ func (w *warmer) signal() {
 	}
 }
 
-// startWarmers gives warm-up a quarter of the cores, and another quarter while nothing else wants them.
+// startWarmers leaves half the cores to reads, since a job keeps its core to its end.
 func (k *Keeper) startWarmers(ctx context.Context) {
-	cores := runtime.GOMAXPROCS(0)
-	for i := range max(cores/2, 1) {
-		share := min(max(float64(cores)/4-float64(i), 0), 1)
-		k.running.Go(func() { k.warm(ctx, share) })
+	for range max(k.cfg.Cores.Count()/2, 1) {
+		k.running.Go(func() { k.warm(ctx) })
 	}
 }
 
-// warm does jobs: all the time while the node is idle, and otherwise for the given share of it.
-func (k *Keeper) warm(ctx context.Context, share float64) {
-	var worked time.Duration
-	for ctx.Err() == nil {
-		began := time.Now()
-		if !k.warmOnce() {
-			select {
-			case <-k.warmer.wake:
-			case <-ctx.Done():
-			}
+func (k *Keeper) warm(ctx context.Context) {
+	w := k.cfg.Cores.Begin(sched.WarmUp)
+	defer w.End()
+	for ctx.Err() == nil && w.Pause(ctx) == nil {
+		if k.warmOnce() {
 			continue
 		}
-		if worked += time.Since(began); worked < time.Millisecond {
-			continue
+		w.End()
+		select {
+		case <-k.warmer.wake:
+		case <-ctx.Done():
 		}
-		runtime.Gosched()
-		if share > 0 && share < 1 && busy() {
-			pulse.Sleep(ctx, time.Duration(float64(worked)*(1/share-1)))
-		}
-		for share == 0 && ctx.Err() == nil && (k.beingRead() || busy()) {
-			pulse.Sleep(ctx, busyPause)
-		}
-		worked = 0
 	}
 }
 
 // rest follows a slice of warm-up.
-func (k *Keeper) rest(worked time.Duration) {
-	k.cfg.Brake.Charge(spare.WarmUp, worked)
-	k.cfg.Spare.Rest(worked)
-	k.cfg.Brake.Rest(spare.WarmUp, 0)
-}
-
-// beingRead reports whether queries are coming in. Their gateway, or other nodes, may share this machine's cores.
-func (k *Keeper) beingRead() bool {
-	const quietAfter = 100 // milliseconds
-	return uint64(k.cfg.Now().UnixMilli()-k.lastRead.Load()) < quietAfter
-}
-
-// busy reports whether goroutines are waiting for a core.
-func busy() bool {
-	sample := []runtimemetrics.Sample{{Name: "/sched/goroutines/runnable:goroutines"}}
-	runtimemetrics.Read(sample)
-	return sample[0].Value.Uint64() > 0
-}
+func (k *Keeper) rest(time.Duration) { yield.Now() }
 
 // warmOnce does the most urgent job, and reports whether there was one.
 // Over budget it does none, until the next tick has made room.

@@ -19,7 +19,7 @@ import (
 	"harborline.example/tidemark/internal/read/exchange"
 	"harborline.example/tidemark/internal/read/oracle"
 	"harborline.example/tidemark/internal/rpc"
-	"harborline.example/tidemark/internal/spare"
+	"harborline.example/tidemark/internal/sched"
 )
 
 // A fleet is a crossing whose gateways share their results, although each is in another state. Between the answers that
@@ -61,7 +61,7 @@ func TestGatewaysCrossed(t *testing.T) {
 		return f.crossing
 	}
 	crossAll(t, play, "cached summary", "hot summary", "sliced summary", "sliced mixed", "small exact", "behind summary", "ahead summary",
-		"fetched", "cache hit", "cache unfinished", "small slices", "sliced shard joins", "given up", "braked rounds")
+		"fetched", "cache hit", "cache unfinished", "small slices", "sliced shard joins", "given up", "busy rounds")
 }
 
 func newFleet(t *testing.T, seed uint64) *fleet {
@@ -115,9 +115,6 @@ func (f *fleet) start(name string) {
 		cfg.HotReads = 1
 	case "small":
 		cfg.Memory = int64(f.pods)*f.span/f.steps[2]*oracle.Pick[int64](f.r, 200, 600) + 64<<10
-	case "ahead":
-		cfg.Brake = spare.NewBrake(1, nil)
-		setBrake(cfg.Brake, true)
 	}
 	g := f.gateway(cfg)
 	if name == "sliced" || f.r.IntN(2) == 0 {
@@ -156,22 +153,31 @@ func (f *fleet) round() {
 	}
 	steps := int(f.span / f.steps[2])
 	f.gateways["sliced"].SliceAt(max(steps/(2+f.r.IntN(10)), 2))
-	setBrake(f.brake, f.r.IntN(3) == 0)
-	if f.brake.On() {
-		f.seen["braked rounds"]++
+	if f.r.IntN(3) == 0 {
+		defer f.occupyCores()()
+		f.seen["busy rounds"]++
 	}
 	f.advance()
 	f.jostle()
 	f.ask()
 }
 
-func setBrake(b *spare.Brake, on bool) {
-	for on && !b.On() {
-		b.NoteRead()
-		b.Observe(time.Second)
+// occupyCores makes the nodes' reads and upkeep queue behind a backlog, until stop is called.
+func (w *world) occupyCores() (stop func()) {
+	ctx, cancel := context.WithCancel(context.Background())
+	var hogs sync.WaitGroup
+	for range w.cores.Count() + 1 {
+		hogs.Go(func() {
+			worker := w.cores.Begin(sched.Fresh)
+			defer worker.End()
+			for worker.Expect(time.Second); ctx.Err() == nil && worker.Wait(ctx) == nil; worker.Expect(time.Second) {
+				time.Sleep(sched.Fresh.Turn())
+			}
+		})
 	}
-	for !on && b.On() {
-		b.Observe(0)
+	return func() {
+		cancel()
+		hogs.Wait()
 	}
 }
 

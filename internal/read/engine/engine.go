@@ -3,7 +3,6 @@ package engine
 import (
 	"cmp"
 	"context"
-	"errors"
 	"log/slog"
 	"math"
 	"sync/atomic"
@@ -15,6 +14,8 @@ import (
 	"github.com/prometheus/prometheus/promql"
 	"github.com/prometheus/prometheus/promql/parser"
 
+	"golang.org/x/time/rate"
+
 	"harborline.example/tidemark/internal/cluster"
 	"harborline.example/tidemark/internal/fault"
 	"harborline.example/tidemark/internal/plan/demand"
@@ -24,7 +25,7 @@ import (
 	"harborline.example/tidemark/internal/read/leaf"
 	"harborline.example/tidemark/internal/read/split"
 	"harborline.example/tidemark/internal/read/timing"
-	"harborline.example/tidemark/internal/spare"
+	"harborline.example/tidemark/internal/sched"
 )
 
 const (
@@ -48,7 +49,7 @@ type Config struct {
 	Source Source
 	Pool   gather.Caller
 	Demand *demand.Table // is told of every leaf of every query that is not Exact
-	Brake  *spare.Brake  // bounds the running queries while it is on; may be nil
+	Cores  *sched.Cores  // by default the process'
 	Now    func() time.Time
 	// Memory is in bytes. Running queries may take half of it, those that have queued a quarter more, and cached
 	// results a quarter. One query may hold a quarter at a time.
@@ -77,19 +78,19 @@ type Engine struct {
 	drift     *cache.LRU[driftKey, *drift]
 	lateness  *cache.Lateness
 	exchange  *exchange.Exchange
-	rounds    [64]cache.Rounds[roundKey, *outcome] // by the hash of the text, so that few queries share a lock
-	storm     *stormGate
-	crowd     crowd
-	looks     rate                        // of slow queries for their summaries
+	rounds    [64]cache.Rounds[Request, *outcome] // by the hash of the text, so that few queries share a lock
+	admission *sched.Admission
+	sightings sightings
+	looks     *rate.Limiter               // of slow queries for their summaries
 	counted   atomic.Pointer[cluster.Map] // the last map whose gateways the caches were told of
 	inUse     atomic.Int64                // bytes charged to running queries
 	large     largeQueue
 	widest    int   // the most steps to evaluate at once, however little memory they take
 	leastGain int64 // for which a join is sent to the shards
 
-	answers, cacheUses, evaluations *prometheus.CounterVec
-	sharedRounds, shed, overtaken   prometheus.Counter
-	queued, slices, sentJoins       prometheus.Counter
+	answers, cacheUses, evaluations, shed *prometheus.CounterVec
+	sharedRounds, overtaken               prometheus.Counter
+	queued, slices, sentJoins             prometheus.Counter
 }
 
 // New returns an Engine.
@@ -113,11 +114,11 @@ func New(cfg Config) *Engine {
 		results:   cache.NewLRU[cache.Key, *cache.Entry](cfg.Memory / 4),
 		drift:     cache.NewLRU[driftKey, *drift](cfg.Memory / 256),
 		lateness:  cache.NewLateness(),
-		storm:     newStormGate(),
-		large:     largeQueue{turns: make(chan struct{}, largeTurns)},
+		admission: sched.NewAdmission(cmp.Or(cfg.Cores, sched.Process()), int(cfg.Memory/openBytes), cfg.Now),
+		looks:     rate.NewLimiter(maxLooks, maxLooks),
+		large:     largeQueue{turns: sched.New(largeTurns)},
 		widest:    math.MaxInt,
 		leastGain: secondRoundCost,
-		crowd:     newCrowd(cfg.Brake),
 		promql: promql.NewEngine(promql.EngineOpts{
 			Logger: cfg.Logger, MaxSamples: int(cfg.Memory / 4 / pointBytes), Timeout: math.MaxInt64, // The caller's context sets the timeout.
 			EnableAtModifier: true, EnableNegativeOffset: true,
@@ -143,9 +144,7 @@ func (e *Engine) register(f promauto.Factory) {
 	e.sharedRounds = f.NewCounter(prometheus.CounterOpts{
 		Name: "tidemark_engine_shared_queries_total", Help: "Queries that shared the evaluation of an identical one.",
 	})
-	e.shed = f.NewCounter(prometheus.CounterOpts{
-		Name: "tidemark_engine_shed_queries_total", Help: "Queries that this gateway refused in a miss storm, or for lack of CPU.",
-	})
+	e.shed = counter("tidemark_engine_shed_queries_total", "Queries that this gateway refused for overload.", "class")
 	e.overtaken = f.NewCounter(prometheus.CounterOpts{
 		Name: "tidemark_engine_overtaken_queries_total", Help: "Slow queries that left the exact path because their summaries became ready.",
 	})
@@ -173,27 +172,18 @@ func (e *Engine) Query(ctx context.Context, req Request) (*Result, error) {
 			return res, err
 		}
 	}
-	for {
-		res, err := e.answer(ctx, q, req)
-		if !errors.Is(err, errAssumed) || q.mode == split.Cautious {
-			return res, err
-		}
-		q.refuted.Store(e.cfg.Now().UnixMilli())
-		if q, err = e.split(req, q.mode+1); err != nil {
-			return nil, err
-		}
-	}
-}
-
-func (e *Engine) answer(ctx context.Context, q *query, req Request) (*Result, error) {
 	dashboard := req.Dashboard
 	req.Dashboard = ""
-	out, shared, err := e.rounds[xxhash.Sum64String(req.Query)%uint64(len(e.rounds))].Do(ctx, roundKey{req, q.mode}, func(ctx context.Context) (*outcome, error) {
-		return e.race(ctx, q, req, dashboard)
+	out, shared, err := e.rounds[xxhash.Sum64String(req.Query)%uint64(len(e.rounds))].Do(ctx, req, func(ctx context.Context) (*outcome, error) {
+		r := run{e: e, q: q, req: req, memory: account{e: e}, dashboard: dashboard}
+		return r.answer(ctx)
 	})
 	if shared {
 		timing.Of(ctx).Lap(timing.Queue)
 		e.sharedRounds.Inc()
+	}
+	if out != nil {
+		q = out.q
 	}
 	// A query that was refused or timed out still shows demand, and a summary is its cure.
 	if !req.Exact && (err == nil || fault.KindOf(err) == fault.KindRefused || ctx.Err() != nil) {
@@ -230,9 +220,4 @@ func (e *Engine) recordDemand(q *query, root leaf.Grid, out *outcome, dashboard 
 		}
 		e.cfg.Demand.Record(o)
 	}
-}
-
-type roundKey struct {
-	Request
-	mode split.Mode
 }

@@ -32,5 +32,5 @@ func (r *run) exchanges(own *cache.Entry) bool {
 		mark, _ := s.Mark.(gather.Mark)
 		return mark != gather.Mark{}
 	}
-	return !r.q.cameWithStorm(r.now) && (own == nil || !slices.ContainsFunc(own.Sources, marked)) && r.changedSince(r.now) > r.want.Start
+	return !r.e.admission.OfStorm(r.q.history) && (own == nil || !slices.ContainsFunc(own.Sources, marked)) && r.changedSince(r.now) > r.want.Start
 }

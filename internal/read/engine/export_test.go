@@ -1,5 +1,7 @@
 package engine
 
+import "harborline.example/tidemark/internal/sched"
+
 // Leaving reports whether a copy of an entry is on its way to another gateway.
 func (e *Engine) Leaving() bool { return e.exchange.Leaving() > 0 }
 
@@ -14,7 +16,7 @@ func (e *Engine) JoinOnShards() { e.leastGain = -1 << 62 }
 
 // Held returns the bytes, turns and places in queues that running queries hold.
 func (e *Engine) Held() []int64 {
-	held := []int64{e.inUse.Load(), e.large.queries.Load(), int64(len(e.large.turns))}
+	held := []int64{e.inUse.Load(), int64(e.large.turns.PressureOf(sched.Fresh).Backlog), int64(largeTurns - e.large.turns.Free())}
 	for range e.large.loads.Range {
 		held = append(held, 1)
 	}

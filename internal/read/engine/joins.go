@@ -4,10 +4,12 @@ import (
 	"context"
 	"errors"
 	"slices"
+	"time"
 
 	"harborline.example/tidemark/internal/read/gather"
 	"harborline.example/tidemark/internal/read/partial"
 	"harborline.example/tidemark/internal/read/split"
+	"harborline.example/tidemark/internal/sched"
 )
 
 // What it costs, in bytes or in as much work, to join on the gateway and on the shards.
@@ -47,8 +49,8 @@ func (r *run) read(ctx context.Context, p *pass) error {
 		evidence[i], r.reads[i].Join = p.answers[i].Evidence, nil
 	}
 	if _, broken := gather.Judge(p.version, evidence); len(broken) > 0 {
-		p.keys = nil
-		return r.readTogether(ctx, p) // A shard of one round lacks the version of a summary that answered in the other.
+		r.unjoined = true // A shard of one round lacks the version of a summary that answered in the other.
+		return newSources
 	}
 	return nil
 }
@@ -73,21 +75,23 @@ func (r *run) readSome(ctx context.Context, p *pass, parts []int) error {
 
 func (r *run) gather(ctx context.Context, reads []gather.Read) ([]gather.Answer, uint64, error) {
 	// The series of a range are sorted at the end, when there are often far fewer.
-	q := gather.Query{Reads: reads, AnyOrder: r.req.Step > 0, Charge: r.memory.charge, Room: int(r.memory.limit()), Share: r.mayShare(), OnWide: r.onWide}
-	if r.inStorm && !r.admitted || r.door == r.e.crowd.all {
-		q.Admit = r.admit
-	}
+	q := gather.Query{Reads: reads, AnyOrder: r.req.Step > 0, Charge: r.memory.charge, Room: int(r.memory.limit()), Share: r.mayShare(), OnWide: r.onWide, Class: r.class}
 	answers, version, err := r.e.gatherer.Leaves(ctx, r.m, r.p, q)
 	if errors.Is(err, partial.ErrSameLabelset) && r.q.Wagers() {
-		err = errAssumed
+		err = wrongSplit
 	}
+	var most time.Duration
+	for i := range answers {
+		most = max(most, answers[i].Worked)
+	}
+	r.worked += most
 	return answers, version, err
 }
 
 // mayShare reports whether the query may join the rounds of a hot summary. Slices and joins on the shards cannot. Neither may
-// their tails, because a round tells what has been written only since an earlier round.
+// their tails, because a round tells what has been written only since an earlier round. Nor should an established query wait for a storm's rounds.
 func (r *run) mayShare() bool {
-	return !r.memory.inTurn && r.want.N <= r.width() && !r.e.storm.predates(r.q, r.now) &&
+	return !r.memory.inTurn && r.want.N <= r.width() && (r.class == sched.Fresh || !r.e.admission.Stormy()) &&
 		!slices.ContainsFunc(r.q.Joins, func(j split.Join) bool { return r.pays(j, r.reads[j.Info].Cover.N) })
 }
 
@@ -112,7 +116,7 @@ func (r *run) send(p *pass, j split.Join) {
 // pays guesses whether so many steps of a join are cheaper on the shards. A join of unknown size may be a giant, unless it
 // comes with a storm.
 func (r *run) pays(j split.Join, steps int) bool {
-	if steps == 0 {
+	if steps == 0 || r.unjoined {
 		return false
 	}
 	keys, known := r.sizeOf(j.Info)
@@ -122,7 +126,7 @@ func (r *run) pays(j split.Join, steps int) bool {
 		nodes := min(len(r.m.Members), r.m.Layout.SpreadOf(r.reads[i].Leaf.Metric()))
 		gain, known = gain+series*int64(seriesCost+stepCost*steps)-keys*int64(keyCost*nodes), known && seen
 	}
-	return known && gain > r.e.leastGain || !known && !r.inStorm
+	return known && gain > r.e.leastGain || !known && !r.e.admission.OfStorm(r.q.history)
 }
 
 // sizeOf returns how many series a leaf had when it, or one like it, was last read.

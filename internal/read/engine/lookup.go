@@ -2,10 +2,12 @@ package engine
 
 import (
 	"context"
+	"fmt"
 	"slices"
 	"strings"
 	"time"
 
+	"github.com/cespare/xxhash/v2"
 	"github.com/prometheus/prometheus/model/labels"
 	"github.com/prometheus/prometheus/model/metadata"
 
@@ -15,6 +17,7 @@ import (
 	"harborline.example/tidemark/internal/read/gather"
 	"harborline.example/tidemark/internal/read/leaf"
 	"harborline.example/tidemark/internal/read/shardapi"
+	"harborline.example/tidemark/internal/sched"
 )
 
 // readyTimeout is how long Ready gives the shards. Whoever polls it will ask again.
@@ -75,6 +78,17 @@ func (e *Engine) lookup(ctx context.Context, kind shardapi.LookupKind, name stri
 		slices.Sort(req.Shards)
 		req.Shards = slices.Compact(req.Shards)
 	}
+	shards := func() []cluster.ShardID { return req.Shards }
+	ticket, err := e.admit(ctx, sched.Query{
+		History: new(sched.History), Shape: xxhash.Sum64String(fmt.Sprint(kind, name, l.Matchers, l.Limit)), Light: true,
+		Delay: func(class sched.Class, work time.Duration) time.Duration {
+			return e.gatherer.Delay(shards, class, work)
+		},
+	})
+	if err != nil {
+		return nil, err
+	}
+	defer func(began time.Time) { ticket.Done(time.Since(began)) }(time.Now()) // Its nodes do not tell their work.
 	memory := account{e: e}
 	defer memory.release()
 	replies, err := e.gatherer.Lookup(ctx, req, memory.charge)
@@ -101,8 +115,8 @@ func mergeSorted[T any](replies []*shardapi.LookupResponse, limit int, compare f
 func (e *Engine) Measure(ctx context.Context, l *leaf.Leaf) (demand.Size, error) {
 	count := leaf.Leaf{Matchers: l.Matchers, Series: leaf.Placeholder, Reach: DefaultLookback, Op: leaf.Count, Grouping: l.Grouping, Without: l.Without}
 	now := leaf.Instant(e.cfg.Now().UnixMilli())
-	// It leads to the summary that ends an overload, so it must not be shed.
-	a, err := e.readExact(ctx, gather.Read{Leaf: leaf.New(count), Grid: now, Cover: now, Class: shardapi.Displaced})
+	// It leads to the summary that ends an overload, so it is never refused.
+	a, err := e.readExact(ctx, gather.Read{Leaf: leaf.New(count), Grid: now, Cover: now})
 	size := demand.Size{Series: a.Series, Groups: int64(len(a.Result.Matrix))}
 	if l.Op.PerSeries() {
 		size.Groups = size.Series

@@ -3,20 +3,21 @@ package engine
 import (
 	"context"
 	"sync"
-	"sync/atomic"
 
 	"harborline.example/tidemark/internal/fault"
 	"harborline.example/tidemark/internal/read/cache"
+	"harborline.example/tidemark/internal/sched"
 )
 
 const (
 	// pointBytes is the size of a promql.FPoint.
 	pointBytes = 16
-	// largeTurns is how many large queries work at once, and maxLarge how many may work or wait.
-	largeTurns, maxLarge = 2, 256
+	// largeTurns is how many large queries work at once.
+	largeTurns = 2
 )
 
-var errCrowded = fault.Refused("large queries are using all of this gateway's memory")
+// errFull means that a query would fit if others were not running.
+var errFull = fault.Refused("large queries are using all of this gateway's memory")
 
 // An account is the memory charged to one query. Only that query's goroutine uses it.
 type account struct {
@@ -38,7 +39,7 @@ func (a *account) charge(bytes int) error {
 	case a.bytes > limit:
 		return fault.Limit("the query needs more than %d MiB on the gateway; aggregate, select fewer series or use a longer step", limit>>20)
 	case all > 2*limit && a.bytes > limit/256: // Small queries go on while large ones fill the memory.
-		return errCrowded
+		return errFull
 	}
 	return nil
 }
@@ -51,22 +52,9 @@ func (a *account) release() {
 // largeQueue is where queries wait that did not fit in memory, alone or beside others. They hold none while they wait,
 // except for what they have of their answers.
 type largeQueue struct {
-	turns   chan struct{} // has a token for each slice that is being evaluated
-	queries atomic.Int64
-	loads   sync.Map // from a cache.Key to a channel that is closed when its load ends
+	turns *sched.Cores // one for each slice that is being evaluated
+	loads sync.Map     // from a cache.Key to a channel that is closed when its load ends
 }
-
-// takeTurn waits, first come first served. Unless it fails, the caller must call endTurn.
-func (l *largeQueue) takeTurn(ctx context.Context) error {
-	select {
-	case l.turns <- struct{}{}:
-		return nil
-	case <-ctx.Done():
-		return ctx.Err()
-	}
-}
-
-func (l *largeQueue) endTurn() { <-l.turns }
 
 // load waits until no other query is filling a cache entry, since that will leave little to do. Unless it fails, the
 // caller must call done.

@@ -2,14 +2,15 @@ package engine
 
 import (
 	"sync/atomic"
-	"time"
 
+	"github.com/cespare/xxhash/v2"
 	"github.com/prometheus/prometheus/promql/parser"
 
 	"harborline.example/tidemark/internal/fault"
 	"harborline.example/tidemark/internal/read/gather"
 	"harborline.example/tidemark/internal/read/leaf"
 	"harborline.example/tidemark/internal/read/split"
+	"harborline.example/tidemark/internal/sched"
 )
 
 type splitKey struct {
@@ -24,15 +25,15 @@ type query struct {
 	*split.Query
 	exprs []string // the leaves as PromQL
 	// lastHit is when a summary last answered each leaf, in milliseconds.
-	lastHit []atomic.Int64
-	sizes   []atomic.Int64 // the series that each leaf last read; only for a query with joins
-	stormed atomic.Int64   // when it last missed as part of a storm, in milliseconds
-	refuted atomic.Int64   // when the data last contradicted what its mode assumes, in milliseconds
-	width   atomic.Int64   // the most steps that are expected to fit in memory; 0 until some have not
-	mode    split.Mode
-	born    time.Time
-	shape   uint64 // of its selectors
-	kept    bool   // its results are worth caching
+	lastHit    []atomic.Int64
+	lastSource []atomic.Uint64 // the summary of each leaf's last answer, or 0
+	history    *sched.History
+	sizes      []atomic.Int64 // the series that each leaf last read; only for a query with joins
+	refuted    atomic.Int64   // when the data last contradicted what its mode assumes, in milliseconds
+	width      atomic.Int64   // the most steps that are expected to fit in memory; 0 until some have not
+	mode       split.Mode
+	shape      uint64 // of its selectors
+	kept       bool   // its results are worth caching
 }
 
 // prepare checks a request, fills in its defaults and splits its query.
@@ -70,7 +71,7 @@ func (e *Engine) split(req Request, mode split.Mode) (*query, error) {
 	if err != nil {
 		return nil, err
 	}
-	q := &query{Query: s, mode: mode, lastHit: make([]atomic.Int64, len(s.Parts)), born: now}
+	q := &query{Query: s, mode: mode, lastHit: make([]atomic.Int64, len(s.Parts)), lastSource: make([]atomic.Uint64, len(s.Parts))}
 	if len(s.Joins) > 0 {
 		q.sizes = make([]atomic.Int64, len(s.Parts))
 	}
@@ -78,7 +79,8 @@ func (e *Engine) split(req Request, mode split.Mode) (*query, error) {
 		q.exprs = append(q.exprs, part.Leaf.String())
 		q.shape = q.shape*31 + gather.SelectorShape(part.Leaf)
 	}
-	if q.kept = e.storm.keeps(req, q.shape, now); q.kept && !s.Contextual {
+	q.history, q.kept = e.admission.Meet(req.Dashboard, q.shape)
+	if q.kept = q.kept || e.sightings.again(req.Query); q.kept && !s.Contextual {
 		e.splits.Put(key, q, int64(1024+20*len(req.Query)), now)
 	}
 	return q, nil
@@ -101,3 +103,15 @@ func (q *query) check(req Request) error {
 }
 
 func gridOf(req Request) leaf.Grid { return leaf.Between(req.Start, req.End, req.Step) }
+
+// sightings has tags of a storm's texts. Those enter the caches only at their second sight, so that texts which never repeat
+// push nothing out.
+type sightings [1 << 16]atomic.Uint32
+
+// again notes a text in two slots, so that two which take turns do not keep each other out.
+func (s *sightings) again(text string) bool {
+	h := xxhash.Sum64String(text)
+	a, b, tag := &s[uint16(h)], &s[uint16(h>>16)], uint32(h>>32)
+	inA, inB := a.Swap(tag) == tag, b.Swap(tag) == tag
+	return inA || inB
+}

@@ -14,7 +14,7 @@ import (
 
 // report makes the answer from a pass whose value is the whole result, of which the cache gave the first steps.
 func (r *run) report(p *pass, cachedSteps int) *outcome {
-	out := &outcome{sources: p.Sources, Result: Result{
+	out := &outcome{q: r.q, sources: p.Sources, Result: Result{
 		Value: p.value,
 		Trace: Trace{PlanVersion: p.version, ErrorBound: p.ErrorBound, Leaves: make([]LeafTrace, len(p.answers))},
 	}}
@@ -32,6 +32,7 @@ func (r *run) report(p *pass, cachedSteps int) *outcome {
 		} else {
 			t.Reason, t.unread = r.whyExact(i, a), hasNoStep(r.reads[i])
 		}
+		r.q.lastSource[i].Store(t.Summary)
 		if out.Trace.Leaves[i] = t; r.reads[i].Leaf.Op != leaf.Samples && a.Cover.Start-r.reads[i].Leaf.Reach+1 < a.Floor {
 			floor = max(floor, a.Floor)
 		}

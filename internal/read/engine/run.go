@@ -2,7 +2,6 @@ package engine
 
 import (
 	"context"
-	"errors"
 	"math"
 	"slices"
 	"time"
@@ -18,19 +17,9 @@ import (
 	"harborline.example/tidemark/internal/read/gather"
 	"harborline.example/tidemark/internal/read/leaf"
 	"harborline.example/tidemark/internal/read/partial"
-	"harborline.example/tidemark/internal/read/shardapi"
 	"harborline.example/tidemark/internal/read/timing"
-	"harborline.example/tidemark/internal/spare"
+	"harborline.example/tidemark/internal/sched"
 )
-
-// displacedFor is how long after a summary last answered a leaf its exact reads are never shed.
-const displacedFor = 2 * time.Minute
-
-// cautiousFor is how long a text keeps a more cautious split, before the usual one is tried again.
-const cautiousFor = 10 * time.Minute
-
-// errAssumed means that the query must be split in a more cautious mode.
-var errAssumed = errors.New("the series of a leaf are not as its split assumed")
 
 // A run is one evaluation of a request, under one map and one plan.
 type run struct {
@@ -40,9 +29,9 @@ type run struct {
 	memory account
 
 	dashboard string
-	inStorm   bool        // its exact reads must pass the storm gate
-	admitted  bool        // it holds one of that gate's slots
-	door      *spare.Door // that it is inside, if it began while the brake was on
+	class     sched.Class
+	cost      time.Duration // as admission guessed it
+	worked    time.Duration // by the busiest node of each round
 	onWide    func()
 
 	now   time.Time
@@ -52,7 +41,11 @@ type run struct {
 	reads []gather.Read // with Cover set for want
 	tried int           // the steps of the last evaluation
 
+	unjoined bool // no join is sent to the shards
+
 	// These are for a range that is evaluated in slices. The maps are by leaf.
+	turn    *sched.Worker
+	loaded  func()  // lets the next query fill the same cache entry
 	kept    account // the results so far
 	ceiling int     // the widest slice to try, or 0
 	fixed   map[int]partial.Result
@@ -62,6 +55,7 @@ type run struct {
 // An outcome is a Result with what the demand table needs.
 type outcome struct {
 	Result
+	q            *query // as it was split in the end
 	sources      []cache.Source
 	unsketchable []bool
 }
@@ -82,27 +76,6 @@ func (p *pass) result(part int) (promql.Matrix, annotations.Annotations) {
 	return p.answers[part].Result.Matrix, p.answers[part].Result.Notes
 }
 
-func (r *run) answer(ctx context.Context) (*outcome, error) {
-	if err := r.begin(ctx); err != nil {
-		return nil, err
-	}
-	r.inStorm = r.e.storm.observe(r.q, r.dashboard, len(r.reads) > 0 && !r.has(shardapi.Displaced), r.now)
-	done, ok := r.e.storm.track(r.q, r.inStorm, r.now)
-	defer done()
-	if !ok {
-		r.e.shed.Inc()
-		return nil, errStorm
-	}
-	if err := r.enterCrowd(ctx); err != nil {
-		return nil, err
-	}
-	out, err := r.answerOnce(ctx)
-	if r.mayFitInTurns(err) {
-		return r.answerInTurns(ctx, err)
-	}
-	return out, err
-}
-
 func (r *run) cacheable() bool {
 	return !r.req.Exact && !r.e.cfg.NoCache && r.q.kept && r.q.Stepwise() && len(r.q.Parts) > 0 && r.want.N >= cache.MinSteps
 }
@@ -118,42 +91,10 @@ func (r *run) answerOnce(ctx context.Context) (*outcome, error) {
 		return r.answerCached(ctx)
 	}
 	p, err := r.evaluate(ctx, 0, nil)
-	if errors.Is(err, errVersion) {
-		for i := range r.reads {
-			r.reads[i].Candidates, r.reads[i].Class = nil, shardapi.Displaced
-		}
-		p, err = r.evaluate(ctx, 0, nil)
-	}
 	if err != nil {
 		return nil, err
 	}
 	return r.report(p, 0), nil
-}
-
-// admit lets a query of a storm or a crowd onto the exact path, or refuses it.
-func (r *run) admit(ctx context.Context) error {
-	if r.door == r.e.crowd.all {
-		if err := r.enterExact(ctx); err != nil {
-			return err
-		}
-	}
-	if !r.inStorm || r.admitted {
-		return nil
-	}
-	err := r.e.storm.enter(ctx)
-	if r.admitted = err == nil; err != nil {
-		r.e.shed.Inc()
-	}
-	return err
-}
-
-func (r *run) end() {
-	r.leaveCrowd()
-	r.memory.release()
-	if r.admitted {
-		r.admitted = false
-		r.e.storm.leave()
-	}
 }
 
 // begin fixes the map and the plan, and finds each leaf's candidates. A query with no selector needs neither.
@@ -176,11 +117,7 @@ func (r *run) begin(ctx context.Context) (err error) {
 			continue
 		}
 		rd.Candidates = r.p.Candidates(rd.Leaf, rd.Cover, r.now.UnixMilli())
-		if hit := r.q.lastHit[i].Load(); hit != 0 && r.now.UnixMilli()-hit < displacedFor.Milliseconds() {
-			rd.Class = shardapi.Displaced
-		} else if r.e.cfg.Demand.Misses(rd.Leaf) > 0 {
-			rd.Class = shardapi.Repeat
-		}
+		rd.HadSummary = r.hadSummary(i)
 	}
 	return nil
 }
@@ -269,9 +206,6 @@ func (r *run) store(key cache.Key, old, entry *cache.Entry, use string) {
 	r.e.results.Put(key, entry, entry.Bytes()+int64(len(key.Query)), r.now)
 }
 
-// errVersion means that raw samples came from a node whose plan lacks a summary that answered another part.
-var errVersion = errors.New("a shard of the query is behind the plan version of its summaries")
-
 // evaluateOn runs the query on some of the wanted steps, all at once.
 func (r *run) evaluateOn(ctx context.Context, g leaf.Grid, since []cache.Source) (*pass, error) {
 	r.memory.release()
@@ -295,7 +229,7 @@ func (r *run) evaluateOn(ctx context.Context, g leaf.Grid, since []cache.Source)
 	}
 	r.reuseFixed(p)
 	if slices.ContainsFunc(p.answers, func(a gather.Answer) bool { return a.Result.MayCollide }) || !r.q.Holds(p.result) {
-		return nil, errAssumed
+		return nil, wrongSplit
 	}
 	r.describe(p)
 	if p.Grid.N == 0 {
@@ -303,7 +237,7 @@ func (r *run) evaluateOn(ctx context.Context, g leaf.Grid, since []cache.Source)
 	}
 	if err := r.above(ctx, p); err != nil {
 		if r.q.Wagers() && fault.KindOf(err) == fault.KindOther && ctx.Err() == nil {
-			return nil, errAssumed
+			return nil, wrongSplit
 		}
 		return nil, err
 	}
@@ -350,7 +284,10 @@ func (r *run) judgeRaw(p *pass) error {
 	}
 	w, broken := gather.Judge(p.version, evidence)
 	if p.version = w; len(broken) > 0 {
-		return errVersion
+		for i := range r.reads {
+			r.reads[i].Candidates = nil // The raw samples came from a node whose plan lacks one of them.
+		}
+		return newSources
 	}
 	return nil
 }

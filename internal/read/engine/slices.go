@@ -15,7 +15,6 @@ import (
 	"harborline.example/tidemark/internal/read/gather"
 	"harborline.example/tidemark/internal/read/leaf"
 	"harborline.example/tidemark/internal/read/partial"
-	"harborline.example/tidemark/internal/read/shardapi"
 )
 
 const (
@@ -27,15 +26,9 @@ const (
 	goodWidth = 32
 )
 
-// errWide means that so many steps of a query have not fitted before.
-var errWide = fault.Limit("the range must be evaluated in slices")
-
-// errSource means that the slices of a leaf would have different sources.
-var errSource = errors.New("a summary stopped answering between two slices")
-
 // mayFitInTurns reports whether a query that ended with err can succeed if it queues, and is evaluated in slices.
 func (r *run) mayFitInTurns(err error) bool {
-	return errors.Is(err, errCrowded) || fault.KindOf(err) == fault.KindLimit && r.sliceable()
+	return errors.Is(err, errFull) || fault.KindOf(err) == fault.KindLimit && r.sliceable()
 }
 
 // sliceable reports whether slices of the range give the same answer in less memory.
@@ -46,30 +39,18 @@ func (r *run) sliceable() bool {
 	return r.want.N > leastWidth && !r.q.FromStart
 }
 
-// answerInTurns answers a query whose first attempt ended with cause.
-func (r *run) answerInTurns(ctx context.Context, cause error) (*outcome, error) {
-	r.end()
-	defer r.e.large.queries.Add(-1)
-	if r.e.large.queries.Add(1) > maxLarge {
-		return nil, errCrowded
-	}
-	if !errors.Is(cause, errWide) && !errors.Is(cause, errCrowded) {
-		r.narrow(r.tried)
-	}
+// queue makes the run go on in turns and slices.
+func (r *run) queue(ctx context.Context) (err error) {
+	r.memory.release()
 	if r.cacheable() {
-		done, err := r.e.large.load(ctx, r.key())
-		if err != nil {
-			return nil, err
+		if r.loaded, err = r.e.large.load(ctx, r.key()); err != nil {
+			return err
 		}
-		defer done()
 	}
-	if err := r.begin(ctx); err != nil {
-		return nil, err
-	}
-	r.memory.inTurn, r.kept = true, account{e: r.e, inTurn: true}
-	defer r.kept.release()
+	r.memory.inTurn, r.kept, r.turn = true, account{e: r.e, inTurn: true}, r.e.large.turns.Begin(r.class)
+	r.turn.End()
 	r.e.queued.Inc()
-	return r.answerOnce(ctx)
+	return r.begin(ctx) // The wait may have been long.
 }
 
 // width returns the most steps to evaluate at once.
@@ -108,16 +89,11 @@ func (r *run) evaluate(ctx context.Context, skip int, since []cache.Source) (*pa
 	g := r.want.Slice(skip, r.want.N)
 	if r.tried = g.N; !r.memory.inTurn {
 		if g.N > r.width() {
-			return nil, errWide
+			return nil, tooWide
 		}
 		return r.evaluateOn(ctx, g, since)
 	}
-	for {
-		// Each failure leaves some leaf fewer candidates, so this ends.
-		if p, err := r.evaluateInSlices(ctx, g, since); !errors.Is(err, errSource) {
-			return p, err
-		}
-	}
+	return r.evaluateInSlices(ctx, g, since)
 }
 
 // evaluateInSlices keeps nothing of a slice but its result. Each leaf has one source in all slices, which attests the
@@ -158,11 +134,12 @@ func (r *run) evaluateInSlices(ctx context.Context, g leaf.Grid, since []cache.S
 
 // nextSlice waits for a turn, and evaluates as many of the first steps of g as fit.
 func (r *run) nextSlice(ctx context.Context, g leaf.Grid, since []cache.Source) (*pass, error) {
-	if err := r.e.large.takeTurn(ctx); err != nil {
+	r.turn.Expect(max(r.cost-r.turn.Worked(), 0))
+	if err := r.turn.Wait(ctx); err != nil {
 		return nil, err
 	}
-	defer r.e.large.endTurn()
-	defer r.end()
+	defer func() { r.turn.End(); r.worked = max(r.worked, r.turn.Worked()) }()
+	defer r.memory.release()
 	for {
 		steps := min(g.N, r.width())
 		p, err := r.evaluateOn(ctx, g.Slice(0, steps), since)
@@ -209,7 +186,7 @@ func answerBytes(m promql.Matrix) (bytes int) {
 	return bytes
 }
 
-// judgeSlice holds each leaf to the source that it had in p. It returns errSource unless p may follow all, which is nil
+// judgeSlice holds each leaf to the source that it had in p. It returns newSources unless p may follow all, which is nil
 // for the first slice.
 func (r *run) judgeSlice(all, p *pass) (err error) {
 	evidence := make([]gather.Evidence, len(p.answers))
@@ -217,7 +194,7 @@ func (r *run) judgeSlice(all, p *pass) (err error) {
 		a, rd := &p.answers[i], &r.reads[i]
 		evidence[i] = a.Evidence
 		if all != nil && all.answers[i].Summary != a.Summary {
-			err, rd.Class = errSource, shardapi.Displaced
+			err = newSources
 		}
 		if rd.Candidates = from(rd.Candidates, a.Summary); a.Miss.Summary != nil {
 			r.missed(i, a)
@@ -228,7 +205,7 @@ func (r *run) judgeSlice(all, p *pass) (err error) {
 	}
 	_, broken := gather.Judge(min(all.version, p.version), evidence)
 	for _, i := range broken {
-		err, r.reads[i].Class, r.reads[i].Candidates = errSource, shardapi.Displaced, r.reads[i].Candidates[1:]
+		err, r.reads[i].Candidates = newSources, r.reads[i].Candidates[1:]
 	}
 	return err
 }

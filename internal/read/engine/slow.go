@@ -2,8 +2,6 @@ package engine
 
 import (
 	"context"
-	"errors"
-	"math/rand/v2"
 	"slices"
 	"time"
 
@@ -20,38 +18,27 @@ const (
 	maxLooks = 50
 )
 
-var errOvertaken = errors.New("summaries now cover the query")
-
-// race answers a request. Behind other large queries, a wide scan can wait longer than a summary takes to warm up. It is
-// then dropped, and the request answered afresh, once.
-func (e *Engine) race(ctx context.Context, q *query, req Request, dashboard string) (*outcome, error) {
-	attempt := func(ctx context.Context, onWide func()) (*outcome, error) {
-		r := run{e: e, q: q, req: req, memory: account{e: e}, dashboard: dashboard, onWide: onWide}
-		defer r.end()
-		return r.answer(ctx)
+// watchSummaries returns a context for the run, which ends with overtaken if summaries come to cover a wide scan. Behind other
+// large queries, that can wait longer than they take to warm up.
+func (r *run) watchSummaries(ctx context.Context) (_ context.Context, stop func()) {
+	if r.req.Exact {
+		return ctx, func() {}
 	}
-	if req.Exact {
-		return attempt(ctx, nil)
-	}
-	first, cancel := context.WithCancelCause(ctx)
-	defer cancel(nil)
+	ctx, cancel := context.WithCancelCause(ctx)
 	var watch *time.Timer
-	out, err := attempt(first, func() {
-		if watch == nil {
-			watch = time.AfterFunc(slowAfter, func() { cancel(e.awaitSummaries(timing.Without(first), q, req, dashboard)) })
+	r.onWide = func() {
+		if q := r.q; watch == nil {
+			watch = time.AfterFunc(slowAfter, func() { cancel(r.e.awaitSummaries(timing.Without(ctx), q, r.req, r.dashboard)) })
 		}
-	})
-	if watch != nil {
-		watch.Stop()
 	}
-	if err != nil && errors.Is(context.Cause(first), errOvertaken) {
-		e.overtaken.Inc()
-		return attempt(ctx, nil)
+	return ctx, func() {
+		if cancel(nil); watch != nil {
+			watch.Stop()
+		}
 	}
-	return out, err
 }
 
-// awaitSummaries returns errOvertaken once summaries cover all the leaves of a request, unless ctx ends first.
+// awaitSummaries returns overtaken once summaries cover all the leaves of a request, unless ctx ends first.
 func (e *Engine) awaitSummaries(ctx context.Context, q *query, req Request, dashboard string) error {
 	if dashboard != "" { // It will be refreshed, so its summary should not wait for this answer.
 		for _, part := range q.Parts {
@@ -66,7 +53,7 @@ func (e *Engine) awaitSummaries(ctx context.Context, q *query, req Request, dash
 			return ctx.Err()
 		}
 	}
-	return errOvertaken
+	return overtaken
 }
 
 func (e *Engine) covered(ctx context.Context, q *query, req Request) bool {
@@ -74,7 +61,7 @@ func (e *Engine) covered(ctx context.Context, q *query, req Request) bool {
 	if r.begin(ctx) != nil || slices.ContainsFunc(r.reads, func(rd gather.Read) bool { return len(rd.Candidates) == 0 }) {
 		return false
 	}
-	if rand.IntN(e.looks.add(time.Now())) >= maxLooks {
+	if !e.looks.Allow() {
 		return false
 	}
 	answers, _, err := e.gatherer.Leaves(ctx, r.m, r.p, gather.Query{Reads: r.reads, AttestOnly: true})

@@ -196,7 +196,7 @@ func TestAStormsExcessIsRefusedAndNobodyElse(t *testing.T) {
 	var flood sync.WaitGroup
 	defer flood.Wait()
 	defer cancel()
-	e := engine.New(engine.Config{Source: w, Now: w.Now, Pool: callFunc(func(call context.Context, addr string, m rpc.Method, req []byte) ([]byte, error) {
+	e := engine.New(engine.Config{Source: w, Now: w.Now, Memory: 512 << 20, Pool: callFunc(func(call context.Context, addr string, m rpc.Method, req []byte) ([]byte, error) {
 		if stuck.Load() && bytes.Contains(req, []byte("flood")) {
 			<-ctx.Done()
 		}
@@ -208,6 +208,7 @@ func TestAStormsExcessIsRefusedAndNobodyElse(t *testing.T) {
 	}
 	require.NoError(t, ask("old", `sum(g{i="1"})`))
 	w.now.Add(10 * second)
+	require.NoError(t, ask("old", `sum(g{i="1"})`))
 	for i := range 600 {
 		require.NoError(t, ask("fleet", fmt.Sprintf(`sum(g{i="flood%d"})`, i)), "a storm that the cluster keeps up with is answered")
 	}

@@ -27,7 +27,7 @@ import (
 	"harborline.example/tidemark/internal/read/oracle"
 	"harborline.example/tidemark/internal/read/serve"
 	"harborline.example/tidemark/internal/rpc"
-	"harborline.example/tidemark/internal/spare"
+	"harborline.example/tidemark/internal/sched"
 	"harborline.example/tidemark/internal/store"
 	"harborline.example/tidemark/internal/store/storetest"
 )
@@ -43,7 +43,7 @@ type world struct {
 	now    atomic.Int64
 	plan   atomic.Pointer[plan.Plan]
 	calls  atomic.Int64
-	brake  *spare.Brake              // of the nodes
+	cores  *sched.Cores              // of the nodes
 	young  atomic.Bool               // turns backfill off
 	reopen sync.RWMutex              // held to replace a shard
 	data   map[string]*promql.Series // everything written, for the oracle
@@ -69,7 +69,7 @@ func (n ticking) Changed() <-chan struct{} {
 }
 
 func newWorld(tb testing.TB, layout placement.Layout) *world {
-	w := &world{tb: tb, pool: rpc.NewPool(nil), brake: spare.NewBrake(8, nil), data: map[string]*promql.Series{}}
+	w := &world{tb: tb, pool: rpc.NewPool(nil), cores: sched.New(8), data: map[string]*promql.Series{}}
 	w.plan.Store(plan.Empty())
 	w.m = &cluster.Map{Cluster: "test", Layout: layout, Copies: 3, Floor: math.MinInt64, Members: map[cluster.ID]cluster.Member{}}
 	st := storetest.NewStore(tb)
@@ -87,8 +87,8 @@ func newWorld(tb testing.TB, layout placement.Layout) *world {
 	}
 	for _, n := range w.nodes {
 		n.apply(w.Plan())
-		n.keeper = summary.New(summary.Config{Self: n.id, Control: ticking{n}, Shards: n, Now: w.Now, BackfillLimit: w.backfillLimit, Brake: w.brake})
-		serve.New(serve.Config{Shards: n, Plans: n, Summaries: n.keeper, Brake: w.brake}).Register(n.server)
+		n.keeper = summary.New(summary.Config{Self: n.id, Control: ticking{n}, Shards: n, Now: w.Now, BackfillLimit: w.backfillLimit, Cores: w.cores})
+		serve.New(serve.Config{Shards: n, Plans: n, Summaries: n.keeper, Cores: w.cores}).Register(n.server)
 	}
 	tb.Cleanup(w.close)
 	return w

@@ -2,14 +2,16 @@
 //
 // A loop is cut into chunks by its guessed cost alone, so results do not depend on the machine. The caller works too, and
 // waits only for chunks that a helper has begun. So a small loop starts no goroutine, and a large one loses nothing when
-// every core is busy. All the loops of a process together keep to three quarters of its cores: beyond that helpers leave, and
-// callers pause between chunks.
+// every core is busy. Loops take turns on the process' cores, so small work passes them.
 package fan
 
 import (
+	"context"
 	"slices"
 	"sync"
 	"sync/atomic"
+
+	"harborline.example/tidemark/internal/sched"
 )
 
 const (
@@ -36,21 +38,21 @@ type loop struct {
 	n     int
 	chunk func(i int)
 
-	next, helpers atomic.Int64
-	unfinished    sync.WaitGroup
-	panicked      atomic.Pointer[any]
+	next       atomic.Int64
+	unfinished sync.WaitGroup
+	panicked   atomic.Pointer[any]
 }
 
 func (l *loop) run() {
 	l.unfinished.Add(l.n)
 	var own Serial
-	for l.left() > 0 {
+	cores := sched.Process()
+	for helpers := int64(0); l.left() > 0; l.step() {
 		own.Work()
-		for l.helpers.Load() < min(l.left(), maxWorkers)-1 && claim() {
-			l.helpers.Add(1)
-			go l.help()
+		for range min(int64(cores.Free()), min(l.left(), maxWorkers, int64(cores.Count()))-1-helpers) {
+			helpers++
+			go l.help(own.worker.Helper())
 		}
-		l.step()
 	}
 	own.Rest()
 	if l.unfinished.Wait(); l.panicked.Load() != nil {
@@ -60,14 +62,11 @@ func (l *loop) run() {
 
 func (l *loop) left() int64 { return int64(l.n) - l.next.Load() }
 
-func (l *loop) help() {
-	defer l.helpers.Add(-1)
-	for l.left() > 0 {
-		if l.step(); resign() {
-			return
-		}
+func (l *loop) help(w *sched.Worker) {
+	defer w.End()
+	for l.left() > 0 && w.Pause(context.Background()) == nil {
+		l.step()
 	}
-	working.Add(-1)
 }
 
 // step does the next chunk, if one is left.

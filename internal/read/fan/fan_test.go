@@ -11,6 +11,8 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
+
+	"harborline.example/tidemark/internal/sched"
 )
 
 func randomLists(yield func([]int) bool) {
@@ -42,14 +44,14 @@ func TestAHelpersPanicIsTheCallers(t *testing.T) {
 func TestCrowdedAndNestedLoopsFinishAndGiveBackTheirCores(t *testing.T) {
 	var callers sync.WaitGroup
 	var items atomic.Int64
-	for range 3 * allowance() {
+	for range 3 * int64(sched.Process().Count()) {
 		callers.Go(func() {
 			Each(12, chunkNanos, func(int, int) { Each(12, chunkNanos, func(lo, hi int) { items.Add(int64(hi - lo)) }) })
 		})
 	}
 	callers.Wait()
-	require.Equal(t, 3*allowance()*12*12, items.Load())
-	require.Eventually(t, func() bool { return working.Load() == 0 }, time.Minute, time.Millisecond)
+	require.Equal(t, 3*int64(sched.Process().Count())*12*12, items.Load())
+	require.Eventually(t, func() bool { return allFree() }, time.Minute, time.Millisecond)
 }
 
 func TestSortEqualsTheLibrarys(t *testing.T) {
@@ -82,14 +84,16 @@ func TestIndexEqualsAMap(t *testing.T) {
 	}
 }
 
+func allFree() bool { return sched.Process().Free() == sched.Process().Count() }
+
 func TestSerialWorkHoldsACoreOnlyUntilItRests(t *testing.T) {
-	require.Eventually(t, func() bool { return working.Load() == 0 }, time.Minute, time.Millisecond)
+	require.Eventually(t, allFree, time.Minute, time.Millisecond)
 	var s Serial
-	for range 2 * freeChunks {
-		s.Work()
-	}
-	require.EqualValues(t, 1, working.Load())
+	s.Work()
+	time.Sleep(class.Turn())
+	s.Work()
+	require.Equal(t, sched.Process().Count()-1, sched.Process().Free())
 	s.Rest()
 	s.Rest()
-	require.Zero(t, working.Load())
+	require.True(t, allFree())
 }

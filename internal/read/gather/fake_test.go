@@ -181,12 +181,12 @@ type outcome struct {
 }
 
 // read gathers the sums of the metrics, and fails the test if one that comes back is not whole.
-func (f *fleet) read(t *testing.T, class shardapi.Class, metrics ...string) outcome {
+func (f *fleet) read(t *testing.T, metrics ...string) outcome {
 	t.Helper()
 	q := gather.Query{Charge: func(int) error { return nil }}
 	for _, metric := range metrics {
 		l, g := sumOf(metric), leaf.Instant(1000)
-		q.Reads = append(q.Reads, gather.Read{Leaf: l, Grid: g, Cover: g, Candidates: f.p.Candidates(l, g, 1000), Class: class})
+		q.Reads = append(q.Reads, gather.Read{Leaf: l, Grid: g, Cover: g, Candidates: f.p.Candidates(l, g, 1000)})
 	}
 	var o outcome
 	began := time.Now()
@@ -202,7 +202,7 @@ func (f *fleet) read(t *testing.T, class shardapi.Class, metrics ...string) outc
 
 func (f *fleet) mustRead(t *testing.T, metrics ...string) outcome {
 	t.Helper()
-	o := f.read(t, shardapi.FirstTime, metrics...)
+	o := f.read(t, metrics...)
 	if o.err != nil {
 		t.Fatal(o.err)
 	}

@@ -62,6 +62,7 @@ type Gatherer struct {
 
 	probeTime, summaryTime average
 	usual                  usualTimes
+	pressedUntil           atomic.Int64 // when the last backlog that any node has reported should be gone
 	hedgeCredit            atomic.Int64
 
 	frames, retries, sharedReads prometheus.Counter

@@ -117,12 +117,12 @@ func TestWaitsOutAFailoverAndThenRefuses(t *testing.T) {
 			t.Errorf("the read took %v", o.took)
 		}
 		outage(time.Hour)
-		o := f.read(t, shardapi.FirstTime, "a")
+		o := f.read(t, "a")
 		if fault.KindOf(o.err) != fault.KindRefused || !strings.Contains(o.err.Error(), "shard 5") || o.took < gather.DefaultPatience {
 			t.Errorf("after %v: %v", o.took, o.err)
 		}
 		f.all(behaviour{paused: true})
-		if o := f.read(t, shardapi.FirstTime, "a"); fault.KindOf(o.err) != fault.KindRefused {
+		if o := f.read(t, "a"); fault.KindOf(o.err) != fault.KindRefused {
 			t.Errorf("with every node paused: %v", o.err)
 		}
 	})
@@ -143,14 +143,9 @@ func TestFollowsTheMapWhileItWaits(t *testing.T) {
 
 func TestErrorsOfNodes(t *testing.T) {
 	simulate(t, 3, func(t *testing.T, f *fleet) {
-		f.only("n0", behaviour{err: fault.Refused("overloaded")})
-		if o := f.read(t, shardapi.Repeat, "a"); fault.KindOf(o.err) != fault.KindRefused || o.took > 0 {
-			t.Errorf("a shed repeat gave %v after %v", o.err, o.took)
-		}
-		f.mustRead(t, "b") // An incident query tries the other replicas.
 		for _, err := range []error{fault.Refused("overloaded"), fault.Limit("too large"), errors.New("evaluation failed")} {
 			f.all(behaviour{err: err})
-			if o := f.read(t, shardapi.FirstTime, "a"); o.err.Error() != err.Error() || fault.KindOf(o.err) != fault.KindOf(err) || o.took > 0 {
+			if o := f.read(t, "a"); o.err.Error() != err.Error() || fault.KindOf(o.err) != fault.KindOf(err) || o.took > 0 {
 				t.Errorf("%v became %v after %v", err, o.err, o.took)
 			}
 		}
@@ -256,7 +251,7 @@ func TestEachShardCountsOnceInChaos(t *testing.T) {
 				})
 				answered := 0
 				for range 50 {
-					o := f.read(t, shardapi.FirstTime, "a", "b", "c")
+					o := f.read(t, "a", "b", "c")
 					if o.err == nil {
 						answered++
 					} else if fault.KindOf(o.err) != fault.KindRefused {

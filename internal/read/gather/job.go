@@ -14,7 +14,6 @@ type job struct {
 	shards  []cluster.ShardID
 	summary bool // only warm replicas can answer, and there is something else to try if they will not
 	wide    bool
-	shed    bool // an overloaded node's refusal is final
 
 	state []shardState
 	left  int // shards with no accepted reply; 0 also once the job has been given up
@@ -38,7 +37,6 @@ type attempt struct {
 // An outcome is why an attempt has not answered.
 type outcome struct {
 	pending bool // the call is overdue, and may yet answer
-	refused bool // the node was overloaded
 	attest  shardapi.Attest
 	err     error
 }

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"math"
 	"slices"
+	"time"
 
 	"github.com/cespare/xxhash/v2"
 	"github.com/prometheus/common/model"
@@ -17,6 +18,7 @@ import (
 	"harborline.example/tidemark/internal/read/partial"
 	"harborline.example/tidemark/internal/read/shardapi"
 	"harborline.example/tidemark/internal/read/timing"
+	"harborline.example/tidemark/internal/sched"
 )
 
 const (
@@ -38,9 +40,8 @@ type Query struct {
 	// Charge is told of the memory that replies and their merging take. An error ends the query.
 	Charge func(bytes int) error
 	// Room, if set, is about how much Charge allows. Large replies are then charged before they are fetched.
-	Room int
-	// Admit, if set, is called once before any leaf takes the exact path. It may wait. An error ends the query.
-	Admit func(context.Context) error
+	Room  int
+	Class sched.Class
 	// OnWide, if set, is called on the caller's goroutine whenever an exact read begins that may be large.
 	OnWide func()
 	// Share lets the reads of a hot summary wait a few milliseconds for a round that they share with other queries.
@@ -55,7 +56,7 @@ type Read struct {
 	Since      []cluster.Position // an earlier Answer's Positions, or nil
 	Mark       Mark               // that Answer's
 	Candidates []*plan.Summary    // from the plan passed to Leaves, best first
-	Class      shardapi.Class     // if it takes the exact path
+	HadSummary bool               // one has answered it lately
 	Join       *partial.Join      // for the shards to apply, or nil
 }
 
@@ -75,6 +76,7 @@ type Answer struct {
 	FloorSum  int64 // changes when any shard's floor does
 
 	Series, Samples int64
+	Worked          time.Duration // the most that a node worked for one of the frames
 }
 
 // Miss says why a summary that is in the plan did not answer, and what will change that.
@@ -105,7 +107,7 @@ func (g *Gatherer) Leaves(ctx context.Context, m *cluster.Map, p *plan.Plan, q Q
 		}
 		var err error
 		jobs, err = l.finish()
-		if timing.Of(ctx).Lap(timing.Merge); err != nil || len(jobs)+len(l.held) == 0 {
+		if timing.Of(ctx).Lap(timing.Merge); err != nil || len(jobs) == 0 {
 			return l.answers, w, err
 		}
 	}
@@ -142,17 +144,6 @@ func (l *leaves) run(ctx context.Context, jobs []*job) (err error) {
 		if jobs, err = l.collect(ctx); err != nil {
 			return err
 		}
-		if len(l.held) > 0 {
-			if err := l.q.Admit(ctx); err != nil {
-				return err
-			}
-			timing.Of(ctx).Lap(timing.Queue)
-			l.q.Admit = nil
-			for _, i := range l.held {
-				jobs = appendJob(jobs, l.start(i))
-			}
-			l.held = nil
-		}
 		if len(jobs) == 0 {
 			return nil
 		}
@@ -174,8 +165,7 @@ type leaves struct {
 	answers []Answer
 	reads   []leafRead
 	seed    uint64
-	forView bool  // it is a shared round, which reads nothing but its summary
-	held    []int // the leaves that wait for Admit
+	forView bool // it is a shared round, which reads nothing but its summary
 }
 
 // leafRead is the state of one leaf's current source.
@@ -210,10 +200,6 @@ func (l *leaves) start(i int) *job {
 		state.leaf = rd.Leaf.Exact()
 	}
 	state.replies, state.table, state.tableBytes = nil, nil, 0
-	if a.Summary == nil && l.q.Admit != nil {
-		l.held = append(l.held, i)
-		return nil
-	}
 	if a.Summary != nil && l.q.Share && !state.alone && rd.Join == nil {
 		state.ticket = l.g.join(l.m, a.Summary, rd)
 	}
@@ -235,7 +221,7 @@ func (l *leaves) start(i int) *job {
 	case l.q.AttestOnly || l.forView:
 		return nil
 	default:
-		j.wide, j.shed = l.g.isWide(rd), rd.Class == shardapi.Repeat
+		j.wide = l.g.isWide(rd)
 	}
 	if j.wide && l.q.OnWide != nil {
 		l.q.OnWide()
@@ -294,14 +280,12 @@ func (l *leaves) finish() (again []*job, err error) {
 }
 
 func (l *leaves) encode(items []item) []byte {
-	req := shardapi.Request{Class: shardapi.Repeat, Reads: make([]shardapi.Read, len(items))}
+	req := shardapi.Request{Class: l.q.Class, Reads: make([]shardapi.Read, len(items))}
 	for k, it := range items {
 		rd, out := &l.q.Reads[it.job.id], &req.Reads[k]
 		*out = shardapi.Read{Leaf: l.reads[it.job.id].leaf, Grid: rd.Grid, Cover: rd.Cover, Join: rd.Join, Shards: make([]shardapi.Ask, len(it.shards))}
 		if s := l.answers[it.job.id].Summary; s != nil {
 			out.Summary = s.ID
-		} else if req.Class != shardapi.Displaced && rd.Class != shardapi.Repeat {
-			req.Class = rd.Class // A frame has one class: the one that protects most.
 		}
 		for n, i := range it.shards {
 			if out.Shards[n].ID = it.job.shards[i]; len(rd.Since) == len(it.job.shards) {
@@ -325,22 +309,22 @@ func (l *leaves) decode(reply []byte, items []item) ([]answer, error) {
 		a := &resp.Answers[k]
 		answers[k] = answer{
 			attests: a.Shards, err: a.Err, took: resp.Took, waited: resp.Waited,
-			accept: func() error { return l.accept(items[k], a, resp.PlanVersion) },
+			accept: func() error { return l.accept(items[k], a, &resp) },
 		}
 	}
 	return answers, nil
 }
 
-func (l *leaves) accept(it item, reply *shardapi.Answer, applied uint64) error {
+func (l *leaves) accept(it item, reply *shardapi.Answer, resp *shardapi.Response) error {
 	state, a := &l.reads[it.job.id], &l.answers[it.job.id]
 	for k, at := range reply.Shards {
 		if at.Status == shardapi.OK {
-			a.add(applied, at)
+			a.add(resp.PlanVersion, at)
 			a.Positions[it.shards[k]] = at.Position
 			a.Oldest, a.Floor, a.FloorSum = min(a.Oldest, at.Oldest), max(a.Floor, at.Floor), a.FloorSum+at.Floor/2
 		}
 	}
-	a.Series, a.Samples = a.Series+reply.Series, a.Samples+reply.Samples
+	a.Series, a.Samples, a.Worked = a.Series+reply.Series, a.Samples+reply.Samples, max(a.Worked, resp.Worked)
 	if state.replies != nil && len(reply.Table) > 0 {
 		bytes, err := state.replies.Add(reply.Table)
 		if err != nil {

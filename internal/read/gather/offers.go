@@ -1,9 +1,14 @@
 package gather
 
 import (
+	"time"
+
 	"harborline.example/tidemark/internal/pulse"
 	"harborline.example/tidemark/internal/rpc"
 )
+
+// longestHold bounds how long a reply is left at its node, where it takes room for which the others' reads may be waiting.
+const longestHold = time.Second
 
 // offers is a round's account of the large replies that nodes have announced.
 type offers struct {
@@ -40,7 +45,7 @@ func (r *round) fetchOffers() error {
 	if err := r.offers.reserve(bytes); err != nil {
 		return err
 	}
-	if known > 0 && unknown > 0 && bytes/known*(known+unknown) > r.offers.room {
+	if known > 0 && unknown > 0 && bytes/known*(known+unknown) > r.offers.room && r.g.now()-r.began < longestHold {
 		return nil
 	}
 	for _, c := range r.flying {

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"harborline.example/tidemark/internal/read/shardapi"
+	"harborline.example/tidemark/internal/sched"
 )
 
 const (
@@ -27,7 +28,7 @@ type standing uint8
 
 const (
 	healthy standing = iota
-	avoided          // it answers, but lately late or with nothing
+	avoided          // it answers, but lately late or with nothing, or it has a backlog
 	suspect          // a probe is overdue
 	gone             // its last call failed, or it has long been silent
 )
@@ -37,6 +38,7 @@ const (
 type peer struct {
 	name, addr string
 	hash       uint64
+	report     atomic.Pointer[report] // nil while nothing waits there
 
 	mu         sync.Mutex
 	heard      time.Duration // the last reply
@@ -61,7 +63,7 @@ func (g *Gatherer) standing(p *peer, now time.Duration) standing {
 		return gone
 	case silent && now-p.probed >= minSilence+4*g.probeTime.get():
 		return suspect
-	case now < p.avoidUntil:
+	case now < p.avoidUntil || p.delay(sched.Fresh, time.Hour, now) > sched.Calm:
 		return avoided
 	}
 	return healthy
@@ -84,9 +86,10 @@ func (g *Gatherer) probeLocked(p *peer, now time.Duration) {
 	go func() {
 		ctx, cancel := context.WithTimeout(context.Background(), probeTimeout)
 		defer cancel()
-		_, err := g.cfg.Pool.Call(ctx, p.addr, shardapi.ReadMethod, new(shardapi.Request).Append(nil))
+		reply, err := g.cfg.Pool.Call(ctx, p.addr, shardapi.ReadMethod, new(shardapi.Request).Append(nil))
 		end := g.now()
 		if err == nil {
+			g.hear(p, reply)
 			g.probeTime.add(min(end-now, goneSilence/4))
 		}
 		p.record(err == nil, end)

@@ -91,8 +91,6 @@ func (p *picker) review(j *job, i int, tiers [2][]int) (hope bool, why outcome) 
 
 func (o outcome) weight() int {
 	switch {
-	case o.refused:
-		return 4
 	case o.attest.Status == shardapi.NotCovered:
 		return 3
 	case o.attest.Status == shardapi.NoSummary:

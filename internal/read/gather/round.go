@@ -154,8 +154,6 @@ func (r *round) dispatch() error {
 				if next := r.proto.giveUp(j, j.shards[i], why); next != nil {
 					r.jobs = append(r.jobs, next)
 				}
-			case why.refused:
-				return why.err
 			case stuck == nil:
 				stuck = unavailable(j.shards[i], why)
 			}
@@ -231,6 +229,9 @@ func (r *round) start(c *call) {
 	c.cancel = r.g.cfg.Pool.Start(c.peer.addr, r.method, r.proto.encode(c.items), offered, func(reply []byte, err error) {
 		c.reply, c.err = reply, err
 		c.peer.record(err == nil || fault.KindOf(err) != fault.KindRefused, r.g.now())
+		if err == nil && r.method == shardapi.ReadMethod {
+			r.g.hear(c.peer, reply)
+		}
 		r.inbox.put(c)
 	})
 }
@@ -274,11 +275,10 @@ func (r *round) take(c *call, it item, a answer) error {
 	now := r.g.now()
 	if a.err != nil {
 		// A summary's trouble is no reason to fail: the exact path will meet the same error if it is the query's own.
-		refused := fault.KindOf(a.err) == fault.KindRefused
-		if !it.job.summary && (!refused || it.job.shed) {
+		if !it.job.summary {
 			return a.err
 		}
-		it.missAll(c, outcome{refused: refused, err: a.err})
+		it.missAll(c, outcome{err: a.err})
 		return nil
 	}
 	if slices.ContainsFunc(a.attests, func(a shardapi.Attest) bool { return a.Status == shardapi.Unavailable }) {

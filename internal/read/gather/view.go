@@ -8,7 +8,6 @@ import (
 
 	"harborline.example/tidemark/internal/cluster"
 	"harborline.example/tidemark/internal/plan"
-	"harborline.example/tidemark/internal/read/shardapi"
 	"harborline.example/tidemark/internal/read/timing"
 )
 
@@ -184,7 +183,7 @@ func (l *leaves) collect(ctx context.Context) (again []*job, err error) {
 		state.ticket, state.alone = nil, true
 		switch {
 		// It may be another query's trouble, such as groups that need repair.
-		case t.round.err != nil || t.union.answer.Summary == nil && l.q.Reads[i].Class == shardapi.Displaced:
+		case t.round.err != nil || t.union.answer.Summary == nil && l.q.Reads[i].HadSummary:
 			state.candidates = append([]*plan.Summary{l.answers[i].Summary}, state.candidates...)
 			again = appendJob(again, l.start(i))
 		case t.union.answer.Summary == nil:

@@ -1,196 +1,224 @@
 package serve
 
 import (
-	"context"
+	"errors"
+	"slices"
 	"sync"
-	"sync/atomic"
 	"time"
 
-	"harborline.example/tidemark/internal/spare"
+	"harborline.example/tidemark/internal/rpc"
+	"harborline.example/tidemark/internal/sched"
 	"harborline.example/tidemark/internal/store"
 )
 
-const (
-	// slice is how long a worker runs before it lets others in and asks for help.
-	slice = spare.Slice
-	// samplesPerBatch is about a slice of work, if samples are assumedInterval apart.
-	samplesPerBatch = 40_000
-	assumedInterval = 4000
-	// seriesOverhead is the fixed cost of a series, in samples.
-	seriesOverhead = 100
-	// A job with less than shortJob of work left has a full share of the gate, and does not offer its core to other
-	// goroutines. A longer one's share falls with its length, by maxHeft at most. So of a dashboard's panels the
-	// small ones finish first, and the last no later.
-	shortJob = 2 * time.Millisecond
-	maxHeft  = 64
-)
+// A job's first batch has firstBatch series. From then on batches are sized to take half a turn, up to maxBatch.
+const firstBatch, maxBatch = 16, 4096
 
-// batchSize returns how many series make about a slice of work, when each is read over [mint, maxt] for some steps.
-func batchSize(mint, maxt int64, steps int) int {
-	perSeries := seriesOverhead + float64(steps) + max(float64(maxt)-float64(mint), 0)/assumedInterval
-	return max(int(samplesPerBatch/perSeries), 1)
-}
+// errEnough ends a job early, and is no failure.
+var errEnough = errors.New("the read has all that it needs")
 
 // work does part of a read. series is nil if the job does not select.
 type work func(src *source, series []store.Series) error
 
-// job is one read over some shards. It starts on the caller's goroutine and
-// adds workers only once it has run for a slice.
+// A selection gives out a shard's series, a few at a time.
+type selection interface {
+	// Next appends about so many series, and none at the end.
+	Next(dst []store.Series, most int) ([]store.Series, error)
+	Left() int  // about how many are still to come
+	Bytes() int // that it holds
+}
+
+// job is one read over some shards. It starts on the caller's goroutine, and after a turn takes helpers for the cores that are free.
 type job struct {
-	// selectFrom lists a shard's series, which are then worked on batch at a time.
-	// If it is nil, work is called once for each shard.
-	selectFrom func(*source) ([]store.Series, error)
-	batch      int
+	// selectFrom opens a shard's series. If it is nil, work is called once for each shard.
+	selectFrom func(*source) selection
 	// newWorker is called for each worker, never for two at once.
 	newWorker func() work
-	turn      *turn // nil if the job does not queue
-	alone     bool  // it takes no helpers
+	alone     bool // it takes no helpers
 
-	ctx   context.Context
-	query *query
-	rank  atomic.Pointer[spare.Rank] // set once the job is long
-	// wanted ends once no work is left to begin, which sends away the workers that wait for a slot.
-	wanted        context.Context
-	dismiss       context.CancelFunc
-	helpers       sync.WaitGroup
-	mu            sync.Mutex
-	most, workers int
-	used          time.Duration
-	unread        []source // shards that no worker has begun
-	pending       []piece  // selected series that no worker has begun
-	err           error
+	query   *query
+	helpers sync.WaitGroup
+	before  time.Duration // the query's work until the job began
 
-	// Of the shards begun: how many, how many are still being selected from, and the batches that the others gave.
-	begun, selecting, batches int
+	mu      sync.Mutex
+	workers int
+	unread  []source  // shards that no worker has begun
+	open    []*cursor // those that may have more series
+	begun   int       // shards
+	done    int       // series, or shards if the job does not select
+	err     error
 }
 
-// crew counts the helpers of all jobs that do not queue. With one for each core and job, a burst of large
-// summary reads would put every small one behind hundreds of runnable goroutines.
-type crew struct{ hired atomic.Int32 }
+// A cursor is a shard's open selection.
+type cursor struct {
+	src   *source
+	left  int // guarded by the job's lock, as is users
+	users int
 
-func (c *crew) hire(cores int) bool {
-	if int(c.hired.Add(1)) >= cores {
-		c.dismiss()
-		return false
-	}
-	return true
-}
-
-func (c *crew) dismiss() { c.hired.Add(-1) }
-
-type piece struct {
-	src    *source
-	series []store.Series
+	mu    sync.Mutex
+	sel   selection
+	bytes int // charged
 }
 
 // run does the job and returns the first error. No worker outlives it.
 func (q *query) run(j *job, sources []source) error {
-	j.ctx, j.query, j.unread, j.workers, j.most = q.ctx, q, sources, 1, q.cfg.Cores
-	if j.turn != nil {
-		j.most = q.gate.slots
+	j.query, j.unread, j.workers, j.before = q, sources, 1, q.worker.Worked()
+	j.work(q.worker, j.newWorker())
+	j.mu.Lock()
+	helped := j.workers > 1
+	j.mu.Unlock()
+	if helped {
+		q.worker.End()
+		j.helpers.Wait()
 	}
-	if j.alone {
-		j.most = 1
+	if errors.Is(j.err, errEnough) {
+		return nil
 	}
-	j.wanted, j.dismiss = context.WithCancel(q.ctx)
-	defer j.dismiss()
-	q.waited += j.work(j.newWorker())
-	j.helpers.Wait()
 	return j.err
 }
 
-func (j *job) step(p piece, do work) error {
-	if err := j.ctx.Err(); err != nil {
-		return err
-	}
-	if p.series != nil || j.selectFrom == nil {
-		return do(p.src, p.series)
-	}
-	series, err := j.selectFrom(p.src)
-	j.mu.Lock()
-	defer j.mu.Unlock()
-	if j.selecting--; err == nil && len(series) > 0 {
-		j.pending, j.batches = append(j.pending, piece{p.src, series}), j.batches+j.batchesIn(series)
-	}
-	return err
-}
-
-// take returns the next batch of series or, failing that, a shard with nil series.
-func (j *job) take() (piece, bool) {
-	j.mu.Lock()
-	defer j.mu.Unlock()
-	if j.doneLocked() {
-		j.workers-- // a shard that is still being selected from may bring more work
-		return piece{}, false
-	}
-	if len(j.pending) == 0 {
-		src := &j.unread[0]
-		if j.unread, j.begun = j.unread[1:], j.begun+1; j.selectFrom != nil {
-			j.selecting++
+func (j *job) work(w *sched.Worker, do work) {
+	ctx, batch := j.query.ctx, firstBatch
+	var series []store.Series
+	for j.hasWork() {
+		if w.Due() {
+			rpc.Busy()
+			j.recruit(w)
+			j.fail(nil, w.Wait(ctx))
 		}
-		return piece{src: src}, true
+		j.fail(nil, ctx.Err())
+		c := j.take()
+		if c == nil {
+			return
+		}
+		var err error
+		if j.selectFrom == nil {
+			j.fail(c.src, do(c.src, nil))
+			continue
+		}
+		series, err = j.next(c, series[:0], batch)
+		if began := time.Now(); err == nil && len(series) > 0 {
+			err = do(c.src, series)
+			fits := time.Duration(len(series)) * j.query.class.Turn() / 2 / max(time.Since(began), 1)
+			batch = min(max(int(fits), 1), 4*batch, maxBatch)
+		}
+		j.fail(c.src, err)
 	}
-	last := &j.pending[len(j.pending)-1]
-	p := *last
-	if len(p.series) <= j.batch {
-		j.pending = j.pending[:len(j.pending)-1]
-	} else {
-		p.series, last.series = p.series[:j.batch], p.series[j.batch:]
-	}
-	return p, true
 }
 
-// doneLocked reports whether there is no work to begin. If none can come either, it dismisses the waiting workers.
-func (j *job) doneLocked() bool {
-	done := j.err != nil || len(j.unread)+len(j.pending) == 0
-	if j.err != nil || done && j.selecting == 0 {
-		j.dismiss()
-	}
-	return done
-}
-
-func (j *job) batchesIn(series []store.Series) int { return (len(series) + j.batch - 1) / j.batch }
-
-// recruit counts a slice, adds workers for what is left, and estimates how many pieces that is.
-func (j *job) recruit(spent time.Duration) int {
-	width, crew := j.query.cfg.Spare.Width(), &j.query.crew
+func (j *job) hasWork() bool {
 	j.mu.Lock()
 	defer j.mu.Unlock()
-	if j.doneLocked() {
-		return 0
-	}
-	pieces := len(j.unread)
-	for _, p := range j.pending {
-		pieces += j.batchesIn(p.series)
-	}
-	left := pieces + len(j.unread)*j.batches/max(j.begun-j.selecting, 1)
-	if j.used += spent; j.used > longAfter && j.begun > j.selecting && j.rank.Load() == nil {
-		j.rank.Store(j.query.rankOf(left))
-	}
-	for range min(pieces/2, min(j.most, width)-j.workers) {
-		if j.turn == nil && !crew.hire(width) {
-			break
+	return j.err == nil && len(j.unread)+len(j.open) > 0
+}
+
+// take returns the shard to work on, or nil. It begins another only if all the open ones are being selected from.
+func (j *job) take() *cursor {
+	j.mu.Lock()
+	defer j.mu.Unlock()
+	var best *cursor
+	for _, c := range j.open {
+		if best == nil || c.users < best.users {
+			best = c
 		}
+	}
+	switch {
+	case j.err != nil || best == nil && len(j.unread) == 0:
+		return nil
+	case len(j.unread) > 0 && (best == nil || best.users > 0):
+		best = &cursor{src: &j.unread[0]}
+		if j.unread, j.begun = j.unread[1:], j.begun+1; j.selectFrom == nil {
+			j.done++
+		} else {
+			j.open = append(j.open, best)
+		}
+	}
+	best.users++
+	return best
+}
+
+// next takes a batch from a cursor, and closes that at its end.
+func (j *job) next(c *cursor, dst []store.Series, batch int) ([]store.Series, error) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if c.sel == nil {
+		c.sel = j.selectFrom(c.src)
+	}
+	dst, err := c.sel.Next(dst, batch)
+	bytes := c.sel.Bytes()
+	if len(dst) == 0 {
+		bytes = 0
+	}
+	if err == nil {
+		err, c.bytes = j.query.held.grow(int64(bytes-c.bytes)), bytes
+	}
+	j.mu.Lock()
+	defer j.mu.Unlock()
+	if j.done, c.left, c.users = j.done+len(dst), c.sel.Left(), c.users-1; len(dst) == 0 {
+		j.open = slices.DeleteFunc(j.open, func(o *cursor) bool { return o == c })
+	}
+	return dst, err
+}
+
+// recruit tells the scheduler how much work is left, and adds a helper for each two turns of it, as far as cores are free.
+func (j *job) recruit(w *sched.Worker) {
+	cores := j.query.cfg.Cores
+	free := cores.Free()
+	j.mu.Lock()
+	defer j.mu.Unlock()
+	if j.done == 0 {
+		return
+	}
+	toCome := 0
+	for _, c := range j.open {
+		toCome += c.left
+	}
+	toCome += (j.done + toCome) * len(j.unread) / j.begun
+	left := time.Duration(float64(w.Worked()-j.before) * float64(toCome) / float64(j.done))
+	if w.Expect(left); j.alone {
+		return
+	}
+	for range min(free, cores.Count()-j.workers, int(left/j.query.class.Turn()/2)-j.workers+1) {
 		j.workers++
-		do := j.newWorker()
+		helper, do := w.Helper(), j.newWorker()
 		j.helpers.Go(func() {
-			if j.work(do); j.turn == nil {
-				crew.dismiss()
-			}
+			defer helper.End()
+			j.work(helper, do)
 		})
 	}
-	return left
 }
 
 // fail records the first error that is not nil.
 func (j *job) fail(src *source, err error) {
+	if err == nil {
+		return
+	}
 	j.mu.Lock()
 	defer j.mu.Unlock()
 	if src != nil && isShardFault(err) {
 		src.failed = err
 	}
-	if j.err == nil && err != nil {
+	if j.err == nil || errors.Is(j.err, errEnough) {
 		j.err = err
-		j.dismiss()
 	}
 }
+
+// listed is a selection of the series that a function lists all at once.
+type listed struct {
+	list   func() ([]store.Series, error)
+	series []store.Series
+	bytes  int
+}
+
+func (l *listed) Next(dst []store.Series, most int) (_ []store.Series, err error) {
+	if l.list != nil {
+		l.series, err = l.list()
+		l.list, l.bytes = nil, 0
+	}
+	n := min(most, len(l.series))
+	dst, l.series = append(dst, l.series[:n]...), l.series[n:]
+	return dst, err
+}
+
+func (l *listed) Left() int  { return len(l.series) }
+func (l *listed) Bytes() int { return l.bytes }

@@ -1,7 +1,6 @@
 package serve
 
 import (
-	"context"
 	"errors"
 	"math"
 	"time"
@@ -9,30 +8,38 @@ import (
 	"harborline.example/tidemark/internal/read/partial"
 	"harborline.example/tidemark/internal/read/scan"
 	"harborline.example/tidemark/internal/read/shardapi"
+	"harborline.example/tidemark/internal/sched"
 	"harborline.example/tidemark/internal/store"
 )
 
 // bytesPerStep is about what evaluating and holding one step of one series takes.
 const bytesPerStep = 32
 
-// Read answers each leaf of a request. A leaf that fails does not fail the others.
-func (s *Service) Read(ctx context.Context, req *shardapi.Request) (*shardapi.Response, error) {
-	q, err := s.begin(ctx, req.Class)
-	if err != nil {
+// largeResult is the size in bytes from which merging may spread over cores.
+const largeResult = 256 << 10
+
+// read answers each leaf of a request. A leaf that fails does not fail the others.
+func (q *query) read(req *shardapi.Request) (*shardapi.Response, error) {
+	began := time.Now()
+	if err := q.begin(req.Class); err != nil {
 		return nil, err
 	}
-	defer q.end()
-	began := time.Now()
+	defer q.worker.End()
 	resp := &shardapi.Response{PlanVersion: q.plan.Version, Answers: make([]shardapi.Answer, len(req.Reads))}
 	for i := range req.Reads {
+		var err error
 		if resp.Answers[i], err = q.answer(&req.Reads[i]); err != nil {
 			resp.Answers[i] = shardapi.Answer{Err: err}
 		}
-		if err := ctx.Err(); err != nil {
+		if err := q.ctx.Err(); err != nil {
 			return nil, err
 		}
 	}
-	resp.Took, resp.Waited = time.Since(began), q.waited
+	resp.Took, resp.Waited, resp.Worked = time.Since(began), q.worker.Waited(), q.worker.Worked()
+	for class := range sched.Queries {
+		cores, room := q.cfg.Cores.PressureOf(class), q.memory.place.PressureOf(class)
+		resp.Pressure[class] = sched.Pressure{Backlog: max(cores.Backlog, room.Backlog), Stretch: max(cores.Stretch, room.Stretch)}
+	}
 	return resp, nil
 }
 
@@ -60,6 +67,9 @@ func (q *query) answer(rd *shardapi.Read) (a shardapi.Answer, err error) {
 		return a, err
 	}
 	var tables []*partial.Table
+	if q.held.used.Load()-before > largeResult {
+		q.worker.End() // Merging it takes turns of its own.
+	}
 	for _, b := range builders {
 		a.Series, a.Samples = a.Series+b.cost.Series, a.Samples+b.cost.Samples
 		if t := b.table.Joined(); t.Len() > 0 || t.Kind() != partial.NoKind {
@@ -123,18 +133,13 @@ func (q *query) exact(rd *shardapi.Read, sources []source) ([]*builder, error) {
 	if g.N == 0 {
 		return nil, nil
 	}
-	if err := q.admit(); err != nil {
-		return nil, err
-	}
 	if err := q.held.grow(int64(g.N) * bytesPerStep); err != nil {
 		return nil, err
 	}
 	newJob := func() *job {
-		return &job{
-			turn:       q.turn,
-			batch:      batchSize(g.Start-l.Reach, g.End(), g.N),
-			selectFrom: func(src *source) ([]store.Series, error) { return scan.Select(nil, src.Shard, l, g) },
-		}
+		return &job{selectFrom: func(src *source) selection {
+			return &listed{list: func() ([]store.Series, error) { return scan.Select(nil, src.Shard, l, g) }}
+		}}
 	}
 	return q.build(newJob, func() *partial.Table { return partial.New(l, g).Join(rd.Join) }, sources,
 		func(t *partial.Table, src *source, series []store.Series) (scan.Cost, error) {

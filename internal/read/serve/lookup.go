@@ -2,87 +2,53 @@ package serve
 
 import (
 	"cmp"
-	"context"
 	"slices"
+	"sync/atomic"
 	"time"
 
 	"github.com/prometheus/prometheus/model/labels"
 
 	"harborline.example/tidemark/internal/read/fan"
 	"harborline.example/tidemark/internal/read/shardapi"
+	"harborline.example/tidemark/internal/sched"
 	"harborline.example/tidemark/internal/store"
+	"harborline.example/tidemark/internal/store/index"
 )
 
 // bytesPerResult is what a look-up's result takes besides its text.
 const bytesPerResult = 32
 
-// Lookup lists series, label names, label values or metadata.
-func (s *Service) Lookup(ctx context.Context, req *shardapi.LookupRequest) (*shardapi.LookupResponse, error) {
+// lookup lists series, label names, label values or metadata.
+func (q *query) lookup(req *shardapi.LookupRequest) (_ *shardapi.LookupResponse, err error) {
 	began := time.Now()
-	q, err := s.begin(ctx, shardapi.FirstTime)
-	if err != nil {
+	if err := q.begin(sched.Fresh); err != nil {
 		return nil, err
 	}
-	defer q.end()
+	defer q.worker.End()
 	resp := &shardapi.LookupResponse{PlanVersion: q.plan.Version}
 	switch req.Kind {
 	case shardapi.LookupSeries:
-		resp.Series, resp.Shards, err = lookup(q, req, seriesListing)
+		resp.Series, resp.Shards, err = q.listSeries(req)
 	case shardapi.LookupMetadata:
-		resp.Metadata, resp.Shards, err = lookup(q, req, metadataListing)
+		resp.Metadata, resp.Shards, err = q.listMetadata(req)
 	default:
 		resp.Strings, resp.Shards, err = q.listLabels(req)
 	}
 	if err != nil {
 		return nil, err
 	}
-	s.metrics.lookup.observe(time.Since(began), 0)
+	q.metrics.lookup.observe(time.Since(began), 0)
 	return resp, nil
 }
 
-// listing is one kind of look-up.
-type listing[T any] struct {
-	list    func(dst []T, sh *store.Shard, ms []*labels.Matcher) ([]T, error)
-	compare func(a, b T) int
-	size    func(T) int
-}
-
-func lookup[T any](q *query, req *shardapi.LookupRequest, kind func(*shardapi.LookupRequest) listing[T]) ([]T, []shardapi.Attest, error) {
-	k := kind(req)
-	reduce := func(list []T) []T {
-		fan.Sort(list, k.compare)
-		list = slices.CompactFunc(list, func(a, b T) bool { return k.compare(a, b) == 0 })
-		if req.Limit > 0 && len(list) > req.Limit {
-			return list[:req.Limit]
-		}
-		return list
+// distinct sorts a list, and keeps at most limit of its different items. A limit of 0 is none.
+func distinct[T any](list []T, limit int, compare func(a, b T) int) []T {
+	fan.Sort(list, compare)
+	list = slices.CompactFunc(list, func(a, b T) bool { return compare(a, b) == 0 })
+	if limit > 0 {
+		return list[:min(len(list), limit)]
 	}
-	size := func(list []T) (n int64) {
-		for _, item := range list {
-			n += int64(bytesPerResult + k.size(item))
-		}
-		return n
-	}
-	all, attests, err := collect(q, asksOf(req.Shards), func() *job { return &job{} },
-		func(dst []T, src *source, _ []store.Series) (_ []T, err error) {
-			for _, ms := range selectorsOf(req) {
-				had, room := len(dst), cap(dst)
-				if dst, err = k.list(dst, src.Shard, ms); err != nil {
-					return nil, err
-				}
-				grown := size(dst[had:])
-				if len(dst) > room && (req.Limit > 0 && len(dst) > req.Limit || len(req.Matchers) > 1) { // as often as the list grows
-					grown -= size(dst)
-					dst = reduce(dst)
-					dst, grown = slices.Grow(dst, len(dst)), grown+size(dst)
-				}
-				if err := q.held.grow(grown); err != nil {
-					return nil, err
-				}
-			}
-			return dst, nil
-		})
-	return reduce(all), attests, err
+	return list
 }
 
 func selectorsOf(req *shardapi.LookupRequest) [][]*labels.Matcher {
@@ -122,26 +88,57 @@ func (q *query) listLabels(req *shardapi.LookupRequest) (all []string, attests [
 	return all, attests, err
 }
 
-func seriesListing(req *shardapi.LookupRequest) listing[labels.Labels] {
-	return listing[labels.Labels]{
-		compare: labels.Compare,
-		size:    func(ls labels.Labels) int { return int(ls.ByteSize()) },
-		list: func(dst []labels.Labels, sh *store.Shard, ms []*labels.Matcher) ([]labels.Labels, error) {
-			series, err := sh.Select(nil, ms, req.Start, req.End)
-			if err != nil {
-				return nil, err
-			}
-			var scratch store.Samples
-			for i, newest := range sh.Newest(nil, series) {
-				if ok, err := hasSample(sh, series[i], newest, req.Start, req.End, &scratch); err != nil {
-					return nil, err
-				} else if ok {
-					dst = append(dst, sh.Labels(series[i]))
+// listSeries stops once it has as many as the limit, so which it lists is then not defined.
+func (q *query) listSeries(req *shardapi.LookupRequest) ([]labels.Labels, []shardapi.Attest, error) {
+	var found *atomic.Int64
+	all, attests, err := collect(q, asksOf(req.Shards), func() *job {
+		found = new(atomic.Int64)
+		return &job{selectFrom: func(src *source) selection { return &anyOf{src: src, req: req, selectors: selectorsOf(req)} }}
+	}, func(dst []labels.Labels, src *source, series []store.Series) ([]labels.Labels, error) {
+		var scratch store.Samples
+		for i, newest := range src.Newest(nil, series) {
+			ok, err := hasSample(src.Shard, series[i], newest, req.Start, req.End, &scratch)
+			if ok && err == nil {
+				dst = append(dst, src.Labels(series[i]))
+				if err = q.held.grow(bytesPerResult + int64(dst[len(dst)-1].ByteSize())); found.Add(1) == int64(req.Limit) && err == nil {
+					err = errEnough
 				}
 			}
-			return dst, nil
-		},
+			if err != nil {
+				return dst, err
+			}
+		}
+		return dst, nil
+	})
+	return distinct(all, req.Limit, labels.Compare), attests, err
+}
+
+// anyOf selects each series once that matches any of a look-up's selectors.
+type anyOf struct {
+	src       *source
+	req       *shardapi.LookupRequest
+	selectors [][]*labels.Matcher
+	at        int
+	selection // of selectors[at]
+}
+
+func (a *anyOf) Next(dst []store.Series, most int) (_ []store.Series, err error) {
+	for had := len(dst); len(dst) == had && err == nil && a.at < len(a.selectors); {
+		if a.selection == nil {
+			a.selection = selectSeries(a.src, a.selectors[a.at], a.req.Start, a.req.End)
+		}
+		if dst, err = a.selection.Next(dst, most); len(dst) == had && err == nil {
+			if a.at++; a.at < len(a.selectors) {
+				a.selection = nil
+			}
+		}
+		dst = dst[:had+len(slices.DeleteFunc(dst[had:], a.listedBefore))]
 	}
+	return dst, err
+}
+
+func (a *anyOf) listedBefore(s store.Series) bool {
+	return slices.ContainsFunc(a.selectors[:a.at], func(ms []*labels.Matcher) bool { return index.Matches(a.src.Labels(s), ms) })
 }
 
 // hasSample reports whether s has a sample in [mint, maxt]. It decodes samples only if nothing cheaper tells.
@@ -156,19 +153,18 @@ func hasSample(sh *store.Shard, s store.Series, newest, mint, maxt int64, scratc
 	return len(scratch.T) > 0, err
 }
 
-func metadataListing(req *shardapi.LookupRequest) listing[shardapi.Metadata] {
-	return listing[shardapi.Metadata]{
-		compare: func(a, b shardapi.Metadata) int {
-			return cmp.Or(cmp.Compare(a.Metric, b.Metric), cmp.Compare(a.Type, b.Type), cmp.Compare(a.Unit, b.Unit), cmp.Compare(a.Help, b.Help))
-		},
-		size: func(m shardapi.Metadata) int { return len(m.Metric) + len(m.Help) },
-		list: func(dst []shardapi.Metadata, sh *store.Shard, _ []*labels.Matcher) ([]shardapi.Metadata, error) {
-			for metric, all := range sh.Metadata(req.Name) {
+func (q *query) listMetadata(req *shardapi.LookupRequest) ([]shardapi.Metadata, []shardapi.Attest, error) {
+	all, attests, err := collect(q, asksOf(req.Shards), func() *job { return &job{} },
+		func(dst []shardapi.Metadata, src *source, _ []store.Series) ([]shardapi.Metadata, error) {
+			bytes := 0
+			for metric, all := range src.Metadata(req.Name) {
 				for _, m := range all {
-					dst = append(dst, shardapi.Metadata{Metric: metric, Metadata: m})
+					dst, bytes = append(dst, shardapi.Metadata{Metric: metric, Metadata: m}), bytes+bytesPerResult+len(metric)+len(m.Help)
 				}
 			}
-			return dst, nil
-		},
-	}
+			return dst, q.held.grow(int64(bytes))
+		})
+	return distinct(all, req.Limit, func(a, b shardapi.Metadata) int {
+		return cmp.Or(cmp.Compare(a.Metric, b.Metric), cmp.Compare(a.Type, b.Type), cmp.Compare(a.Unit, b.Unit), cmp.Compare(a.Help, b.Help))
+	}), attests, err
 }

@@ -3,34 +3,40 @@ package serve
 import (
 	"context"
 	"errors"
-	"sync"
 	"sync/atomic"
 
+	"golang.org/x/sync/semaphore"
+
 	"harborline.example/tidemark/internal/fault"
+	"harborline.example/tidemark/internal/sched"
 )
 
-// errNodeFull is inside the refusal of a query that would fit if others were not running.
+// errNodeFull means that a read would fit if others were not running.
 var errNodeFull = errors.New("the node's memory for queries is in use")
 
 // errTooLarge is inside the error of a query that passes its own limit.
 var errTooLarge = errors.New("select fewer series, or use a shorter range or a longer step")
 
-// memory accounts for the results that queries are building.
+// memory accounts for what reads hold, from their selections to their replies. A read that finds it full gives back what it
+// has, and starts again in a place that reads take one at a time, where others cannot stop it. So none is refused, and all
+// together hold at most the limit, a quarter for small and summary reads, a half for that place and a quarter for replies.
 type memory struct {
-	limit int64 // for all queries; one may have half
-	used  atomic.Int64
+	limit  int64 // one query may have half
+	used   atomic.Int64
+	place  *sched.Cores
+	unsent *semaphore.Weighted // bytes of large replies that gateways have yet to fetch
+}
 
-	mu    sync.Mutex
-	freed chan struct{} // if not nil, closed when memory is next given back
+func newMemory(limit int64) *memory {
+	return &memory{limit: limit, place: sched.New(1), unsent: semaphore.NewWeighted(limit / 4)}
 }
 
 // allowance is what one query holds. Its workers share it.
 type allowance struct {
 	memory *memory
 	used   atomic.Int64
-	// urgent is set for summary reads. They may pass the node's limit by a
-	// quarter, so that the exact path cannot crowd them out.
-	urgent bool
+	urgent bool          // it is reading a summary, which the exact path must not push out
+	place  *sched.Worker // set once it has that
 }
 
 // grow records n more bytes, and fails if that passes a limit.
@@ -40,50 +46,41 @@ func (a *allowance) grow(n int64) error {
 	if own > limit/2 {
 		return fault.Limit("the query needs more than %d MiB on one node; %w", limit>>21, errTooLarge)
 	}
-	switch {
-	case a.urgent:
+	if a.urgent || own <= limit/256 {
 		limit += limit / 4
-	case own <= limit/256: // Small reads go on while large ones fill the memory.
-		limit += limit / 8
 	}
-	if n > 0 && all > limit {
-		return fault.Refused("%w; retry in a few seconds", errNodeFull)
+	if n > 0 && all > limit && a.place == nil {
+		return errNodeFull
 	}
 	return nil
 }
 
 // shrink gives back all but keep bytes.
-func (a *allowance) shrink(keep int64) {
-	m, had := a.memory, a.used.Swap(keep)
-	if had == keep {
-		return
-	}
-	m.used.Add(keep - had)
-	m.mu.Lock()
-	defer m.mu.Unlock()
-	if m.freed != nil {
-		close(m.freed)
-		m.freed = nil
+func (a *allowance) shrink(keep int64) { a.memory.used.Add(keep - a.used.Swap(keep)) }
+
+func (a *allowance) release() {
+	if a.shrink(0); a.place != nil {
+		a.place.End()
 	}
 }
 
-// awaitRoom returns once a query of the largest size would fit beside the others.
-func (a *allowance) awaitRoom(ctx context.Context) error {
-	m := a.memory
-	for {
-		m.mu.Lock()
-		if m.freed == nil {
-			m.freed = make(chan struct{})
-		}
-		freed := m.freed
-		m.mu.Unlock()
-		if m.used.Load()-a.used.Load() <= m.limit/2 {
-			return nil
-		}
-		select {
-		case <-freed:
-		case <-ctx.Done():
-			return ctx.Err()
-		}
+// awaitPlace waits, without a core, until the node's being full cannot stop the query.
+func (q *query) awaitPlace() error {
+	q.worker.End()
+	q.held.place = q.memory.place.Begin(q.class)
+	q.held.place.Expect(2 * q.worker.Worked())
+	return q.held.place.Wait(q.ctx)
+}
+
+// holdReply counts a reply until its call ends. It waits for room, so that slow gateways hold up the large reads behind it.
+func (m *memory) holdReply(call context.Context, bytes int64) error {
+	if bytes <= m.limit/256 {
+		return nil
 	}
+	bytes = min(bytes, m.limit/4)
+	err := m.unsent.Acquire(call, bytes)
+	if err == nil {
+		context.AfterFunc(call, func() { m.unsent.Release(bytes) })
+	}
+	return err
 }

@@ -9,7 +9,6 @@ import (
 
 type metrics struct {
 	summary, exact, samples, lookup pathMetrics
-	shed                            *prometheus.CounterVec
 }
 
 type pathMetrics struct {
@@ -34,19 +33,8 @@ func newMetrics(reg prometheus.Registerer, s *Service) *metrics {
 	f.NewGaugeFunc(prometheus.GaugeOpts{
 		Name: "tidemark_node_read_memory_bytes", Help: "Memory held by the results of running reads.",
 	}, func() float64 { return float64(s.memory.used.Load()) })
-	f.NewGaugeFunc(prometheus.GaugeOpts{
-		Name: "tidemark_node_read_queued", Help: "Workers of exact reads that wait for a core.",
-	}, func() float64 { return float64(s.gate.queued()) })
-	f.NewGaugeFunc(prometheus.GaugeOpts{
-		Name: "tidemark_node_spare_cores", Help: "Cores that wide exact reads may use at present. Warm-up may use four times as many.",
-	}, s.cfg.Spare.Rate)
 	path := func(name string) pathMetrics {
 		return pathMetrics{seconds.WithLabelValues(name), samples.WithLabelValues(name)}
 	}
-	return &metrics{
-		summary: path("summary"), exact: path("exact"), samples: path("samples"), lookup: path("lookup"),
-		shed: f.NewCounterVec(prometheus.CounterOpts{
-			Name: "tidemark_node_reads_shed_total", Help: "Exact reads refused because the node was overloaded.",
-		}, []string{"class"}),
-	}
+	return &metrics{summary: path("summary"), exact: path("exact"), samples: path("samples"), lookup: path("lookup")}
 }

@@ -1,8 +1,9 @@
 package serve
 
 import (
-	"context"
 	"time"
+
+	"github.com/prometheus/prometheus/model/labels"
 
 	"harborline.example/tidemark/internal/fault"
 	"harborline.example/tidemark/internal/read/shardapi"
@@ -12,22 +13,16 @@ import (
 // bytesPerSample counts a float sample once as it is held and once as it is encoded.
 const bytesPerSample = 16 + 10
 
-// Samples returns raw samples, for what a gateway must evaluate itself.
-func (s *Service) Samples(ctx context.Context, req *shardapi.SamplesRequest) (*shardapi.SamplesResponse, error) {
+// samples returns raw samples, for what a gateway must evaluate itself.
+func (q *query) samples(req *shardapi.SamplesRequest) (_ *shardapi.SamplesResponse, err error) {
 	began := time.Now()
-	q, err := s.begin(ctx, req.Class)
-	if err != nil {
+	if err := q.begin(req.Class); err != nil {
 		return nil, err
 	}
-	defer q.end()
+	defer q.worker.End()
 	resp := &shardapi.SamplesResponse{PlanVersion: q.plan.Version}
 	resp.Series, resp.Shards, err = collect(q, asksOf(req.Shards), func() *job {
-		return &job{
-			batch: batchSize(req.Start, req.End, 0),
-			selectFrom: func(src *source) ([]store.Series, error) {
-				return src.Select(nil, req.Matchers, req.Start, req.End)
-			},
-		}
+		return &job{selectFrom: func(src *source) selection { return selectSeries(src, req.Matchers, req.Start, req.End) }}
 	}, func(dst []shardapi.Series, src *source, series []store.Series) ([]shardapi.Series, error) {
 		return q.load(dst, src, series, req)
 	})
@@ -38,8 +33,12 @@ func (s *Service) Samples(ctx context.Context, req *shardapi.SamplesRequest) (*s
 	for _, s := range resp.Series {
 		samples += int64(len(s.T))
 	}
-	s.metrics.samples.observe(time.Since(began), samples)
+	q.metrics.samples.observe(time.Since(began), samples)
 	return resp, nil
+}
+
+func selectSeries(src *source, ms []*labels.Matcher, mint, maxt int64) selection {
+	return &listed{list: func() ([]store.Series, error) { return src.Select(nil, ms, mint, maxt) }}
 }
 
 func (q *query) load(dst []shardapi.Series, src *source, series []store.Series, req *shardapi.SamplesRequest) ([]shardapi.Series, error) {
@@ -73,13 +72,9 @@ func (q *query) load(dst []shardapi.Series, src *source, series []store.Series, 
 func collect[T any](q *query, asks []shardapi.Ask, newJob func() *job,
 	add func(dst []T, src *source, series []store.Series) ([]T, error),
 ) (all []T, attests []shardapi.Attest, err error) {
-	if err := q.admit(); err != nil {
-		return nil, nil, err
-	}
 	attests, err = q.attested(asks, func(sources []source) error {
 		var lists []*[]T
 		j := newJob()
-		j.turn = q.turn
 		j.newWorker = func() work {
 			list := new([]T)
 			lists = append(lists, list)
@@ -95,5 +90,6 @@ func collect[T any](q *query, asks []shardapi.Ask, newJob func() *job,
 		}
 		return err
 	})
+	q.worker.End()
 	return all, attests, err
 }

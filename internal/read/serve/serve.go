@@ -6,20 +6,18 @@
 // before the read, so the data is at least as new as the answer says. Nothing is
 // answered until the node has caught up with the plan.
 //
-// A small read runs on the goroutine that received it. A large one spreads over
-// the cores, stops when it is cancelled and has a memory limit. Exact reads
-// share three quarters of the cores, small ones first, and long ones take turns
-// on those that the machine has spare. Summary reads queue only while the brake
-// is on, which also slows the exact ones and, if their queue lasts, sheds them sooner.
+// A small read runs at once, on the goroutine that received it. A large one takes
+// turns by its class, spreads over the free cores, stops when it is cancelled and
+// has a memory limit. No read is refused for load: every reply tells the pressure,
+// and gateways admit queries by it. This is the node's side of the read path.
 package serve
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"log/slog"
-	"runtime"
 	"sync/atomic"
-	"time"
 
 	"github.com/cespare/xxhash/v2"
 	lru "github.com/hashicorp/golang-lru/v2"
@@ -33,7 +31,7 @@ import (
 	"harborline.example/tidemark/internal/read/scan"
 	"harborline.example/tidemark/internal/read/shardapi"
 	"harborline.example/tidemark/internal/rpc"
-	"harborline.example/tidemark/internal/spare"
+	"harborline.example/tidemark/internal/sched"
 	"harborline.example/tidemark/internal/store"
 )
 
@@ -69,9 +67,7 @@ type Config struct {
 	Summaries Summaries // nil if the node keeps none
 	// Memory bounds the results of all running queries, in bytes; one query may have half. The default is 1 GiB.
 	Memory     int64
-	Cores      int          // the default is GOMAXPROCS
-	Spare      *spare.Cores // shared with warm-up; by default the service has its own
-	Brake      *spare.Brake // may be nil
+	Cores      *sched.Cores // by default the process'
 	Logger     *slog.Logger
 	Registerer prometheus.Registerer
 }
@@ -84,9 +80,6 @@ const (
 // Service answers reads. It is safe for concurrent use.
 type Service struct {
 	cfg     Config
-	gate    *gate
-	door    *spare.Door // for summary reads, while the brake is on
-	crew    crew
 	memory  *memory
 	leaves  *lru.Cache[string, *leaf.Leaf] // by key, since compiling a matcher can cost more than the read
 	sighted [cachedLeaves]atomic.Uint64    // hashes of keys that were not in leaves
@@ -98,42 +91,38 @@ func New(cfg Config) *Service {
 	if cfg.Memory <= 0 {
 		cfg.Memory = 1 << 30
 	}
-	if cfg.Cores <= 0 {
-		cfg.Cores = runtime.GOMAXPROCS(0)
-	}
-	if cfg.Spare == nil {
-		cfg.Spare = spare.New(cfg.Cores)
-	}
+	cfg.Cores = cmp.Or(cfg.Cores, sched.Process())
 	if cfg.Logger == nil {
 		cfg.Logger = slog.New(slog.DiscardHandler)
 	}
 	leaves, _ := lru.New[string, *leaf.Leaf](cachedLeaves) // fails only for a size below 1
-	s := &Service{cfg: cfg, gate: newGate(cfg.Cores), memory: &memory{limit: cfg.Memory}, leaves: leaves}
-	s.gate.brake, s.door = cfg.Brake, spare.NewDoor(cfg.Brake, spare.SummaryReads.Times())
+	s := &Service{cfg: cfg, memory: newMemory(cfg.Memory), leaves: leaves}
 	s.metrics = newMetrics(cfg.Registerer, s)
 	return s
 }
 
 // Register makes srv answer the calls of package shardapi.
 func (s *Service) Register(srv *rpc.Server) {
-	srv.Handle(shardapi.ReadMethod, handler(func(r *shardapi.Request, b []byte) error { return r.DecodeWith(b, s.leafOf) }, s.Read))
-	srv.Handle(shardapi.SamplesMethod, handler((*shardapi.SamplesRequest).Decode, s.Samples))
-	srv.Handle(shardapi.LookupMethod, handler((*shardapi.LookupRequest).Decode, s.Lookup))
+	srv.Handle(shardapi.ReadMethod, handler(s, func(r *shardapi.Request, b []byte) error { return r.DecodeWith(b, s.leafOf) }, (*query).read))
+	srv.Handle(shardapi.SamplesMethod, handler(s, (*shardapi.SamplesRequest).Decode, (*query).samples))
+	srv.Handle(shardapi.LookupMethod, handler(s, (*shardapi.LookupRequest).Decode, (*query).lookup))
 }
 
-func handler[Q any, A interface{ Append([]byte) []byte }](
-	decode func(*Q, []byte) error, answer func(context.Context, *Q) (A, error),
-) func(context.Context, []byte) ([]byte, error) {
+// handler keeps a query's memory until there is room for its reply.
+func handler[Q any, A interface{ Append([]byte) []byte }](s *Service, decode func(*Q, []byte) error, answer func(*query, *Q) (A, error)) rpc.Handler {
 	return func(ctx context.Context, b []byte) ([]byte, error) {
 		var req Q
 		if err := decode(&req, b); err != nil {
 			return nil, fault.Invalid("%w", err)
 		}
-		resp, err := answer(ctx, &req)
+		q := s.newQuery(ctx)
+		defer q.held.release()
+		resp, err := answer(q, &req)
 		if err != nil {
 			return nil, err
 		}
-		return resp.Append(make([]byte, 0, 1024)), nil
+		reply := resp.Append(make([]byte, 0, 1024))
+		return reply, s.memory.holdReply(ctx, int64(len(reply)))
 	}
 }
 
@@ -153,44 +142,26 @@ func (s *Service) leafOf(key []byte) (*leaf.Leaf, error) {
 // query is one request while it is being answered.
 type query struct {
 	*Service
-	ctx   context.Context
-	class shardapi.Class
-	plan  *plan.Plan
-	held  allowance
-	turn  *turn // nil until the query needs the exact path
-
-	arrived time.Time     // at the exact path
-	waited  time.Duration // by the goroutine that received it, for a core
-	hadTurn atomic.Bool   // among the long reads
+	ctx    context.Context
+	held   allowance
+	class  sched.Class
+	plan   *plan.Plan
+	worker *sched.Worker // of the goroutine that received it
 }
 
-// begin starts a query. Unless it fails, the caller must call end.
-func (s *Service) begin(ctx context.Context, class shardapi.Class) (*query, error) {
-	s.cfg.Brake.NoteRead()
-	p := s.cfg.Plans.Plan()
-	if p == nil {
-		return nil, fault.Refused("the node is still catching up with the plan; retry in a few seconds")
-	}
-	return &query{Service: s, ctx: ctx, class: class, plan: p, held: allowance{memory: s.memory}}, nil
+func (s *Service) newQuery(ctx context.Context) *query {
+	return &query{Service: s, ctx: ctx, held: allowance{memory: s.memory}}
 }
 
-func (q *query) end() {
-	q.held.shrink(0)
-	if q.turn != nil {
-		q.turn.leave()
+// begin starts the work. Unless it fails, the caller must end q.worker. Fresh work can come in any amount, so it passes none that waits.
+func (q *query) begin(class sched.Class) error {
+	if q.plan = q.cfg.Plans.Plan(); q.plan == nil {
+		return fault.Refused("the node is still catching up with the plan; retry in a few seconds")
 	}
-}
-
-// admit asks to use the exact path, unless the query already may.
-func (q *query) admit() (err error) {
-	if q.turn != nil {
-		return nil
+	if q.class, q.worker = class, q.cfg.Cores.Begin(class); class == sched.Fresh && q.cfg.Cores.Free() <= 0 {
+		return q.worker.Wait(q.ctx)
 	}
-	q.arrived = time.Now()
-	if q.turn, err = q.gate.admit(q.class); err != nil {
-		q.metrics.shed.WithLabelValues(q.class.String()).Inc()
-	}
-	return err
+	return nil
 }
 
 // source is one shard that is open for a read.
@@ -219,7 +190,7 @@ func (q *query) attested(asks []shardapi.Ask, read func([]source) error) ([]shar
 		err := read(sources)
 		n := len(sources)
 		sources = q.stillValid(sources)
-		mustWait := q.class == shardapi.Displaced && errors.Is(err, errNodeFull)
+		mustWait := errors.Is(err, errNodeFull)
 		if err != nil && !isShardFault(err) && !mustWait {
 			q.held.shrink(before)
 			return nil, err
@@ -229,7 +200,7 @@ func (q *query) attested(asks []shardapi.Ask, read func([]source) error) ([]shar
 		}
 		q.held.shrink(before)
 		if mustWait {
-			if err := q.held.awaitRoom(q.ctx); err != nil {
+			if err := q.awaitPlace(); err != nil {
 				return nil, err
 			}
 		}

@@ -9,6 +9,8 @@ import (
 	"strconv"
 	"sync/atomic"
 	"testing"
+	"testing/synctest"
+	"time"
 
 	"github.com/prometheus/prometheus/model/labels"
 	"github.com/prometheus/prometheus/model/metadata"
@@ -24,6 +26,7 @@ import (
 	"harborline.example/tidemark/internal/read/scan"
 	"harborline.example/tidemark/internal/read/shardapi"
 	"harborline.example/tidemark/internal/rpc"
+	"harborline.example/tidemark/internal/sched"
 	"harborline.example/tidemark/internal/store"
 	"harborline.example/tidemark/internal/store/storetest"
 	"harborline.example/tidemark/internal/write/batch"
@@ -68,10 +71,28 @@ func newNode(tb testing.TB, perShard int, cfg Config) *node {
 	n.Service = New(cfg)
 	tb.Cleanup(func() {
 		require.Zero(tb, n.memory.used.Load(), "memory")
-		require.Zero(tb, n.gate.running, "slots")
-		require.Zero(tb, n.gate.backlog, "backlog")
+		require.Equal(tb, n.cfg.Cores.Count(), n.cfg.Cores.Free(), "cores")
+		require.Equal(tb, 1, n.memory.place.Free())
 	})
 	return n
+}
+
+func call[Q, A any](ctx context.Context, n *node, answer func(*query, Q) (A, error), req Q) (A, error) {
+	q := n.newQuery(ctx)
+	defer q.held.release()
+	return answer(q, req)
+}
+
+func (n *node) Read(ctx context.Context, req *shardapi.Request) (*shardapi.Response, error) {
+	return call(ctx, n, (*query).read, req)
+}
+
+func (n *node) Samples(ctx context.Context, req *shardapi.SamplesRequest) (*shardapi.SamplesResponse, error) {
+	return call(ctx, n, (*query).samples, req)
+}
+
+func (n *node) Lookup(ctx context.Context, req *shardapi.LookupRequest) (*shardapi.LookupResponse, error) {
+	return call(ctx, n, (*query).lookup, req)
 }
 
 func (n *node) Plan() *plan.Plan                          { return n.plan }
@@ -99,7 +120,7 @@ func readOf(l *leaf.Leaf) shardapi.Read {
 	return shardapi.Read{Leaf: l, Grid: leaf.Between(0, hour, 15_000), Shards: asksOf(allShards())}
 }
 
-func (n *node) ask(tb testing.TB, class shardapi.Class, reads ...shardapi.Read) []shardapi.Answer {
+func (n *node) ask(tb testing.TB, class sched.Class, reads ...shardapi.Read) []shardapi.Answer {
 	resp, err := n.Read(tb.Context(), &shardapi.Request{Class: class, Reads: reads})
 	require.NoError(tb, err)
 	return resp.Answers
@@ -126,7 +147,7 @@ func (n *node) requireAnswer(t *testing.T, rd shardapi.Read, a shardapi.Answer, 
 }
 
 func TestLargeReadOverTheNetworkEqualsPrometheus(t *testing.T) {
-	n := newNode(t, 300, Config{Cores: 8})
+	n := newNode(t, 300, Config{Cores: sched.New(8)})
 	srv, err := rpc.Listen("127.0.0.1:0", nil)
 	require.NoError(t, err)
 	defer srv.Close()
@@ -169,7 +190,7 @@ func TestShardThatCannotAnswerIsLeftOutOfTheData(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			n, rd := newNode(t, 5, Config{}), readOf(rateBy(leaf.Sum))
 			spoil(t, n)
-			n.requireAnswer(t, rd, n.ask(t, shardapi.FirstTime, rd)[0], 0, 2)
+			n.requireAnswer(t, rd, n.ask(t, sched.Fresh, rd)[0], 0, 2)
 
 			samples, err := n.Samples(t.Context(), &shardapi.SamplesRequest{Matchers: rd.Leaf.Matchers, End: hour, Shards: allShards()})
 			require.NoError(t, err)
@@ -190,11 +211,11 @@ func TestDamageIsReportedAndNeverServed(t *testing.T) {
 		return cost, err
 	}
 	rd.Summary = 1
-	n.requireAnswer(t, rd, n.ask(t, shardapi.FirstTime, rd)[0], 0, 2)
+	n.requireAnswer(t, rd, n.ask(t, sched.Fresh, rd)[0], 0, 2)
 	require.Equal(t, []cluster.ShardID{1}, n.damaged)
 
 	rd.Summary = 2 // not in the plan that the answer names
-	require.Equal(t, shardapi.NoSummary, n.ask(t, shardapi.FirstTime, rd)[0].Shards[0].Status)
+	require.Equal(t, shardapi.NoSummary, n.ask(t, sched.Fresh, rd)[0].Shards[0].Status)
 }
 
 func TestVersionAndPositionAreFromBeforeTheRead(t *testing.T) {
@@ -216,7 +237,7 @@ func TestVersionAndPositionAreFromBeforeTheRead(t *testing.T) {
 }
 
 func TestCancelledReadStops(t *testing.T) {
-	n, rd := newNode(t, 1, Config{Cores: 1}), readOf(rateBy(leaf.Sum))
+	n, rd := newNode(t, 1, Config{Cores: sched.New(1)}), readOf(rateBy(leaf.Sum))
 	ctx, cancel := context.WithCancel(t.Context())
 	var shardsRead atomic.Int32
 	n.summary = func(context.Context, *partial.Table, *store.Shard, *shardapi.Attest) (scan.Cost, error) {
@@ -231,9 +252,9 @@ func TestCancelledReadStops(t *testing.T) {
 }
 
 func TestQueryPastItsMemoryLimitFailsAlone(t *testing.T) {
-	n := newNode(t, 100, Config{Memory: 400 << 10, Cores: 2})
+	n := newNode(t, 100, Config{Memory: 400 << 10, Cores: sched.New(2)})
 	small := readOf(rateBy(leaf.Sum))
-	answers := n.ask(t, shardapi.FirstTime, readOf(rateBy(leaf.None)), small)
+	answers := n.ask(t, sched.Fresh, readOf(rateBy(leaf.None)), small)
 	require.Equal(t, fault.KindLimit, fault.KindOf(answers[0].Err))
 	n.requireAnswer(t, small, answers[1], allShards()...)
 
@@ -241,26 +262,69 @@ func TestQueryPastItsMemoryLimitFailsAlone(t *testing.T) {
 	require.Equal(t, fault.KindLimit, fault.KindOf(err))
 }
 
-func TestFullNodeRefusesExactReadsButNotSummariesOrDisplacedOnes(t *testing.T) {
+func TestAFullNodeTakesLargeExactReadsOneAtATime(t *testing.T) {
 	n, rd := newNode(t, 5, Config{Memory: 1 << 20}), readOf(rateBy(leaf.Sum))
 	others := []*allowance{{memory: n.memory}, {memory: n.memory}}
 	for _, a := range others {
 		require.NoError(t, a.grow(1<<19))
+		defer a.release()
 	}
-	require.Equal(t, fault.KindRefused, fault.KindOf(n.ask(t, shardapi.FirstTime, rd)[0].Err))
+	place := n.memory.place.Begin(sched.Fresh)
+	require.NoError(t, place.Wait(t.Context()))
+	answered := make(chan shardapi.Answer, 1)
+	go func() { answered <- n.ask(t, sched.Fresh, rd)[0] }()
+	require.Eventually(t, func() bool { return n.memory.place.PressureOf(sched.Fresh).Stretch > 0 }, time.Minute, time.Millisecond)
 
-	summary := rd
+	summary, small := rd, rd
 	summary.Summary, n.summary = 1, func(ctx context.Context, t *partial.Table, sh *store.Shard, _ *shardapi.Attest) (scan.Cost, error) {
 		return scan.Into(ctx, t, sh, rd.Leaf, rd.Grid)
 	}
-	n.requireAnswer(t, rd, n.ask(t, shardapi.Repeat, summary)[0], allShards()...)
+	n.requireAnswer(t, rd, n.ask(t, sched.Fresh, summary)[0], allShards()...)
+	small.Grid = leaf.Instant(hour)
+	n.requireAnswer(t, small, n.ask(t, sched.Fresh, small)[0], allShards()...)
+	probe, err := n.Read(t.Context(), &shardapi.Request{})
+	require.NoError(t, err)
+	require.NotZero(t, probe.Pressure[sched.Fresh], "gateways hear of the queue")
+	require.Empty(t, answered)
 
-	n.end = func(cluster.ShardID) bool { // the first attempt has failed by now
-		go others[0].shrink(0)
-		return true
+	place.End()
+	n.requireAnswer(t, rd, <-answered, allShards()...)
+}
+
+func TestRepliesThatAreNotFetchedHoldUpOnlyLargeOnes(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		m := newMemory(1 << 20)
+		first, sent := context.WithCancel(t.Context())
+		require.NoError(t, m.holdReply(first, 1<<19))
+		require.NoError(t, m.holdReply(t.Context(), 1<<10))
+		began := time.Now()
+		time.AfterFunc(time.Second, sent)
+		require.NoError(t, m.holdReply(t.Context(), 1<<16))
+		require.Equal(t, time.Second, time.Since(began))
+	})
+}
+
+func TestAQueryThatFitsWithOneCoreFitsWithMany(t *testing.T) {
+	one, rd := newNode(t, 300, Config{Cores: sched.New(1), Memory: 1 << 10}), readOf(rateBy(leaf.Sum))
+	for one.ask(t, sched.Fresh, rd)[0].Err != nil {
+		one.memory.limit += one.memory.limit / 8
 	}
-	n.requireAnswer(t, rd, n.ask(t, shardapi.Displaced, rd)[0], allShards()...)
-	others[1].shrink(0)
+	many := newNode(t, 300, Config{Cores: sched.New(8), Memory: one.memory.limit})
+	many.requireAnswer(t, rd, many.ask(t, sched.Fresh, rd)[0], allShards()...)
+}
+
+func TestASeriesLookupStopsAtItsLimit(t *testing.T) {
+	n := newNode(t, 2000, Config{Cores: sched.New(1)})
+	req := shardapi.LookupRequest{Matchers: [][]*labels.Matcher{matching("pod", "0-.*"), matching("service", ".+")}, End: hour, Shards: allShards()}
+	for limit, want := range map[int]int{0: 6000, 100: 100, 2500: 2500} {
+		req.Limit = limit
+		q := n.newQuery(t.Context())
+		resp, err := q.lookup(&req)
+		require.NoError(t, err)
+		require.Len(t, resp.Series, want)
+		require.Less(t, q.held.used.Load(), int64(100*want+256<<10), "it has held little more than it lists")
+		q.held.release()
+	}
 }
 
 func TestSamplesAreReturnedBitForBit(t *testing.T) {

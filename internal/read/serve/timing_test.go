@@ -10,6 +10,7 @@ import (
 
 	"harborline.example/tidemark/internal/read/leaf"
 	"harborline.example/tidemark/internal/read/shardapi"
+	"harborline.example/tidemark/internal/sched"
 )
 
 func smallRead() shardapi.Read {
@@ -20,11 +21,11 @@ func smallRead() shardapi.Read {
 
 func BenchmarkRead(b *testing.B) {
 	for _, cores := range []int{1, 8} {
-		n := newNode(b, 10_000, Config{Cores: cores})
+		n := newNode(b, 10_000, Config{Cores: sched.New(cores)})
 		for name, rd := range map[string]shardapi.Read{"small": smallRead(), "large": readOf(rateBy(leaf.Sum))} {
 			b.Run(fmt.Sprintf("%s/cores=%d", name, cores), func(b *testing.B) {
 				for b.Loop() {
-					n.ask(b, shardapi.FirstTime, rd)
+					n.ask(b, sched.Fresh, rd)
 				}
 			})
 		}
@@ -47,7 +48,7 @@ func BenchmarkSmallAmongLarge(b *testing.B) {
 	for b.Loop() {
 		due := time.Now().Add(2 * time.Millisecond)
 		time.Sleep(time.Until(due))
-		n.ask(b, shardapi.FirstTime, small)
+		n.ask(b, sched.Fresh, small)
 		waits = append(waits, time.Since(due))
 	}
 	cancel()

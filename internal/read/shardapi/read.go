@@ -2,6 +2,7 @@ package shardapi
 
 import (
 	"encoding/binary"
+	"math"
 	"time"
 
 	"harborline.example/tidemark/internal/cluster"
@@ -9,12 +10,13 @@ import (
 	"harborline.example/tidemark/internal/plan"
 	"harborline.example/tidemark/internal/read/leaf"
 	"harborline.example/tidemark/internal/read/partial"
+	"harborline.example/tidemark/internal/sched"
 	"harborline.example/tidemark/internal/wire"
 )
 
 // Request carries all the leaves that a gateway wants from one node.
 type Request struct {
-	Class Class
+	Class sched.Class
 	Reads []Read
 }
 
@@ -40,11 +42,13 @@ type Response struct {
 	Answers     []Answer // in the request's order
 	// Took is the node's time for the request, of which it queued for a core for Waited. Both are in whole microseconds.
 	Took, Waited time.Duration
+	Worked       time.Duration                 // on all its cores together
+	Pressure     [sched.Queries]sched.Pressure // of the node, in whole milliseconds and stretches
 }
 
 // Answer answers one Read.
 type Answer struct {
-	// Err is why this read failed as a whole: it was shed, passed a limit or met an
+	// Err is why this read failed as a whole: it passed a limit or met an
 	// error in evaluation. It keeps its fault kind. If set, the other fields are empty.
 	Err    error
 	Shards []Attest // in the read's order
@@ -80,13 +84,17 @@ func (r *Request) Decode(b []byte) error { return r.DecodeWith(b, leaf.Decode) }
 // need not compile the same matchers for every request.
 func (r *Request) DecodeWith(b []byte, leafOf func(key []byte) (*leaf.Leaf, error)) error {
 	d := newDecoder(b)
-	*r = Request{Class: enum(d, Displaced), Reads: list(d, func() Read { return d.read(leafOf) })}
+	*r = Request{Class: enum(d, sched.Queries-1), Reads: list(d, func() Read { return d.read(leafOf) })}
 	return d.finish("read request")
 }
 
 // Append encodes the response onto b.
 func (r *Response) Append(b []byte) []byte {
-	b = binary.AppendUvarint(append(b, version), r.PlanVersion)
+	b = append(b, version)
+	for _, p := range r.Pressure {
+		b = binary.AppendVarint(binary.AppendVarint(b, p.Backlog.Milliseconds()), int64(math.Ceil(p.Stretch)))
+	}
+	b = binary.AppendUvarint(binary.AppendVarint(b, r.Worked.Microseconds()), r.PlanVersion)
 	b = binary.AppendUvarint(b, uint64(len(r.Answers)))
 	for i := range r.Answers {
 		a := &r.Answers[i]
@@ -104,9 +112,21 @@ func (r *Response) Append(b []byte) []byte {
 // Decode replaces r with the response in b.
 func (r *Response) Decode(b []byte) error {
 	d := newDecoder(b)
-	*r = Response{PlanVersion: d.Uvarint(), Answers: list(d, d.answer)}
+	*r = Response{Pressure: d.pressure(), Worked: time.Duration(d.Varint()) * time.Microsecond, PlanVersion: d.Uvarint(), Answers: list(d, d.answer)}
 	r.Took, r.Waited = time.Duration(d.Varint())*time.Microsecond, time.Duration(d.Varint())*time.Microsecond
 	return d.finish("read response")
+}
+
+// PressureIn returns the Pressure of an encoded Response, and none if that is malformed.
+func PressureIn(response []byte) [sched.Queries]sched.Pressure {
+	return newDecoder(response).pressure()
+}
+
+func (d decoder) pressure() (of [sched.Queries]sched.Pressure) {
+	for i := range of {
+		of[i] = sched.Pressure{Backlog: time.Duration(d.Varint()) * time.Millisecond, Stretch: float64(int32(d.Varint()))}
+	}
+	return of
 }
 
 func (d decoder) read(leafOf func([]byte) (*leaf.Leaf, error)) Read {

@@ -8,12 +8,13 @@ import (
 	"github.com/prometheus/prometheus/prompb"
 
 	"harborline.example/tidemark/internal/cluster"
+	"harborline.example/tidemark/internal/sched"
 	"harborline.example/tidemark/internal/wire"
 )
 
 // SamplesRequest asks for the raw samples in [Start, End] of the series that match.
 type SamplesRequest struct {
-	Class      Class
+	Class      sched.Class
 	Matchers   []*labels.Matcher
 	Start, End int64
 	Shards     []cluster.ShardID
@@ -48,7 +49,7 @@ func (r *SamplesRequest) Append(b []byte) []byte {
 func (r *SamplesRequest) Decode(b []byte) error {
 	d := newDecoder(b)
 	*r = SamplesRequest{
-		Class:    enum(d, Displaced),
+		Class:    enum(d, sched.Queries-1),
 		Matchers: d.Matchers(),
 		Start:    d.Varint(),
 		End:      d.Varint(),

@@ -30,22 +30,6 @@ var (
 // version is the first byte of every message.
 const version = 2
 
-// Class says what an overloaded node may do with a read on the exact path.
-type Class uint8
-
-const (
-	// FirstTime is a query that has not missed lately, such as one typed during an incident.
-	FirstTime Class = iota
-	// Repeat is a query that keeps missing. It is shed first, because a summary is on its way.
-	Repeat
-	// Displaced is a query that a plan change sent to the exact path. It waits and is never shed.
-	Displaced
-)
-
-func (c Class) String() string {
-	return [...]string{"first_time", "repeat", "displaced"}[c]
-}
-
 // Status says whether a shard is in a reply's data, or why not.
 type Status uint8
 

@@ -14,6 +14,7 @@ import (
 	"harborline.example/tidemark/internal/cluster"
 	"harborline.example/tidemark/internal/fault"
 	"harborline.example/tidemark/internal/read/leaf"
+	"harborline.example/tidemark/internal/sched"
 )
 
 type message interface {
@@ -36,7 +37,7 @@ func examples() []message {
 	}
 	h := &histogram.FloatHistogram{Count: 2, Sum: 3, PositiveSpans: []histogram.Span{{Length: 1}}, PositiveBuckets: []float64{2}}
 	return []message{
-		&Request{Class: Repeat, Reads: []Read{{
+		&Request{Class: sched.Fresh, Reads: []Read{{
 			Leaf: leaf.New(leaf.Leaf{Matchers: ms, Series: "_", Reach: 300_000, Op: leaf.Sum}),
 			Grid: leaf.Grid{Start: 60, Step: 15, N: 2}, Cover: leaf.Grid{Step: 15, N: 6},
 			Summary: 4, Shards: []Ask{{ID: 7, Since: pos}},
@@ -45,7 +46,7 @@ func examples() []message {
 			{Shards: attests, Table: []byte{1, 2}, Series: 3, Samples: 4},
 			{Err: fault.Refused("busy")},
 		}},
-		&SamplesRequest{Class: Displaced, Matchers: ms, Start: -1, End: 5, Shards: []cluster.ShardID{1, 900}},
+		&SamplesRequest{Class: sched.Rule, Matchers: ms, Start: -1, End: 5, Shards: []cluster.ShardID{1, 900}},
 		&SamplesResponse{PlanVersion: 2, Shards: attests, Series: []Series{
 			{Labels: lset, T: []int64{1, 5}, V: []float64{1, math.Float64frombits(value.StaleNaN)}},
 			{Labels: lset, T: []int64{1, 5}, V: []float64{1, 0}, H: []*histogram.FloatHistogram{nil, h}},

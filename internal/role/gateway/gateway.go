@@ -41,13 +41,13 @@ func Run(ctx context.Context, cfg Config) error {
 	if err != nil {
 		return err
 	}
-	writer := route.New(route.Config{Source: agent, Pool: p.Pool, Brake: p.Brake, Memory: cfg.Memory / 8, Logger: p.Logger, Registerer: p.Registry})
+	writer := route.New(route.Config{Source: agent, Pool: p.Pool, Memory: cfg.Memory / 8, Logger: p.Logger, Registerer: p.Registry})
 	p.Defer(writer.Close)
 
 	table := demand.New(demand.Config{Plan: agent.Plan})
 	version, revision := process.Build()
 	reader := engine.New(engine.Config{
-		Source: agent, Pool: p.Pool, Demand: table, Brake: p.Brake, Memory: cfg.Memory / 2, NoCache: cfg.NoCache, Logger: p.Logger, Registerer: p.Registry,
+		Source: agent, Pool: p.Pool, Demand: table, Memory: cfg.Memory / 2, NoCache: cfg.NoCache, Logger: p.Logger, Registerer: p.Registry,
 		Exchange: exchange.Config{Self: p.Self.ID, Build: version + " " + revision},
 	})
 	reader.Register(p.Server)

@@ -16,7 +16,6 @@ import (
 	"harborline.example/tidemark/internal/plan/telemetry"
 	"harborline.example/tidemark/internal/read/serve"
 	"harborline.example/tidemark/internal/role/process"
-	"harborline.example/tidemark/internal/spare"
 	"harborline.example/tidemark/internal/store"
 	"harborline.example/tidemark/internal/write/host"
 )
@@ -58,17 +57,16 @@ func Run(ctx context.Context, cfg Config) error {
 	}
 
 	budget := telemetry.Budget{Bytes: cfg.Memory / 4, Upkeep: time.Duration(runtime.GOMAXPROCS(0)) * time.Minute / 4}
-	cores := spare.New(runtime.GOMAXPROCS(0))
 	keeper := summary.New(summary.Config{
 		Self: p.Self.ID, Control: agent, Shards: shards, Budget: budget.Bytes, BackfillLimit: cfg.BackfillLimit,
-		Spare: cores, Brake: p.Brake, Logger: p.Logger, Registerer: p.Registry,
+		Logger: p.Logger, Registerer: p.Registry,
 	})
 	p.Defer(func() error { keeper.Close(); return nil })
 	serve.New(serve.Config{
-		Shards: shards, Plans: agent, Summaries: keeper, Memory: cfg.Memory / 4, Spare: cores, Brake: p.Brake,
+		Shards: shards, Plans: agent, Summaries: keeper, Memory: cfg.Memory / 4,
 		Logger: p.Logger, Registerer: p.Registry,
 	}).Register(p.Server)
-	agent.SetHooks(member.Hooks{Loads: shards.Loads, Warm: keeper.Warm, Telemetry: reporter(keeper, budget)})
+	agent.SetHooks(member.Hooks{Loads: shards.Loads, Troubles: shards.Troubles, Warm: keeper.Warm, Telemetry: reporter(keeper, budget)})
 
 	ready := readiness(p.Self.ID, agent, shards)
 	go relief.watchStart(ready, keeper.Warm)
@@ -94,7 +92,7 @@ func openShards(p *process.Process, agent *member.Agent, checkpointEvery time.Du
 	}
 	p.Defer(st.Close)
 	h, err := host.Start(host.Config{
-		ID: p.Self.ID, Dir: filepath.Join(p.Dir, "log"), Store: st, Control: agent, Server: p.Server, Pool: p.Pool, Brake: p.Brake,
+		ID: p.Self.ID, Dir: filepath.Join(p.Dir, "log"), Store: st, Control: agent, Server: p.Server, Pool: p.Pool,
 		MaxLogBytes: p.Memory / 8, // what is logged stays in memory until its checkpoint
 		MaxSeries:   p.Memory / bytesPerSeries, CheckpointEvery: checkpointEvery, Logger: p.Logger, Registerer: p.Registry,
 	})

@@ -4,7 +4,6 @@ package process
 
 import (
 	"cmp"
-	"context"
 	"crypto/tls"
 	"errors"
 	"fmt"
@@ -13,7 +12,6 @@ import (
 	"net"
 	"os"
 	"path/filepath"
-	"runtime"
 	"runtime/debug"
 	"slices"
 	"strings"
@@ -27,7 +25,7 @@ import (
 	"harborline.example/tidemark/internal/cluster"
 	"harborline.example/tidemark/internal/cluster/member"
 	"harborline.example/tidemark/internal/rpc"
-	"harborline.example/tidemark/internal/spare"
+	"harborline.example/tidemark/internal/sched"
 	"harborline.example/tidemark/internal/wire"
 )
 
@@ -56,7 +54,6 @@ type Process struct {
 	Server   *rpc.Server
 	Pool     *rpc.Pool
 	Registry *prometheus.Registry
-	Brake    *spare.Brake // puts writes before reads; only nodes and gateways have one
 	Farewell Farewell
 
 	stopping atomic.Bool
@@ -119,16 +116,9 @@ func Open(role cluster.Role, cfg Config) (_ *Process, err error) {
 	p.Registry.MustRegister(collectors.NewGoCollector(), collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}))
 	rpc.RegisterMetrics(p.Registry, p.Server, p.Pool)
 	if role != cluster.Controller {
-		p.startBrake()
+		sched.Process().Register(p.Registry)
 	}
 	return p, nil
-}
-
-func (p *Process) startBrake() {
-	p.Brake = spare.NewBrake(runtime.GOMAXPROCS(0), p.Registry)
-	ctx, stop := context.WithCancel(context.Background())
-	go p.Brake.Watch(ctx)
-	p.Defer(func() error { stop(); return nil })
 }
 
 // reachable puts the host's name in the place of a wildcard.

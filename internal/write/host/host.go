@@ -25,7 +25,6 @@ import (
 	"harborline.example/tidemark/internal/cluster"
 	"harborline.example/tidemark/internal/pulse"
 	"harborline.example/tidemark/internal/rpc"
-	"harborline.example/tidemark/internal/spare"
 	"harborline.example/tidemark/internal/store"
 	"harborline.example/tidemark/internal/write/batch"
 	"harborline.example/tidemark/internal/write/replica"
@@ -51,8 +50,7 @@ type Config struct {
 	Control   Control
 	Server    *rpc.Server
 	Pool      *rpc.Pool
-	Brake     *spare.Brake // is told how long writes take; may be nil
-	MaxSeries int64        // the limit of package quota; 0 for none
+	MaxSeries int64 // the limit of package quota; 0 for none
 
 	// A shard is checkpointed before its oldest logged entry is this old, or at most this far from the end of the log
 	// (see logLimit). The defaults are 5 minutes and 512 MiB. If checkpoints fall so far behind that the log is three times that size,

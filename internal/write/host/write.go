@@ -3,7 +3,6 @@ package host
 import (
 	"context"
 	"fmt"
-	"time"
 
 	"harborline.example/tidemark/internal/fault"
 	"harborline.example/tidemark/internal/write/batch"
@@ -41,7 +40,6 @@ func (h *Host) write(ctx context.Context, req []byte) ([]byte, error) {
 	if len(frame) == 0 {
 		return batch.Reply{}.Append(nil), nil
 	}
-	defer func(began time.Time) { h.cfg.Brake.NoteWrite(time.Since(began)) }(time.Now())
 	c := &call{unresolved: len(frame), done: make(chan struct{})}
 	writes := make([]pending, len(frame))
 	logFull := h.log.Size() > refuseLimit*h.limit.Load()

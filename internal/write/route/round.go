@@ -67,9 +67,7 @@ func (w *Writer) runRound(requests []*Request) {
 	if !wire.Oversized(r.encoded) { // and so are the parcels
 		w.rounds.Put(r)
 	}
-	took := time.Since(start)
-	w.metrics.roundTime.Observe(took.Seconds())
-	w.cfg.Brake.NoteWrite(took)
+	w.metrics.roundTime.Observe(time.Since(start).Seconds())
 }
 
 func (r *round) build(requests []*Request) {

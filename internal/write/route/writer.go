@@ -24,7 +24,6 @@ import (
 	"harborline.example/tidemark/internal/cluster"
 	"harborline.example/tidemark/internal/fault"
 	"harborline.example/tidemark/internal/rpc"
-	"harborline.example/tidemark/internal/spare"
 )
 
 const (
@@ -51,7 +50,6 @@ type Caller interface {
 type Config struct {
 	Source Source
 	Pool   Caller
-	Brake  *spare.Brake // is told how long rounds take; may be nil
 	// Memory bounds the bytes that requests in progress hold; 1 GiB by default. Small ones
 	// may have a quarter more. The table of known series may take twice as much again.
 	Memory int64

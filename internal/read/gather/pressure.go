@@ -1,0 +1,62 @@
+package gather
+
+import (
+	"time"
+
+	"harborline.example/tidemark/internal/cluster"
+	"harborline.example/tidemark/internal/read/shardapi"
+	"harborline.example/tidemark/internal/sched"
+)
+
+// A report is a node's pressure, as its last reply told it.
+type report struct {
+	of [sched.Queries]sched.Pressure
+	at time.Duration
+}
+
+// hear notes the pressure in a reply to shardapi.ReadMethod.
+func (g *Gatherer) hear(p *peer, reply []byte) {
+	of := shardapi.PressureIn(reply)
+	if of == [sched.Queries]sched.Pressure{} {
+		if p.report.Load() != nil {
+			p.report.Store(nil)
+		}
+		return
+	}
+	r := &report{of, g.now()}
+	p.report.Store(r)
+	for _, one := range of {
+		if one.Backlog > sched.Calm {
+			g.pressedUntil.Store(max(g.pressedUntil.Load(), int64(r.at+one.Backlog)))
+		}
+	}
+}
+
+// delay returns how long so much work would be held up. A backlog clears while a node is not asked.
+func (p *peer) delay(class sched.Class, work, now time.Duration) time.Duration {
+	r := p.report.Load()
+	if r == nil {
+		return 0
+	}
+	return max(min(r.of[class].Delay(work), r.of[class].Backlog-(now-r.at)), 0)
+}
+
+// Delay returns how long so much work would be held up on the worst of some shards, each at its best replica. So one sick node
+// delays nothing. It lists the shards only if some node is not calm.
+func (g *Gatherer) Delay(shards func() []cluster.ShardID, class sched.Class, work time.Duration) (worst time.Duration) {
+	now := g.now()
+	if int64(now) >= g.pressedUntil.Load() {
+		return 0
+	}
+	routes := g.currentRoutes()
+	for _, id := range shards() {
+		var best time.Duration
+		for i, node := range routes.shards[id].inSync {
+			if d := routes.peers[node].delay(class, work, now); i == 0 || d < best {
+				best = d
+			}
+		}
+		worst = max(worst, best)
+	}
+	return worst
+}
