@@ -29,8 +29,6 @@ const (
 	recent = 70 * 60_000
 	// startSlice is how long a job starts a feed's summaries before it goes back into the queue.
 	startSlice = 5 * time.Millisecond
-	// busyPause is how long a spare worker stays away once it has found the node busy.
-	busyPause = 20 * time.Millisecond
 )
 
 // job is background work on a feed, or else on a part. Among equally urgent jobs, small summaries
