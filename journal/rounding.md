@@ -16,8 +16,9 @@ The old kernels slid, by merging centred moments. They were more accurate than P
 A window of equal values is settled without arithmetic. The price, in single runs of `BenchmarkKernel` (975 samples, 240 steps, 5 minutes): `deriv`
 went from 67 to 147 µs a series and `stddev_over_time` from 67 to 198, where Prometheus' functions take 344 and 302. It grows with the window.
 
-For the same reason a rate now adds its counter resets in order however many there are, block headers settle it only where the resets
-are whole numbers, and `predict_linear` keeps its `offset` in the leaf and no longer adds it to the horizon.
+For the same reason a rate now adds its counter resets in order however many there are, and `predict_linear` keeps its `offset` in the
+leaf and no longer adds it to the horizon. A window of hours that block headers settle still adds its resets up first. Refusing that for fractions
+made a day's `increase` decode every sample, for a difference that is only one of order.
 
 ## Aggregates
 

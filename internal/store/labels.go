@@ -84,7 +84,7 @@ func (sh *Shard) List(l *Listing, ms []*labels.Matcher, mint, maxt int64) error 
 			})
 			return
 		}
-		sh.eachIndex(ms, func(m *index.Metric, rest []*labels.Matcher) {
+		sh.eachIndex(ms, func(m *metric, rest []*labels.Matcher) {
 			m.Distinct(l.key, rest, live.labels, func(text string, slot uint32) bool {
 				if l.has(text) {
 					return true
@@ -96,7 +96,7 @@ func (sh *Shard) List(l *Listing, ms []*labels.Matcher, mint, maxt int64) error 
 				return ok
 			})
 		})
-	}, func(s Series) { s.lset.Range(l.addLabel) })
+	}, func(r *retiree) { r.lset.Range(l.addLabel) })
 	for i := 0; i < len(files) && err == nil; i++ {
 		err = files[i].wrap(files[i].Pairs(ms, mint, maxt, l.addLabel))
 	}
@@ -110,20 +110,20 @@ func notOnName(m *labels.Matcher) bool { return !onName(m) }
 // nothing of names, and dropped at each sweep, so a shard that gets no such queries pays nothing.
 type nameless struct {
 	build sync.Mutex // readers share the shard's lock, and one of them builds
-	index *index.Metric
+	index *metric
 }
 
 // eachIndex visits indexes that together hold every series that can match, and gives the matchers that are left to test.
 // The caller holds mu.
-func (sh *Shard) eachIndex(ms []*labels.Matcher, visit func(m *index.Metric, rest []*labels.Matcher)) {
+func (sh *Shard) eachIndex(ms []*labels.Matcher, visit func(m *metric, rest []*labels.Matcher)) {
 	l := &sh.live
 	if slices.ContainsFunc(ms, onName) {
-		l.eachMetric(ms, func(m *metric, rest []*labels.Matcher) { visit(&m.Metric, rest) })
+		l.eachMetric(ms, visit)
 		return
 	}
 	sh.nameless.build.Lock()
 	if sh.nameless.index == nil {
-		sh.nameless.index = &index.Metric{Slots: make([]uint32, 0, l.count)}
+		sh.nameless.index = &metric{Metric: index.Metric{Slots: make([]uint32, 0, l.count)}}
 		for _, m := range l.metrics {
 			sh.nameless.index.Slots = append(sh.nameless.index.Slots, m.Slots...)
 		}

@@ -1,11 +1,11 @@
 package store
 
 import (
-	"math"
 	"math/bits"
 	"slices"
 	"strings"
 
+	"github.com/prometheus/common/model"
 	"github.com/prometheus/prometheus/model/labels"
 
 	"harborline.example/tidemark/internal/store/change"
@@ -39,6 +39,7 @@ type identity struct {
 type metric struct {
 	index.Metric // in order of birth
 	name         string
+	typed        bool // a series has had a label for its type or unit
 }
 
 // liveSet holds the live series by slot, key and metric. A new series takes the lowest free slot, so that refs follow
@@ -60,7 +61,7 @@ func (l *liveSet) labels(slot uint32) labels.Labels { return l.identities[slot].
 
 func (l *liveSet) handle(slot uint32) Series {
 	s := &l.series[slot]
-	return Series{ID{s.key, batch.MakeRef(slot, s.gen)}, l.labels(slot)}
+	return ID{s.key, batch.MakeRef(slot, s.gen)}.With(l.labels(slot))
 }
 
 // byRef returns nil unless ref is that of a live series.
@@ -132,7 +133,9 @@ func (l *liveSet) join(slot uint32) {
 		l.writes.AddMetric()
 	}
 	l.series[slot].metric, l.weight = i, l.weight+Weight(l.labels(slot))
-	l.metrics[i].Add(slot)
+	m, lset := l.metrics[i], l.labels(slot)
+	m.typed = m.typed || lset.Has(model.MetricTypeLabel) || lset.Has(model.MetricUnitLabel)
+	m.Add(slot)
 }
 
 func (l *liveSet) rehash() {
@@ -207,6 +210,6 @@ func (l *liveSet) eachMetric(ms []*labels.Matcher, visit func(m *metric, rest []
 
 // overlaps reports whether a series may have a sample in [mint, maxt].
 func (l *liveSet) overlaps(slot uint32, mint, maxt int64) bool {
-	oldest := l.identities[slot].oldest
-	return oldest <= maxt && oldest != math.MaxInt64 && l.series[slot].newest >= mint
+	newest := l.series[slot].newest
+	return newest >= mint && newest != noSamples && (newest <= maxt || l.identities[slot].oldest <= maxt)
 }

@@ -44,6 +44,7 @@ func (sh *Shard) Prefetch(ss []Series) {
 // Load replaces dst with the samples of s in [mint, maxt] that are not below the floor. Stale markers are included, and
 // a stale histogram comes as the float marker. dst.Newest is what Newest would have given at that instant.
 func (sh *Shard) Load(s Series, mint, maxt int64, dst *Samples) error {
+	mint, maxt = s.life.clip(mint, maxt)
 	files, mint, err := sh.beginRead(&s.ID, mint, maxt, dst)
 	if err != nil || len(files) == 0 {
 		return sh.wrap(err)
@@ -117,6 +118,7 @@ func loadFiles(files []*file, key segment.Key, mint, maxt int64, dst *Samples) e
 func (sh *Shard) Stats(s Series, mint, maxt int64) (Stats, bool, error) {
 	buf := sh.store.samples.Get().(*Samples)
 	defer sh.store.samples.Put(buf)
+	mint, maxt = s.life.clip(mint, maxt)
 	files, mint, err := sh.beginRead(&s.ID, mint, maxt, buf)
 	recent, ok := buf.Stats()
 	if err != nil || !ok {

@@ -55,7 +55,7 @@ func appendHandle(dst []byte, s Series) []byte {
 
 func readHandle(r *wire.Reader) Series {
 	lset := r.Labels()
-	return Series{ID{segment.KeyOf(lset), batch.Ref(r.Uvarint())}, lset}
+	return ID{segment.KeyOf(lset), batch.Ref(r.Uvarint())}.With(lset)
 }
 
 func decodeState(data []byte) (state, error) {

@@ -31,7 +31,14 @@ const (
 type Series struct {
 	ID
 	lset labels.Labels
+
+	// These are zero except after Selection.ForOneRead.
+	class uint32
+	life  coarseRange
 }
+
+// Class is 0, or else equal only for series of one Selection that agree on the labels given to ForOneRead.
+func (s *Series) Class() uint32 { return s.class }
 
 // ID is a handle without its labels. It has no pointers, so it costs the collector nothing and keeps nothing alive.
 type ID struct {
@@ -40,7 +47,7 @@ type ID struct {
 }
 
 // With makes a handle for which Shard.Labels gives lset. Reading samples needs no labels.
-func (id ID) With(lset labels.Labels) Series { return Series{id, lset} }
+func (id ID) With(lset labels.Labels) Series { return Series{ID: id, lset: lset} }
 
 // Same reports whether two handles are of one series, in whichever of its lives.
 func (id ID) Same(o ID) bool { return id.key == o.key }

@@ -194,16 +194,11 @@ func (e extrapolation) fromStats(s *store.Stats, start, end int64) (float64, boo
 		return partial.Absent(), true
 	}
 	change := s.Last - s.First
-	if e.counter && s.Resets != 0 {
-		if !whole(s.Resets) || !whole(change) { // the order of adding them would show
-			return 0, false
-		}
+	if e.counter {
 		change += s.Resets
 	}
 	return change * e.factor(change, s.First, s.FirstT-start, s.LastT-s.FirstT, end-s.LastT, int64(s.Count-1)), true
 }
-
-func whole(x float64) bool { return x == math.Trunc(x) && math.Abs(x) < 1<<52 }
 
 func instantRate(f *frame) bool {
 	f.prepare()

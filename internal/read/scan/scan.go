@@ -5,6 +5,8 @@ package scan
 
 import (
 	"context"
+	"math"
+	"slices"
 
 	"github.com/prometheus/prometheus/model/labels"
 
@@ -14,30 +16,45 @@ import (
 	"harborline.example/tidemark/internal/store"
 )
 
-// prefetchFrom is the range in milliseconds from which series come in the files' order, and not in that of memory.
-const prefetchFrom = 10 * 60_000
+// batchLen is how many series Into takes at a time.
+const batchLen = 512
 
 // Cost is what a scan read. Series counts those that had a sample in range.
 type Cost struct{ Series, Samples int64 }
 
 // Into adds to t the result of l on g over one shard. It stops soon after ctx ends.
-func Into(ctx context.Context, t *partial.Table, sh *store.Shard, l *leaf.Leaf, g leaf.Grid) (Cost, error) {
-	series, err := Select(nil, sh, l, g)
-	if err != nil {
-		return Cost{}, err
+func Into(ctx context.Context, t *partial.Table, sh *store.Shard, l *leaf.Leaf, g leaf.Grid) (total Cost, err error) {
+	var series []store.Series
+	for sel := Selection(sh, l, g); ; {
+		if series, err = sel.Next(series[:0], batchLen); err != nil || len(series) == 0 {
+			return total, err
+		}
+		cost, err := Series(ctx, t, sh, series, l, g)
+		if total = (Cost{total.Series + cost.Series, total.Samples + cost.Samples}); err != nil {
+			return total, err
+		}
 	}
-	return Series(ctx, t, sh, series, l, g)
 }
 
-// Select appends the series that l may read on g.
-func Select(dst []store.Series, sh *store.Shard, l *leaf.Leaf, g leaf.Grid) ([]store.Series, error) {
+// Selection returns the series that l may read on g. They may lack the labels that l does not need.
+func Selection(sh *store.Shard, l *leaf.Leaf, g leaf.Grid) *store.Selection {
+	mint, maxt := g.Start-l.Reach+1, g.End()
 	if g.N == 0 {
-		return dst, nil
+		mint, maxt = 1, 0
 	}
-	return sh.Select(dst, l.Matchers, g.Start-l.Reach+1, g.End())
+	var names []string
+	if !l.Op.PerSeries() && !l.Without && (l.Op == leaf.Distinct || !partial.NeedsSeries(l)) {
+		names = append(append([]string{}, l.Grouping...), l.Of...)
+	}
+	return sh.Selection(l.Matchers, mint, maxt).ForOneRead(names)
 }
 
-// Series is Into for some of the selected series, so that a caller can take a large scan in turns.
+// Select appends all of Selection.
+func Select(dst []store.Series, sh *store.Shard, l *leaf.Leaf, g leaf.Grid) ([]store.Series, error) {
+	return Selection(sh, l, g).Next(dst, math.MaxInt)
+}
+
+// Series is Into for some series of one Selection, so that a caller can take a large scan in turns.
 func Series(ctx context.Context, t *partial.Table, sh *store.Shard, series []store.Series, l *leaf.Leaf, g leaf.Grid) (cost Cost, err error) {
 	program, err := kernel.Compile(l)
 	if err != nil || len(series) == 0 {
@@ -46,39 +63,48 @@ func Series(ctx context.Context, t *partial.Table, sh *store.Shard, series []sto
 	var groups grouper
 	runner := program.Runner()
 	defer runner.Release()
-	needsLabels := l.Op.PerSeries() || l.Without || len(l.Grouping) > 0 || partial.NeedsSeries(l)
-	for i, s := range series {
+	for some := range slices.Chunk(series, max(stepsBetweenChecks/g.N, 1)) {
 		if err := ctx.Err(); err != nil {
 			return cost, err
 		}
-		if i%store.PrefetchLen == 0 && g.End()-g.Start > prefetchFrom {
-			sh.Prefetch(series[i:min(i+store.PrefetchLen, len(series))])
-		}
-		steps, err := runner.Eval(sh, s, g)
+		err := runner.EvalEach(sh, some, g, func(i int, steps *partial.Steps) {
+			cost.Series += min(runner.SamplesRead, 1)
+			cost.Samples += runner.SamplesRead
+			groups.add(t, l, &some[i], sh.Labels(some[i]), steps)
+		})
 		if err != nil {
 			return cost, err
 		}
-		cost.Series += min(runner.SamplesRead, 1)
-		cost.Samples += runner.SamplesRead
-		if l.DropName {
-			t.NoteKind(partial.KindOf(sh.Labels(s)))
-		}
-		if steps.Empty() {
-			continue
-		}
-		var stored labels.Labels
-		if needsLabels {
-			stored = sh.Labels(s)
-		}
-		t.Add(groups.find(t, l, stored), stored, steps)
 	}
 	return cost, nil
 }
+
+// stepsBetweenChecks is how many values a scan computes before it looks whether it is still wanted.
+const stepsBetweenChecks = 1 << 16
 
 // grouper finds the groups of series.
 type grouper struct {
 	builder labels.ScratchBuilder
 	group   labels.Labels // in builder's memory
+	recent  [256]struct {
+		class uint32
+		group int32
+	}
+}
+
+func (g *grouper) add(t *partial.Table, l *leaf.Leaf, s *store.Series, stored labels.Labels, steps *partial.Steps) {
+	class := s.Class()
+	known := &g.recent[class*0x9e3779b1>>24]
+	if class == 0 || known.class != class {
+		if l.DropName {
+			t.NoteKind(partial.KindOf(stored))
+		}
+		if steps.Empty() {
+			return
+		}
+		known.class, known.group = class, int32(g.find(t, l, stored))
+	}
+	t.Add(int(known.group), stored, steps)
 }
 
 // find is t.Group(l.GroupLabels(stored)), but allocates labels only for a new group.

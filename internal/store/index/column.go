@@ -18,6 +18,7 @@ type column struct {
 	texts  []byte    // the values, end to end; only appended to
 	values []posting // by code
 	rows   []row     // parallel to Slots
+	idle   int       // removals since a query last used it
 }
 
 // posting lists the rows with one value, as a chain from the last to the first.
@@ -79,14 +80,38 @@ func (c *column) extend(slots []uint32, labelsOf func(uint32) labels.Labels) {
 	}
 	var scratch []byte
 	for i := have; i < len(slots); i++ {
-		code := c.intern(c.key.of(labelsOf(slots[i]), &scratch))
-		p := &c.values[code]
-		c.rows = append(c.rows, row{code, p.last})
-		p.last, p.count = int32(i), p.count+1
+		c.add(c.intern(c.key.of(labelsOf(slots[i]), &scratch)))
 	}
 	if have == 0 { // most columns never grow again
 		c.texts, c.values = slices.Clone(c.texts), slices.Clone(c.values)
 	}
+}
+
+func (c *column) add(code int32) {
+	p := &c.values[code]
+	c.rows = append(c.rows, row{code, p.last})
+	p.last, p.count = int32(len(c.rows)-1), p.count+1
+}
+
+// thin drops the rows whose new number is negative. It returns false for a column that is no longer worth keeping,
+// because no query uses it or a third of its values are gone.
+func (c *column) thin(moved []int32) bool {
+	if c.idle++; c.idle > 1 {
+		return false
+	}
+	for code := range c.values {
+		c.values[code].last, c.values[code].count = -1, 0
+	}
+	old, used := c.rows, 0
+	c.rows = old[:0]
+	for i, r := range old {
+		if moved[i] >= 0 {
+			if c.add(r.code); c.values[r.code].count == 1 {
+				used++
+			}
+		}
+	}
+	return 3*used >= 2*len(c.values) && 2*len(c.rows) >= cap(c.rows)
 }
 
 func (c *column) intern(text string) (code int32) {

@@ -26,6 +26,7 @@ type Metric struct {
 
 	mu      sync.Mutex
 	columns []*column
+	order   []int32 // the first so many rows, as Arranged gives them
 }
 
 // Add adds a series.
@@ -33,9 +34,21 @@ func (m *Metric) Add(slot uint32) { m.Slots = append(m.Slots, slot) }
 
 // Remove drops the series for which gone is true.
 func (m *Metric) Remove(gone func(slot uint32) bool) {
-	if kept := slices.DeleteFunc(m.Slots, gone); len(kept) < len(m.Slots) {
-		m.Slots, m.columns = slices.Clone(kept), nil
+	if !slices.ContainsFunc(m.Slots, gone) {
+		return
 	}
+	moved, kept := make([]int32, len(m.Slots)), m.Slots[:0] // the new row of each, or -1
+	for row, slot := range m.Slots {
+		if moved[row] = -1; !gone(slot) {
+			moved[row], kept = int32(len(kept)), append(kept, slot)
+		}
+	}
+	m.Slots = slices.Clone(kept)
+	m.columns = slices.DeleteFunc(m.columns, func(c *column) bool { return !c.thin(moved) })
+	for i, row := range m.order {
+		m.order[i] = moved[row]
+	}
+	m.order = slices.Clone(slices.DeleteFunc(m.order, func(row int32) bool { return row < 0 }))
 }
 
 // column returns the up-to-date column of a label.
@@ -51,6 +64,7 @@ func (m *Metric) column(key Key, labelsOf func(uint32) labels.Labels) *column {
 	}
 	c := m.columns[i]
 	c.extend(m.Slots, labelsOf)
+	c.idle = 0
 	return c
 }
 
@@ -180,7 +194,7 @@ func narrowest(terms []term, rows int) (best *term) {
 		consider(&terms[i])
 	}
 	for i := range terms {
-		if t := &terms[i]; !t.resolved && len(t.values) <= rows {
+		if t := &terms[i]; !t.resolved && (best == nil || len(t.values) <= rows) {
 			t.test()
 			consider(t)
 		}

@@ -4,8 +4,6 @@ import (
 	"cmp"
 	"encoding/binary"
 	"maps"
-	"math"
-	"runtime/debug"
 	"slices"
 	"strings"
 	"unsafe"
@@ -81,8 +79,9 @@ func appendPage(dst []byte, rows []Entry) []byte {
 	return dst
 }
 
-// page is a decoded page. Its strings point into the mapping, and must be copied before they leave the package.
-type page struct {
+// Page is a decoded page of a catalog. It points into the mapping, so it may be read only while it is being visited.
+type Page struct {
+	builder    labels.ScratchBuilder
 	keys       []byte
 	mint, maxt block.Column
 	columns    []column
@@ -93,13 +92,13 @@ type page struct {
 type column struct {
 	name          string
 	codes, packed []byte
-	values        []string // by code, once page.values has unpacked them
+	values        []string // by code, once Page.values has unpacked them
 }
 
 func borrow(p []byte) string { return unsafe.String(unsafe.SliceData(p), len(p)) }
 
 // read decodes a page and selects the rows that overlap [mint, maxt].
-func (p *page) read(body []byte, mint, maxt int64) error {
+func (p *Page) read(body []byte, mint, maxt int64) error {
 	in := block.NewInput(body)
 	n := int(in.Byte())
 	p.keys, p.columns, p.rows, p.texts = in.Take(n*keySize), p.columns[:0], p.rows[:0], p.texts[:0]
@@ -116,7 +115,7 @@ func (p *page) read(body []byte, mint, maxt int64) error {
 	return in.Err()
 }
 
-func (p *page) values(c *column) []string {
+func (p *Page) values(c *column) []string {
 	if c.values == nil {
 		start := len(p.texts)
 		p.texts = append(p.texts, "")
@@ -128,7 +127,7 @@ func (p *page) values(c *column) []string {
 	return c.values
 }
 
-func (p *page) value(c *column, row byte) string {
+func (p *Page) value(c *column, row byte) string {
 	if values := p.values(c); int(c.codes[row]) < len(values) {
 		return values[c.codes[row]]
 	}
@@ -136,7 +135,7 @@ func (p *page) value(c *column, row byte) string {
 }
 
 // filter keeps the selected rows that m matches, testing each distinct value once.
-func (p *page) filter(m *labels.Matcher) {
+func (p *Page) filter(m *labels.Matcher) {
 	i := slices.IndexFunc(p.columns, func(c column) bool { return c.name == m.Name })
 	if i < 0 {
 		if !m.Matches("") {
@@ -176,80 +175,4 @@ func MetricOf(ms []*labels.Matcher) (string, bool) {
 		}
 	}
 	return "", false
-}
-
-// scan visits each page that has a row which matches and overlaps [mint, maxt].
-func (s *Segment) scan(ms []*labels.Matcher, mint, maxt int64, visit func(*page)) (err error) {
-	if !s.Retired.Overlaps(mint, maxt) {
-		return nil
-	}
-	defer s.guard(debug.SetPanicOnFault(true), &err)
-	from, to := 0, s.pages.len()
-	if name, ok := MetricOf(ms); ok {
-		from = s.pages.search(pageKey(MetricHash(name), mint, 0))
-		to = s.pages.search(pageKey(MetricHash(name), math.MaxInt64, -1))
-	}
-	if err := s.pages.verify(min(from, to)-1, max(from, to)); err != nil || from >= to {
-		return err
-	}
-	p := new(page)
-	for i := from; i < to; i++ {
-		in := block.NewInput(s.data[min(s.pages.offset(i), len(s.data)):])
-		checksum, body := in.Uint32(), in.Bytes()
-		if wire.Checksum(body)^s.pages.key(i).seed() != checksum {
-			return block.ErrCorrupt
-		}
-		if !mayMatch(body, ms) {
-			continue
-		}
-		if err := p.read(body, mint, maxt); err != nil {
-			return err
-		}
-		for j := 0; j < len(ms) && len(p.rows) > 0; j++ {
-			p.filter(ms[j])
-		}
-		if len(p.rows) > 0 {
-			visit(p)
-		}
-	}
-	return nil
-}
-
-// Select visits the retired series that match and whose lives overlap [mint, maxt].
-func (s *Segment) Select(ms []*labels.Matcher, mint, maxt int64, visit func(Entry)) error {
-	var b labels.ScratchBuilder
-	return s.scan(ms, mint, maxt, func(p *page) {
-		for _, row := range p.rows {
-			b.Reset()
-			for i := range p.columns {
-				if c := &p.columns[i]; c.codes[row] != 0 {
-					b.Add(c.name, p.value(c, row))
-				}
-			}
-			visit(Entry{readKey(p.keys[int(row)*keySize:]), Range{p.mint[row], p.maxt[row]}, detach(b.Labels())})
-		}
-	})
-}
-
-// detach copies labels out of the mapping, unless building them has done that already.
-func detach(lset labels.Labels) labels.Labels {
-	if labels.ImplementationName == "stringlabels" {
-		return lset
-	}
-	return wire.NewReader(wire.AppendLabels(nil, lset)).Labels()
-}
-
-// Pairs visits the labels of the series that Select would, with few repeats. visit must copy what it keeps.
-func (s *Segment) Pairs(ms []*labels.Matcher, mint, maxt int64, visit func(labels.Label)) error {
-	return s.scan(ms, mint, maxt, func(p *page) {
-		for i := range p.columns {
-			c, seen := &p.columns[i], [pageRows + 1]bool{0: true}
-			for _, row := range p.rows {
-				if !seen[c.codes[row]] {
-					seen[c.codes[row]] = true
-					visit(labels.Label{Name: c.name, Value: p.value(c, row)})
-				}
-			}
-		}
-	})
 }

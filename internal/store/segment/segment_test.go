@@ -67,7 +67,7 @@ func FuzzSegment(f *testing.F) {
 func FuzzPage(f *testing.F) {
 	f.Add(appendPage(nil, entries(5)))
 	f.Fuzz(func(t *testing.T, body []byte) {
-		var p page
+		var p Page
 		if p.read(body, math.MinInt64, math.MaxInt64) != nil {
 			return
 		}

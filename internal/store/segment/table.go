@@ -19,9 +19,6 @@ import (
 // sender can aim at another's series.
 type Key struct{ Hi, Lo uint64 }
 
-// SourceBits are those of Key.Hi that follow from the job and instance labels.
-const SourceBits = 0xffff_0000
-
 // NameLabel holds a series' metric name.
 const NameLabel = "__name__"
 
@@ -39,6 +36,9 @@ func MetricHash(name string) uint32 { return uint32(xxh3.HashString(name)) }
 
 // Metric is a hash of the series' metric name.
 func (k Key) Metric() uint32 { return uint32(k.Hi >> 32) }
+
+// Source is a hash of the series' metric name, job and instance. Keys sort by it first.
+func (k Key) Source() uint64 { return k.Hi >> 16 }
 
 // seed is mixed into the checksum of what k points to, so that a damaged offset cannot lead to another series' data.
 func (k Key) seed() uint32 { return uint32(k.Hi>>32 ^ k.Hi ^ k.Lo>>32 ^ k.Lo) }

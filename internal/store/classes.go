@@ -1,0 +1,99 @@
+package store
+
+import (
+	"math"
+
+	"github.com/prometheus/common/model"
+	"github.com/prometheus/prometheus/model/labels"
+
+	"harborline.example/tidemark/internal/store/index"
+	"harborline.example/tidemark/internal/store/segment"
+)
+
+const (
+	// fewSeries are quicker to tell apart by their labels than a column is to build.
+	fewSeries = 64
+	// maxClassBytes bounds the classes of retired series that a selection remembers. Those it forgets get new numbers.
+	maxClassBytes = 4 << 20
+)
+
+func metadataLabels() []string {
+	return []string{model.MetricNameLabel, model.MetricTypeLabel, model.MetricUnitLabel}
+}
+
+// classes numbers the series of a selection by the labels that its reader needs. That saves building the labels of each
+// retired series, and saves the reader looking at those of any but the first of a class.
+type classes struct {
+	names []string
+	last  uint32 // the highest number that is taken
+	known map[string]class
+	bytes int
+	text  []byte
+
+	onPage *[512]pageClass // open addressing by codes
+	page   uint32          // marks those in onPage that are of this page
+}
+
+type class struct {
+	number uint32
+	lset   labels.Labels
+}
+
+type pageClass struct {
+	class
+	codes uint64
+	page  uint32
+}
+
+// classesOf returns classes for some live series of m, and the number of the first.
+func (sel *Selection) classesOf(m *metric, series int) (index.Classes, uint32) {
+	names := sel.names
+	if names == nil || series <= fewSeries {
+		return index.Classes{}, 0
+	}
+	if m.typed || m == sel.sh.nameless.index {
+		names = sel.classes.names
+	}
+	first := sel.classes.last + 1
+	c := m.Classes(names, sel.sh.live.labels, math.MaxInt32-first)
+	sel.classes.last += c.Len
+	return c, first
+}
+
+// beginPage drops the labels of p that are not needed, and reports whether of can be called.
+func (c *classes) beginPage(p *segment.Page) bool {
+	if c.onPage == nil {
+		c.onPage = new([512]pageClass)
+	}
+	if c.known == nil || c.bytes > maxClassBytes {
+		c.known, c.bytes = map[string]class{}, 0
+	}
+	c.page++
+	return p.Keep(c.names) <= 8 && c.last < math.MaxUint32-uint32(len(c.onPage))
+}
+
+// of returns the number and the labels of a row's class.
+func (c *classes) of(p *segment.Page, row byte) (uint32, labels.Labels) {
+	codes := p.Codes(row)
+	for i := codes * 0x9e3779b97f4a7c15 >> 55; ; i++ {
+		at := &c.onPage[i%uint64(len(c.onPage))]
+		if at.page != c.page {
+			*at = pageClass{c.find(p, row), codes, c.page}
+		}
+		if at.codes == codes {
+			return at.number, at.lset
+		}
+	}
+}
+
+func (c *classes) find(p *segment.Page, row byte) class {
+	const overhead = 64
+	c.text = p.AppendLabels(c.text[:0], row)
+	found, ok := c.known[string(c.text)]
+	if !ok {
+		c.last++
+		found = class{c.last, p.Labels(row)}
+		c.known[string(c.text)], c.bytes = found, c.bytes+2*len(c.text)+overhead
+	}
+	return found
+}

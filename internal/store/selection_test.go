@@ -1,0 +1,94 @@
+package store_test
+
+import (
+	"math"
+	"math/rand/v2"
+	"strconv"
+	"testing"
+
+	"github.com/prometheus/prometheus/model/labels"
+	"github.com/stretchr/testify/require"
+
+	"harborline.example/tidemark/internal/store"
+	"harborline.example/tidemark/internal/store/storetest"
+	"harborline.example/tidemark/internal/write/batch"
+)
+
+func podLabels(id int) labels.Labels {
+	return labels.FromStrings("__name__", "m", "code", strconv.Itoa(id%3), "job", strconv.Itoa(id%7), "pod", strconv.Itoa(id))
+}
+
+// Series come back, retire and move between files while the selection is under way.
+func TestSelectionGivesEachSeriesOnceWithAllItsSamples(t *testing.T) {
+	for seed := range uint64(8) {
+		sh, r := storetest.New(t), rand.New(rand.NewPCG(seed, 0))
+		written, now := map[int]int{}, int64(0)
+		round := func() {
+			now += 3600_000
+			sh.Write(func(b *batch.Builder) {
+				for _, id := range r.Perm(900)[:100] {
+					b.Float(b.Define(podLabels(id)), now, float64(id))
+					written[id]++
+				}
+			})
+			if sh.Sweep(math.MinInt64); r.IntN(2) == 0 {
+				sh.Flush()
+			}
+			if r.IntN(8) == 0 {
+				require.NoError(t, sh.Compact())
+			}
+		}
+		for range 20 {
+			round()
+		}
+		want, end := map[int]int{}, now
+		for id, n := range written {
+			want[id] = n
+		}
+		got, classes := map[int]int{}, map[uint32]string{}
+		var samples store.Samples
+		for sel := sh.Selection(nil, 0, end).ForOneRead([]string{"job"}); ; round() {
+			series, err := sel.Next(nil, 1+r.IntN(200))
+			if require.NoError(t, err); len(series) == 0 {
+				break
+			}
+			for _, s := range series {
+				require.NoError(t, sh.Load(s, 0, end, &samples))
+				id, job := int(samples.V[0]), sh.Labels(s).Get("job")
+				require.NotContains(t, got, id, "seed %d", seed)
+				require.Equal(t, strconv.Itoa(id%7), job)
+				if before, seen := classes[s.Class()]; seen && s.Class() != 0 {
+					require.Equal(t, before, job)
+				}
+				got[id], classes[s.Class()] = len(samples.T), job
+			}
+		}
+		require.Equal(t, want, got, "seed %d", seed)
+		require.Greater(t, len(classes), 7)
+	}
+}
+
+func TestSelectionsMemoryDoesNotGrowWithRetiredSeries(t *testing.T) {
+	const rounds, born = 60, 500
+	sh := storetest.New(t)
+	for round := range rounds {
+		sh.Write(func(b *batch.Builder) {
+			for id := max(round-2, 0) * born; id < (round+1)*born; id++ {
+				b.Float(b.Define(podLabels(id)), int64(round)*3600_000, 1)
+			}
+		})
+		if sh.Sweep(math.MinInt64); round%4 == 3 {
+			sh.Flush()
+		}
+	}
+	sel, total := sh.Selection(nil, 0, math.MaxInt64), 0
+	for {
+		series, err := sel.Next(nil, 100)
+		if require.NoError(t, err); len(series) == 0 {
+			break
+		}
+		total += len(series)
+		require.Less(t, sel.Bytes(), sh.Usage().Series*120)
+	}
+	require.Equal(t, rounds*born, total)
+}
