@@ -206,6 +206,9 @@ func (sh *Shard) define(lset labels.Labels) batch.Ref {
 		if slot = sh.live.add(r.series, r.identity); sh.nameless.index != nil {
 			sh.nameless.index.Add(slot)
 		}
+		if r.returned {
+			sh.earlier.note(key, r.newest)
+		}
 	}
 	s := &sh.live.series[slot]
 	s.idle = 0
@@ -254,7 +257,7 @@ func (sh *Shard) sweep(floor int64) {
 
 func (sh *Shard) retire(r *retiree) {
 	sh.retiredBirth, sh.retiredUntil = max(sh.retiredBirth, r.birth), max(sh.retiredUntil, r.newest)
-	if r.newest == noSamples {
+	if delete(sh.earlier, r.key); r.newest == noSamples {
 		return
 	}
 	metric := r.key.Metric()

@@ -47,6 +47,7 @@ type Shard struct {
 
 	described int64 // bytes of families, or 0 if they must be counted again
 	nameless  nameless
+	earlier   earlierLives
 
 	returned []uint32 // the slots that the entry being applied is the first to write since they came back
 }

@@ -1,0 +1,36 @@
+package store
+
+import "harborline.example/tidemark/internal/store/segment"
+
+// Life describes a live series.
+type Life struct {
+	Series Series // with its labels
+	First  int64  // the time of its oldest sample in any life, or math.MaxInt64
+	// Returned says that it has come back from retirement since the shard was opened. Its earlier lives then ended with a
+	// sample at Before.
+	Returned bool
+	Before   int64
+}
+
+// Life returns false if the life that id names has ended.
+func (sh *Shard) Life(id ID) (l Life, ok bool) {
+	sh.mu.RLock()
+	defer sh.mu.RUnlock()
+	if sh.live.byHandle(&id) == nil {
+		return l, false
+	}
+	slot := id.ref.Slot()
+	l.Series, l.First = sh.live.handle(slot), sh.live.identities[slot].oldest
+	l.Before, l.Returned = sh.earlier[id.key]
+	return l, true
+}
+
+// earlierLives holds Life.Before.
+type earlierLives map[segment.Key]int64
+
+func (e *earlierLives) note(key segment.Key, newest int64) {
+	if *e == nil {
+		*e = earlierLives{}
+	}
+	(*e)[key] = newest
+}
