@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"math"
 	"net/http"
+	"strings"
 	"testing"
 	"time"
 
@@ -49,4 +50,14 @@ func TestANoisySenderAtTheSeriesLimitHarmsNoOneElse(t *testing.T) {
 	require.Empty(t, send("api", 0, 20_000, math.Float64frombits(value.StaleNaN)))
 	require.Empty(t, send("api", 20_000, 40_000, 1), "a rollout loses nothing")
 	require.EqualValues(t, 20_000, count("api_total"))
+
+	rig.Until(t, "status names the metric", func() bool {
+		out := c.Run("status")
+		return out.Code != 0 && strings.Contains(out.Out+out.Err, `metric "noisy_total" from job "noisy"`)
+	})
+	refused := 0.0
+	for _, n := range c.Nodes {
+		refused += c.At(n.HTTP).Metric("tidemark_series_refused_total")
+	}
+	require.Greater(t, refused, float64(limit))
 }

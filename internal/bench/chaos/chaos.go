@@ -213,10 +213,10 @@ func (c *conductor) endure(ctx context.Context, f fault) error {
 	if err != nil {
 		return err
 	}
-	s := &scene{fleet: c.fleet, rng: rand.New(rand.NewPCG(c.rng.Uint64(), 3))}
+	s := &scene{fleet: c.fleet, holdFor: c.cfg.Hold, rng: rand.New(rand.NewPCG(c.rng.Uint64(), 3))}
 	candidates := slices.DeleteFunc(c.all(f.role), c.spared)
-	if f.role == leader {
-		candidates = slices.DeleteFunc(c.all(controller), func(m *member) bool { return before.Leader != "" && m.id != before.Leader })
+	if f.role == leader || f.role == follower {
+		candidates = slices.DeleteFunc(c.all(controller), func(m *member) bool { return before.Leader != "" && (m.id == before.Leader) != (f.role == leader) })
 	}
 	s.victim = candidates[s.rng.IntN(len(candidates))]
 	e := &Episode{Fault: f.name, Victims: []string{s.victim.id}, Began: time.Now(), harm: f.harm, stopsPlanner: f.role == leader || f.harm != timeOnly}
@@ -238,7 +238,9 @@ func (c *conductor) endure(ctx context.Context, f fault) error {
 	if e.Ready = time.Now(); err == nil {
 		err = await(ctx, c.whole)
 	}
-	e.Whole = time.Now()
+	if e.Whole = time.Now(); err == nil && s.whenWhole != nil {
+		err = s.whenWhole(ctx)
+	}
 	stopMetering()
 	meter.Wait()
 

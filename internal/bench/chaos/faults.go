@@ -93,10 +93,13 @@ type scene struct {
 	rng     *rand.Rand
 	victim  *member
 	episode *Episode
+	holdFor time.Duration
+	// whenWhole, if inject sets it, runs once the cluster has recovered.
+	whenWhole func(context.Context) error
 }
 
 func (s *scene) hold(ctx context.Context) error {
-	client.SleepUntil(ctx, time.Now().Add(s.cfg.Hold))
+	client.SleepUntil(ctx, time.Now().Add(s.holdFor))
 	return ctx.Err()
 }
 

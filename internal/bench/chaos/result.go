@@ -50,6 +50,7 @@ type Episode struct {
 	harm         harm
 	stopsPlanner bool
 	absent       []absence
+	unrouted     absence // when a load balancer would have sent a gateway nothing
 }
 
 type absence struct {
@@ -61,6 +62,9 @@ func (e *Episode) span() span { return span{e.Began, e.Whole} }
 
 // excuses reports whether the fault allows a query to a gateway to fail.
 func (e *Episode) excuses(query span, id string) bool {
+	if a := e.unrouted; a.member != "" && (id == a.member || id == "") && a.overlaps(span{query.from, query.from}) {
+		return true
+	}
 	if e.harm != oneGateway {
 		return e.harm != timeOnly
 	}
@@ -128,6 +132,16 @@ func (r *Result) Verdict() error {
 
 // missed lists the targets that an episode of one killed or paused node did not meet.
 func (r *Result) missed(e *Episode) (missed []string) {
+	switch e.Fault {
+	case "absent-node", "absent-and-restart", "crash-loop", "stutter-node":
+		if e.Whole.Sub(e.Ended) > time.Minute {
+			missed = append(missed, "whole")
+		}
+		if e.LongestWrite > 5*time.Second {
+			missed = append(missed, "writes")
+		}
+		return missed
+	}
 	if !slices.Contains([]string{"kill-node", "restart-node", "pause-node"}, e.Fault) {
 		return nil
 	}

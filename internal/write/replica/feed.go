@@ -78,6 +78,7 @@ func (n *Node) onAck(l *link, index uint64) {
 		return
 	}
 	f.acked, f.heard = index, true
+	l.comeback.behind = l.comeback.behind && index < f.target
 	if s.lead == nil {
 		return
 	}
@@ -115,5 +116,5 @@ func (n *Node) gauge(p *peer) {
 // worthAwaiting reports whether writes should begin to wait for a learner: it keeps up, or they cannot do without it,
 // or it has had its time and is simply slow.
 func (n *Node) worthAwaiting(l *link) bool {
-	return !l.peer.pressed || !n.spared(l.shard, "") || n.awake-l.feed.began >= replayFor
+	return !n.spared(l.shard, "") || n.settled(l.peer) && (!l.peer.pressed || n.awake-l.feed.began >= replayFor)
 }

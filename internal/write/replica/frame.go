@@ -9,7 +9,7 @@ import (
 	"harborline.example/tidemark/internal/wire"
 )
 
-const frameVersion = 1
+const frameVersion = 2
 
 // Frame is everything that one node has to say to another at one moment. An empty one is a heartbeat and renews leases.
 type Frame struct {
@@ -24,10 +24,10 @@ type Frame struct {
 	Want        uint64 // the stream that the sender expects in return
 	Drained     uint64 // bytes of that stream's entries that the sender has dealt with
 
-	// Echo is the latest Sent that the sender has seen from the receiver. It grants a lease, from that moment on the
-	// receiver's clock, on the shards for which the sender vouches.
-	Sent, Echo time.Duration
-	Unfit      bool // the sender is stopping, or its disk has stalled
+	// Echo is the latest Sent that the sender has seen from the receiver. Grant is that or an earlier one. It grants a
+	// lease, from that moment on the receiver's clock, on the shards for which the sender vouches.
+	Sent, Echo, Grant time.Duration
+	Unfit             bool // the sender is stopping, or its disk has stalled
 
 	Messages []Message
 }
@@ -77,7 +77,7 @@ func (f *Frame) Append(b []byte) []byte {
 	for _, s := range [...]string{f.Cluster, string(f.From), string(f.To)} {
 		b = wire.AppendString(b, s)
 	}
-	for _, u := range [...]uint64{f.Boot, f.ToBoot, f.Stream, f.Seq, f.Want, f.Drained, uint64(f.Sent), uint64(f.Echo)} {
+	for _, u := range [...]uint64{f.Boot, f.ToBoot, f.Stream, f.Seq, f.Want, f.Drained, uint64(f.Sent), uint64(f.Echo), uint64(f.Echo - f.Grant)} {
 		b = binary.AppendUvarint(b, u)
 	}
 	b = wire.AppendBool(wire.AppendBool(b, f.First), f.Unfit)
@@ -107,9 +107,9 @@ func (f *Frame) Decode(b []byte) error {
 	*f = Frame{
 		Cluster: r.String(), From: cluster.ID(r.String()), To: cluster.ID(r.String()),
 		Boot: r.Uvarint(), ToBoot: r.Uvarint(), Stream: r.Uvarint(), Seq: r.Uvarint(), Want: r.Uvarint(), Drained: r.Uvarint(),
-		Sent: time.Duration(r.Uvarint()), Echo: time.Duration(r.Uvarint()), First: r.Bool(), Unfit: r.Bool(),
-		Messages: f.Messages[:0],
+		Sent: time.Duration(r.Uvarint()), Echo: time.Duration(r.Uvarint()), Messages: f.Messages[:0],
 	}
+	f.Grant, f.First, f.Unfit = f.Echo-time.Duration(r.Uvarint()), r.Bool(), r.Bool()
 	for n := r.Count(); n > 0 && r.Err() == nil; n-- {
 		f.Messages = append(f.Messages, readMessage(r))
 	}

@@ -21,10 +21,13 @@ type peer struct {
 
 	urgent   bool // send a frame even if there are no messages
 	lastSent time.Duration
+	presence presence
 	echo     time.Duration // its latest Sent, on its clock
+	grant    time.Duration // the latest on which we have granted a lease
 	granted  time.Duration // when that arrived; no lease that we gave it outlives this by LeaseTerm
 	echoed   time.Duration // our latest Sent that it has echoed
 	heardAt  time.Duration // Node.awake when echoed last moved, which takes a path in both directions
+	onTrial  bool          // it has lately heard us without granting a lease
 	lease    lease         // that it gave us
 }
 
@@ -75,7 +78,10 @@ func (n *Node) alive(p *peer) bool { return n.awake-p.heardAt < suspectAfter }
 // beatFor returns the time between heartbeats to a peer. Each to one that has gone is a dial, and when it returns it
 // speaks first.
 func (n *Node) beatFor(p *peer) time.Duration {
-	if n.now-max(p.granted, n.started) >= goneAfter && n.m != nil && !n.m.Live(p.id) {
+	if p.onTrial && n.now-p.presence.lastAt < suspectAfter {
+		return TickEvery
+	}
+	if n.now-max(p.presence.lastAt, n.started) >= goneAfter && n.m != nil && !n.m.Live(p.id) {
 		return goneBeatEvery
 	}
 	return beatEvery
@@ -100,7 +106,7 @@ func (n *Node) Flush() {
 		n.env.Send(&Frame{
 			Cluster: n.m.Cluster, From: n.id, To: p.id, Boot: n.boot, ToBoot: p.boot,
 			Stream: p.out.stream, Seq: p.out.seq, First: p.out.first, Want: p.in.want, Drained: p.in.drained,
-			Sent: p.lastSent, Echo: p.echo, Unfit: n.unfit(), Messages: p.out.messages,
+			Sent: p.lastSent, Echo: p.echo, Grant: p.grant, Unfit: n.unfit(), Messages: p.out.messages,
 		})
 		clear(p.out.messages)
 		p.urgent, p.out.first, p.out.messages = false, false, p.out.messages[:0]
@@ -125,7 +131,7 @@ func (n *Node) Receive(f *Frame) {
 	if f.Want == p.out.stream {
 		p.out.drained = f.Drained
 	}
-	advanced := f.Echo > p.echoed && f.Echo <= n.now
+	advanced := f.Echo > p.echoed && f.Echo <= n.now && n.now >= p.presence.heardAt
 	if f.Unfit != p.unfit || advanced && !n.alive(p) {
 		for _, l := range p.links {
 			n.touch(l.shard)
@@ -138,18 +144,22 @@ func (n *Node) Receive(f *Frame) {
 		n.dispatch(p, &f.Messages[i])
 	}
 	n.reviewDirty()
-	p.lease.renew(p.echoed) // only now that the permits reflect what the frame revoked
+	if p.onTrial = f.Grant != f.Echo; f.Grant <= n.now {
+		p.lease.renew(f.Grant) // only now that the permits reflect what the frame revoked
+	}
 }
 
 // greet handles what a frame means even when it is out of order.
 func (n *Node) greet(p *peer, f *Frame) {
+	n.note(&p.presence, f.Boot != p.boot)
 	if f.Boot != p.boot {
-		p.boot, p.echo, p.out.stream, p.out.messages = f.Boot, 0, 0, nil
+		p.boot, p.echo, p.grant, p.out.stream, p.out.messages = f.Boot, 0, 0, 0, nil
 		n.reopen(p)
 		n.forget(p)
 	}
-	if f.Sent > p.echo {
-		p.echo, p.granted = f.Sent, n.now
+	if p.echo = max(p.echo, f.Sent); f.Sent > p.grant && n.now >= p.presence.grantAt {
+		p.urgent = p.urgent || n.now-p.granted > lapseAfter // its lease is running out
+		p.grant, p.granted = f.Sent, n.now
 	}
 	if f.ToBoot != n.boot {
 		p.urgent = true

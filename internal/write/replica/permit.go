@@ -13,7 +13,7 @@ const leaseHeld = LeaseTerm * 95 / 100
 type lease struct{ until atomic.Int64 }
 
 func (l *lease) renew(asked time.Duration) {
-	if asked > 0 {
+	if asked > 0 && int64(asked+leaseHeld) > l.until.Load() {
 		l.until.Store(int64(asked + leaseHeld))
 	}
 }

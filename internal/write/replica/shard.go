@@ -17,6 +17,7 @@ type shard struct {
 	member    bool          // of view.InSync
 	involved  bool          // a member, or wanted
 	adoptedAt time.Duration // Node.awake
+	ledSince  time.Duration // the same, for the first of the epochs in a row that we lead
 	fence     time.Duration // Node.now at which our grants to view.Dropped have lapsed
 
 	log     History
@@ -56,6 +57,7 @@ type link struct {
 	near           bool // both ends are members, wanted or dropped, and so tell each other their states
 	told, heard    state
 	tokenSince     time.Duration
+	comeback       comeback
 
 	feed     feed
 	listed   bool // in Node.behind
@@ -153,6 +155,9 @@ func (n *Node) enter(s *shard, v cluster.View) {
 			s.fence = n.now + LeaseTerm // the grants that we gave as a member
 		}
 	}
+	if s.lead == nil {
+		s.ledSince = n.awake
+	}
 	s.view, s.member = v, v.Has(n.id)
 	s.adoptedAt, s.troubleSince = n.awake, n.awake
 	s.trusted = v.Token(n.id) == s.token
@@ -182,6 +187,7 @@ func (n *Node) distrust(s *shard) {
 func (n *Node) onState(l *link, st state) {
 	if st.token != l.heard.token {
 		l.tokenSince = n.awake
+		n.noteToken(&l.comeback, st.token)
 	}
 	// The first state of a stream, or of our epoch, comes before any request in it, so it ends nothing that is current.
 	if st.token != l.heard.token || st.epoch != l.heard.epoch {

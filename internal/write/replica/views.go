@@ -210,14 +210,16 @@ func (n *Node) burden(s *shard, l *link) bool {
 
 // failing reports whether a peer holds writes up.
 func (n *Node) failing(s *shard, l *link) bool {
-	restarted := l.current() && !l.verified() && n.awake-max(s.adoptedAt, l.tokenSince) >= catchUpGrace && !n.anyQuiet(s)
-	return n.unresponsive(l) || n.excused(l) || restarted
+	restarted := l.current() && !l.verified() && n.awake-max(s.adoptedAt, l.tokenSince) >= catchUpGrace
+	return n.unresponsive(l) || n.excused(l) || (restarted || n.overdue(l) || n.looping(l.peer)) && !n.anyQuiet(s, l)
 }
 
-// anyQuiet reports whether a member has missed its heartbeats without being dead yet. To drop a live member then might
+// anyQuiet reports whether another member has missed its heartbeats without being dead yet. To drop a live member then might
 // leave us the only copy, and after a restart one copy cannot prove itself.
-func (n *Node) anyQuiet(s *shard) bool {
-	return slices.ContainsFunc(s.links, func(l *link) bool { return l.member && n.alive(l.peer) && n.awake-l.peer.heardAt > 2*beatEvery })
+func (n *Node) anyQuiet(s *shard, but *link) bool {
+	return slices.ContainsFunc(s.links, func(l *link) bool {
+		return l != but && l.member && n.alive(l.peer) && n.awake-l.peer.heardAt > 2*beatEvery
+	})
 }
 
 // handOver passes a quiet shard to the preferred primary or, if we are not wanted at all, to the best that is ready.
@@ -227,7 +229,7 @@ func (n *Node) handOver(s *shard) (change, bool) {
 	}
 	wanted := slices.Contains(s.wanted, n.id)
 	for _, id := range s.wanted {
-		if l := s.linkTo(id); l != nil && l.member && l.says(Trusted) && n.offers(l) {
+		if l := s.linkTo(id); l != nil && l.member && l.says(Trusted) && n.offers(l) && n.settled(l.peer) {
 			return change{primary: id}, true
 		}
 		if wanted {

@@ -1,0 +1,69 @@
+package sim
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"harborline.example/tidemark/internal/write/batch"
+)
+
+// longestWait offers a write every 100 ms for a while, and returns the longest time without an acknowledgement, and the
+// time spent in waits of over a second.
+func (s scene) longestWait(d time.Duration) (longest, total time.Duration) {
+	var tries []*client
+	for last, end := s.now, s.now+d; s.now < end; s.run(100 * ms) {
+		wait := s.now - last
+		for _, c := range tries {
+			if c.status == batch.Committed {
+				last, tries = s.now, nil
+			}
+		}
+		if longest = max(longest, wait); last == s.now && wait > time.Second {
+			total += wait
+		}
+		tries = append(tries, s.offer(0))
+	}
+	return longest, total
+}
+
+// repeat runs one cycle after another for a while.
+func (s scene) repeat(d, period time.Duration, cycle func()) {
+	for at := time.Duration(0); at < d; at += period {
+		s.after(at, cycle)
+	}
+}
+
+func eachVictim(t *testing.T, name string, script func(s scene, victim *node)) {
+	for i, role := range []string{"primary", "backup"} {
+		t.Run(role+" "+name, func(t *testing.T) { play(t, func(s scene) { script(s, s.nodes[i]) }) })
+	}
+}
+
+func TestACrashLoopHoldsWritesBriefly(t *testing.T) {
+	for _, life := range []time.Duration{20 * ms, 150 * ms, 600 * ms, 3 * time.Second} {
+		for _, replay := range []time.Duration{0, 200 * ms} {
+			eachVictim(t, fmt.Sprint("lives ", life, " and takes ", replay, " an entry"), func(s scene, victim *node) {
+				victim.kill(false)
+				victim.perEntry = replay
+				s.repeat(time.Minute, 2*time.Second+life, func() {
+					s.after(2*time.Second, victim.start)
+					s.after(2*time.Second+life, func() { victim.kill(false) })
+				})
+				longest, total := s.longestWait(70 * time.Second)
+				victim.perEntry = 0
+				s.must(longest < 5*time.Second && total < 12*time.Second, fmt.Sprint("writes waited ", longest, " at most, and ", total, " in all"))
+			})
+		}
+	}
+}
+
+func TestAStutteringNodeHoldsWritesOnce(t *testing.T) {
+	for _, slice := range []time.Duration{5 * ms, 50 * ms} {
+		eachVictim(t, fmt.Sprint("runs ", slice), func(s scene, victim *node) {
+			s.repeat(time.Minute, 2*time.Second, func() { victim.pausedUntil = s.now + 2*time.Second - slice })
+			longest, total := s.longestWait(time.Minute)
+			s.must(total < 4*time.Second, fmt.Sprint("writes waited ", longest, " at most, and ", total, " in all"))
+		})
+	}
+}
