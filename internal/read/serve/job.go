@@ -24,8 +24,8 @@ type work func(src *source, series []store.Series) error
 type selection interface {
 	// Next appends about so many series, and none at the end.
 	Next(dst []store.Series, most int) ([]store.Series, error)
-	Left() int  // about how many are still to come
-	Bytes() int // that it holds
+	Left() int    // about how many are still to come
+	Bytes() int64 // that it holds
 }
 
 // job is one read over some shards. It starts on the caller's goroutine, and after a turn takes helpers for the cores that are free.
@@ -57,7 +57,7 @@ type cursor struct {
 
 	mu    sync.Mutex
 	sel   selection
-	bytes int // charged
+	bytes int64 // charged
 }
 
 // run does the job and returns the first error. No worker outlives it.
@@ -150,7 +150,7 @@ func (j *job) next(c *cursor, dst []store.Series, batch int) ([]store.Series, er
 		bytes = 0
 	}
 	if err == nil {
-		err, c.bytes = j.query.held.grow(int64(bytes-c.bytes)), bytes
+		err, c.bytes = j.query.held.grow(bytes-c.bytes), bytes
 	}
 	j.mu.Lock()
 	defer j.mu.Unlock()
@@ -202,23 +202,3 @@ func (j *job) fail(src *source, err error) {
 		j.err = err
 	}
 }
-
-// listed is a selection of the series that a function lists all at once.
-type listed struct {
-	list   func() ([]store.Series, error)
-	series []store.Series
-	bytes  int
-}
-
-func (l *listed) Next(dst []store.Series, most int) (_ []store.Series, err error) {
-	if l.list != nil {
-		l.series, err = l.list()
-		l.list, l.bytes = nil, 0
-	}
-	n := min(most, len(l.series))
-	dst, l.series = append(dst, l.series[:n]...), l.series[n:]
-	return dst, err
-}
-
-func (l *listed) Left() int  { return len(l.series) }
-func (l *listed) Bytes() int { return l.bytes }

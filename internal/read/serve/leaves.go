@@ -137,9 +137,7 @@ func (q *query) exact(rd *shardapi.Read, sources []source) ([]*builder, error) {
 		return nil, err
 	}
 	newJob := func() *job {
-		return &job{selectFrom: func(src *source) selection {
-			return &listed{list: func() ([]store.Series, error) { return scan.Select(nil, src.Shard, l, g) }}
-		}}
+		return &job{selectFrom: func(src *source) selection { return scan.Selection(src.Shard, l, g) }}
 	}
 	return q.build(newJob, func() *partial.Table { return partial.New(l, g).Join(rd.Join) }, sources,
 		func(t *partial.Table, src *source, series []store.Series) (scan.Cost, error) {

@@ -125,7 +125,7 @@ type anyOf struct {
 func (a *anyOf) Next(dst []store.Series, most int) (_ []store.Series, err error) {
 	for had := len(dst); len(dst) == had && err == nil && a.at < len(a.selectors); {
 		if a.selection == nil {
-			a.selection = selectSeries(a.src, a.selectors[a.at], a.req.Start, a.req.End)
+			a.selection = a.src.Selection(a.selectors[a.at], a.req.Start, a.req.End)
 		}
 		if dst, err = a.selection.Next(dst, most); len(dst) == had && err == nil {
 			if a.at++; a.at < len(a.selectors) {

@@ -3,8 +3,6 @@ package serve
 import (
 	"time"
 
-	"github.com/prometheus/prometheus/model/labels"
-
 	"harborline.example/tidemark/internal/fault"
 	"harborline.example/tidemark/internal/read/shardapi"
 	"harborline.example/tidemark/internal/store"
@@ -22,7 +20,7 @@ func (q *query) samples(req *shardapi.SamplesRequest) (_ *shardapi.SamplesRespon
 	defer q.worker.End()
 	resp := &shardapi.SamplesResponse{PlanVersion: q.plan.Version}
 	resp.Series, resp.Shards, err = collect(q, asksOf(req.Shards), func() *job {
-		return &job{selectFrom: func(src *source) selection { return selectSeries(src, req.Matchers, req.Start, req.End) }}
+		return &job{selectFrom: func(src *source) selection { return src.Selection(req.Matchers, req.Start, req.End) }}
 	}, func(dst []shardapi.Series, src *source, series []store.Series) ([]shardapi.Series, error) {
 		return q.load(dst, src, series, req)
 	})
@@ -35,10 +33,6 @@ func (q *query) samples(req *shardapi.SamplesRequest) (_ *shardapi.SamplesRespon
 	}
 	q.metrics.samples.observe(time.Since(began), samples)
 	return resp, nil
-}
-
-func selectSeries(src *source, ms []*labels.Matcher, mint, maxt int64) selection {
-	return &listed{list: func() ([]store.Series, error) { return src.Select(nil, ms, mint, maxt) }}
 }
 
 func (q *query) load(dst []shardapi.Series, src *source, series []store.Series, req *shardapi.SamplesRequest) ([]shardapi.Series, error) {
