@@ -36,6 +36,8 @@ func (f scenarioFlags) run(ctx context.Context, cfg storm.Config) error {
 type stormCommand struct {
 	Scenario scenarioFlags `embed:""`
 
+	Kind        string        `enum:"pods,wide,site" default:"pods" help:"Panels of one pod each, fleet-wide queries that never repeat, or a second site's whole traffic."`
+	After       time.Duration `help:"Time measured from 15 s after the storm."`
 	Rate        int           `default:"10000" help:"Queries a second in the storm."`
 	Texts       int           `default:"5000" help:"Distinct query texts in the storm."`
 	NeverRepeat bool          `help:"Make every query of the storm a new shape."`
@@ -43,7 +45,7 @@ type stormCommand struct {
 }
 
 func (c *stormCommand) Run(ctx context.Context) error {
-	return c.Scenario.run(ctx, storm.Config{PerSecond: c.Rate, Texts: c.Texts, NeverRepeat: c.NeverRepeat, Calm: c.Calm})
+	return c.Scenario.run(ctx, storm.Config{Kind: c.Kind, After: c.After, PerSecond: c.Rate, Texts: c.Texts, NeverRepeat: c.NeverRepeat, Calm: c.Calm})
 }
 
 type adaptCommand struct {

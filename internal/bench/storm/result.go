@@ -12,16 +12,23 @@ type Result struct {
 	Config Config         `json:"config"`
 	Run    *report.Report `json:"run"`
 
-	Flood   report.Latency `json:"flood"`
-	Seconds []Second       `json:"seconds"`
+	Flood report.Latency `json:"flood"`
+	// Answered and Refused are parts of the flood. The rest timed out, or failed for another reason than overload.
+	Answered report.Latency `json:"answered"`
+	Refused  report.Latency `json:"refused"`
+	Seconds  []Second       `json:"seconds"`
 	// To95 is the first second of the storm in which summaries served 95% of its queries, or -1.
 	To95 int `json:"seconds_to_95_percent"`
 	// AfterMinute is the share that summaries served from the 60th second on.
 	AfterMinute float64 `json:"summary_share_after_a_minute"`
 
-	// Before and During are the refreshes of the dashboards that were open before the storm.
+	// Before, During and After are the refreshes of the dashboards that were open before the storm.
 	Before           report.Latency `json:"established_before"`
 	During           report.Latency `json:"established_during"`
+	After            report.Latency `json:"established_after"`
+	RulesBefore      report.Latency `json:"rules_before"`
+	RulesDuring      report.Latency `json:"rules_during"`
+	RulesAfter       report.Latency `json:"rules_after"`
 	ControllerBefore ControllerUse  `json:"controller_before"`
 	ControllerDuring ControllerUse  `json:"controller_during"`
 	Plan             PlanChurn      `json:"plan"`
@@ -104,6 +111,8 @@ func (r *Result) Print(out io.Writer) {
 func (r *Result) printFlood(out io.Writer) {
 	fmt.Fprintf(out, "Storm: %d queries, %d failed or refused; p50 %s ms, p99 %s ms\n",
 		r.Flood.Count, r.Flood.Failed, r.Flood.Percentile(0.5), r.Flood.Percentile(0.99))
+	fmt.Fprintf(out, "Storm answered: %.1f a second, p50 %s ms, p99 %s ms; refused for overload: %d, p99 %s ms\n",
+		float64(r.Answered.Count)/r.Config.Length.Seconds(), r.Answered.Percentile(0.5), r.Answered.Percentile(0.99), r.Refused.Count, r.Refused.Percentile(0.99))
 	if r.To95 < 0 {
 		fmt.Fprintln(out, "Summaries never served 95% of it")
 	} else {
@@ -114,6 +123,11 @@ func (r *Result) printFlood(out io.Writer) {
 	}
 	fmt.Fprintf(out, "Established dashboards: p99 %s ms before, %s ms during, when %d of %d failed\n",
 		r.Before.Percentile(0.99), r.During.Percentile(0.99), r.During.Failed, r.During.Count)
+	fmt.Fprintf(out, "Rules: p99 %s ms before, %s ms during, when %d of %d failed\n",
+		r.RulesBefore.Percentile(0.99), r.RulesDuring.Percentile(0.99), r.RulesDuring.Failed, r.RulesDuring.Count)
+	if r.After.Count > 0 {
+		fmt.Fprintf(out, "From %v after it: p99 %s ms for those dashboards, %s ms for rules\n", recovery, r.After.Percentile(0.99), r.RulesAfter.Percentile(0.99))
+	}
 }
 
 func (u ControllerUse) print(out io.Writer, when string) {

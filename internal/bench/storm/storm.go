@@ -11,6 +11,7 @@ import (
 	"maps"
 	"math/rand/v2"
 	"runtime/debug"
+	"strings"
 	"sync"
 	"time"
 
@@ -24,14 +25,20 @@ import (
 // maxInFlight keeps the flood within the ports and files of one machine. A query beyond it counts as failed.
 const maxInFlight = 8000
 
+// recovery is how long after a storm the cluster should be calm again.
+const recovery = 15 * time.Second
+
 // Config describes a storm.
 type Config struct {
+	// Kind is one of the kinds in flood.go. The default is Pods.
+	Kind string `json:"kind"`
 	// PerSecond is the rate of the flood. It may be 0.
 	PerSecond int `json:"per_second"`
 	// Texts is about how many distinct texts the flood repeats. With NeverRepeat, every query is a new shape.
 	Texts       int  `json:"texts"`
 	NeverRepeat bool `json:"never_repeat"`
-	// Calm is timed before the storm, for comparison. Length is the storm's.
+	// Calm is timed before the storm, for comparison. Length is the storm's. After is timed from recovery after its end.
+	After  time.Duration `json:"after_ns"`
 	Calm   time.Duration `json:"calm_ns"`
 	Length time.Duration `json:"length_ns"`
 	// Quiet is the number of quiet shapes. They begin one by one, in the first third of the storm.
@@ -54,7 +61,7 @@ type storm struct {
 
 // Run conducts a benchmark run with a storm in its timed part.
 func Run(ctx context.Context, base run.Config, cfg Config) (*Result, error) {
-	if cfg.PerSecond < 0 || cfg.Texts < 1 || cfg.Quiet < 0 || cfg.Calm < 0 || cfg.Length < time.Second {
+	if cfg.PerSecond < 0 || cfg.Texts < 1 || cfg.Quiet < 0 || cfg.Calm < 0 || cfg.After < 0 || cfg.Length < time.Second {
 		return nil, errors.New("a storm lasts a second or more, has at least one text, and has no negative setting")
 	}
 	defer debug.SetGCPercent(debug.SetGCPercent(400)) // the time that our own collector takes would count as waits
@@ -62,6 +69,9 @@ func Run(ctx context.Context, base run.Config, cfg Config) (*Result, error) {
 	s := &storm{cfg: cfg, part: base.Part, salt: rand.New(rand.NewPCG(uint64(start.UnixNano()), 0)).IntN(1000), established: map[string]bool{}}
 	s.result = Result{Config: cfg, Seconds: make([]Second, cfg.Length/time.Second+1), Quiet: make([]Adaptation, cfg.Quiet)}
 	base.Duration, base.Beside, base.OnOutcome = cfg.Calm+cfg.Length, s.conduct, s.observe
+	if cfg.After > 0 {
+		base.Duration += recovery + cfg.After
+	}
 	var err error
 	if s.result.Run, err = run.Run(ctx, base); err != nil {
 		return nil, err
@@ -70,23 +80,32 @@ func Run(ctx context.Context, base run.Config, cfg Config) (*Result, error) {
 	return &s.result, nil
 }
 
-// observe sorts the refreshes of established dashboards into before and during.
+// observe sorts rules, and the refreshes of established dashboards, into before, during and after.
 func (s *storm) observe(o run.Outcome) {
-	if o.Query.Dashboard == "" || o.First {
+	rule := o.Class == traffic.Alert
+	if !rule && (o.Query.Dashboard == "" || o.First) {
 		return
 	}
 	s.mu.Lock()
 	defer s.mu.Unlock()
+	r, age := &s.result, o.At.Sub(s.began)
+	before, during, after := &r.Before, &r.During, &r.After
+	if rule {
+		before, during, after = &r.RulesBefore, &r.RulesDuring, &r.RulesAfter
+	}
 	switch {
-	case s.began.IsZero() || o.At.Before(s.began):
-		s.established[o.Query.Dashboard] = true
-		if o.Timed {
-			s.result.Before.Add(o.Wait, o.Answer.Path, o.Err != nil)
+	case s.began.IsZero() || age < 0:
+		if s.established[o.Query.Dashboard] = true; o.Timed {
+			before.Add(o.Wait, o.Answer.Path, o.Err != nil)
 		}
-	case s.established[o.Query.Dashboard]:
-		s.result.During.Add(o.Wait, o.Answer.Path, o.Err != nil)
-		second := &s.result.Seconds[min(int(o.At.Sub(s.began)/time.Second), len(s.result.Seconds)-1)]
-		second.Established = max(second.Established, o.Wait.Milliseconds())
+	case !s.established[o.Query.Dashboard]:
+	case age >= s.cfg.Length+recovery:
+		after.Add(o.Wait, o.Answer.Path, o.Err != nil)
+	case age <= s.cfg.Length:
+		if during.Add(o.Wait, o.Answer.Path, o.Err != nil); !rule {
+			second := &r.Seconds[age/time.Second]
+			second.Established = max(second.Established, o.Wait.Milliseconds())
+		}
 	}
 }
 
@@ -130,38 +149,6 @@ func watchControllers(ctx context.Context, session *run.Session) ControllerUse {
 	return use
 }
 
-// flood sends the storm open loop until ctx ends, and waits for the answers.
-func (s *storm) flood(ctx context.Context, session *run.Session) {
-	if s.cfg.PerSecond == 0 {
-		return
-	}
-	texts := newFleet(session.World, s.cfg, s.salt, s.began)
-	checkEvery := s.cfg.PerSecond*int(s.cfg.Length.Seconds())/100 | 1 // odd, so that every panel gets its turn
-	room := make(chan struct{}, maxInFlight)
-	var sending sync.WaitGroup
-	defer sending.Wait()
-	for i := 0; ; i++ {
-		if !s.part.Owns(i) {
-			continue
-		}
-		at := s.began.Add(time.Duration(i) * time.Second / time.Duration(s.cfg.PerSecond))
-		if at.Sub(s.began) >= s.cfg.Length || !client.SleepUntil(ctx, at) {
-			return
-		}
-		r := traffic.Request{Class: "storm", Form: "templated", Scope: "pod", Query: hourPanel(texts.text(i), at)}
-		r.Query.Dashboard, r.Query.Apart = "storm", true
-		select {
-		case room <- struct{}{}:
-			sending.Go(func() {
-				s.count(session.Send(context.WithoutCancel(ctx), at, r, i%checkEvery == 0))
-				<-room
-			})
-		default:
-			s.count(session.Fail(at, r, errors.New("not sent: too many storm queries are waiting")))
-		}
-	}
-}
-
 func hourPanel(expr string, now time.Time) client.Query {
 	return traffic.Range(expr, now, time.Hour, traffic.Step(time.Hour, 1000))
 }
@@ -171,7 +158,11 @@ func (s *storm) count(o run.Outcome) {
 	defer s.mu.Unlock()
 	s.result.Flood.Add(o.Wait, o.Answer.Path, o.Err != nil)
 	second := &s.result.Seconds[o.At.Sub(s.began)/time.Second]
-	second.Due++
+	if second.Due++; o.Err == nil {
+		s.result.Answered.Add(o.Wait, o.Answer.Path, false)
+	} else if strings.Contains(o.Err.Error(), "overloaded") {
+		s.result.Refused.Add(o.Wait, "", false)
+	}
 	if o.Err != nil {
 		second.Failed++
 	} else if o.Answer.Path == "summary" {
