@@ -158,6 +158,9 @@ func (sh *Shard) writeFiles() error {
 		if i < 0 {
 			return nil
 		}
+		if err := sh.store.mayMap(); err != nil {
+			return err
+		}
 		path, seg, err := sh.store.spool(func(out io.Writer) error {
 			_, err := io.Copy(out, io.NewSectionReader(files[i], 0, files[i].Size()))
 			return err

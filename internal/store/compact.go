@@ -17,9 +17,6 @@ const (
 	// A file is deleted whole, so one that spans more than this share of the retention would hold much expired data.
 	retentionShare = 8
 	minSpan        = 2 * 3600_000
-	// Past maxFiles, old files merge whatever they span. 1,024 shards then stay under the 65,530 mappings that Linux
-	// allows a process.
-	maxFiles = 40
 )
 
 // Compact deletes the files that are below the floor and merges those that are due. The store calls it after each
@@ -35,7 +32,7 @@ func (sh *Shard) Compact() error {
 		files = p.covered(files)
 		if expired := slices.DeleteFunc(slices.Clone(files), func(f *file) bool { return f.newest() >= p.floor }); len(expired) > 0 {
 			err = sh.replace(expired, "", nil)
-		} else if inputs := pickMerge(files, p.floor); len(inputs) > 0 {
+		} else if inputs := pickMerge(files, p.floor, sh.store.fileBudget()); len(inputs) > 0 {
 			err = sh.merge(inputs, p.floor)
 		} else {
 			return nil
@@ -47,7 +44,7 @@ func (sh *Shard) Compact() error {
 }
 
 // pickMerge returns the neighbouring files to merge next, if any.
-func pickMerge(files []*file, floor int64) []*file {
+func pickMerge(files []*file, floor int64, budget int) []*file {
 	maxSpan := float64(minSpan)
 	for _, f := range files {
 		maxSpan = max(maxSpan, (float64(f.newest())-float64(floor))/retentionShare)
@@ -57,11 +54,11 @@ func pickMerge(files []*file, floor int64) []*file {
 			return run
 		}
 	}
-	if len(files) <= maxFiles {
+	if len(files) <= budget {
 		return nil
 	}
 	var best []*file
-	for i, least := 0, int64(maxFileBytes); i < len(files)-maxFiles/2; i++ {
+	for i, least := 0, int64(maxFileBytes); i < len(files)-budget/2; i++ {
 		if size := files[i].Size() + files[i+1].Size(); size < least {
 			best, least = files[i:i+2], size
 		}

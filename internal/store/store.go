@@ -32,6 +32,8 @@ type Options struct {
 	// MaxMetadataBytes is shared equally by the open shards, and 0 is no limit. Descriptions beyond it are dropped, which
 	// is the one way in which replicas can differ.
 	MaxMetadataBytes int64
+	// MaxMappings is the kernel's limit for the process, and 0 is none.
+	MaxMappings int64
 	// SyncDir stands in for wire.SyncDir where the folders of shards are opened and dropped. It is for tests.
 	SyncDir    func(dir string) error
 	Logger     *slog.Logger
@@ -55,8 +57,8 @@ type Store struct {
 	workers             sync.WaitGroup
 	compactions, scrubs chore
 
-	maxMetadata int64
-	shards      atomic.Int64 // len(open)
+	maxMetadata, maxMappings int64
+	shards                   atomic.Int64 // len(open)
 
 	mu   sync.Mutex
 	open map[cluster.ShardID]*Shard
@@ -75,6 +77,7 @@ func Open(dir string, opts Options) (*Store, error) {
 		buffers:     sync.Pool{New: func() any { return new([2][]byte) }},
 		compactions: make(chore, compactors), scrubs: make(chore, 1),
 		open: map[cluster.ShardID]*Shard{}, imports: map[cluster.ShardID]bool{}, maxMetadata: cmp.Or(opts.MaxMetadataBytes, math.MaxInt64),
+		maxMappings: cmp.Or(opts.MaxMappings, math.MaxInt64),
 	}
 	if opts.SyncDir != nil {
 		s.syncDir = opts.SyncDir

@@ -83,8 +83,8 @@ func Run(ctx context.Context, cfg Config) error {
 func openShards(p *process.Process, agent *member.Agent, checkpointEvery time.Duration) (*host.Host, error) {
 	damage := newDamages()
 	st, err := store.Open(filepath.Join(p.Dir, "shards"), store.Options{
-		MaxMetadataBytes: p.Memory / 16,
-		Logger:           p.Logger, Registerer: p.Registry,
+		MaxMetadataBytes: p.Memory / 16, MaxMappings: maxMappings(),
+		Logger: p.Logger, Registerer: p.Registry,
 		OnDamage: damage.report,
 	})
 	if err != nil {

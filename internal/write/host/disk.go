@@ -90,7 +90,7 @@ func (h *Host) persist(f func() error) {
 			}
 			return
 		}
-		h.metrics.diskErrors.Inc()
+		h.noteDiskFailure(err, diskRetry)
 		if failures%240 == 0 {
 			h.cfg.Logger.Error("the disk is failing, so this node acknowledges no writes", "err", err)
 		}

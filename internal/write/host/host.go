@@ -79,6 +79,8 @@ type Host struct {
 	applied  atomic.Bool // some task has been applied since the last tick
 	frames   sync.Pool   // of *replica.Frame
 
+	diskFailure atomic.Pointer[diskFailure]
+
 	ctx     context.Context
 	stop    context.CancelFunc
 	running sync.WaitGroup
@@ -209,14 +211,6 @@ func (h *Host) Loads() map[cluster.ShardID]int64 {
 		}
 	}
 	return loads
-}
-
-// Troubles says what an operator should know is wrong with this node.
-func (h *Host) Troubles() (troubles []string) {
-	if t := h.series.trouble(); t != "" {
-		troubles = append(troubles, t)
-	}
-	return troubles
 }
 
 func (h *Host) led() (led []*slot) {

@@ -136,6 +136,7 @@ func TestFailedFsyncIsNeverAcknowledged(t *testing.T) {
 	r.nodes[0].syncErr.Store(&full)
 	require.Len(t, r.tryWrite(r.shards()), 3)
 
+	require.Contains(t, r.host(0).Troubles()[0], "no space left on device")
 	r.control.down.Store(false)
 	r.write()
 	for _, s := range r.control.Map().Shards {

@@ -119,7 +119,7 @@ func (h *Host) checkpointLocked(s *slot) error {
 	case errors.Is(err, store.ErrCorrupt):
 		h.Damaged(s.id, err)
 	case !errors.Is(err, store.ErrClosed):
-		h.metrics.diskErrors.Inc()
+		h.noteDiskFailure(err, checkpointRetry)
 		h.cfg.Logger.Error("cannot checkpoint a shard", "shard", s.id, "err", err)
 	}
 	return err
@@ -175,7 +175,7 @@ func (h *Host) trimLog() {
 		return index
 	}
 	if err := h.log.Trim(needed, min(keepLogFor, h.cfg.CheckpointEvery/2), h.limit.Load()/2); err != nil {
-		h.metrics.diskErrors.Inc()
+		h.noteDiskFailure(err, time.Second)
 		h.cfg.Logger.Error("the write-ahead log is not shrinking", "err", err)
 	}
 	if h.log.Size() > strainLimit*h.limit.Load() {
