@@ -157,7 +157,7 @@ func (sh *Shard) put(ref batch.Ref, t int64, v float64, h *histogram.FloatHistog
 	if s.returned {
 		sh.noteRewrite(ref.Slot(), t)
 	}
-	sh.live.writes.Note(s.metric, t)
+	sh.live.writes.Note(s.metric, ref.Slot(), t)
 	return 0
 }
 

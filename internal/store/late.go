@@ -142,7 +142,7 @@ func (sh *Shard) storeLate(slot uint32, e *head.Extra, t int64, v float64, h *hi
 		sh.unflushed += int64(h.Size())
 	}
 	sh.noteRewrite(slot, t)
-	sh.live.writes.Note(sh.live.series[slot].metric, t)
+	sh.live.writes.Note(sh.live.series[slot].metric, slot, t)
 }
 
 // compare tells a resend from a conflict. It ignores empty buckets and reset hints, which depend on where this replica

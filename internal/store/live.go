@@ -167,6 +167,7 @@ func (l *liveSet) tidy() {
 		}
 		l.byName[m.name], l.metrics = uint32(len(l.metrics)), append(l.metrics, m)
 	}
+	l.writes.Unlist(gone)
 	l.writes.Keep(func(i int) bool { return len(old[i].Slots) > 0 })
 
 	n := len(l.series)

@@ -287,6 +287,7 @@ func checkChanges(t *testing.T, sh *store.Shard, m *model, since cluster.Positio
 	oldest, ok := sh.Oldest(metric, since)
 	require.True(t, ok)
 	rewrites, complete := sh.Rewrites(nil, metric, since)
+	late, others := sh.Late(nil, metric, nil, since)
 	listed := map[string][]store.Rewrite{}
 	for _, r := range rewrites {
 		pod := sh.Labels(r.Series).Get("pod")
@@ -295,6 +296,9 @@ func checkChanges(t *testing.T, sh *store.Shard, m *model, since cluster.Positio
 	for _, w := range m.writes {
 		if w.index <= since.Index || metric != "" && w.series.lset.Get("__name__") != metric {
 			continue
+		}
+		if w.t < others && !slices.ContainsFunc(late, func(ls labels.Labels) bool { return labels.Equal(ls, w.series.lset) }) {
+			t.Fatalf("the write of %v at %d by entry %d is before %d, and its series is not late since %v", w.series.lset, w.t, w.index, others, since)
 		}
 		covers := func(r store.Rewrite) bool { return r.MinT <= w.t && w.t <= r.MaxT }
 		if w.t < oldest || complete && w.late && !slices.ContainsFunc(listed[w.series.lset.Get("pod")], covers) {

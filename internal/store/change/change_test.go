@@ -45,3 +45,40 @@ func TestRewritesFoldAndThenSayThatTheyForgot(t *testing.T) {
 	require.True(t, ok)
 	require.Zero(t, rs.len())
 }
+
+func TestLateSeriesAreListedUnlessTheyAreABacklog(t *testing.T) {
+	var w Writes
+	w.AddMetric()
+	index := uint64(0)
+	write := func(t int64, from, to uint32) {
+		index++
+		w.Begin(index)
+		for series := from; series < to; series++ {
+			w.Note(0, series, t)
+		}
+		w.End()
+	}
+	check := func(since uint64, others int64, want ...uint32) {
+		t.Helper()
+		var got []uint32
+		require.Equal(t, others, w.Late(0, true, since, func(series uint32) { got = append(got, series) }))
+		require.ElementsMatch(t, want, got)
+	}
+	write(1_000_000, 0, 1000)
+	write(800_000, 7, 9)
+	write(980_000, 3, 4)
+	check(1, 980_000, 7, 8)
+	check(2, 980_000)
+	require.EqualValues(t, 800_000, w.Oldest(0, true, 1))
+
+	w.Unlist(func(series uint32) bool { return series == 7 })
+	check(1, 800_000)
+
+	write(700_000, 0, 1000)
+	write(710_000, 7, 8)
+	check(3, 700_000)
+	check(4, 710_000)
+	write(1_020_000, 0, 1)
+	write(720_000, 7, 8)
+	check(5, 1_020_000, 7)
+}

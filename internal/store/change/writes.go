@@ -9,13 +9,14 @@ const timely = 10_000
 //
 // Marks for every metric would cost an entry two cache misses for each metric in it. So the timely samples, which are
 // nearly all, share one list, and a metric notes only the index of its last. Late samples go to their metric's own
-// list, where they cannot spoil the answers for other metrics.
+// marks, where they cannot spoil the answers for other metrics. The series that are far behind are listed too (late.go).
 type Writes struct {
 	all, shared Marks
 	newest      int64 // of all samples, with its sign bit flipped so that the zero value is math.MinInt64
 	forgotten   uint64
 	lastTimely  []uint64 // by metric
 	metrics     []metricWrites
+	late        lateSeries
 
 	// Of the entry that is being applied.
 	index        uint64
@@ -24,9 +25,22 @@ type Writes struct {
 }
 
 type metricWrites struct {
-	late   Marks
-	from   uint64 // what the metric was given up to this index is only in Writes.all
-	oldest int64  // among the late samples of the entry being applied, or math.MaxInt64
+	listed, unlisted lateMarks
+	series           map[uint32]uint64 // the index of each listed series' last late sample
+	from             uint64            // what the metric was given up to this index is only in Writes.all
+}
+
+type lateMarks struct {
+	Marks
+	oldest int64 // among the samples of the entry being applied, or math.MaxInt64
+}
+
+// end finishes an entry, and returns its oldest time.
+func (m *lateMarks) end(index uint64) (oldest int64) {
+	if oldest, m.oldest = m.oldest, math.MaxInt64; oldest != math.MaxInt64 {
+		m.Add(index, oldest)
+	}
+	return oldest
 }
 
 // RestoreWrites resumes from the result of All. Its marks stand in for those of single metrics.
@@ -38,7 +52,8 @@ func (w *Writes) All() Marks { return w.all }
 // AddMetric adds a metric with the next number.
 func (w *Writes) AddMetric() {
 	w.lastTimely = append(w.lastTimely, 0)
-	w.metrics = append(w.metrics, metricWrites{from: w.forgotten, oldest: math.MaxInt64})
+	none := lateMarks{oldest: math.MaxInt64}
+	w.metrics = append(w.metrics, metricWrites{listed: none, unlisted: none, from: w.forgotten})
 }
 
 // Keep forgets the metrics for which keep is false, and numbers the others afresh in the same order.
@@ -49,7 +64,7 @@ func (w *Writes) Keep(keep func(metric int) bool) {
 		if keep(i) {
 			w.lastTimely, w.metrics = append(w.lastTimely, lastTimely[i]), append(w.metrics, m)
 		} else {
-			w.forgotten = max(w.forgotten, lastTimely[i], m.late.Last())
+			w.forgotten = max(w.forgotten, lastTimely[i], m.listed.Last(), m.unlisted.Last())
 		}
 	}
 }
@@ -57,18 +72,22 @@ func (w *Writes) Keep(keep func(metric int) bool) {
 // Begin starts the entry at index.
 func (w *Writes) Begin(index uint64) { w.index, w.oldestTimely = index, math.MaxInt64 }
 
-// Note adds a sample to the entry.
-func (w *Writes) Note(metric uint32, t int64) {
+// Note adds a sample to the entry. Series are numbered from 0 within the shard.
+func (w *Writes) Note(metric, series uint32, t int64) {
 	newest := max(w.newest^math.MinInt64, t)
 	if w.newest = newest ^ math.MinInt64; uint64(newest-t) <= timely {
 		w.lastTimely[metric], w.oldestTimely = w.index, min(w.oldestTimely, t)
 		return
 	}
 	m := &w.metrics[metric]
-	if m.oldest == math.MaxInt64 {
+	if min(m.listed.oldest, m.unlisted.oldest) == math.MaxInt64 {
 		w.lateMetrics = append(w.lateMetrics, metric)
 	}
-	m.oldest = min(m.oldest, t)
+	marks := &m.unlisted
+	if uint64(newest-t) > listedAfter && w.list(m, series) {
+		marks = &m.listed
+	}
+	marks.oldest = min(marks.oldest, t)
 }
 
 // End finishes the entry.
@@ -79,8 +98,7 @@ func (w *Writes) End() {
 	}
 	for _, i := range w.lateMetrics {
 		m := &w.metrics[i]
-		m.late.Add(w.index, m.oldest)
-		oldest, m.oldest = min(oldest, m.oldest), math.MaxInt64
+		oldest = min(oldest, m.listed.end(w.index), m.unlisted.end(w.index))
 	}
 	if w.lateMetrics = w.lateMetrics[:0]; oldest != math.MaxInt64 {
 		w.all.Add(w.index, oldest)
@@ -95,7 +113,11 @@ func (w *Writes) Oldest(metric uint32, known bool, since uint64) int64 {
 	if !known || since < w.metrics[metric].from {
 		return w.all.Oldest(since)
 	}
-	t := w.metrics[metric].late.Oldest(since)
+	return min(w.metrics[metric].listed.Oldest(since), w.oldestUnlisted(metric, since))
+}
+
+func (w *Writes) oldestUnlisted(metric uint32, since uint64) int64 {
+	t := w.metrics[metric].unlisted.Oldest(since)
 	if w.lastTimely[metric] > since {
 		t = min(t, w.shared.Oldest(since))
 	}

@@ -1,0 +1,27 @@
+package store
+
+import (
+	"math"
+
+	"github.com/prometheus/prometheus/model/labels"
+
+	"harborline.example/tidemark/internal/cluster"
+	"harborline.example/tidemark/internal/store/index"
+)
+
+// Late narrows Oldest to a selector of one metric. It appends some of its series that got samples far in the past after
+// since, and returns a time no later than any sample that the others got. That is math.MinInt64 if this log lacks since.
+func (sh *Shard) Late(dst []labels.Labels, metric string, ms []*labels.Matcher, since cluster.Position) (_ []labels.Labels, others int64) {
+	sh.mu.RLock()
+	defer sh.mu.RUnlock()
+	if sh.err != nil || !sh.history.Holds(since) || metric == "" {
+		return dst, math.MinInt64
+	}
+	i, known := sh.live.byName[metric]
+	others = sh.live.writes.Late(i, known, since.Index, func(slot uint32) {
+		if lset := sh.live.labels(slot); index.Matches(lset, ms) {
+			dst = append(dst, lset)
+		}
+	})
+	return dst, others
+}
