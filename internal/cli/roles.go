@@ -23,7 +23,7 @@ type clusterFlags struct {
 }
 
 func (f clusterFlags) layout() placement.Layout {
-	return placement.Layout{Shards: f.Shards, Spread: min(f.Spread, f.Shards)}
+	return placement.Layout{Shards: f.Shards, Spread: min(f.Spread, f.Shards), Bundled: true}
 }
 
 // retention returns 0 if none was given.

@@ -41,11 +41,13 @@ func First(m *cluster.Map) {
 	m.Shards = make([]cluster.Shard, m.Layout.Shards)
 	f := survey(m, Reports{})
 	m.Copies = f.copies
-	for s := range m.Shards {
-		team := f.arrange(nil, f.bestTeam(s, nil, true).team)
-		f.place(s, team)
-		ids := f.ids(team)
-		m.Shards[s] = cluster.Shard{Replicas: ids, Warm: slices.Clone(ids[:min(warmCopies, len(ids))])}
+	for first := 0; first < len(m.Shards); first += f.bundle {
+		team := f.arrange(nil, f.bestTeam(f.alone(first), nil, true).team)
+		for s := first; s < first+f.bundle; s++ {
+			f.place(s, team)
+			ids := f.ids(team)
+			m.Shards[s] = cluster.Shard{Replicas: ids, Warm: slices.Clone(ids[:min(warmCopies, len(ids))])}
+		}
 	}
 }
 

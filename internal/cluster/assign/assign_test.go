@@ -235,3 +235,33 @@ func TestMoveGoesOnWhenAReplicaIsLostBetweenSteps(t *testing.T) {
 	w.lose("n0001")
 	w.expect("one lost", math.Inf(1), 2)
 }
+
+func TestLightBundlesStayWholeAndHeavyOnesSpread(t *testing.T) {
+	t.Parallel()
+	w := newWorld(t, 9, placement.Default(), 12, 0)
+	size := w.m.Layout.Bundle()
+	for s := range w.r.Loads {
+		if w.r.Loads[s] = 5000; s < size {
+			w.r.Loads[s] = 300_000
+		}
+	}
+	w.add(48)
+	w.settle()
+	w.lose("n0020")
+	w.expect("grown, and one lost", 1.1, 24)
+	whole := 0
+	for first := 0; first < len(w.m.Shards); first += size {
+		warm := map[string]bool{}
+		for _, s := range w.m.Shards[first : first+size] {
+			warm[fmt.Sprint(s.Warm)] = true
+		}
+		if len(warm) == 1 {
+			whole++
+		} else if first == 0 && len(warm) < size {
+			t.Errorf("the heavy bundle is on %v", warm)
+		}
+	}
+	if whole < 240 || whole == 256 {
+		t.Errorf("%d of 256 bundles are whole", whole)
+	}
+}

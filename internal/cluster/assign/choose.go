@@ -6,27 +6,30 @@ import "slices"
 const (
 	heavyAbove = 108 // a node above this sheds shards
 	lightBelow = 90  // a node below this is given some
+	wholeBelow = 80  // the shards of a heavier lot go their own ways
 	worthwhile = 4   // what a move must gain for each replica that it copies
-	copyCost   = 1   // these two only rank the candidates
-	peerCost   = 4
+
+	copyCost = 1 // these two only rank the candidates
+	peerCost = 4
 )
 
 func (f *fleet) percent(p int64) int64 { return f.mean * p / 100 }
 
-// choice is a candidate team for one shard.
+// choice is a candidate team for one lot.
 type choice struct {
 	team   []*node
-	load   int64 // of its nodes, not counting the shard. A move changes the sum of squared loads in proportion to this
+	load   int64 // of its nodes, not counting the lot. A move changes the sum of squared loads in proportion to this
 	copies int64
 	score  int64 // load, plus the cost of the copies and of nodes that become peers
 }
 
-// bestTeam returns the best place for shard s that keeps the given nodes. If anywhere is set it may also be a team
+// bestTeam returns the best place for a lot that keeps the given nodes. If anywhere is set it may also be a team
 // that does not keep them. The team is nil if there is no such place.
-func (f *fleet) bestTeam(s int, keep []*node, anywhere bool) choice {
+func (f *fleet) bestTeam(l lot, keep []*node, anywhere bool) choice {
+	s := l.shards[0]
 	var best choice
 	consider := func(nodes []*node, isNew bool) {
-		if c := f.rate(s, nodes, isNew); c.team != nil && (best.team == nil || c.score < best.score) {
+		if c := f.rate(l, nodes, isNew); c.team != nil && (best.team == nil || c.score < best.score) {
 			best = c
 		}
 	}
@@ -46,8 +49,8 @@ func containsAll(set, sub []*node) bool {
 	return !slices.ContainsFunc(sub, func(n *node) bool { return !slices.Contains(set, n) })
 }
 
-func (f *fleet) rate(s int, nodes []*node, isNew bool) choice {
-	c := choice{team: nodes}
+func (f *fleet) rate(l lot, nodes []*node, isNew bool) choice {
+	c, s := choice{team: nodes}, l.shards[0]
 	for i, n := range nodes {
 		if !n.staying || !f.fits(nodes[:i], n) {
 			return choice{}
@@ -55,7 +58,7 @@ func (f *fleet) rate(s int, nodes []*node, isNew bool) choice {
 		c.load += n.load
 		switch {
 		case slices.Contains(f.placed[s], n):
-			c.load -= f.weights[s]
+			c.load -= l.weight
 		case !n.live:
 			return choice{}
 		default:
@@ -124,7 +127,8 @@ func (f *fleet) repair() {
 		if f.movable(s) {
 			// A shard that is short of a copy gets it by the shortest way.
 			whole := len(f.placed[s]) == f.copies && f.healthy(s)
-			f.start(s, f.bestTeam(s, keeps[s], whole).team)
+			l := f.lotOf(s, func(o int) bool { return f.movable(o) && f.healthy(o) == f.healthy(s) })
+			f.start(l, f.bestTeam(l, keeps[s], whole).team)
 		}
 	}
 }
@@ -134,12 +138,13 @@ func (f *fleet) healthy(s int) bool {
 	return !slices.ContainsFunc(f.placed[s], func(n *node) bool { return !serves(f.m, &f.m.Shards[s], n.id) })
 }
 
-// balance moves shards off heavy nodes. Each move lowers the sum of squared loads, so with steady loads it ends.
+// balance moves lots off heavy nodes, and breaks one up only if no whole one will do. Each move lowers
+// the sum of squared loads, so with steady loads it ends.
 func (f *fleet) balance() {
 	open := slices.DeleteFunc(slices.Clone(f.nodes), func(n *node) bool { return !n.open() })
 	byKey(open, func(n *node) int64 { return -n.load })
 	for _, n := range open {
-		for f.shouldShed(n, open) && f.shed(n) {
+		for f.shouldShed(n, open) && (f.shed(n, false) || n.load > f.percent(heavyAbove) && f.shed(n, true)) {
 		}
 	}
 }
@@ -152,29 +157,40 @@ func (f *fleet) shouldShed(n *node, open []*node) bool {
 	return n.load > f.percent(heavyAbove) || slices.ContainsFunc(open, light)
 }
 
-// shed starts the most useful move of a shard off n, among a few of different weights.
-func (f *fleet) shed(n *node) bool {
+// shed starts the most useful move off n, among a few of different weights: of a lot, or if split is set of one shard.
+func (f *fleet) shed(n *node, split bool) bool {
 	const tries = 8
-	shards := slices.DeleteFunc(slices.Clone(n.shards), func(s int) bool { return !f.movable(s) || !f.healthy(s) })
-	byKey(shards, func(s int) int64 { return -f.weights[s] })
+	free := func(s int) bool { return f.movable(s) && f.healthy(s) }
+	var lots []lot
+	for _, s := range n.shards {
+		if !free(s) {
+			continue
+		}
+		if l := f.lotOf(s, free); split && len(l.shards) > 1 {
+			lots = append(lots, f.alone(s))
+		} else if !split && s == slices.Min(l.shards) {
+			lots = append(lots, l)
+		}
+	}
+	byKey(lots, func(l lot) int64 { return -l.weight })
 	var (
-		bestShard int
-		bestTeam  []*node
-		bestGain  float64
+		bestLot  lot
+		bestTeam []*node
+		bestGain float64
 	)
-	for i := 0; i < len(shards); i += 1 + len(shards)/(tries+1) {
-		s := shards[i]
-		keep := slices.DeleteFunc(slices.Clone(f.placed[s]), func(o *node) bool { return o == n })
-		to := f.bestTeam(s, keep, true)
-		gain := f.rate(s, f.placed[s], false).load - to.load
+	for i := 0; i < len(lots); i += 1 + len(lots)/(tries+1) {
+		l, from := lots[i], f.placed[lots[i].shards[0]]
+		keep := slices.DeleteFunc(slices.Clone(from), func(o *node) bool { return o == n })
+		to := f.bestTeam(l, keep, true)
+		gain := f.rate(l, from, false).load - to.load
 		if to.team == nil || to.copies == 0 || gain < to.copies*f.percent(worthwhile) {
 			continue
 		}
-		if g := float64(gain) * float64(f.weights[s]); g > bestGain {
-			bestShard, bestTeam, bestGain = s, to.team, g
+		if g := float64(gain) * float64(l.weight); g > bestGain {
+			bestLot, bestTeam, bestGain = l, to.team, g
 		}
 	}
-	return f.start(bestShard, bestTeam)
+	return f.start(bestLot, bestTeam)
 }
 
 // balanceRoles reorders replicas, which copies nothing, so that nodes lead equal loads and then keep equal loads warm.
@@ -187,22 +203,27 @@ func (f *fleet) balanceRoles() {
 			}
 		}
 	}
+	free := func(s int) bool {
+		return f.m.Shards[s].Target == nil && len(f.m.Shards[s].Warm) <= warmCopies && f.healthy(s)
+	}
 	for s, nodes := range f.placed {
-		sh := &f.m.Shards[s]
-		if sh.Target != nil || len(sh.Warm) > warmCopies || slices.ContainsFunc(nodes, f.busy) || !f.healthy(s) {
+		if slices.ContainsFunc(nodes, f.busy) || !free(s) {
 			continue
 		}
-		if order := f.betterOrder(s); order != nil {
-			f.place(s, order)
-			countMove(nodes, nil)
-			sh.Replicas = f.ids(order)
+		l := f.lotOf(s, free)
+		if order := f.betterOrder(l); order != nil {
+			for _, s := range l.shards {
+				f.place(s, order)
+				countMove(nodes, nil)
+				f.m.Shards[s].Replicas = f.ids(order)
+			}
 		}
 	}
 }
 
-// betterOrder returns shard s's replicas with one of them promoted, or nil if that would not be clearly better.
-func (f *fleet) betterOrder(s int) []*node {
-	nodes := f.placed[s]
+// betterOrder returns a lot's replicas with one of them promoted, or nil if that would not be clearly better.
+func (f *fleet) betterOrder(l lot) []*node {
+	nodes := f.placed[l.shards[0]]
 	for slot := range min(warmCopies, len(nodes)-1) {
 		best := slot
 		for i := slot + 1; i < len(nodes); i++ {
@@ -210,7 +231,7 @@ func (f *fleet) betterOrder(s int) []*node {
 				best = i
 			}
 		}
-		if nodes[slot].warmth(slot)-nodes[best].warmth(slot) > f.weights[s]+f.percent(worthwhile) {
+		if nodes[slot].warmth(slot)-nodes[best].warmth(slot) > l.weight+f.percent(worthwhile) {
 			order := slices.Clone(nodes)
 			order[slot], order[best] = order[best], order[slot]
 			return order

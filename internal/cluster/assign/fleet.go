@@ -42,6 +42,7 @@ type fleet struct {
 	teams   []*team
 	teamOf  map[[MaxCopies]int]*team
 
+	bundle  int // the layout's, or 1 if a node would get under one and a half
 	staying int
 	copies  int   // wanted, for this many nodes
 	perZone int   // the most replicas of one shard that a zone has to hold
@@ -54,6 +55,9 @@ func survey(m *cluster.Map, r Reports) *fleet {
 		weights: make([]int64, len(m.Shards)), placed: make([][]*node, len(m.Shards)),
 	}
 	f.listNodes(r)
+	if f.bundle = m.Layout.Bundle(); 2*len(m.Shards)/f.bundle*f.copies < 3*f.staying {
+		f.bundle = 1
+	}
 	var total int64
 	for s := range m.Shards {
 		sh := &m.Shards[s]
@@ -187,17 +191,21 @@ func (f *fleet) movable(s int) bool {
 	return sh.Target == nil && hasSource && !slices.ContainsFunc(f.placed[s], f.busy)
 }
 
-// start begins to move shard s to a team, unless that must wait for the throttle.
-func (f *fleet) start(s int, to []*node) bool {
+// start begins to move a lot to a team, unless that must wait for the throttle.
+func (f *fleet) start(l lot, to []*node) bool {
 	if to == nil || slices.ContainsFunc(to, f.busy) {
 		return false
 	}
-	from := f.placed[s]
-	f.place(s, nil)
+	from := f.placed[l.shards[0]]
+	for _, s := range l.shards {
+		f.place(s, nil)
+	}
 	to = f.arrange(from, to)
-	f.place(s, to)
-	countMove(from, to)
-	f.m.Shards[s].Target = f.ids(to)
+	for _, s := range l.shards {
+		f.place(s, to)
+		countMove(from, to)
+		f.m.Shards[s].Target = f.ids(to)
+	}
 	return true
 }
 

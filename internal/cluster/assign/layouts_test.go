@@ -29,8 +29,9 @@ type filling struct {
 
 // fill places the fleet's series in each of the layouts that are compared.
 func fill(data *bench.World) (all []*filling) {
-	for _, spread := range []int{16, placement.Default().Spread, 48} {
-		l := placement.Layout{Shards: placement.Default().Shards, Spread: spread}
+	for _, bundled := range []bool{false, true} {
+		l := placement.Default()
+		l.Bundled = bundled
 		all = append(all, &filling{l, make([]int64, l.Shards), map[string]map[int]int{}})
 	}
 	for _, s := range data.Sources {
@@ -150,11 +151,13 @@ func raceBalance(t *testing.T, shape string, seed uint64) {
 	require.NoError(t, err)
 	queries := selectors(t, data)
 	for _, f := range fill(data) {
-		for _, nodes := range []int{400, 1000} {
-			w := newWorld(t, seed, placement.Default(), nodes, nodes/4)
+		for _, nodes := range []int{24, 100, 400, 1000} {
+			w := newWorld(t, seed, f.Layout, nodes, nodes/4)
 			w.r.Loads = f.loads
+			first := w.figures().heaviest
 			w.settle()
-			t.Logf("%q %d %v, %d nodes: held %.2f %s", shape, seed, f.Layout, nodes, w.figures().heaviest, w.reads(f, queries))
+			t.Logf("%q %d %v, %d nodes: held %.2f at first, %.2f after %d copies; warm %.2f %s", shape, seed, f.Layout, nodes,
+				first, w.figures().heaviest, w.copies, w.figures().warm, w.reads(f, queries))
 		}
 	}
 }

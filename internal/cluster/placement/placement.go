@@ -23,10 +23,13 @@ const golden = 0x9e3779b97f4a7c15
 type Layout struct {
 	Shards int `json:"shards"` // a power of two
 	Spread int `json:"spread"` // the shards that a metric uses, at most Shards; see SpreadOf
+	// Bundled puts the columns of each row in one bundle of shards, which nodes can hold together. Clusters that were
+	// created by 0.1.0 do not have it.
+	Bundled bool `json:"bundled,omitempty"`
 }
 
 // Default lets a cluster grow from three nodes to about 400.
-func Default() Layout { return Layout{Shards: 1024, Spread: 24} }
+func Default() Layout { return Layout{Shards: 1024, Spread: 24, Bundled: true} }
 
 // Validate reports why a layout cannot be used.
 func (l Layout) Validate() error {
@@ -37,6 +40,14 @@ func (l Layout) Validate() error {
 		return fmt.Errorf("the spread must be from 1 to the number of shards (%d), not %d", l.Shards, l.Spread)
 	}
 	return nil
+}
+
+// Bundle returns how many consecutive shards make a bundle. It is a power of two, and the first bundle begins at 0.
+func (l Layout) Bundle() int {
+	if !l.Bundled {
+		return 1
+	}
+	return 1 << bits.Len(uint(l.gridOf("").columns-1))
 }
 
 type grid struct{ bands, rows, columns int }
@@ -55,9 +66,6 @@ func (l Layout) gridOf(metric string) grid {
 
 func (g grid) size() int { return g.bands * g.rows * g.columns }
 
-// cell returns which of a metric's shards is at a place in the grid.
-func (g grid) cell(band, row, column int) int { return (column*g.rows+row)*g.bands + band }
-
 // SpreadOf returns how many shards a metric uses.
 func (l Layout) SpreadOf(metric string) int { return l.gridOf(metric).size() }
 
@@ -67,14 +75,21 @@ func choose(metric uint64, value string, n int) int {
 	return int(((metric ^ xxhash.Sum64String(value)) * golden >> 32) % uint64(n))
 }
 
-// nth returns a metric's i-th shard. The stride is odd and Shards is a power of two, so no shard comes twice; it
-// differs by metric, so two large metrics seldom share more than a few shards.
-func (l Layout) nth(metric uint64, i int) int {
-	return int((metric + uint64(i)*(metric>>32|1)) & uint64(l.Shards-1))
+// at returns the shard at a place in a metric's grid. The stride is odd and the number of bundles a power of two, so no
+// bundle comes twice; it differs by metric, so two large metrics seldom share more than a few.
+func (l Layout) at(metric uint64, g grid, band, row, column int) int {
+	stride, line := metric>>32|1, uint64(row*g.bands+band)
+	if !l.Bundled {
+		return int((metric + (uint64(column*g.rows*g.bands)+line)*stride) & uint64(l.Shards-1))
+	}
+	size := uint64(l.Bundle())
+	return int(((metric+line*stride)*size + (metric>>24+uint64(column))&(size-1)) & uint64(l.Shards-1))
 }
 
 // HomeOf returns a metric's first shard.
-func (l Layout) HomeOf(metric string) int { return l.nth(xxhash.Sum64String(metric), 0) }
+func (l Layout) HomeOf(metric string) int {
+	return l.at(xxhash.Sum64String(metric), l.gridOf(metric), 0, 0, 0)
+}
 
 // ShardOf returns the shard of a series. The labels that PromQL drops together with the name take no part, so that
 // series of one metric which collide once those are gone meet on one shard. Nor does le: a histogram's buckets have the
@@ -99,7 +114,7 @@ func (l Layout) ShardOf(ls labels.Labels) int {
 	if instance := ls.Get(model.InstanceLabel); instance != "" {
 		row = choose(metric, instance, g.rows)
 	}
-	return l.nth(metric, g.cell(band, row, column))
+	return l.at(metric, g, band, row, column)
 }
 
 // ShardsFor returns, in order, every shard that can hold a series which the matchers select.
@@ -120,7 +135,7 @@ func ShardsFor[S ~uint32](l Layout, ms []*labels.Matcher) []S {
 		for _, band := range choices(metric, jobs, g.bands) {
 			for _, row := range rows {
 				for column := range g.columns {
-					out = append(out, S(l.nth(metric, g.cell(band, row, column))))
+					out = append(out, S(l.at(metric, g, band, row, column)))
 				}
 			}
 		}

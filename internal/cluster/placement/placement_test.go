@@ -12,6 +12,24 @@ import (
 
 func pick[T any](r *rand.Rand, list ...T) T { return list[r.IntN(len(list))] }
 
+func layouts() (all []Layout) {
+	for _, l := range [][2]int{{1024, 24}, {1, 1}, {64, 30}, {16, 16}, {8, 4}, {16, 12}, {8, 7}} {
+		all = append(all, Layout{Shards: l[0], Spread: l[1], Bundled: true})
+	}
+	return all
+}
+
+func TestAMetricHasItsWholeSpreadAndASourceOneBundle(t *testing.T) {
+	for _, l := range layouts() {
+		for _, name := range []string{"a", "b", "a_bucket"} {
+			ms := []*labels.Matcher{labels.MustNewMatcher(labels.MatchEqual, "__name__", name)}
+			require.Len(t, ShardsFor[uint32](l, ms), l.SpreadOf(name), "%+v", l)
+			one := ShardsFor[uint32](l, append(ms, labels.MustNewMatcher(labels.MatchEqual, "job", "j"), labels.MustNewMatcher(labels.MatchEqual, "instance", "i")))
+			require.Equal(t, int(one[0])/l.Bundle(), int(one[len(one)-1])/l.Bundle(), "%+v", l)
+		}
+	}
+}
+
 func TestShardsForOmitsNoMatchingSeries(t *testing.T) {
 	const seed = 1
 	t.Logf("seed %d", seed)
@@ -19,7 +37,8 @@ func TestShardsForOmitsNoMatchingSeries(t *testing.T) {
 	names := []string{"__name__", "job", "instance", "pod", "__type__"}
 	matched, pruned := 0, 0
 	for range 20_000 {
-		l := pick(r, Default(), Layout{1, 1}, Layout{64, 30}, Layout{16, 16}, Layout{8, 4}, Layout{16, 12}, Layout{8, 7})
+		l := pick(r, layouts()...)
+		l.Bundled = r.IntN(2) == 0
 		require.NoError(t, l.Validate())
 		ms := []*labels.Matcher{labels.MustNewMatcher(labels.MatchRegexp, "__name__", pick(r, "a", "a", "a|b", ".+", "a_bucket", "a|a_bucket"))}
 		for range r.IntN(4) {
@@ -86,13 +105,18 @@ func TestAHistogramsBucketsShareAShard(t *testing.T) {
 	}
 }
 
-// Stored series are where these say. A change needs a new version of the identity file.
+// Stored series are where these say.
 func TestTheFunctionIsPartOfTheFormat(t *testing.T) {
-	var got []int
-	for _, name := range []string{"m", "m_bucket"} {
-		for _, more := range [][]string{{"job", "j"}, {"instance", "i"}, {"job", "k", "instance", "h", "n", "1"}, {"n", "2"}} {
-			got = append(got, Default().ShardOf(labels.FromStrings(append(more, "__name__", name)...)))
+	for l, want := range map[Layout][]int{
+		{Shards: 1024, Spread: 24}: {677, 850, 783, 504, 523, 250, 57, 336},
+		Default():                  {116, 808, 1021, 929, 174, 1000, 358, 450},
+	} {
+		var got []int
+		for _, name := range []string{"m", "m_bucket"} {
+			for _, more := range [][]string{{"job", "j"}, {"instance", "i"}, {"job", "k", "instance", "h", "n", "1"}, {"n", "2"}} {
+				got = append(got, l.ShardOf(labels.FromStrings(append(more, "__name__", name)...)))
+			}
 		}
+		require.Equal(t, fmt.Sprint(want), fmt.Sprint(got))
 	}
-	require.Equal(t, []int{677, 850, 783, 504, 523, 250, 57, 336}, got)
 }

@@ -1,0 +1,52 @@
+# Asking fewer nodes
+
+On 400 nodes a query sent 17 frames for 16 to 18 shards. A frame costs its two ends about 0.2 ms, so that is 3.4 ms of CPU before any
+work, and a query waits for the slowest of 17 nodes.
+
+## What cannot help
+
+- **Choosing replicas.** A metric's shards are scattered, and a node holds 8 of 1,024, so two of a query's shards almost never share one.
+- **Skipping empty shards.** A service's series fill all 12 of its shards. Only a panel that filters on `pod` without `instance` asks
+  shards with nothing for it, which I estimate at a quarter of the frames. To prove that no such series has been acknowledged since, the
+  gateway needs a lease that makes every write with a new series wait for it. That is [subscriptions](subscriptions.md) again. Not built.
+
+So the shards of a query must lie together, while the shards of a large metric must lie apart. The placement function is fixed and cannot
+know which is which, but the assignment knows, and may change its mind. The function only has to offer it a choice: put a metric's shards
+into neighbourhoods that can be held together or broken up. That gives a spread that follows size with nothing new on the write path,
+which is where [tiers](series-placement.md) lost.
+
+## Options
+
+`TestBalanceOfLayouts`, seed 29, 400 nodes, a minute of the benchmark's queries. *Held* is the busiest node's series over the mean,
+before any move and once settled. The first four rows after today's were throwaway changes with a bonus for neighbours in the assignment's score.
+
+| layout | frames | held at first | settled | copies to settle |
+|---|---|---|---|---|
+| scattered (0.1.0) | 16.7 | 2.4 | 1.08 | 354 |
+| all of a metric's shards in a row | 8.7 | 6.0 | 1.47 | 659 |
+| runs of 12 | 9.3 | 8.0 | 1.22 | 649 |
+| two rows in an aligned 8 | 7.6 | 6.2 | 1.54 | 620 |
+| one row in an aligned 4 | 9.3 | 3.8 | 1.23 | 546 |
+| **the same, moved as lots** | 9.1 | 3.8 | 1.2 | 819 |
+
+Larger neighbourhoods gain little, because dashboards read the large metrics, which must be broken up anyway. They overload a node six
+to eight times until the first moves end.
+
+I first lost a third of the gain without noticing: shards on one team had different warm pairs, so a summary read needed two of its three nodes.
+And a bonus in the score works only where a shard is a large part of a node. On four nodes it would have stopped balancing altogether.
+So shards that are placed alike now move, and change roles, as one *lot*. A lot over 80% of a node's share is never moved whole: letting it
+cost 1,117 copies.
+
+| nodes | frames before | after | held at first, before | after |
+|---|---|---|---|---|
+| 24 | 8.1 | 5.1 | 1.03 | 1.03 |
+| 100 | 14.3 | 5.8 | 1.3 | 1.5 |
+| 200 | 16.0 | 7.2 | 1.5 | 2.5 |
+| 400 | 16.7 | 9.1 | 2.4 | 3.8 |
+| 1,000 | 17.1 | 17.1 | 3.6 | 3.8 |
+
+At 1,000 nodes a node has three shards. Dealing them in pairs gave 14.3 frames and a first overload of 6.6, so there bundles are ignored;
+more shards would bring them back. The widest queries gain nothing at 400 nodes: the p99 of frames went from 48 to 46.
+
+The price is a worse start, twice the copies to settle, and a busiest node that keeps 1.8 times the mean warm where it kept 1.5.
+Nothing joins a bundle that was broken up. Clusters made by 0.1.0 keep their function, and gain nothing until they are restored into a new one.
