@@ -7,6 +7,7 @@ const (
 	heavyAbove = 108 // a node above this sheds shards
 	lightBelow = 90  // a node below this is given some
 	wholeBelow = 80  // the shards of a heavier lot go their own ways
+	largeAbove = 40  // two shards above this may be too much for a node
 	worthwhile = 4   // what a move must gain for each replica that it copies
 
 	copyCost = 1 // these two only rank the candidates
@@ -139,12 +140,12 @@ func (f *fleet) healthy(s int) bool {
 }
 
 // balance moves lots off heavy nodes, and breaks one up only if no whole one will do. Each move lowers
-// the sum of squared loads, so with steady loads it ends.
+// the sum of squared loads, or parts two large shards for good, so with steady loads it ends.
 func (f *fleet) balance() {
 	open := slices.DeleteFunc(slices.Clone(f.nodes), func(n *node) bool { return !n.open() })
 	byKey(open, func(n *node) int64 { return -n.load })
 	for _, n := range open {
-		for f.shouldShed(n, open) && (f.shed(n, false) || n.load > f.percent(heavyAbove) && f.shed(n, true)) {
+		for f.shouldShed(n, open) && (f.shed(n, false) || n.load > f.percent(heavyAbove) && (f.shed(n, true) || f.separate(n))) {
 		}
 	}
 }
@@ -183,7 +184,7 @@ func (f *fleet) shed(n *node, split bool) bool {
 		keep := slices.DeleteFunc(slices.Clone(from), func(o *node) bool { return o == n })
 		to := f.bestTeam(l, keep, true)
 		gain := f.rate(l, from, false).load - to.load
-		if to.team == nil || to.copies == 0 || gain < to.copies*f.percent(worthwhile) {
+		if to.team == nil || to.copies == 0 || gain < to.copies*f.percent(worthwhile) || f.pairsLarge(l, to.team) {
 			continue
 		}
 		if g := float64(gain) * float64(l.weight); g > bestGain {
