@@ -27,7 +27,7 @@ before any move and once settled. The first four rows after today's were throwaw
 | runs of 12 | 9.3 | 8.0 | 1.22 | 649 |
 | two rows in an aligned 8 | 7.6 | 6.2 | 1.54 | 620 |
 | one row in an aligned 4 | 9.3 | 3.8 | 1.23 | 546 |
-| **the same, moved as lots** | 9.1 | 3.8 | 1.2 | 819 |
+| **the same, moved as lots** | 9.2 | 3.8 | 1.13 | 865 |
 
 Larger neighbourhoods gain little, because dashboards read the large metrics, which must be broken up anyway. They overload a node six
 to eight times until the first moves end.
@@ -35,18 +35,19 @@ to eight times until the first moves end.
 I first lost a third of the gain without noticing: shards on one team had different warm pairs, so a summary read needed two of its three nodes.
 And a bonus in the score works only where a shard is a large part of a node. On four nodes it would have stopped balancing altogether.
 So shards that are placed alike now move, and change roles, as one *lot*. A lot over 80% of a node's share is never moved whole: letting it
-cost 1,117 copies.
+cost 1,117 copies. Two shards of a large metric now start on one node, and often stayed there, because small shards had filled every other
+node and no single move gained anything. Parting them on purpose took the busiest node from 1.2 to 1.13, and in a test from 1.62 to under 1.1.
 
 | nodes | frames before | after | held at first, before | after |
 |---|---|---|---|---|
 | 24 | 8.1 | 5.1 | 1.03 | 1.03 |
-| 100 | 14.3 | 5.8 | 1.3 | 1.5 |
+| 100 | 14.3 | 5.6 | 1.3 | 1.5 |
 | 200 | 16.0 | 7.2 | 1.5 | 2.5 |
-| 400 | 16.7 | 9.1 | 2.4 | 3.8 |
+| 400 | 16.7 | 9.2 | 2.4 | 3.8 |
 | 1,000 | 17.1 | 17.1 | 3.6 | 3.8 |
 
 At 1,000 nodes a node has three shards. Dealing them in pairs gave 14.3 frames and a first overload of 6.6, so there bundles are ignored;
-more shards would bring them back. The widest queries gain nothing at 400 nodes: the p99 of frames went from 48 to 46.
+more shards would bring them back. The widest queries gain nothing at 400 nodes: the p99 of frames went from 48 to 47.
 
-The price is a worse start, twice the copies to settle, and a busiest node that keeps 1.8 times the mean warm where it kept 1.5.
+The price is a worse start, twice the copies to settle, and a busiest node that keeps 1.7 times the mean warm where it kept 1.5.
 Nothing joins a bundle that was broken up. Clusters made by 0.1.0 keep their function, and gain nothing until they are restored into a new one.
