@@ -48,7 +48,7 @@ func TestImportsRunOneWay(t *testing.T) {
 		{gatewayReads, nodeReads, "a gateway and a node share only what they send each other"},
 		{nodeReads, gatewayReads, "a gateway and a node share only what they send each other"},
 		{"./bench/check ./bench/oracle ./bench/world", "./store ./read ./write ./plan", "the checker shares no code with what it checks"},
-		{"./write/replica ./plan/adopt ./plan/planner ./cluster/assign ./cluster/fence ./read/split ./sched", "os net syscall ./rpc", "protocol logic has no I/O"},
+		{"./write/replica ./plan/adopt ./plan/planner ./cluster/assign ./cluster/fence ./role/controller/leader ./read/split ./sched", "os net syscall ./rpc", "protocol logic has no I/O"},
 	} {
 		checked := 0
 		for pkg, imported := range all {

@@ -88,27 +88,27 @@ controller has vouched for it, or until it has *recalled* that member: asked it,
 answer still records a claim, but counts as silence for a member that is catching up. The recall is what the earlier look missed. Without
 it, one restart with no controller would leave a node doubtful for good, and the second restart in the same circle would hang.
 
-| case, with every controller down | before | now |
+| case, with every controller down and the member on an old disk | before | now |
 |---|---|---|
-| any number of disks go back, the member's among them | an older version | it waits for a controller |
-| the circle has changed, and the old one missed it because it was down | an older version | it waits: those nodes have restarted, so they doubt |
-| a node and a gateway restart together (`restart-alone`) | start | start: one doubt is allowed, and a gateway is no witness |
-| every member restarts, in turn | start | start |
-| two of a circle and the member restart together, as after a power cut | start | they wait for a controller |
+| one witness has lost data and the other is silent | an older version | it waits |
+| one witness lost data in an earlier restart, while the member ran | an older version, if the other is silent | the recall has restored the record |
+| a node and a gateway restart together (`restart-alone`), or all members in turn | start | start |
+| the member and a witness restart together, and another witness is down | start | it waits for that one or for a controller |
 
-The last row is the price, and it is small. A restarted primary serves nothing without a controller anyway, and an empty controller is
-enough. Reads gain no message: a recall is about eight small calls for each node that starts with no controller.
+The last row is the price. Reads gain no message: a recall is about eight small calls for each node that starts with no controller.
 
-The simulation now lets every member's disk go back, not one. It catches a witness that never doubts, and one that recalls from a member
-which is itself catching up. One planted bug of old, a witness answering before its fsync, is no longer caught in 3,000 seeds and has left
-the list: a witness that loses a record now doubts, so nothing goes back. The fsync stays, for the leader that reads those records.
+My first rule (f8a0fa0) allowed one doubt or silence in all. It passed 50,000 seeds in which *every* member's disk could go back, and
+`restart-alone`. But `TestPromiseVersionedWithNobodyToAsk` restarts all nodes with no controller and requires them to find their plan,
+and under that rule they waited for good. So hearing every witness is enough too, doubts or not. The simulation now has two disks
+that go back, and catches a witness that never doubts.
 
-**What remains.** The member's disk is from before new nodes entered its circle, it last used a version that only those recorded, and
-all but one of the old circle have run on without a restart, cut off from the controllers and from every peer that has the newer map,
-yet can be reached by the member now. Such a witness cannot tell that from a quiet cluster whose controllers died. So it could only doubt
-whenever it has no controller, which is exactly the state in which `restart-alone` needs it. A hand-over between circles would close it,
-but the member would have to keep its old circles on a disk that may be lost, and would stop taking plans whenever old nodes are
-retired faster than they hear of it.
+**What remains.** In each case the member hears exactly what it would after an innocent restart that must succeed.
+
+- The member's disk and those of all who recorded its version go back together, and no other node of its circle got that version.
+  That is three disks (two in a cluster of three nodes) and a half push. It looks like a power cut. f8a0fa0 closes it, at the price above.
+- Its disk is from before new nodes entered its circle, only those recorded the version, and all of the old circle have missed both
+  it and the newer map. A witness cannot tell that from a quiet cluster whose controllers died. A hand-over between circles would close it,
+  but the member would have to keep its old circles on the very disk that goes back.
 
 The other limit also stays: the controllers' log and a node's map going back together. A node that has forgotten a view looks fenced.
 The only witnesses of that view are the shard's other members, so the rule would need all three and not two, and then one dead node would

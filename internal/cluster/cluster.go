@@ -39,6 +39,6 @@ type Member struct {
 	State   State  `json:"state"`
 	// RetentionFlag is the retention that a controller was started with, in milliseconds, if any.
 	RetentionFlag int64 `json:"retention_flag_ms,omitempty"`
-	// DownFor is how many milliseconds leaders have listened in vain for a node that is down. It stops once the node counts as lost.
-	DownFor int64 `json:"down_for_ms,omitempty"`
+	// DownSince is when a member that is down was last heard, by the clock of Map.Led.
+	DownSince int64 `json:"down_since_ms,omitempty"`
 }

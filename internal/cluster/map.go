@@ -38,6 +38,8 @@ type Map struct {
 	Reign Reign `json:"reign"`
 	// Clock is the time that the members' clocks were last trusted to show. Floor follows it.
 	Clock int64 `json:"clock"`
+	// Led is for how many milliseconds leaders had listened to the fleet when they made this map.
+	Led int64 `json:"led,omitempty"`
 	Keeping
 	// Leaving lists the members being decommissioned, up or not. Departed lists the latest of those that are gone,
 	// so that one which is started again on its old data folder does not rejoin.

@@ -29,6 +29,21 @@ var (
 	ClaimMethod = rpc.Method{Name: "member.claim", Lane: rpc.Control} // Claim; ClaimReply
 )
 
+// PlanMethod is served by the leader and by relays. It takes a WantPlan, and returns a plan update from a feed.Packer.
+var PlanMethod = rpc.Method{Name: "control.plan", Lane: rpc.Bulk}
+
+// PlanSource says where to fetch a plan that is too large for a beat's reply.
+type PlanSource struct {
+	Relay string     `json:"relay,omitempty"` // a node's address; without one, or if it fails, ask the leader
+	Want  feed.Stamp `json:"want"`
+}
+
+// WantPlan asks for a plan. The leader gives its newest.
+type WantPlan struct {
+	From
+	Want feed.Stamp `json:"want,omitzero"`
+}
+
 // FitnessMethod is what a stopping node asks of its peers: nothing; Fitness.
 var FitnessMethod = rpc.Method{Name: "node.fitness", Lane: rpc.Control}
 
@@ -45,9 +60,10 @@ var RollMethod = rpc.Method{Name: "member.roll", Lane: rpc.Control}
 
 // Presence is a process's own word on how it stands.
 type Presence struct {
-	ID      cluster.ID `json:"id"`
-	Applied *uint64    `json:"applied,omitempty"` // not from a controller, nor while catching up
-	Saved   uint64     `json:"saved,omitempty"`   // the newest plan version that it may have claimed
+	ID       cluster.ID `json:"id"`
+	Applied  *uint64    `json:"applied,omitempty"` // not from a controller, nor while catching up
+	Saved    uint64     `json:"saved,omitempty"`   // the newest plan version that it may have claimed
+	Troubles []string   `json:"troubles,omitempty"`
 }
 
 // From says who calls and what it has.
@@ -71,13 +87,14 @@ type Beat struct {
 	Clock  int64          `json:"clock"`
 	Hold   time.Duration  `json:"hold"`
 
-	Joined     bool   `json:"joined,omitempty"` // a controller has admitted this process before
-	Applied    uint64 `json:"applied"`
-	CatchingUp bool   `json:"catching_up,omitempty"` // it uses no plan yet, so Applied says nothing
-	Witnessed  uint64 `json:"witnessed,omitempty"`   // the newest plan version that another member claimed here
-	Diverged   bool   `json:"diverged,omitempty"`    // the last map offered would have taken something back
-	Forked     bool   `json:"forked,omitempty"`      // the last plan offered has another history
-	Fetching   bool   `json:"fetching,omitempty"`    // so the reply needs no update
+	Joined       bool   `json:"joined,omitempty"` // a controller has admitted this process before
+	Applied      uint64 `json:"applied"`
+	CatchingUp   bool   `json:"catching_up,omitempty"`   // it uses no plan yet, so Applied says nothing
+	Witnessed    uint64 `json:"witnessed,omitempty"`     // the newest plan version that another member claimed here
+	Diverged     bool   `json:"diverged,omitempty"`      // the last map offered would have taken something back
+	Forked       bool   `json:"forked,omitempty"`        // the last plan offered has another history
+	Fetching     bool   `json:"fetching,omitempty"`      // so the reply needs no update
+	FetchingPlan bool   `json:"fetching_plan,omitempty"` // so it needs only the map
 
 	// Controllers are those of the member's map, sent while it looks for the leader.
 	Controllers []cluster.Member `json:"controllers,omitempty"`
@@ -104,9 +121,10 @@ type BeatReply struct {
 	// Admitted means that the member is in the map and the leader has heard from the fleet. Until then there is no update.
 	Admitted bool `json:"admitted,omitempty"`
 	// Newest, if set, is a plan version that no member has gone beyond.
-	Newest *uint64 `json:"newest,omitempty"`
-	Fetch  bool    `json:"fetch,omitempty"`  // the update is too large for this lane
-	Forked bool    `json:"forked,omitempty"` // the member's plan has another history than the leader's
+	Newest *uint64     `json:"newest,omitempty"`
+	Fetch  bool        `json:"fetch,omitempty"` // the map is too large for this lane
+	Plan   *PlanSource `json:"plan,omitempty"`
+	Forked bool        `json:"forked,omitempty"` // the member's plan has another history than the leader's
 }
 
 // Propose asks for new views.

@@ -35,6 +35,7 @@ type MemberStatus struct {
 	Shards         int      `json:"shards"`                            // that it holds in sync
 	Series         int64    `json:"series"`                            // live, in those
 	Warming        int      `json:"warming"`                           // shards whose summaries it is still computing, after a start or a move
+	DownFor        int64    `json:"down_for_ms,omitempty"`             // for which leaders have listened for it in vain
 	Troubles       []string `json:"troubles,omitempty"`                // in its own words, for an operator to act on
 }
 

@@ -62,12 +62,13 @@ type Agent struct {
 	stop    context.CancelCauseFunc
 	running sync.WaitGroup
 
-	hooks                  atomic.Pointer[Hooks]
-	shownMap               atomic.Pointer[cluster.Map]
-	shownPlan              atomic.Pointer[plan.Plan]
-	changed, progress      signal // progress fires at any change of the fields under mu
-	toSave, toClaim, stale kick
-	hinted, fetching       atomic.Bool
+	hooks                          atomic.Pointer[Hooks]
+	shownMap                       atomic.Pointer[cluster.Map]
+	shownPlan                      atomic.Pointer[plan.Plan]
+	changed, progress              signal // progress fires at any change of the fields under mu
+	toSave, toClaim, stale         kick
+	hinted, fetching, fetchingPlan atomic.Bool
+	packer                         feed.Packer
 
 	witnesses, circle []cluster.ID // of the saved map; only the saving goroutine uses them
 
@@ -80,6 +81,7 @@ type Agent struct {
 	head     record // received, and to be saved
 	saved    record
 	tried    *feed.State // the last that was saved or failed to be
+	unsaved  error       // why tried is not saved
 	rule     adopt.Member
 	shownAt  time.Time // when Plan last changed
 	leader   *link
@@ -108,12 +110,13 @@ func Start(cfg Config) (*Agent, error) {
 	a.ctx, a.stop = context.WithCancelCause(context.Background())
 	a.SetHooks(cfg.Hooks)
 	a.belongTo(loaded.state.Map)
-	a.noteSaved(loaded)
+	a.noteTried(loaded, nil)
 	a.registerMetrics()
 	controlapi.Handle(cfg.Server, controlapi.PeekMethod, a.servePeek)
 	controlapi.Handle(cfg.Server, controlapi.RollMethod, a.serveRoll)
 	controlapi.Handle(cfg.Server, controlapi.SyncMethod, a.serveSync)
 	controlapi.Handle(cfg.Server, controlapi.ClaimMethod, a.serveClaim)
+	controlapi.Handle(cfg.Server, controlapi.PlanMethod, a.servePlan)
 	a.running.Go(func() { a.keepSaving(disk) })
 	a.running.Go(a.keepBeating)
 	a.running.Go(a.keepClaiming)

@@ -102,13 +102,17 @@ func (a *Agent) disconnect(h *heart, err error) {
 
 // beat sends one heartbeat and acts on the reply.
 func (a *Agent) beat(h *heart, addr string) (controlapi.BeatReply, error) {
-	b := controlapi.Beat{Member: a.cfg.Self, Fetching: h.resting || a.fetching.Load()}
+	b := controlapi.Beat{Member: a.cfg.Self, Fetching: h.resting || a.fetching.Load(), FetchingPlan: a.fetchingPlan.Load()}
 	var telemetry []byte
 	// A search for the leader carries no report, so a long outage does not build a full one several times a second.
 	if h.link != nil {
 		if !time.Now().Before(h.nextReport) {
+			wait := controlapi.BeatInterval
+			if h.nextReport.IsZero() { // a fleet finds a new leader all at once, and should not go on beating in step
+				wait = rand.N(wait)
+			}
 			b.Report, telemetry = a.report(h)
-			h.nextReport = time.Now().Add(controlapi.BeatInterval)
+			h.nextReport = time.Now().Add(wait)
 		}
 		b.Hold = max(time.Until(h.nextReport), 0)
 	} else {
@@ -155,6 +159,9 @@ func (a *Agent) heed(h *heart, addr string, b controlapi.Beat, reply controlapi.
 			a.rule.Vouched(*reply.Newest)
 		}
 	})
+	if reply.Plan != nil && !a.fetchingPlan.Swap(true) {
+		a.running.Go(func() { a.fetchPlan(*reply.Plan) })
+	}
 	if reply.Fetch {
 		a.fetching.Store(true)
 		a.Refresh()
@@ -173,8 +180,8 @@ func (a *Agent) report(h *heart) (*controlapi.Report, []byte) {
 			r.Warm, h.warm = &warm, warm
 		}
 	}
-	if hooks.Troubles != nil {
-		r.Troubles = hooks.Troubles()
+	if r.Troubles = a.troubles(); hooks.Troubles != nil {
+		r.Troubles = append(r.Troubles, hooks.Troubles()...)
 	}
 	h.reports++
 	if hooks.Telemetry == nil {

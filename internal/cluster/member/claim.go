@@ -28,7 +28,7 @@ func (a *Agent) keepClaiming() {
 		a.mu.Lock()
 		p, witnesses := a.rule.Claim()
 		for _, id := range witnesses {
-			if m := a.saved.state.Map; !calling[id] && a.isMe(m) {
+			if m := a.tried.Map; !calling[id] && a.isMe(m) {
 				calling[id] = true
 				wait := nextClaimPause(pauses[id], m.Live(id))
 				a.running.Go(func() {
@@ -62,7 +62,7 @@ func nextClaimPause(last time.Duration, live bool) time.Duration {
 func (a *Agent) awaitReturn(mb cluster.Member, d time.Duration) {
 	ctx, cancel := context.WithTimeout(a.ctx, jitter(d))
 	defer cancel()
-	_ = a.await(ctx, func() bool { return a.saved.state.Map.Members[mb.ID] != mb })
+	_ = a.await(ctx, func() bool { return a.tried.Map.Members[mb.ID] != mb })
 }
 
 func (a *Agent) claim(witness cluster.Member, p *plan.Plan) bool {
@@ -90,7 +90,7 @@ func (a *Agent) claim(witness cluster.Member, p *plan.Plan) bool {
 // answer counts: a newer map may name other witnesses.
 func (a *Agent) catchUpWith(ctx context.Context, witness cluster.Member, reply controlapi.ClaimReply) error {
 	a.mu.Lock()
-	starting, have := !a.admitted && a.rule.Applied() == nil, a.saved.state.Stamp()
+	starting, have := !a.admitted && a.rule.Applied() == nil, a.tried.Stamp()
 	a.mu.Unlock()
 	if !starting || reply.Map <= have.Map.Version && reply.Version <= have.Plan {
 		return nil
@@ -98,7 +98,7 @@ func (a *Agent) catchUpWith(ctx context.Context, witness cluster.Member, reply c
 	if _, err := a.askPeer(witness.Address, controlapi.SyncMethod, fetchPatience); err != nil {
 		return err
 	}
-	return a.await(ctx, func() bool { return a.saved.state.Map.Version >= reply.Map })
+	return a.await(ctx, func() bool { return a.tried.Map.Version >= reply.Map })
 }
 
 func (a *Agent) serveClaim(ctx context.Context, c controlapi.Claim, _ []byte) (controlapi.ClaimReply, []byte, error) {

@@ -24,14 +24,14 @@ func TestTheBackOffEndsWhenTheMapHasTheWitnessUp(t *testing.T) {
 	with := func(state cluster.State) *feed.State {
 		return &feed.State{Map: &cluster.Map{Members: map[cluster.ID]cluster.Member{"w": {ID: "w", State: state}}}}
 	}
-	a := &Agent{ctx: t.Context(), saved: record{state: with(cluster.Down)}}
-	down, done := a.saved.state.Map.Members["w"], make(chan struct{})
+	a := &Agent{ctx: t.Context(), tried: with(cluster.Down)}
+	down, done := a.tried.Map.Members["w"], make(chan struct{})
 	go func() {
 		a.awaitReturn(down, time.Hour)
 		close(done)
 	}()
 	a.mu.Lock()
-	a.saved.state = with(cluster.Up)
+	a.tried = with(cluster.Up)
 	a.mu.Unlock()
 	a.progress.fire()
 	<-done

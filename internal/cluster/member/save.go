@@ -1,6 +1,7 @@
 package member
 
 import (
+	"fmt"
 	"maps"
 	"time"
 
@@ -21,32 +22,46 @@ func (a *Agent) keepSaving(d *disk) {
 		}
 		if err := d.save(last, next); err != nil {
 			if retry == 0 {
-				a.cfg.Logger.Error("cannot save the map and the plan; staying on the last saved plan", "err", err)
+				a.cfg.Logger.Error("cannot save the map and the plan; going on with them in memory", "err", err)
 			}
-			// The controllers have the map, and going on with an old one would stop writes that a full disk need not.
-			a.update(func() { a.tried = next.state })
+			a.noteTried(next, err)
 			retry = time.Second
 			continue
 		}
+		if retry != 0 {
+			a.cfg.Logger.Info("the map and the plan are saved again")
+		}
 		retry = 0
-		a.noteSaved(next)
+		a.noteTried(next, nil)
 	}
 }
 
-// noteSaved is called by one goroutine at a time.
-func (a *Agent) noteSaved(r record) {
+// noteTried is called by one goroutine at a time. A member goes on with what it has failed to save: its witnesses keep it
+// from going back, as they do if its disk is lost. But it answers as a witness only for what is on its disk.
+func (a *Agent) noteTried(r record, failure error) {
 	m := r.state.Map
-	if m != nil && (a.saved.state == nil || a.saved.state.Map == nil || !sameMembers(m, a.saved.state.Map)) {
+	if m != nil && (a.tried == nil || a.tried.Map == nil || !sameMembers(m, a.tried.Map)) {
 		a.witnesses, a.circle = adopt.Witnesses(m, a.cfg.Self.ID), adopt.Circle(m, a.cfg.Self.ID)
 	}
 	a.update(func() {
-		a.saved, a.tried = r, r.state
+		if a.tried, a.unsaved = r.state, failure; failure == nil {
+			a.saved = r
+		}
 		if m != nil {
 			a.rule.Surround(a.circle)
 			a.rule.Saved(r.state.Plan(), a.witnesses)
 		}
 	})
 	a.toClaim.send()
+}
+
+func (a *Agent) troubles() []string {
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	if a.unsaved == nil {
+		return nil
+	}
+	return []string{fmt.Sprintf("it cannot save the map and the plan, and goes on with them in memory: %v", a.unsaved)}
 }
 
 func sameMembers(a, b *cluster.Map) bool { return a == b || maps.Equal(a.Members, b.Members) }

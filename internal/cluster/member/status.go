@@ -35,6 +35,7 @@ type question struct {
 	ended    time.Time
 	answered bool
 	applied  *uint64
+	troubles []string
 }
 
 func (q *question) expired() bool {
@@ -62,6 +63,9 @@ func (a *Agent) Cluster(ctx context.Context) ClusterStatus {
 		mb := &st.Members[i]
 		if q.applied != nil {
 			mb.SetPlanVersion(max(mb.PlanVersion, *q.applied))
+		}
+		if st.Leader == "" {
+			mb.Troubles = q.troubles
 		}
 		switch {
 		case st.Leader != "":
@@ -122,7 +126,7 @@ func (a *Agent) question(mb cluster.Member, msg []byte) *question {
 		defer cancel()
 		there, _, err := controlapi.Call[controlapi.Presence](ctx, a.cfg.Pool, mb.Address, controlapi.RollMethod, msg)
 		if q.ended = time.Now(); err == nil && there.ID == mb.ID {
-			q.answered, q.applied = true, there.Applied
+			q.answered, q.applied, q.troubles = true, there.Applied, there.Troubles
 		}
 	}()
 	return q
@@ -150,7 +154,7 @@ func (r *roll) remember(mapVersion uint64, members []controlapi.MemberStatus) {
 }
 
 func (a *Agent) serveRoll(_ context.Context, from controlapi.From, _ []byte) (controlapi.Presence, []byte, error) {
-	there := controlapi.Presence{ID: a.cfg.Self.ID}
+	there := controlapi.Presence{ID: a.cfg.Self.ID, Troubles: a.troubles()}
 	if p := a.Plan(); p != nil {
 		there.Applied, there.Saved = new(p.Version), a.state().Plan().Version
 	}

@@ -1,7 +1,7 @@
 // Package adopt is the rule by which a member moves from one plan version to the next. It has no I/O.
 //
-// A Chain takes versions in order and refuses forks. A Member decides when one of them may be used: once it is on the
-// member's own disk and half of the member's witnesses, a few nodes chosen from the map, have that fact on theirs. A
+// A Chain takes versions in order and refuses forks. A Member decides when one of them may be used: once half of
+// the member's witnesses, a few nodes chosen from the map, have it on their disks that the member has got that far. A
 // restarted member may have an old or empty disk, so it uses nothing until it has asked its witnesses how far it had got.
 // The version that a member uses therefore never goes back, even across restarts.
 //
@@ -61,7 +61,7 @@ func (m *Member) inCircle(ids []cluster.ID) []cluster.ID {
 	return slices.DeleteFunc(slices.Clone(ids), func(id cluster.ID) bool { return !slices.Contains(m.circle, id) })
 }
 
-// Saved reports that a plan is on this member's disk, with the map from which these witnesses were chosen.
+// Saved reports that a plan is on this member's disk, or that the disk has refused it, with the map from which these witnesses were chosen.
 func (m *Member) Saved(p *plan.Plan, witnesses []cluster.ID) {
 	if m.answers == nil {
 		m.answers, m.failed, m.doubtful = map[cluster.ID]uint64{}, map[cluster.ID]bool{}, map[cluster.ID]bool{}
@@ -159,20 +159,20 @@ func (m *Member) advance(p *plan.Plan) {
 
 // caughtUp reports whether need is at least any version that an earlier process used. Two nodes of the circle recorded
 // that version, or one in a circle of under three. So it is enough that all but one of those asked have answered, and
-// without doubts. The last is given its chance as well.
+// without doubts. The last is given its chance as well. After a power cut all have doubts, so hearing every one is enough too.
 func (m *Member) caughtUp() bool {
 	if m.vouched {
 		return true
 	}
-	asked, silent := m.asked(), 0
+	asked, silent, doubtful := m.asked(), 0, 0
 	for _, id := range asked {
 		if _, answered := m.answers[id]; !answered {
 			if silent++; !m.failed[id] {
 				return false
 			}
 		} else if m.doubtful[id] && slices.Contains(m.circle, id) {
-			silent++
+			doubtful++
 		}
 	}
-	return len(asked) > 0 && silent == 0 || len(asked) >= maxWitnesses && silent == 1
+	return len(asked) > 0 && silent == 0 || len(asked) >= maxWitnesses && silent == 1 && doubtful == 0
 }

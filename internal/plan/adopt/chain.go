@@ -39,8 +39,11 @@ func (c Chain) Since(version uint64) Update {
 	if behind := c.Head.Version - version; behind <= uint64(len(c.deltas)) {
 		return Update{Deltas: c.deltas[len(c.deltas)-int(behind):]}
 	}
-	return Update{Whole: c.whole()}
+	return c.Whole()
 }
+
+// Whole returns what a member needs whatever it has.
+func (c Chain) Whole() Update { return Update{Whole: c.whole()} }
 
 // Apply returns the chain after u. It passes over versions that it already has, so updates may repeat or overtake each
 // other. It fails with plan.ErrOrder on a gap and plan.ErrFork on another history, and then returns c.

@@ -20,6 +20,7 @@ const (
 	noBug bug = iota
 	trustOwnDisk
 	skipWitnesses
+	answerBeforeSync
 	askOneWitness
 	neverDoubt
 	recallFromAnyone
@@ -46,8 +47,8 @@ type simMember struct {
 
 // sim has one controller, members that crash, and a network that loses, repeats and reorders.
 //
-// Any member may lose its unsynced writes at any time. Any may also come back with any earlier disk or an empty one,
-// as often as it likes, and one that the seed chooses does so most often.
+// Any member may lose its unsynced writes at any time. One member, chosen by the seed, may also come back with any
+// earlier disk or an empty one, as often as it likes. Where each has three witnesses, so may a second.
 type sim struct {
 	rng          *rand.Rand
 	bug          bug
@@ -131,6 +132,9 @@ func (s *sim) claim(n *simMember) {
 		s.send(w, func() {
 			w.memory.facts = w.memory.facts.With(n.id, p.Version, w.disk.plans.Head.Version)
 			record := w.disk
+			if s.bug == answerBeforeSync {
+				record = w.memory
+			}
 			// Otherwise the claim is not on disk yet, and a later one is answered.
 			if version := record.facts.Of(n.id, record.plans.Head.Version); version >= w.memory.facts[n.id] && version >= p.Version && n.boot == boot {
 				reply := n.rule.Doubted
@@ -210,7 +214,7 @@ func (s *sim) fault() {
 		s.unlucky.disk = pick(s, s.unlucky.backups)
 		s.boot(s.unlucky)
 	case 5:
-		if s.rng.IntN(2) == 0 {
+		if n == s.members[0] && len(s.members) > maxWitnesses {
 			n.disk = pick(s, n.backups)
 		}
 		s.boot(n)
@@ -287,7 +291,7 @@ func TestSimulationCatchesPlantedBugs(t *testing.T) {
 	history := simHistory(t)
 	for name, b := range map[string]bug{
 		"trusting its own disk": trustOwnDisk, "using a version before a witness has it": skipWitnesses,
-		"asking one witness":                           askOneWitness,
+		"a witness answering before its fsync": answerBeforeSync, "asking one witness": askOneWitness,
 		"a restarted witness that is sure of its disk": neverDoubt, "recalling from a member that is catching up": recallFromAnyone,
 	} {
 		var seed uint64

@@ -72,7 +72,6 @@ type Table struct {
 
 	hitsMu sync.Mutex
 	hits   map[plan.ID]*Hit
-	lives  lives
 }
 
 type pendingNeed struct {
@@ -261,7 +260,6 @@ func (t *Table) Digest() Digest {
 	}
 	t.hitsMu.Lock()
 	defer t.hitsMu.Unlock()
-	t.lives.follow(t.cfg.Plan(), t.hits, t.cfg.Now())
 	for id, hit := range t.hits {
 		if len(d.Hits) == maxHits {
 			break

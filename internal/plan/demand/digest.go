@@ -3,7 +3,6 @@ package demand
 import (
 	"encoding/binary"
 	"slices"
-	"time"
 
 	"harborline.example/tidemark/internal/plan"
 	"harborline.example/tidemark/internal/wire"
@@ -76,7 +75,6 @@ func (b *Breadth) Widen(o Breadth) {
 type Digest struct {
 	Needs []*Need
 	Hits  []*Hit
-	Lives []Life // only in a full report
 }
 
 // Append encodes d.
@@ -92,10 +90,6 @@ func (d Digest) Append(b []byte) []byte {
 	for _, h := range d.Hits {
 		b = binary.AppendVarint(h.append(binary.AppendUvarint(b, uint64(h.ID))), h.Work)
 		b = binary.AppendVarint(binary.AppendUvarint(b, h.Variants), h.Series)
-	}
-	b = binary.AppendUvarint(b, uint64(len(d.Lives)))
-	for _, l := range d.Lives {
-		b = binary.AppendVarint(binary.AppendUvarint(b, uint64(l.ID)), int64(l.Idle/time.Second))
 	}
 	return b
 }
@@ -115,9 +109,6 @@ func ReadDigest(r *wire.Reader) Digest {
 	}
 	for i := r.Count(); i > 0 && r.Err() == nil; i-- {
 		d.Hits = append(d.Hits, &Hit{ID: plan.ID(r.Uvarint()), Use: readUse(r), Work: r.Varint(), Breadth: Breadth{r.Uvarint(), r.Varint()}})
-	}
-	for i := r.Count(); i > 0 && r.Err() == nil; i-- {
-		d.Lives = append(d.Lives, Life{ID: plan.ID(r.Uvarint()), Idle: time.Duration(r.Varint()) * time.Second})
 	}
 	return d
 }

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"math"
 	"slices"
+	"time"
 
 	"harborline.example/tidemark/internal/plan"
 	"harborline.example/tidemark/internal/plan/demand"
@@ -18,13 +19,8 @@ type bid struct {
 	cost     telemetry.Budget
 	saved    float64
 	removals int
-}
-
-// tenant is an active summary that may be evicted.
-type tenant struct {
-	*plan.Summary
-	cost  telemetry.Budget
-	worth float64
+	guess    int64         // the bytes of its cost before any correction
+	away     time.Duration // for which it was not asked, if its last summary went for that
 }
 
 // admit gives every shape that keeps missing a summary, and the most useful ones first if there is not room for all.
@@ -32,28 +28,18 @@ func (r *round) admit() {
 	if len(r.accounts) == 0 {
 		return // no node has reported to this leader yet
 	}
-	tenants := r.tenants()
-	for len(tenants) > 0 && r.share(r.used) > 1.2 { // estimates were too low, or data has grown
-		r.drain(tenants[0].Summary, "the budget is overdrawn, and it saves the least for its cost")
-		tenants = tenants[1:]
-	}
-	full, lender := false, lender{round: r}
+	all := r.tenants()
+	r.repay(all)
+	full, lender := false, lender{round: r, young: all.young}
 	for _, b := range r.bids() {
 		if r.credit(b.want, b.window) {
 			continue
 		}
-		victims, ok := r.victims(b, tenants)
-		if !ok {
-			if full = true; lender.lends(b) {
-				r.grant(b).borrowed = true
-			}
-			continue
+		if r.makeRoom(b, all) {
+			r.grant(b)
+		} else if full = true; lender.lends(b) {
+			r.grant(b).borrowed = true
 		}
-		for _, t := range tenants[:victims] {
-			r.drain(t.Summary, "evicted: the budget is full, and "+b.leaf.String()+" saves more for its cost")
-		}
-		tenants = tenants[victims:]
-		r.grant(b)
 	}
 	if full != r.plan.Policy.BudgetFull {
 		r.delta.Policy.BudgetFull, r.delta.Reason = full, "the summary budget has room again"
@@ -67,7 +53,7 @@ func (r *round) admit() {
 func (r *round) credit(w *want, window plan.Window) bool {
 	s := r.find(w.leaf, window, plan.Active)
 	if s != nil {
-		r.usage[s.ID].use(w.Dashboards, int64(w.work.at(r.now)), r.now)
+		r.usage[s.ID].use(w.Dashboards, int64(w.work.at(r.now)), w.recent[0])
 		r.wants.ripe.Remove(w.Key)
 	}
 	return s != nil
@@ -89,11 +75,23 @@ func (r *round) grant(b bid) *usage {
 		r.revive(s, reason)
 	} else {
 		s = r.add(b.leaf, b.window, b.cost, reason)
+		u := r.usage[s.ID]
+		u.used, u.gap, u.removals, u.guess = b.recent[0], max(b.gap(), b.away), b.removals, b.guess
 	}
-	r.usage[s.ID].use(b.Dashboards, int64(b.saved), r.now)
+	u := r.usage[s.ID]
+	u.use(b.Dashboards, int64(b.saved), b.recent[0])
 	r.wants.ripe.Remove(b.Key)
-	r.usage[s.ID].borrowed = false
-	return r.usage[s.ID]
+	u.borrowed = false
+	return u
+}
+
+// correction is the factor by which estimates of bytes have been off, in this plan.
+func (r *round) correction() float64 {
+	const limit = 8
+	if r.guessed == 0 {
+		return 1
+	}
+	return min(max(float64(r.measured)/float64(r.guessed), 1.0/limit), limit)
 }
 
 // bids returns the open demand in the order in which to grant it.
@@ -107,12 +105,19 @@ func (r *round) bids() []bid {
 		b := bid{want: w, window: r.gridFor(w)}
 		past, _ := r.removed.Peek(shapeOf(w.leaf, b.window))
 		b.cost = estimate(w.leaf, demand.Size{Series: w.Series, Groups: w.Groups}, b.window, r.fleet.Map)
+		b.guess, b.cost.Bytes = b.cost.Bytes, int64(float64(b.cost.Bytes)*r.correction())
+		if !past.idleSince.IsZero() {
+			b.away = w.first.Sub(past.idleSince)
+		}
 		b.cost.Bytes, b.cost.Upkeep = max(b.cost.Bytes, past.cost.Bytes), max(b.cost.Upkeep, past.cost.Upkeep)
 		b.saved, b.removals = w.work.at(r.now)+past.saved.at(r.now), past.removals
 		all = all.Plus(b.cost)
 		bids = append(bids, b)
 	}
 	roomForAll := r.share(all) <= 1
+	if !roomForAll { // what is no longer asked for waits until it is
+		bids = slices.DeleteFunc(bids, func(b bid) bool { return overdue(r.now.Sub(b.recent[0]), b.gap()) })
+	}
 	slices.SortStableFunc(bids, func(a, b bid) int {
 		if !roomForAll {
 			return cmp.Compare(r.worth(b.saved, b.cost), r.worth(a.saved, a.cost))
@@ -135,38 +140,6 @@ func (r *round) gridFor(w *want) plan.Window {
 		}
 	}
 	return window
-}
-
-// tenants returns the summaries that have had their minimum life, least useful first.
-func (r *round) tenants() []tenant {
-	return r.tenantsWhere(func(u *usage) bool { return r.now.Sub(u.born) >= MinLife })
-}
-
-func (r *round) tenantsWhere(pick func(*usage) bool) []tenant {
-	var out []tenant
-	for _, s := range r.plan.All() {
-		if u := r.usage[s.ID]; r.state(s) == plan.Active && !s.Pinned && pick(u) {
-			cost := u.cost()
-			out = append(out, tenant{s, cost, r.worth(u.saved.at(r.now), cost)})
-		}
-	}
-	slices.SortStableFunc(out, func(a, b tenant) int { return cmp.Compare(a.worth, b.worth) })
-	return out
-}
-
-// victims returns how many of the tenants must go for b to fit, and false if b does not beat them all by the margin.
-func (r *round) victims(b bid, tenants []tenant) (int, bool) {
-	limit := r.limit(b)
-	need := b.cost
-	for n := 0; ; n++ {
-		if r.fits(need) && (n > 0 || r.size < MaxSummaries) {
-			return n, true
-		}
-		if n == len(tenants) || tenants[n].worth >= limit {
-			return 0, false
-		}
-		need = need.Minus(tenants[n].cost)
-	}
 }
 
 // limit is the worth below which b displaces a summary. The margin doubles each time that b's shape has been removed.

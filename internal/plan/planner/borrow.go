@@ -33,6 +33,9 @@ func (l *lender) lends(b bid) bool {
 		if t.worth >= limit {
 			break
 		}
+		if l.usage[t.ID].borrowed || l.state(t.Summary) != plan.Active {
+			continue
+		}
 		if owed = owed.Minus(t.cost); l.share(owed) <= 0 {
 			l.lent = lent
 			return true
@@ -42,7 +45,7 @@ func (l *lender) lends(b bid) bool {
 }
 
 func (l *lender) count() {
-	l.counted, l.young = true, l.tenantsWhere(func(u *usage) bool { return l.now.Sub(u.born) < MinLife && !u.borrowed })
+	l.counted = true
 	for _, s := range l.plan.All() {
 		if u := l.usage[s.ID]; u.borrowed && l.state(s) == plan.Active && l.now.Sub(u.born) < MinLife {
 			l.lent = l.lent.Plus(u.cost())

@@ -1,7 +1,7 @@
 // Package planner decides the next plan version from demand, measured costs and the current plan. It has no I/O, and
-// takes its time from the caller. One Planner lives for one term of a controller's leadership and starts from nothing,
-// so a new leader evicts no summary until it has watched demand for a minimum life itself. It drains one as unused
-// sooner only if every gateway recalls that it has been.
+// takes its time from the caller. One Planner lives for one term of a controller's leadership. It starts from the Notes of
+// the last, on the cluster's clock, so no election resets a summary's age or idle time. Without notes it takes every summary
+// for new and in use.
 package planner
 
 import (
@@ -20,9 +20,10 @@ import (
 const (
 	// Interval is the least time between two versions that follow from demand.
 	Interval = 10 * time.Second
-	// MinLife is how long a summary stays whatever happens, and how long it may go unused.
+	// MinLife is how long a summary that is in use and costs what it should is safe from others, and how long one
+	// may go unused while there is room.
 	MinLife = 10 * time.Minute
-	// grace is the least time that a summary drains.
+	// grace is the least time that a summary drains, unless its room is needed.
 	grace = time.Minute
 	// halfLife is how fast past demand stops counting. It is long beside MinLife, so that demand which switches on
 	// and off is judged by its average.
@@ -35,7 +36,10 @@ const (
 
 // Config is what a Planner needs.
 type Config struct {
-	Now    func() time.Time
+	Now func() time.Time
+	// Clock is the cluster's, by which all ages are measured. It defaults to Now.
+	Clock  func() time.Duration
+	Notes  []byte // of the last leader's planner, if any
 	Logger *slog.Logger
 }
 
@@ -43,30 +47,41 @@ type Config struct {
 type Planner struct {
 	cfg Config
 
-	mu        sync.Mutex
-	wants     *wants
-	usage     map[plan.ID]*usage
-	accounts  map[cluster.ID]*account
-	removed   *simplelru.LRU[string, memory] // by shape
-	commands  []Command
-	recalling map[cluster.ID]bool // the gateways that have said how long summaries have been idle
+	mu       sync.Mutex
+	wants    *wants
+	usage    map[plan.ID]*usage
+	accounts map[cluster.ID]*account
+	removed  *simplelru.LRU[string, memory] // by shape
+	commands []Command
 	// The next round is at due, or once a shape has ripened and Interval has passed since published.
 	due, published time.Time
 }
 
 // memory is what outlives a summary, so that recurring demand is not taken for new.
 type memory struct {
-	removals int
-	saved    fading
-	cost     telemetry.Budget // as measured, which an estimate can be far below
+	removals  int
+	idleSince time.Time // its last use, if it went for being unused
+	saved     fading
+	cost      telemetry.Budget // as measured, which an estimate can be far below
 }
 
-// New returns a planner that knows nothing yet.
+// New returns a planner that knows only its notes.
 func New(cfg Config) *Planner {
-	return &Planner{
-		cfg: cfg, wants: newWants(), usage: map[plan.ID]*usage{},
-		accounts: map[cluster.ID]*account{}, recalling: map[cluster.ID]bool{}, removed: newLRU[memory](MaxSummaries),
+	pl := &Planner{cfg: cfg, wants: newWants(), usage: map[plan.ID]*usage{}, accounts: map[cluster.ID]*account{}, removed: newLRU[memory](MaxSummaries)}
+	if cfg.Notes != nil {
+		if err := pl.readNotes(cfg.Notes); err != nil {
+			cfg.Logger.Warn("ignoring the last leader's notes", "err", err)
+		}
 	}
+	return pl
+}
+
+// clock returns the time by which ages are measured. The wall clock is only for people, and for coverage.
+func (pl *Planner) clock(wall time.Time) time.Time {
+	if pl.cfg.Clock == nil {
+		return wall
+	}
+	return time.UnixMilli(0).Add(pl.cfg.Clock())
 }
 
 func newLRU[V any](size int) *simplelru.LRU[string, V] {
@@ -84,7 +99,7 @@ func (pl *Planner) Observe(from cluster.Member, encoded []byte) {
 		pl.cfg.Logger.Warn("ignoring telemetry", "member", from.ID, "err", err)
 		return
 	}
-	now := pl.cfg.Now()
+	now := pl.clock(pl.cfg.Now())
 	pl.mu.Lock()
 	defer pl.mu.Unlock()
 	for _, n := range rep.Demand.Needs {
@@ -96,29 +111,25 @@ func (pl *Planner) Observe(from cluster.Member, encoded []byte) {
 		u.breadth.Widen(h.Breadth)
 		u.use(h.Dashboards, h.Work, now)
 	}
-	for _, l := range rep.Demand.Lives {
-		if u := pl.usageOf(l.ID, now); now.Add(-l.Idle).After(u.recalled) {
-			u.recalled = now.Add(-l.Idle)
-		}
-		pl.recalling[from.ID] = true
-	}
 	if from.Role == cluster.Node {
 		pl.book(from.ID, rep, now)
 	}
 }
 
 // Round returns the next version, if there should be one now. It is cheap to call often.
-func (pl *Planner) Round(now time.Time, p *plan.Plan, f plan.Fleet) (plan.Delta, bool) {
+func (pl *Planner) Round(wall time.Time, p *plan.Plan, f plan.Fleet) (plan.Delta, bool) {
+	now := pl.clock(wall)
 	pl.mu.Lock()
 	defer pl.mu.Unlock()
 	if pl.published.IsZero() && len(p.History) > 0 { // keep the last leader's pace, unless its clock ran ahead
-		pl.published = time.UnixMilli(min(p.History[len(p.History)-1].Time, now.UnixMilli()))
+		pl.published = now.Add(-max(wall.Sub(time.UnixMilli(p.History[len(p.History)-1].Time)), 0))
 	}
 	commanded := len(pl.commands) > 0
 	if !commanded && (now.Sub(pl.published) < Interval || now.Before(pl.due) && !pl.wants.ripened) {
 		return plan.Delta{}, false
 	}
 	r := pl.newRound(now, p, f)
+	r.delta.Time = wall.UnixMilli()
 	if commanded {
 		r.obey(pl.commands[0])
 		pl.commands = pl.commands[1:]

@@ -8,7 +8,6 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"harborline.example/tidemark/internal/cluster"
 	"harborline.example/tidemark/internal/plan"
 	"harborline.example/tidemark/internal/plan/demand"
 	"harborline.example/tidemark/internal/plan/planner"
@@ -124,31 +123,89 @@ func TestMakeBeforeBreak(t *testing.T) {
 	})
 }
 
-func TestNewLeaderWatchesBeforeItRemoves(t *testing.T) {
+func TestALeaderWithoutNotesWatchesBeforeItRemoves(t *testing.T) {
 	run(t, 2, func(w *world) {
 		w.pass(10*time.Second, func(int) { w.ask(sumOf("m"), panel()) })
 		w.pass(planner.MinLife-time.Minute, nil)
-		w.newLeader()
-		w.gateways[0] = demand.New(demand.Config{Plan: func() *plan.Plan { return w.plan }}) // it may have had a later use, and forgets
-		w.pass(planner.MinLife-time.Minute, nil)
-		require.Equal(w, plan.Active, w.plan.Get(1).State)
-	})
-}
-
-func TestNewLeaderDoesNotSpeakForASilentGateway(t *testing.T) {
-	run(t, 1, func(w *world) {
-		w.pass(10*time.Second, func(int) { w.ask(sumOf("m"), panel()) })
-		w.pass(planner.MinLife-time.Minute, nil)
-		w.fleet.Map.Members = map[cluster.ID]cluster.Member{"silent": {ID: "silent", Role: cluster.Gateway}}
+		w.notes = w.notes[:len(w.notes)-1]
 		w.newLeader()
 		w.pass(planner.MinLife-time.Minute, nil)
 		require.Equal(w, plan.Active, w.plan.Get(1).State)
 	})
 }
 
-func TestUseUnderANewLeaderOutweighsWhatWasRecalled(t *testing.T) {
+func TestNoElectionOrGatewayRestartResetsAnAge(t *testing.T) {
 	run(t, 1, func(w *world) {
-		w.fleet.Map.Members = map[cluster.ID]cluster.Member{"g": {ID: "g", Role: cluster.Gateway}}
+		w.budget, w.bytes, w.foreseen = summaryBytes*5/4, map[string]int64{"busy": summaryBytes, "poor": summaryBytes}, true
+		w.pass(time.Minute, every(10, func() { w.ask(sumOf("poor"), panel()) }))
+		for minute := 1; minute <= 11; minute++ {
+			w.gateways[0] = demand.New(demand.Config{Plan: func() *plan.Plan { return w.plan }})
+			w.newLeader()
+			w.pass(time.Minute, func(second int) {
+				w.ask(sumOf("busy"), panel())
+				every(20, func() { w.ask(sumOf("poor"), panel()) })(second)
+			})
+			if minute != 9 {
+				require.Equal(w, minute > 9, w.ask(sumOf("busy"), panel()), "minute %d of the other's minimum life", minute+1)
+			}
+		}
+	})
+}
+
+// The flood's summaries cost thirty times their estimate, and together four times the budget.
+func TestADashboardIsServedSoonAfterAFlood(t *testing.T) {
+	run(t, 2, func(w *world) {
+		const shapes = 7000
+		w.budget = shapes * summaryBytes / 4
+		peak := 0
+		flood := func(second int) {
+			w.ask(sumOf("established"), panel())
+			for i := second % 20; i < shapes; i += 20 {
+				w.ask(sumOf(fmt.Sprint("flood", i)), panel())
+			}
+			if rep := w.plan.All(); second > 100 {
+				peak = max(peak, len(rep))
+			}
+		}
+		w.pass(3*time.Minute, flood)
+		require.LessOrEqual(w, int64(peak*summaryBytes), w.budget, "the nodes stay overdrawn")
+		served := 0
+		w.pass(time.Minute, func(second int) {
+			require.True(w, w.ask(sumOf("established"), panel()))
+			if second%10 == 0 {
+				served = 0
+				for i := range 200 {
+					if w.ask(sumOf(fmt.Sprint("new", i)), panel()) {
+						served++
+					}
+				}
+			}
+		})
+		require.Equal(w, 200, served)
+		for expr, times := range w.added {
+			require.Equal(w, 1, times, expr)
+		}
+	})
+}
+
+func TestASummaryFarOverItsEstimateHasNoMinimumLife(t *testing.T) {
+	run(t, 1, func(w *world) {
+		w.budget, w.bytes = 100*summaryBytes, map[string]int64{"large": 85 * summaryBytes}
+		w.pass(time.Minute, every(10, func() { w.ask(sumOf("large"), panel()) }))
+		w.pass(5*time.Minute, every(5, func() {
+			w.ask(sumOf("large"), panel())
+			for i := range 20 {
+				w.ask(sumOf(fmt.Sprint("small", i)), panel())
+			}
+		}))
+		require.Len(w, w.plan.All(), 20)
+		require.False(w, w.ask(sumOf("large"), panel()))
+		require.Equal(w, 1, w.added[`sum(rate(large[1m]))`])
+	})
+}
+
+func TestANewLeaderRemovesWhatIsUnusedAndKeepsTheRest(t *testing.T) {
+	run(t, 1, func(w *world) {
 		w.pass(10*time.Second, func(int) { w.ask(sumOf("unused"), panel()) })
 		w.pass(planner.MinLife-time.Minute, every(5, func() { w.ask(sumOf("busy"), panel()) }))
 		w.newLeader()
@@ -279,7 +336,7 @@ func TestNoThrashWithAFullBudget(t *testing.T) {
 
 func TestTheMostUsefulWinAFullBudget(t *testing.T) {
 	run(t, 1, func(w *world) {
-		w.budget = summaryBytes * 5 / 4
+		w.budget, w.bytes, w.foreseen = summaryBytes*5/4, map[string]int64{"idle": summaryBytes, "busy": summaryBytes}, true
 		w.pass(time.Minute, every(10, func() { w.ask(sumOf("idle"), panel()) }))
 		both := func(second int) {
 			w.ask(sumOf("busy"), panel())
@@ -299,10 +356,16 @@ func TestTheMostUsefulWinAFullBudget(t *testing.T) {
 
 func TestACheapShapeDoesNotWaitOutALargeOnesMinimumLife(t *testing.T) {
 	run(t, 1, func(w *world) {
-		w.budget, w.bytes = 100*summaryBytes, map[string]int64{"large": 85 * summaryBytes}
+		w.budget, w.bytes, w.foreseen = 100*summaryBytes, map[string]int64{"large": 78 * summaryBytes}, true
 		w.pass(time.Minute, every(10, func() { w.ask(sumOf("large"), panel()) }))
+		w.bytes["large"] = 85 * summaryBytes
 		for i := range 5 {
-			w.pass(time.Minute, every(5, func() { w.ask(sumOf(fmt.Sprint("small", i)), panel()) }))
+			w.pass(time.Minute, func(second int) {
+				every(25, func() { w.ask(sumOf("large"), panel()) })(second)
+				for j := 0; j <= i && second%5 == 0; j++ {
+					w.ask(sumOf(fmt.Sprint("small", j)), panel())
+				}
+			})
 		}
 		require.True(w, w.ask(sumOf("small0"), panel()))
 		require.True(w, w.ask(sumOf("large"), panel()), "it has not had its minimum life")

@@ -96,7 +96,8 @@ func describe(p *plan.Plan, summaries []*plan.Summary, limit int) Report {
 }
 
 func (pl *Planner) report(p *plan.Plan, f plan.Fleet, limit int) Report {
-	now := pl.cfg.Now()
+	wall := pl.cfg.Now()
+	now := pl.clock(wall)
 	pl.mu.Lock()
 	defer pl.mu.Unlock()
 	r := pl.newRound(now, p, f)
@@ -113,7 +114,7 @@ func (pl *Planner) report(p *plan.Plan, f plan.Fleet, limit int) Report {
 		u := pl.usage[s.ID]
 		t := u.total()
 		t.From = u.coveredFrom()
-		s.Coverage, s.Bytes, s.Cores = coverage(s.Window, t, now.UnixMilli()), t.Bytes, t.Upkeep.Minutes()
+		s.Coverage, s.Bytes, s.Cores = coverage(s.Window, t, wall.UnixMilli()), t.Bytes, t.Upkeep.Minutes()
 		s.Series, s.Hits, s.Saves = t.Series/warmCopies(f.Map), u.hits, saves[s.ID]
 		s.Dashboards = append(s.Dashboards, u.users.Dashboards...)
 	}

@@ -7,7 +7,6 @@ import (
 
 	"github.com/prometheus/common/model"
 
-	"harborline.example/tidemark/internal/cluster"
 	"harborline.example/tidemark/internal/plan"
 	"harborline.example/tidemark/internal/plan/demand"
 	"harborline.example/tidemark/internal/plan/telemetry"
@@ -29,8 +28,9 @@ type round struct {
 	added  plan.Index
 	gone   map[plan.ID]bool
 
-	budget, used telemetry.Budget // used counts active summaries only
-	size         int              // of the plan after the delta
+	budget, used      telemetry.Budget // used counts active summaries only
+	guessed, measured int64            // bytes of the summaries that serve and whose guess is known
+	size              int              // of the plan after the delta
 }
 
 func (pl *Planner) newRound(now time.Time, p *plan.Plan, f plan.Fleet) *round {
@@ -51,6 +51,9 @@ func (pl *Planner) newRound(now time.Time, p *plan.Plan, f plan.Fleet) *round {
 		if u := pl.usageOf(s.ID, now); s.State == plan.Active {
 			u.drained = time.Time{}
 			r.charge(u.cost(), 1)
+			if t := u.total(); u.guess > 0 && (t.Serving || t.Bytes > u.guess) {
+				r.guessed, r.measured = r.guessed+u.guess, r.measured+t.Bytes
+			}
 		} else if u.drained.IsZero() {
 			u.drained = now
 		}
@@ -77,7 +80,7 @@ func (r *round) add(l *leaf.Leaf, w plan.Window, cost telemetry.Budget, reason s
 	s := &plan.Summary{ID: r.delta.Add(r.plan, l, w, reason), Leaf: l, Window: w}
 	r.added.Add(s)
 	u := r.usageOf(s.ID, r.now)
-	u.estimate, u.inherited = cost, false
+	u.estimate = cost
 	r.charge(cost, 1)
 	r.size++
 	return s
@@ -88,15 +91,26 @@ func (r *round) drain(s *plan.Summary, reason string) {
 	r.states[s.ID] = plan.Draining
 	u := r.usage[s.ID]
 	r.charge(u.cost(), -1)
-	past, _ := r.removed.Get(shapeOf(s.Leaf, s.Window))
-	r.removed.Add(shapeOf(s.Leaf, s.Window), memory{removals: past.removals + 1, saved: u.saved, cost: u.cost()})
+	past := memory{removals: u.removals + 1, saved: u.saved, cost: u.cost()}
+	if u.unused(r.now) {
+		past.idleSince = u.used
+	}
+	r.removed.Add(shapeOf(s.Leaf, s.Window), past)
+}
+
+// evict drains a summary whose room is needed.
+func (r *round) evict(s *plan.Summary, reason string) {
+	r.drain(s, reason)
+	r.usage[s.ID].evicted = true
 }
 
 func (r *round) revive(s *plan.Summary, reason string) {
 	r.change(plan.Revive, s, reason)
 	r.states[s.ID] = plan.Active
 	u := r.usage[s.ID]
-	u.born, u.used, u.reviewed, u.succeeded, u.shrinking, u.inherited = r.now, r.now, r.now, false, false, false
+	u.use(nil, 0, r.now)
+	u.born, u.reviewed, u.succeeded, u.shrinking, u.evicted, u.removals = r.now, r.now, false, false, false, u.removals+1
+	u.estimate = u.cost()
 	r.charge(u.cost(), 1)
 }
 
@@ -134,22 +148,17 @@ func (r *round) retire() {
 		applied = min(applied, v)
 	}
 	warm := map[plan.ID]bool{} // since the last round
-	recalled := r.allRecalled()
 	for _, s := range r.plan.All() {
 		u := r.usage[s.ID]
-		used := u.used
-		if recalled && u.inherited && !u.recalled.IsZero() {
-			used = u.recalled
-		}
 		switch {
 		case s.State == plan.Draining:
 			r.finishDraining(s, u, applied)
 		case r.state(s) != plan.Active:
-		case !s.Pinned && r.now.Sub(used) > MinLife && r.now.Sub(used) > r.patience(s):
-			r.drain(s, fmt.Sprintf("unused for %s", model.Duration(r.patience(s))))
+		case !s.Pinned && r.now.Sub(u.used) > u.patience():
+			r.drain(s, fmt.Sprintf("unused for %s", model.Duration(u.patience())))
 		case !u.succeeded && r.warmEverywhere(s, r.fleet.Map):
 			u.succeeded, warm[s.ID] = true, true
-		case !s.Pinned && r.now.Sub(u.reviewed) > MinLife && r.now.Sub(u.reviewed) > r.patience(s):
+		case !s.Pinned && r.now.Sub(u.reviewed) > u.patience():
 			if u.shrinking = u.oversized(warmCopies(r.fleet.Map)); u.shrinking {
 				r.drain(s, "its few remaining queries read a small part of it, and get summaries of their own")
 			}
@@ -161,21 +170,8 @@ func (r *round) retire() {
 	}
 }
 
-// allRecalled reports whether every gateway, up or down, has said what it remembers. A silent one may know of a later use.
-func (r *round) allRecalled() bool {
-	for id, mb := range r.fleet.Map.Members {
-		if mb.Role == cluster.Gateway && !r.recalling[id] {
-			return false
-		}
-	}
-	return true
-}
-
 // patience is how long a summary may go unused. It doubles each time that the same one has had to come back.
-func (r *round) patience(s *plan.Summary) time.Duration {
-	past, _ := r.removed.Peek(shapeOf(s.Leaf, s.Window))
-	return MinLife << min(past.removals, 4)
-}
+func (u *usage) patience() time.Duration { return MinLife << min(u.removals, 4) }
 
 func (r *round) finishDraining(s *plan.Summary, u *usage, applied uint64) {
 	wanted := u.used.After(u.drained)
@@ -186,7 +182,7 @@ func (r *round) finishDraining(s *plan.Summary, u *usage, applied uint64) {
 	case u.shrinking && r.now.Sub(u.drained) < MinLife: // it answers until its successors are warm
 	case wanted && r.fits(u.cost()) && !r.plan.Policy.Forbids(s.Leaf) && r.find(s.Leaf, s.Window, plan.Active) == nil:
 		r.revive(s, "asked for again while draining")
-	case r.now.Sub(u.drained) >= grace && applied >= s.Changed:
+	case (u.evicted || r.now.Sub(u.drained) >= grace) && applied >= s.Changed:
 		r.change(plan.Delete, s, "drained, and every live member knows")
 		r.gone[s.ID] = true
 		r.size--

@@ -14,17 +14,17 @@ import (
 // usage is what this leader knows of one summary.
 type usage struct {
 	tally
-	born, used, drained time.Time // born is when this leader first heard of it
-	// An inherited summary was made active by an earlier leader and has not been used under this one.
-	// recalled is the latest time at which a gateway says that it may have been.
-	inherited bool
-	recalled  time.Time
-	hits      int64
-	users     demand.Use
-	saved     fading // samples that the exact path would have read
-	estimate  telemetry.Budget
-	borrowed  bool // it was admitted to a full budget by the lender
-	succeeded bool // it has been warm everywhere, and what it replaces has been drained
+	born, used, drained time.Time     // born is when it became active
+	gap                 time.Duration // the longest recent pause between two uses
+	removals            int           // of earlier summaries of its shape
+	hits                int64
+	users               demand.Use
+	saved               fading           // samples that the exact path would have read
+	estimate            telemetry.Budget // on which it was admitted; zero if by another leader
+	guess               int64            // the bytes of that before any correction
+	evicted             bool             // its room is needed, so it goes as soon as every member knows
+	borrowed            bool             // it was admitted to a full budget by the lender
+	succeeded           bool             // it has been warm everywhere, and what it replaces has been drained
 
 	breadth   demand.Breadth // of its queries since reviewed
 	reviewed  time.Time
@@ -34,16 +34,29 @@ type usage struct {
 func (pl *Planner) usageOf(id plan.ID, now time.Time) *usage {
 	u := pl.usage[id]
 	if u == nil {
-		u = &usage{born: now, used: now, reviewed: now, inherited: true}
+		u = &usage{born: now, used: now, reviewed: now, gap: MinLife}
 		pl.usage[id] = u
 	}
 	return u
 }
 
 func (u *usage) use(dashboards []string, work int64, now time.Time) {
-	u.used, u.inherited = now, false
+	if pause := now.Sub(u.used); pause > 0 {
+		u.used, u.gap = now, max(pause, u.gap-pause/4)
+	}
 	u.users.Add(demand.Use{Dashboards: dashboards})
-	u.saved.add(float64(work), now)
+	u.saved.add(float64(work), u.used)
+}
+
+// overdue reports whether something that is used at most gap apart has stopped being used.
+func overdue(idle, gap time.Duration) bool { return idle > max(30*time.Second, gap*3/2+5*time.Second) }
+
+func (u *usage) unused(now time.Time) bool { return overdue(now.Sub(u.used), u.gap) }
+
+// overran reports whether it costs several times what it was admitted on.
+func (r *round) overran(u *usage) bool {
+	const factor = 4
+	return u.estimate.Bytes > 0 && r.share(u.cost()) > factor*max(r.share(u.estimate), 1.0/MaxSummaries)
 }
 
 // cost is measured once the summary serves, and at least the estimate until then.

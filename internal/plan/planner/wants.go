@@ -24,6 +24,7 @@ const (
 type want struct {
 	demand.Need
 	recent [repeats]time.Time // of the latest requests, newest first
+	first  time.Time
 	work   fading
 	leaf   *leaf.Leaf // decoded once the shape is ripe
 }
@@ -43,7 +44,7 @@ func (ws *wants) add(n *demand.Need, now time.Time) {
 		w, _ = ws.unripe.Get(n.Key)
 	}
 	if w == nil {
-		w = &want{Need: *n}
+		w = &want{Need: *n, first: now}
 		ws.unripe.Add(n.Key, w)
 	} else {
 		w.Add(n)
@@ -75,6 +76,17 @@ func (ws *wants) current(now time.Time) []*want {
 		}
 	}
 	return out
+}
+
+// gap is the longest pause between its latest requests. A dashboard that has asked once is likely to within a minute.
+func (w *want) gap() (gap time.Duration) {
+	for i := 1; i < repeats; i++ {
+		if w.recent[i].IsZero() {
+			return max(gap, time.Minute)
+		}
+		gap = max(gap, w.recent[i-1].Sub(w.recent[i]))
+	}
+	return gap
 }
 
 // askedStep returns the step of the requests, of which the window's is a divisor.

@@ -24,6 +24,9 @@ import (
 // summaryBytes is what the model node reports for every summary.
 const summaryBytes = 100_000
 
+// bytesPerGroup is about what the planner expects of a group of one series, for a panel.
+const bytesPerGroup = 2600
+
 // world joins real demand tables and a real planner to a model node, on the fake clock of synctest.
 type world struct {
 	*testing.T
@@ -33,6 +36,7 @@ type world struct {
 	fleet    plan.Fleet
 	budget   int64
 	bytes    map[string]int64 // by metric, where not summaryBytes
+	foreseen bool             // their estimates are about right
 	warmUp   time.Duration
 	born     map[plan.ID]time.Time
 
@@ -40,7 +44,7 @@ type world struct {
 	added      map[string]int // times, by expression
 	maxInbound int            // bytes in one second
 	turn       int
-	wantsFull  bool // the leader has had no report yet
+	notes      []byte // in the log
 }
 
 func run(t *testing.T, gateways int, body func(*world)) {
@@ -66,8 +70,7 @@ func run(t *testing.T, gateways int, body func(*world)) {
 }
 
 func (w *world) newLeader() {
-	w.wantsFull = true
-	w.planner = planner.New(planner.Config{Now: time.Now, Logger: slog.New(slog.DiscardHandler)})
+	w.planner = planner.New(planner.Config{Now: time.Now, Notes: w.notes, Logger: slog.New(slog.DiscardHandler)})
 }
 
 func seriesOf(l *leaf.Leaf) int64 {
@@ -101,6 +104,9 @@ func (w *world) askWithin(root leaf.Grid, l *leaf.Leaf, g leaf.Grid) bool {
 
 func (w *world) observe(o demand.Observation) bool {
 	o.Series, o.Groups, o.Dashboard = 10, 1, "fleet"
+	if n := w.bytes[o.Leaf.Metric()] / bytesPerGroup; w.foreseen && n > 0 {
+		o.Series, o.Groups = n, n
+	}
 	for _, s := range w.plan.Candidates(o.Leaf, o.Grid, time.Now().UnixMilli()) {
 		if o.Summary == 0 && time.Since(w.born[s.ID]) >= w.warmUp {
 			o.Summary = s.ID
@@ -120,15 +126,11 @@ func (w *world) pass(d time.Duration, each func(second int)) {
 		time.Sleep(time.Second)
 		inbound := 0
 		for _, g := range w.gateways {
-			d := g.Digest()
-			if w.wantsFull {
-				d.Lives = g.Lives()
-			}
-			b := telemetry.Report{Demand: d}.Encode()
+			b := telemetry.Report{Demand: g.Digest()}.Encode()
 			inbound += len(b)
 			w.planner.Observe(cluster.Member{ID: "g", Role: cluster.Gateway}, b)
 		}
-		w.maxInbound, w.wantsFull = max(w.maxInbound, inbound), false
+		w.maxInbound = max(w.maxInbound, inbound)
 		rep := telemetry.Report{Budget: telemetry.Budget{Bytes: w.budget, Upkeep: time.Hour}}
 		for _, s := range w.plan.All() {
 			rep.Holdings = append(rep.Holdings, plan.Holding{ID: s.ID, Serving: time.Since(w.born[s.ID]) >= w.warmUp, Bytes: cmp.Or(w.bytes[s.Leaf.Metric()], summaryBytes), Series: seriesOf(s.Leaf), Groups: 1})
@@ -136,6 +138,8 @@ func (w *world) pass(d time.Duration, each func(second int)) {
 		w.planner.Observe(cluster.Member{ID: "n", Role: cluster.Node}, rep.Encode())
 		if d, ok := w.planner.Round(time.Now(), w.plan, w.fleet); ok {
 			w.commit(d)
+		} else if time.Now().Unix()%5 == 0 {
+			w.notes = w.planner.Notes(w.plan)
 		}
 	}
 }

@@ -48,8 +48,8 @@ func TestTheCountOfANodeThatReturnsBeginsAgain(t *testing.T) {
 	f := newFleet(t, 1, 3)
 	p := f.members[0]
 	f.kill(p)
-	f.awaitMap("a count", func(m *cluster.Map) bool { return m.Members[p.id].DownFor > 0 })
+	f.awaitMap("a count", func(m *cluster.Map) bool { return m.Members[p.id].DownSince > 0 })
 	f.start(p)
 	f.awaitMap("its return", func(m *cluster.Map) bool { return m.Live(p.id) })
-	require.Zero(t, p.Map().Members[p.id].DownFor)
+	require.Zero(t, p.Map().Members[p.id].DownSince)
 }

@@ -1,9 +1,8 @@
 // Package controller is the role that decides: it keeps the shard map and the plan in a Raft log, and hands them to the
 // members. It is on the path of no write and no query.
 //
-// Only the leader works, and all that it knows besides the log comes from heartbeats, so a new leader needs nothing from
-// the last one. Each term starts by hearing from the fleet and adopting any map or plan newer than the log's, which is what
-// makes a controller with an old or empty disk safe. Nothing reaches a member before it is committed.
+// Only the leader works. Package leader decides what it does, and package consensus runs Raft. This one joins them to the
+// planner, the clock and the network.
 package controller
 
 import (
@@ -22,6 +21,7 @@ import (
 	"harborline.example/tidemark/internal/cluster/placement"
 	"harborline.example/tidemark/internal/plan"
 	"harborline.example/tidemark/internal/role/controller/consensus"
+	"harborline.example/tidemark/internal/role/controller/leader"
 	"harborline.example/tidemark/internal/rpc"
 )
 
@@ -34,9 +34,14 @@ type Planner interface {
 	Observe(from cluster.Member, telemetry []byte)
 	// Round is called every 250 ms. The controller commits and pushes the delta that it returns.
 	Round(now time.Time, p *plan.Plan, f plan.Fleet) (plan.Delta, bool)
+	// Notes returns what the next term's planner should start from. The controller logs it every few seconds.
+	Notes(p *plan.Plan) []byte
 	// Ask answers a member's request.
 	Ask(req []byte, p *plan.Plan, f plan.Fleet) ([]byte, error)
 }
+
+// Halt stops one push part of the way, for a fault test.
+type Halt = leader.Halt
 
 // Config describes one controller.
 type Config struct {
@@ -59,7 +64,8 @@ type Config struct {
 	// RebuildAfter is how long a node is down before its replicas are rebuilt elsewhere.
 	RebuildAfter time.Duration
 
-	NewPlanner func() Planner
+	// NewPlanner is given the cluster's clock, which runs only while a controller leads, and the last Notes in the log.
+	NewPlanner func(clock func() time.Duration, notes []byte) Planner
 	// Halt is nil except in fault tests.
 	Halt *Halt
 
@@ -74,7 +80,7 @@ type Controller struct {
 	machine  *machine
 	group    *consensus.Group
 	metrics  *metrics
-	leader   atomic.Pointer[leader]        // nil unless this member leads
+	term     atomic.Pointer[term]          // nil unless this member leads
 	veteran  atomic.Pointer[time.Time]     // when a node last called that has a map for this group to inherit
 	planned  atomic.Pointer[time.Time]     // when it last began to commit a plan version
 	elected  atomic.Pointer[chan struct{}] // closed and replaced at each change of leader
@@ -107,8 +113,10 @@ func Start(cfg Config) (*Controller, error) {
 		Self: c.self, Dir: cfg.Dir, Peers: cfg.Peers, Server: cfg.Server, Pool: cfg.Pool, Logger: cfg.Logger,
 		Machine: c.machine, Progress: c.machine.progress, Sought: c.isSought,
 		OnHello: func(h consensus.Hello) {
-			if l := c.leader.Load(); l != nil {
-				l.noteController(h)
+			if t := c.term.Load(); t != nil {
+				t.do(func(l *leader.Leader, now time.Time) {
+					l.Controller(now, leader.Colleague{Member: h.Member, Plan: h.Plan, Sought: h.Sought, Troubles: h.Troubles})
+				})
 			}
 		},
 	})
@@ -134,10 +142,21 @@ func (c *Controller) Close() error {
 }
 
 // Leads reports whether this controller is the leader.
-func (c *Controller) Leads() bool { return c.leader.Load() != nil }
+func (c *Controller) Leads() bool { return c.term.Load() != nil }
 
 // Ready reports whether this controller has caught up and knows of a leader.
 func (c *Controller) Ready() bool { return c.group.Voting() && c.group.LeaderAddress() != "" }
+
+// Fit returns why the next controller of a rolling restart or an ordered start should wait for this one, or nil.
+func (c *Controller) Fit() error {
+	if troubles := c.group.Troubles(); troubles != nil {
+		return errors.New(troubles[0])
+	}
+	if !c.Ready() && !c.group.AwaitsPeers() {
+		return errors.New("it has not caught up with a leader")
+	}
+	return nil
+}
 
 // Map returns the newest committed map that this controller has, or nil.
 func (c *Controller) Map() *cluster.Map { return c.machine.state().Map }
@@ -164,24 +183,25 @@ func (c *Controller) followLeadership(ctx context.Context) {
 
 func (c *Controller) beginTerm(ctx context.Context) (end func()) {
 	ctx, cancel := context.WithCancel(ctx)
-	var term sync.WaitGroup
-	term.Go(func() {
+	var running sync.WaitGroup
+	running.Go(func() {
 		if err := c.openTerm(); err != nil {
 			c.cfg.Logger.Warn("lost the leadership as it began", "err", err)
 			return
 		}
 		c.cfg.Logger.Info("leading the controllers", "map", c.Map().Stamp().Version, "plan", c.Plan().Version)
 		c.metrics.terms.Inc()
-		l := newLeader(ctx, c)
-		c.leader.Store(l)
+		t := newTerm(ctx, c)
+		c.term.Store(t)
+		defer context.AfterFunc(ctx, func() { c.term.CompareAndSwap(t, nil) })() // a commit that hangs must not keep it leading
 		c.announceLeader()
-		l.run()
-		c.leader.Store(nil)
+		t.run()
+		c.term.Store(nil)
 		c.cfg.Logger.Info("no longer leading the controllers")
 	})
 	return func() {
 		cancel()
-		term.Wait()
+		running.Wait()
 	}
 }
 
@@ -190,11 +210,11 @@ func (c *Controller) openTerm() error {
 	if err := c.group.Barrier(0).Error(); err != nil {
 		return err
 	}
-	return c.commit(restate(c.machine.state()))
+	return c.log(restate(c.machine.state(), c.machine.notes.Load()))
 }
 
-// commit returns once an entry is applied here, or the leadership is lost.
-func (c *Controller) commit(entry []byte) error {
+// log returns once an entry is applied here, or the leadership is lost.
+func (c *Controller) log(entry []byte) error {
 	began := time.Now()
 	f := c.group.Apply(entry, 0)
 	if err := f.Error(); err != nil {

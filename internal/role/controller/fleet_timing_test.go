@@ -66,7 +66,7 @@ func runChild(id cluster.ID) error {
 	fmt.Println(server.Addr())
 	cfg := controller.Config{
 		ID: id, Dir: os.Args[1], Server: server, Pool: rpc.NewPool(f.security), Peers: make([]string, 3),
-		NewPlanner: func() controller.Planner { return remotePlanner{f} },
+		NewPlanner: func(func() time.Duration, []byte) controller.Planner { return remotePlanner{f} },
 	}
 	if _, err := fmt.Scan(&cfg.ExpectNodes, &cfg.Peers[0], &cfg.Peers[1], &cfg.Peers[2]); err != nil {
 		return err

@@ -64,7 +64,7 @@ func newFleet(t testing.TB, controllers, nodes int, tune ...func(*fleet)) *fleet
 	f.adds.Store(1)
 	f.config = controller.Config{
 		ExpectNodes: nodes, Layout: placement.Layout{Shards: 16, Spread: 4},
-		NewPlanner: func() controller.Planner { return f },
+		NewPlanner: func(func() time.Duration, []byte) controller.Planner { return f },
 	}
 	for _, change := range tune {
 		change(f)
@@ -100,6 +100,8 @@ func (f *fleet) Round(now time.Time, p *plan.Plan, fl plan.Fleet) (plan.Delta, b
 	}
 	return d, true
 }
+
+func (*fleet) Notes(*plan.Plan) []byte { return nil }
 
 func (f *fleet) Ask(req []byte, p *plan.Plan, fl plan.Fleet) ([]byte, error) {
 	return fmt.Appendf(nil, "%s: version %d, %d members", req, p.Version, len(fl.Applied)), nil

@@ -8,6 +8,7 @@ import (
 	"harborline.example/tidemark/internal/cluster/controlapi"
 	"harborline.example/tidemark/internal/fault"
 	"harborline.example/tidemark/internal/role/controller/consensus"
+	"harborline.example/tidemark/internal/role/controller/leader"
 )
 
 // checkInheritance keeps a controller that has no map from taking over a cluster whose controllers are mostly others.
@@ -17,8 +18,8 @@ func (c *Controller) checkInheritance(b controlapi.Beat) error {
 		return nil
 	}
 	ours := append([]string{string(c.self.ID), c.self.Address}, c.cfg.Peers...)
-	for _, s := range c.group.Servers() {
-		ours = append(ours, string(s.ID))
+	for _, id := range c.group.Seats() {
+		ours = append(ours, string(id))
 	}
 	others := slices.DeleteFunc(slices.Clone(b.Controllers), func(mb cluster.Member) bool {
 		return slices.Contains(ours, string(mb.ID)) || slices.Contains(ours, mb.Address)
@@ -39,5 +40,5 @@ func (c *Controller) checkInheritance(b controlapi.Beat) error {
 // mayInherit reports whether it is too early to tell that there is no cluster to take over.
 func (c *Controller) mayInherit(now time.Time) bool {
 	last := c.veteran.Load()
-	return now.Sub(c.started) < consensus.ListenFirst || last != nil && now.Sub(*last) < downAfter
+	return now.Sub(c.started) < consensus.ListenFirst || last != nil && now.Sub(*last) < leader.DownAfter
 }

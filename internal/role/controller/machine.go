@@ -1,11 +1,14 @@
 package controller
 
 import (
+	"encoding/binary"
 	"errors"
 	"fmt"
 	"io"
 	"log/slog"
+	"slices"
 	"sync/atomic"
+	"time"
 
 	"github.com/hashicorp/raft"
 
@@ -19,29 +22,48 @@ type entry struct {
 	// Whole, if set, names the state that the update makes from nothing, and that replaces the present one. Each term
 	// begins with such an entry, so members agree again even after old disks have made Raft forget a committed entry.
 	Whole *feed.Stamp `json:"whole,omitempty"`
-	// Sum is the checksum of the body, because Raft's store has none.
+	// Clock is a reading of the cluster's clock.
+	Clock time.Duration `json:"clock,omitempty"`
+	// Planner, if set, replaces the planner's notes.
+	Planner []byte `json:"planner,omitempty"`
+	// Sum is the checksum of the body and the notes, because Raft's store has none.
 	Sum uint32 `json:"sum"`
 }
 
 func (e entry) with(u feed.Update) []byte {
 	body := u.Encode()
-	e.Sum = wire.Checksum(body)
+	e.Sum = e.checksum(body)
 	return controlapi.Encode(e, body)
 }
 
-func step(u feed.Update) []byte { return entry{}.with(u) }
+func (e entry) checksum(body []byte) uint32 {
+	if e.Clock == 0 && e.Planner == nil {
+		return wire.Checksum(body)
+	}
+	return wire.Checksum(body) ^ wire.Checksum(binary.AppendVarint(slices.Clip(e.Planner), int64(e.Clock)))
+}
 
-func restate(s *feed.State) []byte { return entry{Whole: new(s.Stamp())}.with(s.Whole()) }
+// notes is what one leader leaves to the next besides the map and the plan. Losing it only delays decisions.
+type notes struct {
+	Clock   time.Duration
+	Planner []byte
+}
+
+func restate(s *feed.State, n *notes) []byte {
+	return entry{Whole: new(s.Stamp()), Clock: n.Clock, Planner: n.Planner}.with(s.Whole())
+}
 
 // machine is the state that Raft replicates. The leader makes every decision, so applying one is only a swap.
 type machine struct {
 	logger  *slog.Logger
 	current atomic.Pointer[feed.State]
+	notes   atomic.Pointer[notes]
 }
 
 func newMachine(logger *slog.Logger) *machine {
 	m := &machine{logger: logger}
 	m.current.Store(feed.Empty())
+	m.notes.Store(&notes{})
 	return m
 }
 
@@ -58,9 +80,14 @@ func (m *machine) apply(data []byte) error {
 	if err != nil {
 		return err
 	}
-	if e.Sum != wire.Checksum(update) {
+	if e.Sum != e.checksum(update) {
 		return fmt.Errorf("wrong checksum: %w", wire.ErrMalformed)
 	}
+	n := *m.notes.Load()
+	if n.Clock = max(n.Clock, e.Clock); e.Planner != nil {
+		n.Planner = e.Planner
+	}
+	m.notes.Store(&n)
 	state := m.state()
 	if e.Whole != nil {
 		if e.Whole.Equal(state.Stamp()) {
@@ -85,7 +112,9 @@ func (m *machine) Apply(l *raft.Log) any {
 	return err
 }
 
-func (m *machine) Snapshot() (raft.FSMSnapshot, error) { return snapshot{m.state()}, nil }
+func (m *machine) Snapshot() (raft.FSMSnapshot, error) {
+	return snapshot{m.state(), m.notes.Load()}, nil
+}
 
 func (m *machine) Restore(r io.ReadCloser) error {
 	data, err := io.ReadAll(r)
@@ -95,10 +124,13 @@ func (m *machine) Restore(r io.ReadCloser) error {
 	return m.apply(data)
 }
 
-type snapshot struct{ state *feed.State }
+type snapshot struct {
+	state *feed.State
+	notes *notes
+}
 
 func (s snapshot) Persist(sink raft.SnapshotSink) error {
-	if _, err := sink.Write(restate(s.state)); err != nil {
+	if _, err := sink.Write(restate(s.state, s.notes)); err != nil {
 		return errors.Join(err, sink.Cancel())
 	}
 	return sink.Close()

@@ -8,6 +8,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus/promauto"
 
 	"harborline.example/tidemark/internal/cluster"
+	"harborline.example/tidemark/internal/role/controller/leader"
 )
 
 type metrics struct {
@@ -49,7 +50,7 @@ func newMetrics(c *Controller) *metrics {
 	}
 	version("map", func() uint64 { return c.Map().Stamp().Version })
 	version("plan", func() uint64 { return c.Plan().Version })
-	gauge("shards_moving", "Shards on their way to other nodes.", moves)
+	gauge("shards_moving", "Shards on their way to other nodes.", leader.Moves)
 	gauge("shards_short", "Shards with fewer replicas in sync than the cluster keeps.", shortShards)
 	gauge("members_down", "Members whose heartbeats have stopped.", membersDown)
 	with.NewGaugeFunc(prometheus.GaugeOpts{Name: prefix + "raft_term", Help: "Raft's term, which rises by one with each election, won or not."},

@@ -7,6 +7,16 @@ import (
 	"harborline.example/tidemark/internal/cluster/feed"
 	"harborline.example/tidemark/internal/plan"
 	"harborline.example/tidemark/internal/plan/adopt"
+	"harborline.example/tidemark/internal/role/controller/leader"
+)
+
+const (
+	// maxObservations is a few seconds' worth from the largest fleet.
+	maxObservations = 4096
+	// A change of leader takes the cluster's clock back by at most noteClockEvery. The planner's notes are logged as
+	// often, or at noteRate bytes a second if that is less.
+	noteClockEvery = 5 * time.Second
+	noteRate       = 16 << 10
 )
 
 // observation is telemetry on its way to the planner. A round of a large plan can hold the planner for longer than a
@@ -16,89 +26,72 @@ type observation struct {
 	telemetry []byte
 }
 
-// maxObservations is a few seconds' worth from the largest fleet.
-const maxObservations = 4096
-
-// enqueue never waits. After a report that found no room, the member is asked for a full one.
-func (l *leader) enqueue(s *session, o observation) {
+// enqueue never waits, and reports whether there was room.
+func (t *term) enqueue(o observation) bool {
 	select {
-	case l.observations <- o:
+	case t.observations <- o:
+		return true
 	default:
-		l.mu.Lock()
-		defer l.mu.Unlock()
-		s.hasFull = false
+		return false
 	}
 }
 
-func (l *leader) keepObserving() {
+func (t *term) keepObserving() {
 	for {
 		select {
-		case <-l.ctx.Done():
+		case <-t.ctx.Done():
 			return
-		case o := <-l.observations:
-			l.planner.Observe(o.from, o.telemetry)
+		case o := <-t.observations:
+			t.planner.Observe(o.from, o.telemetry)
 		}
 	}
 }
 
-func (l *leader) keepPlanning() {
-	ticker := time.NewTicker(tick)
+func (t *term) keepPlanning() {
+	ticker := time.NewTicker(leader.Tick)
 	defer ticker.Stop()
-	for {
+	for noteAt := time.Now().Add(noteClockEvery); ; {
 		select {
-		case <-l.ctx.Done():
+		case <-t.ctx.Done():
 			return
-		case now := <-ticker.C:
-			if err := l.planRound(now); err != nil {
-				l.cfg.Logger.Error("cannot commit a plan version", "err", err)
-			}
+		case <-ticker.C:
+		}
+		var (
+			p     *plan.Plan
+			owed  bool
+			fleet plan.Fleet
+		)
+		if t.do(func(l *leader.Leader, now time.Time) { p, owed = l.MayPlan(now); fleet = l.Fleet() }); p == nil {
+			continue
+		}
+		published, err := t.planRound(p, owed, fleet)
+		if !published && time.Now().After(noteAt) {
+			notes := t.planner.Notes(p)
+			noteAt = time.Now().Add(max(noteClockEvery, time.Duration(len(notes))*time.Second/noteRate))
+			err = t.commit(entry{Planner: notes}, feed.Update{})
+		}
+		if err != nil {
+			t.cfg.Logger.Error("cannot commit for the planner", "err", err)
 		}
 	}
 }
 
-func (l *leader) planRound(now time.Time) error {
-	l.mu.Lock()
-	state, may, claimed := l.machine.state(), l.hearing.sure && l.halted == nil, l.owedLocked(now)
-	l.mu.Unlock()
-	if !may || state.Map == nil {
-		return nil
-	}
-	p := state.Plan()
-	d, publish := p.Next(now.UnixMilli()), true
-	if p.Version < claimed {
+func (t *term) planRound(p *plan.Plan, owed bool, fleet plan.Fleet) (publish bool, err error) {
+	now := time.Now()
+	d := p.Next(now.UnixMilli())
+	if owed {
 		d.Reason = "in place of a version that was lost with the disks that held it"
-	} else {
-		d, publish = l.planner.Round(now, p, l.fleet(state.Map))
-	}
-	if !publish {
-		return nil
+	} else if d, publish = t.planner.Round(now, p, fleet); !publish {
+		return false, nil
 	}
 	if _, err := p.Apply(d); err != nil {
-		return err
+		return true, err
 	}
-	l.armHalt(d)
-	l.planned.Store(new(time.Now()))
-	if err := l.commit(step(feed.Update{Plan: adopt.Update{Deltas: [][]byte{d.Encode()}}})); err != nil {
-		return err
+	t.do(func(l *leader.Leader, _ time.Time) { l.Publishing(d) })
+	t.planned.Store(new(time.Now()))
+	if err := t.commit(entry{}, feed.Update{Plan: adopt.Update{Deltas: [][]byte{d.Encode()}}}); err != nil {
+		return true, err
 	}
-	l.cfg.Logger.Info("published a plan", "version", d.Version, "changes", len(d.Changes))
-	l.wakeSessions(everyone)
-	return nil
-}
-
-// fleet counts a live member that this term has not heard from as being at version 0, so nothing is deleted under it.
-func (l *leader) fleet(m *cluster.Map) plan.Fleet {
-	f := plan.Fleet{Map: m, Applied: make(map[cluster.ID]uint64, len(m.Members))}
-	l.mu.Lock()
-	defer l.mu.Unlock()
-	for id, mb := range m.Members {
-		switch s := l.sessions[id]; {
-		case mb.Role == cluster.Controller || mb.State == cluster.Down:
-		case s == nil:
-			f.Applied[id] = 0
-		case !s.forked:
-			f.Applied[id] = s.applied
-		}
-	}
-	return f
+	t.cfg.Logger.Info("published a plan", "version", d.Version, "changes", len(d.Changes))
+	return true, nil
 }

@@ -2,7 +2,6 @@ package controller
 
 import (
 	"context"
-	"errors"
 	"time"
 
 	"harborline.example/tidemark/internal/api"
@@ -20,16 +19,13 @@ func Run(ctx context.Context, shell process.Config, cfg Config) error {
 	defer p.Close()
 	cfg.ID, cfg.Dir, cfg.Address, cfg.HTTP = p.Self.ID, p.Dir, p.Self.Address, p.Self.HTTP
 	cfg.Server, cfg.Pool, cfg.Logger, cfg.Registerer = p.Server, p.Pool, p.Logger, p.Registry
-	cfg.NewPlanner = func() Planner { return planner.New(planner.Config{Now: time.Now, Logger: p.Logger}) }
+	cfg.NewPlanner = func(clock func() time.Duration, notes []byte) Planner {
+		return planner.New(planner.Config{Now: time.Now, Clock: clock, Notes: notes, Logger: p.Logger})
+	}
 	c, err := Start(cfg)
 	if err != nil {
 		return err
 	}
 	p.Defer(c.Close)
-	return p.Serve(ctx, p.API(api.Config{Ready: func(context.Context) error {
-		if !c.Ready() {
-			return errors.New("it has not caught up with a leader")
-		}
-		return nil
-	}}), ctx)
+	return p.Serve(ctx, p.API(api.Config{Ready: func(context.Context) error { return c.Fit() }}), ctx)
 }

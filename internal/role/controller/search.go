@@ -5,6 +5,8 @@ import (
 	"time"
 
 	"github.com/hashicorp/raft"
+
+	"harborline.example/tidemark/internal/role/controller/leader"
 )
 
 // searchHold is how long a controller that has no useful answer holds a member's search for the leader. Answering at
@@ -29,26 +31,26 @@ func (c *Controller) watchElections(ctx context.Context) {
 
 func (c *Controller) isSought() bool {
 	last := c.sought.Load()
-	return last != nil && time.Since(*last) < downAfter/2
+	return last != nil && time.Since(*last) < leader.DownAfter/2
 }
 
 func (c *Controller) announceLeader() { close(*c.elected.Swap(new(make(chan struct{})))) }
 
 // findLeader returns this controller's term, or else where the leader is, if it knows. Before it names none, or the
 // one that has just failed the caller, it waits for news.
-func (c *Controller) findLeader(ctx context.Context, failed string) (l *leader, redirect string) {
-	if l = c.leader.Load(); l != nil {
-		return l, ""
+func (c *Controller) findLeader(ctx context.Context, failed string) (t *term, redirect string) {
+	if t = c.term.Load(); t != nil {
+		return t, ""
 	}
 	ctx, cancel := context.WithTimeout(ctx, searchHold)
 	defer cancel()
 	for {
 		news := *c.elected.Load()
-		if l, redirect = c.leader.Load(), c.group.LeaderAddress(); redirect == c.self.Address {
+		if t, redirect = c.term.Load(), c.group.LeaderAddress(); redirect == c.self.Address {
 			redirect = ""
 		}
-		if l != nil || redirect != "" && redirect != failed || ctx.Err() != nil {
-			return l, redirect
+		if t != nil || redirect != "" && redirect != failed || ctx.Err() != nil {
+			return t, redirect
 		}
 		select {
 		case <-news:

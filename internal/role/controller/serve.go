@@ -2,35 +2,41 @@ package controller
 
 import (
 	"context"
-	"slices"
+	"errors"
 	"time"
 
 	"harborline.example/tidemark/internal/cluster"
 	"harborline.example/tidemark/internal/cluster/controlapi"
+	"harborline.example/tidemark/internal/cluster/feed"
 	"harborline.example/tidemark/internal/fault"
+	"harborline.example/tidemark/internal/plan"
+	"harborline.example/tidemark/internal/role/controller/leader"
 	"harborline.example/tidemark/internal/rpc"
 )
+
+const probePatience = 500 * time.Millisecond
 
 func (c *Controller) serve() {
 	controlapi.Handle(c.cfg.Server, controlapi.BeatMethod, c.serveBeat)
 	controlapi.Handle(c.cfg.Server, controlapi.RollMethod, func(context.Context, controlapi.From, []byte) (controlapi.Presence, []byte, error) {
-		return controlapi.Presence{ID: c.cfg.ID}, nil, nil
+		return controlapi.Presence{ID: c.cfg.ID, Troubles: c.group.Troubles()}, nil, nil
 	})
-	serveAsLeader(c, controlapi.ProposeMethod, (*leader).propose)
-	serveAsLeader(c, controlapi.FetchMethod, (*leader).fetch)
-	serveAsLeader(c, controlapi.AskMethod, (*leader).ask)
-	serveAsLeader(c, controlapi.StatusMethod, (*leader).status)
-	serveAsLeader(c, controlapi.RemoveMethod, (*leader).remove)
-	serveAsLeader(c, controlapi.RetainMethod, (*leader).retain)
+	serveAsLeader(c, controlapi.ProposeMethod, (*term).propose)
+	serveAsLeader(c, controlapi.FetchMethod, (*term).fetch)
+	serveAsLeader(c, controlapi.PlanMethod, (*term).fetchPlan)
+	serveAsLeader(c, controlapi.AskMethod, (*term).ask)
+	serveAsLeader(c, controlapi.StatusMethod, (*term).status)
+	serveAsLeader(c, controlapi.RemoveMethod, (*term).remove)
+	serveAsLeader(c, controlapi.RetainMethod, (*term).retain)
 }
 
 func (c *Controller) serveBeat(ctx context.Context, b controlapi.Beat, telemetry []byte) (controlapi.BeatReply, []byte, error) {
 	c.metrics.beats.Inc()
 	c.metrics.telemetryBytes.Add(float64(len(telemetry)))
 	refusal := c.checkInheritance(b)
-	l, redirect := c.findLeader(ctx, b.Failed)
+	t, redirect := c.findLeader(ctx, b.Failed)
 	switch {
-	case l == nil:
+	case t == nil:
 		if b.Member.Role == cluster.Node {
 			c.sought.Store(new(time.Now()))
 		}
@@ -38,161 +44,139 @@ func (c *Controller) serveBeat(ctx context.Context, b controlapi.Beat, telemetry
 	case refusal != nil:
 		return controlapi.BeatReply{}, nil, refusal
 	}
-	return l.beat(ctx, b, telemetry)
+	return t.beat(ctx, b, telemetry)
+}
+
+// beat records a heartbeat, and answers it when there is news or it has been held long enough.
+func (t *term) beat(ctx context.Context, b controlapi.Beat, telemetry []byte) (reply controlapi.BeatReply, _ []byte, _ error) {
+	if err := t.admit(ctx, b); err != nil {
+		return reply, nil, err
+	}
+	var news chan struct{}
+	t.do(func(l *leader.Leader, now time.Time) {
+		observe, hold := l.Beat(now, b)
+		if observe && len(telemetry) > 0 && !t.enqueue(observation{b.Member, telemetry}) {
+			l.LostReport(b.ID)
+		}
+		if hold {
+			news = make(chan struct{}, 1)
+			t.held[b.ID] = news
+		}
+	})
+	if news != nil {
+		select {
+		case <-news:
+		case <-time.After(min(b.Hold, controlapi.BeatInterval)):
+		case <-ctx.Done():
+		case <-t.ctx.Done():
+			return reply, nil, nil
+		}
+	}
+	var parcel leader.Parcel
+	t.do(func(l *leader.Leader, now time.Time) {
+		if reply, parcel = l.Answer(now, b); t.held[b.ID] == news {
+			delete(t.held, b.ID)
+		}
+	})
+	update, source := parcel.Update()
+	if reply.Plan, reply.Fetch = source, (feed.Update{Maps: update.Maps}).Size() > leader.MaxInlineMap; reply.Fetch {
+		return reply, nil, nil
+	}
+	t.metrics.sentBytes.Add(float64(update.Size()))
+	return reply, update.Encode(), nil
+}
+
+func (t *term) admit(ctx context.Context, b controlapi.Beat) (err error) {
+	var known *cluster.Member
+	if t.do(func(l *leader.Leader, _ time.Time) { known, err = l.Admit(b) }); known == nil {
+		return err
+	}
+	ctx, cancel := context.WithTimeout(ctx, probePatience)
+	defer cancel()
+	there, _, failure := controlapi.Call[controlapi.Offer](ctx, t.cfg.Pool, known.Address, controlapi.PeekMethod, controlapi.Encode(controlapi.From{}, nil))
+	t.do(func(l *leader.Leader, now time.Time) {
+		err = l.CheckGone(now, *known, b.From, there, errors.Is(failure, context.DeadlineExceeded))
+	})
+	return err
 }
 
 // serveAsLeader serves a method to the processes whose heartbeats this term has accepted.
 func serveAsLeader[Request interface{ Caller() controlapi.From }, Reply any](
-	c *Controller, m rpc.Method, h func(*leader, context.Context, Request, []byte) (Reply, []byte, error),
+	c *Controller, m rpc.Method, h func(*term, context.Context, Request, []byte) (Reply, []byte, error),
 ) {
-	controlapi.Handle(c.cfg.Server, m, func(ctx context.Context, req Request, body []byte) (none Reply, _ []byte, _ error) {
-		l, from := c.leader.Load(), req.Caller()
-		if l == nil {
+	controlapi.Handle(c.cfg.Server, m, func(ctx context.Context, req Request, body []byte) (none Reply, _ []byte, err error) {
+		t := c.term.Load()
+		if t == nil {
 			return none, nil, errNotLeading
 		}
-		if err := l.checkCluster(from); err != nil {
+		if t.do(func(l *leader.Leader, _ time.Time) { err = l.CheckCaller(req.Caller()) }); err != nil {
 			return none, nil, err
 		}
-		l.mu.Lock()
-		s := l.sessions[from.ID]
-		l.mu.Unlock()
-		if s == nil || s.boot != from.Boot {
-			return none, nil, fault.Refused("the controller has had no heartbeat from this process; try again in a second")
-		}
-		return h(l, ctx, req, body)
+		return h(t, ctx, req, body)
 	})
 }
 
-func (l *leader) propose(ctx context.Context, req controlapi.Propose, _ []byte) (controlapi.Offer, []byte, error) {
-	err := l.edit(ctx, func(m *cluster.Map) error {
-		for _, p := range req.Views {
-			if int(p.Shard) >= len(m.Shards) {
-				return fault.Invalid("there is no shard %d", p.Shard)
-			}
-		}
-		for _, p := range req.Views {
-			if l.term.Accept(m, p) {
-				l.metrics.views.Inc()
-			}
-		}
-		return nil
-	})
-	if err != nil {
+func (t *term) propose(ctx context.Context, req controlapi.Propose, _ []byte) (controlapi.Offer, []byte, error) {
+	if err := t.edit(ctx, leader.Propose(req.Views, t.metrics.views.Inc)); err != nil {
 		return controlapi.Offer{}, nil, err
 	}
-	return l.fetch(ctx, req.From, nil)
+	return t.fetch(ctx, req.From, nil)
 }
 
-func (l *leader) fetch(ctx context.Context, from controlapi.From, _ []byte) (controlapi.Offer, []byte, error) {
-	state := l.machine.state()
-	u := l.updateFor(state, from)
-	if u.Size() > maxPush {
-		if err := l.fetches.WaitN(ctx, min(u.Size(), l.fetches.Burst())); err != nil {
-			return controlapi.Offer{}, nil, err
-		}
+func (t *term) parcel(from controlapi.From) (p leader.Parcel) {
+	t.do(func(l *leader.Leader, now time.Time) { p = l.Parcel(now, from) })
+	return p
+}
+
+// fetch leaves a large plan for the next beat to name a source of.
+func (t *term) fetch(ctx context.Context, from controlapi.From, _ []byte) (controlapi.Offer, []byte, error) {
+	parcel := t.parcel(from)
+	update, _ := parcel.Update()
+	state, _ := parcel.Plan()
+	body := update.Encode()
+	if len(body) <= leader.MaxInlineMap { // a new view must not queue behind plans
+		t.metrics.sentBytes.Add(float64(len(body)))
+	} else if err := t.pace(ctx, len(body)); err != nil {
+		return controlapi.Offer{}, nil, err
 	}
-	l.metrics.sentBytes.Add(float64(u.Size()))
-	return controlapi.Offer{ID: l.cfg.ID, Have: state.Stamp()}, u.Encode(), nil
+	return controlapi.Offer{ID: t.cfg.ID, Have: state.Stamp()}, body, nil
 }
 
-func (l *leader) ask(_ context.Context, _ controlapi.From, req []byte) (struct{}, []byte, error) {
-	state := l.machine.state()
-	if state.Map == nil {
+func (t *term) fetchPlan(ctx context.Context, req controlapi.WantPlan, _ []byte) (struct{}, []byte, error) {
+	packed := t.packer.Plan(t.parcel(req.From).Plan())
+	return struct{}{}, packed, t.pace(ctx, len(packed))
+}
+
+func (t *term) pace(ctx context.Context, bytes int) error {
+	t.metrics.sentBytes.Add(float64(bytes))
+	return t.fetches.WaitN(ctx, min(bytes, t.fetches.Burst()))
+}
+
+func (t *term) ask(_ context.Context, _ controlapi.From, req []byte) (struct{}, []byte, error) {
+	var fleet plan.Fleet
+	if t.do(func(l *leader.Leader, _ time.Time) { fleet = l.Fleet() }); fleet.Map == nil {
 		return struct{}{}, nil, fault.Refused("the cluster is waiting for its first nodes")
 	}
-	reply, err := l.planner.Ask(req, state.Plan(), l.fleet(state.Map))
+	reply, err := t.planner.Ask(req, t.Plan(), fleet)
 	return struct{}{}, reply, err
 }
 
-func (l *leader) status(context.Context, controlapi.From, []byte) (controlapi.ClusterStatus, []byte, error) {
-	state := l.machine.state()
-	l.mu.Lock()
-	defer l.mu.Unlock()
-	m := state.Map
-	if m == nil { // show who has joined so far
-		m = &cluster.Map{Layout: l.cfg.Layout, Members: map[cluster.ID]cluster.Member{}}
-		for id, s := range l.sessions {
-			if mb := s.member; s.fresh(time.Now()) {
-				mb.State = cluster.Up
-				m.Members[id] = mb
-			}
-		}
-	}
-	st := controlapi.StatusOf(m, l.loads)
-	st.Leader, st.PlanVersion, st.Note = l.cfg.ID, state.Plan().Version, l.noteLocked(state.Map)
-	st.NoteWarming(m, l.warmthLocked())
-	for i := range st.Members {
-		if s := l.sessions[st.Members[i].ID]; s != nil {
-			st.Members[i].Forked = s.forked
-			if s.fresh(time.Now()) {
-				st.Members[i].Troubles = s.troubles
-			}
-			if !s.unversioned {
-				st.Members[i].SetPlanVersion(s.applied)
-			}
-		}
-	}
+func (t *term) status(context.Context, controlapi.From, []byte) (st controlapi.ClusterStatus, _ []byte, _ error) {
+	t.do(func(l *leader.Leader, now time.Time) { st = l.Status(now) })
 	return st, nil, nil
 }
 
-func (l *leader) remove(ctx context.Context, req controlapi.Remove, _ []byte) (struct{}, []byte, error) {
-	if req.Controller {
-		return struct{}{}, nil, l.removeController(req.Member)
+func (t *term) remove(ctx context.Context, req controlapi.Remove, _ []byte) (none struct{}, _ []byte, err error) {
+	if !req.Controller {
+		return none, nil, t.edit(ctx, leader.Decommission(req.Member))
 	}
-	return struct{}{}, nil, l.edit(ctx, func(m *cluster.Map) error { return l.decommissionLocked(m, req.Member) })
+	seats := t.group.Seats()
+	if t.do(func(l *leader.Leader, now time.Time) { err = l.MayUnseat(now, seats, req.Member) }); err != nil {
+		return none, nil, err
+	}
+	return none, nil, t.group.Remove(req.Member)
 }
 
-func (l *leader) retain(ctx context.Context, req controlapi.Retain, _ []byte) (struct{}, []byte, error) {
-	return struct{}{}, nil, l.edit(ctx, func(m *cluster.Map) error {
-		switch asked := req.Retention.Milliseconds(); {
-		case asked <= 0:
-			return fault.Invalid("the retention must be above 0")
-		case asked < m.Retention && !req.Lower:
-			return fault.Invalid("a lower retention deletes samples, so it needs lower=true")
-		case req.Now:
-			m.SetRetention(req.Retention, 0)
-		default:
-			m.SetRetention(req.Retention, cluster.UndoLowering)
-		}
-		return nil
-	})
-}
-
-func (l *leader) decommissionLocked(m *cluster.Map, id cluster.ID) error {
-	mb, known := m.Members[id]
-	switch {
-	case slices.Contains(m.Leaving, id), slices.Contains(m.Departed, id):
-		return nil
-	case !known || mb.Role == cluster.Controller:
-		return fault.Invalid("there is no node or gateway %q", id)
-	case mb.Role == cluster.Node && len(m.WithRole(cluster.Node))-len(m.Leaving) <= m.Copies:
-		return fault.Invalid("without %s, too few nodes would be left for %d copies; add a node first", id, m.Copies)
-	case mb.Role == cluster.Gateway && !slices.ContainsFunc(m.WithRole(cluster.Gateway), func(g cluster.Member) bool { return g.ID != id && m.Live(g.ID) }):
-		return fault.Invalid("without %s, no gateway would be up; start another first", id)
-	}
-	if m.Leaving = append(slices.Clone(m.Leaving), id); mb.Role == cluster.Gateway {
-		l.removeLocked(m, id)
-	}
-	return nil
-}
-
-// removeController refuses a removal that would leave the group without a live majority, which nothing could undo.
-func (l *leader) removeController(id cluster.ID) error {
-	servers, found, live := l.group.Servers(), false, 0
-	l.mu.Lock()
-	for _, s := range servers {
-		if cluster.ID(s.ID) == id {
-			found = true
-		} else if l.sessions[cluster.ID(s.ID)].fresh(time.Now()) {
-			live++
-		}
-	}
-	l.mu.Unlock()
-	switch {
-	case !found:
-		return fault.Invalid("there is no controller %q", id)
-	case 2*live <= len(servers)-1:
-		return fault.Invalid("without %s, only %d of %d controllers would be up; start another first", id, live, len(servers)-1)
-	}
-	return l.group.Remove(id)
+func (t *term) retain(ctx context.Context, req controlapi.Retain, _ []byte) (struct{}, []byte, error) {
+	return struct{}{}, nil, t.edit(ctx, leader.Retain(req))
 }

@@ -51,12 +51,8 @@ func Run(ctx context.Context, cfg Config) error {
 		Exchange: exchange.Config{Self: p.Self.ID, Build: version + " " + revision},
 	})
 	reader.Register(p.Server)
-	agent.SetHooks(member.Hooks{Telemetry: func(full bool) []byte {
-		d := table.Digest()
-		if full {
-			d.Lives = table.Lives()
-		}
-		if len(d.Needs)+len(d.Hits)+len(d.Lives) > 0 {
+	agent.SetHooks(member.Hooks{Telemetry: func(bool) []byte {
+		if d := table.Digest(); len(d.Needs)+len(d.Hits) > 0 {
 			return telemetry.Report{Demand: d}.Encode()
 		}
 		return nil

@@ -58,7 +58,9 @@ type Group struct {
 	cfg     Config
 	boot    uint64
 	store   *raftbolt.BoltStore
-	disk    *timedDisk // store, as Raft sees it
+	disk    *timedDisk   // over store
+	guard   *guardedDisk // over disk, and what Raft sees
+	lonely  atomic.Bool  // see AwaitsPeers
 	net     *transport
 	name    atomic.Pointer[string]    // of the cluster, as the disk has it
 	refusal atomic.Pointer[error]     // why another controller last turned this one away
@@ -86,6 +88,7 @@ func start(cfg Config, wrap func(disk) disk) (*Group, error) {
 	}
 	ctx, stop := context.WithCancel(context.Background())
 	g := &Group{cfg: cfg, boot: rand.Uint64(), store: store, disk: &timedDisk{disk: wrap(store), written: make(chan struct{}, 1)}, stop: stop}
+	g.guard = &guardedDisk{disk: g.disk, ctx: ctx, logger: cfg.Logger, test: func(size int) error { return testRoom(filepath.Join(cfg.Dir, "room"), size) }}
 	if err = wire.SyncDir(cfg.Dir); err == nil { // bbolt syncs its file, but not the name
 		err = g.open(ctx)
 	}
@@ -97,6 +100,7 @@ func start(cfg Config, wrap func(disk) disk) (*Group, error) {
 	g.serveHello()
 	g.running.Go(func() { g.run(ctx) })
 	g.running.Go(func() { g.followDisk(ctx) })
+	g.running.Go(g.guard.retest)
 	return g, nil
 }
 
@@ -112,7 +116,7 @@ func (g *Group) open(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	logs, err := raft.NewLogCache(128, g.disk)
+	logs, err := raft.NewLogCache(128, g.guard)
 	if err != nil {
 		return err
 	}
@@ -122,7 +126,7 @@ func (g *Group) open(ctx context.Context) error {
 	c.CommitTimeout = 100 * time.Millisecond
 	c.SnapshotInterval, c.SnapshotThreshold, c.TrailingLogs = 15*time.Second, 256, 256
 	g.net = newTransport(ctx, g)
-	g.Raft, err = raft.NewRaft(c, g.cfg.Machine, logs, g.disk, snapshots, g.net)
+	g.Raft, err = raft.NewRaft(c, g.cfg.Machine, logs, g.guard, snapshots, g.net)
 	return err
 }
 
@@ -145,6 +149,25 @@ func (g *Group) LeaderAddress() string {
 
 // Servers returns the group's members as this one knows them.
 func (g *Group) Servers() []raft.Server { return g.GetConfiguration().Configuration().Servers }
+
+// Seats returns the ids of Servers.
+func (g *Group) Seats() (ids []cluster.ID) {
+	for _, s := range g.Servers() {
+		ids = append(ids, cluster.ID(s.ID))
+	}
+	return ids
+}
+
+// Troubles says what is wrong with this member's disk, if anything.
+func (g *Group) Troubles() []string {
+	if err := g.guard.trouble(); err != nil {
+		return []string{err.Error()}
+	}
+	return nil
+}
+
+// AwaitsPeers reports whether this member, since its start, has found no leader while some of the others do not answer.
+func (g *Group) AwaitsPeers() bool { return g.lonely.Load() }
 
 // Remove takes a member out of the group. Only the leader can.
 func (g *Group) Remove(id cluster.ID) error {

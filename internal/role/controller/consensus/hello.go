@@ -33,13 +33,14 @@ type Hello struct {
 	Cluster string         `json:"cluster"`
 	Plan    uint64         `json:"plan"`
 
-	Term    uint64        `json:"term"`
-	End     logEnd        `json:"end"`
-	Servers []raft.Server `json:"servers"`
-	Leads   bool          `json:"leads"`
-	Voting  bool          `json:"voting"`
-	Sought  bool          `json:"sought,omitempty"` // a node has lately looked for the leader at this controller
-	Joining bool          `json:"joining"`          // asks the leader for a seat; set until the process has had one
+	Term     uint64        `json:"term"`
+	End      logEnd        `json:"end"`
+	Servers  []raft.Server `json:"servers"`
+	Leads    bool          `json:"leads"`
+	Voting   bool          `json:"voting"`
+	Sought   bool          `json:"sought,omitempty"` // a node has lately looked for the leader at this controller
+	Troubles []string      `json:"troubles,omitempty"`
+	Joining  bool          `json:"joining"` // asks the leader for a seat; set until the process has had one
 }
 
 func (g *Group) hello() Hello {
@@ -54,8 +55,8 @@ func (g *Group) hello() Hello {
 	}
 	_, version := g.cfg.Progress()
 	return Hello{
-		Member: g.cfg.Self, Boot: g.boot, Cluster: g.Cluster(), Plan: version, Sought: g.cfg.Sought(),
-		Term: number("term"), End: end, Servers: g.Servers(), Leads: g.State() == raft.Leader, Voting: g.Voting(),
+		Member: g.cfg.Self, Boot: g.boot, Cluster: g.Cluster(), Plan: version, Sought: g.cfg.Sought(), Troubles: g.Troubles(),
+		Term: number("term"), End: end, Servers: g.Servers(), Leads: g.State() == raft.Leader && g.guard.trouble() == nil, Voting: g.Voting(),
 	}
 }
 
@@ -176,6 +177,7 @@ func (g *Group) run(ctx context.Context) {
 			return
 		}
 	}
+	g.lonely.Store(false)
 	for pulse.Sleep(ctx, time.Second) {
 		g.rememberCluster()
 		if addr := g.LeaderAddress(); addr != "" && g.State() != raft.Leader {
@@ -196,6 +198,7 @@ func (g *Group) arrive(ctx context.Context, a *arrival) bool {
 	a.learn(self)
 	delete(a.addresses, self.Member.Address)
 	replies := g.greet(ctx, slices.Collect(maps.Keys(a.addresses)), self)
+	silent := len(replies) < len(a.addresses)
 	if err := g.refusal.Swap(nil); err != nil && (*err).Error() != a.logged {
 		a.logged = (*err).Error()
 		g.cfg.Logger.Error("refused by another controller", "err", *err)
@@ -208,7 +211,8 @@ func (g *Group) arrive(ctx context.Context, a *arrival) bool {
 			others = append(others, h)
 		}
 	}
-	if i := slices.IndexFunc(others, func(h Hello) bool { return h.Leads }); i >= 0 {
+	i := slices.IndexFunc(others, func(h Hello) bool { return h.Leads })
+	if g.lonely.Store(i < 0 && silent && a.logged == ""); i >= 0 {
 		return g.catchUp(a, others[i])
 	}
 	if g.Voting() || a.logged != "" && self.End == (logEnd{}) {

@@ -1,4 +1,4 @@
-package controller
+package leader
 
 import (
 	"fmt"
@@ -9,6 +9,7 @@ import (
 
 	"harborline.example/tidemark/internal/cluster"
 	"harborline.example/tidemark/internal/cluster/controlapi"
+	"harborline.example/tidemark/internal/cluster/feed"
 )
 
 func TestAFleetThatStartsTogetherIsGivenTime(t *testing.T) {
@@ -21,19 +22,19 @@ func TestAFleetThatStartsTogetherIsGivenTime(t *testing.T) {
 	}{
 		{"a large cold start", 1000, false, 0, 30 * time.Second, 0},
 		{"and nodes that stay silent", 1000, false, 0, time.Minute, 1000},
-		{"once it is over", 1000, false, startingFor, downAfter, 1000},
-		{"after an election", 1000, true, 0, downAfter, 1000},
-		{"a small cold start", 50, false, 0, downAfter, 50},
+		{"once it is over", 1000, false, startingFor, DownAfter, 1000},
+		{"after an election", 1000, true, 0, DownAfter, 1000},
+		{"a small cold start", 50, false, 0, DownAfter, 50},
 	} {
-		l := &leader{Controller: &Controller{machine: newMachine(nil)}, sessions: map[cluster.ID]*session{}}
+		l := New(Config{}, time.Now(), feed.Empty(), 0)
 		m := &cluster.Map{Members: map[cluster.ID]cluster.Member{}}
 		for i := range c.nodes {
 			mb := cluster.Member{ID: cluster.ID(fmt.Sprint("n", i)), Role: cluster.Node, State: cluster.Up}
-			l.record(controlapi.Beat{From: controlapi.From{ID: mb.ID}, Member: mb, Joined: c.joined})
+			l.Beat(time.Now(), controlapi.Beat{From: controlapi.From{ID: mb.ID}, Member: mb, Joined: c.joined})
 			m.Members[mb.ID] = mb
 		}
 		l.awake = time.Now().Add(c.later)
-		l.rosterLocked(l.awake.Add(c.silence), m, nil)
+		l.roster(l.awake.Add(c.silence), m, nil)
 		down := 0
 		for id := range m.Members {
 			if !m.Live(id) {

@@ -1,8 +1,7 @@
-package controller
+package leader
 
 import (
 	"harborline.example/tidemark/internal/cluster"
-	"harborline.example/tidemark/internal/cluster/feed"
 	"harborline.example/tidemark/internal/plan"
 )
 
@@ -22,17 +21,16 @@ type haltedPush struct {
 	reached bool
 }
 
-func (l *leader) armHalt(d plan.Delta) {
+// Publishing reports a plan version just before it is committed.
+func (l *Leader) Publishing(d plan.Delta) {
 	if h := l.cfg.Halt; h != nil && h.At(d) {
-		l.mu.Lock()
-		defer l.mu.Unlock()
 		l.halted = &haltedPush{version: d.Version, nodes: map[cluster.ID]bool{}}
 	}
 }
 
-// offeredLocked returns the plan version to give a member, and counts the member if a halted push still has room.
-func (l *leader) offeredLocked(s *session, state *feed.State) uint64 {
-	h, version := l.halted, state.Plan().Version
+// offered returns the plan version to give a member, and counts the member if a halted push still has room.
+func (l *Leader) offered(s *session) uint64 {
+	h, version := l.halted, l.state.Plan().Version
 	if h == nil || version != h.version || s.member.Role != cluster.Node {
 		return version
 	}
@@ -45,9 +43,9 @@ func (l *leader) offeredLocked(s *session, state *feed.State) uint64 {
 	return 0
 }
 
-func (l *leader) noteHaltedLocked() {
+func (l *Leader) noteHalted() {
 	h := l.halted
-	if h == nil || h.reached || len(h.nodes) < l.cfg.Halt.Nodes || l.Plan().Version != h.version {
+	if h == nil || h.reached || len(h.nodes) < l.cfg.Halt.Nodes || l.state.Plan().Version != h.version {
 		return
 	}
 	for id := range h.nodes {
@@ -55,6 +53,5 @@ func (l *leader) noteHaltedLocked() {
 			return
 		}
 	}
-	h.reached = true
-	go l.cfg.Halt.Reached(h.version)
+	h.reached, l.effects.Halted = true, h.version
 }

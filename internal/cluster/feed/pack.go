@@ -1,0 +1,59 @@
+package feed
+
+import (
+	"fmt"
+	"math"
+	"sync"
+
+	"github.com/klauspost/compress/zstd"
+
+	"harborline.example/tidemark/internal/plan"
+	"harborline.example/tidemark/internal/plan/adopt"
+)
+
+// NoPlan, as the version that a member has, asks for the whole plan.
+const NoPlan = math.MaxUint64
+
+const maxUnpacked = 1 << 30
+
+// Packer compresses a large plan update once, however many members fetch it. The zero value is ready, and it is safe
+// for concurrent use.
+type Packer struct {
+	mu     sync.Mutex
+	head   plan.Hash
+	packed map[int][]byte // by the number of deltas; with none it is the whole plan
+}
+
+// Plan returns what the holder of a version lacks of s's plan, for Unpack.
+func (p *Packer) Plan(s *State, have uint64) []byte {
+	if have != NoPlan && have >= s.Plan().Version {
+		return nil
+	}
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	if p.packed == nil || p.head != s.Plan().Hash() {
+		p.head, p.packed = s.Plan().Hash(), map[int][]byte{}
+	}
+	var u adopt.Update
+	if have == NoPlan {
+		u = s.Plans.Whole()
+	} else {
+		u = s.Plans.Since(have)
+	}
+	if p.packed[len(u.Deltas)] == nil {
+		z, _ := zstd.NewWriter(nil, zstd.WithEncoderLevel(zstd.SpeedFastest), zstd.WithEncoderConcurrency(1), zstd.WithWindowSize(1<<20)) // the options are valid
+		p.packed[len(u.Deltas)] = z.EncodeAll(Update{Plan: u}.Encode(), nil)
+	}
+	return p.packed[len(u.Deltas)]
+}
+
+// Unpack returns the encoded update that a Packer compressed.
+func Unpack(packed []byte) ([]byte, error) {
+	z, _ := zstd.NewReader(nil, zstd.WithDecoderConcurrency(1), zstd.WithDecoderMaxMemory(maxUnpacked)) // the options are valid
+	defer z.Close()
+	update, err := z.DecodeAll(packed, nil)
+	if err != nil {
+		return nil, fmt.Errorf("unpacking a plan: %w", err)
+	}
+	return update, nil
+}

@@ -1,0 +1,62 @@
+package planner
+
+import (
+	"encoding/binary"
+	"math"
+	"time"
+
+	"github.com/klauspost/compress/s2"
+
+	"harborline.example/tidemark/internal/plan"
+	"harborline.example/tidemark/internal/wire"
+)
+
+const notesVersion = 1
+
+// Notes returns what the next leader's planner needs to go on where this one stands: each summary's age, last use and worth.
+func (pl *Planner) Notes(p *plan.Plan) []byte {
+	now := pl.clock(pl.cfg.Now())
+	pl.mu.Lock()
+	defer pl.mu.Unlock()
+	b := binary.AppendVarint(nil, now.UnixMilli())
+	var last plan.ID
+	for _, s := range p.All() {
+		u := pl.usageOf(s.ID, now)
+		b, last = binary.AppendUvarint(b, uint64(s.ID-last)), s.ID
+		since := u.born
+		if s.State == plan.Draining && !u.drained.IsZero() {
+			since = u.drained
+		}
+		// Ages stop where they no longer matter, and worth is in eighths of a doubling, so that most entries repeat.
+		for _, d := range [...]time.Duration{min(now.Sub(since), 4*halfLife), now.Sub(u.used), u.gap} {
+			b = binary.AppendUvarint(b, uint64(max(d, 0)/time.Second))
+		}
+		b = append(binary.AppendUvarint(b, uint64(8*math.Log2(1+u.saved.at(now)))), byte(min(u.removals, math.MaxUint8)))
+	}
+	return append([]byte{notesVersion}, s2.Encode(nil, b)...)
+}
+
+// readNotes starts a planner from its predecessor's notes. The time since they were written counts as no summary's idle
+// time, since its uses are not in them.
+func (pl *Planner) readNotes(notes []byte) error {
+	r := wire.NewReader(notes)
+	r.Version(notesVersion)
+	b, err := s2.Decode(nil, r.Take(r.Len()))
+	if r.Err() != nil || err != nil {
+		return wire.ErrMalformed
+	}
+	r = wire.NewReader(b)
+	now := pl.clock(pl.cfg.Now())
+	written := time.UnixMilli(min(r.Varint(), now.UnixMilli()))
+	seconds := func() time.Duration { return time.Duration(r.Uvarint()) * time.Second }
+	for id := plan.ID(0); r.Len() > 0 && r.Err() == nil; {
+		id += plan.ID(r.Uvarint())
+		u := &usage{born: written.Add(-seconds()), used: now.Add(-seconds()), gap: seconds(), reviewed: now}
+		u.saved, u.removals, u.drained = fading{math.Exp2(float64(r.Uvarint())/8) - 1, written}, int(r.Byte()), u.born
+		pl.usage[id] = u
+	}
+	if r.Err() != nil {
+		clear(pl.usage)
+	}
+	return r.Err()
+}

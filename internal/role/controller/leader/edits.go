@@ -1,0 +1,82 @@
+package leader
+
+import (
+	"slices"
+	"time"
+
+	"harborline.example/tidemark/internal/cluster"
+	"harborline.example/tidemark/internal/cluster/controlapi"
+	"harborline.example/tidemark/internal/fault"
+)
+
+// Propose takes those of some views that the fence allows, and calls accepted for each.
+func Propose(views []cluster.Proposal, accepted func()) Edit {
+	return func(l *Leader, m *cluster.Map) error {
+		for _, p := range views {
+			if int(p.Shard) >= len(m.Shards) {
+				return fault.Invalid("there is no shard %d", p.Shard)
+			}
+		}
+		for _, p := range views {
+			if l.term.Accept(m, p) {
+				accepted()
+			}
+		}
+		return nil
+	}
+}
+
+// Retain changes the retention.
+func Retain(req controlapi.Retain) Edit {
+	return func(_ *Leader, m *cluster.Map) error {
+		switch asked := req.Retention.Milliseconds(); {
+		case asked <= 0:
+			return fault.Invalid("the retention must be above 0")
+		case asked < m.Retention && !req.Lower:
+			return fault.Invalid("a lower retention deletes samples, so it needs lower=true")
+		case req.Now:
+			m.SetRetention(req.Retention, 0)
+		default:
+			m.SetRetention(req.Retention, cluster.UndoLowering)
+		}
+		return nil
+	}
+}
+
+// Decommission starts to empty a node, or takes a gateway out at once.
+func Decommission(id cluster.ID) Edit {
+	return func(l *Leader, m *cluster.Map) error {
+		mb, known := m.Members[id]
+		switch {
+		case slices.Contains(m.Leaving, id), slices.Contains(m.Departed, id):
+			return nil
+		case !known || mb.Role == cluster.Controller:
+			return fault.Invalid("there is no node or gateway %q", id)
+		case mb.Role == cluster.Node && len(m.WithRole(cluster.Node))-len(m.Leaving) <= m.Copies:
+			return fault.Invalid("without %s, too few nodes would be left for %d copies; add a node first", id, m.Copies)
+		case mb.Role == cluster.Gateway && !slices.ContainsFunc(m.WithRole(cluster.Gateway), func(g cluster.Member) bool { return g.ID != id && m.Live(g.ID) }):
+			return fault.Invalid("without %s, no gateway would be up; start another first", id)
+		}
+		if m.Leaving = append(slices.Clone(m.Leaving), id); mb.Role == cluster.Gateway {
+			l.remove(m, id)
+		}
+		return nil
+	}
+}
+
+// MayUnseat refuses to take a controller out if that would leave the group without a live majority, which nothing could undo.
+func (l *Leader) MayUnseat(now time.Time, seats []cluster.ID, id cluster.ID) error {
+	live := 0
+	for _, other := range seats {
+		if other != id && l.sessions[other].fresh(now) {
+			live++
+		}
+	}
+	switch {
+	case !slices.Contains(seats, id):
+		return fault.Invalid("there is no controller %q", id)
+	case 2*live <= len(seats)-1:
+		return fault.Invalid("without %s, only %d of %d controllers would be up; start another first", id, live, len(seats)-1)
+	}
+	return nil
+}

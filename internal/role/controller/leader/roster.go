@@ -1,0 +1,254 @@
+package leader
+
+import (
+	"fmt"
+	"maps"
+	"slices"
+	"strings"
+	"time"
+
+	"harborline.example/tidemark/internal/cluster"
+	"harborline.example/tidemark/internal/cluster/assign"
+	"harborline.example/tidemark/internal/cluster/controlapi"
+)
+
+const (
+	// awayAfter is how long a node is down before a third replica warms its summaries. A restart takes less.
+	awayAfter = 20 * time.Second
+	// loadsKnownAfter is how long a term waits before it balances: every node's first report has its loads.
+	loadsKnownAfter = 3 * controlapi.BeatInterval
+	// listenFirst is how long a leader listens for a node itself before it acts on when the map says that it went down.
+	listenFirst = 10 * time.Second
+	maxDeparted = 4096
+
+	// Processes that start together are slow together, and each that is marked down makes work for the others. So each
+	// that has started within startingFor adds to the silence that is put up with. Up to 80 change nothing.
+	startingFor      = 2 * time.Minute
+	patiencePerStart = 50 * time.Millisecond
+)
+
+func (l *Leader) newcomers(now time.Time) (n int) {
+	for _, s := range l.sessions {
+		if s.member.Role == cluster.Node && s.fresh(now) && s.have.Cluster == "" {
+			n++
+		}
+	}
+	return n
+}
+
+// found returns the start of a new cluster's map, or nil while too few nodes have joined.
+func (l *Leader) found(now time.Time) *cluster.Map {
+	if l.newcomers(now) < l.cfg.ExpectNodes {
+		return nil
+	}
+	l.hearing.settled, l.hearing.sure = true, true
+	return &cluster.Map{Cluster: fmt.Sprintf("%016x", l.cfg.Random()), Layout: l.cfg.Layout, Members: map[cluster.ID]cluster.Member{}}
+}
+
+// silence returns for how long this leader has listened for a member in vain.
+func (l *Leader) silence(now time.Time, id cluster.ID) time.Duration {
+	if s := l.sessions[id]; s != nil && s.heard.After(l.awake) {
+		return now.Sub(s.heard)
+	}
+	return now.Sub(l.awake)
+}
+
+// patience returns the silence after which a member is marked down. Shards fail over without that.
+func (l *Leader) patience(now time.Time) time.Duration {
+	var patience time.Duration
+	for _, s := range l.sessions {
+		if now.Sub(s.born) < startingFor {
+			patience += patiencePerStart
+		}
+	}
+	return max(DownAfter, patience)
+}
+
+// cutOff reports, at most once in DownAfter, that every node has been silent for that long, though some
+// reach another controller. If they reach none, as while a fleet restarts, an election would only delay them.
+func (l *Leader) cutOff(now time.Time) bool {
+	m := l.state.Map
+	if m == nil || now.Sub(l.lastHandOver) < DownAfter || now.Sub(l.othersSought) > controlapi.BeatInterval {
+		return false
+	}
+	for id, mb := range m.Members {
+		if mb.Role == cluster.Node && l.silence(now, id) < DownAfter {
+			return false
+		}
+	}
+	l.lastHandOver = now
+	return true
+}
+
+// roster brings the map's members into line with the heartbeats and the Raft group.
+func (l *Leader) roster(now time.Time, m *cluster.Map, seats []cluster.ID) {
+	wasCutOff := mostDown(m)
+	for id, s := range l.sessions {
+		departed := slices.Contains(m.Departed, id)
+		switch {
+		case s.have.Cluster != "" && (departed || s.have.Cluster != m.Cluster):
+			delete(l.sessions, id)
+		case s.fresh(now):
+			if departed {
+				m.Departed = without(m.Departed, id)
+			}
+			mb := s.member
+			if mb.State = cluster.Up; slices.Contains(m.Leaving, id) {
+				mb.State = cluster.Leaving
+			}
+			m.Members[id] = mb
+		}
+	}
+	patience := l.patience(now)
+	for id, mb := range m.Members {
+		silence := l.silence(now, id)
+		seated := mb.Role != cluster.Controller || slices.Contains(seats, id)
+		switch {
+		case !seated, mb.Role == cluster.Gateway && silence > max(l.cfg.RebuildAfter, patience):
+			l.remove(m, id)
+		case silence >= patience && (mb.State != cluster.Down || mb.DownSince == 0):
+			mb.State, mb.DownSince = cluster.Down, max((l.clock-silence).Milliseconds(), 1)
+			m.Members[id] = mb
+		}
+	}
+	if wasCutOff && !mostDown(m) { // the rest may be on their way back too, so their count begins now
+		for id, mb := range m.Members {
+			if mb.State == cluster.Down {
+				mb.DownSince = l.clock.Milliseconds()
+				m.Members[id] = mb
+			}
+		}
+	}
+}
+
+// mostDown reports whether most nodes are down. More likely the leader is cut off, and the rest could not hold the data anyway.
+func mostDown(m *cluster.Map) bool {
+	nodes := 0
+	for _, mb := range m.Members {
+		if mb.Role == cluster.Node {
+			nodes++
+		}
+	}
+	return 2*m.CountLive(cluster.Node) < nodes
+}
+
+// absence returns for how long a node that is down is known to have been silent, under this leader and earlier ones.
+func (l *Leader) absence(now time.Time, mb cluster.Member) time.Duration {
+	if silence := l.silence(now, mb.ID); silence < min(listenFirst, l.cfg.RebuildAfter/4) || mb.DownSince == 0 {
+		return silence
+	}
+	return l.clock - time.Duration(mb.DownSince)*time.Millisecond
+}
+
+// remove takes a member out of the map. One that was decommissioned cannot come back with its old data.
+func (l *Leader) remove(m *cluster.Map, id cluster.ID) {
+	if slices.Contains(m.Leaving, id) {
+		m.Leaving = without(m.Leaving, id)
+		m.Departed = append(slices.Clone(m.Departed[max(len(m.Departed)-maxDeparted+1, 0):]), id)
+	}
+	delete(m.Members, id)
+	delete(l.sessions, id)
+}
+
+func without(ids []cluster.ID, id cluster.ID) []cluster.ID {
+	return slices.DeleteFunc(slices.Clone(ids), func(other cluster.ID) bool { return other == id })
+}
+
+// assignment gathers the reports, and returns the work of assigning shards, or nil.
+func (l *Leader) assignment(now time.Time, m *cluster.Map) func() {
+	if m.Shards == nil {
+		return func() { assign.First(m) }
+	}
+	if wait := now.Sub(l.lastAssign); wait < Tick || Moves(m) == 0 && wait < time.Second {
+		return nil
+	}
+	l.lastAssign = now
+	r := l.reports(now, m)
+	if len(m.Leaving)+len(r.Lost) > 0 {
+		for _, id := range assign.Unused(m) {
+			if r.Lost[id] || slices.Contains(m.Leaving, id) {
+				l.remove(m, id)
+			}
+		}
+	}
+	return func() { assign.Next(m, r) }
+}
+
+// Moves returns how many shards are on their way to other nodes.
+func Moves(m *cluster.Map) (n int) {
+	for i := range m.Shards {
+		if m.Shards[i].Target != nil {
+			n++
+		}
+	}
+	return n
+}
+
+func (l *Leader) reports(now time.Time, m *cluster.Map) assign.Reports {
+	r := assign.Reports{Away: map[cluster.ID]bool{}, Lost: map[cluster.ID]bool{}, Warm: l.warmth()}
+	for id, mb := range m.Members {
+		if mb.Role == cluster.Node && mb.State == cluster.Down {
+			absence := l.absence(now, mb)
+			r.Away[id] = absence > min(awayAfter, l.cfg.RebuildAfter)
+			if absence > l.cfg.RebuildAfter {
+				r.Lost[id] = true
+			}
+		}
+	}
+	if mostDown(m) {
+		clear(r.Lost)
+	}
+	if now.Sub(l.began) > loadsKnownAfter {
+		r.Loads = make([]int64, len(m.Shards))
+		copy(r.Loads, l.loads)
+	}
+	return r
+}
+
+// warmth returns whether a node has reported a shard as warm. The function needs no Leader.
+func (l *Leader) warmth() func(cluster.ID, cluster.ShardID) bool {
+	allWarm, warm := map[cluster.ID]bool{}, map[cluster.ID][]cluster.ShardID{}
+	for id, s := range l.sessions {
+		allWarm[id], warm[id] = s.allWarm, s.warm
+	}
+	return func(id cluster.ID, shard cluster.ShardID) bool {
+		_, ok := slices.BinarySearch(warm[id], shard)
+		return ok || allWarm[id]
+	}
+}
+
+// moveFloor moves the retention floor, about once a minute.
+func (l *Leader) moveFloor(now time.Time, m *cluster.Map) {
+	old := l.state.Map
+	m.SettleRetention(old)
+	elapsed := now.Sub(l.lastFloor)
+	retention := time.Duration(m.Retention) * time.Millisecond
+	every := min(max(retention/100, time.Second), time.Minute)
+	if m.Clock != 0 && elapsed < every && m.Retention == old.Retention {
+		return
+	}
+	machines := map[string]int64{} // processes on one machine share a clock, so they share a vote
+	for _, s := range l.sessions {
+		if s.member.Role == cluster.Controller || !s.fresh(now) {
+			continue
+		}
+		host := machineOf(s.member.Address)
+		reading := s.clock + now.Sub(s.heard).Milliseconds()
+		if earlier, ok := machines[host]; !ok || reading < earlier {
+			machines[host] = reading
+		}
+	}
+	if len(machines) > 0 {
+		assign.MoveFloor(m, l.lone.Weigh(slices.Collect(maps.Values(machines)), elapsed), elapsed, retention)
+		l.lastFloor = now
+	}
+}
+
+// machineOf returns the host of an address, and the same for all that are loopback.
+func machineOf(address string) string {
+	host := address[:max(strings.LastIndexByte(address, ':'), 0)]
+	if host == "localhost" || host == "[::1]" || strings.HasPrefix(host, "127.") {
+		return ""
+	}
+	return host
+}

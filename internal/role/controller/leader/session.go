@@ -1,0 +1,199 @@
+package leader
+
+import (
+	"bytes"
+	"slices"
+	"time"
+
+	"harborline.example/tidemark/internal/cluster"
+	"harborline.example/tidemark/internal/cluster/controlapi"
+	"harborline.example/tidemark/internal/cluster/feed"
+	"harborline.example/tidemark/internal/fault"
+)
+
+// session is what this term has heard from one process.
+type session struct {
+	member cluster.Member
+	boot   uint64
+	heard  time.Time
+	born   time.Time // when it was first heard, if no leader had admitted it before
+	news   bool      // it has been woken since its last answer
+
+	have        feed.Stamp
+	clock       int64 // its wall clock, at heard
+	applied     uint64
+	witnessed   uint64
+	diverged    bool
+	forked      bool
+	unversioned bool // applied is not known, since the process is catching up
+
+	hasFull  bool // a full report has arrived, so differences make sense
+	allWarm  bool
+	warm     []cluster.ShardID // sorted
+	troubles []string
+
+	examined  feed.Stamp // what it had when it was last asked for a newer map or plan
+	examineAt time.Time  // not before, after a failure
+}
+
+func (s *session) fresh(now time.Time) bool { return s != nil && now.Sub(s.heard) < DownAfter }
+
+// listed reports whether the map describes this very process.
+func (s *session) listed(m *cluster.Map) bool {
+	if m == nil {
+		return false
+	}
+	mb := m.Members[s.member.ID]
+	mb.State = s.member.State
+	return mb == s.member && m.Live(mb.ID)
+}
+
+// Colleague is a controller's word on itself.
+type Colleague struct {
+	Member   cluster.Member
+	Plan     uint64
+	Sought   bool // a node has lately looked for the leader there
+	Troubles []string
+}
+
+// Controller notes that a member of the group is there.
+func (l *Leader) Controller(now time.Time, c Colleague) {
+	if c.Sought {
+		l.othersSought = now
+	}
+	if s := l.sessions[c.Member.ID]; s == nil || s.member.Role == cluster.Controller {
+		// A controller that is behind may be replaying its log, and then it has been further.
+		next := &session{member: c.Member, heard: now, applied: c.Plan, troubles: c.Troubles}
+		if next.unversioned = !l.hearing.settled || c.Plan < l.state.Plan().Version; next.unversioned && s != nil {
+			next.applied, next.unversioned = s.applied, s.unversioned
+		}
+		l.sessions[c.Member.ID] = next
+	}
+}
+
+// Admit turns away a process that must not act under its id. An Invalid error is final, and the process exits on it.
+// If the id was last at another address, it returns that member, for the caller to call there and ask CheckGone.
+func (l *Leader) Admit(b controlapi.Beat) (*cluster.Member, error) {
+	mb, m := b.Member, l.state.Map
+	if mb.ID == "" || mb.ID != b.ID || mb.Address == "" || mb.Role != cluster.Node && mb.Role != cluster.Gateway {
+		return nil, fault.Invalid("a member needs an id, an address, and the role of a node or a gateway")
+	}
+	if err := l.checkCluster(b.From); err != nil && b.Joined {
+		return nil, fault.Refused("%v", err) // this controller is the stranger, and must not stop a working member
+	} else if err != nil {
+		return nil, err
+	}
+	var known cluster.Member
+	if m != nil {
+		if known = m.Members[mb.ID]; b.Have.Cluster != "" && b.Have.Map.Version <= m.Version && slices.Contains(m.Departed, mb.ID) {
+			return nil, fault.Invalid("%s; to use it again, empty its data folder", cluster.Decommissioned(mb.ID))
+		}
+	}
+	if s := l.sessions[mb.ID]; s != nil {
+		known = s.member
+	}
+	switch {
+	case known.ID == "":
+	case known.Role != mb.Role:
+		return nil, fault.Invalid("the id %s belongs to a %s", mb.ID, known.Role)
+	case known.Address != mb.Address: // two processes cannot listen at one address
+		return new(known), nil
+	}
+	return nil, nil
+}
+
+// CheckGone makes sure that a member has left its last address before the caller uses its id at another. there is who
+// answered at that address, if anyone, and hung says that the call timed out.
+func (l *Leader) CheckGone(now time.Time, known cluster.Member, caller, there controlapi.From, hung bool) error {
+	if there.ID == known.ID && there.Boot != caller.Boot {
+		return fault.Invalid("%s is already running at %s, as process %d", known.ID, known.Address, known.PID)
+	}
+	heard, silence := time.Time{}, 2*controlapi.BeatInterval
+	if hung { // perhaps only paused
+		heard, silence = l.began, DownAfter
+	}
+	if s := l.sessions[known.ID]; s != nil {
+		heard = s.heard
+	}
+	if now.Sub(heard) < silence {
+		return fault.Refused("%s may still be running at %s", known.ID, known.Address)
+	}
+	return nil
+}
+
+// CheckCaller refuses a request from a process whose heartbeats this term has not accepted.
+func (l *Leader) CheckCaller(from controlapi.From) error {
+	if err := l.checkCluster(from); err != nil {
+		return err
+	}
+	if s := l.sessions[from.ID]; s == nil || s.boot != from.Boot {
+		return fault.Refused("the controller has had no heartbeat from this process; try again in a second")
+	}
+	return nil
+}
+
+func (l *Leader) checkCluster(from controlapi.From) error {
+	if m, theirs := l.state.Map, from.Have.Cluster; m != nil && theirs != "" && theirs != m.Cluster {
+		return fault.Invalid("%s has the data of cluster %s, and this is cluster %s", from.ID, theirs, m.Cluster)
+	}
+	return nil
+}
+
+// Beat records a heartbeat that was admitted. It reports whether the planner can use its telemetry, and whether its
+// answer should wait for news.
+func (l *Leader) Beat(now time.Time, b controlapi.Beat) (observe, hold bool) {
+	s := l.sessions[b.ID]
+	if s == nil || s.boot != b.Boot {
+		s = &session{boot: b.Boot}
+		if l.sessions[b.ID] = s; !b.Joined {
+			s.born = now
+		}
+	}
+	// A fork is a property of one plan, so a member that has moved on is judged afresh.
+	s.forked = s.forked && bytes.Equal(s.have.PlanHash, b.Have.PlanHash) || b.Forked && b.Have.Plan < l.state.Plan().Version
+	if ours := l.state.Stamp(); b.Have.Plan == ours.Plan {
+		s.forked = !bytes.Equal(b.Have.PlanHash, ours.PlanHash)
+	}
+	s.member, s.heard, s.have, s.clock = b.Member, now, b.Have, b.Clock
+	s.applied, s.witnessed, s.diverged, s.unversioned = b.Applied, b.Witnessed, b.Diverged, b.CatchingUp
+	l.term.Heard(b.ID, b.Have.Reign)
+	if r := b.Report; r != nil {
+		s.hasFull = s.hasFull || r.Full
+		observe, s.allWarm, s.troubles = s.hasFull, r.AllWarm, r.Troubles
+		if r.Warm != nil {
+			s.warm = slices.Sorted(slices.Values(*r.Warm))
+		}
+		l.noteLoads(r.Loads)
+	}
+	if !l.serves(s) {
+		l.effects.Round = true
+	}
+	l.noteHalted()
+	behind := !b.Fetching && !b.FetchingPlan && !s.forked && l.serves(s) && b.Have.Plan < l.offered(s)
+	return observe, b.Hold > 0 && !behind && !s.news
+}
+
+// LostReport has a member asked for a full report, after one that the caller had no room for.
+func (l *Leader) LostReport(id cluster.ID) {
+	if s := l.sessions[id]; s != nil {
+		s.hasFull = false
+	}
+}
+
+func (l *Leader) noteLoads(loads map[cluster.ShardID]int64) {
+	if l.state.Map == nil {
+		return
+	}
+	if l.loads == nil {
+		l.loads = make([]int64, len(l.state.Map.Shards))
+	}
+	for id, series := range loads {
+		if int(id) < len(l.loads) {
+			l.loads[id] = max(series, 0)
+		}
+	}
+}
+
+func (l *Leader) serves(s *session) bool {
+	return l.hearing.settled && s.listed(l.state.Map) && !s.ahead(l.state)
+}

@@ -1,0 +1,63 @@
+package leader
+
+import (
+	"fmt"
+	"time"
+
+	"harborline.example/tidemark/internal/cluster"
+	"harborline.example/tidemark/internal/cluster/controlapi"
+)
+
+// Status describes the fleet. A member that has fallen silent shows as down even if the map cannot be changed to say so.
+func (l *Leader) Status(now time.Time) controlapi.ClusterStatus {
+	m := l.state.Map
+	if m == nil { // show who has joined so far
+		m = &cluster.Map{Layout: l.cfg.Layout, Members: map[cluster.ID]cluster.Member{}}
+		for id, s := range l.sessions {
+			if mb := s.member; s.fresh(now) {
+				mb.State = cluster.Up
+				m.Members[id] = mb
+			}
+		}
+	}
+	st := controlapi.StatusOf(m, l.loads)
+	st.Leader, st.PlanVersion, st.Note = l.cfg.Self.ID, l.state.Plan().Version, l.note(now)
+	st.NoteWarming(m, l.warmth())
+	stuck, patience := now.Sub(l.lastRound), l.patience(now)
+	for i := range st.Members {
+		mb := &st.Members[i]
+		s := l.sessions[mb.ID]
+		if mb.State == cluster.Down && mb.DownSince > 0 {
+			mb.DownFor = l.Clock(now).Milliseconds() - mb.DownSince
+		}
+		if s.fresh(now) {
+			mb.Troubles = s.troubles
+		}
+		if stuck > stall && mb.ID == st.Leader {
+			mb.Troubles = []string{fmt.Sprintf("it leads, but has been waiting for %s to commit; check the controllers' disks", stuck.Round(time.Second))}
+		} else if stuck > stall && l.silence(now, mb.ID) >= patience {
+			mb.State = cluster.Down
+		}
+		if s != nil {
+			if mb.Forked = s.forked; !s.unversioned {
+				mb.SetPlanVersion(s.applied)
+			}
+		}
+	}
+	return st
+}
+
+// note says what the leader is waiting for, if anything.
+func (l *Leader) note(now time.Time) string {
+	switch {
+	case l.hearing.examining:
+		return "the controller is adopting a newer map or plan from a member"
+	case l.state.Map == nil:
+		return fmt.Sprintf("the cluster starts once %d nodes have joined, and %d have", l.cfg.ExpectNodes, l.newcomers(now))
+	case !l.hearing.settled:
+		return "the controller is waiting to hear from the nodes"
+	case !l.hearing.sure:
+		return "the controller is waiting for a member that has a newer map or plan than its own"
+	}
+	return ""
+}

@@ -1,0 +1,262 @@
+package controller
+
+import (
+	"context"
+	"math/rand/v2"
+	"runtime"
+	"sync"
+	"time"
+
+	"golang.org/x/time/rate"
+
+	"harborline.example/tidemark/internal/cluster"
+	"harborline.example/tidemark/internal/cluster/controlapi"
+	"harborline.example/tidemark/internal/cluster/feed"
+	"harborline.example/tidemark/internal/fault"
+	"harborline.example/tidemark/internal/pulse"
+	"harborline.example/tidemark/internal/role/controller/leader"
+)
+
+const (
+	// The pause after a round lets the requests of a burst share map versions. It grows with the fleet, as does the cost
+	// of a version. A request that comes alone does not wait.
+	commitPause    = 15 * time.Millisecond
+	pausePerMember = 100 * time.Microsecond
+	// fetchRate, in bytes a second, paces large updates, so that they leave room on the network for Raft's heartbeats.
+	fetchRate = 16 << 20
+	// wakeBatch is how many beats are answered before whatever else is ready has its turn on the core.
+	wakeBatch       = 8
+	examinePatience = 10 * time.Second
+)
+
+var errNotLeading = fault.Refused("this controller does not lead; try again in a few seconds")
+
+// term drives a leader.Leader: it has the clock, the log and the network. One goroutine writes the map, and another the plan.
+type term struct {
+	*Controller
+	ctx          context.Context
+	planner      Planner
+	observations chan observation
+	edits        chan edit
+	nudge        chan struct{} // a round is wanted before the next tick
+	wakes        chan struct{} // toWake has grown
+	fetches      *rate.Limiter
+	packer       feed.Packer
+	tasks        sync.WaitGroup
+
+	mu     sync.Mutex
+	lead   *leader.Leader
+	held   map[cluster.ID]chan struct{} // the beats that wait for news
+	toWake []chan struct{}
+}
+
+// edit is a change to the map that a caller waits for.
+type edit struct {
+	change leader.Edit
+	done   chan error
+}
+
+func newTerm(ctx context.Context, c *Controller) *term {
+	notes := c.machine.notes.Load()
+	t := &term{
+		Controller: c, ctx: ctx, edits: make(chan edit, 4096), nudge: make(chan struct{}, 1), wakes: make(chan struct{}, 1),
+		observations: make(chan observation, maxObservations), fetches: rate.NewLimiter(fetchRate, fetchRate/8), held: map[cluster.ID]chan struct{}{},
+		lead: leader.New(leader.Config{
+			Self: c.self, ExpectNodes: c.cfg.ExpectNodes, Layout: c.cfg.Layout, RebuildAfter: c.cfg.RebuildAfter, Halt: c.cfg.Halt, Random: rand.Uint64,
+		}, time.Now(), c.machine.state(), notes.Clock),
+	}
+	t.planner = c.cfg.NewPlanner(t.clock, notes.Planner)
+	return t
+}
+
+// do makes calls to the state machine, and starts on their effects.
+func (t *term) do(calls func(l *leader.Leader, now time.Time)) {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	calls(t.lead, time.Now())
+	e := t.lead.Effects()
+	for _, id := range e.Wake {
+		if beat := t.held[id]; beat != nil {
+			t.toWake = append(t.toWake, beat)
+			pulse.Wake(t.wakes)
+		}
+	}
+	if e.Round {
+		pulse.Wake(t.nudge)
+	}
+	if e.Examine != nil {
+		t.tasks.Go(func() { t.examine(*e.Examine) })
+	}
+	if e.HandOver {
+		t.tasks.Go(func() {
+			err := t.group.LeadershipTransfer().Error()
+			t.cfg.Logger.Warn("no node is heard, so another controller should lead", "err", err)
+		})
+	}
+	if e.Halted != 0 {
+		go t.cfg.Halt.Reached(e.Halted)
+	}
+}
+
+func (t *term) clock() (reading time.Duration) {
+	t.do(func(l *leader.Leader, now time.Time) { reading = l.Clock(now) })
+	return reading
+}
+
+func (t *term) run() {
+	defer t.tasks.Wait()
+	t.tasks.Go(t.keepPlanning)
+	t.tasks.Go(t.keepObserving)
+	t.tasks.Go(t.keepWaking)
+	ticker := time.NewTicker(leader.Tick)
+	defer ticker.Stop()
+	for noteAt := time.Now(); ; {
+		var edits []edit
+		select {
+		case <-t.ctx.Done():
+			return
+		case <-ticker.C:
+		case <-t.nudge:
+		case e := <-t.edits:
+			edits = append(edits, e)
+		}
+		for range len(t.edits) {
+			edits = append(edits, <-t.edits)
+		}
+		pause := commitPause
+		if t.round(edits) {
+			pause += time.Duration(len(t.Map().Members)) * pausePerMember
+		} else if time.Now().After(noteAt) { // so that a leader which cannot commit finds out
+			noteAt = time.Now().Add(min(noteClockEvery, t.cfg.RebuildAfter/8))
+			_ = t.commit(entry{}, feed.Update{}) // the term ends if it fails
+		}
+		time.Sleep(pause)
+	}
+}
+
+// keepWaking ends held beats a few at a time. Go runs goroutines in order of arrival, so a thousand woken together
+// would stand before each step of a Raft heartbeat.
+func (t *term) keepWaking() {
+	for {
+		select {
+		case <-t.ctx.Done():
+			return
+		case <-t.wakes:
+		}
+		t.mu.Lock()
+		beats := t.toWake
+		t.toWake = nil
+		t.mu.Unlock()
+		for i, beat := range beats {
+			if pulse.Wake(beat); i%wakeBatch == wakeBatch-1 {
+				runtime.Gosched()
+			}
+		}
+	}
+}
+
+// edit returns once a change is committed.
+func (t *term) edit(ctx context.Context, change leader.Edit) error {
+	e := edit{change, make(chan error, 1)}
+	for queue := t.edits; ; {
+		select {
+		case queue <- e:
+			queue = nil
+		case err := <-e.done:
+			return err
+		case <-ctx.Done():
+			return ctx.Err()
+		case <-t.ctx.Done():
+			return errNotLeading
+		}
+	}
+}
+
+// round reports whether it made a map version.
+func (t *term) round(edits []edit) bool {
+	var (
+		changes []leader.Edit
+		draft   leader.Draft
+		results []error
+		err     error
+	)
+	for _, e := range edits {
+		changes = append(changes, e.change)
+	}
+	old, group := t.Map(), leader.Group{Seats: t.group.Seats(), MayFound: !t.mayInherit(time.Now())}
+	t.do(func(l *leader.Leader, now time.Time) { draft, results = l.Round(now, group, changes) })
+	update, delta := draft.Finish()
+	if update.Size() > 0 {
+		if err = t.commit(entry{}, update); err == nil {
+			t.logChanges(old, delta)
+		}
+	}
+	if draft.Adopts {
+		t.cfg.Logger.Warn("the log was older than the fleet; adopting its map and plan", "map", delta.Head.Version, "plan", t.Plan().Version, "err", err)
+		t.metrics.adoptions.Inc()
+		t.do(func(l *leader.Leader, _ time.Time) { l.Adopted(err == nil) })
+	}
+	for i, e := range edits {
+		if err != nil {
+			results[i] = fault.Refused("committing the map: %w", err)
+		}
+		e.done <- results[i]
+	}
+	return update.Size() > 0 && err == nil
+}
+
+// commit logs an entry with a reading of the cluster's clock, and tells the state machine.
+func (t *term) commit(e entry, u feed.Update) error {
+	e.Clock = t.clock()
+	err := t.log(e.with(u))
+	t.do(func(l *leader.Leader, _ time.Time) { l.Committed(t.machine.state()) })
+	return err
+}
+
+// examine asks a member for what it has beyond the log.
+func (t *term) examine(mb cluster.Member) {
+	ctx, cancel := context.WithTimeout(t.ctx, examinePatience)
+	defer cancel()
+	ours := t.machine.state()
+	have := ours.Stamp()
+	have.Map = cluster.MapStamp{} // ask for all of it, since it may not descend from ours
+	msg := controlapi.Encode(controlapi.From{ID: t.cfg.ID, Have: have}, nil)
+	offer, body, err := controlapi.Call[controlapi.Offer](ctx, t.cfg.Pool, mb.Address, controlapi.SyncMethod, msg)
+	var f *leader.Finding
+	if err == nil {
+		f, err = leader.ReadFinding(ours, offer, body)
+	}
+	if err != nil {
+		t.cfg.Logger.Warn("waiting for a member that has a newer map or plan than the log", "id", mb.ID, "err", err)
+	} else if f.Forked {
+		t.cfg.Logger.Error("a member's plan has another history, and is not adopted", "id", mb.ID)
+	}
+	t.do(func(l *leader.Leader, now time.Time) { l.Examined(now, f) })
+}
+
+func (t *term) logChanges(old *cluster.Map, d cluster.MapDelta) {
+	if k := d.Head.Keeping; old == nil || old.Keeping != k {
+		t.cfg.Logger.Warn("the cluster's retention is set", "retention", time.Duration(k.Retention)*time.Millisecond, "lowering_to", time.Duration(k.Lowering.To)*time.Millisecond)
+	}
+	if old == nil {
+		t.cfg.Logger.Info("the cluster has a map", "cluster", d.Head.Cluster, "members", len(d.Head.Members), "copies", d.Head.Copies)
+		return
+	}
+	for id, s := range d.Shards {
+		if s.Target != nil && old.Shards[id].Target == nil {
+			t.metrics.moves.Inc()
+		}
+	}
+	for _, mb := range d.Head.Members {
+		if mb.State == cluster.Down && mb.Role != cluster.Controller && old.Live(mb.ID) {
+			t.metrics.markedDown.Inc()
+		}
+		t.cfg.Logger.Info("member changed", "id", mb.ID, "role", mb.Role, "state", mb.State, "address", mb.Address)
+		if mb.RetentionFlag > 0 && mb.RetentionFlag < d.Head.Retention && mb.State != cluster.Down {
+			t.cfg.Logger.Warn("a --retention below the cluster's has no effect; `tidemark retention` lowers it", "id", mb.ID)
+		}
+	}
+	for _, id := range d.Removed {
+		t.cfg.Logger.Info("member removed", "id", id)
+	}
+}
