@@ -201,7 +201,14 @@ func (s *sim) fault() {
 	if s.rng.IntN(s.steadiness) > 0 {
 		n = s.unlucky
 	}
-	switch s.rng.IntN(6) {
+	switch s.rng.IntN(7) {
+	case 6:
+		if s.steadiness == 4 { // a power cut
+			s.controllerUp, s.unlucky.disk = false, pick(s, s.unlucky.backups)
+			for _, n := range s.members {
+				s.boot(n)
+			}
+		}
 	case 0:
 		s.controllerUp = !s.controllerUp
 	case 1, 2:
