@@ -15,10 +15,10 @@ import (
 
 // These follow from what users wait for, and not from any machine.
 const (
-	// Nothing is refused until a query would wait for hopeless, which is two thirds of Grafana's timeout. Then a flood is on, until
+	// Nothing is refused until a query would wait for hopeless, which is half of Grafana's timeout. Then a flood is on, until
 	// nothing has been refused for settle. In a flood a query may wait for longWait, and less, down to shortWait, the more of the
 	// flood is of its own selectors and dashboard.
-	hopeless            = 20 * time.Second
+	hopeless            = 15 * time.Second
 	longWait, shortWait = time.Second, time.Second / 4
 	// settle is also how long after its first sight a query can become established. It is Grafana's shortest refresh.
 	settle = 5 * time.Second
@@ -117,19 +117,19 @@ func (a *Admission) lately(at *atomic.Int64) bool {
 
 // A Ticket is an admitted query's. Its holder must call Done.
 type Ticket struct {
-	Class Class
-	Cost  time.Duration // a guess at the work on its busiest node
-	a     *Admission
-	text  *History
-	shape *atomic.Int64
+	Class           Class
+	Cost            time.Duration // a guess at the work on its busiest node
+	a               *Admission
+	text, dashboard *History
+	shape           *atomic.Int64
 }
 
 // Admit returns when a query may begin, or refuses it at once. The Ticket has the query's class either way.
 func (a *Admission) Admit(ctx context.Context, q Query) (Ticket, error) {
-	t := Ticket{a: a, text: q.History, shape: &a.costs[q.Shape%uint64(len(a.costs))]}
+	t := Ticket{a: a, text: q.History, dashboard: a.dashboard(q.Dashboard), shape: &a.costs[q.Shape%uint64(len(a.costs))]}
 	now, known := a.now(), append(make([]*History, 0, 2), q.History)
 	if q.Dashboard != "" {
-		known = append(known, a.dashboard(q.Dashboard))
+		known = append(known, t.dashboard)
 	}
 	t.Class = a.classOf(q, known)
 	t.Cost = t.cost(q.Light)
@@ -191,21 +191,21 @@ func (a *Admission) judge(q Query, class Class, cost, here, there, now time.Dura
 		return nil
 	}
 	until.Store(int64(now + settle))
-	const first = "rules and established dashboards go first; retry in a few seconds"
-	switch delay = delay.Round(time.Millisecond); {
-	case max(here, there) <= limit:
-		return fault.Refused("this gateway is overloaded with new queries, of which %d are waiting; %s", a.open.Load(), first)
-	case here > there:
-		return fault.Refused("this gateway is overloaded, and the query would wait %v for a core; %s", delay, first)
+	cause := "the nodes that hold this data are overloaded"
+	if delay <= limit {
+		cause = "this gateway is overloaded with a storm of new queries"
+	} else if here > there {
+		cause = "this gateway is overloaded"
 	}
-	return fault.Refused("the nodes that hold this data are overloaded, and the query would wait %v for a core; %s", delay, first)
+	return fault.Refused("%s, and rules and established dashboards go first", cause)
 }
 
-// cost guesses the work on the query's busiest node: from its text's last run, or its shape's, or that of all new texts.
+// cost guesses the work on the query's busiest node: from its text's last run, or its shape's, or from the usual new text of its
+// dashboard, or of all.
 func (t Ticket) cost(light bool) time.Duration {
 	cost := cmp.Or(t.text.cost.Load(), t.shape.Load())
 	if cost == 0 && !light {
-		cost = t.a.usualCost.Load()
+		cost = cmp.Or(t.dashboard.cost.Load(), t.a.usualCost.Load())
 	}
 	return max(time.Duration(cost), t.Class.Turn())
 }
@@ -217,7 +217,9 @@ func (t Ticket) Done(cost time.Duration) {
 	}
 	if cost > 0 && t.text.cost.Swap(int64(cost)) == 0 {
 		t.shape.Store(int64(cost))
-		t.a.usualCost.Add((int64(cost) - t.a.usualCost.Load()) / 16)
+		for _, usual := range [...]*atomic.Int64{&t.dashboard.cost, &t.a.usualCost} {
+			usual.Add((int64(cost) - usual.Load()) / 16)
+		}
 	}
 }
 

@@ -17,7 +17,7 @@ const paceSpan = time.Second
 // everything run at once.
 type Cores struct {
 	count func() int
-	yield func() // nil if they are not the process' cores
+	yield func(hasWorked bool) // nil if they are not the process' cores
 
 	mu      sync.Mutex
 	running int
@@ -27,7 +27,13 @@ type Cores struct {
 
 // Process returns the Cores of this process. Their number follows GOMAXPROCS, and so a container's limit.
 var Process = sync.OnceValue(func() *Cores {
-	return &Cores{count: func() int { return runtime.GOMAXPROCS(0) }, yield: yield.Now}
+	return &Cores{count: func() int { return runtime.GOMAXPROCS(0) }, yield: func(hasWorked bool) {
+		if hasWorked {
+			yield.Now()
+		} else {
+			yield.InProcess()
+		}
+	}}
 })
 
 // New returns Cores that stand for so many places of another kind, such as in memory. A turn there may be of any length.

@@ -101,7 +101,7 @@ func (w *Worker) Wait(ctx context.Context) error {
 		}
 	}
 	if c.yield != nil {
-		c.yield()
+		c.yield(w.job.worked.Load() >= int64(w.job.class.Turn()))
 	}
 	w.since = time.Now()
 	w.waited += w.since.Sub(asked)

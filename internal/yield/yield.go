@@ -19,12 +19,17 @@ const Every = 250 * time.Microsecond
 
 // Now returns once all that was ready has had a core. It takes about a microsecond if nothing is.
 func Now() {
+	InProcess()
+	toOtherProcesses()
+}
+
+// InProcess is Now for work that has had no core yet, and so owes other processes nothing.
+func InProcess() {
 	p := pollers.Get().(*poller)
 	defer pollers.Put(p)
 	if p.coresFull() {
 		p.pass()
 	}
-	toOtherProcesses()
 }
 
 // A Clock calls Now at the right pace. The zero value is ready.

@@ -155,7 +155,7 @@ func (r *run) prometheus(ctx context.Context, p *pass, leaves []promql.Matrix) *
 	// The query is never closed, since that would recycle the result's memory.
 	stmt := query.Statement().(*parser.EvalStmt)
 	end := r.req.End - (r.want.End() - p.Grid.End())
-	stmt.Expr, stmt.End, stmt.Interval = r.q.Bind(series), time.UnixMilli(end), time.Duration(r.req.Step)*time.Millisecond
+	stmt.Expr, stmt.End, stmt.Interval = interruptible(ctx, r.q.Bind(series)), time.UnixMilli(end), time.Duration(r.req.Step)*time.Millisecond
 	return query.Exec(ctx)
 }
 
