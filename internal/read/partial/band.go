@@ -46,35 +46,42 @@ const (
 
 // Add takes in the values that are not Absent.
 func (t *Tally) Add(b Band, values []float64) {
-	below, above := 0, 0
 	for _, x := range values {
-		lower, higher := 0, 0 // Counting them takes no branch, which at a median would be a toss of a coin.
-		if x < b.Lo {
-			lower = 1
+		if !t.countOutside(b, x) {
+			t.addWithin(b, x, 1)
 		}
-		if x > b.Hi {
-			higher = 1
-		}
-		if below, above = below+lower, above+higher; lower+higher == 0 {
-			t.addWithin(b, x)
-		}
+	}
+}
+
+// countOutside counts x if it is below the band or above it, and reports whether it was. It takes no branch on which,
+// since at a median that is a toss of a coin.
+func (t *Tally) countOutside(b Band, x float64) bool {
+	below, above := 0, 0
+	if x < b.Lo {
+		below = 1
+	}
+	if x > b.Hi {
+		above = 1
 	}
 	t.counts[belowLo] += below
 	t.counts[aboveHi] += above
+	return below+above > 0
 }
 
-// addWithin takes a value that is neither below the band nor above it.
-func (t *Tally) addWithin(b Band, x float64) {
+// addWithin takes n times a value that is neither below the band nor above it.
+func (t *Tally) addWithin(b Band, x float64, n int) {
 	switch {
 	case IsAbsent(x):
 	case math.IsNaN(x):
-		t.counts[notANumber]++
+		t.counts[notANumber] += n
 	case math.Float64bits(x) == math.Float64bits(b.Lo):
-		t.counts[atLo]++
+		t.counts[atLo] += n
 	case math.Float64bits(x) == math.Float64bits(b.Hi):
-		t.counts[atHi]++
+		t.counts[atHi] += n
 	default: // A zero of the other sign than an end is kept too.
-		t.inside = append(t.inside, x)
+		for range n {
+			t.inside = append(t.inside, x)
+		}
 	}
 }
 

@@ -14,6 +14,7 @@ type cells struct {
 	objects span[object]  // one a step, or nil
 	members *members      // Distinct
 	notes   notes
+	sifter  *sifter // a quantile under a Sieve
 
 	objectBytes int // the sum of objects' bytes
 }

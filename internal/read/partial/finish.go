@@ -59,6 +59,9 @@ func (t *Table) Finish() (Result, error) {
 // conclude returns the result once every group of t is finished.
 func (f *finisher) conclude(t *Table) (Result, error) {
 	f.MayCollide = t.MayCollide()
+	if f.sieve != nil && f.sieve.missed.Load() {
+		return Result{}, ErrBand
+	}
 	if f.ErrorBound > 0 && !t.leaf.Sketch {
 		return Result{}, ErrBound
 	}
@@ -80,6 +83,8 @@ type finisher struct {
 	values  []float64
 
 	// Only Replies sets these.
+	sieve   *Sieve
+	tally   Tally
 	room    []promql.FPoint // empty, with capacity for the next points
 	charge  func(bytes int) error
 	largest int // the bytes of the largest group of a quantile so far
@@ -131,7 +136,7 @@ func (f *finisher) cells(lset labels.Labels, c *cells) error {
 	case leaf.TopK, leaf.BottomK:
 		return f.rankings(c)
 	case leaf.Quantile:
-		s.Floats, err = f.quantiles(c)
+		s.Floats, err = f.quantiles(lset, c)
 	case leaf.Distinct:
 		s.Floats = f.distinct(c.members)
 	case leaf.Samples:
@@ -223,17 +228,21 @@ func (f *finisher) metricName() string {
 	return f.leaf.Metric()
 }
 
-func (f *finisher) quantiles(c *cells) (points []promql.FPoint, err error) {
+func (f *finisher) quantiles(group labels.Labels, c *cells) (points []promql.FPoint, err error) {
+	bands := f.sieve.bandsOf(group)
 	for i, obj := range c.objects.v {
 		if obj == nil {
 			continue
 		}
-		v, bound, err := obj.(*distribution).quantile(f.leaf.Param, &f.values)
-		if err != nil {
+		var v, bound float64
+		d, step := obj.(*distribution), c.objects.lo+i
+		if bandAt(bands, step) != everything() {
+			v = f.quantileInBand(d, bands, step)
+		} else if v, bound, err = d.quantile(f.leaf.Param, &f.values); err != nil {
 			return nil, err
 		}
 		f.ErrorBound = max(f.ErrorBound, bound)
-		points = append(points, promql.FPoint{T: f.grid.At(c.objects.lo + i), F: v})
+		points = append(points, promql.FPoint{T: f.grid.At(step), F: v})
 	}
 	return points, nil
 }

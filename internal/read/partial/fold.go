@@ -65,7 +65,11 @@ func (c *cells) add(l *leaf.Leaf, o overlap, series labels.Labels, s *Steps) {
 func (c *cells) addFloats(l *leaf.Leaf, o overlap, series labels.Labels, v span[float64]) {
 	switch l.Op {
 	case leaf.Quantile:
-		c.addToDistributions(l, o, v)
+		if c.sifter != nil {
+			c.sift(l, o, v)
+		} else {
+			c.addToDistributions(l, o, v)
+		}
 	case leaf.TopK, leaf.BottomK:
 		c.addToRankings(l, o, series, v)
 	case leaf.Distinct:
@@ -141,6 +145,8 @@ func (c *cells) fold(l *leaf.Leaf, o overlap, src source) {
 		src.eachObject(o, func(at overlap, obj object) {
 			c.addHistogram(l, at, src.labels, obj.(*histogramSum).sum)
 		})
+	case c.sifter != nil:
+		src.eachObject(o, func(at overlap, obj object) { c.siftDistribution(l, at.dst, obj.(*distribution)) })
 	case from == leaf.Samples && l.Op == leaf.Samples:
 		src.eachObject(o, func(at overlap, obj object) { c.addRun(l, at, obj.(*sampleRun)) })
 	case from == leaf.Distinct && l.Op == leaf.Distinct:

@@ -19,11 +19,15 @@ type Replies struct {
 	tables []encodedTable
 	pieces int // the groups of all tables
 	bytes  int
+	sieve  *Sieve
 
 	// Finish fills these.
 	places []piece
 	keys   []fan.Key // the encoded labels of each piece
 }
+
+// perPiece is the memory of a group of one table: keys, pieces, labels and series.
+const perPiece = 200
 
 type encodedTable struct {
 	shared overlap
@@ -44,6 +48,15 @@ type piece struct {
 // NewReplies returns Replies that hold no table.
 func NewReplies(l *leaf.Leaf, g leaf.Grid) *Replies { return &Replies{head: Table{leaf: l, grid: g}} }
 
+// Sift says with which Sieve the tables were asked for, and returns r.
+func (r *Replies) Sift(s *Sieve) *Replies {
+	r.sieve = s
+	return r
+}
+
+// Bytes returns the sum of what Add has.
+func (r *Replies) Bytes() int { return r.bytes + perPiece*r.pieces }
+
 // Add takes the Append of a table with the same leaf, on any grid, and keeps it. It returns the memory that this will
 // take, the result's points aside. Only Finish finds out whether the groups are well formed.
 func (r *Replies) Add(b []byte) (bytes int, err error) {
@@ -57,14 +70,13 @@ func (r *Replies) Add(b []byte) (bytes int, err error) {
 		return 0, nil
 	}
 	r.tables, r.pieces, r.bytes = append(r.tables, t), r.pieces+t.groups, r.bytes+len(b)
-	const perGroup = 200 // keys, pieces, labels and series
-	return len(b) + perGroup*t.groups, nil
+	return len(b) + perPiece*t.groups, nil
 }
 
 // Finish computes the result. If anyOrder is set its series need not be sorted, which saves a third of the time. charge is
 // told of the memory of the points, one call at a time, and an error ends the work.
 func (r *Replies) Finish(anyOrder bool, charge func(bytes int) error) (Result, error) {
-	all := finisher{leaf: r.head.leaf, grid: r.head.grid}
+	all := finisher{leaf: r.head.leaf, grid: r.head.grid, sieve: r.sieve}
 	if err := all.checkParam(); err != nil {
 		return Result{}, err
 	}
@@ -95,7 +107,7 @@ func (r *Replies) Finish(anyOrder bool, charge func(bytes int) error) (Result, e
 	room := make(promql.Matrix, len(groups))
 	all.Matrix = room[:0]
 	for _, c := range fan.Map(len(groups), 200+4*all.grid.N+2*r.bytes/max(len(groups), 1), func(lo, hi int) chunk {
-		f := finisher{Result: Result{Matrix: room[lo:lo:hi]}, leaf: all.leaf, grid: all.grid, charge: chargeInTurn}
+		f := finisher{Result: Result{Matrix: room[lo:lo:hi]}, leaf: all.leaf, grid: all.grid, sieve: r.sieve, charge: chargeInTurn}
 		err := f.encoded(r, groups[lo:hi])
 		return chunk{f.Result, err}
 	}) {

@@ -32,6 +32,7 @@ type extra struct {
 	texts []string // the notes to which packed groups refer by number
 
 	joiner *joiner
+	sieve  *Sieve
 }
 
 // maxUnindexed is the number of groups up to which comparing labels in turn beats hashing them.
@@ -190,6 +191,7 @@ func (t *Table) open(i int) *cells {
 		return g.open
 	}
 	g.open = new(cells)
+	t.siftGroup(g.open, g.labels)
 	if g.packed != nil {
 		// What is decoded may only be read, so it reaches the group as any other source does.
 		src := t.decodePacked(g, 0, t.grid.N)
