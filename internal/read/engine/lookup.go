@@ -114,12 +114,17 @@ func mergeSorted[T any](replies []*shardapi.LookupResponse, limit int, compare f
 // Measure returns how many series a leaf selects now, and into how many groups. It suits demand.Table.Run.
 func (e *Engine) Measure(ctx context.Context, l *leaf.Leaf) (demand.Size, error) {
 	count := leaf.Leaf{Matchers: l.Matchers, Series: leaf.Placeholder, Reach: DefaultLookback, Op: leaf.Count, Grouping: l.Grouping, Without: l.Without}
+	if len(l.Grouping) > 0 && !l.Without { // A hash for each group is much cheaper than its labels.
+		count.Op, count.Grouping, count.Of = leaf.Distinct, nil, l.Grouping
+	}
 	now := leaf.Instant(e.cfg.Now().UnixMilli())
 	// It leads to the summary that ends an overload, so it is never refused.
 	a, err := e.readExact(ctx, gather.Read{Leaf: leaf.New(count), Grid: now, Cover: now})
 	size := demand.Size{Series: a.Series, Groups: int64(len(a.Result.Matrix))}
 	if l.Op.PerSeries() {
 		size.Groups = size.Series
+	} else if count.Op == leaf.Distinct && size.Groups > 0 {
+		size.Groups = int64(a.Result.Matrix[0].Floats[0].F)
 	}
 	return size, err
 }
@@ -131,7 +136,7 @@ func (e *Engine) readExact(ctx context.Context, rd gather.Read) (gather.Answer, 
 	}
 	memory := account{e: e}
 	defer memory.release()
-	answers, _, err := e.gatherer.Leaves(ctx, m, p, gather.Query{Reads: []gather.Read{rd}, Charge: memory.charge})
+	answers, _, err := e.gatherer.Leaves(ctx, m, p, gather.Query{Reads: []gather.Read{rd}, AnyOrder: true, Charge: memory.charge})
 	if err != nil {
 		return gather.Answer{}, err
 	}
