@@ -2,6 +2,8 @@ package engine_test
 
 import (
 	"fmt"
+	"sync"
+	"sync/atomic"
 	"testing"
 
 	"github.com/prometheus/prometheus/model/labels"
@@ -13,6 +15,8 @@ import (
 	"harborline.example/tidemark/internal/read/engine"
 	"harborline.example/tidemark/internal/read/leaf"
 	"harborline.example/tidemark/internal/read/oracle"
+	"harborline.example/tidemark/internal/read/shardapi"
+	"harborline.example/tidemark/internal/rpc"
 )
 
 // narrow puts a metric on so few shards that loadMany gives each more values than it keeps exact.
@@ -73,4 +77,57 @@ func TestASketchOfALongWindowInAnOldPlanAnswersExactly(t *testing.T) {
 	g.awaitSummary(req)
 	require.Zero(t, g.check(req).Trace.ErrorBound)
 	g.awaitSummary(engine.Request{Query: req.Query, End: noon})
+}
+
+// tap is a gateway's pool, which shows each read before it is sent and counts the bytes of the replies.
+type tap struct {
+	*world
+	sending func(*shardapi.Read)
+	bytes   atomic.Int64
+}
+
+func (p *tap) Start(addr string, m rpc.Method, req []byte, offered func(rpc.Offer), done func([]byte, error)) func() {
+	var r shardapi.Request
+	if must(p.tb, r.Decode(req)); p.sending != nil {
+		p.sending(&r.Reads[0])
+	}
+	return p.world.Start(addr, m, req, offered, func(reply []byte, err error) {
+		p.bytes.Add(int64(len(reply)))
+		done(reply, err)
+	})
+}
+
+func TestALargeQuantileLeavesMostValuesOnTheShards(t *testing.T) {
+	const pods = 4000
+	w, req := noisyWorld(t, pods), lastHour(`quantile(0.99, load) > 0`, noon)
+	req.Step *= 4
+	want, pool := w.expect(req), &tap{world: w}
+	g := w.gateway(engine.Config{Pool: pool, NoCache: true})
+	for _, path := range []string{engine.PathExact, engine.PathSummary} {
+		if path == engine.PathSummary {
+			g.warm(req)
+		}
+		pool.bytes.Store(0)
+		require.Equal(t, path, g.checkAgainst(req, want).Trace.Path)
+		require.Less(t, pool.bytes.Load(), int64(4*pods*61*7/4), path)
+	}
+}
+
+func TestAQuantileHoldsWhatIsWrittenBetweenItsRounds(t *testing.T) {
+	w, req := noisyWorld(t, 1000), lastHour(`quantile(0.9, load)`, noon)
+	var once sync.Once
+	pool := &tap{world: w, sending: func(rd *shardapi.Read) {
+		if rd.Sieve == nil || rd.Sieve.Advises() {
+			return
+		}
+		once.Do(func() { // The quantile leaves its band for five minutes, and other replicas must answer.
+			for i := range 30_000 {
+				w.write(labels.FromStrings("__name__", "load", "late", fmt.Sprint(i)), promql.FPoint{T: noon - 30*minute, F: float64(-i)})
+			}
+			w.nodes[0].noLease.Store(-1)
+		})
+	}}
+	got, err := w.gateway(engine.Config{Pool: pool}).Query(t.Context(), req)
+	require.NoError(t, differs(req.Query, got, err, w.expect(req)))
+	require.NotZero(t, w.nodes[0].noLease.Load(), "no round had bands")
 }

@@ -89,6 +89,11 @@ type Miss struct {
 func (g *Gatherer) Leaves(ctx context.Context, m *cluster.Map, p *plan.Plan, q Query) ([]Answer, uint64, error) {
 	timing.Of(ctx).Lap(timing.Evaluate)
 	l := g.newLeaves(m, q)
+	for i := range l.reads {
+		if !q.AttestOnly && g.worthSifting(&q.Reads[i]) {
+			l.reads[i].sieve, l.reads[i].alone = partial.NewSieve(), true
+		}
+	}
 	evidence := make([]Evidence, len(q.Reads))
 	for jobs := l.startAll(); ; {
 		if err := l.run(ctx, jobs); err != nil {
@@ -176,8 +181,9 @@ type leafRead struct {
 	replies    *partial.Replies
 	table      *partial.Table
 	tableBytes int
-	ticket     *ticket // set while it waits for a shared round
-	alone      bool    // it has had a shared round or a failed source, and joins no round
+	sieve      *partial.Sieve // outlives a source, since it is right for any
+	ticket     *ticket        // set while it waits for a shared round
+	alone      bool           // it has had a shared round, a failed source or a sieve, and joins no round
 }
 
 // start begins leaf i afresh, from its next source. It returns nil if there is nothing to ask.
@@ -208,7 +214,7 @@ func (l *leaves) start(i int) *job {
 	case state.ticket != nil || l.forView:
 		state.table = partial.New(state.leaf, rd.Grid)
 	default:
-		state.replies = partial.NewReplies(state.leaf, rd.Grid)
+		state.replies = partial.NewReplies(state.leaf, rd.Grid).Sift(state.sieve)
 	}
 	if state.ticket != nil {
 		return nil
@@ -249,11 +255,18 @@ func (l *leaves) restart(i int, why Miss) *job {
 	return l.start(i)
 }
 
-// finish turns the tables into results. It returns jobs for the leaves whose sketch cannot keep its bound.
+// finish turns the tables into results. It returns jobs for the leaves that need another round: those with a sieve,
+// and those whose sketch cannot keep its bound.
 func (l *leaves) finish() (again []*job, err error) {
 	for i := range l.reads {
 		state, a := &l.reads[i], &l.answers[i]
 		switch {
+		case state.replies != nil && state.sieve != nil:
+			var unfinished bool
+			if unfinished, err = l.finishSifted(i); unfinished {
+				again = appendJob(again, l.start(i))
+				continue
+			}
 		case state.replies != nil:
 			a.Result, err = state.replies.Finish(l.q.AnyOrder, l.q.Charge)
 		case state.table != nil:
@@ -272,7 +285,7 @@ func (l *leaves) finish() (again []*job, err error) {
 			}))
 		case err != nil:
 			return nil, err
-		case a.Summary == nil:
+		case a.Summary == nil || state.leaf.Op == leaf.Quantile:
 			l.g.sizes.Add(SelectorShape(state.leaf), a.Series)
 		}
 	}
@@ -284,6 +297,7 @@ func (l *leaves) encode(items []item) []byte {
 	for k, it := range items {
 		rd, out := &l.q.Reads[it.job.id], &req.Reads[k]
 		*out = shardapi.Read{Leaf: l.reads[it.job.id].leaf, Grid: rd.Grid, Cover: rd.Cover, Join: rd.Join, Shards: make([]shardapi.Ask, len(it.shards))}
+		out.Sieve = l.reads[it.job.id].sieve
 		if s := l.answers[it.job.id].Summary; s != nil {
 			out.Summary = s.ID
 		}

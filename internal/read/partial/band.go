@@ -23,8 +23,13 @@ func BandAround(q, margin float64, values []float64) Band {
 		placeRank(values[nans:], rank-nans)
 		return values[rank]
 	}
-	last := float64(len(values) - 1)
-	return Band{at(int(math.Floor((q - margin) * last))), at(int(math.Ceil((q + margin) * last)))}
+	lo, hi := ranksAround(q, margin, len(values))
+	return Band{at(lo), at(hi)}
+}
+
+// ranksAround may return ranks that n values do not have.
+func ranksAround(q, margin float64, n int) (lo, hi int) {
+	return int(math.Floor((q - margin) * float64(n-1))), int(math.Ceil((q + margin) * float64(n-1)))
 }
 
 // Tally is some values as seen through a band: it keeps those strictly inside, and only counts the rest. So it gives a
@@ -53,16 +58,21 @@ func (t *Tally) Add(b Band, values []float64) {
 	}
 }
 
-// countOutside counts x if it is below the band or above it, and reports whether it was. It takes no branch on which,
-// since at a median that is a toss of a coin.
-func (t *Tally) countOutside(b Band, x float64) bool {
-	below, above := 0, 0
+// outside returns a 1 for the side of the band that x is on, if any. It takes no branch, since at a median that is a
+// toss of a coin.
+func outside(b Band, x float64) (below, above int) {
 	if x < b.Lo {
 		below = 1
 	}
 	if x > b.Hi {
 		above = 1
 	}
+	return below, above
+}
+
+// countOutside counts x if it is below the band or above it, and reports whether it was.
+func (t *Tally) countOutside(b Band, x float64) bool {
+	below, above := outside(b, x)
 	t.counts[belowLo] += below
 	t.counts[aboveHi] += above
 	return below+above > 0

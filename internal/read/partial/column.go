@@ -180,7 +180,7 @@ func appendList(b []byte, v []float64) []byte {
 
 func (d *decoder) list() []float64 {
 	n := d.upTo(d.left() / 2 * maxListChunk)
-	var v []float64 // grows as the input proves to be there
+	v := slices.Grow([]float64(nil), min(n, d.left())) // grows further as the input proves to be there
 	for len(v) < n && !d.failed {
 		have, more := len(v), min(n-len(v), maxListChunk)
 		v = slices.Grow(v, more)[:have+more]

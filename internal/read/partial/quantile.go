@@ -21,6 +21,7 @@ const (
 type distribution struct {
 	values []float64 // in any order
 	knots  knots     // the repeated values, or a sketch
+	census *census   // in place of both, in the replies to one round of a Sieve
 }
 
 func (c *cells) addToDistributions(l *leaf.Leaf, o overlap, v span[float64]) {
@@ -74,12 +75,21 @@ func (d *distribution) merge(_ *leaf.Leaf, from object) {
 	src := from.(*distribution)
 	d.values = append(d.values, src.values...)
 	d.knots.merge(src.knots)
+	if src.census != nil {
+		if d.census == nil {
+			d.census = new(census)
+		}
+		d.census.merge(src.census)
+	}
 }
 
 // quantile returns the q-quantile and its error bound, or ErrBound. It may use and grow *scratch.
 func (d *distribution) quantile(q float64, scratch *[]float64) (v, bound float64, err error) {
 	if v, ok := invalidQuantile(q); ok {
 		return v, 0, nil
+	}
+	if d.census != nil {
+		return 0, 0, errMalformed
 	}
 	*scratch = append((*scratch)[:0], d.values...)
 	if len(d.knots) == 0 {
@@ -102,12 +112,15 @@ func (d *distribution) quantile(q float64, scratch *[]float64) (v, bound float64
 }
 
 func (d *distribution) append(b []byte, _ *dictionary) []byte {
-	return d.knots.append(appendList(b, d.values))
+	if b = d.knots.append(appendList(b, d.values)); len(d.values)+len(d.knots) == 0 {
+		b = d.census.append(b)
+	}
+	return b
 }
 
 func (d *distribution) read(dec *decoder) {
 	if d.values, d.knots = dec.list(), dec.knots(); len(d.values)+len(d.knots) == 0 {
-		dec.fail()
+		d.census = dec.census()
 	}
 }
 

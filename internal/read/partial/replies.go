@@ -19,7 +19,9 @@ type Replies struct {
 	tables []encodedTable
 	pieces int // the groups of all tables
 	bytes  int
-	sieve  *Sieve
+
+	sieve      *Sieve
+	censusCost float64
 
 	// Finish fills these.
 	places []piece
@@ -50,7 +52,7 @@ func NewReplies(l *leaf.Leaf, g leaf.Grid) *Replies { return &Replies{head: Tabl
 
 // Sift says with which Sieve the tables were asked for, and returns r.
 func (r *Replies) Sift(s *Sieve) *Replies {
-	r.sieve = s
+	r.sieve, r.censusCost = s, censusCost
 	return r
 }
 

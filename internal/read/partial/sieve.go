@@ -14,28 +14,34 @@ import (
 )
 
 const (
-	// firstOneIn is how sparse the first sample is, and lastOneIn how dense the second may be.
-	firstOneIn, lastOneIn = 64, 4
-	// missRisk is the chance that any band of a read misses its quantile, if no sample is written meanwhile.
-	missRisk = 0.05
-	// roundCost is what another round costs, and bandCost what a band costs on one shard, both as values sent.
-	roundCost, bandCost = 1 << 20, 4
+	// sampleOneIn is how sparse a sample is.
+	sampleOneIn = 64
 	// maxBands bounds the groups times steps of a Sieve.
 	maxBands = 1 << 20
+)
+
+// A round is what a Sieve asks for.
+type round uint8
+
+const (
+	sampleRound round = iota // a random sample of the values
+	censusRound              // a census of each band
+	tallyRound               // a Tally of each band, and all the values of the steps that have none
 )
 
 // ErrBand means that a quantile was outside its band. Read again with the Sieve's Retry.
 var ErrBand = errors.New("a quantile is outside its band")
 
 // A Sieve lets a large quantile be exact without all its values leaving the shards. The first Sieve of a read asks for a
-// random sample. From that the next has a narrow Band for each group and step, and shards send a Tally of each.
+// random sample, which gives a Band for each group and step. If the bands would let too much through, a census narrows
+// them. The last Sieve asks for a Tally of each.
 //
-// A sample is only advice. The replies to a Sieve of bands hold the whole answer, or show that they do not. So writes
+// The early rounds are only advice. The replies to the last hold the whole answer, or show that they do not. So writes
 // between the rounds, and other replicas or sources, can cost a round but cannot change a result.
 //
 // A nil Sieve lets all values through.
 type Sieve struct {
-	oneIn int // above 1 if it asks for a sample
+	round round
 	// bands has the Lo and Hi of each step, by the hash of a group's labels. Two groups may safely share an entry.
 	bands   map[uint64][]float64
 	encoded []byte // the bands
@@ -43,42 +49,45 @@ type Sieve struct {
 	missed  atomic.Bool
 }
 
-// everything is the band of a step whose values are all sent as usual.
+// everything is the band of a step that has none.
 func everything() Band { return Band{math.Inf(-1), math.Inf(1)} }
 
 // NewSieve returns the first Sieve of a read.
-func NewSieve() *Sieve { return &Sieve{oneIn: firstOneIn} }
+func NewSieve() *Sieve { return &Sieve{round: sampleRound} }
 
-// Samples reports whether s asks for a sample. The replies then give no result, but the next Sieve.
-func (s *Sieve) Samples() bool { return s != nil && s.oneIn > 1 }
+func (s *Sieve) samples() bool { return s != nil && s.round == sampleRound }
 
-// Sample keeps, in place, the series that s asks for. A table that is given only those needs no Sieve.
-func Sample[S any](s *Sieve, series []S) []S {
-	if !s.Samples() {
+// Advises reports whether the replies to s give no result, but the next Sieve.
+func (s *Sieve) Advises() bool { return s != nil && s.round != tallyRound }
+
+// Sample returns the series that s asks for, so that the others need not be evaluated.
+func Sample[S any](s *Sieve, series []S) (kept []S) {
+	if !s.samples() {
 		return series
 	}
-	kept, p := series[:0], newPicker(s.oneIn)
+	p := newPicker()
 	p.each(len(series), func(i int) { kept = append(kept, series[i]) })
 	return kept
 }
 
+// AfterSample returns the Sieve for a table that is given only the series that Sample has kept.
+func (s *Sieve) AfterSample() *Sieve {
+	if s.samples() {
+		return nil
+	}
+	return s
+}
+
 // A picker chooses each item of a stream with the same chance. A stride would fall in step with the order of series.
-type picker struct {
-	scale float64
-	skip  int
-}
+type picker struct{ skip int }
 
-func newPicker(oneIn int) picker {
-	p := picker{scale: -1 / math.Log1p(-1/float64(oneIn))}
-	p.skip = p.gap()
-	return p
-}
+func newPicker() picker { return picker{randomGap()} }
 
-func (p *picker) gap() int { return int(rand.ExpFloat64() * p.scale) }
+func randomGap() int { return int(rand.ExpFloat64() * (sampleOneIn - 0.5)) }
 
 // each calls f for the chosen ones of the next n items.
 func (p *picker) each(n int, f func(i int)) {
-	for ; p.skip < n; p.skip += 1 + p.gap() {
+	for ; p.skip < n; p.skip += 1 + randomGap() {
 		f(p.skip)
 	}
 	p.skip -= n
@@ -105,98 +114,7 @@ func (s *Sieve) Retry() *Sieve {
 	if s.retried {
 		return nil
 	}
-	return &Sieve{bands: s.bands, retried: true}
-}
-
-// NextSieve turns the replies to a Sieve that Samples into the one to ask with next. So many shards will get it.
-func (r *Replies) NextSieve(shards int) (*Sieve, error) {
-	groups, ok := r.groups()
-	if !ok {
-		return nil, errMalformed
-	}
-	steps := r.head.grid.N
-	pl := bandPlan{q: r.head.leaf.Param, oneIn: r.sieve.oneIn, shards: shards, surprise: math.Log(2 * float64(len(groups)*steps) / missRisk)}
-	next := &Sieve{bands: map[uint64][]float64{}}
-	src, sum := scratchCells.Get().(*cells), scratchCells.Get().(*cells)
-	defer src.release()
-	defer sum.release()
-	for _, g := range groups {
-		c := r.merge(g, src, sum)
-		if c == nil {
-			return nil, errMalformed
-		}
-		if bands := pl.bandsOf(c, steps); bands != nil && (len(next.bands)+1)*steps <= maxBands {
-			next.bands[g.labels.Hash()] = bands
-		}
-	}
-	if oneIn := pl.bestOneIn(); r.sieve.oneIn == firstOneIn && oneIn < firstOneIn {
-		return &Sieve{oneIn: oneIn}, nil
-	}
-	if len(next.bands) == 0 {
-		return nil, nil
-	}
-	return next, nil
-}
-
-// A bandPlan makes bands from a sample, and reckons whether a denser one would pay.
-type bandPlan struct {
-	q             float64
-	oneIn, shards int
-	surprise      float64     // minus the logarithm of the chance that one end of one band misses
-	sizes         map[int]int // how many steps have a sample of each size
-}
-
-// margin is the share of a sample of n by which a band reaches to each side. It is Bernstein's bound.
-func (pl *bandPlan) margin(n float64) float64 {
-	return (pl.surprise/3 + math.Sqrt(pl.surprise*pl.surprise/9+2*pl.surprise*n*pl.q*(1-pl.q))) / n
-}
-
-// cost is what a band takes to send and lets through, at a step with so many values.
-func (pl *bandPlan) cost(values float64, oneIn int) float64 {
-	margin := pl.margin(values / float64(oneIn))
-	return float64(bandCost*pl.shards) + values*(min(pl.q+margin, 1)-max(pl.q-margin, 0))
-}
-
-// bandsOf returns nil if no step of a group is worth a band. The last step never gets one, since its values may be
-// changing fast.
-func (pl *bandPlan) bandsOf(c *cells, steps int) (bands []float64) {
-	if pl.sizes == nil {
-		pl.sizes = map[int]int{}
-	}
-	c.eachObject(identity(steps-1), func(at overlap, obj object) {
-		d := obj.(*distribution)
-		if len(d.knots) > 0 { // Some shard has a sketch, which is small as it is.
-			return
-		}
-		pl.sizes[len(d.values)]++
-		if values := float64(len(d.values) * pl.oneIn); pl.cost(values, pl.oneIn) >= values {
-			return
-		}
-		for len(bands) < 2*steps {
-			bands = append(bands, everything().Lo, everything().Hi)
-		}
-		setBand(bands, at.dst, BandAround(pl.q, pl.margin(float64(len(d.values))), d.values))
-	})
-	return bands
-}
-
-// bestOneIn returns the density of sample, this one included, with which the fewest values are left to send.
-func (pl *bandPlan) bestOneIn() (best int) {
-	least := math.Inf(1)
-	for oneIn := pl.oneIn; oneIn >= lastOneIn; oneIn /= 2 {
-		sent, all := 0.0, 0.0
-		for size, steps := range pl.sizes {
-			values := float64(size * pl.oneIn)
-			sent, all = sent+float64(steps)*min(pl.cost(values, oneIn), values), all+float64(steps)*values
-		}
-		if oneIn < pl.oneIn { // The shards must also evaluate the sample, which is about as dear as sending it.
-			sent += roundCost + 2*all/float64(oneIn)
-		}
-		if sent < least {
-			best, least = oneIn, sent
-		}
-	}
-	return best
+	return &Sieve{round: tallyRound, bands: s.bands, retried: true}
 }
 
 // Append encodes s. It is a write.
@@ -207,12 +125,12 @@ func (s *Sieve) Append(b []byte) []byte {
 			s.encoded = appendColumn(appendColumn(binary.AppendUvarint(s.encoded, hash), bands, 2), bands[1:], 2)
 		}
 	}
-	return wire.AppendBytes(binary.AppendUvarint(b, uint64(s.oneIn)), s.encoded)
+	return wire.AppendBytes(append(b, byte(s.round)), s.encoded)
 }
 
 // ReadSieve decodes what Append wrote, for a leaf on g. The Sieve counts only if r has not failed.
 func ReadSieve(r *wire.Reader, l *leaf.Leaf, g leaf.Grid) *Sieve {
-	s, d := &Sieve{oneIn: int(min(r.Uvarint(), firstOneIn)), bands: map[uint64][]float64{}}, decoder{b: r.Bytes()}
+	s, d := &Sieve{round: round(r.Byte()), bands: map[uint64][]float64{}}, decoder{b: r.Bytes()}
 	if l == nil || l.Op != leaf.Quantile || g.N == 0 {
 		r.Failf("a sieve for a read that is no quantile")
 		return nil
@@ -223,7 +141,7 @@ func ReadSieve(r *wire.Reader, l *leaf.Leaf, g leaf.Grid) *Sieve {
 		d.column(g.N, 0, bands[1:], 2)
 		s.bands[hash] = bands
 	}
-	if d.failed || d.left() > 0 {
+	if d.failed || d.left() > 0 || s.round > tallyRound {
 		r.Failf("a sieve is malformed")
 	}
 	return s

@@ -16,9 +16,10 @@ import (
 
 // siftedRead follows sieves to a result, as a gateway does. fill gives a shard's table its values in each round.
 // bytes is that of the largest round.
-func siftedRead(t *testing.T, l *leaf.Leaf, g leaf.Grid, shards int, fill func(table *Table, round, shard int)) (res Result, rounds, bytes int) {
+func siftedRead(t *testing.T, l *leaf.Leaf, g leaf.Grid, shards int, censusCost float64, fill func(table *Table, round, shard int)) (res Result, rounds, bytes int) {
 	for s := NewSieve(); ; rounds++ {
 		replies, sent := NewReplies(l, g).Sift(s), 0
+		replies.censusCost = censusCost
 		for shard := range shards {
 			var received *Sieve
 			if s != nil {
@@ -35,8 +36,8 @@ func siftedRead(t *testing.T, l *leaf.Leaf, g leaf.Grid, shards int, fill func(t
 		}
 		bytes = max(bytes, sent)
 		var err error
-		if s.Samples() {
-			s, err = replies.NextSieve(shards)
+		if s.Advises() {
+			s, err = replies.NextSieve()
 		} else if res, err = replies.Finish(false, free); errors.Is(err, ErrBand) {
 			s, err = s.Retry(), nil
 		} else {
@@ -86,13 +87,19 @@ func TestASiftedQuantileIsExactAndMovesFewValues(t *testing.T) {
 	for name, draw := range draws {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
-			r, g := rand.New(rand.NewPCG(1, 2)), leaf.Grid{Step: 10, N: 12}
+			r, g := rand.New(rand.NewPCG(1, 2)), leaf.Grid{Step: 10, N: 14}
 			tables := shardsOf(r, quantileByZone(0), g, 4, 40_000, draw)
 			for _, q := range []float64{0, 0.3, 0.5, 0.99, 1} {
 				l := quantileByZone(q)
-				got, _, bytes := siftedRead(t, l, g, len(tables), func(table *Table, _, shard int) { table.Merge(tables[shard]) })
-				if whole := requireMerged(t, got, l, tables); q == 0.99 && name == "lognormal" {
-					require.Less(t, bytes, whole/3)
+				for _, cost := range []float64{0, censusCost} {
+					got, rounds, bytes := siftedRead(t, l, g, len(tables), cost, func(table *Table, _, shard int) { table.Merge(tables[shard]) })
+					whole := requireMerged(t, got, l, tables)
+					if cost == 0 {
+						require.Equal(t, 3, rounds, "q=%v: a band from a census misses", q)
+					}
+					if name == "lognormal" && (q == 0.99 || cost == 0) {
+						require.Less(t, bytes, whole/3, "q=%v", q)
+					}
 				}
 			}
 		})
@@ -102,7 +109,7 @@ func TestASiftedQuantileIsExactAndMovesFewValues(t *testing.T) {
 func TestSeriesAreSiftedAsTheyAreAdded(t *testing.T) {
 	r, g, l := rand.New(rand.NewPCG(1, 2)), leaf.Grid{Step: 10, N: 6}, quantileByZone(0.9)
 	series := shardsOf(r, leafOf(leaf.None), g, 2, 20_000, draws["odd"])
-	got, _, _ := siftedRead(t, l, g, len(series), func(table *Table, _, shard int) { table.Merge(series[shard]) })
+	got, _, _ := siftedRead(t, l, g, len(series), 0, func(table *Table, _, shard int) { table.Merge(series[shard]) })
 	requireMerged(t, got, l, series)
 }
 
@@ -112,8 +119,9 @@ func TestASiftedQuantileIsThatOfItsLastRound(t *testing.T) {
 	for _, name := range []string{"negative", "start times", "odd", "lognormal"} {
 		history = append(history, shardsOf(r, l, g, 2, 20_000, draws[name]))
 	}
-	for changes := range history {
-		got, rounds, _ := siftedRead(t, l, g, 2, func(table *Table, round, shard int) { table.Merge(history[min(round, changes)][shard]) })
+	for i := range 2 * len(history) {
+		changes := i / 2
+		got, rounds, _ := siftedRead(t, l, g, 2, float64(i%2*censusCost), func(table *Table, round, shard int) { table.Merge(history[min(round, changes)][shard]) })
 		require.GreaterOrEqual(t, rounds, min(changes+2, 3))
 		requireMerged(t, got, l, history[min(rounds-1, changes)])
 	}
@@ -122,8 +130,8 @@ func TestASiftedQuantileIsThatOfItsLastRound(t *testing.T) {
 func TestASketchIsNotSifted(t *testing.T) {
 	r, g, l := rand.New(rand.NewPCG(1, 2)), leaf.Grid{Step: 10, N: 4}, sketching(quantileByZone(0), 0.9)
 	exact, sketched := shardsOf(r, l, g, 4, 16_000, draws["pareto"]), shardsOf(r, l, g, 1, 8000, draws["pareto"])
-	for from := range 2 { // It is there from the start, or comes after the sample.
-		got, _, _ := siftedRead(t, l, g, 5, func(table *Table, round, shard int) {
+	for from := range 3 { // It is there from the start, or comes in a later round.
+		got, _, _ := siftedRead(t, l, g, 5, 0, func(table *Table, round, shard int) {
 			if shard < 4 {
 				table.Merge(exact[shard])
 			} else if round >= from {

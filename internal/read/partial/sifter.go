@@ -8,9 +8,12 @@ import (
 
 // A sifter applies a Sieve to the values that one group is given, as they come.
 type sifter struct {
-	picker  picker // if there are no bands
-	bands   []float64
-	tallies []Tally // one a step
+	round  round
+	picker picker
+	bands  []float64
+	// A group with bands has one of these for each step.
+	censuses []census
+	tallies  []Tally
 }
 
 // Sift makes t apply s, if that is not nil. t must be empty, and holds its result only once Sifted has been called.
@@ -23,15 +26,20 @@ func (t *Table) Sift(s *Sieve) *Table {
 
 // siftGroup prepares a group that has just been opened.
 func (t *Table) siftGroup(c *cells, group labels.Labels) {
-	if t.extra == nil {
+	if t.extra == nil || t.extra.sieve == nil {
 		return
 	}
-	if s := t.extra.sieve; s.Samples() {
-		c.sifter = &sifter{picker: newPicker(s.oneIn)}
-	} else if bands := s.bandsOf(group); bands != nil {
-		c.sifter = &sifter{bands: bands, tallies: make([]Tally, t.grid.N)}
-		c.objectBytes += capBytes(c.sifter.tallies)
+	s := &sifter{round: t.extra.sieve.round, picker: newPicker(), bands: t.extra.sieve.bandsOf(group)}
+	switch {
+	case s.bands != nil && s.round == censusRound:
+		s.censuses = make([]census, t.grid.N)
+	case s.bands != nil:
+		s.tallies = make([]Tally, t.grid.N)
+	case s.round == tallyRound:
+		return
 	}
+	c.sifter = s
+	c.objectBytes += capBytes(s.censuses) + capBytes(s.tallies)
 }
 
 // Sifted ends the work of t's Sieve, if it has one, and returns t.
@@ -50,6 +58,11 @@ func (t *Table) Sifted() *Table {
 				tally.moveTo(c.objectAt(leaf.Quantile, step).(*distribution), bandAt(c.sifter.bands, step))
 			}
 		}
+		for step := range c.sifter.censuses {
+			if counts := &c.sifter.censuses[step]; *counts != (census{}) {
+				c.objectAt(leaf.Quantile, step).(*distribution).census = counts
+			}
+		}
 		c.sifter = nil
 	}
 	return t
@@ -58,18 +71,24 @@ func (t *Table) Sifted() *Table {
 // sift is addToDistributions for a group that has a sifter.
 func (c *cells) sift(l *leaf.Leaf, o overlap, v span[float64]) {
 	s := c.sifter
-	if s.bands == nil {
+	switch o = o.clip(v.lo, v.hi(1)); {
+	case s.round == sampleRound:
 		s.picker.each(1, func(int) { c.addToDistributions(l, o, v) })
-		return
-	}
-	o = o.clip(v.lo, v.hi(1))
-	for k := range o.n {
-		step, x := o.dstAt(k), v.v[o.srcAt(k)-v.lo]
-		t := &s.tallies[step]
-		if b := (Band{s.bands[2*step], s.bands[2*step+1]}); !t.countOutside(b, x) {
-			c.objectBytes -= capBytes(t.inside)
-			t.addWithin(b, x, 1)
-			c.objectBytes += capBytes(t.inside)
+	case s.censuses != nil:
+		for k := range o.n {
+			step := o.dstAt(k)
+			if b, x := bandAt(s.bands, step), v.v[o.srcAt(k)-v.lo]; !s.censuses[step].countOutside(b, x) {
+				s.censuses[step].countWithin(b, x, 1)
+			}
+		}
+	case s.tallies != nil:
+		for k := range o.n {
+			step := o.dstAt(k)
+			if t, b, x := &s.tallies[step], bandAt(s.bands, step), v.v[o.srcAt(k)-v.lo]; !t.countOutside(b, x) {
+				c.objectBytes -= capBytes(t.inside)
+				t.addWithin(b, x, 1)
+				c.objectBytes += capBytes(t.inside)
+			}
 		}
 	}
 }
@@ -78,12 +97,16 @@ func (c *cells) sift(l *leaf.Leaf, o overlap, v span[float64]) {
 func (c *cells) siftDistribution(l *leaf.Leaf, step int, src *distribution) {
 	s := c.sifter
 	switch exact := src.knots.exact(); {
-	case s.bands != nil && exact:
+	case s.round == censusRound:
+		if s.censuses != nil {
+			s.censuses[step].addDistribution(bandAt(s.bands, step), src)
+		}
+	case s.round == tallyRound && exact:
 		t := &s.tallies[step]
 		c.objectBytes -= capBytes(t.inside)
 		t.addDistribution(bandAt(s.bands, step), src)
 		c.objectBytes += capBytes(t.inside)
-	case s.bands != nil:
+	case s.round == tallyRound:
 		c.mergeObject(l, step, src)
 	case exact:
 		var sample distribution

@@ -72,7 +72,7 @@ func (q *query) answer(rd *shardapi.Read) (a shardapi.Answer, err error) {
 	}
 	for _, b := range builders {
 		a.Series, a.Samples = a.Series+b.cost.Series, a.Samples+b.cost.Samples
-		if t := b.table.Joined(); t.Len() > 0 || t.Kind() != partial.NoKind {
+		if t := b.table.Sifted().Joined(); t.Len() > 0 || t.Kind() != partial.NoKind {
 			tables = append(tables, t)
 		}
 	}
@@ -139,9 +139,9 @@ func (q *query) exact(rd *shardapi.Read, sources []source) ([]*builder, error) {
 	newJob := func() *job {
 		return &job{selectFrom: func(src *source) selection { return scan.Selection(src.Shard, l, g) }}
 	}
-	return q.build(newJob, func() *partial.Table { return partial.New(l, g).Join(rd.Join) }, sources,
+	return q.build(newJob, func() *partial.Table { return partial.New(l, g).Join(rd.Join).Sift(rd.Sieve.AfterSample()) }, sources,
 		func(t *partial.Table, src *source, series []store.Series) (scan.Cost, error) {
-			return scan.Series(q.ctx, t, src.Shard, series, l, g)
+			return scan.Series(q.ctx, t, src.Shard, partial.Sample(rd.Sieve, series), l, g)
 		})
 }
 
@@ -159,7 +159,7 @@ func (q *query) summary(rd *shardapi.Read, sources []source) ([]*builder, error)
 	if err := q.held.grow(int64(rd.Grid.N) * bytesPerStep); err != nil {
 		return nil, err
 	}
-	return q.build(func() *job { return &job{} }, func() *partial.Table { return partial.New(rd.Leaf, rd.Grid).Join(rd.Join) }, sources,
+	return q.build(func() *job { return &job{} }, func() *partial.Table { return partial.New(rd.Leaf, rd.Grid).Join(rd.Join).Sift(rd.Sieve) }, sources,
 		func(t *partial.Table, src *source, _ []store.Series) (scan.Cost, error) {
 			return read(q.ctx, t, src.Shard, src.attest)
 		})

@@ -27,7 +27,8 @@ type Read struct {
 	Summary plan.ID   // the summary to read, or 0 for the exact path
 	Cover   leaf.Grid // the whole range that the summary must cover, besides Grid
 	Shards  []Ask
-	Join    *partial.Join // nil, or what to apply to the leaf's groups
+	Join    *partial.Join  // nil, or what to apply to the leaf's groups
+	Sieve   *partial.Sieve // nil, or which of a quantile's values to send
 }
 
 // Ask names a shard, and the position at which the asker last read it (zero if never).
@@ -72,6 +73,9 @@ func (r *Request) Append(b []byte) []byte {
 		}
 		if b = wire.AppendBool(b, rd.Join != nil); rd.Join != nil {
 			b = rd.Join.Append(b)
+		}
+		if b = wire.AppendBool(b, rd.Sieve != nil); rd.Sieve != nil {
+			b = rd.Sieve.Append(b)
 		}
 	}
 	return b
@@ -143,6 +147,9 @@ func (d decoder) read(leafOf func([]byte) (*leaf.Leaf, error)) Read {
 	}
 	if d.Bool() {
 		rd.Join = partial.ReadJoin(d.Reader, l, rd.Grid)
+	}
+	if d.Bool() {
+		rd.Sieve = partial.ReadSieve(d.Reader, l, rd.Grid)
 	}
 	return rd
 }
