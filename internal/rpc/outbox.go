@@ -1,24 +1,31 @@
 package rpc
 
 import (
-	"net"
+	"io"
+	"math"
 	"sync"
-	"time"
+
+	"harborline.example/tidemark/internal/wire"
 )
 
 const (
 	// maxQueued bounds what waits for one slow peer.
 	maxQueued = 256 << 20
-	// maxKept is the largest buffer that a connection keeps between writes.
-	maxKept = 1 << 20
+	// shortBytes are encrypted and sent in less time than it takes to wake a thread for them.
+	shortBytes = 64 << 10
+	// writeStep gets a deadline of its own, so that a slow link is not taken for a dead one.
+	writeStep = 256 << 10
 )
+
+// buffers are shared by all connections, since a process has hundreds and few are writing at any moment.
+var buffers = sync.Pool{New: func() any { return new([]byte) }}
 
 // outbox queues frames for one connection. At most one goroutine writes at a time, and it takes all that is queued.
 type outbox struct {
 	mu      sync.Mutex
-	conn    net.Conn // nil until attach
-	queued  []byte
-	spare   []byte
+	socket  *socket   // nil until attach
+	conn    io.Writer // the socket, or TLS over it
+	queued  *[]byte   // nil if there is nothing
 	writing bool
 }
 
@@ -27,62 +34,88 @@ type outbox struct {
 func (o *outbox) put(f frame) (ok, mustFlush bool) {
 	o.mu.Lock()
 	defer o.mu.Unlock()
-	if len(o.queued) > maxQueued {
+	if o.queued == nil {
+		o.queued = buffers.Get().(*[]byte)
+	} else if len(*o.queued) > maxQueued {
 		return false, false
 	}
-	o.queued = f.append(o.queued)
-	mustFlush = o.conn != nil && !o.writing
+	*o.queued = f.append(*o.queued)
+	mustFlush = o.socket != nil && !o.writing
 	o.writing = o.writing || mustFlush
 	return true, mustFlush
 }
 
-// post queues a frame without ever blocking on the network.
+// post sends a frame without ever waiting for the peer. A short one leaves at once, unless the connection is busy.
 func (o *outbox) post(f frame) bool {
 	ok, mustFlush := o.put(f)
-	if mustFlush {
+	if mustFlush && !o.flushShort() {
 		go o.flush()
 	}
 	return ok
 }
 
-// attach starts writing to conn.
-func (o *outbox) attach(conn net.Conn) {
+// attach starts writing to conn, which is on top of s.
+func (o *outbox) attach(s *socket, conn io.Writer) {
 	o.mu.Lock()
-	o.conn, o.writing = conn, true
+	o.socket, o.conn, o.writing = s, conn, true
 	o.mu.Unlock()
 	go o.flush()
 }
 
-// flush writes until the queue is empty. On an error it closes the connection, which its reader then notices.
-func (o *outbox) flush() {
+// take returns what is queued, unless that is over limit. If there is nothing, the caller is no longer the writer.
+func (o *outbox) take(limit int) (b *[]byte, done bool) {
 	o.mu.Lock()
 	defer o.mu.Unlock()
-	for len(o.queued) > 0 {
-		b := o.queued
-		o.queued, o.spare = o.spare[:0], nil
-		o.mu.Unlock()
-		if err := writeAll(o.conn, b); err != nil {
-			o.conn.Close()
-		}
-		o.mu.Lock()
-		if cap(b) <= maxKept {
-			o.spare = b
-		}
+	if o.queued == nil {
+		o.writing = false
+	} else if len(*o.queued) <= limit {
+		b, o.queued = o.queued, nil
 	}
-	o.writing = false
+	return b, !o.writing
 }
 
-// writeAll gives each few megabytes a deadline of their own, so that a slow link is not taken for a dead one.
-func writeAll(conn net.Conn, b []byte) error {
-	for len(b) > 0 {
-		if err := conn.SetWriteDeadline(time.Now().Add(writeTimeout)); err != nil {
-			return err
+// flushShort is flush for as long as that is quick, and reports whether it has finished.
+func (o *outbox) flushShort() bool {
+	for budget := shortBytes; !o.socket.behind(); {
+		b, done := o.take(budget)
+		if b == nil {
+			return done
 		}
-		n, err := conn.Write(b[:min(len(b), 4<<20)])
-		if err != nil {
-			return err
-		}
-		b = b[n:]
+		_, err := o.conn.Write(*b)
+		budget -= len(*b) + shortBytes/4
+		o.finish(b, err)
 	}
-	return nil
+	return false
+}
+
+// flush writes until the queue is empty.
+func (o *outbox) flush() {
+	for {
+		err := o.socket.drain(writeTimeout)
+		b, done := o.take(math.MaxInt)
+		if done {
+			o.finish(nil, err)
+			return
+		}
+		for left := *b; len(left) > 0 && err == nil; left = left[min(len(left), writeStep):] {
+			if len(left) > shortBytes {
+				Busy()
+			}
+			if _, err = o.conn.Write(left[:min(len(left), writeStep)]); err == nil {
+				err = o.socket.drain(writeTimeout)
+			}
+		}
+		o.finish(b, err)
+	}
+}
+
+// finish recycles a buffer. After an error it closes the connection, which its reader then notices.
+func (o *outbox) finish(b *[]byte, err error) {
+	if b != nil {
+		*b = wire.Reuse(*b)
+		buffers.Put(b)
+	}
+	if err != nil {
+		o.socket.Close()
+	}
 }

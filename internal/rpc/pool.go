@@ -144,33 +144,33 @@ func (p *Pool) run(to route, l *link) {
 	}
 	ctx, stop := context.WithCancel(p.ctx)
 	defer stop()
-	conn, err := p.dial(ctx, to.addr)
+	s, conn, err := p.dial(ctx, to.addr)
 	if err != nil {
 		l.fail(fault.Refused("cannot reach %s: %w", to.addr, err))
 		pulse.Sleep(ctx, redialPause)
 		forget()
 		return
 	}
-	l.out.attach(conn)
+	l.out.attach(s, conn)
 	err = l.readReplies(conn, &p.traffic)
 	forget()
 	l.fail(fault.Refused("lost the connection to %s: %w", to.addr, err))
 }
 
-// dial returns a connection that closes when ctx ends.
-func (p *Pool) dial(ctx context.Context, addr string) (net.Conn, error) {
+// dial returns a socket and the connection on top of it, which close when ctx ends.
+func (p *Pool) dial(ctx context.Context, addr string) (*socket, net.Conn, error) {
 	d := net.Dialer{Timeout: connectTimeout, KeepAliveConfig: keepAlive(), Control: limitUnacknowledged}
 	conn, err := d.DialContext(ctx, "tcp", addr)
 	if err != nil {
-		return nil, err
+		return nil, nil, err
 	}
-	conn = quiet(conn)
-	context.AfterFunc(ctx, func() { conn.Close() })
+	s := newSocket(conn)
+	context.AfterFunc(ctx, func() { s.Close() })
 	if p.security == nil {
-		return conn, nil
+		return s, s, nil
 	}
-	secured := tls.Client(conn, p.security.config)
-	return secured, handshake(ctx, secured)
+	secured := tls.Client(s, p.security.config)
+	return s, secured, handshake(ctx, secured)
 }
 
 func (l *link) readReplies(conn net.Conn, counts *traffic) error {

@@ -1,6 +1,6 @@
 // Package rpc carries calls and one-way messages between members, as frames on long-lived TCP connections.
 //
-// Frames that are queued while a connection is busy go out in one write, so wake-ups grow more slowly than traffic.
+// A short frame is written by the goroutine that sends it. Those that are queued while a connection is busy share a write.
 // On the Read lane a large reply is offered and then pulled in pieces, so that small ones pass it; see intake.go.
 // Each peer has one connection per Lane, so a bulk copy never delays a lease. A caller that gives up cancels the
 // handler. Errors keep their fault.Kind, and every transport error is a fault.Refused: the call may or may not have run.
@@ -136,6 +136,9 @@ func readFrameInto(r *bufio.Reader, place func(id uint64) []byte) (frame, error)
 		if _, err := io.ReadFull(r, f.payload[have:]); err != nil {
 			return frame{}, err
 		}
+	}
+	if size > shortBytes {
+		Busy()
 	}
 	if wire.Checksum(f.payload) != sum {
 		return frame{}, fmt.Errorf("%w: frame checksum", wire.ErrMalformed)

@@ -19,9 +19,14 @@ import (
 // Handler answers a call. It owns req, and ctx ends when the caller gives up or the connection does.
 type Handler func(ctx context.Context, req []byte) ([]byte, error)
 
+// Acceptor begins a call. It owns req. It runs on the connection's reader, and holds up the lane until it returns. It
+// must see that answer is called once, which never blocks. It is not told if the caller gives up.
+type Acceptor func(req []byte, answer func(reply []byte, err error))
+
 type handler struct {
 	answer Handler
 	lane   Lane
+	accept Acceptor // in place of answer
 }
 
 // Server accepts connections from other members.
@@ -66,7 +71,10 @@ func (s *Server) SetLogger(l *slog.Logger) { s.logger.Store(l) }
 func (s *Server) Addr() string { return s.listener.Addr().String() }
 
 // Handle sets the handler of a method's calls. Each runs in a goroutine of its own.
-func (s *Server) Handle(m Method, h Handler) { s.handlers.Store(m.Name, handler{h, m.Lane}) }
+func (s *Server) Handle(m Method, h Handler) { s.handlers.Store(m.Name, handler{answer: h, lane: m.Lane}) }
+
+// Accept sets the acceptor of a method's calls, which spares each a goroutine and the wake-ups that go with it.
+func (s *Server) Accept(m Method, a Acceptor) { s.handlers.Store(m.Name, handler{accept: a}) }
 
 // Receive sets the receiver of a method's one-way messages. It owns msg. It runs on the connection's reader, in the
 // order of sending, and holds up the lane until it returns.
@@ -89,17 +97,17 @@ func (s *Server) accept() {
 		case err != nil: // out of file descriptors, most likely
 			time.Sleep(50 * time.Millisecond)
 		default:
-			s.running.Go(func() { s.serve(quiet(conn)) })
+			s.running.Go(func() { s.serve(newSocket(conn)) })
 		}
 	}
 }
 
-func (s *Server) serve(conn net.Conn) {
+func (s *Server) serve(raw *socket) {
 	s.traffic.opened.Add(1)
 	defer s.traffic.closed.Add(1)
 	ctx, stop := context.WithCancel(s.ctx)
 	defer stop()
-	raw := conn
+	conn := net.Conn(raw)
 	context.AfterFunc(ctx, func() { raw.Close() })
 	if s.security != nil {
 		secured := tls.Server(conn, s.security.config)
@@ -109,7 +117,7 @@ func (s *Server) serve(conn net.Conn) {
 		conn = secured
 	}
 
-	peer := &session{out: outbox{conn: conn}, hangUp: stop}
+	peer := &session{out: outbox{socket: raw, conn: conn}, hangUp: stop}
 	for r, realm := newFrameReader(conn), new(string); ; {
 		f, err := readFrame(r)
 		if errors.Is(err, errOtherBuild) {
@@ -135,43 +143,50 @@ func (s *Server) serve(conn net.Conn) {
 				return
 			}
 		case kindCall:
-			ctx, cancel := context.WithCancel(ctx)
-			peer.calls.Store(f.id, cancel)
-			s.running.Go(func() {
-				if reply, lane := s.answer(ctx, f); lane == Read && reply.kind == kindReply && len(reply.payload) > pieceSize {
-					peer.offer(ctx, f.id, reply.payload)
-				} else {
-					peer.send(reply)
-				}
-				peer.calls.Delete(f.id)
-				cancel()
-			})
+			s.begin(ctx, peer, f)
 		default:
 			return
 		}
 	}
 }
 
-func (s *Server) answer(ctx context.Context, call frame) (_ frame, lane Lane) {
-	var reply []byte
-	var err error
-	if s.foreign(call) {
-		err = fault.Refused("%s belongs to another cluster", s.Addr())
-	} else if h, ok := s.handlers.Load(call.method); ok {
-		lane = h.(handler).lane
-		reply, err = h.(handler).answer(ctx, call.payload)
-	} else {
-		err = fault.Refused("%s does not serve %s", s.Addr(), call.method)
+func (s *Server) begin(ctx context.Context, peer *session, call frame) {
+	found, ok := s.handlers.Load(call.method)
+	h, _ := found.(handler)
+	id := call.id
+	switch {
+	case s.foreign(call):
+		peer.post(s.replyTo(id, nil, fault.Refused("%s belongs to another cluster", s.Addr())))
+	case !ok:
+		peer.post(s.replyTo(id, nil, fault.Refused("%s does not serve %s", s.Addr(), call.method)))
+	case h.accept != nil:
+		h.accept(call.payload, func(reply []byte, err error) { peer.post(s.replyTo(id, reply, err)) })
+	default:
+		ctx, cancel := context.WithCancel(ctx)
+		peer.calls.Store(id, cancel)
+		s.running.Go(func() {
+			reply, err := h.answer(ctx, call.payload)
+			if f := s.replyTo(id, reply, err); h.lane == Read && f.kind == kindReply && len(reply) > pieceSize {
+				peer.offer(ctx, id, reply)
+			} else {
+				peer.send(f)
+			}
+			peer.calls.Delete(id)
+			cancel()
+		})
 	}
+}
+
+func (s *Server) replyTo(id uint64, reply []byte, err error) frame {
 	if len(reply) > MaxPayload {
 		err = fault.Limit("a reply of %d bytes is over the limit of %d", len(reply), MaxPayload)
 	}
 	if err == nil {
-		return frame{kind: kindReply, id: call.id, payload: reply}, lane
+		return frame{kind: kindReply, id: id, payload: reply}
 	}
 	kind := fault.KindOf(err)
 	if kind == fault.KindOther && s.ctx.Err() != nil {
 		kind = fault.KindRefused
 	}
-	return frame{kind: kindError, id: call.id, payload: append([]byte{byte(kind)}, err.Error()...)}, lane
+	return frame{kind: kindError, id: id, payload: append([]byte{byte(kind)}, err.Error()...)}
 }

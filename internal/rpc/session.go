@@ -13,6 +13,13 @@ type session struct {
 	pulls  sync.Map // id to chan struct{}, while a reply is on offer
 }
 
+// post is send for a caller that must not wait.
+func (s *session) post(f frame) {
+	if !s.out.post(f) {
+		s.hangUp()
+	}
+}
+
 func (s *session) send(f frame) {
 	if ok, mustFlush := s.out.put(f); mustFlush {
 		s.out.flush()

@@ -2,6 +2,7 @@ package process
 
 import (
 	"context"
+	"math"
 	"runtime/debug"
 	"runtime/metrics"
 	"time"
@@ -10,21 +11,19 @@ import (
 )
 
 const (
-	paceEvery = 500 * time.Millisecond
+	paceEvery = time.Second
 
 	// The rate of allocation rises slowly and falls fast. Room that one wide query won would be resident long after it.
 	riseSpan, fallSpan = time.Minute, 10 * time.Second
 
-	// A larger heap takes longer to mark, so it gets room for more seconds of garbage: one for each liveForASecond.
-	liveForASecond         = 64 << 20
-	minSeconds, maxSeconds = 6, 16
+	// Marking costs about 0.3 ms for a live megabyte, and a core is taken to be worth 16 GB. The sum of the two costs is
+	// then least with room of sqrt(balance * live * rate). journal/ingest.md has the figures.
+	balance = 5 * time.Second
 
-	// Room is at least minRoom or a minShare-th of the live heap, and at most maxRoom or the live heap, whichever is more.
-	minRoom, minShare = 128 << 20, 5
-	maxRoom           = 512 << 20
-
-	// A process that allocates less than idleRate a second has no use for minRoom, and a fleet may have a thousand such.
-	idleRate, idlePercent = 512 << 10, 25
+	// Room is at least minRoom or a tenth of the live heap, and at most maxRoom or half of it, whichever is more.
+	minRoom, maxRoom = 4 << 20, 96 << 20
+	// GOGC is a share of a live heap that may have grown by the next collection, so a tiny one must not make it huge.
+	maxPercent = 400
 )
 
 // PaceCollector sets the whole process' GOGC from its rate of allocation, until ctx ends. A fixed GOGC gives a large, quiet
@@ -62,12 +61,10 @@ func (p *pacer) tick(allocated, live uint64) int {
 	}
 	p.recent = average(p.recent, fallSpan)
 	p.rate, p.allocated = min(average(p.rate, riseSpan), p.recent), allocated
-	// GOGC is a share of a live heap that may have grown by the next collection, so a tiny one must not make it huge.
-	heap := max(float64(live), minRoom)
-	seconds := min(max(heap/liveForASecond, minSeconds), maxSeconds)
-	room := min(max(p.rate*seconds, minRoom, heap/minShare), max(maxRoom, heap))
-	if live > 0 && p.recent < idleRate {
-		return min(int(100*room/heap), idlePercent)
+	if live == 0 {
+		return 100
 	}
-	return min(int(100*room/heap), 400)
+	heap := float64(live)
+	room := min(max(math.Sqrt(balance.Seconds()*heap*p.rate), minRoom, heap/10), max(maxRoom, heap/2))
+	return min(int(100*room/heap), maxPercent)
 }

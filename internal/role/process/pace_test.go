@@ -16,14 +16,14 @@ func TestRoomFollowsTheRateOfAllocation(t *testing.T) {
 		percent         int
 	}{
 		{"just started", 0, 0, 100},
-		{"large and steady", 2000 * mib, 40 * mib, 32},
-		{"large and busy", 1000 * mib, 2000 * mib, 100},
-		{"large and quiet again", 1000 * mib, mib, 20},
-		{"medium and steady", 200 * mib, 25 * mib, 75},
-		{"medium and busy", 256 * mib, 2000 * mib, 200},
+		{"large and steady", 2000 * mib, 40 * mib, 31},
+		{"large and busy", 1000 * mib, 2000 * mib, 50},
+		{"large and quiet again", 1000 * mib, mib, 10},
+		{"medium and steady", 200 * mib, 4 * mib, 31},
+		{"medium and busy", 256 * mib, 2000 * mib, 50},
 		{"small and busy", 10 * mib, 2000 * mib, 400},
-		{"small and idle", 10 * mib, mib / 10, 25},
-		{"small and in use", 10 * mib, mib, 100},
+		{"small and idle", 10 * mib, mib / 10, 40},
+		{"small and in use", 10 * mib, mib, 70},
 	} {
 		var percent int
 		for range 10 * riseSpan / paceEvery {
@@ -37,5 +37,5 @@ func TestRoomFollowsTheRateOfAllocation(t *testing.T) {
 func TestOneBurstWinsLittleRoom(t *testing.T) {
 	const gib = 1 << 30
 	var p pacer
-	require.InDelta(t, 27, p.tick(gib, gib), 1)
+	require.InDelta(t, 29, p.tick(gib, gib), 1)
 }
