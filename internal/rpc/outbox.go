@@ -1,6 +1,7 @@
 package rpc
 
 import (
+	"errors"
 	"io"
 	"math"
 	"sync"
@@ -15,10 +16,16 @@ const (
 	shortBytes = 64 << 10
 	// writeStep gets a deadline of its own, so that a slow link is not taken for a dead one.
 	writeStep = 256 << 10
+	tlsRecord = 16 << 10
 )
 
 // buffers are shared by all connections, since a process has hundreds and few are writing at any moment.
 var buffers = sync.Pool{New: func() any { return new([]byte) }}
+
+func recycle(b *[]byte) {
+	*b = wire.Reuse(*b)
+	buffers.Put(b)
+}
 
 // outbox queues frames for one connection. At most one goroutine writes at a time, and it takes all that is queued.
 type outbox struct {
@@ -81,7 +88,7 @@ func (o *outbox) flushShort() bool {
 		if b == nil {
 			return done
 		}
-		_, err := o.conn.Write(*b)
+		err := o.write(*b)
 		budget -= len(*b) + shortBytes/4
 		o.finish(b, err)
 	}
@@ -101,7 +108,7 @@ func (o *outbox) flush() {
 			if len(left) > shortBytes {
 				Busy()
 			}
-			if _, err = o.conn.Write(left[:min(len(left), writeStep)]); err == nil {
+			if err = o.write(left[:min(len(left), writeStep)]); err == nil {
 				err = o.socket.drain(writeTimeout)
 			}
 		}
@@ -109,11 +116,20 @@ func (o *outbox) flush() {
 	}
 }
 
+func (o *outbox) write(b []byte) error {
+	if len(b) <= tlsRecord || o.conn == io.Writer(o.socket) {
+		_, err := o.conn.Write(b)
+		return err
+	}
+	o.socket.hold()
+	_, err := o.conn.Write(b)
+	return errors.Join(err, o.socket.release())
+}
+
 // finish recycles a buffer. After an error it closes the connection, which its reader then notices.
 func (o *outbox) finish(b *[]byte, err error) {
 	if b != nil {
-		*b = wire.Reuse(*b)
-		buffers.Put(b)
+		recycle(b)
 	}
 	if err != nil {
 		o.socket.Close()

@@ -71,7 +71,9 @@ func (s *Server) SetLogger(l *slog.Logger) { s.logger.Store(l) }
 func (s *Server) Addr() string { return s.listener.Addr().String() }
 
 // Handle sets the handler of a method's calls. Each runs in a goroutine of its own.
-func (s *Server) Handle(m Method, h Handler) { s.handlers.Store(m.Name, handler{answer: h, lane: m.Lane}) }
+func (s *Server) Handle(m Method, h Handler) {
+	s.handlers.Store(m.Name, handler{answer: h, lane: m.Lane})
+}
 
 // Accept sets the acceptor of a method's calls, which spares each a goroutine and the wake-ups that go with it.
 func (s *Server) Accept(m Method, a Acceptor) { s.handlers.Store(m.Name, handler{accept: a}) }

@@ -21,6 +21,7 @@ type socket struct {
 	mu   sync.Mutex // TLS may write an alert from the reader
 	out  transit
 	rest []byte
+	held *[]byte // what was written since hold, or nil
 }
 
 // transit is a system call in progress. It is a field, with its function bound once, so that a call allocates nothing.
@@ -73,6 +74,30 @@ func (s *socket) Read(b []byte) (int, error) {
 func (s *socket) Write(b []byte) (int, error) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
+	if s.held != nil {
+		*s.held = append(*s.held, b...)
+		return len(b), nil
+	}
+	return s.sendLocked(b)
+}
+
+// hold makes the writes until release one system call and as few packets as can be. TLS writes each record by itself.
+func (s *socket) hold() {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.held = buffers.Get().(*[]byte)
+}
+
+func (s *socket) release() error {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	_, err := s.sendLocked(*s.held)
+	recycle(s.held)
+	s.held = nil
+	return err
+}
+
+func (s *socket) sendLocked(b []byte) (int, error) {
 	sent := 0
 	if len(s.rest) == 0 {
 		s.out.b = b

@@ -34,17 +34,19 @@ func TestWritesToAFullSocketNeverWaitAndLoseNothing(t *testing.T) {
 		require.NoError(t, err)
 		sent.Write(chunk[:n])
 	}
-	for i := 0; a.drain(100*time.Millisecond) == nil; i++ {
+	var err error
+	for i := 0; err == nil; i++ {
 		write(bytes.Repeat([]byte{byte(i)}, 1+i*37%4000))
+		err = a.drain(100 * time.Millisecond)
 	}
-	require.ErrorIs(t, a.drain(time.Millisecond), os.ErrDeadlineExceeded)
+	require.ErrorIs(t, err, os.ErrDeadlineExceeded)
 	write([]byte("the last, which waits for room"))
 	go func() {
 		defer a.Close()
 		_ = a.drain(time.Minute)
 	}()
 	var got bytes.Buffer
-	_, err := io.CopyBuffer(struct{ io.Writer }{&got}, struct{ io.Reader }{b}, make([]byte, 5000))
+	_, err = io.CopyBuffer(struct{ io.Writer }{&got}, struct{ io.Reader }{b}, make([]byte, 5000))
 	require.NoError(t, err)
 	require.True(t, bytes.Equal(sent.Bytes(), got.Bytes()), "sent %d bytes and got %d", sent.Len(), got.Len())
 }

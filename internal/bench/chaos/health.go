@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"harborline.example/tidemark/internal/bench/client"
+	"harborline.example/tidemark/internal/cluster"
 )
 
 // patience is how long the cluster may take over anything before it counts as stuck.
@@ -30,8 +31,8 @@ type shard struct {
 }
 
 // owed counts the views that a shard still needs to reach its placement, which the controller changes first.
-func (s shard) owed() (views int) {
-	if len(s.Replicas) > 0 && s.Primary != s.Replicas[0] {
+func (s shard) owed(large bool) (views int) {
+	if len(s.Replicas) > 0 && s.Primary != cluster.Preference(s.Replicas, large)[0] {
 		views++
 	}
 	if s.Dropped != "" {
@@ -48,12 +49,17 @@ func (s shard) owed() (views int) {
 // failovers describes the shards that began more epochs than they were owed at the first look, although no look found
 // them moving or in another place. A move for balance starts epochs too.
 func failovers(looks ...status) (found []string) {
+	layout := cluster.Map{Members: map[cluster.ID]cluster.Member{}}
+	for _, m := range looks[0].Members {
+		layout.Members[cluster.ID(m.ID)] = cluster.Member{Role: cluster.Role(m.Role)}
+	}
+	large := layout.Large()
 	for i, a := range looks[0].Shards {
 		moved := func(st status) bool {
 			return i < len(st.Shards) && (len(st.Shards[i].Target) > 0 || !slices.Equal(st.Shards[i].Replicas, a.Replicas))
 		}
 		if last := looks[len(looks)-1]; i < len(last.Shards) && !slices.ContainsFunc(looks, moved) {
-			if b := last.Shards[i]; b.Epoch < a.Epoch || b.Epoch > a.Epoch+a.owed() {
+			if b := last.Shards[i]; b.Epoch < a.Epoch || b.Epoch > a.Epoch+a.owed(large) {
 				found = append(found, fmt.Sprintf("%+v became %+v", a, b))
 			}
 		}

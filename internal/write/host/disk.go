@@ -17,9 +17,9 @@ import (
 )
 
 const (
-	bytesPerWorker = 32 << 10 // of entries: about half a millisecond of applying, which is worth a wake-up
-	entryOverhead  = 64       // what an entry costs beyond its bytes, in bytes
-	fetchBytes     = 2 << 20  // read back for lagging peers in one Work
+	bytesPerWorker = 128 << 10 // of entries: about 2 ms of applying, which is worth waking a thread and taking a second core from reads
+	entryOverhead  = 64        // what an entry costs beyond its bytes, in bytes
+	fetchBytes     = 2 << 20   // read back for lagging peers in one Work
 	diskRetry      = 250 * time.Millisecond
 )
 

@@ -5,17 +5,18 @@ import (
 	"time"
 
 	"harborline.example/tidemark/internal/cluster"
-	"harborline.example/tidemark/internal/pulse"
-	"harborline.example/tidemark/internal/write/replica"
 )
 
 const (
 	// Gathering starts at this many gateways and this many frames a second. One gateway merges its own writes, and sends
 	// frames that often only for a sender that waits for each reply.
-	crowdGateways, crowdFrames = 3, 12
+	busyGateways, busyFrames = 3, 12
 	// Gathered frames go on at each multiple of gatherEvery on the wall clock, so that a backup gets those of all its
 	// primaries together. Clocks that differ only make its batches smaller.
-	gatherEvery = 100 * time.Millisecond
+	gatherEvery = cluster.WriteTick / 2
+	// In a large cluster the multiples count from this long after the node's phase, and frames go on sooner if there
+	// is one for each gateway.
+	phaseSlack = 15 * time.Millisecond
 	// gatherBytes is enough work to be worth an fsync of its own.
 	gatherBytes = 1 << 20
 )
@@ -23,32 +24,39 @@ const (
 // gatherer lets the frames of several gateways share one frame to each backup, and one fsync on each replica. Without it
 // a node's messages and fsyncs grow with the number of gateways, however little each of them sends.
 type gatherer struct {
+	self   cluster.ID
+	submit func([]*call)
+
 	mu    sync.Mutex
-	held  []func(*replica.Node)
+	held  []*call
 	bytes int
+	timer *time.Timer
 
 	second        int64 // of the clock, in which frames have arrived
 	frames, prior int   // in that second, and in the one before
 	counted       *cluster.Map
 	gateways      int // live ones in counted
+	large         bool
 }
 
-// offer takes the work of submitting a frame. It returns the work to do now, or a wait after which the caller must
-// call release, or neither.
-func (g *gatherer) offer(submit func(*replica.Node), size int, m *cluster.Map, now time.Time) (due []func(*replica.Node), wait time.Duration) {
+// offer submits a call, at once or together with the others of its tick.
+func (g *gatherer) offer(c *call, size int, m *cluster.Map) {
 	g.mu.Lock()
-	defer g.mu.Unlock()
-	g.held, g.bytes = append(g.held, submit), g.bytes+size
-	switch {
-	case !g.crowdedLocked(m, now) || g.bytes >= gatherBytes:
-		return g.releaseLocked(), 0
-	case len(g.held) > 1:
-		return nil, 0
+	now := time.Now()
+	g.held, g.bytes = append(g.held, c), g.bytes+size
+	due := !g.busyLocked(m, now) || g.bytes >= gatherBytes || g.large && len(g.held) >= g.gateways
+	if !due && len(g.held) == 1 {
+		if g.large {
+			now = now.Add(-phaseSlack - cluster.WriteTick*time.Duration(g.self.WritePhase())/cluster.WritePhases)
+		}
+		g.timer = time.AfterFunc(gatherEvery-now.Sub(now.Truncate(gatherEvery)), g.release)
 	}
-	return nil, gatherEvery - now.Sub(now.Truncate(gatherEvery))
+	if g.mu.Unlock(); due {
+		g.release()
+	}
 }
 
-func (g *gatherer) crowdedLocked(m *cluster.Map, now time.Time) bool {
+func (g *gatherer) busyLocked(m *cluster.Map, now time.Time) bool {
 	if second := now.Unix(); second != g.second {
 		if g.prior = 0; second == g.second+1 {
 			g.prior = g.frames
@@ -56,34 +64,18 @@ func (g *gatherer) crowdedLocked(m *cluster.Map, now time.Time) bool {
 		g.second, g.frames = second, 0
 	}
 	if g.frames++; m != g.counted {
-		g.counted, g.gateways = m, m.CountLive(cluster.Gateway)
+		g.counted, g.gateways, g.large = m, m.CountLive(cluster.Gateway), m.Large()
 	}
-	return g.gateways >= crowdGateways && max(g.prior, g.frames) > crowdFrames
+	return g.gateways >= busyGateways && max(g.prior, g.frames) > busyFrames
 }
 
-func (g *gatherer) release() []func(*replica.Node) {
+func (g *gatherer) release() {
 	g.mu.Lock()
-	defer g.mu.Unlock()
-	return g.releaseLocked()
-}
-
-func (g *gatherer) releaseLocked() (due []func(*replica.Node)) {
-	due, g.held, g.bytes = g.held, nil, 0
-	return due
-}
-
-// gather runs submit on the protocol, at once or together with the other frames of its tick.
-func (h *Host) gather(size int, submit func(*replica.Node)) {
-	due, wait := h.gatherer.offer(submit, size, h.cfg.Control.Map(), time.Now())
-	if wait > 0 {
-		pulse.Sleep(h.ctx, wait)
-		due = h.gatherer.release()
+	due := g.held
+	if g.held, g.bytes = nil, 0; g.timer != nil {
+		g.timer.Stop()
 	}
-	if len(due) > 0 {
-		h.step(func(n *replica.Node) {
-			for _, submit := range due {
-				submit(n)
-			}
-		})
+	if g.mu.Unlock(); len(due) > 0 {
+		g.submit(due)
 	}
 }

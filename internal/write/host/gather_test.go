@@ -2,56 +2,66 @@ package host
 
 import (
 	"fmt"
+	"slices"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
 	"harborline.example/tidemark/internal/cluster"
-	"harborline.example/tidemark/internal/write/replica"
 )
 
-// gatherFor offers a frame every 25 ms for three seconds, and returns the sizes of the last second's batches.
-func gatherFor(t *testing.T, gateways, frameBytes int) (batches []int) {
+type gathered struct {
+	frames int
+	wait   time.Duration // of the first
+}
+
+// gatherFor offers frames at the given times of each tick, counted from the node's phase, for three seconds. It returns
+// the batches of the last second.
+func gatherFor(t *testing.T, nodes, gateways, frameBytes int, millis ...time.Duration) (batches []gathered) {
 	m := &cluster.Map{Members: map[cluster.ID]cluster.Member{"gone": {Role: cluster.Gateway, State: cluster.Down}}}
-	for i := range gateways {
-		m.Members[cluster.ID(fmt.Sprint(i))] = cluster.Member{Role: cluster.Gateway, State: cluster.Up}
+	for i := range nodes + gateways {
+		m.Members[cluster.ID(fmt.Sprint(i))] = cluster.Member{Role: map[bool]cluster.Role{true: cluster.Node, false: cluster.Gateway}[i < nodes], State: cluster.Up}
 	}
-	var (
-		g         gatherer
-		releaseAt time.Time
-		submitted int
-	)
-	run := func(due []func(*replica.Node)) {
-		for _, submit := range due {
-			submit(nil)
+	synctest.Test(t, func(t *testing.T) {
+		var offered, submitted []*call
+		arrived, g := map[*call]time.Time{}, gatherer{self: "1"}
+		start := time.Now().Add(cluster.WriteTick * time.Duration(g.self.WritePhase()) / cluster.WritePhases)
+		g.submit = func(calls []*call) {
+			if submitted = append(submitted, calls...); arrived[calls[0]].Sub(start) >= 2*time.Second {
+				batches = append(batches, gathered{len(calls), time.Since(arrived[calls[0]])})
+			}
 		}
-		if len(due) > 0 {
-			batches = append(batches, len(due))
+		for tick := range 3 * time.Second / cluster.WriteTick {
+			for _, at := range millis {
+				time.Sleep(time.Until(start.Add(tick*cluster.WriteTick + at*time.Millisecond)))
+				synctest.Wait()
+				c := new(call)
+				offered, arrived[c] = append(offered, c), time.Now()
+				g.offer(c, frameBytes, m)
+			}
 		}
-	}
-	for i := range 120 {
-		now := time.Unix(1000, 0).Add(time.Duration(i) * 25 * time.Millisecond)
-		if i == 80 {
-			batches = nil
-		}
-		if !releaseAt.IsZero() && !now.Before(releaseAt) {
-			releaseAt = time.Time{}
-			run(g.release())
-		}
-		due, wait := g.offer(func(*replica.Node) { require.Equal(t, i, submitted, "in order, and once"); submitted++ }, frameBytes, m, now)
-		if run(due); wait > 0 {
-			require.LessOrEqual(t, wait, gatherEvery)
-			releaseAt = now.Add(wait)
-		}
-	}
-	require.Equal(t, 120, submitted+len(g.held))
-	require.True(t, len(g.held) == 0 || !releaseAt.IsZero(), "frames are held that no one will release")
+		time.Sleep(gatherEvery)
+		synctest.Wait()
+		require.True(t, slices.Equal(offered, submitted), "in order, and once")
+	})
 	return batches
 }
 
 func TestFramesOfManyGatewaysShareBatches(t *testing.T) {
-	require.Equal(t, []int{4, 4, 4, 4, 4, 4, 4, 4, 4, 4}, gatherFor(t, 8, 1000))
-	require.Len(t, gatherFor(t, 2, 1000), 40, "few gateways")
-	require.Len(t, gatherFor(t, 8, gatherBytes), 40, "large frames")
+	anyTime := []time.Duration{1, 26, 51, 76, 101, 126, 151, 176}
+	shared := gatherFor(t, 3, 8, 1000, anyTime...)
+	require.InDelta(t, 10, len(shared), 1)
+	for _, b := range shared[:9] {
+		require.Equal(t, 4, b.frames)
+		require.LessOrEqual(t, b.wait, gatherEvery)
+	}
+	require.Len(t, gatherFor(t, 3, 2, 1000, anyTime...), 40, "few gateways")
+	require.Len(t, gatherFor(t, 3, 8, gatherBytes, anyTime...), 40, "large frames")
+}
+
+func TestFramesOfOnePhaseGoOnWithTheLast(t *testing.T) {
+	require.Equal(t, slices.Repeat([]gathered{{4, 3 * time.Millisecond}}, 5), gatherFor(t, 20, 4, 1000, 0, 1, 2, 3))
+	require.Equal(t, slices.Repeat([]gathered{{3, phaseSlack}}, 5), gatherFor(t, 20, 4, 1000, 0, 1, 2), "one gateway sends nothing")
 }

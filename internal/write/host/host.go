@@ -93,7 +93,8 @@ type Host struct {
 	node     *replica.Node
 	m        *cluster.Map // as the node has it
 	frame    []byte
-	outdated bool // the node has asked for a newer map
+	resolved []*call // to answer once mu is released
+	outdated bool    // the node has asked for a newer map
 }
 
 // Start recovers the shards on disk, and then serves.
@@ -120,8 +121,9 @@ func Start(cfg Config) (*Host, error) {
 	h.series.max, h.series.store, h.series.held, h.series.refused = cfg.MaxSeries, cfg.Store, h.slots.held, h.metrics.refusedSeries
 	h.series.tick()
 
+	h.gatherer.self, h.gatherer.submit = cfg.ID, h.submit
 	cfg.Server.Receive(frameMethod, h.receive)
-	cfg.Server.Handle(batch.WriteMethod, h.write)
+	cfg.Server.Accept(batch.WriteMethod, h.write)
 	cfg.Server.Handle(batch.RelayMethod, h.relay)
 	cfg.Server.Handle(exportMethod, h.serveExport)
 	cfg.Server.Handle(chunkMethod, h.serveChunk)

@@ -23,8 +23,8 @@ const (
 // step runs f on the protocol and acts on what follows. It returns false, without running f, once the host is closed.
 func (h *Host) step(f func(*replica.Node)) bool {
 	h.mu.Lock()
-	defer h.mu.Unlock()
 	if h.ctx.Err() != nil {
+		h.mu.Unlock()
 		return false
 	}
 	f(h.node)
@@ -34,6 +34,12 @@ func (h *Host) step(f func(*replica.Node)) bool {
 	}
 	if h.node.HasProposals() {
 		pulse.Wake(h.viewsReady)
+	}
+	resolved := h.resolved
+	h.resolved = nil
+	h.mu.Unlock()
+	for _, c := range resolved {
+		c.answer(h.reply(c.writes).Append(nil), nil)
 	}
 	return true
 }
@@ -168,7 +174,7 @@ func (e env) Permit(id cluster.ShardID, p *replica.Permit) { e.h.slots.get(id).p
 
 func (e env) Resolve(client any, status batch.Status, cause string) {
 	if w, ok := client.(*pending); ok {
-		w.resolve(status, cause)
+		e.h.resolveLocked(w, status, cause)
 	}
 }
 

@@ -11,8 +11,10 @@ import (
 
 // call is one gateway frame on its way to a reply.
 type call struct {
+	frame      batch.Frame
+	writes     []pending
 	unresolved int // under Host.mu
-	done       chan struct{}
+	answer     func([]byte, error)
 }
 
 // pending is one entry of a call.
@@ -24,45 +26,47 @@ type pending struct {
 	result batch.Result // written by the apply, so it may be read only once the entry has committed
 }
 
-func (w *pending) resolve(status batch.Status, cause string) {
+func (h *Host) resolveLocked(w *pending, status batch.Status, cause string) {
 	w.status, w.cause = status, cause
 	if w.call.unresolved--; w.call.unresolved == 0 {
-		close(w.call.done)
+		h.resolved = append(h.resolved, w.call)
 	}
 }
 
 // write serves batch.WriteMethod.
-func (h *Host) write(ctx context.Context, req []byte) ([]byte, error) {
-	var frame batch.Frame
-	if err := frame.Decode(req); err != nil {
-		return nil, fault.Invalid("write frame: %v", err)
+func (h *Host) write(req []byte, answer func([]byte, error)) {
+	c := &call{answer: answer}
+	if err := c.frame.Decode(req); err != nil {
+		answer(nil, fault.Invalid("write frame: %v", err))
+		return
 	}
-	if len(frame) == 0 {
-		return batch.Reply{}.Append(nil), nil
+	if len(c.frame) == 0 {
+		answer(batch.Reply{}.Append(nil), nil)
+		return
 	}
-	c := &call{unresolved: len(frame), done: make(chan struct{})}
-	writes := make([]pending, len(frame))
+	c.writes, c.unresolved = make([]pending, len(c.frame)), len(c.frame)
 	logFull := h.log.Size() > refuseLimit*h.limit.Load()
-	for i, e := range frame {
-		writes[i].call = c
-		frame[i].Data = h.vet(e, &writes[i], logFull)
+	for i, e := range c.frame {
+		c.writes[i].call = c
+		c.frame[i].Data = h.vet(e, &c.writes[i], logFull)
 	}
-	h.gather(len(req), func(n *replica.Node) {
-		for i, e := range frame {
-			if w := &writes[i]; w.cause != "" {
-				w.resolve(batch.Refused, w.cause)
-			} else {
-				n.Submit(e.Shard, e.Data, w)
+	h.gatherer.offer(c, len(req), h.cfg.Control.Map())
+}
+
+func (h *Host) submit(calls []*call) {
+	open := h.step(func(n *replica.Node) {
+		for _, c := range calls {
+			for i, e := range c.frame {
+				if w := &c.writes[i]; w.cause != "" {
+					h.resolveLocked(w, batch.Refused, w.cause)
+				} else {
+					n.Submit(e.Shard, e.Data, w)
+				}
 			}
 		}
 	})
-	select {
-	case <-c.done:
-		return h.reply(writes).Append(nil), nil
-	case <-ctx.Done():
-		return nil, ctx.Err()
-	case <-h.ctx.Done():
-		return nil, fault.Refused("node %s is stopping", h.cfg.ID)
+	for i := 0; !open && i < len(calls); i++ {
+		calls[i].answer(nil, fault.Refused("node %s is stopping", h.cfg.ID))
 	}
 }
 

@@ -88,8 +88,13 @@ func (n *Node) onAck(l *link, index uint64) {
 	}
 }
 
-// announceCommit tells followers of a commit that no later entry has carried to them. They need it only to checkpoint.
+// announceCommit tells followers of a commit that no later entry has carried to them. They need it only to checkpoint,
+// so while commits go on it is not worth a frame.
 func (n *Node) announceCommit(s *shard) {
+	if s.ticked != s.commit {
+		s.ticked = s.commit
+		return
+	}
 	for _, l := range s.links {
 		if f := &l.feed; f.request != 0 && f.commit < min(s.commit, f.sent) {
 			f.commit = min(s.commit, f.sent)

@@ -111,10 +111,11 @@ func (n *Node) SetMap(m *cluster.Map) {
 		return
 	}
 	n.now, n.m = n.env.Now(), m
+	large := m.Large()
 	for i := range m.Shards {
 		id, want := cluster.ShardID(i), &m.Shards[i]
 		if n.find(id) != nil || want.Involves(n.id) || want.View.Dropped == n.id {
-			n.adopt(n.shard(id), want)
+			n.adopt(n.shard(id), want, large)
 		}
 	}
 	n.choosePeers()

@@ -13,7 +13,7 @@ type shard struct {
 	links []*link
 
 	view      cluster.View
-	wanted    []cluster.ID
+	wanted    []cluster.ID  // in order of preference as the primary
 	member    bool          // of view.InSync
 	involved  bool          // a member, or wanted
 	adoptedAt time.Duration // Node.awake
@@ -22,6 +22,7 @@ type shard struct {
 
 	log     History
 	commit  uint64 // log.base <= commit <= log.last
+	ticked  uint64 // commit at the last Tick
 	done    uint64 // durable and applied; meaningful only if applied
 	applied bool   // the store holds a prefix of log, through done
 	edition uint64 // counts the changes to log that were not appends
@@ -121,14 +122,15 @@ func (s *shard) linkTo(id cluster.ID) *link {
 }
 
 // adopt takes a shard's entry from a new map.
-func (n *Node) adopt(s *shard, want *cluster.Shard) {
-	if want.View.Epoch < s.view.Epoch || want.View.Epoch == s.view.Epoch && slices.Equal(want.Replicas, s.wanted) {
+func (n *Node) adopt(s *shard, want *cluster.Shard, large bool) {
+	wanted := cluster.Preference(want.Replicas, large)
+	if want.View.Epoch < s.view.Epoch || want.View.Epoch == s.view.Epoch && slices.Equal(wanted, s.wanted) {
 		return
 	}
 	if want.View.Epoch > s.view.Epoch || s.view.Epoch == 0 {
 		n.enter(s, want.View)
 	}
-	s.wanted = want.Replicas
+	s.wanted = wanted
 	s.involved = want.Involves(n.id)
 	near := s.involved || s.view.Dropped == n.id
 	if near {

@@ -1,6 +1,7 @@
 package route
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"time"
@@ -18,6 +19,7 @@ func (r *Request) Commit() (Written, error) {
 	var written Written
 	r.patient = r.hasBacklog()
 	for len(r.floats)+len(r.histograms)+len(r.descriptions) > 0 {
+		r.locate()
 		r.w.pacer.submit(r, r.w.cfg.Source.Map())
 		err := <-r.done
 		r.w.pacer.leave()
@@ -41,6 +43,25 @@ func (r *Request) Commit() (Written, error) {
 	r.w.metrics.histograms.Add(float64(written.Histograms))
 	r.w.metrics.standby.Add(float64(written.Standby))
 	return written, r.firstRejection()
+}
+
+func (r *Request) locate() {
+	for i := range r.floats {
+		f := &r.floats[i]
+		s := &r.series[f.series]
+		f.shard, f.ref, r.labelled = s.shard, s.ref, r.labelled || s.replica != 0
+	}
+}
+
+// finishPart takes back a part from its round.
+func (r *Request) finishPart(err error) {
+	r.mu.Lock()
+	r.parts, r.failure = r.parts-1, cmp.Or(r.failure, err)
+	last, err := r.parts == 0, r.failure
+	r.mu.Unlock()
+	if last {
+		r.done <- err
+	}
 }
 
 // remember records what the shards now know.

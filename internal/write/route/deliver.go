@@ -1,11 +1,12 @@
 package route
 
 import (
-	"context"
 	"fmt"
+	"sync"
 	"time"
 
 	"harborline.example/tidemark/internal/cluster"
+	"harborline.example/tidemark/internal/pulse"
 	"harborline.example/tidemark/internal/write/batch"
 )
 
@@ -54,6 +55,7 @@ type call struct {
 	via      string
 	shards   []cluster.ShardID
 	attempts []int
+	encoded  []byte
 	reply    batch.Reply
 	err      error
 }
@@ -62,34 +64,44 @@ type call struct {
 type delivery struct {
 	*Writer
 	round   *round
-	ctx     context.Context // ends with the round, and with it the calls in flight
-	replies chan *call
+	cancels []func() // of its calls
+	replied chan struct{}
+
+	mu       sync.Mutex
+	replies  []*call
+	inFlight int
+	slow     bool
 }
 
 // deliver sends a round's entries until every request has been given back.
 func (w *Writer) deliver(r *round) {
-	ctx, cancel := context.WithCancel(w.ctx)
-	defer cancel()
 	defer r.end()
-	d := delivery{w, r, ctx, make(chan *call, 16)}
+	d := &delivery{Writer: w, round: r, replied: make(chan struct{}, 1)}
+	defer func() {
+		for _, cancel := range d.cancels {
+			cancel()
+		}
+	}()
 	tick := time.NewTicker(checkPeriod)
 	defer tick.Stop()
 
 	suspectAt := time.Now().Add(suspectAfter)
 	for changed := d.send(); r.left > 0; r.giveBack(time.Now()) {
 		select {
-		case c := <-d.replies:
-			d.receive(c)
+		case <-d.replied:
+			d.receiveAll(false)
 		case <-changed:
+			d.receiveAll(true)
 			changed = d.send()
 		case now := <-tick.C:
+			d.receiveAll(true)
 			if now.After(suspectAt) {
 				suspectAt = now.Add(suspectAfter)
 				w.cfg.Source.Refresh()
 				d.suspectLinks()
 			}
 			changed = d.send()
-		case <-ctx.Done():
+		case <-w.ctx.Done():
 			return
 		}
 	}
@@ -119,13 +131,16 @@ func (d *delivery) send() <-chan struct{} {
 		}
 		c.shards, c.attempts = append(c.shards, id), append(c.attempts, a.number)
 	}
+	d.mu.Lock()
+	d.inFlight += len(calls)
+	d.mu.Unlock()
 	for _, c := range calls {
-		frame := d.frame(c.shards)
-		d.running.Go(func() { d.call(frame, c) })
+		d.cancels = append(d.cancels, d.carry(c.to, c.via, d.frame(c.shards), func(reply []byte, err error) { d.arrive(c, reply, err) }))
 	}
 	return changed
 }
 
+// frame returns bytes that last until its next call.
 func (d *delivery) frame(shards []cluster.ShardID) []byte {
 	frame, size := make(batch.Frame, len(shards)), 8
 	for i, id := range shards {
@@ -134,21 +149,38 @@ func (d *delivery) frame(shards []cluster.ShardID) []byte {
 	}
 	d.metrics.frames.Inc()
 	d.metrics.frameBytes.Add(float64(size))
-	return frame.Append(make([]byte, 0, size))
+	d.round.frame = frame.Append(d.round.frame[:0])
+	return d.round.frame
 }
 
-// call may outlive the round, so it does not touch it.
-func (d *delivery) call(frame []byte, c *call) {
-	reply, err := d.carry(d.ctx, c.to, c.via, frame)
-	if err == nil {
-		err = c.reply.Decode(reply)
+// arrive takes a call's reply. It may run after the round has ended, so it does not touch it.
+func (d *delivery) arrive(c *call, reply []byte, err error) {
+	c.encoded, c.err = reply, err
+	d.mu.Lock()
+	d.replies = append(d.replies, c)
+	d.inFlight--
+	// A round waits for its last reply, and is spared a wake-up for each of the others. After its first check, each counts.
+	wake := d.inFlight == 0 || err != nil || d.slow
+	d.mu.Unlock()
+	if wake {
+		pulse.Wake(d.replied)
 	}
-	if c.err = err; err == nil && len(c.reply) != len(c.shards) {
-		c.err = fmt.Errorf("%d outcomes for %d entries", len(c.reply), len(c.shards))
-	}
-	select {
-	case d.replies <- c:
-	case <-d.ctx.Done():
+}
+
+// receiveAll deals with the replies that have arrived.
+func (d *delivery) receiveAll(slow bool) {
+	d.mu.Lock()
+	replies := d.replies
+	d.replies, d.slow = nil, d.slow || slow
+	d.mu.Unlock()
+	for _, c := range replies {
+		if c.err == nil {
+			c.err = c.reply.Decode(c.encoded)
+		}
+		if c.err == nil && len(c.reply) != len(c.shards) {
+			c.err = fmt.Errorf("%d outcomes for %d entries", len(c.reply), len(c.shards))
+		}
+		d.receive(c)
 	}
 }
 

@@ -73,8 +73,14 @@ func (w *Writer) keepDetour(to cluster.Member, relays []string) {
 	answers := func(via string) bool {
 		ctx, cancel := context.WithTimeout(w.ctx, probePatience)
 		defer cancel()
-		_, err := w.carry(ctx, to, via, batch.Frame{}.Append(nil))
-		return err == nil
+		failed := make(chan error, 1)
+		defer w.carry(to, via, batch.Frame{}.Append(nil), func(_ []byte, err error) { failed <- err })()
+		select {
+		case err := <-failed:
+			return err == nil
+		case <-ctx.Done():
+			return false
+		}
 	}
 	for !answers("") {
 		i := slices.IndexFunc(relays, answers)
@@ -90,10 +96,10 @@ func (w *Writer) keepDetour(to cluster.Member, relays []string) {
 	}
 }
 
-// carry takes a frame to a node, through another unless via is empty, and returns the reply.
-func (w *Writer) carry(ctx context.Context, to cluster.Member, via string, frame []byte) ([]byte, error) {
+// carry starts a frame on its way to a node, through another unless via is empty.
+func (w *Writer) carry(to cluster.Member, via string, frame []byte, done func([]byte, error)) (cancel func()) {
 	if via == "" {
-		return w.cfg.Pool.Call(ctx, to.Address, batch.WriteMethod, frame)
+		return w.cfg.Pool.Start(to.Address, batch.WriteMethod, frame, nil, done)
 	}
-	return w.cfg.Pool.Call(ctx, via, batch.RelayMethod, batch.Relay{To: to.ID, Frame: frame}.Append(nil))
+	return w.cfg.Pool.Start(via, batch.RelayMethod, batch.Relay{To: to.ID, Frame: frame}.Append(nil), nil, done)
 }

@@ -9,13 +9,14 @@ import (
 
 const (
 	// maxTick is the longest time between rounds while requests wait.
-	maxTick = 200 * time.Millisecond
+	maxTick = cluster.WriteTick
 	// lull is the gap in arrivals after which waiting is unlikely to gather more.
 	lull = 100 * time.Millisecond
 
 	// A round is large enough at this size for each member, or at largeRound.
 	largeFrame = 2 << 20
 	largeRound = 64 << 20
+	largeTick  = 256 << 20 // of requests that wait for their phases
 	// A request of this size is an import rather than a scrape's worth, and its
 	// sender's rate is set by our latency.
 	bulkRequest = 2 << 20
@@ -28,15 +29,16 @@ const (
 // ago, if it is large, or if as many requests wait as were ever in progress since
 // the last round: then every connection is waiting, and no more can come. Steady
 // arrivals keep raising that number, and so stretch rounds to the full tick.
+// In a large cluster they then leave by phases instead.
 type pacer struct {
-	depart func([]*Request) // must not block
+	phases phases
 
 	mu       sync.Mutex
-	waiting  []*Request
+	waiting  []part
 	size     int64 // of waiting
 	bulk     bool  // whether one of them is a bulk request
-	active   int   // waiting or in a round
-	expected int   // the last round's size, or the peak of active since
+	traffic  steadiness
+	expected int // the last round's size, or the most requests that were in progress since
 	departed time.Time
 	due      time.Time
 	timer    *time.Timer
@@ -46,16 +48,28 @@ type pacer struct {
 // submit queues r. The caller must receive from r.done, then call leave.
 func (p *pacer) submit(r *Request, m *cluster.Map) {
 	p.mu.Lock()
+	p.traffic.add(1, time.Now())
+	if r.size >= bulkRequest {
+		p.traffic.steady = false
+	}
+	steady := p.traffic.steady
+	p.mu.Unlock()
+	if plan := p.phases.planFor(m); !steady || !plan.large || !p.phases.submit(r, plan) {
+		p.submitWhole(r, m)
+	}
+}
+
+func (p *pacer) submitWhole(r *Request, m *cluster.Map) {
+	p.mu.Lock()
 	defer p.mu.Unlock()
-	p.active++
 	if p.closed {
 		r.done <- errClosed
 		return
 	}
-	p.waiting = append(p.waiting, r)
+	r.parts, p.waiting = 1, append(p.waiting, r.whole())
 	p.size += r.size
 	p.bulk = p.bulk || r.size >= bulkRequest
-	p.expected = max(p.expected, p.active)
+	p.expected = max(p.expected, p.traffic.active)
 
 	now, tick := time.Now(), maxTick
 	if p.bulk {
@@ -75,7 +89,7 @@ func (p *pacer) submit(r *Request, m *cluster.Map) {
 
 func (p *pacer) leave() {
 	p.mu.Lock()
-	p.active--
+	p.traffic.add(-1, time.Now())
 	p.mu.Unlock()
 }
 
@@ -91,6 +105,7 @@ func (p *pacer) close() {
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	p.closed = true
+	p.phases.close()
 	p.departLocked(time.Now())
 }
 
@@ -101,7 +116,8 @@ func (p *pacer) departLocked(now time.Time) {
 	if p.timer != nil {
 		p.timer.Stop()
 	}
-	p.depart(p.waiting)
+	p.phases.depart(p.waiting)
+	p.traffic.rounds++
 	p.expected, p.departed = len(p.waiting), now
 	p.waiting, p.size, p.bulk = nil, 0, false
 }

@@ -30,7 +30,7 @@ type oneShard struct {
 	w  *route.Writer
 }
 
-func (c *oneShard) Call(_ context.Context, _ string, _ rpc.Method, req []byte) ([]byte, error) {
+func (c *oneShard) Start(_ string, _ rpc.Method, req []byte, _ func(rpc.Offer), done func([]byte, error)) (cancel func()) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	var frame batch.Frame
@@ -39,7 +39,8 @@ func (c *oneShard) Call(_ context.Context, _ string, _ rpc.Method, req []byte) (
 	for _, e := range frame {
 		reply = append(reply, batch.Outcome{Status: batch.Committed, Result: c.Entry(e.Data)})
 	}
-	return reply.Append(nil), err
+	done(reply.Append(nil), err)
+	return func() {}
 }
 
 func withShard(t *testing.T, test func(*testing.T, *oneShard)) {

@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"math"
+	"sync"
 	"time"
 
 	"github.com/prometheus/prometheus/model/histogram"
@@ -72,6 +73,7 @@ type Request struct {
 
 	replica         uint32 // of the series that name none
 	keepLabel       bool
+	labelled        bool   // some series names its replica
 	patient         bool   // as in batch.Sender
 	overdue, waited uint32 // a replica whose writer was overdue in the last round, and in any
 
@@ -92,8 +94,10 @@ type Request struct {
 	list    []labels.Label
 	scratch labels.ScratchBuilder
 
-	// A round owns the whole request from submit until it sends on done.
-	touched shardSet
+	// Rounds own the request from submit until the last of them sends on done. They share these fields under mu.
+	mu      sync.Mutex
+	parts   int            // that are still in rounds, or waiting for one
+	failure error          // of the first part that failed
 	rejects []batch.Reject // indexed into floats and histograms
 	limit   int64          // of a node that refused new series
 	done    chan error
@@ -106,8 +110,11 @@ type series struct {
 	bad   bool // its labels are invalid
 }
 
+// floatSample has a copy of its series' place from Request.locate on, so that a round need not visit the series.
 type floatSample struct {
 	series uint32
+	shard  cluster.ShardID
+	ref    batch.Ref
 	t      int64
 	v      float64
 }
@@ -170,7 +177,7 @@ func (r *Request) Release() {
 	r.reserve(0)
 	*r = Request{
 		series: wire.Reuse(r.series), floats: wire.Reuse(r.floats), announced: r.announced[:0], rejects: r.rejects[:0],
-		touched: r.touched, done: r.done,
+		done: r.done,
 	}
 	w.requests.Put(r)
 }
@@ -201,7 +208,7 @@ func (r *Request) Float(t int64, v float64) {
 		r.rejectTime(t)
 		return
 	}
-	r.floats = append(r.floats, floatSample{uint32(len(r.series) - 1), t, v})
+	r.floats = append(r.floats, floatSample{series: uint32(len(r.series) - 1), t: t, v: v})
 	r.size += floatBytes
 	r.lastUsed = true
 }

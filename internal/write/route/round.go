@@ -13,16 +13,18 @@ import (
 	"harborline.example/tidemark/internal/write/batch"
 )
 
-// round merges requests into one entry for each shard, and gives each request
+// round merges parts of requests into one entry for each shard, and gives each part
 // back as soon as the entries that it touched have committed. It has no I/O and
 // belongs to one goroutine.
 type round struct {
-	requests []*Request // nil once given back
-	cursors  []int      // for each request, how many words of its shardSet are known to be committed
-	left     int        // requests not given back
-	parcels  []parcel   // by shard
-	pending  shardSet
-	encoded  []byte // backs every parcel.entry
+	parts   []part   // with a nil Request once given back
+	touched shardSet // one set after another, for each part
+	cursors []int    // for each part, how many words of its shardSet are known to be committed
+	left    int      // parts not given back
+	parcels []parcel // by shard
+	pending shardSet
+	encoded []byte // backs every parcel.entry
+	frame   []byte // the last that was sent
 }
 
 // parcel is one shard's part of a round.
@@ -34,7 +36,7 @@ type parcel struct {
 	attempt                     attempt
 }
 
-type origin struct{ request, index uint32 }
+type origin struct{ part, index uint32 }
 
 // shardSet is a bit for each shard.
 type shardSet []uint64
@@ -59,10 +61,10 @@ func (s shardSet) all() iter.Seq[cluster.ShardID] {
 	}
 }
 
-func (w *Writer) runRound(requests []*Request) {
+func (w *Writer) runRound(parts []part) {
 	start := time.Now()
 	r := w.rounds.Get().(*round)
-	r.build(requests)
+	r.build(parts)
 	w.deliver(r)
 	if !wire.Oversized(r.encoded) { // and so are the parcels
 		w.rounds.Put(r)
@@ -70,18 +72,21 @@ func (w *Writer) runRound(requests []*Request) {
 	w.metrics.roundTime.Observe(time.Since(start).Seconds())
 }
 
-func (r *round) build(requests []*Request) {
-	shards := len(requests[0].layout.Shards)
+func (r *round) touchedBy(part int) shardSet { return r.touched[part*len(r.pending):][:len(r.pending)] }
+
+func (r *round) build(parts []part) {
+	shards := len(parts[0].layout.Shards)
 	if len(r.parcels) != shards {
 		r.parcels = make([]parcel, shards)
 	}
-	r.requests, r.left = requests, len(requests)
-	r.cursors = append(r.cursors[:0], make([]int, len(requests))...)
+	r.parts, r.left = parts, len(parts)
+	r.cursors = append(r.cursors[:0], make([]int, len(parts))...)
 	r.pending = r.pending.emptied(shards)
-	for i, req := range requests {
-		req.touched = req.touched.emptied(shards)
-		r.merge(uint32(i), req)
-		for j, word := range req.touched {
+	r.touched = r.touched.emptied(64 * len(r.pending) * len(parts))
+	for i := range parts {
+		touched := r.touchedBy(i)
+		r.merge(uint32(i), &parts[i], touched)
+		for j, word := range touched {
 			r.pending[j] |= word
 		}
 	}
@@ -97,33 +102,40 @@ func (r *round) build(requests []*Request) {
 	}
 }
 
-func (r *round) merge(n uint32, req *Request) {
-	for _, d := range req.defines {
+func (r *round) merge(n uint32, part *part, touched shardSet) {
+	req := part.Request
+	for _, d := range req.defines[part.defines.from:part.defines.to] {
 		s := &req.series[d.series]
 		p := &r.parcels[s.shard]
 		s.ref = p.builder.Define(d.lset)
 		p.defines = append(p.defines, origin{n, d.series})
-		req.touched.add(s.shard)
+		touched.add(s.shard)
 	}
-	for i, f := range req.floats {
-		s := req.series[f.series].place
-		p := &r.parcels[s.shard]
-		p.builder.From(req.sender(s))
-		p.builder.Float(s.ref, f.t, f.v)
-		p.floats = append(p.floats, origin{n, uint32(i)})
-		req.touched.add(s.shard)
+	from := req.sender(place{})
+	for i := part.floats.from; i < part.floats.to; i++ {
+		f := &req.floats[i]
+		p, ref := &r.parcels[f.shard], f.ref
+		if ref == noRef || req.labelled {
+			s := req.series[f.series].place
+			ref, from = s.ref, req.sender(s)
+		}
+		p.builder.From(from)
+		p.builder.Float(ref, f.t, f.v)
+		p.floats = append(p.floats, origin{n, i})
+		touched.add(f.shard)
 	}
-	for i, h := range req.histograms {
+	for i := part.histograms.from; i < part.histograms.to; i++ {
+		h := &req.histograms[i]
 		s := req.series[h.series].place
 		p := &r.parcels[s.shard]
 		p.builder.From(req.sender(s))
 		p.builder.Histogram(s.ref, h.t, h.h, h.fh)
-		p.histograms = append(p.histograms, origin{n, uint32(i)})
-		req.touched.add(s.shard)
+		p.histograms = append(p.histograms, origin{n, i})
+		touched.add(s.shard)
 	}
-	for _, d := range req.descriptions {
+	for _, d := range req.descriptions[part.descriptions.from:part.descriptions.to] {
 		r.parcels[d.shard].builder.Metadata(d.Name, d.Metadata.Metadata)
-		req.touched.add(d.shard)
+		touched.add(d.shard)
 	}
 }
 
@@ -141,15 +153,17 @@ func (r *round) commit(id cluster.ShardID, res *batch.Result) error {
 		return errors.New("its result does not fit the entry")
 	}
 	for i, from := range p.defines {
-		if req := r.requests[from.request]; req != nil {
+		if req := r.parts[from.part].Request; req != nil {
 			req.series[from.index].ref = res.Refs[i]
 		}
 	}
 	for _, x := range res.Rejects {
 		from := p.origins(x)[x.Index]
-		if req := r.requests[from.request]; req != nil {
+		if req := r.parts[from.part].Request; req != nil {
 			x.Index = int(from.index)
+			req.mu.Lock()
 			req.rejects, req.limit = append(req.rejects, x), max(req.limit, res.Limit)
+			req.mu.Unlock()
 		}
 	}
 	r.drop(id)
@@ -165,35 +179,36 @@ func (r *round) drop(id cluster.ShardID) {
 	r.pending.remove(id)
 }
 
-// giveBack returns the requests that are done or out of patience.
+// giveBack returns the parts that are done or out of patience.
 func (r *round) giveBack(now time.Time) {
-	for i, req := range r.requests {
+	for i := range r.parts {
+		req, touched := r.parts[i].Request, r.touchedBy(i)
 		if req == nil {
 			continue
 		}
 		at := r.cursors[i]
-		for at < len(r.pending) && r.pending[at]&req.touched[at] == 0 {
+		for at < len(r.pending) && r.pending[at]&touched[at] == 0 {
 			at++
 		}
 		if r.cursors[i] = at; at == len(r.pending) {
 			r.finish(i, nil)
 		} else if now.After(req.deadline) {
-			id := at*64 + bits.TrailingZeros64(r.pending[at]&req.touched[at])
+			id := at*64 + bits.TrailingZeros64(r.pending[at]&touched[at])
 			r.finish(i, fault.Refused("shard %d did not take the write in time: %s", id, r.parcels[id].attempt.why()))
 		}
 	}
 }
 
 func (r *round) finish(i int, err error) {
-	r.requests[i].done <- err
-	r.requests[i] = nil
+	r.parts[i].finishPart(err)
+	r.parts[i].Request = nil
 	r.left--
 }
 
 // end refuses the requests that are left and empties the round.
 func (r *round) end() {
-	for i, req := range r.requests {
-		if req != nil {
+	for i := range r.parts {
+		if r.parts[i].Request != nil {
 			r.finish(i, errClosed)
 		}
 	}

@@ -43,7 +43,7 @@ type Source interface {
 
 // Caller is the part of rpc.Pool that a Writer uses.
 type Caller interface {
-	Call(ctx context.Context, addr string, m rpc.Method, req []byte) ([]byte, error)
+	Start(addr string, m rpc.Method, req []byte, offered func(rpc.Offer), done func([]byte, error)) (cancel func())
 }
 
 // Config holds what a Writer needs. Only Source and Pool are required.
@@ -78,7 +78,7 @@ type Writer struct {
 
 	graces graces
 
-	requests, rounds sync.Pool
+	requests, rounds, floatBuffers sync.Pool
 
 	ctx     context.Context // ends at Close
 	stop    context.CancelFunc
@@ -99,7 +99,8 @@ func New(cfg Config) *Writer {
 	w.metrics = newMetrics(cfg.Registerer, &w.series)
 	w.requests.New = func() any { return new(Request) }
 	w.rounds.New = func() any { return new(round) }
-	w.pacer.depart = func(requests []*Request) { w.running.Go(func() { w.runRound(requests) }) }
+	w.floatBuffers.New = func() any { return new([]floatSample) }
+	w.pacer.phases.depart = func(parts []part) { w.running.Go(func() { w.runRound(parts) }) }
 	w.ctx, w.stop = context.WithCancel(context.Background())
 	w.running.Go(w.forgetIdle)
 	return w

@@ -1,5 +1,5 @@
 // Package routetest is a model of a cluster's write side, for tests of package
-// route and of the decoders in front of it. It starts no goroutine, so it works
+// route and of the decoders in front of it. Its goroutines end with their calls, so it works
 // under testing/synctest.
 package routetest
 
@@ -133,8 +133,15 @@ func (c *Cluster) Retire() {
 	clear(c.series)
 }
 
-// Call implements route.Caller.
-func (c *Cluster) Call(ctx context.Context, node string, m rpc.Method, req []byte) ([]byte, error) {
+// Start implements route.Caller.
+func (c *Cluster) Start(node string, m rpc.Method, req []byte, _ func(rpc.Offer), done func([]byte, error)) (cancel func()) {
+	ctx, cancel := context.WithCancel(context.Background())
+	req = slices.Clone(req)
+	go func() { done(c.call(ctx, node, m, req)) }()
+	return cancel
+}
+
+func (c *Cluster) call(ctx context.Context, node string, m rpc.Method, req []byte) ([]byte, error) {
 	if c.Before != nil {
 		if err := c.Before(ctx, node); err != nil {
 			return nil, err

@@ -1,0 +1,184 @@
+package route
+
+import (
+	"cmp"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"harborline.example/tidemark/internal/cluster"
+)
+
+const phaseLength = cluster.WriteTick / cluster.WritePhases
+
+// phases sends each primary its samples once a tick, at its own instant (see cluster.WriteTick). A request is cut into
+// one part for each phase, and the parts that wait for a phase leave as a round.
+type phases struct {
+	depart func([]part) // must not block
+	plan   atomic.Pointer[phasePlan]
+
+	mu      sync.Mutex
+	waiting [cluster.WritePhases][]part
+	size    int64 // of the requests that came in this tick
+	tick    int64
+	timer   *time.Timer
+	due     int64 // the phase that the timer is set for, counted from 1970; 0 if it is not set
+	closed  bool
+}
+
+// phasePlan is what follows from a map.
+type phasePlan struct {
+	m       *cluster.Map
+	large   bool
+	byShard []uint8
+}
+
+func (p *phases) planFor(m *cluster.Map) *phasePlan {
+	plan := p.plan.Load()
+	if plan == nil || plan.m != m {
+		plan = &phasePlan{m, m.Large(), make([]uint8, len(m.Shards))}
+		for id := range m.Shards {
+			plan.byShard[id] = uint8(m.Shards[id].View.Primary.WritePhase())
+		}
+		p.plan.Store(plan)
+	}
+	return plan
+}
+
+// submit queues a request's parts. It reports false if a tick's requests are too large to be worth holding.
+func (p *phases) submit(r *Request, plan *phasePlan) bool {
+	parts := r.split(plan.byShard)
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	now := time.Now()
+	current := now.UnixNano() / int64(phaseLength)
+	if tick := current / cluster.WritePhases; tick != p.tick {
+		p.tick, p.size = tick, 0
+	}
+	if p.size += r.size; p.closed || p.size > largeTick {
+		return false
+	}
+	for phase, part := range parts {
+		if !part.empty() {
+			r.parts++
+			p.waiting[phase] = append(p.waiting[phase], part)
+		}
+	}
+	// A timer that is late keeps its phase. One that the wall clock has left far ahead does not.
+	if p.due == 0 || p.due > current+1 {
+		p.armLocked(current+1, now)
+	}
+	return true
+}
+
+// armLocked sets the timer for the first phase that has anything, from the given one on.
+func (p *phases) armLocked(from int64, now time.Time) {
+	for due := from; due < from+cluster.WritePhases; due++ {
+		if len(p.waiting[due%cluster.WritePhases]) == 0 {
+			continue
+		}
+		if wait := time.Duration(due*int64(phaseLength) - now.UnixNano()); p.timer == nil {
+			p.timer = time.AfterFunc(wait, p.expire)
+		} else if due != p.due {
+			p.timer.Reset(wait)
+		}
+		p.due = due
+		return
+	}
+}
+
+func (p *phases) expire() {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	if p.due == 0 {
+		return
+	}
+	now := time.Now()
+	current := now.UnixNano() / int64(phaseLength)
+	for due := max(p.due, current-cluster.WritePhases+1); due <= current; due++ {
+		p.departLocked(int(due % cluster.WritePhases))
+	}
+	p.due = 0
+	p.armLocked(current+1, now)
+}
+
+func (p *phases) departLocked(phase int) {
+	if parts := p.waiting[phase]; len(parts) > 0 {
+		p.depart(parts)
+		p.waiting[phase] = make([]part, 0, len(parts)+len(parts)/4)
+	}
+}
+
+func (p *phases) close() {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	if p.closed, p.due = true, 0; p.timer != nil {
+		p.timer.Stop()
+	}
+	for phase := range p.waiting {
+		p.departLocked(phase)
+	}
+}
+
+// A part is the items of a request that one round sends.
+type part struct {
+	*Request
+	floats, histograms, defines, descriptions extent
+}
+
+// extent is a range of indexes, without its end.
+type extent struct{ from, to uint32 }
+
+func (e extent) len() int { return int(e.to - e.from) }
+
+func (p *part) empty() bool {
+	return p.floats.len()+p.histograms.len()+p.defines.len()+p.descriptions.len() == 0
+}
+
+// whole returns all of a request as one part.
+func (r *Request) whole() part {
+	all := func(n int) extent { return extent{0, uint32(n)} }
+	return part{r, all(len(r.floats)), all(len(r.histograms)), all(len(r.defines)), all(len(r.descriptions))}
+}
+
+// split orders the request's items by phase, keeping the order of each series' samples.
+func (r *Request) split(byShard []uint8) (parts [cluster.WritePhases]part) {
+	for i := range r.floats {
+		parts[byShard[r.floats[i].shard]].floats.to++
+	}
+	var next [cluster.WritePhases]uint32
+	end := uint32(0)
+	for phase := range parts {
+		p := &parts[phase]
+		p.Request, p.floats, next[phase] = r, extent{end, end + p.floats.to}, end
+		end = p.floats.to
+	}
+	spare := r.w.floatBuffers.Get().(*[]floatSample)
+	sorted := slices.Grow((*spare)[:0], len(r.floats))[:len(r.floats)]
+	for i := range r.floats {
+		phase := byShard[r.floats[i].shard]
+		sorted[next[phase]] = r.floats[i]
+		next[phase]++
+	}
+	r.floats, *spare = sorted, r.floats
+	r.w.floatBuffers.Put(spare)
+
+	ofSeries := func(i uint32) uint8 { return byShard[r.series[i].shard] }
+	group(r.histograms, func(h histogramSample) uint8 { return ofSeries(h.series) }, func(phase uint8) *extent { return &parts[phase].histograms })
+	group(r.defines, func(d define) uint8 { return ofSeries(d.series) }, func(phase uint8) *extent { return &parts[phase].defines })
+	group(r.descriptions, func(d description) uint8 { return byShard[d.shard] }, func(phase uint8) *extent { return &parts[phase].descriptions })
+	return parts
+}
+
+// group sorts items by phase, and notes where each phase's are.
+func group[T any](items []T, phaseOf func(T) uint8, extentOf func(uint8) *extent) {
+	slices.SortStableFunc(items, func(a, b T) int { return cmp.Compare(phaseOf(a), phaseOf(b)) })
+	for i, item := range items {
+		e := extentOf(phaseOf(item))
+		if e.to == 0 {
+			e.from = uint32(i)
+		}
+		e.to = uint32(i + 1)
+	}
+}
