@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
+	"slices"
 	"time"
 
 	"harborline.example/tidemark/internal/fault"
@@ -67,13 +68,18 @@ func (r *Request) finishPart(err error) {
 // remember records what the shards now know.
 func (r *Request) remember() {
 	r.w.metrics.defines.Add(float64(len(r.defines)))
-	for _, d := range r.defines {
-		if s := &r.series[d.series]; !s.ref.Provisional() {
-			r.w.series.put(s.key, s.place)
+	slices.SortFunc(r.defines, func(a, b define) int { return cmp.Compare(a.series, b.series) }) // as they were sent
+	for some := range slices.Chunk(r.defines, 512) {
+		defined := make([]series, 0, len(some))
+		for _, d := range some {
+			if s := r.series[d.series]; !s.ref.Provisional() {
+				defined = append(defined, s)
+			}
 		}
+		r.w.series.put(defined...)
 	}
 	for _, d := range r.descriptions {
-		r.w.described.put(d.key, place{})
+		r.w.described.put(series{key: d.key})
 	}
 	r.defines, r.descriptions = nil, nil
 }
@@ -121,7 +127,7 @@ func (r *Request) again(series uint32, t int64, cause batch.Cause) bool {
 	default:
 		if s := &r.series[series]; s.ref != noRef {
 			s.ref = noRef
-			r.w.series.put(s.key, s.place)
+			r.w.series.put(*s)
 		}
 		return true
 	}

@@ -1,7 +1,7 @@
 package route
 
 import (
-	"math/bits"
+	"math/rand/v2"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -15,41 +15,43 @@ const (
 	agePeriod   = 5 * time.Minute
 	idlePeriods = 2
 
-	stripeBits = 8
-	stripes    = 1 << stripeBits
-	// maxStripe stops the table at 64 million keys. Further series work, but
-	// travel with their labels.
-	maxStripe = 64 << 20 / stripes
-	// keyBytes is what a key takes in an array that is half full.
+	// maxKeys stops the table. Further series work, but travel with their labels.
+	maxKeys = 64 << 20
+	// keyBytes is the most that a key takes, with its share of the index.
 	keyBytes = 64
-	// prefetchRun is how many cache misses lookUp overlaps.
-	prefetchRun = 32
+
+	pageLen = 256
+	// After lostAfter wrong guesses in a row, prefetchRun keys are looked up together, so that their cache misses overlap.
+	lostAfter, prefetchRun = 3, 32
+	// One in reorderOneIn of the lists that were mostly guessed wrong is stored again in its own order.
+	reorderOneIn = 8
 
 	// noRef marks a series that must be sent with its labels.
 	noRef = ^batch.Ref(0)
 )
 
-// table maps keys to shards and refs. Readers take no lock and the collector has
-// no pointer to follow. The zero value is empty.
-//
-// Within one array a slot's key and shard never change once it is published.
-// Growing and forgetting build a new array, one stripe at a time. A reader on the
-// old array may see an outdated ref, which a shard answers with UnknownRef.
+// table maps keys to shards and refs. A sender lists a target's series in the same order at each scrape, so entries lie
+// in the order in which they came, and the one after the last that was found is nearly always the next. Only the first
+// of such a run costs a search of the index and its cache misses. The zero value is empty.
 type table struct {
-	limit   int // keys in a stripe, if fewer than maxStripe; 0 for no such limit
-	period  atomic.Uint32
-	arrays  [stripes]atomic.Pointer[[]slot]
-	writers [stripes]struct {
-		sync.Mutex
-		used int
-	}
+	limit int // of keys, if fewer than maxKeys; 0 for no such limit
+
+	mu     sync.RWMutex
+	index  keyIndex
+	pages  []*page  // nil where free
+	free   []uint32 // pages
+	tail   uint32   // the position of the next entry; a multiple of pageLen if that needs a new page
+	keys   int
+	moved  int // entries that reorder has left unused in this period
+	period uint16
 }
 
-// slot is half a cache line.
-type slot struct {
-	a       atomic.Uint64 // Key.a with its low bit set, stored last; 0 if the slot is free
-	b       uint64
-	ref     atomic.Uint64
+type page [pageLen]entry
+
+// entry is half a cache line.
+type entry struct {
+	key     Key // with the low bit of a set, or zero if the entry is unused
+	ref     batch.Ref
 	replica uint32
 	use     atomic.Uint32 // the shard, and in the low 16 bits the period of the last use
 }
@@ -61,156 +63,189 @@ type place struct {
 	replica uint32 // that the series' ReplicaLabel names, or 0
 }
 
-func (s *slot) place() place {
-	return place{batch.Ref(s.ref.Load()), cluster.ShardID(s.use.Load() >> 16), s.replica}
+func (k Key) stored() Key { return Key{k.a | 1, k.b} }
+
+func (t *table) at(pos uint32) *entry { return &t.pages[pos/pageLen][pos%pageLen] }
+
+func (t *table) live(e *entry) bool {
+	return e.key.a != 0 && t.period-uint16(e.use.Load()) <= idlePeriods
 }
 
-func (s *slot) seen() uint16 { return uint16(s.use.Load()) }
-
-func (s *slot) touch(shard cluster.ShardID, period uint16) {
-	s.use.Store(uint32(shard)<<16 | uint32(period))
+func (t *table) find(k Key) (pos uint32, ok bool) {
+	return t.index.find(k, func(pos uint32) bool { return t.at(pos).key == k })
 }
 
-func (t *table) now() uint16 { return uint16(t.period.Load()) }
-
-func (k Key) stripe() int { return int(k.b >> (64 - stripeBits)) }
-
-func (k Key) home(slots []slot) int {
-	i, _ := bits.Mul64(k.a, uint64(len(slots)))
-	return int(i)
-}
-
-func (t *table) slots(stripe int) []slot {
-	if p := t.arrays[stripe].Load(); p != nil {
-		return *p
-	}
-	return nil
-}
-
-// probe returns the slot that holds k, or else the free one where it belongs.
-func probe(slots []slot, k Key) (s *slot, found bool) {
-	if len(slots) == 0 {
-		return nil, false
-	}
-	k.a |= 1
-	for i := k.home(slots); ; i++ {
-		if i == len(slots) {
-			i = 0
+// use needs only the read lock.
+func (t *table) use(e *entry) place {
+	use := e.use.Load()
+	if uint16(use) != t.period {
+		if !t.live(e) { // the store's refs are unique over a long time, but not for ever
+			return place{ref: noRef}
 		}
-		s := &slots[i]
-		if a := s.a.Load(); a == 0 || a == k.a && s.b == k.b {
-			return s, a != 0
-		}
+		e.use.Store(use&^0xffff | uint32(t.period))
 	}
+	return place{e.ref, cluster.ShardID(use >> 16), e.replica}
 }
 
 // get returns noRef for an unknown key.
 func (t *table) get(k Key) place {
-	s, found := probe(t.slots(k.stripe()), k)
-	if !found {
-		return place{ref: noRef}
+	t.mu.RLock()
+	defer t.mu.RUnlock()
+	if pos, ok := t.find(k.stored()); ok {
+		return t.use(t.at(pos))
 	}
-	if now := t.now(); s.seen() != now {
-		if !t.live(s) { // the store's refs are unique over a long time, but not for ever
-			s.ref.Store(uint64(noRef))
-		}
-		s.touch(s.place().shard, now)
-	}
-	return s.place()
+	return place{ref: noRef}
 }
 
-// lookUp sets the place of every series. A probe branches on what it loads and so
-// waits out each cache miss alone; touching a run of slots first overlaps them.
+// lookUp sets the place of every series.
 func (t *table) lookUp(list []series) {
-	for len(list) > 0 {
-		run := list[:min(prefetchRun, len(list))]
-		list = list[len(run):]
-		for i := range run {
-			k := run[i].key
-			if slots := t.slots(k.stripe()); len(slots) > 0 {
-				home := k.home(slots)
-				slots[home].a.Load()
-				slots[min(home+2, len(slots)-1)].a.Load()
+	const step = 4096 // so that a writer never waits long
+	for ; len(list) > 0; list = list[min(step, len(list)):] {
+		some := list[:min(step, len(list))]
+		if searched := t.lookUpSome(some); searched > max(len(some)/2, prefetchRun) && rand.IntN(reorderOneIn) == 0 {
+			t.reorder(some)
+		}
+	}
+}
+
+// lookUpSome returns how many series it found by the index.
+func (t *table) lookUpSome(list []series) (searched int) {
+	t.mu.RLock()
+	defer t.mu.RUnlock()
+	var ahead []entry // the rest of the page of the last that was found
+	for i, wrong, last := 0, 0, uint32(0); i < len(list); i++ {
+		s := &list[i]
+		k := s.key.stored()
+		if len(ahead) > 0 && ahead[0].key == k {
+			s.place, ahead, wrong = t.use(&ahead[0]), ahead[1:], 0
+			continue
+		}
+		if wrong++; wrong%prefetchRun == lostAfter {
+			t.prefetch(list[i:min(i+prefetchRun, len(list))])
+		}
+		s.place = place{ref: noRef}
+		if pos, ok := t.find(k); ok {
+			s.place, ahead, searched = t.use(t.at(pos)), nil, searched+1
+			if wrong < lostAfter || pos == last+1 { // a wrong guess is one more cache miss
+				ahead = t.pages[pos/pageLen][pos%pageLen+1:]
 			}
+			last = pos
 		}
-		for i := range run {
-			run[i].place = t.get(run[i].key)
+	}
+	return searched
+}
+
+func (t *table) prefetch(list []series) {
+	for i := range list {
+		t.index.touch(list[i].key.stored())
+	}
+	likely := make([]uint32, 0, prefetchRun)
+	for i := range list {
+		if pos, ok := t.index.find(list[i].key.stored(), func(uint32) bool { return true }); ok {
+			likely = append(likely, pos)
+		}
+	}
+	for _, pos := range likely {
+		t.at(pos).use.Load()
+	}
+}
+
+// put stores the places of some series, of which new ones will lie in that order.
+func (t *table) put(list ...series) {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	for i := range list {
+		k, p := list[i].key.stored(), list[i].place
+		pos, found := t.find(k)
+		if !found {
+			if t.keys >= maxKeys || t.limit > 0 && t.keys >= t.limit {
+				continue
+			}
+			pos = t.take()
+			t.index.add(k, pos)
+			t.keys++
+		}
+		e := t.at(pos)
+		e.key, e.ref, e.replica = k, p.ref, p.replica
+		e.use.Store(uint32(p.shard)<<16 | uint32(t.period))
+	}
+}
+
+// take returns the position of an unused entry at the end.
+func (t *table) take() uint32 {
+	if t.tail%pageLen == 0 {
+		if len(t.free) == 0 {
+			t.free, t.pages = append(t.free, uint32(len(t.pages))), append(t.pages, nil)
+		}
+		n := t.free[len(t.free)-1]
+		t.free, t.pages[n], t.tail = t.free[:len(t.free)-1], new(page), n*pageLen
+	}
+	t.tail++
+	return t.tail - 1
+}
+
+// move takes an entry to the end.
+func (t *table) move(pos uint32) {
+	next := t.take()
+	from, to := t.at(pos), t.at(next)
+	to.key, to.ref, to.replica = from.key, from.ref, from.replica
+	to.use.Store(from.use.Load())
+	t.index.move(from.key, pos, next)
+	from.key = Key{}
+}
+
+// reorder follows a sender whose order has changed, as Prometheus' does when it changes its number of queues.
+func (t *table) reorder(list []series) {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	for i := 0; i < len(list) && t.moved < t.keys/4; i++ {
+		if pos, ok := t.find(list[i].key.stored()); ok {
+			t.move(pos)
+			t.moved++
 		}
 	}
 }
 
-func (t *table) put(k Key, p place) {
-	stripe := k.stripe()
-	w := &t.writers[stripe]
-	w.Lock()
-	defer w.Unlock()
-	s, found := probe(t.slots(stripe), k)
-	switch {
-	case found:
-		s.ref.Store(uint64(p.ref))
-		return
-	case w.used >= maxStripe || t.limit > 0 && w.used >= t.limit:
-		return
-	case w.used >= len(t.slots(stripe))*3/4:
-		t.rebuildLocked(stripe, w.used)
-		s, _ = probe(t.slots(stripe), k)
-	}
-	s.fill(k, p, t.now())
-	w.used++
-}
-
-func (s *slot) fill(k Key, p place, seen uint16) {
-	s.b, s.replica = k.b, p.replica
-	s.ref.Store(uint64(p.ref))
-	s.touch(p.shard, seen)
-	s.a.Store(k.a | 1)
-}
-
-func (t *table) live(s *slot) bool {
-	seen := s.seen()
-	return s.a.Load() != 0 && t.now()-seen <= idlePeriods
-}
-
-// rebuildLocked moves up to n live keys to an array that they fill by half.
-func (t *table) rebuildLocked(stripe, n int) {
-	old, slots, used := t.slots(stripe), make([]slot, 2*n+8), 0
-	for i := 0; i < len(old) && used < n; i++ {
-		if from := &old[i]; t.live(from) {
-			k := Key{from.a.Load(), from.b}
-			to, _ := probe(slots, k)
-			to.fill(k, from.place(), from.seen())
-			used++
-		}
-	}
-	t.writers[stripe].used = used
-	t.arrays[stripe].Store(&slots)
-}
-
-// age starts a new period and rebuilds the stripes of which an eighth is idle.
+// age starts a new period, and frees the pages of which an eighth is idle.
 func (t *table) age() {
-	t.period.Add(1)
-	for stripe := range stripes {
-		w := &t.writers[stripe]
-		w.Lock()
-		slots, live := t.slots(stripe), 0
-		for i := range slots {
-			if t.live(&slots[i]) {
-				live++
-			}
-		}
-		if w.used-live > w.used/8 {
-			t.rebuildLocked(stripe, live)
-		}
-		w.Unlock()
+	t.mu.Lock()
+	t.period, t.moved = t.period+1, 0
+	pages := len(t.pages)
+	t.mu.Unlock()
+	for n := range uint32(pages) {
+		t.agePage(n)
 	}
 }
 
-func (t *table) len() (n int) {
-	for stripe := range stripes {
-		w := &t.writers[stripe]
-		w.Lock()
-		n += w.used
-		w.Unlock()
+func (t *table) agePage(n uint32) {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	p, live := t.pages[n], 0
+	if p == nil {
+		return
 	}
-	return n
+	for i := range p {
+		if t.live(&p[i]) {
+			live++
+		} else if p[i].key.a != 0 {
+			t.index.remove(p[i].key, n*pageLen+uint32(i))
+			p[i].key = Key{}
+			t.keys--
+		}
+	}
+	if filling := t.tail/pageLen == n && t.tail%pageLen != 0; filling || live > pageLen-pageLen/8 {
+		return
+	}
+	for i := range p {
+		if p[i].key.a != 0 {
+			t.move(n*pageLen + uint32(i))
+		}
+	}
+	t.pages[n], t.free = nil, append(t.free, n)
+}
+
+func (t *table) len() int {
+	t.mu.RLock()
+	defer t.mu.RUnlock()
+	return t.keys
 }

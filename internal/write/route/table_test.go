@@ -1,13 +1,19 @@
 package route
 
 import (
+	"cmp"
 	"encoding/binary"
+	"fmt"
+	"maps"
+	"math/rand/v2"
+	"slices"
 	"sync"
 	"testing"
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 	"github.com/zeebo/xxh3"
+	"pgregory.net/rapid"
 
 	"harborline.example/tidemark/internal/cluster"
 	"harborline.example/tidemark/internal/write/batch"
@@ -29,7 +35,7 @@ func TestTableGrowsUnderReadersAndForgetsIdleKeys(t *testing.T) {
 		wg.Go(func() {
 			mine := list[part*10_000:][:10_000]
 			for i, s := range mine {
-				tab.put(s.key, s.place)
+				tab.put(s)
 				assert.Equal(t, mine[i/2].place, tab.get(mine[i/2].key))
 			}
 		})
@@ -47,29 +53,77 @@ func TestTableGrowsUnderReadersAndForgetsIdleKeys(t *testing.T) {
 	}
 }
 
+func TestTableAgreesWithAMap(t *testing.T) {
+	rapid.Check(t, func(t *rapid.T) {
+		var tab table
+		all, known, lastUse := numbered(1500), map[Key]place{}, map[Key]int{}
+		for i := range all { // so that stripes fill, and collide
+			all[i].key.b >>= stripeBits - 1
+			all[i].key.a &= 0xfff0_0000_ffff_ffff
+		}
+		period, rng := 0, rand.New(rand.NewPCG(rapid.Uint64().Draw(t, "seed"), 0))
+		for range 60 {
+			from := rng.IntN(len(all))
+			some := slices.Clone(all[from : from+rng.IntN(len(all)-from)])
+			if rng.IntN(2) == 0 {
+				rng.Shuffle(len(some), func(i, j int) { some[i], some[j] = some[j], some[i] })
+			}
+			switch rng.IntN(4) {
+			case 0:
+				tab.age()
+				period++
+				maps.DeleteFunc(known, func(k Key, _ place) bool { return period-lastUse[k] > idlePeriods })
+				require.Equal(t, len(known), tab.len())
+			case 1:
+				for i := range some {
+					some[i].ref = batch.Ref(rng.Uint32())
+					known[some[i].key], lastUse[some[i].key] = some[i].place, period
+				}
+				tab.put(some...)
+			default:
+				tab.lookUp(some)
+				for _, s := range some {
+					if lastUse[s.key] = period; s.place != cmp.Or(known[s.key], place{ref: noRef}) {
+						t.Fatalf("%v is at %v", s, known[s.key])
+					}
+				}
+			}
+		}
+	})
+}
+
+func TestASenderThatKeepsItsOrderIsSeldomSearchedFor(t *testing.T) {
+	var tab table
+	list := numbered(20_000)
+	tab.put(list...)
+	some := list[5000:7000]
+	require.Less(t, tab.lookUpSome(some), 10)
+	rand.Shuffle(len(some), func(i, j int) { some[i], some[j] = some[j], some[i] })
+	require.Greater(t, tab.lookUpSome(some), 1900)
+	for range 30 * reorderOneIn {
+		tab.lookUp(some)
+	}
+	require.Less(t, tab.lookUpSome(some), 10)
+}
+
 func BenchmarkLookUp(b *testing.B) {
 	tab, list := new(table), numbered(12_000_000)
-	for _, s := range list {
-		tab.put(s.key, s.place)
+	tab.put(list...)
+	tab.moved = tab.keys
+	size := len(tab.pages) * pageLen * 32
+	for _, s := range tab.index {
+		size += 8 * len(s.slots)
 	}
-	slots := 0
-	for stripe := range stripes {
-		slots += len(tab.slots(stripe))
-	}
-	for name, lookUp := range map[string]func([]series){
-		"batched": tab.lookUp,
-		"one by one": func(run []series) {
-			for i := range run {
-				run[i].place = tab.get(run[i].key)
-			}
-		},
-	} {
-		b.Run(name, func(b *testing.B) {
-			for at := 0; b.Loop(); at = (at + 2000) % len(list) {
-				lookUp(list[at:][:2000])
+	for _, run := range []int{400, 20, 1} {
+		runs := slices.Collect(slices.Chunk(list, run))
+		rand.Shuffle(len(runs), func(i, j int) { runs[i], runs[j] = runs[j], runs[i] })
+		sent := slices.Concat(runs...)
+		b.Run(fmt.Sprint("run=", run), func(b *testing.B) {
+			for at := 0; b.Loop(); at = (at + 2000) % len(sent) {
+				tab.lookUp(sent[at:][:2000])
 			}
 			b.ReportMetric(float64(b.Elapsed().Nanoseconds())/float64(b.N)/2000, "ns/series")
-			b.ReportMetric(float64(32*slots)/float64(len(list)), "B/series")
+			b.ReportMetric(float64(size)/float64(len(list)), "B/series")
 		})
 	}
 }

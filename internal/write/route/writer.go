@@ -95,7 +95,7 @@ func New(cfg Config) *Writer {
 	}
 	w := &Writer{cfg: cfg, hasher: newHasher(), graces: newGraces(), memory: semaphore.NewWeighted(cfg.Memory)}
 	w.spare = semaphore.NewWeighted(cfg.Memory / 4)
-	w.series.limit, w.described.limit = int(2*cfg.Memory/keyBytes/stripes)+1, int(cfg.Memory/8/keyBytes/stripes)+1
+	w.series.limit, w.described.limit = int(2*cfg.Memory/keyBytes)+1, int(cfg.Memory/8/keyBytes)+1
 	w.metrics = newMetrics(cfg.Registerer, &w.series)
 	w.requests.New = func() any { return new(Request) }
 	w.rounds.New = func() any { return new(round) }
