@@ -148,7 +148,7 @@ func Merge(a, b *Map) *Map {
 			continue
 		}
 		m.Shards[i] = s
-		for _, id := range slices.Concat(s.Replicas, s.View.InSync) {
+		for _, id := range slices.Concat(s.Holders(), s.View.InSync) {
 			if _, ok := m.Members[id]; !ok && b.Members[id].ID == id {
 				m.Members[id] = b.Members[id]
 			}

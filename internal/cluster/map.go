@@ -13,13 +13,29 @@ import (
 // Shard says where one shard should be and where it is.
 type Shard struct {
 	Replicas []ID `json:"replicas"` // where the controller wants it; the first is the preferred primary
-	Warm     []ID `json:"warm"`     // the replicas that keep its summaries
+	Warm     []ID `json:"warm"`     // the holders that keep its summaries
 	View     View `json:"view"`
 
 	// A move changes one replica at a time, and only the controller reads these. Target is what Replicas will be at
 	// the end. Joining is the last of Replicas while it is being filled, before the replica that it replaces goes.
 	Target  []ID `json:"target,omitempty"`
 	Joining ID   `json:"joining,omitempty"`
+
+	// Readers share the reads of a hot shard with its first two replicas. One that is not a replica holds a copy like theirs.
+	// None is let go for lack of work before Map.Clock passes ReadersUntil.
+	Readers      []ID  `json:"readers,omitempty"`
+	ReadersUntil int64 `json:"readers_until,omitempty"`
+}
+
+// Holders returns the nodes that should have a copy: the replicas, and then the other readers. The caller must not change it.
+func (s *Shard) Holders() []ID {
+	holders := slices.Clip(s.Replicas)
+	for _, id := range s.Readers {
+		if !slices.Contains(holders, id) {
+			holders = append(holders, id)
+		}
+	}
+	return holders
 }
 
 // Map is the cluster at one version. It is immutable.
@@ -96,7 +112,7 @@ func (m *Map) CountLive(r Role) (n int) {
 
 // Involves reports whether a node holds the shard or is meant to.
 func (s *Shard) Involves(id ID) bool {
-	return slices.Contains(s.Replicas, id) || slices.Contains(s.View.InSync, id)
+	return slices.Contains(s.Replicas, id) || slices.Contains(s.Readers, id) || slices.Contains(s.View.InSync, id)
 }
 
 // Decommissioned is how the error begins with which a departed member is turned away, and exits.

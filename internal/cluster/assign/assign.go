@@ -4,7 +4,7 @@
 //
 // It only says what is wanted. The nodes copy the data and change the views, and no replica is taken out of
 // Shard.Replicas before the one that replaces it is in sync. Shards go to teams, small sets of nodes that share many
-// shards, so that each node talks to few peers.
+// shards, so that each node talks to few peers. Replicas are placed by series, and a hot shard's readers by measured CPU.
 package assign
 
 import (
@@ -29,6 +29,8 @@ type Reports struct {
 	// Loads is the number of live series of each shard, or nil if that is not known yet. Until it is, nothing moves
 	// for the sake of balance alone.
 	Loads []int64
+	// Efforts is what each node that has been heard from spends its CPU on.
+	Efforts map[cluster.ID]cluster.Effort
 	// Warm reports whether a node has all of a shard's summaries warm.
 	Warm func(cluster.ID, cluster.ShardID) bool
 	// Away holds the nodes that have been down for longer than a restart takes, and Lost those of them whose
@@ -63,6 +65,7 @@ func Next(m *cluster.Map, r Reports) {
 		f.balance()
 		f.balanceRoles()
 	}
+	f.shareReads(r)
 	inSync := MaxCopies
 	for s := range m.Shards {
 		startStep(m, &m.Shards[s], r)
@@ -78,7 +81,7 @@ func Unused(m *cluster.Map) []cluster.ID {
 	used := map[cluster.ID]bool{}
 	for i := range m.Shards {
 		s := &m.Shards[i]
-		for _, list := range [][]cluster.ID{s.Replicas, s.Target, s.View.InSync, {s.View.Dropped}} {
+		for _, list := range [][]cluster.ID{s.Holders(), s.Target, s.View.InSync, {s.View.Dropped}} {
 			for _, id := range list {
 				used[id] = true
 			}

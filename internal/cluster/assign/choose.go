@@ -198,7 +198,7 @@ func (f *fleet) shed(n *node, split bool) bool {
 func (f *fleet) balanceRoles() {
 	for s := range f.placed {
 		sh := &f.m.Shards[s]
-		if len(sh.Warm) > warmCopies { // the last change is still warming
+		if len(sh.Warm) > warmCopies+len(sh.Readers) { // the last change is still warming
 			for _, n := range f.placed[s] {
 				n.moves++
 			}

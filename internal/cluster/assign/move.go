@@ -48,7 +48,7 @@ func finishStep(m *cluster.Map, id cluster.ShardID, r Reports) {
 // startStep adds the next replica of a move, once the view has shrunk back from the last step. It does not wait for the
 // replaced member itself to go, because the nodes keep that one for as long as the shard is short without it.
 func startStep(m *cluster.Map, s *cluster.Shard, r Reports) {
-	if s.Target == nil || s.Joining != "" || len(s.View.InSync) > len(s.Replicas) {
+	if s.Target == nil || s.Joining != "" || len(s.View.InSync) > len(s.Holders()) {
 		return
 	}
 	next := -1
@@ -70,7 +70,7 @@ func startStep(m *cluster.Map, s *cluster.Shard, r Reports) {
 	}
 }
 
-// chooseWarm names the first two replicas, a stand-in for each that is away, and the joining one. A replica that is no
+// chooseWarm names the first two replicas, a stand-in for each that is away, the joining one and the readers. A replica that is no
 // longer wanted stays until the wanted ones are warm.
 func chooseWarm(m *cluster.Map, id cluster.ShardID, r Reports) {
 	s := &m.Shards[id]
@@ -86,8 +86,8 @@ func chooseWarm(m *cluster.Map, id cluster.ShardID, r Reports) {
 			ready = ready && m.Live(n) && r.Warm(n, id)
 		}
 	}
-	for _, n := range s.Replicas {
-		if !slices.Contains(want, n) && (n == s.Joining || !ready && slices.Contains(s.Warm, n)) {
+	for _, n := range s.Holders() {
+		if !slices.Contains(want, n) && (n == s.Joining || slices.Contains(s.Readers, n) || !ready && slices.Contains(s.Warm, n)) {
 			want = append(want, n)
 		}
 	}

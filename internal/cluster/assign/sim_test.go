@@ -22,6 +22,9 @@ type world struct {
 	nextID int
 	warm   map[replica]bool
 	copies int // replicas copied so far
+
+	readCPU   []int64 // the CPU of each shard's reads, or nil if the nodes report none
+	maxSeries int64
 }
 
 type replica struct {
@@ -108,6 +111,9 @@ func (w *world) round() bool {
 			w.m.Leaving = slices.DeleteFunc(w.m.Leaving, func(o cluster.ID) bool { return o == id })
 		}
 	}
+	if w.readCPU != nil {
+		w.measure()
+	}
 	old := w.m
 	w.m = old.Clone()
 	Next(w.m, w.r)
@@ -120,7 +126,8 @@ func (w *world) round() bool {
 func (w *world) progress(id cluster.ShardID) (pending bool) {
 	s := &w.m.Shards[id]
 	var inSync []cluster.ID
-	for _, n := range s.Replicas {
+	holders := s.Holders()
+	for _, n := range holders {
 		key := replica{n, id}
 		switch had := slices.Contains(s.View.InSync, n); {
 		case !w.m.Live(n):
@@ -137,9 +144,9 @@ func (w *world) progress(id cluster.ShardID) (pending bool) {
 			}
 		}
 	}
-	if len(inSync) < len(s.Replicas) { // a member that is no longer wanted stays while the shard is short without it
+	if len(inSync) < len(holders) { // a member that is no longer wanted stays while the shard is short without it
 		for _, n := range s.View.InSync {
-			if w.m.Live(n) && !slices.Contains(s.Replicas, n) {
+			if w.m.Live(n) && !slices.Contains(holders, n) {
 				inSync = append(inSync, n)
 			}
 		}
@@ -166,8 +173,11 @@ func (w *world) check(id cluster.ShardID, old, s *cluster.Shard) {
 			fail("a replica was removed before another was warm")
 		}
 	}
-	if len(s.Warm) < min(warmCopies, len(settled(s))) || slices.ContainsFunc(s.Warm, func(n cluster.ID) bool { return !slices.Contains(s.Replicas, n) }) {
+	if len(s.Warm) < min(warmCopies, len(settled(s))) || slices.ContainsFunc(s.Warm, func(n cluster.ID) bool { return !slices.Contains(s.Holders(), n) }) {
 		fail("wrong warm replicas")
+	}
+	if len(s.Holders()) > MaxHolders+1 {
+		fail("too many readers")
 	}
 }
 

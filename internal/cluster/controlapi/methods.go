@@ -108,6 +108,7 @@ type Beat struct {
 type Report struct {
 	Full     bool                      `json:"full,omitempty"`
 	Loads    map[cluster.ShardID]int64 `json:"loads,omitempty"`
+	Effort   *cluster.Effort           `json:"effort,omitempty"`   // with Loads
 	Warm     *[]cluster.ShardID        `json:"warm,omitempty"`     // if it has changed
 	AllWarm  bool                      `json:"all_warm,omitempty"` // the member keeps no summaries to wait for
 	Troubles []string                  `json:"troubles,omitempty"` // all that it has now

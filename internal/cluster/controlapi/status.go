@@ -63,6 +63,7 @@ type ShardStatus struct {
 	Warm     []cluster.ID `json:"warm"`
 	Warming  []cluster.ID `json:"warming,omitempty"` // those of Warm that are up and do not cover its summaries yet
 	Target   []cluster.ID `json:"target,omitempty"`
+	Readers  []cluster.ID `json:"readers,omitempty"`
 	Series   int64        `json:"series"`
 }
 
@@ -93,7 +94,7 @@ func StatusOf(m *cluster.Map, loads []int64) ClusterStatus {
 	st.Clock, st.Retention, st.Lowering = m.Clock, m.Retention, m.Lowering
 	held, series := map[cluster.ID]int{}, map[cluster.ID]int64{}
 	for i, s := range m.Shards {
-		line := ShardStatus{ID: cluster.ShardID(i), View: s.View, Replicas: s.Replicas, Warm: s.Warm, Target: s.Target}
+		line := ShardStatus{ID: cluster.ShardID(i), View: s.View, Replicas: s.Replicas, Warm: s.Warm, Target: s.Target, Readers: s.Readers}
 		if i < len(loads) {
 			line.Series = loads[i]
 		}

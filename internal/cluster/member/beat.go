@@ -172,7 +172,9 @@ func (a *Agent) report(h *heart) (*controlapi.Report, []byte) {
 	hooks := a.hooks.Load()
 	r := &controlapi.Report{Full: h.reports == 0, AllWarm: hooks.Warm == nil}
 	if hooks.Loads != nil && h.reports%loadsEvery == 0 {
-		r.Loads = hooks.Loads()
+		if r.Loads = hooks.Loads(); hooks.Effort != nil {
+			r.Effort = new(hooks.Effort())
+		}
 	}
 	if hooks.Warm != nil {
 		warm := append([]cluster.ShardID{}, hooks.Warm()...)

@@ -18,6 +18,7 @@ import (
 	"errors"
 	"log/slog"
 	"sync/atomic"
+	"time"
 
 	"github.com/cespare/xxhash/v2"
 	lru "github.com/hashicorp/golang-lru/v2"
@@ -66,8 +67,10 @@ type Config struct {
 	Plans     Plans
 	Summaries Summaries // nil if the node keeps none
 	// Memory bounds the results of all running queries, in bytes; one query may have half. The default is 1 GiB.
-	Memory     int64
-	Cores      *sched.Cores // by default the process'
+	Memory int64
+	Cores  *sched.Cores // by default the process'
+	// OnRead, if set, is told what each shard's part of a read has cost.
+	OnRead     func(cluster.ShardID, time.Duration)
 	Logger     *slog.Logger
 	Registerer prometheus.Registerer
 }
@@ -177,6 +180,7 @@ type source struct {
 // they were. Their data is merged, so if one is lost on the way, read is run
 // again without it, and must then start afresh.
 func (q *query) attested(asks []shardapi.Ask, read func([]source) error) ([]shardapi.Attest, error) {
+	defer q.tellCost(asks, q.worker.Worked())
 	attests := make([]shardapi.Attest, len(asks))
 	sources := make([]source, 0, len(asks))
 	for i, ask := range asks {
@@ -204,6 +208,17 @@ func (q *query) attested(asks []shardapi.Ask, read func([]source) error) ([]shar
 				return nil, err
 			}
 		}
+	}
+}
+
+// tellCost gives each shard an equal part of the work done since before.
+func (q *query) tellCost(asks []shardapi.Ask, before time.Duration) {
+	if q.cfg.OnRead == nil {
+		return
+	}
+	worked := q.worker.Worked() - before
+	for _, ask := range asks {
+		q.cfg.OnRead(ask.ID, worked/time.Duration(len(asks)))
 	}
 }
 

@@ -62,11 +62,15 @@ func Run(ctx context.Context, cfg Config) error {
 		Logger: p.Logger, Registerer: p.Registry,
 	})
 	p.Defer(func() error { keeper.Close(); return nil })
+	effort := newEffortMeter(cfg.Memory/bytesPerSeries, time.Now(), processCPU())
 	serve.New(serve.Config{
-		Shards: shards, Plans: agent, Summaries: keeper, Memory: cfg.Memory / 4,
+		Shards: shards, Plans: agent, Summaries: keeper, Memory: cfg.Memory / 4, OnRead: effort.read,
 		Logger: p.Logger, Registerer: p.Registry,
 	}).Register(p.Server)
-	agent.SetHooks(member.Hooks{Loads: shards.Loads, Troubles: shards.Troubles, Warm: keeper.Warm, Telemetry: reporter(keeper, budget)})
+	agent.SetHooks(member.Hooks{
+		Loads: shards.Loads, Troubles: shards.Troubles, Warm: keeper.Warm, Telemetry: reporter(keeper, budget),
+		Effort: func() cluster.Effort { return effort.measure(time.Now(), processCPU()) },
+	})
 
 	ready := readiness(p.Self.ID, agent, shards)
 	go relief.watchStart(ready, keeper.Warm)

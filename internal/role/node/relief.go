@@ -141,12 +141,12 @@ func present(peers map[cluster.ID]heard, now time.Time) map[cluster.ID]controlap
 	return out
 }
 
-// partners returns a shard's other replicas, if self is one. The target of a move counts once the move has ended.
+// partners returns a shard's other holders, if self is one. The target of a move counts once the move has ended.
 func partners(s *cluster.Shard, self cluster.ID) []cluster.ID {
-	if !slices.Contains(s.Replicas, self) || s.Joining == self {
+	if !slices.Contains(s.Holders(), self) || s.Joining == self {
 		return nil
 	}
-	return slices.DeleteFunc(slices.Clone(s.Replicas), func(id cluster.ID) bool { return id == self || id == s.Joining })
+	return slices.DeleteFunc(slices.Clone(s.Holders()), func(id cluster.ID) bool { return id == self || id == s.Joining })
 }
 
 // awaitedPeers returns, in order, the peers for which self should stay: those that are catching up on one of its shards,

@@ -63,6 +63,7 @@ type Leader struct {
 
 	sessions map[cluster.ID]*session
 	loads    []int64
+	trend    assign.Trend
 	hearing  hearing
 	term     fence.Term
 	teams    relayTeams
@@ -199,8 +200,8 @@ func concerned(old, next *cluster.Map) map[cluster.ID]bool {
 	}
 	for i := range next.Shards {
 		was, s := &old.Shards[i], &next.Shards[i]
-		if slices.ContainsFunc(s.Replicas, func(id cluster.ID) bool { return changed[id] }) || !reflect.DeepEqual(was, s) {
-			for _, id := range slices.Concat(s.Replicas, s.View.InSync, was.View.InSync) {
+		if slices.ContainsFunc(s.Holders(), func(id cluster.ID) bool { return changed[id] }) || !reflect.DeepEqual(was, s) {
+			for _, id := range slices.Concat(s.Holders(), s.View.InSync, was.View.InSync) {
 				ids[id] = true
 			}
 		}

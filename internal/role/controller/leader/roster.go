@@ -201,6 +201,13 @@ func (l *Leader) reports(now time.Time, m *cluster.Map) assign.Reports {
 	if now.Sub(l.began) > loadsKnownAfter {
 		r.Loads = make([]int64, len(m.Shards))
 		copy(r.Loads, l.loads)
+		l.trend.Smooth(r.Loads, now)
+	}
+	r.Efforts = map[cluster.ID]cluster.Effort{}
+	for id, s := range l.sessions {
+		if s.effort != nil {
+			r.Efforts[id] = *s.effort
+		}
 	}
 	return r
 }

@@ -28,6 +28,7 @@ type session struct {
 	unversioned bool // applied is not known, since the process is catching up
 
 	hasFull  bool // a full report has arrived, so differences make sense
+	effort   *cluster.Effort
 	allWarm  bool
 	warm     []cluster.ShardID // sorted
 	troubles []string
@@ -162,6 +163,9 @@ func (l *Leader) Beat(now time.Time, b controlapi.Beat) (observe, hold bool) {
 		observe, s.allWarm, s.troubles = s.hasFull, r.AllWarm, r.Troubles
 		if r.Warm != nil {
 			s.warm = slices.Sorted(slices.Values(*r.Warm))
+		}
+		if r.Effort != nil {
+			s.effort = r.Effort
 		}
 		l.noteLoads(r.Loads)
 	}

@@ -1,0 +1,241 @@
+package assign
+
+import (
+	"slices"
+	"time"
+
+	"harborline.example/tidemark/internal/cluster"
+)
+
+const (
+	// MaxHolders bounds a shard's replicas and readers together. Every write goes to each, and waits for the slowest.
+	MaxHolders = 8
+
+	// Shares of the median node's CPU, in percent.
+	hotAbove    = 150 // a node above this has its hottest shard's reads shared with one more node
+	coolBelow   = 125 // a reader may go if the others would stay below this
+	worthReader = 8   // what a reader must take off each of the others
+
+	// idleBelow is the CPU, in millionths of a core, under which a node holds nothing up however it compares.
+	idleBelow = 100_000
+
+	// Shares of a node's series limit, in percent.
+	roomyBelow = 60 // it may become a reader if it stays below this
+	fullAbove  = 80 // it stops being one at once
+
+	// readersStay is how long readers outlast the need for them, so that a daily peak copies nothing twice.
+	readersStay = 26 * time.Hour
+)
+
+// heat models each node's CPU: what it has measured besides reads, and an equal part of the reads of each shard that it serves.
+// A shard's reads cost the same whoever serves them, so the model shows a change at once, long before the averages do.
+type heat struct {
+	*fleet
+	r      Reports
+	reads  []int64 // by shard
+	cpu    map[*node]int64
+	series map[*node]int64 // as a replica or a reader
+	median int64
+}
+
+// shareReads gives the shards of hot nodes more readers, and takes away those that are gone, full or long unneeded.
+func (f *fleet) shareReads(r Reports) {
+	h := newHeat(f, r)
+	for s := range f.m.Shards {
+		if len(f.m.Shards[s].Readers) > 0 {
+			h.review(s)
+		}
+	}
+	if !h.known() {
+		return
+	}
+	hot := slices.DeleteFunc(slices.Clone(f.nodes), func(n *node) bool { return !n.open() || !h.above(h.cpu[n], hotAbove) })
+	byKey(hot, func(n *node) int64 { return -h.cpu[n] })
+	for _, n := range hot {
+		h.relieve(n)
+	}
+}
+
+func newHeat(f *fleet, r Reports) *heat {
+	h := &heat{fleet: f, r: r, reads: make([]int64, len(f.placed)), cpu: map[*node]int64{}, series: map[*node]int64{}}
+	for _, n := range f.nodes {
+		e := r.Efforts[n.id]
+		h.cpu[n], h.series[n] = e.CPU, n.load
+		for s, cpu := range e.Reads {
+			if int(s) < len(h.reads) {
+				h.reads[s] += cpu
+				h.cpu[n] -= cpu
+			}
+		}
+	}
+	for s := range f.placed {
+		h.count(s, +1)
+	}
+	var all []int64
+	for _, n := range f.nodes {
+		if _, reported := r.Efforts[n.id]; reported && n.open() {
+			all = append(all, h.cpu[n])
+		}
+	}
+	if slices.Sort(all); 2*len(all) > f.staying {
+		h.median = max(all[len(all)/2], 1)
+	}
+	return h
+}
+
+// known reports whether enough has been measured to judge by.
+func (h *heat) known() bool { return h.median > 0 && h.r.Loads != nil }
+
+func (h *heat) above(cpu, percent int64) bool {
+	return cpu > max(h.median, idleBelow*100/hotAbove)*percent/100
+}
+
+// servers returns the nodes that answer a shard's reads from summaries.
+func (h *heat) servers(s int) []*node {
+	return slices.Concat(h.placed[s][:min(warmCopies, len(h.placed[s]))], h.lookUp(h.m.Shards[s].Readers))
+}
+
+// extra returns those of some readers that hold shard s only as readers.
+func (h *heat) extra(s int, readers []*node) []*node {
+	return slices.DeleteFunc(slices.Clone(readers), func(n *node) bool { return slices.Contains(h.placed[s], n) })
+}
+
+func (h *heat) count(s int, sign int64) {
+	servers := h.servers(s)
+	for _, n := range servers {
+		h.cpu[n] += sign * (h.reads[s] / int64(len(servers)))
+	}
+	for _, n := range h.extra(s, servers) {
+		h.series[n] += sign * h.weights[s]
+	}
+}
+
+func (h *heat) set(s int, readers []*node) {
+	h.count(s, -1)
+	if sh := &h.m.Shards[s]; len(readers) > 0 {
+		sh.Readers = h.ids(readers)
+	} else {
+		sh.Readers, sh.ReadersUntil = nil, 0
+	}
+	h.count(s, +1)
+}
+
+// survivesZones reports whether a view of shard s with these readers could drop any one zone's members together, or is no worse
+// at that than the replicas alone.
+func (h *heat) survivesZones(s int, readers []*node) bool {
+	extra := h.extra(s, readers)
+	holders := slices.Concat(h.placed[s], extra)
+	for _, n := range extra {
+		if others := slices.DeleteFunc(slices.Clone(holders), func(o *node) bool { return o.zone != n.zone }); len(others) > 1 {
+			return false
+		}
+	}
+	return true
+}
+
+// review keeps those of a shard's readers that can serve and are needed, or were within readersStay.
+func (h *heat) review(s int) {
+	sh := &h.m.Shards[s]
+	readers := slices.DeleteFunc(h.lookUp(sh.Readers), func(n *node) bool {
+		slot := slices.Index(h.placed[s], n)
+		limit := h.r.Efforts[n.id].MaxSeries
+		full := slot < 0 && limit > 0 && h.series[n] > limit*fullAbove/100
+		return !n.staying || h.r.Away[n.id] || full || sh.Target == nil && slot >= 0 && slot < warmCopies
+	})
+	if len(readers) == len(sh.Readers) && h.known() {
+		if h.needsAll(s) {
+			h.renew(s)
+		} else if h.m.Clock > sh.ReadersUntil {
+			readers = readers[:len(readers)-1]
+		}
+	}
+	for !h.survivesZones(s, readers) {
+		readers = readers[:len(readers)-1]
+	}
+	if len(readers) < len(sh.Readers) {
+		h.set(s, readers)
+	}
+}
+
+// renew puts off the end of a shard's readers. It changes the map once an hour at most.
+func (h *heat) renew(s int) {
+	if sh, until := &h.m.Shards[s], h.m.Clock+readersStay.Milliseconds(); sh.ReadersUntil < until-time.Hour.Milliseconds() {
+		sh.ReadersUntil = until
+	}
+}
+
+// needsAll reports whether a shard with one reader fewer would leave some node too warm.
+func (h *heat) needsAll(s int) bool {
+	servers := h.servers(s)
+	others := servers[:len(servers)-1]
+	more := h.relief(s, len(others))
+	return more > h.median*worthReader/200 && slices.ContainsFunc(others, func(n *node) bool { return h.above(h.cpu[n]+more, coolBelow) })
+}
+
+// relief is what one more server of shard s takes off each of so many.
+func (h *heat) relief(s, servers int) int64 {
+	return h.reads[s] / int64(max(servers, 1)*(servers+1))
+}
+
+// relieve adds a reader to the shard for which that helps n most.
+func (h *heat) relieve(n *node) {
+	var shards []int
+	for s := range h.r.Efforts[n.id].Reads {
+		if int(s) < len(h.reads) && slices.Contains(h.servers(int(s)), n) {
+			if !h.steady(int(s)) {
+				return // what it measures includes a warm-up, or help is on its way
+			}
+			shards = append(shards, int(s))
+		}
+	}
+	gain := func(s int) int64 { return h.relief(s, len(h.servers(s))) }
+	slices.Sort(shards)
+	byKey(shards, func(s int) int64 { return -gain(s) })
+	for _, s := range shards {
+		if !h.above(h.cpu[n], hotAbove) || gain(s) < h.median*worthReader/100 {
+			return
+		}
+		if reader := h.coolest(s, h.cpu[n]); reader != nil {
+			h.set(s, append(h.lookUp(h.m.Shards[s].Readers), reader))
+			h.renew(s)
+			reader.moves++
+			return
+		}
+	}
+}
+
+// steady reports whether a shard is where it should be, with every server warm.
+func (h *heat) steady(s int) bool {
+	sh := &h.m.Shards[s]
+	return sh.Target == nil && h.healthy(s) && !slices.ContainsFunc(h.servers(s), func(n *node) bool {
+		return !serves(h.m, sh, n.id) || !h.r.Warm(n.id, cluster.ShardID(s))
+	})
+}
+
+// coolest returns the best node to be shard s's next reader and still use less than a given CPU, or nil. A replica needs no copy,
+// so it comes first. Of the others it is the coolest, counting its zone too, which may be one machine.
+func (h *heat) coolest(s int, below int64) *node {
+	servers, readers := h.servers(s), h.lookUp(h.m.Shards[s].Readers)
+	gains := func(n *node) bool {
+		return n.open() && !slices.Contains(servers, n) && h.cpu[n]+h.reads[s]/int64(len(servers)+1) < below
+	}
+	if i := slices.IndexFunc(h.placed[s], gains); i >= 0 {
+		return h.placed[s][i]
+	}
+	if len(h.placed[s])+len(h.extra(s, readers)) >= MaxHolders {
+		return nil
+	}
+	zoneCPU, zoneSize := map[int]int64{}, map[int]int64{}
+	for _, n := range h.nodes {
+		zoneCPU[n.zone] += h.cpu[n]
+		zoneSize[n.zone]++
+	}
+	able := slices.DeleteFunc(slices.Clone(h.nodes), func(n *node) bool {
+		return !gains(n) || h.busy(n) || h.series[n]+h.weights[s] > h.r.Efforts[n.id].MaxSeries*roomyBelow/100
+	})
+	byKey(able, func(n *node) int64 { return h.cpu[n] + zoneCPU[n.zone]/zoneSize[n.zone] })
+	if i := slices.IndexFunc(able, func(n *node) bool { return h.survivesZones(s, append(readers, n)) }); i >= 0 {
+		return able[i]
+	}
+	return nil
+}

@@ -1,0 +1,133 @@
+package assign
+
+import (
+	"math"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"harborline.example/tidemark/internal/cluster"
+	"harborline.example/tidemark/internal/cluster/placement"
+)
+
+// measure has the nodes report: a tenth of a core for a million series held, and an equal part of the reads of each shard that they keep warm.
+func (w *world) measure() {
+	w.r.Efforts = map[cluster.ID]cluster.Effort{}
+	for _, id := range w.nodes() {
+		w.r.Efforts[id] = cluster.Effort{CPU: 5000, Reads: map[cluster.ShardID]int64{}, MaxSeries: w.maxSeries}
+	}
+	for s, sh := range w.m.Shards {
+		serving := slices.DeleteFunc(slices.Clone(sh.Warm), func(id cluster.ID) bool { return !w.warm[replica{id, cluster.ShardID(s)}] })
+		for _, id := range sh.View.InSync {
+			e, member := w.r.Efforts[id]
+			if !member {
+				continue
+			}
+			if e.CPU += w.r.Loads[s] / 10; slices.Contains(serving, id) {
+				e.Reads[cluster.ShardID(s)] = w.readCPU[s] / int64(len(serving))
+				e.CPU += e.Reads[cluster.ShardID(s)]
+			}
+			w.r.Efforts[id] = e
+		}
+	}
+}
+
+// query makes the shards' reads cost so many cores in all, and more than in proportion to their series.
+func (w *world) query(cores float64) {
+	var sum float64
+	for _, series := range w.r.Loads {
+		sum += math.Pow(float64(series), 1.3)
+	}
+	w.readCPU = make([]int64, len(w.r.Loads))
+	for s, series := range w.r.Loads {
+		w.readCPU[s] = int64(1e6 * cores * math.Pow(float64(series), 1.3) / sum)
+	}
+}
+
+// hottest returns the busiest node's CPU over the median's, and the copies that are held only for reading.
+func (w *world) hottest() (ratio float64, extra int) {
+	w.measure()
+	var cpu []int64
+	for _, e := range w.r.Efforts {
+		cpu = append(cpu, e.CPU)
+	}
+	slices.Sort(cpu)
+	for _, sh := range w.m.Shards {
+		extra += len(sh.Holders()) - len(sh.Replicas)
+	}
+	return float64(cpu[len(cpu)-1]) / float64(cpu[len(cpu)/2]), extra
+}
+
+func hotWorld(t *testing.T, nodes, zones int, cores float64) *world {
+	w := newWorld(t, 9, placement.Default(), nodes, zones)
+	w.fill()
+	w.settle()
+	w.query(cores)
+	w.maxSeries = 1_200_000
+	return w
+}
+
+func TestReadersCoolTheHottestNodes(t *testing.T) {
+	t.Parallel()
+	w := hotWorld(t, 400, 100, 60)
+	before, _ := w.hottest()
+	w.settle()
+	after, extra := w.hottest()
+	t.Logf("the busiest node over the median: %.2f, then %.2f with %d more copies", before, after, extra)
+	require.Greater(t, before, 3.0)
+	require.Less(t, after, 1.7)
+
+	peak := w.readCPU
+	w.query(1)
+	w.m.Clock += (12 * time.Hour).Milliseconds()
+	w.settle()
+	w.readCPU, w.copies = peak, 0
+	w.m.Clock += (12 * time.Hour).Milliseconds()
+	w.settle()
+	require.Zero(t, w.copies, "the next day's peak finds its readers in place")
+
+	w.query(1)
+	w.m.Clock += (27 * time.Hour).Milliseconds()
+	w.settle()
+	for _, sh := range w.m.Shards {
+		require.Empty(t, sh.Readers)
+		require.Len(t, sh.View.InSync, 3)
+		require.Len(t, sh.Warm, 2)
+	}
+}
+
+func TestNoReadersWhereTheyCannotHelp(t *testing.T) {
+	for name, tune := range map[string]func(*world){
+		"a nearly idle cluster": func(w *world) { w.query(0.3) },
+		"nodes without room":    func(w *world) { w.maxSeries = 100_000 },
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			w := hotWorld(t, 400, 100, 60)
+			tune(w)
+			w.settle()
+			_, extra := w.hottest()
+			require.Zero(t, extra)
+		})
+	}
+}
+
+func TestReadersGiveWay(t *testing.T) {
+	t.Parallel()
+	w := hotWorld(t, 400, 100, 60)
+	w.settle()
+	s := slices.IndexFunc(w.m.Shards, func(sh cluster.Shard) bool { return len(sh.Holders()) > 4 })
+	lost, leaving := w.m.Shards[s].Holders()[3], w.m.Shards[s].Holders()[4]
+	w.lose(lost)
+	w.m.Leaving = []cluster.ID{leaving}
+	w.settle()
+	require.NotContains(t, w.m.Members, lost)
+	require.NotContains(t, w.m.Members, leaving)
+
+	w.maxSeries = 80_000
+	w.settle()
+	_, extra := w.hottest()
+	require.Zero(t, extra, "a node near its series limit holds nothing that it need not")
+}

@@ -1,0 +1,67 @@
+package node
+
+import (
+	"math"
+	"sync"
+	"syscall"
+	"time"
+
+	"harborline.example/tidemark/internal/cluster"
+)
+
+// effortSpan is the time over which effort is averaged: two refreshes of the slowest usual dashboard.
+const effortSpan = 2 * time.Minute
+
+// effortMeter averages the node's CPU, and that of each shard's reads. It is safe for concurrent use.
+type effortMeter struct {
+	maxSeries int64
+
+	mu     sync.Mutex
+	at     time.Time
+	cpuAt  time.Duration
+	passed float64 // these three are in seconds, and fade
+	cpu    float64
+	reads  map[cluster.ShardID]float64
+}
+
+func newEffortMeter(maxSeries int64, now time.Time, cpu time.Duration) *effortMeter {
+	return &effortMeter{maxSeries: maxSeries, at: now, cpuAt: cpu, reads: map[cluster.ShardID]float64{}}
+}
+
+func (m *effortMeter) read(id cluster.ShardID, worked time.Duration) {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	m.reads[id] += worked.Seconds()
+}
+
+// measure returns the averages, given the process' CPU time so far.
+func (m *effortMeter) measure(now time.Time, cpu time.Duration) cluster.Effort {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	passed := now.Sub(m.at).Seconds()
+	m.passed, m.cpu, m.at, m.cpuAt = m.passed+passed, m.cpu+(cpu-m.cpuAt).Seconds(), now, cpu
+	// A node that has just started counts as idle before then, so that its first seconds do not pass for its usual load.
+	millionths := 1e6 / max(m.passed, effortSpan.Seconds()/2)
+	e := cluster.Effort{CPU: int64(m.cpu * millionths), Reads: map[cluster.ShardID]int64{}, MaxSeries: m.maxSeries}
+
+	var all float64
+	for _, worked := range m.reads {
+		all += worked
+	}
+	onCore := min(1, m.cpu/all) // a read's time includes its waits in the kernel's queue
+	fade := math.Exp(-passed / effortSpan.Seconds())
+	for id, worked := range m.reads {
+		if worked > all/100 { // only a large part of a node's reads is worth sharing out
+			e.Reads[id] = int64(worked * onCore * millionths)
+		}
+		m.reads[id] = worked * fade
+	}
+	m.passed, m.cpu = m.passed*fade, m.cpu*fade
+	return e
+}
+
+func processCPU() time.Duration {
+	var u syscall.Rusage
+	_ = syscall.Getrusage(syscall.RUSAGE_SELF, &u) // it fails only for a bad argument
+	return time.Duration(u.Utime.Nano() + u.Stime.Nano())
+}
