@@ -59,7 +59,7 @@ func TestSplicedEqualsWhole(t *testing.T) {
 			for t := want.At(want.Search(changed)); t <= want.End()+step; t += step {
 				version[t]++
 			}
-			keep := e.Guess(want, want.End()-step*int64(rng.IntN(20)-2))
+			keep := e.Guess(want, want.End()-step*int64(rng.IntN(20)-2), 0)
 			fresh := tail(want.Slice(keep, want.N), version)
 			if fresh.Changed = changed; keep > 0 && e.Check(want, fresh) == keep {
 				e, hits = e.Extend(want, fresh), hits+1

@@ -34,9 +34,10 @@ func ReadKey(r *wire.Reader) Key {
 	return Key{Cluster: r.String(), Query: r.String(), Step: r.Varint(), Phase: r.Varint(), Lookback: r.Varint(), Size: int(r.Varint()), Mode: r.Byte()}
 }
 
-// Append encodes e for another gateway. It leaves out the marks of shared rounds, which mean nothing there.
+// Append encodes e for another gateway. It leaves out the marks of shared rounds, which mean nothing there, and the
+// windows with where they start, which are larger than what they would save.
 func (e *Entry) Append(b []byte) []byte {
-	b = e.Grid.Append(slices.Grow(b, int(e.Bytes())))
+	b = e.Grid.Append(slices.Grow(b, int(e.SentBytes())))
 	b = wire.AppendStrings(wire.AppendFloat(appendInts(b, e.Read.UnixMilli(), e.timedFrom), e.ErrorBound), e.notes)
 	b = binary.AppendUvarint(b, uint64(len(e.Sources)))
 	for _, s := range e.Sources {

@@ -24,7 +24,7 @@ func sampleEntry() (cache.Key, *cache.Entry) {
 }
 
 func TestAnEntrySurvivesItsEncoding(t *testing.T) {
-	for typ, fields := range map[reflect.Type]int{reflect.TypeFor[cache.Key](): 7, reflect.TypeFor[cache.Entry](): 8, reflect.TypeFor[cache.Source](): 6} {
+	for typ, fields := range map[reflect.Type]int{reflect.TypeFor[cache.Key](): 7, reflect.TypeFor[cache.Entry](): 9, reflect.TypeFor[cache.Source](): 7} {
 		require.Equal(t, fields, typ.NumField(), "a new field of %s must travel too: see codec.go", typ)
 	}
 	key, e := sampleEntry()
@@ -34,7 +34,7 @@ func TestAnEntrySurvivesItsEncoding(t *testing.T) {
 	require.NoError(t, r.Done())
 	require.Equal(t, e.Matrix(e.Grid).String(), got.Matrix(got.Grid).String())
 	require.Equal(t, []any{e.Read, e.Grid, e.Sources, e.ErrorBound}, []any{got.Read, got.Grid, got.Sources, got.ErrorBound})
-	require.Equal(t, 30, got.Guess(sampleGrid, sampleGrid.End()), "the first step with a timed note")
+	require.Equal(t, 30, got.Guess(sampleGrid, sampleGrid.End(), 0), "the first step with a timed note")
 	lacksNote := tail(sampleGrid.Slice(30, 40), nil)
 	lacksNote.Sources = e.Sources
 	require.Zero(t, got.Check(sampleGrid, lacksNote))

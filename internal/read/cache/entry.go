@@ -49,7 +49,11 @@ type Source struct {
 	FloorSum  int64              // differs if any shard's retention floor does
 	// Series and Groups are the leaf's size over the whole range, which a tail understates.
 	Series, Groups int64
+	Window         *Window // or nil
 }
+
+// Values returns about how many the shards send for one step.
+func (s Source) Values() int64 { return min(s.Series, s.Groups*int64(len(s.Positions))) }
 
 // Tail is a query freshly evaluated on the last steps of a range, or on all or none of them.
 type Tail struct {
@@ -79,6 +83,7 @@ type Entry struct {
 	// Shared is the grid of the last ancestor that came from another gateway or went to one, if any did.
 	Shared leaf.Grid
 
+	tailFrom  int64    // the first step of the tail that it was made with
 	columns   []column // sorted by labels
 	notes     []string // includes those of every step
 	timedFrom int64
@@ -88,35 +93,46 @@ type Entry struct {
 func New(t *Tail) *Entry { return new(Entry).splice(t.Grid, t) }
 
 // Guess returns how many of want's first steps a refresh should hope to take from e, if it expects the steps from a
-// given time on to have changed.
-func (e *Entry) Guess(want leaf.Grid, changed int64) int {
+// given time on to have changed, and must read so many more before them.
+func (e *Entry) Guess(want leaf.Grid, changed int64, overlap int) int {
 	if want.Start < e.Grid.Start {
 		return 0
+	}
+	if e.HasWindow(want) { // The guess has margins, which are not worth losing the window for.
+		changed = max(changed, e.tailFrom+int64(overlap)*want.Step)
 	}
 	keep := want.Search(min(e.Grid.End()+1, changed, e.timedFrom))
 	if len(e.notes) > 0 {
 		keep = min(keep, want.N-2) // The tail must raise them again, and some need two steps.
 	}
-	return keep
+	return keep - overlap
 }
 
 // Check returns how many of want's first steps may be taken from e. If they reach up to the tail, which must have been
 // read with e's positions, the two together are the answer. Otherwise a longer tail is needed.
 func (e *Entry) Check(want leaf.Grid, t *Tail) int {
+	if !e.Fits(t) {
+		return 0
+	}
+	return min(want.Search(t.Changed), want.N-t.Grid.N)
+}
+
+// Fits reports whether the values of e that no write has touched, those in its windows too, may stand beside a tail's.
+func (e *Entry) Fits(t *Tail) bool {
 	for i, old := range e.Sources {
 		// A summary that attests the whole range may take over. A sketch's steps go with it, and an exact answer has
 		// no step from a summary.
 		if now := t.Sources[i]; now.Summary != old.Summary && old.Summary != 0 && (now.Summary == 0 || e.ErrorBound > 0) || t.NearFloor && now.FloorSum != old.FloorSum {
-			return 0
+			return false
 		}
 	}
 	// We do not know which steps raised a note, so one that the tail lacks may or may not still be due.
 	for _, note := range e.notes {
 		if !slices.Contains(t.Notes, note) {
-			return 0
+			return false
 		}
 	}
-	return min(want.Search(t.Changed), want.N-t.Grid.N)
+	return true
 }
 
 // Extend returns the entry that has e's steps before a tail that passed Check, and then the tail's.
@@ -137,13 +153,27 @@ func (e *Entry) splice(g leaf.Grid, t *Tail) *Entry {
 		until = t.Grid.Start - 1
 	}
 	return &Entry{
-		Read: t.Read, Grid: g, Sources: slices.Clone(t.Sources), ErrorBound: t.ErrorBound, notes: t.Notes, timedFrom: t.TimedFrom,
+		Read: t.Read, Grid: g, Sources: slices.Clone(t.Sources), ErrorBound: t.ErrorBound, tailFrom: t.Grid.Start, notes: t.Notes, timedFrom: t.TimedFrom,
 		columns: splice(e.columns, g.Within(g.Start, until), t.Matrix),
 	}
 }
 
+// HasWindow reports whether any of e's leaves has one that reaches so near to the end of want that few steps lie beyond it.
+func (e *Entry) HasWindow(want leaf.Grid) bool {
+	return slices.ContainsFunc(e.Sources, func(s Source) bool { return s.Window != nil && Lacks(e.Grid, want) < s.Window.Grid.N })
+}
+
 // Bytes estimates the memory that e holds.
 func (e *Entry) Bytes() int64 {
+	n := e.SentBytes()
+	for _, s := range e.Sources {
+		n += int64(s.Window.Bytes())
+	}
+	return n
+}
+
+// SentBytes is Bytes without the windows, which are not encoded.
+func (e *Entry) SentBytes() int64 {
 	n := 256
 	for _, s := range e.Sources {
 		n += 64 + 16*len(s.Positions)

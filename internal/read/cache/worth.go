@@ -29,7 +29,7 @@ func (e *Entry) WorthMoving(steps int) bool {
 		if s.Summary == 0 {
 			perStep += exactCells * s.Series
 		} else {
-			perStep += min(s.Series, s.Groups*int64(len(s.Positions)))
+			perStep += s.Values()
 		}
 	}
 	return steps > e.Grid.N/2 || int64(steps)*perStep > tripCells+int64(len(e.columns)*e.Grid.N)/4

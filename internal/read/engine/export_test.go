@@ -22,3 +22,9 @@ func (e *Engine) Held() []int64 {
 	}
 	return held
 }
+
+// PatchNone makes e read every step of a tail for every group.
+func (e *Engine) PatchNone() { e.leastPatched = 1 << 62 }
+
+// PatchAll makes e keep a window of every leaf that can have one, however small.
+func (e *Engine) PatchAll() { e.leastPatched = 0 }

@@ -6,6 +6,7 @@ import (
 	"slices"
 	"time"
 
+	"harborline.example/tidemark/internal/read/cache"
 	"harborline.example/tidemark/internal/read/gather"
 	"harborline.example/tidemark/internal/read/partial"
 	"harborline.example/tidemark/internal/read/split"
@@ -21,7 +22,7 @@ const (
 
 // read fills in p's answers and version. Where that pays, it first reads the info sides of joins, and sends them with the
 // reads of the other sides.
-func (r *run) read(ctx context.Context, p *pass) error {
+func (r *run) read(ctx context.Context, p *pass, old *cache.Entry) error {
 	var infos, others []int
 	joins := slices.DeleteFunc(slices.Clone(r.q.Joins), func(j split.Join) bool { return !r.pays(j, r.reads[j.Info].Grid.N) })
 	for i := range r.reads {
@@ -31,7 +32,9 @@ func (r *run) read(ctx context.Context, p *pass) error {
 			others = append(others, i)
 		}
 	}
-	if len(joins) == 0 {
+	if len(joins) == 0 && old != nil {
+		return r.readPatched(ctx, p, old)
+	} else if len(joins) == 0 {
 		return r.readTogether(ctx, p)
 	}
 	p.answers = make([]gather.Answer, len(r.reads))

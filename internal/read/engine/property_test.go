@@ -184,6 +184,9 @@ func TestEveryPathGivesPrometheusAnswer(t *testing.T) {
 			h := newHistory(t, seed)
 			cached, uncached := h.gateway(engine.Config{}), h.gateway(engine.Config{NoCache: true})
 			seen := map[string]int{}
+			if seed%2 == 1 {
+				cached.PatchAll()
+			}
 			for range 12 {
 				h.advance()
 				pushed := h.replan()

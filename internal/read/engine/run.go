@@ -70,6 +70,9 @@ type pass struct {
 	answers []gather.Answer
 	keys    map[int]int // by leaf, the series of its join's info side, if the shards did that join
 	raw     *rawStorage
+
+	windows []*cache.Window // by leaf, or nil
+	patched bool            // some of its leaves' values are from the old entry's windows
 }
 
 func (p *pass) result(part int) (promql.Matrix, annotations.Annotations) {
@@ -129,14 +132,23 @@ func (r *run) answerCached(ctx context.Context) (*outcome, error) {
 	old := r.cached(ctx, key)
 	timing.Of(ctx).Lap(timing.Cache)
 	use := "miss"
-	for keep, tries := r.guess(old), 0; keep > 0 && tries < 2; tries++ {
-		p, err := r.evaluate(ctx, keep, old.Sources)
+	for keep, tries := r.guess(old), 0; (keep > 0 || r.mayPatchAll(old)) && tries < 2; tries++ {
+		keep = max(keep, 0)
+		p, err := r.evaluate(ctx, keep, old)
 		if err != nil {
 			r.storeBeginning(key, old, keep, p)
 			return nil, err
 		}
 		for i, part := range r.q.Parts {
 			r.e.lateness.Observe(part.Leaf.Metric(), old.Read, p.answers[i].Oldest, r.now)
+		}
+		if keep == 0 && (!p.patched || old.Fits(&p.Tail)) {
+			r.store(key, old, cache.New(&p.Tail), use)
+			return r.report(p, 0), nil
+		}
+		if !old.Fits(&p.Tail) {
+			use = "discarded"
+			break
 		}
 		if holds := old.Check(r.want, &p.Tail); holds < keep {
 			keep, use = holds-1, "discarded" // One more step, since writes go on meanwhile.
@@ -156,6 +168,19 @@ func (r *run) answerCached(ctx context.Context) (*outcome, error) {
 	return r.report(p, 0), nil
 }
 
+// mayPatchAll reports whether an entry, which may be nil, is of use although late samples reach the whole range.
+func (r *run) mayPatchAll(old *cache.Entry) bool {
+	if old == nil || r.want.Start < old.Grid.Start || r.want.Start > old.Grid.End() || r.changedSince(old.Read) > r.want.Start {
+		return false
+	}
+	for i, s := range old.Sources {
+		if r.worthWindow(i, s, r.want.N) {
+			return true
+		}
+	}
+	return false
+}
+
 // storeBeginning keeps the slices, if any, of a request that ran out of time or was refused. The next goes on from there.
 func (r *run) storeBeginning(key cache.Key, old *cache.Entry, keep int, p *pass) {
 	if p == nil {
@@ -173,7 +198,7 @@ func (r *run) guess(old *cache.Entry) int {
 	if old == nil {
 		return 0
 	}
-	return old.Guess(r.want, r.changedSince(old.Read)) - r.overlap()
+	return old.Guess(r.want, r.changedSince(old.Read), r.overlap())
 }
 
 // overlap returns how many steps two parts of the range must share, if they are evaluated apart. A subquery also runs at
@@ -207,7 +232,7 @@ func (r *run) store(key cache.Key, old, entry *cache.Entry, use string) {
 }
 
 // evaluateOn runs the query on some of the wanted steps, all at once.
-func (r *run) evaluateOn(ctx context.Context, g leaf.Grid, since []cache.Source) (*pass, error) {
+func (r *run) evaluateOn(ctx context.Context, g leaf.Grid, old *cache.Entry) (*pass, error) {
 	r.memory.release()
 	p := &pass{Tail: cache.Tail{Read: r.now, Grid: g, TimedFrom: math.MaxInt64}, version: r.p.Version}
 	for i, part := range r.q.Parts {
@@ -217,13 +242,13 @@ func (r *run) evaluateOn(ctx context.Context, g leaf.Grid, since []cache.Source)
 		if _, known := r.fixed[i]; known && rd.Grid == rd.Cover || rd.Cover.N == 0 {
 			rd.Grid.N = 0
 		}
-		if rd.Since, rd.Mark = nil, (gather.Mark{}); since != nil {
-			rd.Since = since[i].Positions
-			rd.Mark, _ = since[i].Mark.(gather.Mark)
+		if rd.Since, rd.Mark, rd.Patch = nil, (gather.Mark{}), nil; old != nil {
+			rd.Since = old.Sources[i].Positions
+			rd.Mark, _ = old.Sources[i].Mark.(gather.Mark)
 		}
 	}
 	if len(r.reads) > 0 {
-		if err := r.read(ctx, p); err != nil {
+		if err := r.read(ctx, p, old); err != nil {
 			return nil, err
 		}
 	}
@@ -258,6 +283,9 @@ func (r *run) describe(p *pass) {
 		p.Sources[i].Groups = max(p.Sources[i].Groups, int64(p.keys[i]))
 		if len(r.q.Joins) > 0 && r.reads[i].Grid.N > 0 {
 			r.q.sizes[i].Store(max(a.Series, 1))
+		}
+		if p.windows != nil {
+			p.Sources[i].Window = p.windows[i]
 		}
 		if m, ok := r.misses[i]; ok {
 			a.Miss, a.Unsketchable = m.Miss, a.Unsketchable || m.unsketchable

@@ -83,22 +83,22 @@ func (r *run) widen(steps int, bytes int64) {
 	}
 }
 
-// evaluate runs the query on the wanted steps after the first skip. since has the positions to report changes from.
+// evaluate runs the query on the wanted steps after the first skip. old, if set, is what to report changes since.
 // With an error it may return a pass of the first of those steps, which is right as far as it goes.
-func (r *run) evaluate(ctx context.Context, skip int, since []cache.Source) (*pass, error) {
+func (r *run) evaluate(ctx context.Context, skip int, old *cache.Entry) (*pass, error) {
 	g := r.want.Slice(skip, r.want.N)
 	if r.tried = g.N; !r.memory.inTurn {
 		if g.N > r.width() {
 			return nil, tooWide
 		}
-		return r.evaluateOn(ctx, g, since)
+		return r.evaluateOn(ctx, g, old)
 	}
-	return r.evaluateInSlices(ctx, g, since)
+	return r.evaluateInSlices(ctx, g, old)
 }
 
 // evaluateInSlices keeps nothing of a slice but its result. Each leaf has one source in all slices, which attests the
 // whole range in each, and the read rule is applied to all the replies together.
-func (r *run) evaluateInSlices(ctx context.Context, g leaf.Grid, since []cache.Source) (*pass, error) {
+func (r *run) evaluateInSlices(ctx context.Context, g leaf.Grid, old *cache.Entry) (*pass, error) {
 	r.kept.release()
 	if r.q.Pinned {
 		r.fixed = map[int]partial.Result{}
@@ -107,7 +107,7 @@ func (r *run) evaluateInSlices(ctx context.Context, g leaf.Grid, since []cache.S
 	var results []promql.Matrix
 	for done, pinned := 0, 0; all == nil || done < g.N; {
 		shared := min(done, r.overlap())
-		p, err := r.nextSlice(ctx, g.Slice(done-shared, g.N), since)
+		p, err := r.nextSlice(ctx, g.Slice(done-shared, g.N), old)
 		if err == nil && all == nil && p.Grid.N == g.N {
 			return p, nil
 		}
@@ -133,7 +133,7 @@ func (r *run) evaluateInSlices(ctx context.Context, g leaf.Grid, since []cache.S
 }
 
 // nextSlice waits for a turn, and evaluates as many of the first steps of g as fit.
-func (r *run) nextSlice(ctx context.Context, g leaf.Grid, since []cache.Source) (*pass, error) {
+func (r *run) nextSlice(ctx context.Context, g leaf.Grid, old *cache.Entry) (*pass, error) {
 	r.turn.Expect(max(r.cost-r.turn.Worked(), 0))
 	if err := r.turn.Wait(ctx); err != nil {
 		return nil, err
@@ -142,7 +142,7 @@ func (r *run) nextSlice(ctx context.Context, g leaf.Grid, since []cache.Source) 
 	defer r.memory.release()
 	for {
 		steps := min(g.N, r.width())
-		p, err := r.evaluateOn(ctx, g.Slice(0, steps), since)
+		p, err := r.evaluateOn(ctx, g.Slice(0, steps), old)
 		if err == nil {
 			r.widen(steps, r.memory.peak)
 		}

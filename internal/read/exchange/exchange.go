@@ -88,7 +88,7 @@ func (x *Exchange) Fetch(ctx context.Context, m *cluster.Map, key cache.Key, wan
 	lacks := want.N
 	if own != nil {
 		// No entry has the newest step, and few have the one before.
-		if lacks = cache.Lacks(own.Grid, want); !own.WorthMoving(lacks - 2) {
+		if lacks = cache.Lacks(own.Grid, want); !own.WorthMoving(lacks-2) || own.HasWindow(want) {
 			return own
 		}
 	}
@@ -161,7 +161,7 @@ func (x *Exchange) Leave(m *cluster.Map, key cache.Key, e *cache.Entry) {
 	if !e.WorthMoving(e.Grid.N - e.Grid.Within(e.Shared.Start, e.Shared.End()).N) {
 		return
 	}
-	home, size := x.homeOf(m, key), e.Bytes()
+	home, size := x.homeOf(m, key), e.SentBytes()
 	if home == nil || size > maxEntry {
 		return
 	}

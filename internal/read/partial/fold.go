@@ -11,7 +11,7 @@ import (
 // Add folds one series into a group, at the times that both grids share. series matters only if
 // NeedsSeries, and may be the stored labels or the leaf's SeriesLabels of them.
 func (t *Table) Add(group int, series labels.Labels, s *Steps) {
-	o := align(t.grid, s.Grid)
+	o := t.wanted(group, align(t.grid, s.Grid))
 	if o.n == 0 || s.emptyIn(o.srcRange()) {
 		return
 	}
@@ -111,6 +111,7 @@ func (t *Table) Merge(o *Table) {
 }
 
 func (t *Table) foldGroup(group int, o overlap, src *Table, from int) {
+	o = t.wanted(group, o)
 	switch g := &src.groups[from]; {
 	case o.n == 0:
 	case g.open != nil:

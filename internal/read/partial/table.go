@@ -33,6 +33,7 @@ type extra struct {
 
 	joiner *joiner
 	sieve  *Sieve
+	patch  *patching
 }
 
 // maxUnindexed is the number of groups up to which comparing labels in turn beats hashing them.

@@ -95,6 +95,7 @@ func (t *Table) absorb(others []*Table, workers int) {
 			}
 		}
 	}
+	t.Patch(nil) // It has done its work, and the workers must not share its state.
 	var wg sync.WaitGroup
 	for _, own := range tasks {
 		view := *t // shares the groups, of which each has one worker

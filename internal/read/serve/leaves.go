@@ -51,7 +51,10 @@ func (q *query) answer(rd *shardapi.Read) (a shardapi.Answer, err error) {
 	}
 	var builders []*builder
 	a.Shards, err = q.attested(rd.Shards, func(sources []source) (err error) {
-		if builders, err = read(rd, sources); err != nil {
+		if a.Changes, err = patched(rd, sources, func(rd *shardapi.Read) (err error) {
+			builders, err = read(rd, sources)
+			return err
+		}); err != nil {
 			return err
 		}
 		// After the read, so that it tells of every write that the data reflects.
@@ -139,7 +142,9 @@ func (q *query) exact(rd *shardapi.Read, sources []source) ([]*builder, error) {
 	newJob := func() *job {
 		return &job{selectFrom: func(src *source) selection { return scan.Selection(src.Shard, l, g) }}
 	}
-	return q.build(newJob, func() *partial.Table { return partial.New(l, g).Join(rd.Join).Sift(rd.Sieve.AfterSample()) }, sources,
+	return q.build(newJob, func() *partial.Table {
+		return partial.New(l, g).Patch(rd.Patch).Join(rd.Join).Sift(rd.Sieve.AfterSample())
+	}, sources,
 		func(t *partial.Table, src *source, series []store.Series) (scan.Cost, error) {
 			return scan.Series(q.ctx, t, src.Shard, partial.Sample(rd.Sieve, series), l, g)
 		})
@@ -159,7 +164,9 @@ func (q *query) summary(rd *shardapi.Read, sources []source) ([]*builder, error)
 	if err := q.held.grow(int64(rd.Grid.N) * bytesPerStep); err != nil {
 		return nil, err
 	}
-	return q.build(func() *job { return &job{} }, func() *partial.Table { return partial.New(rd.Leaf, rd.Grid).Join(rd.Join).Sift(rd.Sieve) }, sources,
+	return q.build(func() *job { return &job{} }, func() *partial.Table {
+		return partial.New(rd.Leaf, rd.Grid).Patch(rd.Patch).Join(rd.Join).Sift(rd.Sieve)
+	}, sources,
 		func(t *partial.Table, src *source, _ []store.Series) (scan.Cost, error) {
 			return read(q.ctx, t, src.Shard, src.attest)
 		})

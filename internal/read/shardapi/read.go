@@ -27,6 +27,7 @@ type Read struct {
 	Summary plan.ID   // the summary to read, or 0 for the exact path
 	Cover   leaf.Grid // the whole range that the summary must cover, besides Grid
 	Shards  []Ask
+	Patch   *partial.Patch // nil, or the part of Grid that the asker lacks; never with a Join
 	Join    *partial.Join  // nil, or what to apply to the leaf's groups
 	Sieve   *partial.Sieve // nil, or which of a quantile's values to send
 }
@@ -58,6 +59,13 @@ type Answer struct {
 	Table []byte
 	// Series and Samples count the raw series and samples that were read.
 	Series, Samples int64
+	Changes         Changes // only for a read with a Patch
+}
+
+// Changes says what a leaf's series were given after Ask.Since.
+type Changes struct {
+	Late   partial.GroupSet // groups that may have changed at any step. The table has all their steps
+	Others int64            // no later than any sample of the other groups
 }
 
 // Append encodes the request onto b.
@@ -70,6 +78,9 @@ func (r *Request) Append(b []byte) []byte {
 		b = binary.AppendUvarint(b, uint64(len(rd.Shards)))
 		for _, a := range rd.Shards {
 			b = a.Since.Append(binary.AppendUvarint(b, uint64(a.ID)))
+		}
+		if b = wire.AppendBool(b, rd.Patch != nil); rd.Patch != nil {
+			b = rd.Patch.Groups.Append(binary.AppendVarint(b, rd.Patch.From))
 		}
 		if b = wire.AppendBool(b, rd.Join != nil); rd.Join != nil {
 			b = rd.Join.Append(b)
@@ -109,6 +120,7 @@ func (r *Response) Append(b []byte) []byte {
 		}
 		b = wire.AppendBytes(appendAttests(b, a.Shards), a.Table)
 		b = binary.AppendVarint(binary.AppendVarint(b, a.Series), a.Samples)
+		b = binary.AppendVarint(a.Changes.Late.Append(b), a.Changes.Others)
 	}
 	return binary.AppendVarint(binary.AppendVarint(b, r.Took.Microseconds()), r.Waited.Microseconds())
 }
@@ -146,6 +158,9 @@ func (d decoder) read(leafOf func([]byte) (*leaf.Leaf, error)) Read {
 		Shards:  list(d, func() Ask { return Ask{ID: d.shard(), Since: cluster.ReadPosition(d.Reader)} }),
 	}
 	if d.Bool() {
+		rd.Patch = &partial.Patch{From: d.Varint(), Groups: partial.ReadGroupSet(d.Reader)}
+	}
+	if d.Bool() {
 		rd.Join = partial.ReadJoin(d.Reader, l, rd.Grid)
 	}
 	if d.Bool() {
@@ -158,5 +173,8 @@ func (d decoder) answer() Answer {
 	if d.Bool() {
 		return Answer{Err: fault.New(fault.Kind(d.Byte()), "%s", d.String())}
 	}
-	return Answer{Shards: d.attests(), Table: d.Bytes(), Series: d.Varint(), Samples: d.Varint()}
+	return Answer{
+		Shards: d.attests(), Table: d.Bytes(), Series: d.Varint(), Samples: d.Varint(),
+		Changes: Changes{Late: partial.ReadGroupSet(d.Reader), Others: d.Varint()},
+	}
 }

@@ -1,6 +1,7 @@
 package change
 
 import (
+	"math"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -72,12 +73,12 @@ func TestLateSeriesAreListedUnlessTheyAreABacklog(t *testing.T) {
 	require.EqualValues(t, 800_000, w.Oldest(0, true, 1))
 
 	w.Unlist(func(series uint32) bool { return series == 7 })
-	check(1, 800_000)
+	check(1, math.MinInt64)
 
 	write(700_000, 0, 1000)
 	write(710_000, 7, 8)
-	check(3, 700_000)
-	check(4, 710_000)
+	check(3, math.MinInt64)
+	check(4, math.MinInt64)
 	write(1_020_000, 0, 1)
 	write(720_000, 7, 8)
 	check(5, 1_020_000, 7)

@@ -1,5 +1,7 @@
 package change
 
+import "math"
+
 const (
 	// listedAfter is how far, in milliseconds, a sample must be behind the shard's newest for its series to be listed. It is
 	// far above a sender's usual delay, so that the same series are listed from one minute to the next.
@@ -16,10 +18,11 @@ type lateSeries struct {
 	resume  int64  // no series is listed until the shard has a sample this new; with its sign bit flipped
 }
 
-// list notes that a series of m got a late sample. It reports false if the lists have no room.
-func (w *Writes) list(m *metricWrites, series uint32) bool {
+// list notes that a series of m got a late sample.
+func (w *Writes) list(m *metricWrites, series uint32) {
 	if uint64(w.newest) < uint64(w.late.resume) {
-		return false
+		w.late.from = w.index
+		return
 	}
 	if m.series == nil {
 		m.series = map[uint32]uint64{}
@@ -33,7 +36,6 @@ func (w *Writes) list(m *metricWrites, series uint32) bool {
 		}
 		w.late = lateSeries{from: w.index, resume: w.newest + timely}
 	}
-	return true
 }
 
 // Unlist forgets the series for which gone is true, whose numbers may be used again.
@@ -49,9 +51,13 @@ func (w *Writes) Unlist(gone func(series uint32) bool) {
 }
 
 // Late visits the listed series of a metric that were written after an index, and returns Oldest for all its other writes.
+// It returns math.MinInt64 if the lists do not reach back so far.
 func (w *Writes) Late(metric uint32, known bool, since uint64, visit func(series uint32)) int64 {
-	if !known || since < w.metrics[metric].from || since < w.late.from {
+	if !known {
 		return w.Oldest(metric, known, since)
+	}
+	if since < w.metrics[metric].from || since < w.late.from {
+		return math.MinInt64
 	}
 	for series, index := range w.metrics[metric].series {
 		if index > since {

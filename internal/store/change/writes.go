@@ -84,7 +84,8 @@ func (w *Writes) Note(metric, series uint32, t int64) {
 		w.lateMetrics = append(w.lateMetrics, metric)
 	}
 	marks := &m.unlisted
-	if uint64(newest-t) > listedAfter && w.list(m, series) {
+	if uint64(newest-t) > listedAfter {
+		w.list(m, series)
 		marks = &m.listed
 	}
 	marks.oldest = min(marks.oldest, t)
