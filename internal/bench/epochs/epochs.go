@@ -11,6 +11,7 @@ import (
 	"fmt"
 	"io"
 	"net/url"
+	"slices"
 	"strconv"
 	"strings"
 	"time"
@@ -107,7 +108,7 @@ func (b *bench) fill(ctx context.Context) error {
 func freshLeaves(n int) (leaves []string) {
 	run := rand.Text()[:8]
 	for i := range n {
-		leaves = append(leaves, fmt.Sprintf("sum(rate(bench_epoch_%s_%d_total[1m]))", run, i))
+		leaves = append(leaves, fmt.Sprintf(`sum by (route) (rate(bench_%s_%d_total{pod="web-%s"}[1m]))`, run, i, rand.Text()[:10]))
 	}
 	return leaves
 }
@@ -116,8 +117,11 @@ func freshLeaves(n int) (leaves []string) {
 func (b *bench) steer(ctx context.Context, op string, leaves []string) (uint64, error) {
 	end := time.Now().Unix() / 60 * 60
 	form := url.Values{
-		"query": {strings.Join(leaves, " or ")}, "step": {"15"},
+		"step":  {"15"},
 		"start": {strconv.FormatInt(end-3600, 10)}, "end": {strconv.FormatInt(end, 10)},
+	}
+	for some := range slices.Chunk(leaves, fillBatch) {
+		form.Add("query", strings.Join(some, " or "))
 	}
 	var event struct{ Version uint64 }
 	err := retry(ctx, watchEvery, func() error { return b.gateway.Post(ctx, "/api/v1/admin/plan/"+op, form, &event) })

@@ -12,6 +12,7 @@ import (
 const (
 	planVersion, planAge = "tidemark_member_plan_version", "tidemark_member_plan_age_seconds"
 	leaderVersion        = "tidemark_controller_plan_version"
+	raftTerm             = "tidemark_controller_raft_term"
 	// slowReading is the round trip above which a member is read again, up to rereads times, for a closer bound.
 	slowReading, rereads = 50 * time.Millisecond, 2
 )
@@ -45,6 +46,9 @@ func (b *bench) follow(ctx context.Context, lead member, before reading, version
 	after, err := lead.read(ctx)
 	if err != nil {
 		return Push{}, err
+	}
+	if after.values[raftTerm] != before.values[raftTerm] || after.values["tidemark_controller_leader"] != 1 {
+		return Push{}, fmt.Errorf("the controllers held an election during the push of version %d", version)
 	}
 	if now := uint64(after.values[leaderVersion]); now != version {
 		return Push{}, fmt.Errorf("version %d followed version %d too soon for that one to be timed", now, version)

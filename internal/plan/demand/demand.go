@@ -46,6 +46,7 @@ type Observation struct {
 	Series, Groups int64   // series selected and groups returned; 0 if the query was refused
 	Dashboard      string
 	Slow           bool // it is still running, so its size is not known
+	Proven         bool // the query has been repeating, and a new value of its parameter has made this leaf
 }
 
 // Size is how many series a leaf selects, and how many groups it returns.
@@ -110,11 +111,11 @@ func (t *Table) Record(o Observation) {
 			answered = p.Get(o.Summary)
 		}
 		t.hit(o, answered)
-		if u.suited = suits(answered, o, windows); u.suited && !u.ahead() {
+		if u.by = answered; u.suited() && (!o.Course.Pinned || answered.Window.Until != 0) {
 			return
 		}
 	}
-	// In a storm there is a crowd at the lock, in which the other queries should not have to stand.
+	// In a storm there is a queue at the lock, in which the other queries should not have to stand.
 	if !t.mu.TryLock() {
 		select {
 		case t.backlog <- u:
@@ -150,12 +151,21 @@ type unmet struct {
 	Observation
 	windows []plan.Window
 	at      int64
-	suited  bool // for now; see ahead
+	by      *plan.Summary // that answered it, or nil
 }
 
-// ahead reports whether an @ names a time that is still to come. A live summary serves it until shortly after that.
-func (u unmet) ahead() bool {
-	return len(u.windows) == 2 && u.windows[0].Until > u.at && u.Course.Pinned
+// fitted reports whether the summary that answered was made for its leaf, and is there to stay.
+func (u unmet) fitted() bool {
+	return u.by != nil && u.by.State == plan.Active && u.by.Leaf.Fits(u.Leaf)
+}
+
+// suited reports whether that summary's window is also the one that the request would get, or as good.
+func (u unmet) suited() bool {
+	if !u.fitted() {
+		return false
+	}
+	w := u.by.Window
+	return w.Contains(u.windows[0]) || w.Contains(u.windows[len(u.windows)-1]) || w == fixedWindow(u.Grid)
 }
 
 // catchUp counts at most n requests of the backlog. The caller holds mu.
@@ -165,18 +175,14 @@ func (t *Table) catchUp(n int) {
 	}
 }
 
+// count turns a request into needs. One request seldom shows whether its times stay or slide, so it counts toward both
+// windows, and what has answered it says which of them has been earned already.
 func (t *Table) count(u unmet) {
 	o, now := u.Observation, u.at
-	follows := len(u.windows) == 2 && followsClock(o.Request, o.Course, now)
-	if follows || u.ahead() {
-		// The fixed window is not wanted yet. It is counted, so that one request earns it if the times fall behind.
-		t.seen.add(shapeKey(o.Leaf, u.windows[0]), now)
-		u.windows = u.windows[1:]
+	fixed, sliding := u.windows[0], u.windows[len(u.windows)-1]
+	if fixed.Until == 0 {
+		fixed = fixedWindow(o.Grid)
 	}
-	if u.suited {
-		return
-	}
-	tm := t.template(o, now)
 	end := o.Grid.End() + o.Course.After
 	n := Need{
 		Use:   Use{Requests: 1, Dashboards: []string{o.Dashboard}},
@@ -186,22 +192,44 @@ func (t *Table) count(u unmet) {
 		n.Misses = 1
 		t.seen.add(o.Leaf.Key(), now)
 	}
-	if follows {
-		n.First-- // it need not be seen to slide
-	}
-	costly := o.Summary == 0 && o.Dashboard != "" && (o.Slow || o.Samples >= costlyMiss)
-	for _, n.Window = range u.windows {
-		n.Costly = costly && n.Window.Live()
+	tm := t.template(o, now)
+	want := func(w plan.Window, proven, doubtful bool) {
+		n.Window, n.Proven, n.Doubtful = w, proven, doubtful
+		n.Costly = w.Live() && o.Summary == 0 && o.Dashboard != "" && (o.Slow || o.Samples >= costlyMiss)
 		t.need(o.Leaf, tm, n, now)
 	}
-}
+	// remember counts toward the fixed window without asking for it, so that one request earns it if the times fall behind.
+	remember := func() { t.seen.add(shapeKey(o.Leaf, fixed), now) }
 
-// suits reports whether the summary that answered is the one that the request would get, or as good.
-func suits(s *plan.Summary, o Observation, windows []plan.Window) bool {
-	if s == nil || s.State != plan.Active || !s.Leaf.Fits(o.Leaf) {
-		return false
+	switch follows := followsClock(o.Request, o.Course, now); {
+	case sliding.Until != 0: // it is too long to slide
+		want(fixed, o.Proven, false)
+	case o.Course.Pinned:
+		if fixed.Until <= now+2*horizon { // the planner waits for that time
+			want(fixed, o.Proven, false)
+		} else {
+			remember()
+		}
+		if !u.suited() {
+			want(sliding, o.Proven && sliding.Live(), !sliding.Live())
+		}
+	case follows:
+		if o.Grid.N == 1 || !sliding.Live() {
+			remember()
+		}
+		want(sliding, o.Proven, false)
+	case u.fitted() && u.by.Window.Until != 0: // it has moved since it earned that one
+		want(fixed, false, false)
+		want(sliding, true, false)
+	case u.fitted() && fixed.Until <= now: // it is about to slide out of that one
+		want(fixed, true, false)
+		want(sliding, false, true)
+	case sliding.Live():
+		want(sliding, o.Proven || u.fitted(), false)
+	default:
+		want(fixed, o.Proven, false)
+		want(sliding, false, true)
 	}
-	return s.Window.Contains(windows[0]) || s.Window.Contains(windows[len(windows)-1])
 }
 
 // exactWork estimates the samples that a request reads with no summary and no cache. What it did read is no guide,
@@ -225,7 +253,7 @@ func (t *Table) need(l *leaf.Leaf, tm *template, n Need, now int64) {
 	if n.Seen == 1 {
 		t.firsts++
 	}
-	if len(t.pending) < maxPending && (n.Seen > 1 || n.Costly || t.firsts <= maxFirsts) {
+	if len(t.pending) < maxPending && (n.Seen > 1 || n.Costly || n.Proven || t.firsts <= maxFirsts) {
 		n.Dashboards = append([]string(nil), n.Dashboards...)
 		p := &pendingNeed{Need: n, leaf: l, template: tm}
 		t.pending[n.Key], t.queue = p, append(t.queue, p)

@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"harborline.example/tidemark/internal/plan"
+	"harborline.example/tidemark/internal/read/leaf"
 	"harborline.example/tidemark/internal/wire"
 )
 
@@ -40,16 +41,30 @@ type Need struct {
 	Work           int64 // what the requests would cost on the exact path, in samples
 	Lifted         bool  // it stands for many texts that differ in their matchers
 	Costly         bool  // one miss is enough
+	Proven         bool  // so is one request, since it has had a summary that is ceasing to serve it
+	Doubtful       bool  // the window slides, and is wanted only if the requests do
 }
 
 // Add merges a later report of the same Key into n.
 func (n *Need) Add(o *Need) {
 	n.Use.Add(o.Use)
-	n.Costly = n.Costly || o.Costly
+	n.Costly, n.Proven, n.Doubtful = n.Costly || o.Costly, n.Proven || o.Proven, n.Doubtful && o.Doubtful
 	n.Window = Refine(n.Window, o.Window)
 	n.Misses, n.Work = n.Misses+o.Misses, n.Work+o.Work
 	n.Seen, n.First, n.Last = max(n.Seen, o.Seen), min(n.First, o.First), max(n.Last, o.Last)
 	n.Series, n.Groups, n.Lifted = max(n.Series, o.Series), max(n.Groups, o.Groups), n.Lifted || o.Lifted
+}
+
+// Verbatim returns the need of a fixed window, if n is for instants and all of its requests were for the same time. A window
+// of instants would stop reaching them within a minute or so, perhaps before the next request can say so.
+func (n *Need) Verbatim() *Need {
+	if n.Window.Step != 0 || n.First != n.Last || n.Requests < 3 {
+		return nil
+	}
+	fixed := *n
+	fixed.Window, fixed.Dashboards, fixed.Proven, fixed.Doubtful = fixedWindow(leaf.Instant(n.First)), slices.Clone(n.Dashboards), true, false
+	fixed.Key = string(fixed.Window.Append([]byte(n.Key[:n.Leaf])))
+	return &fixed
 }
 
 // Hit is the use of one summary since the gateway last reported it.
@@ -81,7 +96,11 @@ type Digest struct {
 func (d Digest) Append(b []byte) []byte {
 	b = binary.AppendUvarint(b, uint64(len(d.Needs)))
 	for _, n := range d.Needs {
-		b = n.append(n.Window.Append(wire.AppendBool(wire.AppendBool(wire.AppendString(b, n.Key), n.Lifted), n.Costly)))
+		b = wire.AppendString(b, n.Key)
+		for _, flag := range [...]bool{n.Lifted, n.Costly, n.Proven, n.Doubtful} {
+			b = wire.AppendBool(b, flag)
+		}
+		b = n.append(n.Window.Append(b))
 		for _, v := range [...]int64{int64(n.Leaf), n.Misses, n.Seen, n.First, n.Last, n.Series, n.Groups, n.Work} {
 			b = binary.AppendVarint(b, v)
 		}
@@ -99,7 +118,8 @@ func ReadDigest(r *wire.Reader) Digest {
 	var d Digest
 	for i := r.Count(); i > 0 && r.Err() == nil; i-- {
 		n := &Need{
-			Key: r.String(), Lifted: r.Bool(), Costly: r.Bool(), Window: plan.ReadWindow(r), Use: readUse(r), Leaf: int(r.Varint()),
+			Key: r.String(), Lifted: r.Bool(), Costly: r.Bool(), Proven: r.Bool(), Doubtful: r.Bool(),
+			Window: plan.ReadWindow(r), Use: readUse(r), Leaf: int(r.Varint()),
 			Misses: r.Varint(), Seen: r.Varint(), First: r.Varint(), Last: r.Varint(), Series: r.Varint(), Groups: r.Varint(), Work: r.Varint(),
 		}
 		if n.Leaf < 0 || n.Leaf > len(n.Key) {

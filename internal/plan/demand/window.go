@@ -14,6 +14,9 @@ const (
 	// the resulting window reaches, so a query that is repeated verbatim gets its next summary before it slides out.
 	liveInstant = 45 * second
 	liveRange   = 15 * minute
+	// horizon is a little over the longest steady pause between the requests of a shape that keeps missing. A request's next
+	// summary is asked for that long before its present one stops reaching it.
+	horizon = 3 * minute
 	// maxSteps keeps a window within what a node will store.
 	maxSteps = 200_000
 )
@@ -30,12 +33,17 @@ func WindowsWithin(request, g leaf.Grid, c leaf.Course, now int64) []plan.Window
 		g.Step = 0 // it moves as freely as its request
 	}
 	follows := followsClock(request, c, now)
-	fixed := fixedWindow(g)
 	var sliding plan.Window
 	if isInstant(request, g, c, now) {
 		sliding = slidingInstants(request, g, follows, now)
 	} else {
 		sliding = slidingRange(request, g, c, follows, now)
+	}
+	fixed := fixedWindow(g)
+	if !c.Pinned && g.N > 1 && aligned(request) && now-g.End() > liveRange+g.Step {
+		// It may be a panel with a time shift, between two steps. Then this answers it until its sliding window is warm.
+		more := min(max(horizon, request.Step)+g.Step-1, now-g.End()) / g.Step * g.Step
+		fixed.Until, fixed.Span = nonZero(fixed.Until+more), fixed.Span+more
 	}
 	switch {
 	case sliding.Steps() > maxSteps:
@@ -96,12 +104,12 @@ func slidingRange(request, g leaf.Grid, c leaf.Course, follows bool, now int64) 
 		}
 	} else if !c.Pinned && aligned(request) && request.Step > minute && request.End() < now { // so may a panel with a time shift
 		still := now % request.Step
-		age, until = age-still, now-still+request.Step
+		age, until = age-still, now-still+2*request.Step // the shift need not be a whole number of steps
 	}
 	if age > liveRange+g.Step {
 		w.Lag = (age - g.Step - minute) / (10 * minute) * (10 * minute)
 	}
-	w.Span = roundSpan(max(until-w.Lag-from, g.Step) + minute)
+	w.Span = roundSpan(max(until-w.Lag-from, g.Step) + horizon)
 	return w
 }
 

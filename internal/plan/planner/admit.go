@@ -64,6 +64,9 @@ func (r *round) grant(b bid) *usage {
 	if b.Costly {
 		reason += ", costly for a dashboard"
 	}
+	if b.Proven {
+		reason += ", which their last summary is ceasing to serve"
+	}
 	if b.Lifted {
 		reason += ", in many texts that differ in their label filters"
 	}
@@ -99,7 +102,7 @@ func (r *round) bids() []bid {
 	var bids []bid
 	all := r.used
 	for _, w := range r.wants.current(r.now) {
-		if r.plan.Policy.Forbids(w.leaf) || r.credit(w, w.Window) {
+		if w.Window.Until > r.delta.Time || r.plan.Policy.Forbids(w.leaf) || r.credit(w, w.Window) {
 			continue
 		}
 		b := bid{want: w, window: r.gridFor(w)}

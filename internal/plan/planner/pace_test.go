@@ -73,22 +73,61 @@ func TestALiveQueryMissesThreeTimes(t *testing.T) {
 	}
 }
 
-// A panel with a time shift looks verbatim until it first jumps, but not after every jump.
-func TestATimeShiftedPanelStopsMissing(t *testing.T) {
-	for _, step := range []time.Duration{4 * time.Minute, 10 * time.Minute, time.Hour} {
-		t.Run(step.String(), func(t *testing.T) {
-			run(t, 1, func(w *world) {
-				misses := 0
-				w.pass(5*time.Hour, every(37, func() {
-					end := time.Now().Add(-24 * time.Hour).Truncate(step)
-					if !w.ask(sumOf("m"), leaf.Between(end.Add(-60*step).UnixMilli(), end.UnixMilli(), step.Milliseconds())) {
-						misses++
-					}
-				}))
-				require.LessOrEqual(w, misses, 6)
+// A panel with a time shift looks verbatim until it first jumps.
+func TestATimeShiftedPanelMissesThreeTimes(t *testing.T) {
+	for _, shift := range []time.Duration{5 * time.Minute, time.Hour, 24 * time.Hour, 7*24*time.Hour + 11*time.Minute} {
+		for _, step := range []time.Duration{15 * time.Second, time.Minute, 4 * time.Minute, 7 * time.Minute, 10 * time.Minute, time.Hour} {
+			for _, gap := range []int{13, 37, 140} {
+				t.Run(fmt.Sprint(shift, "/", step, "/", gap), func(t *testing.T) {
+					missesThreeTimes(t, 2*step+20*time.Minute, gap, func(w *world) bool {
+						end := time.Now().Add(-shift).UnixMilli() / step.Milliseconds() * step.Milliseconds()
+						return w.ask(sumOf("m"), leaf.Between(end-60*step.Milliseconds(), end, step.Milliseconds()))
+					})
+				})
+			}
+		}
+	}
+}
+
+// A verbatim request of recent times looks live at first, and one with an @ that is still to come is served as if it were.
+func TestAVerbatimRequestMissesThreeTimes(t *testing.T) {
+	const began, hour = 946684800_000, 3600_000 // synctest's clock
+	for name, ask := range map[string]func(*world) bool{
+		"instant":         func(w *world) bool { return w.askFor(`m`, leaf.Instant(began)) },
+		"instant, offset": func(w *world) bool { return w.askFor(`m offset 1d`, leaf.Instant(began)) },
+		"aligned range":   func(w *world) bool { return w.askFor(`m`, leaf.Between(began-hour, began, 15_000)) },
+		"range":           func(w *world) bool { return w.askFor(`m`, leaf.Between(began-hour-123, began-123, 14_000)) },
+		"short range":     func(w *world) bool { return w.askFor(`m`, leaf.Between(began-hour/12, began, 1000)) },
+		"range, offset":   func(w *world) bool { return w.askFor(`m offset 1d`, leaf.Between(began-hour, began, 15_000)) },
+		"subquery":        func(w *world) bool { return w.askFor(`max_over_time(sum(m)[1h:1m])`, leaf.Instant(began)) },
+		"@ in 10 minutes": func(w *world) bool { return w.askFor(`m @ 946685400`, leaf.Instant(time.Now().UnixMilli())) },
+	} {
+		for _, gap := range []int{5, 13, 20, 37, 80, 140} {
+			t.Run(fmt.Sprint(name, "/", gap), func(t *testing.T) { missesThreeTimes(t, 30*time.Minute, gap, ask) })
+		}
+		t.Run(name+"/burst", func(t *testing.T) {
+			run(t, 3, func(w *world) {
+				w.pass(3*time.Second, func(int) { ask(w) })
+				for range 12 {
+					w.pass(140*time.Second, nil)
+					require.True(w, ask(w))
+				}
 			})
 		})
 	}
+}
+
+func missesThreeTimes(t *testing.T, length time.Duration, gap int, ask func(*world) bool) {
+	run(t, 1, func(w *world) {
+		began := time.Now()
+		var misses []time.Duration
+		w.pass(length, every(gap, func() {
+			if !ask(w) {
+				misses = append(misses, time.Since(began))
+			}
+		}))
+		require.LessOrEqual(w, len(misses), 3, "%v", misses)
+	})
 }
 
 // askFor is ask for a query of one leaf. It reports true if there was nothing to read.

@@ -148,7 +148,7 @@ func coverage(w plan.Window, t plan.Holding, now int64) Coverage {
 func (r *round) topMisses() []MissReport {
 	latest := r.wants.unripe.Values()
 	ws := slices.DeleteFunc(append(r.wants.current(r.now), latest[max(len(latest)-1000, 0):]...), func(w *want) bool {
-		return w.Misses == 0 || r.now.Sub(w.recent[0]) > repeatWithin || w.Window.Lag != 0 && w.First == w.Last
+		return w.Misses == 0 || r.now.Sub(w.recent[0]) > repeatWithin || w.Doubtful && w.First == w.Last
 	})
 	slices.SortStableFunc(ws, func(a, b *want) int { return cmp.Compare(b.Work, a.Work) })
 	out := []MissReport{}

@@ -1,6 +1,7 @@
 package planner
 
 import (
+	"encoding/binary"
 	"time"
 
 	"github.com/hashicorp/golang-lru/v2/simplelru"
@@ -20,10 +21,27 @@ const (
 	maxRipe   = 200_000
 )
 
+// recent is the times of the latest requests, newest first.
+type recent [repeats]time.Time
+
+func (r *recent) add(requests int64, now time.Time) {
+	for range min(requests, repeats) {
+		copy(r[1:], r[:])
+		r[0] = now
+	}
+}
+
+// trail follows the requests for one leaf and step as long as they could be one client's. The window that a request needs
+// changes with its age, and that must not start its count again.
+type trail struct {
+	recent      recent
+	first, last int64 // of their ends
+}
+
 // want is the demand for one shape, over all gateways.
 type want struct {
 	demand.Need
-	recent [repeats]time.Time // of the latest requests, newest first
+	recent recent
 	first  time.Time
 	work   fading
 	leaf   *leaf.Leaf // decoded once the shape is ripe
@@ -33,10 +51,13 @@ type want struct {
 // twice cannot push them out.
 type wants struct {
 	unripe, ripe *simplelru.LRU[string, *want]
+	trails       *simplelru.LRU[string, *trail]
 	ripened      bool // since the last round
 }
 
-func newWants() *wants { return &wants{unripe: newLRU[*want](maxUnripe), ripe: newLRU[*want](maxRipe)} }
+func newWants() *wants {
+	return &wants{unripe: newLRU[*want](maxUnripe), ripe: newLRU[*want](maxRipe), trails: newLRU[*trail](maxUnripe)}
+}
 
 func (ws *wants) add(n *demand.Need, now time.Time) {
 	w, ripe := ws.ripe.Get(n.Key)
@@ -50,19 +71,37 @@ func (ws *wants) add(n *demand.Need, now time.Time) {
 		w.Add(n)
 	}
 	w.work.add(float64(n.Work), now)
-	for range min(n.Requests, repeats) {
-		copy(w.recent[1:], w.recent[:])
-		w.recent[0] = now
+	w.recent.add(n.Requests, now)
+	all := trail{w.recent, w.First, w.Last}
+	if n.Window.Until == 0 && !ripe {
+		if t := ws.follow(n, now); t.recent[repeats-1].After(w.recent[repeats-1]) {
+			all, w.recent = *t, t.recent
+		}
 	}
-	repeated := n.Costly || n.Seen >= repeats || now.Sub(w.recent[repeats-1]) <= repeatWithin
-	if slides := w.First != w.Last; ripe || !repeated || w.Window.Lag != 0 && !slides {
+	repeated := n.Costly || n.Proven || n.Seen >= repeats || now.Sub(all.recent[repeats-1]) <= repeatWithin
+	if slides := all.first != all.last || w.First != w.Last; ripe || !repeated || w.Doubtful && !slides {
 		return
 	}
 	ws.unripe.Remove(w.Key)
 	if l, err := leaf.Decode([]byte(w.Key[:w.Leaf])); err == nil {
 		w.leaf, ws.ripened = l, true
 		ws.ripe.Add(w.Key, w)
+		if fixed := w.Verbatim(); fixed != nil {
+			ws.add(fixed, now)
+		}
 	}
+}
+
+func (ws *wants) follow(n *demand.Need, now time.Time) *trail {
+	key := string(binary.AppendVarint([]byte(n.Key[:n.Leaf]), n.Window.Step))
+	t, _ := ws.trails.Get(key)
+	if t == nil || n.Last < t.last || n.First-t.last > (now.Sub(t.recent[0])+time.Minute).Milliseconds()+n.Window.Step {
+		t = &trail{first: n.First}
+		ws.trails.Add(key, t)
+	}
+	t.recent.add(n.Requests, now)
+	t.last = n.Last
+	return t
 }
 
 // current returns the ripe shapes, and drops those that nobody asks for any more.

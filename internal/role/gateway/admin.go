@@ -121,13 +121,25 @@ func (a admin) steer(w http.ResponseWriter, r *http.Request) (any, error) {
 	}
 }
 
-// shapesOf returns the summaries that a request's query would get by repeating.
+// shapesOf returns the summaries that a request's queries would get by repeating.
 func shapesOf(w http.ResponseWriter, r *http.Request) ([]planner.Shape, error) {
 	now := time.Now()
 	req, err := api.ReadQuery(w, r, now)
 	if err != nil {
 		return nil, err
 	}
+	var all []planner.Shape
+	for _, req.Query = range r.Form["query"] {
+		shapes, err := shapesOfQuery(req, now)
+		if err != nil {
+			return nil, err
+		}
+		all = append(all, shapes...)
+	}
+	return all, nil
+}
+
+func shapesOfQuery(req engine.Request, now time.Time) ([]planner.Shape, error) {
 	times := split.Times{Start: req.Start, End: req.End, Step: req.Step, Lookback: cmp.Or(req.Lookback, engine.DefaultLookback)}
 	q, err := split.New(parser.NewParser(parser.Options{}), req.Query, times)
 	if err != nil {

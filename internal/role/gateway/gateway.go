@@ -35,8 +35,8 @@ func Run(ctx context.Context, cfg Config) error {
 		return err
 	}
 	defer p.Close()
-	// The notice covers two failed checks 2 s apart. Both together fit in the 30 s that Kubernetes allows.
-	p.Farewell = process.Farewell{Notice: 5 * time.Second, Finish: 20 * time.Second}
+	// The notice covers two failed checks 2 s apart. All of it fits in the 30 s that Kubernetes allows.
+	p.Farewell = process.Farewell{Notice: 5 * time.Second, Finish: 18 * time.Second}
 	agent, err := p.Join(cfg.Controllers)
 	if err != nil {
 		return err

@@ -18,13 +18,6 @@ const drainTimeout = 5 * time.Second
 // ErrAllStopping, as the cause of a role's context, says that no other member is left to take over from this one.
 var ErrAllStopping = errors.New("the whole cluster is stopping")
 
-// Farewell is how a process that has others to take over from it stops.
-type Farewell struct {
-	Stay   func(context.Context) // returns once the others can do without it; until then it fails /-/ready and goes on serving
-	Notice time.Duration         // for which it then goes on in the same way
-	Finish time.Duration         // that requests in progress then get, if that is more than usual
-}
-
 // HTTPConfig describes the HTTP port.
 type HTTPConfig struct {
 	Listen          string
@@ -121,6 +114,8 @@ type Mortal interface {
 // Serve answers HTTP until ctx ends or the part does.
 func (p *Process) Serve(ctx context.Context, handler *api.Server, part Mortal) error {
 	server, failed := handler.HTTPServer(), make(chan error, 1)
+	var door door
+	door.guard(server)
 	go func() { failed <- server.Serve(p.listener) }()
 	watching, stop := context.WithCancel(context.WithoutCancel(ctx))
 	defer stop()
@@ -144,7 +139,7 @@ func (p *Process) Serve(ctx context.Context, handler *api.Server, part Mortal) e
 	}
 	if orderly && p.Farewell.Notice > 0 {
 		p.Logger.Info("stopping, once load balancers have had time to notice", "in", p.Farewell.Notice)
-		time.Sleep(p.Farewell.Notice)
+		door.giveNotice(p.Farewell.Notice)
 		patience = max(patience, p.Farewell.Finish)
 	}
 	drain, cancel := context.WithTimeout(context.WithoutCancel(ctx), patience)
