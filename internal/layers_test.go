@@ -12,7 +12,8 @@ import (
 const (
 	prefix = "harborline.example/tidemark/internal/"
 
-	gatewayReads = "./read/engine ./read/gather ./read/cache ./read/exchange ./read/column"
+	gatewayReads = "./read/engine ./read/gather ./read/cache ./read/exchange ./read/column ./read/timing"
+	sharedReads  = "./read/leaf ./read/split ./read/shardapi ./read/partial ./read/fan"
 	nodeReads    = "./read/serve ./read/scan ./read/kernel ./plan/summary"
 	forTests     = "./store/storetest ./write/routetest ./write/sim ./read/corpus ./read/oracle ./bench/benchtest"
 )
@@ -47,6 +48,7 @@ func TestImportsRunOneWay(t *testing.T) {
 		{gatewayReads + " ./write/route ./backup ./role/gateway ./role/controller", "./store", "only nodes hold samples"},
 		{gatewayReads, nodeReads, "a gateway and a node share only what they send each other"},
 		{nodeReads, gatewayReads, "a gateway and a node share only what they send each other"},
+		{sharedReads, gatewayReads + " " + nodeReads, "what both sides share belongs to neither"},
 		{"./bench/check ./bench/oracle ./bench/world", "./store ./read ./write ./plan", "the checker shares no code with what it checks"},
 		{"./write/replica ./plan/adopt ./plan/planner ./cluster/assign ./cluster/fence ./role/controller/leader ./read/split ./sched", "os net syscall ./rpc", "protocol logic has no I/O"},
 	} {
@@ -61,6 +63,12 @@ func TestImportsRunOneWay(t *testing.T) {
 			}
 		}
 		require.GreaterOrEqual(t, checked, len(strings.Fields(rule.these)), "a package of %q has gone", rule.these)
+	}
+}
+
+func TestEveryReadPackageHasASide(t *testing.T) {
+	for pkg := range imports(t) {
+		require.True(t, !strings.HasPrefix(pkg, "./read/") || within(pkg, strings.Join([]string{gatewayReads, nodeReads, sharedReads, forTests}, " ")), pkg)
 	}
 }
 
