@@ -89,3 +89,17 @@ cluster was ready 0.6 s after the command, none of 1,059 queries failed, none of
 - A replica that is slow, but never stalls for 3 s, slows its shards' writes and is not dropped.
 - There is no command to accept the loss of a shard whose every copy is gone.
 - A copy that is interrupted starts again from its first byte.
+
+## Views of more than four
+
+Hot shards got up to eight replicas. A view could drop one member at a time, and the next only once something had committed, so two dead members
+stopped its writes for good. With eight members two deaths are 9 times as likely as with three, and one lost zone is enough.
+
+| option | why not, or why |
+|---|---|
+| readers outside the view, leased by the primary | A lease is per peer and not per shard, so a deposed primary's grant cannot be cut off at the end of its own. |
+| a class of members that grant nothing and never lead | Every rule of the protocol gets two cases, and a dropped reader still leases from a dropped voter. |
+| **a lease from (n − 1) / 2 members, and as many dropped at once** | One rule, which for three or four members is the old one. |
+
+The budget cannot be taken from the present view's size. A view may have grown since some member last heard, and that member still reads on the
+smaller number of grants. So each view carries its `Slack`, which only a commit refills. With the slack made endless, the simulation finds a stale read.

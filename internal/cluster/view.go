@@ -1,6 +1,9 @@
 package cluster
 
-import "slices"
+import (
+	"encoding/json"
+	"slices"
+)
 
 // View says who serves a shard under one epoch. Nodes propose views, and the controller only compares and sets them.
 type View struct {
@@ -11,14 +14,43 @@ type View struct {
 	// Tokens is parallel to InSync, and names the copy that was seen to be whole. A replica changes its token whenever
 	// it may have lost data, as at every restart, so a member with another token is waited for but not trusted.
 	Tokens []uint64 `json:"tokens,omitempty"`
-	// Dropped is the one former member that may still hold a read lease.
-	Dropped ID `json:"dropped,omitempty"`
+	// Dropped are the former members that may still hold read leases.
+	Dropped IDs `json:"dropped,omitempty"`
+	// Slack is how many more members may be dropped together before something commits under this view.
+	Slack int `json:"slack,omitempty"`
 	// Base had committed when the view was proposed. A log that ends before it has lost data.
 	Base Position `json:"base,omitzero"`
 	// Prior is the members of the last view that the proposer knew to have opened, unless they are those of InSync.
 	Prior []ID `json:"prior,omitempty"`
 	// Reign is the count of the reign that accepted it. Only the controller reads or sets it.
 	Reign uint32 `json:"reign,omitempty"`
+}
+
+// Minority is how many of a view's members can be dropped at once. As many grant each read lease, so that those who are
+// dropped cannot keep each other's alive.
+func Minority(members int) int { return max(1, (members-1)/2) }
+
+// IDs is a list of members. In JSON a list of one is a plain string.
+type IDs []ID
+
+// Has reports whether a member is listed.
+func (l IDs) Has(id ID) bool { return slices.Contains(l, id) }
+
+// MarshalJSON implements json.Marshaler.
+func (l IDs) MarshalJSON() ([]byte, error) {
+	if len(l) == 1 {
+		return json.Marshal(l[0])
+	}
+	return json.Marshal([]ID(l))
+}
+
+// UnmarshalJSON implements json.Unmarshaler.
+func (l *IDs) UnmarshalJSON(data []byte) error {
+	if len(data) > 0 && data[0] == '"' {
+		*l = make(IDs, 1)
+		return json.Unmarshal(data, &(*l)[0])
+	}
+	return json.Unmarshal(data, (*[]ID)(l))
 }
 
 // PriorMembers returns Prior, or what it stands for.

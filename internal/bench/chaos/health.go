@@ -24,10 +24,11 @@ type status struct {
 }
 
 type shard struct {
-	ID, Epoch        int
-	Primary, Dropped string
-	InSync           []string `json:"in_sync"`
-	Replicas, Target []string
+	ID, Epoch                 int
+	Primary                   string
+	Dropped                   any      // a name or a list
+	InSync                    []string `json:"in_sync"`
+	Replicas, Readers, Target []string
 }
 
 // owed counts the views that a shard still needs to reach its placement, which the controller changes first.
@@ -35,11 +36,11 @@ func (s shard) owed(large bool) (views int) {
 	if len(s.Replicas) > 0 && s.Primary != cluster.Preference(s.Replicas, large)[0] {
 		views++
 	}
-	if s.Dropped != "" {
+	if s.Dropped != nil {
 		views++ // that forgets it
 	}
 	for _, id := range s.InSync {
-		if !slices.Contains(s.Replicas, id) {
+		if !slices.Contains(s.Replicas, id) && !slices.Contains(s.Readers, id) {
 			views += 2 // to drop it, and to forget it
 		}
 	}
@@ -56,7 +57,7 @@ func failovers(looks ...status) (found []string) {
 	large := layout.Large()
 	for i, a := range looks[0].Shards {
 		moved := func(st status) bool {
-			return i < len(st.Shards) && (len(st.Shards[i].Target) > 0 || !slices.Equal(st.Shards[i].Replicas, a.Replicas))
+			return i < len(st.Shards) && (len(st.Shards[i].Target) > 0 || !slices.Equal(st.Shards[i].Replicas, a.Replicas) || !slices.Equal(st.Shards[i].Readers, a.Readers))
 		}
 		if last := looks[len(looks)-1]; i < len(last.Shards) && !slices.ContainsFunc(looks, moved) {
 			if b := last.Shards[i]; b.Epoch < a.Epoch || b.Epoch > a.Epoch+a.owed(large) {
@@ -137,7 +138,7 @@ func (f *fleet) whole(ctx context.Context) error {
 				seen[zone], holds[id] = true, true
 			}
 		}
-		if len(seen) != zones || len(s.InSync) != zones || len(s.Replicas) != zones || len(s.Target) > 0 {
+		if len(seen) != zones || len(s.InSync) != zones+len(s.Readers) || len(s.Replicas) != zones || len(s.Target) > 0 {
 			return fmt.Errorf("shard %d is in sync on %v, placed on %v and moving to %v", s.ID, s.InSync, s.Replicas, s.Target)
 		}
 	}

@@ -81,7 +81,7 @@ func Unused(m *cluster.Map) []cluster.ID {
 	used := map[cluster.ID]bool{}
 	for i := range m.Shards {
 		s := &m.Shards[i]
-		for _, list := range [][]cluster.ID{s.Holders(), s.Target, s.View.InSync, {s.View.Dropped}} {
+		for _, list := range [][]cluster.ID{s.Holders(), s.Target, s.View.InSync, s.View.Dropped} {
 			for _, id := range list {
 				used[id] = true
 			}

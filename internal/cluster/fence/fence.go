@@ -5,8 +5,8 @@
 //
 //  1. A term's maps have a Reign whose count is above any that it has seen. A member that takes such a map had no view
 //     which the map lacks, and takes no other reign of that count or below again. It is then fenced.
-//  2. Nothing commits under a later view until all but one of a view's members have moved on from it. So a term
-//     changes a view of an earlier reign only once all but one of its members, and at least two, are fenced: then no
+//  2. Nothing commits under a later view until a majority of a view's members have moved on from it. So a term
+//     changes a view of an earlier reign only once a majority of its members are fenced: then no
 //     successor that the log lacks has done anything, or ever will. If the view may never have opened, it could be a lost
 //     one itself, and the same goes for the members of the last view that did.
 //  3. An epoch rises by Leap for each reign that has begun since the view before. So of two rivals the later reign's
@@ -72,5 +72,5 @@ func (t *Term) fences(m *cluster.Map, members []cluster.ID) bool {
 			doubtful++
 		}
 	}
-	return doubtful == 0 || doubtful == 1 && len(members) > 2
+	return doubtful == 0 || doubtful <= cluster.Minority(len(members)) && len(members) > 2
 }

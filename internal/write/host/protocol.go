@@ -141,8 +141,10 @@ func (h *Host) logViews(before *cluster.Map, proposals []cluster.Proposal) {
 		if old.Epoch > 0 && old.Primary != h.cfg.ID {
 			tookOver++
 		}
-		if old.Has(p.View.Dropped) {
-			dropped[p.View.Dropped]++
+		for _, id := range p.View.Dropped {
+			if old.Has(id) {
+				dropped[id]++
+			}
 		}
 	}
 	if tookOver > 0 || len(dropped) > 0 {

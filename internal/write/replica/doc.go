@@ -22,9 +22,10 @@
 //     that entry does. So of two logs the one that ends later, by epoch and then index, lacks nothing committed that
 //     the other has.
 //  4. A log is cut only where it differs from that of a trusted member in the same epoch, never to a commit mark.
-//  5. A member answers reads under a lease from any other member. At most one former member, View.Dropped, may still
-//     believe that it is in the view. So each of its grantors is a member, and accepts the view only once its own
-//     grants have lapsed. A joiner neither gives nor gets a lease until a view with it has opened.
+//  5. A member answers reads under leases from a cluster.Minority of the others: one, in a view of up to four. No more
+//     former members than that, View.Dropped, may still believe that they are in the view. So one of the grantors of
+//     each is a member, and accepts the view only once its own grants have lapsed. A joiner neither gives nor gets a
+//     lease until a view with it has opened.
 //  6. A restarted replica neither answers, grants leases nor lets anything commit until it is trusted again: when a view names its new token; or, without a controller, when it has caught
 //     up and at least two other members, which must be all of them, confirm that the epoch is current.
 package replica

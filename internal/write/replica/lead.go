@@ -155,8 +155,8 @@ func (n *Node) advanceCommit(s *shard) {
 	if index < s.lead.opening || index <= s.commit {
 		return
 	}
-	if s.commit < s.lead.opening && s.view.Dropped != "" {
-		n.touch(s) // the dropped member can be forgotten
+	if s.commit < s.lead.opening && len(s.view.Dropped) > 0 {
+		n.touch(s) // the dropped members can be forgotten
 	}
 	s.commit, s.stalled = index, false
 	count := 0

@@ -114,7 +114,7 @@ func (n *Node) SetMap(m *cluster.Map) {
 	large := m.Large()
 	for i := range m.Shards {
 		id, want := cluster.ShardID(i), &m.Shards[i]
-		if n.find(id) != nil || want.Involves(n.id) || want.View.Dropped == n.id {
+		if n.find(id) != nil || want.Involves(n.id) || want.View.Dropped.Has(n.id) {
 			n.adopt(n.shard(id), want, large)
 		}
 	}
@@ -169,7 +169,7 @@ func (n *Node) Leave() {
 func (n *Node) HandedOver() bool {
 	return !slices.ContainsFunc(n.shards, func(s *shard) bool {
 		helped := slices.ContainsFunc(s.links, func(l *link) bool { return n.whole(l) && !l.peer.unfit })
-		return helped && (s.view.Dropped == n.id || s.member && n.spared(s, n.id))
+		return helped && (s.view.Dropped.Has(n.id) || s.member && n.spared(s, n.id))
 	})
 }
 

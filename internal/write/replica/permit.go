@@ -4,6 +4,8 @@ import (
 	"slices"
 	"sync/atomic"
 	"time"
+
+	"harborline.example/tidemark/internal/cluster"
 )
 
 // leaseHeld is how long the holder relies on a grant: less than LeaseTerm, since its clock may run slower.
@@ -18,7 +20,7 @@ func (l *lease) renew(asked time.Duration) {
 	}
 }
 
-// Permit is the right to read a shard while one of its leases lasts. It is immutable and safe for concurrent use.
+// Permit is the right to read a shard while enough of its leases last. It is immutable and safe for concurrent use.
 //
 // A reader loads the shard's permit, reads, and then checks that the permit is Valid and still the published one, in
 // that order: a lease may be renewed for other shards just after this one's permit was replaced. If it was replaced, the
@@ -27,14 +29,18 @@ type Permit struct {
 	Ticket uint64 // changes whenever the shard has been unreadable in between
 
 	sole   bool // the view has no other member, and cannot change without this node
+	need   int
 	leases []*lease
 }
 
 // Valid reports whether the permit holds at a reading of Env.Now.
 func (p *Permit) Valid(now time.Duration) bool {
+	held := 0
 	for _, l := range p.leases {
 		if int64(now) < l.until.Load() {
-			return true
+			if held++; held == p.need {
+				return true
+			}
 		}
 	}
 	return p.sole
@@ -57,10 +63,14 @@ func (n *Node) publishPermit(s *shard) {
 			leases = append(leases, &l.peer.lease)
 		}
 	}
-	if old != nil && old.sole == sole && slices.Equal(old.leases, leases) {
+	need := cluster.Minority(len(s.view.InSync))
+	if !s.opened() { // joiners grant nothing yet, and add nothing to the slack
+		need = min(need, cluster.Minority(len(s.view.PriorMembers())))
+	}
+	if old != nil && old.sole == sole && old.need == need && slices.Equal(old.leases, leases) {
 		return
 	}
-	s.permit = &Permit{sole: sole, leases: slices.Clone(leases)}
+	s.permit = &Permit{sole: sole, need: need, leases: slices.Clone(leases)}
 	if old != nil {
 		s.permit.Ticket = old.Ticket
 	} else {

@@ -18,7 +18,7 @@ type shard struct {
 	involved  bool          // a member, or wanted
 	adoptedAt time.Duration // Node.awake
 	ledSince  time.Duration // the same, for the first of the epochs in a row that we lead
-	fence     time.Duration // Node.now at which our grants to view.Dropped have lapsed
+	fence     time.Duration // Node.now at which our grants as a member have lapsed, if we are dropped
 
 	log     History
 	commit  uint64 // log.base <= commit <= log.last
@@ -59,6 +59,7 @@ type link struct {
 	told, heard    state
 	tokenSince     time.Duration
 	comeback       comeback
+	fence          time.Duration // Node.now at which our grants to it have lapsed, if it is dropped
 
 	feed     feed
 	listed   bool // in Node.behind
@@ -123,7 +124,7 @@ func (s *shard) linkTo(id cluster.ID) *link {
 
 // adopt takes a shard's entry from a new map.
 func (n *Node) adopt(s *shard, want *cluster.Shard, large bool) {
-	wanted := cluster.Preference(want.Replicas, large)
+	wanted := slices.Concat(cluster.Preference(want.Replicas, large), want.Holders()[len(want.Replicas):])
 	if want.View.Epoch < s.view.Epoch || want.View.Epoch == s.view.Epoch && slices.Equal(wanted, s.wanted) {
 		return
 	}
@@ -132,29 +133,31 @@ func (n *Node) adopt(s *shard, want *cluster.Shard, large bool) {
 	}
 	s.wanted = wanted
 	s.involved = want.Involves(n.id)
-	near := s.involved || s.view.Dropped == n.id
+	near := s.involved || s.view.Dropped.Has(n.id)
 	if near {
-		for _, id := range slices.Concat(s.wanted, s.view.InSync, []cluster.ID{s.view.Dropped}) {
-			if id != n.id && id != "" {
+		for _, id := range slices.Concat(s.wanted, s.view.InSync, s.view.Dropped) {
+			if id != n.id {
 				s.link(n.peer(id))
 			}
 		}
 	}
 	for _, l := range s.links {
 		l.member, l.wanted = s.view.Has(l.peer.id), slices.Contains(s.wanted, l.peer.id)
-		l.near = near && (l.member || l.wanted || l.peer.id == s.view.Dropped)
+		l.near = near && (l.member || l.wanted || s.view.Dropped.Has(l.peer.id))
 	}
 	n.touch(s)
 }
 
 // enter begins an epoch. From here on nothing is taken from an older primary.
 func (n *Node) enter(s *shard, v cluster.View) {
-	if v.Dropped != s.view.Dropped {
-		s.fence = n.started + LeaseTerm // the grants of our last life are forgotten
-		if p := n.byName[v.Dropped]; p != nil {
-			s.fence = max(s.fence, p.granted+LeaseTerm)
-		} else if v.Dropped == n.id {
-			s.fence = n.now + LeaseTerm // the grants that we gave as a member
+	for _, id := range v.Dropped {
+		switch {
+		case s.view.Dropped.Has(id):
+		case id == n.id:
+			s.fence = n.now + LeaseTerm
+		default: // the grants of our last life are forgotten
+			l := s.link(n.peer(id))
+			l.fence = max(n.started, l.peer.granted) + LeaseTerm
 		}
 	}
 	if s.lead == nil {
@@ -245,17 +248,18 @@ func (n *Node) confirm(s *shard) {
 	s.trusted = !slices.ContainsFunc(s.links, func(l *link) bool { return l.member && !l.says(Trusted) })
 }
 
-// ready reports whether the dropped member can no longer be reading under a grant of ours. On the dropped member
-// itself, it reports whether its own grants have lapsed.
+// ready reports whether no dropped member can still be reading under a grant of ours. On a dropped member itself, it
+// reports whether its own grants have lapsed.
 func (n *Node) ready(s *shard) bool {
-	if s.view.Dropped == "" || n.now >= s.fence {
-		return true
+	ready := !s.view.Dropped.Has(n.id) || n.now >= s.fence
+	for _, id := range s.view.Dropped {
+		if l := s.linkTo(id); l != nil && l.current() {
+			l.fence = 0 // it knows that it is out
+		} else if l != nil && n.now < l.fence {
+			ready = false
+		}
 	}
-	if l := s.linkTo(s.view.Dropped); l != nil && l.current() {
-		s.fence = 0 // it knows that it is out
-		return true
-	}
-	return false
+	return ready
 }
 
 func (s *shard) intact() bool {
@@ -300,7 +304,7 @@ func flag(f Flags, on bool) Flags {
 
 // discard deletes a copy that is no longer wanted, once the shard is complete without it.
 func (n *Node) discard(s *shard) {
-	if !s.stored || s.involved || s.copying || s.queued || s.inWork || s.view.Dropped != "" || n.awake < linger {
+	if !s.stored || s.involved || s.copying || s.queued || s.inWork || len(s.view.Dropped) > 0 || n.awake < linger {
 		return
 	}
 	if s.view.Epoch == 0 || slices.ContainsFunc(s.wanted, func(id cluster.ID) bool { return !s.view.Has(id) }) {

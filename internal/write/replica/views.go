@@ -33,7 +33,7 @@ func (n *Node) Proposals() []cluster.Proposal {
 // change is how the next view differs from this one. Every change also names the token of each member that is whole.
 type change struct {
 	primary cluster.ID
-	drop    cluster.ID
+	drop    cluster.IDs
 	fault   bool // it answers a failure, and not a change of the map
 }
 
@@ -54,14 +54,14 @@ func (n *Node) wish(s *shard) (change, bool) {
 
 // propose builds the view for a change, and takes on the duties that come with sending it.
 func (n *Node) propose(s *shard, c change) cluster.View {
-	v := cluster.View{Epoch: s.view.Epoch + 1, Primary: c.primary, Dropped: c.drop, Base: s.view.Base}
+	v := cluster.View{Epoch: s.view.Epoch + 1, Primary: c.primary, Base: s.view.Base}
 	if committed := s.log.At(s.commit); compare(committed, v.Base) > 0 {
 		v.Base = committed
 	}
 	v.InSync, v.Tokens = []cluster.ID{n.id}, []uint64{s.token}
 	for _, l := range s.links {
 		founds := s.view.Epoch == 0 && l.wanted && n.offers(l)
-		if l.peer.id == c.drop || !l.member && !founds && !l.joins() {
+		if c.drop.Has(l.peer.id) || !l.member && !founds && !l.joins() {
 			continue
 		}
 		token := s.view.Token(l.peer.id)
@@ -71,9 +71,7 @@ func (n *Node) propose(s *shard, c change) cluster.View {
 		l.proposed = l.proposed || l.joins()
 		v.InSync, v.Tokens = append(v.InSync, l.peer.id), append(v.Tokens, token)
 	}
-	if c.drop == "" && !n.mayForgetDropped(s) {
-		v.Dropped = s.view.Dropped
-	}
+	v.Dropped, v.Slack = append(n.unfenced(s), c.drop...), max(0, s.slack()-len(c.drop))
 	prior := s.view.PriorMembers()
 	if s.opened() {
 		prior = s.view.InSync
@@ -117,41 +115,80 @@ func (n *Node) writtenOff(l *link) bool {
 	return !n.alive(l.peer) && !n.m.Live(l.peer.id) && slices.Contains(n.m.Leaving, l.peer.id)
 }
 
-// mayForgetDropped reports whether the next view need not name this one's dropped member.
-func (n *Node) mayForgetDropped(s *shard) bool {
-	if s.view.Dropped == "" || s.log.At(s.commit).Epoch == s.view.Epoch {
-		return true
+// committed reports whether we know that something has committed in the present epoch.
+func (s *shard) committed() bool { return s.view.Epoch > 0 && s.log.At(s.commit).Epoch == s.view.Epoch }
+
+// slack returns how many members the next view may drop, whatever has become of those that were dropped before.
+func (s *shard) slack() int {
+	if s.committed() {
+		return cluster.Minority(len(s.view.InSync))
 	}
-	l := s.linkTo(s.view.Dropped)
-	return l.joins() || l.says(Ready) || n.writtenOff(l)
+	return s.view.Slack
 }
 
-// copiesWithout counts the whole copies that a view would have without one member.
-func (n *Node) copiesWithout(s *shard, id cluster.ID) int {
+// unfenced returns the dropped members that the next view must still name.
+func (n *Node) unfenced(s *shard) (ids cluster.IDs) {
+	for _, id := range s.view.Dropped {
+		if l := s.linkTo(id); !s.committed() && !l.joins() && !l.says(Ready) && !n.writtenOff(l) {
+			ids = append(ids, id)
+		}
+	}
+	return ids
+}
+
+// copiesWithout counts the whole copies that a view would have without some members.
+func (n *Node) copiesWithout(s *shard, ids cluster.IDs) int {
 	count := 0
-	if id != n.id {
+	if !ids.Has(n.id) {
 		count++
 	}
 	for _, l := range s.links {
-		if l.peer.id != id && n.whole(l) {
+		if !ids.Has(l.peer.id) && n.whole(l) {
 			count++
 		}
 	}
 	return count
 }
 
-// spared reports whether enough whole copies would be left without a member.
-func (n *Node) spared(s *shard, id cluster.ID) bool {
-	return n.copiesWithout(s, id) >= min(2, max(n.m.Copies, len(s.wanted)))
+// spared reports whether enough whole copies would be left without some members.
+func (n *Node) spared(s *shard, ids ...cluster.ID) bool {
+	return n.copiesWithout(s, ids) >= min(2, max(n.m.Copies, len(s.wanted)))
 }
 
 // opened reports whether we have seen an entry of the present epoch.
 func (s *shard) opened() bool { return s.view.Epoch > 0 && s.log.last.Epoch == s.view.Epoch }
 
-// mayDrop also waits for the others to have the present view, which a controller with an old log then cannot miss.
-func (n *Node) mayDrop(s *shard, id cluster.ID) bool {
-	unaware := func(l *link) bool { return l.member && l.peer.id != id && !l.current() && !n.writtenOff(l) }
-	return n.spared(s, id) && n.mayForgetDropped(s) && (s.opened() || !slices.ContainsFunc(s.links, unaware))
+// mayDrop reports whether the next view can do without some members, and whether those who stay can outwait their leases.
+func (n *Node) mayDrop(s *shard, ids cluster.IDs) bool {
+	return n.spared(s, ids...) && (len(ids) <= s.slack() || len(ids) == 1 && len(n.unfenced(s)) == 0)
+}
+
+// othersAware reports whether all but some members have the present view, which a controller with an old log then cannot
+// miss. No one is dropped before that.
+func (n *Node) othersAware(s *shard, ids cluster.IDs) bool {
+	return s.opened() || !slices.ContainsFunc(s.links, func(l *link) bool { return l.member && !ids.Has(l.peer.id) && !l.current() && !n.writtenOff(l) })
+}
+
+// burdens returns members that the view would be better without, as many as may go at once.
+func (n *Node) burdens(s *shard) (ids cluster.IDs) {
+	for _, first := range [...]func(*link) bool{
+		func(l *link) bool { return !s.opened() && !l.current() && !n.writtenOff(l) },
+		func(l *link) bool { return !n.alive(l.peer) },
+		func(*link) bool { return true },
+	} {
+		for _, l := range s.links {
+			if !l.member || ids.Has(l.peer.id) || !first(l) || l.wanted && !n.failing(s, l) {
+				continue
+			}
+			if more := append(slices.Clip(ids), l.peer.id); (n.failing(s, l) || n.copiesWithout(s, more) >= len(s.wanted)) && n.mayDrop(s, more) {
+				ids = more
+			}
+		}
+	}
+	if len(ids) == 0 || !n.othersAware(s, ids) {
+		return nil
+	}
+	return ids
 }
 
 // myTurn reports whether the rivals who are preferred to us have had their time to propose.
@@ -187,25 +224,17 @@ func (n *Node) mayFound(s *shard) bool {
 
 // upkeep is the primary's wish: to drop who holds writes up, add who has caught up, and converge on the map.
 func (n *Node) upkeep(s *shard) (change, bool) {
-	c, due := change{primary: n.id}, s.view.Dropped != "" && s.lead.opening != 0 && s.commit >= s.lead.opening
+	c, due := change{primary: n.id, drop: n.burdens(s)}, len(s.view.Dropped) > 0 && s.lead.opening != 0 && s.commit >= s.lead.opening
 	for _, l := range s.links {
 		renamed := l.verified() && l.deposed()
 		abandoned := l.proposed && (!n.alive(l.peer) || n.excused(l) || !l.feed.heard) // only a new epoch ends the wait for it
 		due = due || renamed || abandoned
-		if l.member && (c.drop == "" || !n.alive(l.peer)) && n.burden(s, l) && n.mayDrop(s, l.peer.id) {
-			c.drop = l.peer.id
-		}
-		c.fault = c.fault || (abandoned || c.drop == l.peer.id) && n.failing(s, l)
+		c.fault = c.fault || (abandoned || c.drop.Has(l.peer.id)) && n.failing(s, l)
 	}
-	if due || c.drop != "" {
+	if due || len(c.drop) > 0 {
 		return c, true
 	}
 	return n.handOver(s)
-}
-
-// burden reports whether the view would be better without a member.
-func (n *Node) burden(s *shard, l *link) bool {
-	return n.failing(s, l) || !l.wanted && n.copiesWithout(s, l.peer.id) >= len(s.wanted)
 }
 
 // failing reports whether a peer holds writes up.
@@ -247,12 +276,12 @@ func (n *Node) takeOver(s *shard) (change, bool) {
 		s.troubleSince = n.awake
 		return c, false
 	}
-	if p != nil && (!n.whole(p) || n.excused(p)) && n.mayDrop(s, p.peer.id) {
-		c.drop = p.peer.id
+	if ids := (cluster.IDs{s.view.Primary}); p != nil && (!n.whole(p) || n.excused(p)) && n.mayDrop(s, ids) && n.othersAware(s, ids) {
+		c.drop = ids
 	}
 	// A node that reaches no one is more likely the one at fault, and could not commit anyway.
 	company := slices.ContainsFunc(s.links, func(l *link) bool { return (l.member || l.wanted) && n.alive(l.peer) })
-	return c, company && (failed || c.drop != "") &&
+	return c, company && (failed || len(c.drop) > 0) &&
 		n.myTurn(s, s.troubleSince, func(l *link) bool { return l != p && l.member && l.says(Trusted) && n.offers(l) })
 }
 

@@ -112,10 +112,10 @@ func (w *world) shards() (ids []cluster.ShardID) {
 func (w *world) healthy() bool {
 	m := w.current()
 	for id, s := range m.Shards {
-		if s.View.Primary != s.Replicas[0] || len(s.View.InSync) != len(s.Replicas) || s.View.Dropped != "" {
+		if s.View.Primary != s.Replicas[0] || len(s.View.InSync) != len(s.Holders()) || len(s.View.Dropped) > 0 {
 			return false
 		}
-		for _, r := range s.Replicas {
+		for _, r := range s.Holders() {
 			if n := w.node(r); !s.View.Has(r) || !n.answers(cluster.ShardID(id)) || n.proc.m != m {
 				return false
 			}
@@ -160,7 +160,7 @@ func (w *world) loseOne() {
 	var watch func()
 	watch = func() {
 		for id, s := range m.Shards {
-			for _, r := range s.Replicas {
+			for _, r := range s.Holders() {
 				if r != victim.id && !w.node(r).answers(cluster.ShardID(id)) {
 					w.failf("shard %d: %s stopped answering when %s was lost", id, r, victim.id)
 				}

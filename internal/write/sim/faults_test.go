@@ -20,7 +20,10 @@ func simulateWith(kinds func(*world) []func(*node), seed uint64, b bugs, story f
 	if shape.IntN(10) == 0 {
 		copies = 1 + shape.IntN(copies) // a cluster that grows
 	}
-	w := newWorld(seed, nodes, copies, 1+shape.IntN(3), b)
+	return newWorld(seed, nodes, copies, 1+shape.IntN(3), b).endure(kinds, story)
+}
+
+func (w *world) endure(kinds func(*world) []func(*node), story func(string, ...any)) *world {
 	w.story = story
 
 	// Each run leaves some kinds of fault out, so that the others come thick enough to meet.
@@ -35,7 +38,7 @@ func simulateWith(kinds func(*world) []func(*node), seed uint64, b bugs, story f
 			w.run(w.between(0, 60*ms))
 		}
 		w.checkWound()
-		faults[w.rng.IntN(len(faults))](w.nodes[w.rng.IntN(nodes)])
+		faults[w.rng.IntN(len(faults))](w.nodes[w.rng.IntN(len(w.nodes))])
 	}
 	w.run(2 * longestFault)
 	w.heal()
@@ -226,7 +229,7 @@ func (w *world) move(*node) {
 		for _, i := range order[:min(3, len(order), len(m.Shards[shard].Replicas)+w.rng.IntN(2))] {
 			replicas = append(replicas, w.nodes[i].id)
 		}
-		m.Shards[shard].Replicas = replicas
+		m.Shards[shard].Replicas, m.Shards[shard].Readers = replicas, nil
 		w.note("move", shard, replicas)
 	})
 }

@@ -116,7 +116,7 @@ func TestDoubleFailoverLeavesNoDivergedLogs(t *testing.T) {
 		s.a.kill(false)
 		clear(s.blocked)
 		s.commit()
-		s.await("the failover settles", func() bool { return s.view(0).Dropped == "" })
+		s.await("the failover settles", func() bool { return len(s.view(0).Dropped) == 0 })
 		s.commit()
 		leader, other := s.b, s.c
 		if s.view(0).Primary == "c" {
@@ -196,7 +196,7 @@ func TestJoinerReachesTheCommitPointAndTheEpochStart(t *testing.T) {
 	play(t, func(s scene) {
 		s.c.kill(true)
 		s.commit()
-		s.await("the failover settles", func() bool { return s.view(0).Dropped == "" })
+		s.await("the failover settles", func() bool { return len(s.view(0).Dropped) == 0 })
 		s.commit()
 		tail := s.strand(s.a, s.b) // not committed, but a later epoch would commit it
 		s.b.kill(true)

@@ -26,6 +26,10 @@ func TestRandomFaults(t *testing.T) {
 
 // runSeeds also requires that some run had each of the given events.
 func runSeeds(t *testing.T, kinds func(*world) []func(*node), events ...string) {
+	runWorlds(t, func(seed uint64, tell func(string, ...any)) *world { return simulateWith(kinds, seed, bugs{}, tell) }, events...)
+}
+
+func runWorlds(t *testing.T, run func(seed uint64, tell func(string, ...any)) *world, events ...string) {
 	var (
 		next, failed atomic.Uint64
 		mu           sync.Mutex
@@ -39,7 +43,7 @@ func runSeeds(t *testing.T, kinds func(*world) []func(*node), events ...string) 
 	for range runtime.GOMAXPROCS(0) {
 		workers.Go(func() {
 			for i := next.Add(1) - 1; i < *seeds && failed.Load() < 10; i = next.Add(1) - 1 {
-				w := simulateWith(kinds, *first+i, bugs{}, tell)
+				w := run(*first+i, tell)
 				if w.err != nil {
 					failed.Add(1)
 					t.Errorf("seed %d: %v", *first+i, w.err)

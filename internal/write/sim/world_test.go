@@ -19,6 +19,7 @@ type bugs struct {
 	reuseEpoch      bool // the controller lets a failover keep the epoch number that another has just taken
 	trustRestarted  bool // a process keeps the tokens of its last life, and so goes on leading its epoch
 	forgetDropped   bool // views lose their Dropped, so no one waits for leases to lapse
+	endlessSlack    bool // any number of members may be dropped before the first of them is fenced
 	eagerCheckpoint bool // checkpoints are published before they commit
 
 	skipFence bool // a term takes every node for fenced
@@ -207,10 +208,16 @@ func (w *world) decide(from *node, proposals []cluster.Proposal) {
 	w.publish(func(m *cluster.Map) {
 		for _, p := range proposals {
 			if w.bugs.forgetDropped {
-				p.View.Dropped = ""
+				p.View.Dropped = nil
+			}
+			if w.bugs.endlessSlack {
+				p.View.Slack = len(w.nodes)
 			}
 			if old := m.Shards[p.Shard].View; old.Epoch > 0 && old.Primary != from.id {
 				w.count["takeover"]++
+			}
+			if len(p.View.Dropped) > 1 {
+				w.count["view without several"]++
 			}
 			m.Shards[p.Shard].View = p.View
 			w.note("view", p.Shard, "by", from.id, p.View)

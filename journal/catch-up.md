@@ -1,0 +1,76 @@
+# Catching up: what was missed, not what is stored
+
+## The problem
+
+A replica that the log no longer reached took a copy of the whole shard. After 7 min 40 s away a node copied 389 MiB onto a 388 MiB disk.
+A 3 GB shard under 300,000 samples a second was copied four times, because each copy outlasted the log that was kept for it, and each began
+at the first byte. One flipped bit cost the same. Replicas checkpoint and compact at their own moments, so they share no files.
+
+## Options
+
+Only the last was built. The figures for the others are estimates.
+
+| option | cost of ten minutes away | why not, or why |
+|---|---|---|
+| keep the log for an absent peer | the log: about 5 bytes and 160 ns a sample, applied and checkpointed again | It was my first plan. But it has a limit, and beyond that we are where we were. It does nothing for a damaged file or an old disk, and a start reads the whole log. |
+| make replicas write the same files, and compare checksums | the files that changed | Every replica would checkpoint and compact at the same moment, which we stagger on purpose. A merge just after the absence began costs the whole merged file. |
+| compare digests of time windows | the differences, but both sides read all that is stored | The digests would have to be in the files, and so in their format. |
+| **cut by log position and time** | the packed samples, about 2 bytes each, and the live series | One mechanism for an absence, an old disk, an empty disk, a damaged file and an interrupted copy. |
+
+## The design
+
+Applying is deterministic, so "what entries 100 to 200 wrote" means the same on every replica. Each file records the range of entries
+that it stems from. A receiver knows its position, and turns each file that it has lost into a gap with that file's entries and times.
+It asks for the peer's files that meet a gap. Where a file holds much more than the gap, the peer cuts it by time: the shard already keeps,
+for the result cache, the oldest time written since any position. The receiver then subtracts what it has, since reads rely on each
+sample being in one file.
+
+- **Progress is the same list of files and gaps**, in a folder that survives a crash, so resuming is no separate mechanism. Within a file, a
+  download is named by its checksum and goes on from its length.
+- **Convergence needs no log.** If the log has gone by the end of a copy, the next copy covers only the time that the last took.
+- **The ranges are in a file of their own, not synced.** In the checkpoint they would have needed a new format, and would be lost with it. As it is, a
+  shard whose checkpoint is destroyed keeps its segments and fetches 793 bytes in the test. Without the list a file counts as stemming from any entry,
+  which is how data of 0.1.0 opens, and the cut by time still works.
+- **The receiver checkpoints first**, although its last entries may not have committed. It keeps that file only if the peer's history has the position.
+
+The catalog of retired series was the trap. A series that retired during the absence may have its last sample long before it, so a cut
+by the time of the missed samples loses its labels. The catalog is cut at the oldest "newest sample" among the receiver's live series instead.
+
+`TestCopiesMatchTheModelWhateverIsKept` has three replicas go away, lose files, and copy from each other through interruptions. I planted five
+bugs in the cutting, that one included, and it caught each within six seeds.
+
+## Figures
+
+`TestACopyCostsWhatIsMissing`: 200 series under churn for 322 minutes, 7.29 MB. During the absence the peer merges its last 80 minutes into one file.
+
+| | received |
+|---|---|
+| ten minutes away, which is 226 kB of files | 256 kB |
+| a file of 64 minutes deleted | 1.45 MB |
+| the checkpoint deleted | 793 bytes |
+| an empty disk, with the link cut after every megabyte | 7.30 MB |
+
+## What is left
+
+- One very late sample during the absence moves the cut back for the whole shard, and so does an absence of over an hour, beyond which the
+  marks of the oldest time are merged. The cost is then the one file that straddles the start of the absence, at most 1 GiB.
+- To find which file is damaged, the receiver reads that shard's files from its own disk.
+- A copied shard is opened anew, so its summaries warm up again.
+
+## A node that only flickers
+
+A node killed 20 ms after each start, or running for 5 ms in every 2 s, was heard often enough never to count as dead. My first thought was to stop
+each start from renewing its grace. That is not enough: its first reappearance, at 2 s, also renews its read lease, and writes cannot go on
+until 3 s after that. So the echo that shows life and the grant of a lease are now two fields, and after a silence or a restart a peer gets
+neither until it has been heard for 0.2 s. Both faults then look like one kill.
+
+The simulation found three more ways, with a node that lives 0.6 s and is slow to apply:
+
+| what happened | writes waited | the rule |
+|---|---|---|
+| It counted as caught up at once, since nothing had committed without it | 7.3 s | It must acknowledge what it missed within a second, and neither a start nor a view renews that |
+| It was handed its shards back, and died as their primary | 4.8 s | No duties for 1.5 s after a start, or 10 s after the third in a minute |
+| It died again as a member, and had the full 2.5 s | 5.8 s | One that has just restarted is dropped after 1 s of silence |
+
+The price is that a restarted node answers reads 1.5 s later. On real processes, three nodes and 1,024 shards for 30 s, the longest write was 3.2 s
+in `crash-loop` and 3.0 s in `stutter-node`. A node that runs for over 0.2 s at a time, or pauses for under 1.25 s, stays in and slows its shards.
