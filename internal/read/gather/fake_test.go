@@ -142,7 +142,7 @@ func (f *fleet) Start(addr string, m rpc.Method, frame []byte, _ func(rpc.Offer)
 }
 
 func (b behaviour) answer(rd shardapi.Read) shardapi.Answer {
-	a := shardapi.Answer{Err: b.err, Series: b.series}
+	a := shardapi.Answer{Err: b.err, Series: b.series, Samples: 30 * b.series}
 	table := partial.New(rd.Leaf, rd.Grid)
 	for _, ask := range rd.Shards {
 		at := shardapi.Attest{ID: ask.ID, Status: shardapi.OK, From: b.from, To: math.MaxInt64}

@@ -54,7 +54,7 @@ type Gatherer struct {
 	cfg    Config
 	epoch  time.Time // of the monotonic clock
 	routes atomic.Pointer[routes]
-	sizes  *lru.Cache[uint64, int64] // series last selected, by the shape of the selector
+	sizes  *lru.Cache[uint64, size] // by the shape of the selector
 	views  *lru.Cache[plan.ID, *view]
 
 	mu    sync.Mutex
@@ -76,7 +76,7 @@ func New(cfg Config) *Gatherer {
 		cfg.Patience = DefaultPatience
 	}
 	cfg.HotReads = cmp.Or(cfg.HotReads, DefaultHotReads)
-	sizes, _ := lru.New[uint64, int64](1 << 16) // It fails only for a size below 1.
+	sizes, _ := lru.New[uint64, size](1 << 16) // It fails only for a size below 1.
 	views, _ := lru.New[plan.ID, *view](maxViews)
 	f := promauto.With(cfg.Registerer)
 	g := &Gatherer{

@@ -24,8 +24,6 @@ import (
 const (
 	// wideSamples is about where the work of an exact read outweighs two more messages.
 	wideSamples = 200_000
-	// scrapeInterval turns a time range into a guess at samples per series.
-	scrapeInterval = 10_000
 	// maxCandidates bounds the summaries that one leaf tries.
 	maxCandidates = 3
 )
@@ -290,7 +288,7 @@ func (l *leaves) finish() (again []*job, err error) {
 		case err != nil:
 			return nil, err
 		case a.Summary == nil || state.leaf.Op == leaf.Quantile:
-			l.g.sizes.Add(SelectorShape(state.leaf), a.Series)
+			l.g.sizes.Add(SelectorShape(state.leaf), size{a.Series, float64(a.Samples) / l.q.Reads[i].span()})
 		}
 	}
 	return again, nil
@@ -367,14 +365,23 @@ func (g *Gatherer) isWide(rd *Read) bool {
 	if rd.Grid.N == 0 {
 		return false
 	}
-	series, known := g.SeriesOf(rd.Leaf)
-	perSeries := (rd.Grid.End()-rd.Grid.Start+rd.Leaf.Reach)/scrapeInterval + int64(rd.Grid.N)
-	return !known || series*perSeries > wideSamples
+	last, known := g.sizes.Get(SelectorShape(rd.Leaf))
+	return !known || last.samplesPerMilli*rd.span()+float64(last.series)*float64(rd.Grid.N) > wideSamples
 }
+
+// A size is what an exact read found.
+type size struct {
+	series          int64
+	samplesPerMilli float64
+}
+
+// span returns the milliseconds that the read's samples come from.
+func (rd *Read) span() float64 { return float64(max(rd.Grid.End()-rd.Grid.Start+rd.Leaf.Reach, 1)) }
 
 // SeriesOf returns how many series the last exact read selected whose selector had the shape of l's.
 func (g *Gatherer) SeriesOf(l *leaf.Leaf) (series int64, known bool) {
-	return g.sizes.Get(SelectorShape(l))
+	last, known := g.sizes.Get(SelectorShape(l))
+	return last.series, known
 }
 
 // SelectorShape hashes a selector without the values of its equalities, which a dashboard's variables fill in.
