@@ -42,8 +42,9 @@ type behaviour struct {
 // fleet is a gather.Source and a gather.Caller.
 type fleet struct {
 	*gather.Gatherer
-	m atomic.Pointer[cluster.Map]
-	p *plan.Plan
+	m     atomic.Pointer[cluster.Map]
+	p     *plan.Plan
+	inUse bool // its summaries have answered lately
 
 	mu     sync.Mutex
 	behave func(node string) behaviour
@@ -186,7 +187,7 @@ func (f *fleet) read(t *testing.T, metrics ...string) outcome {
 	q := gather.Query{Charge: func(int) error { return nil }}
 	for _, metric := range metrics {
 		l, g := sumOf(metric), leaf.Instant(1000)
-		q.Reads = append(q.Reads, gather.Read{Leaf: l, Grid: g, Cover: g, Candidates: f.p.Candidates(l, g, 1000)})
+		q.Reads = append(q.Reads, gather.Read{Leaf: l, Grid: g, Cover: g, Candidates: f.p.Candidates(l, g, 1000), HadSummary: f.inUse})
 	}
 	var o outcome
 	began := time.Now()

@@ -62,6 +62,7 @@ type Gatherer struct {
 
 	probeTime, summaryTime average
 	usual                  usualTimes
+	late                   lateMark
 	pressedUntil           atomic.Int64 // when the last backlog that any node has reported should be gone
 	hedgeCredit            atomic.Int64
 
@@ -100,6 +101,7 @@ func New(cfg Config) *Gatherer {
 			Name: "tidemark_gather_hedges_total", Help: "Read frames that were overdue, by whether the node was silent or only slow.",
 		}, []string{"cause"}),
 	}
+	g.late.ns.Store(int64(2 * minSilence))
 	g.hedgeCredit.Store(maxHedgeCredit)
 	return g
 }

@@ -16,7 +16,7 @@ func (r *round) watch(now time.Duration) {
 	}
 	for _, c := range r.flying {
 		age := now - c.sent
-		if age >= firstTick/2 {
+		if age >= firstProbe {
 			r.g.probeIfQuiet(c.peer, now-min(age/2, goneSilence/4), now)
 		}
 		if cause := r.whyOverdue(c, age, now); cause != "" {
@@ -66,14 +66,21 @@ func (r *round) whyOverdue(c *call, age, now time.Duration) string {
 		return "silent"
 	}
 	limit := 250*time.Millisecond + 4*r.slowest
-	if c.summaryOnly() {
-		limit = 2*minSilence + 8*r.g.summaryTime.get() + 2*max(r.g.usual.of(r.seed), r.slowestSummary)
+	if c.small && c.offer.Load() == nil {
+		limit = r.lateLimit()
 	}
 	if age < limit || !straggles || c.wide() && r.slowest == 0 || r.g.hedgeCredit.Load() < hedgeCost {
 		return ""
 	}
-	r.g.hedgeCredit.Add(-hedgeCost)
+	if r.g.hedgeCredit.Add(-hedgeCost); c.small {
+		r.g.late.note(true)
+	}
 	return "slow"
+}
+
+// lateLimit returns the age at which a small call is late, given what this query and its other calls have taken.
+func (r *round) lateLimit() time.Duration {
+	return r.g.late.get() + 2*max(r.g.usual.of(r.seed), r.mostWork)
 }
 
 // avoidLosers remembers the nodes that a hedge overtook.

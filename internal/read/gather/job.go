@@ -3,6 +3,7 @@ package gather
 import (
 	"errors"
 	"slices"
+	"time"
 
 	"harborline.example/tidemark/internal/cluster"
 	"harborline.example/tidemark/internal/read/shardapi"
@@ -13,6 +14,7 @@ type job struct {
 	id      int // the protocol's own
 	shards  []cluster.ShardID
 	summary bool // only warm replicas can answer, and there is something else to try if they will not
+	inUse   bool // the summary has answered lately, so a replica that lacks it is behind the others
 	wide    bool
 
 	state []shardState
@@ -112,6 +114,18 @@ func (it item) settle(c *call, attests []shardapi.Attest) bool {
 		}
 	}
 	return fresh > 0 && !repeated
+}
+
+// noteCold remembers the replicas that lacked a summary in use, for shards that another has now answered for.
+func (it item) noteCold(now time.Duration) {
+	if !it.job.inUse {
+		return
+	}
+	for a, o := range it.job.tried {
+		if s := o.attest.Status; (s == shardapi.NotCovered || s == shardapi.NoSummary) && it.job.state[a.shard] == answered {
+			a.peer.coldUntil.Store(int64(now + coldFor))
+		}
+	}
 }
 
 // forget lets every replica be asked again, except those that may yet answer.

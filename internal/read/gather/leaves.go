@@ -225,7 +225,7 @@ func (l *leaves) start(i int) *job {
 	a.Positions = make([]cluster.Position, len(j.shards))
 	switch {
 	case a.Summary != nil:
-		j.summary = true
+		j.summary, j.inUse = true, rd.HadSummary
 	case l.q.AttestOnly || l.forView:
 		return nil
 	default:

@@ -21,6 +21,10 @@ const (
 	probeGap = 200 * time.Millisecond
 	// avoidFor is how long a node that was slow, or lacked a lease, is second choice.
 	avoidFor = time.Second
+	// coldFor is how long one that lacked a summary in use is second choice for summaries. It is warming up.
+	coldFor = 5 * time.Second
+	// wideWeight is how many small calls keep a node as busy as a wide one. Fewer do not make it second choice.
+	wideWeight = 4
 )
 
 // A standing orders the replicas of a shard. Lower is better.
@@ -39,6 +43,8 @@ type peer struct {
 	name, addr string
 	hash       uint64
 	report     atomic.Pointer[report] // nil while nothing waits there
+	asked      atomic.Int32           // the weight of this gateway's calls that it has not answered
+	coldUntil  atomic.Int64
 
 	mu         sync.Mutex
 	heard      time.Duration // the last reply

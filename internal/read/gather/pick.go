@@ -64,6 +64,9 @@ func (p *picker) best(j *job, i int, tier []int, worst standing) []int {
 			continue
 		}
 		s := p.standing(node)
+		if j.summary && int64(p.now) < p.routes.peers[node].coldUntil.Load() {
+			s = max(s, avoided)
+		}
 		if s < worst {
 			worst, p.arena = s, p.arena[:from]
 		}

@@ -3,7 +3,6 @@ package gather
 import (
 	"context"
 	"fmt"
-	"math/bits"
 	"slices"
 	"sync/atomic"
 	"time"
@@ -16,9 +15,9 @@ import (
 )
 
 const (
-	// firstTick is when a round first looks at calls that have not returned. Most rounds end before it.
-	firstTick = 10 * time.Millisecond
-	maxTick   = 50 * time.Millisecond
+	// A round first looks at calls that have not returned once they are late, or after firstProbe. Most rounds end before.
+	firstProbe = 10 * time.Millisecond
+	maxTick    = 50 * time.Millisecond
 	// An old round looks only so often in its age. Under overload there are thousands, whose ticks would fill the cores.
 	oldTicks = 16
 	// hungAfter is how much longer than usual a summary read may take, before the exact path is the better hope.
@@ -59,15 +58,18 @@ type call struct {
 	items   []item
 	sent    time.Duration
 	late    time.Duration // after its round's first calls
+	weight  int32         // in its peer's asked
+	small   bool          // it reads leaves, none of them wide
 	overdue bool
 	hung    bool // its summary reads are no longer waited for
 
 	offer   atomic.Pointer[rpc.Offer] // set if its reply is large
 	fetched bool
 
-	cancel func()
-	reply  []byte
-	err    error
+	cancel   func()
+	returned time.Duration
+	reply    []byte
+	err      error
 }
 
 // A round runs jobs until all their shards have answered. Only its own goroutine touches it.
@@ -84,6 +86,8 @@ type round struct {
 	inbox          inbox
 	slowest        time.Duration // of the calls that have answered
 	slowestSummary time.Duration // of those that read only summaries
+	slowestSmall   time.Duration // of the small ones
+	mostWork       time.Duration // that a node reported for one of those
 	stuckAt        time.Duration // since when some shard has had no replica to ask, or 0
 	retryAt        time.Duration
 
@@ -97,7 +101,7 @@ func (r *round) run(ctx context.Context) error {
 	r.began = r.g.now()
 	watch := timing.Of(ctx)
 	defer func() { watch.Explain(r.timed) }()
-	tick := time.NewTimer(firstTick)
+	tick := time.NewTimer(min(r.g.late.get(), firstProbe))
 	defer tick.Stop()
 	for {
 		if err := r.dispatch(); err != nil {
@@ -105,7 +109,7 @@ func (r *round) run(ctx context.Context) error {
 		}
 		if watch.Lap(timing.Send); !slices.ContainsFunc(r.jobs, func(j *job) bool { return j.left > 0 }) {
 			r.avoidLosers()
-			r.g.usual.note(r.seed, r.slowestSummary)
+			r.g.usual.note(r.seed, r.slowestSmall)
 			return nil
 		}
 		if err := r.fetchOffers(); err != nil {
@@ -128,7 +132,7 @@ func (r *round) run(ctx context.Context) error {
 		if watch.Lap(timing.Merge); ticked {
 			now := r.g.now()
 			r.watch(now)
-			tick.Reset(min(max((now-r.began)/4, firstTick/2), max(maxTick, (now-r.began)/oldTicks)))
+			tick.Reset(min(max((now-r.began)/4, leastLate/2), max(maxTick, (now-r.began)/oldTicks)))
 		}
 	}
 }
@@ -191,23 +195,20 @@ func (r *round) send(routes *routes, choices []choice) {
 	if len(choices) == 0 {
 		return
 	}
-	assign(choices, len(routes.peers), func(node int) uint64 {
-		hi, lo := bits.Mul64(routes.peers[node].hash^r.seed, 0x9e3779b97f4a7c15)
-		return hi ^ lo
-	})
+	nodes := candidatesOf(choices, routes.peers, r.seed)
+	assign(choices, nodes)
 	first, now := len(r.flying), r.g.now()
-	calls := make([]*call, len(routes.peers))
 	for _, ch := range choices {
-		c, j := calls[ch.node], r.jobs[ch.job]
+		c, j := nodes[ch.node].call, r.jobs[ch.job]
 		if c == nil {
-			c = &call{peer: routes.peers[ch.node], sent: now}
+			c = &call{peer: nodes[ch.node].peer, sent: now}
 			if r.sent > 0 {
 				c.late = now - r.began
 			}
-			calls[ch.node], r.flying = c, append(r.flying, c)
+			nodes[ch.node].call, r.flying = c, append(r.flying, c)
 		}
 		if len(c.items) == 0 || c.items[len(c.items)-1].job != j {
-			c.items = append(c.items, item{job: j, shards: make([]int, 0, min(j.left, 32))})
+			c.items = append(c.items, item{job: j, shards: make([]int, 0, min(j.left, 4))})
 		}
 		it := &c.items[len(c.items)-1]
 		it.shards, j.state[ch.shard] = append(it.shards, ch.shard), asked
@@ -225,10 +226,14 @@ func (r *round) send(routes *routes, choices []choice) {
 }
 
 func (r *round) start(c *call) {
+	if c.weight, c.small = 1, r.method == shardapi.ReadMethod && !c.wide(); !c.small {
+		c.weight = wideWeight
+	}
+	c.peer.asked.Add(c.weight)
 	offered := func(o rpc.Offer) { r.offered(c, o) }
 	c.cancel = r.g.cfg.Pool.Start(c.peer.addr, r.method, r.proto.encode(c.items), offered, func(reply []byte, err error) {
-		c.reply, c.err = reply, err
-		c.peer.record(err == nil || fault.KindOf(err) != fault.KindRefused, r.g.now())
+		c.reply, c.err, c.returned = reply, err, r.g.now()
+		c.peer.record(err == nil || fault.KindOf(err) != fault.KindRefused, c.returned)
 		if err == nil && r.method == shardapi.ReadMethod {
 			r.g.hear(c.peer, reply)
 		}
@@ -239,6 +244,7 @@ func (r *round) start(c *call) {
 func (r *round) cancelFlying() {
 	for _, c := range r.flying {
 		c.cancel()
+		c.peer.asked.Add(-c.weight)
 	}
 	_ = r.offers.reserve(0) // Giving back cannot fail.
 }
@@ -246,6 +252,7 @@ func (r *round) cancelFlying() {
 func (r *round) receive(ctx context.Context, c *call) error {
 	r.flying = slices.DeleteFunc(r.flying, func(o *call) bool { return o == c })
 	r.offers.arrived(c)
+	c.peer.asked.Add(-c.weight)
 	r.timed.Bytes += int64(len(c.reply))
 	if ctx.Err() != nil {
 		return ctx.Err()
@@ -286,6 +293,13 @@ func (r *round) take(c *call, it item, a answer) error {
 	}
 	if !it.settle(c, a.attests) {
 		return nil
+	}
+	it.noteCold(now)
+	if took := c.returned - c.sent; c.small {
+		r.slowestSmall, r.mostWork = max(r.slowestSmall, took), max(r.mostWork, a.took-a.waited)
+		if !c.overdue && it.job == c.items[0].job {
+			r.g.late.note(took > r.lateLimit())
+		}
 	}
 	r.slowest, r.stuckAt = max(r.slowest, now-c.sent), 0
 	r.timed.Node, r.timed.Late, r.timed.Wait, r.timed.Work = c.peer.name, c.late, a.waited, a.took-a.waited

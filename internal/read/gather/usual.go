@@ -11,7 +11,7 @@ const (
 	maxUsual = 250 * time.Millisecond
 )
 
-// usualTimes remembers how long each large query's summary reads last took. Such a read takes many times the average, and
+// usualTimes remembers how long each large query's small reads last took. Such a read takes many times the average, and
 // a hedge would repeat it on the replica that is least prepared. A slot holds part of the query's hash, and milliseconds.
 type usualTimes [1 << 12]atomic.Uint64
 
