@@ -79,6 +79,7 @@ type Request struct {
 
 	series       []series
 	floats       []floatSample
+	decoded      int // how many floats there were at first
 	histograms   []histogramSample
 	defines      []define
 	announced    []announcement
@@ -176,7 +177,7 @@ func (r *Request) Release() {
 	w := r.w
 	r.reserve(0)
 	*r = Request{
-		series: wire.Reuse(r.series), floats: wire.Reuse(r.floats), announced: r.announced[:0], rejects: r.rejects[:0],
+		series: wire.Reuse(r.series), floats: wire.Reuse(r.floats[:min(r.decoded, cap(r.floats))]), announced: r.announced[:0], rejects: r.rejects[:0],
 		done: r.done,
 	}
 	w.requests.Put(r)

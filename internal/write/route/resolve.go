@@ -16,7 +16,7 @@ func (r *Request) Resolve(body Body) error {
 		return errSlowClock
 	}
 	r.dropUnused()
-	r.body = body
+	r.body, r.decoded = body, len(r.floats)
 	if r.keepLabel { // the same bytes then name another series
 		for i := range r.series {
 			r.series[i].key = r.series[i].key.With(2)

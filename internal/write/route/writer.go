@@ -28,6 +28,8 @@ import (
 
 const (
 	defaultMemory = 1 << 30
+	// usefulMemory holds a second of what a gateway can take. More would only be a longer queue.
+	usefulMemory = 512 << 20
 	// minRequestLimit holds any sender's default batch.
 	minRequestLimit = 16 << 20
 	// defaultPatience outlasts a failover and is half of Prometheus' timeout.
@@ -50,8 +52,8 @@ type Caller interface {
 type Config struct {
 	Source Source
 	Pool   Caller
-	// Memory bounds the bytes that requests in progress hold; 1 GiB by default. Small ones
-	// may have a quarter more. The table of known series may take twice as much again.
+	// Memory, 1 GiB by default, bounds the bytes that requests in progress hold, as does usefulMemory.
+	// Small ones may have a quarter more. The table of known series may take twice Memory.
 	Memory int64
 	// Patience is how long a request waits for memory and for its shards before
 	// it is refused; 15 s by default.
@@ -93,9 +95,11 @@ func New(cfg Config) *Writer {
 	if cfg.Now == nil {
 		cfg.Now = time.Now
 	}
+	keys := int(2 * cfg.Memory / keyBytes)
+	cfg.Memory = min(cfg.Memory, usefulMemory)
 	w := &Writer{cfg: cfg, hasher: newHasher(), graces: newGraces(), memory: semaphore.NewWeighted(cfg.Memory)}
 	w.spare = semaphore.NewWeighted(cfg.Memory / 4)
-	w.series.limit, w.described.limit = int(2*cfg.Memory/keyBytes)+1, int(cfg.Memory/8/keyBytes)+1
+	w.series.limit, w.described.limit = keys+1, keys/16+1
 	w.metrics = newMetrics(cfg.Registerer, &w.series)
 	w.requests.New = func() any { return new(Request) }
 	w.rounds.New = func() any { return new(round) }
