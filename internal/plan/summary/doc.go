@@ -1,30 +1,29 @@
 // Package summary keeps the plan's summaries on the shards for which this node is warm.
 //
-// A summary's state on one shard is a part: its member series, their groups, and
-// panes of stored steps. Each member has a watermark, and one rule ties them together:
+// A feed follows one metric on one shard. Its roster numbers the series that any summary selects, knows how far each has got,
+// and holds their recent values in columns, one for each expression and time. So a series is evaluated once for a step,
+// however many summaries have it, and whether upkeep or a read needs it first.
 //
-//	A stored step holds the contributions of exactly those members whose
+// A summary's state on one shard is a part: a map from those numbers to groups, panes of stored steps, and a watermark. The few
+// members that are late are laggards, with watermarks of their own. One rule ties them together:
+//
+//	A stored step holds the contributions of exactly those series whose
 //	watermark is at or after it, unless the step is marked dirty for that group.
 //
-// A member's value at a step is final once it has a sample at or after that step,
-// so upkeep moves the watermark that far and only ever adds to the panes. A read
-// folds the panes and evaluates what lies past each watermark from raw samples.
-// A late series thus costs its own evaluation, and not its group's. A series that
-// has ended is folded past its last sample. Steps become dirty only if such a
-// series comes back, a member breaks the beat by which a step was folded early
-// (foresee.go), a sample is stored out of order, or the retention floor passes.
+// A series' value at a step is final once it has a sample at or after that step, or has ended. Upkeep moves watermarks only
+// that far, and only ever adds to the panes. A read folds the panes, and adds what lies past the watermarks. A late series thus
+// costs its own evaluation, and not its group's. Steps become dirty only if an ended series resumes, a sample is stored out of
+// order, or the retention floor passes.
 //
-// Writes do no work here. A feed follows one metric on one shard, and every read
-// first takes in the feed's new series and rewrites. So a read that is covered
-// reflects every sample applied before it began, however far behind upkeep is.
-// The clock only decides what is kept and covered, never what an answer holds.
+// A dead series is a member only while it reaches an open step. After that it has no state, and counts as having the part's
+// watermark. So backfill and repair select their series from the store (run.go).
 //
-// The parts of a feed share what they compute from a series: upkeep through a memo
-// (memo.go), and backfill by running together (backfill.go). Watermarks and dirty
-// steps are each part's own, so sharing changes what a fold costs and nothing else.
+// Writes do no work here. Every read first has its feed look at the shard, and takes in the news. So a read that is covered
+// reflects every sample applied before it began, however far behind upkeep is. The clock only decides what is kept and covered,
+// never what an answer holds.
 //
-// A summary with no series on a shard has no part there. Nothing is kept on disk:
-// a restarted node recomputes, while the other warm replica answers.
+// A summary with no series on a shard has no part there. Nothing is kept on disk: a restarted node recomputes, while the other
+// warm replica answers.
 //
-// Lock order: part.mu, then feed.mu or register.mu. warmer.mu is taken with none held.
+// Lock order: part.mu, feed.mu, roster.mu, the store's. warmer.mu is taken with none held.
 package summary

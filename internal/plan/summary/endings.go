@@ -2,57 +2,218 @@ package summary
 
 import (
 	"math"
+	"slices"
 
+	"github.com/prometheus/prometheus/model/labels"
 	"github.com/prometheus/prometheus/model/value"
 
 	"harborline.example/tidemark/internal/store"
 )
 
-// ending is what is known of the last sample of a series that has gone quiet. To find it takes a look into the files,
-// and every new summary meets all the series that ended within its span.
-type ending struct {
-	at      int64
-	retired bool // no sample is later; otherwise stale says what the one at that time is
-	stale   bool
+// When a live series counts as ended. Silence is timed by this node's clock and not by the samples', so a source that is
+// always late never ends.
+const (
+	endAfterStale   = 60_000 // if its last sample is a stale marker, which a failed scrape also writes
+	endAfterSilence = 600_000
+
+	// reviewBatch is few, since a series that has retired takes a look into the files.
+	reviewBatch = 128
+)
+
+// watchList is the series that have ended and are still live. The feed asks after them whenever the shard has changed.
+type watchList struct {
+	ids    []store.ID
+	series []watched // parallel to ids
 }
 
-// endings returns the memo's, or nil. Any news may be of a series that is back, and voids them.
-func (sc *scratch) endings() map[store.ID]ending {
-	m := sc.shared
-	if m == nil {
+type watched struct {
+	labels labels.Labels
+	seen   int64
+}
+
+func (w *watchList) add(s store.Series, lset labels.Labels, seen int64) {
+	w.ids, w.series = append(w.ids, s.ID), append(w.series, watched{lset, seen})
+}
+
+// review finds the series that have ended, and frees the numbers of those that no part has.
+func (f *feed) review(sc *scratch) error {
+	r := &f.roster
+	r.mu.Lock()
+	r.tidyLocked()
+	series := len(r.ids)
+	r.mu.Unlock()
+	var numbers [reviewBatch]int32
+	for first := 0; first < series; first += reviewBatch {
+		for i := range numbers {
+			numbers[i] = int32(first + i)
+		}
+		if err := f.reviewSome(numbers[:min(reviewBatch, series-first)], never, sc); err != nil {
+			return err
+		}
+		sc.pause()
+	}
+	return nil
+}
+
+// reviewSome observes some series, and notes those that have ended. The samples of retired ones matter only from oldest on.
+// It holds the feed's lock, or the feed could pass over a sample that comes between the pulse and the note.
+func (f *feed) reviewSome(numbers []int32, oldest int64, sc *scratch) error {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	for _, q := range f.roster.quiet(numbers, sc) {
+		var err error
+		if q.pulse.Newest == store.Retired {
+			err = f.retireLocked(q.number, q.id, max(q.seen+1, oldest), sc)
+		} else {
+			err = f.endIfOverLocked(q, sc)
+		}
+		if err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// quietSeries may have ended.
+type quietSeries struct {
+	number int32
+	id     store.ID
+	entry
+	pulse store.Pulse
+}
+
+func (q *quietSeries) silentTooLong(now int64) bool {
+	return momentLength*int64(momentOf(now)-q.changed) >= endAfterSilence
+}
+
+func (r *roster) quiet(numbers []int32, sc *scratch) (list []quietSeries) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	r.observeLocked(numbers, forever, sc)
+	for i, k := range sc.asked {
+		n, pulse := numbers[k], &sc.pulses[i]
+		if e := &r.entries[n]; e.seen > sc.now-endAfterStale && pulse.Newest != store.Retired {
+			continue
+		}
+		q := quietSeries{n, r.ids[n], r.entries[n], *pulse}
+		mayBeStale := !q.is(notStale) && (!pulse.HasValue || value.IsStaleNaN(pulse.Value))
+		if pulse.Newest == store.Retired || mayBeStale || q.silentTooLong(sc.now) {
+			list = append(list, q)
+		}
+	}
+	return list
+}
+
+func (f *feed) endIfOverLocked(q quietSeries, sc *scratch) error {
+	sh, r := f.shard.store, &f.roster
+	over := q.silentTooLong(sc.now) || q.pulse.HasValue
+	if !over {
+		if err := sh.Load(q.id.With(labels.EmptyLabels()), q.seen, q.seen, &sc.samples); err != nil {
+			return err
+		}
+		over = len(sc.samples.V) == 1 && value.IsStaleNaN(sc.samples.V[0])
+	}
+	life, live := sh.Life(q.id)
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	switch e := &r.entries[q.number]; {
+	case e.seen != q.seen || r.ids[q.number] != q.id || !live:
+	case over:
+		e.traits |= ended
+		f.watched.add(life.Series, sh.Labels(life.Series), e.seen)
+	default:
+		e.traits |= notStale
+	}
+	return nil
+}
+
+// retireLocked notes the end of a series whose life is over, and which has been seen up to from.
+func (f *feed) retireLocked(n int32, id store.ID, from int64, sc *scratch) error {
+	last, err := lastFrom(f.shard.store, id, from, sc)
+	if err != nil {
+		return err
+	}
+	r := &f.roster
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	if e := &r.entries[n]; r.ids[n] == id {
+		r.forgetLocked(n, e.seen+1)
+		r.version++
+		e.seen, e.traits = max(e.seen, last, from-1), ended|retired|revenant
+	}
+	return nil
+}
+
+// lastFrom returns the time of a series' last sample, or never if that is before from.
+func lastFrom(sh *store.Shard, id store.ID, from int64, sc *scratch) (int64, error) {
+	last, s := int64(never), id.With(labels.EmptyLabels())
+	stats, ok, err := sh.Stats(s, from, math.MaxInt64)
+	if err != nil {
+		return never, err
+	}
+	if ok && stats.Count > 0 { // then only stale markers are left to decode
+		last, from = stats.LastT, stats.LastT+1
+	}
+	if err := sh.Load(s, from, math.MaxInt64, &sc.samples); err != nil {
+		return never, err
+	}
+	if n := len(sc.samples.T); n > 0 {
+		last = sc.samples.T[n-1]
+	}
+	return last, nil
+}
+
+// checkWatchedLocked tells the parts of the ended series that have new samples, and stops watching those and the retired.
+func (f *feed) checkWatchedLocked(sc *scratch) error {
+	w := &f.watched
+	if len(w.ids) == 0 {
 		return nil
 	}
-	if told := m.feed.told.Load(); m.endings == nil || told != m.told {
-		m.endings, m.told = map[store.ID]ending{}, told
+	sc.pulses = f.shard.store.Pulses(sc.pulses[:0], w.ids)
+	changed := func(i int) bool {
+		return sc.pulses[i].Newest > w.series[i].seen || sc.pulses[i].Newest == store.Retired
 	}
-	return m.endings
+	for i := len(w.ids) - 1; i >= 0; i-- {
+		if !changed(i) {
+			continue
+		}
+		if err := f.wakeLocked(w.ids[i].With(w.series[i].labels), w.series[i].seen, sc.pulses[i], sc); err != nil {
+			return err
+		}
+		last := len(w.ids) - 1
+		w.ids[i], w.series[i] = w.ids[last], w.series[last]
+		w.ids, w.series = w.ids[:last], slices.Delete(w.series, last, last+1)
+	}
+	return nil
 }
 
-// lastFrom returns the time of a retired member's last sample, or never if that is before from.
-func (sc *scratch) lastFrom(m *member, from int64) (int64, error) {
-	known, id := sc.endings(), sc.part.idLocked(m)
-	if e := known[id]; e.retired && e.at < from {
-		return never, nil
-	} else if e.retired {
-		return e.at, nil
+// wakeLocked deals with a watched series that has retired, or has samples after seen, or both.
+func (f *feed) wakeLocked(s store.Series, seen int64, now store.Pulse, sc *scratch) error {
+	sh, r := f.shard.store, &f.roster
+	first, over := now.Newest, now.Newest == store.Retired
+	if over || firstUnseen(seen, &now) != first {
+		if err := sh.Load(s, seen+1, math.MaxInt64, &sc.samples); err != nil {
+			return err
+		}
+		if first = seen + 1; len(sc.samples.T) > 0 {
+			first, now.Newest = sc.samples.T[0], max(now.Newest, sc.samples.T[len(sc.samples.T)-1])
+		}
 	}
-	last, err := lastIn(sc.part.store(), sc.part.bareLocked(m), from, math.MaxInt64, sc)
-	if known != nil && last != never {
-		known[id] = ending{at: last, retired: true}
+	r.mu.Lock()
+	n, known := r.findLocked(s.ID)
+	if known && r.ids[n] == s.ID {
+		e := &r.entries[n]
+		if e.seen, e.changed, e.traits = max(e.seen, now.Newest), momentOf(sc.now), e.traits&revenant; over {
+			e.traits = ended | retired | revenant
+		}
 	}
-	return last, err
-}
-
-// endsStale reports whether a member's sample at m.seen is a stale marker.
-func (sc *scratch) endsStale(m *member) (bool, error) {
-	known, id := sc.endings(), sc.part.idLocked(m)
-	if e, ok := known[id]; ok && !e.retired && e.at == m.seen {
-		return e.stale, nil
+	if known && now.Newest > seen {
+		r.forgetLocked(n, first)
+		r.version++
 	}
-	err := sc.part.store().Load(sc.part.bareLocked(m), m.seen, m.seen, &sc.samples)
-	stale := err == nil && len(sc.samples.V) == 1 && value.IsStaleNaN(sc.samples.V[0])
-	if known != nil && err == nil {
-		known[id] = ending{at: m.seen, stale: stale}
+	r.mu.Unlock()
+	if known && now.Newest > seen {
+		f.tellLocked(s, news{kind: resumed, from: first}, sc)
 	}
-	return stale, err
+	return nil
 }

@@ -2,7 +2,7 @@ package summary
 
 import (
 	"cmp"
-	"math"
+	"errors"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -26,6 +26,7 @@ type shard struct {
 type feed struct {
 	shard    *shard
 	selector []*labels.Matcher
+	clock    *atomic.Int64
 	phase    int64 // spreads the feeds' upkeep over time
 
 	// started is the seq up to which summaries are followed. One that is followed and
@@ -35,23 +36,23 @@ type feed struct {
 	queued  atomic.Bool  // a job to start summaries is waiting or running
 	lost    atomic.Bool  // the store no longer tells what changed, so the feed must be replaced
 	due     atomic.Int64 // the time of the next visit
-	// These count, under mu, the news that the parts have been told, and the rewrites among it. They date a memo.
-	told, rewrites atomic.Uint64
-	register       atomic.Pointer[register]
-	starting       atomic.Pointer[memo] // between two jobs that start summaries
+	// reviewed is when upkeep last looked for series that have ended. Only upkeep uses it.
+	reviewed int64
+	roster   roster
 
 	mu     sync.Mutex
 	family *family          // nil until it is opened, and once it is closed
 	pos    cluster.Position // the parts' inboxes have been told of everything up to here
 	mark   uint64           // the same, for store.Born
+	floor  int64            // the same
 	parts  []*part          // by seq
+	// watched may also list series whose numbers have been freed since, and some twice.
+	watched watchList
 }
 
-// news is a series that became live, or else that was written, with any samples out of order in [from, to].
-type news struct {
-	series   store.Series
-	born     bool
-	from, to int64
+func newFeed(sh *shard, sel []*labels.Matcher, clock *atomic.Int64) *feed {
+	// All of a shard's feeds share a beat, and a prime number of milliseconds spreads the shards.
+	return &feed{shard: sh, selector: sel, clock: clock, phase: int64(sh.id) * 7919 % idleEvery, roster: roster{store: sh.store}}
 }
 
 // part catches up with the shard and returns a summary's part, which is nil if it
@@ -70,71 +71,6 @@ func (f *feed) part(s *summary) (p *part, ok bool) {
 
 func (f *feed) findLocked(s *summary) (int, bool) {
 	return slices.BinarySearchFunc(f.parts, s.seq, func(p *part, seq uint64) int { return cmp.Compare(p.seq, seq) })
-}
-
-// followLocked hands out what has changed in the shard, and reports whether the feed is still good.
-func (f *feed) followLocked() bool {
-	if !f.openLocked() {
-		return false
-	}
-	sh := f.shard.store
-	pos := sh.Position()
-	if f.started.Load() == 0 {
-		f.pos = pos
-		_, f.mark = sh.Born(nil, f.selector, math.MaxUint64)
-		return true
-	}
-	if pos == f.pos {
-		return true
-	}
-	rewrites, ok := sh.Rewrites(nil, f.family.metric, f.pos)
-	born, mark := sh.Born(nil, f.selector, f.mark)
-	if !ok || sh.RetiredSince(f.mark) && !f.tellRetiredLocked() { // each takes three sweeps without a visit
-		f.lost.Store(true)
-		return false
-	}
-	for _, s := range born {
-		f.tellLocked(news{series: s, born: true})
-	}
-	for _, r := range rewrites {
-		f.tellLocked(news{series: r.Series, from: r.MinT, to: r.MaxT})
-	}
-	f.pos, f.mark = pos, mark
-	return true
-}
-
-// tellRetiredLocked tells of the series that may have been born and retired since the feed last looked, and reports success.
-func (f *feed) tellRetiredLocked() bool {
-	sh := f.shard.store
-	oldest, ok := sh.Oldest(f.family.metric, f.pos)
-	series, err := sh.Select(nil, f.selector, oldest, math.MaxInt64)
-	if !ok || err != nil {
-		return false
-	}
-	for i, newest := range sh.Newest(nil, series) {
-		if newest == store.Retired {
-			f.tellLocked(news{series: series[i], from: forever, to: never})
-		}
-	}
-	return true
-}
-
-func (f *feed) tellLocked(n news) {
-	f.family.selecting(f.shard.store.Labels(n.series), func(s *summary) {
-		i, found := f.findLocked(s)
-		if !found {
-			if s.seq > f.started.Load() || s.gone.Load() {
-				return
-			}
-			f.parts = slices.Insert(f.parts, i, newEmptyPart(s, f))
-		}
-		p := f.parts[i]
-		p.inbox = append(p.inbox, n)
-		p.hasNews.Store(true)
-	})
-	if f.told.Add(1); !n.born {
-		f.rewrites.Add(1)
-	}
 }
 
 // unstarted reports whether there is a summary to follow next.
@@ -174,21 +110,6 @@ func (f *feed) beginNext() *part {
 	f.parts = append(f.parts, p)
 	f.started.Store(s.seq)
 	return p
-}
-
-// start starts a part from beginNext, with a memo that lasts while more are waiting.
-func (f *feed) start(p *part) error {
-	shared := f.starting.Swap(nil)
-	if shared == nil {
-		shared = newMemo(f)
-	}
-	err := p.start(shared)
-	if f.unstarted() {
-		f.starting.Store(shared)
-	} else {
-		shared.release()
-	}
-	return err
 }
 
 // replace puts a part that has yet to be started in the place of p. It returns nil if p has no place any more.
@@ -243,4 +164,13 @@ func (f *feed) snapshot(dst []*part) []*part {
 		return dst
 	}
 	return append(dst, f.parts...)
+}
+
+var errFeedLost = errors.New("the shard no longer tells what changed")
+
+// follow catches up with the shard, and reports whether the feed is still good.
+func (f *feed) follow() bool {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	return f.followLocked()
 }

@@ -23,7 +23,10 @@ import (
 	"harborline.example/tidemark/internal/write/batch"
 )
 
-var planFile = flag.String("plan", "", "for BenchmarkHotShard: a saved answer of /api/v1/plan at full load")
+var (
+	planFile = flag.String("plan", "", "for BenchmarkHotShard: a saved answer of /api/v1/plan at full load")
+	planSeed = flag.Uint64("plan-seed", 29, "the seed of the run that made that plan")
+)
 
 // wideRead is the number of members from which a read is timed.
 const wideRead = 10_000
@@ -44,7 +47,7 @@ type replayed struct {
 }
 
 func newReplay(w *world, metric string, history int64) *replay {
-	all, err := harborline.New(harborline.Config{Seed: 23, Scale: 1})
+	all, err := harborline.New(harborline.Config{Seed: *planSeed, Scale: 1})
 	require.NoError(w, err)
 	r := &replay{w: w, matches: all.Select(selector(metric), w.now()-history, w.now()+hour), next: (w.now() - history) / harborline.Interval}
 	r.own = make([][]replayed, len(r.matches))
@@ -147,7 +150,7 @@ func BenchmarkHotShard(b *testing.B) {
 			before := heapInUse()
 			charged("start", &start, func() {
 				for w.tick(b.Context()); w.state.Load().feeds[0].unstarted(); {
-					w.warmOnce()
+					w.warmOnce(context.Background())
 				}
 			})
 			charged("backfill", &backfill, w.settle)
@@ -159,7 +162,7 @@ func BenchmarkHotShard(b *testing.B) {
 				members += len(p.members)
 			}
 			b.ReportMetric(float64(w.bytes.Load())/1e6, "charged-MB")
-			r.run(eagerFor+lazyEvery, "other", &other, nil)
+			r.run(attentiveFor+lazyEvery, "other", &other, nil)
 			r.run(idleEvery, "idle", &idle, nil)
 			b.ReportMetric(float64(w.shards[0].Usage().Series), "series")
 			b.ReportMetric(float64(members), "members")

@@ -49,12 +49,29 @@ func extend[K hashable, L keyed[K]](x index, list L) index {
 	if 3*len(x) < 4*n {
 		x, first = make(index, 1<<bits.Len(uint(n+n/3))), 0
 	}
-	for i, mask := first, uint64(len(x)-1); i < n; i++ {
-		h := list.key(i).Hash()
-		for x[h&mask] != 0 { // the keys are distinct, so none need be compared
-			h++
-		}
-		x[h&mask] = int32(i + 1)
+	for i := first; i < n; i++ {
+		x.insert(list.key(i).Hash(), i)
 	}
 	return x
+}
+
+// insert adds position i, whose key is not in the index.
+func (x index) insert(hash uint64, i int) {
+	mask := uint64(len(x) - 1)
+	for x[hash&mask] != 0 {
+		hash++
+	}
+	x[hash&mask] = int32(i + 1)
+}
+
+// bitmap is a set of numbers.
+type bitmap []uint64
+
+func (b bitmap) has(n int32) bool { return int(n/64) < len(b) && b[n/64]>>(n%64)&1 != 0 }
+
+func (b *bitmap) set(n int32) {
+	if more := int(n/64) + 1 - len(*b); more > 0 {
+		*b = append(*b, make([]uint64, more)...)
+	}
+	(*b)[n/64] |= 1 << (n % 64)
 }

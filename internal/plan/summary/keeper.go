@@ -3,7 +3,6 @@ package summary
 import (
 	"cmp"
 	"context"
-	"errors"
 	"log/slog"
 	"math"
 	"sync"
@@ -50,25 +49,18 @@ type Config struct {
 	Registerer    prometheus.Registerer
 }
 
-const (
-	tick = time.Second
-	// pollEvery is the longest time between visits to a feed, which bounds what piles up in it.
-	pollEvery = 5_000
-	// recruitEvery is how long a tick's upkeep runs before it takes another core.
-	recruitEvery = 10 * time.Millisecond
-)
+const tick = time.Second
 
 // Keeper keeps one node's summaries. It is safe for concurrent use.
 type Keeper struct {
-	cfg      Config
-	state    atomic.Pointer[state]
-	bytes    atomic.Int64
-	lastRead atomic.Int64 // of any summary
-	helpers  helpers
-	warmer   warmer
-	metrics  *metrics
-	stop     context.CancelFunc
-	running  sync.WaitGroup
+	cfg     Config
+	state   atomic.Pointer[state]
+	bytes   atomic.Int64
+	helpers helpers
+	warmer  warmer
+	metrics *metrics
+	stop    context.CancelFunc
+	running sync.WaitGroup
 
 	// tickMu is held for a whole tick, so that one goroutine at a time reviews or compacts any part.
 	tickMu    sync.Mutex
@@ -145,95 +137,4 @@ func (k *Keeper) tick(ctx context.Context) {
 	k.accountUpkeep(st)
 	k.warmer.signal()
 	k.metrics.upkeep.Observe(time.Since(began).Seconds())
-}
-
-// visitDue visits feeds shard by shard. It adds a worker for as long as work is left, up to half the cores.
-func (k *Keeper) visitDue(ctx context.Context, st *state) {
-	now := st.clock.Load()
-	var next atomic.Int64
-	work := func(between func()) {
-		w := k.cfg.Cores.Begin(sched.Upkeep)
-		defer w.End()
-		var parts []*part
-		for i := int(next.Add(1)) - 1; i < len(st.feeds) && ctx.Err() == nil; i = int(next.Add(1)) - 1 {
-			if f := st.feeds[i]; f.due.Load() <= now {
-				parts = f.snapshot(parts[:0])
-				k.visit(ctx, w, f, parts, now)
-				between()
-			}
-		}
-	}
-	var helpers sync.WaitGroup
-	more, since := k.cfg.Cores.Count()/2-1, time.Now()
-	work(func() {
-		if more > 0 && time.Since(since) > recruitEvery {
-			more, since = more-1, since.Add(recruitEvery)
-			helpers.Go(func() { work(func() {}) })
-		}
-	})
-	helpers.Wait()
-}
-
-func (k *Keeper) visit(ctx context.Context, w *sched.Worker, f *feed, parts []*part, now int64) {
-	due := now + pollEvery - (now+f.phase)%pollEvery
-	var shared *memo
-	if len(parts) > 1 {
-		shared = newMemo(f)
-		defer shared.release()
-	}
-	for _, p := range parts {
-		if p.hasNews.Load() {
-			p.absorb()
-		}
-		if p.due.Load() <= now {
-			k.upkeep(p, shared)
-			_ = w.Pause(ctx) // It fails only when the keeper stops.
-		}
-		k.queuePart(p)
-		due = min(due, p.due.Load())
-	}
-	f.due.Store(due)
-}
-
-func (k *Keeper) upkeep(p *part, shared *memo) {
-	if p.failed() {
-		if next := p.feed.replace(p); next != nil {
-			k.check(next, next.start(shared))
-		}
-		return
-	}
-	err := p.lookFurther()
-	if err == nil {
-		err = p.seal(shared)
-	}
-	k.check(p, err)
-}
-
-// check gives up a part whose background work met an error.
-func (k *Keeper) check(p *part, err error) {
-	if err == nil {
-		return
-	}
-	p.fail()
-	if errors.Is(err, store.ErrClosed) {
-		return
-	}
-	k.cfg.Logger.Warn("a summary lost its coverage of a shard", "summary", p.summary.id, "shard", p.feed.shard.id, "err", err)
-	if errors.Is(err, store.ErrCorrupt) {
-		k.cfg.Shards.Damaged(p.feed.shard.id, err)
-	}
-}
-
-// accountUpkeep turns the time spent on each summary into a rate, once a minute.
-func (k *Keeper) accountUpkeep(st *state) {
-	const minute = 60_000
-	now := st.clock.Load()
-	elapsed := now - k.accounted
-	if elapsed >= 0 && elapsed < minute {
-		return
-	}
-	k.accounted = now
-	for _, s := range st.summaries {
-		s.upkeep.Store(s.busy.Swap(0) * minute / max(elapsed, minute))
-	}
 }

@@ -4,8 +4,6 @@ import (
 	"cmp"
 	"slices"
 
-	"github.com/prometheus/prometheus/model/labels"
-
 	"harborline.example/tidemark/internal/read/partial"
 )
 
@@ -17,7 +15,8 @@ type pane struct {
 	start   int64
 	table   *partial.Table
 	bytes   int
-	written bool // since the last upkeep
+	serial  int32 // changes with the table; above 0
+	written bool  // since the last upkeep
 	packed  bool
 }
 
@@ -38,28 +37,48 @@ func (s *summary) overlapping(panes []pane, from, to int64) []pane {
 	return panes[i:j]
 }
 
-// add folds one series' steps into panes, making those that are missing.
-func (s *summary) add(panes []pane, g *group, series labels.Labels, steps *partial.Steps) []pane {
-	for t := steps.Grid.Start; t <= steps.Grid.End(); {
-		grid := s.paneOf(t)
-		if t = grid.At(paneSteps); steps.EmptyBetween(grid.Start, t-1) {
-			continue
-		}
-		i, found := len(panes)-1, true
-		if i < 0 || panes[i].start != grid.Start {
-			i, found = searchPanes(panes, grid.Start)
-		}
-		if !found {
-			panes = slices.Insert(panes, i, pane{start: grid.Start, table: partial.New(s.leaf, grid)})
-		}
-		p := &panes[i]
-		if g.row >= p.table.Len() || !labels.Equal(p.table.Labels(g.row), g.labels) {
-			g.row = p.table.Group(g.labels)
-		}
-		p.table.Add(g.row, series, steps)
-		p.written = true
+// paneSink adds to a part's panes, making those that are missing.
+type paneSink struct {
+	*part
+	pane *pane
+}
+
+func (s *paneSink) table(t int64) (*partial.Table, int64) {
+	grid := s.summary.paneOf(t)
+	i, found := searchPanes(s.panes, grid.Start)
+	if !found {
+		s.serials++
+		s.panes = slices.Insert(s.panes, i, pane{start: grid.Start, table: partial.New(s.summary.leaf, grid), serial: s.serials})
 	}
-	return panes
+	s.pane = &s.panes[i]
+	return s.pane.table, grid.End()
+}
+
+func (s *paneSink) row(group int32) int32 {
+	g := &s.groups[group]
+	if s.pane.written = true; g.pane != s.pane.serial {
+		g.row, g.pane = int32(s.pane.table.Group(g.labels)), s.pane.serial
+	}
+	g.last = max(g.last, s.sealing)
+	return g.row
+}
+
+// installLocked adds a pane that was computed apart.
+func (p *part) installLocked(pn pane) {
+	p.serials++
+	pn.serial = p.serials
+	i, found := searchPanes(p.panes, pn.start)
+	if !found {
+		p.panes = slices.Insert(p.panes, i, pn)
+		return
+	}
+	into, from := p.panes[i], pn
+	if into.table.Len() < from.table.Len() {
+		into, from = from, into
+	}
+	into.table.Merge(from.table)
+	into.bytes, into.packed = into.table.Bytes(), false
+	p.panes[i] = into
 }
 
 // tidyPanesLocked drops the panes before the window, and packs those that have stopped changing. An idle part
@@ -68,7 +87,7 @@ func (p *part) tidyPanesLocked(idle bool) {
 	s := p.summary
 	start := s.start()
 	p.lo, p.from = max(p.lo, start), max(p.from, start)
-	p.panes = slices.DeleteFunc(p.panes, func(pn pane) bool { return pn.table.Grid().End() < start })
+	p.panes = slices.DeleteFunc(p.panes, func(pn pane) bool { return pn.table.Len() == 0 || pn.table.Grid().End() < start })
 	for i := range p.panes {
 		pn := &p.panes[i]
 		switch {

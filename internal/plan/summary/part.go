@@ -17,7 +17,8 @@ type stage uint8
 const (
 	starting stage = iota // its members are being selected
 	ready
-	failed // it met an error, covers nothing and will be replaced
+	failed   // it met an error, covers nothing and will be replaced
+	released // it is in no feed and no account any more
 )
 
 // part is one summary on one shard.
@@ -28,48 +29,52 @@ type part struct {
 	sketches *kernel.Panes // for long quantile windows, else nil; it has its own locks
 	inbox    []news        // guarded by feed.mu, and emptied only while mu is held too
 
-	hasNews     atomic.Bool  // the inbox is not empty
-	due         atomic.Int64 // the time of the next upkeep
-	lastRead    atomic.Int64 // when a read last wanted the stored steps of many members
-	lastInstant atomic.Int64 // when one last wanted an instant of many
-	queued      atomic.Bool  // a job to warm or repair it is waiting or running
-	cold        atomic.Bool  // counted in its summary's and its feed's cold
-	postings    atomic.Pointer[postings]
+	hasNews  atomic.Bool  // the inbox is not empty
+	queued   atomic.Bool  // a job to warm or repair it is waiting or running
+	soiled   atomic.Bool  // it has got dirty steps since it was last considered for a job
+	cold     atomic.Bool  // counted in its summary's and its feed's cold
+	size     atomic.Int32 // its members, at the last account
+	due      atomic.Int64 // the time of the next upkeep
+	lastRead atomic.Int64 // when a read last wanted the stored steps of many members
+	openFrom atomic.Int64 // the time after sealed
+	postings atomic.Pointer[postings]
 
 	warming sync.Mutex // held for a backfill or a repair, and never waited for
 
-	mu       sync.RWMutex
-	stage    stage
-	released bool // it is in no account any more
+	mu    sync.RWMutex
+	stage stage
 	// repairedLast makes repair and backfill take turns, so that constant rewrites cannot keep a part young.
 	repairedLast bool
-	eager        bool // at the last upkeep
+	odd          bool   // at the last seal most values were not plain floats, which columns do not hold
+	births       uint32 // the roster's, up to which it has absorbed
 
 	// The package's rule holds for steps from lo on, except that those before from still lack
 	// what a running backfill will add. lo <= from, and from is where coverage begins.
 	lo, from int64
 	began    int64 // the edge when it started, from which backfill is measured
-	sealed   int64 // the edge at the last upkeep
-	reviewed int64 // when upkeep last looked at every member
-	horizon  int64 // every series with a sample that matters, up to this time, is a member
+	stride   int64 // the length of the next run of backfill
+	tended   int64 // the edge at the last upkeep
+	reviewed int64 // when upkeep last looked for dead members
+	prepared int64 // the last step for which it has marked its members as wanted
+	horizon  int64 // every series that matters to an open step up to this time is a member
 	floor    int64 // the retention floor that the panes reflect
 
-	register    *register
-	ids         idList // of the register, as far as the members need
-	members     []member
-	labels      []labels.Labels // of the members, if the summary needs them
-	past        int             // members before this one have ended, and are in the panes in full
-	memberIndex index
-	groups      []group
-	groupIndex  index
-	panes       []pane         // by time
-	dirty       map[int32]span // by group; nil if empty
-	outlooks    []*outlook     // of the first members, while instants are read; any may be nil
+	// sealed is the watermark of every series but the laggards. While upkeep moves it on to sealing, the members before
+	// cursor have got there. Otherwise the two are equal.
+	sealed, sealing int64
+	cursor          int
 
-	outlookBytes int64 // that they point to
-	labelBytes   int64 // of the groups and the members that only this part keeps alive
-	idBytes      int64 // of its entries in the register
-	charged      usage
+	members    []member        // about in order of birth, which keeps the series of a scrape together
+	labels     []labels.Labels // of the members, if the summary needs them
+	laggards   []laggard
+	groups     []group
+	groupIndex index
+	panes      []pane         // by time
+	serials    int32          // of panes
+	dirty      map[int32]span // by group; nil if empty
+
+	labelBytes int64 // of the groups
+	charged    usage
 }
 
 // span is an inclusive range of evaluation times.
@@ -77,21 +82,14 @@ type span struct{ from, to int64 }
 
 type usage struct{ bytes, series, groups int64 }
 
-// group lists its members from the last to the first, through member.next.
-type group struct {
-	labels labels.Labels
-	last   int32
-	size   int32
-	row    int // where it was in the pane that it last wrote to
-}
-
-// newPart returns a part that must be started.
+// newPart returns a part that must be started. The caller holds f.mu.
 func newPart(s *summary, f *feed) *part {
-	p := &part{seq: s.seq, summary: s, feed: f, sketches: kernel.NewPanes(s.leaf), horizon: forever, floor: f.shard.store.Floor()}
-	p.register = f.currentRegister(s.clock.Load())
+	p := &part{
+		seq: s.seq, summary: s, feed: f, sketches: kernel.NewPanes(s.leaf), horizon: forever, floor: f.floor,
+		sealed: never, sealing: never, prepared: never, stride: recent, reviewed: s.clock.Load(),
+	}
 	p.due.Store(forever)
-	p.lastRead.Store(s.clock.Load() - eagerFor/2) // someone has asked for it, and will refresh within a minute
-	p.lastInstant.Store(never)
+	p.lastRead.Store(s.clock.Load() - attentiveFor/2) // someone has asked for it, and will refresh within a minute
 	p.setCold(true)
 	return p
 }
@@ -99,7 +97,9 @@ func newPart(s *summary, f *feed) *part {
 // newEmptyPart returns the part of a summary that has had no series here until now. It covers the whole window.
 func newEmptyPart(s *summary, f *feed) *part {
 	p := newPart(s, f)
-	p.stage, p.lo, p.from, p.began, p.sealed, p.reviewed = ready, s.start(), s.start(), s.edge(), s.edge(), never
+	p.stage, p.lo, p.from, p.began, p.tended = ready, s.start(), s.start(), s.edge(), s.edge()
+	p.sealed = s.mustSeal()
+	p.sealing = p.sealed
 	p.due.Store(s.clock.Load())
 	p.setCold(false)
 	return p
@@ -122,8 +122,8 @@ func (p *part) setCold(cold bool) {
 // accountLocked brings the summary's sums up to date with the part.
 func (p *part) accountLocked() {
 	var u usage
-	if !p.released {
-		u = usage{bytes: p.bytesLocked(), series: int64(len(p.members) - p.past), groups: int64(len(p.groups))}
+	if p.stage != released {
+		u = usage{bytes: p.bytesLocked(), series: int64(len(p.members)), groups: int64(len(p.groups))}
 	}
 	s := p.summary
 	s.bytes.Add(u.bytes - p.charged.bytes)
@@ -131,15 +131,16 @@ func (p *part) accountLocked() {
 	s.series.Add(u.series - p.charged.series)
 	s.groups.Add(u.groups - p.charged.groups)
 	p.charged = u
-	p.setCold(!p.released && (p.stage != ready || p.from > s.start()))
+	p.size.Store(int32(u.series))
+	p.setCold(p.stage != released && (p.stage != ready || p.from > s.start()))
 }
 
 func (p *part) bytesLocked() int64 {
-	n := int(unsafe.Sizeof(*p)) + sizeOf(p.members) + sizeOf(p.labels) + sizeOf(p.memberIndex) + sizeOf(p.groups) + sizeOf(p.groupIndex) + sizeOf(p.panes) + sizeOf(p.outlooks)
+	n := int(unsafe.Sizeof(*p)) + sizeOf(p.members) + sizeOf(p.labels) + sizeOf(p.laggards) + sizeOf(p.groups) + sizeOf(p.groupIndex) + sizeOf(p.panes)
 	for i := range p.panes {
 		n += p.panes[i].bytes
 	}
-	return int64(n+p.postings.Load().bytes()) + p.sketches.Bytes() + p.labelBytes + p.idBytes + p.outlookBytes
+	return int64(n+p.postings.Load().bytes()) + p.sketches.Bytes() + p.labelBytes + p.feed.roster.share(len(p.members))
 }
 
 func sizeOf[T any](s []T) int {
@@ -147,65 +148,45 @@ func sizeOf[T any](s []T) int {
 	return cap(s) * int(unsafe.Sizeof(item))
 }
 
-// release takes a part that its feed no longer lists out of the accounts. It stays readable.
+// release ends a part that its feed no longer lists.
 func (p *part) release() {
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	p.released = true
+	p.releaseLocked()
+}
+
+func (p *part) releaseLocked() {
+	inbox, _ := p.takeNews()
+	numbers := make([]int32, 0, len(p.members)+len(inbox))
+	for _, m := range p.members {
+		numbers = append(numbers, m.number)
+	}
+	for _, n := range inbox {
+		if n.kind != rewritten {
+			numbers = append(numbers, n.number)
+		}
+	}
+	p.feed.roster.letGo(numbers...)
+	p.stage, p.members, p.labels, p.laggards = released, nil, nil, nil
 	p.accountLocked()
 }
 
 // usableLocked reports whether there is any point in working on the part.
-func (p *part) usableLocked() bool { return p.stage == ready && !p.released }
+func (p *part) usableLocked() bool { return p.stage == ready }
 
-// staleLocked reports whether absorbLocked has anything to do.
-func (p *part) staleLocked(floor int64) bool {
-	return p.hasNews.Load() || floor > p.floor && floor+p.summary.leaf.Reach > p.lo
-}
-
-// absorbLocked takes in new series, rewrites and the retention floor. It reads no samples.
-func (p *part) absorbLocked() {
-	p.feed.mu.Lock()
-	inbox := p.inbox
-	p.inbox = nil
-	p.hasNews.Store(false)
-	p.feed.mu.Unlock()
-
-	reach := p.summary.leaf.Reach
-	for _, n := range inbox {
-		i := p.adoptLocked(n.series, n.born)
-		if m := &p.members[i]; !n.born {
-			// A repair folds only what the samples up to m.seen reach, so it cannot make up for later ones.
-			if m.assumed() && n.to > m.seen && n.from <= m.through {
-				p.retractLocked(m)
-			}
-			p.soilLocked(m.group, n.from, min(max(n.to, never)+reach, m.through))
-		}
-		if i < len(p.outlooks) {
-			p.outlooks[i] = nil
-		}
-	}
-	if floor := p.store().Floor(); floor > p.floor {
-		for g := 0; g < len(p.groups) && floor+reach > p.lo; g++ {
-			p.soilLocked(int32(g), p.floor, min(floor+reach, p.summary.edge()+lead))
-		}
-		p.floor = floor
-	}
-}
-
-// absorb is absorbLocked for upkeep. If many series are new, it makes the part due, since reads must evaluate them in full until then.
-func (p *part) absorb() {
+// fail gives up the part's coverage after an error.
+func (p *part) fail() {
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	if !p.usableLocked() {
-		return
+	p.failLocked()
+}
+
+func (p *part) failLocked() {
+	if p.stage != released {
+		p.stage = failed
+		p.due.Store(p.summary.clock.Load() + lazyEvery)
+		p.accountLocked()
 	}
-	had := len(p.members)
-	p.absorbLocked()
-	if len(p.members)-had > (had-p.past)/8 {
-		p.due.Store(min(p.due.Load(), p.summary.clock.Load()))
-	}
-	p.accountLocked()
 }
 
 func (p *part) failed() bool {

@@ -153,14 +153,14 @@ func (h *history) work() {
 			break
 		}
 		if j.urgency >= backfillRecent && h.IntN(2) == 0 && j.part.warming.TryLock() {
-			if r := j.part.beginRun(never); r != nil {
-				h.running[j.part] = h.convoyOf(r)
+			if r := j.part.beginRun(never, newScratch(j.feed)); r != nil {
+				h.running[j.part] = h.runsWith(r, newScratch(j.feed))
 				continue
 			}
 			j.part.warming.Unlock()
 		}
 		h.warmer.push(j)
-		h.warmOnce()
+		h.warmOnce(context.Background())
 	}
 	if h.IntN(3) == 0 {
 		h.finishRuns()
@@ -169,7 +169,7 @@ func (h *history) work() {
 
 func (h *history) finishRuns() {
 	for p, runs := range h.running {
-		finishRuns(runs)
+		finishRuns(runs, newScratch(p.feed))
 		p.queued.Store(false)
 		for _, r := range runs {
 			h.check(r.part, r.err)
@@ -275,14 +275,17 @@ func TestSummaryEqualsScanEqualsPrometheus(t *testing.T) {
 }
 
 func TestHistoriesCatchPlantedBugs(t *testing.T) {
+	ignoring := func(kind newsKind) func(*part) {
+		return func(p *part) { p.inbox = slices.DeleteFunc(p.inbox, func(n news) bool { return n.kind == kind }) }
+	}
 	for name, plant := range map[string]func(*part){
 		"the coverage check is skipped": func(p *part) { p.from = min(p.from, p.summary.start()) },
-		"rewrites are ignored":          func(p *part) { p.inbox = slices.DeleteFunc(p.inbox, func(n news) bool { return !n.born }) },
-		"births are ignored":            func(p *part) { p.inbox = slices.DeleteFunc(p.inbox, func(n news) bool { return n.born }) },
+		"rewrites are ignored":          ignoring(rewritten),
+		"births are ignored":            ignoring(born),
+		"ended series never resume":     ignoring(resumed),
 		"late series count as sealed": func(p *part) {
-			for i := range p.members {
-				m := &p.members[i]
-				m.through, m.seen = max(m.through, p.sealed), max(m.seen, p.sealed)
+			for i := range p.laggards {
+				p.laggards[i].through = p.sealed
 			}
 		},
 	} {

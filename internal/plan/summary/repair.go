@@ -1,6 +1,10 @@
 package summary
 
-import "time"
+import (
+	"slices"
+
+	"github.com/prometheus/prometheus/model/labels"
+)
 
 const (
 	// maxReadRepair is the most effort that a read spends on one shard's dirty steps, beyond one step of each member.
@@ -14,7 +18,7 @@ const (
 
 // soilLocked marks a group's stored steps in [from, to] as dirty.
 func (p *part) soilLocked(group int32, from, to int64) {
-	g := p.summary.steps(max(from, p.lo), to)
+	g := p.summary.steps(max(from, p.lo), min(to, p.sealing))
 	if g.N == 0 {
 		return
 	}
@@ -26,57 +30,107 @@ func (p *part) soilLocked(group int32, from, to int64) {
 		p.dirty = map[int32]span{}
 	}
 	p.dirty[group] = d
+	p.soiled.Store(true)
 }
 
-// repairLocked recomputes a group's dirty steps from the time given on, which must not be before p.from.
-func (p *part) repairLocked(group int32, from int64, sc *scratch) error {
-	d, g := p.dirty[group], &p.groups[group]
-	from = max(from, d.from)
-	panes := p.summary.overlapping(p.panes, from, d.to)
-	for i := range panes {
-		if row, ok := panes[i].table.Find(g.labels); ok {
-			panes[i].table.Clear(row, from, d.to)
-			panes[i].written = true
-		}
+// repairEffortLocked estimates the cost of repairing a group from the time given on.
+func (p *part) repairEffortLocked(group int32, from int64) int64 {
+	d := p.dirty[group]
+	return p.summary.effort(max(int(p.groups[group].size), 1), min(max(d.from, from), d.to), d.to)
+}
+
+// repairLocked recomputes some groups' dirty steps from the time given on, which must not be before p.from. Groups that are
+// dirty at about the same times share a run. After an error the part has failed.
+func (p *part) repairLocked(groups []int32, from int64, sc *scratch) error {
+	if err := p.finishSealLocked(sc); err != nil {
+		return err
 	}
-	for i := g.last; i >= 0; i = p.members[i].next {
-		if err := p.foldLocked(int(i), from, min(d.to, p.members[i].through), sc); err != nil {
+	dirt := func(g int32) span { return span{max(p.dirty[g].from, from), p.dirty[g].to} }
+	for len(groups) > 0 {
+		first := dirt(groups[0])
+		slack := first.to - first.from + minRepairSteps*p.summary.window.Step
+		var alike, rest []int32
+		all := first
+		for i, g := range groups {
+			if d := dirt(g); i == 0 || d.from >= first.from-slack && d.to <= first.to+slack {
+				alike, all = append(alike, g), span{min(all.from, d.from), max(all.to, d.to)}
+			} else {
+				rest = append(rest, g)
+			}
+		}
+		if err := p.recomputeLocked(alike, all, sc); err != nil {
+			p.failLocked()
 			return err
 		}
+		groups = rest
 	}
-	delete(p.dirty, group)
+	return nil
+}
+
+func (p *part) recomputeLocked(groups []int32, stretch span, sc *scratch) error {
+	r := p.newRunLocked(stretch, groups)
+	compute([]*run{r}, p.matchersOfLocked(groups), sc, func() bool { sc.clock.Tick(); return true })
+	if r.err != nil {
+		return r.err
+	}
+	panes := p.summary.overlapping(p.panes, stretch.from, stretch.to)
+	for _, g := range groups {
+		for i := range panes {
+			if row, ok := panes[i].table.Find(p.groups[g].labels); ok {
+				panes[i].table.Clear(row, stretch.from, stretch.to)
+				panes[i].written = true
+			}
+		}
+		d := p.dirty[g]
+		delete(p.dirty, g)
+		p.groups[g].last = max(p.groups[g].last, stretch.to)
+		p.soilLocked(g, d.from, min(stretch.from-1, d.to))
+	}
 	if len(p.dirty) == 0 {
 		p.dirty = nil
 	}
-	p.soilLocked(group, d.from, min(from-1, d.to))
+	for _, pn := range r.panes(false, sc.clock.Tick) {
+		p.installLocked(pn)
+	}
 	return nil
+}
+
+// matchersOfLocked narrows the summary's selector by the labels that some groups have in common.
+func (p *part) matchersOfLocked(groups []int32) []*labels.Matcher {
+	ms := slices.Clone(p.summary.leaf.Matchers)
+	p.groups[groups[0]].labels.Range(func(l labels.Label) {
+		if !slices.ContainsFunc(groups, func(g int32) bool { return p.groups[g].labels.Get(l.Name) != l.Value }) {
+			ms = append(ms, labels.MustNewMatcher(labels.MatchEqual, l.Name, l.Value))
+		}
+	})
+	return ms
 }
 
 // repair recomputes dirty steps for a moment, newest first.
 // No backfill of the part may be running.
-func (p *part) repair() error {
-	began := time.Now()
-	s, sc := p.summary, newScratch(p)
-	defer sc.release()
+func (p *part) repair(sc *scratch) error {
+	s := p.summary
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	if !p.usableLocked() {
+	if p.repairedLast = true; !p.usableLocked() {
 		return nil
 	}
-	var effort int64
-	for group, d := range p.dirty {
-		size, from := int(p.groups[group].size), max(d.from, p.from)
-		for d.to-from > minRepairSteps*s.window.Step && s.effort(size, from, d.to) > repairSlice {
-			from += (d.to - from) / 2
+	var groups []int32
+	// Each slice selects again and looks through the members, so it must be worth that.
+	effort, enough, from := int64(0), repairSlice+int64(len(p.members))*seriesEffort/8, p.from
+	for g, d := range p.dirty {
+		if len(groups) == 0 {
+			from = max(d.from, p.from)
+			for d.to-from > minRepairSteps*s.window.Step && p.repairEffortLocked(g, from) > enough {
+				from += (d.to - from) / 2
+			}
+			if from == d.from {
+				from = p.from
+			}
 		}
-		if err := p.repairLocked(group, from, sc); err != nil {
-			return err
-		}
-		if effort += s.effort(size, min(from, d.to), d.to); effort > repairSlice {
-			break
+		if more := p.repairEffortLocked(g, from); len(groups) == 0 || d.to >= from && effort+more <= enough {
+			groups, effort = append(groups, g), effort+more
 		}
 	}
-	p.repairedLast = true
-	s.busy.Add(int64(time.Since(began)))
-	return nil
+	return p.repairLocked(groups, from, sc)
 }

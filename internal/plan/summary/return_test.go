@@ -22,9 +22,21 @@ func TestABacklogThatIsRepairedBeforeItsSeriesIsSeenAgain(t *testing.T) {
 	w.write(series, w.now()-5*minute+10*second, 60)
 	for _, p := range w.parts() {
 		p.absorb()
-		require.NoError(t, p.repair())
+		require.NoError(t, p.repair(newScratch(p.feed)))
 	}
 	w.served(id, l, w.last(20*minute, 15*second))
 	w.pass(5*minute, 5*second, nil)
 	w.served(id, l, w.last(20*minute, 15*second))
+}
+
+// Its only sample is below the floor, so the store takes its second life for its first.
+func TestASeriesThatRetiredWithoutSamplesIsCountedOnce(t *testing.T) {
+	w, l, series := newWorld(t, 1, Config{}), sumOf(false), named("m")
+	id := w.add(l, anHour())
+	w.sweep(w.now() - hour)
+	w.write(series, w.now()-2*hour, 1)
+	w.settle()
+	w.shards[0].RetireAll()
+	w.write(series, w.now()-minute, 1)
+	w.served(id, l, w.last(5*minute, step))
 }

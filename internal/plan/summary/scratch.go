@@ -1,6 +1,7 @@
 package summary
 
 import (
+	"context"
 	"sync"
 
 	"github.com/prometheus/prometheus/model/labels"
@@ -8,53 +9,63 @@ import (
 	"harborline.example/tidemark/internal/read/kernel"
 	"harborline.example/tidemark/internal/read/leaf"
 	"harborline.example/tidemark/internal/read/partial"
+	"harborline.example/tidemark/internal/sched"
 	"harborline.example/tidemark/internal/store"
-	"harborline.example/tidemark/internal/store/block"
 	"harborline.example/tidemark/internal/yield"
 )
 
-// scratch is one goroutine's buffers while it works on one part.
+// scratch is one goroutine's buffers while it works on one feed.
 type scratch struct {
-	part   *part
-	runner *kernel.Runner // nil until needed
-	read   int64          // raw samples
+	store *store.Shard
+	now   int64
+	read  int64 // raw samples
 
-	shared      *memo             // nil unless upkeep shares its work
-	sheet       *sheet[evaluated] // in shared, if the part can use one
-	view        partial.Steps
-	lastLeaving *leaving // of the last outlook that was made
+	// Background work has a worker, which waits for its turns. A read only gives way.
+	worker *sched.Worker
+	ctx    context.Context
+	clock  yield.Clock
 
-	touched int64 // keeps loads that only warm the cache from being dropped
-	clock   yield.Clock
+	runner  *kernel.Runner // nil until needed
+	program *kernel.Program
 	builder labels.ScratchBuilder
 	samples store.Samples
-	memo    store.Memo
-	packer  block.Packer
-	values  [block.MaxSamples]float64
-	series  []store.Series
-	stats   store.Stats
-	groups  []int32       // that a filter selects
-	picked  []int32       // members
-	pulses  []store.Pulse // parallel to picked
-	handles []store.ID
 
-	// rows maps the part's groups to those of a result. Entries with another stamp are void.
-	rows  []row
-	stamp uint64
+	// These are for one batch.
+	batch, numbers, asked, rows []int32
+	ids                         []store.ID
+	pulses                      []store.Pulse
+	progress                    []progress
+	columns                     []*column
+	missing                     []missing
+	series                      []store.Series
+	labels                      []labels.Labels
+	values, evaluated           []float64
+
+	// These are for one read.
+	groups, picked []int32
+	// results maps the part's groups to those of the read's table. Entries with another stamp are void.
+	results []result
+	stamp   uint64
 }
 
-type row struct {
+type result struct {
 	stamp uint64
-	group int
+	group int32 // or -1 if the filter has selected it, and it has no row yet
 }
 
 var scratches = sync.Pool{New: func() any { return new(scratch) }}
 
-func newScratch(p *part) *scratch {
+func newScratch(f *feed) *scratch {
 	sc := scratches.Get().(*scratch)
-	sc.part, sc.read, sc.clock = p, 0, yield.Clock{}
+	sc.store, sc.now, sc.read, sc.clock = f.shard.store, f.clock.Load(), 0, yield.Clock{}
 	sc.stamp++
-	sc.samples.Memo = &sc.memo
+	return sc
+}
+
+// pacedScratch is newScratch for background work.
+func pacedScratch(ctx context.Context, f *feed, w *sched.Worker) *scratch {
+	sc := newScratch(f)
+	sc.ctx, sc.worker = ctx, w
 	return sc
 }
 
@@ -62,50 +73,65 @@ func (sc *scratch) release() {
 	if sc.runner != nil {
 		sc.runner.Release()
 	}
-	sc.part, sc.runner, sc.shared, sc.sheet, sc.view.V = nil, nil, nil, nil, nil
+	sc.store, sc.runner, sc.program, sc.worker, sc.ctx = nil, nil, nil, nil, nil
+	clear(sc.columns[:cap(sc.columns)])
 	scratches.Put(sc)
 }
 
-func (sc *scratch) ensureRunner() *kernel.Runner {
-	if sc.runner == nil {
-		sc.runner = sc.part.summary.program.Runner()
+// pause lets other work have the core. Background work must hold no lock that a read needs.
+func (sc *scratch) pause() {
+	if sc.worker == nil {
+		sc.clock.Tick()
+		return
+	}
+	_ = sc.worker.Pause(sc.ctx) // It fails only once the keeper closes, which ends the work soon.
+}
+
+func (sc *scratch) runnerOf(s *summary) *kernel.Runner {
+	if sc.program != s.program {
+		if sc.runner != nil {
+			sc.runner.Release()
+		}
+		sc.runner, sc.program = s.program.Runner(), s.program
 	}
 	return sc.runner
 }
 
-// eval returns one series' values on g. They are valid until the next call.
-func (sc *scratch) eval(s store.Series, g leaf.Grid) (*partial.Steps, error) {
-	steps, err := sc.ensureRunner().EvalWith(sc.part.sketches, sc.part.store(), s, g)
-	sc.read += sc.runner.SamplesRead
-	return steps, err
-}
-
-// takePulses fills sc.pulses for some members, with one call to the store.
-func (sc *scratch) takePulses(members []int32) {
-	sc.pulses, sc.handles = sc.pulses[:0], sc.handles[:0]
-	for _, i := range members {
-		sc.handles = append(sc.handles, sc.part.idLocked(&sc.part.members[i]))
+// evalEach visits the values of some series on g, in order. sketches may be nil.
+func (sc *scratch) evalEach(s *summary, sketches *kernel.Panes, series []store.Series, g leaf.Grid, visit func(i int, steps *partial.Steps)) error {
+	r := sc.runnerOf(s)
+	if sketches == nil {
+		return r.EvalEach(sc.store, series, g, func(i int, steps *partial.Steps) {
+			sc.read += r.SamplesRead
+			visit(i, steps)
+		})
 	}
-	if len(sc.handles) > 0 {
-		sc.pulses = sc.part.store().Pulses(sc.pulses, sc.handles)
+	for i := range series {
+		steps, err := r.EvalWith(sketches, sc.store, series[i], g)
+		if err != nil {
+			return err
+		}
+		sc.read += r.SamplesRead
+		visit(i, steps)
 	}
-}
-
-// foldLocked adds member i's steps in [from, to] to the panes. It leaves out those that its samples up to m.seen cannot reach.
-func (p *part) foldLocked(i int, from, to int64, sc *scratch) error {
-	m := &p.members[i]
-	grid := p.summary.reached(m, from, to)
-	if grid.N == 0 {
-		return nil
-	}
-	steps, err := sc.evalShared(i, grid)
-	if err != nil {
-		return err
-	}
-	var lset labels.Labels
-	if p.summary.needsLabels {
-		lset = p.labels[i]
-	}
-	p.panes = p.summary.add(p.panes, &p.groups[m.group], lset, steps)
 	return nil
+}
+
+// evalFloats returns the values of some series on g, one series after another, until the next call. Those that are not plain
+// floats go to odd instead.
+func (sc *scratch) evalFloats(s *summary, sketches *kernel.Panes, series []store.Series, g leaf.Grid, odd func(i int, steps *partial.Steps)) ([]float64, error) {
+	sc.evaluated = resize(sc.evaluated, len(series)*g.N)
+	if sketches == nil {
+		r := sc.runnerOf(s)
+		err := r.EvalInto(sc.store, series, g, sc.evaluated, nil, odd)
+		sc.read += r.SamplesRead
+		return sc.evaluated, err
+	}
+	return sc.evaluated, sc.evalEach(s, sketches, series, g, func(i int, steps *partial.Steps) {
+		if steps.Plain() {
+			copy(sc.evaluated[i*g.N:], steps.V)
+		} else {
+			odd(i, steps)
+		}
+	})
 }

@@ -1,7 +1,7 @@
 package summary
 
 import (
-	"time"
+	"slices"
 
 	"harborline.example/tidemark/internal/read/leaf"
 )
@@ -13,182 +13,212 @@ const (
 	// idleEvery takes its place while no read wants more than a few of the part's members. That is so
 	// on the warm replica that is not asked, and for a summary of which each query picks some groups.
 	idleEvery = 4 * lazyEvery
-	// settle is how long after a step most series have a sample at or after it.
-	settle = 5_000
+	// attentiveFor is how long after a read of manyMembers a part is not idle.
+	attentiveFor = 120_000
+	manyMembers  = 64
 	// grace is how overdue a part's upkeep may be before its coverage stops growing.
 	grace = 45_000
 
-	// A part that has many members and is being read is sealed at every tick around a
-	// step, so that a read finds few members left to evaluate.
-	eagerMembers = 64
+	// A part that has so many members and is being read prepares each step, and seals it as soon as it can.
+	eagerMembers = 512
 	eagerStep    = 10_000  // with shorter steps, most members are behind the last one at any time
 	longReach    = 600_000 // a window this long about doubles the cost of a member
-	eagerFor     = 120_000
 
-	// sealBatch is how many members upkeep handles before it lets reads in.
-	sealBatch = 256
+	// A step is sealed once it is final for all but one in so many members, judged by a sample of them.
+	laggardShare, sampled = 16, 64
+	// It is sealed anyway after so long or so many steps, which bounds the columns that are kept.
+	maxOpen, maxOpenSteps = 150_000, 16
 )
 
-// seal moves the members' watermarks up to the edge, as far as their samples allow. shared may be nil.
-func (p *part) seal(shared *memo) error {
-	began := time.Now()
-	s, sc := p.summary, newScratch(p)
-	defer sc.release()
+// weigh returns a number of members, or fewer if a long window makes each costly to evaluate.
+func (s *summary) weigh(members int) int { return max(members/int(1+s.leaf.Reach/longReach), 2) }
+
+// idle reports whether no read has lately wanted the stored steps of many members.
+func (p *part) idle(now int64) bool { return now-p.lastRead.Load() >= attentiveFor }
+
+func (p *part) eagerLocked(now int64) bool {
+	w := p.summary.window
+	return w.Until == 0 && w.Step >= eagerStep && len(p.members) >= p.summary.weigh(eagerMembers) && !p.idle(now)
+}
+
+// mustSeal returns the step that is sealed however many members lag.
+func (s *summary) mustSeal() int64 {
+	return s.lastStep(min(s.edge(), s.clock.Load()-min(maxOpen, maxOpenSteps*s.window.Step)))
+}
+
+// sealableLocked returns the last step that is worth sealing.
+func (p *part) sealableLocked(sc *scratch) int64 {
+	s := p.summary
+	last := s.lastStep(min(s.edge(), sc.now))
+	if last <= max(p.sealed, s.mustSeal()) || len(p.members) == 0 {
+		return max(last, p.sealed)
+	}
+	sc.numbers = sc.numbers[:0]
+	for i, n := 0, min(sampled, len(p.members)); i < n; i++ {
+		sc.numbers = append(sc.numbers, p.members[i*len(p.members)/n].number)
+	}
+	finals := make([]int64, 0, sampled)
+	for _, pr := range p.feed.roster.observe(sc.numbers, last, sc) {
+		finals = append(finals, pr.final)
+	}
+	slices.Sort(finals)
+	return max(s.lastStep(min(finals[len(finals)/laggardShare], last)), s.mustSeal(), p.sealed)
+}
+
+// seal moves the watermarks as far as the samples allow, and does the part's other upkeep. keep says that other parts will
+// want the same values.
+func (p *part) seal(sc *scratch, keep bool) error {
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	if !p.usableLocked() {
 		return nil
 	}
 	p.absorbLocked()
-	now, edge := s.clock.Load(), s.edge()
-	review := now-p.reviewed >= lazyEvery-settle
-	p.eager = p.wantsEagerLocked(now)
-	behind := 0
-	for i := p.past; i < len(p.members); i += sealBatch {
-		if i > p.past {
-			p.makeWayLocked(sc)
-		}
-		sc.shareLocked(shared)
-		n, err := p.sealLocked(i, min(i+sealBatch, len(p.members)), edge, review, sc)
-		if err != nil {
+	s, now := p.summary, sc.now
+	f := folder{part: p, sc: sc, sink: &paneSink{part: p}, keep: keep}
+	if p.sealed == p.sealing {
+		p.sealing = p.sealableLocked(sc)
+	}
+	for p.sealed < p.sealing {
+		if err := f.sealSome(); err != nil || !p.makeWayLocked(sc) {
 			return err
 		}
-		behind += n
+		p.odd = f.odds > len(p.members)/2
 	}
-	p.sealed = edge
-	if review {
-		p.reviewed = now
-		p.compactLocked()
-		p.followRegisterLocked(now)
-	}
-	if review || p.outlooks == nil {
-		if err := p.reviewOutlooksLocked(now, edge, sc, shared); err != nil {
-			return err
-		}
-	}
-	p.tidyPanesLocked(p.idle(now))
-	p.due.Store(p.nextUpkeepLocked(now, behind))
-	if len(p.members) == 0 && s.window.Live() && p.from <= s.start() {
-		p.released = p.released || p.feed.unlinkIfIdle(p)
-	}
-	p.accountLocked()
-	s.busy.Add(int64(time.Since(began)))
-	return nil
-}
-
-// makeWayLocked lets the reads that wait for the part go first, and those that wait for a core.
-func (p *part) makeWayLocked(sc *scratch) {
-	p.mu.Unlock()
-	sc.clock.Tick()
-	p.mu.Lock()
-}
-
-// manyMembers is eagerMembers, or fewer if a long window makes each costly to evaluate.
-func (s *summary) manyMembers() int64 { return max(eagerMembers/(1+s.leaf.Reach/longReach), 2) }
-
-// idle reports whether no read has lately wanted the stored steps of many members.
-func (p *part) idle(now int64) bool { return now-p.lastRead.Load() >= eagerFor }
-
-func (p *part) wantsEagerLocked(now int64) bool {
-	w := p.summary.window
-	return w.Until == 0 && w.Step >= eagerStep && int64(len(p.members)-p.past) >= p.summary.manyMembers() && !p.idle(now)
-}
-
-// targetLocked returns the step that upkeep is working towards.
-func (p *part) targetLocked(edge int64) int64 {
-	if p.eager {
-		edge += lead
-	}
-	return p.summary.lastStep(edge)
-}
-
-// sealLocked advances the members in [i, j), and returns how many have yet to settle the target.
-// Unless review is set, it looks only at those, and only if they can have news.
-func (p *part) sealLocked(i, j int, edge int64, review bool, sc *scratch) (behind int, err error) {
-	target := p.targetLocked(edge)
-	sc.picked = sc.picked[:0]
-	for ; i < j; i++ {
-		switch m := &p.members[i]; {
-		case review:
-			m.forgive()
-		case m.settles(target):
-			continue
-		case !p.expectsLocked(m, edge, target):
-			behind++
-			continue
-		}
-		sc.picked = append(sc.picked, int32(i))
-	}
-	if err := p.sealSomeLocked(sc.picked, edge, sc); err != nil {
-		return 0, err
-	}
-	for _, i := range sc.picked {
-		if !p.members[i].settles(target) {
-			behind++
-		}
-	}
-	return behind, nil
-}
-
-// sealSomeLocked observes and advances some members.
-func (p *part) sealSomeLocked(members []int32, edge int64, sc *scratch) error {
-	sc.takePulses(members)
-	for k, i := range members {
-		if m := &p.members[i]; !m.is(retired) {
-			if err := p.observeLocked(m, sc.pulses[k], sc); err != nil {
-				return err
-			}
-		}
-		if err := p.advanceLocked(int(i), edge, sc); err != nil {
-			return err
-		}
-	}
-	return nil
-}
-
-// advanceLocked folds in the steps of a member that have become final or are foreseen, or all of them if it has ended.
-func (p *part) advanceLocked(i int, edge int64, sc *scratch) error {
-	m := &p.members[i]
-	through := min(m.seen, edge)
-	ended, err := p.endedLocked(m, sc)
-	if err != nil {
+	if err := f.sealLaggards(); err != nil || !p.usableLocked() {
 		return err
 	}
-	if ended {
-		through = edge
-		m.set(early, false)
-	} else if step := p.foreseenLocked(m, edge); step > max(through, m.through) {
-		through = step
-		m.set(early, step > m.seen)
+	p.tended = s.edge()
+	if now-p.reviewed >= idleEvery-lazyEvery/2 {
+		p.reviewed = now
+		p.dropDeadLocked()
 	}
-	if through <= m.through {
-		return nil
+	p.tidyPanesLocked(p.idle(now))
+	p.prepareLocked(sc)
+	p.due.Store(p.nextUpkeepLocked(now))
+	if len(p.groups) == 0 && s.window.Live() && p.from <= s.start() && p.feed.unlinkIfIdle(p) {
+		p.releaseLocked()
 	}
-	if err = p.foldLocked(i, max(m.through+1, p.lo), through, sc); err == nil {
-		m.through = through
+	p.accountLocked()
+	return nil
+}
+
+// makeWayLocked lets the reads that wait for the part go first, and those that wait for a core. It reports whether the part
+// is still of use.
+func (p *part) makeWayLocked(sc *scratch) bool {
+	p.mu.Unlock()
+	sc.pause()
+	p.mu.Lock()
+	return p.usableLocked()
+}
+
+// sealSome moves the cursor on by a batch. Members for which the step is not final become laggards. After an error the
+// part has failed.
+func (f *folder) sealSome() error {
+	p, sc := f.part, f.sc
+	end := min(p.cursor+batchSize, len(p.members))
+	if p.summary.window.Step == 0 {
+		end = len(p.members)
+	} else {
+		sc.batch = sc.batch[:0]
+		for i := p.cursor; i < end; i++ {
+			if !p.members[i].lags() {
+				sc.batch = append(sc.batch, int32(i))
+			}
+		}
+		p.cursor = end
+		final := sc.batch[:0]
+		for k, pr := range p.feed.roster.observe(p.numbersLocked(sc.batch, sc), p.sealing, sc) {
+			if pr.final >= p.sealing {
+				final = append(final, sc.batch[k])
+			} else {
+				p.lagLocked(sc.batch[k], p.sealed)
+			}
+		}
+		if err := f.fold(final, p.summary.steps(max(p.sealed+1, p.lo), p.sealing)); err != nil {
+			p.failLocked()
+			return err
+		}
 	}
-	return err
+	if end == len(p.members) {
+		p.sealed, p.cursor = p.sealing, 0
+		p.openFrom.Store(p.sealed + 1)
+	}
+	return nil
+}
+
+// finishSealLocked completes a seal that upkeep has begun.
+func (p *part) finishSealLocked(sc *scratch) error {
+	f := folder{part: p, sc: sc, sink: &paneSink{part: p}}
+	for p.sealed < p.sealing {
+		if err := f.sealSome(); err != nil {
+			return err
+		}
+		sc.clock.Tick()
+	}
+	return nil
+}
+
+// sealLaggards folds in the laggards' steps that have become final, and takes back those that have caught up.
+func (f *folder) sealLaggards() error {
+	p, s := f.part, f.summary
+	for k := 0; k < len(p.laggards); k += batchSize {
+		if k > 0 && !p.makeWayLocked(f.sc) {
+			return nil
+		}
+		err := f.foldLaggards(p.laggards[k:min(k+batchSize, len(p.laggards))], p.sealed, func(l *laggard, pr progress) leaf.Grid {
+			from := max(l.through+1, p.lo)
+			l.through = max(l.through, min(pr.final, p.sealed))
+			return s.steps(from, min(l.through, reachOf(pr.newest, s.leaf.Reach)))
+		})
+		if err != nil {
+			p.failLocked()
+			return err
+		}
+	}
+	p.laggards = slices.DeleteFunc(p.laggards, func(l laggard) bool {
+		if l.through >= p.sealed {
+			p.members[l.member].group = p.members[l.member].groupNumber()
+		}
+		return l.through >= p.sealed
+	})
+	if len(p.laggards) < cap(p.laggards)/2 {
+		p.laggards = shrink(p.laggards)
+	}
+	return nil
+}
+
+// prepareLocked asks for the next step's column to be prepared, if its time has come.
+func (p *part) prepareLocked(sc *scratch) {
+	s := p.summary
+	step := s.lastStep(s.edge() + lead)
+	if step <= max(p.prepared, p.sealed) || !p.eagerLocked(sc.now) || !s.shares || p.odd {
+		return
+	}
+	p.prepared = step
+	for some := range slices.Chunk(p.members, 16*batchSize) {
+		sc.numbers = sc.numbers[:0]
+		for _, m := range some {
+			sc.numbers = append(sc.numbers, m.number)
+		}
+		p.feed.roster.want(s, sc.numbers, step, sc)
+	}
 }
 
 // nextUpkeepLocked returns when to seal again. Lazy upkeep falls on the feed's
 // own beat, so that all of a metric's summaries read its samples at one time.
-func (p *part) nextUpkeepLocked(now int64, behind int) int64 {
+func (p *part) nextUpkeepLocked(now int64) int64 {
 	s := p.summary
-	w, active := s.window, len(p.members)-p.past
-	earliest := now + 1
-	switch since := p.sealed - p.targetLocked(p.sealed); {
-	case p.eager && behind > active/32 && since < 4*settle:
-		return now + 1
-	case p.eager:
-		return min(now-since+w.Step-lead, now+lazyEvery)
-	case p.readForInstants(now):
-	case p.idle(now) && len(p.members) > 0:
+	w, earliest := s.window, now+1
+	switch eager := p.eagerLocked(now); {
+	case eager && p.sealed < s.lastStep(p.tended+lead):
+		return max(now+1, now+p.sealed+w.Step-p.tended)
+	case eager:
+		return min(now+p.sealed+w.Step-lead-p.tended, now+lazyEvery)
+	case p.idle(now) && len(p.members) > 0, w.Step == 0, len(p.members) == 0 && len(p.groups) > 0:
 		return earliest + leaf.Mod(p.feed.phase-earliest, idleEvery)
-	case w.Until == 0:
-		next := now - since + w.Step
-		if w.Step > lazyEvery && since >= settle {
-			earliest = min(next+settle, now+idleEvery)
-		}
+	case w.Until == 0 && w.Step > lazyEvery:
+		earliest = max(earliest, min(now+p.sealed+w.Step-p.tended, now+idleEvery))
 	}
 	return earliest + leaf.Mod(p.feed.phase-earliest, lazyEvery)
 }

@@ -5,13 +5,13 @@ import (
 	"sync"
 	"sync/atomic"
 
+	"harborline.example/tidemark/internal/read/leaf"
 	"harborline.example/tidemark/internal/read/partial"
 	"harborline.example/tidemark/internal/sched"
-	"harborline.example/tidemark/internal/yield"
 )
 
-// membersPerHelper is a few milliseconds of evaluation. A read that has more asks for another core.
-const membersPerHelper = 4096
+// membersPerHelper is about a millisecond of evaluation. A read that has more asks for another core.
+const membersPerHelper = 8192
 
 // helpers lends cores to the reads that evaluate many members of one part.
 type helpers struct {
@@ -28,31 +28,28 @@ func (h *helpers) hire() bool {
 	return false
 }
 
-// spreadLocked calls do for runs of the picked members, given as a range of v.sc.picked. If they are many, it shares the
-// runs with helpers, each with a visit and a table of its own, which work under the caller's lock.
-func (v *visit) spreadLocked(do func(w *visit, i, j int) error) error {
-	n, size := len(v.sc.picked), min(pulseRun, v.helpers.each)
-	if n == 0 {
+// spreadLocked adds some members' values on g to the result. If they are many, it shares them with helpers, each with a visit
+// and a table of its own, which work under the caller's lock.
+func (v *visit) spreadLocked(members []int32, g leaf.Grid, keep bool) error {
+	n, size := len(members), min(batchSize, v.helpers.each)
+	if n == 0 || g.N == 0 {
 		return nil
-	}
-	if n <= size {
-		return cmp.Or(do(v, 0, n), v.ctx.Err())
 	}
 	var next atomic.Int64
 	work := func(w *visit) (err error) {
-		var c yield.Clock
+		f := w.folder(keep)
 		for i := int(next.Add(1)-1) * size; i < n && err == nil; i = int(next.Add(1)-1) * size {
-			if err = do(w, i, min(i+size, n)); err == nil {
-				err = v.ctx.Err()
+			if i > 0 {
+				w.sc.pause()
 			}
-			c.Tick()
+			err = cmp.Or(f.fold(members[i:min(i+size, n)], g), v.ctx.Err())
 		}
 		return err
 	}
 	var crew []*helper
 	var running sync.WaitGroup
 	for (len(crew)+1)*v.helpers.each < n && v.helpers.hire() {
-		h := &helper{visit: visit{reader: v.reader, ctx: v.ctx, part: v.part, sc: newScratch(v.part), out: partial.New(v.leaf, v.grid)}}
+		h := &helper{visit: visit{reader: v.reader, ctx: v.ctx, part: v.part, sc: newScratch(v.part.feed), out: partial.New(v.leaf, v.grid)}}
 		crew = append(crew, h)
 		running.Go(func() {
 			defer v.helpers.hired.Add(-1)

@@ -158,8 +158,7 @@ func (st *state) feedsOf(was *family) (feeds []*feed) {
 		}
 		f := was.feed(id)
 		if f == nil || f.shard != sh || f.lost.Load() {
-			// All of a shard's feeds share a beat, and a prime number of milliseconds spreads the shards.
-			f = &feed{shard: sh, selector: sel, phase: int64(id) * 7919 % idleEvery}
+			f = newFeed(sh, sel, st.clock)
 		}
 		feeds = append(feeds, f)
 	}
@@ -186,7 +185,7 @@ func (k *Keeper) summariesOf(st, old *state, defs []*plan.Summary) (list []*summ
 			}
 			k.seq++
 			s = newSummary(def, program)
-			s.seq, s.clock, s.total, s.rest = k.seq, st.clock, &k.bytes, k.rest
+			s.seq, s.clock, s.total = k.seq, st.clock, &k.bytes
 		}
 		st.summaries[def.ID], list = s, append(list, s)
 	}

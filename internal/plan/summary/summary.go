@@ -3,7 +3,6 @@ package summary
 import (
 	"math"
 	"sync/atomic"
-	"time"
 	"unique"
 
 	"github.com/prometheus/common/model"
@@ -29,19 +28,22 @@ const (
 
 // summary is one attempt to keep a summary of the plan. After an eviction, the next attempt is a new value.
 type summary struct {
-	id      plan.ID
-	seq     uint64 // feeds start summaries in this order; above 0
-	leaf    *leaf.Leaf
-	window  plan.Window
+	id     plan.ID
+	seq    uint64 // feeds start summaries in this order; above 0
+	leaf   *leaf.Leaf
+	window plan.Window
+	// program leaves it to the summary to raise doubt, if that is not "", at each float.
 	program *kernel.Program
-	recipe  unique.Handle[recipe]
+	doubt   string
+	// expression names the columns that it uses, if it shares any.
+	expression unique.Handle[expression]
+	shares     bool
 	// Unless evaluating a series needs its labels, parts do not keep them, and name stands in for them in annotations.
 	needsLabels bool
 	name        labels.Labels
 
-	clock *atomic.Int64              // the time of the last tick; it never goes back
-	total *atomic.Int64              // the bytes of all summaries
-	rest  func(worked time.Duration) // backfill calls it about every millisecond, with no lock held that reads need
+	clock *atomic.Int64 // the time of the last tick; it never goes back
+	total *atomic.Int64 // the bytes of all summaries
 
 	// gone is set before any part is unlinked, since a missing part otherwise means "no series".
 	gone atomic.Bool
@@ -59,10 +61,11 @@ type summary struct {
 
 func newSummary(def *plan.Summary, program *kernel.Program) *summary {
 	l := def.Leaf
+	shares := l.Metric() != "" && kernel.NewPanes(l) == nil
+	program, doubt := program.WithoutDoubt()
 	return &summary{
-		id: def.ID, leaf: l, window: def.Window, program: program, name: labels.FromStrings(model.MetricNameLabel, l.Metric()),
-		recipe:      unique.Make(recipe{l.Series, l.Reach, def.Window.Step, def.Window.Phase}),
-		needsLabels: l.Metric() == "" || partial.NeedsSeries(l) || kernel.NewPanes(l) != nil,
+		id: def.ID, leaf: l, window: def.Window, program: program, doubt: doubt, name: labels.FromStrings(model.MetricNameLabel, l.Metric()),
+		expression: unique.Make(expression{l.Series, l.Reach}), shares: shares, needsLabels: !shares || partial.NeedsSeries(l),
 	}
 }
 
@@ -86,11 +89,6 @@ func (s *summary) steps(from, to int64) leaf.Grid {
 		return leaf.Grid{}
 	}
 	return leaf.Between(from+leaf.Mod(w.Phase-from, w.Step), to, w.Step)
-}
-
-// reached is steps without those that a member's samples up to m.seen cannot reach.
-func (s *summary) reached(m *member, from, to int64) leaf.Grid {
-	return s.steps(from, min(to, m.seen+s.leaf.Reach-1))
 }
 
 // lastStep returns the latest stored time that is not after t, or t if the window has no steps.

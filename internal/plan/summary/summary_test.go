@@ -119,7 +119,7 @@ func TestLateSeriesCostsOnlyItself(t *testing.T) {
 		scrape()
 		w.write(late, w.now()-15*minute, float64(w.now()-epoch))
 		for _, p := range w.parts() {
-			require.NoError(t, p.seal(nil))
+			require.NoError(t, p.seal(newScratch(p.feed), false))
 			require.Nil(t, p.dirty)
 		}
 	})
@@ -378,7 +378,7 @@ func TestEvictionFreesPartsThatWaitForBackfill(t *testing.T) {
 	w.tick(t.Context())
 	waits := func(j job) bool { return j.part != nil }
 	for !slices.ContainsFunc(w.warmer.jobs, waits) {
-		require.True(t, w.warmOnce())
+		require.True(t, w.warmOnce(t.Context()))
 	}
 	w.cfg.Budget = 1
 	w.tick(t.Context())

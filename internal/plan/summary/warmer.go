@@ -11,7 +11,6 @@ import (
 
 	"harborline.example/tidemark/internal/pulse"
 	"harborline.example/tidemark/internal/sched"
-	"harborline.example/tidemark/internal/yield"
 )
 
 // urgency orders background jobs, the lowest first.
@@ -31,10 +30,11 @@ const (
 	startSlice = 5 * time.Millisecond
 )
 
-// job is background work on a feed, or else on a part. Among equally urgent jobs, small summaries
+// job is background work on a part, or else on its feed. Among equally urgent jobs, short and then small summaries
 // go first and one summary's shards go together, because a summary helps only once it is whole.
 type job struct {
 	urgency urgency
+	depth   int // for backfillOld, the logarithm of the window's length
 	size    int // the logarithm of the part's members, to base 8
 	seq     uint64
 	feed    *feed
@@ -49,7 +49,7 @@ func (js *jobs) Push(x any)   { *js = append(*js, x.(job)) }
 
 func (js jobs) Less(i, j int) bool {
 	a, b := &js[i], &js[j]
-	return cmp.Or(cmp.Compare(a.urgency, b.urgency), cmp.Compare(a.size, b.size), cmp.Compare(a.seq, b.seq)) < 0
+	return cmp.Or(cmp.Compare(a.urgency, b.urgency), cmp.Compare(a.depth, b.depth), cmp.Compare(a.size, b.size), cmp.Compare(a.seq, b.seq)) < 0
 }
 
 func (js *jobs) Pop() any {
@@ -107,34 +107,25 @@ func (w *warmer) signal() {
 	}
 }
 
-// startWarmers leaves half the cores to reads, since a job keeps its core to its end.
+// startWarmers lets warm-up use every core that the scheduler gives it.
 func (k *Keeper) startWarmers(ctx context.Context) {
-	for range max(k.cfg.Cores.Count()/2, 1) {
-		k.running.Go(func() { k.warm(ctx) })
+	for range k.cfg.Cores.Count() {
+		k.running.Go(func() {
+			for ctx.Err() == nil {
+				if !k.warmOnce(ctx) {
+					select {
+					case <-k.warmer.wake:
+					case <-ctx.Done():
+					}
+				}
+			}
+		})
 	}
 }
-
-func (k *Keeper) warm(ctx context.Context) {
-	w := k.cfg.Cores.Begin(sched.WarmUp)
-	defer w.End()
-	for ctx.Err() == nil && w.Pause(ctx) == nil {
-		if k.warmOnce() {
-			continue
-		}
-		w.End()
-		select {
-		case <-k.warmer.wake:
-		case <-ctx.Done():
-		}
-	}
-}
-
-// rest follows a slice of warm-up.
-func (k *Keeper) rest(time.Duration) { yield.Now() }
 
 // warmOnce does the most urgent job, and reports whether there was one.
 // Over budget it does none, until the next tick has made room.
-func (k *Keeper) warmOnce() bool {
+func (k *Keeper) warmOnce(ctx context.Context) bool {
 	if k.overBudget() {
 		return false
 	}
@@ -142,14 +133,17 @@ func (k *Keeper) warmOnce() bool {
 	if !ok {
 		return false
 	}
-	began := time.Now()
-	if j.feed != nil {
-		k.startSummaries(j.feed, began)
-		k.rest(time.Since(began))
+	w := k.cfg.Cores.Begin(sched.WarmUp)
+	defer w.End()
+	_ = w.Wait(ctx) // It fails only once the keeper closes, which ends the job soon.
+	sc := pacedScratch(ctx, j.feed, w)
+	defer sc.release()
+	if j.part == nil {
+		k.startSummaries(j.feed, sc)
 	} else {
-		k.warmPart(j.part)
+		k.warmPart(j.part, sc)
 	}
-	k.metrics.warmup.Add(time.Since(began).Seconds())
+	k.metrics.warmup.Add(w.Worked().Seconds())
 	return true
 }
 
@@ -159,14 +153,15 @@ func (k *Keeper) queueFeed(f *feed) {
 	}
 }
 
-func (k *Keeper) startSummaries(f *feed, began time.Time) {
-	for time.Since(began) < startSlice && !k.overBudget() {
+func (k *Keeper) startSummaries(f *feed, sc *scratch) {
+	for sc.worker.Worked() < startSlice && !k.overBudget() {
 		p := f.beginNext()
 		if p == nil {
 			break
 		}
-		k.check(p, f.start(p))
+		k.check(p, p.start(sc))
 		k.queuePart(p)
+		sc.pause()
 	}
 	f.queued.Store(false)
 	k.queueFeed(f)
@@ -177,6 +172,7 @@ func (k *Keeper) queuePart(p *part) {
 	if p.queued.Load() {
 		return
 	}
+	p.soiled.Store(false)
 	if j, _, ok := k.nextJob(p); ok && p.queued.CompareAndSwap(false, true) {
 		k.warmer.push(j)
 	}
@@ -189,7 +185,7 @@ func (k *Keeper) nextJob(p *part) (j job, oldest int64, ok bool) {
 	if !p.usableLocked() {
 		return j, 0, false
 	}
-	j = job{urgency: backfillRecent, size: bits.Len(uint(len(p.members))) / 3, seq: p.seq, part: p}
+	j = job{urgency: backfillRecent, size: bits.Len(uint(len(p.members))) / 3, seq: p.seq, feed: p.feed, part: p}
 	oldest = p.summary.start()
 	if p.from > oldest && k.cfg.BackfillLimit != nil {
 		oldest = max(oldest, p.began+1-k.cfg.BackfillLimit().Milliseconds())
@@ -198,24 +194,23 @@ func (k *Keeper) nextJob(p *part) (j job, oldest int64, ok bool) {
 	case p.dirty != nil && (p.from <= oldest || !p.repairedLast):
 		j.urgency = repairDirty
 	case p.from <= p.began-recent:
-		j.urgency = backfillOld
+		j.urgency, j.depth = backfillOld, bits.Len64(uint64((p.began-oldest)/recent))
 	}
 	return j, oldest, p.dirty != nil || p.from > oldest
 }
 
-func (k *Keeper) warmPart(p *part) {
-	if !p.warming.TryLock() { // it is in another part's convoy, which will queue it again
+func (k *Keeper) warmPart(p *part, sc *scratch) {
+	if !p.warming.TryLock() { // it is being backfilled along with another part, which will queue it again
 		p.queued.Store(false)
 		return
 	}
 	switch j, oldest, ok := k.nextJob(p); {
 	case !ok:
 	case j.urgency == repairDirty:
-		began := time.Now()
-		k.check(p, p.repair())
-		k.rest(time.Since(began))
+		k.check(p, p.repair(sc))
+		p.summary.busy.Add(int64(sc.worker.Worked()))
 	default:
-		k.backfill(p, oldest)
+		k.backfill(p, oldest, sc)
 	}
 	p.warming.Unlock()
 	p.queued.Store(false)

@@ -96,7 +96,7 @@ func (w *world) remove(id plan.ID) {
 func (w *world) settle() {
 	for range 2 { // a feed that the first tick finds lost is replaced by the second
 		w.tick(context.Background())
-		for w.warmOnce() {
+		for w.warmOnce(context.Background()) {
 		}
 	}
 }

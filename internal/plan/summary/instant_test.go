@@ -27,7 +27,6 @@ func TestInstantsStayRightWhileTheirSamplesChange(t *testing.T) {
 			} {
 				h.add(l, plan.Window{Lag: oracle.Pick(h.Rand, 0, 0, 0, 5*minute)})
 			}
-			used := 0
 			for range 100 {
 				h.clock.Add(h.Int64N(20 * second))
 				h.scrape()
@@ -42,33 +41,9 @@ func TestInstantsStayRightWhileTheirSamplesChange(t *testing.T) {
 					at := s.Window.Edge(h.now()) + 5*second - h.Int64N(25*second)
 					require.NoError(t, h.compare(h.read(s.ID, s.Leaf, leaf.Instant(at))))
 				}
-				for _, p := range h.parts() {
-					for i := range p.outlooks {
-						if edge := p.summary.edge(); p.outlooks[i].answers(edge-p.summary.leaf.Reach, edge) {
-							used++
-						}
-					}
-				}
 			}
-			require.Greater(t, used, 100, "outlooks were hardly kept")
 		})
 	}
-}
-
-func TestAnInstantReadsOnlyTheEndOfALongWindow(t *testing.T) {
-	const series = 20
-	w, l := newWorld(t, 1, Config{}), overTime("increase(_[30m])", 30*minute, leaf.Sum)
-	f := newFeeder(w, series, 40*minute, false, instance)
-	id := w.add(l, plan.Window{})
-	w.settle()
-	w.read(id, l, leaf.Instant(w.now()))
-	for range 20 {
-		w.pass(20*second, second, func() { f.writeUntil(w.now()) })
-		require.LessOrEqual(t, w.read(id, l, leaf.Instant(w.now())).cost.Samples, series*minute/interval)
-	}
-	read := w.bytes.Load()
-	w.pass(3*minute, 5*second, func() { f.writeUntil(w.now()) })
-	require.Less(t, w.bytes.Load(), read/2, "outlooks outlive their readers")
 }
 
 func TestMembersWithoutLabelsStillServeARanking(t *testing.T) {

@@ -2,8 +2,8 @@ package summary
 
 import (
 	"fmt"
+	"sync/atomic"
 	"testing"
-	"unsafe"
 
 	"github.com/stretchr/testify/require"
 
@@ -13,14 +13,14 @@ import (
 	"harborline.example/tidemark/internal/sched"
 )
 
-// kin is a history whose summaries have few recipes, and in which anything may happen in the middle of a visit. Its reads take helpers for a few members.
+// kin is a history whose summaries have few expressions, and in which anything may happen in the middle of a visit. Its reads
+// take helpers for a few members.
 type kin struct {
 	*history
-	leaves  []*leaf.Leaf
-	meddle  func(*memo) // if set, it is called before each part is sealed
-	convoys int         // of more than one run
-	shared  int         // outlooks that two parts had
-	spared  int         // entries that a part found in the memo
+	leaves []*leaf.Leaf
+	meddle func(*feed) // if set, it is called in place of the feed's look at the shard before each part is sealed
+	passes int         // of more than one run
+	spared int         // values that a part found in columns
 }
 
 func newKin(t *testing.T, seed uint64) *kin {
@@ -56,34 +56,39 @@ func (k *kin) planned(l *leaf.Leaf, w plan.Window) bool {
 	return false
 }
 
-// visitSlowly seals a feed's parts with one memo, while samples arrive and reads hand out the news.
+// visitSlowly seals a feed's parts and keeps all their values, while samples arrive and reads hand out the news.
 func (k *kin) visitSlowly(f *feed) error {
-	shared, seen := newMemo(f), map[*outlook]bool{}
-	defer shared.release()
+	sc := newScratch(f)
+	defer sc.release()
 	for _, p := range f.snapshot(nil) {
 		if k.IntN(2) == 0 {
 			k.changeData()
 			k.scrape()
-			if f.snapshot(nil); k.IntN(4) == 0 {
+			if k.meddle != nil {
+				k.meddle(f)
+			}
+			if f.follow(); k.IntN(4) == 0 {
 				if err := k.ask(false); err != nil {
 					return err
 				}
 			}
 		}
-		if k.meddle != nil {
-			k.meddle(shared)
+		if s := p.summary; s.shares && s.window.Step > 0 && p.usableLocked() { // as an eager part would
+			f.roster.want(s, p.numbersLocked(k.Perm32(len(p.members)), sc), s.lastStep(s.edge()+lead), sc)
+			_, err := f.roster.prepare(sc)
+			k.check(p, err)
 		}
-		k.spared += len(shared.values.of(p.summary.recipe).entries)
-		p.lastInstant.Store(k.now())
-		k.check(p, p.seal(shared))
-		for _, o := range p.outlooks {
-			if o != nil && seen[o] {
-				k.shared++
-			}
-			seen[o] = true
-		}
+		k.spared += knownCells(f, never)
+		k.check(p, p.seal(sc, true))
 	}
 	return nil
+}
+
+func (k *kin) Perm32(n int) (all []int32) {
+	for _, i := range k.Perm(n) {
+		all = append(all, int32(i))
+	}
+	return all
 }
 
 func (k *kin) run(rounds int) error {
@@ -99,7 +104,7 @@ func (k *kin) run(rounds int) error {
 		}
 		k.work()
 		for _, runs := range k.running {
-			k.convoys += min(len(runs)-1, 1)
+			k.passes += min(len(runs)-1, 1)
 		}
 		settled := k.IntN(6) == 0
 		if settled {
@@ -114,24 +119,32 @@ func (k *kin) run(rounds int) error {
 }
 
 func TestSharedWorkEqualsScanEqualsPrometheus(t *testing.T) {
-	var convoys, shared, spared int
+	var passes, spared atomic.Int64
+	t.Cleanup(func() {
+		require.Positive(t, min(passes.Load(), spared.Load()), "%d shared passes, %d values on offer", passes.Load(), spared.Load())
+	})
 	for seed := range uint64(*seeds) {
 		t.Run(fmt.Sprint("seed=", seed), func(t *testing.T) {
+			t.Parallel()
 			k := newKin(t, seed)
 			require.NoError(t, k.run(40))
-			convoys, shared, spared = convoys+k.convoys, shared+k.shared, spared+k.spared
+			passes.Add(int64(k.passes))
+			spared.Add(int64(k.spared))
 		})
 	}
-	require.Positive(t, min(convoys, shared, spared), "%d convoys, %d shared outlooks, %d entries on offer", convoys, shared, spared)
 }
 
-func TestHistoriesCatchAMemoThatIsKeptTooLong(t *testing.T) {
-	for name, meddle := range map[string]func(*memo){
-		"past a rewrite": func(m *memo) { m.rewrites = m.feed.rewrites.Load() },
-		"with wrong values": func(m *memo) {
-			for i := range m.numbers {
-				m.numbers[i] *= 2
-			}
+func TestHistoriesCatchAColumnThatIsKeptTooLong(t *testing.T) {
+	hidden := func(f *feed, during func()) {
+		columns := f.roster.columns
+		f.roster.columns = nil
+		during()
+		f.roster.columns = columns
+	}
+	for name, meddle := range map[string]func(*feed){
+		"past a rewrite": func(f *feed) { hidden(f, func() { f.follow() }) },
+		"past a new sample": func(f *feed) {
+			hidden(f, func() { _ = f.review(newScratch(f)) })
 		},
 	} {
 		t.Run(name, func(t *testing.T) {
@@ -149,15 +162,16 @@ func TestHistoriesCatchAMemoThatIsKeptTooLong(t *testing.T) {
 }
 
 func TestAReadKeepsWhatOverdueUpkeepLeftToIt(t *testing.T) {
-	const series = 20
+	const series = eagerMembers
 	w, l := newWorld(t, 1, Config{}), sumOf(true, "service")
 	scrape := func() {
 		for i := range series {
-			w.fill(instance(i), epoch-10*minute, func(n int64) float64 { return float64(n * int64(i)) })
+			w.fill(instance(i), epoch-2*minute, func(n int64) float64 { return float64(n * int64(i)) })
 		}
 	}
 	scrape()
 	id := w.add(l, anHour())
+	other := w.add(sumOf(true), anHour())
 	w.settle()
 	w.clock.Add(45 * second)
 	scrape()
@@ -165,10 +179,11 @@ func TestAReadKeepsWhatOverdueUpkeepLeftToIt(t *testing.T) {
 	g := w.last(5*minute, step)
 	require.Greater(t, w.served(id, l, g).cost.Samples, int64(series))
 	require.Zero(t, w.served(id, l, g).cost.Samples)
+	require.Zero(t, w.served(other, sumOf(true), g).cost.Samples)
 
 	w.write(instance(3), w.now()-20*second+1, 5)
 	w.served(id, l, g)
-	w.pass(minute, 5*second, scrape)
+	w.pass(minute, 30*second, scrape)
 	w.served(id, l, w.last(5*minute, step))
 }
 
@@ -182,8 +197,7 @@ func TestAFeedForgetsTheSeriesThatNoPartHas(t *testing.T) {
 		w.sweep(never)
 	})
 	for i, p := range w.parts() {
-		require.Less(t, len(p.ids), born/3)
+		require.Less(t, p.feed.roster.size(), born/3)
 		w.served(ids[i], p.summary.leaf, w.last(5*minute, step))
 	}
-	require.EqualValues(t, 32, unsafe.Sizeof(member{}))
 }

@@ -21,7 +21,7 @@ type fleet struct {
 
 func newFleet(t *testing.T, seed uint64, interval int64) fleet {
 	f := fleet{&history{Rand: rand.New(rand.NewPCG(seed, 11)), world: newWorld(t, 1, Config{})}, interval}
-	for i := range 2 * eagerMembers {
+	for i := range eagerMembers + 8 {
 		lset := named("m", "pod", strconv.Itoa(i), "service", strconv.Itoa(i%5))
 		f.sources = append(f.sources, &source{labels: lset, next: f.now() - 2*minute + f.Int64N(interval)})
 	}
@@ -55,7 +55,7 @@ func (f fleet) breakBeat() {
 	}
 }
 
-func TestStepsFoldedEarlyEqualPrometheus(t *testing.T) {
+func TestPreparedStepsEqualPrometheus(t *testing.T) {
 	for seed := range uint64(*seeds/4 + 1) {
 		t.Run(fmt.Sprint("seed=", seed), func(t *testing.T) {
 			t.Parallel()
@@ -77,18 +77,14 @@ func TestStepsFoldedEarlyEqualPrometheus(t *testing.T) {
 					f.breakBeat()
 					f.scrape()
 				}
+				ahead += knownCells(f.parts()[0].feed, f.now())
 				g := f.last(minute, 15*second)
-				g.N++ // the next step, which may have been folded already
+				g.N++ // the next step, which may have been prepared already
 				a := f.read(id, l, g)
 				require.True(t, a.whole())
 				require.NoError(t, f.compare(a))
-				for _, m := range f.parts()[0].members {
-					if m.is(early) {
-						ahead++
-					}
-				}
 			}
-			require.Greater(t, ahead, 100, "hardly any step was folded early")
+			require.Greater(t, ahead, 100, "hardly any step was prepared")
 		})
 	}
 }
@@ -105,4 +101,16 @@ func TestAReadJustAfterAStepEvaluatesFewSteadyMembers(t *testing.T) {
 			require.Less(t, a.cost.Samples/samplesInWindow, a.cost.Series/8, "second %d", i)
 		}
 	}
+}
+
+// knownCells counts the values in a feed's columns of later times.
+func knownCells(f *feed, after int64) (n int) {
+	for _, c := range f.roster.columns {
+		for _, page := range c.pages {
+			if page != nil && c.at > after {
+				n += count(page[:], cell.known)
+			}
+		}
+	}
+	return n
 }

@@ -1,0 +1,165 @@
+package summary
+
+import (
+	"slices"
+
+	"github.com/prometheus/prometheus/model/labels"
+
+	"harborline.example/tidemark/internal/read/leaf"
+	"harborline.example/tidemark/internal/read/partial"
+)
+
+const (
+	// batchSize is the most series that are handled at a time, and so between two chances for other work to run.
+	batchSize = 256
+	// batchValues is the most values that a batch of more than one series has.
+	batchValues = 16 * batchSize
+)
+
+// sink is where members' values are added: the part's panes, or the result of a read.
+type sink interface {
+	// table returns the table for the time t, and the last time that it holds.
+	table(t int64) (table *partial.Table, until int64)
+	// row returns where one of the part's groups is in the table that was returned last.
+	row(group int32) int32
+}
+
+// folder adds members' values to a sink. The caller holds the part's lock.
+type folder struct {
+	*part
+	sc   *scratch
+	sink sink
+	// keep says that others will want the values, so that columns are worth making.
+	keep bool
+	// ranksGroups says that the sink tells series apart, and that the part's groups stand for them.
+	ranksGroups bool
+	odds        int // values that were not plain floats
+}
+
+// fold adds some members' values on g.
+func (f *folder) fold(members []int32, g leaf.Grid) error {
+	if g.N == 0 {
+		return nil
+	}
+	for some := range slices.Chunk(members, max(min(batchValues/g.N, batchSize), 1)) {
+		if err := f.fetch(some, g); err != nil {
+			return err
+		}
+		f.addFloats(some, g)
+	}
+	return nil
+}
+
+func (p *part) numbersLocked(members []int32, sc *scratch) []int32 {
+	sc.numbers = resize(sc.numbers, len(members))
+	for k, i := range members {
+		sc.numbers[k] = p.members[i].number
+	}
+	return sc.numbers
+}
+
+// fetch fills sc.values for some members. It adds those that are not plain floats itself, and leaves them absent.
+func (f *folder) fetch(members []int32, g leaf.Grid) error {
+	s, sc, r := f.summary, f.sc, &f.feed.roster
+	lo, hi, version := r.lookUp(s, f.numbersLocked(members, sc), g, f.keep, sc)
+	if len(sc.missing) == 0 {
+		return nil
+	}
+	sc.series = sc.series[:0]
+	for i := range sc.missing {
+		m, lset := &sc.missing[i], s.name
+		if !s.shares {
+			lset = f.labels[members[m.place]]
+		}
+		sc.series = append(sc.series, m.id.With(lset))
+	}
+	values, err := sc.evalFloats(s, f.sketches, sc.series, g.Slice(lo, hi), func(i int, steps *partial.Steps) {
+		sc.missing[i].odd = true
+		f.addSteps(members[sc.missing[i].place], steps)
+	})
+	if err != nil {
+		return err
+	}
+	for i := range sc.missing {
+		out := sc.values[int(sc.missing[i].place)*g.N:][lo:hi]
+		for j := range out {
+			if out[j] = values[i*len(out)+j]; sc.missing[i].odd {
+				out[j] = partial.Absent()
+			}
+		}
+	}
+	if len(sc.columns) > 0 {
+		r.remember(sc.missing, sc.columns[lo:hi], values, version)
+	}
+	return nil
+}
+
+// seriesOf returns the labels by which the sink knows a member, if it tells series apart.
+func (f *folder) seriesOf(i int32) labels.Labels {
+	if f.summary.needsLabels {
+		return f.labels[i]
+	}
+	return f.groups[f.members[i].groupNumber()].labels
+}
+
+func (f *folder) addSteps(i int32, steps *partial.Steps) {
+	f.odds++
+	steps.AnnotateFloats(f.summary.doubt)
+	for g, j := steps.Grid, 0; j < g.N; {
+		table, until := f.sink.table(g.At(j))
+		if !steps.EmptyBetween(g.At(j), until) {
+			table.Add(int(f.sink.row(f.members[i].groupNumber())), f.seriesOf(i), steps)
+		}
+		j = g.Search(until + 1)
+	}
+}
+
+func (f *folder) addFloats(members []int32, g leaf.Grid) {
+	sc := f.sc
+	sc.rows, sc.labels = resize(sc.rows, len(members)), sc.labels[:0]
+	if f.summary.needsLabels || f.ranksGroups {
+		for _, i := range members {
+			sc.labels = append(sc.labels, f.seriesOf(i))
+		}
+	}
+	for lo := 0; lo < g.N; {
+		table, until := f.sink.table(g.At(lo))
+		hi := g.Search(until + 1)
+		for k, i := range members {
+			if sc.rows[k] = -1; !allAbsent(sc.values[k*g.N:][lo:hi]) {
+				sc.rows[k] = f.sink.row(f.members[i].groupNumber())
+			}
+		}
+		table.AddFloats(sc.rows, sc.labels, g, sc.values, f.summary.doubt)
+		lo = hi
+	}
+}
+
+func allAbsent(values []float64) bool {
+	for _, v := range values {
+		if !partial.IsAbsent(v) {
+			return false
+		}
+	}
+	return true
+}
+
+// foldLaggards adds each of some laggards' values on the grid that gridOf gives it. Those of one scrape come together and
+// get the same.
+func (f *folder) foldLaggards(some []laggard, at int64, gridOf func(l *laggard, pr progress) leaf.Grid) error {
+	sc := f.sc
+	sc.batch = sc.batch[:0]
+	for _, l := range some {
+		sc.batch = append(sc.batch, l.member)
+	}
+	first, g := 0, leaf.Grid{}
+	for k, pr := range f.feed.roster.observe(f.numbersLocked(sc.batch, sc), at, sc) {
+		if next := gridOf(&some[k], pr); next != g {
+			if err := f.fold(sc.batch[first:k], g); err != nil {
+				return err
+			}
+			first, g = k, next
+		}
+	}
+	return f.fold(sc.batch[first:], g)
+}

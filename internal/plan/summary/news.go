@@ -1,0 +1,251 @@
+package summary
+
+import (
+	"math"
+	"slices"
+
+	"github.com/prometheus/prometheus/model/labels"
+
+	"harborline.example/tidemark/internal/store"
+)
+
+// news is what a feed tells a part about one series. Unless it is of a rewrite, it has a hold on the series' number.
+type news struct {
+	kind     newsKind
+	number   int32
+	labels   labels.Labels
+	from, to int64
+}
+
+type newsKind uint8
+
+const (
+	// born is a series that the shard never had. Its first sample is at from or later.
+	born newsKind = iota
+	// returned is a series that had retired, and so may or may not be a member. It counts as ended until it has resumed.
+	returned
+	// resumed is a series that had ended, and has new samples at from and later.
+	resumed
+	// rewritten is a series that got samples out of order in [from, to].
+	rewritten
+)
+
+// followLocked hands out what has changed in the shard, and reports whether the feed is still good.
+func (f *feed) followLocked() bool {
+	if !f.openLocked() {
+		return false
+	}
+	sh := f.shard.store
+	pos := sh.Position()
+	if f.started.Load() == 0 {
+		f.pos, f.floor = pos, sh.Floor()
+		_, f.mark = sh.Born(nil, f.selector, math.MaxUint64)
+		return true
+	}
+	if pos == f.pos {
+		return true
+	}
+	sc := newScratch(f)
+	defer sc.release()
+	rewrites, ok := sh.Rewrites(nil, f.family.metric, f.pos)
+	if !ok || !f.tellBirthsLocked(sc) || f.checkWatchedLocked(sc) != nil {
+		f.lost.Store(true)
+		return false
+	}
+	for _, w := range rewrites {
+		f.roster.forgetSeries(w.Series.ID, w.MinT)
+		f.tellLocked(w.Series, news{kind: rewritten, from: w.MinT, to: w.MaxT}, sc)
+	}
+	if floor := sh.Floor(); floor > f.floor {
+		f.roster.dropColumns(func(c *column) bool { return c.at-c.expression.Value().reach < floor })
+		f.floor = floor
+	}
+	f.pos = pos
+	return true
+}
+
+func (r *roster) forgetSeries(id store.ID, from int64) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	if n, known := r.findLocked(id); known {
+		r.forgetLocked(n, from)
+		r.version++
+	}
+}
+
+// tellBirthsLocked tells of the series that have become live, and reports success.
+func (f *feed) tellBirthsLocked(sc *scratch) bool {
+	sh := f.shard.store
+	series, mark := sh.Born(nil, f.selector, f.mark)
+	for _, s := range series {
+		switch life, live := sh.Life(s.ID); {
+		case !live:
+		case life.Returned || f.roster.has(s.ID):
+			if !life.Returned { // Its earlier life left no samples.
+				life.Before = never
+			}
+			f.tellLocked(s, news{kind: returned}, sc)
+			if f.roster.comeBack(s.ID, life.Before) {
+				f.watched.add(s, sh.Labels(s), life.Before)
+			}
+		default:
+			f.tellLocked(s, news{kind: born, from: life.First}, sc)
+		}
+	}
+	ok := !sh.RetiredSince(f.mark) || f.tellMissedLocked(series, sc)
+	f.mark = mark
+	return ok
+}
+
+func (r *roster) has(id store.ID) bool {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	_, known := r.findLocked(id)
+	return known
+}
+
+// comeBack gives the entry of a series its new life, as one that has ended. It returns false if there is no entry.
+func (r *roster) comeBack(id store.ID, before int64) bool {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	n, known := r.findLocked(id)
+	if known {
+		e := &r.entries[n]
+		r.forgetLocked(n, min(e.seen, before)+1)
+		r.version++
+		r.ids[n], e.seen, e.traits = id, before, ended|revenant
+	}
+	return known
+}
+
+// tellMissedLocked tells of the series that may have had a whole life since the feed last looked, which takes three sweeps.
+// Those are retired by now, or else among the ones that were born last. It reports success.
+func (f *feed) tellMissedLocked(lastBorn []store.Series, sc *scratch) bool {
+	sh := f.shard.store
+	oldest, ok := sh.Oldest(f.family.metric, f.pos)
+	if oldest == math.MaxInt64 {
+		return ok
+	}
+	oldest = max(oldest, never)
+	series, err := sh.Select(nil, f.selector, oldest, math.MaxInt64)
+	if !ok || err != nil {
+		return false
+	}
+	series = slices.DeleteFunc(series, func(s store.Series) bool { return s.Ref() != 0 })
+	for _, s := range append(series, lastBorn...) {
+		life, live := sh.Life(s.ID)
+		if live && !life.Returned {
+			continue
+		}
+		f.roster.forgetSeries(s.ID, oldest)
+		if n, told := f.tellLocked(s, news{kind: resumed, from: oldest}, sc); told && !live {
+			if id, seen := f.roster.entryOf(n); f.retireLocked(n, id, max(seen+1, oldest), sc) != nil {
+				return false
+			}
+		}
+	}
+	return true
+}
+
+func (r *roster) entryOf(n int32) (id store.ID, seen int64) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	return r.ids[n], r.entries[n].seen
+}
+
+// tellLocked gives news to the parts that select a series. If there are any and it is no rewrite, it returns the series' number.
+func (f *feed) tellLocked(s store.Series, n news, sc *scratch) (number int32, told bool) {
+	r := &f.roster
+	n.labels = f.shard.store.Labels(s)
+	f.family.selecting(n.labels, func(sum *summary) {
+		i, found := f.findLocked(sum)
+		if !found {
+			if sum.seq > f.started.Load() || sum.gone.Load() {
+				return
+			}
+			f.parts = slices.Insert(f.parts, i, newEmptyPart(sum, f))
+		}
+		if n.kind != rewritten {
+			r.mu.Lock()
+			if n.number = r.enrollLocked(s.ID, sc.now); n.kind == born && !told {
+				r.births++
+				r.entries[n.number].born = r.births
+			}
+			r.mu.Unlock()
+		}
+		p := f.parts[i]
+		p.inbox, told = append(p.inbox, n), true
+		p.hasNews.Store(true)
+	})
+	return n.number, told
+}
+
+// takeNews empties the inbox, and returns what it held. The caller holds p.mu.
+func (p *part) takeNews() (inbox []news, floor int64) {
+	f := p.feed
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	inbox, p.inbox, p.births = p.inbox, nil, f.roster.births
+	p.hasNews.Store(false)
+	return inbox, f.floor
+}
+
+// absorbLocked takes in the feed's news and the retention floor. It reads no samples.
+func (p *part) absorbLocked() {
+	inbox, floor := p.takeNews()
+	reach := p.summary.leaf.Reach
+	var known map[int32]int32
+	if slices.ContainsFunc(inbox, func(n news) bool { return n.kind != rewritten && (n.kind != born || p.stage == starting) }) {
+		known = p.membersAmongLocked(inbox)
+	}
+	retracted := map[int32]int64{}
+	for _, n := range inbox {
+		if n.kind == rewritten {
+			p.soilLocked(p.groupOfLocked(n.labels), n.from, min(n.to, forever)+reach)
+			continue
+		}
+		i, isMember := known[n.number]
+		if isMember {
+			p.feed.roster.letGo(n.number)
+		} else if i = p.admitLocked(n.number, n.labels, p.groupOfLocked(n.labels)); known != nil {
+			known[n.number] = i
+		}
+		switch {
+		case n.kind == born && !isMember && n.from == math.MaxInt64:
+			p.lagLocked(i, never)
+		case n.kind == born && !isMember:
+			p.lagLocked(i, n.from-1)
+		case n.kind == resumed:
+			p.soilLocked(p.members[i].groupNumber(), n.from, forever)
+			if was, ok := retracted[i]; !ok || n.from-1 < was {
+				retracted[i] = n.from - 1
+			}
+		}
+	}
+	p.retractLocked(retracted)
+	if floor > p.floor {
+		for g := 0; g < len(p.groups) && floor+reach > p.lo; g++ {
+			p.soilLocked(int32(g), p.floor, floor+reach)
+		}
+		p.floor = floor
+	}
+}
+
+// staleLocked reports whether absorbLocked has anything to do.
+func (p *part) staleLocked(floor int64) bool {
+	return p.hasNews.Load() || floor > p.floor && floor+p.summary.leaf.Reach > p.lo
+}
+
+// absorb is absorbLocked for upkeep. If many series lag, it makes the part due, since reads must evaluate them until then.
+func (p *part) absorb() {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	if !p.usableLocked() {
+		return
+	}
+	had := len(p.laggards)
+	if p.absorbLocked(); len(p.laggards)-had > len(p.members)/8 {
+		p.due.Store(min(p.due.Load(), p.summary.clock.Load()))
+	}
+	p.accountLocked()
+}

@@ -1,0 +1,118 @@
+package summary
+
+import (
+	"slices"
+
+	"harborline.example/tidemark/internal/read/leaf"
+	"harborline.example/tidemark/internal/read/partial"
+)
+
+// A step is final only once a series' next sample has come, a whole scrape interval later, and a dashboard asks for it at once.
+// But a series' interval tells which of its samples is the last before the step. So a wide part that is being read marks its
+// members' cells in the step's column as wanted, and upkeep fills each as soon as that sample is there. A wrong guess
+// costs only a second evaluation.
+const (
+	// lead is how long before its time a step is prepared.
+	lead = 4_000
+	// linger is how long after its time that goes on.
+	linger = 10_000
+)
+
+// want marks some series' cells in a summary's column for the time given.
+func (r *roster) want(s *summary, numbers []int32, at int64, sc *scratch) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	sc.columns = r.columnsLocked(sc.columns[:0], s.expression, leaf.Instant(at), true)
+	c := sc.columns[0]
+	c.wantedBy = s
+	for _, n := range numbers {
+		if cell := c.ensure(n); !cell.known() {
+			*cell = wanted
+		}
+	}
+}
+
+// preparing returns the columns that are being prepared, each with the summary to do it by.
+func (r *roster) preparing() (columns []*column, by []*summary, series int) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	for _, c := range r.columns {
+		if c.wantedBy != nil {
+			columns, by = append(columns, c), append(by, c.wantedBy)
+		}
+	}
+	return columns, by, len(r.ids)
+}
+
+// prepare fills the wanted cells whose time has come, and reports whether any column is being prepared. It takes a
+// batch of series through all the columns, while their samples are in the processor's cache.
+func (r *roster) prepare(sc *scratch) (busy bool, err error) {
+	columns, by, series := r.preparing()
+	for first := 0; first < series && len(columns) > 0; first += prepareBatch {
+		pages := span{int64(first / pageLen), int64((first + prepareBatch) / pageLen)}
+		r.observeExpected(columns, pages, sc)
+		for i, c := range columns {
+			if err := r.prepareSome(c, by[i], pages, sc); err != nil {
+				return false, err
+			}
+		}
+		sc.pause()
+	}
+	return len(columns) > 0, nil
+}
+
+const prepareBatch = 8 * pageLen
+
+// observeExpected observes the series in some pages of the columns that should have a new sample by now.
+func (r *roster) observeExpected(columns []*column, pages span, sc *scratch) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	sc.numbers = sc.numbers[:0]
+	for page := int(pages.from); page < int(pages.to); page++ {
+		i := slices.IndexFunc(columns, func(c *column) bool { return page < len(c.pages) && c.pages[page] != nil })
+		for n := page * pageLen; i >= 0 && n < min((page+1)*pageLen, len(r.entries)); n++ {
+			if e := &r.entries[n]; e.seen < columns[i].at && e.seen+int64(e.interval) <= sc.now {
+				sc.numbers = append(sc.numbers, int32(n))
+			}
+		}
+	}
+	r.observeLocked(sc.numbers, forever, sc)
+}
+
+func (r *roster) prepareSome(c *column, s *summary, pages span, sc *scratch) error {
+	version := r.pickWanted(c, s.leaf.Reach, pages, sc)
+	if len(sc.missing) == 0 {
+		return nil
+	}
+	sc.series = sc.series[:0]
+	for i := range sc.missing {
+		sc.series = append(sc.series, sc.missing[i].id.With(s.name))
+	}
+	values, err := sc.evalFloats(s, nil, sc.series, leaf.Instant(c.at), func(i int, _ *partial.Steps) { sc.missing[i].odd = true })
+	if err == nil {
+		r.remember(sc.missing, []*column{c}, values, version)
+	}
+	return err
+}
+
+// pickWanted lists in sc.missing the wanted series that are not expected to get another sample up to the column's time.
+func (r *roster) pickWanted(c *column, reach int64, pages span, sc *scratch) (version uint64) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	sc.missing = sc.missing[:0]
+	for page := int(pages.from); page < min(int(pages.to), len(c.pages)); page++ {
+		if c.pages[page] == nil {
+			continue
+		}
+		for i, cell := range c.pages[page] {
+			n := page*pageLen + i
+			if cell != wanted || n >= len(r.entries) {
+				continue
+			}
+			if e := &r.entries[n]; e.is(ended) && e.seen+reach > c.at || e.seen+max(int64(e.interval), 1) > c.at {
+				sc.missing = append(sc.missing, missing{number: int32(n), id: r.ids[n], seen: e.seen})
+			}
+		}
+	}
+	return r.version
+}

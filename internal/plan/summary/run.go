@@ -1,0 +1,289 @@
+package summary
+
+import (
+	"slices"
+	"unsafe"
+
+	"github.com/prometheus/prometheus/model/labels"
+
+	"harborline.example/tidemark/internal/read/leaf"
+	"harborline.example/tidemark/internal/read/partial"
+	"harborline.example/tidemark/internal/store"
+)
+
+// run computes a stretch of a part's stored steps from samples, for a backfill or a repair. It selects the series from the
+// store, since the dead are no members, and takes each up to the watermark that it had when the run began. So it needs no
+// lock, and upkeep may meanwhile add what lies past those watermarks.
+type run struct {
+	span
+	part    *part
+	births  uint32 // series born after this are laggards from their first sample on
+	members []member
+	through map[int32]int64 // of the laggards, by number
+	// table has the groups of the members first, by their numbers in the part. If closed, it takes no others.
+	table  *partial.Table
+	closed bool
+	series int // that it has taken
+	err    error
+}
+
+// newRunLocked begins a run over some of the part's groups, or all if that is nil. The part must be sealed up to its end.
+func (p *part) newRunLocked(stretch span, groups []int32) *run {
+	s := p.summary
+	r := &run{span: stretch, part: p, births: p.births, through: map[int32]int64{}, closed: groups != nil}
+	r.table = partial.New(s.leaf, s.steps(stretch.from, stretch.to))
+	rows := make([]int32, len(p.groups)) // plus one
+	for _, g := range groups {
+		rows[g] = int32(r.table.Group(p.groups[g].labels)) + 1
+	}
+	if !r.closed {
+		r.members = make([]member, 0, len(p.members))
+	}
+	for _, m := range p.members {
+		g := m.groupNumber()
+		if rows[g] == 0 && !r.closed {
+			rows[g] = int32(r.table.Group(p.groups[g].labels)) + 1
+		}
+		if rows[g] > 0 {
+			r.members = append(r.members, member{m.number, rows[g] - 1})
+		}
+	}
+	for _, l := range p.laggards {
+		if l.through < stretch.to {
+			r.through[p.members[l.member].number] = l.through
+		}
+	}
+	return r
+}
+
+// bytes estimates the memory that the run takes until its panes are packed.
+func (r *run) bytes() int64 {
+	const cell, copied = 16, unsafe.Sizeof(member{}) + unsafe.Sizeof(taker{})
+	return int64(r.table.Len()*r.table.Grid().N*cell + len(r.members)*int(copied))
+}
+
+func (r *run) wanted() bool { return r.err == nil && !r.part.summary.gone.Load() }
+
+// panes cuts the result into panes.
+func (r *run) panes(pack bool, between func()) (panes []pane) {
+	s, all := r.part.summary, r.table.Grid()
+	for t := all.Start; all.N > 0 && t <= all.End(); {
+		grid := s.paneOf(t)
+		pn := pane{start: grid.Start, table: partial.New(s.leaf, grid)}
+		pn.table.Cut(r.table, pack, between)
+		if pn.bytes, pn.packed = pn.table.Bytes(), pack; pn.table.Len() > 0 {
+			panes = append(panes, pn)
+		}
+		t = grid.At(paneSteps)
+	}
+	return panes
+}
+
+// taker is a member of a run. next is the one before it that is the same series, plus one.
+type taker struct{ run, row, next int32 }
+
+// pass computes runs of one expression, step and phase on one feed, and evaluates each series once for all of them.
+type pass struct {
+	runs   []*run
+	sc     *scratch
+	grid   leaf.Grid
+	family *family // of the runs' summaries
+	places map[*summary]int32
+	last   []int32 // by number: its last taker, plus one
+	takers []taker
+
+	// These are for one batch. The needs of series i end at ends[i].
+	series []store.Series
+	needs  []need
+	ends   []int
+	view   partial.Steps
+}
+
+// need is the steps that one run wants of a series.
+type need struct {
+	run     *run
+	row     int32 // or -1 if its labels must tell
+	through int64
+}
+
+// compute fills some runs, or sets their errors. It calls between often, and stops if that returns false.
+func compute(runs []*run, matchers []*labels.Matcher, sc *scratch, between func() bool) {
+	ps := newPass(runs, sc)
+	p := runs[0].part
+	if ps.grid.N == 0 {
+		return
+	}
+	selection := p.store().Selection(matchers, ps.grid.Start-p.summary.leaf.Reach+1, ps.grid.End()).ForOneRead(nil)
+	var batch []store.Series
+	for {
+		var err error
+		if batch, err = selection.Next(batch[:0], batchSize); err == nil && len(batch) > 0 {
+			err = ps.add(batch, between)
+		}
+		if err != nil {
+			for _, r := range runs {
+				r.err = err
+			}
+		}
+		if err != nil || len(batch) == 0 || !between() {
+			return
+		}
+	}
+}
+
+func newPass(runs []*run, sc *scratch) *pass {
+	ps := &pass{runs: runs, sc: sc, places: make(map[*summary]int32, len(runs))}
+	all, total, top := span{forever, never}, 0, int32(-1)
+	summaries := make([]*summary, len(runs))
+	for i, r := range runs {
+		all, total = span{min(all.from, r.from), max(all.to, r.to)}, total+len(r.members)
+		summaries[i], ps.places[r.part.summary] = r.part.summary, int32(i)
+		for _, m := range r.members {
+			top = max(top, m.number)
+		}
+	}
+	ps.grid, ps.family = summaries[0].steps(all.from, all.to), newFamily("", nil, summaries)
+	ps.last, ps.takers = make([]int32, top+1), make([]taker, 0, total)
+	for i, r := range runs {
+		for _, m := range r.members {
+			ps.takers = append(ps.takers, taker{int32(i), m.group, ps.last[m.number]})
+			ps.last[m.number] = int32(len(ps.takers))
+		}
+		r.members = nil
+	}
+	return ps
+}
+
+// add evaluates those of a batch of selected series that any run needs.
+func (ps *pass) add(batch []store.Series, between func() bool) error {
+	p := ps.runs[0].part
+	if !p.feed.follow() { // It must have seen their births.
+		return errFeedLost
+	}
+	ps.series, ps.needs, ps.ends = ps.series[:0], ps.needs[:0], append(ps.ends[:0], 0)
+	for i, known := range p.feed.roster.entriesOf(batch) {
+		if ps.findNeeds(batch[i], known); len(ps.needs) > ps.ends[len(ps.series)] {
+			ps.series, ps.ends = append(ps.series, batch[i]), append(ps.ends, len(ps.needs))
+		}
+	}
+	var again []int // series that some run wants only a part of, and whose steps cannot be cut
+	size := max(4*batchValues/ps.grid.N, 1)
+	for first := 0; first < len(ps.series); first += size {
+		err := ps.sc.evalEach(p.summary, p.sketches, ps.series[first:min(first+size, len(ps.series))], ps.grid, func(i int, steps *partial.Steps) {
+			if !ps.addSeries(first+i, steps) {
+				again = append(again, first+i)
+			}
+		})
+		if err != nil || !between() {
+			return err
+		}
+	}
+	for _, i := range again {
+		for _, n := range ps.needs[ps.ends[i]:ps.ends[i+1]] {
+			add := func(_ int, steps *partial.Steps) {
+				steps.AnnotateFloats(p.summary.doubt)
+				ps.addNeed(n, ps.series[i], steps)
+			}
+			if err := ps.sc.evalEach(p.summary, p.sketches, ps.series[i:i+1], ps.grid.Within(n.run.from, n.through), add); err != nil {
+				return err
+			}
+		}
+	}
+	return nil
+}
+
+// numbered is a series' entry, with number -1 if it has none.
+type numbered struct {
+	entry
+	number int32
+}
+
+func (r *roster) entriesOf(series []store.Series) []numbered {
+	out := make([]numbered, len(series))
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	for i := range series {
+		if n, known := r.findLocked(series[i].ID); known {
+			out[i] = numbered{r.entries[n], n}
+		} else {
+			out[i].number = -1
+		}
+	}
+	return out
+}
+
+// findNeeds appends the needs of one series.
+func (ps *pass) findNeeds(s store.Series, e numbered) {
+	first := len(ps.needs)
+	if e.number >= 0 && int(e.number) < len(ps.last) {
+		for i := ps.last[e.number]; i > 0; i = ps.takers[i-1].next {
+			t := ps.takers[i-1]
+			n := need{run: ps.runs[t.run], row: t.row, through: ps.runs[t.run].to}
+			if through, lags := n.run.through[e.number]; lags {
+				n.through = through
+			}
+			ps.needs = append(ps.needs, n)
+		}
+	}
+	if s.Ref() != 0 && !e.is(revenant) {
+		return // It is a member of all that select it, or too new for them.
+	}
+	members := len(ps.needs)
+	lset := ps.sc.store.Labels(s)
+	ps.family.selecting(lset, func(sum *summary) {
+		r := ps.runs[ps.places[sum]]
+		if e.born <= r.births && !slices.ContainsFunc(ps.needs[first:members], func(n need) bool { return n.run == r }) {
+			sum.kind.Note(partial.KindOf(lset))
+			ps.needs = append(ps.needs, need{run: r, row: -1, through: r.to})
+		}
+	})
+}
+
+// addSeries adds one series to all the runs that need it, and reports whether it could.
+func (ps *pass) addSeries(i int, steps *partial.Steps) bool {
+	needs := ps.needs[ps.ends[i]:ps.ends[i+1]]
+	lags := func(n need) bool { return n.through < n.run.to }
+	if !steps.Plain() && slices.ContainsFunc(needs, lags) {
+		return false
+	}
+	doubt := ps.runs[0].part.summary.doubt
+	steps.AnnotateFloats(doubt)
+	for _, n := range needs {
+		if !lags(n) {
+			ps.addNeed(n, ps.series[i], steps)
+		} else if g := steps.Grid.Within(never, n.through); g.N > 0 {
+			ps.view.Resize(g)
+			copy(ps.view.V, steps.V)
+			ps.view.AnnotateFloats(doubt)
+			ps.addNeed(n, ps.series[i], &ps.view)
+		}
+	}
+	return true
+}
+
+func (ps *pass) addNeed(n need, s store.Series, steps *partial.Steps) {
+	r, row, lset := n.run, int(n.row), ps.sc.store.Labels(s)
+	if r.series++; row < 0 {
+		if steps.EmptyBetween(r.from, r.to) {
+			return
+		}
+		groups, known := grouper{leaf: r.table.Leaf(), builder: &ps.sc.builder}, false
+		if row, known = r.table.Find(groups.borrow(lset)); !known && r.closed {
+			return
+		} else if !known {
+			row = r.table.Group(r.table.Leaf().GroupLabels(lset))
+		}
+	}
+	r.table.Add(row, lset, steps)
+}
+
+// commonMatchers returns those that all the runs' selectors have.
+func commonMatchers(runs []*run) []*labels.Matcher {
+	return slices.DeleteFunc(slices.Clone(runs[0].part.summary.leaf.Matchers), func(m *labels.Matcher) bool {
+		return slices.ContainsFunc(runs, func(r *run) bool { return !hasMatcher(r.part.summary.leaf.Matchers, m) })
+	})
+}
+
+func hasMatcher(ms []*labels.Matcher, m *labels.Matcher) bool {
+	return slices.ContainsFunc(ms, func(o *labels.Matcher) bool { return o.Name == m.Name && o.Type == m.Type && o.Value == m.Value })
+}

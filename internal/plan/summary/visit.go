@@ -1,0 +1,249 @@
+package summary
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"math"
+	"slices"
+
+	"harborline.example/tidemark/internal/plan"
+	"harborline.example/tidemark/internal/read/leaf"
+	"harborline.example/tidemark/internal/read/partial"
+	"harborline.example/tidemark/internal/read/shardapi"
+)
+
+// keptSteps is the most open steps for which a read leaves its values in columns.
+const keptSteps = 16
+
+// visit is one read of one part.
+type visit struct {
+	*reader
+	ctx       context.Context
+	part      *part
+	sc        *scratch
+	out       *partial.Table
+	statement *shardapi.Attest
+	series    int64
+}
+
+// run reads under the shared lock if it can, which is unless the steps that it wants are dirty.
+func (v *visit) run() error {
+	p := v.part
+	p.mu.RLock()
+	if p.usableLocked() && p.staleLocked(v.statement.Floor) {
+		p.mu.RUnlock()
+		if p.mu.Lock(); p.usableLocked() {
+			p.absorbLocked()
+		}
+		p.mu.Unlock()
+		p.mu.RLock()
+	}
+	done, err := v.readLocked(false)
+	p.mu.RUnlock()
+	if done || err != nil {
+		return err
+	}
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	_, err = v.readLocked(true)
+	return err
+}
+
+// readLocked returns false, having changed nothing, if it needs the exclusive lock and has not got it.
+func (v *visit) readLocked(exclusive bool) (done bool, err error) {
+	p := v.part
+	if !p.usableLocked() {
+		v.statement.Status = shardapi.NotCovered
+		return true, nil
+	}
+	stored, openTo := v.coverageLocked()
+	useStored := v.attest(v.statement, stored, openTo)
+	if v.statement.Status != shardapi.OK || v.grid.N == 0 {
+		return true, nil
+	}
+	v.selectGroupsLocked()
+	if !useStored {
+		return true, v.spreadLocked(v.pickLocked(0, len(p.members), true), v.grid, false)
+	}
+	if clean, err := v.cleanLocked(exclusive); !clean {
+		return exclusive, err
+	}
+	v.noteUseLocked()
+	v.foldPanesLocked()
+	return true, v.foldOpenLocked()
+}
+
+// coverageLocked returns the stored steps that the part answers, and the end of its open window.
+func (v *visit) coverageLocked() (stored span, openTo int64) {
+	p, w := v.part, v.summary.window
+	stored = span{max(p.from, v.summary.start()), math.MaxInt64}
+	if w.Step > 0 { // coverage begins at a step
+		stored.from = v.summary.lastStep(stored.from + w.Step - 1)
+	}
+	openTo = math.MaxInt64
+	switch {
+	case w.Until != 0:
+		stored.to = w.Until
+	case w.Lag != 0:
+		openTo = min(p.horizon, w.Edge(v.now)+plan.OpenWindow+margin)
+		stored.to = openTo
+	}
+	if w.Until == 0 && v.now-grace > p.due.Load() {
+		stored.to = min(stored.to, p.tended+max(2*w.Step, plan.OpenWindow))
+	}
+	return stored, openTo
+}
+
+// selectGroupsLocked lists and stamps the groups that pass the filter, if there is one, and counts their members.
+func (v *visit) selectGroupsLocked() {
+	p, sc := v.part, v.sc
+	sc.stamp++
+	if v.series = int64(len(p.members)); len(v.filter) == 0 {
+		return
+	}
+	sc.groups, v.series = v.selectLocked(sc.groups[:0], p), 0
+	for _, g := range sc.groups {
+		*v.resultLocked(g) = result{sc.stamp, -1}
+		v.series += int64(p.groups[g].size)
+	}
+}
+
+func (v *visit) resultLocked(g int32) *result {
+	sc := v.sc
+	if int(g) >= len(sc.results) {
+		sc.results = append(sc.results, make([]result, len(v.part.groups)-len(sc.results))...)
+	}
+	return &sc.results[g]
+}
+
+func (v *visit) selects(g int32) bool {
+	return len(v.filter) == 0 || int(g) < len(v.sc.results) && v.sc.results[g].stamp == v.sc.stamp
+}
+
+// pickLocked returns the members in [from, to) of the selected groups, until the next call.
+func (v *visit) pickLocked(from, to int, laggards bool) []int32 {
+	picked := v.sc.picked[:0]
+	for i, m := range v.part.members[from:to] {
+		if int64(len(picked)) == v.series {
+			break
+		}
+		if v.selects(m.groupNumber()) && (laggards || !m.lags()) {
+			picked = append(picked, int32(from+i))
+		}
+	}
+	v.sc.picked = picked
+	return picked
+}
+
+// noteUseLocked asks for prompt upkeep, unless the read picked so few members that it is cheaper to evaluate those.
+func (v *visit) noteUseLocked() {
+	p := v.part
+	last := p.lastRead.Load()
+	if last >= v.now-pollEvery || v.series < int64(min(v.summary.weigh(manyMembers), (len(p.members)+3)/4)) {
+		return
+	}
+	if p.lastRead.Store(v.now); v.now-last >= attentiveFor {
+		p.due.Store(min(p.due.Load(), v.summary.clock.Load()))
+	}
+}
+
+// cleanLocked reports whether the panes are right for the read. With the exclusive lock it makes them so, or else shrinks coverage.
+func (v *visit) cleanLocked(exclusive bool) (bool, error) {
+	p := v.part
+	var groups []int32
+	effort, newest := int64(0), int64(never)
+	for g, d := range p.dirty {
+		if d.to >= v.grid.Start && d.from <= v.grid.End() && v.selects(g) {
+			groups, newest, effort = append(groups, g), max(newest, d.to), effort+p.repairEffortLocked(g, v.grid.Start)
+		}
+	}
+	if len(groups) == 0 || !exclusive {
+		return len(groups) == 0, nil
+	}
+	// One step of every member is what any read may have to evaluate.
+	if effort > maxReadRepair+v.summary.effort(int(v.series), 0, v.summary.window.Step) {
+		v.statement.Status, v.statement.From = shardapi.NotCovered, newest+v.summary.window.Step
+		return false, nil
+	}
+	err := p.repairLocked(groups, v.grid.Start, v.sc)
+	if errors.Is(err, errFeedLost) {
+		v.statement.Status = shardapi.NotCovered
+		return false, nil
+	}
+	return err == nil, err
+}
+
+func (v *visit) foldPanesLocked() {
+	p := v.part
+	panes := v.summary.overlapping(p.panes, v.grid.Start, v.grid.End())
+	if len(v.filter) == 0 {
+		for i := range panes {
+			v.out.Merge(panes[i].table)
+		}
+		return
+	}
+	for _, g := range v.sc.groups {
+		for i := range panes {
+			t := panes[i].table
+			if from, ok := t.Find(p.groups[g].labels); ok && !t.Empty(from) {
+				v.out.Fold(int(v.row(g)), t, from)
+			}
+		}
+	}
+}
+
+// foldOpenLocked adds what lies past the members' watermarks.
+func (v *visit) foldOpenLocked() error {
+	p := v.part
+	for _, members := range [...][2]int{{0, p.cursor}, {p.cursor, len(p.members)}} {
+		g := v.grid.Within(p.watermarkLocked(int32(members[0]))+1, math.MaxInt64)
+		if g.N == 0 || members[0] == members[1] {
+			continue
+		}
+		picked := v.pickLocked(members[0], members[1], false)
+		if err := v.spreadLocked(picked, g, len(picked) >= v.summary.weigh(eagerMembers) && g.N <= keptSteps); err != nil {
+			return err
+		}
+	}
+	laggards := p.laggards
+	if len(v.filter) > 0 {
+		laggards = nil
+		for _, l := range p.laggards {
+			if v.selects(p.members[l.member].groupNumber()) {
+				laggards = append(laggards, l)
+			}
+		}
+	}
+	f := v.folder(false)
+	for some := range slices.Chunk(laggards, batchSize) {
+		err := f.foldLaggards(some, forever, func(l *laggard, pr progress) leaf.Grid {
+			return v.grid.Within(l.through+1, reachOf(pr.newest, v.leaf.Reach))
+		})
+		if err = cmp.Or(err, v.ctx.Err()); err != nil {
+			return err
+		}
+		v.sc.pause()
+	}
+	return nil
+}
+
+// folder adds to the result. A summary with no aggregation also serves topk and the like, and its groups are then the series.
+func (v *visit) folder(keep bool) folder {
+	return folder{part: v.part, sc: v.sc, sink: v, keep: keep, ranksGroups: partial.NeedsSeries(v.leaf)}
+}
+
+func (v *visit) table(int64) (*partial.Table, int64) { return v.out, forever }
+
+// row returns the result's group for one of the part's.
+func (v *visit) row(g int32) int32 {
+	r := v.resultLocked(g)
+	if r.stamp != v.sc.stamp || r.group < 0 {
+		lset := v.part.groups[g].labels
+		if v.regroups {
+			lset = v.leaf.GroupLabels(lset)
+		}
+		*r = result{v.sc.stamp, int32(v.out.Group(lset))}
+	}
+	return r.group
+}
