@@ -90,7 +90,7 @@ func (sh *Shard) write(x *scratch, res *batch.Result) {
 		sh.describe(m.Name, m.Metadata)
 	}
 	for _, slot := range sh.returned {
-		sh.live.series[slot].returned = false
+		sh.live.at(slot).returned = false
 	}
 	sh.returned = nil
 	sh.live.writes.End()
@@ -103,9 +103,13 @@ const warmRun = 128
 // the branchy code that follows would not.
 func (sh *Shard) warm(floats []batch.Float) (sum uint64) {
 	for _, f := range floats {
-		if slot := int(f.Ref.Slot()); slot < len(sh.live.series) {
-			s := &sh.live.series[slot]
-			sum += uint64(s.gen) + uint64(s.buffer.Used())
+		if s := sh.live.inSlot(f.Ref.Slot()); s != nil {
+			sum += uint64(s.gen) + s.buffer.Warm()
+		}
+	}
+	for _, f := range floats {
+		if s := sh.live.inSlot(f.Ref.Slot()); s != nil {
+			sum += sh.arena.WarmTimes(&s.buffer)
 		}
 	}
 	return sum
@@ -147,10 +151,10 @@ func (sh *Shard) put(ref batch.Ref, t int64, v float64, h *histogram.FloatHistog
 		return sh.putLate(ref.Slot(), t, v, h, stored)
 	}
 	if s.newest == noSamples {
-		sh.live.identities[ref.Slot()].oldest = t
+		s.oldest = t
 	}
 	if s.gap, s.newest = gapBetween(s.newest, t), t; h == nil {
-		sh.unflushed += int64(sh.arena.Append(&s.buffer, t, v))
+		sh.unflushed += int64(sh.arena.Append(&s.buffer, s.key.Source()&0xffff, t, v))
 	} else {
 		sh.unflushed += int64(sh.extra(s).Histograms.Append(t, h))
 	}
@@ -174,7 +178,7 @@ func (sh *Shard) extra(s *series) *head.Extra {
 }
 
 func (sh *Shard) noteRewrite(slot uint32, t int64) {
-	s := &sh.live.series[slot]
+	s := sh.live.at(slot)
 	if s.returned {
 		sh.returned = append(sh.returned, slot)
 	}
@@ -210,7 +214,7 @@ func (sh *Shard) define(lset labels.Labels) batch.Ref {
 			sh.earlier.note(key, r.newest)
 		}
 	}
-	s := &sh.live.series[slot]
+	s := sh.live.at(slot)
 	s.idle = 0
 	return batch.MakeRef(slot, s.gen)
 }
@@ -229,7 +233,7 @@ func (sh *Shard) recall(key segment.Key, lset labels.Labels) retiree {
 			}
 		}
 	}
-	return retiree{series{key: key, newest: span.MaxT}, identity{lset: lset, oldest: span.MinT}}
+	return retiree{series{key: key, newest: span.MaxT, oldest: span.MinT}, identity{lset: lset}}
 }
 
 // sweep raises the floor and retires the idle series.
@@ -238,13 +242,11 @@ func (sh *Shard) sweep(floor int64) {
 	sh.nameless.index = nil
 	sh.settlePairs()
 	retired := false
-	for slot := range sh.live.series {
-		if s := &sh.live.series[slot]; s.gen != 0 {
-			if s.idle++; s.idle >= retireAfter {
-				sh.retire(&retiree{*s, sh.live.identities[slot]})
-				sh.live.clear(slot)
-				retired = true
-			}
+	for slot, s := range sh.live.all {
+		if s.idle++; s.idle >= retireAfter {
+			sh.retire(&retiree{*s, *sh.live.identityAt(slot)})
+			sh.live.clear(slot)
+			retired = true
 		}
 	}
 	if retired {

@@ -21,13 +21,13 @@ func (sh *Shard) EachLive(visit func(Vitals)) {
 	list := make([]Vitals, 0, run)
 	for slot, more := 0, true; more; {
 		sh.mu.RLock()
-		for list = list[:0]; slot < len(sh.live.series) && len(list) < run; slot++ {
-			if s, id := &sh.live.series[slot], &sh.live.identities[slot]; s.gen != 0 {
+		for list = list[:0]; slot < len(sh.live.places) && len(list) < run; slot++ {
+			if s := sh.live.inSlot(uint32(slot)); s != nil {
 				t, v, ok := s.buffer.Last()
-				list = append(list, Vitals{id.lset, id.oldest, s.newest, s.gap, ok && t == s.newest && value.IsStaleNaN(v)})
+				list = append(list, Vitals{sh.live.labels(uint32(slot)), s.oldest, s.newest, s.gap, ok && t == s.newest && value.IsStaleNaN(v)})
 			}
 		}
-		more = slot < len(sh.live.series)
+		more = slot < len(sh.live.places)
 		sh.mu.RUnlock()
 		for _, v := range list {
 			visit(v)

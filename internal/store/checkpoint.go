@@ -22,10 +22,17 @@ type Checkpoint struct {
 // capture is what a checkpoint takes from the shard in one instant.
 type capture struct {
 	state
-	arena     head.Arena
+	frozen    *head.Frozen
+	written   []written
 	extras    map[segment.Key]*head.Extra
 	retirees  []*retiree
 	unflushed int64
+}
+
+// written is a series that may have samples in a capture.
+type written struct {
+	key    segment.Key
+	buffer int // in frozen, or -1
 }
 
 // Checkpoint captures the shard's state and writes the samples that are in no file yet. Apply waits only for the
@@ -48,7 +55,7 @@ func (sh *Shard) flush() (published, error) {
 	if err != nil {
 		return published{}, err
 	}
-	if c.unflushed > 0 || len(c.retirees) > 0 {
+	if !c.empty() {
 		seg, err := c.pack()
 		if err != nil {
 			sh.fail(err)
@@ -78,43 +85,58 @@ func (sh *Shard) capture() (*capture, error) {
 		return nil, sh.err
 	}
 	c := &capture{extras: sh.extras, unflushed: sh.unflushed}
-	for slot := range sh.live.series {
-		sh.arena.Seal(&sh.live.series[slot].buffer)
+	sh.eachRetiree(nil, func(r *retiree) { c.retirees = append(c.retirees, r) })
+	n := len(sh.live.series) + len(c.retirees)
+	c.frozen, c.written = sh.arena.Freeze(n), make([]written, 0, n)
+	take := func(s *series) {
+		if buffer := c.frozen.Take(&s.buffer); buffer >= 0 || s.hasExtra {
+			c.written = append(c.written, written{s.key, buffer})
+		}
 	}
-	sh.eachRetiree(nil, func(r *retiree) {
-		sh.arena.Seal(&r.buffer)
-		c.retirees = append(c.retirees, r)
-	})
-	c.state, c.arena = sh.snapshot(), sh.arena.Snapshot()
+	for i := range sh.live.series {
+		take(&sh.live.series[i])
+	}
+	for _, r := range c.retirees {
+		take(&r.series)
+	}
+	if c.state = sh.snapshot(); c.empty() {
+		sh.arena.Thaw()
+	}
 	sh.frozen, sh.extras = sh.extras, nil
 	return c, nil
 }
 
+func (c *capture) empty() bool { return c.unflushed == 0 && len(c.retirees) == 0 }
+
 // pack builds a segment in memory from the captured samples and retirees.
 func (c *capture) pack() (*segment.Segment, error) {
-	all := make([]*series, 0, len(c.live.series)+len(c.retirees))
-	for slot := range c.live.series {
-		if s := &c.live.series[slot]; s.gen != 0 {
-			all = append(all, s)
-		}
-	}
 	var retired []segment.Entry
 	for _, r := range c.retirees {
-		all, retired = append(all, &r.series), append(retired, r.entry())
+		retired = append(retired, r.entry())
 	}
-	slices.SortFunc(all, func(a, b *series) int { return a.key.Compare(b.key) })
+	slices.SortFunc(c.written, func(a, b written) int { return a.key.Compare(b.key) })
 
-	var out bytes.Buffer
+	var (
+		out     bytes.Buffer
+		samples Samples
+		times   head.Times // those in samples
+	)
 	out.Grow(int(c.unflushed)) // which is seldom too little
-	var samples Samples
 	w := segment.NewWriter(&out)
-	for _, s := range all {
-		samples.Reset()
-		c.arena.Load(&s.buffer, math.MinInt64, math.MaxInt64, &samples)
-		if err := c.extras[s.key].Load(math.MinInt64, math.MaxInt64, &samples); err != nil {
+	for _, s := range c.written {
+		if s.buffer >= 0 {
+			c.frozen.Load(s.buffer, &samples, &times)
+		} else {
+			samples.Reset()
+		}
+		extra := c.extras[s.key]
+		if err := extra.Load(math.MinInt64, math.MaxInt64, &samples); err != nil {
 			return nil, err
 		}
-		w.Add(s.key, &samples)
+		if w.Add(s.key, &samples); extra != nil || s.buffer < 0 {
+			samples.Reset()
+			times = head.Times{}
+		}
 	}
 	if err := w.Finish(retired); err != nil {
 		return nil, err
@@ -131,10 +153,10 @@ func (sh *Shard) release(c *capture, f *file) {
 	}
 	sh.files, sh.frozen = append(slices.Clip(sh.files), f), nil
 	sh.unflushed -= c.unflushed
-	sh.arena.Cut(&c.arena)
+	sh.arena.Thaw()
 	for key := range c.extras {
 		if slot, ok := sh.live.find(key); ok {
-			sh.live.series[slot].hasExtra = sh.extras[key] != nil
+			sh.live.at(slot).hasExtra = sh.extras[key] != nil
 		}
 	}
 	for _, r := range c.retirees {

@@ -6,6 +6,7 @@ import (
 	"math/rand/v2"
 	"os"
 	"path/filepath"
+	"slices"
 	"testing"
 
 	"github.com/prometheus/prometheus/model/labels"
@@ -54,6 +55,17 @@ func dump(sh *store.Shard) (map[string][]any, error) {
 	return out, nil
 }
 
+// dumpTogether is dump through a Reader, which takes the series that dump found.
+func dumpTogether(sh *store.Shard, series []store.Series) (out [][]any, err error) {
+	var r store.Reader
+	err = sh.Each(&r, series, store.Range{MinT: math.MinInt64, MaxT: math.MaxInt64}, func(int) error {
+		_, err := r.Read(nil, false)
+		out = append(out, []any{r.Plain, slices.Clone(r.T), slices.Clone(r.V)})
+		return err
+	})
+	return out, err
+}
+
 // flip changes one bit in place, as a disk would under a running process.
 func flip(t *testing.T, path string, at int64, bit int) {
 	f, err := os.OpenFile(path, os.O_RDWR, 0)
@@ -77,7 +89,15 @@ func TestAFlippedBitIsNeverServed(t *testing.T) {
 	want, err := dump(sh.Shard)
 	require.NoError(t, err)
 	require.Len(t, want, 10)
+	series, _ := sh.Select(nil, nil, math.MinInt64, math.MaxInt64)
+	together, err := dumpTogether(sh.Shard, series)
+	require.NoError(t, err)
 	rightOrRefused := func(s *store.Shard) {
+		if got, err := dumpTogether(s, series); err != nil {
+			require.ErrorIs(t, err, store.ErrCorrupt)
+		} else {
+			require.Equal(t, together, got)
+		}
 		if got, err := dump(s); err != nil {
 			require.ErrorIs(t, err, store.ErrCorrupt)
 		} else {
@@ -104,8 +124,11 @@ func TestAFlippedBitIsNeverServed(t *testing.T) {
 
 func TestAFileCutShortUnderAReaderIsAnErrorNotACrash(t *testing.T) {
 	sh, seg := onDisk(t)
+	series, _ := sh.Select(nil, nil, math.MinInt64, math.MaxInt64)
 	require.NoError(t, os.Truncate(seg, 0))
 	_, err := dump(sh.Shard)
+	require.ErrorIs(t, err, store.ErrCorrupt)
+	_, err = dumpTogether(sh.Shard, series)
 	require.ErrorIs(t, err, store.ErrCorrupt)
 }
 

@@ -75,7 +75,7 @@ func (l *Listing) addSeries(text string, lset labels.Labels) {
 func (sh *Shard) List(l *Listing, ms []*labels.Matcher, mint, maxt int64) error {
 	live := &sh.live
 	files, mint, err := sh.selectMemory(ms, mint, maxt, func(mint int64) {
-		overlaps := func(slot uint32) bool { return live.overlaps(slot, mint, maxt) }
+		overlaps := func(slot uint32) bool { return live.at(slot).overlaps(mint, maxt) }
 		if l.key.Label == segment.NameLabel && !slices.ContainsFunc(ms, notOnName) {
 			live.eachMetric(ms, func(m *metric, _ []*labels.Matcher) {
 				if !l.has(m.name) && slices.ContainsFunc(m.Slots, overlaps) {
@@ -123,7 +123,7 @@ func (sh *Shard) eachIndex(ms []*labels.Matcher, visit func(m *metric, rest []*l
 	}
 	sh.nameless.build.Lock()
 	if sh.nameless.index == nil {
-		sh.nameless.index = &metric{Metric: index.Metric{Slots: make([]uint32, 0, l.count)}}
+		sh.nameless.index = &metric{Metric: index.Metric{Slots: make([]uint32, 0, len(l.series))}}
 		for _, m := range l.metrics {
 			sh.nameless.index.Slots = append(sh.nameless.index.Slots, m.Slots...)
 		}

@@ -67,7 +67,7 @@ func (ws *windows) of(slot uint32) *window {
 
 // around returns a window of the series that holds t.
 func (sh *Shard) around(ws *windows, slot uint32, t int64) (*window, error) {
-	w, s := ws.of(slot), &sh.live.series[slot]
+	w, s := ws.of(slot), sh.live.at(slot)
 	if w.mint <= t && t <= w.maxt {
 		return w, nil
 	}
@@ -78,7 +78,7 @@ func (sh *Shard) around(ws *windows, slot uint32, t int64) (*window, error) {
 	}
 	w.reach = min(max(4*w.reach, minReach), maxReach)
 	files, err := sh.readMemory(s, w.mint, w.maxt, &w.Samples)
-	if err == nil && w.maxt >= sh.live.identities[slot].oldest {
+	if err == nil && w.maxt >= s.oldest {
 		err = loadFiles(files, s.key, w.mint, w.maxt, &w.Samples)
 	}
 	ws.loaded += len(w.T)
@@ -90,7 +90,7 @@ func (sh *Shard) putLate(slot uint32, t int64, v float64, h *histogram.FloatHist
 	if sh.err != nil { // a window may be half loaded, and Apply fails anyway
 		return 0
 	}
-	s := &sh.live.series[slot]
+	s := sh.live.at(slot)
 	if e := sh.extras[s.key]; e != nil && e.Vacant(t) && ws.bySlot[slot] == nil {
 		sh.storeLate(slot, e, t, v, h)
 		return 0
@@ -135,14 +135,14 @@ func (sh *Shard) findVacancy(ws *windows, w *window, slot uint32, e *head.Extra,
 }
 
 func (sh *Shard) storeLate(slot uint32, e *head.Extra, t int64, v float64, h *histogram.FloatHistogram) {
-	id := &sh.live.identities[slot]
-	id.oldest = min(id.oldest, t)
+	s := sh.live.at(slot)
+	s.oldest = min(s.oldest, t)
 	e.Insert(t, v, h)
 	if sh.unflushed += lateSampleBytes; h != nil {
 		sh.unflushed += int64(h.Size())
 	}
 	sh.noteRewrite(slot, t)
-	sh.live.writes.Note(sh.live.series[slot].metric, slot, t)
+	sh.live.writes.Note(s.metric, slot, t)
 }
 
 // compare tells a resend from a conflict. It ignores empty buckets and reset hints, which depend on where this replica

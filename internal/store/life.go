@@ -20,7 +20,7 @@ func (sh *Shard) Life(id ID) (l Life, ok bool) {
 		return l, false
 	}
 	slot := id.ref.Slot()
-	l.Series, l.First = sh.live.handle(slot), sh.live.identities[slot].oldest
+	l.Series, l.First = sh.live.handle(slot), sh.live.at(slot).oldest
 	l.Before, l.Returned = sh.earlier[id.key]
 	return l, true
 }

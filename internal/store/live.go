@@ -19,7 +19,8 @@ import (
 type series struct {
 	key      segment.Key
 	newest   int64  // over all its lives, or noSamples
-	gen      uint32 // 0 in a free slot
+	oldest   int64  // over all its lives, or math.MaxInt64
+	gen      uint32 // never 0
 	metric   uint32 // indexes liveSet.metrics
 	idle     uint8  // sweeps since the last write
 	returned bool   // back from retirement, and no entry has stored a sample since
@@ -30,9 +31,8 @@ type series struct {
 
 // identity is the rest of a series, which queries read and writes do not.
 type identity struct {
-	lset   labels.Labels
-	oldest int64  // over all its lives, or math.MaxInt64
-	birth  uint64 // its number among the shard's births
+	lset  labels.Labels
+	birth uint64 // its number among the shard's births
 }
 
 // metric is the live series of one name.
@@ -43,13 +43,13 @@ type metric struct {
 }
 
 // liveSet holds the live series by slot, key and metric. A new series takes the lowest free slot, so that refs follow
-// from the set's contents and need no history.
+// from the set's contents and need no history. A free slot takes four bytes.
 type liveSet struct {
+	places     []uint32 // by slot: 1 more than an index in series, or 0 if the slot is free
 	series     []series
 	identities []identity // parallel to series
-	count      int
 	weight     int64
-	free       []uint32 // slots, descending
+	taken      int      // no slot below this is free
 	byKey      []uint32 // open addressing; holds slot+1; at most half full
 
 	metrics []*metric
@@ -57,17 +57,38 @@ type liveSet struct {
 	writes  change.Writes // numbers the metrics as metrics does
 }
 
-func (l *liveSet) labels(slot uint32) labels.Labels { return l.identities[slot].lset }
+// at and identityAt take a slot that is not free.
+func (l *liveSet) at(slot uint32) *series           { return &l.series[l.places[slot]-1] }
+func (l *liveSet) identityAt(slot uint32) *identity { return &l.identities[l.places[slot]-1] }
+
+// inSlot returns nil for a free slot.
+func (l *liveSet) inSlot(slot uint32) *series {
+	if int(slot) < len(l.places) && l.places[slot] != 0 {
+		return l.at(slot)
+	}
+	return nil
+}
+
+// all visits the live series in the order of their slots.
+func (l *liveSet) all(visit func(uint32, *series) bool) {
+	for slot, place := range l.places {
+		if place != 0 && !visit(uint32(slot), &l.series[place-1]) {
+			return
+		}
+	}
+}
+
+func (l *liveSet) labels(slot uint32) labels.Labels { return l.identityAt(slot).lset }
 
 func (l *liveSet) handle(slot uint32) Series {
-	s := &l.series[slot]
+	s := l.at(slot)
 	return ID{s.key, batch.MakeRef(slot, s.gen)}.With(l.labels(slot))
 }
 
 // byRef returns nil unless ref is that of a live series.
 func (l *liveSet) byRef(ref batch.Ref) *series {
-	if slot := int(ref.Slot()); slot < len(l.series) && l.series[slot].gen == ref.Gen() && ref.Gen() != 0 {
-		return &l.series[slot]
+	if s := l.inSlot(ref.Slot()); s != nil && s.gen == ref.Gen() {
+		return s
 	}
 	return nil
 }
@@ -81,7 +102,7 @@ func (l *liveSet) byHandle(h *ID) *series {
 }
 
 func (l *liveSet) find(k segment.Key) (slot uint32, ok bool) {
-	if l.count == 0 {
+	if len(l.series) == 0 {
 		return 0, false
 	}
 	at := *l.probe(k)
@@ -91,20 +112,21 @@ func (l *liveSet) find(k segment.Key) (slot uint32, ok bool) {
 // probe returns the place in byKey that holds k, or else would.
 func (l *liveSet) probe(k segment.Key) *uint32 {
 	for i := k.Lo; ; i++ {
-		if p := &l.byKey[i&uint64(len(l.byKey)-1)]; *p == 0 || l.series[*p-1].key == k {
+		if p := &l.byKey[i&uint64(len(l.byKey)-1)]; *p == 0 || l.at(*p-1).key == k {
 			return p
 		}
 	}
 }
 
 func (l *liveSet) add(s series, id identity) (slot uint32) {
-	if n := len(l.free); n > 0 {
-		slot, l.free = l.free[n-1], l.free[:n-1]
-		l.series[slot], l.identities[slot] = s, id
-	} else {
-		slot, l.series, l.identities = uint32(len(l.series)), appendTight(l.series, s), appendTight(l.identities, id)
+	for l.taken < len(l.places) && l.places[l.taken] != 0 {
+		l.taken++
 	}
-	if l.count++; 2*l.count > len(l.byKey) {
+	if slot = uint32(l.taken); l.taken == len(l.places) {
+		l.places = appendTight(l.places, 0)
+	}
+	l.series, l.identities = appendTight(l.series, s), appendTight(l.identities, id)
+	if l.places[slot] = uint32(len(l.series)); 2*len(l.series) > len(l.byKey) {
 		l.rehash()
 	}
 	*l.probe(s.key) = slot + 1
@@ -132,30 +154,28 @@ func (l *liveSet) join(slot uint32) {
 		l.byName[name], l.metrics = i, append(l.metrics, &metric{name: name})
 		l.writes.AddMetric()
 	}
-	l.series[slot].metric, l.weight = i, l.weight+Weight(l.labels(slot))
+	l.at(slot).metric, l.weight = i, l.weight+Weight(l.labels(slot))
 	m, lset := l.metrics[i], l.labels(slot)
 	m.typed = m.typed || lset.Has(model.MetricTypeLabel) || lset.Has(model.MetricUnitLabel)
 	m.Add(slot)
 }
 
 func (l *liveSet) rehash() {
-	l.byKey = make([]uint32, 1<<bits.Len(uint(2*l.count)))
-	for slot := range l.series {
-		if s := &l.series[slot]; s.gen != 0 {
-			*l.probe(s.key) = uint32(slot) + 1
-		}
+	l.byKey = make([]uint32, 1<<bits.Len(uint(2*len(l.series))))
+	for slot, s := range l.all {
+		*l.probe(s.key) = slot + 1
 	}
 }
 
 // clear frees a slot. The set is unusable until tidy.
-func (l *liveSet) clear(slot int) {
-	l.weight -= Weight(l.labels(uint32(slot)))
-	l.series[slot], l.identities[slot] = series{}, identity{}
+func (l *liveSet) clear(slot uint32) {
+	l.weight -= Weight(l.labels(slot))
+	l.at(slot).gen, l.places[slot] = 0, 0
 }
 
-// tidy derives the rest of the set from its slots, and gives up the memory that free ones at the end held.
+// tidy derives the rest of the set from its slots, and gives up the memory that cleared series held.
 func (l *liveSet) tidy() {
-	gone := func(slot uint32) bool { return l.series[slot].gen == 0 }
+	gone := func(slot uint32) bool { return l.places[slot] == 0 }
 	old := l.metrics
 	l.metrics, l.byName = nil, map[string]uint32{}
 	for _, m := range old {
@@ -163,24 +183,28 @@ func (l *liveSet) tidy() {
 			continue
 		}
 		for _, slot := range m.Slots {
-			l.series[slot].metric = uint32(len(l.metrics))
+			l.at(slot).metric = uint32(len(l.metrics))
 		}
 		l.byName[m.name], l.metrics = uint32(len(l.metrics)), append(l.metrics, m)
 	}
 	l.writes.Unlist(gone)
 	l.writes.Keep(func(i int) bool { return len(old[i].Slots) > 0 })
 
-	n := len(l.series)
-	for n > 0 && gone(uint32(n-1)) {
-		n--
-	}
-	l.series, l.identities, l.free = shrink(l.series, n), shrink(l.identities, n), nil
-	for slot := n - 1; slot >= 0; slot-- {
-		if gone(uint32(slot)) {
-			l.free = append(l.free, uint32(slot))
+	moved, n := make([]uint32, len(l.series)+1), 0
+	for i := range l.series {
+		if l.series[i].gen != 0 {
+			l.series[n], l.identities[n], moved[i+1] = l.series[i], l.identities[i], uint32(n+1)
+			n++
 		}
 	}
-	l.count = n - len(l.free)
+	clear(l.identities[n:])
+	l.series, l.identities, n = shrink(l.series, n), shrink(l.identities, n), 0
+	for slot, place := range l.places {
+		if l.places[slot] = moved[place]; place != 0 {
+			n = slot + 1
+		}
+	}
+	l.places, l.taken = shrink(l.places, n), 0
 	l.rehash()
 }
 
@@ -210,7 +234,6 @@ func (l *liveSet) eachMetric(ms []*labels.Matcher, visit func(m *metric, rest []
 }
 
 // overlaps reports whether a series may have a sample in [mint, maxt].
-func (l *liveSet) overlaps(slot uint32, mint, maxt int64) bool {
-	newest := l.series[slot].newest
-	return newest >= mint && newest != noSamples && (newest <= maxt || l.identities[slot].oldest <= maxt)
+func (s *series) overlaps(mint, maxt int64) bool {
+	return s.newest >= mint && s.newest != noSamples && s.oldest <= maxt
 }

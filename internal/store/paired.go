@@ -30,7 +30,7 @@ func (to *pairTarget) Put(s pair.Sample) batch.Cause {
 func (to *pairTarget) Around(t, reach int64) (before, after pair.Sample) {
 	sh := to.sh
 	before.T, after.T = pair.None, pair.None
-	s, near := &sh.live.series[to.ref.Slot()], sh.store.samples.Get().(*Samples)
+	s, near := sh.live.at(to.ref.Slot()), sh.store.samples.Get().(*Samples)
 	defer sh.store.samples.Put(near)
 	mint, maxt := max(t-reach, sh.floor), t+reach // below the floor, copies differ in what they still have
 	files, err := sh.readMemory(s, mint, maxt, near)
@@ -91,7 +91,7 @@ func (sh *Shard) pairOf(to *pairTarget) *pair.Series {
 	}
 	if sh.pairs[slot] == nil {
 		previous, newest := pair.Sample{T: pair.None}, pair.Sample{T: pair.None}
-		if t := sh.live.series[slot].newest; t >= max(sh.floor, pair.None/2) {
+		if t := sh.live.at(slot).newest; t >= max(sh.floor, pair.None/2) {
 			previous, _ = to.Around(t-1, pairReach)
 			newest, _ = to.Around(t, 0)
 		}
@@ -109,13 +109,13 @@ func (sh *Shard) settlePairs() {
 	sh.live.writes.Begin(sh.history.Last.Index)
 	defer sh.live.writes.End()
 	for slot, p := range sh.pairs {
-		if p != nil && sh.live.series[slot].idle+1 >= retireAfter {
-			to.ref, sh.pairs[slot] = batch.MakeRef(uint32(slot), sh.live.series[slot].gen), nil
+		if p != nil && sh.live.at(uint32(slot)).idle+1 >= retireAfter {
+			to.ref, sh.pairs[slot] = batch.MakeRef(uint32(slot), sh.live.at(uint32(slot)).gen), nil
 			p.Settle(to)
 		}
 	}
 	for _, slot := range sh.returned {
-		sh.live.series[slot].returned = false
+		sh.live.at(slot).returned = false
 	}
 	sh.returned = nil
 	for n := len(sh.pairs); n > 0 && sh.pairs[n-1] == nil; n-- {
@@ -150,7 +150,7 @@ func readPairs(r *wire.Reader, live *liveSet) (ps pairs) {
 		if r.Bool() {
 			p = pair.Read(r)
 		}
-		if slot := len(ps); slot >= len(live.series) || p != nil && live.series[slot].gen == 0 {
+		if slot := len(ps); slot >= len(live.places) || p != nil && live.places[slot] == 0 {
 			r.Failf("a pair's state for slot %d, which is free", slot)
 		}
 		ps = append(ps, p)

@@ -2,7 +2,6 @@ package store
 
 import (
 	"harborline.example/tidemark/internal/cluster"
-	"harborline.example/tidemark/internal/store/head"
 	"harborline.example/tidemark/internal/store/segment"
 )
 
@@ -19,26 +18,6 @@ func (sh *Shard) Newest(dst []int64, ss []Series) []int64 {
 		dst = append(dst, t)
 	}
 	return dst
-}
-
-// PrefetchLen is the most series that Prefetch takes.
-const PrefetchLen = head.PrefetchLen
-
-// Prefetch makes it quicker to read the labels of some series next, and to load more than their last few minutes.
-func (sh *Shard) Prefetch(ss []Series) {
-	var room [PrefetchLen]*head.Buffer
-	buffers := room[:0]
-	for i := range ss {
-		_ = ss[i].lset.Get(segment.NameLabel)
-	}
-	sh.mu.RLock()
-	defer sh.mu.RUnlock()
-	for i := range ss {
-		if s := sh.live.byHandle(&ss[i].ID); s != nil {
-			buffers = append(buffers, &s.buffer)
-		}
-	}
-	sh.arena.Prefetch(buffers)
 }
 
 // Load replaces dst with the samples of s in [mint, maxt] that are not below the floor. Stale markers are included, and
@@ -71,10 +50,8 @@ func (sh *Shard) beginRead(h *ID, mint, maxt int64, dst *Samples) ([]*file, int6
 	s := sh.live.byHandle(h)
 	if s != nil {
 		dst.Newest = s.newest
-	} else if slot, ok := sh.live.find(h.key); ok {
-		s = &sh.live.series[slot]
-	} else if r := sh.limbo[h.key.Metric()][h.key]; r != nil {
-		s = &r.series
+	} else {
+		s = sh.inMemory(h.key)
 	}
 	if sh.err != nil || s == nil {
 		return sh.files, mint, sh.err
@@ -83,12 +60,23 @@ func (sh *Shard) beginRead(h *ID, mint, maxt int64, dst *Samples) ([]*file, int6
 	return files, mint, err
 }
 
+// inMemory returns a series that is live or in limbo, or else nil. The caller holds mu.
+func (sh *Shard) inMemory(key segment.Key) *series {
+	if slot, ok := sh.live.find(key); ok {
+		return sh.live.at(slot)
+	}
+	if r := sh.limbo[key.Metric()][key]; r != nil {
+		return &r.series
+	}
+	return nil
+}
+
 // readMemory is beginRead for a series whose state is at hand. The caller holds mu.
 func (sh *Shard) readMemory(s *series, mint, maxt int64, dst *Samples) (files []*file, err error) {
 	if dst.Reset(); mint > min(s.newest, maxt) {
 		return nil, nil
 	}
-	if from := sh.arena.Load(&s.buffer, mint, maxt, dst); from > mint {
+	if !sh.arena.Load(&s.buffer, mint, maxt, dst) {
 		files = sh.files
 		for len(files) > 0 && !files[len(files)-1].Overlaps(mint, maxt) {
 			files = files[:len(files)-1]

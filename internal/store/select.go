@@ -62,7 +62,7 @@ func (sh *Shard) Born(dst []Series, ms []*labels.Matcher, after uint64) ([]Serie
 	}
 	l := &sh.live
 	l.eachMetric(ms, func(m *metric, rest []*labels.Matcher) {
-		isNew := func(i int) bool { return l.identities[m.Slots[i]].birth > after }
+		isNew := func(i int) bool { return l.identityAt(m.Slots[i]).birth > after }
 		switch {
 		case !isNew(len(m.Slots) - 1):
 		case isNew(0):

@@ -12,6 +12,7 @@ import (
 	"github.com/prometheus/prometheus/schema"
 
 	"harborline.example/tidemark/internal/store/segment"
+	"harborline.example/tidemark/internal/write/batch"
 )
 
 // Selection gives the series that Select would, some at a time, with those of one scrape together. Its memory follows
@@ -144,16 +145,20 @@ func (sel *Selection) addLive(m *metric, ms []*labels.Matcher, mint, listedUntil
 	ready := slices.Grow(*sel.ready, len(rows))
 	for _, row := range rows {
 		slot := m.Slots[row]
-		if !l.overlaps(slot, mint, sel.maxt) {
+		s := l.at(slot)
+		if !s.overlaps(mint, sel.maxt) {
 			continue
 		}
-		ready = append(ready, l.handle(slot))
-		s := &ready[len(ready)-1]
-		if classes.Len > 0 {
-			s.class = first + classes.Of(row)
+		ready = append(ready, Series{})
+		h := &ready[len(ready)-1]
+		if h.key, h.ref, h.lset = s.key, batch.MakeRef(slot, s.gen), l.labels(slot); classes.Len > 0 {
+			h.class = first + classes.Of(row)
 		}
-		if oldest := l.identities[slot].oldest; oldest <= listedUntil {
-			sel.remember(s.key, oldest, len(rows))
+		if sel.oneRead {
+			h.life = coarsen(segment.Range{MinT: s.oldest, MaxT: max(s.newest, lastCoarse)})
+		}
+		if s.oldest <= listedUntil {
+			sel.remember(s.key, s.oldest, len(rows))
 		}
 	}
 	*sel.ready = ready
@@ -161,11 +166,11 @@ func (sel *Selection) addLive(m *metric, ms []*labels.Matcher, mint, listedUntil
 
 // compare puts the series of one scrape together, and otherwise keeps to the order of files.
 func (l *liveSet) compare(a, b uint32) int {
-	x, y := l.series[a].key, l.series[b].key
-	if order := cmp.Compare(x.Source(), y.Source()); order != 0 {
+	x, y := l.at(a), l.at(b)
+	if order := cmp.Compare(x.key.Source(), y.key.Source()); order != 0 {
 		return order
 	}
-	return cmp.Or(cmp.Compare(l.identities[a].oldest, l.identities[b].oldest), x.Compare(y))
+	return cmp.Or(cmp.Compare(x.oldest, y.oldest), x.key.Compare(y.key))
 }
 
 // add adds a retired series. The catalogs still to come hold nothing after listedUntil.
@@ -203,7 +208,7 @@ func (sel *Selection) readPage() error {
 			if _, given := sel.given[key]; given {
 				continue
 			}
-			s := Series{ID: ID{key: key}}
+			s := Series{ID: ID{key: key}, filed: sel.oneRead}
 			if classed {
 				s.class, s.lset = sel.classes.of(p, row)
 			} else {
@@ -225,7 +230,10 @@ func (sel *Selection) readPage() error {
 // coarseRange holds a range of times, in units of about a minute. The zero value holds all.
 type coarseRange struct{ first, end int32 }
 
-const coarseShift = 16
+const (
+	coarseShift = 16
+	lastCoarse  = (math.MaxInt32 - 1) << coarseShift // in the year 6429
+)
 
 func coarsen(r segment.Range) coarseRange {
 	first, end := r.MinT>>coarseShift, r.MaxT>>coarseShift+1

@@ -92,3 +92,25 @@ func TestSelectionsMemoryDoesNotGrowWithRetiredSeries(t *testing.T) {
 	}
 	require.Equal(t, rounds*born, total)
 }
+
+// One series that lives on in the last slot must not keep the memory of those before it, nor bring it back at a restart.
+func TestRetiredSeriesLeaveLittleMemory(t *testing.T) {
+	const dead = 100_000
+	sh := storetest.New(t)
+	before := liveHeap()
+	sh.Write(func(b *batch.Builder) {
+		for id := range dead + 1 {
+			b.Float(b.Define(podLabels(id)), 1, 1)
+		}
+	})
+	for at := range int64(4) {
+		sh.Append(podLabels(dead), 2+at, 1)
+		sh.Sweep(0)
+	}
+	sh.Flush()
+	const compressor = 3 << 20
+	require.Less(t, liveHeap()-before-compressor, 8.0*dead)
+	sh.Reopen()
+	require.Less(t, liveHeap()-before-compressor, 8.0*dead)
+	require.EqualValues(t, 1, sh.Usage().Series)
+}

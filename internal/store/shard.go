@@ -103,7 +103,7 @@ func (sh *Shard) Floor() int64 {
 func (sh *Shard) Usage() Usage {
 	sh.mu.RLock()
 	defer sh.mu.RUnlock()
-	u := Usage{Series: int64(sh.live.count), Weight: sh.live.weight, Bytes: int64(sh.published.size), Unflushed: sh.unflushed}
+	u := Usage{Series: int64(len(sh.live.series)), Weight: sh.live.weight, Bytes: int64(sh.published.size), Unflushed: sh.unflushed}
 	for _, f := range sh.files {
 		if f.inMemory() {
 			u.Unflushed += f.Size()

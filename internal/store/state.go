@@ -16,7 +16,7 @@ import (
 func (st *state) snapshot() state {
 	out := *st
 	out.rewrites, out.families = st.rewrites.Clone(), maps.Clone(st.families)
-	out.live = liveSet{series: slices.Clone(st.live.series), identities: slices.Clone(st.live.identities)}
+	out.live = liveSet{places: slices.Clone(st.live.places), series: slices.Clone(st.live.series), identities: slices.Clone(st.live.identities)}
 	out.live.writes = change.RestoreWrites(slices.Clone(st.live.writes.All()))
 	out.pairs = st.pairs.clone()
 	return out
@@ -31,15 +31,15 @@ func (st *state) append(dst []byte) []byte {
 	dst = st.families.append(st.rewrites.Append(st.live.writes.All().Append(dst), appendHandle))
 
 	const usualNumbers = 24 // bytes of a series besides its labels
-	room := usualNumbers * len(st.live.series)
+	room := usualNumbers*len(st.live.series) + len(st.live.places)
 	for i := range st.live.identities {
 		room += int(st.live.identities[i].lset.ByteSize())
 	}
-	dst = binary.AppendUvarint(slices.Grow(dst, room), uint64(len(st.live.series)))
+	dst = binary.AppendUvarint(slices.Grow(dst, room), uint64(len(st.live.places)))
 	var prev retiree
-	for slot := range st.live.series {
-		r := retiree{st.live.series[slot], st.live.identities[slot]}
-		if dst = wire.AppendBool(dst, r.gen != 0); r.gen != 0 {
+	for _, place := range st.live.places {
+		if dst = wire.AppendBool(dst, place != 0); place != 0 {
+			r := retiree{st.live.series[place-1], st.live.identities[place-1]}
 			dst = binary.AppendVarint(wire.AppendBool(append(dst, r.idle), r.returned), int64(r.birth-prev.birth))
 			dst = binary.AppendUvarint(dst, uint64(r.gen^prev.gen))
 			dst = binary.AppendVarint(binary.AppendVarint(dst, r.oldest-prev.oldest), r.newest-prev.newest)
@@ -73,7 +73,7 @@ func decodeState(data []byte) (state, error) {
 
 func (l *liveSet) read(r *wire.Reader) {
 	n := r.Count()
-	l.series, l.identities = make([]series, n), make([]identity, n)
+	l.places = make([]uint32, n)
 	var slots []uint32
 	var s retiree
 	for slot := range n {
@@ -90,9 +90,11 @@ func (l *liveSet) read(r *wire.Reader) {
 			r.Failf("a series of generation 0")
 			return
 		}
-		l.series[slot], l.identities[slot], slots = s.series, s.identity, append(slots, uint32(slot))
+		l.series, l.identities, slots = append(l.series, s.series), append(l.identities, s.identity), append(slots, uint32(slot))
+		l.places[slot] = uint32(len(l.series))
 	}
-	slices.SortFunc(slots, func(a, b uint32) int { return cmp.Compare(l.identities[a].birth, l.identities[b].birth) })
+	l.series, l.identities = slices.Clone(l.series), slices.Clone(l.identities)
+	slices.SortFunc(slots, func(a, b uint32) int { return cmp.Compare(l.identityAt(a).birth, l.identityAt(b).birth) })
 	for _, slot := range slots {
 		l.join(slot)
 	}

@@ -40,7 +40,7 @@ func FuzzState(f *testing.F) {
 		if st, err := decodeState(data); err == nil {
 			again, err := decodeState(st.append(nil))
 			require.NoError(t, err)
-			require.Equal(t, st.live.count, again.live.count)
+			require.Equal(t, len(st.live.series), len(again.live.series))
 		}
 	})
 }

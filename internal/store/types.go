@@ -35,6 +35,7 @@ type Series struct {
 	// These are zero except after Selection.ForOneRead.
 	class uint32
 	life  coarseRange
+	filed bool // all its samples are in files
 }
 
 // Class is 0, or else equal only for series of one Selection that agree on the labels given to ForOneRead.

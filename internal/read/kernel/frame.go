@@ -1,11 +1,13 @@
 package kernel
 
 import (
+	"context"
 	"math"
 	"slices"
 
 	"harborline.example/tidemark/internal/read/leaf"
 	"harborline.example/tidemark/internal/read/partial"
+	"harborline.example/tidemark/internal/store"
 )
 
 // frame is what a kernel works on: one series' samples, a grid, and room for the results.
@@ -22,6 +24,18 @@ type frame struct {
 	lo, hi []int32
 	cuts   []int32
 	timing timing
+
+	// found says that the samples come from a store.Reader. They then have no stale marker, their windows are cut, a
+	// counter's drops are listed, and v may have only those that are wanted.
+	found  bool
+	drops  []int32
+	ends   store.Ends
+	wanted *store.Ends // ends, or nil for all
+
+	// A kernel whose work grows with steps times window stops if ctx has ended, and sets err.
+	ctx   context.Context
+	spent int
+	err   error
 
 	// Scratch for kernels.
 	marks    []int32
@@ -46,6 +60,9 @@ func (f *frame) prepare() {
 
 // dropStale moves the loaded samples in place.
 func (f *frame) dropStale() {
+	if f.found {
+		return
+	}
 	kept := nextAbsent(f.v, f.rising)
 	for i := kept + 1; i < len(f.v); i++ {
 		if !partial.IsAbsent(f.v[i]) {
@@ -73,29 +90,32 @@ func nextAbsent(v []float64, i int) int {
 
 // findEnds sets hi only.
 func (f *frame) findEnds() {
-	if f.timing.repeats(f, 0) {
-		return
+	if !f.found && !f.timing.repeats(f, 0) {
+		f.cutEnds()
 	}
+}
+
+func (f *frame) cutEnds() {
 	f.cuts = resize(f.cuts, f.grid.N)
 	f.hi = f.cuts
 	countUpTo(f.hi, f.t, f.grid.Start, f.grid.Step)
 }
 
 func (f *frame) findWindows() {
-	if f.timing.repeats(f, f.reach) {
-		return
+	if !f.found && !f.timing.repeats(f, f.reach) {
+		f.cutWindows()
 	}
+}
+
+func (f *frame) cutWindows() {
 	g := f.grid
 	f.cuts = resize(f.cuts, 2*g.N)
 	f.lo, f.hi = f.cuts[:g.N], f.cuts[g.N:]
-	switch {
-	case g.N == 1: // the samples were loaded for this window
-		f.lo[0], f.hi[0] = 0, int32(len(f.t))
-	case f.reach%g.Step == 0 && f.reach/g.Step < int64(g.N): // each window starts where another ends
+	if g.N > 1 && f.reach%g.Step == 0 && f.reach/g.Step < int64(g.N) { // each window starts where another ends
 		cuts := f.cuts[:g.N+int(f.reach/g.Step)]
 		countUpTo(cuts, f.t, g.Start-f.reach, g.Step)
 		f.hi = cuts[len(cuts)-g.N:]
-	default:
+	} else {
 		countUpTo(f.lo, f.t, g.Start-f.reach, g.Step)
 		countUpTo(f.hi, f.t, g.Start, g.Step)
 	}
@@ -149,4 +169,13 @@ func (f *frame) eachWindow(atLeast int32, value func(lo, hi int32) float64) bool
 		}
 	}
 	return true
+}
+
+// spend counts work on so many samples, and reports whether to go on.
+func (f *frame) spend(samples int) bool {
+	const betweenChecks = 1 << 15
+	if f.spent += samples; f.spent >= betweenChecks && f.ctx != nil && f.err == nil {
+		f.spent, f.err = 0, f.ctx.Err()
+	}
+	return f.err == nil
 }

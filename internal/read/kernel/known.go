@@ -36,5 +36,5 @@ func (r *Runner) EvalPulse(sh *store.Shard, s store.Series, at int64, pulse *sto
 func (r *Runner) evalKnown(sh *store.Shard, s store.Series, at int64, v float64) (*partial.Steps, error) {
 	r.steps.Resize(leaf.Instant(at))
 	r.steps.V[0], r.SamplesRead = v, 0
-	return r.finish(sh, s)
+	return r.finish(sh, &s)
 }

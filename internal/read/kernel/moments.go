@@ -25,6 +25,8 @@ func (f *frame) eachSpread(atLeast int32, flat func(step int, x float64) float64
 			f.out[i] = partial.Absent()
 		case same <= lo && f.v[lo]*0 == 0:
 			f.out[i] = flat(i, f.v[lo])
+		case !f.spend(int(hi - lo)):
+			return true
 		default:
 			f.out[i] = value(i, f.t[lo:hi], f.v[lo:hi])
 		}

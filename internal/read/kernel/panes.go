@@ -109,7 +109,7 @@ func (r *Runner) EvalWith(p *Panes, sh *store.Shard, s store.Series, g leaf.Grid
 			return nil, err
 		}
 	}
-	return r.finish(sh, s)
+	return r.finish(sh, &s)
 }
 
 // setBand starts a series' panes afresh, from the whole window that has just been loaded.

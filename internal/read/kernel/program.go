@@ -125,7 +125,7 @@ func (e *expression) peel(node parser.Expr) (parser.Expr, error) {
 	case *parser.ParenExpr:
 		return n.Expr, nil
 	case *parser.VectorSelector:
-		e.window = window{kernel: selectValue, selects: true, tail: 1}
+		e.window = window{kernel: selectValue, selects: true, tail: 1, needs: needsLast}
 		return nil, checkSelector(n)
 	case *parser.MatrixSelector:
 		e.window = window{keeps: true, length: n.Range}
@@ -171,7 +171,7 @@ func (e *expression) peelCall(n *parser.Call) (parser.Expr, error) {
 		return nil, e.peelSubquery(c, operand)
 	case *parser.VectorSelector:
 		if n.Func.Name == "timestamp" {
-			e.window = window{kernel: selectTimestamp, tail: 1}
+			e.window = window{kernel: selectTimestamp, tail: 1, needs: needsLast}
 			return nil, checkSelector(operand)
 		}
 	}

@@ -19,6 +19,9 @@ func quantileOverTime(f *frame) bool {
 	var from, to int32 // f.numbers holds these samples
 	f.numbers = f.numbers[:0]
 	return f.eachWindow(1, func(lo, hi int32) float64 {
+		if !f.spend(int(hi - lo)) {
+			return 0
+		}
 		sorted := f.numbers
 		if (lo-from)+(hi-to) >= hi-lo {
 			sorted = append(sorted[:0], f.v[lo:hi]...)

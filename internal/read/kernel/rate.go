@@ -14,7 +14,7 @@ type extrapolation struct {
 }
 
 func (e extrapolation) window() window {
-	w := window{kernel: e.kernel, fromStats: e.fromStats}
+	w := window{kernel: e.kernel, fromStats: e.fromStats, needs: needsEnds}
 	if e.counter {
 		w.counter = &e
 	}
@@ -104,6 +104,9 @@ func (e extrapolation) usualSteps(f *frame, i int, limit int32) int {
 
 // findDrops drops stale markers, and for a counter lists the samples that are below the one before.
 func (f *frame) findDrops(counter bool) []int32 {
+	if f.found {
+		return f.drops
+	}
 	f.marks = f.marks[:0]
 	if !counter {
 		f.dropStale()

@@ -1,6 +1,7 @@
 package kernel
 
 import (
+	"context"
 	"math"
 	"sync"
 
@@ -18,10 +19,13 @@ type Runner struct {
 	Newest int64
 	// SamplesRead is how many samples the last Eval decoded. A window that block headers settle counts as one.
 	SamplesRead int64
+	// Trim lets EvalEach give the steps of only that part of its grid which the series' samples reach.
+	Trim bool
 
 	program *Program
 	inner   *Runner // of a subquery, once it has been needed
 	steps   partial.Steps
+	reader  store.Reader
 	samples store.Samples
 	memo    store.Memo
 	spare   store.Spare
@@ -43,12 +47,16 @@ func (p *Program) Runner() *Runner {
 	return r
 }
 
+// Within makes r look at ctx now and then while it works on one long series, and fail once that has ended. It holds no
+// lock when it does.
+func (r *Runner) Within(ctx context.Context) { r.frame.ctx = ctx }
+
 // Release gives up r and the steps that it returned.
 func (r *Runner) Release() {
 	if r.inner != nil {
 		r.inner.Release()
 	}
-	r.program, r.inner = nil, nil
+	r.program, r.inner, r.Trim, r.frame.ctx, r.frame.err = nil, nil, false, nil, nil
 	runners.Put(r)
 }
 
@@ -71,14 +79,14 @@ func (r *Runner) Eval(sh *store.Shard, s store.Series, g leaf.Grid) (*partial.St
 	if err := r.evalWindows(sh, s, g); err != nil {
 		return nil, err
 	}
-	return r.finish(sh, s)
+	return r.finish(sh, &s)
 }
 
 // finish turns the window function's values into the expression's.
-func (r *Runner) finish(sh *store.Shard, s store.Series) (*partial.Steps, error) {
+func (r *Runner) finish(sh *store.Shard, s *store.Series) (*partial.Steps, error) {
 	p := r.program
-	if p.window.counter != nil {
-		r.noteNotCounter(sh, s)
+	if p.window.counter != nil && (!p.named || p.notCounter != "") {
+		r.noteNotCounter(sh, *s)
 	}
 	for i := range p.stages {
 		if err := r.apply(&p.stages[i]); err != nil {
@@ -127,7 +135,14 @@ func (r *Runner) runWindow(sh *store.Shard, s store.Series, g leaf.Grid, first i
 	p, f := r.program, &r.frame
 	f.grid, f.reach, f.window = g, p.reach, &p.window
 	f.t, f.v, f.out = r.samples.T, r.samples.V, r.steps.V[first:first+g.N]
-	f.rising = r.samples.Rising
+	f.rising, f.found = r.samples.Rising, false
+	f.spend(len(f.t))
+	return r.runKernel(sh, &s, first)
+}
+
+// runKernel is runWindow once the frame is set.
+func (r *Runner) runKernel(sh *store.Shard, s *store.Series, first int) error {
+	p, f := r.program, &r.frame
 	switch {
 	case len(f.t) == 0:
 		f.fillAbsent()
@@ -137,9 +152,11 @@ func (r *Runner) runWindow(sh *store.Shard, s store.Series, g leaf.Grid, first i
 		p.window.kernel(f)
 		r.selectHistograms(first)
 	case len(r.samples.H) > 0 || p.window.kernel == nil || !p.window.kernel(f):
-		return r.evalStock(sh.Labels(s), first)
+		if err := r.evalStock(sh.Labels(*s), first); err != nil {
+			return err
+		}
 	}
-	return nil
+	return f.err
 }
 
 func (r *Runner) load(sh *store.Shard, s store.Series, g leaf.Grid) error {

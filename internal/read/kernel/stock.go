@@ -108,6 +108,9 @@ func (r *Runner) evalStock(series labels.Labels, first int) (err error) {
 			r.steps.SetHistogram(first+i, h)
 			continue
 		}
+		if !f.spend(8 * (floats.hi - floats.lo + histograms.hi - histograms.lo)) {
+			break
+		}
 		s.window[0] = promql.Series{
 			Metric: series, Floats: s.floats[floats.lo:floats.hi], Histograms: s.histograms[histograms.lo:histograms.hi],
 		}

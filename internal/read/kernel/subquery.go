@@ -39,6 +39,7 @@ func (r *Runner) evalSubquery(sh *store.Shard, s store.Series, g leaf.Grid) erro
 	if r.inner == nil {
 		r.inner = p.inner.Runner()
 	}
+	r.inner.frame.ctx = r.frame.ctx
 	n := 1
 	if g.N > 1 && g.Step <= 2*p.reach { // else most inner steps would be in no window
 		n = int((maxInnerSteps*p.every - p.reach) / g.Step)

@@ -19,7 +19,8 @@ type window struct {
 	// fromStats, if not nil, computes one step from a description of its window.
 	fromStats statsKernel
 	// tail, if not 0, says that only so many of a window's newest samples matter.
-	tail int
+	tail  int
+	needs needs
 
 	// counter is set for rate and increase.
 	counter *extrapolation
@@ -35,21 +36,21 @@ func windowOf(c *call, length time.Duration) window {
 	case "delta":
 		w = extrapolation{per: 1}.window()
 	case "irate":
-		w = window{kernel: instantRate, tail: 2}
+		w = window{kernel: instantRate, tail: 2, needs: needsPair}
 	case "idelta":
-		w = window{kernel: instantDelta, tail: 2}
+		w = window{kernel: instantDelta, tail: 2, needs: needsPair}
 	case "resets":
 		w = window{kernel: resets}
 	case "changes":
 		w = window{kernel: changes}
 	case "last_over_time":
-		w = window{kernel: lastOverTime, tail: 1}
+		w = window{kernel: lastOverTime, tail: 1, needs: needsLast}
 	case "present_over_time":
-		w = window{kernel: presentOverTime, tail: 1}
+		w = window{kernel: presentOverTime, tail: 1, needs: needsTimes}
 	case "first_over_time":
-		w = window{kernel: firstOverTime, fromStats: firstOfStats}
+		w = window{kernel: firstOverTime, fromStats: firstOfStats, needs: needsEnds}
 	case "count_over_time":
-		w = window{kernel: countOverTime, fromStats: countOfStats}
+		w = window{kernel: countOverTime, fromStats: countOfStats, needs: needsTimes}
 	case "sum_over_time":
 		w = window{kernel: sumOverTime, fromStats: sumOfStats}
 	case "avg_over_time":

@@ -1,10 +1,12 @@
 package scan_test
 
 import (
+	"math"
 	"math/rand/v2"
 	"strconv"
 	"syscall"
 	"testing"
+	"time"
 
 	"github.com/prometheus/prometheus/model/labels"
 
@@ -63,14 +65,17 @@ func benchmarkScan(b *testing.B, sh *storetest.Shard, l leaf.Leaf, g leaf.Grid) 
 	compiled := leafOf(l)
 	b.Run(compiled.String()+"/steps="+strconv.Itoa(g.N), func(b *testing.B) {
 		series, began := int64(0), cpuTime(b)
+		best := math.Inf(1) // which a busy machine disturbs least
 		for b.Loop() {
+			start := time.Now()
 			cost, err := scan.Into(b.Context(), partial.New(compiled, g), sh.Shard, compiled, g)
 			if err != nil {
 				b.Fatal(err)
 			}
-			series += cost.Series
+			series, best = series+cost.Series, min(best, float64(time.Since(start))/float64(cost.Series))
 		}
 		b.ReportMetric(float64(cpuTime(b)-began)/float64(series), "ns/series")
+		b.ReportMetric(best, "best-ns/series")
 	})
 }
 

@@ -63,6 +63,8 @@ func Series(ctx context.Context, t *partial.Table, sh *store.Shard, series []sto
 	var groups grouper
 	runner := program.Runner()
 	defer runner.Release()
+	runner.Trim = true
+	runner.Within(ctx)
 	for some := range slices.Chunk(series, max(stepsBetweenChecks/g.N, 1)) {
 		if err := ctx.Err(); err != nil {
 			return cost, err

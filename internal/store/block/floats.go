@@ -46,6 +46,7 @@ func placesOf(v float64, least int) (int, bool) {
 type decimals struct {
 	ints, fixes Column
 	fixed       bool   // some fix is not zero
+	whole       bool   // describe has filled ints, with no places
 	odd         []byte // indexes of the values that are stored whole: stale markers, NaNs, outliers
 	packer
 }
@@ -77,9 +78,7 @@ func (d *decimals) split(vs []float64) byte {
 
 func (d *decimals) fill(vs []float64, places int) {
 	scale := math.Pow10(places)
-	if d.fixed, d.odd = false, d.odd[:0]; places == 0 && d.fillWhole(vs) {
-		return
-	}
+	d.fixed, d.odd = false, d.odd[:0]
 	var n, fix int64
 	for i, v := range vs {
 		if nextN, nextFix, ok := decimal(v, scale); ok {
@@ -91,15 +90,43 @@ func (d *decimals) fill(vs []float64, places int) {
 	}
 }
 
-// fillWhole is fill for values that are all whole numbers, and reports whether they were.
-func (d *decimals) fillWhole(vs []float64) bool {
-	var size, differ uint64
-	ints := d.ints[:len(vs)]
-	for i, v := range vs {
-		whole := int64(v)
-		ints[i], size, differ = whole, size|uint64(whole), differ|(math.Float64bits(float64(whole))^math.Float64bits(v))
+// describe is Samples.Stats, and also reports whether the values are finite and none is below the one before. For whole
+// numbers, which most are, it fills d on the way.
+func (d *decimals) describe(ts []int64, vs []float64) (st Stats, ok, rises bool) {
+	if st, rises, d.whole = d.describeWhole(vs); d.whole {
+		d.fixed, d.odd, st.FirstT, st.LastT = false, d.odd[:0], ts[0], ts[len(vs)-1]
+		return st, true, rises
 	}
-	return size < 1<<53 && differ == 0
+	part := Samples{T: ts, V: vs}
+	st, ok = part.Stats()
+	ok = ok && st.Count == len(vs)
+	return st, ok, ok && st.First == st.Min && slices.IsSorted(vs)
+}
+
+func (d *decimals) describeWhole(vs []float64) (st Stats, rises, whole bool) {
+	first, last := vs[0], vs[len(vs)-1]
+	if first != math.Trunc(first) || last != math.Trunc(last) {
+		return st, false, false
+	}
+	var size, differ uint64
+	var sum, falls int64
+	ints, before := d.ints[:len(vs)], int64(first)
+	for i, v := range vs {
+		x := int64(v)
+		size, differ = size|uint64(x), differ|(math.Float64bits(float64(x))^math.Float64bits(v))
+		ints[i], sum, falls, before = x, sum+x, falls|(x-before), x
+	}
+	if size >= 1<<53 || differ != 0 {
+		return st, false, false
+	}
+	least, most, lost := ints[0], before, int64(0)
+	if falls < 0 {
+		before = least
+		for _, x := range ints {
+			least, most, lost, before = min(least, x), max(most, x), lost+before&((x-before)>>63), x
+		}
+	}
+	return Stats{Count: len(vs), First: first, Last: last, Min: float64(least), Max: float64(most), Sum: float64(sum), Resets: float64(lost)}, falls >= 0, true
 }
 
 // AppendWholeColumn appends the first integer, then the column.
@@ -112,14 +139,10 @@ func (p *packer) appendWhole(dst []byte, xs []int64) []byte {
 // ReadWhole decodes what AppendWholeColumn wrote.
 func (c *Column) ReadWhole(src *Input, n int) { c.read(src, src.Varint(), n, 0, n) }
 
-// appendValues appends vs and returns the kind that it chose. d is scratch.
-func (d *decimals) appendValues(dst []byte, vs []float64) ([]byte, byte) {
-	kind := d.split(vs)
+// appendChained appends the body that can only be read from its start. d holds vs as that kind.
+func (d *decimals) appendChained(dst []byte, vs []float64, kind byte) []byte {
 	if kind == kindBits {
-		for i, v := range vs {
-			d.ints[i] = int64(math.Float64bits(v))
-		}
-		return d.appendWhole(dst, d.ints[:len(vs)]), kind
+		return d.appendWhole(dst, d.ints[:len(vs)])
 	}
 	dst = d.appendWhole(dst, d.ints[:len(vs)])
 	if d.fixed {
@@ -130,15 +153,54 @@ func (d *decimals) appendValues(dst []byte, vs []float64) ([]byte, byte) {
 	for _, i := range d.odd {
 		dst = binary.LittleEndian.AppendUint64(append(dst, i), math.Float64bits(vs[i]))
 	}
-	return dst, kind
+	return dst
 }
 
-// loadFloats appends the samples in [mint, maxt] to dst.T and dst.V. Both columns go straight into dst, and move down if
+// appendBody appends the body of a block of floats, and returns its kind and flags. rises is flagRises for vs.
+func (d *decimals) appendBody(dst []byte, vs []float64, rises, hasStale bool) (_ []byte, kind, flags byte) {
+	if rises {
+		flags = flagRises
+	}
+	if !d.whole {
+		kind = d.split(vs)
+	}
+	ints := d.ints[:len(vs)]
+	if kind == kindBits {
+		for i, v := range vs {
+			ints[i] = int64(math.Float64bits(v))
+		}
+	}
+	if hasStale || kind != kindBits && (d.fixed || len(d.odd) > 0) {
+		return d.appendChained(dst, vs, kind), kind, flags
+	}
+	start := len(dst)
+	dst = d.appendDirect(dst, ints, rises && kind != kindBits)
+	// A line suits badly what moves seldom and then far.
+	if size := len(dst) - start; size > len(vs)/3+16 && mostlyStill(ints) {
+		if dst = d.appendChained(dst, vs, kind); 3*(len(dst)-start-size) < 2*size {
+			return append(dst[:start], dst[start+size:]...), kind, flags
+		}
+		dst = dst[:start+size]
+	}
+	return dst, kind, flags | flagDirect
+}
+
+// mostlyStill reports whether over half of some pairs of neighbours are equal.
+func mostlyStill(xs []int64) bool {
+	const stride = 3
+	var moves uint64
+	for i := 1; i < len(xs); i += stride {
+		moves += nonZero(xs[i] - xs[i-1])
+	}
+	return 2*stride*int(moves) < len(xs)
+}
+
+// loadFloats appends the samples in [mint, maxt] to dst.T and dst.V. The times go straight into dst, and move down if
 // the range starts inside the block. known is nil, or has the times.
 func (b *Block) loadFloats(mint, maxt int64, known *rememberedTimes, dst *Samples) error {
-	in, start := NewInput(b.body), len(dst.T)
-	dst.T, dst.V = slices.Grow(dst.T, MaxSamples), slices.Grow(dst.V, MaxSamples)
-	times, values := (*Column)(dst.T[start:start+MaxSamples]), (*[MaxSamples]float64)(dst.V[start:start+MaxSamples])
+	start := len(dst.T)
+	dst.T = slices.Grow(dst.T, MaxSamples)
+	times := (*Column)(dst.T[start : start+MaxSamples])
 	if known != nil {
 		copy(times[:b.Count], known.times[:])
 	} else {
@@ -150,48 +212,52 @@ func (b *Block) loadFloats(mint, maxt int64, known *rememberedTimes, dst *Sample
 	}
 	from, to := within(times[:b.Count], mint, maxt)
 	if from >= to {
-		return in.Err()
+		return nil
 	}
-	plain := b.readValues(values, &in, from, to)
-	if dst.T, dst.V = dst.T[:start+to-from], dst.V[:start+to-from]; from > 0 {
+	end := start + to - from
+	if dst.T, dst.V = dst.T[:end], slices.Grow(dst.V, to-from)[:end]; from > 0 {
 		copy(times[:], times[from:to])
-		copy(values[:], values[from:to])
 	}
-	if dst.Rising == start && plain && (start == 0 || dst.V[start-1] <= values[0]) && b.neverDrops() {
-		dst.Rising = len(dst.V)
+	if dst.decoder == nil {
+		dst.decoder = new(Decoder)
 	}
-	return in.Err()
-}
-
-// readValues fills out[from:to], and reports whether the block holds only decimals that need no fix.
-func (b *Block) readValues(out *[MaxSamples]float64, in *Input, from, to int) (plain bool) {
-	vs := out[from:to]
-	if b.kind == kindBits {
-		clear(vs)
-		b.addBits(vs, in, from)
-		return false
-	}
-	readAsFloats(out, in, in.Varint(), b.Count, from, to)
-	if b.kind > 0 {
-		scale := math.Pow10(int(b.kind))
-		for i := range vs {
-			vs[i] /= scale
+	v, p := Body{b.body, int32(b.Count), b.kind, b.flags}, Place{int32(start - from), int32(start), int32(end)}
+	err := dst.decoder.Read(dst.V, &v, p, nil)
+	if dst.Rising == start && v.Rises() && (start == 0 || dst.V[start-1] <= dst.V[start]) {
+		if dst.Rising = end; v.EndsStale(p) {
+			dst.Rising--
 		}
 	}
-	if plain = in.Byte() == 0; !plain {
-		b.addBits(vs, in, from)
+	return err
+}
+
+// readValues fills out[from:to] from a chained body of n values.
+func readValues(out *[MaxSamples]float64, in *Input, kind byte, n, from, to int) {
+	vs := out[from:to]
+	if kind == kindBits {
+		clear(vs)
+		addBits(vs, in, n, from)
+		return
 	}
-	for ; in.Len() > 0; plain = false {
+	readAsFloats(out, in, in.Varint(), n, from, to)
+	if kind > 0 {
+		for i := range vs {
+			vs[i] /= scales[kind]
+		}
+	}
+	if in.Byte() != 0 {
+		addBits(vs, in, n, from)
+	}
+	for in.Len() > 0 {
 		i := in.Byte()
 		out[i] = math.Float64frombits(in.Uint64())
 	}
-	return plain
 }
 
 // addBits reads a whole column, and adds its numbers from index from on to the bits of vs.
-func (b *Block) addBits(vs []float64, in *Input, from int) {
+func addBits(vs []float64, in *Input, n, from int) {
 	var col Column
-	col.read(in, in.Varint(), b.Count, from, from+len(vs))
+	col.read(in, in.Varint(), n, from, from+len(vs))
 	for i, x := range col[from:][:len(vs)] {
 		vs[i] = math.Float64frombits(math.Float64bits(vs[i]) + uint64(x))
 	}

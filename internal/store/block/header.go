@@ -90,15 +90,3 @@ func (b *Block) Stats() (Stats, bool) {
 		Resets: vs[atResets], First: vs[atFirst], Min: vs[atMin], Max: vs[atMax], Last: vs[atLast], Sum: vs[atSum],
 	}, !in.failed
 }
-
-// neverDrops reports whether the header of a block of plain decimals shows that no value is below the one before. If
-// none is negative, any drop would have made the sum of the values before drops at least one unit.
-func (b *Block) neverDrops() bool {
-	const noDrops = 1<<atResets | 1<<atMin
-	in := NewInput(b.summary)
-	head, first := in.Byte(), int64(0)
-	if head&(1<<atFirst) == 0 {
-		first = in.Varint()
-	}
-	return !in.failed && head&noDrops == noDrops && first >= 0 && first&1 == 0
-}

@@ -6,13 +6,13 @@ import (
 
 // Block is up to MaxSamples samples of one kind.
 type Block struct {
-	MinT, MaxT int64
-	Count      int
-	kind       byte
-	checksum   uint32 // of times, XOR that of body
-	summary    []byte // empty unless every sample is a finite float
-	times      []byte // empty for histograms, whose body has them
-	body       []byte
+	MinT, MaxT  int64
+	Count       int
+	kind, flags byte
+	checksum    uint32 // of times, XOR that of body
+	summary     []byte // empty unless every sample is a finite float
+	times       []byte // empty for histograms, whose body has them
+	body        []byte
 }
 
 func (b *Block) overlaps(mint, maxt int64) bool { return b.MinT <= maxt && b.MaxT >= mint }
@@ -75,7 +75,8 @@ func (r *Record) next() bool {
 	b.MinT = b.MaxT + spans.Varint()
 	b.MaxT = b.MinT + int64(spans.Uvarint())
 	b.Count, b.times = int(spans.Byte())+1, r.times.Take(int(spans.Uvarint()))
-	b.kind, b.checksum = in.Byte(), in.Uint32()
+	kind := in.Byte()
+	b.kind, b.flags, b.checksum = kind&kindMask, kind&^kindMask, in.Uint32()
 	b.body, b.summary = r.bodies.Take(int(in.Uvarint())), in.Take(int(in.Byte()))
 	if spans.failed || r.times.failed || r.bodies.failed || b.kind > kindFloatHistogram {
 		in.Fail()

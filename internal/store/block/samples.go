@@ -31,6 +31,8 @@ type Samples struct {
 	Memo *Memo
 	// Spare, if set, lends the histograms that are decoded.
 	Spare *Spare
+
+	decoder *Decoder
 }
 
 // Reset empties s and keeps its memory.

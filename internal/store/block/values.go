@@ -12,7 +12,7 @@ type Packer struct {
 // Pack returns 1 to MaxSamples floats, in dst's memory if they fit.
 func (p *Packer) Pack(dst Values, vs []float64) Values {
 	var kind byte
-	p.buf, kind = p.decimals.appendValues(append(p.buf[:0], 0, byte(len(vs)-1)), vs)
+	p.buf, kind, _ = p.decimals.appendBody(append(p.buf[:0], 0, byte(len(vs)-1)), vs, false, true)
 	if p.buf[0] = kind; cap(dst) < len(p.buf) {
 		dst = nil // append would double it
 	}
@@ -21,7 +21,7 @@ func (p *Packer) Pack(dst Values, vs []float64) Values {
 
 // Unpack returns the floats from an index on, in out.
 func (v Values) Unpack(out *[MaxSamples]float64, from int) []float64 {
-	b, in := Block{kind: v[0], Count: int(v[1]) + 1}, NewInput(v[2:])
-	b.readValues(out, &in, from, b.Count)
-	return out[from:b.Count]
+	n, in := int(v[1])+1, NewInput(v[2:])
+	readValues(out, &in, v[0], n, from, n)
+	return out[from:n]
 }

@@ -1,10 +1,13 @@
 package block
 
 import (
+	"bytes"
 	"cmp"
 	"encoding/binary"
 	"math"
 	"slices"
+
+	"github.com/prometheus/prometheus/model/value"
 
 	"harborline.example/tidemark/internal/wire"
 )
@@ -24,7 +27,9 @@ type Writer struct {
 
 	timelines   map[string]int64 // the offsets of recent ones
 	sharedBytes int
-	packed      packedTimes
+	packed      []packedTimes // of the last series' blocks
+	last        []byte        // the last record's timeline
+	lastAt      int64
 
 	// Scratch.
 	body, summary []byte
@@ -34,10 +39,11 @@ type Writer struct {
 	memo          Memo
 }
 
-// packedTimes is the times of the last series' blocks, and their columns.
-type packedTimes []struct {
-	times  []int64
-	column []byte
+// packedTimes is the times of a block, and their column.
+type packedTimes struct {
+	times    []int64
+	column   []byte
+	checksum uint32
 }
 
 // Empty reports whether the record has no sample yet.
@@ -48,14 +54,18 @@ func (w *Writer) Empty() bool { return w.Samples == 0 }
 func (w *Writer) Finish(dst []byte, offset int64, seed uint32) (_ []byte, at int64) {
 	start := len(dst)
 	dst = append(wire.AppendBytes(dst, w.spans), w.times...)
-	timeline, shared := w.timelines[string(dst[start:])]
+	timeline, shared := w.lastAt, bytes.Equal(w.last, dst[start:])
+	if !shared {
+		w.last = append(w.last[:0], dst[start:]...)
+		timeline, shared = w.timelines[string(w.last)]
+	}
 	if shared {
 		dst = dst[:start]
 	} else {
 		timeline = offset + int64(start)
 		w.share(dst[start:], timeline)
 	}
-	at = offset + int64(len(dst))
+	at, w.lastAt = offset+int64(len(dst)), timeline
 	w.body = append(binary.AppendUvarint(w.body[:0], uint64(at-timeline)), w.directory...)
 	dst = binary.LittleEndian.AppendUint32(dst, wire.Checksum(w.spans)^wire.Checksum(w.body)^seed)
 	dst = append(wire.AppendBytes(dst, w.body), w.bodies...)
@@ -72,15 +82,16 @@ func (w *Writer) share(timeline []byte, at int64) {
 }
 
 // packTimes returns the column of the next block's times. It packs them only if the series before had others there.
-func (w *Writer) packTimes(ts []int64) []byte {
+func (w *Writer) packTimes(ts []int64) *packedTimes {
 	if w.blockCount >= len(w.packed) {
-		w.packed = append(w.packed, make(packedTimes, w.blockCount+1-len(w.packed))...)
+		w.packed = append(w.packed, make([]packedTimes, w.blockCount+1-len(w.packed))...)
 	}
 	last := &w.packed[w.blockCount]
 	if !slices.Equal(last.times, ts) {
 		last.times, last.column = append(last.times[:0], ts...), w.decimals.appendColumn(last.column[:0], ts)
+		last.checksum = wire.Checksum(last.column)
 	}
-	return last.column
+	return last
 }
 
 // Add packs samples that are later than those added so far. It may change the histograms as Histograms.Append does.
@@ -110,11 +121,18 @@ func (w *Writer) Add(s *Samples) {
 func (w *Writer) addFloats(ts []int64, vs []float64) {
 	for left := (len(ts) + MaxSamples - 1) / MaxSamples; left > 0; left-- {
 		n := len(ts) / left
-		part, b := Samples{T: ts[:n], V: vs[:n]}, Block{MinT: ts[0], MaxT: ts[n-1], Count: n}
-		w.body, b.kind = w.decimals.appendValues(w.body[:0], part.V)
-		b.times, b.body = w.packTimes(part.T), w.body
-		b.checksum = b.sum()
-		if st, ok := part.Stats(); ok && st.Count == n {
+		b, values := Block{MinT: ts[0], MaxT: ts[n-1], Count: n}, vs[:n]
+		endsStale := n > 1 && value.IsStaleNaN(vs[n-1])
+		if endsStale {
+			values = values[:n-1]
+		}
+		st, described, rises := w.decimals.describe(ts, values)
+		w.body, b.kind, b.flags = w.decimals.appendBody(w.body[:0], values, rises, !described && slices.ContainsFunc(values, value.IsStaleNaN))
+		times := w.packTimes(ts[:n])
+		b.times, b.body, b.checksum = times.column, w.body, times.checksum^wire.Checksum(w.body)
+		if endsStale {
+			b.flags |= flagEndsStale
+		} else if described {
 			w.summary = appendSummary(w.summary[:0], st, b.kind)
 			b.summary = w.summary
 		}
@@ -129,7 +147,7 @@ func (w *Writer) put(b *Block) {
 	}
 	span := binary.AppendUvarint(binary.AppendVarint(w.spans, b.MinT-w.MaxT), uint64(b.MaxT-b.MinT))
 	w.spans, w.times = binary.AppendUvarint(append(span, byte(b.Count-1)), uint64(len(b.times))), append(w.times, b.times...)
-	d := binary.LittleEndian.AppendUint32(append(w.directory, b.kind), b.checksum)
+	d := binary.LittleEndian.AppendUint32(append(w.directory, b.kind|b.flags), b.checksum)
 	d = append(binary.AppendUvarint(d, uint64(len(b.body))), byte(len(b.summary)))
 	w.directory, w.bodies = append(d, b.summary...), append(w.bodies, b.body...)
 	w.MaxT, w.Samples, w.blockCount = b.MaxT, w.Samples+b.Count, w.blockCount+1
@@ -176,6 +194,7 @@ func (w *Writer) Merge(records []Record, floor int64) error {
 	return nil
 }
 
+// nearlyFull leaves out a block of floats with no flags, which may be of the format before there were any.
 func (b *Block) nearlyFull() bool {
-	return b.Count >= MaxSamples*3/4 || b.kind > kindBits && b.Count >= maxHistograms*3/4
+	return b.Count >= MaxSamples*3/4 && b.flags != 0 || b.kind > kindBits && b.Count >= maxHistograms*3/4
 }

@@ -26,7 +26,7 @@ func TestABufferGivesBackWhatCameAfterTheLastCut(t *testing.T) {
 			v = math.Float64frombits(r.Uint64() << r.IntN(65))
 		}
 		at += 1 + r.Int64N(1<<r.IntN(45))
-		a.Append(&b, at, v)
+		a.Append(&b, 0, at, v)
 		if want.Insert(len(want.T), at, v, nil); r.IntN(200) > 0 {
 			continue
 		}
@@ -36,9 +36,8 @@ func TestABufferGivesBackWhatCameAfterTheLastCut(t *testing.T) {
 		if !slices.Equal(want.T[from:], got.T) || !slices.EqualFunc(want.V[from:], got.V, func(x, y float64) bool { return math.Float64bits(x) == math.Float64bits(y) }) {
 			t.Fatalf("at sample %d, %v came back as %v", i, want, got)
 		}
-		a.Seal(&b)
-		snapshot := a.Snapshot()
-		a.Cut(&snapshot)
+		a.Freeze(1).Take(&b)
+		a.Thaw()
 		want.Reset()
 	}
 }

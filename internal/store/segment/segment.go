@@ -27,7 +27,8 @@ import (
 
 const (
 	magic      = "TMSEG"
-	version    = 5
+	version    = 6
+	oldest     = 5 // whose blocks are those of version 6 that have no flags
 	headerSize = len(magic) + 1
 	footerSize = 5*8 + 5*4
 )
@@ -102,8 +103,8 @@ func (s *Segment) readFooter() (err error) {
 	if in.Uint32() != wire.Checksum(header)^wire.Checksum(footer[:footerSize-8]) || string(header[:len(magic)]) != magic {
 		return block.ErrCorrupt
 	}
-	if got := header[len(magic)]; got != version {
-		return fmt.Errorf("%w %d (this release reads %d)", wire.ErrVersion, got, version)
+	if got := header[len(magic)]; got < oldest || got > version {
+		return fmt.Errorf("%w %d (this release reads %d to %d)", wire.ErrVersion, got, oldest, version)
 	}
 	s.Checksum = in.Uint32()
 

@@ -92,11 +92,15 @@ func (t *table) offset(i int) int {
 }
 
 // search returns the first entry whose key is not less than k, if the table is undamaged.
-func (t *table) search(k Key) int {
-	lo, n := 0, t.len()
+func (t *table) search(k Key) int { return t.searchIn(k, 0, t.len()) }
+
+func (k Key) less(o Key) bool { return k.Hi < o.Hi || k.Hi == o.Hi && k.Lo < o.Lo }
+
+// searchIn is search among the n entries from lo on.
+func (t *table) searchIn(k Key, lo, n int) int {
 	for n > 0 {
 		half := n / 2
-		if at := t.key(lo + half); at.Hi < k.Hi || at.Hi == k.Hi && at.Lo < k.Lo {
+		if t.key(lo + half).less(k) {
 			lo, n = lo+half+1, n-half-1
 		} else {
 			n = half

@@ -1,0 +1,243 @@
+package block
+
+import (
+	"encoding/binary"
+	"math"
+	"math/bits"
+	"unsafe"
+)
+
+// A direct column holds integers so that any one can be read without the others. Each group of them has a line of its
+// own, and each number is its distance above that line, in as many bits as the group's furthest needs.
+
+// constantSizes stands in the place of a direct column's two sizes if all its numbers are equal.
+const constantSizes = 0xff
+
+// lineOf is one group. Number i of it is base + rise*i/groupLen, plus the bits from at + i*width on.
+type lineOf struct {
+	base, rise int64
+	width, at  uint
+	mask       uint64
+}
+
+type lines [MaxSamples / groupLen]lineOf
+
+const groupShift = 5
+
+// fit finds the line of a group. If level is set, it tries a level line too.
+func (g *lineOf) fit(group []int64, level bool) {
+	g.rise = 0
+	if n := len(group); n == groupLen {
+		g.rise = (group[groupLen-1] - group[0]) << groupShift / (groupLen - 1)
+	} else if n > 1 {
+		g.rise = (group[n-1] - group[0]) << groupShift / int64(n-1)
+	}
+	least, most := spread(group, g.rise)
+	if level && g.rise != 0 {
+		if lo, hi := spread(group, 0); bits.Len64(uint64(hi-lo)) <= bits.Len64(uint64(most-least)) {
+			g.rise, least, most = 0, lo, hi
+		}
+	}
+	if g.base, g.width = least, uint(bits.Len64(uint64(most-least))); g.width > maxPacked {
+		g.width = 64
+	}
+}
+
+func spread(group []int64, rise int64) (least, most int64) {
+	least, most = math.MaxInt64, math.MinInt64
+	var climbed int64
+	for _, x := range group {
+		x -= climbed >> groupShift
+		least, most, climbed = min(least, x), max(most, x), climbed+rise
+	}
+	return least, most
+}
+
+// signedLen is how many bytes hold x.
+func signedLen(x int64) int {
+	if x == 0 {
+		return 0
+	}
+	return bits.Len64(uint64(x^x>>63))/8 + 1
+}
+
+func appendSigned(dst []byte, x int64, size int) []byte {
+	return binary.LittleEndian.AppendUint64(dst, uint64(x))[:len(dst)+size]
+}
+
+// appendDirect appends 1 to MaxSamples integers. All arithmetic wraps, so any come back. rises says that none is below
+// the one before.
+func (p *packer) appendDirect(dst []byte, xs []int64, rises bool) []byte {
+	dst = binary.AppendVarint(dst, xs[0])
+	if rises && xs[0] == xs[len(xs)-1] {
+		return append(dst, constantSizes)
+	}
+	origin, factor := xs[0], commonFactor(xs)
+	if factor > 1 {
+		for i, x := range xs {
+			p.plain.rest[i] = (x - origin) / factor
+		}
+		xs, origin = p.plain.rest[:len(xs)], 0
+	}
+	var all lines
+	groups := all[:(len(xs)+groupLen-1)/groupLen]
+	for i := range groups {
+		groups[i].fit(xs[i*groupLen:min(i*groupLen+groupLen, len(xs))], !rises)
+	}
+	baseSize, riseSize := 0, 0
+	base, rise := origin, groups[0].rise
+	for _, g := range groups {
+		baseSize, riseSize = max(baseSize, signedLen(g.base-base)), max(riseSize, signedLen(g.rise-rise))
+		base, rise = g.base+g.rise, g.rise
+	}
+	dst = binary.AppendUvarint(append(dst, byte(baseSize<<4|riseSize)), uint64(factor))
+	base, rise = origin, groups[0].rise
+	dst = binary.AppendVarint(dst, rise)
+	for _, g := range groups {
+		dst = appendSigned(appendSigned(append(dst, byte(g.width)), g.base-base, baseSize), g.rise-rise, riseSize)
+		base, rise = g.base+g.rise, g.rise
+	}
+	for i := range groups {
+		dst = groups[i].append(dst, xs[i*groupLen:min(i*groupLen+groupLen, len(xs))])
+	}
+	return dst
+}
+
+func (g *lineOf) append(dst []byte, group []int64) []byte {
+	if g.width == 0 {
+		return dst
+	}
+	var word uint64
+	var held uint
+	base, rise, width, climbed := g.base, g.rise, g.width, int64(0)
+	for _, x := range group {
+		u := uint64(x - base - climbed>>groupShift)
+		word, climbed = word|u<<(held&63), climbed+rise
+		if held += width; held >= 64 {
+			dst = binary.LittleEndian.AppendUint64(dst, word)
+			held -= 64
+			word = u >> (width - held)
+		}
+	}
+	return binary.LittleEndian.AppendUint64(dst, word)[:len(dst)+int(held+7)/8]
+}
+
+// direct is a column that has been opened.
+type direct struct {
+	origin, factor int64 // a number is origin + factor times what its group gives; the groups do not count if factor is 0
+	groups         lines
+	data           source
+	padded         []byte // for a column that ends too near the end of its memory
+}
+
+func (s source) signed(at, size uint) int64 {
+	unused := 64 - 8*size
+	return int64(s.word(8*at)) << unused >> unused
+}
+
+// open checks that a column of n numbers lies within body.
+func (d *direct) open(body []byte, n int) bool {
+	const overrun = 8
+	if cap(body)-len(body) < overrun {
+		d.padded = append(append(d.padded[:0], body...), make([]byte, overrun)...)
+		body = d.padded[:len(body)]
+	}
+	in := NewInput(body)
+	d.origin, d.factor = in.Varint(), 0
+	sizes := in.Byte()
+	if sizes == constantSizes {
+		return true
+	}
+	d.factor = int64(in.Uvarint())
+	baseSize, riseSize, rise := uint(sizes>>4), uint(sizes&15), in.Varint()
+	groups, stride := d.groups[:(n+groupLen-1)/groupLen], 1+baseSize+riseSize
+	table := in.Take(len(groups) * int(stride))
+	if in.failed || max(baseSize, riseSize) > 8 {
+		return false
+	}
+	d.data = source{unsafe.Pointer(unsafe.SliceData(table))}
+	var base int64
+	if d.factor == 1 {
+		base, d.origin = d.origin, 0
+	}
+	entry, at, odd := uint(0), 8*uint(len(table)), false
+	for i := range groups {
+		g := &groups[i]
+		g.width, g.at = uint(table[entry]), at
+		base, rise = base+d.data.signed(entry+1, baseSize), rise+d.data.signed(entry+1+baseSize, riseSize)
+		g.base, g.rise, g.mask, odd = base, rise, 1<<g.width-1, odd || g.width > maxPacked && g.width != 64
+		base, entry, at = base+rise, entry+stride, at+g.width*uint(min(groupLen, n-i*groupLen))
+	}
+	return !odd && (at+7)/8 == uint(len(table)+in.Len())
+}
+
+// at returns number i.
+func (d *direct) at(i uint) int64 {
+	g := &d.groups[i/groupLen%uint(len(d.groups))]
+	i %= groupLen
+	return d.origin + d.factor*(g.base+g.rise*int64(i)>>groupShift+int64(d.data.word(g.at+i*g.width)&g.mask))
+}
+
+// readDirect sets out to the numbers from index from on.
+func readDirect[N number](d *direct, out []N, from int) {
+	for len(out) > 0 {
+		g, i := &d.groups[from/groupLen], uint(from%groupLen)
+		part := out[:min(len(out), int(groupLen-i))]
+		unpackDirect(part, d.data, g.at+i*g.width, g.width, g.mask, g.base, g.rise*int64(i), g.rise)
+		out, from = out[len(part):], from+len(part)
+	}
+}
+
+func unpackDirect[N number](out []N, src source, bit, width uint, mask uint64, base, climbed, rise int64) {
+	if width <= narrow {
+		width &= 15
+		for ; len(out) >= 4; out = out[4:] {
+			w := src.word(bit)
+			out[0] = N(base + climbed>>groupShift + int64(w&mask))
+			climbed, w = climbed+rise, w>>width
+			out[1] = N(base + climbed>>groupShift + int64(w&mask))
+			climbed, w = climbed+rise, w>>width
+			out[2] = N(base + climbed>>groupShift + int64(w&mask))
+			climbed, w = climbed+rise, w>>width
+			out[3] = N(base + climbed>>groupShift + int64(w&mask))
+			climbed, bit = climbed+rise, bit+4*width
+		}
+	}
+	for i := range out {
+		out[i] = N(base + climbed>>groupShift + int64(src.word(bit)&mask))
+		climbed, bit = climbed+rise, bit+width
+	}
+}
+
+// toFloat returns the value that an integer stands for in a block of some kind.
+func toFloat(x int64, kind byte) float64 {
+	switch kind {
+	case 0:
+		return float64(x)
+	case kindBits:
+		return math.Float64frombits(uint64(x))
+	}
+	return float64(x) / scales[kind%kindBits]
+}
+
+// scales is a constant: ten to the power of each number of places.
+var scales = [kindBits]float64{1, 1e1, 1e2, 1e3, 1e4, 1e5, 1e6, 1e7, 1e8, 1e9, 1e10, 1e11, 1e12, 1e13, 1e14, 1e15}
+
+// floats sets out to the values from index from on.
+func (d *direct) floats(out []float64, from int, kind byte) {
+	switch {
+	case d.factor == 0:
+		v := toFloat(d.origin, kind)
+		for i := range out {
+			out[i] = v
+		}
+	case d.factor == 1 && kind == 0:
+		readDirect(d, out, from)
+	default:
+		ints := unsafe.Slice((*int64)(unsafe.Pointer(unsafe.SliceData(out))), len(out))
+		readDirect(d, ints, from)
+		for i, x := range ints {
+			out[i] = toFloat(d.origin+d.factor*x, kind)
+		}
+	}
+}
