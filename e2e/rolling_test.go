@@ -2,10 +2,12 @@ package e2e
 
 import (
 	"net/http"
+	"os"
 	"slices"
 	"strings"
 	"syscall"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -96,5 +98,40 @@ func TestAWaitingNodeStillStops(t *testing.T) {
 			end(c, warm)
 			rig.Until(t, "it has ended", warm.Exited) // which gives up long before the node would
 		})
+	}
+}
+
+// A load balancer that is slow to notice, or keeps its connections, must not send a request into a closing port.
+func TestAStoppingGatewaySeesItsClientsOut(t *testing.T) {
+	rig.Parallel(t)
+	c := rig.Start(t, rig.Options{})
+	g := c.Gateways[0]
+	g.Signal(syscall.SIGTERM)
+	rig.Until(t, "the gateway says that it is not ready", func() bool { return c.Get("/-/ready").Code == http.StatusServiceUnavailable })
+	for began := time.Now(); time.Since(began) < 6*time.Second; time.Sleep(20 * time.Millisecond) {
+		resp, err := http.Post("http://"+g.HTTP+"/api/v1/query?query=1", "", nil)
+		require.NoError(t, err)
+		require.NoError(t, resp.Body.Close())
+		require.Equal(t, http.StatusOK, resp.StatusCode)
+		require.True(t, resp.Close || time.Since(began) < time.Second, "the client is told to close its connection")
+	}
+	require.Zero(t, g.ExitCode())
+}
+
+// An ordered StatefulSet starts each controller only once the one before is ready.
+func TestControllersStartOneAfterAnother(t *testing.T) {
+	rig.Parallel(t)
+	c := rig.Start(t, rig.Options{Controllers: 3})
+	for _, disks := range []string{"kept", "empty"} {
+		for _, p := range c.Controllers {
+			if p.Kill(); disks == "empty" {
+				require.NoError(t, os.RemoveAll(p.Dir))
+			}
+		}
+		for _, p := range c.Controllers {
+			require.NoError(t, p.Start())
+			rig.Until(t, p.ID+" is ready", func() bool { return c.At(p.HTTP).Get("/-/ready").Code == http.StatusOK })
+		}
+		c.AwaitWhole()
 	}
 }

@@ -96,3 +96,37 @@ minutes, 32 minutes, beside a light benchmark load. There were 25 versions. Thre
 back; `explain`, `/api/v1/plan`, `tidemark plan` and `tidemark_plan_budget_full` all said that the budget was full. Two things were
 poor. While the budget was overdrawn, small and useful summaries waited out the large ones' minimum life, ten minutes. And a summary
 that a node has dropped for its own budget stays active and charged, in one case for seven minutes.
+
+## Giving way at once
+
+After a flood of 7,000 shapes, a new dashboard waited ten minutes and the plan held four times its budget. The minimum life shielded
+summaries that nobody used, and summaries that had got in on a false estimate. Three rules replace that.
+
+**Unused** is relative to a summary's own pace: idle for 30 s, and for half as long again as its longest recent pause. A fixed minute would
+take a dashboard that refreshes every five for dead, and a fixed ten is the old fault.
+
+That alone would make two fleets that take turns displace each other at every turn. So a shape that lost its summary for being unused displaces only
+summaries that have been idle for longer than it was. The first turn costs one swap, and then the plan holds still: the thrash test passes unchanged.
+
+**Overdrawn** by a fifth, the plan sheds the least useful at once, whatever their age, and an evicted summary is deleted in the next version. Estimates are
+also scaled by how far off this plan's have been, up to eight times. Without that, each round would admit the next part of a flood at the same false price.
+
+In the model (`TestADashboardIsServedSoonAfterAFlood`: 7,000 shapes at thirty times their estimate, four budgets in all), 200 new panels are served within
+50 s of the flood's end, an established one throughout, and nothing is added twice. Two older tests had relied on a minimum life for a summary at 30 to
+2,000 times its estimate. They now give honest estimates, and keep their assertions.
+
+## Repeats whose window changes
+
+A request's window depends on its age, so a verbatim or time-shifted query changed keys as it aged, and each key counted to three by itself.
+
+| cause | cure |
+|---|---|
+| the first three misses fell under two keys | The planner also counts along a *trail*: one leaf and step, with ends that could be one client's |
+| the next window was asked for a minute ahead, and needed three requests | Three minutes ahead, and one request is enough if a summary made for it has answered it |
+| a stale request went through ever longer live windows | Its successor is the fixed window, which ends the changes |
+| a time-shifted panel looks verbatim until it jumps | The fixed window reaches a step further, and answers while the sliding one warms |
+| three identical instants, and the next after the live window has passed | They earn the fixed instant too |
+| an `@` still to come | The planner holds the need, and grants it when that time comes |
+
+Granting both windows at the third miss was simpler, but it doubles the backfill of every long panel, whose first three requests are often the same.
+A new value of a `scalar(q)` parameter still misses once. Only a summary of all its samples could foresee that, at the price of moving them all for every query.

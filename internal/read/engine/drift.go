@@ -20,17 +20,17 @@ type drift struct {
 }
 
 // drifts notes a request's parameters, and reports whether they keep taking new values. Each would be a new shape that
-// misses, so the query is better served by one summary of its samples.
-func (e *Engine) drifts(req Request, stretches []stretch) bool {
+// misses, so the query is better served by one summary of its samples. changed says that this request has a new one.
+func (e *Engine) drifts(req Request, stretches []stretch) (drifts, changed bool) {
 	key, now := driftKey{req.Query, req.Step}, e.cfg.Now()
 	next := &drift{stretches: stretches}
 	if last := e.drift.Get(key, now); last != nil {
 		if next.changes = last.changes; len(stretches) > maxStretches || slices.ContainsFunc(stretches, last.lacks) {
-			next.changes = [2]time.Time{now, last.changes[0]}
+			next.changes, changed = [2]time.Time{now, last.changes[0]}, true
 		}
 	}
 	e.drift.Put(key, next, int64(1024+len(req.Query)), now)
-	return now.Sub(next.changes[1]) < driftWithin
+	return now.Sub(next.changes[1]) < driftWithin, changed
 }
 
 func (d *drift) lacks(s stretch) bool {

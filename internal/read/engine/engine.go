@@ -22,7 +22,6 @@ import (
 	"harborline.example/tidemark/internal/read/cache"
 	"harborline.example/tidemark/internal/read/exchange"
 	"harborline.example/tidemark/internal/read/gather"
-	"harborline.example/tidemark/internal/read/leaf"
 	"harborline.example/tidemark/internal/read/split"
 	"harborline.example/tidemark/internal/read/timing"
 	"harborline.example/tidemark/internal/sched"
@@ -174,7 +173,7 @@ func (e *Engine) Query(ctx context.Context, req Request) (*Result, error) {
 		return nil, err
 	}
 	if timing.Of(ctx).Lap(timing.Parse); len(q.Parameters) > 0 {
-		if res, err := e.answerSettled(ctx, q, req); res != nil || err != nil {
+		if res, err := e.answerSettled(ctx, q, &req); res != nil || err != nil {
 			return res, err
 		}
 	}
@@ -193,7 +192,7 @@ func (e *Engine) Query(ctx context.Context, req Request) (*Result, error) {
 	}
 	// A query that was refused or timed out still shows demand, and a summary is its cure.
 	if !req.Exact && (err == nil || fault.KindOf(err) == fault.KindRefused || ctx.Err() != nil) {
-		e.recordDemand(q, cmp.Or(req.whole, gridOf(req)), out, dashboard)
+		e.recordDemand(q, req, out, dashboard)
 	}
 	if err != nil {
 		return nil, err
@@ -213,9 +212,10 @@ func (e *Engine) countGateways(m *cluster.Map) {
 	e.results.ShareLoad(n)
 }
 
-func (e *Engine) recordDemand(q *query, root leaf.Grid, out *outcome, dashboard string) {
+func (e *Engine) recordDemand(q *query, req Request, out *outcome, dashboard string) {
+	root := cmp.Or(req.whole, gridOf(req))
 	for i, part := range q.Parts {
-		o := demand.Observation{Leaf: part.Leaf, Request: root, Course: q.Course(part, root), Dashboard: dashboard}
+		o := demand.Observation{Leaf: part.Leaf, Request: root, Course: q.Course(part, root), Dashboard: dashboard, Proven: req.proven}
 		o.Grid, _ = part.Grids(root)
 		if out != nil {
 			s := out.sources[i]

@@ -24,8 +24,10 @@ type stretch struct {
 
 // answerSettled answers a query whose window functions have parameters that are not written as constants. It asks for
 // those first, and then for the query with their values in it, which the shards can evaluate and summarize. It returns
-// nil and no error if that would not be the same answer, or if the values change too often.
-func (e *Engine) answerSettled(ctx context.Context, q *query, req Request) (*Result, error) {
+// nil and no error if that would not be the same answer, or if the values change too often. It marks a request
+// that brings a new value as proven.
+func (e *Engine) answerSettled(ctx context.Context, q *query, asked *Request) (*Result, error) {
+	req := *asked
 	var params, pieces []*Result
 	for _, p := range q.Parameters {
 		one := req
@@ -37,8 +39,12 @@ func (e *Engine) answerSettled(ctx context.Context, q *query, req Request) (*Res
 		params = append(params, res)
 	}
 	stretches := stretchesOf(req, params)
-	if !req.Exact && e.drifts(req, stretches) {
-		return nil, nil
+	if !req.Exact {
+		var drifts bool
+		drifts, req.proven = e.drifts(req, stretches)
+		if asked.proven = req.proven; drifts {
+			return nil, nil
+		}
 	}
 	// Stretches that all have one step would lack the warnings that only a range draws.
 	if n := len(stretches); n > maxStretches || n > 1 && (q.Pinned || q.Contextual || n == gridOf(req).N) {

@@ -23,7 +23,8 @@ type Request struct {
 	Dashboard        string // Who asked, for the planner's reports. May be empty.
 	Rule             bool   // It is an alert or a recording rule.
 
-	whole leaf.Grid // If it has steps, the request is a stretch of one for these, and counts as demand for them all.
+	whole  leaf.Grid // If it has steps, the request is a stretch of one for these, and counts as demand for them all.
+	proven bool      // It comes from a repeated query whose parameter has just changed, so its leaves need not miss three times.
 }
 
 // Result is the answer to a Request.

@@ -180,10 +180,19 @@ func (g *Group) run(ctx context.Context) {
 	g.lonely.Store(false)
 	for pulse.Sleep(ctx, time.Second) {
 		g.rememberCluster()
-		if addr := g.LeaderAddress(); addr != "" && g.State() != raft.Leader {
+		if g.guard.trouble() != nil { // it cannot record a new term, so it may not know who leads
+			g.greet(ctx, g.addresses(), g.hello())
+		} else if addr := g.LeaderAddress(); addr != "" && g.State() != raft.Leader {
 			g.greet(ctx, []string{addr}, g.hello())
 		}
 	}
+}
+
+func (g *Group) addresses() (all []string) {
+	for _, s := range g.Servers() {
+		all = append(all, g.net.resolve(s.ID, s.Address))
+	}
+	return all
 }
 
 // arrive makes one round of hellos, and reports whether this process is a voter at its present address.

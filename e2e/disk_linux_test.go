@@ -1,0 +1,89 @@
+package e2e
+
+import (
+	"net/http"
+	"slices"
+	"strings"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+	"golang.org/x/sys/unix"
+
+	"harborline.example/tidemark/e2e/rig"
+	"harborline.example/tidemark/internal/bench/fleet"
+	"harborline.example/tidemark/internal/cluster"
+	"harborline.example/tidemark/internal/cluster/controlapi"
+)
+
+func memberOf(c *rig.Cluster, p *fleet.Process) controlapi.MemberStatus {
+	members := c.Status().Members
+	return members[slices.IndexFunc(members, func(mb controlapi.MemberStatus) bool { return string(mb.ID) == p.ID })]
+}
+
+// fillDisks makes every write to a file fail in some processes, and returns the function that ends that.
+func fillDisks(c *rig.Cluster, ps ...*fleet.Process) (free func()) {
+	var pids []int
+	for _, p := range ps {
+		pids = append(pids, memberOf(c, p).PID)
+	}
+	limit := func(bytes uint64) {
+		for _, pid := range pids {
+			require.NoError(c.T, unix.Prlimit(pid, unix.RLIMIT_FSIZE, &unix.Rlimit{Cur: bytes, Max: unix.RLIM_INFINITY}, nil))
+		}
+	}
+	limit(0)
+	return func() { limit(unix.RLIM_INFINITY) }
+}
+
+func awaitTrouble(t *testing.T, c *rig.Cluster, text string) {
+	t.Helper()
+	rig.Until(t, "status fails and says "+text, func() bool {
+		out := c.Run("status")
+		return out.Code == 3 && strings.Contains(out.Out, text)
+	})
+}
+
+func TestAControllerWithAFullDiskStepsAsideAndComesBack(t *testing.T) {
+	rig.Parallel(t)
+	c := rig.Start(t, rig.Options{Controllers: 3})
+	first := c.Member(string(c.Status().Leader))
+	free := fillDisks(c, first)
+	rig.Until(t, "another leads", func() bool { leader := string(c.Status().Leader); return leader != "" && leader != first.ID })
+	awaitTrouble(t, c, first.ID+": it cannot write its data folder")
+	require.Equal(t, http.StatusServiceUnavailable, c.At(first.HTTP).Get("/-/ready").Code)
+	c.Steer("freeze", rig.Query{})
+	free()
+	c.AwaitWhole()
+
+	// With both followers full the leader keeps its lease, but can commit nothing.
+	leader := c.Member(string(c.Status().Leader))
+	free = fillDisks(c, slices.DeleteFunc(slices.Clone(c.Controllers), func(p *fleet.Process) bool { return p == leader })...)
+	awaitTrouble(t, c, "to commit")
+	c.Nodes[0].Kill()
+	rig.Until(t, "the dead node shows as down", func() bool { return memberOf(c, c.Nodes[0]).State == cluster.Down })
+	free()
+	c.Restart(c.Nodes[0])
+	c.Steer("unfreeze", rig.Query{})
+}
+
+func TestTheOnlyControllerSurvivesAFullDisk(t *testing.T) {
+	rig.Parallel(t)
+	c := rig.Start(t, rig.Options{})
+	free := fillDisks(c, c.Controllers[0])
+	awaitTrouble(t, c, "it cannot write its data folder")
+	c.Write(tick("meanwhile", rig.Now(1))...)
+	free()
+	c.AwaitWhole()
+	c.Steer("freeze", rig.Query{})
+}
+
+func TestAGatewayWithAFullDiskFollowsThePlanAndSaysSo(t *testing.T) {
+	rig.Parallel(t)
+	c := rig.Start(t, rig.Options{})
+	c.Write(counters("unsaved", 4, rig.Now(1)-20*minute, rig.Now(1))...)
+	free := fillDisks(c, c.Gateways[0])
+	c.Pin(panel(`sum(rate(unsaved[1m]))`, 10*minute))
+	awaitTrouble(t, c, "it cannot save the map and the plan")
+	free()
+	c.AwaitWhole()
+}
