@@ -1,0 +1,62 @@
+# Letting a hot metric outgrow its shards
+
+## The problem
+
+A metric stays on 24 or 48 shards however many nodes there are, and two replicas of each answered its summary reads. At 0.1.0 on 400 nodes, with series
+balanced within 14%, the busiest node used 2.8 times the median's CPU at full load and 4.5 times at six times the queries. The cluster broke there while the
+median machine was half idle.
+
+## Options
+
+| | divides | costs | |
+|---|---|---|---|
+| split the shard | reads, upkeep, ingest, memory | a series' history on one shard and its future on another, or 15 days rewritten; every query asks more nodes | not built: [why](one-migration.md#what-this-rules-out-and-why) |
+| more replicas, each with a part of the summaries | reads, upkeep | a hand-over of each summary whenever the set changes; the gateway must know who has which | not built |
+| **more replicas, each with all of them** | reads | ingest and upkeep once more for each | built: `Shard.Readers` |
+| followers outside the view | reads | a round trip to the primary on each read, to learn what has committed | not built |
+
+I first planned the second, and told the author of the summaries to expect it. Then upkeep was redesigned to cost series and expressions, not summaries, and there was little left to divide.
+With the third, neither the summaries nor the gateway change at all: a reader is one more entry in `Warm`. No series moves, so none can be counted twice or missed. A query still takes one reply a shard.
+Clusters made by 0.1.0 get it with no migration.
+
+## How it decides
+
+Each node reports its process' CPU and the part that went to each shard's reads, averaged over two minutes. The leader does not act on the nodes' CPU as measured, because that lags each
+change by minutes and it would overshoot. It uses a model: a node's CPU apart from reads, plus an equal part of the reads of each shard that it serves. A shard's reads cost the same whoever serves them, so the model moves at once.
+
+A node above 1.5 times the median, and above a tenth of a core, gets help with the shard where that gains most. The third replica comes first, since it has the data. Then the coolest node
+that has room for the series, in a zone of its own. Readers stay for 26 hours after they were last needed, since each is a copy of the shard's whole history, and most load peaks daily.
+
+## By simulation
+
+`TestReadersCoolTheHottestNodes`, at 14c5d49, with 12 million series and 60 cores of reads. A shard's reads grow as a power of its series. 1.3 gives about the skew that was measured at six times full load.
+
+| power | 400 nodes: busiest over median | with readers | more copies, of 3,072 | 1,000 nodes | with readers | more copies |
+|---|---|---|---|---|---|---|
+| 1.15 | 3.5 | 1.67 | 44 | 11.0 | 2.5 | 180 |
+| 1.3 | 4.9 | 1.65 | 125 | 16.1 | 3.1 | 189 |
+| 1.5 | 7.8 | 1.82 | 148 | 26.4 | 4.3 | 189 |
+
+At 1,000 nodes the bound of eight holders is the limit. The simulation shares reads equally, where a gateway prefers the less busy replica.
+
+My first rule took a reader only if it would then be cooler than the hot node *after* the change. That asks for a node with less other work than one that holds a single shard, and there are almost none:
+7.8 fell only to 4.4. It is enough to be cooler than the hot node is now. The new reader may then be the hottest, and gets help with its own shards in turn.
+
+## What it costs in safety
+
+A reader is a full member of the view, so a write waits for it. A view could drop only one member at a time, and two dead members stalled it until one came back. With eight members that is nine times as likely as with three.
+So views now drop a minority at once, and a lease needs as many grantors. Every reader is in a zone of its own, so that a zone's loss is still one copy. The price: a cluster with exactly three zones gets the third replica's help and no more.
+
+## Did shards keep moving?
+
+An earlier run had seen 0.6 copies a second under steady load. I measured 0.48 on 0.1.0: none in one minute, and then 114 in four. In those minutes the writes' p99 went from 0.5 s to 2.2 s, and the panels' from about 150 ms to about 200.
+
+I guessed churn: nodes sit at the edge of the balanced band, so any drift would start a move, for ever. That was wrong. `TestSteadyChurnMovesLittle -layouts` replays four hours of the benchmark's pods, rollouts included, and
+makes 33 copies in all. So it settles.
+
+The moves came from loading history. An hour's dead series are all live for the first ten minutes, a fifth of the total, and each shard retires them at its own sweep. For five minutes some shards look a fifth lighter than the rest. Any import or backlog does the same.
+
+| cure | |
+|---|---|
+| nodes report the series that have not ended | written and dropped before its first commit: in the middle of a bulk load most series are behind their shard's newest sample, so the count swings from none to all |
+| **the leader balances by a 15-minute trend**, never more than 30% from the truth | 171 copies become 15 in `TestSeriesThatRetireAfterABacklogMoveLittle` |
