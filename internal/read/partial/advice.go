@@ -33,7 +33,7 @@ func (r *Replies) NextSieve() (*Sieve, error) {
 	}
 	tally, census := &Sieve{round: tallyRound, bands: map[uint64][]float64{}}, &Sieve{round: censusRound, bands: map[uint64][]float64{}}
 	saving := 0.0
-	for _, a := range fan.Map(len(groups), 200+2*r.bytes/max(len(groups), 1), func(lo, hi int) advice { return r.advise(groups[lo:hi], len(groups)) }) {
+	for _, a := range fan.Map(len(groups), r.nanosEach(), func(lo, hi int) advice { return r.advise(groups[lo:hi], len(groups)) }) {
 		if a.malformed {
 			return nil, errMalformed
 		}
@@ -62,13 +62,13 @@ func (s *Sieve) take(groups map[uint64][]float64, steps int) {
 // advise looks at some of so many groups.
 func (r *Replies) advise(groups []encodedGroup, of int) advice {
 	a := advice{tally: map[uint64][]float64{}, census: map[uint64][]float64{}}
-	q, steps, overhead := r.head.leaf.Param, r.head.grid.N, float64(bandCost*len(r.tables))
+	q, steps, overhead := r.head.leaf.Param, r.head.grid.N, float64(bandCost*len(r.arrived.tables))
 	surprise := math.Log(2 * float64(of*steps) / missRisk)
 	src, sum := scratchCells.Get().(*cells), scratchCells.Get().(*cells)
 	defer src.release()
 	defer sum.release()
 	for _, g := range groups {
-		c := r.merge(g, src, sum)
+		c := r.arrived.merge(&r.head, g, src, sum)
 		if a.malformed = c == nil; a.malformed {
 			break
 		}

@@ -97,11 +97,16 @@ func prefixLength(b []byte, start int) []byte {
 
 func appendLabels(b []byte, lset labels.Labels) []byte {
 	start := len(b)
+	b = append(b, 0) // Most lengths take one byte.
 	lset.Range(func(l labels.Label) {
 		b = append(binary.AppendUvarint(b, uint64(len(l.Name))), l.Name...)
 		b = append(binary.AppendUvarint(b, uint64(len(l.Value))), l.Value...)
 	})
-	return prefixLength(b, start)
+	if n := len(b) - start - 1; n < 0x80 {
+		b[start] = byte(n)
+		return b
+	}
+	return prefixLength(slices.Delete(b, start, start+1), start)
 }
 
 // maxLabelBytes is the longest name or value that Prometheus' labels can hold.

@@ -54,13 +54,16 @@ func (t *Table) appendHeader(b []byte, texts []string, groups int) []byte {
 }
 
 func (t *Table) appendGroups(b []byte, groups []group, texts []string) []byte {
+	w := rowWidth(t.leaf.Op)
 	for i := range groups {
 		switch g := &groups[i]; {
 		case g.packed != nil:
 			b = wire.AppendBytes(appendLabels(b, g.labels), g.packed)
-		case g.open != nil && !g.open.empty(rowWidth(t.leaf.Op)):
-			b = appendLabels(b, g.labels)
-			b = prefixLength(g.open.append(b, t.leaf, texts), len(b))
+		case g.open != nil && !g.open.empty(w):
+			var done bool
+			if b, done = g.open.appendRaw(appendLabels(b, g.labels), w); !done {
+				b = prefixLength(g.open.append(b, t.leaf, texts), len(b))
+			}
 		}
 	}
 	return b

@@ -175,14 +175,28 @@ func (f *finisher) rows(c *cells) []promql.FPoint {
 		return nil
 	}
 	points := slices.Grow(f.room, hi-lo)
-	for i := lo; i < hi; i++ {
-		row, step := c.rows.v[i*op.width:][:op.width], c.rows.lo+i
-		if !IsAbsent(row[0]) && (len(c.objects.v) == 0 || c.histogramAt(step) == nil) {
-			points = append(points, promql.FPoint{T: f.grid.At(step), F: op.value(row)})
-		}
+	switch t, rows := f.grid.At(c.rows.lo+lo), c.rows.v[lo*op.width:hi*op.width]; {
+	case len(c.objects.v) == 0 && op.width == 1:
+		points = appendPoints(points, t, f.grid.Step, rows, 1, firstNumber)
+	case len(c.objects.v) == 0 && f.leaf.Op == leaf.Sum:
+		points = appendPoints(points, t, f.grid.Step, rows, sumWidth, sumValue)
+	default:
+		points = slices.DeleteFunc(appendPoints(points, t, f.grid.Step, rows, op.width, op.value), func(p promql.FPoint) bool {
+			return len(c.objects.v) > 0 && c.histogramAt(f.grid.Search(p.T)) != nil
+		})
 	}
 	f.room = points[len(points):]
 	return slices.Clip(points)
+}
+
+// appendPoints is small enough to be inlined, and value with it.
+func appendPoints(points []promql.FPoint, t, step int64, rows []float64, w int, value func([]float64) float64) []promql.FPoint {
+	for ; len(rows) >= w; rows, t = rows[w:], t+step {
+		if math.Float64bits(rows[0]) != absentBits {
+			points = append(points, promql.FPoint{T: t, F: value(rows)})
+		}
+	}
+	return points
 }
 
 func (f *finisher) histograms(c *cells) (points []promql.HPoint, err error) {

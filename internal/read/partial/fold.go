@@ -2,6 +2,7 @@ package partial
 
 import (
 	"fmt"
+	"slices"
 
 	"github.com/prometheus/prometheus/model/labels"
 
@@ -98,6 +99,13 @@ func (t *Table) Merge(o *Table) {
 	}
 	shared := align(t.grid, o.grid)
 	regroup := o.leaf != t.leaf && o.leaf.Key() != t.leaf.Key()
+	if t.isReply() && len(t.groups) == 0 && len(o.groups) > maxUnindexed && shared.n > 0 && (!regroup || groupsAlike(t.leaf, o.leaf)) {
+		t.copyGroups(o)
+		for i := range o.groups {
+			t.foldGroup(i, shared, o, i)
+		}
+		return
+	}
 	for i := range o.groups {
 		if shared.n == 0 || o.Empty(i) {
 			continue
@@ -108,6 +116,10 @@ func (t *Table) Merge(o *Table) {
 		}
 		t.foldGroup(t.Group(lset), shared, o, i)
 	}
+}
+
+func groupsAlike(a, b *leaf.Leaf) bool {
+	return a.Op.PerSeries() == b.Op.PerSeries() && a.Without == b.Without && slices.Equal(a.Grouping, b.Grouping)
 }
 
 func (t *Table) foldGroup(group int, o overlap, src *Table, from int) {

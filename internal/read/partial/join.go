@@ -191,7 +191,8 @@ type joiner struct {
 // Join makes t apply j, if that is not nil. t must be empty, and its result is then what Joined returns.
 func (t *Table) Join(j *Join) *Table {
 	if j != nil {
-		t.ensureExtra().joiner = &joiner{Join: j, out: New(t.leaf, t.grid), keep: without(t.leaf.Grouping, j.spent), groups: map[string]int{}}
+		t.ensureExtra().arena = nil // Spill drops its groups long before the end.
+		t.extra.joiner = &joiner{Join: j, out: New(t.leaf, t.grid), keep: without(t.leaf.Grouping, j.spent), groups: map[string]int{}}
 	}
 	return t
 }

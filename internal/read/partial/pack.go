@@ -148,6 +148,9 @@ func (c *cells) appendObjects(b []byte) []byte {
 // read fills empty cells with at least the steps in [lo, hi) of a packed group on a grid of n
 // steps, and reports success. The cells may then only be read.
 func (c *cells) read(packed []byte, op leaf.Op, texts []string, n, lo, hi int) bool {
+	if isRaw(packed) {
+		return readRaw(&c.rows, packed, rowWidth(op), n, lo, hi)
+	}
 	d := decoder{b: packed}
 	parts := d.byte()
 	if parts&partNotes != 0 {

@@ -102,7 +102,9 @@ func TestLargeTablesAreEncodedMergedOrSideBySide(t *testing.T) {
 			}
 			tables := []*Table{New(l, g)}
 			for part := range slices.Chunk(order, len(order)/4) {
-				tables = append(tables, tableOf(l, g, part))
+				table := New(l, g).ForReply()
+				table.Merge(tableOf(l, g, part))
+				tables = append(tables, table)
 			}
 			require.Equal(t, shuffled, shareGroups(tables))
 			b := AppendMerged(nil, tables)

@@ -14,6 +14,8 @@ import (
 // signalling NaN that arithmetic never yields.
 func Absent() float64 { return math.Float64frombits(value.StaleNaN) }
 
+const absentBits = value.StaleNaN
+
 // IsAbsent reports whether v is Absent.
 func IsAbsent(v float64) bool { return math.Float64bits(v) == value.StaleNaN }
 

@@ -24,8 +24,12 @@ func Settle(sum, err float64) float64 {
 	return sum + err
 }
 
+func pairsOf(rows []float64) [][sumWidth]float64 {
+	return unsafe.Slice((*[sumWidth]float64)(unsafe.Pointer(unsafe.SliceData(rows))), len(rows)/sumWidth)
+}
+
 func addSum(rows, v []float64) {
-	pairs := unsafe.Slice((*[sumWidth]float64)(unsafe.Pointer(unsafe.SliceData(rows))), len(rows)/sumWidth)[:len(v)]
+	pairs := pairsOf(rows)[:len(v)]
 	for i, x := range v {
 		row := &pairs[i]
 		// Absent is a NaN, so one test clears both the row and the value.
@@ -38,9 +42,14 @@ func addSum(rows, v []float64) {
 }
 
 func mergeSum(rows, src []float64) {
-	for i := 0; i+sumWidth <= len(src); i += sumWidth {
-		if !IsAbsent(src[i]) {
-			sumInto((*[sumWidth]float64)(rows[i:]), src[i], src[i+1])
+	from := pairsOf(src)
+	pairs := pairsOf(rows)[:len(from)]
+	for i := range from {
+		row, x, err := &pairs[i], from[i][0], from[i][1]
+		if sum, shed := TwoSum(row[0], x); !math.IsNaN(sum) {
+			row[0], row[1] = sum, err+(row[1]+shed)
+		} else if !IsAbsent(x) {
+			sumInto(row, x, err)
 		}
 	}
 }

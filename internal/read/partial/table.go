@@ -34,6 +34,8 @@ type extra struct {
 	joiner *joiner
 	sieve  *Sieve
 	patch  *patching
+	arena  *arena
+	next   int // the group after the last that was asked for
 }
 
 // maxUnindexed is the number of groups up to which comparing labels in turn beats hashing them.
@@ -91,11 +93,27 @@ func (t *Table) Group(lset labels.Labels) int {
 		}
 		return t.addGroup(lset, nil)
 	}
-	slot := t.slot(lset)
-	if *slot != 0 {
-		return int(*slot) - 1
+	// The panes of a summary have much the same groups, in the same order.
+	x := t.extra
+	if x.next >= len(t.groups) || !labels.Equal(t.groups[x.next].labels, lset) {
+		if slot := t.slot(lset); *slot != 0 {
+			x.next = int(*slot) - 1
+		} else {
+			x.next = t.addGroup(lset, slot)
+		}
 	}
-	return t.addGroup(lset, slot)
+	x.next++
+	return x.next - 1
+}
+
+// copyGroups gives a table that has no groups those of o, empty and with the same numbers.
+func (t *Table) copyGroups(o *Table) {
+	t.groups = slices.Grow(t.groups, len(o.groups))[:len(o.groups)]
+	for i := range o.groups {
+		t.groups[i] = group{labels: o.groups[i].labels}
+		t.held += int(o.groups[i].labels.ByteSize())
+	}
+	t.ensureExtra().index = slices.Clone(o.extra.index)
 }
 
 // addGroup takes the free slot for lset, or nil if that has not been looked for.
@@ -191,7 +209,7 @@ func (t *Table) open(i int) *cells {
 	if g.open != nil {
 		return g.open
 	}
-	g.open = new(cells)
+	g.open = t.newCells(i)
 	t.siftGroup(g.open, g.labels)
 	if g.packed != nil {
 		// What is decoded may only be read, so it reaches the group as any other source does.

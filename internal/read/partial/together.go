@@ -1,6 +1,7 @@
 package partial
 
 import (
+	"bytes"
 	"slices"
 	"sync"
 
@@ -15,6 +16,7 @@ const bytesPerWorker = 256 << 10
 func AppendMerged(b []byte, tables []*Table) []byte {
 	size := 0
 	for _, t := range tables {
+		defer t.release()
 		size += t.Bytes()
 	}
 	t := tables[0]
@@ -22,7 +24,10 @@ func AppendMerged(b []byte, tables []*Table) []byte {
 		for _, o := range tables[1:] {
 			t.Merge(o)
 		}
-		return t.Append(b)
+		buf := scratchBytes.Get().(*[]byte)
+		defer scratchBytes.Put(buf)
+		*buf = t.Append((*buf)[:0])
+		return append(b, *buf...)
 	}
 	for _, o := range tables[1:] {
 		t.NoteKind(o.kind)
@@ -61,18 +66,22 @@ func appendSideBySide(b []byte, tables []*Table, size int) []byte {
 		first[k+1], groups = first[k]+t.Len(), groups+n
 	}
 	all := first[len(tables)]
-	parts := fan.Map(all, 2*size/max(all, 1), func(lo, hi int) []byte {
+	bufs := fan.Map(all, size/max(all, 1), func(lo, hi int) *[]byte {
 		buf := scratchBytes.Get().(*[]byte)
-		defer scratchBytes.Put(buf)
 		*buf = (*buf)[:0]
 		for k, t := range tables {
 			if from, to := max(lo-first[k], 0), min(hi-first[k], t.Len()); from < to {
 				*buf = t.appendGroups(*buf, t.groups[from:to], texts)
 			}
 		}
-		return slices.Clone(*buf)
+		return buf
 	})
-	return slices.Concat(slices.Insert(parts, 0, tables[0].appendHeader(b, texts, groups))...)
+	parts := [][]byte{tables[0].appendHeader(b, texts, groups)}
+	for _, buf := range bufs {
+		defer scratchBytes.Put(buf)
+		parts = append(parts, *buf)
+	}
+	return bytes.Join(parts, nil)
 }
 
 // scratchBytes lends buffers, so that an encoding of unknown size is allocated once.

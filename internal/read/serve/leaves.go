@@ -143,7 +143,7 @@ func (q *query) exact(rd *shardapi.Read, sources []source) ([]*builder, error) {
 		return &job{selectFrom: func(src *source) selection { return scan.Selection(src.Shard, l, g) }}
 	}
 	return q.build(newJob, func() *partial.Table {
-		return partial.New(l, g).Patch(rd.Patch).Join(rd.Join).Sift(rd.Sieve.AfterSample())
+		return partial.New(l, g).ForReply().Patch(rd.Patch).Join(rd.Join).Sift(rd.Sieve.AfterSample())
 	}, sources,
 		func(t *partial.Table, src *source, series []store.Series) (scan.Cost, error) {
 			return scan.Series(q.ctx, t, src.Shard, partial.Sample(rd.Sieve, series), l, g)
@@ -165,7 +165,7 @@ func (q *query) summary(rd *shardapi.Read, sources []source) ([]*builder, error)
 		return nil, err
 	}
 	return q.build(func() *job { return &job{} }, func() *partial.Table {
-		return partial.New(rd.Leaf, rd.Grid).Patch(rd.Patch).Join(rd.Join).Sift(rd.Sieve)
+		return partial.New(rd.Leaf, rd.Grid).ForReply().Patch(rd.Patch).Join(rd.Join).Sift(rd.Sieve)
 	}, sources,
 		func(t *partial.Table, src *source, _ []store.Series) (scan.Cost, error) {
 			return read(q.ctx, t, src.Shard, src.attest)

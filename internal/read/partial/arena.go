@@ -1,0 +1,76 @@
+package partial
+
+import "sync"
+
+// An arena lends a table the memory of its groups. A reply to a wide read has tens of thousands, which live for a
+// millisecond. Making and collecting them one by one took longer than filling them.
+type arena struct {
+	cells []*cellSlab
+	rows  []*rowSlab
+	// What is left of the last slabs.
+	freeCells []cells
+	freeRows  []float64
+}
+
+type (
+	cellSlab [64]cells
+	rowSlab  [4096]float64
+)
+
+// maxLentNumbers bounds the rows of a group that are set aside at once, since it may have values at only a few steps.
+const maxLentNumbers = 1024
+
+var (
+	cellSlabs = sync.Pool{New: func() any { return new(cellSlab) }}
+	rowSlabs  = sync.Pool{New: func() any { return new(rowSlab) }}
+)
+
+// ForReply makes an empty table borrow its memory, which AppendMerged gives back. It returns t.
+func (t *Table) ForReply() *Table {
+	t.ensureExtra().arena = new(arena)
+	return t
+}
+
+func (t *Table) isReply() bool { return t.extra != nil && t.extra.arena != nil }
+
+// newCells returns empty cells for a group.
+func (t *Table) newCells(group int) *cells {
+	if !t.isReply() {
+		return new(cells)
+	}
+	a := t.extra.arena
+	if len(a.freeCells) == 0 {
+		slab := cellSlabs.Get().(*cellSlab)
+		a.cells, a.freeCells = append(a.cells, slab), slab[:]
+	}
+	c, n := &a.freeCells[0], rowWidth(t.leaf.Op)*(t.grid.N-t.From(group))
+	if a.freeCells = a.freeCells[1:]; n == 0 || n > maxLentNumbers {
+		return c
+	}
+	if len(a.freeRows) < n {
+		slab := rowSlabs.Get().(*rowSlab)
+		a.rows, a.freeRows = append(a.rows, slab), slab[:]
+	}
+	c.rows.v, a.freeRows = a.freeRows[:0:n], a.freeRows[n:]
+	return c
+}
+
+// release gives back what t has borrowed, after which nothing may use its groups.
+func (t *Table) release() {
+	if !t.isReply() {
+		return
+	}
+	a := t.extra.arena
+	for i, slab := range a.cells {
+		used := slab[:]
+		if i == len(a.cells)-1 {
+			used = slab[:len(slab)-len(a.freeCells)]
+		}
+		clear(used)
+		cellSlabs.Put(slab)
+	}
+	for _, slab := range a.rows {
+		rowSlabs.Put(slab)
+	}
+	t.groups, t.extra = nil, nil
+}
