@@ -16,6 +16,7 @@ const (
 )
 
 func (s *Server) mountWrites() {
+	s.mountDeletion()
 	s.receiver = remotewrite.New(s.cfg.Writer)
 	s.Mount("POST /api/v1/write", Write, s.measured("write", s.remoteWrite))
 	s.Mount("POST "+otlpPath, Write, s.measured("otlp", s.otlpWrite))

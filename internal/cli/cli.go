@@ -46,6 +46,7 @@ type commands struct {
 	Explain      explainCmd      `cmd:"" group:"Operate" help:"Say which summary would answer a query, or why none does."`
 	Decommission decommissionCmd `cmd:"" group:"Operate" help:"Move all data off a member and take it out of the cluster."`
 	Retention    retentionCmd    `cmd:"" group:"Operate" help:"Show or change how long samples are kept. A lower retention can be undone for a day."`
+	Delete       deleteCmd       `cmd:"" group:"Operate" help:"Show which series match, and with --yes delete their samples."`
 	Backup       backupCmd       `cmd:"" group:"Operate" help:"Copy every sample into a folder, while the cluster runs."`
 	Restore      restoreCmd      `cmd:"" group:"Operate" help:"Write a backup into a cluster of any size. It is safe to run again."`
 	Import       importCmd       `cmd:"" group:"Operate" help:"Write Prometheus blocks into the cluster. It is safe to run again."`

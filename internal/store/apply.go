@@ -37,6 +37,9 @@ func (sh *Shard) Apply(pos cluster.Position, entry []byte, res *batch.Result) er
 		res = &x.result
 	}
 	res.Reset()
+	if x.batch.Deletion != nil {
+		return sh.applyDeletion(pos, entry, x.batch.Deletion)
+	}
 
 	sh.mu.Lock()
 	defer sh.mu.Unlock()

@@ -14,7 +14,7 @@ import (
 func (sh *Shard) Late(dst []labels.Labels, metric string, ms []*labels.Matcher, since cluster.Position) (_ []labels.Labels, others int64) {
 	sh.mu.RLock()
 	defer sh.mu.RUnlock()
-	if sh.err != nil || !sh.history.Holds(since) || metric == "" {
+	if !sh.follows(since) || metric == "" {
 		return dst, math.MinInt64
 	}
 	i, known := sh.live.byName[metric]

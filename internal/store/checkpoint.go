@@ -211,6 +211,9 @@ func (cp *Checkpoint) Publish() error {
 	if err != nil || cp.Position.Index <= p.position.Index {
 		return sh.wrap(err)
 	}
+	if cp.Position.Index < sh.deletions.last() {
+		return sh.wrap(ErrOutdated)
+	}
 	if err := sh.makeDir(); err != nil {
 		return sh.wrap(err)
 	}
@@ -219,6 +222,10 @@ func (cp *Checkpoint) Publish() error {
 	}
 	sh.install(files, *cp.next)
 	sh.store.compactions.request(&sh.wantsCompaction)
+	if err := sh.removeFiles(sh.superseded, files); err != nil {
+		sh.store.log.Warn("cannot remove files that a deletion has replaced; the next start will", "shard", sh.id, "err", err)
+	}
+	sh.superseded = nil
 	return nil
 }
 

@@ -24,7 +24,7 @@ const (
 func (sh *Shard) Compact() error {
 	sh.compacting.Lock()
 	defer sh.compacting.Unlock()
-	for {
+	for sh.mayCompact() {
 		files, p, err := sh.view()
 		if err != nil {
 			return sh.wrap(err)
@@ -41,6 +41,7 @@ func (sh *Shard) Compact() error {
 			return sh.wrap(err)
 		}
 	}
+	return nil
 }
 
 // pickMerge returns the neighbouring files to merge next, if any.

@@ -68,7 +68,7 @@ func (sh *Shard) Export() (*Export, error) {
 		sh.store.scrubs.request(&sh.wantsScrub) // which reports damage
 		return nil, sh.wrap(err)
 	}
-	files, state := p.covered(files), blob{int64(p.size), p.checksum}
+	files, state := sh.publishedFiles(p, files), blob{int64(p.size), p.checksum}
 	e := &Export{
 		Position: p.position, Listing: holdingsOf(p.position, files).append(state.append(nil)), store: sh.store,
 		files: map[blob]*segment.Segment{}, blobs: map[blob]io.ReaderAt{state: bytes.NewReader(p.state)}, cuts: map[string]*cut{},

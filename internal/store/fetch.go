@@ -86,6 +86,9 @@ func (im *Import) aim(st *state) {
 			agreed = 0
 		}
 	}
+	if goal.Index < im.deleted { // the files lack samples that the goal still has
+		agreed = 0
+	}
 	whole := agreed
 	im.files = slices.DeleteFunc(im.files, func(f *file) bool {
 		if f.index > agreed {
@@ -93,6 +96,12 @@ func (im *Import) aim(st *state) {
 		}
 		return f.index > agreed
 	})
+	for _, d := range st.deletions {
+		if d.index > agreed {
+			im.miss(d)
+		}
+	}
+	im.deleted, im.deletions = st.deletions.last(), st.deletions
 	for i := range im.gaps {
 		im.gaps[i].index = min(im.gaps[i].index, agreed)
 	}
@@ -102,6 +111,21 @@ func (im *Import) aim(st *state) {
 		Samples: segment.Range{MinT: since, MaxT: math.MaxInt64}, Retired: segment.Range{MinT: min(since, im.quiet), MaxT: math.MaxInt64},
 	}})
 	im.through, im.sure = goal, goal
+}
+
+// miss gives up the files that a deletion may have changed on the peer. It may have moved the end of any life back too.
+func (im *Import) miss(d deletion) {
+	im.files = slices.DeleteFunc(im.files, func(f *file) bool {
+		stale := f.Overlaps(d.MinT, d.MaxT) || f.Retired.Overlaps(d.MinT, d.MaxT)
+		if stale {
+			im.gaps = append(im.gaps, f.holding().stretch)
+		}
+		return stale
+	})
+	for i := range im.gaps {
+		im.gaps[i].Retired = allTimes()
+	}
+	im.quiet = math.MinInt64
 }
 
 // fillThrough notes that nothing is missing up to an index.

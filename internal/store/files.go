@@ -107,7 +107,9 @@ func (p *published) manifest(files []*file) []byte {
 func (sh *Shard) publish(p *published, files []*file) error {
 	p, err := p.withState(sh.dir)
 	if err == nil {
-		err = holdingsOf(p.position, p.covered(files)).save(sh.dir)
+		h := holdingsOf(p.position, p.covered(files))
+		h.deleted = sh.deletions.last()
+		err = h.save(sh.dir)
 	}
 	if err == nil {
 		err = wire.SyncDir(sh.dir)

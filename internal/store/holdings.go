@@ -92,6 +92,7 @@ func (h holding) same(f *file) bool {
 // holdings say what a folder has of a log: everything through a committed position, except for the gaps.
 type holdings struct {
 	through cluster.Position
+	deleted uint64 // the index of the last deletion, or a later one
 	files   []holding
 	gaps    []stretch
 }
@@ -105,7 +106,7 @@ func holdingsOf(through cluster.Position, files []*file) holdings {
 }
 
 func (h holdings) append(dst []byte) []byte {
-	dst = binary.AppendUvarint(h.through.Append(dst), uint64(len(h.files)))
+	dst = binary.AppendUvarint(binary.AppendUvarint(h.through.Append(dst), h.deleted), uint64(len(h.files)))
 	for _, f := range h.files {
 		dst = append(binary.AppendUvarint(f.blob.append(f.stretch.append(dst)), f.number), f.level)
 	}
@@ -117,7 +118,7 @@ func (h holdings) append(dst []byte) []byte {
 }
 
 func readHoldings(r *wire.Reader) holdings {
-	h := holdings{through: cluster.ReadPosition(r)}
+	h := holdings{through: cluster.ReadPosition(r), deleted: r.Uvarint()}
 	for n := r.Count(); n > 0 && r.Err() == nil; n-- {
 		h.files = append(h.files, holding{readStretch(r), readBlob(r), r.Uvarint(), r.Byte()})
 	}

@@ -35,9 +35,11 @@ type Import struct {
 	gaps  []stretch
 	// The files and gaps account for the log through this position. It has committed if it is sure.
 	through, sure cluster.Position
-	quiet         int64   // no series that was live at through had its newest sample before this
-	unsynced      []*file // or not known to be
-	next          uint64  // numbers the files
+	deleted       uint64    // no deletion after this index has been applied to the files
+	quiet         int64     // no series that was live at through had its newest sample before this
+	unsynced      []*file   // or not known to be
+	next          uint64    // numbers the files
+	deletions     deletions // of state
 	state         *published
 }
 
@@ -120,13 +122,13 @@ func (im *Import) link(sh *Shard, listed holdings) (holdings, error) {
 		cp, failed := sh.Checkpoint()
 		sh.disk.Lock()
 		defer sh.disk.Unlock()
-		if files, p, err := sh.view(); err == nil && failed == nil {
+		if files, p, err := sh.view(); err == nil && failed == nil && !sh.Deleting() {
 			listed, im.sure, im.quiet = holdingsOf(cp.Position, cp.next.covered(files)), p.position, quiet
 		} else {
-			listed = holdingsOf(p.position, p.covered(files))
+			listed = holdingsOf(p.position, sh.publishedFiles(&p, files))
 			im.sure = p.position
 		}
-		im.through = listed.through
+		im.through, listed.deleted = listed.through, min(sh.deletions.last(), listed.through.Index)
 	}
 	for _, h := range listed.files {
 		name := (&file{number: h.number}).name()
@@ -139,7 +141,7 @@ func (im *Import) link(sh *Shard, listed holdings) (holdings, error) {
 
 // take opens the listed files in the import's folder. Each that is missing or damaged leaves a gap.
 func (im *Import) take(listed holdings, verify bool) error {
-	im.gaps = listed.gaps
+	im.gaps, im.deleted = listed.gaps, listed.deleted
 	for _, h := range listed.files {
 		f := &file{number: h.number, level: h.level, after: h.after, index: h.index}
 		im.next = max(im.next, h.number+1)
@@ -171,7 +173,7 @@ func openBlob(path string, want blob, verify bool) (*segment.Segment, error) {
 
 func (im *Import) save() error {
 	h := holdingsOf(im.through, im.files)
-	h.gaps = im.gaps
+	h.gaps, h.deleted = im.gaps, im.deleted
 	return h.save(im.dir)
 }
 
@@ -251,6 +253,7 @@ func (im *Import) moveIn(staged *Shard) error {
 			return err
 		}
 	}
+	staged.deletions = im.deletions
 	if err := staged.publish(im.state, im.files); err != nil {
 		return err
 	}

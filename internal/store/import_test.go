@@ -44,14 +44,22 @@ func (r *replica) restart() {
 }
 
 // Three replicas go away, lose files and copy from each other, through interruptions and while the log goes on.
-func TestCopiesMatchTheModelWhateverIsKept(t *testing.T) {
+func TestCopiesMatchTheModelWhateverIsKept(t *testing.T) { testCopies(t, false) }
+
+func TestCopiesMatchTheModelThroughDeletions(t *testing.T) { testCopies(t, true) }
+
+func testCopies(t *testing.T, deletes bool) {
 	eachSeed(t, func(t *testing.T, seed uint64) {
 		w, m := newWorkload(seed), newModel()
 		replicas := []*replica{newReplica(t, t.TempDir()), newReplica(t, t.TempDir()), newReplica(t, t.TempDir())}
 		var log []logEntry
 		advance := func(entries int, present ...*replica) {
 			for range entries {
-				log = w.next(t, m, log)
+				if deletes && w.IntN(15) == 0 {
+					log = w.nextDeletion(m, log)
+				} else {
+					log = w.next(t, m, log)
+				}
 				for _, r := range present {
 					if r.catchUp(log); w.IntN(5) == 0 {
 						require.NoError(t, r.checkpoint().Publish())
@@ -69,6 +77,10 @@ func TestCopiesMatchTheModelWhateverIsKept(t *testing.T) {
 				away.spoil(w)
 			case 1: // an entry that never commits
 				lost := cluster.Position{Epoch: 1000, Index: away.Position().Index + 1}
+				if deletes && w.IntN(2) == 0 {
+					require.NoError(t, away.Apply(lost, w.deletion().Append(nil), nil))
+					break
+				}
 				require.NoError(t, away.Apply(lost, entryOf(labels.FromStrings("__name__", "lost"), math.MaxInt64/2, 1), nil))
 			}
 			for done := false; !done; {

@@ -136,7 +136,7 @@ func (sh *Shard) Stats(s Series, mint, maxt int64) (Stats, bool, error) {
 func (sh *Shard) Oldest(metric string, since cluster.Position) (t int64, ok bool) {
 	sh.mu.RLock()
 	defer sh.mu.RUnlock()
-	if ok = sh.err == nil && sh.history.Holds(since); metric == "" {
+	if ok = sh.follows(since); metric == "" {
 		return sh.live.writes.All().Oldest(since.Index), ok
 	}
 	i, known := sh.live.byName[metric]
@@ -149,7 +149,7 @@ func (sh *Shard) Oldest(metric string, since cluster.Position) (t int64, ok bool
 func (sh *Shard) Rewrites(dst []Rewrite, metric string, since cluster.Position) ([]Rewrite, bool) {
 	sh.mu.RLock()
 	defer sh.mu.RUnlock()
-	if sh.err != nil || !sh.history.Holds(since) {
+	if !sh.follows(since) {
 		return dst, false
 	}
 	return sh.rewrites.Since(dst, metric, since.Index)

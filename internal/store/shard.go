@@ -26,10 +26,12 @@ type Shard struct {
 	wantsCompaction, wantsScrub, damaged atomic.Bool
 
 	compacting sync.Mutex
+	rewrite    *rewrite // for a deletion to come; under compacting
 	// disk is held to change the directory, files or published. Closing waits for it, so a closed shard writes nothing.
-	disk     sync.Mutex
-	nextFile uint64
-	rooted   bool // the name of the directory has been synced
+	disk       sync.Mutex
+	nextFile   uint64
+	superseded []*file // those of the published checkpoint, while Deleting
+	rooted     bool    // the name of the directory has been synced
 
 	mu  sync.RWMutex
 	err error // ErrClosed, or what left an entry half applied
@@ -61,6 +63,7 @@ type state struct {
 	retiredBirth uint64 // the latest birth among the series that have retired
 	retiredUntil int64  // the newest sample that a series had when it retired
 	rewrites     change.Rewrites[Series]
+	deletions    deletions // changed under both disk and mu
 	families     families
 	live         liveSet
 	pairs        pairs
@@ -117,6 +120,9 @@ func (sh *Shard) Usage() Usage {
 // close makes every later call fail, and waits for a write to the directory that is under way.
 func (sh *Shard) close() {
 	sh.cancel()
+	sh.compacting.Lock()
+	sh.discardRewrite()
+	sh.compacting.Unlock()
 	sh.disk.Lock()
 	defer sh.disk.Unlock()
 	sh.fail(ErrClosed)

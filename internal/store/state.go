@@ -46,7 +46,7 @@ func (st *state) append(dst []byte) []byte {
 			dst, prev = wire.AppendLabels(dst, r.lset), r
 		}
 	}
-	return st.pairs.append(dst)
+	return st.pairs.append(st.deletions.append(dst))
 }
 
 func appendHandle(dst []byte, s Series) []byte {
@@ -67,6 +67,7 @@ func decodeState(data []byte) (state, error) {
 		rewrites: change.ReadRewrites(r, readHandle), families: readFamilies(r),
 	}
 	st.live.read(r)
+	st.deletions = readDeletions(r)
 	st.pairs = readPairs(r, &st.live)
 	return st, r.Done()
 }

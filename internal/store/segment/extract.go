@@ -40,11 +40,7 @@ func (s *Segment) Extract(ctx context.Context, out io.Writer, part Extent, other
 				subtract(&samples, known.T)
 			}
 		}
-		for _, h := range samples.H { // their predecessors may be others now
-			if h != nil && h.CounterResetHint != histogram.GaugeType {
-				h.CounterResetHint = histogram.UnknownCounterReset
-			}
-		}
+		doubtHints(&samples)
 		w.Add(k, &samples)
 	}
 	var retired []Entry
@@ -71,4 +67,13 @@ func subtract(s *block.Samples, times []int64) {
 		n++
 	}
 	s.T, s.V, s.H, s.Rising = s.T[:n], s.V[:n], s.H[:min(n, len(s.H))], 0
+}
+
+// doubtHints is for histograms that may have other predecessors now.
+func doubtHints(s *block.Samples) {
+	for _, h := range s.H {
+		if h != nil && h.CounterResetHint != histogram.GaugeType {
+			h.CounterResetHint = histogram.UnknownCounterReset
+		}
+	}
 }

@@ -29,6 +29,7 @@ const (
 	kindSamples = iota
 	kindSweep
 	kindPaired
+	kindDeletion
 )
 
 // ProvisionalGen is the generation of the refs that Builder.Define returns. A
@@ -89,6 +90,8 @@ type Batch struct {
 	// Sweep marks an entry that holds only Floor, the new retention floor.
 	Sweep bool
 	Floor int64
+	// Deletion, if set, is all that the entry holds.
+	Deletion *Deletion
 }
 
 // Sweep returns the entry by which a primary moves the retention floor and
@@ -119,6 +122,10 @@ func walk(entry []byte, b *Batch) (defines int, err error) {
 	case kindSweep:
 		if floor := r.Varint(); b != nil {
 			b.Sweep, b.Floor = true, floor
+		}
+	case kindDeletion:
+		if d := readDeletion(r); b != nil {
+			b.Deletion = d
 		}
 	case kindSamples, kindPaired:
 		var floats, histograms int

@@ -141,7 +141,7 @@ func (h *Host) applyTask(t *replica.Task) {
 		if w, ok := e.Client.(*pending); ok {
 			result = &w.result
 		}
-		err = sh.Apply(e.Pos, e.Data, result)
+		err = h.apply(sh, e.Pos, e.Data, result)
 	}
 	if t.Failed = err != nil; t.Failed {
 		h.giveUp(s, err)
@@ -149,6 +149,20 @@ func (h *Host) applyTask(t *replica.Task) {
 	if !h.applied.Load() {
 		h.applied.Store(true)
 	}
+}
+
+// apply waits for the disk if the entry needs it. At start-up it fails instead.
+func (h *Host) apply(sh *store.Shard, pos cluster.Position, entry []byte, result *batch.Result) error {
+	err := sh.Apply(pos, entry, result)
+	if err != nil && errors.Is(err, store.ErrDisk) && h.ctx != nil {
+		h.persist(func() error {
+			if err = sh.Apply(pos, entry, result); errors.Is(err, store.ErrDisk) {
+				return err
+			}
+			return nil
+		})
+	}
+	return err
 }
 
 // giveUp withdraws a copy that cannot be used. Its files stay until a peer's replace them.
@@ -198,7 +212,7 @@ func (h *Host) replay(id cluster.ShardID, sh *store.Shard, pos cluster.Position)
 		if r.Prev() != at {
 			return false
 		}
-		at, err = r.Pos, sh.Apply(r.Pos, r.Data, nil)
+		at, err = r.Pos, h.apply(sh, r.Pos, r.Data, nil)
 		return err == nil
 	})
 	if err = errors.Join(err, readErr); err == nil && at != pos {

@@ -125,6 +125,7 @@ func Start(cfg Config) (*Host, error) {
 	cfg.Server.Receive(frameMethod, h.receive)
 	cfg.Server.Accept(batch.WriteMethod, h.write)
 	cfg.Server.Handle(batch.RelayMethod, h.relay)
+	cfg.Server.Handle(batch.PrepareMethod, h.prepareDeletion)
 	cfg.Server.Handle(exportMethod, h.serveExport)
 	cfg.Server.Handle(chunkMethod, h.serveChunk)
 	for _, loop := range []func(){h.runClock, h.runDisk, h.runProposals, h.runUpkeep} {

@@ -94,7 +94,9 @@ func (h *Host) replayCommitted(f *replica.Found) (err error) {
 			return fmt.Errorf("shard %d: %w", s.id, err)
 		}
 	}
-	if err := h.replay(s.id, sh, f.Log.At(f.Commit)); err != nil {
+	if err := h.replay(s.id, sh, f.Log.At(f.Commit)); errors.Is(err, store.ErrDisk) {
+		return err
+	} else if err != nil {
 		*f = replica.Found{Shard: f.Shard, Broken: true}
 		h.giveUp(s, err)
 	}

@@ -63,7 +63,7 @@ func (h *Host) startCheckpoints() {
 	for _, s := range h.slots.all() {
 		b := h.log.Backlog(s.id, s.durable.Load())
 		share := 1 - s.phase()/2
-		if b.Entries == 0 || h.now() < s.retryAt ||
+		if sh := s.held.Load(); b.Entries == 0 || h.now() < s.retryAt || (sh == nil || !sh.Deleting()) &&
 			float64(b.Age) < share*float64(h.cfg.CheckpointEvery) && float64(b.Bytes) < share*float64(h.limit.Load()) {
 			continue
 		}
@@ -118,6 +118,8 @@ func (h *Host) checkpointLocked(s *slot) error {
 		h.metrics.checkpoints.Inc()
 	case errors.Is(err, store.ErrCorrupt):
 		h.Damaged(s.id, err)
+	case errors.Is(err, store.ErrOutdated):
+		return nil
 	case !errors.Is(err, store.ErrClosed):
 		h.noteDiskFailure(err, checkpointRetry)
 		h.cfg.Logger.Error("cannot checkpoint a shard", "shard", s.id, "err", err)

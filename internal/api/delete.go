@@ -1,0 +1,40 @@
+package api
+
+import (
+	"net/http"
+
+	"harborline.example/tidemark/internal/fault"
+	"harborline.example/tidemark/internal/write/batch"
+)
+
+func (s *Server) mountDeletion() {
+	for _, method := range []string{"POST ", "PUT "} {
+		s.Mount(method+"/api/v1/admin/tsdb/delete_series", Admin, s.measured("delete_series", s.deleteSeries))
+		// A deletion rewrites the files, so it leaves no tombstones.
+		s.Mount(method+"/api/v1/admin/tsdb/clean_tombstones", Admin, http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) {
+			w.WriteHeader(http.StatusNoContent)
+		}))
+	}
+}
+
+func (s *Server) deleteSeries(w http.ResponseWriter, r *http.Request) int {
+	p := readParams(w, r)
+	l, err := s.lookup(p)
+	p.check("match[]", err)
+	switch {
+	case p.err != nil:
+		err = p.err
+	case len(l.Matchers) == 0:
+		err = fault.Invalid("no match[] parameter provided")
+	case l.End < l.Start:
+		err = fault.Invalid("end is before start")
+	default:
+		s.cfg.Logger.Warn("deleting series", "match", r.Form["match[]"], "start", r.Form.Get("start"), "end", r.Form.Get("end"), "from", r.RemoteAddr)
+		err = s.cfg.Writer.Delete(r.Context(), batch.Deletion{Selectors: l.Matchers, MinT: l.Start, MaxT: l.End})
+	}
+	if err != nil {
+		return sendFailure(w, classify(err))
+	}
+	w.WriteHeader(http.StatusNoContent)
+	return http.StatusNoContent
+}

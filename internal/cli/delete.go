@@ -1,0 +1,103 @@
+package cli
+
+import (
+	"cmp"
+	"fmt"
+	"maps"
+	"net/http"
+	"net/url"
+	"slices"
+	"strconv"
+	"time"
+
+	"github.com/prometheus/common/model"
+	"github.com/prometheus/prometheus/model/labels"
+)
+
+// The preview counts so many series, and shows so many of them and of their metrics.
+const previewCounts, previewShows = 100_000, 10
+
+type deleteCmd struct {
+	remote
+	Selectors []string `arg:"" name:"selector" sep:"none" help:"Series to delete, such as 'http_requests_total{job=\"test\"}'."`
+	Start     instant  `env:"-" placeholder:"TIME" help:"Keep the samples before this time."`
+	End       instant  `env:"-" placeholder:"TIME" help:"Keep the samples after this time."`
+	Yes       bool     `env:"-" help:"Delete them, for good. Without it, the command only says what would go."`
+}
+
+// deletionPreview is what a deletion concerns.
+type deletionPreview struct {
+	Series   int            `json:"series"`
+	More     bool           `json:"more"` // there are more than were counted
+	Metrics  map[string]int `json:"metrics"`
+	Examples []string       `json:"examples"`
+	Deleted  bool           `json:"deleted"`
+}
+
+func (cmd deleteCmd) Run(c console) error {
+	form, span := url.Values{"match[]": cmd.Selectors}, ""
+	for _, bound := range []struct {
+		name, word string
+		at         time.Time
+	}{{"start", "from", cmd.Start.at}, {"end", "up to", cmd.End.at}} {
+		if !bound.at.IsZero() {
+			form.Set(bound.name, bound.at.Format(time.RFC3339Nano))
+			span += fmt.Sprintf(" %s %s", bound.word, timeText(bound.at.UnixMilli()))
+		}
+	}
+	p, err := cmd.preview(c, maps.Clone(form))
+	if err != nil {
+		return err
+	}
+	if p.Deleted = cmd.Yes; cmd.Yes {
+		resp, err := cmd.do(c, http.MethodPost, "/api/v1/admin/tsdb/delete_series", form)
+		if err != nil {
+			return err
+		}
+		resp.Body.Close()
+	}
+	return cmd.print(c, p, func(s *sheet) { p.print(s, span) })
+}
+
+func (cmd deleteCmd) preview(c console, form url.Values) (deletionPreview, error) {
+	var reply struct{ Data []labels.Labels }
+	form.Set("limit", strconv.Itoa(previewCounts+1))
+	if _, err := cmd.fetch(c, http.MethodPost, "/api/v1/series", form, &reply); err != nil {
+		return deletionPreview{}, err
+	}
+	p := deletionPreview{Series: min(len(reply.Data), previewCounts), More: len(reply.Data) > previewCounts, Metrics: map[string]int{}}
+	for i, lset := range reply.Data[:p.Series] {
+		if p.Metrics[lset.Get(model.MetricNameLabel)]++; i < previewShows {
+			p.Examples = append(p.Examples, lset.String())
+		}
+	}
+	return p, nil
+}
+
+func (p deletionPreview) print(s *sheet, span string) {
+	what := fmt.Sprintf("all samples%s of %d series", span, p.Series)
+	if p.More {
+		what = fmt.Sprintf("all samples%s of more than %d series", span, p.Series)
+	}
+	switch {
+	case p.Series == 0:
+		s.line("No series with samples%s matches.", span)
+		return
+	case p.Deleted:
+		s.line("Deleted %s. A sender that still has such series will write them again.", what)
+		return
+	}
+	s.line("This would delete %s. Nothing has changed: add --yes to go ahead.", what)
+	s.section("METRIC", "SERIES")
+	names := slices.SortedFunc(maps.Keys(p.Metrics), func(a, b string) int { return cmp.Or(p.Metrics[b]-p.Metrics[a], cmp.Compare(a, b)) })
+	for _, name := range names[:min(len(names), previewShows)] {
+		s.row(name, p.Metrics[name])
+	}
+	if len(names) > previewShows {
+		s.line("and %d more metrics", len(names)-previewShows)
+	}
+	s.section("FOR EXAMPLE")
+	for _, example := range p.Examples {
+		s.row(example)
+	}
+}

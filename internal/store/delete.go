@@ -1,0 +1,310 @@
+package store
+
+import (
+	"context"
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"io"
+	"math"
+	"os"
+	"path/filepath"
+	"slices"
+	"time"
+
+	"harborline.example/tidemark/internal/cluster"
+	"harborline.example/tidemark/internal/store/head"
+	"harborline.example/tidemark/internal/store/segment"
+	"harborline.example/tidemark/internal/wire"
+	"harborline.example/tidemark/internal/write/batch"
+)
+
+// A deletion takes its samples out of the files, so reads know nothing of it. It moves what is in memory to a file, rewrites
+// the files that it touches, and swaps them in. The published checkpoint keeps the old ones until a later one replaces it.
+
+// ErrDisk means that a deletion could not write its files. The shard is as it was, and the entry may be applied again.
+var ErrDisk = errors.New("cannot write the files of a deletion")
+
+// ErrOutdated means that a checkpoint is from before a deletion, and can no longer be published.
+var ErrOutdated = errors.New("the checkpoint is outdated")
+
+// preparedFor is how long rewritten files wait for their entry. Compaction waits as long.
+const preparedFor = 10 * time.Minute
+
+// rewrite is the files that have been made for one deletion.
+type rewrite struct {
+	entry string
+	until time.Time
+	files map[*file]spooled // by the file that they replace; without a segment if that is untouched
+}
+
+type spooled struct {
+	path string
+	seg  *segment.Segment
+}
+
+// PrepareDeletion does the slow part of a deletion's entry ahead of Apply, and changes no answer. It reports whether there
+// is anything to delete. What it has done is kept if ctx ends.
+func (sh *Shard) PrepareDeletion(ctx context.Context, entry []byte) (found bool, err error) {
+	var b batch.Batch
+	if err := b.Decode(entry); err != nil || b.Deletion == nil {
+		return false, sh.wrap(errors.Join(err, errors.New("the entry is no deletion")))
+	}
+	r, err := sh.removalOf(b.Deletion)
+	if err != nil || len(r.Keys) == 0 {
+		return false, err
+	}
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	defer context.AfterFunc(sh.ctx, cancel)()
+	sh.compacting.Lock()
+	defer sh.compacting.Unlock()
+	if _, err = sh.Checkpoint(); err == nil {
+		err = sh.rewriteFiles(ctx, entry, r)
+	}
+	if sh.ctx.Err() != nil || err != nil && ctx.Err() == nil {
+		sh.discardRewrite()
+	}
+	return true, asDiskError(err)
+}
+
+func asDiskError(err error) error {
+	if err == nil || errors.Is(err, ErrCorrupt) || errors.Is(err, ErrClosed) || errors.Is(err, context.Canceled) {
+		return err
+	}
+	return fmt.Errorf("%w: %w", ErrDisk, err)
+}
+
+func (sh *Shard) removalOf(d *batch.Deletion) (*segment.Removal, error) {
+	r := &segment.Removal{Range: segment.Range{MinT: d.MinT, MaxT: d.MaxT}}
+	var some []Series
+	for _, ms := range d.Selectors {
+		for sel, more := sh.Selection(ms, d.MinT, d.MaxT), true; more; more = len(some) > 0 {
+			var err error
+			if some, err = sel.Next(some[:0], 1024); err != nil {
+				return nil, err
+			}
+			for i := range some {
+				r.Keys = append(r.Keys, some[i].key)
+			}
+		}
+	}
+	slices.SortFunc(r.Keys, segment.Key.Compare)
+	r.Keys = slices.Compact(r.Keys)
+	return r, nil
+}
+
+// rewriteFiles completes sh.rewrite for the present files. The caller holds compacting.
+func (sh *Shard) rewriteFiles(ctx context.Context, entry []byte, r *segment.Removal) error {
+	if sh.rewrite == nil || sh.rewrite.entry != string(entry) {
+		sh.discardRewrite()
+		sh.rewrite = &rewrite{entry: string(entry), files: map[*file]spooled{}}
+	}
+	defer func() { sh.rewrite.until = time.Now().Add(preparedFor) }()
+	files, _, err := sh.view()
+	var scratch Samples
+	left := func(k segment.Key) (span segment.Range, err error) {
+		span = segment.NoTimes()
+		for i := 0; i < len(files) && err == nil; i++ {
+			err = files[i].SpanWithout(k, r, &span, &scratch)
+		}
+		return span, err
+	}
+	for _, f := range files {
+		if _, done := sh.rewrite.files[f]; done || err != nil {
+			continue
+		}
+		var (
+			touched bool
+			out     spooled
+		)
+		if touched, err = f.Touches(r); touched {
+			out.path, out.seg, err = sh.store.spool(func(w io.Writer) error { return f.Without(ctx, w, r, left) })
+		}
+		if err = f.wrap(err); err == nil {
+			sh.rewrite.files[f] = out
+		}
+	}
+	return sh.wrap(err)
+}
+
+// discardRewrite needs compacting.
+func (sh *Shard) discardRewrite() {
+	if sh.rewrite != nil {
+		for _, out := range sh.rewrite.files {
+			_ = os.RemoveAll(out.path) // or the next start will
+		}
+	}
+	sh.rewrite = nil
+}
+
+// mayCompact reports whether no deletion depends on the files as they are. The caller holds compacting.
+func (sh *Shard) mayCompact() bool {
+	if sh.rewrite != nil && time.Now().After(sh.rewrite.until) {
+		sh.discardRewrite()
+	}
+	return sh.rewrite == nil && !sh.Deleting()
+}
+
+// Deleting reports whether a deletion has been applied that no published checkpoint has yet. Until one has, the old files stay.
+func (sh *Shard) Deleting() bool {
+	sh.mu.RLock()
+	defer sh.mu.RUnlock()
+	return sh.deletions.last() > sh.published.position.Index
+}
+
+// applyDeletion is Apply for a deletion.
+func (sh *Shard) applyDeletion(pos cluster.Position, entry []byte, d *batch.Deletion) error {
+	if last := sh.Position(); pos.Index <= last.Index {
+		return sh.wrap(fmt.Errorf("entry %v does not follow %v", pos, last))
+	}
+	r, err := sh.removalOf(d)
+	if err != nil {
+		return err
+	}
+	if len(r.Keys) == 0 {
+		sh.mu.Lock()
+		defer sh.mu.Unlock()
+		sh.history.Add(pos)
+		return sh.wrap(sh.err)
+	}
+	sh.compacting.Lock()
+	defer sh.compacting.Unlock()
+	if _, err = sh.Checkpoint(); err == nil {
+		err = sh.rewriteFiles(sh.ctx, entry, r)
+	}
+	if err == nil {
+		err = sh.wrap(sh.swapIn(pos, r))
+	}
+	if sh.ctx.Err() != nil && err != nil {
+		err = sh.wrap(ErrClosed)
+	}
+	if err = asDiskError(err); !errors.Is(err, ErrDisk) {
+		sh.discardRewrite()
+	}
+	return err
+}
+
+// swapIn puts the rewritten files in the place of the shard's, which hold all its samples.
+func (sh *Shard) swapIn(pos cluster.Position, r *segment.Removal) error {
+	sh.disk.Lock()
+	defer sh.disk.Unlock()
+	old, p, err := sh.view()
+	if err != nil {
+		return err
+	}
+	var files []*file
+	newest := int64(math.MinInt64)
+	for _, f := range old {
+		out := sh.rewrite.files[f]
+		if newest = max(newest, f.newest()); out.seg == nil {
+			files = append(files, f)
+		} else if out.seg.Samples > 0 || out.seg.Retired.MinT <= out.seg.Retired.MaxT {
+			f = &file{Segment: out.seg, number: sh.nextFile, level: f.level, after: f.after, index: f.index}
+			if sh.nextFile, files = sh.nextFile+1, append(files, f); err == nil {
+				err = os.Link(out.path, filepath.Join(sh.dir, f.name()))
+			}
+		}
+	}
+	spans, failed := sh.liveSpans(files, r)
+	if err = errors.Join(err, failed); err != nil {
+		return errors.Join(err, sh.removeFiles(files, old))
+	}
+	if !sh.Deleting() {
+		sh.superseded = p.covered(old)
+	}
+	sh.mu.Lock()
+	sh.history.Add(pos)
+	sh.files = files
+	sh.deletions = sh.deletions.with(deletion{pos.Index, segment.Range{MinT: r.MinT, MaxT: min(r.MaxT, newest)}}, sh.floor)
+	for slot, span := range spans {
+		s := sh.live.at(slot)
+		s.oldest, s.newest, s.gap, s.buffer = span.MinT, span.MaxT, 0, head.Buffer{}
+		delete(sh.earlier, s.key)
+	}
+	sh.mu.Unlock()
+	if err := sh.removeFiles(old, slices.Concat(files, sh.superseded)); err != nil {
+		sh.store.log.Warn("cannot remove files that a deletion has replaced; the next start will", "shard", sh.id, "err", err)
+	}
+	return nil
+}
+
+// liveSpans returns, by slot, the ranges that the removal's live series have in some files.
+func (sh *Shard) liveSpans(files []*file, r *segment.Removal) (map[uint32]segment.Range, error) {
+	sh.mu.RLock()
+	defer sh.mu.RUnlock()
+	spans := map[uint32]segment.Range{}
+	for _, k := range r.Keys {
+		if slot, ok := sh.live.find(k); ok {
+			span := segment.Range{MinT: math.MaxInt64, MaxT: noSamples}
+			for _, f := range files {
+				if err := f.Span(k, &span); err != nil {
+					return nil, f.wrap(err)
+				}
+			}
+			spans[slot] = span
+		}
+	}
+	return spans, nil
+}
+
+// removeFiles deletes files from the shard's folder, unless they are kept. The caller holds disk.
+func (sh *Shard) removeFiles(files, kept []*file) (err error) {
+	for _, f := range files {
+		if !slices.Contains(kept, f) {
+			err = errors.Join(err, os.RemoveAll(filepath.Join(sh.dir, f.name())))
+		}
+	}
+	return err
+}
+
+// publishedFiles returns the files of the published checkpoint, given the present ones. The caller holds disk.
+func (sh *Shard) publishedFiles(p *published, files []*file) []*file {
+	if sh.Deleting() {
+		return sh.superseded
+	}
+	return p.covered(files)
+}
+
+// follows reports whether the changes since a position are on record. Those of a deletion are not. The caller holds mu.
+func (sh *Shard) follows(since cluster.Position) bool {
+	return sh.err == nil && sh.history.Holds(since) && since.Index >= sh.deletions.last()
+}
+
+// deletion says that an entry removed samples from a range. A replica that has missed it cannot keep its files of that range.
+type deletion struct {
+	index uint64
+	segment.Range
+}
+
+// deletions are in the order of the log. The list is replaced, never changed.
+type deletions []deletion
+
+func (ds deletions) last() uint64 {
+	if len(ds) == 0 {
+		return 0
+	}
+	return ds[len(ds)-1].index
+}
+
+func (ds deletions) with(d deletion, floor int64) deletions {
+	return append(slices.DeleteFunc(slices.Clone(ds), func(d deletion) bool { return d.MaxT < floor }), d)
+}
+
+// deletionMark begins each deletion in a checkpoint's state. What may follow them begins with 0 or 1.
+const deletionMark = 2
+
+func (ds deletions) append(dst []byte) []byte {
+	for _, d := range ds {
+		dst = binary.AppendVarint(binary.AppendVarint(binary.AppendUvarint(append(dst, deletionMark), d.index), d.MinT), d.MaxT)
+	}
+	return dst
+}
+
+func readDeletions(r *wire.Reader) (ds deletions) {
+	for ahead := *r; ahead.Byte() == deletionMark; ahead = *r {
+		r.Byte()
+		ds = append(ds, deletion{r.Uvarint(), segment.Range{MinT: r.Varint(), MaxT: r.Varint()}})
+	}
+	return ds
+}

@@ -1,0 +1,106 @@
+package segment
+
+import (
+	"context"
+	"errors"
+	"io"
+	"math"
+	"runtime/debug"
+	"slices"
+
+	"harborline.example/tidemark/internal/store/block"
+)
+
+// Removal is the samples that some series have in a range.
+type Removal struct {
+	Keys []Key // ascending
+	Range
+}
+
+// Has reports whether a series is one of them.
+func (r *Removal) Has(k Key) bool {
+	_, found := slices.BinarySearchFunc(r.Keys, k, Key.Compare)
+	return found
+}
+
+func (r *Removal) holds(t int64) bool { return r.MinT <= t && t <= r.MaxT }
+
+// Touches reports whether s may have any of the samples, or list one of the series with a life that they are part of.
+func (s *Segment) Touches(r *Removal) (touched bool, err error) {
+	for i := 0; i < len(r.Keys) && s.Overlaps(r.MinT, r.MaxT); i++ {
+		span := NoTimes()
+		if err := s.Span(r.Keys[i], &span); err != nil || span.Overlaps(r.MinT, r.MaxT) {
+			return err == nil, err
+		}
+	}
+	err = s.Select(nil, r.MinT, r.MaxT, func(e Entry) { touched = touched || r.Has(e.Key) })
+	return touched, err
+}
+
+// SpanWithout widens span to hold those of a series' samples that are not in the removal's range.
+func (s *Segment) SpanWithout(k Key, r *Removal, span *Range, scratch *block.Samples) error {
+	all := NoTimes()
+	switch err := s.Span(k, &all); {
+	case err != nil || all.MinT > all.MaxT || r.holds(all.MinT) && r.holds(all.MaxT):
+		return err
+	case !r.holds(all.MinT) && !r.holds(all.MaxT):
+		span.widen(all.MinT, all.MaxT)
+		return nil
+	}
+	err := s.loadWithout(k, r, scratch)
+	if n := len(scratch.T); n > 0 {
+		span.widen(scratch.T[0], scratch.T[n-1])
+	}
+	return err
+}
+
+func (s *Segment) loadWithout(k Key, r *Removal, dst *block.Samples) (err error) {
+	if dst.Reset(); r.MinT > math.MinInt64 {
+		err = s.Load(k, math.MinInt64, r.MinT-1, dst)
+	}
+	if err == nil && r.MaxT < math.MaxInt64 {
+		err = s.Load(k, r.MaxT+1, math.MaxInt64, dst)
+	}
+	doubtHints(dst)
+	return err
+}
+
+// Without writes a segment that is s without a removal. left gives the range of the samples that a series keeps, in all
+// of the shard's files.
+func (s *Segment) Without(ctx context.Context, out io.Writer, r *Removal, left func(Key) (Range, error)) (err error) {
+	defer s.guard(debug.SetPanicOnFault(true), &err)
+	if err := s.records.verify(0, s.records.len()); err != nil {
+		return err
+	}
+	w := NewWriter(out)
+	var samples block.Samples
+	record := make([]block.Record, 1)
+	for i := 0; i < s.records.len() && err == nil && w.err == nil && ctx.Err() == nil; i++ {
+		k := s.records.key(i)
+		if r.Has(k) {
+			err = s.loadWithout(k, r, &samples)
+			w.Add(k, &samples)
+		} else if err = record[0].Open(s.data, s.records.offset(i), k.seed()); err == nil {
+			err = w.record.Merge(record, math.MinInt64)
+			w.endRecord(k)
+		}
+	}
+	var retired []Entry
+	failed := s.Select(nil, math.MinInt64, math.MaxInt64, func(e Entry) {
+		if err == nil && e.Overlaps(r.MinT, r.MaxT) && r.Has(e.Key) {
+			var kept Range
+			kept, err = left(e.Key)
+			e.MinT, e.MaxT = max(e.MinT, kept.MinT), min(e.MaxT, kept.MaxT)
+			if r.holds(e.MinT) && r.holds(e.MaxT) { // what is kept is of later lives
+				return
+			}
+		}
+		if e.MinT <= e.MaxT {
+			retired = append(retired, e)
+		}
+	})
+	if err = errors.Join(err, failed, ctx.Err()); err != nil {
+		return err
+	}
+	return w.Finish(retired)
+}

@@ -1,0 +1,39 @@
+package host
+
+import (
+	"context"
+	"errors"
+
+	"harborline.example/tidemark/internal/fault"
+	"harborline.example/tidemark/internal/store"
+	"harborline.example/tidemark/internal/write/batch"
+)
+
+// preparesAtOnce leaves most of a node to its other work.
+const preparesAtOnce = 2
+
+// prepareDeletion serves batch.PrepareMethod. An error of fault.KindLimit means that the disk could not do it.
+func (h *Host) prepareDeletion(ctx context.Context, req []byte) ([]byte, error) {
+	var frame batch.Frame
+	if err := frame.Decode(req); err != nil {
+		return nil, fault.Invalid("frame of deletions: %v", err)
+	}
+	empty := make([]byte, len(frame))
+	return empty, eachShard(len(frame), preparesAtOnce, func(i int) error {
+		id := frame[i].Shard
+		sh, ticket, ok := h.BeginRead(id)
+		if !ok || ctx.Err() != nil {
+			return nil
+		}
+		found, err := sh.PrepareDeletion(ctx, frame[i].Data)
+		switch {
+		case errors.Is(err, store.ErrDisk):
+			return fault.Limit("%v", err)
+		case errors.Is(err, store.ErrCorrupt):
+			h.Damaged(id, err)
+		case err == nil && !found && h.EndRead(id, ticket):
+			empty[i] = 1
+		}
+		return nil
+	})
+}
