@@ -111,6 +111,7 @@ func TestParametersReachTheEngineByGetAndPost(t *testing.T) {
 		"query_range?start=1970-01-01T01:00:01.5%2B01:00&end=1970-01-01T00:01:00Z&step=0.5&timeout=1s": {Start: 1500, End: 60_000, Step: 500},
 	} {
 		require.Equal(t, http.StatusOK, get(s, target).Code, target)
+		want.TakesView = strings.HasPrefix(target, "query")
 		require.Equal(t, want, e.request, target)
 
 		path, form, _ := strings.Cut(target, "?")

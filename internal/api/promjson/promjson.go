@@ -59,6 +59,11 @@ func (e *Encoder) maybeSpill() {
 	}
 }
 
+// Streamed is a matrix that yields its series one at a time.
+type Streamed interface {
+	Each(yield func(*promql.Series) bool)
+}
+
 // Value appends the result of a query.
 func (e *Encoder) Value(value parser.Value) {
 	switch v := value.(type) {
@@ -66,6 +71,16 @@ func (e *Encoder) Value(value parser.Value) {
 		list(e, v, e.series)
 	case promql.Vector:
 		list(e, v, e.sample)
+	case Streamed:
+		e.Raw("[")
+		before := ""
+		for s := range v.Each {
+			e.Raw(before)
+			e.series(s)
+			e.maybeSpill()
+			before = ","
+		}
+		e.Raw("]")
 	default:
 		text, _ := json.Marshal(v) // a Scalar or a String, which always encode
 		e.Buf = append(e.Buf, text...)
@@ -134,7 +149,9 @@ func (e *Encoder) points(points []promql.FPoint) {
 	const room = 32 + floatRoom + 4
 	b := e.Buf
 	for _, p := range points {
-		b = slices.Grow(b, room)
+		if cap(b)-len(b) < room {
+			b = slices.Grow(b, len(b)+room) // Growing by a quarter, as append does, would allocate a large buffer five times over.
+		}
 		out := (*[room]byte)(b[len(b) : len(b)+room])
 		s := &e.stamps[uint64(p.T)*0x9e3779b97f4a7c15>>(64-stampBits)]
 		if s.t != p.T || s.n == 0 {

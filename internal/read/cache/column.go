@@ -112,36 +112,3 @@ func spliceSome(old []column, head leaf.Grid, tail promql.Matrix) []column {
 	}
 	return out
 }
-
-// Matrix returns the result on a part of e's grid.
-func (e *Entry) Matrix(g leaf.Grid) promql.Matrix {
-	return fan.Concat(len(e.columns), 50+4*g.N, func(lo, hi int) promql.Matrix { return matrixOf(e.columns[lo:hi], g) })
-}
-
-func matrixOf(columns []column, g leaf.Grid) promql.Matrix {
-	most := 0
-	for i := range columns {
-		most += min(len(columns[i].v), g.N)
-	}
-	points := make([]promql.FPoint, 0, most)
-	m := make(promql.Matrix, 0, len(columns))
-	for _, c := range columns {
-		c = c.within(g)
-		s, from := promql.Series{Metric: c.labels}, len(points)
-		for i, v := range c.v {
-			if !partial.IsAbsent(v) {
-				points = append(points, promql.FPoint{T: c.start + int64(i)*g.Step, F: v})
-			}
-		}
-		if len(points) > from {
-			s.Floats = slices.Clip(points[from:])
-		}
-		if len(c.histograms) > 0 {
-			s.Histograms = c.histograms
-		}
-		if len(s.Floats)+len(s.Histograms) > 0 {
-			m = append(m, s)
-		}
-	}
-	return m
-}

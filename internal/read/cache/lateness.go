@@ -26,6 +26,7 @@ func blur(read, now time.Time) int64 { return max(now.Sub(read).Milliseconds(), 
 type Lateness struct {
 	mu      sync.Mutex
 	metrics *simplelru.LRU[string, record]
+	any     peak // the most that a metric expects. A source that is late is so with all its metrics
 }
 
 // A record expects the lesser of two different late writes, so that one stray sample lengthens no refresh.
@@ -64,6 +65,9 @@ func (l *Lateness) Observe(metric string, read time.Time, oldest int64, now time
 	if r.expected = (peak{max(expected, min(stray, seen.late)), seen.at}); seen.late > stray {
 		r.stray, r.strayAt = seen, oldest
 	}
+	if r.expected.late > l.any.decayed(seen.at) {
+		l.any = r.expected
+	}
 	l.metrics.Add(metric, r)
 }
 
@@ -72,6 +76,17 @@ func (l *Lateness) Oldest(metric string, read, now time.Time) int64 {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	r, _ := l.metrics.Get(metric)
-	late := r.expected.decayed(now.UnixMilli())
+	return r.expected.oldest(read, now)
+}
+
+// OldestOfAny is Oldest for the metric whose writes are the latest.
+func (l *Lateness) OldestOfAny(read, now time.Time) int64 {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	return l.any.oldest(read, now)
+}
+
+func (p peak) oldest(read, now time.Time) int64 {
+	late := p.decayed(now.UnixMilli())
 	return read.UnixMilli() - blur(read, now) - late - late/4 - latenessMargin
 }

@@ -24,15 +24,19 @@ func Lacks(have, want leaf.Grid) int {
 // WorthMoving reports whether an entry like e should cross the network to spare the nodes so many steps. For a wide
 // query with a small result a few are enough. It judges cost alone, so a wrong guess changes no answer.
 func (e *Entry) WorthMoving(steps int) bool {
-	var perStep int64
-	for _, s := range e.Sources {
+	return steps > e.Grid.N/2 || int64(steps)*StepCost(e.Sources) > tripCells+int64(len(e.columns)*e.Grid.N)/4
+}
+
+// StepCost returns what one more step of some leaves costs the nodes, in values that they read and send.
+func StepCost(sources []Source) (values int64) {
+	for _, s := range sources {
 		if s.Summary == 0 {
-			perStep += exactCells * s.Series
+			values += exactCells * s.Series
 		} else {
-			perStep += s.Values()
+			values += s.Values()
 		}
 	}
-	return steps > e.Grid.N/2 || int64(steps)*perStep > tripCells+int64(len(e.columns)*e.Grid.N)/4
+	return values
 }
 
 // Outranks reports whether e should stay in the place of a later entry: it is a live view, and that is a look at the

@@ -72,22 +72,24 @@ type Engine struct {
 	promql   *promql.Engine
 	gatherer *gather.Gatherer
 
-	splits       *cache.LRU[splitKey, *query]
-	results      *cache.LRU[cache.Key, *cache.Entry]
-	drift        *cache.LRU[driftKey, *drift]
-	lateness     *cache.Lateness
-	unlisted     *cache.Lateness // of the series that the shards do not name as late
-	exchange     *exchange.Exchange
-	rounds       [64]cache.Rounds[Request, *outcome] // by the hash of the text, so that few queries share a lock
-	admission    *sched.Admission
-	sightings    sightings
-	looks        *rate.Limiter               // of slow queries for their summaries
-	counted      atomic.Pointer[cluster.Map] // the last map whose gateways the caches were told of
-	inUse        atomic.Int64                // bytes charged to running queries
-	large        largeQueue
-	widest       int // the most steps to evaluate at once, however little memory they take
-	leastPatched int64
-	leastGain    int64 // for which a join is sent to the shards
+	splits         *cache.LRU[splitKey, *query]
+	results        *cache.LRU[cache.Key, *cache.Entry]
+	drift          *cache.LRU[driftKey, *drift]
+	lateness       *cache.Lateness
+	unlisted       *cache.Lateness // of the series that the shards do not name as late
+	exchange       *exchange.Exchange
+	rounds         [64]cache.Rounds[Request, *outcome] // by the hash of the text, so that few queries share a lock
+	admission      *sched.Admission
+	sightings      sightings
+	looks          *rate.Limiter               // of slow queries for their summaries
+	counted        atomic.Pointer[cluster.Map] // the last map whose gateways the caches were told of
+	inUse          atomic.Int64                // bytes charged to running queries
+	large          largeQueue
+	widest         int // the most steps to evaluate at once, however little memory they take
+	breadths       breadths
+	leastExchanged int64
+	leastPatched   int64
+	leastGain      int64 // for which a join is sent to the shards
 
 	answers, cacheUses, patches, evaluations, shed *prometheus.CounterVec
 	sharedRounds, overtaken                        prometheus.Counter
@@ -111,17 +113,18 @@ func New(cfg Config) *Engine {
 		gatherer: gather.New(gather.Config{
 			Source: cfg.Source, Pool: cfg.Pool, Patience: cfg.Patience, HotReads: cfg.HotReads, Registerer: cfg.Registerer,
 		}),
-		splits:       cache.NewLRU[splitKey, *query](cfg.Memory / 16),
-		results:      cache.NewLRU[cache.Key, *cache.Entry](cfg.Memory / 4),
-		drift:        cache.NewLRU[driftKey, *drift](cfg.Memory / 256),
-		lateness:     cache.NewLateness(),
-		unlisted:     cache.NewLateness(),
-		leastPatched: leastPatched,
-		admission:    sched.NewAdmission(cmp.Or(cfg.Cores, sched.Process()), int(cfg.Memory/openBytes), cfg.Now),
-		looks:        rate.NewLimiter(maxLooks, maxLooks),
-		large:        largeQueue{turns: sched.New(largeTurns)},
-		widest:       math.MaxInt,
-		leastGain:    secondRoundCost,
+		splits:         cache.NewLRU[splitKey, *query](cfg.Memory / 16),
+		results:        cache.NewLRU[cache.Key, *cache.Entry](cfg.Memory / 4),
+		drift:          cache.NewLRU[driftKey, *drift](cfg.Memory / 256),
+		lateness:       cache.NewLateness(),
+		unlisted:       cache.NewLateness(),
+		leastPatched:   leastPatched,
+		leastExchanged: leastExchanged,
+		admission:      sched.NewAdmission(cmp.Or(cfg.Cores, sched.Process()), int(cfg.Memory/openBytes), cfg.Now),
+		looks:          rate.NewLimiter(maxLooks, maxLooks),
+		large:          largeQueue{turns: sched.New(largeTurns)},
+		widest:         math.MaxInt,
+		leastGain:      secondRoundCost,
 		promql: promql.NewEngine(promql.EngineOpts{
 			Logger: cfg.Logger, MaxSamples: int(cfg.Memory / 4 / pointBytes), Timeout: math.MaxInt64, // The caller's context sets the timeout.
 			EnableAtModifier: true, EnableNegativeOffset: true,

@@ -25,12 +25,28 @@ func (r *run) cached(ctx context.Context, key cache.Key) *cache.Entry {
 }
 
 // exchanges reports whether to deal with other gateways, given this one's entry, which may be nil. A storm's texts would
-// only add to the flood, an entry from a shared round can be checked only where that ran, and no entry helps a range that
-// late writes cover.
+// only add to the flood, an entry from a shared round can be checked only where that ran, no entry helps a range that
+// late writes cover, and a small range is read from the nodes as soon as it is fetched.
 func (r *run) exchanges(own *cache.Entry) bool {
 	marked := func(s cache.Source) bool {
 		mark, _ := s.Mark.(gather.Mark)
 		return mark != gather.Mark{}
 	}
-	return !r.e.admission.OfStorm(r.q.history) && (own == nil || !slices.ContainsFunc(own.Sources, marked)) && r.changedSince(r.now) > r.want.Start
+	return !r.e.admission.OfStorm(r.q.history) && (own == nil || !slices.ContainsFunc(own.Sources, marked)) &&
+		!r.isSmall() && r.changedSince(r.now, nil) > r.want.Start
+}
+
+// leastExchanged series times steps cost the nodes about as much as a copy and a fetch cost the gateways.
+const leastExchanged = 40_000
+
+func (r *run) isSmall() bool {
+	var cells int64
+	for _, rd := range r.reads {
+		series, known := r.e.breadths.of(rd.Leaf)
+		if !known {
+			return false
+		}
+		cells += series * int64(rd.Cover.N)
+	}
+	return cells < r.e.leastExchanged
 }

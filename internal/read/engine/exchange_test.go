@@ -33,6 +33,7 @@ func (w *world) gateways(builds ...string) (all []*gateway) {
 		id := cluster.ID(fmt.Sprint("g", i))
 		g := w.gateway(engine.Config{Exchange: exchange.Config{Self: id, Build: build, Patience: time.Minute}})
 		g.Register(w.member(id))
+		g.ExchangeAll()
 		all = append(all, g)
 	}
 	return all
@@ -116,6 +117,7 @@ func TestAnotherGatewaysFaultFailsNoQuery(t *testing.T) {
 			return answer(ctx, req)
 		})
 		g := w.gateway(engine.Config{Exchange: exchange.Config{Self: "self"}})
+		g.ExchangeAll()
 		for i := range 30 {
 			g.check(lastHour(fmt.Sprint(`sum(g) + `, i), noon))
 		}
@@ -124,4 +126,15 @@ func TestAnotherGatewaysFaultFailsNoQuery(t *testing.T) {
 			require.EqualValues(t, 1, asked.Load(), "only one query waits for a gateway that is %s", name)
 		}
 	}
+}
+
+func TestASmallPanelWaitsForNoOtherGateway(t *testing.T) {
+	w := hourOfData(t)
+	w.member("other")
+	g := w.gateway(engine.Config{Exchange: exchange.Config{Self: "self"}})
+	g.check(engine.Request{Query: `h{i=""}`, End: noon})
+	for i := range 20 {
+		g.check(lastHour(fmt.Sprint(`g{i="a"} + `, i), noon))
+	}
+	require.Zero(t, g.labelled("exchange_fetches", "failed")+g.labelled("exchange_copies", "failed"))
 }

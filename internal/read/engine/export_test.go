@@ -28,3 +28,6 @@ func (e *Engine) PatchNone() { e.leastPatched = 1 << 62 }
 
 // PatchAll makes e keep a window of every leaf that can have one, however small.
 func (e *Engine) PatchAll() { e.leastPatched = 0 }
+
+// ExchangeAll makes e share its results with other gateways, however small.
+func (e *Engine) ExchangeAll() { e.leastExchanged = 0 }

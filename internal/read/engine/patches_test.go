@@ -13,7 +13,9 @@ import (
 	"github.com/prometheus/prometheus/promql"
 	"github.com/stretchr/testify/require"
 
+	"harborline.example/tidemark/internal/api/promjson"
 	"harborline.example/tidemark/internal/cluster/placement"
+	"harborline.example/tidemark/internal/read/cache"
 	"harborline.example/tidemark/internal/read/engine"
 	"harborline.example/tidemark/internal/read/oracle"
 	"harborline.example/tidemark/internal/read/partial"
@@ -186,5 +188,36 @@ func BenchmarkLateRefresh(b *testing.B) {
 				b.ReportMetric(gateway.Seconds()*1000/float64(b.N), "gateway-ms/op")
 			})
 		}
+	}
+}
+
+func TestACheapPanelExpectsTheLatenessOfOtherMetrics(t *testing.T) {
+	f := newLateFleet(t, small, 10, 20*minute)
+	g := f.gateway(engine.Config{})
+	refresh := func(text string) (secondRounds int) {
+		before := g.count("cache_requests", "longer_tail")
+		for range 5 {
+			f.advance(15 * second)
+			g.check(lastHour(text, f.now.Load()))
+		}
+		return g.count("cache_requests", "longer_tail") - before
+	}
+	require.Positive(t, refresh(`sum(requests_total)`))
+	require.Zero(t, refresh(`sum(errors_total)`))
+}
+
+func TestAViewIsEncodedAsItsMatrix(t *testing.T) {
+	g := hourOfData(t).gateway(engine.Config{})
+	for _, text := range []string{`g`, `g > 200 or h`, `g > 1e9`} {
+		var plain, viewed promjson.Encoder
+		g.check(lastHour(text, noon-minute))
+		req := lastHour(text, noon)
+		plain.Value(g.check(req).Value)
+		req.TakesView = true
+		res, err := g.Query(t.Context(), req)
+		require.NoError(t, err)
+		require.IsType(t, cache.View{}, res.Value)
+		viewed.Value(res.Value)
+		require.Equal(t, string(plain.Buf), string(viewed.Buf))
 	}
 }

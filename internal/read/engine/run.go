@@ -155,7 +155,9 @@ func (r *run) answerCached(ctx context.Context) (*outcome, error) {
 			continue
 		}
 		entry := old.Extend(r.want, &p.Tail)
-		p.value, p.Sources, p.ErrorBound = entry.Matrix(r.want), entry.Sources, entry.ErrorBound
+		if p.value, p.Sources, p.ErrorBound = entry.View(r.want), entry.Sources, entry.ErrorBound; !r.req.TakesView {
+			p.value = entry.Matrix(r.want)
+		}
 		r.store(key, old, entry, [...]string{"hit", "longer_tail"}[tries])
 		return r.report(p, keep), nil
 	}
@@ -170,7 +172,7 @@ func (r *run) answerCached(ctx context.Context) (*outcome, error) {
 
 // mayPatchAll reports whether an entry, which may be nil, is of use although late samples reach the whole range.
 func (r *run) mayPatchAll(old *cache.Entry) bool {
-	if old == nil || r.want.Start < old.Grid.Start || r.want.Start > old.Grid.End() || r.changedSince(old.Read) > r.want.Start {
+	if old == nil || r.want.Start < old.Grid.Start || r.want.Start > old.Grid.End() || r.changedSince(old.Read, old.Sources) > r.want.Start {
 		return false
 	}
 	for i, s := range old.Sources {
@@ -198,7 +200,7 @@ func (r *run) guess(old *cache.Entry) int {
 	if old == nil {
 		return 0
 	}
-	return old.Guess(r.want, r.changedSince(old.Read), r.overlap())
+	return old.Guess(r.want, r.changedSince(old.Read, old.Sources), r.overlap())
 }
 
 // overlap returns how many steps two parts of the range must share, if they are evaluated apart. A subquery also runs at
@@ -210,13 +212,21 @@ func (r *run) overlap() int {
 	return 0
 }
 
-// changedSince guesses the first step that the writes since a read have touched.
-func (r *run) changedSince(read time.Time) int64 {
+// spareValues cost the nodes less than a frame.
+const spareValues = 4000
+
+// changedSince guesses the first step that the writes since a read have touched. If it has the sources of that read, it errs
+// toward more steps as far as those are cheap, since a second round is not.
+func (r *run) changedSince(read time.Time, sources []cache.Source) int64 {
 	changed := int64(math.MaxInt64)
 	for _, part := range r.q.Parts {
 		changed = min(changed, r.e.lateness.Oldest(part.Leaf.Metric(), read, r.now)+part.Delay())
 	}
-	return changed
+	if sources == nil {
+		return changed
+	}
+	cheap := changed - min(spareValues/max(cache.StepCost(sources), 1), int64(r.want.N))*r.want.Step
+	return min(changed, max(cheap, r.e.lateness.OldestOfAny(read, r.now)))
 }
 
 // store replaces old, unless that is a live view and entry is a look at the past.
@@ -283,6 +293,9 @@ func (r *run) describe(p *pass) {
 		p.Sources[i].Groups = max(p.Sources[i].Groups, int64(p.keys[i]))
 		if len(r.q.Joins) > 0 && r.reads[i].Grid.N > 0 {
 			r.q.sizes[i].Store(max(a.Series, 1))
+		}
+		if r.reads[i].Grid.N > 0 {
+			r.e.breadths.note(part.Leaf, a.Series)
 		}
 		if p.windows != nil {
 			p.Sources[i].Window = p.windows[i]

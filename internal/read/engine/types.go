@@ -21,6 +21,7 @@ type Request struct {
 	Lookback         int64  // 0 means five minutes.
 	Exact            bool   // Bypasses summaries, sketches and caches.
 	Dashboard        string // Who asked, for the planner's reports. May be empty.
+	TakesView        bool   // The result may be a cache.View in the place of a promql.Matrix.
 	Rule             bool   // It is an alert or a recording rule.
 
 	whole  leaf.Grid // If it has steps, the request is a stretch of one for these, and counts as demand for them all.

@@ -63,7 +63,7 @@ func (x *Exchange) serveFetch(_ context.Context, req []byte) ([]byte, error) {
 		return nil, err
 	}
 	e := x.cfg.Results.Get(q.key, x.cfg.Now())
-	if e == nil || q.want.Step != q.key.Step || e.Bytes() > maxEntry || !e.WorthMoving(q.lacks-cache.Lacks(e.Grid, q.want)) {
+	if e == nil || q.want.Step != q.key.Step || e.SentBytes() > maxEntry || !e.WorthMoving(q.lacks-cache.Lacks(e.Grid, q.want)) {
 		return nil, nil
 	}
 	return e.Append([]byte{version}), nil
@@ -79,7 +79,8 @@ func (x *Exchange) serveLeave(_ context.Context, req []byte) ([]byte, error) {
 	if err := r.Done(); err != nil {
 		return nil, err
 	}
-	if now := x.cfg.Now(); !x.cfg.Results.Get(key, now).Outranks(e, now) {
+	now := x.cfg.Now()
+	if own := x.cfg.Results.Get(key, now); !own.Outranks(e, now) && (own == nil || !own.HasWindow(e.Grid)) {
 		x.cfg.Results.Put(key, x.adopt(e), e.Bytes()+int64(len(key.Query)), now)
 	}
 	return nil, nil
