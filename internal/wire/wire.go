@@ -10,7 +10,6 @@ import (
 	"errors"
 	"fmt"
 	"math"
-	"unsafe"
 
 	"github.com/prometheus/prometheus/model/labels"
 )
@@ -50,13 +49,6 @@ func AppendBool(b []byte, v bool) []byte {
 	return append(b, 0)
 }
 
-// AppendLabels appends the number of labels, then each name and value.
-func AppendLabels(b []byte, ls labels.Labels) []byte {
-	b = binary.AppendUvarint(b, uint64(ls.Len()))
-	ls.Range(func(l labels.Label) { b = AppendString(AppendString(b, l.Name), l.Value) })
-	return b
-}
-
 // AppendMatchers appends the number of matchers, then each type, name and value.
 func AppendMatchers(b []byte, ms []*labels.Matcher) []byte {
 	b = binary.AppendUvarint(b, uint64(len(ms)))
@@ -68,9 +60,8 @@ func AppendMatchers(b []byte, ms []*labels.Matcher) []byte {
 
 // Reader decodes one message.
 type Reader struct {
-	b       []byte
-	err     error
-	scratch *labels.ScratchBuilder
+	b   []byte
+	err error
 }
 
 // NewReader reads from b, which it does not copy.
@@ -178,31 +169,6 @@ func (r *Reader) Strings() []string {
 		ss = append(ss, r.String())
 	}
 	return ss
-}
-
-// Labels reads what AppendLabels wrote, into memory of its own.
-func (r *Reader) Labels() labels.Labels {
-	if r.scratch == nil {
-		r.scratch = new(labels.NewScratchBuilder(16))
-	}
-	r.scratch.Reset()
-	raw, n := r.SkipLabels()
-	if r.err != nil {
-		return labels.EmptyLabels()
-	}
-	text, at := unsafe.String(unsafe.SliceData(raw), len(raw)), 0
-	if labels.ImplementationName != "stringlabels" { // which copies what it is given
-		text = string(raw)
-	}
-	next := func() string {
-		size, w := binary.Uvarint(raw[at:])
-		at += w + int(size)
-		return text[at-int(size) : at]
-	}
-	for range n {
-		r.scratch.Add(next(), next())
-	}
-	return r.scratch.Labels()
 }
 
 // SkipLabels checks what AppendLabels wrote, and returns the encoding of its n labels.

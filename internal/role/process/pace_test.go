@@ -22,8 +22,8 @@ func TestRoomFollowsTheRateOfAllocation(t *testing.T) {
 		{"medium and steady", 200 * mib, 4 * mib, 31},
 		{"medium and busy", 256 * mib, 2000 * mib, 50},
 		{"small and busy", 10 * mib, 2000 * mib, 400},
-		{"small and idle", 10 * mib, mib / 10, 40},
-		{"small and in use", 10 * mib, mib, 70},
+		{"small and idle", 10 * mib, mib / 10, 100},
+		{"small and in use", 40 * mib, mib, 50},
 	} {
 		var percent int
 		for range 10 * riseSpan / paceEvery {

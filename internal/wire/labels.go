@@ -1,0 +1,59 @@
+package wire
+
+import (
+	"encoding/binary"
+	"unsafe"
+
+	"github.com/prometheus/prometheus/model/labels"
+)
+
+// Prometheus' default label set is one string, of each name and value after a byte that gives its length. While all are
+// under 128 bytes, that is this package's encoding too, so a set is copied and not taken apart.
+const labelsAreFlat = labels.ImplementationName == "stringlabels"
+
+// shortStrings counts the strings in flat data, and returns false if one's length takes more than a byte.
+func shortStrings[T string | []byte](data T) (n int, ok bool) {
+	at := 0
+	for ; at < len(data) && data[at] < 0x80; n++ {
+		at += 1 + int(data[at])
+	}
+	return n, at == len(data)
+}
+
+// AppendLabels appends a count and that many names and values.
+func AppendLabels(b []byte, ls labels.Labels) []byte {
+	if labelsAreFlat {
+		data := *(*string)(unsafe.Pointer(&ls))
+		if n, ok := shortStrings(data); ok {
+			return append(binary.AppendUvarint(b, uint64(n/2)), data...)
+		}
+	}
+	return appendEachLabel(b, ls)
+}
+
+func appendEachLabel(b []byte, ls labels.Labels) []byte {
+	b = binary.AppendUvarint(b, uint64(ls.Len()))
+	ls.Range(func(l labels.Label) { b = AppendString(AppendString(b, l.Name), l.Value) })
+	return b
+}
+
+// Labels reads what AppendLabels wrote. The result shares no memory with the input.
+func (r *Reader) Labels() (ls labels.Labels) {
+	raw, n := r.SkipLabels()
+	if r.err != nil {
+		return labels.EmptyLabels()
+	}
+	if _, ok := shortStrings(raw); ok && labelsAreFlat {
+		*(*string)(unsafe.Pointer(&ls)) = string(raw)
+		return ls
+	}
+	return buildLabels(raw, n)
+}
+
+func buildLabels(raw []byte, n int) labels.Labels {
+	in, scratch := NewReader(raw), labels.NewScratchBuilder(n)
+	for range n {
+		scratch.Add(in.String(), in.String())
+	}
+	return scratch.Labels()
+}
