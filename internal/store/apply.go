@@ -102,13 +102,10 @@ func (sh *Shard) write(x *scratch, res *batch.Result) {
 // warmRun samples' series fit the first-level cache.
 const warmRun = 128
 
-// warm loads both cache lines of each series. Nothing depends on these loads, so their misses overlap, which those of
-// the branchy code that follows would not.
+// warm brings what the samples will touch into the cache.
 func (sh *Shard) warm(floats []batch.Float) (sum uint64) {
 	for _, f := range floats {
-		if s := sh.live.inSlot(f.Ref.Slot()); s != nil {
-			sum += uint64(s.gen) + s.buffer.Warm()
-		}
+		sum += sh.live.warm(f.Ref.Slot())
 	}
 	for _, f := range floats {
 		if s := sh.live.inSlot(f.Ref.Slot()); s != nil {
@@ -244,15 +241,18 @@ func (sh *Shard) sweep(floor int64) {
 	sh.floor, sh.sweeps = max(sh.floor, floor), sh.sweeps+1
 	sh.nameless.index = nil
 	sh.settlePairs()
-	retired := false
+	gone := map[uint32]*retiree{}
 	for slot, s := range sh.live.all {
 		if s.idle++; s.idle >= retireAfter {
-			sh.retire(&retiree{*s, *sh.live.identityAt(slot)})
+			r := &retiree{*s, *sh.live.identityAt(slot)}
+			gone[slot] = r
+			sh.retire(r)
 			sh.live.clear(slot)
-			retired = true
 		}
 	}
-	if retired {
+	if len(gone) > 0 {
+		*sh.departures = departures{gone, new(departures)}
+		sh.departures = sh.departures.next
 		sh.live.tidy()
 	}
 	sh.rewrites.Sweep(sh.history.Last.Index)

@@ -56,7 +56,9 @@ func (sel *Selection) classesOf(m *metric, series int) (index.Classes, uint32) {
 	}
 	first := sel.classes.last + 1
 	c := m.Classes(names, sel.sh.live.labels, math.MaxInt32-first)
-	sel.classes.last += c.Len
+	if sel.classes.last += c.Len; c.Len == 0 {
+		first = 0
+	}
 	return c, first
 }
 

@@ -69,6 +69,15 @@ func (l *liveSet) inSlot(slot uint32) *series {
 	return nil
 }
 
+// warm loads the state of a series, if the slot has one. Nothing depends on the result, so the misses of a loop of such
+// loads overlap, which those of the branchy code that follows would not.
+func (l *liveSet) warm(slot uint32) uint64 {
+	if s := l.inSlot(slot); s != nil {
+		return uint64(s.gen) + s.buffer.Warm()
+	}
+	return 0
+}
+
 // all visits the live series in the order of their slots.
 func (l *liveSet) all(visit func(uint32, *series) bool) {
 	for slot, place := range l.places {

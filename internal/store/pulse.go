@@ -1,5 +1,7 @@
 package store
 
+import "runtime"
+
 // Pulse is the newest end of a series.
 type Pulse struct {
 	Newest int64 // as Shard.Newest gives it
@@ -15,7 +17,13 @@ type Pulse struct {
 func (sh *Shard) Pulses(dst []Pulse, ss []ID) []Pulse {
 	sh.mu.RLock()
 	defer sh.mu.RUnlock()
+	var warmed uint64
 	for i := range ss {
+		if i%viewLen == 0 {
+			for _, id := range ss[i:min(i+viewLen, len(ss))] {
+				warmed += sh.live.warm(id.ref.Slot())
+			}
+		}
 		p := Pulse{Newest: Retired}
 		if s := sh.live.byHandle(&ss[i]); s != nil {
 			t, v, ok := s.buffer.Last()
@@ -23,6 +31,7 @@ func (sh *Shard) Pulses(dst []Pulse, ss []ID) []Pulse {
 		}
 		dst = append(dst, p)
 	}
+	runtime.KeepAlive(warmed)
 	return dst
 }
 

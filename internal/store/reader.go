@@ -44,6 +44,7 @@ type Reader struct {
 	files   []*file
 	finders []segment.Finder // parallel to files
 	decoder block.Decoder
+	warmed  uint64
 
 	// The series that is open is its blocks, then its frozen run and its current one.
 	blocks          []block.Body
@@ -114,6 +115,9 @@ func (sh *Shard) takeView(r *Reader, series []Series, in Range) error {
 	sh.mu.RLock()
 	in.MinT = max(in.MinT, sh.floor)
 	files, err := sh.files, sh.err
+	for i := range series {
+		r.warmed += sh.live.warm(series[i].ref.Slot())
+	}
 	for i := range series {
 		h, state := &series[i], readState{Retired, onlyFiles}
 		s := sh.live.byHandle(&h.ID)

@@ -2,7 +2,6 @@ package store
 
 import (
 	"cmp"
-	"maps"
 	"math"
 	"slices"
 	"sync"
@@ -27,16 +26,20 @@ type Selection struct {
 	names   []string // the labels that are needed, or nil for all
 	classes classes
 
-	begun    bool
-	ready    *[]Series // from readyLists; the first taken have been given
-	taken    int
-	catalogs []catalog // those still to read, the newest last
-	page     *segment.Page
-	read     struct{ rows, found int } // in catalogs, so far
+	begun  bool
+	*lists     // nil before the first Next and after the last
+	taken  int // of live, or once that is empty, of ready
+
+	since       *departures // from the live series, after they were listed
+	listedUntil int64       // the newest time in the catalogs
+	catalogs    []catalog   // those still to read, the newest last
+	page        *segment.Page
+	warmed      uint64
+	read        struct{ rows, found int } // in catalogs, so far
 
 	// A series that has come back is listed once for each life, and each listing covers the range of those before. given has
 	// the oldest time of each series that has been given and whose range overlaps a catalog that is still to come.
-	given map[segment.Key]int64
+	given keySet
 }
 
 type catalog struct {
@@ -45,7 +48,33 @@ type catalog struct {
 	until int64 // the newest time in this catalog and the older ones
 }
 
-var readyLists = sync.Pool{New: func() any { return new([]Series) }}
+// lists is the series that a selection has found and not given.
+type lists struct {
+	live  []listed
+	ready []Series
+}
+
+// listed is a live series. Its handle is made only just before it is read, so that its state is fetched from memory once.
+type listed struct{ slot, class uint32 }
+
+var spareLists = sync.Pool{New: func() any { return new(lists) }}
+
+// departures has the series that one sweep retired, for the selections that listed them before. The shard keeps only the
+// newest, which is still empty, so the others last as long as such a selection does.
+type departures struct {
+	bySlot map[uint32]*retiree
+	next   *departures
+}
+
+// find returns the first series to leave a slot, or nil.
+func (d *departures) find(slot uint32) *retiree {
+	for ; d.next != nil; d = d.next {
+		if r := d.bySlot[slot]; r != nil {
+			return r
+		}
+	}
+	return nil
+}
 
 // Selection does no work until the first Next.
 func (sh *Shard) Selection(ms []*labels.Matcher, mint, maxt int64) *Selection {
@@ -65,64 +94,67 @@ func (sel *Selection) ForOneRead(names []string) *Selection {
 // Next appends up to most series, and none only if there are no more.
 func (sel *Selection) Next(dst []Series, most int) (_ []Series, err error) {
 	if !sel.begun {
-		sel.begun, sel.ready = true, readyLists.Get().(*[]Series)
+		sel.begun, sel.lists = true, spareLists.Get().(*lists)
 		err = sel.begin()
 	}
-	for err == nil && most > 0 && sel.ready != nil {
-		if rest := (*sel.ready)[sel.taken:]; len(rest) > 0 {
-			n := min(most, len(rest))
-			dst, most, sel.taken = append(dst, rest[:n]...), most-n, sel.taken+n
-			continue
+	for had := len(dst); err == nil && len(dst)-had < most && sel.lists != nil; {
+		room := most - (len(dst) - had)
+		switch {
+		case sel.taken < len(sel.live):
+			some := sel.live[sel.taken:][:min(room, viewLen, len(sel.live)-sel.taken)]
+			if dst, sel.taken = sel.appendLive(dst, some), sel.taken+len(some); sel.taken == len(sel.live) {
+				sel.live, sel.taken, sel.since = sel.live[:0], 0, nil
+			}
+		case sel.taken < len(sel.ready):
+			n := min(room, len(sel.ready)-sel.taken)
+			dst, sel.taken = append(dst, sel.ready[sel.taken:][:n]...), sel.taken+n
+		default:
+			clear(sel.ready)
+			if sel.ready, sel.taken = sel.ready[:0], 0; len(sel.catalogs) > 0 {
+				err = sel.readPage()
+				continue
+			}
+			spareLists.Put(sel.lists)
+			sel.lists, sel.given, sel.classes.known = nil, keySet{}, nil
 		}
-		clear(*sel.ready)
-		if *sel.ready, sel.taken = (*sel.ready)[:0], 0; len(sel.catalogs) > 0 {
-			err = sel.readPage()
-			continue
-		}
-		readyLists.Put(sel.ready)
-		sel.ready, sel.given, sel.classes.known = nil, nil, nil
 	}
 	return dst, sel.sh.wrap(err)
 }
 
 // Left estimates how many series are still to come, once Next has been called.
 func (sel *Selection) Left() (n int) {
-	if sel.ready == nil {
+	if sel.lists == nil {
 		return 0
 	}
 	for i := range sel.catalogs {
 		n += sel.catalogs[i].Left()
 	}
-	return len(*sel.ready) - sel.taken + n*(sel.read.found+1)/(sel.read.rows+1)
+	return len(sel.live) + len(sel.ready) - sel.taken + n*(sel.read.found+1)/(sel.read.rows+1)
 }
 
 // Bytes is about the memory that sel holds.
 func (sel *Selection) Bytes() int64 {
-	const perGiven = 48
-	if sel.ready == nil {
+	if sel.lists == nil {
 		return 0
 	}
-	return int64(len(*sel.ready)*int(unsafe.Sizeof(Series{})) + len(sel.given)*perGiven + sel.classes.bytes)
+	return int64(len(sel.live)*int(unsafe.Sizeof(listed{})) + len(sel.ready)*int(unsafe.Sizeof(Series{})) + sel.given.bytes() + sel.classes.bytes)
 }
 
 // begin lists the series that are in memory, and finds the catalogs that hold the others.
 func (sel *Selection) begin() error {
-	sh, listedUntil := sel.sh, int64(noSamples)
+	sh := sel.sh
 	files, mint, err := sh.selectMemory(sel.ms, sel.mint, sel.maxt, func(mint int64) {
+		sel.mint, sel.since, sel.listedUntil = mint, sh.departures, noSamples
 		for _, f := range sh.files {
 			if f.Retired.Overlaps(mint, sel.maxt) {
-				listedUntil = max(listedUntil, f.Retired.MaxT)
+				sel.listedUntil = max(sel.listedUntil, f.Retired.MaxT)
 			}
 		}
-		sh.eachIndex(sel.ms, func(m *metric, rest []*labels.Matcher) { sel.addLive(m, rest, mint, listedUntil) })
+		sh.eachIndex(sel.ms, sel.listLive)
 	}, func(r *retiree) {
-		sel.add(ID{key: r.key}.With(r.lset), r.entry().Range, listedUntil)
+		sel.add(ID{key: r.key}.With(r.lset), r.entry().Range, sel.listedUntil)
 	})
-	retirees := len(*sel.ready)
-	for retirees > 0 && (*sel.ready)[retirees-1].ref == 0 {
-		retirees--
-	}
-	slices.SortFunc((*sel.ready)[retirees:], func(a, b Series) int { return a.key.Compare(b.key) })
+	slices.SortFunc(sel.ready, func(a, b Series) int { return a.key.Compare(b.key) })
 
 	until := int64(noSamples)
 	for i := 0; i < len(files) && err == nil; i++ {
@@ -137,31 +169,50 @@ func (sel *Selection) begin() error {
 	return err
 }
 
-// addLive adds the series of one index. The caller holds mu.
-func (sel *Selection) addLive(m *metric, ms []*labels.Matcher, mint, listedUntil int64) {
+// listLive lists the series of one index. The caller holds mu.
+func (sel *Selection) listLive(m *metric, ms []*labels.Matcher) {
 	l := &sel.sh.live
 	rows := m.Arranged(ms, l.labels, l.compare)
 	classes, first := sel.classesOf(m, len(rows))
-	ready := slices.Grow(*sel.ready, len(rows))
+	live := slices.Grow(sel.live, len(rows))
 	for _, row := range rows {
-		slot := m.Slots[row]
-		s := l.at(slot)
-		if !s.overlaps(mint, sel.maxt) {
+		live = append(live, listed{m.Slots[row], first + classes.Of(row)})
+	}
+	sel.live = live
+}
+
+// appendLive appends those of some listed series that overlap the range.
+func (sel *Selection) appendLive(dst []Series, some []listed) []Series {
+	sh := sel.sh
+	l := &sh.live
+	dst = slices.Grow(dst, len(some))
+	sh.mu.RLock()
+	defer sh.mu.RUnlock()
+	for _, x := range some {
+		sel.warmed += l.warm(x.slot)
+	}
+	for _, x := range some {
+		var s *series
+		var id *identity
+		if r := sel.since.find(x.slot); r != nil {
+			s, id = &r.series, &r.identity
+		} else {
+			s, id = l.at(x.slot), l.identityAt(x.slot)
+		}
+		if !s.overlaps(sel.mint, sel.maxt) {
 			continue
 		}
-		ready = append(ready, Series{})
-		h := &ready[len(ready)-1]
-		if h.key, h.ref, h.lset = s.key, batch.MakeRef(slot, s.gen), l.labels(slot); classes.Len > 0 {
-			h.class = first + classes.Of(row)
-		}
-		if sel.oneRead {
+		dst = dst[:len(dst)+1]
+		h := &dst[len(dst)-1]
+		h.key, h.ref, h.lset = s.key, batch.MakeRef(x.slot, s.gen), id.lset
+		if h.class, h.life, h.filed = x.class, (coarseRange{}), false; sel.oneRead {
 			h.life = coarsen(segment.Range{MinT: s.oldest, MaxT: max(s.newest, lastCoarse)})
 		}
-		if s.oldest <= listedUntil {
-			sel.remember(s.key, s.oldest, len(rows))
+		if s.oldest <= sel.listedUntil {
+			sel.given.add(s.key, s.oldest)
 		}
 	}
-	*sel.ready = ready
+	return dst
 }
 
 // compare puts the series of one scrape together, and otherwise keeps to the order of files.
@@ -178,16 +229,9 @@ func (sel *Selection) add(s Series, life segment.Range, listedUntil int64) {
 	if sel.oneRead {
 		s.life = coarsen(life)
 	}
-	if *sel.ready = append(*sel.ready, s); life.MinT <= listedUntil {
-		sel.remember(s.key, life.MinT, 0)
+	if sel.ready = append(sel.ready, s); life.MinT <= listedUntil {
+		sel.given.add(s.key, life.MinT)
 	}
-}
-
-func (sel *Selection) remember(key segment.Key, oldest int64, expected int) {
-	if sel.given == nil {
-		sel.given = make(map[segment.Key]int64, expected)
-	}
-	sel.given[key] = oldest
 }
 
 // readPage adds the series of the next page of the newest catalog.
@@ -205,7 +249,7 @@ func (sel *Selection) readPage() error {
 		classed := sel.names != nil && sel.classes.beginPage(p)
 		for _, row := range p.Rows() {
 			key, life := p.Life(row)
-			if _, given := sel.given[key]; given {
+			if sel.given.has(key) {
 				continue
 			}
 			s := Series{ID: ID{key: key}, filed: sel.oneRead}
@@ -217,11 +261,11 @@ func (sel *Selection) readPage() error {
 			sel.add(s, life, older)
 		}
 	}))
-	sel.read.rows, sel.read.found = sel.read.rows+left-c.Left(), sel.read.found+len(*sel.ready)
+	sel.read.rows, sel.read.found = sel.read.rows+left-c.Left(), sel.read.found+len(sel.ready)
 	if c.Left() == 0 {
 		sel.catalogs = sel.catalogs[:last]
 		if last > 0 {
-			maps.DeleteFunc(sel.given, func(_ segment.Key, oldest int64) bool { return oldest > older })
+			sel.given.keepUpTo(older)
 		}
 	}
 	return err

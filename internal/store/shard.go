@@ -47,9 +47,10 @@ type Shard struct {
 	files     []*file                             // oldest first; replaced, never changed
 	published published
 
-	described int64 // bytes of families, or 0 if they must be counted again
-	nameless  nameless
-	earlier   earlierLives
+	described  int64 // bytes of families, or 0 if they must be counted again
+	nameless   nameless
+	departures *departures
+	earlier    earlierLives
 
 	returned []uint32 // the slots that the entry being applied is the first to write since they came back
 }

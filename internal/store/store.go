@@ -156,7 +156,7 @@ func (s *Store) openShards() []*Shard {
 }
 
 func (s *Store) newShard(id cluster.ShardID) *Shard {
-	sh := &Shard{store: s, id: id, dir: s.shardDir(id), nextFile: 1, state: emptyState(), published: nothingPublished()}
+	sh := &Shard{store: s, id: id, dir: s.shardDir(id), nextFile: 1, departures: new(departures), state: emptyState(), published: nothingPublished()}
 	sh.ctx, sh.cancel = context.WithCancel(s.ctx)
 	return sh
 }

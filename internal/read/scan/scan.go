@@ -17,7 +17,7 @@ import (
 )
 
 // batchLen is how many series Into takes at a time.
-const batchLen = 512
+const batchLen = 256
 
 // Cost is what a scan read. Series counts those that had a sample in range.
 type Cost struct{ Series, Samples int64 }

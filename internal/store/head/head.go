@@ -20,8 +20,8 @@ type Buffer struct {
 	open chunk
 }
 
-// Warm reads both cache lines of a series that ends with b.
-func (b *Buffer) Warm() uint64 { return uint64(b.n) + uint64(b.open[countAt]) }
+// Warm reads b's open chunk.
+func (b *Buffer) Warm() uint64 { return uint64(b.open[countAt]) }
 
 // Last returns the sample that was appended last, even if it has been frozen since. It cannot tell one at time 0 from none.
 func (b *Buffer) Last() (t int64, v float64, ok bool) {
