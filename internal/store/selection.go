@@ -22,9 +22,9 @@ type Selection struct {
 	ms         []*labels.Matcher
 	mint, maxt int64
 
-	oneRead bool
-	names   []string // the labels that are needed, or nil for all
-	classes classes
+	oneRead, allLive bool
+	names            []string // the labels that are needed, or nil for all
+	classes          classes
 
 	begun  bool
 	*lists     // nil before the first Next and after the last
@@ -91,6 +91,12 @@ func (sel *Selection) ForOneRead(names []string) *Selection {
 	return sel
 }
 
+// AllLive makes sel give every live series that matches, even if it has no sample in range, and returns sel.
+func (sel *Selection) AllLive() *Selection {
+	sel.allLive = true
+	return sel
+}
+
 // Next appends up to most series, and none only if there are no more.
 func (sel *Selection) Next(dst []Series, most int) (_ []Series, err error) {
 	if !sel.begun {
@@ -142,8 +148,11 @@ func (sel *Selection) Bytes() int64 {
 
 // begin lists the series that are in memory, and finds the catalogs that hold the others.
 func (sel *Selection) begin() error {
-	sh := sel.sh
-	files, mint, err := sh.selectMemory(sel.ms, sel.mint, sel.maxt, func(mint int64) {
+	sh, maxt := sel.sh, sel.maxt
+	if sel.allLive {
+		maxt = math.MaxInt64
+	}
+	files, mint, err := sh.selectMemory(sel.ms, sel.mint, maxt, func(mint int64) {
 		sel.mint, sel.since, sel.listedUntil = mint, sh.departures, noSamples
 		for _, f := range sh.files {
 			if f.Retired.Overlaps(mint, sel.maxt) {
@@ -152,7 +161,9 @@ func (sel *Selection) begin() error {
 		}
 		sh.eachIndex(sel.ms, sel.listLive)
 	}, func(r *retiree) {
-		sel.add(ID{key: r.key}.With(r.lset), r.entry().Range, sel.listedUntil)
+		if life := r.entry().Range; life.Overlaps(sel.mint, sel.maxt) {
+			sel.add(ID{key: r.key}.With(r.lset), life, sel.listedUntil)
+		}
 	})
 	slices.SortFunc(sel.ready, func(a, b Series) int { return a.key.Compare(b.key) })
 
@@ -199,7 +210,7 @@ func (sel *Selection) appendLive(dst []Series, some []listed) []Series {
 		} else {
 			s, id = l.at(x.slot), l.identityAt(x.slot)
 		}
-		if !s.overlaps(sel.mint, sel.maxt) {
+		if !s.overlaps(sel.mint, sel.maxt) && !sel.allLive {
 			continue
 		}
 		dst = dst[:len(dst)+1]
@@ -281,7 +292,7 @@ const (
 
 func coarsen(r segment.Range) coarseRange {
 	first, end := r.MinT>>coarseShift, r.MaxT>>coarseShift+1
-	if first < math.MinInt32 || end > math.MaxInt32 {
+	if first < math.MinInt32 || end > math.MaxInt32 || first >= end {
 		return coarseRange{}
 	}
 	return coarseRange{int32(first), int32(end)}

@@ -114,3 +114,17 @@ func TestRetiredSeriesLeaveLittleMemory(t *testing.T) {
 	require.Less(t, liveHeap()-before-compressor, 8.0*dead)
 	require.EqualValues(t, 1, sh.Usage().Series)
 }
+
+func TestAllLiveGivesSeriesThatHaveNothingInRange(t *testing.T) {
+	sh := storetest.New(t)
+	sh.Append(podLabels(0), 5, 1)
+	sh.RetireAll()
+	sh.Append(podLabels(1), 1000, 1)
+	sh.Write(func(b *batch.Builder) { b.Define(podLabels(2)) })
+	for floor, want := range []int{3, 2} {
+		sh.Sweep(int64(100 * floor))
+		series, err := sh.Selection(nil, 0, 10).ForOneRead(nil).AllLive().Next(nil, 10)
+		require.NoError(t, err)
+		require.Len(t, series, want)
+	}
+}

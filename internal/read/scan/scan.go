@@ -5,7 +5,6 @@ package scan
 
 import (
 	"context"
-	"math"
 	"slices"
 
 	"github.com/prometheus/prometheus/model/labels"
@@ -47,11 +46,6 @@ func Selection(sh *store.Shard, l *leaf.Leaf, g leaf.Grid) *store.Selection {
 		names = append(append([]string{}, l.Grouping...), l.Of...)
 	}
 	return sh.Selection(l.Matchers, mint, maxt).ForOneRead(names)
-}
-
-// Select appends all of Selection.
-func Select(dst []store.Series, sh *store.Shard, l *leaf.Leaf, g leaf.Grid) ([]store.Series, error) {
-	return Selection(sh, l, g).Next(dst, math.MaxInt)
 }
 
 // Series is Into for some series of one Selection, so that a caller can take a large scan in turns.
