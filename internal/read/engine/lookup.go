@@ -98,17 +98,43 @@ func (e *Engine) lookup(ctx context.Context, kind shardapi.LookupKind, name stri
 	return replies, nil
 }
 
+// mergeSorted unites the lists of the replies, and keeps one more than limit. Nodes mostly repeat each other, so merging in pairs
+// halves the work at each level.
 func mergeSorted[T any](replies []*shardapi.LookupResponse, limit int, compare func(a, b T) int, items func(*shardapi.LookupResponse) []T) []T {
-	out := []T{}
-	for _, r := range replies {
-		out = append(out, items(r)...)
+	lists := make([][]T, max(len(replies), 1))
+	for i, r := range replies {
+		lists[i] = items(r)
 	}
-	fan.Sort(out, compare)
-	out = slices.CompactFunc(out, func(a, b T) bool { return compare(a, b) == 0 })
-	if limit > 0 && len(out) > limit {
-		out = out[:limit+1]
+	for len(lists) > 1 {
+		last := len(lists) - 1
+		fan.Each(len(lists)/2, 20*len(lists[0]), func(lo, hi int) {
+			for i := lo; i < hi; i++ {
+				lists[i], lists[last-i] = union(lists[i], lists[last-i], compare), nil
+			}
+		})
+		lists = lists[:last/2+1]
 	}
-	return out
+	if limit > 0 {
+		lists[0] = lists[0][:min(len(lists[0]), limit+1)]
+	}
+	return append([]T{}, lists[0]...)
+}
+
+// union merges two sorted lists that have no repeats.
+func union[T any](a, b []T, compare func(a, b T) int) []T {
+	out := make([]T, 0, max(len(a), len(b))+min(len(a), len(b))/2)
+	for len(a) > 0 && len(b) > 0 {
+		order := compare(a[0], b[0])
+		if order > 0 {
+			out = append(out, b[0])
+		} else {
+			out, a = append(out, a[0]), a[1:]
+		}
+		if order >= 0 {
+			b = b[1:]
+		}
+	}
+	return append(append(out, a...), b...)
 }
 
 // Measure returns how many series a leaf selects now, and into how many groups. It suits demand.Table.Run.

@@ -2,6 +2,8 @@ package shardapi
 
 import (
 	"encoding/binary"
+	"slices"
+	"unsafe"
 
 	"github.com/prometheus/common/model"
 	"github.com/prometheus/prometheus/model/labels"
@@ -103,10 +105,20 @@ func (r *LookupResponse) Decode(b []byte) error {
 		PlanVersion: d.Uvarint(),
 		Shards:      d.attests(),
 		Series:      list(d, d.Labels),
-		Strings:     d.Strings(),
+		Strings:     d.borrowStrings(),
 		Metadata:    list(d, d.metadata),
 	}
 	return d.finish("look-up response")
+}
+
+// borrowStrings is Strings without a copy of each.
+func (d decoder) borrowStrings() (ss []string) {
+	n := d.Count()
+	for ss = slices.Grow(ss, n); len(ss) < n; {
+		b := d.Bytes()
+		ss = append(ss, unsafe.String(unsafe.SliceData(b), len(b)))
+	}
+	return ss
 }
 
 func (d decoder) metadata() Metadata {

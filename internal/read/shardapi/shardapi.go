@@ -5,7 +5,7 @@
 // shard, from any replica, before it may use the data.
 //
 // Decoders never panic, and allocate in proportion to their input. A decoded
-// Answer's Table aliases the input; everything else is copied.
+// Answer's Table and a look-up's Strings alias the input; everything else is copied.
 package shardapi
 
 import (
