@@ -1,0 +1,32 @@
+# A second replica for a late read
+
+A panel waits for the slowest of its nodes. At full load even a panel of one host had a p99 eight times its median, on machines that were a
+third busy. A small read was repeated elsewhere only after 50 ms plus eight times the mean, so every stall that matters for a p99 of 20 to 40 ms was waited out.
+
+## When to ask again
+
+A fixed delay fits one network, and a multiple of the mean says nothing about the tail. What is known in advance is the price: the credit
+for hedges allows one frame in twenty. So the gateway follows the time within which 31 in 32 small reads return, by a multiplicative step up
+for each late one and down for each other. To that it adds twice the work that the round's other nodes reported, or twice what the same query took last time if that was long.
+Under overload the mark rises with the waits, and the share stays.
+
+On a fake clock, with nine frames a query, reads of 1 to 4 ms, and one in a hundred stalled for 45 ms, the p99 is 13 ms for 3% more frames.
+Without hedges, one query in twelve waits the 45 ms. That assumes that stalls are independent. It does nothing for a stall of the gateway, or of all nodes at once.
+On 12 real nodes 1.2% of frames were hedges; the mark cannot go under 3 ms.
+
+## Whom to ask
+
+A query keeps to the same replicas, by a hash of its leaves, because a replica that is not read keeps its summaries up lazily. Always taking the
+less busy one would have doubled that upkeep. So a node becomes second choice only from four unanswered calls of this gateway, a wide read counting as four.
+A burst then spreads evenly over a hot shard's holders.
+
+A holder that is warming up says that it lacks a summary, which costs a round trip each time. It is asked last for five seconds, but only if another replica
+then answered and the summary had answered this query before. Otherwise every new summary would mark the slower of its two replicas.
+
+## Second rounds that were the gateway's fault
+
+With four gateways, 7% of refreshes needed a second round, because their tail was too short for a late source. Each gateway learned each metric's
+lateness by being wrong twice. But a late source is late with all its metrics, so a refresh now expects the worst lateness of any metric as far as 4,000 more values pay for.
+
+A fifth of all queries first asked another gateway for its cached result, and half of those got none. For a panel of one pod that hop costs as much as reading the
+whole hour. The size of a text that a gateway has never seen is guessed from the *names* of the labels that it fixes, by the largest recent selector with those names.

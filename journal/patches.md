@@ -1,0 +1,27 @@
+# Refreshing only what changed
+
+One source in a hundred is two to four minutes late. A shard could say only that the *metric* had been written that far back, so a refresh read about 22 steps
+of every group, where three were new. For `topk` of a sum by instance that is 8.4 MB, of which 1% differs from last time.
+
+## Options
+
+| design | verdict |
+|---|---|
+| lateness for each selector | A wide selector does match a late source, and a narrow one pays less for 22 steps than for the test. |
+| patch only the final result | Works where each output series depends on its own groups. The costly panels are `topk`, ratios and joins, where it does not. |
+| send differences | `min`, `max` and counts of nothing cannot be subtracted, and sums would drift. |
+| keep each shard's reply | Needs no guess, but holds a copy for each shard, must merge them all again, and loses them when another replica answers. |
+| keep what is final, and resend what is provisional | The least traffic, for every aggregation. It needs the summaries' watermarks on the wire, which were being redesigned. |
+| **keep the leaf's late steps, and guess the late groups** | Chosen. It is the cache's own pattern, a guess that the reply checks, and no summary needs to know of it. |
+
+Only the last was built. The store lists the series that are over 30 s behind. A read names the groups that had such series lately, and gets their
+early steps from every shard. The reply names the groups that really had them. One that the gateway lacks altogether needs no second round, since every shard that has
+anything for it must have called it late. That matters because a late pod is born about once a minute.
+
+## What went wrong
+
+- The list of late groups held only those of the last refresh. A source that delivers every 15 s is missing from a 10 s refresh, so nearly every refresh took two rounds. Groups now stay for two to four minutes.
+- The guessed tail sometimes began a step earlier than the last, and so lost the kept steps on every other refresh. It now starts no earlier than they do.
+- While a shard's list had overflowed, it reported the late samples as ordinary ones, which the gateway would have learned for minutes. It now says that it cannot tell.
+- **I expected the time to follow the steps, and it follows the groups.** The first version moved a third of the bytes and was no faster.
+
