@@ -13,22 +13,28 @@ import (
 // paceSpan is the busy time over which a class' pace is averaged.
 const paceSpan = time.Second
 
+// The kernel shares a machine evenly among threads, so giving way once a turn is not enough when there are many. While fresh work
+// has a backlog, a core on which the classes from Fresh on have waited to get back therefore rests for restTimes as long. Other
+// classes may use it meanwhile. Rests add up until they are worth a timer.
+const restTimes, shortestRest, longestRest = 3, time.Millisecond, 100 * time.Millisecond
+
 // Cores gives turns to Workers, to as many at a time as there are cores. It is safe for concurrent use. A nil Cores lets
 // everything run at once.
 type Cores struct {
 	count func() int
-	yield func(hasWorked bool) // nil if they are not the process' cores
+	yield func(toOtherProcesses bool) // nil if they are not the process' cores
 
-	mu      sync.Mutex
-	running int
-	clock   time.Duration // the share of the class that was served last
-	queues  [classes]queue
+	mu               sync.Mutex
+	running, resting int
+	owed             time.Duration // rest
+	clock            time.Duration // the share of the class that was served last
+	queues           [classes]queue
 }
 
 // Process returns the Cores of this process. Their number follows GOMAXPROCS, and so a container's limit.
 var Process = sync.OnceValue(func() *Cores {
-	return &Cores{count: func() int { return runtime.GOMAXPROCS(0) }, yield: func(hasWorked bool) {
-		if hasWorked {
+	return &Cores{count: func() int { return runtime.GOMAXPROCS(0) }, yield: func(toOtherProcesses bool) {
+		if toOtherProcesses {
 			yield.Now()
 		} else {
 			yield.InProcess()
@@ -106,13 +112,29 @@ func (c *Cores) Free() int {
 	}
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	return c.count() - c.running
+	return c.count() - c.running - c.resting
+}
+
+func (c *Cores) behindLocked() bool { return c.yield != nil && c.pressureLocked(Fresh).Backlog > Calm }
+
+// restLocked takes the time for which a worker was giving way, as its core comes free.
+func (c *Cores) restLocked(gaveWay time.Duration) {
+	if c.owed += restTimes * gaveWay; c.owed < shortestRest {
+		return
+	}
+	time.AfterFunc(min(c.owed, longestRest), func() {
+		c.mu.Lock()
+		defer c.mu.Unlock()
+		c.resting--
+		c.dispatchLocked(c.count())
+	})
+	c.resting, c.owed = c.resting+1, 0
 }
 
 // chargeLocked counts one turn of a class.
 func (c *Cores) chargeLocked(class Class, worked time.Duration) {
 	q, weight := &c.queues[class], traits[class].weight
-	if class == WarmUp && c.pressureLocked(Fresh).Backlog > shortWait {
+	if class == WarmUp && c.behindLocked() {
 		weight = traits[Upkeep].weight // It is the cure for that backlog.
 	}
 	q.share, q.served = q.share+worked/weight, q.served+worked/time.Duration(max(q.jobs, 1))
@@ -131,6 +153,9 @@ func (c *Cores) dispatchLocked(cores int) {
 	for c.running < cores {
 		var next *queue
 		for i := range c.queues {
+			if Class(i) == Fresh && c.running+c.resting >= cores {
+				break
+			}
 			if q := &c.queues[i]; len(q.waiting) > 0 && (next == nil || q.share < next.share) {
 				next = q
 			}

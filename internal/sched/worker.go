@@ -24,10 +24,11 @@ type job struct {
 // A Worker is one goroutine's part in a job. It must call End when it is done and before it blocks, and may go on afterwards.
 // It must hold no lock that other work needs while it waits for a turn.
 type Worker struct {
-	job    *job
-	since  time.Time // the start of this turn; zero after End
-	waited time.Duration
-	joined bool
+	job     *job
+	since   time.Time // the start of this turn; zero after End
+	waited  time.Duration
+	gaveWay time.Duration // before this turn
+	joined  bool
 
 	// These are guarded by the lock of cores.
 	running bool
@@ -88,6 +89,7 @@ func (w *Worker) Wait(ctx context.Context) error {
 	w.settleLocked(worked, true, cores)
 	c.enqueueLocked(w)
 	c.dispatchLocked(cores)
+	behind := c.behindLocked()
 	c.mu.Unlock()
 	if len(w.granted) > 0 {
 		<-w.granted
@@ -100,10 +102,12 @@ func (w *Worker) Wait(ctx context.Context) error {
 			return ctx.Err()
 		}
 	}
+	granted := time.Now()
 	if c.yield != nil {
-		c.yield(w.job.worked.Load() >= int64(w.job.class.Turn()))
+		c.yield(behind || w.job.worked.Load() >= int64(w.job.class.Turn()))
 	}
 	w.since = time.Now()
+	w.gaveWay = w.since.Sub(granted)
 	w.waited += w.since.Sub(asked)
 	return nil
 }
@@ -139,7 +143,9 @@ func (w *Worker) settleLocked(worked time.Duration, stays bool, cores int) {
 	q.note(time.Now(), cores)
 	if w.running {
 		c.chargeLocked(j.class, max(worked, j.class.Turn()))
-		c.running, w.running = c.running-1, false
+		if c.running, w.running = c.running-1, false; j.class >= Fresh && c.behindLocked() {
+			c.restLocked(w.gaveWay)
+		}
 	}
 	switch {
 	case stays && !w.joined:

@@ -1,6 +1,7 @@
 package serve
 
 import (
+	"context"
 	"errors"
 	"slices"
 	"sync"
@@ -11,8 +12,8 @@ import (
 	"harborline.example/tidemark/internal/store"
 )
 
-// A job's first batch has firstBatch series. From then on batches are sized to take half a turn, up to maxBatch.
-const firstBatch, maxBatch = 16, 4096
+// batchLen series are worked on at a time. Those of one scrape share work, and a scan takes turns within a batch.
+const batchLen = 192
 
 // errEnough ends a job early, and is no failure.
 var errEnough = errors.New("the read has all that it needs")
@@ -38,14 +39,14 @@ type job struct {
 
 	query   *query
 	helpers sync.WaitGroup
-	before  time.Duration // the query's work until the job began
 
 	mu      sync.Mutex
 	workers int
-	unread  []source  // shards that no worker has begun
-	open    []*cursor // those that may have more series
-	begun   int       // shards
-	done    int       // series, or shards if the job does not select
+	unread  []source      // shards that no worker has begun
+	open    []*cursor     // those that may have more series
+	begun   int           // shards
+	done    int           // series, or shards if the job does not select
+	before  time.Duration // the query's work that was not on those
 	err     error
 }
 
@@ -78,32 +79,41 @@ func (q *query) run(j *job, sources []source) error {
 }
 
 func (j *job) work(w *sched.Worker, do work) {
-	ctx, batch := j.query.ctx, firstBatch
+	ctx := &paced{Context: j.query.ctx, job: j, worker: w}
 	var series []store.Series
 	for j.hasWork() {
-		if w.Due() {
-			rpc.Busy()
-			j.recruit(w)
-			j.fail(nil, w.Wait(ctx))
-		}
 		j.fail(nil, ctx.Err())
 		c := j.take()
 		if c == nil {
 			return
 		}
-		var err error
 		if j.selectFrom == nil {
 			j.fail(c.src, do(c.src, nil))
 			continue
 		}
-		series, err = j.next(c, series[:0], batch)
-		if began := time.Now(); err == nil && len(series) > 0 {
+		var err error
+		if series, err = j.next(c, series[:0]); err == nil && len(series) > 0 {
 			err = do(c.src, series)
-			fits := time.Duration(len(series)) * j.query.class.Turn() / 2 / max(time.Since(began), 1)
-			batch = min(max(int(fits), 1), 4*batch, maxBatch)
 		}
 		j.fail(c.src, err)
 	}
+}
+
+// paced is one worker's context, which waits for the next turn whenever it is asked for its error and one is due. So it is
+// only for code that asks often, on that goroutine and with no lock held.
+type paced struct {
+	context.Context
+	job    *job
+	worker *sched.Worker
+}
+
+func (p *paced) Err() error {
+	if p.worker.Due() {
+		rpc.Busy()
+		p.job.recruit(p.worker)
+		_ = p.worker.Wait(p.Context) // It fails only with the context.
+	}
+	return p.Context.Err()
 }
 
 func (j *job) hasWork() bool {
@@ -138,13 +148,14 @@ func (j *job) take() *cursor {
 }
 
 // next takes a batch from a cursor, and closes that at its end.
-func (j *job) next(c *cursor, dst []store.Series, batch int) ([]store.Series, error) {
+func (j *job) next(c *cursor, dst []store.Series) ([]store.Series, error) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
+	var opened time.Time
 	if c.sel == nil {
-		c.sel = j.selectFrom(c.src)
+		opened, c.sel = time.Now(), j.selectFrom(c.src)
 	}
-	dst, err := c.sel.Next(dst, batch)
+	dst, err := c.sel.Next(dst, batchLen)
 	bytes := c.sel.Bytes()
 	if len(dst) == 0 {
 		bytes = 0
@@ -154,6 +165,9 @@ func (j *job) next(c *cursor, dst []store.Series, batch int) ([]store.Series, er
 	}
 	j.mu.Lock()
 	defer j.mu.Unlock()
+	if !opened.IsZero() {
+		j.before += time.Since(opened) // That does not grow with the series to come.
+	}
 	if j.done, c.left, c.users = j.done+len(dst), c.sel.Left(), c.users-1; len(dst) == 0 {
 		j.open = slices.DeleteFunc(j.open, func(o *cursor) bool { return o == c })
 	}
@@ -174,7 +188,7 @@ func (j *job) recruit(w *sched.Worker) {
 		toCome += c.left
 	}
 	toCome += (j.done + toCome) * len(j.unread) / j.begun
-	left := time.Duration(float64(w.Worked()-j.before) * float64(toCome) / float64(j.done))
+	left := time.Duration(float64(max(w.Worked()-j.before, 0)) * float64(toCome) / float64(j.done))
 	if w.Expect(left); j.alone {
 		return
 	}
