@@ -173,6 +173,7 @@ type Subset struct {
 
 	byPage map[*page][]*Summary
 	last   []*Summary
+	tested ID // a summary up to this one that is not in last has failed the tests
 }
 
 // Inherit lets a new Subset reuse the leaves that another, which may be nil, has decoded.
@@ -192,20 +193,24 @@ func (sub *Subset) Of(p *Plan) []*Summary {
 		}
 		byPage[pg], all = list, append(all, list...)
 	}
-	sub.byPage, sub.last = byPage, all
+	if sub.byPage, sub.last, sub.tested = byPage, all, 0; len(p.pages) > 0 {
+		sub.tested = slices.Max(p.pages[len(p.pages)-1].ids)
+	}
 	return all
 }
 
 func (sub *Subset) pick(pg *page) (list []*Summary) {
 	for _, rec := range pg.records() {
-		if !sub.Metric(rec.metric) {
-			continue
-		}
 		i, ok := slices.BinarySearchFunc(sub.last, rec.ID, func(s *Summary, id ID) int { return cmp.Compare(s.ID, id) })
-		if ok && sub.last[i].Leaf.Key() == rec.key {
+		same := ok && sub.last[i].Leaf.Key() == rec.key
+		if same {
 			rec.Leaf = sub.last[i].Leaf
 		}
-		if s := rec.summary(); sub.Leaf(s.Leaf) {
+		passed := same && rec.ID <= sub.tested
+		if !passed && (!ok && rec.ID <= sub.tested || !sub.Metric(rec.metric)) {
+			continue
+		}
+		if s := rec.summary(); passed || sub.Leaf(s.Leaf) {
 			list = append(list, s)
 		}
 	}

@@ -8,8 +8,6 @@ import (
 	"unsafe"
 
 	"harborline.example/tidemark/internal/read/leaf"
-	"harborline.example/tidemark/internal/read/partial"
-	"harborline.example/tidemark/internal/store"
 )
 
 // A series is a member of many summaries that differ only in filters, grouping, aggregation, step and span. Whoever first
@@ -35,9 +33,14 @@ type expression struct {
 type column struct {
 	expression unique.Handle[expression]
 	at         int64
-	pages      []*[pageLen]cell
+	pages      []*page
 	made       int      // pages
 	wantedBy   *summary // if not nil, the wanted cells are being prepared with its program
+}
+
+type page struct {
+	final uint64 // the cells that are known, and change only with news from the feed
+	cells [pageLen]cell
 }
 
 // cell is a float, with its bits changed so that the first two values are signalling NaNs. A sample with just those bits is
@@ -55,28 +58,38 @@ func cellOf(v float64) cell   { return cell(math.Float64bits(v) ^ cellMask) }
 func (c cell) known() bool    { return c > wanted }
 func (c cell) value() float64 { return math.Float64frombits(uint64(c) ^ cellMask) }
 
-// find returns nil if the cell's page does not exist.
-func (c *column) find(n int32) *cell {
-	if i := uint32(n) / pageLen; i < uint32(len(c.pages)) && c.pages[i] != nil {
-		return &c.pages[i][uint32(n)%pageLen]
+func bitOf(n int32) uint64 { return 1 << (uint32(n) % pageLen) }
+
+func (p *page) cell(n int32) *cell { return &p.cells[uint32(n)%pageLen] }
+
+func (p *page) put(n int32, v float64, final bool) {
+	if *p.cell(n) = cellOf(v); final && p.cell(n).known() {
+		p.final |= bitOf(n)
+	}
+}
+
+// find returns the page of a series, or nil. c may be nil.
+func (c *column) find(n int32) *page {
+	if i := uint32(n) / pageLen; c != nil && i < uint32(len(c.pages)) {
+		return c.pages[i]
 	}
 	return nil
 }
 
-func (c *column) ensure(n int32) *cell {
-	if at := c.find(n); at != nil {
-		return at
+func (c *column) ensure(n int32) *page {
+	if p := c.find(n); p != nil {
+		return p
 	}
 	i := int(n / pageLen)
 	if i >= len(c.pages) {
 		c.pages = slices.Grow(c.pages, i+1-len(c.pages))[:i+1]
 	}
-	c.pages[i], c.made = new([pageLen]cell), c.made+1
-	return &c.pages[i][n%pageLen]
+	c.pages[i], c.made = new(page), c.made+1
+	return c.pages[i]
 }
 
 func (c *column) bytes() int {
-	return int(unsafe.Sizeof(*c)) + sizeOf(c.pages) + c.made*int(unsafe.Sizeof([pageLen]cell{}))
+	return int(unsafe.Sizeof(*c)) + sizeOf(c.pages) + c.made*int(unsafe.Sizeof(page{}))
 }
 
 // forgetLocked drops a series' values from the time given on.
@@ -85,8 +98,8 @@ func (r *roster) forgetLocked(n int32, from int64) {
 		if c.at < from {
 			return
 		}
-		if at := c.find(n); at != nil && at.known() {
-			*at = wanted
+		if p := c.find(n); p != nil && p.cell(n).known() {
+			*p.cell(n), p.final = wanted, p.final&^bitOf(n)
 		}
 	}
 }
@@ -121,87 +134,3 @@ func (r *roster) dropColumns(drop func(*column) bool) {
 	}
 	r.accountLocked()
 }
-
-// lookUp fills sc.values with what is known of some series on g, and sc.missing with the rest. It returns the steps
-// that any of those lacks, and the version to give to remember.
-func (r *roster) lookUp(s *summary, numbers []int32, g leaf.Grid, create bool, sc *scratch) (lo, hi int, version uint64) {
-	sc.values, sc.missing, sc.columns = resize(sc.values, len(numbers)*g.N), sc.missing[:0], sc.columns[:0]
-	r.mu.Lock()
-	defer r.mu.Unlock()
-	if s.shares && g.N <= maxColumnSteps {
-		sc.columns = r.columnsLocked(sc.columns, s.expression, g, create)
-	}
-	if slices.ContainsFunc(sc.columns, func(c *column) bool { return c != nil }) {
-		r.observeLocked(numbers, g.End(), sc)
-	} else {
-		sc.columns = sc.columns[:0]
-	}
-	lo = g.N
-	for k, n := range numbers {
-		e, out := &r.entries[n], sc.values[k*g.N:][:g.N]
-		if e.is(ended) {
-			reached := g.Search(e.seen + s.leaf.Reach)
-			for j := reached; j < g.N; j++ {
-				out[j] = partial.Absent()
-			}
-			out = out[:reached]
-		}
-		if from, to := sc.fromColumns(out, n); from < to {
-			lo, hi = min(lo, from), max(hi, to)
-			sc.missing = append(sc.missing, missing{place: int32(k), number: n, id: r.ids[n], seen: e.seen})
-		}
-	}
-	return lo, hi, r.version
-}
-
-// missing is a series that must be evaluated.
-type missing struct {
-	place, number int32
-	seen          int64
-	id            store.ID
-	odd           bool // it has histograms, which are on loan from the runner, or notes, which may quote its labels
-}
-
-// fromColumns copies a series' known values to out, and returns the smallest range that holds the others.
-func (sc *scratch) fromColumns(out []float64, n int32) (from, to int) {
-	if len(sc.columns) == 0 {
-		return 0, len(out)
-	}
-	from = len(out)
-	for j, c := range sc.columns[:len(out)] {
-		if c != nil {
-			if at := c.find(n); at != nil && at.known() {
-				out[j] = at.value()
-				continue
-			}
-		}
-		from, to = min(from, j), j+1
-	}
-	return from, to
-}
-
-// remember stores the values of the missing series, each at the steps of the columns given, unless they may be outdated.
-func (r *roster) remember(series []missing, columns []*column, values []float64, version uint64) {
-	r.mu.Lock()
-	defer r.mu.Unlock()
-	if version != r.version {
-		return
-	}
-	for j, c := range columns {
-		if c == nil {
-			continue
-		}
-		for i := range series {
-			switch m := &series[i]; {
-			case m.odd:
-				if at := c.find(m.number); at != nil {
-					*at = unknown
-				}
-			case r.entries[m.number].seen == m.seen:
-				*c.ensure(m.number) = cellOf(values[i*len(columns)+j])
-			}
-		}
-	}
-}
-
-func resize[T any](s []T, n int) []T { return slices.Grow(s[:0], n)[:n] }

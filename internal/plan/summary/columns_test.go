@@ -74,7 +74,7 @@ func (k *kin) visitSlowly(f *feed) error {
 			}
 		}
 		if s := p.summary; s.shares && s.window.Step > 0 && p.usableLocked() { // as an eager part would
-			f.roster.want(s, p.numbersLocked(k.Perm32(len(p.members)), sc), s.lastStep(s.edge()+lead), sc)
+			f.roster.want(s, p.numbersLocked(k.Perm32(p.members.len()), sc), s.lastStep(s.edge()+lead), sc)
 			_, err := f.roster.prepare(sc)
 			k.check(p, err)
 		}

@@ -12,6 +12,8 @@ import (
 const (
 	// batchSize is the most series that are handled at a time, and so between two chances for other work to run.
 	batchSize = 256
+	// longBatch takes its place where a series costs a few nanoseconds.
+	longBatch = 16 * batchSize
 	// batchValues is the most values that a batch of more than one series has.
 	batchValues = 16 * batchSize
 )
@@ -29,8 +31,7 @@ type folder struct {
 	*part
 	sc   *scratch
 	sink sink
-	// keep says that others will want the values, so that columns are worth making.
-	keep bool
+	wish
 	// ranksGroups says that the sink tells series apart, and that the part's groups stand for them.
 	ranksGroups bool
 	odds        int // values that were not plain floats
@@ -53,7 +54,7 @@ func (f *folder) fold(members []int32, g leaf.Grid) error {
 func (p *part) numbersLocked(members []int32, sc *scratch) []int32 {
 	sc.numbers = resize(sc.numbers, len(members))
 	for k, i := range members {
-		sc.numbers[k] = p.members[i].number
+		sc.numbers[k] = p.members.numbers.at(i)
 	}
 	return sc.numbers
 }
@@ -61,7 +62,10 @@ func (p *part) numbersLocked(members []int32, sc *scratch) []int32 {
 // fetch fills sc.values for some members. It adds those that are not plain floats itself, and leaves them absent.
 func (f *folder) fetch(members []int32, g leaf.Grid) error {
 	s, sc, r := f.summary, f.sc, &f.feed.roster
-	lo, hi, version := r.lookUp(s, f.numbersLocked(members, sc), g, f.keep, sc)
+	lo, hi, version := r.lookUp(s, f.numbersLocked(members, sc), g, f.wish, sc)
+	for _, k := range sc.unready {
+		f.lagLocked(members[k], f.sealed)
+	}
 	if len(sc.missing) == 0 {
 		return nil
 	}
@@ -69,7 +73,7 @@ func (f *folder) fetch(members []int32, g leaf.Grid) error {
 	for i := range sc.missing {
 		m, lset := &sc.missing[i], s.name
 		if !s.shares {
-			lset = f.labels[members[m.place]]
+			lset = f.members.labels[members[m.place]]
 		}
 		sc.series = append(sc.series, m.id.With(lset))
 	}
@@ -81,9 +85,9 @@ func (f *folder) fetch(members []int32, g leaf.Grid) error {
 		return err
 	}
 	for i := range sc.missing {
-		out := sc.values[int(sc.missing[i].place)*g.N:][lo:hi]
+		out, odd := sc.values[int(sc.missing[i].place)*g.N:][lo:hi], sc.missing[i].odd
 		for j := range out {
-			if out[j] = values[i*len(out)+j]; sc.missing[i].odd {
+			if out[j] = values[i*len(out)+j]; odd {
 				out[j] = partial.Absent()
 			}
 		}
@@ -97,9 +101,9 @@ func (f *folder) fetch(members []int32, g leaf.Grid) error {
 // seriesOf returns the labels by which the sink knows a member, if it tells series apart.
 func (f *folder) seriesOf(i int32) labels.Labels {
 	if f.summary.needsLabels {
-		return f.labels[i]
+		return f.members.labels[i]
 	}
-	return f.groups[f.members[i].groupNumber()].labels
+	return f.groups[f.members.groups.at(i)].labels
 }
 
 func (f *folder) addSteps(i int32, steps *partial.Steps) {
@@ -108,7 +112,7 @@ func (f *folder) addSteps(i int32, steps *partial.Steps) {
 	for g, j := steps.Grid, 0; j < g.N; {
 		table, until := f.sink.table(g.At(j))
 		if !steps.EmptyBetween(g.At(j), until) {
-			table.Add(int(f.sink.row(f.members[i].groupNumber())), f.seriesOf(i), steps)
+			table.Add(int(f.sink.row(f.members.groups.at(i))), f.seriesOf(i), steps)
 		}
 		j = g.Search(until + 1)
 	}
@@ -127,7 +131,7 @@ func (f *folder) addFloats(members []int32, g leaf.Grid) {
 		hi := g.Search(until + 1)
 		for k, i := range members {
 			if sc.rows[k] = -1; !allAbsent(sc.values[k*g.N:][lo:hi]) {
-				sc.rows[k] = f.sink.row(f.members[i].groupNumber())
+				sc.rows[k] = f.sink.row(f.members.groups.at(i))
 			}
 		}
 		table.AddFloats(sc.rows, sc.labels, g, sc.values, f.summary.doubt)

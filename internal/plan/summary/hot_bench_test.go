@@ -159,7 +159,7 @@ func BenchmarkHotShard(b *testing.B) {
 			r.run(2*minute, "upkeep", &upkeep, &reads)
 			heap, members := heapInUse()-before, 0
 			for _, p := range w.parts() {
-				members += len(p.members)
+				members += p.members.len()
 			}
 			b.ReportMetric(float64(w.bytes.Load())/1e6, "charged-MB")
 			r.run(attentiveFor+lazyEvery, "other", &other, nil)

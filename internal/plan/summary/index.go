@@ -63,15 +63,3 @@ func (x index) insert(hash uint64, i int) {
 	}
 	x[hash&mask] = int32(i + 1)
 }
-
-// bitmap is a set of numbers.
-type bitmap []uint64
-
-func (b bitmap) has(n int32) bool { return int(n/64) < len(b) && b[n/64]>>(n%64)&1 != 0 }
-
-func (b *bitmap) set(n int32) {
-	if more := int(n/64) + 1 - len(*b); more > 0 {
-		*b = append(*b, make([]uint64, more)...)
-	}
-	(*b)[n/64] |= 1 << (n % 64)
-}

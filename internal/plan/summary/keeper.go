@@ -66,7 +66,9 @@ type Keeper struct {
 	tickMu    sync.Mutex
 	seq       uint64
 	evictions map[plan.ID]eviction
-	accounted int64 // when upkeep was last accounted
+	lastMap   *cluster.Map
+	warmIDs   []cluster.ShardID // in that map
+	accounted int64             // when upkeep was last accounted
 
 	reportMu sync.Mutex
 	reported *state // at the last call of Holdings

@@ -1,6 +1,7 @@
 package summary
 
 import (
+	"maps"
 	"slices"
 
 	"github.com/prometheus/prometheus/model/labels"
@@ -8,14 +9,18 @@ import (
 	"harborline.example/tidemark/internal/read/partial"
 )
 
-// member maps a series to a group. It has a hold on the series' number.
-type member struct {
-	number int32
-	group  int32 // inverted while the member is a laggard
+// members maps series to groups. Each member has a hold on its series' number, and is known by its place in these lists.
+type members struct {
+	numbers, groups list
+	lagging         bitmap
+	labels          []labels.Labels // if the summary needs them
 }
 
-func (m member) lags() bool         { return m.group < 0 }
-func (m member) groupNumber() int32 { return max(m.group, ^m.group) }
+func (m *members) len() int { return m.numbers.len() }
+
+func (m *members) bytes() int {
+	return m.numbers.bytes() + m.groups.bytes() + sizeOf(m.lagging) + sizeOf(m.labels)
+}
 
 // laggard is a member whose watermark is before the part's.
 type laggard struct {
@@ -40,15 +45,17 @@ func (l groupList) is(i int, lset labels.Labels) bool { return labels.Equal(l.gr
 
 // admitLocked adds a member that has the part's watermark, and returns its place. It takes over a hold on the number.
 func (p *part) admitLocked(number int32, lset labels.Labels, group int32) int32 {
-	p.summary.kind.Note(partial.KindOf(lset))
+	m := &p.members
 	p.groups[group].size++
-	if p.members = appendTight(p.members, member{number, group}); p.summary.needsLabels {
-		p.labels = appendTight(p.labels, lset)
+	m.numbers.add(number)
+	if m.groups.add(group); p.summary.needsLabels {
+		m.labels = appendTight(m.labels, lset)
 	}
-	return int32(len(p.members) - 1)
+	return int32(m.len() - 1)
 }
 
 func (p *part) groupOfLocked(series labels.Labels) int32 {
+	p.summary.kind.Note(partial.KindOf(series))
 	return p.groupLocked(p.summary.leaf.GroupLabels(series))
 }
 
@@ -71,9 +78,9 @@ func (p *part) membersAmongLocked(inbox []news) map[int32]int32 {
 		}
 	}
 	places := map[int32]int32{}
-	for i, m := range p.members {
-		if named.has(m.number) {
-			places[m.number] = int32(i)
+	for i := range int32(p.members.len()) {
+		if n := p.members.numbers.at(i); named.has(n) {
+			places[n] = i
 		}
 	}
 	return places
@@ -90,7 +97,7 @@ func (p *part) watermarkLocked(i int32) int64 {
 // lagLocked gives a member that does not lag a watermark of its own, if that is earlier than the one it has.
 func (p *part) lagLocked(i int32, through int64) {
 	if through < p.watermarkLocked(i) && p.summary.window.Step > 0 {
-		p.members[i].group = ^p.members[i].group
+		p.members.lagging.set(i)
 		p.laggards = append(p.laggards, laggard{i, through})
 	}
 }
@@ -106,10 +113,8 @@ func (p *part) retractLocked(to map[int32]int64) {
 			delete(to, l.member)
 		}
 	}
-	for i := range p.members {
-		if t, ok := to[int32(i)]; ok {
-			p.lagLocked(int32(i), t)
-		}
+	for _, i := range slices.Sorted(maps.Keys(to)) {
+		p.lagLocked(i, to[i])
 	}
 }
 
@@ -126,7 +131,7 @@ func (p *part) dropDeadLocked() {
 			done = forever
 		}
 	}
-	if dead := p.feed.roster.retiredAmong(p.members, done-s.leaf.Reach); len(dead) > 0 {
+	if dead := p.feed.roster.retiredAmong(&p.members, done-s.leaf.Reach); len(dead) > 0 {
 		p.dropMembersLocked(dead)
 	}
 	start := s.start()
@@ -146,13 +151,12 @@ func count[T any](list []T, is func(T) bool) (n int) {
 }
 
 // retiredAmong returns, in order, the places of the members that do not lag and retired with no sample after the time given.
-func (r *roster) retiredAmong(members []member, by int64) (places []int32) {
-	const lockFor = 16 * batchSize
-	for first := 0; first < len(members); first += lockFor {
+func (r *roster) retiredAmong(m *members, by int64) (places []int32) {
+	for first := 0; first < m.len(); first += longBatch {
 		r.mu.Lock()
-		for i, m := range members[first:min(first+lockFor, len(members))] {
-			if e := &r.entries[m.number]; e.is(retired) && e.seen <= by && !m.lags() {
-				places = append(places, int32(first+i))
+		for i := int32(first); i < int32(min(first+longBatch, m.len())); i++ {
+			if e := &r.entries[m.numbers.at(i)]; e.is(retired) && e.seen <= by && !m.lagging.has(i) {
+				places = append(places, i)
 			}
 		}
 		r.mu.Unlock()
@@ -161,34 +165,23 @@ func (r *roster) retiredAmong(members []member, by int64) (places []int32) {
 }
 
 func (p *part) dropMembersLocked(places []int32) {
+	m := &p.members
+	m.lagging = nil
 	for k := range p.laggards {
 		before, _ := slices.BinarySearch(places, p.laggards[k].member)
 		p.laggards[k].member -= int32(before)
+		m.lagging.set(p.laggards[k].member)
 	}
 	numbers := make([]int32, len(places))
 	for k, i := range places {
-		m := p.members[i]
-		numbers[k] = m.number
-		p.groups[m.group].size--
+		numbers[k] = m.numbers.at(i)
+		p.groups[m.groups.at(i)].size--
 	}
-	if p.members = without(p.members, places); p.summary.needsLabels {
-		p.labels = without(p.labels, places)
+	m.numbers.remove(places)
+	if m.groups.remove(places); p.summary.needsLabels {
+		m.labels = without(m.labels, places)
 	}
 	p.feed.roster.letGo(numbers...)
-}
-
-// without removes the items at some places, which are in order.
-func without[T any](list []T, places []int32) []T {
-	kept := list[:places[0]]
-	for k, i := range places {
-		end := len(list)
-		if k+1 < len(places) {
-			end = int(places[k+1])
-		}
-		kept = append(kept, list[i+1:end]...)
-	}
-	clear(list[len(kept):])
-	return shrink(kept)
 }
 
 func (p *part) dropGroupsLocked(expired func(group) bool) {
@@ -200,10 +193,10 @@ func (p *part) dropGroupsLocked(expired func(group) bool) {
 			kept++
 		}
 	}
-	for i, m := range p.members {
-		if p.members[i].group = renumbered[m.groupNumber()]; m.lags() {
-			p.members[i].group = ^p.members[i].group
-		}
+	was := p.members.groups
+	p.members.groups = newList(was.len())
+	for i := range int32(was.len()) {
+		p.members.groups.add(renumbered[was.at(i)])
 	}
 	p.groups = shrink(slices.DeleteFunc(p.groups, expired))
 	p.groupIndex = extend(nil, groupList{p})

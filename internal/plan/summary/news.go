@@ -216,7 +216,7 @@ func (p *part) absorbLocked() {
 		case n.kind == born && !isMember:
 			p.lagLocked(i, n.from-1)
 		case n.kind == resumed:
-			p.soilLocked(p.members[i].groupNumber(), n.from, forever)
+			p.soilLocked(p.members.groups.at(i), n.from, forever)
 			if was, ok := retracted[i]; !ok || n.from-1 < was {
 				retracted[i] = n.from - 1
 			}
@@ -244,7 +244,7 @@ func (p *part) absorb() {
 		return
 	}
 	had := len(p.laggards)
-	if p.absorbLocked(); len(p.laggards)-had > len(p.members)/8 {
+	if p.absorbLocked(); len(p.laggards)-had > p.members.len()/8 {
 		p.due.Store(min(p.due.Load(), p.summary.clock.Load()))
 	}
 	p.accountLocked()

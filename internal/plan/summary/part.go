@@ -5,8 +5,6 @@ import (
 	"sync/atomic"
 	"unsafe"
 
-	"github.com/prometheus/prometheus/model/labels"
-
 	"harborline.example/tidemark/internal/read/kernel"
 	"harborline.example/tidemark/internal/store"
 )
@@ -64,8 +62,7 @@ type part struct {
 	sealed, sealing int64
 	cursor          int
 
-	members    []member        // about in order of birth, which keeps the series of a scrape together
-	labels     []labels.Labels // of the members, if the summary needs them
+	members    members // those of one scrape are mostly together
 	laggards   []laggard
 	groups     []group
 	groupIndex index
@@ -123,7 +120,7 @@ func (p *part) setCold(cold bool) {
 func (p *part) accountLocked() {
 	var u usage
 	if p.stage != released {
-		u = usage{bytes: p.bytesLocked(), series: int64(len(p.members)), groups: int64(len(p.groups))}
+		u = usage{bytes: p.bytesLocked(), series: int64(p.members.len()), groups: int64(len(p.groups))}
 	}
 	s := p.summary
 	s.bytes.Add(u.bytes - p.charged.bytes)
@@ -136,11 +133,11 @@ func (p *part) accountLocked() {
 }
 
 func (p *part) bytesLocked() int64 {
-	n := int(unsafe.Sizeof(*p)) + sizeOf(p.members) + sizeOf(p.labels) + sizeOf(p.laggards) + sizeOf(p.groups) + sizeOf(p.groupIndex) + sizeOf(p.panes)
+	n := int(unsafe.Sizeof(*p)) + p.members.bytes() + sizeOf(p.laggards) + sizeOf(p.groups) + sizeOf(p.groupIndex) + sizeOf(p.panes)
 	for i := range p.panes {
 		n += p.panes[i].bytes
 	}
-	return int64(n+p.postings.Load().bytes()) + p.sketches.Bytes() + p.labelBytes + p.feed.roster.share(len(p.members))
+	return int64(n+p.postings.Load().bytes()) + p.sketches.Bytes() + p.labelBytes + p.feed.roster.share(p.members.len())
 }
 
 func sizeOf[T any](s []T) int {
@@ -157,17 +154,14 @@ func (p *part) release() {
 
 func (p *part) releaseLocked() {
 	inbox, _ := p.takeNews()
-	numbers := make([]int32, 0, len(p.members)+len(inbox))
-	for _, m := range p.members {
-		numbers = append(numbers, m.number)
-	}
+	numbers := p.members.numbers.appendTo(make([]int32, 0, p.members.len()+len(inbox)), 0, p.members.len())
 	for _, n := range inbox {
 		if n.kind != rewritten {
 			numbers = append(numbers, n.number)
 		}
 	}
 	p.feed.roster.letGo(numbers...)
-	p.stage, p.members, p.labels, p.laggards = released, nil, nil, nil
+	p.stage, p.members, p.laggards = released, members{}, nil
 	p.accountLocked()
 }
 

@@ -26,7 +26,7 @@ func (r *roster) want(s *summary, numbers []int32, at int64, sc *scratch) {
 	c := sc.columns[0]
 	c.wantedBy = s
 	for _, n := range numbers {
-		if cell := c.ensure(n); !cell.known() {
+		if cell := c.ensure(n).cell(n); !cell.known() {
 			*cell = wanted
 		}
 	}
@@ -104,7 +104,7 @@ func (r *roster) pickWanted(c *column, reach int64, pages span, sc *scratch) (ve
 		if c.pages[page] == nil {
 			continue
 		}
-		for i, cell := range c.pages[page] {
+		for i, cell := range &c.pages[page].cells {
 			n := page*pageLen + i
 			if cell != wanted || n >= len(r.entries) {
 				continue

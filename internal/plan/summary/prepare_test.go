@@ -108,7 +108,7 @@ func knownCells(f *feed, after int64) (n int) {
 	for _, c := range f.roster.columns {
 		for _, page := range c.pages {
 			if page != nil && c.at > after {
-				n += count(page[:], cell.known)
+				n += count(page.cells[:], cell.known)
 			}
 		}
 	}

@@ -117,7 +117,7 @@ func (p *part) repair(sc *scratch) error {
 	}
 	var groups []int32
 	// Each slice selects again and looks through the members, so it must be worth that.
-	effort, enough, from := int64(0), repairSlice+int64(len(p.members))*seriesEffort/8, p.from
+	effort, enough, from := int64(0), repairSlice+int64(p.members.len())*seriesEffort/8, p.from
 	for g, d := range p.dirty {
 		if len(groups) == 0 {
 			from = max(d.from, p.from)

@@ -14,14 +14,15 @@ import (
 // (columns.go). Its lock is held only for a batch of series, and never while samples are read.
 type roster struct {
 	store *store.Shard
-	bytes atomic.Int64
-	holds atomic.Int64 // the sum over entries
+	// perHold is its memory for each hold, in 1024ths of a byte, at the last account.
+	perHold atomic.Int64
 
 	mu      sync.Mutex
 	ids     []store.ID // by number; zero where that is free
 	entries []entry    // parallel to ids
 	index   index      // of the numbers in use
 	free    []int32    // descending
+	holds   int        // the sum over entries
 	unheld  int        // numbers in use that nothing holds
 	births  uint32     // of new series, as told by the feed
 
@@ -87,11 +88,15 @@ func (r *roster) enrollLocked(id store.ID, now int64) int32 {
 	if !known {
 		n = r.addLocked(id, entry{seen: never, changed: momentOf(now)})
 	}
+	r.holdLocked(n)
+	return n
+}
+
+func (r *roster) holdLocked(n int32) {
 	if r.entries[n].holds++; r.entries[n].holds == 1 {
 		r.unheld--
 	}
-	r.holds.Add(1)
-	return n
+	r.holds++
 }
 
 func (r *roster) addLocked(id store.ID, e entry) (n int32) {
@@ -118,26 +123,18 @@ func (r *roster) reindexLocked() {
 	}
 }
 
-// appendTight grows by an eighth. The built-in append would leave a third unused.
-func appendTight[T any](list []T, x T) []T {
-	if n := len(list); n == cap(list) {
-		list = append(make([]T, 0, n+n/8+1), list...)
-	}
-	return append(list, x)
-}
-
 // letGo gives up one hold on each number.
 func (r *roster) letGo(numbers ...int32) {
-	for some := range slices.Chunk(numbers, 16*batchSize) {
+	for some := range slices.Chunk(numbers, longBatch) {
 		r.mu.Lock()
 		for _, n := range some {
 			if r.entries[n].holds--; r.entries[n].holds == 0 {
 				r.unheld++
 			}
 		}
+		r.holds -= len(some)
 		r.mu.Unlock()
 	}
-	r.holds.Add(-int64(len(numbers)))
 }
 
 // tidyLocked frees the numbers that nothing holds, once they are worth a new index.
@@ -164,26 +161,18 @@ func (r *roster) tidyLocked() {
 	r.reindexLocked()
 }
 
-// shrink gives up the spare capacity of a list, if that is much.
-func shrink[T any](list []T) []T {
-	if len(list) >= cap(list)*7/8 {
-		return list
-	}
-	return append([]T(nil), list...)
-}
-
-// accountLocked brings bytes up to date.
+// accountLocked brings perHold up to date.
 func (r *roster) accountLocked() {
 	n := sizeOf(r.ids) + sizeOf(r.entries) + sizeOf(r.index) + sizeOf(r.free)
 	for _, c := range r.columns {
 		n += c.bytes()
 	}
-	r.bytes.Store(int64(n))
+	r.perHold.Store(int64(n) << 10 / int64(max(r.holds, 1)))
 }
 
 // share returns the part of the roster's memory that so many holds are charged for.
 func (r *roster) share(holds int) int64 {
-	return r.bytes.Load() * int64(holds) / max(r.holds.Load(), int64(holds), 1)
+	return r.perHold.Load() * int64(holds) >> 10
 }
 
 // observe returns the progress of some series, which is valid until the next call. It asks the store about those that are

@@ -27,6 +27,9 @@ type run struct {
 	err    error
 }
 
+// member is a series by its number, and its row in the table of a run.
+type member struct{ number, row int32 }
+
 // newRunLocked begins a run over some of the part's groups, or all if that is nil. The part must be sealed up to its end.
 func (p *part) newRunLocked(stretch span, groups []int32) *run {
 	s := p.summary
@@ -37,20 +40,20 @@ func (p *part) newRunLocked(stretch span, groups []int32) *run {
 		rows[g] = int32(r.table.Group(p.groups[g].labels)) + 1
 	}
 	if !r.closed {
-		r.members = make([]member, 0, len(p.members))
+		r.members = make([]member, 0, p.members.len())
 	}
-	for _, m := range p.members {
-		g := m.groupNumber()
+	for i := range int32(p.members.len()) {
+		g := p.members.groups.at(i)
 		if rows[g] == 0 && !r.closed {
 			rows[g] = int32(r.table.Group(p.groups[g].labels)) + 1
 		}
 		if rows[g] > 0 {
-			r.members = append(r.members, member{m.number, rows[g] - 1})
+			r.members = append(r.members, member{p.members.numbers.at(i), rows[g] - 1})
 		}
 	}
 	for _, l := range p.laggards {
 		if l.through < stretch.to {
-			r.through[p.members[l.member].number] = l.through
+			r.through[p.members.numbers.at(l.member)] = l.through
 		}
 	}
 	return r
@@ -91,6 +94,8 @@ type pass struct {
 	places map[*summary]int32
 	last   []int32 // by number: its last taker, plus one
 	takers []taker
+	// classes has the needs of some classes of dead series, which the store tells apart by the labels that the runs use.
+	classes map[uint32][]need
 
 	// These are for one batch. The needs of series i end at ends[i].
 	series []store.Series
@@ -102,7 +107,7 @@ type pass struct {
 // need is the steps that one run wants of a series.
 type need struct {
 	run     *run
-	row     int32 // or -1 if its labels must tell
+	row     int32
 	through int64
 }
 
@@ -113,7 +118,7 @@ func compute(runs []*run, matchers []*labels.Matcher, sc *scratch, between func(
 	if ps.grid.N == 0 {
 		return
 	}
-	selection := p.store().Selection(matchers, ps.grid.Start-p.summary.leaf.Reach+1, ps.grid.End()).ForOneRead(nil)
+	selection := p.store().Selection(matchers, ps.grid.Start-p.summary.leaf.Reach+1, ps.grid.End()).ForOneRead(labelsFor(runs))
 	var batch []store.Series
 	for {
 		var err error
@@ -132,7 +137,7 @@ func compute(runs []*run, matchers []*labels.Matcher, sc *scratch, between func(
 }
 
 func newPass(runs []*run, sc *scratch) *pass {
-	ps := &pass{runs: runs, sc: sc, places: make(map[*summary]int32, len(runs))}
+	ps := &pass{runs: runs, sc: sc, classes: map[uint32][]need{}, places: make(map[*summary]int32, len(runs))}
 	all, total, top := span{forever, never}, 0, int32(-1)
 	summaries := make([]*summary, len(runs))
 	for i, r := range runs {
@@ -146,7 +151,7 @@ func newPass(runs []*run, sc *scratch) *pass {
 	ps.last, ps.takers = make([]int32, top+1), make([]taker, 0, total)
 	for i, r := range runs {
 		for _, m := range r.members {
-			ps.takers = append(ps.takers, taker{int32(i), m.group, ps.last[m.number]})
+			ps.takers = append(ps.takers, taker{int32(i), m.row, ps.last[m.number]})
 			ps.last[m.number] = int32(len(ps.takers))
 		}
 		r.members = nil
@@ -228,15 +233,57 @@ func (ps *pass) findNeeds(s store.Series, e numbered) {
 	if s.Ref() != 0 && !e.is(revenant) {
 		return // It is a member of all that select it, or too new for them.
 	}
+	byClass := e.number < 0 && s.Class() != 0
+	if needs, known := ps.classes[s.Class()]; known && byClass {
+		ps.needs = append(ps.needs, needs...)
+		return
+	}
 	members := len(ps.needs)
 	lset := ps.sc.store.Labels(s)
 	ps.family.selecting(lset, func(sum *summary) {
 		r := ps.runs[ps.places[sum]]
-		if e.born <= r.births && !slices.ContainsFunc(ps.needs[first:members], func(n need) bool { return n.run == r }) {
-			sum.kind.Note(partial.KindOf(lset))
-			ps.needs = append(ps.needs, need{run: r, row: -1, through: r.to})
+		if e.born > r.births || slices.ContainsFunc(ps.needs[first:members], func(n need) bool { return n.run == r }) {
+			return
+		}
+		if row, ok := r.rowOf(lset, ps.sc); ok {
+			ps.needs = append(ps.needs, need{run: r, row: int32(row), through: r.to})
 		}
 	})
+	if byClass {
+		if len(ps.classes) == maxClasses {
+			clear(ps.classes)
+		}
+		ps.classes[s.Class()] = slices.Clone(ps.needs[first:])
+	}
+}
+
+const maxClasses = 4096
+
+// rowOf returns the row of a series that is no member, or false if the run does not take its group.
+func (r *run) rowOf(lset labels.Labels, sc *scratch) (int, bool) {
+	s := r.part.summary
+	s.kind.Note(partial.KindOf(lset))
+	row, known := r.table.Find(sc.borrowGroup(s.leaf, lset))
+	if known || r.closed {
+		return row, known
+	}
+	return r.table.Group(s.leaf.GroupLabels(lset)), true
+}
+
+// labelsFor returns the names of the labels that some runs select or group by, or nil for all.
+func labelsFor(runs []*run) []string {
+	names := []string{}
+	for _, r := range runs {
+		s := r.part.summary
+		if s.groupNames() == nil {
+			return nil
+		}
+		names = append(names, s.groupNames()...)
+		for _, m := range s.leaf.Matchers {
+			names = append(names, m.Name)
+		}
+	}
+	return slices.Compact(slices.Sorted(slices.Values(names)))
 }
 
 // addSeries adds one series to all the runs that need it, and reports whether it could.
@@ -262,19 +309,8 @@ func (ps *pass) addSeries(i int, steps *partial.Steps) bool {
 }
 
 func (ps *pass) addNeed(n need, s store.Series, steps *partial.Steps) {
-	r, row, lset := n.run, int(n.row), ps.sc.store.Labels(s)
-	if r.series++; row < 0 {
-		if steps.EmptyBetween(r.from, r.to) {
-			return
-		}
-		groups, known := grouper{leaf: r.table.Leaf(), builder: &ps.sc.builder}, false
-		if row, known = r.table.Find(groups.borrow(lset)); !known && r.closed {
-			return
-		} else if !known {
-			row = r.table.Group(r.table.Leaf().GroupLabels(lset))
-		}
-	}
-	r.table.Add(row, lset, steps)
+	n.run.series++
+	n.run.table.Add(int(n.row), ps.sc.store.Labels(s), steps)
 }
 
 // commonMatchers returns those that all the runs' selectors have.

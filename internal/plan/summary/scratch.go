@@ -28,10 +28,12 @@ type scratch struct {
 	runner  *kernel.Runner // nil until needed
 	program *kernel.Program
 	builder labels.ScratchBuilder
+	group   labels.Labels // in the builder's memory
 	samples store.Samples
 
 	// These are for one batch.
 	batch, numbers, asked, rows []int32
+	rest, places, unready       []int32
 	ids                         []store.ID
 	pulses                      []store.Pulse
 	progress                    []progress
@@ -97,10 +99,12 @@ func (sc *scratch) runnerOf(s *summary) *kernel.Runner {
 	return sc.runner
 }
 
-// evalEach visits the values of some series on g, in order. sketches may be nil.
+// evalEach visits the values of some series, in order, on a part of g outside which they have none. sketches may be nil.
 func (sc *scratch) evalEach(s *summary, sketches *kernel.Panes, series []store.Series, g leaf.Grid, visit func(i int, steps *partial.Steps)) error {
 	r := sc.runnerOf(s)
 	if sketches == nil {
+		r.Trim = true
+		defer func() { r.Trim = false }()
 		return r.EvalEach(sc.store, series, g, func(i int, steps *partial.Steps) {
 			sc.read += r.SamplesRead
 			visit(i, steps)

@@ -38,7 +38,7 @@ func (p *part) idle(now int64) bool { return now-p.lastRead.Load() >= attentiveF
 
 func (p *part) eagerLocked(now int64) bool {
 	w := p.summary.window
-	return w.Until == 0 && w.Step >= eagerStep && len(p.members) >= p.summary.weigh(eagerMembers) && !p.idle(now)
+	return w.Until == 0 && w.Step >= eagerStep && p.members.len() >= p.summary.weigh(eagerMembers) && !p.idle(now)
 }
 
 // mustSeal returns the step that is sealed however many members lag.
@@ -50,12 +50,12 @@ func (s *summary) mustSeal() int64 {
 func (p *part) sealableLocked(sc *scratch) int64 {
 	s := p.summary
 	last := s.lastStep(min(s.edge(), sc.now))
-	if last <= max(p.sealed, s.mustSeal()) || len(p.members) == 0 {
+	if last <= max(p.sealed, s.mustSeal()) || p.members.len() == 0 {
 		return max(last, p.sealed)
 	}
 	sc.numbers = sc.numbers[:0]
-	for i, n := 0, min(sampled, len(p.members)); i < n; i++ {
-		sc.numbers = append(sc.numbers, p.members[i*len(p.members)/n].number)
+	for i, n := 0, min(sampled, p.members.len()); i < n; i++ {
+		sc.numbers = append(sc.numbers, p.members.numbers.at(int32(i*p.members.len()/n)))
 	}
 	finals := make([]int64, 0, sampled)
 	for _, pr := range p.feed.roster.observe(sc.numbers, last, sc) {
@@ -75,7 +75,7 @@ func (p *part) seal(sc *scratch, keep bool) error {
 	}
 	p.absorbLocked()
 	s, now := p.summary, sc.now
-	f := folder{part: p, sc: sc, sink: &paneSink{part: p}, keep: keep}
+	f := folder{part: p, sc: sc, sink: &paneSink{part: p}, wish: wish{keep: keep}}
 	if p.sealed == p.sealing {
 		p.sealing = p.sealableLocked(sc)
 	}
@@ -83,7 +83,7 @@ func (p *part) seal(sc *scratch, keep bool) error {
 		if err := f.sealSome(); err != nil || !p.makeWayLocked(sc) {
 			return err
 		}
-		p.odd = f.odds > len(p.members)/2
+		p.odd = f.odds > p.members.len()/2
 	}
 	if err := f.sealLaggards(); err != nil || !p.usableLocked() {
 		return err
@@ -106,6 +106,9 @@ func (p *part) seal(sc *scratch, keep bool) error {
 // makeWayLocked lets the reads that wait for the part go first, and those that wait for a core. It reports whether the part
 // is still of use.
 func (p *part) makeWayLocked(sc *scratch) bool {
+	if sc.worker != nil && !sc.worker.Due() {
+		return true
+	}
 	p.mu.Unlock()
 	sc.pause()
 	p.mu.Lock()
@@ -116,33 +119,38 @@ func (p *part) makeWayLocked(sc *scratch) bool {
 // part has failed.
 func (f *folder) sealSome() error {
 	p, sc := f.part, f.sc
-	end := min(p.cursor+batchSize, len(p.members))
-	if p.summary.window.Step == 0 {
-		end = len(p.members)
-	} else {
-		sc.batch = sc.batch[:0]
-		for i := p.cursor; i < end; i++ {
-			if !p.members[i].lags() {
-				sc.batch = append(sc.batch, int32(i))
+	end := p.members.len()
+	if p.summary.window.Step > 0 {
+		end, sc.batch = min(p.cursor+batchSize, end), sc.batch[:0]
+		for i := int32(p.cursor); i < int32(end); i++ {
+			if !p.members.lagging.has(i) {
+				sc.batch = append(sc.batch, i)
 			}
 		}
 		p.cursor = end
-		final := sc.batch[:0]
-		for k, pr := range p.feed.roster.observe(p.numbersLocked(sc.batch, sc), p.sealing, sc) {
-			if pr.final >= p.sealing {
-				final = append(final, sc.batch[k])
-			} else {
-				p.lagLocked(sc.batch[k], p.sealed)
-			}
-		}
-		if err := f.fold(final, p.summary.steps(max(p.sealed+1, p.lo), p.sealing)); err != nil {
+		if err := f.sealBatch(sc.batch); err != nil {
 			p.failLocked()
 			return err
 		}
 	}
-	if end == len(p.members) {
+	if end == p.members.len() {
 		p.sealed, p.cursor = p.sealing, 0
 		p.openFrom.Store(p.sealed + 1)
+	}
+	return nil
+}
+
+func (f *folder) sealBatch(batch []int32) error {
+	p := f.part
+	if g := p.summary.steps(max(p.sealed+1, p.lo), p.sealing); g.N > 0 {
+		f.finalOnly = true
+		defer func() { f.finalOnly = false }()
+		return f.fold(batch, g)
+	}
+	for k, pr := range p.feed.roster.observe(p.numbersLocked(batch, f.sc), p.sealing, f.sc) {
+		if pr.final < p.sealing {
+			p.lagLocked(batch[k], p.sealed)
+		}
 	}
 	return nil
 }
@@ -178,7 +186,7 @@ func (f *folder) sealLaggards() error {
 	}
 	p.laggards = slices.DeleteFunc(p.laggards, func(l laggard) bool {
 		if l.through >= p.sealed {
-			p.members[l.member].group = p.members[l.member].groupNumber()
+			p.members.lagging.unset(l.member)
 		}
 		return l.through >= p.sealed
 	})
@@ -196,11 +204,8 @@ func (p *part) prepareLocked(sc *scratch) {
 		return
 	}
 	p.prepared = step
-	for some := range slices.Chunk(p.members, 16*batchSize) {
-		sc.numbers = sc.numbers[:0]
-		for _, m := range some {
-			sc.numbers = append(sc.numbers, m.number)
-		}
+	for i := 0; i < p.members.len(); i += longBatch {
+		sc.numbers = p.members.numbers.appendTo(sc.numbers[:0], i, i+longBatch)
 		p.feed.roster.want(s, sc.numbers, step, sc)
 	}
 }
@@ -215,7 +220,7 @@ func (p *part) nextUpkeepLocked(now int64) int64 {
 		return max(now+1, now+p.sealed+w.Step-p.tended)
 	case eager:
 		return min(now+p.sealed+w.Step-lead-p.tended, now+lazyEvery)
-	case p.idle(now) && len(p.members) > 0, w.Step == 0, len(p.members) == 0 && len(p.groups) > 0:
+	case p.idle(now) && p.members.len() > 0, w.Step == 0, p.members.len() == 0 && len(p.groups) > 0:
 		return earliest + leaf.Mod(p.feed.phase-earliest, idleEvery)
 	case w.Until == 0 && w.Step > lazyEvery:
 		earliest = max(earliest, min(now+p.sealed+w.Step-p.tended, now+idleEvery))

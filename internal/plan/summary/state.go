@@ -86,14 +86,20 @@ func (k *Keeper) reconcile() *state {
 
 // warmShards lists the shards that this node should keep warm, reusing those of old that are still open.
 func (k *Keeper) warmShards(old *state, m *cluster.Map) (shards []*shard) {
-	for i := range m.Shards {
-		if id := cluster.ShardID(i); slices.Contains(m.Shards[i].Warm, k.cfg.Self) {
-			sh, held := old.shard(id), k.cfg.Shards.Held(id)
-			if sh == nil || sh.store != held {
-				sh = &shard{id: id, store: held}
+	if m != k.lastMap {
+		k.lastMap, k.warmIDs = m, nil
+		for i := range m.Shards {
+			if slices.Contains(m.Shards[i].Warm, k.cfg.Self) {
+				k.warmIDs = append(k.warmIDs, cluster.ShardID(i))
 			}
-			shards = append(shards, sh)
 		}
+	}
+	for _, id := range k.warmIDs {
+		sh, held := old.shard(id), k.cfg.Shards.Held(id)
+		if sh == nil || sh.store != held {
+			sh = &shard{id: id, store: held}
+		}
+		shards = append(shards, sh)
 	}
 	return shards
 }

@@ -69,6 +69,14 @@ func newSummary(def *plan.Summary, program *kernel.Program) *summary {
 	}
 }
 
+// groupNames returns the labels of a series that the summary needs besides its kind, or nil for all.
+func (s *summary) groupNames() []string {
+	if s.needsLabels || s.leaf.Without || s.leaf.Op.PerSeries() {
+		return nil
+	}
+	return append([]string{}, s.leaf.Grouping...)
+}
+
 func (s *summary) edge() int64 { return s.window.Edge(s.clock.Load()) }
 
 // start returns the oldest evaluation time that is kept. It never goes back.

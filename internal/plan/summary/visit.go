@@ -64,7 +64,7 @@ func (v *visit) readLocked(exclusive bool) (done bool, err error) {
 	}
 	v.selectGroupsLocked()
 	if !useStored {
-		return true, v.spreadLocked(v.pickLocked(0, len(p.members), true), v.grid, false)
+		return true, v.spreadLocked(v.pickLocked(0, p.members.len(), true), v.grid, false)
 	}
 	if clean, err := v.cleanLocked(exclusive); !clean {
 		return exclusive, err
@@ -99,7 +99,7 @@ func (v *visit) coverageLocked() (stored span, openTo int64) {
 func (v *visit) selectGroupsLocked() {
 	p, sc := v.part, v.sc
 	sc.stamp++
-	if v.series = int64(len(p.members)); len(v.filter) == 0 {
+	if v.series = int64(p.members.len()); len(v.filter) == 0 {
 		return
 	}
 	sc.groups, v.series = v.selectLocked(sc.groups[:0], p), 0
@@ -124,12 +124,10 @@ func (v *visit) selects(g int32) bool {
 // pickLocked returns the members in [from, to) of the selected groups, until the next call.
 func (v *visit) pickLocked(from, to int, laggards bool) []int32 {
 	picked := v.sc.picked[:0]
-	for i, m := range v.part.members[from:to] {
-		if int64(len(picked)) == v.series {
-			break
-		}
-		if v.selects(m.groupNumber()) && (laggards || !m.lags()) {
-			picked = append(picked, int32(from+i))
+	m := &v.part.members
+	for i := int32(from); i < int32(to) && int64(len(picked)) < v.series; i++ {
+		if v.selects(m.groups.at(i)) && (laggards || !m.lagging.has(i)) {
+			picked = append(picked, i)
 		}
 	}
 	v.sc.picked = picked
@@ -140,7 +138,7 @@ func (v *visit) pickLocked(from, to int, laggards bool) []int32 {
 func (v *visit) noteUseLocked() {
 	p := v.part
 	last := p.lastRead.Load()
-	if last >= v.now-pollEvery || v.series < int64(min(v.summary.weigh(manyMembers), (len(p.members)+3)/4)) {
+	if last >= v.now-pollEvery || v.series < int64(min(v.summary.weigh(manyMembers), (p.members.len()+3)/4)) {
 		return
 	}
 	if p.lastRead.Store(v.now); v.now-last >= attentiveFor {
@@ -196,7 +194,7 @@ func (v *visit) foldPanesLocked() {
 // foldOpenLocked adds what lies past the members' watermarks.
 func (v *visit) foldOpenLocked() error {
 	p := v.part
-	for _, members := range [...][2]int{{0, p.cursor}, {p.cursor, len(p.members)}} {
+	for _, members := range [...][2]int{{0, p.cursor}, {p.cursor, p.members.len()}} {
 		g := v.grid.Within(p.watermarkLocked(int32(members[0]))+1, math.MaxInt64)
 		if g.N == 0 || members[0] == members[1] {
 			continue
@@ -210,7 +208,7 @@ func (v *visit) foldOpenLocked() error {
 	if len(v.filter) > 0 {
 		laggards = nil
 		for _, l := range p.laggards {
-			if v.selects(p.members[l.member].groupNumber()) {
+			if v.selects(p.members.groups.at(l.member)) {
 				laggards = append(laggards, l)
 			}
 		}
@@ -230,7 +228,7 @@ func (v *visit) foldOpenLocked() error {
 
 // folder adds to the result. A summary with no aggregation also serves topk and the like, and its groups are then the series.
 func (v *visit) folder(keep bool) folder {
-	return folder{part: v.part, sc: v.sc, sink: v, keep: keep, ranksGroups: partial.NeedsSeries(v.leaf)}
+	return folder{part: v.part, sc: v.sc, sink: v, wish: wish{keep: keep}, ranksGroups: partial.NeedsSeries(v.leaf)}
 }
 
 func (v *visit) table(int64) (*partial.Table, int64) { return v.out, forever }

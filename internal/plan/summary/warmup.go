@@ -1,11 +1,10 @@
 package summary
 
 import (
-	"slices"
-
 	"github.com/prometheus/prometheus/model/labels"
 
 	"harborline.example/tidemark/internal/read/leaf"
+	"harborline.example/tidemark/internal/read/partial"
 	"harborline.example/tidemark/internal/store"
 )
 
@@ -25,27 +24,18 @@ func (p *part) start(sc *scratch) error {
 	// The feed is already collecting births and rewrites, so none can fall in between. Of the dead, only those that reach an
 	// open step or an instant are members.
 	oldest := min(s.mustSeal(), s.openFrom()) - s.leaf.Reach + 1
-	live, _ := sh.Born(nil, s.leaf.Matchers, 0)
-	all, err := sh.Select(live, s.leaf.Matchers, oldest, horizon)
-	if err != nil {
-		return err
-	}
-	// What is live, yet was not a moment before, is on its way through the feed.
-	dead := slices.DeleteFunc(all[len(live):], func(s store.Series) bool { return s.Ref() != 0 })
-	all = all[:len(live)+len(dead)]
-	empty := len(all) == 0
-	if empty && s.window.Step > 0 {
-		past, err := sh.Selection(s.leaf.Matchers, start-s.leaf.Reach+1, horizon).Next(nil, 1)
-		if empty = len(past) == 0; err != nil {
-			return err
-		}
-	}
 	// Nobody looks past the stage of a part that is starting, so this one is built apart and then copied.
-	built := &part{summary: s, feed: p.feed, members: make([]member, 0, len(all))}
-	err = built.adoptLocked(all, oldest, sc, sc.pause)
+	built := &part{summary: s, feed: p.feed}
+	err := built.adoptLocked(sh.Selection(s.leaf.Matchers, oldest, horizon).AllLive(), oldest, sc, sc.pause)
+	empty := built.members.len() == 0
+	if empty && err == nil && s.window.Step > 0 {
+		var past []store.Series
+		past, err = sh.Selection(s.leaf.Matchers, start-s.leaf.Reach+1, horizon).Next(nil, 1)
+		empty = len(past) == 0
+	}
 
 	p.mu.Lock()
-	p.members, p.labels, p.groups, p.groupIndex, p.labelBytes = built.members, built.labels, built.groups, built.groupIndex, built.labelBytes
+	p.members, p.groups, p.groupIndex, p.labelBytes = built.members, built.groups, built.groupIndex, built.labelBytes
 	if p.stage == released || err != nil {
 		if p.stage == released {
 			p.releaseLocked()
@@ -65,41 +55,39 @@ func (p *part) start(sc *scratch) error {
 	return p.seal(sc, false)
 }
 
-// adoptLocked makes members of those series that are none. They get the part's watermark. The samples of the dead matter only
-// from oldest on.
-func (p *part) adoptLocked(series []store.Series, oldest int64, sc *scratch, between func()) error {
+// adoptLocked makes members of the selected series that are none. They get the part's watermark. The samples of the dead matter
+// only from oldest on.
+func (p *part) adoptLocked(selection *store.Selection, oldest int64, sc *scratch, between func()) error {
 	f, r := p.feed, &p.feed.roster
-	if !f.follow() { // It must have seen the births first, or it would take them for new.
-		return errFeedLost
+	selection.ForOneRead(p.summary.groupNames())
+	var (
+		have            bitmap
+		batch           []store.Series
+		numbers, unseen []int32
+		groups          classGroups
+	)
+	for i := range int32(p.members.len()) {
+		have.set(p.members.numbers.at(i))
 	}
-	var have bitmap
-	for _, m := range p.members {
-		have.set(m.number)
-	}
-	groups := grouper{leaf: p.summary.leaf, builder: &sc.builder}
-	var numbers, unseen, surplus []int32
-	for some := range slices.Chunk(series, reviewBatch) {
-		numbers, unseen = numbers[:0], unseen[:0]
-		r.mu.Lock()
-		for _, s := range some {
-			n := r.enrollLocked(s.ID, sc.now)
-			if numbers = append(numbers, n); r.entries[n].seen == never {
-				unseen = append(unseen, n)
-			}
+	for first := true; ; first = false {
+		var err error
+		if batch, err = selection.Next(batch[:0], reviewBatch); err != nil || len(batch) == 0 {
+			return err
 		}
-		r.mu.Unlock()
+		if first && !f.follow() { // It must have seen the births first, or it would take them for new.
+			return errFeedLost
+		}
+		if room := len(batch) + selection.Left(); p.members.len() == 0 {
+			p.members.numbers, p.members.groups = newList(room), newList(room)
+		}
+		numbers, unseen = r.enroll(batch, numbers[:0], unseen[:0], sc.now)
 		for k, n := range numbers {
-			if have.has(n) {
-				surplus = append(surplus, n)
+			if have.has(n) || p.stage == ready && r.bornAfter(n, p.births) { // The feed brings those.
+				r.letGo(n)
 				continue
 			}
 			have.set(n)
-			lset := p.store().Labels(some[k])
-			g, ok := find(p.groupIndex, groupList{p}, groups.borrow(lset))
-			if !ok {
-				g = int(p.groupOfLocked(lset))
-			}
-			p.admitLocked(n, lset, int32(g))
+			p.admitLocked(n, p.store().Labels(batch[k]), groups.of(p, &batch[k], sc))
 		}
 		if len(unseen) > 0 {
 			if err := f.reviewSome(unseen, oldest, sc); err != nil {
@@ -108,30 +96,64 @@ func (p *part) adoptLocked(series []store.Series, oldest int64, sc *scratch, bet
 		}
 		between()
 	}
-	r.letGo(surplus...)
+}
+
+// enroll appends the numbers of some series, each with one more hold, and also those that have not been observed.
+func (r *roster) enroll(series []store.Series, numbers, unseen []int32, now int64) (_, _ []int32) {
 	r.mu.Lock()
+	defer r.mu.Unlock()
+	n := int32(-1)
+	for i := range series {
+		// Selections come in one order, so most series follow the one before.
+		if n++; int(n) < len(r.ids) && r.ids[n] == series[i].ID {
+			r.holdLocked(n)
+		} else {
+			n = r.enrollLocked(series[i].ID, now)
+		}
+		if numbers = append(numbers, n); r.entries[n].seen == never {
+			unseen = append(unseen, n)
+		}
+	}
 	r.accountLocked()
-	r.mu.Unlock()
-	return nil
+	return numbers, unseen
 }
 
-// grouper finds the labels of series' groups without allocating, since most groups exist.
-type grouper struct {
-	leaf    *leaf.Leaf
-	builder *labels.ScratchBuilder
-	group   labels.Labels
+func (r *roster) bornAfter(n int32, births uint32) bool {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	return r.entries[n].born > births
 }
 
-// borrow is leaf.GroupLabels until the next call.
-func (g *grouper) borrow(series labels.Labels) labels.Labels {
-	g.builder.Reset()
+// classGroups remembers the groups of some classes of a selection, which saves looking at most series' labels.
+type classGroups [1024]struct {
+	class uint32
+	group int32
+}
+
+func (c *classGroups) of(p *part, s *store.Series, sc *scratch) int32 {
+	known := &c[s.Class()*0x9e3779b1>>22]
+	if s.Class() == 0 || known.class != s.Class() {
+		lset := p.store().Labels(*s)
+		p.summary.kind.Note(partial.KindOf(lset))
+		g, ok := find(p.groupIndex, groupList{p}, sc.borrowGroup(p.summary.leaf, lset))
+		if !ok {
+			g = int(p.groupOfLocked(lset))
+		}
+		known.class, known.group = s.Class(), int32(g)
+	}
+	return known.group
+}
+
+// borrowGroup is l.GroupLabels until the next call. It does not allocate.
+func (sc *scratch) borrowGroup(l *leaf.Leaf, series labels.Labels) labels.Labels {
+	sc.builder.Reset()
 	series.Range(func(label labels.Label) {
-		if g.leaf.GroupsBy(label.Name) {
-			g.builder.Add(label.Name, label.Value)
+		if l.GroupsBy(label.Name) {
+			sc.builder.Add(label.Name, label.Value)
 		}
 	})
-	g.builder.Overwrite(&g.group)
-	return g.group
+	sc.builder.Overwrite(&sc.group)
+	return sc.group
 }
 
 // lookFurther moves the horizon of a lagging window ahead, once its edge has come near.
@@ -147,18 +169,11 @@ func (p *part) lookFurther(sc *scratch) error {
 	if !usable || horizon-old < lookAhead/2 {
 		return nil
 	}
-	series, err := p.store().Select(nil, s.leaf.Matchers, old+1, horizon)
-	if err != nil {
-		return err
-	}
-	series = slices.DeleteFunc(series, func(s store.Series) bool { return s.Ref() != 0 })
-	p.feed.follow()
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	if !p.usableLocked() {
 		return nil
 	}
-	p.absorbLocked()
 	p.horizon = horizon
-	return p.adoptLocked(series, old+1, sc, sc.clock.Tick)
+	return p.adoptLocked(p.store().Selection(s.leaf.Matchers, old+1, horizon), old+1, sc, sc.clock.Tick)
 }
