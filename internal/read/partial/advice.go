@@ -12,8 +12,9 @@ const (
 	// The newest steps get no band, since samples are still arriving for them.
 	liveSteps = 2
 
-	// These are costs, as so many values sent. A band and its reply cost bandCost for each node.
-	bandCost = 5
+	// These are costs, as so many values sent. A band costs bandCost for each table that it is applied to. A few large
+	// nodes fill about as many as many small ones, since each core has its own.
+	bandCost, leastTables = 5, 24
 	// A census has the shards evaluate all once more, and must save at least censusCost.
 	censusCost = 6 << 20
 )
@@ -62,7 +63,7 @@ func (s *Sieve) take(groups map[uint64][]float64, steps int) {
 // advise looks at some of so many groups.
 func (r *Replies) advise(groups []encodedGroup, of int) advice {
 	a := advice{tally: map[uint64][]float64{}, census: map[uint64][]float64{}}
-	q, steps, overhead := r.head.leaf.Param, r.head.grid.N, float64(bandCost*len(r.arrived.tables))
+	q, steps, overhead := r.head.leaf.Param, r.head.grid.N, float64(bandCost*max(len(r.arrived.tables), r.leastTables))
 	surprise := math.Log(2 * float64(of*steps) / missRisk)
 	src, sum := scratchCells.Get().(*cells), scratchCells.Get().(*cells)
 	defer src.release()

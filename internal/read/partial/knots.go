@@ -3,6 +3,7 @@ package partial
 import (
 	"encoding/binary"
 	"math"
+	"math/bits"
 	"slices"
 )
 
@@ -59,7 +60,7 @@ func knotsOf(values []float64) knots {
 	for i, x := range values {
 		keys[i] = keyOf(x)
 	}
-	slices.Sort(keys)
+	sortKeys(keys, make([]int64, len(keys)))
 	ks := make(knots, 0, len(keys))
 	for i, key := range keys {
 		if i == 0 || key != keys[i-1] {
@@ -69,6 +70,39 @@ func knotsOf(values []float64) knots {
 		ks[len(ks)-1].up++
 	}
 	return ks
+}
+
+// sortKeys deals keys into buckets by their leading bits that differ, and sorts those. scratch is as long as keys.
+func sortKeys(keys, scratch []int64) {
+	const fewKeys, maxBucketBits = 24, 11
+	if len(keys) <= fewKeys {
+		slices.Sort(keys)
+		return
+	}
+	least, most := slices.Min(keys), slices.Max(keys)
+	if least == most {
+		return
+	}
+	bucketBits := min(bits.Len(uint(len(keys)))-1, maxBucketBits)
+	shift := max(bits.Len64(uint64(most-least))-bucketBits, 0)
+	ends := make([]int32, 1<<bucketBits)
+	for _, key := range keys {
+		ends[uint64(key-least)>>shift]++
+	}
+	for i, at := 0, int32(0); i < len(ends); i++ {
+		ends[i], at = at, at+ends[i]
+	}
+	for _, key := range keys {
+		end := &ends[uint64(key-least)>>shift]
+		scratch[*end] = key
+		*end++
+	}
+	copy(keys, scratch)
+	for i, start := 0, int32(0); i < len(ends); i, start = i+1, ends[i] {
+		if ends[i]-start > 1 {
+			sortKeys(keys[start:ends[i]], scratch[start:ends[i]])
+		}
+	}
 }
 
 // exact reports whether no value has been rounded.

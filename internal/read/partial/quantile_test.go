@@ -7,8 +7,10 @@ import (
 	"math/rand/v2"
 	"slices"
 	"sort"
+	"strconv"
 	"testing"
 
+	"github.com/prometheus/prometheus/model/labels"
 	"github.com/stretchr/testify/require"
 
 	"harborline.example/tidemark/internal/read/leaf"
@@ -191,6 +193,36 @@ func BenchmarkSketch(b *testing.B) {
 			}
 			b.ReportMetric(float64(b.Elapsed())/float64(b.N*len(inputs)), "ns/value")
 			b.ReportMetric(float64(table.Bytes()), "B/step")
+		})
+	}
+}
+
+// BenchmarkSift is a node's work for the values of a census and of a tally, where each series is in another group than the last.
+func BenchmarkSift(b *testing.B) {
+	r, g, l := rand.New(rand.NewPCG(1, 1)), leaf.Grid{Step: 10, N: 240}, quantileByZone(0.5)
+	steps := make([]Steps, 101)
+	for i := range steps {
+		steps[i] = Steps{Grid: g, V: drawn(r, g.N, (*rand.Rand).Float64)}
+	}
+	for name, s := range map[string]*Sieve{"census": {round: censusRound}, "tally": {round: tallyRound}} {
+		band, groups := []float64{0.49, 0.51}, make([]labels.Labels, 200)
+		if s.bands = map[uint64][]float64{}; s.round == censusRound {
+			band = []float64{0.35, 0.65}
+		}
+		for i := range groups {
+			groups[i] = labels.FromStrings("zone", strconv.Itoa(i))
+			s.bands[groups[i].Hash()] = slices.Repeat(band, g.N)
+		}
+		b.Run(name, func(b *testing.B) {
+			const series = 40_000
+			for b.Loop() {
+				table := New(l, g).Sift(s)
+				for i := range series {
+					table.Add(table.Group(groups[i%len(groups)]), labels.EmptyLabels(), &steps[i%len(steps)])
+				}
+				table.Sifted()
+			}
+			b.ReportMetric(float64(b.Elapsed())/float64(b.N*series*g.N), "ns/value")
 		})
 	}
 }

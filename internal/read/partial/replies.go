@@ -19,8 +19,9 @@ type Replies struct {
 	arrived arrivals
 	bytes   int // of the tables
 
-	sieve      *Sieve
-	censusCost float64
+	sieve       *Sieve
+	censusCost  float64
+	leastTables int
 }
 
 // NewReplies returns Replies that hold no table.
@@ -30,7 +31,7 @@ func NewReplies(l *leaf.Leaf, g leaf.Grid) *Replies {
 
 // Sift says with which Sieve the tables were asked for, and returns r.
 func (r *Replies) Sift(s *Sieve) *Replies {
-	r.sieve, r.censusCost = s, censusCost
+	r.sieve, r.censusCost, r.leastTables = s, censusCost, leastTables
 	return r
 }
 

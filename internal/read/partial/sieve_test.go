@@ -19,7 +19,7 @@ import (
 func siftedRead(t *testing.T, l *leaf.Leaf, g leaf.Grid, shards int, censusCost float64, fill func(table *Table, round, shard int)) (res Result, rounds, bytes int) {
 	for s := NewSieve(); ; rounds++ {
 		replies, sent := NewReplies(l, g).Sift(s), 0
-		replies.censusCost = censusCost
+		replies.censusCost, replies.leastTables = censusCost, 1
 		for shard := range shards {
 			var received *Sieve
 			if s != nil {
