@@ -66,3 +66,30 @@ The same load and method, on two seeds. No checked answer differed.
 That is 1.1 and 1.5 ms less CPU for a query. The p99 went both ways, and rests on one or two dashboard loads. On seed 2 writes
 stalled in both clusters while the machine's disk was saturated, so its cores are nearly all reads. With three times the samples,
 in one earlier pair, the nodes saved 4% and the gateway 18%.
+
+## Writing without a goroutine
+
+`Send` and `Start` must not block, so each started a goroutine to write, and that woke a second thread. Now the socket under TLS never waits: it keeps what the
+kernel has no room for, and only then is a goroutine started. Frames of up to 64 KiB are written by their sender, in one system call however many TLS records
+they take. Writes are also served on the connection's reader, and answered by whoever commits them (545f957).
+
+Connections kept two buffers of up to 1 MiB each, which was 2.3 GB in the 400-node cluster. They share a pool now.
+
+I again left reads on goroutines of their own. Every way to arm a fallback for a handler that blocks, be it a timer or a second reader, wakes a thread, and
+without one a read that waits for a lock holds up its gateway's others.
+
+## The monitor thread
+
+Go's profiles do not sample it. They accounted for 35.7 of the nodes' 42.9 cores at full load, and in `perf` it was 23% of a node under ingest and 33% of an idle one.
+After any ordinary system call in an idle process it polls every 75 µs, 50 times, and an fsync keeps it polling throughout.
+
+I changed the timer slack of a running 24-node cluster from outside, in turn. Each figure is 12 s:
+
+| each second | node: CPU, ms | wake-ups | gateway: CPU, ms | wake-ups |
+|---|---|---|---|---|
+| the default of 50 µs | 18.2, 16.2 | 218, 195 | 71, 69 | 943, 855 |
+| 1 ms, for that thread | 12.0, 16.0 | 105, 113 | 51, 58 | 561, 575 |
+| 1 ms, for all threads | 10.8 | 95 | 48 | 516 |
+
+An empty gather was no slower. Setting another thread's slack takes a privilege, but a thread inherits it. So a node or gateway sets 500 µs and
+executes itself again, which costs 30 ms at the start (8537a26). The other threads go back to 50 µs, because a thread that wants to steal a goroutine first sleeps for its slack.

@@ -34,3 +34,19 @@ replica saw in its own samples is left out.
   fixed cases failed.
 - Until a replica has sent two samples the interval is taken to be a minute. With scrapes five minutes apart the standby may take over at
   once, and stays. That costs one extra sample, and I left it.
+
+## With real Prometheus
+
+Two Prometheus 2.34 with `__replica__`, four queues each and a gateway each, scraped targets of 1,500 counters every 5 s. The exporter took up to 300 ms.
+The lag is the age of the oldest series' newest sample, polled twice a second, and is 10.2 s while both are well.
+
+| event | result |
+|---|---|
+| a target that only the standby has | stored, at the right rate |
+| the writer cannot reach one target | its 1,501 series changed their writer; lag 10.3 s; `up` stayed 1 |
+| a node paused for 10 s | no takeover |
+| the writer killed | lag 15.7 s, against a target of 20; no new reset |
+| it comes back | no takeover |
+
+One of the targets had 762 resets from the start, and two writers. A Prometheus of an aborted run had delivered one last scrape of an earlier exporter, so the resets
+were real. The two writers are a weakness: a hole right after a series' first sample is taken for the interval, so the standby takes over only where its sample came first.

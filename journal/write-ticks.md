@@ -1,0 +1,110 @@
+# What a write costs in a large cluster
+
+## The problem
+
+At full load ingest alone took 9.7 cores of 400 nodes and 4 gateways, and added 7 ms to the p99 of an empty gather. A node takes only 22,500
+samples a second, copies included. Its cost was in 62 frames, 18 fsyncs and 750 wake-ups a second.
+
+Local figures are from a scale model with the same load on each node: 24 nodes, 64 shards, 4 gateways, the secret on, and
+`tidemark-bench run --scale 0.05 --queries 1`, all on four reserved cores of a busy virtual machine. CPU is from `/proc`, for 20 s that hold almost no
+checkpoint. The same build differed by up to a half between runs, with the load on the other cores. Counts repeat.
+
+## The roofline
+
+For 3 million samples a second, 133 teams of three nodes, and five ticks a second. A wake-up with cold caches costs about 100 µs here.
+
+| stage | least work | cores | 0.1.0, from the 400-node profile |
+|---|---|---|---|
+| snappy | 250 bytes a sample, 90 ns | 0.3 | 0.3 |
+| walk and hash | 70 ns | 0.2 | 0.3 |
+| find the series | 32 sequential bytes, 10 ns | 0.03 | 0.5 |
+| merge and encode | 25 ns | 0.1 | 0.2 |
+| HTTP | 1,500 requests at 100 µs | 0.15 | 0.15 |
+| frames | 12 for a team and tick: 8,000 a second, at 100 µs for both ends | 0.8 | 34,000 a second |
+| log | one fsync for a node and tick: 2,000 a second, at 300 µs | 0.6 | 10,000 a second, 1.5 |
+| apply | 9 million samples, at two cache misses | 0.7 | 1.3 |
+| heartbeats and timers | 8 wake-ups a second on each node | 0.3 | 1.2 |
+| in all, without checkpoints and compaction | | 3.2 | |
+
+## Ticks with phases
+
+Every gateway sent every primary five frames a second, all in one burst, and each of a team's three nodes led some of its shards.
+
+| option | frames for a team and tick | |
+|---|---|---|
+| 0.1.0: primaries gather on a 100 ms grid | about 50 | Every node of the cluster wakes at the same two instants. |
+| one grid for gateways and nodes | 36 | It lost before ([fleet](fleet.md)), and makes the burst worse. |
+| a phase for each team | 36 | Each node still fsyncs for its own entries and then for its peers'. Not built alone. |
+| **a phase for each team, and one primary** | 12 | A primary does little more than a backup, so nothing is lost by making one node lead all. |
+
+| each node, a second | 0.1.0 | with phases (8fc2f7e) |
+|---|---|---|
+| frames received | 62 | 16 |
+| fsyncs | 17.5 | 5.05 |
+| wake-ups | 753 | 178 |
+| CPU, ms | 28.4 | 10.8 |
+| p99 of an empty gather, ms: idle, and under ingest | 3.9, 16.6 | 4.4, 4.5 |
+| acknowledgement p50, p99, ms | 187, 314 | 195, 219 |
+
+That build also has [the changes to sockets](messages.md#writing-without-a-goroutine). A later, noisier run gave 4.5 and 7.2 ms for the gather.
+
+A request now waits for the last of 32 phases, which is a whole tick. So phases are only for steady traffic in clusters of 16 nodes or more.
+Counting requests, as [the pacer](ingest.md#when-a-round-leaves) does, cannot tell the two kinds of sender apart once departures are spread out. What does is that
+senders who wait for each reply keep the number in progress at its peak, while independent arrivals stay below it by about its square root.
+
+A tick of 500 ms would halve what is left of the frames and fsyncs. But Prometheus sends at most 50 requests of 2,000 samples at a time, so that would
+cap one server at 200,000 samples a second.
+
+## The log
+
+36 KB every 20 ms, on ext4 without a journal. CPU of the calling thread, two runs:
+
+| | µs |
+|---|---|
+| append and `fsync` (kept) | 480, 477 |
+| append and `fdatasync` | 473, 600 |
+| overwrite a recycled file, and `fdatasync` | 371, 376 |
+| the same with `O_DIRECT` and `O_DSYNC` | 278, 317 |
+
+The best would save 0.35 cores in all. It needs padding, recycling, and a second way for file systems that refuse `O_DIRECT`. Not built.
+
+## Series in the order of their scrape
+
+Finding series was a third of a gateway's work on writes: one cache miss each in a hash table of 600 MB. A target's series come in the same
+order at every scrape. So entries now lie in the order in which they came, and the index is searched only when the next entry is not the one (464938a).
+`BenchmarkLookUp`, 12 million series, on shared cores:
+
+| ns a series | hash table | in order |
+|---|---|---|
+| runs of 400 | 62 | 10 |
+| runs of 20 | 62 | 43 |
+| no order at all | 62 | 131 |
+| bytes a series | 54 | 43 |
+
+A sender with no order is slower, since it takes two misses. One whose order has changed, as Prometheus' does with its number of queues, is followed:
+one in eight of the requests that were mostly guessed wrong is stored again in its own order.
+
+## Gateways' memory
+
+A gateway peaked at 10 to 14 GB while history was loaded. It could hold an eighth of its memory in requests, and made 209 bytes of garbage for each sample.
+The garbage was a bug: a committed request had no samples left, so its pool took the buffer for oversized and dropped it. With that mended,
+`BenchmarkWrite/history` went from 150 to 74 ns a sample. Requests in progress now stop at 512 MiB.
+
+## The collector's room
+
+A node had at least 128 MiB of room, which is 51 GB over 400 nodes. Marking costs about 0.3 ms for each live megabyte. If a core is worth 16 GB, the cheapest
+room is the square root of 5 s times the live heap times the rate of allocation. For the profiled node, with 194 MB live and 4 MB a second, that is 62 MB:
+26 GB less in all, for an estimated 0.8 cores more. The cap went from 512 MiB or the live heap to 96 MiB or half of it.
+
+## New series
+
+VictoriaMetrics wins the survey's case because it acknowledges before it indexes. So I timed until a query counts them all: 240,000 new series from 50 connections,
+on four cores, six times. VictoriaMetrics is Debian's 1.79.5 on one node, with `-search.latencyOffset 1ms`; newer versions flush sooner.
+
+| s | acknowledged | queryable |
+|---|---|---|
+| 0.1.0 | 0.9 to 1.7 | the same |
+| 23cb687 | 1.1 to 1.5 | the same |
+| VictoriaMetrics | 3.0 to 4.0 | 7.5 to 7.8 |
+
+Copying label sets whole should have saved an eighth, by the profile. These runs are too noisy to show it.
