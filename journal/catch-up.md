@@ -50,6 +50,21 @@ bugs in the cutting, that one included, and it caught each within six seeds.
 | the checkpoint deleted | 793 bytes |
 | an empty disk, with the link cut after every megabyte | 7.30 MB |
 
+On real processes, `chaos --nodes 3 --hold 10m --checkpoint-every 200s --faults absent-node`, one run each on a machine at a load of 40 to 130.
+One source in a hundred is two to four minutes late, which widens every cut. No promise was broken.
+
+| | stored before | missed | received | in sync after |
+|---|---|---|---|---|
+| 1,024 shards, 30,000 samples a second | 154 MiB | 18 million samples; its files grew by 72 MiB | 59 MiB | 4.7 s |
+| one shard, 90,000 samples a second | 282 MiB | 54 million; 190 MiB | 159 MiB | 28 s |
+
+The growth of the files includes what the node had in memory when it was paused. Against 2.2 bytes a sample, it received 1.6 and 1.4 times what it missed.
+`BenchmarkCatchUp`, where all that was missed must be cut out of a merged file and subtracted, takes 123 ns for each missed sample and receives 1.52 times as much.
+The cutting is one goroutine for each shard, so a single shard at 300,000 samples a second would need 22 s for it.
+
+A cluster with nodes to spare had a second way to copy everything. After three minutes it began to rebuild the absent node's shards elsewhere, went on
+with that when the node was back in sync, and then refilled the node for balance. Such a move is now called off.
+
 ## What is left
 
 - One very late sample during the absence moves the cut back for the whole shard, and so does an absence of over an hour, beyond which the

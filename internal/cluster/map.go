@@ -20,6 +20,8 @@ type Shard struct {
 	// the end. Joining is the last of Replicas while it is being filled, before the replica that it replaces goes.
 	Target  []ID `json:"target,omitempty"`
 	Joining ID   `json:"joining,omitempty"`
+	// Rebuilding says that the move replaces a lost replica, and so is called off if that returns first.
+	Rebuilding bool `json:"rebuilding,omitempty"`
 
 	// Readers share the reads of a hot shard with its first two replicas. One that is not a replica holds a copy like theirs.
 	// None is let go for lack of work before Map.Clock passes ReadersUntil.

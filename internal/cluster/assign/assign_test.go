@@ -124,6 +124,30 @@ func TestRebuildIsThrottled(t *testing.T) {
 	}
 }
 
+func TestARebuildIsCalledOffWhenTheLostNodeIsBackFirst(t *testing.T) {
+	w := newWorld(t, 6, small, 9, 3)
+	w.settle()
+	before, moving := w.m.Clone(), 0
+	w.lose("n0000")
+	for range 3 { // while no copy ends
+		w.m = w.m.Clone()
+		Next(w.m, w.r)
+	}
+	for s := range w.m.Shards {
+		if w.m.Shards[s].Joining != "" {
+			moving++
+		}
+	}
+	w.setState("n0000", cluster.Up)
+	w.m = w.m.Clone()
+	Next(w.m, w.r)
+	for s, sh := range w.m.Shards {
+		if moving == 0 || sh.Target != nil || !slices.Equal(sh.Replicas, before.Shards[s].Replicas) {
+			t.Fatalf("after %d moves began, shard %d is %+v", moving, s, sh)
+		}
+	}
+}
+
 func TestZoneIsLostAndComesBack(t *testing.T) {
 	w := newWorld(t, 7, small, 9, 3)
 	for _, id := range []cluster.ID{"n0002", "n0005", "n0008"} {

@@ -129,7 +129,12 @@ func (f *fleet) repair() {
 			// A shard that is short of a copy gets it by the shortest way.
 			whole := len(f.placed[s]) == f.copies && f.healthy(s)
 			l := f.lotOf(s, func(o int) bool { return f.movable(o) && f.healthy(o) == f.healthy(s) })
-			f.start(l, f.bestTeam(l, keeps[s], whole).team)
+			lost := slices.ContainsFunc(f.placed[s], func(n *node) bool { return !n.live && !n.staying })
+			if f.start(l, f.bestTeam(l, keeps[s], whole).team) {
+				for _, s := range l.shards {
+					f.m.Shards[s].Rebuilding = lost
+				}
+			}
 		}
 	}
 }

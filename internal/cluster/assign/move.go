@@ -19,6 +19,7 @@ func serves(m *cluster.Map, s *cluster.Shard, id cluster.ID) bool {
 }
 
 // finishStep lets the joining replica take its place once it is ready, and calls off a move to a node that has gone.
+// It also calls off a rebuild whose lost node is back in sync, which would only be refilled for balance afterwards.
 func finishStep(m *cluster.Map, id cluster.ShardID, r Reports) {
 	s := &m.Shards[id]
 	have := settled(s)
@@ -26,8 +27,9 @@ func finishStep(m *cluster.Map, id cluster.ShardID, r Reports) {
 		_, member := m.Members[n]
 		return !slices.Contains(have, n) && (!member || r.Away[n] || slices.Contains(m.Leaving, n))
 	}
-	if slices.ContainsFunc(s.Target, gone) {
-		s.Replicas, s.Target, s.Joining = have, nil, ""
+	wanting := func(n cluster.ID) bool { return !serves(m, s, n) || slices.Contains(m.Leaving, n) }
+	if slices.ContainsFunc(s.Target, gone) || s.Rebuilding && len(have) == len(s.Target) && !slices.ContainsFunc(have, wanting) {
+		s.Replicas, s.Target, s.Joining, s.Rebuilding = have, nil, "", false
 		return
 	}
 	if s.Joining == "" || !serves(m, s, s.Joining) {
@@ -41,7 +43,7 @@ func finishStep(m *cluster.Map, id cluster.ShardID, r Reports) {
 		s.Replicas[slot], s.Joining = s.Joining, ""
 	}
 	if s.Joining == "" && slices.Equal(s.Replicas, s.Target) {
-		s.Target = nil
+		s.Target, s.Rebuilding = nil, false
 	}
 }
 

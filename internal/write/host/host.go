@@ -21,6 +21,7 @@ import (
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
+	"golang.org/x/time/rate"
 
 	"harborline.example/tidemark/internal/cluster"
 	"harborline.example/tidemark/internal/pulse"
@@ -79,7 +80,8 @@ type Host struct {
 	applied  atomic.Bool // some task has been applied since the last tick
 	frames   sync.Pool   // of *replica.Frame
 
-	diskFailure atomic.Pointer[diskFailure]
+	checkpointLog rate.Sometimes // a full disk fails every shard
+	diskFailure   atomic.Pointer[diskFailure]
 
 	ctx     context.Context
 	stop    context.CancelFunc
@@ -111,6 +113,7 @@ func Start(cfg Config) (*Host, error) {
 		capturing: make(chan struct{}, max(4, runtime.GOMAXPROCS(0)/2)), publishing: make(chan struct{}, 16),
 	}
 	h.limit.Store(cfg.MaxLogBytes)
+	h.checkpointLog.Interval = checkpointRetry
 	found, err := h.recover()
 	if err != nil {
 		return nil, fmt.Errorf("recover the shards of %s: %w", cfg.ID, err)

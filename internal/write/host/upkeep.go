@@ -122,7 +122,7 @@ func (h *Host) checkpointLocked(s *slot) error {
 		return nil
 	case !errors.Is(err, store.ErrClosed):
 		h.noteDiskFailure(err, checkpointRetry)
-		h.cfg.Logger.Error("cannot checkpoint a shard", "shard", s.id, "err", err)
+		h.checkpointLog.Do(func() { h.cfg.Logger.Error("cannot checkpoint a shard", "shard", s.id, "err", err) })
 	}
 	return err
 }

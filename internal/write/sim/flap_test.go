@@ -67,3 +67,17 @@ func TestAStutteringNodeHoldsWritesOnce(t *testing.T) {
 		})
 	}
 }
+
+// The log is trimmed within seconds, so the first copies outlast it. Each takes half as long as its entries took to come.
+func TestCopiesThatOutlastTheLogConverge(t *testing.T) {
+	play(t, func(s scene) {
+		s.c.pausedUntil, s.c.perCopied = s.now+2*time.Minute, 50*ms
+		longest, _ := s.longestWait(2 * time.Minute)
+		for end := s.now + 150*time.Second; !s.view(0).Has("c") && s.now < end; {
+			wait, _ := s.longestWait(2 * time.Second)
+			longest = max(longest, wait)
+		}
+		s.must(s.view(0).Has("c") && s.count["copy"] >= 3, "c is back, after several copies")
+		s.must(longest < 5*time.Second, "writes went on")
+	})
+}

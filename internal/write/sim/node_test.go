@@ -23,6 +23,7 @@ type node struct {
 
 	pausedUntil, slowUntil time.Duration
 	perEntry               time.Duration // that applying takes, beyond the usual
+	perCopied              time.Duration // that a copy takes for each entry that the node lacks
 }
 
 // process is one life of a node. It does what package host does.
@@ -328,7 +329,8 @@ func (p *process) Copy(id cluster.ShardID, from cluster.ID) {
 			return
 		}
 		s := source.disk.checkpoints[id]
-		p.after(w.between(ms, time.Second), func() {
+		lacking := s.position().Index - min(s.position().Index, p.stores[id].position().Index)
+		p.after(w.between(ms, time.Second)+time.Duration(lacking)*p.perCopied, func() {
 			w.note("copy", p.id, id, s.position())
 			p.disk.checkpoints[id], p.stores[id], p.open[id], p.logs[id] = s, s, true, nil
 			p.damaged[id] = false
