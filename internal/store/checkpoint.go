@@ -10,6 +10,7 @@ import (
 	"harborline.example/tidemark/internal/cluster"
 	"harborline.example/tidemark/internal/store/head"
 	"harborline.example/tidemark/internal/store/segment"
+	"harborline.example/tidemark/internal/yield"
 )
 
 // Checkpoint is a shard's state at Position, with its samples on disk.
@@ -21,7 +22,7 @@ type Checkpoint struct {
 
 // capture is what a checkpoint takes from the shard in one instant.
 type capture struct {
-	state
+	*snapshot
 	frozen    *head.Frozen
 	written   []written
 	extras    map[segment.Key]*head.Extra
@@ -66,11 +67,11 @@ func (sh *Shard) flush() (published, error) {
 	if err := sh.writeFiles(); err != nil {
 		return published{}, err
 	}
-	return newPublished(c.history.Last, c.floor, sh.store.compress(&c.state)), nil
+	return newPublished(c.history.Last, c.floor, sh.store.compress(c.snapshot)), nil
 }
 
 // compress encodes a state into memory of just its size.
-func (s *Store) compress(st *state) []byte {
+func (s *Store) compress(st *snapshot) []byte {
 	x := s.buffers.Get().(*[2][]byte)
 	defer s.buffers.Put(x)
 	x[0] = st.append(x[0][:0])
@@ -79,15 +80,21 @@ func (s *Store) compress(st *state) []byte {
 }
 
 func (sh *Shard) capture() (*capture, error) {
+	// Getting the memory takes longer than filling it, so that comes before the lock.
+	n := int(sh.Usage().Series)
+	n += n / 16
+	frozen, saved, list := head.NewFrozen(n), make([]savedSeries, n), make([]written, n)
+	clear(saved)
+	clear(list)
+
 	sh.mu.Lock()
 	defer sh.mu.Unlock()
 	if sh.err != nil {
 		return nil, sh.err
 	}
-	c := &capture{extras: sh.extras, unflushed: sh.unflushed}
+	c := &capture{frozen: frozen, written: list[:0], extras: sh.extras, unflushed: sh.unflushed}
 	sh.eachRetiree(nil, func(r *retiree) { c.retirees = append(c.retirees, r) })
-	n := len(sh.live.series) + len(c.retirees)
-	c.frozen, c.written = sh.arena.Freeze(n), make([]written, 0, n)
+	sh.arena.Freeze(frozen)
 	take := func(s *series) {
 		if buffer := c.frozen.Take(&s.buffer); buffer >= 0 || s.hasExtra {
 			c.written = append(c.written, written{s.key, buffer})
@@ -99,7 +106,7 @@ func (sh *Shard) capture() (*capture, error) {
 	for _, r := range c.retirees {
 		take(&r.series)
 	}
-	if c.state = sh.snapshot(); c.empty() {
+	if c.snapshot = sh.snapshot(saved); c.empty() {
 		sh.arena.Thaw()
 	}
 	sh.frozen, sh.extras = sh.extras, nil
@@ -120,10 +127,16 @@ func (c *capture) pack() (*segment.Segment, error) {
 		out     bytes.Buffer
 		samples Samples
 		times   head.Times // those in samples
+		clock   yield.Clock
 	)
-	out.Grow(int(c.unflushed)) // which is seldom too little
+	const perRecord, warmLen = 48, 64
+	out.Grow(int(c.unflushed) + perRecord*len(c.written)) // which is seldom too little
 	w := segment.NewWriter(&out)
-	for _, s := range c.written {
+	for i, s := range c.written {
+		if i%warmLen == 0 {
+			c.warm(c.written[i:min(i+warmLen, len(c.written))])
+			clock.Tick()
+		}
 		if s.buffer >= 0 {
 			c.frozen.Load(s.buffer, &samples, &times)
 		} else {
@@ -142,6 +155,17 @@ func (c *capture) pack() (*segment.Segment, error) {
 		return nil, err
 	}
 	return segment.FromBytes(out.Bytes())
+}
+
+func (c *capture) warm(some []written) {
+	var room [64]int
+	numbers := room[:0]
+	for _, s := range some {
+		if s.buffer >= 0 {
+			numbers = append(numbers, s.buffer)
+		}
+	}
+	c.frozen.Warm(numbers)
 }
 
 // release swaps what c captured for the file that now holds it.

@@ -12,18 +12,35 @@ import (
 	"harborline.example/tidemark/internal/write/batch"
 )
 
-// snapshot returns a copy that is good for append, and that later entries do not touch.
-func (st *state) snapshot() state {
-	out := *st
-	out.rewrites, out.families = st.rewrites.Clone(), maps.Clone(st.families)
-	out.live = liveSet{places: slices.Clone(st.live.places), series: slices.Clone(st.live.series), identities: slices.Clone(st.live.identities)}
-	out.live.writes = change.RestoreWrites(slices.Clone(st.live.writes.All()))
-	out.pairs = st.pairs.clone()
+// snapshot is a state that later entries do not touch. Of its live set it has only the marks of writes.
+type snapshot struct {
+	state
+	slots  int
+	series []savedSeries // in the order of their slots
+}
+
+// savedSeries is what a checkpoint keeps of a live series.
+type savedSeries struct {
+	identity
+	oldest, newest int64
+	slot, gen      uint32
+	idle           uint8
+	returned       bool
+}
+
+// snapshot copies the series into room, if they fit.
+func (st *state) snapshot(room []savedSeries) *snapshot {
+	out := &snapshot{*st, len(st.live.places), room[:0]}
+	out.rewrites, out.families, out.pairs = st.rewrites.Clone(), maps.Clone(st.families), st.pairs.clone()
+	out.live = liveSet{writes: change.RestoreWrites(slices.Clone(st.live.writes.All()))}
+	for slot, s := range st.live.all {
+		out.series = append(out.series, savedSeries{*st.live.identityAt(slot), s.oldest, s.newest, slot, s.gen, s.idle, s.returned})
+	}
 	return out
 }
 
 // append encodes the state as docs/formats/checkpoint.md says.
-func (st *state) append(dst []byte) []byte {
+func (st *snapshot) append(dst []byte) []byte {
 	dst = binary.AppendVarint(binary.AppendVarint(st.history.Append(dst), st.floor), st.retiredUntil)
 	for _, n := range []uint64{st.sweeps, st.births, st.retiredBirth} {
 		dst = binary.AppendUvarint(dst, n)
@@ -31,21 +48,21 @@ func (st *state) append(dst []byte) []byte {
 	dst = st.families.append(st.rewrites.Append(st.live.writes.All().Append(dst), appendHandle))
 
 	const usualNumbers = 24 // bytes of a series besides its labels
-	room := usualNumbers*len(st.live.series) + len(st.live.places)
-	for i := range st.live.identities {
-		room += int(st.live.identities[i].lset.ByteSize())
+	room := usualNumbers*len(st.series) + st.slots
+	for i := range st.series {
+		room += int(st.series[i].lset.ByteSize())
 	}
-	dst = binary.AppendUvarint(slices.Grow(dst, room), uint64(len(st.live.places)))
-	var prev retiree
-	for _, place := range st.live.places {
-		if dst = wire.AppendBool(dst, place != 0); place != 0 {
-			r := retiree{st.live.series[place-1], st.live.identities[place-1]}
-			dst = binary.AppendVarint(wire.AppendBool(append(dst, r.idle), r.returned), int64(r.birth-prev.birth))
-			dst = binary.AppendUvarint(dst, uint64(r.gen^prev.gen))
-			dst = binary.AppendVarint(binary.AppendVarint(dst, r.oldest-prev.oldest), r.newest-prev.newest)
-			dst, prev = wire.AppendLabels(dst, r.lset), r
-		}
+	dst = binary.AppendUvarint(slices.Grow(dst, room), uint64(st.slots))
+	prev, slot := new(savedSeries), uint32(0)
+	for i := range st.series {
+		s := &st.series[i]
+		dst = wire.AppendBool(append(dst, make([]byte, s.slot-slot)...), true) // after a 0 for each free slot
+		dst = binary.AppendVarint(wire.AppendBool(append(dst, s.idle), s.returned), int64(s.birth-prev.birth))
+		dst = binary.AppendUvarint(dst, uint64(s.gen^prev.gen))
+		dst = binary.AppendVarint(binary.AppendVarint(dst, s.oldest-prev.oldest), s.newest-prev.newest)
+		dst, prev, slot = wire.AppendLabels(dst, s.lset), s, s.slot+1
 	}
+	dst = append(dst, make([]byte, st.slots-int(slot))...)
 	return st.pairs.append(st.deletions.append(dst))
 }
 

@@ -35,10 +35,10 @@ func seedShard(f *testing.F) (*Shard, []byte) {
 
 func FuzzState(f *testing.F) {
 	sh, _ := seedShard(f)
-	f.Add(sh.append(nil))
+	f.Add(sh.snapshot(nil).append(nil))
 	f.Fuzz(func(t *testing.T, data []byte) {
 		if st, err := decodeState(data); err == nil {
-			again, err := decodeState(st.append(nil))
+			again, err := decodeState(st.snapshot(nil).append(nil))
 			require.NoError(t, err)
 			require.Equal(t, len(st.live.series), len(again.live.series))
 		}

@@ -81,6 +81,27 @@ func (p *packer) appendColumn(dst []byte, xs []int64) []byte {
 	return best.appendGroups(binary.AppendVarint(dst, slope), n)
 }
 
+// appendTimes is appendColumn, but first tries what suits nearly all scrapes: a round interval, and some a little late.
+func (p *packer) appendTimes(dst []byte, ts []int64) []byte {
+	const round, usualJitter = 10, 1 << 8
+	n := len(ts)
+	slope := (ts[n-1] - ts[0] + int64(n-1)*round/2) / int64(max(n-1, 1)*round) * round
+	var off, far uint64
+	line, onLine := p.line.rest[:n], ts[0]
+	for i, t := range ts {
+		line[i], off, far = t-onLine, off|uint64(t-onLine), far|uint64(t-onLine+usualJitter)
+		onLine += slope
+	}
+	switch {
+	case off == 0:
+		return binary.AppendVarint(append(dst, modeExact), slope)
+	case far >= 2*usualJitter:
+		return p.appendColumn(dst, ts)
+	}
+	p.line.measure(n, math.MaxInt)
+	return p.line.appendGroups(binary.AppendVarint(append(dst, modeLine), slope), n)
+}
+
 func commonFactor(xs []int64) int64 {
 	var g uint64
 	for _, x := range xs {

@@ -88,7 +88,7 @@ func (w *Writer) packTimes(ts []int64) *packedTimes {
 	}
 	last := &w.packed[w.blockCount]
 	if !slices.Equal(last.times, ts) {
-		last.times, last.column = append(last.times[:0], ts...), w.decimals.appendColumn(last.column[:0], ts)
+		last.times, last.column = append(last.times[:0], ts...), w.decimals.appendTimes(last.column[:0], ts)
 		last.checksum = wire.Checksum(last.column)
 	}
 	return last
@@ -153,7 +153,7 @@ func (w *Writer) put(b *Block) {
 	w.MaxT, w.Samples, w.blockCount = b.MaxT, w.Samples+b.Count, w.blockCount+1
 }
 
-// Merge adds the samples at or after floor from several records of one series. It copies the blocks that are nearly
+// Merge adds the samples at or after floor from several records of one series. It copies the blocks that are half
 // full and overlap no other, and packs the rest again.
 func (w *Writer) Merge(records []Record, floor int64) error {
 	w.blocks = w.blocks[:0]
@@ -176,7 +176,7 @@ func (w *Writer) Merge(records []Record, floor int64) error {
 	for i := range w.blocks {
 		b, split := &w.blocks[i], len(pending.T)
 		alone := (split == 0 || pending.T[split-1] < b.MinT) && (i+1 == len(w.blocks) || b.MaxT < w.blocks[i+1].MinT)
-		if alone && b.MinT >= floor && b.nearlyFull() {
+		if alone && b.MinT >= floor && b.halfFull() {
 			w.Add(pending)
 			pending.Reset()
 			if err := b.verify(); err != nil {
@@ -194,7 +194,7 @@ func (w *Writer) Merge(records []Record, floor int64) error {
 	return nil
 }
 
-// nearlyFull leaves out a block of floats with no flags, which may be of the format before there were any.
-func (b *Block) nearlyFull() bool {
-	return b.Count >= MaxSamples*3/4 && b.flags != 0 || b.kind > kindBits && b.Count >= maxHistograms*3/4
+// halfFull leaves out a block of floats with no flags, which may be of the format before there were any.
+func (b *Block) halfFull() bool {
+	return b.Count >= MaxSamples/2 && b.flags != 0 || b.kind > kindBits && b.Count >= maxHistograms*3/4
 }

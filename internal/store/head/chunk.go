@@ -35,7 +35,7 @@ const (
 
 // Constants: ten to the power of each number of places, and the values that a chunk holds at each width.
 var (
-	scales     = [8]float64{1, 1e1, 1e2, 1e3, 1e4, 1e5, 1e6}
+	scales     = [8]float64{1, 1e1, 1e2, 1e3, 1e4, 1e5, 1e6, kindBits: 1}
 	capacities = [16]byte{255, 48, 24, 16, 12, 9, 8, 6, 6}
 )
 
@@ -73,17 +73,14 @@ func toFloat(x int64, kind byte) float64 {
 	return float64(x) / scales[kind&7]
 }
 
-// toNumber returns v as an integer of some kind, if that is exact.
+// toNumber returns v as an integer of some kind, if that is exact. It has no branch, since one series after another
+// is of another kind.
 func toNumber(v float64, kind byte) (int64, bool) {
-	if kind == kindBits {
-		return int64(math.Float64bits(v)), true
-	}
-	x := v
-	if kind > 0 {
-		x = math.RoundToEven(v * scales[kind&7])
-	}
-	n := int64(x)
-	return n, math.Abs(x) < 1<<53 && math.Float64bits(toFloat(n, kind)) == math.Float64bits(v)
+	scale, raw := scales[kind&7], math.Float64bits(v)
+	x := int64(math.RoundToEven(v * scale))
+	back := math.Float64bits(float64(x) / scale)
+	isBits := -(uint64(kind+1) >> 3)
+	return x ^ (x^int64(raw))&int64(isBits), (back^raw)&^isBits == 0
 }
 
 // kindOf returns the first kind from least on that holds v.
@@ -107,14 +104,24 @@ func flagsOf(before, v float64) (f Flags) {
 
 // add appends v if the chunk is not empty and holds it as it is.
 func (c *chunk) add(v float64) bool {
-	n, width := c.count(), uint(c[widthAt])
-	x, ok := toNumber(v, c[kindAt])
-	distance := x - c.base()
-	if !ok || n == 0 || n >= uint(capacities[width&15]) || cut(distance, width) != distance {
+	n, width, kind := c.count(), uint(c[widthAt]), c[kindAt]
+	x, ok := toNumber(v, kind)
+	base := c.base()
+	distance := x - base
+	if !ok || n-1 >= uint(capacities[width&15])-1 || cut(distance, width) != distance {
 		return false
 	}
-	c[flagsAt] |= byte(flagsOf(c.at(n-1), v))
+	// Integers are in the order of their values, but for the bits of negative floats.
+	var flags Flags
+	if x < base+cut(int64(binary.LittleEndian.Uint64(c.word(n-1, width)[:])), width) {
+		flags = Falls
+	}
+	flags |= Flags(uint64(x)>>63) & Flags((kind+1)>>3)
+	if math.Float64bits(v) == value.StaleNaN {
+		flags = Stale
+	}
 	c.put(n, width, distance)
+	c[flagsAt] |= byte(flags)
 	c[countAt]++
 	return true
 }

@@ -8,6 +8,7 @@ package head
 
 import (
 	"math"
+	"slices"
 
 	"harborline.example/tidemark/internal/store/block"
 )
@@ -55,6 +56,7 @@ type Arena struct {
 type Frozen struct {
 	generation
 	buffers []Buffer
+	view    View // scratch for Warm
 }
 
 // bound is a time that no sample precedes, stored so that zero is math.MaxInt64.
@@ -82,7 +84,11 @@ func (a *Arena) WarmTimes(b *Buffer) uint64 {
 	if b.n == 0 {
 		return 0
 	}
-	return uint64(a.lines.all[b.line-1].n)
+	l := &a.lines.all[b.line-1]
+	if n := len(l.gaps); n > 0 {
+		return uint64(l.gaps[n-1])
+	}
+	return 0
 }
 
 // seal copies a chunk into the arena, and returns its number.
@@ -95,12 +101,19 @@ func (a *Arena) seal(c *chunk) uint32 {
 	return a.chunks
 }
 
-// Freeze starts a new generation. The caller must then pass every buffer to Frozen.Take, before any is used again. Reads
-// see the frozen samples until Thaw.
-func (a *Arena) Freeze(buffers int) *Frozen {
-	a.frozen = &Frozen{a.generation, make([]Buffer, 0, buffers)}
-	a.generation, a.frozen.lines.recent = generation{lines: timelines{expected: len(a.lines.all)}}, nil
-	return a.frozen
+// NewFrozen has room for so many buffers, in memory that the kernel has mapped already.
+func NewFrozen(buffers int) *Frozen {
+	f := &Frozen{buffers: make([]Buffer, buffers)}
+	clear(f.buffers)
+	f.buffers = f.buffers[:0]
+	return f
+}
+
+// Freeze starts a new generation, and keeps the last in f, which is new. The caller must then pass every buffer to
+// f.Take, before any is used again. Reads see the frozen samples until Thaw.
+func (a *Arena) Freeze(f *Frozen) {
+	f.generation, a.frozen = a.generation, f
+	a.generation, f.lines.recent = generation{lines: timelines{expected: len(f.lines.all)}}, nil
 }
 
 // Take moves b's samples to f, and returns their number for Load, or -1 if there are none.
@@ -119,6 +132,16 @@ func (f *Frozen) Take(b *Buffer) int {
 // Thaw forgets the frozen samples.
 func (a *Arena) Thaw() { a.frozen = nil }
 
+// Warm brings the samples that Take gave some numbers into the processor's cache, side by side.
+func (f *Frozen) Warm(numbers []int) {
+	f.view.Reset()
+	for _, i := range numbers {
+		f.view.Add(&f.buffers[i])
+	}
+	f.view.complete(&f.generation)
+	f.view.Warm(math.MaxInt)
+}
+
 // Load replaces dst with the samples that Take numbered i. It keeps the times if dst has those already, as *line tells.
 func (f *Frozen) Load(i int, dst *block.Samples, line *Times) {
 	r := f.run(&f.buffers[i])
@@ -126,7 +149,7 @@ func (f *Frozen) Load(i int, dst *block.Samples, line *Times) {
 		dst.T, _, _ = r.AppendTimes(dst.T[:0], Range{MinT: math.MinInt64, MaxT: math.MaxInt64})
 		*line = r.Times()
 	}
-	dst.V = append(dst.V[:0], make([]float64, len(dst.T))...)
+	dst.V = slices.Grow(dst.V[:0], len(dst.T))[:len(dst.T)]
 	r.Read(dst.V, block.Place{To: int32(len(dst.T))}, nil)
 }
 

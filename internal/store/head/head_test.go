@@ -36,7 +36,9 @@ func TestABufferGivesBackWhatCameAfterTheLastCut(t *testing.T) {
 		if !slices.Equal(want.T[from:], got.T) || !slices.EqualFunc(want.V[from:], got.V, func(x, y float64) bool { return math.Float64bits(x) == math.Float64bits(y) }) {
 			t.Fatalf("at sample %d, %v came back as %v", i, want, got)
 		}
-		a.Freeze(1).Take(&b)
+		f := NewFrozen(1)
+		a.Freeze(f)
+		f.Take(&b)
 		a.Thaw()
 		want.Reset()
 	}

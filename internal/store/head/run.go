@@ -28,22 +28,32 @@ type Range struct {
 
 // AppendTimes appends r's times in a range, and returns their place. It reports whether no older ones are needed.
 func (r *Run) AppendTimes(ts []int64, in Range) (_ []int64, p block.Place, covered bool) {
-	l, t, i, tail := r.line, r.buffer.t, r.buffer.n-1, in.Tail // t is time i
-	start, oldest := len(ts), i
+	l, t, i := r.line, r.buffer.t, r.buffer.n-1 // t is time i
+	for ; i > 0 && t > in.MaxT; i-- {
+		t -= l.gap(i - 1)
+	}
+	start := len(ts)
+	if t > in.MaxT || t < in.MinT {
+		return ts, block.Place{From: int32(start), To: int32(start)}, t < in.MinT
+	}
+	// The times go in from the far end of room for all, and then move down.
+	ts = slices.Grow(ts, int(i)+1)
+	room, end, tail := ts[start:start+int(i)+1], i+1, in.Tail
 	for {
-		if t >= in.MinT && t <= in.MaxT {
-			if ts, oldest = append(ts, t), i; t <= in.From {
-				tail--
-			}
+		if room[i] = t; t <= in.From {
+			tail--
 		}
-		if covered = t <= in.MinT || tail == 0 && in.Tail > 0; covered || i == 0 {
+		if covered = tail == 0 && in.Tail > 0 || t == in.MinT; covered || i == 0 {
+			break
+		}
+		if t -= l.gap(i - 1); t < in.MinT {
+			covered = true
 			break
 		}
 		i--
-		t -= l.gap(i)
 	}
-	slices.Reverse(ts[start:])
-	return ts, block.Place{Start: int32(start) - int32(oldest), From: int32(start), To: int32(len(ts))}, covered
+	ts = ts[:start+copy(room, room[i:end])]
+	return ts, block.Place{Start: int32(start) - int32(i), From: int32(start), To: int32(len(ts))}, covered
 }
 
 // Read puts r's values at their place in out, and returns their flags. If ends is not nil, it may leave out all but
@@ -116,7 +126,8 @@ type View struct {
 	lines   []timeline
 	pages   []*[pageLen]chunk
 	frozen  *Frozen
-	warmed  uint32 // keeps the loads in Warm from being optimized away
+	links   []uint32 // scratch
+	warmed  uint32   // keeps the loads in Warm from being optimized away
 }
 
 // Reset empties v, and lets go of what it has kept alive.
@@ -133,11 +144,16 @@ func (v *View) Add(b *Buffer) int32 {
 
 // Complete copies what the buffers need of their arena. Nothing may have been appended since the first Add.
 func (v *View) Complete(a *Arena) {
-	v.pages, v.frozen = a.pages, a.frozen
+	v.frozen = a.frozen
+	v.complete(&a.generation)
+}
+
+func (v *View) complete(g *generation) {
+	v.pages = g.pages
 	var last uint32
 	for i := range v.buffers {
 		if b := &v.buffers[i]; b.n > 0 && b.line != last {
-			v.lines, last = append(v.lines, a.lines.all[b.line-1]), b.line
+			v.lines, last = append(v.lines, g.lines.all[b.line-1]), b.line
 		}
 		v.lineOf = append(v.lineOf, int32(len(v.lines)-1))
 	}
@@ -152,13 +168,20 @@ func (v *View) Warm(depth int) {
 			sum += uint32(gaps[len(gaps)-1])
 		}
 	}
-	for d := range depth {
+	if depth > 0 {
+		links := v.links[:0]
 		for i := range v.buffers {
-			link := v.buffers[i].open.link()
-			for k := 0; k <= d && link-1 < frozenLink-1; k++ {
-				link = chunkIn(v.pages, link).link()
+			links = append(links, v.buffers[i].open.link())
+		}
+		for v.links = links; depth > 0 && len(links) > 0; depth-- {
+			n := 0
+			for _, link := range links {
+				if link-1 < frozenLink-1 {
+					links[n] = chunkIn(v.pages, link).link()
+					n++
+				}
 			}
-			sum += link
+			links = links[:n]
 		}
 	}
 	v.warmed = sum

@@ -29,11 +29,16 @@ type timelines struct {
 
 // gap returns the distance from time i to the next.
 func (l *timeline) gap(i uint32) int64 {
+	if l.width == 1 {
+		return l.step + int64(int8(l.gaps[i]))
+	}
+	return l.otherGap(i)
+}
+
+func (l *timeline) otherGap(i uint32) int64 {
 	switch l.width {
 	case 0:
 		return l.step
-	case 1:
-		return l.step + int64(int8(l.gaps[i]))
 	case 2:
 		return l.step + int64(int16(binary.LittleEndian.Uint16(l.gaps[2*int(i):])))
 	case 4:

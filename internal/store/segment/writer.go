@@ -11,6 +11,7 @@ import (
 
 	"harborline.example/tidemark/internal/store/block"
 	"harborline.example/tidemark/internal/wire"
+	"harborline.example/tidemark/internal/yield"
 )
 
 // flushSize is how much a Writer gathers for one write.
@@ -125,7 +126,11 @@ func (w *Writer) mergeRecords(ctx context.Context, inputs []*Segment, floor int6
 		}
 	}
 	next, records := make([]int, len(inputs)), make([]block.Record, len(inputs))
-	for w.err == nil && ctx.Err() == nil {
+	var clock yield.Clock
+	for done := 0; w.err == nil && ctx.Err() == nil; done++ {
+		if done%8 == 0 {
+			clock.Tick()
+		}
 		k, more := leastKey(inputs, next)
 		if !more {
 			return nil
