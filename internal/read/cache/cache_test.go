@@ -122,6 +122,19 @@ func TestLRUIsBoundedInBytesAndTime(t *testing.T) {
 	}
 }
 
+func TestItemsThatAreUsedOnceDisplaceNothingAndGoSoon(t *testing.T) {
+	c, now := cache.NewLRU[int, int](16_000), time.Unix(0, 0)
+	for i := 1; i <= 1000; i++ {
+		if c.Put(i, i, 100, now); i <= 10 {
+			c.Get(i, now)
+		}
+	}
+	now = now.Add(3 * time.Minute)
+	if c.Put(0, 0, 100, now); c.Get(1, now) != 1 || c.Bytes() != 2000 {
+		t.Errorf("it holds %d bytes, or has lost an item in use", c.Bytes())
+	}
+}
+
 func TestSharedRoundsBeginAfterTheirCallersArrive(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		var rounds cache.Rounds[string, time.Time]
