@@ -52,8 +52,7 @@ func (s *Server) succeed(w http.ResponseWriter, r *http.Request) *reply {
 	w.Header().Set("Content-Type", "application/json")
 	w.Header().Set("Vary", "Accept-Encoding")
 	p := s.replies.Get().(*reply)
-	p.Reset()
-	p.server, p.w = s, w
+	p.server, p.w, p.Buf = s, w, p.Buf[:0]
 	p.zip, p.begun, p.points, p.work = acceptsGzip(r.Header.Get("Accept-Encoding")), false, false, nil
 	p.Raw(`{"status":"success","data":`)
 	return p
@@ -82,7 +81,7 @@ func (p *reply) send(part []byte, last bool) {
 func (p *reply) compress(part []byte, last bool) []byte {
 	if p.zipped.Reset(); p.points {
 		p.zipped.Grow(2*len(part) + 512)
-		return p.zipper.Append(p.zipped.AvailableBuffer(), part, p.Joints, last)
+		return p.zipper.Append(p.zipped.AvailableBuffer(), part, last)
 	}
 	if !p.begun {
 		if p.general == nil {

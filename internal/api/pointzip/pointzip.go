@@ -10,8 +10,6 @@ import (
 	"hash/crc32"
 	"math/bits"
 	"slices"
-
-	"harborline.example/tidemark/internal/api/promjson"
 )
 
 const (
@@ -36,8 +34,7 @@ func New() *Zipper { return &Zipper{book: newBook()} }
 
 // Append compresses the next part of a stream. Parts are compressed apart, so they should be 64 KiB or more.
 // After the last one the next call begins a new stream.
-// joints are some or none of those in text, which need not be searched for.
-func (z *Zipper) Append(out, text []byte, joints []promjson.Joint, last bool) []byte {
+func (z *Zipper) Append(out, text []byte, last bool) []byte {
 	if !z.begun {
 		z.begun, z.w, z.crc, z.size = true, z.book.headEnd, 0, 0
 		out = append(out, z.book.head[:z.w.at]...)
@@ -46,7 +43,7 @@ func (z *Zipper) Append(out, text []byte, joints []promjson.Joint, last bool) []
 	z.w.at = len(out)
 	out = slices.Grow(out, len(text)*longestCode/8+32)
 	out = out[:cap(out)]
-	if z.w = z.points(z.w, out, text, joints); !last {
+	if z.w = z.compress(z.w, out, text); !last {
 		return out[:z.w.at]
 	}
 	end := z.book.symbols[endOfBlock]
@@ -55,8 +52,8 @@ func (z *Zipper) Append(out, text []byte, joints []promjson.Joint, last bool) []
 	return binary.LittleEndian.AppendUint64(out[:w.at], uint64(z.size)<<32|uint64(z.crc))
 }
 
-// search compresses text from a place to its end.
-func (z *Zipper) search(w bitWriter, out, text []byte, at int) bitWriter {
+func (z *Zipper) compress(w bitWriter, out, text []byte) bitWriter {
+	at := 0
 	for at < len(text)-lookAhead {
 		word := load(text, at)
 		if byte(word) != '"' {
@@ -82,26 +79,18 @@ func (z *Zipper) search(w bitWriter, out, text []byte, at int) bitWriter {
 
 func load(text []byte, at int) uint64 { return binary.LittleEndian.Uint64(text[at : at+8]) }
 
-const ones = 0x0101_0101_0101_0101
-
 // number returns the codes of the characters from '.' to '9' with which a word begins, and how many there are.
 func number(word uint64) (codes uint64, n uint) {
-	n = uint(bits.TrailingZeros64(((word-'.'*ones)|word|(word+(0x7f-'9')*ones))&(0x80*ones))) / 8
-	return reversed(nibbles(word)) & (1<<(4*n&63) - 1), n
-}
-
-// nibbles returns those codes with their bits the wrong way round, and anything above them.
-func nibbles(word uint64) uint64 {
-	v := (word - '.'*ones) & (0x0f * ones)
+	const ones = 0x0101_0101_0101_0101
+	v := word - '.'*ones
+	size := uint(bits.TrailingZeros64((v|word|(word+(0x7f-'9')*ones))&(0x80*ones))) &^ 7
+	v &= 1<<size - 1
 	v = (v | v>>4) & 0x00ff_00ff_00ff_00ff
 	v = (v | v>>8) & 0x0000_ffff_0000_ffff
-	return (v | v>>16) & 0xffff_ffff
-}
-
-// reversed turns each four bits around, since a code's first bit is its highest.
-func reversed(v uint64) uint64 {
-	v = v&(0x55*ones)<<1 | v>>1&(0x55*ones)
-	return v&(0x33*ones)<<2 | v>>2&(0x33*ones)
+	v = (v | v>>16) & 0xffff_ffff
+	// A code's first bit is its highest.
+	v = v&0x5555_5555<<1 | v>>1&0x5555_5555
+	return v&0x3333_3333<<2 | v>>2&0x3333_3333, size / 8
 }
 
 // find returns how far back there are 16 or else 8 bytes like those at a place, which begin with word, or 0.

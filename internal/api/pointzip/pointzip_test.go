@@ -5,7 +5,6 @@ import (
 	stdgzip "compress/gzip"
 	"fmt"
 	"io"
-	"math"
 	"math/rand/v2"
 	"slices"
 	"testing"
@@ -22,9 +21,9 @@ import (
 // zip compresses text in parts of a given size.
 func zip(z *Zipper, out, text []byte, part int) []byte {
 	for p := range slices.Chunk(text, part) {
-		out = z.Append(out, p, nil, false)
+		out = z.Append(out, p, false)
 	}
-	return z.Append(out, nil, nil, true)
+	return z.Append(out, nil, true)
 }
 
 func roundTrip(t *testing.T, z *Zipper, text []byte, part int) (size int) {
@@ -38,9 +37,8 @@ func roundTrip(t *testing.T, z *Zipper, text []byte, part int) (size int) {
 }
 
 type sample struct {
-	name  string
-	text  []byte
-	value parser.Value
+	name string
+	text []byte
 }
 
 func samples() []sample {
@@ -49,12 +47,12 @@ func samples() []sample {
 		return labels.FromStrings("cluster", "rotterdam", "instance", fmt.Sprintf("10.%d.%d.%d:9090", i/50, rng.IntN(256), rng.IntN(256)),
 			"job", fmt.Sprint("manifest-api-", i/50), "pod", fmt.Sprintf("manifest-api-%d-%05x", i/50, rng.IntN(1<<20)))
 	}
-	of := func(name string, v parser.Value) sample {
+	encode := func(v parser.Value) []byte {
 		var e promjson.Encoder
 		e.Value(v)
-		return sample{name, e.Buf, v}
+		return e.Buf
 	}
-	panel := func(steps int, value func(series int) float64) parser.Value {
+	panel := func(steps int, value func(series int) float64) []byte {
 		m := make(promql.Matrix, 40)
 		for i := range m {
 			m[i].Metric = pod(i)
@@ -62,7 +60,7 @@ func samples() []sample {
 				m[i].Floats = append(m[i].Floats, promql.FPoint{T: 1_800_000_000_000 + 15_000*step, F: value(i)})
 			}
 		}
-		return m
+		return encode(m)
 	}
 	rate := func(int) float64 { return 1000 * rng.Float64() }
 	table := make(promql.Vector, 2000)
@@ -70,13 +68,13 @@ func samples() []sample {
 		table[i] = promql.Sample{Metric: pod(i), T: 1_800_000_000_123, F: rate(i)}
 	}
 	return []sample{
-		of("rates", panel(241, rate)),
-		of("day", panel(1441, rate)),
-		of("whole", panel(241, func(int) float64 { return float64(rng.IntN(1e7)) })),
-		of("slow", panel(241, func(int) float64 { return float64(rng.IntN(20)) / 56 })),
-		of("constant", panel(241, func(i int) float64 { return float64(i+1) * (1 << 28) })),
-		of("zero", panel(241, func(int) float64 { return 0 })),
-		of("instant", table),
+		{"rates", panel(241, rate)},
+		{"day", panel(1441, rate)},
+		{"whole", panel(241, func(int) float64 { return float64(rng.IntN(1e7)) })},
+		{"slow", panel(241, func(int) float64 { return float64(rng.IntN(20)) / 56 })},
+		{"constant", panel(241, func(i int) float64 { return float64(i+1) * (1 << 28) })},
+		{"zero", panel(241, func(int) float64 { return 0 })},
+		{"instant", encode(table)},
 	}
 }
 
@@ -155,71 +153,6 @@ func BenchmarkZip(b *testing.B) {
 				_, _ = w.Write(s.text)
 				_ = w.Close()
 				return buf.Bytes()
-			})
-		}
-	}
-}
-
-// encodeAndZip works as a reply does, with or without the joints.
-func encodeAndZip(e *promjson.Encoder, z *Zipper, out []byte, v parser.Value, joints bool) []byte {
-	send := func(last bool) {
-		if !joints {
-			e.Joints = e.Joints[:0]
-		}
-		out = z.Append(out, e.Buf, e.Joints, last)
-	}
-	e.Reset()
-	e.Spill = func([]byte) { send(false) }
-	e.Value(v)
-	send(true)
-	return out
-}
-
-func TestAnyPointsComeBack(t *testing.T) {
-	seed := rand.Uint64()
-	t.Log("seed", seed)
-	rng, z := rand.New(rand.NewPCG(seed, 0)), New()
-	var e, plain promjson.Encoder
-	for range 300 {
-		m, start, step := make(promql.Matrix, rng.IntN(8)), rng.Int64N(1<<rng.IntN(60))-1000, 1+rng.Int64N(1<<rng.IntN(20))
-		for i := range m {
-			v := 0.0
-			for k := range rng.Int64N(1 << rng.IntN(12)) {
-				switch rng.IntN(16) {
-				case 0:
-					v = math.Float64frombits(rng.Uint64())
-				case 1, 2:
-					v = rng.Float64() * math.Pow10(rng.IntN(26)-8)
-				case 3:
-					v = []float64{0, math.Copysign(0, -1), 1e-6, math.Nextafter(1e-6, 0), math.Nextafter(1e-6, 1), 1 << 53, 1<<53 - 1, -1, math.NaN()}[rng.IntN(9)]
-				case 4:
-					continue
-				}
-				m[i].Floats = append(m[i].Floats, promql.FPoint{T: start + k*step, F: v})
-			}
-		}
-		e.SpillAt = 1 << rng.IntN(18)
-		r, err := stdgzip.NewReader(bytes.NewReader(encodeAndZip(&e, z, nil, m, true)))
-		require.NoError(t, err)
-		got, err := io.ReadAll(r)
-		require.NoError(t, err)
-		plain.Reset()
-		plain.Value(m)
-		require.True(t, bytes.Equal(plain.Buf, got))
-	}
-}
-
-// BenchmarkReply times JSON and gzip together.
-func BenchmarkReply(b *testing.B) {
-	for _, s := range samples() {
-		for _, joints := range []bool{false, true} {
-			b.Run(fmt.Sprint(s.name, "/joints=", joints), func(b *testing.B) {
-				e, z, out := &promjson.Encoder{SpillAt: 128 << 10}, New(), []byte(nil)
-				b.SetBytes(int64(len(s.text)))
-				for b.Loop() {
-					out = encodeAndZip(e, z, out[:0], s.value, joints)
-				}
-				b.ReportMetric(float64(len(s.text))/float64(len(out)), "ratio")
 			})
 		}
 	}

@@ -22,28 +22,10 @@ type Encoder struct {
 	// has reached SpillAt bytes, and Buf starts again.
 	Spill   func([]byte)
 	SpillAt int
-	// Joints lists what stands between the points in Buf, for a compressor. It starts again with Buf.
-	Joints []Joint
-	// spilled is how many bytes came before Buf, modulo 2^32.
-	spilled uint32
 
 	// The text of recently seen times. The series of a matrix, and the panels of a
 	// dashboard, share their steps.
 	stamps [1 << stampBits]stamp
-}
-
-// Joint is the text from the end of one point's value to the start of the next one's: `"],[1700000000,"`. That value is a
-// decimal number without a sign or an exponent, of at most 24 characters.
-type Joint struct {
-	At uint32 // in Buf
-	// Back is how far before it the same time was last written, or else too far for Buf. That is a hint, and may be wrong.
-	Back        uint32
-	Size, Value uint8 // the lengths of the joint and of the value
-}
-
-// Reset empties Buf.
-func (e *Encoder) Reset() {
-	e.spilled, e.Buf, e.Joints = e.spilled+uint32(len(e.Buf)), e.Buf[:0], e.Joints[:0]
 }
 
 const stampBits = 11
@@ -51,8 +33,7 @@ const stampBits = 11
 // stamp is the start of a point: `[1700000000.5,"`.
 type stamp struct {
 	t    int64
-	at   uint32 // where it last began, counting what was spilled
-	text [19]byte
+	text [23]byte
 	n    uint8 // 0 if unset
 }
 
@@ -74,7 +55,7 @@ func list[T any](e *Encoder, items []T, encode func(*T)) {
 func (e *Encoder) maybeSpill() {
 	if e.Spill != nil && len(e.Buf) >= e.SpillAt {
 		e.Spill(e.Buf)
-		e.Reset()
+		e.Buf = e.Buf[:0]
 	}
 }
 
@@ -163,14 +144,11 @@ func (e *Encoder) series(s *promql.Series) {
 	e.Raw("}")
 }
 
-// The bits of 1e-6 and of 2^53. Between them a float is written as plain digits.
-const plainFrom, plainTo = 0x3eb0_c6f7_a0b5_ed8d, 0x4340_0000_0000_0000
-
 // points appends one or more points, with commas between.
 func (e *Encoder) points(points []promql.FPoint) {
 	const room = 32 + floatRoom + 4
-	b, joints := e.Buf, slices.Grow(e.Joints, len(points))
-	for i, p := range points {
+	b := e.Buf
+	for _, p := range points {
 		if cap(b)-len(b) < room {
 			b = slices.Grow(b, len(b)+room) // Growing by a quarter, as append does, would allocate a large buffer five times over.
 		}
@@ -185,16 +163,12 @@ func (e *Encoder) points(points []promql.FPoint) {
 			s.t, s.n, s.text = p.T, uint8(n), [len(s.text)]byte(out[:])
 		}
 		*(*[len(s.text)]byte)(out[:]) = s.text
-		value := putFloat((*[floatRoom]byte)(out[s.n&31:]), p.F)
-		n, at := int(s.n)+value, e.spilled+uint32(len(b))
-		if bits := math.Float64bits(p.F); i > 0 && (bits-plainFrom < plainTo-plainFrom || bits == 0) {
-			joints = append(joints, Joint{At: uint32(len(b) - 3), Back: at - s.at, Size: s.n + 3, Value: uint8(value)})
-		}
-		s.at = at
+		n := int(s.n)
+		n += putFloat((*[floatRoom]byte)(out[n:]), p.F)
 		binary.LittleEndian.PutUint32(out[n:], '"'|']'<<8|','<<16)
 		b = b[:len(b)+n+3]
 	}
-	e.Buf, e.Joints = b[:len(b)-1], joints
+	e.Buf = b[:len(b)-1]
 }
 
 func (e *Encoder) histogram(p *promql.HPoint) {

@@ -131,7 +131,7 @@ func BenchmarkMatrix(b *testing.B) {
 	for name, m := range map[string]promql.Matrix{"rates": panel(rate), "whole": panel(func(r *rand.Rand) float64 { return float64(r.IntN(1e7)) })} {
 		b.Run(name+"/ours", func(b *testing.B) {
 			var e Encoder
-			perPoint(b, func() { e.Reset(); e.Value(m) })
+			perPoint(b, func() { e.Buf = e.Buf[:0]; e.Value(m) })
 		})
 		b.Run(name+"/prometheus", func(b *testing.B) {
 			s := jsoniter.NewStream(jsoniter.ConfigDefault, nil, 1<<20)
