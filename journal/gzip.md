@@ -34,3 +34,13 @@ The floor is 1,200 bytes, under which a reply is one packet. Replies go out in p
 99th percentile of size has 22,000 to 55,000 points on three seeds. So on loopback this adds 4 to 10 ms to such a panel, and it breaks even near a gigabit.
 
 I did not exempt loopback. That would flatter the benchmark, and a proxy on the same machine passes on what its client asked for.
+
+## Two tries at a faster compressor
+
+At full load JSON and gzip are 0.67 ms of each query. Both tries are the best of four or five runs on one core of a busy machine.
+
+- **No branches on the digits.** Taking 24 bytes at once gave 884 MB a second for rates, against 888. The branches were not the cost.
+- **No search** (703d500, removed in the next commit). The encoder listed where each time was last written. JSON and gzip together went from 376 to 422 MB a second for rates,
+  and from 200 to 286 for a day. But values that repeat were no longer found: the ratio for zeros fell from 16.7 to 5.7, and for slow counters from 5.7 to 3.3.
+
+I had expected a third off, since a search must finish one point before it can start the next. The work is simply about 100 instructions a point either way.
