@@ -57,10 +57,17 @@ func (t *Table) newCells(group int) *cells {
 
 // release gives back what t has borrowed, after which nothing may use its groups.
 func (t *Table) release() {
-	if !t.isReply() {
+	if t.isReply() {
+		t.extra.arena.release()
+		t.groups, t.extra = nil, nil
+	}
+}
+
+// release leaves a, which may be nil, empty.
+func (a *arena) release() {
+	if a == nil {
 		return
 	}
-	a := t.extra.arena
 	for i, slab := range a.cells {
 		used := slab[:]
 		if i == len(a.cells)-1 {
@@ -72,5 +79,5 @@ func (t *Table) release() {
 	for _, slab := range a.rows {
 		rowSlabs.Put(slab)
 	}
-	t.groups, t.extra = nil, nil
+	*a = arena{}
 }

@@ -138,9 +138,34 @@ func (t *Table) foldGroup(group int, o overlap, src *Table, from int) {
 
 func (t *Table) fold(group int, o overlap, src source) {
 	c := t.open(group)
+	if c.foldInPlace(t.leaf.Op, o, src) {
+		return
+	}
 	t.held -= c.bytes()
 	c.fold(t.leaf, o, src)
 	t.held += c.bytes()
+}
+
+// foldInPlace is fold for a source of the same aggregation that has only rows, which c has the memory for. It reports
+// whether that was the case.
+func (c *cells) foldInPlace(op leaf.Op, o overlap, src source) bool {
+	if op != src.leaf.Op || len(src.rows.v) == 0 || len(src.notes)+len(src.objects.v) > 0 || !o.isRun() {
+		return false
+	}
+	rows := rowOpOf(op)
+	if o = o.trim(src.rows, rows.width); o.n == 0 {
+		return true
+	}
+	from := src.rows.v[(o.src-src.rows.lo)*rows.width:][:o.n*rows.width]
+	switch first := (o.dst - c.rows.lo) * rows.width; {
+	case len(c.rows.v)+len(c.objects.v) == 0 && len(from) <= cap(c.rows.v):
+		c.rows = span[float64]{o.dst, append(c.rows.v, from...)}
+	case op != leaf.None && first >= 0 && first+len(from) <= cap(c.rows.v) && len(c.rows.v) > 0:
+		rows.merge(c.rows.cover(o.dst, o.dst+o.n, rows.width, Absent()), from)
+	default:
+		return false
+	}
+	return true
 }
 
 // source is a group that is being read.

@@ -3,13 +3,14 @@ package partial
 import (
 	"cmp"
 	"encoding/binary"
+	"math/bits"
 	"slices"
-	"sort"
 	"strconv"
 
 	"github.com/prometheus/prometheus/model/labels"
 	"github.com/prometheus/prometheus/promql"
 
+	"harborline.example/tidemark/internal/read/fan"
 	"harborline.example/tidemark/internal/read/leaf"
 	"harborline.example/tidemark/internal/wire"
 )
@@ -48,25 +49,52 @@ type joinEntry struct {
 func NewJoin(info promql.Matrix, g leaf.Grid, on, spent, include []string) (*Join, promql.Matrix) {
 	j := &Join{on: slices.Sorted(slices.Values(on)), spent: slices.Sorted(slices.Values(spent))}
 	told := slices.Sorted(slices.Values(without(slices.Concat(on, include), spent)))
+	// Each chunk numbers its own classes, by their first series.
+	type chunk struct {
+		firsts  []int
+		entries []joinEntry
+	}
+	chunks := fan.Map(len(info), 150+g.N, func(lo, hi int) *chunk {
+		var buf []byte
+		c, numbers := &chunk{entries: make([]joinEntry, 0, hi-lo)}, map[string]int{}
+		for i, s := range info[lo:hi] {
+			buf = s.Metric.BytesWithLabels(buf, told...)
+			class, known := numbers[string(buf)]
+			if !known {
+				class, numbers[string(buf)], c.firsts = len(c.firsts), len(c.firsts), append(c.firsts, lo+i)
+			}
+			var hash uint64
+			hash, buf = s.Metric.HashForLabels(buf, j.on...)
+			if len(s.Histograms) > 0 || !eachRunOfOnes(s.Floats, g, func(lo, hi int) {
+				c.entries = append(c.entries, joinEntry{hash, spell{class, lo, hi}})
+			}) {
+				return nil
+			}
+		}
+		return c
+	})
 	var (
 		classes promql.Matrix
 		buf     []byte
+		sb      labels.ScratchBuilder
 	)
 	numbers, entries := map[string]int{}, make([]joinEntry, 0, len(info))
-	for _, s := range info {
-		buf = s.Metric.BytesWithLabels(buf, told...)
-		class, known := numbers[string(buf)]
-		if !known {
-			class, numbers[string(buf)] = len(classes), len(classes)
-			classes = append(classes, promql.Series{Metric: j.inClass(s.Metric, told, class)})
-		}
-		var hash uint64
-		hash, buf = s.Metric.HashForLabels(buf, j.on...)
-		ok := len(s.Histograms) == 0 && eachRunOfOnes(s.Floats, g, func(lo, hi int) {
-			entries = append(entries, joinEntry{hash, spell{class, lo, hi}})
-		})
-		if !ok {
+	for _, c := range chunks {
+		if c == nil {
 			return nil, nil
+		}
+		for k, first := range c.firsts {
+			buf = info[first].Metric.BytesWithLabels(buf, told...)
+			class, known := numbers[string(buf)]
+			if !known {
+				class, numbers[string(buf)] = len(classes), len(classes)
+				classes = append(classes, promql.Series{Metric: j.inClass(&sb, info[first].Metric, told, class)})
+			}
+			c.firsts[k] = class
+		}
+		for _, e := range c.entries {
+			e.spell.class = c.firsts[e.spell.class]
+			entries = append(entries, e)
 		}
 	}
 	if !j.pack(entries) {
@@ -90,8 +118,17 @@ func without(names, others []string) []string {
 	return slices.DeleteFunc(slices.Clone(names), func(name string) bool { return slices.Contains(others, name) })
 }
 
-func (j *Join) inClass(lset labels.Labels, keep []string, class int) labels.Labels {
-	return labels.NewBuilder(lset.MatchLabels(true, keep...)).Set(j.spent[0], strconv.Itoa(class)).Labels()
+// inClass returns those labels of lset that are in keep, which has none that are spent, and the class.
+func (j *Join) inClass(sb *labels.ScratchBuilder, lset labels.Labels, keep []string, class int) labels.Labels {
+	sb.Reset()
+	lset.Range(func(l labels.Label) {
+		if slices.Contains(keep, l.Name) {
+			sb.Add(l.Name, l.Value)
+		}
+	})
+	sb.Add(j.spent[0], strconv.Itoa(class))
+	sb.Sort()
+	return sb.Labels()
 }
 
 func appendOnes(points []promql.FPoint, g leaf.Grid) []promql.FPoint {
@@ -117,14 +154,53 @@ func eachRunOfOnes(points []promql.FPoint, g leaf.Grid, f func(lo, hi int)) bool
 	return true
 }
 
+// byHash returns the entries in the order of their hashes, and then of their times. Hashes are spread evenly, so
+// dealing by their top bits leaves little to sort.
+func byHash(entries []joinEntry) []joinEntry {
+	parts := len(entries)/4 + 1
+	of := make([]int32, len(entries))
+	for i, e := range entries {
+		of[i] = int32(share(e.hash, parts))
+	}
+	sorted := entries[:0]
+	for _, part := range fan.Deal(entries, of, parts) {
+		slices.SortFunc(part, func(a, b joinEntry) int { return cmp.Or(cmp.Compare(a.hash, b.hash), a.spell.lo-b.spell.lo) })
+		sorted = append(sorted, part...)
+	}
+	return sorted
+}
+
+// share scales a hash, or the distance between two, to n.
+func share(hash uint64, n int) int {
+	scaled, _ := bits.Mul64(hash, uint64(n))
+	return int(scaled)
+}
+
+// search returns the first entry whose hash is no less than the given one. Each guess leaves about the square root of
+// the last one's error, so it touches far fewer cache lines than halving would.
+func (j *Join) search(hash uint64) int {
+	const guesses = 3
+	n := j.len()
+	i := share(hash, n)
+	for k := 0; k < guesses && i < n; k++ {
+		if at := j.hashAt(i); at < hash {
+			i = min(i+share(hash-at, n), n)
+		} else {
+			i = max(i-share(at-hash, n), 0)
+		}
+	}
+	for i < n && j.hashAt(i) < hash {
+		i++
+	}
+	for i > 0 && j.hashAt(i-1) >= hash {
+		i--
+	}
+	return i
+}
+
 // pack fills j, and reports false if two entries of one key overlap.
 func (j *Join) pack(entries []joinEntry) bool {
-	slices.SortFunc(entries, func(a, b joinEntry) int {
-		if a.hash != b.hash {
-			return cmp.Compare(a.hash, b.hash)
-		}
-		return a.spell.lo - b.spell.lo
-	})
+	entries = byHash(entries)
 	numbers := map[spell]int{}
 	j.entries = make([]byte, 0, joinEntryBytes*len(entries))
 	for i, e := range entries {
@@ -182,17 +258,17 @@ func ReadJoin(r *wire.Reader, l *leaf.Leaf, g leaf.Grid) *Join {
 // A joiner applies a Join to the groups that a table is given.
 type joiner struct {
 	*Join
-	out    *Table
-	keep   []string
-	groups map[string]int // of out, by the kept labels and the class
-	buf    []byte
+	out     *Table
+	keep    []string
+	groups  map[string]int // of out, by the kept labels and the class
+	buf     []byte
+	builder labels.ScratchBuilder
 }
 
 // Join makes t apply j, if that is not nil. t must be empty, and its result is then what Joined returns.
 func (t *Table) Join(j *Join) *Table {
 	if j != nil {
-		t.ensureExtra().arena = nil // Spill drops its groups long before the end.
-		t.extra.joiner = &joiner{Join: j, out: New(t.leaf, t.grid), keep: without(t.leaf.Grouping, j.spent), groups: map[string]int{}}
+		t.ensureExtra().joiner = &joiner{Join: j, out: New(t.leaf, t.grid).ForReply(), keep: without(t.leaf.Grouping, j.spent), groups: map[string]int{}}
 	}
 	return t
 }
@@ -208,6 +284,7 @@ func (t *Table) joiner() *joiner {
 func (t *Table) Spill() {
 	if j := t.joiner(); j != nil && t.held >= spillBytes {
 		j.merge(t)
+		t.extra.arena.release()
 		clear(t.groups)
 		t.groups, t.extra.index, t.held = t.groups[:0], nil, 0
 	}
@@ -221,6 +298,7 @@ func (t *Table) Joined() *Table {
 	}
 	j.merge(t)
 	j.out.NoteKind(t.kind)
+	t.release()
 	return j.out
 }
 
@@ -250,7 +328,7 @@ func (j *joiner) fold(shared overlap, src source) {
 	}
 	var hash uint64
 	hash, j.buf = src.labels.HashForLabels(j.buf, j.on...)
-	for i := sort.Search(j.len(), func(i int) bool { return j.hashAt(i) >= hash }); i < j.len() && j.hashAt(i) == hash; i++ {
+	for i := j.search(hash); i < j.len() && j.hashAt(i) == hash; i++ {
 		s := j.spells[j.spellAt(i)]
 		if at := shared.flipped().clip(s.lo, s.hi).flipped(); at.n > 0 {
 			j.out.fold(j.group(src.labels, s.class), at, src)
@@ -262,7 +340,7 @@ func (j *joiner) group(lset labels.Labels, class int) int {
 	j.buf = binary.LittleEndian.AppendUint32(lset.BytesWithLabels(j.buf, j.keep...), uint32(class))
 	i, known := j.groups[string(j.buf)]
 	if !known {
-		i = j.out.Group(j.inClass(lset, j.keep, class))
+		i = j.out.Group(j.inClass(&j.builder, lset, j.keep, class))
 		j.groups[string(j.buf)] = i
 	}
 	return i

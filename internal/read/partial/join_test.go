@@ -1,6 +1,9 @@
 package partial
 
 import (
+	"math/rand/v2"
+	"slices"
+	"sort"
 	"strconv"
 	"testing"
 
@@ -41,4 +44,18 @@ func TestClassesAreNoLargerThanTheirInfo(t *testing.T) {
 	require.Len(t, classes, 2)
 	require.Equal(t, appendOnes(appendOnes(nil, g.Slice(5, 9)), g.Slice(900, 903)), classes[0].Floats)
 	require.Equal(t, appendOnes(nil, g.Slice(40, 42)), classes[1].Floats)
+}
+
+func TestJoinSearchEqualsHalving(t *testing.T) {
+	seeds(t, 50, func(t *testing.T, r *rand.Rand) {
+		var j Join
+		entries, mask := make([]joinEntry, r.IntN(500)), ^uint64(0)>>(r.IntN(3)*30)
+		for i := range entries {
+			entries[i] = joinEntry{r.Uint64() & mask, spell{lo: i, hi: i + 1}}
+		}
+		require.True(t, j.pack(slices.Clone(entries)))
+		for _, e := range append(entries, joinEntry{hash: 0}, joinEntry{hash: ^uint64(0)}, joinEntry{hash: r.Uint64()}) {
+			require.Equal(t, sort.Search(j.len(), func(i int) bool { return j.hashAt(i) >= e.hash }), j.search(e.hash))
+		}
+	})
 }
