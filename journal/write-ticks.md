@@ -20,10 +20,10 @@ For 3 million samples a second, 133 teams of three nodes, and five ticks a secon
 | find the series | 32 sequential bytes, 10 ns | 0.03 | 0.5 |
 | merge and encode | 25 ns | 0.1 | 0.2 |
 | HTTP | 1,500 requests at 100 µs | 0.15 | 0.15 |
-| frames | 12 for a team and tick: 8,000 a second, at 100 µs for both ends | 0.8 | 34,000 a second |
+| frames | 12 for a team and tick: 8,000 a second, at 100 µs for both ends | 0.8 | about 33,000 a second |
 | log | one fsync for a node and tick: 2,000 a second, at 300 µs | 0.6 | 10,000 a second, 1.5 |
 | apply | 9 million samples, at two cache misses | 0.7 | 1.3 |
-| heartbeats and timers | 8 wake-ups a second on each node | 0.3 | 1.2 |
+| heartbeats and timers | 8 wake-ups a second on each node | 0.3 | 1.2, by the scale model |
 | in all, without checkpoints and compaction | | 3.2 | |
 
 ## Ticks with phases

@@ -16,6 +16,9 @@ import (
 	"harborline.example/tidemark/internal/fault"
 )
 
+// maxIdle goroutines wait for the next call. They take turns, so with more each would find its stack out of the cache.
+const maxIdle = 4
+
 // Handler answers a call. It owns req, and ctx ends when the caller gives up or the connection does.
 type Handler func(ctx context.Context, req []byte) ([]byte, error)
 
@@ -38,6 +41,8 @@ type Server struct {
 	ctx       context.Context
 	stop      context.CancelFunc
 	running   sync.WaitGroup
+	tasks     chan func() // for the goroutines that are idle
+	idle      atomic.Int32
 	realm     atomic.Pointer[string]
 	handlers  sync.Map // method name to handler
 	receivers sync.Map // method name to func([]byte)
@@ -58,7 +63,7 @@ func Listen(addr string, sec *Security) (*Server, error) {
 		stop()
 		return nil, err
 	}
-	s := &Server{listener: l, security: sec, ctx: ctx, stop: stop, complaints: rate.Sometimes{Interval: time.Minute}}
+	s := &Server{listener: l, security: sec, ctx: ctx, stop: stop, tasks: make(chan func()), complaints: rate.Sometimes{Interval: time.Minute}}
 	s.SetLogger(slog.New(slog.DiscardHandler))
 	s.running.Go(s.accept)
 	return s, nil
@@ -166,7 +171,7 @@ func (s *Server) begin(ctx context.Context, peer *session, call frame) {
 	default:
 		ctx, cancel := context.WithCancel(ctx)
 		peer.calls.Store(id, cancel)
-		s.running.Go(func() {
+		s.run(func() {
 			reply, err := h.answer(ctx, call.payload)
 			if f := s.replyTo(id, reply, err); h.lane == Read && f.kind == kindReply && len(reply) > pieceSize {
 				peer.offer(ctx, id, reply)
@@ -177,6 +182,27 @@ func (s *Server) begin(ctx context.Context, peer *session, call frame) {
 			cancel()
 		})
 	}
+}
+
+// run runs f in a goroutine that has no other work. A new one would have its stack copied several times as it grows.
+func (s *Server) run(f func()) {
+	select {
+	case s.tasks <- f:
+		return
+	default:
+	}
+	s.running.Go(func() {
+		for f != nil {
+			f()
+			if f = nil; s.idle.Add(1) <= maxIdle {
+				select {
+				case f = <-s.tasks:
+				case <-s.ctx.Done():
+				}
+			}
+			s.idle.Add(-1)
+		}
+	})
 }
 
 func (s *Server) replyTo(id uint64, reply []byte, err error) frame {
