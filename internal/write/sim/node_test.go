@@ -24,6 +24,7 @@ type node struct {
 	pausedUntil, slowUntil time.Duration
 	perEntry               time.Duration // that applying takes, beyond the usual
 	perCopied              time.Duration // that a copy takes for each entry that the node lacks
+	keptRecords            int           // that trimming spares, for peers
 }
 
 // process is one life of a node. It does what package host does.
@@ -269,7 +270,7 @@ func (p *process) checkpoint(id cluster.ShardID) {
 
 // trim drops the oldest records, up to the first that a checkpoint does not cover.
 func (p *process) trim() {
-	for len(p.disk.records) > 0 {
+	for len(p.disk.records) > p.keptRecords {
 		r := p.disk.records[0]
 		log := p.logs[r.Shard]
 		if live, ok := log.maybeAt(r.Pos.Index); ok && live.Pos == r.Pos {
