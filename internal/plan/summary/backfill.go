@@ -77,10 +77,10 @@ func (k *Keeper) join(p *part, other *run, sc *scratch) *run {
 	p.mu.RLock()
 	near := p.usableLocked() && max(p.from-other.to, other.to-p.from) <= min(paneSteps*p.summary.window.Step, max(recent, other.to-other.from)/2)
 	p.mu.RUnlock()
-	if !ok || j.urgency == repairDirty || !near {
+	if !ok || j.urgency == repairDirty || !near || k.mayRestore(p, oldest) != nil {
 		return nil
 	}
-	return p.beginRun(oldest, sc)
+	return p.beginRun(k.aim(p, oldest), sc)
 }
 
 func (p *part) beginRun(oldest int64, sc *scratch) *run {

@@ -22,8 +22,8 @@
 // reflects every sample applied before it began, however far behind upkeep is. The clock only decides what is kept and covered,
 // never what an answer holds.
 //
-// A summary with no series on a shard has no part there. Nothing is kept on disk: a restarted node recomputes, while the other
-// warm replica answers.
+// A summary with no series on a shard has no part there. A restarted node recomputes while the other warm replica answers,
+// helped by what a clean stop has saved (save.go).
 //
 // Lock order: part.mu, feed.mu, roster.mu, the store's. warmer.mu is taken with none held.
 package summary

@@ -164,6 +164,12 @@ func BenchmarkHotShard(b *testing.B) {
 			b.ReportMetric(float64(w.bytes.Load())/1e6, "charged-MB")
 			r.run(attentiveFor+lazyEvery, "other", &other, nil)
 			r.run(idleEvery, "idle", &idle, nil)
+			var stop, restart time.Duration
+			charged("save", &stop, func() { w.restart(func() {}) })
+			r.writeUntil(w.clock.Add(5*second) - 500)
+			charged("restart", &restart, w.settle)
+			b.ReportMetric(stop.Seconds()*1e3, "save-ms")
+			b.ReportMetric(restart.Seconds()*1e3, "restart-ms")
 			b.ReportMetric(float64(w.shards[0].Usage().Series), "series")
 			b.ReportMetric(float64(members), "members")
 			for i, kind := range []string{"instant", "range"} {

@@ -42,6 +42,8 @@ type Config struct {
 	Budget  int64            // bytes for all summaries; 0 is no limit
 	Now     func() time.Time // the default is time.Now
 	Cores   *sched.Cores     // by default the process'
+	// File is where Save writes, and where New looks for what the same Build has saved.
+	File, Build string
 	// BackfillLimit is for tests of young summaries. If set, backfill goes only this far back
 	// from where a summary went live: 0 turns it off. It is asked again every few seconds.
 	BackfillLimit func() time.Duration
@@ -58,6 +60,8 @@ type Keeper struct {
 	bytes   atomic.Int64
 	helpers helpers
 	warmer  warmer
+	savings savings
+	opened  int64
 	metrics *metrics
 	stop    context.CancelFunc
 	running sync.WaitGroup
@@ -66,6 +70,7 @@ type Keeper struct {
 	tickMu    sync.Mutex
 	seq       uint64
 	evictions map[plan.ID]eviction
+	replaying bool // at the last tick a shard awaited its replay
 	lastMap   *cluster.Map
 	warmIDs   []cluster.ShardID // in that map
 	accounted int64             // when upkeep was last accounted
@@ -100,6 +105,10 @@ func newKeeper(cfg Config) *Keeper {
 	k.helpers.cores, k.helpers.each = cfg.Cores, membersPerHelper
 	k.warmer.wake = make(chan struct{}, 1)
 	k.state.Store(newState(cfg.Now().UnixMilli()))
+	k.opened = cfg.Now().UnixMilli()
+	if err := k.savings.open(cfg.File, cfg.Build); err != nil {
+		cfg.Logger.Warn("computing the summaries whose saved steps cannot be read", "err", err)
+	}
 	k.metrics = newMetrics(cfg.Registerer, k)
 	return k
 }
@@ -111,6 +120,7 @@ func (k *Keeper) Close() {
 		s.gone.Store(true) // ends running backfills
 	}
 	k.running.Wait()
+	k.savings.close()
 }
 
 func (k *Keeper) run(ctx context.Context) {
@@ -118,8 +128,12 @@ func (k *Keeper) run(ctx context.Context) {
 	defer ticker.Stop()
 	for {
 		changed := k.cfg.Control.Changed()
-		k.tick(ctx)
+		var again <-chan time.Time
+		if k.tick(ctx); k.replaying {
+			again = time.After(replayPoll)
+		}
 		select {
+		case <-again:
 		case <-changed:
 		case <-ticker.C:
 			ticker.Next()
@@ -137,6 +151,9 @@ func (k *Keeper) tick(ctx context.Context) {
 	st := k.reconcile()
 	k.visitDue(ctx, st)
 	k.accountUpkeep(st)
+	if st.clock.Load()-k.opened > savedFor {
+		k.savings.close()
+	}
 	k.warmer.signal()
 	k.metrics.upkeep.Observe(time.Since(began).Seconds())
 }

@@ -9,6 +9,7 @@ type metrics struct {
 	upkeep    prometheus.Histogram
 	warmup    prometheus.Counter
 	evictions prometheus.Counter
+	restored  prometheus.Counter
 }
 
 func newMetrics(reg prometheus.Registerer, k *Keeper) *metrics {
@@ -29,6 +30,9 @@ func newMetrics(reg prometheus.Registerer, k *Keeper) *metrics {
 		}),
 		warmup: f.NewCounter(prometheus.CounterOpts{
 			Name: "tidemark_node_summary_warmup_seconds_total", Help: "Time that workers have spent on warm-up and repair.",
+		}),
+		restored: f.NewCounter(prometheus.CounterOpts{
+			Name: "tidemark_node_summary_restored_total", Help: "Summaries of a shard that took steps from what the last stop saved.",
 		}),
 		evictions: f.NewCounter(prometheus.CounterOpts{
 			Name: "tidemark_node_summary_evictions_total", Help: "Summaries that lost their coverage because the budget was full.",

@@ -62,6 +62,7 @@ func (k *Keeper) reconcile() *state {
 	if p == nil || m == nil {
 		return old
 	}
+	k.replaying = false
 	shards := k.warmShards(old, m)
 	budgetActed := k.enforceBudget(old)
 	lost := slices.ContainsFunc(old.feeds, func(f *feed) bool { return f.lost.Load() })
@@ -96,6 +97,9 @@ func (k *Keeper) warmShards(old *state, m *cluster.Map) (shards []*shard) {
 	}
 	for _, id := range k.warmIDs {
 		sh, held := old.shard(id), k.cfg.Shards.Held(id)
+		if k.awaitsReplay(id, held) {
+			held, k.replaying = nil, true
+		}
 		if sh == nil || sh.store != held {
 			sh = &shard{id: id, store: held}
 		}

@@ -209,8 +209,8 @@ func (k *Keeper) warmPart(p *part, sc *scratch) {
 	case j.urgency == repairDirty:
 		k.check(p, p.repair(sc))
 		p.summary.busy.Add(int64(sc.worker.Worked()))
-	default:
-		k.backfill(p, oldest, sc)
+	case !k.restore(p, oldest, sc):
+		k.backfill(p, k.aim(p, oldest), sc)
 	}
 	p.warming.Unlock()
 	p.queued.Store(false)

@@ -4,6 +4,7 @@ package node
 
 import (
 	"context"
+	"crypto/rand"
 	"errors"
 	"path/filepath"
 	"runtime"
@@ -44,6 +45,11 @@ func Run(ctx context.Context, cfg Config) error {
 		return err
 	}
 	defer p.Close()
+	build, err := buildID()
+	if err != nil {
+		p.Logger.Warn("cannot read this program's file, so a restart will compute all summaries again", "err", err)
+		build = rand.Text()
+	}
 	ctx, stop := context.WithCancel(ctx)
 	defer stop()
 	relief := newRelief(ctx, p)
@@ -59,7 +65,7 @@ func Run(ctx context.Context, cfg Config) error {
 	budget := telemetry.Budget{Bytes: cfg.Memory / 4, Upkeep: time.Duration(runtime.GOMAXPROCS(0)) * time.Minute / 4}
 	keeper := summary.New(summary.Config{
 		Self: p.Self.ID, Control: agent, Shards: shards, Budget: budget.Bytes, BackfillLimit: cfg.BackfillLimit,
-		Logger: p.Logger, Registerer: p.Registry,
+		File: filepath.Join(p.Dir, "summaries"), Build: build, Logger: p.Logger, Registerer: p.Registry,
 	})
 	p.Defer(func() error { keeper.Close(); return nil })
 	effort := newEffortMeter(cfg.Memory/bytesPerSeries, time.Now(), processCPU())
@@ -76,6 +82,9 @@ func Run(ctx context.Context, cfg Config) error {
 	go relief.watchStart(ready, keeper.Warm)
 	p.Farewell.Stay = func(ctx context.Context) { relief.await(ctx, agent.Map) }
 	err = p.Serve(ctx, p.API(api.Config{Ready: ready}), agent)
+	if err == nil {
+		saveSummaries(keeper, p.Logger)
+	}
 	if err == nil && !errors.Is(context.Cause(ctx), process.ErrAllStopping) {
 		leave, cancel := context.WithTimeout(context.WithoutCancel(ctx), handOverTimeout)
 		defer cancel()

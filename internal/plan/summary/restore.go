@@ -1,0 +1,165 @@
+package summary
+
+import (
+	"time"
+
+	"github.com/prometheus/prometheus/model/labels"
+
+	"harborline.example/tidemark/internal/cluster"
+	"harborline.example/tidemark/internal/read/partial"
+	"harborline.example/tidemark/internal/store"
+	"harborline.example/tidemark/internal/wire"
+)
+
+// A saved step is still right if the shard's log is the one that it was computed from, and has had no sample at or before that
+// step since. The store tells both. So a part starts as any other, backfills as far as the newest such step, and then takes the
+// rest from the file.
+const (
+	// savedFor is how long after a start the file is kept.
+	savedFor = 600_000
+	// savedSlack is how much further that backfill goes, since the store's bound can get older meanwhile.
+	savedSlack = 30_000
+	// replayWait is how long a shard's summaries wait for it to apply its log as far as they were saved. Meanwhile the keeper
+	// looks every replayPoll.
+	replayWait = 10_000
+	replayPoll = 50 * time.Millisecond
+)
+
+// awaitsReplay reports whether a shard should not be started yet. It would compute what is saved, for lack of a few entries.
+func (k *Keeper) awaitsReplay(id cluster.ShardID, held *store.Shard) bool {
+	return held != nil && k.cfg.Now().UnixMilli()-k.opened < replayWait && held.Position().Index < k.savings.reach[id]
+}
+
+// goodUntilLocked returns the time up to which saved steps may join the panes. A laggard will add its own after its watermark.
+// If the shard has yet to reach the saved position, sure is false and the time is a guess.
+func (p *part) goodUntilLocked(sv *saving) (until int64, sure bool) {
+	sh, metric := p.store(), p.summary.leaf.Metric()
+	until, reached := min(sv.to, p.completeLocked()), sh.Position().Index >= sv.last.Index
+	_, holds := sh.Oldest(metric, sv.last)
+	switch oldest, follows := sh.Oldest(metric, sv.since); {
+	case holds && follows:
+		return min(until, max(oldest, never)-1), true
+	case reached:
+		return never, true
+	}
+	return until, false
+}
+
+// aim returns how far a part's next run should go, given the oldest time that it needs.
+func (k *Keeper) aim(p *part, oldest int64) int64 {
+	sv := k.savings.find(p)
+	if sv == nil {
+		return oldest
+	}
+	p.mu.RLock()
+	defer p.mu.RUnlock()
+	if until, _ := p.goodUntilLocked(sv); until >= sv.from && until+1 < p.from {
+		return max(oldest, until-savedSlack)
+	}
+	return oldest
+}
+
+// offer is the steps that a part can take from a saving.
+type offer struct {
+	saving *saving
+	wanted span
+}
+
+// mayRestore returns nil unless saved steps would extend a part's coverage towards oldest.
+func (k *Keeper) mayRestore(p *part, oldest int64) *offer {
+	sv := k.savings.find(p)
+	if sv == nil {
+		return nil
+	}
+	p.feed.follow()
+	p.absorb()
+	p.mu.RLock()
+	defer p.mu.RUnlock()
+	if wanted := (span{max(sv.from, oldest), p.from - 1}); p.fitsLocked(sv, wanted) {
+		return &offer{sv, wanted}
+	}
+	return nil
+}
+
+// restore extends a part's coverage towards oldest by what is saved, and reports whether it did. No run may be under way.
+func (k *Keeper) restore(p *part, oldest int64, sc *scratch) bool {
+	offer := k.mayRestore(p, oldest)
+	if offer == nil {
+		return false
+	}
+	sv, wanted := offer.saving, offer.wanted
+	b, err := k.savings.take(sv)
+	var (
+		panes  []pane
+		groups *partial.Table
+	)
+	if err == nil {
+		panes, groups, err = p.summary.loadPanes(b, wanted, sc)
+	}
+	if err != nil {
+		k.cfg.Logger.Warn("computing a summary whose saved steps cannot be read", "summary", sv.id, "shard", sv.shard, "err", err)
+		return false
+	}
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	// The saved steps may have series that the part has yet to hear of, and which would lag.
+	if !p.usableLocked() || !p.feed.follow() {
+		return false
+	}
+	if p.absorbLocked(); !p.fitsLocked(sv, wanted) {
+		return false
+	}
+	for i := range groups.Len() {
+		g := &p.groups[p.groupLocked(groups.Labels(i))]
+		g.last = max(g.last, wanted.to)
+	}
+	for _, pn := range panes {
+		p.installLocked(pn)
+	}
+	p.summary.kind.Note(sv.kind)
+	p.lo, p.from, p.floor = wanted.from, wanted.from, min(p.floor, sv.floor)
+	p.absorbLocked() // for the floor
+	p.accountLocked()
+	k.metrics.restored.Inc()
+	return true
+}
+
+func (p *part) fitsLocked(sv *saving, wanted span) bool {
+	until, sure := p.goodUntilLocked(sv)
+	return sure && p.usableLocked() && wanted.from <= wanted.to && wanted.to <= until && p.lo == wanted.to+1
+}
+
+// loadPanes decodes the wanted steps of saved panes. It also returns a table that only lists their groups.
+func (s *summary) loadPanes(b []byte, wanted span, sc *scratch) (panes []pane, groups *partial.Table, err error) {
+	groups = partial.New(s.leaf, s.paneOf(wanted.to))
+	keep := func(lset labels.Labels) labels.Labels {
+		i, known := groups.Find(lset)
+		if !known {
+			i = groups.Group(lset.Copy())
+		}
+		return groups.Labels(i)
+	}
+	for r := wire.NewReader(b); r.Len() > 0 && r.Err() == nil; {
+		grid, encoded := s.paneOf(r.Varint()), r.Bytes()
+		if grid.End() < wanted.from || grid.Start > wanted.to {
+			continue
+		}
+		pn := pane{start: grid.Start, table: partial.New(s.leaf, grid), packed: true}
+		if err := pn.table.Load(encoded, keep); err != nil {
+			return nil, nil, err
+		}
+		// Steps before the window do no harm, since coverage never reaches them.
+		if early := grid.Start < wanted.from && wanted.from > s.start(); early || grid.End() > wanted.to {
+			for i := range pn.table.Len() {
+				if pn.table.Clear(i, wanted.to+1, forever); early {
+					pn.table.Clear(i, never, wanted.from-1)
+				}
+				sc.pause()
+			}
+			pn.packed = false
+		}
+		pn.bytes, panes = pn.table.Bytes(), append(panes, pn)
+		sc.pause()
+	}
+	return panes, groups, nil
+}
