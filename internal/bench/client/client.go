@@ -164,10 +164,13 @@ func (c *Client) exchange(ctx context.Context, method, target string, header htt
 	}
 	defer resp.Body.Close()
 	var content io.Reader = resp.Body
+	if arrival, ok := ctx.Value(arrivalKey{}).(*arrival); ok {
+		arrival.body, content = resp.Body, arrival
+	}
 	if resp.Header.Get("Content-Encoding") == "gzip" && resp.StatusCode != http.StatusNoContent {
 		unzip := c.unzippers.Get().(*gzip.Reader)
 		defer c.unzippers.Put(unzip)
-		if err := unzip.Reset(resp.Body); err != nil {
+		if err := unzip.Reset(content); err != nil {
 			return nil, fmt.Errorf("unzip the answer: %w", err)
 		}
 		content = unzip

@@ -37,8 +37,10 @@ type Answer struct {
 	PlanVersion uint64
 	ErrorBound  float64
 	Timing      timing.Breakdown
-	// BodyTime is from the first byte of the reply to the last.
-	BodyTime time.Duration
+	// BodyTime is from the first byte of the reply to the last. BodyWait is the part of it spent in reading the connection,
+	// and BodyBytes what came from there.
+	BodyTime, BodyWait time.Duration
+	BodyBytes          int64
 	// Body is the JSON, if it was asked for.
 	Body []byte
 }
@@ -70,15 +72,33 @@ func (c *Client) Query(ctx context.Context, q Query, keep bool) (Answer, error) 
 		c = c.apart
 	}
 	var began time.Time
-	ctx = httptrace.WithClientTrace(ctx, &httptrace.ClientTrace{GotFirstResponseByte: func() { began = time.Now() }})
+	arrived := new(arrival)
+	ctx = httptrace.WithClientTrace(context.WithValue(ctx, arrivalKey{}, arrived), &httptrace.ClientTrace{GotFirstResponseByte: func() { began = time.Now() }})
 	reply, err := c.exchange(ctx, method, target+path, header, request, sink)
 	if err != nil {
 		return Answer{}, err
 	}
 	a := Answer{Path: reply.Get("Tidemark-Path"), Timing: timing.ParseHeader(reply.Get("Server-Timing")), BodyTime: time.Since(began), Body: body.Bytes()}
+	a.BodyWait, a.BodyBytes = arrived.waited, arrived.bytes
 	a.PlanVersion, _ = strconv.ParseUint(reply.Get("Tidemark-Plan-Version"), 10, 64)
 	a.ErrorBound, _ = strconv.ParseFloat(reply.Get("Tidemark-Error-Bound"), 64)
 	return a, nil
+}
+
+// An arrival in a request's context measures the body of its reply.
+type arrival struct {
+	body   io.Reader
+	waited time.Duration
+	bytes  int64
+}
+
+type arrivalKey struct{}
+
+func (a *arrival) Read(p []byte) (int, error) {
+	began := time.Now()
+	n, err := a.body.Read(p)
+	a.waited, a.bytes = a.waited+time.Since(began), a.bytes+int64(n)
+	return n, err
 }
 
 func (q Query) form() (path string, form url.Values) {

@@ -20,8 +20,8 @@ const (
 	groupsPrinted = 12
 
 	// The stages that only the client sees, and the counts.
-	stageDelay, stageHTTP, stageBody = "send_delay", "http", "body"
-	countFrames, countKB             = "frames", "kB"
+	stageDelay, stageHTTP, stageBody, stageUnzip = "send_delay", "http", "body_wait", "unzip"
+	countFrames, countKB, countBodyKB            = "frames", "kB", "body_kB"
 )
 
 // Stages sums where panels' time went, by group and then by the band of their wait. So the tail can be cut off after merging.
@@ -30,7 +30,7 @@ type Stages map[string]map[int]*Sums
 // Sums adds up some queries.
 type Sums struct {
 	Count int `json:"count"`
-	// Of has the milliseconds of each stage, and the frames and kB of the nodes' replies.
+	// Of has the milliseconds of each stage, the frames and kB of the nodes' replies, and the kB of the body.
 	Of map[string]float64 `json:"of"`
 }
 
@@ -83,7 +83,8 @@ func StagesOf(a client.Answer, wait, delay time.Duration) map[string]float64 {
 		return nil
 	}
 	of := map[string]float64{
-		stageDelay: millis(delay), stageHTTP: millis(wait - delay - a.BodyTime - total), stageBody: millis(a.BodyTime),
+		stageDelay: millis(delay), stageHTTP: millis(wait - delay - a.BodyTime - total),
+		stageBody: millis(a.BodyWait), stageUnzip: millis(a.BodyTime - a.BodyWait), countBodyKB: float64(a.BodyBytes) / 1000,
 		countFrames: float64(a.Timing.Frames), countKB: float64(a.Timing.Bytes) / 1000,
 	}
 	for s, d := range a.Timing.Spent {
@@ -114,7 +115,7 @@ func stageColumns() []string {
 	for s := range timing.Stages {
 		columns = append(columns, s.String())
 	}
-	return append(columns, stageBody, countFrames, countKB)
+	return append(columns, stageBody, stageUnzip, countFrames, countKB, countBodyKB)
 }
 
 // printStages prints the mean of each stage for all panels, and for those from the band of the p99 up.
