@@ -32,9 +32,9 @@ var traits = [classes]struct {
 	weight time.Duration
 	turn   time.Duration
 }{
-	Established: {"established", 64, 800 * time.Microsecond},
-	Rule:        {"rule", 64, 800 * time.Microsecond},
-	Fresh:       {"fresh", 4, 400 * time.Microsecond},
+	Established: {"established", 128, 800 * time.Microsecond},
+	Rule:        {"rule", 128, 800 * time.Microsecond},
+	Fresh:       {"fresh", 16, 400 * time.Microsecond},
 	Upkeep:      {"upkeep", 8, 200 * time.Microsecond},
 	WarmUp:      {"warm_up", 1, 200 * time.Microsecond},
 }

@@ -13,10 +13,9 @@ import (
 // paceSpan is the busy time over which a class' pace is averaged.
 const paceSpan = time.Second
 
-// The kernel shares a machine evenly among threads, so giving way once a turn is not enough when there are many. While fresh work
-// has a backlog, a core on which the classes from Fresh on have waited to get back therefore rests for restTimes as long. Other
-// classes may use it meanwhile. Rests add up until they are worth a timer.
-const restTimes, shortestRest, longestRest = 3, time.Millisecond, 100 * time.Millisecond
+// The kernel shares a machine evenly among threads, so giving way once a turn is not enough where there are many. A core on which
+// patient work has waited to get back therefore rests for restTimes as long, for such work only. Rests add up until they are worth a timer.
+const restTimes, shortestRest, longestRest = 3, time.Millisecond, 10 * time.Millisecond
 
 // Cores gives turns to Workers, to as many at a time as there are cores. It is safe for concurrent use. A nil Cores lets
 // everything run at once.
@@ -24,11 +23,12 @@ type Cores struct {
 	count func() int
 	yield func(toOtherProcesses bool) // nil if they are not the process' cores
 
-	mu               sync.Mutex
-	running, resting int
-	owed             time.Duration // rest
-	clock            time.Duration // the share of the class that was served last
-	queues           [classes]queue
+	mu      sync.Mutex
+	running []*Worker
+	resting int
+	owed    time.Duration // rest
+	clock   time.Duration // the share of the class that was served last
+	queues  [classes]queue
 }
 
 // Process returns the Cores of this process. Their number follows GOMAXPROCS, and so a container's limit.
@@ -105,14 +105,33 @@ func (c *Cores) PressureOf(class Class) Pressure {
 	return c.pressureLocked(class)
 }
 
-// Free returns how many cores no worker has.
+// Free returns how many cores rules and established queries leave.
 func (c *Cores) Free() int {
+	return c.Count() - c.countRunning(func(w *Worker) bool { return w.job.class < Fresh })
+}
+
+// Running returns how many workers have a core.
+func (c *Cores) Running() int { return c.countRunning(func(*Worker) bool { return true }) }
+
+func (c *Cores) countRunning(counts func(*Worker) bool) (n int) {
 	if c == nil {
-		return runtime.GOMAXPROCS(0)
+		return 0
 	}
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	return c.count() - c.running - c.resting
+	for _, w := range c.running {
+		if counts(w) {
+			n++
+		}
+	}
+	return n
+}
+
+// patientLocked reports whether a worker's job is one that nobody expects soon: warm-up, a fresh job that takes long in
+// any case, or any from Fresh on while that has a backlog.
+func (c *Cores) patientLocked(w *Worker) bool {
+	class := w.job.class
+	return c.yield != nil && (class == WarmUp || class == Fresh && w.end-w.job.start > Calm || class >= Fresh && c.behindLocked())
 }
 
 func (c *Cores) behindLocked() bool { return c.yield != nil && c.pressureLocked(Fresh).Backlog > Calm }
@@ -135,7 +154,7 @@ func (c *Cores) restLocked(gaveWay time.Duration) {
 func (c *Cores) chargeLocked(class Class, worked time.Duration) {
 	q, weight := &c.queues[class], traits[class].weight
 	if class == WarmUp && c.behindLocked() {
-		weight = traits[Upkeep].weight // It is the cure for that backlog.
+		weight = traits[Fresh].weight // It is the cure for that backlog.
 	}
 	q.share, q.served = q.share+worked/weight, q.served+worked/time.Duration(max(q.jobs, 1))
 	q.done, q.worked = q.done+worked.Seconds(), q.worked+worked
@@ -150,13 +169,11 @@ func (c *Cores) enqueueLocked(w *Worker) {
 }
 
 func (c *Cores) dispatchLocked(cores int) {
-	for c.running < cores {
+	for len(c.running) < cores {
 		var next *queue
 		for i := range c.queues {
-			if Class(i) == Fresh && c.running+c.resting >= cores {
-				break
-			}
-			if q := &c.queues[i]; len(q.waiting) > 0 && (next == nil || q.share < next.share) {
+			q := &c.queues[i]
+			if len(q.waiting) > 0 && (next == nil || q.share < next.share) && (len(c.running)+c.resting < cores || !c.patientLocked(q.waiting[0])) {
 				next = q
 			}
 		}
@@ -164,7 +181,7 @@ func (c *Cores) dispatchLocked(cores int) {
 			return
 		}
 		w := heap.Pop(&next.waiting).(*Worker)
-		c.clock, c.running, w.running = max(c.clock, next.share), c.running+1, true
+		c.clock, c.running, w.running = max(c.clock, next.share), append(c.running, w), true
 		w.granted <- struct{}{}
 	}
 }

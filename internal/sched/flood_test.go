@@ -67,7 +67,7 @@ func simulate(t *testing.T, f func(*site)) {
 		t.Cleanup(func() { time.Sleep(time.Second) })
 		f(s)
 		for _, node := range s.nodes {
-			require.Equal(t, 1, node.Free())
+			require.Zero(t, node.Running())
 		}
 		require.Zero(t, s.open.Load())
 	})
@@ -256,9 +256,9 @@ func TestClassesShareByWeightAndNoneStarves(t *testing.T) {
 			}
 		}
 		all.Wait()
-		weights := [classes]float64{Established: 64, Rule: 64, Fresh: 4, Upkeep: 8, WarmUp: 8} // Fresh has a backlog.
+		weights := [classes]float64{Established: 128, Rule: 128, Fresh: 16, Upkeep: 8, WarmUp: 16} // Fresh has a backlog.
 		for class, weight := range weights {
-			require.InEpsilon(t, 10*weight/148, c.queues[class].worked.Seconds(), 0.05, Class(class).String())
+			require.InEpsilon(t, 10*weight/296, c.queues[class].worked.Seconds(), 0.05, Class(class).String())
 		}
 	})
 }

@@ -3,6 +3,7 @@ package sched
 import (
 	"container/heap"
 	"context"
+	"slices"
 	"sync/atomic"
 	"time"
 )
@@ -45,6 +46,27 @@ func (c *Cores) Begin(class Class) *Worker {
 
 // Helper returns another worker of the same job, which must begin with Wait.
 func (w *Worker) Helper() *Worker { return &Worker{job: w.job} }
+
+// Room returns how many more workers of the job would soon have a core, since they would go before those that have it now.
+func (w *Worker) Room() int {
+	j, c := w.job, w.job.cores
+	if c == nil {
+		return c.Count() - 1
+	}
+	room := c.Count() - 1
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	q, size := &c.queues[j.class], time.Duration(j.expected.Load()-j.worked.Load())
+	if len(q.waiting) > 0 && q.waiting[0].job.left < 2*size {
+		return 0 // Jobs of about one size are cheaper with one core each.
+	}
+	for _, o := range c.running {
+		if o != w && (o.job == j || o.job.class < j.class || o.job.class == j.class && o.job.left < 2*size) {
+			room--
+		}
+	}
+	return room
+}
 
 // Expect says how much work the job has left. Without it, a job counts as one that may end in any turn.
 func (w *Worker) Expect(left time.Duration) { w.job.expected.Store(int64(w.Worked() + left)) }
@@ -143,7 +165,8 @@ func (w *Worker) settleLocked(worked time.Duration, stays bool, cores int) {
 	q.note(time.Now(), cores)
 	if w.running {
 		c.chargeLocked(j.class, max(worked, j.class.Turn()))
-		if c.running, w.running = c.running-1, false; j.class >= Fresh && c.behindLocked() {
+		c.running, w.running = slices.DeleteFunc(c.running, func(o *Worker) bool { return o == w }), false
+		if c.patientLocked(w) {
 			c.restLocked(w.gaveWay)
 		}
 	}

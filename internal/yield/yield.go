@@ -10,6 +10,7 @@ import (
 	"runtime"
 	"runtime/metrics"
 	"sync"
+	"sync/atomic"
 	"syscall"
 	"time"
 )
@@ -17,9 +18,14 @@ import (
 // Every is how long work that cannot wait its turn, since it holds a lock, should run between calls of Now.
 const Every = 250 * time.Microsecond
 
+// inKernel counts the goroutines that are giving way to other processes. Each may still have one of this process' cores.
+var inKernel atomic.Int64
+
 // Now returns once all that was ready has had a core. It takes about a microsecond if nothing is.
 func Now() {
 	InProcess()
+	inKernel.Add(1)
+	defer inKernel.Add(-1)
 	toOtherProcesses()
 }
 
@@ -48,22 +54,23 @@ func (c *Clock) Tick() {
 // A poller sends a goroutine through Go's network poller. The runtime looks there only when a core has nothing else to
 // run, and otherwise every 10 ms, so after runtime.Gosched alone a request would still wait unseen in its socket.
 type poller struct {
-	samples [3]metrics.Sample
+	samples [2]metrics.Sample
 	in      syscall.RawConn // of a pipe, which closes when it is collected
 	out     *os.File
 	signal  [1]byte
+	sent    bool
 }
 
 var pollers = sync.Pool{New: func() any {
 	return &poller{samples: [...]metrics.Sample{
-		{Name: "/sched/goroutines/runnable:goroutines"}, {Name: "/sched/goroutines/running:goroutines"}, {Name: "/sched/goroutines/not-in-go:goroutines"},
+		{Name: "/sched/goroutines/runnable:goroutines"}, {Name: "/sched/goroutines/running:goroutines"},
 	}}
 }}
 
 // coresFull reports whether no core of the process is left to watch the network.
 func (p *poller) coresFull() bool {
 	metrics.Read(p.samples[:])
-	return p.samples[0].Value.Uint64() > 0 || p.samples[1].Value.Uint64()+p.samples[2].Value.Uint64() >= uint64(runtime.GOMAXPROCS(0))
+	return p.samples[0].Value.Uint64() > 0 || p.samples[1].Value.Uint64()+uint64(inKernel.Load()) >= uint64(runtime.GOMAXPROCS(0))
 }
 
 // pass only loses its effect if the process is out of file descriptors.
@@ -77,14 +84,17 @@ func (p *poller) pass() {
 		p.in, _ = in.SyscallConn() // It fails only for a nil file.
 		p.out = out
 	}
-	sent := false
-	_ = p.in.Read(func(fd uintptr) (done bool) {
-		if sent {
-			_, _ = syscall.Read(int(fd), p.signal[:])
-			return true
-		}
-		_, err := p.out.Write(p.signal[:])
-		sent = true
-		return err != nil
-	})
+	p.sent = false
+	_ = p.in.Read(p.signalItself)
+}
+
+// signalItself makes the pipe ready but says that it is not, and empties it when the poller has found otherwise.
+func (p *poller) signalItself(fd uintptr) (done bool) {
+	if p.sent {
+		_, _ = syscall.Read(int(fd), p.signal[:])
+		return true
+	}
+	_, err := p.out.Write(p.signal[:])
+	p.sent = true
+	return err != nil
 }

@@ -8,7 +8,6 @@ import (
 	"sync/atomic"
 	"time"
 
-	"github.com/cespare/xxhash/v2"
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
 	"github.com/prometheus/prometheus/promql"
@@ -182,14 +181,8 @@ func (e *Engine) Query(ctx context.Context, req Request) (*Result, error) {
 	}
 	dashboard := req.Dashboard
 	req.Dashboard = ""
-	out, shared, err := e.rounds[xxhash.Sum64String(req.Query)%uint64(len(e.rounds))].Do(ctx, req, func(ctx context.Context) (*outcome, error) {
-		r := run{e: e, q: q, req: req, memory: account{e: e}, dashboard: dashboard}
-		return r.answer(ctx)
-	})
-	if shared {
-		timing.Of(ctx).Lap(timing.Queue)
-		e.sharedRounds.Inc()
-	}
+	r := run{e: e, q: q, req: req, memory: account{e: e}, dashboard: dashboard}
+	out, err := r.answer(ctx)
 	if out != nil {
 		q = out.q
 	}

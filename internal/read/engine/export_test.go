@@ -16,7 +16,7 @@ func (e *Engine) JoinOnShards() { e.leastGain = -1 << 62 }
 
 // Held returns the bytes, turns and places in queues that running queries hold.
 func (e *Engine) Held() []int64 {
-	held := []int64{e.inUse.Load(), int64(e.large.turns.PressureOf(sched.Fresh).Backlog), int64(largeTurns - e.large.turns.Free())}
+	held := []int64{e.inUse.Load(), int64(e.large.turns.PressureOf(sched.Fresh).Backlog), int64(e.large.turns.Running())}
 	for range e.large.loads.Range {
 		held = append(held, 1)
 	}

@@ -5,15 +5,21 @@ import (
 	"errors"
 	"time"
 
+	"github.com/cespare/xxhash/v2"
+
 	"harborline.example/tidemark/internal/fault"
 	"harborline.example/tidemark/internal/read/split"
+	"harborline.example/tidemark/internal/read/timing"
 )
 
 // cautiousFor is how long a text keeps a more cautious split, before the usual one is tried again.
 const cautiousFor = 10 * time.Minute
 
+// planFor is how long a query may wait before its summaries are chosen anew.
+const planFor = 100 * time.Millisecond
+
 // A revision is why an attempt at a query has stopped, to be made again in another way. Each leaves the query fewer ways, so
-// the loop in answer ends.
+// the loop in attempts ends.
 type revision string
 
 const (
@@ -25,7 +31,7 @@ const (
 
 func (r revision) Error() string { return string(r) }
 
-// answer plans the query, admits it, and makes attempts until one needs no revision. Nothing else runs a query again.
+// answer plans the query and admits it. Identical queries that wait together then share one's attempts.
 func (r *run) answer(ctx context.Context) (*outcome, error) {
 	if err := r.begin(ctx); err != nil {
 		return nil, err
@@ -34,13 +40,26 @@ func (r *run) answer(ctx context.Context) (*outcome, error) {
 	if err != nil {
 		return nil, err
 	}
+	defer func() { ticket.Done(r.worked) }()
 	r.class, r.cost = ticket.Class, ticket.Cost
+	out, shared, err := r.e.rounds[xxhash.Sum64String(r.req.Query)%uint64(len(r.e.rounds))].Do(ctx, r.req, r.attempts)
+	if shared {
+		timing.Of(ctx).Lap(timing.Queue)
+		r.e.sharedRounds.Inc()
+	}
+	return out, err
+}
+
+// attempts goes on until one needs no revision. Nothing else runs a query again.
+func (r *run) attempts(ctx context.Context) (*outcome, error) {
+	if r.e.cfg.Now().Sub(r.now) > planFor {
+		if err := r.begin(ctx); err != nil {
+			return nil, err
+		}
+	}
 	attempt, stop := r.watchSummaries(ctx)
-	defer func() {
-		stop()
-		r.end()
-		ticket.Done(r.worked)
-	}()
+	defer stop()
+	defer r.end()
 	for {
 		out, err := r.answerOnce(attempt)
 		if err == nil {

@@ -8,6 +8,9 @@ import (
 	"harborline.example/tidemark/internal/sched"
 )
 
+// reportLife is how long a report counts. Waiting reads and refused queries renew it sooner, by probes.
+const reportLife = time.Second
+
 // A report is a node's pressure, as its last reply told it.
 type report struct {
 	of [sched.Queries]sched.Pressure
@@ -27,7 +30,7 @@ func (g *Gatherer) hear(p *peer, reply []byte) {
 	p.report.Store(r)
 	for _, one := range of {
 		if one.Backlog > sched.Calm {
-			g.pressedUntil.Store(max(g.pressedUntil.Load(), int64(r.at+one.Backlog)))
+			g.pressedUntil.Store(max(g.pressedUntil.Load(), int64(r.at+reportLife)))
 		}
 	}
 }
@@ -35,7 +38,7 @@ func (g *Gatherer) hear(p *peer, reply []byte) {
 // delay returns how long so much work would be held up. A backlog clears while a node is not asked.
 func (p *peer) delay(class sched.Class, work, now time.Duration) time.Duration {
 	r := p.report.Load()
-	if r == nil {
+	if r == nil || now-r.at > reportLife {
 		return 0
 	}
 	return max(min(r.of[class].Delay(work), r.of[class].Backlog-(now-r.at)), 0)
@@ -52,7 +55,12 @@ func (g *Gatherer) Delay(shards func() []cluster.ShardID, class sched.Class, wor
 	for _, id := range shards() {
 		var best time.Duration
 		for i, node := range routes.shards[id].inSync {
-			if d := routes.peers[node].delay(class, work, now); i == 0 || d < best {
+			p := routes.peers[node]
+			d := p.delay(class, work, now)
+			if d > sched.Calm { // If all are refused, nothing else tells of its recovery.
+				g.probeIfQuiet(p, now-reportLife/8, now)
+			}
+			if i == 0 || d < best {
 				best = d
 			}
 		}

@@ -19,7 +19,7 @@ const batchLen = 192
 var errEnough = errors.New("the read has all that it needs")
 
 // work does part of a read. series is nil if the job does not select.
-type work func(src *source, series []store.Series) error
+type work func(ctx context.Context, src *source, series []store.Series) error
 
 // A selection gives out a shard's series, a few at a time.
 type selection interface {
@@ -29,7 +29,7 @@ type selection interface {
 	Bytes() int64 // that it holds
 }
 
-// job is one read over some shards. It starts on the caller's goroutine, and after a turn takes helpers for the cores that are free.
+// job is one read over some shards. It starts on the caller's goroutine, and after a turn takes helpers.
 type job struct {
 	// selectFrom opens a shard's series. If it is nil, work is called once for each shard.
 	selectFrom func(*source) selection
@@ -88,12 +88,12 @@ func (j *job) work(w *sched.Worker, do work) {
 			return
 		}
 		if j.selectFrom == nil {
-			j.fail(c.src, do(c.src, nil))
+			j.fail(c.src, do(ctx.Context, c.src, nil))
 			continue
 		}
 		var err error
 		if series, err = j.next(c, series[:0]); err == nil && len(series) > 0 {
-			err = do(c.src, series)
+			err = do(ctx, c.src, series)
 		}
 		j.fail(c.src, err)
 	}
@@ -174,10 +174,8 @@ func (j *job) next(c *cursor, dst []store.Series) ([]store.Series, error) {
 	return dst, err
 }
 
-// recruit tells the scheduler how much work is left, and adds a helper for each two turns of it, as far as cores are free.
+// recruit tells the scheduler how much work is left, and adds a helper for each two turns of it, as far as there is room.
 func (j *job) recruit(w *sched.Worker) {
-	cores := j.query.cfg.Cores
-	free := cores.Free()
 	j.mu.Lock()
 	defer j.mu.Unlock()
 	if j.done == 0 {
@@ -192,7 +190,11 @@ func (j *job) recruit(w *sched.Worker) {
 	if w.Expect(left); j.alone {
 		return
 	}
-	for range min(free, cores.Count()-j.workers, int(left/j.query.class.Turn()/2)-j.workers+1) {
+	wanted := min(j.query.cfg.Cores.Count(), int(left/j.query.class.Turn()/2)+1) - j.workers
+	if wanted <= 0 {
+		return
+	}
+	for range min(wanted, w.Room()) {
 		j.workers++
 		helper, do := w.Helper(), j.newWorker()
 		j.helpers.Go(func() {

@@ -1,6 +1,7 @@
 package serve
 
 import (
+	"context"
 	"errors"
 	"math"
 	"time"
@@ -108,13 +109,13 @@ func (b *builder) record(cost scan.Cost) error {
 // build runs a job whose workers each fill a table of their own. Those can all hold the same groups, so a job that passes
 // its memory limit runs again with one worker: whether a query fits must not depend on the cores.
 func (q *query) build(newJob func() *job, t func() *partial.Table, sources []source,
-	fill func(*partial.Table, *source, []store.Series) (scan.Cost, error),
+	fill func(context.Context, *partial.Table, *source, []store.Series) (scan.Cost, error),
 ) (builders []*builder, err error) {
 	newWorker := func() work {
 		b := &builder{table: t(), held: &q.held}
 		builders = append(builders, b)
-		return func(src *source, series []store.Series) error {
-			cost, err := fill(b.table, src, series)
+		return func(ctx context.Context, src *source, series []store.Series) error {
+			cost, err := fill(ctx, b.table, src, series)
 			if err != nil {
 				return err
 			}
@@ -145,8 +146,8 @@ func (q *query) exact(rd *shardapi.Read, sources []source) ([]*builder, error) {
 	return q.build(newJob, func() *partial.Table {
 		return partial.New(l, g).ForReply().Patch(rd.Patch).Join(rd.Join).Sift(rd.Sieve.AfterSample())
 	}, sources,
-		func(t *partial.Table, src *source, series []store.Series) (scan.Cost, error) {
-			return scan.Series(q.ctx, t, src.Shard, partial.Sample(rd.Sieve, series), l, g)
+		func(ctx context.Context, t *partial.Table, src *source, series []store.Series) (scan.Cost, error) {
+			return scan.Series(ctx, t, src.Shard, partial.Sample(rd.Sieve, series), l, g)
 		})
 }
 
@@ -167,7 +168,7 @@ func (q *query) summary(rd *shardapi.Read, sources []source) ([]*builder, error)
 	return q.build(func() *job { return &job{} }, func() *partial.Table {
 		return partial.New(rd.Leaf, rd.Grid).ForReply().Patch(rd.Patch).Join(rd.Join).Sift(rd.Sieve)
 	}, sources,
-		func(t *partial.Table, src *source, _ []store.Series) (scan.Cost, error) {
-			return read(q.ctx, t, src.Shard, src.attest)
+		func(ctx context.Context, t *partial.Table, src *source, _ []store.Series) (scan.Cost, error) {
+			return read(ctx, t, src.Shard, src.attest)
 		})
 }

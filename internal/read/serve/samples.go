@@ -1,6 +1,7 @@
 package serve
 
 import (
+	"context"
 	"time"
 
 	"harborline.example/tidemark/internal/fault"
@@ -72,7 +73,7 @@ func collect[T any](q *query, asks []shardapi.Ask, newJob func() *job,
 		j.newWorker = func() work {
 			list := new([]T)
 			lists = append(lists, list)
-			return func(src *source, series []store.Series) (err error) {
+			return func(_ context.Context, src *source, series []store.Series) (err error) {
 				*list, err = add(*list, src, series)
 				return err
 			}

@@ -71,8 +71,8 @@ func newNode(tb testing.TB, perShard int, cfg Config) *node {
 	n.Service = New(cfg)
 	tb.Cleanup(func() {
 		require.Zero(tb, n.memory.used.Load(), "memory")
-		require.Equal(tb, n.cfg.Cores.Count(), n.cfg.Cores.Free(), "cores")
-		require.Equal(tb, 1, n.memory.place.Free())
+		require.Zero(tb, n.cfg.Cores.Running(), "cores")
+		require.Zero(tb, n.memory.place.Running())
 	})
 	return n
 }
