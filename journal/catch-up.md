@@ -87,5 +87,7 @@ The simulation found three more ways, with a node that lives 0.6 s and is slow t
 | It was handed its shards back, and died as their primary | 4.8 s | No duties for 1.5 s after a start, or 10 s after the third in a minute |
 | It died again as a member, and had the full 2.5 s | 5.8 s | One that has just restarted is dropped after 1 s of silence |
 
+A node that can send but not hear kept its lease alive in the same way, and held writes for 5.8 s. It now gets no grant once it has not echoed us for 1.25 s.
+
 The price is that a restarted node answers reads 1.5 s later. On real processes, three nodes and 1,024 shards for 30 s, the longest write was 3.2 s
 in `crash-loop` and 3.0 s in `stutter-node`. A node that runs for over 0.2 s at a time, or pauses for under 1.25 s, stays in and slows its shards.

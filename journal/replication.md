@@ -102,4 +102,5 @@ stopped its writes for good. With eight members two deaths are 9 times as likely
 | **a lease from (n − 1) / 2 members, and as many dropped at once** | One rule, which for three or four members is the old one. |
 
 The budget cannot be taken from the present view's size. A view may have grown since some member last heard, and that member still reads on the
-smaller number of grants. So each view carries its `Slack`, which only a commit refills. With the slack made endless, the simulation finds a stale read.
+smaller number of grants. So each view carries its `Slack`, which only a commit refills. With the slack made endless, the simulation finds a stale read. Seeds 1 to 12,000 passed with 5 to 12 nodes,
+with and without losses of the controllers' log.

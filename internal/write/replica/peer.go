@@ -157,7 +157,7 @@ func (n *Node) greet(p *peer, f *Frame) {
 		n.reopen(p)
 		n.forget(p)
 	}
-	if p.echo = max(p.echo, f.Sent); f.Sent > p.grant && n.now >= p.presence.grantAt {
+	if p.echo = max(p.echo, f.Sent); f.Sent > p.grant && n.mayGrant(p) {
 		p.urgent = p.urgent || n.now-p.granted > lapseAfter // its lease is running out
 		p.grant, p.granted = f.Sent, n.now
 	}

@@ -39,6 +39,11 @@ func (n *Node) note(p *presence, restarted bool) {
 	p.lastAt, p.lastRun = n.now, n.awake
 }
 
+// mayGrant reports whether to renew a peer's lease. One that does not hear us could not use it, and we would have to outwait it.
+func (n *Node) mayGrant(p *peer) bool {
+	return n.now >= p.presence.grantAt && n.awake-p.heardAt < lapseAfter
+}
+
 // looping reports whether a peer keeps restarting.
 func (n *Node) looping(p *peer) bool {
 	starts := &p.presence.starts

@@ -82,3 +82,13 @@ func TestCopiesThatOutlastTheLogConverge(t *testing.T) {
 		s.must(longest < 5*time.Second, "writes went on")
 	})
 }
+
+func TestANodeThatHearsNothingHoldsWritesBriefly(t *testing.T) {
+	eachVictim(t, "is deaf", func(s scene, victim *node) {
+		for from := range len(s.nodes) + 1 {
+			s.blocked[[2]int{from, victim.index}] = true
+		}
+		longest, _ := s.longestWait(20 * time.Second)
+		s.must(longest < 5*time.Second, fmt.Sprint("writes waited ", longest))
+	})
+}
