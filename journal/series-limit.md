@@ -54,5 +54,10 @@ From their source and their trackers. I did not run vmagent or the collector.
 | 429 | drops, by default | repeats | repeats |
 | 503 | repeats | repeats | repeats |
 
-No sender splits a batch on 413, so remote write answers 400 there. Import and restore repeat a 400 that names the series limit, since
-the series that they load soon retire.
+No sender splits a batch on 413, so remote write answers 400 there.
+
+## History is different
+
+Loading two weeks of churn into one shard failed with a 400 after nine days of it: the ended series had reached twice the limit. They would have retired
+within two minutes, and the load would meanwhile have used up the reserve of live senders. So a series whose samples are over three hours old, more than
+Prometheus holds back, may fill a node only to one and a half times its limit, and then gets 503. Import and restore also repeat the 400, for their last hours.

@@ -3,6 +3,7 @@ package batch
 import (
 	"encoding/binary"
 	"fmt"
+	"time"
 
 	"harborline.example/tidemark/internal/wire"
 )
@@ -26,6 +27,10 @@ const (
 	// Overdue answers a patient Sender. The gateway sends the sample again.
 	Overdue
 )
+
+// HistoryAge is how old a sample must be to count as history that is being loaded, rather than as a sender's backlog.
+// Prometheus keeps a backlog for about two hours. A load of history can wait for room, and a live sender cannot.
+const HistoryAge = 3 * time.Hour
 
 // NoRef is the ref of a series that was not defined.
 const NoRef = ^Ref(0)

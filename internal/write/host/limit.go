@@ -2,6 +2,7 @@ package host
 
 import (
 	"fmt"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -110,7 +111,7 @@ func (l *seriesLimit) vet(sh *store.Shard, entry []byte, defines int) ([]byte, *
 			firsts[name], fresh = i, append(fresh, i)
 		}
 	}
-	refused := l.admit(b.Defines, fresh)
+	refused := l.admit(b.Defines, fresh, historical(&b))
 	if refused == nil {
 		return entry, nil
 	}
@@ -120,8 +121,25 @@ func (l *seriesLimit) vet(sh *store.Shard, entry []byte, defines int) ([]byte, *
 	return b.Without(refused)
 }
 
+// historical reports, for each series that b defines, whether it has only old samples.
+func historical(b *batch.Batch) []bool {
+	old, before := slices.Repeat([]bool{true}, len(b.Defines)), time.Now().Add(-batch.HistoryAge).UnixMilli()
+	note := func(ref batch.Ref, t int64) {
+		if ref.Provisional() && t >= before {
+			old[ref.Slot()] = false
+		}
+	}
+	for _, f := range b.Floats {
+		note(f.Ref, f.T)
+	}
+	for _, h := range b.Histograms {
+		note(h.Ref, h.T)
+	}
+	return old
+}
+
 // admit returns which of the series are refused, or nil for none. Only the fresh ones can be.
-func (l *seriesLimit) admit(series []labels.Labels, fresh []int) (refused []bool) {
+func (l *seriesLimit) admit(series []labels.Labels, fresh []int, old []bool) (refused []bool) {
 	if len(fresh) == 0 {
 		return nil
 	}
@@ -129,15 +147,26 @@ func (l *seriesLimit) admit(series []labels.Labels, fresh []int) (refused []bool
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	l.refreshLocked(l.store.Stats().Weight)
-	count := 0
+	count, refuse := 0, func(i int) {
+		if refused == nil {
+			refused = make([]bool, len(series))
+		}
+		refused[i] = true
+	}
 	for k, i := range fresh {
+		if old[i] { // it is told to wait, so it loses nothing
+			if !l.ledger.AdmitHistory(series[i]) {
+				refuse(i)
+			}
+			continue
+		}
 		fits := l.ledger.Fits(series[i])
 		// Series may have ended since the last count. A sender that insists does not get one for each request.
 		if !fits && l.countedAt.Before(began) && (!l.confirmed || l.ledger.InGoodStanding(series[i]) ||
 			began.Sub(l.countedAt) > max(time.Second, refusalCost*l.took)) {
 			l.countLocked()
 			for _, admitted := range fresh[:k] {
-				if refused == nil || !refused[admitted] {
+				if !old[admitted] && (refused == nil || !refused[admitted]) {
 					l.ledger.Admit(series[admitted])
 				}
 			}
@@ -147,12 +176,11 @@ func (l *seriesLimit) admit(series []labels.Labels, fresh []int) (refused []bool
 			l.ledger.Admit(series[i])
 			continue
 		}
-		if refused == nil {
-			refused = make([]bool, len(series))
+		if refuse(i); count == 0 {
 			l.refusal.Store(&refusal{began, series[i].Get(model.MetricNameLabel), series[i].Get(model.JobLabel)})
 		}
 		l.ledger.Refuse(series[i])
-		refused[i], l.confirmed, count = true, true, count+1
+		l.confirmed, count = true, count+1
 	}
 	l.refused.Add(float64(count))
 	return refused

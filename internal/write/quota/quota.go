@@ -131,6 +131,17 @@ func (l *Ledger) Refuse(lset labels.Labels) {
 	}
 }
 
+// AdmitHistory counts a series that ended long ago, if there is room for it. It gets none of the reserve, and leaves
+// room for rollouts.
+func (l *Ledger) AdmitHistory(lset labels.Labels) bool {
+	weight := store.Weight(lset)
+	fits := l.latest.total[resident]+weight <= l.limit+l.limit/2
+	if fits {
+		l.latest.total[resident] += weight
+	}
+	return fits
+}
+
 // InGoodStanding reports whether a series is of a group that has series here, and has not been refused lately.
 func (l *Ledger) InGoodStanding(lset labels.Labels) bool {
 	g := groupOf(lset)

@@ -130,3 +130,14 @@ func TestTheReserveIsBounded(t *testing.T) {
 	n.scrape(func(i int) labels.Labels { return of(fmt.Sprint(i), fmt.Sprint("x", i))(0) }, 0, 5000)
 	require.Len(t, n.live, limit+limit/4)
 }
+
+func TestALoadOfHistoryLeavesRoomForLiveSeries(t *testing.T) {
+	n, loaded := newNode(), 0
+	n.scrape(of("api", "x"), 0, limit/2)
+	for ; n.ledger.AdmitHistory(of("old", "x")(loaded)); loaded++ {
+		lset := of("old", "x")(loaded)
+		n.live[lset.String()] = store.Vitals{Labels: lset}
+	}
+	require.Equal(t, limit, loaded)
+	require.Zero(t, n.scrape(of("api", "x"), 0, limit))
+}

@@ -143,6 +143,9 @@ func (r *Request) firstRejection() error {
 	why := r.first.why
 	if errors.Is(why, ErrSeriesLimit) {
 		why = fmt.Errorf("%w: a node is at its limit of %d series, and this metric or job is growing", why, r.limit)
+		if r.first.t < r.w.cfg.Now().Add(-batch.HistoryAge).UnixMilli() {
+			return fault.Refused("%w: a node is at its limit of %d series, so series %s must wait until others of this history have retired", ErrSeriesLimit, r.limit, show(list))
+		}
 	}
 	return fault.Invalid("%w, for series %s at timestamp %d (samples rejected: %d; the others are stored)",
 		why, show(list), r.first.t, r.rejected)

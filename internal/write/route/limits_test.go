@@ -63,6 +63,8 @@ func TestSmallWritesDoNotQueueBehindHugeOnes(t *testing.T) {
 func TestAWriteBeyondTheSeriesLimitHoldsNoMemoryForLong(t *testing.T) {
 	simulate(t, func(t *testing.T, c *routetest.Cluster, w *route.Writer) {
 		c.RefuseNew = true
-		require.Zero(t, took(func() { require.Equal(t, fault.KindInvalid, fault.KindOf(write(w, 1, span(0, 100)))) }))
+		require.Zero(t, took(func() {
+			require.Equal(t, fault.KindRefused, fault.KindOf(write(w, 1, span(0, 100))), "history can wait")
+		}))
 	})
 }

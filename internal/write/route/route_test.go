@@ -187,7 +187,7 @@ func TestSeriesLimitSparesOtherSendersKnownSeries(t *testing.T) {
 		}
 		wg.Wait()
 		require.Len(t, c.Samples(), 1000)
-		err := write(w, 10, span(50, 100))
+		err := write(w, time.Now().UnixMilli(), span(50, 100))
 		require.Equal(t, fault.KindInvalid, fault.KindOf(err))
 		require.ErrorContains(t, err, "samples rejected: 50;")
 		require.Len(t, c.Samples(), 1050, "the noisy sender's known series are stored too")
