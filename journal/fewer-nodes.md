@@ -9,6 +9,8 @@ work, and a query waits for the slowest of 17 nodes.
 - **Skipping empty shards.** A service's series fill all 12 of its shards. Only a panel that filters on `pod` without `instance` asks
   shards with nothing for it, which I estimate at a quarter of the frames. To prove that no such series has been acknowledged since, the
   gateway needs a lease that makes every write with a new series wait for it. That is [subscriptions](subscriptions.md) again. Not built.
+- **A directory of pods**, written with each new series and asked beside the guessed shards, needs no lease. But its entries must outlive series
+  that are defined once and written for months, and a write that half fails must not leave a series unlisted. Not built.
 
 So the shards of a query must lie together, while the shards of a large metric must lie apart. The placement function is fixed and cannot
 know which is which, but the assignment knows, and may change its mind. The function only has to offer it a choice: put a metric's shards
@@ -48,6 +50,8 @@ node and no single move gained anything. Parting them on purpose took the busies
 
 At 1,000 nodes a node has three shards. Dealing them in pairs gave 14.3 frames and a first overload of 6.6, so there bundles are ignored;
 more shards would bring them back. The widest queries gain nothing at 400 nodes: the p99 of frames went from 48 to 47.
+
+On 400 real nodes a panel then sent 10.1 frames.
 
 The price is a worse start, twice the copies to settle, and a busiest node that keeps 1.7 times the mean warm where it kept 1.5.
 Nothing joins a bundle that was broken up. Clusters made by 0.1.0 keep their function, and gain nothing until they are restored into a new one.

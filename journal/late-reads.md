@@ -14,6 +14,9 @@ On a fake clock, with nine frames a query, reads of 1 to 4 ms, and one in a hund
 Without hedges, one query in twelve waits the 45 ms. That assumes that stalls are independent. It does nothing for a stall of the gateway, or of all nodes at once.
 On 12 real nodes 1.2% of frames were hedges; the mark cannot go under 3 ms.
 
+Probes had the same fault the other way round. They went out after a fixed 5 ms, which on the cluster was an ordinary round trip, and took a quarter as much of the
+gateway's CPU as starting the reads did. They now wait for the same mark.
+
 ## Whom to ask
 
 A query keeps to the same replicas, by a hash of its leaves, because a replica that is not read keeps its summaries up lazily. Always taking the

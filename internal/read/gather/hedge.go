@@ -16,7 +16,7 @@ func (r *round) watch(now time.Duration) {
 	}
 	for _, c := range r.flying {
 		age := now - c.sent
-		if age >= firstProbe {
+		if age >= max(firstProbe, r.g.late.get()) {
 			r.g.probeIfQuiet(c.peer, now-min(age/2, goneSilence/4), now)
 		}
 		if cause := r.whyOverdue(c, age, now); cause != "" {

@@ -15,7 +15,7 @@ import (
 )
 
 const (
-	// A round first looks at calls that have not returned once they are late, or after firstProbe. Most rounds end before.
+	// A round first looks at its calls once they are late, which most never are. It probes their nodes from firstProbe on.
 	firstProbe = 10 * time.Millisecond
 	maxTick    = 50 * time.Millisecond
 	// An old round looks only so often in its age. Under overload there are thousands, whose ticks would fill the cores.
@@ -101,7 +101,7 @@ func (r *round) run(ctx context.Context) error {
 	r.began = r.g.now()
 	watch := timing.Of(ctx)
 	defer func() { watch.Explain(r.timed) }()
-	tick := time.NewTimer(min(r.g.late.get(), firstProbe))
+	tick := time.NewTimer(min(r.g.late.get(), maxTick))
 	defer tick.Stop()
 	for {
 		if err := r.dispatch(); err != nil {
