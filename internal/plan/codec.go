@@ -49,11 +49,7 @@ func (p *Plan) Encode() []byte {
 	}
 	b := append(binary.AppendUvarint([]byte{formatVersion}, p.Version), p.hash[:]...)
 	b = wire.AppendBytes(p.Policy.append(binary.AppendUvarint(b, uint64(p.NextID))), history)
-	count := 0
-	for _, pg := range p.pages {
-		count += len(pg.ids)
-	}
-	b = binary.AppendUvarint(b, uint64(count))
+	b = binary.AppendUvarint(b, uint64(p.Len()))
 	for _, pg := range p.pages {
 		for _, rec := range pg.records() {
 			b = rec.append(b)

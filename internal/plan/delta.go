@@ -84,7 +84,7 @@ func eventOf(d Delta, content *draft) Event {
 	for _, c := range d.Changes {
 		kind := c.Kind.String()
 		if e.Counts[kind]++; e.Counts[kind] <= maxEventChanges {
-			e.Changes = append(e.Changes, EventChange{Kind: kind, ID: c.ID, Expr: content.find(c.ID).summary().Leaf.String(), Reason: c.Reason})
+			e.Changes = append(e.Changes, EventChange{Kind: kind, ID: c.ID, Expr: content.definition(c.ID).summary().Leaf.String(), Reason: c.Reason})
 		}
 	}
 	return e

@@ -12,17 +12,74 @@ import (
 	"harborline.example/tidemark/internal/wire"
 )
 
-// pageSize is the most summaries in a page. A change to one costs the packing of its page.
+// pageSize is the most summaries in a page.
 const pageSize = 128
 
 // page holds summaries with neighbouring ids. It is immutable, and shared by the versions that leave it alone.
 //
-// In a large cluster a node has no use for most of a plan, but must be able to save it and pass it on. So summaries lie
-// compressed, at about a twentieth of their decoded size, until someone asks for them.
+// In a large cluster a node has no use for most of a plan, but must be able to save it and pass it on. So definitions lie
+// compressed, at about a twentieth of their decoded size, until someone asks for them. What a version can change lies
+// beside them, so a change unpacks nothing.
 type page struct {
 	ids    []ID // ascending, and never empty
-	packed []byte
+	defs   *definitions
+	marks  []mark // by id, of the summaries that are not as they were added
 	opened atomic.Pointer[[]*Summary]
+}
+
+// definitions holds the records of a page's summaries as they were added, and of some that have been deleted since.
+type definitions struct {
+	count  int
+	packed []byte
+}
+
+// mark is what may change of a summary. A changed of 0 stands for its Since.
+type mark struct {
+	id      ID
+	changed uint64
+	state   State
+	pinned  bool
+}
+
+func (m mark) plain() bool { return m == mark{id: m.id} }
+
+func (m mark) onto(s *Summary) {
+	s.State, s.Changed, s.Pinned = m.state, cmp.Or(m.changed, s.Since), m.pinned
+}
+
+func markOf(s *Summary) mark {
+	m := mark{id: s.ID, changed: s.Changed, state: s.State, pinned: s.Pinned}
+	if s.Changed == s.Since {
+		m.changed = 0
+	}
+	return m
+}
+
+func (pg *page) findMark(id ID) (int, bool) {
+	return slices.BinarySearchFunc(pg.marks, id, func(m mark, id ID) int { return cmp.Compare(m.id, id) })
+}
+
+func (pg *page) mark(id ID) mark {
+	if i, ok := pg.findMark(id); ok {
+		return pg.marks[i]
+	}
+	return mark{id: id}
+}
+
+// current returns those of some summaries, from any page with the same definitions, that this one has, and as it has them.
+func (pg *page) current(list []*Summary) []*Summary {
+	out := make([]*Summary, 0, len(list))
+	for _, s := range list {
+		if _, ok := slices.BinarySearch(pg.ids, s.ID); !ok {
+			continue
+		}
+		if m := pg.mark(s.ID); m != markOf(s) {
+			s = new(*s)
+			m.onto(s)
+		}
+		out = append(out, s)
+	}
+	return out
 }
 
 // record is a summary whose leaf need not have been decoded.
@@ -66,8 +123,11 @@ func pack(pages []*page, records []record, open bool) []*page {
 		b = b[:0]
 		for i := range chunk {
 			pg.ids[i], b = chunk[i].ID, wire.AppendString(chunk[i].append(b), chunk[i].metric)
+			if m := markOf(&chunk[i].Summary); !m.plain() {
+				pg.marks = append(pg.marks, m)
+			}
 		}
-		if pg.packed = slices.Clone(s2.Encode(nil, b)); open {
+		if pg.defs = (&definitions{len(chunk), slices.Clone(s2.Encode(nil, b))}); open {
 			pg.opened.Store(summariesOf(chunk))
 		}
 		pages = append(pages, pg)
@@ -85,21 +145,23 @@ func summariesOf(records []record) *[]*Summary {
 
 // records returns a copy of the page's content, with the leaves if it has been opened.
 func (pg *page) records() []record {
-	records := make([]record, len(pg.ids))
+	records := make([]record, 0, len(pg.ids))
 	if list := pg.opened.Load(); list != nil {
-		for i, s := range *list {
-			records[i] = recordOf(*s)
+		for _, s := range *list {
+			records = append(records, recordOf(*s))
 		}
 		return records
 	}
-	b, err := s2.Decode(nil, pg.packed)
+	b, err := s2.Decode(nil, pg.defs.packed)
 	if err != nil {
 		panic(err) // pack wrote it
 	}
-	r := wire.NewReader(b)
-	for i := range records {
-		records[i] = readRecord(r)
-		records[i].metric = r.String()
+	for r := wire.NewReader(b); len(records) < len(pg.ids); {
+		rec := readRecord(r)
+		if rec.metric = r.String(); rec.ID == pg.ids[len(records)] {
+			pg.mark(rec.ID).onto(&rec.Summary)
+			records = append(records, rec)
+		}
 	}
 	return records
 }
@@ -121,98 +183,20 @@ func locate(pages []*page, id ID) (n, i int, ok bool) {
 	return n, i, ok
 }
 
-// draft is a version's pages while a delta changes them.
-type draft struct {
-	pages   []*page          // the parent's
-	edited  map[int][]record // by page
-	added   []record
-	deleted map[ID]bool
+// cursor looks up records, and unpacks a page once for a run of ids in it.
+type cursor struct {
+	pages   []*page
+	at      *page
+	records []record
 }
 
-// find returns a record to read or change, even a deleted one, or nil.
-func (d *draft) find(id ID) *record {
-	if n, i, ok := locate(d.pages, id); ok {
-		if d.edited[n] == nil {
-			d.edited[n] = d.pages[n].records()
-		}
-		return &d.edited[n][i]
+func (c *cursor) find(id ID) *record {
+	n, i, ok := locate(c.pages, id)
+	if !ok {
+		return nil
 	}
-	if i, ok := slices.BinarySearchFunc(d.added, id, func(rec record, id ID) int { return cmp.Compare(rec.ID, id) }); ok {
-		return &d.added[i]
+	if c.at != c.pages[n] {
+		c.at, c.records = c.pages[n], c.pages[n].records()
 	}
-	return nil
-}
-
-// finish returns the new pages. A changed page takes in its neighbours where they fit, so that pages do not dwindle.
-func (d *draft) finish(open bool) (pages []*page) {
-	flush := func(run []record) {
-		run = slices.DeleteFunc(run, func(rec record) bool { return d.deleted[rec.ID] })
-		for last := len(pages) - 1; len(run) > 0 && last >= 0 && len(pages[last].ids)+len(run) <= pageSize; last-- {
-			run, pages = append(pages[last].records(), run...), pages[:last]
-		}
-		pages = pack(pages, run, open)
-	}
-	for n, pg := range d.pages {
-		if run := d.edited[n]; run != nil {
-			flush(run)
-		} else {
-			pages = append(pages, pg)
-		}
-	}
-	flush(d.added)
-	return pages
-}
-
-// Subset follows the summaries that pass a test from one version to the next, at a cost in proportion to what changed.
-// It keeps no other summary decoded. It is not safe for concurrent use.
-type Subset struct {
-	// Metric is a first test, of the leaf's metric, which spares decoding the leaf for the second. Neither may ever
-	// change its answer.
-	Metric func(string) bool
-	Leaf   func(*leaf.Leaf) bool
-
-	byPage map[*page][]*Summary
-	last   []*Summary
-	tested ID // a summary up to this one that is not in last has failed the tests
-}
-
-// Inherit lets a new Subset reuse the leaves that another, which may be nil, has decoded.
-func (sub *Subset) Inherit(from *Subset) {
-	if from != nil {
-		sub.last = from.last
-	}
-}
-
-// Of returns those of p's summaries, in order of ID. The caller must not change the slice.
-func (sub *Subset) Of(p *Plan) []*Summary {
-	byPage, all := make(map[*page][]*Summary, len(p.pages)), make([]*Summary, 0, len(sub.last))
-	for _, pg := range p.pages {
-		list, known := sub.byPage[pg]
-		if !known {
-			list = sub.pick(pg)
-		}
-		byPage[pg], all = list, append(all, list...)
-	}
-	if sub.byPage, sub.last, sub.tested = byPage, all, 0; len(p.pages) > 0 {
-		sub.tested = slices.Max(p.pages[len(p.pages)-1].ids)
-	}
-	return all
-}
-
-func (sub *Subset) pick(pg *page) (list []*Summary) {
-	for _, rec := range pg.records() {
-		i, ok := slices.BinarySearchFunc(sub.last, rec.ID, func(s *Summary, id ID) int { return cmp.Compare(s.ID, id) })
-		same := ok && sub.last[i].Leaf.Key() == rec.key
-		if same {
-			rec.Leaf = sub.last[i].Leaf
-		}
-		passed := same && rec.ID <= sub.tested
-		if !passed && (!ok && rec.ID <= sub.tested || !sub.Metric(rec.metric)) {
-			continue
-		}
-		if s := rec.summary(); passed || sub.Leaf(s.Leaf) {
-			list = append(list, s)
-		}
-	}
-	return list
+	return &c.records[i]
 }

@@ -54,7 +54,7 @@ func randomDelta(t *rapid.T, p *Plan, list []*Summary) (d Delta, next []*Summary
 
 func TestPagesHoldWhatAListWould(t *testing.T) {
 	rapid.Check(t, func(t *rapid.T) {
-		var list []*Summary
+		var list, before []*Summary
 		opened, closed := Empty(), Empty() // as on a gateway, and as on a node
 		sub := Subset{Metric: func(m string) bool { return m < "m3" }, Leaf: func(l *leaf.Leaf) bool { return !strings.Contains(l.Selector(), "9") }}
 		for range 6 {
@@ -74,6 +74,10 @@ func TestPagesHoldWhatAListWould(t *testing.T) {
 			require.NoError(t, closed.Extends(parent))
 			wanted := slices.DeleteFunc(slices.Clone(list), func(s *Summary) bool { return !sub.Metric(s.Leaf.Metric()) || !sub.Leaf(s.Leaf) })
 			require.Equal(t, lines(wanted), lines(sub.Of(closed)))
+			for _, s := range slices.Concat(list, before) {
+				require.Equal(t, lines(slices.DeleteFunc([]*Summary{opened.Get(s.ID)}, func(s *Summary) bool { return s == nil })), lines(slices.Collect(opened.Serving(s.Leaf))))
+			}
+			before = list
 			var held []*Summary
 			for id := range closed.NextID + 1 {
 				if closed.Has(id) {

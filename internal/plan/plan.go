@@ -70,7 +70,7 @@ type Plan struct {
 	listed  atomic.Bool // All was called, so it will be on the next version too
 
 	indexOnce sync.Once
-	index     Index
+	index     layers
 	searched  atomic.Bool
 }
 
@@ -90,6 +90,14 @@ func (p *Plan) All() []*Summary {
 		}
 	})
 	return p.all
+}
+
+// Len returns the number of summaries.
+func (p *Plan) Len() (n int) {
+	for _, pg := range p.pages {
+		n += len(pg.ids)
+	}
+	return n
 }
 
 // Get returns a summary, or nil.
@@ -112,9 +120,8 @@ func (p *Plan) Extends(old *Plan) error {
 	if p.NextID < old.NextID {
 		return fmt.Errorf("%w: version %d would reuse ids of version %d", ErrFork, p.Version, old.Version)
 	}
-	earlier := draft{pages: old.pages, edited: map[int][]record{}}
+	earlier := cursor{pages: old.pages}
 	for _, pg := range p.pages {
-		clear(earlier.edited)
 		for _, s := range pg.records() {
 			if s.ID >= old.NextID && s.Since > old.Version {
 				continue
@@ -143,7 +150,7 @@ func (p *Plan) Apply(d Delta) (*Plan, error) {
 		return nil, fmt.Errorf("%w: version %d", ErrFork, d.Version)
 	}
 	next := &Plan{Version: d.Version, NextID: p.NextID, Policy: d.Policy, hash: sha256.Sum256(d.Encode())}
-	content := &draft{pages: p.pages, edited: map[int][]record{}, deleted: map[ID]bool{}}
+	content := newDraft(p.pages)
 	for _, c := range d.Changes {
 		if err := next.change(c, content); err != nil {
 			return nil, fmt.Errorf("plan version %d: %s of summary %d: %w", d.Version, c.Kind, c.ID, err)
@@ -153,7 +160,8 @@ func (p *Plan) Apply(d Delta) (*Plan, error) {
 	next.pages = content.finish(p.listed.Load())
 	next.listed.Store(p.listed.Load())
 	if p.searched.Load() { // so that no query has to wait for it
-		next.indexOnce.Do(next.buildIndex)
+		next.indexOnce.Do(func() { next.buildIndex(p.indexed()) })
+		next.searched.Store(true)
 	}
 	return next, nil
 }
@@ -168,22 +176,23 @@ func (p *Plan) change(c Change, content *draft) error {
 		p.NextID = c.ID + 1
 		return nil
 	}
-	s := content.find(c.ID)
-	if s == nil || content.deleted[c.ID] {
+	m, ok := content.touch(c.ID)
+	if !ok {
 		return errors.New("no such summary")
 	}
 	switch c.Kind {
 	case Drain:
-		s.State, s.Changed, s.Pinned = Draining, p.Version, false
+		m.state, m.changed, m.pinned = Draining, p.Version, false
 	case Revive:
-		s.State, s.Changed = Active, p.Version
+		m.state, m.changed = Active, p.Version
 	case Pin, Unpin:
-		s.Pinned = c.Kind == Pin
+		m.pinned = c.Kind == Pin
 	case Delete:
-		if s.State != Draining || s.Changed == p.Version {
+		if m.state != Draining || m.changed == p.Version {
 			return errors.New("an earlier version must drain it")
 		}
 		content.deleted[c.ID] = true
 	}
+	content.marks[c.ID] = m
 	return nil
 }

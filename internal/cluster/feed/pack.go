@@ -41,13 +41,18 @@ func (p *Packer) Plan(s *State, have uint64) []byte {
 		u = s.Plans.Since(have)
 	}
 	if p.packed[len(u.Deltas)] == nil {
-		z, _ := zstd.NewWriter(nil, zstd.WithEncoderLevel(zstd.SpeedFastest), zstd.WithEncoderConcurrency(1), zstd.WithWindowSize(1<<20)) // the options are valid
-		p.packed[len(u.Deltas)] = z.EncodeAll(Update{Plan: u}.Encode(), nil)
+		p.packed[len(u.Deltas)] = Pack(Update{Plan: u}.Encode())
 	}
 	return p.packed[len(u.Deltas)]
 }
 
-// Unpack returns the encoded update that a Packer compressed.
+// Pack compresses an encoded update.
+func Pack(update []byte) []byte {
+	z, _ := zstd.NewWriter(nil, zstd.WithEncoderLevel(zstd.SpeedFastest), zstd.WithEncoderConcurrency(1), zstd.WithWindowSize(1<<20)) // the options are valid
+	return z.EncodeAll(update, nil)
+}
+
+// Unpack returns the encoded update that Pack compressed.
 func Unpack(packed []byte) ([]byte, error) {
 	z, _ := zstd.NewReader(nil, zstd.WithDecoderConcurrency(1), zstd.WithDecoderMaxMemory(maxUnpacked)) // the options are valid
 	defer z.Close()

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"math"
 	"slices"
+	"sync"
 	"time"
 
 	"harborline.example/tidemark/internal/plan"
@@ -28,9 +29,9 @@ func (r *round) admit() {
 	if len(r.accounts) == 0 {
 		return // no node has reported to this leader yet
 	}
-	all := r.tenants()
+	all := sync.OnceValue(r.tenants) // while there is room, nobody asks
 	r.repay(all)
-	full, lender := false, lender{round: r, young: all.young}
+	full, lender := false, lender{round: r, tenants: all}
 	for _, b := range r.bids() {
 		if r.credit(b.want, b.window) {
 			continue

@@ -13,7 +13,7 @@ const maxLent = 1.0 / 32
 type lender struct {
 	*round
 	counted bool
-	young   []tenant // least useful first
+	tenants func() *tenants
 	lent    telemetry.Budget
 }
 
@@ -29,7 +29,7 @@ func (l *lender) lends(b bid) bool {
 	// Only what is scarce has to be displaced.
 	owed := telemetry.Budget{Bytes: lent.Bytes - max(l.budget.Bytes-l.used.Bytes, 0), Upkeep: lent.Upkeep - max(l.budget.Upkeep-l.used.Upkeep, 0)}
 	limit := l.limit(b)
-	for _, t := range l.young {
+	for _, t := range l.tenants().young {
 		if t.worth >= limit {
 			break
 		}

@@ -56,10 +56,11 @@ func byWorth(a, b tenant) int { return cmp.Compare(a.worth, b.worth) }
 
 // repay evicts until the plan fits again, if estimates were too low or data has grown. No minimum life counts then,
 // since the nodes would otherwise choose for themselves. What goes is remembered at its real cost, so it does not come back.
-func (r *round) repay(all *tenants) {
+func (r *round) repay(tenants func() *tenants) {
 	if r.share(r.used) <= overdrawn || 10*len(r.accounts) < 9*len(r.fleet.Map.WithRole(cluster.Node)) { // or the budget only looks small
 		return
 	}
+	all := tenants()
 	rest := slices.Concat(all.open, all.young)
 	slices.SortStableFunc(rest, byWorth)
 	for _, t := range slices.Concat(all.unused, rest) {
@@ -73,7 +74,11 @@ func (r *round) repay(all *tenants) {
 //
 // A shape whose summary went for being unused displaces only those that have been idle for longer than it was. Otherwise
 // two that take turns would displace each other at every turn.
-func (r *round) makeRoom(b bid, all *tenants) bool {
+func (r *round) makeRoom(b bid, tenants func() *tenants) bool {
+	if r.fits(b.cost) && r.size < MaxSummaries {
+		return true
+	}
+	all := tenants()
 	var (
 		victims []tenant
 		need    = b.cost

@@ -18,9 +18,9 @@ import (
 	"harborline.example/tidemark/internal/read/leaf"
 )
 
-// BenchmarkLargeFleet times a planner with 1,000 nodes and 40,000 summaries that are each on 64 of them.
+// BenchmarkLargeFleet times a planner with 1,000 nodes and 150,000 summaries that are each on 64 of them.
 func BenchmarkLargeFleet(b *testing.B) {
-	const nodes, summaries, gateways, queriesASecond = 1000, 40_000, 24, 400_000 / 60
+	const nodes, summaries, gateways, queriesASecond = 1000, 150_000, 24, 400_000 / 60
 	f := plan.Fleet{Map: &cluster.Map{Layout: placement.Default(), Copies: 3}, Applied: map[cluster.ID]uint64{}}
 	for i := range f.Map.Layout.Shards {
 		f.Map.Shards = append(f.Map.Shards, cluster.Shard{Warm: []cluster.ID{cluster.ID(fmt.Sprint(i % nodes)), cluster.ID(fmt.Sprint((i + 1) % nodes))}})

@@ -1,7 +1,7 @@
 package planner
 
 import (
-	"maps"
+	"cmp"
 	"math"
 	"slices"
 	"time"
@@ -11,18 +11,22 @@ import (
 	"harborline.example/tidemark/internal/plan/telemetry"
 )
 
-// account is what one node has reported. A fleet has millions of holdings, so they are kept without pointers, and no
-// round walks them: each summary has a running tally.
+// account is what one node has reported. A fleet has millions of holdings, so they are kept small and without pointers,
+// and no round walks them: each summary has a running tally.
 type account struct {
 	budget   telemetry.Budget
-	holdings map[plan.ID]share
+	holdings []share // by id
 }
 
-// share is a holding without its id and coverage.
+// share is a holding without its coverage, and to seven digits.
 type share struct {
-	bytes, series, groups int64
-	upkeep                time.Duration
-	serving, overBudget   bool
+	id                            plan.ID
+	bytes, series, groups, upkeep float32
+	serving, overBudget           bool
+}
+
+func findShare(shares []share, id plan.ID) (int, bool) {
+	return slices.BinarySearchFunc(shares, id, func(s share, id plan.ID) int { return cmp.Compare(s.id, id) })
 }
 
 // tally sums the holdings of one summary over all nodes, and so counts each warm copy.
@@ -37,8 +41,8 @@ func (t *tally) count(s share, sign int64) {
 	if s.overBudget {
 		t.overBudget += sign
 	}
-	t.sum.Bytes, t.sum.Series, t.sum.Groups = t.sum.Bytes+sign*s.bytes, t.sum.Series+sign*s.series, t.sum.Groups+sign*s.groups
-	t.sum.Upkeep += time.Duration(sign) * s.upkeep
+	t.sum.Bytes, t.sum.Series, t.sum.Groups = t.sum.Bytes+sign*int64(s.bytes), t.sum.Series+sign*int64(s.series), t.sum.Groups+sign*int64(s.groups)
+	t.sum.Upkeep += time.Duration(sign * int64(s.upkeep))
 }
 
 func (t *tally) withdraw(node cluster.ID, s share) {
@@ -72,17 +76,22 @@ func (pl *Planner) book(node cluster.ID, rep telemetry.Report, now time.Time) {
 	}
 	a := pl.accounts[node]
 	if a == nil {
-		a = &account{holdings: make(map[plan.ID]share, len(rep.Holdings))}
+		a = &account{holdings: make([]share, 0, len(rep.Holdings))}
 		pl.accounts[node] = a
 	}
 	a.budget = rep.Budget
+	slices.SortStableFunc(rep.Holdings, func(a, b plan.Holding) int { return cmp.Compare(a.ID, b.ID) }) // so that most are appended
 	for _, h := range rep.Holdings {
 		t := &pl.usageOf(h.ID, now).tally
-		if was, ok := a.holdings[h.ID]; ok {
-			t.withdraw(node, was)
+		s := share{h.ID, float32(h.Bytes), float32(h.Series), float32(h.Groups), float32(h.Upkeep), h.Serving, h.OverBudget}
+		if n := len(a.holdings); n == 0 || a.holdings[n-1].id < h.ID {
+			a.holdings = append(a.holdings, s)
+		} else if i, ok := findShare(a.holdings, h.ID); ok {
+			t.withdraw(node, a.holdings[i])
+			a.holdings[i] = s
+		} else {
+			a.holdings = slices.Insert(a.holdings, i, s)
 		}
-		s := share{h.Bytes, h.Series, h.Groups, h.Upkeep, h.Serving, h.OverBudget}
-		a.holdings[h.ID] = s
 		if t.count(s, +1); !h.Serving {
 			if t.warming == nil {
 				t.warming = map[cluster.ID]int64{}
@@ -94,8 +103,8 @@ func (pl *Planner) book(node cluster.ID, rep telemetry.Report, now time.Time) {
 
 func (pl *Planner) forget(node cluster.ID) {
 	if a := pl.accounts[node]; a != nil {
-		for id, s := range a.holdings {
-			pl.usage[id].withdraw(node, s)
+		for _, s := range a.holdings {
+			pl.usage[s.id].withdraw(node, s)
 		}
 		delete(pl.accounts, node)
 	}
@@ -110,20 +119,31 @@ func (pl *Planner) forgetDeleted(p *plan.Plan) {
 			delete(pl.usage, id)
 		}
 	}
+	if len(gone) == 0 {
+		return
+	}
+	slices.Sort(gone)
 	for _, a := range pl.accounts {
-		if len(gone) <= len(a.holdings) {
-			for _, id := range gone {
-				delete(a.holdings, id)
+		rest := gone
+		a.holdings = slices.DeleteFunc(a.holdings, func(s share) bool {
+			for len(rest) > 0 && rest[0] < s.id {
+				rest = rest[1:]
 			}
-		} else {
-			maps.DeleteFunc(a.holdings, func(id plan.ID, _ share) bool { return pl.usage[id] == nil })
-		}
+			return len(rest) > 0 && rest[0] == s.id
+		})
 	}
 }
 
 // warmEverywhere reports whether each of a summary's shards has a live warm replica that covers its whole window.
 func (pl *Planner) warmEverywhere(s *plan.Summary, m *cluster.Map) bool {
-	serves := func(node cluster.ID) bool { a := pl.accounts[node]; return a != nil && a.holdings[s.ID].serving }
+	serves := func(node cluster.ID) bool {
+		a := pl.accounts[node]
+		if a == nil {
+			return false
+		}
+		i, ok := findShare(a.holdings, s.ID)
+		return ok && a.holdings[i].serving
+	}
 	return pl.usage[s.ID].total().Serving && !slices.ContainsFunc(m.ShardsFor(s.Leaf.Matchers), func(id cluster.ShardID) bool {
 		return !slices.ContainsFunc(m.Shards[id].Warm, serves)
 	})

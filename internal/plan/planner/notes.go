@@ -31,7 +31,7 @@ func (pl *Planner) Notes(p *plan.Plan) []byte {
 		for _, d := range [...]time.Duration{min(now.Sub(since), 4*halfLife), now.Sub(u.used), u.gap} {
 			b = binary.AppendUvarint(b, uint64(max(d, 0)/time.Second))
 		}
-		b = append(binary.AppendUvarint(b, uint64(8*math.Log2(1+u.saved.at(now)))), byte(min(u.removals, math.MaxUint8)))
+		b = wire.AppendBool(append(binary.AppendUvarint(b, uint64(8*math.Log2(1+u.saved.at(now)))), byte(min(u.removals, math.MaxUint8))), u.succeeded)
 	}
 	return append([]byte{notesVersion}, s2.Encode(nil, b)...)
 }
@@ -53,7 +53,7 @@ func (pl *Planner) readNotes(notes []byte) error {
 		id += plan.ID(r.Uvarint())
 		u := &usage{born: written.Add(-seconds()), used: now.Add(-seconds()), gap: seconds(), reviewed: now}
 		u.saved, u.removals, u.drained = fading{math.Exp2(float64(r.Uvarint())/8) - 1, written}, int(r.Byte()), u.born
-		pl.usage[id] = u
+		pl.usage[id], u.succeeded = u, r.Bool()
 	}
 	if r.Err() != nil {
 		clear(pl.usage)

@@ -31,7 +31,7 @@ const (
 	// margin is how many times more a newcomer must save, per unit of budget, than what it evicts.
 	margin = 2
 	// MaxSummaries bounds a plan.
-	MaxSummaries = 100_000
+	MaxSummaries = 400_000
 )
 
 // Config is what a Planner needs.

@@ -101,11 +101,20 @@ func (pl *Planner) report(p *plan.Plan, f plan.Fleet, limit int) Report {
 	pl.mu.Lock()
 	defer pl.mu.Unlock()
 	r := pl.newRound(now, p, f)
-	saves := make(map[plan.ID]float64, len(p.All()))
-	for _, s := range p.All() {
-		saves[s.ID] = pl.usage[s.ID].savesPerSecond(now)
+	type ranked struct {
+		*plan.Summary
+		saves float64
 	}
-	rep := describe(p, slices.SortedStableFunc(slices.Values(p.All()), func(a, b *plan.Summary) int { return cmp.Compare(saves[b.ID], saves[a.ID]) }), limit)
+	all := make([]ranked, len(p.All()))
+	for i, s := range p.All() {
+		all[i] = ranked{s, pl.usage[s.ID].savesPerSecond(now)}
+	}
+	slices.SortFunc(all, func(a, b ranked) int { return cmp.Or(cmp.Compare(b.saves, a.saves), cmp.Compare(a.ID, b.ID)) })
+	summaries := make([]*plan.Summary, len(all))
+	for i := range all {
+		summaries[i] = all[i].Summary
+	}
+	rep := describe(p, summaries, limit)
 	rep.Measured = true
 	rep.Budget.Bytes, rep.Budget.UsedBytes = r.budget.Bytes, r.used.Bytes
 	rep.Budget.Cores, rep.Budget.UsedCores = r.budget.Upkeep.Minutes(), r.used.Upkeep.Minutes()
@@ -115,7 +124,7 @@ func (pl *Planner) report(p *plan.Plan, f plan.Fleet, limit int) Report {
 		t := u.total()
 		t.From = u.coveredFrom()
 		s.Coverage, s.Bytes, s.Cores = coverage(s.Window, t, wall.UnixMilli()), t.Bytes, t.Upkeep.Minutes()
-		s.Series, s.Hits, s.Saves = t.Series/warmCopies(f.Map), u.hits, saves[s.ID]
+		s.Series, s.Hits, s.Saves = t.Series/warmCopies(f.Map), u.hits, all[i].saves
 		s.Dashboards = append(s.Dashboards, u.users.Dashboards...)
 	}
 	rep.Misses = r.topMisses()

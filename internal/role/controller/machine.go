@@ -17,6 +17,9 @@ import (
 	"harborline.example/tidemark/internal/wire"
 )
 
+// packAbove is the size from which an entry is compressed. A new leader logs the whole plan before it serves anyone.
+const packAbove = 64 << 10
+
 // entry is the header of a log entry or a snapshot. The body is a feed.Update.
 type entry struct {
 	// Whole, if set, names the state that the update makes from nothing, and that replaces the present one. Each term
@@ -26,12 +29,17 @@ type entry struct {
 	Clock time.Duration `json:"clock,omitempty"`
 	// Planner, if set, replaces the planner's notes.
 	Planner []byte `json:"planner,omitempty"`
+	// Packed says that the body is compressed.
+	Packed bool `json:"packed,omitempty"`
 	// Sum is the checksum of the body and the notes, because Raft's store has none.
 	Sum uint32 `json:"sum"`
 }
 
 func (e entry) with(u feed.Update) []byte {
 	body := u.Encode()
+	if e.Packed = len(body) > packAbove; e.Packed {
+		body = feed.Pack(body)
+	}
 	e.Sum = e.checksum(body)
 	return controlapi.Encode(e, body)
 }
@@ -94,6 +102,11 @@ func (m *machine) apply(data []byte) error {
 			return nil // and keep the history, which members that are a little behind need
 		}
 		state = feed.Empty()
+	}
+	if e.Packed {
+		if update, err = feed.Unpack(update); err != nil {
+			return err
+		}
 	}
 	if state, err = state.Apply(update); err != nil {
 		return err

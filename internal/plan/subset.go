@@ -1,0 +1,66 @@
+package plan
+
+import (
+	"cmp"
+	"slices"
+
+	"harborline.example/tidemark/internal/read/leaf"
+)
+
+// Subset follows the summaries that pass a test from one version to the next, at a cost in proportion to what changed.
+// It keeps no other summary decoded. It is not safe for concurrent use.
+type Subset struct {
+	// Metric is a first test, of the leaf's metric, which spares decoding the leaf for the second. Neither may ever
+	// change its answer.
+	Metric func(string) bool
+	Leaf   func(*leaf.Leaf) bool
+
+	picks map[*definitions]picks
+	last  []*Summary
+}
+
+// picks is the summaries of one page that pass.
+type picks struct {
+	of   *page
+	list []*Summary
+}
+
+// Inherit lets a new Subset reuse the leaves that another, which may be nil, has decoded.
+func (sub *Subset) Inherit(from *Subset) {
+	if from != nil {
+		sub.last = from.last
+	}
+}
+
+// Of returns those of p's summaries, in order of ID. The caller must not change the slice.
+func (sub *Subset) Of(p *Plan) []*Summary {
+	next, all := make(map[*definitions]picks, len(p.pages)), make([]*Summary, 0, len(sub.last))
+	for _, pg := range p.pages {
+		was, known := sub.picks[pg.defs]
+		switch {
+		case !known || len(pg.ids) > len(was.of.ids):
+			was.list = sub.pick(pg)
+		case was.of != pg:
+			was.list = pg.current(was.list)
+		}
+		next[pg.defs], all = picks{pg, was.list}, append(all, was.list...)
+	}
+	sub.picks, sub.last = next, all
+	return all
+}
+
+func (sub *Subset) pick(pg *page) (list []*Summary) {
+	for _, rec := range pg.records() {
+		if !sub.Metric(rec.metric) {
+			continue
+		}
+		i, ok := slices.BinarySearchFunc(sub.last, rec.ID, func(s *Summary, id ID) int { return cmp.Compare(s.ID, id) })
+		if ok && sub.last[i].Leaf.Key() == rec.key {
+			rec.Leaf = sub.last[i].Leaf
+		}
+		if s := rec.summary(); sub.Leaf(s.Leaf) {
+			list = append(list, s)
+		}
+	}
+	return list
+}
