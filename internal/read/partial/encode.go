@@ -72,6 +72,10 @@ func (t *Table) appendGroups(b []byte, groups []group, texts []string) []byte {
 // MergeEncoded is Merge for the Append of a table with the same leaf, on any grid. It keeps no
 // part of b. After an error t holds an unknown part of b, and must be discarded.
 func (t *Table) MergeEncoded(b []byte) error {
+	b, err := unsqueezed(b)
+	if err != nil {
+		return err
+	}
 	d := decoder{b: b}
 	grid, texts, err := t.readHeader(&d)
 	if err != nil {

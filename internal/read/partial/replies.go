@@ -41,6 +41,9 @@ func (r *Replies) Bytes() int { return r.bytes + r.arrived.bytes() }
 // Add takes the Append of a table with the same leaf, on any grid, and keeps it. It returns the memory that this will
 // take, the result's points aside. After an error r must be discarded. Finish may find more faults.
 func (r *Replies) Add(b []byte) (bytes int, err error) {
+	if b, err = unsqueezed(b); err != nil {
+		return 0, err
+	}
 	d := decoder{b: b}
 	grid, texts, err := r.head.readHeader(&d)
 	if err != nil {

@@ -119,3 +119,22 @@ func TestLargeTablesAreEncodedMergedOrSideBySide(t *testing.T) {
 		}
 	}
 }
+
+func TestATableOfMostlyLabelsIsCompressed(t *testing.T) {
+	g := leaf.Grid{Step: 15_000, N: 64}
+	for steps, shrinks := range map[int]bool{2: true, 64: false} {
+		pane := rates(2000, g)
+		table := New(pane.leaf, g.Slice(0, steps))
+		table.Merge(pane)
+		plain := table.Append(nil)
+		b := AppendMerged(nil, []*Table{table})
+		require.Equal(t, shrinks, len(b) < len(plain)*2/3, "%d steps: %d bytes of %d", steps, len(b), len(plain))
+		want, err := finishMerged(pane.leaf, g, plain)
+		require.NoError(t, err)
+		got, err := finishReplies(pane.leaf, g, free, b)
+		require.NoError(t, err)
+		require.Equal(t, want.Matrix, got.Matrix)
+		_, err = finishReplies(pane.leaf, g, free, b[:len(b)-1])
+		require.ErrorIs(t, err, errMalformed)
+	}
+}

@@ -1,7 +1,6 @@
 package partial
 
 import (
-	"bytes"
 	"slices"
 	"sync"
 
@@ -27,6 +26,9 @@ func AppendMerged(b []byte, tables []*Table) []byte {
 		buf := scratchBytes.Get().(*[]byte)
 		defer scratchBytes.Put(buf)
 		*buf = t.Append((*buf)[:0])
+		if out, ok := appendSqueezed(b, *buf); ok {
+			return out
+		}
 		return append(b, *buf...)
 	}
 	for _, o := range tables[1:] {
@@ -36,7 +38,11 @@ func AppendMerged(b []byte, tables []*Table) []byte {
 		t.absorb(tables[1:], min(len(tables), size/bytesPerWorker))
 		tables = tables[:1]
 	}
-	return appendSideBySide(b, tables, size)
+	all := appendSideBySide(b, tables, size)
+	if out, ok := appendSqueezed(slices.Clip(b), all[len(b):]); ok {
+		return out
+	}
+	return all
 }
 
 // shareGroups guesses whether merging would leave under three quarters of the groups. If not, as when there is a group
@@ -76,12 +82,16 @@ func appendSideBySide(b []byte, tables []*Table, size int) []byte {
 		}
 		return buf
 	})
-	parts := [][]byte{tables[0].appendHeader(b, texts, groups)}
+	length := 0
 	for _, buf := range bufs {
-		defer scratchBytes.Put(buf)
-		parts = append(parts, *buf)
+		length += len(*buf)
 	}
-	return bytes.Join(parts, nil)
+	b = slices.Grow(tables[0].appendHeader(b, texts, groups), length)
+	for _, buf := range bufs {
+		b = append(b, *buf...)
+		scratchBytes.Put(buf)
+	}
+	return b
 }
 
 // scratchBytes lends buffers, so that an encoding of unknown size is allocated once.
