@@ -4,6 +4,8 @@ Three things have no small exact state: a quantile across many series, a distinc
 stays exact until it is large, and only a leaf that allows it ever holds a sketch. Figures are from a shared 32-core AMD EPYC
 virtual machine; times are the least of several runs, unless said.
 
+The two quantile designs below were replaced: see [quantiles.md](quantiles.md).
+
 ## Quantiles across series: DDSketch at 1%
 
 A step keeps up to 512 values, and then bins. PromQL interpolates between two ranks, so we read both. The relative bound survives
