@@ -161,6 +161,10 @@ func (sh *Shard) put(ref batch.Ref, t int64, v float64, h *histogram.FloatHistog
 	if s.returned {
 		sh.noteRewrite(ref.Slot(), t)
 	}
+	if s.watched {
+		s.watched = false
+		sh.woken.Add(1)
+	}
 	sh.live.writes.Note(s.metric, ref.Slot(), t)
 	return 0
 }

@@ -25,6 +25,21 @@ func (sh *Shard) Life(id ID) (l Life, ok bool) {
 	return l, true
 }
 
+// Watch makes the next append to a live series change Woken. It reports whether the series' newest sample is still the one at
+// the time given. Watching is no part of the shard's state.
+func (sh *Shard) Watch(id ID, newest int64) bool {
+	sh.mu.Lock()
+	defer sh.mu.Unlock()
+	s := sh.live.byHandle(&id)
+	if s != nil {
+		s.watched = true
+	}
+	return s != nil && s.newest <= newest
+}
+
+// Woken counts the appends to watched series.
+func (sh *Shard) Woken() uint64 { return sh.woken.Load() }
+
 // earlierLives holds Life.Before.
 type earlierLives map[segment.Key]int64
 

@@ -31,3 +31,16 @@ func TestALifeKnowsWhereTheLastOneEnded(t *testing.T) {
 	require.False(t, ok)
 	require.Equal(t, store.Life{Series: life().Series, First: 10, Returned: true, Before: 20}, life())
 }
+
+func TestOnlyTheNextAppendToAWatchedSeriesCounts(t *testing.T) {
+	sh, lset := storetest.New(t), labels.FromStrings("__name__", "m")
+	sh.Append(lset, 10, 1)
+	live, _ := sh.Born(nil, nil, 0)
+	require.True(t, sh.Watch(live[0].ID, 10))
+	sh.Append(labels.FromStrings("__name__", "other"), 20, 1)
+	require.Zero(t, sh.Woken())
+	sh.Append(lset, 20, 1)
+	sh.Append(lset, 30, 1)
+	require.EqualValues(t, 1, sh.Woken())
+	require.False(t, sh.Watch(live[0].ID, 10))
+}

@@ -24,6 +24,7 @@ type series struct {
 	metric   uint32 // indexes liveSet.metrics
 	idle     uint8  // sweeps since the last write
 	returned bool   // back from retirement, and no entry has stored a sample since
+	watched  bool   // its next append counts in Shard.woken
 	hasExtra bool   // may have samples in Shard.extras or Shard.frozen
 	gap      int32  // see Pulse
 	buffer   head.Buffer

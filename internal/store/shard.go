@@ -50,6 +50,7 @@ type Shard struct {
 	described  int64 // bytes of families, or 0 if they must be counted again
 	nameless   nameless
 	departures *departures
+	woken      atomic.Uint64
 	earlier    earlierLives
 
 	returned []uint32 // the slots that the entry being applied is the first to write since they came back

@@ -20,10 +20,13 @@ const (
 	reviewBatch = 128
 )
 
-// watchList is the series that have ended and are still live. The feed asks after them whenever the shard has changed.
+// watchList is the series that have ended and are still live. The feed asks after them when the store says that a
+// watched series has a new sample, and at each review.
 type watchList struct {
 	ids    []store.ID
 	series []watched // parallel to ids
+	woken  uint64    // the store's, at the last check
+	unsure bool      // one may have had a sample before it was watched
 }
 
 type watched struct {
@@ -31,12 +34,18 @@ type watched struct {
 	seen   int64
 }
 
-func (w *watchList) add(s store.Series, lset labels.Labels, seen int64) {
-	w.ids, w.series = append(w.ids, s.ID), append(w.series, watched{lset, seen})
+func (f *feed) watchLocked(s store.Series, seen int64) {
+	w, sh := &f.watched, f.shard.store
+	w.ids, w.series = append(w.ids, s.ID), append(w.series, watched{sh.Labels(s), seen})
+	w.unsure = !sh.Watch(s.ID, seen) || w.unsure
 }
 
 // review finds the series that have ended, and frees the numbers of those that no part has.
 func (f *feed) review(sc *scratch) error {
+	f.mu.Lock()
+	f.watched.unsure = len(f.watched.ids) > 0 // Only a check finds those that have retired.
+	f.followLocked()
+	f.mu.Unlock()
 	r := &f.roster
 	r.mu.Lock()
 	r.tidyLocked()
@@ -114,15 +123,19 @@ func (f *feed) endIfOverLocked(q quietSeries, sc *scratch) error {
 		over = len(sc.samples.V) == 1 && value.IsStaleNaN(sc.samples.V[0])
 	}
 	life, live := sh.Life(q.id)
+	if !live {
+		return nil
+	}
 	r.mu.Lock()
-	defer r.mu.Unlock()
-	switch e := &r.entries[q.number]; {
-	case e.seen != q.seen || r.ids[q.number] != q.id || !live:
-	case over:
+	e := &r.entries[q.number]
+	if over = over && e.seen == q.seen; over {
 		e.traits |= ended
-		f.watched.add(life.Series, sh.Labels(life.Series), e.seen)
-	default:
+	} else if e.seen == q.seen {
 		e.traits |= notStale
+	}
+	r.mu.Unlock()
+	if over {
+		f.watchLocked(life.Series, q.seen)
 	}
 	return nil
 }
@@ -166,9 +179,11 @@ func lastFrom(sh *store.Shard, id store.ID, from int64, sc *scratch) (int64, err
 // checkWatchedLocked tells the parts of the ended series that have new samples, and stops watching those and the retired.
 func (f *feed) checkWatchedLocked(sc *scratch) error {
 	w := &f.watched
-	if len(w.ids) == 0 {
+	woken := f.shard.store.Woken()
+	if woken == w.woken && !w.unsure {
 		return nil
 	}
+	w.woken, w.unsure = woken, false
 	sc.pulses = f.shard.store.Pulses(sc.pulses[:0], w.ids)
 	changed := func(i int) bool {
 		return sc.pulses[i].Newest > w.series[i].seen || sc.pulses[i].Newest == store.Retired

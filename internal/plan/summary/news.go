@@ -42,7 +42,7 @@ func (f *feed) followLocked() bool {
 		_, f.mark = sh.Born(nil, f.selector, math.MaxUint64)
 		return true
 	}
-	if pos == f.pos {
+	if pos == f.pos && !f.watched.unsure {
 		return true
 	}
 	sc := newScratch(f)
@@ -86,7 +86,7 @@ func (f *feed) tellBirthsLocked(sc *scratch) bool {
 			}
 			f.tellLocked(s, news{kind: returned}, sc)
 			if f.roster.comeBack(s.ID, life.Before) {
-				f.watched.add(s, sh.Labels(s), life.Before)
+				f.watchLocked(s, life.Before)
 			}
 		default:
 			f.tellLocked(s, news{kind: born, from: life.First}, sc)
