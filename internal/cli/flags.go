@@ -78,7 +78,6 @@ func (f memberFlags) start(c console) (context.Context, process.Config, error) {
 	}
 	debug.SetMemoryLimit(memory)
 	go process.PaceCollector(c)
-	go process.UseHugePages(c)
 	cfg := process.Config{
 		ID: f.ID, Dir: f.Data, ClusterListen: f.ClusterListen, Advertise: f.Advertise, Secret: f.Secret, HTTP: f.http(f.Listen), Memory: memory,
 		Realm: f.Realm, Logger: slog.New(slog.NewTextHandler(c.err, &slog.HandlerOptions{Level: f.LogLevel})),
