@@ -42,6 +42,7 @@ type Reader struct {
 	view    head.View
 	states  []readState
 	files   []*file
+	inRange []int            // indexes files
 	finders []segment.Finder // parallel to files
 	decoder block.Decoder
 	warmed  uint64
@@ -74,7 +75,7 @@ type layout struct {
 	frozen, current head.Times // zero if there is no such run
 	covered         bool       // by the current run alone
 	ordered         bool       // no source has a sample between those of another
-	places          []block.Place
+	places          []block.Placed
 	ofFrozen        block.Place
 	ofCurrent       block.Place
 	recent          []int64 // scratch
@@ -105,7 +106,7 @@ func (sh *Shard) Each(r *Reader, series []Series, in Range, visit func(i int) er
 
 func (r *Reader) release() {
 	r.view.Reset()
-	r.files, r.frozen, r.current = nil, head.Run{}, head.Run{}
+	r.files, r.inRange, r.frozen, r.current = nil, r.inRange[:0], head.Run{}, head.Run{}
 }
 
 // takeView notes the state of some series at one instant.
@@ -147,10 +148,12 @@ func (sh *Shard) takeView(r *Reader, series []Series, in Range) error {
 	}
 	r.view.Warm(depth)
 	if r.in != in || !slices.Equal(r.files, files) {
-		r.in, r.files = in, files
+		r.in, r.files, r.inRange = in, files, r.inRange[:0]
 		r.finders = slices.Grow(r.finders[:0], len(files))[:len(files)]
 		for i := range r.finders {
-			r.finders[i].Reset(in.MinT, in.MaxT)
+			if r.finders[i].Reset(in.MinT, in.MaxT); files[i].Overlaps(in.MinT, in.MaxT) {
+				r.inRange = append(r.inRange, i)
+			}
 		}
 	}
 	return err
@@ -188,19 +191,21 @@ func (r *Reader) open(s *Series, state readState) error {
 	}
 	r.Plain = l.ordered
 	for i := len(r.blocks) - 1; i >= 0 && int(l.places[i].To) == len(r.T); i-- {
-		r.EndsStale = r.EndsStale || r.blocks[i].EndsStale(l.places[i])
+		r.EndsStale = r.EndsStale || r.blocks[i].EndsStale(l.places[i].Place)
 	}
 	return nil
 }
 
 func (r *Reader) openFiles(s *Series) (err error) {
 	mint, maxt := s.life.clip(r.in.MinT, r.in.MaxT)
-	for i, f := range r.files {
+	jump := 0
+	for _, i := range r.inRange {
+		f := r.files[i]
 		if !f.Overlaps(mint, maxt) {
 			continue
 		}
 		had, finder := len(r.blocks), &r.finders[i]
-		if r.blocks, err = finder.Open(r.blocks, f.Segment, s.key); err != nil {
+		if r.blocks, err = finder.Open(r.blocks, f.Segment, s.key, &jump); err != nil {
 			return f.wrap(err)
 		}
 		if len(r.blocks) > had {
@@ -221,7 +226,7 @@ func (r *Reader) arrange(frozen head.Times) (err error) {
 	follows := func(at int) { l.ordered = l.ordered && (at == 0 || at == len(ts) || ts[at-1] < ts[at]) }
 	for _, s := range r.sources {
 		had := len(ts)
-		if ts, l.places, err = r.finders[s.file].Timeline.AppendTimes(ts, l.places); err != nil {
+		if ts, l.places, err = r.finders[s.file].Timeline.AppendTimes(ts, l.places, r.blocks[len(l.places):]); err != nil {
 			return r.files[s.file].wrap(err)
 		}
 		follows(had)
@@ -237,8 +242,8 @@ func (r *Reader) arrange(frozen head.Times) (err error) {
 	return nil
 }
 
-// Read fills V, or if ends is not nil at least those of it. If drops is set, it lists them, and fills the sample before
-// each too. It reports whether there may be a stale marker that EndsStale does not tell of. Its error is ErrCorrupt.
+// Read fills V, or if ends is not nil at least those of it. If drops is set, which needs ends.Seams, it lists them, and fills
+// the sample before each too. It reports whether there may be a stale marker that EndsStale does not tell of. Its error is ErrCorrupt.
 func (r *Reader) Read(ends *Ends, drops bool) (stale bool, err error) {
 	l := &r.layout
 	r.Drops = r.Drops[:0]
@@ -261,15 +266,15 @@ func (r *Reader) readBlocks(ends *Ends, drops bool) (stale bool, err error) {
 	if ends != nil {
 		left = *ends
 	}
-	for i, p := range r.layout.places {
-		b, some := &r.blocks[i], &left
+	for i := range r.layout.places {
+		b, p, some := &r.blocks[i], r.layout.places[i].Place, &left
 		if p.From == p.To {
 			continue
 		}
 		if ends == nil || drops && !b.Rises() {
 			some = nil
 		}
-		if err := r.decoder.Read(r.V, b, p, some); err != nil {
+		if err := r.decoder.Read(r.V, r.layout.places[i].File, b, p, some); err != nil {
 			return false, err
 		}
 		endsStale := b.EndsStale(p)

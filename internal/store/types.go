@@ -38,6 +38,9 @@ type Series struct {
 	filed bool // all its samples are in files
 }
 
+// Labels is Shard.Labels.
+func (s *Series) Labels() labels.Labels { return s.lset }
+
 // Class is 0, or else equal only for series of one Selection that agree on the labels given to ForOneRead.
 func (s *Series) Class() uint32 { return s.class }
 

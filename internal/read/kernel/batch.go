@@ -116,7 +116,7 @@ func (r *Runner) frameTimes(t []int64, g leaf.Grid) {
 	} else {
 		f.cutWindows()
 	}
-	f.ends, f.wanted = store.Ends{End: f.hi}, &f.ends
+	f.ends, f.wanted = store.Ends{End: f.hi, Seams: p.window.counter != nil}, &f.ends
 	picks := g.N
 	switch p.window.needs {
 	case needsAll:

@@ -88,9 +88,12 @@ func greater(a, b float64) float64 {
 
 func minOverTime(f *frame) bool {
 	return slideExtreme(f, lesser, func(lo, hi int32) float64 {
-		least := math.NaN()
-		for _, x := range f.v[lo:hi] {
-			least = lesser(least, x)
+		v := withoutLeadingNaNs(f.v[lo:hi])
+		least := v[0]
+		for _, x := range v {
+			if x < least {
+				least = x
+			}
 		}
 		return least
 	})
@@ -98,12 +101,23 @@ func minOverTime(f *frame) bool {
 
 func maxOverTime(f *frame) bool {
 	return slideExtreme(f, greater, func(lo, hi int32) float64 {
-		most := math.NaN()
-		for _, x := range f.v[lo:hi] {
-			most = greater(most, x)
+		v := withoutLeadingNaNs(f.v[lo:hi])
+		most := v[0]
+		for _, x := range v {
+			if x > most {
+				most = x
+			}
 		}
 		return most
 	})
+}
+
+// withoutLeadingNaNs leaves at least one value.
+func withoutLeadingNaNs(v []float64) []float64 {
+	for len(v) > 1 && math.IsNaN(v[0]) {
+		v = v[1:]
+	}
+	return v
 }
 
 func slideExtreme(f *frame, merge func(a, b float64) float64, reduce func(lo, hi int32) float64) bool {

@@ -40,7 +40,9 @@ func (e extrapolation) kernel(f *frame) bool {
 		}
 		first, last := f.lo[i], f.hi[i]-1
 		if first >= last {
-			f.out[i] = partial.Absent()
+			for f.out[i] = partial.Absent(); i+1 < len(f.out) && f.hi[i+1]-f.lo[i+1] < 2; i++ {
+				f.out[i+1] = partial.Absent()
+			}
 			continue
 		}
 		change := f.v[last] - f.v[first]
@@ -79,23 +81,25 @@ func (e extrapolation) findFactors(f *frame) {
 	}
 }
 
-// usualSteps computes steps from i on that are far from zero and have no sample from limit on. It returns the first
+// usualSteps computes steps from i on that have two samples, are far from zero and have no sample from limit on. It returns the first
 // that is not so.
 func (e extrapolation) usualSteps(f *frame, i int, limit int32) int {
 	v, out := f.v[:limit], f.out
 	factors, los, his := f.timing.factors[:len(out)], f.lo[:len(out)], f.hi[:len(out)]
+	if !e.counter {
+		for ; uint(i) < uint(len(out)) && his[i]-los[i] >= 2; i++ {
+			out[i] = (v[his[i]-1] - v[los[i]]) * factors[i]
+		}
+		return i
+	}
 	for ; uint(i) < uint(len(out)); i++ {
-		first, last := uint(los[i]), uint(his[i]-1)
+		first, last := uint(uint32(los[i])), uint(uint32(his[i]-1))
 		if last >= uint(len(v)) || first >= last {
-			if his[i]-los[i] >= 2 {
-				break
-			}
-			out[i] = partial.Absent()
-			continue
+			return i
 		}
 		change := v[last] - v[first]
-		if !farFromZero(change, v[first]) && e.counter {
-			break
+		if !farFromZero(change, v[first]) {
+			return i
 		}
 		out[i] = change * factors[i]
 	}
@@ -203,15 +207,32 @@ func (e extrapolation) fromStats(s *store.Stats, start, end int64) (float64, boo
 	return change * e.factor(change, s.First, s.FirstT-start, s.LastT-s.FirstT, end-s.LastT, int64(s.Count-1)), true
 }
 
+// lastGaps stands in timing.per for factors that are the seconds between each window's last two samples.
+const lastGaps = -1
+
 func instantRate(f *frame) bool {
 	f.prepare()
-	return f.eachWindow(2, func(_, hi int32) float64 {
-		change := f.v[hi-1]
-		if previous := f.v[hi-2]; !(change < previous) {
-			change -= previous
+	if f.timing.per != lastGaps {
+		f.timing.per, f.timing.factors = lastGaps, resize(f.timing.factors, len(f.out))
+		for i, hi := range f.hi {
+			if f.timing.factors[i] = 0; hi-f.lo[i] >= 2 {
+				f.timing.factors[i] = seconds(f.t[hi-1] - f.t[hi-2])
+			}
 		}
-		return change / seconds(f.t[hi-1]-f.t[hi-2])
-	})
+	}
+	v, out := f.v, f.out
+	gaps, his := f.timing.factors[:len(out)], f.hi[:len(out)]
+	for i, gap := range gaps {
+		x := partial.Absent()
+		if last := uint(uint32(his[i] - 1)); gap > 0 && last < uint(len(v)) {
+			if x = v[last]; !(x < v[last-1]) {
+				x -= v[last-1]
+			}
+			x /= gap
+		}
+		out[i] = x
+	}
+	return true
 }
 
 func instantDelta(f *frame) bool {

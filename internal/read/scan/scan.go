@@ -66,7 +66,7 @@ func Series(ctx context.Context, t *partial.Table, sh *store.Shard, series []sto
 		err := runner.EvalEach(sh, some, g, func(i int, steps *partial.Steps) {
 			cost.Series += min(runner.SamplesRead, 1)
 			cost.Samples += runner.SamplesRead
-			groups.add(t, l, &some[i], sh.Labels(some[i]), steps)
+			groups.add(t, l, &some[i], steps)
 		})
 		if err != nil {
 			return cost, err
@@ -88,8 +88,8 @@ type grouper struct {
 	}
 }
 
-func (g *grouper) add(t *partial.Table, l *leaf.Leaf, s *store.Series, stored labels.Labels, steps *partial.Steps) {
-	class := s.Class()
+func (g *grouper) add(t *partial.Table, l *leaf.Leaf, s *store.Series, steps *partial.Steps) {
+	class, stored := s.Class(), s.Labels()
 	known := &g.recent[class*0x9e3779b1>>24]
 	if class == 0 || known.class != class {
 		if l.DropName {

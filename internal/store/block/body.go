@@ -4,6 +4,8 @@ import (
 	"math"
 
 	"github.com/prometheus/prometheus/model/value"
+
+	"harborline.example/tidemark/internal/wire"
 )
 
 // The first byte of a block's header is its kind and these flags.
@@ -17,9 +19,16 @@ const (
 
 // Body is the values of one block.
 type Body struct {
-	body        []byte
-	count       int32
-	kind, flags byte
+	at, end, summary uint32 // offsets in the file; the last is that of the summary's length
+	checksum         uint32
+	count            int32
+	kind, flags      byte
+	checked          bool
+}
+
+func (v *Body) check(file []byte) bool {
+	v.checked = v.checked || wire.Checksum(file[v.at:v.end]) == v.checksum
+	return v.checked
 }
 
 // Floats reports whether v holds floats, and not histograms.
@@ -41,6 +50,15 @@ func (v *Body) EndsStale(p Place) bool {
 type Ends struct {
 	First, End []int32
 	Pairs      bool // the last but one of each window is wanted too
+	Seams      bool // so are the first and the last sample of each block or run
+}
+
+// before reports whether a sample before an index may be wanted, other than for Seams.
+func (e *Ends) before(i int32) bool {
+	if len(e.First) > 0 && e.First[0] < i {
+		return true
+	}
+	return len(e.End) > 0 && (e.End[0] <= i || e.Pairs && e.End[0] == i+1)
 }
 
 // Decoder reads Body. The zero value is ready.
@@ -49,9 +67,16 @@ type Decoder struct {
 	whole  [MaxSamples]float64
 }
 
-// Read puts v's values at their place in out. If ends is not nil, it may leave out all but those and the place's first
-// and last, and it drops from ends the windows that no later place needs.
-func (d *Decoder) Read(out []float64, v *Body, p Place, ends *Ends) error {
+// Read puts v's values at their place in out. If ends is not nil, it may leave out all but those, and it drops from ends
+// the windows that no later place needs. It does not touch a body that the block's header makes needless.
+func (d *Decoder) Read(out []float64, file []byte, v *Body, p Place, ends *Ends) error {
+	if ends != nil && !v.MayHideStale() && !ends.before(p.To) && (!ends.Seams || v.seams(out, file, p)) {
+		return nil
+	}
+	if !v.check(file) {
+		return ErrCorrupt
+	}
+	body := file[v.at:v.end]
 	n := int(v.count)
 	if v.flags&flagEndsStale != 0 {
 		if v.EndsStale(p) {
@@ -64,11 +89,11 @@ func (d *Decoder) Read(out []float64, v *Body, p Place, ends *Ends) error {
 	switch {
 	case from >= to:
 	case v.flags&flagDirect == 0:
-		in := NewInput(v.body)
+		in := NewInput(body)
 		readValues(&d.whole, &in, v.kind, n, from, to)
 		copy(out[p.From:p.To], d.whole[from:to])
 		return in.Err()
-	case !d.direct.open(v.body, n):
+	case !d.direct.open(body, n, to):
 		return ErrCorrupt
 	case ends == nil:
 		d.direct.floats(out[p.From:p.To], from, v.kind)
@@ -78,12 +103,33 @@ func (d *Decoder) Read(out []float64, v *Body, p Place, ends *Ends) error {
 	return nil
 }
 
+// seams takes the first and last value of a whole block of decimals from its summary, if that is simple.
+func (v *Body) seams(out []float64, file []byte, p Place) bool {
+	const simple = 1<<atResets | 1<<atMin // nothing fell
+	summary := file[v.summary+1:][:file[v.summary]]
+	if len(summary) == 0 || summary[0]&(simple|allFloats) != simple || p.From != p.Start || p.To-p.Start != v.count {
+		return false
+	}
+	in := NewInput(summary[1:])
+	var first, rise int64
+	if summary[0]&(1<<atFirst) == 0 {
+		first = in.Varint()
+	}
+	if summary[0]&(1<<atLast) == 0 && first&1 == 0 {
+		rise = in.Varint()
+	}
+	out[p.From], out[p.To-1] = toFloat(first/2, v.kind), toFloat(first/2+rise/2, v.kind)
+	return (first|rise)&1 == 0 && !in.failed
+}
+
 func (d *direct) pick(out []float64, kind byte, p Place, ends *Ends) {
 	if d.factor == 0 {
 		pickConstant(out, toFloat(d.origin, kind), p, ends)
 		return
 	}
-	out[p.From], out[p.To-1] = toFloat(d.at(uint(p.From-p.Start)), kind), toFloat(d.at(uint(p.To-1-p.Start)), kind)
+	if ends.Seams {
+		out[p.From], out[p.To-1] = toFloat(d.at(uint(p.From-p.Start)), kind), toFloat(d.at(uint(p.To-1-p.Start)), kind)
+	}
 	ends.First = d.pickEach(out, kind, p, ends.First, 0)
 	if ends.Pairs {
 		d.pickEach(out, kind, p, ends.End, 2)
@@ -93,14 +139,31 @@ func (d *direct) pick(out []float64, kind byte, p Place, ends *Ends) {
 
 // pickEach reads the values so far back from each index of a list, and returns the rest of the list.
 func (d *direct) pickEach(out []float64, kind byte, p Place, list []int32, back int32) []int32 {
-	for k, at := range list {
-		if at -= back; at >= p.To {
-			return list[k:]
-		} else if at >= p.From {
-			out[at] = toFloat(d.at(uint(at-p.Start)), kind)
-		}
+	for len(list) > 0 && list[0]-back < p.From {
+		list = list[1:]
 	}
-	return nil
+	if kind == 0 && d.factor == 1 {
+		return list[d.pickWhole(out, list, int(back), int(p.Start)):]
+	}
+	for ; len(list) > 0 && list[0]-back < p.To; list = list[1:] {
+		at := list[0] - back
+		out[at] = toFloat(d.at(uint(at-p.Start)), kind)
+	}
+	return list
+}
+
+// pickWhole is pickEach for whole numbers with no factor, up to the end of out. It returns how many it read.
+func (d *direct) pickWhole(out []float64, list []int32, back, start int) int {
+	groups, data := &d.groups, d.data
+	for k, index := range list {
+		at := int(index) - back
+		if uint(at) >= uint(len(out)) {
+			return k
+		}
+		g, i := &groups[uint(at-start)/groupLen%uint(len(groups))], uint(at-start)%groupLen
+		out[at] = float64(g.base + g.rise*int64(i)>>groupShift + int64(data.word(g.at+i*g.width)&g.mask))
+	}
+	return len(list)
 }
 
 // pickConstant is pick for a block of one value.

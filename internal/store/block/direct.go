@@ -130,14 +130,19 @@ type direct struct {
 	padded         []byte // for a column that ends too near the end of its memory
 }
 
-func (s source) signed(at, size uint) int64 {
-	unused := 64 - 8*size
-	return int64(s.word(8*at)) << unused >> unused
+// signed reads numbers of some bytes.
+type signed struct{ mask, sign uint64 }
+
+func signedOf(size uint) signed {
+	mask := uint64(1)<<(8*size) - 1
+	return signed{mask, mask ^ mask>>1}
 }
 
-// open checks that a column of n numbers lies within body.
-func (d *direct) open(body []byte, n int) bool {
-	const overrun = 8
+func (s signed) of(word uint64) int64 { return int64((word&s.mask ^ s.sign) - s.sign) }
+
+// open readies the numbers before index to, of a column of n, and checks that they lie within body.
+func (d *direct) open(body []byte, n, to int) bool {
+	const overrun = 16
 	if cap(body)-len(body) < overrun {
 		d.padded = append(append(d.padded[:0], body...), make([]byte, overrun)...)
 		body = d.padded[:len(body)]
@@ -150,25 +155,26 @@ func (d *direct) open(body []byte, n int) bool {
 	}
 	d.factor = int64(in.Uvarint())
 	baseSize, riseSize, rise := uint(sizes>>4), uint(sizes&15), in.Varint()
-	groups, stride := d.groups[:(n+groupLen-1)/groupLen], 1+baseSize+riseSize
-	table := in.Take(len(groups) * int(stride))
-	if in.failed || max(baseSize, riseSize) > 8 {
+	stride := 1 + baseSize + riseSize
+	rest, at := uint(in.Len()), uint((n+groupLen-1)/groupLen)*stride
+	if in.failed || at > rest || max(baseSize, riseSize) > 8 {
 		return false
 	}
-	d.data = source{unsafe.Pointer(unsafe.SliceData(table))}
+	data, bases, rises := source{unsafe.Pointer(unsafe.SliceData(in.rest))}, signedOf(baseSize), signedOf(riseSize)
 	var base int64
-	if d.factor == 1 {
+	if d.data = data; d.factor == 1 {
 		base, d.origin = d.origin, 0
 	}
-	entry, at, odd := uint(0), 8*uint(len(table)), false
+	groups, entry := d.groups[:(to+groupLen-1)/groupLen], uint(0)
+	at *= 8
 	for i := range groups {
-		g := &groups[i]
-		g.width, g.at = uint(table[entry]), at
-		base, rise = base+d.data.signed(entry+1, baseSize), rise+d.data.signed(entry+1+baseSize, riseSize)
-		g.base, g.rise, g.mask, odd = base, rise, 1<<g.width-1, odd || g.width > maxPacked && g.width != 64
-		base, entry, at = base+rise, entry+stride, at+g.width*uint(min(groupLen, n-i*groupLen))
+		g, width := &groups[i], uint(data.bytes(entry)&0xff)
+		base, rise = base+bases.of(data.bytes(entry+1)), rise+rises.of(data.bytes(entry+1+baseSize))
+		g.base, g.rise, g.width, g.at, g.mask = base, rise, width, at, 1<<(width&63)-1-uint64(width>>6)
+		base, entry, at = base+rise, entry+stride, at+width*groupLen
 	}
-	return !odd && (at+7)/8 == uint(len(table)+in.Len())
+	last := &groups[len(groups)-1]
+	return last.at+last.width*uint((to-1)%groupLen+1) <= 8*rest
 }
 
 // at returns number i.
@@ -183,29 +189,94 @@ func readDirect[N number](d *direct, out []N, from int) {
 	for len(out) > 0 {
 		g, i := &d.groups[from/groupLen], uint(from%groupLen)
 		part := out[:min(len(out), int(groupLen-i))]
-		unpackDirect(part, d.data, g.at+i*g.width, g.width, g.mask, g.base, g.rise*int64(i), g.rise)
+		done := 0
+		if i == 0 {
+			done = unpackEights(part, g, source{unsafe.Add(d.data.start, g.at/8)})
+		}
+		unpackDirect(part[done:], g, d.data, i+uint(done))
 		out, from = out[len(part):], from+len(part)
 	}
 }
 
-func unpackDirect[N number](out []N, src source, bit, width uint, mask uint64, base, climbed, rise int64) {
-	if width <= narrow {
-		width &= 15
-		for ; len(out) >= 4; out = out[4:] {
-			w := src.word(bit)
-			out[0] = N(base + climbed>>groupShift + int64(w&mask))
-			climbed, w = climbed+rise, w>>width
-			out[1] = N(base + climbed>>groupShift + int64(w&mask))
-			climbed, w = climbed+rise, w>>width
-			out[2] = N(base + climbed>>groupShift + int64(w&mask))
-			climbed, w = climbed+rise, w>>width
-			out[3] = N(base + climbed>>groupShift + int64(w&mask))
-			climbed, bit = climbed+rise, bit+4*width
-		}
-	}
+func unpackDirect[N number](out []N, g *lineOf, src source, first uint) {
+	base, rise, width, mask := g.base, g.rise, g.width, g.mask
+	climbed, bit := rise*int64(first), g.at+first*width
 	for i := range out {
 		out[i] = N(base + climbed>>groupShift + int64(src.word(bit)&mask))
 		climbed, bit = climbed+rise, bit+width
+	}
+}
+
+// unpackEights unpacks a narrow group from its start, eight numbers at a time, and returns how many. Each width has code of
+// its own, in which the shifts and masks are constants.
+func unpackEights[N number](out []N, g *lineOf, src source) int {
+	const limit = 1 << (62 - groupShift)
+	if uint64(g.base+limit)|uint64(g.rise+limit) >= 2*limit {
+		return 0
+	}
+	line, rise := g.base<<groupShift, g.rise
+	switch g.width {
+	case 0:
+		eights[[0]byte](out, src, line, rise)
+	case 1:
+		eights[[1]byte](out, src, line, rise)
+	case 2:
+		eights[[2]byte](out, src, line, rise)
+	case 3:
+		eights[[3]byte](out, src, line, rise)
+	case 4:
+		eights[[4]byte](out, src, line, rise)
+	case 5:
+		eights[[5]byte](out, src, line, rise)
+	case 6:
+		eights[[6]byte](out, src, line, rise)
+	case 7:
+		eights[[7]byte](out, src, line, rise)
+	case 8:
+		eights[[8]byte](out, src, line, rise)
+	case 9:
+		eights[[9]byte](out, src, line, rise)
+	case 10:
+		eights[[10]byte](out, src, line, rise)
+	case 11:
+		eights[[11]byte](out, src, line, rise)
+	case 12:
+		eights[[12]byte](out, src, line, rise)
+	case 13:
+		eights[[13]byte](out, src, line, rise)
+	case 14:
+		eights[[14]byte](out, src, line, rise)
+	default:
+		return 0
+	}
+	return len(out) &^ 7
+}
+
+// eights takes its width from the size of W. line is the group's line, in units of 1/groupLen.
+func eights[W any, N number](out []N, src source, line, rise int64) {
+	var w W
+	width := uint(unsafe.Sizeof(w))
+	mask := uint64(1)<<width - 1
+	for i, at := 0, uint(0); i+8 <= len(out); i, at = i+8, at+width {
+		o := (*[8]N)(unsafe.Pointer(&out[i]))
+		x := src.bytes(at)
+		o[0] = N(line>>groupShift + int64(x&mask))
+		line += rise
+		o[1] = N(line>>groupShift + int64(x>>width&mask))
+		line += rise
+		o[2] = N(line>>groupShift + int64(x>>(2*width)&mask))
+		line += rise
+		o[3] = N(line>>groupShift + int64(x>>(3*width)&mask))
+		line += rise
+		x = src.bytes(at+width/2) >> (width % 2 * 4)
+		o[4] = N(line>>groupShift + int64(x&mask))
+		line += rise
+		o[5] = N(line>>groupShift + int64(x>>width&mask))
+		line += rise
+		o[6] = N(line>>groupShift + int64(x>>(2*width)&mask))
+		line += rise
+		o[7] = N(line>>groupShift + int64(x>>(3*width)&mask))
+		line += rise
 	}
 }
 

@@ -221,8 +221,8 @@ func (b *Block) loadFloats(mint, maxt int64, known *rememberedTimes, dst *Sample
 	if dst.decoder == nil {
 		dst.decoder = new(Decoder)
 	}
-	v, p := Body{b.body, int32(b.Count), b.kind, b.flags}, Place{int32(start - from), int32(start), int32(end)}
-	err := dst.decoder.Read(dst.V, &v, p, nil)
+	v, p := Body{end: uint32(len(b.body)), count: int32(b.Count), kind: b.kind, flags: b.flags, checked: true}, Place{int32(start - from), int32(start), int32(end)}
+	err := dst.decoder.Read(dst.V, b.body, &v, p, nil)
 	if dst.Rising == start && v.Rises() && (start == 0 || dst.V[start-1] <= dst.V[start]) {
 		if dst.Rising = end; v.EndsStale(p) {
 			dst.Rising--

@@ -1,12 +1,17 @@
 package block
 
-import "harborline.example/tidemark/internal/wire"
+import (
+	"encoding/binary"
+
+	"harborline.example/tidemark/internal/wire"
+)
 
 // Timeline is the part of a timeline that overlaps a range. It opens record after record of one file, and does the work
 // on times only when a record has another timeline than the last.
 type Timeline struct {
 	At int // in the file; 0 before the first record
 
+	file       []byte
 	mint, maxt int64
 	checksum   uint32 // of all its spans
 	before     int    // blocks before the range
@@ -44,37 +49,53 @@ func (tl *Timeline) read(file []byte, at int) bool {
 	return !in.failed && !times.failed
 }
 
-// Open appends the blocks in range of the record at an offset in file, and checks them and their times.
+// uvarintAt reads a number of up to 32 bits, and returns the offset after it. Past the end of p it gives zeros.
+func uvarintAt(p []byte, at uint) (x, next uint) {
+	for shift := uint(0); at < uint(len(p)) && shift < 35; shift += 7 {
+		b := uint(p[at])
+		if x, at = x|b&0x7f<<(shift&63), at+1; b < 0x80 {
+			return x, at
+		}
+	}
+	return 0, uint(len(p)) + 1
+}
+
+// Open checks the directory of the record at an offset in file, and appends its blocks that are in range.
 func (tl *Timeline) Open(dst []Body, file []byte, at int, seed uint32) ([]Body, error) {
-	at = min(at, len(file))
-	bodies := NewInput(file[at:])
-	checksum, directory := bodies.Uint32(), bodies.Bytes()
-	in := NewInput(directory)
-	back := in.Uvarint()
-	if back >= uint64(at) {
+	size, start := uvarintAt(file, uint(at)+4)
+	bodies := start + size
+	if bodies > uint(len(file)) {
 		return dst, ErrCorrupt
 	}
-	if at -= int(back); at != tl.At {
-		if tl.At = 0; !tl.read(file, at) {
+	directory := file[start:bodies]
+	back, i := uvarintAt(directory, 0)
+	if back >= uint(at) || i >= size {
+		return dst, ErrCorrupt
+	}
+	if timeline := at - int(back); timeline != tl.At {
+		if tl.At, tl.file = timeline, file; !tl.read(file, timeline) {
+			tl.At = 0
 			return dst, ErrCorrupt
 		}
 	}
-	if in.Len() == 0 || tl.checksum^wire.Checksum(directory)^seed != checksum {
+	if tl.checksum^wire.Checksum(directory)^seed != binary.LittleEndian.Uint32(file[at:]) {
+		tl.At = 0
 		return dst, ErrCorrupt
 	}
-	tl.At = at
-	for i := -tl.before; i < len(tl.spans); i++ {
-		kind, checksum := in.Byte(), in.Uint32()
-		body := bodies.Take(int(in.Uvarint()))
-		if in.Take(int(in.Byte())); i < 0 {
-			continue
-		}
-		if wire.Checksum(body)^tl.spans[i].checksum != checksum {
+	for k := -tl.before; k < len(tl.spans); k++ {
+		length, summary := uvarintAt(directory, i+5)
+		if summary >= size || bodies+length > uint(len(file)) {
 			return dst, ErrCorrupt
 		}
-		dst = append(dst, Body{body: body, count: int32(tl.spans[i].count), kind: kind & kindMask, flags: kind &^ kindMask})
+		if kind := directory[i]; k >= 0 {
+			dst = append(dst, Body{})
+			b, s := &dst[len(dst)-1], &tl.spans[k]
+			b.at, b.end, b.summary, b.checksum = uint32(bodies), uint32(bodies+length), uint32(start+summary), binary.LittleEndian.Uint32(directory[i+1:])^s.checksum
+			b.count, b.kind, b.flags = int32(s.count), kind&kindMask, kind&^kindMask
+		}
+		i, bodies = summary+1+uint(directory[summary]), bodies+length
 	}
-	if in.failed || bodies.failed {
+	if i > size {
 		return dst, ErrCorrupt
 	}
 	return dst, nil
@@ -83,9 +104,19 @@ func (tl *Timeline) Open(dst []Body, file []byte, at int, seed uint32) ([]Body, 
 // Place says where a run of samples lies in a list of a series' samples: its sample i at index Start+i, if that is in [From, To).
 type Place struct{ Start, From, To int32 }
 
-// AppendTimes appends the times in range, and the place of each block. The blocks must all hold floats.
-func (tl *Timeline) AppendTimes(ts []int64, places []Place) ([]int64, []Place, error) {
+// Placed is the place of a block, and the file that it is in.
+type Placed struct {
+	Place
+	File []byte
+}
+
+// AppendTimes appends the times in range, and where each block lies. bodies begins with what Open last appended, which
+// must all hold floats. Their checksums are those of the times too.
+func (tl *Timeline) AppendTimes(ts []int64, places []Placed, bodies []Body) ([]int64, []Placed, error) {
 	for i := range tl.spans {
+		if !bodies[i].check(tl.file) {
+			return ts, places, ErrCorrupt
+		}
 		s, start := &tl.spans[i], len(ts)
 		if cap(ts)-start < MaxSamples {
 			ts = append(ts, make([]int64, MaxSamples)...)
@@ -98,7 +129,7 @@ func (tl *Timeline) AppendTimes(ts []int64, places []Place) ([]int64, []Place, e
 		if to = max(from, to); from > 0 {
 			copy(times[:], times[from:to])
 		}
-		ts, places = ts[:start+to-from], append(places, Place{int32(start - from), int32(start), int32(start + to - from)})
+		ts, places = ts[:start+to-from], append(places, Placed{Place{int32(start - from), int32(start), int32(start + to - from)}, tl.file})
 	}
 	return ts, places, nil
 }

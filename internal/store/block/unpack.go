@@ -21,8 +21,10 @@ func sourceOf(packed []byte, width uint) source {
 }
 
 // word returns at least 57 bits, from a bit offset within the group.
-func (s source) word(bit uint) uint64 {
-	return binary.LittleEndian.Uint64((*[8]byte)(unsafe.Add(s.start, bit>>3))[:]) >> (bit & 7)
+func (s source) word(bit uint) uint64 { return s.bytes(bit>>3) >> (bit & 7) }
+
+func (s source) bytes(at uint) uint64 {
+	return binary.LittleEndian.Uint64((*[8]byte)(unsafe.Add(s.start, at))[:])
 }
 
 // number is what integers are unpacked as. All arithmetic is on integers, and only each result is converted.

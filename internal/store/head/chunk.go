@@ -49,12 +49,16 @@ func (c *chunk) count() uint         { return uint(c[countAt]) }
 func (c *chunk) word(i, width uint) *[8]byte { return (*[8]byte)(c[min(i*width, dataSize):]) }
 
 // cut keeps the low bytes of x, as a signed number.
-func cut(x int64, width uint) int64 { return x << (64 - 8*width) >> (64 - 8*width) }
-
-func (c *chunk) number(i uint) int64 {
-	width := uint(c[widthAt])
-	return c.base() + cut(int64(binary.LittleEndian.Uint64(c.word(i, width)[:])), width)
+func cut(x int64, width uint) int64 {
+	unused := -(8 * width) & 63
+	return x << unused >> unused & (-int64(width) >> 63)
 }
+
+func (c *chunk) distance(i, width uint) int64 {
+	return cut(int64(binary.LittleEndian.Uint64(c.word(i, width)[:])), width)
+}
+
+func (c *chunk) number(i uint) int64 { return c.base() + c.distance(i, uint(c[widthAt])) }
 
 func (c *chunk) at(i uint) float64 { return toFloat(c.number(i), c[kindAt]) }
 
@@ -113,7 +117,7 @@ func (c *chunk) add(v float64) bool {
 	}
 	// Integers are in the order of their values, but for the bits of negative floats.
 	var flags Flags
-	if x < base+cut(int64(binary.LittleEndian.Uint64(c.word(n-1, width)[:])), width) {
+	if x < base+c.distance(n-1, width) {
 		flags = Falls
 	}
 	flags |= Flags(uint64(x)>>63) & Flags((kind+1)>>3)

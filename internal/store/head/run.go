@@ -57,7 +57,7 @@ func (r *Run) AppendTimes(ts []int64, in Range) (_ []int64, p block.Place, cover
 }
 
 // Read puts r's values at their place in out, and returns their flags. If ends is not nil, it may leave out all but
-// those and the place's first and last.
+// those.
 func (r *Run) Read(out []float64, p block.Place, ends *block.Ends) (flags Flags) {
 	if p.From == p.To {
 		return 0
@@ -75,18 +75,24 @@ func (r *Run) Read(out []float64, p block.Place, ends *block.Ends) (flags Flags)
 		if flags |= Flags(c[flagsAt]); ends == nil {
 			c.read(out[from:to], uint(from-start))
 		} else {
-			out[from], out[to-1] = c.at(uint(from-start)), c.at(uint(to-1-start))
+			base, width, kind := c.base(), uint(c[widthAt]), c[kindAt]
 			for ; len(firsts) > 0 && firsts[len(firsts)-1] >= from; firsts = firsts[:len(firsts)-1] {
 				if at := firsts[len(firsts)-1]; at < to {
-					out[at] = c.at(uint(at - start))
+					out[at] = toFloat(base+c.distance(uint(at-start), width), kind)
 				}
 			}
 			for ; len(lasts) > 0 && lasts[len(lasts)-1] > from; lasts = lasts[:len(lasts)-1] {
 				if at := lasts[len(lasts)-1] - 1; at < to {
-					if out[at] = c.at(uint(at - start)); ends.Pairs && at > from {
-						out[at-1] = c.at(uint(at - 1 - start))
+					if out[at] = toFloat(base+c.distance(uint(at-start), width), kind); ends.Pairs && at > from {
+						out[at-1] = toFloat(base+c.distance(uint(at-1-start), width), kind)
 					}
 				}
+			}
+			if ends.Pairs || ends.Seams && to == p.To && int(to) < len(out) {
+				out[to-1] = toFloat(base+c.distance(uint(to-1-start), width), kind)
+			}
+			if ends.Seams && from == p.From && from > 0 {
+				out[from] = toFloat(base+c.distance(uint(from-start), width), kind)
 			}
 		}
 		if from == p.From {

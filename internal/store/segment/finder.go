@@ -25,18 +25,19 @@ func Guarded(read func() error) (err error) {
 	return read()
 }
 
-// Open appends a series' blocks in f's range.
-func (f *Finder) Open(dst []block.Body, s *Segment, k Key) (_ []block.Body, err error) {
-	t, i := &s.records, f.next
-	if i >= t.len() || t.key(i) != k {
-		if i = t.searchNear(k, i); i == t.len() || t.key(i) != k {
+// Open appends a series' blocks in f's range. jump is how far from the last series this one lay in another segment, and
+// Open updates it. Neighbouring segments have nearly the same series, so that mostly spares all but the first a search.
+func (f *Finder) Open(dst []block.Body, s *Segment, k Key, jump *int) (_ []block.Body, err error) {
+	t, i := &s.records, f.next+*jump
+	if uint(i) >= uint(t.len()) || t.key(i) != k {
+		if i = t.searchNear(k, f.next); i == t.len() || t.key(i) != k {
 			if f.next = i; f.verified != i+1 {
 				f.verified, err = i+1, t.verify(i-1, i)
 			}
 			return dst, err
 		}
 	}
-	f.next = i + 1
+	f.next, *jump = i+1, i-f.next
 	return f.Timeline.Open(dst, s.data, t.offset(i), k.seed())
 }
 
@@ -44,6 +45,9 @@ func (f *Finder) Open(dst []block.Body, s *Segment, k Key) (_ []block.Body, err 
 func (t *table) searchNear(k Key, near int) int {
 	const reach = 32
 	lo, hi := 0, t.len()
+	if near < hi && t.key(near) == k {
+		return near
+	}
 	if from := near - reach; from > 0 && from < hi && t.key(from).less(k) {
 		lo = from + 1
 	}
