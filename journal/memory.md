@@ -81,3 +81,15 @@ small string.
 What is left of a node's live heap at 0.1: summaries about 480 MB, labels 270, series 220, index columns 100, samples 60, and the
 compressed checkpoint, which could be read back from its file, about 50. Of its CPU, applying is 12%, checkpoints 14% (over a third
 of that is encoding the same labels again), compaction 9%, and the protocol and the log 4%.
+
+## Huge pages
+
+Go leaves its heap in small pages where the kernel's setting is `madvise`. I joined the heaps of every other node of 24 into huge pages, under writes and
+6,000 queries a minute, and compared the two halves' CPU for 30 s at a time.
+
+| CPU of that half over the other's | before | after |
+|---|---|---|
+| joined from outside | 1.05, 1.07 | 0.96, 0.98 |
+| joined by the nodes, full stretches only (0249684) | 0.96, 0.97 | 0.98, 0.97 |
+
+The first result did not repeat, and each join cost 6 ms on these virtual machines. It was removed.

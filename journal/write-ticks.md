@@ -52,6 +52,9 @@ A request now waits for the last of 32 phases, which is a whole tick. So phases 
 Counting requests, as [the pacer](ingest.md#when-a-round-leaves) does, cannot tell the two kinds of sender apart once departures are spread out. What does is that
 senders who wait for each reply keep the number in progress at its peak, while independent arrivals stay below it by about its square root.
 
+I first took the phases from the wall clock. On 400 separate machines clocks differed by tens of milliseconds, most rounds took 64 to 128 ms, and the
+acknowledgement p50 was 311 ms. So each reply now carries the primary's clock, and a gateway shifts that primary's phase by the least lag of the last four.
+
 A tick of 500 ms would halve what is left of the frames and fsyncs. But Prometheus sends at most 50 requests of 2,000 samples at a time, so that would
 cap one server at 200,000 samples a second.
 

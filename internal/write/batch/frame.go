@@ -78,6 +78,7 @@ const (
 // Outcome answers one Entry.
 type Outcome struct {
 	Status Status
+	Sent   int64  // the node's clock, in Unix microseconds, or 0
 	Result Result // if Committed
 	Cause  string // if Refused; shown to the sender
 }
@@ -88,7 +89,7 @@ type Reply []Outcome
 // Append appends the encoding of r to dst.
 func (r Reply) Append(dst []byte) []byte {
 	return appendList(append(dst, version), r, func(dst []byte, o Outcome) []byte {
-		if dst = append(dst, byte(o.Status)); o.Status == Committed {
+		if dst = binary.AppendVarint(append(dst, byte(o.Status)), o.Sent); o.Status == Committed {
 			return o.Result.Append(dst)
 		}
 		return wire.AppendString(dst, o.Cause)
@@ -98,7 +99,7 @@ func (r Reply) Append(dst []byte) []byte {
 // Decode replaces r with what Append wrote.
 func (r *Reply) Decode(data []byte) (err error) {
 	*r, err = decodeMessage("write reply", data, func(in *wire.Reader) Outcome {
-		o := Outcome{Status: Status(in.Byte())}
+		o := Outcome{Status: Status(in.Byte()), Sent: in.Varint()}
 		if o.Status == Committed {
 			o.Result.read(in)
 		} else {

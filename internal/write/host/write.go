@@ -3,6 +3,7 @@ package host
 import (
 	"context"
 	"fmt"
+	"time"
 
 	"harborline.example/tidemark/internal/fault"
 	"harborline.example/tidemark/internal/write/batch"
@@ -97,6 +98,7 @@ func (h *Host) reply(writes []pending) batch.Reply {
 			h.metrics.refused.Inc()
 		}
 	}
+	reply[0].Sent = time.Now().UnixMicro()
 	return reply
 }
 

@@ -56,6 +56,7 @@ type call struct {
 	shards   []cluster.ShardID
 	attempts []int
 	encoded  []byte
+	arrived  time.Time
 	reply    batch.Reply
 	err      error
 }
@@ -114,7 +115,7 @@ func (d *delivery) send() <-chan struct{} {
 	m, now := d.cfg.Source.Map(), time.Now()
 	calls, detours := map[string]*call{}, d.detours.current()
 	for id := range d.round.pending.all() {
-		a, epoch := &d.round.parcels[id].attempt, m.Shards[id].View.Epoch
+		a, epoch := &d.round.parcel(id).attempt, m.Shards[id].View.Epoch
 		primary, ok := primaryOf(m, id)
 		via := detours[primary.Address]
 		if !ok || !a.due(primary, via, epoch, now) {
@@ -144,7 +145,7 @@ func (d *delivery) send() <-chan struct{} {
 func (d *delivery) frame(shards []cluster.ShardID) []byte {
 	frame, size := make(batch.Frame, len(shards)), 8
 	for i, id := range shards {
-		frame[i] = batch.Entry{Shard: id, Data: d.round.parcels[id].entry}
+		frame[i] = batch.Entry{Shard: id, Data: d.round.parcel(id).entry}
 		size += len(frame[i].Data) + 8
 	}
 	d.metrics.frames.Inc()
@@ -155,7 +156,7 @@ func (d *delivery) frame(shards []cluster.ShardID) []byte {
 
 // arrive takes a call's reply. It may run after the round has ended, so it does not touch it.
 func (d *delivery) arrive(c *call, reply []byte, err error) {
-	c.encoded, c.err = reply, err
+	c.encoded, c.err, c.arrived = reply, err, time.Now()
 	d.mu.Lock()
 	d.replies = append(d.replies, c)
 	d.inFlight--
@@ -180,6 +181,9 @@ func (d *delivery) receiveAll(slow bool) {
 		if c.err == nil && len(c.reply) != len(c.shards) {
 			c.err = fmt.Errorf("%d outcomes for %d entries", len(c.reply), len(c.shards))
 		}
+		if c.err == nil && c.reply[0].Sent != 0 {
+			d.pacer.phases.clocks.note(c.to.ID, c.arrived.Sub(time.UnixMicro(c.reply[0].Sent)))
+		}
 		d.receive(c)
 	}
 }
@@ -194,7 +198,10 @@ func (d *delivery) receive(c *call) {
 		if err == nil {
 			err = d.settle(id, &c.reply[i])
 		}
-		if a := &d.round.parcels[id].attempt; err != nil && a.number == c.attempts[i] {
+		if err == nil {
+			continue
+		}
+		if a := &d.round.parcel(id).attempt; a.number == c.attempts[i] {
 			a.failure, failure = err, err
 			a.retryAt = time.Now().Add(min(time.Duration(a.number-1)*checkPeriod, maxBackoff))
 		}

@@ -54,7 +54,7 @@ func (p *pacer) submit(r *Request, m *cluster.Map) {
 	}
 	steady := p.traffic.steady
 	p.mu.Unlock()
-	if plan := p.phases.planFor(m); !steady || !plan.large || !p.phases.submit(r, plan) {
+	if plan := p.phases.clocks.planFor(m); !steady || !plan.large || !p.phases.submit(r, plan) {
 		p.submitWhole(r, m)
 	}
 }

@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"slices"
 	"sync"
-	"sync/atomic"
 	"time"
 
 	"harborline.example/tidemark/internal/cluster"
@@ -16,7 +15,7 @@ const phaseLength = cluster.WriteTick / cluster.WritePhases
 // one part for each phase, and the parts that wait for a phase leave as a round.
 type phases struct {
 	depart func([]part) // must not block
-	plan   atomic.Pointer[phasePlan]
+	clocks clocks
 
 	mu      sync.Mutex
 	waiting [cluster.WritePhases][]part
@@ -25,25 +24,6 @@ type phases struct {
 	timer   *time.Timer
 	due     int64 // the phase that the timer is set for, counted from 1970; 0 if it is not set
 	closed  bool
-}
-
-// phasePlan is what follows from a map.
-type phasePlan struct {
-	m       *cluster.Map
-	large   bool
-	byShard []uint8
-}
-
-func (p *phases) planFor(m *cluster.Map) *phasePlan {
-	plan := p.plan.Load()
-	if plan == nil || plan.m != m {
-		plan = &phasePlan{m, m.Large(), make([]uint8, len(m.Shards))}
-		for id := range m.Shards {
-			plan.byShard[id] = uint8(m.Shards[id].View.Primary.WritePhase())
-		}
-		p.plan.Store(plan)
-	}
-	return plan
 }
 
 // submit queues a request's parts. It reports false if a tick's requests are too large to be worth holding.

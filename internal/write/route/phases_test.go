@@ -32,9 +32,10 @@ func TestInALargeClusterEachPrimaryGetsOneFrameATickAtItsPhase(t *testing.T) {
 		c, start := routetest.New(20), time.Now()
 		var mu sync.Mutex
 		frames := map[string]int{}
+		c.Ahead = map[string]time.Duration{"n1": 50 * time.Millisecond, "n8": -25 * time.Millisecond, "n3": time.Hour, "n9": -75*time.Millisecond - time.Hour}
 		c.Before = func(ctx context.Context, node string) error {
 			if since := time.Since(start); since >= 3*time.Second && since < 5*time.Second {
-				assert.Equal(t, cluster.WriteTick*time.Duration(cluster.ID(node).WritePhase())/cluster.WritePhases, since%cluster.WriteTick)
+				assert.Equal(t, cluster.WriteTick*time.Duration(cluster.ID(node).WritePhase())/cluster.WritePhases, (since+2*time.Hour+c.Ahead[node])%cluster.WriteTick)
 				mu.Lock()
 				frames[node]++
 				mu.Unlock()
@@ -45,7 +46,7 @@ func TestInALargeClusterEachPrimaryGetsOneFrameATickAtItsPhase(t *testing.T) {
 		steadily(5*time.Second, func(n int64) {
 			assert.LessOrEqual(t, took(func() { assert.NoError(t, write(w, n, span(int(n%5)*40, 40))) }), 205*time.Millisecond)
 		})
-		require.NotEmpty(t, frames)
+		require.Subset(t, frames, map[string]int{"n1": 10, "n3": 10, "n8": 10, "n9": 10}, "the metric is on those")
 		for node, n := range frames {
 			require.Equal(t, 10, n, node)
 		}

@@ -17,11 +17,12 @@ import (
 // back as soon as the entries that it touched have committed. It has no I/O and
 // belongs to one goroutine.
 type round struct {
-	parts   []part   // with a nil Request once given back
-	touched shardSet // one set after another, for each part
-	cursors []int    // for each part, how many words of its shardSet are known to be committed
-	left    int      // parts not given back
-	parcels []parcel // by shard
+	parts   []part    // with a nil Request once given back
+	touched shardSet  // one set after another, for each part
+	cursors []int     // for each part, how many words of its shardSet are known to be committed
+	left    int       // parts not given back
+	parcels []*parcel // by shard; nil unless it is pending
+	spare   []*parcel // the last is the likeliest to be in the cache
 	pending shardSet
 	encoded []byte // backs every parcel.entry
 	frame   []byte // the last that was sent
@@ -74,10 +75,24 @@ func (w *Writer) runRound(parts []part) {
 
 func (r *round) touchedBy(part int) shardSet { return r.touched[part*len(r.pending):][:len(r.pending)] }
 
+func (r *round) parcel(id cluster.ShardID) *parcel {
+	if r.parcels[id] == nil {
+		r.open(id)
+	}
+	return r.parcels[id]
+}
+
+func (r *round) open(id cluster.ShardID) {
+	if len(r.spare) == 0 {
+		r.spare = append(r.spare, new(parcel))
+	}
+	r.parcels[id], r.spare = r.spare[len(r.spare)-1], r.spare[:len(r.spare)-1]
+}
+
 func (r *round) build(parts []part) {
 	shards := len(parts[0].layout.Shards)
 	if len(r.parcels) != shards {
-		r.parcels = make([]parcel, shards)
+		r.parcels = make([]*parcel, shards)
 	}
 	r.parts, r.left = parts, len(parts)
 	r.cursors = append(r.cursors[:0], make([]int, len(parts))...)
@@ -92,11 +107,11 @@ func (r *round) build(parts []part) {
 	}
 	size := 0
 	for id := range r.pending.all() {
-		size += r.parcels[id].builder.Size() + 32
+		size += r.parcel(id).builder.Size() + 32
 	}
 	r.encoded = slices.Grow(r.encoded[:0], size)
 	for id := range r.pending.all() {
-		p, start := &r.parcels[id], len(r.encoded)
+		p, start := r.parcel(id), len(r.encoded)
 		r.encoded = p.builder.Append(r.encoded)
 		p.entry = r.encoded[start:]
 	}
@@ -106,7 +121,7 @@ func (r *round) merge(n uint32, part *part, touched shardSet) {
 	req := part.Request
 	for _, d := range req.defines[part.defines.from:part.defines.to] {
 		s := &req.series[d.series]
-		p := &r.parcels[s.shard]
+		p := r.parcel(s.shard)
 		s.ref = p.builder.Define(d.lset)
 		p.defines = append(p.defines, origin{n, d.series})
 		touched.add(s.shard)
@@ -114,7 +129,7 @@ func (r *round) merge(n uint32, part *part, touched shardSet) {
 	from := req.sender(place{})
 	for i := part.floats.from; i < part.floats.to; i++ {
 		f := &req.floats[i]
-		p, ref := &r.parcels[f.shard], f.ref
+		p, ref := r.parcel(f.shard), f.ref
 		if ref == noRef || req.labelled {
 			s := req.series[f.series].place
 			ref, from = s.ref, req.sender(s)
@@ -127,14 +142,14 @@ func (r *round) merge(n uint32, part *part, touched shardSet) {
 	for i := part.histograms.from; i < part.histograms.to; i++ {
 		h := &req.histograms[i]
 		s := req.series[h.series].place
-		p := &r.parcels[s.shard]
+		p := r.parcel(s.shard)
 		p.builder.From(req.sender(s))
 		p.builder.Histogram(s.ref, h.t, h.h, h.fh)
 		p.histograms = append(p.histograms, origin{n, i})
 		touched.add(s.shard)
 	}
 	for _, d := range req.descriptions[part.descriptions.from:part.descriptions.to] {
-		r.parcels[d.shard].builder.Metadata(d.Name, d.Metadata.Metadata)
+		r.parcel(d.shard).builder.Metadata(d.Name, d.Metadata.Metadata)
 		touched.add(d.shard)
 	}
 }
@@ -148,7 +163,7 @@ func (p *parcel) origins(x batch.Reject) []origin {
 
 // commit passes a shard's result on to the requests that are still waiting.
 func (r *round) commit(id cluster.ShardID, res *batch.Result) error {
-	p := &r.parcels[id]
+	p := r.parcel(id)
 	if len(res.Refs) != len(p.defines) || slices.ContainsFunc(res.Rejects, func(x batch.Reject) bool { return x.Index >= len(p.origins(x)) }) {
 		return errors.New("its result does not fit the entry")
 	}
@@ -172,10 +187,11 @@ func (r *round) commit(id cluster.ShardID, res *batch.Result) error {
 
 // drop takes a shard out of the round, leaving its parcel ready for the next.
 func (r *round) drop(id cluster.ShardID) {
-	p := &r.parcels[id]
+	p := r.parcel(id)
 	p.builder.Reset()
 	p.floats, p.histograms, p.defines = p.floats[:0], p.histograms[:0], p.defines[:0]
 	p.entry, p.attempt = nil, attempt{}
+	r.parcels[id], r.spare = nil, append(r.spare, p)
 	r.pending.remove(id)
 }
 
@@ -194,7 +210,7 @@ func (r *round) giveBack(now time.Time) {
 			r.finish(i, nil)
 		} else if now.After(req.deadline) {
 			id := at*64 + bits.TrailingZeros64(r.pending[at]&touched[at])
-			r.finish(i, fault.Refused("shard %d did not take the write in time: %s", id, r.parcels[id].attempt.why()))
+			r.finish(i, fault.Refused("shard %d did not take the write in time: %s", id, r.parcel(cluster.ShardID(id)).attempt.why()))
 		}
 	}
 }

@@ -12,6 +12,7 @@ import (
 	"slices"
 	"sync"
 	"testing"
+	"time"
 
 	"harborline.example/tidemark/internal/cluster"
 	"harborline.example/tidemark/internal/cluster/placement"
@@ -25,6 +26,8 @@ import (
 type Cluster struct {
 	// Before, if set, runs first in each call, which fails if it does.
 	Before func(ctx context.Context, node string) error
+	// Ahead is how far the nodes' clocks are.
+	Ahead map[string]time.Duration
 	// Relays lets a node pass frames on. Before then sees only the first hop.
 	Relays bool
 	// RefuseNew makes the nodes refuse every series that an entry defines, as if their limit were 1000.
@@ -183,6 +186,9 @@ func (c *Cluster) call(ctx context.Context, node string, m rpc.Method, req []byt
 		default:
 			reply[i] = batch.Outcome{Status: batch.Committed, Result: c.applyLocked(e.Shard, &b)}
 		}
+	}
+	if len(reply) > 0 {
+		reply[0].Sent = time.Now().Add(c.Ahead[node]).UnixMicro()
 	}
 	return reply.Append(nil), nil
 }
