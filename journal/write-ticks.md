@@ -97,7 +97,8 @@ The garbage was a bug: a committed request had no samples left, so its pool took
 
 A node had at least 128 MiB of room, which is 51 GB over 400 nodes. Marking costs about 0.3 ms for each live megabyte. If a core is worth 16 GB, the cheapest
 room is the square root of 5 s times the live heap times the rate of allocation. For the profiled node, with 194 MB live and 4 MB a second, that is 62 MB:
-26 GB less in all, for an estimated 0.8 cores more. The cap went from 512 MiB or the live heap to 96 MiB or half of it.
+26 GB less in all, for an estimated 0.8 cores more. The cap went from 512 MiB to 96 MiB, or nearly the live heap if that is more. With half the live heap, gateways at ten times
+the queries spent 18% of their CPU on marking, two fifths of it in the queries themselves.
 
 ## New series
 

@@ -20,7 +20,7 @@ const (
 	// then least with room of sqrt(balance * live * rate). journal/ingest.md has the figures.
 	balance = 5 * time.Second
 
-	// Room is at least minRoom or a tenth of the live heap, and at most maxRoom or half of it, whichever is more.
+	// Room is at least minRoom or a tenth of the live heap, and at most maxRoom or the live heap less that, whichever is more.
 	// A heap smaller than minRoom is sure only of its own size.
 	minRoom, maxRoom = 20 << 20, 96 << 20
 	// GOGC is a share of a live heap that may have grown by the next collection, so a tiny one must not make it huge.
@@ -66,6 +66,6 @@ func (p *pacer) tick(allocated, live uint64) int {
 		return 100
 	}
 	heap := float64(live)
-	room := min(max(math.Sqrt(balance.Seconds()*heap*p.rate), min(heap, minRoom), heap/10), max(maxRoom, heap/2))
+	room := min(max(math.Sqrt(balance.Seconds()*heap*p.rate), min(heap, minRoom), heap/10), max(maxRoom, heap-maxRoom))
 	return min(int(100*room/heap), maxPercent)
 }

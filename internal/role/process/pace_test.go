@@ -17,10 +17,10 @@ func TestRoomFollowsTheRateOfAllocation(t *testing.T) {
 	}{
 		{"just started", 0, 0, 100},
 		{"large and steady", 2000 * mib, 40 * mib, 31},
-		{"large and busy", 1000 * mib, 2000 * mib, 50},
+		{"large and busy", 1000 * mib, 2000 * mib, 90},
 		{"large and quiet again", 1000 * mib, mib, 10},
 		{"medium and steady", 200 * mib, 4 * mib, 31},
-		{"medium and busy", 256 * mib, 2000 * mib, 50},
+		{"medium and busy", 256 * mib, 2000 * mib, 62},
 		{"small and busy", 10 * mib, 2000 * mib, 400},
 		{"small and idle", 10 * mib, mib / 10, 100},
 		{"small and in use", 40 * mib, mib, 50},
