@@ -7,6 +7,8 @@ import (
 	"unique"
 	"unsafe"
 
+	"github.com/prometheus/prometheus/model/histogram"
+
 	"harborline.example/tidemark/internal/read/leaf"
 )
 
@@ -34,13 +36,14 @@ type column struct {
 	expression unique.Handle[expression]
 	at         int64
 	pages      []*page
-	made       int      // pages
+	held       int      // bytes of pages and histograms
 	wantedBy   *summary // if not nil, the wanted cells are being prepared with its program
 }
 
 type page struct {
-	final uint64 // the cells that are known, and change only with news from the feed
-	cells [pageLen]cell
+	histograms *[pageLen]*histogram.FloatHistogram // nil if it never had any; they take the place of known cells' floats
+	final      uint64                              // the cells that are known floats, and change only with news from the feed
+	cells      [pageLen]cell
 }
 
 // cell is a float, with its bits changed so that the first two values are signalling NaNs. A sample with just those bits is
@@ -62,8 +65,26 @@ func bitOf(n int32) uint64 { return 1 << (uint32(n) % pageLen) }
 
 func (p *page) cell(n int32) *cell { return &p.cells[uint32(n)%pageLen] }
 
-func (p *page) put(n int32, v float64, final bool) {
-	if *p.cell(n) = cellOf(v); final && p.cell(n).known() {
+// histogram returns nil if a known cell is a float.
+func (p *page) histogram(n int32) *histogram.FloatHistogram {
+	if p.histograms == nil {
+		return nil
+	}
+	return p.histograms[uint32(n)%pageLen]
+}
+
+// put stores h, which must never change, or else v.
+func (c *column) put(n int32, v float64, h *histogram.FloatHistogram, final bool) {
+	p := c.ensure(n)
+	if h != nil && p.histograms == nil {
+		p.histograms = new([pageLen]*histogram.FloatHistogram)
+	}
+	if p.histograms != nil {
+		p.histograms[uint32(n)%pageLen] = h
+	}
+	if *p.cell(n) = cellOf(v); h != nil {
+		c.held += h.Size()
+	} else if final && p.cell(n).known() {
 		p.final |= bitOf(n)
 	}
 }
@@ -84,12 +105,12 @@ func (c *column) ensure(n int32) *page {
 	if i >= len(c.pages) {
 		c.pages = slices.Grow(c.pages, i+1-len(c.pages))[:i+1]
 	}
-	c.pages[i], c.made = new(page), c.made+1
+	c.pages[i], c.held = new(page), c.held+int(unsafe.Sizeof(page{}))
 	return c.pages[i]
 }
 
 func (c *column) bytes() int {
-	return int(unsafe.Sizeof(*c)) + sizeOf(c.pages) + c.made*int(unsafe.Sizeof(page{}))
+	return int(unsafe.Sizeof(*c)) + sizeOf(c.pages) + c.held
 }
 
 // forgetLocked drops a series' values from the time given on.
@@ -123,6 +144,26 @@ func (r *roster) columnsLocked(dst []*column, e unique.Handle[expression], g lea
 		dst = append(dst, r.columns[i])
 	}
 	return dst
+}
+
+// instantUse is the last instant that a wide read wanted of an expression, and when one was last wanted twice.
+type instantUse struct{ at, repeated int64 }
+
+// noteInstant reports whether the instants of a summary's expression have lately been wanted more than once.
+func (r *roster) noteInstant(s *summary, at, now int64) bool {
+	const remembered, maxExpressions = 300_000, 64
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	if r.instants == nil || len(r.instants) > maxExpressions {
+		r.instants = map[unique.Handle[expression]]instantUse{}
+	}
+	use := r.instants[s.expression]
+	if use.at == at {
+		use.repeated = now
+	}
+	use.at = at
+	r.instants[s.expression] = use
+	return now-use.repeated < remembered
 }
 
 // dropColumns forgets the columns for which drop, which is called under the roster's lock, is true.

@@ -2,6 +2,8 @@ package summary
 
 import (
 	"fmt"
+	"math/rand/v2"
+	"slices"
 	"sync/atomic"
 	"testing"
 
@@ -200,4 +202,32 @@ func TestAFeedForgetsTheSeriesThatNoPartHas(t *testing.T) {
 		require.Less(t, p.feed.roster.size(), born/3)
 		w.served(ids[i], p.summary.leaf, w.last(5*minute, step))
 	}
+}
+
+func TestHistogramsAndRepeatedInstantsAreEvaluatedOnce(t *testing.T) {
+	w, r := newWorld(t, 1, Config{}), rand.New(rand.NewPCG(1, 2))
+	for i := range 2 * eagerMembers {
+		s := oracle.Random(r, pod(i), epoch-2*minute, epoch+minute, oracle.Mix{Histograms: true})
+		oracle.Write(w.shards[0], s)
+		w.written[s.Metric.String()] = &s
+	}
+	all, each := sumOf(false), sumOf(false, "pod")
+	window := plan.Window{Step: step, Span: minute}
+	allID, eachID := w.add(all, window), w.add(each, window)
+	w.settle()
+	w.clock.Add(30 * second)
+	w.reconcile()
+	w.served(allID, all, leaf.Between(epoch+step, epoch+step, step))
+	g := w.last(minute, step)
+	first := w.served(allID, all, g).cost.Samples
+	require.Less(t, w.served(eachID, each, g).cost.Samples, first/4, "only laggards are evaluated again")
+	require.True(t, slices.ContainsFunc(w.parts()[0].feed.roster.columns[0].pages, func(p *page) bool { return p.histograms != nil }))
+
+	for range 2 {
+		require.Positive(t, w.served(allID, all, leaf.Instant(w.now()-1)).cost.Samples)
+	}
+	require.Positive(t, w.served(allID, all, leaf.Instant(w.now()-2)).cost.Samples)
+	require.Zero(t, w.served(eachID, each, leaf.Instant(w.now()-2)).cost.Samples)
+	w.pass(minute, 5*second, nil)
+	w.served(eachID, each, w.last(minute, step))
 }

@@ -34,7 +34,7 @@ type folder struct {
 	wish
 	// ranksGroups says that the sink tells series apart, and that the part's groups stand for them.
 	ranksGroups bool
-	odds        int // values that were not plain floats
+	private     int // series whose values columns cannot hold
 }
 
 // fold adds some members' values on g.
@@ -66,6 +66,7 @@ func (f *folder) fetch(members []int32, g leaf.Grid) error {
 	for _, k := range sc.unready {
 		f.lagLocked(members[k], f.sealed)
 	}
+	f.addKnownHistograms(members, g, lo, hi)
 	if len(sc.missing) == 0 {
 		return nil
 	}
@@ -78,7 +79,9 @@ func (f *folder) fetch(members []int32, g leaf.Grid) error {
 		sc.series = append(sc.series, m.id.With(lset))
 	}
 	values, err := sc.evalFloats(s, f.sketches, sc.series, g.Slice(lo, hi), func(i int, steps *partial.Steps) {
-		sc.missing[i].odd = true
+		if sc.missing[i].noteOdd(steps, len(sc.columns) > 0); sc.missing[i].private {
+			f.private++
+		}
 		f.addSteps(members[sc.missing[i].place], steps)
 	})
 	if err != nil {
@@ -98,6 +101,21 @@ func (f *folder) fetch(members []int32, g leaf.Grid) error {
 	return nil
 }
 
+// addKnownHistograms adds those from columns, except at the steps in [lo, hi) of the series that will be evaluated there.
+func (f *folder) addKnownHistograms(members []int32, g leaf.Grid, lo, hi int) {
+	sc, missing := f.sc, f.sc.missing
+	for _, h := range sc.histograms {
+		for len(missing) > 0 && missing[0].place < h.place {
+			missing = missing[1:]
+		}
+		if j := int(h.step); len(missing) == 0 || missing[0].place != h.place || j < lo || j >= hi {
+			sc.one.Reset(g.Slice(j, j+1))
+			sc.one.SetHistogram(0, h.FloatHistogram)
+			f.addSteps(members[h.place], &sc.one)
+		}
+	}
+}
+
 // seriesOf returns the labels by which the sink knows a member, if it tells series apart.
 func (f *folder) seriesOf(i int32) labels.Labels {
 	if f.summary.needsLabels {
@@ -107,7 +125,6 @@ func (f *folder) seriesOf(i int32) labels.Labels {
 }
 
 func (f *folder) addSteps(i int32, steps *partial.Steps) {
-	f.odds++
 	steps.AnnotateFloats(f.summary.doubt)
 	for g, j := steps.Grid, 0; j < g.N; {
 		table, until := f.sink.table(g.At(j))

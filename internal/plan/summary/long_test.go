@@ -84,3 +84,18 @@ func BenchmarkLongWindow(b *testing.B) {
 		w.settle()
 	}
 }
+
+func TestEndlessStartsLeaveTimeForBackfill(t *testing.T) {
+	w := warmer{wake: make(chan struct{}, 1)}
+	start, fill := job{}, job{urgency: backfillRecent, part: new(part)}
+	w.push(start)
+	w.push(fill)
+	var spent [2]time.Duration
+	for range 1000 {
+		j, _ := w.pop()
+		w.done(j, turnLength/10)
+		w.push(j)
+		spent[min(j.urgency, 1)] += turnLength / 10
+	}
+	require.InEpsilon(t, spent[0], spent[1], 0.05)
+}

@@ -3,6 +3,8 @@ package summary
 import (
 	"slices"
 
+	"github.com/prometheus/prometheus/model/histogram"
+
 	"harborline.example/tidemark/internal/read/leaf"
 	"harborline.example/tidemark/internal/read/partial"
 	"harborline.example/tidemark/internal/store"
@@ -21,14 +23,37 @@ type missing struct {
 	place, number int32
 	seen          int64
 	id            store.ID
-	odd           bool // it has histograms, which are on loan from the runner, or notes, which may quote its labels
+	odd           bool // it is not all floats
+	// private says that columns cannot hold it, as with notes, which may quote its labels.
+	private    bool
+	histograms []*histogram.FloatHistogram // by step; copies for the columns
+}
+
+// noteOdd records steps that are not plain floats.
+func (m *missing) noteOdd(steps *partial.Steps, keep bool) {
+	m.odd, m.private = true, !steps.OnlyValues()
+	if m.private || !keep {
+		return
+	}
+	m.histograms = make([]*histogram.FloatHistogram, len(steps.H))
+	for j, h := range steps.H {
+		if h != nil {
+			m.histograms[j] = h.Copy()
+		}
+	}
+}
+
+// knownHistogram is a value from a column that is no float.
+type knownHistogram struct {
+	place, step int32
+	*histogram.FloatHistogram
 }
 
 // lookUp fills sc.values with what is known of some series on g. It lists the others in sc.missing, and the places of those
 // that are left out in sc.unready. It returns the steps that any missing one lacks, and the version to give to remember.
 func (r *roster) lookUp(s *summary, numbers []int32, g leaf.Grid, w wish, sc *scratch) (lo, hi int, version uint64) {
 	sc.values, sc.columns = resize(sc.values, len(numbers)*g.N), sc.columns[:0]
-	sc.missing, sc.unready = sc.missing[:0], sc.unready[:0]
+	sc.missing, sc.unready, sc.histograms = sc.missing[:0], sc.unready[:0], sc.histograms[:0]
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	if s.shares && g.N <= maxColumnSteps {
@@ -51,10 +76,10 @@ func (r *roster) lookUp(s *summary, numbers []int32, g leaf.Grid, w wish, sc *sc
 		}
 		for j := reached; j < g.N; j++ {
 			if out[j] = partial.Absent(); e.is(ended) && j < len(sc.columns) && sc.columns[j].find(n) != nil {
-				sc.columns[j].find(n).put(n, out[j], true)
+				sc.columns[j].put(n, out[j], nil, true)
 			}
 		}
-		if from, to := sc.takeKnown(out[:reached], n, e); from < to {
+		if from, to := sc.takeKnown(out[:reached], k, n, e); from < to {
 			lo, hi = min(lo, from), max(hi, to)
 			sc.missing = append(sc.missing, missing{place: k, number: n, id: r.ids[n], seen: e.seen})
 		}
@@ -94,8 +119,8 @@ func (sc *scratch) takeFinal(numbers []int32) {
 	sc.rest, sc.places = rest, places
 }
 
-// takeKnown copies a series' known values to out, and returns the smallest range that holds the others.
-func (sc *scratch) takeKnown(out []float64, n int32, e *entry) (from, to int) {
+// takeKnown copies a series' known floats to out, lists its known histograms, and returns the smallest range that holds the others.
+func (sc *scratch) takeKnown(out []float64, place, n int32, e *entry) (from, to int) {
 	if len(sc.columns) == 0 {
 		return 0, len(out)
 	}
@@ -103,6 +128,8 @@ func (sc *scratch) takeKnown(out []float64, n int32, e *entry) (from, to int) {
 	for j, c := range sc.columns[:len(out)] {
 		if p := c.find(n); p == nil || !p.cell(n).known() {
 			from, to = min(from, j), j+1
+		} else if h := p.histogram(n); h != nil {
+			out[j], sc.histograms = partial.Absent(), append(sc.histograms, knownHistogram{place, int32(j), h})
 		} else if out[j] = p.cell(n).value(); e.finalAt(c.at) {
 			p.final |= bitOf(n)
 		}
@@ -122,9 +149,13 @@ func (r *roster) remember(series []missing, columns []*column, values []float64,
 	for j, c := range columns {
 		for i := 0; c != nil && i < len(series); i++ {
 			m := &series[i]
-			if e := &r.entries[m.number]; !m.odd && e.seen == m.seen {
-				c.ensure(m.number).put(m.number, values[i*len(columns)+j], e.finalAt(c.at))
-			} else if p := c.find(m.number); m.odd && p != nil && *p.cell(m.number) == wanted {
+			if e := &r.entries[m.number]; !m.private && e.seen == m.seen {
+				var h *histogram.FloatHistogram
+				if m.odd {
+					h = m.histograms[j]
+				}
+				c.put(m.number, values[i*len(columns)+j], h, e.finalAt(c.at))
+			} else if p := c.find(m.number); m.private && p != nil && *p.cell(m.number) == wanted {
 				*p.cell(m.number) = unknown
 			}
 		}

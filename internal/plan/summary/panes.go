@@ -81,27 +81,35 @@ func (p *part) installLocked(pn pane) {
 	p.panes[i] = into
 }
 
-// tidyPanesLocked drops the panes before the window, and packs those that have stopped changing. An idle part
-// packs all of them: opening its newest again every two minutes costs less than a step of one member.
-func (p *part) tidyPanesLocked(idle bool) {
+// packBatch is how many groups are packed between two chances for other work to run.
+const packBatch = 64
+
+// tidyPanesLocked drops the panes before the window, and packs those that have stopped changing. An idle part packs all of
+// them: opening its newest again every two minutes costs less than a step of one member. It lets go of the lock now and then.
+func (p *part) tidyPanesLocked(idle bool, sc *scratch) {
 	s := p.summary
 	start := s.start()
 	p.lo, p.from = max(p.lo, start), max(p.from, start)
-	p.panes = slices.DeleteFunc(p.panes, func(pn pane) bool { return pn.table.Len() == 0 || pn.table.Grid().End() < start })
+	p.panes = slices.DeleteFunc(p.panes, func(pn pane) bool {
+		return pn.start+s.window.Step*(paneSteps-1) < start || !pn.packed && pn.table.Len() == 0
+	})
+	var due []*partial.Table
 	for i := range p.panes {
-		pn := &p.panes[i]
-		switch {
-		case idle && (pn.written || !pn.packed):
-			pn.pack()
-		case pn.written:
+		switch pn := &p.panes[i]; {
+		case pn.written && !idle:
 			pn.bytes, pn.written, pn.packed = pn.table.Bytes(), false, false
-		case !pn.packed && (pn.table.Grid().End() <= p.sealed || s.window.Until != 0):
-			pn.pack()
+		case pn.written, !pn.packed && (idle || pn.table.Grid().End() <= p.sealed || s.window.Until != 0):
+			due, pn.written, pn.packed = append(due, pn.table), false, true
 		}
 	}
-}
-
-func (p *pane) pack() {
-	p.table.Pack()
-	p.bytes, p.written, p.packed = p.table.Bytes(), false, true
+	for _, t := range due {
+		for first := 0; first < t.Len(); first += packBatch {
+			if t.PackSome(first, first+packBatch); !p.makeWayLocked(sc) {
+				return
+			}
+		}
+		if i, found := searchPanes(p.panes, t.Grid().Start); found {
+			p.panes[i].bytes = p.panes[i].table.Bytes()
+		}
+	}
 }

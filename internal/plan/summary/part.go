@@ -43,7 +43,7 @@ type part struct {
 	stage stage
 	// repairedLast makes repair and backfill take turns, so that constant rewrites cannot keep a part young.
 	repairedLast bool
-	odd          bool   // at the last seal most values were not plain floats, which columns do not hold
+	private      bool   // at the last seal, columns could not hold most of its values
 	births       uint32 // the roster's, up to which it has absorbed
 
 	// The package's rule holds for steps from lo on, except that those before from still lack

@@ -71,12 +71,31 @@ func (r *roster) observeExpected(columns []*column, pages span, sc *scratch) {
 	for page := int(pages.from); page < int(pages.to); page++ {
 		i := slices.IndexFunc(columns, func(c *column) bool { return page < len(c.pages) && c.pages[page] != nil })
 		for n := page * pageLen; i >= 0 && n < min((page+1)*pageLen, len(r.entries)); n++ {
-			if e := &r.entries[n]; e.seen < columns[i].at && e.seen+int64(e.interval) <= sc.now {
+			if e := &r.entries[n]; e.seen < columns[i].at && e.expectedAt(soonest(columns, e.seen)) <= sc.now {
 				sc.numbers = append(sc.numbers, int32(n))
 			}
 		}
 	}
 	r.observeLocked(sc.numbers, forever, sc)
+}
+
+// soonest returns the time of the first of some columns that is after t. There must be one.
+func soonest(columns []*column, t int64) int64 {
+	i := len(columns) - 1
+	for columns[i].at <= t {
+		i--
+	}
+	return columns[i].at
+}
+
+// expectedAt returns when the next sample that matters to a step should have arrived: its last, or else the one after.
+func (e *entry) expectedAt(step int64) int64 {
+	const usualDelay = 500
+	next, interval := e.seen+int64(e.interval), int64(e.interval)
+	if next+interval <= step && interval > 0 {
+		next += (step - next) / interval * interval
+	}
+	return next + usualDelay
 }
 
 func (r *roster) prepareSome(c *column, s *summary, pages span, sc *scratch) error {
@@ -88,7 +107,7 @@ func (r *roster) prepareSome(c *column, s *summary, pages span, sc *scratch) err
 	for i := range sc.missing {
 		sc.series = append(sc.series, sc.missing[i].id.With(s.name))
 	}
-	values, err := sc.evalFloats(s, nil, sc.series, leaf.Instant(c.at), func(i int, _ *partial.Steps) { sc.missing[i].odd = true })
+	values, err := sc.evalFloats(s, nil, sc.series, leaf.Instant(c.at), func(i int, steps *partial.Steps) { sc.missing[i].noteOdd(steps, true) })
 	if err == nil {
 		r.remember(sc.missing, []*column{c}, values, version)
 	}

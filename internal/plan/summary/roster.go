@@ -6,6 +6,7 @@ import (
 	"slices"
 	"sync"
 	"sync/atomic"
+	"unique"
 
 	"harborline.example/tidemark/internal/store"
 )
@@ -26,7 +27,8 @@ type roster struct {
 	unheld  int        // numbers in use that nothing holds
 	births  uint32     // of new series, as told by the feed
 
-	columns []*column // the latest first
+	columns  []*column // the latest first
+	instants map[unique.Handle[expression]]instantUse
 	// version changes whenever a value may change though its series' seen does not.
 	version uint64
 }

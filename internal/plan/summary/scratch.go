@@ -38,6 +38,8 @@ type scratch struct {
 	pulses                      []store.Pulse
 	progress                    []progress
 	columns                     []*column
+	histograms                  []knownHistogram
+	one                         partial.Steps
 	missing                     []missing
 	series                      []store.Series
 	labels                      []labels.Labels
@@ -77,6 +79,7 @@ func (sc *scratch) release() {
 	}
 	sc.store, sc.runner, sc.program, sc.worker, sc.ctx = nil, nil, nil, nil, nil
 	clear(sc.columns[:cap(sc.columns)])
+	sc.histograms = nil
 	scratches.Put(sc)
 }
 

@@ -83,7 +83,7 @@ func (p *part) seal(sc *scratch, keep bool) error {
 		if err := f.sealSome(); err != nil || !p.makeWayLocked(sc) {
 			return err
 		}
-		p.odd = f.odds > p.members.len()/2
+		p.private = f.private > p.members.len()/2
 	}
 	if err := f.sealLaggards(); err != nil || !p.usableLocked() {
 		return err
@@ -93,7 +93,9 @@ func (p *part) seal(sc *scratch, keep bool) error {
 		p.reviewed = now
 		p.dropDeadLocked()
 	}
-	p.tidyPanesLocked(p.idle(now))
+	if p.tidyPanesLocked(p.idle(now), sc); !p.usableLocked() {
+		return nil
+	}
 	p.prepareLocked(sc)
 	p.due.Store(p.nextUpkeepLocked(now))
 	if len(p.groups) == 0 && s.window.Live() && p.from <= s.start() && p.feed.unlinkIfIdle(p) {
@@ -200,7 +202,7 @@ func (f *folder) sealLaggards() error {
 func (p *part) prepareLocked(sc *scratch) {
 	s := p.summary
 	step := s.lastStep(s.edge() + lead)
-	if step <= max(p.prepared, p.sealed) || !p.eagerLocked(sc.now) || !s.shares || p.odd {
+	if step <= max(p.prepared, p.sealed) || !p.eagerLocked(sc.now) || !s.shares || p.private {
 		return
 	}
 	p.prepared = step

@@ -64,7 +64,7 @@ func (v *visit) readLocked(exclusive bool) (done bool, err error) {
 	}
 	v.selectGroupsLocked()
 	if !useStored {
-		return true, v.spreadLocked(v.pickLocked(0, p.members.len(), true), v.grid, false)
+		return true, v.spreadLocked(v.pickLocked(0, p.members.len(), true), v.grid, v.repeatsLocked())
 	}
 	if clean, err := v.cleanLocked(exclusive); !clean {
 		return exclusive, err
@@ -132,6 +132,12 @@ func (v *visit) pickLocked(from, to int, laggards bool) []int32 {
 	}
 	v.sc.picked = picked
 	return picked
+}
+
+// repeatsLocked reports whether other reads are likely to want an instant's values, as the rules of one group and the panels of
+// one dashboard do.
+func (v *visit) repeatsLocked() bool {
+	return v.series >= int64(v.summary.weigh(eagerMembers)) && v.part.feed.roster.noteInstant(v.summary, v.grid.Start, v.now)
 }
 
 // noteUseLocked asks for prompt upkeep, unless the read picked so few members that it is cheaper to evaluate those.

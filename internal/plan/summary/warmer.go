@@ -13,12 +13,11 @@ import (
 	"harborline.example/tidemark/internal/sched"
 )
 
-// urgency orders background jobs, the lowest first.
+// urgency orders the jobs of parts, the lowest first.
 type urgency uint8
 
 const (
-	goLive urgency = iota
-	repairDirty
+	repairDirty urgency = iota
 	backfillRecent
 	backfillOld
 )
@@ -61,28 +60,56 @@ func (js *jobs) Pop() any {
 	return j
 }
 
-// warmer is the queue of background jobs.
+// warmer is the queue of background jobs. Starts go first, so that one run of backfill can serve many summaries. But a summary
+// helps only once it is whole, so while starts keep coming the two kinds of job take turns.
 type warmer struct {
-	mu   sync.Mutex
-	jobs jobs
-	wake chan struct{} // holds a token while a sleeping worker may have something to do
+	mu           sync.Mutex
+	starts, jobs jobs
+	startsAhead  time.Duration // how much longer they have worked than the others
+	startsWait   bool
+	wake         chan struct{} // holds a token while a sleeping worker may have something to do
 }
+
+// turnLength is about what starting all the summaries of the busiest shard takes.
+const turnLength = 2 * time.Second
 
 func (w *warmer) push(j job) {
 	w.mu.Lock()
-	heap.Push(&w.jobs, j)
+	if j.part == nil {
+		heap.Push(&w.starts, j)
+	} else {
+		heap.Push(&w.jobs, j)
+	}
 	w.mu.Unlock()
 	w.signal()
 }
 
 func (w *warmer) pop() (j job, ok bool) {
 	w.mu.Lock()
-	if ok = len(w.jobs) > 0; ok {
-		j = heap.Pop(&w.jobs).(job)
+	if len(w.jobs) == 0 || w.jobs[0].urgency == backfillOld {
+		w.startsAhead, w.startsWait = 0, false
+	}
+	from := &w.starts
+	if len(w.starts) == 0 || w.startsWait {
+		from = &w.jobs
+	}
+	if ok = len(*from) > 0; ok {
+		j = heap.Pop(from).(job)
 	}
 	w.mu.Unlock()
 	w.signal()
 	return j, ok
+}
+
+// done counts the time that a job took.
+func (w *warmer) done(j job, worked time.Duration) {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	if j.part != nil {
+		worked = -worked
+	}
+	w.startsAhead = max(w.startsAhead+worked, 0)
+	w.startsWait = w.startsAhead > turnLength || w.startsWait && w.startsAhead > 0
 }
 
 // forgetGone drops the jobs of summaries that are gone. Behind more urgent jobs they would hold memory that the budget
@@ -90,14 +117,14 @@ func (w *warmer) pop() (j job, ok bool) {
 func (w *warmer) forgetGone() {
 	w.mu.Lock()
 	defer w.mu.Unlock()
-	w.jobs = slices.DeleteFunc(w.jobs, func(j job) bool { return j.part != nil && j.part.summary.gone.Load() })
+	w.jobs = slices.DeleteFunc(w.jobs, func(j job) bool { return j.part.summary.gone.Load() })
 	heap.Init(&w.jobs)
 }
 
 func (w *warmer) len() int {
 	w.mu.Lock()
 	defer w.mu.Unlock()
-	return len(w.jobs)
+	return len(w.starts) + len(w.jobs)
 }
 
 // signal wakes one worker if there is work.
@@ -143,13 +170,14 @@ func (k *Keeper) warmOnce(ctx context.Context) bool {
 	} else {
 		k.warmPart(j.part, sc)
 	}
+	k.warmer.done(j, w.Worked())
 	k.metrics.warmup.Add(w.Worked().Seconds())
 	return true
 }
 
 func (k *Keeper) queueFeed(f *feed) {
 	if f.unstarted() && f.queued.CompareAndSwap(false, true) {
-		k.warmer.push(job{urgency: goLive, seq: f.started.Load(), feed: f})
+		k.warmer.push(job{seq: f.started.Load(), feed: f})
 	}
 }
 

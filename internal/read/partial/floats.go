@@ -86,3 +86,6 @@ func (t *Table) Cut(src *Table, pack bool, between func()) {
 		t.Pack()
 	}
 }
+
+// OnlyValues reports whether V and H say all there is.
+func (s *Steps) OnlyValues() bool { return len(s.notes)+len(s.runs) == 0 }

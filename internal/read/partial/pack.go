@@ -17,9 +17,12 @@ const (
 )
 
 // Pack compresses the table in place. A packed group is read as it is, and unpacked when written.
-func (t *Table) Pack() {
+func (t *Table) Pack() { t.PackSome(0, len(t.groups)) }
+
+// PackSome is Pack for the groups in [from, to). The range may reach past the last.
+func (t *Table) PackSome(from, to int) {
 	var buf []byte
-	for i := range t.groups {
+	for i := from; i < min(to, len(t.groups)); i++ {
 		g := &t.groups[i]
 		if g.open == nil {
 			continue
@@ -36,7 +39,7 @@ func (t *Table) Pack() {
 		}
 		g.open = nil
 	}
-	if cap(t.groups) > len(t.groups)+len(t.groups)/8 {
+	if to >= len(t.groups) && cap(t.groups) > len(t.groups)+len(t.groups)/8 {
 		t.groups = slices.Clone(t.groups)
 	}
 }
