@@ -112,6 +112,7 @@ func TestParametersReachTheEngineByGetAndPost(t *testing.T) {
 	} {
 		require.Equal(t, http.StatusOK, get(s, target).Code, target)
 		want.TakesView = strings.HasPrefix(target, "query")
+		want.Streamed = true
 		require.Equal(t, want, e.request, target)
 
 		path, form, _ := strings.Cut(target, "?")

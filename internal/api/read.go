@@ -38,7 +38,7 @@ func (s *Server) mountReads() {
 			"revision": s.cfg.Revision, "branch": "", "buildUser": "", "buildDate": "", "goVersion": runtime.Version(),
 		}),
 	} {
-		handler := s.measured(name, h.serve)
+		handler := s.measured(name, s.leavingFiles(h.serve))
 		s.Mount("GET /api/v1/"+name, Read, handler)
 		s.Mount("POST /api/v1/"+name, Read, handler)
 	}

@@ -15,6 +15,7 @@ import (
 	"net/http/pprof"
 	"strconv"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
@@ -59,6 +60,8 @@ type Config struct {
 	Version, Revision string
 	// SlowQuery is the duration from which a query is logged; 1 s by default.
 	SlowQuery time.Duration
+	// OpenFiles is the process' limit, of which reads leave a quarter to writes and to the cluster. 0 is none.
+	OpenFiles int64
 	// Now is the time of an instant query that names none.
 	Now        func() time.Time
 	Logger     *slog.Logger
@@ -75,7 +78,8 @@ type Server struct {
 	parser   parser.Parser
 	receiver *remotewrite.Receiver
 
-	replies sync.Pool
+	replies     sync.Pool
+	connections atomic.Int64
 
 	requests  *prometheus.CounterVec
 	durations *prometheus.HistogramVec
@@ -122,6 +126,7 @@ func (s *Server) ServeHTTP(w http.ResponseWriter, r *http.Request) { s.mux.Serve
 func (s *Server) HTTPServer() *http.Server {
 	return &http.Server{
 		Handler:           s,
+		ConnState:         s.countConnection,
 		ReadHeaderTimeout: 10 * time.Second,
 		ReadTimeout:       time.Minute,
 		WriteTimeout:      2 * maxTimeout,

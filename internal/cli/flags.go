@@ -76,7 +76,7 @@ func (f memberFlags) start(c console) (context.Context, process.Config, error) {
 	if err != nil {
 		return nil, process.Config{}, err
 	}
-	debug.SetMemoryLimit(memory)
+	debug.SetMemoryLimit(memory / 10 * 9) // The collector passes its limit for moments, and the runtime returns pages late.
 	go process.PaceCollector(c)
 	cfg := process.Config{
 		ID: f.ID, Dir: f.Data, ClusterListen: f.ClusterListen, Advertise: f.Advertise, Secret: f.Secret, HTTP: f.http(f.Listen), Memory: memory,

@@ -27,6 +27,9 @@ const (
 	// dashboard or a shape with manyPanels new texts a second is a storm, and those texts stay the storm's for stormMemory.
 	manyPanels, manyTexts = 100, 1000
 	stormMemory           = 5 * time.Minute
+
+	// A core answers about a thousand small queries a second at best, so more open ones than this would not be done in a flood's longWait.
+	openPerCore = 512
 )
 
 // Calm is the backlog below which no query is refused.
@@ -76,7 +79,7 @@ type Admission struct {
 // NewAdmission returns one for a gateway that has memory for maxOpen waiting queries.
 func NewAdmission(cores *Cores, maxOpen int, clock func() time.Time) *Admission {
 	dashboards, _ := lru.New[string, *History](1 << 16) // It fails only for a size below 1.
-	return &Admission{cores: cores, maxOpen: int64(maxOpen), clock: clock, epoch: clock().Add(-time.Hour), seed: maphash.MakeSeed(), dashboards: dashboards}
+	return &Admission{cores: cores, maxOpen: int64(min(max(maxOpen, manyPanels), openPerCore*cores.Count())), clock: clock, epoch: clock().Add(-time.Hour), seed: maphash.MakeSeed(), dashboards: dashboards}
 }
 
 func (a *Admission) now() time.Duration { return a.clock().Sub(a.epoch) }
@@ -187,13 +190,13 @@ func (a *Admission) judge(q Query, class Class, cost, here, there, now time.Dura
 	}
 	part := a.demand.add(now, float64(cost), q.Shape, maphash.String(a.seed, q.Dashboard))
 	limit := longWait - time.Duration(part*float64(longWait-shortWait))
-	if delay <= limit && (!full || !a.OfStorm(q.History)) {
+	if delay <= limit && (!full || !a.OfStorm(q.History) && a.open.Load() < 2*a.maxOpen) {
 		return nil
 	}
 	until.Store(int64(now + settle))
 	cause := "the nodes that hold this data are overloaded"
 	if delay <= limit {
-		cause = "this gateway is overloaded with a storm of new queries"
+		cause = "this gateway is overloaded with new queries"
 	} else if here > there {
 		cause = "this gateway is overloaded"
 	}

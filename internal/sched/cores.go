@@ -127,14 +127,27 @@ func (c *Cores) countRunning(counts func(*Worker) bool) (n int) {
 	return n
 }
 
-// patientLocked reports whether a worker's job is one that nobody expects soon: warm-up, a fresh job that takes long in
-// any case, or any from Fresh on while that has a backlog.
+// patientLocked reports whether a worker's job is one that nobody expects soon: a fresh one that is long or in a backlog, or warm-up,
+// unless rules or established queries are behind for the lack of it.
 func (c *Cores) patientLocked(w *Worker) bool {
-	class := w.job.class
-	return c.yield != nil && (class == WarmUp || class == Fresh && w.end-w.job.start > Calm || class >= Fresh && c.behindLocked())
+	switch w.job.class {
+	case Fresh:
+		return c.yield != nil && max(w.end-w.job.start, c.pressureLocked(Fresh).Backlog) > Calm
+	case WarmUp:
+		return c.yield != nil && !c.anyBehindLocked(Rule)
+	}
+	return false
 }
 
-func (c *Cores) behindLocked() bool { return c.yield != nil && c.pressureLocked(Fresh).Backlog > Calm }
+// anyBehindLocked reports whether any class up to the last has a backlog.
+func (c *Cores) anyBehindLocked(last Class) bool {
+	for class := range last + 1 {
+		if c.yield != nil && c.pressureLocked(class).Backlog > Calm {
+			return true
+		}
+	}
+	return false
+}
 
 // restLocked takes the time for which a worker was giving way, as its core comes free.
 func (c *Cores) restLocked(gaveWay time.Duration) {
@@ -153,8 +166,13 @@ func (c *Cores) restLocked(gaveWay time.Duration) {
 // chargeLocked counts one turn of a class.
 func (c *Cores) chargeLocked(class Class, worked time.Duration) {
 	q, weight := &c.queues[class], traits[class].weight
-	if class == WarmUp && c.behindLocked() {
-		weight = traits[Fresh].weight // It is the cure for that backlog.
+	if class == WarmUp && c.anyBehindLocked(Fresh) { // It is the cure, so it gets a third.
+		weight = 0
+		for other := range WarmUp {
+			if c.queues[other].jobs > 0 {
+				weight += traits[other].weight / 2
+			}
+		}
 	}
 	q.share, q.served = q.share+worked/weight, q.served+worked/time.Duration(max(q.jobs, 1))
 	q.done, q.worked = q.done+worked.Seconds(), q.worked+worked

@@ -111,7 +111,7 @@ func (w *Worker) Wait(ctx context.Context) error {
 	w.settleLocked(worked, true, cores)
 	c.enqueueLocked(w)
 	c.dispatchLocked(cores)
-	behind := c.behindLocked()
+	behind := c.anyBehindLocked(Fresh)
 	c.mu.Unlock()
 	if len(w.granted) > 0 {
 		<-w.granted
@@ -126,7 +126,7 @@ func (w *Worker) Wait(ctx context.Context) error {
 	}
 	granted := time.Now()
 	if c.yield != nil {
-		c.yield(behind || w.job.worked.Load() >= int64(w.job.class.Turn()))
+		c.yield(behind || w.job.class == WarmUp || w.job.worked.Load() >= int64(w.job.class.Turn()))
 	}
 	w.since = time.Now()
 	w.gaveWay = w.since.Sub(granted)

@@ -6,6 +6,8 @@ import (
 	"time"
 
 	"harborline.example/tidemark/internal/cluster"
+	"harborline.example/tidemark/internal/read/gather"
+	"harborline.example/tidemark/internal/read/leaf"
 	"harborline.example/tidemark/internal/sched"
 )
 
@@ -18,15 +20,6 @@ const (
 
 // admit asks once whether the whole query may run. Unless it fails, the caller must end the ticket.
 func (r *run) admit(ctx context.Context) (sched.Ticket, error) {
-	shards := func() (all []cluster.ShardID) {
-		if len(r.q.Raw) > 0 {
-			return r.m.ShardsFor(nil)
-		}
-		for _, rd := range r.reads {
-			all = append(all, r.m.ShardsFor(rd.Leaf.Matchers)...)
-		}
-		return all
-	}
 	displaced := false
 	for i := range r.reads {
 		displaced = displaced || r.displaced(i)
@@ -35,13 +28,28 @@ func (r *run) admit(ctx context.Context) (sched.Ticket, error) {
 		History: r.q.history, Shape: r.q.shape*31 + uint64(bits.Len64(uint64(r.req.End-r.req.Start))), Dashboard: r.dashboard,
 		Rule: r.req.Rule, Instant: r.req.Step == 0, Displaced: displaced,
 		Delay: func(class sched.Class, work time.Duration) time.Duration {
-			delay := r.e.gatherer.Delay(shards, class, work)
+			delay := r.e.gatherer.Delay(r.shards, class, work)
 			if work > class.Turn() || r.want.N > r.width() {
 				delay = max(delay, r.e.large.turns.PressureOf(class).Delay(work))
 			}
 			return delay
 		},
 	})
+}
+
+// shards gives those that the query reads, each with whether it is first asked for a summary.
+func (r *run) shards(yield func(cluster.ShardID, bool) bool) {
+	reads := r.reads
+	if len(r.q.Raw) > 0 {
+		reads = []gather.Read{{Leaf: new(leaf.Leaf)}} // Any may be.
+	}
+	for _, rd := range reads {
+		for _, id := range r.m.ShardsFor(rd.Leaf.Matchers) {
+			if !yield(id, len(rd.Candidates) > 0) {
+				return
+			}
+		}
+	}
 }
 
 func (e *Engine) admit(ctx context.Context, q sched.Query) (sched.Ticket, error) {

@@ -13,6 +13,7 @@ import (
 	"github.com/prometheus/prometheus/promql"
 	"github.com/prometheus/prometheus/promql/parser"
 
+	"golang.org/x/sync/semaphore"
 	"golang.org/x/time/rate"
 
 	"harborline.example/tidemark/internal/cluster"
@@ -121,7 +122,7 @@ func New(cfg Config) *Engine {
 		leastExchanged: leastExchanged,
 		admission:      sched.NewAdmission(cmp.Or(cfg.Cores, sched.Process()), int(cfg.Memory/openBytes), cfg.Now),
 		looks:          rate.NewLimiter(maxLooks, maxLooks),
-		large:          largeQueue{turns: sched.New(largeTurns)},
+		large:          largeQueue{turns: sched.New(largeTurns), unsent: semaphore.NewWeighted(cfg.Memory / 8)},
 		widest:         math.MaxInt,
 		leastGain:      secondRoundCost,
 		promql: promql.NewEngine(promql.EngineOpts{

@@ -78,7 +78,10 @@ func (e *Engine) lookup(ctx context.Context, kind shardapi.LookupKind, name stri
 		slices.Sort(req.Shards)
 		req.Shards = slices.Compact(req.Shards)
 	}
-	shards := func() []cluster.ShardID { return req.Shards }
+	shards := func(yield func(cluster.ShardID, bool) bool) {
+		for i := 0; i < len(req.Shards) && yield(req.Shards[i], false); i++ {
+		}
+	}
 	ticket, err := e.admit(ctx, sched.Query{
 		History: new(sched.History), Shape: xxhash.Sum64String(fmt.Sprint(kind, name, l.Matchers, l.Limit)), Light: true,
 		Delay: func(class sched.Class, work time.Duration) time.Duration {

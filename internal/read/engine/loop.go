@@ -63,7 +63,7 @@ func (r *run) attempts(ctx context.Context) (*outcome, error) {
 	for {
 		out, err := r.answerOnce(attempt)
 		if err == nil {
-			return out, nil
+			return out, r.holdAnswer(ctx, out)
 		}
 		if errors.Is(context.Cause(attempt), overtaken) {
 			attempt, err = ctx, overtaken

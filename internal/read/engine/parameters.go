@@ -28,7 +28,7 @@ type stretch struct {
 // that brings a new value as proven.
 func (e *Engine) answerSettled(ctx context.Context, q *query, asked *Request) (*Result, error) {
 	req := *asked
-	req.TakesView = false
+	req.TakesView, req.Streamed = false, false
 	var params, pieces []*Result
 	for _, p := range q.Parameters {
 		one := req

@@ -23,6 +23,8 @@ type Request struct {
 	Dashboard        string // Who asked, for the planner's reports. May be empty.
 	TakesView        bool   // The result may be a cache.View in the place of a promql.Matrix.
 	Rule             bool   // It is an alert or a recording rule.
+	// Streamed says that the caller is sending the answer until its context ends, so it counts as memory in use that long.
+	Streamed bool
 
 	whole  leaf.Grid // If it has steps, the request is a stretch of one for these, and counts as demand for them all.
 	proven bool      // It comes from a repeated query whose parameter has just changed, so its leaves need not miss three times.

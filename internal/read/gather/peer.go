@@ -7,7 +7,6 @@ import (
 	"time"
 
 	"harborline.example/tidemark/internal/read/shardapi"
-	"harborline.example/tidemark/internal/sched"
 )
 
 const (
@@ -32,9 +31,9 @@ type standing uint8
 
 const (
 	healthy standing = iota
-	avoided          // it answers, but lately late or with nothing, or it has a backlog
-	suspect          // a probe is overdue
-	gone             // its last call failed, or it has long been silent
+	avoided                         // it answers, but lately late or with nothing, or it has a backlog; one more for each doubling of that
+	suspect standing = avoided + 10 // a probe is overdue
+	gone             = suspect + 1  // its last call failed, or it has long been silent
 )
 
 // A peer is what we remember of one node. A read that takes long says little, since it may be large. So a waiting read
@@ -69,10 +68,10 @@ func (g *Gatherer) standing(p *peer, now time.Duration) standing {
 		return gone
 	case silent && now-p.probed >= minSilence+4*g.probeTime.get():
 		return suspect
-	case now < p.avoidUntil || p.delay(sched.Fresh, time.Hour, now) > sched.Calm:
-		return avoided
+	case now < p.avoidUntil:
+		return max(p.byBacklog(now), avoided)
 	}
-	return healthy
+	return p.byBacklog(now)
 }
 
 // probeIfQuiet probes p unless it has replied since the given time.

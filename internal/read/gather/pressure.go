@@ -1,6 +1,8 @@
 package gather
 
 import (
+	"iter"
+	"math/bits"
 	"time"
 
 	"harborline.example/tidemark/internal/cluster"
@@ -44,27 +46,36 @@ func (p *peer) delay(class sched.Class, work, now time.Duration) time.Duration {
 	return max(min(r.of[class].Delay(work), r.of[class].Backlog-(now-r.at)), 0)
 }
 
-// Delay returns how long so much work would be held up on the worst of some shards, each at its best replica. So one sick node
-// delays nothing. It lists the shards only if some node is not calm.
-func (g *Gatherer) Delay(shards func() []cluster.ShardID, class sched.Class, work time.Duration) (worst time.Duration) {
+// byBacklog returns the standing that p has for its backlog alone.
+func (p *peer) byBacklog(now time.Duration) standing {
+	return min(standing(bits.Len64(uint64(p.delay(sched.Fresh, time.Hour, now)/sched.Calm))), suspect-1)
+}
+
+// Delay returns how long so much work would be held up on the worst of some shards, at the replica that a read would go to.
+// So one sick node delays nothing. It asks for the shards, and whether each is read from a summary, only if some node is not calm.
+func (g *Gatherer) Delay(shards iter.Seq2[cluster.ShardID, bool], class sched.Class, work time.Duration) (worst time.Duration) {
 	now := g.now()
 	if int64(now) >= g.pressedUntil.Load() {
 		return 0
 	}
 	routes := g.currentRoutes()
-	for _, id := range shards() {
-		var best time.Duration
-		for i, node := range routes.shards[id].inSync {
+	for id, summary := range shards {
+		nodes := routes.shards[id].inSync
+		if summary && len(routes.shards[id].warm) > 0 {
+			nodes = routes.shards[id].warm
+		}
+		best, delay := gone, time.Duration(0)
+		for _, node := range nodes {
 			p := routes.peers[node]
-			d := p.delay(class, work, now)
-			if d > sched.Calm { // If all are refused, nothing else tells of its recovery.
+			s, d := p.byBacklog(now), p.delay(class, work, now)
+			if s > healthy || d > sched.Calm { // If all are refused, nothing else tells of its recovery.
 				g.probeIfQuiet(p, now-reportLife/8, now)
 			}
-			if i == 0 || d < best {
-				best = d
+			if s < best || s == best && d < delay {
+				best, delay = s, d
 			}
 		}
-		worst = max(worst, best)
+		worst = max(worst, delay)
 	}
 	return worst
 }

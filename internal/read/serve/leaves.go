@@ -125,8 +125,10 @@ func (q *query) build(newJob func() *job, t func() *partial.Table, sources []sou
 	for before, alone := q.held.used.Load(), false; ; builders, alone = nil, true {
 		j := newJob()
 		j.newWorker, j.alone = newWorker, alone
-		if err = q.run(j, sources); alone || len(builders) == 1 || !errors.Is(err, errTooLarge) {
-			return builders, err
+		if err = q.run(j, sources); err == nil {
+			return builders, nil
+		} else if alone || len(builders) == 1 || !errors.Is(err, errTooLarge) {
+			return nil, err // Their memory is about to count as free.
 		}
 		q.held.shrink(before)
 	}

@@ -78,12 +78,14 @@ func collect[T any](q *query, asks []shardapi.Ask, newJob func() *job,
 				return err
 			}
 		}
-		err := q.run(j, sources)
+		if err := q.run(j, sources); err != nil {
+			return err
+		}
 		all = *lists[0]
 		for _, list := range lists[1:] {
 			all = append(all, *list...)
 		}
-		return err
+		return nil
 	})
 	q.worker.End()
 	return all, attests, err

@@ -5,7 +5,9 @@ import (
 	"crypto/tls"
 	"errors"
 	"fmt"
+	"math"
 	"net"
+	"syscall"
 	"time"
 
 	"harborline.example/tidemark/internal/api"
@@ -93,6 +95,9 @@ func (p *Process) API(cfg api.Config) *api.Server {
 		cfg.Scopes = p.scopes
 	}
 	cfg.Version, cfg.Revision = Build()
+	var files syscall.Rlimit
+	_ = syscall.Getrlimit(syscall.RLIMIT_NOFILE, &files) // It fails only for an unknown resource.
+	cfg.OpenFiles = int64(min(files.Cur, math.MaxInt32))
 	ready := cfg.Ready
 	cfg.Ready = func(ctx context.Context) error {
 		if p.stopping.Load() {

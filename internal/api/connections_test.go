@@ -1,0 +1,34 @@
+package api
+
+import (
+	"net/http"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"harborline.example/tidemark/internal/write/route"
+	"harborline.example/tidemark/internal/write/routetest"
+)
+
+func TestReadsLeaveFileDescriptorsToWrites(t *testing.T) {
+	s, _ := newServer(Config{OpenFiles: 100, Writer: routetest.New(1).Writer(t, route.Config{})})
+	change := func(n int, state http.ConnState) (code int, connection string) {
+		for range n {
+			s.HTTPServer().ConnState(nil, state)
+		}
+		write := do(s, http.MethodPost, "/api/v1/write", "")
+		require.Equal(t, http.StatusBadRequest, write.Code, "the empty write is read")
+		require.Empty(t, write.Header().Get("Connection"))
+		read := do(s, http.MethodGet, "/api/v1/query?query=1", "")
+		return read.Code, read.Header().Get("Connection")
+	}
+	for _, step := range []struct {
+		n          int
+		state      http.ConnState
+		code       int
+		connection string
+	}{{50, http.StateNew, 200, ""}, {25, http.StateNew, 200, "close"}, {1, http.StateNew, 503, "close"}, {26, http.StateClosed, 200, ""}} {
+		code, connection := change(step.n, step.state)
+		require.Equal(t, []any{step.code, step.connection}, []any{code, connection})
+	}
+}
