@@ -41,6 +41,9 @@ type Series struct {
 // Labels is Shard.Labels.
 func (s *Series) Labels() labels.Labels { return s.lset }
 
+// Bounds returns times that the series has no sample before or after. They are the extremes except after ForOneRead.
+func (s *Series) Bounds() (mint, maxt int64) { return s.life.clip(math.MinInt64, math.MaxInt64) }
+
 // Class is 0, or else equal only for series of one Selection that agree on the labels given to ForOneRead.
 func (s *Series) Class() uint32 { return s.class }
 

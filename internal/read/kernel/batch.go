@@ -1,6 +1,8 @@
 package kernel
 
 import (
+	"errors"
+
 	"harborline.example/tidemark/internal/read/leaf"
 	"harborline.example/tidemark/internal/read/partial"
 	"harborline.example/tidemark/internal/store"
@@ -26,47 +28,129 @@ const (
 // minTrimmed is the fewest steps for which it pays to leave out those before and after a series' samples.
 const minTrimmed = 16
 
-// readsTogether reports whether a store.Reader is the quickest way to the samples that g needs.
+// shortLife is the longest that a series can have lived, for one read of it all to beat a read for each step.
+const shortLife = 12 * 3600_000
+
+// readsTogether reports whether a store.Reader is the quickest way to the samples that g needs of a series with a long life.
 func (p *Program) readsTogether(g leaf.Grid) bool {
 	reach, gap := int64(maxReadReach), int64(loadCost)
 	if p.window.needs != needsAll {
 		reach, gap = maxEndsReach, 8*loadCost
 	}
-	return p.inner == nil && g.N > 0 && (p.reach <= reach || !p.prefersStats(g)) && (g.N == 1 || g.Step-p.reach < gap)
+	return (p.reach <= reach || !p.prefersStats(g)) && (g.N == 1 || g.Step-p.reach < gap)
 }
 
 // EvalEach is Eval for each series in turn. The steps, r.Newest and r.SamplesRead are valid during the visit. It is
 // quickest if the series of one scrape are neighbours, and if there are a few dozen or more.
 func (r *Runner) EvalEach(sh *store.Shard, series []store.Series, g leaf.Grid, visit func(i int, steps *partial.Steps)) error {
-	p := r.program
-	alone := func(i int) error {
-		steps, err := r.Eval(sh, series[i], g)
-		if r.frame.found = false; err == nil {
-			visit(i, steps)
-		}
-		return err
+	b, p := batch{r, sh, series, g, visit}, r.program
+	switch {
+	case p.inner != nil && g.N > 0 && p.stepsAtOnce(g) >= g.N:
+		return b.subquery()
+	case p.inner != nil || g.N == 0:
+		return b.eachAlone(0, len(series))
+	case p.readsTogether(g):
+		return b.together(0, len(series))
 	}
-	if !p.readsTogether(g) {
-		for i := range series {
-			if err := alone(i); err != nil {
-				return err
-			}
-		}
-		return nil
+	short := func(i int) bool {
+		mint, maxt := series[i].Bounds()
+		return g.N > 1 && uint64(maxt-mint) <= shortLife
 	}
+	for from, to := 0, 0; from < len(series); from = to {
+		for to++; to < len(series) && short(to) == short(from); {
+			to++
+		}
+		eval := b.eachAlone
+		if short(from) {
+			eval = b.together
+		}
+		if err := eval(from, to); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// batch is one call of EvalEach.
+type batch struct {
+	*Runner
+	sh     *store.Shard
+	series []store.Series
+	grid   leaf.Grid
+	visit  func(i int, steps *partial.Steps)
+}
+
+// reached returns the part of g that samples in [mint, maxt] reach, if r may trim it.
+func (r *Runner) reached(g leaf.Grid, mint, maxt int64) leaf.Grid {
+	if !r.Trim || g.N < minTrimmed {
+		return g
+	}
+	reach := r.program.reach
+	if inner := r.program.inner; inner != nil {
+		reach += inner.reach
+	}
+	return g.Within(mint, min(maxt, g.End())+reach-1)
+}
+
+func (b *batch) eachAlone(from, to int) error {
+	for i := from; i < to; i++ {
+		mint, maxt := b.series[i].Bounds()
+		steps, err := b.Eval(b.sh, b.series[i], b.reached(b.grid, mint, maxt))
+		if b.frame.found = false; err != nil {
+			return err
+		}
+		b.visit(i, steps)
+	}
+	return nil
+}
+
+func (b *batch) together(from, to int) error {
+	r, p, g := b.Runner, b.program, b.grid
 	in := store.Range{MinT: g.Start - p.reach + 1, MaxT: g.End(), From: g.Start, Tail: p.window.tail}
-	return sh.Each(&r.reader, series, in, func(i int) error {
-		if ok, err := r.evalOpen(sh, &series[i], g); err != nil {
+	return b.sh.Each(&r.reader, b.series[from:to], in, func(i int) error {
+		i += from
+		if ok, err := r.evalOpen(b.sh, &b.series[i], g); err != nil {
 			return err
 		} else if !ok {
-			return alone(i)
+			return b.eachAlone(i, i+1)
 		}
-		steps, err := r.finish(sh, &series[i])
-		if err == nil {
-			visit(i, steps)
-		}
-		return err
+		return b.complete(i)
 	})
+}
+
+// complete applies the stages to the window function's values, and passes them on.
+func (b *batch) complete(i int) (err error) {
+	if p := b.program; len(p.stages) > 0 || p.doubtsName() {
+		_, err = b.finish(b.sh, &b.series[i])
+	}
+	if err == nil {
+		b.visit(i, &b.steps)
+	}
+	return err
+}
+
+// subquery is for a window over a subquery whose steps can all be held at once.
+func (b *batch) subquery() (failed error) {
+	inner := b.innerRunner()
+	inner.Trim = true
+	err := inner.EvalEach(b.sh, b.series, b.program.innerGrid(b.grid), func(i int, steps *partial.Steps) {
+		if failed != nil {
+			return
+		}
+		g := b.grid
+		if steps.Grid.N > 0 {
+			g = b.reached(g, steps.Grid.Start, steps.Grid.End())
+		}
+		b.steps.Resize(g)
+		b.Newest, b.SamplesRead = inner.Newest, inner.SamplesRead
+		if g.N > 0 {
+			failed = b.overSteps(b.sh, b.series[i], g, 0, steps)
+		}
+		if failed == nil {
+			failed = b.complete(i)
+		}
+	})
+	return errors.Join(err, failed)
 }
 
 // evalOpen writes the window function's values for the series that is open in the reader, or else returns false.
@@ -99,12 +183,10 @@ func (r *Runner) evalOpen(sh *store.Shard, s *store.Series, g leaf.Grid) (ok boo
 // frameTimes does all that follows from a series' times.
 func (r *Runner) frameTimes(t []int64, g leaf.Grid) {
 	f, p := &r.frame, r.program
-	if r.Trim && g.N >= minTrimmed {
-		if len(t) == 0 {
-			g.N = 0
-		} else {
-			g = g.Within(t[0], t[len(t)-1]+p.reach-1)
-		}
+	if len(t) > 0 {
+		g = r.reached(g, t[0], t[len(t)-1])
+	} else if r.Trim {
+		g.N = 0
 	}
 	f.grid, f.reach, f.window, f.t = g, p.reach, &p.window, t
 	f.timing.grid, f.timing.per, f.found = leaf.Grid{}, 0, true

@@ -85,7 +85,7 @@ func (r *Runner) Eval(sh *store.Shard, s store.Series, g leaf.Grid) (*partial.St
 // finish turns the window function's values into the expression's.
 func (r *Runner) finish(sh *store.Shard, s *store.Series) (*partial.Steps, error) {
 	p := r.program
-	if p.window.counter != nil && (!p.named || p.notCounter != "") {
+	if p.doubtsName() {
 		r.noteNotCounter(sh, *s)
 	}
 	for i := range p.stages {
@@ -218,6 +218,10 @@ func (r *Runner) selectHistograms(first int) {
 			r.steps.SetHistogram(first+i, r.samples.H[end-1])
 		}
 	}
+}
+
+func (p *Program) doubtsName() bool {
+	return p.window.counter != nil && (!p.named || p.notCounter != "")
 }
 
 // noteNotCounter raises Prometheus' doubt about a metric's name at the steps that have a float.

@@ -33,34 +33,53 @@ func (e *expression) peelSubquery(c *call, sub *parser.SubqueryExpr) (err error)
 	return err
 }
 
-// evalSubquery is evalWindows for a window over a subquery.
-func (r *Runner) evalSubquery(sh *store.Shard, s store.Series, g leaf.Grid) error {
-	p := r.program
+func (r *Runner) innerRunner() *Runner {
 	if r.inner == nil {
-		r.inner = p.inner.Runner()
+		r.inner = r.program.inner.Runner()
 	}
 	r.inner.frame.ctx = r.frame.ctx
-	n := 1
-	if g.N > 1 && g.Step <= 2*p.reach { // else most inner steps would be in no window
-		n = int((maxInnerSteps*p.every - p.reach) / g.Step)
+	return r.inner
+}
+
+// stepsAtOnce is how many steps of g share one evaluation of the subquery.
+func (p *Program) stepsAtOnce(g leaf.Grid) int {
+	if g.N == 1 || g.Step > 2*p.reach { // most inner steps would be in no window
+		return 1
 	}
+	return int((maxInnerSteps*p.every - p.reach) / g.Step)
+}
+
+// innerGrid returns the steps of the subquery that are in the windows of g.
+func (p *Program) innerGrid(g leaf.Grid) leaf.Grid {
+	before := g.Start - p.reach
+	return leaf.Between(before-leaf.Mod(before, p.every)+p.every, g.End(), p.every)
+}
+
+// evalSubquery is evalWindows for a window over a subquery.
+func (r *Runner) evalSubquery(sh *store.Shard, s store.Series, g leaf.Grid) error {
+	inner, n := r.innerRunner(), r.program.stepsAtOnce(g)
 	for first := 0; first < g.N; first += n {
 		part := g.Slice(first, min(first+n, g.N))
-		before := part.Start - p.reach
-		steps, err := r.inner.Eval(sh, s, leaf.Between(before-leaf.Mod(before, p.every)+p.every, part.End(), p.every))
+		steps, err := inner.Eval(sh, s, r.program.innerGrid(part))
 		if err != nil {
 			return err
 		}
-		r.Newest, r.SamplesRead = min(r.Newest, r.inner.Newest), r.SamplesRead+r.inner.SamplesRead
-		r.takeSamples(steps)
-		if err := r.runWindow(sh, s, part, first); err != nil {
+		r.Newest, r.SamplesRead = min(r.Newest, inner.Newest), r.SamplesRead+inner.SamplesRead
+		if err := r.overSteps(sh, s, part, first, steps); err != nil {
 			return err
-		}
-		if steps.Annotated() || slices.ContainsFunc(steps.H, isHistogram) {
-			r.steps.Annotate(noteUnassumed, first, first+part.N)
 		}
 	}
 	return nil
+}
+
+// overSteps is runWindow over the steps of the subquery.
+func (r *Runner) overSteps(sh *store.Shard, s store.Series, g leaf.Grid, first int, steps *partial.Steps) error {
+	r.takeSamples(steps)
+	err := r.runWindow(sh, s, g, first)
+	if steps.Annotated() || slices.ContainsFunc(steps.H, isHistogram) {
+		r.steps.Annotate(noteUnassumed, first, first+g.N)
+	}
+	return err
 }
 
 // takeSamples makes a sample of each step that has a value.

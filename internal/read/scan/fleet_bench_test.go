@@ -129,6 +129,7 @@ func BenchmarkHistory(b *testing.B) {
 			}
 			sh := oneShard(b, w, largest(w, world.Counter), 24, c.span, c.every)
 			benchmarkScan(b, sh, fleetLeaf("rate(_[W])", c.reach), leaf.Between(epoch, epoch+c.span, c.step))
+			benchmarkScan(b, sh, fleetLeaf("increase(_[W])", day), leaf.Between(epoch, epoch+c.span, 60*minute))
 		})
 	}
 }

@@ -123,7 +123,13 @@ func compareWithEachAlone(t *testing.T, r *rand.Rand, sh *store.Shard, now int64
 		"last_over_time(_[W])", "first_over_time(_[W])", "count_over_time(_[W])", "present_over_time(_[W])", "max_over_time(_[W])",
 		"quantile_over_time(0.5, _[W])", "deriv(_[W])", "rate(_[W]) > 1", "mad_over_time(_[W])",
 	)})
-	g := leaf.Grid{Step: oracle.Pick(r, 15_000, minute, 7*minute), N: oracle.Pick(r, 1, 1, 2, 8, 100)}
+	switch r.IntN(12) {
+	case 0:
+		l = leafOf(leaf.Leaf{Series: "max_over_time(rate(_[1m])[5m:30s])", Reach: 6 * minute})
+	case 1:
+		l = leafOf(leaf.Leaf{Series: oracle.Pick(r, "count_over_time(_[W])", "min_over_time(_[W])"), Reach: 420 * minute})
+	}
+	g := leaf.Grid{Step: oracle.Pick(r, 15_000, minute, 7*minute, 45*minute), N: oracle.Pick(r, 1, 1, 2, 8, 100)}
 	g.Start = now - int64(g.N-1)*g.Step - r.Int64N(2)*r.Int64N(now-epoch+1) + r.Int64N(5000)
 	program, err := kernel.Compile(l)
 	require.NoError(t, err)
