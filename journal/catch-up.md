@@ -62,6 +62,10 @@ The growth of the files includes what the node had in memory when it was paused.
 `BenchmarkCatchUp`, where all that was missed must be cut out of a merged file and subtracted, takes 123 ns for each missed sample and receives 1.52 times as much.
 The cutting is one goroutine for each shard, so a single shard at 300,000 samples a second would need 22 s for it.
 
+With a week of churned history in one shard of 540 MiB, 120,000 samples a second and a log of seconds, a pause of 40 s took one copy and 14 s, and a
+kill 12.5 s. But they received 96 and 92 MiB for about 10 MiB missed. I take that for the state, since the history had just been loaded and some two million
+series were still live. The state is sent whole. Sending only its changes is the next step.
+
 A cluster with nodes to spare had a second way to copy everything. After three minutes it began to rebuild the absent node's shards elsewhere, went on
 with that when the node was back in sync, and then refilled the node for balance. Such a move is now called off.
 
