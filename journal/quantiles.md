@@ -74,7 +74,8 @@ which is the roofline for one round. A sample can never move less than about the
 A census evaluates everything once more, but counts 16 slices of the band in 20 bytes.
 
 At a load average of 70 the same queries took 1.7 to 3.5 s, 200 interleaved groups took 7 s, and 25,000 groups of 40 took 20 to 34 s: those move every value, as before. 4,000 groups of 250
-took 48 s, probably because each core's bands passed the node's limit and the read ran again on one. Such groups now get no census (a015e8b).
+took 48 s, probably because each core's bands passed the node's limit and the read ran again on one. Such groups now get fewer bands (a015e8b), and still took 33 s in slices at a load average of 110.
+With the whole cluster on four reserved cores, a `sum` took 0.8 to 1.0 s, one group 1.9 to 2.9 s, 100 groups 2.3 and 2.7 s, and 200 interleaved groups 3.9 s. The gateway peaked at 263 MB.
 On 400 nodes, `quantile by (route)` of the whole fleet took 3.0 s, where it had timed out at 30.
 
 Counting in one pass and handling the values inside the band in a second, with no branch on the data, gained nothing: 5 to 12 ns a value both ways.

@@ -45,7 +45,11 @@ On 400 nodes the slow fleet-wide panels moved 6 MB each, at about 6 ns a byte. A
 | `histogram_quantile` by pod | 3,323 | 1,355 | 11,600 | 10,163 |
 | `topk` of a sum by instance | 240 | 140 | 1,068 | 1,071 |
 
-It costs each end about 2 ns for each byte saved, so over loopback it is a small loss. I have not timed it over a network.
+That was edf50ee, which compressed whatever shrank by a third. I had timed it on one core only. On four, with three large replies, `BenchmarkWide` of `read/engine` showed a
+histogram quantile by pod two to three times slower than before all this work: replies are decoded on the query's goroutine, and short matches cost about 3.5 ns for each byte saved.
+Summing a group's only piece there was a smaller mistake of the same kind. Now a first piece waits for `Finish`, and a table is compressed only if it is half labels and shrinks to a third.
+Under the last of those rules the first two rows kept their gain at 3 steps, and the other two lost it. That benchmark is then level with the old code, within its noise, and allocates up to a third more.
+I have not timed compression over a network.
 
 ## Not built
 

@@ -47,7 +47,7 @@ type arrivals struct {
 	pieces []piece
 	slots  []uint64 // open addressing: the top half of a hash, and one more than the number of its group
 
-	// If the grid is short, sums has rowNumbers for each group, and takes the raw pieces.
+	// If the grid is short, sums has rowNumbers for each group, and takes the raw pieces after its first.
 	op         rowOp
 	rowNumbers int
 	sums       []*rowSlab
@@ -57,7 +57,8 @@ type arrivals struct {
 
 func newArrivals(l *leaf.Leaf, g leaf.Grid) arrivals {
 	a := arrivals{op: rowOpOf(l.Op)}
-	if n := a.op.width * g.N; n > 0 && n <= maxSummedNumbers {
+	// Pieces with no aggregation must meet in cells, which notice a collision.
+	if n := a.op.width * g.N; l.Op != leaf.None && n > 0 && n <= maxSummedNumbers {
 		a.rowNumbers, a.slabShift = n, bits.Len(uint(len(rowSlab{})/n))-1
 	}
 	return a
@@ -75,7 +76,7 @@ func (a *arrivals) bytes() int {
 }
 
 // add takes the groups that d is at, and reports whether it could tell them apart.
-func (a *arrivals) add(t encodedTable, d decoder, op leaf.Op) bool {
+func (a *arrivals) add(t encodedTable, d decoder) bool {
 	table, count := int32(len(a.tables)), d.upTo(d.left()/2)
 	a.tables = append(a.tables, t)
 	a.makeRoom(count)
@@ -88,8 +89,8 @@ func (a *arrivals) add(t encodedTable, d decoder, op leaf.Op) bool {
 		i := a.groupOf(where, key)
 		where.at = d.at
 		packed, g := d.bytes(), &a.groups[i]
-		// Pieces with no aggregation must meet in cells, which notice a collision.
-		if a.rowNumbers > 0 && isRaw(packed) && t.shared.isRun() && (op != leaf.None || !g.summed) {
+		// A group's first piece may be its only one, and is left to Finish, which has more cores.
+		if g.first != 0 && a.rowNumbers > 0 && isRaw(packed) && t.shared.isRun() {
 			if !a.sum(i, &t, packed) {
 				return false
 			}

@@ -53,7 +53,7 @@ func (r *Replies) Add(b []byte) (bytes int, err error) {
 	if shared.n == 0 {
 		return 0, nil
 	}
-	if r.bytes += len(b); !r.arrived.add(encodedTable{b, shared, grid.N, texts}, d, r.head.leaf.Op) {
+	if r.bytes += len(b); !r.arrived.add(encodedTable{b, shared, grid.N, texts}, d) {
 		return 0, errMalformed
 	}
 	return r.Bytes() - before, nil
@@ -111,8 +111,8 @@ func (r *Replies) Finish(anyOrder bool, charge func(bytes int) error) (Result, e
 
 // nanosEach guesses what it takes to merge and finish a group.
 func (r *Replies) nanosEach() int {
-	if len(r.arrived.pieces) == 0 {
-		return 80 + 3*r.head.grid.N
+	if r.arrived.rowNumbers > 0 && len(r.arrived.pieces) == len(r.arrived.groups) { // All other pieces have been summed.
+		return 150 + 6*r.head.grid.N
 	}
 	return 200 + 4*r.head.grid.N + r.bytes/max(len(r.arrived.groups), 1)
 }

@@ -125,7 +125,10 @@ func TestATableOfMostlyLabelsIsCompressed(t *testing.T) {
 	for steps, shrinks := range map[int]bool{2: true, 64: false} {
 		pane := rates(2000, g)
 		table := New(pane.leaf, g.Slice(0, steps))
-		table.Merge(pane)
+		for i := range pane.Len() {
+			lset := labels.NewBuilder(pane.Labels(i)).Set("image", "registry.example/harborline/manifest-api:2.14.3").Labels()
+			table.Fold(table.Group(lset), pane, i)
+		}
 		plain := table.Append(nil)
 		b := AppendMerged(nil, []*Table{table})
 		require.Equal(t, shrinks, len(b) < len(plain)*2/3, "%d steps: %d bytes of %d", steps, len(b), len(plain))

@@ -7,25 +7,36 @@ import (
 const (
 	// squeezedTable is the first byte of a table that is compressed. A Snappy block of the whole table follows.
 	squeezedTable = 0xff
-	// A table is worth compressing from leastSqueezed bytes on, if its first squeezeTrial bytes shrink by a third.
+	// A table is worth compressing from leastSqueezed bytes on, if its first squeezeTrial bytes shrink to a third.
+	// One that shrinks less has short matches, which take longer to decode than to send.
 	leastSqueezed, squeezeTrial = 16 << 10, 8 << 10
 	// maxSqueeze is above what Snappy can reach.
 	maxSqueeze = 32
 )
 
 // appendSqueezed appends an encoded table compressed, and reports whether that was worth it. A few steps of many groups
-// are mostly labels, whose names and values repeat. Noisy values do not shrink.
-func appendSqueezed(b, table []byte) (_ []byte, ok bool) {
-	if len(table) < leastSqueezed || s2.MaxEncodedLen(len(table)) < 0 {
+// are mostly labels, whose names and values repeat. A table of mostly values is left alone: it can be
+// very large, and one core of the gateway would decode it.
+func appendSqueezed(b, table []byte, of []*Table) (_ []byte, ok bool) {
+	if len(table) < leastSqueezed || 2*labelBytes(of) < len(table) || s2.MaxEncodedLen(len(table)) < 0 {
 		return b, false
 	}
 	buf := scratchBytes.Get().(*[]byte)
 	defer scratchBytes.Put(buf)
-	if *buf = s2.EncodeSnappy((*buf)[:cap(*buf)], table[:squeezeTrial]); 3*len(*buf) > 2*squeezeTrial {
+	if *buf = s2.EncodeSnappy((*buf)[:cap(*buf)], table[:squeezeTrial]); 3*len(*buf) > squeezeTrial {
 		return b, false
 	}
 	*buf = s2.EncodeSnappy((*buf)[:cap(*buf)], table)
 	return append(append(b, squeezedTable), *buf...), true
+}
+
+func labelBytes(tables []*Table) (n int) {
+	for _, t := range tables {
+		for i := range t.groups {
+			n += int(t.groups[i].labels.ByteSize())
+		}
+	}
+	return n
 }
 
 // unsqueezed returns the table that appendSqueezed was given.

@@ -26,7 +26,7 @@ func AppendMerged(b []byte, tables []*Table) []byte {
 		buf := scratchBytes.Get().(*[]byte)
 		defer scratchBytes.Put(buf)
 		*buf = t.Append((*buf)[:0])
-		if out, ok := appendSqueezed(b, *buf); ok {
+		if out, ok := appendSqueezed(b, *buf, tables[:1]); ok {
 			return out
 		}
 		return append(b, *buf...)
@@ -39,7 +39,7 @@ func AppendMerged(b []byte, tables []*Table) []byte {
 		tables = tables[:1]
 	}
 	all := appendSideBySide(b, tables, size)
-	if out, ok := appendSqueezed(slices.Clip(b), all[len(b):]); ok {
+	if out, ok := appendSqueezed(slices.Clip(b), all[len(b):], tables); ok {
 		return out
 	}
 	return all
