@@ -55,7 +55,7 @@ senders who wait for each reply keep the number in progress at its peak, while i
 I first took the phases from the wall clock. On 400 separate machines clocks differed by tens of milliseconds, most rounds took 64 to 128 ms, and the
 acknowledgement p50 was 311 ms. So each reply now carries the primary's clock, and a gateway shifts that primary's phase by the least lag of the last four.
 
-A tick of 500 ms would halve what is left of the frames and fsyncs. But Prometheus sends at most 50 requests of 2,000 samples at a time, so that would
+Those figures are for a tick of 200 ms. It is now 250, since 0.1.0 had a p50 of 281 ms on those machines. A tick of 500 ms would halve what is left of the frames and fsyncs. But Prometheus sends at most 50 requests of 2,000 samples at a time, so that would
 cap one server at 200,000 samples a second.
 
 ## The log

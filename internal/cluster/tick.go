@@ -13,7 +13,7 @@ import (
 // instant of each tick. Primaries have different instants, which spreads the work of gateways and of machines.
 const (
 	// WriteTick is the time between a gateway's frames to one node, under steady load.
-	WriteTick = 200 * time.Millisecond
+	WriteTick = 250 * time.Millisecond
 	// WritePhases is the number of instants in a tick.
 	WritePhases = 32
 

@@ -10,11 +10,11 @@ import (
 const (
 	// Gathering starts at this many gateways and this many frames a second. One gateway merges its own writes, and sends
 	// frames that often only for a sender that waits for each reply.
-	busyGateways, busyFrames = 3, 12
+	busyGateways, busyFrames = 3, 10
 	// Gathered frames go on at each multiple of gatherEvery on the wall clock, so that a backup gets those of all its
 	// primaries together. Clocks that differ only make its batches smaller.
-	gatherEvery = cluster.WriteTick / 2
-	// In a large cluster the multiples count from this long after the node's phase, and frames go on sooner if there
+	gatherEvery = 100 * time.Millisecond
+	// In a large cluster they go on this long after the node's phase and half a tick later, or as soon as there
 	// is one for each gateway.
 	phaseSlack = 15 * time.Millisecond
 	// gatherBytes is enough work to be worth an fsync of its own.
@@ -46,10 +46,12 @@ func (g *gatherer) offer(c *call, size int, m *cluster.Map) {
 	g.held, g.bytes = append(g.held, c), g.bytes+size
 	due := !g.busyLocked(m, now) || g.bytes >= gatherBytes || g.large && len(g.held) >= g.gateways
 	if !due && len(g.held) == 1 {
+		every := gatherEvery
 		if g.large {
+			every = cluster.WriteTick / 2
 			now = now.Add(-phaseSlack - cluster.WriteTick*time.Duration(g.self.WritePhase())/cluster.WritePhases)
 		}
-		g.timer = time.AfterFunc(gatherEvery-now.Sub(now.Truncate(gatherEvery)), g.release)
+		g.timer = time.AfterFunc(every-now.Sub(now.Truncate(every)), g.release)
 	}
 	if g.mu.Unlock(); due {
 		g.release()

@@ -42,7 +42,7 @@ func gatherFor(t *testing.T, nodes, gateways, frameBytes int, millis ...time.Dur
 				g.offer(c, frameBytes, m)
 			}
 		}
-		time.Sleep(gatherEvery)
+		time.Sleep(cluster.WriteTick)
 		synctest.Wait()
 		require.True(t, slices.Equal(offered, submitted), "in order, and once")
 	})
@@ -50,7 +50,7 @@ func gatherFor(t *testing.T, nodes, gateways, frameBytes int, millis ...time.Dur
 }
 
 func TestFramesOfManyGatewaysShareBatches(t *testing.T) {
-	anyTime := []time.Duration{1, 26, 51, 76, 101, 126, 151, 176}
+	anyTime := []time.Duration{1, 26, 51, 76, 101, 126, 151, 176, 201, 226}
 	shared := gatherFor(t, 3, 8, 1000, anyTime...)
 	require.InDelta(t, 10, len(shared), 1)
 	for _, b := range shared[:9] {
@@ -62,6 +62,6 @@ func TestFramesOfManyGatewaysShareBatches(t *testing.T) {
 }
 
 func TestFramesOfOnePhaseGoOnWithTheLast(t *testing.T) {
-	require.Equal(t, slices.Repeat([]gathered{{4, 3 * time.Millisecond}}, 5), gatherFor(t, 20, 4, 1000, 0, 1, 2, 3))
-	require.Equal(t, slices.Repeat([]gathered{{3, phaseSlack}}, 5), gatherFor(t, 20, 4, 1000, 0, 1, 2), "one gateway sends nothing")
+	require.Equal(t, slices.Repeat([]gathered{{4, 3 * time.Millisecond}}, 4), gatherFor(t, 20, 4, 1000, 0, 1, 2, 3))
+	require.Equal(t, slices.Repeat([]gathered{{3, phaseSlack}}, 4), gatherFor(t, 20, 4, 1000, 0, 1, 2), "one gateway sends nothing")
 }

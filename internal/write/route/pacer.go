@@ -9,7 +9,7 @@ import (
 
 const (
 	// maxTick is the longest time between rounds while requests wait.
-	maxTick = cluster.WriteTick
+	maxTick = 200 * time.Millisecond
 	// lull is the gap in arrivals after which waiting is unlikely to gather more.
 	lull = 100 * time.Millisecond
 
