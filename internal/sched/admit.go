@@ -17,7 +17,7 @@ import (
 const (
 	// Nothing is refused until a query would wait for hopeless, which is half of Grafana's timeout. Then a flood is on, until
 	// nothing has been refused for settle. In a flood a query may wait for longWait, and less, down to shortWait, the more of the
-	// flood is of its own selectors and dashboard.
+	// flood is of its own selectors and dashboard, and the more it costs.
 	hopeless            = 15 * time.Second
 	longWait, shortWait = time.Second, time.Second / 4
 	// settle is also how long after its first sight a query can become established. It is Grafana's shortest refresh.
@@ -188,8 +188,8 @@ func (a *Admission) judge(q Query, class Class, cost, here, there, now time.Dura
 	if int64(now) >= until.Load() || q.Displaced {
 		return nil
 	}
-	part := a.demand.add(now, float64(cost), q.Shape, maphash.String(a.seed, q.Dashboard))
-	limit := longWait - time.Duration(part*float64(longWait-shortWait))
+	alike, costly := a.demand.add(now, float64(cost), q.Shape, maphash.String(a.seed, q.Dashboard))
+	limit := shortWait + time.Duration((1-alike)*(1-costly/2)*float64(longWait-shortWait))
 	if delay <= limit && (!full || !a.OfStorm(q.History) && a.open.Load() < 2*a.maxOpen) {
 		return nil
 	}
@@ -242,30 +242,30 @@ func (r *rate) add(now time.Duration) int64 {
 
 // demand is the work that a flood has asked for lately, by the hashes of shapes and of dashboards. It halves every second.
 type demand struct {
-	mu     sync.Mutex
-	second time.Duration
-	all    float64
-	by     [2][1 << 12]float64
+	mu           sync.Mutex
+	second       time.Duration
+	all, queries float64
+	by           [2][1 << 12]float64
 }
 
-// add counts a query, and returns the part of all demand that is like it, from 0 to 1.
-func (d *demand) add(now time.Duration, cost float64, shape, dashboard uint64) (part float64) {
+// add counts a query, and returns the part of all demand that is like it, and its cost beside the mean. Both are from 0 to 1.
+func (d *demand) add(now time.Duration, cost float64, shape, dashboard uint64) (alike, costly float64) {
 	d.mu.Lock()
 	defer d.mu.Unlock()
 	if passed := now/time.Second - d.second; passed > 0 {
 		fade := 1 / float64(uint64(1)<<min(passed, 62))
-		d.second, d.all = d.second+passed, d.all*fade
+		d.second, d.all, d.queries = d.second+passed, d.all*fade, d.queries*fade
 		for i := range d.by {
 			for k := range d.by[i] {
 				d.by[i][k] *= fade
 			}
 		}
 	}
-	d.all += cost
+	d.all, d.queries = d.all+cost, d.queries+1
 	for i, hash := range [...]uint64{shape, dashboard} {
 		own := &d.by[i][hash%uint64(len(d.by[i]))]
 		*own += cost
-		part += *own / d.all / 2
+		alike += *own / d.all / 2
 	}
-	return part
+	return alike, cost / (cost + d.all/d.queries)
 }

@@ -234,6 +234,18 @@ func TestAQueryTypedDuringAFloodGetsThrough(t *testing.T) {
 	})
 }
 
+func TestAMixedFloodLosesItsCostlyQueriesFirst(t *testing.T) {
+	simulate(t, func(s *site) {
+		cheap, costly := &load{to: 80, perSecond: 500, cost: ms, texts: 1000, shapes: 500}, &load{to: 80, perSecond: 30, cost: 50 * ms, texts: 100, shapes: 100}
+		s.run(cheap, costly)
+		require.Zero(s.t, cheap.between(0, 80).hung+costly.between(0, 80).hung)
+		// The 15 s of backlog that began the flood take 35 s more to clear beside the cheap queries, and cost some of those.
+		require.Zero(s.t, cheap.between(50, 80).refused)
+		require.NotZero(s.t, costly.between(50, 80).refused)
+		require.NotZero(s.t, costly.between(50, 80).answered)
+	})
+}
+
 func TestADisplacedQueryIsNeverRefused(t *testing.T) {
 	simulate(t, func(s *site) {
 		flood := &load{to: 60, perSecond: 35, cost: 200 * ms}

@@ -1,0 +1,92 @@
+# One scheduler
+
+## The problem
+
+Read scheduling had grown by a patch for each incident: a gate, a pace for long work, a brake, two doors and a storm gate ([admission](admission.md),
+[shared cores](shared-cores.md), [ingest first](ingest-first.md), [storm](storm.md)). Every node refused by itself, so a wide query wasted the work of the
+nodes that took it. And at full load a small read waited for a core on machines that were a third busy.
+
+## What a small read waits for
+
+The rig is four processes with `GOMAXPROCS=2` on two cores, each with two goroutines of endless background work, and a client on other cores that
+times a request of 50 µs over loopback. Each figure is one run of 4 s on Linux 7.3 with a 250 Hz tick, in ms. The program was throwaway.
+
+| background work | p50 | p90 | p99 | p99 of a 1.5 ms request |
+|---|---|---|---|---|
+| none | 0.22 | 0.33 | 1.7 | 3.4 |
+| never gives way | 11.6 | 20 | 33 | 33 |
+| `runtime.Gosched` every 0.5 ms, as upkeep did | 8.6 | 17 | 26 | 28 |
+| that, on `SCHED_IDLE` threads | 7.0 | 9.5 | 12 | 13 |
+| turns of 0.2 ms through the network poller, with no `sched_yield` (three runs) | 0.42 to 0.49 | 7.6 to 8.3 | 15 to 20 | 22 to 30 |
+| **turns through the poller, and `sched_yield`** (four runs) | 0.41 to 0.52 | 1.0 to 1.3 | 2.2 to 2.7 | 3.9 to 5.3 |
+| that, with a kernel slice of 0.1 ms for every thread | 0.30 | 0.90 | 2.0 | 8.5 |
+| that, at nice 19 | 0.44 | 0.96 | 2.1 | 3.5 |
+| that, on `SCHED_IDLE` threads | 0.17 | 0.28 | 1.7 | 3.2 |
+| turns and `sched_yield`, with a collector at work | 0.44 | 1.3 | 4.4 | 5.8 |
+| that, on `SCHED_IDLE` threads | 0.53 | 1.5 | 4.4 | 6.4 |
+
+- **The first queue was Go's, and unseen.** The runtime looks at the network only when a core has nothing to run, or every 10 ms. `Gosched` always leaves
+  something to run. So `yield` parks the goroutine on a pipe that is already readable, and it comes back with whatever else the poller found.
+  More `GOMAXPROCS` than cores would do too, but the collector would use them and a container's quota would be spent in bursts. It was not built.
+- **Kernel priorities add nothing once the collector runs**, and did nothing for that first queue. `SCHED_IDLE` also halved the background's throughput in the one
+  run in which it won. So no thread has a priority, and none is ever descheduled on purpose with a lock held.
+- **A short kernel slice** helps the tiny request and doubles the wait of the larger one, because giving way then forfeits almost nothing.
+- A raw `sched_yield`, which keeps the goroutine's place in Go, measured the same as the blocking one. Throughput varied more with the host than with any of these.
+- I first counted every goroutine in a system call as holding a core, so the signal handler made a process always look full. The needless pipe writes were 2% of
+  the nodes' CPU on 400 nodes. The cure costs about 0.1 ms at the median on this rig.
+
+## The order of work
+
+Classes share by weight, so that no count of queries outvotes a class. Within one, jobs run in the order in which they would end under equal shares. Equal shares
+themselves would make all of 150 wide panels hold their memory to the end, and first come first served would put a look-up behind them. I considered ordering by
+arrival plus a multiple of size, but with a backlog of 15 s every old job then goes before a new small one.
+
+**Giving way is not enough when threads are many.** A gateway that shared two cores with three flooded nodes got 0.7 of a core, since six threads that each
+run 0.4 ms add up to a kernel slice. Its run queue grew to 480 goroutines, and established dashboards took 1.6 s. So patient work rests for three times as long as it
+had to wait. With a second site of 1,600 queries a second, both builds at the same time, one run each:
+
+| | established p99 | rules' p99 | write p99 | answered a second |
+|---|---|---|---|---|
+| no rest | 231 | 265 | 364 | 928 |
+| **rest** (8907e2b) | 91 | 58 | 189 | 917 |
+
+## Who is refused
+
+Nodes refuse nothing. They report, for each class, the time to clear what waits and the number of jobs over their pace. Both bound a newcomer's delay under equal
+shares, the second once multiplied by its cost. So three giant queries are no overload for a small one, and in a mixed flood the costly ones go first.
+
+| option | verdict |
+|---|---|
+| A window of queries for each node or metric, tuned by feedback | Rejected on paper. It needs a queue at the gateway, learns only as queries end, and its floor times gateways times metrics is already an overload. |
+| Refuse once a queue has stood for some time, as before | Rejected. A cold start that keeps a 3 s backlog for a minute needs no refusal. |
+| **Refuse nothing until a query would wait 15 s; then keep the wait under 1 s until the flood ends** | Kept. The price is that the first 15 s of backlog are served slowly. With 20 s, five of 6,000 timed out. |
+
+That backlog is slow to clear in a mixed flood. In the simulation, with cheap queries using 60% of the cores, it took 35 s. Its costly queries waited up to 25 s,
+and when their turn came they pushed out a third of the cheap ones for 20 s. After that no cheap one was refused.
+
+Established means seen again while there was no backlog. A definition by "a summary answers it" would let a flood promote itself as its summaries warm.
+
+## Wrong guesses
+
+- **That a backlog falls as time passes.** Cancelled reads took theirs away at once, and a gateway that refused everything heard nothing new. It refused for minutes.
+  Reports now count for a second, and refusals send probes.
+- **That the best replica's delay is the query's.** With ten times the load on 400 nodes, every replica over 0.25 s had the same standing, so a query was admitted for
+  one at 1 s and sent to one at 29 s. 28,000 hung, they took the gateways' file descriptors, and writes fell 165 s behind. Standing is now graded by backlog, admission
+  judges the replica that will be asked, open queries are capped by cores, and reads leave descriptors to writes.
+- **That only fresh work would be behind.** In that run rules without summaries filled the hot nodes, and warm-up, their cure, had 1% of the CPU. It now gets a third.
+- **That memory given back is free.** Reads that waited for room still pointed to their tables: 150 wide panels took a node of 768 MiB to 2,085 MiB.
+- That sharing identical queries should come before admission. A refusal then waited up to 9.7 s behind an admitted twin.
+
+## Memory and time limits
+
+One node and one gateway of 768 MiB each, with 14 days of a churned counter (2.4 million series), peak anonymous memory in MiB, one run each:
+
+| | node | gateway |
+|---|---|---|
+| 150 panels of 29 MB each at once, all answered within 10 s | 674 | 457; 850 while answers on their way to clients were not counted |
+| 150 panels that are each too large for the gateway: 50 got 422, and the rest timed out | 684 | 305 |
+| 40 look-ups of every series, all 422 | 624 | 214 |
+| `series?limit=100`, in 10 ms | 17 | 7 |
+
+Prometheus' engine looks at its context only between series. Its table of functions is exported and its calls see their arguments, so the window functions are wrapped
+to find the context there. Slicing the range would have bounded the work too, but evaluates a subquery again for each slice.
