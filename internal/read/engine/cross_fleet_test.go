@@ -117,6 +117,9 @@ func (f *fleet) start(name string) {
 		cfg.Memory = int64(f.pods)*f.span/f.steps[2]*oracle.Pick[int64](f.r, 200, 600) + 64<<10
 	}
 	g := f.gateway(cfg)
+	if g.ExchangeAll(); name != "ahead" {
+		g.PatchAll()
+	}
 	if name == "sliced" || f.r.IntN(2) == 0 {
 		g.JoinOnShards()
 	}

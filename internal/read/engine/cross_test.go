@@ -160,6 +160,8 @@ func (s scale) crossing(t *testing.T, seed uint64) *crossing {
 		"cached": c.gateway(engine.Config{HotReads: math.MaxInt}), "uncached": c.gateway(engine.Config{NoCache: true, HotReads: math.MaxInt}),
 		"hot": c.gateway(engine.Config{HotReads: 1}), "sliced": c.gateway(engine.Config{}),
 	}
+	c.gateways["cached"].PatchAll()
+	c.gateways["hot"].PatchAll()
 	c.gateways["sliced"].JoinOnShards()
 	c.gateways["uncached"].JoinOnShards()
 	c.gateways["sliced"].SliceAt(max(int(s.span/s.steps[2]/6), 2))

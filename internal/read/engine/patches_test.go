@@ -133,6 +133,42 @@ func TestPatchedRefreshesEqualPrometheus(t *testing.T) {
 	}
 }
 
+// patching returns a gateway whose next refresh of p is patched.
+func (f *lateFleet) patching(p panel) *gateway {
+	g := f.gateway(engine.Config{})
+	g.PatchAll()
+	for range 30 {
+		f.advance(3 * second)
+		g.check(p.request(f.now.Load()))
+	}
+	require.Positive(f.tb, g.count("patches", "used"))
+	return g
+}
+
+func TestAPatchMissesNoSampleThatIsOnlyALittleLate(t *testing.T) {
+	for age := 2 * second; age < minute; age += 6 * second {
+		f, p := newLateFleet(t, small, 10, 12*minute), panel{query: `sum by (pod) (requests_total)`, span: 8 * minute, step: second}
+		g := f.patching(p)
+		for _, pod := range f.pods[:6] {
+			f.write(pod.series("requests_total", "0"), promql.FPoint{T: f.now.Load() - age - 1, F: 5})
+		}
+		g.check(p.request(f.now.Load()))
+	}
+}
+
+func TestAWindowKeepsNothingPastRetention(t *testing.T) {
+	f, p := newLateFleet(t, small, 10, 12*minute), panel{query: `sum by (pod) (rate(requests_total[5m]))`, span: minute, step: second}
+	g := f.patching(p)
+	for _, sh := range f.shards {
+		sh.Sweep(f.now.Load() - 4*minute)
+	}
+	want, err := f.gateway(engine.Config{NoCache: true}).Query(t.Context(), p.request(f.now.Load()))
+	require.NoError(t, err)
+	got, err := g.Query(t.Context(), p.request(f.now.Load()))
+	require.NoError(t, err)
+	require.Equal(t, want.Value, got.Value)
+}
+
 func TestALateSourceCostsOnlyItsOwnSteps(t *testing.T) {
 	f := newLateFleet(t, small, 1500, 8*minute)
 	patched, plain := f.gateway(engine.Config{Pool: f}), f.gateway(engine.Config{Pool: f})
