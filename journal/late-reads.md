@@ -33,3 +33,6 @@ lateness by being wrong twice. But a late source is late with all its metrics, s
 
 A fifth of all queries first asked another gateway for its cached result, and half of those got none. For a panel of one pod that hop costs as much as reading the
 whole hour. The size of a text that a gateway has never seen is guessed from the *names* of the labels that it fixes, by the largest recent selector with those names.
+
+On twelve local nodes with four gateways (`--scale 0.04 --queries 12000 --seed 29`, one run each), second rounds went from 6.7% of cache hits to 2.6%, and
+fetches from 1,819 to 1,264 on the first gateway. The price is that 40% of its range queries read their whole range, where 31% did.

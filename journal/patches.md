@@ -25,3 +25,20 @@ anything for it must have called it late. That matters because a late pod is bor
 - While a shard's list had overflowed, it reported the late samples as ordinary ones, which the gateway would have learned for minutes. It now says that it cannot tell.
 - **I expected the time to follow the steps, and it follows the groups.** The first version moved a third of the bytes and was no faster.
 
+
+## Results
+
+`BenchmarkLateRefresh`: 27,000 pods, one in a hundred late, a refresh from summaries with the nodes' work included. Two cores of a busy
+machine, so the times are rough.
+
+| panel | kB, whole | patched | ms, whole | patched |
+|---|---|---|---|---|
+| one rate for each of 3,300 pods | 1,122 | 227 | 15.6 | 12.7 |
+| `topk` over all instances | 9,712 | 2,785 | 118 | 84 |
+| a division of all pods' series | 10,570 | 5,674 | 153 | 142 |
+
+The bytes fall much more than the time. What stands above the leaves is still evaluated for all groups on all late steps, and completing
+a window costs the gateway about what it saves in merging (for the division, 85 ms against 75). Leaves that are a `topk` or a quantile, joins
+on the shards, and leaves whose groups are mostly late are not patched.
+
+On 400 nodes a gateway used 1,668 patches and repeated 46. Its windows held 250 MB.

@@ -73,3 +73,21 @@ machine, and more on the slower ones of the cluster, on top of two round trips. 
 | encode on several cores | The reply is streamed, and one core is already ahead of the client. |
 | fewer digits | It would not be Prometheus' answer. |
 | send large answers stored, inside the gzip | It removes the client's time, and triples most of the bytes that leave a gateway. Users pay for those between zones, to save 30 ms on a panel that a browser needs far longer to draw. A client that prefers it can leave out `Accept-Encoding`. |
+
+## The gateway's CPU
+
+The aim was 1 ms a query. On 400 nodes it was 3.9 ms, and no part is a fifth of that:
+
+| ms | |
+|---|---|
+| 1.1 | sending ten frames, receiving them and being woken |
+| 0.7 | JSON and gzip, mostly of the one huge panel |
+| 0.6 | finishing groups |
+| 0.45 | HTTP |
+| 0.3 | the collector |
+| 0.25 each | what stands above the leaves; windows and splicing |
+
+So it takes fewer frames to get near, and [those](fewer-nodes.md) need shards that can prove they hold nothing. What was done since is small. A refresh is encoded straight from the cache
+entry, with no matrix between. Nodes are probed only when late, which was 4% of an overloaded gateway. Labels and columns were 63% of the live objects, and now lie in a few pieces for each
+entry: `BenchmarkCollect` went from 25-30 ms to 22-23, and `BenchmarkExtend` from 1,527 allocations to 33. With 20,000 dashboards, parsed queries are 43% of the objects. Sharing their
+compiled regular expressions would remove a quarter of those, and was not tried.
