@@ -2,6 +2,7 @@ package wire
 
 import (
 	"encoding/binary"
+	"strings"
 	"unsafe"
 
 	"github.com/prometheus/prometheus/model/labels"
@@ -56,4 +57,23 @@ func buildLabels(raw []byte, n int) labels.Labels {
 		scratch.Add(in.String(), in.String())
 	}
 	return scratch.Labels()
+}
+
+// PackLabels moves n label sets into one piece of memory. The collector marks that far faster than a piece for each, but any of
+// the sets then keeps it all alive.
+func PackLabels(n int, at func(i int) *labels.Labels) {
+	if !labelsAreFlat {
+		return
+	}
+	size := 0
+	for i := range n {
+		size += int(at(i).ByteSize())
+	}
+	var all strings.Builder
+	all.Grow(size)
+	for i := range n {
+		data, from := (*string)(unsafe.Pointer(at(i))), all.Len()
+		all.WriteString(*data)
+		*data = all.String()[from:]
+	}
 }

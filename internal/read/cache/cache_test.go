@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"math"
 	"math/rand/v2"
+	"runtime"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -200,4 +201,36 @@ func TestAShardsCoarseMemoryIsNotTakenForLateWrites(t *testing.T) {
 	if l.Oldest("m", now, now) != l.Oldest("other", now, now) {
 		t.Error("it lengthened the tail of a fresh entry")
 	}
+}
+
+// BenchmarkCollect times one collection of a heap with 500 entries of 1,000 series.
+func BenchmarkCollect(b *testing.B) {
+	g, entries := leaf.Grid{Step: step, N: 16}, make([]*cache.Entry, 500)
+	for i := range entries {
+		entries[i] = cache.New(wideTail(g, 1000))
+	}
+	for b.Loop() {
+		runtime.GC()
+	}
+	runtime.KeepAlive(entries)
+}
+
+func BenchmarkExtend(b *testing.B) {
+	g := leaf.Grid{Step: step, N: 240}
+	e, t := cache.New(wideTail(g, 1500)), wideTail(g.Slice(236, 240), 1500)
+	b.ReportAllocs()
+	for b.Loop() {
+		e.Extend(g, t)
+	}
+}
+
+func wideTail(g leaf.Grid, series int) *cache.Tail {
+	t, points := &cache.Tail{Grid: g}, make([]promql.FPoint, g.N)
+	for i := range points {
+		points[i].T = g.At(i)
+	}
+	for i := range series {
+		t.Matrix = append(t.Matrix, promql.Series{Metric: labels.FromStrings("pod", fmt.Sprintf("checkout-7d9f8b-%05d", i)), Floats: points})
+	}
+	return t
 }

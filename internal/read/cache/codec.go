@@ -91,6 +91,7 @@ func ReadEntry(r *wire.Reader, key Key) *Entry {
 		}
 		e.columns = append(e.columns, c)
 	}
+	packLabels(e.columns)
 	return e
 }
 

@@ -1,6 +1,7 @@
 package cache
 
 import (
+	"iter"
 	"slices"
 
 	"github.com/prometheus/prometheus/model/labels"
@@ -9,6 +10,7 @@ import (
 	"harborline.example/tidemark/internal/read/fan"
 	"harborline.example/tidemark/internal/read/leaf"
 	"harborline.example/tidemark/internal/read/partial"
+	"harborline.example/tidemark/internal/wire"
 )
 
 // A column is one series of a result, at half the size of promql.Series because its times are implied.
@@ -47,25 +49,30 @@ func (c column) within(g leaf.Grid) column {
 	return c
 }
 
-// then returns a copy of c followed by the later points of s.
-func (c column) then(s *promql.Series, step int64) column {
-	c.histograms = slices.Concat(c.histograms, s.Histograms)
-	n := len(c.v)
-	if len(s.Floats) > 0 {
-		if n == 0 {
-			c.start = s.Floats[0].T
-		}
-		n = int((s.Floats[len(s.Floats)-1].T-c.start)/step) + 1
+// A seam is the kept part of a column and the later points of its series. Either may be empty.
+type seam struct {
+	column
+	later *promql.Series
+}
+
+// steps returns the time of the first float and the number of steps up to the last.
+func (s *seam) steps(step int64) (start int64, n int) {
+	later := s.later.Floats
+	if len(later) == 0 {
+		return s.start, len(s.v)
 	}
-	c.v = append(make([]float64, 0, n), c.v...)
-	t := c.start + int64(len(c.v))*step
-	for _, p := range s.Floats {
-		for ; t < p.T; t += step {
-			c.v = append(c.v, partial.Absent())
-		}
-		c.v, t = append(c.v, p.F), t+step
+	if start = s.start; len(s.v) == 0 {
+		start = later[0].T
 	}
-	return c
+	return start, int((later[len(later)-1].T-start)/step) + 1
+}
+
+// join returns the two parts as one column, and what is left of room after its floats.
+func (s *seam) join(step int64, room []float64) (column, []float64) {
+	start, n := s.steps(step)
+	kept := copy(room, s.v)
+	spread(room[kept:n], start+int64(kept)*step, step, s.later.Floats)
+	return column{s.labels, start, room[:n:n], slices.Concat(s.histograms, s.later.Histograms)}, room[n:]
 }
 
 // splice merges the steps of old that lie on head with the later ones in tail. Both are sorted by labels.
@@ -89,26 +96,50 @@ func splice(old []column, head leaf.Grid, tail promql.Matrix) []column {
 	})
 }
 
+// spliceSome puts all floats in one piece of memory and all labels in another, since the cache is most of a gateway's heap.
 func spliceSome(old []column, head leaf.Grid, tail promql.Matrix) []column {
-	out := make([]column, 0, max(len(old), len(tail)))
-	for len(old) > 0 || len(tail) > 0 {
-		order := -1
-		if len(old) == 0 {
-			order = 1
-		} else if len(tail) > 0 {
-			order = labels.Compare(old[0].labels, tail[0].Metric)
-		}
+	floats := 0
+	for s := range seams(old, head, tail) {
+		_, n := s.steps(head.Step)
+		floats += n
+	}
+	room, out := make([]float64, floats), make([]column, 0, max(len(old), len(tail)))
+	for s := range seams(old, head, tail) {
 		var c column
-		var s promql.Series
-		if order >= 0 {
-			c.labels, s, tail = tail[0].Metric, tail[0], tail[1:]
-		}
-		if order <= 0 {
-			c, old = old[0].within(head), old[1:]
-		}
-		if c = c.then(&s, head.Step); len(c.v)+len(c.histograms) > 0 {
+		if c, room = s.join(head.Step, room); len(c.v)+len(c.histograms) > 0 {
 			out = append(out, c)
 		}
 	}
+	packLabels(out)
 	return out
+}
+
+func packLabels(columns []column) {
+	wire.PackLabels(len(columns), func(i int) *labels.Labels { return &columns[i].labels })
+}
+
+var noPoints promql.Series
+
+// seams pairs the columns of old with the series of tail.
+func seams(old []column, head leaf.Grid, tail promql.Matrix) iter.Seq[seam] {
+	return func(yield func(seam) bool) {
+		for len(old) > 0 || len(tail) > 0 {
+			order := -1
+			if len(old) == 0 {
+				order = 1
+			} else if len(tail) > 0 {
+				order = labels.Compare(old[0].labels, tail[0].Metric)
+			}
+			s := seam{later: &noPoints}
+			if order >= 0 {
+				s.labels, s.later, tail = tail[0].Metric, &tail[0], tail[1:]
+			}
+			if order <= 0 {
+				s.column, old = old[0].within(head), old[1:]
+			}
+			if !yield(s) {
+				return
+			}
+		}
+	}
 }

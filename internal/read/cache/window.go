@@ -11,6 +11,7 @@ import (
 	"harborline.example/tidemark/internal/read/fan"
 	"harborline.example/tidemark/internal/read/leaf"
 	"harborline.example/tidemark/internal/read/partial"
+	"harborline.example/tidemark/internal/wire"
 )
 
 // Window is the result of one leaf on the steps that late samples still reach, as of its Source's positions. With it a
@@ -59,6 +60,7 @@ func NewWindow(g leaf.Grid, m promql.Matrix) *Window {
 			w.groups[i] = windowGroup{m[i].Metric, partial.HashOf(m[i].Metric)}
 			spread(w.v[i*g.N:][:g.N], g.Start, g.Step, m[i].Floats)
 		}
+		wire.PackLabels(hi-lo, func(i int) *labels.Labels { return &w.groups[lo+i].labels })
 		return true
 	}) {
 		return nil
