@@ -49,9 +49,6 @@ type Observation struct {
 	Proven         bool // the query has been repeating, and a new value of its parameter has made this leaf
 }
 
-// Size is how many series a leaf selects, and how many groups it returns.
-type Size struct{ Series, Groups int64 }
-
 // Config is what a Table needs. The zero value counts every request as a need and lifts nothing.
 type Config struct {
 	Plan func() *plan.Plan // may return nil
@@ -67,6 +64,7 @@ type Table struct {
 	mu        sync.Mutex
 	seen      seen
 	templates *simplelru.LRU[string, *template]
+	sizes     *simplelru.LRU[string, measurement] // of lifted leaves, by key
 	pending   map[string]*pendingNeed
 	queue     []*pendingNeed // all of pending, in order of arrival
 	firsts    int            // shapes in pending that were new when they arrived, since the last digest
@@ -90,8 +88,9 @@ func New(cfg Config) *Table {
 		cfg.Plan = func() *plan.Plan { return nil }
 	}
 	templates, _ := simplelru.NewLRU[string, *template](maxTemplates, nil) // it fails only for a size below 1
+	sizes, _ := simplelru.NewLRU[string, measurement](maxTemplates, nil)
 	return &Table{
-		cfg: cfg, toMeasure: make(chan *template, 1024), seen: newSeen(), templates: templates,
+		cfg: cfg, toMeasure: make(chan *template, 1024), seen: newSeen(), templates: templates, sizes: sizes,
 		backlog: make(chan unmet, maxBacklog), pending: map[string]*pendingNeed{}, hits: map[plan.ID]*Hit{},
 	}
 }
@@ -192,7 +191,7 @@ func (t *Table) count(u unmet) {
 		n.Misses = 1
 		t.seen.add(o.Leaf.Key(), now)
 	}
-	tm := t.template(o, now)
+	tm := t.template(o, sliding, now)
 	want := func(w plan.Window, proven, doubtful bool) {
 		n.Window, n.Proven, n.Doubtful = w, proven, doubtful
 		n.Costly = w.Live() && o.Summary == 0 && o.Dashboard != "" && (o.Slow || o.Samples >= costlyMiss)
@@ -232,11 +231,9 @@ func (t *Table) count(u unmet) {
 	}
 }
 
-// exactWork estimates the samples that a request reads with no summary and no cache. What it did read is no guide,
-// since a cached refresh reads only a tail.
 func exactWork(o Observation) int64 {
-	const scrapeInterval, perRequest = 10 * second, 10_000
-	return perRequest + max(o.Samples, o.Series*((o.Grid.End()-o.Grid.Start+o.Leaf.Reach)/scrapeInterval+1))
+	const perRequest = 1000
+	return perRequest + Work(o.Series, o.Grid.End()-o.Grid.Start, o.Leaf.Reach)
 }
 
 // need counts n for l, or for the lifted leaf that stands for l.
@@ -306,11 +303,18 @@ func (t *Table) Run(ctx context.Context, measure func(context.Context, *leaf.Lea
 			return
 		case tm := <-t.toMeasure:
 			t.mu.Lock()
-			l := tm.proposed
+			l, now := tm.proposed, t.cfg.Now().UnixMilli()
+			last, known := t.sizes.Get(l.Key())
 			t.mu.Unlock()
-			size, err := measure(ctx, l)
+			var err error
+			if !known || now-last.at > templateLife { // it reads the whole of a metric, so the templates of all windows share it
+				last.at = now
+				last.size, err = measure(ctx, l)
+			}
 			t.mu.Lock()
-			tm.measured(size, err == nil, t.forbids(l))
+			if tm.measured(last.size, err == nil, t.forbids(l)); err == nil {
+				t.sizes.Add(l.Key(), last)
+			}
 			t.mu.Unlock()
 		}
 	}

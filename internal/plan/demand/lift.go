@@ -6,6 +6,8 @@ import (
 
 	"github.com/prometheus/prometheus/model/labels"
 
+	"harborline.example/tidemark/internal/cluster/placement"
+	"harborline.example/tidemark/internal/plan"
 	"harborline.example/tidemark/internal/read/leaf"
 )
 
@@ -16,14 +18,17 @@ const (
 	// minVariants is the fewest texts that are worth a look at the lifted leaf. maxVariants are lifted at any price.
 	minVariants = 4
 	maxVariants = 1024
+	// minSeparate is the least that they must cost for it, since the look reads every series of the lifted leaf.
+	minSeparate = 1 << 20
 	// holdBack is how long variants stay out of digests while their lifted leaf is measured.
 	holdBack = 3 * second
 )
 
-// template is a leaf with the values of its matchers left open. Its variants are the leaves that fill them in.
+// template is a leaf with the values of its matchers left open, and a window. Its variants are the leaves that fill them in.
 type template struct {
-	first *leaf.Leaf
-	born  int64
+	first  *leaf.Leaf
+	window plan.Window
+	born   int64
 
 	// The variants that lifted does not serve, what their own summaries would cost, and the labels on which they differ.
 	variants map[uint64]struct{}
@@ -40,24 +45,33 @@ type template struct {
 	size   Size
 }
 
-// cost is a summary's price in series: a group stores a value per step, and a summary has bookkeeping on every shard.
-func (s Size) cost() int64 { return s.Series + 4*s.Groups + 64 }
+type measurement struct {
+	size Size
+	at   int64
+}
+
+// cost is a summary's price in bytes. Its place in the plan and on every shard costs time, which counts as some more.
+func (tm *template) cost(l *leaf.Leaf, s Size) int64 {
+	const perSummary = 48 << 10
+	return perSummary + s.Bytes(l, tm.window, placement.Default())
+}
 
 // template counts o's leaf as a variant of its template.
-func (t *Table) template(o Observation, now int64) *template {
+func (t *Table) template(o Observation, w plan.Window, now int64) *template {
 	var names []string
 	for _, m := range o.Leaf.Matchers {
 		if o.Leaf.Liftable(m.Name) {
 			names = append(names, m.Name)
 		}
 	}
-	key := o.Leaf.Lift(names).Key()
+	w.Phase = 0
+	key := string(w.Append([]byte(o.Leaf.Lift(names).Key())))
 	for _, name := range o.Leaf.Grouping { // lifting hides which labels the query itself groups by
 		key += "\x00" + name
 	}
 	tm, ok := t.templates.Get(key)
 	if !ok || now-tm.born > templateLife {
-		tm = &template{first: o.Leaf, born: now, variants: map[uint64]struct{}{}}
+		tm = &template{first: o.Leaf, window: w, born: now, variants: map[uint64]struct{}{}}
 		t.templates.Add(key, tm)
 	}
 	id := maphash.String(t.seen.seed, o.Leaf.Key())
@@ -68,13 +82,13 @@ func (t *Table) template(o Observation, now int64) *template {
 	if o.Series > 0 { // a refused query knows no size, and is taken to be like the last that did
 		tm.typical = Size{o.Series, o.Groups}
 	}
-	tm.separate += tm.typical.cost()
+	tm.separate += tm.cost(o.Leaf, tm.typical)
 	for _, name := range names {
 		if !slices.Contains(tm.varying, name) && !slices.Equal(matchersOn(o.Leaf, name), matchersOn(tm.first, name)) {
 			tm.varying = append(tm.varying, name)
 		}
 	}
-	if len(tm.variants) >= minVariants && tm.askedAt == 0 {
+	if len(tm.variants) >= minVariants && tm.separate >= minSeparate && tm.askedAt == 0 {
 		t.propose(tm, now)
 	}
 	return tm
@@ -118,7 +132,7 @@ func (tm *template) measured(size Size, ok, forbidden bool) {
 
 // decide lifts once the variants seen so far cost half as much as the lifted leaf, since more of them tend to follow.
 func (tm *template) decide(forbidden bool) {
-	if !forbidden && (2*tm.separate >= tm.proposedSize.cost() || len(tm.variants) >= maxVariants) {
+	if !forbidden && (2*tm.separate >= tm.cost(tm.proposed, tm.proposedSize) || len(tm.variants) >= maxVariants) {
 		tm.lifted, tm.size, tm.separate = tm.proposed, tm.proposedSize, 0
 		clear(tm.variants)
 	}

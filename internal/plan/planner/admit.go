@@ -54,7 +54,11 @@ func (r *round) admit() {
 func (r *round) credit(w *want, window plan.Window) bool {
 	s := r.find(w.leaf, window, plan.Active)
 	if s != nil {
-		r.usage[s.ID].use(w.Dashboards, int64(w.work.at(r.now)), w.recent[0])
+		u, work := r.usage[s.ID], int64(w.work.at(r.now))
+		if w.Series == 0 { // its queries were refused or timed out, and only the nodes know its size
+			work += w.Requests * demand.Work(u.total().Series/warmCopies(r.fleet.Map), window.Span, w.leaf.Reach)
+		}
+		u.use(w.Dashboards, work, w.recent[0])
 		r.wants.ripe.Remove(w.Key)
 	}
 	return s != nil
@@ -89,15 +93,6 @@ func (r *round) grant(b bid) *usage {
 	return u
 }
 
-// correction is the factor by which estimates of bytes have been off, in this plan.
-func (r *round) correction() float64 {
-	const limit = 8
-	if r.guessed == 0 {
-		return 1
-	}
-	return min(max(float64(r.measured)/float64(r.guessed), 1.0/limit), limit)
-}
-
 // bids returns the open demand in the order in which to grant it.
 func (r *round) bids() []bid {
 	var bids []bid
@@ -109,7 +104,7 @@ func (r *round) bids() []bid {
 		b := bid{want: w, window: r.gridFor(w)}
 		past, _ := r.removed.Peek(shapeOf(w.leaf, b.window))
 		b.cost = estimate(w.leaf, demand.Size{Series: w.Series, Groups: w.Groups}, b.window, r.fleet.Map)
-		b.guess, b.cost.Bytes = b.cost.Bytes, int64(float64(b.cost.Bytes)*r.correction())
+		b.guess, b.cost.Bytes = b.cost.Bytes, r.misjudged.correct(b.window, b.cost.Bytes)
 		if !past.idleSince.IsZero() {
 			b.away = w.first.Sub(past.idleSince)
 		}
@@ -160,7 +155,7 @@ func (r *round) share(cost telemetry.Budget) float64 {
 	return max(float64(cost.Bytes)/float64(max(r.budget.Bytes, 1)), float64(cost.Upkeep)/float64(max(r.budget.Upkeep, 1)))
 }
 
-// worth is the work saved per share of the budget. A place in the plan is itself a small share.
+// worth is the work saved per share of the budget. A place in the plan is itself a small share, which grows as the plan fills.
 func (r *round) worth(saved float64, cost telemetry.Budget) float64 {
-	return saved / max(r.share(cost), 1.0/MaxSummaries)
+	return saved / max(r.share(cost), float64(r.size+1)/MaxSummaries/MaxSummaries)
 }

@@ -28,9 +28,9 @@ type round struct {
 	added  plan.Index
 	gone   map[plan.ID]bool
 
-	budget, used      telemetry.Budget // used counts active summaries only
-	guessed, measured int64            // bytes of the summaries that serve and whose guess is known
-	size              int              // of the plan after the delta
+	budget, used telemetry.Budget // used counts active summaries only
+	misjudged    misjudged
+	size         int // of the plan after the delta
 }
 
 func (pl *Planner) newRound(now time.Time, p *plan.Plan, f plan.Fleet) *round {
@@ -51,9 +51,7 @@ func (pl *Planner) newRound(now time.Time, p *plan.Plan, f plan.Fleet) *round {
 		if u := pl.usageOf(s.ID, now); s.State == plan.Active {
 			u.drained = time.Time{}
 			r.charge(u.cost(), 1)
-			if t := u.total(); u.guess > 0 && (t.Serving || t.Bytes > u.guess) {
-				r.guessed, r.measured = r.guessed+u.guess, r.measured+t.Bytes
-			}
+			r.misjudged.add(s.Window, u)
 		} else if u.drained.IsZero() {
 			u.drained = now
 		}

@@ -4,11 +4,9 @@ import (
 	"math/bits"
 	"time"
 
-	"harborline.example/tidemark/internal/cluster"
 	"harborline.example/tidemark/internal/plan"
 	"harborline.example/tidemark/internal/plan/demand"
 	"harborline.example/tidemark/internal/plan/telemetry"
-	"harborline.example/tidemark/internal/read/leaf"
 )
 
 // usage is what this leader knows of one summary.
@@ -59,40 +57,9 @@ func (r *round) overran(u *usage) bool {
 	return u.estimate.Bytes > 0 && r.share(u.cost()) > factor*max(r.share(u.estimate), 1.0/MaxSummaries)
 }
 
-// cost is measured once the summary serves, and at least the estimate until then.
-func (u *usage) cost() telemetry.Budget {
-	t := u.total()
-	if t.Serving && !t.OverBudget {
-		return telemetry.Budget{Bytes: t.Bytes, Upkeep: t.Upkeep}
-	}
-	return telemetry.Budget{Bytes: max(t.Bytes, u.estimate.Bytes), Upkeep: max(t.Upkeep, u.estimate.Upkeep)}
-}
-
 // oversized reports whether a few queries kept the summary alive, whose own would together cost an eighth as much.
 func (u *usage) oversized(copies int64) bool {
 	const fewVariants, overhead = 12, 64
 	variants := int64(bits.OnesCount64(u.breadth.Variants))
 	return variants > 0 && variants <= fewVariants && 8*variants*(u.breadth.Series+overhead) < u.total().Series/copies
-}
-
-func warmCopies(m *cluster.Map) int64 { return int64(min(max(m.Copies, 1), 2)) }
-
-// estimate guesses what a summary will cost, from the size of the leaf that the gateways saw.
-func estimate(l *leaf.Leaf, size demand.Size, w plan.Window, m *cluster.Map) telemetry.Budget {
-	const (
-		bytesPerSeries, bytesPerGroup, bytesPerValue, bytesPerShard = 70, 150, 9, 300
-		perValue                                                    = 300 * time.Nanosecond
-		assumedInterval                                             = 10_000
-	)
-	copies, spread := warmCopies(m), int64(m.Layout.SpreadOf(l.Metric()))
-	bytesPerStep := int64(bytesPerValue)
-	if l.Op == leaf.Samples {
-		bytesPerStep *= 1 + l.Reach/assumedInterval
-	}
-	groups := min(size.Series, size.Groups*spread) // a group has a part on each shard that holds one of its series
-	b := telemetry.Budget{Bytes: copies * (size.Series*bytesPerSeries + groups*(bytesPerGroup+w.Steps()*bytesPerStep) + min(size.Series+1, spread)*bytesPerShard)}
-	if w.Step > 0 && w.Until == 0 {
-		b.Upkeep = time.Duration(copies*size.Series*time.Minute.Milliseconds()/w.Step) * perValue
-	}
-	return b
 }

@@ -1,0 +1,55 @@
+package planner
+
+import (
+	"math/bits"
+	"time"
+
+	"harborline.example/tidemark/internal/cluster"
+	"harborline.example/tidemark/internal/plan"
+	"harborline.example/tidemark/internal/plan/demand"
+	"harborline.example/tidemark/internal/plan/telemetry"
+	"harborline.example/tidemark/internal/read/leaf"
+)
+
+// cost is measured once the summary serves, and at least the estimate until then.
+func (u *usage) cost() telemetry.Budget {
+	t := u.total()
+	if t.Serving && !t.OverBudget {
+		return telemetry.Budget{Bytes: t.Bytes, Upkeep: t.Upkeep}
+	}
+	return telemetry.Budget{Bytes: max(t.Bytes, u.estimate.Bytes), Upkeep: max(t.Upkeep, u.estimate.Upkeep)}
+}
+
+func warmCopies(m *cluster.Map) int64 { return int64(min(max(m.Copies, 1), 2)) }
+
+// estimate guesses what a summary will cost, from the size of the leaf that the gateways saw.
+func estimate(l *leaf.Leaf, size demand.Size, w plan.Window, m *cluster.Map) telemetry.Budget {
+	const perValue = 100 * time.Nanosecond
+	copies := warmCopies(m)
+	b := telemetry.Budget{Bytes: copies * size.Bytes(l, w, m.Layout)}
+	if w.Step > 0 && w.Until == 0 {
+		b.Upkeep = time.Duration(copies*size.Series*time.Minute.Milliseconds()/w.Step) * perValue
+	}
+	return b
+}
+
+// misjudged sums the guessed and the measured bytes of summaries, by the length of their windows. A young cluster's long
+// windows are mostly empty, and that says nothing of the short ones.
+type misjudged [64]struct{ guessed, measured int64 }
+
+func (all *misjudged) add(w plan.Window, u *usage) {
+	if t := u.total(); u.guess > 0 && (t.Serving && !t.OverBudget || t.Bytes > u.guess) {
+		sums := &all[bits.Len64(uint64(w.Steps()))]
+		sums.guessed, sums.measured = sums.guessed+u.guess, sums.measured+t.Bytes
+	}
+}
+
+// correct scales a guess by how far off its like have been.
+func (all *misjudged) correct(w plan.Window, guess int64) int64 {
+	const limit = 32
+	sums := all[bits.Len64(uint64(w.Steps()))]
+	if sums.guessed == 0 {
+		return guess
+	}
+	return int64(float64(guess) * min(max(float64(sums.measured)/float64(sums.guessed), 1.0/limit), limit))
+}
