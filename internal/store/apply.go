@@ -186,7 +186,10 @@ func (sh *Shard) noteRewrite(slot uint32, t int64) {
 	if s.returned {
 		sh.returned = append(sh.returned, slot)
 	}
-	sh.rewrites.Add(sh.live.metrics[s.metric].name, sh.history.Last.Index, Rewrite{Series: sh.live.handle(slot), MinT: t, MaxT: t})
+	if sh.rewritten.key != s.key || sh.rewritten.ref != batch.MakeRef(slot, s.gen) {
+		sh.rewritten = sh.live.handle(slot)
+	}
+	sh.rewrites.Add(sh.live.metrics[s.metric].name, sh.history.Last.Index, Rewrite{Series: sh.rewritten, MinT: t, MaxT: t})
 }
 
 // collided is the ref of a series whose key another has. Its samples are refused.
@@ -211,7 +214,7 @@ func (sh *Shard) define(lset labels.Labels) batch.Ref {
 		r := sh.recall(key, lset)
 		sh.births++
 		r.gen, r.birth, r.returned = generation(sh.history.Last.Epoch, sh.sweeps), sh.births, r.newest != noSamples
-		if slot = sh.live.add(r.series, r.identity); sh.nameless.index != nil {
+		if slot = sh.live.add(&r); sh.nameless.index != nil {
 			sh.nameless.index.Add(slot)
 		}
 		if r.returned {
@@ -237,7 +240,7 @@ func (sh *Shard) recall(key segment.Key, lset labels.Labels) retiree {
 			}
 		}
 	}
-	return retiree{series{key: key, newest: span.MaxT, oldest: span.MinT}, identity{lset: lset}}
+	return retiree{series{key: key, newest: span.MaxT, oldest: span.MinT}, lset, 0}
 }
 
 // sweep raises the floor and retires the idle series.
@@ -248,10 +251,8 @@ func (sh *Shard) sweep(floor int64) {
 	gone := map[uint32]*retiree{}
 	for slot, s := range sh.live.all {
 		if s.idle++; s.idle >= retireAfter {
-			r := &retiree{*s, *sh.live.identityAt(slot)}
-			gone[slot] = r
-			sh.retire(r)
-			sh.live.clear(slot)
+			gone[slot] = sh.live.remove(slot)
+			sh.retire(gone[slot])
 		}
 	}
 	if len(gone) > 0 {

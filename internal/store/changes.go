@@ -19,8 +19,8 @@ func (sh *Shard) Late(dst []labels.Labels, metric string, ms []*labels.Matcher, 
 	}
 	i, known := sh.live.byName[metric]
 	others = sh.live.writes.Late(i, known, since.Index, func(slot uint32) {
-		if lset := sh.live.labels(slot); index.Matches(lset, ms) {
-			dst = append(dst, lset)
+		if index.MatchesAt(&sh.live, slot, ms) {
+			dst = append(dst, sh.live.labels(slot))
 		}
 	})
 	return dst, others

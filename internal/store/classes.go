@@ -30,6 +30,8 @@ type classes struct {
 	bytes int
 	text  []byte
 
+	recent *[256]class // of live series
+
 	onPage *[512]pageClass // open addressing by codes
 	page   uint32          // marks those in onPage that are of this page
 }
@@ -55,11 +57,26 @@ func (sel *Selection) classesOf(m *metric, series int) (index.Classes, uint32) {
 		names = sel.classes.names
 	}
 	first := sel.classes.last + 1
-	c := m.Classes(names, sel.sh.live.labels, math.MaxInt32-first)
+	c := m.Classes(names, &sel.sh.live, math.MaxInt32-first)
 	if sel.classes.last += c.Len; c.Len == 0 {
 		first = 0
 	}
 	return c, first
+}
+
+// labelsOf returns the labels of a live series, or those of another of its class. The caller holds the shard's mu.
+func (c *classes) labelsOf(l *liveSet, x listed) labels.Labels {
+	if x.class == 0 {
+		return l.labels(x.slot)
+	}
+	if c.recent == nil {
+		c.recent = new([256]class)
+	}
+	known := &c.recent[x.class*0x9e3779b1>>24]
+	if known.number != x.class {
+		*known = class{x.class, l.labels(x.slot)}
+	}
+	return known.lset
 }
 
 // beginPage drops the labels of p that are not needed, and reports whether of can be called.

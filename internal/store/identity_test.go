@@ -47,7 +47,7 @@ func TestRefFromALostHistoryNamesNoSeries(t *testing.T) {
 func TestSeriesWithOneKeyAreNotMerged(t *testing.T) {
 	sh := emptyShard(t)
 	writeOne(t, sh, 1, "a", 0)
-	sh.live.identities[0].lset = labels.FromStrings("__name__", "a", "with", "the same key")
+	sh.live.identities[0].labels = sh.live.keep(labels.FromStrings("__name__", "a", "with", "the same key"))
 	res := writeOne(t, sh, 1, "a", 0)
 	require.Equal(t, []batch.Reject{{Cause: batch.Conflict}}, res.Rejects)
 	require.Len(t, writeOne(t, sh, 1, "", res.Refs[0]).Rejects, 1)

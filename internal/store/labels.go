@@ -62,10 +62,10 @@ func (l *Listing) has(text string) bool {
 	return text == "" || l.found[text]
 }
 
-func (l *Listing) addSeries(text string, lset labels.Labels) {
+func (l *Listing) addSeries(text string, live *liveSet, slot uint32) {
 	if l.key.Names {
 		l.put(l.shapes, text)
-		lset.Range(l.addLabel)
+		live.labels(slot).Range(l.addLabel)
 	} else {
 		l.put(l.found, text)
 	}
@@ -85,13 +85,13 @@ func (sh *Shard) List(l *Listing, ms []*labels.Matcher, mint, maxt int64) error 
 			return
 		}
 		sh.eachIndex(ms, func(m *metric, rest []*labels.Matcher) {
-			m.Distinct(l.key, rest, live.labels, func(text string, slot uint32) bool {
+			m.Distinct(l.key, rest, live, func(text string, slot uint32) bool {
 				if l.has(text) {
 					return true
 				}
 				ok := overlaps(slot)
 				if ok {
-					l.addSeries(text, live.labels(slot))
+					l.addSeries(text, live, slot)
 				}
 				return ok
 			})

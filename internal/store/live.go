@@ -11,7 +11,9 @@ import (
 	"harborline.example/tidemark/internal/store/change"
 	"harborline.example/tidemark/internal/store/head"
 	"harborline.example/tidemark/internal/store/index"
+	"harborline.example/tidemark/internal/store/labelpool"
 	"harborline.example/tidemark/internal/store/segment"
+	"harborline.example/tidemark/internal/wire"
 	"harborline.example/tidemark/internal/write/batch"
 )
 
@@ -32,8 +34,8 @@ type series struct {
 
 // identity is the rest of a series, which queries read and writes do not.
 type identity struct {
-	lset  labels.Labels
-	birth uint64 // its number among the shard's births
+	labels labelpool.Ref
+	birth  uint64 // its number among the shard's births
 }
 
 // metric is the live series of one name.
@@ -49,6 +51,7 @@ type liveSet struct {
 	places     []uint32 // by slot: 1 more than an index in series, or 0 if the slot is free
 	series     []series
 	identities []identity // parallel to series
+	pool       labelpool.Pool
 	weight     int64
 	taken      int      // no slot below this is free
 	byKey      []uint32 // open addressing; holds slot+1; at most half full
@@ -88,7 +91,27 @@ func (l *liveSet) all(visit func(uint32, *series) bool) {
 	}
 }
 
-func (l *liveSet) labels(slot uint32) labels.Labels { return l.identityAt(slot).lset }
+// labels builds the labels of a series. Value and AppendNames are quicker, and make l an index.Source.
+func (l *liveSet) labels(slot uint32) labels.Labels { return l.pool.Labels(l.identityAt(slot).labels) }
+
+func (l *liveSet) Value(slot uint32, name string) string {
+	return l.pool.Get(l.identityAt(slot).labels, name)
+}
+
+func (l *liveSet) AppendNames(dst []byte, slot uint32) []byte {
+	l.pool.Each(l.identityAt(slot).labels, func(name, _ string) bool {
+		dst = append(append(dst, name...), 0xff)
+		return true
+	})
+	return dst
+}
+
+// keep puts labels in the pool, and counts their weight.
+func (l *liveSet) keep(lset labels.Labels) labelpool.Ref {
+	var room [512]byte
+	l.weight += Weight(lset)
+	return l.pool.Add(wire.AppendLabels(room[:0], lset))
+}
 
 func (l *liveSet) handle(slot uint32) Series {
 	s := l.at(slot)
@@ -128,7 +151,8 @@ func (l *liveSet) probe(k segment.Key) *uint32 {
 	}
 }
 
-func (l *liveSet) add(s series, id identity) (slot uint32) {
+func (l *liveSet) add(r *retiree) (slot uint32) {
+	s, id := r.series, identity{l.keep(r.lset), r.birth}
 	for l.taken < len(l.places) && l.places[l.taken] != 0 {
 		l.taken++
 	}
@@ -154,7 +178,7 @@ func appendTight[T any](list []T, x T) []T {
 
 // join adds a series to its metric.
 func (l *liveSet) join(slot uint32) {
-	name := l.labels(slot).Get(segment.NameLabel)
+	name := l.Value(slot, segment.NameLabel)
 	i, ok := l.byName[name]
 	if !ok {
 		if l.byName == nil {
@@ -164,9 +188,8 @@ func (l *liveSet) join(slot uint32) {
 		l.byName[name], l.metrics = i, append(l.metrics, &metric{name: name})
 		l.writes.AddMetric()
 	}
-	l.at(slot).metric, l.weight = i, l.weight+Weight(l.labels(slot))
-	m, lset := l.metrics[i], l.labels(slot)
-	m.typed = m.typed || lset.Has(model.MetricTypeLabel) || lset.Has(model.MetricUnitLabel)
+	m := l.metrics[i]
+	l.at(slot).metric, m.typed = i, m.typed || l.Value(slot, model.MetricTypeLabel) != "" || l.Value(slot, model.MetricUnitLabel) != ""
 	m.Add(slot)
 }
 
@@ -177,10 +200,12 @@ func (l *liveSet) rehash() {
 	}
 }
 
-// clear frees a slot. The set is unusable until tidy.
-func (l *liveSet) clear(slot uint32) {
-	l.weight -= Weight(l.labels(slot))
-	l.at(slot).gen, l.places[slot] = 0, 0
+// remove frees a slot. The set is unusable until tidy.
+func (l *liveSet) remove(slot uint32) *retiree {
+	s := l.at(slot)
+	r := &retiree{*s, l.labels(slot), l.identityAt(slot).birth}
+	l.weight, s.gen, l.places[slot] = l.weight-Weight(r.lset), 0, 0
+	return r
 }
 
 // tidy derives the rest of the set from its slots, and gives up the memory that cleared series held.
@@ -207,7 +232,6 @@ func (l *liveSet) tidy() {
 			n++
 		}
 	}
-	clear(l.identities[n:])
 	l.series, l.identities, n = shrink(l.series, n), shrink(l.identities, n), 0
 	for slot, place := range l.places {
 		if l.places[slot] = moved[place]; place != 0 {
@@ -215,7 +239,22 @@ func (l *liveSet) tidy() {
 		}
 	}
 	l.places, l.taken = shrink(l.places, n), 0
+	if 3*l.pool.Sets > 4*len(l.series) {
+		l.renewPool()
+	}
 	l.rehash()
+}
+
+// renewPool drops the labels of the series that have retired.
+func (l *liveSet) renewPool() {
+	old := l.pool
+	l.pool = labelpool.Pool{Text: make(labelpool.Text, 0, len(old.Text)/old.Sets*len(l.series))}
+	var encoded []byte
+	for i := range l.identities {
+		id := &l.identities[i]
+		encoded = old.Append(encoded[:0], id.labels)
+		id.labels = l.pool.Add(encoded)
+	}
 }
 
 func shrink[T any](list []T, n int) []T {

@@ -95,7 +95,7 @@ func (sh *Shard) pairOf(to *pairTarget) *pair.Series {
 			previous, _ = to.Around(t-1, pairReach)
 			newest, _ = to.Around(t, 0)
 		}
-		sh.pairs[slot] = pair.New(sh.live.labels(slot).Get(segment.NameLabel) == "up", previous, newest)
+		sh.pairs[slot] = pair.New(sh.live.Value(slot, segment.NameLabel) == "up", previous, newest)
 	}
 	return sh.pairs[slot]
 }

@@ -66,10 +66,10 @@ func (sh *Shard) Born(dst []Series, ms []*labels.Matcher, after uint64) ([]Serie
 		switch {
 		case !isNew(len(m.Slots) - 1):
 		case isNew(0):
-			m.Select(rest, l.labels, func(slot uint32) { dst = append(dst, l.handle(slot)) })
+			m.Select(rest, l, func(slot uint32) { dst = append(dst, l.handle(slot)) })
 		default:
 			for _, slot := range m.Slots[sort.Search(len(m.Slots), isNew):] {
-				if index.Matches(l.labels(slot), rest) {
+				if index.MatchesAt(l, slot, rest) {
 					dst = append(dst, l.handle(slot))
 				}
 			}

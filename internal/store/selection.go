@@ -183,7 +183,7 @@ func (sel *Selection) begin() error {
 // listLive lists the series of one index. The caller holds mu.
 func (sel *Selection) listLive(m *metric, ms []*labels.Matcher) {
 	l := &sel.sh.live
-	rows := m.Arranged(ms, l.labels, l.compare)
+	rows := m.Arranged(ms, l, l.compare)
 	classes, first := sel.classesOf(m, len(rows))
 	live := slices.Grow(sel.live, len(rows))
 	for _, row := range rows {
@@ -204,18 +204,22 @@ func (sel *Selection) appendLive(dst []Series, some []listed) []Series {
 	}
 	for _, x := range some {
 		var s *series
-		var id *identity
-		if r := sel.since.find(x.slot); r != nil {
-			s, id = &r.series, &r.identity
+		gone := sel.since.find(x.slot)
+		if gone != nil {
+			s = &gone.series
 		} else {
-			s, id = l.at(x.slot), l.identityAt(x.slot)
+			s = l.at(x.slot)
 		}
 		if !s.overlaps(sel.mint, sel.maxt) && !sel.allLive {
 			continue
 		}
 		dst = dst[:len(dst)+1]
 		h := &dst[len(dst)-1]
-		h.key, h.ref, h.lset = s.key, batch.MakeRef(x.slot, s.gen), id.lset
+		if h.key, h.ref = s.key, batch.MakeRef(x.slot, s.gen); gone != nil {
+			h.lset = gone.lset
+		} else {
+			h.lset = sel.classes.labelsOf(l, x)
+		}
 		if h.class, h.life, h.filed = x.class, (coarseRange{}), false; sel.oneRead {
 			h.life = coarsen(segment.Range{MinT: s.oldest, MaxT: max(s.newest, lastCoarse)})
 		}

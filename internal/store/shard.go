@@ -7,6 +7,8 @@ import (
 	"sync"
 	"sync/atomic"
 
+	"github.com/prometheus/prometheus/model/labels"
+
 	"harborline.example/tidemark/internal/cluster"
 	"harborline.example/tidemark/internal/store/change"
 	"harborline.example/tidemark/internal/store/head"
@@ -53,7 +55,8 @@ type Shard struct {
 	woken      atomic.Uint64
 	earlier    earlierLives
 
-	returned []uint32 // the slots that the entry being applied is the first to write since they came back
+	rewritten Series   // the last, whose labels need not be built again
+	returned  []uint32 // the slots that the entry being applied is the first to write since they came back
 }
 
 // state is what a checkpoint saves besides samples.
@@ -76,7 +79,8 @@ func emptyState() state { return state{floor: math.MinInt64, retiredUntil: noSam
 // retiree is a series that has retired and is in no file's catalog yet.
 type retiree struct {
 	series
-	identity
+	lset  labels.Labels
+	birth uint64
 }
 
 func (r *retiree) entry() segment.Entry {

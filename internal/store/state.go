@@ -12,7 +12,8 @@ import (
 	"harborline.example/tidemark/internal/write/batch"
 )
 
-// snapshot is a state that later entries do not touch. Of its live set it has only the marks of writes.
+// snapshot is a state that later entries do not touch. Of its live set it has only the marks of writes, and
+// the text of the labels.
 type snapshot struct {
 	state
 	slots  int
@@ -33,6 +34,7 @@ func (st *state) snapshot(room []savedSeries) *snapshot {
 	out := &snapshot{*st, len(st.live.places), room[:0]}
 	out.rewrites, out.families, out.pairs = st.rewrites.Clone(), maps.Clone(st.families), st.pairs.clone()
 	out.live = liveSet{writes: change.RestoreWrites(slices.Clone(st.live.writes.All()))}
+	out.live.pool.Text = st.live.pool.Text
 	for slot, s := range st.live.all {
 		out.series = append(out.series, savedSeries{*st.live.identityAt(slot), s.oldest, s.newest, slot, s.gen, s.idle, s.returned})
 	}
@@ -47,12 +49,8 @@ func (st *snapshot) append(dst []byte) []byte {
 	}
 	dst = st.families.append(st.rewrites.Append(st.live.writes.All().Append(dst), appendHandle))
 
-	const usualNumbers = 24 // bytes of a series besides its labels
-	room := usualNumbers*len(st.series) + st.slots
-	for i := range st.series {
-		room += int(st.series[i].lset.ByteSize())
-	}
-	dst = binary.AppendUvarint(slices.Grow(dst, room), uint64(st.slots))
+	const usualSeries = 200 // bytes
+	dst = binary.AppendUvarint(slices.Grow(dst, usualSeries*len(st.series)+st.slots), uint64(st.slots))
 	prev, slot := new(savedSeries), uint32(0)
 	for i := range st.series {
 		s := &st.series[i]
@@ -60,7 +58,7 @@ func (st *snapshot) append(dst []byte) []byte {
 		dst = binary.AppendVarint(wire.AppendBool(append(dst, s.idle), s.returned), int64(s.birth-prev.birth))
 		dst = binary.AppendUvarint(dst, uint64(s.gen^prev.gen))
 		dst = binary.AppendVarint(binary.AppendVarint(dst, s.oldest-prev.oldest), s.newest-prev.newest)
-		dst, prev, slot = wire.AppendLabels(dst, s.lset), s, s.slot+1
+		dst, prev, slot = st.live.pool.Append(dst, s.labels), s, s.slot+1
 	}
 	dst = append(dst, make([]byte, st.slots-int(slot))...)
 	return st.pairs.append(st.deletions.append(dst))
@@ -108,7 +106,7 @@ func (l *liveSet) read(r *wire.Reader) {
 			r.Failf("a series of generation 0")
 			return
 		}
-		l.series, l.identities, slots = append(l.series, s.series), append(l.identities, s.identity), append(slots, uint32(slot))
+		l.series, l.identities, slots = append(l.series, s.series), append(l.identities, identity{l.keep(s.lset), s.birth}), append(slots, uint32(slot))
 		l.places[slot] = uint32(len(l.series))
 	}
 	l.series, l.identities = slices.Clone(l.series), slices.Clone(l.identities)

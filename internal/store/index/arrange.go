@@ -8,17 +8,17 @@ import (
 
 // Arranged returns the places in Slots of the series that match, in the order of compare, which must be the same at
 // every call. The caller must not change the list, which lasts until the next Add or Remove.
-func (m *Metric) Arranged(ms []*labels.Matcher, labelsOf func(uint32) labels.Labels, compare func(a, b uint32) int) []int32 {
+func (m *Metric) Arranged(ms []*labels.Matcher, src Source, compare func(a, b uint32) int) []int32 {
 	byRow := func(a, b int32) int { return compare(m.Slots[a], m.Slots[b]) }
 	if len(ms) == 0 {
 		return m.arranged(byRow)
 	}
 	var rows []int32
 	if len(m.Slots) > scanLimit {
-		rows = m.rows(ms, labelsOf)
+		rows = m.rows(ms, src)
 	} else {
 		for row, slot := range m.Slots {
-			if Matches(labelsOf(slot), ms) {
+			if MatchesAt(src, slot, ms) {
 				rows = append(rows, int32(row))
 			}
 		}
@@ -73,13 +73,13 @@ type Classes struct {
 }
 
 // Classes numbers the series unless they are few, or the numbers would reach limit. It lasts until the next Add or Remove.
-func (m *Metric) Classes(names []string, labelsOf func(uint32) labels.Labels, limit uint32) (c Classes) {
+func (m *Metric) Classes(names []string, src Source, limit uint32) (c Classes) {
 	if len(m.Slots) <= scanLimit || len(names) > maxColumns/3 {
 		return c
 	}
 	n := uint64(1)
 	for _, name := range names {
-		col := m.column(Key{Label: name}, labelsOf)
+		col := m.column(Key{Label: name}, src)
 		if n *= uint64(len(col.values)); n >= uint64(limit) {
 			return Classes{}
 		}

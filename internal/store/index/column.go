@@ -5,8 +5,6 @@ import (
 	"slices"
 	"strings"
 	"unsafe"
-
-	"github.com/prometheus/prometheus/model/labels"
 )
 
 // column indexes one label of the series Slots[:len(rows)]. A series without the label has the value "". Most values
@@ -36,12 +34,11 @@ type Key struct {
 }
 
 // of returns the key's value for a series. It may be in scratch.
-func (k Key) of(lset labels.Labels, scratch *[]byte) string {
+func (k Key) of(src Source, slot uint32, scratch *[]byte) string {
 	if !k.Names {
-		return lset.Get(k.Label)
+		return src.Value(slot, k.Label)
 	}
-	b := (*scratch)[:0]
-	lset.Range(func(l labels.Label) { b = append(append(b, l.Name...), 0xff) }) // no name has that byte
+	b := src.AppendNames((*scratch)[:0], slot)
 	*scratch = b
 	return unsafe.String(unsafe.SliceData(b), len(b))
 }
@@ -70,7 +67,7 @@ func (c *column) probe(text string) *int32 {
 }
 
 // extend adds the rows that c lacks. It writes nothing if there are none.
-func (c *column) extend(slots []uint32, labelsOf func(uint32) labels.Labels) {
+func (c *column) extend(slots []uint32, src Source) {
 	have := len(c.rows)
 	if have == len(slots) {
 		return
@@ -80,7 +77,7 @@ func (c *column) extend(slots []uint32, labelsOf func(uint32) labels.Labels) {
 	}
 	var scratch []byte
 	for i := have; i < len(slots); i++ {
-		c.add(c.intern(c.key.of(labelsOf(slots[i]), &scratch)))
+		c.add(c.intern(c.key.of(src, slots[i], &scratch)))
 	}
 	if have == 0 { // most columns never grow again
 		c.texts, c.values = slices.Clone(c.texts), slices.Clone(c.values)

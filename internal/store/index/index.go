@@ -52,7 +52,7 @@ func (m *Metric) Remove(gone func(slot uint32) bool) {
 }
 
 // column returns the up-to-date column of a label.
-func (m *Metric) column(key Key, labelsOf func(uint32) labels.Labels) *column {
+func (m *Metric) column(key Key, src Source) *column {
 	m.mu.Lock()
 	defer m.mu.Unlock()
 	i := slices.IndexFunc(m.columns, func(c *column) bool { return c.key == key })
@@ -63,9 +63,26 @@ func (m *Metric) column(key Key, labelsOf func(uint32) labels.Labels) *column {
 		i, m.columns = len(m.columns), append(m.columns, newColumn(key))
 	}
 	c := m.columns[i]
-	c.extend(m.Slots, labelsOf)
+	c.extend(m.Slots, src)
 	c.idle = 0
 	return c
+}
+
+// Source has the labels of series. What it gives need last only for the call that asked.
+type Source interface {
+	Value(slot uint32, name string) string
+	// AppendNames appends the name of each label and a byte 0xff, which no name has.
+	AppendNames(dst []byte, slot uint32) []byte
+}
+
+// MatchesAt reports whether every matcher accepts a series.
+func MatchesAt(src Source, slot uint32, ms []*labels.Matcher) bool {
+	for _, m := range ms {
+		if !m.Matches(src.Value(slot, m.Name)) {
+			return false
+		}
+	}
+	return true
 }
 
 // Matches reports whether every matcher accepts lset.
@@ -120,35 +137,35 @@ func (t *term) test() {
 }
 
 // Select visits the series that match, in the order that they were added.
-func (m *Metric) Select(ms []*labels.Matcher, labelsOf func(uint32) labels.Labels, visit func(slot uint32)) {
+func (m *Metric) Select(ms []*labels.Matcher, src Source, visit func(slot uint32)) {
 	if len(ms) == 0 || len(m.Slots) <= scanLimit {
 		for _, slot := range m.Slots {
-			if len(ms) == 0 || Matches(labelsOf(slot), ms) {
+			if len(ms) == 0 || MatchesAt(src, slot, ms) {
 				visit(slot)
 			}
 		}
 		return
 	}
-	for _, i := range m.rows(ms, labelsOf) {
+	for _, i := range m.rows(ms, src) {
 		visit(m.Slots[i])
 	}
 }
 
 // Distinct offers matching series with their values of key, which last only for the call. Once offer has returned true
 // for a value, it may skip the others that have it.
-func (m *Metric) Distinct(key Key, ms []*labels.Matcher, labelsOf func(uint32) labels.Labels, offer func(text string, slot uint32) bool) {
+func (m *Metric) Distinct(key Key, ms []*labels.Matcher, src Source, offer func(text string, slot uint32) bool) {
 	var rows []int32
 	if len(m.Slots) > scanLimit && len(ms) > 0 {
-		if rows = m.rows(ms, labelsOf); len(rows) == 0 {
+		if rows = m.rows(ms, src); len(rows) == 0 {
 			return
 		}
 	}
 	if len(m.Slots) <= scanLimit || len(ms) > 0 && len(rows) <= scanLimit {
 		var scratch []byte
-		m.Select(ms, labelsOf, func(slot uint32) { offer(key.of(labelsOf(slot), &scratch), slot) })
+		m.Select(ms, src, func(slot uint32) { offer(key.of(src, slot, &scratch), slot) })
 		return
 	}
-	c := m.column(key, labelsOf)
+	c := m.column(key, src)
 	if len(ms) == 0 {
 		for code := range int32(len(c.values)) {
 			for i := c.values[code].last; i >= 0 && !offer(c.text(code), m.Slots[i]); {
@@ -166,10 +183,10 @@ func (m *Metric) Distinct(key Key, ms []*labels.Matcher, labelsOf func(uint32) l
 }
 
 // rows returns the places in Slots of the series that one or more matchers accept, in order.
-func (m *Metric) rows(ms []*labels.Matcher, labelsOf func(uint32) labels.Labels) []int32 {
+func (m *Metric) rows(ms []*labels.Matcher, src Source) []int32 {
 	terms := make([]term, len(ms))
 	for i, matcher := range ms {
-		terms[i] = term{column: m.column(Key{Label: matcher.Name}, labelsOf), matcher: matcher}
+		terms[i] = term{column: m.column(Key{Label: matcher.Name}, src), matcher: matcher}
 		terms[i].lookUp()
 	}
 	lead := narrowest(terms, len(m.Slots))

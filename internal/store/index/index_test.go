@@ -1,6 +1,7 @@
 package index
 
 import (
+	"cmp"
 	"fmt"
 	"math/rand/v2"
 	"slices"
@@ -10,11 +11,16 @@ import (
 	"github.com/stretchr/testify/require"
 )
 
+type list []labels.Labels
+
+func (l list) Value(slot uint32, name string) string   { return l[slot].Get(name) }
+func (l list) AppendNames(dst []byte, _ uint32) []byte { return dst }
+
 func TestSelectAgreesWithAScanWhileSeriesComeAndGo(t *testing.T) {
 	const seed = 1
 	rng := rand.New(rand.NewPCG(seed, 0))
 	var m Metric
-	var lsets []labels.Labels
+	var lsets list
 	name := func() string { return fmt.Sprint("l", rng.IntN(rng.IntN(2*maxColumns)+1)) }
 	value := func() string { return []string{"", "a", fmt.Sprint(rng.IntN(300))}[rng.IntN(3)] }
 	for round := range 2000 {
@@ -30,8 +36,16 @@ func TestSelectAgreesWithAScanWhileSeriesComeAndGo(t *testing.T) {
 			ms = append(ms, labels.MustNewMatcher(labels.MatchType(rng.IntN(4)), name(), value()+[]string{"", "", ".*", "|7"}[rng.IntN(4)]))
 		}
 		var got []uint32
-		m.Select(ms, func(slot uint32) labels.Labels { return lsets[slot] }, func(slot uint32) { got = append(got, slot) })
+		m.Select(ms, lsets, func(slot uint32) { got = append(got, slot) })
 		want := slices.DeleteFunc(slices.Clone(m.Slots), func(slot uint32) bool { return !Matches(lsets[slot], ms) })
+		require.True(t, slices.Equal(want, got), "seed %d, round %d: %v", seed, round, ms)
+
+		scrambled := func(a, b uint32) int { return cmp.Compare(a*2654435761, b*2654435761) }
+		got = got[:0]
+		for _, row := range m.Arranged(ms, lsets, scrambled) {
+			got = append(got, m.Slots[row])
+		}
+		slices.SortFunc(want, scrambled)
 		require.True(t, slices.Equal(want, got), "seed %d, round %d: %v", seed, round, ms)
 	}
 }
