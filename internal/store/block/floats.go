@@ -14,6 +14,7 @@ const (
 	kindBits           = 16 // floats as their 64 bits
 	kindHistogram      = 17
 	kindFloatHistogram = 18
+	kindTable          = 19
 )
 
 // decimal splits v into an integer n and a fix, such that the bits of v are those of n/scale, plus fix. The fix absorbs
@@ -218,11 +219,8 @@ func (b *Block) loadFloats(mint, maxt int64, known *rememberedTimes, dst *Sample
 	if dst.T, dst.V = dst.T[:end], slices.Grow(dst.V, to-from)[:end]; from > 0 {
 		copy(times[:], times[from:to])
 	}
-	if dst.decoder == nil {
-		dst.decoder = new(Decoder)
-	}
 	v, p := Body{end: uint32(len(b.body)), count: int32(b.Count), kind: b.kind, flags: b.flags, checked: true}, Place{int32(start - from), int32(start), int32(end)}
-	err := dst.decoder.Read(dst.V, b.body, &v, p, nil)
+	err := dst.ensureDecoder().Read(dst.V, b.body, &v, p, nil)
 	if dst.Rising == start && v.Rises() && (start == 0 || dst.V[start-1] <= dst.V[start]) {
 		if dst.Rising = end; v.EndsStale(p) {
 			dst.Rising--

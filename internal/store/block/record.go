@@ -11,7 +11,7 @@ type Block struct {
 	kind, flags byte
 	checksum    uint32 // of times, XOR that of body
 	summary     []byte // empty unless every sample is a finite float
-	times       []byte // empty for histograms, whose body has them
+	times       []byte // empty for a chunk of histograms, whose body has them
 	body        []byte
 }
 
@@ -37,6 +37,9 @@ func (b *Block) load(mint, maxt int64, dst *Samples) error {
 	}
 	if err := b.verify(); err != nil {
 		return err
+	}
+	if b.kind == kindTable {
+		return b.loadTable(mint, maxt, dst)
 	}
 	return b.loadHistograms(mint, maxt, dst)
 }
@@ -78,7 +81,7 @@ func (r *Record) next() bool {
 	kind := in.Byte()
 	b.kind, b.flags, b.checksum = kind&kindMask, kind&^kindMask, in.Uint32()
 	b.body, b.summary = r.bodies.Take(int(in.Uvarint())), in.Take(int(in.Byte()))
-	if spans.failed || r.times.failed || r.bodies.failed || b.kind > kindFloatHistogram {
+	if spans.failed || r.times.failed || r.bodies.failed || b.kind > kindTable {
 		in.Fail()
 	}
 	return !in.failed

@@ -41,6 +41,13 @@ func (s *Samples) Reset() {
 	s.Memo.rewind()
 }
 
+func (s *Samples) ensureDecoder() *Decoder {
+	if s.decoder == nil {
+		s.decoder = new(Decoder)
+	}
+	return s.decoder
+}
+
 // Histogram returns sample i if it is a histogram, or else nil.
 func (s *Samples) Histogram(i int) *histogram.FloatHistogram {
 	if i < len(s.H) {

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"cmp"
 	"encoding/binary"
+	"iter"
 	"math"
 	"slices"
 
@@ -100,27 +101,51 @@ func (w *Writer) Add(s *Samples) {
 		w.addFloats(s.T, s.V)
 		return
 	}
-	for from, to := 0, 0; from < len(s.T); from = to {
-		var hs Histograms
-		for ; to < len(s.T) && (s.H[to] == nil) == (s.H[from] == nil); to++ {
-			if s.H[to] != nil {
-				hs.Append(s.T[to], s.H[to])
-			}
-		}
-		if s.H[from] == nil {
-			w.addFloats(s.T[from:to], s.V[from:to])
-		}
-		for _, b := range hs.blocks {
+	var odd Histograms // those that suit no table
+	flush := func() {
+		for _, b := range odd.blocks {
 			b.checksum = b.sum()
 			w.put(&b)
+		}
+		odd = Histograms{}
+	}
+	for from, to := 0, 0; from < len(s.T); from = to {
+		if s.H[from] == nil {
+			for to < len(s.T) && s.H[to] == nil {
+				to++
+			}
+			flush()
+			w.addFloats(s.T[from:to], s.V[from:to])
+		} else if to += tableLen(s.H[from:]); to-from >= minTable {
+			flush()
+			for at, n := range cuts(to - from) {
+				w.addTable(s.T[from+at:][:n], s.H[from+at:][:n])
+			}
+		} else {
+			for i := from; i < to; i++ {
+				odd.Append(s.T[i], s.H[i])
+			}
+		}
+	}
+	flush()
+}
+
+// cuts cuts samples into the fewest blocks, of equal length. It gives the start and the length of each.
+func cuts(samples int) iter.Seq2[int, int] {
+	return func(yield func(at, n int) bool) {
+		for at, left := 0, (samples+MaxSamples-1)/MaxSamples; left > 0; left-- {
+			n := (samples - at) / left
+			if !yield(at, n) {
+				return
+			}
+			at += n
 		}
 	}
 }
 
-// addFloats cuts the samples into the fewest blocks, of equal length.
 func (w *Writer) addFloats(ts []int64, vs []float64) {
-	for left := (len(ts) + MaxSamples - 1) / MaxSamples; left > 0; left-- {
-		n := len(ts) / left
+	for at, n := range cuts(len(ts)) {
+		ts, vs := ts[at:], vs[at:]
 		b, values := Block{MinT: ts[0], MaxT: ts[n-1], Count: n}, vs[:n]
 		endsStale := n > 1 && value.IsStaleNaN(vs[n-1])
 		if endsStale {
@@ -137,7 +162,6 @@ func (w *Writer) addFloats(ts []int64, vs []float64) {
 			b.summary = w.summary
 		}
 		w.put(&b)
-		ts, vs = ts[n:], vs[n:]
 	}
 }
 
@@ -196,5 +220,5 @@ func (w *Writer) Merge(records []Record, floor int64) error {
 
 // halfFull leaves out a block of floats with no flags, which may be of the format before there were any.
 func (b *Block) halfFull() bool {
-	return b.Count >= MaxSamples/2 && b.flags != 0 || b.kind > kindBits && b.Count >= maxHistograms*3/4
+	return b.Count >= MaxSamples/2 && (b.flags != 0 || b.kind == kindTable) || b.kind > kindBits && b.kind < kindTable && b.Count >= maxHistograms*3/4
 }

@@ -28,7 +28,7 @@ import (
 const (
 	magic      = "TMSEG"
 	version    = 6
-	oldest     = 5 // whose blocks are those of version 6 that have no flags
+	oldest     = 5 // whose blocks are those of version 6 that have no flags and are no tables
 	headerSize = len(magic) + 1
 	footerSize = 5*8 + 5*4
 )

@@ -1,0 +1,172 @@
+package block
+
+import (
+	"encoding/binary"
+	"math"
+	"slices"
+
+	"github.com/prometheus/prometheus/model/histogram"
+
+	"harborline.example/tidemark/internal/wire"
+)
+
+// A table is a block of native histograms that have one layout, and no reset unless they are gauges. Each of their
+// numbers is a column, packed as floats are.
+
+// minTable is the fewest histograms that are worth a table. A chunk takes the others, and can pad their layouts.
+const minTable = 16
+
+// The columns before those of the buckets.
+const (
+	columnCount = iota
+	columnZero
+	columnSum
+	columnBuckets
+)
+
+func sameLayout(a, b *histogram.FloatHistogram) bool {
+	return a.Schema == b.Schema && math.Float64bits(a.ZeroThreshold) == math.Float64bits(b.ZeroThreshold) &&
+		slices.Equal(a.PositiveSpans, b.PositiveSpans) && slices.Equal(a.NegativeSpans, b.NegativeSpans) && slices.Equal(a.CustomValues, b.CustomValues)
+}
+
+// tableLen returns how many of hs, of which the first is not nil, can be in tables with it.
+func tableLen(hs []*histogram.FloatHistogram) int {
+	gauge := hs[0].CounterResetHint == histogram.GaugeType
+	for i := 1; i < len(hs); i++ {
+		h := hs[i]
+		if h == nil || gauge != (h.CounterResetHint == histogram.GaugeType) || !sameLayout(hs[i-1], h) || !gauge && h.DetectReset(hs[i-1]) {
+			return i
+		}
+	}
+	return len(hs)
+}
+
+func cell(h *histogram.FloatHistogram, column int) float64 {
+	switch bucket := column - columnBuckets; {
+	case bucket >= len(h.PositiveBuckets):
+		return h.NegativeBuckets[bucket-len(h.PositiveBuckets)]
+	case bucket >= 0:
+		return h.PositiveBuckets[bucket]
+	}
+	return [...]float64{columnCount: h.Count, columnZero: h.ZeroCount, columnSum: h.Sum}[column]
+}
+
+func (w *Writer) addTable(ts []int64, hs []*histogram.FloatHistogram) {
+	first := hs[0]
+	body := wire.AppendFloat(binary.AppendVarint(wire.AppendBool(w.body[:0], first.CounterResetHint == histogram.GaugeType), int64(first.Schema)), first.ZeroThreshold)
+	for _, spans := range [][]histogram.Span{first.PositiveSpans, first.NegativeSpans} {
+		body = binary.AppendUvarint(body, uint64(len(spans)))
+		for _, s := range spans {
+			body = binary.AppendUvarint(binary.AppendVarint(body, int64(s.Offset)), uint64(s.Length))
+		}
+	}
+	body = binary.AppendUvarint(body, uint64(len(first.CustomValues)))
+	for _, bound := range first.CustomValues {
+		body = wire.AppendFloat(body, bound)
+	}
+	var room [MaxSamples]float64
+	values := room[:len(hs)]
+	for column := range columnBuckets + len(first.PositiveBuckets) + len(first.NegativeBuckets) {
+		for i, h := range hs {
+			values[i] = cell(h, column)
+		}
+		var kind, flags byte
+		_, _, rises := w.decimals.describe(ts, values)
+		w.summary, kind, flags = w.decimals.appendBody(w.summary[:0], values, rises, false)
+		body = wire.AppendBytes(append(body, kind|flags&flagDirect), w.summary)
+	}
+	times := w.packTimes(ts)
+	w.body = body
+	w.put(&Block{
+		MinT: ts[0], MaxT: ts[len(ts)-1], Count: len(ts), kind: kindTable,
+		checksum: times.checksum ^ wire.Checksum(body), times: times.column, body: body,
+	})
+}
+
+// readSpans returns spans and how many buckets they have.
+func readSpans(in *Input) (spans []histogram.Span, buckets int) {
+	for n := in.Uvarint(); n > 0 && !in.failed; n-- {
+		s := histogram.Span{Offset: int32(in.Varint()), Length: uint32(in.Uvarint())}
+		spans, buckets = append(spans, s), buckets+int(s.Length)
+	}
+	return spans, buckets
+}
+
+// loadTable appends the histograms in [mint, maxt].
+func (b *Block) loadTable(mint, maxt int64, dst *Samples) error {
+	var times Column
+	in := NewInput(b.times)
+	times.read(&in, b.MinT, b.Count, 0, b.Count)
+	from, to := within(times[:b.Count], mint, maxt)
+	if in.failed || from >= to {
+		return in.Err()
+	}
+
+	in = NewInput(b.body)
+	hint := histogram.NotCounterReset
+	if in.Byte() != 0 {
+		hint = histogram.GaugeType
+	}
+	schema, threshold := int32(in.Varint()), math.Float64frombits(in.Uint64())
+	positiveSpans, positives := readSpans(&in)
+	negativeSpans, negatives := readSpans(&in)
+	var bounds []float64
+	for n := in.Uvarint(); n > 0 && !in.failed; n-- {
+		bounds = append(bounds, math.Float64frombits(in.Uint64()))
+	}
+	if in.failed || positives+negatives > in.Len() {
+		return ErrCorrupt
+	}
+
+	dst.padH()
+	start, n := len(dst.H), to-from
+	dst.T, dst.V = append(dst.T, times[from:to]...), append(dst.V, make([]float64, n)...)
+	for range n {
+		h := dst.Spare.Next()
+		h.CounterResetHint, h.Schema, h.ZeroThreshold, h.CustomValues = hint, schema, threshold, bounds
+		h.PositiveSpans, h.NegativeSpans = append(h.PositiveSpans[:0], positiveSpans...), append(h.NegativeSpans[:0], negativeSpans...)
+		h.PositiveBuckets = slices.Grow(h.PositiveBuckets[:0], positives)[:positives]
+		h.NegativeBuckets = slices.Grow(h.NegativeBuckets[:0], negatives)[:negatives]
+		dst.H = append(dst.H, h)
+	}
+	hs := dst.H[start:]
+	if from == 0 {
+		doubtHint(hs[0])
+	}
+	var room [MaxSamples]float64
+	values := room[:n]
+	for column := range columnBuckets + positives + negatives {
+		kind, packed := in.Byte(), in.Bytes()
+		body := Body{end: uint32(len(packed)), count: int32(b.Count), kind: kind & kindMask, flags: kind & flagDirect, checked: true}
+		if in.failed || !body.Floats() {
+			return ErrCorrupt
+		}
+		if err := dst.ensureDecoder().Read(values, packed, &body, Place{Start: int32(-from), To: int32(n)}, nil); err != nil {
+			return err
+		}
+		setColumn(hs, column, values)
+	}
+	return nil
+}
+
+func setColumn(hs []*histogram.FloatHistogram, column int, values []float64) {
+	bucket, positives := column-columnBuckets, len(hs[0].PositiveBuckets)
+	if bucket >= 0 && bucket < positives {
+		for i, h := range hs {
+			h.PositiveBuckets[bucket] = values[i]
+		}
+		return
+	}
+	for i, h := range hs {
+		switch column {
+		case columnCount:
+			h.Count = values[i]
+		case columnZero:
+			h.ZeroCount = values[i]
+		case columnSum:
+			h.Sum = values[i]
+		default:
+			h.NegativeBuckets[bucket-positives] = values[i]
+		}
+	}
+}
