@@ -12,6 +12,9 @@ import (
 // WriteMethod carries a Frame from a gateway to a node and returns a Reply.
 var WriteMethod = rpc.Method{Name: "write", Lane: rpc.Write}
 
+// PhasedMethod is WriteMethod for a frame that is sent at the node's phase, as those of other gateways will be.
+var PhasedMethod = rpc.Method{Name: "write.phased", Lane: rpc.Write}
+
 // RelayMethod carries a Relay to a node, which passes its frame on and returns the Reply.
 var RelayMethod = rpc.Method{Name: "write.relay", Lane: rpc.Write}
 

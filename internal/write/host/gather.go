@@ -10,13 +10,12 @@ import (
 const (
 	// Gathering starts at this many gateways and this many frames a second. One gateway merges its own writes, and sends
 	// frames that often only for a sender that waits for each reply.
-	busyGateways, busyFrames = 3, 10
+	busyGateways, busyFrames = 3, 12
 	// Gathered frames go on at each multiple of gatherEvery on the wall clock, so that a backup gets those of all its
 	// primaries together. Clocks that differ only make its batches smaller.
 	gatherEvery = 100 * time.Millisecond
-	// In a large cluster they go on this long after the node's phase and half a tick later, or as soon as there
-	// is one for each gateway.
-	phaseSlack = 15 * time.Millisecond
+	// Phased frames go on once there is one for each gateway, or this long after the first.
+	phaseSlack = 20 * time.Millisecond
 	// gatherBytes is enough work to be worth an fsync of its own.
 	gatherBytes = 1 << 20
 )
@@ -24,7 +23,6 @@ const (
 // gatherer lets the frames of several gateways share one frame to each backup, and one fsync on each replica. Without it
 // a node's messages and fsyncs grow with the number of gateways, however little each of them sends.
 type gatherer struct {
-	self   cluster.ID
 	submit func([]*call)
 
 	mu    sync.Mutex
@@ -36,7 +34,6 @@ type gatherer struct {
 	frames, prior int   // in that second, and in the one before
 	counted       *cluster.Map
 	gateways      int // live ones in counted
-	large         bool
 }
 
 // offer submits a call, at once or together with the others of its tick.
@@ -44,14 +41,12 @@ func (g *gatherer) offer(c *call, size int, m *cluster.Map) {
 	g.mu.Lock()
 	now := time.Now()
 	g.held, g.bytes = append(g.held, c), g.bytes+size
-	due := !g.busyLocked(m, now) || g.bytes >= gatherBytes || g.large && len(g.held) >= g.gateways
-	if !due && len(g.held) == 1 {
-		every := gatherEvery
-		if g.large {
-			every = cluster.WriteTick / 2
-			now = now.Add(-phaseSlack - cluster.WriteTick*time.Duration(g.self.WritePhase())/cluster.WritePhases)
-		}
-		g.timer = time.AfterFunc(every-now.Sub(now.Truncate(every)), g.release)
+	due, wait := !g.busyLocked(m, now), gatherEvery-now.Sub(now.Truncate(gatherEvery))
+	if c.phased {
+		due, wait = len(g.held) >= g.gateways, phaseSlack
+	}
+	if due = due || g.bytes >= gatherBytes; !due && len(g.held) == 1 {
+		g.timer = time.AfterFunc(wait, g.release)
 	}
 	if g.mu.Unlock(); due {
 		g.release()
@@ -66,7 +61,7 @@ func (g *gatherer) busyLocked(m *cluster.Map, now time.Time) bool {
 		g.second, g.frames = second, 0
 	}
 	if g.frames++; m != g.counted {
-		g.counted, g.gateways, g.large = m, m.CountLive(cluster.Gateway), m.Large()
+		g.counted, g.gateways = m, m.CountLive(cluster.Gateway)
 	}
 	return g.gateways >= busyGateways && max(g.prior, g.frames) > busyFrames
 }

@@ -17,17 +17,17 @@ type gathered struct {
 	wait   time.Duration // of the first
 }
 
-// gatherFor offers frames at the given times of each tick, counted from the node's phase, for three seconds. It returns
+// gatherFor offers frames at the given times of each tick for three seconds. It returns
 // the batches of the last second.
-func gatherFor(t *testing.T, nodes, gateways, frameBytes int, millis ...time.Duration) (batches []gathered) {
+func gatherFor(t *testing.T, phased bool, gateways, frameBytes int, millis ...time.Duration) (batches []gathered) {
 	m := &cluster.Map{Members: map[cluster.ID]cluster.Member{"gone": {Role: cluster.Gateway, State: cluster.Down}}}
-	for i := range nodes + gateways {
-		m.Members[cluster.ID(fmt.Sprint(i))] = cluster.Member{Role: map[bool]cluster.Role{true: cluster.Node, false: cluster.Gateway}[i < nodes], State: cluster.Up}
+	for i := range gateways {
+		m.Members[cluster.ID(fmt.Sprint(i))] = cluster.Member{Role: cluster.Gateway, State: cluster.Up}
 	}
 	synctest.Test(t, func(t *testing.T) {
 		var offered, submitted []*call
-		arrived, g := map[*call]time.Time{}, gatherer{self: "1"}
-		start := time.Now().Add(cluster.WriteTick * time.Duration(g.self.WritePhase()) / cluster.WritePhases)
+		arrived, g := map[*call]time.Time{}, gatherer{}
+		start := time.Now()
 		g.submit = func(calls []*call) {
 			if submitted = append(submitted, calls...); arrived[calls[0]].Sub(start) >= 2*time.Second {
 				batches = append(batches, gathered{len(calls), time.Since(arrived[calls[0]])})
@@ -37,7 +37,7 @@ func gatherFor(t *testing.T, nodes, gateways, frameBytes int, millis ...time.Dur
 			for _, at := range millis {
 				time.Sleep(time.Until(start.Add(tick*cluster.WriteTick + at*time.Millisecond)))
 				synctest.Wait()
-				c := new(call)
+				c := &call{phased: phased}
 				offered, arrived[c] = append(offered, c), time.Now()
 				g.offer(c, frameBytes, m)
 			}
@@ -51,17 +51,18 @@ func gatherFor(t *testing.T, nodes, gateways, frameBytes int, millis ...time.Dur
 
 func TestFramesOfManyGatewaysShareBatches(t *testing.T) {
 	anyTime := []time.Duration{1, 26, 51, 76, 101, 126, 151, 176, 201, 226}
-	shared := gatherFor(t, 3, 8, 1000, anyTime...)
-	require.InDelta(t, 10, len(shared), 1)
-	for _, b := range shared[:9] {
+	shared := gatherFor(t, false, 8, 1000, anyTime...)
+	require.Len(t, shared, 10)
+	for _, b := range shared {
 		require.Equal(t, 4, b.frames)
 		require.LessOrEqual(t, b.wait, gatherEvery)
 	}
-	require.Len(t, gatherFor(t, 3, 2, 1000, anyTime...), 40, "few gateways")
-	require.Len(t, gatherFor(t, 3, 8, gatherBytes, anyTime...), 40, "large frames")
+	require.Len(t, gatherFor(t, false, 2, 1000, anyTime...), 40, "few gateways")
+	require.Len(t, gatherFor(t, false, 8, gatherBytes, anyTime...), 40, "large frames")
 }
 
 func TestFramesOfOnePhaseGoOnWithTheLast(t *testing.T) {
-	require.Equal(t, slices.Repeat([]gathered{{4, 3 * time.Millisecond}}, 4), gatherFor(t, 20, 4, 1000, 0, 1, 2, 3))
-	require.Equal(t, slices.Repeat([]gathered{{3, phaseSlack}}, 4), gatherFor(t, 20, 4, 1000, 0, 1, 2), "one gateway sends nothing")
+	require.Equal(t, slices.Repeat([]gathered{{4, 3 * time.Millisecond}}, 4), gatherFor(t, true, 4, 1000, 0, 1, 2, 3))
+	require.Equal(t, slices.Repeat([]gathered{{2, time.Millisecond}}, 4), gatherFor(t, true, 2, 1000, 0, 1))
+	require.Equal(t, slices.Repeat([]gathered{{3, phaseSlack}}, 4), gatherFor(t, true, 4, 1000, 0, 1, 2), "one gateway sends nothing")
 }

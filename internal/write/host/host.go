@@ -124,9 +124,11 @@ func Start(cfg Config) (*Host, error) {
 	h.series.max, h.series.store, h.series.held, h.series.refused = cfg.MaxSeries, cfg.Store, h.slots.held, h.metrics.refusedSeries
 	h.series.tick()
 
-	h.gatherer.self, h.gatherer.submit = cfg.ID, h.submit
+	h.gatherer.submit = h.submit
 	cfg.Server.Receive(frameMethod, h.receive)
-	cfg.Server.Accept(batch.WriteMethod, h.write)
+	for _, m := range []rpc.Method{batch.WriteMethod, batch.PhasedMethod} {
+		cfg.Server.Accept(m, func(req []byte, answer func([]byte, error)) { h.write(req, m == batch.PhasedMethod, answer) })
+	}
 	cfg.Server.Handle(batch.RelayMethod, h.relay)
 	cfg.Server.Handle(batch.PrepareMethod, h.prepareDeletion)
 	cfg.Server.Handle(exportMethod, h.serveExport)

@@ -17,7 +17,7 @@ const (
 	proposalGather  = 20 * time.Millisecond // so that the shards which one event touches share a Raft entry
 	proposalRetry   = 200 * time.Millisecond
 	proposalTimeout = 2 * time.Second
-	maxKeptFrame    = 4 << 20
+	maxKeptFrame    = 1 << 20
 )
 
 // step runs f on the protocol and acts on what follows. It returns false, without running f, once the host is closed.

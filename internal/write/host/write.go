@@ -13,6 +13,7 @@ import (
 // call is one gateway frame on its way to a reply.
 type call struct {
 	frame      batch.Frame
+	phased     bool
 	writes     []pending
 	unresolved int // under Host.mu
 	answer     func([]byte, error)
@@ -34,9 +35,9 @@ func (h *Host) resolveLocked(w *pending, status batch.Status, cause string) {
 	}
 }
 
-// write serves batch.WriteMethod.
-func (h *Host) write(req []byte, answer func([]byte, error)) {
-	c := &call{answer: answer}
+// write serves batch.WriteMethod and batch.PhasedMethod.
+func (h *Host) write(req []byte, phased bool, answer func([]byte, error)) {
+	c := &call{phased: phased, answer: answer}
 	if err := c.frame.Decode(req); err != nil {
 		answer(nil, fault.Invalid("write frame: %v", err))
 		return

@@ -75,7 +75,7 @@ type delivery struct {
 }
 
 // deliver sends a round's entries until every request has been given back.
-func (w *Writer) deliver(r *round) {
+func (w *Writer) deliver(r *round, phased bool) {
 	defer r.end()
 	d := &delivery{Writer: w, round: r, replied: make(chan struct{}, 1)}
 	defer func() {
@@ -87,13 +87,14 @@ func (w *Writer) deliver(r *round) {
 	defer tick.Stop()
 
 	suspectAt := time.Now().Add(suspectAfter)
-	for changed := d.send(); r.left > 0; r.giveBack(time.Now()) {
+	changed := d.send(phased)
+	for ; r.left > 0; r.giveBack(time.Now()) {
 		select {
 		case <-d.replied:
 			d.receiveAll(false)
 		case <-changed:
 			d.receiveAll(true)
-			changed = d.send()
+			changed = d.send(false)
 		case now := <-tick.C:
 			d.receiveAll(true)
 			if now.After(suspectAt) {
@@ -101,7 +102,7 @@ func (w *Writer) deliver(r *round) {
 				w.cfg.Source.Refresh()
 				d.suspectLinks()
 			}
-			changed = d.send()
+			changed = d.send(false)
 		case <-w.ctx.Done():
 			return
 		}
@@ -110,7 +111,7 @@ func (w *Writer) deliver(r *round) {
 
 // send starts one call to each node that has entries due, and returns a channel
 // that closes when the map that it used is out of date.
-func (d *delivery) send() <-chan struct{} {
+func (d *delivery) send(phased bool) <-chan struct{} {
 	changed := d.cfg.Source.Changed()
 	m, now := d.cfg.Source.Map(), time.Now()
 	calls, detours := map[string]*call{}, d.detours.current()
@@ -136,7 +137,7 @@ func (d *delivery) send() <-chan struct{} {
 	d.inFlight += len(calls)
 	d.mu.Unlock()
 	for _, c := range calls {
-		d.cancels = append(d.cancels, d.carry(c.to, c.via, d.frame(c.shards), func(reply []byte, err error) { d.arrive(c, reply, err) }))
+		d.cancels = append(d.cancels, d.carry(c.to, c.via, phased, d.frame(c.shards), func(reply []byte, err error) { d.arrive(c, reply, err) }))
 	}
 	return changed
 }

@@ -74,7 +74,7 @@ func (w *Writer) keepDetour(to cluster.Member, relays []string) {
 		ctx, cancel := context.WithTimeout(w.ctx, probePatience)
 		defer cancel()
 		failed := make(chan error, 1)
-		defer w.carry(to, via, batch.Frame{}.Append(nil), func(_ []byte, err error) { failed <- err })()
+		defer w.carry(to, via, false, batch.Frame{}.Append(nil), func(_ []byte, err error) { failed <- err })()
 		select {
 		case err := <-failed:
 			return err == nil
@@ -97,8 +97,10 @@ func (w *Writer) keepDetour(to cluster.Member, relays []string) {
 }
 
 // carry starts a frame on its way to a node, through another unless via is empty.
-func (w *Writer) carry(to cluster.Member, via string, frame []byte, done func([]byte, error)) (cancel func()) {
-	if via == "" {
+func (w *Writer) carry(to cluster.Member, via string, phased bool, frame []byte, done func([]byte, error)) (cancel func()) {
+	if via == "" && phased {
+		return w.cfg.Pool.Start(to.Address, batch.PhasedMethod, frame, nil, done)
+	} else if via == "" {
 		return w.cfg.Pool.Start(to.Address, batch.WriteMethod, frame, nil, done)
 	}
 	return w.cfg.Pool.Start(via, batch.RelayMethod, batch.Relay{To: to.ID, Frame: frame}.Append(nil), nil, done)

@@ -116,7 +116,7 @@ func (p *pacer) departLocked(now time.Time) {
 	if p.timer != nil {
 		p.timer.Stop()
 	}
-	p.phases.depart(p.waiting)
+	p.phases.depart(p.waiting, false)
 	p.traffic.rounds++
 	p.expected, p.departed = len(p.waiting), now
 	p.waiting, p.size, p.bulk = nil, 0, false

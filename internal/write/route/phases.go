@@ -14,7 +14,7 @@ const phaseLength = cluster.WriteTick / cluster.WritePhases
 // phases sends each primary its samples once a tick, at its own instant (see cluster.WriteTick). A request is cut into
 // one part for each phase, and the parts that wait for a phase leave as a round.
 type phases struct {
-	depart func([]part) // must not block
+	depart func(parts []part, phased bool) // must not block
 	clocks clocks
 
 	mu      sync.Mutex
@@ -85,7 +85,7 @@ func (p *phases) expire() {
 
 func (p *phases) departLocked(phase int) {
 	if parts := p.waiting[phase]; len(parts) > 0 {
-		p.depart(parts)
+		p.depart(parts, true)
 		p.waiting[phase] = make([]part, 0, len(parts)+len(parts)/4)
 	}
 }

@@ -62,11 +62,11 @@ func (s shardSet) all() iter.Seq[cluster.ShardID] {
 	}
 }
 
-func (w *Writer) runRound(parts []part) {
+func (w *Writer) runRound(parts []part, phased bool) {
 	start := time.Now()
 	r := w.rounds.Get().(*round)
 	r.build(parts)
-	w.deliver(r)
+	w.deliver(r, phased)
 	if !wire.Oversized(r.encoded) { // and so are the parcels
 		w.rounds.Put(r)
 	}

@@ -104,7 +104,7 @@ func New(cfg Config) *Writer {
 	w.requests.New = func() any { return new(Request) }
 	w.rounds.New = func() any { return new(round) }
 	w.floatBuffers.New = func() any { return new([]floatSample) }
-	w.pacer.phases.depart = func(parts []part) { w.running.Go(func() { w.runRound(parts) }) }
+	w.pacer.phases.depart = func(parts []part, phased bool) { w.running.Go(func() { w.runRound(parts, phased) }) }
 	w.ctx, w.stop = context.WithCancel(context.Background())
 	w.running.Go(w.forgetIdle)
 	return w

@@ -179,8 +179,8 @@ func (l *Log) appendLocked(records []Record) error {
 		b = appendSegmentHeader(b)
 	}
 	b, l.offsets = appendGroup(b, l.offsets[:0], seg.end+int64(len(b)), records)
-	if cap(b) <= maxKeptBytes {
-		l.buf = b
+	if l.buf = nil; cap(b) <= maxKeptBytes {
+		l.buf = wire.Reuse(b)
 	}
 	// A failed fsync may drop the pages that it could not write, so a retry always writes them again.
 	_, err := seg.file.WriteAt(b, seg.end-seg.start)
