@@ -42,3 +42,6 @@ a window costs the gateway about what it saves in merging (for the division, 85 
 on the shards, and leaves whose groups are mostly late are not patched.
 
 On 400 nodes a gateway used 1,668 patches and repeated 46. Its windows held 250 MB.
+
+Windows do not travel, so behind a load balancer each gateway keeps its own and sees fewer of a panel's refreshes. At scale 0.04 that cost little: nodes sent 7.7 kB
+a panel to four gateways and 7.5 to one. It was not measured at full load.
