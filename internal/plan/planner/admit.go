@@ -20,6 +20,7 @@ type bid struct {
 	cost     telemetry.Budget
 	saved    float64
 	removals int
+	urgency  float64       // its worth for each second in which it has been asked for, so that a newcomer is not behind for being new
 	guess    int64         // the bytes of its cost before any correction
 	away     time.Duration // for which it was not asked, if its last summary went for that
 }
@@ -31,6 +32,7 @@ func (r *round) admit() {
 	}
 	all := sync.OnceValue(r.tenants) // while there is room, nobody asks
 	r.repay(all)
+	r.relieve(all)
 	full, lender := false, lender{round: r, tenants: all}
 	for _, b := range r.bids() {
 		if r.credit(b.want, b.window) {
@@ -110,6 +112,7 @@ func (r *round) bids() []bid {
 		}
 		b.cost.Bytes, b.cost.Upkeep = max(b.cost.Bytes, past.cost.Bytes), max(b.cost.Upkeep, past.cost.Upkeep)
 		b.saved, b.removals = w.work.at(r.now)+past.saved.at(r.now), past.removals
+		b.urgency = r.worth(w.work.at(r.now), b.cost) / (min(r.now.Sub(w.first), halfLife) + Interval).Seconds()
 		all = all.Plus(b.cost)
 		bids = append(bids, b)
 	}
@@ -119,7 +122,7 @@ func (r *round) bids() []bid {
 	}
 	slices.SortStableFunc(bids, func(a, b bid) int {
 		if !roomForAll {
-			return cmp.Compare(r.worth(b.saved, b.cost), r.worth(a.saved, a.cost))
+			return cmp.Compare(b.urgency, a.urgency)
 		}
 		// The wider of two shapes goes first, since it may stand for the other.
 		return cmp.Or(cmp.Compare(len(a.leaf.Matchers), len(b.leaf.Matchers)), cmp.Compare(b.window.Steps(), a.window.Steps()))

@@ -11,8 +11,8 @@ import (
 	"harborline.example/tidemark/internal/plan/telemetry"
 )
 
-// overdrawn is the share of the planner's budget at which the nodes themselves are nearly full.
-const overdrawn = 1.2
+// overdrawn is the share of the planner's budget at which the nodes are sure to be dropping summaries themselves.
+const overdrawn = 1.1
 
 // tenant is an active summary that is not pinned.
 type tenant struct {
@@ -66,6 +66,22 @@ func (r *round) repay(tenants func() *tenants) {
 	for _, t := range slices.Concat(all.unused, rest) {
 		if r.share(r.used) > 1 && r.state(t.Summary) == plan.Active {
 			r.evict(t.Summary, "the budget is overdrawn, and it saves the least for its cost")
+		}
+	}
+}
+
+// relieve evicts unused summaries while nodes lack the room for some that are in use. Nodes fill unevenly, so that can
+// happen within the budget. What it frees is not given to others in this round.
+func (r *round) relieve(tenants func() *tenants) {
+	if r.refused == (telemetry.Budget{}) {
+		return
+	}
+	owed := r.refused.Plus(r.refused)
+	for _, t := range tenants().unused {
+		if owed.Bytes > 0 && r.state(t.Summary) == plan.Active {
+			r.evict(t.Summary, "evicted: it is not in use, and a node has no room for one that is")
+			r.charge(t.cost, 1)
+			owed = owed.Minus(t.cost)
 		}
 	}
 }

@@ -188,6 +188,25 @@ func TestADashboardIsServedSoonAfterAFlood(t *testing.T) {
 	})
 }
 
+func TestUnusedSummariesGoWhenANodeHasNoRoomForOneInUse(t *testing.T) {
+	run(t, 1, func(w *world) {
+		ask := func(metrics ...string) func(int) {
+			return every(5, func() {
+				for _, m := range metrics {
+					w.ask(sumOf(m), panel())
+				}
+			})
+		}
+		w.pass(time.Minute, ask("unused", "busy"))
+		w.pass(time.Minute, ask("busy"))
+		require.Len(w, w.plan.All(), 2)
+		w.noRoomFor = "new"
+		w.pass(time.Minute, ask("busy", "new"))
+		require.False(w, w.ask(sumOf("unused"), panel()))
+		require.Len(w, w.plan.All(), 2)
+	})
+}
+
 func TestASummaryFarOverItsEstimateHasNoMinimumLife(t *testing.T) {
 	run(t, 1, func(w *world) {
 		w.budget, w.bytes = 100*summaryBytes, map[string]int64{"large": 85 * summaryBytes}

@@ -29,6 +29,7 @@ type round struct {
 	gone   map[plan.ID]bool
 
 	budget, used telemetry.Budget // used counts active summaries only
+	refused      telemetry.Budget // the cost of the summaries in use that some node has no room for
 	misjudged    misjudged
 	size         int // of the plan after the delta
 }
@@ -51,7 +52,9 @@ func (pl *Planner) newRound(now time.Time, p *plan.Plan, f plan.Fleet) *round {
 		if u := pl.usageOf(s.ID, now); s.State == plan.Active {
 			u.drained = time.Time{}
 			r.charge(u.cost(), 1)
-			r.misjudged.add(s.Window, u)
+			if r.misjudged.add(s.Window, u); u.overBudget > 0 && !u.unused(now) {
+				r.refused = r.refused.Plus(u.cost())
+			}
 		} else if u.drained.IsZero() {
 			u.drained = now
 		}

@@ -30,15 +30,16 @@ const bytesPerGroup = 2600
 // world joins real demand tables and a real planner to a model node, on the fake clock of synctest.
 type world struct {
 	*testing.T
-	planner  *planner.Planner
-	gateways []*demand.Table
-	plan     *plan.Plan
-	fleet    plan.Fleet
-	budget   int64
-	bytes    map[string]int64 // by metric, where not summaryBytes
-	foreseen bool             // their estimates are about right
-	warmUp   time.Duration
-	born     map[plan.ID]time.Time
+	planner   *planner.Planner
+	gateways  []*demand.Table
+	plan      *plan.Plan
+	fleet     plan.Fleet
+	budget    int64
+	bytes     map[string]int64 // by metric, where not summaryBytes
+	noRoomFor string           // the metric that the node refuses
+	foreseen  bool             // their estimates are about right
+	warmUp    time.Duration
+	born      map[plan.ID]time.Time
 
 	versions   []time.Time
 	added      map[string]int // times, by expression
@@ -133,7 +134,7 @@ func (w *world) pass(d time.Duration, each func(second int)) {
 		w.maxInbound = max(w.maxInbound, inbound)
 		rep := telemetry.Report{Budget: telemetry.Budget{Bytes: w.budget, Upkeep: time.Hour}}
 		for _, s := range w.plan.All() {
-			rep.Holdings = append(rep.Holdings, plan.Holding{ID: s.ID, Serving: time.Since(w.born[s.ID]) >= w.warmUp, Bytes: cmp.Or(w.bytes[s.Leaf.Metric()], summaryBytes), Series: seriesOf(s.Leaf), Groups: 1})
+			rep.Holdings = append(rep.Holdings, plan.Holding{ID: s.ID, OverBudget: s.Leaf.Metric() == w.noRoomFor, Serving: time.Since(w.born[s.ID]) >= w.warmUp, Bytes: cmp.Or(w.bytes[s.Leaf.Metric()], summaryBytes), Series: seriesOf(s.Leaf), Groups: 1})
 		}
 		w.planner.Observe(cluster.Member{ID: "n", Role: cluster.Node}, rep.Encode())
 		if d, ok := w.planner.Round(time.Now(), w.plan, w.fleet); ok {

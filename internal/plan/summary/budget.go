@@ -2,13 +2,16 @@ package summary
 
 import (
 	"cmp"
+	"math"
 	"slices"
+
+	"harborline.example/tidemark/internal/plan"
 )
 
 // A summary that was evicted is tried again when it looks as if it would fit, but not
 // before a wait that doubles each time: its size is known only up to where it was stopped.
 const (
-	firstRetry = 60_000
+	firstRetry = 10_000
 	lastRetry  = 30 * 60_000
 )
 
@@ -36,7 +39,7 @@ func (k *Keeper) enforceBudget(st *state) bool {
 		switch need := e.bytes + e.bytes/4; {
 		case st.plan != nil && !st.plan.Has(id):
 			delete(k.evictions, id)
-		case e.out && e.retryAt <= st.clock.Load() && need <= room:
+		case e.out && e.retryAt <= st.clock.Load() && need <= room && !st.drains(id):
 			e.out, room, acted = false, room-need, true
 			k.evictions[id] = e
 		}
@@ -44,8 +47,8 @@ func (k *Keeper) enforceBudget(st *state) bool {
 	return acted
 }
 
-// evict frees at least excess bytes. It takes the largest summaries, but counts one that is still
-// warming as four times its size: nobody is served by it yet, and it has some way to grow.
+// evict frees at least excess bytes. It takes the draining summaries, whose room the planner has given away, and then the
+// largest. One that is still warming counts as four times its size: nobody is served by it yet, and it has some way to grow.
 func (k *Keeper) evict(st *state, excess int64) bool {
 	type candidate struct {
 		*summary
@@ -54,7 +57,9 @@ func (k *Keeper) evict(st *state, excess int64) bool {
 	var all []candidate
 	for _, s := range st.summaries {
 		c := candidate{summary: s, size: s.bytes.Load()}
-		if c.weight = c.size; s.cold.Load() > 0 {
+		if c.weight = c.size; c.size > 0 && st.drains(s.id) {
+			c.weight += math.MaxInt64 / 2
+		} else if s.cold.Load() > 0 {
 			c.weight *= 4
 		}
 		all = append(all, c)
@@ -71,4 +76,9 @@ func (k *Keeper) evict(st *state, excess int64) bool {
 		excess -= c.size
 	}
 	return true
+}
+
+func (st *state) drains(id plan.ID) bool {
+	i, ok := slices.BinarySearchFunc(st.defs, id, func(s *plan.Summary, id plan.ID) int { return cmp.Compare(s.ID, id) })
+	return ok && st.defs[i].State == plan.Draining
 }
