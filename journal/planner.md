@@ -108,12 +108,18 @@ take a dashboard that refreshes every five for dead, and a fixed ten is the old 
 That alone would make two fleets that take turns displace each other at every turn. So a shape that lost its summary for being unused displaces only
 summaries that have been idle for longer than it was. The first turn costs one swap, and then the plan holds still: the thrash test passes unchanged.
 
-**Overdrawn** by a fifth, the plan sheds the least useful at once, whatever their age, and an evicted summary is deleted in the next version. Estimates are
-also scaled by how far off this plan's have been, up to eight times. Without that, each round would admit the next part of a flood at the same false price.
+**Overdrawn** by a tenth, the plan sheds the least useful at once, whatever their age, and an evicted summary is deleted in the next version. Estimates are
+also scaled by how far off this plan's have been, up to 32 times. Without that, each round would admit the next part of a flood at the same false price.
 
 In the model (`TestADashboardIsServedSoonAfterAFlood`: 7,000 shapes at thirty times their estimate, four budgets in all), 200 new panels are served within
 50 s of the flood's end, an established one throughout, and nothing is added twice. Two older tests had relied on a minimum life for a summary at 30 to
 2,000 times its estimate. They now give honest estimates, and keep their assertions.
+
+**The model was not enough.** On three real nodes, with 7,000 shapes against a budget that held 950, the new dashboard was admitted after 40 s and still
+missed after 80. It is added in the version that drains its victims, so for ten seconds a node holds both. The node then dropped the largest summary that was
+warming, which was the newcomer, and waited a minute to retry. Nodes now drop draining summaries first and retry after 10 s, and the planner evicts unused ones
+when a node refuses one in use. Bids are ordered by worth for each second asked, since a sum put every newcomer last. The same run then had all 20 panels on
+summaries 50 s after the flood.
 
 ## Repeats whose window changes
 
@@ -130,3 +136,35 @@ A request's window depends on its age, so a verbatim or time-shifted query chang
 
 Granting both windows at the third miss was simpler, but it doubles the backfill of every long panel, whose first three requests are often the same.
 A new value of a `scalar(q)` parameter still misses once. Only a summary of all its samples could foresee that, at the price of moving them all for every query.
+
+## What still misses at full load
+
+I replayed nine minutes of the benchmark's schedule (seed 29, full size, four gateways) through the real demand tables and planner, with each leaf's real numbers
+of series and groups. **Costs are modelled**, in series times steps, and a repeat within six minutes reads only its tail. The model's plan, of 14,700 summaries
+and 34 GB, is near the 34 GB that 400 real nodes had.
+
+Of panels, 7% miss, but nearly all of those are tiny: the 99th percentile of all panels reads 14,000 series-steps, which is 60 series for an hour. Only 0.5% read
+over 100,000. Per second, panels' misses are 26 million series-steps, backfill 50 and ad hoc queries 130. So the planner can gain little in hits. The ideas:
+
+| idea | modelled result | |
+|---|---|---|
+| a summary for each large metric, by every label but pod and instance | Ten of them would serve 24% of the heavy first reads, and 128 would serve 45%. Each of the largest takes gigabytes. A first load waits for its slowest panel, and the rest use `irate`, other steps or pods | not built |
+| longer windows than were asked for | Would serve 13% of the heaviest misses, but is cheap only while the cluster has little history | not built |
+| no summary at a costly first miss | Only 4% of all members are in summaries that are never used | left |
+| price lifting in bytes, and for one window at a time | 34.3 to 26.6 GB, backfill 53 to 46; misses at the 99.5th percentile 131,000 to 163,000 | built |
+| measure a lifted leaf only once its variants cost a megabyte | 1,374 reads of whole metrics down to 479, with the same memory and hits | built |
+
+Lifting had counted series, and a whole-fleet variant has as many as the lifted leaf. But grouped by job too, that leaf had a hundred times the groups: 2.2 GB for
+eight hits in one case.
+
+## 150,000 summaries
+
+Ten times the dashboards need over 100,000 summaries, so the cap is now 400,000. `BenchmarkChurn` times a version in which 2,500 come, 2,500 drain and 2,500 go,
+three runs each on quiet cores:
+
+| | before | after | how |
+|---|---|---|---|
+| a node | 39 to 42 ms, 47 MB | 13 to 15 ms, 10 MB | A drain unpacked and packed its whole page. States now lie beside the packed definitions |
+| a gateway | 225 to 274 ms, 89 MB | 41 to 46 ms, 17 MB | The index was built anew. Now only a layer of recent summaries is, until it is a quarter of the plan |
+
+What is left is mostly decoding the new leaves, which a node could put off for those that it does not keep.

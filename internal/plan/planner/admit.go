@@ -117,8 +117,8 @@ func (r *round) bids() []bid {
 		bids = append(bids, b)
 	}
 	roomForAll := r.share(all) <= 1
-	if !roomForAll { // what is no longer asked for waits until it is
-		bids = slices.DeleteFunc(bids, func(b bid) bool { return overdue(r.now.Sub(b.recent[0]), b.gap()) })
+	if !roomForAll { // what is late waits until it is asked for again, or the end of a flood would displace its beginning
+		bids = slices.DeleteFunc(bids, func(b bid) bool { return r.now.Sub(b.recent[0]) > b.gap()+Interval })
 	}
 	slices.SortStableFunc(bids, func(a, b bid) int {
 		if !roomForAll {

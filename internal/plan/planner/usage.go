@@ -46,10 +46,10 @@ func (u *usage) use(dashboards []string, work int64, now time.Time) {
 	u.saved.add(float64(work), u.used)
 }
 
-// overdue reports whether something that is used at most gap apart has stopped being used.
-func overdue(idle, gap time.Duration) bool { return idle > max(30*time.Second, gap*3/2+5*time.Second) }
-
-func (u *usage) unused(now time.Time) bool { return overdue(now.Sub(u.used), u.gap) }
+// unused reports whether it has been idle for clearly longer than it usually is.
+func (u *usage) unused(now time.Time) bool {
+	return now.Sub(u.used) > max(30*time.Second, u.gap*3/2+5*time.Second)
+}
 
 // overran reports whether it costs several times what it was admitted on.
 func (r *round) overran(u *usage) bool {
