@@ -38,15 +38,17 @@ replica saw in its own samples is left out.
 ## With real Prometheus
 
 Two Prometheus 2.34 with `__replica__`, four queues each and a gateway each, scraped targets of 1,500 counters every 5 s. The exporter took up to 300 ms.
-The lag is the age of the oldest series' newest sample, polled twice a second, and is 10.2 s while both are well.
+The lag is the age of the oldest series' newest sample, polled twice a second, and is about 10 s while both are well.
 
-| event | result |
+| event | result, in two runs |
 |---|---|
 | a target that only the standby has | stored, at the right rate |
-| the writer cannot reach one target | its 1,501 series changed their writer; lag 10.3 s; `up` stayed 1 |
+| the writer cannot reach one target | its 1,501 series changed their writer; lag 10.3 and 10.0 s; `up` stayed 1 |
 | a node paused for 10 s | no takeover |
-| the writer killed | lag 15.7 s, against a target of 20; no new reset |
+| the writer killed | lag 15.7, 18.9 and 15.6 s, against a target of 20 |
 | it comes back | no takeover |
 
-One of the targets had 762 resets from the start, and two writers. A Prometheus of an aborted run had delivered one last scrape of an earlier exporter, so the resets
+In the second run no counter reset, each target had one writer, and 124,325 gaps between samples were all from 3 to 7 s.
+
+In the first, one target had 762 resets from the start, and two writers. A Prometheus of an aborted run had delivered one last scrape of an earlier exporter, so the resets
 were real. The two writers are a weakness: a hole right after a series' first sample is taken for the interval, so the standby takes over only where its sample came first.
