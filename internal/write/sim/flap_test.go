@@ -68,10 +68,10 @@ func TestAStutteringNodeHoldsWritesOnce(t *testing.T) {
 	}
 }
 
-// The log reaches back fifteen seconds, so the first copies outlast it. Each takes half as long as its entries took to come.
+// The log reaches back three seconds, so the first copies outlast it. Each takes half as long as its entries took to come.
 func TestCopiesThatOutlastTheLogConverge(t *testing.T) {
 	play(t, func(s scene) {
-		s.a.keptRecords = 150
+		s.a.keptRecords = 30
 		s.c.pausedUntil, s.c.perCopied = s.now+2*time.Minute, 50*ms
 		longest, _ := s.longestWait(2 * time.Minute)
 		for end := s.now + 150*time.Second; !s.view(0).Has("c") && s.now < end; {
