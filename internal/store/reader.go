@@ -32,7 +32,9 @@ type Reader struct {
 	SameTimes bool
 	// EndsStale says that the last sample is a stale marker. If it is false, Read may still find that it is.
 	EndsStale bool
-	Newest    int64 // as in Samples
+	// Rough says that Read will have to look at every value of a block for stale markers.
+	Rough  bool
+	Newest int64 // as in Samples
 
 	// Read sets these.
 	V     []float64 // parallel to T
@@ -163,7 +165,7 @@ func (r *Reader) open(s *Series, state readState) error {
 	if r.Plain = state.buffer != notPlain; !r.Plain {
 		return nil
 	}
-	r.Newest, r.EndsStale, r.blocks, r.sources = state.newest, false, r.blocks[:0], r.sources[:0]
+	r.Newest, r.EndsStale, r.Rough, r.blocks, r.sources = state.newest, false, false, r.blocks[:0], r.sources[:0]
 	l := &r.layout
 	var frozen, current head.Times
 	if state.buffer >= 0 && r.view.Current(state.buffer, &r.current) {
@@ -189,7 +191,9 @@ func (r *Reader) open(s *Series, state readState) error {
 			return err
 		}
 	}
-	r.Plain = l.ordered
+	if r.Plain = l.ordered; !r.Plain {
+		return nil
+	}
 	for i := len(r.blocks) - 1; i >= 0 && int(l.places[i].To) == len(r.T); i-- {
 		r.EndsStale = r.EndsStale || r.blocks[i].EndsStale(l.places[i].Place)
 	}
@@ -213,7 +217,7 @@ func (r *Reader) openFiles(s *Series) (err error) {
 		}
 	}
 	for i := range r.blocks {
-		r.Plain = r.Plain && r.blocks[i].Floats()
+		r.Plain, r.Rough = r.Plain && r.blocks[i].Floats(), r.Rough || r.blocks[i].MayHideStale()
 	}
 	return nil
 }
@@ -224,12 +228,17 @@ func (r *Reader) arrange(frozen head.Times) (err error) {
 	l.valid, l.ordered, l.frozen, l.places, l.ofFrozen = false, true, frozen, l.places[:0], block.Place{}
 	l.sources = append(l.sources[:0], r.sources...)
 	follows := func(at int) { l.ordered = l.ordered && (at == 0 || at == len(ts) || ts[at-1] < ts[at]) }
+	for i := 1; i < len(r.sources); i++ {
+		_, before := r.finders[r.sources[i-1].file].Timeline.Bounds()
+		if first, _ := r.finders[r.sources[i].file].Timeline.Bounds(); first <= before {
+			l.valid, l.ordered = true, false
+			return nil
+		}
+	}
 	for _, s := range r.sources {
-		had := len(ts)
 		if ts, l.places, err = r.finders[s.file].Timeline.AppendTimes(ts, l.places, r.blocks[len(l.places):]); err != nil {
 			return r.files[s.file].wrap(err)
 		}
-		follows(had)
 	}
 	if frozen != (head.Times{}) {
 		ts, l.ofFrozen, _ = r.frozen.AppendTimes(ts, Range{MinT: r.in.MinT, MaxT: r.in.MaxT})

@@ -160,6 +160,9 @@ func (r *Runner) evalOpen(sh *store.Shard, s *store.Series, g leaf.Grid) (ok boo
 		return false, nil
 	}
 	n := len(in.T)
+	if in.Rough && w.call != nil && n > 0 {
+		return r.evalWithStale(sh, s, g)
+	}
 	if in.EndsStale && w.call != nil { // a window holds no stale marker
 		n--
 	}
@@ -172,12 +175,34 @@ func (r *Runner) evalOpen(sh *store.Shard, s *store.Series, g leaf.Grid) (ok boo
 		return true, nil
 	}
 	stale, err := in.Read(f.wanted, w.counter != nil)
-	if err != nil || stale && w.call != nil {
+	if err != nil {
 		return false, err
+	} else if stale && w.call != nil {
+		return r.evalWithStale(sh, s, g)
 	}
 	f.v, f.drops, r.samples.H = in.V[:n], in.Drops, r.samples.H[:0]
 	err = r.runKernel(sh, s, 0)
 	return true, err
+}
+
+// evalWithStale is evalOpen for a series that may have stale markers, whose windows are not those of its siblings.
+func (r *Runner) evalWithStale(sh *store.Shard, s *store.Series, g leaf.Grid) (ok bool, err error) {
+	in, own := &r.reader, &r.samples
+	if _, err := in.Read(nil, false); err != nil {
+		return false, err
+	}
+	own.Reset()
+	own.T, own.V = append(own.T, in.T...), append(own.V, in.V...)
+	if r.program.window.tail > 0 && !r.hasTail(g.Start) {
+		return false, nil
+	}
+	g = r.reached(g, own.T[0], own.T[len(own.T)-1])
+	r.Newest, r.SamplesRead = in.Newest, int64(len(own.T))
+	if r.steps.Resize(g); g.N == 0 {
+		r.frame.found = false
+		return true, nil
+	}
+	return true, r.runWindow(sh, *s, g, 0)
 }
 
 // frameTimes does all that follows from a series' times.

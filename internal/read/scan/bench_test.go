@@ -106,6 +106,40 @@ func BenchmarkHour(b *testing.B) {
 	}
 }
 
+// BenchmarkOdd scans series that share nothing: sparse ones, those that keep going stale, and those with late samples.
+func BenchmarkOdd(b *testing.B) {
+	for _, kind := range []string{"sparse", "stale", "late"} {
+		b.Run(kind, func(b *testing.B) {
+			sh, r := storetest.New(b), rand.New(rand.NewPCG(1, 1))
+			refs := sh.Write(func(w *batch.Builder) {
+				for i := range 5000 {
+					w.Define(labels.FromStrings("__name__", "m", "instance", strconv.Itoa(i), "service", strconv.Itoa(i%100)))
+				}
+			}).Refs
+			for at := epoch; at < epoch+65*minute; at += 4000 {
+				sh.Write(func(w *batch.Builder) {
+					for _, ref := range refs {
+						t, v, rare := at+r.Int64N(3000), float64(at-epoch)+float64(r.IntN(100)), r.IntN(50) == 0
+						switch {
+						case kind == "sparse" && !rare:
+							continue
+						case kind == "stale" && rare:
+							v = partial.Absent()
+						case kind == "late" && rare:
+							t, v = t-6*minute, v-float64(6*minute)
+						}
+						w.Float(ref, t, v)
+					}
+				})
+				checkpointIfDue(b, sh, at-epoch)
+			}
+			l := leaf.Leaf{Op: leaf.Sum, Series: "rate(_[W])", Reach: 5 * minute}
+			benchmarkScan(b, sh, l, leaf.Grid{Start: epoch + 5*minute, Step: 15_000, N: 240})
+			benchmarkScan(b, sh, l, leaf.Instant(epoch+65*minute))
+		})
+	}
+}
+
 func BenchmarkDay(b *testing.B) {
 	const day = 24 * 60 * minute
 	sh := counters(b, 500, day)

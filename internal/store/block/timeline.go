@@ -19,10 +19,10 @@ type Timeline struct {
 }
 
 type span struct {
-	minT     int64
-	count    int
-	times    []byte
-	checksum uint32 // of times
+	minT, maxT int64
+	count      int
+	times      []byte
+	checksum   uint32 // of times
 }
 
 // Reset readies tl for another file or range.
@@ -42,11 +42,16 @@ func (tl *Timeline) read(file []byte, at int) bool {
 		if maxT < tl.mint {
 			tl.before++
 		} else {
-			s.checksum = wire.Checksum(s.times)
+			s.maxT, s.checksum = maxT, wire.Checksum(s.times)
 			tl.spans = append(tl.spans, s)
 		}
 	}
 	return !in.failed && !times.failed
+}
+
+// Bounds returns the first and the last time of the blocks in range, of which there must be one.
+func (tl *Timeline) Bounds() (mint, maxt int64) {
+	return tl.spans[0].minT, tl.spans[len(tl.spans)-1].maxT
 }
 
 // uvarintAt reads a number of up to 32 bits, and returns the offset after it. Past the end of p it gives zeros.

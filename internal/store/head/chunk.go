@@ -35,7 +35,7 @@ const (
 
 // Constants: ten to the power of each number of places, and the values that a chunk holds at each width.
 var (
-	scales     = [8]float64{1, 1e1, 1e2, 1e3, 1e4, 1e5, 1e6, kindBits: 1}
+	scales     = [8]float64{1, 1e1, 1e2, 1e3, 1e4, 1e5, 1e6}
 	capacities = [16]byte{255, 48, 24, 16, 12, 9, 8, 6, 6}
 )
 
@@ -77,14 +77,17 @@ func toFloat(x int64, kind byte) float64 {
 	return float64(x) / scales[kind&7]
 }
 
-// toNumber returns v as an integer of some kind, if that is exact. It has no branch, since one series after another
-// is of another kind.
+// toNumber returns v as an integer of some kind, if that is exact.
 func toNumber(v float64, kind byte) (int64, bool) {
-	scale, raw := scales[kind&7], math.Float64bits(v)
-	x := int64(math.RoundToEven(v * scale))
-	back := math.Float64bits(float64(x) / scale)
-	isBits := -(uint64(kind+1) >> 3)
-	return x ^ (x^int64(raw))&int64(isBits), (back^raw)&^isBits == 0
+	raw := math.Float64bits(v)
+	switch kind {
+	case 0:
+		return int64(v), math.Float64bits(float64(int64(v))) == raw
+	case kindBits:
+		return int64(raw), true
+	}
+	x := int64(math.RoundToEven(v * scales[kind&7]))
+	return x, math.Float64bits(float64(x)/scales[kind&7]) == raw
 }
 
 // kindOf returns the first kind from least on that holds v.

@@ -44,6 +44,13 @@ type generation struct {
 	chunks uint32
 	lines  timelines
 	mint   bound
+	last   advance
+}
+
+// advance says that time n of a timeline is t. Siblings come in a row, and all but the first need not look there.
+type advance struct {
+	line, n uint32
+	t       int64
 }
 
 // Arena holds the full chunks and the timelines of a shard's buffers. The zero value is empty.
@@ -68,10 +75,15 @@ func (b *bound) admit(t int64) { *b = bound(min(b.time(), t) ^ math.MaxInt64) }
 // Append adds a sample that is later than the others in b, and returns about how many bytes it takes, at least one.
 // Only series with the same source, which may be any hash, will share their times.
 func (a *Arena) Append(b *Buffer, source uint64, t int64, v float64) int {
-	if b.n == 0 {
-		a.mint.admit(t)
+	size := 0
+	if step := (advance{b.line, b.n, t}); step != a.last || b.n == 0 {
+		if b.n == 0 {
+			a.mint.admit(t)
+		}
+		if size, a.last = a.lines.follow(b, source, t), step; b.line != step.line {
+			a.last = advance{}
+		}
 	}
-	size := a.lines.follow(b, source, t)
 	if !b.open.add(v) {
 		a.addSlowly(&b.open, v)
 	}
@@ -84,11 +96,7 @@ func (a *Arena) WarmTimes(b *Buffer) uint64 {
 	if b.n == 0 {
 		return 0
 	}
-	l := &a.lines.all[b.line-1]
-	if n := len(l.gaps); n > 0 {
-		return uint64(l.gaps[n-1])
-	}
-	return 0
+	return uint64(a.lines.all[b.line-1].n)
 }
 
 // seal copies a chunk into the arena, and returns its number.
