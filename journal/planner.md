@@ -119,7 +119,7 @@ In the model (`TestADashboardIsServedSoonAfterAFlood`: 7,000 shapes at thirty ti
 missed after 80. It is added in the version that drains its victims, so for ten seconds a node holds both. The node then dropped the largest summary that was
 warming, which was the newcomer, and waited a minute to retry. Nodes now drop draining summaries first and retry after 10 s, and the planner evicts unused ones
 when a node refuses one in use. Bids are ordered by worth for each second asked, since a sum put every newcomer last. The same run then had all 20 panels on
-summaries 50 s after the flood.
+summaries 50 s after the flood, and so did a repeat at a load average of 150.
 
 ## Repeats whose window changes
 
@@ -139,7 +139,7 @@ A new value of a `scalar(q)` parameter still misses once. Only a summary of all 
 
 ## What still misses at full load
 
-I replayed nine minutes of the benchmark's schedule (seed 29, full size, four gateways) through the real demand tables and planner, with each leaf's real numbers
+With a throwaway variant of `BenchmarkReplay`, I replayed nine minutes of the benchmark's schedule (seed 29, full size, four gateways) through the real demand tables and planner, with each leaf's real numbers
 of series and groups. **Costs are modelled**, in series times steps, and a repeat within six minutes reads only its tail. The model's plan, of 14,700 summaries
 and 34 GB, is near the 34 GB that 400 real nodes had.
 
