@@ -11,6 +11,7 @@ import (
 	"github.com/prometheus/common/model"
 
 	"harborline.example/tidemark/internal/fault"
+	"harborline.example/tidemark/internal/inspect/running"
 )
 
 // Limits on a read.
@@ -35,6 +36,8 @@ const (
 type params struct {
 	r   *http.Request
 	err error
+
+	listed *running.Entry // of a query
 }
 
 func readParams(w http.ResponseWriter, r *http.Request) *params {

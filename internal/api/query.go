@@ -26,11 +26,11 @@ import (
 const truncated = "results truncated due to limit"
 
 func (s *Server) instant(ctx context.Context, w http.ResponseWriter, p *params) error {
-	return s.query(ctx, w, p, p.instantRequest(s.cfg.Now()))
+	return s.listedQuery(ctx, w, p, p.instantRequest(s.cfg.Now()))
 }
 
 func (s *Server) ranged(ctx context.Context, w http.ResponseWriter, p *params) error {
-	return s.query(ctx, w, p, p.rangeRequest())
+	return s.listedQuery(ctx, w, p, p.rangeRequest())
 }
 
 func (p *params) instantRequest(now time.Time) engine.Request {
@@ -93,6 +93,7 @@ func (s *Server) query(ctx context.Context, w http.ResponseWriter, p *params, re
 	if err != nil {
 		return blameQuery(err)
 	}
+	p.evaluated(res.Trace)
 	trace, err := traceJSON(res.Trace)
 	if err != nil {
 		return err
@@ -169,10 +170,7 @@ func (s *Server) logSlow(req engine.Request, res *engine.Result, err error, took
 	if err != nil {
 		args = append(args, "err", err)
 	} else {
-		var series, samples int64
-		for _, l := range res.Trace.Leaves {
-			series, samples = series+l.Series, samples+l.Samples
-		}
+		series, samples := readBy(res.Trace)
 		args = append(args, "path", res.Trace.Path, "plan_version", res.Trace.PlanVersion, "series", series, "samples", samples)
 	}
 	s.slowLog.warn("slow query", args...)

@@ -22,9 +22,9 @@ func (s *Server) mountReads() {
 		"query_range":         s.ranged,
 		"explain":             s.explain,
 		"format_query":        s.format,
-		"series":              s.series,
-		"labels":              s.labelNames,
-		"label/{name}/values": s.labelValues,
+		"series":              s.listedLookup(s.series),
+		"labels":              s.listedLookup(s.labelNames),
+		"label/{name}/values": s.listedLookup(s.labelValues),
 		"metadata":            s.metadata,
 		// Tidemark stores no exemplars, scrapes nothing and evaluates no rules.
 		"query_exemplars": s.constant(json.RawMessage(`[]`)),

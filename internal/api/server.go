@@ -25,6 +25,7 @@ import (
 	"github.com/prometheus/prometheus/model/metadata"
 	"github.com/prometheus/prometheus/promql/parser"
 
+	"harborline.example/tidemark/internal/inspect/running"
 	"harborline.example/tidemark/internal/read/engine"
 	"harborline.example/tidemark/internal/write/remotewrite"
 	"harborline.example/tidemark/internal/write/route"
@@ -52,6 +53,8 @@ type Engine interface {
 type Config struct {
 	Writer *route.Writer // needs an Engine too, to take writes from pairs
 	Engine Engine
+	// Running is where queries are listed while they run. By default nobody can see it.
+	Running *running.Table
 	// Ready is a condition for /-/ready, besides those of Writer and Engine.
 	Ready func(context.Context) error
 	// Scopes returns those that a token opens. If it is nil, every route is open.
@@ -94,6 +97,7 @@ func New(cfg Config) *Server {
 	if cfg.Now == nil {
 		cfg.Now = time.Now
 	}
+	cfg.Running = cmp.Or(cfg.Running, running.NewTable("", time.Now))
 	if cfg.Gatherer == nil {
 		cfg.Gatherer, _ = cfg.Registerer.(prometheus.Gatherer)
 	}

@@ -44,6 +44,8 @@ type commands struct {
 	Plan         planCmd         `cmd:"" group:"Operate" help:"Show the summaries, what they cost and save, and why the plan changed; or steer it."`
 	Query        queryCmd        `cmd:"" group:"Operate" help:"Run a PromQL query."`
 	Explain      explainCmd      `cmd:"" group:"Operate" help:"Say which summary would answer a query, or why none does."`
+	Queries      queriesCmd      `cmd:"" group:"Operate" help:"List the running and the recent costly queries of all gateways, or cancel one."`
+	Cardinality  cardinalityCmd  `cmd:"" group:"Operate" help:"Show the metrics, jobs and labels with the most series, and those that grow fastest."`
 	Decommission decommissionCmd `cmd:"" group:"Operate" help:"Move all data off a member and take it out of the cluster."`
 	Retention    retentionCmd    `cmd:"" group:"Operate" help:"Show or change how long samples are kept. A lower retention can be undone for a day."`
 	Delete       deleteCmd       `cmd:"" group:"Operate" help:"Show which series match, and with --yes delete their samples."`

@@ -22,21 +22,24 @@ const shownVersions = 10
 
 type planCmd struct {
 	remote
-	Show     planShowCmd  `cmd:"" default:"withargs" help:"Show the plan (the default)."`
-	Pin      planQueryCmd `cmd:"" help:"Give a query its summaries now, and keep them even if unused. For a graph, give its --range and --step."`
-	Unpin    planQueryCmd `cmd:"" help:"Undo pin."`
-	Forbid   planQueryCmd `cmd:"" help:"Remove a query's summaries, and make no more."`
-	Allow    planQueryCmd `cmd:"" help:"Undo forbid."`
-	Freeze   planFlipCmd  `cmd:"" help:"Stop the plan from following demand."`
-	Unfreeze planFlipCmd  `cmd:"" help:"Undo freeze."`
+	Show     planShowCmd    `cmd:"" default:"withargs" help:"Show the plan (the default)."`
+	Changes  planChangesCmd `cmd:"" help:"Show all changes of one of the last 100 versions."`
+	Pin      planQueryCmd   `cmd:"" help:"Give a query its summaries now, and keep them even if unused. For a graph, give its --range and --step."`
+	Unpin    planQueryCmd   `cmd:"" help:"Undo pin."`
+	Forbid   planQueryCmd   `cmd:"" help:"Remove a query's summaries, and make no more."`
+	Allow    planQueryCmd   `cmd:"" help:"Undo forbid."`
+	Freeze   planFlipCmd    `cmd:"" help:"Stop the plan from following demand."`
+	Unfreeze planFlipCmd    `cmd:"" help:"Undo freeze."`
 }
 
 type planShowCmd struct {
-	Limit *int `help:"Show this many summaries, those that save the most first; 0 shows all. The default is 30, and all with --json."`
+	Limit  *int   `help:"Show this many summaries; 0 shows all. The default is 30, and all with --json."`
+	Sort   string `default:"saves" enum:"saves,bytes,cores,hits,id" help:"Show the highest first: saves, bytes, cores, hits or id."`
+	Search string `placeholder:"TEXT" help:"Show only the summary with this id, those that serve this query, or those with this text in their expression or dashboard."`
 }
 
 func (cmd planShowCmd) Run(c console, parent *planCmd) error {
-	form := url.Values{}
+	form := url.Values{"sort": {cmd.Sort}, "search": {cmd.Search}}
 	if cmd.Limit != nil {
 		form.Set("limit", strconv.Itoa(*cmd.Limit))
 	} else if !parent.JSON {
@@ -73,7 +76,7 @@ func printPlan(s *sheet, rep planner.Report) {
 		s.row(sum.ID, state, sum.SinceVersion, fmt.Sprintf("%s %.0f%%", sum.Coverage.State, 100*sum.Coverage.Fraction), bytesText(sum.Bytes),
 			fmt.Sprintf("%.2f", 1000*sum.Cores), sum.Hits, humanize.SIWithDigits(sum.Saves, 1, ""), sum.WindowText, sum.Expr)
 	}
-	if more := rep.Total - len(rep.Summaries); more > 0 {
+	if more := rep.Found - len(rep.Summaries); more > 0 {
 		s.line("and %d more (--limit 0 shows all)", more)
 	}
 	if len(rep.Misses) > 0 {
@@ -100,6 +103,24 @@ func printEvent(s *sheet, e plan.Event) {
 	for _, c := range e.Changes {
 		s.line("  %s %d %s: %s", c.Kind, c.ID, c.Expr, c.Reason)
 	}
+}
+
+type planChangesCmd struct {
+	Version uint64 `arg:""`
+}
+
+func (cmd planChangesCmd) Run(c console, parent *planCmd) error {
+	var all planner.Changes
+	return parent.show(c, http.MethodGet, "/api/v1/plan/changes", url.Values{"version": {fmt.Sprint(cmd.Version)}}, &all, func(s *sheet) {
+		printEvent(s, all.Event)
+		unknown := -all.Known
+		for _, n := range all.Counts {
+			unknown += n
+		}
+		if unknown > 0 {
+			s.line("Only the leader that made this version knew the other %d.", unknown)
+		}
+	})
 }
 
 // planQueryCmd and planFlipCmd send the planner the command that has their name.

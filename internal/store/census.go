@@ -1,10 +1,19 @@
 package store
 
 import (
+	"time"
+
 	"github.com/prometheus/prometheus/model/labels"
 	"github.com/prometheus/prometheus/model/value"
 
 	"harborline.example/tidemark/internal/store/segment"
+)
+
+const (
+	// A series has ended once it has missed this many samples, and been silent for minSilence, which covers a sender's
+	// batching. One whose interval is not known has maxSilence, after which queries no longer see it either.
+	missedSamples          = 3
+	minSilence, maxSilence = 10 * time.Second, 5 * time.Minute
 )
 
 // Vitals describe a live series.
@@ -13,6 +22,15 @@ type Vitals struct {
 	Oldest, Newest int64 // times of samples; Oldest is above Newest if there are none
 	Gap            int32 // as in Pulse
 	Stale          bool  // the sample at Newest is known to be a stale marker
+}
+
+// Ended reports whether the series is no longer being sent.
+func (v Vitals) Ended(now time.Time) bool {
+	silence := maxSilence
+	if v.Gap > 0 {
+		silence = min(max(missedSamples*time.Duration(v.Gap)*time.Millisecond, minSilence), maxSilence)
+	}
+	return v.Stale || v.Newest < now.Add(-silence).UnixMilli()
 }
 
 // EachLive visits the live series. It lets writes in every so often, so it may miss those that are born meanwhile.

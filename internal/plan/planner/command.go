@@ -1,6 +1,7 @@
 package planner
 
 import (
+	"cmp"
 	"encoding/json"
 	"fmt"
 	"slices"
@@ -14,9 +15,10 @@ import (
 // Op is what an operator asks of the planner.
 type Op string
 
-// OpReport asks for a Report. Each of the others makes a plan version.
+// OpReport asks for a Report, and OpChanges for Changes. Each of the others makes a plan version.
 const (
 	OpReport   Op = "report"
+	OpChanges  Op = "changes"
 	OpPin      Op = "pin"
 	OpUnpin    Op = "unpin"
 	OpForbid   Op = "forbid"
@@ -31,7 +33,9 @@ type Command struct {
 	Shapes []Shape `json:"shapes,omitempty"`
 	// Reason goes into the version's history, where the sender can watch for it.
 	Reason string `json:"reason,omitempty"`
-	Limit  int    `json:"limit,omitempty"` // of summaries in a report; 0 is all
+
+	Selection        // of a report
+	Version   uint64 `json:"version,omitempty"` // whose changes are wanted
 }
 
 // Shape is one leaf of an operator's query.
@@ -42,19 +46,25 @@ type Shape struct {
 	leaf *leaf.Leaf
 }
 
-// Ask answers OpReport, and queues any other command for the next round.
+// Ask answers OpReport and OpChanges, and queues any other command for the next round.
 func (pl *Planner) Ask(req []byte, p *plan.Plan, f plan.Fleet) ([]byte, error) {
 	var c Command
 	err := json.Unmarshal(req, &c)
 	for i := 0; i < len(c.Shapes) && err == nil; i++ {
 		c.Shapes[i].leaf, err = leaf.Decode(c.Shapes[i].Leaf)
 	}
-	if err != nil {
+	if err = cmp.Or(err, c.Check()); err != nil {
 		return nil, fault.Invalid("planner command: %w", err)
 	}
 	switch c.Op {
 	case OpReport:
-		return json.Marshal(pl.report(p, f, c.Limit))
+		return json.Marshal(pl.report(p, f, c.Selection))
+	case OpChanges:
+		changes, err := pl.changes(p, c.Version, c.Selection)
+		if err != nil {
+			return nil, err
+		}
+		return json.Marshal(changes)
 	case OpPin:
 		for _, sh := range c.Shapes {
 			if p.Policy.Forbids(sh.leaf) {

@@ -81,7 +81,8 @@ func BenchmarkLargeFleet(b *testing.B) {
 		pl.Round(now, p, f)
 	})
 	timed("round", func() { pl.due, pl.published = time.Time{}, now.Add(-Interval); pl.Round(now, p, f) })
-	timed("status page", func() { pl.report(p, f, 20) })
+	timed("status page", func() { pl.report(p, f, Selection{Limit: 20}) })
+	timed("search", func() { pl.report(p, f, Selection{Limit: 20, Search: "sum", Sort: "bytes"}) })
 	timed("a second of demand", func() {
 		for _, digest := range digests {
 			pl.Observe(cluster.Member{Role: cluster.Gateway}, digest)

@@ -53,6 +53,7 @@ type Planner struct {
 	accounts map[cluster.ID]*account
 	removed  *simplelru.LRU[string, memory] // by shape
 	commands []Command
+	made     []plan.Delta // its latest versions, oldest first
 	// The next round is at due, or once a shape has ripened and Interval has passed since published.
 	due, published time.Time
 }
@@ -141,6 +142,7 @@ func (pl *Planner) Round(wall time.Time, p *plan.Plan, f plan.Fleet) (plan.Delta
 		return plan.Delta{}, false
 	}
 	pl.published = now
+	pl.keepLocked(r.delta, p)
 	return r.delta, true
 }
 

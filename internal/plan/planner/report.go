@@ -21,7 +21,8 @@ type Report struct {
 	Forbidden []string        `json:"forbidden"`
 	Budget    BudgetReport    `json:"budget"`
 	Total     int             `json:"total_summaries"`
-	Summaries []SummaryReport `json:"summaries"` // those that save the most first
+	Found     int             `json:"found_summaries"` // by the search, on all pages
+	Summaries []SummaryReport `json:"summaries"`
 	Misses    []MissReport    `json:"misses"`
 	History   []plan.Event    `json:"history"`
 }
@@ -70,21 +71,20 @@ type MissReport struct {
 	Dashboards []string `json:"dashboards"`
 }
 
-// Describe reports what the plan alone can tell. A limit above 0 bounds the summaries.
-func Describe(p *plan.Plan, limit int) Report {
-	return describe(p, p.All(), limit)
+// Describe reports what the plan alone can tell. The selection must have passed Check.
+func Describe(p *plan.Plan, sel Selection) Report {
+	unknown := new(usage)
+	page, found := sel.pick(p, sel.rank(p, func(plan.ID) *usage { return unknown }, time.Time{}))
+	return describe(p, page, found)
 }
 
-func describe(p *plan.Plan, summaries []*plan.Summary, limit int) Report {
+func describe(p *plan.Plan, summaries []ranked, found int) Report {
 	rep := Report{
-		Version: p.Version, Frozen: p.Policy.Frozen, Budget: BudgetReport{Full: p.Policy.BudgetFull}, Total: len(summaries),
+		Version: p.Version, Frozen: p.Policy.Frozen, Budget: BudgetReport{Full: p.Policy.BudgetFull}, Total: len(p.All()), Found: found,
 		Forbidden: []string{}, Summaries: []SummaryReport{}, Misses: []MissReport{}, History: append([]plan.Event{}, p.History...),
 	}
 	for _, l := range p.Policy.Forbidden {
 		rep.Forbidden = append(rep.Forbidden, l.String())
-	}
-	if limit > 0 {
-		summaries = summaries[:min(limit, len(summaries))]
 	}
 	for _, s := range summaries {
 		rep.Summaries = append(rep.Summaries, SummaryReport{
@@ -95,39 +95,33 @@ func describe(p *plan.Plan, summaries []*plan.Summary, limit int) Report {
 	return rep
 }
 
-func (pl *Planner) report(p *plan.Plan, f plan.Fleet, limit int) Report {
+func (pl *Planner) report(p *plan.Plan, f plan.Fleet, sel Selection) Report {
 	wall := pl.cfg.Now()
 	now := pl.clock(wall)
 	pl.mu.Lock()
-	defer pl.mu.Unlock()
 	r := pl.newRound(now, p, f)
-	type ranked struct {
-		*plan.Summary
-		saves float64
-	}
-	all := make([]ranked, len(p.All()))
-	for i, s := range p.All() {
-		all[i] = ranked{s, pl.usage[s.ID].savesPerSecond(now)}
-	}
-	slices.SortFunc(all, func(a, b ranked) int { return cmp.Or(cmp.Compare(b.saves, a.saves), cmp.Compare(a.ID, b.ID)) })
-	summaries := make([]*plan.Summary, len(all))
-	for i := range all {
-		summaries[i] = all[i].Summary
-	}
-	rep := describe(p, summaries, limit)
+	misses, all := r.topMisses(), sel.rank(p, func(id plan.ID) *usage { return pl.usage[id] }, now)
+	pl.mu.Unlock()
+	page, found := sel.pick(p, all)
+	rep := describe(p, page, found)
+	pl.mu.Lock()
+	defer pl.mu.Unlock()
 	rep.Measured = true
 	rep.Budget.Bytes, rep.Budget.UsedBytes = r.budget.Bytes, r.used.Bytes
 	rep.Budget.Cores, rep.Budget.UsedCores = r.budget.Upkeep.Minutes(), r.used.Upkeep.Minutes()
 	for i := range rep.Summaries {
 		s := &rep.Summaries[i]
 		u := pl.usage[s.ID]
+		if u == nil { // a newer version has deleted it meanwhile
+			continue
+		}
 		t := u.total()
 		t.From = u.coveredFrom()
 		s.Coverage, s.Bytes, s.Cores = coverage(s.Window, t, wall.UnixMilli()), t.Bytes, t.Upkeep.Minutes()
-		s.Series, s.Hits, s.Saves = t.Series/warmCopies(f.Map), u.hits, all[i].saves
+		s.Series, s.Hits, s.Saves = t.Series/warmCopies(f.Map), u.hits, u.savesPerSecond(now)
 		s.Dashboards = append(s.Dashboards, u.users.Dashboards...)
 	}
-	rep.Misses = r.topMisses()
+	rep.Misses = misses
 	return rep
 }
 

@@ -18,7 +18,7 @@ import (
 // bytesPerResult is what a look-up's result takes besides its text.
 const bytesPerResult = 32
 
-// lookup lists series, label names, label values or metadata.
+// lookup lists series, label names, label values or metadata, or counts series.
 func (q *query) lookup(req *shardapi.LookupRequest) (_ *shardapi.LookupResponse, err error) {
 	began := time.Now()
 	if err := q.begin(sched.Fresh); err != nil {
@@ -31,6 +31,8 @@ func (q *query) lookup(req *shardapi.LookupRequest) (_ *shardapi.LookupResponse,
 		resp.Series, resp.Shards, err = q.listSeries(req)
 	case shardapi.LookupMetadata:
 		resp.Metadata, resp.Shards, err = q.listMetadata(req)
+	case shardapi.LookupCardinality:
+		resp.Tally, resp.Shards, err = q.countSeries(req)
 	default:
 		resp.Strings, resp.Shards, err = q.listLabels(req)
 	}

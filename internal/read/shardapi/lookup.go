@@ -25,6 +25,8 @@ const (
 	LookupLabelValues
 	// LookupMetadata lists the metadata of the metric Name, or of all if it is empty.
 	LookupMetadata
+	// LookupCardinality counts the live series as of End.
+	LookupCardinality
 )
 
 // LookupRequest asks about series, not their samples.
@@ -45,6 +47,7 @@ type LookupResponse struct {
 	Series      []labels.Labels
 	Strings     []string // label names or values
 	Metadata    []Metadata
+	Tally       []byte // of package cardinality
 }
 
 // Metadata is one description of a metric. A metric may have several.
@@ -69,7 +72,7 @@ func (r *LookupRequest) Append(b []byte) []byte {
 func (r *LookupRequest) Decode(b []byte) error {
 	d := newDecoder(b)
 	*r = LookupRequest{
-		Kind:     enum(d, LookupMetadata),
+		Kind:     enum(d, LookupCardinality),
 		Name:     d.String(),
 		Matchers: list(d, d.Matchers),
 		Start:    d.Varint(),
@@ -95,7 +98,7 @@ func (r *LookupResponse) Append(b []byte) []byte {
 			b = wire.AppendString(b, s)
 		}
 	}
-	return b
+	return wire.AppendBytes(b, r.Tally)
 }
 
 // Decode replaces r with the response in b.
@@ -107,6 +110,9 @@ func (r *LookupResponse) Decode(b []byte) error {
 		Series:      list(d, d.Labels),
 		Strings:     d.borrowStrings(),
 		Metadata:    list(d, d.metadata),
+	}
+	if tally := d.Bytes(); len(tally) > 0 {
+		r.Tally = tally
 	}
 	return d.finish("look-up response")
 }

@@ -6,6 +6,7 @@ import (
 	"crypto/rand"
 	"encoding/json"
 	"fmt"
+	"math"
 	"net/http"
 	"slices"
 	"strconv"
@@ -40,6 +41,7 @@ type admin struct{ agent *member.Agent }
 
 func (a admin) mount(s *api.Server) {
 	s.Mount("GET /api/v1/plan", api.Read, jsonRoute(a.plan))
+	s.Mount("GET /api/v1/plan/changes", api.Read, jsonRoute(a.changes))
 	s.Mount("GET /api/v1/cluster", api.Read, jsonRoute(a.cluster))
 	s.Mount("GET /api/v1/discovery", api.Read, jsonRoute(a.discovery))
 	s.Mount("POST /api/v1/admin/plan/{op}", api.Admin, jsonRoute(a.steer))
@@ -71,21 +73,62 @@ func (a admin) ask(ctx context.Context, c planner.Command) (json.RawMessage, err
 	return a.agent.Ask(ctx, req)
 }
 
-func (a admin) plan(_ http.ResponseWriter, r *http.Request) (any, error) {
-	limit, err := strconv.Atoi(cmp.Or(r.FormValue("limit"), "0"))
-	if err != nil || limit < 0 {
-		return nil, fault.Invalid("limit must be a number that is not negative")
+// numberOf returns a parameter that must lie between least and most.
+func numberOf(r *http.Request, name string, least, most, byDefault int) (int, error) {
+	n, err := strconv.Atoi(cmp.Or(r.FormValue(name), strconv.Itoa(byDefault)))
+	if err != nil || n < least || n > most {
+		return 0, fault.Invalid("%s must be a number from %d to %d", name, least, most)
+	}
+	return n, nil
+}
+
+func selectionOf(r *http.Request) (sel planner.Selection, err error) {
+	sel.Search, sel.Sort, sel.Rising = strings.TrimSpace(r.FormValue("search")), r.FormValue("sort"), r.FormValue("rising") == "true"
+	if sel.Offset, err = numberOf(r, "offset", 0, math.MaxInt32, 0); err != nil {
+		return sel, err
+	}
+	if sel.Limit, err = numberOf(r, "limit", 0, math.MaxInt32, 0); err != nil {
+		return sel, err
+	}
+	now := time.Now()
+	shapes, _ := shapesOfQuery(engine.Request{Query: sel.Search, Start: now.UnixMilli(), End: now.UnixMilli()}, now) // It need not be a query.
+	for _, sh := range shapes {
+		sel.Leaves = append(sel.Leaves, sh.Leaf)
+	}
+	return sel, sel.Check()
+}
+
+// report asks the leader, and if none answers, tells what this gateway's plan can.
+func (a admin) report(r *http.Request, c planner.Command, describe func(*plan.Plan, planner.Selection) (any, error)) (_ any, err error) {
+	if c.Selection, err = selectionOf(r); err != nil {
+		return nil, err
 	}
 	if p := a.agent.Plan(); p != nil && !a.agent.Connected() {
-		return planner.Describe(p, limit), nil
+		return describe(p, c.Selection)
 	}
 	ctx, cancel := context.WithTimeout(r.Context(), reportPatience)
 	defer cancel()
-	report, err := a.ask(ctx, planner.Command{Op: planner.OpReport, Limit: limit})
+	report, err := a.ask(ctx, c)
 	if p := a.agent.Plan(); err != nil && p != nil {
-		return planner.Describe(p, limit), nil
+		return describe(p, c.Selection)
 	}
 	return report, err
+}
+
+func (a admin) plan(_ http.ResponseWriter, r *http.Request) (any, error) {
+	return a.report(r, planner.Command{Op: planner.OpReport}, func(p *plan.Plan, sel planner.Selection) (any, error) {
+		return planner.Describe(p, sel), nil
+	})
+}
+
+func (a admin) changes(_ http.ResponseWriter, r *http.Request) (any, error) {
+	version, err := strconv.ParseUint(r.FormValue("version"), 10, 64)
+	if err != nil {
+		return nil, fault.Invalid("version must be the number of a plan version")
+	}
+	return a.report(r, planner.Command{Op: planner.OpChanges, Version: version}, func(p *plan.Plan, sel planner.Selection) (any, error) {
+		return planner.DescribeChanges(p, version, sel)
+	})
 }
 
 // steer passes an operator's command on, and answers with the version that carries it out.

@@ -11,6 +11,7 @@ import (
 	"harborline.example/tidemark/internal/backup/export"
 	"harborline.example/tidemark/internal/cluster"
 	"harborline.example/tidemark/internal/cluster/member"
+	"harborline.example/tidemark/internal/inspect/running"
 	"harborline.example/tidemark/internal/plan/demand"
 	"harborline.example/tidemark/internal/plan/telemetry"
 	"harborline.example/tidemark/internal/read/engine"
@@ -63,9 +64,13 @@ func Run(ctx context.Context, cfg Config) error {
 	defer stop()
 	measuring.Go(func() { table.Run(ctx, reader.Measure) })
 
-	handler := p.API(api.Config{Writer: writer, Engine: reader})
+	listed := running.NewTable(string(p.Self.ID), time.Now)
+	handler := p.API(api.Config{Running: listed, Writer: writer, Engine: reader})
 	admin{agent}.mount(handler)
-	export.Mount(handler, export.Config{Map: agent.Map, Reader: gather.New(gather.Config{Source: agent, Pool: p.Pool}), Memory: cfg.Memory / 8, Now: time.Now})
+	queries{p, agent.Map, listed}.mount(handler)
+	shards := gather.New(gather.Config{Source: agent, Pool: p.Pool})
+	(&census{reader: shards}).mount(handler)
+	export.Mount(handler, export.Config{Map: agent.Map, Reader: shards, Memory: cfg.Memory / 8, Now: time.Now})
 	handler.Mount("GET /{$}", api.Read, web.Handler())
 	handler.Mount("GET /assets/", api.Read, web.Handler())
 	registerPlanMetrics(p.Registry, agent.Plan)

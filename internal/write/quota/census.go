@@ -10,13 +10,6 @@ import (
 	"harborline.example/tidemark/internal/store"
 )
 
-const (
-	// A series has ended once it has missed this many samples, and been silent for minSilence, which covers a sender's
-	// batching. One whose interval is not known has maxSilence, after which queries no longer see it either.
-	missedSamples          = 3
-	minSilence, maxSilence = 10 * time.Second, 5 * time.Minute
-)
-
 // The two ways in which series are counted.
 const (
 	active   = iota // those that have not ended
@@ -53,7 +46,7 @@ func (c *Census) Add(v store.Vitals) {
 	t := c.groups[g]
 	t.size[resident] += weight
 	c.total[resident] += weight
-	if !c.ended(v) {
+	if !v.Ended(c.now) {
 		t.size[active] += weight
 		c.total[active] += weight
 		if v.Oldest == v.Newest {
@@ -61,12 +54,4 @@ func (c *Census) Add(v store.Vitals) {
 		}
 	}
 	c.groups[g] = t
-}
-
-func (c *Census) ended(v store.Vitals) bool {
-	silence := maxSilence
-	if v.Gap > 0 {
-		silence = min(max(missedSamples*time.Duration(v.Gap)*time.Millisecond, minSilence), maxSilence)
-	}
-	return v.Stale || v.Newest < c.now.Add(-silence).UnixMilli()
 }

@@ -1,0 +1,194 @@
+// Package cardinality counts live series by metric, job and label, and says which grow.
+//
+// A node adds its shards' series to a Counter, and sends a Tally, whose size does not grow with theirs. A gateway merges
+// the tallies, which must cover each series once, into a Report. It has no I/O.
+package cardinality
+
+import (
+	"bytes"
+	"cmp"
+	"encoding/gob"
+	"maps"
+	"math"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/cespare/xxhash/v2"
+	"github.com/prometheus/common/model"
+	"github.com/prometheus/prometheus/model/labels"
+)
+
+const (
+	// Window is the time over which growth is measured. A series that has ended stays live for at least as long.
+	Window = 10 * time.Minute
+
+	// A tally lists this many metrics, jobs, and other pairs, by size, and as many again by growth.
+	maxNamed, maxPairs = 10_000, 500
+	// sampled is how many values of a label are kept: those with the lowest hashes. They count all within about 3%.
+	sampled = 1024
+)
+
+// Count is a number of live series.
+type Count struct {
+	Series int64
+	New    int64 // with no sample before the Window
+	Ended  int64 // older, and they stopped within it
+}
+
+func (c Count) plus(o Count) Count {
+	return Count{c.Series + o.Series, c.New + o.New, c.Ended + o.Ended}
+}
+
+// growth lets a rollout cancel out, but not a stream of series that each live for less than the Window.
+func (c Count) growth() int64 { return c.New - c.Ended }
+
+// Label is what is known of one label name.
+type Label struct {
+	Bytes  int64
+	Values map[string]Count // the largest and the fastest growing
+	Sample map[uint64]Count // by the hash of a value
+}
+
+// Tally is the counts of some shards.
+type Tally struct {
+	Count
+	Oldest, Newest int64
+	Labels         map[string]*Label
+}
+
+func newTally() *Tally {
+	return &Tally{Oldest: math.MaxInt64, Newest: math.MinInt64, Labels: map[string]*Label{}}
+}
+
+func (t *Tally) label(name string) *Label {
+	l := t.Labels[name]
+	if l == nil {
+		l = &Label{Values: map[string]Count{}, Sample: map[uint64]Count{}}
+		t.Labels[name] = l
+	}
+	return l
+}
+
+// Counter counts every pair of a label's name and value.
+type Counter struct {
+	since  int64
+	total  *Tally
+	places map[labels.Label]int
+	pairs  []pair
+	bytes  int64
+}
+
+type pair struct {
+	labels.Label
+	Count
+}
+
+// NewCounter starts a count at a time in Unix milliseconds.
+func NewCounter(now int64) *Counter {
+	return &Counter{since: now - Window.Milliseconds(), total: newTally(), places: map[labels.Label]int{}}
+}
+
+// Add counts a series, given the times of its first and last samples.
+func (c *Counter) Add(lset labels.Labels, oldest, newest int64, ended bool) {
+	n := Count{Series: 1}
+	switch {
+	case oldest > newest: // its samples have been deleted
+	case oldest > c.since:
+		n.New = 1
+	case ended && newest > c.since:
+		n.Ended = 1
+	}
+	t := c.total
+	t.Count, t.Oldest, t.Newest = t.plus(n), min(t.Oldest, oldest), max(t.Newest, newest)
+	lset.Range(func(l labels.Label) { c.add(l, n) })
+}
+
+func (c *Counter) add(l labels.Label, n Count) {
+	const bytesPerPair = 160
+	i, ok := c.places[l]
+	if !ok {
+		l = labels.Label{Name: strings.Clone(l.Name), Value: strings.Clone(l.Value)}
+		i, c.bytes = len(c.pairs), c.bytes+int64(bytesPerPair+len(l.Name)+len(l.Value))
+		c.places[l], c.pairs = i, append(c.pairs, pair{Label: l})
+	}
+	c.pairs[i].Count = c.pairs[i].plus(n)
+}
+
+// Bytes is about how much memory the counter holds.
+func (c *Counter) Bytes() int64 { return c.bytes }
+
+// Absorb adds the counts of o.
+func (c *Counter) Absorb(o *Counter) {
+	c.total.absorb(o.total)
+	for _, p := range o.pairs {
+		c.add(p.Label, p.Count)
+	}
+}
+
+// Encode returns the tally.
+func (c *Counter) Encode() []byte {
+	t := newTally()
+	t.absorb(c.total)
+	var metrics, jobs, others []pair
+	for _, p := range c.pairs {
+		l := t.label(p.Name)
+		l.Bytes += int64(labels.SizeOfLabels(p.Name, p.Value, uint64(p.Series)))
+		if l.Sample[xxhash.Sum64String(p.Value)] = p.Count; len(l.Sample) > 8*sampled {
+			l.thin()
+		}
+		switch p.Name {
+		case model.MetricNameLabel:
+			metrics = append(metrics, p)
+		case model.JobLabel:
+			jobs = append(jobs, p)
+		default:
+			others = append(others, p)
+		}
+	}
+	for _, p := range slices.Concat(notable(metrics, maxNamed), notable(jobs, maxNamed), notable(others, maxPairs)) {
+		t.Labels[p.Name].Values[p.Value] = p.Count
+	}
+	for _, l := range t.Labels {
+		l.thin()
+	}
+	var out bytes.Buffer
+	_ = gob.NewEncoder(&out).Encode(t) // its types always encode
+	return out.Bytes()
+}
+
+// notable returns the n largest pairs and the n that grow fastest, which may repeat.
+func notable(all []pair, n int) []pair {
+	if len(all) <= n {
+		return all
+	}
+	slices.SortFunc(all, func(a, b pair) int { return cmp.Compare(b.Series, a.Series) })
+	largest := slices.Clone(all[:n])
+	slices.SortFunc(all, func(a, b pair) int { return cmp.Compare(b.growth(), a.growth()) })
+	return append(largest, all[:n]...)
+}
+
+func (l *Label) thin() {
+	if len(l.Sample) > sampled {
+		for _, hash := range slices.Sorted(maps.Keys(l.Sample))[sampled:] {
+			delete(l.Sample, hash)
+		}
+	}
+}
+
+func (t *Tally) absorb(o *Tally) {
+	t.Count, t.Oldest, t.Newest = t.plus(o.Count), min(t.Oldest, o.Oldest), max(t.Newest, o.Newest)
+	for name, from := range o.Labels {
+		l := t.label(name)
+		l.Bytes += from.Bytes
+		for value, n := range from.Values {
+			l.Values[value] = l.Values[value].plus(n)
+		}
+		for hash, n := range from.Sample {
+			l.Sample[hash] = l.Sample[hash].plus(n)
+		}
+		if len(l.Sample) > 8*sampled {
+			l.thin()
+		}
+	}
+}

@@ -1,0 +1,240 @@
+// Package running lists the queries that a gateway is answering, stops one on request, and remembers the costly ones.
+//
+// A query that turns out cheap pays for one entry in a map. Its text is not copied, and nothing is formatted until
+// somebody asks.
+package running
+
+import (
+	"cmp"
+	"context"
+	"crypto/rand"
+	"fmt"
+	"maps"
+	"slices"
+	"strconv"
+	"strings"
+	"sync"
+	"time"
+
+	"harborline.example/tidemark/internal/read/timing"
+)
+
+const (
+	// A query is costly from this much time, or this many raw samples.
+	costlyTime, costlySamples = 100 * time.Millisecond, 10_000_000
+	// Remember is how long a costly query is listed after its last run.
+	Remember = 15 * time.Minute
+	// MaxListed bounds each list.
+	MaxListed = 200
+	maxText   = 2000
+)
+
+// ErrStopped is the cause with which Stop ends a query's context.
+var ErrStopped = fmt.Errorf("an operator has stopped this query: %w", context.Canceled)
+
+// Query describes one request.
+type Query struct {
+	ID        string `json:"id"`
+	Gateway   string `json:"gateway"`
+	Route     string `json:"route"`
+	Text      string `json:"query"` // of a look-up, its selectors
+	Dashboard string `json:"dashboard"`
+	Rule      bool   `json:"rule"`
+	Client    string `json:"client"`
+	Range     int64  `json:"range_ms"`
+	Step      int64  `json:"step_ms"`
+	Began     int64  `json:"began_ms"`
+
+	Seconds float64 `json:"seconds"`
+	// NodeSeconds is the work of the slowest node in each round of reads that has ended, and Bytes is the size of all replies.
+	NodeSeconds float64 `json:"node_seconds"`
+	Bytes       int64   `json:"bytes"`
+
+	// These are known once it has been evaluated.
+	Path    string `json:"path,omitempty"`
+	Series  int64  `json:"series"`
+	Samples int64  `json:"samples"`
+	Error   string `json:"error,omitempty"`
+}
+
+// Costly is the costly runs of one text from one dashboard, and the latest of them.
+type Costly struct {
+	Query
+	Runs         int64   `json:"runs"`
+	TotalSeconds float64 `json:"total_seconds"`
+}
+
+// List is the JSON of GET /api/v1/queries.
+type List struct {
+	Total   int      `json:"total_running"`
+	Running []Query  `json:"running"` // the oldest first
+	Recent  []Costly `json:"recent"`  // the most time in all first
+	Silent  []string `json:"silent_gateways"`
+}
+
+type key struct{ route, text, dashboard string }
+
+func keyOf(q *Query) key { return key{q.Route, q.Text, q.Dashboard} }
+
+// Table is one gateway's queries. It is safe for concurrent use.
+type Table struct {
+	gateway, prefix string
+	now             func() time.Time
+
+	mu      sync.Mutex
+	last    uint64
+	entries map[uint64]*Entry
+
+	costlyMu sync.Mutex
+	costly   map[key]*Costly
+}
+
+// NewTable returns an empty table, whose ids differ from those of any other.
+func NewTable(gateway string, now func() time.Time) *Table {
+	return &Table{gateway: gateway, prefix: strings.ToLower(rand.Text()[:6]) + "-", now: now, entries: map[uint64]*Entry{}, costly: map[key]*Costly{}}
+}
+
+// Entry is a query in a table.
+type Entry struct {
+	table  *Table
+	number uint64
+	began  time.Time
+	watch  *timing.Watch
+	cancel context.CancelCauseFunc
+	query  Query // guarded by the table's mu
+}
+
+// Begin lists a query, which must run in the context returned, until End.
+func (t *Table) Begin(ctx context.Context, q Query) (context.Context, *Entry) {
+	e := &Entry{table: t, began: t.now(), watch: timing.Of(ctx), query: q}
+	ctx, e.cancel = context.WithCancelCause(ctx)
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	t.last++
+	e.number, t.entries[t.last] = t.last, e
+	return ctx, e
+}
+
+// Evaluated records what the answer took. It is too late to stop the query then.
+func (e *Entry) Evaluated(path string, series, samples int64) {
+	e.table.mu.Lock()
+	defer e.table.mu.Unlock()
+	e.query.Path, e.query.Series, e.query.Samples = path, series, samples
+}
+
+// End takes the query off the list, and ends its context.
+func (e *Entry) End(err error) {
+	t := e.table
+	t.mu.Lock()
+	delete(t.entries, e.number)
+	t.mu.Unlock()
+	e.cancel(nil)
+	if now := t.now(); now.Sub(e.began) >= costlyTime || e.query.Samples >= costlySamples {
+		q := e.describe(now)
+		if err != nil {
+			q.Error = shorten(err.Error())
+		}
+		t.remember(q, now)
+	}
+}
+
+func shorten(text string) string {
+	if len(text) > maxText {
+		text = text[:maxText] + "…"
+	}
+	return strings.Clone(strings.ToValidUTF8(text, "?"))
+}
+
+func (e *Entry) describe(now time.Time) Query {
+	q, b := e.query, e.watch.Breakdown()
+	q.ID, q.Gateway, q.Text = e.table.prefix+strconv.FormatUint(e.number, 10), e.table.gateway, shorten(q.Text)
+	q.Began, q.Seconds, q.NodeSeconds, q.Bytes = e.began.UnixMilli(), now.Sub(e.began).Seconds(), b.Spent[timing.NodeWork].Seconds(), b.Bytes
+	return q
+}
+
+func (c *Costly) expired(now time.Time) bool {
+	return now.UnixMilli()-c.Began-int64(1000*c.Seconds) > Remember.Milliseconds()
+}
+
+// remember makes room by forgetting what has expired, or else the cheapest.
+func (t *Table) remember(q Query, now time.Time) {
+	t.costlyMu.Lock()
+	defer t.costlyMu.Unlock()
+	if c := t.costly[keyOf(&q)]; c != nil && !c.expired(now) {
+		*c = Costly{q, c.Runs + 1, c.TotalSeconds + q.Seconds}
+		return
+	}
+	if len(t.costly) >= MaxListed {
+		var least *Costly
+		for _, c := range t.costly {
+			if c.expired(now) {
+				least = c
+				break
+			} else if least == nil || c.TotalSeconds < least.TotalSeconds {
+				least = c
+			}
+		}
+		delete(t.costly, keyOf(&least.Query))
+	}
+	t.costly[keyOf(&q)] = &Costly{q, 1, q.Seconds}
+}
+
+// Stop cancels a query. It returns false if that is not here, or has been evaluated.
+func (t *Table) Stop(id string) (Query, bool) {
+	text, ours := strings.CutPrefix(id, t.prefix)
+	number, err := strconv.ParseUint(text, 10, 64)
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	e := t.entries[number]
+	if !ours || err != nil || e == nil || e.query.Path != "" {
+		return Query{}, false
+	}
+	e.cancel(ErrStopped)
+	return e.describe(t.now()), true
+}
+
+// List returns this gateway's part of the list, for Merge.
+func (t *Table) List() (l List) {
+	now := t.now()
+	t.mu.Lock()
+	numbers := slices.Sorted(maps.Keys(t.entries))
+	oldest := make([]Entry, min(len(numbers), MaxListed))
+	for i := range oldest {
+		oldest[i] = *t.entries[numbers[i]]
+	}
+	t.mu.Unlock()
+	l.Total = len(numbers)
+	for i := range oldest {
+		l.Running = append(l.Running, oldest[i].describe(now))
+	}
+	t.costlyMu.Lock()
+	defer t.costlyMu.Unlock()
+	for _, c := range t.costly {
+		if !c.expired(now) {
+			l.Recent = append(l.Recent, *c)
+		}
+	}
+	return l
+}
+
+// Merge joins the gateways' lists, and keeps at most limit of each kind.
+func Merge(lists []List, limit int) List {
+	all, places := List{Running: []Query{}, Recent: []Costly{}, Silent: []string{}}, map[key]int{}
+	for _, l := range lists {
+		all.Total, all.Running, all.Silent = all.Total+l.Total, append(all.Running, l.Running...), append(all.Silent, l.Silent...)
+		for _, c := range l.Recent {
+			i, seen := places[keyOf(&c.Query)]
+			if !seen {
+				i, places[keyOf(&c.Query)], all.Recent = len(all.Recent), len(all.Recent), append(all.Recent, Costly{Query: c.Query})
+			}
+			sum := &all.Recent[i]
+			if sum.Runs, sum.TotalSeconds = sum.Runs+c.Runs, sum.TotalSeconds+c.TotalSeconds; c.Began > sum.Began {
+				sum.Query = c.Query
+			}
+		}
+	}
+	slices.SortFunc(all.Running, func(a, b Query) int { return cmp.Compare(b.Seconds, a.Seconds) })
+	slices.SortFunc(all.Recent, func(a, b Costly) int { return cmp.Compare(b.TotalSeconds, a.TotalSeconds) })
+	all.Running, all.Recent = all.Running[:min(len(all.Running), limit)], all.Recent[:min(len(all.Recent), limit)]
+	return all
+}

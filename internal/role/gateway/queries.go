@@ -1,0 +1,101 @@
+package gateway
+
+import (
+	"context"
+	"net/http"
+	"strings"
+	"sync"
+	"time"
+
+	"harborline.example/tidemark/internal/api"
+	"harborline.example/tidemark/internal/cluster"
+	"harborline.example/tidemark/internal/cluster/controlapi"
+	"harborline.example/tidemark/internal/fault"
+	"harborline.example/tidemark/internal/inspect/running"
+	"harborline.example/tidemark/internal/role/process"
+	"harborline.example/tidemark/internal/rpc"
+)
+
+// peerPatience is how long another gateway has to list or stop its queries.
+const peerPatience = time.Second
+
+var queriesMethod = rpc.Method{Name: "gateway.queries", Lane: rpc.Bulk}
+
+// queriesRequest asks for the list, or if Stop is set, for a list of only the query that it stopped.
+type queriesRequest struct {
+	Stop  string `json:"stop,omitempty"`
+	Limit int    `json:"limit"`
+}
+
+// queries serves the running and costly queries of all gateways.
+type queries struct {
+	process *process.Process
+	current func() *cluster.Map
+	table   *running.Table
+}
+
+func (q queries) mount(s *api.Server) {
+	controlapi.Handle(q.process.Server, queriesMethod, func(_ context.Context, req queriesRequest, _ []byte) (running.List, []byte, error) {
+		return q.own(req), nil, nil
+	})
+	s.Mount("GET /api/v1/queries", api.Read, jsonRoute(q.list))
+	s.Mount("POST /api/v1/admin/queries/cancel", api.Admin, jsonRoute(q.cancel))
+}
+
+func (q queries) own(req queriesRequest) (l running.List) {
+	if req.Stop == "" {
+		return running.Merge([]running.List{q.table.List()}, req.Limit)
+	}
+	if stopped, ok := q.table.Stop(req.Stop); ok {
+		q.process.Logger.Warn("an operator has stopped a query", "query", stopped.Text, "dashboard", stopped.Dashboard, "seconds", stopped.Seconds)
+		l.Running = append(l.Running, stopped)
+	}
+	return l
+}
+
+// askAll passes a request to every gateway, and names those that do not answer.
+func (q queries) askAll(ctx context.Context, req queriesRequest) running.List {
+	var peers []cluster.Member
+	if m := q.current(); m != nil {
+		peers = m.WithRole(cluster.Gateway)
+	}
+	ctx, cancel := context.WithTimeout(ctx, peerPatience)
+	defer cancel()
+	lists := make([]running.List, len(peers))
+	var calls sync.WaitGroup
+	for i, peer := range peers {
+		if peer.ID != q.process.Self.ID {
+			calls.Go(func() {
+				var err error
+				if lists[i], _, err = controlapi.Call[running.List](ctx, q.process.Pool, peer.Address, queriesMethod, controlapi.Encode(req, nil)); err != nil {
+					lists[i] = running.List{Silent: []string{string(peer.ID)}}
+				}
+			})
+		}
+	}
+	own := q.own(req)
+	calls.Wait()
+	return running.Merge(append(lists, own), req.Limit)
+}
+
+func (q queries) list(_ http.ResponseWriter, r *http.Request) (any, error) {
+	limit, err := numberOf(r, "limit", 1, running.MaxListed, 20)
+	if err != nil {
+		return nil, err
+	}
+	return q.askAll(r.Context(), queriesRequest{Limit: limit}), nil
+}
+
+func (q queries) cancel(_ http.ResponseWriter, r *http.Request) (any, error) {
+	id := r.FormValue("id")
+	if id == "" {
+		return nil, fault.Invalid("give the id of a running query")
+	}
+	switch l := q.askAll(r.Context(), queriesRequest{Stop: id, Limit: 1}); {
+	case len(l.Running) > 0:
+		return l.Running[0], nil
+	case len(l.Silent) > 0:
+		return nil, fault.Refused("no gateway that answers is evaluating the query %.40q, and there is no answer from %s", id, strings.Join(l.Silent, ", "))
+	}
+	return nil, fault.Invalid("no gateway is evaluating the query %.40q; it may have ended", id)
+}
