@@ -198,7 +198,7 @@ func (r *replay) run(d int64, name string, upkeep, reads *time.Duration) {
 		}
 		charged(name+"-reads", reads, func() {
 			for _, s := range w.Plan().All() {
-				g := leaf.Instant(s.Window.Edge(w.now()))
+				g := leaf.Instant(s.Window.Edge(w.now()) - int64(s.ID)%500) // so that no two share their values
 				if s.Window.Step > 0 {
 					g = s.Window.Stored(w.now())
 					g = g.Slice(max(g.N-8, 0), g.N)
