@@ -9,7 +9,7 @@ A minute's profile of 100 of 400 nodes at full load, at a8b5b9d, had 535 s of CP
 
 | | s | grows with |
 |---|---|---|
-| evaluating series; half of it in files, for windows of an hour and just after checkpoints | 34 | series and expressions |
+| evaluating series | 34 | series and expressions |
 | deciding what each member needs: scans around each step, beats, watermarks | 39 | members, several times a step |
 | taking each member's pulse, nearly all one cache miss | 20 | the same |
 | outlooks for instants | 14 | series and windows |
@@ -17,10 +17,10 @@ A minute's profile of 100 of 400 nodes at full load, at a8b5b9d, had 535 s of CP
 | looking in the memo | 6 | members |
 | following the plan and the map | 5 | summaries and shards, at each tick or version |
 
-Two things had hidden this. The plan's 168 million members are those of one copy: the heap profile has 76 million on those 100 nodes, so about 300 million in all.
-And those machines are about half as fast as ours. The 150 ns of the old entry was also for one pass, and an eager part made five or six for each step.
+Two things had hidden this. The plan's 168 million members seem to be those of one copy: the heap profile has 76 million on those 100 nodes, so about 300 million in all.
+And those machines are about half as fast as ours. The 150 ns of the old entry was also for one pass, and an eager part made several for each step.
 
-So three fifths of upkeep was bookkeeping for each member. The roofline is an evaluation for each series, expression and step (about 250 million a minute
+So half of upkeep was bookkeeping for each member. The roofline is an evaluation for each series, expression and step (I estimate 250 million a minute
 at 100 to 200 ns, or 0.4 to 0.8 cores) and an add for each member and step (660 million at 1.25 to 3 ns, or 0.03).
 
 ## Options
@@ -52,10 +52,10 @@ Medians of three alternating runs, a8b5b9d against b705cd2. The second includes 
 | A wide read of eight steps, p50 and p90 | 0.51, 1.6 → 0.29, 2.6 ms | 0.60, 1.9 → 0.25, 4.3 ms |
 | Heap, panes included | 90 → 57 MB | 171 → 65 MB |
 
-A member went from 32 bytes and 8 of index to 4. With its share of the series' list, that is 43 to 7.6 bytes on the first shard and 41 to 5.4 on the second, by the sizes of the types.
+A member went from 32 bytes and 8 of index to 4. With its share of the series' list, that is 42 to 8.0 bytes on the first shard and 41 to 5.7 on the second, by the sizes of the types.
 
 The steps, from single runs under heavier load, as upkeep a minute on the second shard: a8b5b9d 3,832 ms; columns and one watermark, with no batches in the store,
-1,406; the store's batches, a bit for final cells and members of two bytes (7bffdc3), 956 on the reserved cores; fewer pulses and the store's watch (b705cd2), 620.
+1,406; the store's batches, a bit for final cells and members of four bytes (7bffdc3), 956 on the reserved cores; fewer pulses and the store's watch (b705cd2), 620.
 
 ## What I got wrong
 

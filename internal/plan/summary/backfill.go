@@ -94,8 +94,8 @@ func (p *part) beginRun(oldest int64, sc *scratch) *run {
 		return nil
 	}
 	// It ends with a pane if it can, which saves merging two halves.
-	last := s.lastStep(p.from - 1)
-	from := s.lastStep(last - min(p.stride, s.window.Step*paneSteps*int64(min(maxRunCells/paneSteps/max(len(p.groups), 1), maxPanes))))
+	last, panes := s.lastStep(p.from-1), min(max(maxRunCells/paneSteps/max(len(p.groups), 1), 1), maxPanes)
+	from := s.lastStep(last - min(p.stride, s.window.Step*paneSteps*int64(panes)))
 	if whole := s.paneOf(from).Start; from-whole <= max(p.stride, last-from)/2 {
 		from = whole
 	}
@@ -131,6 +131,9 @@ func (r *run) install(panes []pane) {
 	}
 	length := r.to - r.from + 1
 	p.stride = max(recent, length*min(maxRunEffort/max(p.summary.effort(r.series, r.from, r.to), 1), maxGrowth))
-	p.from, r.table = p.lo, nil
+	if p.from, r.table = p.lo, nil; p.floor > r.floor && p.usableLocked() { // The dead groups were not there to get dirty.
+		p.floor = r.floor
+		p.absorbLocked()
+	}
 	p.accountLocked()
 }

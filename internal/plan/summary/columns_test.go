@@ -27,7 +27,7 @@ type kin struct {
 
 func newKin(t *testing.T, seed uint64) *kin {
 	k := &kin{history: newHistory(t, seed)}
-	k.helpers.cores, k.helpers.each = sched.New(4), 2
+	k.helpers.cores, k.helpers.each, k.batch = sched.New(4), 2, 3
 	k.leaves = []*leaf.Leaf{k.randomLeaf(), overTime("rate(_[5m])", 5*minute, leaf.Sum)}
 	return k
 }
@@ -81,7 +81,13 @@ func (k *kin) visitSlowly(f *feed) error {
 			k.check(p, err)
 		}
 		k.spared += knownCells(f, never)
-		k.check(p, p.seal(sc, true))
+		if k.IntN(2) == 0 {
+			k.check(p, p.seal(sc, true))
+		} else if p.usableLocked() && p.sealed == p.sealing { // Leave a seal half done.
+			if p.sealing = p.sealableLocked(sc); p.sealed < p.sealing {
+				k.check(p, (&folder{part: p, sc: sc, sink: &paneSink{part: p}}).sealSome())
+			}
+		}
 	}
 	return nil
 }

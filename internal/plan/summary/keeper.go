@@ -58,6 +58,7 @@ type Keeper struct {
 	cfg     Config
 	state   atomic.Pointer[state]
 	bytes   atomic.Int64
+	batch   int
 	helpers helpers
 	warmer  warmer
 	savings savings
@@ -101,7 +102,7 @@ func newKeeper(cfg Config) *Keeper {
 	if cfg.Logger == nil {
 		cfg.Logger = slog.New(slog.DiscardHandler)
 	}
-	k := &Keeper{cfg: cfg, evictions: map[plan.ID]eviction{}, reported: &state{}}
+	k := &Keeper{cfg: cfg, batch: batchSize, evictions: map[plan.ID]eviction{}, reported: &state{}}
 	k.helpers.cores, k.helpers.each = cfg.Cores, membersPerHelper
 	k.warmer.wake = make(chan struct{}, 1)
 	k.state.Store(newState(cfg.Now().UnixMilli()))

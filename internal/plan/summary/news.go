@@ -92,7 +92,7 @@ func (f *feed) tellBirthsLocked(sc *scratch) bool {
 			f.tellLocked(s, news{kind: born, from: life.First}, sc)
 		}
 	}
-	ok := !sh.RetiredSince(f.mark) || f.tellMissedLocked(series, sc)
+	ok := !sh.RetiredSince(f.mark) || f.tellMissedLocked(sc)
 	f.mark = mark
 	return ok
 }
@@ -119,8 +119,8 @@ func (r *roster) comeBack(id store.ID, before int64) bool {
 }
 
 // tellMissedLocked tells of the series that may have had a whole life since the feed last looked, which takes three sweeps.
-// Those are retired by now, or else among the ones that were born last. It reports success.
-func (f *feed) tellMissedLocked(lastBorn []store.Series, sc *scratch) bool {
+// Those are retired by now, or have come back, perhaps a moment ago. It reports success.
+func (f *feed) tellMissedLocked(sc *scratch) bool {
 	sh := f.shard.store
 	oldest, ok := sh.Oldest(f.family.metric, f.pos)
 	if oldest == math.MaxInt64 {
@@ -131,8 +131,7 @@ func (f *feed) tellMissedLocked(lastBorn []store.Series, sc *scratch) bool {
 	if !ok || err != nil {
 		return false
 	}
-	series = slices.DeleteFunc(series, func(s store.Series) bool { return s.Ref() != 0 })
-	for _, s := range append(series, lastBorn...) {
+	for _, s := range series {
 		life, live := sh.Life(s.ID)
 		if live && !life.Returned {
 			continue
@@ -170,6 +169,8 @@ func (f *feed) tellLocked(s store.Series, n news, sc *scratch) (number int32, to
 			if n.number = r.enrollLocked(s.ID, sc.now); n.kind == born && !told {
 				r.births++
 				r.entries[n.number].born = r.births
+			} else if n.kind == resumed {
+				r.entries[n.number].traits |= revenant
 			}
 			r.mu.Unlock()
 		}

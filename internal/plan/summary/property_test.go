@@ -5,6 +5,7 @@ import (
 	"flag"
 	"fmt"
 	"math/rand/v2"
+	"runtime"
 	"slices"
 	"strconv"
 	"sync"
@@ -16,6 +17,7 @@ import (
 	"harborline.example/tidemark/internal/plan"
 	"harborline.example/tidemark/internal/read/leaf"
 	"harborline.example/tidemark/internal/read/oracle"
+	"harborline.example/tidemark/internal/sched"
 )
 
 var seeds = flag.Int("seeds", 16, "number of random histories")
@@ -35,6 +37,7 @@ type history struct {
 	sources []*source
 	silent  []*source
 	births  int
+	shared  bool             // other goroutines use the shards, so they cannot be opened again
 	running map[*part][]*run // backfills that have begun, while everything else goes on
 	// sabotage, if set, is called before each read.
 	sabotage    func(*history)
@@ -96,7 +99,7 @@ func (h *history) changeData() {
 		h.write(s.labels, s.next-1-h.Int64N(oracle.Pick(h.Rand, minute, 50*minute)), oracle.Pick(h.Rand, h.Float64()*100, h.Float64(), stale()))
 	case roll < 17:
 		h.sweep(oracle.Pick(h.Rand, never, never, never, never, never, h.now()-25*minute-h.Int64N(hour)))
-	case roll == 17 && h.IntN(4) == 0:
+	case roll == 17 && h.IntN(4) == 0 && !h.shared:
 		oracle.Pick(h.Rand, h.shards...).Reopen()
 	case roll == 18 && h.IntN(4) == 0:
 		oracle.Pick(h.Rand, h.shards...).Flush()
@@ -361,4 +364,45 @@ func TestConcurrentWritesUpkeepAndReads(t *testing.T) {
 	h.Keeper.running.Wait()
 	h.pass(lazyEvery, lazyEvery, nil)
 	require.NoError(t, h.ask(true))
+}
+
+// The same histories, with upkeep, warm-up and reads on goroutines of their own.
+func TestHistoriesUnderRealBackgroundWork(t *testing.T) {
+	for seed := range uint64(*seeds/4 + 1) {
+		t.Run(fmt.Sprint("seed=", seed), func(t *testing.T) {
+			t.Parallel()
+			k := newKin(t, seed)
+			k.shared, k.cfg.Cores = true, sched.New(2)
+			ctx, stop := context.WithCancel(t.Context())
+			defer k.Keeper.running.Wait()
+			defer stop()
+			k.startWarmers(ctx)
+			for _, work := range []func(){
+				func() { k.tick(ctx) },
+				func() {
+					for _, s := range k.Plan().All() {
+						k.read(s.ID, s.Leaf, s.Window.Stored(k.now()))
+					}
+				},
+			} {
+				k.Keeper.running.Go(func() {
+					for ctx.Err() == nil {
+						work()
+						runtime.Gosched()
+					}
+				})
+			}
+			for round := range 60 {
+				k.clock.Add(oracle.Pick(k.Rand, second, 7*second, 31*second, k.Int64N(3*minute)))
+				for range k.IntN(6) {
+					k.scrape()
+					k.changeData()
+				}
+				if round%6 == 0 {
+					k.addSome()
+				}
+				require.NoError(t, k.ask(false), "round %d", round)
+			}
+		})
+	}
 }

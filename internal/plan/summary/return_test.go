@@ -40,3 +40,23 @@ func TestASeriesThatRetiredWithoutSamplesIsCountedOnce(t *testing.T) {
 	w.write(series, w.now()-minute, 1)
 	w.served(id, l, w.last(5*minute, step))
 }
+
+func TestAFloorThatPassesARunOfBackfillClearsItsDeadGroups(t *testing.T) {
+	w, l := newWorld(t, 1, Config{}), sumOf(false, "pod")
+	w.write(pod(0), epoch-40*minute, 1)
+	w.shards[0].RetireAll()
+	w.write(pod(1), epoch, 1)
+	id := w.add(l, anHour())
+	w.tick(t.Context())
+	w.warmOnce(t.Context())
+	p := w.parts()[0]
+	sc := newScratch(p.feed)
+	r := p.beginRun(never, sc)
+	compute([]*run{r}, l.Matchers, sc, func() bool { return true })
+
+	w.sweep(epoch - 20*minute)
+	p.feed.follow()
+	p.absorb()
+	r.install(r.panes(true, sc.pause))
+	w.served(id, l, w.last(hour, step))
+}

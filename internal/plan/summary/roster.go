@@ -51,7 +51,7 @@ const (
 	ended trait = 1 << iota
 	// retired is ended for certain, unless the feed says that the series is back.
 	retired
-	// revenant has been retired at some time, so a part that selects it may not have had it as a member.
+	// revenant has ended at some time, so a part that selects it may not have had it as a member.
 	revenant
 	// notStale says that the sample at seen is known not to be a stale marker.
 	notStale
@@ -66,7 +66,7 @@ type progress struct {
 }
 
 // moment is the clock in units of momentLength, modulo three days.
-type moment uint16
+type moment int16
 
 const momentLength = 4_000
 

@@ -18,6 +18,7 @@ type run struct {
 	span
 	part    *part
 	births  uint32 // series born after this are laggards from their first sample on
+	floor   int64  // that the part had absorbed
 	members []member
 	through map[int32]int64 // of the laggards, by number
 	// table has the groups of the members first, by their numbers in the part. If closed, it takes no others.
@@ -33,7 +34,7 @@ type member struct{ number, row int32 }
 // newRunLocked begins a run over some of the part's groups, or all if that is nil. The part must be sealed up to its end.
 func (p *part) newRunLocked(stretch span, groups []int32) *run {
 	s := p.summary
-	r := &run{span: stretch, part: p, births: p.births, through: map[int32]int64{}, closed: groups != nil}
+	r := &run{span: stretch, part: p, births: p.births, floor: p.floor, through: map[int32]int64{}, closed: groups != nil}
 	r.table = partial.New(s.leaf, s.steps(stretch.from, stretch.to))
 	rows := make([]int32, len(p.groups)) // plus one
 	for _, g := range groups {

@@ -25,7 +25,7 @@ const (
 	longReach    = 600_000 // a window this long about doubles the cost of a member
 
 	// A step is sealed once it is final for all but one in so many members, judged by a sample of them.
-	laggardShare, sampled = 16, 64
+	laggardShare, sampled = 16, 32
 	// It is sealed anyway after so long or so many steps, which bounds the columns that are kept.
 	maxOpen, maxOpenSteps = 150_000, 16
 )
@@ -51,7 +51,7 @@ func (p *part) sealableLocked(sc *scratch) int64 {
 	s := p.summary
 	last := s.lastStep(min(s.edge(), sc.now))
 	if last <= max(p.sealed, s.mustSeal()) || p.members.len() == 0 {
-		return max(last, p.sealed)
+		return max(last, p.sealed, s.mustSeal())
 	}
 	sc.numbers = sc.numbers[:0]
 	for i, n := 0, min(sampled, p.members.len()); i < n; i++ {
@@ -123,7 +123,7 @@ func (f *folder) sealSome() error {
 	p, sc := f.part, f.sc
 	end := p.members.len()
 	if p.summary.window.Step > 0 {
-		end, sc.batch = min(p.cursor+batchSize, end), sc.batch[:0]
+		end, sc.batch = min(p.cursor+p.summary.batch, end), sc.batch[:0]
 		for i := int32(p.cursor); i < int32(end); i++ {
 			if !p.members.lagging.has(i) {
 				sc.batch = append(sc.batch, i)
@@ -172,11 +172,11 @@ func (p *part) finishSealLocked(sc *scratch) error {
 // sealLaggards folds in the laggards' steps that have become final, and takes back those that have caught up.
 func (f *folder) sealLaggards() error {
 	p, s := f.part, f.summary
-	for k := 0; k < len(p.laggards); k += batchSize {
+	for k := 0; k < len(p.laggards); k += s.batch {
 		if k > 0 && !p.makeWayLocked(f.sc) {
 			return nil
 		}
-		err := f.foldLaggards(p.laggards[k:min(k+batchSize, len(p.laggards))], p.sealed, func(l *laggard, pr progress) leaf.Grid {
+		err := f.foldLaggards(p.laggards[k:min(k+s.batch, len(p.laggards))], p.sealed, func(l *laggard, pr progress) leaf.Grid {
 			from := max(l.through+1, p.lo)
 			l.through = max(l.through, min(pr.final, p.sealed))
 			return s.steps(from, min(l.through, reachOf(pr.newest, s.leaf.Reach)))

@@ -42,6 +42,7 @@ type summary struct {
 	needsLabels bool
 	name        labels.Labels
 
+	batch int           // how many members upkeep takes at a time
 	clock *atomic.Int64 // the time of the last tick; it never goes back
 	total *atomic.Int64 // the bytes of all summaries
 
