@@ -5,7 +5,7 @@
 // It refuses nothing. What waits there is the process' Pressure, which nodes report in every reply.
 //
 // A gateway's Admission gives each query its class, and admits or refuses the whole query once, from its cost and the
-// pressure where it would run. docs/scheduling.md is the page for operators.
+// pressure where it would run. docs/internals/scheduling.md is the page for operators.
 package sched
 
 import "time"

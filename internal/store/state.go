@@ -41,7 +41,7 @@ func (st *state) snapshot(room []savedSeries) *snapshot {
 	return out
 }
 
-// append encodes the state as docs/formats/checkpoint.md says.
+// append encodes the state as docs/internals/formats/checkpoint.md says.
 func (st *snapshot) append(dst []byte) []byte {
 	dst = binary.AppendVarint(binary.AppendVarint(st.history.Append(dst), st.floor), st.retiredUntil)
 	for _, n := range []uint64{st.sweeps, st.births, st.retiredBirth} {

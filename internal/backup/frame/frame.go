@@ -3,7 +3,7 @@
 //
 // Backups outlive releases: a change to these bytes needs a new Version, and the decoder of every old one stays.
 // Floats come back bit for bit. Decoding never panics, and allocates within MaxSamples and maxBody.
-// docs/formats/backup.md gives the layout.
+// docs/internals/formats/backup.md gives the layout.
 package frame
 
 import (

@@ -1,5 +1,5 @@
 // Package controlapi holds the messages between members and controllers. Each is a version byte, a JSON header and a
-// binary body; see docs/formats/control-messages.md.
+// binary body; see docs/internals/formats/control-messages.md.
 package controlapi
 
 import (

@@ -38,7 +38,7 @@ type record struct {
 }
 
 // disk holds a record as a base file and a log of updates to it, so that a new version costs a write of its delta and
-// not of the whole plan. See docs/formats/member-state.md.
+// not of the whole plan. See docs/internals/formats/member-state.md.
 type disk struct {
 	basePath, logPath string
 

@@ -18,7 +18,7 @@ import (
 
 // A node that stops cleanly saves its stored steps, so that the next start need not compute hours or days of them again. The
 // file is a cache. It is not synced, it is removed as soon as it is opened, and only the program that wrote it uses it.
-// docs/formats/saved-summaries.md describes it.
+// docs/internals/formats/saved-summaries.md describes it.
 
 // saving describes one part's saved panes.
 type saving struct {

@@ -8,5 +8,5 @@
 //
 // Callers must add each series once, and fold only from a table whose leaf serves theirs. A table
 // may be read by many goroutines at once (as the source of Fold or Merge, or by Find, Append and
-// Finish), but a write needs it alone. docs/formats/partial.md describes the encoding.
+// Finish), but a write needs it alone. docs/internals/formats/partial.md describes the encoding.
 package partial

@@ -1,7 +1,7 @@
 // Package block packs one series' samples into a record: a directory of block headers, then the blocks.
 //
 // Floats come back bit for bit. The directory and each block have a checksum, which is checked on every read, so a
-// damaged byte gives ErrCorrupt and never a wrong sample. docs/formats/record.md gives the layout.
+// damaged byte gives ErrCorrupt and never a wrong sample. docs/internals/formats/record.md gives the layout.
 package block
 
 import (

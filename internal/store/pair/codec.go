@@ -24,7 +24,7 @@ func (p *Series) Clone() *Series {
 	return &out
 }
 
-// Append encodes p as docs/formats/checkpoint.md says.
+// Append encodes p as docs/internals/formats/checkpoint.md says.
 func (p *Series) Append(dst []byte) []byte {
 	base := p.newest.T
 	dst = binary.AppendVarint(append(wire.AppendBool(dst, p.up), byte(p.trend)), base)

@@ -4,7 +4,7 @@
 // is read in place through a memory mapping, and costs no heap however much it holds. Each read checks the checksums
 // of the bytes that it depends on, so damage gives block.ErrCorrupt and never a wrong or missing sample. A mapping
 // lasts until its Segment is garbage: readers need no lock, and may go on after the file is deleted.
-// docs/formats/segment.md gives the layout.
+// docs/internals/formats/segment.md gives the layout.
 package segment
 
 import (

@@ -4,7 +4,7 @@
 // An entry is appended to the shard's log unchanged, and every replica decodes
 // it to the same Batch. Decoders accept any input without panicking and allocate
 // in proportion to its size. They check structure only: the gateway validates
-// labels and histograms before it builds an entry. docs/formats/batch.md gives
+// labels and histograms before it builds an entry. docs/internals/formats/batch.md gives
 // the layout.
 package batch
 

@@ -4,7 +4,7 @@
 // none. A record replaces those of its shard from its index on. Open removes a torn tail and reports any other damage,
 // and Read never returns a record that fails its checksum. The caller keeps the log small by checkpointing the shards
 // that Backlog shows to be behind and then calling Trim. All methods are safe for concurrent use.
-// docs/formats/wal.md gives the layout.
+// docs/internals/formats/wal.md gives the layout.
 package wal
 
 import (
