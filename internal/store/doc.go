@@ -14,9 +14,11 @@
 //
 // The parts:
 //
-//	head     samples that are only in memory
-//	block    one series' samples, packed
-//	segment  the immutable files
-//	index    matchers over live series
-//	change   what was written since a position
+//	head       samples that are only in memory
+//	block      one series' samples, packed
+//	segment    the immutable files
+//	labelpool  the labels of live series
+//	index      matchers over live series
+//	change     what was written since a position
+//	pair       the choice among replicas that scrape one target
 package store

@@ -13,7 +13,7 @@ import (
 const labelsAreFlat = labels.ImplementationName == "stringlabels"
 
 // shortStrings counts the strings in flat data, and returns false if one's length takes more than a byte.
-func shortStrings[T string | []byte](data T) (n int, ok bool) {
+func shortStrings(data string) (n int, ok bool) {
 	at := 0
 	for ; at < len(data) && data[at] < 0x80; n++ {
 		at += 1 + int(data[at])
@@ -39,16 +39,21 @@ func appendEachLabel(b []byte, ls labels.Labels) []byte {
 }
 
 // Labels reads what AppendLabels wrote. The result shares no memory with the input.
-func (r *Reader) Labels() (ls labels.Labels) {
+func (r *Reader) Labels() labels.Labels {
 	raw, n := r.SkipLabels()
 	if r.err != nil {
 		return labels.EmptyLabels()
 	}
+	return LabelsOf(string(raw), n)
+}
+
+// LabelsOf returns the n labels whose names and values AppendLabels wrote as raw, which must be well formed.
+func LabelsOf(raw string, n int) (ls labels.Labels) {
 	if _, ok := shortStrings(raw); ok && labelsAreFlat {
-		*(*string)(unsafe.Pointer(&ls)) = string(raw)
+		*(*string)(unsafe.Pointer(&ls)) = raw
 		return ls
 	}
-	return buildLabels(raw, n)
+	return buildLabels([]byte(raw), n)
 }
 
 func buildLabels(raw []byte, n int) labels.Labels {
