@@ -53,6 +53,7 @@ type Query struct {
 	Instant   bool
 	Light     bool // it counts as cheap unless its shape is known to be costly
 	Displaced bool // a plan change or a restart has taken its summary, so it is never refused
+	AllCalm   bool // no node has a backlog
 	// Delay returns the most that so much work of a class would be held up on any node that the query needs.
 	Delay func(class Class, work time.Duration) time.Duration
 }
@@ -71,6 +72,7 @@ type Admission struct {
 	texts      rate                  // those seen for the first time
 	shapes     [1 << 12]rate
 	stormed    atomic.Int64
+	calmAt     atomic.Int64 // when there was last no backlog anywhere
 	open       atomic.Int64 // fresh queries
 	floodUntil [Queries]atomic.Int64
 	demand     demand
@@ -134,17 +136,12 @@ func (a *Admission) Admit(ctx context.Context, q Query) (Ticket, error) {
 	if q.Dashboard != "" {
 		known = append(known, t.dashboard)
 	}
+	a.establish(q, known, now)
 	t.Class = a.classOf(q, known)
 	t.Cost = t.cost(q.Light)
 	here, there := a.cores.PressureOf(t.Class).Delay(t.Cost), q.Delay(t.Class, t.Cost)
 	if err := a.judge(q, t.Class, t.Cost, here, there, now); err != nil {
 		return t, err
-	}
-	for _, h := range known {
-		h.first.CompareAndSwap(0, int64(now))
-		if !h.established.Load() && now-time.Duration(h.first.Load()) >= settle && a.isCalm(q, now) {
-			h.established.Store(true)
-		}
 	}
 	if t.Class != Fresh {
 		return t, nil
@@ -153,7 +150,7 @@ func (a *Admission) Admit(ctx context.Context, q Query) (Ticket, error) {
 	a.open.Add(1)
 	w := a.cores.Begin(Fresh)
 	defer w.End()
-	err := w.Wait(ctx)
+	err := w.wait(ctx, false) // Its nodes tell if other processes lack cores.
 	if err != nil {
 		a.open.Add(-1)
 	}
@@ -174,9 +171,20 @@ func (a *Admission) classOf(q Query, known []*History) Class {
 	return Established
 }
 
-// isCalm reports whether there is room for more where a query runs. So what comes with a flood stays fresh while that lasts.
-func (a *Admission) isCalm(q Query, now time.Duration) bool {
-	return int64(now) >= a.floodUntil[Fresh].Load() && max(a.cores.PressureOf(Fresh).Backlog, q.Delay(Fresh, hopeless)) <= Calm
+// establish marks a text or dashboard once there has been room for more, settle after its first sight: everywhere, or now where
+// it runs. So what comes with a flood stays fresh while that lasts.
+func (a *Admission) establish(q Query, known []*History, now time.Duration) {
+	calm := int64(now) >= a.floodUntil[Fresh].Load() && a.cores.PressureOf(Fresh).Backlog <= Calm
+	if calm && q.AllCalm {
+		a.calmAt.Store(int64(now))
+	}
+	for _, h := range known {
+		h.first.CompareAndSwap(0, int64(now))
+		settled := h.first.Load() + int64(settle)
+		if !h.established.Load() && (a.calmAt.Load() >= settled || calm && int64(now) >= settled && q.Delay(Fresh, hopeless) <= Calm) {
+			h.established.Store(true)
+		}
+	}
 }
 
 func (a *Admission) judge(q Query, class Class, cost, here, there, now time.Duration) error {
@@ -188,8 +196,9 @@ func (a *Admission) judge(q Query, class Class, cost, here, there, now time.Dura
 	if int64(now) >= until.Load() || q.Displaced {
 		return nil
 	}
-	alike, costly := a.demand.add(now, float64(cost), q.Shape, maphash.String(a.seed, q.Dashboard))
+	alike, usual, costly := a.demand.add(now, float64(cost), q.Shape, maphash.String(a.seed, q.Dashboard))
 	limit := shortWait + time.Duration((1-alike)*(1-costly/2)*float64(longWait-shortWait))
+	limit += time.Duration(max(usual-alike, 0) * float64(hopeless/4)) // It is a bystander, and the flood is some others'.
 	if delay <= limit && (!full || !a.OfStorm(q.History) && a.open.Load() < 2*a.maxOpen) {
 		return nil
 	}
@@ -242,19 +251,20 @@ func (r *rate) add(now time.Duration) int64 {
 
 // demand is the work that a flood has asked for lately, by the hashes of shapes and of dashboards. It halves every second.
 type demand struct {
-	mu           sync.Mutex
-	second       time.Duration
-	all, queries float64
-	by           [2][1 << 12]float64
+	mu                  sync.Mutex
+	second              time.Duration
+	all, queries, alike float64
+	by                  [2][1 << 12]float64
 }
 
-// add counts a query, and returns the part of all demand that is like it, and its cost beside the mean. Both are from 0 to 1.
-func (d *demand) add(now time.Duration, cost float64, shape, dashboard uint64) (alike, costly float64) {
+// add counts a query, and returns the part of all demand that is like it, the mean of that over all demand, and its cost beside
+// the mean cost. All are from 0 to 1.
+func (d *demand) add(now time.Duration, cost float64, shape, dashboard uint64) (alike, usual, costly float64) {
 	d.mu.Lock()
 	defer d.mu.Unlock()
 	if passed := now/time.Second - d.second; passed > 0 {
 		fade := 1 / float64(uint64(1)<<min(passed, 62))
-		d.second, d.all, d.queries = d.second+passed, d.all*fade, d.queries*fade
+		d.second, d.all, d.queries, d.alike = d.second+passed, d.all*fade, d.queries*fade, d.alike*fade
 		for i := range d.by {
 			for k := range d.by[i] {
 				d.by[i][k] *= fade
@@ -267,5 +277,6 @@ func (d *demand) add(now time.Duration, cost float64, shape, dashboard uint64) (
 		*own += cost
 		alike += *own / d.all / 2
 	}
-	return alike, cost / (cost + d.all/d.queries)
+	d.alike += alike * cost
+	return alike, d.alike / d.all, cost / (cost + d.all/d.queries)
 }

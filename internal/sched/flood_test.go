@@ -120,6 +120,7 @@ func (s *site) ask(l *load, q Query) {
 	q.Delay = func(class Class, work time.Duration) time.Duration {
 		return max(s.heard[0][class].Load().Delay(work), s.heard[1][class].Load().Delay(work))
 	}
+	q.AllCalm = q.Delay(Fresh, time.Hour) <= Calm
 	ticket, err := s.Admit(ctx, q)
 	if o.refused = fault.KindOf(err) == fault.KindRefused; err == nil {
 		other := make(chan bool)
@@ -243,6 +244,17 @@ func TestAMixedFloodLosesItsCostlyQueriesFirst(t *testing.T) {
 		require.Zero(s.t, cheap.between(50, 80).refused)
 		require.NotZero(s.t, costly.between(50, 80).refused)
 		require.NotZero(s.t, costly.between(50, 80).answered)
+	})
+}
+
+func TestADashboardSeenOnceBeforeAFloodIsEstablished(t *testing.T) {
+	simulate(t, func(s *site) {
+		slow := Query{Dashboard: "hourly"}
+		before, during := &load{to: 1, perSecond: 20, cost: 100 * time.Microsecond, query: slow}, &load{from: 25, to: 26, perSecond: 20, cost: 20 * ms, query: slow}
+		s.run(before, during, &load{to: 30, perSecond: 5, cost: ms}, &load{from: 10, to: 30, perSecond: 35, cost: 200 * ms})
+		all := during.between(25, 26)
+		require.Zero(s.t, all.refused)
+		require.Less(s.t, all.p99, 200*ms)
 	})
 }
 

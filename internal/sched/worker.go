@@ -97,7 +97,9 @@ func (w *Worker) Pause(ctx context.Context) error {
 
 // Wait ends the worker's turn, and returns when it has the next and all else that was ready has run. It fails only if it
 // has to queue and ctx ends, and has then called End.
-func (w *Worker) Wait(ctx context.Context) error {
+func (w *Worker) Wait(ctx context.Context) error { return w.wait(ctx, true) }
+
+func (w *Worker) wait(ctx context.Context, sharesMachine bool) error {
 	c, worked, asked := w.job.cores, w.turn(), time.Now()
 	w.job.worked.Add(int64(worked))
 	if w.since = asked; c == nil {
@@ -126,7 +128,7 @@ func (w *Worker) Wait(ctx context.Context) error {
 	}
 	granted := time.Now()
 	if c.yield != nil {
-		c.yield(behind || w.job.class == WarmUp || w.job.worked.Load() >= int64(w.job.class.Turn()))
+		c.yield(sharesMachine && (behind || w.job.class == WarmUp || w.job.worked.Load() >= int64(w.job.class.Turn())))
 	}
 	w.since = time.Now()
 	w.gaveWay = w.since.Sub(granted)

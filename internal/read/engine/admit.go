@@ -53,6 +53,7 @@ func (r *run) shards(yield func(cluster.ShardID, bool) bool) {
 }
 
 func (e *Engine) admit(ctx context.Context, q sched.Query) (sched.Ticket, error) {
+	q.AllCalm = e.gatherer.Calm() && e.large.turns.PressureOf(sched.Fresh).Backlog <= sched.Calm
 	ticket, err := e.admission.Admit(ctx, q)
 	if err != nil && ctx.Err() == nil {
 		e.shed.WithLabelValues(ticket.Class.String()).Inc()

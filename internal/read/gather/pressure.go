@@ -51,14 +51,16 @@ func (p *peer) byBacklog(now time.Duration) standing {
 	return min(standing(bits.Len64(uint64(p.delay(sched.Fresh, time.Hour, now)/sched.Calm))), suspect-1)
 }
 
+// Calm reports whether no node has lately told of a backlog.
+func (g *Gatherer) Calm() bool { return int64(g.now()) >= g.pressedUntil.Load() }
+
 // Delay returns how long so much work would be held up on the worst of some shards, at the replica that a read would go to.
 // So one sick node delays nothing. It asks for the shards, and whether each is read from a summary, only if some node is not calm.
 func (g *Gatherer) Delay(shards iter.Seq2[cluster.ShardID, bool], class sched.Class, work time.Duration) (worst time.Duration) {
-	now := g.now()
-	if int64(now) >= g.pressedUntil.Load() {
+	if g.Calm() {
 		return 0
 	}
-	routes := g.currentRoutes()
+	now, routes := g.now(), g.currentRoutes()
 	for id, summary := range shards {
 		nodes := routes.shards[id].inSync
 		if summary && len(routes.shards[id].warm) > 0 {
