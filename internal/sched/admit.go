@@ -139,22 +139,38 @@ func (a *Admission) Admit(ctx context.Context, q Query) (Ticket, error) {
 	a.establish(q, known, now)
 	t.Class = a.classOf(q, known)
 	t.Cost = t.cost(q.Light)
-	here, there := a.cores.PressureOf(t.Class).Delay(t.Cost), q.Delay(t.Class, t.Cost)
+	here, there := a.cores.PressureOf(t.Class).Delay(max(t.Cost, 2*t.Class.Turn())), q.Delay(t.Class, t.Cost)
 	if err := a.judge(q, t.Class, t.Cost, here, there, now); err != nil {
 		return t, err
 	}
-	if t.Class != Fresh {
-		return t, nil
+	if t.Class == Fresh {
+		a.open.Add(1)
 	}
-	// What has begun cannot be held back in Go, so a fresh query begins only when the gateway has nothing else to do.
-	a.open.Add(1)
-	w := a.cores.Begin(Fresh)
-	defer w.End()
-	err := w.wait(ctx, false) // Its nodes tell if other processes lack cores.
+	err := a.pass(ctx, t.Class, false)
 	if err != nil {
-		a.open.Add(-1)
+		t.Done(0)
 	}
 	return t, err
+}
+
+// pass returns when the gateway has had nothing else to do. A query's work there is short and scattered, and cannot be held back
+// once it runs, so each stretch of it begins with this. Only a query that has not begun gives way to other processes.
+func (a *Admission) pass(ctx context.Context, class Class, begun bool) error {
+	w := a.cores.Begin(class)
+	defer w.End()
+	if w.job.first = begun; !begun {
+		w.Expect(2 * class.Turn()) // It will be back.
+	}
+	return w.wait(ctx, !begun)
+}
+
+// Resume is called when a query's replies have come, and returns when it may go on. It goes before the queries of its class that
+// have not begun, so a gateway that is behind begins no more.
+func (t Ticket) Resume(ctx context.Context) error {
+	if t.a == nil || t.Class != Fresh && t.a.cores.PressureOf(t.Class).Backlog == 0 {
+		return nil
+	}
+	return t.a.pass(ctx, t.Class, true)
 }
 
 // classOf takes an instant that keeps coming from no dashboard for a rule, since vmalert does not say who it is.

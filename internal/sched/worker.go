@@ -13,6 +13,7 @@ type job struct {
 	cores *Cores
 	class Class
 	began time.Time
+	first bool // it goes before the others of its class
 
 	worked, expected atomic.Int64 // nanoseconds so far, and in all
 

@@ -10,6 +10,7 @@ import (
 	"harborline.example/tidemark/internal/read/gather"
 	"harborline.example/tidemark/internal/read/partial"
 	"harborline.example/tidemark/internal/read/split"
+	"harborline.example/tidemark/internal/read/timing"
 	"harborline.example/tidemark/internal/sched"
 )
 
@@ -78,7 +79,7 @@ func (r *run) readSome(ctx context.Context, p *pass, parts []int) error {
 
 func (r *run) gather(ctx context.Context, reads []gather.Read) ([]gather.Answer, uint64, error) {
 	// The series of a range are sorted at the end, when there are often far fewer.
-	q := gather.Query{Reads: reads, AnyOrder: r.req.Step > 0, Charge: r.memory.charge, Room: int(r.memory.limit()), Share: r.mayShare(), OnWide: r.onWide, Class: r.class}
+	q := gather.Query{Reads: reads, AnyOrder: r.req.Step > 0, Charge: r.memory.charge, Room: int(r.memory.limit()), Share: r.mayShare(), OnWide: r.onWide, Class: r.ticket.Class}
 	answers, version, err := r.e.gatherer.Leaves(ctx, r.m, r.p, q)
 	if errors.Is(err, partial.ErrSameLabelset) && r.q.Wagers() {
 		err = wrongSplit
@@ -87,14 +88,17 @@ func (r *run) gather(ctx context.Context, reads []gather.Read) ([]gather.Answer,
 	for i := range answers {
 		most = max(most, answers[i].Worked)
 	}
-	r.worked += most
+	if r.worked += most; err == nil {
+		err = r.ticket.Resume(ctx)
+		timing.Of(ctx).Lap(timing.Queue)
+	}
 	return answers, version, err
 }
 
 // mayShare reports whether the query may join the rounds of a hot summary. Slices and joins on the shards cannot. Neither may
 // their tails, because a round tells what has been written only since an earlier round. Nor should an established query wait for a storm's rounds.
 func (r *run) mayShare() bool {
-	return !r.memory.inTurn && r.want.N <= r.width() && (r.class == sched.Fresh || !r.e.admission.Stormy()) &&
+	return !r.memory.inTurn && r.want.N <= r.width() && (r.ticket.Class == sched.Fresh || !r.e.admission.Stormy()) &&
 		!slices.ContainsFunc(r.q.Joins, func(j split.Join) bool { return r.pays(j, r.reads[j.Info].Cover.N) })
 }
 

@@ -36,12 +36,11 @@ func (r *run) answer(ctx context.Context) (*outcome, error) {
 	if err := r.begin(ctx); err != nil {
 		return nil, err
 	}
-	ticket, err := r.admit(ctx)
-	if err != nil {
+	var err error
+	if r.ticket, err = r.admit(ctx); err != nil {
 		return nil, err
 	}
-	defer func() { ticket.Done(r.worked) }()
-	r.class, r.cost = ticket.Class, ticket.Cost
+	defer func() { r.ticket.Done(r.worked) }()
 	out, shared, err := r.e.rounds[xxhash.Sum64String(r.req.Query)%uint64(len(r.e.rounds))].Do(ctx, r.req, r.attempts)
 	if shared {
 		timing.Of(ctx).Lap(timing.Queue)

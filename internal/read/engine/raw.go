@@ -102,7 +102,7 @@ func (s *rawStorage) queryable() storage.Queryable {
 }
 
 func (s *rawStorage) fetch(ctx context.Context, ms []*labels.Matcher, start, end int64) (promql.Matrix, error) {
-	req := shardapi.SamplesRequest{Class: s.r.class, Matchers: ms, Start: start, End: end, Shards: s.r.m.ShardsFor(ms)}
+	req := shardapi.SamplesRequest{Class: s.r.ticket.Class, Matchers: ms, Start: start, End: end, Shards: s.r.m.ShardsFor(ms)}
 	raw, err := s.r.e.gatherer.Samples(ctx, req, s.r.memory.charge)
 	if err != nil {
 		return nil, err

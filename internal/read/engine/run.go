@@ -29,8 +29,7 @@ type run struct {
 	memory account
 
 	dashboard string
-	class     sched.Class
-	cost      time.Duration // as admission guessed it
+	ticket    sched.Ticket
 	worked    time.Duration // by the busiest node of each round
 	onWide    func()
 

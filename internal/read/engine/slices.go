@@ -47,7 +47,7 @@ func (r *run) queue(ctx context.Context) (err error) {
 			return err
 		}
 	}
-	r.memory.inTurn, r.kept, r.turn = true, account{e: r.e, inTurn: true}, r.e.large.turns.Begin(r.class)
+	r.memory.inTurn, r.kept, r.turn = true, account{e: r.e, inTurn: true}, r.e.large.turns.Begin(r.ticket.Class)
 	r.turn.End()
 	r.e.queued.Inc()
 	return r.begin(ctx) // The wait may have been long.
@@ -134,7 +134,7 @@ func (r *run) evaluateInSlices(ctx context.Context, g leaf.Grid, old *cache.Entr
 
 // nextSlice waits for a turn, and evaluates as many of the first steps of g as fit.
 func (r *run) nextSlice(ctx context.Context, g leaf.Grid, old *cache.Entry) (*pass, error) {
-	r.turn.Expect(max(r.cost-r.turn.Worked(), 0))
+	r.turn.Expect(max(r.ticket.Cost-r.turn.Worked(), 0))
 	if err := r.turn.Wait(ctx); err != nil {
 		return nil, err
 	}
