@@ -16,6 +16,8 @@ import (
 
 	"harborline.example/tidemark/internal/cluster"
 	"harborline.example/tidemark/internal/cluster/controlapi"
+	"harborline.example/tidemark/internal/inspect/cardinality"
+	"harborline.example/tidemark/internal/inspect/running"
 	"harborline.example/tidemark/internal/plan"
 	"harborline.example/tidemark/internal/plan/planner"
 	"harborline.example/tidemark/internal/read/engine"
@@ -41,7 +43,7 @@ func halfPushed(t *testing.T) *httptest.Server {
 	gateway := cluster.Member{ID: "g", Role: cluster.Gateway, State: cluster.Up}
 	st.Members = append(st.Members, controlapi.MemberStatus{Member: gateway, VersionUnknown: true}, controlapi.MemberStatus{Member: gateway, PlanVersion: 7, Remembered: true})
 	report := planner.Report{
-		Version: 8, Total: 1, Measured: true, Budget: planner.BudgetReport{Full: true},
+		Version: 8, Total: 1, Found: 1, Measured: true, Budget: planner.BudgetReport{Full: true},
 		Summaries: []planner.SummaryReport{{ID: 1, Expr: "summary" + markup, State: "active", Coverage: planner.Coverage{State: "warming", Fraction: 0.4}, Dashboards: []string{"dashboard" + markup}}},
 		Misses:    []planner.MissReport{{Expr: "miss" + markup, Why: "the summary budget is full"}},
 		History:   []plan.Event{{Version: 8, Counts: map[string]int{"add": 1}, Changes: []plan.EventChange{{Kind: "add", Expr: "change" + markup}}}},
@@ -53,6 +55,15 @@ func halfPushed(t *testing.T) *httptest.Server {
 	}
 	reply("cluster", func(*http.Request) any { return st })
 	reply("plan", func(*http.Request) any { return report })
+	costly := running.Query{Text: "costly" + markup, Dashboard: "asker" + markup, Error: "error" + markup}
+	reply("queries", func(*http.Request) any {
+		return running.Merge([]running.List{{Running: []running.Query{costly}, Recent: []running.Costly{{Query: costly}}}}, 1)
+	})
+	reply("status/tsdb", func(*http.Request) any {
+		lines := []cardinality.Line{{Name: "metric" + markup}}
+		both := cardinality.Ranking{Largest: lines, Growing: lines}
+		return map[string]any{"data": cardinality.Report{Tidemark: cardinality.Growth{Metrics: both, Jobs: both, Labels: both}}}
+	})
 	reply("query_range", func(r *http.Request) any {
 		series := map[string]any{
 			"metric": map[string]string{"label": markup},
@@ -91,10 +102,10 @@ func TestPageShowsAHalfPushAndKeepsTextAsText(t *testing.T) {
 	require.Equal(t, 170, strings.Count(page, `class="cell behind"`))
 	require.Equal(t, 1, strings.Count(page, `class="cell down"`))
 	require.Equal(t, 2, strings.Count(page, `class="cell unknown"`))
-	for _, want := range []string{"<code>sum(up)</code>", "plan version 7", "still warming", `<path d="M56,`, "width: 40%", "budget is full"} {
+	for _, want := range []string{"<code>sum(up)</code>", "plan version 7", "still warming", `<path d="M48,`, "width: 40%", "budget is full"} {
 		require.Contains(t, page, want)
 	}
-	for _, place := range []string{"summary", "dashboard", "miss", "change", `label="`} {
+	for _, place := range []string{"summary", "dashboard", "miss", "change", "costly", "asker", "error", "metric", `label="`} {
 		require.Contains(t, page, place+html.EscapeString(markup))
 	}
 	require.NotContains(t, page, "<img")

@@ -2,16 +2,16 @@
 
 /**
  * @typedef {{id: string, role: string, state: string, address: string, zone?: string, plan_version: number | null,
- *   plan_version_remembered?: boolean, shards: number, series: number}} Member
+ *   plan_version_remembered?: boolean, shards: number, series: number, troubles?: string[]}} Member
  * @typedef {{leader: string, note?: string, plan_version: number, copies: number, members: Member[],
  *   shards: {in_sync?: string[], series: number}[]}} Cluster
  * @typedef {{id: number, expr: string, state: string, pinned: boolean, since_version: number, window_text: string,
- *   coverage: {state: string, fraction: number}, bytes: number, cores: number, hits: number,
+ *   coverage: {state: string, fraction: number, from_ms: number, to_ms: number}, bytes: number, cores: number, hits: number,
  *   samples_saved_per_second: number, dashboards: string[]}} Summary
  * @typedef {{version: number, time_ms: number, reason?: string, counts: Record<string, number>,
  *   changes: {kind: string, id: number, expr: string, reason: string}[]}} Version
- * @typedef {{version: number, frozen: boolean, measured: boolean, total_summaries: number, summaries: Summary[], history: Version[],
- *   budget: {full: boolean, bytes: number, used_bytes: number},
+ * @typedef {{version: number, frozen: boolean, measured: boolean, total_summaries: number, found_summaries: number,
+ *   summaries: Summary[], history: Version[], budget: {full: boolean, bytes: number, used_bytes: number},
  *   misses: {expr: string, window_text: string, misses: number, why: string}[]}} Plan
  * @typedef {{metric: Record<string, string>, value?: [number, string], values?: [number, string][],
  *   histogram?: [number, {count: string}], histograms?: [number, {count: string}][]}} Series
@@ -19,6 +19,12 @@
  *   shards: number, series: number, samples: number, cached_steps?: number}} Leaf
  * @typedef {{warnings?: string[], infos?: string[], tidemark: {plan_version: number, path: string, leaves: Leaf[]},
  *   data: {resultType: "matrix" | "vector", result: Series[]} | {resultType: "scalar" | "string", result: [number, string]}}} Answer
+ * @typedef {{name: string, count: number, growth: number}} Count
+ * @typedef {{largest: Count[], growing: Count[]}} Ranking
+ * @typedef {{time_ms: number, window_ms: number, metrics: Ranking, jobs: Ranking, labels: Ranking}} Growth
+ * @typedef {{id: string, gateway: string, route: string, query: string, dashboard: string, rule: boolean, client: string, range_ms: number,
+ *   step_ms: number, began_ms: number, seconds: number, bytes: number, path?: string, series: number, samples: number, error?: string}} Query
+ * @typedef {{total_running: number, running: Query[], recent: (Query & {runs: number, total_seconds: number})[], silent_gateways: string[]}} Queries
  */
 
 /**
@@ -34,9 +40,26 @@ async function call(path, init) {
   throw new Error(failure.error ?? `${response.status} ${response.statusText}`);
 }
 
-export const getCluster = async () => /** @type {Cluster} */ (await call("cluster"));
+/** @param {AbortSignal} signal */
+export const getCluster = async (signal) => /** @type {Cluster} */ (await call("cluster", { signal }));
 
-export const getPlan = async () => /** @type {Plan} */ (await call("plan?limit=1000"));
+/** @param {Record<string, string>} selection @param {AbortSignal} signal */
+export const getPlan = async (selection, signal) => /** @type {Plan} */ (await call(`plan?${new URLSearchParams(selection)}`, { signal }));
+
+/** @param {number} version @param {number} offset @param {number} limit */
+export const getChanges = async (version, offset, limit) =>
+  /** @type {Version & {known: number}} */ (await call(`plan/changes?version=${version}&offset=${offset}&limit=${limit}`));
+
+/** @param {AbortSignal} signal */
+export const getGrowth = async (signal) => /** @type {{data: {tidemark: Growth}}} */ (await call("status/tsdb", { signal })).data.tidemark;
+
+/** @param {AbortSignal} signal */
+export const getQueries = async (signal) => /** @type {Queries} */ (await call("queries", { signal }));
+
+/** A token replaces the one that the browser holds, and a wrong one then opens no dialog. @param {string} id @param {string} token */
+export const cancelQuery = (id, token) => call("admin/queries/cancel", {
+  method: "POST", body: new URLSearchParams({ id }), ...(token && { headers: { Authorization: `Bearer ${token}` }, credentials: "omit" }),
+});
 
 /** @param {Record<string, string>} form @param {AbortSignal} signal */
 export const getAnswer = async (form, signal) =>

@@ -26,13 +26,43 @@ export function byId(id, type) {
 /** @param {string} id @param {...Child} children */
 export const fill = (id, ...children) => byId(id, HTMLElement).replaceChildren(...children);
 
-/** @param {string[]} headings @param {Child[][]} rows @param {string} ifEmpty */
+/**
+ * Fills a panel with newer data. While the reader selects text in it, it says so and stays as it is.
+ * @param {string} id @param {...Child} children
+ */
+export function update(id, ...children) {
+  const panel = byId(id, HTMLElement), selection = getSelection();
+  const held = selection !== null && !selection.isCollapsed && selection.containsNode(panel, true);
+  panel.classList.toggle("held", held);
+  if (held || el("div", "", ...children).innerHTML === panel.innerHTML) return;
+  const key = panel.querySelector(":focus")?.getAttribute("data-key");
+  panel.replaceChildren(...children);
+  if (key) /** @type {HTMLElement | null} */ (panel.querySelector(`[data-key="${CSS.escape(key)}"]`))?.focus({ preventScroll: true });
+}
+
+/** On a phone each row becomes a card, whose cells carry their headings. @param {Child[]} headings @param {Child[][]} rows @param {string} ifEmpty */
 export function table(headings, rows, ifEmpty) {
   if (rows.length === 0) return el("p", "faint", ifEmpty);
-  return el("table", "",
-    el("tr", "", ...headings.map((h) => el("th", "", h))),
-    ...rows.map((cells) => el("tr", "", ...cells.map((c) => el("td", "", c)))));
+  const head = headings.map((h) => el("th", "", h));
+  const cell = (/** @type {Child} */ content, /** @type {number} */ i) => {
+    const td = el("td", "", content);
+    td.dataset.heading = head[i].textContent.replace(/ [↑↓]$/, "");
+    return td;
+  };
+  return el("table", headings.length > 3 ? "cards" : "", el("tr", "", ...head), ...rows.map((cells) => el("tr", "", ...cells.map(cell))));
 }
+
+/** @param {string} text @param {string} key by which it keeps the focus across updates @param {() => void} action */
+export function button(text, key, action) {
+  const b = el("button", "plain", text);
+  b.type = "button";
+  b.dataset.key = key;
+  b.addEventListener("click", action);
+  return b;
+}
+
+/** @param {unknown} err */
+export const messageOf = (err) => (err instanceof Error ? err.message : String(err));
 
 /** @param {string} word a state, which is also its class */
 export const tag = (word) => el("span", `tag ${word}`, word);
@@ -54,5 +84,11 @@ export function bytes(n) {
   return `${Number((n / 1024 ** power).toPrecision(3))} ${["B", "KiB", "MiB", "GiB", "TiB"][power]}`;
 }
 
-/** @param {number} ms */
-export const clock = (ms) => new Date(ms).toLocaleTimeString([], { hourCycle: "h23" });
+/** The local date and time, as 2027-01-31 23:59:59. @param {number} ms */
+export const moment = (ms) => new Date(ms - 60_000 * new Date(ms).getTimezoneOffset()).toISOString().slice(0, 19).replace("T", " ");
+
+/** @param {number} seconds */
+export function duration(seconds) {
+  const [size, unit] = /** @type {const} */ ([[86400, "d"], [3600, "h"], [60, "min"], [1, "s"]]).find(([s]) => seconds >= s) ?? [0.001, "ms"];
+  return `${Number((seconds / size).toPrecision(3))} ${unit}`;
+}

@@ -1,5 +1,5 @@
 // The fleet as a grid: one cell per member, showing its plan version and coloured by how it stands.
-import { compact, el, fill } from "./dom.js";
+import { compact, el, update } from "./dom.js";
 
 /** @import {Cluster, Member} from "./api.js" */
 
@@ -27,5 +27,5 @@ export function showFleet({ members, plan_version }) {
   });
   const legend = Object.entries(meanings).map(([key, meaning]) =>
     el("span", "", el("span", `swatch ${key}`), `${members.filter((m) => standing(m, newest) === key).length} ${meaning}`));
-  fill("fleet", el("div", "roles", ...roles), el("p", "legend", ...legend));
+  update("fleet", el("div", "roles", ...roles), el("p", "legend", ...legend));
 }

@@ -1,57 +1,44 @@
-// Keeps the page up to date while it is visible.
-import { getCluster, getPlan } from "./api.js";
-import { byId, bytes, compact, el, fill } from "./dom.js";
+// Puts the page together.
+import { getCluster, getGrowth, getPlan, getQueries } from "./api.js";
+import { bytes, compact, el, update } from "./dom.js";
 import { showFleet } from "./fleet.js";
-import { showPlan, showSummaries } from "./plan.js";
+import { showHealth } from "./health.js";
+import { showMisses, showVersions } from "./plan.js";
+import { poll } from "./poll.js";
+import { showQueries } from "./queries.js";
 import { startQueryBox } from "./query.js";
+import { showGrowth } from "./series.js";
+import { selection, showSummaries, startSummaries } from "./summaries.js";
 
 /** @import {Cluster, Plan} from "./api.js" */
 
-const refreshMs = 3000;
+/** @type {Cluster | undefined} */
+let cluster;
 /** @type {Plan | undefined} */
-let latest;
+let plan;
 
-/** @param {Cluster} cluster @param {Plan} plan */
-function showFigures(cluster, plan) {
+function showOverview() {
+  if (cluster) showHealth(cluster, plan);
   const figures = {
-    "plan version": String(plan.version),
-    "live series": cluster.leader ? compact(cluster.shards.reduce((sum, s) => sum + s.series, 0)) : "?",
-    "summaries": compact(plan.total_summaries),
-    "summary memory": plan.measured ? `${bytes(plan.budget.used_bytes)} of ${bytes(plan.budget.bytes)}` : "?",
+    "plan version": plan ? String(plan.version) : "?",
+    "live series": cluster?.leader ? compact(cluster.shards.reduce((sum, s) => sum + s.series, 0)) : "?",
+    "summaries": plan ? compact(plan.total_summaries) : "?",
+    "summary memory": plan?.measured ? `${bytes(plan.budget.used_bytes)} of ${bytes(plan.budget.bytes)}` : "?",
   };
-  fill("figures", ...Object.entries(figures).map(([name, value]) => el("div", "", el("dt", "", name), el("dd", "", value))));
+  update("figures", ...Object.entries(figures).map(([name, value]) => el("div", "", el("dt", "", name), el("dd", "", value))));
 }
 
-/** @param {Cluster} cluster @param {Plan} plan */
-function notices(cluster, plan) {
-  const live = new Set(cluster.members.filter((m) => m.state !== "down").map((m) => m.id));
-  const short = cluster.shards.filter((s) => (s.in_sync ?? []).filter((id) => live.has(id)).length < cluster.copies).length;
-  return [
-    cluster.note,
-    short > 0 && `${short} of ${cluster.shards.length} shards have fewer than ${cluster.copies} live copies in sync.`,
-    cluster.copies < 3 && "With fewer than three nodes, the cluster does not survive the loss of one.",
-    plan.budget.full && "The summary budget is full, so some repeated queries stay on the exact path. Raise the nodes' --memory, or add nodes.",
-    plan.frozen && "An operator has frozen the plan.",
-  ].filter((text) => typeof text === "string");
-}
-
-async function refresh() {
-  try {
-    if (document.hidden && latest) return;
-    const [cluster, plan] = await Promise.all([getCluster(), getPlan()]);
-    latest = plan;
-    fill("notices", ...notices(cluster, plan).map((text) => el("p", "notice", text)));
-    showFigures(cluster, plan);
-    showFleet(cluster);
-    // Redrawing would drop the text that the reader is selecting.
-    if (getSelection()?.isCollapsed ?? true) showPlan(plan);
-  } catch (err) {
-    fill("notices", el("p", "notice", `This page is out of date: ${err instanceof Error ? err.message : err}`));
-  } finally {
-    setTimeout(refresh, refreshMs);
-  }
-}
-
-byId("filter", HTMLInputElement).addEventListener("input", () => latest && showSummaries(latest));
+poll({ name: "the fleet", panels: ["health", "fleet"], everyMs: 2000, patienceMs: 3000 }, getCluster, (data) => {
+  showFleet((cluster = data));
+  showOverview();
+});
+const planPart = { name: "the plan", panels: ["summaries", "versions", "misses"], everyMs: 3000, patienceMs: 4000 };
+startSummaries(poll(planPart, (signal) => getPlan(selection(), signal), (data) => {
+  showSummaries((plan = data));
+  showVersions(data);
+  showMisses(data);
+  showOverview();
+}));
+poll({ name: "the queries", panels: ["running", "costly"], everyMs: 2000, patienceMs: 3000 }, getQueries, showQueries);
+poll({ name: "the series", panels: ["series"], everyMs: 30_000, patienceMs: 15_000 }, getGrowth, showGrowth);
 startQueryBox();
-void refresh();

@@ -1,14 +1,21 @@
 // The query box: asks as Grafana would, and shows the answer with where each leaf came from.
 import { getAnswer } from "./api.js";
-import { byId, clock, code, compact, el, fill, table, tag, tight } from "./dom.js";
+import { button, byId, code, compact, el, fill, messageOf, moment, table, tag, tight } from "./dom.js";
 import { graph } from "./graph.js";
+import { go, onLink, read } from "./link.js";
+import { summaryLink } from "./summaries.js";
 
 /** @import {Answer, Leaf, Series} from "./api.js" */
 
-const maxSeries = 200;
+/** @typedef {{start: number, end: number, step: number}} Range in seconds */
+
+const maxSeries = 200, truncated = "results truncated due to limit";
 const form = byId("ask", HTMLFormElement), text = byId("query", HTMLTextAreaElement);
-const span = byId("range", HTMLSelectElement), exact = byId("exact", HTMLInputElement);
+const span = byId("range", HTMLSelectElement), exact = byId("exact", HTMLInputElement), until = byId("end", HTMLInputElement);
+const answerBox = byId("answer", HTMLElement);
 let running = new AbortController();
+/** Draws the answer on show again, for a new width. @type {(() => void) | undefined} */
+let redraw;
 
 /** @param {Series} series */
 function nameOf({ metric: { __name__: name = "", ...rest } }) {
@@ -24,52 +31,82 @@ function lineOf(series) {
 /** @param {Series} s */
 const valueOf = (s) => s.value?.[1] ?? (s.histogram ? `histogram, count ${s.histogram[1].count}` : JSON.stringify(s.values ?? s.histograms));
 
-/** @param {Answer["data"]} data @param {{start: number, end: number, step: number}} range */
+/** @param {Answer["data"]} data @param {Range} range */
 function result(data, range) {
   if (data.resultType !== "matrix" && data.resultType !== "vector") return el("p", "", code(String(data.result[1])));
-  const series = data.result.slice(0, maxSeries);
-  if (range.end > range.start && series.length > 0) return graph(series.map(lineOf), range, byId("answer", HTMLElement).clientWidth);
+  const series = data.result;
+  if (range.end > range.start && series.length > 0) return graph(series.map(lineOf), range, answerBox.clientWidth);
   return el("div", "scroll", table(["Series", "Value"], series.map((s) => [code(nameOf(s)), code(valueOf(s))]), "No series."));
 }
 
 /** @param {Leaf} leaf */
-function explanation(leaf) {
-  const covers = leaf.coverage ? `, which covers ${clock(leaf.coverage.from)} to ${leaf.coverage.to > Date.now() ? "now" : clock(leaf.coverage.to)}` : "";
-  const cached = leaf.cached_steps ? `; ${leaf.cached_steps} steps from the validated cache` : "";
-  return (leaf.summary ? `summary ${leaf.summary}${covers}` : leaf.reason ?? "") + cached;
+function explanation({ expr, summary, coverage, reason = "", cached_steps }) {
+  const covers = coverage ? `, which covers ${coverage.from > 0 ? moment(coverage.from) : "all"} to ${coverage.to > Date.now() ? "now" : moment(coverage.to)}` : "";
+  const cached = cached_steps ? `; ${cached_steps} steps from the validated cache` : "";
+  return summary ? el("span", "", summaryLink(`summary ${summary}`, String(summary)), covers + cached)
+    : el("span", "", `${reason}${cached} `, summaryLink("find its summaries", expr));
 }
 
-/** @param {Answer} answer @param {{start: number, end: number, step: number}} range @param {number} took */
+/** @param {Answer} answer @param {Range} range @param {number} took */
 function show({ data, tidemark, warnings = [], infos = [] }, range, took) {
+  const cut = `Only the first ${maxSeries} series are shown, and the rest are cut off. Narrow the query, or choose with topk.`;
   fill("answer",
-    el("p", "", tag(tidemark.path), ` plan version ${tidemark.plan_version}, ${took.toFixed(0)} ms`),
-    ...[...warnings, ...infos].map((note) => el("p", "notice", note)),
+    el("p", "", tag(tidemark.path), ` as of ${moment(range.end * 1000)}, plan version ${tidemark.plan_version}, ${took.toFixed(0)} ms`),
+    ...[...warnings, ...infos].map((note) => el("p", "notice", note === truncated ? cut : note)),
     result(data, range),
     table(["Leaf", "Path", "Why", "Shards", "Series", "Samples read"],
       tidemark.leaves.map((l) => [code(l.expr), tag(l.path), explanation(l), String(l.shards), tight(compact(l.series)), tight(compact(l.samples))]),
       "The query reads no series."));
 }
 
-async function run() {
+/** @param {number} seconds of a range */
+const stepFor = (seconds) => (seconds ? [15, 30, 120, 600].find((s) => seconds / s <= 1100) ?? 600 : 1);
+
+/** Runs what the form says. @param {number} time in seconds */
+async function run(time) {
   running.abort();
-  const { signal } = (running = new AbortController());
-  const seconds = Number(span.value), step = [15, 30, 120, 600].find((s) => seconds / s <= 1100) ?? 600;
-  const end = Math.floor(Date.now() / 1000 / step) * step, range = { start: end - seconds, end, step };
+  redraw = undefined;
+  if (!text.value) return fill("answer");
+  const mine = (running = new AbortController());
+  const seconds = Number(span.value), step = stepFor(seconds), end = Math.floor(time / step) * step, range = { start: end - seconds, end, step };
   const query = { query: text.value, exact: String(exact.checked), limit: String(maxSeries) };
-  history.replaceState(null, "", `#${new URLSearchParams({ query: text.value, range: span.value })}`);
+  fill("answer", el("p", "busy", "Running… ", button("Stop", "stop", () => {
+    mine.abort();
+    fill("answer", el("p", "faint", "Stopped."));
+  })));
   const began = performance.now();
   try {
-    const answer = await getAnswer(seconds ? { ...query, start: String(range.start), end: String(end), step: String(step) } : query, signal);
-    show(answer, range, performance.now() - began);
+    const answer = await getAnswer(seconds ? { ...query, start: String(range.start), end: String(end), step: String(step) } : { ...query, time: String(end) }, mine.signal);
+    const took = performance.now() - began;
+    (redraw = () => show(answer, range, took))();
   } catch (err) {
-    if (!signal.aborted) fill("answer", el("p", "error", err instanceof Error ? err.message : String(err)));
+    if (!mine.signal.aborted) fill("answer", el("p", "error", messageOf(err)));
   }
+}
+
+/** Fills the form from the link. */
+function follow() {
+  const end = Number(read("end")), fixed = end > 0 && end < 1e11;
+  text.value = read("query");
+  exact.checked = read("exact") === "true";
+  span.value = [...span.options].some((o) => o.value === read("range")) ? read("range") : "3600";
+  until.value = fixed ? moment(end * 1000) : "";
+  void run(fixed ? end : Date.now() / 1000);
+}
+
+/** Opens a query in the box without running it, since it may be a costly one. @param {string} query */
+export function offer(query) {
+  text.value = query;
+  text.focus();
 }
 
 export function startQueryBox() {
   form.addEventListener("submit", (event) => {
     event.preventDefault();
-    void run();
+    // The link always has the time, so that it shows others what this reader saw.
+    const end = Math.floor((until.value ? new Date(until.value).getTime() : Date.now()) / 1000);
+    go({ query: text.value, range: span.value, end: String(end), exact: exact.checked ? "true" : "" }, { except: follow });
+    void run(end);
   });
   text.addEventListener("keydown", (event) => {
     if (event.key === "Enter" && !event.shiftKey) {
@@ -77,8 +114,9 @@ export function startQueryBox() {
       form.requestSubmit();
     }
   });
-  const link = new URLSearchParams(location.hash.slice(1));
-  text.value = link.get("query") ?? "";
-  span.value = link.get("range") ?? span.value;
-  if (text.value) void run();
+  byId("now", HTMLButtonElement).addEventListener("click", () => (until.value = ""));
+  let width = answerBox.clientWidth;
+  addEventListener("resize", () => width !== (width = answerBox.clientWidth) && redraw?.());
+  onLink(["query", "range", "end", "exact"], follow);
+  follow();
 }

@@ -1,0 +1,115 @@
+package operate
+
+import (
+	"fmt"
+	"net/url"
+	"strings"
+	"syscall"
+	"testing"
+	"time"
+
+	"github.com/chromedp/chromedp"
+	"github.com/stretchr/testify/require"
+
+	"harborline.example/tidemark/e2e/rig"
+)
+
+// local is a time as the test's browser shows it.
+func local(ms int64) string {
+	return time.UnixMilli(ms).In(time.FixedZone("", 5*3600+1800)).Format(time.DateTime)
+}
+
+func TestTheStatusPageInABrowser(t *testing.T) {
+	rig.Parallel(t)
+	b := newBrowser(t)
+	c, end := rig.Start(t, rig.Options{}), rig.Now(minute)-minute
+	c.Write(manySeries(250, `m{i="%d",job="cranes"}`, end-10*minute, end, 15*second)...)
+	form := url.Values{}
+	for i := range 1200 {
+		form.Add("query", fmt.Sprintf(`sum by (job) (rate(filler%d{a="1",b="2"}[1m]))`, i))
+	}
+	rig.Decode[any](t, c.Post("/api/v1/admin/plan/pin", form))
+	c.Pin(rig.Query{Expr: "sum by (i) (m)", Start: end - 5*minute, End: end, Step: 15 * second})
+	const firstRow = "#summaries tr:nth-child(2)"
+
+	// A link gives the same answer again.
+	act(b, chromedp.Navigate(fmt.Sprintf("%s/#query=m&range=300&exact=true&end=%d", c.URL, end/second)))
+	b.await("#answer", "exact as of "+local(end))
+	b.await("#answer", "Only the first 200 series are shown")
+	b.await("#end", strings.Replace(local(end)[:16], " ", "T", 1))
+	x, y := b.middle(".graph")
+	act(b, chromedp.MouseEvent("mouseMoved", x, y))
+	require.Regexp(t, `^\d{4}-\d\d-\d\d \d\d:\d\d:\d\d\n\d+ m\{i="\d+", job="cranes"\}`, b.text(".tip"))
+	b.await("#series", "cranes\t250")
+	b.picture("wide")
+
+	// From a query to its summary, and back through both steps.
+	b.click("#exact")
+	b.enter("#query", "sum(m) by (i)")
+	b.click("#run")
+	b.await("#answer", "summary 1201, which covers ")
+	b.click("#answer td button")
+	b.await("#summaries-shown", "1 to 1 of 1 found among 1201")
+	b.await(firstRow, "from "+local(end)[:5])
+	script[bool](b, "history.back(), true")
+	b.await("#summaries-shown", "1 to 50 of 1201")
+	script[bool](b, "history.back(), true")
+	b.await("#answer", "exact as of "+local(end))
+	require.Equal(t, "m", b.text("#query"))
+	require.True(t, script[bool](b, `document.querySelector("#exact").checked`))
+
+	// Summaries are sorted, paged and found among all of them.
+	b.click(`#summaries [data-key=bytes]`)
+	b.await("#summaries th", "Memory ↓")
+	b.await(firstRow, "sum by (i) (m)")
+	b.click(`#summaries [data-key=id]`)
+	b.await("#summaries th", "Id ↓")
+	b.click("#next")
+	b.await(firstRow, "filler1150{")
+	b.enter("#filter", `SUM(rate(filler1100{b='2', a='1'}[60s])) by (job)`)
+	b.await(firstRow, "filler1100{")
+	b.enter("#filter", "1099")
+	b.await(firstRow, "filler1098{")
+	b.click(`[data-version="1"] summary`)
+	for shown := 500; shown < 2400; shown += 500 {
+		b.await("[data-key=more]", fmt.Sprintf("(%d of 2400)", shown))
+		b.click("[data-key=more]")
+	}
+	b.await(`[data-version="1"]`, "pin 1200 ")
+
+	// A selection holds its own panel, and says so.
+	script[bool](b, `getSelection().selectAllChildren(document.querySelector("#summaries code")), true`)
+	b.await(".held", "filler1098{")
+	require.Equal(t, 1, script[int](b, `document.querySelectorAll(".held").length`))
+	b.picture("held")
+	script[bool](b, `getSelection().removeAllRanges(), true`)
+
+	act(b, chromedp.EmulateViewport(360, 740))
+	rig.Until(t, "the graph is drawn again", func() bool { return script[int](b, `document.querySelector(".graph").viewBox.baseVal.width`) < 360 })
+	require.Empty(t, script[[]string](b, `[document.documentElement, ...document.querySelectorAll("section, .scroll")]
+		.filter((e) => e.scrollWidth > e.clientWidth).map((e) => e.id || e.tagName)`), "these scroll sideways on a phone")
+	b.picture("phone")
+	act(b, chromedp.EmulateViewport(1400, 1000))
+
+	// A paused gateway greys the page, and a new query takes the old graph away at once.
+	require.Empty(t, b.text("#stale, #health p"))
+	c.Gateways[0].Signal(syscall.SIGSTOP)
+	b.click("#run")
+	b.await("#answer", "Running…")
+	require.Zero(t, script[int](b, `document.querySelectorAll(".graph").length`))
+	b.await("#stale", "Out of date since ")
+	b.await("#fleet.old", "3 nodes")
+	b.picture("stale")
+	c.Gateways[0].Signal(syscall.SIGCONT)
+	b.await("#answer", "exact as of")
+	rig.Until(t, "the page is fresh", func() bool { return b.text("#stale, .old") == "" })
+
+	// One node down is a warning, and two of three an outage.
+	c.Nodes[0].Kill()
+	b.await("#health .notice", "Down: "+c.Nodes[0].ID+".")
+	require.Empty(t, b.text(".outage"))
+	b.picture("warning")
+	c.Nodes[1].Kill()
+	b.await(".outage", "Down: "+c.Nodes[0].ID+", "+c.Nodes[1].ID+".")
+	b.picture("outage")
+}

@@ -1,0 +1,37 @@
+// What the reader has chosen lives in the address's fragment, so that a link repeats it and Back undoes it.
+
+const current = () => new URLSearchParams(location.hash.slice(1));
+
+/** @type {{keys: string[], seen: string, listener: () => void}[]} */
+const watchers = [];
+
+/** @param {string} key */
+export const read = (key) => current().get(key) ?? "";
+
+/** @param {string[]} keys @param {() => void} listener is called when one of them changes */
+export function onLink(keys, listener) {
+  watchers.push({ keys, listener, seen: JSON.stringify(keys.map(read)) });
+}
+
+/** @param {() => void} [except] */
+function notify(except) {
+  for (const w of watchers) {
+    const before = w.seen;
+    w.seen = JSON.stringify(w.keys.map(read));
+    if (w.seen !== before && w.listener !== except) w.listener();
+  }
+}
+
+/**
+ * @param {Record<string, string>} changes an empty value removes its key
+ * @param {{replace?: boolean, except?: () => void}} [how] whether to add no step to the history, and a listener that knows already
+ */
+export function go(changes, { replace, except } = {}) {
+  const link = current();
+  for (const [key, value] of Object.entries(changes)) value ? link.set(key, value) : link.delete(key);
+  if (String(link) === String(current())) return;
+  history[replace ? "replaceState" : "pushState"](null, "", `#${link}`);
+  notify(except);
+}
+
+addEventListener("popstate", () => notify());
