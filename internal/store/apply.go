@@ -129,7 +129,7 @@ func (sh *Shard) warm(floats []batch.Float, targets *[warmRun]*series) (sum uint
 
 // extends reports whether a sample at t is the usual kind, which put would only append.
 func (sh *Shard) extends(s *series, t int64) bool {
-	return t > s.newest && t >= sh.floor && t != math.MaxInt64 && s.newest != noSamples && !s.returned
+	return t > s.newest && t >= sh.floor && t != math.MaxInt64 && s.newest != noSamples && !s.returned && !s.watched
 }
 
 func (sh *Shard) appendFloat(s *series, t int64, v float64) {

@@ -103,11 +103,13 @@ func TestSavedStepsAreUsedOnlyWhenTheyAreSound(t *testing.T) {
 		"an empty file":  {func(w *world) { edit(w, func([]byte) []byte { return nil }) }, 0},
 		"a log that was cut": {func(w *world) {
 			w.shards, w.written = newWorld(w, 1, Config{}).shards, map[string]*promql.Series{}
+			clear(w.refs)
 			w.shards[0].Epoch++
 			w.fleet(1, 13*hour)
 		}, 0},
 		"an old disk": {func(w *world) {
 			w.shards, w.written = newWorld(w, 1, Config{}).shards, map[string]*promql.Series{}
+			clear(w.refs)
 			w.fleet(1, minute)
 		}, 0},
 	} {

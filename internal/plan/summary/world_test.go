@@ -25,6 +25,7 @@ import (
 	"harborline.example/tidemark/internal/read/shardapi"
 	"harborline.example/tidemark/internal/store"
 	"harborline.example/tidemark/internal/store/storetest"
+	"harborline.example/tidemark/internal/write/batch"
 )
 
 const (
@@ -46,11 +47,12 @@ type world struct {
 	plan    atomic.Pointer[plan.Plan]
 	cluster atomic.Pointer[cluster.Map]
 	written map[string]*promql.Series // what the oracle sees
+	refs    map[string]batch.Ref
 	floor   int64
 }
 
 func newWorld(tb testing.TB, shards int, cfg Config) *world {
-	w := &world{TB: tb, written: map[string]*promql.Series{}, floor: never}
+	w := &world{TB: tb, written: map[string]*promql.Series{}, refs: map[string]batch.Ref{}, floor: never}
 	m := &cluster.Map{Layout: placement.Layout{Shards: shards, Spread: min(shards, 32)}}
 	st := storetest.NewStore(tb)
 	for id := range shards {
@@ -114,7 +116,16 @@ func (w *world) pass(d, every int64, each func()) {
 
 // write stores a sample, and shows it to the oracle unless the store refused it.
 func (w *world) write(lset labels.Labels, t int64, v float64) {
-	if res := w.shards[w.Map().ShardOf(lset)].Append(lset, t, v); len(res.Rejects) > 0 {
+	sh, ref := w.shards[w.Map().ShardOf(lset)], w.refs[lset.String()]
+	var res batch.Result
+	if ref != 0 { // as a gateway does, which takes another way through the store
+		res = sh.Write(func(b *batch.Builder) { b.Float(ref, t, v) })
+	}
+	if ref == 0 || len(res.Rejects) > 0 && res.Rejects[0].Cause == batch.UnknownRef {
+		res = sh.Append(lset, t, v)
+		w.refs[lset.String()] = res.Refs[0]
+	}
+	if len(res.Rejects) > 0 {
 		return
 	}
 	s := w.written[lset.String()]
