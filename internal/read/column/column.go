@@ -6,6 +6,7 @@
 package column
 
 import (
+	"context"
 	"math"
 	"slices"
 
@@ -44,6 +45,7 @@ func none() float64      { return math.Float64frombits(value.StaleNaN) }
 func has(v float64) bool { return !value.IsStaleNaN(v) }
 
 type evaluator struct {
+	ctx    context.Context
 	q      *split.Query
 	grid   leaf.Grid
 	leaves []promql.Matrix
@@ -53,26 +55,27 @@ type evaluator struct {
 	out    Result
 }
 
-// Eval evaluates q.Above on grid, given the results of q.Parts, which it does not modify. It returns false to decline.
-func Eval(q *split.Query, grid leaf.Grid, leaves []promql.Matrix) (Result, bool) {
-	return eval(q, grid, leaves, maxCells)
+// Eval evaluates q.Above on grid, given the results of q.Parts, which it does not modify. It returns false to decline,
+// as it does once ctx has ended.
+func Eval(ctx context.Context, q *split.Query, grid leaf.Grid, leaves []promql.Matrix) (Result, bool) {
+	return eval(ctx, q, grid, leaves, maxCells)
 }
 
-func eval(q *split.Query, grid leaf.Grid, leaves []promql.Matrix, limit int) (Result, bool) {
+func eval(ctx context.Context, q *split.Query, grid leaf.Grid, leaves []promql.Matrix, limit int) (Result, bool) {
 	if q.Above.Type() != parser.ValueTypeVector {
 		return Result{}, false
 	}
 	if grid.N >= 2*windowSteps {
-		return evalInWindows(q, grid, leaves, grid.N/windowSteps, limit)
+		return evalInWindows(ctx, q, grid, leaves, grid.N/windowSteps, limit)
 	}
-	res, ok, tooLarge := evalWindow(q, grid, leaves, limit)
+	res, ok, tooLarge := evalWindow(ctx, q, grid, leaves, limit)
 	if tooLarge && grid.N >= 2*leastSteps {
-		return evalInWindows(q, grid, leaves, 2, limit)
+		return evalInWindows(ctx, q, grid, leaves, 2, limit)
 	}
 	return res, ok
 }
 
-func evalWindow(q *split.Query, grid leaf.Grid, leaves []promql.Matrix, limit int) (_ Result, ok, tooLarge bool) {
+func evalWindow(ctx context.Context, q *split.Query, grid leaf.Grid, leaves []promql.Matrix, limit int) (_ Result, ok, tooLarge bool) {
 	count := 0
 	for _, m := range leaves {
 		count += len(m)
@@ -80,7 +83,7 @@ func evalWindow(q *split.Query, grid leaf.Grid, leaves []promql.Matrix, limit in
 	if count*grid.N > limit {
 		return Result{}, false, true
 	}
-	ev := evaluator{q: q, grid: grid, leaves: leaves, limit: limit, out: Result{TimedFrom: math.MaxInt64}}
+	ev := evaluator{ctx: ctx, q: q, grid: grid, leaves: leaves, limit: limit, out: Result{TimedFrom: math.MaxInt64}}
 	vec, ok := ev.vector(q.Above)
 	if !ok {
 		return Result{}, false, ev.cells > limit
@@ -91,6 +94,11 @@ func evalWindow(q *split.Query, grid leaf.Grid, leaves []promql.Matrix, limit in
 
 // vector returns e's series, which the caller may modify. No two have the same labels.
 func (ev *evaluator) vector(e parser.Expr) (vector, bool) {
+	vec, ok := ev.compute(e)
+	return vec, ok && ev.ctx.Err() == nil
+}
+
+func (ev *evaluator) compute(e parser.Expr) (vector, bool) {
 	switch n := e.(type) {
 	case *parser.VectorSelector:
 		if i, ok := ev.q.PartOf(n); ok {

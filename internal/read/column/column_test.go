@@ -1,6 +1,7 @@
 package column_test
 
 import (
+	"context"
 	"math"
 	"math/rand/v2"
 	"testing"
@@ -51,19 +52,19 @@ func TestWindowsEqualTheEngine(t *testing.T) {
 
 // With room for few cells, windows are halved before the first and between later ones.
 func TestNarrowedWindowsEqualTheEngine(t *testing.T) {
-	narrowed := func(q *split.Query, g leaf.Grid, leaves []promql.Matrix) (column.Result, bool) {
+	narrowed := func(ctx context.Context, q *split.Query, g leaf.Grid, leaves []promql.Matrix) (column.Result, bool) {
 		series := 0
 		for _, m := range leaves {
 			series += len(m)
 		}
-		return column.EvalWithin(q, g, leaves, 30*series)
+		return column.EvalWithin(ctx, q, g, leaves, 30*series)
 	}
 	compareWithEngine(t, narrowed, 6, 150, func(r *rand.Rand) leaf.Grid {
 		return oracle.Pick(r, leaf.Between(0, 900_000, 7000), leaf.Between(-1_800_000, 1_000_000, 5000))
 	})
 }
 
-type evaluator func(*split.Query, leaf.Grid, []promql.Matrix) (column.Result, bool)
+type evaluator func(context.Context, *split.Query, leaf.Grid, []promql.Matrix) (column.Result, bool)
 
 func compareWithEngine(t *testing.T, eval evaluator, seeds uint64, least int, grid func(*rand.Rand) leaf.Grid) {
 	compared := 0
@@ -82,7 +83,7 @@ func compareWithEngine(t *testing.T, eval evaluator, seeds uint64, least int, gr
 			if !ok {
 				continue
 			}
-			got, ok := eval(q, g, leaves)
+			got, ok := eval(t.Context(), q, g, leaves)
 			if !ok {
 				continue
 			}
@@ -109,7 +110,7 @@ func TestTakesNearlyAllOfTheCorpus(t *testing.T) {
 		q := mustSplit(t, c.Expr)
 		if _, ok := q.PartOf(q.Above); ok {
 			bare++
-		} else if _, ok := column.Eval(q, leaf.Between(0, 60, 15), make([]promql.Matrix, len(q.Parts))); ok {
+		} else if _, ok := column.Eval(t.Context(), q, leaf.Between(0, 60, 15), make([]promql.Matrix, len(q.Parts))); ok {
 			taken++
 		}
 	}
@@ -128,7 +129,7 @@ func TestCountingValuesAndRelabellingEqualTheEngine(t *testing.T) {
 	} {
 		q := mustSplit(t, text)
 		leaves, _ := leavesOf(data, q, g)
-		got, ok := column.Eval(q, g, leaves)
+		got, ok := column.Eval(t.Context(), q, g, leaves)
 		want, err := oracle.Query(data, text, g, lookback)
 		if err == nil {
 			err = oracle.Diff(oracle.Answer{Matrix: got.Matrix}, want, oracle.Tolerance{})
@@ -136,5 +137,20 @@ func TestCountingValuesAndRelabellingEqualTheEngine(t *testing.T) {
 		if !ok || err != nil {
 			t.Errorf("%s: taken %v: %v", text, ok, err)
 		}
+	}
+}
+
+func TestAnEndedContextDeclines(t *testing.T) {
+	q, err := split.Bold.Split(parser.NewParser(parser.Options{}), `sum(a) / sum(b)`, split.Times{End: 60, Step: 15, Lookback: 1})
+	if err != nil {
+		t.Fatal(err)
+	}
+	ctx, cancel := context.WithCancel(t.Context())
+	defer cancel()
+	for _, want := range []bool{true, false} {
+		if _, ok := column.Eval(ctx, q, leaf.Between(0, 60, 15), make([]promql.Matrix, len(q.Parts))); ok != want {
+			t.Errorf("it answered: %v, want %v", ok, want)
+		}
+		cancel()
 	}
 }

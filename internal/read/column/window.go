@@ -2,6 +2,7 @@ package column
 
 import (
 	"cmp"
+	"context"
 	"math"
 	"slices"
 
@@ -21,7 +22,7 @@ const windowSteps = 250
 const leastSteps = 8
 
 // evalInWindows halves the remaining windows whenever one has more than limit cells.
-func evalInWindows(q *split.Query, grid leaf.Grid, leaves []promql.Matrix, windows, limit int) (Result, bool) {
+func evalInWindows(ctx context.Context, q *split.Query, grid leaf.Grid, leaves []promql.Matrix, windows, limit int) (Result, bool) {
 	all := Result{TimedFrom: math.MaxInt64}
 	for i := 0; i < windows; {
 		g := grid.Slice(i*grid.N/windows, (i+1)*grid.N/windows)
@@ -29,7 +30,7 @@ func evalInWindows(q *split.Query, grid leaf.Grid, leaves []promql.Matrix, windo
 		for k, m := range leaves {
 			cut[k] = fan.Concat(len(m), labelNanos, func(lo, hi int) promql.Matrix { return within(m[lo:hi], g) })
 		}
-		res, ok, tooLarge := evalWindow(q, g, cut, limit)
+		res, ok, tooLarge := evalWindow(ctx, q, g, cut, limit)
 		if tooLarge && grid.N/windows >= 2*leastSteps {
 			i, windows = 2*i, 2*windows
 			continue

@@ -32,9 +32,11 @@ func (r *run) above(ctx context.Context, p *pass) error {
 	evaluator, timedFrom := "none", int64(math.MinInt64)
 	if i, ok := r.q.PartOf(r.q.Above); ok {
 		p.value = r.vectorValue(leaves[i])
-	} else if res, ok := r.columns(p, leaves); ok {
+	} else if res, ok := r.columns(ctx, p, leaves); ok {
 		evaluator, p.value, timedFrom = "columns", r.vectorValue(res.Matrix), res.TimedFrom
 		p.raised = res.Notes
+	} else if ctx.Err() != nil {
+		return ctx.Err()
 	} else {
 		res := r.prometheus(ctx, p, leaves)
 		if res.Err != nil {
@@ -55,11 +57,11 @@ func (r *run) above(ctx context.Context, p *pass) error {
 	return nil
 }
 
-func (r *run) columns(p *pass, leaves []promql.Matrix) (column.Result, bool) {
+func (r *run) columns(ctx context.Context, p *pass, leaves []promql.Matrix) (column.Result, bool) {
 	if r.q.NeedsSamples {
 		return column.Result{}, false
 	}
-	return column.Eval(r.q.Query, p.Grid, leaves)
+	return column.Eval(ctx, r.q.Query, p.Grid, leaves)
 }
 
 // leafResults returns each leaf's series at the times at which the expression above expects them.

@@ -24,7 +24,7 @@ type revision string
 
 const (
 	wrongSplit revision = "the series of a leaf are not as its split assumed"
-	newSources revision = "the leaves cannot all keep their sources" // Whoever returns it has ruled one out.
+	newSources revision = "a summary, a join or cached steps cannot be used after all" // Whoever returns it has ruled one out.
 	tooWide    revision = "the range must be evaluated in slices"
 	overtaken  revision = "summaries now cover the query"
 )

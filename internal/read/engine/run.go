@@ -40,7 +40,8 @@ type run struct {
 	reads []gather.Read // with Cover set for want
 	tried int           // the steps of the last evaluation
 
-	unjoined bool // no join is sent to the shards
+	unjoined bool  // no join is sent to the shards
+	hope     *hope // for the next attempt, if the last took too much from the cache
 
 	// These are for a range that is evaluated in slices. The maps are by leaf.
 	turn    *sched.Worker
@@ -127,47 +128,52 @@ func (r *run) begin(ctx context.Context) (err error) {
 // answerCached takes the first steps from the cache if it can. It guesses how many still hold, and learns from the
 // same replies that bring the other steps whether they do.
 func (r *run) answerCached(ctx context.Context) (*outcome, error) {
-	key := r.key()
-	old := r.cached(ctx, key)
-	timing.Of(ctx).Lap(timing.Cache)
-	use := "miss"
-	for keep, tries := r.guess(old), 0; (keep > 0 || r.mayPatchAll(old)) && tries < 2; tries++ {
-		keep = max(keep, 0)
-		p, err := r.evaluate(ctx, keep, old)
-		if err != nil {
-			r.storeBeginning(key, old, keep, p)
-			return nil, err
-		}
-		for i, part := range r.q.Parts {
-			r.e.lateness.Observe(part.Leaf.Metric(), old.Read, p.answers[i].Oldest, r.now)
-		}
-		if keep == 0 && (!p.patched || old.Fits(&p.Tail)) {
-			r.store(key, old, cache.New(&p.Tail), use)
-			return r.report(p, 0), nil
-		}
-		if !old.Fits(&p.Tail) {
-			use = "discarded"
-			break
-		}
-		if holds := old.Check(r.want, &p.Tail); holds < keep {
-			keep, use = holds-1, "discarded" // One more step, since writes go on meanwhile.
-			continue
-		}
-		entry := old.Extend(r.want, &p.Tail)
-		if p.value, p.Sources, p.ErrorBound = entry.View(r.want), entry.Sources, entry.ErrorBound; !r.req.TakesView {
-			p.value = entry.Matrix(r.want)
-		}
-		r.store(key, old, entry, [...]string{"hit", "longer_tail"}[tries])
-		return r.report(p, keep), nil
+	key, h := r.key(), r.hope
+	if r.hope = nil; h == nil {
+		h = &hope{entry: r.cached(ctx, key)}
+		h.keep = r.guess(h.entry)
+		timing.Of(ctx).Lap(timing.Cache)
 	}
-	p, err := r.evaluate(ctx, 0, nil)
+	old, keep, from := h.entry, max(h.keep, 0), h.entry
+	if h.dashed >= maxHopes || keep == 0 && !r.mayPatchAll(old) {
+		keep, from = 0, nil
+	}
+	p, err := r.evaluate(ctx, keep, from)
 	if err != nil {
-		r.storeBeginning(key, old, 0, p)
+		r.storeBeginning(key, old, keep, p)
 		return nil, err
 	}
-	r.store(key, old, cache.New(&p.Tail), use)
-	return r.report(p, 0), nil
+	for i := 0; from != nil && i < len(r.q.Parts); i++ {
+		r.e.lateness.Observe(r.q.Parts[i].Leaf.Metric(), old.Read, p.answers[i].Oldest, r.now)
+	}
+	if from == nil || keep == 0 && (!p.patched || old.Fits(&p.Tail)) {
+		r.store(key, old, cache.New(&p.Tail), [...]string{"miss", "discarded"}[min(h.dashed, 1)])
+		return r.report(p, 0), nil
+	}
+	if !old.Fits(&p.Tail) {
+		r.hope = &hope{entry: old, dashed: maxHopes}
+		return nil, newSources
+	}
+	if holds := old.Check(r.want, &p.Tail); holds < keep {
+		r.hope = &hope{entry: old, keep: holds - 1, dashed: h.dashed + 1} // One more step, since writes go on meanwhile.
+		return nil, newSources
+	}
+	entry := old.Extend(r.want, &p.Tail)
+	if p.value, p.Sources, p.ErrorBound = entry.View(r.want), entry.Sources, entry.ErrorBound; !r.req.TakesView {
+		p.value = entry.Matrix(r.want)
+	}
+	r.store(key, old, entry, [maxHopes]string{"hit", "longer_tail"}[h.dashed])
+	return r.report(p, keep), nil
 }
+
+// A hope is how many steps an attempt takes from a cache entry, after so many earlier hopes were dashed.
+type hope struct {
+	entry        *cache.Entry
+	keep, dashed int
+}
+
+// maxHopes are tried before the whole range is evaluated.
+const maxHopes = 2
 
 // mayPatchAll reports whether an entry, which may be nil, is of use although late samples reach the whole range.
 func (r *run) mayPatchAll(old *cache.Entry) bool {
