@@ -32,4 +32,4 @@ An earlier run of seed 1, while the machine's load average was 30 to 40, had a p
 queries were wide first loads on the exact path, and one wide join from summaries. Memory stood out more than either: 95% of it
 was on the nodes, and it was above the 11 GB that we expected of VictoriaMetrics.
 
-[Performance](../docs/performance.md#beside-the-baseline) has the latest alternating runs against it, and [the peers' entry](peers.md#superseded-figures) the earlier ones.
+[Performance](figures-0.1.0.md#beside-the-baseline) has the latest alternating runs against it, and [the peers' entry](peers.md#superseded-figures) the earlier ones.

@@ -59,7 +59,7 @@ a node of so small a fleet really keeps about a quarter of the plan.
 A node opens no page for good. It picks out the summaries whose equalities can reach its warm shards, and looks again only at pages that
 changed. That narrowing had a cost that I missed: a hot summary's shared round asked all shards of the *metric*, so nodes that had left
 the summary out would have sent it to the exact path. No test saw it, since among three nodes one of a shard's two warm replicas always has it. I
-found it 20 minutes after landing, from a colleague's note about the same function. My first regression test passed without the fix, and now counts shards.
+found it 20 minutes after committing, through another report about the same function. My first regression test passed without the fix, and now counts shards.
 
 At 1,000 nodes the result was 49 MB at the median and 55 at most, two minutes after the last large version, and 58 and 99 half a minute after it. That includes
 a collector that leaves an idle heap a quarter of its size as room, not as much again. Of four pushes, two took over 2 s.

@@ -5,7 +5,7 @@ against each promise. The client and checker share no code with the product or i
 The fourth repeated the whole check on 2c5b6a6, the commit at which the latest round's code was frozen.
 
 **At 2c5b6a6 no acknowledged sample was lost, no answer was wrong, nothing crashed, and no run broke a promise.** On the way there the check found
-[five faults](#findings-before-2c5b6a6), which were fixed. **Promise 5 still has [known gaps](../docs/promql.md#where-a-repeated-query-misses-again),**
+[five faults](#findings-before-2c5b6a6), which were fixed. **Promise 5 still has [known gaps](../docs/summaries.md#where-a-repeated-query-misses-again),**
 and this load has none of their cases.
 
 **It all ran on one shared machine,** so power cuts, clock steps, slow disks and lost machines were imitated. Four clusters shared

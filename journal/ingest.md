@@ -1,7 +1,7 @@
 # The gateway's write path and its replies
 
 Figures are from AMD EPYC virtual machines with Go 1.26. "Shared" means a machine that others were loading at the same time.
-"Alone" means a sandbox that ran nothing else, where runs of one commit still differed by a third.
+"Alone" means one that ran nothing else, where runs of one commit still differed by a third.
 
 ## Known series never have their labels built
 

@@ -69,7 +69,7 @@ I did not look for the cause, nor repeat the plain selector, which was 1.5 times
 
 A tenth of full load: 1.2 million series, 300,000 samples a second, 4,000 queries a minute and an hour of history. Each system had
 16 cores of a 32-core AMD EPYC virtual machine with 125 GiB. Tidemark is commit 0b2d2c5 with its defaults: three nodes and three fsynced
-copies. VictoriaMetrics 1.150 keeps two copies on [six storage processes](../docs/performance.md#the-number-of-storage-processes). Prometheus 3.14 is one
+copies. VictoriaMetrics 1.150 keeps two copies on [six storage processes](figures-0.1.0.md#the-number-of-storage-processes). Prometheus 3.14 is one
 server. No seed had been used before.
 
 ```sh

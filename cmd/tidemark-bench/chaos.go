@@ -12,7 +12,7 @@ import (
 
 type chaosCommand struct {
 	Tidemark  string        `required:"" type:"existingfile" placeholder:"PROGRAM" help:"The tidemark program to test."`
-	Faults    []string      `placeholder:"NAME" help:"The faults to inject, in order. docs/benchmark.md lists them."`
+	Faults    []string      `placeholder:"NAME" help:"The faults to inject, in order. docs/internals/fault-tests.md lists them."`
 	Count     int           `default:"44" help:"How many faults the seed deals, if none is named. The default is one of each."`
 	Calm      time.Duration `default:"1m" help:"Time measured before the first fault, for comparison."`
 	Hold      time.Duration `default:"10s" help:"How long a fault lasts."`

@@ -1,4 +1,4 @@
-# Alerts for Tidemark itself, over the scrapes of prometheus.yml. docs/operations.md says what to do about each.
+# Alerts for Tidemark itself, over the scrapes of prometheus.yml. docs/monitoring.md says what to do about each.
 groups:
   - name: tidemark
     rules:

@@ -109,7 +109,7 @@ func TestDashboardAndAlertsWorkOnWhatMembersExport(t *testing.T) {
 
 	rules, errs := rulefmt.ParseFile("../../deploy/prometheus/alerts.yml", false, model.UTF8Validation, p, slog.New(slog.DiscardHandler))
 	require.Empty(t, errs)
-	manual, err := os.ReadFile("../../docs/operations.md")
+	manual, err := os.ReadFile("../../docs/monitoring.md")
 	require.NoError(t, err)
 	exprs := map[string]string{}
 	for _, rule := range rules.Groups[0].Rules {
