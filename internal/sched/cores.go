@@ -4,6 +4,7 @@ import (
 	"container/heap"
 	"math"
 	"runtime"
+	"slices"
 	"sync"
 	"time"
 
@@ -17,18 +18,23 @@ const paceSpan = time.Second
 // patient work has waited to get back therefore rests for restTimes as long, for such work only. Rests add up until they are worth a timer.
 const restTimes, shortestRest, longestRest = 3, time.Millisecond, 10 * time.Millisecond
 
+// A worker that has been in one turn for overrun no longer keeps others from its core. It may be waiting for a disk, or for a lock
+// whose holder waits for a turn.
+const overrun = 10 * time.Millisecond
+
 // Cores gives turns to Workers, to as many at a time as there are cores. It is safe for concurrent use. A nil Cores lets
 // everything run at once.
 type Cores struct {
 	count func() int
 	yield func(toOtherProcesses bool) // nil if they are not the process' cores
 
-	mu      sync.Mutex
-	running []*Worker
-	resting int
-	owed    time.Duration // rest
-	clock   time.Duration // the share of the class that was served last
-	queues  [classes]queue
+	mu       sync.Mutex
+	running  []*Worker
+	resting  int
+	watching bool          // for overruns, by a timer
+	owed     time.Duration // rest
+	clock    time.Duration // the share of the class that was served last
+	queues   [classes]queue
 }
 
 // Process returns the Cores of this process. Their number follows GOMAXPROCS, and so a container's limit.
@@ -186,7 +192,34 @@ func (c *Cores) enqueueLocked(w *Worker) {
 	heap.Push(&q.waiting, w)
 }
 
+// watchLocked makes sure of another dispatch while workers wait, and returns how many have overrun.
+func (c *Cores) watchLocked() (overran int) {
+	if !c.watching {
+		c.watching = true
+		time.AfterFunc(overrun/2, func() {
+			c.mu.Lock()
+			defer c.mu.Unlock()
+			c.watching = false
+			c.dispatchLocked(c.count())
+		})
+	}
+	now := time.Now()
+	for _, w := range c.running {
+		if began := w.inTurnSince.Load(); began != 0 && now.Sub(w.job.began)-time.Duration(began-1) >= overrun {
+			overran++
+		}
+	}
+	return overran
+}
+
 func (c *Cores) dispatchLocked(cores int) {
+	c.grantLocked(cores)
+	if c.yield != nil && slices.ContainsFunc(c.queues[:], func(q queue) bool { return len(q.waiting) > 0 }) {
+		c.grantLocked(cores + c.watchLocked())
+	}
+}
+
+func (c *Cores) grantLocked(cores int) {
 	for len(c.running) < cores {
 		var next *queue
 		for i := range c.queues {

@@ -301,3 +301,20 @@ func TestEqualJobsEndOneAfterAnother(t *testing.T) {
 		all.Wait()
 	})
 }
+
+func TestAWorkerThatBlocksInItsTurnDoesNotKeepTheCore(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		c, unlocked := simulated(1), make(chan struct{})
+		blocked := c.Begin(Upkeep)
+		require.NoError(t, blocked.Wait(t.Context()))
+		began := time.Now()
+		go func() {
+			work(t.Context(), c, WarmUp, ms)
+			close(unlocked)
+		}()
+		<-unlocked
+		blocked.End()
+		require.Less(t, time.Since(began), 2*overrun)
+		time.Sleep(time.Second)
+	})
+}

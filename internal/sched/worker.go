@@ -26,11 +26,12 @@ type job struct {
 // A Worker is one goroutine's part in a job. It must call End when it is done and before it blocks, and may go on afterwards.
 // It must hold no lock that other work needs while it waits for a turn.
 type Worker struct {
-	job     *job
-	since   time.Time // the start of this turn; zero after End
-	waited  time.Duration
-	gaveWay time.Duration // before this turn
-	joined  bool
+	job         *job
+	since       time.Time // the start of this turn; zero after End
+	waited      time.Duration
+	gaveWay     time.Duration // before this turn
+	inTurnSince atomic.Int64  // 1 more than the time from the job's start to since, or 0 between turns
+	joined      bool
 
 	// These are guarded by the lock of cores.
 	running bool
@@ -132,6 +133,7 @@ func (w *Worker) wait(ctx context.Context, sharesMachine bool) error {
 		c.yield(sharesMachine && (behind || w.job.class == WarmUp || w.job.worked.Load() >= int64(w.job.class.Turn())))
 	}
 	w.since = time.Now()
+	w.inTurnSince.Store(int64(w.since.Sub(w.job.began)) + 1)
 	w.gaveWay = w.since.Sub(granted)
 	w.waited += w.since.Sub(asked)
 	return nil
@@ -166,7 +168,7 @@ func (w *Worker) settleLocked(worked time.Duration, stays bool, cores int) {
 	j, c := w.job, w.job.cores
 	q, all := &c.queues[j.class], time.Duration(j.worked.Load())
 	q.note(time.Now(), cores)
-	if w.running {
+	if w.inTurnSince.Store(0); w.running {
 		c.chargeLocked(j.class, max(worked, j.class.Turn()))
 		c.running, w.running = slices.DeleteFunc(c.running, func(o *Worker) bool { return o == w }), false
 		if c.patientLocked(w) {
