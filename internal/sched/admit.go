@@ -146,22 +146,29 @@ func (a *Admission) Admit(ctx context.Context, q Query) (Ticket, error) {
 	if t.Class == Fresh {
 		a.open.Add(1)
 	}
-	err := a.pass(ctx, t.Class, false)
+	var rank int64
+	if t.Class == Established && here > overrun { // They came while there was room, and now there is none: the oldest keep theirs.
+		rank = known[len(known)-1].first.Load()
+	}
+	err := a.pass(ctx, t.Class, rank)
 	if err != nil {
 		t.Done(0)
 	}
 	return t, err
 }
 
+// begun is the rank of a query that has had replies.
+const begun = -1
+
 // pass returns when the gateway has had nothing else to do. A query's work there is short and scattered, and cannot be held back
 // once it runs, so each stretch of it begins with this. Only a query that has not begun gives way to other processes.
-func (a *Admission) pass(ctx context.Context, class Class, begun bool) error {
+func (a *Admission) pass(ctx context.Context, class Class, rank int64) error {
 	w := a.cores.Begin(class)
 	defer w.End()
-	if w.job.first = begun; !begun {
+	if w.job.rank = rank; rank != begun {
 		w.Expect(2 * class.Turn()) // It will be back.
 	}
-	return w.wait(ctx, !begun)
+	return w.wait(ctx, rank != begun)
 }
 
 // Resume is called when a query's replies have come, and returns when it may go on. It goes before the queries of its class that
@@ -170,7 +177,7 @@ func (t Ticket) Resume(ctx context.Context) error {
 	if t.a == nil || t.Class != Fresh && t.a.cores.PressureOf(t.Class).Backlog == 0 {
 		return nil
 	}
-	return t.a.pass(ctx, t.Class, true)
+	return t.a.pass(ctx, t.Class, begun)
 }
 
 // classOf takes an instant that keeps coming from no dashboard for a rule, since vmalert does not say who it is.

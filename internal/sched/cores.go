@@ -244,8 +244,8 @@ func (ws waiters) Len() int { return len(ws) }
 
 func (ws waiters) Less(i, j int) bool {
 	a, b := ws[i], ws[j]
-	if a.job.first != b.job.first {
-		return a.job.first
+	if a.job.rank != b.job.rank {
+		return a.job.rank < b.job.rank
 	}
 	return a.end < b.end || a.end == b.end && a.job.began.Before(b.job.began)
 }

@@ -13,7 +13,7 @@ type job struct {
 	cores *Cores
 	class Class
 	began time.Time
-	first bool // it goes before the others of its class
+	rank  int64 // within its class the lowest goes first, whatever its size; 0 for most
 
 	worked, expected atomic.Int64 // nanoseconds so far, and in all
 
