@@ -37,28 +37,24 @@ type column struct {
 	at         int64
 	pages      []*page
 	held       int      // bytes of pages and histograms
-	wantedBy   *summary // if not nil, the wanted cells are being prepared with its program
+	wantedBy   *summary // if not nil, the pending cells are being prepared with its program
 }
 
 type page struct {
 	histograms *[pageLen]*histogram.FloatHistogram // nil if it never had any; they take the place of known cells' floats
 	final      uint64                              // the cells that are known floats, and change only with news from the feed
+	pending    uint64                              // the unknown cells that are to be prepared
 	cells      [pageLen]cell
 }
 
-// cell is a float, with its bits changed so that the first two values are signalling NaNs. A sample with just those bits is
+// cell is a float, with its bits changed so that 0 is a signalling NaN and means unknown. A sample with just those bits is
 // evaluated each time.
 type cell uint64
 
-const (
-	unknown cell = iota
-	wanted       // unknown, and to be prepared
-
-	cellMask = 0x7ff0_7469_6465_0000
-)
+const cellMask = 0x7ff0_7469_6465_0000
 
 func cellOf(v float64) cell   { return cell(math.Float64bits(v) ^ cellMask) }
-func (c cell) known() bool    { return c > wanted }
+func (c cell) known() bool    { return c != 0 }
 func (c cell) value() float64 { return math.Float64frombits(uint64(c) ^ cellMask) }
 
 func bitOf(n int32) uint64 { return 1 << (uint32(n) % pageLen) }
@@ -82,7 +78,7 @@ func (c *column) put(n int32, v float64, h *histogram.FloatHistogram, final bool
 	if p.histograms != nil {
 		p.histograms[uint32(n)%pageLen] = h
 	}
-	if *p.cell(n) = cellOf(v); h != nil {
+	if *p.cell(n), p.pending = cellOf(v), p.pending&^bitOf(n); h != nil {
 		c.held += h.Size()
 	} else if final && p.cell(n).known() {
 		p.final |= bitOf(n)
@@ -120,7 +116,7 @@ func (r *roster) forgetLocked(n int32, from int64) {
 			return
 		}
 		if p := c.find(n); p != nil && p.cell(n).known() {
-			*p.cell(n), p.final = wanted, p.final&^bitOf(n)
+			*p.cell(n), p.final, p.pending = 0, p.final&^bitOf(n), p.pending|bitOf(n)
 		}
 	}
 }

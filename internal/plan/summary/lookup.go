@@ -155,8 +155,8 @@ func (r *roster) remember(series []missing, columns []*column, values []float64,
 					h = m.histograms[j]
 				}
 				c.put(m.number, values[i*len(columns)+j], h, e.finalAt(c.at))
-			} else if p := c.find(m.number); m.private && p != nil && *p.cell(m.number) == wanted {
-				*p.cell(m.number) = unknown
+			} else if p := c.find(m.number); m.private && p != nil {
+				p.pending &^= bitOf(m.number)
 			}
 		}
 	}

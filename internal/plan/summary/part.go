@@ -44,6 +44,7 @@ type part struct {
 	// repairedLast makes repair and backfill take turns, so that constant rewrites cannot keep a part young.
 	repairedLast bool
 	private      bool   // at the last seal, columns could not hold most of its values
+	stragglers   bool   // the last upkeep sealed a step that many members are about to reach
 	births       uint32 // the roster's, up to which it has absorbed
 
 	// The package's rule holds for steps from lo on, except that those before from still lack
@@ -51,6 +52,7 @@ type part struct {
 	lo, from int64
 	began    int64 // the edge when it started, from which backfill is measured
 	stride   int64 // the length of the next run of backfill
+	delay    int64 // how long after its time the last step was sealed
 	tended   int64 // the edge at the last upkeep
 	reviewed int64 // when upkeep last looked for dead members
 	prepared int64 // the last step for which it has marked its members as wanted

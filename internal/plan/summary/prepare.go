@@ -1,6 +1,7 @@
 package summary
 
 import (
+	"math/bits"
 	"slices"
 
 	"harborline.example/tidemark/internal/read/leaf"
@@ -9,13 +10,13 @@ import (
 
 // A step is final only once a series' next sample has come, a whole scrape interval later, and a dashboard asks for it at once.
 // But a series' interval tells which of its samples is the last before the step. So a wide part that is being read marks its
-// members' cells in the step's column as wanted, and upkeep fills each as soon as that sample is there. A wrong guess
+// members' cells in the step's column as pending, and upkeep fills each as soon as that sample is there. A wrong guess
 // costs only a second evaluation.
 const (
 	// lead is how long before its time a step is prepared.
-	lead = 4_000
+	lead = 3_000
 	// linger is how long after its time that goes on.
-	linger = 10_000
+	linger = 6_000
 )
 
 // want marks some series' cells in a summary's column for the time given.
@@ -26,8 +27,8 @@ func (r *roster) want(s *summary, numbers []int32, at int64, sc *scratch) {
 	c := sc.columns[0]
 	c.wantedBy = s
 	for _, n := range numbers {
-		if cell := c.ensure(n).cell(n); !cell.known() {
-			*cell = wanted
+		if p := c.ensure(n); p.pending&bitOf(n) == 0 && !p.cell(n).known() {
+			p.pending |= bitOf(n)
 		}
 	}
 }
@@ -44,7 +45,7 @@ func (r *roster) preparing() (columns []*column, by []*summary, series int) {
 	return columns, by, len(r.ids)
 }
 
-// prepare fills the wanted cells whose time has come, and reports whether any column is being prepared. It takes a
+// prepare fills the pending cells whose time has come, and reports whether any column is being prepared. It takes a
 // batch of series through all the columns, while their samples are in the processor's cache.
 func (r *roster) prepare(sc *scratch) (busy bool, err error) {
 	columns, by, series := r.preparing()
@@ -71,7 +72,7 @@ func (r *roster) observeExpected(columns []*column, pages span, sc *scratch) {
 	for page := int(pages.from); page < int(pages.to); page++ {
 		i := slices.IndexFunc(columns, func(c *column) bool { return page < len(c.pages) && c.pages[page] != nil })
 		for n := page * pageLen; i >= 0 && n < min((page+1)*pageLen, len(r.entries)); n++ {
-			if e := &r.entries[n]; e.seen < columns[i].at && e.expectedAt(soonest(columns, e.seen)) <= sc.now {
+			if e := &r.entries[n]; e.seen < columns[i].at && e.expected(soonest(columns, e.seen), sc.now) {
 				sc.numbers = append(sc.numbers, int32(n))
 			}
 		}
@@ -88,18 +89,18 @@ func soonest(columns []*column, t int64) int64 {
 	return columns[i].at
 }
 
-// expectedAt returns when the next sample that matters to a step should have arrived: its last, or else the one after.
-func (e *entry) expectedAt(step int64) int64 {
+// expected reports whether the next sample that matters to a step should have arrived: its last, or else the one after.
+func (e *entry) expected(step, now int64) bool {
 	const usualDelay = 500
 	next, interval := e.seen+int64(e.interval), int64(e.interval)
 	if next+interval <= step && interval > 0 {
 		next += (step - next) / interval * interval
 	}
-	return next + usualDelay
+	return next+usualDelay <= now || next <= step && step <= now // Reads are waiting for that one.
 }
 
 func (r *roster) prepareSome(c *column, s *summary, pages span, sc *scratch) error {
-	version := r.pickWanted(c, s.leaf.Reach, pages, sc)
+	version := r.pickPending(c, s.leaf.Reach, pages, sc)
 	if len(sc.missing) == 0 {
 		return nil
 	}
@@ -114,8 +115,8 @@ func (r *roster) prepareSome(c *column, s *summary, pages span, sc *scratch) err
 	return err
 }
 
-// pickWanted lists in sc.missing the wanted series that are not expected to get another sample up to the column's time.
-func (r *roster) pickWanted(c *column, reach int64, pages span, sc *scratch) (version uint64) {
+// pickPending lists in sc.missing the pending series that are not expected to get another sample up to the column's time.
+func (r *roster) pickPending(c *column, reach int64, pages span, sc *scratch) (version uint64) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	sc.missing = sc.missing[:0]
@@ -123,13 +124,13 @@ func (r *roster) pickWanted(c *column, reach int64, pages span, sc *scratch) (ve
 		if c.pages[page] == nil {
 			continue
 		}
-		for i, cell := range &c.pages[page].cells {
-			n := page*pageLen + i
-			if cell != wanted || n >= len(r.entries) {
-				continue
-			}
-			if e := &r.entries[n]; e.is(ended) && e.seen+reach > c.at || e.seen+max(int64(e.interval), 1) > c.at {
-				sc.missing = append(sc.missing, missing{number: int32(n), id: r.ids[n], seen: e.seen})
+		for left := c.pages[page].pending; left != 0; left &= left - 1 {
+			switch n := int32(page*pageLen + bits.TrailingZeros64(left)); {
+			case int(n) >= len(r.entries):
+			case r.entries[n].is(ended) && r.entries[n].seen+reach <= c.at:
+				c.put(n, partial.Absent(), nil, true)
+			case r.entries[n].is(ended), r.entries[n].seen+max(int64(r.entries[n].interval), 1) > c.at:
+				sc.missing = append(sc.missing, missing{number: n, id: r.ids[n], seen: r.entries[n].seen})
 			}
 		}
 	}

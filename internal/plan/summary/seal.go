@@ -79,16 +79,23 @@ func (p *part) seal(sc *scratch, keep bool) error {
 	if p.sealed == p.sealing {
 		p.sealing = p.sealableLocked(sc)
 	}
+	moves, lagged := p.sealed < p.sealing, len(p.laggards)
+	if moves {
+		p.delay = s.edge() - p.sealing
+	}
 	for p.sealed < p.sealing {
 		if err := f.sealSome(); err != nil || !p.makeWayLocked(sc) {
 			return err
 		}
 		p.private = f.private > p.members.len()/2
 	}
-	if err := f.sealLaggards(); err != nil || !p.usableLocked() {
-		return err
+	// An eager part comes here several times a step.
+	if moves || p.stragglers || !p.eagerLocked(now) || len(p.laggards) > p.members.len()/laggardShare {
+		if err := f.sealLaggards(); err != nil || !p.usableLocked() {
+			return err
+		}
 	}
-	p.tended = s.edge()
+	p.tended, p.stragglers = s.edge(), moves && len(p.laggards)-lagged > p.members.len()/laggardShare/8
 	if now-p.reviewed >= idleEvery-lazyEvery/2 {
 		p.reviewed = now
 		p.dropDeadLocked()
@@ -218,8 +225,12 @@ func (p *part) nextUpkeepLocked(now int64) int64 {
 	s := p.summary
 	w, earliest := s.window, now+1
 	switch eager := p.eagerLocked(now); {
+	case eager && p.stragglers:
+		return now + tick.Milliseconds()*3/2
 	case eager && p.sealed < s.lastStep(p.tended+lead):
-		return max(now+1, now+p.sealed+w.Step-p.tended)
+		// It tries a little sooner after the step than it last succeeded, and is back in time to prepare the next.
+		try, next := p.sealed+w.Step+p.delay-tick.Milliseconds()*3/2, s.lastStep(p.tended+lead)+w.Step-lead
+		return now + max(1, min(try, next)-p.tended)
 	case eager:
 		return min(now+p.sealed+w.Step-lead-p.tended, now+lazyEvery)
 	case p.idle(now) && p.members.len() > 0, w.Step == 0, p.members.len() == 0 && len(p.groups) > 0:

@@ -10,6 +10,7 @@ import (
 type choice struct {
 	job, shard int // indexes into the round's jobs and the job's shards
 	wide       bool
+	seed       uint64
 	options    []int // indexes into the candidates
 	node       int   // the outcome, which is one of them
 }
@@ -24,19 +25,19 @@ type candidate struct {
 	call       *call
 }
 
-// before orders nodes that are otherwise equal: the less busy first, and then by a hash of the query. So the same query keeps
-// to the same nodes while they are calm, and different ones share the load.
+// before orders nodes that are otherwise equal: the less busy first, and then by a hash of the first choice's seed. So the
+// same query keeps to the same nodes while they are calm, and different ones share the load.
 func (c *candidate) before(o *candidate) bool {
 	return cmp.Or(cmp.Compare(c.busy, o.busy), cmp.Compare(o.preference, c.preference)) < 0
 }
 
 // candidatesOf lists the nodes among the options of choices, and turns those from indexes into peers to indexes into that list.
-func candidatesOf(choices []choice, peers []*peer, seed uint64) []candidate {
+func candidatesOf(choices []choice, peers []*peer) []candidate {
 	all, numbers := make([]candidate, 0, min(2*len(choices), len(peers), 32)), make([]uint16, len(peers))
 	for _, c := range choices {
 		for k, node := range c.options {
 			if p := peers[node]; numbers[node] == 0 {
-				hi, lo := bits.Mul64(p.hash^seed, 0x9e3779b97f4a7c15)
+				hi, lo := bits.Mul64(p.hash^c.seed, 0x9e3779b97f4a7c15)
 				all = append(all, candidate{peer: p, busy: p.asked.Load() / wideWeight, preference: hi ^ lo})
 				numbers[node] = uint16(len(all))
 			}

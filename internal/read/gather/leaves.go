@@ -225,7 +225,10 @@ func (l *leaves) start(i int) *job {
 	a.Positions = make([]cluster.Position, len(j.shards))
 	switch {
 	case a.Summary != nil:
-		j.summary, j.inUse = true, rd.HadSummary
+		// A replica prepares an expression's steps only while they are read there, and once for all its summaries.
+		if j.summary, j.inUse = true, rd.HadSummary; max(rd.Grid.N, rd.Cover.N) > 1 {
+			j.seed = xxhash.Sum64String(rd.Leaf.Metric()) ^ xxhash.Sum64String(rd.Leaf.Series)
+		}
 	case l.q.AttestOnly || l.forView:
 		return nil
 	default:

@@ -1,6 +1,7 @@
 package gather
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"slices"
@@ -151,7 +152,7 @@ func (r *round) dispatch() error {
 			options, hope, why := p.options(j, i)
 			switch {
 			case len(options) > 0:
-				choices = append(choices, choice{job: n, shard: i, wide: j.wide, options: options})
+				choices = append(choices, choice{job: n, shard: i, wide: j.wide, seed: cmp.Or(j.seed, r.seed), options: options})
 			case hope:
 			case j.summary:
 				j.left, choices = 0, choices[:first]
@@ -195,7 +196,7 @@ func (r *round) send(routes *routes, choices []choice) {
 	if len(choices) == 0 {
 		return
 	}
-	nodes := candidatesOf(choices, routes.peers, r.seed)
+	nodes := candidatesOf(choices, routes.peers)
 	assign(choices, nodes)
 	first, now := len(r.flying), r.g.now()
 	for _, ch := range choices {

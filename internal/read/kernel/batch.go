@@ -49,6 +49,8 @@ func (r *Runner) EvalEach(sh *store.Shard, series []store.Series, g leaf.Grid, v
 		return b.subquery()
 	case p.inner != nil || g.N == 0:
 		return b.eachAlone(0, len(series))
+	case p.window.selects && g.N == 1:
+		return b.newest()
 	case p.readsTogether(g):
 		return b.together(0, len(series))
 	}
@@ -66,6 +68,43 @@ func (r *Runner) EvalEach(sh *store.Shard, series []store.Series, g leaf.Grid, v
 		}
 		if err := eval(from, to); err != nil {
 			return err
+		}
+	}
+	return nil
+}
+
+// newest evaluates a selector at one time. At the live edge that is mostly a series' newest sample, which needs no decoding.
+func (b *batch) newest() error {
+	const size = 128
+	at, reach := b.grid.Start, b.program.reach
+	var (
+		ids  [size]store.ID
+		room [size]store.Pulse
+	)
+	for first := 0; first < len(b.series); first += size {
+		some := b.series[first:min(first+size, len(b.series))]
+		for i := range some {
+			ids[i] = some[i].ID
+		}
+		pulses := b.sh.Pulses(room[:0], ids[:len(some)])
+		settles := func(i int) bool { return pulses[i].HasValue && at-reach < pulses[i].Newest && pulses[i].Newest <= at }
+		for i := 0; i < len(some); {
+			from := i
+			for i < len(some) && !settles(i) {
+				i++
+			}
+			var err error
+			if from < i {
+				err = b.together(first+from, first+i)
+			} else {
+				b.steps.Resize(b.grid)
+				b.steps.V[0], b.Newest, b.SamplesRead = pulses[i].Value, pulses[i].Newest, 1 // A stale marker means absent.
+				err = b.complete(first + i)
+				i++
+			}
+			if err != nil {
+				return err
+			}
 		}
 	}
 	return nil

@@ -1,0 +1,24 @@
+package gather
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/require"
+)
+
+// The summaries of one expression share their work on a replica, so their reads should meet there whatever else a query asks.
+func TestChoicesWithOneSeedMeetOnOneReplica(t *testing.T) {
+	peers := []*peer{{hash: 11}, {hash: 2222}, {hash: 333333}, {hash: 44444444}}
+	chosen := func(choices ...choice) *peer {
+		nodes := candidatesOf(choices, peers)
+		assign(choices, nodes)
+		return nodes[choices[0].node].peer
+	}
+	used := map[*peer]bool{}
+	for seed := uint64(1); seed < 50; seed++ {
+		alone := chosen(choice{seed: seed, options: []int{0, 1}})
+		require.Same(t, alone, chosen(choice{seed: seed, options: []int{1, 0}}, choice{seed: seed * 77, options: []int{2, 3}}))
+		used[alone] = true
+	}
+	require.Len(t, used, 2)
+}
