@@ -49,7 +49,7 @@ func (k *Keeper) runsWith(first *run, sc *scratch) []*run {
 	}
 	// A pass selects by the matchers that all its runs have. It is not worth selecting the whole metric for a few of its series.
 	few := members < int64(p.feed.roster.size()/8)
-	room := min(maxPassBytes, k.cfg.Budget/3) - first.bytes()
+	room := min(maxPassBytes, k.Budget()/3) - first.bytes()
 	for _, q := range alike {
 		widens := slices.ContainsFunc(s.leaf.Matchers, func(m *labels.Matcher) bool { return !hasMatcher(q.summary.leaf.Matchers, m) })
 		if room <= 0 || few && widens || !q.warming.TryLock() {

@@ -22,9 +22,12 @@ type eviction struct {
 	retryAt int64
 }
 
+// Budget returns the bytes that summaries may use at present.
+func (k *Keeper) Budget() int64 { return k.cfg.Budget + k.spare.Load() }
+
 // limit is where warm-up stops and eviction starts. The rest of the budget is slack for the runs of backfill that are
 // under way by then.
-func (k *Keeper) limit() int64 { return k.cfg.Budget - k.cfg.Budget/6 }
+func (k *Keeper) limit() int64 { return k.Budget() - k.Budget()/6 }
 
 func (k *Keeper) overBudget() bool { return k.bytes.Load() > k.limit() }
 
@@ -71,7 +74,7 @@ func (k *Keeper) evict(st *state, excess int64) bool {
 		}
 		wait := min(max(2*k.evictions[c.id].wait, firstRetry), lastRetry)
 		k.evictions[c.id] = eviction{out: true, bytes: c.size, wait: wait, retryAt: st.clock.Load() + wait}
-		k.cfg.Logger.Warn("the summary budget is full, so a summary loses its coverage", "summary", c.id, "bytes", c.size, "budget", k.cfg.Budget)
+		k.cfg.Logger.Warn("the summary budget is full, so a summary loses its coverage", "summary", c.id, "bytes", c.size, "budget", k.Budget())
 		k.metrics.evictions.Inc()
 		excess -= c.size
 	}

@@ -40,6 +40,7 @@ type Config struct {
 	Control Control
 	Shards  Shards
 	Budget  int64            // bytes for all summaries; 0 is no limit
+	Spare   func() int64     // further bytes that they may use for now; asked at each tick, and may be nil
 	Now     func() time.Time // the default is time.Now
 	Cores   *sched.Cores     // by default the process'
 	// File is where Save writes, and where New looks for what the same Build has saved.
@@ -58,6 +59,7 @@ type Keeper struct {
 	cfg     Config
 	state   atomic.Pointer[state]
 	bytes   atomic.Int64
+	spare   atomic.Int64
 	batch   int
 	helpers helpers
 	warmer  warmer
@@ -149,6 +151,9 @@ func (k *Keeper) tick(ctx context.Context) {
 	k.tickMu.Lock()
 	defer k.tickMu.Unlock()
 	began := time.Now()
+	if k.cfg.Spare != nil {
+		k.spare.Store(k.cfg.Spare())
+	}
 	st := k.reconcile()
 	k.visitDue(ctx, st)
 	k.accountUpkeep(st)

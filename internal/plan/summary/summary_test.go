@@ -429,3 +429,16 @@ func TestLongQuantileWindowIsExact(t *testing.T) {
 	require.NoError(t, err)
 	require.NoError(t, oracle.Diff(oracle.Answer{Matrix: got.Matrix}, oracle.Answer{Matrix: want.Matrix}, oracle.Tolerance{}))
 }
+
+func TestSpareMemoryIsLentAndTakenBack(t *testing.T) {
+	spare := int64(1 << 20)
+	w, l := newWorld(t, 1, Config{Budget: 1 << 10, Spare: func() int64 { return spare }}), sumOf(true, "pod")
+	w.fleet(20, hour)
+	id := w.add(l, anHour())
+	w.settle()
+	w.served(id, l, w.last(hour, step))
+	spare = 0
+	w.settle()
+	require.False(t, w.read(id, l, w.last(hour, step)).whole())
+	require.Zero(t, w.bytes.Load())
+}

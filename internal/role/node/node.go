@@ -57,7 +57,7 @@ func Run(ctx context.Context, cfg Config) error {
 	if err != nil {
 		return err
 	}
-	shards, err := openShards(p, agent, cfg.CheckpointEvery)
+	shards, st, err := openShards(p, agent, cfg.CheckpointEvery)
 	if err != nil {
 		return err
 	}
@@ -65,7 +65,8 @@ func Run(ctx context.Context, cfg Config) error {
 	budget := telemetry.Budget{Bytes: cfg.Memory / 4, Upkeep: time.Duration(runtime.GOMAXPROCS(0)) * time.Minute / 4}
 	keeper := summary.New(summary.Config{
 		Self: p.Self.ID, Control: agent, Shards: shards, Budget: budget.Bytes, BackfillLimit: cfg.BackfillLimit,
-		File: filepath.Join(p.Dir, "summaries"), Build: build, Logger: p.Logger, Registerer: p.Registry,
+		Spare: func() int64 { return spareMemory(cfg.Memory, st.Stats().Weight) },
+		File:  filepath.Join(p.Dir, "summaries"), Build: build, Logger: p.Logger, Registerer: p.Registry,
 	})
 	p.Defer(func() error { keeper.Close(); return nil })
 	effort := newEffortMeter(cfg.Memory/bytesPerSeries, time.Now(), processCPU())
@@ -93,7 +94,7 @@ func Run(ctx context.Context, cfg Config) error {
 	return err
 }
 
-func openShards(p *process.Process, agent *member.Agent, checkpointEvery time.Duration) (*host.Host, error) {
+func openShards(p *process.Process, agent *member.Agent, checkpointEvery time.Duration) (*host.Host, *store.Store, error) {
 	damage := newDamages()
 	st, err := store.Open(filepath.Join(p.Dir, "shards"), store.Options{
 		MaxMetadataBytes: p.Memory / 16, MaxMappings: maxMappings(),
@@ -101,7 +102,7 @@ func openShards(p *process.Process, agent *member.Agent, checkpointEvery time.Du
 		OnDamage: damage.report,
 	})
 	if err != nil {
-		return nil, err
+		return nil, nil, err
 	}
 	p.Defer(st.Close)
 	h, err := host.Start(host.Config{
@@ -110,20 +111,28 @@ func openShards(p *process.Process, agent *member.Agent, checkpointEvery time.Du
 		MaxSeries:   p.Memory / bytesPerSeries, CheckpointEvery: checkpointEvery, Logger: p.Logger, Registerer: p.Registry,
 	})
 	if err != nil {
-		return nil, err
+		return nil, nil, err
 	}
 	p.Defer(h.Close)
 	damage.connect(h.Damaged)
-	return h, nil
+	return h, st, nil
+}
+
+// spareMemory is what live series leave of their half of a node's memory, up to as much as takes summaries from a quarter to two
+// fifths. It moves in steps, so that the planner need not hear of each new series.
+func spareMemory(memory, weight int64) int64 {
+	unit := max(memory/100, 1)
+	return min(max(memory/2-weight*bytesPerSeries/2, 0)/unit, 15) * unit
 }
 
 // reporter sends nothing while nothing changes.
 func reporter(keeper *summary.Keeper, budget telemetry.Budget) func(full bool) []byte {
 	return func(full bool) []byte {
 		holdings := keeper.Holdings(full)
-		if !full && len(holdings) == 0 {
+		if !full && len(holdings) == 0 && keeper.Budget() == budget.Bytes {
 			return nil
 		}
+		budget.Bytes = keeper.Budget()
 		return telemetry.Report{Budget: budget, Holdings: holdings, Full: full}.Encode()
 	}
 }
