@@ -83,3 +83,10 @@ folder and leaves out the out-of-order log, so the logs are copied and opened as
 - A restore that reaches a node's series limit should wait for retirement, which takes 15 minutes or more. I did not run that.
 - What a backup does to dashboards' latency was not measured.
 - conda-forge here has no Grafana, so the dashboard's queries have been run and its JSON has never been rendered.
+
+## Forgotten external labels
+
+A Prometheus block does not hold its external labels. Imported without them, its history was stored beside what remote write had sent, every sum over
+the overlap doubled, and the exit code was 0. Requiring `--label` would burden those who have none, and a warning scrolls away. So an import first looks up
+16 `up` series of its newest block. If the cluster has them only under further labels, it writes nothing and names one. It cannot tell if remote write has
+not started yet, or drops `up`.

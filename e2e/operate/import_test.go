@@ -150,3 +150,24 @@ func TestImportLeavesNothingOutUnasked(t *testing.T) {
 	require.EqualValues(t, 3, loaded.Stored)
 	require.Equal(t, []float64{3}, c.Ask(rig.Query{Expr: "count_over_time(logged[5m])", End: now}).Values())
 }
+
+func TestImportDoesNotCountBesideRemoteWrite(t *testing.T) {
+	rig.Parallel(t)
+	c, now := rig.Up(t, t.TempDir(), "--nodes", "1", "--shards", "4"), rig.Now(minute)
+	one := func(int) float64 { return 1 }
+	c.Write(rig.Series(`up{job="a",instance="b:1",site="eu"}`, now-10*minute, now, minute, one))
+	block := writeBlock(t, t.TempDir(), []promql.Series{rig.Series(`up{job="a",instance="b:1"}`, now-hour, now, minute, one)}, nil)
+	sum := func(at int64) []float64 { return c.Ask(rig.Query{Expr: "sum(up)", End: at}).Values() }
+
+	out := c.Run("import", block)
+	require.Equal(t, 2, out.Code)
+	require.Contains(t, out.Err, "--label site=eu")
+	require.Empty(t, sum(now-hour))
+
+	load(c.Client, 0, "import", block, "--label", "site=eu")
+	require.Equal(t, []float64{1}, sum(now-hour))
+	require.Equal(t, []float64{1}, sum(now))
+
+	load(c.Client, 0, "import", block, "--label", "site=") // it is another Prometheus
+	require.Equal(t, []float64{2}, sum(now))
+}

@@ -105,8 +105,8 @@ func (b Block) overlaps(s Span) bool {
 }
 
 // Import loads what the blocks and data folders at paths hold in span, less what their tombstones delete, and only reads
-// them. It writes nothing if any of that is past retention. Each series gets those external labels that it lacks, as it
-// does from Prometheus' remote write: its block's, and those given.
+// them. It writes nothing if any of that is past retention, or seems to lack external labels. Each series gets those
+// that it lacks, as it does from Prometheus' remote write: its block's, and those given.
 func (j *Job) Import(ctx context.Context, paths []string, given map[string]string, span Span) (Loaded, error) {
 	scratch, err := os.MkdirTemp("", "tidemark-import")
 	if err != nil {
@@ -116,6 +116,9 @@ func (j *Job) Import(ctx context.Context, paths []string, given map[string]strin
 	blocks, err := findBlocks(ctx, scratch, paths)
 	if err != nil {
 		return Loaded{}, err
+	}
+	if len(blocks) == 0 {
+		return Loaded{}, fault.Invalid("nothing was written: every block is downsampled")
 	}
 	var samples int64
 	for _, b := range blocks {
@@ -132,6 +135,9 @@ func (j *Job) Import(ctx context.Context, paths []string, given map[string]strin
 		}
 	}
 	if err := l.refuse(old); err != nil {
+		return Loaded{}, err
+	}
+	if err := j.checkExternal(ctx, blocks[len(blocks)-1], given); err != nil {
 		return Loaded{}, err
 	}
 	for _, b := range blocks {
