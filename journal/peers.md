@@ -96,7 +96,7 @@ $bench --prometheus prometheus
 | checked answers that differ from Prometheus' engine | 0 of 230 / 0 of 118 / 0 of 139 | most: its `rate` differs by design | 0 of 132 |
 
 - **VictoriaMetrics wins on write acknowledgements and on disk.** It does not wait for an fsync. A copy takes about the same room, but with three to its
-  two we need 1.5 to 1.6 times its disk. [Single features](../docs/performance.md#feature-by-feature) have more wins for the peers.
+  two we need 1.5 to 1.6 times its disk. [Single features](figures-0.1.0.md#feature-by-feature) have more wins for the peers.
 - Seeds 41 and 42 ran alternately on one machine, with tests on its other cores and its disk. Tidemark's seed 43 and Prometheus ran on an idle
   machine of the same kind, and VictoriaMetrics' seed 43 on the first.
 - Both peers are near or past their limit at this rate, so much of their wait is queueing. At half the rate, VictoriaMetrics' p99 over all

@@ -64,7 +64,7 @@ which brought each node to about 100,000 series. In the first round it ended bef
 
 The first round had no controllers for one minute, and the second for ten. The third commit changed only the brake on reads, and its round was shorter:
 it left out the clocks, the old, empty and full disks, the long pauses, the time without controllers, the sliced range and most partitions.
-[The guarantees](../docs/guarantees.md#recovery-times) have the times of the last two rounds.
+[The figures of 0.1.0](figures-0.1.0.md#recovery-times) have the times of the last two rounds.
 
 In the later rounds, queries were refused only by the gateway that was cut off with a minority; the counts leave out the flood. In the second, the small gateway evaluated 127 slices, and each gateway
 fetched about 480 cached results from another. Strangers got 401 or 403, and none became a member, in every round.

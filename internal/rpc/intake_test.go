@@ -78,8 +78,8 @@ func giantServer(t testing.TB, reply []byte) *Server {
 	return s
 }
 
-// crowd has each of several servers send a large reply over one link, and calls meanwhile until all have come.
-func crowd(t testing.TB, servers, size int, pace func(*narrows, int), meanwhile func(p *Pool, addr string)) {
+// sendLargeReplies has each of several servers send a large reply over one link, and calls meanwhile until all have come.
+func sendLargeReplies(t testing.TB, servers, size int, pace func(*narrows, int), meanwhile func(p *Pool, addr string)) {
 	_, through := newNarrows(t, pace)
 	p, want := NewPool(nil), noise(size)
 	defer p.Close()
@@ -108,7 +108,7 @@ func TestLargeRepliesCannotFillTheLink(t *testing.T) {
 	const servers, size = 12, 8<<20 + 1
 	var deepest atomic.Int64
 	began := time.Now()
-	crowd(t, servers, size, func(n *narrows, _ int) {
+	sendLargeReplies(t, servers, size, func(n *narrows, _ int) {
 		deepest.Store(max(deepest.Load(), n.queued.Load()))
 		time.Sleep(100 * time.Microsecond)
 	}, func(p *Pool, addr string) {
@@ -125,7 +125,7 @@ func BenchmarkSmallCallAmongLargeReplies(b *testing.B) {
 	var waits []time.Duration
 	var free time.Time
 	for b.Loop() {
-		crowd(b, 24, 32<<20, func(_ *narrows, size int) {
+		sendLargeReplies(b, 24, 32<<20, func(_ *narrows, size int) {
 			if earliest := time.Now().Add(-2 * time.Millisecond); free.Before(earliest) {
 				free = earliest
 			}

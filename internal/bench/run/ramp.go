@@ -24,7 +24,7 @@ const (
 	maxWriteLag = 10 * time.Second
 )
 
-var errCrowded = errors.New("too many queries are waiting")
+var errTooManyWaiting = errors.New("too many queries are waiting")
 
 // Ramp describes a search for the highest rate of queries: so many steps, each of which settles and is then timed.
 type Ramp struct {
@@ -117,7 +117,7 @@ type trial struct {
 }
 
 func (t *trial) send(ctx context.Context, at time.Time, q client.Query, checked bool) {
-	delay, answer, err := time.Since(at), client.Answer{}, errCrowded
+	delay, answer, err := time.Since(at), client.Answer{}, errTooManyWaiting
 	if t.room.TryAcquire(1) {
 		answer, err = t.ask(ctx, q, checked)
 		t.room.Release(1)

@@ -32,19 +32,19 @@ type fleet struct {
 	oldPlan atomic.Pointer[plan.Plan]
 }
 
-// An outlook is what one gateway of a fleet knows.
-type outlook struct {
+// knowledge is what one gateway of a fleet knows.
+type knowledge struct {
 	*fleet
 	behind bool
 }
 
-func (o outlook) Map() *cluster.Map { return o.members.Load() }
+func (k knowledge) Map() *cluster.Map { return k.members.Load() }
 
-func (o outlook) Plan() *plan.Plan {
-	if o.behind {
-		return o.oldPlan.Load()
+func (k knowledge) Plan() *plan.Plan {
+	if k.behind {
+		return k.oldPlan.Load()
 	}
-	return o.world.Plan()
+	return k.world.Plan()
 }
 
 // TestGatewaysCrossed is TestFeaturesCrossed behind a load balancer.
@@ -107,7 +107,7 @@ func (g *grammar) crossed() string {
 func (f *fleet) start(name string) {
 	id, skew := cluster.ID(name), map[string]time.Duration{"behind": -4 * time.Minute, "ahead": 3 * time.Minute}[name]
 	cfg := engine.Config{
-		Source: outlook{f, name == "behind"}, Now: func() time.Time { return f.Now().Add(skew) },
+		Source: knowledge{f, name == "behind"}, Now: func() time.Time { return f.Now().Add(skew) },
 		HotReads: math.MaxInt, Exchange: exchange.Config{Self: id, Patience: time.Minute},
 	}
 	switch name {

@@ -47,7 +47,7 @@ func scaleOf(seed uint64) scale {
 	awkward.name = "awkward"
 	return []scale{
 		few,
-		// Parts with enough members to fold steps early and to keep outlooks.
+		// Parts with enough members to fold steps early.
 		{"dense", placement.Layout{Shards: 1, Spread: 1}, 110, 8, 16, 10 * second, 9 * minute, 3 * minute, 2 * minute, usual, short},
 		// Ranges that are evaluated in windows, and windows that block headers describe.
 		{"long", placement.Layout{Shards: 4, Spread: 2}, 8, 10, 10, 30 * second, 200 * minute, 130 * minute, 20 * minute, []int64{0, 0, 15 * second, 5 * minute}, []string{"2m", "5m", "25m", "1h"}},

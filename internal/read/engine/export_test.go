@@ -8,8 +8,8 @@ func (e *Engine) Leaving() bool { return e.exchange.Leaving() > 0 }
 // SliceAt makes e evaluate at most so many steps at once, as if more did not fit.
 func (e *Engine) SliceAt(steps int) { e.widest = steps }
 
-// Crowd makes e count more bytes as being in use by other queries.
-func (e *Engine) Crowd(bytes int64) { e.inUse.Add(bytes) }
+// Occupy makes e count more bytes as being in use by other queries.
+func (e *Engine) Occupy(bytes int64) { e.inUse.Add(bytes) }
 
 // JoinOnShards makes e send every join that it can to the shards, however small.
 func (e *Engine) JoinOnShards() { e.leastGain = -1 << 62 }

@@ -45,7 +45,7 @@ func TestTimestampWithBothAnOffsetAndAnAt(t *testing.T) {
 	}
 }
 
-func TestALostWagerGivesNoErrorOfItsOwn(t *testing.T) {
+func TestARefutedAssumptionGivesNoErrorOfItsOwn(t *testing.T) {
 	w := newWorld(t, small)
 	w.now.Store(noon)
 	w.load(noon-minute, `m{pod="a",__type__="counter"} 1x4`)

@@ -276,7 +276,7 @@ func (r *run) evaluateOn(ctx context.Context, g leaf.Grid, old *cache.Entry) (*p
 		return p, nil
 	}
 	if err := r.above(ctx, p); err != nil {
-		if r.q.Wagers() && fault.KindOf(err) == fault.KindOther && ctx.Err() == nil {
+		if r.q.Assumes() && fault.KindOf(err) == fault.KindOther && ctx.Err() == nil {
 			return nil, wrongSplit
 		}
 		return nil, err

@@ -58,7 +58,7 @@ func TestAnAnswerThatDoesNotFitIsRefused(t *testing.T) {
 	require.NotNil(t, g.check(lastHour(giantJoin, noon))) // They gave their memory back.
 }
 
-func TestGiantsDoNotCrowdEachOtherOut(t *testing.T) {
+func TestGiantsLeaveEachOtherMemory(t *testing.T) {
 	w := noisyWorld(t, 200)
 	g := w.gateway(engine.Config{Memory: aMegabyte})
 	var wg sync.WaitGroup
@@ -75,9 +75,9 @@ func TestGiantsDoNotCrowdEachOtherOut(t *testing.T) {
 	wg.Wait()
 }
 
-func TestACrowdedQueryTakesATurn(t *testing.T) {
+func TestAQueryWithNoMemoryLeftTakesATurn(t *testing.T) {
 	g := noisyWorld(t, 200).gateway(engine.Config{Memory: aMegabyte})
-	g.Crowd(aMegabyte / 2)
+	g.Occupy(aMegabyte / 2)
 	require.NotNil(t, g.check(engine.Request{Query: `sum(load)`, End: noon}))
 	require.Zero(t, g.total("engine_queued_queries"))
 	require.NotNil(t, g.check(engine.Request{Query: giantJoin, End: noon}))

@@ -41,7 +41,7 @@ func TestAHelpersPanicIsTheCallers(t *testing.T) {
 	require.PanicsWithValue(t, "broken", func() { Each(100, chunkNanos, func(int, int) { panic("broken") }) })
 }
 
-func TestCrowdedAndNestedLoopsFinishAndGiveBackTheirCores(t *testing.T) {
+func TestConcurrentAndNestedLoopsFinishAndGiveBackTheirCores(t *testing.T) {
 	var callers sync.WaitGroup
 	var items atomic.Int64
 	for range 3 * int64(sched.Process().Count()) {

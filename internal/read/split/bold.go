@@ -15,7 +15,7 @@ import (
 const maxNestedRange = 6 * time.Hour
 
 // overSubquery returns the chain of a window function whose argument i is a subquery of one series. The shards raise a
-// note, which loses the wager, where that subquery yields a histogram or an annotation.
+// note, which refutes the assumption, where that subquery yields a histogram or an annotation.
 func (s *splitter) overSubquery(name string, params []float64, i int, sub *parser.SubqueryExpr, in *scope) (chain, bool) {
 	if s.mode != Bold {
 		return chain{}, false
@@ -29,12 +29,12 @@ func (s *splitter) overSubquery(name string, params []float64, i int, sub *parse
 	every := model.Duration(time.Duration(within.step) * time.Millisecond)
 	ch.Series = callText(name, params, i, ch.operand()+"["+model.Duration(sub.Range).String()+":"+every.String()+"]")
 	ch.Reach, ch.offset, ch.DropName = ch.Reach+within.span, within.offset, ch.DropName || !keepsName(name)
-	ch.nested, ch.wagered, ch.pointwise, ch.infix = true, true, false, false
+	ch.nested, ch.assumed, ch.pointwise, ch.infix = true, true, false, false
 	return ch, ok
 }
 
 // ofNativeHistograms returns the chain of histogram_quantile or histogram_fraction, unless the metric is named like a
-// classic histogram's buckets. The shards raise a note, which loses the wager, at a float.
+// classic histogram's buckets. The shards raise a note, which refutes the assumption, at a float.
 func (s *splitter) ofNativeHistograms(n *parser.Call, in *scope) (chain, bool) {
 	last := len(n.Args) - 1
 	params, constant := constants(n.Args[:last])
@@ -44,7 +44,7 @@ func (s *splitter) ofNativeHistograms(n *parser.Call, in *scope) (chain, bool) {
 	ch, ok := s.under(n.Args[last], in)
 	metric := leaf.New(ch.Leaf).Metric()
 	ch.Series, ch.infix, ch.DropName = callText(n.Func.Name, params, last, ch.Series), false, true
-	ch.wagered, ch.filtered = true, true // it shrinks the answer as a filter does
+	ch.assumed, ch.filtered = true, true // it shrinks the answer as a filter does
 	return ch, ok && metric != "" && !strings.HasSuffix(metric, "_bucket")
 }
 

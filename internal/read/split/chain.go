@@ -23,7 +23,7 @@ type chain struct {
 	pointwise bool // it has a pointwise operation
 	filtered  bool // the outermost one is a comparison that drops samples
 	nested    bool // its window is a subquery
-	wagered   bool // it is right only if the shards raise no note
+	assumed   bool // it is right only if the shards raise no note
 	infix     bool // Series needs parentheses to be an operand
 
 	// countsOnly is set for a rate for which the engine reads no buckets. It then misses a fall of a gauge histogram that

@@ -10,7 +10,7 @@ import (
 	"github.com/prometheus/prometheus/util/annotations"
 )
 
-// A wager is what a Bold split assumes of a leaf, and only the data can tell: that it is floats and raises nothing.
+// An assumption is what a Bold split assumes of a leaf, and only the data can tell: that it is floats and raises nothing.
 //
 // Most are aggregations that have been pushed under operations which look at only a few labels, such as a join:
 //
@@ -19,8 +19,8 @@ import (
 //
 // The second brings the gateway one series for each pod, say, and the first every series of x. They are the same if
 // info is all ones, and x has no label l. Series that collide in the first are in groups that collide in the second, but
-// not the reverse. So an error above the leaves loses the wager too.
-type wager struct {
+// not the reverse. So an error above the leaves refutes the assumption too.
+type assumption struct {
 	part    int // indexes Parts
 	allOnes bool
 	lacks   []string
@@ -75,7 +75,7 @@ func (s *splitter) push(e *parser.Expr, p pushed, in *scope) bool {
 	}
 	ch.Sketch = false
 	vs := s.standIn(&p.inner, ch, in)
-	*e, s.q.wagers = vs, append(s.q.wagers, wager{part: s.q.standIns[vs], lacks: p.lacks})
+	*e, s.q.assumptions = vs, append(s.q.assumptions, assumption{part: s.q.standIns[vs], lacks: p.lacks})
 	return true
 }
 
@@ -97,7 +97,7 @@ func (s *splitter) pushUnderJoin(n *parser.BinaryExpr, p pushed, in *scope) bool
 	}
 	one.Sketch = false
 	vs := s.standIn(unparen(n.RHS), one, in)
-	n.RHS, s.q.wagers = vs, append(s.q.wagers, wager{part: s.q.standIns[vs], allOnes: true})
+	n.RHS, s.q.assumptions = vs, append(s.q.assumptions, assumption{part: s.q.standIns[vs], allOnes: true})
 	if many, direct := s.q.PartOf(unparen(n.LHS)); direct && len(spent) > 0 {
 		s.joins = append(s.joins, Join{Info: s.q.standIns[vs], Parts: []int{many}, On: m.MatchingLabels, Spent: spent, Include: m.Include})
 	}
@@ -132,9 +132,9 @@ func unparen(e parser.Expr) parser.Expr {
 	return e
 }
 
-// Wagers reports whether the split assumes anything that a Plain one would not. If so, an error in evaluating Above
+// Assumes reports whether the split assumes anything that a Plain one would not. If so, an error in evaluating Above
 // does not count.
-func (q *Query) Wagers() bool { return len(q.wagers) > 0 }
+func (q *Query) Assumes() bool { return len(q.assumptions) > 0 }
 
 // Holds reports whether the split is right for the results of its parts. If not, that of the next Mode must be evaluated.
 func (q *Query) Holds(result func(part int) (promql.Matrix, annotations.Annotations)) bool {
@@ -146,17 +146,17 @@ func (q *Query) Holds(result func(part int) (promql.Matrix, annotations.Annotati
 			}
 		}
 	}
-	for _, w := range q.wagers {
-		if m, notes := result(w.part); !w.allOnes && !onlyDoubtsName(notes) || slices.ContainsFunc(m, w.spoils) {
+	for _, a := range q.assumptions {
+		if m, notes := result(a.part); !a.allOnes && !onlyDoubtsName(notes) || slices.ContainsFunc(m, a.spoils) {
 			return false
 		}
 	}
 	return true
 }
 
-func (w wager) spoils(s promql.Series) bool {
-	return len(s.Histograms) > 0 || slices.ContainsFunc(w.lacks, s.Metric.Has) ||
-		w.allOnes && slices.ContainsFunc(s.Floats, func(p promql.FPoint) bool { return p.F != 1 })
+func (a assumption) spoils(s promql.Series) bool {
+	return len(s.Histograms) > 0 || slices.ContainsFunc(a.lacks, s.Metric.Has) ||
+		a.allOnes && slices.ContainsFunc(s.Floats, func(p promql.FPoint) bool { return p.F != 1 })
 }
 
 // onlyDoubtsName reports whether a leaf has no note but the one that does not depend on how the query was split.

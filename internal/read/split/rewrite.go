@@ -187,8 +187,8 @@ func (s *splitter) standIn(e parser.Expr, ch chain, in *scope) *parser.VectorSel
 	i := s.addPart(&Part{Leaf: leaf.New(ch.Leaf), Expr: e, scope: in, offset: ch.offset, at: ch.at})
 	vs := &parser.VectorSelector{Name: "leaf" + strconv.Itoa(i), PosRange: e.PositionRange()}
 	s.q.standIns[vs] = i
-	if ch.wagered {
-		s.q.wagers = append(s.q.wagers, wager{part: i})
+	if ch.assumed {
+		s.q.assumptions = append(s.q.assumptions, assumption{part: i})
 	}
 	if ch.countsOnly {
 		s.q.counted = append(s.q.counted, i)

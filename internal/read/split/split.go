@@ -55,11 +55,11 @@ type Query struct {
 	// FromStart is set if the answer depends on where the range starts, in a way that the split does not fix.
 	FromStart bool
 
-	times      Times
-	standIns   map[*parser.VectorSelector]int
-	subqueries []*scope
-	wagers     []wager
-	counted    []int // the Parts that are right unless they meet a gauge histogram
+	times       Times
+	standIns    map[*parser.VectorSelector]int
+	subqueries  []*scope
+	assumptions []assumption
+	counted     []int // the Parts that are right unless they meet a gauge histogram
 }
 
 // RawSelector is a selector that needs raw samples on the gateway.
