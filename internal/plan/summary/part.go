@@ -52,7 +52,6 @@ type part struct {
 	lo, from int64
 	began    int64 // the edge when it started, from which backfill is measured
 	stride   int64 // the length of the next run of backfill
-	delay    int64 // how long after its time the last step was sealed
 	tended   int64 // the edge at the last upkeep
 	reviewed int64 // when upkeep last looked for dead members
 	prepared int64 // the last step for which it has marked its members as wanted

@@ -16,6 +16,8 @@ const (
 	// attentiveFor is how long after a read of manyMembers a part is not idle.
 	attentiveFor = 120_000
 	manyMembers  = 64
+	// settle is how long after a step an eager part first tries to seal it.
+	settle = 4_000
 	// grace is how overdue a part's upkeep may be before its coverage stops growing.
 	grace = 45_000
 
@@ -80,9 +82,6 @@ func (p *part) seal(sc *scratch, keep bool) error {
 		p.sealing = p.sealableLocked(sc)
 	}
 	moves, lagged := p.sealed < p.sealing, len(p.laggards)
-	if moves {
-		p.delay = s.edge() - p.sealing
-	}
 	for p.sealed < p.sealing {
 		if err := f.sealSome(); err != nil || !p.makeWayLocked(sc) {
 			return err
@@ -228,8 +227,8 @@ func (p *part) nextUpkeepLocked(now int64) int64 {
 	case eager && p.stragglers:
 		return now + tick.Milliseconds()*3/2
 	case eager && p.sealed < s.lastStep(p.tended+lead):
-		// It tries a little sooner after the step than it last succeeded, and is back in time to prepare the next.
-		try, next := p.sealed+w.Step+p.delay-tick.Milliseconds()*3/2, s.lastStep(p.tended+lead)+w.Step-lead
+		// It is back in time to prepare the next step, however long this one stays open.
+		try, next := p.sealed+w.Step+settle, s.lastStep(p.tended+lead)+w.Step-lead
 		return now + max(1, min(try, next)-p.tended)
 	case eager:
 		return min(now+p.sealed+w.Step-lead-p.tended, now+lazyEvery)
