@@ -15,7 +15,7 @@ median machine was half idle.
 | **more replicas, each with all of them** | reads | ingest and upkeep once more for each | built: `Shard.Readers` |
 | followers outside the view | reads | a round trip to the primary on each read, to learn what has committed | not built |
 
-I first planned the second, and told the author of the summaries to expect it. Then upkeep was redesigned to cost series and expressions, not summaries, and there was little left to divide.
+I first planned the second. Then upkeep was redesigned to cost series and expressions, not summaries, and there was little left to divide.
 With the third, neither the summaries nor the gateway change at all: a reader is one more entry in `Warm`. No series moves, so none can be counted twice or missed. A query still takes one reply a shard.
 Clusters made by 0.1.0 get it with no migration.
 
