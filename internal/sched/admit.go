@@ -74,6 +74,7 @@ type Admission struct {
 	stormed    atomic.Int64
 	calmAt     atomic.Int64 // when there was last no backlog anywhere
 	open       atomic.Int64 // fresh queries
+	passes     atomic.Int64 // of the others
 	floodUntil [Queries]atomic.Int64
 	demand     demand
 }
@@ -157,6 +158,10 @@ func (a *Admission) Admit(ctx context.Context, q Query) (Ticket, error) {
 	return t, err
 }
 
+// passTogether rules and established queries begin for each time that one gives way. One at a time would make a dashboard's
+// panels wait out a flood's refusals one after another.
+const passTogether = 16
+
 // begun is the rank of a query that has had replies.
 const begun = -1
 
@@ -168,7 +173,13 @@ func (a *Admission) pass(ctx context.Context, class Class, rank int64) error {
 	if w.job.rank = rank; rank != begun {
 		w.Expect(2 * class.Turn()) // It will be back.
 	}
-	return w.wait(ctx, rank != begun)
+	switch {
+	case class != Fresh && a.passes.Add(1)%passTogether != 0:
+		return w.wait(ctx, toNone)
+	case rank == begun:
+		return w.wait(ctx, toProcess)
+	}
+	return w.wait(ctx, toAll)
 }
 
 // Resume is called when a query's replies have come, and returns when it may go on. It goes before the queries of its class that

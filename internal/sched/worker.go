@@ -99,9 +99,18 @@ func (w *Worker) Pause(ctx context.Context) error {
 
 // Wait ends the worker's turn, and returns when it has the next and all else that was ready has run. It fails only if it
 // has to queue and ctx ends, and has then called End.
-func (w *Worker) Wait(ctx context.Context) error { return w.wait(ctx, true) }
+func (w *Worker) Wait(ctx context.Context) error { return w.wait(ctx, toAll) }
 
-func (w *Worker) wait(ctx context.Context, sharesMachine bool) error {
+// A reach is to whom a worker may give way before its turn.
+type reach uint8
+
+const (
+	toNone reach = iota
+	toProcess
+	toAll
+)
+
+func (w *Worker) wait(ctx context.Context, to reach) error {
 	c, worked, asked := w.job.cores, w.turn(), time.Now()
 	w.job.worked.Add(int64(worked))
 	if w.since = asked; c == nil {
@@ -129,8 +138,8 @@ func (w *Worker) wait(ctx context.Context, sharesMachine bool) error {
 		}
 	}
 	granted := time.Now()
-	if c.yield != nil {
-		c.yield(sharesMachine && (behind || w.job.class == WarmUp || w.job.worked.Load() >= int64(w.job.class.Turn())))
+	if c.yield != nil && to != toNone {
+		c.yield(to == toAll && (behind || w.job.class == WarmUp || w.job.worked.Load() >= int64(w.job.class.Turn())))
 	}
 	w.since = time.Now()
 	w.inTurnSince.Store(int64(w.since.Sub(w.job.began)) + 1)
