@@ -90,3 +90,39 @@ One node and one gateway of 768 MiB each, with 14 days of a churned counter (2.4
 
 Prometheus' engine looks at its context only between series. Its table of functions is exported and its calls see their arguments, so the window functions are wrapped
 to find the context there. Slicing the range would have bounded the work too, but evaluates a subquery again for each slice.
+
+## A gateway that is itself the bottleneck
+
+A query's work on a gateway is short and scattered, so it is not run in turns. It waits for one before it begins.
+
+- **Waiting only at the start oscillated.** A start costs microseconds and its replies come later. In a calm moment 1,500 queries began at once, and the gateway
+  then stood half a second behind. With 12 nodes and a gateway on three cores and a cold 100,000 queries a minute, the write p99 was 24 s. Fresh queries now
+  wait again after their replies, ahead of those that have not begun. At 70,000 a minute that left 28 ms before the handler, against 577 in the run before; the rates differ.
+- **Giving way to other processes there is a trade.** On that rig, doing so at both waits answered 41% of panels with a write p99 of 1.0 s, and at neither 60% with 3.3 s
+  (one run each). It is now done at the start only, which I did not measure on that rig.
+- **Established queries must wait too**, or their overload would have no pressure and would starve writes. But one at a time, each behind all that the poller found, made
+  them slow near saturation: 746 ms at 1,500 queries a second on one core, where a8b5b9d had 86 in another run. They now begin 16 at a time.
+
+## Results
+
+Three nodes and a gateway on two cores, with 3,000 queries a minute beside the flood: `tidemark-bench storm --scale 0.01 --seed 23 --history 30m --queries 3000 --kind wide`.
+Each row is one run, in ms. The host's speed varied by a factor of two between runs, and the store got faster meanwhile, so the later row has twice the rate.
+
+| wide queries a second | build | established p99, calm and during | rules' p99 | write p99 | flood timed out | refusals' p99 | calm 15 s after |
+|---|---|---|---|---|---|---|---|
+| 100 | a8b5b9d | 26, 71 | 18, 13,101, and one failed | 299 | 653 of 6,000 | 26,290 | yes |
+| 100 | e374616 | 22, 31 | 15, 30 | 158 | 5 | 4 | yes |
+| 200 | 326953f | 22, 52 | 16, 21 | 185 | none | 7 | yes |
+
+The miss storm of 10,000 queries a second, with 24 cores for the cluster, three alternating runs of 22 s:
+
+| | refused | 95% from summaries after | established p99, calm and during | cores |
+|---|---|---|---|---|
+| a8b5b9d | 12,433 to 13,197 | 4 s | 6.3, 8.0; 5.6, 6.7; 8.3, 6.7 | 3.9 to 4.1 |
+| 326953f | none | 3 to 4 s | 6.0, 6.8; 11.3, 11.8; 11.1, 105 | 5.7 to 6.1 |
+
+In the last of those runs the host withheld 49 s of CPU, against 2 s or less in the others. I did not separate how much of the higher CPU is the queries that are no longer refused.
+
+**A second site's whole traffic misses the target.** At about twice what the two cores hold, no established panel or rule failed, but their p99 was 91 ms against 21 at best.
+On a slow host, where the same rate was about four times too much, it was 1.8 s, with a write p99 of 1.3 s. Receiving and refusing the flood then takes most of the gateway's
+share of the cores, its rules are never refused, and the gateway's collector runs every 1.3 s for 0.2 s.
