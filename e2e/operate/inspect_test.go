@@ -46,7 +46,11 @@ func TestEachSeriesIsCountedOnceWhileNodesFail(t *testing.T) {
 	check()
 }
 
-func TestAQueryIsFoundAndStoppedFromAnotherGateway(t *testing.T) {
+func TestAQueryIsFoundAndStoppedFromAnotherGateway(t *testing.T) { stopAQuery(t, false) }
+
+func TestStoppingAQueryStopsTheWarmingOfItsSummary(t *testing.T) { stopAQuery(t, true) }
+
+func stopAQuery(t *testing.T, planned bool) {
 	rig.Parallel(t)
 	c, end := rig.Start(t, rig.Options{Gateways: 2, Env: []string{"GOMAXPROCS=2"}}), rig.Now(second)
 	c.Write(manySeries(200, `m{i="%d"}`, end-2*hour, end, second)...)
@@ -66,7 +70,7 @@ func TestAQueryIsFoundAndStoppedFromAnotherGateway(t *testing.T) {
 		if len(reply) > 0 {
 			t.Fatalf("it has ended: %.300s", (<-reply).Body)
 		}
-		return list().Total == 1 && nodeSeconds() > before+2
+		return list().Total == 1 && nodeSeconds() > before+2 && (!planned || c.Plan().Total > 0)
 	})
 	q := list().Running[0]
 	require.Equal(t, []any{endless.Expr, "Cranes", c.Gateways[1].ID, hour}, []any{q.Text, q.Dashboard, q.Gateway, q.Range})

@@ -179,7 +179,7 @@ func (t *Table) remember(q Query, now time.Time) {
 	t.costly[keyOf(&q)] = &Costly{q, 1, q.Seconds}
 }
 
-// Stop cancels a query. It returns false if that is not here, or has been evaluated.
+// Stop cancels a query, and describes it with its whole text. It returns false if that is not here, or has been evaluated.
 func (t *Table) Stop(id string) (Query, bool) {
 	text, ours := strings.CutPrefix(id, t.prefix)
 	number, err := strconv.ParseUint(text, 10, 64)
@@ -190,7 +190,9 @@ func (t *Table) Stop(id string) (Query, bool) {
 		return Query{}, false
 	}
 	e.cancel(ErrStopped)
-	return e.describe(t.now()), true
+	q := e.describe(t.now())
+	q.Text = e.query.Text
+	return q, true
 }
 
 // List returns this gateway's part of the list, for Merge.

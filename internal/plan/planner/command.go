@@ -5,6 +5,7 @@ import (
 	"encoding/json"
 	"fmt"
 	"slices"
+	"time"
 
 	"harborline.example/tidemark/internal/fault"
 	"harborline.example/tidemark/internal/plan"
@@ -25,6 +26,8 @@ const (
 	OpAllow    Op = "allow"
 	OpFreeze   Op = "freeze"
 	OpUnfreeze Op = "unfreeze"
+	// OpAbandon follows the cancelling of a query. It answers with the ids of the summaries that it will delete, if any.
+	OpAbandon Op = "abandon"
 )
 
 // Command is the request that Ask takes, as JSON.
@@ -36,6 +39,8 @@ type Command struct {
 
 	Selection        // of a report
 	Version   uint64 `json:"version,omitempty"` // whose changes are wanted
+
+	asked time.Time // of OpAbandon
 }
 
 // Shape is one leaf of an operator's query.
@@ -65,6 +70,12 @@ func (pl *Planner) Ask(req []byte, p *plan.Plan, f plan.Fleet) ([]byte, error) {
 			return nil, err
 		}
 		return json.Marshal(changes)
+	case OpAbandon:
+		c.asked = pl.clock(pl.cfg.Now())
+		pl.mu.Lock()
+		defer pl.mu.Unlock()
+		pl.commands = append(pl.commands, c)
+		return json.Marshal(pl.doomedLocked(p, c.Shapes))
 	case OpPin:
 		for _, sh := range c.Shapes {
 			if p.Policy.Forbids(sh.leaf) {
@@ -82,6 +93,10 @@ func (pl *Planner) Ask(req []byte, p *plan.Plan, f plan.Fleet) ([]byte, error) {
 }
 
 func (r *round) obey(c Command) {
+	if c.Op == OpAbandon {
+		r.abandon(c)
+		return
+	}
 	r.delta.Reason = c.Reason
 	reason := fmt.Sprintf("an operator's %s", c.Op)
 	if c.Op == OpFreeze || c.Op == OpUnfreeze {

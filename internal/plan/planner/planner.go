@@ -129,6 +129,7 @@ func (pl *Planner) Round(wall time.Time, p *plan.Plan, f plan.Fleet) (plan.Delta
 	if !commanded && (now.Sub(pl.published) < Interval || now.Before(pl.due) && !pl.wants.ripened) {
 		return plan.Delta{}, false
 	}
+	quiet := commanded && pl.commands[0].Op == OpAbandon // nobody waits for a version
 	r := pl.newRound(now, p, f)
 	r.delta.Time = wall.UnixMilli()
 	if commanded {
@@ -138,7 +139,7 @@ func (pl *Planner) Round(wall time.Time, p *plan.Plan, f plan.Fleet) (plan.Delta
 		r.retire()
 		r.admit()
 	}
-	if !commanded && len(r.delta.Changes) == 0 && r.delta.Reason == "" {
+	if (!commanded || quiet) && len(r.delta.Changes) == 0 && r.delta.Reason == "" {
 		return plan.Delta{}, false
 	}
 	pl.published = now

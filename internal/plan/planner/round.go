@@ -142,12 +142,18 @@ func (r *round) find(l *leaf.Leaf, w plan.Window, state plan.State) *plan.Summar
 	return nil
 }
 
-// retire drains what is unused or replaced, and deletes what has drained.
-func (r *round) retire() {
+// appliedEverywhere returns the newest version that all live members have.
+func (r *round) appliedEverywhere() uint64 {
 	applied := r.plan.Version
 	for _, v := range r.fleet.Applied {
 		applied = min(applied, v)
 	}
+	return applied
+}
+
+// retire drains what is unused or replaced, and deletes what has drained.
+func (r *round) retire() {
+	applied := r.appliedEverywhere()
 	warm := map[plan.ID]bool{} // since the last round
 	for _, s := range r.plan.All() {
 		u := r.usage[s.ID]

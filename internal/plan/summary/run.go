@@ -174,6 +174,9 @@ func (ps *pass) add(batch []store.Series, between func() bool) error {
 	}
 	var again []int // series that some run wants only a part of, and whose steps cannot be cut
 	size := max(4*batchValues/ps.grid.N, 1)
+	if minutes := int(p.summary.leaf.Reach / 60_000); minutes >= 30 { // Each value may take a pass over its whole window.
+		size = max(size/minutes, 1)
+	}
 	for first := 0; first < len(ps.series); first += size {
 		err := ps.sc.evalEach(p.summary, p.sketches, ps.series[first:min(first+size, len(ps.series))], ps.grid, func(i int, steps *partial.Steps) {
 			if !ps.addSeries(first+i, steps) {

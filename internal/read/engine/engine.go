@@ -3,6 +3,7 @@ package engine
 import (
 	"cmp"
 	"context"
+	"errors"
 	"log/slog"
 	"math"
 	"sync/atomic"
@@ -18,6 +19,7 @@ import (
 
 	"harborline.example/tidemark/internal/cluster"
 	"harborline.example/tidemark/internal/fault"
+	"harborline.example/tidemark/internal/inspect/running"
 	"harborline.example/tidemark/internal/plan/demand"
 	"harborline.example/tidemark/internal/read/cache"
 	"harborline.example/tidemark/internal/read/exchange"
@@ -187,8 +189,8 @@ func (e *Engine) Query(ctx context.Context, req Request) (*Result, error) {
 	if out != nil {
 		q = out.q
 	}
-	// A query that was refused or timed out still shows demand, and a summary is its cure.
-	if !req.Exact && (err == nil || fault.KindOf(err) == fault.KindRefused || ctx.Err() != nil) {
+	// A query that was refused or timed out still shows demand, and a summary is its cure. One that was stopped does not.
+	if !req.Exact && (err == nil || fault.KindOf(err) == fault.KindRefused || ctx.Err() != nil && !errors.Is(context.Cause(ctx), running.ErrStopped)) {
 		e.recordDemand(q, req, out, dashboard)
 	}
 	if err != nil {

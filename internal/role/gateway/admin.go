@@ -135,6 +135,9 @@ func (a admin) changes(_ http.ResponseWriter, r *http.Request) (any, error) {
 func (a admin) steer(w http.ResponseWriter, r *http.Request) (any, error) {
 	c := planner.Command{Op: planner.Op(r.PathValue("op"))}
 	c.Reason = fmt.Sprintf("an operator's %s (request %s)", c.Op, rand.Text()[:6])
+	if c.Op == planner.OpReport || c.Op == planner.OpChanges || c.Op == planner.OpAbandon {
+		return nil, fault.Invalid("unknown plan command %q", c.Op)
+	}
 	if c.Op != planner.OpFreeze && c.Op != planner.OpUnfreeze {
 		var err error
 		if c.Shapes, err = shapesOf(w, r); err != nil {

@@ -67,7 +67,7 @@ func Run(ctx context.Context, cfg Config) error {
 	listed := running.NewTable(string(p.Self.ID), time.Now)
 	handler := p.API(api.Config{Running: listed, Writer: writer, Engine: reader})
 	admin{agent}.mount(handler)
-	queries{p, agent.Map, listed}.mount(handler)
+	queries{admin{agent}, p, listed}.mount(handler)
 	shards := gather.New(gather.Config{Source: agent, Pool: p.Pool})
 	(&census{reader: shards}).mount(handler)
 	export.Mount(handler, export.Config{Map: agent.Map, Reader: shards, Memory: cfg.Memory / 8, Now: time.Now})

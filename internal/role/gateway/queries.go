@@ -1,8 +1,12 @@
 package gateway
 
 import (
+	"cmp"
 	"context"
+	"encoding/json"
+	"fmt"
 	"net/http"
+	"slices"
 	"strings"
 	"sync"
 	"time"
@@ -12,6 +16,9 @@ import (
 	"harborline.example/tidemark/internal/cluster/controlapi"
 	"harborline.example/tidemark/internal/fault"
 	"harborline.example/tidemark/internal/inspect/running"
+	"harborline.example/tidemark/internal/plan"
+	"harborline.example/tidemark/internal/plan/planner"
+	"harborline.example/tidemark/internal/read/engine"
 	"harborline.example/tidemark/internal/role/process"
 	"harborline.example/tidemark/internal/rpc"
 )
@@ -29,8 +36,8 @@ type queriesRequest struct {
 
 // queries serves the running and costly queries of all gateways.
 type queries struct {
+	admin
 	process *process.Process
-	current func() *cluster.Map
 	table   *running.Table
 }
 
@@ -47,7 +54,7 @@ func (q queries) own(req queriesRequest) (l running.List) {
 		return running.Merge([]running.List{q.table.List()}, req.Limit)
 	}
 	if stopped, ok := q.table.Stop(req.Stop); ok {
-		q.process.Logger.Warn("an operator has stopped a query", "query", stopped.Text, "dashboard", stopped.Dashboard, "seconds", stopped.Seconds)
+		q.process.Logger.Warn("an operator has stopped a query", "query", fmt.Sprintf("%.2000s", stopped.Text), "dashboard", stopped.Dashboard, "seconds", stopped.Seconds)
 		l.Running = append(l.Running, stopped)
 	}
 	return l
@@ -56,7 +63,7 @@ func (q queries) own(req queriesRequest) (l running.List) {
 // askAll passes a request to every gateway, and names those that do not answer.
 func (q queries) askAll(ctx context.Context, req queriesRequest) running.List {
 	var peers []cluster.Member
-	if m := q.current(); m != nil {
+	if m := q.agent.Map(); m != nil {
 		peers = m.WithRole(cluster.Gateway)
 	}
 	ctx, cancel := context.WithTimeout(ctx, peerPatience)
@@ -93,9 +100,34 @@ func (q queries) cancel(_ http.ResponseWriter, r *http.Request) (any, error) {
 	}
 	switch l := q.askAll(r.Context(), queriesRequest{Stop: id, Limit: 1}); {
 	case len(l.Running) > 0:
+		q.abandon(r.Context(), l.Running[0])
 		return l.Running[0], nil
 	case len(l.Silent) > 0:
 		return nil, fault.Refused("no gateway that answers is evaluating the query %.40q, and there is no answer from %s", id, strings.Join(l.Silent, ", "))
 	}
 	return nil, fault.Invalid("no gateway is evaluating the query %.40q; it may have ended", id)
+}
+
+// abandon waits for the removal of the summaries that are being warmed for a stopped query. With no leader they stay.
+func (q queries) abandon(ctx context.Context, stopped running.Query) {
+	req := engine.Request{Query: stopped.Text, Start: stopped.Began - stopped.Range, End: stopped.Began, Step: stopped.Step}
+	shapes, err := shapesOfQuery(req, time.Now())
+	if err != nil || !strings.HasPrefix(stopped.Route, "query") {
+		return
+	}
+	ctx, cancel := context.WithTimeout(ctx, planner.Interval)
+	defer cancel()
+	var ids []plan.ID
+	reply, err := q.ask(ctx, planner.Command{Op: planner.OpAbandon, Shapes: shapes})
+	for err = cmp.Or(err, json.Unmarshal(reply, &ids)); err == nil; err = ctx.Err() {
+		changed := q.agent.Changed()
+		if p := q.agent.Plan(); p == nil || !slices.ContainsFunc(ids, func(id plan.ID) bool { return id >= p.NextID || p.Has(id) }) {
+			return
+		}
+		select {
+		case <-changed:
+		case <-ctx.Done():
+		}
+	}
+	q.process.Logger.Warn("the summaries of a stopped query may go on warming", "err", err)
 }

@@ -105,8 +105,12 @@ func Open(role cluster.Role, cfg Config) (_ *Process, err error) {
 	p.Defer(p.Server.Close)
 	p.Defer(p.Pool.Close)
 
-	p.Self = cluster.Member{Role: role, Zone: cfg.Zone, PID: os.Getpid(), Address: cmp.Or(cfg.Advertise, reachable(p.Server.Addr()))}
-	p.Self.HTTP = reachable(p.listener.Addr().String())
+	name, _, _ := net.SplitHostPort(cfg.Advertise)
+	if name == "" {
+		name, _ = os.Hostname()
+	}
+	p.Self = cluster.Member{Role: role, Zone: cfg.Zone, PID: os.Getpid(), Address: cmp.Or(cfg.Advertise, reachable(p.Server.Addr(), name))}
+	p.Self.HTTP = reachable(p.listener.Addr().String(), name)
 	if err := p.claimFolder(); err != nil {
 		return nil, err
 	}
@@ -121,10 +125,10 @@ func Open(role cluster.Role, cfg Config) (_ *Process, err error) {
 	return p, nil
 }
 
-// reachable puts the host's name in the place of a wildcard.
-func reachable(addr string) string {
+// reachable puts a name, if there is one, in the place of a wildcard.
+func reachable(addr, name string) string {
 	host, port, _ := net.SplitHostPort(addr)
-	if name, err := os.Hostname(); err == nil && net.ParseIP(host).IsUnspecified() {
+	if name != "" && net.ParseIP(host).IsUnspecified() {
 		return net.JoinHostPort(name, port)
 	}
 	return addr

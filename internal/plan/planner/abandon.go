@@ -1,0 +1,66 @@
+package planner
+
+import (
+	"slices"
+	"time"
+
+	"harborline.example/tidemark/internal/plan"
+	"harborline.example/tidemark/internal/read/leaf"
+)
+
+// OpAbandon is repeated until the query's last digest has come, and until its summaries are deleted, for which every member
+// must first say that it knows of the drain. Meanwhile demand makes no version.
+const abandonAtLeast, abandonAtMost = 3 * time.Second, Interval
+
+func madeFor(made *leaf.Leaf, sh Shape) bool {
+	_, ok := made.Serves(sh.leaf)
+	return ok && made.Fits(sh.leaf)
+}
+
+// unprovenLocked returns the summaries of these shapes that have never answered, and were not warm at the last round.
+func (pl *Planner) unprovenLocked(p *plan.Plan, shapes []Shape) (ids []plan.ID) {
+	for _, sh := range shapes {
+		for s := range p.Serving(sh.leaf) {
+			u := pl.usage[s.ID]
+			if !p.Policy.Frozen && !s.Pinned && madeFor(s.Leaf, sh) && u != nil && u.hits == 0 && !u.succeeded {
+				ids = append(ids, s.ID)
+			}
+		}
+	}
+	slices.Sort(ids)
+	return slices.Compact(ids)
+}
+
+// doomedLocked returns the summaries that OpAbandon will delete, with those of a version that is just being committed.
+func (pl *Planner) doomedLocked(p *plan.Plan, shapes []Shape) []plan.ID {
+	ids := pl.unprovenLocked(p, shapes)
+	if n := len(pl.made); n > 0 && pl.made[n-1].Version > p.Version {
+		for _, c := range pl.made[n-1].Changes {
+			if c.Kind == plan.Add && slices.ContainsFunc(shapes, func(sh Shape) bool { return madeFor(c.Leaf, sh) }) {
+				ids = append(ids, c.ID)
+			}
+		}
+	}
+	return ids
+}
+
+// abandon undoes the demand of a query that an operator has stopped, since warming its summaries is the same work again.
+// If it is asked anew, it gets them anew.
+func (r *round) abandon(c Command) {
+	for _, w := range r.wants.ripe.Values() {
+		if slices.ContainsFunc(c.Shapes, func(sh Shape) bool { return madeFor(w.leaf, sh) }) {
+			r.wants.ripe.Remove(w.Key)
+		}
+	}
+	left := r.unprovenLocked(r.plan, c.Shapes)
+	for _, id := range left {
+		if s := r.plan.Get(id); s.State == plan.Active {
+			r.evict(s, "an operator has stopped its query")
+		} else if r.usage[id].evicted {
+			r.finishDraining(s, r.usage[id], r.appliedEverywhere())
+		}
+	}
+	if age := r.now.Sub(c.asked); age < abandonAtLeast || len(left) > 0 && age < abandonAtMost {
+		r.commands = append(r.commands, c)
+	}
+}
