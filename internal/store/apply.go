@@ -19,11 +19,10 @@ const retireAfter = 3
 
 // scratch is the memory that one Apply needs.
 type scratch struct {
-	batch   batch.Batch
-	result  batch.Result
-	stored  windows
-	targets [warmRun]*series
-	warmed  uint64 // keeps the loads in warm from being optimized away
+	batch  batch.Batch
+	result batch.Result
+	stored windows
+	warmed uint64 // keeps the loads in warm from being optimized away
 }
 
 // Apply applies the log entry at pos, which must be past the last. res may be nil. An entry that does not decode
@@ -76,21 +75,14 @@ func (sh *Shard) write(x *scratch, res *batch.Result) {
 		}
 		return ref
 	}
-	for first := 0; first < len(b.Floats); first += warmRun {
-		floats := b.Floats[first:min(first+warmRun, len(b.Floats))]
-		x.warmed = sh.warm(floats, &x.targets)
-		for i := range floats {
-			f := &floats[i]
-			if s := x.targets[i%warmRun]; s != nil && s.gen == f.Ref.Gen() && sh.extends(s, f.T) {
-				s.idle, s.gap, s.newest = 0, gapBetween(s.newest, f.T), f.T
-				sh.appendFloat(s, f.T, f.V)
-				sh.live.writes.Note(s.metric, f.Ref.Slot(), f.T)
-			} else if cause := sh.put(resolve(f.Ref), f.T, f.V, nil, &x.stored); cause != 0 {
-				res.Rejects = append(res.Rejects, batch.Reject{Index: first + i, Cause: cause})
-			}
+	for i, f := range b.Floats {
+		if i%warmRun == 0 {
+			x.warmed = sh.warm(b.Floats[i:min(i+warmRun, len(b.Floats))])
+		}
+		if cause := sh.put(resolve(f.Ref), f.T, f.V, nil, &x.stored); cause != 0 {
+			res.Rejects = append(res.Rejects, batch.Reject{Index: i, Cause: cause})
 		}
 	}
-	clear(x.targets[:min(len(b.Floats), warmRun)])
 	for i, h := range b.Histograms {
 		v, fh := floatOrHistogram(h)
 		if cause := sh.put(resolve(h.Ref), h.T, v, fh, &x.stored); cause != 0 {
@@ -110,30 +102,17 @@ func (sh *Shard) write(x *scratch, res *batch.Result) {
 // warmRun samples' series fit the first-level cache.
 const warmRun = 128
 
-// warm finds the series in the samples' slots, and brings what the samples will touch into the cache.
-func (sh *Shard) warm(floats []batch.Float, targets *[warmRun]*series) (sum uint64) {
-	found := targets[:len(floats)]
-	for i := range floats {
-		s := sh.live.inSlot(floats[i].Ref.Slot())
-		if found[i] = s; s != nil {
-			sum += uint64(s.gen) + s.buffer.Warm()
-		}
+// warm brings what the samples will touch into the cache.
+func (sh *Shard) warm(floats []batch.Float) (sum uint64) {
+	for _, f := range floats {
+		sum += sh.live.warm(f.Ref.Slot())
 	}
-	for _, s := range found {
-		if s != nil {
+	for _, f := range floats {
+		if s := sh.live.inSlot(f.Ref.Slot()); s != nil {
 			sum += sh.arena.WarmTimes(&s.buffer)
 		}
 	}
 	return sum
-}
-
-// extends reports whether a sample at t is the usual kind, which put would only append.
-func (sh *Shard) extends(s *series, t int64) bool {
-	return t > s.newest && t >= sh.floor && t != math.MaxInt64 && s.newest != noSamples && !s.returned && !s.watched
-}
-
-func (sh *Shard) appendFloat(s *series, t int64, v float64) {
-	sh.unflushed += int64(sh.arena.Append(&s.buffer, s.key.Source()&0xffff, t, v))
 }
 
 // floatOrHistogram gives a sample as it is stored: a stale histogram is the float marker, and a hint says only whether
@@ -175,7 +154,7 @@ func (sh *Shard) put(ref batch.Ref, t int64, v float64, h *histogram.FloatHistog
 		s.oldest = t
 	}
 	if s.gap, s.newest = gapBetween(s.newest, t), t; h == nil {
-		sh.appendFloat(s, t, v)
+		sh.unflushed += int64(sh.arena.Append(&s.buffer, uint64(s.key.Scrape()), t, v))
 	} else {
 		sh.unflushed += int64(sh.extra(s).Histograms.Append(t, h))
 	}

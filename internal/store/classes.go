@@ -53,7 +53,7 @@ func (sel *Selection) classesOf(m *metric, series int) (index.Classes, uint32) {
 	if names == nil || series <= fewSeries {
 		return index.Classes{}, 0
 	}
-	if m.typed || m == sel.sh.nameless.index {
+	if m.typed {
 		names = sel.classes.names
 	}
 	first := sel.classes.last + 1

@@ -123,7 +123,7 @@ func (sh *Shard) eachIndex(ms []*labels.Matcher, visit func(m *metric, rest []*l
 	}
 	sh.nameless.build.Lock()
 	if sh.nameless.index == nil {
-		sh.nameless.index = &metric{Metric: index.Metric{Slots: make([]uint32, 0, len(l.series))}}
+		sh.nameless.index = &metric{Metric: index.Metric{Slots: make([]uint32, 0, len(l.series))}, typed: true}
 		for _, m := range l.metrics {
 			sh.nameless.index.Slots = append(sh.nameless.index.Slots, m.Slots...)
 		}

@@ -42,7 +42,7 @@ type identity struct {
 type metric struct {
 	index.Metric // in order of birth
 	name         string
-	typed        bool // a series has had a label for its type or unit
+	typed        bool // its series may differ in name, type or unit
 }
 
 // liveSet holds the live series by slot, key and metric. A new series takes the lowest free slot, so that refs follow

@@ -40,6 +40,9 @@ func (k Key) Metric() uint32 { return uint32(k.Hi >> 32) }
 // Source is a hash of the series' metric name, job and instance. Keys sort by it first.
 func (k Key) Source() uint64 { return k.Hi >> 16 }
 
+// Scrape is a hash of the job and the instance alone.
+func (k Key) Scrape() uint16 { return uint16(k.Source()) }
+
 // seed is mixed into the checksum of what k points to, so that a damaged offset cannot lead to another series' data.
 func (k Key) seed() uint32 { return uint32(k.Hi>>32 ^ k.Hi ^ k.Lo>>32 ^ k.Lo) }
 

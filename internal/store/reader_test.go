@@ -1,0 +1,95 @@
+package store_test
+
+import (
+	"fmt"
+	"math"
+	"strconv"
+	"sync"
+	"sync/atomic"
+	"testing"
+
+	"github.com/prometheus/prometheus/model/labels"
+
+	"harborline.example/tidemark/internal/store"
+	"harborline.example/tidemark/internal/store/storetest"
+	"harborline.example/tidemark/internal/write/batch"
+)
+
+// A Reader works on copies, with no lock, while timelines grow, widen and branch, and while checkpoints, compaction and
+// retirement move the samples.
+func TestAReaderSeesEveryAppliedSampleOnce(t *testing.T) {
+	const series, rounds, shift = 300, 400, 40
+	has := func(id int, round int64) bool {
+		return (id%3 > 0 || round/shift%2 == 0) && (id%7 > 0 || (round+int64(id))%11 > 0)
+	}
+	sample := func(id int, round int64) (int64, float64) {
+		return round*4000 + round*round%(1+int64(id/100)*500), float64(round * round * int64(id%20))
+	}
+	sh := storetest.New(t)
+	var done atomic.Int64
+	var workers sync.WaitGroup
+	reads := make(chan struct{})
+	loop := func(work func(round int64) error) {
+		workers.Go(func() {
+			for round := int64(0); round < rounds; round = done.Load() {
+				if err := work(round); err != nil {
+					t.Error(err)
+				}
+			}
+		})
+	}
+	loop(func(int64) error {
+		cp, err := sh.Checkpoint()
+		if err != nil {
+			return err
+		}
+		return cp.Publish()
+	})
+	var r store.Reader
+	loop(func(applied int64) error {
+		select {
+		case <-reads:
+		default:
+		}
+		found, err := sh.Selection(nil, 0, math.MaxInt64).ForOneRead(nil).Next(nil, math.MaxInt)
+		if err != nil || applied > 1 && len(found) != series {
+			return fmt.Errorf("%d series after round %d: %w", len(found), applied, err)
+		}
+		return sh.Each(&r, found, store.Range{MaxT: applied*4000 - 1}, func(i int) error {
+			id, _ := strconv.Atoi(found[i].Labels().Get("id"))
+			if !r.Plain {
+				return fmt.Errorf("series %d is not plain", id)
+			}
+			_, err := r.Read(nil, false)
+			n := 0
+			for round := range applied {
+				if at, v := sample(id, round); has(id, round) {
+					if n++; n > len(r.T) || r.T[n-1] != at || r.V[n-1] != v {
+						return fmt.Errorf("series %d lacks round %d of %d", id, round, applied)
+					}
+				}
+			}
+			if n != len(r.T) {
+				return fmt.Errorf("series %d has %d samples, want %d", id, len(r.T), n)
+			}
+			return err
+		})
+	})
+	for round := range int64(rounds) {
+		sh.Write(func(b *batch.Builder) {
+			for id := range series {
+				if at, v := sample(id, round); has(id, round) {
+					b.Float(b.Define(labels.FromStrings("__name__", "g", "id", strconv.Itoa(id))), at, v)
+				}
+			}
+		})
+		if round%5 == 0 {
+			sh.Sweep(0)
+		}
+		done.Add(1)
+		if round%4 == 0 && round < rounds-1 && !t.Failed() {
+			reads <- struct{}{}
+		}
+	}
+	workers.Wait()
+}
