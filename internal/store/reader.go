@@ -44,8 +44,10 @@ type Reader struct {
 	view    head.View
 	states  []readState
 	files   []*file
-	inRange []int            // indexes files
-	finders []segment.Finder // parallel to files
+	inRange []int             // indexes files
+	inLife  []int             // those of inRange that the open series may be in
+	seeking []*segment.Finder // parallel to inLife
+	finders []segment.Finder  // parallel to files
 	decoder block.Decoder
 	warmed  uint64
 
@@ -108,7 +110,15 @@ func (sh *Shard) Each(r *Reader, series []Series, in Range, visit func(i int) er
 
 func (r *Reader) release() {
 	r.view.Reset()
-	r.files, r.inRange, r.frozen, r.current = nil, r.inRange[:0], head.Run{}, head.Run{}
+	r.dropFiles()
+	r.frozen, r.current = head.Run{}, head.Run{}
+}
+
+func (r *Reader) dropFiles() {
+	for _, i := range r.inRange {
+		r.finders[i].Reset(nil, 0, 0)
+	}
+	r.files, r.inRange = nil, r.inRange[:0]
 }
 
 // takeView notes the state of some series at one instant.
@@ -150,10 +160,12 @@ func (sh *Shard) takeView(r *Reader, series []Series, in Range) error {
 	}
 	r.view.Warm(depth)
 	if r.in != in || !slices.Equal(r.files, files) {
-		r.in, r.files, r.inRange = in, files, r.inRange[:0]
+		r.dropFiles()
+		r.in, r.files = in, files
 		r.finders = slices.Grow(r.finders[:0], len(files))[:len(files)]
 		for i := range r.finders {
-			if r.finders[i].Reset(in.MinT, in.MaxT); files[i].Overlaps(in.MinT, in.MaxT) {
+			if files[i].Overlaps(in.MinT, in.MaxT) {
+				r.finders[i].Reset(files[i].Segment, in.MinT, in.MaxT)
 				r.inRange = append(r.inRange, i)
 			}
 		}
@@ -202,15 +214,17 @@ func (r *Reader) open(s *Series, state readState) error {
 
 func (r *Reader) openFiles(s *Series) (err error) {
 	mint, maxt := s.life.clip(r.in.MinT, r.in.MaxT)
-	jump := 0
+	r.inLife, r.seeking = r.inLife[:0], r.seeking[:0]
 	for _, i := range r.inRange {
-		f := r.files[i]
-		if !f.Overlaps(mint, maxt) {
-			continue
+		if r.files[i].Overlaps(mint, maxt) {
+			r.inLife, r.seeking = append(r.inLife, i), append(r.seeking, &r.finders[i])
 		}
+	}
+	segment.Seek(r.seeking, s.key)
+	for _, i := range r.inLife {
 		had, finder := len(r.blocks), &r.finders[i]
-		if r.blocks, err = finder.Open(r.blocks, f.Segment, s.key, &jump); err != nil {
-			return f.wrap(err)
+		if r.blocks, err = finder.Open(r.blocks, s.key); err != nil {
+			return r.files[i].wrap(err)
 		}
 		if len(r.blocks) > had {
 			r.sources = append(r.sources, timelineIn{i, finder.Timeline.At})

@@ -106,6 +106,11 @@ func BenchmarkFleet(b *testing.B) {
 				benchmarkScan(b, sh, fleetLeaf(series, minute), leaf.Instant(epoch+65*minute))
 			}
 			benchmarkScan(b, sh, fleetLeaf(c.series[0], 5*minute), leaf.Instant(epoch+65*minute))
+			if c.kind == world.Counter { // one series of each scrape, in every file
+				l := fleetLeaf("increase(_[W])", 60*minute)
+				l.Matchers = append(l.Matchers, labels.MustNewMatcher(labels.MatchEqual, "route", "/healthz"), labels.MustNewMatcher(labels.MatchEqual, "code", "500"))
+				benchmarkScan(b, sh, l, leaf.Instant(epoch+65*minute))
+			}
 		})
 	}
 }

@@ -46,6 +46,8 @@ func (k Key) Scrape() uint16 { return uint16(k.Source()) }
 // seed is mixed into the checksum of what k points to, so that a damaged offset cannot lead to another series' data.
 func (k Key) seed() uint32 { return uint32(k.Hi>>32 ^ k.Hi ^ k.Lo>>32 ^ k.Lo) }
 
+func (k Key) less(o Key) bool { return k.Hi < o.Hi || k.Hi == o.Hi && k.Lo < o.Lo }
+
 // Compare orders keys as files do.
 func (k Key) Compare(o Key) int {
 	if k.Hi != o.Hi {
@@ -95,12 +97,8 @@ func (t *table) offset(i int) int {
 }
 
 // search returns the first entry whose key is not less than k, if the table is undamaged.
-func (t *table) search(k Key) int { return t.searchIn(k, 0, t.len()) }
-
-func (k Key) less(o Key) bool { return k.Hi < o.Hi || k.Hi == o.Hi && k.Lo < o.Lo }
-
-// searchIn is search among the n entries from lo on.
-func (t *table) searchIn(k Key, lo, n int) int {
+func (t *table) search(k Key) int {
+	lo, n := 0, t.len()
 	for n > 0 {
 		half := n / 2
 		if t.key(lo + half).less(k) {
