@@ -168,3 +168,19 @@ three runs each on quiet cores:
 | a gateway | 225 to 274 ms, 89 MB | 41 to 46 ms, 17 MB | The index was built anew. Now only a layer of recent summaries is, until it is a quarter of the plan |
 
 What is left is mostly decoding the new leaves, which a node could put off for those that it does not keep.
+
+## A round of 25,000 additions
+
+At ten times the load, with a full budget, one round added 25,483 summaries. Its version took 19 s to publish on a leader of one core, which fell 6 s later. The next
+leader first said that the budget had room, later published nothing for 53 s, and then drained 17,184 summaries in one version, many as "not used". Hits fell from 65% to 39%.
+
+The logs do not say which of these causes counted most, so each has a cure and a test that fails without it. None of it had run on 400 nodes when this was written.
+
+| cause | cure |
+|---|---|
+| A round could spend all the room that it believed in before any cost was measured | At most 5,000 additions and evictions in a version, and as many retirements. The most urgent go first |
+| A new leader counted an inherited summary as free until nodes reported its bytes | The notes carry each summary's cost. With a full budget it also waits, for up to a minute, until nine tenths of the nodes have reported; that wait has no test |
+| A summary is unused after 30 s, and time counted while the leader stood still and reports were lost | A gap of over 5 s between rounds counts as no summary's idle time, and the planner then listens for 5 s |
+
+The cap has a price: 40,000 new shapes take 80 s to plan. Looking for the predecessors of newly warm summaries was 9% of the leader's CPU, because it asked the whole plan what
+serves each old one. It now asks an index of the newly warm only. I did not time that.

@@ -27,14 +27,20 @@ type bid struct {
 
 // admit gives every shape that keeps missing a summary, and the most useful ones first if there is not room for all.
 func (r *round) admit() {
-	if len(r.accounts) == 0 {
-		return // no node has reported to this leader yet
+	// Until the nodes have reported to a new leader, it knows neither the budget nor the costs.
+	if len(r.accounts) == 0 || !r.mostReported() && r.plan.Policy.BudgetFull && r.now.Sub(r.began) < grace {
+		return
 	}
+	r.counted = len(r.delta.Changes)
 	all := sync.OnceValue(r.tenants) // while there is room, nobody asks
 	r.repay(all)
 	r.relieve(all)
 	full, lender := false, lender{round: r, tenants: all}
 	for _, b := range r.bids() {
+		if r.spent() {
+			full = full || r.plan.Policy.BudgetFull
+			break
+		}
 		if r.credit(b.want, b.window) {
 			continue
 		}
@@ -121,7 +127,7 @@ func (r *round) bids() []bid {
 		bids = slices.DeleteFunc(bids, func(b bid) bool { return r.now.Sub(b.recent[0]) > b.gap()+Interval })
 	}
 	slices.SortStableFunc(bids, func(a, b bid) int {
-		if !roomForAll {
+		if !roomForAll || len(bids) > MaxChanges {
 			return cmp.Compare(b.urgency, a.urgency)
 		}
 		// The wider of two shapes goes first, since it may stand for the other.

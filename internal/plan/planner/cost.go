@@ -17,7 +17,7 @@ func (u *usage) cost() telemetry.Budget {
 	if t.Serving && !t.OverBudget {
 		return telemetry.Budget{Bytes: t.Bytes, Upkeep: t.Upkeep}
 	}
-	return telemetry.Budget{Bytes: max(t.Bytes, u.estimate.Bytes), Upkeep: max(t.Upkeep, u.estimate.Upkeep)}
+	return telemetry.Budget{Bytes: max(t.Bytes, u.estimate.Bytes, u.inherited), Upkeep: max(t.Upkeep, u.estimate.Upkeep)}
 }
 
 func warmCopies(m *cluster.Map) int64 { return int64(min(max(m.Copies, 1), 2)) }

@@ -52,19 +52,23 @@ func (r *round) tenants() *tenants {
 	return all
 }
 
+func (r *round) mostReported() bool {
+	return 10*len(r.accounts) >= 9*len(r.fleet.Map.WithRole(cluster.Node))
+}
+
 func byWorth(a, b tenant) int { return cmp.Compare(a.worth, b.worth) }
 
 // repay evicts until the plan fits again, if estimates were too low or data has grown. No minimum life counts then,
 // since the nodes would otherwise choose for themselves. What goes is remembered at its real cost, so it does not come back.
 func (r *round) repay(tenants func() *tenants) {
-	if r.share(r.used) <= overdrawn || 10*len(r.accounts) < 9*len(r.fleet.Map.WithRole(cluster.Node)) { // or the budget only looks small
+	if r.share(r.used) <= overdrawn || !r.mostReported() { // or the budget only looks small
 		return
 	}
 	all := tenants()
 	rest := slices.Concat(all.open, all.young)
 	slices.SortStableFunc(rest, byWorth)
 	for _, t := range slices.Concat(all.unused, rest) {
-		if r.share(r.used) > 1 && r.state(t.Summary) == plan.Active {
+		if r.share(r.used) > 1 && !r.spent() && r.state(t.Summary) == plan.Active {
 			r.evict(t.Summary, "the budget is overdrawn, and it saves the least for its cost")
 		}
 	}
@@ -78,7 +82,7 @@ func (r *round) relieve(tenants func() *tenants) {
 	}
 	owed := r.refused.Plus(r.refused)
 	for _, t := range tenants().unused {
-		if owed.Bytes > 0 && r.state(t.Summary) == plan.Active {
+		if owed.Bytes > 0 && !r.spent() && r.state(t.Summary) == plan.Active {
 			r.evict(t.Summary, "evicted: it is not in use, and a node has no room for one that is")
 			r.charge(t.cost, 1)
 			owed = owed.Minus(t.cost)
@@ -120,6 +124,9 @@ func (r *round) makeRoom(b bid, tenants func() *tenants) bool {
 		return false
 	}
 	for i, t := range victims {
+		if r.spent() {
+			return false // The next round goes on.
+		}
 		reason := "evicted: the budget is full, and " + b.leaf.String() + " saves more for its cost"
 		if i < unused {
 			reason = fmt.Sprintf("evicted: the budget is full, and it has not been used for %s", t.idle.Round(time.Second))

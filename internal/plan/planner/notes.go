@@ -11,9 +11,9 @@ import (
 	"harborline.example/tidemark/internal/wire"
 )
 
-const notesVersion = 1
+const notesVersion = 2
 
-// Notes returns what the next leader's planner needs to go on where this one stands: each summary's age, last use and worth.
+// Notes returns what the next leader's planner needs to go on where this one stands: each summary's age, last use, worth and cost.
 func (pl *Planner) Notes(p *plan.Plan) []byte {
 	now := pl.clock(pl.cfg.Now())
 	pl.mu.Lock()
@@ -32,6 +32,7 @@ func (pl *Planner) Notes(p *plan.Plan) []byte {
 			b = binary.AppendUvarint(b, uint64(max(d, 0)/time.Second))
 		}
 		b = wire.AppendBool(append(binary.AppendUvarint(b, uint64(8*math.Log2(1+u.saved.at(now)))), byte(min(u.removals, math.MaxUint8))), u.succeeded)
+		b = append(b, byte(2*math.Log2(1+float64(max(u.cost().Bytes, 0))))) // in halves of a doubling
 	}
 	return append([]byte{notesVersion}, s2.Encode(nil, b)...)
 }
@@ -54,6 +55,7 @@ func (pl *Planner) readNotes(notes []byte) error {
 		u := &usage{born: written.Add(-seconds()), used: now.Add(-seconds()), gap: seconds(), reviewed: now}
 		u.saved, u.removals, u.drained = fading{math.Exp2(float64(r.Uvarint())/8) - 1, written}, int(r.Byte()), u.born
 		pl.usage[id], u.succeeded = u, r.Bool()
+		u.inherited = int64(math.Exp2((float64(min(r.Byte(), 120))+0.5)/2)) - 1
 	}
 	if r.Err() != nil {
 		clear(pl.usage)

@@ -30,6 +30,11 @@ const (
 	halfLife = 30 * time.Minute
 	// margin is how many times more a newcomer must save, per unit of budget, than what it evicts.
 	margin = 2
+	// MaxChanges bounds what a round retires, and again what it adds and evicts. Every member applies a version at once, and
+	// the next round should know what this one's summaries really cost.
+	MaxChanges = 5000
+	// A planner that has not been asked for a round for stalledAfter may have missed uses. It then listens for so long before the next.
+	stalledAfter = Interval / 2
 	// MaxSummaries bounds a plan.
 	MaxSummaries = 400_000
 )
@@ -56,6 +61,8 @@ type Planner struct {
 	made     []plan.Delta // its latest versions, oldest first
 	// The next round is at due, or once a shape has ripened and Interval has passed since published.
 	due, published time.Time
+	began, asked   time.Time // when it was first and last asked for one
+	listenUntil    time.Time
 }
 
 // memory is what outlives a summary, so that recurring demand is not taken for new.
@@ -125,8 +132,9 @@ func (pl *Planner) Round(wall time.Time, p *plan.Plan, f plan.Fleet) (plan.Delta
 	if pl.published.IsZero() && len(p.History) > 0 { // keep the last leader's pace, unless its clock ran ahead
 		pl.published = now.Add(-max(wall.Sub(time.UnixMilli(p.History[len(p.History)-1].Time)), 0))
 	}
+	pl.noteStallLocked(now)
 	commanded := len(pl.commands) > 0
-	if !commanded && (now.Sub(pl.published) < Interval || now.Before(pl.due) && !pl.wants.ripened) {
+	if !commanded && (now.Before(pl.listenUntil) || now.Sub(pl.published) < Interval || now.Before(pl.due) && !pl.wants.ripened) {
 		return plan.Delta{}, false
 	}
 	quiet := commanded && pl.commands[0].Op == OpAbandon // nobody waits for a version
@@ -145,6 +153,22 @@ func (pl *Planner) Round(wall time.Time, p *plan.Plan, f plan.Fleet) (plan.Delta
 	pl.published = now
 	pl.keepLocked(r.delta, p)
 	return r.delta, true
+}
+
+// noteStallLocked counts the time for which the leader stood still as no summary's idle time, since reports were lost or are still queued.
+func (pl *Planner) noteStallLocked(now time.Time) {
+	if pl.began.IsZero() {
+		pl.began, pl.asked = now, now
+	}
+	if stalled := now.Sub(pl.asked); stalled > stalledAfter {
+		for _, u := range pl.usage {
+			if u.used.Before(pl.asked) && u.drained.IsZero() {
+				u.used = u.used.Add(stalled)
+			}
+		}
+		pl.listenUntil = now.Add(stalledAfter)
+	}
+	pl.asked = now
 }
 
 // fading is a sum whose terms halve every halfLife.

@@ -31,6 +31,7 @@ type round struct {
 	budget, used telemetry.Budget // used counts active summaries only
 	refused      telemetry.Budget // the cost of the summaries in use that some node has no room for
 	misjudged    misjudged
+	counted      int // changes from before the present phase
 	size         int // of the plan after the delta
 }
 
@@ -61,6 +62,9 @@ func (pl *Planner) newRound(now time.Time, p *plan.Plan, f plan.Fleet) *round {
 	}
 	return r
 }
+
+// spent reports whether the present phase has made all the changes that it may.
+func (r *round) spent() bool { return len(r.delta.Changes)-r.counted >= MaxChanges }
 
 func (r *round) charge(cost telemetry.Budget, sign int64) {
 	r.used.Bytes, r.used.Upkeep = r.used.Bytes+sign*cost.Bytes, r.used.Upkeep+time.Duration(sign)*cost.Upkeep
@@ -154,17 +158,18 @@ func (r *round) appliedEverywhere() uint64 {
 // retire drains what is unused or replaced, and deletes what has drained.
 func (r *round) retire() {
 	applied := r.appliedEverywhere()
-	warm := map[plan.ID]bool{} // since the last round
+	var warm []*plan.Summary // since the last round
 	for _, s := range r.plan.All() {
 		u := r.usage[s.ID]
 		switch {
+		case r.spent():
 		case s.State == plan.Draining:
 			r.finishDraining(s, u, applied)
 		case r.state(s) != plan.Active:
 		case !s.Pinned && r.now.Sub(u.used) > u.patience():
 			r.drain(s, fmt.Sprintf("unused for %s", model.Duration(u.patience())))
 		case !u.succeeded && r.warmEverywhere(s, r.fleet.Map):
-			u.succeeded, warm[s.ID] = true, true
+			u.succeeded, warm = true, append(warm, s)
 		case !s.Pinned && r.now.Sub(u.reviewed) > u.patience():
 			if u.shrinking = u.oversized(warmCopies(r.fleet.Map)); u.shrinking {
 				r.drain(s, "its few remaining queries read a small part of it, and get summaries of their own")
@@ -198,13 +203,17 @@ func (r *round) finishDraining(s *plan.Summary, u *usage, applied uint64) {
 
 // drainPredecessors is the break of make before break. It goes by the old summaries, since a plan can list what
 // serves a leaf but not what a leaf serves.
-func (r *round) drainPredecessors(warm map[plan.ID]bool) {
+func (r *round) drainPredecessors(warm []*plan.Summary) {
+	var successors plan.Index
+	for _, s := range warm {
+		successors.Add(s)
+	}
 	for _, old := range r.plan.All() {
 		if old.Pinned || r.state(old) != plan.Active {
 			continue
 		}
-		for s := range r.plan.Serving(old.Leaf) {
-			if s.ID > old.ID && warm[s.ID] && s.Leaf.Fits(old.Leaf) && r.standsFor(s, old.Leaf, old.Window) {
+		for s := range successors.Serving(old.Leaf) {
+			if s.ID > old.ID && s.Leaf.Fits(old.Leaf) && r.standsFor(s, old.Leaf, old.Window) {
 				r.drain(old, fmt.Sprintf("replaced by summary %d, which is warm", s.ID))
 				r.usage[s.ID].saved.add(r.usage[old.ID].saved.at(r.now), r.now)
 				break

@@ -19,6 +19,7 @@ type usage struct {
 	users               demand.Use
 	saved               fading           // samples that the exact path would have read
 	estimate            telemetry.Budget // on which it was admitted; zero if by another leader
+	inherited           int64            // about its bytes, as the last leader knew them
 	guess               int64            // the bytes of that before any correction
 	evicted             bool             // its room is needed, so it goes as soon as every member knows
 	borrowed            bool             // it was admitted to a full budget by the lender
