@@ -102,8 +102,13 @@ func (sh *Shard) write(x *scratch, res *batch.Result) {
 // warmRun samples' series fit the first-level cache.
 const warmRun = 128
 
-// warm brings what the samples will touch into the cache.
+// warm brings what the samples will touch into the cache. Each loop takes one step of the way, so that its misses overlap.
 func (sh *Shard) warm(floats []batch.Float) (sum uint64) {
+	for _, f := range floats {
+		if slot := int(f.Ref.Slot()); slot < len(sh.live.places) {
+			sum += uint64(sh.live.places[slot])
+		}
+	}
 	for _, f := range floats {
 		sum += sh.live.warm(f.Ref.Slot())
 	}
