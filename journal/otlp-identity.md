@@ -5,7 +5,7 @@ without the id became one series with status 200, and a `sum(rate())` of 2 read 
 found that it also drops the scope, overwrites a point's own `job`, `instance`, `le` and `quantile`, stores a point with no value as 0,
 and fills the time between a resource's first and last point with `target_info` every 150 s. From a timestamp of 0 that is 12 million samples.
 
-The choice must be stateless, since any gateway may get any request. None of the options was a matter of speed, so none was timed.
+For resources the choice is stateless, since any gateway may get any request. None of the options was a matter of speed, so none was timed.
 
 | option | verdict |
 |---|---|
@@ -17,7 +17,15 @@ The choice must be stateless, since any gateway may get any request. None of the
 The hash covers all attributes, since two processes of one host may differ only in `process.pid`. A changed attribute then starts a new
 series, which `rate` handles and a merge would not.
 
-Scopes get labels only for a name that a request has in two of them. An SDK exports all its scopes together, so that is steady. A collector
-that cuts a batch between the two scopes defeats it for that request. Labelling every scope would close that, and rename every OTLP series.
+Scopes first got labels only for a name that one request had in two of them. A collector that cut its batch between the two defeated that.
+
+| option for scopes | verdict |
+|---|---|
+| label every scope | stateless, but renames every OTLP series, and one-to-one joins across libraries stop matching |
+| a gateway remembers which names are shared | several gateways, or one that restarts, merge samples until they have seen both |
+| **the shard remembers which scope wrote a series first** | chosen. It is the state that [pairs](pairs.md) already have. Another scope is told so, and its sample is sent again with its labels |
+
+That costs each OTLP series a pair's state without its replicas, and a sender with such a clash a second round for each export. The version is no part of a scope's
+identity, or each upgrade of a library would count its gauges twice for five minutes. So two versions of one library in one process are apart only in requests that have both.
 
 What remains: senders with equal resources, or one real id between them. Only their start times differ, and those are per stream and absent from gauges.

@@ -52,7 +52,7 @@ func heldUntil(second int64, list []scraped) []scraped {
 func offer(sh *storetest.Shard, name string, s scraped) batch.Result {
 	return sh.Write(func(b *batch.Builder) {
 		ref := b.Define(named(name))
-		if b.From(batch.Sender{Replica: uint32(s.replica)}); s.asHistogram {
+		if b.From(batch.Sender{Replica: 2*uint32(s.replica) + 1}); s.asHistogram {
 			b.Histogram(ref, s.t, nil, &histogram.FloatHistogram{Count: s.v, ZeroCount: s.v, Sum: 1})
 		} else {
 			b.Float(ref, s.t, s.v)
@@ -147,6 +147,23 @@ func TestAPairCarriesOnASeriesThatIsStored(t *testing.T) {
 		offer(sh, "m", s)
 	}
 	require.Equal(t, []int64{0, 15_000, 30_000, 46_000, 61_000, 76_000}, storedOf(t, sh, "m").T)
+}
+
+func TestAnExclusiveSenderHasASeriesUntilItRetires(t *testing.T) {
+	sh, at := storetest.New(t), int64(0)
+	stores := func(sender uint32) bool {
+		at++
+		return !slices.ContainsFunc(sh.Write(func(b *batch.Builder) {
+			b.From(batch.Sender{Replica: sender})
+			b.Float(b.Define(named("m")), at, 1)
+		}).Rejects, func(x batch.Reject) bool { return x.Cause == batch.Taken })
+	}
+	require.Equal(t, []bool{true, true, false}, []bool{stores(0), stores(2), stores(4)})
+	sh.Reopen()
+	require.Equal(t, []bool{false, true}, []bool{stores(4), stores(2)})
+	sh.RetireAll()
+	require.Equal(t, []bool{true, false}, []bool{stores(4), stores(2)})
+	require.Equal(t, []int64{1, 2, 5, 6}, storedOf(t, sh, "m").T)
 }
 
 func TestWhatIsHeldWhenBothEndIsStored(t *testing.T) {

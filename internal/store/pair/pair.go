@@ -99,6 +99,12 @@ func New(up bool, previous, newest Sample) *Series {
 // Offer stores a replica's sample and returns 0, or says why it did not. If the sender is patient, a sample that would
 // take over from a silent writer gets batch.Overdue, and must be offered again.
 func (p *Series) Offer(from batch.Sender, s Sample, st Store) batch.Cause {
+	if from.Exclusive() {
+		if p.writer = cmp.Or(p.writer, from.Replica); p.writer != from.Replica {
+			return batch.Taken
+		}
+		return st.Put(s)
+	}
 	me, isNew := p.join(from.Replica)
 	p.interval = p.knownInterval() // before a hole that s ends can stretch it
 	p.note(me, s)

@@ -26,6 +26,8 @@ const (
 	Standby
 	// Overdue answers a patient Sender. The gateway sends the sample again.
 	Overdue
+	// Taken answers an exclusive Sender. The gateway sends the sample again, with labels that keep it apart.
+	Taken
 )
 
 // HistoryAge is how old a sample must be to count as history that is being loaded, rather than as a sender's backlog.
@@ -49,6 +51,8 @@ func (c Cause) String() string {
 		return "standby"
 	case Overdue:
 		return "overdue"
+	case Taken:
+		return "taken"
 	}
 	return fmt.Sprintf("cause_%d", uint8(c))
 }

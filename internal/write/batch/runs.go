@@ -8,11 +8,15 @@ import (
 
 // Sender says whose samples follow. The zero value is a sender that is no part of a pair.
 type Sender struct {
-	// Replica is a hash of the name of one replica of a pair, and not 0.
+	// Replica is odd for a replica of a pair, and even for a sender that is Exclusive. It is a hash of either's name.
 	Replica uint32
 	// Patient makes a shard answer Overdue where this replica would take over from a silent one.
 	Patient bool
 }
+
+// Exclusive reports whether the sender shares no series with another such. The first to write a series has it until
+// it retires, and the others get Taken.
+func (s Sender) Exclusive() bool { return s.Replica != 0 && s.Replica%2 == 0 }
 
 // Run is the samples of one sender: those after the run before it, and below these indexes.
 type Run struct {

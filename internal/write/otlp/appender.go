@@ -25,6 +25,8 @@ type appender struct {
 	items   []item
 	scratch []byte
 	times   []int64 // of the current resource's samples, but for those rejected at once
+	info    item    // its target_info, if it has any
+	scope   *scope  // that is being translated
 
 	points   int          // data points translated
 	rejected map[int]bool // those of them that lost a sample
@@ -33,7 +35,9 @@ type appender struct {
 type item struct {
 	lset  labels.Labels
 	md    batch.Metadata
-	point int // which data point it came from, counting from 1; 0 for target_info
+	point int    // which data point it came from, counting from 1; 0 for target_info
+	scope *scope // nil for target_info
+	apart bool   // another scope has the series
 }
 
 // suffix tells apart the series of a classic histogram or a summary.
@@ -70,8 +74,10 @@ func (a *appender) Append(_ storage.SeriesRef, lset labels.Labels, _, t int64, v
 	md := batch.Metadata{Name: cmp.Or(opts.MetricFamilyName, lset.Get(model.MetricNameLabel)), Metadata: opts.Metadata}
 	it := item{lset: lset, md: md}
 	if md.Name == "target_info" && md.Help == "Target metadata" {
-		return 0, a.targetInfo(it)
+		a.info = it
+		return 0, nil
 	}
+	it.scope = a.scope
 	it.point = a.pointOf(it, h != nil || fh != nil)
 	if err := a.begin(it); err != nil {
 		return 0, err
@@ -91,11 +97,11 @@ func (a *appender) Append(_ storage.SeriesRef, lset labels.Labels, _, t int64, v
 // infoPeriod is half of a query's lookback.
 const infoPeriod = 150 * time.Second
 
-// targetInfo gives target_info samples only at times of the resource's points: the first, the last, and enough between
+// endResource gives target_info samples only at times of the resource's points: the first, the last, and enough between
 // them that a query finds one from every point.
-func (a *appender) targetInfo(it item) error {
-	times := a.times
-	if a.times = a.times[:0]; len(times) == 0 {
+func (a *appender) endResource() error {
+	times, it := a.times, a.info
+	if a.times, a.info = a.times[:0], (item{}); len(times) == 0 || it.lset.IsEmpty() {
 		return nil
 	}
 	if err := a.begin(it); err != nil {
@@ -124,7 +130,7 @@ func (a *appender) begin(it item) error {
 	}
 	a.items = append(a.items, it)
 	a.scratch = it.lset.Bytes(a.scratch)
-	a.req.Series(a.hasher.Sum(a.scratch).With(keySpace), token)
+	a.req.Series(a.hasher.Sum(a.scratch).With(keySpace).With(uint64(a.Sender(token))), token)
 	return nil
 }
 
@@ -136,8 +142,26 @@ func (*appender) Commit() error   { return nil }
 func (*appender) Rollback() error { return nil }
 
 func (a *appender) Labels(dst []labels.Label, token uint32) ([]labels.Label, error) {
-	a.items[token].lset.Range(func(l labels.Label) { dst = append(dst, l) })
+	it := a.items[token]
+	if it.apart {
+		b := labels.NewBuilder(it.lset)
+		for _, l := range it.scope.labels {
+			b.Set(l.Name, l.Value)
+		}
+		it.lset = b.Labels()
+	}
+	it.lset.Range(func(l labels.Label) { dst = append(dst, l) })
 	return dst, nil
 }
+
+// Sender and SetApart make the appender a route.ExclusiveBody.
+func (a *appender) Sender(token uint32) uint32 {
+	if it := &a.items[token]; it.scope != nil && !it.apart {
+		return it.scope.sender
+	}
+	return 0
+}
+
+func (a *appender) SetApart(token uint32) { a.items[token].apart = true }
 
 func (a *appender) Metadata(token uint32) (batch.Metadata, error) { return a.items[token].md, nil }

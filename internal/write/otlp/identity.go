@@ -7,7 +7,9 @@ import (
 	"net"
 	"slices"
 
+	"github.com/cespare/xxhash/v2"
 	"github.com/prometheus/common/model"
+	"github.com/prometheus/prometheus/model/labels"
 	"go.opentelemetry.io/collector/pdata/pcommon"
 	"go.opentelemetry.io/collector/pdata/pmetric"
 
@@ -79,30 +81,43 @@ func text(attributes pcommon.Map, name string) string {
 	return ""
 }
 
-// sharedNames returns the metric names that occur in several different scopes of a resource.
-func sharedNames(scopes pmetric.ScopeMetricsSlice) map[string]bool {
-	if scopes.Len() < 2 {
-		return nil
-	}
-	shared, first := map[string]bool{}, map[string]pcommon.InstrumentationScope{}
-	for _, s := range scopes.All() {
-		for _, metric := range s.Metrics().All() {
-			if other, seen := first[metric.Name()]; !seen {
-				first[metric.Name()] = s.Scope()
-			} else if other.Name() != s.Scope().Name() || other.Version() != s.Scope().Version() || !other.Attributes().Equal(s.Scope().Attributes()) {
-				shared[metric.Name()] = true
-			}
+// scope is an instrumentation scope, which the translator drops. Two that have a metric of one name would then share its
+// series. A collector may put them in different requests, so the series' shard decides: the first scope to write a series
+// keeps its labels, and any other's gets those of its scope too.
+type scope struct {
+	sender uint32 // as in batch.Sender
+	labels []labels.Label
+}
+
+// scopesOf describes a resource's scopes. A new version of a library carries on the series of the old one, unless the
+// resource has both at once.
+func scopesOf(all pmetric.ScopeMetricsSlice) []scope {
+	scopes, firstVersion := make([]scope, all.Len()), map[string]string{}
+	for _, s := range all.All() {
+		if first, seen := firstVersion[s.Scope().Name()]; !seen || s.Scope().Version() < first {
+			firstVersion[s.Scope().Name()] = s.Scope().Version()
 		}
 	}
-	return shared
+	for i, s := range all.All() {
+		name, version, list := s.Scope().Name(), s.Scope().Version(), []labels.Label(nil)
+		for key, value := range s.Scope().Attributes().All() {
+			list = append(list, labels.Label{Name: model.EscapeName("otel_scope_"+key, model.UnderscoreEscaping), Value: value.AsString()})
+		}
+		// With no label at all, a scope without a name could not be set apart.
+		list = append(list, labels.Label{Name: "otel_scope_name", Value: cmp.Or(name, "unknown")}, labels.Label{Name: "otel_scope_version", Value: version})
+		if version == firstVersion[name] {
+			version = ""
+		}
+		hash := uint32(xxhash.Sum64String(name + "\xff" + version + "\xff" + digest(s.Scope().Attributes())))
+		scopes[i] = scope{max(hash&^1, 2), list}
+	}
+	return scopes
 }
 
 // origin is what a metric's points take from their surroundings.
 type origin struct {
 	job, instance string
-	own           string                       // the label that the translator sets for this type of metric, if any
-	scope         pcommon.InstrumentationScope // only if scoped
-	scoped        bool
+	own           string // the label that the translator sets for this type of metric, if any
 }
 
 // distinguish changes a point's attributes so that the translator drops nothing that tells it from another.
@@ -114,13 +129,6 @@ func (o origin) distinguish(attributes pcommon.Map) {
 	}
 	if o.own != "" {
 		setAside(attributes, o.own)
-	}
-	if o.scoped {
-		attributes.PutStr("otel_scope_name", o.scope.Name())
-		attributes.PutStr("otel_scope_version", o.scope.Version())
-		for name, value := range o.scope.Attributes().All() {
-			attributes.PutStr("otel_scope_"+name, value.AsString())
-		}
 	}
 }
 

@@ -79,15 +79,33 @@ func TestADerivedInstanceNeverChanges(t *testing.T) {
 func TestStreamsOfOneResourceStayApart(t *testing.T) {
 	const resource = "service.name=api service.instance.id=i"
 	for want, scopes := range map[[2]string][]string{
-		{`exported_instance="db", instance="i", job="api"`, `instance="i", job="api"`}:                   {gauge("", at(1, "instance=db"), at(2, "instance=i"))},
-		{`exported_job="a", instance="i", job="api"`, `exported_job="b", instance="i", job="api"`}:       {gauge("", at(1, "job=a"), at(2, "job=b"))},
-		{`instance="i", job="api", otel_scope_name="a"`, `instance="i", job="api", otel_scope_name="b"`}: {gauge("a", at(1, "")), gauge("b", at(2, ""))},
-		{`instance="i", job="api", k="1"`, `instance="i", job="api", k="2"`}:                             {gauge("a", at(1, "k=1")), gauge("a", at(2, "k=2"))},
+		{`exported_instance="db", instance="i", job="api"`, `instance="i", job="api"`}:             {gauge("", at(1, "instance=db"), at(2, "instance=i"))},
+		{`exported_job="a", instance="i", job="api"`, `exported_job="b", instance="i", job="api"`}: {gauge("", at(1, "job=a"), at(2, "job=b"))},
+		{`instance="i", job="api"`, `instance="i", job="api", otel_scope_name="b"`}:                {gauge("a", at(1, "")), gauge("b", at(2, ""))},
+		{`instance="i", job="api", k="1"`, `instance="i", job="api", k="2"`}:                       {gauge("a", at(1, "k=1")), gauge("a", at(2, "k=2"))},
 	} {
 		c, w := newCluster(t)
 		require.NoError(t, writeAll(t, w, Format{JSON: true}, request(resource, scopes...)))
 		require.Equal(t, want[:], slices.Sorted(maps.Keys(stored(c, "m"))))
 	}
+}
+
+func TestScopesStayApartHoweverTheyAreCutIntoRequests(t *testing.T) {
+	const resource = "service.name=api service.instance.id=i"
+	c, w := newCluster(t)
+	gateways := []*route.Writer{w, c.Writer(t, route.Config{})}
+	upgraded := strings.Replace(gauge("a", at(7, "")), `"name":"a"`, `"name":"a","version":"2"`, 1)
+	for i, scopes := range [][]string{
+		{gauge("a", at(1, ""))}, {gauge("b", at(2, ""))}, {gauge("b", at(3, "")), gauge("a", at(4, ""))},
+		{gauge("a", at(5, ""))}, {gauge("b", at(5, ""), at(6, ""))}, {upgraded}, {gauge("", at(8, ""))},
+	} {
+		require.NoError(t, writeAll(t, gateways[i%2], Format{JSON: true}, request(resource, scopes...)))
+	}
+	require.Equal(t, map[string][]int64{
+		`instance="i", job="api"`:                            {1, 4, 5, 7},
+		`instance="i", job="api", otel_scope_name="b"`:       {2, 3, 5, 6},
+		`instance="i", job="api", otel_scope_name="unknown"`: {8},
+	}, stored(c, "m"))
 }
 
 func TestNoSampleIsMadeUp(t *testing.T) {

@@ -14,10 +14,9 @@ import (
 func prepare(resource pmetric.ResourceMetrics) (invalid error) {
 	var o origin
 	o.job, o.instance = identify(resource.Resource().Attributes())
-	shared := sharedNames(resource.ScopeMetrics())
 	for _, scope := range resource.ScopeMetrics().All() {
 		for _, metric := range scope.Metrics().All() {
-			o.own, o.scope, o.scoped = "", scope.Scope(), shared[metric.Name()]
+			o.own = ""
 			var lacks string
 			switch metric.Type() {
 			case pmetric.MetricTypeGauge:

@@ -121,6 +121,14 @@ func (r *Request) again(series uint32, t int64, cause batch.Cause) bool {
 		r.reject(int(series), t, cause.String(), errTooOld)
 	case batch.SeriesLimit:
 		r.reject(int(series), t, cause.String(), ErrSeriesLimit)
+	case batch.Taken:
+		// The first key keeps its place, so the shard is asked each time and all gateways agree.
+		if body, ok := r.body.(ExclusiveBody); ok && r.series[series].replica != 0 {
+			s := &r.series[series]
+			s.key, s.place = s.key.With(3), place{ref: noRef}
+			body.SetApart(s.token)
+		}
+		return true
 	case batch.Overdue:
 		r.overdue = r.sender(r.series[series].place).Replica
 		return true

@@ -44,6 +44,15 @@ type Body interface {
 	Metadata(token uint32) (batch.Metadata, error)
 }
 
+// ExclusiveBody is a Body in which series with the same labels may be of different senders, and must then be kept apart.
+// Their keys must differ too.
+type ExclusiveBody interface {
+	// Sender returns an exclusive batch.Sender.Replica for a series, or 0.
+	Sender(token uint32) uint32
+	// SetApart makes Labels add what tells the series from other senders', and Sender return 0.
+	SetApart(token uint32)
+}
+
 // ErrBadRefs, from Body.Labels, rejects one series. Any other error rejects the request.
 var ErrBadRefs = errors.New("an odd number of label references, or a reference outside the symbol table")
 

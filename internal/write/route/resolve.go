@@ -37,6 +37,7 @@ func (r *Request) Resolve(body Body) error {
 // samples of those whose labels are invalid.
 func (r *Request) defineUnknown() error {
 	var firstBad error
+	exclusive, _ := r.body.(ExclusiveBody)
 	for i := 0; i < len(r.series) && !r.Full(); i++ {
 		s := &r.series[i]
 		if s.ref != noRef || s.bad {
@@ -47,7 +48,9 @@ func (r *Request) defineUnknown() error {
 			err  error
 		)
 		if r.list, err = r.body.Labels(r.list[:0], s.token); err == nil {
-			s.replica = r.cutReplica()
+			if s.replica = r.cutReplica(); s.replica == 0 && exclusive != nil {
+				s.replica = exclusive.Sender(s.token)
+			}
 			lset, err = canonical(r.list, &r.scratch)
 		} else if !errors.Is(err, ErrBadRefs) {
 			return err

@@ -40,6 +40,7 @@ type Cluster struct {
 	changed  chan struct{}
 	refs     map[string]batch.Ref
 	series   map[batch.Ref]string
+	owners   map[string]batch.Sender
 	samples  map[Sample]string
 	metadata []batch.Metadata
 	counts   Counts
@@ -57,6 +58,7 @@ type Counts struct{ Frames, Bytes, Defines int }
 // New returns a cluster whose shards are dealt out to the given number of nodes.
 func New(nodes int) *Cluster {
 	c := &Cluster{changed: make(chan struct{}), refs: map[string]batch.Ref{}, series: map[batch.Ref]string{}, samples: map[Sample]string{}}
+	c.owners = map[string]batch.Sender{}
 	c.m = &cluster.Map{Layout: placement.Default(), Members: map[cluster.ID]cluster.Member{}}
 	for i := range c.m.Layout.Shards {
 		id := cluster.ID(fmt.Sprint("n", i%nodes))
@@ -220,9 +222,20 @@ func (c *Cluster) applyLocked(shard cluster.ShardID, b *batch.Batch) (res batch.
 		}
 		belongs(cluster.ShardID(ref.Gen()))
 		s := Sample{c.series[ref], t}
+		var from batch.Sender
+		if i := slices.IndexFunc(b.Runs, func(r batch.Run) bool {
+			return x.Histogram && x.Index < r.Histograms || !x.Histogram && x.Index < r.Floats
+		}); i >= 0 {
+			from = b.Runs[i].Sender
+		}
+		if from.Exclusive() {
+			c.owners[s.Series] = cmp.Or(c.owners[s.Series], batch.Sender{Replica: from.Replica})
+		}
 		switch old := c.samples[s]; {
 		case s.Series == "":
 			x.Cause = batch.UnknownRef
+		case from.Exclusive() && c.owners[s.Series].Replica != from.Replica:
+			x.Cause = batch.Taken
 		case old != "" && old != Value(v):
 			x.Cause = batch.Conflict
 		default:
