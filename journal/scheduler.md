@@ -87,6 +87,7 @@ One node and one gateway of 768 MiB each, with 14 days of a churned counter (2.4
 | 150 panels that are each too large for the gateway: 50 got 422, and the rest timed out | 684 | 305 |
 | 40 look-ups of every series, all 422 | 624 | 214 |
 | `series?limit=100`, in 10 ms | 17 | 7 |
+| `sum by (job) (rate(…[1h]))` over the 14 days, in 1.0 s | 26 | 6 |
 
 Prometheus' engine looks at its context only between series. Its table of functions is exported and its calls see their arguments, so the window functions are wrapped
 to find the context there. Slicing the range would have bounded the work too, but evaluates a subquery again for each slice.
@@ -100,8 +101,22 @@ A query's work on a gateway is short and scattered, so it is not run in turns. I
   wait again after their replies, ahead of those that have not begun. At 70,000 a minute that left 28 ms before the handler, against 577 in the run before; the rates differ.
 - **Giving way to other processes there is a trade.** On that rig, doing so at both waits answered 41% of panels with a write p99 of 1.0 s, and at neither 60% with 3.3 s
   (one run each). It is now done at the start only, which I did not measure on that rig.
-- **Established queries must wait too**, or their overload would have no pressure and would starve writes. But one at a time, each behind all that the poller found, made
-  them slow near saturation: 746 ms at 1,500 queries a second on one core, where a8b5b9d had 86 in another run. They now begin 16 at a time.
+- **Established queries must wait too**, or their overload would have no pressure and would starve writes. They begin 16 at a time, so that a dashboard's panels do not
+  each wait out a flood's refusals. That showed no gain that I could measure.
+
+With the gateway alone on one core, three nodes on two, and a second site of 1,500 queries a second, which is about what that core holds. In ms:
+
+| run | build | established p99, calm and during | rules failed | write p99 | the site's queries failed |
+|---|---|---|---|---|---|
+| minutes apart | a8b5b9d | 27, 86 | none | 203 | none |
+| | ad5a6ae, one at a time | 35, 746 | none | 191 | 1% |
+| minutes apart, on a slower host | a8b5b9d | 29, 624 | 74 of 330 | 682 | 18% |
+| | 16 at a time | 50, 746 | none | 427 | 8% |
+| at the same time, on a busy host | a8b5b9d | 25, 986 | 5 of 291 | 849 | 1% |
+| | b2bd579 | 27, 1,046 | none | 511 | 13% |
+
+**So a saturated gateway protects writes and fails no rule, but does not keep established dashboards fast, and may be worse for them than before.** The slow ones waited
+in the gateway's queue. I suspect its collector, which stops most work on one core for hundreds of ms, and did not confirm it. The generator's own p99 delay was over 500 ms in three of these runs.
 
 ## Results
 
@@ -126,3 +141,8 @@ In the last of those runs the host withheld 49 s of CPU, against 2 s or less in 
 **A second site's whole traffic misses the target.** At about twice what the two cores hold, no established panel or rule failed, but their p99 was 91 ms against 21 at best.
 On a slow host, where the same rate was about four times too much, it was 1.8 s, with a write p99 of 1.3 s. Receiving and refusing the flood then takes most of the gateway's
 share of the cores, its rules are never refused, and the gateway's collector runs every 1.3 s for 0.2 s.
+
+## Size
+
+The files that scheduled reads had 1,901 lines. Their successors have about 1,800, of which the one retry loop and the reserve of file descriptors are new. That is less, but not by as
+much as hoped. What went is mechanisms: three sensors and three pools became one of each.
