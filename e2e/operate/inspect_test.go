@@ -88,6 +88,9 @@ func stopAQuery(t *testing.T, planned bool) {
 	require.Contains(t, after.Recent[0].Error, "stopped")
 
 	c.Gateways[1].Signal(syscall.SIGSTOP)
+	paused := c.At(c.Gateways[1].HTTP)
+	paused.HTTP = &http.Client{Timeout: 500 * time.Millisecond}
+	rig.Until(t, "the signal has taken effect", func() bool { return paused.Get("/-/healthy").Code == 0 })
 	require.Equal(t, []string{c.Gateways[1].ID}, list().Silent)
 }
 

@@ -113,3 +113,35 @@ func TestTheStatusPageInABrowser(t *testing.T) {
 	b.await(".outage", "Down: "+c.Nodes[0].ID+", "+c.Nodes[1].ID+".")
 	b.picture("outage")
 }
+
+func TestThePageCancelsOnlyWithTheAdminToken(t *testing.T) {
+	rig.Parallel(t)
+	b := newBrowser(t)
+	c, end := rig.Start(t, rig.Options{Env: []string{"GOMAXPROCS=2"}}), rig.Now(second)
+	c.Write(manySeries(200, `m{i="%d"}`, end-2*hour, end, second)...)
+	gateway := c.Gateways[0]
+	gateway.Kill()
+	gateway.Args = append(gateway.Args, "--read-token", "reader", "--admin-token", "keeper")
+	c.Token = "reader"
+	c.Restart(gateway)
+
+	act(b, chromedp.Navigate("http://user:reader@"+gateway.HTTP+"/"))
+	b.await("#running", "No query is running.")
+	endless := rig.Query{Expr: "sum(stddev_over_time(m[2h]))", Start: end - hour, End: end, Step: 400, Exact: true}
+	reply := make(chan rig.Reply, 1)
+	go func() { reply <- c.Post("/api/v1/query_range", endless.Form()) }()
+	b.await("#running", endless.Expr)
+	b.click("#running button")
+	b.await("#cancelled", "needs the admin token")
+	b.enter("#token", "wrong")
+	b.click("#running button")
+	b.await("#cancelled", "send the admin token")
+	require.Empty(t, reply)
+	b.picture("running")
+	b.enter("#token", "keeper")
+	b.click("#running button")
+	b.await("#cancelled", "has been stopped")
+	require.Contains(t, (<-reply).Body, "an operator has stopped this query")
+	b.await("#costly", "an operator has stopped this query")
+	b.picture("costly")
+}

@@ -48,6 +48,8 @@ type Label struct {
 	Bytes  int64
 	Values map[string]Count // the largest and the fastest growing
 	Sample map[uint64]Count // by the hash of a value
+
+	highest uint64 // hash in Sample when it was last thinned, or 0
 }
 
 // Tally is the counts of some shards.
@@ -134,9 +136,7 @@ func (c *Counter) Encode() []byte {
 	for _, p := range c.pairs {
 		l := t.label(p.Name)
 		l.Bytes += int64(labels.SizeOfLabels(p.Name, p.Value, uint64(p.Series)))
-		if l.Sample[xxhash.Sum64String(p.Value)] = p.Count; len(l.Sample) > 8*sampled {
-			l.thin()
-		}
+		l.sample(xxhash.Sum64String(p.Value), p.Count)
 		switch p.Name {
 		case model.MetricNameLabel:
 			metrics = append(metrics, p)
@@ -168,11 +168,18 @@ func notable(all []pair, n int) []pair {
 	return append(largest, all[:n]...)
 }
 
+func (l *Label) sample(hash uint64, n Count) {
+	if l.highest == 0 || hash <= l.highest {
+		if l.Sample[hash] = l.Sample[hash].plus(n); len(l.Sample) > 2*sampled {
+			l.thin()
+		}
+	}
+}
+
 func (l *Label) thin() {
 	if len(l.Sample) > sampled {
-		for _, hash := range slices.Sorted(maps.Keys(l.Sample))[sampled:] {
-			delete(l.Sample, hash)
-		}
+		l.highest = slices.Sorted(maps.Keys(l.Sample))[sampled-1]
+		maps.DeleteFunc(l.Sample, func(hash uint64, _ Count) bool { return hash > l.highest })
 	}
 }
 
@@ -185,10 +192,7 @@ func (t *Tally) absorb(o *Tally) {
 			l.Values[value] = l.Values[value].plus(n)
 		}
 		for hash, n := range from.Sample {
-			l.Sample[hash] = l.Sample[hash].plus(n)
-		}
-		if len(l.Sample) > 8*sampled {
-			l.thin()
+			l.sample(hash, n)
 		}
 	}
 }

@@ -31,7 +31,7 @@ function coverageOf({ state, fraction, from_ms, to_ms }) {
   const filled = el("span", state);
   filled.style.width = `${100 * fraction}%`;
   return el("div", "", tight(el("span", "bar", filled), state === "warming" ? `${Math.floor(100 * fraction)}%` : state.replace("_", " ")),
-    el("div", "faint", ...(fraction > 0 ? [tight(`from ${moment(from_ms)}`), " ", tight(`to ${moment(to_ms)}`)] : [])));
+    el("div", "faint", ...(from_ms < to_ms ? [tight(`from ${moment(from_ms)}`), " ", tight(`to ${moment(to_ms)}`)] : fraction > 0 ? [tight(`at ${moment(to_ms)}`)] : [])));
 }
 
 /** @param {Plan} plan */
