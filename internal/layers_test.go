@@ -40,6 +40,7 @@ func TestImportsRunOneWay(t *testing.T) {
 	for _, rule := range []struct{ these, mayNotImport, why string }{
 		{"./wire ./fault ./rpc ./pulse ./sched ./yield", "./cluster ./store ./read ./write ./plan ./backup ./api ./web ./role ./cli ./bench", "the base knows nothing of the rest"},
 		{"./cluster ./store ./read ./write ./plan", "./backup ./api ./web ./role ./cli ./bench", "roles assemble the parts, never the reverse"},
+		{"./inspect", "os net ./rpc ./store ./api ./role ./cli", "nodes and gateways both use it, and bring their own I/O"},
 		{"./api ./web ./backup", "./role", "roles assemble the parts, never the reverse"},
 		{"./api ./web ./backup ./role", "./cli ./bench", "flags belong to the command line"},
 		{"./store", "./read ./plan ./write/host ./write/replica ./write/wal", "the store knows log entries, and not who reads or replicates them"},

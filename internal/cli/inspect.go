@@ -79,7 +79,11 @@ func (cmd queriesShowCmd) Run(c console, parent *queriesCmd) error {
 			s.section("IN ALL", "RUNS", "LAST RUN", "TOOK", "SERIES", "SAMPLES", "OUTCOME", "FROM", "RANGE", "QUERY")
 		}
 		for _, q := range l.Recent {
-			s.row(secondsText(q.TotalSeconds), q.Runs, timeText(q.Began), secondsText(q.Seconds), humanize.Comma(q.Series), humanize.Comma(q.Samples),
+			series, samples := "?", "?"
+			if q.Path != "" {
+				series, samples = humanize.Comma(q.Series), humanize.Comma(q.Samples)
+			}
+			s.row(secondsText(q.TotalSeconds), q.Runs, timeText(q.Began), secondsText(q.Seconds), series, samples,
 				fmt.Sprintf("%.34s", cmp.Or(q.Error, q.Path, "answered")), askerOf(q.Query), rangeOf(q.Query), q.Text)
 		}
 	})

@@ -34,7 +34,8 @@ export function update(id, ...children) {
   const panel = byId(id, HTMLElement), selection = getSelection();
   const held = selection !== null && !selection.isCollapsed && selection.containsNode(panel, true);
   panel.classList.toggle("held", held);
-  if (held || el("div", "", ...children).innerHTML === panel.innerHTML) return;
+  const pressed = panel.querySelector("button:active"); // Replacing it would lose the click.
+  if (held || pressed || el("div", "", ...children).innerHTML === panel.innerHTML) return;
   const key = panel.querySelector(":focus")?.getAttribute("data-key");
   panel.replaceChildren(...children);
   if (key) /** @type {HTMLElement | null} */ (panel.querySelector(`[data-key="${CSS.escape(key)}"]`))?.focus({ preventScroll: true });

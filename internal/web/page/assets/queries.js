@@ -38,7 +38,7 @@ export function showQueries({ running, total_running, recent, silent_gateways })
     el("small", "", total_running > running.length ? `The oldest ${running.length} of ${total_running}.` : ""));
   update("costly", table(["Query", "From", "Range", "In all", "Runs", "Last run", "Took", "Series", "Samples read", "Outcome", ""],
     recent.map((q) => [
-      ...about(q), ...[duration(q.total_seconds), String(q.runs), moment(q.began_ms), duration(q.seconds), compact(q.series), compact(q.samples)].map((text) => tight(text)),
+      ...about(q), ...[duration(q.total_seconds), String(q.runs), moment(q.began_ms), duration(q.seconds), ...[q.series, q.samples].map((n) => (q.path ? compact(n) : "?"))].map((text) => tight(text)),
       q.error ? el("small", "error", q.error) : tag(q.path ?? "answered"),
       tight(button("edit", `edit ${q.id}`, () => offer(q.query)), " ", summaryLink("summaries", q.query)),
     ]),
