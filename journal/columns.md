@@ -34,7 +34,7 @@ at 100 to 200 ns, or 0.4 to 0.8 cores) and an add for each member and step (660 
 
 A step is no longer folded early on the strength of a series' beat. The beat only says when to evaluate, and the value waits in its column until a later sample
 confirms it. A wrong guess then costs one evaluation, where it used to make the whole group dirty. The price is that a read in the five seconds after a step still
-checks and adds each member. That is the one figure below that got worse.
+checks and adds each member. Its p90 got worse, as the table shows.
 
 ## Results
 
@@ -57,9 +57,43 @@ A member went from 32 bytes and 8 of index to 4. With its share of the series' l
 The steps, from single runs under heavier load, as upkeep a minute on the second shard: a8b5b9d 3,832 ms; columns and one watermark, with no batches in the store,
 1,406; the store's batches, a bit for final cells and members of four bytes (7bffdc3), 956 on the reserved cores; fewer pulses and the store's watch (b705cd2), 620.
 
+Other shapes, one or two runs each, a8b5b9d against 1a4efc3:
+
+| An instant over 48,000 series with cold caches, ns a series | Read | Upkeep for each read, 20 s apart |
+|---|---|---|
+| a selector | 136 → 150 | 42 → 56 |
+| `rate` over 1 m | 696 → 323 | 41 → 25 |
+| `rate` over 5 m | 861 → 498 | 846 → 22 |
+| `increase` over 1 h | 1,189 → 1,756 | 1,993 → 23 |
+
+So an instant now costs about what a scan does, and one over an hour is slower than with outlooks. With 50,000 summaries of four series each, which share nothing, warm-up
+went from 10.5 to 16.1 s and upkeep from 23 to 26 ms a second.
+
+## On 400 nodes
+
+At 9ec81a6 the tick was 20% of a profile that stood for about 19.5 cores, so 3.9 cores against 11.6, and the target of 1.5 is missed. Summary reads fell from about 4 cores to 2, and warm-up from 2.8 to 0.6.
+Members, their lists of series and the columns had 16 MB a node, where members, their index and the memo had about 50.
+
+| Of the tick's 17.8 s | s |
+|---|---|
+| evaluating, over half of it in files | 6.0 |
+| pulses, and finding which are due | 3.6 |
+| adding to groups | 2.1 |
+| marking, finding and filling the cells to prepare | 1.8 |
+| looking in columns, laggards, packing, reviews, giving way | 4.3 |
+
+Preparing steps was nearly half. Gateways chose a replica by a hash of the whole query, so both replicas of a shard were read for every popular expression, and both prepared it.
+Range reads of summaries now choose by metric and expression. A bitmap of the cells to prepare, and fewer tries to seal, took another 13% off the replay's upkeep. **Neither has been timed on 400 nodes yet.**
+
+The next step would be to let the store report a sample that comes before its beat, as it does for an ended series. A prepared value could then be sealed about a second after its step, with no second pulse,
+and a read after a step would cost its groups. I put that at a tenth of upkeep and a sixth of reads.
+
+At ten times the queries the budget was full. A stored sum takes 6.7 bytes a step and its rounding error 2 to 2.4, and under 1% of sums that ever change are zero, so a better lossless code would save about an eighth.
+I left it, and let summaries use the memory that series leave.
+
 ## What I got wrong
 
-- **Dropping outlooks first.** Until the store's batches landed, a wide instant took three times as long. With them it takes what it did, and outlooks' upkeep and memory are gone. Instants are
+- **Dropping outlooks first.** Until the store's batches landed, a wide instant took three times as long. With them it takes what it did in this plan, and outlooks' upkeep and memory are gone. Instants are
   now nine tenths of the time of reads, at 400 to 1,100 ns a series for `rate` over five minutes, three fifths of it in files. A buffer of the samples that will leave each
   window should give about 200 ns. I estimate that at 0.6 cores at full load, for a gigabyte, and did not build it. Instants share a column only if they are at the same millisecond, as a rule group's are.
 - **Ended series are not free to check.** I let every read take their pulses, 6% of a metric. On a live cluster that was 9% of the time of summary reads. The store now counts appends to watched series (0278bab).
@@ -72,6 +106,11 @@ A dead series used to stay a member so that a repair could find it, and so that 
 store, and a series that is no member counts as folded. The store says whether a birth is a return, and where the last life ended. A return is then the same event as an ended series that resumes.
 
 16 random histories passed at once, and 600 found a series counted twice: one that retired without ever storing a sample comes back as new. It has its own test.
+
+The same histories under real goroutines found two more, each about once in 500 to 1,000. A floor that rose during a run of backfill missed the run's dead groups, which the part did not know yet.
+And a series that lived, retired and came back while the feed was looking lost the life between; I found that one by reasoning from a single failure, and it has no test of its own. 2,800 histories have passed since.
+
+The store's watch then broke when the store got a short path for appends. My histories defined the series anew with every sample, and so never took it. They now write by known refs.
 
 | `BenchmarkLongWindow`: 4,000 live and 360,000 dead series, two summaries of 15 days and one of an hour; one run each | a8b5b9d | 4611c3d |
 |---|---|---|

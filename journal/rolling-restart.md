@@ -31,7 +31,7 @@ One node alone warmed up in 12 to 20 s. All six at once, with the wide panels pa
 | **the stopping node asks its peers** | Always current, needs no controller, and waits only where a shard is shared. | A supervisor must allow for a long stop. |
 | save summaries at a clean stop | No warm-up, so the fastest roll. | A new format for members, groups, sketches and pending repairs, which must be refused after an old disk, a cut log, a new plan or an upgrade that changes a kernel. A mistake there is a wrong answer. Upgrades, the usual reason to roll, would often have to discard it, so the wait is needed anyway. |
 
-I built only the third. In a team of three, the first node stops at once and the next two each wait one warm-up, as the log showed (0, 17, 12, 0, 19, 15 s).
+I built only the third; the fourth [came later](columns.md#restarts), in a smaller form. In a team of three, the first node stops at once and the next two each wait one warm-up, as the log showed (0, 17, 12, 0, 19, 15 s).
 So a roll in the order of the teams costs about two thirds of a warm-up per machine. For 53 machines in ten minutes, a warm-up must take about 10 s,
 or consecutive machines must share no shard. **I have not measured it at full load.**
 

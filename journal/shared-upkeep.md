@@ -1,5 +1,7 @@
 # Sharing upkeep among the summaries of a metric
 
+[Columns](columns.md) have since replaced the memo and the outlooks.
+
 ## The problem
 
 The first run at full load on 400 nodes collapsed, with 90 node cores saturated. Its plan had 11,007 summaries with 142 million
