@@ -71,7 +71,7 @@ went from 10.5 to 16.1 s and upkeep from 23 to 26 ms a second.
 
 ## On 400 nodes
 
-At 9ec81a6 the tick was 20% of a profile that stood for about 19.5 cores, so 3.9 cores against 11.6, and the target of 1.5 is missed. Summary reads fell from about 4 cores to 2, and warm-up from 2.8 to 0.6.
+At 9ec81a6 the tick was 20% of the profile, and the nodes used 24.4 cores. That is 4.9 cores against 11.6, so the target of 1.5 is missed. By the same measure summary reads fell from 4 cores to 2.4, and warm-up from 2.8 to 0.7.
 Members, their lists of series and the columns had 16 MB a node, where members, their index and the memo had about 50.
 
 | Of the tick's 17.8 s | s |
