@@ -221,6 +221,9 @@ func (sh *Shard) swapIn(pos cluster.Position, r *segment.Removal) error {
 		s := sh.live.at(slot)
 		s.oldest, s.newest, s.gap, s.buffer = span.MinT, span.MaxT, 0, head.Buffer{}
 		delete(sh.earlier, s.key)
+		if int(slot) < len(sh.pairs) && sh.pairs[slot] != nil {
+			sh.pairs[slot].Delete(r.MinT, r.MaxT)
+		}
 	}
 	sh.mu.Unlock()
 	if err := sh.removeFiles(old, slices.Concat(files, sh.superseded)); err != nil {

@@ -178,6 +178,37 @@ func TestWhatIsHeldWhenBothEndIsStored(t *testing.T) {
 	require.Zero(t, sh.Usage().Series)
 }
 
+func TestADeletionTakesWhatAStandbyHolds(t *testing.T) {
+	for name, c := range map[string]struct {
+		maxt   int64
+		later  []scraped
+		stored []int64
+	}{
+		"the series does not come back": {maxt: math.MaxInt64},
+		"what is past the range stays":  {maxt: 35_000, stored: []int64{40_000}},
+		"either may fill the hole":      {maxt: math.MaxInt64, later: scrapes('b', 25, 25, 15), stored: []int64{25_000}},
+	} {
+		t.Run(name, func(t *testing.T) {
+			sh := storetest.New(t)
+			for _, s := range byArrival(scrapes('a', 0, 30, 15), scrapes('b', 10, 40, 15)) {
+				offer(sh, "m", s)
+			}
+			sh.Entry((&batch.Deletion{Selectors: [][]*labels.Matcher{nil}, MinT: math.MinInt64, MaxT: c.maxt}).Append(nil))
+			for _, s := range c.later {
+				offer(sh, "m", s)
+			}
+			sh.RetireAll()
+			if c.stored != nil {
+				require.Equal(t, c.stored, storedOf(t, sh, "m").T)
+				return
+			}
+			found, err := sh.Select(nil, nil, math.MinInt64, math.MaxInt64)
+			require.NoError(t, err)
+			require.Empty(t, found)
+		})
+	}
+}
+
 // Two replicas with Prometheus' batching scrape a counter, a little later than their timestamps say. The writer dies, and returns.
 func TestRandomPairs(t *testing.T) {
 	for seed := range uint64(300) {

@@ -150,6 +150,17 @@ func (p *Series) Settle(st Store) {
 	}
 }
 
+// Delete follows the deletion of the stored samples in [mint, maxt]. Those that are held go too, and any replica may fill the hole.
+func (p *Series) Delete(mint, maxt int64) {
+	for i := range p.replicas {
+		r := &p.replicas[i]
+		r.held = slices.DeleteFunc(r.held, func(s Sample) bool { return mint <= s.T && s.T <= maxt })
+	}
+	if mint <= p.newest.T {
+		p.whole = max(p.whole, min(maxt, p.newest.T)+1)
+	}
+}
+
 // failed reports whether a sample says that its replica has lost the series or the target.
 func (p *Series) failed(s Sample) bool { return s.stale() || p.up && s.level() == 0 }
 
