@@ -5,6 +5,7 @@ import (
 	"cmp"
 	"encoding/gob"
 	"fmt"
+	"maps"
 	"math"
 	"slices"
 
@@ -79,7 +80,7 @@ func Merge(now int64, tallies [][]byte) (Report, error) {
 		values, growth := l.distinct()
 		if name == model.MetricNameLabel || name == model.JobLabel {
 			if len(l.Values) < maxNamed { // so no tally has left any out
-				values = int64(len(l.Values))
+				values, growth = int64(len(l.Values)), growthOf(l.Values)
 			}
 			for value, n := range l.Values {
 				byLabel[name] = append(byLabel[name], Line{value, n.Series, n.growth()})
@@ -100,22 +101,27 @@ func Merge(now int64, tallies [][]byte) (Report, error) {
 	return rep.Top(MaxLimit), nil
 }
 
-// distinct returns how many values the label has, and how many more have only new series than only ended ones.
-func (l *Label) distinct() (values, growth int64) {
-	l.thin()
-	var highest uint64
-	for hash, n := range l.Sample {
-		switch highest = max(highest, hash); n.Series {
+// growthOf returns how many more values have only new series than only ended ones.
+func growthOf[K comparable](values map[K]Count) (growth int64) {
+	for _, n := range values {
+		switch n.Series {
 		case n.New:
 			growth++
 		case n.Ended:
 			growth--
 		}
 	}
+	return growth
+}
+
+// distinct returns how many values the label has, and their growth.
+func (l *Label) distinct() (values, growth int64) {
+	l.thin()
+	growth = growthOf(l.Sample)
 	if len(l.Sample) < sampled {
 		return int64(len(l.Sample)), growth
 	}
-	estimate := max((sampled-1)*(math.MaxUint64/float64(highest)), sampled)
+	estimate := max((sampled-1)*(math.MaxUint64/float64(slices.Max(slices.Collect(maps.Keys(l.Sample))))), sampled)
 	return int64(estimate), int64(float64(growth) / sampled * estimate)
 }
 

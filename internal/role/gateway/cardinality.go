@@ -16,7 +16,7 @@ import (
 
 const (
 	// keptPerSeries is how long a count serves: a minute for 12 million series. That is several times what the nodes
-	// spend on it, so however often it is asked for, it takes a fraction of one core of the cluster.
+	// spend on it, so however often it is asked for, a gateway takes a fraction of one core from them.
 	keptPerSeries = 5 * time.Microsecond
 	countPatience = time.Minute
 )

@@ -40,5 +40,5 @@ startSummaries(poll(planPart, (signal) => getPlan(selection(), signal), (data) =
   showOverview();
 }));
 poll({ name: "the queries", panels: ["running", "costly"], everyMs: 2000, patienceMs: 3000 }, getQueries, showQueries);
-poll({ name: "the series", panels: ["series"], everyMs: 30_000, patienceMs: 15_000 }, getGrowth, showGrowth);
+poll({ name: "the series", panels: ["series"], everyMs: 60_000, patienceMs: 15_000 }, getGrowth, showGrowth);
 startQueryBox();
