@@ -47,6 +47,10 @@ func (im *Import) fetch(ctx context.Context, listing []byte, peer Peer) error {
 	for _, h := range theirs.files {
 		im.fillThrough(h.after)
 		if want, ok := im.wanted(h); ok {
+			// If the order of the peer's files is in doubt, h may list a life that one of ours has outdated. Selections must see that.
+			if slices.ContainsFunc(theirs.files, func(o holding) bool { return o != h && o.sharesEntries(h.stretch) }) {
+				want.after = h.after
+			}
 			if err := im.save(); err != nil {
 				return err
 			}

@@ -112,6 +112,66 @@ func testCopies(t *testing.T, deletes bool) {
 	})
 }
 
+// Files that were written without holdings do not say which entries they stem from, so a copy may put them out of order.
+func TestACopyOfFilesWithoutHoldingsKeepsEveryLife(t *testing.T) {
+	const hour = 3600_000
+	type copyOf struct {
+		*storetest.Shard
+		dir string
+	}
+	open := func(t *testing.T) copyOf {
+		dir := t.TempDir()
+		s, err := store.Open(dir, store.Options{})
+		require.NoError(t, err)
+		t.Cleanup(func() { require.NoError(t, s.Close()) })
+		return copyOf{storetest.Open(t, s, 7), filepath.Join(dir, "0007")}
+	}
+	forget := func(t *testing.T, c copyOf) {
+		require.NoError(t, os.Remove(filepath.Join(c.dir, "holdings")))
+		c.Shard.Shard = storetest.Open(t, c.Store, 7).Shard
+	}
+	for name, then := range map[string]func(t *testing.T, own, peer copyOf){
+		"the older file is damaged": func(t *testing.T, own, peer copyOf) {
+			forget(t, own)
+			path := filepath.Join(own.dir, "00000002.seg")
+			flip(t, path, sizeOf(t, path)/2, 0)
+		},
+		"the peer has a late sample": func(t *testing.T, own, peer copyOf) {
+			peer.Append(named("late"), 0, 1)
+			peer.Flush()
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			own, peer := open(t), open(t)
+			for _, c := range []copyOf{own, peer} {
+				if c.Append(named("m"), hour, 1); c == own {
+					c.Flush()
+				}
+				c.Append(named("m"), hour+1, 1)
+				c.RetireAll()
+				c.Flush()
+				c.Append(named("m"), 2*hour, 1)
+				c.RetireAll()
+				c.Flush()
+			}
+			then(t, own, peer)
+			forget(t, peer)
+			e, err := peer.Export()
+			require.NoError(t, err)
+			sh, err := copyShard(t, e, own.Store, nil)
+			require.NoError(t, err)
+
+			ms := []*labels.Matcher{labels.MustNewMatcher(labels.MatchEqual, "__name__", "m")}
+			found, err := sh.Selection(ms, 0, 3*hour).ForOneRead(nil).Next(nil, 2)
+			require.NoError(t, err)
+			require.Len(t, found, 1)
+			var got store.Samples
+			require.NoError(t, sh.Load(found[0], 0, 3*hour, &got))
+			require.Equal(t, []int64{hour, hour + 1, 2 * hour}, got.T)
+		})
+	}
+}
+
 // scraper writes the same minutes to several shards. Each hour it replaces a quarter of its series.
 type scraper struct {
 	t      *testing.T

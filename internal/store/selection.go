@@ -46,6 +46,8 @@ type catalog struct {
 	segment.Cursor
 	file  *file
 	until int64 // the newest time in this catalog and the older ones
+	// doubtful says that a catalog before it may list a later life, since their stretches do not tell which file is the newer.
+	doubtful bool
 }
 
 // lists is the series that a selection has found and not given.
@@ -167,13 +169,13 @@ func (sel *Selection) begin() error {
 	})
 	slices.SortFunc(sel.ready, func(a, b Series) int { return a.key.Compare(b.key) })
 
-	until := int64(noSamples)
+	until, index := int64(noSamples), uint64(0)
 	for i := 0; i < len(files) && err == nil; i++ {
 		c := catalog{file: files[i]}
 		c.Cursor, err = c.file.Retirees(sel.ms, mint, sel.maxt)
 		if err = c.file.wrap(err); c.Left() > 0 {
 			until = max(until, c.file.Retired.MaxT)
-			c.until = until
+			c.until, c.doubtful, index = until, c.file.after < index, max(index, c.file.index)
 			sel.catalogs = append(sel.catalogs, c)
 		}
 	}
@@ -273,7 +275,9 @@ func (sel *Selection) readPage() error {
 			} else {
 				s.lset = p.Labels(row)
 			}
-			sel.add(s, life, older)
+			if sel.add(s, life, older); c.doubtful {
+				sel.ready[len(sel.ready)-1].life = coarseRange{}
+			}
 		}
 	}))
 	sel.read.rows, sel.read.found = sel.read.rows+left-c.Left(), sel.read.found+len(sel.ready)
