@@ -19,6 +19,8 @@ import (
 const (
 	// Once live series fill half of the limit, they are counted whenever they have changed by this part of it.
 	countPart = 32
+	// Weighing the store waits for every shard, so between ticks it is done only once new series come to this part of the limit.
+	weighPart = 4 * countPart
 	// They are also counted after this many times as long as the last count took: as a matter of course, and before a refusal.
 	routineCost, refusalCost = 100, 20
 	// refusalShown is how long a refusal stays in the node's status.
@@ -41,8 +43,11 @@ type seriesLimit struct {
 	ledger    *quota.Ledger // nil while there is ample room
 	countedAt time.Time
 	took      time.Duration
-	weight    int64 // of the store, at that count
-	confirmed bool  // that count left no room for some series
+	weight    int64           // of the store, at that count
+	confirmed bool            // that count left no room for some series
+	unweighed int64           // of the new series that have asked to get in since the store was last weighed
+	counting  bool            // a tick is, without mu
+	meanwhile []labels.Labels // admitted during that count, which may miss them
 }
 
 type refusal struct {
@@ -62,29 +67,50 @@ func (l *seriesLimit) tick() {
 		l.cluttered.Store(false)
 		return
 	}
-	l.refreshLocked(weight)
+	if l.unweighed = 0; l.outdatedLocked(weight) {
+		l.countAsideLocked()
+	}
 	counted, ended := l.ledger.Size()
 	l.counted.Store(counted)
 	l.cluttered.Store(weight > l.max+l.max/4 && ended > l.max/4)
 }
 
-func (l *seriesLimit) refreshLocked(weight int64) {
-	if l.ledger == nil || max(weight-l.weight, l.weight-weight) > l.max/countPart || time.Since(l.countedAt) > routineCost*l.took {
-		l.countLocked()
-	}
+func (l *seriesLimit) outdatedLocked(weight int64) bool {
+	return l.ledger == nil || max(weight-l.weight, l.weight-weight) > l.max/countPart || time.Since(l.countedAt) > routineCost*l.took
 }
 
-func (l *seriesLimit) countLocked() {
-	l.countedAt, l.weight, l.confirmed = time.Now(), l.store.Stats().Weight, false
-	c := quota.NewCensus(l.countedAt)
+// census takes seconds for ten million series.
+func (l *seriesLimit) census() (c *quota.Census, began time.Time, weight int64) {
+	began, weight = time.Now(), l.store.Stats().Weight
+	c = quota.NewCensus(began)
 	for _, sh := range l.held() {
 		sh.EachLive(c.Add)
 	}
+	return c, began, weight
+}
+
+func (l *seriesLimit) adoptLocked(c *quota.Census, began time.Time, weight int64) {
 	if l.ledger == nil {
 		l.ledger = quota.New(l.max)
 	}
 	l.ledger.Update(c)
-	l.took = time.Since(l.countedAt)
+	l.countedAt, l.weight, l.confirmed, l.took = began, weight, false, time.Since(began)
+}
+
+// countAsideLocked lets go of mu while it counts, so that new series need not wait. One that gets in meanwhile may be
+// counted twice, which the count before a refusal puts right.
+func (l *seriesLimit) countAsideLocked() {
+	l.counting = true
+	l.mu.Unlock()
+	c, began, weight := l.census()
+	l.mu.Lock()
+	if l.ledger == nil || began.After(l.countedAt) {
+		l.adoptLocked(c, began, weight)
+		for _, lset := range l.meanwhile {
+			l.ledger.Admit(lset)
+		}
+	}
+	l.counting, l.meanwhile = false, nil
 }
 
 // vet returns a checked entry as it may be logged, and if anything was cut from it, how.
@@ -146,7 +172,14 @@ func (l *seriesLimit) admit(series []labels.Labels, fresh []int, old []bool) (re
 	began := time.Now()
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	l.refreshLocked(l.store.Stats().Weight)
+	for _, i := range fresh {
+		l.unweighed += store.Weight(series[i])
+	}
+	if l.ledger == nil || l.unweighed > l.max/weighPart {
+		if l.unweighed = 0; l.outdatedLocked(l.store.Stats().Weight) {
+			l.adoptLocked(l.census())
+		}
+	}
 	count, refuse := 0, func(i int) {
 		if refused == nil {
 			refused = make([]bool, len(series))
@@ -164,7 +197,7 @@ func (l *seriesLimit) admit(series []labels.Labels, fresh []int, old []bool) (re
 		// Series may have ended since the last count. A sender that insists does not get one for each request.
 		if !fits && l.countedAt.Before(began) && (!l.confirmed || l.ledger.InGoodStanding(series[i]) ||
 			began.Sub(l.countedAt) > max(time.Second, refusalCost*l.took)) {
-			l.countLocked()
+			l.adoptLocked(l.census())
 			for _, admitted := range fresh[:k] {
 				if !old[admitted] && (refused == nil || !refused[admitted]) {
 					l.ledger.Admit(series[admitted])
@@ -173,7 +206,9 @@ func (l *seriesLimit) admit(series []labels.Labels, fresh []int, old []bool) (re
 			fits = l.ledger.Fits(series[i])
 		}
 		if fits {
-			l.ledger.Admit(series[i])
+			if l.ledger.Admit(series[i]); l.counting {
+				l.meanwhile = append(l.meanwhile, series[i])
+			}
 			continue
 		}
 		if refuse(i); count == 0 {
