@@ -111,6 +111,9 @@ func (b *Batch) Decode(entry []byte) error {
 // when Decode would. It allocates nothing for known series' floats.
 func Check(entry []byte) (defines int, err error) { return walk(entry, nil) }
 
+// MayDefine reports whether entry, which need not be checked, may define a series.
+func MayDefine(entry []byte) bool { return len(entry) > 2 && entry[2] != 0 }
+
 // IsSweep reports whether entry came from Sweep.
 func IsSweep(entry []byte) bool { return len(entry) >= 2 && entry[1] == kindSweep }
 

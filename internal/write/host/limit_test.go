@@ -1,6 +1,7 @@
 package host
 
 import (
+	"context"
 	"fmt"
 	"math"
 	"sync/atomic"
@@ -12,6 +13,7 @@ import (
 	"github.com/prometheus/prometheus/model/value"
 	"github.com/stretchr/testify/require"
 
+	"harborline.example/tidemark/internal/rpc"
 	"harborline.example/tidemark/internal/write/batch"
 	"harborline.example/tidemark/internal/write/replica"
 )
@@ -84,4 +86,25 @@ func TestALeaseLapsesWhileTheMachineIsSuspended(t *testing.T) {
 		require.False(t, h.EndRead(0, ticket))
 	})
 	r.heal()
+}
+
+// A gateway that gets no answer to its probes sends everything a second time, through another node.
+func TestACountOfSeriesHoldsUpNoOtherFrame(t *testing.T) {
+	t.Parallel()
+	r := newRig(t, 3, 1, func(cfg *Config) { cfg.MaxSeries = 1 })
+	r.heal()
+	var b batch.Builder
+	b.Float(b.Define(labels.FromStrings("__name__", "x")), time.Now().UnixMilli(), 1)
+	h, pool, answered := r.host(0), rpc.NewPool(nil), make(chan error, 1)
+	defer pool.Close()
+	h.series.mu.Lock()
+	pool.Start(h.cfg.Server.Addr(), batch.WriteMethod, batch.Frame{{Data: b.Append(nil)}}.Append(nil), nil, func(_ []byte, err error) { answered <- err })
+	ctx, cancel := context.WithTimeout(t.Context(), 10*time.Second)
+	defer cancel()
+	_, err := pool.Call(ctx, h.cfg.Server.Addr(), batch.WriteMethod, batch.Frame{}.Append(nil))
+	waited := len(answered) == 0
+	h.series.mu.Unlock()
+	require.NoError(t, err)
+	require.True(t, waited)
+	require.NoError(t, <-answered)
 }

@@ -3,6 +3,7 @@ package host
 import (
 	"context"
 	"fmt"
+	"slices"
 	"time"
 
 	"harborline.example/tidemark/internal/fault"
@@ -46,13 +47,25 @@ func (h *Host) write(req []byte, phased bool, answer func([]byte, error)) {
 		answer(batch.Reply{}.Append(nil), nil)
 		return
 	}
+	// This is the connection's reader. If it were held up, the gateway's next frames would be, and its probes of the link.
+	if len(req) > quickFrame || slices.ContainsFunc(c.frame, func(e batch.Entry) bool { return batch.MayDefine(e.Data) }) {
+		go h.admit(c, len(req))
+	} else {
+		h.admit(c, len(req))
+	}
+}
+
+// quickFrame bytes are checked in a fraction of a millisecond. New series can take far longer, near the series limit.
+const quickFrame = 128 << 10
+
+func (h *Host) admit(c *call, size int) {
 	c.writes, c.unresolved = make([]pending, len(c.frame)), len(c.frame)
 	logFull := h.log.Size() > refuseLimit*h.limit.Load()
 	for i, e := range c.frame {
 		c.writes[i].call = c
 		c.frame[i].Data = h.vet(e, &c.writes[i], logFull)
 	}
-	h.gatherer.offer(c, len(req), h.cfg.Control.Map())
+	h.gatherer.offer(c, size, h.cfg.Control.Map())
 }
 
 func (h *Host) submit(calls []*call) {
