@@ -109,13 +109,18 @@ func (sh *Shard) warm(floats []batch.Float) (sum uint64) {
 			sum += uint64(sh.live.places[slot])
 		}
 	}
-	for _, f := range floats {
-		sum += sh.live.warm(f.Ref.Slot())
-	}
+	var room [warmRun]*series
+	found := room[:0]
 	for _, f := range floats {
 		if s := sh.live.inSlot(f.Ref.Slot()); s != nil {
-			sum += sh.arena.WarmTimes(&s.buffer)
+			found = append(found, s)
 		}
+	}
+	for _, s := range found {
+		sum += uint64(s.gen) + s.buffer.Warm()
+	}
+	for _, s := range found {
+		sum += sh.arena.WarmTimes(&s.buffer)
 	}
 	return sum
 }
