@@ -21,24 +21,34 @@ import (
 // floods are the faults that clients cause. They are never dealt at random, since their series stay.
 func floods() []fault {
 	return []fault{
-		{"flood-series", gateway, overload, flood(16, newSeries(5000, 40))},
-		{"flood-labels", gateway, overload, flood(16, newSeries(1000, 2000))},
-		{"flood-bodies", gateway, overload, flood(32, hugeBody())},
-		{"flood-queries", gateway, overload, flood(64, hugeQuery)},
-		{"flood-shapes", gateway, overload, flood(256, newShape)},
+		{"flood-series", gateway, overload, flood(16, newSeries(5000, 40), writeOverLimit)},
+		{"flood-labels", gateway, overload, flood(16, newSeries(1000, 2000), writeOverLimit)},
+		{"flood-bodies", gateway, overload, flood(32, hugeBody(), writeOverLimit)},
+		{"flood-queries", gateway, overload, flood(64, hugeQuery, queryOverLimit)},
+		{"flood-shapes", gateway, overload, flood(256, newShape, queryOverLimit)},
 		{"flood-cancels", gateway, overload, flood(32, func(ctx context.Context, c *client.Client, i int64) error {
 			ctx, cancel := context.WithTimeout(ctx, 500*time.Millisecond)
 			defer cancel()
 			return hugeQuery(ctx, c, i)
-		})},
+		}, queryOverLimit)},
 	}
 }
 
 // request sends the i-th request of a flood.
 type request func(ctx context.Context, c *client.Client, i int64) error
 
+// writeOverLimit reports whether a reply refuses a remote write for good, and says which limit it is over.
+func writeOverLimit(reply *client.StatusError) bool {
+	text := reply.Error()
+	return reply.Code == http.StatusBadRequest && (strings.Contains(text, "over the series limit") || strings.Contains(text, "send smaller batches"))
+}
+
+func queryOverLimit(reply *client.StatusError) bool {
+	return reply.Code == http.StatusUnprocessableEntity
+}
+
 // flood sends requests to the victim back to back from many clients. Each must succeed, or be turned away properly.
-func flood(clients int, send request) func(*scene, context.Context) error {
+func flood(clients int, send request, overLimit func(*client.StatusError) bool) func(*scene, context.Context) error {
 	return func(s *scene, ctx context.Context) error {
 		ctx, cancel := context.WithTimeout(ctx, s.cfg.Hold)
 		defer cancel()
@@ -60,7 +70,7 @@ func flood(clients int, send request) func(*scene, context.Context) error {
 					}
 					mu.Lock()
 					replies[reply.Code]++
-					if !slices.Contains([]int{0, 200, 413, 422, 503}, reply.Code) {
+					if !slices.Contains([]int{0, 200, 503}, reply.Code) && !overLimit(reply) {
 						failure = err
 					}
 					mu.Unlock()
