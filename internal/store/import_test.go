@@ -44,11 +44,13 @@ func (r *replica) restart() {
 }
 
 // Three replicas go away, lose files and copy from each other, through interruptions and while the log goes on.
-func TestCopiesMatchTheModelWhateverIsKept(t *testing.T) { testCopies(t, false) }
+func TestCopiesMatchTheModelWhateverIsKept(t *testing.T) { testCopies(t, false, false) }
 
-func TestCopiesMatchTheModelThroughDeletions(t *testing.T) { testCopies(t, true) }
+func TestCopiesMatchTheModelThroughDeletions(t *testing.T) { testCopies(t, true, false) }
 
-func testCopies(t *testing.T, deletes bool) {
+func TestCopiesMatchTheModelWithShortLivesAndNoHoldings(t *testing.T) { testCopies(t, true, true) }
+
+func testCopies(t *testing.T, deletes, shortLives bool) {
 	eachSeed(t, func(t *testing.T, seed uint64) {
 		w, m := newWorkload(seed), newModel()
 		replicas := []*replica{newReplica(t, t.TempDir()), newReplica(t, t.TempDir()), newReplica(t, t.TempDir())}
@@ -59,6 +61,9 @@ func testCopies(t *testing.T, deletes bool) {
 					log = w.nextDeletion(m, log)
 				} else {
 					log = w.next(t, m, log)
+				}
+				if shortLives && w.IntN(4) == 0 {
+					log = w.retireAll(t, m, log)
 				}
 				for _, r := range present {
 					if r.catchUp(log); w.IntN(5) == 0 {
@@ -72,6 +77,13 @@ func testCopies(t *testing.T, deletes bool) {
 			w.Shuffle(3, func(i, j int) { replicas[i], replicas[j] = replicas[j], replicas[i] })
 			away, peers := replicas[0], replicas[1:]
 			advance(w.IntN(10), replicas...)
+			if shortLives {
+				r := replicas[w.IntN(3)]
+				require.NoError(t, r.store.Close())
+				require.NoError(t, os.RemoveAll(filepath.Join(r.dir, "0007", "holdings")))
+				r.restart()
+				r.catchUp(log)
+			}
 			switch w.IntN(4) {
 			case 0:
 				away.spoil(w)

@@ -134,7 +134,23 @@ func (r *replica) disturb(w *workload, peer *replica) {
 }
 
 func (w *workload) next(t *testing.T, m *model, log []logEntry) []logEntry {
-	e := logEntry{pos: cluster.Position{Epoch: uint32(1 + len(log)/50), Index: uint64(len(log) + 1)}, data: w.entry()}
+	return w.add(t, m, log, w.entry())
+}
+
+// retireAll is next for the sweeps that end every series' life, and a pause after them.
+func (w *workload) retireAll(t *testing.T, m *model, log []logEntry) []logEntry {
+	w.defined, w.now = nil, w.now+70_000
+	for range 3 {
+		log = w.add(t, m, log, batch.Sweep(0))
+	}
+	for _, s := range w.sources {
+		s.ref = 0
+	}
+	return log
+}
+
+func (w *workload) add(t *testing.T, m *model, log []logEntry, entry []byte) []logEntry {
+	e := logEntry{pos: cluster.Position{Epoch: uint32(1 + len(log)/50), Index: uint64(len(log) + 1)}, data: entry}
 	var b batch.Batch
 	require.NoError(t, b.Decode(e.data))
 	m.epoch = e.pos.Epoch
@@ -187,6 +203,16 @@ func checkReads(t *testing.T, sh *store.Shard, m *model, w *workload) []store.Se
 	for name, s := range m.series {
 		if !seen[name] && index.Matches(s.lset, ms) {
 			require.Empty(t, m.times(s, mint, maxt), "%v is missing for %v", name, ms)
+		}
+	}
+	// A query's handles are read only where their series is said to have lived.
+	quick, err := sh.Selection(ms, mint, maxt).ForOneRead(nil).Next(nil, math.MaxInt)
+	require.NoError(t, err)
+	var got store.Samples
+	for _, s := range quick {
+		require.NoError(t, sh.Load(s, mint, maxt, &got))
+		if want := m.times(m.series[sh.Labels(s).String()], mint, maxt); !slices.Equal(want, got.T) {
+			require.Equal(t, want, got.T, "%v for one read of [%d, %d]", sh.Labels(s), mint, maxt)
 		}
 	}
 	// Compaction may join the lives of a series between two calls, so the lists can only be held to contain these.
