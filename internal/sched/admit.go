@@ -72,9 +72,9 @@ type Admission struct {
 	texts      rate                  // those seen for the first time
 	shapes     [1 << 12]rate
 	stormed    atomic.Int64
-	calmAt     atomic.Int64 // when there was last no backlog anywhere
-	open       atomic.Int64 // fresh queries
-	passes     atomic.Int64 // of the others
+	calmAt     atomic.Int64          // when there was last no backlog anywhere
+	open       [Queries]atomic.Int64 // queries
+	passes     atomic.Int64          // of the others
 	floodUntil [Queries]atomic.Int64
 	demand     demand
 }
@@ -144,8 +144,8 @@ func (a *Admission) Admit(ctx context.Context, q Query) (Ticket, error) {
 	if err := a.judge(q, t.Class, t.Cost, here, there, now); err != nil {
 		return t, err
 	}
-	if t.Class == Fresh {
-		a.open.Add(1)
+	if a.open[t.Class].Add(1); !t.waits() {
+		return t, nil
 	}
 	var rank int64
 	if t.Class == Established && here > overrun { // They came while there was room, and now there is none: the oldest keep theirs.
@@ -182,10 +182,16 @@ func (a *Admission) pass(ctx context.Context, class Class, rank int64) error {
 	return w.wait(ctx, toAll)
 }
 
+// waits reports whether the query takes turns on the gateway. A rule or an established one does only while they are many, since
+// it would otherwise wait out a flood's refusals.
+func (t Ticket) waits() bool {
+	return t.Class == Fresh || t.a.open[t.Class].Load() > max(t.a.maxOpen/8, manyPanels)
+}
+
 // Resume is called when a query's replies have come, and returns when it may go on. It goes before the queries of its class that
 // have not begun, so a gateway that is behind begins no more.
 func (t Ticket) Resume(ctx context.Context) error {
-	if t.a == nil || t.Class != Fresh && t.a.cores.PressureOf(t.Class).Backlog == 0 {
+	if t.a == nil || !t.waits() {
 		return nil
 	}
 	return t.a.pass(ctx, t.Class, begun)
@@ -223,7 +229,7 @@ func (a *Admission) establish(q Query, known []*History, now time.Duration) {
 
 func (a *Admission) judge(q Query, class Class, cost, here, there, now time.Duration) error {
 	until, delay := &a.floodUntil[class], max(here, there)
-	full := class == Fresh && a.open.Load() >= a.maxOpen
+	full := class == Fresh && a.open[Fresh].Load() >= a.maxOpen
 	if delay > hopeless || full {
 		until.Store(int64(now + settle))
 	}
@@ -233,7 +239,7 @@ func (a *Admission) judge(q Query, class Class, cost, here, there, now time.Dura
 	alike, usual, costly := a.demand.add(now, float64(cost), q.Shape, maphash.String(a.seed, q.Dashboard))
 	limit := shortWait + time.Duration((1-alike)*(1-costly/2)*float64(longWait-shortWait))
 	limit += time.Duration(max(usual-alike, 0) * float64(hopeless/4)) // It is a bystander, and the flood is some others'.
-	if delay <= limit && (!full || !a.OfStorm(q.History) && a.open.Load() < 2*a.maxOpen) {
+	if delay <= limit && (!full || !a.OfStorm(q.History) && a.open[Fresh].Load() < 2*a.maxOpen) {
 		return nil
 	}
 	until.Store(int64(now + settle))
@@ -258,9 +264,7 @@ func (t Ticket) cost(light bool) time.Duration {
 
 // Done takes the work that the query cost its busiest node, or 0 if that is not known.
 func (t Ticket) Done(cost time.Duration) {
-	if t.Class == Fresh {
-		t.a.open.Add(-1)
-	}
+	t.a.open[t.Class].Add(-1)
 	if cost > 0 && t.text.cost.Swap(int64(cost)) == 0 {
 		t.shape.Store(int64(cost))
 		for _, usual := range [...]*atomic.Int64{&t.dashboard.cost, &t.a.usualCost} {

@@ -69,7 +69,7 @@ func simulate(t *testing.T, f func(*site)) {
 		for _, node := range s.nodes {
 			require.Zero(t, node.Running())
 		}
-		require.Zero(t, s.open.Load())
+		require.Zero(t, s.open[Fresh].Load()+s.open[Established].Load()+s.open[Rule].Load())
 	})
 }
 
