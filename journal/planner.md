@@ -180,7 +180,7 @@ The logs do not say which of these causes counted most, so each has a cure and a
 |---|---|
 | A round could spend all the room that it believed in before any cost was measured | At most 5,000 additions and evictions in a version, and as many retirements. The most urgent go first |
 | A new leader counted an inherited summary as free until nodes reported its bytes | The notes carry each summary's cost. With a full budget it also waits, for up to a minute, until nine tenths of the nodes have reported; that wait has no test |
-| A summary is unused after 30 s, and time counted while the leader stood still and reports were lost | A gap of over 5 s between rounds counts as no summary's idle time, and the planner then listens for 5 s |
+| A summary is unused after 30 s, and time counted while the leader stood still and reports were lost | A gap of over 20 s between rounds counts as no summary's idle time, and the planner then listens for 5 s |
 
 The cap has a price: 40,000 new shapes take 80 s to plan. Looking for the predecessors of newly warm summaries was 9% of the leader's CPU, because it asked the whole plan what
 serves each old one. It now asks an index of the newly warm only. I did not time that.

@@ -115,6 +115,9 @@ With the gateway alone on one core, three nodes on two, and a second site of 1,5
 | at the same time, on a busy host | a8b5b9d | 25, 986 | 5 of 291 | 849 | 1% |
 | | b2bd579 | 27, 1,046 | none | 511 | 13% |
 
+Rules and established queries now wait there only while more than an eighth of the cap on fresh ones are open. Side by side on a busy host, that gave an established p99 of
+343 and 139 ms against 501, and write p99s of 643 and 317 against 211. That is weak evidence.
+
 **So a saturated gateway protects writes and fails no rule, but does not keep established dashboards fast, and may be worse for them than before.** The slow ones waited
 in the gateway's queue. I suspect its collector, which stops most work on one core for hundreds of ms, and did not confirm it. The generator's own p99 delay was over 500 ms in three of these runs.
 

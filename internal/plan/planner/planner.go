@@ -33,8 +33,9 @@ const (
 	// MaxChanges bounds what a round retires, and again what it adds and evicts. Every member applies a version at once, and
 	// the next round should know what this one's summaries really cost.
 	MaxChanges = 5000
-	// A planner that has not been asked for a round for stalledAfter may have missed uses. It then listens for so long before the next.
-	stalledAfter = Interval / 2
+	// A planner that has not been asked for a round for stalledAfter may have missed enough uses to take a summary for unused.
+	// It then listens for listenFor before the next.
+	stalledAfter, listenFor = 2 * Interval, Interval / 2
 	// MaxSummaries bounds a plan.
 	MaxSummaries = 400_000
 )
@@ -166,7 +167,7 @@ func (pl *Planner) noteStallLocked(now time.Time) {
 				u.used = u.used.Add(stalled)
 			}
 		}
-		pl.listenUntil = now.Add(stalledAfter)
+		pl.listenUntil = now.Add(listenFor)
 	}
 	pl.asked = now
 }
