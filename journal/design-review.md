@@ -91,3 +91,41 @@ writes that are concurrent with the query, and the read rule over all slices fol
 | `kernel.windowOf` is long. | It is one case for each of PromQL's functions. |
 | 19 metrics, most of the engine's cache and of a node's reads, are in no page or dashboard. | Each has its help text on `/metrics`. |
 | `backup`, `role/gateway`, `role/local` and several packages of `bench` have no test of their own. | They assemble other packages, and the end-to-end tests run them as processes. |
+
+# A second review, of the changes since 0.1.0
+
+Another model that wrote none of the code read the changes from a8b5b9d to about fcdd263, looking first for lost samples and wrong answers.
+
+It read copying, deletion, pairs, selection and the reader in `store`; catch-up and the series limit in `write/host`; views and leases in `write/replica`;
+most of `write/route` and `plan/summary`; `assign/readers.go`; retention and hearing in the leader; and patches in `engine`, `cache`, `serve` and `gather`.
+It did not read the block and head codecs, the sieve and sketches, `sched`, `rpc`, the planner, OTLP, backup or the status page.
+
+## Two wrong answers, both where features cross
+
+| what | why no test saw it | mend |
+|---|---|---|
+| A deleted series of a pair came back. The standby's newest samples are held in the pair's state and not in the store, and were stored when the series retired. | The deletion tests had no pairs. | A deletion drops what is held in its range, and lets either replica fill the hole. 6d0ca25, `TestADeletionTakesWhatAStandbyHolds`. |
+| After a copy, a read missed the later samples of a series that had retired, returned and retired again. A query reads a retired series only within its newest listing, and takes the last file to have that. Files without holdings, which is all of 0.1.0's, claim the same entries, so a copy could put an older one last. | The model's reads never used `ForOneRead`, as queries do, and no random copy had short lives without holdings. | A listing bounds a read only if no earlier file shares entries with its own, and a copy passes that doubt on. 2e3e113, `TestACopyOfFilesWithoutHoldingsKeepsEveryLife`. |
+
+The model now checks those handles too (fcdd263). `TestCopiesMatchTheModelWithShortLivesAndNoHoldings` failed 6 of 60 seeds with the reader's half of
+the mend taken out, and none of 200 with it. The price, not measured, is that a retired series in 0.1.0's files is looked for in every file of the query's range.
+
+Two other mends were not built. Sorting files better cannot work, because their order is what is unknown. Copying such shards whole would make every
+catch-up a full copy for one retention period after the upgrade.
+
+## The upgrade, on real processes
+
+0.1.0 ran its demo for a minute with 4 nodes, 3 controllers and 90 days' retention, and was stopped with one node paused and then killed. The new build
+was ready after 2 s with no flag for retention. It kept the 90 days and the plan, and gave the same 40 s of raw samples for 11,341 series. This was one run.
+
+## Left, and why
+
+| what | why |
+|---|---|
+| A deletion finds series by their stored samples. If all that a series has in the range is held by a standby, that is stored later. | It is a scrape interval's worth, looks like a late write, and a second deletion takes it. From reading only. |
+| A deletion that the gateway sends again has no identity. A first try that reached the same primary very late would take samples written since. | It needs a frame to outlive its connection and the retry. From reading only. |
+| `duplicates` lists 54 pairs. Those outside tests are imports, constants, small shapes, an unrolled loop, and `toFloat` in `head` and `block`. | The two have different scales, and are separate formats. |
+| `deadcode` with tests lists `roster.count` and `roster.key`. | They satisfy the constraint of the generic index. |
+| `scan.Into` and `demand.Windows` have only tests for callers. | They are short, and tests share them. |
+
+The longest changed file in `internal` has 400 lines. A search for constants, hidden flags and environment variables found no new switch that is off.
