@@ -25,7 +25,7 @@ Scopes first got labels only for a name that one request had in two of them. A c
 | a gateway remembers which names are shared | several gateways, or one that restarts, merge samples until they have seen both |
 | **the shard remembers which scope wrote a series first** | chosen. It is the state that [pairs](pairs.md) already have. Another scope is told so, and its sample is sent again with its labels |
 
-That costs each OTLP series a pair's state without its replicas, and a sender with such a clash a second round for each export. The version is no part of a scope's
+That costs each OTLP series a pair's state without its replicas, and a sender with such a clash a second round for each export. The survey's OTLP case took 19% more CPU, in one run. The version is no part of a scope's
 identity, or each upgrade of a library would count its gauges twice for five minutes. So two versions of one library in one process are apart only in requests that have both.
 
 What remains: senders with equal resources, or one real id between them. Only their start times differ, and those are per stream and absent from gauges.

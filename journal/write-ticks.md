@@ -58,6 +58,34 @@ acknowledgement p50 was 311 ms. So each reply now carries the primary's clock, a
 Those figures are for a tick of 200 ms. It is now 250, since 0.1.0 had a p50 of 281 ms on those machines. A tick of 500 ms would halve what is left of the frames and fsyncs. But Prometheus sends at most 50 requests of 2,000 samples at a time, so that would
 cap one server at 200,000 samples a second.
 
+## On 400 nodes
+
+Ingest alone, just after the bulk load, took 6.7 cores on the nodes and 2.7 on the gateways (9ec81a6). So the target of 5 was missed, and by far. The 9.7 of 0.1.0 is
+from another day, and was not measured again. These machines are about half as fast as the roofline assumes.
+
+| cores, from profiles of 40 s | |
+|---|---|
+| nodes: apply | 2.1 |
+| the log | 0.8 |
+| frames | 0.75 |
+| Go's scheduler | 0.55 |
+| outside the profile: the monitor thread, and switches | 1.6 |
+| gateways: decoding and look-up | 0.9 |
+| rounds and replies | 0.6 |
+| HTTP and the scheduler | 0.6 |
+| outside the profile | 0.5 |
+
+Under queries the acknowledgement p50 and p99 were 287 and 463 ms, against 281 and 1,482. The empty gather was not timed there.
+
+Half of apply is cache misses, at three dependent levels. In `BenchmarkScatteredApply` a loop for each level went from 101 to 90 ns a sample, and was kept.
+`PREFETCHT0` in assembly gained about as much. A loop for the first level alone gained nothing.
+
+## A mistake: vetting on the reader
+
+To spare a goroutine I checked each frame on its connection's reader. Past half of the series limit that takes long, so the gateway's probes went unanswered,
+it sent everything again through relays, and a full bulk load on one machine fell to a fifth of its rate. The scale model never came near the limit. Frames that are
+large or define series now get a goroutine (cfaec75). A load of 190 million samples near the limit then took 26 s, against 37 before and 21 for 0.1.0, in one run each.
+
 ## The log
 
 36 KB every 20 ms, on ext4 without a journal. CPU of the calling thread, two runs:
