@@ -75,6 +75,8 @@ Established means seen again while there was no backlog. A definition by "a summ
   judges the replica that will be asked, open queries are capped by cores, and reads leave descriptors to writes.
 - **That only fresh work would be behind.** In that run rules without summaries filled the hot nodes, and warm-up, their cure, had 1% of the CPU. It now gets a third.
 - **That memory given back is free.** Reads that waited for room still pointed to their tables: 150 wide panels took a node of 768 MiB to 2,085 MiB.
+- **That a batch of 192 series is small.** Results are charged after each batch, and with 10,000 steps a flood took a node of 256 MiB to 2,781 MiB. Batches now shrink with
+  the steps and the memory, and the largest member peaked at 221 MiB in `flood-queries` and 249 in `flood-cancels` (three nodes, one run).
 - That sharing identical queries should come before admission. A refusal then waited up to 9.7 s behind an admitted twin.
 
 ## Memory and time limits

@@ -12,7 +12,7 @@ import (
 	"harborline.example/tidemark/internal/store"
 )
 
-// batchLen series are worked on at a time. Those of one scrape share work, and a scan takes turns within a batch.
+// Up to batchLen series are worked on at a time. Those of one scrape share work, and a scan takes turns within a batch.
 const batchLen = 192
 
 // errEnough ends a job early, and is no failure.
@@ -33,6 +33,7 @@ type selection interface {
 type job struct {
 	// selectFrom opens a shard's series. If it is nil, work is called once for each shard.
 	selectFrom func(*source) selection
+	steps      int // that a series gives
 	// newWorker is called for each worker, never for two at once.
 	newWorker func() work
 	alone     bool // it takes no helpers
@@ -116,6 +117,11 @@ func (p *paced) Err() error {
 	return p.Context.Err()
 }
 
+// batch returns how many series to work on at a time. Their results are charged only afterwards, so they must be a small part of the memory.
+func (j *job) batch() int {
+	return int(min(max(j.query.memory.limit/256/int64(max(j.steps, 1)*bytesPerStep), 1), batchLen))
+}
+
 func (j *job) hasWork() bool {
 	j.mu.Lock()
 	defer j.mu.Unlock()
@@ -155,7 +161,7 @@ func (j *job) next(c *cursor, dst []store.Series) ([]store.Series, error) {
 	if c.sel == nil {
 		opened, c.sel = time.Now(), j.selectFrom(c.src)
 	}
-	dst, err := c.sel.Next(dst, batchLen)
+	dst, err := c.sel.Next(dst, j.batch())
 	bytes := c.sel.Bytes()
 	if len(dst) == 0 {
 		bytes = 0

@@ -143,7 +143,7 @@ func (q *query) exact(rd *shardapi.Read, sources []source) ([]*builder, error) {
 		return nil, err
 	}
 	newJob := func() *job {
-		return &job{selectFrom: func(src *source) selection { return scan.Selection(src.Shard, l, g) }}
+		return &job{steps: g.N, selectFrom: func(src *source) selection { return scan.Selection(src.Shard, l, g) }}
 	}
 	return q.build(newJob, func() *partial.Table {
 		return partial.New(l, g).ForReply().Patch(rd.Patch).Join(rd.Join).Sift(rd.Sieve.AfterSample())
