@@ -30,3 +30,11 @@ that have nothing to delete, which then get no entry and keep their summaries.
   than the range of a later life, and selections rely on the later one covering it.
 
 `TestDeletionsMatchTheModelWhateverReplicasCheckpoint` and `TestCopiesMatchTheModelThroughDeletions` ran 70 seeds each.
+
+## Two holes found by reading
+
+Both were then shown by a test that failed.
+
+- A gateway sends the entry again when a primary is slow. The first try could arrive after the operator had written the right samples, and delete those. Each request now has a random id,
+  and a shard keeps the ids of its deletions, even of one that found nothing. Ending the range at the time of the request would have been simpler, but corrected samples have old times.
+- A deletion found series by their stored samples, so one whose only samples in range were still held by a pair's standby kept them.

@@ -38,7 +38,7 @@ func (sh *Shard) Apply(pos cluster.Position, entry []byte, res *batch.Result) er
 	}
 	res.Reset()
 	if x.batch.Deletion != nil {
-		return sh.applyDeletion(pos, entry, x.batch.Deletion)
+		return sh.applyDeletion(pos, x.batch.Deletion)
 	}
 
 	sh.mu.Lock()

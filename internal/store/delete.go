@@ -12,6 +12,8 @@ import (
 	"slices"
 	"time"
 
+	"github.com/prometheus/prometheus/model/labels"
+
 	"harborline.example/tidemark/internal/cluster"
 	"harborline.example/tidemark/internal/store/head"
 	"harborline.example/tidemark/internal/store/segment"
@@ -60,7 +62,7 @@ func (sh *Shard) PrepareDeletion(ctx context.Context, entry []byte) (found bool,
 	sh.compacting.Lock()
 	defer sh.compacting.Unlock()
 	if _, err = sh.Checkpoint(); err == nil {
-		err = sh.rewriteFiles(ctx, entry, r)
+		err = sh.rewriteFiles(ctx, *b.Deletion, r)
 	}
 	if sh.ctx.Err() != nil || err != nil && ctx.Err() == nil {
 		sh.discardRewrite()
@@ -77,25 +79,48 @@ func asDiskError(err error) error {
 
 func (sh *Shard) removalOf(d *batch.Deletion) (*segment.Removal, error) {
 	r := &segment.Removal{Range: segment.Range{MinT: d.MinT, MaxT: d.MaxT}}
-	var some []Series
 	for _, ms := range d.Selectors {
-		for sel, more := sh.Selection(ms, d.MinT, d.MaxT), true; more; more = len(some) > 0 {
-			var err error
-			if some, err = sel.Next(some[:0], 1024); err != nil {
-				return nil, err
-			}
-			for i := range some {
-				r.Keys = append(r.Keys, some[i].key)
-			}
+		stored, err := keysOf(sh.Selection(ms, d.MinT, d.MaxT))
+		if err != nil {
+			return nil, err
 		}
+		held, err := sh.keysHeld(ms, d.MinT, d.MaxT)
+		if err != nil {
+			return nil, err
+		}
+		r.Keys = append(append(r.Keys, stored...), held...)
 	}
 	slices.SortFunc(r.Keys, segment.Key.Compare)
 	r.Keys = slices.Compact(r.Keys)
 	return r, nil
 }
 
+func keysOf(sel *Selection) (keys []segment.Key, err error) {
+	var some []Series
+	for more := true; more && err == nil; more = len(some) > 0 {
+		some, err = sel.Next(some[:0], 1024)
+		for i := range some {
+			keys = append(keys, some[i].key)
+		}
+	}
+	return keys, err
+}
+
+// keysHeld returns the matching series of which a pair's standby holds a sample in a range.
+func (sh *Shard) keysHeld(ms []*labels.Matcher, mint, maxt int64) ([]segment.Key, error) {
+	keys, err := keysOf(sh.Selection(ms, math.MaxInt64, math.MaxInt64).AllLive())
+	sh.mu.RLock()
+	defer sh.mu.RUnlock()
+	return slices.DeleteFunc(keys, func(k segment.Key) bool {
+		slot, ok := sh.live.find(k)
+		return !ok || int(slot) >= len(sh.pairs) || sh.pairs[slot] == nil || !sh.pairs[slot].Holds(mint, maxt)
+	}), err
+}
+
 // rewriteFiles completes sh.rewrite for the present files. The caller holds compacting.
-func (sh *Shard) rewriteFiles(ctx context.Context, entry []byte, r *segment.Removal) error {
+func (sh *Shard) rewriteFiles(ctx context.Context, d batch.Deletion, r *segment.Removal) error {
+	d.ID = 0 // a request that is made again goes on with the last one's files
+	entry := d.Append(nil)
 	if sh.rewrite == nil || sh.rewrite.entry != string(entry) {
 		sh.discardRewrite()
 		sh.rewrite = &rewrite{entry: string(entry), files: map[*file]spooled{}}
@@ -154,7 +179,7 @@ func (sh *Shard) Deleting() bool {
 }
 
 // applyDeletion is Apply for a deletion.
-func (sh *Shard) applyDeletion(pos cluster.Position, entry []byte, d *batch.Deletion) error {
+func (sh *Shard) applyDeletion(pos cluster.Position, d *batch.Deletion) error {
 	if last := sh.Position(); pos.Index <= last.Index {
 		return sh.wrap(fmt.Errorf("entry %v does not follow %v", pos, last))
 	}
@@ -162,19 +187,20 @@ func (sh *Shard) applyDeletion(pos cluster.Position, entry []byte, d *batch.Dele
 	if err != nil {
 		return err
 	}
-	if len(r.Keys) == 0 {
-		sh.mu.Lock()
+	sh.mu.Lock()
+	if sh.deletions.has(d.ID) || len(r.Keys) == 0 && d.ID == 0 { // one with an identity is recorded even if it finds nothing
 		defer sh.mu.Unlock()
 		sh.history.Add(pos)
 		return sh.wrap(sh.err)
 	}
+	sh.mu.Unlock()
 	sh.compacting.Lock()
 	defer sh.compacting.Unlock()
 	if _, err = sh.Checkpoint(); err == nil {
-		err = sh.rewriteFiles(sh.ctx, entry, r)
+		err = sh.rewriteFiles(sh.ctx, *d, r)
 	}
 	if err == nil {
-		err = sh.wrap(sh.swapIn(pos, r))
+		err = sh.wrap(sh.swapIn(pos, d.ID, r))
 	}
 	if sh.ctx.Err() != nil && err != nil {
 		err = sh.wrap(ErrClosed)
@@ -186,7 +212,7 @@ func (sh *Shard) applyDeletion(pos cluster.Position, entry []byte, d *batch.Dele
 }
 
 // swapIn puts the rewritten files in the place of the shard's, which hold all its samples.
-func (sh *Shard) swapIn(pos cluster.Position, r *segment.Removal) error {
+func (sh *Shard) swapIn(pos cluster.Position, id uint64, r *segment.Removal) error {
 	sh.disk.Lock()
 	defer sh.disk.Unlock()
 	old, p, err := sh.view()
@@ -216,7 +242,7 @@ func (sh *Shard) swapIn(pos cluster.Position, r *segment.Removal) error {
 	sh.mu.Lock()
 	sh.history.Add(pos)
 	sh.files = files
-	sh.deletions = sh.deletions.with(deletion{pos.Index, segment.Range{MinT: r.MinT, MaxT: min(r.MaxT, newest)}}, sh.floor)
+	sh.deletions = sh.deletions.with(deletion{pos.Index, id, segment.Range{MinT: r.MinT, MaxT: min(r.MaxT, newest)}}, sh.floor)
 	for slot, span := range spans {
 		s := sh.live.at(slot)
 		s.oldest, s.newest, s.gap, s.buffer = span.MinT, span.MaxT, 0, head.Buffer{}
@@ -276,7 +302,7 @@ func (sh *Shard) follows(since cluster.Position) bool {
 
 // deletion says that an entry removed samples from a range. A replica that has missed it cannot keep its files of that range.
 type deletion struct {
-	index uint64
+	index, id uint64
 	segment.Range
 }
 
@@ -290,8 +316,16 @@ func (ds deletions) last() uint64 {
 	return ds[len(ds)-1].index
 }
 
+func (ds deletions) has(id uint64) bool {
+	return id != 0 && slices.ContainsFunc(ds, func(d deletion) bool { return d.id == id })
+}
+
+// deletionsKept are remembered even if their times are past retention, since another try of one may still arrive.
+const deletionsKept = 256
+
 func (ds deletions) with(d deletion, floor int64) deletions {
-	return append(slices.DeleteFunc(slices.Clone(ds), func(d deletion) bool { return d.MaxT < floor }), d)
+	old := max(len(ds)-deletionsKept, 0)
+	return slices.Concat(slices.DeleteFunc(slices.Clone(ds[:old]), func(d deletion) bool { return d.MaxT < floor }), ds[old:], deletions{d})
 }
 
 // deletionMark begins each deletion in a checkpoint's state. What may follow them begins with 0 or 1.
@@ -299,7 +333,8 @@ const deletionMark = 2
 
 func (ds deletions) append(dst []byte) []byte {
 	for _, d := range ds {
-		dst = binary.AppendVarint(binary.AppendVarint(binary.AppendUvarint(append(dst, deletionMark), d.index), d.MinT), d.MaxT)
+		dst = binary.AppendUvarint(binary.AppendUvarint(append(dst, deletionMark), d.index), d.id)
+		dst = binary.AppendVarint(binary.AppendVarint(dst, d.MinT), d.MaxT)
 	}
 	return dst
 }
@@ -307,7 +342,7 @@ func (ds deletions) append(dst []byte) []byte {
 func readDeletions(r *wire.Reader) (ds deletions) {
 	for ahead := *r; ahead.Byte() == deletionMark; ahead = *r {
 		r.Byte()
-		ds = append(ds, deletion{r.Uvarint(), segment.Range{MinT: r.Varint(), MaxT: r.Varint()}})
+		ds = append(ds, deletion{r.Uvarint(), r.Uvarint(), segment.Range{MinT: r.Varint(), MaxT: r.Varint()}})
 	}
 	return ds
 }

@@ -14,6 +14,7 @@ import (
 	"harborline.example/tidemark/internal/cluster"
 	"harborline.example/tidemark/internal/store"
 	"harborline.example/tidemark/internal/store/index"
+	"harborline.example/tidemark/internal/store/storetest"
 	"harborline.example/tidemark/internal/write/batch"
 )
 
@@ -26,6 +27,7 @@ func (w *workload) deletion() *batch.Deletion {
 // nextDeletion is next for a deletion.
 func (w *workload) nextDeletion(m *model, log []logEntry) []logEntry {
 	d := w.deletion()
+	d.ID = uint64(len(log) + 1)
 	for _, s := range m.series {
 		if slices.ContainsFunc(d.Selectors, func(ms []*labels.Matcher) bool { return index.Matches(s.lset, ms) }) {
 			maps.DeleteFunc(s.samples, func(t int64, _ sample) bool { return d.MinT <= t && t <= d.MaxT })
@@ -105,4 +107,27 @@ func TestADeletionLastsOnlyOnceItIsPublished(t *testing.T) {
 	sh.Reopen()
 	requireAnswers(map[string][]any{})
 	require.Empty(t, sh.Append(fleetLabels(0, 5, 100), 5, 9).Rejects, "a deleted sample can be corrected")
+}
+
+// A gateway sends a deletion again when a primary is slow, and the first try may arrive after the operator has written the right samples.
+func TestADeletionThatArrivesTwiceSparesWhatWasWrittenBetween(t *testing.T) {
+	for name, before := range map[string][]scraped{"it had found samples": scrapes('a', 0, 30, 15), "it had found none": nil} {
+		t.Run(name, func(t *testing.T) {
+			sh := storetest.New(t)
+			for _, s := range before {
+				offer(sh, "m", s)
+			}
+			d := batch.Deletion{ID: 7, Selectors: [][]*labels.Matcher{nil}, MinT: math.MinInt64, MaxT: math.MaxInt64}
+			sh.Entry(d.Append(nil))
+			offer(sh, "m", scrapes('a', 45, 45, 15)[0])
+			sh.Entry(d.Append(nil))
+			require.Equal(t, []int64{45_000}, storedOf(t, sh, "m").T)
+
+			d.ID++
+			sh.Entry(d.Append(nil))
+			found, err := sh.Select(nil, nil, math.MinInt64, math.MaxInt64)
+			require.NoError(t, err)
+			require.Empty(t, found)
+		})
+	}
 }

@@ -180,20 +180,21 @@ func TestWhatIsHeldWhenBothEndIsStored(t *testing.T) {
 
 func TestADeletionTakesWhatAStandbyHolds(t *testing.T) {
 	for name, c := range map[string]struct {
-		maxt   int64
-		later  []scraped
-		stored []int64
+		mint, maxt int64
+		later      []scraped
+		stored     []int64
 	}{
-		"the series does not come back": {maxt: math.MaxInt64},
-		"what is past the range stays":  {maxt: 35_000, stored: []int64{40_000}},
-		"either may fill the hole":      {maxt: math.MaxInt64, later: scrapes('b', 25, 25, 15), stored: []int64{25_000}},
+		"the series does not come back":   {maxt: math.MaxInt64},
+		"what is past the range stays":    {maxt: 35_000, stored: []int64{40_000}},
+		"the range has only what is held": {mint: 35_000, maxt: math.MaxInt64, stored: []int64{0, 15_000, 30_000}},
+		"either may fill the hole":        {maxt: math.MaxInt64, later: scrapes('b', 25, 25, 15), stored: []int64{25_000}},
 	} {
 		t.Run(name, func(t *testing.T) {
 			sh := storetest.New(t)
 			for _, s := range byArrival(scrapes('a', 0, 30, 15), scrapes('b', 10, 40, 15)) {
 				offer(sh, "m", s)
 			}
-			sh.Entry((&batch.Deletion{Selectors: [][]*labels.Matcher{nil}, MinT: math.MinInt64, MaxT: c.maxt}).Append(nil))
+			sh.Entry((&batch.Deletion{Selectors: [][]*labels.Matcher{nil}, MinT: c.mint, MaxT: c.maxt}).Append(nil))
 			for _, s := range c.later {
 				offer(sh, "m", s)
 			}

@@ -150,6 +150,17 @@ func (p *Series) Settle(st Store) {
 	}
 }
 
+// Holds reports whether a standby holds a sample in [mint, maxt].
+func (p *Series) Holds(mint, maxt int64) bool {
+	for i := range p.replicas {
+		r := &p.replicas[i]
+		if slices.ContainsFunc(r.held, func(s Sample) bool { return mint <= s.T && s.T <= maxt }) {
+			return true
+		}
+	}
+	return false
+}
+
 // Delete follows the deletion of the stored samples in [mint, maxt]. Those that are held go too, and any replica may fill the hole.
 func (p *Series) Delete(mint, maxt int64) {
 	for i := range p.replicas {

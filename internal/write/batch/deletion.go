@@ -16,6 +16,8 @@ var PrepareMethod = rpc.Method{Name: "write.prepare", Lane: rpc.Bulk}
 // Deletion removes the samples in [MinT, MaxT] of the series that match any of the selectors. Samples that later entries
 // write stay.
 type Deletion struct {
+	// ID is random, and the same in each try of one request. A shard applies only the first that it gets. 0 is no identity.
+	ID         uint64
 	Selectors  [][]*labels.Matcher
 	MinT, MaxT int64
 }
@@ -23,9 +25,10 @@ type Deletion struct {
 // Append appends the entry that holds only d.
 func (d *Deletion) Append(dst []byte) []byte {
 	dst = binary.AppendVarint(binary.AppendVarint(append(dst, version, kindDeletion), d.MinT), d.MaxT)
+	dst = binary.AppendUvarint(dst, d.ID)
 	return appendList(dst, d.Selectors, wire.AppendMatchers)
 }
 
 func readDeletion(r *wire.Reader) *Deletion {
-	return &Deletion{MinT: r.Varint(), MaxT: r.Varint(), Selectors: readList(r, (*wire.Reader).Matchers)}
+	return &Deletion{MinT: r.Varint(), MaxT: r.Varint(), ID: r.Uvarint(), Selectors: readList(r, (*wire.Reader).Matchers)}
 }

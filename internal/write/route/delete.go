@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"maps"
+	"math/rand/v2"
 	"slices"
 	"sync"
 	"time"
@@ -22,6 +23,7 @@ func (w *Writer) Delete(ctx context.Context, d batch.Deletion) error {
 	if !usable(m) {
 		return errNoMap
 	}
+	d.ID = rand.Uint64() | 1
 	entry, left := d.Append(nil), map[cluster.ShardID]bool{}
 	for _, ms := range d.Selectors {
 		for _, id := range m.ShardsFor(ms) {
