@@ -2,7 +2,8 @@
 
 Four checkers, none of which wrote any of Tidemark, recorded clients one after the other while members failed, and checked the record
 against each promise. The client and checker share no code with the product or its benchmark, and are kept outside the repository.
-The fourth repeated the whole check on 2c5b6a6, the commit at which the latest round's code was frozen.
+The fourth repeated the whole check on 2c5b6a6, the commit at which that round's code was frozen.
+**The latest check is the last on this page:** a fifth checker, with a new recorder, [checked df26acd](#the-check-at-df26acd).
 
 **At 2c5b6a6 no acknowledged sample was lost, no answer was wrong, nothing crashed, and no run broke a promise.** On the way there the check found
 [five faults](#findings-before-2c5b6a6), which were fixed. **Promise 5 still has [known gaps](../docs/summaries.md#where-a-repeated-query-misses-again),**
@@ -13,7 +14,7 @@ six cores, with their data in memory, so the times here measure nothing about sp
 
 ## The check at 2c5b6a6
 
-I compared [the earlier list](#the-promises) and [its additions](#the-check-at-0b2d2c5) with the contract and the pages on guarantees, limits,
+I compared [the earlier list](#the-promises) and [its additions](#the-check-at-0b2d2c5) with the six promises and the pages on guarantees, limits,
 operations, pairs, PromQL and the API, and added these. In every run one gateway had `--memory 64MiB`.
 
 | promise | checked by | reached |
@@ -308,3 +309,110 @@ I found no other fault test loosened up to 75c7198. The first checker judged two
 - The fake node in `read/gather`, which skips its timer for a zero delay (dd5388a): right, and as strict. No assertion or delay
   changed. An instant call on a cancelled context now always answers, where it used to answer or fail at random. Paused and slow
   nodes still honor cancellation. The package passed five times under the race detector.
+
+# The check at df26acd
+
+Summaries, the store's reads, the scheduler, catch-up and pairs had been rewritten since 0.1.0. I wrote none of that, and my recorder shares no code with the
+product or its benchmark. Its oracle is Prometheus' engine.
+
+**At df26acd no acknowledged sample was lost, no answer was wrong, no plan version fell and nothing crashed.** One gap in promise 5 remains, under repeated elections.
+Before that commit the check found wrong answers, which were fixed. See [the findings](#findings-since-010).
+
+## What is promised, and how it was checked
+
+| promise | checked by |
+|---|---|
+| Durable | each answer holds what was acknowledged before it was asked; a last raw read of everything |
+| Same answer, from summaries, the cache and `exact=true` | every answer against the engine, to 10⁻⁹, and raw samples exactly. A sketch gets its stated bound; an instant or `exact=true` may have none |
+| Whole | the same, and a summary's stated coverage includes the range |
+| Versioned | headers and body agree; no member's version falls in `/api/v1/cluster`, read each second at any gateway |
+| Uninterrupted, adaptive | with no fault nothing fails, and a shape is served within 60 s and one refresh of its third miss |
+| Refusals | 503, `Retry-After` and a hint in the text; a conflict gets 400 and its request's other samples stay; 2.0 counts what it wrote |
+| `series` | lists every series with a sample in the range, and none that was never sent |
+| Pairs | 204 is stored; a sample that got 202 has another within an interval; no two are under half an interval apart |
+| Deletion, retention | deleted samples are in no later answer, and others written in their place are; all within retention stays while the floor moves |
+| Data and backups of 0.1.0 open whole | the record goes on through the upgrade, and is read back from a restored backup |
+| Right by default | 16 fixed cases, each on both paths where it is a query: quantiles of equal values, at 1 and at an instant; `deriv`, `stddev` and the sign of zero; two OTLP hosts and a point with no time; a new token; the series limit. And `--retention 6m` on a restart deletes nothing |
+| Overload, self-healing, machines that fail badly | `tidemark-bench chaos` |
+
+## The recorder
+
+It loads 26 hours of history with churn, and then sends about 2,000 samples and 55 queries a second through three gateways. The series of a scrape share a timestamp, and some miss it.
+Sources are late, shuffled, ahead of the clock or on the steps, and some scrapes come hours late. Series reset, end with or without a stale marker, and return.
+There are classic and native histograms, joins, `topk`, subqueries, windows of up to 25 hours, and quantiles over 3,000 or 9,000 series.
+
+Writes come in rounds, and most queries follow a round's last acknowledgement. So 93% of answers had no write in flight, and were checked up to the live edge.
+In the others, a point that such a write reaches is bounded if the query allows it, and else skipped.
+
+It ran on one machine, four clusters at a time, with their data in memory and a checkpoint every 20 s. So its times measure no speed.
+
+| run | faults | samples acknowledged | answers checked | refused | no reply |
+|---|---|---|---|---|---|
+| calm | none; deletions | 3,457,040 | 10,357 | 0 | 0 |
+| nodes | kills, pauses, clean stops, old and empty disks, two nodes, everything; deletions | 3,633,638 | 15,155 | 2 | 77 |
+| members | controllers and gateways killed, paused and on old disks; an empty controller; a node added and one removed; a backup restored | 2,807,379 | 11,310 | 0 | 107 |
+| one hot shard on 12 nodes | its holders fail; views reached 7 members | 6,223,667 | 10,886 | 0 | 0 |
+| 18 nodes, so with ticks | nodes and gateways fail, join and leave, beside the benchmark | 2,648,375 | 9,335 | 0 | 1 |
+| 14 days of past, 27 million samples | absences, clean stops, old and empty disks, beside the benchmark | 2,678,536 | 8,317 | 0 | 0 |
+| a retention of 6 minutes | the same kinds, and everything; deletions | 1,062,599 | 14,228 | 0 | 90 |
+| upgrade from 0.1.0 | everything killed 3 s after it, then node faults; the old build's backup restored | 2,642,458 | 4,629 | 0 | 0 |
+
+Of 84,217 answers 62,018 came from summaries, 8,414 had cached steps and 10 stated an error bound. 78.2 million points were equal, 3,457 bounded and 425,726 skipped,
+most of those for reaching past retention. Requests got no reply only in runs that killed gateways. The members that lived to the end had used 429 patches,
+153 joins on the shards and 4,815 saved summaries. The benchmark's own check found no difference in 568 answers.
+
+| `chaos --scale 0 --calm 5s --seed 7`, each once | result |
+|---|---|
+| all 44 faults, on disk | kept every promise, and missed no target |
+| the eight that come only when named | the same; the longest write took 3.2 s |
+| the six floods, with `--memory 256` | kept every promise, with 305 MiB at most |
+
+569d6d7 then changed deletion. I repeated the three runs that delete on it: 8.1 million samples, 40,688 answers and 25 deletions, with no violation.
+None of those deletions was sent twice or met a pair, so they did not reach that commit's two new cases.
+
+## Findings since 0.1.0
+
+1. **Summaries left out the new samples of a series that had ended and went on,** with no fault. c8a55a3 gave the store a short path for the usual append, which did not tell
+   the summaries. The summaries' random histories missed it, since they never wrote by reference. Fixed in dc794aa, where they do.
+2. **`flood-series` failed on the new, right 400,** and so the five floods after it did not run. Behind it a flood of queries took a node of 256 MiB to 2,640 MiB. Fixed in b0f6a9c and 9494ce0.
+3. **Repeated elections keep a slow panel from its summary. Not fixed.** With 13 leaders in five minutes, six shapes took 94 to 168 s, and three that refreshed every 24 s had none after four minutes.
+   Probably each leader counts misses afresh. The answers were right. The other runs had no such shape.
+4. **A victim of chaos may hold none of the ledger.** After its zone's other node had been away and come back, one node had 552 shards and none of the 512 series, so `stutter-node`
+   delayed no write. `cut-node` and `lose-node` in the full run probably met the same. Three more `stutter-node` faults, on a new cluster, held writes for 1.9 to 3.1 s.
+5. An earlier full run reported two members that ended by themselves, of SIGHUP. **That came from the shell that had started it.** A background run whose shell exits during `pause-node` loses
+   the paused member in the same way, and runs under `nohup` or `setsid` do not.
+
+I corrected the recorder twice in rehearsal. It judged an answer of 0.1.0, which had the old wrong sign of zero. And it deleted at the very instant of one panel's every refresh,
+so that panel always met a summary that was warming up again.
+
+## Does this check bite?
+
+| planted | what happened |
+|---|---|
+| four samples left out of writes | all four were reported |
+| queries dated three seconds early | 9 wrong answers |
+| summaries ignore samples that come out of order | 70 wrong answers |
+| a patch misses half of the late series | 7 wrong answers |
+| saved summaries ignore what was written after the stop | **not noticed,** in three runs with ever more late samples. That rests on `TestHistoriesCatchSavedStepsThatIgnoreLaterWrites` |
+
+Not tested by the recorder: power cuts, partitions, wrong clocks, a real disk, ranges in slices, TLS, import, the time and bytes of catch-up after ten minutes, and anything near full load.
+
+## Tests that were changed after 0.1.0
+
+The tests of the six promises and of the three named failures in `e2e` are unchanged. The benchmark is no easier: its queries, rates and limits are the same, and its epochs are harder.
+
+| test | verdict |
+|---|---|
+| `TestACrashLoopHoldsWritesBriefly` | **Its limit was raised after it failed,** from 4.5 to 5 s, before its first commit. 5 s is the target, and the worst case takes 4.8 s, so little slack is left |
+| `TestAStutteringNodeHoldsWritesOnce` | Raised likewise, to 4 s in all. That is still under the target; the worst case takes 3.3 s, sometimes in two waits |
+| `TestCopiesThatOutlastTheLogConverge` | **Was looser:** after a failure the simulated log kept 150 entries. Keeping some is right, as nodes do, but 30 are enough, and c888f77 has that |
+| `TestATypicalMixTakesAboutOneAndAHalfBytesASample` | **Looser,** from 1.5 to 1.55 bytes, in the commit that made single values readable. Its message does not say so |
+| `TestRacingReplicasStoreEachScrapeOnce` | **A little looser:** the replicas no longer send from opposite ends, and the first scrape is excused. That follows the choice for each series |
+| `TestInstantsStayRightWhileTheirSamplesChange`, and the removed `TestAnInstantReadsOnlyTheEndOfALongWindow` | Their mechanism is gone. The comparison of values is the same |
+| the flood's allowed replies (b0f6a9c) | Right, and stricter: 400 only for writes and with the limit named, 422 only for queries, and no 413 |
+| `TestSeriesLimitSparesOtherSendersKnownSeries`, `TestEntriesAreVettedBeforeTheyAreLogged` | Right. They assert the new refusal, and the first asserts more |
+| `TestABadImportLeavesTheOldCopy` | Right. The same four kinds of damage. The case of a path in a file's name went with the call that took names |
+| the simulation in `plan/adopt` | Stricter: power cuts, a second old disk and two more planted bugs. Two seeds in three now restart the other members less often |
+| the tests of the brake and the gate | Replaced by `sched`'s floods, which bound the p99 of established panels and of rules. A read from a summary can now be refused under overload, by design |
+| `TestAStormsExcessIsRefusedAndNobodyElse` | Its dashboard asks once more to be established, and the gateway has a set memory. The assertions are the same |
+| the other tests of summaries and the store | As strict, or stricter. `TestPreparedStepsEqualPrometheus` has fewer series |
