@@ -78,3 +78,7 @@ in both builds. There were too few first loads to report.
 The host disturbed df26acd more on two seeds. But on seed 73 it disturbed a8b5b9d more, and df26acd's median panel and write acknowledgement were still slower. So I take the
 slower median for real, and do not know its cause. The newer build always ran second. The clear gains are 11 to 20% less CPU over a whole run, most of which is the bulk load,
 and 7 to 9% less resident memory.
+
+## Not measured
+
+The panel p99 with 24 hours of history at a tenth of full load, against that with one hour. Finding the collapse took its time.
