@@ -59,3 +59,18 @@ at a load average over 200. The change touches neither path, and 6001c48 had a t
 A controller with a full disk also panicked in the Raft library ("failed to save current term"), and caught up after its restart.
 
 On real processes with two gateways, and the leader killed every 140 s, 2c5b6a6 still had an unused summary after six terms. 361be00 had deleted it by the end of the fifth, and kept one that had been asked after seven minutes.
+
+## The soak again
+
+The same command, at ccd6ac4, on a machine of eight cores that ran nothing else. It passed: 73 faults, every promise kept, and 92,171 answers and 59,276 acknowledged writes checked.
+
+| ten minutes | 1 | 2 | 3 | 4 | 5 | 6 |
+|---|---|---|---|---|---|---|
+| all members, MB | 2,009 | 2,110 | 2,221 | 2,222 | 2,366 | 2,370 |
+| disk, MB | 365 | 400 | 458 | 436 | 426 | 414 |
+| the spared node, MB | 264 | 282 | 305 | 300 | 313 | 318 |
+| its goroutines | 82 | 65 | 67 | 65 | 103 | 66 |
+| panel p99 while both gateways were up, ms | 164 | 107 | 90 | 155 | 173 | 132 |
+
+Memory grew 7% in the second half, where it had grown 26%. That passes, and is not flat: it rose in every period, and an hour cannot say whether it stops. In nine faults the share of
+panels from summaries missed its target. 136 panels failed, all while a gateway was a fault's victim. The summaries, the planner and the store changed again after this commit, and the soak was not repeated.
