@@ -15,7 +15,7 @@ import (
 	"harborline.example/tidemark/e2e/rig"
 	"harborline.example/tidemark/internal/plan/planner"
 	"harborline.example/tidemark/internal/read/corpus"
-	"harborline.example/tidemark/internal/read/engine"
+	"harborline.example/tidemark/internal/read/gateway/engine"
 )
 
 // without returns the queries for which done is false, asking a few at a time.

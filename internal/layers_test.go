@@ -12,9 +12,9 @@ import (
 const (
 	prefix = "harborline.example/tidemark/internal/"
 
-	gatewayReads = "./read/engine ./read/gather ./read/cache ./read/exchange ./read/column ./read/timing"
-	sharedReads  = "./read/leaf ./read/split ./read/shardapi ./read/partial ./read/fan"
-	nodeReads    = "./read/serve ./read/scan ./read/kernel ./plan/summary"
+	gatewayReads = "./read/gateway"
+	sharedReads  = "./read/shared"
+	nodeReads    = "./read/node ./plan/summary"
 	forTests     = "./store/storetest ./write/routetest ./write/sim ./read/corpus ./read/oracle ./bench/benchtest"
 )
 
@@ -51,7 +51,7 @@ func TestImportsRunOneWay(t *testing.T) {
 		{nodeReads, gatewayReads, "a gateway and a node share only what they send each other"},
 		{sharedReads, gatewayReads + " " + nodeReads, "what both sides share belongs to neither"},
 		{"./bench/check ./bench/oracle ./bench/world", "./store ./read ./write ./plan", "the checker shares no code with what it checks"},
-		{"./write/replica ./plan/adopt ./plan/planner ./cluster/assign ./cluster/fence ./role/controller/leader ./read/split ./sched", "os net syscall ./rpc", "protocol logic has no I/O"},
+		{"./write/replica ./plan/adopt ./plan/planner ./cluster/assign ./cluster/fence ./role/controller/leader ./read/shared/split ./sched", "os net syscall ./rpc", "protocol logic has no I/O"},
 	} {
 		checked := 0
 		for pkg, imported := range all {

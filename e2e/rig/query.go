@@ -18,9 +18,9 @@ import (
 
 	"harborline.example/tidemark/internal/bench/client"
 	"harborline.example/tidemark/internal/read/corpus"
-	"harborline.example/tidemark/internal/read/engine"
-	"harborline.example/tidemark/internal/read/leaf"
+	"harborline.example/tidemark/internal/read/gateway/engine"
 	"harborline.example/tidemark/internal/read/oracle"
+	"harborline.example/tidemark/internal/read/shared/leaf"
 )
 
 // Times are Unix milliseconds.

@@ -30,7 +30,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"harborline.example/tidemark/internal/fault"
-	"harborline.example/tidemark/internal/read/engine"
+	"harborline.example/tidemark/internal/read/gateway/engine"
 	"harborline.example/tidemark/internal/write/route"
 	"harborline.example/tidemark/internal/write/routetest"
 )

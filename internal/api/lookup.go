@@ -14,7 +14,7 @@ import (
 	"github.com/prometheus/prometheus/model/metadata"
 
 	"harborline.example/tidemark/internal/fault"
-	"harborline.example/tidemark/internal/read/engine"
+	"harborline.example/tidemark/internal/read/gateway/engine"
 )
 
 // maxSelectors bounds the match[] parameters of one look-up.

@@ -17,10 +17,10 @@ import (
 	"github.com/prometheus/prometheus/promql/parser"
 
 	"harborline.example/tidemark/internal/fault"
-	"harborline.example/tidemark/internal/read/engine"
-	"harborline.example/tidemark/internal/read/fan"
-	"harborline.example/tidemark/internal/read/split"
-	"harborline.example/tidemark/internal/read/timing"
+	"harborline.example/tidemark/internal/read/gateway/engine"
+	"harborline.example/tidemark/internal/read/gateway/timing"
+	"harborline.example/tidemark/internal/read/shared/fan"
+	"harborline.example/tidemark/internal/read/shared/split"
 )
 
 const truncated = "results truncated due to limit"

@@ -6,7 +6,7 @@ import (
 	"net/http"
 	"runtime"
 
-	"harborline.example/tidemark/internal/read/timing"
+	"harborline.example/tidemark/internal/read/gateway/timing"
 )
 
 // prometheusVersion is the release whose PromQL and API we implement. Clients

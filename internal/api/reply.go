@@ -11,8 +11,8 @@ import (
 
 	"harborline.example/tidemark/internal/api/pointzip"
 	"harborline.example/tidemark/internal/api/promjson"
-	"harborline.example/tidemark/internal/read/fan"
-	"harborline.example/tidemark/internal/read/timing"
+	"harborline.example/tidemark/internal/read/gateway/timing"
+	"harborline.example/tidemark/internal/read/shared/fan"
 )
 
 const (

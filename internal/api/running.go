@@ -7,7 +7,7 @@ import (
 	"strings"
 
 	"harborline.example/tidemark/internal/inspect/running"
-	"harborline.example/tidemark/internal/read/engine"
+	"harborline.example/tidemark/internal/read/gateway/engine"
 )
 
 // whileListed runs answer where an operator can see and stop it.

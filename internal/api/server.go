@@ -26,7 +26,7 @@ import (
 	"github.com/prometheus/prometheus/promql/parser"
 
 	"harborline.example/tidemark/internal/inspect/running"
-	"harborline.example/tidemark/internal/read/engine"
+	"harborline.example/tidemark/internal/read/gateway/engine"
 	"harborline.example/tidemark/internal/write/remotewrite"
 	"harborline.example/tidemark/internal/write/route"
 )

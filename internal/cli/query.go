@@ -13,8 +13,8 @@ import (
 	"github.com/alecthomas/kong"
 	"github.com/prometheus/common/model"
 
-	"harborline.example/tidemark/internal/read/engine"
-	"harborline.example/tidemark/internal/read/timing"
+	"harborline.example/tidemark/internal/read/gateway/engine"
+	"harborline.example/tidemark/internal/read/gateway/timing"
 )
 
 // duration is a flag in PromQL's notation, which has days and weeks.

@@ -4,7 +4,7 @@ import (
 	"encoding/binary"
 	"encoding/json"
 
-	"harborline.example/tidemark/internal/read/leaf"
+	"harborline.example/tidemark/internal/read/shared/leaf"
 	"harborline.example/tidemark/internal/wire"
 )
 

@@ -1,6 +1,6 @@
 package plan
 
-import "harborline.example/tidemark/internal/read/leaf"
+import "harborline.example/tidemark/internal/read/shared/leaf"
 
 // Kind is what a change does. The values are stored.
 type Kind uint8

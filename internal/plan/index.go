@@ -6,7 +6,7 @@ import (
 	"github.com/prometheus/common/model"
 	"github.com/prometheus/prometheus/model/labels"
 
-	"harborline.example/tidemark/internal/read/leaf"
+	"harborline.example/tidemark/internal/read/shared/leaf"
 )
 
 // Index finds the summaries that serve a leaf, without trying all of its family. The zero value is empty.

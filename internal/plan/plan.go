@@ -11,7 +11,7 @@ import (
 	"sync"
 	"sync/atomic"
 
-	"harborline.example/tidemark/internal/read/leaf"
+	"harborline.example/tidemark/internal/read/shared/leaf"
 )
 
 // ID names a summary. It is never reused, and 0 is no summary.

@@ -20,7 +20,7 @@ import (
 	"harborline.example/tidemark/internal/inspect/running"
 	"harborline.example/tidemark/internal/plan"
 	"harborline.example/tidemark/internal/plan/planner"
-	"harborline.example/tidemark/internal/read/engine"
+	"harborline.example/tidemark/internal/read/gateway/engine"
 	"harborline.example/tidemark/internal/web"
 )
 

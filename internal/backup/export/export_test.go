@@ -17,8 +17,8 @@ import (
 	"harborline.example/tidemark/internal/backup/frame"
 	"harborline.example/tidemark/internal/cluster"
 	"harborline.example/tidemark/internal/fault"
-	"harborline.example/tidemark/internal/read/gather"
-	"harborline.example/tidemark/internal/read/shardapi"
+	"harborline.example/tidemark/internal/read/gateway/gather"
+	"harborline.example/tidemark/internal/read/shared/shardapi"
 )
 
 // times is a shard with one series, and also the sink that a backup of it is read into.

@@ -10,7 +10,7 @@ import (
 	"strconv"
 	"time"
 
-	"harborline.example/tidemark/internal/read/timing"
+	"harborline.example/tidemark/internal/read/gateway/timing"
 )
 
 // Query is one request to the query API. Times are Unix milliseconds.

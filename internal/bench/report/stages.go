@@ -10,7 +10,7 @@ import (
 	"time"
 
 	"harborline.example/tidemark/internal/bench/client"
-	"harborline.example/tidemark/internal/read/timing"
+	"harborline.example/tidemark/internal/read/gateway/timing"
 )
 
 const (

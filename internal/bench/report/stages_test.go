@@ -9,7 +9,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"harborline.example/tidemark/internal/bench/client"
-	"harborline.example/tidemark/internal/read/timing"
+	"harborline.example/tidemark/internal/read/gateway/timing"
 )
 
 func TestTheTailIsCutAfterMerging(t *testing.T) {

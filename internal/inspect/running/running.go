@@ -16,7 +16,7 @@ import (
 	"sync"
 	"time"
 
-	"harborline.example/tidemark/internal/read/timing"
+	"harborline.example/tidemark/internal/read/gateway/timing"
 )
 
 const (

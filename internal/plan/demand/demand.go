@@ -13,7 +13,7 @@ import (
 	"github.com/hashicorp/golang-lru/v2/simplelru"
 
 	"harborline.example/tidemark/internal/plan"
-	"harborline.example/tidemark/internal/read/leaf"
+	"harborline.example/tidemark/internal/read/shared/leaf"
 )
 
 const (

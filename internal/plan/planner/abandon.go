@@ -5,7 +5,7 @@ import (
 	"time"
 
 	"harborline.example/tidemark/internal/plan"
-	"harborline.example/tidemark/internal/read/leaf"
+	"harborline.example/tidemark/internal/read/shared/leaf"
 )
 
 // OpAbandon is repeated until the query's last digest has come, and until its summaries are deleted, for which every member

@@ -5,7 +5,7 @@ import (
 
 	"harborline.example/tidemark/internal/fault"
 	"harborline.example/tidemark/internal/plan"
-	"harborline.example/tidemark/internal/read/leaf"
+	"harborline.example/tidemark/internal/read/shared/leaf"
 )
 
 // A leader keeps the changes of the versions in the plan's history, up to this many in all.

@@ -10,7 +10,7 @@ import (
 	"harborline.example/tidemark/internal/fault"
 	"harborline.example/tidemark/internal/plan"
 	"harborline.example/tidemark/internal/plan/telemetry"
-	"harborline.example/tidemark/internal/read/leaf"
+	"harborline.example/tidemark/internal/read/shared/leaf"
 )
 
 // Op is what an operator asks of the planner.

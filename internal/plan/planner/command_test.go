@@ -12,7 +12,7 @@ import (
 	"harborline.example/tidemark/internal/cluster/placement"
 	"harborline.example/tidemark/internal/plan"
 	"harborline.example/tidemark/internal/plan/planner"
-	"harborline.example/tidemark/internal/read/leaf"
+	"harborline.example/tidemark/internal/read/shared/leaf"
 )
 
 // Whatever command is accepted must make a version that members can read.

@@ -9,8 +9,8 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"harborline.example/tidemark/internal/plan/demand"
-	"harborline.example/tidemark/internal/read/leaf"
-	"harborline.example/tidemark/internal/read/split"
+	"harborline.example/tidemark/internal/read/shared/leaf"
+	"harborline.example/tidemark/internal/read/shared/split"
 )
 
 // A panel with a long step stands still for minutes and then jumps. Its leaves under `offset` or `@` must not be taken

@@ -23,8 +23,8 @@ import (
 	"harborline.example/tidemark/internal/plan/demand"
 	"harborline.example/tidemark/internal/plan/planner"
 	"harborline.example/tidemark/internal/plan/telemetry"
-	"harborline.example/tidemark/internal/read/leaf"
-	"harborline.example/tidemark/internal/read/split"
+	"harborline.example/tidemark/internal/read/shared/leaf"
+	"harborline.example/tidemark/internal/read/shared/split"
 )
 
 // The replay's model of CPU time, in seconds. It has no result cache.

@@ -7,7 +7,7 @@ import (
 	"time"
 
 	"harborline.example/tidemark/internal/plan"
-	"harborline.example/tidemark/internal/read/leaf"
+	"harborline.example/tidemark/internal/read/shared/leaf"
 )
 
 const maxReportedMisses = 20

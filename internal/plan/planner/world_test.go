@@ -18,7 +18,7 @@ import (
 	"harborline.example/tidemark/internal/plan/demand"
 	"harborline.example/tidemark/internal/plan/planner"
 	"harborline.example/tidemark/internal/plan/telemetry"
-	"harborline.example/tidemark/internal/read/leaf"
+	"harborline.example/tidemark/internal/read/shared/leaf"
 )
 
 // summaryBytes is what the model node reports for every summary.

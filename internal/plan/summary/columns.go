@@ -9,7 +9,7 @@ import (
 
 	"github.com/prometheus/prometheus/model/histogram"
 
-	"harborline.example/tidemark/internal/read/leaf"
+	"harborline.example/tidemark/internal/read/shared/leaf"
 )
 
 // A series is a member of many summaries that differ only in filters, grouping, aggregation, step and span. Whoever first

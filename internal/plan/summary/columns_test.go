@@ -10,8 +10,8 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"harborline.example/tidemark/internal/plan"
-	"harborline.example/tidemark/internal/read/leaf"
 	"harborline.example/tidemark/internal/read/oracle"
+	"harborline.example/tidemark/internal/read/shared/leaf"
 	"harborline.example/tidemark/internal/sched"
 )
 

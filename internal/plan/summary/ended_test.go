@@ -8,7 +8,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"harborline.example/tidemark/internal/plan"
-	"harborline.example/tidemark/internal/read/leaf"
+	"harborline.example/tidemark/internal/read/shared/leaf"
 )
 
 func TestANewSummaryFoldsSeriesThatEndedLongAgoAtOnce(t *testing.T) {

@@ -5,8 +5,8 @@ import (
 
 	"github.com/prometheus/prometheus/model/labels"
 
-	"harborline.example/tidemark/internal/read/leaf"
-	"harborline.example/tidemark/internal/read/partial"
+	"harborline.example/tidemark/internal/read/shared/leaf"
+	"harborline.example/tidemark/internal/read/shared/partial"
 )
 
 const (

@@ -18,8 +18,8 @@ import (
 	harborline "harborline.example/tidemark/internal/bench/world"
 	"harborline.example/tidemark/internal/cluster/placement"
 	"harborline.example/tidemark/internal/plan"
-	"harborline.example/tidemark/internal/read/leaf"
-	"harborline.example/tidemark/internal/read/split"
+	"harborline.example/tidemark/internal/read/shared/leaf"
+	"harborline.example/tidemark/internal/read/shared/split"
 	"harborline.example/tidemark/internal/write/batch"
 )
 

@@ -8,8 +8,8 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"harborline.example/tidemark/internal/plan"
-	"harborline.example/tidemark/internal/read/leaf"
 	"harborline.example/tidemark/internal/read/oracle"
+	"harborline.example/tidemark/internal/read/shared/leaf"
 )
 
 func overTime(series string, reach int64, op leaf.Op) *leaf.Leaf {

@@ -8,8 +8,8 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"harborline.example/tidemark/internal/plan"
-	"harborline.example/tidemark/internal/read/leaf"
-	"harborline.example/tidemark/internal/read/shardapi"
+	"harborline.example/tidemark/internal/read/shared/leaf"
+	"harborline.example/tidemark/internal/read/shared/shardapi"
 	"harborline.example/tidemark/internal/write/batch"
 )
 

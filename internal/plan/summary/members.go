@@ -6,7 +6,7 @@ import (
 
 	"github.com/prometheus/prometheus/model/labels"
 
-	"harborline.example/tidemark/internal/read/partial"
+	"harborline.example/tidemark/internal/read/shared/partial"
 )
 
 // members maps series to groups. Each member has a hold on its series' number, and is known by its place in these lists.

@@ -4,7 +4,7 @@ import (
 	"cmp"
 	"slices"
 
-	"harborline.example/tidemark/internal/read/partial"
+	"harborline.example/tidemark/internal/read/shared/partial"
 )
 
 // paneSteps is the length of a pane. Only the newest is unpacked, and the oldest is dropped whole.

@@ -5,7 +5,7 @@ import (
 	"sync/atomic"
 	"unsafe"
 
-	"harborline.example/tidemark/internal/read/kernel"
+	"harborline.example/tidemark/internal/read/node/kernel"
 	"harborline.example/tidemark/internal/store"
 )
 

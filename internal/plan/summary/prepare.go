@@ -4,8 +4,8 @@ import (
 	"math/bits"
 	"slices"
 
-	"harborline.example/tidemark/internal/read/leaf"
-	"harborline.example/tidemark/internal/read/partial"
+	"harborline.example/tidemark/internal/read/shared/leaf"
+	"harborline.example/tidemark/internal/read/shared/partial"
 )
 
 // A step is final only once a series' next sample has come, a whole scrape interval later, and a dashboard asks for it at once.

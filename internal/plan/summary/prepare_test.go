@@ -9,8 +9,8 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"harborline.example/tidemark/internal/plan"
-	"harborline.example/tidemark/internal/read/leaf"
 	"harborline.example/tidemark/internal/read/oracle"
+	"harborline.example/tidemark/internal/read/shared/leaf"
 )
 
 // fleet is enough series on steady beats for a part to be eager.

@@ -6,10 +6,10 @@ import (
 
 	"github.com/prometheus/prometheus/model/labels"
 
-	"harborline.example/tidemark/internal/read/leaf"
-	"harborline.example/tidemark/internal/read/partial"
-	"harborline.example/tidemark/internal/read/scan"
-	"harborline.example/tidemark/internal/read/shardapi"
+	"harborline.example/tidemark/internal/read/node/scan"
+	"harborline.example/tidemark/internal/read/shared/leaf"
+	"harborline.example/tidemark/internal/read/shared/partial"
+	"harborline.example/tidemark/internal/read/shared/shardapi"
 	"harborline.example/tidemark/internal/store"
 )
 

@@ -6,7 +6,7 @@ import (
 	"github.com/prometheus/prometheus/model/labels"
 
 	"harborline.example/tidemark/internal/cluster"
-	"harborline.example/tidemark/internal/read/partial"
+	"harborline.example/tidemark/internal/read/shared/partial"
 	"harborline.example/tidemark/internal/store"
 	"harborline.example/tidemark/internal/wire"
 )

@@ -12,7 +12,7 @@ import (
 
 	"harborline.example/tidemark/internal/cluster"
 	"harborline.example/tidemark/internal/plan"
-	"harborline.example/tidemark/internal/read/partial"
+	"harborline.example/tidemark/internal/read/shared/partial"
 	"harborline.example/tidemark/internal/wire"
 )
 

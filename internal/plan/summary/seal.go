@@ -3,7 +3,7 @@ package summary
 import (
 	"slices"
 
-	"harborline.example/tidemark/internal/read/leaf"
+	"harborline.example/tidemark/internal/read/shared/leaf"
 )
 
 const (

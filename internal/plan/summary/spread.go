@@ -5,8 +5,8 @@ import (
 	"sync"
 	"sync/atomic"
 
-	"harborline.example/tidemark/internal/read/leaf"
-	"harborline.example/tidemark/internal/read/partial"
+	"harborline.example/tidemark/internal/read/shared/leaf"
+	"harborline.example/tidemark/internal/read/shared/partial"
 	"harborline.example/tidemark/internal/sched"
 )
 

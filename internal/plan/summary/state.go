@@ -9,8 +9,8 @@ import (
 
 	"harborline.example/tidemark/internal/cluster"
 	"harborline.example/tidemark/internal/plan"
-	"harborline.example/tidemark/internal/read/kernel"
-	"harborline.example/tidemark/internal/read/leaf"
+	"harborline.example/tidemark/internal/read/node/kernel"
+	"harborline.example/tidemark/internal/read/shared/leaf"
 )
 
 // Everything is started again if the clock moves further than this between two ticks.

@@ -9,9 +9,9 @@ import (
 	"github.com/prometheus/prometheus/model/labels"
 
 	"harborline.example/tidemark/internal/plan"
-	"harborline.example/tidemark/internal/read/kernel"
-	"harborline.example/tidemark/internal/read/leaf"
-	"harborline.example/tidemark/internal/read/partial"
+	"harborline.example/tidemark/internal/read/node/kernel"
+	"harborline.example/tidemark/internal/read/shared/leaf"
+	"harborline.example/tidemark/internal/read/shared/partial"
 )
 
 const (

@@ -16,9 +16,9 @@ import (
 
 	"harborline.example/tidemark/internal/cluster"
 	"harborline.example/tidemark/internal/plan"
-	"harborline.example/tidemark/internal/read/leaf"
 	"harborline.example/tidemark/internal/read/oracle"
-	"harborline.example/tidemark/internal/read/shardapi"
+	"harborline.example/tidemark/internal/read/shared/leaf"
+	"harborline.example/tidemark/internal/read/shared/shardapi"
 )
 
 const step = 15 * second

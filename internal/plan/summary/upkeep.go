@@ -10,7 +10,7 @@ import (
 	"sync/atomic"
 	"time"
 
-	"harborline.example/tidemark/internal/read/leaf"
+	"harborline.example/tidemark/internal/read/shared/leaf"
 	"harborline.example/tidemark/internal/sched"
 	"harborline.example/tidemark/internal/store"
 )

@@ -8,9 +8,9 @@ import (
 	"slices"
 
 	"harborline.example/tidemark/internal/plan"
-	"harborline.example/tidemark/internal/read/leaf"
-	"harborline.example/tidemark/internal/read/partial"
-	"harborline.example/tidemark/internal/read/shardapi"
+	"harborline.example/tidemark/internal/read/shared/leaf"
+	"harborline.example/tidemark/internal/read/shared/partial"
+	"harborline.example/tidemark/internal/read/shared/shardapi"
 )
 
 // keptSteps is the most open steps for which a read leaves its values in columns.

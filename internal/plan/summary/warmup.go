@@ -3,8 +3,8 @@ package summary
 import (
 	"github.com/prometheus/prometheus/model/labels"
 
-	"harborline.example/tidemark/internal/read/leaf"
-	"harborline.example/tidemark/internal/read/partial"
+	"harborline.example/tidemark/internal/read/shared/leaf"
+	"harborline.example/tidemark/internal/read/shared/partial"
 	"harborline.example/tidemark/internal/store"
 )
 

@@ -11,9 +11,9 @@ import (
 
 	"harborline.example/tidemark/internal/cluster"
 	"harborline.example/tidemark/internal/plan"
-	"harborline.example/tidemark/internal/read/leaf"
-	"harborline.example/tidemark/internal/read/partial"
-	"harborline.example/tidemark/internal/read/scan"
+	"harborline.example/tidemark/internal/read/node/scan"
+	"harborline.example/tidemark/internal/read/shared/leaf"
+	"harborline.example/tidemark/internal/read/shared/partial"
 	"harborline.example/tidemark/internal/write/batch"
 )
 

@@ -24,9 +24,9 @@ import (
 	"harborline.example/tidemark/internal/plan"
 	"harborline.example/tidemark/internal/plan/demand"
 	"harborline.example/tidemark/internal/plan/planner"
-	"harborline.example/tidemark/internal/read/engine"
-	"harborline.example/tidemark/internal/read/leaf"
-	"harborline.example/tidemark/internal/read/split"
+	"harborline.example/tidemark/internal/read/gateway/engine"
+	"harborline.example/tidemark/internal/read/shared/leaf"
+	"harborline.example/tidemark/internal/read/shared/split"
 )
 
 const (

@@ -10,8 +10,8 @@ import (
 
 	"harborline.example/tidemark/internal/api"
 	"harborline.example/tidemark/internal/inspect/cardinality"
-	"harborline.example/tidemark/internal/read/gather"
-	"harborline.example/tidemark/internal/read/shardapi"
+	"harborline.example/tidemark/internal/read/gateway/gather"
+	"harborline.example/tidemark/internal/read/shared/shardapi"
 )
 
 const (

@@ -15,7 +15,7 @@ import (
 	"harborline.example/tidemark/internal/cluster/member"
 	"harborline.example/tidemark/internal/plan/summary"
 	"harborline.example/tidemark/internal/plan/telemetry"
-	"harborline.example/tidemark/internal/read/serve"
+	"harborline.example/tidemark/internal/read/node/serve"
 	"harborline.example/tidemark/internal/role/process"
 	"harborline.example/tidemark/internal/store"
 	"harborline.example/tidemark/internal/write/host"

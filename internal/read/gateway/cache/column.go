@@ -1,0 +1,145 @@
+package cache
+
+import (
+	"iter"
+	"slices"
+
+	"github.com/prometheus/prometheus/model/labels"
+	"github.com/prometheus/prometheus/promql"
+
+	"harborline.example/tidemark/internal/read/shared/fan"
+	"harborline.example/tidemark/internal/read/shared/leaf"
+	"harborline.example/tidemark/internal/read/shared/partial"
+	"harborline.example/tidemark/internal/wire"
+)
+
+// A column is one series of a result, at half the size of promql.Series because its times are implied.
+type column struct {
+	labels     labels.Labels
+	start      int64     // the time of v[0]
+	v          []float64 // one for each step, or partial.Absent
+	histograms []promql.HPoint
+}
+
+func (c *column) bytes() int {
+	n := 80 + int(c.labels.ByteSize()) + 8*cap(c.v)
+	for _, p := range c.histograms {
+		n += 16 + p.H.Size()
+	}
+	return n
+}
+
+// within returns the part of c that lies on g. It shares c's memory.
+func (c column) within(g leaf.Grid) column {
+	own := leaf.Grid{Start: c.start, Step: g.Step, N: len(c.v)}
+	i, j := own.Search(g.Start), own.Search(g.At(g.N))
+	for i < j && partial.IsAbsent(c.v[i]) {
+		i++
+	}
+	c.start, c.v = own.At(i), c.v[i:j]
+
+	h := c.histograms
+	for len(h) > 0 && h[0].T < g.Start {
+		h = h[1:]
+	}
+	for len(h) > 0 && h[len(h)-1].T > g.End() {
+		h = h[:len(h)-1]
+	}
+	c.histograms = h
+	return c
+}
+
+// A seam is the kept part of a column and the later points of its series. Either may be empty.
+type seam struct {
+	column
+	later *promql.Series
+}
+
+// steps returns the time of the first float and the number of steps up to the last.
+func (s *seam) steps(step int64) (start int64, n int) {
+	later := s.later.Floats
+	if len(later) == 0 {
+		return s.start, len(s.v)
+	}
+	if start = s.start; len(s.v) == 0 {
+		start = later[0].T
+	}
+	return start, int((later[len(later)-1].T-start)/step) + 1
+}
+
+// join returns the two parts as one column, and what is left of room after its floats.
+func (s *seam) join(step int64, room []float64) (column, []float64) {
+	start, n := s.steps(step)
+	kept := copy(room, s.v)
+	spread(room[kept:n], start+int64(kept)*step, step, s.later.Floats)
+	return column{s.labels, start, room[:n:n], slices.Concat(s.histograms, s.later.Histograms)}, room[n:]
+}
+
+// splice merges the steps of old that lie on head with the later ones in tail. Both are sorted by labels.
+func splice(old []column, head leaf.Grid, tail promql.Matrix) []column {
+	// The part of tail that goes with old[lo:hi] begins at from(lo).
+	from := func(i int) int {
+		if i == len(old) {
+			return len(tail)
+		}
+		at, _ := slices.BinarySearchFunc(tail, old[i].labels, func(s promql.Series, ls labels.Labels) int { return labels.Compare(s.Metric, ls) })
+		return at
+	}
+	if len(old) == 0 && len(tail) > 0 {
+		return fan.Concat(len(tail), 100+4*len(tail[0].Floats), func(lo, hi int) []column { return spliceSome(nil, head, tail[lo:hi]) })
+	}
+	return fan.Concat(len(old), 200+2*head.N, func(lo, hi int) []column {
+		if lo == 0 {
+			return spliceSome(old[:hi], head, tail[:from(hi)])
+		}
+		return spliceSome(old[lo:hi], head, tail[from(lo):from(hi)])
+	})
+}
+
+// spliceSome puts all floats in one piece of memory and all labels in another, since the cache is most of a gateway's heap.
+func spliceSome(old []column, head leaf.Grid, tail promql.Matrix) []column {
+	floats := 0
+	for s := range seams(old, head, tail) {
+		_, n := s.steps(head.Step)
+		floats += n
+	}
+	room, out := make([]float64, floats), make([]column, 0, max(len(old), len(tail)))
+	for s := range seams(old, head, tail) {
+		var c column
+		if c, room = s.join(head.Step, room); len(c.v)+len(c.histograms) > 0 {
+			out = append(out, c)
+		}
+	}
+	packLabels(out)
+	return out
+}
+
+func packLabels(columns []column) {
+	wire.PackLabels(len(columns), func(i int) *labels.Labels { return &columns[i].labels })
+}
+
+var noPoints promql.Series
+
+// seams pairs the columns of old with the series of tail.
+func seams(old []column, head leaf.Grid, tail promql.Matrix) iter.Seq[seam] {
+	return func(yield func(seam) bool) {
+		for len(old) > 0 || len(tail) > 0 {
+			order := -1
+			if len(old) == 0 {
+				order = 1
+			} else if len(tail) > 0 {
+				order = labels.Compare(old[0].labels, tail[0].Metric)
+			}
+			s := seam{later: &noPoints}
+			if order >= 0 {
+				s.labels, s.later, tail = tail[0].Metric, &tail[0], tail[1:]
+			}
+			if order <= 0 {
+				s.column, old = old[0].within(head), old[1:]
+			}
+			if !yield(s) {
+				return
+			}
+		}
+	}
+}

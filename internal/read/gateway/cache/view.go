@@ -1,0 +1,75 @@
+package cache
+
+import (
+	"slices"
+
+	"github.com/prometheus/prometheus/promql"
+	"github.com/prometheus/prometheus/promql/parser"
+
+	"harborline.example/tidemark/internal/read/shared/fan"
+	"harborline.example/tidemark/internal/read/shared/leaf"
+	"harborline.example/tidemark/internal/read/shared/partial"
+)
+
+// View is a parser.Value that stands for Entry.Matrix, without the memory of its points.
+type View struct {
+	columns []column
+	grid    leaf.Grid
+}
+
+// View returns the result on a part of e's grid.
+func (e *Entry) View(g leaf.Grid) View { return View{e.columns, g} }
+
+// Matrix returns the result on a part of e's grid.
+func (e *Entry) Matrix(g leaf.Grid) promql.Matrix { return e.View(g).Matrix() }
+
+// Type implements parser.Value.
+func (View) Type() parser.ValueType { return parser.ValueTypeMatrix }
+
+func (v View) String() string { return v.Matrix().String() }
+
+// Each yields the series in order. Each is valid only until the next.
+func (v View) Each(yield func(*promql.Series) bool) {
+	var s promql.Series
+	points := make([]promql.FPoint, 0, v.grid.N)
+	for _, c := range v.columns {
+		if s = c.series(v.grid, points); len(s.Floats)+len(s.Histograms) > 0 && !yield(&s) {
+			return
+		}
+	}
+}
+
+// Matrix returns all the series.
+func (v View) Matrix() promql.Matrix {
+	return fan.Concat(len(v.columns), 50+4*v.grid.N, func(lo, hi int) promql.Matrix {
+		most := 0
+		for _, c := range v.columns[lo:hi] {
+			most += min(len(c.v), v.grid.N)
+		}
+		room, m := make([]promql.FPoint, 0, most), make(promql.Matrix, 0, hi-lo)
+		for _, c := range v.columns[lo:hi] {
+			if s := c.series(v.grid, room); len(s.Floats)+len(s.Histograms) > 0 {
+				m, room = append(m, s), room[len(s.Floats):len(s.Floats)]
+			}
+		}
+		return m
+	})
+}
+
+// series returns the part of c that lies on g. It puts the floats in the capacity of room, which is empty.
+func (c column) series(g leaf.Grid, room []promql.FPoint) promql.Series {
+	c = c.within(g)
+	for i, v := range c.v {
+		if !partial.IsAbsent(v) {
+			room = append(room, promql.FPoint{T: c.start + int64(i)*g.Step, F: v})
+		}
+	}
+	s := promql.Series{Metric: c.labels}
+	if len(room) > 0 {
+		s.Floats = slices.Clip(room)
+	}
+	if len(c.histograms) > 0 {
+		s.Histograms = c.histograms
+	}
+	return s
+}

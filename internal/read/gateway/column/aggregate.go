@@ -1,0 +1,193 @@
+package column
+
+import (
+	"math"
+	"slices"
+
+	"github.com/prometheus/prometheus/model/labels"
+	"github.com/prometheus/prometheus/promql/parser"
+	"github.com/prometheus/prometheus/util/kahansum"
+
+	"harborline.example/tidemark/internal/read/shared/fan"
+	"harborline.example/tidemark/internal/read/shared/partial"
+	"harborline.example/tidemark/internal/read/shared/split"
+)
+
+// maxRanked is the largest k for which keeping a sorted list beats the engine's heap.
+const maxRanked = 128
+
+// maxNanosAStep makes each core that ranks a large group take at least a cache line of steps.
+const maxNanosAStep = 30_000
+
+func (ev *evaluator) aggregate(n *parser.AggregateExpr) (vector, bool) {
+	var fold func(group vector, sums []total) ([]float64, bool)
+	switch n.Op {
+	case parser.TOPK, parser.BOTTOMK:
+		return ev.rank(n)
+	case parser.COUNT_VALUES:
+		return ev.countValues(n)
+	case parser.SUM, parser.AVG, parser.COUNT, parser.GROUP:
+		fold = func(group vector, sums []total) ([]float64, bool) { return add(n.Op, group, sums) }
+	case parser.MIN, parser.MAX:
+		fold = func(group vector, _ []total) ([]float64, bool) { return extreme(group, n.Op == parser.MAX), true }
+	default:
+		return nil, false
+	}
+	vec, ok := ev.vector(n.Expr)
+	if !ok {
+		return nil, false
+	}
+	groups := newGrouping(n.Grouping, n.Without).sort(vec)
+	out := make(vector, len(groups.members))
+	return out, fan.All(len(out), ev.nanosEach(groups, 3), func(lo, hi int) bool {
+		sums, b, ok := make([]total, ev.grid.N), labels.NewScratchBuilder(8), true
+		for i := lo; ok && i < hi; i++ {
+			out[i].labels = groups.labels(&b, groups.members[i][0].labels)
+			out[i].v, ok = fold(groups.members[i], sums)
+		}
+		return ok
+	})
+}
+
+type total struct{ sum, lost, count float64 }
+
+// add folds a group into its first member's column. It declines an average whose sum is infinite, because that may be
+// an overflow, which the engine steps around.
+func add(op parser.ItemType, group vector, sums []total) ([]float64, bool) {
+	clear(sums)
+	for _, s := range group {
+		for j, v := range s.v {
+			if !has(v) {
+				continue
+			}
+			t := &sums[j]
+			if t.count++; t.count == 1 {
+				t.sum = v
+			} else {
+				t.sum, t.lost = kahansum.Inc(v, t.sum, t.lost)
+			}
+		}
+	}
+	out := group[0].v
+	for j, t := range sums {
+		switch {
+		case t.count == 0:
+		case op == parser.SUM:
+			out[j] = t.sum + t.lost
+		case op == parser.COUNT:
+			out[j] = t.count
+		case op == parser.GROUP:
+			out[j] = 1
+		case math.IsInf(t.sum, 0) || math.IsNaN(t.sum):
+			return nil, false
+		default:
+			out[j] = partial.Mean(t.sum, t.lost, t.count)
+		}
+	}
+	return out, true
+}
+
+// beats reports whether a ranks before b. Any number ranks before NaN.
+func beats(a, b float64, highest bool) bool {
+	return highest && a > b || !highest && a < b || math.IsNaN(b) && !math.IsNaN(a)
+}
+
+func extreme(group vector, highest bool) []float64 {
+	out := group[0].v
+	for _, s := range group[1:] {
+		for j, v := range s.v {
+			if has(v) && (!has(out[j]) || beats(v, out[j], highest)) {
+				out[j] = v
+			}
+		}
+	}
+	return out
+}
+
+// rank is topk and bottomk. Of equal values the earlier series wins at an instant. A range's series come in any order, so
+// there the lesser labels win.
+func (ev *evaluator) rank(n *parser.AggregateExpr) (vector, bool) {
+	k, ok := split.Constant(n.Param)
+	if !ok || !(k >= 1 && k <= maxRanked) {
+		return nil, false
+	}
+	vec, ok := ev.vector(n.Expr)
+	if !ok {
+		return nil, false
+	}
+	groups := []vector{vec}
+	if n.Without || len(n.Grouping) > 0 {
+		groups = newGrouping(n.Grouping, n.Without).sort(vec).members
+	}
+	var out vector
+	best := make([][]placed, ev.grid.N)
+	for _, group := range groups {
+		find := func(lo, hi int) bool { return findBest(best[lo:hi], group, lo, int(k), n.Op == parser.TOPK) }
+		nanos := min(2*len(group), maxNanosAStep)
+		if !fan.All(len(best), nanos, find) && ev.grid.Step > 0 {
+			fan.Sort(group, func(a, b series) int { return labels.Compare(a.labels, b.labels) })
+			fan.All(len(best), nanos, find)
+		}
+		out = appendBest(out, best, group)
+	}
+	return out, true
+}
+
+// placed is a member of a group, with its value at one step.
+type placed struct {
+	v      float64
+	member int
+}
+
+// findBest sets best[j] to the k members of group that rank first at step from+j, in order. It reports whether the
+// choice was clear, with no tie for the last place.
+func findBest(best [][]placed, group vector, from, k int, highest bool) bool {
+	for j := range best {
+		best[j] = best[j][:0]
+	}
+	for i, s := range group {
+		for j, v := range s.v[from:][:len(best)] {
+			list := best[j]
+			at := len(list)
+			for at > 0 && beats(v, list[at-1].v, highest) {
+				at--
+			}
+			if at <= k && has(v) {
+				best[j] = slices.Insert(list[:min(len(list), k)], at, placed{v, i})
+			}
+		}
+	}
+	plain := true
+	for j, list := range best {
+		if len(list) > k {
+			best[j], plain = list[:k], plain && beats(list[k-1].v, list[k].v, highest)
+		}
+	}
+	return plain
+}
+
+// appendBest appends the members that are among the best, with only those values. An instant has the best first.
+func appendBest(out vector, best [][]placed, group vector) vector {
+	taken := make([]bool, len(group))
+	for j, list := range best {
+		for _, p := range list {
+			s := group[p.member]
+			if !taken[p.member] {
+				for step := range s.v {
+					s.v[step] = none()
+				}
+				taken[p.member] = true
+				if len(best) == 1 {
+					out = append(out, s)
+				}
+			}
+			s.v[j] = p.v
+		}
+	}
+	for i, s := range group {
+		if taken[i] && len(best) > 1 {
+			out = append(out, s)
+		}
+	}
+	return out
+}

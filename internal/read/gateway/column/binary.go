@@ -1,0 +1,284 @@
+package column
+
+import (
+	"math"
+	"slices"
+
+	"github.com/prometheus/prometheus/model/labels"
+	"github.com/prometheus/prometheus/model/value"
+	"github.com/prometheus/prometheus/promql/parser"
+	"github.com/prometheus/prometheus/schema"
+
+	"harborline.example/tidemark/internal/read/shared/fan"
+	"harborline.example/tidemark/internal/read/shared/split"
+)
+
+// rejected marks, within one join, a pair that matched and failed the comparison. Like the stale marker it is a
+// signalling NaN, which arithmetic never yields.
+const rejected = value.StaleNaN + 1
+
+func comparison(op parser.ItemType) func(a, b float64) bool {
+	switch op {
+	case parser.EQLC:
+		return func(a, b float64) bool { return a == b }
+	case parser.NEQ:
+		return func(a, b float64) bool { return a != b }
+	case parser.GTR:
+		return func(a, b float64) bool { return a > b }
+	case parser.LSS:
+		return func(a, b float64) bool { return a < b }
+	case parser.GTE:
+		return func(a, b float64) bool { return a >= b }
+	case parser.LTE:
+		return func(a, b float64) bool { return a <= b }
+	}
+	return nil
+}
+
+// operator returns what n does to two values, or nil. A comparison without bool gives its left operand, or its right
+// one if keepRight is set, and otherwise the value failed.
+func operator(n *parser.BinaryExpr, keepRight bool, failed float64) func(a, b float64) float64 {
+	holds := comparison(n.Op)
+	if holds == nil {
+		return split.Arithmetic(n.Op)
+	}
+	return func(a, b float64) float64 {
+		switch ok := holds(a, b); {
+		case n.ReturnBool && ok:
+			return 1
+		case n.ReturnBool:
+			return 0
+		case !ok:
+			return failed
+		case keepRight:
+			return b
+		}
+		return a
+	}
+}
+
+func filters(n *parser.BinaryExpr) bool { return n.Op.IsComparisonOperator() && !n.ReturnBool }
+
+// combine sets dst to op of a and b at the steps that both have, and reports whether there are any.
+func combine(dst, a, b []float64, op func(a, b float64) float64) (met bool) {
+	for j := range dst {
+		if has(a[j]) && has(b[j]) {
+			dst[j], met = op(a[j], b[j]), true
+		} else {
+			dst[j] = none()
+		}
+	}
+	return met
+}
+
+func (ev *evaluator) binary(n *parser.BinaryExpr) (vector, bool) {
+	switch {
+	case n.LHS.Type() == parser.ValueTypeScalar:
+		return ev.withScalar(n, n.RHS, n.LHS, true)
+	case n.RHS.Type() == parser.ValueTypeScalar:
+		return ev.withScalar(n, n.LHS, n.RHS, false)
+	case n.VectorMatching.FillValues != parser.VectorMatchFillValues{}:
+		return nil, false
+	}
+	left, ok := ev.vector(n.LHS)
+	if !ok {
+		return nil, false
+	}
+	right, ok := ev.vector(n.RHS)
+	if !ok {
+		return nil, false
+	}
+	switch n.Op {
+	case parser.LAND, parser.LUNLESS:
+		ev.mask(left, matching(n).sort(right), n.Op == parser.LAND)
+		return left, true
+	case parser.LOR:
+		ev.mask(right, matching(n).sort(left), false)
+		return unite(append(left, right...))
+	}
+	return ev.join(n, left, right)
+}
+
+func matching(n *parser.BinaryExpr) grouping {
+	return newGrouping(n.VectorMatching.MatchingLabels, !n.VectorMatching.On)
+}
+
+// mask keeps the values of vec at the steps where others has a match, or where it has none.
+func (ev *evaluator) mask(vec vector, others groups, whereMatched bool) {
+	found := others.find(vec)
+	ev.each(vec, func(i int, v []float64) {
+		group := others.at(found[i])
+		for j := range v {
+			if anyAt(group, j) != whereMatched {
+				v[j] = none()
+			}
+		}
+	})
+}
+
+func anyAt(vec vector, j int) bool {
+	for i := range vec {
+		if has(vec[i].v[j]) {
+			return true
+		}
+	}
+	return false
+}
+
+func (ev *evaluator) withScalar(n *parser.BinaryExpr, vectorSide, scalarSide parser.Expr, scalarFirst bool) (vector, bool) {
+	op := operator(n, scalarFirst, none())
+	scalar, ok := ev.scalar(scalarSide)
+	if !ok || op == nil {
+		return nil, false
+	}
+	vec, ok := ev.vector(vectorSide)
+	if !ok {
+		return nil, false
+	}
+	ev.each(vec, func(_ int, v []float64) {
+		if scalarFirst {
+			combine(v, scalar, v, op)
+		} else {
+			combine(v, v, scalar, op)
+		}
+	})
+	if filters(n) {
+		return vec, true
+	}
+	return dropNames(vec)
+}
+
+func (ev *evaluator) join(n *parser.BinaryExpr, many, one vector) (vector, bool) {
+	op, card := operator(n, false, math.Float64frombits(rejected)), n.VectorMatching.Card
+	if op == nil {
+		return nil, false
+	}
+	if card == parser.CardOneToMany {
+		forward := op
+		many, one, op = one, many, func(a, b float64) float64 { return forward(b, a) }
+	}
+	partners := matching(n).sort(one)
+	found := partners.find(many)
+	if overlaps(partners.members) || card == parser.CardOneToOne && overlaps(fan.Deal(many, found, len(partners.members))) {
+		return nil, false
+	}
+	for _, i := range found { // A series' last partner takes over its column.
+		ev.cells += max(len(partners.at(i))-1, 0) * ev.grid.N
+	}
+	if ev.cells > ev.limit {
+		return nil, false
+	}
+	out := fan.Concat(len(many), 2*labelNanos+3*ev.grid.N, func(lo, hi int) vector {
+		out, b := make(vector, 0, hi-lo), labels.NewBuilder(labels.EmptyLabels())
+		for k, s := range many[lo:hi] {
+			group := partners.at(found[lo+k])
+			for i, partner := range group {
+				dst := s.v
+				if i < len(group)-1 {
+					dst = make([]float64, len(s.v))
+				}
+				if combine(dst, s.v, partner.v, op) {
+					out = append(out, series{joinedLabels(b, n, s.labels, partner.labels), dst})
+				}
+			}
+		}
+		return out
+	})
+	// Pairs that meet under the same labels are an error even where the comparison rejects them.
+	out, ok := unite(out)
+	if filters(n) {
+		dropRejected(out)
+	}
+	return out, ok
+}
+
+func dropRejected(vec vector) {
+	for _, s := range vec {
+		for j, v := range s.v {
+			if math.Float64bits(v) == rejected {
+				s.v[j] = none()
+			}
+		}
+	}
+}
+
+// overlaps reports whether any group has two values at one step.
+func overlaps(groups []vector) bool {
+	for _, group := range groups {
+		if len(group) < 2 {
+			continue
+		}
+		seen := slices.Clone(group[0].v)
+		if slices.ContainsFunc(group[1:], func(s series) bool { return !overlay(seen, s.v) }) {
+			return true
+		}
+	}
+	return false
+}
+
+func joinedLabels(b *labels.Builder, n *parser.BinaryExpr, many, one labels.Labels) labels.Labels {
+	if !filters(n) {
+		many = many.DropReserved(schema.IsMetadataLabel)
+	}
+	m := n.VectorMatching
+	if len(m.Include) == 0 && (m.Card != parser.CardOneToOne || !m.On && len(m.MatchingLabels) == 0) {
+		return many
+	}
+	switch b.Reset(many); {
+	case m.Card != parser.CardOneToOne:
+		for _, name := range m.Include {
+			b.Set(name, one.Get(name))
+		}
+	case m.On:
+		b.Keep(m.MatchingLabels...)
+	default:
+		b.Del(m.MatchingLabels...)
+	}
+	return b.Labels()
+}
+
+// scalar returns a scalar expression's value at each step.
+func (ev *evaluator) scalar(e parser.Expr) ([]float64, bool) {
+	if c, ok := split.Constant(e); ok {
+		return ev.filled(c), true
+	}
+	switch n := e.(type) {
+	case *parser.ParenExpr:
+		return ev.scalar(n.Expr)
+	case *parser.BinaryExpr:
+		op := operator(n, false, 0)
+		a, okA := ev.scalar(n.LHS)
+		b, okB := ev.scalar(n.RHS)
+		return a, okA && okB && op != nil && combine(a, a, b, op)
+	case *parser.Call:
+		return ev.scalarCall(n)
+	}
+	return nil, false
+}
+
+func (ev *evaluator) scalarCall(n *parser.Call) ([]float64, bool) {
+	out := ev.filled(math.NaN())
+	switch n.Func.Name {
+	case "time":
+		for j := range out {
+			out[j] = float64(ev.grid.At(j)) / 1000
+		}
+		return out, true
+	case "scalar":
+		vec, ok := ev.vector(n.Args[0])
+		counts := make([]int, len(out))
+		for _, s := range vec {
+			for j, v := range s.v {
+				if !has(v) {
+					continue
+				}
+				if counts[j]++; counts[j] > 1 {
+					v = math.NaN()
+				}
+				out[j] = v
+			}
+		}
+		return out, ok
+	}
+	return nil, false
+}

@@ -1,0 +1,192 @@
+package engine
+
+import (
+	"context"
+	"errors"
+	"math"
+	"slices"
+	"time"
+
+	"github.com/prometheus/prometheus/model/labels"
+	"github.com/prometheus/prometheus/promql"
+	"github.com/prometheus/prometheus/promql/parser"
+	"github.com/prometheus/prometheus/storage"
+	"github.com/prometheus/prometheus/util/annotations"
+
+	"harborline.example/tidemark/internal/fault"
+	"harborline.example/tidemark/internal/read/gateway/column"
+	"harborline.example/tidemark/internal/read/shared/fan"
+	"harborline.example/tidemark/internal/read/shared/leaf"
+	"harborline.example/tidemark/internal/read/shared/partial"
+)
+
+// maxNotes is how many warnings, and how many infos, an answer lists. It is the number in Prometheus' HTTP API.
+const maxNotes = 10
+
+// above evaluates what stands above the leaves, in the cheapest way that applies.
+func (r *run) above(ctx context.Context, p *pass) error {
+	leaves, err := r.leafResults(p)
+	if err != nil {
+		return err
+	}
+	evaluator, timedFrom := "none", int64(math.MinInt64)
+	if i, ok := r.q.PartOf(r.q.Above); ok {
+		p.value = r.vectorValue(leaves[i])
+	} else if res, ok := r.columns(ctx, p, leaves); ok {
+		evaluator, p.value, timedFrom = "columns", r.vectorValue(res.Matrix), res.TimedFrom
+		p.raised = res.Notes
+	} else if ctx.Err() != nil {
+		return ctx.Err()
+	} else {
+		res := r.prometheus(ctx, p, leaves)
+		if res.Err != nil {
+			return engineError(ctx, res.Err)
+		}
+		evaluator, p.value = "prometheus", res.Value
+		p.raised = res.Warnings
+	}
+	r.e.evaluations.WithLabelValues(evaluator).Inc()
+	p.notes = r.notesOf(p)
+	for text, note := range p.notes {
+		if errors.Is(note, annotations.HistogramQuantileForcedMonotonicityInfo) {
+			p.TimedFrom = timedFrom
+		} else {
+			p.Notes = append(p.Notes, text)
+		}
+	}
+	return nil
+}
+
+func (r *run) columns(ctx context.Context, p *pass, leaves []promql.Matrix) (column.Result, bool) {
+	if r.q.NeedsSamples {
+		return column.Result{}, false
+	}
+	return column.Eval(ctx, r.q.Query, p.Grid, leaves)
+}
+
+// leafResults returns each leaf's series at the times at which the expression above expects them.
+func (r *run) leafResults(p *pass) (leaves []promql.Matrix, err error) {
+	leaves = make([]promql.Matrix, len(p.answers))
+	points := 0
+	for i, part := range r.q.Parts {
+		res := &p.answers[i].Result
+		if read, use := part.Grids(p.Grid); read.Start != use.Start {
+			shift(res.Matrix, use.Start-read.Start)
+		}
+		leaves[i], points = res.Matrix, points+res.Matrix.TotalSamples()
+	}
+	return leaves, r.memory.charge(points * pointBytes)
+}
+
+// notesOf returns the annotations of p's leaves and of the expression above them.
+func (r *run) notesOf(p *pass) (notes annotations.Annotations) {
+	var noted []int
+	for i := range p.answers {
+		if len(p.answers[i].Result.Notes) > 0 {
+			noted = append(noted, i)
+		}
+	}
+	// Of equal annotations the engine keeps the one that it meets last.
+	slices.SortFunc(noted, func(i, j int) int {
+		return int(r.q.Parts[i].Expr.PositionRange().Start - r.q.Parts[j].Expr.PositionRange().Start)
+	})
+	for _, i := range noted {
+		notes.Merge(partial.Locate(p.answers[i].Result.Notes, r.q.Parts[i].Expr))
+	}
+	return notes.Merge(p.raised)
+}
+
+func shift(m promql.Matrix, by int64) {
+	for _, s := range m {
+		for i := range s.Floats {
+			s.Floats[i].T += by
+		}
+		for i := range s.Histograms {
+			s.Histograms[i].T += by
+		}
+	}
+}
+
+// vectorValue gives the series of a vector expression the form that the request calls for.
+func (r *run) vectorValue(m promql.Matrix) parser.Value {
+	if r.req.Step > 0 {
+		if sortSeries(m); m == nil {
+			return promql.Matrix{}
+		}
+		return m
+	}
+	vec := make(promql.Vector, len(m))
+	for i, s := range m {
+		if vec[i] = (promql.Sample{Metric: s.Metric, T: r.req.End}); len(s.Floats) > 0 {
+			vec[i].F = s.Floats[0].F
+		} else {
+			vec[i].H = s.Histograms[0].H
+		}
+	}
+	return vec
+}
+
+func sortSeries(m promql.Matrix) {
+	fan.Sort(m, func(a, b promql.Series) int { return labels.Compare(a.Metric, b.Metric) })
+}
+
+// prometheus runs Prometheus' engine on the split expression. Giving it a tree instead of a text saves a parse and
+// keeps the user's positions in annotations.
+func (r *run) prometheus(ctx context.Context, p *pass, leaves []promql.Matrix) *promql.Result {
+	series := make([][]storage.Series, len(leaves))
+	p.raw = newRawStorage(r)
+	for i, m := range leaves {
+		if r.reads[i].Leaf.Op == leaf.Samples {
+			p.raw.hold(&r.reads[i], m, p.answers[i].Floor)
+			continue
+		}
+		_, use := r.q.Parts[i].Grids(p.Grid)
+		if r.req.Step > 0 {
+			sortSeries(m) // The engine breaks ties by order.
+		}
+		series[i] = make([]storage.Series, len(m))
+		for j, s := range m {
+			series[i][j] = promql.NewStorageSeries(withStaleMarkers(s, use))
+		}
+	}
+	opts := promql.NewPrometheusQueryOpts(false, time.Duration(r.req.Lookback)*time.Millisecond, nil)
+	query, err := r.e.promql.NewInstantQuery(ctx, p.raw.queryable(), opts, "0", time.UnixMilli(p.Grid.Start))
+	if err != nil {
+		return &promql.Result{Err: err}
+	}
+	// The query is never closed, since that would recycle the result's memory.
+	stmt := query.Statement().(*parser.EvalStmt)
+	end := r.req.End - (r.want.End() - p.Grid.End())
+	stmt.Expr, stmt.End, stmt.Interval = interruptible(ctx, r.q.Bind(series)), time.UnixMilli(end), time.Duration(r.req.Step)*time.Millisecond
+	return query.Exec(ctx)
+}
+
+// withStaleMarkers ends each run of s's points with a stale marker, so that the engine does not look back over a gap.
+func withStaleMarkers(s promql.Series, g leaf.Grid) promql.Series {
+	if n := len(s.Floats); len(s.Histograms) == 0 && n > 0 && s.Floats[0].T == g.At(g.N-n) {
+		return s // It has every step from its first on.
+	}
+	floats, histograms := s.Floats, s.Histograms
+	s.Floats = make([]promql.FPoint, 0, len(floats)+1)
+	for i, live := 0, false; i < g.N && (live || len(floats)+len(histograms) > 0); i++ {
+		switch t := g.At(i); {
+		case len(floats) > 0 && floats[0].T == t:
+			s.Floats, floats, live = append(s.Floats, floats[0]), floats[1:], true
+		case len(histograms) > 0 && histograms[0].T == t:
+			histograms, live = histograms[1:], true
+		case live:
+			s.Floats, live = append(s.Floats, promql.FPoint{T: t, F: partial.Absent()}), false
+		}
+	}
+	return s
+}
+
+func engineError(ctx context.Context, err error) error {
+	if _, ok := errors.AsType[promql.ErrTooManySamples](err); ok {
+		return fault.Limit("%w", err)
+	}
+	if ctx.Err() != nil {
+		return ctx.Err()
+	}
+	return err
+}

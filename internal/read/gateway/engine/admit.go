@@ -1,0 +1,74 @@
+package engine
+
+import (
+	"context"
+	"math/bits"
+	"time"
+
+	"harborline.example/tidemark/internal/cluster"
+	"harborline.example/tidemark/internal/read/gateway/gather"
+	"harborline.example/tidemark/internal/read/shared/leaf"
+	"harborline.example/tidemark/internal/sched"
+)
+
+const (
+	// displacedFor is how long after a summary last answered a leaf its query is never refused for the lack of one.
+	displacedFor = 2 * time.Minute
+	// A waiting query holds its connection, its stack and its frames. openBytes is what one is allowed of Config.Memory.
+	openBytes = 256 << 10
+)
+
+// admit asks once whether the whole query may run. Unless it fails, the caller must end the ticket.
+func (r *run) admit(ctx context.Context) (sched.Ticket, error) {
+	displaced := false
+	for i := range r.reads {
+		displaced = displaced || r.displaced(i)
+	}
+	return r.e.admit(ctx, sched.Query{
+		History: r.q.history, Shape: r.q.shape*31 + uint64(bits.Len64(uint64(r.req.End-r.req.Start))), Dashboard: r.dashboard,
+		Rule: r.req.Rule, Instant: r.req.Step == 0, Displaced: displaced,
+		Delay: func(class sched.Class, work time.Duration) time.Duration {
+			delay := r.e.gatherer.Delay(r.shards, class, work)
+			if work > class.Turn() || r.want.N > r.width() {
+				delay = max(delay, r.e.large.turns.PressureOf(class).Delay(work))
+			}
+			return delay
+		},
+	})
+}
+
+// shards gives those that the query reads, each with whether it is first asked for a summary.
+func (r *run) shards(yield func(cluster.ShardID, bool) bool) {
+	reads := r.reads
+	if len(r.q.Raw) > 0 {
+		reads = []gather.Read{{Leaf: new(leaf.Leaf)}} // Any may be.
+	}
+	for _, rd := range reads {
+		for _, id := range r.m.ShardsFor(rd.Leaf.Matchers) {
+			if !yield(id, len(rd.Candidates) > 0) {
+				return
+			}
+		}
+	}
+}
+
+func (e *Engine) admit(ctx context.Context, q sched.Query) (sched.Ticket, error) {
+	q.AllCalm = e.gatherer.Calm() && e.large.turns.PressureOf(sched.Fresh).Backlog <= sched.Calm
+	ticket, err := e.admission.Admit(ctx, q)
+	if err != nil && ctx.Err() == nil {
+		e.shed.WithLabelValues(ticket.Class.String()).Inc()
+	}
+	return ticket, err
+}
+
+// hadSummary reports whether one has answered leaf i lately.
+func (r *run) hadSummary(i int) bool {
+	hit := r.q.lastHit[i].Load()
+	return hit != 0 && r.now.UnixMilli()-hit < displacedFor.Milliseconds()
+}
+
+// displaced reports whether leaf i has lost its summary: the one that answered last is not its first choice, or did not answer.
+func (r *run) displaced(i int) bool {
+	candidates := r.reads[i].Candidates
+	return r.hadSummary(i) && (len(candidates) == 0 || uint64(candidates[0].ID) != r.q.lastSource[i].Load())
+}

@@ -1,0 +1,149 @@
+package engine_test
+
+import (
+	"bytes"
+	"compress/gzip"
+	"io"
+	"maps"
+	"math"
+	"math/rand/v2"
+	"slices"
+	"strings"
+
+	"github.com/prometheus/prometheus/promql"
+	"github.com/prometheus/prometheus/promql/parser"
+	"github.com/stretchr/testify/require"
+
+	"harborline.example/tidemark/internal/api/promjson"
+	"harborline.example/tidemark/internal/fault"
+	"harborline.example/tidemark/internal/read/gateway/engine"
+	"harborline.example/tidemark/internal/read/oracle"
+)
+
+func (c *crossing) judge(req engine.Request, replies []reply, want *promql.Result) {
+	for _, r := range replies {
+		c.seen["answers"]++
+		if fault.KindOf(r.err) == fault.KindRefused {
+			c.seen["refused"]++
+			continue
+		}
+		if r.err == nil && r.res.Trace.ErrorBound > 0 {
+			c.seen["sketch"]++
+			bound := oracle.Tolerance{Relative: 2 * r.res.Trace.ErrorBound, Absolute: 1e-9} // a count's bound is statistical
+			require.NoError(c.tb, oracle.Diff(answerOf(r.res.Value, nil), answerOf(want.Value, nil), bound), "%+v", req)
+			continue
+		}
+		if r.err == nil {
+			mayDiffer := func(note string) bool { return c.mayDiffer(req.Query, note) }
+			r.res.Warnings, r.res.Infos = slices.DeleteFunc(slices.Concat(r.res.Warnings, r.res.Infos), mayDiffer), nil
+		}
+		if err := differs(req.Query, r.res, r.err, want); err != nil {
+			if c.agreesInStages(req, r, want) {
+				c.seen["judged in stages"]++
+				continue
+			}
+			if c.seen["unstable"]++; closeInTime(req, r.res, want) || c.unstable(req, want, differsInValue(r.res, r.err, want)) {
+				c.tb.Logf("unstable: %s: %.200q", req.Query, err)
+				return
+			}
+			var trace engine.Trace
+			if r.res != nil {
+				trace = r.res.Trace
+			}
+			c.tb.Fatalf("%s, %s, at %d: %+v\n%.1500s\n%+v", c.name, r.path, c.now.Load(), req, err.Error(), trace)
+		}
+		if r.err != nil {
+			c.seen["error"]++
+			continue
+		}
+		c.seen[r.path+" "+r.res.Trace.Path]++
+		if v, ok := r.res.Value.(promql.Vector); ok && strings.HasPrefix(req.Query, "sort") {
+			inOrder := func(a, b promql.Sample) bool { return oracle.Tolerance{Relative: 1e-9, Absolute: 1e-9}.Same(a.F, b.F) }
+			require.True(c.tb, slices.EqualFunc(v, want.Value.(promql.Vector), inOrder), "order of %+v", req)
+		}
+	}
+	if res := replies[0].res; res != nil {
+		c.checkZip(res.Value)
+	}
+}
+
+// unstable reports whether Prometheus' own answer depends on the order of the series or on the last bits of their values,
+// as when ranks tie or a sum is compared with another. Such a query has no one right answer.
+// An annotation that comes and goes is no excuse for a difference in value.
+func (c *crossing) unstable(req engine.Request, want *promql.Result, inValue bool) bool {
+	if !inValue && len(want.Warnings) > 10 { // The API lists any ten.
+		return true
+	}
+	first := &engine.Result{Value: want.Value, Warnings: oracle.Texts(want.Warnings, req.Query)}
+	for try := range uint64(24) {
+		series := slices.Clone(c.series)
+		rand.New(rand.NewPCG(try, 3)).Shuffle(len(series), func(i, j int) { series[i], series[j] = series[j], series[i] })
+		for i := 0; i < len(series) && try%2 == 1; i++ {
+			series[i] = nudged(*series[i], try)
+		}
+		if again := c.prometheus(series, req); differsInValue(first, want.Err, again) || !inValue && differs(req.Query, first, want.Err, again) != nil {
+			return true
+		}
+	}
+	return false
+}
+
+// closeInTime allows for the digits that are lost where a query subtracts timestamps, which no nudge of values shows.
+func closeInTime(req engine.Request, got *engine.Result, want *promql.Result) bool {
+	return (strings.Contains(req.Query, "timestamp(") || strings.Contains(req.Query, "time()")) && got != nil && want.Err == nil && differsInValue(got, nil, want) &&
+		oracle.Diff(answerOf(got.Value, nil), answerOf(want.Value, nil), oracle.Tolerance{Relative: 1e-6, Absolute: 1e-6}) == nil
+}
+
+func differsInValue(got *engine.Result, err error, want *promql.Result) bool {
+	if got != nil {
+		got = &engine.Result{Value: got.Value}
+	}
+	return differs("", got, err, &promql.Result{Value: want.Value, Err: want.Err}) != nil
+}
+
+func (c *crossing) prometheus(series []*promql.Series, req engine.Request) *promql.Result {
+	res := execute(stock(parser.Options{}), oracle.Queryable(series), req)
+	maps.DeleteFunc(res.Warnings, func(text string, _ error) bool { return c.mayDiffer(req.Query, text) })
+	return res
+}
+
+// mayDiffer reports whether an annotation is one of the differences that docs/promql.md lists.
+func (c *crossing) mayDiffer(query, note string) bool {
+	anyIn := func(text string, parts ...string) bool {
+		return slices.ContainsFunc(parts, func(part string) bool { return strings.Contains(text, part) })
+	}
+	withoutBuckets := anyIn(query, "histogram_count", "histogram_sum", "histogram_avg", "timestamp", "absent")
+	return withoutBuckets && anyIn(note, "conflicting counter resets", "custom buckets were reconciled") || c.floor > math.MinInt64 && anyIn(note, "past retention")
+}
+
+// nudged changes the last bits of a series' values. Equal values stay equal, and 0 and 1 stay as they are.
+func nudged(s promql.Series, salt uint64) *promql.Series {
+	nudge := func(v float64) float64 {
+		if v == 1 || math.IsNaN(v) {
+			return v
+		}
+		return v * (1 + 2e-15*(rand.New(rand.NewPCG(math.Float64bits(v), salt)).Float64()-0.5))
+	}
+	s.Floats, s.Histograms = slices.Clone(s.Floats), slices.Clone(s.Histograms)
+	for i, p := range s.Floats {
+		s.Floats[i].F = nudge(p.F)
+	}
+	for i, p := range s.Histograms {
+		s.Histograms[i].H = p.H.Copy().Mul(nudge(p.H.Count) / p.H.Count)
+	}
+	return &s
+}
+
+// checkZip encodes and compresses a result in parts, as the API does, and reads it back.
+func (c *crossing) checkZip(v parser.Value) {
+	var whole promjson.Encoder
+	var zipped []byte
+	parts := promjson.Encoder{SpillAt: 8 << 10, Spill: func(text []byte) { zipped = c.zipper.Append(zipped, text, false) }}
+	whole.Value(v)
+	parts.Value(v)
+	in, err := gzip.NewReader(bytes.NewReader(c.zipper.Append(zipped, parts.Buf, true)))
+	must(c.tb, err)
+	text, err := io.ReadAll(in)
+	must(c.tb, err)
+	require.Equal(c.tb, whole.Buf, text)
+}

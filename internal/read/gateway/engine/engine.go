@@ -1,0 +1,228 @@
+package engine
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"log/slog"
+	"math"
+	"sync/atomic"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/promauto"
+	"github.com/prometheus/prometheus/promql"
+	"github.com/prometheus/prometheus/promql/parser"
+
+	"golang.org/x/sync/semaphore"
+	"golang.org/x/time/rate"
+
+	"harborline.example/tidemark/internal/cluster"
+	"harborline.example/tidemark/internal/fault"
+	"harborline.example/tidemark/internal/inspect/running"
+	"harborline.example/tidemark/internal/plan/demand"
+	"harborline.example/tidemark/internal/read/gateway/cache"
+	"harborline.example/tidemark/internal/read/gateway/exchange"
+	"harborline.example/tidemark/internal/read/gateway/gather"
+	"harborline.example/tidemark/internal/read/gateway/timing"
+	"harborline.example/tidemark/internal/read/shared/split"
+	"harborline.example/tidemark/internal/sched"
+)
+
+const (
+	// DefaultLookback is how far back an instant selector looks, in milliseconds, unless the request says.
+	DefaultLookback = 5 * 60_000
+	// DefaultMemory is the default of Config.Memory.
+	DefaultMemory = 4 << 30
+	// MaxPoints is the most intervals between the steps of a range, as in Prometheus.
+	MaxPoints = 11_000
+	// MaxSubquerySteps is the most steps that one subquery may take over a whole range.
+	MaxSubquerySteps = 2_000_000
+	// maxTime bounds times and steps, in milliseconds, so that sums of a few of them cannot overflow.
+	maxTime = 1 << 58
+)
+
+// Source is a member's knowledge of the cluster, as member.Agent has it.
+type Source = gather.Source
+
+// Config is what an Engine needs. Source and Pool are required.
+type Config struct {
+	Source Source
+	Pool   gather.Caller
+	Demand *demand.Table // is told of every leaf of every query that is not Exact
+	Cores  *sched.Cores  // by default the process'
+	Now    func() time.Time
+	// Memory is in bytes. Running queries may take half of it, those that have queued a quarter more, and cached
+	// results a quarter. One query may hold a quarter at a time.
+	Memory   int64
+	NoCache  bool           // turns the result cache off, to measure what it earns
+	Patience time.Duration  // how long a query waits out a failover; 0 means gather.DefaultPatience
+	HotReads int            // reads a second from which a summary's queries share rounds; 0 means gather.DefaultHotReads
+	Syntax   parser.Options // the zero value is Prometheus' default
+	// Exchange is how to share cached results with other gateways. New fills in what Config already says.
+	Exchange exchange.Config
+
+	Logger     *slog.Logger
+	Registerer prometheus.Registerer
+}
+
+// Engine answers queries and look-ups. It has no background work.
+type Engine struct {
+	ready    atomic.Pointer[readiness] // the last probe that passed
+	cfg      Config
+	parser   parser.Parser
+	promql   *promql.Engine
+	gatherer *gather.Gatherer
+
+	splits         *cache.LRU[splitKey, *query]
+	results        *cache.LRU[cache.Key, *cache.Entry]
+	drift          *cache.LRU[driftKey, *drift]
+	lateness       *cache.Lateness
+	unlisted       *cache.Lateness // of the series that the shards do not name as late
+	exchange       *exchange.Exchange
+	rounds         [64]cache.Rounds[Request, *outcome] // by the hash of the text, so that few queries share a lock
+	admission      *sched.Admission
+	sightings      sightings
+	looks          *rate.Limiter               // of slow queries for their summaries
+	counted        atomic.Pointer[cluster.Map] // the last map whose gateways the caches were told of
+	inUse          atomic.Int64                // bytes charged to running queries
+	large          largeQueue
+	widest         int // the most steps to evaluate at once, however little memory they take
+	breadths       breadths
+	leastExchanged int64
+	leastPatched   int64
+	leastGain      int64 // for which a join is sent to the shards
+
+	answers, cacheUses, patches, evaluations, shed *prometheus.CounterVec
+	sharedRounds, overtaken                        prometheus.Counter
+	queued, slices, sentJoins                      prometheus.Counter
+}
+
+// New returns an Engine.
+func New(cfg Config) *Engine {
+	if cfg.Now == nil {
+		cfg.Now = time.Now
+	}
+	if cfg.Memory == 0 {
+		cfg.Memory = DefaultMemory
+	}
+	if cfg.Demand == nil {
+		cfg.Demand = demand.New(demand.Config{Now: cfg.Now})
+	}
+	e := &Engine{
+		cfg:    cfg,
+		parser: parser.NewParser(cfg.Syntax),
+		gatherer: gather.New(gather.Config{
+			Source: cfg.Source, Pool: cfg.Pool, Patience: cfg.Patience, HotReads: cfg.HotReads, Registerer: cfg.Registerer,
+		}),
+		splits:         cache.NewLRU[splitKey, *query](cfg.Memory / 16),
+		results:        cache.NewLRU[cache.Key, *cache.Entry](cfg.Memory / 4),
+		drift:          cache.NewLRU[driftKey, *drift](cfg.Memory / 256),
+		lateness:       cache.NewLateness(),
+		unlisted:       cache.NewLateness(),
+		leastPatched:   leastPatched,
+		leastExchanged: leastExchanged,
+		admission:      sched.NewAdmission(cmp.Or(cfg.Cores, sched.Process()), int(cfg.Memory/openBytes), cfg.Now),
+		looks:          rate.NewLimiter(maxLooks, maxLooks),
+		large:          largeQueue{turns: sched.New(largeTurns), unsent: semaphore.NewWeighted(cfg.Memory / 8)},
+		widest:         math.MaxInt,
+		leastGain:      secondRoundCost,
+		promql: promql.NewEngine(promql.EngineOpts{
+			Logger: cfg.Logger, MaxSamples: int(cfg.Memory / 4 / pointBytes), Timeout: math.MaxInt64, // The caller's context sets the timeout.
+			EnableAtModifier: true, EnableNegativeOffset: true,
+			NoStepSubqueryIntervalFn: func(int64) int64 { return split.SubqueryStep },
+		}),
+	}
+	x := cfg.Exchange
+	x.Pool, x.Results, x.Now, x.Registerer = cfg.Pool, e.results, cfg.Now, cfg.Registerer
+	e.exchange = exchange.New(x)
+	e.register(promauto.With(cfg.Registerer))
+	return e
+}
+
+func (e *Engine) register(f promauto.Factory) {
+	counter := func(name, help, label string) *prometheus.CounterVec {
+		return f.NewCounterVec(prometheus.CounterOpts{Name: name, Help: help}, []string{label})
+	}
+	e.answers = counter("tidemark_engine_answers_total", "Queries answered, by path.", "path")
+	e.cacheUses = counter("tidemark_engine_cache_requests_total",
+		"Cacheable range queries: a hit, a hit that needed a longer tail, a discarded entry, or a miss.", "result")
+	e.patches = counter("tidemark_engine_patches_total",
+		"Leaves of which a refresh read the early steps only for groups with late series (used), and rounds that missed such a group (repeated).", "result")
+	e.evaluations = counter("tidemark_engine_evaluations_total",
+		"Evaluations above the leaves, by evaluator: none for a query that is one leaf, columns, or prometheus.", "evaluator")
+	e.sharedRounds = f.NewCounter(prometheus.CounterOpts{
+		Name: "tidemark_engine_shared_queries_total", Help: "Queries that shared the evaluation of an identical one.",
+	})
+	e.shed = counter("tidemark_engine_shed_queries_total", "Queries that this gateway refused for overload.", "class")
+	e.overtaken = f.NewCounter(prometheus.CounterOpts{
+		Name: "tidemark_engine_overtaken_queries_total", Help: "Slow queries that left the exact path because their summaries became ready.",
+	})
+	e.queued = f.NewCounter(prometheus.CounterOpts{
+		Name: "tidemark_engine_queued_queries_total", Help: "Queries that took turns because they did not fit in memory, alone or beside others.",
+	})
+	e.sentJoins = f.NewCounter(prometheus.CounterOpts{
+		Name: "tidemark_engine_shard_joins_total", Help: "Joins whose info side was sent to the shards.",
+	})
+	e.slices = f.NewCounter(prometheus.CounterOpts{
+		Name: "tidemark_engine_slices_total", Help: "Slices of time in which ranges were evaluated that did not fit in memory whole.",
+	})
+	f.NewGaugeFunc(prometheus.GaugeOpts{Name: "tidemark_engine_cache_bytes", Help: "Memory held by cached results."},
+		func() float64 { return float64(e.results.Bytes()) })
+}
+
+// Query answers a PromQL query.
+func (e *Engine) Query(ctx context.Context, req Request) (*Result, error) {
+	q, req, err := e.prepare(req)
+	if err != nil {
+		return nil, err
+	}
+	if timing.Of(ctx).Lap(timing.Parse); len(q.Parameters) > 0 {
+		if res, err := e.answerSettled(ctx, q, &req); res != nil || err != nil {
+			return res, err
+		}
+	}
+	dashboard := req.Dashboard
+	req.Dashboard = ""
+	r := run{e: e, q: q, req: req, memory: account{e: e}, dashboard: dashboard}
+	out, err := r.answer(ctx)
+	if out != nil {
+		q = out.q
+	}
+	// A query that was refused or timed out still shows demand, and a summary is its cure. One that was stopped does not.
+	if !req.Exact && (err == nil || fault.KindOf(err) == fault.KindRefused || ctx.Err() != nil && !errors.Is(context.Cause(ctx), running.ErrStopped)) {
+		e.recordDemand(q, req, out, dashboard)
+	}
+	if err != nil {
+		return nil, err
+	}
+	e.answers.WithLabelValues(out.Trace.Path).Inc()
+	res := out.Result
+	return &res, nil
+}
+
+func (e *Engine) countGateways(m *cluster.Map) {
+	if e.counted.Load() == m {
+		return
+	}
+	e.counted.Store(m)
+	n := m.CountLive(cluster.Gateway)
+	e.splits.ShareLoad(n)
+	e.results.ShareLoad(n)
+}
+
+func (e *Engine) recordDemand(q *query, req Request, out *outcome, dashboard string) {
+	root := cmp.Or(req.whole, gridOf(req))
+	for i, part := range q.Parts {
+		o := demand.Observation{Leaf: part.Leaf, Request: root, Course: q.Course(part, root), Dashboard: dashboard, Proven: req.proven}
+		o.Grid, _ = part.Grids(root)
+		if out != nil {
+			s := out.sources[i]
+			if out.unsketchable[i] && s.Summary == 0 {
+				o.Leaf = o.Leaf.Exact()
+			}
+			o.Summary, o.Series, o.Groups, o.Samples = s.Summary, s.Series, s.Groups, out.Trace.Leaves[i].Samples
+		}
+		e.cfg.Demand.Record(o)
+	}
+}

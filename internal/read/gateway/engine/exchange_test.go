@@ -1,0 +1,140 @@
+package engine_test
+
+import (
+	"context"
+	"fmt"
+	"math/rand/v2"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/prometheus/prometheus/model/labels"
+	"github.com/prometheus/prometheus/promql"
+	"github.com/stretchr/testify/require"
+
+	"harborline.example/tidemark/internal/cluster"
+	"harborline.example/tidemark/internal/read/gateway/engine"
+	"harborline.example/tidemark/internal/read/gateway/exchange"
+	"harborline.example/tidemark/internal/rpc"
+)
+
+// member adds a gateway's port to the map.
+func (w *world) member(id cluster.ID) *rpc.Server {
+	server, err := rpc.Listen("127.0.0.1:0", nil)
+	must(w.tb, err)
+	w.tb.Cleanup(func() { _ = server.Close() })
+	w.m.Members[id] = cluster.Member{ID: id, Role: cluster.Gateway, Address: server.Addr(), State: cluster.Up}
+	return server
+}
+
+// gateways returns one gateway for each build, which know of each other and never give up on a reply.
+func (w *world) gateways(builds ...string) (all []*gateway) {
+	for i, build := range builds {
+		id := cluster.ID(fmt.Sprint("g", i))
+		g := w.gateway(engine.Config{Exchange: exchange.Config{Self: id, Build: build, Patience: time.Minute}})
+		g.Register(w.member(id))
+		g.ExchangeAll()
+		all = append(all, g)
+	}
+	return all
+}
+
+// settle waits until no copy is on its way home.
+func settle(all []*gateway) {
+	for _, g := range all {
+		for g.Leaving() {
+			time.Sleep(100 * time.Microsecond)
+		}
+	}
+}
+
+func hourOfData(t *testing.T) *world {
+	w := newWorld(t, small)
+	w.now.Store(noon)
+	w.load(noon-60*minute, `g{i="a"} 0+1x400`)
+	w.load(noon-60*minute, `g{i="b"} 5+2x100 _x50 7+1x250`)
+	w.load(noon-60*minute, `h {{count:1 sum:1 buckets:[1]}}+{{count:2 sum:3 buckets:[2]}}x400`)
+	return w
+}
+
+func TestGatewaysActAsOneCache(t *testing.T) {
+	w := hourOfData(t)
+	all, hits := w.gateways("", "", "", ""), 0
+	texts := []string{`sum(g)`, `g`, `rate(h[1m])`, `max(g) / 2`, `rate(g[1m])`, `topk(1, g)`}
+	for _, text := range texts {
+		for _, g := range all {
+			g.check(lastHour(text, w.now.Add(15_000)))
+			settle(all)
+		}
+	}
+	for _, g := range all {
+		hits += g.count("cache_requests", "hit")
+	}
+	require.Equal(t, len(texts)*(len(all)-1), hits, "only the first gateway to see a text misses")
+}
+
+func TestAnotherGatewaysEntryHidesNoLateSample(t *testing.T) {
+	for seed := range uint64(5) {
+		w, rng := hourOfData(t), rand.New(rand.NewPCG(seed, 0))
+		all, cached := w.gateways("", "", "", "", "", ""), 0
+		for i := range 40 {
+			now := w.now.Add(15_000 * rng.Int64N(3))
+			if rng.IntN(2) == 0 {
+				w.write(labels.FromStrings("__name__", "g", "i", fmt.Sprint(i)), promql.FPoint{T: now - rng.Int64N(20*minute), F: 1000})
+			}
+			t.Log("seed", seed)
+			res := all[rng.IntN(len(all))].check(lastHour(fmt.Sprintf(`sum(g) + %d`, i/8), now))
+			cached += min(res.Trace.Leaves[0].CachedSteps, 1)
+			settle(all)
+		}
+		require.Greater(t, cached, 25, "seed %d", seed)
+	}
+}
+
+func TestBuildsKeepTheirEntriesApart(t *testing.T) {
+	w := hourOfData(t)
+	all := w.gateways("old", "new")
+	for i := range 8 {
+		for _, g := range all {
+			require.Zero(t, g.check(lastHour(fmt.Sprint(`sum(g) + `, i), noon)).Trace.Leaves[0].CachedSteps)
+			settle(all)
+		}
+	}
+}
+
+func TestAnotherGatewaysFaultFailsNoQuery(t *testing.T) {
+	for name, answer := range map[string]rpc.Handler{
+		"paused":  func(ctx context.Context, _ []byte) ([]byte, error) { <-ctx.Done(); return nil, ctx.Err() },
+		"failing": func(context.Context, []byte) ([]byte, error) { return nil, context.Canceled },
+		"garbled": func(context.Context, []byte) ([]byte, error) { return []byte{1, 2, 3}, nil },
+	} {
+		w := hourOfData(t)
+		var asked atomic.Int64 // by queries; a probe has no key
+		w.member("other").Handle(rpc.Method{Name: "cache.fetch"}, func(ctx context.Context, req []byte) ([]byte, error) {
+			if len(req) > 20 {
+				asked.Add(1)
+			}
+			return answer(ctx, req)
+		})
+		g := w.gateway(engine.Config{Exchange: exchange.Config{Self: "self"}})
+		g.ExchangeAll()
+		for i := range 30 {
+			g.check(lastHour(fmt.Sprint(`sum(g) + `, i), noon))
+		}
+		require.Eventually(t, func() bool { return asked.Load() > 0 }, time.Minute, time.Millisecond, name)
+		if name != "garbled" {
+			require.EqualValues(t, 1, asked.Load(), "only one query waits for a gateway that is %s", name)
+		}
+	}
+}
+
+func TestASmallPanelWaitsForNoOtherGateway(t *testing.T) {
+	w := hourOfData(t)
+	w.member("other")
+	g := w.gateway(engine.Config{Exchange: exchange.Config{Self: "self"}})
+	g.check(engine.Request{Query: `h{i=""}`, End: noon})
+	for i := range 20 {
+		g.check(lastHour(fmt.Sprint(`g{i="a"} + `, i), noon))
+	}
+	require.Zero(t, g.labelled("exchange_fetches", "failed")+g.labelled("exchange_copies", "failed"))
+}

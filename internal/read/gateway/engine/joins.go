@@ -1,0 +1,145 @@
+package engine
+
+import (
+	"context"
+	"errors"
+	"slices"
+	"time"
+
+	"harborline.example/tidemark/internal/read/gateway/cache"
+	"harborline.example/tidemark/internal/read/gateway/gather"
+	"harborline.example/tidemark/internal/read/gateway/timing"
+	"harborline.example/tidemark/internal/read/shared/partial"
+	"harborline.example/tidemark/internal/read/shared/split"
+	"harborline.example/tidemark/internal/sched"
+)
+
+// What it costs, in bytes or in as much work, to join on the gateway and on the shards.
+const (
+	seriesCost, stepCost = 200, 8 // of a series that comes to the gateway
+	keyCost              = 24     // of a key that goes to a node
+	secondRoundCost      = 1 << 20
+)
+
+// read fills in p's answers and version. Where that pays, it first reads the info sides of joins, and sends them with the
+// reads of the other sides.
+func (r *run) read(ctx context.Context, p *pass, old *cache.Entry) error {
+	var infos, others []int
+	joins := slices.DeleteFunc(slices.Clone(r.q.Joins), func(j split.Join) bool { return !r.pays(j, r.reads[j.Info].Grid.N) })
+	for i := range r.reads {
+		if r.reads[i].Join = nil; slices.ContainsFunc(joins, func(j split.Join) bool { return j.Info == i }) {
+			infos = append(infos, i)
+		} else if len(joins) > 0 {
+			others = append(others, i)
+		}
+	}
+	if len(joins) == 0 && old != nil {
+		return r.readPatched(ctx, p, old)
+	} else if len(joins) == 0 {
+		return r.readTogether(ctx, p)
+	}
+	p.answers = make([]gather.Answer, len(r.reads))
+	if err := r.readSome(ctx, p, infos); err != nil {
+		return err
+	}
+	for _, j := range joins {
+		r.send(p, j)
+	}
+	if err := r.readSome(ctx, p, others); err != nil {
+		return err
+	}
+	evidence := make([]gather.Evidence, len(p.answers))
+	for i := range p.answers {
+		evidence[i], r.reads[i].Join = p.answers[i].Evidence, nil
+	}
+	if _, broken := gather.Judge(p.version, evidence); len(broken) > 0 {
+		r.unjoined = true // A shard of one round lacks the version of a summary that answered in the other.
+		return newSources
+	}
+	return nil
+}
+
+func (r *run) readTogether(ctx context.Context, p *pass) (err error) {
+	p.answers, p.version, err = r.gather(ctx, r.reads)
+	return err
+}
+
+func (r *run) readSome(ctx context.Context, p *pass, parts []int) error {
+	reads := make([]gather.Read, len(parts))
+	for k, i := range parts {
+		reads[k] = r.reads[i]
+	}
+	answers, version, err := r.gather(ctx, reads)
+	for k := range answers {
+		p.answers[parts[k]] = answers[k]
+	}
+	p.version = min(p.version, version)
+	return err
+}
+
+func (r *run) gather(ctx context.Context, reads []gather.Read) ([]gather.Answer, uint64, error) {
+	// The series of a range are sorted at the end, when there are often far fewer.
+	q := gather.Query{Reads: reads, AnyOrder: r.req.Step > 0, Charge: r.memory.charge, Room: int(r.memory.limit()), Share: r.mayShare(), OnWide: r.onWide, Class: r.ticket.Class}
+	answers, version, err := r.e.gatherer.Leaves(ctx, r.m, r.p, q)
+	if errors.Is(err, partial.ErrSameLabelset) && r.q.Assumes() {
+		err = wrongSplit
+	}
+	var most time.Duration
+	for i := range answers {
+		most = max(most, answers[i].Worked)
+	}
+	if r.worked += most; err == nil {
+		err = r.ticket.Resume(ctx)
+		timing.Of(ctx).Lap(timing.Queue)
+	}
+	return answers, version, err
+}
+
+// mayShare reports whether the query may join the rounds of a hot summary. Slices and joins on the shards cannot. Neither may
+// their tails, because a round tells what has been written only since an earlier round. Nor should an established query wait for a storm's rounds.
+func (r *run) mayShare() bool {
+	return !r.memory.inTurn && r.want.N <= r.width() && (r.ticket.Class == sched.Fresh || !r.e.admission.Stormy()) &&
+		!slices.ContainsFunc(r.q.Joins, func(j split.Join) bool { return r.pays(j, r.reads[j.Info].Cover.N) })
+}
+
+// send puts the info side of a join into the reads of its other sides, and its classes in its own place. Info that is not
+// as usual stays where it is, for the evaluator to find fault with.
+func (r *run) send(p *pass, j split.Join) {
+	info := &p.answers[j.Info].Result
+	join, classes := partial.NewJoin(info.Matrix, r.reads[j.Info].Grid, j.On, j.Spent, j.Include)
+	if join == nil {
+		return
+	}
+	if p.keys == nil {
+		p.keys = map[int]int{}
+	}
+	for _, i := range j.Parts {
+		r.reads[i].Join, p.keys[i] = join, len(info.Matrix)
+	}
+	p.keys[j.Info], info.Matrix = len(info.Matrix), classes
+	r.e.sentJoins.Inc()
+}
+
+// pays guesses whether so many steps of a join are cheaper on the shards. A join of unknown size may be a giant, unless it
+// comes with a storm.
+func (r *run) pays(j split.Join, steps int) bool {
+	if steps == 0 || r.unjoined {
+		return false
+	}
+	keys, known := r.sizeOf(j.Info)
+	gain := int64(0)
+	for _, i := range j.Parts {
+		series, seen := r.sizeOf(i)
+		nodes := min(len(r.m.Members), r.m.Layout.SpreadOf(r.reads[i].Leaf.Metric()))
+		gain, known = gain+series*int64(seriesCost+stepCost*steps)-keys*int64(keyCost*nodes), known && seen
+	}
+	return known && gain > r.e.leastGain || !known && !r.e.admission.OfStorm(r.q.history)
+}
+
+// sizeOf returns how many series a leaf had when it, or one like it, was last read.
+func (r *run) sizeOf(part int) (series int64, known bool) {
+	if n := r.q.sizes[part].Load(); n > 0 {
+		return n, true
+	}
+	return r.e.gatherer.SeriesOf(r.reads[part].Leaf)
+}

@@ -1,0 +1,109 @@
+package engine
+
+import (
+	"context"
+	"errors"
+	"time"
+
+	"github.com/cespare/xxhash/v2"
+
+	"harborline.example/tidemark/internal/fault"
+	"harborline.example/tidemark/internal/read/gateway/timing"
+	"harborline.example/tidemark/internal/read/shared/split"
+)
+
+// cautiousFor is how long a text keeps a more cautious split, before the usual one is tried again.
+const cautiousFor = 10 * time.Minute
+
+// planFor is how long a query may wait before its summaries are chosen anew.
+const planFor = 100 * time.Millisecond
+
+// A revision is why an attempt at a query has stopped, to be made again in another way. Each leaves the query fewer ways, so
+// the loop in attempts ends.
+type revision string
+
+const (
+	wrongSplit revision = "the series of a leaf are not as its split assumed"
+	newSources revision = "a summary, a join or cached steps cannot be used after all" // Whoever returns it has ruled one out.
+	tooWide    revision = "the range must be evaluated in slices"
+	overtaken  revision = "summaries now cover the query"
+)
+
+func (r revision) Error() string { return string(r) }
+
+// answer plans the query and admits it. Identical queries that wait together then share one's attempts.
+func (r *run) answer(ctx context.Context) (*outcome, error) {
+	if err := r.begin(ctx); err != nil {
+		return nil, err
+	}
+	var err error
+	if r.ticket, err = r.admit(ctx); err != nil {
+		return nil, err
+	}
+	defer func() { r.ticket.Done(r.worked) }()
+	out, shared, err := r.e.rounds[xxhash.Sum64String(r.req.Query)%uint64(len(r.e.rounds))].Do(ctx, r.req, r.attempts)
+	if shared {
+		timing.Of(ctx).Lap(timing.Queue)
+		r.e.sharedRounds.Inc()
+	}
+	return out, err
+}
+
+// attempts goes on until one needs no revision. Nothing else runs a query again.
+func (r *run) attempts(ctx context.Context) (*outcome, error) {
+	if r.e.cfg.Now().Sub(r.now) > planFor {
+		if err := r.begin(ctx); err != nil {
+			return nil, err
+		}
+	}
+	attempt, stop := r.watchSummaries(ctx)
+	defer stop()
+	defer r.end()
+	for {
+		out, err := r.answerOnce(attempt)
+		if err == nil {
+			return out, r.holdAnswer(ctx, out)
+		}
+		if errors.Is(context.Cause(attempt), overtaken) {
+			attempt, err = ctx, overtaken
+		}
+		if err = r.revise(ctx, err); err != nil {
+			return nil, err
+		}
+	}
+}
+
+// revise changes the way in which the query runs, after an attempt has ended with cause. It returns an error if there is no other.
+func (r *run) revise(ctx context.Context, cause error) (err error) {
+	switch {
+	case errors.Is(cause, newSources):
+		return nil
+	case errors.Is(cause, overtaken):
+		r.e.overtaken.Inc()
+	case errors.Is(cause, wrongSplit) && r.q.mode != split.Cautious:
+		r.q.refuted.Store(r.e.cfg.Now().UnixMilli())
+		if r.q, err = r.e.split(r.req, r.q.mode+1); err != nil {
+			return err
+		}
+	case errors.Is(cause, tooWide) || r.mayFitInTurns(cause) && !r.memory.inTurn:
+		if fault.KindOf(cause) == fault.KindLimit {
+			r.narrow(r.tried)
+		}
+		return r.queue(ctx)
+	default:
+		return cause
+	}
+	r.end()
+	return r.begin(ctx)
+}
+
+// end gives back all that the run holds, and forgets its slices.
+func (r *run) end() {
+	if r.memory.release(); r.memory.inTurn {
+		r.kept.release()
+	}
+	if r.loaded != nil {
+		r.loaded()
+	}
+	r.memory.inTurn, r.loaded, r.ceiling, r.fixed, r.misses = false, nil, 0, nil, nil
+}

@@ -1,0 +1,99 @@
+package engine
+
+import (
+	"context"
+	"sync"
+
+	"github.com/prometheus/prometheus/promql"
+	"golang.org/x/sync/semaphore"
+
+	"harborline.example/tidemark/internal/fault"
+	"harborline.example/tidemark/internal/read/gateway/cache"
+	"harborline.example/tidemark/internal/sched"
+)
+
+const (
+	// pointBytes is the size of a promql.FPoint.
+	pointBytes = 16
+	// largeTurns is how many large queries work at once.
+	largeTurns = 2
+)
+
+// errFull means that a query would fit if others were not running.
+var errFull = fault.Refused("large queries are using all of this gateway's memory")
+
+// An account is the memory charged to one query. Only that query's goroutine uses it.
+type account struct {
+	e           *Engine
+	bytes, peak int64
+	inTurn      bool // it may use the quarter of the memory that is kept for the queries that have queued
+}
+
+func (a *account) limit() int64 { return a.e.cfg.Memory / 4 }
+
+func (a *account) charge(bytes int) error {
+	a.bytes += int64(bytes)
+	a.peak = max(a.peak, a.bytes)
+	all, limit := a.e.inUse.Add(int64(bytes)), a.limit()
+	if a.inTurn {
+		all -= limit
+	}
+	switch {
+	case a.bytes > limit:
+		return fault.Limit("the query needs more than %d MiB on the gateway; aggregate, select fewer series or use a longer step", limit>>20)
+	case all > 2*limit && a.bytes > limit/256: // Small queries go on while large ones fill the memory.
+		return errFull
+	}
+	return nil
+}
+
+func (a *account) release() {
+	a.e.inUse.Add(-a.bytes)
+	a.bytes, a.peak = 0, 0
+}
+
+// largeQueue is where queries wait that did not fit in memory, alone or beside others. They hold none while they wait,
+// except for what they have of their answers.
+type largeQueue struct {
+	turns  *sched.Cores        // one for each slice that is being evaluated
+	unsent *semaphore.Weighted // bytes of large answers that are on their way to clients
+	loads  sync.Map            // from a cache.Key to a channel that is closed when its load ends
+}
+
+// holdAnswer counts a large answer until ctx ends. If clients are slow, it waits for room in a turn, and so holds up the large queries behind it.
+func (r *run) holdAnswer(ctx context.Context, out *outcome) error {
+	m, _ := out.Value.(promql.Matrix)
+	if !r.req.Streamed || int64(len(m)*r.want.N*pointBytes) <= r.memory.limit()/256 {
+		return nil
+	}
+	unsent, bytes := r.e.large.unsent, min(int64(answerBytes(m)), r.memory.limit()/2)
+	if !unsent.TryAcquire(bytes) {
+		turn := r.e.large.turns.Begin(sched.Established) // It has all its memory already.
+		defer turn.End()
+		_ = turn.Wait(ctx) // It fails only with ctx, as the next does then.
+		if err := unsent.Acquire(ctx, bytes); err != nil {
+			return err
+		}
+	}
+	context.AfterFunc(ctx, func() { unsent.Release(bytes) })
+	return nil
+}
+
+// load waits until no other query is filling a cache entry, since that will leave little to do. Unless it fails, the
+// caller must call done.
+func (l *largeQueue) load(ctx context.Context, key cache.Key) (done func(), err error) {
+	for mine := make(chan struct{}); ; {
+		other, busy := l.loads.LoadOrStore(key, mine)
+		if !busy {
+			return func() {
+				l.loads.Delete(key)
+				close(mine)
+			}, nil
+		}
+		select {
+		case <-other.(chan struct{}):
+		case <-ctx.Done():
+			return nil, ctx.Err()
+		}
+	}
+}

@@ -1,0 +1,158 @@
+package engine
+
+import (
+	"cmp"
+	"context"
+	"math"
+	"slices"
+	"sort"
+	"time"
+
+	"github.com/prometheus/prometheus/model/labels"
+	"github.com/prometheus/prometheus/promql"
+	"github.com/prometheus/prometheus/storage"
+	"github.com/prometheus/prometheus/util/annotations"
+
+	"harborline.example/tidemark/internal/read/gateway/gather"
+	"harborline.example/tidemark/internal/read/shared/leaf"
+	"harborline.example/tidemark/internal/read/shared/shardapi"
+)
+
+// rawStorage gives Prometheus' engine samples: those of a leaf if one holds them, and otherwise fetched ones, of which
+// it keeps account.
+type rawStorage struct {
+	storage.Querier // for the label look-ups, which the engine does not use
+	r               *run
+
+	held    []heldSamples
+	applied uint64
+	floor   int64 // the retention floor that a fetch reached past, or MinInt64
+	fetches []LeafTrace
+}
+
+// heldSamples is the result of a leaf of samples: all that its selector has in [from, to].
+type heldSamples struct {
+	leaf            *leaf.Leaf
+	from, to, floor int64
+	series          promql.Matrix
+}
+
+func (s *rawStorage) hold(rd *gather.Read, m promql.Matrix, floor int64) {
+	if g := rd.Grid; g.N > 0 {
+		sortSeries(m)
+		s.held = append(s.held, heldSamples{rd.Leaf, g.Start - rd.Leaf.Reach + 1, g.End(), floor, m})
+	}
+}
+
+// find returns the samples in [start, end] and no others, since under some uses of @ the engine would read them.
+func (s *rawStorage) find(ctx context.Context, ms []*labels.Matcher, start, end int64) (promql.Matrix, error) {
+	i := slices.IndexFunc(s.held, func(h heldSamples) bool {
+		return h.from <= start && end <= h.to && leaf.OfSamples(ms, time.Duration(h.leaf.Reach)*time.Millisecond).Key() == h.leaf.Key()
+	})
+	if i < 0 {
+		return s.fetch(ctx, ms, start, end)
+	}
+	h := &s.held[i]
+	if start < h.floor {
+		s.floor = max(s.floor, h.floor)
+	}
+	m := make(promql.Matrix, 0, len(h.series))
+	for _, series := range h.series {
+		series.Floats = between(series.Floats, start, end, func(p promql.FPoint) int64 { return p.T })
+		series.Histograms = between(series.Histograms, start, end, func(p promql.HPoint) int64 { return p.T })
+		if len(series.Floats)+len(series.Histograms) > 0 {
+			m = append(m, series)
+		}
+	}
+	return m, nil
+}
+
+func between[P any](points []P, start, end int64, timeOf func(P) int64) []P {
+	search := func(t int64) int { return sort.Search(len(points), func(i int) bool { return timeOf(points[i]) >= t }) }
+	return points[search(start):search(max(start, end+1))]
+}
+
+func newRawStorage(r *run) *rawStorage {
+	return &rawStorage{Querier: storage.NoopQuerier(), r: r, applied: math.MaxUint64, floor: math.MinInt64}
+}
+
+// followedBy adds the account of the next slice of a range. Either may be nil.
+func (s *rawStorage) followedBy(next *rawStorage) *rawStorage {
+	if s == nil || next == nil {
+		return cmp.Or(s, next)
+	}
+	s.floor = max(s.floor, next.floor)
+	for _, f := range next.fetches {
+		if i := slices.IndexFunc(s.fetches, func(t LeafTrace) bool { return t.Expr == f.Expr }); i < 0 {
+			s.fetches = append(s.fetches, f)
+		} else {
+			s.fetches[i].Series, s.fetches[i].Samples = max(s.fetches[i].Series, f.Series), s.fetches[i].Samples+f.Samples
+		}
+	}
+	return s
+}
+
+// Select is lazy, because the engine also calls it for the stand-ins of leaves, and then ignores the result.
+func (s *rawStorage) Select(ctx context.Context, _ bool, hints *storage.SelectHints, ms ...*labels.Matcher) storage.SeriesSet {
+	return &lazySet{fetch: func() (promql.Matrix, error) { return s.find(ctx, ms, hints.Start, hints.End) }}
+}
+
+func (s *rawStorage) queryable() storage.Queryable {
+	return storage.QueryableFunc(func(int64, int64) (storage.Querier, error) { return s, nil })
+}
+
+func (s *rawStorage) fetch(ctx context.Context, ms []*labels.Matcher, start, end int64) (promql.Matrix, error) {
+	req := shardapi.SamplesRequest{Class: s.r.ticket.Class, Matchers: ms, Start: start, End: end, Shards: s.r.m.ShardsFor(ms)}
+	raw, err := s.r.e.gatherer.Samples(ctx, req, s.r.memory.charge)
+	if err != nil {
+		return nil, err
+	}
+	if s.applied = min(s.applied, raw.Applied); start < raw.Floor {
+		s.floor = max(s.floor, raw.Floor)
+	}
+	trace := LeafTrace{
+		Expr: (&leaf.Leaf{Matchers: ms}).Selector(), Path: PathExact, Shards: len(req.Shards), Series: int64(len(raw.Series)),
+		Reason: "the gateway needs this selector's raw samples",
+	}
+	m := make(promql.Matrix, len(raw.Series))
+	for i := range m {
+		m[i], trace.Samples = pointsOf(&raw.Series[i]), trace.Samples+int64(len(raw.Series[i].T))
+		raw.Series[i] = shardapi.Series{} // so that the samples are not held twice
+	}
+	s.fetches = append(s.fetches, trace)
+	sortSeries(m)
+	return m, nil
+}
+
+type lazySet struct {
+	fetch  func() (promql.Matrix, error) // nil once it has run
+	series promql.Matrix                 // the first is the current one
+	err    error
+}
+
+func (s *lazySet) Next() bool {
+	if s.fetch != nil {
+		s.series, s.err = s.fetch()
+		s.fetch = nil
+	} else if len(s.series) > 0 {
+		s.series = s.series[1:]
+	}
+	return len(s.series) > 0
+}
+
+func (s *lazySet) At() storage.Series { return promql.NewStorageSeries(s.series[0]) }
+
+func pointsOf(in *shardapi.Series) promql.Series {
+	out := promql.Series{Metric: in.Labels}
+	for i, t := range in.T {
+		if len(in.H) > 0 && in.H[i] != nil {
+			out.Histograms = append(out.Histograms, promql.HPoint{T: t, H: in.H[i]})
+		} else {
+			out.Floats = append(slices.Grow(out.Floats, len(in.T)-i), promql.FPoint{T: t, F: in.V[i]})
+		}
+	}
+	return out
+}
+
+func (s *lazySet) Err() error                      { return s.err }
+func (*lazySet) Warnings() annotations.Annotations { return nil }

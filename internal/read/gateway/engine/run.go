@@ -1,0 +1,339 @@
+package engine
+
+import (
+	"context"
+	"math"
+	"slices"
+	"time"
+
+	"github.com/prometheus/prometheus/promql"
+	"github.com/prometheus/prometheus/promql/parser"
+	"github.com/prometheus/prometheus/util/annotations"
+
+	"harborline.example/tidemark/internal/cluster"
+	"harborline.example/tidemark/internal/fault"
+	"harborline.example/tidemark/internal/plan"
+	"harborline.example/tidemark/internal/read/gateway/cache"
+	"harborline.example/tidemark/internal/read/gateway/gather"
+	"harborline.example/tidemark/internal/read/gateway/timing"
+	"harborline.example/tidemark/internal/read/shared/leaf"
+	"harborline.example/tidemark/internal/read/shared/partial"
+	"harborline.example/tidemark/internal/sched"
+)
+
+// A run is one evaluation of a request, under one map and one plan.
+type run struct {
+	e      *Engine
+	q      *query
+	req    Request
+	memory account
+
+	dashboard string
+	ticket    sched.Ticket
+	worked    time.Duration // by the busiest node of each round
+	onWide    func()
+
+	now   time.Time
+	m     *cluster.Map
+	p     *plan.Plan
+	want  leaf.Grid
+	reads []gather.Read // with Cover set for want
+	tried int           // the steps of the last evaluation
+
+	unjoined bool  // no join is sent to the shards
+	hope     *hope // for the next attempt, if the last took too much from the cache
+
+	// These are for a range that is evaluated in slices. The maps are by leaf.
+	turn    *sched.Worker
+	loaded  func()  // lets the next query fill the same cache entry
+	kept    account // the results so far
+	ceiling int     // the widest slice to try, or 0
+	fixed   map[int]partial.Result
+	misses  map[int]miss
+}
+
+// An outcome is a Result with what the demand table needs.
+type outcome struct {
+	Result
+	q            *query // as it was split in the end
+	sources      []cache.Source
+	unsketchable []bool
+}
+
+// A pass is the query evaluated on the end of the wanted range, or on all of it.
+type pass struct {
+	cache.Tail
+	value   parser.Value
+	notes   annotations.Annotations
+	raised  annotations.Annotations // those of notes that arose above the leaves
+	version uint64
+	answers []gather.Answer
+	keys    map[int]int // by leaf, the series of its join's info side, if the shards did that join
+	raw     *rawStorage
+
+	windows []*cache.Window // by leaf, or nil
+	patched bool            // some of its leaves' values are from the old entry's windows
+}
+
+func (p *pass) result(part int) (promql.Matrix, annotations.Annotations) {
+	return p.answers[part].Result.Matrix, p.answers[part].Result.Notes
+}
+
+func (r *run) cacheable() bool {
+	return !r.req.Exact && !r.e.cfg.NoCache && r.q.kept && r.q.Stepwise() && len(r.q.Parts) > 0 && r.want.N >= cache.MinSteps
+}
+
+func (r *run) key() cache.Key {
+	key := cache.KeyOf(r.m.Cluster, r.req.Query, r.want, r.req.Lookback)
+	key.Mode = uint8(r.q.mode)
+	return key
+}
+
+func (r *run) answerOnce(ctx context.Context) (*outcome, error) {
+	if timing.Of(ctx).Lap(timing.Queue); r.cacheable() {
+		return r.answerCached(ctx)
+	}
+	p, err := r.evaluate(ctx, 0, nil)
+	if err != nil {
+		return nil, err
+	}
+	return r.report(p, 0), nil
+}
+
+// begin fixes the map and the plan, and finds each leaf's candidates. A query with no selector needs neither.
+func (r *run) begin(ctx context.Context) (err error) {
+	r.want = gridOf(r.req)
+	if len(r.q.Parts)+len(r.q.Raw) > 0 {
+		if r.m, r.p, err = r.e.gatherer.Cluster(ctx); err != nil {
+			return err
+		}
+		r.e.countGateways(r.m)
+	} else if r.p = r.e.cfg.Source.Plan(); r.p == nil {
+		r.p = plan.Empty()
+	}
+	r.now = r.e.cfg.Now()
+	r.reads = make([]gather.Read, len(r.q.Parts))
+	for i, part := range r.q.Parts {
+		rd := &r.reads[i]
+		rd.Leaf = part.Leaf
+		if rd.Cover, _ = part.Grids(r.want); r.req.Exact {
+			continue
+		}
+		rd.Candidates = r.p.Candidates(rd.Leaf, rd.Cover, r.now.UnixMilli())
+		rd.HadSummary = r.hadSummary(i)
+	}
+	return nil
+}
+
+// answerCached takes the first steps from the cache if it can. It guesses how many still hold, and learns from the
+// same replies that bring the other steps whether they do.
+func (r *run) answerCached(ctx context.Context) (*outcome, error) {
+	key, h := r.key(), r.hope
+	if r.hope = nil; h == nil {
+		h = &hope{entry: r.cached(ctx, key)}
+		h.keep = r.guess(h.entry)
+		timing.Of(ctx).Lap(timing.Cache)
+	}
+	old, keep, from := h.entry, max(h.keep, 0), h.entry
+	if h.dashed >= maxHopes || keep == 0 && !r.mayPatchAll(old) {
+		keep, from = 0, nil
+	}
+	p, err := r.evaluate(ctx, keep, from)
+	if err != nil {
+		r.storeBeginning(key, old, keep, p)
+		return nil, err
+	}
+	for i := 0; from != nil && i < len(r.q.Parts); i++ {
+		r.e.lateness.Observe(r.q.Parts[i].Leaf.Metric(), old.Read, p.answers[i].Oldest, r.now)
+	}
+	if from == nil || keep == 0 && (!p.patched || old.Fits(&p.Tail)) {
+		r.store(key, old, cache.New(&p.Tail), [...]string{"miss", "discarded"}[min(h.dashed, 1)])
+		return r.report(p, 0), nil
+	}
+	if !old.Fits(&p.Tail) {
+		r.hope = &hope{entry: old, dashed: maxHopes}
+		return nil, newSources
+	}
+	if holds := old.Check(r.want, &p.Tail); holds < keep {
+		r.hope = &hope{entry: old, keep: holds - 1, dashed: h.dashed + 1} // One more step, since writes go on meanwhile.
+		return nil, newSources
+	}
+	entry := old.Extend(r.want, &p.Tail)
+	if p.value, p.Sources, p.ErrorBound = entry.View(r.want), entry.Sources, entry.ErrorBound; !r.req.TakesView {
+		p.value = entry.Matrix(r.want)
+	}
+	r.store(key, old, entry, [maxHopes]string{"hit", "longer_tail"}[h.dashed])
+	return r.report(p, keep), nil
+}
+
+// A hope is how many steps an attempt takes from a cache entry, after so many earlier hopes were dashed.
+type hope struct {
+	entry        *cache.Entry
+	keep, dashed int
+}
+
+// maxHopes are tried before the whole range is evaluated.
+const maxHopes = 2
+
+// mayPatchAll reports whether an entry, which may be nil, is of use although late samples reach the whole range.
+func (r *run) mayPatchAll(old *cache.Entry) bool {
+	if old == nil || r.want.Start < old.Grid.Start || r.want.Start > old.Grid.End() || r.changedSince(old.Read, old.Sources) > r.want.Start {
+		return false
+	}
+	for i, s := range old.Sources {
+		if r.worthWindow(i, s, r.want.N) {
+			return true
+		}
+	}
+	return false
+}
+
+// storeBeginning keeps the slices, if any, of a request that ran out of time or was refused. The next goes on from there.
+func (r *run) storeBeginning(key cache.Key, old *cache.Entry, keep int, p *pass) {
+	if p == nil {
+		return
+	}
+	if done := r.want.Slice(0, keep+p.Grid.N); keep == 0 {
+		r.store(key, old, cache.New(&p.Tail), "unfinished")
+	} else if old.Check(done, &p.Tail) >= keep {
+		r.store(key, old, old.Extend(done, &p.Tail), "unfinished")
+	}
+}
+
+// guess returns how many steps to hope for from an entry, which may be nil.
+func (r *run) guess(old *cache.Entry) int {
+	if old == nil {
+		return 0
+	}
+	return old.Guess(r.want, r.changedSince(old.Read, old.Sources), r.overlap())
+}
+
+// overlap returns how many steps two parts of the range must share, if they are evaluated apart. A subquery also runs at
+// times that lie between its windows, where it can fail or warn.
+func (r *run) overlap() int {
+	if r.q.HasSubquery {
+		return 1
+	}
+	return 0
+}
+
+// spareValues cost the nodes less than a frame.
+const spareValues = 4000
+
+// changedSince guesses the first step that the writes since a read have touched. If it has the sources of that read, it errs
+// toward more steps as far as those are cheap, since a second round is not.
+func (r *run) changedSince(read time.Time, sources []cache.Source) int64 {
+	changed := int64(math.MaxInt64)
+	for _, part := range r.q.Parts {
+		changed = min(changed, r.e.lateness.Oldest(part.Leaf.Metric(), read, r.now)+part.Delay())
+	}
+	if sources == nil {
+		return changed
+	}
+	cheap := changed - min(spareValues/max(cache.StepCost(sources), 1), int64(r.want.N))*r.want.Step
+	return min(changed, max(cheap, r.e.lateness.OldestOfAny(read, r.now)))
+}
+
+// store replaces old, unless that is a live view and entry is a look at the past.
+func (r *run) store(key cache.Key, old, entry *cache.Entry, use string) {
+	r.e.cacheUses.WithLabelValues(use).Inc()
+	if old.Outranks(entry, r.now) {
+		return
+	}
+	if r.exchanges(entry) {
+		r.e.exchange.Leave(r.m, key, entry)
+	}
+	r.e.results.Put(key, entry, entry.Bytes()+int64(len(key.Query)), r.now)
+}
+
+// evaluateOn runs the query on some of the wanted steps, all at once.
+func (r *run) evaluateOn(ctx context.Context, g leaf.Grid, old *cache.Entry) (*pass, error) {
+	r.memory.release()
+	p := &pass{Tail: cache.Tail{Read: r.now, Grid: g, TimedFrom: math.MaxInt64}, version: r.p.Version}
+	for i, part := range r.q.Parts {
+		rd := &r.reads[i]
+		rd.Grid, _ = part.Grids(g)
+		// A leaf of samples has no Cover if the range is too long, and is then not read for a slice either.
+		if _, known := r.fixed[i]; known && rd.Grid == rd.Cover || rd.Cover.N == 0 {
+			rd.Grid.N = 0
+		}
+		if rd.Since, rd.Mark, rd.Patch = nil, (gather.Mark{}), nil; old != nil {
+			rd.Since = old.Sources[i].Positions
+			rd.Mark, _ = old.Sources[i].Mark.(gather.Mark)
+		}
+	}
+	if len(r.reads) > 0 {
+		if err := r.read(ctx, p, old); err != nil {
+			return nil, err
+		}
+	}
+	r.reuseFixed(p)
+	if slices.ContainsFunc(p.answers, func(a gather.Answer) bool { return a.Result.MayCollide }) || !r.q.Holds(p.result) {
+		return nil, wrongSplit
+	}
+	r.describe(p)
+	if p.Grid.N == 0 {
+		return p, nil
+	}
+	if err := r.above(ctx, p); err != nil {
+		if r.q.Assumes() && fault.KindOf(err) == fault.KindOther && ctx.Err() == nil {
+			return nil, wrongSplit
+		}
+		return nil, err
+	}
+	p.Matrix, _ = p.value.(promql.Matrix)
+	if err := r.judgeRaw(p); err != nil {
+		return nil, err
+	}
+	return p, nil
+}
+
+// describe fills in what the cache needs to know of the leaves.
+func (r *run) describe(p *pass) {
+	p.Changed, p.Sources = math.MaxInt64, make([]cache.Source, len(p.answers))
+	for i := range p.answers {
+		a, part := &p.answers[i], r.q.Parts[i]
+		p.Sources[i] = cache.Source{Positions: a.Positions, Mark: a.Mark, FloorSum: a.FloorSum, Series: a.Series, Groups: int64(len(a.Result.Matrix))}
+		// A summary has the groups from before a join, which are at least one for each key.
+		p.Sources[i].Groups = max(p.Sources[i].Groups, int64(p.keys[i]))
+		if len(r.q.Joins) > 0 && r.reads[i].Grid.N > 0 {
+			r.q.sizes[i].Store(max(a.Series, 1))
+		}
+		if r.reads[i].Grid.N > 0 {
+			r.e.breadths.note(part.Leaf, a.Series)
+		}
+		if p.windows != nil {
+			p.Sources[i].Window = p.windows[i]
+		}
+		if m, ok := r.misses[i]; ok {
+			a.Miss, a.Unsketchable = m.Miss, a.Unsketchable || m.unsketchable
+		}
+		if a.Summary != nil {
+			p.Sources[i].Summary = a.Summary.ID
+		}
+		p.ErrorBound = max(p.ErrorBound, a.Result.ErrorBound)
+		// A sample touches no step before its own time plus the leaf's offsets.
+		p.Changed = min(p.Changed, min(max(a.Oldest, -4*maxTime), 4*maxTime)+part.Delay()-int64(r.overlap())*r.want.Step)
+		head, _ := part.Grids(r.want.Slice(-cache.HeadSteps, r.want.N))
+		p.NearFloor = p.NearFloor || head.Start-part.Leaf.Reach < a.Floor
+	}
+}
+
+// judgeRaw extends the read rule to the shards that raw samples came from, which the engine chose while it ran.
+func (r *run) judgeRaw(p *pass) error {
+	if p.raw == nil {
+		return nil
+	}
+	evidence := []gather.Evidence{{Applied: p.raw.applied}}
+	for i := range p.answers {
+		evidence = append(evidence, p.answers[i].Evidence)
+	}
+	w, broken := gather.Judge(p.version, evidence)
+	if p.version = w; len(broken) > 0 {
+		for i := range r.reads {
+			r.reads[i].Candidates = nil // The raw samples came from a node whose plan lacks one of them.
+		}
+		return newSources
+	}
+	return nil
+}

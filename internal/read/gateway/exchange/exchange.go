@@ -1,0 +1,186 @@
+// Package exchange lets the gateways of a cluster use each other's cached results.
+//
+// Each key has a home among the gateways, by rendezvous hash. A gateway leaves a copy of its entry there, and asks there
+// when its own is missing or far behind. No query is ever handed over: the gateway that was asked checks a fetched entry
+// against the shards as it does its own, so the entry's origin has no bearing on the answer. A home that is late costs
+// the queries then waiting at most Config.Patience, and is passed over until it answers a probe in time.
+// An Exchange is safe for concurrent use.
+package exchange
+
+import (
+	"cmp"
+	"context"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/promauto"
+
+	"harborline.example/tidemark/internal/cluster"
+	"harborline.example/tidemark/internal/read/gateway/cache"
+	"harborline.example/tidemark/internal/read/shared/leaf"
+	"harborline.example/tidemark/internal/rpc"
+)
+
+const (
+	// DefaultPatience is the default of Config.Patience.
+	DefaultPatience = 40 * time.Millisecond
+	// timePerByte extends the patience for a large entry, once its home has said that it is coming: 400 Mbit/s.
+	timePerByte = 20 * time.Nanosecond
+	// callTimeout ends a probe, or a copy on its way home.
+	callTimeout = 3 * time.Second
+	// maxEntry is the largest entry that travels, and maxLeaving bounds all the copies on their way home.
+	maxEntry   = 32 << 20
+	maxLeaving = 2 * maxEntry
+)
+
+// Caller makes calls to other gateways, as rpc.Pool does.
+type Caller interface {
+	Call(ctx context.Context, addr string, m rpc.Method, req []byte) ([]byte, error)
+	Start(addr string, m rpc.Method, req []byte, offered func(rpc.Offer), done func(reply []byte, err error)) (cancel func())
+}
+
+// Config is what an Exchange needs. Without Self, it does nothing.
+type Config struct {
+	Self cluster.ID
+	// Build names the program. Gateways exchange entries only within one build, since another may split a query otherwise.
+	Build      string
+	Pool       Caller
+	Results    *cache.LRU[cache.Key, *cache.Entry]
+	Patience   time.Duration // how long a query waits for a home
+	Now        func() time.Time
+	Registerer prometheus.Registerer
+}
+
+// Exchange is one gateway's part in it.
+type Exchange struct {
+	cfg     Config
+	ring    atomic.Pointer[ring]
+	ringMu  sync.Mutex   // held to replace ring
+	leaving atomic.Int64 // bytes of the copies on their way home
+
+	fetches, copies *prometheus.CounterVec
+	bytes           prometheus.Counter
+}
+
+// New returns an Exchange. It starts no lasting background work.
+func New(cfg Config) *Exchange {
+	cfg.Patience = cmp.Or(cfg.Patience, DefaultPatience)
+	f := promauto.With(cfg.Registerer)
+	return &Exchange{
+		cfg: cfg,
+		fetches: f.NewCounterVec(prometheus.CounterOpts{
+			Name: "tidemark_exchange_fetches_total", Help: "Requests to another gateway for a cached result: found, none, late or failed.",
+		}, []string{"result"}),
+		copies: f.NewCounterVec(prometheus.CounterOpts{
+			Name: "tidemark_exchange_copies_total", Help: "Cached results left with another gateway: sent, failed, or dropped because too many were on their way.",
+		}, []string{"result"}),
+		bytes: f.NewCounter(prometheus.CounterOpts{
+			Name: "tidemark_exchange_bytes_total", Help: "Bytes of cached results that this gateway fetched from others or sent to them.",
+		}),
+	}
+}
+
+// Fetch returns the home's entry if that is a much better start for want than own, which may be nil. Otherwise, and
+// after any trouble, it returns own.
+func (x *Exchange) Fetch(ctx context.Context, m *cluster.Map, key cache.Key, want leaf.Grid, own *cache.Entry) *cache.Entry {
+	lacks := want.N
+	if own != nil {
+		// No entry has the newest step, and few have the one before.
+		if lacks = cache.Lacks(own.Grid, want); !own.WorthMoving(lacks-2) || own.HasWindow(want) {
+			return own
+		}
+	}
+	home := x.homeOf(m, key)
+	if home == nil {
+		return own
+	}
+	reply, result := x.ask(ctx, home, fetchRequest{key, want, lacks}.append(x.header()))
+	defer func() { x.fetches.WithLabelValues(result).Inc() }()
+	if len(reply) == 0 {
+		return own
+	}
+	x.bytes.Add(float64(len(reply)))
+	e, err := decodeReply(reply, key)
+	if err != nil {
+		result = "failed"
+		return own
+	}
+	result = "found"
+	return x.adopt(e)
+}
+
+// adopt keeps another gateway's clock from making writes look late.
+func (x *Exchange) adopt(e *cache.Entry) *cache.Entry {
+	if now := x.cfg.Now(); e.Read.After(now) {
+		e.Read = now
+	}
+	return e
+}
+
+// ask returns a home's reply. If that is empty, the second result says why.
+func (x *Exchange) ask(ctx context.Context, home *peer, req []byte) (_ []byte, why string) {
+	type result struct {
+		reply []byte
+		err   error
+	}
+	done, offered := make(chan result, 1), make(chan int, 1)
+	cancel := x.cfg.Pool.Start(home.addr, fetchMethod, req, func(o rpc.Offer) {
+		o.Fetch()
+		offered <- o.Size
+	}, func(reply []byte, err error) { done <- result{reply, err} })
+	defer cancel()
+	late := time.NewTimer(x.cfg.Patience)
+	defer late.Stop()
+	for {
+		select {
+		case size := <-offered:
+			late.Reset(x.cfg.Patience + time.Duration(min(size, maxEntry))*timePerByte)
+		case r := <-done:
+			if r.err != nil {
+				home.shun()
+				return nil, "failed"
+			}
+			return r.reply, "none"
+		case <-late.C:
+			home.shun()
+			return nil, "late"
+		case <-ctx.Done():
+			return nil, "late"
+		}
+	}
+}
+
+// Leaving returns the bytes of the copies that are on their way home.
+func (x *Exchange) Leaving() int64 { return x.leaving.Load() }
+
+// Leave sends a copy of e to its home in the background, unless what is there is nearly as good. It may set e.Shared,
+// so the caller must not have published e yet.
+func (x *Exchange) Leave(m *cluster.Map, key cache.Key, e *cache.Entry) {
+	if !e.WorthMoving(e.Grid.N - e.Grid.Within(e.Shared.Start, e.Shared.End()).N) {
+		return
+	}
+	home, size := x.homeOf(m, key), e.SentBytes()
+	if home == nil || size > maxEntry {
+		return
+	}
+	if x.leaving.Add(size) > maxLeaving {
+		x.leaving.Add(-size)
+		x.copies.WithLabelValues("dropped").Inc()
+		return
+	}
+	e.Shared = e.Grid
+	go func() {
+		defer x.leaving.Add(-size)
+		ctx, cancel := context.WithTimeout(context.Background(), callTimeout)
+		defer cancel()
+		req, result := e.Append(key.Append(x.header())), "sent"
+		if _, err := x.cfg.Pool.Call(ctx, home.addr, leaveMethod, req); err != nil {
+			home.shun()
+			result = "failed"
+		}
+		x.bytes.Add(float64(len(req)))
+		x.copies.WithLabelValues(result).Inc()
+	}()
+}

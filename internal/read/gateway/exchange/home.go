@@ -1,0 +1,115 @@
+package exchange
+
+import (
+	"context"
+	"math/bits"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/cespare/xxhash/v2"
+
+	"harborline.example/tidemark/internal/cluster"
+	"harborline.example/tidemark/internal/read/gateway/cache"
+)
+
+// probeGap is the least time for which a gateway is passed over, and the time between its probes.
+const probeGap = 250 * time.Millisecond
+
+// A ring is the gateways of one map that are not down, with this one always among them.
+type ring struct {
+	m     *cluster.Map
+	self  uint64
+	peers []*peer
+}
+
+// A peer is another gateway.
+type peer struct {
+	addr string
+	hash uint64
+
+	shunned atomic.Bool
+	mu      sync.Mutex
+	probeAt time.Time
+}
+
+func (p *peer) shun() {
+	if !p.shunned.Load() {
+		p.mu.Lock()
+		defer p.mu.Unlock()
+		p.probeAt = time.Now().Add(probeGap)
+		p.shunned.Store(true)
+	}
+}
+
+// usable reports whether p may be asked. If not, it sees to a probe, for which no query waits.
+func (x *Exchange) usable(p *peer) bool {
+	if !p.shunned.Load() {
+		return true
+	}
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	if now := time.Now(); now.After(p.probeAt) {
+		p.probeAt = now.Add(callTimeout + probeGap)
+		go x.probe(p)
+	}
+	return false
+}
+
+func (x *Exchange) probe(p *peer) {
+	ctx, cancel := context.WithTimeout(context.Background(), callTimeout)
+	defer cancel()
+	began := time.Now()
+	_, err := x.cfg.Pool.Call(ctx, p.addr, fetchMethod, fetchRequest{}.append(x.header()))
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	p.probeAt = time.Now().Add(probeGap)
+	p.shunned.Store(err != nil || time.Since(began) > x.cfg.Patience/2)
+}
+
+// homeOf returns the usable gateway with the highest score for key, or nil if that is this one.
+func (x *Exchange) homeOf(m *cluster.Map, key cache.Key) (home *peer) {
+	if x.cfg.Self == "" {
+		return nil
+	}
+	r, text := x.ringOf(m), xxhash.Sum64String(key.Query)
+	best := score(r.self, text)
+	for _, p := range r.peers {
+		if s := score(p.hash, text); s > best && x.usable(p) {
+			home, best = p, s
+		}
+	}
+	return home
+}
+
+func score(gateway, text uint64) uint64 {
+	hi, lo := bits.Mul64(gateway^text, 0x9e3779b97f4a7c15)
+	return (hi ^ lo) * 0xbf58476d1ce4e5b9
+}
+
+func (x *Exchange) ringOf(m *cluster.Map) *ring {
+	if r := x.ring.Load(); r != nil && r.m == m {
+		return r
+	}
+	x.ringMu.Lock()
+	defer x.ringMu.Unlock()
+	known := map[string]*peer{}
+	if old := x.ring.Load(); old != nil {
+		for _, p := range old.peers {
+			known[p.addr] = p
+		}
+	}
+	r := &ring{m: m, self: xxhash.Sum64String(string(x.cfg.Self))}
+	for _, g := range m.WithRole(cluster.Gateway) {
+		if g.ID == x.cfg.Self || g.State == cluster.Down {
+			continue
+		}
+		p, hash := known[g.Address], xxhash.Sum64String(string(g.ID))
+		if p == nil || p.hash != hash {
+			p = &peer{addr: g.Address, hash: hash}
+		}
+		r.peers = append(r.peers, p)
+	}
+	x.ring.Store(r)
+	return r
+}

@@ -1,0 +1,87 @@
+package exchange
+
+import (
+	"context"
+	"encoding/binary"
+
+	"harborline.example/tidemark/internal/fault"
+	"harborline.example/tidemark/internal/read/gateway/cache"
+	"harborline.example/tidemark/internal/read/shared/leaf"
+	"harborline.example/tidemark/internal/rpc"
+	"harborline.example/tidemark/internal/wire"
+)
+
+const version = 1
+
+// Copies have a lane of their own, so that no query waits behind one.
+var (
+	fetchMethod = rpc.Method{Name: "cache.fetch", Lane: rpc.Read}
+	leaveMethod = rpc.Method{Name: "cache.leave", Lane: rpc.Bulk}
+)
+
+// A fetchRequest with no key is a probe.
+type fetchRequest struct {
+	key   cache.Key
+	want  leaf.Grid
+	lacks int // the steps of want that the asker's own entry does not have
+}
+
+func (q fetchRequest) append(b []byte) []byte {
+	return binary.AppendUvarint(q.want.Append(q.key.Append(b)), uint64(q.lacks))
+}
+
+func (x *Exchange) header() []byte { return wire.AppendString([]byte{version}, x.cfg.Build) }
+
+func (x *Exchange) open(req []byte) (*wire.Reader, error) {
+	r := wire.NewReader(req)
+	if r.Version(version); r.String() != x.cfg.Build {
+		return nil, fault.Refused("this gateway runs another build")
+	}
+	return r, nil
+}
+
+func decodeReply(reply []byte, key cache.Key) (*cache.Entry, error) {
+	r := wire.NewReader(reply)
+	r.Version(version)
+	e := cache.ReadEntry(r, key)
+	return e, r.Done()
+}
+
+// Register makes this gateway a home.
+func (x *Exchange) Register(s *rpc.Server) {
+	s.Handle(fetchMethod, x.serveFetch)
+	s.Handle(leaveMethod, x.serveLeave)
+}
+
+func (x *Exchange) serveFetch(_ context.Context, req []byte) ([]byte, error) {
+	r, err := x.open(req)
+	if err != nil {
+		return nil, err
+	}
+	q := fetchRequest{cache.ReadKey(r), leaf.ReadGrid(r), int(min(r.Uvarint(), leaf.MaxSteps))}
+	if err := r.Done(); err != nil {
+		return nil, err
+	}
+	e := x.cfg.Results.Get(q.key, x.cfg.Now())
+	if e == nil || q.want.Step != q.key.Step || e.SentBytes() > maxEntry || !e.WorthMoving(q.lacks-cache.Lacks(e.Grid, q.want)) {
+		return nil, nil
+	}
+	return e.Append([]byte{version}), nil
+}
+
+func (x *Exchange) serveLeave(_ context.Context, req []byte) ([]byte, error) {
+	r, err := x.open(req)
+	if err != nil {
+		return nil, err
+	}
+	key := cache.ReadKey(r)
+	e := cache.ReadEntry(r, key)
+	if err := r.Done(); err != nil {
+		return nil, err
+	}
+	now := x.cfg.Now()
+	if own := x.cfg.Results.Get(key, now); !own.Outranks(e, now) && (own == nil || !own.HasWindow(e.Grid)) {
+		x.cfg.Results.Put(key, x.adopt(e), e.Bytes()+int64(len(key.Query)), now)
+	}
+	return nil, nil
+}

@@ -1,0 +1,400 @@
+package gather
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"math"
+	"slices"
+	"time"
+
+	"github.com/cespare/xxhash/v2"
+	"github.com/prometheus/common/model"
+	"github.com/prometheus/prometheus/model/labels"
+
+	"harborline.example/tidemark/internal/cluster"
+	"harborline.example/tidemark/internal/plan"
+	"harborline.example/tidemark/internal/read/gateway/timing"
+	"harborline.example/tidemark/internal/read/shared/leaf"
+	"harborline.example/tidemark/internal/read/shared/partial"
+	"harborline.example/tidemark/internal/read/shared/shardapi"
+	"harborline.example/tidemark/internal/sched"
+)
+
+const (
+	// wideSamples is about where the work of an exact read outweighs two more messages.
+	wideSamples = 200_000
+	// maxCandidates bounds the summaries that one leaf tries.
+	maxCandidates = 3
+)
+
+// Query is the leaves of one query.
+type Query struct {
+	Reads []Read
+	// AttestOnly finds out which summaries would answer, and reads no data.
+	AttestOnly bool
+	// AnyOrder says that the series of the results need not be sorted.
+	AnyOrder bool
+	// Charge is told of the memory that replies and their merging take. An error ends the query.
+	Charge func(bytes int) error
+	// Room, if set, is about how much Charge allows. Large replies are then charged before they are fetched.
+	Room  int
+	Class sched.Class
+	// OnWide, if set, is called on the caller's goroutine whenever an exact read begins that may be large.
+	OnWide func()
+	// Share lets the reads of a hot summary wait a few milliseconds for a round that they share with other queries.
+	Share bool
+}
+
+// Read is one leaf.
+type Read struct {
+	Leaf       *leaf.Leaf
+	Grid       leaf.Grid          // the steps wanted; may be empty
+	Cover      leaf.Grid          // the whole range, of which Grid is the end
+	Since      []cluster.Position // an earlier Answer's Positions, or nil
+	Mark       Mark               // that Answer's
+	Candidates []*plan.Summary    // from the plan passed to Leaves, best first
+	HadSummary bool               // one has answered it lately
+	Patch      *partial.Patch     // the part of Grid that is wanted, or nil for all
+	Join       *partial.Join      // for the shards to apply, or nil
+}
+
+// Answer is one leaf, merged over all its shards.
+type Answer struct {
+	Evidence
+	Result partial.Result
+	Miss   Miss // why the first candidate did not answer, if there was one and Summary is nil
+
+	// Unsketchable says that a sketch failed its bound, so the leaf needs a summary without one.
+	Unsketchable bool
+
+	Positions []cluster.Position // one for each shard, taken before it was read
+	Mark      Mark
+	Oldest    int64            // no later than any sample written after Read.Since
+	Changes   shardapi.Changes // only for a read with a Patch
+	Floor     int64            // the highest retention floor
+	FloorSum  int64            // changes when any shard's floor does
+
+	Series, Samples int64
+	Worked          time.Duration // the most that a node worked for one of the frames
+}
+
+// Miss says why a summary that is in the plan did not answer, and what will change that.
+type Miss struct {
+	Summary   *plan.Summary
+	Why, Next string
+}
+
+// Leaves reads all the leaves of a query under one plan version, which it returns. m and p come from Cluster.
+func (g *Gatherer) Leaves(ctx context.Context, m *cluster.Map, p *plan.Plan, q Query) ([]Answer, uint64, error) {
+	timing.Of(ctx).Lap(timing.Evaluate)
+	l := g.newLeaves(m, q)
+	for i := range l.reads {
+		if !q.AttestOnly && g.worthSifting(&q.Reads[i]) {
+			l.reads[i].sieve, l.reads[i].alone = partial.NewSieve(), true
+		}
+	}
+	evidence := make([]Evidence, len(q.Reads))
+	for jobs := l.startAll(); ; {
+		if err := l.run(ctx, jobs); err != nil {
+			return nil, 0, err
+		}
+		for i := range l.answers {
+			evidence[i] = l.answers[i].Evidence
+		}
+		w, broken := Judge(p.Version, evidence)
+		jobs = nil
+		for _, i := range broken {
+			jobs = appendJob(jobs, l.restart(i, brokenRule(evidence[i], w)))
+		}
+		if len(broken) > 0 {
+			continue
+		}
+		var err error
+		jobs, err = l.finish()
+		if timing.Of(ctx).Lap(timing.Merge); err != nil || len(jobs) == 0 {
+			return l.answers, w, err
+		}
+	}
+}
+
+func (g *Gatherer) newLeaves(m *cluster.Map, q Query) *leaves {
+	l := &leaves{g: g, m: m, q: q, answers: make([]Answer, len(q.Reads)), reads: make([]leafRead, len(q.Reads))}
+	for i, rd := range q.Reads {
+		l.reads[i].candidates = rd.Candidates[:min(len(rd.Candidates), maxCandidates)]
+		l.seed ^= xxhash.Sum64String(rd.Leaf.Key())
+	}
+	return l
+}
+
+func (l *leaves) startAll() (jobs []*job) {
+	for i := range l.reads {
+		jobs = appendJob(jobs, l.start(i))
+	}
+	return jobs
+}
+
+// run does the jobs, and whatever they lead to, until every leaf has been read from some source.
+func (l *leaves) run(ctx context.Context, jobs []*job) (err error) {
+	for {
+		if len(jobs) > 0 {
+			r := round{g: l.g, method: shardapi.ReadMethod, proto: l, seed: l.seed, jobs: jobs}
+			if l.q.Room > 0 {
+				r.offers = offers{charge: l.q.Charge, room: l.q.Room}
+			}
+			if err := r.run(ctx); err != nil {
+				return err
+			}
+		}
+		if jobs, err = l.collect(ctx); err != nil {
+			return err
+		}
+		if len(jobs) == 0 {
+			return nil
+		}
+	}
+}
+
+func appendJob(jobs []*job, j *job) []*job {
+	if j == nil {
+		return jobs
+	}
+	return append(jobs, j)
+}
+
+// leaves is the protocol for reading leaves.
+type leaves struct {
+	g       *Gatherer
+	m       *cluster.Map
+	q       Query
+	answers []Answer
+	reads   []leafRead
+	seed    uint64
+	forView bool // it is a shared round, which reads nothing but its summary
+}
+
+// leafRead is the state of one leaf's current source.
+type leafRead struct {
+	leaf       *leaf.Leaf
+	candidates []*plan.Summary // still to try
+	// Until it is finished, a leaf with steps has one of these: the table if it is part of a shared round.
+	replies    *partial.Replies
+	table      *partial.Table
+	tableBytes int
+	sieve      *partial.Sieve // outlives a source, since it is right for any
+	ticket     *ticket        // set while it waits for a shared round
+	alone      bool           // it has had a shared round, a failed source or a sieve, and joins no round
+	late       []partial.GroupHash
+}
+
+// start begins leaf i afresh, from its next source. It returns nil if there is nothing to ask.
+func (l *leaves) start(i int) *job {
+	rd, state, a := &l.q.Reads[i], &l.reads[i], &l.answers[i]
+	*a = Answer{
+		Evidence: Evidence{Cover: rd.Cover, Applied: math.MaxUint64, From: math.MinInt64, To: math.MaxInt64},
+		Miss:     a.Miss, Unsketchable: a.Unsketchable, Oldest: math.MaxInt64, Floor: math.MinInt64,
+		Changes: shardapi.Changes{Others: math.MaxInt64},
+	}
+	if rd.Cover.N == 0 {
+		return nil
+	}
+	if len(state.candidates) > 0 {
+		a.Summary, state.candidates, state.leaf = state.candidates[0], state.candidates[1:], rd.Leaf
+		// A summary of this aggregation with no sketch is there because a sketch would not do.
+		if of := a.Summary.Leaf; !of.Sketch && (a.Unsketchable || of.Op == rd.Leaf.Op) {
+			state.leaf = rd.Leaf.Exact()
+		}
+	} else {
+		state.leaf = rd.Leaf.Exact()
+	}
+	state.replies, state.table, state.tableBytes, state.late = nil, nil, 0, nil
+	if a.Summary != nil && l.q.Share && !state.alone && rd.Patch == nil && rd.Join == nil {
+		state.ticket = l.g.join(l.m, a.Summary, rd)
+	}
+	switch {
+	case rd.Grid.N == 0 || l.q.AttestOnly:
+	case state.ticket != nil || l.forView:
+		state.table = partial.New(state.leaf, rd.Grid)
+	default:
+		state.replies = partial.NewReplies(state.leaf, rd.Grid).Sift(state.sieve)
+	}
+	if state.ticket != nil {
+		return nil
+	}
+	j := newJob(i, l.shardsOf(rd.Leaf, a.Summary))
+	a.Positions = make([]cluster.Position, len(j.shards))
+	switch {
+	case a.Summary != nil:
+		// A replica prepares an expression's steps only while they are read there, and once for all its summaries.
+		if j.summary, j.inUse = true, rd.HadSummary; max(rd.Grid.N, rd.Cover.N) > 1 {
+			j.seed = xxhash.Sum64String(rd.Leaf.Metric()) ^ xxhash.Sum64String(rd.Leaf.Series)
+		}
+	case l.q.AttestOnly || l.forView:
+		return nil
+	default:
+		j.wide = l.g.isWide(rd)
+	}
+	if j.wide && l.q.OnWide != nil {
+		l.q.OnWide()
+	}
+	l.g.leafReads.Inc()
+	l.g.shardReads.Add(float64(len(j.shards)))
+	return j
+}
+
+// shardsOf returns the shards to ask. A shared round asks all that keep its summary, because its unions and the rounds after
+// it use one list of positions. A query's own shards are among those, so a list of the same length is of the same shards.
+func (l *leaves) shardsOf(of *leaf.Leaf, from *plan.Summary) []cluster.ShardID {
+	if l.forView && from != nil {
+		return l.m.ShardsFor(from.Leaf.Equalities())
+	}
+	return l.m.ShardsFor(of.Matchers)
+}
+
+func (l *leaves) restart(i int, why Miss) *job {
+	if a := &l.answers[i]; a.Miss.Summary == nil {
+		why.Summary = a.Summary
+		a.Miss = why
+	}
+	l.reads[i].alone = true
+	return l.start(i)
+}
+
+// finish turns the tables into results. It returns jobs for the leaves that need another round: those with a sieve,
+// and those whose sketch cannot keep its bound.
+func (l *leaves) finish() (again []*job, err error) {
+	for i := range l.reads {
+		state, a := &l.reads[i], &l.answers[i]
+		switch {
+		case state.replies != nil && state.sieve != nil:
+			var unfinished bool
+			if unfinished, err = l.finishSifted(i); unfinished {
+				again = appendJob(again, l.start(i))
+				continue
+			}
+		case state.replies != nil:
+			a.Result, err = state.replies.Finish(l.q.AnyOrder, l.q.Charge)
+		case state.table != nil:
+			a.Result, err = state.table.Finish()
+		default:
+			continue
+		}
+		state.replies, state.table, a.Changes.Late = nil, nil, partial.GroupSet(nil).With(state.late)
+		switch {
+		case errors.Is(err, partial.ErrBound) && a.Summary != nil:
+			state.candidates = slices.DeleteFunc(slices.Clone(state.candidates), func(s *plan.Summary) bool { return s.Leaf.Sketch })
+			a.Unsketchable = true
+			again = appendJob(again, l.restart(i, Miss{
+				Why:  fmt.Sprintf("the sketch of summary %d cannot keep its error bound on this data", a.Summary.ID),
+				Next: "three such misses within five minutes put a summary with no sketch in the plan",
+			}))
+		case err != nil:
+			return nil, err
+		case a.Summary == nil || state.leaf.Op == leaf.Quantile:
+			l.g.sizes.Add(SelectorShape(state.leaf), size{a.Series, float64(a.Samples) / l.q.Reads[i].span()})
+		}
+	}
+	return again, nil
+}
+
+func (l *leaves) encode(items []item) []byte {
+	req := shardapi.Request{Class: l.q.Class, Reads: make([]shardapi.Read, len(items))}
+	for k, it := range items {
+		rd, out := &l.q.Reads[it.job.id], &req.Reads[k]
+		*out = shardapi.Read{Leaf: l.reads[it.job.id].leaf, Grid: rd.Grid, Cover: rd.Cover, Patch: rd.Patch, Join: rd.Join, Shards: make([]shardapi.Ask, len(it.shards))}
+		out.Sieve = l.reads[it.job.id].sieve
+		if s := l.answers[it.job.id].Summary; s != nil {
+			out.Summary = s.ID
+		}
+		for n, i := range it.shards {
+			if out.Shards[n].ID = it.job.shards[i]; len(rd.Since) == len(it.job.shards) {
+				out.Shards[n].Since = rd.Since[i]
+			}
+		}
+	}
+	return req.Append(make([]byte, 0, 512*len(items)))
+}
+
+func (l *leaves) decode(reply []byte, items []item) ([]answer, error) {
+	var resp shardapi.Response
+	if err := resp.Decode(reply); err != nil {
+		return nil, err
+	}
+	if len(resp.Answers) != len(items) {
+		return nil, fmt.Errorf("%d answers to %d reads", len(resp.Answers), len(items))
+	}
+	answers := make([]answer, len(items))
+	for k := range answers {
+		a := &resp.Answers[k]
+		answers[k] = answer{
+			attests: a.Shards, err: a.Err, took: resp.Took, waited: resp.Waited,
+			accept: func() error { return l.accept(items[k], a, &resp) },
+		}
+	}
+	return answers, nil
+}
+
+func (l *leaves) accept(it item, reply *shardapi.Answer, resp *shardapi.Response) error {
+	state, a := &l.reads[it.job.id], &l.answers[it.job.id]
+	for k, at := range reply.Shards {
+		if at.Status == shardapi.OK {
+			a.add(resp.PlanVersion, at)
+			a.Positions[it.shards[k]] = at.Position
+			a.Oldest, a.Floor, a.FloorSum = min(a.Oldest, at.Oldest), max(a.Floor, at.Floor), a.FloorSum+at.Floor/2
+		}
+	}
+	a.Series, a.Samples, a.Worked = a.Series+reply.Series, a.Samples+reply.Samples, max(a.Worked, resp.Worked)
+	state.late, a.Changes.Others = append(state.late, reply.Changes.Late...), min(a.Changes.Others, reply.Changes.Others)
+	if state.replies != nil && len(reply.Table) > 0 {
+		bytes, err := state.replies.Add(reply.Table)
+		if err != nil {
+			return fmt.Errorf("merging %s: %w", state.leaf, err)
+		}
+		return l.q.Charge(bytes)
+	}
+	if state.table == nil || len(reply.Table) == 0 {
+		return nil
+	}
+	if err := state.table.MergeEncoded(reply.Table); err != nil {
+		return fmt.Errorf("merging %s: %w", state.leaf, err)
+	}
+	before := state.tableBytes
+	state.tableBytes = max(before, state.table.Bytes())
+	return l.q.Charge(state.tableBytes - before)
+}
+
+// isWide guesses whether an exact read is large, from the last one whose selector had the same shape.
+func (g *Gatherer) isWide(rd *Read) bool {
+	if rd.Grid.N == 0 {
+		return false
+	}
+	last, known := g.sizes.Get(SelectorShape(rd.Leaf))
+	return !known || last.samplesPerMilli*rd.span()+float64(last.series)*float64(rd.Grid.N) > wideSamples
+}
+
+// A size is what an exact read found.
+type size struct {
+	series          int64
+	samplesPerMilli float64
+}
+
+// span returns the milliseconds that the read's samples come from.
+func (rd *Read) span() float64 { return float64(max(rd.Grid.End()-rd.Grid.Start+rd.Leaf.Reach, 1)) }
+
+// SeriesOf returns how many series the last exact read selected whose selector had the shape of l's.
+func (g *Gatherer) SeriesOf(l *leaf.Leaf) (series int64, known bool) {
+	last, known := g.sizes.Get(SelectorShape(l))
+	return last.series, known
+}
+
+// SelectorShape hashes a selector without the values of its equalities, which a dashboard's variables fill in.
+func SelectorShape(l *leaf.Leaf) uint64 {
+	var h uint64
+	for _, m := range l.Matchers {
+		h = h*31 + xxhash.Sum64String(m.Name) + uint64(m.Type)
+		if m.Type != labels.MatchEqual || m.Name == model.MetricNameLabel {
+			h = h*31 + xxhash.Sum64String(m.Value)
+		}
+	}
+	return h
+}

@@ -1,0 +1,320 @@
+package gather
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"slices"
+	"sync/atomic"
+	"time"
+
+	"harborline.example/tidemark/internal/cluster"
+	"harborline.example/tidemark/internal/fault"
+	"harborline.example/tidemark/internal/read/gateway/timing"
+	"harborline.example/tidemark/internal/read/shared/shardapi"
+	"harborline.example/tidemark/internal/rpc"
+)
+
+const (
+	// A round first looks at its calls once they are late, which most never are. It probes their nodes from firstProbe on.
+	firstProbe = 10 * time.Millisecond
+	maxTick    = 50 * time.Millisecond
+	// An old round looks only so often in its age. Under overload there are thousands, whose ticks would fill the cores.
+	oldTicks = 16
+	// hungAfter is how much longer than usual a summary read may take, before the exact path is the better hope.
+	hungAfter = 2 * time.Second
+	// When several nodes have not answered, load is likelier than a fault, so it is waited once for each, up to so many.
+	mostHungWaits = 5
+	// fewCalls, or a quarter of a round's, can be stragglers. If more are late, the read is large or the cluster busy.
+	fewCalls = 3
+	// retryPause is the time between attempts while a shard has no replica that will answer.
+	retryPause = 50 * time.Millisecond
+	// Each frame earns one credit, and each hedge of a node that is merely slow spends hedgeCost. So when all nodes
+	// are slow, hedging adds at most a twentieth to their load. A hedge of a suspect node spends half as much, and may
+	// overdraw by maxHedgeCredit, since busy nodes are late with probes too.
+	hedgeCost      = 20
+	maxHedgeCredit = 32 * hedgeCost
+)
+
+// A protocol is what differs between kinds of read.
+type protocol interface {
+	encode(items []item) []byte
+	// decode returns one answer for each item.
+	decode(reply []byte, items []item) ([]answer, error)
+	// giveUp is told that no warm replica answers a summary job for a shard. It returns the job to do instead, or nil.
+	giveUp(j *job, shard cluster.ShardID, why outcome) *job
+}
+
+// An answer is the reply to one item.
+type answer struct {
+	attests []shardapi.Attest
+	err     error
+	accept  func() error // adds the data to the result
+	// took and waited are the node's times for the whole frame, if it tells them.
+	took, waited time.Duration
+}
+
+type call struct {
+	peer    *peer
+	items   []item
+	sent    time.Duration
+	late    time.Duration // after its round's first calls
+	weight  int32         // in its peer's asked
+	small   bool          // it reads leaves, none of them wide
+	overdue bool
+	hung    bool // its summary reads are no longer waited for
+
+	offer   atomic.Pointer[rpc.Offer] // set if its reply is large
+	fetched bool
+
+	cancel   func()
+	returned time.Duration
+	reply    []byte
+	err      error
+}
+
+// A round runs jobs until all their shards have answered. Only its own goroutine touches it.
+type round struct {
+	g      *Gatherer
+	method rpc.Method
+	proto  protocol
+	seed   uint64 // makes the choice among equal replicas repeatable
+	jobs   []*job
+	offers offers
+
+	flying         []*call
+	sent           int
+	inbox          inbox
+	slowest        time.Duration // of the calls that have answered
+	slowestSummary time.Duration // of those that read only summaries
+	slowestSmall   time.Duration // of the small ones
+	mostWork       time.Duration // that a node reported for one of those
+	stuckAt        time.Duration // since when some shard has had no replica to ask, or 0
+	retryAt        time.Duration
+
+	began time.Duration
+	timed timing.Round
+}
+
+func (r *round) run(ctx context.Context) error {
+	defer r.cancelFlying()
+	r.inbox.ready = make(chan struct{}, 1)
+	r.began = r.g.now()
+	watch := timing.Of(ctx)
+	defer func() { watch.Explain(r.timed) }()
+	tick := time.NewTimer(min(r.g.late.get(), maxTick))
+	defer tick.Stop()
+	for {
+		if err := r.dispatch(); err != nil {
+			return err
+		}
+		if watch.Lap(timing.Send); !slices.ContainsFunc(r.jobs, func(j *job) bool { return j.left > 0 }) {
+			r.avoidLosers()
+			r.g.usual.note(r.seed, r.slowestSmall)
+			return nil
+		}
+		if err := r.fetchOffers(); err != nil {
+			return err
+		}
+		ticked := false
+		select {
+		case <-ctx.Done():
+			return ctx.Err()
+		case <-r.inbox.ready:
+		case <-tick.C:
+			ticked = true
+		}
+		r.timed.Blocked += watch.Lap(timing.Network)
+		for _, c := range r.inbox.take(ticked) {
+			if err := r.receive(ctx, c); err != nil {
+				return err
+			}
+		}
+		if watch.Lap(timing.Merge); ticked {
+			now := r.g.now()
+			r.watch(now)
+			tick.Reset(min(max((now-r.began)/4, leastLate/2), max(maxTick, (now-r.began)/oldTicks)))
+		}
+	}
+}
+
+// dispatch asks for every shard that is wanted.
+func (r *round) dispatch() error {
+	p := picker{g: r.g, now: r.g.now()}
+	var choices []choice
+	var stuck error
+	for n := 0; n < len(r.jobs); n++ { // Giving up adds jobs.
+		j, first := r.jobs[n], len(choices)
+		for i := 0; i < len(j.state) && j.left > 0; i++ {
+			if j.state[i] != wanted {
+				continue
+			}
+			options, hope, why := p.options(j, i)
+			switch {
+			case len(options) > 0:
+				choices = append(choices, choice{job: n, shard: i, wide: j.wide, seed: cmp.Or(j.seed, r.seed), options: options})
+			case hope:
+			case j.summary:
+				j.left, choices = 0, choices[:first]
+				if next := r.proto.giveUp(j, j.shards[i], why); next != nil {
+					r.jobs = append(r.jobs, next)
+				}
+			case stuck == nil:
+				stuck = unavailable(j.shards[i], why)
+			}
+		}
+	}
+	r.send(p.routes, choices)
+	return r.waitOut(stuck, p.now)
+}
+
+func unavailable(shard cluster.ShardID, why outcome) error {
+	if why.err != nil {
+		return fmt.Errorf("no replica of shard %d answers (%w)", shard, why.err)
+	}
+	return fmt.Errorf("no replica of shard %d is in sync and holds a read lease", shard)
+}
+
+// waitOut keeps trying a shard that has no replica to ask, until patience runs out.
+func (r *round) waitOut(stuck error, now time.Duration) error {
+	switch {
+	case stuck == nil:
+	case r.stuckAt == 0:
+		r.stuckAt, r.retryAt = now, now+retryPause/4
+		r.g.retries.Inc()
+		r.g.cfg.Source.Refresh()
+	case now-r.stuckAt >= r.g.cfg.Patience:
+		return fault.Refused("%w, and an answer without it would be partial", stuck)
+	case r.retryAt == 0:
+		r.retryAt = now + min(retryPause+(now-r.stuckAt)/8, 5*retryPause)
+		r.g.cfg.Source.Refresh()
+	}
+	return nil
+}
+
+func (r *round) send(routes *routes, choices []choice) {
+	if len(choices) == 0 {
+		return
+	}
+	nodes := candidatesOf(choices, routes.peers)
+	assign(choices, nodes)
+	first, now := len(r.flying), r.g.now()
+	for _, ch := range choices {
+		c, j := nodes[ch.node].call, r.jobs[ch.job]
+		if c == nil {
+			c = &call{peer: nodes[ch.node].peer, sent: now}
+			if r.sent > 0 {
+				c.late = now - r.began
+			}
+			nodes[ch.node].call, r.flying = c, append(r.flying, c)
+		}
+		if len(c.items) == 0 || c.items[len(c.items)-1].job != j {
+			c.items = append(c.items, item{job: j, shards: make([]int, 0, min(j.left, 4))})
+		}
+		it := &c.items[len(c.items)-1]
+		it.shards, j.state[ch.shard] = append(it.shards, ch.shard), asked
+	}
+	sent := len(r.flying) - first
+	r.sent, r.timed.Frames = r.sent+sent, r.timed.Frames+int64(sent)
+	r.inbox.expect(sent)
+	for _, c := range r.flying[first:] {
+		r.start(c)
+	}
+	r.g.frames.Add(float64(sent))
+	if r.g.hedgeCredit.Load() < maxHedgeCredit {
+		r.g.hedgeCredit.Add(int64(sent))
+	}
+}
+
+func (r *round) start(c *call) {
+	if c.weight, c.small = 1, r.method == shardapi.ReadMethod && !c.wide(); !c.small {
+		c.weight = wideWeight
+	}
+	c.peer.asked.Add(c.weight)
+	offered := func(o rpc.Offer) { r.offered(c, o) }
+	c.cancel = r.g.cfg.Pool.Start(c.peer.addr, r.method, r.proto.encode(c.items), offered, func(reply []byte, err error) {
+		c.reply, c.err, c.returned = reply, err, r.g.now()
+		c.peer.record(err == nil || fault.KindOf(err) != fault.KindRefused, c.returned)
+		if err == nil && r.method == shardapi.ReadMethod {
+			r.g.hear(c.peer, reply)
+		}
+		r.inbox.put(c)
+	})
+}
+
+func (r *round) cancelFlying() {
+	for _, c := range r.flying {
+		c.cancel()
+		c.peer.asked.Add(-c.weight)
+	}
+	_ = r.offers.reserve(0) // Giving back cannot fail.
+}
+
+func (r *round) receive(ctx context.Context, c *call) error {
+	r.flying = slices.DeleteFunc(r.flying, func(o *call) bool { return o == c })
+	r.offers.arrived(c)
+	c.peer.asked.Add(-c.weight)
+	r.timed.Bytes += int64(len(c.reply))
+	if ctx.Err() != nil {
+		return ctx.Err()
+	}
+	if kind := fault.KindOf(c.err); kind == fault.KindInvalid || kind == fault.KindLimit {
+		return c.err
+	}
+	var answers []answer
+	if c.err == nil {
+		answers, c.err = r.proto.decode(c.reply, c.items)
+	}
+	for k, it := range c.items {
+		switch {
+		case it.job.left == 0:
+		case c.err != nil:
+			it.missAll(c, outcome{err: fmt.Errorf("%s: %w", c.peer.addr, c.err)})
+		default:
+			if err := r.take(c, it, answers[k]); err != nil {
+				return err
+			}
+		}
+	}
+	return nil
+}
+
+func (r *round) take(c *call, it item, a answer) error {
+	now := r.g.now()
+	if a.err != nil {
+		// A summary's trouble is no reason to fail: the exact path will meet the same error if it is the query's own.
+		if !it.job.summary {
+			return a.err
+		}
+		it.missAll(c, outcome{err: a.err})
+		return nil
+	}
+	if slices.ContainsFunc(a.attests, func(a shardapi.Attest) bool { return a.Status == shardapi.Unavailable }) {
+		c.peer.avoid(now)
+	}
+	if !it.settle(c, a.attests) {
+		return nil
+	}
+	it.noteCold(now)
+	if took := c.returned - c.sent; c.small {
+		r.slowestSmall, r.mostWork = max(r.slowestSmall, took), max(r.mostWork, a.took-a.waited)
+		if !c.overdue && it.job == c.items[0].job {
+			r.g.late.note(took > r.lateLimit())
+		}
+	}
+	r.slowest, r.stuckAt = max(r.slowest, now-c.sent), 0
+	r.timed.Node, r.timed.Late, r.timed.Wait, r.timed.Work = c.peer.name, c.late, a.waited, a.took-a.waited
+	if c.summaryOnly() {
+		r.g.summaryTime.add(min(now-c.sent, goneSilence))
+		r.slowestSummary = max(r.slowestSummary, now-c.sent)
+	}
+	return a.accept()
+}
+
+func (c *call) summaryOnly() bool {
+	return !slices.ContainsFunc(c.items, func(it item) bool { return !it.job.summary })
+}
+
+func (c *call) wide() bool {
+	return slices.ContainsFunc(c.items, func(it item) bool { return it.job.wide })
+}

@@ -1,0 +1,45 @@
+package gather
+
+import (
+	"errors"
+
+	"harborline.example/tidemark/internal/plan"
+	"harborline.example/tidemark/internal/read/shared/leaf"
+	"harborline.example/tidemark/internal/read/shared/partial"
+)
+
+const (
+	// A quantile is worth more than one round from leastSiftedValues on. With fewer than leastSiftedSteps, as in a refresh,
+	// finding its series again would cost more than their values do.
+	leastSiftedValues = 1 << 18
+	leastSiftedSteps  = 16
+)
+
+// worthSifting reports whether a read is a quantile that may be large.
+func (g *Gatherer) worthSifting(rd *Read) bool {
+	if rd.Leaf.Op != leaf.Quantile || rd.Grid.N < leastSiftedSteps {
+		return false
+	}
+	series, known := g.SeriesOf(rd.Leaf)
+	return !known || series*int64(rd.Grid.N) >= leastSiftedValues
+}
+
+// finishSifted finishes the replies to a sieve, or reports that the leaf must be started again with the next one.
+func (l *leaves) finishSifted(i int) (again bool, err error) {
+	state, a := &l.reads[i], &l.answers[i]
+	if state.sieve.Advises() {
+		state.sieve, err = state.replies.NextSieve()
+	} else if a.Result, err = state.replies.Finish(l.q.AnyOrder, l.q.Charge); errors.Is(err, partial.ErrBand) {
+		state.sieve, err = state.sieve.Retry(), nil
+	} else {
+		return false, err
+	}
+	if err != nil {
+		return false, err
+	}
+	_ = l.q.Charge(-state.replies.Bytes()) // Giving back cannot fail.
+	if a.Summary != nil {
+		state.candidates = append([]*plan.Summary{a.Summary}, state.candidates...)
+	}
+	return true, nil
+}

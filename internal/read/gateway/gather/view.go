@@ -1,0 +1,214 @@
+package gather
+
+import (
+	"context"
+	"errors"
+	"sync"
+	"time"
+
+	"harborline.example/tidemark/internal/cluster"
+	"harborline.example/tidemark/internal/plan"
+	"harborline.example/tidemark/internal/read/gateway/timing"
+)
+
+const (
+	// DefaultHotReads is how many reads in one second make a summary hot, for hotFor.
+	DefaultHotReads = 100
+	hotFor          = 10 * time.Second
+	// viewPace is the least time between the starts of a view's rounds.
+	viewPace = 20 * time.Millisecond
+	// After maxViewGap without a round, what has been written since the last one would pass for late data.
+	maxViewGap = 5 * time.Second
+	// maxUnions and maxViewBytes bound one round. Reads that do not fit go alone.
+	maxUnions    = 64
+	maxViewBytes = 64 << 20
+	// maxViews is how many summaries have their reads counted.
+	maxViews = 1 << 12
+)
+
+// A view lets the queries of a hot summary share rounds. Each round reads the groups that any of its queries wants,
+// merged over all shards, and each query picks out its own. So messages follow rounds, not queries.
+//
+// A query joins only a round that has not begun, so it sees every sample acknowledged before it arrived.
+type view struct {
+	summary *plan.Summary
+
+	mu        sync.Mutex
+	second    time.Duration // in which reads were counted
+	reads     int
+	hotUntil  time.Duration
+	next      *viewRound // has not begun; nil if nobody waits
+	running   bool
+	lastRound time.Duration
+	writes    writeChain
+}
+
+type viewRound struct {
+	m      *cluster.Map
+	unions []*union
+	open   map[unionKey]*union // those with room for more values
+
+	done chan struct{}
+	err  error
+	mark Mark
+}
+
+// A ticket is one read's place in a round.
+type ticket struct {
+	view  *view
+	round *viewRound
+	union *union
+	pick  selection
+}
+
+// join puts a read of a summary into its view's next round. It returns nil if the read should go alone.
+func (g *Gatherer) join(m *cluster.Map, s *plan.Summary, rd *Read) *ticket {
+	v, ok := g.views.Get(s.ID)
+	if !ok {
+		v = &view{summary: s}
+		g.views.Add(s.ID, v)
+	}
+	// Where the nodes would merge many groups into few, a view would bring all of them here.
+	if !v.count(g.now(), g.cfg.HotReads) || !s.Leaf.Fits(rd.Leaf) {
+		return nil
+	}
+	t := &ticket{view: v, pick: selectionOf(s.Leaf, rd.Leaf)}
+	key := unionKey{rd.Grid, rd.Cover, t.pick.form()}
+
+	v.mu.Lock()
+	defer v.mu.Unlock()
+	if v.next == nil {
+		v.next = &viewRound{m: m, open: map[unionKey]*union{}, done: make(chan struct{})}
+	}
+	t.round = v.next
+	if t.union = t.round.open[key]; t.union == nil || t.union.full() {
+		if len(t.round.unions) == maxUnions {
+			return nil
+		}
+		t.union = newUnion(key, t.pick)
+		t.round.open[key], t.round.unions = t.union, append(t.round.unions, t.union)
+	}
+	t.union.add(t.pick)
+	if !v.running {
+		v.running = true
+		go g.runView(v)
+	}
+	g.sharedReads.Inc()
+	return t
+}
+
+// count notes one read, and reports whether the summary is hot.
+func (v *view) count(now time.Duration, hotReads int) bool {
+	v.mu.Lock()
+	defer v.mu.Unlock()
+	if second := now.Truncate(time.Second); second > v.second {
+		v.second, v.reads = second, 0
+	}
+	if v.reads++; v.reads >= hotReads {
+		v.hotUntil = now + hotFor
+	}
+	return now < v.hotUntil
+}
+
+// runView runs rounds, one at a time, until nobody waits for one.
+func (g *Gatherer) runView(v *view) {
+	for {
+		v.mu.Lock()
+		if g.now()-v.lastRound > maxViewGap {
+			v.writes = writeChain{}
+		}
+		v.lastRound = g.now()
+		r, since := v.next, v.writes.positions
+		v.next, v.running = nil, r != nil
+		v.mu.Unlock()
+		if r == nil {
+			return
+		}
+		began := g.now()
+		if r.err = g.readUnions(v.summary, r, since); r.err == nil {
+			v.mu.Lock()
+			r.mark = v.writes.extend(r.unions)
+			v.mu.Unlock()
+		}
+		close(r.done)
+		time.Sleep(began + viewPace - g.now())
+	}
+}
+
+var errViewTooLarge = errors.New("the groups of a shared round take too much memory")
+
+// readUnions reads all the unions of a round from the summary, with one frame to each node.
+func (g *Gatherer) readUnions(s *plan.Summary, r *viewRound, since []cluster.Position) error {
+	ctx, cancel := context.WithTimeout(context.Background(), g.cfg.Patience)
+	defer cancel()
+	bytes := 0
+	q := Query{Charge: func(more int) error {
+		if bytes += more; bytes > maxViewBytes {
+			return errViewTooLarge
+		}
+		return nil
+	}}
+	for _, u := range r.unions {
+		l, err := u.leaf(s.Leaf)
+		if err != nil {
+			return err
+		}
+		q.Reads = append(q.Reads, Read{Leaf: l, Grid: u.grid, Cover: u.cover, Since: since, Candidates: []*plan.Summary{s}})
+	}
+	l := g.newLeaves(r.m, q)
+	l.seed, l.forView = uint64(s.ID)*0x9e3779b97f4a7c15, true
+	if err := l.run(ctx, l.startAll()); err != nil {
+		return err
+	}
+	for i, u := range r.unions {
+		u.fill(&l.answers[i], l.reads[i].table)
+	}
+	return nil
+}
+
+// collect waits for the rounds that leaves have joined. It returns jobs for those that their round did not answer.
+func (l *leaves) collect(ctx context.Context) (again []*job, err error) {
+	for i := range l.reads {
+		state := &l.reads[i]
+		t := state.ticket
+		if t == nil {
+			continue
+		}
+		select {
+		case <-ctx.Done():
+			return nil, ctx.Err()
+		case <-t.round.done:
+		}
+		timing.Of(ctx).Lap(timing.Queue)
+		state.ticket, state.alone = nil, true
+		switch {
+		// It may be another query's trouble, such as groups that need repair.
+		case t.round.err != nil || t.union.answer.Summary == nil && l.q.Reads[i].HadSummary:
+			state.candidates = append([]*plan.Summary{l.answers[i].Summary}, state.candidates...)
+			again = appendJob(again, l.start(i))
+		case t.union.answer.Summary == nil:
+			again = appendJob(again, l.restart(i, t.union.answer.Miss))
+		default:
+			if err := l.takeShare(i, t); err != nil {
+				return nil, err
+			}
+		}
+	}
+	return again, nil
+}
+
+// takeShare answers leaf i from its union. Series and samples are counted for a union, and divided by its groups.
+func (l *leaves) takeShare(i int, t *ticket) error {
+	state, a, all := &l.reads[i], &l.answers[i], t.union.answer
+	a.Applied, a.From, a.To = all.Applied, all.From, all.To
+	a.Positions, a.Floor, a.FloorSum, a.Mark = all.Positions, all.Floor, all.FloorSum, t.round.mark
+	t.view.mu.Lock()
+	a.Oldest = t.view.writes.oldestSince(l.q.Reads[i].Mark)
+	t.view.mu.Unlock()
+	if state.table == nil {
+		return nil
+	}
+	picked, of := t.union.foldInto(state.table, t.pick), int64(max(t.union.table.Len(), 1))
+	a.Series, a.Samples = (all.Series*picked+of-1)/of, all.Samples*picked/of
+	return l.q.Charge(state.table.Bytes())
+}

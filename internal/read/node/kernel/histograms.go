@@ -1,0 +1,95 @@
+package kernel
+
+import (
+	"math"
+	"slices"
+
+	"github.com/prometheus/prometheus/model/histogram"
+	"github.com/prometheus/prometheus/promql"
+	"github.com/prometheus/prometheus/promql/parser/posrange"
+	"github.com/prometheus/prometheus/util/annotations"
+
+	"harborline.example/tidemark/internal/read/shared/partial"
+)
+
+// findRuns sets, for each histogram, the index of the first from which on all up to it are one counter in one layout.
+// A histogram that can be in no such run gets the index after its own.
+func (s *stock) findRuns() {
+	s.runs = resize(s.runs, len(s.histograms))
+	for i, p := range s.histograms {
+		switch {
+		case p.H.CounterResetHint == histogram.GaugeType:
+			s.runs[i] = int32(i + 1)
+		case i > 0 && s.runs[i-1] < int32(i) && continues(s.histograms[i-1].H, p.H):
+			s.runs[i] = s.runs[i-1]
+		case bucketInZero(p.H):
+			s.runs[i] = int32(i + 1)
+		default:
+			s.runs[i] = int32(i)
+		}
+	}
+}
+
+func continues(before, h *histogram.FloatHistogram) bool {
+	return h.Schema == before.Schema && h.ZeroThreshold == before.ZeroThreshold &&
+		slices.Equal(h.PositiveSpans, before.PositiveSpans) && slices.Equal(h.NegativeSpans, before.NegativeSpans) &&
+		slices.Equal(h.CustomValues, before.CustomValues) && !h.DetectReset(before)
+}
+
+// bucketInZero reports whether a bucket lies within the zero bucket, where Prometheus would not subtract it.
+func bucketInZero(h *histogram.FloatHistogram) bool {
+	if h.UsesCustomBuckets() {
+		return false
+	}
+	positive, negative := h.PositiveBucketIterator(), h.NegativeBucketIterator()
+	return positive.Next() && positive.At().Upper <= h.ZeroThreshold || negative.Next() && math.Abs(negative.At().Lower) <= h.ZeroThreshold
+}
+
+// ofRun writes to out the rate or increase of a window (start, end] that holds part of one run, with two samples or more.
+func (e extrapolation) ofRun(out *histogram.FloatHistogram, window []promql.HPoint, start, end int64) {
+	first, last := window[0], window[len(window)-1]
+	last.H.CopyTo(out)
+	out.CounterResetHint = histogram.GaugeType
+	out.Count, out.Sum = out.Count-first.H.Count, out.Sum-first.H.Sum
+	if !out.UsesCustomBuckets() {
+		out.ZeroCount -= first.H.ZeroCount
+	}
+	for i, n := range first.H.PositiveBuckets {
+		out.PositiveBuckets[i] -= n
+	}
+	for i, n := range first.H.NegativeBuckets {
+		out.NegativeBuckets[i] -= n
+	}
+	out.Compact(0).Mul(e.factor(out.Count, first.H.Count, first.T-start, last.T-first.T, end-last.T, int64(len(window)-1)))
+}
+
+func isHistogram(h *histogram.FloatHistogram) bool { return h != nil }
+
+// reduction is histogram_quantile for one parameter, and histogram_fraction for two.
+func reduction(params []float64) stage {
+	return stage{reduce: func(h *histogram.FloatHistogram) (float64, annotations.Annotations) {
+		if len(params) == 1 {
+			return promql.HistogramQuantile(params[0], h, "", posrange.PositionRange{})
+		}
+		return promql.HistogramFraction(params[0], params[1], h, "", posrange.PositionRange{})
+	}}
+}
+
+func (r *Runner) reduceHistograms(s *stage) {
+	v, hs := r.steps.V, r.steps.H
+	for i, x := range v {
+		if partial.IsAbsent(x) {
+			continue
+		}
+		var notes annotations.Annotations
+		native := len(hs) > 0 && hs[i] != nil
+		if native {
+			v[i], notes = s.reduce(hs[i])
+		}
+		if !native || len(notes) > 0 {
+			r.steps.Annotate(noteUnassumed, i, i+1)
+		}
+	}
+	clear(hs)
+	r.steps.H = hs[:0]
+}

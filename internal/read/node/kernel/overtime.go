@@ -1,0 +1,127 @@
+package kernel
+
+import (
+	"math"
+	"slices"
+
+	"harborline.example/tidemark/internal/read/shared/partial"
+)
+
+func lastOverTime(f *frame) bool {
+	f.prepare()
+	return f.eachWindow(1, func(_, hi int32) float64 { return f.v[hi-1] })
+}
+
+func firstOverTime(f *frame) bool {
+	f.prepare()
+	return f.eachWindow(1, func(lo, _ int32) float64 { return f.v[lo] })
+}
+
+func presentOverTime(f *frame) bool {
+	f.prepare()
+	return f.eachWindow(1, func(_, _ int32) float64 { return 1 })
+}
+
+func countOverTime(f *frame) bool {
+	f.prepare()
+	return f.eachWindow(1, func(lo, hi int32) float64 { return float64(hi - lo) })
+}
+
+// pair is a sum and the rounding error that it has shed.
+type pair struct{ a, b float64 }
+
+func (s pair) plus(x float64) pair {
+	sum, shed := partial.TwoSum(s.a, x)
+	return pair{sum, s.b + shed}
+}
+
+func sumOf(v []float64) (s pair) {
+	for _, x := range v {
+		s = s.plus(x)
+	}
+	return s
+}
+
+func mergeSums(x, y pair) pair {
+	sum, shed := partial.TwoSum(x.a, y.a)
+	return pair{sum, x.b + y.b + shed}
+}
+
+func sumOverTime(f *frame) bool {
+	return slideSums(f, func(_ int, s pair) float64 { return partial.Settle(s.a, s.b) })
+}
+
+func avgOverTime(f *frame) bool {
+	return slideSums(f, func(i int, s pair) float64 {
+		return partial.Mean(s.a, s.b, float64(f.hi[i]-f.lo[i]))
+	})
+}
+
+func slideSums(f *frame, value func(step int, s pair) float64) bool {
+	f.prepare()
+	slide(f.out, f.lo, f.hi, &f.pairs, func(lo, hi int32) pair { return sumOf(f.v[lo:hi]) }, mergeSums, value)
+	return !f.mayHaveOverflowed()
+}
+
+// mayHaveOverflowed reports whether a result that is not finite may owe that to finite samples.
+// Such a result depends on the order of operations, so Prometheus' function has to give it.
+func (f *frame) mayHaveOverflowed() bool {
+	const huge = 1e140 // its square, times any number of samples, is still finite
+	return slices.ContainsFunc(f.out, func(x float64) bool { return x*0 != 0 && !partial.IsAbsent(x) }) &&
+		slices.ContainsFunc(f.v, func(x float64) bool { return math.Abs(x) > huge && !math.IsInf(x, 0) })
+}
+
+// Any number displaces NaN from a minimum or maximum.
+func lesser(a, b float64) float64 {
+	if b < a || math.IsNaN(a) {
+		return b
+	}
+	return a
+}
+
+func greater(a, b float64) float64 {
+	if b > a || math.IsNaN(a) {
+		return b
+	}
+	return a
+}
+
+func minOverTime(f *frame) bool {
+	return slideExtreme(f, lesser, func(lo, hi int32) float64 {
+		v := withoutLeadingNaNs(f.v[lo:hi])
+		least := v[0]
+		for _, x := range v {
+			if x < least {
+				least = x
+			}
+		}
+		return least
+	})
+}
+
+func maxOverTime(f *frame) bool {
+	return slideExtreme(f, greater, func(lo, hi int32) float64 {
+		v := withoutLeadingNaNs(f.v[lo:hi])
+		most := v[0]
+		for _, x := range v {
+			if x > most {
+				most = x
+			}
+		}
+		return most
+	})
+}
+
+// withoutLeadingNaNs leaves at least one value.
+func withoutLeadingNaNs(v []float64) []float64 {
+	for len(v) > 1 && math.IsNaN(v[0]) {
+		v = v[1:]
+	}
+	return v
+}
+
+func slideExtreme(f *frame, merge func(a, b float64) float64, reduce func(lo, hi int32) float64) bool {
+	f.prepare()
+	slide(f.out, f.lo, f.hi, &f.numbers, reduce, merge, func(_ int, x float64) float64 { return x })
+	return true
+}

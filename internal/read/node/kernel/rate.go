@@ -1,0 +1,265 @@
+package kernel
+
+import (
+	"math"
+
+	"harborline.example/tidemark/internal/read/shared/partial"
+	"harborline.example/tidemark/internal/store"
+)
+
+// extrapolation is rate, increase or delta.
+type extrapolation struct {
+	counter bool
+	per     float64 // the divisor: the window's seconds for rate, and else 1
+}
+
+func (e extrapolation) window() window {
+	w := window{kernel: e.kernel, fromStats: e.fromStats, needs: needsEnds}
+	if e.counter {
+		w.counter = &e
+	}
+	return w
+}
+
+func (e extrapolation) kernel(f *frame) bool {
+	drops := f.findDrops(e.counter)
+	f.findWindows()
+	if f.timing.per != e.per {
+		e.findFactors(f)
+	}
+	for i := 0; i < len(f.out); i++ {
+		for len(drops) > 0 && drops[0] <= f.lo[i] {
+			drops = drops[1:]
+		}
+		limit := int32(len(f.v)) // the usual steps end before the next drop
+		if len(drops) > 0 {
+			limit = drops[0]
+		}
+		if i = e.usualSteps(f, i, limit); i == len(f.out) {
+			break
+		}
+		first, last := f.lo[i], f.hi[i]-1
+		if first >= last {
+			for f.out[i] = partial.Absent(); i+1 < len(f.out) && f.hi[i+1]-f.lo[i+1] < 2; i++ {
+				f.out[i+1] = partial.Absent()
+			}
+			continue
+		}
+		change := f.v[last] - f.v[first]
+		for _, at := range drops { // in Prometheus' order
+			if at > last {
+				break
+			}
+			if at > first {
+				change += f.v[at-1]
+			}
+		}
+		end := f.grid.At(i)
+		f.out[i] = change * e.factor(change, f.v[first], f.t[first]-(end-f.reach), f.t[last]-f.t[first], end-f.t[last], int64(last-first))
+	}
+	return true
+}
+
+// findFactors works out each step's factor as it is for a change that is far from zero. That depends only on times.
+func (e extrapolation) findFactors(f *frame) {
+	factors := resize(f.timing.factors, len(f.out))
+	f.timing.factors, f.timing.per = factors, e.per
+	t, los, his := f.t, f.lo[:len(factors)], f.hi[:len(factors)]
+	start, step, reach := f.grid.Start-f.reach, f.grid.Step, f.reach
+	for i := 0; i < len(factors); i, start = i+1, start+step {
+		first, last := uint(los[i]), uint(his[i]-1)
+		if last >= uint(len(t)) || first >= last {
+			continue
+		}
+		head, span := t[first]-start, t[last]-t[first]
+		tail, gaps := reach-head-span, int64(last-first)
+		before, between, after := seconds(head), seconds(span), seconds(tail)
+		if !nearEdges(head, span, tail, gaps) {
+			before, after = limitEdges(before, between, after, gaps)
+		}
+		factors[i] = e.stretch(before, between, after)
+	}
+}
+
+// usualSteps computes steps from i on that have two samples, are far from zero and have no sample from limit on. It returns the first
+// that is not so.
+func (e extrapolation) usualSteps(f *frame, i int, limit int32) int {
+	v, out := f.v[:limit], f.out
+	factors, los, his := f.timing.factors[:len(out)], f.lo[:len(out)], f.hi[:len(out)]
+	if !e.counter {
+		for ; uint(i) < uint(len(out)) && his[i]-los[i] >= 2; i++ {
+			out[i] = (v[his[i]-1] - v[los[i]]) * factors[i]
+		}
+		return i
+	}
+	for ; uint(i) < uint(len(out)); i++ {
+		first, last := uint(uint32(los[i])), uint(uint32(his[i]-1))
+		if last >= uint(len(v)) || first >= last {
+			return i
+		}
+		change := v[last] - v[first]
+		if !farFromZero(change, v[first]) {
+			return i
+		}
+		out[i] = change * factors[i]
+	}
+	return i
+}
+
+// findDrops drops stale markers, and for a counter lists the samples that are below the one before.
+func (f *frame) findDrops(counter bool) []int32 {
+	if f.found {
+		return f.drops
+	}
+	f.marks = f.marks[:0]
+	if !counter {
+		f.dropStale()
+		return nil
+	}
+	// One comparison a sample finds both drops and markers, which are NaN.
+	cleaned := false
+	for i := risingRun(f.v, max(f.rising-1, 0), math.Inf(-1)); i < len(f.v); i = risingRun(f.v, i+1, f.v[i]) {
+		if !cleaned && partial.IsAbsent(f.v[i]) {
+			if f.dropStale(); i == len(f.v) {
+				break
+			}
+			cleaned = true
+		}
+		if i > 0 && f.v[i] < f.v[i-1] {
+			f.marks = append(f.marks, int32(i))
+		}
+	}
+	return f.marks
+}
+
+// risingRun returns the index of the first value from v[i] on that is not at least the one before.
+func risingRun(v []float64, i int, before float64) int {
+	for ; i+4 <= len(v); i += 4 {
+		w := v[i : i+4 : i+4]
+		if !(w[0] >= before && w[1] >= w[0] && w[2] >= w[1] && w[3] >= w[2]) {
+			break
+		}
+		before = w[3]
+	}
+	for ; i < len(v) && v[i] >= before; i++ {
+		before = v[i]
+	}
+	return i
+}
+
+// factor scales the change between a window's first and last samples to the whole window. head,
+// span and tail are the milliseconds before, between and after them, and span has gaps intervals.
+//
+// Its arithmetic is Prometheus', in the same order, because a result that is one unit off in the
+// last place would change what floor or == make of it.
+func (e extrapolation) factor(change, first float64, head, span, tail, gaps int64) float64 {
+	before, between, after := seconds(head), seconds(span), seconds(tail)
+	before, after = limitEdges(before, between, after, gaps)
+	// A counter was not negative before its first sample.
+	if e.counter && change > 0 && first >= 0 {
+		if toZero := float64(between * (first / change)); toZero < before {
+			before = toZero
+		}
+	}
+	return e.stretch(before, between, after)
+}
+
+// limitEdges takes an edge that is 1.1 intervals or more away as the series' start or end.
+func limitEdges(before, between, after float64, gaps int64) (float64, float64) {
+	interval := between / float64(gaps)
+	if before >= interval*1.1 {
+		before = interval / 2
+	}
+	if after >= interval*1.1 {
+		after = interval / 2
+	}
+	return before, after
+}
+
+func (e extrapolation) stretch(before, between, after float64) float64 {
+	return (between + before + after) / between / e.per
+}
+
+// nearEdges and farFromZero each rule out one of factor's special cases, with room to spare and
+// without dividing.
+func nearEdges(head, span, tail, gaps int64) bool { return max(head, tail)*gaps < span+span>>4 }
+
+// A limited edge is under 1.1 intervals, and so under 1.1 times the span of the samples.
+func farFromZero(change, first float64) bool { return first >= 2*change }
+
+// seconds returns the same bits as float64(millis)/1000 for any length of time under 34 years, in
+// a fraction of the time. The first product is exact, and the second is too small for its rounding
+// to matter: a fraction over 125 lies no nearer than 2^-61 of itself to the middle of two floats.
+func seconds(millis int64) float64 {
+	const coarse = 0x1.062p-10 // the first 13 bits of 0.001
+	x := float64(millis)
+	return x*coarse + x*(0.001-coarse)
+}
+
+func (e extrapolation) fromStats(s *store.Stats, start, end int64) (float64, bool) {
+	if s.Count < 2 {
+		return partial.Absent(), true
+	}
+	change := s.Last - s.First
+	if e.counter {
+		change += s.Resets
+	}
+	return change * e.factor(change, s.First, s.FirstT-start, s.LastT-s.FirstT, end-s.LastT, int64(s.Count-1)), true
+}
+
+// lastGaps stands in timing.per for factors that are the seconds between each window's last two samples.
+const lastGaps = -1
+
+func instantRate(f *frame) bool {
+	f.prepare()
+	if f.timing.per != lastGaps {
+		f.timing.per, f.timing.factors = lastGaps, resize(f.timing.factors, len(f.out))
+		for i, hi := range f.hi {
+			if f.timing.factors[i] = 0; hi-f.lo[i] >= 2 {
+				f.timing.factors[i] = seconds(f.t[hi-1] - f.t[hi-2])
+			}
+		}
+	}
+	v, out := f.v, f.out
+	gaps, his := f.timing.factors[:len(out)], f.hi[:len(out)]
+	for i, gap := range gaps {
+		x := partial.Absent()
+		if last := uint(uint32(his[i] - 1)); gap > 0 && last < uint(len(v)) {
+			if x = v[last]; !(x < v[last-1]) {
+				x -= v[last-1]
+			}
+			x /= gap
+		}
+		out[i] = x
+	}
+	return true
+}
+
+func instantDelta(f *frame) bool {
+	f.prepare()
+	return f.eachWindow(2, func(_, hi int32) float64 { return f.v[hi-1] - f.v[hi-2] })
+}
+
+func resets(f *frame) bool {
+	return countPairs(f, func(before, after float64) bool { return after < before })
+}
+
+func changes(f *frame) bool {
+	return countPairs(f, func(before, after float64) bool {
+		return after != before && (!math.IsNaN(after) || !math.IsNaN(before))
+	})
+}
+
+// countPairs counts the neighbouring samples of each window for which counts is true.
+func countPairs(f *frame, counts func(before, after float64) bool) bool {
+	f.prepare()
+	upTo, n := resize(f.marks, len(f.v)), int32(0)
+	f.marks = upTo
+	for i, x := range f.v {
+		if i > 0 && counts(f.v[i-1], x) {
+			n++
+		}
+		upTo[i] = n
+	}
+	return f.eachWindow(1, func(lo, hi int32) float64 { return float64(upTo[hi-1] - upTo[lo]) })
+}

@@ -1,0 +1,252 @@
+package kernel
+
+import (
+	"context"
+	"math"
+	"sync"
+
+	"github.com/prometheus/common/model"
+
+	"harborline.example/tidemark/internal/read/shared/leaf"
+	"harborline.example/tidemark/internal/read/shared/partial"
+	"harborline.example/tidemark/internal/store"
+)
+
+// Runner evaluates one Program, series after series, in buffers that it reuses.
+type Runner struct {
+	// Newest is the time of the series' newest sample as of the last Eval, which saw every sample
+	// that the series had then. It is store.Retired for a series that is not live.
+	Newest int64
+	// SamplesRead is how many samples the last Eval decoded. A window that block headers settle counts as one.
+	SamplesRead int64
+	// Trim lets EvalEach give the steps of only that part of its grid which the series' samples reach.
+	Trim bool
+
+	program *Program
+	inner   *Runner // of a subquery, once it has been needed
+	steps   partial.Steps
+	reader  store.Reader
+	samples store.Samples
+	memo    store.Memo
+	spare   store.Spare
+	stats   store.Stats
+	frame   frame
+	stock   stock
+	tally   partial.Tally
+
+	// For a leaf over several metrics: the last one's name, and what a rate of it raises.
+	metric, notCounter string
+}
+
+var runners = sync.Pool{New: func() any { return new(Runner) }}
+
+// Runner returns a runner for one goroutine, which should Release it.
+func (p *Program) Runner() *Runner {
+	r := runners.Get().(*Runner)
+	r.program, r.samples.Memo, r.samples.Spare = p, &r.memo, &r.spare
+	return r
+}
+
+// Within makes r look at ctx now and then while it works on one long series, and fail once that has ended. It holds no
+// lock when it does.
+func (r *Runner) Within(ctx context.Context) { r.frame.ctx = ctx }
+
+// Release gives up r and the steps that it returned.
+func (r *Runner) Release() {
+	if r.inner != nil {
+		r.inner.Release()
+	}
+	r.program, r.inner, r.Trim, r.frame.ctx, r.frame.err = nil, nil, false, nil, nil
+	runners.Put(r)
+}
+
+const (
+	// A function of the newest samples first looks back tailReach for each that it needs, and then
+	// tailGrowth times further until it has them. That saves decoding the whole lookback.
+	tailReach  = 8000
+	tailGrowth = 8
+
+	// loadCost is the price of starting a load, as the milliseconds of 4 s samples that it could
+	// have decoded instead. With longer gaps between windows, each step loads its own.
+	loadCost = 40 * 60_000
+)
+
+// Eval returns the values of s on g. They are valid until the next call.
+func (r *Runner) Eval(sh *store.Shard, s store.Series, g leaf.Grid) (*partial.Steps, error) {
+	r.steps.Resize(g)
+	r.spare.Reclaim()
+	r.SamplesRead, r.Newest = 0, math.MaxInt64
+	if err := r.evalWindows(sh, s, g); err != nil {
+		return nil, err
+	}
+	return r.finish(sh, &s)
+}
+
+// finish turns the window function's values into the expression's.
+func (r *Runner) finish(sh *store.Shard, s *store.Series) (*partial.Steps, error) {
+	p := r.program
+	if p.doubtsName() {
+		r.noteNotCounter(sh, *s)
+	}
+	for i := range p.stages {
+		if err := r.apply(&p.stages[i]); err != nil {
+			return nil, err
+		}
+	}
+	return &r.steps, nil
+}
+
+func (r *Runner) evalWindows(sh *store.Shard, s store.Series, g leaf.Grid) error {
+	p := r.program
+	switch {
+	case g.N == 0:
+		r.readNewest(sh, s)
+		return nil
+	case p.inner != nil:
+		return r.evalSubquery(sh, s, g)
+	case p.prefersStats(g):
+		return r.evalStats(sh, s, g)
+	case g.N == 1 || g.Step-p.reach < loadCost:
+		return r.evalSteps(sh, s, g, 0)
+	}
+	for i := range g.N {
+		if err := r.evalSteps(sh, s, leaf.Instant(g.At(i)), i); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (r *Runner) readNewest(sh *store.Shard, s store.Series) {
+	var newest [1]int64
+	r.Newest = sh.Newest(newest[:0], []store.Series{s})[0]
+}
+
+// evalSteps writes the window function's values on g to the steps from first on.
+func (r *Runner) evalSteps(sh *store.Shard, s store.Series, g leaf.Grid, first int) error {
+	if err := r.load(sh, s, g); err != nil {
+		return err
+	}
+	return r.runWindow(sh, s, g, first)
+}
+
+// runWindow is evalSteps once the samples are at hand.
+func (r *Runner) runWindow(sh *store.Shard, s store.Series, g leaf.Grid, first int) error {
+	p, f := r.program, &r.frame
+	f.grid, f.reach, f.window = g, p.reach, &p.window
+	f.t, f.v, f.out = r.samples.T, r.samples.V, r.steps.V[first:first+g.N]
+	f.rising, f.found = r.samples.Rising, false
+	f.spend(len(f.t))
+	return r.runKernel(sh, &s, first)
+}
+
+// runKernel is runWindow once the frame is set.
+func (r *Runner) runKernel(sh *store.Shard, s *store.Series, first int) error {
+	p, f := r.program, &r.frame
+	switch {
+	case len(f.t) == 0:
+		f.fillAbsent()
+	case p.window.keeps:
+		r.keepSamples(first)
+	case p.window.call == nil:
+		p.window.kernel(f)
+		r.selectHistograms(first)
+	case len(r.samples.H) > 0 || p.window.kernel == nil || !p.window.kernel(f):
+		if err := r.evalStock(sh.Labels(*s), first); err != nil {
+			return err
+		}
+	}
+	return f.err
+}
+
+func (r *Runner) load(sh *store.Shard, s store.Series, g leaf.Grid) error {
+	p := r.program
+	reach := p.reach
+	if p.window.tail > 0 && g.End()-g.Start < p.reach { // a long grid is not worth loading twice
+		reach = min(reach, tailReach*int64(p.window.tail))
+	}
+	for ; ; reach = min(p.reach, reach*tailGrowth) {
+		if err := sh.Load(s, g.Start-reach+1, g.End(), &r.samples); err != nil {
+			return err
+		}
+		newest := r.samples.Newest
+		if reach == p.reach || r.hasTail(g.Start) || newest <= g.Start-p.reach && newest != store.Retired {
+			r.Newest = min(r.Newest, newest)
+			r.SamplesRead += int64(len(r.samples.T))
+			return nil
+		}
+	}
+}
+
+// hasTail reports whether the loaded samples include all that the step at t needs.
+func (r *Runner) hasTail(t int64) bool {
+	w, found := &r.program.window, 0
+	for i, at := range r.samples.T {
+		if at > t || found == w.tail {
+			break
+		}
+		// A stale marker settles a selector, but a window looks past it.
+		if w.call == nil || !partial.IsAbsent(r.samples.V[i]) {
+			found++
+		}
+	}
+	return found == w.tail
+}
+
+// keepSamples makes each window of the frame the value of its step.
+func (r *Runner) keepSamples(first int) {
+	f := &r.frame
+	f.findWindows()
+	f.fillAbsent()
+	for i, hi := range f.hi {
+		if lo, h := f.lo[i], r.samples.H; lo < hi {
+			if len(h) > 0 {
+				h = h[lo:hi]
+			}
+			r.steps.SetSamples(first+i, f.t[lo:hi], f.v[lo:hi], h)
+		}
+	}
+}
+
+// selectHistograms completes a plain selector, whose kernel took only the floats.
+func (r *Runner) selectHistograms(first int) {
+	if len(r.samples.H) == 0 || !r.program.window.selects {
+		return
+	}
+	for i, end := range r.frame.hi {
+		if end > 0 && r.samples.H[end-1] != nil && !partial.IsAbsent(r.frame.out[i]) {
+			r.steps.SetHistogram(first+i, r.samples.H[end-1])
+		}
+	}
+}
+
+func (p *Program) doubtsName() bool {
+	return p.window.counter != nil && (!p.named || p.notCounter != "")
+}
+
+// noteNotCounter raises Prometheus' doubt about a metric's name at the steps that have a float.
+func (r *Runner) noteNotCounter(sh *store.Shard, s store.Series) {
+	text := r.program.notCounter
+	if !r.program.named {
+		if metric := sh.Labels(s).Get(model.MetricNameLabel); metric != r.metric {
+			r.metric, r.notCounter = metric, notCounterNote(metric)
+		}
+		text = r.notCounter
+	}
+	if text == "" {
+		return
+	}
+	v, h := r.steps.V, r.steps.H
+	for i := 0; i < len(v); i++ {
+		start := i
+		if len(h) == 0 {
+			i = nextAbsent(v, i)
+		}
+		for i < len(h) && h[i] == nil && !partial.IsAbsent(v[i]) {
+			i++
+		}
+		if start < i {
+			r.steps.Annotate(text, start, i)
+		}
+	}
+}

@@ -1,0 +1,72 @@
+package kernel
+
+import (
+	"math"
+
+	"harborline.example/tidemark/internal/read/shared/leaf"
+	"harborline.example/tidemark/internal/read/shared/partial"
+	"harborline.example/tidemark/internal/store"
+)
+
+// statsKernel computes the step whose window (start, end] holds the one or more samples that s
+// describes. It returns false if it needs the samples themselves.
+type statsKernel func(s *store.Stats, start, end int64) (float64, bool)
+
+// The price of one call to Stats, as the milliseconds of samples that a load could have decoded
+// instead: the blocks at the window's two edges, and a header for each block between.
+const (
+	statsEdgeCost       = loadCost
+	samplesPerStatsCost = 20
+)
+
+func (p *Program) prefersStats(g leaf.Grid) bool {
+	if p.window.fromStats == nil || p.reach < statsEdgeCost {
+		return false
+	}
+	loaded := p.reach + int64(g.N-1)*min(g.Step, p.reach)
+	return statsEdgeCost+p.reach/samplesPerStatsCost <= loaded/int64(g.N)
+}
+
+func (r *Runner) evalStats(sh *store.Shard, s store.Series, g leaf.Grid) error {
+	p := r.program
+	r.readNewest(sh, s) // first, so that no window misses a sample up to it
+	for i := range g.N {
+		end := g.At(i)
+		var (
+			ok  bool
+			err error
+		)
+		if r.stats, ok, err = sh.Stats(s, end-p.reach+1, end); err != nil {
+			return err
+		}
+		r.steps.V[i] = partial.Absent()
+		if ok && r.stats.Count > 0 {
+			r.steps.V[i], ok = p.window.fromStats(&r.stats, end-p.reach, end)
+		}
+		if !ok {
+			return r.evalSteps(sh, s, g.Slice(i, g.N), i)
+		}
+		r.SamplesRead += int64(max(r.stats.Count-r.stats.Skipped, min(r.stats.Count, 1)))
+	}
+	return nil
+}
+
+func firstOfStats(s *store.Stats, _, _ int64) (float64, bool) { return s.First, true }
+func countOfStats(s *store.Stats, _, _ int64) (float64, bool) { return float64(s.Count), true }
+func minOfStats(s *store.Stats, _, _ int64) (float64, bool)   { return s.Min, true }
+func maxOfStats(s *store.Stats, _, _ int64) (float64, bool)   { return s.Max, true }
+
+// sumOfStats refuses a sum that overflowed, or that cancelled so far that the rounding of the
+// blocks' sums could show.
+func sumOfStats(s *store.Stats, _, _ int64) (float64, bool) {
+	cancelled := s.Min < 0 && s.Max > 0 && math.Abs(s.Sum) < max(-s.Min, s.Max)
+	return s.Sum + 0, !cancelled && s.Sum*0 == 0
+}
+
+func avgOfStats(s *store.Stats, start, end int64) (float64, bool) {
+	if s.Min == s.Max {
+		return s.Min + 0, true
+	}
+	sum, ok := sumOfStats(s, start, end)
+	return sum / float64(s.Count), ok
+}

@@ -1,0 +1,151 @@
+package scan_test
+
+import (
+	"math"
+	"math/rand/v2"
+	"strconv"
+	"syscall"
+	"testing"
+	"time"
+
+	"github.com/prometheus/prometheus/model/labels"
+
+	"harborline.example/tidemark/internal/read/node/scan"
+	"harborline.example/tidemark/internal/read/shared/leaf"
+	"harborline.example/tidemark/internal/read/shared/partial"
+	"harborline.example/tidemark/internal/store/storetest"
+	"harborline.example/tidemark/internal/write/batch"
+)
+
+// counters writes span milliseconds of counters as scrapes do, every 4 s. A tenth of the
+// timestamps are a few milliseconds late. As on a node, a checkpoint follows every 5 minutes.
+func counters(b *testing.B, n int, span int64) *storetest.Shard {
+	sh, r := storetest.New(b), rand.New(rand.NewPCG(1, 1))
+	refs := sh.Write(func(w *batch.Builder) {
+		for i := range n {
+			w.Float(w.Define(labels.FromStrings("__name__", "m", "cluster", "east", "code", "200", "instance", "10.0.0."+strconv.Itoa(i),
+				"job", "api", "pod", "api-"+strconv.Itoa(i/10), "service", "service-"+strconv.Itoa(i%100))), epoch-4000, 0)
+		}
+	}).Refs
+	values := make([]float64, n)
+	for at := epoch; at < epoch+span; at += 4000 {
+		sh.Write(func(w *batch.Builder) {
+			for i, ref := range refs {
+				values[i] += float64(r.IntN(100))
+				w.Float(ref, at+int64(i*37%3900+max(0, r.IntN(50)-44)), values[i])
+			}
+		})
+		checkpointIfDue(b, sh, at-epoch)
+	}
+	return sh
+}
+
+func checkpointIfDue(b *testing.B, sh *storetest.Shard, age int64) {
+	if (age+3*minute)%(5*minute) == 0 {
+		sh.Flush()
+		if err := sh.Compact(); err != nil {
+			b.Fatal(err)
+		}
+	}
+}
+
+// cpuTime lets two builds be compared while they take turns on one core, where both meet the same disturbances.
+func cpuTime(b *testing.B) int64 {
+	var usage syscall.Rusage
+	if err := syscall.Getrusage(syscall.RUSAGE_SELF, &usage); err != nil {
+		b.Fatal(err)
+	}
+	return usage.Utime.Nano() + usage.Stime.Nano()
+}
+
+func benchmarkScan(b *testing.B, sh *storetest.Shard, l leaf.Leaf, g leaf.Grid) {
+	if l.Op != leaf.None && l.Grouping == nil {
+		l.Grouping = []string{"service"}
+	}
+	compiled := leafOf(l)
+	b.Run(compiled.String()+"/steps="+strconv.Itoa(g.N), func(b *testing.B) {
+		series, began := int64(0), cpuTime(b)
+		best := math.Inf(1) // which a busy machine disturbs least
+		for b.Loop() {
+			start := time.Now()
+			cost, err := scan.Into(b.Context(), partial.New(compiled, g), sh.Shard, compiled, g)
+			if err != nil {
+				b.Fatal(err)
+			}
+			series, best = series+cost.Series, min(best, float64(time.Since(start))/float64(cost.Series))
+		}
+		b.ReportMetric(float64(cpuTime(b)-began)/float64(series), "ns/series")
+		b.ReportMetric(best, "best-ns/series")
+	})
+}
+
+func BenchmarkHour(b *testing.B) {
+	sh := counters(b, 20_000, 65*minute)
+	hour, now := leaf.Grid{Start: epoch + 5*minute, Step: 15_000, N: 240}, leaf.Instant(epoch+65*minute)
+	for _, l := range []leaf.Leaf{
+		{Op: leaf.Sum, Series: "rate(_[W])", Reach: minute},
+		{Op: leaf.Sum, Series: "irate(_[W])", Reach: 5 * minute},
+		{Op: leaf.Sum, Series: "_", Reach: 5 * minute},
+	} {
+		benchmarkScan(b, sh, l, hour)
+		benchmarkScan(b, sh, l, now)
+	}
+	for _, l := range []leaf.Leaf{
+		{Op: leaf.Sum, Series: "avg_over_time(_[W])"},
+		{Op: leaf.Max, Series: "max_over_time(_[W])"},
+		{Op: leaf.Avg, Series: "deriv(_[W])"},
+		{Op: leaf.Sum, Series: "quantile_over_time(0.9, _[W])"},
+		{Op: leaf.Sum, Series: "(irate(_[W]) * 8) > 0"},
+		{Op: leaf.TopK, Param: 5, Series: "_"},
+		{Op: leaf.Quantile, Param: 0.9, Series: "_"},
+		{Op: leaf.Distinct, Of: []string{"pod"}, Series: "_"},
+		{Series: "rate(_[W])"},
+	} {
+		l.Reach = 5 * minute
+		benchmarkScan(b, sh, l, hour)
+	}
+}
+
+// BenchmarkOdd scans series that share nothing: sparse ones, those that keep going stale, and those with late samples.
+func BenchmarkOdd(b *testing.B) {
+	for _, kind := range []string{"sparse", "stale", "late"} {
+		b.Run(kind, func(b *testing.B) {
+			sh, r := storetest.New(b), rand.New(rand.NewPCG(1, 1))
+			refs := sh.Write(func(w *batch.Builder) {
+				for i := range 5000 {
+					w.Define(labels.FromStrings("__name__", "m", "instance", strconv.Itoa(i), "service", strconv.Itoa(i%100)))
+				}
+			}).Refs
+			for at := epoch; at < epoch+65*minute; at += 4000 {
+				sh.Write(func(w *batch.Builder) {
+					for _, ref := range refs {
+						t, v, rare := at+r.Int64N(3000), float64(at-epoch)+float64(r.IntN(100)), r.IntN(50) == 0
+						switch {
+						case kind == "sparse" && !rare:
+							continue
+						case kind == "stale" && rare:
+							v = partial.Absent()
+						case kind == "late" && rare:
+							t, v = t-6*minute, v-float64(6*minute)
+						}
+						w.Float(ref, t, v)
+					}
+				})
+				checkpointIfDue(b, sh, at-epoch)
+			}
+			l := leaf.Leaf{Op: leaf.Sum, Series: "rate(_[W])", Reach: 5 * minute}
+			benchmarkScan(b, sh, l, leaf.Grid{Start: epoch + 5*minute, Step: 15_000, N: 240})
+			benchmarkScan(b, sh, l, leaf.Instant(epoch+65*minute))
+		})
+	}
+}
+
+func BenchmarkDay(b *testing.B) {
+	const day = 24 * 60 * minute
+	sh := counters(b, 500, day)
+	benchmarkScan(b, sh, leaf.Leaf{Op: leaf.Sum, Series: "increase(_[W])", Reach: day}, leaf.Instant(epoch+day))
+	benchmarkScan(b, sh, leaf.Leaf{Op: leaf.Sum, Series: "quantile_over_time(0.9, _[W])", Reach: day}, leaf.Instant(epoch+day))
+	for _, step := range []int64{2 * minute, 15 * minute} {
+		benchmarkScan(b, sh, leaf.Leaf{Op: leaf.Sum, Series: "rate(_[W])", Reach: minute}, leaf.Between(epoch, epoch+day, step))
+	}
+}

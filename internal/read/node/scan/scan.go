@@ -1,0 +1,130 @@
+// Package scan is the exact path of one shard: it selects a leaf's series, evaluates each, and
+// adds it to its group. It reads what the shard holds while it runs. Callers check that the shard
+// may answer, and discard the table after an error.
+package scan
+
+import (
+	"context"
+	"slices"
+
+	"github.com/prometheus/prometheus/model/labels"
+
+	"harborline.example/tidemark/internal/read/node/kernel"
+	"harborline.example/tidemark/internal/read/shared/leaf"
+	"harborline.example/tidemark/internal/read/shared/partial"
+	"harborline.example/tidemark/internal/store"
+)
+
+// batchLen is how many series Into takes at a time.
+const batchLen = 256
+
+// Cost is what a scan read. Series counts those that had a sample in range.
+type Cost struct{ Series, Samples int64 }
+
+// Into adds to t the result of l on g over one shard. It stops soon after ctx ends.
+func Into(ctx context.Context, t *partial.Table, sh *store.Shard, l *leaf.Leaf, g leaf.Grid) (total Cost, err error) {
+	var series []store.Series
+	for sel := Selection(sh, l, g); ; {
+		if series, err = sel.Next(series[:0], batchLen); err != nil || len(series) == 0 {
+			return total, err
+		}
+		cost, err := Series(ctx, t, sh, series, l, g)
+		if total = (Cost{total.Series + cost.Series, total.Samples + cost.Samples}); err != nil {
+			return total, err
+		}
+	}
+}
+
+// Selection returns the series that l may read on g. They may lack the labels that l does not need.
+func Selection(sh *store.Shard, l *leaf.Leaf, g leaf.Grid) *store.Selection {
+	mint, maxt := g.Start-l.Reach+1, g.End()
+	if g.N == 0 {
+		mint, maxt = 1, 0
+	}
+	var names []string
+	if !l.Op.PerSeries() && !l.Without && (l.Op == leaf.Distinct || !partial.NeedsSeries(l)) {
+		names = append(append([]string{}, l.Grouping...), l.Of...)
+	}
+	return sh.Selection(l.Matchers, mint, maxt).ForOneRead(names)
+}
+
+// Series is Into for some series of one Selection, so that a caller can take a large scan in turns.
+func Series(ctx context.Context, t *partial.Table, sh *store.Shard, series []store.Series, l *leaf.Leaf, g leaf.Grid) (cost Cost, err error) {
+	program, err := kernel.Compile(l)
+	if err != nil || len(series) == 0 {
+		return cost, err
+	}
+	var groups grouper
+	runner := program.Runner()
+	defer runner.Release()
+	runner.Trim = true
+	runner.Within(ctx)
+	for some := range slices.Chunk(series, max(stepsBetweenChecks/g.N, 1)) {
+		if err := ctx.Err(); err != nil {
+			return cost, err
+		}
+		err := runner.EvalEach(sh, some, g, func(i int, steps *partial.Steps) {
+			cost.Series += min(runner.SamplesRead, 1)
+			cost.Samples += runner.SamplesRead
+			groups.add(t, l, &some[i], steps)
+		})
+		if err != nil {
+			return cost, err
+		}
+	}
+	return cost, nil
+}
+
+// stepsBetweenChecks is how many values a scan computes before it looks whether it is still wanted.
+const stepsBetweenChecks = 1 << 16
+
+// grouper finds the groups of series.
+type grouper struct {
+	builder labels.ScratchBuilder
+	group   labels.Labels // in builder's memory
+	recent  [256]struct {
+		class uint32
+		group int32
+	}
+}
+
+func (g *grouper) add(t *partial.Table, l *leaf.Leaf, s *store.Series, steps *partial.Steps) {
+	class, stored := s.Class(), s.Labels()
+	known := &g.recent[class*0x9e3779b1>>24]
+	if class == 0 || known.class != class {
+		if l.DropName {
+			t.NoteKind(partial.KindOf(stored))
+		}
+		if steps.Empty() {
+			return
+		}
+		known.class, known.group = class, int32(g.find(t, l, stored))
+	}
+	t.Add(int(known.group), stored, steps)
+}
+
+// find is t.Group(l.GroupLabels(stored)), but allocates labels only for a new group.
+func (g *grouper) find(t *partial.Table, l *leaf.Leaf, stored labels.Labels) int {
+	if l.Op.PerSeries() || stored.IsEmpty() {
+		return t.Group(l.SeriesLabels(stored))
+	}
+	g.builder.Reset()
+	if l.Without {
+		stored.Range(func(lb labels.Label) {
+			if l.GroupsBy(lb.Name) {
+				g.builder.Add(lb.Name, lb.Value)
+			}
+		})
+	} else {
+		for _, name := range l.Grouping {
+			if value := stored.Get(name); value != "" && l.GroupsBy(name) {
+				g.builder.Add(name, value)
+			}
+		}
+	}
+	g.builder.Overwrite(&g.group)
+	if i, ok := t.Find(g.group); ok {
+		return i
+	}
+	return t.Group(g.group.Copy())
+}

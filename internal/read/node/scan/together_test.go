@@ -1,0 +1,177 @@
+package scan_test
+
+import (
+	"fmt"
+	"math"
+	"math/rand/v2"
+	"slices"
+	"strconv"
+	"sync"
+	"testing"
+
+	"github.com/prometheus/prometheus/model/histogram"
+	"github.com/prometheus/prometheus/model/labels"
+	"github.com/stretchr/testify/require"
+
+	"harborline.example/tidemark/internal/read/node/kernel"
+	"harborline.example/tidemark/internal/read/oracle"
+	"harborline.example/tidemark/internal/read/shared/leaf"
+	"harborline.example/tidemark/internal/read/shared/partial"
+	"harborline.example/tidemark/internal/store"
+	"harborline.example/tidemark/internal/store/storetest"
+	"harborline.example/tidemark/internal/write/batch"
+)
+
+// target is a source whose series are scraped together, but for the mishaps of each.
+type target struct {
+	interval, next, until int64
+	mishaps               int // one sample in so many
+	lsets                 []labels.Labels
+	values                []float64
+}
+
+func nextValue(r *rand.Rand, kind int, v float64) float64 {
+	switch kind % 9 {
+	case 0:
+		return 7
+	case 1:
+		return v + float64(r.IntN(20)/19*r.IntN(1<<20))
+	case 2:
+		return math.Round(v*100+float64(r.IntN(90))) / 100
+	case 3:
+		return v + 0.1
+	case 4:
+		return r.NormFloat64()
+	case 5:
+		return float64(r.IntN(300)-100) * 4096
+	case 6:
+		return v + r.Float64()*1e9
+	}
+	return v + float64(r.IntN(1<<(kind%20)))
+}
+
+func (g *target) scrape(r *rand.Rand, b *batch.Builder) {
+	at, restart := g.next+int64(r.IntN(3)/2*r.IntN(40)), r.IntN(300) == 0
+	if g.next += g.interval; at > g.until+g.interval {
+		return
+	}
+	for i, lset := range g.lsets {
+		if restart {
+			g.values[i] = 0
+		}
+		g.values[i] = nextValue(r, i, g.values[i])
+		t, v := at, g.values[i]
+		switch mishap := r.IntN(6 * g.mishaps); {
+		case at > g.until, mishap == 0:
+			v = partial.Absent()
+		case mishap == 1:
+			continue
+		case mishap == 2:
+			t += 1 + r.Int64N(900)
+		case mishap == 3:
+			t -= r.Int64N(20 * minute)
+		case mishap == 4:
+			v = oracle.Pick(r, math.NaN(), math.Inf(1), math.Copysign(0, -1), -3, 1e300)
+		case mishap == 5 && i%5 == 0:
+			b.Histogram(b.Define(lset), t, nil, &histogram.FloatHistogram{Count: 2, ZeroCount: 2})
+			continue
+		}
+		b.Float(b.Define(lset), t, v)
+	}
+}
+
+// writeTargets writes an hour and a half, and calls between after each minute.
+func writeTargets(r *rand.Rand, sh *storetest.Shard, between func(now int64)) {
+	var targets []*target
+	for i := range 8 {
+		g := &target{
+			interval: oracle.Pick[int64](r, 4000, 4000, 15_000, 120_000), next: epoch + r.Int64N(2)*r.Int64N(60*minute),
+			until: epoch + r.Int64N(200*minute), mishaps: oracle.Pick(r, 50, 2000, 1<<40, 1<<40),
+		}
+		for k := range oracle.Pick(r, 1, 9, 20) {
+			g.lsets = append(g.lsets, labels.FromStrings("__name__", "m", "instance", strconv.Itoa(i/2), "id", fmt.Sprint(i, "/", k)))
+		}
+		g.values, targets = make([]float64, len(g.lsets)), append(targets, g)
+	}
+	for now := epoch; now < epoch+90*minute; now += minute {
+		sh.Write(func(b *batch.Builder) {
+			for _, g := range targets {
+				for g.next < now {
+					g.scrape(r, b)
+				}
+			}
+		})
+		between(now)
+	}
+}
+
+func bitsOf(steps *partial.Steps, g leaf.Grid) []uint64 {
+	bits := slices.Repeat([]uint64{math.Float64bits(partial.Absent())}, g.N)
+	for i, v := range steps.V {
+		if math.IsNaN(v) && !partial.IsAbsent(v) {
+			v = math.NaN()
+		}
+		bits[g.Search(steps.Grid.At(i))] = math.Float64bits(v)
+	}
+	return bits
+}
+
+// compareWithEachAlone checks EvalEach against Eval, which is checked against Prometheus.
+func compareWithEachAlone(t *testing.T, r *rand.Rand, sh *store.Shard, now int64) {
+	l := leafOf(leaf.Leaf{Reach: oracle.Pick(r, 10_000, minute, 5*minute, 30*minute), Series: oracle.Pick(r,
+		"rate(_[W])", "rate(_[W])", "increase(_[W])", "delta(_[W])", "irate(_[W])", "idelta(_[W])", "_", "_", "timestamp(_)", "changes(_[W])",
+		"last_over_time(_[W])", "first_over_time(_[W])", "count_over_time(_[W])", "present_over_time(_[W])", "max_over_time(_[W])",
+		"quantile_over_time(0.5, _[W])", "deriv(_[W])", "rate(_[W]) > 1", "mad_over_time(_[W])",
+	)})
+	switch r.IntN(12) {
+	case 0:
+		l = leafOf(leaf.Leaf{Series: "max_over_time(rate(_[1m])[5m:30s])", Reach: 6 * minute})
+	case 1:
+		l = leafOf(leaf.Leaf{Series: oracle.Pick(r, "count_over_time(_[W])", "min_over_time(_[W])"), Reach: 420 * minute})
+	}
+	g := leaf.Grid{Step: oracle.Pick(r, 15_000, minute, 7*minute, 45*minute), N: oracle.Pick(r, 1, 1, 2, 8, 100)}
+	g.Start = now - int64(g.N-1)*g.Step - r.Int64N(2)*r.Int64N(now-epoch+1) + r.Int64N(5000)
+	program, err := kernel.Compile(l)
+	require.NoError(t, err)
+	sel := sh.Selection(l.Matchers, g.Start-l.Reach+1, g.End())
+	if r.IntN(2) == 0 {
+		sel.ForOneRead(nil)
+	}
+	series, err := sel.Next(nil, math.MaxInt)
+	require.NoError(t, err)
+	together, alone := program.Runner(), program.Runner()
+	defer together.Release()
+	defer alone.Release()
+	together.Trim = r.IntN(2) == 0
+	visited := 0
+	require.NoError(t, together.EvalEach(sh, series, g, func(i int, got *partial.Steps) {
+		want, err := alone.Eval(sh, series[i].With(sh.Labels(series[i])), g)
+		if visited++; err != nil || !slices.Equal(bitsOf(want, g), bitsOf(got, g)) || want.Plain() != got.Plain() || alone.Newest != together.Newest {
+			t.Fatalf("%s of %s on %+v: got %v, want %v, %v", l, sh.Labels(series[i]), g, got, want, err)
+		}
+	}))
+	require.Len(t, series, visited)
+}
+
+func TestSeriesReadTogetherGiveWhatEachDoesAlone(t *testing.T) {
+	seeds(t, seedCount(12), func(t *testing.T, r *rand.Rand) {
+		sh := storetest.New(t)
+		var flushing sync.WaitGroup // so that some reads meet samples that a checkpoint is writing
+		defer flushing.Wait()
+		writeTargets(r, sh, func(now int64) {
+			if flushing.Wait(); r.IntN(4) == 0 {
+				sh.Sweep(oracle.Pick(r, 0, 0, now-70*minute))
+			}
+			if r.IntN(5) == 0 {
+				flushing.Go(func() {
+					if cp, err := sh.Checkpoint(); err != nil || cp.Publish() != nil {
+						t.Error("the checkpoint failed", err)
+					}
+				})
+			}
+			for range 6 {
+				compareWithEachAlone(t, r, sh.Shard, now)
+			}
+		})
+	})
+}

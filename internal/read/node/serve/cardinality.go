@@ -1,0 +1,36 @@
+package serve
+
+import (
+	"time"
+
+	"harborline.example/tidemark/internal/inspect/cardinality"
+	"harborline.example/tidemark/internal/read/shared/shardapi"
+	"harborline.example/tidemark/internal/store"
+	"harborline.example/tidemark/internal/yield"
+)
+
+// countSeries gives each worker one counter for all its shards. The request's End is the gateway's time.
+func (q *query) countSeries(req *shardapi.LookupRequest) ([]byte, []shardapi.Attest, error) {
+	now := time.UnixMilli(req.End)
+	counters, attests, err := collect(q, asksOf(req.Shards), func() *job { return &job{} },
+		func(own []*cardinality.Counter, src *source, _ []store.Series) ([]*cardinality.Counter, error) {
+			if own == nil {
+				own = append(own, cardinality.NewCounter(req.End))
+			}
+			var clock yield.Clock
+			had := own[0].Bytes()
+			src.EachLive(func(v store.Vitals) {
+				clock.Tick()
+				own[0].Add(v.Labels, v.Oldest, v.Newest, v.Ended(now))
+			})
+			return own, q.held.grow(own[0].Bytes() - had)
+		})
+	if err != nil {
+		return nil, nil, err
+	}
+	counters = append(counters, cardinality.NewCounter(req.End)) // in case no shard could be read
+	for _, c := range counters[1:] {
+		counters[0].Absorb(c)
+	}
+	return counters[0].Encode(), attests, nil
+}

@@ -1,0 +1,176 @@
+package serve
+
+import (
+	"context"
+	"errors"
+	"math"
+	"time"
+
+	"harborline.example/tidemark/internal/read/node/scan"
+	"harborline.example/tidemark/internal/read/shared/partial"
+	"harborline.example/tidemark/internal/read/shared/shardapi"
+	"harborline.example/tidemark/internal/sched"
+	"harborline.example/tidemark/internal/store"
+)
+
+// bytesPerStep is about what evaluating and holding one step of one series takes.
+const bytesPerStep = 32
+
+// largeResult is the size in bytes from which merging may spread over cores.
+const largeResult = 256 << 10
+
+// read answers each leaf of a request. A leaf that fails does not fail the others.
+func (q *query) read(req *shardapi.Request) (*shardapi.Response, error) {
+	began := time.Now()
+	if err := q.begin(req.Class); err != nil {
+		return nil, err
+	}
+	defer q.worker.End()
+	resp := &shardapi.Response{PlanVersion: q.plan.Version, Answers: make([]shardapi.Answer, len(req.Reads))}
+	for i := range req.Reads {
+		var err error
+		if resp.Answers[i], err = q.answer(&req.Reads[i]); err != nil {
+			resp.Answers[i] = shardapi.Answer{Err: err}
+		}
+		if err := q.ctx.Err(); err != nil {
+			return nil, err
+		}
+	}
+	resp.Took, resp.Waited, resp.Worked = time.Since(began), q.worker.Waited(), q.worker.Worked()
+	for class := range sched.Queries {
+		cores, room := q.cfg.Cores.PressureOf(class), q.memory.place.PressureOf(class)
+		resp.Pressure[class] = sched.Pressure{Backlog: max(cores.Backlog, room.Backlog), Stretch: max(cores.Stretch, room.Stretch)}
+	}
+	return resp, nil
+}
+
+func (q *query) answer(rd *shardapi.Read) (a shardapi.Answer, err error) {
+	began, before := time.Now(), q.held.used.Load()
+	read, path := q.exact, &q.metrics.exact
+	if q.held.urgent = rd.Summary != 0; q.held.urgent {
+		read, path = q.summary, &q.metrics.summary
+	}
+	var builders []*builder
+	a.Shards, err = q.attested(rd.Shards, func(sources []source) (err error) {
+		if a.Changes, err = patched(rd, sources, func(rd *shardapi.Read) (err error) {
+			builders, err = read(rd, sources)
+			return err
+		}); err != nil {
+			return err
+		}
+		// After the read, so that it tells of every write that the data reflects.
+		for _, src := range sources {
+			oldest, ok := src.Oldest(rd.Leaf.Metric(), src.since)
+			if src.attest.Oldest = oldest; !ok {
+				src.attest.Oldest = math.MinInt64
+			}
+		}
+		return nil
+	})
+	if err != nil {
+		return a, err
+	}
+	var tables []*partial.Table
+	if q.held.used.Load()-before > largeResult {
+		q.worker.End() // Merging it takes turns of its own.
+	}
+	for _, b := range builders {
+		a.Series, a.Samples = a.Series+b.cost.Series, a.Samples+b.cost.Samples
+		if t := b.table.Sifted().Joined(); t.Len() > 0 || t.Kind() != partial.NoKind {
+			tables = append(tables, t)
+		}
+	}
+	if len(tables) > 0 {
+		a.Table = partial.AppendMerged(nil, tables)
+	}
+	q.held.shrink(min(before+int64(len(a.Table)), q.held.used.Load()))
+	path.observe(time.Since(began), a.Samples)
+	return a, nil
+}
+
+// builder is one worker's share of a leaf's result.
+type builder struct {
+	table *partial.Table
+	cost  scan.Cost
+	held  *allowance
+	bytes int // charged to held
+}
+
+// record accounts for work that has been added to the table.
+func (b *builder) record(cost scan.Cost) error {
+	b.cost.Series += cost.Series
+	b.cost.Samples += cost.Samples
+	b.table.Spill()
+	was := b.bytes
+	b.bytes = b.table.Bytes()
+	return b.held.grow(int64(b.bytes - was))
+}
+
+// build runs a job whose workers each fill a table of their own. Those can all hold the same groups, so a job that passes
+// its memory limit runs again with one worker: whether a query fits must not depend on the cores.
+func (q *query) build(newJob func() *job, t func() *partial.Table, sources []source,
+	fill func(context.Context, *partial.Table, *source, []store.Series) (scan.Cost, error),
+) (builders []*builder, err error) {
+	newWorker := func() work {
+		b := &builder{table: t(), held: &q.held}
+		builders = append(builders, b)
+		return func(ctx context.Context, src *source, series []store.Series) error {
+			cost, err := fill(ctx, b.table, src, series)
+			if err != nil {
+				return err
+			}
+			return b.record(cost)
+		}
+	}
+	for before, alone := q.held.used.Load(), false; ; builders, alone = nil, true {
+		j := newJob()
+		j.newWorker, j.alone = newWorker, alone
+		if err = q.run(j, sources); err == nil {
+			return builders, nil
+		} else if alone || len(builders) == 1 || !errors.Is(err, errTooLarge) {
+			return nil, err // Their memory is about to count as free.
+		}
+		q.held.shrink(before)
+	}
+}
+
+func (q *query) exact(rd *shardapi.Read, sources []source) ([]*builder, error) {
+	l, g := rd.Leaf.Exact(), rd.Grid
+	if g.N == 0 {
+		return nil, nil
+	}
+	if err := q.held.grow(int64(g.N) * bytesPerStep); err != nil {
+		return nil, err
+	}
+	newJob := func() *job {
+		return &job{steps: g.N, selectFrom: func(src *source) selection { return scan.Selection(src.Shard, l, g) }}
+	}
+	return q.build(newJob, func() *partial.Table {
+		return partial.New(l, g).ForReply().Patch(rd.Patch).Join(rd.Join).Sift(rd.Sieve.AfterSample())
+	}, sources,
+		func(ctx context.Context, t *partial.Table, src *source, series []store.Series) (scan.Cost, error) {
+			return scan.Series(ctx, t, src.Shard, partial.Sample(rd.Sieve, series), l, g)
+		})
+}
+
+func (q *query) summary(rd *shardapi.Read, sources []source) ([]*builder, error) {
+	var read SummaryReader
+	if q.cfg.Summaries != nil && q.plan.Has(rd.Summary) {
+		read = q.cfg.Summaries.Reader(rd)
+	}
+	if read == nil {
+		for _, src := range sources {
+			src.attest.Status = shardapi.NoSummary
+		}
+		return nil, nil
+	}
+	if err := q.held.grow(int64(rd.Grid.N) * bytesPerStep); err != nil {
+		return nil, err
+	}
+	return q.build(func() *job { return &job{} }, func() *partial.Table {
+		return partial.New(rd.Leaf, rd.Grid).ForReply().Patch(rd.Patch).Join(rd.Join).Sift(rd.Sieve)
+	}, sources,
+		func(ctx context.Context, t *partial.Table, src *source, _ []store.Series) (scan.Cost, error) {
+			return read(ctx, t, src.Shard, src.attest)
+		})
+}

@@ -1,0 +1,172 @@
+package serve
+
+import (
+	"cmp"
+	"slices"
+	"sync/atomic"
+	"time"
+
+	"github.com/prometheus/prometheus/model/labels"
+
+	"harborline.example/tidemark/internal/read/shared/fan"
+	"harborline.example/tidemark/internal/read/shared/shardapi"
+	"harborline.example/tidemark/internal/sched"
+	"harborline.example/tidemark/internal/store"
+	"harborline.example/tidemark/internal/store/index"
+)
+
+// bytesPerResult is what a look-up's result takes besides its text.
+const bytesPerResult = 32
+
+// lookup lists series, label names, label values or metadata, or counts series.
+func (q *query) lookup(req *shardapi.LookupRequest) (_ *shardapi.LookupResponse, err error) {
+	began := time.Now()
+	if err := q.begin(sched.Fresh); err != nil {
+		return nil, err
+	}
+	defer q.worker.End()
+	resp := &shardapi.LookupResponse{PlanVersion: q.plan.Version}
+	switch req.Kind {
+	case shardapi.LookupSeries:
+		resp.Series, resp.Shards, err = q.listSeries(req)
+	case shardapi.LookupMetadata:
+		resp.Metadata, resp.Shards, err = q.listMetadata(req)
+	case shardapi.LookupCardinality:
+		resp.Tally, resp.Shards, err = q.countSeries(req)
+	default:
+		resp.Strings, resp.Shards, err = q.listLabels(req)
+	}
+	if err != nil {
+		return nil, err
+	}
+	q.metrics.lookup.observe(time.Since(began), 0)
+	return resp, nil
+}
+
+// distinct sorts a list, and keeps at most limit of its different items. A limit of 0 is none.
+func distinct[T any](list []T, limit int, compare func(a, b T) int) []T {
+	fan.Sort(list, compare)
+	list = slices.CompactFunc(list, func(a, b T) bool { return compare(a, b) == 0 })
+	if limit > 0 {
+		return list[:min(len(list), limit)]
+	}
+	return list
+}
+
+func selectorsOf(req *shardapi.LookupRequest) [][]*labels.Matcher {
+	if len(req.Matchers) == 0 {
+		return [][]*labels.Matcher{nil}
+	}
+	return req.Matchers
+}
+
+// listLabels gives each worker one Listing for all its shards.
+func (q *query) listLabels(req *shardapi.LookupRequest) (all []string, attests []shardapi.Attest, err error) {
+	listings, attests, err := collect(q, asksOf(req.Shards), func() *job { return &job{} },
+		func(own []*store.Listing, src *source, _ []store.Series) ([]*store.Listing, error) {
+			if own == nil && req.Kind == shardapi.LookupLabelNames {
+				own = append(own, store.ListNames())
+			} else if own == nil {
+				own = append(own, store.ListValues(req.Name))
+			}
+			hadTexts, hadBytes := own[0].Size()
+			for _, ms := range selectorsOf(req) {
+				if err := src.List(own[0], ms, req.Start, req.End); err != nil {
+					return nil, err
+				}
+			}
+			texts, bytes := own[0].Size()
+			return own, q.held.grow(int64((texts-hadTexts)*bytesPerResult + bytes - hadBytes))
+		})
+	if len(listings) == 0 {
+		return nil, attests, err
+	}
+	for _, l := range listings[1:] {
+		listings[0].Absorb(l)
+	}
+	if all = listings[0].Sorted(); req.Limit > 0 {
+		all = all[:min(len(all), req.Limit)]
+	}
+	return all, attests, err
+}
+
+// listSeries stops once it has as many as the limit, so which it lists is then not defined.
+func (q *query) listSeries(req *shardapi.LookupRequest) ([]labels.Labels, []shardapi.Attest, error) {
+	var found *atomic.Int64
+	all, attests, err := collect(q, asksOf(req.Shards), func() *job {
+		found = new(atomic.Int64)
+		return &job{selectFrom: func(src *source) selection { return &anyOf{src: src, req: req, selectors: selectorsOf(req)} }}
+	}, func(dst []labels.Labels, src *source, series []store.Series) ([]labels.Labels, error) {
+		var scratch store.Samples
+		for i, newest := range src.Newest(nil, series) {
+			ok, err := hasSample(src.Shard, series[i], newest, req.Start, req.End, &scratch)
+			if ok && err == nil {
+				dst = append(dst, src.Labels(series[i]))
+				if err = q.held.grow(bytesPerResult + int64(dst[len(dst)-1].ByteSize())); found.Add(1) == int64(req.Limit) && err == nil {
+					err = errEnough
+				}
+			}
+			if err != nil {
+				return dst, err
+			}
+		}
+		return dst, nil
+	})
+	return distinct(all, req.Limit, labels.Compare), attests, err
+}
+
+// anyOf selects each series once that matches any of a look-up's selectors.
+type anyOf struct {
+	src       *source
+	req       *shardapi.LookupRequest
+	selectors [][]*labels.Matcher
+	at        int
+	selection // of selectors[at]
+}
+
+func (a *anyOf) Next(dst []store.Series, most int) (_ []store.Series, err error) {
+	for had := len(dst); len(dst) == had && err == nil && a.at < len(a.selectors); {
+		if a.selection == nil {
+			a.selection = a.src.Selection(a.selectors[a.at], a.req.Start, a.req.End)
+		}
+		if dst, err = a.selection.Next(dst, most); len(dst) == had && err == nil {
+			if a.at++; a.at < len(a.selectors) {
+				a.selection = nil
+			}
+		}
+		dst = dst[:had+len(slices.DeleteFunc(dst[had:], a.listedBefore))]
+	}
+	return dst, err
+}
+
+func (a *anyOf) listedBefore(s store.Series) bool {
+	return slices.ContainsFunc(a.selectors[:a.at], func(ms []*labels.Matcher) bool { return index.Matches(a.src.Labels(s), ms) })
+}
+
+// hasSample reports whether s has a sample in [mint, maxt]. It decodes samples only if nothing cheaper tells.
+func hasSample(sh *store.Shard, s store.Series, newest, mint, maxt int64, scratch *store.Samples) (bool, error) {
+	if newest > store.Retired+1 && max(mint, sh.Floor()) <= newest && newest <= maxt {
+		return true, nil
+	}
+	if stats, ok, err := sh.Stats(s, mint, maxt); err != nil || ok && stats.Count > 0 {
+		return err == nil, err
+	}
+	err := sh.Load(s, mint, maxt, scratch)
+	return len(scratch.T) > 0, err
+}
+
+func (q *query) listMetadata(req *shardapi.LookupRequest) ([]shardapi.Metadata, []shardapi.Attest, error) {
+	all, attests, err := collect(q, asksOf(req.Shards), func() *job { return &job{} },
+		func(dst []shardapi.Metadata, src *source, _ []store.Series) ([]shardapi.Metadata, error) {
+			bytes := 0
+			for metric, all := range src.Metadata(req.Name) {
+				for _, m := range all {
+					dst, bytes = append(dst, shardapi.Metadata{Metric: metric, Metadata: m}), bytes+bytesPerResult+len(metric)+len(m.Help)
+				}
+			}
+			return dst, q.held.grow(int64(bytes))
+		})
+	return distinct(all, req.Limit, func(a, b shardapi.Metadata) int {
+		return cmp.Or(cmp.Compare(a.Metric, b.Metric), cmp.Compare(a.Type, b.Type), cmp.Compare(a.Unit, b.Unit), cmp.Compare(a.Help, b.Help))
+	}), attests, err
+}

@@ -1,0 +1,92 @@
+package serve
+
+import (
+	"context"
+	"time"
+
+	"harborline.example/tidemark/internal/fault"
+	"harborline.example/tidemark/internal/read/shared/shardapi"
+	"harborline.example/tidemark/internal/store"
+)
+
+// bytesPerSample counts a float sample once as it is held and once as it is encoded.
+const bytesPerSample = 16 + 10
+
+// samples returns raw samples, for what a gateway must evaluate itself.
+func (q *query) samples(req *shardapi.SamplesRequest) (_ *shardapi.SamplesResponse, err error) {
+	began := time.Now()
+	if err := q.begin(req.Class); err != nil {
+		return nil, err
+	}
+	defer q.worker.End()
+	resp := &shardapi.SamplesResponse{PlanVersion: q.plan.Version}
+	resp.Series, resp.Shards, err = collect(q, asksOf(req.Shards), func() *job {
+		return &job{selectFrom: func(src *source) selection { return src.Selection(req.Matchers, req.Start, req.End) }}
+	}, func(dst []shardapi.Series, src *source, series []store.Series) ([]shardapi.Series, error) {
+		return q.load(dst, src, series, req)
+	})
+	if err != nil {
+		return nil, err
+	}
+	var samples int64
+	for _, s := range resp.Series {
+		samples += int64(len(s.T))
+	}
+	q.metrics.samples.observe(time.Since(began), samples)
+	return resp, nil
+}
+
+func (q *query) load(dst []shardapi.Series, src *source, series []store.Series, req *shardapi.SamplesRequest) ([]shardapi.Series, error) {
+	for _, s := range series {
+		var got store.Samples
+		if err := src.Load(s, req.Start, req.End, &got); err != nil {
+			return nil, err
+		}
+		if len(got.T) == 0 {
+			continue
+		}
+		lset := src.Labels(s)
+		bytes := len(got.T)*bytesPerSample + int(lset.ByteSize())
+		for _, h := range got.H {
+			if h != nil {
+				bytes += 2 * h.Size()
+			}
+		}
+		if err := q.held.grow(int64(bytes)); err != nil {
+			return nil, err
+		}
+		if req.MaxBytes > 0 && q.held.used.Load() > req.MaxBytes {
+			return nil, fault.Limit("the samples take more than the %d bytes asked for", req.MaxBytes)
+		}
+		dst = append(dst, shardapi.Series{Labels: lset, T: got.T, V: got.V, H: got.H})
+	}
+	return dst, nil
+}
+
+// collect runs a job on the exact path whose result is a list, in no particular order.
+func collect[T any](q *query, asks []shardapi.Ask, newJob func() *job,
+	add func(dst []T, src *source, series []store.Series) ([]T, error),
+) (all []T, attests []shardapi.Attest, err error) {
+	attests, err = q.attested(asks, func(sources []source) error {
+		var lists []*[]T
+		j := newJob()
+		j.newWorker = func() work {
+			list := new([]T)
+			lists = append(lists, list)
+			return func(_ context.Context, src *source, series []store.Series) (err error) {
+				*list, err = add(*list, src, series)
+				return err
+			}
+		}
+		if err := q.run(j, sources); err != nil {
+			return err
+		}
+		all = *lists[0]
+		for _, list := range lists[1:] {
+			all = append(all, *list...)
+		}
+		return nil
+	})
+	q.worker.End()
+	return all, attests, err
+}

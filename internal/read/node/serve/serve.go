@@ -1,0 +1,254 @@
+// Package serve answers gateways' reads on a node: leaves from summaries or by
+// the exact path, raw samples, and look-ups.
+//
+// A shard is in an answer only if it was in sync before the read and still had
+// its lease afterwards. The plan version and each shard's position are taken
+// before the read, so the data is at least as new as the answer says. Nothing is
+// answered until the node has caught up with the plan.
+//
+// A small read runs at once, on the goroutine that received it. A large one takes
+// turns by its class, spreads over the free cores, stops when it is cancelled and
+// has a memory limit. No read is refused for load: every reply tells the pressure,
+// and gateways admit queries by it. This is the node's side of the read path.
+package serve
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"log/slog"
+	"sync/atomic"
+	"time"
+
+	"github.com/cespare/xxhash/v2"
+	lru "github.com/hashicorp/golang-lru/v2"
+	"github.com/prometheus/client_golang/prometheus"
+
+	"harborline.example/tidemark/internal/cluster"
+	"harborline.example/tidemark/internal/fault"
+	"harborline.example/tidemark/internal/plan"
+	"harborline.example/tidemark/internal/read/node/scan"
+	"harborline.example/tidemark/internal/read/shared/leaf"
+	"harborline.example/tidemark/internal/read/shared/partial"
+	"harborline.example/tidemark/internal/read/shared/shardapi"
+	"harborline.example/tidemark/internal/rpc"
+	"harborline.example/tidemark/internal/sched"
+	"harborline.example/tidemark/internal/store"
+)
+
+// Shards lends the node's replicas for reading.
+type Shards interface {
+	// BeginRead returns false if the replica is not in sync or has no lease.
+	BeginRead(cluster.ShardID) (sh *store.Shard, ticket uint64, ok bool)
+	// EndRead reports whether what was read since BeginRead may be used.
+	EndRead(id cluster.ShardID, ticket uint64) bool
+	// Damaged reports a replica that must be replaced.
+	Damaged(cluster.ShardID, error)
+}
+
+// Plans gives the applied plan, or nil until the node has caught up.
+type Plans interface {
+	Plan() *plan.Plan
+}
+
+// SummaryReader folds one shard's part of a summary into t, if it is covered.
+// It sets a's Status, From and To, and changes t only if the status is OK.
+type SummaryReader = func(ctx context.Context, t *partial.Table, sh *store.Shard, a *shardapi.Attest) (scan.Cost, error)
+
+// Summaries holds the node's summaries.
+type Summaries interface {
+	// Reader returns nil if the read's summary is not held or does not serve its leaf.
+	Reader(*shardapi.Read) SummaryReader
+}
+
+// Config is what a Service needs.
+type Config struct {
+	Shards    Shards
+	Plans     Plans
+	Summaries Summaries // nil if the node keeps none
+	// Memory bounds the results of all running queries, in bytes; one query may have half. The default is 1 GiB.
+	Memory int64
+	Cores  *sched.Cores // by default the process'
+	// OnRead, if set, is told what each shard's part of a read has cost.
+	OnRead     func(cluster.ShardID, time.Duration)
+	Logger     *slog.Logger
+	Registerer prometheus.Registerer
+}
+
+const (
+	cachedLeaves  = 1 << 14
+	maxCachedLeaf = 4 << 10 // bytes of key
+)
+
+// Service answers reads. It is safe for concurrent use.
+type Service struct {
+	cfg     Config
+	memory  *memory
+	leaves  *lru.Cache[string, *leaf.Leaf] // by key, since compiling a matcher can cost more than the read
+	sighted [cachedLeaves]atomic.Uint64    // hashes of keys that were not in leaves
+	metrics *metrics
+}
+
+// New returns a Service. It has no background work.
+func New(cfg Config) *Service {
+	if cfg.Memory <= 0 {
+		cfg.Memory = 1 << 30
+	}
+	cfg.Cores = cmp.Or(cfg.Cores, sched.Process())
+	if cfg.Logger == nil {
+		cfg.Logger = slog.New(slog.DiscardHandler)
+	}
+	leaves, _ := lru.New[string, *leaf.Leaf](cachedLeaves) // fails only for a size below 1
+	s := &Service{cfg: cfg, memory: newMemory(cfg.Memory), leaves: leaves}
+	s.metrics = newMetrics(cfg.Registerer, s)
+	return s
+}
+
+// Register makes srv answer the calls of package shardapi.
+func (s *Service) Register(srv *rpc.Server) {
+	srv.Handle(shardapi.ReadMethod, handler(s, func(r *shardapi.Request, b []byte) error { return r.DecodeWith(b, s.leafOf) }, (*query).read))
+	srv.Handle(shardapi.SamplesMethod, handler(s, (*shardapi.SamplesRequest).Decode, (*query).samples))
+	srv.Handle(shardapi.LookupMethod, handler(s, (*shardapi.LookupRequest).Decode, (*query).lookup))
+}
+
+// handler keeps a query's memory until there is room for its reply.
+func handler[Q any, A interface{ Append([]byte) []byte }](s *Service, decode func(*Q, []byte) error, answer func(*query, *Q) (A, error)) rpc.Handler {
+	return func(ctx context.Context, b []byte) ([]byte, error) {
+		var req Q
+		if err := decode(&req, b); err != nil {
+			return nil, fault.Invalid("%w", err)
+		}
+		q := s.newQuery(ctx)
+		defer q.held.release()
+		resp, err := answer(q, &req)
+		if err != nil {
+			return nil, err
+		}
+		reply := resp.Append(make([]byte, 0, 1024))
+		return reply, s.memory.holdReply(ctx, int64(len(reply)))
+	}
+}
+
+func (s *Service) leafOf(key []byte) (*leaf.Leaf, error) {
+	if l, ok := s.leaves.Get(string(key)); ok {
+		return l, nil
+	}
+	l, err := leaf.Decode(key)
+	// A shared round's leaf, like a query that never repeats, is seen once and would only push others out.
+	h := xxhash.Sum64(key)
+	if err == nil && len(key) <= maxCachedLeaf && s.sighted[h%cachedLeaves].Swap(h) == h {
+		s.leaves.Add(l.Key(), l)
+	}
+	return l, err
+}
+
+// query is one request while it is being answered.
+type query struct {
+	*Service
+	ctx    context.Context
+	held   allowance
+	class  sched.Class
+	plan   *plan.Plan
+	worker *sched.Worker // of the goroutine that received it
+}
+
+func (s *Service) newQuery(ctx context.Context) *query {
+	return &query{Service: s, ctx: ctx, held: allowance{memory: s.memory}}
+}
+
+// begin starts the work. Unless it fails, the caller must end q.worker. Fresh work can come in any amount, so even its first turn is queued.
+func (q *query) begin(class sched.Class) error {
+	if q.plan = q.cfg.Plans.Plan(); q.plan == nil {
+		return fault.Refused("the node is still catching up with the plan; retry in a few seconds")
+	}
+	if q.class, q.worker = class, q.cfg.Cores.Begin(class); class == sched.Fresh {
+		return q.worker.Wait(q.ctx)
+	}
+	return nil
+}
+
+// source is one shard that is open for a read.
+type source struct {
+	*store.Shard
+	ticket uint64
+	attest *shardapi.Attest
+	since  cluster.Position
+	failed error // guarded by the job's lock while one runs
+}
+
+// attested runs read over those of the shards that can be read, and says which
+// they were. Their data is merged, so if one is lost on the way, read is run
+// again without it, and must then start afresh.
+func (q *query) attested(asks []shardapi.Ask, read func([]source) error) ([]shardapi.Attest, error) {
+	defer q.tellCost(asks, q.worker.Worked())
+	attests := make([]shardapi.Attest, len(asks))
+	sources := make([]source, 0, len(asks))
+	for i, ask := range asks {
+		attests[i].ID = ask.ID
+		if sh, ticket, ok := q.cfg.Shards.BeginRead(ask.ID); ok {
+			attests[i] = shardapi.Attest{ID: ask.ID, Status: shardapi.OK, Position: sh.Position(), Floor: sh.Floor()}
+			sources = append(sources, source{Shard: sh, ticket: ticket, attest: &attests[i], since: ask.Since})
+		}
+	}
+	for before := q.held.used.Load(); ; {
+		err := read(sources)
+		n := len(sources)
+		sources = q.stillValid(sources)
+		mustWait := errors.Is(err, errNodeFull)
+		if err != nil && !isShardFault(err) && !mustWait {
+			q.held.shrink(before)
+			return nil, err
+		}
+		if len(sources) == n && !mustWait {
+			return attests, err
+		}
+		q.held.shrink(before)
+		if mustWait {
+			if err := q.awaitPlace(); err != nil {
+				return nil, err
+			}
+		}
+	}
+}
+
+// tellCost gives each shard an equal part of the work done since before.
+func (q *query) tellCost(asks []shardapi.Ask, before time.Duration) {
+	if q.cfg.OnRead == nil {
+		return
+	}
+	worked := q.worker.Worked() - before
+	for _, ask := range asks {
+		q.cfg.OnRead(ask.ID, worked/time.Duration(len(asks)))
+	}
+}
+
+// stillValid returns the sources that were read without a fault and still have their leases.
+func (q *query) stillValid(sources []source) []source {
+	valid := sources[:0]
+	for _, src := range sources {
+		id := src.attest.ID
+		if errors.Is(src.failed, store.ErrCorrupt) {
+			q.cfg.Logger.Error("a read found damaged data", "shard", id, "err", src.failed)
+			q.cfg.Shards.Damaged(id, src.failed)
+		}
+		if src.failed == nil && q.cfg.Shards.EndRead(id, src.ticket) {
+			valid = append(valid, src)
+		} else {
+			*src.attest = shardapi.Attest{ID: id, Status: shardapi.Unavailable}
+		}
+	}
+	return valid
+}
+
+// isShardFault reports whether err is one replica's trouble, which another would not have.
+func isShardFault(err error) bool {
+	return errors.Is(err, store.ErrCorrupt) || errors.Is(err, store.ErrClosed)
+}
+
+func asksOf(ids []cluster.ShardID) []shardapi.Ask {
+	asks := make([]shardapi.Ask, len(ids))
+	for i, id := range ids {
+		asks[i].ID = id
+	}
+	return asks
+}

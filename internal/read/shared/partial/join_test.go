@@ -1,0 +1,61 @@
+package partial
+
+import (
+	"math/rand/v2"
+	"slices"
+	"sort"
+	"strconv"
+	"testing"
+
+	"github.com/prometheus/prometheus/model/labels"
+	"github.com/prometheus/prometheus/promql"
+	"github.com/stretchr/testify/require"
+
+	"harborline.example/tidemark/internal/read/shared/leaf"
+	"harborline.example/tidemark/internal/wire"
+)
+
+func FuzzReadJoin(f *testing.F) {
+	l, g := leafOf(leaf.Sum, "pod", "zone"), leaf.Grid{Step: 10, N: 4}
+	pod := labels.FromStrings("pod", "a", "zone", "z")
+	j, _ := NewJoin(promql.Matrix{{Metric: pod, Floats: appendOnes(nil, g)[1:]}}, g, []string{"pod"}, []string{"pod"}, nil)
+	f.Add(j.Append(nil))
+	f.Fuzz(func(t *testing.T, b []byte) {
+		r := wire.NewReader(b)
+		j := ReadJoin(r, l, g)
+		if r.Done() != nil {
+			return
+		}
+		table := New(l, g).Join(j)
+		table.Add(table.Group(pod), pod, &Steps{Grid: g, V: []float64{1, 2, 3, 4}})
+		_, err := table.Joined().Finish()
+		require.NoError(t, err)
+	})
+}
+
+// Nothing is charged for the classes until they have been made, so they must not outgrow the info that was.
+func TestClassesAreNoLargerThanTheirInfo(t *testing.T) {
+	g := leaf.Grid{Step: 10, N: 1000}
+	var info promql.Matrix
+	for i, spell := range []leaf.Grid{g.Slice(900, 903), g.Slice(5, 8), g.Slice(7, 9), g.Slice(6, 7), g.Slice(40, 42)} {
+		info = append(info, promql.Series{Metric: labels.FromStrings("pod", strconv.Itoa(i), "ip", strconv.Itoa(i/4)), Floats: appendOnes(nil, spell)})
+	}
+	_, classes := NewJoin(info, g, []string{"pod"}, []string{"pod"}, []string{"ip"})
+	require.Len(t, classes, 2)
+	require.Equal(t, appendOnes(appendOnes(nil, g.Slice(5, 9)), g.Slice(900, 903)), classes[0].Floats)
+	require.Equal(t, appendOnes(nil, g.Slice(40, 42)), classes[1].Floats)
+}
+
+func TestJoinSearchEqualsHalving(t *testing.T) {
+	seeds(t, 50, func(t *testing.T, r *rand.Rand) {
+		var j Join
+		entries, mask := make([]joinEntry, r.IntN(500)), ^uint64(0)>>(r.IntN(3)*30)
+		for i := range entries {
+			entries[i] = joinEntry{r.Uint64() & mask, spell{lo: i, hi: i + 1}}
+		}
+		require.True(t, j.pack(slices.Clone(entries)))
+		for _, e := range append(entries, joinEntry{hash: 0}, joinEntry{hash: ^uint64(0)}, joinEntry{hash: r.Uint64()}) {
+			require.Equal(t, sort.Search(j.len(), func(i int) bool { return j.hashAt(i) >= e.hash }), j.search(e.hash))
+		}
+	})
+}

@@ -1,0 +1,45 @@
+package partial
+
+import (
+	"math"
+
+	"harborline.example/tidemark/internal/read/shared/leaf"
+)
+
+// A row of stddev or stdvar is the mean and the sum of squared distances from it, both wide, and then the count.
+// Unlike a sum of squares, that does not cancel when the spread is small beside the mean.
+const momentsWidth = 5
+
+func isMoments(op leaf.Op) bool { return op == leaf.Stddev || op == leaf.Stdvar }
+
+func addMoments(rows, v []float64) {
+	for i, x := range v {
+		if !IsAbsent(x) {
+			// One value has no spread, except that an infinity or NaN makes it NaN.
+			momentsInto((*[momentsWidth]float64)(rows[i*momentsWidth:]), wide{hi: x}, wide{hi: math.Abs(x * 0)}, 1)
+		}
+	}
+}
+
+func mergeMoments(rows, src []float64) {
+	for i := 0; i+momentsWidth <= len(src); i += momentsWidth {
+		if row := src[i:]; !IsAbsent(row[0]) {
+			momentsInto((*[momentsWidth]float64)(rows[i:]), wide{row[0], row[1]}, wide{row[2], row[3]}, row[4])
+		}
+	}
+}
+
+// momentsInto is the pairwise update of Chan, Golub and LeVeque.
+func momentsInto(row *[momentsWidth]float64, mean, squares wide, n float64) {
+	if !IsAbsent(row[0]) {
+		before, had := wide{row[0], row[1]}, row[4]
+		gap := mean.plus(wide{-before.hi, -before.lo})
+		move := gap.over(had + n).times(wide{hi: n})
+		mean, n = before.plus(move), had+n
+		squares = squares.plus(wide{row[2], row[3]}).plus(gap.times(move).times(wide{hi: had}))
+	}
+	*row = [momentsWidth]float64{mean.hi, mean.lo, squares.hi, squares.lo, n}
+}
+
+func variance(row []float64) float64  { return Mean(row[2], row[3], row[4]) }
+func deviation(row []float64) float64 { return math.Sqrt(variance(row)) }

@@ -1,0 +1,129 @@
+package partial
+
+import (
+	"math"
+	"slices"
+	"unsafe"
+
+	"harborline.example/tidemark/internal/read/shared/leaf"
+)
+
+const (
+	// QuantileBound is the error of a quantile that comes from a sketch: relative in value, and as a share of all ranks.
+	QuantileBound = 0.01
+	// maxExactValues is the most distinct values that a step keeps if its leaf allows a sketch.
+	maxExactValues = 4096
+	// fewValues are not worth sorting to find the repeated ones.
+	fewValues = 32
+)
+
+// distribution is the values of one step of quantile. Merging loses nothing. Only settle makes a sketch.
+type distribution struct {
+	values []float64 // in any order
+	knots  knots     // the repeated values, or a sketch
+	census *census   // in place of both, in the replies to one round of a Sieve
+}
+
+func (c *cells) addToDistributions(l *leaf.Leaf, o overlap, v span[float64]) {
+	eachValue(o, v, func(step int, x float64) {
+		d := c.objectAt(l.Op, step).(*distribution)
+		if len(d.values) == cap(d.values) {
+			c.objectBytes -= d.bytes()
+			d.makeRoom(l)
+			c.objectBytes += d.bytes()
+		}
+		d.values = append(d.values, x)
+	})
+}
+
+// makeRoom leaves room for as many values as there are, so that settling takes constant time a value.
+func (d *distribution) makeRoom(l *leaf.Leaf) {
+	if l.Sketch && len(d.values) > maxExactValues {
+		d.settle(l)
+	}
+	d.values = slices.Grow(d.values, max(len(d.values), 1))
+}
+
+func (c *cells) settleDistributions(l *leaf.Leaf) {
+	for _, obj := range c.objects.v {
+		if d, ok := obj.(*distribution); ok && (len(d.values) > fewValues || len(d.knots) > 0) {
+			d.settle(l)
+		}
+	}
+}
+
+// settle counts the values that repeat. If too many differ, and the leaf allows it, it leaves a sketch.
+func (d *distribution) settle(l *leaf.Leaf) {
+	all := knotsOf(d.values)
+	all.merge(d.knots)
+	if d.values, d.knots = d.values[:0], d.knots[:0]; !all.exact() || l.Sketch && len(all) > maxExactValues {
+		d.values, d.knots = nil, all.thin()
+		return
+	}
+	for _, k := range all {
+		if k.down > 2 { // A knot takes the memory of two values.
+			d.knots = append(d.knots, k)
+			continue
+		}
+		for range k.down {
+			d.values = append(d.values, valueOf(k.key))
+		}
+	}
+}
+
+func (d *distribution) merge(_ *leaf.Leaf, from object) {
+	src := from.(*distribution)
+	d.values = append(d.values, src.values...)
+	d.knots.merge(src.knots)
+	if src.census != nil {
+		if d.census == nil {
+			d.census = new(census)
+		}
+		d.census.merge(src.census)
+	}
+}
+
+// quantile returns the q-quantile and its error bound, or ErrBound. It may use and grow *scratch.
+func (d *distribution) quantile(q float64, scratch *[]float64) (v, bound float64, err error) {
+	if v, ok := invalidQuantile(q); ok {
+		return v, 0, nil
+	}
+	if d.census != nil {
+		return 0, 0, errMalformed
+	}
+	*scratch = append((*scratch)[:0], d.values...)
+	if len(d.knots) == 0 {
+		return Quantile(q, *scratch), 0, nil
+	}
+	least := d.knots.quantile(q, *scratch, roundedDown)
+	if d.knots.exact() {
+		return least, 0, nil
+	}
+	most := d.knots.quantile(q, *scratch, roundedUp)
+	if keyOf(least) == keyOf(most) {
+		return least, 0, nil
+	}
+	// The truth is between the two. They are too far apart only where values of opposite signs cancel, or floats run out.
+	v = min(max(least/2+most/2, least), most)
+	if math.IsInf(v, 0) || !(v-least <= QuantileBound*math.Abs(least) && most-v <= QuantileBound*math.Abs(most)) {
+		return 0, 0, ErrBound
+	}
+	return v, QuantileBound, nil
+}
+
+func (d *distribution) append(b []byte, _ *dictionary) []byte {
+	if b = d.knots.append(appendList(b, d.values)); len(d.values)+len(d.knots) == 0 {
+		b = d.census.append(b)
+	}
+	return b
+}
+
+func (d *distribution) read(dec *decoder) {
+	if d.values, d.knots = dec.list(), dec.knots(); len(d.values)+len(d.knots) == 0 {
+		d.census = dec.census()
+	}
+}
+
+func (d *distribution) bytes() int {
+	return int(unsafe.Sizeof(*d)) + capBytes(d.values) + capBytes(d.knots)
+}

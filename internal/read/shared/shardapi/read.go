@@ -1,0 +1,180 @@
+package shardapi
+
+import (
+	"encoding/binary"
+	"math"
+	"time"
+
+	"harborline.example/tidemark/internal/cluster"
+	"harborline.example/tidemark/internal/fault"
+	"harborline.example/tidemark/internal/plan"
+	"harborline.example/tidemark/internal/read/shared/leaf"
+	"harborline.example/tidemark/internal/read/shared/partial"
+	"harborline.example/tidemark/internal/sched"
+	"harborline.example/tidemark/internal/wire"
+)
+
+// Request carries all the leaves that a gateway wants from one node.
+type Request struct {
+	Class sched.Class
+	Reads []Read
+}
+
+// Read asks for one leaf over some shards.
+type Read struct {
+	Leaf    *leaf.Leaf
+	Grid    leaf.Grid // the steps to return; N may be 0
+	Summary plan.ID   // the summary to read, or 0 for the exact path
+	Cover   leaf.Grid // the whole range that the summary must cover, besides Grid
+	Shards  []Ask
+	Patch   *partial.Patch // nil, or the part of Grid that the asker lacks; never with a Join
+	Join    *partial.Join  // nil, or what to apply to the leaf's groups
+	Sieve   *partial.Sieve // nil, or which of a quantile's values to send
+}
+
+// Ask names a shard, and the position at which the asker last read it (zero if never).
+type Ask struct {
+	ID    cluster.ShardID
+	Since cluster.Position
+}
+
+// Response answers a Request.
+type Response struct {
+	PlanVersion uint64   // applied on the node before any of the reads began
+	Answers     []Answer // in the request's order
+	// Took is the node's time for the request, of which it queued for a core for Waited. Both are in whole microseconds.
+	Took, Waited time.Duration
+	Worked       time.Duration                 // on all its cores together
+	Pressure     [sched.Queries]sched.Pressure // of the node, in whole milliseconds and stretches
+}
+
+// Answer answers one Read.
+type Answer struct {
+	// Err is why this read failed as a whole: it passed a limit or met an
+	// error in evaluation. It keeps its fault kind. If set, the other fields are empty.
+	Err    error
+	Shards []Attest // in the read's order
+	// Table is the encoded partial.Table for the read's Leaf and Grid, merged over
+	// exactly the shards whose status is OK. It is empty if they have no series.
+	Table []byte
+	// Series and Samples count the raw series and samples that were read.
+	Series, Samples int64
+	Changes         Changes // only for a read with a Patch
+}
+
+// Changes says what a leaf's series were given after Ask.Since.
+type Changes struct {
+	Late   partial.GroupSet // groups that may have changed at any step. The table has all their steps
+	Others int64            // no later than any sample of the other groups
+}
+
+// Append encodes the request onto b.
+func (r *Request) Append(b []byte) []byte {
+	b = binary.AppendUvarint(append(b, version, byte(r.Class)), uint64(len(r.Reads)))
+	for i := range r.Reads {
+		rd := &r.Reads[i]
+		b = rd.Cover.Append(rd.Grid.Append(rd.Leaf.Append(b)))
+		b = binary.AppendUvarint(b, uint64(rd.Summary))
+		b = binary.AppendUvarint(b, uint64(len(rd.Shards)))
+		for _, a := range rd.Shards {
+			b = a.Since.Append(binary.AppendUvarint(b, uint64(a.ID)))
+		}
+		if b = wire.AppendBool(b, rd.Patch != nil); rd.Patch != nil {
+			b = rd.Patch.Groups.Append(binary.AppendVarint(b, rd.Patch.From))
+		}
+		if b = wire.AppendBool(b, rd.Join != nil); rd.Join != nil {
+			b = rd.Join.Append(b)
+		}
+		if b = wire.AppendBool(b, rd.Sieve != nil); rd.Sieve != nil {
+			b = rd.Sieve.Append(b)
+		}
+	}
+	return b
+}
+
+// Decode replaces r with the request in b.
+func (r *Request) Decode(b []byte) error { return r.DecodeWith(b, leaf.Decode) }
+
+// DecodeWith is Decode with leafOf in the place of leaf.Decode, so that a node
+// need not compile the same matchers for every request.
+func (r *Request) DecodeWith(b []byte, leafOf func(key []byte) (*leaf.Leaf, error)) error {
+	d := newDecoder(b)
+	*r = Request{Class: enum(d, sched.Queries-1), Reads: list(d, func() Read { return d.read(leafOf) })}
+	return d.finish("read request")
+}
+
+// Append encodes the response onto b.
+func (r *Response) Append(b []byte) []byte {
+	b = append(b, version)
+	for _, p := range r.Pressure {
+		b = binary.AppendVarint(binary.AppendVarint(b, p.Backlog.Milliseconds()), int64(math.Ceil(p.Stretch)))
+	}
+	b = binary.AppendUvarint(binary.AppendVarint(b, r.Worked.Microseconds()), r.PlanVersion)
+	b = binary.AppendUvarint(b, uint64(len(r.Answers)))
+	for i := range r.Answers {
+		a := &r.Answers[i]
+		b = wire.AppendBool(b, a.Err != nil)
+		if a.Err != nil {
+			b = wire.AppendString(append(b, byte(fault.KindOf(a.Err))), a.Err.Error())
+			continue
+		}
+		b = wire.AppendBytes(appendAttests(b, a.Shards), a.Table)
+		b = binary.AppendVarint(binary.AppendVarint(b, a.Series), a.Samples)
+		b = binary.AppendVarint(a.Changes.Late.Append(b), a.Changes.Others)
+	}
+	return binary.AppendVarint(binary.AppendVarint(b, r.Took.Microseconds()), r.Waited.Microseconds())
+}
+
+// Decode replaces r with the response in b.
+func (r *Response) Decode(b []byte) error {
+	d := newDecoder(b)
+	*r = Response{Pressure: d.pressure(), Worked: time.Duration(d.Varint()) * time.Microsecond, PlanVersion: d.Uvarint(), Answers: list(d, d.answer)}
+	r.Took, r.Waited = time.Duration(d.Varint())*time.Microsecond, time.Duration(d.Varint())*time.Microsecond
+	return d.finish("read response")
+}
+
+// PressureIn returns the Pressure of an encoded Response, and none if that is malformed.
+func PressureIn(response []byte) [sched.Queries]sched.Pressure {
+	return newDecoder(response).pressure()
+}
+
+func (d decoder) pressure() (of [sched.Queries]sched.Pressure) {
+	for i := range of {
+		of[i] = sched.Pressure{Backlog: time.Duration(d.Varint()) * time.Millisecond, Stretch: float64(int32(d.Varint()))}
+	}
+	return of
+}
+
+func (d decoder) read(leafOf func([]byte) (*leaf.Leaf, error)) Read {
+	l, err := leafOf(d.Bytes())
+	if err != nil {
+		d.Failf("leaf: %v", err)
+	}
+	rd := Read{
+		Leaf:    l,
+		Grid:    leaf.ReadGrid(d.Reader),
+		Cover:   leaf.ReadGrid(d.Reader),
+		Summary: plan.ID(d.Uvarint()),
+		Shards:  list(d, func() Ask { return Ask{ID: d.shard(), Since: cluster.ReadPosition(d.Reader)} }),
+	}
+	if d.Bool() {
+		rd.Patch = &partial.Patch{From: d.Varint(), Groups: partial.ReadGroupSet(d.Reader)}
+	}
+	if d.Bool() {
+		rd.Join = partial.ReadJoin(d.Reader, l, rd.Grid)
+	}
+	if d.Bool() {
+		rd.Sieve = partial.ReadSieve(d.Reader, l, rd.Grid)
+	}
+	return rd
+}
+
+func (d decoder) answer() Answer {
+	if d.Bool() {
+		return Answer{Err: fault.New(fault.Kind(d.Byte()), "%s", d.String())}
+	}
+	return Answer{
+		Shards: d.attests(), Table: d.Bytes(), Series: d.Varint(), Samples: d.Varint(),
+		Changes: Changes{Late: partial.ReadGroupSet(d.Reader), Others: d.Varint()},
+	}
+}

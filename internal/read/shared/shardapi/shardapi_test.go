@@ -1,0 +1,96 @@
+package shardapi
+
+import (
+	"bytes"
+	"math"
+	"testing"
+
+	"github.com/prometheus/prometheus/model/histogram"
+	"github.com/prometheus/prometheus/model/labels"
+	"github.com/prometheus/prometheus/model/metadata"
+	"github.com/prometheus/prometheus/model/value"
+	"github.com/stretchr/testify/require"
+
+	"harborline.example/tidemark/internal/cluster"
+	"harborline.example/tidemark/internal/fault"
+	"harborline.example/tidemark/internal/read/shared/leaf"
+	"harborline.example/tidemark/internal/sched"
+)
+
+type message interface {
+	Append([]byte) []byte
+	Decode([]byte) error
+}
+
+func blanks() []message {
+	return []message{&Request{}, &Response{}, &SamplesRequest{}, &SamplesResponse{}, &LookupRequest{}, &LookupResponse{}}
+}
+
+// examples are in the order of blanks.
+func examples() []message {
+	ms := []*labels.Matcher{labels.MustNewMatcher(labels.MatchEqual, "__name__", "up")}
+	lset := labels.FromStrings("__name__", "up", "job", "api")
+	pos := cluster.Position{Epoch: 3, Index: 99}
+	attests := []Attest{
+		{ID: 7, Status: OK, Position: pos, Oldest: math.MaxInt64, Floor: -5, From: 10, To: 20},
+		{ID: 1000, Status: NotCovered, Oldest: math.MinInt64, From: math.MaxInt64, To: math.MinInt64},
+	}
+	h := &histogram.FloatHistogram{Count: 2, Sum: 3, PositiveSpans: []histogram.Span{{Length: 1}}, PositiveBuckets: []float64{2}}
+	return []message{
+		&Request{Class: sched.Fresh, Reads: []Read{{
+			Leaf: leaf.New(leaf.Leaf{Matchers: ms, Series: "_", Reach: 300_000, Op: leaf.Sum}),
+			Grid: leaf.Grid{Start: 60, Step: 15, N: 2}, Cover: leaf.Grid{Step: 15, N: 6},
+			Summary: 4, Shards: []Ask{{ID: 7, Since: pos}},
+		}}},
+		&Response{PlanVersion: 9, Answers: []Answer{
+			{Shards: attests, Table: []byte{1, 2}, Series: 3, Samples: 4},
+			{Err: fault.Refused("busy")},
+		}},
+		&SamplesRequest{Class: sched.Rule, Matchers: ms, Start: -1, End: 5, Shards: []cluster.ShardID{1, 900}},
+		&SamplesResponse{PlanVersion: 2, Shards: attests, Series: []Series{
+			{Labels: lset, T: []int64{1, 5}, V: []float64{1, math.Float64frombits(value.StaleNaN)}},
+			{Labels: lset, T: []int64{1, 5}, V: []float64{1, 0}, H: []*histogram.FloatHistogram{nil, h}},
+		}},
+		&LookupRequest{Kind: LookupLabelValues, Name: "job", Matchers: [][]*labels.Matcher{ms}, End: 5, Limit: 3, Shards: []cluster.ShardID{2}},
+		&LookupResponse{PlanVersion: 2, Shards: attests, Series: []labels.Labels{lset}, Strings: []string{"a"},
+			Metadata: []Metadata{{Metric: "up", Metadata: metadata.Metadata{Type: "gauge", Unit: "u", Help: "h"}}}},
+	}
+}
+
+func TestMessagesSurviveEncoding(t *testing.T) {
+	for i, m := range examples() {
+		enc, got := m.Append(nil), blanks()[i]
+		require.NoError(t, got.Decode(enc))
+		require.Equal(t, enc, got.Append(nil), "%T", m)
+		for cut := range enc {
+			require.Error(t, blanks()[i].Decode(enc[:cut]), "%T cut at %d", m, cut)
+		}
+		enc[0]++
+		require.ErrorContains(t, got.Decode(enc), "version")
+	}
+}
+
+func TestAnswerKeepsItsAttestationsAndFaultKind(t *testing.T) {
+	want := examples()[1].(*Response)
+	var got Response
+	require.NoError(t, got.Decode(want.Append(nil)))
+	require.Equal(t, want.Answers[0], got.Answers[0])
+	require.Equal(t, fault.KindOf(want.Answers[1].Err), fault.KindOf(got.Answers[1].Err))
+}
+
+func FuzzDecode(f *testing.F) {
+	for _, m := range examples() {
+		f.Add(m.Append(nil))
+	}
+	f.Fuzz(func(t *testing.T, b []byte) {
+		for i, m := range blanks() {
+			if m.Decode(b) != nil {
+				continue
+			}
+			enc, again := m.Append(nil), blanks()[i]
+			if err := again.Decode(enc); err != nil || !bytes.Equal(enc, again.Append(nil)) {
+				t.Fatalf("%T changed on a second round trip: %v", m, err)
+			}
+		}
+	})
+}

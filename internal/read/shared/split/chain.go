@@ -1,0 +1,206 @@
+package split
+
+import (
+	"slices"
+	"strconv"
+	"strings"
+	"time"
+
+	"github.com/prometheus/common/model"
+	"github.com/prometheus/prometheus/model/labels"
+	"github.com/prometheus/prometheus/promql/parser"
+
+	"harborline.example/tidemark/internal/read/shared/leaf"
+)
+
+// A chain is a leaf in the making: a selector, perhaps under a window function, then pointwise operations.
+type chain struct {
+	leaf.Leaf
+	offset int64
+	at     *int64
+
+	cautious  bool // series of one metric may collide too
+	pointwise bool // it has a pointwise operation
+	filtered  bool // the outermost one is a comparison that drops samples
+	nested    bool // its window is a subquery
+	assumed   bool // it is right only if the shards raise no note
+	infix     bool // Series needs parentheses to be an operand
+
+	// countsOnly is set for a rate for which the engine reads no buckets. It then misses a fall of a gauge histogram that
+	// only buckets show, and the shards do not.
+	countsOnly bool
+}
+
+// mayCollide reports whether series of different metrics can have lost their names. The engine refuses such series if
+// they meet at a step, so nothing that could hide one of them may go into the same leaf.
+func (c *chain) mayCollide() bool {
+	return c.DropName && c.cautious || c.DropName && !slices.ContainsFunc(c.Matchers, func(m *labels.Matcher) bool {
+		return m.Name == model.MetricNameLabel && (m.Type == labels.MatchEqual || m.Type == labels.MatchRegexp && len(m.SetMatches()) == 1)
+	})
+}
+
+func (c *chain) operand() string {
+	if c.infix {
+		return "(" + c.Series + ")"
+	}
+	return c.Series
+}
+
+// perSeries returns e as a chain, if each of its output series comes from one stored series alone.
+func (s *splitter) perSeries(e parser.Expr, in *scope) (chain, bool) {
+	switch n := e.(type) {
+	case *parser.VectorSelector:
+		return s.selector(n, in)
+	case *parser.ParenExpr:
+		return s.perSeries(n.Expr, in)
+	case *parser.UnaryExpr:
+		if n.Op == parser.ADD {
+			return s.perSeries(n.Expr, in)
+		}
+		ch, ok := s.under(n.Expr, in)
+		ch.Series, ch.infix, ch.DropName = "-"+ch.operand(), true, true
+		return ch, ok
+	case *parser.BinaryExpr:
+		return s.withConstant(n, in)
+	case *parser.Call:
+		return s.call(n, in)
+	}
+	return chain{}, false
+}
+
+// under returns the chain of the operand of a pointwise operation.
+func (s *splitter) under(e parser.Expr, in *scope) (chain, bool) {
+	ch, ok := s.perSeries(e, in)
+	ch.pointwise, ch.filtered = true, false
+	return ch, ok && !ch.mayCollide()
+}
+
+func (s *splitter) selector(vs *parser.VectorSelector, in *scope) (chain, bool) {
+	ch := chain{
+		Leaf:     leaf.Leaf{Matchers: vs.LabelMatchers, Series: leaf.Placeholder, Reach: s.lookback},
+		offset:   vs.OriginalOffset.Milliseconds(),
+		at:       vs.Timestamp,
+		cautious: s.mode == Cautious,
+	}
+	pinsOneTime := in != nil && in.once && !in.shifted()
+	return ch, !vs.Anchored && !vs.Smoothed && (vs.Timestamp == nil || pinsOneTime)
+}
+
+func (s *splitter) withConstant(n *parser.BinaryExpr, in *scope) (chain, bool) {
+	operand := n.LHS
+	c, onRight := Constant(n.RHS)
+	if !onRight {
+		var onLeft bool
+		if c, onLeft = Constant(n.LHS); !onLeft {
+			return chain{}, false
+		}
+		operand = n.RHS
+	}
+	if n.Op == parser.TRIM_LOWER || n.Op == parser.TRIM_UPPER {
+		return chain{}, false
+	}
+	ch, ok := s.under(operand, in)
+	op, constant := n.Op.String(), number(c)
+	if n.ReturnBool {
+		op += " bool"
+	}
+	if constant[0] == '-' {
+		constant = "(" + constant + ")"
+	}
+	if onRight {
+		ch.Series = ch.operand() + " " + op + " " + constant
+	} else {
+		ch.Series = constant + " " + op + " " + ch.operand()
+	}
+	ch.infix, ch.filtered = true, n.Op.IsComparisonOperator() && !n.ReturnBool
+	ch.DropName = ch.DropName || !ch.filtered
+	return ch, ok
+}
+
+func (s *splitter) call(n *parser.Call, in *scope) (chain, bool) {
+	if n.Func.Experimental || len(n.Args) == 0 {
+		return chain{}, false
+	}
+	if slices.Contains(n.Func.ArgTypes, parser.ValueTypeMatrix) {
+		return s.window(n, in)
+	}
+	if vs, ok := n.Args[0].(*parser.VectorSelector); ok && n.Func.Name == "timestamp" {
+		ch, ok := s.selector(vs, in)
+		ok = ok && (ch.at == nil || ch.offset == 0) // With both, the engine selects by the offset and then ignores it.
+		ch.Series, ch.DropName = "timestamp("+ch.Series+")", true
+		return ch, ok
+	}
+	if n.Func.Name == "histogram_quantile" || n.Func.Name == "histogram_fraction" {
+		return s.ofNativeHistograms(n, in)
+	}
+	params, ok := constants(n.Args[1:])
+	if !ok || !isPointwise(n.Func.Name) {
+		return chain{}, false
+	}
+	ch, ok := s.under(n.Args[0], in)
+	ch.Series, ch.infix, ch.DropName = callText(n.Func.Name, params, 0, ch.Series), false, true
+	return ch, ok
+}
+
+// window returns the chain of a function over a range selector.
+func (s *splitter) window(n *parser.Call, in *scope) (chain, bool) {
+	name := n.Func.Name
+	i := slices.Index(n.Func.ArgTypes, parser.ValueTypeMatrix)
+	ms, isSelector := n.Args[i].(*parser.MatrixSelector)
+	params, allConstant := constants(slices.Concat(n.Args[:i], n.Args[i+1:]))
+	if !allConstant && name == "predict_linear" {
+		return s.forecast(n, in)
+	}
+	if !allConstant || name == "absent_over_time" {
+		return chain{}, false
+	}
+	if sub, ok := n.Args[i].(*parser.SubqueryExpr); ok {
+		return s.overSubquery(name, params, i, sub, in)
+	}
+	if !isSelector || ms.Range.Milliseconds() < 1 {
+		return chain{}, false
+	}
+	ch, ok := s.selector(ms.VectorSelector.(*parser.VectorSelector), in)
+	operand := leaf.Placeholder + "[" + model.Duration(ms.Range).String() + "]"
+	switch name {
+	case "predict_linear":
+		// It predicts from the evaluation time, which the offset moves back in a leaf and not in the engine.
+		if ok = ok && ch.at == nil; ch.offset != 0 {
+			operand += " offset " + model.Duration(time.Duration(ch.offset)*time.Millisecond).String()
+		}
+	case "rate", "increase", "irate":
+		ch.countsOnly = ms.VectorSelector.(*parser.VectorSelector).SkipHistogramBuckets
+		ok = ok && (!ch.countsOnly || s.mode != Cautious)
+	}
+	ch.Reach = ms.Range.Milliseconds()
+	ch.Series = callText(name, params, i, operand)
+	ch.DropName = !keepsName(name)
+	return ch, ok
+}
+
+func keepsName(function string) bool {
+	return function == "last_over_time" || function == "first_over_time"
+}
+
+// isPointwise reports whether a function maps each sample of its first argument to at most one sample, whatever the
+// time and the other series are.
+func isPointwise(name string) bool {
+	switch name {
+	case "abs", "ceil", "floor", "round", "sgn", "sqrt", "exp", "ln", "log2", "log10", "clamp", "clamp_min", "clamp_max",
+		"sin", "cos", "tan", "asin", "acos", "atan", "sinh", "cosh", "tanh", "asinh", "acosh", "atanh", "deg", "rad",
+		"histogram_count", "histogram_sum", "histogram_avg", "histogram_stddev", "histogram_stdvar":
+		return true
+	}
+	return false
+}
+
+// callText writes a call of the given parameters with operand inserted at index i.
+func callText(name string, params []float64, i int, operand string) string {
+	args := make([]string, len(params))
+	for j, p := range params {
+		args[j] = number(p)
+	}
+	return name + "(" + strings.Join(slices.Insert(args, i, operand), ", ") + ")"
+}
+
+func number(v float64) string { return strings.TrimPrefix(strconv.FormatFloat(v, 'g', -1, 64), "+") }

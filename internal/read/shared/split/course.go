@@ -1,0 +1,24 @@
+package split
+
+import "harborline.example/tidemark/internal/read/shared/leaf"
+
+// Course says how the times at which p is read move when root slides.
+func (q *Query) Course(p *Part, root leaf.Grid) leaf.Course {
+	at := p.at
+	for s := p.scope; at == nil && s != nil; s = s.parent {
+		at = s.at
+	}
+	// start() and end() have become numbers by now.
+	slides := at == nil || q.Contextual && (*at == q.times.Start || *at == q.times.End)
+	c := leaf.Course{Pinned: !slides}
+	read, _ := p.Grids(root)
+	switch {
+	case p.margins != nil:
+		first, last := p.selected(root)
+		c.Before, c.After = read.Start-min(first, last-read.Step), last+read.Step-read.End()
+	case p.at == nil && p.scope != nil:
+		from, to := p.scope.selected(root.Start, root.End())
+		c.Before, c.After = read.Start-(from-p.offset), to-p.offset-read.End()
+	}
+	return c
+}

@@ -1,0 +1,252 @@
+// Package split turns a PromQL query into leaves, which shards evaluate, and the expression that stands above them.
+//
+// It is pure. Evaluating a Query's Parts on their Grids, and then Above with Prometheus' engine, gives what that engine
+// gives for the original text. A selector under something that shards cannot evaluate stays in Above, and its leaf
+// is the samples themselves.
+// A Query is immutable and may be shared.
+package split
+
+import (
+	"slices"
+	"time"
+
+	"github.com/prometheus/prometheus/promql"
+	"github.com/prometheus/prometheus/promql/parser"
+
+	"harborline.example/tidemark/internal/fault"
+	"harborline.example/tidemark/internal/read/shared/leaf"
+)
+
+const (
+	// MaxTokens bounds a query's length. The parser's type check is quadratic in it.
+	MaxTokens = 10_000
+	// MaxDepth bounds how deeply a query's expressions nest.
+	MaxDepth = 500
+	// MaxLeaves bounds the distinct leaves of a query.
+	MaxLeaves = 500
+	// SubqueryStep is the step of a subquery that names none: Prometheus' default evaluation interval.
+	SubqueryStep = 60_000
+)
+
+// Times are the times that a query is asked for, in milliseconds. Step 0 is an instant, with Start equal to End.
+type Times struct{ Start, End, Step, Lookback int64 }
+
+// Query is a query text, split either for instants or for ranges. Only the leaves of a range allow sketches.
+type Query struct {
+	Text  string
+	Parts []*Part // its distinct leaves
+	// Above is the expression, preprocessed as the engine does it, with a stand-in selector for each leaf. It is
+	// read-only: evaluate what Bind returns.
+	Above parser.Expr
+	// NeedsSamples is set if Above has selectors that are no stand-ins. Each has a Part of leaf.Samples, or is in Raw.
+	NeedsSamples bool
+	// Raw holds the expressions whose selectors are in no leaf.
+	Raw []RawSelector
+	// Parameters are what may stand between some of those selectors and a smaller leaf.
+	Parameters []Parameter
+	// Joins are those that the shards can do.
+	Joins []Join
+	// Pinned is set if the query has an @ modifier.
+	Pinned bool
+	// HasSubquery is set if it has one, in a leaf or above.
+	HasSubquery bool
+	// Contextual is set if the split holds only for the Start, End and Step that it was made for.
+	Contextual bool
+	// FromStart is set if the answer depends on where the range starts, in a way that the split does not fix.
+	FromStart bool
+
+	times       Times
+	standIns    map[*parser.VectorSelector]int
+	subqueries  []*scope
+	assumptions []assumption
+	counted     []int // the Parts that are right unless they meet a gauge histogram
+}
+
+// RawSelector is a selector that needs raw samples on the gateway.
+type RawSelector struct{ Expr, Why string }
+
+// Mode is how much a split assumes of the data. Each assumes less than the one before.
+type Mode uint8
+
+const (
+	// Bold also leaves to the shards what is right for usual data only. Its results count only if Query.Holds.
+	Bold Mode = iota
+	// Plain assumes that no series of a metric differ only in __type__ or __unit__, and that no rate under
+	// histogram_count or the like is of a gauge histogram.
+	Plain
+	// Cautious ends a leaf where it drops those labels, so that series which collide without them are found. It
+	// leaves such a rate to the gateway.
+	Cautious
+)
+
+// New parses a query and splits it in the Plain mode. Its errors are of fault.KindInvalid or fault.KindLimit.
+func New(p parser.Parser, text string, t Times) (*Query, error) { return Plain.Split(p, text, t) }
+
+// Split is New in mode m.
+func (m Mode) Split(p parser.Parser, text string, t Times) (*Query, error) {
+	expr, err := Parse(p, text)
+	if err != nil {
+		return nil, err
+	}
+	q := &Query{Text: text, times: t, standIns: map[*parser.VectorSelector]int{}}
+	q.Pinned, q.Contextual = timeUse(expr)
+	step := time.Duration(t.Step) * time.Millisecond
+	if expr, err = promql.PreprocessExpr(expr, time.UnixMilli(t.Start), time.UnixMilli(t.End), step); err != nil {
+		return nil, fault.Invalid("%w", err)
+	}
+	q.HasSubquery, q.FromStart = subqueryUse(expr)
+	q.FromStart = q.FromStart || freezesParameter(expr)
+	s := splitter{q: q, lookback: t.Lookback, mode: m, known: map[string]int{}}
+	q.Above = s.rewrite(expr, nil, t.Step > 0) // Rules and alerts send instants, and store or act on what they get.
+	q.Joins = q.shardJoins(s.joins)
+	if q.NeedsSamples {
+		q.Parameters = parameters(p, text)
+		q.FromStart = q.FromStart || q.Pinned // The engine turns an @ over raw samples into an offset from there.
+	}
+	if len(q.Parts) > MaxLeaves {
+		return nil, fault.Limit("the query has %d different selectors; the limit is %d", len(q.Parts), MaxLeaves)
+	}
+	return q, nil
+}
+
+// PartOf reports whether e, a node of Above, stands for a leaf, and for which of Parts.
+func (q *Query) PartOf(e parser.Expr) (int, bool) {
+	vs, _ := e.(*parser.VectorSelector)
+	i, ok := q.standIns[vs]
+	return i, ok
+}
+
+// Stepwise reports whether each step of a range result depends only on that step's time and on the leaves' earlier
+// samples, so that a range may be evaluated in pieces.
+func (q *Query) Stepwise() bool { return !q.Pinned && !q.Contextual && !q.FromStart && !q.NeedsSamples }
+
+// Parse parses a query within MaxTokens and MaxDepth. Its errors are as New's.
+func Parse(p parser.Parser, text string) (parser.Expr, error) {
+	if len(text) > MaxTokens && countTokens(text) > MaxTokens {
+		return nil, fault.Limit("the query has more than %d tokens", MaxTokens)
+	}
+	expr, err := p.ParseExpr(text)
+	if err != nil {
+		return nil, fault.Invalid("%w", err)
+	}
+	if deeperThan(expr, MaxDepth) {
+		return nil, fault.Limit("the query nests more than %d expressions deep", MaxDepth)
+	}
+	return expr, nil
+}
+
+func countTokens(text string) (n int) {
+	var item parser.Item
+	for lex := parser.Lex(text); n <= MaxTokens && item.Typ != parser.EOF && item.Typ != parser.ERROR; n++ {
+		lex.NextItem(&item)
+	}
+	return n
+}
+
+func deeperThan(n parser.Node, depth int) bool {
+	for child := range parser.ChildrenIter(n) {
+		if depth == 1 || deeperThan(child, depth-1) {
+			return true
+		}
+	}
+	return false
+}
+
+// timeUse reports whether expr has an @ modifier, and whether it refers to the query's own start, end or step.
+func timeUse(expr parser.Expr) (pinned, contextual bool) {
+	at := func(ts *int64, startOrEnd parser.ItemType) {
+		pinned = pinned || ts != nil || startOrEnd != 0
+		contextual = contextual || startOrEnd != 0
+	}
+	parser.Inspect(expr, func(node parser.Node, _ []parser.Node) error {
+		switch n := node.(type) {
+		case *parser.VectorSelector:
+			at(n.Timestamp, n.StartOrEnd)
+			contextual = contextual || usesContext(n.OriginalOffsetExpr)
+		case *parser.MatrixSelector:
+			contextual = contextual || usesContext(n.RangeExpr)
+		case *parser.SubqueryExpr:
+			at(n.Timestamp, n.StartOrEnd)
+			contextual = contextual || usesContext(n.OriginalOffsetExpr) || usesContext(n.RangeExpr) || usesContext(n.StepExpr)
+		case *parser.Call:
+			name := n.Func.Name
+			contextual = contextual || name == "start" || name == "end" || name == "step" || name == "range"
+		}
+		return nil
+	})
+	return pinned, contextual
+}
+
+// freezesParameter reports whether the engine evaluates a parameter that may vary at the first step only. It does so
+// where the aggregation's operand does not vary.
+func freezesParameter(expr parser.Expr) (frozen bool) {
+	parser.Inspect(expr, func(node parser.Node, path []parser.Node) error {
+		if agg, ok := node.(*parser.AggregateExpr); ok && agg.Param != nil && agg.Param.Type() == parser.ValueTypeScalar {
+			_, constant := Constant(agg.Param)
+			frozen = frozen || !constant && slices.ContainsFunc(path, func(n parser.Node) bool {
+				_, once := n.(*parser.StepInvariantExpr)
+				return once
+			})
+		}
+		return nil
+	})
+	return frozen
+}
+
+// subqueryUse reports whether expr has a subquery, and whether one lies inside another whose step is longer than its range.
+// It then runs, and can fail or warn, all the way from one of those steps to the next, but only if the range reaches both.
+func subqueryUse(expr parser.Expr) (has, inGaps bool) {
+	parser.Inspect(expr, func(node parser.Node, path []parser.Node) error {
+		if _, ok := node.(*parser.SubqueryExpr); ok {
+			has, inGaps = true, inGaps || slices.ContainsFunc(path, func(n parser.Node) bool {
+				outer, ok := n.(*parser.SubqueryExpr)
+				return ok && subqueryScope(nil, outer).step > outer.Range.Milliseconds()
+			})
+		}
+		return nil
+	})
+	return has, inGaps
+}
+
+func usesContext(e parser.Expr) bool {
+	d, _ := e.(*parser.DurationExpr)
+	return d != nil && (d.Op == parser.STEP || d.Op == parser.RANGE || usesContext(d.LHS) || usesContext(d.RHS))
+}
+
+// Part is one leaf of a query, with the times at which the query needs it.
+type Part struct {
+	Leaf *leaf.Leaf
+	// Expr is the piece of the query that the leaf replaces, for the positions of annotations.
+	Expr parser.Expr
+
+	scope   *scope
+	offset  int64
+	at      *int64
+	margins *margins // only of leaf.Samples
+}
+
+// Grids returns, for a query evaluated on root, the times at which the leaf is read and the equally many times at
+// which the expression above it expects those values.
+func (p *Part) Grids(root leaf.Grid) (read, use leaf.Grid) {
+	if p.margins != nil {
+		read = p.runs(root)
+		return read, read
+	}
+	use = p.scope.grid(root)
+	read = use
+	if p.at != nil {
+		read.Start = *p.at // The scope of a pinned leaf has at most one time.
+	}
+	read.Start -= p.offset
+	return read, use
+}
+
+// Delay is the least time by which a step of a Stepwise query follows any sample that it reads through this leaf. It
+// is the sum of the offsets, so it may be negative.
+func (p *Part) Delay() int64 {
+	delay := p.offset
+	for s := p.scope; s != nil; s = s.parent {
+		delay += s.offset
+	}
+	return delay
+}
