@@ -25,7 +25,31 @@ Scopes first got labels only for a name that one request had in two of them. A c
 | a gateway remembers which names are shared | several gateways, or one that restarts, merge samples until they have seen both |
 | **the shard remembers which scope wrote a series first** | chosen. It is the state that [pairs](pairs.md) already have. Another scope is told so, and its sample is sent again with its labels |
 
-That costs each OTLP series a pair's state without its replicas, and a sender with such a clash a second round for each export. The survey's OTLP case took 19% more CPU, in one run. The version is no part of a scope's
-identity, or each upgrade of a library would count its gauges twice for five minutes. So two versions of one library in one process are apart only in requests that have both.
+That costs each OTLP series a pair's state without its replicas, and a sender with such a clash a second round for each export. The survey's OTLP case took 19% more CPU, in one run.
 
-What remains: senders with equal resources, or one real id between them. Only their start times differ, and those are per stream and absent from gauges.
+## Everything that the translator drops
+
+At first the version was no part of a scope's identity, so that an upgrade would not count its gauges twice for five minutes. That merged two versions in one process
+for as long as it ran, which is worse. A second reading found more of the kind: `a.b` and `a_b` as names of metrics or attributes, a unit that spells another's suffix, `1` and `"1"`, an empty
+attribute and none. Rather than list cases, a sender is now a hash of all that OpenTelemetry tells a stream by, and the loser's series gets that hash as a label.
+
+Two more faults came from the same reading. Once the first stream had gone and its series had retired, the second moved into it, and a long `rate` saw a jump from one count to the other. Being turned away now
+keeps the series live. And a metric that was itself named `target_info` was dropped with status 200.
+
+## Equal resources
+
+An SDK with default settings and no id gives every replica of a service the same resource. Only the start times of their counts differ.
+
+| option | verdict |
+|---|---|
+| the start time as a label, always | stateless, but renames those series, and a sender that sets it anew for each point makes a series of each |
+| refuse points that overlap, as the specification suggests | clear, but all replicas but one are lost, and most SDKs only log a partial success |
+| **the shard remembers the start time, and sets apart a process that overlaps** | chosen: `sum(rate())` is right, and a lone sender and its restarts see no change |
+
+A start after the series' last sample may be a restart or a second process. It takes the series over, and if the first is heard again, that one moves out. Either way each series has one count at a time.
+
+Hand-written senders often give a start that slides with the point. Their second point looks just like the first of a second process with the same period, so no rule is right for both. If the span
+is equal and at most a minute, the count has not fallen, and the start has never repeated, I take it for sliding. Where that is wrong, the error is at most what the second process counted in its first minute. Senders with an id are exempt,
+since they have said who they are, and a wrong split doubles their sums.
+
+What remains: gauges of equal resources, whose start times SDKs fill as they like; processes that share an id, or a start time by forking; and two streams that both pause until the series retires, and return in the other order.

@@ -63,7 +63,9 @@ func (sh *Shard) writePaired(b *batch.Batch, stored *windows, res *batch.Result)
 			x.Cause = to.Put(s)
 		} else {
 			p := sh.pairOf(to)
-			x.Cause = p.Offer(from, s, to)
+			if x.Cause = p.Offer(from, s, to); x.Cause == batch.Taken {
+				sh.live.byRef(to.ref).idle = 0 // or it would retire, and that sender's count would carry on the other's
+			}
 			res.Takeovers, p.Takeovers = res.Takeovers+int(p.Takeovers), 0
 		}
 		if x.Cause != 0 {

@@ -29,6 +29,9 @@ func (p *Series) Append(dst []byte) []byte {
 	base := p.newest.T
 	dst = binary.AppendVarint(append(wire.AppendBool(dst, p.up), byte(p.trend)), base)
 	dst = binary.AppendUvarint(binary.AppendUvarint(dst, uint64(p.writer)), uint64(p.source))
+	if (batch.Sender{Replica: p.writer}).Exclusive() {
+		dst = p.counting.append(dst)
+	}
 	dst = wire.AppendFloat(binary.AppendVarint(binary.AppendVarint(dst, p.since-base), p.whole-base), p.newest.V)
 	dst = binary.AppendUvarint(dst, uint64(len(p.replicas)))
 	for _, r := range p.replicas {
@@ -46,6 +49,9 @@ func Read(in *wire.Reader) *Series {
 	p := &Series{up: in.Bool(), trend: int8(in.Byte())}
 	base := in.Varint()
 	p.writer, p.source = uint32(in.Uvarint()), uint32(in.Uvarint())
+	if (batch.Sender{Replica: p.writer}).Exclusive() {
+		p.counting = readCounting(in)
+	}
 	p.since, p.whole, p.newest = base+in.Varint(), base+in.Varint(), Sample{T: base, V: in.Float()}
 	for range in.Count() {
 		r := replica{id: uint32(in.Uvarint()), interval: in.Varint(), last: readSample(in, base)}

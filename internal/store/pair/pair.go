@@ -74,6 +74,7 @@ type Series struct {
 	whole    int64     // there is no hole from this time to newest
 	replicas []replica // in the order in which they came
 	interval int64     // between scrapes, for the call in progress
+	counting counting  // if the writer is exclusive
 
 	// Takeovers counts the failures of a writer that another replica has made up for. The caller may reset it.
 	Takeovers uint32
@@ -100,10 +101,7 @@ func New(up bool, previous, newest Sample) *Series {
 // take over from a silent writer gets batch.Overdue, and must be offered again.
 func (p *Series) Offer(from batch.Sender, s Sample, st Store) batch.Cause {
 	if from.Exclusive() {
-		if p.writer = cmp.Or(p.writer, from.Replica); p.writer != from.Replica {
-			return batch.Taken
-		}
-		return st.Put(s)
+		return p.offerExclusive(from, s, st)
 	}
 	me, isNew := p.join(from.Replica)
 	p.interval = p.knownInterval() // before a hole that s ends can stretch it

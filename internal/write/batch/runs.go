@@ -12,10 +12,12 @@ type Sender struct {
 	Replica uint32
 	// Patient makes a shard answer Overdue where this replica would take over from a silent one.
 	Patient bool
+	// Start tells apart the processes of an exclusive sender: it is when the count began, in Unix nanoseconds, or 0.
+	Start int64
 }
 
 // Exclusive reports whether the sender shares no series with another such. The first to write a series has it until
-// it retires, and the others get Taken.
+// all have stopped, and the others get Taken. So does a process that runs beside the one that has the series.
 func (s Sender) Exclusive() bool { return s.Replica != 0 && s.Replica%2 == 0 }
 
 // Run is the samples of one sender: those after the run before it, and below these indexes.
@@ -34,6 +36,9 @@ func (b *Builder) From(s Sender) {
 
 func (b *Builder) appendRun(dst []byte) []byte {
 	dst = wire.AppendBool(binary.AppendUvarint(dst, uint64(b.sender.Replica)), b.sender.Patient)
+	if b.sender.Exclusive() {
+		dst = binary.AppendVarint(dst, b.sender.Start)
+	}
 	return binary.AppendUvarint(binary.AppendUvarint(dst, uint64(b.floats.n)), uint64(b.histograms.n))
 }
 
@@ -41,7 +46,11 @@ func (b *Builder) appendRun(dst []byte) []byte {
 func readRuns(r *wire.Reader, floats, histograms int, b *Batch) {
 	var last Run
 	for n := r.Count(); n > 0 && r.Err() == nil; n-- {
-		run := Run{Sender{uint32(r.Uvarint()), r.Bool()}, int(r.Uvarint()), int(r.Uvarint())}
+		from := Sender{Replica: uint32(r.Uvarint()), Patient: r.Bool()}
+		if from.Exclusive() {
+			from.Start = r.Varint()
+		}
+		run := Run{from, int(r.Uvarint()), int(r.Uvarint())}
 		if run.Floats < last.Floats || run.Histograms < last.Histograms {
 			r.Failf("runs out of order")
 		}

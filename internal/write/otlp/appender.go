@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"errors"
 	"slices"
-	"strings"
 	"time"
 
 	"github.com/prometheus/common/model"
@@ -24,9 +23,9 @@ type appender struct {
 	hasher  route.Hasher
 	items   []item
 	scratch []byte
-	times   []int64 // of the current resource's samples, but for those rejected at once
-	info    item    // its target_info, if it has any
-	scope   *scope  // that is being translated
+	times   []int64  // of the current resource's samples, but for those rejected at once
+	info    item     // its target_info, if it has any
+	streams []stream // of each data point
 
 	points   int          // data points translated
 	rejected map[int]bool // those of them that lost a sample
@@ -35,29 +34,8 @@ type appender struct {
 type item struct {
 	lset  labels.Labels
 	md    batch.Metadata
-	point int    // which data point it came from, counting from 1; 0 for target_info
-	scope *scope // nil for target_info
-	apart bool   // another scope has the series
-}
-
-// suffix tells apart the series of a classic histogram or a summary.
-func (it item) suffix() string {
-	return strings.TrimPrefix(it.lset.Get(model.MetricNameLabel), it.md.Name)
-}
-
-// pointOf numbers the data point of the next item. The translator starts a classic histogram or a summary with its sum,
-// if it has one, and then its count.
-func (a *appender) pointOf(it item, native bool) int {
-	switch it.md.Type {
-	case model.MetricTypeHistogram, model.MetricTypeSummary:
-		afterSum := len(a.items) > 0 && a.items[len(a.items)-1].suffix() == "_sum"
-		if native || it.suffix() == "_sum" || it.suffix() == "_count" && !afterSum {
-			a.points++
-		}
-	default:
-		a.points++
-	}
-	return a.points
+	point int  // which data point it came from, counting from 1; 0 for target_info
+	apart bool // another stream has the series
 }
 
 func (a *appender) reject(token uint32) {
@@ -68,17 +46,18 @@ func (a *appender) reject(token uint32) {
 
 var errFull = errors.New("the request is too large")
 
-func (a *appender) Append(_ storage.SeriesRef, lset labels.Labels, _, t int64, v float64,
+func (a *appender) Append(_ storage.SeriesRef, lset labels.Labels, point, t int64, v float64,
 	h *histogram.Histogram, fh *histogram.FloatHistogram, opts storage.AOptions,
 ) (storage.SeriesRef, error) {
 	md := batch.Metadata{Name: cmp.Or(opts.MetricFamilyName, lset.Get(model.MetricNameLabel)), Metadata: opts.Metadata}
-	it := item{lset: lset, md: md}
-	if md.Name == "target_info" && md.Help == "Target metadata" {
+	it := item{lset: lset, md: md, point: int(point)}
+	if point == 0 {
 		a.info = it
 		return 0, nil
 	}
-	it.scope = a.scope
-	it.point = a.pointOf(it, h != nil || fh != nil)
+	if n := len(a.items); n == 0 || a.items[n-1].point != it.point {
+		a.points++
+	}
 	if err := a.begin(it); err != nil {
 		return 0, err
 	}
@@ -145,22 +124,22 @@ func (a *appender) Labels(dst []labels.Label, token uint32) ([]labels.Label, err
 	it := a.items[token]
 	if it.apart {
 		b := labels.NewBuilder(it.lset)
-		for _, l := range it.scope.labels {
-			b.Set(l.Name, l.Value)
-		}
+		a.streams[it.point-1].setApart(b)
 		it.lset = b.Labels()
 	}
 	it.lset.Range(func(l labels.Label) { dst = append(dst, l) })
 	return dst, nil
 }
 
-// Sender and SetApart make the appender a route.ExclusiveBody.
+// Sender, Start and SetApart make the appender a route.ExclusiveBody.
 func (a *appender) Sender(token uint32) uint32 {
-	if it := &a.items[token]; it.scope != nil && !it.apart {
-		return it.scope.sender
+	if it := &a.items[token]; it.point > 0 && !it.apart {
+		return a.streams[it.point-1].sender()
 	}
 	return 0
 }
+
+func (a *appender) Start(token uint32) int64 { return a.streams[a.items[token].point-1].start }
 
 func (a *appender) SetApart(token uint32) { a.items[token].apart = true }
 

@@ -4,6 +4,8 @@ import (
 	"cmp"
 	"crypto/sha256"
 	"encoding/hex"
+	"fmt"
+	"math/bits"
 	"net"
 	"slices"
 
@@ -21,6 +23,8 @@ const (
 
 	// digestBytes makes a clash among a million resources of one job and host name unlikely: 3 in 100 million.
 	digestBytes = 8
+
+	golden = 0x9e3779b97f4a7c15
 )
 
 // identify gives a resource an instance id, unless it has a usable one or nothing but its job to tell it by. It returns
@@ -81,52 +85,61 @@ func text(attributes pcommon.Map, name string) string {
 	return ""
 }
 
-// scope is an instrumentation scope, which the translator drops. Two that have a metric of one name would then share its
-// series. A collector may put them in different requests, so the series' shard decides: the first scope to write a series
-// keeps its labels, and any other's gets those of its scope too.
-type scope struct {
-	sender uint32 // as in batch.Sender
-	labels []labels.Label
+// stream is what OpenTelemetry tells a data point from others by, of which the translator drops a part: the scope, the
+// spelling of the metric's name and of the attributes, and the process. Two streams would then share a series. They may come
+// in different requests, so the series' shard decides: the first to write it keeps its labels, and any other's gets more.
+type stream struct {
+	scope pcommon.InstrumentationScope
+	id    uint64 // a hash of all but the resource, the attributes' values and start. It names stored series, so it must never change.
+	start int64  // as in batch.Sender
 }
 
-// scopesOf describes a resource's scopes. A new version of a library carries on the series of the old one, unless the
-// resource has both at once.
-func scopesOf(all pmetric.ScopeMetricsSlice) []scope {
-	scopes, firstVersion := make([]scope, all.Len()), map[string]string{}
-	for _, s := range all.All() {
-		if first, seen := firstVersion[s.Scope().Name()]; !seen || s.Scope().Version() < first {
-			firstVersion[s.Scope().Name()] = s.Scope().Version()
-		}
+func (s *stream) sender() uint32 { return max(uint32(s.id)&^1, 2) }
+
+// setApart adds the labels that tell the stream's series from those of the first.
+func (s *stream) setApart(b *labels.Builder) {
+	for key, value := range s.scope.Attributes().All() {
+		b.Set(model.EscapeName("otel_scope_"+key, model.UnderscoreEscaping), value.AsString())
 	}
-	for i, s := range all.All() {
-		name, version, list := s.Scope().Name(), s.Scope().Version(), []labels.Label(nil)
-		for key, value := range s.Scope().Attributes().All() {
-			list = append(list, labels.Label{Name: model.EscapeName("otel_scope_"+key, model.UnderscoreEscaping), Value: value.AsString()})
-		}
-		// With no label at all, a scope without a name could not be set apart.
-		list = append(list, labels.Label{Name: "otel_scope_name", Value: cmp.Or(name, "unknown")}, labels.Label{Name: "otel_scope_version", Value: version})
-		if version == firstVersion[name] {
-			version = ""
-		}
-		hash := uint32(xxhash.Sum64String(name + "\xff" + version + "\xff" + digest(s.Scope().Attributes())))
-		scopes[i] = scope{max(hash&^1, 2), list}
+	b.Set("otel_scope_name", s.scope.Name()).Set("otel_scope_version", s.scope.Version())
+	b.Set("otel_stream", fmt.Sprintf("%016x", s.id^uint64(s.start)*golden))
+}
+
+func scopeID(s pcommon.InstrumentationScope) uint64 {
+	return xxhash.Sum64String(s.Name() + "\xff" + s.Version() + "\xff" + digest(s.Attributes()))
+}
+
+func metricID(scope uint64, m pmetric.Metric) uint64 {
+	return ((scope^xxhash.Sum64String(m.Name()))*golden^xxhash.Sum64String(m.Unit()))*golden + uint64(m.Type())
+}
+
+// streamID does not depend on the order of the attributes.
+func streamID(metric uint64, attributes pcommon.Map) uint64 {
+	for key, value := range attributes.All() {
+		metric += xxhash.Sum64String(key) * (2*uint64(value.Type()) + 1)
 	}
-	return scopes
+	return bits.RotateLeft64(metric*golden, 32)
 }
 
 // origin is what a metric's points take from their surroundings.
 type origin struct {
 	job, instance string
 	own           string // the label that the translator sets for this type of metric, if any
+	// unnamed says that the sender has not named its process, so others may have the same resource.
+	unnamed bool
+	// counts says that the metric's points are counted from their start times. A gauge's may be anything.
+	counts bool
+	stream stream // with the id of the metric
 }
 
 // distinguish changes a point's attributes so that the translator drops nothing that tells it from another.
-func (o origin) distinguish(attributes pcommon.Map) {
+func (o *origin) distinguish(attributes pcommon.Map) {
 	for _, l := range [...][2]string{{model.JobLabel, o.job}, {model.InstanceLabel, o.instance}} {
 		if name, set := l[0], l[1]; set != "" && text(attributes, name) != set {
 			setAside(attributes, name)
 		}
 	}
+	setAside(attributes, model.MetricNameLabel)
 	if o.own != "" {
 		setAside(attributes, o.own)
 	}

@@ -110,24 +110,14 @@ func translate(ctx context.Context, all pmetric.Metrics, app *appender) (first e
 	}
 	converter, one := translator.NewPrometheusConverter(app), pmetric.NewMetrics()
 	current := one.ResourceMetrics().AppendEmpty()
-	currentScope := current.ScopeMetrics().AppendEmpty()
 	for _, resource := range all.ResourceMetrics().All() {
 		if ctx.Err() != nil || app.req.Full() {
 			break
 		}
-		first = cmp.Or(first, prepare(resource))
-		resource.Resource().MoveTo(current.Resource())
-		scopes := scopesOf(resource.ScopeMetrics())
-		for i, metrics := range resource.ScopeMetrics().All() {
-			if ctx.Err() != nil || app.req.Full() {
-				break
-			}
-			metrics.MoveTo(currentScope)
-			app.scope = &scopes[i]
-			_, err := converter.FromMetrics(ctx, one, settings)
-			first = cmp.Or(first, err)
-		}
-		first = cmp.Or(first, app.endResource())
+		invalid := app.prepare(resource)
+		resource.MoveTo(current)
+		_, err := converter.FromMetrics(ctx, one, settings)
+		first = cmp.Or(first, invalid, err, app.endResource())
 	}
 	return first
 }

@@ -130,7 +130,7 @@ func (r *Request) again(series uint32, t int64, cause batch.Cause) bool {
 		}
 		return true
 	case batch.Overdue:
-		r.overdue = r.sender(r.series[series].place).Replica
+		r.overdue = r.sender(&r.series[series]).Replica
 		return true
 	default:
 		if s := &r.series[series]; s.ref != noRef {

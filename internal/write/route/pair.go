@@ -50,9 +50,13 @@ func (r *Request) From(o Origin) {
 	}
 }
 
-func (r *Request) sender(p place) batch.Sender {
-	replica := cmp.Or(p.replica, r.replica)
-	return batch.Sender{Replica: replica, Patient: r.patient && replica != 0}
+func (r *Request) sender(s *series) batch.Sender {
+	replica := cmp.Or(s.replica, r.replica)
+	from := batch.Sender{Replica: replica, Patient: r.patient && replica != 0}
+	if from.Exclusive() {
+		from.Start = r.body.(ExclusiveBody).Start(s.token)
+	}
+	return from
 }
 
 // cutReplica takes ReplicaLabel out of list, and returns the replica that it names, or 0.

@@ -49,6 +49,8 @@ type Body interface {
 type ExclusiveBody interface {
 	// Sender returns an exclusive batch.Sender.Replica for a series, or 0.
 	Sender(token uint32) uint32
+	// Start returns its batch.Sender.Start.
+	Start(token uint32) int64
 	// SetApart makes Labels add what tells the series from other senders', and Sender return 0.
 	SetApart(token uint32)
 }

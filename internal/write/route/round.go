@@ -126,12 +126,12 @@ func (r *round) merge(n uint32, part *part, touched shardSet) {
 		p.defines = append(p.defines, origin{n, d.series})
 		touched.add(s.shard)
 	}
-	from := req.sender(place{})
+	from := req.sender(&series{})
 	for i := part.floats.from; i < part.floats.to; i++ {
 		f := &req.floats[i]
 		p, ref := r.parcel(f.shard), f.ref
 		if ref == noRef || req.labelled {
-			s := req.series[f.series].place
+			s := &req.series[f.series]
 			ref, from = s.ref, req.sender(s)
 		}
 		p.builder.From(from)
@@ -141,7 +141,7 @@ func (r *round) merge(n uint32, part *part, touched shardSet) {
 	}
 	for i := part.histograms.from; i < part.histograms.to; i++ {
 		h := &req.histograms[i]
-		s := req.series[h.series].place
+		s := &req.series[h.series]
 		p := r.parcel(s.shard)
 		p.builder.From(req.sender(s))
 		p.builder.Histogram(s.ref, h.t, h.h, h.fh)

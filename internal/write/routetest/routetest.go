@@ -17,6 +17,7 @@ import (
 	"harborline.example/tidemark/internal/cluster"
 	"harborline.example/tidemark/internal/cluster/placement"
 	"harborline.example/tidemark/internal/rpc"
+	"harborline.example/tidemark/internal/store/pair"
 	"harborline.example/tidemark/internal/write/batch"
 	"harborline.example/tidemark/internal/write/route"
 )
@@ -40,7 +41,7 @@ type Cluster struct {
 	changed  chan struct{}
 	refs     map[string]batch.Ref
 	series   map[batch.Ref]string
-	owners   map[string]batch.Sender
+	owners   map[string]*pair.Series
 	samples  map[Sample]string
 	metadata []batch.Metadata
 	counts   Counts
@@ -58,7 +59,7 @@ type Counts struct{ Frames, Bytes, Defines int }
 // New returns a cluster whose shards are dealt out to the given number of nodes.
 func New(nodes int) *Cluster {
 	c := &Cluster{changed: make(chan struct{}), refs: map[string]batch.Ref{}, series: map[batch.Ref]string{}, samples: map[Sample]string{}}
-	c.owners = map[string]batch.Sender{}
+	c.owners = map[string]*pair.Series{}
 	c.m = &cluster.Map{Layout: placement.Default(), Members: map[cluster.ID]cluster.Member{}}
 	for i := range c.m.Layout.Shards {
 		id := cluster.ID(fmt.Sprint("n", i%nodes))
@@ -195,6 +196,11 @@ func (c *Cluster) call(ctx context.Context, node string, m rpc.Method, req []byt
 	return reply.Append(nil), nil
 }
 
+// nowhere lets a pair.Series decide, and stores nothing.
+type nowhere struct{ pair.Store }
+
+func (nowhere) Put(pair.Sample) batch.Cause { return 0 }
+
 // applyLocked panics if the gateway sent anything to the wrong shard.
 func (c *Cluster) applyLocked(shard cluster.ShardID, b *batch.Batch) (res batch.Result) {
 	belongs := func(id cluster.ShardID) {
@@ -229,12 +235,14 @@ func (c *Cluster) applyLocked(shard cluster.ShardID, b *batch.Batch) (res batch.
 			from = b.Runs[i].Sender
 		}
 		if from.Exclusive() {
-			c.owners[s.Series] = cmp.Or(c.owners[s.Series], batch.Sender{Replica: from.Replica})
+			none := pair.Sample{T: pair.None}
+			c.owners[s.Series] = cmp.Or(c.owners[s.Series], pair.New(false, none, none))
 		}
+		level, _ := v.(float64)
 		switch old := c.samples[s]; {
 		case s.Series == "":
 			x.Cause = batch.UnknownRef
-		case from.Exclusive() && c.owners[s.Series].Replica != from.Replica:
+		case from.Exclusive() && c.owners[s.Series].Offer(from, pair.Sample{T: t, V: level}, nowhere{}) == batch.Taken:
 			x.Cause = batch.Taken
 		case old != "" && old != Value(v):
 			x.Cause = batch.Conflict
