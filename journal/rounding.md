@@ -17,8 +17,23 @@ A window of equal values is settled without arithmetic. The price, in single run
 went from 67 to 147 µs a series and `stddev_over_time` from 67 to 198, where Prometheus' functions take 344 and 302. It grows with the window.
 
 For the same reason a rate now adds its counter resets in order however many there are, and `predict_linear` keeps its `offset` in the
-leaf and no longer adds it to the horizon. A window of hours that block headers settle still adds its resets up first. Refusing that for fractions
-made a day's `increase` decode every sample, for a difference that is only one of order.
+leaf and no longer adds it to the horizon.
+
+## Long windows
+
+A window of hours with few steps comes from block headers. I first let those round, and called it a matter of order. It was not. A header kept its two sums only to a unit in the
+last place, headers were added with no compensation, and the mean was rounded twice. So an instant and a range disagreed, and so did two replicas that had cut their blocks differently.
+A test of seven kinds of series against exact fractions, with no tolerance, failed in 18 of 28 runs.
+
+| | option | verdict |
+|---|---|---|
+| resets | headers only for whole numbers | a day's `increase` of CPU seconds decodes every sample |
+| | **decode just the blocks that fall, and add each reset in Prometheus' order** | bit for bit; a restart costs one block, and headers lose a number |
+| sums | headers only for whole numbers and constants | a day's mean of a decimal gauge decodes every sample |
+| | **a header also keeps what its sum leaves out** | 4 bytes in a block of fractions, about 1%. Blocks of 0.1.0 are decoded unless they are constant |
+
+What is left is the mean of unequal fractions. Prometheus divides its running sum and its correction separately, so its own last digit changes with the order of the
+same samples. Ours is the nearest float to the true mean. Copying it would cost steps times window, and every sample of a long window.
 
 ## Aggregates
 

@@ -42,7 +42,7 @@ func dump(sh *store.Shard) (map[string][]any, error) {
 			var samples store.Samples
 			var stats store.Stats
 			if err = sh.Load(found[i], math.MinInt64, math.MaxInt64, &samples); err == nil {
-				stats, _, err = sh.Stats(found[i], math.MinInt64, math.MaxInt64)
+				stats, _, err = sh.StatsWith(store.WantSum|store.WantDrops, found[i], math.MinInt64, math.MaxInt64)
 				stats.Skipped = 0 // a cost, which depends on where the samples lie
 			}
 			name := sh.Labels(found[i]).String()

@@ -250,12 +250,11 @@ func checkSeries(t *testing.T, sh *store.Shard, m *model, s store.Series, mint, 
 			addToStats(&wantStats, ts, x.v)
 		}
 	}
-	stats, ok, err := sh.Stats(s, mint, maxt)
+	stats, ok, err := sh.StatsWith(store.WantSum|store.WantDrops, s, mint, maxt)
 	require.NoError(t, err)
 	if require.Equal(t, plain, ok); ok {
 		require.InDelta(t, wantStats.Sum, stats.Sum, magnitude*1e-12)
-		require.InDelta(t, wantStats.Resets, stats.Resets, magnitude*1e-12)
-		wantStats.Sum, wantStats.Resets, wantStats.Skipped = stats.Sum, stats.Resets, stats.Skipped
+		wantStats.Sum, wantStats.Lost, wantStats.Skipped = stats.Sum, stats.Lost, stats.Skipped
 		require.Equal(t, wantStats, stats)
 	}
 }
@@ -264,7 +263,7 @@ func addToStats(st *store.Stats, t int64, v float64) {
 	if st.Count++; st.Count == 1 {
 		st.FirstT, st.First, st.Min, st.Max = t, v, v, v
 	} else if v < st.Last {
-		st.Resets += st.Last
+		st.Drops = append(st.Drops, st.Last)
 	}
 	st.LastT, st.Last, st.Min, st.Max, st.Sum = t, v, min(st.Min, v), max(st.Max, v), st.Sum+v
 }

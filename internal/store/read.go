@@ -104,30 +104,35 @@ func loadFiles(files []*file, key segment.Key, mint, maxt int64, dst *Samples) e
 // Stats describes the samples that Load would give, from block headers where it can. It returns false if they include a
 // histogram, a NaN other than the stale marker, or an infinity, or if their sum overflows.
 func (sh *Shard) Stats(s Series, mint, maxt int64) (Stats, bool, error) {
+	return sh.StatsWith(0, s, mint, maxt)
+}
+
+// StatsWith is Stats with the sum or the drops.
+func (sh *Shard) StatsWith(want Want, s Series, mint, maxt int64) (Stats, bool, error) {
 	buf := sh.store.samples.Get().(*Samples)
 	defer sh.store.samples.Put(buf)
 	mint, maxt = s.life.clip(mint, maxt)
 	files, mint, err := sh.beginRead(&s.ID, mint, maxt, buf)
-	recent, ok := buf.Stats()
+	recent, ok := buf.Stats(want)
 	if err != nil || !ok {
 		return Stats{}, false, sh.wrap(err)
 	}
 	var st Stats
 	for _, f := range files {
 		if ok && f.Overlaps(mint, maxt) {
-			if ok, err = f.Stats(s.key, mint, maxt, &st, buf); err != nil {
+			if ok, err = f.Stats(s.key, want, mint, maxt, &st, buf); err != nil {
 				return Stats{}, false, sh.wrap(f.wrap(err))
 			}
 		}
 	}
-	if ok && st.Extend(recent) {
+	if ok && st.Extend(recent, want) {
 		return st, true, nil
 	}
 	// Late samples lie between those of another source, until compaction merges them.
 	if err := sh.Load(s, mint, maxt, buf); err != nil {
 		return Stats{}, false, err
 	}
-	st, ok = buf.Stats()
+	st, ok = buf.Stats(want)
 	return st, ok, nil
 }
 

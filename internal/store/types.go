@@ -75,8 +75,16 @@ type (
 	Spare = block.Spare
 	// Stats describes the float samples in a range, leaving out stale markers.
 	Stats = block.Stats
+	// Want names the parts of Stats that can take decoding to get.
+	Want = block.Want
 	// Rewrite says that a series got samples in [MinT, MaxT] other than by an append.
 	Rewrite = change.Rewrite[Series]
+)
+
+// The parts that can be wanted.
+const (
+	WantSum   = block.WantSum
+	WantDrops = block.WantDrops
 )
 
 // WeightBytes of labels weigh as much as a series.

@@ -46,13 +46,13 @@ func requireRoundTrip(t *testing.T, in *Samples, from, to int) {
 	var r Record
 	f := encode(in)
 	require.NoError(t, r.Open(f.data, int(f.at), 0))
-	ok, err := r.Stats(in.T[from], in.T[to], &st, new(Samples))
+	ok, err := r.Stats(WantSum|WantDrops, in.T[from], in.T[to], &st, new(Samples))
 	require.NoError(t, err)
-	if want, _ := out.Stats(); ok {
+	if want, _ := out.Stats(WantSum | WantDrops); ok {
 		require.Equal(t, [...]float64{want.First, want.Last, want.Min, want.Max}, [...]float64{st.First, st.Last, st.Min, st.Max})
-		size := 1e-12 * float64(want.Count) * max(-want.Min, want.Max)
-		require.InDelta(t, want.Sum, st.Sum, size)
-		require.InDelta(t, want.Resets, st.Resets, size)
+		size := 1e-28 * float64(want.Count) * max(-want.Min, want.Max)
+		require.InDelta(t, 0, want.Sum-st.Sum+(want.Lost-st.Lost), size)
+		require.Equal(t, want.Drops, st.Drops)
 	}
 	if rising := out.V[:out.Rising]; !slices.IsSorted(rising) || slices.ContainsFunc(rising, func(v float64) bool { return v*0 != 0 }) {
 		t.Fatalf("%v are said to be finite and to rise", rising)
@@ -199,7 +199,7 @@ func FuzzRecord(f *testing.F) {
 		r := Record{spans: NewInput(spans), times: NewInput(times), directory: NewInput(directory), bodies: NewInput(bodies)}
 		for r.next() {
 			var out Samples
-			r.block.Stats()
+			r.block.Stats(WantSum)
 			if r.block.kind <= kindBits && r.block.loadFloats(r.block.MinT+5000, r.block.MaxT, nil, &out) == nil {
 				require.Len(t, out.V, len(out.T))
 				require.LessOrEqual(t, len(out.T), r.block.Count)

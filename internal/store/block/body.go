@@ -105,7 +105,7 @@ func (d *Decoder) Read(out []float64, file []byte, v *Body, p Place, ends *Ends)
 
 // seams takes the first and last value of a whole block of decimals from its summary, if that is simple.
 func (v *Body) seams(out []float64, file []byte, p Place) bool {
-	const simple = 1<<atResets | 1<<atMin // nothing fell
+	const simple = 1<<atResets | 1<<atMin // the first is the least
 	summary := file[v.summary+1:][:file[v.summary]]
 	if len(summary) == 0 || summary[0]&(simple|allFloats) != simple || p.From != p.Start || p.To-p.Start != v.count {
 		return false

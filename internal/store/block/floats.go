@@ -99,7 +99,7 @@ func (d *decimals) describe(ts []int64, vs []float64) (st Stats, ok, rises bool)
 		return st, true, rises
 	}
 	part := Samples{T: ts, V: vs}
-	st, ok = part.Stats()
+	st, ok = part.Stats(WantSum)
 	ok = ok && st.Count == len(vs)
 	return st, ok, ok && st.First == st.Min && slices.IsSorted(vs)
 }
@@ -120,14 +120,13 @@ func (d *decimals) describeWhole(vs []float64) (st Stats, rises, whole bool) {
 	if size >= 1<<53 || differ != 0 {
 		return st, false, false
 	}
-	least, most, lost := ints[0], before, int64(0)
+	least, most := ints[0], before
 	if falls < 0 {
-		before = least
-		for _, x := range ints {
-			least, most, lost, before = min(least, x), max(most, x), lost+before&((x-before)>>63), x
-		}
+		least, most = slices.Min(ints), slices.Max(ints)
 	}
-	return Stats{Count: len(vs), First: first, Last: last, Min: float64(least), Max: float64(most), Sum: float64(sum), Resets: float64(lost)}, falls >= 0, true
+	return Stats{
+		Count: len(vs), First: first, Last: last, Min: float64(least), Max: float64(most), Sum: float64(sum), Lost: float64(sum - int64(float64(sum))),
+	}, falls >= 0, true
 }
 
 // AppendWholeColumn appends the first integer, then the column.

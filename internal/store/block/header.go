@@ -8,7 +8,7 @@ import (
 // The numbers of a block's summary, in the order stored. Each of the first five is often equal to the one before it:
 // all are in a constant, and in a counter the first is the least and the last is the greatest.
 const (
-	atResets = iota
+	atResets = iota // 0, or in version 5 about the sum of the values before each drop
 	atFirst
 	atMin
 	atLast
@@ -18,6 +18,8 @@ const (
 
 	// The first byte has a bit for each number that is left out, and this one if the others are all plain floats.
 	allFloats = 1 << summaryLen
+	// exactSum is set there but in version 5. What the sum leaves out then follows it, unless that is 0 or all values are equal.
+	exactSum = allFloats << 1
 )
 
 // guessSum is the sum of count integers on a line.
@@ -28,19 +30,16 @@ func guessSum(ints *[summaryLen]int64, count int) int64 {
 // appendSummary appends the values of st, each as a difference from the last decimal one where that is exact.
 func appendSummary(dst []byte, st Stats, kind byte) []byte {
 	scale, head := math.Pow10(int(kind%kindBits)), len(dst)
-	if dst = append(dst, 0); kind == kindBits {
-		dst[head] = allFloats
+	if dst = append(dst, exactSum); kind == kindBits {
+		dst[head] |= allFloats
 	}
 	var ints [summaryLen]int64
 	var prev int64
 	var before float64
-	for i, v := range [summaryLen]float64{st.Resets, st.First, st.Min, st.Last, st.Max, st.Sum} {
+	for i, v := range [summaryLen]float64{0, st.First, st.Min, st.Last, st.Max, st.Sum} {
 		var slack int64
-		if i == atResets || i == atSum {
-			slack = 1 // the last place of a sum depends on the order of its terms anyway
-		}
 		if i == atSum {
-			prev = guessSum(&ints, st.Count)
+			prev, slack = guessSum(&ints, st.Count), 1
 		}
 		switch n, fix, ok := decimal(v, scale); {
 		case math.Float64bits(v) == math.Float64bits(before):
@@ -54,11 +53,19 @@ func appendSummary(dst []byte, st Stats, kind byte) []byte {
 		}
 		ints[i], before = prev, v
 	}
-	return dst
+	switch lost := st.Sum - before + st.Lost; {
+	case lost == 0 || st.Min == st.Max:
+		return dst
+	case float64(float32(lost)) == lost:
+		return binary.LittleEndian.AppendUint32(dst, math.Float32bits(float32(lost)))
+	default:
+		return binary.LittleEndian.AppendUint64(dst, math.Float64bits(lost))
+	}
 }
 
-// Stats describes the whole block from its header. It returns false for one that holds anything but finite floats.
-func (b *Block) Stats() (Stats, bool) {
+// Stats describes the whole block from its header. It returns false for one that holds anything but finite floats, and
+// if the header does not tell exactly what is wanted.
+func (b *Block) Stats(want Want) (Stats, bool) {
 	in, scale := NewInput(b.summary), math.Pow10(int(b.kind%kindBits))
 	var (
 		vs     [summaryLen]float64
@@ -85,8 +92,22 @@ func (b *Block) Stats() (Stats, bool) {
 		}
 		vs[i], ints[i] = before, prev
 	}
-	return Stats{
+	st := Stats{
 		Count: b.Count, FirstT: b.MinT, LastT: b.MaxT,
-		Resets: vs[atResets], First: vs[atFirst], Min: vs[atMin], Max: vs[atMax], Last: vs[atLast], Sum: vs[atSum],
-	}, !in.failed
+		First: vs[atFirst], Min: vs[atMin], Max: vs[atMax], Last: vs[atLast], Sum: vs[atSum],
+	}
+	rises, exact := b.flags&flagRises != 0, head&exactSum != 0
+	if !exact {
+		rises = vs[atResets] == 0 && st.Min >= 0 && st.First == st.Min && st.Last == st.Max
+	}
+	switch n := float64(b.Count); {
+	case st.Min == st.Max:
+		st.Sum, st.Lost, exact = st.Min*n, math.FMA(st.Min, n, -(st.Min*n)), true
+	case in.Len() == 4:
+		st.Lost = float64(math.Float32frombits(in.Uint32()))
+	case in.Len() == 8:
+		st.Lost = math.Float64frombits(in.Uint64())
+	}
+	ok := st.round() && !in.failed && (rises || want&WantDrops == 0) && (exact || want&WantSum == 0)
+	return st, ok
 }

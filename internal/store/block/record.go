@@ -109,9 +109,9 @@ func (r *Record) Load(mint, maxt int64, dst *Samples) error {
 	return r.directory.Err()
 }
 
-// Stats extends st by the samples in [mint, maxt], decoding only the blocks at the two ends. It returns false when
+// Stats extends st by the samples in [mint, maxt], decoding only the blocks whose headers do not do. It returns false when
 // Samples.Stats or Stats.Extend would. It uses up the cursor.
-func (r *Record) Stats(mint, maxt int64, st *Stats, scratch *Samples) (bool, error) {
+func (r *Record) Stats(want Want, mint, maxt int64, st *Stats, scratch *Samples) (bool, error) {
 	for b := &r.block; r.next() && b.MinT <= maxt; {
 		if b.MaxT < mint {
 			continue
@@ -119,7 +119,7 @@ func (r *Record) Stats(mint, maxt int64, st *Stats, scratch *Samples) (bool, err
 		var part Stats
 		var ok bool
 		if b.MinT >= mint && b.MaxT <= maxt {
-			part, ok = b.Stats()
+			part, ok = b.Stats(want)
 			part.Skipped = part.Count
 		}
 		if !ok {
@@ -127,9 +127,9 @@ func (r *Record) Stats(mint, maxt int64, st *Stats, scratch *Samples) (bool, err
 			if err := b.load(mint, maxt, scratch); err != nil {
 				return false, err
 			}
-			part, ok = scratch.Stats()
+			part, ok = scratch.Stats(want)
 		}
-		if !ok || !st.Extend(part) {
+		if !ok || !st.Extend(part, want) {
 			return false, nil
 		}
 	}

@@ -6,11 +6,9 @@ package block
 
 import (
 	"errors"
-	"math"
 	"slices"
 
 	"github.com/prometheus/prometheus/model/histogram"
-	"github.com/prometheus/prometheus/model/value"
 )
 
 // ErrCorrupt is the cause of every decoding error.
@@ -150,95 +148,4 @@ func within(ts []int64, mint, maxt int64) (from, to int) {
 		to, _ = slices.BinarySearch(ts, maxt+1)
 	}
 	return from, to
-}
-
-// Stats describes the float samples in a range, leaving out stale markers.
-type Stats struct {
-	Count         int
-	Skipped       int // of Count, those that were not decoded, since a block's header described them
-	FirstT, LastT int64
-	First, Last   float64
-	Min, Max, Sum float64
-	Resets        float64 // sum of the values before each drop
-}
-
-// Stats describes s. It returns false if s holds a histogram, a NaN or an infinity, or if a sum overflows.
-func (s *Samples) Stats() (Stats, bool) {
-	if st, ok := s.risingStats(); ok {
-		return st, true
-	}
-	var st Stats
-	var lost float64
-	for i, v := range s.V {
-		if math.Float64bits(v) == value.StaleNaN {
-			continue
-		}
-		if st.Count++; st.Count == 1 {
-			st.FirstT, st.First, st.Min, st.Max = s.T[i], v, v, v
-		} else if v < st.Last {
-			st.Resets += st.Last
-		}
-		if v < st.Min {
-			st.Min = v
-		}
-		if v > st.Max {
-			st.Max = v
-		}
-		// Knuth's two-sum recovers the rounding error of each addition without a branch.
-		sum := st.Sum + v
-		part := sum - st.Sum
-		lost += (st.Sum - (sum - part)) + (v - part)
-		st.LastT, st.Last, st.Sum = s.T[i], v, sum
-	}
-	st.Sum += lost
-	return st, len(s.H) == 0 && st.finite()
-}
-
-// risingStats is Stats for the usual counter or constant: whole numbers that never fall, and are small enough to add
-// exactly. It gives up at the first sample that is not so.
-func (s *Samples) risingStats() (Stats, bool) {
-	n := len(s.V)
-	if n == 0 || len(s.H) > 0 || !(s.V[0] > 0 && s.V[n-1]*float64(n) < 1<<53) {
-		return Stats{}, false
-	}
-	var sum, before int64
-	for _, v := range s.V {
-		whole := int64(v)
-		if float64(whole) != v || whole < before {
-			return Stats{}, false
-		}
-		sum, before = sum+whole, whole
-	}
-	first, last := s.V[0], s.V[n-1]
-	return Stats{Count: n, FirstT: s.T[0], LastT: s.T[n-1], First: first, Last: last, Min: first, Max: last, Sum: float64(sum)}, true
-}
-
-func (st *Stats) finite() bool {
-	return math.Abs(st.Sum) <= math.MaxFloat64 && math.Abs(st.Resets) <= math.MaxFloat64
-}
-
-// Extend adds the stats of later samples. It returns false if they are not all later, or if a sum overflows.
-func (st *Stats) Extend(next Stats) bool {
-	if next.Count == 0 {
-		return true
-	}
-	if st.Count == 0 {
-		*st = next
-		return true
-	}
-	if next.FirstT <= st.LastT {
-		return false
-	}
-	if next.First < st.Last {
-		st.Resets += st.Last
-	}
-	if next.Min < st.Min {
-		st.Min = next.Min
-	}
-	if next.Max > st.Max {
-		st.Max = next.Max
-	}
-	st.Count, st.Sum, st.Resets = st.Count+next.Count, st.Sum+next.Sum, st.Resets+next.Resets
-	st.LastT, st.Last, st.Skipped = next.LastT, next.Last, st.Skipped+next.Skipped
-	return st.finite()
 }

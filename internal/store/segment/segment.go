@@ -165,10 +165,10 @@ func (s *Segment) Span(k Key, span *Range) error {
 }
 
 // Stats extends st as block.Record.Stats does.
-func (s *Segment) Stats(k Key, mint, maxt int64, st *block.Stats, scratch *block.Samples) (bool, error) {
+func (s *Segment) Stats(k Key, want block.Want, mint, maxt int64, st *block.Stats, scratch *block.Samples) (bool, error) {
 	ok := true
 	err := s.withRecord(k, func(r block.Record) (err error) {
-		ok, err = r.Stats(mint, maxt, st, scratch)
+		ok, err = r.Stats(want, mint, maxt, st, scratch)
 		return err
 	})
 	return ok, err

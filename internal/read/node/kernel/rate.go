@@ -16,7 +16,7 @@ type extrapolation struct {
 func (e extrapolation) window() window {
 	w := window{kernel: e.kernel, fromStats: e.fromStats, needs: needsEnds}
 	if e.counter {
-		w.counter = &e
+		w.counter, w.wants = &e, store.WantDrops
 	}
 	return w
 }
@@ -196,15 +196,17 @@ func seconds(millis int64) float64 {
 	return x*coarse + x*(0.001-coarse)
 }
 
-func (e extrapolation) fromStats(s *store.Stats, start, end int64) (float64, bool) {
+func (e extrapolation) fromStats(s *store.Stats, start, end int64) float64 {
 	if s.Count < 2 {
-		return partial.Absent(), true
+		return partial.Absent()
 	}
 	change := s.Last - s.First
 	if e.counter {
-		change += s.Resets
+		for _, before := range s.Drops { // in Prometheus' order
+			change += before
+		}
 	}
-	return change * e.factor(change, s.First, s.FirstT-start, s.LastT-s.FirstT, end-s.LastT, int64(s.Count-1)), true
+	return change * e.factor(change, s.First, s.FirstT-start, s.LastT-s.FirstT, end-s.LastT, int64(s.Count-1))
 }
 
 // lastGaps stands in timing.per for factors that are the seconds between each window's last two samples.

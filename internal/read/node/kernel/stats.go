@@ -1,16 +1,14 @@
 package kernel
 
 import (
-	"math"
-
 	"harborline.example/tidemark/internal/read/shared/leaf"
 	"harborline.example/tidemark/internal/read/shared/partial"
 	"harborline.example/tidemark/internal/store"
 )
 
 // statsKernel computes the step whose window (start, end] holds the one or more samples that s
-// describes. It returns false if it needs the samples themselves.
-type statsKernel func(s *store.Stats, start, end int64) (float64, bool)
+// describes.
+type statsKernel func(s *store.Stats, start, end int64) float64
 
 // The price of one call to Stats, as the milliseconds of samples that a load could have decoded
 // instead: the blocks at the window's two edges, and a header for each block between.
@@ -36,12 +34,12 @@ func (r *Runner) evalStats(sh *store.Shard, s store.Series, g leaf.Grid) error {
 			ok  bool
 			err error
 		)
-		if r.stats, ok, err = sh.Stats(s, end-p.reach+1, end); err != nil {
+		if r.stats, ok, err = sh.StatsWith(p.window.wants, s, end-p.reach+1, end); err != nil {
 			return err
 		}
 		r.steps.V[i] = partial.Absent()
 		if ok && r.stats.Count > 0 {
-			r.steps.V[i], ok = p.window.fromStats(&r.stats, end-p.reach, end)
+			r.steps.V[i] = p.window.fromStats(&r.stats, end-p.reach, end)
 		}
 		if !ok {
 			return r.evalSteps(sh, s, g.Slice(i, g.N), i)
@@ -51,22 +49,13 @@ func (r *Runner) evalStats(sh *store.Shard, s store.Series, g leaf.Grid) error {
 	return nil
 }
 
-func firstOfStats(s *store.Stats, _, _ int64) (float64, bool) { return s.First, true }
-func countOfStats(s *store.Stats, _, _ int64) (float64, bool) { return float64(s.Count), true }
-func minOfStats(s *store.Stats, _, _ int64) (float64, bool)   { return s.Min, true }
-func maxOfStats(s *store.Stats, _, _ int64) (float64, bool)   { return s.Max, true }
+func firstOfStats(s *store.Stats, _, _ int64) float64 { return s.First }
+func countOfStats(s *store.Stats, _, _ int64) float64 { return float64(s.Count) }
+func minOfStats(s *store.Stats, _, _ int64) float64   { return s.Min }
+func maxOfStats(s *store.Stats, _, _ int64) float64   { return s.Max }
 
-// sumOfStats refuses a sum that overflowed, or that cancelled so far that the rounding of the
-// blocks' sums could show.
-func sumOfStats(s *store.Stats, _, _ int64) (float64, bool) {
-	cancelled := s.Min < 0 && s.Max > 0 && math.Abs(s.Sum) < max(-s.Min, s.Max)
-	return s.Sum + 0, !cancelled && s.Sum*0 == 0
-}
+func sumOfStats(s *store.Stats, _, _ int64) float64 { return partial.Settle(s.Sum, s.Lost) }
 
-func avgOfStats(s *store.Stats, start, end int64) (float64, bool) {
-	if s.Min == s.Max {
-		return s.Min + 0, true
-	}
-	sum, ok := sumOfStats(s, start, end)
-	return sum / float64(s.Count), ok
+func avgOfStats(s *store.Stats, _, _ int64) float64 {
+	return partial.Mean(s.Sum, s.Lost, float64(s.Count))
 }

@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"harborline.example/tidemark/internal/read/shared/partial"
+	"harborline.example/tidemark/internal/store"
 )
 
 // window is the innermost part of an expression, which turns samples into steps.
@@ -18,6 +19,7 @@ type window struct {
 	kernel func(f *frame) bool
 	// fromStats, if not nil, computes one step from a description of its window.
 	fromStats statsKernel
+	wants     store.Want
 	// tail, if not 0, says that only so many of a window's newest samples matter.
 	tail  int
 	needs needs
@@ -52,9 +54,9 @@ func windowOf(c *call, length time.Duration) window {
 	case "count_over_time":
 		w = window{kernel: countOverTime, fromStats: countOfStats, needs: needsTimes}
 	case "sum_over_time":
-		w = window{kernel: sumOverTime, fromStats: sumOfStats}
+		w = window{kernel: sumOverTime, fromStats: sumOfStats, wants: store.WantSum}
 	case "avg_over_time":
-		w = window{kernel: avgOverTime, fromStats: avgOfStats}
+		w = window{kernel: avgOverTime, fromStats: avgOfStats, wants: store.WantSum}
 	case "min_over_time":
 		w = window{kernel: minOverTime, fromStats: minOfStats}
 	case "max_over_time":

@@ -153,9 +153,10 @@ func TestKernelsMatchPrometheus(t *testing.T) {
 		"abs(_)", "ceil(_)", "floor(_)", "sqrt(_)", "exp(_)", "ln(_)", "log2(_)", "log10(_)", "round(_)", "round(_, 0.5)", "sgn(_)",
 		"sin(_)", "clamp(_, 0, 9)", "clamp(_, 9, 0)", "clamp_min(_, 1)", "clamp_max(_, NaN)", "(irate(_[W]) * 8) > 0",
 		"histogram_count(_)", "histogram_stddev(_ * 2)", "timestamp(-_)",
+		"rate(_[W])", "increase(_[W])", "1 - rate(_[W])",
 		"stddev_over_time(_[W])", "stdvar_over_time(_[W])", "deriv(_[W])", "predict_linear(_[W], 600)", "predict_linear(_[W], -7)",
 	}
-	summed := []string{"rate(_[W])", "increase(_[W])", "sum_over_time(_[W])", "avg_over_time(_[W])", "1 - rate(_[W])"}
+	summed := []string{"sum_over_time(_[W])", "avg_over_time(_[W])"}
 	seeds(t, seedCount(24), func(t *testing.T, r *rand.Rand) {
 		span := oracle.Pick(r, 10*minute, 60*minute, 600*minute)
 		f := randomFleet(t, r, 5, span, randomMix(r))
@@ -371,7 +372,11 @@ func TestLongWindowsAndDistantStepsMatchPrometheus(t *testing.T) {
 		} {
 			for _, reach := range []int64{span, span / 6, 20 * minute} {
 				g := leaf.Grid{Start: epoch + r.Int64N(span), Step: span / 5, N: 1 + r.IntN(4)}
-				f.check(t, r, leafOf(leaf.Leaf{Series: function + "(_[W])", Reach: reach}), g, oracle.Tolerance{Relative: 1e-10, Absolute: 1e-9})
+				var tol oracle.Tolerance
+				if function == "sum_over_time" || function == "avg_over_time" {
+					tol = oracle.Tolerance{Relative: 1e-10, Absolute: 1e-9}
+				}
+				f.check(t, r, leafOf(leaf.Leaf{Series: function + "(_[W])", Reach: reach}), g, tol)
 			}
 		}
 	})
