@@ -113,3 +113,31 @@ that go back, and catches a witness that never doubts.
 The other limit also stays: the controllers' log and a node's map going back together. A node that has forgotten a view looks fenced.
 The only witnesses of that view are the shard's other members, so the rule would need all three and not two, and then one dead node would
 stop its shards from failing over after each election.
+
+## The hand-over between circles
+
+The second case above is closed. My objection had been that the old circle would have to be kept on the disk that goes back. It does, and that
+is no fault: an old disk names an *older* circle, and all that is needed is a chain from every older circle to the present one.
+
+A member saves an *anchor* with each map: the last circle that it has handed over to. When the map gives it another circle, it uses no further
+version until two of the anchor (one, of under three) have that map on disk. Then the new circle becomes the anchor. A restart with no controller asks both, takes any
+newer map that they have, and asks again. So it walks the chain. Reads gain nothing, and a join costs about eight small calls for each member whose circle it enters.
+
+| other way | why not |
+|---|---|
+| derive all past circles from the order of joining | Every start would need two live nodes in each, the founders included, for ever |
+| the controller admits a node as a witness in two phases | A restarted member would have to ask the circle of every subset of the waiting nodes |
+| the anchor in a file of its own | A copy of the disk could have the old anchor and a map two changes on, and ask neither of the circles that know |
+
+`TestOldDiskFromBeforeNodesJoinedNeverGoesBack` plays the case with real agents, and fails without the rule. The price: a cluster of three that has
+lost two nodes and gets two new ones applies no version on the third until the two are decommissioned. Its shards wait for that anyway.
+
+**No single lost disk now takes a version back.** What remains needs two or more at once, with every controller down, and cannot be closed:
+
+| case | the innocent history that looks the same |
+|---|---|
+| The member's disk and those of all who recorded its version go back | Take the moment of those copies, and cut the power then. Every running process has the same bytes in both, and the version exists only on disks that are off. `restart-alone` and `TestPromiseVersionedWithNobodyToAsk` require a start |
+| The member's disk is emptied, it joins a new circle that the old one never hears of, and then an old copy of its disk returns | The emptied process cannot know the copy's circle, since any eight nodes of the past could be it. The copy and its circle see a cluster that stood still |
+| The controllers' log and a node's map go back together | As above: the view exists only on the silent member |
+
+More recorders would raise the number of disks that must go back, and never remove the case: whatever set must record a version, copy that set's disks first.

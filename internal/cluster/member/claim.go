@@ -73,7 +73,11 @@ func (a *Agent) claim(witness cluster.Member, p *plan.Plan) bool {
 	if err == nil {
 		err = a.catchUpWith(ctx, witness, reply)
 	}
+	enough := true
 	a.update(func() {
+		if err == nil {
+			enough = a.rule.Shown(witness.ID, reply.Map)
+		}
 		switch {
 		case err != nil:
 			a.rule.Failed(witness.ID)
@@ -83,7 +87,8 @@ func (a *Agent) claim(witness cluster.Member, p *plan.Plan) bool {
 			a.rule.Answered(witness.ID, p, reply.Version)
 		}
 	})
-	return err == nil && (!reply.Doubtful || a.Plan() != nil)
+	a.toSave.send() // the answer may have ended a hand-over
+	return err == nil && enough && (!reply.Doubtful || a.Plan() != nil)
 }
 
 // catchUpWith takes a witness's map and plan if this process is starting without a controller, before the witness's

@@ -3,6 +3,7 @@ package member
 import (
 	"bytes"
 	"encoding/binary"
+	"encoding/json"
 	"errors"
 	"fmt"
 	"io/fs"
@@ -33,8 +34,26 @@ const (
 type record struct {
 	state *feed.State
 	facts adopt.Facts
+	// anchor is the last circle that every earlier one leads to. If there is none, it is that of the map.
+	anchor []cluster.ID
 	// history counts the forks that this process has left. No delta leads from one history to the next.
 	history int
+}
+
+// header is the JSON of an entry.
+type header struct {
+	facts      adopt.Facts
+	anchor     []cluster.ID
+	mapVersion uint64 // with which anchor was saved
+}
+
+func (r record) header() []any { return []any{r.facts, r.anchor, r.state.Map.Stamp().Version} }
+
+func (h *header) UnmarshalJSON(text []byte) error {
+	if text[0] != '[' { // 0.1.0 wrote only the facts
+		return json.Unmarshal(text, &h.facts)
+	}
+	return json.Unmarshal(text, &[3]any{&h.facts, &h.anchor, &h.mapVersion})
 }
 
 // disk holds a record as a base file and a log of updates to it, so that a new version costs a write of its delta and
@@ -123,8 +142,8 @@ func checksum(entry []byte) []byte {
 // apply returns r after one entry, or r and an error. An entry older than r changes nothing, so a crash between the
 // writing of a base and the emptying of the log is harmless.
 func (r record) apply(entry []byte) (record, error) {
-	var facts adopt.Facts
-	update, err := controlapi.Decode(entry, &facts)
+	var head header
+	update, err := controlapi.Decode(entry, &head)
 	if err != nil {
 		return r, err
 	}
@@ -132,8 +151,11 @@ func (r record) apply(entry []byte) (record, error) {
 	if err != nil {
 		return r, err
 	}
+	if head.mapVersion >= r.state.Map.Stamp().Version {
+		r.anchor = head.anchor
+	}
 	r.state = state
-	for id, version := range facts {
+	for id, version := range head.facts {
 		r.facts = r.facts.With(id, version, state.Plan().Version)
 	}
 	return r, nil
@@ -144,7 +166,7 @@ func (d *disk) save(last, next record) error {
 	if d.log == nil || next.history != last.history || d.full(next) {
 		return d.rebase(next)
 	}
-	entry := controlapi.Encode(next.facts, next.state.Since(last.state.Stamp()).Encode())
+	entry := controlapi.Encode(next.header(), next.state.Since(last.state.Stamp()).Encode())
 	n, err := d.log.Write(append(wire.AppendBytes(nil, entry), checksum(entry)...))
 	if err == nil {
 		err = d.log.Sync()
@@ -161,7 +183,7 @@ func (d *disk) full(next record) bool {
 
 func (d *disk) rebase(r record) error {
 	d.close()
-	base := controlapi.Encode(r.facts, r.state.Whole().Encode())
+	base := controlapi.Encode(r.header(), r.state.Whole().Encode())
 	if err := wire.WriteFile(d.basePath, baseMagic, baseVersion, base); err != nil {
 		return err
 	}

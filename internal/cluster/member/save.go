@@ -3,6 +3,7 @@ package member
 import (
 	"fmt"
 	"maps"
+	"slices"
 	"time"
 
 	"harborline.example/tidemark/internal/cluster"
@@ -15,9 +16,10 @@ func (a *Agent) keepSaving(d *disk) {
 	var retry time.Duration
 	for a.toSave.wait(a.ctx, retry) {
 		a.mu.Lock()
+		a.head.anchor = a.rule.Anchor(a.head.anchor)
 		next, last := a.head, a.saved
 		a.mu.Unlock()
-		if next.state == last.state && maps.Equal(next.facts, last.facts) {
+		if next.state == last.state && maps.Equal(next.facts, last.facts) && slices.Equal(next.anchor, last.anchor) {
 			continue
 		}
 		if err := d.save(last, next); err != nil {
@@ -48,7 +50,11 @@ func (a *Agent) noteTried(r record, failure error) {
 			a.saved = r
 		}
 		if m != nil {
+			if len(r.anchor) == 0 { // it is the first map, or one that 0.1.0 saved
+				r.anchor, a.head.anchor = a.circle, a.circle
+			}
 			a.rule.Surround(a.circle)
+			a.rule.Succeed(r.anchor, m)
 			a.rule.Saved(r.state.Plan(), a.witnesses)
 		}
 	})

@@ -7,7 +7,7 @@
 //
 // The caller saves each new plan and says so with Saved, sends Claim to the witnesses, and reports what each of them
 // does with Answered, Doubted or Failed. A witness keeps Facts. It too may have lost them in a restart, so it doubts its
-// answer to a member until Knows says otherwise.
+// answer to a member until Knows says otherwise. When nodes join or leave, a member hands over from one circle to the next.
 package adopt
 
 import (
@@ -26,6 +26,7 @@ type Member struct {
 
 	witnesses []cluster.ID
 	circle    []cluster.ID
+	handover  handover
 	answers   map[cluster.ID]uint64 // the version that each has on disk for this member
 	failed    map[cluster.ID]bool
 	doubtful  map[cluster.ID]bool // its answer may be lower than one that it gave before it restarted
@@ -51,6 +52,11 @@ func (m *Member) asked() []cluster.ID {
 	short := m.applied != m.saved && len(m.inCircle(m.witnesses)) < min(len(m.circle), maxWitnesses)
 	for _, id := range m.circle {
 		if (short || m.applied == nil && !m.vouched) && !slices.Contains(ids, id) {
+			ids = append(ids, id)
+		}
+	}
+	for _, id := range m.handover.former {
+		if !slices.Contains(ids, id) {
 			ids = append(ids, id)
 		}
 	}
@@ -86,7 +92,9 @@ func (m *Member) Vouched(version uint64) {
 
 // Claim returns the plan to announce, and the witnesses that are not known to have it on record, or may yet lose their doubts.
 func (m *Member) Claim() (*plan.Plan, []cluster.ID) {
-	return m.saved, slices.DeleteFunc(m.asked(), func(id cluster.ID) bool { return m.holds(id, m.saved) && (m.applied != nil || !m.doubtful[id]) })
+	return m.saved, slices.DeleteFunc(m.asked(), func(id cluster.ID) bool {
+		return m.holds(id, m.saved) && (m.applied != nil || !m.doubtful[id]) && !m.handover.awaits(id)
+	})
 }
 
 // Answered reports a witness's reply to the claim of p: the version that it has on disk for this member.
@@ -151,7 +159,7 @@ func (m *Member) advance(p *plan.Plan) {
 	lacks := func(id cluster.ID) bool { return !m.holds(id, p) }
 	witnesses, circle := slices.DeleteFunc(slices.Clone(m.witnesses), lacks), slices.DeleteFunc(slices.Clone(m.circle), lacks)
 	// Who the witnesses are depends on who is up, which a process with an old disk cannot know. Its circle it can.
-	recorded := 2*len(witnesses) >= len(m.witnesses) && 2*len(circle) >= min(len(m.circle), maxWitnesses)
+	recorded := 2*len(witnesses) >= len(m.witnesses) && len(circle) >= quorum(m.circle) && m.handover.done()
 	if recorded && (m.applied != nil || m.caughtUp()) {
 		m.applied = p
 	}
@@ -174,5 +182,6 @@ func (m *Member) caughtUp() bool {
 			doubtful++
 		}
 	}
-	return len(asked) > 0 && silent == 0 || len(asked) >= maxWitnesses && silent == 1 && doubtful == 0
+	spares := len(asked) >= maxWitnesses && (len(m.handover.former) == 0 || len(m.handover.former) >= maxWitnesses)
+	return len(asked) > 0 && silent == 0 || spares && silent == 1 && doubtful == 0
 }

@@ -373,3 +373,47 @@ func TestEveryMemberRestartsInTurnWithEveryControllerDown(t *testing.T) {
 		f.awaitPlan(2)
 	}
 }
+
+// The gateway's only witnesses are down while others join, and it then comes back on a disk that knows only the first.
+func TestOldDiskFromBeforeNodesJoinedNeverGoesBack(t *testing.T) {
+	t.Parallel()
+	f := newFleet(t, 1, 3)
+	c, first := f.controllers[0], slices.Clone(f.members)
+	g := f.add("g0", cluster.Gateway)
+	f.awaitPlan(1)
+	f.kill(g)
+	restore := f.backUp(g)
+	f.start(g)
+	f.awaitPlan(1)
+	f.kill(first...)
+	later := []*process{f.add("n3", cluster.Node), f.add("n4", cluster.Node), f.add("n5", cluster.Node)}
+	f.wanted.Store(2)
+	f.until("version 2, and the first nodes to count as down", func() bool {
+		return c.control.Plan().Version == 2 && !slices.ContainsFunc(first, func(p *process) bool { return g.Map().Live(p.id) })
+	})
+	for end := time.Now().Add(2 * time.Second); time.Now().Before(end) && g.Plan().Version < 2; {
+		time.Sleep(20 * time.Millisecond)
+	}
+	used := g.Plan().Version
+
+	f.kill(append(later, c, g)...)
+	restore()
+	f.start(append(first, g)...)
+	f.until("the gateway to catch up", func() bool { return g.Plan() != nil })
+	if got := g.Plan().Version; got < used {
+		t.Fatalf("the gateway went from version %d to %d", used, got)
+	}
+	f.start(append(later, c)...)
+	f.awaitPlan(3)
+
+	// Now the first circle has been told, and sends the old disk on to the second.
+	f.kill(first...)
+	f.awaitPlan(4)
+	f.kill(c, g)
+	restore()
+	f.start(append(first, g)...)
+	f.until("the gateway to catch up", func() bool { return g.Plan() != nil })
+	if got := g.Plan().Version; got != 4 {
+		t.Fatalf("the gateway went from version 4 to %d", got)
+	}
+}

@@ -1,0 +1,71 @@
+package adopt
+
+import (
+	"slices"
+
+	"harborline.example/tidemark/internal/cluster"
+)
+
+// handover ties a member's circle to the one before. A process with an old disk asks the circle that its disk names, so
+// that circle must be able to send it on: the member uses no further version until enough of it have a map with the new one.
+type handover struct {
+	former []cluster.ID // without those that have left the cluster
+	needed int
+	circle []cluster.ID
+	since  uint64                // the map version from which circle has been the member's
+	maps   map[cluster.ID]uint64 // the map version that each of former has on disk
+}
+
+// quorum is how many nodes of a circle must hold a record, so that a restart finds it although one is silent.
+func quorum(circle []cluster.ID) int { return (min(len(circle), maxWitnesses) + 1) / 2 }
+
+// Succeed follows Surround. It names the map that gave that circle, and the Anchor that is saved with it.
+func (m *Member) Succeed(anchor []cluster.ID, mp *cluster.Map) {
+	h := &m.handover
+	if !sameNodes(h.circle, m.circle) {
+		h.circle, h.since = m.circle, mp.Version
+	}
+	if h.former, h.needed = nil, 0; sameNodes(anchor, m.circle) {
+		h.maps = nil
+		return
+	}
+	h.former = slices.DeleteFunc(slices.Clone(anchor), func(id cluster.ID) bool { return mp.Members[id].Role != cluster.Node })
+	if h.needed = min(quorum(anchor), len(h.former)); h.maps == nil {
+		h.maps = map[cluster.ID]uint64{}
+	}
+}
+
+// Shown reports the map version that a witness has on disk, before its answer. It returns false if the witness must be asked again.
+func (m *Member) Shown(witness cluster.ID, version uint64) bool {
+	h := &m.handover
+	if slices.Contains(h.former, witness) {
+		h.maps[witness] = max(h.maps[witness], version)
+	}
+	return !h.awaits(witness)
+}
+
+// Anchor returns the circle to save with the next map, given the one that was saved last.
+func (m *Member) Anchor(last []cluster.ID) []cluster.ID {
+	if m.handover.done() {
+		return m.circle
+	}
+	return last
+}
+
+func (h *handover) done() bool {
+	told := 0
+	for _, id := range h.former {
+		if h.maps[id] >= h.since {
+			told++
+		}
+	}
+	return told >= h.needed
+}
+
+func (h *handover) awaits(id cluster.ID) bool {
+	return slices.Contains(h.former, id) && h.maps[id] < h.since && !h.done()
+}
+
+func sameNodes(a, b []cluster.ID) bool {
+	return len(a) == len(b) && !slices.ContainsFunc(a, func(id cluster.ID) bool { return !slices.Contains(b, id) })
+}
