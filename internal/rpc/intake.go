@@ -1,10 +1,13 @@
 package rpc
 
 import (
+	"cmp"
 	"encoding/binary"
 	"slices"
 	"sync"
 	"time"
+
+	"harborline.example/tidemark/internal/sched"
 )
 
 const (
@@ -16,25 +19,29 @@ const (
 	poolPieces = 16
 	// stalledAfter is when pieces that have not come stop counting, so that frozen peers cannot hold up the others.
 	stalledAfter = 500 * time.Millisecond
+	// One piece in freshEvery goes to a fresh query's reply, while others wait too.
+	freshEvery = 8
 )
 
 // An Offer is a large reply that waits at its sender until it is fetched or its call is cancelled.
 type Offer struct {
 	Size int
 	// Fetch starts the transfer, and never blocks. It must be called at most once.
-	Fetch func()
+	Fetch func(sched.Rank)
 }
 
-// An intake pulls a pool's large replies, the smallest first, and bounds the bytes that are on their way.
+// An intake pulls a pool's large replies, by rank and then the smallest first, and bounds the bytes that are on their way.
 type intake struct {
 	mu        sync.Mutex
-	downloads []*download // by size
+	downloads []*download // in order
+	pulled    int
 	recheck   *time.Timer
 }
 
 type download struct {
 	link        *link
 	id          uint64
+	rank        sched.Rank
 	reply       []byte
 	asked, have int       // in pieces
 	moved       time.Time // when a piece last came, or was asked for while none was due
@@ -55,15 +62,17 @@ func offeredSize(f frame) (size int, ok bool) {
 }
 
 // fetch allocates in a goroutine of its own, because the collector makes whoever takes that much memory work for it.
-func (in *intake) fetch(l *link, id uint64, size int) {
+func (in *intake) fetch(l *link, id uint64, size int, rank sched.Rank) {
 	go func() {
-		t := &download{link: l, id: id, reply: make([]byte, size)}
+		t := &download{link: l, id: id, rank: rank, reply: make([]byte, size)}
 		in.mu.Lock()
 		defer in.mu.Unlock()
 		if _, waits := l.waiter(id); !waits {
 			return
 		}
-		at, _ := slices.BinarySearchFunc(in.downloads, size+1, func(o *download, size int) int { return len(o.reply) - size })
+		at, _ := slices.BinarySearchFunc(in.downloads, t, func(o, t *download) int {
+			return cmp.Or(cmp.Compare(o.rank.End, t.rank.End), len(o.reply)-len(t.reply), -1)
+		})
 		in.downloads = slices.Insert(in.downloads, at, t)
 		in.pullLocked()
 	}()
@@ -136,24 +145,35 @@ func (in *intake) pullLocked() {
 			room -= t.asked - t.have
 		}
 	}
+	for ; room > 0; room-- {
+		t := in.nextLocked()
+		if t == nil {
+			return
+		}
+		if !t.link.out.post(frame{kind: kindPull, id: t.id}) {
+			break // The peer is far behind. Try again later.
+		}
+		if t.asked == t.have {
+			t.moved = now
+		}
+		t.asked, t.link.due, in.pulled = t.asked+1, t.link.due+1, in.pulled+1
+	}
+	if in.recheck == nil {
+		in.recheck = time.AfterFunc(stalledAfter, in.pull)
+	}
+	in.recheck.Reset(stalledAfter)
+}
+
+// nextLocked returns the download whose turn it is, or nil if none can be asked for a piece.
+func (in *intake) nextLocked() (next *download) {
 	for _, t := range in.downloads {
-		for ; room > 0 && t.link.due < linkPieces && t.asked < t.pieces(); room-- {
-			if !t.link.out.post(frame{kind: kindPull, id: t.id}) {
-				room = 0 // The peer is far behind. Try again later.
-				break
-			}
-			if t.asked == t.have {
-				t.moved = now
-			}
-			t.asked++
-			t.link.due++
+		switch {
+		case t.link.due == linkPieces || t.asked == t.pieces():
+		case t.rank.Fresh == (in.pulled%freshEvery == 0):
+			return t
+		case next == nil:
+			next = t
 		}
 	}
-	switch {
-	case room > 0:
-	case in.recheck == nil:
-		in.recheck = time.AfterFunc(stalledAfter, in.pull)
-	default:
-		in.recheck.Reset(stalledAfter)
-	}
+	return next
 }

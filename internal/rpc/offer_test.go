@@ -5,10 +5,12 @@ import (
 	"context"
 	"sync"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
 	"harborline.example/tidemark/internal/fault"
+	"harborline.example/tidemark/internal/sched"
 )
 
 func startGiant(p *Pool, addr string) (o Offer, done chan result, cancel func()) {
@@ -35,7 +37,7 @@ func TestAnOfferMovesNothingUntilItIsFetched(t *testing.T) {
 	_, err := p.Call(t.Context(), s.Addr(), echo, nil)
 	require.NoError(t, err)
 	require.Less(t, p.traffic.bytes.Load(), uint64(100))
-	o.Fetch()
+	o.Fetch(sched.Rank{})
 	require.True(t, bytes.Equal(want, (<-done).reply))
 
 	_, done, _ = startGiant(p, s.Addr())
@@ -49,7 +51,7 @@ func TestCancelledTransfersGiveBackTheirRoom(t *testing.T) {
 	defer p.Close()
 	for i := range 50 {
 		o, _, cancel := startGiant(p, s.Addr())
-		o.Fetch()
+		o.Fetch(sched.Rank{})
 		for range i % 4 {
 			_, err := p.Call(t.Context(), s.Addr(), echo, nil)
 			require.NoError(t, err)
@@ -76,7 +78,7 @@ func TestFrozenSendersDoNotHoldUpTheOthers(t *testing.T) {
 		s.Receive(freeze, func([]byte) { <-ctx.Done() })
 		o, done, _ := startGiant(p, s.Addr())
 		p.Send(s.Addr(), freeze, nil)
-		o.Fetch()
+		o.Fetch(sched.Rank{})
 		thawed.Go(func() {
 			if r := <-done; len(r.reply) != o.Size {
 				t.Error("a thawed sender did not finish:", r.err)
@@ -87,4 +89,33 @@ func TestFrozenSendersDoNotHoldUpTheOthers(t *testing.T) {
 	require.NoError(t, err)
 	thaw()
 	thawed.Wait()
+}
+
+// The smallest reply used to go first, so a full link never got to the largest.
+func TestRepliesArriveByRankAndFreshOnesAreNotStarved(t *testing.T) {
+	s, p := pair(t, nil, nil)
+	freeze, thaw := Method{Name: "freeze", Lane: Read}, make(chan struct{})
+	s.Receive(freeze, func([]byte) { <-thaw })
+	s.Handle(giant, func(_ context.Context, req []byte) ([]byte, error) { return make([]byte, int(req[0])*pieceSize), nil })
+	replies := []struct {
+		pieces byte
+		rank   sched.Rank
+	}{{2, sched.Rank{Fresh: true, End: 1}}, {100, sched.Rank{End: 2}}, {20, sched.Rank{End: 3}}, {30, sched.Rank{Fresh: true, End: 2}}}
+	arrived, offers := make(chan int, len(replies)), make([]Offer, len(replies))
+	for i, r := range replies {
+		offered := make(chan Offer, 1)
+		p.Start(s.Addr(), giant, []byte{r.pieces}, func(o Offer) { offered <- o }, func([]byte, error) { arrived <- i })
+		offers[i] = <-offered
+	}
+	p.Send(s.Addr(), freeze, nil)
+	for i, o := range offers {
+		o.Fetch(replies[i].rank)
+	}
+	require.Eventually(t, func() bool {
+		p.intake.mu.Lock()
+		defer p.intake.mu.Unlock()
+		return len(p.intake.downloads) == len(replies)
+	}, time.Minute, time.Millisecond)
+	close(thaw)
+	require.Equal(t, []int{0, 1, 2, 3}, []int{<-arrived, <-arrived, <-arrived, <-arrived})
 }

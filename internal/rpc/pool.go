@@ -10,6 +10,7 @@ import (
 
 	"harborline.example/tidemark/internal/fault"
 	"harborline.example/tidemark/internal/pulse"
+	"harborline.example/tidemark/internal/sched"
 	"harborline.example/tidemark/internal/wire"
 )
 
@@ -210,9 +211,9 @@ func (l *link) offered(id uint64, size int) {
 	switch w, waits := l.waiter(id); {
 	case !waits:
 	case w.offered == nil:
-		l.intake.fetch(l, id, size)
+		l.intake.fetch(l, id, size, sched.Rank{})
 	default:
-		w.offered(Offer{Size: size, Fetch: func() { l.intake.fetch(l, id, size) }})
+		w.offered(Offer{Size: size, Fetch: func(rank sched.Rank) { l.intake.fetch(l, id, size, rank) }})
 	}
 }
 

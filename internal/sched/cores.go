@@ -90,10 +90,15 @@ func (c *Cores) pressureLocked(class Class) Pressure {
 	if len(q.waiting) == 0 {
 		return Pressure{}
 	}
-	slowness := q.busy / max(q.done, 1e-3)
 	if c.yield == nil { // Long turns would make the pace leap.
-		slowness = 1 / float64(c.count())
+		return q.pressure(1 / float64(c.count()))
 	}
+	return q.pressure(q.slowness())
+}
+
+func (q *queue) slowness() float64 { return q.busy / max(q.done, 1e-3) }
+
+func (q *queue) pressure(slowness float64) Pressure {
 	return Pressure{Backlog: time.Duration(float64(q.left) * slowness), Stretch: float64(q.jobs) * slowness}
 }
 

@@ -1,6 +1,7 @@
 package engine
 
 import (
+	"cmp"
 	"context"
 	"math/bits"
 	"time"
@@ -28,7 +29,8 @@ func (r *run) admit(ctx context.Context) (sched.Ticket, error) {
 		History: r.q.history, Shape: r.q.shape*31 + uint64(bits.Len64(uint64(r.req.End-r.req.Start))), Dashboard: r.dashboard,
 		Rule: r.req.Rule, Instant: r.req.Step == 0, Displaced: displaced,
 		Delay: func(class sched.Class, work time.Duration) time.Duration {
-			delay := r.e.gatherer.Delay(r.shards, class, work)
+			bytes := cmp.Or(r.q.fetched.Load(), work.Nanoseconds()) // At a guess, a node makes a byte in a nanosecond.
+			delay := max(r.e.gatherer.Delay(r.shards, class, work), r.e.gatherer.LinkDelay(class, bytes))
 			if work > class.Turn() || r.want.N > r.width() {
 				delay = max(delay, r.e.large.turns.PressureOf(class).Delay(work))
 			}

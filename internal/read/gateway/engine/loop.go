@@ -59,6 +59,7 @@ func (r *run) attempts(ctx context.Context) (*outcome, error) {
 	attempt, stop := r.watchSummaries(ctx)
 	defer stop()
 	defer r.end()
+	defer func() { r.q.fetched.Store(r.fetched + 1) }()
 	for {
 		out, err := r.answerOnce(attempt)
 		if err == nil {

@@ -28,6 +28,7 @@ type query struct {
 	lastHit    []atomic.Int64
 	lastSource []atomic.Uint64 // the summary of each leaf's last answer, or 0
 	history    *sched.History
+	fetched    atomic.Int64   // one more than the bytes of its last run's large replies, or 0
 	sizes      []atomic.Int64 // the series that each leaf last read; only for a query with joins
 	refuted    atomic.Int64   // when the data last contradicted what its mode assumes, in milliseconds
 	width      atomic.Int64   // the most steps that are expected to fit in memory; 0 until some have not

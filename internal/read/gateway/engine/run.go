@@ -31,6 +31,7 @@ type run struct {
 	dashboard string
 	ticket    sched.Ticket
 	worked    time.Duration // by the busiest node of each round
+	fetched   int64         // bytes of large replies
 	onWide    func()
 
 	now   time.Time

@@ -21,6 +21,7 @@ import (
 	"harborline.example/tidemark/internal/read/gateway/cache"
 	"harborline.example/tidemark/internal/read/shared/leaf"
 	"harborline.example/tidemark/internal/rpc"
+	"harborline.example/tidemark/internal/sched"
 )
 
 const (
@@ -127,7 +128,7 @@ func (x *Exchange) ask(ctx context.Context, home *peer, req []byte) (_ []byte, w
 	}
 	done, offered := make(chan result, 1), make(chan int, 1)
 	cancel := x.cfg.Pool.Start(home.addr, fetchMethod, req, func(o rpc.Offer) {
-		o.Fetch()
+		o.Fetch(sched.Rank{})
 		offered <- o.Size
 	}, func(reply []byte, err error) { done <- result{reply, err} })
 	defer cancel()

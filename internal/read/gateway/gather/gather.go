@@ -22,6 +22,7 @@ import (
 	"harborline.example/tidemark/internal/plan"
 	"harborline.example/tidemark/internal/pulse"
 	"harborline.example/tidemark/internal/rpc"
+	"harborline.example/tidemark/internal/sched"
 )
 
 // DefaultPatience is how long a read waits for a shard that no replica will answer for. A failover takes less.
@@ -61,6 +62,7 @@ type Gatherer struct {
 	peers map[string]*peer // by address
 
 	probeTime, summaryTime average
+	link                   sched.Link
 	usual                  usualTimes
 	late                   lateMark
 	pressedUntil           atomic.Int64 // when the last backlog that any node has reported should be gone

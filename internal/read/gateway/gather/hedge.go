@@ -26,7 +26,7 @@ func (r *round) watch(now time.Duration) {
 			}
 			c.overdue = true
 		}
-		if !c.hung && age >= r.hungLimit() {
+		if !c.hung && c.offer.Load() == nil && age >= r.hungLimit() {
 			r.abandonIfHung(c, now)
 		}
 	}
@@ -65,8 +65,11 @@ func (r *round) whyOverdue(c *call, age, now time.Duration) string {
 		r.g.hedgeCredit.Add(-hedgeCost / 2)
 		return "silent"
 	}
+	if c.offer.Load() != nil { // It waits for this gateway's link, where a second reply would wait too.
+		return ""
+	}
 	limit := 250*time.Millisecond + 4*r.slowest
-	if c.small && c.offer.Load() == nil {
+	if c.small {
 		limit = r.lateLimit()
 	}
 	if age < limit || !straggles || c.wide() && r.slowest == 0 || r.g.hedgeCredit.Load() < hedgeCost {

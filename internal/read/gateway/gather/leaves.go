@@ -40,6 +40,8 @@ type Query struct {
 	// Room, if set, is about how much Charge allows. Large replies are then charged before they are fetched.
 	Room  int
 	Class sched.Class
+	// Fetched, if set, grows by the bytes of the large replies that are asked for, even if the query fails.
+	Fetched *int64
 	// OnWide, if set, is called on the caller's goroutine whenever an exact read begins that may be large.
 	OnWide func()
 	// Share lets the reads of a hot summary wait a few milliseconds for a round that they share with other queries.
@@ -139,10 +141,14 @@ func (l *leaves) run(ctx context.Context, jobs []*job) (err error) {
 	for {
 		if len(jobs) > 0 {
 			r := round{g: l.g, method: shardapi.ReadMethod, proto: l, seed: l.seed, jobs: jobs}
-			if l.q.Room > 0 {
-				r.offers = offers{charge: l.q.Charge, room: l.q.Room}
+			if r.offers.transfer = l.g.link.Begin(l.q.Class); l.q.Room > 0 {
+				r.offers.charge, r.offers.room = l.q.Charge, l.q.Room
 			}
-			if err := r.run(ctx); err != nil {
+			err := r.run(ctx)
+			if l.q.Fetched != nil {
+				*l.q.Fetched += int64(r.offers.fetched)
+			}
+			if err != nil {
 				return err
 			}
 		}

@@ -9,6 +9,7 @@ import (
 	"harborline.example/tidemark/internal/cluster"
 	"harborline.example/tidemark/internal/read/shared/shardapi"
 	"harborline.example/tidemark/internal/rpc"
+	"harborline.example/tidemark/internal/sched"
 )
 
 // Raw is the samples of a selector over all its shards.
@@ -71,6 +72,7 @@ type single struct {
 
 func (g *Gatherer) single(ctx context.Context, m rpc.Method, shards []cluster.ShardID, proto single) error {
 	r := round{g: g, method: m, proto: proto, seed: xxhash.Sum64(proto.request(nil)), jobs: []*job{newJob(0, shards)}}
+	r.offers.transfer = g.link.Begin(sched.Fresh)
 	return r.run(ctx)
 }
 

@@ -5,6 +5,7 @@ import (
 
 	"harborline.example/tidemark/internal/pulse"
 	"harborline.example/tidemark/internal/rpc"
+	"harborline.example/tidemark/internal/sched"
 )
 
 // longestHold bounds how long a reply is left at its node, where it takes room for which the others' reads may be waiting.
@@ -15,15 +16,13 @@ type offers struct {
 	charge   func(bytes int) error // nil if the round has no budget
 	room     int
 	reserved int
+	transfer sched.Transfer
+	fetched  int // bytes, whether or not they have arrived
 }
 
 // offered runs on the connection's reader.
 func (r *round) offered(c *call, o rpc.Offer) {
 	c.peer.record(true, r.g.now())
-	if r.offers.charge == nil {
-		o.Fetch()
-		return
-	}
 	c.offer.Store(&o)
 	pulse.Wake(r.inbox.ready)
 }
@@ -45,13 +44,14 @@ func (r *round) fetchOffers() error {
 	if err := r.offers.reserve(bytes); err != nil {
 		return err
 	}
-	if known > 0 && unknown > 0 && bytes/known*(known+unknown) > r.offers.room && r.g.now()-r.began < longestHold {
+	whole := bytes / max(known, 1) * (known + unknown)
+	if r.offers.charge != nil && unknown > 0 && whole > r.offers.room && r.g.now()-r.began < longestHold {
 		return nil
 	}
 	for _, c := range r.flying {
 		if o := c.offer.Load(); o != nil && !c.fetched {
-			c.fetched = true
-			o.Fetch()
+			c.fetched, r.offers.fetched = true, r.offers.fetched+o.Size
+			o.Fetch(r.offers.transfer.Add(o.Size, whole))
 		}
 	}
 	return nil
@@ -60,7 +60,7 @@ func (r *round) fetchOffers() error {
 // reserve sets what is charged for replies that have not arrived.
 func (o *offers) reserve(bytes int) error {
 	more := bytes - o.reserved
-	if more == 0 {
+	if more == 0 || o.charge == nil {
 		return nil
 	}
 	o.reserved = bytes
@@ -72,7 +72,17 @@ func (o *offers) reserve(bytes int) error {
 
 // arrived returns a reply's reservation, because whoever accepts it charges for what it keeps.
 func (o *offers) arrived(c *call) {
-	if offer := c.offer.Load(); offer != nil && !c.overdue {
+	offer := c.offer.Load()
+	if c.fetched {
+		o.transfer.Arrived(offer.Size)
+	}
+	if offer != nil && !c.overdue {
 		_ = o.reserve(max(o.reserved-offer.Size, 0)) // Giving back cannot fail.
 	}
+}
+
+// end gives back all that the round has on the link and in its query's account.
+func (o *offers) end() {
+	o.transfer.End()
+	_ = o.reserve(0) // Giving back cannot fail.
 }

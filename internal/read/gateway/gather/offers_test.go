@@ -11,6 +11,7 @@ import (
 	"harborline.example/tidemark/internal/read/gateway/gather"
 	"harborline.example/tidemark/internal/read/shared/leaf"
 	"harborline.example/tidemark/internal/rpc"
+	"harborline.example/tidemark/internal/sched"
 )
 
 // offering is a fleet whose nodes offer their replies one after another.
@@ -23,7 +24,7 @@ type offering struct {
 func (o *offering) Start(addr string, m rpc.Method, frame []byte, offered func(rpc.Offer), done func([]byte, error)) func() {
 	n := int(o.calls.Add(1))
 	timer := time.AfterFunc(time.Duration(n)*time.Millisecond, func() {
-		offered(rpc.Offer{Size: o.sizes[n-1], Fetch: func() {
+		offered(rpc.Offer{Size: o.sizes[n-1], Fetch: func(sched.Rank) {
 			o.fetched.Add(1)
 			o.fleet.Start(addr, m, frame, nil, done)
 		}})
@@ -63,4 +64,30 @@ func TestRepliesThatCannotFitAreNeverFetched(t *testing.T) {
 			})
 		})
 	}
+}
+
+// fullLink is a fleet whose replies are offered at once, and take 20 s to arrive.
+type fullLink struct {
+	*fleet
+	calls atomic.Int32
+}
+
+func (l *fullLink) Start(addr string, m rpc.Method, frame []byte, offered func(rpc.Offer), done func([]byte, error)) func() {
+	arrive := func() { l.fleet.Start(addr, m, frame, nil, done) }
+	l.calls.Add(1)
+	offered(rpc.Offer{Size: 1 << 20, Fetch: func(sched.Rank) { time.AfterFunc(20*time.Second, arrive) }})
+	return func() {}
+}
+
+func TestAReplyThatWaitsForTheLinkIsNotAskedForAgain(t *testing.T) {
+	simulate(t, 3, func(t *testing.T, f *fleet) {
+		f.summarize(t, "a")
+		pool := &fullLink{fleet: f}
+		f.Gatherer = gather.New(gather.Config{Source: f, Pool: pool})
+		o := f.mustRead(t, "a")
+		require.NotNil(t, o.answers[0].Summary, "its summary was given up")
+		require.Equal(t, 20*time.Second, o.took.Round(time.Second))
+		require.LessOrEqual(t, pool.calls.Load(), int32(3))
+		require.Zero(t, f.LinkDelay(sched.Established, 1<<30))
+	})
 }

@@ -81,3 +81,8 @@ func (g *Gatherer) Delay(shards iter.Seq2[cluster.ShardID, bool], class sched.Cl
 	}
 	return worst
 }
+
+// LinkDelay returns how long so many bytes of large replies would be held up on their way to this gateway.
+func (g *Gatherer) LinkDelay(class sched.Class, bytes int64) time.Duration {
+	return g.link.Delay(class, bytes)
+}

@@ -247,7 +247,7 @@ func (r *round) cancelFlying() {
 		c.cancel()
 		c.peer.asked.Add(-c.weight)
 	}
-	_ = r.offers.reserve(0) // Giving back cannot fail.
+	r.offers.end()
 }
 
 func (r *round) receive(ctx context.Context, c *call) error {
