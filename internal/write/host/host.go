@@ -121,7 +121,8 @@ func Start(cfg Config) (*Host, error) {
 	h.ctx, h.stop = context.WithCancel(context.Background())
 	h.node = replica.New(replica.Config{ID: cfg.ID, Env: env{h}, Rand: rand.New(rand.NewPCG(rand.Uint64(), rand.Uint64())), Found: found})
 	h.metrics = newMetrics(h)
-	h.series.max, h.series.store, h.series.held, h.series.refused = cfg.MaxSeries, cfg.Store, h.slots.held, h.metrics.refusedSeries
+	h.series.max, h.series.held, h.series.refused = cfg.MaxSeries, h.slots.held, h.metrics.refusedSeries
+	h.series.weigh = func() int64 { return cfg.Store.Stats().Weight }
 	h.series.tick()
 
 	h.gatherer.submit = h.submit

@@ -30,7 +30,7 @@ const (
 // seriesLimit keeps new series that do not fit out of the log. Only a primary consults it, so replicas cannot disagree.
 type seriesLimit struct {
 	max   int64
-	store *store.Store
+	weigh func() int64 // the whole store, which waits for every shard
 	held  func() []*store.Shard
 
 	resident  atomic.Int64 // the store's weight at the last tick, and all that may have been added since
@@ -57,7 +57,7 @@ type refusal struct {
 
 // tick keeps the count up while nothing is being defined.
 func (l *seriesLimit) tick() {
-	weight := l.store.Stats().Weight
+	weight := l.weigh()
 	l.resident.Store(weight)
 	l.mu.Lock()
 	defer l.mu.Unlock()
@@ -81,7 +81,7 @@ func (l *seriesLimit) outdatedLocked(weight int64) bool {
 
 // census takes seconds for ten million series.
 func (l *seriesLimit) census() (c *quota.Census, began time.Time, weight int64) {
-	began, weight = time.Now(), l.store.Stats().Weight
+	began, weight = time.Now(), l.weigh()
 	c = quota.NewCensus(began)
 	for _, sh := range l.held() {
 		sh.EachLive(c.Add)
@@ -176,7 +176,7 @@ func (l *seriesLimit) admit(series []labels.Labels, fresh []int, old []bool) (re
 		l.unweighed += store.Weight(series[i])
 	}
 	if l.ledger == nil || l.unweighed > l.max/weighPart {
-		if l.unweighed = 0; l.outdatedLocked(l.store.Stats().Weight) {
+		if l.unweighed = 0; l.outdatedLocked(l.weigh()) {
 			l.adoptLocked(l.census())
 		}
 	}

@@ -8,12 +8,14 @@ import (
 	"testing"
 	"time"
 
+	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/prometheus/model/histogram"
 	"github.com/prometheus/prometheus/model/labels"
 	"github.com/prometheus/prometheus/model/value"
 	"github.com/stretchr/testify/require"
 
 	"harborline.example/tidemark/internal/rpc"
+	"harborline.example/tidemark/internal/store"
 	"harborline.example/tidemark/internal/write/batch"
 	"harborline.example/tidemark/internal/write/replica"
 )
@@ -107,4 +109,44 @@ func TestACountOfSeriesHoldsUpNoOtherFrame(t *testing.T) {
 	require.NoError(t, err)
 	require.True(t, waited)
 	require.NoError(t, <-answered)
+}
+
+// Past half of the limit, a bulk load once fell to a fifth of its rate: each entry waited for every shard, and for the count.
+func TestNewSeriesWaitNeitherForOtherShardsNorForARoutineCount(t *testing.T) {
+	t.Parallel()
+	const limit, entries = 128_000, 5000
+	var weighings atomic.Int64
+	l := &seriesLimit{
+		max: limit, refused: prometheus.NewCounter(prometheus.CounterOpts{Name: "refused"}),
+		weigh: func() int64 { weighings.Add(1); return limit * 3 / 4 },
+		held:  func() []*store.Shard { return nil },
+	}
+	define := func(i int) bool {
+		var b batch.Builder
+		b.Float(b.Define(labels.FromStrings("__name__", "x", "id", fmt.Sprint(i))), time.Now().UnixMilli(), 1)
+		_, cut := l.vet(nil, b.Append(nil), 1)
+		return cut == nil
+	}
+	l.tick()
+	for i := range entries {
+		require.True(t, define(i))
+	}
+	require.Less(t, weighings.Load(), int64(entries/100))
+
+	counting, finish, ticked := make(chan struct{}), make(chan struct{}), make(chan struct{})
+	l.held = func() []*store.Shard { close(counting); <-finish; return nil }
+	l.countedAt = time.Time{}
+	go func() { l.tick(); close(ticked) }()
+	<-counting
+	admitted := make(chan bool, 1)
+	go func() { admitted <- define(entries) }()
+	select {
+	case ok := <-admitted:
+		require.True(t, ok)
+	case <-time.After(10 * time.Second):
+		t.Error("a new series waits for the count")
+	}
+	close(finish)
+	<-ticked
+	require.EqualValues(t, 1, l.counted.Load(), "the count has missed the series that came meanwhile")
 }
