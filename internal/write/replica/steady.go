@@ -9,6 +9,7 @@ const (
 	steadyFor  = 200 * time.Millisecond  // after a lapse or a restart, until it counts as heard
 	// A restarted peer gets no grant before it has had its time to catch up, so that dropping it takes no wait for a lease.
 	grantAfterRestart = catchUpGrace + 2*TickEvery
+	provenAfter       = 5 * time.Second // from a restart until it leads again
 
 	// A peer that has started this often within loopWindow is left out of views that can spare it, until it has run for loopRest.
 	loopStarts = 3
@@ -53,6 +54,12 @@ func (n *Node) looping(p *peer) bool {
 // settled reports whether a peer has been back for long enough to be given duties that others could do.
 func (n *Node) settled(p *peer) bool { return n.now >= p.presence.grantAt && !n.looping(p) }
 
+// proven reports whether a peer has run for long enough to take over shards that are well led. A primary that dies
+// costs more than a backup does, since it must first be replaced.
+func (n *Node) proven(p *peer) bool {
+	return p.presence.starts[0] == 0 || n.now-p.presence.starts[0] >= provenAfter
+}
+
 // comeback follows a peer's copy of a shard through restarts, on Node.awake.
 type comeback struct {
 	token       uint64 // the latest
@@ -74,10 +81,11 @@ func (n *Node) noteToken(c *comeback, token uint64) {
 }
 
 // overdue reports whether a member that has lately restarted has had its time to catch up, which neither another start
-// nor another view renews, or has fallen quiet again.
+// nor another view renews, or has fallen quiet or behind again.
 func (n *Node) overdue(l *link) bool {
 	c := &l.comeback
-	return n.recent(c) && (n.quiet(l.peer) || c.behind && n.awake-max(c.first, l.shard.ledSince) >= catchUpGrace)
+	lagging := n.awake-max(l.peer.out.markedAt, l.shard.ledSince) > catchUpGrace
+	return n.recent(c) && (n.quiet(l.peer) || lagging || c.behind && n.awake-max(c.first, l.shard.ledSince) >= catchUpGrace)
 }
 
 func (n *Node) recent(c *comeback) bool { return c.last != 0 && n.awake-c.last < loopRest }

@@ -258,7 +258,7 @@ func (n *Node) handOver(s *shard) (change, bool) {
 	}
 	wanted := slices.Contains(s.wanted, n.id)
 	for _, id := range s.wanted {
-		if l := s.linkTo(id); l != nil && l.member && l.says(Trusted) && n.offers(l) && n.settled(l.peer) {
+		if l := s.linkTo(id); l != nil && l.member && l.says(Trusted) && n.offers(l) && n.settled(l.peer) && (!wanted || n.proven(l.peer)) {
 			return change{primary: id}, true
 		}
 		if wanted {
@@ -281,8 +281,12 @@ func (n *Node) takeOver(s *shard) (change, bool) {
 	}
 	// A node that reaches no one is more likely the one at fault, and could not commit anyway.
 	company := slices.ContainsFunc(s.links, func(l *link) bool { return (l.member || l.wanted) && n.alive(l.peer) })
-	return c, company && (failed || len(c.drop) > 0) &&
-		n.myTurn(s, s.troubleSince, func(l *link) bool { return l != p && l.member && l.says(Trusted) && n.offers(l) })
+	rival := func(l *link) bool { return l != p && l.member && l.says(Trusted) && n.offers(l) }
+	// A primary that has restarted goes last. If it led on, no one could drop it for being slow to catch up.
+	if p == nil && slices.ContainsFunc(s.links, rival) && n.awake-s.troubleSince < time.Duration(len(s.view.InSync)-1)*rankDelay {
+		return c, false
+	}
+	return c, company && (failed || len(c.drop) > 0) && n.myTurn(s, s.troubleSince, rival)
 }
 
 // mayRecover reports whether we should lead a shard whose members have all restarted. At most one of them has lost

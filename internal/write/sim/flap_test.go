@@ -52,7 +52,7 @@ func TestACrashLoopHoldsWritesBriefly(t *testing.T) {
 				})
 				longest, total := s.longestWait(70 * time.Second)
 				victim.perEntry = 0
-				s.must(longest < 5*time.Second && total < 12*time.Second, fmt.Sprint("writes waited ", longest, " at most, and ", total, " in all"))
+				s.must(longest < 4500*ms && total < 12*time.Second, fmt.Sprint("writes waited ", longest, " at most, and ", total, " in all"))
 			})
 		}
 	}
@@ -63,7 +63,7 @@ func TestAStutteringNodeHoldsWritesOnce(t *testing.T) {
 		eachVictim(t, fmt.Sprint("runs ", slice), func(s scene, victim *node) {
 			s.repeat(time.Minute, 2*time.Second, func() { victim.pausedUntil = s.now + 2*time.Second - slice })
 			longest, total := s.longestWait(time.Minute)
-			s.must(total < 4*time.Second, fmt.Sprint("writes waited ", longest, " at most, and ", total, " in all"))
+			s.must(total < 3500*ms, fmt.Sprint("writes waited ", longest, " at most, and ", total, " in all"))
 		})
 	}
 }
