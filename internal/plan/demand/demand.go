@@ -63,6 +63,7 @@ type Table struct {
 
 	mu        sync.Mutex
 	seen      seen
+	sent      sent
 	templates *simplelru.LRU[string, *template]
 	sizes     *simplelru.LRU[string, measurement] // of lifted leaves, by key
 	pending   map[string]*pendingNeed
@@ -283,6 +284,7 @@ func (t *Table) Digest() Digest {
 		}
 		d.Needs, size = append(d.Needs, &p.Need), size+len(p.Key)+100
 	}
+	t.sent.add(&d, now)
 	t.hitsMu.Lock()
 	defer t.hitsMu.Unlock()
 	for id, hit := range t.hits {

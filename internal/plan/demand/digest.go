@@ -88,14 +88,18 @@ func (b *Breadth) Widen(o Breadth) {
 
 // Digest is what one gateway tells the controller each second.
 type Digest struct {
-	Needs []*Need
-	Hits  []*Hit
+	At      int64 // by the gateway's clock; no two of its digests have the same
+	Needs   []*Need
+	Hits    []*Hit
+	Earlier []Earlier
 }
 
-// Append encodes d.
-func (d Digest) Append(b []byte) []byte {
-	b = binary.AppendUvarint(b, uint64(len(d.Needs)))
-	for _, n := range d.Needs {
+// Empty reports whether there is nothing to tell.
+func (d Digest) Empty() bool { return len(d.Needs)+len(d.Hits)+len(d.Earlier) == 0 }
+
+func appendNeeds(b []byte, needs []*Need) []byte {
+	b = binary.AppendUvarint(b, uint64(len(needs)))
+	for _, n := range needs {
 		b = wire.AppendString(b, n.Key)
 		for _, flag := range [...]bool{n.Lifted, n.Costly, n.Proven, n.Doubtful} {
 			b = wire.AppendBool(b, flag)
@@ -105,6 +109,15 @@ func (d Digest) Append(b []byte) []byte {
 			b = binary.AppendVarint(b, v)
 		}
 	}
+	return b
+}
+
+// Append encodes d.
+func (d Digest) Append(b []byte) []byte {
+	b = binary.AppendUvarint(appendNeeds(binary.AppendVarint(b, d.At), d.Needs), uint64(len(d.Earlier)))
+	for _, e := range d.Earlier {
+		b = wire.AppendBytes(binary.AppendVarint(b, e.At), e.needs)
+	}
 	b = binary.AppendUvarint(b, uint64(len(d.Hits)))
 	for _, h := range d.Hits {
 		b = binary.AppendVarint(h.append(binary.AppendUvarint(b, uint64(h.ID))), h.Work)
@@ -113,9 +126,7 @@ func (d Digest) Append(b []byte) []byte {
 	return b
 }
 
-// ReadDigest decodes what Digest.Append wrote.
-func ReadDigest(r *wire.Reader) Digest {
-	var d Digest
+func readNeeds(r *wire.Reader) (needs []*Need) {
 	for i := r.Count(); i > 0 && r.Err() == nil; i-- {
 		n := &Need{
 			Key: r.String(), Lifted: r.Bool(), Costly: r.Bool(), Proven: r.Bool(), Doubtful: r.Bool(),
@@ -125,7 +136,16 @@ func ReadDigest(r *wire.Reader) Digest {
 		if n.Leaf < 0 || n.Leaf > len(n.Key) {
 			r.Failf("a leaf of %d bytes in a key of %d", n.Leaf, len(n.Key))
 		}
-		d.Needs = append(d.Needs, n)
+		needs = append(needs, n)
+	}
+	return needs
+}
+
+// ReadDigest decodes what Digest.Append wrote.
+func ReadDigest(r *wire.Reader) Digest {
+	d := Digest{At: r.Varint(), Needs: readNeeds(r)}
+	for i := r.Count(); i > 0 && r.Err() == nil; i-- {
+		d.Earlier = append(d.Earlier, Earlier{r.Varint(), r.Bytes()})
 	}
 	for i := r.Count(); i > 0 && r.Err() == nil; i-- {
 		d.Hits = append(d.Hits, &Hit{ID: plan.ID(r.Uvarint()), Use: readUse(r), Work: r.Varint(), Breadth: Breadth{r.Uvarint(), r.Varint()}})

@@ -53,7 +53,7 @@ func (r *round) tenants() *tenants {
 }
 
 func (r *round) mostReported() bool {
-	return 10*len(r.accounts) >= 9*len(r.fleet.Map.WithRole(cluster.Node))
+	return 10*len(r.accounts) >= 9*r.fleet.Map.CountLive(cluster.Node)
 }
 
 func byWorth(a, b tenant) int { return cmp.Compare(a.worth, b.worth) }

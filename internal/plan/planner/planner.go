@@ -111,8 +111,8 @@ func (pl *Planner) Observe(from cluster.Member, encoded []byte) {
 	now := pl.clock(pl.cfg.Now())
 	pl.mu.Lock()
 	defer pl.mu.Unlock()
-	for _, n := range rep.Demand.Needs {
-		pl.wants.add(n, now)
+	if err := pl.wants.hear(from.ID, rep.Demand, now); err != nil {
+		pl.cfg.Logger.Warn("ignoring earlier demand", "member", from.ID, "err", err)
 	}
 	for _, h := range rep.Demand.Hits {
 		u := pl.usageOf(h.ID, now)

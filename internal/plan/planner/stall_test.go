@@ -9,6 +9,7 @@ import (
 
 	"harborline.example/tidemark/internal/plan"
 	"harborline.example/tidemark/internal/plan/planner"
+	"harborline.example/tidemark/internal/read/shared/leaf"
 )
 
 func (w *world) askAll(prefix string, n int) (served int) {
@@ -65,5 +66,41 @@ func TestANewLeaderKnowsTheCostOfWhatIsStillWarming(t *testing.T) {
 		w.newLeader()
 		w.pass(time.Second, nil)
 		require.InEpsilon(w, before, w.report().Budget.UsedBytes, 0.2)
+	})
+}
+
+// Each leader lasts for 20 s, and no gateway sees a panel twice before it has missed three times.
+func TestMissesCountAcrossLeaders(t *testing.T) {
+	for _, gap := range []int{7, 24, 61, 140} {
+		for name, grid := range map[string]func() leaf.Grid{
+			"live":    panel,
+			"shifted": func() leaf.Grid { g := panel(); g.Start -= 24 * 3600_000; return g },
+			"instant": func() leaf.Grid { return leaf.Instant(time.Now().UnixMilli()) },
+		} {
+			t.Run(fmt.Sprint(name, "/", gap), func(t *testing.T) {
+				run(t, 3, func(w *world) {
+					third := 2 * gap
+					w.pass(time.Duration(third+2*gap+120)*time.Second, func(second int) {
+						if second%20 == 1 {
+							w.newLeader()
+						}
+						if second%gap == 0 {
+							require.True(w, w.ask(sumOf("m"), grid()) || second < third+20, "a miss %d s after the third", second-third)
+						}
+					})
+				})
+			})
+		}
+	}
+}
+
+func TestAMissThatIsReportedAgainCountsOnce(t *testing.T) {
+	run(t, 1, func(w *world) {
+		w.pass(20*time.Second, every(10, func() { w.ask(sumOf("m"), panel()) }))
+		w.pass(time.Minute, every(5, w.gateways[0].Recap))
+		w.newLeader()
+		w.pass(time.Minute, every(5, w.gateways[0].Recap))
+		require.Empty(w, w.plan.All())
+		require.EqualValues(w, 2, w.report().Misses[0].Misses)
 	})
 }

@@ -2,10 +2,12 @@ package planner
 
 import (
 	"encoding/binary"
+	"slices"
 	"time"
 
 	"github.com/hashicorp/golang-lru/v2/simplelru"
 
+	"harborline.example/tidemark/internal/cluster"
 	"harborline.example/tidemark/internal/plan"
 	"harborline.example/tidemark/internal/plan/demand"
 	"harborline.example/tidemark/internal/read/shared/leaf"
@@ -19,16 +21,24 @@ const (
 
 	maxUnripe = 200_000
 	maxRipe   = 200_000
+	maxHeard  = 100_000 // five minutes of digests from 300 gateways
 )
 
 // recent is the times of the latest requests, newest first.
 type recent [repeats]time.Time
 
-func (r *recent) add(requests int64, now time.Time) {
+func (r *recent) add(requests int64, at time.Time) {
 	for range min(requests, repeats) {
-		copy(r[1:], r[:])
-		r[0] = now
+		if i := slices.IndexFunc(r[:], at.After); i >= 0 {
+			copy(r[i+1:], r[i:])
+			r[i] = at
+		}
 	}
+}
+
+// repeated reports whether they are enough, and close enough together.
+func (r *recent) repeated() bool {
+	return !r[repeats-1].IsZero() && r[0].Sub(r[repeats-1]) <= repeatWithin
 }
 
 // trail follows the requests for one leaf and step as long as they could be one client's. The window that a request needs
@@ -52,33 +62,65 @@ type want struct {
 type wants struct {
 	unripe, ripe *simplelru.LRU[string, *want]
 	trails       *simplelru.LRU[string, *trail]
-	ripened      bool // since the last round
+	heard        *simplelru.LRU[string, struct{}] // the digests that have been counted
+	ripened      bool                             // since the last round
 }
 
 func newWants() *wants {
-	return &wants{unripe: newLRU[*want](maxUnripe), ripe: newLRU[*want](maxRipe), trails: newLRU[*trail](maxUnripe)}
+	return &wants{unripe: newLRU[*want](maxUnripe), ripe: newLRU[*want](maxRipe), trails: newLRU[*trail](maxUnripe), heard: newLRU[struct{}](maxHeard)}
 }
 
-func (ws *wants) add(n *demand.Need, now time.Time) {
+// hear counts a digest's needs, and those of the earlier digests that it repeats if they went to another leader or were lost.
+func (ws *wants) hear(from cluster.ID, d demand.Digest, now time.Time) error {
+	name := func(at int64) string { return string(binary.AppendVarint([]byte(from), at)) }
+	if len(d.Needs) > 0 {
+		ws.heard.Add(name(d.At), struct{}{})
+	}
+	for _, n := range d.Needs {
+		ws.add(n, now)
+	}
+	for _, e := range d.Earlier {
+		if ws.heard.Contains(name(e.At)) {
+			continue
+		}
+		ws.heard.Add(name(e.At), struct{}{})
+		needs, err := e.Needs()
+		if err != nil {
+			return err
+		}
+		age := time.Duration(d.At-e.At) * time.Millisecond
+		for _, n := range needs {
+			n.Costly = n.Costly && age < 3*Interval // or it has had its summary, which an operator may have stopped since
+			ws.add(n, now.Add(-age))
+		}
+	}
+	return nil
+}
+
+// add counts requests that were made at some time, which may be before that of others.
+func (ws *wants) add(n *demand.Need, at time.Time) {
 	w, ripe := ws.ripe.Get(n.Key)
 	if !ripe {
 		w, _ = ws.unripe.Get(n.Key)
 	}
 	if w == nil {
-		w = &want{Need: *n, first: now}
+		w = &want{Need: *n, first: at}
 		ws.unripe.Add(n.Key, w)
 	} else {
 		w.Add(n)
 	}
-	w.work.add(float64(n.Work), now)
-	w.recent.add(n.Requests, now)
+	if at.Before(w.first) {
+		w.first = at
+	}
+	w.work.add(float64(n.Work), at)
+	w.recent.add(n.Requests, at)
 	all := trail{w.recent, w.First, w.Last}
 	if n.Window.Until == 0 && !ripe {
-		if t := ws.follow(n, now); t.recent[repeats-1].After(w.recent[repeats-1]) {
+		if t := ws.follow(n, at); t.recent[repeats-1].After(w.recent[repeats-1]) {
 			all, w.recent = *t, t.recent
 		}
 	}
-	repeated := n.Costly || n.Proven || n.Seen >= repeats || now.Sub(all.recent[repeats-1]) <= repeatWithin
+	repeated := n.Costly || n.Proven || n.Seen >= repeats || all.recent.repeated()
 	if slides := all.first != all.last || w.First != w.Last; ripe || !repeated || w.Doubtful && !slides {
 		return
 	}
@@ -87,19 +129,30 @@ func (ws *wants) add(n *demand.Need, now time.Time) {
 		w.leaf, ws.ripened = l, true
 		ws.ripe.Add(w.Key, w)
 		if fixed := w.Verbatim(); fixed != nil {
-			ws.add(fixed, now)
+			ws.add(fixed, at)
 		}
 	}
 }
 
-func (ws *wants) follow(n *demand.Need, now time.Time) *trail {
+func (ws *wants) follow(n *demand.Need, at time.Time) *trail {
 	key := string(binary.AppendVarint([]byte(n.Key[:n.Leaf]), n.Window.Step))
 	t, _ := ws.trails.Get(key)
-	if t == nil || n.Last < t.last || n.First-t.last > (now.Sub(t.recent[0])+time.Minute).Milliseconds()+n.Window.Step {
+	near := func(ends int64, pause time.Duration) bool {
+		return ends <= (pause+time.Minute).Milliseconds()+n.Window.Step
+	}
+	if t != nil && at.Before(t.recent[0]) { // it comes late, and must not end a trail that has gone on since
+		if n.Last > t.last || !near(t.last-n.Last, t.recent[0].Sub(at)) {
+			return &trail{}
+		}
+		t.first = min(t.first, n.First)
+		t.recent.add(n.Requests, at)
+		return t
+	}
+	if t == nil || n.Last < t.last || !near(n.First-t.last, at.Sub(t.recent[0])) {
 		t = &trail{first: n.First}
 		ws.trails.Add(key, t)
 	}
-	t.recent.add(n.Requests, now)
+	t.recent.add(n.Requests, at)
 	t.last = n.Last
 	return t
 }

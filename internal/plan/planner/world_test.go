@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"encoding/json"
+	"fmt"
 	"log/slog"
 	"testing"
 	"testing/synctest"
@@ -72,6 +73,9 @@ func run(t *testing.T, gateways int, body func(*world)) {
 
 func (w *world) newLeader() {
 	w.planner = planner.New(planner.Config{Now: time.Now, Notes: w.notes, Logger: slog.New(slog.DiscardHandler)})
+	for _, g := range w.gateways {
+		g.Recap()
+	}
 }
 
 func seriesOf(l *leaf.Leaf) int64 {
@@ -126,10 +130,10 @@ func (w *world) pass(d time.Duration, each func(second int)) {
 		}
 		time.Sleep(time.Second)
 		inbound := 0
-		for _, g := range w.gateways {
+		for i, g := range w.gateways {
 			b := telemetry.Report{Demand: g.Digest()}.Encode()
 			inbound += len(b)
-			w.planner.Observe(cluster.Member{ID: "g", Role: cluster.Gateway}, b)
+			w.planner.Observe(cluster.Member{ID: cluster.ID(fmt.Sprint("g", i)), Role: cluster.Gateway}, b)
 		}
 		w.maxInbound = max(w.maxInbound, inbound)
 		rep := telemetry.Report{Budget: telemetry.Budget{Bytes: w.budget, Upkeep: time.Hour}}

@@ -15,7 +15,7 @@ import (
 )
 
 const (
-	formatVersion = 4
+	formatVersion = 5
 	maxDecoded    = 64 << 20
 )
 

@@ -52,8 +52,11 @@ func Run(ctx context.Context, cfg Config) error {
 		Exchange: exchange.Config{Self: p.Self.ID, Build: version + " " + revision},
 	})
 	reader.Register(p.Server)
-	agent.SetHooks(member.Hooks{Telemetry: func(bool) []byte {
-		if d := table.Digest(); len(d.Needs)+len(d.Hits) > 0 {
+	agent.SetHooks(member.Hooks{Telemetry: func(full bool) []byte {
+		if full {
+			table.Recap()
+		}
+		if d := table.Digest(); !d.Empty() {
 			return telemetry.Report{Demand: d}.Encode()
 		}
 		return nil
