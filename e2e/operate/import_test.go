@@ -80,7 +80,7 @@ func TestImportGivesWhatPrometheusWouldRead(t *testing.T) {
 	c.Acked.Add(data...)
 	for range 2 {
 		loaded, _ := load(c.Client, 0, "import", dir, "--label", "job=external")
-		require.Equal(t, count(data)+count(overlap), loaded.Stored)
+		require.Equal(t, count(data), loaded.Stored, "what two blocks share counts once")
 		checkVariety(c.Client, start, end)
 		require.NotEmpty(t, c.Check(rig.Query{Expr: "ints", Start: start, End: start + 10*minute, Step: minute}).Matrix)
 		require.Equal(t, []float64{math.Inf(-1)}, c.Check(rig.Query{Expr: "1 / minus_zero", End: end}).Values())
@@ -170,4 +170,30 @@ func TestImportDoesNotCountBesideRemoteWrite(t *testing.T) {
 
 	load(c.Client, 0, "import", block, "--label", "site=") // it is another Prometheus
 	require.Equal(t, []float64{2}, sum(now))
+}
+
+// Each replica reads the counter later than its timestamps say, and b's clock is ahead, so their samples mixed would fall.
+func TestImportOfAPairGivesOneReplicaAtATime(t *testing.T) {
+	rig.Parallel(t)
+	c, now := rig.Up(t, t.TempDir(), "--nodes", "1", "--shards", "4"), rig.Now(minute)
+	scrapes := func(labels string, from, to, ahead int64) []promql.Series {
+		return []promql.Series{
+			rig.Series("m"+labels, from+ahead, to+ahead, 15*second, func(i int) float64 { return float64((from-now+2*hour-ahead)/second + 15*int64(i)) }),
+			rig.Series("up"+labels, from+ahead, to+ahead, 15*second, func(int) float64 { return 1 }),
+		}
+	}
+	ask := func(expr string) []float64 { return c.Ask(rig.Query{Expr: expr, End: now}).Values() }
+	c.Write(scrapes(`{prometheus_replica="prometheus-k8s-1"}`, now-30*minute, now-minute, 4*second)...)
+
+	bucket := t.TempDir()
+	thanosBlock(t, bucket, `{"labels":{"prometheus_replica":"prometheus-k8s-0"}}`, scrapes("", now-hour, now-10*minute, 0)...)
+	loaded, _ := load(c.Client, 0, "import", bucket)
+	require.Equal(t, []int64{2 * 120, 2 * 81}, []int64{loaded.Stored, loaded.Covered})
+	require.Equal(t, []float64{237}, ask("count_over_time(m[2h])"))
+
+	thanosBlock(t, bucket, `{"labels":{"prometheus_replica":"prometheus-k8s-1"}}`, scrapes("", now-70*minute, now-10*minute, 4*second)...)
+	load(c.Client, 0, "import", bucket)
+	require.Equal(t, []float64{277}, ask("count_over_time(m[2h])"))
+	require.Equal(t, []float64{0}, ask("resets(m[2h])"))
+	require.Equal(t, []float64{1}, ask("sum(up)"))
 }

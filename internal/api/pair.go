@@ -16,7 +16,7 @@ func originOf(r *http.Request) (route.Origin, error) {
 		return route.Origin{}, nil
 	}
 	query := r.URL.Query()
-	o := route.Origin{Pair: query.Get("pair"), Replica: query.Get("replica"), KeepLabel: query.Has("replica_label")}
+	o := route.Origin{Pair: query.Get("pair"), Replica: query.Get("replica"), KeepLabel: query.Has("replica_label"), History: query.Get("history") == "true"}
 	if o.KeepLabel && query.Get("replica_label") != "keep" {
 		return o, fault.Invalid("the only value of the parameter replica_label is keep")
 	}

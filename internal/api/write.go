@@ -37,6 +37,9 @@ func (s *Server) remoteWrite(w http.ResponseWriter, r *http.Request) int {
 		w.Header().Set("X-Prometheus-Remote-Write-Histograms-Written", strconv.Itoa(written.Histograms))
 		w.Header().Set("X-Prometheus-Remote-Write-Exemplars-Written", "0")
 	}
+	if from.History {
+		w.Header().Set("Tidemark-Samples-Covered", strconv.Itoa(written.Standby))
+	}
 	if err != nil {
 		f := s.writeFailure(r, err, http.StatusBadRequest) // vmagent would send the request again for ever after a 413
 		return f.send(w, plainText, []byte(f.message+"\n"))

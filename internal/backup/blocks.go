@@ -12,6 +12,7 @@ import (
 	"path/filepath"
 	"slices"
 	"strconv"
+	"strings"
 
 	"github.com/prometheus/prometheus/model/histogram"
 	"github.com/prometheus/prometheus/model/labels"
@@ -29,6 +30,8 @@ const pieceSamples = 1024
 // Block is a Prometheus block on disk.
 type Block struct {
 	Dir string `json:"-"`
+	// folder is the data folder or bucket that it belongs to.
+	folder string
 	tsdb.BlockMeta
 	Thanos thanosMeta `json:"thanos"`
 }
@@ -56,6 +59,11 @@ func findBlocks(ctx context.Context, scratch string, paths []string) (blocks []B
 		}
 		if len(found) == 0 {
 			return nil, fault.Invalid("%s holds no Prometheus block", path)
+		}
+		for i := range found {
+			if found[i].folder = filepath.Clean(path); found[i].Dir == path {
+				found[i].folder = filepath.Dir(found[i].folder)
+			}
 		}
 		blocks = append(blocks, found...)
 	}
@@ -137,17 +145,50 @@ func (j *Job) Import(ctx context.Context, paths []string, given map[string]strin
 	if err := l.refuse(old); err != nil {
 		return Loaded{}, err
 	}
-	if err := j.checkExternal(ctx, blocks[len(blocks)-1], given); err != nil {
+	if keepsReplica, err := j.checkExternal(ctx, blocks[len(blocks)-1], given); err != nil {
 		return Loaded{}, err
+	} else if !keepsReplica {
+		l.path = writePath
 	}
-	for _, b := range blocks {
+	blocks = slices.DeleteFunc(blocks, func(b Block) bool {
 		if !b.overlaps(span) {
 			l.note(Loaded{Skipped: int64(b.Stats.NumSamples), Floor: math.MinInt64})
-		} else if err := l.importBlock(ctx, b.Dir, b.external(given)); err != nil {
-			return l.result, fmt.Errorf("the import is unfinished, and safe to run again: block %s: %w", b.Dir, err)
+		}
+		return !b.overlaps(span)
+	})
+	for _, group := range overlapping(blocks) {
+		if err := l.importBlocks(ctx, group, group[0].external(given)); err != nil {
+			return l.result, fmt.Errorf("the import is unfinished, and safe to run again: %s: %w", names(group), err)
 		}
 	}
 	return l.result, nil
+}
+
+// overlapping groups the blocks of one Prometheus that share times, as those of its late samples do. Sent one after the
+// other, they would pass for two replicas. The blocks and the groups are oldest first.
+func overlapping(blocks []Block) (groups [][]Block) {
+	type open struct {
+		group int
+		until int64
+	}
+	last := map[[2]string]open{}
+	for _, b := range blocks {
+		source := [2]string{b.folder, b.external(nil).String()}
+		o, ok := last[source]
+		if !ok || o.until <= b.MinTime {
+			o, groups = open{len(groups), b.MaxTime}, append(groups, nil)
+		}
+		groups[o.group], last[source] = append(groups[o.group], b), open{o.group, max(o.until, b.MaxTime)}
+	}
+	return groups
+}
+
+func names(blocks []Block) string {
+	list := make([]string, len(blocks))
+	for i, b := range blocks {
+		list[i] = "block " + b.Dir
+	}
+	return strings.Join(list, " or ")
 }
 
 // addBlock reads a block only if its bounds do not settle the count.
@@ -164,27 +205,35 @@ func (e *excess) addBlock(ctx context.Context, b Block) error {
 		e.note(int64(b.Stats.NumSamples), b.MinTime)
 		return nil
 	}
-	return readShare(ctx, block, &storage.SelectHints{Start: e.span.From, End: e.span.To}, labels.EmptyLabels(), e)
+	return readShare(ctx, []*tsdb.Block{block}, &storage.SelectHints{Start: e.span.From, End: e.span.To}, labels.EmptyLabels(), e)
 }
 
-func (l *loader) importBlock(ctx context.Context, dir string, extra labels.Labels) error {
-	block, err := tsdb.OpenBlock(nil, dir, nil, nil)
-	if err != nil {
-		return err
+func (l *loader) importBlocks(ctx context.Context, group []Block, extra labels.Labels) error {
+	var blocks []*tsdb.Block
+	for _, b := range group {
+		block, err := tsdb.OpenBlock(nil, b.Dir, nil, nil)
+		if err != nil {
+			return err
+		}
+		defer block.Close()
+		blocks = append(blocks, block)
 	}
-	defer block.Close()
 	return l.run(ctx, func(ctx context.Context, lane int, sink frame.Sink) error {
-		return readShare(ctx, block, &storage.SelectHints{Start: math.MinInt64, End: math.MaxInt64, ShardIndex: uint64(lane), ShardCount: lanes}, extra, sink)
+		return readShare(ctx, blocks, &storage.SelectHints{Start: math.MinInt64, End: math.MaxInt64, ShardIndex: uint64(lane), ShardCount: lanes}, extra, sink)
 	})
 }
 
-func readShare(ctx context.Context, block *tsdb.Block, share *storage.SelectHints, extra labels.Labels, sink frame.Sink) error {
-	q, err := tsdb.NewBlockQuerier(block, share.Start, share.End)
-	if err != nil {
-		return err
+func readShare(ctx context.Context, blocks []*tsdb.Block, share *storage.SelectHints, extra labels.Labels, sink frame.Sink) error {
+	var sets []storage.SeriesSet
+	for _, block := range blocks {
+		q, err := tsdb.NewBlockQuerier(block, share.Start, share.End)
+		if err != nil {
+			return err
+		}
+		defer q.Close()
+		sets = append(sets, q.Select(ctx, true, share, labels.MustNewMatcher(labels.MatchEqual, "", "")))
 	}
-	defer q.Close()
-	return copySeries(q.Select(ctx, false, share, labels.MustNewMatcher(labels.MatchEqual, "", "")), extra, sink)
+	return copySeries(storage.NewMergeSeriesSet(sets, 0, storage.ChainedSeriesMerge), extra, sink)
 }
 
 func copySeries(set storage.SeriesSet, extra labels.Labels, sink frame.Sink) error {

@@ -10,6 +10,7 @@ import (
 	"github.com/prometheus/prometheus/tsdb"
 
 	"harborline.example/tidemark/internal/fault"
+	"harborline.example/tidemark/internal/write/batch"
 )
 
 // probedTargets is how many of a block's targets are looked for in the cluster.
@@ -17,32 +18,49 @@ const probedTargets = 16
 
 // checkExternal fails if the cluster has b's targets only under further labels, of which given says nothing. Those are
 // the external labels of the same Prometheus' remote write, and without them its history would count beside it.
-func (j *Job) checkExternal(ctx context.Context, b Block, given map[string]string) error {
+// It reports whether the cluster has them only with a label that names the replica, which must then be kept.
+func (j *Job) checkExternal(ctx context.Context, b Block, given map[string]string) (keepsReplica bool, _ error) {
 	targets, err := b.targets(ctx, given)
 	if err != nil {
-		return fmt.Errorf("nothing was written: block %s: %w", b.Dir, err)
+		return false, fmt.Errorf("nothing was written: block %s: %w", b.Dir, err)
 	}
 	var refusal error
 	for _, target := range targets {
-		stored, err := j.seriesWith(ctx, target)
+		stored, err := j.seriesWith(ctx, withoutReplica(target))
 		if err != nil {
-			return fmt.Errorf("nothing was written: %w", err)
+			return false, fmt.Errorf("nothing was written: %w", err)
 		}
 		for _, s := range stored {
 			var lacking []labels.Label
+			named := false
 			s.Range(func(l labels.Label) {
-				if _, said := given[l.Name]; !said && !target.Has(l.Name) {
+				named = named || batch.NamesReplica(l.Name)
+				if _, said := given[l.Name]; !said && !target.Has(l.Name) && !withoutReplica(target).Has(l.Name) {
 					lacking = append(lacking, l)
 				}
 			})
-			if len(lacking) == 0 {
-				return nil
+			if len(lacking) == 0 && !named {
+				return false, nil
+			} else if len(lacking) == 0 {
+				keepsReplica = true
+				continue
 			}
 			refusal = fault.Invalid("nothing was written: the blocks have %s, and the cluster has %s. If that is the same Prometheus, "+
 				"give each of its external labels, as in --label %s=%s. If not, give --label %[3]s=", target, s, lacking[0].Name, lacking[0].Value)
 		}
 	}
-	return refusal
+	if keepsReplica {
+		return true, nil
+	}
+	return false, refusal
+}
+
+// withoutReplica returns the labels under which remote write stores a series.
+func withoutReplica(sent labels.Labels) labels.Labels {
+	var list []labels.Label
+	sent.Range(func(l labels.Label) { list = append(list, l) })
+	batch.CutReplica(list)
+	return labels.New(list...).WithoutEmpty()
 }
 
 // targets returns the labels with which some of b's series named up would be stored.

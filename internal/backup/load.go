@@ -28,7 +28,9 @@ const (
 	// What one item weighs, besides textWeight for each byte of its labels, metadata or buckets.
 	seriesWeight, floatWeight, histogramWeight, textWeight = 128, 80, 400, 4
 
-	writePath      = "/api/v1/write?replica_label=keep"
+	writePath      = "/api/v1/write?history=true"
+	keepReplica    = "&replica_label=keep"
+	coveredHeader  = "Tidemark-Samples-Covered"
 	writeV1        = "application/x-protobuf"
 	writeV2        = writeV1 + ";proto=io.prometheus.write.v2.Request"
 	writtenHeaders = "X-Prometheus-Remote-Write-%s-Written"
@@ -37,6 +39,7 @@ const (
 // Loaded says what became of the samples of a restore or an import.
 type Loaded struct {
 	Stored  int64 `json:"stored"`  // or there already
+	Covered int64 `json:"covered"` // left out, since another replica's scrapes of that time are stored
 	Skipped int64 `json:"skipped"` // outside the Span
 	Expired int64 `json:"expired"` // left out, since Floor passed them during the load
 	Floor   int64 `json:"floor"`
@@ -49,6 +52,7 @@ type Loaded struct {
 type loader struct {
 	*Job
 	span  Span
+	path  string    // of its writes
 	began time.Time // by the gateway's clock
 
 	mu     sync.Mutex
@@ -76,12 +80,12 @@ func (l *loader) run(ctx context.Context, fill func(ctx context.Context, lane in
 // note adds to the result, and returns the highest floor that any lane has seen.
 func (l *loader) note(more Loaded) int64 {
 	l.Progress.Samples.Add(more.Stored)
-	l.Progress.Done.Add(more.Stored + more.Skipped + more.Expired + more.Rejected)
+	l.Progress.Done.Add(more.Stored + more.Covered + more.Skipped + more.Expired + more.Rejected)
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	r := &l.result
 	r.Stored, r.Expired, r.Rejected, r.Floor = r.Stored+more.Stored, r.Expired+more.Expired, r.Rejected+more.Rejected, max(r.Floor, more.Floor)
-	if r.Skipped += more.Skipped; r.Rejection == "" {
+	if r.Skipped, r.Covered = r.Skipped+more.Skipped, r.Covered+more.Covered; r.Rejection == "" {
 		r.Rejection = more.Rejection
 	}
 	return r.Floor
@@ -183,7 +187,7 @@ func (w *lane) sendSamples() error {
 // write sends the request and accounts for each of its samples.
 func (w *lane) write(body []byte) (Loaded, error) {
 	out := Loaded{Floor: w.floor}
-	r, err := w.call(w.ctx, writePath, writeV2, body)
+	r, err := w.call(w.ctx, w.path, writeV2, body)
 	if err != nil {
 		return out, err
 	}
@@ -198,6 +202,8 @@ func (w *lane) write(body []byte) (Loaded, error) {
 		out.Stored += n
 	}
 	missing := int64(len(w.times)) - out.Stored
+	out.Covered, _ = strconv.ParseInt(r.header.Get(coveredHeader), 10, 64)
+	out.Stored -= out.Covered
 	if missing == 0 {
 		return out, nil
 	}

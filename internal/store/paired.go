@@ -1,6 +1,7 @@
 package store
 
 import (
+	"cmp"
 	"slices"
 
 	"harborline.example/tidemark/internal/store/pair"
@@ -27,33 +28,88 @@ func (to *pairTarget) Put(s pair.Sample) batch.Cause {
 	return to.sh.put(to.ref, s.T, s.V, s.H, to.stored)
 }
 
-func (to *pairTarget) Around(t, reach int64) (before, after pair.Sample) {
+// read returns the stored samples in [mint, maxt]. A failure stops the shard.
+func (to *pairTarget) read(mint, maxt int64) []pair.Sample {
 	sh := to.sh
-	before.T, after.T = pair.None, pair.None
 	s, near := sh.live.at(to.ref.Slot()), sh.store.samples.Get().(*Samples)
 	defer sh.store.samples.Put(near)
-	mint, maxt := max(t-reach, sh.floor), t+reach // below the floor, copies differ in what they still have
+	mint = max(mint, sh.floor) // below the floor, copies differ in what they still have
 	files, err := sh.readMemory(s, mint, maxt, near)
 	if err == nil {
 		err = loadFiles(files, s.key, mint, maxt, near)
 	}
 	if err != nil {
 		sh.err = err
-		return before, after
+		return nil
 	}
-	i, _ := slices.BinarySearch(near.T, t+1)
-	if i > 0 {
-		before = pair.Sample{T: near.T[i-1], V: near.V[i-1], H: near.Histogram(i - 1)}
+	list := make([]pair.Sample, len(near.T))
+	for i, t := range near.T {
+		list[i] = pair.Sample{T: t, V: near.V[i], H: near.Histogram(i)}.Flat()
 	}
-	if i < len(near.T) {
-		after = pair.Sample{T: near.T[i], V: near.V[i], H: near.Histogram(i)}
+	return list
+}
+
+func (to *pairTarget) Around(t, reach int64) (before, after pair.Sample) {
+	before.T, after.T = pair.None, pair.None
+	for _, s := range to.read(t-reach, t+reach) {
+		if s.T > t {
+			return before, s
+		}
+		before = s
 	}
 	return before, after
+}
+
+// offered is a sample, and its place in an entry.
+type offered struct {
+	pair.Sample
+	ref batch.Ref
+	as  batch.Reject
+}
+
+// putHistory stores samples of one series from a run of batch.History.
+func (to *pairTarget) putHistory(list []offered, res *batch.Result) {
+	if len(list) == 0 {
+		return
+	}
+	to.ref = list[0].ref
+	slices.SortStableFunc(list, func(a, b offered) int { return cmp.Compare(a.T, b.T) })
+	var (
+		live    *pair.Series
+		covered []bool
+	)
+	if slot := int(to.ref.Slot()); slot < len(to.sh.pairs) {
+		live = to.sh.pairs[slot]
+	}
+	if list[0].T <= to.sh.live.at(to.ref.Slot()).newest {
+		history := make([]pair.Sample, len(list))
+		for i := range list {
+			history[i] = list[i].Sample
+		}
+		covered = pair.Covered(history, to.read(pair.Reach(history)), live)
+	}
+	for i, s := range list {
+		if covered != nil && covered[i] {
+			s.as.Cause = batch.Standby
+		} else {
+			s.as.Cause = to.Put(s.Sample)
+		}
+		if s.as.Cause != 0 {
+			res.Rejects = append(res.Rejects, s.as)
+		} else if live != nil {
+			live.Adopt(s.Sample)
+		}
+	}
 }
 
 // writePaired stores the samples of an entry in which some are from replicas of pairs.
 func (sh *Shard) writePaired(b *batch.Batch, stored *windows, res *batch.Result) {
 	to := &pairTarget{sh: sh, stored: stored}
+	var history []offered
+	endHistory := func() {
+		to.putHistory(history, res)
+		history = history[:0]
+	}
 	offer := func(x batch.Reject, from batch.Sender, ref batch.Ref, s pair.Sample) {
 		if to.ref = ref; ref.Provisional() {
 			to.ref = res.Refs[ref.Slot()]
@@ -61,6 +117,12 @@ func (sh *Shard) writePaired(b *batch.Batch, stored *windows, res *batch.Result)
 		// What put must refuse has no part in the choice.
 		if from.Replica == 0 || sh.live.byRef(to.ref) == nil || s.T < max(sh.floor, pair.None/2) || s.T > -pair.None/2 || s.H != nil && s.H.Validate() != nil {
 			x.Cause = to.Put(s)
+		} else if from.Replica == batch.History {
+			next := offered{s, to.ref, x}
+			if len(history) > 0 && history[0].ref != next.ref {
+				endHistory()
+			}
+			history = append(history, next)
 		} else {
 			p := sh.pairOf(to)
 			if x.Cause = p.Offer(from, s, to); x.Cause == batch.Taken {
@@ -78,11 +140,13 @@ func (sh *Shard) writePaired(b *batch.Batch, stored *windows, res *batch.Result)
 			f := b.Floats[floats]
 			offer(batch.Reject{Index: floats}, run.Sender, f.Ref, pair.Sample{T: f.T, V: f.V})
 		}
+		endHistory()
 		for ; histograms < run.Histograms; histograms++ {
 			h := b.Histograms[histograms]
 			v, fh := floatOrHistogram(h)
 			offer(batch.Reject{Index: histograms, Histogram: true}, run.Sender, h.Ref, pair.Sample{T: h.T, V: v, H: fh})
 		}
+		endHistory()
 	}
 }
 

@@ -109,8 +109,9 @@ func TestWhichReplicaIsStored(t *testing.T) {
 			sent:   runs{scrapes('a', 0, 1500, 300), scrapes('b', 160, 1660, 300)},
 			stored: runs{a(0, 0), scrapes('b', 160, 1660, 300)},
 		},
-		"the writer loses the target": {sent: runs{a(0, 60), valued(staleMarker, a(75, 75)), a(150, 180), b(8, 188)}, stored: runs{a(0, 60), b(68, 188)}},
-		"the standby loses it":        {sent: runs{a(0, 150), b(8, 53), valued(staleMarker, b(68, 68))}, stored: runs{a(0, 150)}},
+		"a hole after the first scrape": {sent: runs{a(0, 0), a(105, 150), heldUntil(125, b(8, 158))}, stored: runs{a(0, 0), b(8, 83), a(105, 150)}},
+		"the writer loses the target":   {sent: runs{a(0, 60), valued(staleMarker, a(75, 75)), a(150, 180), b(8, 188)}, stored: runs{a(0, 60), b(68, 188)}},
+		"the standby loses it":          {sent: runs{a(0, 150), b(8, 53), valued(staleMarker, b(68, 68))}, stored: runs{a(0, 150)}},
 		"the target ends": {
 			sent:   runs{a(0, 60), valued(staleMarker, a(75, 75)), b(8, 68), valued(staleMarker, b(83, 83))},
 			stored: runs{a(0, 60), b(68, 83)},
@@ -136,6 +137,116 @@ func TestWhichReplicaIsStored(t *testing.T) {
 				}
 				require.Equal(t, timesOf(c.stored...), storedOf(t, sh, metric).T)
 			}
+		})
+	}
+}
+
+// The series of a target are in many requests, which arrive in any order, and one of which may be held up.
+func TestSeriesWithTheSameScrapesEndWithTheSameWriter(t *testing.T) {
+	for seed := range uint64(200) {
+		r := rand.New(rand.NewPCG(seed, 1))
+		every := []int64{2000, 5000, 15_000, 30_000}[seed%4]
+		troubled, stalls := 30*every, seed%3 == 0
+		var streams [2][]scraped
+		away := r.Int64N(20) * every // both leave a hole after their first scrape, if it is not 0
+		for i := range streams {
+			first := r.Int64N(every)
+			for at := first; at < 3*troubled+400_000; at += every {
+				s := scraped{replica: byte('a' + i), t: at, v: float64(at)}
+				if at < troubled && r.IntN(20) == 0 {
+					s.v = staleMarker
+				}
+				if streams[i] = append(streams[i], s); at == first && seed%2 == 0 {
+					at += away
+				} else if at < troubled && r.IntN(15) == 0 {
+					at += r.Int64N(4 * every)
+				}
+			}
+		}
+		sh := storetest.New(t)
+		var ends [][]int64
+		for series := range 4 {
+			var sent []scraped
+			for _, stream := range streams {
+				flush, stall := r.Int64N(5000), r.Int64N(troubled)
+				for _, s := range stream {
+					if s.arrives = (s.t+flush+4999)/5000*5000 - flush; stalls && s.t >= stall {
+						s.arrives = max(s.arrives, stall+10*every)
+					}
+					sent = append(sent, s)
+				}
+			}
+			name := fmt.Sprint("m", series)
+			for _, s := range byArrival(sent) {
+				offer(sh, name, s)
+			}
+			got := storedOf(t, sh, name)
+			require.True(t, slices.IsSorted(slices.DeleteFunc(got.V, math.IsNaN)), "a false reset, seed %d", seed)
+			ends = append(ends, got.T[len(got.T)-5:])
+		}
+		require.Equal(t, slices.Repeat(ends[:1], len(ends)), ends, "seed %d", seed)
+	}
+}
+
+func TestAfterAHoleInBothTheFirstToScrapeWritesWhoeverArrivesFirst(t *testing.T) {
+	for _, before := range []int64{0, 60} {
+		for _, aIsFirst := range []int64{-2, 2} {
+			for _, slow := range []byte("ab") {
+				sh := storetest.New(t)
+				a, b := scrapes('a', 200, 290, 15), scrapes('b', 200+aIsFirst, 290+aIsFirst, 15)
+				for _, s := range byArrival(scrapes('a', 0, before, 15), changed(slices.Concat(a, b), func(s *scraped) {
+					if s.replica == slow {
+						s.arrives += 4000
+					}
+				})) {
+					offer(sh, "m", s)
+				}
+				if aIsFirst < 0 {
+					a = b
+				}
+				got := storedOf(t, sh, "m").T
+				require.Equal(t, timesOf(a[2:]), got[len(got)-5:], "%d s before the hole, b %d s after a, %c is slow", before, aIsFirst, slow)
+			}
+		}
+	}
+}
+
+func TestAHistoryIsStoredWhereNoOtherReplicaIs(t *testing.T) {
+	type runs = [][]scraped
+	a := func(from, to int64) []scraped { return scrapes('a', from, to, 15) }
+	b := func(from, to int64) []scraped { return scrapes('b', from, to, 15) }
+	for name, c := range map[string]struct{ live, histories, later, stored runs }{
+		"over the other replica":   {live: runs{b(68, 158)}, histories: runs{a(0, 210)}, stored: runs{a(0, 60), b(68, 158), a(180, 210)}},
+		"over both":                {live: runs{a(30, 60), b(38, 158)}, histories: runs{a(0, 120)}, stored: runs{a(0, 60), b(68, 158)}},
+		"one sample":               {live: runs{b(8, 98)}, histories: runs{a(45, 45)}, stored: runs{b(8, 98)}},
+		"both are imported":        {histories: runs{a(0, 60), a(150, 180), b(8, 173)}, stored: runs{a(0, 60), b(68, 128), a(150, 180)}},
+		"past what the pair wrote": {live: runs{b(8, 38)}, histories: runs{a(0, 90)}, later: runs{b(53, 128)}, stored: runs{a(0, 0), b(8, 38), a(60, 90), b(98, 128)}},
+		"b's clock is ahead": {
+			live: runs{changed(b(69, 99), func(s *scraped) { s.v -= 11 })}, histories: runs{a(0, 90)}, stored: runs{a(0, 45), b(69, 99)},
+		},
+		"its own uneven pieces, in any order": {
+			histories: runs{a(0, 30), a(63, 93), a(31, 31), a(32, 62), a(0, 30)}, stored: runs{a(0, 30), a(31, 31), a(32, 62), a(63, 93)},
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			sh := storetest.New(t)
+			for _, s := range byArrival(c.live...) {
+				offer(sh, "m", s)
+			}
+			sh.Write(func(b *batch.Builder) {
+				b.From(batch.Sender{Replica: batch.History})
+				for _, history := range c.histories {
+					b.EndRun()
+					ref := b.Define(named("m"))
+					for _, s := range history {
+						b.Float(ref, s.t, s.v)
+					}
+				}
+			})
+			for _, s := range byArrival(c.later...) {
+				offer(sh, "m", s)
+			}
+			require.Equal(t, timesOf(c.stored...), storedOf(t, sh, "m").T)
 		})
 	}
 }

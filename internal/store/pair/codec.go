@@ -36,6 +36,7 @@ func (p *Series) Append(dst []byte) []byte {
 	dst = binary.AppendUvarint(dst, uint64(len(p.replicas)))
 	for _, r := range p.replicas {
 		dst = binary.AppendVarint(binary.AppendUvarint(dst, uint64(r.id)), r.interval)
+		dst = binary.AppendVarint(binary.AppendVarint(wire.AppendBool(dst, r.steady), r.began-base), r.late-base)
 		dst = binary.AppendUvarint(appendSample(dst, r.last, base), uint64(len(r.held)))
 		for _, s := range r.held {
 			dst = appendSample(dst, s, base)
@@ -54,7 +55,8 @@ func Read(in *wire.Reader) *Series {
 	}
 	p.since, p.whole, p.newest = base+in.Varint(), base+in.Varint(), Sample{T: base, V: in.Float()}
 	for range in.Count() {
-		r := replica{id: uint32(in.Uvarint()), interval: in.Varint(), last: readSample(in, base)}
+		r := replica{id: uint32(in.Uvarint()), interval: in.Varint(), steady: in.Bool(), began: base + in.Varint(), late: base + in.Varint()}
+		r.last = readSample(in, base)
 		for range in.Count() {
 			r.held = append(r.held, readSample(in, base))
 		}

@@ -32,7 +32,7 @@ func (p *Series) offerExclusive(from batch.Sender, s Sample, st Store) batch.Cau
 	}
 	cause := st.Put(s)
 	if cause == 0 && s.T > p.newest.T {
-		p.newest = s.flat()
+		p.newest = s.Flat()
 	}
 	return cause
 }

@@ -2,7 +2,10 @@
 //
 // One replica is the writer, and its samples are stored. Another's sample is left out only where the writer has a
 // sample near it. So a standby's samples that are newer than the series are held until the writer passes them, and are
-// stored if it never does. The writer changes only when it fails: it falls silent, leaves a hole, or loses the target.
+// stored if it never does. A standby takes over when the writer falls silent, leaves a hole, or loses the target.
+//
+// Which of two requests comes first differs among a target's series, so it must not decide for long. The writer is in
+// the end the replica that has scraped the series without a break for longest, which follows from its own samples alone.
 //
 // Every decision follows from the samples offered and their order, with no clock, so all copies of a shard agree.
 package pair
@@ -26,6 +29,8 @@ const (
 	assumedInterval = 60_000
 	// skew is how far two replicas' timestamps may misstate the order of their scrapes, unless the interval is longer.
 	skew = 10_000
+	// calm is how long a replica that was late must be on time before it writes again, unless calmScrapes take longer.
+	calm, calmScrapes = 5 * 60_000, 10
 	// None is the time of a sample that does not exist.
 	None = math.MinInt64 / 2
 
@@ -52,8 +57,8 @@ func (s Sample) level() float64 {
 	return s.V
 }
 
-// flat returns s with its level for a value, so that keeping it keeps no histogram alive.
-func (s Sample) flat() Sample { return Sample{T: s.T, V: s.level()} }
+// Flat returns s with its level for a value, so that keeping it keeps no histogram alive.
+func (s Sample) Flat() Sample { return Sample{T: s.T, V: s.level()} }
 
 // Store is where one series' samples are.
 type Store interface {
@@ -80,18 +85,11 @@ type Series struct {
 	Takeovers uint32
 }
 
-type replica struct {
-	id       uint32
-	interval int64    // 0 until known
-	last     Sample   // its newest, flat
-	held     []Sample // ascending, and all later than Series.newest
-}
-
 // New returns the state of a series whose last two stored samples are given. They have time None if there are none.
 func New(up bool, previous, newest Sample) *Series {
-	p := &Series{up: up, newest: newest.flat(), since: None, whole: newest.T}
+	p := &Series{up: up, newest: newest.Flat(), since: None, whole: newest.T}
 	if newest.T != None {
-		p.since, p.replicas = newest.T+1, []replica{{last: previous.flat()}}
+		p.since, p.replicas = newest.T+1, []replica{{last: previous.Flat(), late: None}}
 		p.note(&p.replicas[0], newest)
 	}
 	return p
@@ -103,19 +101,17 @@ func (p *Series) Offer(from batch.Sender, s Sample, st Store) batch.Cause {
 	if from.Exclusive() {
 		return p.offerExclusive(from, s, st)
 	}
-	me, isNew := p.join(from.Replica)
+	me := p.join(from.Replica)
 	p.interval = p.knownInterval() // before a hole that s ends can stretch it
-	p.note(me, s)
+	resumes := p.note(me, s)
 	p.interval = cmp.Or(p.interval, p.knownInterval(), assumedInterval)
-	if isNew && p.since == None && s.T < p.whole && p.newest.T-s.T <= assumedInterval && !p.failed(s) {
-		// Of two that start together, the first to scrape is the writer, whoever's request came first. So all of a
-		// target's series get the same writer, although they are on many shards.
-		p.writer, p.since = me.id, p.newest.T+1
+	if p.outranksWriter(me) {
+		p.handTo(me, st)
 	}
 	if s.T <= p.newest.T {
 		return p.offerOld(me, s, st)
 	}
-	if me.id == p.writer && (p.failed(s) || s.T-p.newest.T > p.patience()) {
+	if me.id == p.writer && (p.failed(s) || resumes) {
 		if next := p.successor(me); next != nil {
 			p.takeOver(next, st)
 			if s.T <= p.newest.T {
@@ -174,10 +170,10 @@ func (p *Series) Delete(mint, maxt int64) {
 func (p *Series) failed(s Sample) bool { return s.stale() || p.up && s.level() == 0 }
 
 // join finds a replica. A new one may take the place of the standby that has been silent for longest.
-func (p *Series) join(id uint32) (r *replica, isNew bool) {
+func (p *Series) join(id uint32) (r *replica) {
 	for i := range p.replicas {
 		if p.replicas[i].id == id {
-			return &p.replicas[i], false
+			return &p.replicas[i]
 		}
 	}
 	if len(p.replicas) < maxReplicas {
@@ -190,42 +186,8 @@ func (p *Series) join(id uint32) (r *replica, isNew bool) {
 			}
 		}
 	}
-	*r = replica{id: id, last: Sample{T: None}}
-	return r, true
-}
-
-// note learns from a replica's own samples, which no other clock has a part in.
-func (p *Series) note(r *replica, s Sample) {
-	if s.T <= r.last.T {
-		return
-	}
-	if r.last.T != None && !s.stale() && !r.last.stale() {
-		// One hole raises the estimate by half at most, and uneven timestamps keep it near their longer gaps.
-		switch gap := s.T - r.last.T; {
-		case r.interval == 0:
-			r.interval = gap
-		case gap > r.interval:
-			r.interval = min(gap, r.interval+r.interval/2+1)
-		default:
-			r.interval = min(2*gap, max(gap, r.interval-r.interval/8))
-		}
-		if v := s.level(); v < r.last.V {
-			p.trend = 1 - risesToTrust
-		} else if v > r.last.V {
-			p.trend = min(p.trend+1, 1)
-		}
-	}
-	r.last = s.flat()
-}
-
-// knownInterval is the writer's scrape interval, or failing that another replica's, or 0.
-func (p *Series) knownInterval() (interval int64) {
-	for i := range p.replicas {
-		if r := &p.replicas[i]; r.interval > 0 && (interval == 0 || r.id == p.writer) {
-			interval = r.interval
-		}
-	}
-	return interval
+	*r = replica{id: id, last: Sample{T: None}, late: None}
+	return r
 }
 
 // patience is how far a standby can be ahead of the series while the writer is well.
@@ -241,12 +203,25 @@ func (p *Series) successor(writer *replica) *replica {
 	return nil
 }
 
+// outranksWriter reports whether r, whose newest sample has just come, should write in place of a writer that is well.
+func (p *Series) outranksWriter(r *replica) bool {
+	if p.writer == 0 || p.writer == r.id || p.failed(r.last) || r.last.T-r.late <= max(calm, calmScrapes*p.interval) {
+		return false
+	}
+	i := slices.IndexFunc(p.replicas, func(w replica) bool { return w.id == p.writer })
+	return i >= 0 && cmp.Or(cmp.Compare(r.began, p.replicas[i].began), cmp.Compare(r.id, p.writer)) < 0
+}
+
 func (p *Series) takeOver(r *replica, st Store) {
 	if p.writer != 0 {
 		p.Takeovers++
 	} else if len(p.replicas) > 0 && p.replicas[0].interval == 0 {
 		p.source = r.id // one sample of unknown origin says nothing about how near is too near
 	}
+	p.handTo(r, st)
+}
+
+func (p *Series) handTo(r *replica, st Store) {
 	if p.newest.T != None {
 		p.since = p.newest.T + 1
 	}
@@ -278,10 +253,10 @@ func (p *Series) advance(writer *replica, s Sample, st Store) batch.Cause {
 func (p *Series) append(from *replica, s Sample, st Store) batch.Cause {
 	cause := st.Put(s)
 	if cause == 0 {
-		if from.interval == 0 || p.isHole(p.newest, s) {
+		if !from.steady || p.isHole(p.newest, s) {
 			p.whole = s.T
 		}
-		p.newest, p.source = s.flat(), from.id
+		p.newest, p.source = s.Flat(), from.id
 	}
 	return cause
 }
@@ -312,6 +287,10 @@ func (p *Series) fills(before, s, after Sample) bool {
 	if s.stale() && (before.T == None || before.stale()) {
 		return false
 	}
+	return p.fits(before, s, after)
+}
+
+func (p *Series) fits(before, s, after Sample) bool {
 	return p.isHole(before, after) && p.mayFollow(before, s) && (after.T == None || p.mayFollow(s, after))
 }
 
@@ -323,14 +302,4 @@ func (p *Series) mayFollow(a, b Sample) bool {
 	}
 	gap, interval := b.T-a.T, p.interval
 	return gap >= (interval+1)/2 && (p.trend <= 0 || gap > max(interval, skew) || !(b.level() < a.level()))
-}
-
-func (r *replica) hold(s Sample) {
-	i := len(r.held)
-	for i > 0 && r.held[i-1].T >= s.T {
-		i--
-	}
-	if i == len(r.held) || r.held[i].T != s.T {
-		r.held = slices.Insert(r.held, i, s)
-	}
 }

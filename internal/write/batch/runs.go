@@ -16,6 +16,10 @@ type Sender struct {
 	Start int64
 }
 
+// History is the Replica of a restore or an import. The floats of a run, and its histograms, are all that it has of one
+// series between their times. Those for which another replica's scrapes are stored get Standby.
+const History = 1
+
 // Exclusive reports whether the sender shares no series with another such. The first to write a series has it until
 // all have stopped, and the others get Taken. So does a process that runs beside the one that has the series.
 func (s Sender) Exclusive() bool { return s.Replica != 0 && s.Replica%2 == 0 }
@@ -29,10 +33,13 @@ type Run struct {
 // From names the sender of the samples that are added next.
 func (b *Builder) From(s Sender) {
 	if s != b.sender {
-		b.runs.add(b.appendRun(b.runs.data))
+		b.EndRun()
 		b.sender = s
 	}
 }
+
+// EndRun puts the next samples in a run of their own.
+func (b *Builder) EndRun() { b.runs.add(b.appendRun(b.runs.data)) }
 
 func (b *Builder) appendRun(dst []byte) []byte {
 	dst = wire.AppendBool(binary.AppendUvarint(dst, uint64(b.sender.Replica)), b.sender.Patient)

@@ -2,12 +2,10 @@ package route
 
 import (
 	"cmp"
-	"slices"
 	"time"
 
 	"github.com/cespare/xxhash/v2"
 	lru "github.com/hashicorp/golang-lru/v2"
-	"github.com/prometheus/prometheus/model/labels"
 
 	"harborline.example/tidemark/internal/pulse"
 	"harborline.example/tidemark/internal/write/batch"
@@ -16,9 +14,6 @@ import (
 // Shards choose among the replicas of a pair (see package store/pair). A gateway only says which one a sample is from,
 // and keeps two that send their backlogs from overtaking each other.
 const (
-	// ReplicaLabel names the replica that a series is from. It is not stored.
-	ReplicaLabel = "__replica__"
-
 	// backlogAge is the age of a sample beyond which something other than its sender's batching has held it up. Then the
 	// writer's may be held up too.
 	backlogAge = 7 * time.Second
@@ -32,25 +27,32 @@ const (
 
 // Origin is what a request's URL says about its sender.
 type Origin struct {
-	// Pair and Replica name the sender of the series that have no ReplicaLabel. Without Replica it is no part of a pair.
+	// Pair and Replica name the sender of the series whose labels name no replica. Without Replica it is no part of a pair.
 	Pair, Replica string
-	// KeepLabel makes ReplicaLabel a label like any other.
+	// KeepLabel makes those that do name one labels like any other.
 	KeepLabel bool
+	// History marks a restore or an import, as in batch.History.
+	History bool
 }
 
-// replicaID is never 0.
+// replicaID is odd, and never batch.History.
 func replicaID(pair, name string) uint32 {
-	return uint32(xxhash.Sum64String(pair+"\xff"+name)) | 1
+	return max(uint32(xxhash.Sum64String(pair+"\xff"+name))|1, batch.History+2)
 }
 
 // From names the request's sender. It must come before Resolve.
 func (r *Request) From(o Origin) {
-	if r.keepLabel = o.KeepLabel; o.Replica != "" {
+	if r.keepLabel = o.KeepLabel; o.History {
+		r.replica = batch.History
+	} else if o.Replica != "" {
 		r.replica = replicaID(o.Pair, o.Replica)
 	}
 }
 
 func (r *Request) sender(s *series) batch.Sender {
+	if r.replica == batch.History {
+		return batch.Sender{Replica: batch.History}
+	}
 	replica := cmp.Or(s.replica, r.replica)
 	from := batch.Sender{Replica: replica, Patient: r.patient && replica != 0}
 	if from.Exclusive() {
@@ -59,15 +61,15 @@ func (r *Request) sender(s *series) batch.Sender {
 	return from
 }
 
-// cutReplica takes ReplicaLabel out of list, and returns the replica that it names, or 0.
+// cutReplica takes the labels that name a replica out of list, and returns that replica, or 0.
 func (r *Request) cutReplica() uint32 {
-	i := slices.IndexFunc(r.list, func(l labels.Label) bool { return l.Name == ReplicaLabel })
-	if i < 0 || r.keepLabel || r.list[i].Value == "" {
+	if r.keepLabel {
 		return 0
 	}
-	id := replicaID("", r.list[i].Value)
-	r.list[i].Value = "" // which canonical drops
-	return id
+	if name := batch.CutReplica(r.list); name != "" {
+		return replicaID("", name)
+	}
+	return 0
 }
 
 // graces holds when each replica began to wait for a writer.

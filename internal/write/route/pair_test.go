@@ -53,11 +53,11 @@ func withShard(t *testing.T, test func(*testing.T, *oneShard)) {
 	})
 }
 
-// labelled is a body of one series, which has a ReplicaLabel unless the text is empty.
+// labelled is a body of one series, which has __replica__ unless the text is empty.
 type labelled string
 
 func (b labelled) Labels(dst []labels.Label, _ uint32) ([]labels.Label, error) {
-	return append(dst, labels.Label{Name: "__name__", Value: "m"}, labels.Label{Name: route.ReplicaLabel, Value: string(b)}), nil
+	return append(dst, labels.Label{Name: "__name__", Value: "m"}, labels.Label{Name: "__replica__", Value: string(b)}), nil
 }
 
 func (labelled) Metadata(uint32) (batch.Metadata, error) { return batch.Metadata{}, nil }

@@ -1,0 +1,91 @@
+package pair
+
+import (
+	"cmp"
+	"slices"
+)
+
+type replica struct {
+	id       uint32
+	steady   bool     // interval rests on more than one gap, so it is no hole
+	interval int64    // 0 until known
+	began    int64    // its first scrape since it last failed or left a hole
+	late     int64    // the series' newest time when another replica was last too far ahead of it, or None
+	last     Sample   // its newest, flat
+	held     []Sample // ascending, and all later than Series.newest
+}
+
+// note learns from a replica's own samples, which no other clock has a part in. It reports whether s ends a hole in them.
+func (p *Series) note(r *replica, s Sample) (resumes bool) {
+	if s.T <= r.last.T {
+		return false
+	}
+	gap, patience := s.T-r.last.T, cmp.Or(p.interval, assumedInterval)+batchDelay
+	resumes = r.last.T != None && gap > patience
+	if p.newest.T-r.last.T > patience {
+		r.late = p.newest.T
+	}
+	switch {
+	case r.last.T == None || p.failed(r.last) || r.steady && gap > r.interval+batchDelay:
+		p.begin(r, s.T)
+	case !r.steady && r.interval > max(gap+batchDelay, gap*3/2): // what passed for the interval was a hole
+		p.begin(r, r.last.T)
+		r.interval = gap
+	}
+	if r.last.T != None && !s.stale() && !r.last.stale() {
+		r.measure(gap)
+		p.follow(r.last, s)
+	}
+	r.last = s.Flat()
+	return resumes
+}
+
+// begin starts r's unbroken scrapes. It was away rather than late, unless these come as a backlog.
+func (p *Series) begin(r *replica, t int64) {
+	if r.began = t; p.newest.T-t <= assumedInterval {
+		r.late = None
+	}
+}
+
+// measure takes in a gap. One hole raises the estimate by half at most, and uneven timestamps keep it near their longer gaps.
+func (r *replica) measure(gap int64) {
+	switch r.steady = r.interval > 0; {
+	case !r.steady:
+		r.interval = gap
+	case gap > r.interval:
+		r.interval = min(gap, r.interval+r.interval/2+1)
+	default:
+		r.interval = min(2*gap, max(gap, r.interval-r.interval/8))
+	}
+}
+
+// follow moves the trend by two successive samples of one replica.
+func (p *Series) follow(a, b Sample) {
+	if b.level() < a.level() {
+		p.trend = 1 - risesToTrust
+	} else if b.level() > a.level() {
+		p.trend = min(p.trend+1, 1)
+	}
+}
+
+// knownInterval is the writer's scrape interval if that is steady, and otherwise the least of any replica, or 0.
+func (p *Series) knownInterval() (interval int64) {
+	for i := range p.replicas {
+		if r := &p.replicas[i]; r.steady && r.id == p.writer {
+			return r.interval
+		} else if r.interval > 0 && (interval == 0 || r.interval < interval) {
+			interval = r.interval
+		}
+	}
+	return interval
+}
+
+func (r *replica) hold(s Sample) {
+	i := len(r.held)
+	for i > 0 && r.held[i-1].T >= s.T {
+		i--
+	}
+	if i == len(r.held) || r.held[i].T != s.T {
+		r.held = slices.Insert(r.held, i, s)
+	}
+}
