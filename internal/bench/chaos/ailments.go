@@ -14,42 +14,65 @@ import (
 // always has.
 func ailments() []fault {
 	return []fault{
-		{"absent-node", node, timeOnly, absent((*scene).pause)},
-		{"absent-and-restart", node, timeOnly, absent((*scene).kill)},
+		{"absent-briefly", node, timeOnly, absent(3, (*scene).pause)},
+		{"absent-node", node, timeOnly, absent(6, (*scene).pause)},
+		{"absent-and-restart", node, timeOnly, absent(6, (*scene).kill)},
 		{"interrupted-copy", node, timeOnly, (*scene).interruptedCopy},
 		{"crash-loop", node, timeOnly, (*scene).crashLoop},
 		{"stutter-node", node, timeOnly, (*scene).stutter},
 		{"full-follower", follower, timeOnly, (*scene).fullDisk},
 		{"full-gateway", gateway, timeOnly, (*scene).fullDisk},
 		{"stop-gateway", gateway, timeOnly, (*scene).stopGateway},
+		{"long-reads", gateway, overload, flood(8, longRead, queryOverLimit)},
+		{"long-summaries", node, outage, (*scene).longSummaries},
+		{"large-plan", leader, timeOnly, (*scene).largePlan},
 	}
 }
 
 // follower, as a role, is a controller that does not lead.
 const follower = "follower"
 
-// absent keeps a node away until its peers' logs have moved on, and notes what it receives on its return.
-func absent(away func(*scene, context.Context) error) func(*scene, context.Context) error {
+// absent keeps a node away for some checkpoint periods, of which its peers' logs hold four. It notes what the node receives
+// on its return, and what the others did meanwhile, which in a cluster of three nodes is what it missed.
+func absent(periods time.Duration, away func(*scene, context.Context) error) func(*scene, context.Context) error {
 	return func(s *scene, ctx context.Context) error {
-		const copied, stored = "tidemark_replication_copied_bytes_total", "tidemark_store_file_bytes"
 		process := s.victim.current.Load()
-		before, err := s.victim.metric(ctx, copied)
+		before, err := s.intake(ctx)
 		if err != nil {
 			return err
 		}
-		had, err := s.victim.metric(ctx, stored)
-		s.holdFor = max(s.holdFor, 3*s.cfg.CheckpointEvery)
+		s.holdFor = max(s.holdFor, periods*s.cfg.CheckpointEvery)
 		s.whenWhole = func(ctx context.Context) error {
 			if s.victim.current.Load() != process {
-				before = 0
+				before.received, before.copied = 0, 0
 			}
-			received, err1 := s.victim.metric(ctx, copied)
-			has, err2 := s.victim.metric(ctx, stored)
-			s.episode.Note = fmt.Sprintf("copied %.1f MiB; its files went from %.1f to %.1f MiB", (received-before)/(1<<20), had/(1<<20), has/(1<<20))
-			return errors.Join(err1, err2)
+			after, err := s.intake(ctx)
+			s.episode.Note = fmt.Sprintf("received %.1f MiB, %.1f of them in copies; the others %.1f each",
+				after.received-before.received, after.copied-before.copied, after.others-before.others)
+			return err
 		}
-		return errors.Join(err, away(s, ctx))
+		return away(s, ctx)
 	}
+}
+
+// intake is the MiB that the victim has received, those of them that were copies, and the mean of the other nodes.
+type intake struct{ received, copied, others float64 }
+
+func (s *scene) intake(ctx context.Context) (in intake, err error) {
+	read := func(m *member, name string) float64 {
+		bytes, failed := m.metric(ctx, name)
+		err = errors.Join(err, failed)
+		return bytes / (1 << 20)
+	}
+	nodes := s.all(node)
+	for _, m := range nodes {
+		if received := read(m, "tidemark_rpc_received_bytes_total"); m == s.victim {
+			in.received, in.copied = received, read(m, "tidemark_replication_copied_bytes_total")
+		} else {
+			in.others += received / float64(len(nodes)-1)
+		}
+	}
+	return in, err
 }
 
 // interruptedCopy empties a node's disk, and then kills it at random moments of its rebuilding.

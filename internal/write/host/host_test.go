@@ -14,6 +14,7 @@ import (
 
 	"harborline.example/tidemark/internal/cluster"
 	"harborline.example/tidemark/internal/write/batch"
+	"harborline.example/tidemark/internal/write/wal"
 )
 
 func shortLog(cfg *Config) { cfg.CheckpointEvery, cfg.MaxLogBytes = 400*time.Millisecond, 64<<10 }
@@ -264,4 +265,30 @@ func TestANodeRelaysFramesToMembersOnly(t *testing.T) {
 	relay.To = "stranger"
 	_, err := r.pool.Call(t.Context(), via, batch.RelayMethod, relay.Append(nil))
 	require.ErrorContains(t, err, "knows of no stranger")
+}
+
+func TestTheLogIsKeptForAnAbsentPeerButNotForEver(t *testing.T) {
+	t.Parallel()
+	const period = 2 * time.Second
+	r := newRig(t, 3, 1, func(cfg *Config) { cfg.CheckpointEvery, cfg.MaxLogBytes = period, 64<<10 })
+	away := func(until func() bool) (copies float64) {
+		r.heal()
+		r.host(2).Leave(t.Context())
+		r.kill(2)
+		r.eventually("the peer has been away for long enough", func() bool {
+			r.write()
+			time.Sleep(10 * time.Millisecond)
+			return until()
+		})
+		r.start(2)
+		r.heal()
+		return testutil.ToFloat64(r.host(2).metrics.copies)
+	}
+	checkpoints := func() float64 { return testutil.ToFloat64(r.host(0).metrics.checkpoints) }
+	require.Zero(t, away(func() bool { return checkpoints() >= 3 }))
+
+	reached := r.host(2).Held(0).Position().Index
+	require.Positive(t, away(func() bool {
+		return r.host(0).log.Read(0, reached+10, reached+10, func(*wal.Record) bool { return true }) != nil && r.host(0).Held(0).Position().Index > reached+10
+	}))
 }

@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"math"
+	"slices"
 	"time"
 
 	"harborline.example/tidemark/internal/cluster"
@@ -19,6 +20,9 @@ const (
 	checkpointRetry = 10 * time.Second
 
 	keepLogFor = 2 * time.Minute // though checkpointed, so that a peer which restarts needs no copies
+	// For a peer that is away it is kept for this many checkpoint periods, if it fits its limit. The log is just what the
+	// peer has missed, while each file of a copy has some 30 bytes for every live series, however few samples it brings.
+	keptPeriods = 4
 
 	// At these multiples of the log's limit, the log is no longer kept for a peer that is copying; the node refuses
 	// writes; and it asks to be left out as a backup too.
@@ -176,13 +180,29 @@ func (h *Host) trimLog() {
 		}
 		return index
 	}
-	if err := h.log.Trim(needed, min(keepLogFor, h.cfg.CheckpointEvery/2), h.limit.Load()/2); err != nil {
+	keepFor, keepBytes := min(keepLogFor, h.cfg.CheckpointEvery/2), h.limit.Load()/2
+	if h.missesPeer() {
+		keepFor, keepBytes = keptPeriods*h.cfg.CheckpointEvery, h.limit.Load()
+	}
+	if err := h.log.Trim(needed, keepFor, keepBytes); err != nil {
 		h.noteDiskFailure(err, time.Second)
 		h.cfg.Logger.Error("the write-ahead log is not shrinking", "err", err)
 	}
 	if h.log.Size() > strainLimit*h.limit.Load() {
 		h.step((*replica.Node).Strained)
 	}
+}
+
+// missesPeer reports whether a replica of a shard that is held here has dropped out of its view.
+func (h *Host) missesPeer() bool {
+	m := h.cfg.Control.Map()
+	return m != nil && slices.ContainsFunc(h.slots.all(), func(s *slot) bool {
+		if int(s.id) >= len(m.Shards) || s.permit.Load() == nil {
+			return false
+		}
+		shard := &m.Shards[s.id]
+		return slices.ContainsFunc(shard.Replicas, func(id cluster.ID) bool { return id != shard.Joining && !shard.View.Has(id) })
+	})
 }
 
 // sweep logs the map's retention floor in each shard that this node leads, when that is due.
