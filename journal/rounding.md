@@ -28,7 +28,8 @@ A test of seven kinds of series against exact fractions, with no tolerance, fail
 | | option | verdict |
 |---|---|---|
 | resets | headers only for whole numbers | a day's `increase` of CPU seconds decodes every sample |
-| | **decode just the blocks that fall, and add each reset in Prometheus' order** | bit for bit; a restart costs one block, and headers lose a number |
+| | decode just the blocks that fall (180169c) | bit for bit, but a counter that restarts often decoded 85% of its day, which an end-to-end test caught |
+| | **a header lists up to eight drops, which are added in Prometheus' order** | bit for bit; a gauge's header loses a number |
 | sums | headers only for whole numbers and constants | a day's mean of a decimal gauge decodes every sample |
 | | **a header also keeps what its sum leaves out** | 4 bytes in a block of fractions, about 1%. Blocks of 0.1.0 are decoded unless they are constant |
 

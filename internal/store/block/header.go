@@ -8,7 +8,7 @@ import (
 // The numbers of a block's summary, in the order stored. Each of the first five is often equal to the one before it:
 // all are in a constant, and in a counter the first is the least and the last is the greatest.
 const (
-	atResets = iota // 0, or in version 5 about the sum of the values before each drop
+	atResets = iota // how many drops follow the sum, or in version 5 about the sum of the values before each drop
 	atFirst
 	atMin
 	atLast
@@ -18,9 +18,25 @@ const (
 
 	// The first byte has a bit for each number that is left out, and this one if the others are all plain floats.
 	allFloats = 1 << summaryLen
-	// exactSum is set there but in version 5. What the sum leaves out then follows it, unless that is 0 or all values are equal.
+	// exactSum is set there but in version 5. What the sum leaves out then comes last, unless that is 0 or all values are equal.
 	exactSum = allFloats << 1
 )
+
+// maxListed is the most drops that a summary lists. A block with more is hardly a counter's.
+const maxListed = 8
+
+// listDrops appends the value before each drop in vs, unless there are too many.
+func listDrops(dst, vs []float64) []float64 {
+	for i := 1; i < len(vs); i++ {
+		if vs[i] < vs[i-1] {
+			if len(dst) == maxListed {
+				return dst[:0]
+			}
+			dst = append(dst, vs[i-1])
+		}
+	}
+	return dst
+}
 
 // guessSum is the sum of count integers on a line.
 func guessSum(ints *[summaryLen]int64, count int) int64 {
@@ -36,7 +52,7 @@ func appendSummary(dst []byte, st Stats, kind byte) []byte {
 	var ints [summaryLen]int64
 	var prev int64
 	var before float64
-	for i, v := range [summaryLen]float64{0, st.First, st.Min, st.Last, st.Max, st.Sum} {
+	for i, v := range [summaryLen]float64{float64(len(st.Drops)), st.First, st.Min, st.Last, st.Max, st.Sum} {
 		var slack int64
 		if i == atSum {
 			prev, slack = guessSum(&ints, st.Count), 1
@@ -52,6 +68,13 @@ func appendSummary(dst []byte, st Stats, kind byte) []byte {
 			dst = binary.LittleEndian.AppendUint64(binary.AppendVarint(dst, 1), math.Float64bits(v))
 		}
 		ints[i], before = prev, v
+	}
+	for _, v := range st.Drops {
+		if n, fix, ok := decimal(v, scale); ok && fix == 0 {
+			dst = binary.AppendVarint(dst, (ints[atMax]-n)*2)
+		} else {
+			dst = binary.LittleEndian.AppendUint64(binary.AppendVarint(dst, 1), math.Float64bits(v))
+		}
 	}
 	switch lost := st.Sum - before + st.Lost; {
 	case lost == 0 || st.Min == st.Max:
@@ -100,6 +123,16 @@ func (b *Block) Stats(want Want) (Stats, bool) {
 	if !exact {
 		rises = vs[atResets] == 0 && st.Min >= 0 && st.First == st.Min && st.Last == st.Max
 	}
+	for i := 0.0; exact && i < min(vs[atResets], maxListed); i++ {
+		step := in.Varint()
+		v := float64(ints[atMax]-step/2) / scale
+		if step&1 != 0 {
+			v = math.Float64frombits(in.Uint64())
+		}
+		if want&WantDrops != 0 {
+			st.Drops = append(st.Drops, v)
+		}
+	}
 	switch n := float64(b.Count); {
 	case st.Min == st.Max:
 		st.Sum, st.Lost, exact = st.Min*n, math.FMA(st.Min, n, -(st.Min*n)), true
@@ -108,6 +141,6 @@ func (b *Block) Stats(want Want) (Stats, bool) {
 	case in.Len() == 8:
 		st.Lost = math.Float64frombits(in.Uint64())
 	}
-	ok := st.round() && !in.failed && (rises || want&WantDrops == 0) && (exact || want&WantSum == 0)
+	ok := st.round() && !in.failed && (rises || len(st.Drops) > 0 || want&WantDrops == 0) && (exact || want&WantSum == 0)
 	return st, ok
 }

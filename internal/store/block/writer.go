@@ -34,6 +34,7 @@ type Writer struct {
 
 	// Scratch.
 	body, summary []byte
+	drops         []float64
 	decimals      decimals
 	blocks        []Block
 	pending       Samples
@@ -158,6 +159,10 @@ func (w *Writer) addFloats(ts []int64, vs []float64) {
 		if endsStale {
 			b.flags |= flagEndsStale
 		} else if described {
+			if !rises {
+				w.drops = listDrops(w.drops[:0], values)
+				st.Drops = w.drops
+			}
 			w.summary = appendSummary(w.summary[:0], st, b.kind)
 			b.summary = w.summary
 		}

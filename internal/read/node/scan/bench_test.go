@@ -1,10 +1,9 @@
 package scan_test
 
 import (
-	"math"
 	"math/rand/v2"
+	"slices"
 	"strconv"
-	"syscall"
 	"testing"
 	"time"
 
@@ -49,13 +48,11 @@ func checkpointIfDue(b *testing.B, sh *storetest.Shard, age int64) {
 	}
 }
 
-// cpuTime lets two builds be compared while they take turns on one core, where both meet the same disturbances.
-func cpuTime(b *testing.B) int64 {
-	var usage syscall.Rusage
-	if err := syscall.Getrusage(syscall.RUSAGE_SELF, &usage); err != nil {
-		b.Fatal(err)
+// evict touches more memory than the processor's caches hold. A node reads a series seldom, and so finds it in none of them.
+func evict(memory []byte) {
+	for i := 0; i < len(memory); i += 64 {
+		memory[i]++
 	}
-	return usage.Utime.Nano() + usage.Stime.Nano()
 }
 
 func benchmarkScan(b *testing.B, sh *storetest.Shard, l leaf.Leaf, g leaf.Grid) {
@@ -64,18 +61,21 @@ func benchmarkScan(b *testing.B, sh *storetest.Shard, l leaf.Leaf, g leaf.Grid) 
 	}
 	compiled := leafOf(l)
 	b.Run(compiled.String()+"/steps="+strconv.Itoa(g.N), func(b *testing.B) {
-		series, began := int64(0), cpuTime(b)
-		best := math.Inf(1) // which a busy machine disturbs least
-		for b.Loop() {
+		var took []float64
+		var cost scan.Cost
+		for memory := make([]byte, 96<<20); b.Loop(); {
+			evict(memory)
 			start := time.Now()
-			cost, err := scan.Into(b.Context(), partial.New(compiled, g), sh.Shard, compiled, g)
-			if err != nil {
+			var err error
+			if cost, err = scan.Into(b.Context(), partial.New(compiled, g), sh.Shard, compiled, g); err != nil {
 				b.Fatal(err)
 			}
-			series, best = series+cost.Series, min(best, float64(time.Since(start))/float64(cost.Series))
+			took = append(took, float64(time.Since(start))/float64(cost.Series))
 		}
-		b.ReportMetric(float64(cpuTime(b)-began)/float64(series), "ns/series")
-		b.ReportMetric(best, "best-ns/series")
+		slices.Sort(took)
+		b.ReportMetric(0, "ns/op")
+		b.ReportMetric(took[len(took)/2], "ns/series")
+		b.ReportMetric(float64(cost.Series), "series")
 	})
 }
 

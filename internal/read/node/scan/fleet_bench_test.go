@@ -65,9 +65,9 @@ func oneShard(b *testing.B, w *world.World, name string, spread int, span, every
 		for i, s := range defined {
 			s.ref = refs[i]
 		}
-		// Over days, a checkpoint follows as many samples as it does live, and series retire.
+		// Over days, a checkpoint follows as many samples as it does live.
 		age := (k*world.Interval - epoch) / every
-		if checkpointIfDue(b, sh, age); span > 2*60*minute && age*every%(10*minute) == 0 {
+		if checkpointIfDue(b, sh, age); age*every%(10*minute) == 0 {
 			sh.Sweep(epoch - 8*24*60*minute)
 		}
 	}
@@ -89,27 +89,32 @@ func BenchmarkFleet(b *testing.B) {
 	if err != nil {
 		b.Fatal(err)
 	}
+	const span = 108*minute + 20_000 // a large file, a middling one, two small ones, and 80 s in memory
+	now, hour := leaf.Instant(epoch+span), leaf.Grid{Start: epoch + span - 60*minute, Step: 15_000, N: 241}
 	for _, c := range []struct {
 		name   string
 		kind   world.Kind
 		spread int
 		series []string
 	}{
-		{"buckets", world.Histogram, 16, []string{"rate(_[W])", "irate(_[W])"}},
-		{"counters", world.Counter, 4, []string{"rate(_[W])"}},
+		{"buckets", world.Histogram, 6, []string{"rate(_[W])", "irate(_[W])"}},
+		{"counters", world.Counter, 3, []string{"rate(_[W])"}},
+		{"seconds", world.Seconds, 3, []string{"rate(_[W])"}},
 		{"gauges", world.Level, 1, []string{"_"}},
 	} {
 		b.Run(c.name, func(b *testing.B) {
-			sh := oneShard(b, w, largest(w, c.kind), c.spread, 65*minute, 1)
+			sh := oneShard(b, w, largest(w, c.kind), c.spread, span, 1)
 			for _, series := range c.series {
-				benchmarkScan(b, sh, fleetLeaf(series, minute), leaf.Grid{Start: epoch + 5*minute, Step: 15_000, N: 240})
-				benchmarkScan(b, sh, fleetLeaf(series, minute), leaf.Instant(epoch+65*minute))
+				benchmarkScan(b, sh, fleetLeaf(series, minute), hour)
+				benchmarkScan(b, sh, fleetLeaf(series, minute), now)
 			}
-			benchmarkScan(b, sh, fleetLeaf(c.series[0], 5*minute), leaf.Instant(epoch+65*minute))
+			benchmarkScan(b, sh, fleetLeaf(c.series[0], 182_000), hour)
+			benchmarkScan(b, sh, fleetLeaf(c.series[0], 5*minute), now)
 			if c.kind == world.Counter { // one series of each scrape, in every file
 				l := fleetLeaf("increase(_[W])", 60*minute)
 				l.Matchers = append(l.Matchers, labels.MustNewMatcher(labels.MatchEqual, "route", "/healthz"), labels.MustNewMatcher(labels.MatchEqual, "code", "500"))
-				benchmarkScan(b, sh, l, leaf.Instant(epoch+65*minute))
+				benchmarkScan(b, sh, l, now)
+				benchmarkScan(b, sh, l, hour)
 			}
 		})
 	}
