@@ -143,3 +143,15 @@ func seams(old []column, head leaf.Grid, tail promql.Matrix) iter.Seq[seam] {
 		}
 	}
 }
+
+// spread fills v, whose steps begin at start, with points that lie on them.
+func spread(v []float64, start, step int64, points []promql.FPoint) {
+	for i := range v {
+		if len(points) > 0 && points[0].T == start {
+			v[i], points = points[0].F, points[1:]
+		} else {
+			v[i] = partial.Absent()
+		}
+		start += step
+	}
+}

@@ -17,6 +17,7 @@ import (
 	"harborline.example/tidemark/internal/cluster"
 	"harborline.example/tidemark/internal/plan"
 	"harborline.example/tidemark/internal/read/shared/leaf"
+	"harborline.example/tidemark/internal/read/shared/partial"
 )
 
 const (
@@ -49,7 +50,7 @@ type Source struct {
 	FloorSum  int64              // differs if any shard's retention floor does
 	// Series and Groups are the leaf's size over the whole range, which a tail understates.
 	Series, Groups int64
-	Window         *Window // or nil
+	Window         *partial.Window // or nil
 }
 
 // Values returns about how many the shards send for one step.
@@ -101,12 +102,12 @@ func (e *Entry) Guess(want leaf.Grid, changed int64, overlap int) int {
 	if e.HasWindow(want) { // The guess has margins, which are not worth losing the window for.
 		changed = max(changed, e.tailFrom+int64(overlap)*want.Step)
 	}
-	keep := want.Search(min(e.Grid.End()+1, changed, e.timedFrom))
-	if len(e.notes) > 0 {
-		keep = min(keep, want.N-2) // The tail must raise them again, and some need two steps.
-	}
-	return keep - overlap
+	return min(want.Search(min(e.Grid.End()+1, changed, e.timedFrom)), want.N-e.FreshSteps()) - overlap
 }
+
+// FreshSteps returns how many of its last steps a refresh must evaluate, even if nothing has changed. It has to raise e's notes
+// again, and some need two steps.
+func (e *Entry) FreshSteps() int { return 2 * min(len(e.notes), 1) }
 
 // Check returns how many of want's first steps may be taken from e. If they reach up to the tail, which must have been
 // read with e's positions, the two together are the answer. Otherwise a longer tail is needed.
@@ -161,6 +162,13 @@ func (e *Entry) splice(g leaf.Grid, t *Tail) *Entry {
 // HasWindow reports whether any of e's leaves has one that reaches so near to the end of want that few steps lie beyond it.
 func (e *Entry) HasWindow(want leaf.Grid) bool {
 	return slices.ContainsFunc(e.Sources, func(s Source) bool { return s.Window != nil && Lacks(e.Grid, want) < s.Window.Grid.N })
+}
+
+// DropWindows leaves e only its result. e must not have been shared yet.
+func (e *Entry) DropWindows() {
+	for i := range e.Sources {
+		e.Sources[i].Window = nil
+	}
 }
 
 // Bytes estimates the memory that e holds.

@@ -90,13 +90,16 @@ func (c *LRU[K, V]) useLocked(key K) *item[V] {
 	return it
 }
 
-// Put sets the value of key. A value that would take more than an eighth of the limit only removes the old one.
+// Admits reports whether a value is small enough to be kept.
+func (c *LRU[K, V]) Admits(bytes int64) bool { return bytes <= c.limit/8 }
+
+// Put sets the value of key. A value that c does not admit only removes the old one.
 func (c *LRU[K, V]) Put(key K, value V, bytes int64, now time.Time) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	// Replacing allocates nothing: a goroutine that allocates may be made to help the collector, with the lock held.
 	switch it := c.useLocked(key); {
-	case bytes > c.limit/8:
+	case !c.Admits(bytes):
 		c.used.Remove(key)
 	case it != nil:
 		c.used.bytes += bytes - it.bytes

@@ -19,6 +19,7 @@ import (
 
 	"harborline.example/tidemark/internal/read/shared/fan"
 	"harborline.example/tidemark/internal/read/shared/leaf"
+	"harborline.example/tidemark/internal/read/shared/partial"
 	"harborline.example/tidemark/internal/read/shared/split"
 )
 
@@ -31,6 +32,19 @@ type Result struct {
 	Notes  annotations.Annotations
 	// TimedFrom is the first step that drew a note whose text names its steps, or MaxInt64.
 	TimedFrom int64
+}
+
+// A Leaf is the result of one of a query's Parts, in either form. The steps of a Window are taken as they are, whatever their times.
+type Leaf struct {
+	Matrix promql.Matrix
+	Window *partial.Window
+}
+
+func (l Leaf) len() int {
+	if l.Window != nil {
+		return l.Window.Len()
+	}
+	return len(l.Matrix)
 }
 
 // A series has one value per step. The stale marker, which no expression yields, stands for none.
@@ -48,20 +62,21 @@ type evaluator struct {
 	ctx    context.Context
 	q      *split.Query
 	grid   leaf.Grid
-	leaves []promql.Matrix
+	leaves []Leaf
 	cells  int
 	limit  int  // of cells
 	once   bool // in an expression that the engine evaluates at one step only
 	out    Result
+	slabs  slabs
 }
 
 // Eval evaluates q.Above on grid, given the results of q.Parts, which it does not modify. It returns false to decline,
 // as it does once ctx has ended.
-func Eval(ctx context.Context, q *split.Query, grid leaf.Grid, leaves []promql.Matrix) (Result, bool) {
+func Eval(ctx context.Context, q *split.Query, grid leaf.Grid, leaves []Leaf) (Result, bool) {
 	return eval(ctx, q, grid, leaves, maxCells)
 }
 
-func eval(ctx context.Context, q *split.Query, grid leaf.Grid, leaves []promql.Matrix, limit int) (Result, bool) {
+func eval(ctx context.Context, q *split.Query, grid leaf.Grid, leaves []Leaf, limit int) (Result, bool) {
 	if q.Above.Type() != parser.ValueTypeVector {
 		return Result{}, false
 	}
@@ -75,15 +90,16 @@ func eval(ctx context.Context, q *split.Query, grid leaf.Grid, leaves []promql.M
 	return res, ok
 }
 
-func evalWindow(ctx context.Context, q *split.Query, grid leaf.Grid, leaves []promql.Matrix, limit int) (_ Result, ok, tooLarge bool) {
+func evalWindow(ctx context.Context, q *split.Query, grid leaf.Grid, leaves []Leaf, limit int) (_ Result, ok, tooLarge bool) {
 	count := 0
-	for _, m := range leaves {
-		count += len(m)
+	for _, l := range leaves {
+		count += l.len()
 	}
 	if count*grid.N > limit {
 		return Result{}, false, true
 	}
 	ev := evaluator{ctx: ctx, q: q, grid: grid, leaves: leaves, limit: limit, out: Result{TimedFrom: math.MaxInt64}}
+	defer ev.slabs.release()
 	vec, ok := ev.vector(q.Above)
 	if !ok {
 		return Result{}, false, ev.cells > limit
@@ -131,24 +147,43 @@ func (ev *evaluator) filled(v float64) []float64 {
 	return slices.Repeat([]float64{v}, ev.grid.N)
 }
 
-func (ev *evaluator) load(m promql.Matrix) (vector, bool) {
-	n := ev.grid.N
-	if ev.cells += len(m) * n; ev.cells > ev.limit {
+func (ev *evaluator) load(l Leaf) (vector, bool) {
+	m, n := l.Matrix, ev.grid.N
+	if ev.cells += l.len() * n; ev.cells > ev.limit {
 		return nil, false
+	}
+	if l.Window != nil {
+		return ev.loadWindow(l.Window)
 	}
 	vec := make(vector, len(m))
 	ok := fan.All(len(m), 20+3*n, func(lo, hi int) bool {
-		cells := make([]float64, (hi-lo)*n)
+		room := ev.room(hi - lo)
 		for i, s := range m[lo:hi] {
 			if len(s.Histograms) > 0 {
 				return false
 			}
-			vec[lo+i] = series{s.Metric, ev.spread(cells[i*n:(i+1)*n], s.Floats)}
+			vec[lo+i] = series{s.Metric, ev.spread(room.next(), s.Floats)}
 		}
 		return true
 	})
 	if !ok {
 		return nil, false
+	}
+	return vec, true
+}
+
+func (ev *evaluator) loadWindow(w *partial.Window) (vector, bool) {
+	if w.Grid.N != ev.grid.N {
+		return nil, false
+	}
+	all := make(vector, w.Len())
+	vec := all[:0]
+	for _, some := range fan.Map(len(all), w.GroupNanos(), func(lo, hi int) vector {
+		some := all[lo:lo]
+		w.Read(lo, hi, ev.room(hi-lo).next, func(lset labels.Labels, v []float64) { some = append(some, series{lset, v}) })
+		return some
+	}) {
+		vec = append(vec, some...)
 	}
 	return vec, true
 }

@@ -28,13 +28,13 @@ func mustSplit(t *testing.T, text string) *split.Query {
 }
 
 // leavesOf evaluates q's leaves with Prometheus' engine. It gives up on any that is shifted, fails or has annotations.
-func leavesOf(data []promql.Series, q *split.Query, g leaf.Grid) (leaves []promql.Matrix, ok bool) {
+func leavesOf(data []promql.Series, q *split.Query, g leaf.Grid) (leaves []column.Leaf, ok bool) {
 	for _, part := range q.Parts {
 		a, err := oracle.Query(data, part.Leaf.String(), g, lookback)
 		if read, _ := part.Grids(g); err != nil || read != g || len(a.Notes) > 0 {
 			return nil, false
 		}
-		leaves = append(leaves, a.Matrix)
+		leaves = append(leaves, column.Leaf{Matrix: a.Matrix})
 	}
 	return leaves, true
 }
@@ -52,10 +52,10 @@ func TestWindowsEqualTheEngine(t *testing.T) {
 
 // With room for few cells, windows are halved before the first and between later ones.
 func TestNarrowedWindowsEqualTheEngine(t *testing.T) {
-	narrowed := func(ctx context.Context, q *split.Query, g leaf.Grid, leaves []promql.Matrix) (column.Result, bool) {
+	narrowed := func(ctx context.Context, q *split.Query, g leaf.Grid, leaves []column.Leaf) (column.Result, bool) {
 		series := 0
-		for _, m := range leaves {
-			series += len(m)
+		for _, l := range leaves {
+			series += len(l.Matrix)
 		}
 		return column.EvalWithin(ctx, q, g, leaves, 30*series)
 	}
@@ -64,7 +64,7 @@ func TestNarrowedWindowsEqualTheEngine(t *testing.T) {
 	})
 }
 
-type evaluator func(context.Context, *split.Query, leaf.Grid, []promql.Matrix) (column.Result, bool)
+type evaluator func(context.Context, *split.Query, leaf.Grid, []column.Leaf) (column.Result, bool)
 
 func compareWithEngine(t *testing.T, eval evaluator, seeds uint64, least int, grid func(*rand.Rand) leaf.Grid) {
 	compared := 0
@@ -110,7 +110,7 @@ func TestTakesNearlyAllOfTheCorpus(t *testing.T) {
 		q := mustSplit(t, c.Expr)
 		if _, ok := q.PartOf(q.Above); ok {
 			bare++
-		} else if _, ok := column.Eval(t.Context(), q, leaf.Between(0, 60, 15), make([]promql.Matrix, len(q.Parts))); ok {
+		} else if _, ok := column.Eval(t.Context(), q, leaf.Between(0, 60, 15), make([]column.Leaf, len(q.Parts))); ok {
 			taken++
 		}
 	}
@@ -148,7 +148,7 @@ func TestAnEndedContextDeclines(t *testing.T) {
 	ctx, cancel := context.WithCancel(t.Context())
 	defer cancel()
 	for _, want := range []bool{true, false} {
-		if _, ok := column.Eval(ctx, q, leaf.Between(0, 60, 15), make([]promql.Matrix, len(q.Parts))); ok != want {
+		if _, ok := column.Eval(ctx, q, leaf.Between(0, 60, 15), make([]column.Leaf, len(q.Parts))); ok != want {
 			t.Errorf("it answered: %v, want %v", ok, want)
 		}
 		cancel()

@@ -22,13 +22,18 @@ const windowSteps = 250
 const leastSteps = 8
 
 // evalInWindows halves the remaining windows whenever one has more than limit cells.
-func evalInWindows(ctx context.Context, q *split.Query, grid leaf.Grid, leaves []promql.Matrix, windows, limit int) (Result, bool) {
-	all := Result{TimedFrom: math.MaxInt64}
+func evalInWindows(ctx context.Context, q *split.Query, grid leaf.Grid, leaves []Leaf, windows, limit int) (Result, bool) {
+	all, whole := Result{TimedFrom: math.MaxInt64}, make([]promql.Matrix, len(leaves))
+	for k, l := range leaves {
+		if whole[k] = l.Matrix; l.Window != nil {
+			whole[k] = l.Window.Matrix(grid.Start)
+		}
+	}
 	for i := 0; i < windows; {
 		g := grid.Slice(i*grid.N/windows, (i+1)*grid.N/windows)
-		cut := make([]promql.Matrix, len(leaves))
-		for k, m := range leaves {
-			cut[k] = fan.Concat(len(m), labelNanos, func(lo, hi int) promql.Matrix { return within(m[lo:hi], g) })
+		cut := make([]Leaf, len(leaves))
+		for k, m := range whole {
+			cut[k].Matrix = fan.Concat(len(m), labelNanos, func(lo, hi int) promql.Matrix { return within(m[lo:hi], g) })
 		}
 		res, ok, tooLarge := evalWindow(ctx, q, g, cut, limit)
 		if tooLarge && grid.N/windows >= 2*leastSteps {

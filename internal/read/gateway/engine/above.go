@@ -25,20 +25,23 @@ const maxNotes = 10
 
 // above evaluates what stands above the leaves, in the cheapest way that applies.
 func (r *run) above(ctx context.Context, p *pass) error {
-	leaves, err := r.leafResults(p)
-	if err != nil {
+	if err := r.placeLeaves(p); err != nil {
 		return err
 	}
 	evaluator, timedFrom := "none", int64(math.MinInt64)
 	if i, ok := r.q.PartOf(r.q.Above); ok {
-		p.value = r.vectorValue(leaves[i])
-	} else if res, ok := r.columns(ctx, p, leaves); ok {
+		m, err := r.matrixOf(p, i)
+		if err != nil {
+			return err
+		}
+		p.value = r.vectorValue(m)
+	} else if res, ok := r.columns(ctx, p); ok {
 		evaluator, p.value, timedFrom = "columns", r.vectorValue(res.Matrix), res.TimedFrom
 		p.raised = res.Notes
 	} else if ctx.Err() != nil {
 		return ctx.Err()
 	} else {
-		res := r.prometheus(ctx, p, leaves)
+		res := r.prometheus(ctx, p)
 		if res.Err != nil {
 			return engineError(ctx, res.Err)
 		}
@@ -57,25 +60,42 @@ func (r *run) above(ctx context.Context, p *pass) error {
 	return nil
 }
 
-func (r *run) columns(ctx context.Context, p *pass, leaves []promql.Matrix) (column.Result, bool) {
+func (r *run) columns(ctx context.Context, p *pass) (column.Result, bool) {
 	if r.q.NeedsSamples {
 		return column.Result{}, false
+	}
+	leaves := make([]column.Leaf, len(p.answers))
+	for i := range leaves {
+		res := &p.answers[i].Result
+		leaves[i] = column.Leaf{Matrix: res.Matrix, Window: res.Window}
 	}
 	return column.Eval(ctx, r.q.Query, p.Grid, leaves)
 }
 
-// leafResults returns each leaf's series at the times at which the expression above expects them.
-func (r *run) leafResults(p *pass) (leaves []promql.Matrix, err error) {
-	leaves = make([]promql.Matrix, len(p.answers))
-	points := 0
-	for i, part := range r.q.Parts {
+// placeLeaves moves each leaf's points to the times at which the expression above expects them, and charges for evaluating that.
+func (r *run) placeLeaves(p *pass) error {
+	bytes := 0
+	for i := range r.q.Parts {
 		res := &p.answers[i].Result
-		if read, use := part.Grids(p.Grid); read.Start != use.Start {
-			shift(res.Matrix, use.Start-read.Start)
+		r.shift(p, i)
+		if bytes += res.Matrix.TotalSamples() * pointBytes; res.Window != nil {
+			bytes += res.Window.Len() * res.Window.Grid.N * 8
 		}
-		leaves[i], points = res.Matrix, points+res.Matrix.TotalSamples()
 	}
-	return leaves, r.memory.charge(points * pointBytes)
+	return r.memory.charge(bytes)
+}
+
+// matrixOf returns the series of a leaf that has been placed.
+func (r *run) matrixOf(p *pass, part int) (promql.Matrix, error) {
+	res := &p.answers[part].Result
+	if w := res.Window; w != nil {
+		if err := r.memory.charge(w.Len() * w.Grid.N * pointBytes); err != nil {
+			return nil, err
+		}
+		res.Spread()
+		r.shift(p, part)
+	}
+	return res.Matrix, nil
 }
 
 // notesOf returns the annotations of p's leaves and of the expression above them.
@@ -96,8 +116,13 @@ func (r *run) notesOf(p *pass) (notes annotations.Annotations) {
 	return notes.Merge(p.raised)
 }
 
-func shift(m promql.Matrix, by int64) {
-	for _, s := range m {
+func (r *run) shift(p *pass, part int) {
+	read, use := r.q.Parts[part].Grids(p.Grid)
+	by := use.Start - read.Start
+	if by == 0 {
+		return
+	}
+	for _, s := range p.answers[part].Result.Matrix {
 		for i := range s.Floats {
 			s.Floats[i].T += by
 		}
@@ -132,10 +157,14 @@ func sortSeries(m promql.Matrix) {
 
 // prometheus runs Prometheus' engine on the split expression. Giving it a tree instead of a text saves a parse and
 // keeps the user's positions in annotations.
-func (r *run) prometheus(ctx context.Context, p *pass, leaves []promql.Matrix) *promql.Result {
-	series := make([][]storage.Series, len(leaves))
+func (r *run) prometheus(ctx context.Context, p *pass) *promql.Result {
+	series := make([][]storage.Series, len(p.answers))
 	p.raw = newRawStorage(r)
-	for i, m := range leaves {
+	for i := range p.answers {
+		m, err := r.matrixOf(p, i)
+		if err != nil {
+			return &promql.Result{Err: err}
+		}
 		if r.reads[i].Leaf.Op == leaf.Samples {
 			p.raw.hold(&r.reads[i], m, p.answers[i].Floor)
 			continue

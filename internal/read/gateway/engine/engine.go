@@ -78,7 +78,6 @@ type Engine struct {
 	results        *cache.LRU[cache.Key, *cache.Entry]
 	drift          *cache.LRU[driftKey, *drift]
 	lateness       *cache.Lateness
-	unlisted       *cache.Lateness // of the series that the shards do not name as late
 	exchange       *exchange.Exchange
 	rounds         [64]cache.Rounds[Request, *outcome] // by the hash of the text, so that few queries share a lock
 	admission      *sched.Admission
@@ -93,9 +92,9 @@ type Engine struct {
 	leastPatched   int64
 	leastGain      int64 // for which a join is sent to the shards
 
-	answers, cacheUses, patches, evaluations, shed *prometheus.CounterVec
-	sharedRounds, overtaken                        prometheus.Counter
-	queued, slices, sentJoins                      prometheus.Counter
+	answers, cacheUses, evaluations, shed *prometheus.CounterVec
+	sharedRounds, overtaken, patches      prometheus.Counter
+	queued, slices, sentJoins             prometheus.Counter
 }
 
 // New returns an Engine.
@@ -119,7 +118,6 @@ func New(cfg Config) *Engine {
 		results:        cache.NewLRU[cache.Key, *cache.Entry](cfg.Memory / 4),
 		drift:          cache.NewLRU[driftKey, *drift](cfg.Memory / 256),
 		lateness:       cache.NewLateness(),
-		unlisted:       cache.NewLateness(),
 		leastPatched:   leastPatched,
 		leastExchanged: leastExchanged,
 		admission:      sched.NewAdmission(cmp.Or(cfg.Cores, sched.Process()), int(cfg.Memory/openBytes), cfg.Now),
@@ -147,8 +145,9 @@ func (e *Engine) register(f promauto.Factory) {
 	e.answers = counter("tidemark_engine_answers_total", "Queries answered, by path.", "path")
 	e.cacheUses = counter("tidemark_engine_cache_requests_total",
 		"Cacheable range queries: a hit, a hit that needed a longer tail, a discarded entry, or a miss.", "result")
-	e.patches = counter("tidemark_engine_patches_total",
-		"Leaves of which a refresh read the early steps only for groups with late series (used), and rounds that missed such a group (repeated).", "result")
+	e.patches = f.NewCounter(prometheus.CounterOpts{
+		Name: "tidemark_engine_patches_total", Help: "Leaves of which a refresh read only the new steps, and the groups with late series.",
+	})
 	e.evaluations = counter("tidemark_engine_evaluations_total",
 		"Evaluations above the leaves, by evaluator: none for a query that is one leaf, columns, or prometheus.", "evaluator")
 	e.sharedRounds = f.NewCounter(prometheus.CounterOpts{

@@ -23,8 +23,9 @@ const (
 
 // read fills in p's answers and version. Where that pays, it first reads the info sides of joins, and sends them with the
 // reads of the other sides.
-func (r *run) read(ctx context.Context, p *pass, old *cache.Entry) error {
+func (r *run) read(ctx context.Context, p *pass, old *cache.Entry) (err error) {
 	var infos, others []int
+	p.windows = make([]*partial.Window, len(r.reads))
 	joins := slices.DeleteFunc(slices.Clone(r.q.Joins), func(j split.Join) bool { return !r.pays(j, r.reads[j.Info].Grid.N) })
 	for i := range r.reads {
 		if r.reads[i].Join = nil; slices.ContainsFunc(joins, func(j split.Join) bool { return j.Info == i }) {
@@ -33,19 +34,24 @@ func (r *run) read(ctx context.Context, p *pass, old *cache.Entry) error {
 			others = append(others, i)
 		}
 	}
-	if len(joins) == 0 && old != nil {
-		return r.readPatched(ctx, p, old)
-	} else if len(joins) == 0 {
-		return r.readTogether(ctx, p)
+	if len(joins) == 0 {
+		for i := range r.reads {
+			r.askForPatch(i, old)
+		}
+		p.answers, p.version, err = r.gather(ctx, r.reads)
+		for i := range p.answers {
+			p.windows[i] = p.answers[i].Result.Window
+		}
+		return err
 	}
 	p.answers = make([]gather.Answer, len(r.reads))
-	if err := r.readSome(ctx, p, infos); err != nil {
+	if err := r.readSome(ctx, p, infos, old); err != nil {
 		return err
 	}
 	for _, j := range joins {
 		r.send(p, j)
 	}
-	if err := r.readSome(ctx, p, others); err != nil {
+	if err := r.readSome(ctx, p, others, old); err != nil {
 		return err
 	}
 	evidence := make([]gather.Evidence, len(p.answers))
@@ -59,19 +65,15 @@ func (r *run) read(ctx context.Context, p *pass, old *cache.Entry) error {
 	return nil
 }
 
-func (r *run) readTogether(ctx context.Context, p *pass) (err error) {
-	p.answers, p.version, err = r.gather(ctx, r.reads)
-	return err
-}
-
-func (r *run) readSome(ctx context.Context, p *pass, parts []int) error {
+func (r *run) readSome(ctx context.Context, p *pass, parts []int, old *cache.Entry) error {
 	reads := make([]gather.Read, len(parts))
 	for k, i := range parts {
+		r.askForPatch(i, old)
 		reads[k] = r.reads[i]
 	}
 	answers, version, err := r.gather(ctx, reads)
 	for k := range answers {
-		p.answers[parts[k]] = answers[k]
+		p.answers[parts[k]], p.windows[parts[k]] = answers[k], answers[k].Result.Window
 	}
 	p.version = min(p.version, version)
 	return err
@@ -106,7 +108,7 @@ func (r *run) mayShare() bool {
 // as usual stays where it is, for the evaluator to find fault with.
 func (r *run) send(p *pass, j split.Join) {
 	info := &p.answers[j.Info].Result
-	join, classes := partial.NewJoin(info.Matrix, r.reads[j.Info].Grid, j.On, j.Spent, j.Include)
+	join, classes := partial.NewJoin(info.Spread(), r.reads[j.Info].Grid, j.On, j.Spent, j.Include)
 	if join == nil {
 		return
 	}

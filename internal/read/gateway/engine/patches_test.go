@@ -127,8 +127,7 @@ func TestPatchedRefreshesEqualPrometheus(t *testing.T) {
 					g.check(p.request(f.now.Load()))
 				}
 			}
-			require.Greater(t, g.count("patches", "used"), 50)
-			require.Positive(t, g.count("patches", "repeated"))
+			require.Greater(t, g.total("engine_patches"), 50)
 		})
 	}
 }
@@ -141,7 +140,7 @@ func (f *lateFleet) patching(p panel) *gateway {
 		f.advance(3 * second)
 		g.check(p.request(f.now.Load()))
 	}
-	require.Positive(f.tb, g.count("patches", "used"))
+	require.Positive(f.tb, g.total("engine_patches"))
 	return g
 }
 

@@ -18,6 +18,7 @@ import (
 	"harborline.example/tidemark/internal/read/gateway/timing"
 	"harborline.example/tidemark/internal/read/shared/leaf"
 	"harborline.example/tidemark/internal/read/shared/partial"
+	"harborline.example/tidemark/internal/read/shared/split"
 	"harborline.example/tidemark/internal/sched"
 )
 
@@ -72,13 +73,13 @@ type pass struct {
 	keys    map[int]int // by leaf, the series of its join's info side, if the shards did that join
 	raw     *rawStorage
 
-	windows []*cache.Window // by leaf, or nil
-	patched bool            // some of its leaves' values are from the old entry's windows
+	windows []*partial.Window // by leaf; nil for one that has none
 }
 
-func (p *pass) result(part int) (promql.Matrix, annotations.Annotations) {
-	return p.answers[part].Result.Matrix, p.answers[part].Result.Notes
-}
+// patched reports whether some of p's leaves have values from the old entry's windows.
+func (p *pass) patched() bool { return slices.ContainsFunc(p.windows, (*partial.Window).Patched) }
+
+func (p *pass) result(part int) split.Outcome { return &p.answers[part].Result }
 
 func (r *run) cacheable() bool {
 	return !r.req.Exact && !r.e.cfg.NoCache && r.q.kept && r.q.Stepwise() && len(r.q.Parts) > 0 && r.want.N >= cache.MinSteps
@@ -147,7 +148,7 @@ func (r *run) answerCached(ctx context.Context) (*outcome, error) {
 	for i := 0; from != nil && i < len(r.q.Parts); i++ {
 		r.e.lateness.Observe(r.q.Parts[i].Leaf.Metric(), old.Read, p.answers[i].Oldest, r.now)
 	}
-	if from == nil || keep == 0 && (!p.patched || old.Fits(&p.Tail)) {
+	if from == nil || keep == 0 && (!p.patched() || old.Fits(&p.Tail)) {
 		r.store(key, old, cache.New(&p.Tail), [...]string{"miss", "discarded"}[min(h.dashed, 1)])
 		return r.report(p, 0), nil
 	}
@@ -241,6 +242,9 @@ func (r *run) store(key cache.Key, old, entry *cache.Entry, use string) {
 	if old.Outranks(entry, r.now) {
 		return
 	}
+	if !r.e.results.Admits(entry.Bytes() + int64(len(key.Query))) {
+		entry.DropWindows()
+	}
 	if r.exchanges(entry) {
 		r.e.exchange.Leave(r.m, key, entry)
 	}
@@ -258,7 +262,7 @@ func (r *run) evaluateOn(ctx context.Context, g leaf.Grid, old *cache.Entry) (*p
 		if _, known := r.fixed[i]; known && rd.Grid == rd.Cover || rd.Cover.N == 0 {
 			rd.Grid.N = 0
 		}
-		if rd.Since, rd.Mark, rd.Patch = nil, (gather.Mark{}), nil; old != nil {
+		if rd.Since, rd.Mark, rd.Kept, rd.Window = nil, (gather.Mark{}), nil, nil; old != nil {
 			rd.Since = old.Sources[i].Positions
 			rd.Mark, _ = old.Sources[i].Mark.(gather.Mark)
 		}
@@ -294,7 +298,7 @@ func (r *run) describe(p *pass) {
 	p.Changed, p.Sources = math.MaxInt64, make([]cache.Source, len(p.answers))
 	for i := range p.answers {
 		a, part := &p.answers[i], r.q.Parts[i]
-		p.Sources[i] = cache.Source{Positions: a.Positions, Mark: a.Mark, FloorSum: a.FloorSum, Series: a.Series, Groups: int64(len(a.Result.Matrix))}
+		p.Sources[i] = cache.Source{Positions: a.Positions, Mark: a.Mark, FloorSum: a.FloorSum, Series: a.Series, Groups: int64(a.Result.Len())}
 		// A summary has the groups from before a join, which are at least one for each key.
 		p.Sources[i].Groups = max(p.Sources[i].Groups, int64(p.keys[i]))
 		if len(r.q.Joins) > 0 && r.reads[i].Grid.N > 0 {
@@ -303,8 +307,8 @@ func (r *run) describe(p *pass) {
 		if r.reads[i].Grid.N > 0 {
 			r.e.breadths.note(part.Leaf, a.Series)
 		}
-		if p.windows != nil {
-			p.Sources[i].Window = p.windows[i]
+		if p.Sources[i].Window = p.windows[i]; p.windows[i].Patched() {
+			r.e.patches.Inc()
 		}
 		if m, ok := r.misses[i]; ok {
 			a.Miss, a.Unsketchable = m.Miss, a.Unsketchable || m.unsketchable

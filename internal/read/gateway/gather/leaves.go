@@ -57,7 +57,8 @@ type Read struct {
 	Mark       Mark               // that Answer's
 	Candidates []*plan.Summary    // from the plan passed to Leaves, best first
 	HadSummary bool               // one has answered it lately
-	Patch      *partial.Patch     // the part of Grid that is wanted, or nil for all
+	Kept       *partial.Kept      // if set, the result may be a partial.Window
+	Window     *partial.Window    // that Kept tells of, or nil
 	Join       *partial.Join      // for the shards to apply, or nil
 }
 
@@ -72,10 +73,9 @@ type Answer struct {
 
 	Positions []cluster.Position // one for each shard, taken before it was read
 	Mark      Mark
-	Oldest    int64            // no later than any sample written after Read.Since
-	Changes   shardapi.Changes // only for a read with a Patch
-	Floor     int64            // the highest retention floor
-	FloorSum  int64            // changes when any shard's floor does
+	Oldest    int64 // no later than any sample written after Read.Since
+	Floor     int64 // the highest retention floor
+	FloorSum  int64 // changes when any shard's floor does
 
 	Series, Samples int64
 	Worked          time.Duration // the most that a node worked for one of the frames
@@ -123,7 +123,7 @@ func (g *Gatherer) Leaves(ctx context.Context, m *cluster.Map, p *plan.Plan, q Q
 func (g *Gatherer) newLeaves(m *cluster.Map, q Query) *leaves {
 	l := &leaves{g: g, m: m, q: q, answers: make([]Answer, len(q.Reads)), reads: make([]leafRead, len(q.Reads))}
 	for i, rd := range q.Reads {
-		l.reads[i].candidates = rd.Candidates[:min(len(rd.Candidates), maxCandidates)]
+		l.reads[i].candidates, l.reads[i].kept = rd.Candidates[:min(len(rd.Candidates), maxCandidates)], rd.Kept
 		l.seed ^= xxhash.Sum64String(rd.Leaf.Key())
 	}
 	return l
@@ -190,7 +190,7 @@ type leafRead struct {
 	sieve      *partial.Sieve // outlives a source, since it is right for any
 	ticket     *ticket        // set while it waits for a shared round
 	alone      bool           // it has had a shared round, a failed source or a sieve, and joins no round
-	late       []partial.GroupHash
+	kept       *partial.Kept  // the Read's, unless that has failed
 }
 
 // start begins leaf i afresh, from its next source. It returns nil if there is nothing to ask.
@@ -199,7 +199,6 @@ func (l *leaves) start(i int) *job {
 	*a = Answer{
 		Evidence: Evidence{Cover: rd.Cover, Applied: math.MaxUint64, From: math.MinInt64, To: math.MaxInt64},
 		Miss:     a.Miss, Unsketchable: a.Unsketchable, Oldest: math.MaxInt64, Floor: math.MinInt64,
-		Changes: shardapi.Changes{Others: math.MaxInt64},
 	}
 	if rd.Cover.N == 0 {
 		return nil
@@ -213,14 +212,16 @@ func (l *leaves) start(i int) *job {
 	} else {
 		state.leaf = rd.Leaf.Exact()
 	}
-	state.replies, state.table, state.tableBytes, state.late = nil, nil, 0, nil
-	if a.Summary != nil && l.q.Share && !state.alone && rd.Patch == nil && rd.Join == nil {
+	state.replies, state.table, state.tableBytes = nil, nil, 0
+	if a.Summary != nil && l.q.Share && !state.alone && rd.Kept == nil && rd.Join == nil {
 		state.ticket = l.g.join(l.m, a.Summary, rd)
 	}
 	switch {
 	case rd.Grid.N == 0 || l.q.AttestOnly:
 	case state.ticket != nil || l.forView:
 		state.table = partial.New(state.leaf, rd.Grid)
+	case state.kept != nil:
+		state.replies = partial.NewReplies(state.leaf, rd.Grid).Keep(rd.Window)
 	default:
 		state.replies = partial.NewReplies(state.leaf, rd.Grid).Sift(state.sieve)
 	}
@@ -285,8 +286,12 @@ func (l *leaves) finish() (again []*job, err error) {
 		default:
 			continue
 		}
-		state.replies, state.table, a.Changes.Late = nil, nil, partial.GroupSet(nil).With(state.late)
-		switch {
+		switch state.replies, state.table = nil, nil; {
+		case errors.Is(err, partial.ErrWindow):
+			if state.kept = nil; a.Summary != nil {
+				state.candidates = append([]*plan.Summary{a.Summary}, state.candidates...)
+			}
+			again = appendJob(again, l.start(i))
 		case errors.Is(err, partial.ErrBound) && a.Summary != nil:
 			state.candidates = slices.DeleteFunc(slices.Clone(state.candidates), func(s *plan.Summary) bool { return s.Leaf.Sketch })
 			a.Unsketchable = true
@@ -307,7 +312,7 @@ func (l *leaves) encode(items []item) []byte {
 	req := shardapi.Request{Class: l.q.Class, Reads: make([]shardapi.Read, len(items))}
 	for k, it := range items {
 		rd, out := &l.q.Reads[it.job.id], &req.Reads[k]
-		*out = shardapi.Read{Leaf: l.reads[it.job.id].leaf, Grid: rd.Grid, Cover: rd.Cover, Patch: rd.Patch, Join: rd.Join, Shards: make([]shardapi.Ask, len(it.shards))}
+		*out = shardapi.Read{Leaf: l.reads[it.job.id].leaf, Grid: rd.Grid, Cover: rd.Cover, Kept: l.reads[it.job.id].kept, Join: rd.Join, Shards: make([]shardapi.Ask, len(it.shards))}
 		out.Sieve = l.reads[it.job.id].sieve
 		if s := l.answers[it.job.id].Summary; s != nil {
 			out.Summary = s.ID
@@ -350,7 +355,9 @@ func (l *leaves) accept(it item, reply *shardapi.Answer, resp *shardapi.Response
 		}
 	}
 	a.Series, a.Samples, a.Worked = a.Series+reply.Series, a.Samples+reply.Samples, max(a.Worked, resp.Worked)
-	state.late, a.Changes.Others = append(state.late, reply.Changes.Late...), min(a.Changes.Others, reply.Changes.Others)
+	if state.replies != nil && state.kept != nil {
+		return l.q.Charge(state.replies.AddPieces(reply.Pieces))
+	}
 	if state.replies != nil && len(reply.Table) > 0 {
 		bytes, err := state.replies.Add(reply.Table)
 		if err != nil {

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"math"
+	"slices"
 	"time"
 
 	"harborline.example/tidemark/internal/read/node/scan"
@@ -51,8 +52,10 @@ func (q *query) answer(rd *shardapi.Read) (a shardapi.Answer, err error) {
 		read, path = q.summary, &q.metrics.summary
 	}
 	var builders []*builder
+	var pieces []*piece
 	a.Shards, err = q.attested(rd.Shards, func(sources []source) (err error) {
-		if a.Changes, err = patched(rd, sources, func(rd *shardapi.Read) (err error) {
+		if pieces, err = inPieces(rd, sources, func() (err error) {
+			q.held.shrink(before)
 			builders, err = read(rd, sources)
 			return err
 		}); err != nil {
@@ -70,56 +73,87 @@ func (q *query) answer(rd *shardapi.Read) (a shardapi.Answer, err error) {
 	if err != nil {
 		return a, err
 	}
-	var tables []*partial.Table
 	if q.held.used.Load()-before > largeResult {
 		q.worker.End() // Merging it takes turns of its own.
 	}
 	for _, b := range builders {
 		a.Series, a.Samples = a.Series+b.cost.Series, a.Samples+b.cost.Samples
-		if t := b.table.Sifted().Joined(); t.Len() > 0 || t.Kind() != partial.NoKind {
-			tables = append(tables, t)
-		}
 	}
-	if len(tables) > 0 {
+	if tables := tablesOf(builders, nil); len(tables) > 0 {
 		a.Table = partial.AppendMerged(nil, tables)
 	}
-	q.held.shrink(min(before+int64(len(a.Table)), q.held.used.Load()))
+	bytes := len(a.Table)
+	for _, p := range pieces {
+		p.Fill(tablesOf(builders, p))
+		a.Pieces, bytes = append(a.Pieces, p.Piece), bytes+len(p.Known)+len(p.Table)
+	}
+	q.held.shrink(min(before+int64(bytes), q.held.used.Load()))
 	path.observe(time.Since(began), a.Samples)
 	return a, nil
 }
 
 // builder is one worker's share of a leaf's result.
 type builder struct {
-	table *partial.Table
-	cost  scan.Cost
-	held  *allowance
-	bytes int // charged to held
+	tables []pieceTable
+	cost   scan.Cost
+	held   *allowance
 }
 
-// record accounts for work that has been added to the table.
-func (b *builder) record(cost scan.Cost) error {
+// A pieceTable is a builder's table for one piece, or for all shards if that is nil.
+type pieceTable struct {
+	*partial.Table
+	piece *piece
+	bytes int // charged to the builder's allowance
+}
+
+func (b *builder) tableOf(src *source, newTable func() *partial.Table) *pieceTable {
+	i := slices.IndexFunc(b.tables, func(t pieceTable) bool { return t.piece == src.piece })
+	if i < 0 {
+		i, b.tables = len(b.tables), append(b.tables, pieceTable{Table: newTable().Patch(src.patch()), piece: src.piece})
+	}
+	return &b.tables[i]
+}
+
+// tablesOf returns the tables of a piece that have anything to tell.
+func tablesOf(builders []*builder, p *piece) (tables []*partial.Table) {
+	for _, b := range builders {
+		for _, t := range b.tables {
+			if t.piece != p {
+				continue
+			}
+			if t := t.Sifted().Joined(); t.Len() > 0 || t.Kind() != partial.NoKind {
+				tables = append(tables, t)
+			}
+		}
+	}
+	return tables
+}
+
+// record accounts for work that has been added to one of b's tables.
+func (b *builder) record(t *pieceTable, cost scan.Cost) error {
 	b.cost.Series += cost.Series
 	b.cost.Samples += cost.Samples
-	b.table.Spill()
-	was := b.bytes
-	b.bytes = b.table.Bytes()
-	return b.held.grow(int64(b.bytes - was))
+	t.Spill()
+	was := t.bytes
+	t.bytes = t.Bytes()
+	return b.held.grow(int64(t.bytes - was))
 }
 
 // build runs a job whose workers each fill a table of their own. Those can all hold the same groups, so a job that passes
 // its memory limit runs again with one worker: whether a query fits must not depend on the cores.
-func (q *query) build(newJob func() *job, t func() *partial.Table, sources []source,
+func (q *query) build(newJob func() *job, newTable func() *partial.Table, sources []source,
 	fill func(context.Context, *partial.Table, *source, []store.Series) (scan.Cost, error),
 ) (builders []*builder, err error) {
 	newWorker := func() work {
-		b := &builder{table: t(), held: &q.held}
+		b := &builder{held: &q.held}
 		builders = append(builders, b)
 		return func(ctx context.Context, src *source, series []store.Series) error {
-			cost, err := fill(ctx, b.table, src, series)
+			t := b.tableOf(src, newTable)
+			cost, err := fill(ctx, t.Table, src, series)
 			if err != nil {
 				return err
 			}
-			return b.record(cost)
+			return b.record(t, cost)
 		}
 	}
 	for before, alone := q.held.used.Load(), false; ; builders, alone = nil, true {
@@ -146,7 +180,7 @@ func (q *query) exact(rd *shardapi.Read, sources []source) ([]*builder, error) {
 		return &job{steps: g.N, selectFrom: func(src *source) selection { return scan.Selection(src.Shard, l, g) }}
 	}
 	return q.build(newJob, func() *partial.Table {
-		return partial.New(l, g).ForReply().Patch(rd.Patch).Join(rd.Join).Sift(rd.Sieve.AfterSample())
+		return partial.New(l, g).ForReply().Join(rd.Join).Sift(rd.Sieve.AfterSample())
 	}, sources,
 		func(ctx context.Context, t *partial.Table, src *source, series []store.Series) (scan.Cost, error) {
 			return scan.Series(ctx, t, src.Shard, partial.Sample(rd.Sieve, series), l, g)
@@ -168,7 +202,7 @@ func (q *query) summary(rd *shardapi.Read, sources []source) ([]*builder, error)
 		return nil, err
 	}
 	return q.build(func() *job { return &job{} }, func() *partial.Table {
-		return partial.New(rd.Leaf, rd.Grid).ForReply().Patch(rd.Patch).Join(rd.Join).Sift(rd.Sieve)
+		return partial.New(rd.Leaf, rd.Grid).ForReply().Join(rd.Join).Sift(rd.Sieve)
 	}, sources,
 		func(ctx context.Context, t *partial.Table, src *source, _ []store.Series) (scan.Cost, error) {
 			return read(ctx, t, src.Shard, src.attest)

@@ -173,7 +173,8 @@ type source struct {
 	ticket uint64
 	attest *shardapi.Attest
 	since  cluster.Position
-	failed error // guarded by the job's lock while one runs
+	piece  *piece // or nil
+	failed error  // guarded by the job's lock while one runs
 }
 
 // attested runs read over those of the shards that can be read, and says which

@@ -27,6 +27,8 @@ type Result struct {
 	// Matrix has the series with any value, ordered by labels. For topk and bottomk at an instant
 	// it is ordered by group, and then best first. The points of leaf.Samples have their own times, and include stale markers.
 	Matrix promql.Matrix
+	// Window, if set, is in the place of Matrix. Only Replies that Keep give one.
+	Window *Window
 	// Notes have Prometheus' texts. Locate gives them positions.
 	Notes annotations.Annotations
 	// ErrorBound is the relative error of a sketch, or 0 if the result is exact.
@@ -34,6 +36,38 @@ type Result struct {
 	// MayCollide means that the result does not count, since it may hide an ErrSameLabelset. Ask for the series
 	// as they are just after their names are dropped.
 	MayCollide bool
+}
+
+// Len returns about how many series r has.
+func (r *Result) Len() int {
+	if r.Window != nil {
+		return r.Window.Len()
+	}
+	return len(r.Matrix)
+}
+
+// Annotations returns r's Notes.
+func (r *Result) Annotations() annotations.Annotations { return r.Notes }
+
+// Floats reports whether r has only floats, none of its series has any of some labels, and, if ones is set, every value is 1.
+func (r *Result) Floats(without []string, ones bool) bool {
+	if r.Window != nil {
+		return len(without) == 0 && !ones || r.Window.All(func(lset labels.Labels, v []float64) bool {
+			return !slices.ContainsFunc(without, lset.Has) && (!ones || !slices.ContainsFunc(v, func(x float64) bool { return x != 1 && !IsAbsent(x) }))
+		})
+	}
+	return !slices.ContainsFunc(r.Matrix, func(s promql.Series) bool {
+		return len(s.Histograms) > 0 || slices.ContainsFunc(without, s.Metric.Has) ||
+			ones && slices.ContainsFunc(s.Floats, func(p promql.FPoint) bool { return p.F != 1 })
+	})
+}
+
+// Spread puts the series of r's Window, if it has one, in its Matrix, and returns that.
+func (r *Result) Spread() promql.Matrix {
+	if r.Window != nil {
+		r.Matrix, r.Window = r.Window.Matrix(r.Window.Grid.Start), nil
+	}
+	return r.Matrix
 }
 
 // Finish computes the result, and leaves the table as it is.

@@ -4,50 +4,36 @@ import (
 	"encoding/binary"
 	"slices"
 
-	"github.com/prometheus/prometheus/model/labels"
-
 	"harborline.example/tidemark/internal/wire"
 )
 
-// GroupHash stands for a group's labels. Groups with one hash are treated alike, so a clash only costs time.
-type GroupHash uint32
+// GroupSet is a sorted set of groups, each as the labels.Hash by which Prometheus tells groups and series apart.
+type GroupSet []uint64
 
-// HashOf returns the hash of a group.
-func HashOf(group labels.Labels) GroupHash { return GroupHash(group.Hash() >> 32) }
-
-// GroupSet is a sorted set.
-type GroupSet []GroupHash
-
-// With returns the union of s and some hashes in any order. It leaves both alone.
-func (s GroupSet) With(more []GroupHash) GroupSet {
-	if len(more) == 0 {
-		return s
-	}
-	all := slices.Concat(s, more)
-	slices.Sort(all)
-	return slices.Compact(all)
+// NewGroupSet takes hashes in any order, and uses them up.
+func NewGroupSet(hashes []uint64) GroupSet {
+	slices.Sort(hashes)
+	return slices.Compact(hashes)
 }
 
-// Has reports whether h is in s.
-func (s GroupSet) Has(h GroupHash) bool {
-	_, ok := slices.BinarySearch(s, h)
+// Has reports whether a group is in s.
+func (s GroupSet) Has(hash uint64) bool {
+	_, ok := slices.BinarySearch(s, hash)
 	return ok
 }
 
-// Append encodes s.
-func (s GroupSet) Append(b []byte) []byte {
+func (s GroupSet) append(b []byte) []byte {
 	b = binary.AppendUvarint(b, uint64(len(s)))
 	for _, h := range s {
-		b = binary.LittleEndian.AppendUint32(b, uint32(h))
+		b = binary.LittleEndian.AppendUint64(b, h)
 	}
 	return b
 }
 
-// ReadGroupSet decodes what Append wrote.
-func ReadGroupSet(r *wire.Reader) (s GroupSet) {
-	raw := r.Take(4 * r.Count())
-	for s = slices.Grow(s, len(raw)/4); len(raw) > 0; raw = raw[4:] {
-		s = append(s, GroupHash(binary.LittleEndian.Uint32(raw)))
+func readGroupSet(r *wire.Reader) (s GroupSet) {
+	raw := r.Take(8 * r.Count())
+	for s = slices.Grow(s, len(raw)/8); len(raw) > 0; raw = raw[8:] {
+		s = append(s, binary.LittleEndian.Uint64(raw))
 	}
 	if !slices.IsSorted(s) {
 		r.Failf("a set of groups is out of order")
@@ -61,17 +47,25 @@ type Patch struct {
 	Groups GroupSet
 }
 
+// Covers reports whether p has all that o has.
+func (p Patch) Covers(o Patch) bool {
+	return p.From <= o.From && !slices.ContainsFunc(o.Groups, func(h uint64) bool { return !p.Groups.Has(h) })
+}
+
 // patching is a table's Patch, applied to its grid and groups.
 type patching struct {
-	*Patch
-	first int    // the step at From
-	whole []bool // by group, as far as any has been written
+	Patch
+	// witness is the step before From. It is written but not sent: a group with a value there is one that the reader has.
+	witness int
+	// By group, as far as any has been written.
+	hashes []uint64
+	whole  []bool
 }
 
 // Patch makes a table drop what is written outside p, or nothing if p is nil. It returns t, which must have no Join.
 func (t *Table) Patch(p *Patch) *Table {
 	if p != nil && p.From > t.grid.Start {
-		t.ensureExtra().patch = &patching{Patch: p, first: t.grid.Search(p.From)}
+		t.ensureExtra().patch = &patching{Patch: *p, witness: t.grid.Search(p.From) - 1}
 	} else if t.extra != nil {
 		t.extra.patch = nil
 	}
@@ -85,12 +79,13 @@ func (t *Table) From(group int) int {
 	}
 	p := t.extra.patch
 	for len(p.whole) <= group {
-		p.whole = append(p.whole, p.Groups.Has(HashOf(t.groups[len(p.whole)].labels)))
+		hash := t.groups[len(p.whole)].labels.Hash()
+		p.hashes, p.whole = append(p.hashes, hash), append(p.whole, p.Groups.Has(hash))
 	}
 	if p.whole[group] {
 		return 0
 	}
-	return p.first
+	return p.witness
 }
 
 // wanted keeps the times of o that are worth writing for a group.

@@ -19,6 +19,11 @@ type Replies struct {
 	arrived arrivals
 	bytes   int // of the tables
 
+	// With keeps, it takes pieces in the place of tables.
+	keeps  bool
+	pieces []Piece
+	old    *Window
+
 	sieve       *Sieve
 	censusCost  float64
 	leastTables int
@@ -63,6 +68,11 @@ func (r *Replies) Add(b []byte) (bytes int, err error) {
 // told of the memory of the points, one call at a time, and an error ends the work.
 func (r *Replies) Finish(anyOrder bool, charge func(bytes int) error) (Result, error) {
 	defer r.arrived.release()
+	if r.keeps {
+		if res, done, err := r.finishPieces(charge); done {
+			return res, err
+		}
+	}
 	all := finisher{leaf: r.head.leaf, grid: r.head.grid, sieve: r.sieve}
 	if err := all.checkParam(); err != nil {
 		return Result{}, err

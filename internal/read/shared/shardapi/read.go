@@ -27,7 +27,7 @@ type Read struct {
 	Summary plan.ID   // the summary to read, or 0 for the exact path
 	Cover   leaf.Grid // the whole range that the summary must cover, besides Grid
 	Shards  []Ask
-	Patch   *partial.Patch // nil, or the part of Grid that the asker lacks; never with a Join
+	Kept    *partial.Kept  // nil, or what the asker has of Grid; never with a Join
 	Join    *partial.Join  // nil, or what to apply to the leaf's groups
 	Sieve   *partial.Sieve // nil, or which of a quantile's values to send
 }
@@ -59,13 +59,7 @@ type Answer struct {
 	Table []byte
 	// Series and Samples count the raw series and samples that were read.
 	Series, Samples int64
-	Changes         Changes // only for a read with a Patch
-}
-
-// Changes says what a leaf's series were given after Ask.Since.
-type Changes struct {
-	Late   partial.GroupSet // groups that may have changed at any step. The table has all their steps
-	Others int64            // no later than any sample of the other groups
+	Pieces          []partial.Piece // in the place of Table, for a read with Kept
 }
 
 // Append encodes the request onto b.
@@ -79,8 +73,8 @@ func (r *Request) Append(b []byte) []byte {
 		for _, a := range rd.Shards {
 			b = a.Since.Append(binary.AppendUvarint(b, uint64(a.ID)))
 		}
-		if b = wire.AppendBool(b, rd.Patch != nil); rd.Patch != nil {
-			b = rd.Patch.Groups.Append(binary.AppendVarint(b, rd.Patch.From))
+		if b = wire.AppendBool(b, rd.Kept != nil); rd.Kept != nil {
+			b = rd.Kept.Append(b)
 		}
 		if b = wire.AppendBool(b, rd.Join != nil); rd.Join != nil {
 			b = rd.Join.Append(b)
@@ -120,7 +114,10 @@ func (r *Response) Append(b []byte) []byte {
 		}
 		b = wire.AppendBytes(appendAttests(b, a.Shards), a.Table)
 		b = binary.AppendVarint(binary.AppendVarint(b, a.Series), a.Samples)
-		b = binary.AppendVarint(a.Changes.Late.Append(b), a.Changes.Others)
+		b = binary.AppendUvarint(b, uint64(len(a.Pieces)))
+		for k := range a.Pieces {
+			b = a.Pieces[k].Append(b)
+		}
 	}
 	return binary.AppendVarint(binary.AppendVarint(b, r.Took.Microseconds()), r.Waited.Microseconds())
 }
@@ -158,10 +155,12 @@ func (d decoder) read(leafOf func([]byte) (*leaf.Leaf, error)) Read {
 		Shards:  list(d, func() Ask { return Ask{ID: d.shard(), Since: cluster.ReadPosition(d.Reader)} }),
 	}
 	if d.Bool() {
-		rd.Patch = &partial.Patch{From: d.Varint(), Groups: partial.ReadGroupSet(d.Reader)}
+		rd.Kept = partial.ReadKept(d.Reader)
 	}
 	if d.Bool() {
-		rd.Join = partial.ReadJoin(d.Reader, l, rd.Grid)
+		if rd.Join = partial.ReadJoin(d.Reader, l, rd.Grid); rd.Kept != nil {
+			d.Failf("a read in pieces has a join")
+		}
 	}
 	if d.Bool() {
 		rd.Sieve = partial.ReadSieve(d.Reader, l, rd.Grid)
@@ -175,6 +174,6 @@ func (d decoder) answer() Answer {
 	}
 	return Answer{
 		Shards: d.attests(), Table: d.Bytes(), Series: d.Varint(), Samples: d.Varint(),
-		Changes: Changes{Late: partial.ReadGroupSet(d.Reader), Others: d.Varint()},
+		Pieces: list(d, func() partial.Piece { return partial.ReadPiece(d.Reader) }),
 	}
 }

@@ -4,7 +4,6 @@ import (
 	"slices"
 	"strings"
 
-	"github.com/prometheus/prometheus/promql"
 	"github.com/prometheus/prometheus/promql/parser"
 	"github.com/prometheus/prometheus/schema"
 	"github.com/prometheus/prometheus/util/annotations"
@@ -136,27 +135,28 @@ func unparen(e parser.Expr) parser.Expr {
 // does not count.
 func (q *Query) Assumes() bool { return len(q.assumptions) > 0 }
 
+// An Outcome is the result of a Part.
+type Outcome interface {
+	Annotations() annotations.Annotations
+	// Floats reports whether there are only floats, none of the series has any of some labels, and, if ones is set, every value is 1.
+	Floats(without []string, ones bool) bool
+}
+
 // Holds reports whether the split is right for the results of its parts. If not, that of the next Mode must be evaluated.
-func (q *Query) Holds(result func(part int) (promql.Matrix, annotations.Annotations)) bool {
+func (q *Query) Holds(result func(part int) Outcome) bool {
 	for _, part := range q.counted {
-		_, notes := result(part)
-		for text := range notes {
+		for text := range result(part).Annotations() {
 			if strings.HasPrefix(text, annotations.NativeHistogramNotCounterWarning.Error()) {
 				return false
 			}
 		}
 	}
 	for _, a := range q.assumptions {
-		if m, notes := result(a.part); !a.allOnes && !onlyDoubtsName(notes) || slices.ContainsFunc(m, a.spoils) {
+		if o := result(a.part); !a.allOnes && !onlyDoubtsName(o.Annotations()) || !o.Floats(a.lacks, a.allOnes) {
 			return false
 		}
 	}
 	return true
-}
-
-func (a assumption) spoils(s promql.Series) bool {
-	return len(s.Histograms) > 0 || slices.ContainsFunc(a.lacks, s.Metric.Has) ||
-		a.allOnes && slices.ContainsFunc(s.Floats, func(p promql.FPoint) bool { return p.F != 1 })
 }
 
 // onlyDoubtsName reports whether a leaf has no note but the one that does not depend on how the query was split.

@@ -9,6 +9,7 @@ import (
 	"github.com/prometheus/prometheus/util/annotations"
 	"github.com/stretchr/testify/require"
 
+	"harborline.example/tidemark/internal/read/shared/partial"
 	"harborline.example/tidemark/internal/read/shared/split"
 )
 
@@ -17,7 +18,7 @@ func TestABoldSplitHoldsOnlyForFloats(t *testing.T) {
 	require.NoError(t, err)
 	ones, histograms := promql.Matrix{{Floats: []promql.FPoint{{F: 1}}}}, promql.Matrix{{Histograms: []promql.HPoint{{}}}}
 	holds := func(notes annotations.Annotations, results ...promql.Matrix) bool {
-		return q.Holds(func(part int) (promql.Matrix, annotations.Annotations) { return results[part], notes })
+		return q.Holds(func(part int) split.Outcome { return &partial.Result{Matrix: results[part], Notes: notes} })
 	}
 	require.True(t, holds(nil, ones, ones))
 	require.False(t, holds(nil, histograms, ones))

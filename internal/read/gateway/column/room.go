@@ -1,0 +1,54 @@
+package column
+
+import "sync"
+
+// A slab holds columns. Those of a wide panel are tens of megabytes that live for milliseconds, and fresh memory would take
+// longer to clear and to collect than they take to fill.
+type slab [8192]float64
+
+var slabPool = sync.Pool{New: func() any { return new(slab) }}
+
+// slabs are those that one evaluation has borrowed.
+type slabs struct {
+	mu  sync.Mutex
+	all []*slab
+}
+
+func (s *slabs) take() []float64 {
+	one := slabPool.Get().(*slab)
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.all = append(s.all, one)
+	return one[:]
+}
+
+func (s *slabs) release() {
+	for _, one := range s.all {
+		slabPool.Put(one)
+	}
+}
+
+// A room gives one goroutine columns, which may hold anything.
+type room struct {
+	slabs       *slabs
+	steps, left int
+	free        []float64
+}
+
+// room returns one for at most so many columns.
+func (ev *evaluator) room(columns int) *room {
+	return &room{slabs: &ev.slabs, steps: ev.grid.N, left: columns}
+}
+
+func (r *room) next() []float64 {
+	switch need := r.steps * r.left; {
+	case len(r.free) >= r.steps:
+	case need < len(slab{})/4 || r.steps > len(slab{})/4:
+		r.free = make([]float64, need)
+	default:
+		r.free = r.slabs.take()
+	}
+	v := r.free[:r.steps:r.steps]
+	r.free, r.left = r.free[r.steps:], r.left-1
+	return v
+}

@@ -1,0 +1,268 @@
+package partial
+
+import (
+	"math/bits"
+	"slices"
+	"sync"
+
+	"github.com/prometheus/prometheus/model/labels"
+	"github.com/prometheus/prometheus/promql"
+
+	"harborline.example/tidemark/internal/read/shared/fan"
+	"harborline.example/tidemark/internal/read/shared/leaf"
+)
+
+// Window is a leaf's result on the steps that late samples still reach, kept Piece by Piece and not merged. So each node can
+// tell by itself what the reader lacks, and a late series costs only its own piece of its group. It is immutable, and shares the
+// steps that have not changed with the Window before it.
+type Window struct {
+	Grid leaf.Grid
+
+	dir     *directory
+	groups  int
+	pieces  []*keptPiece // by the number of their roster; nil for one that this read did not meet
+	bytes   int
+	patched bool
+	crowded bool // its directory has mostly grown since it was made, and so has many groups that are gone
+}
+
+// A keptPiece has a row for each group in its roster.
+type keptPiece struct {
+	id PieceID
+	// steps has, for each step, the numbers of the rows that there were when it came. Later rows are absent.
+	steps [][]float64
+	// late takes the place of those for some rows. lateOf is by row, and one more than an index into it.
+	late   []lateRow
+	lateOf []int32
+}
+
+// A lateRow is a group's numbers at the first steps of a window.
+type lateRow struct {
+	row int32
+	v   []float64
+}
+
+// A directory numbers the groups of a Window and of all that follow it. It only grows.
+type directory struct {
+	leaf *leaf.Leaf
+
+	mu         sync.RWMutex
+	groups     numbering
+	labels     []labels.Labels // by group, as is first
+	first      []int32         // one more than an index into links
+	links      []link
+	rosters    []*roster
+	repeated   []int32 // the groups with several links, if the leaf has no aggregation
+	labelBytes int
+	firstLinks int // that the first Window had
+}
+
+// A link is a row that a group has, in a list of those.
+type link struct{ roster, row, next int32 }
+
+// A roster numbers the rows of one piece.
+type roster struct {
+	id     PieceID
+	rows   numbering
+	linked int // the rows that have their links
+}
+
+// A numbering gives hashes the numbers from 0 on.
+type numbering struct {
+	hashes []uint64
+	slots  []int32 // open addressing: a number plus one, or 0. At most half full.
+}
+
+func (n *numbering) slot(hash uint64) *int32 {
+	for h := hash; ; h++ {
+		if s := &n.slots[h&uint64(len(n.slots)-1)]; *s == 0 || n.hashes[*s-1] == hash {
+			return s
+		}
+	}
+}
+
+// find returns -1 for a hash that has no number. It tries guess first, since groups come in much the same order each time.
+func (n *numbering) find(hash uint64, guess int) int {
+	switch {
+	case guess < len(n.hashes) && n.hashes[guess] == hash:
+		return guess
+	case len(n.slots) == 0:
+		return -1
+	}
+	return int(*n.slot(hash)) - 1
+}
+
+// reserve makes room for so many more.
+func (n *numbering) reserve(more int) {
+	if len(n.slots) > 2*(len(n.hashes)+more) {
+		return
+	}
+	n.hashes, n.slots = slices.Grow(n.hashes, more), make([]int32, 2<<bits.Len(uint(len(n.hashes)+more)))
+	for i, hash := range n.hashes {
+		*n.slot(hash) = int32(i + 1)
+	}
+}
+
+// add finds or gives a number.
+func (n *numbering) add(hash uint64) (number int, fresh bool) {
+	n.reserve(1)
+	s := n.slot(hash)
+	if fresh = *s == 0; fresh {
+		n.hashes = append(n.hashes, hash)
+		*s = int32(len(n.hashes))
+	}
+	return int(*s) - 1, fresh
+}
+
+func (n *numbering) bytes() int { return capBytes(n.hashes) + capBytes(n.slots) }
+
+// CanKeep reports whether a leaf's result can be a Window.
+func CanKeep(l *leaf.Leaf) bool { return rowWidth(l.Op) > 0 }
+
+// Serves reports whether a read of g can start from w, which may be nil.
+func (w *Window) Serves(g leaf.Grid) bool {
+	return w != nil && !w.crowded && g.Step == w.Grid.Step && w.Grid.Start <= g.Start && g.Start <= w.Grid.End() &&
+		(g.Start-w.Grid.Start)%g.Step == 0
+}
+
+// Kept returns what to tell the nodes, for a read of g that must evaluate at least so many of its last steps. w may be nil.
+func (w *Window) Kept(g leaf.Grid, fresh int) *Kept {
+	k := &Kept{Until: g.Start}
+	if !w.Serves(g) {
+		return k
+	}
+	k.Until = g.At(max(min(g.Search(w.Grid.End()+1), g.N-fresh), 0))
+	for _, p := range w.pieces {
+		if p != nil {
+			k.Pieces = append(k.Pieces, p.id)
+		}
+	}
+	return k
+}
+
+// Patched reports whether any of w's values are from the Window before it. w may be nil.
+func (w *Window) Patched() bool { return w != nil && w.patched }
+
+// Len returns the number of groups, some of which may have no value.
+func (w *Window) Len() int { return w.groups }
+
+// Bytes estimates the memory that w holds. w may be nil.
+func (w *Window) Bytes() int {
+	if w == nil {
+		return 0
+	}
+	return w.bytes
+}
+
+// GroupNanos is about what Read takes for a group.
+func (w *Window) GroupNanos() int { return 20 + w.bytes/max(w.groups, 1)/4 }
+
+// Read finishes the groups in [lo, hi). It writes each one's value at every step, or Absent, to what room returns, and then
+// calls f if there is any. room must return Grid.N floats.
+func (w *Window) Read(lo, hi int, room func() []float64, f func(lset labels.Labels, v []float64)) {
+	d, op := w.dir, rowOpOf(w.dir.leaf.Op)
+	scratch := make([]float64, 2*op.width*w.Grid.N)
+	sum, more := scratch[:len(scratch)/2], scratch[len(scratch)/2:]
+	d.mu.RLock()
+	defer d.mu.RUnlock()
+	var v []float64
+	for g := lo; g < hi; g++ {
+		if v == nil {
+			v = room()
+		}
+		rows, found := sum, false
+		if op.width == 1 {
+			rows = v
+		}
+		for next := d.first[g]; next != 0; next = d.links[next-1].next {
+			if !found {
+				found = w.gather(d.links[next-1], op.width, rows)
+			} else if w.gather(d.links[next-1], op.width, more) {
+				op.merge(rows, more)
+			}
+		}
+		if found {
+			finishRows(d.leaf.Op, v, rows)
+			f(d.labels[g], v)
+			v = nil
+		}
+	}
+}
+
+// finishRows sets v to the values of rows. If those are one wide, they are v.
+func finishRows(of leaf.Op, v, rows []float64) {
+	switch op := rowOpOf(of); {
+	case op.width == 1:
+	case of == leaf.Sum:
+		for j, row := range pairsOf(rows)[:len(v)] {
+			if v[j] = row[0]; !IsAbsent(row[0]) {
+				v[j] = Settle(row[0], row[1])
+			}
+		}
+	default:
+		for j := range v {
+			if v[j] = Absent(); !IsAbsent(rows[j*op.width]) {
+				v[j] = op.value(rows[j*op.width:][:op.width])
+			}
+		}
+	}
+}
+
+// gather copies a row's numbers at every step, and reports whether it has a value at any. If not, dst may be anything.
+func (w *Window) gather(l link, width int, dst []float64) bool {
+	if int(l.roster) >= len(w.pieces) || w.pieces[l.roster] == nil {
+		return false
+	}
+	p, at, done := w.pieces[l.roster], int(l.row)*width, 0
+	if int(l.row) < len(p.lateOf) && p.lateOf[l.row] != 0 {
+		done = copy(dst, p.late[p.lateOf[l.row]-1].v)
+	}
+	switch steps, rest := p.steps[done/width:], dst[done:]; width {
+	case 1:
+		for j, step := range steps {
+			if rest[j] = Absent(); at < len(step) {
+				rest[j] = step[at]
+			}
+		}
+	case sumWidth:
+		pairs := pairsOf(rest)[:len(steps)]
+		for j, step := range steps {
+			if pairs[j][0] = Absent(); at+1 < len(step) {
+				pairs[j] = [sumWidth]float64{step[at], step[at+1]}
+			}
+		}
+	default:
+		for j, step := range steps {
+			if rest[j*width] = Absent(); at < len(step) {
+				copy(rest[j*width:][:width], step[at:])
+			}
+		}
+	}
+	for i := len(dst) - width; i >= 0; i -= width {
+		if !IsAbsent(dst[i]) {
+			return true
+		}
+	}
+	return false
+}
+
+// All reports whether f holds for every group that has a value. Several goroutines may call it at once.
+func (w *Window) All(f func(lset labels.Labels, v []float64) bool) bool {
+	return fan.All(w.groups, w.GroupNanos(), func(lo, hi int) bool {
+		v, ok := make([]float64, w.Grid.N), true
+		w.Read(lo, hi, func() []float64 { return v }, func(lset labels.Labels, v []float64) { ok = ok && f(lset, v) })
+		return ok
+	})
+}
+
+// Matrix returns the groups that have a value, in no order, as if the first step were at start. The caller may change it.
+func (w *Window) Matrix(start int64) promql.Matrix {
+	return fan.Concat(w.groups, w.GroupNanos()+4*w.Grid.N, func(lo, hi int) promql.Matrix {
+		v, points, m := make([]float64, w.Grid.N), make([]promql.FPoint, 0, (hi-lo)*w.Grid.N), make(promql.Matrix, 0, hi-lo)
+		w.Read(lo, hi, func() []float64 { return v }, func(lset labels.Labels, v []float64) {
+			points = appendPoints(points, start, w.Grid.Step, v, 1, firstNumber)
+			m, points = append(m, promql.Series{Metric: lset, Floats: slices.Clip(points)}), points[len(points):]
+		})
+		return m
+	})
+}
