@@ -114,10 +114,7 @@ func appendNeeds(b []byte, needs []*Need) []byte {
 
 // Append encodes d.
 func (d Digest) Append(b []byte) []byte {
-	b = binary.AppendUvarint(appendNeeds(binary.AppendVarint(b, d.At), d.Needs), uint64(len(d.Earlier)))
-	for _, e := range d.Earlier {
-		b = wire.AppendBytes(binary.AppendVarint(b, e.At), e.needs)
-	}
+	b = appendEarlier(appendNeeds(binary.AppendVarint(b, d.At), d.Needs), d.Earlier)
 	b = binary.AppendUvarint(b, uint64(len(d.Hits)))
 	for _, h := range d.Hits {
 		b = binary.AppendVarint(h.append(binary.AppendUvarint(b, uint64(h.ID))), h.Work)
@@ -143,10 +140,7 @@ func readNeeds(r *wire.Reader) (needs []*Need) {
 
 // ReadDigest decodes what Digest.Append wrote.
 func ReadDigest(r *wire.Reader) Digest {
-	d := Digest{At: r.Varint(), Needs: readNeeds(r)}
-	for i := r.Count(); i > 0 && r.Err() == nil; i-- {
-		d.Earlier = append(d.Earlier, Earlier{r.Varint(), r.Bytes()})
-	}
+	d := Digest{At: r.Varint(), Needs: readNeeds(r), Earlier: readEarlier(r)}
 	for i := r.Count(); i > 0 && r.Err() == nil; i-- {
 		d.Hits = append(d.Hits, &Hit{ID: plan.ID(r.Uvarint()), Use: readUse(r), Work: r.Varint(), Breadth: Breadth{r.Uvarint(), r.Varint()}})
 	}

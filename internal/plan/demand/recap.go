@@ -1,6 +1,7 @@
 package demand
 
 import (
+	"encoding/binary"
 	"slices"
 
 	"harborline.example/tidemark/internal/wire"
@@ -40,6 +41,44 @@ func (t *Table) Recap() {
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	t.sent.owed = len(t.sent.all)
+}
+
+// Save returns what a later table needs to repeat this one's digests, and its needs that have been in none.
+func (t *Table) Save() []byte {
+	t.Digest()
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	return appendEarlier(nil, t.sent.all)
+}
+
+// Load takes what Save returned. It must come before the first digest.
+func (t *Table) Load(saved []byte) error {
+	r := wire.NewReader(saved)
+	all := readEarlier(r)
+	if err := r.Done(); err != nil {
+		return err
+	}
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	for _, e := range all {
+		t.sent.all, t.sent.bytes, t.sent.last = append(t.sent.all, e), t.sent.bytes+len(e.needs), e.At
+	}
+	return nil
+}
+
+func appendEarlier(b []byte, all []Earlier) []byte {
+	b = binary.AppendUvarint(b, uint64(len(all)))
+	for _, e := range all {
+		b = wire.AppendBytes(binary.AppendVarint(b, e.At), e.needs)
+	}
+	return b
+}
+
+func readEarlier(r *wire.Reader) (all []Earlier) {
+	for i := r.Count(); i > 0 && r.Err() == nil; i-- {
+		all = append(all, Earlier{r.Varint(), r.Bytes()})
+	}
+	return all
 }
 
 // add dates a digest, gives it its share of what is owed, and remembers it.

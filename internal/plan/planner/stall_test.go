@@ -8,6 +8,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"harborline.example/tidemark/internal/plan"
+	"harborline.example/tidemark/internal/plan/demand"
 	"harborline.example/tidemark/internal/plan/planner"
 	"harborline.example/tidemark/internal/read/shared/leaf"
 )
@@ -102,5 +103,19 @@ func TestAMissThatIsReportedAgainCountsOnce(t *testing.T) {
 		w.pass(time.Minute, every(5, w.gateways[0].Recap))
 		require.Empty(w, w.plan.All())
 		require.EqualValues(w, 2, w.report().Misses[0].Misses)
+	})
+}
+
+func TestMissesCountThroughARollingRestart(t *testing.T) {
+	run(t, 1, func(w *world) {
+		for range 3 {
+			require.False(w, w.ask(sumOf("m"), panel()))
+			next := demand.New(demand.Config{Plan: func() *plan.Plan { return w.plan }})
+			require.NoError(w, next.Load(w.gateways[0].Save()))
+			w.gateways[0] = next
+			w.newLeader()
+			w.pass(time.Minute, nil)
+		}
+		require.True(w, w.ask(sumOf("m"), panel()))
 	})
 }

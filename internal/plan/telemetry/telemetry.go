@@ -15,8 +15,9 @@ import (
 )
 
 const (
-	formatVersion = 5
-	maxDecoded    = 64 << 20
+	// Version changes with the encoding of a report, or of a digest in it.
+	Version    = 5
+	maxDecoded = 64 << 20
 )
 
 // Budget is what one node gives to summaries.
@@ -50,13 +51,13 @@ func (rep Report) Encode() []byte {
 			b = binary.AppendVarint(b, v)
 		}
 	}
-	return append([]byte{formatVersion}, s2.Encode(nil, b)...)
+	return append([]byte{Version}, s2.Encode(nil, b)...)
 }
 
 // Decode reads what Report.Encode wrote.
 func Decode(b []byte) (Report, error) {
 	r := wire.NewReader(b)
-	r.Version(formatVersion)
+	r.Version(Version)
 	packed := r.Take(r.Len())
 	if n, err := s2.DecodedLen(packed); err != nil || n > maxDecoded {
 		r.Failf("telemetry of %d bytes", n)

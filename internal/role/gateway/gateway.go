@@ -10,10 +10,8 @@ import (
 	"harborline.example/tidemark/internal/api"
 	"harborline.example/tidemark/internal/backup/export"
 	"harborline.example/tidemark/internal/cluster"
-	"harborline.example/tidemark/internal/cluster/member"
 	"harborline.example/tidemark/internal/inspect/running"
 	"harborline.example/tidemark/internal/plan/demand"
-	"harborline.example/tidemark/internal/plan/telemetry"
 	"harborline.example/tidemark/internal/read/gateway/engine"
 	"harborline.example/tidemark/internal/read/gateway/exchange"
 	"harborline.example/tidemark/internal/read/gateway/gather"
@@ -52,15 +50,7 @@ func Run(ctx context.Context, cfg Config) error {
 		Exchange: exchange.Config{Self: p.Self.ID, Build: version + " " + revision},
 	})
 	reader.Register(p.Server)
-	agent.SetHooks(member.Hooks{Telemetry: func(full bool) []byte {
-		if full {
-			table.Recap()
-		}
-		if d := table.Digest(); !d.Empty() {
-			return telemetry.Report{Demand: d}.Encode()
-		}
-		return nil
-	}})
+	defer reportDemand(p, agent, table)()
 	var measuring sync.WaitGroup
 	defer measuring.Wait()
 	ctx, stop := context.WithCancel(ctx)
