@@ -2,14 +2,16 @@ package gather
 
 import (
 	"cmp"
-	"math/bits"
 	"slices"
+
+	"harborline.example/tidemark/internal/read/shared/shardapi"
 )
 
 // A choice is a shard that must be asked for, and the equally good nodes that could be asked.
 type choice struct {
 	job, shard int // indexes into the round's jobs and the job's shards
 	wide       bool
+	loyal      bool // it keeps to the node that its seed prefers
 	seed       uint64
 	options    []int // indexes into the candidates
 	node       int   // the outcome, which is one of them
@@ -20,15 +22,16 @@ type candidate struct {
 	peer       *peer
 	busy       int32
 	preference uint64
-	load       int // the wide choices that it has been given
-	votes      int // the open choices that it could take
+	load       int  // the wide choices that it has been given
+	votes      int  // the open choices that it could take
+	taken      bool // a frame goes there anyway
 	call       *call
 }
 
-// before orders nodes that are otherwise equal: the less busy first, and then by a hash of the first choice's seed. So the
+// compare orders nodes that are otherwise equal: the less busy first, and then by a hash of the first choice's seed. So the
 // same query keeps to the same nodes while they are calm, and different ones share the load.
-func (c *candidate) before(o *candidate) bool {
-	return cmp.Or(cmp.Compare(c.busy, o.busy), cmp.Compare(o.preference, c.preference)) < 0
+func (c *candidate) compare(o *candidate) int {
+	return cmp.Or(cmp.Compare(c.busy, o.busy), cmp.Compare(o.preference, c.preference))
 }
 
 // candidatesOf lists the nodes among the options of choices, and turns those from indexes into peers to indexes into that list.
@@ -37,8 +40,7 @@ func candidatesOf(choices []choice, peers []*peer) []candidate {
 	for _, c := range choices {
 		for k, node := range c.options {
 			if p := peers[node]; numbers[node] == 0 {
-				hi, lo := bits.Mul64(p.hash^c.seed, 0x9e3779b97f4a7c15)
-				all = append(all, candidate{peer: p, busy: p.asked.Load() / wideWeight, preference: hi ^ lo})
+				all = append(all, candidate{peer: p, busy: p.asked.Load() / wideWeight, preference: shardapi.Affinity(c.seed).Rank(p.hash)})
 				numbers[node] = uint16(len(all))
 			}
 			c.options[k] = int(numbers[node]) - 1
@@ -47,31 +49,43 @@ func candidatesOf(choices []choice, peers []*peer) []candidate {
 	return all
 }
 
-// assign picks a node for each choice. Wide choices are spread evenly, to use every replica's cores. The others take
-// as few more nodes as a greedy cover finds, since for them the messages cost more than the work.
+// loyalUntil is how busy a node may be before its loyal choices look elsewhere. A dashboard's first load stays under it.
+const loyalUntil = 8
+
+// assign picks a node for each choice. Wide choices are spread evenly, to use every replica's cores. The rest that are not
+// loyal take as few more nodes as a greedy cover finds, since for them the messages cost more than the work.
 func assign(choices []choice, nodes []candidate) {
 	open := make([]*choice, 0, len(choices))
 	for i := range choices {
-		c := &choices[i]
-		if !c.wide {
+		switch c := &choices[i]; {
+		case c.wide:
+			c.node = slices.MinFunc(c.options, func(a, b int) int {
+				return cmp.Or(cmp.Compare(nodes[a].load, nodes[b].load), nodes[a].compare(&nodes[b]))
+			})
+			nodes[c.node].load++
+		case c.loyal:
+			rank := func(n int) uint64 { return shardapi.Affinity(c.seed).Rank(nodes[n].peer.hash) }
+			c.node = slices.MinFunc(c.options, func(a, b int) int {
+				return cmp.Or(cmp.Compare(nodes[a].busy/loyalUntil, nodes[b].busy/loyalUntil), cmp.Compare(rank(b), rank(a)))
+			})
+			nodes[c.node].taken = true
+		default:
 			open = append(open, c)
 			for _, n := range c.options {
 				nodes[n].votes++
 			}
-			continue
 		}
-		c.node = c.options[0]
-		for _, n := range c.options[1:] {
-			if a, b := &nodes[n], &nodes[c.node]; a.load < b.load || a.load == b.load && a.before(b) {
-				c.node = n
-			}
+	}
+	worth := func(c *candidate) int {
+		if c.taken && c.votes > 0 {
+			return len(choices) + c.votes
 		}
-		nodes[c.node].load++
+		return c.votes
 	}
 	for len(open) > 0 {
 		best := open[0].options[0]
 		for n := range nodes {
-			if a, b := &nodes[n], &nodes[best]; a.votes > b.votes || a.votes == b.votes && a.before(b) {
+			if a, b := &nodes[n], &nodes[best]; cmp.Or(cmp.Compare(worth(b), worth(a)), a.compare(b)) < 0 {
 				best = n
 			}
 		}

@@ -16,7 +16,7 @@ type job struct {
 	summary bool // only warm replicas can answer, and there is something else to try if they will not
 	inUse   bool // the summary has answered lately, so a replica that lacks it is behind the others
 	wide    bool
-	seed    uint64 // if not 0, it takes the place of the round's in choosing among equal replicas
+	seed    uint64 // if not 0, the shardapi.Affinity that it keeps to
 
 	state []shardState
 	left  int // shards with no accepted reply; 0 also once the job has been given up

@@ -3,9 +3,8 @@ package gather
 import (
 	"slices"
 
-	"github.com/cespare/xxhash/v2"
-
 	"harborline.example/tidemark/internal/cluster"
+	"harborline.example/tidemark/internal/read/shared/shardapi"
 )
 
 // routes is a map with its names resolved. Nodes are indexes into peers.
@@ -38,7 +37,7 @@ func (g *Gatherer) currentRoutes() *routes {
 	for id, member := range m.Members {
 		p := g.peers[member.Address]
 		if p == nil {
-			p = &peer{name: string(id), addr: member.Address, hash: xxhash.Sum64String(string(id))}
+			p = &peer{name: string(id), addr: member.Address, hash: shardapi.NodeHash(id)}
 		}
 		nodes[id], peers[p.addr] = len(r.peers), p
 		r.peers, r.down = append(r.peers, p), append(r.down, member.State == cluster.Down)
