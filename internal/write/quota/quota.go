@@ -103,9 +103,10 @@ func (l *Ledger) Fits(lset labels.Labels) bool {
 		if l.latest.total[m]+weight <= l.limitOf(m) || l.latest.groups[g].size[m]+weight <= l.allowance(m, g) {
 			continue
 		}
-		within := func(k group, part int64) bool { return l.excess[m][k]+weight <= l.limit/part }
-		if !within(g, groupPart) || !within(group{job: g.job}, familyPart) || !within(group{metric: g.metric}, familyPart) ||
-			l.latest.total[m]+weight > l.limitOf(m)+l.overlap[m]+l.limit/reservePart {
+		// None takes more than it leaves, so however many grow, some is left for those that have taken less.
+		left := l.limitOf(m) + l.overlap[m] + l.limit/reservePart - l.latest.total[m]
+		within := func(k group, part int64) bool { return l.excess[m][k]+weight <= min(l.limit/part, left) }
+		if !within(g, groupPart) || !within(group{job: g.job}, familyPart) || !within(group{metric: g.metric}, familyPart) {
 			return false
 		}
 	}

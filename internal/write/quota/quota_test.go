@@ -82,6 +82,22 @@ func TestWhatGrowsIsHeldBackAndTheRestGetsIn(t *testing.T) {
 	}
 }
 
+func TestManyThatGrowLeaveRoomForOneThatDoesNot(t *testing.T) {
+	for _, ends := range []bool{false, true} {
+		n := newNode()
+		for size := 0; size < 1000; size += 20 {
+			for i := range 8 {
+				noisy := of(fmt.Sprint("noisy", i), fmt.Sprint("x", i))
+				if n.scrape(noisy, size, size+20); ends {
+					n.end(noisy, size, size+20)
+				}
+			}
+		}
+		require.Less(t, len(n.live), 3*limit)
+		require.Zero(t, n.scrape(of("newcomer", "y"), 0, 10))
+	}
+}
+
 func TestANoisyJobsOtherMetricsGetIn(t *testing.T) {
 	n := newNode()
 	require.Equal(t, 5000-limit, n.scrape(of("noisy", "x"), 0, 5000))
