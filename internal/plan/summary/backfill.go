@@ -96,7 +96,7 @@ func (p *part) beginRun(oldest int64, sc *scratch) *run {
 	// It ends with a pane if it can, which saves merging two halves.
 	last, panes := s.lastStep(p.from-1), min(max(maxRunCells/paneSteps/max(len(p.groups), 1), 1), maxPanes)
 	from := s.lastStep(last - min(p.stride, s.window.Step*paneSteps*int64(panes)))
-	if whole := s.paneOf(from).Start; from-whole <= max(p.stride, last-from)/2 {
+	if whole := p.paneOf(from).Start; from-whole <= max(p.stride, last-from)/2 {
 		from = whole
 	}
 	p.lo, p.repairedLast = max(from, oldest), false
@@ -111,24 +111,16 @@ func finishRuns(runs []*run, sc *scratch) {
 	})
 	for _, r := range runs {
 		if r.wanted() {
-			r.install(r.panes(true, sc.pause))
+			r.install(r.slabs(r.part.summary.shelf, sc, sc.pause))
 		}
 	}
 }
 
-func (r *run) install(panes []pane) {
+func (r *run) install(slabs []*slab) {
 	p := r.part
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	for i := range r.table.Len() {
-		if !r.table.Empty(i) {
-			g := &p.groups[p.groupLocked(r.table.Labels(i))]
-			g.last = max(g.last, r.to)
-		}
-	}
-	for _, pn := range panes {
-		p.installLocked(pn)
-	}
+	p.installLocked(slabs, r.table, r.to)
 	length := r.to - r.from + 1
 	p.stride = max(recent, length*min(maxRunEffort/max(p.summary.effort(r.series, r.from, r.to), 1), maxGrowth))
 	if p.from, r.table = p.lo, nil; p.floor > r.floor && p.usableLocked() { // The dead groups were not there to get dirty.

@@ -45,6 +45,9 @@ type Config struct {
 	Cores   *sched.Cores     // by default the process'
 	// File is where Save writes, and where New looks for what the same Build has saved.
 	File, Build string
+	// Shelf is a file for old stored steps, of up to ShelfBytes. With none, all stay in memory.
+	Shelf      string
+	ShelfBytes int64
 	// BackfillLimit is for tests of young summaries. If set, backfill goes only this far back
 	// from where a summary went live: 0 turns it off. It is asked again every few seconds.
 	BackfillLimit func() time.Duration
@@ -64,6 +67,7 @@ type Keeper struct {
 	helpers helpers
 	warmer  warmer
 	savings savings
+	shelf   *shelf
 	opened  int64
 	metrics *metrics
 	stop    context.CancelFunc
@@ -112,6 +116,12 @@ func newKeeper(cfg Config) *Keeper {
 	if err := k.savings.open(cfg.File, cfg.Build); err != nil {
 		cfg.Logger.Warn("computing the summaries whose saved steps cannot be read", "err", err)
 	}
+	if cfg.Shelf != "" {
+		var err error
+		if k.shelf, err = openShelf(cfg.Shelf, cfg.ShelfBytes); err != nil {
+			cfg.Logger.Warn("summaries keep all their steps in memory", "err", err)
+		}
+	}
 	k.metrics = newMetrics(cfg.Registerer, k)
 	return k
 }
@@ -124,6 +134,7 @@ func (k *Keeper) Close() {
 	}
 	k.running.Wait()
 	k.savings.close()
+	_ = k.shelf.close() // The next start empties it.
 }
 
 func (k *Keeper) run(ctx context.Context) {

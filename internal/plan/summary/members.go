@@ -188,11 +188,15 @@ func (p *part) dropGroupsLocked(expired func(group) bool) {
 	renumbered, kept := make([]int32, len(p.groups)), int32(0)
 	for g := range p.groups {
 		if renumbered[g] = kept; expired(p.groups[g]) {
-			p.labelBytes -= int64(p.groups[g].labels.ByteSize())
+			renumbered[g], p.labelBytes = -1, p.labelBytes-int64(p.groups[g].labels.ByteSize())
 		} else {
 			kept++
 		}
 	}
+	for _, sl := range p.slabs {
+		sl.renumber(func(g int32) int32 { return renumbered[g] })
+	}
+	p.edits++
 	was := p.members.groups
 	p.members.groups = newList(was.len())
 	for i := range int32(was.len()) {

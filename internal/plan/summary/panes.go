@@ -4,49 +4,61 @@ import (
 	"cmp"
 	"slices"
 
+	"harborline.example/tidemark/internal/read/shared/leaf"
 	"harborline.example/tidemark/internal/read/shared/partial"
 )
 
-// paneSteps is the length of a pane. Only the newest is unpacked, and the oldest is dropped whole.
+// paneSteps is the length of a pane, the unit in which stored steps are packed and dropped. What a pane's steps hold is the sum
+// of its open table, if it has one, and its slabs.
 const paneSteps = 64
 
-// pane is a run of stored steps. It holds only the groups that have values there.
+// pane is the open table of a run of stored steps. It holds only the groups that have values there.
 type pane struct {
-	start   int64
-	table   *partial.Table
-	bytes   int
-	serial  int32 // changes with the table; above 0
-	written bool  // since the last upkeep
-	packed  bool
+	start  int64
+	table  *partial.Table
+	serial int32 // changes with the table; above 0
 }
 
-func searchPanes(panes []pane, start int64) (int, bool) {
-	return slices.BinarySearchFunc(panes, start, func(p pane, t int64) int { return cmp.Compare(p.start, t) })
+func (pn pane) begins() int64  { return pn.start }
+func (sl *slab) begins() int64 { return sl.start }
+
+type dated interface{ begins() int64 }
+
+// search returns the first of a list that begins at t or later.
+func search[T dated](list []T, t int64) (int, bool) {
+	return slices.BinarySearchFunc(list, t, func(x T, t int64) int { return cmp.Compare(x.begins(), t) })
 }
 
-// overlapping returns the panes that have steps in [from, to].
-func (s *summary) overlapping(panes []pane, from, to int64) []pane {
-	if len(panes) == 0 {
+// overlapping returns the panes or slabs that have steps in [from, to].
+func overlapping[T dated](s *summary, list []T, from, to int64) []T {
+	if len(list) == 0 {
 		return nil
 	}
-	i, _ := searchPanes(panes, from-s.window.Step*(paneSteps-1))
+	i, _ := search(list, from-s.window.Step*(paneSteps-1))
 	j := i
-	for j < len(panes) && panes[j].start <= to {
+	for j < len(list) && list[j].begins() <= to {
 		j++
 	}
-	return panes[i:j]
+	return list[i:j]
 }
 
-// paneSink adds to a part's panes, making those that are missing.
+// paneOf returns the grid of the pane that holds the stored time t. Shards end their panes at different times, or all would
+// pack at once.
+func (p *part) paneOf(t int64) leaf.Grid {
+	w := p.summary.window
+	return leaf.Grid{Start: t - leaf.Mod(t-w.Phase-p.feed.phase%paneSteps*w.Step, w.Step*paneSteps), Step: w.Step, N: paneSteps}
+}
+
+// paneSink adds to a part's panes, opening those that are not.
 type paneSink struct {
 	*part
 	pane *pane
 }
 
 func (s *paneSink) table(t int64) (*partial.Table, int64) {
-	grid := s.summary.paneOf(t)
-	i, found := searchPanes(s.panes, grid.Start)
-	if !found {
+	grid := s.paneOf(t)
+	i, found := search(s.panes, grid.Start)
+	if s.edits++; !found {
 		s.serials++
 		s.panes = slices.Insert(s.panes, i, pane{start: grid.Start, table: partial.New(s.summary.leaf, grid), serial: s.serials})
 	}
@@ -56,60 +68,90 @@ func (s *paneSink) table(t int64) (*partial.Table, int64) {
 
 func (s *paneSink) row(group int32) int32 {
 	g := &s.groups[group]
-	if s.pane.written = true; g.pane != s.pane.serial {
+	if g.pane != s.pane.serial {
 		g.row, g.pane = int32(s.pane.table.Group(g.labels)), s.pane.serial
 	}
 	g.last = max(g.last, s.sealing)
 	return g.row
 }
 
-// installLocked adds a pane that was computed apart.
-func (p *part) installLocked(pn pane) {
-	p.serials++
-	pn.serial = p.serials
-	i, found := searchPanes(p.panes, pn.start)
-	if !found {
-		p.panes = slices.Insert(p.panes, i, pn)
-		return
+// installLocked takes over slabs that were computed apart, and have no step after last. Their groups are those of a table.
+func (p *part) installLocked(slabs []*slab, groups *partial.Table, last int64) {
+	numbers := make([]int32, groups.Len()) // plus one
+	for _, sl := range slabs {
+		sl.renumber(func(row int32) int32 {
+			if numbers[row] == 0 {
+				g := p.groupLocked(groups.Labels(int(row)))
+				numbers[row], p.groups[g].last = g+1, max(p.groups[g].last, last)
+			}
+			return numbers[row] - 1
+		})
+		p.addSlabLocked(sl)
 	}
-	into, from := p.panes[i], pn
-	if into.table.Len() < from.table.Len() {
-		into, from = from, into
-	}
-	into.table.Merge(from.table)
-	into.bytes, into.packed = into.table.Bytes(), false
-	p.panes[i] = into
 }
 
-// packBatch is how many groups are packed between two chances for other work to run.
-const packBatch = 64
-
-// tidyPanesLocked drops the panes before the window, and packs those that have stopped changing. An idle part packs all of
-// them: opening its newest again every two minutes costs less than a step of one member. It lets go of the lock now and then.
-func (p *part) tidyPanesLocked(idle bool, sc *scratch) {
-	s := p.summary
-	start := s.start()
-	p.lo, p.from = max(p.lo, start), max(p.from, start)
-	p.panes = slices.DeleteFunc(p.panes, func(pn pane) bool {
-		return pn.start+s.window.Step*(paneSteps-1) < start || !pn.packed && pn.table.Len() == 0
-	})
-	var due []*partial.Table
-	for i := range p.panes {
-		switch pn := &p.panes[i]; {
-		case pn.written && !idle:
-			pn.bytes, pn.written, pn.packed = pn.table.Bytes(), false, false
-		case pn.written, !pn.packed && (idle || pn.table.Grid().End() <= p.sealed || s.window.Until != 0):
-			due, pn.written, pn.packed = append(due, pn.table), false, true
-		}
+func (p *part) addSlabLocked(sl *slab) {
+	if len(sl.records) == 0 || p.stage == released {
+		p.summary.shelf.release(sl.extent)
+		return
 	}
-	for _, t := range due {
-		for first := 0; first < t.Len(); first += packBatch {
-			if t.PackSome(first, first+packBatch); !p.makeWayLocked(sc) {
-				return
+	i, _ := search(p.slabs, sl.start+1)
+	p.slabs = slices.Insert(p.slabs, i, sl)
+}
+
+func (p *part) dropSlabsLocked(drop func(*slab) bool) {
+	p.slabs = slices.DeleteFunc(p.slabs, func(sl *slab) bool {
+		if !drop(sl) {
+			return false
+		}
+		p.summary.shelf.release(sl.extent)
+		p.edits++
+		return true
+	})
+}
+
+// clearLocked empties a stretch of some groups' stored steps. The rest of each pane that it cuts is opened.
+func (p *part) clearLocked(groups []int32, stretch span, sc *scratch) error {
+	s, sink := p.summary, paneSink{part: p}
+	p.edits++
+	for _, sl := range overlapping(s, p.slabs, stretch.from, stretch.to) {
+		var places []int32
+		for _, g := range groups {
+			if i, ok := sl.find(g); ok {
+				places = append(places, int32(i))
 			}
 		}
-		if i, found := searchPanes(p.panes, t.Grid().Start); found {
-			p.panes[i].bytes = p.panes[i].table.Bytes()
+		if slices.Sort(places); len(places) == 0 {
+			continue
+		}
+		if pane := p.paneOf(sl.start); pane.Start < stretch.from || pane.End() > stretch.to {
+			table, _ := sink.table(sl.start)
+			if err := p.foldSlabLocked(table, sink.row, sl, places, sc); err != nil {
+				return err
+			}
+		}
+		sl.records = without(sl.records, places)
+	}
+	p.dropSlabsLocked(func(sl *slab) bool { return len(sl.records) == 0 })
+	for _, pn := range overlapping(s, p.panes, stretch.from, stretch.to) {
+		for _, g := range groups {
+			if row, ok := pn.table.Find(p.groups[g].labels); ok {
+				pn.table.Clear(row, stretch.from, stretch.to)
+			}
 		}
 	}
+	return nil
+}
+
+// foldSlabLocked adds some of a slab's records to a table.
+func (p *part) foldSlabLocked(t *partial.Table, row func(group int32) int32, sl *slab, places []int32, sc *scratch) error {
+	r, err := p.summary.openSlab(sl, len(places), &sc.shelved)
+	for k := 0; k < len(places) && err == nil; k++ {
+		var packed []byte
+		if packed, err = r.read(int(places[k])); err == nil {
+			g := sl.records[places[k]].group
+			t.FoldPacked(int(row(g)), &r.Packing, p.groups[g].labels, packed)
+		}
+	}
+	return err
 }

@@ -68,7 +68,9 @@ type part struct {
 	groups     []group
 	groupIndex index
 	panes      []pane         // by time
+	slabs      []*slab        // by time, and then the oldest first
 	serials    int32          // of panes
+	edits      uint32         // changes with the panes and slabs, unless a slab is only added
 	dirty      map[int32]span // by group; nil if empty
 
 	labelBytes int64 // of the groups
@@ -134,9 +136,12 @@ func (p *part) accountLocked() {
 }
 
 func (p *part) bytesLocked() int64 {
-	n := int(unsafe.Sizeof(*p)) + p.members.bytes() + sizeOf(p.laggards) + sizeOf(p.groups) + sizeOf(p.groupIndex) + sizeOf(p.panes)
-	for i := range p.panes {
-		n += p.panes[i].bytes
+	n := int(unsafe.Sizeof(*p)) + p.members.bytes() + sizeOf(p.laggards) + sizeOf(p.groups) + sizeOf(p.groupIndex) + sizeOf(p.panes) + sizeOf(p.slabs)
+	for _, pn := range p.panes {
+		n += pn.table.Bytes()
+	}
+	for _, sl := range p.slabs {
+		n += sl.bytes()
 	}
 	return int64(n+p.postings.Load().bytes()) + p.sketches.Bytes() + p.labelBytes + p.feed.roster.share(p.members.len())
 }
@@ -162,6 +167,7 @@ func (p *part) releaseLocked() {
 		}
 	}
 	p.feed.roster.letGo(numbers...)
+	p.dropSlabsLocked(func(*slab) bool { return true })
 	p.stage, p.members, p.laggards = released, members{}, nil
 	p.accountLocked()
 }

@@ -2,6 +2,7 @@ package summary
 
 import (
 	"context"
+	"errors"
 	"math"
 
 	"github.com/prometheus/prometheus/model/labels"
@@ -26,6 +27,7 @@ type reader struct {
 	onGrid     bool
 	now        int64
 	helpers    *helpers
+	fail       func(*part, error)
 }
 
 // Reader returns a function that reads one shard for rd, or nil if rd's summary is not held or does not serve its leaf.
@@ -47,7 +49,7 @@ func (k *Keeper) Reader(rd *shardapi.Read) func(ctx context.Context, t *partial.
 	r := &reader{
 		summary: s, family: st.families[s.leaf.Metric()], leaf: rd.Leaf, regroups: rd.Leaf.Key() != s.leaf.Key(),
 		filter: filter, conditions: conditionsOf(filter), grid: rd.Grid,
-		need: span{math.MaxInt64, math.MinInt64}, onGrid: s.window.Step > 0, now: now, helpers: &k.helpers,
+		need: span{math.MaxInt64, math.MinInt64}, onGrid: s.window.Step > 0, now: now, helpers: &k.helpers, fail: k.check,
 	}
 	for _, g := range []leaf.Grid{rd.Grid, rd.Cover} {
 		if g.N > 0 {
@@ -75,7 +77,9 @@ func (r *reader) read(ctx context.Context, t *partial.Table, sh *store.Shard, a 
 	}
 	v := visit{reader: r, ctx: ctx, part: p, sc: newScratch(f), out: t, statement: a}
 	defer v.sc.release()
-	err = v.run()
+	if err = v.run(); errors.Is(err, errShelf) {
+		r.fail(p, err)
+	}
 	if r.leaf.DropName {
 		t.NoteKind(r.summary.kind.Load())
 	}

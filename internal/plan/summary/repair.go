@@ -73,25 +73,18 @@ func (p *part) recomputeLocked(groups []int32, stretch span, sc *scratch) error 
 	if r.err != nil {
 		return r.err
 	}
-	panes := p.summary.overlapping(p.panes, stretch.from, stretch.to)
+	if err := p.clearLocked(groups, stretch, sc); err != nil {
+		return err
+	}
 	for _, g := range groups {
-		for i := range panes {
-			if row, ok := panes[i].table.Find(p.groups[g].labels); ok {
-				panes[i].table.Clear(row, stretch.from, stretch.to)
-				panes[i].written = true
-			}
-		}
 		d := p.dirty[g]
 		delete(p.dirty, g)
-		p.groups[g].last = max(p.groups[g].last, stretch.to)
 		p.soilLocked(g, d.from, min(stretch.from-1, d.to))
 	}
 	if len(p.dirty) == 0 {
 		p.dirty = nil
 	}
-	for _, pn := range r.panes(false, sc.clock.Tick) {
-		p.installLocked(pn)
-	}
+	p.installLocked(r.slabs(nil, sc, sc.clock.Tick), r.table, stretch.to)
 	return nil
 }
 

@@ -1,9 +1,8 @@
 package summary
 
 import (
+	"slices"
 	"time"
-
-	"github.com/prometheus/prometheus/model/labels"
 
 	"harborline.example/tidemark/internal/cluster"
 	"harborline.example/tidemark/internal/read/shared/partial"
@@ -90,12 +89,17 @@ func (k *Keeper) restore(p *part, oldest int64, sc *scratch) bool {
 	sv, wanted := offer.saving, offer.wanted
 	b, err := k.savings.take(sv)
 	var (
-		panes  []pane
+		slabs  []*slab
 		groups *partial.Table
 	)
 	if err == nil {
-		panes, groups, err = p.summary.loadPanes(b, wanted, sc)
+		slabs, groups, err = p.loadSlabs(b, wanted, sc)
 	}
+	defer func() {
+		for _, sl := range slabs {
+			k.shelf.release(sl.extent)
+		}
+	}()
 	if err != nil {
 		k.cfg.Logger.Warn("computing a summary whose saved steps cannot be read", "summary", sv.id, "shard", sv.shard, "err", err)
 		return false
@@ -109,13 +113,8 @@ func (k *Keeper) restore(p *part, oldest int64, sc *scratch) bool {
 	if p.absorbLocked(); !p.fitsLocked(sv, wanted) {
 		return false
 	}
-	for i := range groups.Len() {
-		g := &p.groups[p.groupLocked(groups.Labels(i))]
-		g.last = max(g.last, wanted.to)
-	}
-	for _, pn := range panes {
-		p.installLocked(pn)
-	}
+	p.installLocked(slabs, groups, wanted.to)
+	slabs = nil
 	p.summary.kind.Note(sv.kind)
 	p.lo, p.from, p.floor = wanted.from, wanted.from, min(p.floor, sv.floor)
 	p.absorbLocked() // for the floor
@@ -129,37 +128,33 @@ func (p *part) fitsLocked(sv *saving, wanted span) bool {
 	return sure && p.usableLocked() && wanted.from <= wanted.to && wanted.to <= until && p.lo == wanted.to+1
 }
 
-// loadPanes decodes the wanted steps of saved panes. It also returns a table that only lists their groups.
-func (s *summary) loadPanes(b []byte, wanted span, sc *scratch) (panes []pane, groups *partial.Table, err error) {
-	groups = partial.New(s.leaf, s.paneOf(wanted.to))
-	keep := func(lset labels.Labels) labels.Labels {
-		i, known := groups.Find(lset)
-		if !known {
-			i = groups.Group(lset.Copy())
-		}
-		return groups.Labels(i)
+// loadSlabs decodes the wanted steps of saved slabs. It also returns a table that only lists their groups.
+func (p *part) loadSlabs(saved []byte, wanted span, sc *scratch) (slabs []*slab, groups *partial.Table, err error) {
+	s, r := p.summary, wire.NewReader(saved)
+	groups = partial.New(s.leaf, p.paneOf(wanted.to))
+	for range r.Count() {
+		groups.Group(r.Labels())
 	}
-	for r := wire.NewReader(b); r.Len() > 0 && r.Err() == nil; {
-		grid, encoded := s.paneOf(r.Varint()), r.Bytes()
-		if grid.End() < wanted.from || grid.Start > wanted.to {
-			continue
-		}
-		pn := pane{start: grid.Start, table: partial.New(s.leaf, grid), packed: true}
-		if err := pn.table.Load(encoded, keep); err != nil {
-			return nil, nil, err
-		}
+	for r.Len() > 0 && r.Err() == nil {
+		pane := p.paneOf(r.Varint())
+		b, from := s.newSlab(pane, sc), partial.Packing{Leaf: s.leaf, Grid: pane, Texts: r.Strings()}
 		// Steps before the window do no harm, since coverage never reaches them.
-		if early := grid.Start < wanted.from && wanted.from > s.start(); early || grid.End() > wanted.to {
-			for i := range pn.table.Len() {
-				if pn.table.Clear(i, wanted.to+1, forever); early {
-					pn.table.Clear(i, never, wanted.from-1)
-				}
+		whole := pane.End() <= wanted.to && (pane.Start >= wanted.from || wanted.from <= s.start())
+		b.Texts = slices.Clip(from.Texts)
+		cut := partial.New(s.leaf, pane.Within(wanted.from, wanted.to))
+		for range r.Count() {
+			if group, packed := int32(r.Uvarint()), r.Bytes(); whole {
+				b.copy(group, packed)
+			} else if lset := groups.Labels(int(group)); cut.Grid().N > 0 {
+				row := cut.Group(lset)
+				cut.FoldPacked(row, &from, lset, packed)
+				b.Add(cut, row)
+				b.next(group)
 				sc.pause()
 			}
-			pn.packed = false
 		}
-		pn.bytes, panes = pn.table.Bytes(), append(panes, pn)
+		slabs = append(slabs, b.finish(s.shelfFor(pane)))
 		sc.pause()
 	}
-	return panes, groups, nil
+	return slabs, groups, r.Err()
 }

@@ -57,6 +57,6 @@ func TestAFloorThatPassesARunOfBackfillClearsItsDeadGroups(t *testing.T) {
 	w.sweep(epoch - 20*minute)
 	p.feed.follow()
 	p.absorb()
-	r.install(r.panes(true, sc.pause))
+	r.install(r.slabs(nil, sc, sc.pause))
 	w.served(id, l, w.last(hour, step))
 }

@@ -68,19 +68,25 @@ func (r *run) bytes() int64 {
 
 func (r *run) wanted() bool { return r.err == nil && !r.part.summary.gone.Load() }
 
-// panes cuts the result into panes.
-func (r *run) panes(pack bool, between func()) (panes []pane) {
+// slabs packs the result, with the rows of the table for groups. Unless to is nil, it shelves the old panes.
+func (r *run) slabs(to *shelf, sc *scratch, between func()) (slabs []*slab) {
+	const few = 64
 	s, all := r.part.summary, r.table.Grid()
 	for t := all.Start; all.N > 0 && t <= all.End(); {
-		grid := s.paneOf(t)
-		pn := pane{start: grid.Start, table: partial.New(s.leaf, grid)}
-		pn.table.Cut(r.table, pack, between)
-		if pn.bytes, pn.packed = pn.table.Bytes(), pack; pn.table.Len() > 0 {
-			panes = append(panes, pn)
+		pane := r.part.paneOf(t)
+		b := s.newSlab(pane, sc)
+		for row := range r.table.Len() {
+			b.Add(r.table, row)
+			if b.next(int32(row)); row%few == few-1 {
+				between()
+			}
 		}
-		t = grid.At(paneSteps)
+		if to != nil {
+			to = s.shelfFor(pane)
+		}
+		slabs, t = append(slabs, b.finish(to)), pane.At(paneSteps)
 	}
-	return panes
+	return slabs
 }
 
 // taker is a member of a run. next is the one before it that is the same series, plus one.

@@ -8,6 +8,7 @@ import (
 	"io"
 	"io/fs"
 	"os"
+	"slices"
 	"sync"
 
 	"harborline.example/tidemark/internal/cluster"
@@ -96,10 +97,28 @@ func (p *part) save(b []byte) (*saving, []byte) {
 	if sv.from > sv.to {
 		return nil, b
 	}
-	var table []byte
-	for _, pn := range s.overlapping(p.panes, sv.from, sv.to) {
-		table = pn.table.Append(table[:0])
-		b = wire.AppendBytes(binary.AppendVarint(b, pn.start), table)
+	b = binary.AppendUvarint(b, uint64(len(p.groups)))
+	for i := range p.groups {
+		b = wire.AppendLabels(b, p.groups[i].labels)
+	}
+	sc := newScratch(p.feed)
+	defer sc.release()
+	slabs := slices.Clone(overlapping(s, p.slabs, sv.from, sv.to))
+	for _, pn := range overlapping(s, p.panes, sv.from, sv.to) {
+		packed, _ := p.mergeLocked(pn.start, pn.table, nil, sc, func() bool { return true }) // It fails only on a slab.
+		slabs = append(slabs, packed.finish(nil))
+	}
+	for _, sl := range slabs {
+		b = binary.AppendUvarint(wire.AppendStrings(binary.AppendVarint(b, sl.start), sl.texts), uint64(len(sl.records)))
+		r, err := s.openSlab(sl, len(sl.records), &sc.shelved)
+		for i := 0; i < len(sl.records) && err == nil; i++ {
+			var packed []byte
+			packed, err = r.read(i)
+			b = wire.AppendBytes(binary.AppendUvarint(b, uint64(sl.records[i].group)), packed)
+		}
+		if err != nil { // The next start computes this part.
+			return nil, b
+		}
 	}
 	return sv, b
 }

@@ -20,7 +20,7 @@ func (w *world) restart(meanwhile func()) {
 	require.NoError(w, w.Save())
 	w.savings.close()
 	meanwhile()
-	w.Keeper = newKeeper(w.cfg)
+	w.open(w.cfg)
 	require.NoFileExists(w, w.cfg.File)
 }
 

@@ -45,6 +45,11 @@ type scratch struct {
 	labels                      []labels.Labels
 	values, evaluated           []float64
 
+	// These are for one slab.
+	packed, shelved []byte
+	records         []record
+	shares          []share
+
 	// These are for one read.
 	groups, picked []int32
 	// results maps the part's groups to those of the read's table. Entries with another stamp are void.

@@ -99,8 +99,8 @@ func (p *part) seal(sc *scratch, keep bool) error {
 		p.reviewed = now
 		p.dropDeadLocked()
 	}
-	if p.tidyPanesLocked(p.idle(now), sc); !p.usableLocked() {
-		return nil
+	if err := p.tidyPanesLocked(p.idle(now), sc); err != nil || !p.usableLocked() {
+		return err
 	}
 	p.prepareLocked(sc)
 	p.due.Store(p.nextUpkeepLocked(now))

@@ -195,7 +195,7 @@ func (k *Keeper) summariesOf(st, old *state, defs []*plan.Summary) (list []*summ
 			}
 			k.seq++
 			s = newSummary(def, program)
-			s.seq, s.batch, s.clock, s.total = k.seq, k.batch, st.clock, &k.bytes
+			s.seq, s.batch, s.clock, s.total, s.shelf = k.seq, k.batch, st.clock, &k.bytes, k.shelf
 		}
 		st.summaries[def.ID], list = s, append(list, s)
 	}

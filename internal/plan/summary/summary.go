@@ -45,6 +45,7 @@ type summary struct {
 	batch int           // how many members upkeep takes at a time
 	clock *atomic.Int64 // the time of the last tick; it never goes back
 	total *atomic.Int64 // the bytes of all summaries
+	shelf *shelf
 
 	// gone is set before any part is unlinked, since a missing part otherwise means "no series".
 	gone atomic.Bool
@@ -106,12 +107,6 @@ func (s *summary) lastStep(t int64) int64 {
 		return t
 	}
 	return t - leaf.Mod(t-s.window.Phase, s.window.Step)
-}
-
-// paneOf returns the grid of the pane that holds the stored time t.
-func (s *summary) paneOf(t int64) leaf.Grid {
-	w := s.window
-	return leaf.Grid{Start: t - leaf.Mod(t-w.Phase, w.Step*paneSteps), Step: w.Step, N: paneSteps}
 }
 
 // effort estimates the cost of evaluating n series over [from, to], in samples.

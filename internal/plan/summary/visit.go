@@ -70,6 +70,9 @@ func (v *visit) readLocked(exclusive bool) (done bool, err error) {
 		return exclusive, err
 	}
 	v.noteUseLocked()
+	if err := v.foldSlabsLocked(); err != nil {
+		return true, err
+	}
 	v.foldPanesLocked()
 	return true, v.foldOpenLocked()
 }
@@ -178,9 +181,34 @@ func (v *visit) cleanLocked(exclusive bool) (bool, error) {
 	return err == nil, err
 }
 
+func (v *visit) foldSlabsLocked() error {
+	p, sc := v.part, v.sc
+	for _, sl := range overlapping(v.summary, p.slabs, v.grid.Start, v.grid.End()) {
+		places, steps := sc.picked[:0], v.grid.Search(p.paneOf(sl.start).End()+1)
+		pick := func(i int) {
+			if v.out.From(int(v.row(sl.records[i].group))) < steps {
+				places = append(places, int32(i))
+			}
+		}
+		for i := 0; len(v.filter) == 0 && i < len(sl.records); i++ {
+			pick(i)
+		}
+		for k := 0; len(v.filter) > 0 && k < len(sc.groups); k++ {
+			if i, ok := sl.find(sc.groups[k]); ok {
+				pick(i)
+			}
+		}
+		sc.picked = places
+		if err := p.foldSlabLocked(v.out, v.row, sl, places, sc); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
 func (v *visit) foldPanesLocked() {
 	p := v.part
-	panes := v.summary.overlapping(p.panes, v.grid.Start, v.grid.End())
+	panes := overlapping(v.summary, p.panes, v.grid.Start, v.grid.End())
 	if len(v.filter) == 0 {
 		for i := range panes {
 			v.out.Merge(panes[i].table)

@@ -1,10 +1,12 @@
 package summary
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"maps"
 	"math"
+	"path/filepath"
 	"slices"
 	"sync/atomic"
 	"testing"
@@ -63,8 +65,19 @@ func newWorld(tb testing.TB, shards int, cfg Config) *world {
 	w.plan.Store(plan.Empty())
 	w.cluster.Store(m)
 	cfg.Self, cfg.Control, cfg.Shards, cfg.Now = "self", w, w, func() time.Time { return time.UnixMilli(w.now()) }
-	w.Keeper = newKeeper(cfg)
+	cfg.Shelf, cfg.ShelfBytes = filepath.Join(tb.TempDir(), "steps"), cmp.Or(cfg.ShelfBytes, 1<<30)
+	w.open(cfg)
 	return w
+}
+
+// open starts a keeper that shelves even small slabs.
+func (w *world) open(cfg Config) {
+	w.Keeper = newKeeper(cfg)
+	shelf := w.shelf
+	if _, isTest := w.TB.(*testing.T); isTest {
+		shelf.least = 100
+	}
+	w.Cleanup(func() { _ = shelf.close() })
 }
 
 func (w *world) now() int64                           { return w.clock.Load() }

@@ -66,7 +66,8 @@ func Run(ctx context.Context, cfg Config) error {
 	keeper := summary.New(summary.Config{
 		Self: p.Self.ID, Control: agent, Shards: shards, Budget: budget.Bytes, BackfillLimit: cfg.BackfillLimit,
 		Spare: func() int64 { return spareMemory(cfg.Memory, st.Stats().Weight) },
-		File:  filepath.Join(p.Dir, "summaries"), Build: build, Logger: p.Logger, Registerer: p.Registry,
+		Shelf: filepath.Join(p.Dir, "steps"), ShelfBytes: 4 * cfg.Memory,
+		File: filepath.Join(p.Dir, "summaries"), Build: build, Logger: p.Logger, Registerer: p.Registry,
 	})
 	p.Defer(func() error { keeper.Close(); return nil })
 	effort := newEffortMeter(cfg.Memory/bytesPerSeries, time.Now(), processCPU())

@@ -55,6 +55,9 @@ type Plans interface {
 // It sets a's Status, From and To, and changes t only if the status is OK.
 type SummaryReader = func(ctx context.Context, t *partial.Table, sh *store.Shard, a *shardapi.Attest) (scan.Cost, error)
 
+// ErrSummaryLost is inside the error of a SummaryReader whose shard has just lost its coverage. Another replica may answer.
+var ErrSummaryLost = errors.New("the summary is lost here")
+
 // Summaries holds the node's summaries.
 type Summaries interface {
 	// Reader returns nil if the read's summary is not held or does not serve its leaf.
@@ -243,7 +246,7 @@ func (q *query) stillValid(sources []source) []source {
 
 // isShardFault reports whether err is one replica's trouble, which another would not have.
 func isShardFault(err error) bool {
-	return errors.Is(err, store.ErrCorrupt) || errors.Is(err, store.ErrClosed)
+	return errors.Is(err, store.ErrCorrupt) || errors.Is(err, store.ErrClosed) || errors.Is(err, ErrSummaryLost)
 }
 
 func asksOf(ids []cluster.ShardID) []shardapi.Ask {

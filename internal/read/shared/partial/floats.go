@@ -56,36 +56,5 @@ func (s *Steps) AnnotateFloats(text string) {
 	}
 }
 
-// Cut gives an empty table those groups of src that have anything at its times. Both must be of one leaf. If pack is set, it
-// packs them as it goes, and so never holds many unpacked. It calls between after every few.
-func (t *Table) Cut(src *Table, pack bool, between func()) {
-	const few = 64
-	o := align(t.grid, src.grid)
-	var some Table
-	for first := 0; first < len(src.groups); first += few {
-		some = Table{leaf: t.leaf, grid: t.grid, groups: some.groups[:0], extra: &extra{texts: t.texts()}}
-		for i := first; i < min(first+few, len(src.groups)); i++ {
-			some.groups = append(some.groups, group{labels: src.groups[i].labels})
-			some.foldGroup(len(some.groups)-1, o, src, i)
-		}
-		if pack {
-			if some.Pack(); len(some.texts()) > 0 {
-				t.ensureExtra().texts = some.texts()
-			}
-		}
-		for i, g := range some.groups {
-			if !some.Empty(i) {
-				at := t.addGroup(g.labels, nil)
-				t.groups[at] = g
-				t.held += g.open.bytes() + cap(g.packed)
-			}
-		}
-		between()
-	}
-	if pack {
-		t.Pack()
-	}
-}
-
 // OnlyValues reports whether V and H say all there is.
 func (s *Steps) OnlyValues() bool { return len(s.notes)+len(s.runs) == 0 }

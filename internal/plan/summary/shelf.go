@@ -1,0 +1,130 @@
+package summary
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"os"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"syscall"
+
+	"harborline.example/tidemark/internal/read/node/serve"
+)
+
+const (
+	// shelfPage is the unit of the file. Writing only whole ones never makes the kernel read.
+	shelfPage = 4096
+	// leastShelved bytes are worth a page, and a system call for each read.
+	leastShelved = 1024
+)
+
+var errShelf = fmt.Errorf("%w, since its steps cannot be read back from their file", serve.ErrSummaryLost)
+
+// shelf is a file for the stored steps that few reads want. It is a cache of what samples give, so it is never synced, and a
+// start empties it. It is safe for concurrent use. A nil shelf takes nothing.
+type shelf struct {
+	file   *os.File
+	limit  int64
+	least  int
+	used   atomic.Int64
+	stamps atomic.Uint32
+
+	mu   sync.Mutex
+	free []extent // by place; none touch each other or the end
+	end  int64
+}
+
+// extent is whole pages of the file. The zero value is none.
+type extent struct{ at, size int64 }
+
+func openShelf(path string, limit int64) (*shelf, error) {
+	file, err := os.OpenFile(path, os.O_RDWR|os.O_CREATE|os.O_TRUNC, 0o600)
+	if err != nil {
+		return nil, err
+	}
+	return &shelf{file: file, limit: limit, least: leastShelved}, nil
+}
+
+func (s *shelf) close() error {
+	if s == nil {
+		return nil
+	}
+	return errors.Join(s.file.Close(), os.Remove(s.file.Name()))
+}
+
+func (s *shelf) takes(size int) bool { return s != nil && size >= s.least }
+
+// put writes b, and returns false if there is no room for it. It may write to b's spare capacity.
+func (s *shelf) put(b []byte) (extent, bool) {
+	if !s.takes(len(b)) {
+		return extent{}, false
+	}
+	b = append(b, make([]byte, -len(b)&(shelfPage-1))...)
+	e, ok := s.reserve(int64(len(b)))
+	if !ok {
+		return extent{}, false
+	}
+	if _, err := s.file.WriteAt(b, e.at); err != nil {
+		s.release(e)
+		return extent{}, false
+	}
+	return e, true
+}
+
+func (s *shelf) read(b []byte, at int64) error {
+	if _, err := s.file.ReadAt(b, at); err != nil {
+		return fmt.Errorf("%w: %w", errShelf, err)
+	}
+	return nil
+}
+
+// reserve takes the first gap that fits, so that the file's end is the first to fall free.
+func (s *shelf) reserve(size int64) (e extent, ok bool) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	switch i := slices.IndexFunc(s.free, func(gap extent) bool { return gap.size >= size }); {
+	case i >= 0:
+		gap := &s.free[i]
+		if e, *gap = (extent{gap.at, size}), (extent{gap.at + size, gap.size - size}); gap.size == 0 {
+			s.free = slices.Delete(s.free, i, i+1)
+		}
+	case s.mayReach(s.end + size):
+		e, s.end = extent{s.end, size}, s.end+size
+	default:
+		return e, false
+	}
+	s.used.Add(size)
+	return e, true
+}
+
+// mayReach keeps the file to its limit, and to a quarter of the disk's free space, which samples need more.
+func (s *shelf) mayReach(size int64) bool {
+	var disk syscall.Statfs_t
+	return size <= s.limit && syscall.Statfs(s.file.Name(), &disk) == nil && 4*uint64(size) <= disk.Bavail*uint64(disk.Bsize)
+}
+
+func (s *shelf) release(e extent) {
+	if e.size == 0 {
+		return
+	}
+	s.used.Add(-e.size)
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	from, _ := slices.BinarySearchFunc(s.free, e.at, func(gap extent, at int64) int { return cmp.Compare(gap.at, at) })
+	to := from
+	if to < len(s.free) && s.free[to].at == e.at+e.size {
+		e.size, to = e.size+s.free[to].size, to+1
+	}
+	if from > 0 && s.free[from-1].at+s.free[from-1].size == e.at {
+		from--
+		e = extent{s.free[from].at, s.free[from].size + e.size}
+	}
+	if e.at+e.size < s.end {
+		s.free = slices.Replace(s.free, from, to, e)
+		return
+	}
+	s.free, s.end = s.free[:from], e.at
+	_ = s.file.Truncate(s.end) // If it fails, the file is only longer than it need be.
+}
