@@ -258,17 +258,21 @@ func (sh *Shard) sweep(floor int64) {
 	sh.floor, sh.sweeps = max(sh.floor, floor), sh.sweeps+1
 	sh.nameless.index = nil
 	sh.settlePairs()
-	gone := map[uint32]*retiree{}
+	gone, erased := map[uint32]*retiree{}, false
 	for slot, s := range sh.live.all {
 		if s.idle++; s.idle >= retireAfter {
 			gone[slot] = sh.live.remove(slot)
 			sh.retire(gone[slot])
+			erased = erased || gone[slot].newest == noSamples
 		}
 	}
 	if len(gone) > 0 {
 		*sh.departures = departures{gone, new(departures)}
 		sh.departures = sh.departures.next
 		sh.live.tidy()
+	}
+	if erased && sh.live.pool.Sets > len(sh.live.series) { // or checkpoints would keep the labels of a deleted series
+		sh.live.renewPool()
 	}
 	sh.rewrites.Sweep(sh.history.Last.Index)
 	sh.families.expire(sh.sweeps)

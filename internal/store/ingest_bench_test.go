@@ -114,6 +114,11 @@ func BenchmarkNode(b *testing.B) {
 				timed("compact", func() { require.NoError(b, open[i].Compact()) })
 			}
 		}
+		began := cpuTime(b)
+		for id := range open {
+			storetest.Open(b, s, cluster.ShardID(id))
+		}
+		b.ReportMetric(float64(cpuTime(b)-began)/float64(s.Stats().Series), "open-ns/series")
 		for name, d := range spent {
 			b.ReportMetric(float64(d)/float64(samples), name+"-ns/sample")
 		}

@@ -1,12 +1,14 @@
 package store
 
 import (
+	"bytes"
 	"cmp"
 	"encoding/binary"
 	"maps"
 	"slices"
 
 	"harborline.example/tidemark/internal/store/change"
+	"harborline.example/tidemark/internal/store/labelpool"
 	"harborline.example/tidemark/internal/store/segment"
 	"harborline.example/tidemark/internal/wire"
 	"harborline.example/tidemark/internal/write/batch"
@@ -34,23 +36,29 @@ func (st *state) snapshot(room []savedSeries) *snapshot {
 	out := &snapshot{*st, len(st.live.places), room[:0]}
 	out.rewrites, out.families, out.pairs = st.rewrites.Clone(), maps.Clone(st.families), st.pairs.clone()
 	out.live = liveSet{writes: change.RestoreWrites(slices.Clone(st.live.writes.All()))}
-	out.live.pool.Text = st.live.pool.Text
+	out.live.pool = labelpool.Pool{Text: st.live.pool.Text, Sets: st.live.pool.Sets}
 	for slot, s := range st.live.all {
 		out.series = append(out.series, savedSeries{*st.live.identityAt(slot), s.oldest, s.newest, slot, s.gen, s.idle, s.returned})
 	}
 	return out
 }
 
+// pooledState begins a state whose labels are in a pool. One of 0.1.0 spells them out, and begins with its position,
+// which is never zero.
+const pooledState = "\x00\x00\x03"
+
 // append encodes the state as docs/internals/formats/checkpoint.md says.
 func (st *snapshot) append(dst []byte) []byte {
+	const usualSeries = 10 // bytes, without the labels
+	dst = append(slices.Grow(dst, len(st.live.pool.Text)+usualSeries*len(st.series)+st.slots), pooledState...)
 	dst = binary.AppendVarint(binary.AppendVarint(st.history.Append(dst), st.floor), st.retiredUntil)
 	for _, n := range []uint64{st.sweeps, st.births, st.retiredBirth} {
 		dst = binary.AppendUvarint(dst, n)
 	}
 	dst = st.families.append(st.rewrites.Append(st.live.writes.All().Append(dst), appendHandle))
 
-	const usualSeries = 200 // bytes
-	dst = binary.AppendUvarint(slices.Grow(dst, usualSeries*len(st.series)+st.slots), uint64(st.slots))
+	dst = binary.AppendUvarint(wire.AppendBytes(dst, st.live.pool.Text), uint64(st.live.pool.Sets))
+	dst = binary.AppendUvarint(dst, uint64(st.slots))
 	prev, slot := new(savedSeries), uint32(0)
 	for i := range st.series {
 		s := &st.series[i]
@@ -58,7 +66,7 @@ func (st *snapshot) append(dst []byte) []byte {
 		dst = binary.AppendVarint(wire.AppendBool(append(dst, s.idle), s.returned), int64(s.birth-prev.birth))
 		dst = binary.AppendUvarint(dst, uint64(s.gen^prev.gen))
 		dst = binary.AppendVarint(binary.AppendVarint(dst, s.oldest-prev.oldest), s.newest-prev.newest)
-		dst, prev, slot = st.live.pool.Append(dst, s.labels), s, s.slot+1
+		dst, prev, slot = binary.AppendVarint(dst, int64(s.labels-prev.labels)), s, s.slot+1
 	}
 	dst = append(dst, make([]byte, st.slots-int(slot))...)
 	return st.pairs.append(st.deletions.append(dst))
@@ -74,6 +82,7 @@ func readHandle(r *wire.Reader) Series {
 }
 
 func decodeState(data []byte) (state, error) {
+	data, pooled := bytes.CutPrefix(data, []byte(pooledState))
 	r := wire.NewReader(data)
 	st := state{
 		history: change.ReadHistory(r), floor: r.Varint(), retiredUntil: r.Varint(),
@@ -81,35 +90,52 @@ func decodeState(data []byte) (state, error) {
 		live:     liveSet{writes: change.RestoreWrites(change.ReadMarks(r))},
 		rewrites: change.ReadRewrites(r, readHandle), families: readFamilies(r),
 	}
-	st.live.read(r)
+	st.live.read(r, pooled)
 	st.deletions = readDeletions(r)
 	st.pairs = readPairs(r, &st.live)
 	return st, r.Done()
 }
 
-func (l *liveSet) read(r *wire.Reader) {
+func (l *liveSet) read(r *wire.Reader, pooled bool) {
+	pool := new(labelpool.Restorer)
+	if pooled {
+		pool = labelpool.NewRestorer(r.Bytes(), int(uint32(r.Uvarint())))
+	}
 	n := r.Count()
 	l.places = make([]uint32, n)
-	var slots []uint32
-	var s retiree
+	room := min(n, max(pool.Sets, 64))
+	l.series, l.identities = make([]series, 0, room), make([]identity, 0, room)
+	slots := make([]uint32, 0, room)
+	var (
+		s    series
+		id   identity
+		text []byte
+	)
 	for slot := range n {
 		if !r.Bool() {
 			continue
 		}
 		s.idle, s.returned = r.Byte(), r.Bool()
-		s.birth += uint64(r.Varint())
+		id.birth += uint64(r.Varint())
 		s.gen ^= uint32(r.Uvarint())
 		s.oldest += r.Varint()
 		s.newest += r.Varint()
-		s.lset = r.Labels()
-		if s.key = segment.KeyOf(s.lset); s.gen == 0 {
-			r.Failf("a series of generation 0")
+		if pooled {
+			id.labels += labelpool.Ref(r.Varint())
+		} else {
+			text = wire.AppendLabels(text[:0], r.Labels())
+			id.labels = pool.Add(text)
+		}
+		if s.gen == 0 || pooled && (len(slots) >= pool.Sets || !pool.Keep(id.labels)) {
+			r.Failf("a series of generation 0, or without labels")
 			return
 		}
-		l.series, l.identities, slots = append(l.series, s.series), append(l.identities, identity{l.keep(s.lset), s.birth}), append(slots, uint32(slot))
+		lset := pool.Labels(id.labels)
+		s.key, l.weight = segment.KeyOf(lset), l.weight+Weight(lset)
+		l.series, l.identities, slots = append(l.series, s), append(l.identities, id), append(slots, uint32(slot))
 		l.places[slot] = uint32(len(l.series))
 	}
-	l.series, l.identities = slices.Clone(l.series), slices.Clone(l.identities)
+	l.pool = pool.Pool
 	slices.SortFunc(slots, func(a, b uint32) int { return cmp.Compare(l.identityAt(a).birth, l.identityAt(b).birth) })
 	for _, slot := range slots {
 		l.join(slot)

@@ -1,6 +1,7 @@
 package store
 
 import (
+	"strconv"
 	"testing"
 	"unsafe"
 
@@ -16,7 +17,7 @@ import (
 
 func TestASeriesIsTwoCacheLines(t *testing.T) { require.EqualValues(t, 128, unsafe.Sizeof(series{})) }
 
-func seedShard(f *testing.F) (*Shard, []byte) {
+func seedShard(f testing.TB) (*Shard, []byte) {
 	s, err := Open(f.TempDir(), Options{})
 	require.NoError(f, err)
 	f.Cleanup(func() { s.Close() })
@@ -78,4 +79,25 @@ func FuzzApply(f *testing.F) {
 		sh.release(c, &file{Segment: seg})
 		require.NoError(t, sh.Apply(cluster.Position{Index: 2}, entry, nil))
 	})
+}
+
+func TestACheckpointForgetsTheLabelsOfASeriesThatRetiredEmpty(t *testing.T) {
+	sh, _ := seedShard(t)
+	index := sh.Position().Index
+	apply := func(entry []byte) {
+		index++
+		require.NoError(t, sh.Apply(cluster.Position{Epoch: 1, Index: index}, entry, nil))
+	}
+	var once, always batch.Builder
+	once.Define(labels.FromStrings("__name__", "g", "secret", "hunter2"))
+	for i := range 20 {
+		always.Define(labels.FromStrings("__name__", "g", "id", strconv.Itoa(i)))
+	}
+	apply(once.Append(nil))
+	require.Contains(t, string(sh.snapshot(nil).append(nil)), "hunter2")
+	for range retireAfter {
+		apply(always.Append(nil))
+		apply(batch.Sweep(0))
+	}
+	require.NotContains(t, string(sh.snapshot(nil).append(nil)), "hunter2")
 }

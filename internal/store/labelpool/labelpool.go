@@ -79,18 +79,27 @@ func (p *Pool) append(b []byte) uint64 {
 }
 
 func (p *Pool) intern(b []byte) uint64 {
-	if 4*p.pairs >= 3*len(p.table) {
-		p.grow()
-	}
-	slot := p.probe(b)
+	slot := p.slotFor(b)
 	if *slot != 0 {
 		return uint64(*slot - 1)
 	}
 	at := p.append(b)
+	p.share(slot, at)
+	return at
+}
+
+// slotFor is probe in a table that has room.
+func (p *Pool) slotFor(b []byte) *uint32 {
+	if 4*p.pairs >= 3*len(p.table) {
+		p.grow()
+	}
+	return p.probe(b)
+}
+
+func (p *Pool) share(slot *uint32, at uint64) {
 	if at < math.MaxUint32 { // further pairs are not shared
 		*slot, p.pairs = uint32(at+1), p.pairs+1
 	}
-	return at
 }
 
 func (p *Pool) probe(b []byte) *uint32 {
