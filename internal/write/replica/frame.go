@@ -9,7 +9,7 @@ import (
 	"harborline.example/tidemark/internal/wire"
 )
 
-const frameVersion = 2
+const frameVersion = 3
 
 // Frame is everything that one node has to say to another at one moment. An empty one is a heartbeat and renews leases.
 type Frame struct {
@@ -28,6 +28,7 @@ type Frame struct {
 	// lease, from that moment on the receiver's clock, on the shards for which the sender vouches.
 	Sent, Echo, Grant time.Duration
 	Unfit             bool // the sender is stopping, or its disk has stalled
+	Leaving           bool // it is stopping, so its next start follows no crash
 
 	Messages []Message
 }
@@ -80,7 +81,7 @@ func (f *Frame) Append(b []byte) []byte {
 	for _, u := range [...]uint64{f.Boot, f.ToBoot, f.Stream, f.Seq, f.Want, f.Drained, uint64(f.Sent), uint64(f.Echo), uint64(f.Echo - f.Grant)} {
 		b = binary.AppendUvarint(b, u)
 	}
-	b = wire.AppendBool(wire.AppendBool(b, f.First), f.Unfit)
+	b = wire.AppendBool(wire.AppendBool(wire.AppendBool(b, f.First), f.Unfit), f.Leaving)
 	b = binary.AppendUvarint(b, uint64(len(f.Messages)))
 	for i := range f.Messages {
 		b = f.Messages[i].append(b)
@@ -109,7 +110,7 @@ func (f *Frame) Decode(b []byte) error {
 		Boot: r.Uvarint(), ToBoot: r.Uvarint(), Stream: r.Uvarint(), Seq: r.Uvarint(), Want: r.Uvarint(), Drained: r.Uvarint(),
 		Sent: time.Duration(r.Uvarint()), Echo: time.Duration(r.Uvarint()), Messages: f.Messages[:0],
 	}
-	f.Grant, f.First, f.Unfit = f.Echo-time.Duration(r.Uvarint()), r.Bool(), r.Bool()
+	f.Grant, f.First, f.Unfit, f.Leaving = f.Echo-time.Duration(r.Uvarint()), r.Bool(), r.Bool(), r.Bool()
 	for n := r.Count(); n > 0 && r.Err() == nil; n-- {
 		f.Messages = append(f.Messages, readMessage(r))
 	}

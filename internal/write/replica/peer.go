@@ -106,7 +106,7 @@ func (n *Node) Flush() {
 		n.env.Send(&Frame{
 			Cluster: n.m.Cluster, From: n.id, To: p.id, Boot: n.boot, ToBoot: p.boot,
 			Stream: p.out.stream, Seq: p.out.seq, First: p.out.first, Want: p.in.want, Drained: p.in.drained,
-			Sent: p.lastSent, Echo: p.echo, Grant: p.grant, Unfit: n.unfit(), Messages: p.out.messages,
+			Sent: p.lastSent, Echo: p.echo, Grant: p.grant, Unfit: n.unfit(), Leaving: n.leaving, Messages: p.out.messages,
 		})
 		clear(p.out.messages)
 		p.urgent, p.out.first, p.out.messages = false, false, p.out.messages[:0]
@@ -133,9 +133,7 @@ func (n *Node) Receive(f *Frame) {
 	}
 	advanced := f.Echo > p.echoed && f.Echo <= n.now && n.now >= p.presence.heardAt
 	if f.Unfit != p.unfit || advanced && !n.alive(p) {
-		for _, l := range p.links {
-			n.touch(l.shard)
-		}
+		n.touchAll(p)
 	}
 	if p.unfit = f.Unfit; advanced {
 		p.echoed, p.heardAt = f.Echo, n.awake
@@ -143,22 +141,33 @@ func (n *Node) Receive(f *Frame) {
 	for i := range f.Messages {
 		n.dispatch(p, &f.Messages[i])
 	}
+	if p.pressed {
+		if n.gauge(p); !p.pressed { // so it can join without waiting for a tick
+			n.touchAll(p)
+		}
+	}
 	n.reviewDirty()
 	if p.onTrial = f.Grant != f.Echo; f.Grant <= n.now {
 		p.lease.renew(f.Grant) // only now that the permits reflect what the frame revoked
 	}
 }
 
+func (n *Node) touchAll(p *peer) {
+	for _, l := range p.links {
+		n.touch(l.shard)
+	}
+}
+
 // greet handles what a frame means even when it is out of order.
 func (n *Node) greet(p *peer, f *Frame) {
-	n.note(&p.presence, f.Boot != p.boot)
+	n.note(&p.presence, f.Boot != p.boot, f.Leaving)
 	if f.Boot != p.boot {
 		p.boot, p.echo, p.grant, p.out.stream, p.out.messages = f.Boot, 0, 0, 0, nil
 		n.reopen(p)
 		n.forget(p)
 	}
 	if p.echo = max(p.echo, f.Sent); f.Sent > p.grant && n.mayGrant(p) {
-		p.urgent = p.urgent || n.now-p.granted > lapseAfter // its lease is running out
+		p.urgent = p.urgent || p.grant == 0 || n.now-p.granted > lapseAfter // it has no lease, or soon will not
 		p.grant, p.granted = f.Sent, n.now
 	}
 	if f.ToBoot != n.boot {

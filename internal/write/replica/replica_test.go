@@ -74,7 +74,7 @@ func TestFoundJoinsTheLogToTheCheckpoint(t *testing.T) {
 }
 
 func FuzzFrame(f *testing.F) {
-	want := Frame{Cluster: "c", From: "a", To: "b", Boot: 1, ToBoot: 2, Stream: 3, Seq: 4, First: true, Want: 5, Drained: 6, Sent: 7, Echo: 8, Unfit: true, Messages: []Message{
+	want := Frame{Cluster: "c", From: "a", To: "b", Boot: 1, ToBoot: 2, Stream: 3, Seq: 4, First: true, Want: 5, Drained: 6, Sent: 7, Echo: 8, Unfit: true, Leaving: true, Messages: []Message{
 		{Kind: KindState, Shard: 9, Epoch: 2, N: 77, Flags: Trusted | Ready, Pos: at(1, 5)},
 		{Kind: KindEntry, Shard: 1000, N: 4, Pos: at(2, 6), Data: []byte("entry")},
 		{Kind: KindAck, Shard: 3, N: 6},

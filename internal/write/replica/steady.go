@@ -19,25 +19,30 @@ const (
 
 // presence follows the frames that come from a peer, on Node.now unless said.
 type presence struct {
-	lastAt  time.Duration // of the latest
-	lastRun time.Duration // the same, on Node.awake
-	heardAt time.Duration // from here on it counts as heard
-	grantAt time.Duration // and from here on it gets grants
-	starts  [loopStarts]time.Duration
+	lastAt  time.Duration             // of the latest
+	lastRun time.Duration             // the same, on Node.awake
+	heardAt time.Duration             // from here on it counts as heard
+	grantAt time.Duration             // and from here on it gets grants
+	began   time.Duration             // its latest restart
+	starts  [loopStarts]time.Duration // those that followed a crash
+	leaving bool
 }
 
-// note takes the arrival of a frame.
-func (n *Node) note(p *presence, restarted bool) {
-	if p.lastAt != 0 && (restarted || n.awake-p.lastRun > lapseAfter) {
+// note takes the arrival of a frame. A peer that has stopped cleanly has held nothing up, so its return needs no trial.
+func (n *Node) note(p *presence, restarted, leaving bool) {
+	switch {
+	case p.lastAt == 0:
+	case restarted && p.leaving:
+		p.began = n.now
+	case restarted:
+		p.began, p.heardAt, p.grantAt = n.now, n.now+steadyFor, n.now+grantAfterRestart
+		copy(p.starts[1:], p.starts[:])
+		p.starts[0] = n.now
+	case n.awake-p.lastRun > lapseAfter:
 		p.heardAt = n.now + steadyFor
 		p.grantAt = max(p.grantAt, p.heardAt)
 	}
-	if p.lastAt != 0 && restarted {
-		p.grantAt = n.now + grantAfterRestart
-		copy(p.starts[1:], p.starts[:])
-		p.starts[0] = n.now
-	}
-	p.lastAt, p.lastRun = n.now, n.awake
+	p.lastAt, p.lastRun, p.leaving = n.now, n.awake, leaving
 }
 
 // mayGrant reports whether to renew a peer's lease. One that does not hear us could not use it, and we would have to outwait it.
@@ -57,7 +62,7 @@ func (n *Node) settled(p *peer) bool { return n.now >= p.presence.grantAt && !n.
 // proven reports whether a peer has run for long enough to take over shards that are well led. A primary that dies
 // costs more than a backup does, since it must first be replaced.
 func (n *Node) proven(p *peer) bool {
-	return p.presence.starts[0] == 0 || n.now-p.presence.starts[0] >= provenAfter
+	return p.presence.began == 0 || n.now-p.presence.began >= provenAfter
 }
 
 // comeback follows a peer's copy of a shard through restarts, on Node.awake.

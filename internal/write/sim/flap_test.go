@@ -92,3 +92,34 @@ func TestANodeThatHearsNothingHoldsWritesBriefly(t *testing.T) {
 		s.must(longest < 5*time.Second, fmt.Sprint("writes waited ", longest))
 	})
 }
+
+func (s scene) stopCleanly(n *node) {
+	n.proc.enter(n.proc.core.Leave)
+	s.await("it has handed over", n.proc.core.HandedOver)
+	n.kill(false)
+}
+
+func TestANodeThatStoppedCleanlyIsSoonBack(t *testing.T) {
+	eachVictim(t, "restarts", func(s scene, victim *node) {
+		s.a.keptRecords, s.b.keptRecords, s.c.keptRecords = 100, 100, 100
+		for range 4 {
+			s.stopCleanly(victim)
+			s.commit()
+			victim.start()
+			s.must(s.runUntil(time.Second, func() bool { return victim.answers(0) && s.view(0).Has(victim.id) }), "it answers within a second")
+			s.run(time.Second)
+		}
+	})
+}
+
+func TestACrashLoopAfterACleanStopHoldsWritesBriefly(t *testing.T) {
+	eachVictim(t, "lives 600ms", func(s scene, victim *node) {
+		s.stopCleanly(victim)
+		s.repeat(time.Minute, 2600*ms, func() {
+			s.after(0, victim.start)
+			s.after(600*ms, func() { victim.kill(false) })
+		})
+		longest, total := s.longestWait(70 * time.Second)
+		s.must(longest < 4500*ms && total < 12*time.Second, fmt.Sprint("writes waited ", longest, " at most, and ", total, " in all"))
+	})
+}

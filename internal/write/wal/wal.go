@@ -8,6 +8,7 @@
 package wal
 
 import (
+	"bytes"
 	"cmp"
 	"errors"
 	"fmt"
@@ -101,8 +102,9 @@ func (l *Log) load() error {
 			starts = append(starts, int64(start))
 		}
 	}
+	var room bytes.Buffer
 	for i, start := range starts {
-		if err := l.loadSegment(start, i == len(starts)-1); err != nil {
+		if err := l.loadSegment(start, i == len(starts)-1, &room); err != nil {
 			return fmt.Errorf("segment %s: %w", filepath.Base(l.path(start)), err)
 		}
 	}
@@ -113,8 +115,8 @@ func (l *Log) path(start int64) string {
 	return filepath.Join(l.dir, fmt.Sprintf("%016x%s", start, suffix))
 }
 
-func (l *Log) loadSegment(start int64, last bool) error {
-	b, err := os.ReadFile(l.path(start))
+func (l *Log) loadSegment(start int64, last bool, room *bytes.Buffer) error {
+	b, err := readFile(l.path(start), room)
 	if err == nil {
 		err = checkVersion(b)
 	}
@@ -143,6 +145,23 @@ func (l *Log) loadSegment(start int64, last bool) error {
 	}
 	// What a killed process wrote may still be only in the page cache, and is about to be counted as durable.
 	return errors.Join(f.Truncate(int64(end)), l.opts.Sync(f))
+}
+
+// readFile reuses memory, since getting that takes longer than filling it.
+func readFile(path string, room *bytes.Buffer) ([]byte, error) {
+	f, err := os.Open(path)
+	if err != nil {
+		return nil, err
+	}
+	defer f.Close()
+	info, err := f.Stat()
+	if err != nil {
+		return nil, err
+	}
+	room.Reset()
+	room.Grow(int(info.Size()) + bytes.MinRead)
+	_, err = room.ReadFrom(f)
+	return room.Bytes(), err
 }
 
 // Damaged reports whether Open found that records other than the last group have been lost.
