@@ -108,3 +108,31 @@ func TestRacingReplicasStoreEachScrapeOnce(t *testing.T) {
 	each := rig.Query{Expr: "count(count_over_time(m[10s]) == 1) + stddev(last_over_time(m[10s]))", Start: start + 19*second, End: start + scrapes*10*second, Step: 10 * second}
 	require.Equal(t, slices.Repeat([]float64{queues}, scrapes-1), c.Check(each).Values(), "every scrape after the first has all the queues of one replica")
 }
+
+// The replicas send from opposite ends with nothing to hold them together, so that both win some, while a node dies.
+func TestReplicasThatFillOneHoleStoreEachScrapeOnce(t *testing.T) {
+	rig.Parallel(t)
+	const scrapes, queues = 60, 3
+	c, start := rig.Start(t, rig.Options{Gateways: 2}), rig.Now(minute)-hour
+	var senders sync.WaitGroup
+	for i := range 2 * queues {
+		replica, queue := int64(i%2), i/2
+		s := sender(c, (i%2+queue)%2, fmt.Sprintf("pair=p&replica=%d", replica))
+		senders.Go(func() {
+			for n := range int64(scrapes) {
+				if i == 0 && n == 5 {
+					c.Nodes[0].Kill()
+				}
+				at := start + []int64{n, scrapes - 1 - n}[replica]*10*second + replica
+				sample := rig.Series(fmt.Sprintf(`m{queue="%d"}`, queue), at, at, 1, func(int) float64 { return float64(replica) })
+				for s.TryWrite(sample).Code == http.StatusServiceUnavailable && t.Context().Err() == nil {
+					continue
+				}
+			}
+		})
+	}
+	senders.Wait()
+	require.Equal(t, scrapes*queues, checkSamples(c.Client, "m", start, start+scrapes*10*second, second))
+	each := rig.Query{Expr: "count(count_over_time(m[10s]) == 1)", Start: start + 9*second, End: start + scrapes*10*second, Step: 10 * second}
+	require.Equal(t, slices.Repeat([]float64{queues}, scrapes), c.Check(each).Values())
+}

@@ -110,8 +110,13 @@ func TestWhichReplicaIsStored(t *testing.T) {
 			stored: runs{a(0, 0), scrapes('b', 160, 1660, 300)},
 		},
 		"a hole after the first scrape": {sent: runs{a(0, 0), a(105, 150), heldUntil(125, b(8, 158))}, stored: runs{a(0, 0), b(8, 83), a(105, 150)}},
-		"the writer loses the target":   {sent: runs{a(0, 60), valued(staleMarker, a(75, 75)), a(150, 180), b(8, 188)}, stored: runs{a(0, 60), b(68, 188)}},
-		"the standby loses it":          {sent: runs{a(0, 150), b(8, 53), valued(staleMarker, b(68, 68))}, stored: runs{a(0, 150)}},
+		"a short stall":                 {sent: runs{a(0, 60), heldUntil(85, a(75, 240)), b(8, 233)}, stored: runs{a(0, 60), b(68, 173), a(195, 240)}},
+		"a stall that recurs": {
+			sent:   runs{a(0, 60), heldUntil(85, a(75, 240)), heldUntil(265, a(255, 600)), b(8, 593)},
+			stored: runs{a(0, 60), b(68, 173), a(195, 240), b(248, 563), a(585, 600)},
+		},
+		"the writer loses the target": {sent: runs{a(0, 60), valued(staleMarker, a(75, 75)), a(150, 180), b(8, 188)}, stored: runs{a(0, 60), b(68, 188)}},
+		"the standby loses it":        {sent: runs{a(0, 150), b(8, 53), valued(staleMarker, b(68, 68))}, stored: runs{a(0, 150)}},
 		"the target ends": {
 			sent:   runs{a(0, 60), valued(staleMarker, a(75, 75)), b(8, 68), valued(staleMarker, b(83, 83))},
 			stored: runs{a(0, 60), b(68, 83)},

@@ -37,6 +37,7 @@ func (p *Series) Append(dst []byte) []byte {
 	for _, r := range p.replicas {
 		dst = binary.AppendVarint(binary.AppendUvarint(dst, uint64(r.id)), r.interval)
 		dst = binary.AppendVarint(binary.AppendVarint(wire.AppendBool(dst, r.steady), r.began-base), r.late-base)
+		dst = binary.AppendVarint(dst, r.wait)
 		dst = binary.AppendUvarint(appendSample(dst, r.last, base), uint64(len(r.held)))
 		for _, s := range r.held {
 			dst = appendSample(dst, s, base)
@@ -56,7 +57,7 @@ func Read(in *wire.Reader) *Series {
 	p.since, p.whole, p.newest = base+in.Varint(), base+in.Varint(), Sample{T: base, V: in.Float()}
 	for range in.Count() {
 		r := replica{id: uint32(in.Uvarint()), interval: in.Varint(), steady: in.Bool(), began: base + in.Varint(), late: base + in.Varint()}
-		r.last = readSample(in, base)
+		r.wait, r.last = in.Varint(), readSample(in, base)
 		for range in.Count() {
 			r.held = append(r.held, readSample(in, base))
 		}

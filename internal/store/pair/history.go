@@ -5,12 +5,9 @@ import (
 	"slices"
 )
 
-// historyReach is how far on each side of a history the stored samples must be given to Covered.
-const historyReach = 15 * 60_000
-
 // Reach returns the times, both inclusive, whose stored samples bear on a history.
 func Reach(history []Sample) (mint, maxt int64) {
-	return history[0].T - historyReach, history[len(history)-1].T + historyReach
+	return history[0].T - longestInterval, history[len(history)-1].T + longestInterval
 }
 
 // Covered says which samples of a history to leave out, because another replica's scrapes of that time are stored.

@@ -27,10 +27,13 @@ const (
 	batchDelay = 5_000
 	// assumedInterval is Prometheus' default, and stands in until a replica has sent two samples.
 	assumedInterval = 60_000
+	// longestInterval is the most that is expected between two scrapes.
+	longestInterval = 15 * 60_000
 	// skew is how far two replicas' timestamps may misstate the order of their scrapes, unless the interval is longer.
 	skew = 10_000
-	// calm is how long a replica that was late must be on time before it writes again, unless calmScrapes take longer.
-	calm, calmScrapes = 5 * 60_000, 10
+	// A replica that was late writes again once it has been on time for calmFactor times as long as it was behind. The
+	// longest wait is calm, unless calmScrapes take longer.
+	calmFactor, calm, calmScrapes = 4, 5 * 60_000, 10
 	// None is the time of a sample that does not exist.
 	None = math.MinInt64 / 2
 
@@ -205,7 +208,7 @@ func (p *Series) successor(writer *replica) *replica {
 
 // outranksWriter reports whether r, whose newest sample has just come, should write in place of a writer that is well.
 func (p *Series) outranksWriter(r *replica) bool {
-	if p.writer == 0 || p.writer == r.id || p.failed(r.last) || r.last.T-r.late <= max(calm, calmScrapes*p.interval) {
+	if p.writer == 0 || p.writer == r.id || p.failed(r.last) || r.last.T-r.late <= r.wait {
 		return false
 	}
 	i := slices.IndexFunc(p.replicas, func(w replica) bool { return w.id == p.writer })

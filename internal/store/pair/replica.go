@@ -11,6 +11,7 @@ type replica struct {
 	interval int64    // 0 until known
 	began    int64    // its first scrape since it last failed or left a hole
 	late     int64    // the series' newest time when another replica was last too far ahead of it, or None
+	wait     int64    // how long after that it may not outrank the writer
 	last     Sample   // its newest, flat
 	held     []Sample // ascending, and all later than Series.newest
 }
@@ -23,7 +24,7 @@ func (p *Series) note(r *replica, s Sample) (resumes bool) {
 	gap, patience := s.T-r.last.T, cmp.Or(p.interval, assumedInterval)+batchDelay
 	resumes = r.last.T != None && gap > patience
 	if p.newest.T-r.last.T > patience {
-		r.late = p.newest.T
+		p.noteLate(r, cmp.Or(p.interval, min(gap, longestInterval)))
 	}
 	switch {
 	case r.last.T == None || p.failed(r.last) || r.steady && gap > r.interval+batchDelay:
@@ -38,6 +39,17 @@ func (p *Series) note(r *replica, s Sample) (resumes bool) {
 	}
 	r.last = s.Flat()
 	return resumes
+}
+
+// noteLate keeps r from writing for a while. A short stall moves only some of a target's series, so they soon go back.
+// One that recurs gets the longest wait.
+func (p *Series) noteLate(r *replica, interval int64) {
+	longest, since := max(calm, calmScrapes*interval), p.newest.T-r.late
+	wait := max(min(calmFactor*min(p.newest.T-r.last.T, longest), longest), r.wait-since)
+	if !r.steady || r.wait < since && since < longest {
+		wait = longest
+	}
+	r.late, r.wait = p.newest.T, wait
 }
 
 // begin starts r's unbroken scrapes. It was away rather than late, unless these come as a backlog.
