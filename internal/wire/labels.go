@@ -23,13 +23,29 @@ func shortStrings(data string) (n int, ok bool) {
 
 // AppendLabels appends a count and that many names and values.
 func AppendLabels(b []byte, ls labels.Labels) []byte {
-	if labelsAreFlat {
-		data := *(*string)(unsafe.Pointer(&ls))
-		if n, ok := shortStrings(data); ok {
-			return append(binary.AppendUvarint(b, uint64(n/2)), data...)
-		}
+	if raw, n, ok := RawLabels(ls); ok {
+		return append(binary.AppendUvarint(b, uint64(n)), raw...)
 	}
 	return appendEachLabel(b, ls)
+}
+
+// RawLabels undoes LabelsOf, if that takes no copy.
+func RawLabels(ls labels.Labels) (raw string, n int, ok bool) {
+	if !labelsAreFlat {
+		return "", 0, false
+	}
+	raw = *(*string)(unsafe.Pointer(&ls))
+	n, ok = shortStrings(raw)
+	return raw, n / 2, ok
+}
+
+// LabelBytes returns what ls.Bytes does, with no copy if it can. The caller must not change it.
+func LabelBytes(ls labels.Labels) []byte {
+	if !labelsAreFlat {
+		return ls.Bytes(nil)
+	}
+	data := *(*string)(unsafe.Pointer(&ls))
+	return unsafe.Slice(unsafe.StringData(data), len(data))
 }
 
 func appendEachLabel(b []byte, ls labels.Labels) []byte {

@@ -95,7 +95,10 @@ func beats(a, b float64, highest bool) bool {
 func extreme(group vector, highest bool) []float64 {
 	out := group[0].v
 	for _, s := range group[1:] {
-		for j, v := range s.v {
+		for j, v := range s.v[:len(out)] {
+			if highest && v <= out[j] || !highest && v >= out[j] {
+				continue
+			}
 			if has(v) && (!has(out[j]) || beats(v, out[j], highest)) {
 				out[j] = v
 			}
@@ -142,18 +145,26 @@ type placed struct {
 // findBest sets best[j] to the k members of group that rank first at step from+j, in order. It reports whether the
 // choice was clear, with no tie for the last place.
 func findBest(best [][]placed, group vector, from, k int, highest bool) bool {
+	// bar has the value in the spare last place of each step. Most members are worse at every one.
+	bar := slices.Repeat([]float64{math.NaN()}, len(best))
 	for j := range best {
 		best[j] = best[j][:0]
 	}
 	for i, s := range group {
-		for j, v := range s.v[from:][:len(best)] {
+		for j, v := range s.v[from:][:len(bar)] {
+			if highest && v <= bar[j] || !highest && v >= bar[j] || !has(v) {
+				continue
+			}
 			list := best[j]
 			at := len(list)
 			for at > 0 && beats(v, list[at-1].v, highest) {
 				at--
 			}
-			if at <= k && has(v) {
-				best[j] = slices.Insert(list[:min(len(list), k)], at, placed{v, i})
+			if at > k {
+				continue
+			}
+			if best[j] = slices.Insert(list[:min(len(list), k)], at, placed{v, i}); len(best[j]) > k {
+				bar[j] = best[j][k].v
 			}
 		}
 	}

@@ -59,12 +59,38 @@ func operator(n *parser.BinaryExpr, keepRight bool, failed float64) func(a, b fl
 
 func filters(n *parser.BinaryExpr) bool { return n.Op.IsComparisonOperator() && !n.ReturnBool }
 
+// An operation is what an expression does to two values.
+type operation struct {
+	f func(a, b float64) float64
+	// quick is the operator, if it is one that gives NaN whenever an operand is none, and needs no call.
+	quick parser.ItemType
+}
+
+func operationOf(n *parser.BinaryExpr, keepRight bool, failed float64) operation {
+	op := operation{f: operator(n, keepRight, failed)}
+	if n.Op == parser.DIV || n.Op == parser.MUL {
+		op.quick = n.Op
+	}
+	return op
+}
+
 // combine sets dst to op of a and b at the steps that both have, and reports whether there are any.
-func combine(dst, a, b []float64, op func(a, b float64) float64) (met bool) {
+func combine(dst, a, b []float64, op operation) (met bool) {
+	a, b = a[:len(dst)], b[:len(dst)]
 	for j := range dst {
-		if has(a[j]) && has(b[j]) {
-			dst[j], met = op(a[j], b[j]), true
-		} else {
+		v := math.NaN()
+		switch op.quick {
+		case parser.DIV:
+			v = a[j] / b[j]
+		case parser.MUL:
+			v = a[j] * b[j]
+		}
+		switch {
+		case !math.IsNaN(v):
+			dst[j], met = v, true
+		case has(a[j]) && has(b[j]):
+			dst[j], met = op.f(a[j], b[j]), true
+		default:
 			dst[j] = none()
 		}
 	}
@@ -126,9 +152,9 @@ func anyAt(vec vector, j int) bool {
 }
 
 func (ev *evaluator) withScalar(n *parser.BinaryExpr, vectorSide, scalarSide parser.Expr, scalarFirst bool) (vector, bool) {
-	op := operator(n, scalarFirst, none())
+	op := operationOf(n, scalarFirst, none())
 	scalar, ok := ev.scalar(scalarSide)
-	if !ok || op == nil {
+	if !ok || op.f == nil {
 		return nil, false
 	}
 	vec, ok := ev.vector(vectorSide)
@@ -149,17 +175,17 @@ func (ev *evaluator) withScalar(n *parser.BinaryExpr, vectorSide, scalarSide par
 }
 
 func (ev *evaluator) join(n *parser.BinaryExpr, many, one vector) (vector, bool) {
-	op, card := operator(n, false, math.Float64frombits(rejected)), n.VectorMatching.Card
-	if op == nil {
+	op, card := operationOf(n, false, math.Float64frombits(rejected)), n.VectorMatching.Card
+	if op.f == nil {
 		return nil, false
 	}
 	if card == parser.CardOneToMany {
-		forward := op
-		many, one, op = one, many, func(a, b float64) float64 { return forward(b, a) }
+		forward := op.f
+		many, one, op = one, many, operation{f: func(a, b float64) float64 { return forward(b, a) }}
 	}
 	partners := matching(n).sort(one)
 	found := partners.find(many)
-	if overlaps(partners.members) || card == parser.CardOneToOne && overlaps(fan.Deal(many, found, len(partners.members))) {
+	if overlaps(partners.members) || card == parser.CardOneToOne && repeats(found, len(partners.members)) && overlaps(fan.Deal(many, found, len(partners.members))) {
 		return nil, false
 	}
 	for _, i := range found { // A series' last partner takes over its column.
@@ -200,6 +226,19 @@ func dropRejected(vec vector) {
 			}
 		}
 	}
+}
+
+// repeats reports whether any of so many groups was found twice.
+func repeats(found []int32, groups int) bool {
+	seen := make([]bool, groups)
+	for _, i := range found {
+		if i >= 0 && seen[i] {
+			return true
+		} else if i >= 0 {
+			seen[i] = true
+		}
+	}
+	return false
 }
 
 // overlaps reports whether any group has two values at one step.
@@ -246,10 +285,10 @@ func (ev *evaluator) scalar(e parser.Expr) ([]float64, bool) {
 	case *parser.ParenExpr:
 		return ev.scalar(n.Expr)
 	case *parser.BinaryExpr:
-		op := operator(n, false, 0)
+		op := operationOf(n, false, 0)
 		a, okA := ev.scalar(n.LHS)
 		b, okB := ev.scalar(n.RHS)
-		return a, okA && okB && op != nil && combine(a, a, b, op)
+		return a, okA && okB && op.f != nil && combine(a, a, b, op)
 	case *parser.Call:
 		return ev.scalarCall(n)
 	}

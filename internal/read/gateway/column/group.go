@@ -4,8 +4,10 @@ import (
 	"slices"
 
 	"github.com/prometheus/prometheus/model/labels"
+	"github.com/prometheus/prometheus/schema"
 
 	"harborline.example/tidemark/internal/read/shared/fan"
+	"harborline.example/tidemark/internal/wire"
 )
 
 // labelNanos is about what it takes to walk or to build one label set.
@@ -15,26 +17,35 @@ const labelNanos = 100
 type grouping struct {
 	names   []string // sorted
 	without bool
+	// onlySchema says that it leaves out just the name, type and unit, as most matching does.
+	onlySchema bool
 }
 
 // newGrouping groups as by or without do, or as on and ignoring.
 func newGrouping(names []string, without bool) grouping {
-	names = slices.Clone(names)
-	if without {
+	onlySchema := without && len(names) == 0
+	if names = slices.Clone(names); without {
 		names = append(names, schemaLabels()...)
 	}
 	slices.Sort(names)
-	return grouping{names, without}
+	return grouping{names, without, onlySchema}
 }
 
 func schemaLabels() []string { return []string{"__name__", "__type__", "__unit__"} }
 
-// key overwrites buf.
-func (g grouping) key(buf []byte, ls labels.Labels) fan.Key {
-	if g.without {
-		return fan.KeyOf(ls.BytesWithoutLabels(buf, g.names...))
+// key returns ls's key, which may be in *buf or in ls.
+func (g grouping) key(buf *[]byte, ls labels.Labels) (key fan.Key, inBuf bool) {
+	switch {
+	case !g.without:
+		*buf = ls.BytesWithLabels(*buf, g.names...)
+	case len(g.names) == 0:
+		return fan.KeyOf(wire.LabelBytes(ls)), false
+	case g.onlySchema:
+		return fan.KeyOf(wire.LabelBytes(ls.DropReserved(schema.IsMetadataLabel))), false
+	default:
+		*buf = ls.BytesWithoutLabels(*buf, g.names...)
 	}
-	return fan.KeyOf(ls.BytesWithLabels(buf, g.names...))
+	return fan.KeyOf(*buf), true
 }
 
 // labels returns the labels that the members of ls's group share.
@@ -60,13 +71,15 @@ func (g grouping) number(vec vector) *fan.Index {
 	fan.Each(len(vec), labelNanos, func(lo, hi int) {
 		var buf, kept []byte
 		for i := lo; i < hi; i++ {
-			key := g.key(buf, vec[i].labels)
-			if buf = key.Bytes; len(buf) > cap(kept)-len(kept) {
+			key, inBuf := g.key(&buf, vec[i].labels)
+			if keys[i] = key; !inBuf {
+				continue
+			}
+			if len(buf) > cap(kept)-len(kept) {
 				kept = make([]byte, 0, max(len(buf), min(len(buf)*(hi-i), 16<<10)))
 			}
 			kept = append(kept, buf...)
-			key.Bytes = kept[len(kept)-len(buf):]
-			keys[i] = key
+			keys[i].Bytes = kept[len(kept)-len(buf):]
 		}
 	})
 	return fan.NewIndex(keys)
@@ -81,9 +94,9 @@ func (g grouping) sort(vec vector) groups {
 func (g groups) find(vec vector) []int32 {
 	found := make([]int32, len(vec))
 	fan.Each(len(vec), labelNanos, func(lo, hi int) {
-		var key fan.Key
+		var buf []byte
 		for i := lo; i < hi; i++ {
-			key = g.key(key.Bytes, vec[i].labels)
+			key, _ := g.key(&buf, vec[i].labels)
 			found[i] = g.index.Find(key)
 		}
 	})

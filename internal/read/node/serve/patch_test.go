@@ -151,6 +151,25 @@ func TestAWindowEqualsAWholeRead(t *testing.T) {
 	}
 }
 
+func TestSeriesWithOneHashStayApart(t *testing.T) {
+	one, other := labels.FromStrings("__name__", "metric", "lbl", "HFnEaGl"), labels.FromStrings("__name__", "metric", "lbl", "RqcXatm")
+	require.Equal(t, one.Hash(), other.Hash())
+	for _, frames := range [][][]cluster.ShardID{{allShards()}, {{0}, {1, 2}}} {
+		f := newRefresher(t, leaf.None)
+		f.leaf = leaf.New(leaf.Leaf{Matchers: []*labels.Matcher{labels.MustNewMatcher(labels.MatchEqual, "__name__", "metric")}, Series: "_", Reach: minute})
+		oracle.Write(f.shards[0], promql.Series{Metric: one, Floats: []promql.FPoint{{T: hour - 1, F: 1}}})
+		_, err := f.refresh(slices.Clone(frames)...)
+		require.NoError(t, err)
+		oracle.Write(f.shards[1], promql.Series{Metric: other, Floats: []promql.FPoint{{T: hour + 1, F: 2}}})
+		f.now += 15_000
+		_, err = f.refresh(slices.Clone(frames)...)
+		require.ErrorIs(t, err, partial.ErrWindow)
+		res, err := f.refresh(frames...)
+		require.NoError(t, err)
+		require.Len(t, res.Matrix, 2)
+	}
+}
+
 func TestAWindowHidesNeitherAHistogramNorACollision(t *testing.T) {
 	for want, odd := range map[error]promql.Series{
 		partial.ErrWindow:       {Metric: podLabels(9), Histograms: []promql.HPoint{{T: hour + 1, H: &histogram.FloatHistogram{}}}},

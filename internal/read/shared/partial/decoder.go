@@ -7,6 +7,8 @@ import (
 	"unsafe"
 
 	"github.com/prometheus/prometheus/model/labels"
+
+	"harborline.example/tidemark/internal/wire"
 )
 
 // decoder reads packed groups. Unlike wire.Reader it bounds each number as it reads it, and lends
@@ -96,6 +98,9 @@ func prefixLength(b []byte, start int) []byte {
 }
 
 func appendLabels(b []byte, lset labels.Labels) []byte {
+	if raw, _, ok := wire.RawLabels(lset); ok {
+		return wire.AppendString(b, raw)
+	}
 	start := len(b)
 	b = append(b, 0) // Most lengths take one byte.
 	lset.Range(func(l labels.Label) {
@@ -112,19 +117,20 @@ func appendLabels(b []byte, lset labels.Labels) []byte {
 // maxLabelBytes is the longest name or value that Prometheus' labels can hold.
 const maxLabelBytes = 1<<24 - 1
 
-// readLabels fills sb with names and values that point into encoded, and reports success.
-func readLabels(sb *labels.ScratchBuilder, encoded []byte) bool {
-	sb.Reset()
-	d := decoder{b: encoded}
-	for last := ""; d.left() > 0; {
-		name, value := d.borrowString(), d.borrowString()
-		if name <= last {
-			return false
+// borrowLabels decodes labels, which may then point into encoded.
+func borrowLabels(encoded []byte) (_ labels.Labels, ok bool) {
+	d, n := decoder{b: encoded}, 0
+	for last := ""; d.left() > 0; n++ {
+		name := d.borrowString()
+		if d.borrowString(); name <= last {
+			return labels.EmptyLabels(), false
 		}
-		sb.Add(name, value)
 		last = name
 	}
-	return !d.failed
+	if d.failed {
+		return labels.EmptyLabels(), false
+	}
+	return wire.LabelsOf(unsafe.String(unsafe.SliceData(encoded), len(encoded)), n), true
 }
 
 func (d *decoder) borrowString() string {
@@ -139,11 +145,11 @@ func (d *decoder) seriesByNumber() labels.Labels {
 	}
 	s := &d.series[i]
 	if s.encoded != nil {
-		sb := labels.NewScratchBuilder(8)
-		if !readLabels(&sb, s.encoded) {
+		lset, ok := borrowLabels(s.encoded)
+		if !ok {
 			d.fail()
 		}
-		s.encoded, s.labels = nil, sb.Labels()
+		s.encoded, s.labels = nil, lset.Copy()
 	}
 	return s.labels
 }

@@ -52,7 +52,7 @@ func (c *cells) ensureMembers() *members {
 
 func (c *cells) addMember(l *leaf.Leaf, o overlap, series labels.Labels, v span[float64]) {
 	m, hash := c.ensureMembers(), memberHash(l, series)
-	w := stepWriter{m: m, write: func(b *memberBlock, steps uint64) { b.addHash(l, hash, steps) }}
+	w := stepWriter{m: m, write: func(b *memberBlock, steps uint64) { b.sketchFull(l, b.addHash(hash, steps)) }}
 	eachValue(o, v, func(step int, _ float64) { w.set(step) })
 	w.flush()
 }
@@ -70,11 +70,18 @@ func (c *cells) foldMembers(l *leaf.Leaf, o overlap, src source) {
 			continue
 		}
 		skip := shared.src - base
+		if to := m.block(shared.dst / blockSteps); to.keys == nil {
+			to.keys = make(map[uint64]uint64, len(from.keys))
+		}
 		m.eachShared(shared, from.sketched>>skip, (*memberBlock).toSketch)
 		for key, steps := range from.keys {
 			m.eachShared(shared, steps&from.sketched>>skip, func(b *memberBlock, steps uint64) { b.set(key, steps) })
-			m.eachShared(shared, steps&^from.sketched>>skip, func(b *memberBlock, steps uint64) { b.addHash(l, key, steps) })
+			m.eachShared(shared, steps&^from.sketched>>skip, func(b *memberBlock, steps uint64) { b.addHash(key, steps) })
 		}
+	}
+	// Only now, since steps that fill up one after the other would each have all keys moved.
+	for i := range m.blocks.v {
+		m.blocks.v[i].sketchFull(l, ^uint64(0))
 	}
 }
 
@@ -140,25 +147,30 @@ func (b *memberBlock) set(key, steps uint64) (added uint64) {
 	return added
 }
 
-// addHash adds a value at some steps, and sketches those that then have too many.
-func (b *memberBlock) addHash(l *leaf.Leaf, hash, steps uint64) {
+// addHash adds a value at some steps, and returns the exact ones at which it is new.
+func (b *memberBlock) addHash(hash, steps uint64) (added uint64) {
 	if steps&b.sketched != 0 {
 		b.set(registerKey(hash), steps&b.sketched)
 	}
-	added := b.set(hash, steps&^b.sketched)
-	switch {
-	case b.sizes != nil:
+	if added = b.set(hash, steps&^b.sketched); b.sizes != nil {
 		for rest := added; rest != 0; rest &= rest - 1 {
 			b.sizes[bits.TrailingZeros64(rest)]++
 		}
-	case l.Sketch && len(b.keys) > maxExactMembers:
-		b.sizes = new(b.exactCounts())
-	default:
+	}
+	return added
+}
+
+// sketchFull sketches those of some steps that have too many values, if the leaf allows it.
+func (b *memberBlock) sketchFull(l *leaf.Leaf, steps uint64) {
+	if !l.Sketch || b.sizes == nil && len(b.keys) <= maxExactMembers {
 		return
 	}
+	if b.sizes == nil {
+		b.sizes = new(b.exactCounts())
+	}
 	var full uint64
-	for ; added != 0; added &= added - 1 {
-		if i := bits.TrailingZeros64(added); b.sizes[i] > maxExactMembers {
+	for ; steps != 0; steps &= steps - 1 {
+		if i := bits.TrailingZeros64(steps); b.sizes[i] > maxExactMembers {
 			full |= 1 << i
 		}
 	}
@@ -293,7 +305,7 @@ func (d *decoder) members(n, lo, hi int) *members {
 			continue
 		}
 		b := m.block(first + i)
-		b.sketched = in.uvarint() & lowBits(n-base)
+		b.sketched, b.keys = in.uvarint()&lowBits(n-base), make(map[uint64]uint64, in.left()/9)
 		var key, steps uint64
 		for in.left() > 0 {
 			key -= in.uvarint()

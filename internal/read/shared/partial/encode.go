@@ -6,8 +6,6 @@ import (
 	"fmt"
 	"slices"
 
-	"github.com/prometheus/prometheus/model/labels"
-
 	"harborline.example/tidemark/internal/read/shared/leaf"
 	"harborline.example/tidemark/internal/wire"
 )
@@ -88,16 +86,12 @@ func (t *Table) MergeEncoded(b []byte) error {
 	lo, hi := shared.srcRange()
 	src := scratchCells.Get().(*cells)
 	defer src.release()
-	var (
-		sb   labels.ScratchBuilder
-		lset labels.Labels // in sb's memory
-	)
 	for range d.count() {
 		src.reset()
-		if !readLabels(&sb, d.bytes()) || !src.read(d.bytes(), t.leaf.Op, texts, grid.N, lo, hi) {
+		lset, ok := borrowLabels(d.bytes())
+		if !ok || !src.read(d.bytes(), t.leaf.Op, texts, grid.N, lo, hi) {
 			return errMalformed
 		}
-		sb.Overwrite(&lset)
 		i, ok := t.Find(lset)
 		if !ok {
 			i = t.addGroup(lset.Copy(), nil)

@@ -90,7 +90,9 @@ func (w *Window) renew(r *Replies, f *finisher, charge func(bytes int) error) er
 		}
 	})
 	for i := range jobs { // Even after an error, since other windows go on with the directory.
-		d.linkLocked(jobs[i].number, jobs[i].fresh)
+		if !d.linkLocked(jobs[i].number, jobs[i].fresh) {
+			jobs[i].err = ErrWindow
+		}
 	}
 	for i := range jobs {
 		j := &jobs[i]
@@ -120,21 +122,29 @@ func (d *directory) bytesLocked() int {
 	return n
 }
 
-// linkLocked enters the rows that a roster has gained. fresh has their labels, where the directory lacked those.
-func (d *directory) linkLocked(number int, fresh []labels.Labels) {
-	r := d.rosters[number]
+// linkLocked enters the rows that a roster has gained, and copies those of their labels that it lacks. It returns false if one has the
+// hash of another group.
+func (d *directory) linkLocked(number int, fresh []labels.Labels) (ok bool) {
+	r, before := d.rosters[number], len(d.labels)
 	d.groups.reserve(len(fresh))
+	ok = true
 	for i, hash := range r.rows.hashes[r.linked:] {
 		g, isNew := d.groups.add(hash)
-		if isNew {
+		switch {
+		case isNew:
 			d.labels, d.first, d.labelBytes = append(d.labels, fresh[i]), append(d.first, 0), d.labelBytes+int(fresh[i].ByteSize())
-		} else if d.leaf.Op == leaf.None && d.links[d.first[g]-1].next == 0 {
+		case !labels.Equal(d.labels[g], fresh[i]):
+			ok = false
+			continue
+		case d.leaf.Op == leaf.None && d.links[d.first[g]-1].next == 0:
 			d.repeated = append(d.repeated, int32(g))
 		}
 		d.links = append(d.links, link{int32(number), int32(r.linked + i), d.first[g]})
 		d.first[g] = int32(len(d.links))
 	}
 	r.linked = len(r.rows.hashes)
+	wire.PackLabels(len(d.labels)-before, func(i int) *labels.Labels { return &d.labels[before+i] })
+	return ok
 }
 
 // checkCollisionsLocked looks for series of different pieces that have the same labels, and a value at the same step.
@@ -171,7 +181,7 @@ type renewal struct {
 	texts []string
 
 	out   *keptPiece
-	fresh []labels.Labels // of the rows that it has added
+	fresh []labels.Labels // of the rows that it has added; they point into the table
 	notes notes           // with no steps
 	err   error
 }
@@ -249,26 +259,25 @@ func (j *renewal) run() error {
 	return j.readKnown()
 }
 
-// numberNamed returns the row of each group in the table.
+// numberNamed returns the row of each group in the table. Every group comes by name before it comes by hash, so this is where two
+// with the same hash are found out.
 func (j *renewal) numberNamed() ([]int32, error) {
-	var (
-		sb   labels.ScratchBuilder
-		lset labels.Labels // in sb's memory
-	)
 	rows, d := make([]int32, j.named), j.table
 	j.roster.rows.reserve(max(j.named-len(j.roster.rows.hashes), 0))
-	defer func() { wire.PackLabels(len(j.fresh), func(i int) *labels.Labels { return &j.fresh[i] }) }()
 	for i := range rows {
-		if !readLabels(&sb, d.bytes()) || d.bytes() == nil {
+		lset, ok := borrowLabels(d.bytes())
+		if d.bytes(); !ok {
 			return nil, errMalformed
 		}
-		sb.Overwrite(&lset)
 		hash := lset.Hash()
+		if g := j.dir.groups.find(hash, 0); g >= 0 && !labels.Equal(j.dir.labels[g], lset) {
+			return nil, ErrWindow
+		}
 		row, isNew := j.roster.rows.add(hash)
-		if rows[i] = int32(row); isNew && j.dir.groups.find(hash, 0) < 0 {
-			j.fresh = append(j.fresh, lset.Copy())
-		} else if isNew {
-			j.fresh = append(j.fresh, labels.EmptyLabels())
+		if rows[i] = int32(row); isNew {
+			j.fresh = append(j.fresh, lset)
+		} else if row >= j.roster.linked && !labels.Equal(j.fresh[row-j.roster.linked], lset) {
+			return nil, ErrWindow
 		}
 	}
 	if d.failed || d.left() > 0 {

@@ -9,6 +9,7 @@ import (
 
 	"harborline.example/tidemark/internal/read/shared/fan"
 	"harborline.example/tidemark/internal/read/shared/leaf"
+	"harborline.example/tidemark/internal/wire"
 )
 
 // Replies gives the result of MergeEncoded and Finish without building the merged table. It sums short rows as they
@@ -135,14 +136,15 @@ type encodedGroup struct {
 // groups decodes the labels of the groups.
 func (r *Replies) groups() (_ []encodedGroup, ok bool) {
 	groups := make([]encodedGroup, len(r.arrived.groups))
-	return groups, fan.All(len(groups), 150, func(lo, hi int) bool {
-		sb := labels.NewScratchBuilder(8)
+	return groups, fan.All(len(groups), 100, func(lo, hi int) bool {
 		for i := lo; i < hi; i++ {
-			if !readLabels(&sb, r.arrived.stringAt(r.arrived.groups[i].labels)) {
+			lset, ok := borrowLabels(r.arrived.stringAt(r.arrived.groups[i].labels))
+			if !ok {
 				return false
 			}
-			groups[i] = encodedGroup{sb.Labels(), i}
+			groups[i] = encodedGroup{lset, i}
 		}
+		wire.PackLabels(hi-lo, func(i int) *labels.Labels { return &groups[lo+i].labels })
 		return true
 	})
 }
