@@ -49,6 +49,7 @@ func (sh *Shard) Apply(pos cluster.Position, entry []byte, res *batch.Result) er
 	if last := sh.history.Last; pos.Index <= last.Index {
 		return sh.wrap(fmt.Errorf("entry %v does not follow %v", pos, last))
 	}
+	sh.news.add(sh.history.Last.Index, pos.Index, x.batch.News)
 	sh.history.Add(pos)
 	if x.batch.Sweep {
 		sh.sweep(x.batch.Floor)

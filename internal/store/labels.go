@@ -1,6 +1,7 @@
 package store
 
 import (
+	"iter"
 	"maps"
 	"slices"
 	"strings"
@@ -19,6 +20,8 @@ type Listing struct {
 	found  map[string]bool
 	shapes map[string]bool // the sets of names that are in found
 	bytes  int
+	// allLive adds the live series that have no sample in the range.
+	allLive bool
 }
 
 // ListNames returns an empty Listing of label names.
@@ -30,6 +33,15 @@ func ListNames() *Listing {
 func ListValues(name string) *Listing {
 	return &Listing{key: index.Key{Label: name}, found: map[string]bool{}}
 }
+
+// WithAllLive makes l gather from every live series that matches, whatever its times, and returns it.
+func (l *Listing) WithAllLive() *Listing {
+	l.allLive = true
+	return l
+}
+
+// All gives what l has found, in no order.
+func (l *Listing) All() iter.Seq[string] { return maps.Keys(l.found) }
 
 // Size returns how many texts l holds, and their length.
 func (l *Listing) Size() (texts, bytes int) { return len(l.found) + len(l.shapes), l.bytes }
@@ -75,7 +87,7 @@ func (l *Listing) addSeries(text string, live *liveSet, slot uint32) {
 func (sh *Shard) List(l *Listing, ms []*labels.Matcher, mint, maxt int64) error {
 	live := &sh.live
 	files, mint, err := sh.selectMemory(ms, mint, maxt, func(mint int64) {
-		overlaps := func(slot uint32) bool { return live.at(slot).overlaps(mint, maxt) }
+		overlaps := func(slot uint32) bool { return l.allLive || live.at(slot).overlaps(mint, maxt) }
 		if l.key.Label == segment.NameLabel && !slices.ContainsFunc(ms, notOnName) {
 			live.eachMetric(ms, func(m *metric, _ []*labels.Matcher) {
 				if !l.has(m.name) && slices.ContainsFunc(m.Slots, overlaps) {

@@ -54,6 +54,7 @@ type Shard struct {
 	departures *departures
 	woken      atomic.Uint64
 	earlier    earlierLives
+	news       news
 
 	rewritten Series   // the last, whose labels need not be built again
 	returned  []uint32 // the slots that the entry being applied is the first to write since they came back

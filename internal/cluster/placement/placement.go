@@ -72,7 +72,11 @@ func (l Layout) SpreadOf(metric string) int { return l.gridOf(metric).size() }
 // choose returns the one of n bands or rows that a label's value picks. It differs by metric, so that two large jobs
 // share a band only in some metrics.
 func choose(metric uint64, value string, n int) int {
-	return int(((metric ^ xxhash.Sum64String(value)) * golden >> 32) % uint64(n))
+	return chooseBy(metric, xxhash.Sum64String(value), n)
+}
+
+func chooseBy(metric, hash uint64, n int) int {
+	return int(((metric ^ hash) * golden >> 32) % uint64(n))
 }
 
 // at returns the shard at a place in a metric's grid. The stride is odd and the number of bundles a power of two, so no

@@ -19,6 +19,7 @@ import (
 	"github.com/prometheus/prometheus/model/labels"
 	"github.com/prometheus/prometheus/model/metadata"
 
+	"harborline.example/tidemark/internal/cluster/placement"
 	"harborline.example/tidemark/internal/wire"
 )
 
@@ -30,6 +31,7 @@ const (
 	kindSweep
 	kindPaired
 	kindDeletion
+	kindNews
 )
 
 // ProvisionalGen is the generation of the refs that Builder.Define returns. A
@@ -92,7 +94,12 @@ type Batch struct {
 	Floor int64
 	// Deletion, if set, is all that the entry holds.
 	Deletion *Deletion
+	// News, if set, is all that the entry holds.
+	News []placement.Pod
 }
+
+// News returns the entry that tells placement.NewsShard of pods that have been given series.
+func News(pods []placement.Pod) []byte { return placement.AppendPods([]byte{version, kindNews}, pods) }
 
 // Sweep returns the entry by which a primary moves the retention floor and
 // retires idle series.
@@ -112,7 +119,7 @@ func (b *Batch) Decode(entry []byte) error {
 func Check(entry []byte) (defines int, err error) { return walk(entry, nil) }
 
 // MayDefine reports whether entry, which need not be checked, may define a series.
-func MayDefine(entry []byte) bool { return len(entry) > 2 && entry[2] != 0 }
+func MayDefine(entry []byte) bool { return len(entry) > 2 && entry[1] != kindNews && entry[2] != 0 }
 
 // IsSweep reports whether entry came from Sweep.
 func IsSweep(entry []byte) bool { return len(entry) >= 2 && entry[1] == kindSweep }
@@ -129,6 +136,10 @@ func walk(entry []byte, b *Batch) (defines int, err error) {
 	case kindDeletion:
 		if d := readDeletion(r); b != nil {
 			b.Deletion = d
+		}
+	case kindNews:
+		if pods := placement.ReadPods(r); b != nil {
+			b.News = pods
 		}
 	case kindSamples, kindPaired:
 		var floats, histograms int

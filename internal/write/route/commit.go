@@ -23,7 +23,9 @@ func (r *Request) Commit() (Written, error) {
 		r.locate()
 		r.w.pacer.submit(r, r.w.cfg.Source.Map())
 		err := <-r.done
-		r.w.pacer.leave()
+		if r.w.pacer.leave(); err == nil {
+			err = r.announce()
+		}
 		if err != nil {
 			return Written{}, err
 		}

@@ -79,6 +79,7 @@ type Writer struct {
 	described table // the metadata that the shards have
 
 	graces graces
+	news   newsroom
 
 	requests, rounds, floatBuffers sync.Pool
 

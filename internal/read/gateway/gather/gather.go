@@ -57,6 +57,7 @@ type Gatherer struct {
 	routes atomic.Pointer[routes]
 	sizes  *lru.Cache[uint64, size] // by the shape of the selector
 	views  *lru.Cache[plan.ID, *view]
+	hints  hints
 
 	mu    sync.Mutex
 	peers map[string]*peer // by address
@@ -70,7 +71,8 @@ type Gatherer struct {
 
 	frames, retries, sharedReads prometheus.Counter
 	leafReads, shardReads        prometheus.Counter
-	hedges                       *prometheus.CounterVec
+	hintLists                    prometheus.Counter
+	hedges, hinted               *prometheus.CounterVec
 }
 
 // New returns a Gatherer. It starts no lasting background work.
@@ -99,6 +101,12 @@ func New(cfg Config) *Gatherer {
 		retries: f.NewCounter(prometheus.CounterOpts{
 			Name: "tidemark_gather_failover_waits_total", Help: "Times that a read waited because no replica of a shard would answer.",
 		}),
+		hintLists: f.NewCounter(prometheus.CounterOpts{
+			Name: "tidemark_gather_pod_lists_total", Help: "Times that a metric's shards were asked for their pods.",
+		}),
+		hinted: f.NewCounterVec(prometheus.CounterOpts{
+			Name: "tidemark_gather_hinted_reads_total", Help: "Reads that asked only their pods' shards, by whether that held or all had to be asked.",
+		}, []string{"outcome"}),
 		hedges: f.NewCounterVec(prometheus.CounterOpts{
 			Name: "tidemark_gather_hedges_total", Help: "Read frames that were overdue, by whether the node was silent or only slow.",
 		}, []string{"cause"}),

@@ -14,6 +14,7 @@ import (
 
 	"harborline.example/tidemark/internal/cluster"
 	"harborline.example/tidemark/internal/plan"
+	"harborline.example/tidemark/internal/read/gateway/hint"
 	"harborline.example/tidemark/internal/read/gateway/timing"
 	"harborline.example/tidemark/internal/read/shared/leaf"
 	"harborline.example/tidemark/internal/read/shared/partial"
@@ -46,6 +47,8 @@ type Query struct {
 	OnWide func()
 	// Share lets the reads of a hot summary wait a few milliseconds for a round that they share with other queries.
 	Share bool
+	// Hints lets a read that names its pods skip the shards that have none of their series. Their positions are zero.
+	Hints bool
 }
 
 // Read is one leaf.
@@ -100,6 +103,9 @@ func (g *Gatherer) Leaves(ctx context.Context, m *cluster.Map, p *plan.Plan, q Q
 	for jobs := l.startAll(); ; {
 		if err := l.run(ctx, jobs); err != nil {
 			return nil, 0, err
+		}
+		if jobs = l.confirm(ctx); len(jobs) > 0 {
+			continue
 		}
 		for i := range l.answers {
 			evidence[i] = l.answers[i].Evidence
@@ -177,6 +183,9 @@ type leaves struct {
 	reads   []leafRead
 	seed    uint64
 	forView bool // it is a shared round, which reads nothing but its summary
+
+	news      *newsCall // under way
+	confirmed bool      // news has been heard since the query arrived
 }
 
 // leafRead is the state of one leaf's current source.
@@ -191,6 +200,8 @@ type leafRead struct {
 	ticket     *ticket        // set while it waits for a shared round
 	alone      bool           // it has had a shared round, a failed source or a sieve, and joins no round
 	kept       *partial.Kept  // the Read's, unless that has failed
+	guess      *hint.Guess    // by which it has skipped shards, until that is confirmed
+	doubted    bool           // a guess has failed
 }
 
 // start begins leaf i afresh, from its next source. It returns nil if there is nothing to ask.
@@ -212,7 +223,7 @@ func (l *leaves) start(i int) *job {
 	} else {
 		state.leaf = rd.Leaf.Exact()
 	}
-	state.replies, state.table, state.tableBytes = nil, nil, 0
+	state.replies, state.table, state.tableBytes, state.guess = nil, nil, 0, nil
 	if a.Summary != nil && l.q.Share && !state.alone && rd.Kept == nil && rd.Join == nil {
 		state.ticket = l.g.join(l.m, a.Summary, rd)
 	}
@@ -241,11 +252,11 @@ func (l *leaves) start(i int) *job {
 	default:
 		j.wide = l.g.isWide(rd)
 	}
-	if j.wide && l.q.OnWide != nil {
+	if l.narrow(j); j.wide && l.q.OnWide != nil {
 		l.q.OnWide()
 	}
 	l.g.leafReads.Inc()
-	l.g.shardReads.Add(float64(len(j.shards)))
+	l.g.shardReads.Add(float64(j.left))
 	return j
 }
 

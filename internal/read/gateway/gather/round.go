@@ -19,8 +19,6 @@ const (
 	// A round first looks at its calls once they are late, which most never are. It probes their nodes from firstProbe on.
 	firstProbe = 10 * time.Millisecond
 	maxTick    = 50 * time.Millisecond
-	// An old round looks only so often in its age. Under overload there are thousands, whose ticks would fill the cores.
-	oldTicks = 16
 	// hungAfter is how much longer than usual a summary read may take, before the exact path is the better hope.
 	hungAfter = 2 * time.Second
 	// When several nodes have not answered, load is likelier than a fault, so it is waited once for each, up to so many.
@@ -133,9 +131,18 @@ func (r *round) run(ctx context.Context) error {
 		if watch.Lap(timing.Merge); ticked {
 			now := r.g.now()
 			r.watch(now)
-			tick.Reset(min(max((now-r.began)/4, leastLate/2), max(maxTick, (now-r.began)/oldTicks)))
+			tick.Reset(r.nextTick(now))
 		}
 	}
+}
+
+// nextTick grows with the round's age. Under overload there are thousands of old ones, whose ticks would fill the cores.
+func (r *round) nextTick(now time.Duration) time.Duration {
+	wait := max((now-r.began)/4, leastLate/2)
+	if r.stuckAt != 0 {
+		return min(wait, max(maxTick, wait/4))
+	}
+	return wait
 }
 
 // dispatch asks for every shard that is wanted.

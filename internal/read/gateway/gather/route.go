@@ -13,6 +13,7 @@ type routes struct {
 	peers  []*peer
 	down   []bool // in the controller's opinion
 	shards []route
+	nodes  int // that are up
 }
 
 type route struct {
@@ -32,7 +33,7 @@ func (g *Gatherer) currentRoutes() *routes {
 	if r := g.routes.Load(); r != nil && r.m == m {
 		return r
 	}
-	r := &routes{m: m, shards: make([]route, len(m.Shards))}
+	r := &routes{m: m, shards: make([]route, len(m.Shards)), nodes: m.CountLive(cluster.Node)}
 	nodes, peers := map[cluster.ID]int{}, map[string]*peer{}
 	for id, member := range m.Members {
 		p := g.peers[member.Address]

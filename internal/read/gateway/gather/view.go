@@ -135,19 +135,23 @@ func (g *Gatherer) runView(v *view) {
 	}
 }
 
-var errViewTooLarge = errors.New("the groups of a shared round take too much memory")
+var errOverBudget = errors.New("the replies take too much memory")
+
+// budget returns a Query.Charge for a read that is no one query's.
+func budget(bytes int) func(int) error {
+	return func(more int) error {
+		if bytes -= more; bytes < 0 {
+			return errOverBudget
+		}
+		return nil
+	}
+}
 
 // readUnions reads all the unions of a round from the summary, with one frame to each node.
 func (g *Gatherer) readUnions(s *plan.Summary, r *viewRound, since []cluster.Position) error {
 	ctx, cancel := context.WithTimeout(context.Background(), g.cfg.Patience)
 	defer cancel()
-	bytes := 0
-	q := Query{Charge: func(more int) error {
-		if bytes += more; bytes > maxViewBytes {
-			return errViewTooLarge
-		}
-		return nil
-	}}
+	q := Query{Charge: budget(maxViewBytes)}
 	for _, u := range r.unions {
 		l, err := u.leaf(s.Leaf)
 		if err != nil {

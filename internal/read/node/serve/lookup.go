@@ -31,6 +31,8 @@ func (q *query) lookup(req *shardapi.LookupRequest) (_ *shardapi.LookupResponse,
 		resp.Series, resp.Shards, err = q.listSeries(req)
 	case shardapi.LookupMetadata:
 		resp.Metadata, resp.Shards, err = q.listMetadata(req)
+	case shardapi.LookupPods:
+		resp.Pods, resp.Shards, err = q.listPods(req)
 	case shardapi.LookupCardinality:
 		resp.Tally, resp.Shards, err = q.countSeries(req)
 	default:

@@ -112,6 +112,7 @@ func (s *Service) Register(srv *rpc.Server) {
 	srv.Handle(shardapi.ReadMethod, handler(s, func(r *shardapi.Request, b []byte) error { return r.DecodeWith(b, s.leafOf) }, (*query).read))
 	srv.Handle(shardapi.SamplesMethod, handler(s, (*shardapi.SamplesRequest).Decode, (*query).samples))
 	srv.Handle(shardapi.LookupMethod, handler(s, (*shardapi.LookupRequest).Decode, (*query).lookup))
+	srv.Handle(shardapi.NewsMethod, s.news)
 }
 
 // handler keeps a query's memory until there is room for its reply.

@@ -27,6 +27,8 @@ const (
 	LookupMetadata
 	// LookupCardinality counts the live series as of End.
 	LookupCardinality
+	// LookupPods tells, shard by shard, the pods of the series that are live or have a sample in the range.
+	LookupPods
 )
 
 // LookupRequest asks about series, not their samples.
@@ -47,7 +49,8 @@ type LookupResponse struct {
 	Series      []labels.Labels
 	Strings     []string // label names or values
 	Metadata    []Metadata
-	Tally       []byte // of package cardinality
+	Tally       []byte     // of package cardinality
+	Pods        []Sighting // in no order
 }
 
 // Metadata is one description of a metric. A metric may have several.
@@ -72,7 +75,7 @@ func (r *LookupRequest) Append(b []byte) []byte {
 func (r *LookupRequest) Decode(b []byte) error {
 	d := newDecoder(b)
 	*r = LookupRequest{
-		Kind:     enum(d, LookupCardinality),
+		Kind:     enum(d, LookupPods),
 		Name:     d.String(),
 		Matchers: list(d, d.Matchers),
 		Start:    d.Varint(),
@@ -98,6 +101,10 @@ func (r *LookupResponse) Append(b []byte) []byte {
 			b = wire.AppendString(b, s)
 		}
 	}
+	b = binary.AppendUvarint(b, uint64(len(r.Pods)))
+	for _, s := range r.Pods {
+		b = binary.LittleEndian.AppendUint64(b, uint64(s))
+	}
 	return wire.AppendBytes(b, r.Tally)
 }
 
@@ -110,6 +117,7 @@ func (r *LookupResponse) Decode(b []byte) error {
 		Series:      list(d, d.Labels),
 		Strings:     d.borrowStrings(),
 		Metadata:    list(d, d.metadata),
+		Pods:        list(d, func() Sighting { return Sighting(d.Uint64()) }),
 	}
 	if tally := d.Bytes(); len(tally) > 0 {
 		r.Tally = tally

@@ -1,0 +1,204 @@
+package gather
+
+import (
+	"context"
+	"math"
+	"slices"
+	"sync/atomic"
+	"time"
+
+	"github.com/prometheus/common/model"
+	"github.com/prometheus/prometheus/model/labels"
+
+	"harborline.example/tidemark/internal/cluster"
+	"harborline.example/tidemark/internal/cluster/placement"
+	"harborline.example/tidemark/internal/read/gateway/hint"
+	"harborline.example/tidemark/internal/read/gateway/timing"
+	"harborline.example/tidemark/internal/read/shared/shardapi"
+)
+
+const (
+	// hintNodes is the size of cluster from which hints save more frames than the one that confirms them.
+	hintNodes = 12
+	// A selector with fewShards is not worth a hint, and one with more than maxPods gains nothing from it.
+	fewShards = 6
+	maxPods   = 8
+	// A list reaches back at least leastListed, which covers most panels, and at most mostListed.
+	leastListed, mostListed = 2 * time.Hour, 50 * time.Hour
+	// maxListing is how many lists are made at once.
+	maxListing = 4
+)
+
+// hints lets reads that name their pods skip shards. Package hint says why that is safe.
+type hints struct {
+	hint.Index
+	listing   atomic.Int32
+	awayUntil atomic.Int64 // the news was late or failed, so none is counted on until then
+}
+
+// guess returns the shards that are likely to be enough for a read, or nil. It has the metric listed if that would help later ones.
+func (g *Gatherer) guess(m *cluster.Map, rd *Read, shards int) *hint.Guess {
+	if shards <= fewShards || rd.Leaf.Metric() == "" || int64(g.now()) < g.hints.awayUntil.Load() {
+		return nil
+	}
+	s := hint.Selector{Layout: m.Layout, Metric: rd.Leaf.Metric(), Pods: placement.PodsIn(rd.Leaf.Matchers), From: rd.Cover.Start}
+	if len(s.Pods) == 0 || len(s.Pods) > maxPods || g.currentRoutes().nodes < hintNodes {
+		return nil
+	}
+	if rd.Grid.N > 0 {
+		s.From = min(s.From, rd.Grid.Start)
+	}
+	now := time.Now()
+	if s.From < now.Add(-mostListed).UnixMilli()+rd.Leaf.Reach {
+		return nil
+	}
+	s.From -= rd.Leaf.Reach
+	guess, stale := g.hints.Guess(s)
+	if stale && g.hints.listing.Load() < maxListing && g.hints.Claim(s.Metric, g.now()) {
+		g.hints.listing.Add(1)
+		go g.list(m, s.Metric, min(s.From-leastListed.Milliseconds()/8, now.Add(-leastListed).UnixMilli()))
+	}
+	if guess != nil && 2*len(guess.Shards) > shards {
+		return nil
+	}
+	return guess
+}
+
+// list asks all of a metric's shards for their pods. If that fails, a later query tries again.
+func (g *Gatherer) list(m *cluster.Map, metric string, from int64) {
+	defer g.hints.listing.Add(-1)
+	ctx, cancel := context.WithTimeout(context.Background(), g.cfg.Patience)
+	defer cancel()
+	if !g.askNews().heard(ctx, time.Second) {
+		return
+	}
+	keep, ms := g.hints.List(metric, from), []*labels.Matcher{labels.MustNewMatcher(labels.MatchEqual, model.MetricNameLabel, metric)}
+	req := shardapi.LookupRequest{Kind: shardapi.LookupPods, Matchers: [][]*labels.Matcher{ms}, Start: from, End: math.MaxInt64, Shards: m.ShardsFor(ms)}
+	replies, err := g.Lookup(ctx, req, budget(maxViewBytes))
+	if err != nil {
+		return
+	}
+	lists := make([][]shardapi.Sighting, len(replies))
+	for i, r := range replies {
+		lists[i] = r.Pods
+	}
+	keep(slices.Concat(lists...))
+	g.hintLists.Inc()
+}
+
+// newsCall is a request for news that is under way.
+type newsCall struct {
+	g      *Gatherer
+	peer   *peer
+	sent   time.Duration
+	done   chan bool
+	cancel func()
+}
+
+// askNews asks one replica, and never a second: asking all of a read's shards is the other way.
+func (g *Gatherer) askNews() *newsCall {
+	c := &newsCall{g: g, sent: g.now(), done: make(chan bool, 1), cancel: func() {}}
+	p := picker{g: g, now: c.sent}
+	nodes, _, _ := p.options(newJob(0, []cluster.ShardID{placement.NewsShard}), 0)
+	if len(nodes) == 0 {
+		c.done <- false
+		return c
+	}
+	// A dashboard's queries keep to one replica, so that their frames share packets.
+	c.peer = p.routes.peers[nodes[int(c.sent/time.Second)%len(nodes)]]
+	ask := g.hints.Ask()
+	g.frames.Inc()
+	c.cancel = g.cfg.Pool.Start(c.peer.addr, shardapi.NewsMethod, ask.Append(nil), nil, func(reply []byte, err error) {
+		var news shardapi.News
+		if err == nil {
+			if err = news.Decode(reply); err == nil {
+				g.hints.Hear(ask, news, g.now())
+			}
+		}
+		c.done <- err == nil
+	})
+	return c
+}
+
+// heard waits until the call is so old at most. It must be called only once.
+func (c *newsCall) heard(ctx context.Context, patience time.Duration) (ok bool) {
+	select {
+	case ok = <-c.done:
+	default:
+		late := time.NewTimer(c.sent + patience - c.g.now())
+		defer late.Stop()
+		select {
+		case ok = <-c.done:
+		case <-late.C:
+			c.cancel()
+		case <-ctx.Done():
+			c.cancel()
+			return false
+		}
+	}
+	if now := c.g.now(); !ok && c.peer != nil && c.g.standing(c.peer, now) == healthy {
+		c.peer.avoid(now)
+	} else if !ok { // That was the best of its replicas.
+		c.g.hints.awayUntil.Store(int64(now + avoidFor))
+	}
+	return ok
+}
+
+// narrow takes out of a leaf's job the shards that a hint says it does not need.
+func (l *leaves) narrow(j *job) {
+	rd, state := &l.q.Reads[j.id], &l.reads[j.id]
+	if !l.q.Hints || state.doubted || rd.Kept != nil {
+		return
+	}
+	if state.guess = l.g.guess(l.m, rd, len(j.shards)); state.guess == nil {
+		return
+	}
+	if l.news == nil && !l.confirmed {
+		l.news = l.g.askNews()
+	}
+	needs := func(i int) bool { return slices.Contains(state.guess.Shards, j.shards[i]) }
+	// What an earlier answer had from a shard may have been deleted there, so a refresh asks that shard again, or starts afresh.
+	had := func(i int) bool { return len(rd.Since) == len(j.shards) && rd.Since[i] != cluster.Position{} }
+	extra := 0
+	for i := range j.shards {
+		if had(i) && !needs(i) {
+			extra++
+		}
+	}
+	afresh := extra > fewShards
+	if afresh {
+		l.answers[j.id].Oldest = math.MinInt64
+	}
+	for i := range j.shards {
+		// Some shard must tell the floor, and attest to the summary.
+		if !needs(i) && (!had(i) || afresh) && j.left > 1 {
+			j.state[i], j.left = answered, j.left-1
+		}
+	}
+}
+
+// confirm returns jobs that ask all their shards, for the leaves whose guess the news does not bear out.
+func (l *leaves) confirm(ctx context.Context) (again []*job) {
+	if l.news != nil {
+		l.confirmed, l.news = l.news.heard(ctx, 2*l.g.late.get()), nil
+		timing.Of(ctx).Lap(timing.Network)
+		timing.Of(ctx).Explain(timing.Round{Frames: 1})
+	}
+	for i := range l.reads {
+		state := &l.reads[i]
+		if state.guess == nil {
+			continue
+		}
+		if l.confirmed && l.g.hints.Holds(state.guess) {
+			l.g.hinted.WithLabelValues("held").Inc()
+			state.guess = nil
+			continue
+		}
+		l.g.hinted.WithLabelValues("failed").Inc()
+		if state.doubted = true; l.answers[i].Summary != nil {
+			state.candidates = slices.Insert(slices.Clone(state.candidates), 0, l.answers[i].Summary)
+		}
+		again = appendJob(again, l.start(i))
+	}
+	return again
+}

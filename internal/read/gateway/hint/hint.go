@@ -1,0 +1,214 @@
+// Package hint knows which of a metric's shards can hold a pod's series, so that a query need not ask the others. It has no I/O.
+//
+// It has two sources. A list is what all of a metric's shards have said: the pods of their live series, and of those that
+// have a sample after some time. News comes from the log of placement.NewsShard, to which a gateway adds the pod of every series
+// that it defines: after the series' shard has committed it, and before the gateway acknowledges or reuses it.
+//
+// A list is asked for only once the news has been read up to some position. So of a series that has an acknowledged sample in a list's range:
+//
+//   - if its news is at or before that position, it was defined before the list was asked for. It was then still live or had
+//     that sample, and is in the list; or it had retired, and was defined again for that sample;
+//   - otherwise its news comes later, and had committed before the sample was acknowledged.
+//
+// So a Guess names every shard that a query needs, if it Holds after news that was asked for once the query had arrived.
+// No clock has a part in that. An Index is safe for concurrent use.
+package hint
+
+import (
+	"slices"
+	"sync"
+	"time"
+
+	"harborline.example/tidemark/internal/cluster"
+	"harborline.example/tidemark/internal/cluster/placement"
+	"harborline.example/tidemark/internal/read/shared/shardapi"
+)
+
+const (
+	// News is kept for two generations, and lists are renewed in their second. One ends after so long, or so many pods.
+	generationSpan = time.Hour
+	generationPods = 1 << 17
+	// maxSightings take 64 MiB. Beyond them no more lists are made until old ones go.
+	maxSightings = 8 << 20
+	// A pod with more than maxSources jobs and instances counts as being anywhere.
+	maxSources = 16
+	// listPause is the least time between two tries to list a metric.
+	listPause = 10 * time.Second
+)
+
+// Index is one gateway's knowledge. The zero value knows nothing.
+type Index struct {
+	mu         sync.RWMutex
+	position   cluster.Position // of the news
+	gaps       uint64           // in the news so far
+	heard      uint64           // counts the replies with news
+	generation uint64
+	began      time.Duration        // the present generation
+	news       [2]map[uint64][]item // by the pod's name, of this generation and the last
+	lists      map[string]*list     // by metric
+	tried      map[string]time.Duration
+	sightings  int
+}
+
+type item struct {
+	placement.Pod
+	heard uint64 // when it was last in the news
+}
+
+type list struct {
+	generation, heard uint64 // when it was asked for
+	from              int64  // it has every series with a sample at or after this time
+	sightings         []shardapi.Sighting
+}
+
+// Ask is a request for news.
+type Ask struct {
+	shardapi.NewsRequest
+	gaps uint64
+}
+
+// Ask returns what to ask for now. Any number may be under way.
+func (x *Index) Ask() Ask {
+	x.mu.RLock()
+	defer x.mu.RUnlock()
+	return Ask{shardapi.NewsRequest{Since: x.position}, x.gaps}
+}
+
+// Hear takes the reply to an Ask.
+func (x *Index) Hear(a Ask, n shardapi.News, now time.Duration) {
+	x.mu.Lock()
+	defer x.mu.Unlock()
+	if a.gaps != x.gaps { // That gap has ended every guess that waits for this.
+		return
+	}
+	if n.Gap {
+		x.gaps, x.position = x.gaps+1, n.Position
+		x.age(now)
+		x.age(now)
+		return
+	}
+	if x.news[0] == nil || now-x.began >= generationSpan || len(x.news[0]) >= generationPods {
+		x.age(now)
+	}
+	if x.heard++; n.Position.Index > x.position.Index {
+		x.position = n.Position
+	}
+	for _, p := range n.Pods {
+		known := x.news[0][p.Name]
+		if i := slices.IndexFunc(known, func(it item) bool { return it.Pod == p }); i >= 0 {
+			known[i].heard = x.heard
+		} else if len(known) < maxSources {
+			x.news[0][p.Name] = append(known, item{p, x.heard})
+		} else {
+			known[0] = item{placement.Pod{Name: p.Name}, x.heard}
+		}
+	}
+}
+
+func (x *Index) age(now time.Duration) {
+	x.generation, x.began, x.news = x.generation+1, now, [2]map[uint64][]item{{}, x.news[0]}
+	for metric, l := range x.lists {
+		if !x.keeps(l) {
+			x.sightings -= len(l.sightings)
+			delete(x.lists, metric)
+		}
+	}
+	for metric, at := range x.tried {
+		if now-at >= listPause {
+			delete(x.tried, metric)
+		}
+	}
+}
+
+// keeps reports whether all the news since l is still known.
+func (x *Index) keeps(l *list) bool { return l.generation+1 >= x.generation }
+
+// Claim reports whether the caller should list a metric now.
+func (x *Index) Claim(metric string, now time.Duration) bool {
+	x.mu.Lock()
+	defer x.mu.Unlock()
+	if at, ok := x.tried[metric]; ok && now-at < listPause || x.sightings >= maxSightings && x.lists[metric] == nil {
+		return false
+	}
+	if x.tried == nil {
+		x.tried, x.lists = map[string]time.Duration{}, map[string]*list{}
+	}
+	x.tried[metric] = now
+	return true
+}
+
+// List must be called after a Claim and after some news has been heard, and before the shards are asked for a metric's pods
+// from a time on. The function that it returns takes all their sightings.
+func (x *Index) List(metric string, from int64) func([]shardapi.Sighting) {
+	x.mu.RLock()
+	defer x.mu.RUnlock()
+	l := &list{generation: x.generation, heard: x.heard, from: from}
+	return func(sightings []shardapi.Sighting) {
+		slices.Sort(sightings)
+		l.sightings = sightings
+		x.mu.Lock()
+		defer x.mu.Unlock()
+		if !x.keeps(l) {
+			return
+		}
+		if old := x.lists[metric]; old != nil {
+			x.sightings -= len(old.sightings)
+		}
+		x.lists[metric], x.sightings = l, x.sightings+len(sightings)
+	}
+}
+
+// A Selector is some pods' series of one metric, as far as they have samples at or after From.
+type Selector struct {
+	Layout placement.Layout
+	Metric string
+	Pods   []string
+	From   int64
+}
+
+// A Guess is the shards that a Selector needs, by the news so far.
+type Guess struct {
+	Shards []cluster.ShardID // in order
+	of     Selector
+	list   *list
+}
+
+// Guess returns nil if no list covers s. stale says that the metric should be listed again.
+func (x *Index) Guess(s Selector) (g *Guess, stale bool) {
+	x.mu.RLock()
+	defer x.mu.RUnlock()
+	l := x.lists[s.Metric]
+	if l == nil || l.from > s.From {
+		return nil, true
+	}
+	return &Guess{x.shardsOf(s, l), s, l}, l.generation < x.generation
+}
+
+// Holds reports whether the news so far has added no shard to g.
+func (x *Index) Holds(g *Guess) bool {
+	x.mu.RLock()
+	defer x.mu.RUnlock()
+	return x.keeps(g.list) && !slices.ContainsFunc(x.shardsOf(g.of, g.list), func(id cluster.ShardID) bool {
+		return !slices.Contains(g.Shards, id)
+	})
+}
+
+func (x *Index) shardsOf(s Selector, l *list) []cluster.ShardID {
+	shards := make([]cluster.ShardID, 0, 8)
+	for _, name := range s.Pods {
+		pod := placement.HashOf(name)
+		i, _ := slices.BinarySearch(l.sightings, shardapi.SightingOf(pod, 0))
+		for ; i < len(l.sightings) && l.sightings[i].Of(pod); i++ {
+			shards = append(shards, l.sightings[i].Shard())
+		}
+		for _, news := range x.news {
+			for _, it := range news[pod] {
+				if it.heard > l.heard {
+					shards = placement.AppendShardsOf(shards, s.Layout, s.Metric, it.Pod)
+				}
+			}
+		}
+	}
+	slices.Sort(shards)
+	return slices.Compact(shards)
+}

@@ -1,0 +1,183 @@
+package hint_test
+
+import (
+	"fmt"
+	"math"
+	"math/rand/v2"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/prometheus/prometheus/model/labels"
+	"github.com/stretchr/testify/require"
+
+	"harborline.example/tidemark/internal/cluster"
+	"harborline.example/tidemark/internal/cluster/placement"
+	"harborline.example/tidemark/internal/read/gateway/hint"
+	"harborline.example/tidemark/internal/read/shared/shardapi"
+	"harborline.example/tidemark/internal/store"
+	"harborline.example/tidemark/internal/store/storetest"
+	"harborline.example/tidemark/internal/write/batch"
+)
+
+// A sim interleaves the steps of writes, lists and queries at random, over real shards. Any of them may stop for good between two steps.
+type sim struct {
+	*rand.Rand
+	t      *testing.T
+	m      cluster.Map
+	shards []*storetest.Shard
+	index  hint.Index
+	now    time.Duration
+	tasks  [][]func()
+	refs   map[string]batch.Ref // that the writing gateway remembers
+	acked  []sample
+
+	held, failed, skipped int
+}
+
+type sample struct {
+	lset labels.Labels
+	t    int64
+}
+
+func (s *sim) pod() string    { return fmt.Sprint("p", len(s.acked)/20+s.IntN(6)) }
+func (s *sim) metric() string { return []string{"a", "b_bucket"}[s.IntN(2)] }
+
+// time is mostly recent, and sometimes far back.
+func (s *sim) time() int64 { return int64(len(s.acked) - s.IntN(3)*s.IntN(100)) }
+
+func (s *sim) write() []func() {
+	b := labels.NewBuilder(labels.FromStrings("__name__", s.metric(), "pod", s.pod()))
+	for _, name := range []string{"job", "instance", "other"} {
+		if s.IntN(12) > 0 {
+			b.Set(name, fmt.Sprint(b.Get("pod"), s.IntN(8)/7))
+		}
+	}
+	x, ref, defined := sample{b.Labels(), s.time()}, batch.NoRef, false
+	sh := s.shards[s.m.ShardOf(x.lset)]
+	return []func(){func() {
+		if ref = s.refs[x.lset.String()]; ref == 0 || len(sh.Write(func(b *batch.Builder) { b.Float(ref, x.t, 1) }).Rejects) > 0 {
+			ref, defined = sh.Append(x.lset, x.t, 1).Refs[0], true
+		}
+	}, func() {
+		if pod, _ := placement.PodOf(x.lset); defined {
+			s.shards[placement.NewsShard].Entry(batch.News([]placement.Pod{pod}))
+		}
+	}, func() {
+		s.refs[x.lset.String()], s.acked = ref, append(s.acked, x)
+	}}
+}
+
+// news returns the steps of one request for news, of which the first must come at once.
+func (s *sim) news() []func() {
+	ask, n := s.index.Ask(), shardapi.News{}
+	return []func(){func() {
+		var whole bool
+		n.Pods, n.Position, whole = s.shards[placement.NewsShard].News(ask.Since)
+		n.Gap = !whole
+	}, func() { s.index.Hear(ask, n, s.now) }}
+}
+
+func (s *sim) list(metric string, from int64) []func() {
+	var keep func([]shardapi.Sighting)
+	var seen []shardapi.Sighting
+	ms := []*labels.Matcher{labels.MustNewMatcher(labels.MatchEqual, "__name__", metric)}
+	steps := append(s.news(), func() { keep = s.index.List(metric, from) })
+	for some := range slices.Chunk(s.m.ShardsFor(ms), 12) {
+		steps = append(steps, func() {
+			for _, id := range some {
+				l := store.ListValues(placement.PodLabel).WithAllLive()
+				require.NoError(s.t, s.shards[id].List(l, ms, from, math.MaxInt64))
+				for pod := range l.All() {
+					seen = append(seen, shardapi.SightingOf(placement.HashOf(pod), id))
+				}
+			}
+		})
+	}
+	return append(steps, func() { keep(seen) })
+}
+
+func (s *sim) query() []func() {
+	sel, before := hint.Selector{Layout: s.m.Layout, Metric: s.metric(), Pods: []string{s.pod(), s.pod()}[s.IntN(2):], From: s.time()}, s.acked
+	guess, stale := s.index.Guess(sel)
+	if (stale || s.IntN(30) == 0) && s.index.Claim(sel.Metric, s.now) {
+		s.tasks = append(s.tasks, s.list(sel.Metric, sel.From-int64(s.IntN(30))))
+	}
+	if guess == nil {
+		return nil
+	}
+	return append(s.news(), func() {
+		if !s.index.Holds(guess) {
+			s.failed++
+			return
+		}
+		s.held, s.skipped = s.held+1, s.skipped+s.m.Layout.SpreadOf(sel.Metric)-len(guess.Shards)
+		for _, x := range before {
+			if x.t >= sel.From && x.lset.Get("__name__") == sel.Metric && slices.Contains(sel.Pods, x.lset.Get("pod")) {
+				require.Contains(s.t, guess.Shards, s.m.ShardOf(x.lset), "%v at %d, from %d", x.lset, x.t, sel.From)
+			}
+		}
+	})
+}
+
+func (s *sim) step() {
+	s.now += time.Second
+	switch sh, p := s.shards[s.IntN(len(s.shards))], s.IntN(1000); {
+	case p < 60:
+		s.tasks = append(s.tasks, s.write())
+	case p < 150:
+		s.tasks = append(s.tasks, s.query())
+	case p < 160:
+		sh.RetireAll()
+	case p < 162:
+		sh.Flush()
+	case p < 163:
+		s.shards[placement.NewsShard].Flush()
+		s.shards[placement.NewsShard].Reopen()
+	case p < 165:
+		s.now += time.Hour
+	case len(s.tasks) > 0:
+		i := s.IntN(len(s.tasks))
+		if task := s.tasks[i]; len(task) == 0 || s.IntN(40) == 0 {
+			s.tasks = slices.Delete(s.tasks, i, i+1)
+		} else {
+			s.tasks[i] = task[1:]
+			task[0]()
+		}
+	}
+}
+
+func TestAGuessThatHoldsMissesNoAcknowledgedSample(t *testing.T) {
+	for seed := range uint64(8) {
+		t.Run(fmt.Sprint("seed ", seed), func(t *testing.T) {
+			t.Parallel()
+			s := &sim{Rand: rand.New(rand.NewPCG(seed, 0)), t: t, refs: map[string]batch.Ref{}}
+			s.m.Layout = placement.Layout{Shards: 64, Spread: 24, Bundled: seed%2 == 0}
+			st := storetest.NewStore(t)
+			for id := range cluster.ShardID(s.m.Layout.Shards) {
+				s.shards = append(s.shards, storetest.Open(t, st, id))
+			}
+			for range 40_000 {
+				s.step()
+			}
+			require.Greater(t, s.held, 500)
+			require.Positive(t, s.failed)
+			require.Greater(t, s.skipped/s.held, 15)
+		})
+	}
+}
+
+func TestNewsThatIsTooLongIsAGap(t *testing.T) {
+	sh := storetest.New(t)
+	sh.Entry(batch.News([]placement.Pod{{Name: 1}}))
+	first := sh.Position()
+	sh.Entry(batch.News(make([]placement.Pod, 1<<16)))
+	_, second, ok := sh.News(first)
+	require.False(t, ok)
+	sh.Entry(batch.News([]placement.Pod{{Name: 2}}))
+	pods, _, ok := sh.News(second)
+	require.True(t, ok)
+	require.Equal(t, []placement.Pod{{Name: 2}}, pods)
+	_, _, ok = sh.News(cluster.Position{Epoch: second.Epoch + 1, Index: second.Index})
+	require.False(t, ok, "a position on another branch of the log")
+}

@@ -1,0 +1,40 @@
+package serve
+
+import (
+	"context"
+	"harborline.example/tidemark/internal/cluster/placement"
+	"harborline.example/tidemark/internal/fault"
+	"harborline.example/tidemark/internal/read/shared/shardapi"
+	"harborline.example/tidemark/internal/store"
+)
+
+// news answers shardapi.NewsMethod. It is too little work to take a turn.
+func (s *Service) news(_ context.Context, b []byte) ([]byte, error) {
+	var req shardapi.NewsRequest
+	if err := req.Decode(b); err != nil {
+		return nil, fault.Invalid("%w", err)
+	}
+	if sh, ticket, ok := s.cfg.Shards.BeginRead(placement.NewsShard); ok {
+		pods, upTo, whole := sh.News(req.Since)
+		if s.cfg.Shards.EndRead(placement.NewsShard, ticket) {
+			return (&shardapi.News{Position: upTo, Gap: !whole, Pods: pods}).Append(nil), nil
+		}
+	}
+	return nil, fault.Refused("this replica is not in sync, or has no read lease")
+}
+
+func (q *query) listPods(req *shardapi.LookupRequest) ([]shardapi.Sighting, []shardapi.Attest, error) {
+	return collect(q, asksOf(req.Shards), func() *job { return &job{} },
+		func(dst []shardapi.Sighting, src *source, _ []store.Series) ([]shardapi.Sighting, error) {
+			l, had := store.ListValues(placement.PodLabel).WithAllLive(), len(dst)
+			for _, ms := range selectorsOf(req) {
+				if err := src.List(l, ms, req.Start, req.End); err != nil {
+					return nil, err
+				}
+			}
+			for pod := range l.All() {
+				dst = append(dst, shardapi.SightingOf(placement.HashOf(pod), src.attest.ID))
+			}
+			return dst, q.held.grow(int64(len(dst)-had) * bytesPerResult)
+		})
+}

@@ -1,0 +1,56 @@
+package shardapi
+
+import (
+	"harborline.example/tidemark/internal/cluster"
+	"harborline.example/tidemark/internal/cluster/placement"
+	"harborline.example/tidemark/internal/rpc"
+	"harborline.example/tidemark/internal/wire"
+)
+
+// NewsMethod takes a NewsRequest to a replica of placement.NewsShard, and returns News.
+var NewsMethod = rpc.Method{Name: "read.news", Lane: rpc.Read}
+
+// NewsRequest asks for the pods that the log tells of after a position.
+type NewsRequest struct{ Since cluster.Position }
+
+// News is complete up to Position, which is past every entry that had committed when it was asked for.
+type News struct {
+	Position cluster.Position
+	// Gap says that the replica cannot tell what came after Since.
+	Gap  bool
+	Pods []placement.Pod
+}
+
+// Append encodes the request onto b.
+func (r *NewsRequest) Append(b []byte) []byte { return r.Since.Append(append(b, version)) }
+
+// Decode replaces r with the request in b.
+func (r *NewsRequest) Decode(b []byte) error {
+	d := newDecoder(b)
+	r.Since = cluster.ReadPosition(d.Reader)
+	return d.finish("request for news")
+}
+
+// Append encodes the news onto b.
+func (n *News) Append(b []byte) []byte {
+	return placement.AppendPods(wire.AppendBool(n.Position.Append(append(b, version)), n.Gap), n.Pods)
+}
+
+// Decode replaces n with the news in b.
+func (n *News) Decode(b []byte) error {
+	d := newDecoder(b)
+	*n = News{cluster.ReadPosition(d.Reader), d.Bool(), placement.ReadPods(d.Reader)}
+	return d.finish("news")
+}
+
+// A Sighting says that a shard has series of a pod. It is the hash of the pod's name, with the shard in its low 16 bits.
+type Sighting uint64
+
+// SightingOf takes a hash from placement.HashOf.
+func SightingOf(pod uint64, id cluster.ShardID) Sighting { return Sighting(pod&^0xffff | uint64(id)) }
+
+// Shard returns the shard that has the pod.
+func (s Sighting) Shard() cluster.ShardID { return cluster.ShardID(s & 0xffff) }
+
+// Of reports whether s may be of a pod.
+func (s Sighting) Of(pod uint64) bool { return s == SightingOf(pod, s.Shard()) }

@@ -1,0 +1,53 @@
+package store
+
+import (
+	"slices"
+
+	"harborline.example/tidemark/internal/cluster"
+	"harborline.example/tidemark/internal/cluster/placement"
+)
+
+// maxNews pods take 1 MiB. At full load they are about an hour's.
+const maxNews = 1 << 15
+
+// news is the latest pods that the log has told of. No checkpoint has it, since whoever finds a gap can ask the shards.
+type news struct {
+	begun bool
+	after uint64 // it is complete after this index
+	items []newsItem
+}
+
+type newsItem struct {
+	placement.Pod
+	index uint64
+}
+
+// add must be called for every entry that may have pods, with the index of the one before.
+func (n *news) add(before, index uint64, pods []placement.Pod) {
+	if !n.begun {
+		n.begun, n.after = true, before
+	}
+	for _, p := range pods {
+		n.items = append(n.items, newsItem{p, index})
+	}
+	if old := len(n.items) - maxNews/2; len(n.items) > maxNews {
+		n.after, n.items = n.items[old-1].index, slices.Clone(n.items[old:])
+	}
+}
+
+// News returns the pods that were logged after since, up to a position. ok is false if the shard cannot tell.
+func (sh *Shard) News(since cluster.Position) (pods []placement.Pod, upTo cluster.Position, ok bool) {
+	sh.mu.RLock()
+	defer sh.mu.RUnlock()
+	n, last := &sh.news, sh.history.Last
+	if since.Epoch == last.Epoch && since.Index >= last.Index { // The asker may have read a replica that is further on.
+		return nil, since, true
+	}
+	if !n.begun || since.Index < n.after || !sh.history.Holds(since) {
+		return nil, last, false
+	}
+	for i := len(n.items) - 1; i >= 0 && n.items[i].index > since.Index; i-- {
+		pods = append(pods, n.items[i].Pod)
+	}
+	return pods, last, true
+}

@@ -1,0 +1,74 @@
+package route
+
+import (
+	"maps"
+	"slices"
+	"sync"
+	"time"
+
+	"harborline.example/tidemark/internal/cluster/placement"
+	"harborline.example/tidemark/internal/write/batch"
+)
+
+// newsroom sends the pods of new series to placement.NewsShard. Queries rely on that to skip shards, as package
+// read/gateway/hint explains. One entry is under way at a time, and the requests that wait for it share the next.
+type newsroom struct {
+	sending sync.Mutex
+
+	mu   sync.Mutex
+	next *bulletin
+}
+
+type bulletin struct {
+	pods map[placement.Pod]bool
+	done chan struct{}
+	err  error
+}
+
+// announce must follow the commit of the request's defines. Until it has succeeded, no other request may use their refs.
+func (r *Request) announce() error {
+	var pods []placement.Pod
+	for _, d := range r.defines {
+		if p, ok := placement.PodOf(d.lset); ok && r.series[d.series].ref != batch.NoRef && (len(pods) == 0 || p != pods[len(pods)-1]) {
+			pods = append(pods, p)
+		}
+	}
+	if len(pods) == 0 {
+		return nil
+	}
+	n := &r.w.news
+	n.mu.Lock()
+	b, first := n.next, n.next == nil
+	if first {
+		b = &bulletin{pods: map[placement.Pod]bool{}, done: make(chan struct{})}
+		n.next = b
+	}
+	for _, p := range pods {
+		b.pods[p] = true
+	}
+	n.mu.Unlock()
+	if first {
+		r.w.publish(b, r.deadline)
+	}
+	<-b.done
+	return b.err
+}
+
+func (w *Writer) publish(b *bulletin, deadline time.Time) {
+	defer close(b.done)
+	w.news.sending.Lock()
+	defer w.news.sending.Unlock()
+	w.news.mu.Lock()
+	w.news.next = nil
+	w.news.mu.Unlock()
+
+	carrier := &Request{layout: w.cfg.Source.Map(), deadline: deadline, parts: 1, done: make(chan error, 1)}
+	r := w.rounds.Get().(*round)
+	defer w.rounds.Put(r)
+	r.build([]part{{Request: carrier}})
+	r.touchedBy(0).add(placement.NewsShard)
+	r.pending.add(placement.NewsShard)
+	r.parcel(placement.NewsShard).entry = batch.News(slices.Collect(maps.Keys(b.pods)))
+	w.deliver(r, false)
+	b.err = <-carrier.done
+}
