@@ -3,8 +3,6 @@ package sched
 import (
 	"cmp"
 	"context"
-	"hash/maphash"
-	"sync"
 	"sync/atomic"
 	"time"
 
@@ -16,24 +14,21 @@ import (
 // These follow from what users wait for, and not from any machine.
 const (
 	// Nothing is refused until a query would wait for hopeless, which is half of Grafana's timeout. Then a flood is on, until
-	// nothing has been refused for settle. In a flood a query may wait for longWait, and less, down to shortWait, the more of the
-	// flood is of its own selectors and dashboard, and the more it costs.
-	hopeless            = 15 * time.Second
-	longWait, shortWait = time.Second, time.Second / 4
+	// nothing has been refused for settle. In a flood a query may wait for floodWait over its blame, from Calm to settle.
+	hopeless, floodWait = 15 * time.Second, time.Second / 2
+	// Calm is the backlog below which no query is refused.
+	Calm = time.Second / 4
 	// settle is also how long after its first sight a query can become established. It is Grafana's shortest refresh.
 	settle = 5 * time.Second
 
-	// No dashboard has manyPanels, and no site's own traffic brings a gateway manyTexts new texts in a second. From half that, a
-	// dashboard or a shape with manyPanels new texts a second is a storm, and those texts stay the storm's for stormMemory.
+	// No dashboard has manyPanels, and no site's own traffic brings a gateway manyTexts new texts at once. Beyond that, a
+	// dashboard or a shape with manyPanels new texts is a storm, and those texts stay the storm's for stormMemory.
 	manyPanels, manyTexts = 100, 1000
 	stormMemory           = 5 * time.Minute
 
-	// A core answers about a thousand small queries a second at best, so more open ones than this would not be done in a flood's longWait.
+	// A core answers about a thousand small queries a second at best, so more open ones than this would not be done within a second.
 	openPerCore = 512
 )
-
-// Calm is the backlog below which no query is refused.
-const Calm = shortWait
 
 // A History is what an Admission knows of one text or dashboard. Its keeper must not change it. The zero value is a stranger's.
 type History struct {
@@ -41,7 +36,6 @@ type History struct {
 	cost           atomic.Int64
 	established    atomic.Bool
 	stranger       bool // it is not established just because its dashboard is
-	texts          rate // of a dashboard: those seen for the first time
 }
 
 // A Query is what Admit needs to know.
@@ -64,25 +58,23 @@ type Admission struct {
 	maxOpen int64
 	clock   func() time.Time
 	epoch   time.Time
-	seed    maphash.Seed
 
 	dashboards *lru.Cache[string, *History]
 	costs      [1 << 14]atomic.Int64 // of a text's first run, by shape
 	usualCost  atomic.Int64          // of all those
-	texts      rate                  // those seen for the first time
-	shapes     [1 << 12]rate
+	texts      demand                // those seen for the first time
 	stormed    atomic.Int64
 	calmAt     atomic.Int64          // when there was last no backlog anywhere
 	open       [Queries]atomic.Int64 // queries
 	passes     atomic.Int64          // of the others
 	floodUntil [Queries]atomic.Int64
-	demand     demand
+	demand     demand // the work that a flood asks for
 }
 
 // NewAdmission returns one for a gateway that has memory for maxOpen waiting queries.
 func NewAdmission(cores *Cores, maxOpen int, clock func() time.Time) *Admission {
 	dashboards, _ := lru.New[string, *History](1 << 16) // It fails only for a size below 1.
-	return &Admission{cores: cores, maxOpen: int64(min(max(maxOpen, manyPanels), openPerCore*cores.Count())), clock: clock, epoch: clock().Add(-time.Hour), seed: maphash.MakeSeed(), dashboards: dashboards}
+	return &Admission{cores: cores, maxOpen: int64(min(max(maxOpen, manyPanels), openPerCore*cores.Count())), clock: clock, epoch: clock().Add(-time.Hour), dashboards: dashboards}
 }
 
 func (a *Admission) now() time.Duration { return a.clock().Sub(a.epoch) }
@@ -98,16 +90,16 @@ func (a *Admission) dashboard(name string) *History {
 
 // Meet starts the History of a text that has none, and reports whether the text is worth room in a cache at first sight.
 func (a *Admission) Meet(dashboard string, shape uint64) (_ *History, keep bool) {
-	now, from := a.now(), a.dashboard(dashboard)
-	all, ofShape, ofDashboard := a.texts.add(now), a.shapes[shape%uint64(len(a.shapes))].add(now), from.texts.add(now)
-	h := &History{stranger: dashboard != "" && ofDashboard > manyPanels}
-	vouched := from.established.Load() || dashboard == "" && ofDashboard <= manyPanels // as is a query typed in an incident
-	if all > manyTexts/2 && (h.stranger || ofShape > manyPanels && !vouched) {
+	now := a.now()
+	texts := a.texts.add(now, 1, shape, dashboard)
+	h := &History{stranger: dashboard != "" && texts.dashboard > manyPanels}
+	vouched := a.dashboard(dashboard).established.Load() || dashboard == "" && texts.dashboard <= manyPanels // as is a query typed in an incident
+	if texts.all > manyTexts && (h.stranger || texts.shape > manyPanels && !vouched) {
 		h.stormed.Store(int64(now))
 		a.stormed.Store(int64(now))
 		return h, false
 	}
-	return h, all <= manyTexts || vouched
+	return h, texts.all <= 2*manyTexts || vouched
 }
 
 // OfStorm reports whether a text came with a storm lately.
@@ -233,13 +225,13 @@ func (a *Admission) judge(q Query, class Class, cost, here, there, now time.Dura
 	if delay > hopeless || full {
 		until.Store(int64(now + settle))
 	}
-	if int64(now) >= until.Load() || q.Displaced {
+	flood := int64(now) < until.Load()
+	if !flood && delay <= Calm {
 		return nil
 	}
-	alike, usual, costly := a.demand.add(now, float64(cost), q.Shape, maphash.String(a.seed, q.Dashboard))
-	limit := shortWait + time.Duration((1-alike)*(1-costly/2)*float64(longWait-shortWait))
-	limit += time.Duration(max(usual-alike, 0) * float64(hopeless/4)) // It is a bystander, and the flood is some others'.
-	if delay <= limit && (!full || !a.OfStorm(q.History) && a.open[Fresh].Load() < 2*a.maxOpen) {
+	blame := a.demand.add(now, cost.Seconds(), q.Shape, q.Dashboard).blame
+	limit := max(time.Duration(min(float64(floodWait)/blame, float64(settle))), Calm)
+	if !flood || q.Displaced || delay <= limit && (!full || !a.OfStorm(q.History) && a.open[Fresh].Load() < 2*a.maxOpen) {
 		return nil
 	}
 	until.Store(int64(now + settle))
@@ -271,50 +263,4 @@ func (t Ticket) Done(cost time.Duration) {
 			usual.Add((int64(cost) - usual.Load()) / 16)
 		}
 	}
-}
-
-// A rate counts events by the second. Racing calls may lose a few.
-type rate struct{ second, last, count atomic.Int64 }
-
-// add counts one, and returns the number in this second or in the last, whichever is greater.
-func (r *rate) add(now time.Duration) int64 {
-	at := int64(now / time.Second)
-	if was := r.second.Load(); at > was && r.second.CompareAndSwap(was, at) {
-		if r.last.Store(r.count.Swap(0)); at > was+1 {
-			r.last.Store(0)
-		}
-	}
-	return max(r.count.Add(1), r.last.Load())
-}
-
-// demand is the work that a flood has asked for lately, by the hashes of shapes and of dashboards. It halves every second.
-type demand struct {
-	mu                  sync.Mutex
-	second              time.Duration
-	all, queries, alike float64
-	by                  [2][1 << 12]float64
-}
-
-// add counts a query, and returns the part of all demand that is like it, the mean of that over all demand, and its cost beside
-// the mean cost. All are from 0 to 1.
-func (d *demand) add(now time.Duration, cost float64, shape, dashboard uint64) (alike, usual, costly float64) {
-	d.mu.Lock()
-	defer d.mu.Unlock()
-	if passed := now/time.Second - d.second; passed > 0 {
-		fade := 1 / float64(uint64(1)<<min(passed, 62))
-		d.second, d.all, d.queries, d.alike = d.second+passed, d.all*fade, d.queries*fade, d.alike*fade
-		for i := range d.by {
-			for k := range d.by[i] {
-				d.by[i][k] *= fade
-			}
-		}
-	}
-	d.all, d.queries = d.all+cost, d.queries+1
-	for i, hash := range [...]uint64{shape, dashboard} {
-		own := &d.by[i][hash%uint64(len(d.by[i]))]
-		*own += cost
-		alike += *own / d.all / 2
-	}
-	d.alike += alike * cost
-	return alike, d.alike / d.all, cost / (cost + d.all/d.queries)
 }

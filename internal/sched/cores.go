@@ -175,7 +175,8 @@ func (c *Cores) restLocked(gaveWay time.Duration) {
 }
 
 // chargeLocked counts one turn of a class.
-func (c *Cores) chargeLocked(class Class, worked time.Duration) {
+func (c *Cores) chargeLocked(w *Worker, worked time.Duration) {
+	class := w.job.class
 	q, weight := &c.queues[class], traits[class].weight
 	if class == WarmUp && c.anyBehindLocked(Fresh) { // It is the cure, so it gets a third.
 		weight = 0
@@ -186,7 +187,10 @@ func (c *Cores) chargeLocked(class Class, worked time.Duration) {
 		}
 	}
 	q.share, q.served = q.share+worked/weight, q.served+worked/time.Duration(max(q.jobs, 1))
-	q.done, q.worked = q.done+worked.Seconds(), q.worked+worked
+	if q.worked += worked; 2*(w.end-w.job.start)*time.Duration(q.jobs) < q.left {
+		worked /= 2 // A small job passes the backlog and does not clear it, and more of its kind are likely to come.
+	}
+	q.done += worked.Seconds()
 }
 
 func (c *Cores) enqueueLocked(w *Worker) {

@@ -185,7 +185,7 @@ func TestAFloodCostsOnlyTheFlood(t *testing.T) {
 				require.Zero(s.t, all.hung)
 				require.NotZero(s.t, late.refused)
 				require.Zero(s.t, all.slowestRefusal)
-				require.Less(s.t, late.p99, 2*longWait)
+				require.Less(s.t, late.p99, 2*time.Second)
 				const room = 1 - 0.12 - 0.05
 				require.Greater(s.t, float64(late.answered)*flood.cost.Seconds(), 0.9*20*room, "the cores stay in use")
 				require.Equal(s.t, tally{}, tally{refused: lookups.between(70, 90).refused, hung: lookups.between(0, 115).hung})
@@ -240,8 +240,7 @@ func TestAMixedFloodLosesItsCostlyQueriesFirst(t *testing.T) {
 		cheap, costly := &load{to: 80, perSecond: 500, cost: ms, texts: 1000, shapes: 500}, &load{to: 80, perSecond: 30, cost: 50 * ms, texts: 100, shapes: 100}
 		s.run(cheap, costly)
 		require.Zero(s.t, cheap.between(0, 80).hung+costly.between(0, 80).hung)
-		// The 15 s of backlog that began the flood take 35 s more to clear beside the cheap queries, and cost some of those.
-		require.Zero(s.t, cheap.between(50, 80).refused)
+		require.Zero(s.t, cheap.between(0, 80).refused)
 		require.NotZero(s.t, costly.between(50, 80).refused)
 		require.NotZero(s.t, costly.between(50, 80).answered)
 	})

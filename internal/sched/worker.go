@@ -178,7 +178,7 @@ func (w *Worker) settleLocked(worked time.Duration, stays bool, cores int) {
 	q, all := &c.queues[j.class], time.Duration(j.worked.Load())
 	q.note(time.Now(), cores)
 	if w.inTurnSince.Store(0); w.running {
-		c.chargeLocked(j.class, max(worked, j.class.Turn()))
+		c.chargeLocked(w, max(worked, j.class.Turn()))
 		c.running, w.running = slices.DeleteFunc(c.running, func(o *Worker) bool { return o == w }), false
 		if c.patientLocked(w) {
 			c.restLocked(w.gaveWay)
