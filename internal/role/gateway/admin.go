@@ -58,7 +58,12 @@ func (route jsonRoute) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 		return
 	}
 	w.Header().Set("Content-Type", "application/json")
-	_ = json.NewEncoder(w).Encode(reply) // the client has gone
+	// Either fails only if the client has gone.
+	if report, ok := reply.(json.RawMessage); ok { // The encoder would check all of its megabytes again.
+		_, _ = w.Write(append(report, '\n'))
+	} else {
+		_ = json.NewEncoder(w).Encode(reply)
+	}
 }
 
 func (a admin) cluster(_ http.ResponseWriter, r *http.Request) (any, error) {
