@@ -3,6 +3,7 @@ package process
 import (
 	"context"
 	"math"
+	"runtime"
 	"runtime/debug"
 	"runtime/metrics"
 	"time"
@@ -11,61 +12,78 @@ import (
 )
 
 const (
-	paceEvery = time.Second
+	// The pacer looks every paceEvery, and sooner if the room will be used up by then, but not within paceSoonest.
+	paceEvery, paceSoonest = time.Second, 10 * time.Millisecond
 
 	// The rate of allocation rises slowly and falls fast. Room that one wide query won would be resident long after it.
 	riseSpan, fallSpan = time.Minute, 10 * time.Second
 
-	// Marking costs about 0.3 ms for a live megabyte, and a core is taken to be worth 16 GB. The sum of the two costs is
-	// then least with room of sqrt(balance * live * rate). journal/ingest.md has the figures.
-	balance = 5 * time.Second
+	// A core is taken to be worth coreBytes of memory. The cost of collections and of the room between them is then least
+	// with room of sqrt(coreBytes * seconds of a collection * rate). journal/collector.md has the figures.
+	coreBytes = 16e9
 
-	// Room is at least minRoom or a tenth of the live heap, and at most maxRoom or the live heap less that, whichever is more.
+	// Room is at least minRoom or a tenth of the live heap, and at most maxRoom or the live heap, whichever is more.
 	// A heap smaller than minRoom is sure only of its own size.
 	minRoom, maxRoom = 20 << 20, 96 << 20
-	// GOGC is a share of a live heap that may have grown by the next collection, so a tiny one must not make it huge.
-	maxPercent = 400
+
+	// The runtime's own goal is goalRooms away. GOGC is a share of a live heap that may have grown by the next collection, so a
+	// tiny one must not make it over maxPercent.
+	goalRooms, maxPercent = 2, 400
 )
 
-// PaceCollector sets the whole process' GOGC from its rate of allocation, until ctx ends. A fixed GOGC gives a large, quiet
-// heap far more room than it needs, and a small, busy one too little. The memory limit still holds.
+// PaceCollector starts the whole process' garbage collections until ctx ends, as often as their cost and the rate of allocation
+// warrant. The runtime would start each just in time for its goal, and when it is late, every query that allocates has to stop and
+// help. So its goal is set well beyond the room, where it only bounds a burst. The memory limit still holds.
 func PaceCollector(ctx context.Context) {
-	samples := []metrics.Sample{{Name: "/gc/heap/allocs:bytes"}, {Name: "/gc/heap/live:bytes"}}
-	ticker := pulse.NewTicker(paceEvery)
-	defer ticker.Stop()
+	samples := []metrics.Sample{
+		{Name: "/gc/heap/allocs:bytes"}, {Name: "/gc/heap/live:bytes"}, {Name: "/gc/cycles/total:gc-cycles"}, {Name: "/cpu/classes/gc/total:cpu-seconds"},
+	}
 	var p pacer
-	for percent := 0; ; {
-		select {
-		case <-ctx.Done():
-			return
-		case <-ticker.C:
-			ticker.Next()
-		}
+	for percent, wait := 0, paceEvery; pulse.Sleep(ctx, min(wait, pulse.Until(paceEvery))); {
 		metrics.Read(samples)
-		// Setting it stops the world, so small changes wait.
-		if want := p.tick(samples[0].Value.Uint64(), samples[1].Value.Uint64()); 8*max(want-percent, percent-want) > percent {
+		var want int
+		want, wait = p.tick(reading{time.Now(), float64(samples[0].Value.Uint64()), float64(samples[1].Value.Uint64()), samples[2].Value.Uint64(), samples[3].Value.Float64()})
+		if 8*max(want-percent, percent-want) > percent { // Setting it stops the world, so small changes wait.
 			percent = want
 			debug.SetGCPercent(percent)
 		}
+		if wait == 0 {
+			runtime.GC()
+		}
 	}
+}
+
+// A reading is the runtime's counters at one time.
+type reading struct {
+	at              time.Time
+	allocated, live float64 // bytes
+	cycles          uint64
+	collecting      float64 // seconds of CPU
 }
 
 type pacer struct {
-	allocated    uint64
-	rate, recent float64 // bytes a second, averaged over riseSpan and fallSpan
+	last, collected reading // the latest, and the last before the latest collection ended
+	rate, recent    float64 // bytes a second, averaged over riseSpan and fallSpan
+	cost            float64 // seconds of CPU for a collection
 }
 
-// tick takes the bytes allocated so far and those live, every paceEvery, and returns GOGC.
-func (p *pacer) tick(allocated, live uint64) int {
+// tick returns GOGC, and the time until the next look, which is 0 if a collection is due.
+func (p *pacer) tick(now reading) (percent int, wait time.Duration) {
+	passed := now.at.Sub(p.last.at).Seconds()
 	average := func(rate float64, span time.Duration) float64 {
-		return rate + (float64(allocated-p.allocated)-rate*paceEvery.Seconds())/span.Seconds()
+		return rate + ((now.allocated-p.last.allocated)/passed-rate)*min(passed/span.Seconds(), 1)
 	}
 	p.recent = average(p.recent, fallSpan)
-	p.rate, p.allocated = min(average(p.rate, riseSpan), p.recent), allocated
-	if live == 0 {
-		return 100
+	p.rate = min(average(p.rate, riseSpan), p.recent)
+	if cycles := now.cycles - p.last.cycles; cycles > 0 {
+		p.cost, p.collected = (p.cost+(now.collecting-p.last.collecting)/float64(cycles))/2, now
 	}
-	heap := float64(live)
-	room := min(max(math.Sqrt(balance.Seconds()*heap*p.rate), min(heap, minRoom), heap/10), max(maxRoom, heap-maxRoom))
-	return min(int(100*room/heap), maxPercent)
+	if p.last = now; now.live == 0 {
+		return 100, paceEvery
+	}
+	room := min(max(math.Sqrt(coreBytes*p.cost*p.rate), min(now.live, minRoom), now.live/10), max(maxRoom, now.live))
+	if left := room - (now.allocated - p.collected.allocated); left > 0 {
+		wait = max(time.Duration(min(left/(p.recent+1), paceEvery.Seconds())*float64(time.Second)), paceSoonest)
+	}
+	return min(int(100*goalRooms*room/now.live), maxPercent), wait
 }

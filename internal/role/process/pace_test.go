@@ -2,40 +2,60 @@ package process
 
 import (
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 )
 
-func TestRoomFollowsTheRateOfAllocation(t *testing.T) {
-	const mib = 1 << 20
-	var p pacer
-	var allocated uint64
+const mib = 1 << 20
+
+// A heap is a process whose collections cost so much, and happen only when its pacer says.
+type heap struct {
+	pacer
+	now reading
+}
+
+// run allocates for a while, and returns the bytes between the last two collections, and GOGC.
+func (h *heap) run(length time.Duration, live, perSecond float64, cost time.Duration) (room float64, percent int) {
+	h.now.live = live
+	for end, last := h.now.at.Add(length), h.now.allocated; h.now.at.Before(end); {
+		var wait time.Duration
+		if percent, wait = h.tick(h.now); wait == 0 {
+			room, last, wait = h.now.allocated-last, h.now.allocated, time.Millisecond
+			h.now.cycles, h.now.collecting = h.now.cycles+1, h.now.collecting+cost.Seconds()
+		}
+		h.now.at, h.now.allocated = h.now.at.Add(wait), h.now.allocated+perSecond*wait.Seconds()
+	}
+	return room, percent
+}
+
+func TestRoomFollowsTheRateOfAllocationAndTheCostOfCollecting(t *testing.T) {
+	h := heap{now: reading{at: time.Now()}}
 	for _, c := range []struct {
 		name            string
-		live, perSecond uint64
-		percent         int
+		live, perSecond float64 // MiB
+		cost            time.Duration
+		room            float64
 	}{
-		{"just started", 0, 0, 100},
-		{"large and steady", 2000 * mib, 40 * mib, 31},
-		{"large and busy", 1000 * mib, 2000 * mib, 90},
-		{"large and quiet again", 1000 * mib, mib, 10},
-		{"medium and steady", 200 * mib, 4 * mib, 31},
-		{"medium and busy", 256 * mib, 2000 * mib, 62},
-		{"small and busy", 10 * mib, 2000 * mib, 400},
-		{"small and idle", 10 * mib, mib / 10, 100},
-		{"small and in use", 40 * mib, mib, 50},
+		{"large and steady", 2000, 40, 600 * time.Millisecond, 605},
+		{"the same with few pointers", 2000, 40, 150 * time.Millisecond, 302},
+		{"large and busy", 1000, 2000, 300 * time.Millisecond, 1000},
+		{"large and quiet again", 1000, 1, 300 * time.Millisecond, 100},
+		{"medium and steady", 200, 4, 60 * time.Millisecond, 61},
+		{"small and busy", 10, 200, 10 * time.Millisecond, 96},
+		{"small and idle", 10, 0.1, 3 * time.Millisecond, 10},
+		{"small and in use", 40, 1, 12 * time.Millisecond, 20},
 	} {
-		var percent int
-		for range 10 * riseSpan / paceEvery {
-			allocated += uint64(float64(c.perSecond) * paceEvery.Seconds())
-			percent = p.tick(allocated, c.live)
-		}
-		require.InDelta(t, c.percent, percent, 1, c.name)
+		room, percent := h.run(10*riseSpan, c.live*mib, c.perSecond*mib, c.cost)
+		require.InEpsilon(t, c.room, room/mib, 0.05, c.name)
+		require.InEpsilon(t, min(100*goalRooms*c.room/c.live, maxPercent), percent, 0.05, c.name)
 	}
 }
 
 func TestOneBurstWinsLittleRoom(t *testing.T) {
-	const gib = 1 << 30
-	var p pacer
-	require.InDelta(t, 29, p.tick(gib, gib), 1)
+	h := heap{now: reading{at: time.Now()}}
+	h.run(10*riseSpan, 1024*mib, 4*mib, 300*time.Millisecond)
+	h.now.allocated += 1024 * mib
+	_, percent := h.run(time.Second, 1024*mib, 4*mib, 300*time.Millisecond)
+	require.InDelta(t, goalRooms*29, percent, 2)
 }
