@@ -3,15 +3,17 @@ package process
 import (
 	"os"
 	"runtime"
+	"sync"
 	"syscall"
 	"time"
 
 	"golang.org/x/sys/unix"
-
-	"harborline.example/tidemark/internal/pulse"
 )
 
 const monitorSlack, usualSlack = 500 * time.Microsecond, 50 * time.Microsecond
+
+// spareThreads are for blocking system calls, such as a node's writes to its disk.
+const spareThreads = 24
 
 // SlowMonitor makes Go's monitor thread poll a seventh as often. After a system call in an idle process it sleeps 20 µs at
 // a time for as long as anything runs, which was a quarter of a lightly loaded node's CPU (journal/messages.md).
@@ -27,14 +29,25 @@ func SlowMonitor() {
 			_ = syscall.Exec(program, os.Args, os.Environ())
 		}
 	}
-	// The other threads inherit it too, and should not keep it. Those that do the work soon get their turn at this.
 	setSlack(usualSlack)
-	go func() {
-		for ticker := pulse.NewTicker(time.Second); ; ticker.Next() {
-			<-ticker.C
+	startThreads(runtime.GOMAXPROCS(0) + spareThreads)
+}
+
+// startThreads leaves n idle threads with the usual slack. Those that exist already have the monitor's, as would any that it had to
+// start, and such a thread sleeps that long before it takes over a goroutine from a busy one.
+func startThreads(n int) {
+	var all sync.WaitGroup
+	all.Add(n)
+	for range n {
+		go func() {
+			runtime.LockOSThread()
+			defer runtime.UnlockOSThread()
 			setSlack(usualSlack)
-		}
-	}()
+			all.Done()
+			all.Wait()
+		}()
+	}
+	all.Wait()
 }
 
 func slack() time.Duration {
