@@ -14,7 +14,7 @@ import (
 // These follow from what users wait for, and not from any machine.
 const (
 	// Nothing is refused until a query would wait for hopeless, which is half of Grafana's timeout. Then a flood is on, until
-	// nothing has been refused for settle. In a flood a query may wait for floodWait over its blame, from Calm to settle.
+	// nothing has been refused for settle. In a flood a query may wait for floodWait over its blame, from Calm to three times that.
 	hopeless, floodWait = 15 * time.Second, time.Second / 2
 	// Calm is the backlog below which no query is refused.
 	Calm = time.Second / 4
@@ -66,7 +66,6 @@ type Admission struct {
 	stormed    atomic.Int64
 	calmAt     atomic.Int64          // when there was last no backlog anywhere
 	open       [Queries]atomic.Int64 // queries
-	passes     atomic.Int64          // of the others
 	floodUntil [Queries]atomic.Int64
 	demand     demand // the work that a flood asks for
 }
@@ -115,78 +114,57 @@ func (a *Admission) lately(at *atomic.Int64) bool {
 
 // A Ticket is an admitted query's. Its holder must call Done.
 type Ticket struct {
-	Class           Class
-	Cost            time.Duration // a guess at the work on its busiest node
-	a               *Admission
-	text, dashboard *History
-	shape           *atomic.Int64
+	Class Class
+	Cost  time.Duration // a guess at the work on its busiest node: its text's last, or its shape's, or the usual
+	a     *Admission
+	text  *History
+	shape *atomic.Int64
 }
 
 // Admit returns when a query may begin, or refuses it at once. The Ticket has the query's class either way.
 func (a *Admission) Admit(ctx context.Context, q Query) (Ticket, error) {
-	t := Ticket{a: a, text: q.History, dashboard: a.dashboard(q.Dashboard), shape: &a.costs[q.Shape%uint64(len(a.costs))]}
+	t := Ticket{a: a, text: q.History, shape: &a.costs[q.Shape%uint64(len(a.costs))]}
 	now, known := a.now(), append(make([]*History, 0, 2), q.History)
 	if q.Dashboard != "" {
-		known = append(known, t.dashboard)
+		known = append(known, a.dashboard(q.Dashboard))
 	}
 	a.establish(q, known, now)
 	t.Class = a.classOf(q, known)
-	t.Cost = t.cost(q.Light)
+	cost := cmp.Or(t.text.cost.Load(), t.shape.Load())
+	if cost == 0 && !q.Light {
+		cost = a.usualCost.Load()
+	}
+	t.Cost = max(time.Duration(cost), t.Class.Turn())
 	here, there := a.cores.PressureOf(t.Class).Delay(max(t.Cost, 2*t.Class.Turn())), q.Delay(t.Class, t.Cost)
 	if err := a.judge(q, t.Class, t.Cost, here, there, now); err != nil {
 		return t, err
 	}
-	if a.open[t.Class].Add(1); !t.waits() {
-		return t, nil
-	}
-	var rank int64
-	if t.Class == Established && here > overrun { // They came while there was room, and now there is none: the oldest keep theirs.
-		rank = known[len(known)-1].first.Load()
-	}
-	err := a.pass(ctx, t.Class, rank)
+	a.open[t.Class].Add(1)
+	err := t.pass(ctx, false)
 	if err != nil {
 		t.Done(0)
 	}
 	return t, err
 }
 
-// passTogether rules and established queries begin for each time that one gives way. One at a time would make a dashboard's
-// panels wait out a flood's refusals one after another.
-const passTogether = 16
-
-// begun is the rank of a query that has had replies.
-const begun = -1
+// Resume is called when a query's replies have come, and returns when it may go on.
+func (t Ticket) Resume(ctx context.Context) error { return t.pass(ctx, true) }
 
 // pass returns when the gateway has had nothing else to do. A query's work there is short and scattered, and cannot be held back
-// once it runs, so each stretch of it begins with this. Only a query that has not begun gives way to other processes.
-func (a *Admission) pass(ctx context.Context, class Class, rank int64) error {
-	w := a.cores.Begin(class)
-	defer w.End()
-	if w.job.rank = rank; rank != begun {
-		w.Expect(2 * class.Turn()) // It will be back.
-	}
-	switch {
-	case class != Fresh && a.passes.Add(1)%passTogether != 0:
-		return w.wait(ctx, toNone)
-	case rank == begun:
-		return w.wait(ctx, toProcess)
-	}
-	return w.wait(ctx, toAll)
-}
-
-// waits reports whether the query takes turns on the gateway. A rule or an established one does only while they are many, since
-// it would otherwise wait out a flood's refusals.
-func (t Ticket) waits() bool {
-	return t.Class == Fresh || t.a.open[t.Class].Load() > max(t.a.maxOpen/8, manyPanels)
-}
-
-// Resume is called when a query's replies have come, and returns when it may go on. It goes before the queries of its class that
-// have not begun, so a gateway that is behind begins no more.
-func (t Ticket) Resume(ctx context.Context) error {
-	if t.a == nil || !t.waits() {
+// once it runs, so each stretch of it begins with this. Rules and established queries pass at once unless they are many, since
+// they would wait out a flood's refusals.
+func (t Ticket) pass(ctx context.Context, begun bool) error {
+	if t.a == nil || t.Class != Fresh && t.a.open[t.Class].Load() <= max(t.a.maxOpen/8, manyPanels) {
 		return nil
 	}
-	return t.a.pass(ctx, t.Class, begun)
+	w := t.a.cores.Begin(t.Class)
+	defer w.End()
+	if begun || t.Class != Fresh {
+		w.job.rank = pressing
+	} else {
+		w.Expect(2 * t.Class.Turn()) // It will be back.
+	}
+	return w.Wait(ctx)
 }
 
 // classOf takes an instant that keeps coming from no dashboard for a rule, since vmalert does not say who it is.
@@ -230,7 +208,7 @@ func (a *Admission) judge(q Query, class Class, cost, here, there, now time.Dura
 		return nil
 	}
 	blame := a.demand.add(now, cost.Seconds(), q.Shape, q.Dashboard).blame
-	limit := max(time.Duration(min(float64(floodWait)/blame, float64(settle))), Calm)
+	limit := max(time.Duration(min(float64(floodWait)/blame, float64(3*floodWait))), Calm)
 	if !flood || q.Displaced || delay <= limit && (!full || !a.OfStorm(q.History) && a.open[Fresh].Load() < 2*a.maxOpen) {
 		return nil
 	}
@@ -244,23 +222,11 @@ func (a *Admission) judge(q Query, class Class, cost, here, there, now time.Dura
 	return fault.Refused("%s, and rules and established dashboards go first", cause)
 }
 
-// cost guesses the work on the query's busiest node: from its text's last run, or its shape's, or from the usual new text of its
-// dashboard, or of all.
-func (t Ticket) cost(light bool) time.Duration {
-	cost := cmp.Or(t.text.cost.Load(), t.shape.Load())
-	if cost == 0 && !light {
-		cost = cmp.Or(t.dashboard.cost.Load(), t.a.usualCost.Load())
-	}
-	return max(time.Duration(cost), t.Class.Turn())
-}
-
 // Done takes the work that the query cost its busiest node, or 0 if that is not known.
 func (t Ticket) Done(cost time.Duration) {
 	t.a.open[t.Class].Add(-1)
 	if cost > 0 && t.text.cost.Swap(int64(cost)) == 0 {
 		t.shape.Store(int64(cost))
-		for _, usual := range [...]*atomic.Int64{&t.dashboard.cost, &t.a.usualCost} {
-			usual.Add((int64(cost) - usual.Load()) / 16)
-		}
+		t.a.usualCost.Add((int64(cost) - t.a.usualCost.Load()) / 16)
 	}
 }

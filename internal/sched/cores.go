@@ -1,7 +1,7 @@
 package sched
 
 import (
-	"container/heap"
+	"cmp"
 	"math"
 	"runtime"
 	"slices"
@@ -22,8 +22,7 @@ const restTimes, shortestRest, longestRest = 3, time.Millisecond, 10 * time.Mill
 // whose holder waits for a turn.
 const overrun = 10 * time.Millisecond
 
-// Cores gives turns to Workers, to as many at a time as there are cores. It is safe for concurrent use. A nil Cores lets
-// everything run at once.
+// Cores gives turns to Workers, to as many at a time as there are cores. It is safe for concurrent use.
 type Cores struct {
 	count func() int
 	yield func(toOtherProcesses bool) // nil if they are not the process' cores
@@ -39,30 +38,19 @@ type Cores struct {
 
 // Process returns the Cores of this process. Their number follows GOMAXPROCS, and so a container's limit.
 var Process = sync.OnceValue(func() *Cores {
-	return &Cores{count: func() int { return runtime.GOMAXPROCS(0) }, yield: func(toOtherProcesses bool) {
-		if toOtherProcesses {
-			yield.Now()
-		} else {
-			yield.InProcess()
-		}
-	}}
+	return &Cores{count: func() int { return runtime.GOMAXPROCS(0) }, yield: yield.To}
 })
 
 // New returns Cores that stand for so many places of another kind, such as in memory. A turn there may be of any length.
 func New(count int) *Cores { return &Cores{count: func() int { return count }} }
 
 // Count returns the number of cores.
-func (c *Cores) Count() int {
-	if c == nil {
-		return runtime.GOMAXPROCS(0)
-	}
-	return c.count()
-}
+func (c *Cores) Count() int { return c.count() }
 
 // A queue is one class. Its jobs run in the order in which they would end if they all shared the cores equally. So none ends
 // later than it would then, and few are under way at a time, each with its memory.
 type queue struct {
-	waiting waiters
+	waiting []*Worker     // in that order
 	share   time.Duration // work done over weight; the class with the least goes next
 	served  time.Duration // the work that each job would have had by equal shares, since the start
 	jobs    int
@@ -104,9 +92,6 @@ func (q *queue) pressure(slowness float64) Pressure {
 
 // PressureOf returns what waits in a class.
 func (c *Cores) PressureOf(class Class) Pressure {
-	if c == nil {
-		return Pressure{}
-	}
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	q := &c.queues[class]
@@ -125,9 +110,6 @@ func (c *Cores) Free() int {
 func (c *Cores) Running() int { return c.countRunning(func(*Worker) bool { return true }) }
 
 func (c *Cores) countRunning(counts func(*Worker) bool) (n int) {
-	if c == nil {
-		return 0
-	}
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	for _, w := range c.running {
@@ -198,7 +180,10 @@ func (c *Cores) enqueueLocked(w *Worker) {
 	if len(q.waiting) == 0 {
 		q.share = max(q.share, c.clock) // Time without work earns no claim.
 	}
-	heap.Push(&q.waiting, w)
+	at, _ := slices.BinarySearchFunc(q.waiting, w, func(a, b *Worker) int {
+		return cmp.Or(cmp.Compare(a.job.rank, b.job.rank), cmp.Compare(a.end, b.end), a.job.began.Compare(b.job.began), -1)
+	})
+	q.waiting = slices.Insert(q.waiting, at, w)
 }
 
 // watchLocked makes sure of another dispatch while workers wait, and returns how many have overrun.
@@ -240,38 +225,9 @@ func (c *Cores) grantLocked(cores int) {
 		if next == nil {
 			return
 		}
-		w := heap.Pop(&next.waiting).(*Worker)
+		w := next.waiting[0]
+		next.waiting = slices.Delete(next.waiting, 0, 1)
 		c.clock, c.running, w.running = max(c.clock, next.share), append(c.running, w), true
 		w.granted <- struct{}{}
 	}
-}
-
-// waiters is a heap of the workers that want a core, by their jobs' ends.
-type waiters []*Worker
-
-func (ws waiters) Len() int { return len(ws) }
-
-func (ws waiters) Less(i, j int) bool {
-	a, b := ws[i], ws[j]
-	if a.job.rank != b.job.rank {
-		return a.job.rank < b.job.rank
-	}
-	return a.end < b.end || a.end == b.end && a.job.began.Before(b.job.began)
-}
-
-func (ws waiters) Swap(i, j int) {
-	ws[i], ws[j] = ws[j], ws[i]
-	ws[i].index, ws[j].index = i, j
-}
-
-func (ws *waiters) Push(x any) {
-	x.(*Worker).index = len(*ws)
-	*ws = append(*ws, x.(*Worker))
-}
-
-func (ws *waiters) Pop() any {
-	last := len(*ws) - 1
-	w := (*ws)[last]
-	(*ws)[last], *ws = nil, (*ws)[:last]
-	return w
 }

@@ -1,19 +1,21 @@
 package sched
 
 import (
-	"container/heap"
 	"context"
 	"slices"
 	"sync/atomic"
 	"time"
 )
 
+// pressing is the rank of a job that goes first in its class, and yields to no other process.
+const pressing = -1
+
 // A job is the work of some Workers, which have one fair share between them.
 type job struct {
 	cores *Cores
 	class Class
 	began time.Time
-	rank  int64 // within its class the lowest goes first, whatever its size; 0 for most
+	rank  int // 0, or pressing
 
 	worked, expected atomic.Int64 // nanoseconds so far, and in all
 
@@ -36,7 +38,6 @@ type Worker struct {
 	// These are guarded by the lock of cores.
 	running bool
 	end     time.Duration
-	index   int
 	granted chan struct{}
 }
 
@@ -52,9 +53,6 @@ func (w *Worker) Helper() *Worker { return &Worker{job: w.job} }
 // Room returns how many more workers of the job would soon have a core, since they would go before those that have it now.
 func (w *Worker) Room() int {
 	j, c := w.job, w.job.cores
-	if c == nil {
-		return c.Count() - 1
-	}
 	room := c.Count() - 1
 	c.mu.Lock()
 	defer c.mu.Unlock()
@@ -99,23 +97,10 @@ func (w *Worker) Pause(ctx context.Context) error {
 
 // Wait ends the worker's turn, and returns when it has the next and all else that was ready has run. It fails only if it
 // has to queue and ctx ends, and has then called End.
-func (w *Worker) Wait(ctx context.Context) error { return w.wait(ctx, toAll) }
-
-// A reach is to whom a worker may give way before its turn.
-type reach uint8
-
-const (
-	toNone reach = iota
-	toProcess
-	toAll
-)
-
-func (w *Worker) wait(ctx context.Context, to reach) error {
+func (w *Worker) Wait(ctx context.Context) error {
 	c, worked, asked := w.job.cores, w.turn(), time.Now()
 	w.job.worked.Add(int64(worked))
-	if w.since = asked; c == nil {
-		return nil
-	}
+	w.since = asked
 	if w.granted == nil {
 		w.granted = make(chan struct{}, 1)
 	}
@@ -138,8 +123,8 @@ func (w *Worker) wait(ctx context.Context, to reach) error {
 		}
 	}
 	granted := time.Now()
-	if c.yield != nil && to != toNone {
-		c.yield(to == toAll && (behind || w.job.class == WarmUp || w.job.worked.Load() >= int64(w.job.class.Turn())))
+	if c.yield != nil {
+		c.yield(w.job.rank != pressing && (behind || w.job.class == WarmUp || w.job.worked.Load() >= int64(w.job.class.Turn())))
 	}
 	w.since = time.Now()
 	w.inTurnSince.Store(int64(w.since.Sub(w.job.began)) + 1)
@@ -164,8 +149,8 @@ func (w *Worker) leave(worked time.Duration, queued bool) {
 	defer c.mu.Unlock()
 	if queued && w.running {
 		<-w.granted
-	} else if queued {
-		heap.Remove(&c.queues[w.job.class].waiting, w.index)
+	} else if q := &c.queues[w.job.class]; queued {
+		q.waiting = slices.DeleteFunc(q.waiting, func(o *Worker) bool { return o == w })
 	}
 	w.settleLocked(worked, false, cores)
 	c.dispatchLocked(cores)

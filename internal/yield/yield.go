@@ -22,19 +22,18 @@ const Every = 250 * time.Microsecond
 var inKernel atomic.Int64
 
 // Now returns once all that was ready has had a core. It takes about a microsecond if nothing is.
-func Now() {
-	InProcess()
-	inKernel.Add(1)
-	defer inKernel.Add(-1)
-	toOtherProcesses()
-}
+func Now() { To(true) }
 
-// InProcess is Now for work that has had no core yet, and so owes other processes nothing.
-func InProcess() {
+// To is Now, with or without other processes. Work that has had no core yet owes them nothing.
+func To(otherProcesses bool) {
 	p := pollers.Get().(*poller)
-	defer pollers.Put(p)
 	if p.coresFull() {
 		p.pass()
+	}
+	if pollers.Put(p); otherProcesses {
+		inKernel.Add(1)
+		toOtherProcesses()
+		inKernel.Add(-1)
 	}
 }
 

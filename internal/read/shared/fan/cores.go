@@ -2,16 +2,12 @@ package fan
 
 import (
 	"context"
-	"time"
 
 	"harborline.example/tidemark/internal/sched"
 )
 
 // A loop's query has been admitted and holds memory, so whatever its class it is best finished soon.
 const class = sched.Established
-
-// longestWait for a turn lets a loop go on whose caller has the core that it waits for, as inside another loop.
-const longestWait = 50 * time.Millisecond
 
 // Serial is long work that one goroutine does in chunks of its own, and that takes turns on the process' cores. The zero value
 // is at rest. A nil Serial does nothing.
@@ -23,12 +19,8 @@ func (s *Serial) Work() {
 	case s == nil:
 	case s.worker == nil:
 		s.worker = sched.Process().Begin(class)
-	case s.worker.Due():
-		ctx, cancel := context.WithTimeout(context.Background(), longestWait)
-		defer cancel()
-		if s.worker.Wait(ctx) != nil {
-			s.worker = sched.Process().Begin(class)
-		}
+	default:
+		_ = s.worker.Pause(context.Background()) // It fails only with its context.
 	}
 }
 
