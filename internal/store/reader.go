@@ -1,11 +1,8 @@
 package store
 
 import (
-	"math"
 	"runtime"
 	"slices"
-
-	"github.com/prometheus/prometheus/model/value"
 
 	"harborline.example/tidemark/internal/store/block"
 	"harborline.example/tidemark/internal/store/head"
@@ -17,6 +14,12 @@ type (
 	Range = head.Range
 	// Ends names the samples at the ends of some windows.
 	Ends = block.Ends
+	// Edges is the times at which some windows begin and end.
+	Edges = block.Edges
+	// Counts is a list of whole numbers that never fall.
+	Counts = block.Counts
+	// Count is one of Counts.
+	Count = block.Count
 )
 
 // viewLen is how many series a Reader looks up under one lock. Their state fits the first-level cache.
@@ -25,6 +28,11 @@ const viewLen = 128
 // Reader reads the floats of series after series, as Load would. The series of one scrape have the same times, so it
 // finds those once for each run of such series, and then reads only the values that are asked for. The zero value is ready.
 type Reader struct {
+	// Edges may be set before Each, by a caller that needs only the first and the last time of each of those windows and how
+	// many samples it has. Thin then says that other times in T may be too early, which the files' stale markers rule out.
+	Edges Edges
+	Thin  bool
+
 	// Plain is false for a series that only Load can read, such as one with histograms or late samples. The rest is then void.
 	Plain bool
 	// T is the series' times, and must not be changed. SameTimes says that they are those of the last Plain series.
@@ -39,15 +47,21 @@ type Reader struct {
 	// Read sets these.
 	V     []float64 // parallel to T
 	Drops []int32   // the samples that are below the one before
+	// ReadCounts sets this.
+	Counts Counts
 
 	in      Range
 	view    head.View
 	states  []readState
 	files   []*file
+	series  []Series // in the view, as is at
+	at      int
 	inRange []int             // indexes files
-	inLife  []int             // those of inRange that the open series may be in
-	seeking []*segment.Finder // parallel to inLife
 	finders []segment.Finder  // parallel to files
+	seeking []*segment.Finder // parallel to inRange
+	search  segment.Search
+	sought  []segment.Sought
+	found   struct{ from, to int } // the series of the view that were sought last
 	decoder block.Decoder
 	warmed  uint64
 
@@ -77,8 +91,9 @@ type layout struct {
 	valid           bool
 	sources         []timelineIn
 	frozen, current head.Times // zero if there is no such run
-	covered         bool       // by the current run alone
-	ordered         bool       // no source has a sample between those of another
+	thin            bool
+	covered         bool // by the current run alone
+	ordered         bool // no source has a sample between those of another
 	places          []block.Placed
 	ofFrozen        block.Place
 	ofCurrent       block.Place
@@ -94,11 +109,11 @@ func (sh *Shard) Each(r *Reader, series []Series, in Range, visit func(i int) er
 			if err := sh.takeView(r, some, in); err != nil {
 				return sh.wrap(err)
 			}
-			for i := range some {
-				if err := r.open(&some[i], r.states[i]); err != nil {
+			for r.at = range some {
+				if err := r.open(r.states[r.at]); err != nil {
 					return sh.wrap(err)
 				}
-				if err := visit(first + i); err != nil {
+				if err := visit(first + r.at); err != nil {
 					return err
 				}
 			}
@@ -111,20 +126,21 @@ func (sh *Shard) Each(r *Reader, series []Series, in Range, visit func(i int) er
 func (r *Reader) release() {
 	r.view.Reset()
 	r.dropFiles()
-	r.frozen, r.current = head.Run{}, head.Run{}
+	r.frozen, r.current, r.series = head.Run{}, head.Run{}, nil
 }
 
 func (r *Reader) dropFiles() {
 	for _, i := range r.inRange {
 		r.finders[i].Reset(nil, 0, 0)
 	}
-	r.files, r.inRange = nil, r.inRange[:0]
+	r.files, r.inRange, r.seeking = nil, r.inRange[:0], r.seeking[:0]
 }
 
 // takeView notes the state of some series at one instant.
 func (sh *Shard) takeView(r *Reader, series []Series, in Range) error {
 	r.view.Reset()
-	r.states, r.layout.valid = r.states[:0], false
+	r.series, r.states, r.layout.valid = series, r.states[:0], false
+	r.found.from, r.found.to = r.found.from-r.found.to, 0
 	sh.mu.RLock()
 	in.MinT = max(in.MinT, sh.floor)
 	files, err := sh.files, sh.err
@@ -166,18 +182,18 @@ func (sh *Shard) takeView(r *Reader, series []Series, in Range) error {
 		for i := range r.finders {
 			if files[i].Overlaps(in.MinT, in.MaxT) {
 				r.finders[i].Reset(files[i].Segment, in.MinT, in.MaxT)
-				r.inRange = append(r.inRange, i)
+				r.inRange, r.seeking = append(r.inRange, i), append(r.seeking, &r.finders[i])
 			}
 		}
 	}
 	return err
 }
 
-func (r *Reader) open(s *Series, state readState) error {
+func (r *Reader) open(state readState) error {
 	if r.Plain = state.buffer != notPlain; !r.Plain {
 		return nil
 	}
-	r.Newest, r.EndsStale, r.Rough, r.blocks, r.sources = state.newest, false, false, r.blocks[:0], r.sources[:0]
+	r.Newest, r.EndsStale, r.Rough, r.Thin, r.blocks, r.sources = state.newest, false, false, r.Edges.N > 0, r.blocks[:0], r.sources[:0]
 	l := &r.layout
 	var frozen, current head.Times
 	if state.buffer >= 0 && r.view.Current(state.buffer, &r.current) {
@@ -193,17 +209,17 @@ func (r *Reader) open(s *Series, state readState) error {
 		if state.buffer >= 0 && r.view.Frozen(state.buffer, &r.frozen) {
 			frozen = r.frozen.Times()
 		}
-		if err := r.openFiles(s); err != nil || !r.Plain {
+		if err := r.openFiles(); err != nil || !r.Plain {
 			l.valid = false
 			return err
 		}
 	}
-	if r.SameTimes = r.SameTimes && l.frozen == frozen && slices.Equal(l.sources, r.sources); !r.SameTimes {
+	if r.SameTimes = r.SameTimes && l.frozen == frozen && (r.Thin || !l.thin) && slices.Equal(l.sources, r.sources); !r.SameTimes {
 		if err := r.arrange(frozen); err != nil {
 			return err
 		}
 	}
-	if r.Plain = l.ordered; !r.Plain {
+	if r.Plain, r.Thin = l.ordered, l.thin; !r.Plain {
 		return nil
 	}
 	for i := len(r.blocks) - 1; i >= 0 && int(l.places[i].To) == len(r.T); i-- {
@@ -212,28 +228,56 @@ func (r *Reader) open(s *Series, state readState) error {
 	return nil
 }
 
-func (r *Reader) openFiles(s *Series) (err error) {
-	mint, maxt := s.life.clip(r.in.MinT, r.in.MaxT)
-	r.inLife, r.seeking = r.inLife[:0], r.seeking[:0]
-	for _, i := range r.inRange {
-		if r.files[i].Overlaps(mint, maxt) {
-			r.inLife, r.seeking = append(r.inLife, i), append(r.seeking, &r.finders[i])
+func (r *Reader) openFiles() (err error) {
+	if len(r.seeking) == 0 {
+		return nil
+	}
+	if r.at >= r.found.to {
+		if err := r.seek(); err != nil {
+			return err
 		}
 	}
-	segment.Seek(r.seeking, s.key)
-	for _, i := range r.inLife {
-		had, finder := len(r.blocks), &r.finders[i]
-		if r.blocks, err = finder.Open(r.blocks, s.key); err != nil {
-			return r.files[i].wrap(err)
+	at, key := r.at-r.found.from, r.series[r.at].key
+	for k, finder := range r.seeking {
+		if !finder.Has(at) {
+			continue
+		}
+		had := len(r.blocks)
+		if r.blocks, err = finder.Open(r.blocks, at, key); err != nil {
+			return r.files[r.inRange[k]].wrap(err)
 		}
 		if len(r.blocks) > had {
-			r.sources = append(r.sources, timelineIn{i, finder.Timeline.At})
+			r.sources = append(r.sources, timelineIn{r.inRange[k], finder.Timeline.At})
 		}
 	}
 	for i := range r.blocks {
-		r.Plain, r.Rough = r.Plain && r.blocks[i].Floats(), r.Rough || r.blocks[i].MayHideStale()
+		if b := &r.blocks[i]; b.MayHaveStale() {
+			r.Plain, r.Rough, r.Thin = r.Plain && b.Floats(), r.Rough || b.MayHideStale(), false
+		}
 	}
 	return nil
+}
+
+// seek finds the open series in the files, and with it those after it that are likely to need them too.
+func (r *Reader) seek() error {
+	const growth = 8
+	n := len(r.series) - r.at
+	switch {
+	case r.in.Tail == 0:
+	case r.at > r.found.to: // Memory has had enough for the series in between.
+		n = 1
+	default:
+		n = min(n, growth*max(r.found.to-r.found.from, 1))
+	}
+	r.found.from, r.found.to, r.sought = r.at, r.at+n, slices.Grow(r.sought[:0], n)[:n]
+	for i := range r.sought {
+		x, s := &r.sought[i], &r.series[r.at+i]
+		if x.Key, x.Range = s.key, segment.NoTimes(); r.states[r.at+i].buffer >= onlyFiles {
+			x.MinT, x.MaxT = s.life.clip(r.in.MinT, r.in.MaxT)
+		}
+	}
+	k, err := r.search.Run(r.seeking, r.sought)
+	return r.files[r.inRange[k]].wrap(err)
 }
 
 // arrange works out the times of a series that has others than the last.
@@ -249,8 +293,12 @@ func (r *Reader) arrange(frozen head.Times) (err error) {
 			return nil
 		}
 	}
+	var edges Edges
+	if l.thin = r.Thin && len(r.sources) > 0; l.thin {
+		edges = r.Edges
+	}
 	for _, s := range r.sources {
-		if ts, l.places, err = r.finders[s.file].Timeline.AppendTimes(ts, l.places, r.blocks[len(l.places):]); err != nil {
+		if ts, l.places, err = r.finders[s.file].Timeline.AppendTimes(ts, l.places, r.blocks[len(l.places):], &edges); err != nil {
 			return r.files[s.file].wrap(err)
 		}
 	}
@@ -263,78 +311,4 @@ func (r *Reader) arrange(frozen head.Times) (err error) {
 	follows(int(at))
 	r.T, r.V, l.valid = ts, slices.Grow(r.V[:0], len(ts))[:len(ts)], true
 	return nil
-}
-
-// Read fills V, or if ends is not nil at least those of it. If drops is set, which needs ends.Seams, it lists them, and fills
-// the sample before each too. It reports whether there may be a stale marker that EndsStale does not tell of. Its error is ErrCorrupt.
-func (r *Reader) Read(ends *Ends, drops bool) (stale bool, err error) {
-	l := &r.layout
-	r.Drops = r.Drops[:0]
-	if len(r.blocks) > 0 {
-		if stale, err = r.readBlocks(ends, drops); err != nil {
-			return false, err
-		}
-	}
-	if l.ofFrozen.From < l.ofFrozen.To {
-		stale = r.readRun(&r.frozen, l.ofFrozen, ends, drops) || stale
-	}
-	if l.ofCurrent.From < l.ofCurrent.To {
-		stale = r.readRun(&r.current, l.ofCurrent, ends, drops) || stale
-	}
-	return stale, nil
-}
-
-func (r *Reader) readBlocks(ends *Ends, drops bool) (stale bool, err error) {
-	var left Ends
-	if ends != nil {
-		left = *ends
-	}
-	for i := range r.layout.places {
-		b, p, some := &r.blocks[i], r.layout.places[i].Place, &left
-		if p.From == p.To {
-			continue
-		}
-		if ends == nil || drops && !b.Rises() {
-			some = nil
-		}
-		if err := r.decoder.Read(r.V, r.layout.places[i].File, b, p, some); err != nil {
-			return false, err
-		}
-		endsStale := b.EndsStale(p)
-		stale = stale || endsStale && int(p.To) < len(r.T) || b.MayHideStale() && hasStale(r.V[p.From:p.To], endsStale)
-		if drops {
-			r.findDrops(p, b.Rises())
-		}
-	}
-	return stale, nil
-}
-
-func hasStale(vs []float64, butLast bool) bool {
-	if butLast {
-		vs = vs[:len(vs)-1]
-	}
-	return slices.ContainsFunc(vs, func(v float64) bool { return math.Float64bits(v) == value.StaleNaN })
-}
-
-func (r *Reader) readRun(run *head.Run, p block.Place, ends *Ends, drops bool) (stale bool) {
-	flags := run.Read(r.V, p, ends)
-	if drops {
-		if flags&head.Falls != 0 && ends != nil {
-			run.Read(r.V, p, nil)
-		}
-		r.findDrops(p, flags&head.Falls == 0)
-	}
-	return flags&head.Stale != 0
-}
-
-// findDrops looks at the samples of a place, or if they rise, only at the first.
-func (r *Reader) findDrops(p block.Place, rises bool) {
-	if rises {
-		p.To = p.From + 1
-	}
-	for i := max(p.From, 1); i < p.To; i++ {
-		if r.V[i] < r.V[i-1] {
-			r.Drops = append(r.Drops, i)
-		}
-	}
 }

@@ -31,6 +31,14 @@ func (v *Body) check(file []byte) bool {
 	return v.checked
 }
 
+// values returns how many samples the body itself holds.
+func (v *Body) values() int {
+	if v.flags&flagEndsStale != 0 {
+		return int(v.count) - 1
+	}
+	return int(v.count)
+}
+
 // Floats reports whether v holds floats, and not histograms.
 func (v *Body) Floats() bool { return v.kind <= kindBits }
 
@@ -39,6 +47,9 @@ func (v *Body) Rises() bool { return v.flags&flagRises != 0 }
 
 // MayHideStale reports whether v can have a stale marker that EndsStale does not tell of.
 func (v *Body) MayHideStale() bool { return v.flags&(flagDirect|flagRises) == 0 }
+
+// MayHaveStale reports whether v can have any stale marker.
+func (v *Body) MayHaveStale() bool { return v.flags&flagEndsStale != 0 || v.MayHideStale() }
 
 // EndsStale reports whether the part of v at a place is known to end with a stale marker.
 func (v *Body) EndsStale(p Place) bool {
@@ -76,14 +87,10 @@ func (d *Decoder) Read(out []float64, file []byte, v *Body, p Place, ends *Ends)
 	if !v.check(file) {
 		return ErrCorrupt
 	}
-	body := file[v.at:v.end]
-	n := int(v.count)
-	if v.flags&flagEndsStale != 0 {
-		if v.EndsStale(p) {
-			p.To--
-			out[p.To] = math.Float64frombits(value.StaleNaN)
-		}
-		n--
+	body, n := file[v.at:v.end], v.values()
+	if v.EndsStale(p) {
+		p.To--
+		out[p.To] = math.Float64frombits(value.StaleNaN)
 	}
 	from, to := int(p.From-p.Start), int(p.To-p.Start)
 	switch {

@@ -142,7 +142,7 @@ func (s signed) of(word uint64) int64 { return int64((word&s.mask ^ s.sign) - s.
 
 // open readies the numbers before index to, of a column of n, and checks that they lie within body.
 func (d *direct) open(body []byte, n, to int) bool {
-	const overrun = 16
+	const overrun = groupLen*maxPaired/8 + 8
 	if cap(body)-len(body) < overrun {
 		d.padded = append(append(d.padded[:0], body...), make([]byte, overrun)...)
 		body = d.padded[:len(body)]
@@ -191,7 +191,7 @@ func readDirect[N number](d *direct, out []N, from int) {
 		part := out[:min(len(out), int(groupLen-i))]
 		done := 0
 		if i == 0 {
-			done = unpackEights(part, g, source{unsafe.Add(d.data.start, g.at/8)})
+			done = unpackEights(part, g, d.data)
 		}
 		unpackDirect(part[done:], g, d.data, i+uint(done))
 		out, from = out[len(part):], from+len(part)
@@ -207,77 +207,35 @@ func unpackDirect[N number](out []N, g *lineOf, src source, first uint) {
 	}
 }
 
-// unpackEights unpacks a narrow group from its start, eight numbers at a time, and returns how many. Each width has code of
-// its own, in which the shifts and masks are constants.
+// unpackEights unpacks a narrow group from its start, eight numbers at a time, and returns how many. It works in units of
+// 1/groupLen, as the line does.
 func unpackEights[N number](out []N, g *lineOf, src source) int {
-	const limit = 1 << (62 - groupShift)
-	if uint64(g.base+limit)|uint64(g.rise+limit) >= 2*limit {
+	const limit, widest = 1 << (61 - groupShift), 16
+	if g.width > widest || uint64(g.base+limit)|uint64(g.rise+limit) >= 2*limit {
 		return 0
 	}
-	line, rise := g.base<<groupShift, g.rise
-	switch g.width {
-	case 0:
-		eights[[0]byte](out, src, line, rise)
-	case 1:
-		eights[[1]byte](out, src, line, rise)
-	case 2:
-		eights[[2]byte](out, src, line, rise)
-	case 3:
-		eights[[3]byte](out, src, line, rise)
-	case 4:
-		eights[[4]byte](out, src, line, rise)
-	case 5:
-		eights[[5]byte](out, src, line, rise)
-	case 6:
-		eights[[6]byte](out, src, line, rise)
-	case 7:
-		eights[[7]byte](out, src, line, rise)
-	case 8:
-		eights[[8]byte](out, src, line, rise)
-	case 9:
-		eights[[9]byte](out, src, line, rise)
-	case 10:
-		eights[[10]byte](out, src, line, rise)
-	case 11:
-		eights[[11]byte](out, src, line, rise)
-	case 12:
-		eights[[12]byte](out, src, line, rise)
-	case 13:
-		eights[[13]byte](out, src, line, rise)
-	case 14:
-		eights[[14]byte](out, src, line, rise)
-	default:
-		return 0
+	line, rise, mask, width := g.base<<groupShift, g.rise, g.mask<<groupShift, int(g.width)
+	for i, at := 0, g.at/8; i+8 <= len(out); i, at = i+8, at+uint(width) {
+		o := (*[8]N)(unsafe.Pointer(&out[i]))
+		x, y := bits.RotateLeft64(src.bytes(at), groupShift), bits.RotateLeft64(src.bytes(at+uint(width)/2), groupShift-width&1*4)
+		o[0] = N((line + int64(x&mask)) >> groupShift)
+		x, line = bits.RotateLeft64(x, -width), line+rise
+		o[1] = N((line + int64(x&mask)) >> groupShift)
+		x, line = bits.RotateLeft64(x, -width), line+rise
+		o[2] = N((line + int64(x&mask)) >> groupShift)
+		x, line = bits.RotateLeft64(x, -width), line+rise
+		o[3] = N((line + int64(x&mask)) >> groupShift)
+		line += rise
+		o[4] = N((line + int64(y&mask)) >> groupShift)
+		y, line = bits.RotateLeft64(y, -width), line+rise
+		o[5] = N((line + int64(y&mask)) >> groupShift)
+		y, line = bits.RotateLeft64(y, -width), line+rise
+		o[6] = N((line + int64(y&mask)) >> groupShift)
+		y, line = bits.RotateLeft64(y, -width), line+rise
+		o[7] = N((line + int64(y&mask)) >> groupShift)
+		line += rise
 	}
 	return len(out) &^ 7
-}
-
-// eights takes its width from the size of W. line is the group's line, in units of 1/groupLen.
-func eights[W any, N number](out []N, src source, line, rise int64) {
-	var w W
-	width := uint(unsafe.Sizeof(w))
-	mask := uint64(1)<<width - 1
-	for i, at := 0, uint(0); i+8 <= len(out); i, at = i+8, at+width {
-		o := (*[8]N)(unsafe.Pointer(&out[i]))
-		x := src.bytes(at)
-		o[0] = N(line>>groupShift + int64(x&mask))
-		line += rise
-		o[1] = N(line>>groupShift + int64(x>>width&mask))
-		line += rise
-		o[2] = N(line>>groupShift + int64(x>>(2*width)&mask))
-		line += rise
-		o[3] = N(line>>groupShift + int64(x>>(3*width)&mask))
-		line += rise
-		x = src.bytes(at+width/2) >> (width % 2 * 4)
-		o[4] = N(line>>groupShift + int64(x&mask))
-		line += rise
-		o[5] = N(line>>groupShift + int64(x>>width&mask))
-		line += rise
-		o[6] = N(line>>groupShift + int64(x>>(2*width)&mask))
-		line += rise
-		o[7] = N(line>>groupShift + int64(x>>(3*width)&mask))
-		line += rise
-	}
 }
 
 // toFloat returns the value that an integer stands for in a block of some kind.
@@ -298,17 +256,26 @@ var scales = [kindBits]float64{1, 1e1, 1e2, 1e3, 1e4, 1e5, 1e6, 1e7, 1e8, 1e9, 1
 func (d *direct) floats(out []float64, from int, kind byte) {
 	switch {
 	case d.factor == 0:
-		v := toFloat(d.origin, kind)
-		for i := range out {
-			out[i] = v
-		}
+		fill(out, toFloat(d.origin, kind))
 	case d.factor == 1 && kind == 0:
 		readDirect(d, out, from)
 	default:
 		ints := unsafe.Slice((*int64)(unsafe.Pointer(unsafe.SliceData(out))), len(out))
 		readDirect(d, ints, from)
-		for i, x := range ints {
-			out[i] = toFloat(d.origin+d.factor*x, kind)
+		origin, factor, scale := d.origin, d.factor, scales[kind%kindBits]
+		switch kind {
+		case 0:
+			for i, x := range ints {
+				out[i] = float64(origin + factor*x)
+			}
+		case kindBits:
+			for i, x := range ints {
+				ints[i] = origin + factor*x
+			}
+		default:
+			for i, x := range ints {
+				out[i] = float64(origin+factor*x) / scale
+			}
 		}
 	}
 }

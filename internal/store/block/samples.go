@@ -31,6 +31,7 @@ type Samples struct {
 	Spare *Spare
 
 	decoder *Decoder
+	moved   *Samples // scratch
 }
 
 // Reset empties s and keeps its memory.
@@ -105,30 +106,47 @@ func (s *Samples) settle(split int) {
 	}
 }
 
-// interleave merges the ordered runs before and after split, from the back.
+// interleave merges the ordered runs before and after split, from the back. It moves only the samples where they overlap.
 func (s *Samples) interleave(split int) {
-	run := Samples{T: slices.Clone(s.T[split:]), V: slices.Clone(s.V[split:])}
-	if len(s.H) > 0 {
-		run.H = slices.Clone(s.H[split:])
+	if s.moved == nil {
+		s.moved = new(Samples)
 	}
-	i, j := split-1, len(run.T)-1
+	n, _ := slices.BinarySearch(s.T[split:], s.T[split-1])
+	run, end := s.moved, split+n
+	run.T, run.V = append(run.T[:0], s.T[split:end]...), append(run.V[:0], s.V[split:end]...)
+	if len(s.H) == 0 {
+		s.interleaveFloats(split, run)
+		return
+	}
+	run.H = slices.Clone(s.H[split:end])
+	i, j := split-1, n-1
 	var last *Samples
-	for to := len(s.T) - 1; j >= 0; to-- {
-		src, at := &run, &j
+	for to := end - 1; j >= 0; to-- {
+		src, at := run, &j
 		if i >= 0 && s.T[i] > run.T[j] {
 			src, at = s, &i
 		}
-		s.T[to], s.V[to] = src.T[*at], src.V[*at]
-		if len(s.H) > 0 {
-			s.H[to] = src.H[*at]
-			if src != last {
-				doubtHint(s.Histogram(to + 1))
-			}
+		if s.T[to], s.V[to], s.H[to] = src.T[*at], src.V[*at], src.H[*at]; src != last {
+			doubtHint(s.Histogram(to + 1))
 		}
 		last = src
 		*at--
 	}
-	s.Rising = min(s.Rising, i+1)
+	s.Rising, run.H = min(s.Rising, i+1), nil
+}
+
+// interleaveFloats is the rest of interleave for floats alone.
+func (s *Samples) interleaveFloats(split int, run *Samples) {
+	t, v, end := s.T, s.V, split
+	for j := len(run.T) - 1; j >= 0; j-- {
+		at := end
+		for at > 0 && t[at-1] > run.T[j] {
+			at--
+			t[at+j+1], v[at+j+1] = t[at], v[at]
+		}
+		t[at+j], v[at+j], end = run.T[j], run.V[j], at
+	}
+	s.Rising = min(s.Rising, end)
 }
 
 // doubtHint is for a histogram whose predecessor has changed. Prometheus' engine then looks for a reset by itself.

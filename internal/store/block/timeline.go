@@ -65,6 +65,13 @@ func uvarintAt(p []byte, at uint) (x, next uint) {
 	return 0, uint(len(p)) + 1
 }
 
+// TimelineOf returns where the timeline of the record at an offset lies, if the record is undamaged.
+func TimelineOf(file []byte, at int) int {
+	_, start := uvarintAt(file, uint(at)+4)
+	back, _ := uvarintAt(file, start)
+	return max(at-int(back), 0)
+}
+
 // Open checks the directory of the record at an offset in file, and appends its blocks that are in range.
 func (tl *Timeline) Open(dst []Body, file []byte, at int, seed uint32) ([]Body, error) {
 	size, start := uvarintAt(file, uint(at)+4)
@@ -115,16 +122,44 @@ type Placed struct {
 	File []byte
 }
 
-// AppendTimes appends the times in range, and where each block lies. bodies begins with what Open last appended, which
-// must all hold floats. Their checksums are those of the times too.
-func (tl *Timeline) AppendTimes(ts []int64, places []Placed, bodies []Body) ([]int64, []Placed, error) {
-	for i := range tl.spans {
-		if !bodies[i].check(tl.file) {
-			return ts, places, ErrCorrupt
+// Edges is the times at which some windows begin and end: N ends, Step apart from Start on, and Reach before each.
+type Edges struct {
+	Start, Step, Reach int64
+	N                  int
+}
+
+// spare reports whether no window begins or ends between two samples at these times. The zero value spares nothing.
+func (e *Edges) spare(first, last int64) bool {
+	among := func(start int64) bool {
+		if start >= first {
+			return start < last
 		}
+		if e.N == 1 {
+			return false
+		}
+		k := (first-start-1)/e.Step + 1
+		return k < int64(e.N) && start+k*e.Step < last
+	}
+	return e.N > 0 && !among(e.Start) && !among(e.Start-e.Reach)
+}
+
+// AppendTimes appends the times in range, and where each block lies. bodies begins with what Open last appended, which
+// must all hold floats. Their checksums are those of the times too. A block that the edges spare is not read: all its
+// times but the last are given as its first.
+func (tl *Timeline) AppendTimes(ts []int64, places []Placed, bodies []Body, edges *Edges) ([]int64, []Placed, error) {
+	for i := range tl.spans {
 		s, start := &tl.spans[i], len(ts)
 		if cap(ts)-start < MaxSamples {
 			ts = append(ts, make([]int64, MaxSamples)...)
+		}
+		if end := start + s.count; s.minT >= tl.mint && s.maxT <= tl.maxt && edges.spare(s.minT, s.maxT) {
+			ts, places = ts[:end], append(places, Placed{Place{int32(start), int32(start), int32(end)}, tl.file})
+			fill(ts[start:], s.minT)
+			ts[end-1] = s.maxT
+			continue
+		}
+		if !bodies[i].check(tl.file) {
+			return ts[:start], places, ErrCorrupt
 		}
 		times, in := (*Column)(ts[start:start+MaxSamples]), NewInput(s.times)
 		if times.read(&in, s.minT, s.count, 0, s.count); in.failed {

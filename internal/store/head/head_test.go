@@ -6,6 +6,8 @@ import (
 	"slices"
 	"testing"
 
+	"github.com/prometheus/prometheus/model/value"
+
 	"harborline.example/tidemark/internal/store/block"
 )
 
@@ -41,5 +43,67 @@ func TestABufferGivesBackWhatCameAfterTheLastCut(t *testing.T) {
 		f.Take(&b)
 		a.Thaw()
 		want.Reset()
+	}
+}
+
+// FuzzSiblings takes two bytes for each sample of four series that mostly share their times. It reads each at the ends of
+// some windows, and checks what the flags rule out.
+func FuzzSiblings(f *testing.F) {
+	seed := make([]byte, 3000)
+	for i, r := 0, rand.New(rand.NewPCG(1, 8)); i < len(seed); i++ {
+		seed[i] = byte(r.IntN(256) >> r.IntN(8))
+	}
+	f.Add(seed)
+	f.Fuzz(func(t *testing.T, data []byte) {
+		var (
+			a       Arena
+			buffers [4]Buffer
+			want    [4]block.Samples
+			last    [4]float64
+		)
+		for i := 0; i+1 < len(data); i += 2 {
+			k, how, x := i/2%4, data[i], float64(data[i+1])
+			at := int64(i/8)<<20 + int64(how>>7)<<(how>>4&7*2)
+			if how&15 == 15 {
+				continue
+			}
+			v := []float64{last[k] + x, last[k], last[k] + x*x*x, last[k] + x/100, x, -x, x / 3, math.Float64frombits(value.StaleNaN), math.NaN(), x * 1e17}[how&15%10]
+			if !math.IsNaN(v) {
+				last[k] = v
+			}
+			a.Append(&buffers[k], 0, at, v)
+			want[k].Insert(len(want[k].T), at, v, nil)
+		}
+		for k := range buffers {
+			if n := len(want[k].T); n > 0 {
+				from, to := int(data[0])*n/512, n-int(data[1])*n/512
+				checkRun(t, a.run(&buffers[k]), want[k].T[from:to], want[k].V[from:to], 1+int32(data[k%len(data)]%9))
+			}
+		}
+	})
+}
+
+func checkRun(t *testing.T, r Run, ts []int64, vs []float64, stride int32) {
+	times, p, _ := r.AppendTimes(nil, Range{MinT: ts[0], MaxT: ts[len(ts)-1]})
+	if !slices.Equal(ts, times) {
+		t.Fatalf("%v came back as %v", ts, times)
+	}
+	ends := block.Ends{Pairs: true}
+	for i := int32(0); int(i+stride) <= len(ts); i += 3 * stride {
+		ends.First, ends.End = append(ends.First, i), append(ends.End, i+stride)
+	}
+	got := make([]float64, len(ts))
+	flags := r.Read(got, p, &ends)
+	for k, end := range ends.End {
+		for _, i := range []int32{ends.First[k], end - 1, max(end-2, 0)} {
+			if math.Float64bits(got[i]) != math.Float64bits(vs[i]) {
+				t.Fatalf("value %d of %v came back as %v", i, vs, got[i])
+			}
+		}
+	}
+	for i, v := range vs {
+		if flags&Stale == 0 && value.IsStaleNaN(v) || flags&Falls == 0 && i > 0 && v < vs[i-1] {
+			t.Fatalf("value %d of %v belies the flags %d", i, vs, flags)
+		}
 	}
 }

@@ -1,27 +1,34 @@
 package segment
 
 import (
+	"math"
 	"math/bits"
 	"runtime/debug"
+	"slices"
 
 	"harborline.example/tidemark/internal/store/block"
 )
 
-// Finder opens record after record of a segment. It is quickest for keys that follow each other.
+// Finder opens the records of one segment that a Search has found.
 type Finder struct {
 	Timeline block.Timeline // of the record that was opened last
 
 	s        *Segment
-	at, left int // the entries that a search has yet to rule out; after it, at is its result
-	next     int // the entry to try first
+	from, to float64  // about which share of a record lies before the range, and before its end
+	found    []uint32 // parallel to what was sought: the offset of the record, or 0
+	bounds   [2]uint32
 	verified int // one more than the last entry that proved an absence
-	warmed   byte
 }
 
 // Reset readies f for a segment and a range. With nil it lets go of the segment.
 func (f *Finder) Reset(s *Segment, mint, maxt int64) {
 	f.Timeline.Reset(mint, maxt)
-	f.s, f.verified = s, 0
+	if f.s, f.verified = s, 0; s != nil {
+		share := func(t int64) float64 {
+			return min(max((float64(t)-float64(s.MinT))/(float64(s.MaxT)-float64(s.MinT)+1), 0), 1)
+		}
+		f.from, f.to = share(mint), share(maxt)
+	}
 }
 
 // Guarded calls read, which may use Finders and what they return. A Finder keeps its segment alive.
@@ -30,54 +37,174 @@ func Guarded(read func() error) (err error) {
 	return read()
 }
 
-// Seek moves several finders to a series, and starts to fetch its records. Each step of a search waits for memory, so
-// the searches advance side by side, with no branch on what they read.
-func Seek(finders []*Finder, k Key) {
-	const near = 32
-	most := 0
+// Has reports whether the segment has series i of the last search.
+func (f *Finder) Has(i int) bool { return f.found[i] != 0 }
+
+// Open appends the blocks in f's range of that series, whose key is k.
+func (f *Finder) Open(dst []block.Body, i int, k Key) ([]block.Body, error) {
+	return f.Timeline.Open(dst, f.s.data, int(f.found[i]), k.seed())
+}
+
+// Sought is a series, and a range that holds those of its samples which are wanted.
+type Sought struct {
+	Key Key
+	Range
+}
+
+// Search finds many series in several segments, and brings their records into the processor's cache. Each step of one
+// look-up waits for memory, so it takes every step for all of them in a loop of its own, in which the waits overlap.
+// It is quickest if the series of one source are neighbours. The zero value is ready.
+type Search struct {
+	probes  []probe
+	records []extent
+	warmed  byte // keeps loads from being optimized away
+}
+
+// probe is a binary search for the first entry whose high word is not below hi. That is one of left entries from at on.
+type probe struct {
+	table    *table
+	hi       uint64
+	at, left int
+	result   *uint32
+}
+
+// extent is a record, and any timeline that follows it.
+type extent struct {
+	at, end uint32
+	leads   bool // it may have another timeline than the one before
+}
+
+// What Finder.found holds during a search, other than an entry that is near the series.
+const (
+	needless = math.MaxUint32 - iota
+	follows  // the series before is of the same source
+)
+
+// Run looks for the series in each finder's segment. After an error, it returns the index of the finder too.
+func (s *Search) Run(finders []*Finder, series []Sought) (int, error) {
+	s.bound(finders, series)
 	for _, f := range finders {
-		t := &f.s.records
-		if f.at, f.left = f.next, 0; f.at < t.len() && t.key(f.at) == k {
-			continue
-		}
-		lo, hi := 0, t.len()
-		if from := f.next - near; from > 0 && from < hi && t.key(from).less(k) {
-			lo = from + 1
-		}
-		if to := f.next + near; to < hi && !t.key(to).less(k) {
-			hi = to
-		}
-		f.at, f.left, most = lo, hi-lo, max(most, hi-lo)
-	}
-	for ; most > 0; most /= 2 {
-		for _, f := range finders {
-			if n := f.left; n > 0 {
-				half, entry := n/2, f.s.records.key(f.at+n/2)
-				_, borrow := bits.Sub64(entry.Lo, k.Lo, 0)
-				_, borrow = bits.Sub64(entry.Hi, k.Hi, borrow)
-				less := -int(borrow)
-				f.at, f.left = f.at+(half+1)&less, half+(n-2*half-1)&less
+		f.found = slices.Grow(f.found[:0], len(series))[:len(series)]
+		source := uint64(math.MaxUint64)
+		for i := range series {
+			switch x := &series[i]; {
+			case !f.s.Overlaps(x.MinT, x.MaxT):
+				f.found[i] = needless
+			case x.Key.Source() == source:
+				f.found[i] = follows
+			default:
+				source = x.Key.Source()
+				s.probes = append(s.probes, probe{&f.s.records, x.Key.Hi, int(f.bounds[0]), int(f.bounds[1]) - int(f.bounds[0]) + 1, &f.found[i]})
 			}
 		}
 	}
-	const line = 64
-	for _, f := range finders {
-		if t, data := &f.s.records, f.s.data; f.at < t.len() {
-			at, last := t.offset(f.at), len(data)-1
-			f.warmed = data[min(at, last)] + data[min(at+line, last)]
+	s.advance()
+	for i, f := range finders {
+		if err := s.settle(f, series); err != nil {
+			return i, err
 		}
+		s.warm(f)
 	}
+	return 0, nil
 }
 
-// Open appends the blocks in f's range of the series that Seek was given.
-func (f *Finder) Open(dst []block.Body, k Key) (_ []block.Body, err error) {
-	t, i := &f.s.records, f.at
-	if i == t.len() || t.key(i) != k {
-		if f.next = i; f.verified != i+1 {
-			f.verified, err = i+1, t.verify(i-1, i)
+// bound narrows each table to the entries between the least and the greatest key, if many searches will gain by it.
+func (s *Search) bound(finders []*Finder, series []Sought) {
+	const fewSources = 8
+	least, most, sources := series[0].Key.Hi, series[0].Key.Hi, 1
+	for i := 1; i < len(series); i++ {
+		k := series[i].Key
+		if least, most = min(least, k.Hi), max(most, k.Hi); k.Source() != series[i-1].Key.Source() {
+			sources++
 		}
-		return dst, err
 	}
-	f.next = i + 1
-	return f.Timeline.Open(dst, f.s.data, t.offset(i), k.seed())
+	for _, f := range finders {
+		t := &f.s.records
+		if f.bounds = [2]uint32{0, uint32(t.len())}; sources > fewSources {
+			s.probes = append(s.probes, probe{t, least, 0, t.len() + 1, &f.bounds[0]}, probe{t, most, 0, t.len() + 1, &f.bounds[1]})
+		}
+	}
+	s.advance()
+}
+
+// advance runs the probes side by side, with no branch on what they read.
+func (s *Search) advance() {
+	most := 0
+	for i := range s.probes {
+		most = max(most, s.probes[i].left)
+	}
+	for ; most > 1; most -= most / 2 {
+		for i := range s.probes {
+			p := &s.probes[i]
+			if half := p.left / 2; half > 0 {
+				_, less := bits.Sub64(p.table.key(p.at+half-1).Hi, p.hi, 0)
+				p.at, p.left = p.at+half&-int(less), p.left-half
+			}
+		}
+	}
+	for i := range s.probes {
+		*s.probes[i].result = uint32(s.probes[i].at)
+	}
+	clear(s.probes)
+	s.probes = s.probes[:0]
+}
+
+// settle finds each series from an entry near it, or proves its absence, and lists the records.
+func (s *Search) settle(f *Finder, series []Sought) error {
+	t, records, next := &f.s.records, s.records[:0], 0
+	n := t.len()
+	for i, near := range f.found {
+		if f.found[i] = 0; near == needless {
+			continue
+		}
+		at, k := next, series[i].Key
+		if near != follows {
+			at = int(near)
+		}
+		if at >= n || t.key(at) != k {
+			if at = t.searchNear(at, k); at == n || t.key(at) != k {
+				if next = at; f.verified != at+1 {
+					if err := t.verify(at-1, at); err != nil {
+						return err
+					}
+					f.verified = at + 1
+				}
+				continue
+			}
+		}
+		r := extent{at: uint32(max(t.offset(at), 1)), leads: near != follows}
+		if next = at + 1; next < n {
+			r.end = uint32(t.offset(next))
+		}
+		f.found[i], records = r.at, append(records, r)
+	}
+	s.records = records
+	return nil
+}
+
+// warm reads a byte of each cache line that opening the records is likely to need.
+func (s *Search) warm(f *Finder) {
+	const line, directory, most, timeline = 64, 48, 1024, 256
+	data, sum, done := f.s.data, s.warmed, 0
+	touch := func(from, to int) {
+		if from < done && to >= done-line {
+			from = done
+		}
+		for done = from &^ (line - 1); done < min(to, len(data)); done += line {
+			sum += data[done]
+		}
+	}
+	for _, r := range s.records {
+		at, size := int(r.at), int(max(r.end, r.at)-r.at)
+		touch(at, at+directory)
+		from := at + int(f.from*float64(size))
+		touch(from-min(from-at, line), min(at+int(f.to*float64(size)), from+most))
+	}
+	for _, r := range s.records {
+		if r.leads {
+			at := block.TimelineOf(data, int(r.at))
+			touch(at, min(at+timeline, int(r.at)))
+		}
+	}
+	s.warmed = sum
 }

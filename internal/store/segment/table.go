@@ -97,8 +97,23 @@ func (t *table) offset(i int) int {
 }
 
 // search returns the first entry whose key is not less than k, if the table is undamaged.
-func (t *table) search(k Key) int {
-	lo, n := 0, t.len()
+func (t *table) search(k Key) int { return t.searchIn(0, t.len(), k) }
+
+// searchNear is search for a key that is probably near entry i.
+func (t *table) searchNear(i int, k Key) int {
+	lo, hi := 0, t.len()
+	for step := 1; lo <= i && i < hi; step *= 2 {
+		if t.key(i).less(k) {
+			lo, i = i+1, i+step
+		} else {
+			hi, i = i, i-step
+		}
+	}
+	return t.searchIn(lo, hi, k)
+}
+
+func (t *table) searchIn(lo, hi int, k Key) int {
+	n := hi - lo
 	for n > 0 {
 		half := n / 2
 		if t.key(lo + half).less(k) {

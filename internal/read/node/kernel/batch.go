@@ -28,6 +28,9 @@ const (
 // minTrimmed is the fewest steps for which it pays to leave out those before and after a series' samples.
 const minTrimmed = 16
 
+// minSpared is the step beyond which a whole block may well lie between the edges of windows.
+const minSpared = 10 * 60_000
+
 // shortLife is the longest that a series can have lived, for one read of it all to beat a read for each step.
 const shortLife = 12 * 3600_000
 
@@ -146,6 +149,9 @@ func (b *batch) eachAlone(from, to int) error {
 func (b *batch) together(from, to int) error {
 	r, p, g := b.Runner, b.program, b.grid
 	in := store.Range{MinT: g.Start - p.reach + 1, MaxT: g.End(), From: g.Start, Tail: p.window.tail}
+	if r.reader.Edges = (store.Edges{}); p.window.needs != needsAll && p.window.needs != needsPair && (g.N == 1 || g.Step > minSpared) {
+		r.reader.Edges = store.Edges{Start: g.Start, Step: g.Step, Reach: p.reach, N: g.N}
+	}
 	return b.sh.Each(&r.reader, b.series[from:to], in, func(i int) error {
 		i += from
 		if ok, err := r.evalOpen(b.sh, &b.series[i], g); err != nil {
@@ -213,6 +219,14 @@ func (r *Runner) evalOpen(sh *store.Shard, s *store.Series, g leaf.Grid) (ok boo
 		f.fillAbsent()
 		return true, nil
 	}
+	if f.counted {
+		if ok, err := in.ReadCounts(); err != nil {
+			return false, err
+		} else if ok {
+			w.ofCounts(f, &in.Counts)
+			return true, nil
+		}
+	}
 	stale, err := in.Read(f.wanted, w.counter != nil)
 	if err != nil {
 		return false, err
@@ -227,6 +241,9 @@ func (r *Runner) evalOpen(sh *store.Shard, s *store.Series, g leaf.Grid) (ok boo
 // evalWithStale is evalOpen for a series that may have stale markers, whose windows are not those of its siblings.
 func (r *Runner) evalWithStale(sh *store.Shard, s *store.Series, g leaf.Grid) (ok bool, err error) {
 	in, own := &r.reader, &r.samples
+	if in.Thin {
+		return false, nil
+	}
 	if _, err := in.Read(nil, false); err != nil {
 		return false, err
 	}
@@ -275,8 +292,9 @@ func (r *Runner) frameTimes(t []int64, g leaf.Grid) {
 		f.ends.End, picks = nil, 0
 	case needsLast:
 	}
-	// To read one value by itself costs about as much as pickCost in a row.
-	const pickCost = 3
+	// To read one value by itself costs about as much as so many in a row, as floats and as counts.
+	const pickCost, pickCostInCounts = 3, 8
+	f.counted = p.window.ofCounts != nil && g.N >= minTrimmed && picks*pickCostInCounts >= len(t)
 	if picks*pickCost >= len(t) {
 		f.wanted = nil
 	}

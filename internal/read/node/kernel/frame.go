@@ -27,10 +27,11 @@ type frame struct {
 
 	// found says that the samples come from a store.Reader. They then have no stale marker, their windows are cut, a
 	// counter's drops are listed, and v may have only those that are wanted.
-	found  bool
-	drops  []int32
-	ends   store.Ends
-	wanted *store.Ends // ends, or nil for all
+	found   bool
+	drops   []int32
+	ends    store.Ends
+	wanted  *store.Ends // ends, or nil for all
+	counted bool        // so many are wanted that it is best to try for counts
 
 	// A kernel whose work grows with steps times window stops if ctx has ended, and sets err.
 	ctx   context.Context

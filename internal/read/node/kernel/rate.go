@@ -14,7 +14,7 @@ type extrapolation struct {
 }
 
 func (e extrapolation) window() window {
-	w := window{kernel: e.kernel, fromStats: e.fromStats, needs: needsEnds}
+	w := window{kernel: e.kernel, ofCounts: e.ofCounts, fromStats: e.fromStats, needs: needsEnds}
 	if e.counter {
 		w.counter, w.wants = &e, store.WantDrops
 	}
@@ -54,10 +54,15 @@ func (e extrapolation) kernel(f *frame) bool {
 				change += f.v[at-1]
 			}
 		}
-		end := f.grid.At(i)
-		f.out[i] = change * e.factor(change, f.v[first], f.t[first]-(end-f.reach), f.t[last]-f.t[first], end-f.t[last], int64(last-first))
+		f.out[i] = e.ofWindow(f, i, change, f.v[first])
 	}
 	return true
+}
+
+// ofWindow returns step i, whose window has two samples or more and begins with the value start.
+func (e extrapolation) ofWindow(f *frame, i int, change, start float64) float64 {
+	first, last, end := f.lo[i], f.hi[i]-1, f.grid.At(i)
+	return change * e.factor(change, start, f.t[first]-(end-f.reach), f.t[last]-f.t[first], end-f.t[last], int64(last-first))
 }
 
 // findFactors works out each step's factor as it is for a change that is far from zero. That depends only on times.
@@ -98,7 +103,7 @@ func (e extrapolation) usualSteps(f *frame, i int, limit int32) int {
 			return i
 		}
 		change := v[last] - v[first]
-		if !farFromZero(change, v[first]) {
+		if !farFromZero(change, v[first], 1) && !farFromZero(change, v[first], int32(last-first)) {
 			return i
 		}
 		out[i] = change * factors[i]
@@ -184,8 +189,8 @@ func (e extrapolation) stretch(before, between, after float64) float64 {
 // without dividing.
 func nearEdges(head, span, tail, gaps int64) bool { return max(head, tail)*gaps < span+span>>4 }
 
-// A limited edge is under 1.1 intervals, and so under 1.1 times the span of the samples.
-func farFromZero(change, first float64) bool { return first >= 2*change }
+// A limited edge is under 1.1 intervals, and the change took gaps of them, or more.
+func farFromZero(change, first float64, gaps int32) bool { return first*float64(gaps) >= 2*change }
 
 // seconds returns the same bits as float64(millis)/1000 for any length of time under 34 years, in
 // a fraction of the time. The first product is exact, and the second is too small for its rounding
@@ -209,21 +214,24 @@ func (e extrapolation) fromStats(s *store.Stats, start, end int64) float64 {
 	return change * e.factor(change, s.First, s.FirstT-start, s.LastT-s.FirstT, end-s.LastT, int64(s.Count-1))
 }
 
-// lastGaps stands in timing.per for factors that are the seconds between each window's last two samples.
-const lastGaps = -1
-
-func instantRate(f *frame) bool {
-	f.prepare()
-	if f.timing.per != lastGaps {
-		f.timing.per, f.timing.factors = lastGaps, resize(f.timing.factors, len(f.out))
+// lastGaps returns the seconds between each window's last two samples, or 0.
+func (f *frame) lastGaps() []float64 {
+	const mark = -1 // in place of a divisor
+	if f.timing.per != mark {
+		f.timing.per, f.timing.factors = mark, resize(f.timing.factors, len(f.out))
 		for i, hi := range f.hi {
 			if f.timing.factors[i] = 0; hi-f.lo[i] >= 2 {
 				f.timing.factors[i] = seconds(f.t[hi-1] - f.t[hi-2])
 			}
 		}
 	}
+	return f.timing.factors
+}
+
+func instantRate(f *frame) bool {
+	f.prepare()
 	v, out := f.v, f.out
-	gaps, his := f.timing.factors[:len(out)], f.hi[:len(out)]
+	gaps, his := f.lastGaps()[:len(out)], f.hi[:len(out)]
 	for i, gap := range gaps {
 		x := partial.Absent()
 		if last := uint(uint32(his[i] - 1)); gap > 0 && last < uint(len(v)) {

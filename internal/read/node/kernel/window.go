@@ -17,6 +17,8 @@ type window struct {
 	// kernel writes all of f.out from float samples, of which there is at least one. It returns
 	// false to leave them to Prometheus' function, as does a nil kernel.
 	kernel func(f *frame) bool
+	// ofCounts, if not nil, is kernel for whole numbers that never fall.
+	ofCounts countsKernel
 	// fromStats, if not nil, computes one step from a description of its window.
 	fromStats statsKernel
 	wants     store.Want
@@ -38,7 +40,7 @@ func windowOf(c *call, length time.Duration) window {
 	case "delta":
 		w = extrapolation{per: 1}.window()
 	case "irate":
-		w = window{kernel: instantRate, tail: 2, needs: needsPair}
+		w = window{kernel: instantRate, ofCounts: instantRateOfCounts, tail: 2, needs: needsPair}
 	case "idelta":
 		w = window{kernel: instantDelta, tail: 2, needs: needsPair}
 	case "resets":

@@ -75,6 +75,7 @@ func benchmarkScan(b *testing.B, sh *storetest.Shard, l leaf.Leaf, g leaf.Grid) 
 		slices.Sort(took)
 		b.ReportMetric(0, "ns/op")
 		b.ReportMetric(took[len(took)/2], "ns/series")
+		b.ReportMetric(took[0], "best-ns/series")
 		b.ReportMetric(float64(cost.Series), "series")
 	})
 }

@@ -1,0 +1,57 @@
+package kernel
+
+import (
+	"harborline.example/tidemark/internal/read/shared/partial"
+	"harborline.example/tidemark/internal/store"
+)
+
+// countsKernel is a kernel for a frame that has its windows, and whose values are in c. It gives the same bits.
+type countsKernel func(f *frame, c *store.Counts)
+
+func (e extrapolation) ofCounts(f *frame, c *store.Counts) {
+	if f.timing.per != e.per {
+		e.findFactors(f)
+	}
+	most := float64(scaleChanges(f.out, c.Numbers, f.lo, f.hi, f.timing.factors))
+	// Only the first steps of a young counter can be near zero.
+	for i := 0; e.counter && i < len(f.out); i++ {
+		first, last := f.lo[i], f.hi[i]-1
+		if first >= last {
+			continue
+		}
+		start := c.Value(c.Numbers[first])
+		if farFromZero(most, start, 1) {
+			return
+		}
+		if change := float64(c.Numbers[last].Since(c.Numbers[first])); !farFromZero(change, start, last-first) {
+			f.out[i] = e.ofWindow(f, i, change, start)
+		}
+	}
+}
+
+// scaleChanges sets each step to the change in its window times its factor. It returns a number that no change exceeds.
+func scaleChanges(out []float64, numbers []store.Count, los, his []int32, factors []float64) (most int64) {
+	los, his, factors = los[:len(out)], his[:len(out)], factors[:len(out)]
+	for i := range out {
+		first, last := uint(uint32(los[i])), uint(uint32(his[i]-1))
+		if last >= uint(len(numbers)) || first >= last {
+			out[i] = partial.Absent()
+			continue
+		}
+		change := numbers[last].Since(numbers[first])
+		out[i], most = float64(change)*factors[i], most|change
+	}
+	return most
+}
+
+func instantRateOfCounts(f *frame, c *store.Counts) {
+	out, numbers := f.out, c.Numbers
+	gaps, his := f.lastGaps()[:len(out)], f.hi[:len(out)]
+	for i, gap := range gaps {
+		x := partial.Absent()
+		if last := uint(uint32(his[i] - 1)); gap > 0 && last < uint(len(numbers)) {
+			x = float64(numbers[last].Since(numbers[last-1])) / gap
+		}
+		out[i] = x
+	}
+}
