@@ -16,10 +16,6 @@ type (
 	Ends = block.Ends
 	// Edges is the times at which some windows begin and end.
 	Edges = block.Edges
-	// Counts is a list of whole numbers that never fall.
-	Counts = block.Counts
-	// Count is one of Counts.
-	Count = block.Count
 )
 
 // viewLen is how many series a Reader looks up under one lock. Their state fits the first-level cache.
@@ -48,7 +44,7 @@ type Reader struct {
 	V     []float64 // parallel to T
 	Drops []int32   // the samples that are below the one before
 	// ReadCounts sets this.
-	Counts Counts
+	Counts block.Counts
 
 	in      Range
 	view    head.View

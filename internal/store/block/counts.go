@@ -3,6 +3,7 @@ package block
 import (
 	"math"
 	"slices"
+	"unsafe"
 )
 
 // Counts is a list of whole numbers that never fall and are near each other, as most counters are for hours. It is
@@ -114,23 +115,29 @@ const maxPaired = 8
 // right in both halves once it is complete, whatever its terms have borrowed from the high half.
 func (g *lineOf) unpackPairs(out *[groupLen]Count, src source, origin int64) {
 	const both = 1<<32 + 1
-	width, at := g.width&15, g.at/8
+	width := g.width & 15
 	line, rise := uint64(g.base-origin)*(groupLen*both)+uint64(g.rise)<<32, uint64(g.rise)*(2*both)
-	four, mask := uint64(1)<<(4*width)-1, g.mask*(groupLen*both)
-	up, two := uint64(groupLen)<<(32-width), 2*width // up takes the second of four numbers to the high half
-	for i := 0; i < groupLen-7; i, at = i+8, at+width {
-		word := src.bytes(at)
+	pairs(unsafe.Pointer(out), unsafe.Add(src.start, g.at/8), width, line, rise, g.mask*(groupLen*both), 1<<(4*width)-1, groupLen<<(32-width))
+}
+
+// pairs is a function of its own so that all it needs stays in registers. four masks as many numbers, and up takes the second
+// of those to the high half.
+func pairs(out, in unsafe.Pointer, width uint, line, rise, mask, four, up uint64) {
+	two := 2 * width & 31
+	for i := uintptr(0); i < 4*groupLen; i += 32 {
+		o, word := (*[4]uint64)(unsafe.Add(out, i)), source{in}.bytes(0)
 		x := word & four
 		x = x<<groupShift | x*up
-		pair := x&mask + line
-		out[i], out[i+1], line = Count(pair), Count(pair>>32), line+rise
-		pair = x>>two&mask + line
-		out[i+2], out[i+3], line = Count(pair), Count(pair>>32), line+rise
+		o[0] = x&mask + line
+		line += rise
+		o[1] = x>>two&mask + line
+		line += rise
 		x = word >> two >> two & four
 		x = x<<groupShift | x*up
-		pair = x&mask + line
-		out[i+4], out[i+5], line = Count(pair), Count(pair>>32), line+rise
-		pair = x>>two&mask + line
-		out[i+6], out[i+7], line = Count(pair), Count(pair>>32), line+rise
+		o[2] = x&mask + line
+		line += rise
+		o[3] = x>>two&mask + line
+		line += rise
+		in = unsafe.Add(in, two>>1)
 	}
 }

@@ -2,13 +2,13 @@ package kernel
 
 import (
 	"harborline.example/tidemark/internal/read/shared/partial"
-	"harborline.example/tidemark/internal/store"
+	"harborline.example/tidemark/internal/store/block"
 )
 
 // countsKernel is a kernel for a frame that has its windows, and whose values are in c. It gives the same bits.
-type countsKernel func(f *frame, c *store.Counts)
+type countsKernel func(f *frame, c *block.Counts)
 
-func (e extrapolation) ofCounts(f *frame, c *store.Counts) {
+func (e extrapolation) ofCounts(f *frame, c *block.Counts) {
 	if f.timing.per != e.per {
 		e.findFactors(f)
 	}
@@ -30,7 +30,7 @@ func (e extrapolation) ofCounts(f *frame, c *store.Counts) {
 }
 
 // scaleChanges sets each step to the change in its window times its factor. It returns a number that no change exceeds.
-func scaleChanges(out []float64, numbers []store.Count, los, his []int32, factors []float64) (most int64) {
+func scaleChanges(out []float64, numbers []block.Count, los, his []int32, factors []float64) (most int64) {
 	los, his, factors = los[:len(out)], his[:len(out)], factors[:len(out)]
 	for i := range out {
 		first, last := uint(uint32(los[i])), uint(uint32(his[i]-1))
@@ -44,7 +44,7 @@ func scaleChanges(out []float64, numbers []store.Count, los, his []int32, factor
 	return most
 }
 
-func instantRateOfCounts(f *frame, c *store.Counts) {
+func instantRateOfCounts(f *frame, c *block.Counts) {
 	out, numbers := f.out, c.Numbers
 	gaps, his := f.lastGaps()[:len(out)], f.hi[:len(out)]
 	for i, gap := range gaps {
