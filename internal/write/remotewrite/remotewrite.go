@@ -183,12 +183,12 @@ func (b *body) open() error {
 	}
 	m := b.receiver.messages.Get().(*message)
 	b.message = m
-	size, n := binary.Uvarint(b.compressed) // readHead has checked it
-	room := int(size) + snappySlack
-	if m.data = slices.Grow(wire.Reuse(m.data), room)[:size]; !unsnappy(m.data[:room], b.compressed[n:]) {
+	size, _ := s2.DecodedLen(b.compressed) // readHead has checked it
+	data, err := s2.Decode(slices.Grow(wire.Reuse(m.data), size)[:size], b.compressed)
+	if err != nil {
 		return errNotSnappy
 	}
-	if b.version == V2 {
+	if m.data = data; b.version == V2 {
 		return m.readSymbols()
 	}
 	return nil
