@@ -30,7 +30,7 @@ import (
 // Limits on a body, before and after decompression.
 const (
 	MaxBodyBytes    = 32 << 20
-	MaxDecodedBytes = 64 << 20
+	MaxDecodedBytes = 128 << 20 // holds Prometheus' batch of 2,000, however long their labels
 )
 
 // Version is a version of the protocol.
