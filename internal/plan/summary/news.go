@@ -137,24 +137,28 @@ func (f *feed) tellMissedLocked(sc *scratch) bool {
 			continue
 		}
 		f.roster.forgetSeries(s.ID, oldest)
-		if n, told := f.tellLocked(s, news{kind: resumed, from: oldest}, sc); told && !live {
-			if id, seen := f.roster.entryOf(n); f.retireLocked(n, id, max(seen+1, oldest), sc) != nil {
-				return false
-			}
+		f.tellLocked(s, news{kind: resumed, from: oldest}, sc)
+		// The roster may know it though no part has it now, and the next one would trust that entry.
+		if n, id, seen, known := f.roster.entryOf(s.ID); known && !live && f.retireLocked(n, id, max(seen+1, oldest), sc) != nil {
+			return false
 		}
 	}
 	return true
 }
 
-func (r *roster) entryOf(n int32) (id store.ID, seen int64) {
+// entryOf returns the number of a series, the life that it stands for, and how far that has been seen.
+func (r *roster) entryOf(of store.ID) (n int32, id store.ID, seen int64, known bool) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	return r.ids[n], r.entries[n].seen
+	if n, known = r.findLocked(of); known {
+		id, seen = r.ids[n], r.entries[n].seen
+	}
+	return n, id, seen, known
 }
 
-// tellLocked gives news to the parts that select a series. If there are any and it is no rewrite, it returns the series' number.
-func (f *feed) tellLocked(s store.Series, n news, sc *scratch) (number int32, told bool) {
-	r := &f.roster
+// tellLocked gives news to the parts that select a series.
+func (f *feed) tellLocked(s store.Series, n news, sc *scratch) {
+	r, told := &f.roster, false
 	n.labels = f.shard.store.Labels(s)
 	f.family.selecting(n.labels, func(sum *summary) {
 		i, found := f.findLocked(sum)
@@ -178,7 +182,6 @@ func (f *feed) tellLocked(s store.Series, n news, sc *scratch) (number int32, to
 		p.inbox, told = append(p.inbox, n), true
 		p.hasNews.Store(true)
 	})
-	return n.number, told
 }
 
 // takeNews empties the inbox, and returns what it held. The caller holds p.mu.

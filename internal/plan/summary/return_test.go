@@ -6,6 +6,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"harborline.example/tidemark/internal/plan"
+	"harborline.example/tidemark/internal/read/shared/leaf"
 )
 
 // A series that was taken to have ended comes back with its newest sample first and its backlog second. The background
@@ -59,4 +60,23 @@ func TestAFloorThatPassesARunOfBackfillClearsItsDeadGroups(t *testing.T) {
 	p.absorb()
 	r.install(r.slabs(nil, sc, sc.pause))
 	w.served(id, l, w.last(hour, step))
+}
+
+// The roster still knows the series from a summary that is gone, and no part is there to hear of its second life.
+func TestALifeThatNoSummaryWantedReachesTheNext(t *testing.T) {
+	w, l := newWorld(t, 1, Config{}), sumOf(false)
+	w.write(pod(0), epoch, 1)
+	w.add(filtered(l, nil, equal("pod", "1")), anHour())
+	first := w.add(l, anHour())
+	w.settle()
+	w.shards[0].RetireAll()
+	w.pass(minute, minute, nil)
+	w.remove(first)
+	w.tick(t.Context())
+
+	w.write(pod(0), w.now()+10*minute, 2)
+	w.shards[0].RetireAll()
+	id := w.add(l, anHour())
+	w.settle()
+	require.Equal(t, 1, w.served(id, l, leaf.Instant(w.now()+10*minute)).table.Len())
 }
