@@ -53,8 +53,8 @@ type Source struct {
 	Window         *partial.Window // or nil
 }
 
-// Values returns about how many the shards send for one step.
-func (s Source) Values() int64 { return min(s.Series, s.Groups*int64(len(s.Positions))) }
+// Values returns about how many the shards send for one step. Three shards of a bundle share a reply.
+func (s Source) Values() int64 { return min(s.Series, s.Groups*int64((len(s.Positions)+2)/3)) }
 
 // Tail is a query freshly evaluated on the last steps of a range, or on all or none of them.
 type Tail struct {

@@ -38,12 +38,12 @@ func (ev *evaluator) aggregate(n *parser.AggregateExpr) (vector, bool) {
 		return nil, false
 	}
 	groups := newGrouping(n.Grouping, n.Without).sort(vec)
-	out := make(vector, len(groups.members))
+	out := make(vector, groups.len())
 	return out, fan.All(len(out), ev.nanosEach(groups, 3), func(lo, hi int) bool {
 		sums, b, ok := make([]total, ev.grid.N), labels.NewScratchBuilder(8), true
 		for i := lo; ok && i < hi; i++ {
-			out[i].labels = groups.labels(&b, groups.members[i][0].labels)
-			out[i].v, ok = fold(groups.members[i], sums)
+			out[i].labels = groups.labels(&b, groups.at(i)[0].labels)
+			out[i].v, ok = fold(groups.at(i), sums)
 		}
 		return ok
 	})
@@ -55,8 +55,8 @@ type total struct{ sum, lost, count float64 }
 // an overflow, which the engine steps around.
 func add(op parser.ItemType, group vector, sums []total) ([]float64, bool) {
 	clear(sums)
-	for _, s := range group {
-		for j, v := range s.v {
+	for column := range group.warmly {
+		for j, v := range column {
 			if !has(v) {
 				continue
 			}
@@ -94,8 +94,8 @@ func beats(a, b float64, highest bool) bool {
 
 func extreme(group vector, highest bool) []float64 {
 	out := group[0].v
-	for _, s := range group[1:] {
-		for j, v := range s.v[:len(out)] {
+	for column := range group[1:].warmly {
+		for j, v := range column[:len(out)] {
 			if highest && v <= out[j] || !highest && v >= out[j] {
 				continue
 			}
@@ -120,7 +120,11 @@ func (ev *evaluator) rank(n *parser.AggregateExpr) (vector, bool) {
 	}
 	groups := []vector{vec}
 	if n.Without || len(n.Grouping) > 0 {
-		groups = newGrouping(n.Grouping, n.Without).sort(vec).members
+		sorted := newGrouping(n.Grouping, n.Without).sort(vec)
+		groups = make([]vector, sorted.len())
+		for i := range groups {
+			groups[i] = sorted.at(i)
+		}
 	}
 	var out vector
 	best := make([][]placed, ev.grid.N)

@@ -130,10 +130,10 @@ func matching(n *parser.BinaryExpr) grouping {
 }
 
 // mask keeps the values of vec at the steps where others has a match, or where it has none.
-func (ev *evaluator) mask(vec vector, others groups, whereMatched bool) {
+func (ev *evaluator) mask(vec vector, others *groups, whereMatched bool) {
 	found := others.find(vec)
 	ev.each(vec, func(i int, v []float64) {
-		group := others.at(found[i])
+		group := others.at(int(found[i]))
 		for j := range v {
 			if anyAt(group, j) != whereMatched {
 				v[j] = none()
@@ -185,37 +185,65 @@ func (ev *evaluator) join(n *parser.BinaryExpr, many, one vector) (vector, bool)
 	}
 	partners := matching(n).sort(one)
 	found := partners.find(many)
-	if overlaps(partners.members) || card == parser.CardOneToOne && repeats(found, len(partners.members)) && overlaps(fan.Deal(many, found, len(partners.members))) {
+	repeated := card == parser.CardOneToOne && repeats(found, partners.len())
+	if partners.overlaps() || repeated && slices.ContainsFunc(fan.Deal(many, found, partners.len()), overlap) {
 		return nil, false
 	}
-	for _, i := range found { // A series' last partner takes over its column.
-		ev.cells += max(len(partners.at(i))-1, 0) * ev.grid.N
+	for k := 0; partners.starts != nil && k < len(found); k++ { // A series' last partner takes over its column.
+		ev.cells += max(len(partners.at(int(found[k])))-1, 0) * ev.grid.N
 	}
 	if ev.cells > ev.limit {
 		return nil, false
 	}
-	out := fan.Concat(len(many), 2*labelNanos+3*ev.grid.N, func(lo, hi int) vector {
-		out, b := make(vector, 0, hi-lo), labels.NewBuilder(labels.EmptyLabels())
-		for k, s := range many[lo:hi] {
-			group := partners.at(found[lo+k])
-			for i, partner := range group {
-				dst := s.v
-				if i < len(group)-1 {
-					dst = make([]float64, len(s.v))
-				}
-				if combine(dst, s.v, partner.v, op) {
-					out = append(out, series{joinedLabels(b, n, s.labels, partner.labels), dst})
-				}
-			}
-		}
-		return out
-	})
-	// Pairs that meet under the same labels are an error even where the comparison rejects them.
-	out, ok := unite(out)
+	// Most series have one partner at most, and their pairs take their places.
+	out, more := many[:0], vector(nil)
+	for _, some := range fan.Map(len(many), 2*labelNanos+3*ev.grid.N, func(lo, hi int) [2]vector {
+		inPlace, further := pair(n, op, many[lo:hi], partners, found[lo:hi])
+		return [2]vector{inPlace, further}
+	}) {
+		out, more = append(out, some[0]...), append(more, some[1]...)
+	}
+	out, ok := append(out, more...), true
+	// Pairs that meet under the same labels are an error even where the comparison rejects them. Those matched by all their labels cannot.
+	if m := n.VectorMatching; card != parser.CardOneToOne || m.On || repeated || len(more) > 0 {
+		out, ok = unite(out)
+	}
 	if filters(n) {
 		dropRejected(out)
 	}
 	return out, ok
+}
+
+// pair combines series with the partners that were found for them. Each one's first pair is put in vec's memory.
+func pair(n *parser.BinaryExpr, op operation, vec vector, partners *groups, found []int32) (inPlace, further vector) {
+	inPlace = vec[:0]
+	var names joinedNames
+	for k, s := range vec {
+		if k%warmed == 0 {
+			warmPartners(partners, found[k:min(k+warmed, len(found))])
+		}
+		group, to := partners.at(int(found[k])), &inPlace
+		for i, partner := range group {
+			dst := s.v
+			if i < len(group)-1 {
+				dst = make([]float64, len(s.v))
+			}
+			if combine(dst, s.v, partner.v, op) {
+				*to, to = append(*to, series{names.of(n, s.labels, partner.labels), dst}), &further
+			}
+		}
+	}
+	return inPlace, further
+}
+
+func warmPartners(partners *groups, found []int32) {
+	var some [warmed]series
+	for k, i := range found {
+		if i >= 0 {
+			some[k] = partners.at(int(i))[0]
+		}
+	}
+	warm(some[:len(found)])
 }
 
 func dropRejected(vec vector) {
@@ -241,21 +269,10 @@ func repeats(found []int32, groups int) bool {
 	return false
 }
 
-// overlaps reports whether any group has two values at one step.
-func overlaps(groups []vector) bool {
-	for _, group := range groups {
-		if len(group) < 2 {
-			continue
-		}
-		seen := slices.Clone(group[0].v)
-		if slices.ContainsFunc(group[1:], func(s series) bool { return !overlay(seen, s.v) }) {
-			return true
-		}
-	}
-	return false
-}
+// joinedNames makes the labels of pairs.
+type joinedNames struct{ b *labels.Builder }
 
-func joinedLabels(b *labels.Builder, n *parser.BinaryExpr, many, one labels.Labels) labels.Labels {
+func (j *joinedNames) of(n *parser.BinaryExpr, many, one labels.Labels) labels.Labels {
 	if !filters(n) {
 		many = many.DropReserved(schema.IsMetadataLabel)
 	}
@@ -263,6 +280,10 @@ func joinedLabels(b *labels.Builder, n *parser.BinaryExpr, many, one labels.Labe
 	if len(m.Include) == 0 && (m.Card != parser.CardOneToOne || !m.On && len(m.MatchingLabels) == 0) {
 		return many
 	}
+	if j.b == nil {
+		j.b = labels.NewBuilder(labels.EmptyLabels())
+	}
+	b := j.b
 	switch b.Reset(many); {
 	case m.Card != parser.CardOneToOne:
 		for _, name := range m.Include {

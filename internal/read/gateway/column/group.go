@@ -1,6 +1,8 @@
 package column
 
 import (
+	"hash/maphash"
+	"math"
 	"slices"
 
 	"github.com/prometheus/prometheus/model/labels"
@@ -13,39 +15,51 @@ import (
 // labelNanos is about what it takes to walk or to build one label set.
 const labelNanos = 100
 
-// A grouping is the labels by which series are sorted into groups, or those that are left out.
+// A grouping is the labels by which series are sorted into groups, or those that are left out. Groups are told apart by a
+// 64-bit hash, as in Prometheus' aggregations. Its seed is random, so no labels can be made to collide.
 type grouping struct {
 	names   []string // sorted
 	without bool
 	// onlySchema says that it leaves out just the name, type and unit, as most matching does.
 	onlySchema bool
+	seed       maphash.Seed
 }
 
 // newGrouping groups as by or without do, or as on and ignoring.
 func newGrouping(names []string, without bool) grouping {
-	onlySchema := without && len(names) == 0
-	if names = slices.Clone(names); without {
-		names = append(names, schemaLabels()...)
+	g := grouping{names: slices.Clone(names), without: without, onlySchema: without && len(names) == 0, seed: maphash.MakeSeed()}
+	if without {
+		g.names = append(g.names, "__name__", "__type__", "__unit__")
 	}
-	slices.Sort(names)
-	return grouping{names, without, onlySchema}
+	slices.Sort(g.names)
+	return g
 }
 
-func schemaLabels() []string { return []string{"__name__", "__type__", "__unit__"} }
+// allBut groups by all labels but those given in order, even by the name.
+func allBut(names ...string) grouping {
+	return grouping{names: names, without: true, seed: maphash.MakeSeed()}
+}
 
-// key returns ls's key, which may be in *buf or in ls.
-func (g grouping) key(buf *[]byte, ls labels.Labels) (key fan.Key, inBuf bool) {
-	switch {
-	case !g.without:
-		*buf = ls.BytesWithLabels(*buf, g.names...)
-	case len(g.names) == 0:
-		return fan.KeyOf(wire.LabelBytes(ls)), false
-	case g.onlySchema:
-		return fan.KeyOf(wire.LabelBytes(ls.DropReserved(schema.IsMetadataLabel))), false
-	default:
-		*buf = ls.BytesWithoutLabels(*buf, g.names...)
+// hashes returns the hash of each series' group. Looking them up in a loop of its own lets the cache misses overlap.
+func (g grouping) hashes(dst []uint64, vec vector) []uint64 {
+	var buf []byte
+	for i := range vec {
+		var key []byte
+		switch ls := vec[i].labels; {
+		case !g.without:
+			buf = ls.BytesWithLabels(buf, g.names...)
+			key = buf
+		case len(g.names) == 0:
+			key = wire.LabelBytes(ls)
+		case g.onlySchema:
+			key = wire.LabelBytes(ls.DropReserved(schema.IsMetadataLabel))
+		default:
+			buf = ls.BytesWithoutLabels(buf, g.names...)
+			key = buf
+		}
+		dst = append(dst, maphash.Bytes(g.seed, key))
 	}
-	return fan.KeyOf(*buf), true
+	return dst
 }
 
 // labels returns the labels that the members of ls's group share.
@@ -59,61 +73,127 @@ func (g grouping) labels(b *labels.ScratchBuilder, ls labels.Labels) labels.Labe
 	return b.Labels()
 }
 
-// groups is a vector sorted into groups.
+// groups is a vector sorted into groups, which are numbered in the order of their first series.
 type groups struct {
 	grouping
-	index   *fan.Index
-	members []vector // in the order of first appearance
+	index fan.Index
+	of    []int32 // by series
+	// members has the series of group i from starts[i] on. If each is alone, starts is nil.
+	members vector
+	starts  []int32
 }
 
-func (g grouping) number(vec vector) *fan.Index {
-	keys := make([]fan.Key, len(vec))
-	fan.Each(len(vec), labelNanos, func(lo, hi int) {
-		var buf, kept []byte
-		for i := lo; i < hi; i++ {
-			key, inBuf := g.key(&buf, vec[i].labels)
-			if keys[i] = key; !inBuf {
-				continue
-			}
-			if len(buf) > cap(kept)-len(kept) {
-				kept = make([]byte, 0, max(len(buf), min(len(buf)*(hi-i), 16<<10)))
-			}
-			kept = append(kept, buf...)
-			keys[i].Bytes = kept[len(kept)-len(buf):]
-		}
-	})
-	return fan.NewIndex(keys)
+// number leaves the series where they are. It expects about so many groups.
+func (g grouping) number(vec vector, expected int) *groups {
+	hashes := make([]uint64, len(vec))
+	fan.Each(len(vec), labelNanos, func(lo, hi int) { g.hashes(hashes[lo:lo], vec[lo:hi]) })
+	out := &groups{grouping: g, of: make([]int32, len(vec)), members: vec}
+	out.index.Reserve(expected)
+	for i, hash := range hashes {
+		n, _ := out.index.Add(hash)
+		out.of[i] = int32(n)
+	}
+	return out
 }
 
-func (g grouping) sort(vec vector) groups {
-	index := g.number(vec)
-	return groups{g, index, fan.Deal(vec, index.Of, index.Len)}
+func (g grouping) sort(vec vector) *groups {
+	expected := min(len(vec), 512)
+	if g.without {
+		expected = len(vec)
+	}
+	out := g.number(vec, expected)
+	if out.len() == len(vec) {
+		return out
+	}
+	next := make([]int32, out.len()+2)
+	for _, n := range out.of {
+		next[n+2]++
+	}
+	for i := 1; i < len(next); i++ {
+		next[i] += next[i-1]
+	}
+	out.members, out.starts = make(vector, len(vec)), next[:len(next)-1]
+	for i, n := range out.of {
+		out.members[next[n+1]] = vec[i]
+		next[n+1]++
+	}
+	return out
 }
+
+func (g *groups) len() int { return len(g.index.Hashes) }
 
 // find returns the number of the group that each series of vec would join, or -1.
-func (g groups) find(vec vector) []int32 {
+func (g *groups) find(vec vector) []int32 {
 	found := make([]int32, len(vec))
 	fan.Each(len(vec), labelNanos, func(lo, hi int) {
-		var buf []byte
-		for i := lo; i < hi; i++ {
-			key, _ := g.key(&buf, vec[i].labels)
-			found[i] = g.index.Find(key)
+		for i, hash := range g.hashes(make([]uint64, 0, hi-lo), vec[lo:hi]) {
+			found[lo+i] = int32(g.index.Find(hash))
 		}
 	})
 	return found
 }
 
-// at returns the members of a group that find gave.
-func (g groups) at(i int32) vector {
-	if i < 0 {
+// at returns the members of a group, or none for -1.
+func (g *groups) at(i int) vector {
+	switch {
+	case i < 0:
 		return nil
+	case g.starts == nil:
+		return g.members[i : i+1]
 	}
-	return g.members[i]
+	return g.members[g.starts[i]:g.starts[i+1]]
+}
+
+// overlaps reports whether any group has two values at one step.
+func (g *groups) overlaps() bool {
+	for i := 0; g.starts != nil && i < g.len(); i++ {
+		if overlap(g.at(i)) {
+			return true
+		}
+	}
+	return false
+}
+
+func overlap(group vector) bool {
+	if len(group) < 2 {
+		return false
+	}
+	seen := slices.Clone(group[0].v)
+	return slices.ContainsFunc(group[1:], func(s series) bool { return !overlay(seen, s.v) })
 }
 
 // nanosEach guesses the cost of a group, from that of one value.
-func (ev *evaluator) nanosEach(g groups, perValue int) int {
-	return labelNanos + len(g.index.Of)*(labelNanos/4+ev.grid.N*perValue)/max(len(g.members), 1)
+func (ev *evaluator) nanosEach(g *groups, perValue int) int {
+	return labelNanos + len(g.of)*(labelNanos/4+ev.grid.N*perValue)/max(g.len(), 1)
+}
+
+// warmed is how many scattered columns are fetched together.
+const warmed = 16
+
+// warm reads the first cache lines of some columns, with no load waiting for another. Short columns in no order otherwise
+// cost a trip to memory each.
+//
+//go:noinline
+func warm(vec vector) (sum uint64) {
+	for i := range vec {
+		v := vec[i].v
+		for j := 0; j < min(len(v), 40); j += 8 {
+			sum += math.Float64bits(v[j])
+		}
+	}
+	return sum
+}
+
+// warmly yields the columns of a group.
+func (vec vector) warmly(yield func(v []float64) bool) {
+	for i := range vec {
+		if i%warmed == 0 && len(vec) > 2 {
+			warm(vec[i:min(i+warmed, len(vec))])
+		}
+		if !yield(vec[i].v) {
+			return
+		}
+	}
 }
 
 // unite merges series that have equal labels. It declines if two of them share a step.
@@ -121,10 +201,13 @@ func unite(vec vector) (vector, bool) {
 	if len(vec) < 2 {
 		return vec, true
 	}
-	index := grouping{without: true}.number(vec)
+	equal := allBut().number(vec, len(vec))
+	if equal.len() == len(vec) {
+		return vec, true
+	}
 	out := vec[:0]
 	for i, s := range vec {
-		if n := int(index.Of[i]); n == len(out) {
+		if n := int(equal.of[i]); n == len(out) {
 			out = append(out, s)
 		} else if !overlay(out[n].v, s.v) {
 			return nil, false

@@ -43,12 +43,12 @@ func (ev *evaluator) histogramQuantile(n *parser.Call) (vector, bool) {
 		return nil, false
 	}
 	// Unlike `without (le)`, this tells metrics apart.
-	histograms := grouping{names: []string{labels.BucketLabel}, without: true}.sort(vec)
-	out := make(vector, len(histograms.members))
+	histograms := allBut(labels.BucketLabel).sort(vec)
+	out := make(vector, histograms.len())
 	for _, z := range fan.Map(len(out), ev.nanosEach(histograms, 3), func(lo, hi int) *quantiler {
 		z, b := &quantiler{evaluator: ev, call: n, q: q, timedFrom: math.MaxInt64}, labels.NewScratchBuilder(8)
 		for i := lo; i < hi; i++ {
-			group := histograms.members[i]
+			group := histograms.at(i)
 			if !z.load(group) {
 				return nil
 			}

@@ -28,7 +28,8 @@ func (ev *evaluator) countValues(n *parser.AggregateExpr) (vector, bool) {
 	}
 	groups, scratch := newGrouping(names, n.Without).sort(vec), labels.NewScratchBuilder(8)
 	var out vector
-	for _, group := range groups.members {
+	for i := range groups.len() {
+		group := groups.at(i)
 		b, columns := labels.NewBuilder(groups.labels(&scratch, group[0].labels)), map[uint64][]float64{}
 		for _, s := range group {
 			for j, v := range s.v {

@@ -72,8 +72,8 @@ func stitch(m promql.Matrix) promql.Matrix {
 	for i, s := range m {
 		names[i].labels = s.Metric
 	}
-	index := grouping{without: true}.number(names)
-	parts, out := fan.Deal(m, index.Of, index.Len), make(promql.Matrix, index.Len)
+	equal := allBut().number(names, 0)
+	parts, out := fan.Deal(m, equal.of, equal.len()), make(promql.Matrix, equal.len())
 	fan.Each(len(out), 8*windowSteps, func(lo, hi int) {
 		for i := lo; i < hi; i++ {
 			if out[i] = parts[i][0]; len(parts[i]) == 1 {

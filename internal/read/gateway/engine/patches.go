@@ -7,14 +7,16 @@ import (
 )
 
 // A leaf gets a partial.Window if its replies to a refresh would have leastPatched values. For fewer, finding the late series
-// costs the nodes more than it saves.
-const leastPatched = 20_000
+// costs the nodes more than it saves. So it does if groups have over mostPatchedSeries, since nearly each then has a late one
+// in every bundle.
+const leastPatched, mostPatchedSeries = 10_000, 4096
 
 // worthWindow reports whether a leaf that was read as s should be patched, if its tail has so many steps.
 func (r *run) worthWindow(part int, s cache.Source, steps int) bool {
 	l := r.q.Parts[part].Leaf
 	mark, _ := s.Mark.(gather.Mark)
-	return partial.CanKeep(l) && l.Metric() != "" && !r.memory.inTurn && mark == gather.Mark{} && s.Values()*int64(steps) >= r.e.leastPatched
+	return partial.CanKeep(l) && l.Metric() != "" && !r.memory.inTurn && mark == gather.Mark{} &&
+		s.Series <= mostPatchedSeries*max(s.Groups, 1) && s.Values()*int64(steps) >= r.e.leastPatched
 }
 
 // askForPatch makes a refresh read of a large leaf only what its window lacks. old may be nil.

@@ -159,7 +159,9 @@ func (x *Exchange) Leaving() int64 { return x.leaving.Load() }
 // Leave sends a copy of e to its home in the background, unless what is there is nearly as good. It may set e.Shared,
 // so the caller must not have published e yet.
 func (x *Exchange) Leave(m *cluster.Map, key cache.Key, e *cache.Entry) {
-	if !e.WorthMoving(e.Grid.N - e.Grid.Within(e.Shared.Start, e.Shared.End()).N) {
+	// Gateways that have windows keep to their own entries, so the home's is only for one that has none yet.
+	unshared := e.Grid.N - e.Grid.Within(e.Shared.Start, e.Shared.End()).N
+	if !e.WorthMoving(unshared) || unshared < e.Grid.N/8 && e.HasWindow(e.Grid) {
 		return
 	}
 	home, size := x.homeOf(m, key), e.SentBytes()

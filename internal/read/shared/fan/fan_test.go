@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"math/rand/v2"
 	"slices"
-	"strconv"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -64,22 +63,22 @@ func TestSortEqualsTheLibrarys(t *testing.T) {
 
 func TestIndexEqualsAMap(t *testing.T) {
 	for list := range randomLists {
-		keys, numbers, want := make([]Key, len(list)), map[int]int32{}, make([]int32, len(list))
-		for i, v := range list {
-			if _, ok := numbers[v]; !ok {
-				numbers[v] = int32(len(numbers))
+		var x Index
+		numbers := map[int]int{}
+		hash := func(v int) uint64 { return uint64(v) * 0x9e3779b97f4a7c15 >> 8 << 8 } // Small ones begin in one slot.
+		for _, v := range list {
+			want, had := numbers[v]
+			if !had {
+				want, numbers[v] = len(numbers), len(numbers)
 			}
-			keys[i], want[i] = KeyOf([]byte(strconv.Itoa(v))), numbers[v]
-			if len(list) <= 100 {
-				keys[i].hash = 7 // Only the bytes can tell them apart.
+			if got, isNew := x.Add(hash(v)); got != want || isNew == had {
+				t.Fatalf("%d got number %d, new %v; want %d", v, got, isNew, want)
 			}
 		}
-		x := NewIndex(keys)
-		require.True(t, slices.Equal(want, x.Of))
-		require.Equal(t, len(numbers), x.Len)
-		require.EqualValues(t, -1, x.Find(KeyOf([]byte("none"))))
-		if len(list) > 0 {
-			require.Equal(t, want[len(list)/2], x.Find(keys[len(list)/2]))
+		require.Len(t, x.Hashes, len(numbers))
+		require.Equal(t, -1, x.Find(1))
+		for v, want := range numbers {
+			require.Equal(t, want, x.Find(hash(v)))
 		}
 	}
 }

@@ -1,58 +1,56 @@
 package fan
 
 import (
-	"bytes"
 	"math/bits"
-
-	"github.com/cespare/xxhash/v2"
+	"slices"
 )
 
-// Key is a byte string with its hash, which can be made on any core.
-type Key struct {
-	Bytes []byte
-	hash  uint64
-}
-
-// KeyOf keeps b.
-func KeyOf(b []byte) Key { return Key{b, xxhash.Sum64(b)} }
-
-// Index numbers the distinct keys of a list, in the order in which they first appear. Unlike a map it takes hashes that
-// were made elsewhere, and allocates nothing for a key.
+// Index gives 64-bit hashes the numbers from 0 on. The hashes can be made on any core, and it is small enough to stay in one's
+// cache. The zero value is empty. Many may read it at once.
 type Index struct {
-	Of  []int32 // the number of each key
-	Len int
-
-	keys  []Key
-	slots []uint64 // open addressing: the top half of a hash, and one more than its key's place in the list
+	Hashes []uint64 // by number
+	slots  []int32  // open addressing: a number plus one, or 0. At most half full.
 }
 
-// NewIndex keeps keys.
-func NewIndex(keys []Key) *Index {
-	x := &Index{Of: make([]int32, len(keys)), keys: keys, slots: make([]uint64, 1<<bits.Len(uint(len(keys)+len(keys)/2)))}
-	for i, key := range keys {
-		if slot := x.slot(key); *slot != 0 {
-			x.Of[i] = x.Of[uint32(*slot)-1]
-		} else {
-			*slot, x.Of[i] = key.hash>>32<<32|uint64(i+1), int32(x.Len)
-			x.Len++
-		}
-	}
-	return x
-}
-
-// Find returns the number of a key, or -1. It is safe for concurrent use.
-func (x *Index) Find(key Key) int32 {
-	if slot := *x.slot(key); slot != 0 {
-		return x.Of[uint32(slot)-1]
-	}
-	return -1
-}
-
-func (x *Index) slot(key Key) *uint64 {
-	for h := key.hash; ; h++ {
-		s := &x.slots[h&uint64(len(x.slots)-1)]
-		if *s == 0 || *s>>32 == key.hash>>32 && bytes.Equal(x.keys[uint32(*s)-1].Bytes, key.Bytes) {
+func (x *Index) slot(hash uint64) *int32 {
+	for h := hash; ; h++ {
+		if s := &x.slots[h&uint64(len(x.slots)-1)]; *s == 0 || x.Hashes[*s-1] == hash {
 			return s
 		}
 	}
 }
+
+// Find returns the number of a hash, or -1.
+func (x *Index) Find(hash uint64) int {
+	if len(x.slots) == 0 {
+		return -1
+	}
+	return int(*x.slot(hash)) - 1
+}
+
+// Reserve makes room for so many more.
+func (x *Index) Reserve(more int) {
+	if len(x.slots) > 2*(len(x.Hashes)+more) {
+		return
+	}
+	x.Hashes, x.slots = slices.Grow(x.Hashes, more), make([]int32, 2<<bits.Len(uint(len(x.Hashes)+more)))
+	for i, hash := range x.Hashes {
+		*x.slot(hash) = int32(i + 1)
+	}
+}
+
+// Add finds or gives a number.
+func (x *Index) Add(hash uint64) (number int, isNew bool) {
+	if len(x.slots) <= 2*(len(x.Hashes)+1) {
+		x.Reserve(len(x.Hashes) + 1)
+	}
+	s := x.slot(hash)
+	if isNew = *s == 0; isNew {
+		x.Hashes = append(x.Hashes, hash)
+		*s = int32(len(x.Hashes))
+	}
+	return int(*s) - 1, isNew
+}
+
+// Bytes returns x's memory.
+func (x *Index) Bytes() int { return 8*cap(x.Hashes) + 4*len(x.slots) }

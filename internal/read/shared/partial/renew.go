@@ -79,7 +79,7 @@ func (w *Window) renew(r *Replies, f *finisher, charge func(bytes int) error) er
 			return err
 		}
 		// Before the memory is taken. Each of the groups that come by name may be new.
-		if err := charge(j.named*groupBytes + 8*j.op.width*((w.Grid.N-j.first)*(len(j.roster.rows.hashes)+j.named)+j.first*j.named)); err != nil {
+		if err := charge(j.named*groupBytes + 8*j.op.width*((w.Grid.N-j.first)*(len(j.roster.rows.Hashes)+j.named)+j.first*j.named)); err != nil {
 			return err
 		}
 		work += 4*len(j.Known) + 200*j.named + j.table.left()
@@ -115,9 +115,9 @@ func (w *Window) renew(r *Replies, f *finisher, charge func(bytes int) error) er
 }
 
 func (d *directory) bytesLocked() int {
-	n := d.groups.bytes() + capBytes(d.labels) + capBytes(d.first) + capBytes(d.links) + d.labelBytes
+	n := d.groups.Bytes() + capBytes(d.labels) + capBytes(d.first) + capBytes(d.links) + d.labelBytes
 	for _, r := range d.rosters {
-		n += r.rows.bytes()
+		n += r.rows.Bytes()
 	}
 	return n
 }
@@ -126,10 +126,10 @@ func (d *directory) bytesLocked() int {
 // hash of another group.
 func (d *directory) linkLocked(number int, fresh []labels.Labels) (ok bool) {
 	r, before := d.rosters[number], len(d.labels)
-	d.groups.reserve(len(fresh))
+	d.groups.Reserve(len(fresh))
 	ok = true
-	for i, hash := range r.rows.hashes[r.linked:] {
-		g, isNew := d.groups.add(hash)
+	for i, hash := range r.rows.Hashes[r.linked:] {
+		g, isNew := d.groups.Add(hash)
 		switch {
 		case isNew:
 			d.labels, d.first, d.labelBytes = append(d.labels, fresh[i]), append(d.first, 0), d.labelBytes+int(fresh[i].ByteSize())
@@ -142,7 +142,7 @@ func (d *directory) linkLocked(number int, fresh []labels.Labels) (ok bool) {
 		d.links = append(d.links, link{int32(number), int32(r.linked + i), d.first[g]})
 		d.first[g] = int32(len(d.links))
 	}
-	r.linked = len(r.rows.hashes)
+	r.linked = len(r.rows.Hashes)
 	wire.PackLabels(len(d.labels)-before, func(i int) *labels.Labels { return &d.labels[before+i] })
 	return ok
 }
@@ -174,7 +174,8 @@ type renewal struct {
 	roster *roster
 	number int // of the roster
 	op     rowOp
-	first  int // the step at Patch.From
+	first  int   // the step at Patch.From
+	time   int64 // of the grid's start, in steps
 
 	table decoder // at its groups
 	named int     // how many those are
@@ -188,7 +189,7 @@ type renewal struct {
 
 func (j *renewal) begin(w *Window, r *Replies, p *Piece) error {
 	d := w.dir
-	*j = renewal{Piece: p, dir: d, op: rowOpOf(d.leaf.Op), first: w.Grid.Search(p.Patch.From)}
+	*j = renewal{Piece: p, dir: d, op: rowOpOf(d.leaf.Op), first: w.Grid.Search(p.Patch.From), time: w.Grid.Start / stepOf(w.Grid)}
 	if j.number = slices.IndexFunc(d.rosters, func(r *roster) bool { return r.id == p.ID }); j.number < 0 {
 		j.number, d.rosters = len(d.rosters), append(d.rosters, &roster{id: p.ID})
 	}
@@ -225,7 +226,7 @@ func (j *renewal) inherit(old *Window, g leaf.Grid) bool {
 	from := old.pieces[j.number]
 	copy(j.out.steps, from.steps[skip:][:j.first])
 	for _, l := range from.late {
-		if len(l.v) > skip*j.op.width && !j.Patch.Groups.Has(j.roster.rows.hashes[l.row]) {
+		if len(l.v) > skip*j.op.width && !j.Patch.Groups.Has(j.roster.rows.Hashes[l.row]) {
 			j.out.late = append(j.out.late, lateRow{l.row, l.v[skip*j.op.width : min(len(l.v), (skip+j.first)*j.op.width)]})
 		}
 	}
@@ -237,13 +238,12 @@ func (j *renewal) run() error {
 	if err != nil {
 		return err
 	}
-	out, n := j.out, len(j.roster.rows.hashes)
+	out, n := j.out, len(j.roster.rows.Hashes)
 	for i := j.first; i < len(out.steps); i++ {
-		out.steps[i] = make([]float64, n*j.op.width)
-		fill(out.steps[i], Absent())
+		out.steps[i] = newStep(n*j.op.width, j.time+int64(i))
 	}
 	for _, hash := range j.Patch.Groups {
-		if row := j.roster.rows.find(hash, 0); row >= 0 && j.first > 0 {
+		if row := j.roster.rows.Find(hash); row >= 0 && j.first > 0 {
 			out.late = append(out.late, lateRow{int32(row), slices.Repeat([]float64{Absent()}, j.first*j.op.width)})
 		}
 	}
@@ -259,21 +259,33 @@ func (j *renewal) run() error {
 	return j.readKnown()
 }
 
+// newStep returns the numbers of the nth step since 1970, all absent. Large arrays begin on a page, and a row's steps would then
+// compete for one set of a cache. So each is moved by some cache lines.
+func newStep(numbers int, nth int64) []float64 {
+	skip := 0
+	if numbers >= 2048 {
+		skip = int(nth&63) * 8
+	}
+	step := make([]float64, skip+numbers)[skip:]
+	fill(step, Absent())
+	return step
+}
+
 // numberNamed returns the row of each group in the table. Every group comes by name before it comes by hash, so this is where two
 // with the same hash are found out.
 func (j *renewal) numberNamed() ([]int32, error) {
 	rows, d := make([]int32, j.named), j.table
-	j.roster.rows.reserve(max(j.named-len(j.roster.rows.hashes), 0))
+	j.roster.rows.Reserve(max(j.named-len(j.roster.rows.Hashes), 0))
 	for i := range rows {
 		lset, ok := borrowLabels(d.bytes())
 		if d.bytes(); !ok {
 			return nil, errMalformed
 		}
 		hash := lset.Hash()
-		if g := j.dir.groups.find(hash, 0); g >= 0 && !labels.Equal(j.dir.labels[g], lset) {
+		if g := j.dir.groups.Find(hash); g >= 0 && !labels.Equal(j.dir.labels[g], lset) {
 			return nil, ErrWindow
 		}
-		row, isNew := j.roster.rows.add(hash)
+		row, isNew := j.roster.rows.Add(hash)
 		if rows[i] = int32(row); isNew {
 			j.fresh = append(j.fresh, lset)
 		} else if row >= j.roster.linked && !labels.Equal(j.fresh[row-j.roster.linked], lset) {
@@ -301,7 +313,7 @@ func (j *renewal) readNamed(rows []int32) error {
 			j.notes.add(n.text, 0, 0)
 		}
 		var late []float64
-		if j.first > 0 && j.Patch.Groups.Has(j.roster.rows.hashes[row]) {
+		if j.first > 0 && j.Patch.Groups.Has(j.roster.rows.Hashes[row]) {
 			late = j.out.late[j.out.lateOf[row]-1].v
 		}
 		for step, v := c.rows.lo, c.rows.v; len(v) > 0; step, v = step+1, v[w:] {
@@ -347,7 +359,10 @@ func (j *renewal) readKnown() error {
 		hashes := d.take(8 * d.upTo(blockGroups))
 		n := len(hashes) / 8
 		for i := range n {
-			if row = j.roster.rows.find(binary.LittleEndian.Uint64(hashes[8*i:]), row+1); row < 0 {
+			// Groups come in much the same order each time.
+			if hash, all := binary.LittleEndian.Uint64(hashes[8*i:]), j.roster.rows.Hashes; row+1 < len(all) && all[row+1] == hash {
+				row++
+			} else if row = j.roster.rows.Find(hash); row < 0 {
 				return ErrWindow
 			}
 			rows[i] = row

@@ -1,7 +1,6 @@
 package partial
 
 import (
-	"math/bits"
 	"slices"
 	"sync"
 
@@ -47,7 +46,7 @@ type directory struct {
 	leaf *leaf.Leaf
 
 	mu         sync.RWMutex
-	groups     numbering
+	groups     fan.Index
 	labels     []labels.Labels // by group, as is first
 	first      []int32         // one more than an index into links
 	links      []link
@@ -63,58 +62,9 @@ type link struct{ roster, row, next int32 }
 // A roster numbers the rows of one piece.
 type roster struct {
 	id     PieceID
-	rows   numbering
+	rows   fan.Index
 	linked int // the rows that have their links
 }
-
-// A numbering gives hashes the numbers from 0 on.
-type numbering struct {
-	hashes []uint64
-	slots  []int32 // open addressing: a number plus one, or 0. At most half full.
-}
-
-func (n *numbering) slot(hash uint64) *int32 {
-	for h := hash; ; h++ {
-		if s := &n.slots[h&uint64(len(n.slots)-1)]; *s == 0 || n.hashes[*s-1] == hash {
-			return s
-		}
-	}
-}
-
-// find returns -1 for a hash that has no number. It tries guess first, since groups come in much the same order each time.
-func (n *numbering) find(hash uint64, guess int) int {
-	switch {
-	case guess < len(n.hashes) && n.hashes[guess] == hash:
-		return guess
-	case len(n.slots) == 0:
-		return -1
-	}
-	return int(*n.slot(hash)) - 1
-}
-
-// reserve makes room for so many more.
-func (n *numbering) reserve(more int) {
-	if len(n.slots) > 2*(len(n.hashes)+more) {
-		return
-	}
-	n.hashes, n.slots = slices.Grow(n.hashes, more), make([]int32, 2<<bits.Len(uint(len(n.hashes)+more)))
-	for i, hash := range n.hashes {
-		*n.slot(hash) = int32(i + 1)
-	}
-}
-
-// add finds or gives a number.
-func (n *numbering) add(hash uint64) (number int, fresh bool) {
-	n.reserve(1)
-	s := n.slot(hash)
-	if fresh = *s == 0; fresh {
-		n.hashes = append(n.hashes, hash)
-		*s = int32(len(n.hashes))
-	}
-	return int(*s) - 1, fresh
-}
-
-func (n *numbering) bytes() int { return capBytes(n.hashes) + capBytes(n.slots) }
 
 // CanKeep reports whether a leaf's result can be a Window.
 func CanKeep(l *leaf.Leaf) bool { return rowWidth(l.Op) > 0 }
