@@ -233,7 +233,7 @@ func (t *Table) count(u unmet) {
 }
 
 func exactWork(o Observation) int64 {
-	const perRequest = 1000
+	const perRequest = 5000 // for a selection on each shard
 	return perRequest + Work(o.Series, o.Grid.End()-o.Grid.Start, o.Leaf.Reach)
 }
 

@@ -18,7 +18,7 @@ const assumedInterval = 10 * second
 // Size is how many series a leaf selects, and how many groups it returns.
 type Size struct{ Series, Groups int64 }
 
-// Bytes estimates the memory of one copy of a summary of l, which has this size.
+// Bytes estimates the size of one copy of a summary of l, which has this size.
 func (s Size) Bytes(l *leaf.Leaf, w plan.Window, layout placement.Layout) int64 {
 	const perSeries, perGroup, perValue, perShard = 10, 150, 8, 450
 	perStep := int64(perValue)
@@ -53,6 +53,6 @@ func (s Size) parts(l *leaf.Leaf, layout placement.Layout) int64 {
 // Work estimates the samples that a repeated request reads with no summary. Most are refreshes, for which the cache leaves
 // only the newest steps, so the length of the range counts for little. What one request did read is no guide.
 func Work(series, length, reach int64) int64 {
-	const refreshesPerLoad = 16
-	return series * ((length/refreshesPerLoad+min(length, minute)+reach)/assumedInterval + 1)
+	const refreshesPerLoad, perSeries = 16, 64 // finding a series costs as much as reading that many of its samples
+	return series * ((length/refreshesPerLoad+min(length, minute)+reach)/assumedInterval + perSeries)
 }

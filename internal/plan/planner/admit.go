@@ -5,9 +5,9 @@ import (
 	"fmt"
 	"math"
 	"slices"
-	"sync"
 	"time"
 
+	"harborline.example/tidemark/internal/cluster"
 	"harborline.example/tidemark/internal/plan"
 	"harborline.example/tidemark/internal/plan/demand"
 	"harborline.example/tidemark/internal/plan/telemetry"
@@ -18,36 +18,51 @@ type bid struct {
 	*want
 	window   plan.Window
 	cost     telemetry.Budget
-	saved    float64
 	removals int
-	urgency  float64       // its worth for each second in which it has been asked for, so that a newcomer is not behind for being new
+	worth    float64       // it halves each time that its shape has lost a summary
 	guess    int64         // the bytes of its cost before any correction
 	away     time.Duration // for which it was not asked, if its last summary went for that
+	// It has missed its usual time. Where room is short it waits until it is asked for again, or the end of a flood would displace its beginning.
+	late   bool
+	claims []claim
+	lost   bool // there is no room for it
 }
 
-// admit gives every shape that keeps missing a summary, and the most useful ones first if there is not room for all.
+// admit gives every shape that keeps missing a summary, and the most useful ones if there is not room for all.
 func (r *round) admit() {
 	// Until the nodes have reported to a new leader, it knows neither the budget nor the costs.
-	if len(r.accounts) == 0 || !r.mostReported() && r.plan.Policy.BudgetFull && r.now.Sub(r.began) < grace {
+	mostReported := 10*len(r.accounts) >= 9*r.fleet.Map.CountLive(cluster.Node)
+	if len(r.accounts) == 0 || !mostReported && r.plan.Policy.BudgetFull && r.now.Sub(r.began) < grace {
 		return
 	}
 	r.counted = len(r.delta.Changes)
-	all := sync.OnceValue(r.tenants) // while there is room, nobody asks
-	r.repay(all)
-	r.relieve(all)
-	full, lender := false, lender{round: r, tenants: all}
-	for _, b := range r.bids() {
-		if r.spent() {
-			full = full || r.plan.Policy.BudgetFull
-			break
-		}
-		if r.credit(b.want, b.window) {
-			continue
-		}
-		if r.makeRoom(b, all) {
+	rm, bids := r.newRoom(), r.bids()
+	full := len(bids) > MaxChanges && r.plan.Policy.BudgetFull
+	bids = bids[:min(len(bids), MaxChanges)]
+	for _, b := range bids {
+		b.claims = rm.claims(b.leaf, 0, b.cost)
+		rm.charge(b.claims, 1)
+	}
+	if rm.short > 0 {
+		bids = slices.DeleteFunc(bids, func(b *bid) bool {
+			if b.late {
+				rm.charge(b.claims, -1)
+			}
+			return b.late
+		})
+		r.contest(rm, bids)
+	}
+	// The wider of two shapes goes first, since it may stand for the other.
+	slices.SortStableFunc(bids, func(a, b *bid) int {
+		return cmp.Or(cmp.Compare(len(a.leaf.Matchers), len(b.leaf.Matchers)), cmp.Compare(b.window.Steps(), a.window.Steps()))
+	})
+	for _, b := range bids {
+		switch {
+		case r.credit(b.want, b.window):
+		case b.lost:
+			full = true
+		case !r.spent():
 			r.grant(b)
-		} else if full = true; lender.lends(b) {
-			r.grant(b).borrowed = true
 		}
 	}
 	if full != r.plan.Policy.BudgetFull {
@@ -72,7 +87,7 @@ func (r *round) credit(w *want, window plan.Window) bool {
 	return s != nil
 }
 
-func (r *round) grant(b bid) *usage {
+func (r *round) grant(b *bid) {
 	reason := fmt.Sprintf("%d requests, %d of them misses", max(b.Requests, b.Seen), b.Misses)
 	if b.Costly {
 		reason += ", costly for a dashboard"
@@ -94,22 +109,17 @@ func (r *round) grant(b bid) *usage {
 		u := r.usage[s.ID]
 		u.used, u.gap, u.removals, u.guess = b.recent[0], max(b.gap(), b.away), b.removals, b.guess
 	}
-	u := r.usage[s.ID]
-	u.use(b.Dashboards, int64(b.saved), b.recent[0])
+	r.usage[s.ID].use(b.Dashboards, int64(b.work.at(r.now)), b.recent[0])
 	r.wants.ripe.Remove(b.Key)
-	u.borrowed = false
-	return u
 }
 
-// bids returns the open demand in the order in which to grant it.
-func (r *round) bids() []bid {
-	var bids []bid
-	all := r.used
+// bids returns the open demand, best first.
+func (r *round) bids() (bids []*bid) {
 	for _, w := range r.wants.current(r.now) {
 		if w.Window.Until > r.delta.Time || r.plan.Policy.Forbids(w.leaf) || r.credit(w, w.Window) {
 			continue
 		}
-		b := bid{want: w, window: r.gridFor(w)}
+		b := &bid{want: w, window: r.gridFor(w), late: r.now.Sub(w.recent[0]) > w.gap()+Interval}
 		past, _ := r.removed.Peek(shapeOf(w.leaf, b.window))
 		b.cost = estimate(w.leaf, demand.Size{Series: w.Series, Groups: w.Groups}, b.window, r.fleet.Map)
 		b.guess, b.cost.Bytes = b.cost.Bytes, r.misjudged.correct(b.window, b.cost.Bytes)
@@ -117,21 +127,12 @@ func (r *round) bids() []bid {
 			b.away = w.first.Sub(past.idleSince)
 		}
 		b.cost.Bytes, b.cost.Upkeep = max(b.cost.Bytes, past.cost.Bytes), max(b.cost.Upkeep, past.cost.Upkeep)
-		b.saved, b.removals = w.work.at(r.now)+past.saved.at(r.now), past.removals
-		b.urgency = r.worth(w.work.at(r.now), b.cost) / (min(r.now.Sub(w.first), halfLife) + Interval).Seconds()
-		all = all.Plus(b.cost)
+		b.removals = past.removals
+		b.worth = math.Ldexp(r.worth(w.work.perSecond(r.now, r.now.Sub(w.first)+max(w.gap(), Interval)), b.cost), -b.removals)
 		bids = append(bids, b)
 	}
-	roomForAll := r.share(all) <= 1
-	if !roomForAll { // what is late waits until it is asked for again, or the end of a flood would displace its beginning
-		bids = slices.DeleteFunc(bids, func(b bid) bool { return r.now.Sub(b.recent[0]) > b.gap()+Interval })
-	}
-	slices.SortStableFunc(bids, func(a, b bid) int {
-		if !roomForAll || len(bids) > MaxChanges {
-			return cmp.Compare(b.urgency, a.urgency)
-		}
-		// The wider of two shapes goes first, since it may stand for the other.
-		return cmp.Or(cmp.Compare(len(a.leaf.Matchers), len(b.leaf.Matchers)), cmp.Compare(b.window.Steps(), a.window.Steps()))
+	slices.SortStableFunc(bids, func(a, b *bid) int {
+		return byRank(contender{resting: b.late, worth: b.worth}, contender{resting: a.late, worth: a.worth})
 	})
 	return bids
 }
@@ -148,23 +149,4 @@ func (r *round) gridFor(w *want) plan.Window {
 		}
 	}
 	return window
-}
-
-// limit is the worth below which b displaces a summary. The margin doubles each time that b's shape has been removed.
-func (r *round) limit(b bid) float64 {
-	return r.worth(b.saved, b.cost) / math.Ldexp(margin, b.removals)
-}
-
-func (r *round) fits(cost telemetry.Budget) bool {
-	return r.share(r.used.Plus(cost)) <= 1
-}
-
-// share is the part of the scarcer budget that a cost takes.
-func (r *round) share(cost telemetry.Budget) float64 {
-	return max(float64(cost.Bytes)/float64(max(r.budget.Bytes, 1)), float64(cost.Upkeep)/float64(max(r.budget.Upkeep, 1)))
-}
-
-// worth is the work saved per share of the budget. A place in the plan is itself a small share, which grows as the plan fills.
-func (r *round) worth(saved float64, cost telemetry.Budget) float64 {
-	return saved / max(r.share(cost), float64(r.size+1)/MaxSummaries/MaxSummaries)
 }

@@ -1,6 +1,7 @@
 package planner
 
 import (
+	"cmp"
 	"math/bits"
 	"time"
 
@@ -11,13 +12,16 @@ import (
 	"harborline.example/tidemark/internal/read/shared/leaf"
 )
 
+// measured reports whether every node that has reported it holds all of it.
+func (u *usage) measured() bool { t := u.total(); return t.Serving && !t.OverBudget }
+
 // cost is measured once the summary serves, and at least the estimate until then.
 func (u *usage) cost() telemetry.Budget {
 	t := u.total()
-	if t.Serving && !t.OverBudget {
+	if u.measured() {
 		return telemetry.Budget{Bytes: t.Bytes, Upkeep: t.Upkeep}
 	}
-	return telemetry.Budget{Bytes: max(t.Bytes, u.estimate.Bytes, u.inherited), Upkeep: max(t.Upkeep, u.estimate.Upkeep)}
+	return telemetry.Budget{Bytes: max(t.Bytes, cmp.Or(u.known, u.estimate.Bytes)), Upkeep: max(t.Upkeep, u.estimate.Upkeep)}
 }
 
 func warmCopies(m *cluster.Map) int64 { return int64(min(max(m.Copies, 1), 2)) }
@@ -25,8 +29,11 @@ func warmCopies(m *cluster.Map) int64 { return int64(min(max(m.Copies, 1), 2)) }
 // estimate guesses what a summary will cost, from the size of the leaf that the gateways saw.
 func estimate(l *leaf.Leaf, size demand.Size, w plan.Window, m *cluster.Map) telemetry.Budget {
 	const perValue = 100 * time.Nanosecond
-	copies := warmCopies(m)
-	b := telemetry.Budget{Bytes: copies * size.Bytes(l, w, m.Layout)}
+	// Old steps lie in a file, and memory holds only where they are.
+	const recentSteps, stepsPerPlace = 128, 32
+	copies, resident := warmCopies(m), w
+	resident.Span = min(w.Span, recentSteps*w.Step+w.Span/stepsPerPlace)
+	b := telemetry.Budget{Bytes: copies * size.Bytes(l, resident, m.Layout)}
 	if w.Step > 0 && w.Until == 0 {
 		b.Upkeep = time.Duration(copies*size.Series*time.Minute.Milliseconds()/w.Step) * perValue
 	}
@@ -38,7 +45,7 @@ func estimate(l *leaf.Leaf, size demand.Size, w plan.Window, m *cluster.Map) tel
 type misjudged [64]struct{ guessed, measured int64 }
 
 func (all *misjudged) add(w plan.Window, u *usage) {
-	if t := u.total(); u.guess > 0 && (t.Serving && !t.OverBudget || t.Bytes > u.guess) {
+	if t := u.total(); u.guess > 0 && (u.measured() || t.Bytes > u.guess) {
 		sums := &all[bits.Len64(uint64(w.Steps()))]
 		sums.guessed, sums.measured = sums.guessed+u.guess, sums.measured+t.Bytes
 	}

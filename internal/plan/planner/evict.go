@@ -3,135 +3,127 @@ package planner
 import (
 	"cmp"
 	"fmt"
+	"math"
 	"slices"
 	"time"
 
-	"harborline.example/tidemark/internal/cluster"
 	"harborline.example/tidemark/internal/plan"
 	"harborline.example/tidemark/internal/plan/telemetry"
 )
 
-// overdrawn is the share of the planner's budget at which the nodes are sure to be dropping summaries themselves.
-const overdrawn = 1.1
+const (
+	// A summary in use gives way to a shape that saves margin times as much for its cost, or youngMargin times during its minimum life.
+	margin, youngMargin = 2, 8
+	// overdraft is the share by which a limit may be passed for what is in use, or has only a minimum life in its way. So a few
+	// small newcomers neither wait for a large summary nor evict it.
+	overdraft = 1.0 / 32
+)
 
-// tenant is an active summary that is not pinned.
-type tenant struct {
-	*plan.Summary
-	cost  telemetry.Budget
-	worth float64
-	idle  time.Duration
+// contender is an active summary or a bid, where there is not room for all.
+type contender struct {
+	summary *plan.Summary
+	bid     *bid
+	// All that are resting rank below all that are not.
+	resting bool
+	worth   float64
+	borrows bool // it may use the overdraft
+	claims  []claim
 }
 
-// tenants has each one in open or in young, least useful first. Some are in unused as well, longest idle first.
-type tenants struct {
-	unused []tenant
-	open   []tenant // they have had their minimum life, or have forfeited it by their cost
-	young  []tenant
+func byRank(a, b contender) int {
+	switch {
+	case a.resting == b.resting:
+		return cmp.Compare(a.worth, b.worth)
+	case a.resting:
+		return -1
+	}
+	return 1
 }
 
-func (r *round) tenants() *tenants {
-	all := &tenants{}
+// contest evicts summaries and marks bids as lost until everything fits, given a room that has been charged for the bids.
+//
+// It takes out the least worthy of those that claim what is lacking, and then puts back, best first, all that fit after
+// all. So nothing is evicted for a bid that loses anyway.
+func (r *round) contest(rm *room, bids []*bid) {
+	var out []contender
+	evictions := 0
+	for _, c := range r.contenders(rm, bids) {
+		if rm.short == 0 {
+			break
+		}
+		if s := c.summary; s != nil && evictions < MaxChanges/2 {
+			c.claims = rm.claims(s.Leaf, s.ID, r.usage[s.ID].cost())
+		}
+		if rm.eases(c.claims) {
+			rm.charge(c.claims, -1)
+			if out = append(out, c); c.summary != nil {
+				evictions++
+			}
+		}
+	}
+	for _, c := range slices.Backward(out) {
+		slack := 0.0
+		if c.borrows {
+			slack = overdraft
+		}
+		switch res, refused := rm.refuser(c.claims, slack); {
+		case !refused:
+			rm.charge(c.claims, 1)
+		case c.bid != nil:
+			c.bid.lost = true
+		case c.resting:
+			idle := r.now.Sub(r.usage[c.summary.ID].used).Round(time.Second)
+			r.evict(c.summary, fmt.Sprintf("evicted: %s is full, and it has not been used for %s", rm.describe(res), idle))
+		default:
+			r.evict(c.summary, fmt.Sprintf("evicted: %s is full, and it saves the least for its cost", rm.describe(res)))
+		}
+	}
+}
+
+// contenders returns the bids, and the summaries that could make room, least worthy first.
+//
+// A summary rests once it is unused, and counts for less the longer that lasts. A shape that has lost its summary that way
+// rests as if it were still away. Otherwise two that take turns would displace each other at every turn.
+func (r *round) contenders(rm *room, bids []*bid) (all []contender) {
+	tight, least := rm.tightMetrics(), math.Inf(1) // of the summaries in use, without margins
 	for _, s := range r.plan.All() {
-		if r.state(s) != plan.Active || s.Pinned {
+		if r.state(s) != plan.Active || s.Pinned || !tight(s.Leaf) {
 			continue
 		}
 		u := r.usage[s.ID]
-		t := tenant{s, u.cost(), r.worth(u.saved.at(r.now), u.cost()), r.now.Sub(u.used)}
-		if u.unused(r.now) {
-			all.unused = append(all.unused, t)
+		c := contender{summary: s, resting: u.unused(r.now), worth: r.worth(u.savesPerSecond(r.now), u.cost())}
+		if c.borrows = !c.resting; c.borrows {
+			least = min(least, c.worth)
 		}
-		if r.now.Sub(u.born) >= MinLife || r.overran(u) {
-			all.open = append(all.open, t)
-		} else {
-			all.young = append(all.young, t)
+		switch {
+		case c.resting:
+			c.worth *= margin * u.gap.Seconds() / r.now.Sub(u.used).Seconds()
+		case r.now.Sub(u.born) < MinLife && !r.overran(u):
+			c.worth *= youngMargin
+		default:
+			c.worth *= margin
 		}
+		all = append(all, c)
 	}
-	slices.SortStableFunc(all.unused, func(a, b tenant) int { return cmp.Compare(b.idle, a.idle) })
-	slices.SortStableFunc(all.open, byWorth)
-	slices.SortStableFunc(all.young, byWorth)
+	for _, b := range bids {
+		c := contender{bid: b, worth: b.worth, claims: b.claims}
+		if b.away > b.gap() && r.now.Sub(b.first) < patienceAfter(b.removals) {
+			c.worth *= b.gap().Seconds() / b.away.Seconds()
+			c.resting = c.worth <= margin*least
+		}
+		c.borrows = c.worth > margin*least
+		all = append(all, c)
+	}
+	slices.SortStableFunc(all, byRank)
 	return all
 }
 
-func (r *round) mostReported() bool {
-	return 10*len(r.accounts) >= 9*r.fleet.Map.CountLive(cluster.Node)
+// share is the part of the scarcer budget of the whole cluster that a cost takes.
+func (r *round) share(cost telemetry.Budget) float64 {
+	return max(float64(cost.Bytes)/float64(max(r.budget.Bytes, 1)), float64(cost.Upkeep)/float64(max(r.budget.Upkeep, 1)))
 }
 
-func byWorth(a, b tenant) int { return cmp.Compare(a.worth, b.worth) }
-
-// repay evicts until the plan fits again, if estimates were too low or data has grown. No minimum life counts then,
-// since the nodes would otherwise choose for themselves. What goes is remembered at its real cost, so it does not come back.
-func (r *round) repay(tenants func() *tenants) {
-	if r.share(r.used) <= overdrawn || !r.mostReported() { // or the budget only looks small
-		return
-	}
-	all := tenants()
-	rest := slices.Concat(all.open, all.young)
-	slices.SortStableFunc(rest, byWorth)
-	for _, t := range slices.Concat(all.unused, rest) {
-		if r.share(r.used) > 1 && !r.spent() && r.state(t.Summary) == plan.Active {
-			r.evict(t.Summary, "the budget is overdrawn, and it saves the least for its cost")
-		}
-	}
-}
-
-// relieve evicts unused summaries while nodes lack the room for some that are in use. Nodes fill unevenly, so that can
-// happen within the budget. What it frees is not given to others in this round.
-func (r *round) relieve(tenants func() *tenants) {
-	if r.refused == (telemetry.Budget{}) {
-		return
-	}
-	owed := r.refused.Plus(r.refused)
-	for _, t := range tenants().unused {
-		if owed.Bytes > 0 && !r.spent() && r.state(t.Summary) == plan.Active {
-			r.evict(t.Summary, "evicted: it is not in use, and a node has no room for one that is")
-			r.charge(t.cost, 1)
-			owed = owed.Minus(t.cost)
-		}
-	}
-}
-
-// makeRoom reports whether b fits, and evicts what it must for that: first what is unused, and then what b beats by the margin.
-//
-// A shape whose summary went for being unused displaces only those that have been idle for longer than it was. Otherwise
-// two that take turns would displace each other at every turn.
-func (r *round) makeRoom(b bid, tenants func() *tenants) bool {
-	if r.fits(b.cost) && r.size < MaxSummaries {
-		return true
-	}
-	all := tenants()
-	var (
-		victims []tenant
-		need    = b.cost
-		enough  = func() bool { return r.fits(need) && (len(victims) > 0 || r.size < MaxSummaries) }
-		taken   = map[plan.ID]bool{}
-	)
-	take := func(list *[]tenant, yields func(tenant) bool) {
-		for len(*list) > 0 && r.state((*list)[0].Summary) != plan.Active {
-			*list = (*list)[1:]
-		}
-		for _, t := range *list {
-			if enough() || !yields(t) {
-				return
-			}
-			if r.state(t.Summary) == plan.Active && !taken[t.ID] {
-				victims, need, taken[t.ID] = append(victims, t), need.Minus(t.cost), true
-			}
-		}
-	}
-	take(&all.unused, func(t tenant) bool { return t.idle > b.away })
-	unused, limit := len(victims), r.limit(b)
-	if take(&all.open, func(t tenant) bool { return t.worth < limit }); !enough() {
-		return false
-	}
-	for i, t := range victims {
-		if r.spent() {
-			return false // The next round goes on.
-		}
-		reason := "evicted: the budget is full, and " + b.leaf.String() + " saves more for its cost"
-		if i < unused {
-			reason = fmt.Sprintf("evicted: the budget is full, and it has not been used for %s", t.idle.Round(time.Second))
-		}
-		r.evict(t.Summary, reason)
-	}
-	return true
+// worth is the work saved each second per share of the budget. A place in the plan is itself a small share, which grows as the plan fills.
+func (r *round) worth(savesPerSecond float64, cost telemetry.Budget) float64 {
+	return savesPerSecond / max(r.share(cost), float64(len(r.plan.All())+1)/MaxSummaries/MaxSummaries)
 }

@@ -15,7 +15,15 @@ import (
 // and no round walks them: each summary has a running tally.
 type account struct {
 	budget   telemetry.Budget
+	used     int64   // bytes
 	holdings []share // by id
+}
+
+func (a *account) share(id plan.ID) (share, bool) {
+	if i, ok := findShare(a.holdings, id); ok {
+		return a.holdings[i], true
+	}
+	return share{}, false
 }
 
 // share is a holding without its coverage, and to seven digits.
@@ -79,7 +87,7 @@ func (pl *Planner) book(node cluster.ID, rep telemetry.Report, now time.Time) {
 		a = &account{holdings: make([]share, 0, len(rep.Holdings))}
 		pl.accounts[node] = a
 	}
-	a.budget = rep.Budget
+	a.budget, a.used = rep.Budget, rep.Used
 	slices.SortStableFunc(rep.Holdings, func(a, b plan.Holding) int { return cmp.Compare(a.ID, b.ID) }) // so that most are appended
 	for _, h := range rep.Holdings {
 		t := &pl.usageOf(h.ID, now).tally
@@ -141,8 +149,8 @@ func (pl *Planner) warmEverywhere(s *plan.Summary, m *cluster.Map) bool {
 		if a == nil {
 			return false
 		}
-		i, ok := findShare(a.holdings, s.ID)
-		return ok && a.holdings[i].serving
+		held, _ := a.share(s.ID)
+		return held.serving
 	}
 	return pl.usage[s.ID].total().Serving && !slices.ContainsFunc(m.ShardsFor(s.Leaf.Matchers), func(id cluster.ShardID) bool {
 		return !slices.ContainsFunc(m.Shards[id].Warm, serves)

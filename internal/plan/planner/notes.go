@@ -55,7 +55,7 @@ func (pl *Planner) readNotes(notes []byte) error {
 		u := &usage{born: written.Add(-seconds()), used: now.Add(-seconds()), gap: seconds(), reviewed: now}
 		u.saved, u.removals, u.drained = fading{math.Exp2(float64(r.Uvarint())/8) - 1, written}, int(r.Byte()), u.born
 		pl.usage[id], u.succeeded = u, r.Bool()
-		u.inherited = int64(math.Exp2((float64(min(r.Byte(), 120))+0.5)/2)) - 1
+		u.known = int64(math.Exp2((float64(min(r.Byte(), 120))+0.5)/2)) - 1
 	}
 	if r.Err() != nil {
 		clear(pl.usage)

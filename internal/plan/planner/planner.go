@@ -20,7 +20,7 @@ import (
 const (
 	// Interval is the least time between two versions that follow from demand.
 	Interval = 10 * time.Second
-	// MinLife is how long a summary that is in use and costs what it should is safe from others, and how long one
+	// MinLife is how long a summary that is in use and costs what it should is safe from all but far better ones, and how long one
 	// may go unused while there is room.
 	MinLife = 10 * time.Minute
 	// grace is the least time that a summary drains, unless its room is needed.
@@ -28,8 +28,6 @@ const (
 	// halfLife is how fast past demand stops counting. It is long beside MinLife, so that demand which switches on
 	// and off is judged by its average.
 	halfLife = 30 * time.Minute
-	// margin is how many times more a newcomer must save, per unit of budget, than what it evicts.
-	margin = 2
 	// MaxChanges bounds what a round retires, and again what it adds and evicts. Every member applies a version at once, and
 	// the next round should know what this one's summaries really cost.
 	MaxChanges = 5000
@@ -69,8 +67,7 @@ type Planner struct {
 // memory is what outlives a summary, so that recurring demand is not taken for new.
 type memory struct {
 	removals  int
-	idleSince time.Time // its last use, if it went for being unused
-	saved     fading
+	idleSince time.Time        // its last use, if it went for being unused
 	cost      telemetry.Budget // as measured, which an estimate can be far below
 }
 
@@ -180,6 +177,11 @@ type fading struct {
 
 func (f fading) at(now time.Time) float64 {
 	return f.value * math.Exp2(-float64(now.Sub(f.asOf))/float64(halfLife))
+}
+
+// perSecond returns the rate that would have built the sum up in this time.
+func (f fading) perSecond(now time.Time, age time.Duration) float64 {
+	return f.at(now) / (halfLife.Seconds() / math.Ln2 * (1 - math.Exp2(-float64(age)/float64(halfLife))))
 }
 
 func (f *fading) add(v float64, now time.Time) { *f = fading{f.at(now) + v, now} }

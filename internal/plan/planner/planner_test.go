@@ -142,7 +142,7 @@ func TestNoElectionOrGatewayRestartResetsAnAge(t *testing.T) {
 			w.gateways[0] = demand.New(demand.Config{Plan: func() *plan.Plan { return w.plan }})
 			w.newLeader()
 			w.pass(time.Minute, func(second int) {
-				w.ask(sumOf("busy"), panel())
+				every(5, func() { w.ask(sumOf("busy"), panel()) })(second)
 				every(20, func() { w.ask(sumOf("poor"), panel()) })(second)
 			})
 			if minute != 9 {
@@ -197,6 +197,7 @@ func TestUnusedSummariesGoWhenANodeHasNoRoomForOneInUse(t *testing.T) {
 				}
 			})
 		}
+		w.budget = summaryBytes * 5 / 2 * 5 / 4
 		w.pass(time.Minute, ask("unused", "busy"))
 		w.pass(time.Minute, ask("busy"))
 		require.Len(w, w.plan.All(), 2)
@@ -358,7 +359,7 @@ func TestTheMostUsefulWinAFullBudget(t *testing.T) {
 		w.budget, w.bytes, w.foreseen = summaryBytes*5/4, map[string]int64{"idle": summaryBytes, "busy": summaryBytes}, true
 		w.pass(time.Minute, every(10, func() { w.ask(sumOf("idle"), panel()) }))
 		both := func(second int) {
-			w.ask(sumOf("busy"), panel())
+			every(6, func() { w.ask(sumOf("busy"), panel()) })(second)
 			every(30, func() { w.ask(sumOf("idle"), panel()) })(second)
 		}
 		w.pass(5*time.Minute, both)
@@ -377,7 +378,7 @@ func TestACheapShapeDoesNotWaitOutALargeOnesMinimumLife(t *testing.T) {
 	run(t, 1, func(w *world) {
 		w.budget, w.bytes, w.foreseen = 100*summaryBytes, map[string]int64{"large": 78 * summaryBytes}, true
 		w.pass(time.Minute, every(10, func() { w.ask(sumOf("large"), panel()) }))
-		w.bytes["large"] = 85 * summaryBytes
+		w.bytes["large"] = 80 * summaryBytes
 		for i := range 5 {
 			w.pass(time.Minute, func(second int) {
 				every(25, func() { w.ask(sumOf("large"), panel()) })(second)

@@ -224,10 +224,12 @@ func (rp *replay) planned(b *testing.B, budget int64) (total bill) {
 				switch c.Kind {
 				case plan.Delete:
 					perSecond -= held[c.ID].upkeep(time.Second)
+					node.Used -= held[c.ID].cost.Bytes
 				case plan.Add:
 					s := rp.shape(c.Leaf, c.Window, now)
 					held[c.ID], perSecond = s, perSecond+s.upkeep(time.Second)
 					total.build(s)
+					node.Used += s.cost.Bytes
 					node.Holdings = append(node.Holdings, plan.Holding{
 						ID: c.ID, Serving: true, Bytes: s.cost.Bytes, Upkeep: s.cost.Upkeep, Series: warmCopies * s.size.Series, Groups: warmCopies * s.size.Groups,
 					})

@@ -125,12 +125,6 @@ func (pl *Planner) report(p *plan.Plan, f plan.Fleet, sel Selection) Report {
 	return rep
 }
 
-// savesPerSecond divides the fading sum by the time that it has had to build up.
-func (u *usage) savesPerSecond(now time.Time) float64 {
-	age := max(now.Sub(u.born), time.Minute)
-	return u.saved.at(now) / (halfLife.Seconds() / math.Ln2 * (1 - math.Exp2(-float64(age)/float64(halfLife))))
-}
-
 func coverage(w plan.Window, t plan.Holding, now int64) Coverage {
 	edge := w.Edge(now)
 	c := Coverage{State: "warming", From: edge, To: edge}

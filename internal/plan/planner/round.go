@@ -28,16 +28,14 @@ type round struct {
 	added  plan.Index
 	gone   map[plan.ID]bool
 
-	budget, used telemetry.Budget // used counts active summaries only
-	refused      telemetry.Budget // the cost of the summaries in use that some node has no room for
+	budget, used telemetry.Budget // of all nodes as the round begins; used counts active summaries only
 	misjudged    misjudged
 	counted      int // changes from before the present phase
-	size         int // of the plan after the delta
 }
 
 func (pl *Planner) newRound(now time.Time, p *plan.Plan, f plan.Fleet) *round {
 	r := &round{
-		Planner: pl, now: now, plan: p, fleet: f, delta: p.Next(now.UnixMilli()), size: len(p.All()),
+		Planner: pl, now: now, plan: p, fleet: f, delta: p.Next(now.UnixMilli()),
 		states: map[plan.ID]plan.State{}, gone: map[plan.ID]bool{},
 	}
 	for node, a := range pl.accounts {
@@ -45,17 +43,17 @@ func (pl *Planner) newRound(now time.Time, p *plan.Plan, f plan.Fleet) *round {
 			pl.forget(node)
 			continue
 		}
-		// Nodes fill unevenly, and draining summaries still take room, so a fifth stays free.
-		r.budget.Bytes, r.budget.Upkeep = r.budget.Bytes+a.budget.Bytes/5*4, r.budget.Upkeep+a.budget.Upkeep/5*4
+		r.budget = r.budget.Plus(usable(a.budget))
 	}
 	pl.forgetDeleted(p)
 	for _, s := range p.All() {
 		if u := pl.usageOf(s.ID, now); s.State == plan.Active {
 			u.drained = time.Time{}
-			r.charge(u.cost(), 1)
-			if r.misjudged.add(s.Window, u); u.overBudget > 0 && !u.unused(now) {
-				r.refused = r.refused.Plus(u.cost())
+			if u.measured() {
+				u.known = u.total().Bytes
 			}
+			r.used = r.used.Plus(u.cost())
+			r.misjudged.add(s.Window, u)
 		} else if u.drained.IsZero() {
 			u.drained = now
 		}
@@ -65,10 +63,6 @@ func (pl *Planner) newRound(now time.Time, p *plan.Plan, f plan.Fleet) *round {
 
 // spent reports whether the present phase has made all the changes that it may.
 func (r *round) spent() bool { return len(r.delta.Changes)-r.counted >= MaxChanges }
-
-func (r *round) charge(cost telemetry.Budget, sign int64) {
-	r.used.Bytes, r.used.Upkeep = r.used.Bytes+sign*cost.Bytes, r.used.Upkeep+time.Duration(sign)*cost.Upkeep
-}
 
 func (r *round) state(s *plan.Summary) plan.State {
 	if state, ok := r.states[s.ID]; ok {
@@ -84,10 +78,7 @@ func (r *round) change(kind plan.Kind, s *plan.Summary, reason string) {
 func (r *round) add(l *leaf.Leaf, w plan.Window, cost telemetry.Budget, reason string) *plan.Summary {
 	s := &plan.Summary{ID: r.delta.Add(r.plan, l, w, reason), Leaf: l, Window: w}
 	r.added.Add(s)
-	u := r.usageOf(s.ID, r.now)
-	u.estimate = cost
-	r.charge(cost, 1)
-	r.size++
+	r.usageOf(s.ID, r.now).estimate = cost
 	return s
 }
 
@@ -95,8 +86,7 @@ func (r *round) drain(s *plan.Summary, reason string) {
 	r.change(plan.Drain, s, reason)
 	r.states[s.ID] = plan.Draining
 	u := r.usage[s.ID]
-	r.charge(u.cost(), -1)
-	past := memory{removals: u.removals + 1, saved: u.saved, cost: u.cost()}
+	past := memory{removals: u.removals + 1, cost: u.cost()}
 	if u.unused(r.now) {
 		past.idleSince = u.used
 	}
@@ -116,7 +106,6 @@ func (r *round) revive(s *plan.Summary, reason string) {
 	u.use(nil, 0, r.now)
 	u.born, u.reviewed, u.succeeded, u.shrinking, u.evicted, u.removals = r.now, r.now, false, false, false, u.removals+1
 	u.estimate = u.cost()
-	r.charge(u.cost(), 1)
 }
 
 // standsFor reports whether s makes a summary of l over w needless.
@@ -183,7 +172,9 @@ func (r *round) retire() {
 }
 
 // patience is how long a summary may go unused. It doubles each time that the same one has had to come back.
-func (u *usage) patience() time.Duration { return MinLife << min(u.removals, 4) }
+func (u *usage) patience() time.Duration { return patienceAfter(u.removals) }
+
+func patienceAfter(removals int) time.Duration { return MinLife << min(removals, 4) }
 
 func (r *round) finishDraining(s *plan.Summary, u *usage, applied uint64) {
 	wanted := u.used.After(u.drained)
@@ -192,12 +183,11 @@ func (r *round) finishDraining(s *plan.Summary, u *usage, applied uint64) {
 	}
 	switch {
 	case u.shrinking && r.now.Sub(u.drained) < MinLife: // it answers until its successors are warm
-	case wanted && r.fits(u.cost()) && !r.plan.Policy.Forbids(s.Leaf) && r.find(s.Leaf, s.Window, plan.Active) == nil:
+	case wanted && !u.evicted && !r.plan.Policy.Forbids(s.Leaf) && r.find(s.Leaf, s.Window, plan.Active) == nil:
 		r.revive(s, "asked for again while draining")
 	case (u.evicted || r.now.Sub(u.drained) >= grace) && applied >= s.Changed:
 		r.change(plan.Delete, s, "drained, and every live member knows")
 		r.gone[s.ID] = true
-		r.size--
 	}
 }
 

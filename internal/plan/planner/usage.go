@@ -19,10 +19,9 @@ type usage struct {
 	users               demand.Use
 	saved               fading           // samples that the exact path would have read
 	estimate            telemetry.Budget // on which it was admitted; zero if by another leader
-	inherited           int64            // about its bytes, as the last leader knew them
 	guess               int64            // the bytes of that before any correction
+	known               int64            // its bytes when it last served everywhere, or about what the last leader took them for
 	evicted             bool             // its room is needed, so it goes as soon as every member knows
-	borrowed            bool             // it was admitted to a full budget by the lender
 	succeeded           bool             // it has been warm everywhere, and what it replaces has been drained
 
 	breadth   demand.Breadth // of its queries since reviewed
@@ -45,6 +44,10 @@ func (u *usage) use(dashboards []string, work int64, now time.Time) {
 	}
 	u.users.Add(demand.Use{Dashboards: dashboards})
 	u.saved.add(float64(work), u.used)
+}
+
+func (u *usage) savesPerSecond(now time.Time) float64 {
+	return u.saved.perSecond(now, max(now.Sub(u.born), time.Minute))
 }
 
 // unused reports whether it has been idle for clearly longer than it usually is.

@@ -26,7 +26,7 @@ import (
 const summaryBytes = 100_000
 
 // bytesPerGroup is about what the planner expects of a group of one series, for a panel.
-const bytesPerGroup = 2600
+const bytesPerGroup = 1450
 
 // world joins real demand tables and a real planner to a model node, on the fake clock of synctest.
 type world struct {
@@ -136,11 +136,9 @@ func (w *world) pass(d time.Duration, each func(second int)) {
 			w.planner.Observe(cluster.Member{ID: cluster.ID(fmt.Sprint("g", i)), Role: cluster.Gateway}, b)
 		}
 		w.maxInbound = max(w.maxInbound, inbound)
-		rep := telemetry.Report{Budget: telemetry.Budget{Bytes: w.budget, Upkeep: time.Hour}}
-		for _, s := range w.plan.All() {
-			rep.Holdings = append(rep.Holdings, plan.Holding{ID: s.ID, OverBudget: s.Leaf.Metric() == w.noRoomFor, Serving: time.Since(w.born[s.ID]) >= w.warmUp, Bytes: cmp.Or(w.bytes[s.Leaf.Metric()], summaryBytes), Series: seriesOf(s.Leaf), Groups: 1})
+		for shard := range w.fleet.Map.Shards {
+			w.reportNode(cluster.ShardID(shard))
 		}
-		w.planner.Observe(cluster.Member{ID: "n", Role: cluster.Node}, rep.Encode())
 		if d, ok := w.planner.Round(time.Now(), w.plan, w.fleet); ok {
 			w.commit(d)
 		} else if time.Now().Unix()%5 == 0 {
@@ -149,12 +147,29 @@ func (w *world) pass(d time.Duration, each func(second int)) {
 	}
 }
 
+// reportNode sends the heartbeat of the one node that has a shard.
+func (w *world) reportNode(shard cluster.ShardID) {
+	rep := telemetry.Report{Budget: telemetry.Budget{Bytes: w.budget, Upkeep: time.Hour}}
+	for _, s := range w.plan.All() {
+		if w.fleet.Map.ShardsFor(s.Leaf.Matchers)[0] == shard {
+			h := plan.Holding{ID: s.ID, Serving: time.Since(w.born[s.ID]) >= w.warmUp, Bytes: cmp.Or(w.bytes[s.Leaf.Metric()], summaryBytes), Series: seriesOf(s.Leaf), Groups: 1}
+			if h.OverBudget = s.Leaf.Metric() == w.noRoomFor; !h.OverBudget {
+				rep.Used += h.Bytes
+			}
+			rep.Holdings = append(rep.Holdings, h)
+		}
+	}
+	w.planner.Observe(cluster.Member{ID: w.fleet.Map.Shards[shard].Warm[0], Role: cluster.Node}, rep.Encode())
+}
+
 func (w *world) commit(d plan.Delta) {
 	d, err := plan.DecodeDelta(d.Encode())
 	require.NoError(w, err)
 	w.plan, err = w.plan.Apply(d)
 	require.NoError(w, err)
-	w.fleet.Applied["n"] = d.Version
+	for _, s := range w.fleet.Map.Shards {
+		w.fleet.Applied[s.Warm[0]] = d.Version
+	}
 	w.versions = append(w.versions, time.Now())
 	for _, c := range d.Changes {
 		if c.Kind == plan.Add {

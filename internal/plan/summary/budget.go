@@ -15,6 +15,10 @@ const (
 	lastRetry  = 30 * 60_000
 )
 
+// plannerPatience is how long a node a little over its limit waits for the planner to make room. Only the planner knows what each
+// summary saves, and what one node drops is kept in vain by all the others.
+const plannerPatience = 25_000
+
 type eviction struct {
 	out     bool // it is not kept at present
 	bytes   int64
@@ -25,21 +29,27 @@ type eviction struct {
 // Budget returns the bytes that summaries may use at present.
 func (k *Keeper) Budget() int64 { return k.cfg.Budget + k.spare.Load() }
 
-// limit is where warm-up stops and eviction starts. The rest of the budget is slack for the runs of backfill that are
-// under way by then.
-func (k *Keeper) limit() int64 { return k.Budget() - k.Budget()/6 }
+// Bytes returns what summaries take at present.
+func (k *Keeper) Bytes() int64 { return k.bytes.Load() }
+
+// limit is where warm-up stops. It lies above all that the planner grants, and the rest of the budget is slack for the runs
+// of backfill that are under way by then.
+func (k *Keeper) limit() int64 { return k.Budget() - k.Budget()/8 }
 
 func (k *Keeper) overBudget() bool { return k.bytes.Load() > k.limit() }
 
 // enforceBudget decides which summaries must go and which may come back, and reports whether there are any.
 func (k *Keeper) enforceBudget(st *state) bool {
 	target := k.limit() - k.limit()/32
-	if k.overBudget() {
-		return k.evict(st, k.bytes.Load()-target)
+	if now := st.clock.Load(); !k.overBudget() {
+		k.fitted = now
+	} else {
+		urgent := now-k.fitted > plannerPatience || k.bytes.Load() > k.Budget()-k.Budget()/16
+		return k.evict(st, k.bytes.Load()-target, urgent)
 	}
 	room, acted := target-k.bytes.Load(), false
 	for id, e := range k.evictions {
-		switch need := e.bytes + e.bytes/4; {
+		switch need := e.bytes + e.bytes/8; {
 		case st.plan != nil && !st.plan.Has(id):
 			delete(k.evictions, id)
 		case e.out && e.retryAt <= st.clock.Load() && need <= room && !st.drains(id):
@@ -50,35 +60,45 @@ func (k *Keeper) enforceBudget(st *state) bool {
 	return acted
 }
 
-// evict frees at least excess bytes. It takes the draining summaries, whose room the planner has given away, and then the
-// largest. One that is still warming counts as four times its size: nobody is served by it yet, and it has some way to grow.
-func (k *Keeper) evict(st *state, excess int64) bool {
+// evict frees excess bytes, and reports whether it freed any. It takes the draining summaries, whose room the planner has given away.
+// If that is urgent it goes on with those that are large and have few series for their size. One that is still warming counts four
+// times: nobody is served by it yet, and it has some way to grow.
+func (k *Keeper) evict(st *state, excess int64, urgent bool) (acted bool) {
 	type candidate struct {
 		*summary
-		size, weight int64
+		size   int64
+		weight float64
 	}
 	var all []candidate
 	for _, s := range st.summaries {
 		c := candidate{summary: s, size: s.bytes.Load()}
-		if c.weight = c.size; c.size > 0 && st.drains(s.id) {
-			c.weight += math.MaxInt64 / 2
-		} else if s.cold.Load() > 0 {
+		switch c.weight = float64(c.size) * float64(c.size) / float64(s.series.Load()+1); {
+		case c.size == 0:
+			continue
+		case st.drains(s.id):
+			c.weight = math.Inf(1)
+		case !urgent:
+			continue
+		case s.cold.Load() > 0:
 			c.weight *= 4
 		}
 		all = append(all, c)
 	}
-	slices.SortFunc(all, func(a, b candidate) int { return cmp.Or(cmp.Compare(b.weight, a.weight), cmp.Compare(b.id, a.id)) })
+	slices.SortFunc(all, func(a, b candidate) int {
+		return cmp.Or(cmp.Compare(b.weight, a.weight), cmp.Compare(b.size, a.size), cmp.Compare(b.id, a.id))
+	})
 	for _, c := range all {
-		if excess <= 0 || c.size == 0 {
+		if excess <= 0 {
 			break
 		}
 		wait := min(max(2*k.evictions[c.id].wait, firstRetry), lastRetry)
 		k.evictions[c.id] = eviction{out: true, bytes: c.size, wait: wait, retryAt: st.clock.Load() + wait}
-		k.cfg.Logger.Warn("the summary budget is full, so a summary loses its coverage", "summary", c.id, "bytes", c.size, "budget", k.Budget())
-		k.metrics.evictions.Inc()
-		excess -= c.size
+		if excess, acted = excess-c.size, true; !st.drains(c.id) {
+			k.cfg.Logger.Warn("the summary budget is full, so a summary loses its coverage", "summary", c.id, "bytes", c.size, "budget", k.Budget())
+			k.metrics.evictions.Inc()
+		}
 	}
-	return true
+	return acted
 }
 
 func (st *state) drains(id plan.ID) bool {

@@ -77,7 +77,8 @@ type Keeper struct {
 	tickMu    sync.Mutex
 	seq       uint64
 	evictions map[plan.ID]eviction
-	replaying bool // at the last tick a shard awaited its replay
+	fitted    int64 // when the summaries were last within their limit
+	replaying bool  // at the last tick a shard awaited its replay
 	lastMap   *cluster.Map
 	warmIDs   []cluster.ShardID // in that map
 	accounted int64             // when upkeep was last accounted

@@ -353,7 +353,7 @@ func TestHistogramsRankingsAndOddValues(t *testing.T) {
 }
 
 func TestBudgetCostsCoverage(t *testing.T) {
-	w := newWorld(t, 2, Config{Budget: 40 << 10})
+	w := newWorld(t, 2, Config{Budget: 16 << 10})
 	scrape, small, large := w.fleet(60, hour), sumOf(true), sumOf(true, "pod")
 	smallID := w.add(small, anHour())
 	w.settle()

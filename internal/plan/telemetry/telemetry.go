@@ -36,6 +36,7 @@ func (b Budget) Minus(o Budget) Budget { return Budget{b.Bytes - o.Bytes, b.Upke
 type Report struct {
 	Demand   demand.Digest
 	Budget   Budget
+	Used     int64 // the bytes that the node's summaries take now, of which Holdings tells only the larger changes
 	Holdings []plan.Holding
 	Full     bool // Holdings is all that the node has, not only what changed
 }
@@ -44,7 +45,7 @@ type Report struct {
 func (rep Report) Encode() []byte {
 	b := wire.AppendBool(rep.Demand.Append(nil), rep.Full)
 	b = binary.AppendVarint(binary.AppendVarint(b, rep.Budget.Bytes), int64(rep.Budget.Upkeep))
-	b = binary.AppendUvarint(b, uint64(len(rep.Holdings)))
+	b = binary.AppendUvarint(binary.AppendVarint(b, rep.Used), uint64(len(rep.Holdings)))
 	for _, h := range rep.Holdings {
 		b = wire.AppendBool(wire.AppendBool(binary.AppendUvarint(b, uint64(h.ID)), h.Serving), h.OverBudget)
 		for _, v := range [...]int64{h.From, h.Bytes, h.Series, h.Groups, int64(h.Upkeep)} {
@@ -70,7 +71,7 @@ func Decode(b []byte) (Report, error) {
 		return Report{}, fmt.Errorf("telemetry: %w", err)
 	}
 	r = wire.NewReader(b)
-	rep := Report{Demand: demand.ReadDigest(r), Full: r.Bool(), Budget: Budget{Bytes: r.Varint(), Upkeep: time.Duration(r.Varint())}}
+	rep := Report{Demand: demand.ReadDigest(r), Full: r.Bool(), Budget: Budget{Bytes: r.Varint(), Upkeep: time.Duration(r.Varint())}, Used: r.Varint()}
 	for n := r.Count(); n > 0 && r.Err() == nil; n-- {
 		rep.Holdings = append(rep.Holdings, plan.Holding{
 			ID: plan.ID(r.Uvarint()), Serving: r.Bool(), OverBudget: r.Bool(),

@@ -82,7 +82,7 @@ func startChildren(f *fleet, nodes int) {
 	var inputs []io.Writer
 	for i := range 3 {
 		cmd := exec.Command(os.Args[0], f.t.TempDir())
-		cmd.Env, cmd.Stderr = append(os.Environ(), fmt.Sprint(childVariable, "=c", i)), os.Stderr
+		cmd.Env, cmd.Stderr = append(os.Environ(), fmt.Sprint(childVariable, "=c", i), "GOMAXPROCS=1"), os.Stderr
 		in, err := cmd.StdinPipe()
 		f.must(err)
 		out, err := cmd.StdoutPipe()
@@ -134,7 +134,7 @@ func (f *fleet) failOver(signal syscall.Signal) (took time.Duration, pid int) {
 	return time.Since(began), pid
 }
 
-// BenchmarkFleet runs three controller processes against many agents in this one, with TLS and real disks.
+// BenchmarkFleet runs three controller processes of one core against many agents in this one, with TLS and real disks.
 func BenchmarkFleet(b *testing.B) {
 	for _, nodes := range []int{400, 1000} {
 		b.Run(fmt.Sprint(nodes), func(b *testing.B) {
@@ -154,6 +154,7 @@ func BenchmarkFleet(b *testing.B) {
 			figures := map[string]float64{"cold-start-s": time.Since(began).Seconds(), "cold-start-cpu-s": f.ask("").Seconds()}
 
 			time.Sleep(3 * time.Second)
+			figures["cold-start-reigns"] = float64(f.members[0].Map().Reign.Count())
 			leader, agents := f.ask(""), cpuTime()
 			time.Sleep(10 * time.Second)
 			figures["idle-leader-cores"] = (f.ask("") - leader).Seconds() / 10

@@ -126,14 +126,15 @@ func spareMemory(memory, weight int64) int64 {
 	return min(max(memory/2-weight*bytesPerSeries/2, 0)/unit, 15) * unit
 }
 
-// reporter sends nothing while nothing changes.
+// reporter sends nothing while nothing changes much.
 func reporter(keeper *summary.Keeper, budget telemetry.Budget) func(full bool) []byte {
+	var told int64
 	return func(full bool) []byte {
-		holdings := keeper.Holdings(full)
-		if !full && len(holdings) == 0 && keeper.Budget() == budget.Bytes {
+		holdings, used := keeper.Holdings(full), keeper.Bytes()
+		if !full && len(holdings) == 0 && keeper.Budget() == budget.Bytes && max(used-told, told-used) < budget.Bytes/200 {
 			return nil
 		}
-		budget.Bytes = keeper.Budget()
-		return telemetry.Report{Budget: budget, Holdings: holdings, Full: full}.Encode()
+		budget.Bytes, told = keeper.Budget(), used
+		return telemetry.Report{Budget: budget, Used: used, Holdings: holdings, Full: full}.Encode()
 	}
 }

@@ -1,0 +1,172 @@
+package planner
+
+import (
+	"slices"
+
+	"github.com/prometheus/common/model"
+	"github.com/prometheus/prometheus/model/labels"
+
+	"harborline.example/tidemark/internal/cluster"
+	"harborline.example/tidemark/internal/plan"
+	"harborline.example/tidemark/internal/plan/telemetry"
+	"harborline.example/tidemark/internal/read/shared/leaf"
+)
+
+// A resource is something that summaries can run out of. Memory runs out node by node: a metric lives on few nodes, and a
+// summary that one of them drops answers nothing.
+type resource int32
+
+const (
+	upkeepTime resource = iota // of all nodes
+	planPlaces
+	firstNode // and those after it are the memory of one node each
+)
+
+// claim is how much of a resource a summary takes.
+type claim struct {
+	resource
+	amount int64
+}
+
+// room is what the active summaries take of each resource, or will once they are warm.
+type room struct {
+	used, limit []int64
+	short       int // how many resources are over their limits
+
+	fleet    *cluster.Map
+	nodes    []cluster.ID // by resource, as are accounts and slots
+	accounts []*account
+	warm     [][]resource // by shard; only nodes that have reported
+	slots    []int64      // all 0 between calls
+}
+
+func (r *round) newRoom() *room {
+	rm := &room{
+		used: make([]int64, firstNode), limit: []int64{upkeepTime: int64(r.budget.Upkeep), planPlaces: MaxSummaries},
+		fleet: r.fleet.Map, nodes: make([]cluster.ID, firstNode), accounts: make([]*account, firstNode),
+	}
+	index := make(map[cluster.ID]resource, len(r.accounts))
+	for node, a := range r.accounts {
+		index[node] = resource(len(rm.used))
+		rm.used, rm.limit = append(rm.used, a.used), append(rm.limit, usable(a.budget).Bytes)
+		rm.nodes, rm.accounts = append(rm.nodes, node), append(rm.accounts, a)
+	}
+	rm.slots, rm.warm = make([]int64, len(rm.used)), make([][]resource, len(rm.fleet.Shards))
+	for i := range rm.fleet.Shards {
+		for _, node := range rm.fleet.Shards[i].Warm {
+			if res, ok := index[node]; ok {
+				rm.warm[i] = append(rm.warm[i], res)
+			}
+		}
+	}
+	// Each node has said what it holds. That lacks what is still to be warmed, and includes what is on its way out.
+	for _, s := range r.plan.All() {
+		u, active := r.usage[s.ID], r.state(s) == plan.Active
+		if active {
+			rm.used[upkeepTime], rm.used[planPlaces] = rm.used[upkeepTime]+int64(u.cost().Upkeep), rm.used[planPlaces]+1
+		}
+		if active && u.measured() {
+			continue
+		}
+		for _, c := range rm.claims(s.Leaf, s.ID, u.cost())[firstNode:] {
+			if held, _ := rm.accounts[c.resource].share(s.ID); !held.overBudget {
+				rm.used[c.resource] -= int64(held.bytes)
+			}
+			if active {
+				rm.used[c.resource] += c.amount
+			}
+		}
+	}
+	for res := range rm.used {
+		if rm.lacks(resource(res)) {
+			rm.short++
+		}
+	}
+	return rm
+}
+
+// usable leaves a fifth free, for summaries that drain, grow, or have been underestimated.
+func usable(b telemetry.Budget) telemetry.Budget {
+	return telemetry.Budget{Bytes: b.Bytes / 5 * 4, Upkeep: b.Upkeep / 5 * 4}
+}
+
+// claims returns what a summary takes, with its nodes' memory from index firstNode on. A node that has not measured it gets
+// an even share of cost for each shard.
+func (rm *room) claims(l *leaf.Leaf, id plan.ID, cost telemetry.Budget) []claim {
+	shards, slots := rm.fleet.ShardsFor(l.Matchers), int64(0)
+	claims := append(make([]claim, 0, int(firstNode)+min(2*len(shards), len(rm.used))), claim{upkeepTime, int64(cost.Upkeep)}, claim{planPlaces, 1})
+	for _, shard := range shards {
+		slots += int64(len(rm.fleet.Shards[shard].Warm))
+		for _, res := range rm.warm[shard] {
+			if rm.slots[res]++; rm.slots[res] == 1 {
+				claims = append(claims, claim{resource: res})
+			}
+		}
+	}
+	for i := int(firstNode); i < len(claims); i++ {
+		c := &claims[i]
+		held, ok := rm.accounts[c.resource].share(id)
+		if c.amount = int64(held.bytes); !ok || !held.serving || held.overBudget {
+			c.amount = max(c.amount, cost.Bytes*rm.slots[c.resource]/slots)
+		}
+		rm.slots[c.resource] = 0
+	}
+	return claims
+}
+
+func (rm *room) lacks(res resource) bool { return rm.used[res] > rm.limit[res] }
+
+// charge adds claims, or with a sign of -1 takes them back.
+func (rm *room) charge(claims []claim, sign int64) {
+	for _, c := range claims {
+		was := rm.lacks(c.resource)
+		if rm.used[c.resource] += sign * c.amount; was != rm.lacks(c.resource) {
+			rm.short += int(sign)
+		}
+	}
+}
+
+// eases reports whether taking claims back would give room where it is lacking.
+func (rm *room) eases(claims []claim) bool {
+	return slices.ContainsFunc(claims, func(c claim) bool { return c.amount > 0 && rm.lacks(c.resource) })
+}
+
+// refuser returns a resource that cannot take its claim, even with this share of its limit added.
+func (rm *room) refuser(claims []claim, slack float64) (resource, bool) {
+	for _, c := range claims {
+		if c.amount > 0 && float64(rm.used[c.resource]+c.amount) > float64(rm.limit[c.resource])*(1+slack) {
+			return c.resource, true
+		}
+	}
+	return 0, false
+}
+
+// tightMetrics returns a test of whether a metric's summaries can claim a resource that is lacking now.
+func (rm *room) tightMetrics() func(*leaf.Leaf) bool {
+	everywhere, tight, known := rm.lacks(upkeepTime) || rm.lacks(planPlaces), make([]bool, len(rm.warm)), map[string]bool{}
+	for shard, nodes := range rm.warm {
+		tight[shard] = slices.ContainsFunc(nodes, rm.lacks)
+	}
+	return func(l *leaf.Leaf) bool {
+		is, ok := known[l.Metric()]
+		if !ok {
+			is = everywhere || l.Metric() == "" || slices.ContainsFunc(rm.fleet.ShardsFor(ofMetric(l.Metric())), func(id cluster.ShardID) bool { return tight[id] })
+			known[l.Metric()] = is
+		}
+		return is
+	}
+}
+
+func ofMetric(name string) []*labels.Matcher {
+	return []*labels.Matcher{{Type: labels.MatchEqual, Name: model.MetricNameLabel, Value: name}}
+}
+
+func (rm *room) describe(res resource) string {
+	switch res {
+	case upkeepTime:
+		return "the budget for upkeep"
+	case planPlaces:
+		return "the plan"
+	}
+	return "the budget of " + string(rm.nodes[res])
+}

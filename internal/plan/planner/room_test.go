@@ -1,0 +1,69 @@
+package planner_test
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"harborline.example/tidemark/internal/cluster"
+	"harborline.example/tidemark/internal/plan"
+)
+
+// Two nodes have room for ten summaries each. Fifteen are wanted on one, and three on the other.
+func TestEachNodeHasItsOwnBudget(t *testing.T) {
+	run(t, 1, func(w *world) {
+		m := w.fleet.Map
+		m.Layout.Shards, m.Shards, w.fleet.Applied["o"] = 2, append(m.Shards, cluster.Shard{Warm: []cluster.ID{"o"}}), 0
+		w.budget = 10 * summaryBytes * 5 / 4
+		var metrics [2][]string
+		for i := range 100 {
+			name := fmt.Sprint("m", i)
+			metrics[m.Layout.HomeOf(name)] = append(metrics[m.Layout.HomeOf(name)], name)
+		}
+		often, seldom, elsewhere := metrics[0][:10], metrics[0][10:15], metrics[1][:3]
+		ask := func(names []string) (served int) {
+			for _, name := range names {
+				if w.ask(sumOf(name), panel()) {
+					served++
+				}
+			}
+			return served
+		}
+		w.pass(30*time.Minute, func(second int) {
+			every(5, func() { ask(often) })(second)
+			every(20, func() { ask(seldom) })(second)
+			every(60, func() { ask(elsewhere) })(second)
+		})
+		require.Equal(w, []int{10, 0, 3}, []int{ask(often), ask(seldom), ask(elsewhere)})
+		require.True(w, w.plan.Policy.BudgetFull)
+		for expr, times := range w.added {
+			require.Equal(w, 1, times, expr)
+		}
+	})
+}
+
+func TestAFarBetterShapeDoesNotWaitOutAMinimumLife(t *testing.T) {
+	run(t, 1, func(w *world) {
+		w.budget, w.bytes, w.foreseen = summaryBytes*5/4, map[string]int64{"poor": summaryBytes, "busy": summaryBytes}, true
+		poor := every(30, func() { w.ask(sumOf("poor"), panel()) })
+		w.pass(2*time.Minute, poor)
+		require.True(w, w.ask(sumOf("poor"), panel()))
+		w.pass(time.Minute, func(second int) { poor(second); w.ask(sumOf("busy"), panel()) })
+		require.True(w, w.ask(sumOf("busy"), panel()))
+	})
+}
+
+func TestNothingIsEvictedForAShapeThatCannotFit(t *testing.T) {
+	run(t, 1, func(w *world) {
+		w.budget, w.bytes, w.foreseen = 10*summaryBytes, map[string]int64{"giant": 20 * summaryBytes}, true
+		w.pass(time.Minute, every(10, func() { w.askAll("m", 5) }))
+		w.pass(5*time.Minute, func(int) { w.ask(sumOf("giant"), panel()) })
+		require.True(w, w.plan.Policy.BudgetFull)
+		require.Len(w, w.plan.All(), 5)
+		for _, s := range w.plan.All() {
+			require.Equal(w, plan.Active, s.State)
+		}
+	})
+}
