@@ -202,11 +202,11 @@ func TestABudgetThatIsTooSmall(t *testing.T) {
 	rig.Parallel(t)
 	c := rig.Start(t, rig.Options{Flags: map[string][]string{"node": {"--memory", "48MiB"}}})
 	end := rig.Now(second)
-	c.Write(counters("large", 400, end-30*minute, end)...)
+	c.Write(counters("large", 3000, end-30*minute, end)...)
 	small := panel(`sum(large)`, 10*minute)
 	c.Await(summary, small)
 	askAll := func() {
-		for i := range 8 { // each asks for a summary of 400 groups and 2,400 steps
+		for i := range 16 { // each asks for a summary of 3,000 groups and 2,400 steps
 			c.Check(rig.Query{Expr: fmt.Sprintf(`rate(large[%dm])`, i+1), Start: end - 10*minute, End: end - 10*minute + second, Step: second / 2})
 			for _, p := range c.Nodes {
 				node := c.At(p.HTTP)
