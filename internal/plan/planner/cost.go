@@ -30,9 +30,9 @@ func warmCopies(m *cluster.Map) int64 { return int64(min(max(m.Copies, 1), 2)) }
 func estimate(l *leaf.Leaf, size demand.Size, w plan.Window, m *cluster.Map) telemetry.Budget {
 	const perValue = 100 * time.Nanosecond
 	// Old steps lie in a file, and memory holds only where they are.
-	const recentSteps, stepsPerPlace = 128, 32
+	const recent, openSteps, stepsPerPlace = 300_000, 108, 32
 	copies, resident := warmCopies(m), w
-	resident.Span = min(w.Span, recentSteps*w.Step+w.Span/stepsPerPlace)
+	resident.Span = min(w.Span, recent+openSteps*w.Step+w.Span/stepsPerPlace)
 	b := telemetry.Budget{Bytes: copies * size.Bytes(l, resident, m.Layout)}
 	if w.Step > 0 && w.Until == 0 {
 		b.Upkeep = time.Duration(copies*size.Series*time.Minute.Milliseconds()/w.Step) * perValue

@@ -34,22 +34,21 @@ func (k *Keeper) Bytes() int64 { return k.bytes.Load() }
 
 // limit is where warm-up stops. It lies above all that the planner grants, and the rest of the budget is slack for the runs
 // of backfill that are under way by then.
-func (k *Keeper) limit() int64 { return k.Budget() - k.Budget()/8 }
+func (k *Keeper) limit() int64 { return k.Budget() - k.Budget()/6 }
 
 func (k *Keeper) overBudget() bool { return k.bytes.Load() > k.limit() }
 
 // enforceBudget decides which summaries must go and which may come back, and reports whether there are any.
 func (k *Keeper) enforceBudget(st *state) bool {
-	target := k.limit() - k.limit()/32
 	if now := st.clock.Load(); !k.overBudget() {
 		k.fitted = now
 	} else {
-		urgent := now-k.fitted > plannerPatience || k.bytes.Load() > k.Budget()-k.Budget()/16
-		return k.evict(st, k.bytes.Load()-target, urgent)
+		urgent := now-k.fitted > plannerPatience || k.bytes.Load() > k.Budget()-k.Budget()/12
+		return k.evict(st, k.bytes.Load()-k.limit()+k.limit()/32, urgent)
 	}
-	room, acted := target-k.bytes.Load(), false
+	room, acted := k.limit()-k.bytes.Load(), false
 	for id, e := range k.evictions {
-		switch need := e.bytes + e.bytes/8; {
+		switch need := e.bytes; {
 		case st.plan != nil && !st.plan.Has(id):
 			delete(k.evictions, id)
 		case e.out && e.retryAt <= st.clock.Load() && need <= room && !st.drains(id):

@@ -11,7 +11,7 @@ func TestANodeALittleOverItsLimitWaitsForThePlanner(t *testing.T) {
 	w.fleet(20, hour)
 	id := w.add(l, anHour())
 	w.settle()
-	w.cfg.Budget = w.Bytes() * 10 / 9
+	w.cfg.Budget = w.Bytes() * 8 / 7
 	w.tick(t.Context())
 	require.True(t, w.overBudget())
 	require.Empty(t, w.evictions)
