@@ -16,7 +16,7 @@ import (
 // Op is what an operator asks of the planner.
 type Op string
 
-// OpReport asks for a Report, and OpChanges for Changes. Each of the others makes a plan version.
+// OpReport asks for what ReadReport reads, and OpChanges for Changes. Each of the others makes a plan version.
 const (
 	OpReport   Op = "report"
 	OpChanges  Op = "changes"
@@ -38,7 +38,7 @@ type Command struct {
 	Reason string `json:"reason,omitempty"`
 
 	Selection        // of a report
-	Version   uint64 `json:"version,omitempty"` // whose changes are wanted
+	Version   uint64 `json:"version,omitempty"` // whose changes are wanted; for a report, the one that the asker has
 
 	asked time.Time // of OpAbandon
 }
@@ -63,7 +63,7 @@ func (pl *Planner) Ask(req []byte, p *plan.Plan, f plan.Fleet) ([]byte, error) {
 	}
 	switch c.Op {
 	case OpReport:
-		return json.Marshal(pl.report(p, f, c.Selection))
+		return pl.report(p, f, c.Selection, c.Version)
 	case OpChanges:
 		changes, err := pl.changes(p, c.Version, c.Selection)
 		if err != nil {

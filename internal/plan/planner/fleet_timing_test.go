@@ -1,6 +1,7 @@
 package planner
 
 import (
+	"encoding/json"
 	"fmt"
 	"log/slog"
 	"runtime"
@@ -81,8 +82,21 @@ func BenchmarkLargeFleet(b *testing.B) {
 		pl.Round(now, p, f)
 	})
 	timed("round", func() { pl.due, pl.published = time.Time{}, now.Add(-Interval); pl.Round(now, p, f) })
-	timed("status page", func() { pl.report(p, f, Selection{Limit: 20}) })
-	timed("search", func() { pl.report(p, f, Selection{Limit: 20, Search: "sum", Sort: "bytes"}) })
+	timed("status page", func() { _, _ = pl.report(p, f, Selection{Limit: 20}, p.Version) })
+	timed("search", func() { _, _ = pl.report(p, f, Selection{Limit: 20, Search: "sum", Sort: "bytes"}, p.Version) })
+	var whole []byte
+	timed("whole report, on the leader", func() { whole, _ = pl.report(p, f, Selection{}, p.Version) })
+	timed("whole report, on the gateway", func() {
+		rep, _ := ReadReport(whole, p)
+		_, _ = json.Marshal(rep)
+	})
+	timed("round with a tenth of the nodes full", func() {
+		for i := range nodes / 10 {
+			pl.accounts[cluster.ID(fmt.Sprint(i))].used = 9 << 30 / 10
+		}
+		r := pl.newRound(now, p, f)
+		r.admit()
+	})
 	timed("a second of demand", func() {
 		for _, digest := range digests {
 			pl.Observe(cluster.Member{Role: cluster.Gateway}, digest)

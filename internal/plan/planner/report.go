@@ -2,12 +2,16 @@ package planner
 
 import (
 	"cmp"
+	"encoding/binary"
+	"encoding/json"
+	"fmt"
 	"math"
 	"slices"
 	"time"
 
 	"harborline.example/tidemark/internal/plan"
 	"harborline.example/tidemark/internal/read/shared/leaf"
+	"harborline.example/tidemark/internal/wire"
 )
 
 const maxReportedMisses = 20
@@ -75,10 +79,14 @@ type MissReport struct {
 func Describe(p *plan.Plan, sel Selection) Report {
 	unknown := new(usage)
 	page, found := sel.pick(p, sel.rank(p, func(plan.ID) *usage { return unknown }, time.Time{}))
-	return describe(p, page, found)
+	rep := describe(p, found)
+	for _, s := range page {
+		rep.Summaries = append(rep.Summaries, describeSummary(s.Summary))
+	}
+	return rep
 }
 
-func describe(p *plan.Plan, summaries []ranked, found int) Report {
+func describe(p *plan.Plan, found int) Report {
 	rep := Report{
 		Version: p.Version, Frozen: p.Policy.Frozen, Budget: BudgetReport{Full: p.Policy.BudgetFull}, Total: len(p.All()), Found: found,
 		Forbidden: []string{}, Summaries: []SummaryReport{}, Misses: []MissReport{}, History: append([]plan.Event{}, p.History...),
@@ -86,16 +94,19 @@ func describe(p *plan.Plan, summaries []ranked, found int) Report {
 	for _, l := range p.Policy.Forbidden {
 		rep.Forbidden = append(rep.Forbidden, l.String())
 	}
-	for _, s := range summaries {
-		rep.Summaries = append(rep.Summaries, SummaryReport{
-			ID: s.ID, Expr: s.Leaf.String(), State: s.State.String(), SinceVersion: s.Since, Pinned: s.Pinned,
-			Window: s.Window, WindowText: s.Window.String(), Dashboards: []string{},
-		})
-	}
 	return rep
 }
 
-func (pl *Planner) report(p *plan.Plan, f plan.Fleet, sel Selection) Report {
+func describeSummary(s *plan.Summary) SummaryReport {
+	return SummaryReport{
+		ID: s.ID, Expr: s.Leaf.String(), State: s.State.String(), SinceVersion: s.Since, Pinned: s.Pinned,
+		Window: s.Window, WindowText: s.Window.String(), Dashboards: []string{},
+	}
+}
+
+// report returns what ReadReport takes: a Report without its summaries, and then a row for each. Putting a large plan into
+// words takes seconds of the leader's one core, so that is left to the asker, who has the leaves up to some version.
+func (pl *Planner) report(p *plan.Plan, f plan.Fleet, sel Selection, have uint64) ([]byte, error) {
 	wall := pl.cfg.Now()
 	now := pl.clock(wall)
 	pl.mu.Lock()
@@ -103,26 +114,58 @@ func (pl *Planner) report(p *plan.Plan, f plan.Fleet, sel Selection) Report {
 	misses, all := r.topMisses(), sel.rank(p, func(id plan.ID) *usage { return pl.usage[id] }, now)
 	pl.mu.Unlock()
 	page, found := sel.pick(p, all)
-	rep := describe(p, page, found)
-	pl.mu.Lock()
-	defer pl.mu.Unlock()
-	rep.Measured = true
+	rep := describe(p, found)
+	rep.Measured, rep.Misses = true, misses
 	rep.Budget.Bytes, rep.Budget.UsedBytes = r.budget.Bytes, r.used.Bytes
 	rep.Budget.Cores, rep.Budget.UsedCores = r.budget.Upkeep.Minutes(), r.used.Upkeep.Minutes()
-	for i := range rep.Summaries {
-		s := &rep.Summaries[i]
+	head, err := json.Marshal(rep)
+	b := binary.AppendVarint(wire.AppendBytes(nil, head), wall.UnixMilli())
+
+	pl.mu.Lock()
+	defer pl.mu.Unlock()
+	for _, s := range page {
+		b = wire.AppendBool(append(binary.AppendUvarint(b, uint64(s.ID)), byte(s.State)), s.Pinned)
+		if b = wire.AppendBool(b, s.Since > have); s.Since > have {
+			b = s.Window.Append(s.Leaf.Append(binary.AppendUvarint(b, s.Since)))
+		}
 		u := pl.usage[s.ID]
 		if u == nil { // a newer version has deleted it meanwhile
-			continue
+			u = new(usage)
 		}
 		t := u.total()
-		t.From = u.coveredFrom()
-		s.Coverage, s.Bytes, s.Cores = coverage(s.Window, t, wall.UnixMilli()), t.Bytes, t.Upkeep.Minutes()
-		s.Series, s.Hits, s.Saves = t.Series/warmCopies(f.Map), u.hits, u.savesPerSecond(now)
-		s.Dashboards = append(s.Dashboards, u.users.Dashboards...)
+		b = wire.AppendBool(wire.AppendBool(b, t.Serving), t.OverBudget)
+		for _, v := range [...]int64{u.coveredFrom(), t.Bytes, int64(t.Upkeep), t.Series / warmCopies(f.Map), u.hits} {
+			b = binary.AppendVarint(b, v)
+		}
+		b = wire.AppendStrings(wire.AppendFloat(b, u.savesPerSecond(now)), u.users.Dashboards)
 	}
-	rep.Misses = misses
-	return rep
+	return b, err
+}
+
+// ReadReport decodes the reply to an OpReport whose Version was that of p.
+func ReadReport(reply []byte, p *plan.Plan) (rep Report, _ error) {
+	r := wire.NewReader(reply)
+	if err := json.Unmarshal(r.Bytes(), &rep); err != nil {
+		return rep, fmt.Errorf("the plan's report: %w", err)
+	}
+	for now := r.Varint(); r.Len() > 0 && r.Err() == nil; {
+		s := plan.Summary{ID: plan.ID(r.Uvarint()), State: min(plan.State(r.Byte()), plan.Draining), Pinned: r.Bool()}
+		if r.Bool() {
+			s.Since, s.Leaf, s.Window = r.Uvarint(), leaf.Read(r), plan.ReadWindow(r)
+		} else if own := p.Get(s.ID); own != nil {
+			s.Since, s.Leaf, s.Window = own.Since, own.Leaf, own.Window
+		}
+		t := plan.Holding{Serving: r.Bool(), OverBudget: r.Bool(), From: r.Varint(), Bytes: r.Varint(), Upkeep: time.Duration(r.Varint()), Series: r.Varint()}
+		hits, saves, dashboards := r.Varint(), r.Float(), r.Strings()
+		if s.Leaf == nil { // p is newer than the report, and has deleted it
+			continue
+		}
+		row := describeSummary(&s)
+		row.Coverage, row.Bytes, row.Cores, row.Series = coverage(s.Window, t, now), t.Bytes, t.Upkeep.Minutes(), t.Series
+		row.Hits, row.Saves, row.Dashboards = hits, saves, append(row.Dashboards, dashboards...)
+		rep.Summaries = append(rep.Summaries, row)
+	}
+	return rep, r.Done()
 }
 
 func coverage(w plan.Window, t plan.Holding, now int64) Coverage {

@@ -188,8 +188,11 @@ func (w *world) command(c planner.Command) []byte {
 	return reply
 }
 
-func (w *world) report() (rep planner.Report) {
-	require.NoError(w, json.Unmarshal(w.command(planner.Command{Op: planner.OpReport}), &rep))
+func (w *world) report() planner.Report {
+	have := w.plan
+	reply := w.command(planner.Command{Op: planner.OpReport, Version: have.Version / 2}) // so that some leaves travel
+	rep, err := planner.ReadReport(reply, have)
+	require.NoError(w, err)
 	return rep
 }
 

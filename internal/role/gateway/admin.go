@@ -104,7 +104,7 @@ func selectionOf(r *http.Request) (sel planner.Selection, err error) {
 }
 
 // report asks the leader, and if none answers, tells what this gateway's plan can.
-func (a admin) report(r *http.Request, c planner.Command, describe func(*plan.Plan, planner.Selection) (any, error)) (_ any, err error) {
+func (a admin) report(r *http.Request, c planner.Command, read func([]byte) (any, error), describe func(*plan.Plan, planner.Selection) (any, error)) (_ any, err error) {
 	if c.Selection, err = selectionOf(r); err != nil {
 		return nil, err
 	}
@@ -113,15 +113,20 @@ func (a admin) report(r *http.Request, c planner.Command, describe func(*plan.Pl
 	}
 	ctx, cancel := context.WithTimeout(r.Context(), reportPatience)
 	defer cancel()
-	report, err := a.ask(ctx, c)
-	if p := a.agent.Plan(); err != nil && p != nil {
+	reply, err := a.ask(ctx, c)
+	if err == nil {
+		return read(reply)
+	}
+	if p := a.agent.Plan(); p != nil {
 		return describe(p, c.Selection)
 	}
-	return report, err
+	return nil, err
 }
 
 func (a admin) plan(_ http.ResponseWriter, r *http.Request) (any, error) {
-	return a.report(r, planner.Command{Op: planner.OpReport}, func(p *plan.Plan, sel planner.Selection) (any, error) {
+	have := cmp.Or(a.agent.Plan(), plan.Empty())
+	read := func(reply []byte) (any, error) { return planner.ReadReport(reply, have) }
+	return a.report(r, planner.Command{Op: planner.OpReport, Version: have.Version}, read, func(p *plan.Plan, sel planner.Selection) (any, error) {
 		return planner.Describe(p, sel), nil
 	})
 }
@@ -131,7 +136,8 @@ func (a admin) changes(_ http.ResponseWriter, r *http.Request) (any, error) {
 	if err != nil {
 		return nil, fault.Invalid("version must be the number of a plan version")
 	}
-	return a.report(r, planner.Command{Op: planner.OpChanges, Version: version}, func(p *plan.Plan, sel planner.Selection) (any, error) {
+	read := func(reply []byte) (any, error) { return json.RawMessage(reply), nil }
+	return a.report(r, planner.Command{Op: planner.OpChanges, Version: version}, read, func(p *plan.Plan, sel planner.Selection) (any, error) {
 		return planner.DescribeChanges(p, version, sel)
 	})
 }
