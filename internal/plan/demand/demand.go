@@ -65,7 +65,7 @@ type Table struct {
 	seen      seen
 	sent      sent
 	templates *simplelru.LRU[string, *template]
-	sizes     *simplelru.LRU[string, measurement] // of lifted leaves, by key
+	sizes     *simplelru.LRU[string, measurement] // of lifted leaves, by sizeKey
 	pending   map[string]*pendingNeed
 	queue     []*pendingNeed // all of pending, in order of arrival
 	firsts    int            // shapes in pending that were new when they arrived, since the last digest
@@ -306,20 +306,30 @@ func (t *Table) Run(ctx context.Context, measure func(context.Context, *leaf.Lea
 		case tm := <-t.toMeasure:
 			t.mu.Lock()
 			l, now := tm.proposed, t.cfg.Now().UnixMilli()
-			last, known := t.sizes.Get(l.Key())
+			key := sizeKey(l)
+			last, known := t.sizes.Get(key)
 			t.mu.Unlock()
 			var err error
-			if !known || now-last.at > templateLife { // it reads the whole of a metric, so the templates of all windows share it
+			if !known || now-last.at > templateLife {
 				last.at = now
 				last.size, err = measure(ctx, l)
 			}
 			t.mu.Lock()
 			if tm.measured(last.size, err == nil, t.forbids(l)); err == nil {
-				t.sizes.Add(l.Key(), last)
+				t.sizes.Add(key, last)
 			}
 			t.mu.Unlock()
 		}
 	}
+}
+
+// sizeKey is the same for leaves of one Size. Measuring reads the whole of a metric, so all its expressions and windows share that.
+func sizeKey(l *leaf.Leaf) string {
+	like := leaf.Leaf{Matchers: l.Matchers, Op: leaf.Count, Grouping: l.Grouping, Without: l.Without}
+	if l.Op.PerSeries() {
+		like.Op = leaf.None
+	}
+	return leaf.New(like).Key()
 }
 
 func (t *Table) forbids(l *leaf.Leaf) bool {
