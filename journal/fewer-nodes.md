@@ -8,9 +8,9 @@ work, and a query waits for the slowest of 17 nodes.
 - **Choosing replicas.** A metric's shards are scattered, and a node holds 8 of 1,024, so two of a query's shards almost never share one.
 - **Skipping empty shards.** A service's series fill all 12 of its shards. Only a panel that filters on `pod` without `instance` asks
   shards with nothing for it, which I estimate at a quarter of the frames. To prove that no such series has been acknowledged since, the
-  gateway needs a lease that makes every write with a new series wait for it. That is [subscriptions](subscriptions.md) again. Not built.
+  gateway needs a lease that makes every write with a new series wait for it. That is [subscriptions](subscriptions.md) again. [That was wrong](#pod-hints).
 - **A directory of pods**, written with each new series and asked beside the guessed shards, needs no lease. But its entries must outlive series
-  that are defined once and written for months, and a write that half fails must not leave a series unlisted. Not built.
+  that are defined once and written for months, and a write that half fails must not leave a series unlisted. Not built in that form.
 
 So the shards of a query must lie together, while the shards of a large metric must lie apart. The placement function is fixed and cannot
 know which is which, but the assignment knows, and may change its mind. The function only has to offer it a choice: put a metric's shards
@@ -55,3 +55,35 @@ On 400 real nodes a panel then sent 10.1 frames.
 
 The price is a worse start, twice the copies to settle, and a busiest node that keeps 1.7 times the mean warm where it kept 1.5.
 Nothing joins a bundle that was broken up. Clusters made by 0.1.0 keep their function, and gain nothing until they are restored into a new one.
+
+## Pod hints
+
+After bundles a panel sent 10.7 frames, and one about a pod 14. Two thirds of those name the pod and its namespace, and so ask every shard of the metric for series that lie on three.
+
+| option | verdict |
+|---|---|
+| choose rows or columns by `pod` | Two thirds of the gain by my arithmetic, for new clusters only. But panels that name an `instance` then ask twice the shards, or a huge source lies on one. |
+| a lasting directory of pods | The entries must be renewed for series that are defined once, must not show in look-ups, deletions or backups, and are missing for all that 0.1.0 wrote. |
+| remember which shards were empty for a selector | First loads and ad hoc queries gain nothing, and each gateway must learn each panel: a fifth of a viewer's refreshes with four gateways. |
+| hints under a lease, or a write that waits until all hints have lapsed | No further frame, but safety rests on clocks, and writes wait for gateways or for a timer. |
+| **lists of each metric's pods, and one log of what has been defined since** | chosen |
+
+What I had missed is that nothing need be *kept*. The shards can always say what they hold. A gateway only has to learn what has changed since they did, and one frame to one shard can say that for every
+metric. That shard's log already has the ordering, the failover and the leases. Its copy of the news is in memory only, since a gap costs no more than new lists.
+
+The order matters twice. The writer tells the news *after* the series has committed, or a list made between the two would lack it and the news would count as old. And a list must name every live series, even with
+no sample in its range, because a gateway that has its ref writes to it without news. The simulation in `hint` interleaves writes that stop half way, retirement, restarts and lists on real shards. It caught each of five
+faults that I planted, that one included. A sixth, taking a reply from before a gap, it did not, and I think that one only costs a second gap.
+
+A refresh keeps asking a shard that it has had data from, since a deletion there would otherwise go unseen. If that is most of them, it reads its whole range once.
+
+96 nodes and two gateways on one machine, `--scale 0.02 --queries 12000 --seed 29`, one run each of 50 s:
+
+| | frames a panel | frames a second | shards asked a second | TCP segments a second | pod panel p50, ms | host panel p50 | gateways' cores | nodes' |
+|---|---|---|---|---|---|---|---|---|
+| before | 8.1 | 1,703 | 3,668 | 8,962 | 21.8 | 11.7 | 0.71 | 2.11 |
+| hints | 5.7 | 1,318 | 2,587 | 7,896 | 16.3 | 14.1 | 0.67 | 2.08 |
+
+The machine's host was busy in both, so trust the counts. One hinted read in a hundred had to be repeated. No checked answer differed.
+
+The price is a second commit for a write with new series of a pod, also on clusters too small to use hints. Writers cannot leave it out there, since one with an old map would not know that the cluster had grown.

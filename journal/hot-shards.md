@@ -45,7 +45,37 @@ My first rule took a reader only if it would then be cooler than the hot node *a
 ## What it costs in safety
 
 A reader is a full member of the view, so a write waits for it. A view could drop only one member at a time, and two dead members stalled it until one came back. With eight members that is nine times as likely as with three.
-So views now drop a minority at once, and a lease needs as many grantors. Every reader is in a zone of its own, so that a zone's loss is still one copy. The price: a cluster with exactly three zones gets the third replica's help and no more.
+So views now drop a minority at once, and a lease needs as many grantors. No zone may have more than such a minority. With three zones that rules out exactly four holders, so the first two readers come together.
+
+## What the first design missed
+
+On 400 real nodes the ratio was still 3.4. The samples of each process showed that 397 nodes were under 1.9, and that the other three were probably one team. The simulation had not shown that, because its reads followed a
+shard's series and cost no upkeep. `TestHeatOfTheBenchmark -layouts` takes each shard's cost from the benchmark's own selectors, and the totals from a profile: 8.4 cores of exact reads, 2 of summary reads, and 3.9 for each warm copy.
+Its hottest nodes nearly all held **two** shards of the largest metrics. Two of 46,000 series make a perfectly balanced node, so the step that parts them, which ran only on heavy nodes, never did.
+
+The busiest node over the median, at 400 nodes, on seeds 29 and 97. Each row adds to the one above.
+
+| | usual | `huge` | `onejob` |
+|---|---|---|---|
+| balanced by series | 3.0, 3.8 | 3.5, 3.3 | 8.7, 8.1 |
+| large shards are always parted | 2.8, 2.7 | 2.9, 2.9 | 8.7, 8.1 |
+| exact reads favour the holder with least CPU | 2.4, 2.1 | 2.3, 2.6 | 7.6, 6.8 |
+| readers | 1.7, 1.7 | 1.7, 1.9 | 1.8, 1.5 |
+| the same with three zones | 1.6, 1.5 | 1.6, 1.6 | 1.8, 1.5 |
+| three zones, before all this | 2.3, 2.7 | 3.1, 2.9 | 8.3, 7.6 |
+
+The second and third rows cost no copy and no wait for a measurement. Each node tells its two-minute CPU in its replies, and a gateway draws a holder with a weight of that to the power -4. Always taking the coolest
+would move every gateway at once, on a figure that is two minutes old.
+
+**Readers reach the target partly by raising the median.** Each repeats its shard's upkeep, which takes `onejob` from 26 to 35 cores in this model, and the usual fleet from 25 to 27 or 28. The model charges every warm copy in full.
+Gateways now send an expression's range reads to one holder only, so the others can put that work off.
+
+A reader also had to end cooler than the hot node was, and was added alone. For a shard far hotter than the rest no single node qualified, and it stayed as it was. Now as many come at once as it takes.
+
+| not built | why |
+|---|---|
+| weights that follow measured CPU | Reads' share of CPU changes by the hour, so the balance would too, and each move copies a shard's history. Parting large shards gets most of it from series alone. |
+| holders that each keep a slice of the series | It divides upkeep, which readers do not. But every query of a hot metric would send a frame to each slice, and a node must compute all its summaries again when its slice changes. |
 
 ## Did shards keep moving?
 

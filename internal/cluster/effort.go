@@ -8,3 +8,11 @@ type Effort struct {
 	// MaxSeries is the node's limit on live series.
 	MaxSeries int64 `json:"max_series"`
 }
+
+// ReadShare is a node's weight in the choice of a holder for exact reads, given its Effort.CPU. It falls so steeply that a shard's
+// holders end within a few tenths of each other, and smoothly, so that gateways which all hear the same do not move at once.
+func ReadShare(cpu int64) float64 {
+	const idle = 20_000 // differences far below this are noise
+	x := float64(cpu + idle)
+	return 1 / (x * x * x * x)
+}

@@ -77,13 +77,7 @@ func (f *fleet) rate(l lot, nodes []*node, isNew bool) choice {
 
 // fits reports whether n's zone has room beside these replicas.
 func (f *fleet) fits(nodes []*node, n *node) bool {
-	same := 0
-	for _, other := range nodes {
-		if other.zone == n.zone {
-			same++
-		}
-	}
-	return same < f.perZone
+	return inZone(nodes, n.zone) < f.perZone
 }
 
 // fill completes a team with the lightest nodes that do not hold shard s, or returns nil if there are too few.
@@ -152,6 +146,7 @@ func (f *fleet) balance() {
 	for _, n := range open {
 		for f.shouldShed(n, open) && (f.shed(n, false) || n.load > f.percent(heavyAbove) && (f.shed(n, true) || f.separate(n))) {
 		}
+		f.separate(n)
 	}
 }
 

@@ -120,17 +120,26 @@ func (h *heat) set(s int, readers []*node) {
 	h.count(s, +1)
 }
 
-// survivesZones reports whether a view of shard s with these readers could drop any one zone's members together, or is no worse
-// at that than the replicas alone.
+// survivesZones reports whether a view of shard s with these readers could drop at once all the members of any zone that has at
+// most one of its replicas. With three zones that holds for two further holders and more, but not for one.
 func (h *heat) survivesZones(s int, readers []*node) bool {
 	extra := h.extra(s, readers)
-	holders := slices.Concat(h.placed[s], extra)
-	for _, n := range extra {
-		if others := slices.DeleteFunc(slices.Clone(holders), func(o *node) bool { return o.zone != n.zone }); len(others) > 1 {
-			return false
+	return !slices.ContainsFunc(extra, func(n *node) bool { return !h.zoneFits(s, extra, n.zone, len(extra)) })
+}
+
+// zoneFits is survivesZones for one zone, and some of so many further holders.
+func (h *heat) zoneFits(s int, some []*node, zone, extra int) bool {
+	replicas := inZone(h.placed[s], zone)
+	return replicas > 1 || replicas+inZone(some, zone) <= cluster.Minority(len(h.placed[s])+extra)
+}
+
+func inZone(nodes []*node, zone int) (count int) {
+	for _, n := range nodes {
+		if n.zone == zone {
+			count++
 		}
 	}
-	return true
+	return count
 }
 
 // review keeps those of a shard's readers that can serve and are needed, or were within readersStay.
@@ -177,7 +186,7 @@ func (h *heat) relief(s, servers int) int64 {
 	return h.reads[s] / int64(max(servers, 1)*(servers+1))
 }
 
-// relieve adds a reader to the shard for which that helps n most.
+// relieve adds readers to the shard for which that helps n most.
 func (h *heat) relieve(n *node) {
 	var shards []int
 	for s := range h.r.Efforts[n.id].Reads {
@@ -195,10 +204,10 @@ func (h *heat) relieve(n *node) {
 		if !h.above(h.cpu[n], hotAbove) || gain(s) < h.median*worthReader/100 {
 			return
 		}
-		if reader := h.coolest(s, h.cpu[n]); reader != nil {
-			h.set(s, append(h.lookUp(h.m.Shards[s].Readers), reader))
+		if more := h.coolest(s, h.cpu[n]); more != nil {
+			h.set(s, append(h.lookUp(h.m.Shards[s].Readers), more...))
 			h.renew(s)
-			reader.moves++
+			countMove(more, nil)
 			return
 		}
 	}
@@ -212,18 +221,15 @@ func (h *heat) steady(s int) bool {
 	})
 }
 
-// coolest returns the best node to be shard s's next reader and still use less than a given CPU, or nil. A replica needs no copy,
-// so it comes first. Of the others it is the coolest, counting its zone too, which may be one machine.
-func (h *heat) coolest(s int, below int64) *node {
-	servers, readers := h.servers(s), h.lookUp(h.m.Shards[s].Readers)
-	gains := func(n *node) bool {
-		return n.open() && !slices.Contains(servers, n) && h.cpu[n]+h.reads[s]/int64(len(servers)+1) < below
+// coolest returns the fewest further readers for shard s that the zones allow, and that would each use less than a given CPU, or nil.
+// A replica needs no copy, so it comes first. Of the others they are the coolest, counting their zones too, which may be machines.
+func (h *heat) coolest(s int, below int64) []*node {
+	servers, extra := h.servers(s), h.extra(s, h.lookUp(h.m.Shards[s].Readers))
+	gains := func(n *node, more int) bool {
+		return n.open() && !slices.Contains(servers, n) && h.cpu[n]+h.reads[s]/int64(len(servers)+more) < below
 	}
-	if i := slices.IndexFunc(h.placed[s], gains); i >= 0 {
-		return h.placed[s][i]
-	}
-	if len(h.placed[s])+len(h.extra(s, readers)) >= MaxHolders {
-		return nil
+	if i := slices.IndexFunc(h.placed[s], func(n *node) bool { return gains(n, 1) }); i >= 0 {
+		return []*node{h.placed[s][i]}
 	}
 	zoneCPU, zoneSize := map[int]int64{}, map[int]int64{}
 	for _, n := range h.nodes {
@@ -231,11 +237,20 @@ func (h *heat) coolest(s int, below int64) *node {
 		zoneSize[n.zone]++
 	}
 	able := slices.DeleteFunc(slices.Clone(h.nodes), func(n *node) bool {
-		return !gains(n) || h.busy(n) || h.series[n]+h.weights[s] > h.r.Efforts[n.id].MaxSeries*roomyBelow/100
+		return slices.Contains(h.placed[s], n) || h.busy(n) || h.series[n]+h.weights[s] > h.r.Efforts[n.id].MaxSeries*roomyBelow/100
 	})
 	byKey(able, func(n *node) int64 { return h.cpu[n] + zoneCPU[n.zone]/zoneSize[n.zone] })
-	if i := slices.IndexFunc(able, func(n *node) bool { return h.survivesZones(s, append(readers, n)) }); i >= 0 {
-		return able[i]
+	byKey(able, func(n *node) int64 { return int64(min(len(h.largeOn(s, n)), 1)) }) // What it would keep for both is not in the model.
+	for more := 1; len(h.placed[s])+len(extra)+more <= MaxHolders; more++ {
+		with := slices.Clone(extra)
+		for _, n := range able {
+			if !gains(n, more) || !h.zoneFits(s, append(with, n), n.zone, len(extra)+more) {
+				continue
+			}
+			if with = append(with, n); len(with) == len(extra)+more {
+				return with[len(extra):]
+			}
+		}
 	}
 	return nil
 }

@@ -29,9 +29,47 @@ func (w *world) measure() {
 				e.Reads[cluster.ShardID(s)] = w.readCPU[s] / int64(len(serving))
 				e.CPU += e.Reads[cluster.ShardID(s)]
 			}
+			if w.keepCPU != nil && slices.Contains(sh.Warm, id) {
+				e.CPU += w.keepCPU[s]
+			}
 			w.r.Efforts[id] = e
 		}
 	}
+	if w.exactCPU != nil {
+		w.shareExactReads()
+	}
+}
+
+// shareExactReads finds the shares at which the gateways and the nodes' averages come to rest.
+func (w *world) shareExactReads() {
+	cpu := map[cluster.ID]float64{}
+	each := func(visit func(id cluster.ID, s int, cpu float64)) {
+		for s, sh := range w.m.Shards {
+			weights, sum := make([]float64, len(sh.View.InSync)), 0.0
+			for i, id := range sh.View.InSync {
+				if weights[i] = 1; w.byHeat {
+					weights[i] = cluster.ReadShare(int64(cpu[id]))
+				}
+				sum += weights[i]
+			}
+			for i, id := range sh.View.InSync {
+				visit(id, s, float64(w.exactCPU[s])*weights[i]/sum)
+			}
+		}
+	}
+	for round := range 12 {
+		next := map[cluster.ID]float64{}
+		each(func(id cluster.ID, _ int, part float64) { next[id] += part })
+		for id, e := range w.r.Efforts {
+			cpu[id] += (float64(e.CPU) + next[id] - cpu[id]) / float64(min(round+1, 3))
+		}
+	}
+	each(func(id cluster.ID, s int, part float64) {
+		e := w.r.Efforts[id]
+		e.CPU += int64(part)
+		e.Reads[cluster.ShardID(s)] += int64(part)
+		w.r.Efforts[id] = e
+	})
 }
 
 // query makes the shards' reads cost so many cores in all, and more than in proportion to their series.
@@ -130,4 +168,28 @@ func TestReadersGiveWay(t *testing.T) {
 	w.settle()
 	_, extra := w.hottest()
 	require.Zero(t, extra, "a node near its series limit holds nothing that it need not")
+}
+
+func TestThreeZonesGetReadersAndSurviveTheLossOfAny(t *testing.T) {
+	t.Parallel()
+	w := hotWorld(t, 400, 3, 60)
+	w.settle()
+	after, extra := w.hottest()
+	require.Less(t, after, 1.7)
+	require.Positive(t, extra)
+	requireMinorities := func() {
+		for s, sh := range w.m.Shards {
+			zones := map[string]int{}
+			for _, id := range sh.Holders() {
+				zones[w.m.Members[id].Zone]++
+				require.LessOrEqual(t, zones[w.m.Members[id].Zone], cluster.Minority(len(sh.Holders())), "shard %d", s)
+			}
+		}
+	}
+	requireMinorities()
+
+	s := slices.IndexFunc(w.m.Shards, func(sh cluster.Shard) bool { return len(sh.Holders()) == 5 })
+	w.lose(w.m.Shards[s].Holders()[3])
+	w.settle()
+	requireMinorities()
 }

@@ -23,8 +23,11 @@ type world struct {
 	warm   map[replica]bool
 	copies int // replicas copied so far
 
-	readCPU   []int64 // the CPU of each shard's reads, or nil if the nodes report none
-	maxSeries int64
+	readCPU []int64 // the CPU of each shard's reads, or nil if the nodes report none
+	// exactCPU, if set, is that of further reads that any holder can answer, and keepCPU what each warm copy costs.
+	exactCPU, keepCPU []int64
+	byHeat            bool // exact reads favour the cooler holders
+	maxSeries         int64
 }
 
 type replica struct {

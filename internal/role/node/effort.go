@@ -3,6 +3,7 @@ package node
 import (
 	"math"
 	"sync"
+	"sync/atomic"
 	"syscall"
 	"time"
 
@@ -15,6 +16,7 @@ const effortSpan = 2 * time.Minute
 // effortMeter averages the node's CPU, and that of each shard's reads. It is safe for concurrent use.
 type effortMeter struct {
 	maxSeries int64
+	lastCPU   atomic.Int64 // as measure returned it
 
 	mu     sync.Mutex
 	at     time.Time
@@ -43,6 +45,8 @@ func (m *effortMeter) measure(now time.Time, cpu time.Duration) cluster.Effort {
 	// A node that has just started counts as idle before then, so that its first seconds do not pass for its usual load.
 	millionths := 1e6 / max(m.passed, effortSpan.Seconds()/2)
 	e := cluster.Effort{CPU: int64(m.cpu * millionths), Reads: map[cluster.ShardID]int64{}, MaxSeries: m.maxSeries}
+
+	m.lastCPU.Store(e.CPU)
 
 	var all float64
 	for _, worked := range m.reads {

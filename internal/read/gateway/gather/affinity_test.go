@@ -4,6 +4,8 @@ import (
 	"testing"
 
 	"github.com/stretchr/testify/require"
+
+	"harborline.example/tidemark/internal/read/shared/shardapi"
 )
 
 // The summaries of one expression share their work on a replica, so their reads should meet there whatever else a query asks.
@@ -27,4 +29,23 @@ func TestChoicesWithOneSeedMeetOnOneReplica(t *testing.T) {
 		used[alone] = true
 	}
 	require.Len(t, used, 2)
+}
+
+func TestOtherReadsFavourTheCoolerHolder(t *testing.T) {
+	peers := []*peer{{hash: shardapi.NodeHash("a")}, {hash: shardapi.NodeHash("b")}}
+	firstGets := func(cpu0, cpu1 int64, wide bool) (share float64) {
+		peers[0].cpu.Store(cpu0)
+		peers[1].cpu.Store(cpu1)
+		for seed := range uint64(2000) {
+			choices := []choice{{wide: wide, seed: seed * 0x2545f4914f6cdd1d, options: []int{0, 1}}}
+			assign(choices, candidatesOf(choices, peers))
+			share += float64(1-choices[0].node) / 2000
+		}
+		return share
+	}
+	for _, wide := range []bool{false, true} {
+		require.InDelta(t, 0.5, firstGets(1e6, 1e6, wide), 0.05)
+		require.InDelta(t, 0.5, firstGets(1000, 1500, wide), 0.05, "both are idle")
+		require.InDelta(t, 1.0/17, firstGets(2e6, 1e6, wide), 0.02)
+	}
 }

@@ -2,8 +2,10 @@ package gather
 
 import (
 	"cmp"
+	"math"
 	"slices"
 
+	"harborline.example/tidemark/internal/cluster"
 	"harborline.example/tidemark/internal/read/shared/shardapi"
 )
 
@@ -21,17 +23,23 @@ type choice struct {
 type candidate struct {
 	peer       *peer
 	busy       int32
-	preference uint64
+	preference float64
 	load       int  // the wide choices that it has been given
 	votes      int  // the open choices that it could take
 	taken      bool // a frame goes there anyway
 	call       *call
 }
 
-// compare orders nodes that are otherwise equal: the less busy first, and then by a hash of the first choice's seed. So the
-// same query keeps to the same nodes while they are calm, and different ones share the load.
+// compare orders nodes that are otherwise equal: the less busy first, and then by preference.
 func (c *candidate) compare(o *candidate) int {
 	return cmp.Or(cmp.Compare(c.busy, o.busy), cmp.Compare(o.preference, c.preference))
+}
+
+// preference is highest for each node in proportion to its cluster.ReadShare, over all seeds. So the same query keeps to the same
+// nodes, and the holders that have no summaries to keep, or no other hot shard, do more of the rest.
+func (p *peer) preference(seed uint64) float64 {
+	draw := (float64(shardapi.Affinity(seed).Rank(p.hash)>>12) + 0.5) / (1 << 52)
+	return math.Log(draw) / cluster.ReadShare(p.cpu.Load())
 }
 
 // candidatesOf lists the nodes among the options of choices, and turns those from indexes into peers to indexes into that list.
@@ -40,7 +48,7 @@ func candidatesOf(choices []choice, peers []*peer) []candidate {
 	for _, c := range choices {
 		for k, node := range c.options {
 			if p := peers[node]; numbers[node] == 0 {
-				all = append(all, candidate{peer: p, busy: p.asked.Load() / wideWeight, preference: shardapi.Affinity(c.seed).Rank(p.hash)})
+				all = append(all, candidate{peer: p, busy: p.asked.Load() / wideWeight, preference: p.preference(c.seed)})
 				numbers[node] = uint16(len(all))
 			}
 			c.options[k] = int(numbers[node]) - 1

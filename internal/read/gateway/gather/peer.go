@@ -43,6 +43,7 @@ type peer struct {
 	hash       uint64
 	report     atomic.Pointer[report] // nil while nothing waits there
 	asked      atomic.Int32           // the weight of this gateway's calls that it has not answered
+	cpu        atomic.Int64           // as it last told
 	coldUntil  atomic.Int64
 
 	mu         sync.Mutex

@@ -19,9 +19,10 @@ type report struct {
 	at time.Duration
 }
 
-// hear notes the pressure in a reply to shardapi.ReadMethod.
+// hear notes the pressure and the CPU in a reply to shardapi.ReadMethod.
 func (g *Gatherer) hear(p *peer, reply []byte) {
-	of := shardapi.PressureIn(reply)
+	of, cpu := shardapi.LoadIn(reply)
+	p.cpu.Store(cpu)
 	if of == [sched.Queries]sched.Pressure{} {
 		if p.report.Load() != nil {
 			p.report.Store(nil)

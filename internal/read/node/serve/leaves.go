@@ -38,6 +38,9 @@ func (q *query) read(req *shardapi.Request) (*shardapi.Response, error) {
 		}
 	}
 	resp.Took, resp.Waited, resp.Worked = time.Since(began), q.worker.Waited(), q.worker.Worked()
+	if q.cfg.CPU != nil {
+		resp.CPU = q.cfg.CPU()
+	}
 	for class := range sched.Queries {
 		cores, room := q.cfg.Cores.PressureOf(class), q.memory.place.PressureOf(class)
 		resp.Pressure[class] = sched.Pressure{Backlog: max(cores.Backlog, room.Backlog), Stretch: max(cores.Stretch, room.Stretch)}

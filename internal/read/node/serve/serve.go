@@ -73,7 +73,9 @@ type Config struct {
 	Memory int64
 	Cores  *sched.Cores // by default the process'
 	// OnRead, if set, is told what each shard's part of a read has cost.
-	OnRead     func(cluster.ShardID, time.Duration)
+	OnRead func(cluster.ShardID, time.Duration)
+	// CPU, if set, returns the node's cluster.Effort.CPU.
+	CPU        func() int64
 	Logger     *slog.Logger
 	Registerer prometheus.Registerer
 }

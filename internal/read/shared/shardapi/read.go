@@ -46,6 +46,7 @@ type Response struct {
 	Took, Waited time.Duration
 	Worked       time.Duration                 // on all its cores together
 	Pressure     [sched.Queries]sched.Pressure // of the node, in whole milliseconds and stretches
+	CPU          int64                         // of the node, as in cluster.Effort, in whole thousandths of a core
 }
 
 // Answer answers one Read.
@@ -103,6 +104,7 @@ func (r *Response) Append(b []byte) []byte {
 	for _, p := range r.Pressure {
 		b = binary.AppendVarint(binary.AppendVarint(b, p.Backlog.Milliseconds()), int64(math.Ceil(p.Stretch)))
 	}
+	b = binary.AppendVarint(b, r.CPU/1000)
 	b = binary.AppendUvarint(binary.AppendVarint(b, r.Worked.Microseconds()), r.PlanVersion)
 	b = binary.AppendUvarint(b, uint64(len(r.Answers)))
 	for i := range r.Answers {
@@ -125,15 +127,18 @@ func (r *Response) Append(b []byte) []byte {
 // Decode replaces r with the response in b.
 func (r *Response) Decode(b []byte) error {
 	d := newDecoder(b)
-	*r = Response{Pressure: d.pressure(), Worked: time.Duration(d.Varint()) * time.Microsecond, PlanVersion: d.Uvarint(), Answers: list(d, d.answer)}
+	*r = Response{Pressure: d.pressure(), CPU: d.cpu(), Worked: time.Duration(d.Varint()) * time.Microsecond, PlanVersion: d.Uvarint(), Answers: list(d, d.answer)}
 	r.Took, r.Waited = time.Duration(d.Varint())*time.Microsecond, time.Duration(d.Varint())*time.Microsecond
 	return d.finish("read response")
 }
 
-// PressureIn returns the Pressure of an encoded Response, and none if that is malformed.
-func PressureIn(response []byte) [sched.Queries]sched.Pressure {
-	return newDecoder(response).pressure()
+// LoadIn returns the Pressure and the CPU of an encoded Response, and none if that is malformed.
+func LoadIn(response []byte) ([sched.Queries]sched.Pressure, int64) {
+	d := newDecoder(response)
+	return d.pressure(), d.cpu()
 }
+
+func (d decoder) cpu() int64 { return 1000 * int64(int32(d.Varint())) }
 
 func (d decoder) pressure() (of [sched.Queries]sched.Pressure) {
 	for i := range of {
