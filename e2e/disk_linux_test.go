@@ -84,6 +84,8 @@ func TestAGatewayWithAFullDiskFollowsThePlanAndSaysSo(t *testing.T) {
 	free := fillDisks(c, c.Gateways[0])
 	c.Pin(panel(`sum(rate(unsaved[1m]))`, 10*minute))
 	awaitTrouble(t, c, "it cannot save the map and the plan")
+	c.Write(counters("later", 4, rig.Now(1)-20*minute, rig.Now(1))...)
+	c.Await(summary, panel(`sum(rate(later[1m]))`, 10*minute)) // It earns one by missing, and each answer is checked.
 	free()
 	c.AwaitWhole()
 }

@@ -184,3 +184,65 @@ The logs do not say which of these causes counted most, so each has a cure and a
 
 The cap has a price: 40,000 new shapes take 80 s to plan. Looking for the predecessors of newly warm summaries was 9% of the leader's CPU, because it asked the whole plan what
 serves each old one. It now asks an index of the newly warm only. I did not time that.
+
+## Misses across leaders
+
+Only the leader adds up the gateways' misses, and it did so in memory. With the independent recorder, three gateways and 18 leaders in five minutes, eight shapes
+waited over 60 s and the slowest 192 s. A gateway's own count helped only where it saw all three misses. And a shape that was ripe when its leader died was forgotten.
+
+| way | |
+|---|---|
+| put the counts in the leader's notes | Every ad hoc query is a first miss. At ten times the load that is 200,000 keys, and the notes would be minutes old |
+| send only hashes to a new leader | It could count, but not grant: the shape would need a fourth request to bring its leaf |
+| gateways repeat their last five minutes of digests | Chosen. Each digest has a date, and a planner counts a date once, so a lost heartbeat needs no rule of its own |
+
+The same run then had no slow shape, and the slowest took 48 s, with a refresh every 24 s. A rolling restart, repeated without a pause, still had one of 167 s: the gateway that had seen
+a miss and the leader that had heard of it were both gone. So a gateway now saves those digests at a clean stop. If a gateway *crashes* and the leader changes within the same five minutes,
+that gateway's misses are lost, and a shape may need two more.
+
+A new value of `scalar(q)` still misses once, for the reason above.
+
+## Nodes that warmed summaries only to drop them
+
+I took a tenth of full load's series with a tenth of one machine's memory, and 30,000 queries a minute, which is nearly full load's dashboards. In five minutes three nodes dropped
+summaries 575 times, the plan stuck at 2,100 of about 9,000, and 44.5% of panels came from summaries. There were four causes.
+
+| cause | cure |
+|---|---|
+| The planner put up with 88% of the budget, and a node began to drop at 83% | It grants 82.5% at most. A node a little over waits 25 s for it |
+| A node reports a summary's size only when that changes by a quarter | It reports its total too |
+| The planner summed all budgets. On 400 nodes the largest metric has half of the bytes and a quarter of the nodes, so those overflowed while the sum had room. They dropped their *largest* summaries, which save the most, and the other nodes kept their parts in vain | Each node's memory is a resource of its own. A node that must act alone drops what is large and has few series |
+| Costly panels get a summary at their first miss, so they filled a cold start's budget, and their minimum life then kept out everything else | A shape that saves eight times as much for its cost displaces a young summary |
+
+Four rules had grown for eviction: make room, repay, relieve and lend. One contest replaces them. It charges every bid, takes out the least worthy of those on a node that is short, and then puts back,
+best first, what fits after all. Worth is now a rate. A sum over time had favoured whatever came first. And it counts 64 samples for finding a series, since a cached refresh costs mostly that;
+without it a day-long panel seemed worth fifteen hour-long ones.
+
+I tuned on a replay of the benchmark's schedule through the real demand tables and planner, with one node, where **costs are modelled**: 1.2 µs a series and 5 ns a sample. The demand was about 4 GB.
+
+| minutes 4 to 8 of a cold start | 1.1 GB: panels on summaries; cores for exact refreshes | 1.8 GB |
+|---|---|---|
+| before | 47%; 0.26 | 58%; 0.16 |
+| the contest, with an absolute minimum life | 48%; 0.31 | 54%; 0.15 |
+| young summaries yield at eight times | 49%; 0.26 | 65%; 0.09 |
+| the same at four times | 50%; 0.24 | 67%; 0.08 |
+| eight times, and 5,000 samples for a request in place of 1,000 (chosen) | 64%; 0.20 | 80%; 0.10 |
+
+The contest alone gained nothing there, since the model has one node. By minute 16 the old planner had caught up in part (56%; 0.21 and 77%; 0.09, against 65%; 0.18 and 82%; 0.08). The price is more
+warm-up while the budget is full: 0.14 cores against 0.09 at 1.1 GB.
+
+## Warm-up is what new dashboards need
+
+Two profiles of 400 nodes had shown warm-up at 3% of node CPU at 9ec81a6 and 13% at 9494ce0. I ran both builds side by side on one machine, at a tenth of full load with seed 97 and room in the budget.
+Over six minutes after the start it was 2.1% and 2.2%, and the panel p99 40 and 38.5 ms. Single stretches of 20 s ran from 0 to 10% in both. One new fleet-wide dashboard is most of a minute's warm-up, and the
+second profile was 8 s long. So I found no regression. In the model, four-minute averages differ eightfold.
+
+The model also says what is warmed in the steady state, at a quarter of the size:
+
+| share of warm-up | full load | ten times | |
+|---|---|---|---|
+| a new leaf, used three times or more | 76% | 56% | |
+| a longer range of a leaf that has a summary | 7% | 29% | With an hour of history that is all the work again. With real history the overlap is a third or less, so I left it |
+| used twice at most | 16% | 14% | Nearly all had one costly miss. Waiting for a second would cost an exact refresh for the other five in six, which is about as much, and a slow panel |
+
+Ad hoc queries cost five times as much as all warm-up at ten times the load, and no plan can serve most of them: each has a window of its own, and `rate` extrapolates series by series.

@@ -13,10 +13,9 @@ import (
 const (
 	// maxObservations is a few seconds' worth from the largest fleet.
 	maxObservations = 4096
-	// A change of leader takes the cluster's clock back by at most noteClockEvery. The planner's notes are logged as
-	// often, or at noteRate bytes a second if that is less.
-	noteClockEvery = 5 * time.Second
-	noteRate       = 16 << 10
+	// The planner's notes are logged every noteEvery, or at noteRate bytes a second if that is less.
+	noteEvery = 5 * time.Second
+	noteRate  = 16 << 10
 )
 
 // observation is telemetry on its way to the planner. A round of a large plan can hold the planner for longer than a
@@ -50,7 +49,7 @@ func (t *term) keepObserving() {
 func (t *term) keepPlanning() {
 	ticker := time.NewTicker(leader.Tick)
 	defer ticker.Stop()
-	for noteAt := time.Now().Add(noteClockEvery); ; {
+	for noteAt := time.Now().Add(noteEvery); ; {
 		select {
 		case <-t.ctx.Done():
 			return
@@ -67,7 +66,7 @@ func (t *term) keepPlanning() {
 		published, err := t.planRound(p, owed, fleet)
 		if !published && time.Now().After(noteAt) {
 			notes := t.planner.Notes(p)
-			noteAt = time.Now().Add(max(noteClockEvery, time.Duration(len(notes))*time.Second/noteRate))
+			noteAt = time.Now().Add(max(noteEvery, time.Duration(len(notes))*time.Second/noteRate))
 			err = t.commit(entry{Planner: notes}, feed.Update{})
 		}
 		if err != nil {

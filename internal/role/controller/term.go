@@ -127,7 +127,7 @@ func (t *term) run() {
 		if t.round(edits) {
 			pause += time.Duration(len(t.Map().Members)) * pausePerMember
 		} else if time.Now().After(noteAt) { // so that a leader which cannot commit finds out
-			noteAt = time.Now().Add(min(noteClockEvery, t.cfg.RebuildAfter/8))
+			t.do(func(l *leader.Leader, now time.Time) { noteAt = now.Add(l.LogClockEvery()) })
 			_ = t.commit(entry{}, feed.Update{}) // the term ends if it fails
 		}
 		time.Sleep(pause)

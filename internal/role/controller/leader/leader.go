@@ -100,6 +100,20 @@ func (l *Leader) Clock(now time.Time) time.Duration {
 	return l.clock + min(now.Sub(l.lastRound), stall)
 }
 
+// LogClockEvery returns how often the caller should log a reading of Clock. A change of leader takes the clock back by up to that,
+// which puts off the rebuilding of a node that is down.
+func (l *Leader) LogClockEvery() time.Duration {
+	every := min(5*time.Second, l.cfg.RebuildAfter/8)
+	if m := l.state.Map; m != nil {
+		for _, mb := range m.Members {
+			if mb.Role == cluster.Node && mb.State == cluster.Down {
+				return min(every, time.Second)
+			}
+		}
+	}
+	return every
+}
+
 // Group is what the caller knows of the controllers.
 type Group struct {
 	Seats []cluster.ID

@@ -83,7 +83,7 @@ func (w *world) pass(d time.Duration) {
 		}
 		draft, _ := w.Round(w.now, leader.Group{Seats: []cluster.ID{"c"}, MayFound: true}, nil)
 		update, _ := draft.Finish()
-		if w.commit(update); w.now.Unix()%5 == 0 {
+		if w.commit(update); w.Clock(w.now)-w.noted >= w.LogClockEvery() {
 			w.noted = w.Clock(w.now)
 		}
 	}
@@ -99,7 +99,8 @@ func TestANodeIsLostAfterTheSameTimeHoweverLeadersChange(t *testing.T) {
 		w.down["n0000"] = true
 		var waited time.Duration
 		for ; !w.rebuilding("n0000"); waited += time.Second {
-			if require.Less(t, waited, rebuildAfter+5*time.Second*(1+waited/term), "an election may cost five seconds"); waited%term == term-time.Second {
+			// However many elections there have been, only the last costs time: a new leader first listens for 10 s itself.
+			if require.Less(t, waited, rebuildAfter+5*time.Second+5*time.Second*min(waited/term, 1)); waited%term == term-time.Second {
 				w.elect()
 			}
 			w.pass(time.Second)
