@@ -10,6 +10,7 @@ import (
 	"slices"
 	"strconv"
 	"strings"
+	"sync"
 	"syscall"
 	"testing"
 	"time"
@@ -141,12 +142,17 @@ func BenchmarkFleet(b *testing.B) {
 			f := &fleet{t: b}
 			secure(f)
 			startChildren(f, nodes)
-			began := time.Now()
 			for i := range nodes {
-				p := f.add(cluster.ID(fmt.Sprint("n", i)), cluster.Node)
-				p.SetHooks(member.Hooks{Telemetry: func(bool) []byte { return make([]byte, 200) }})
-				f.replicate(p)
+				f.members = append(f.members, f.newProcess(cluster.ID(fmt.Sprint("n", i)), cluster.Node))
 			}
+			time.Sleep(3 * time.Second) // for the first election
+			began := time.Now()
+			var starting sync.WaitGroup
+			for _, p := range f.members {
+				p.hooks = member.Hooks{Telemetry: func(bool) []byte { return make([]byte, 200) }}
+				starting.Go(func() { f.start(p); f.replicate(p) })
+			}
+			starting.Wait()
 			f.awaitPlan(0)
 			f.awaitMap("a view of every shard", func(m *cluster.Map) bool {
 				return !slices.ContainsFunc(m.Shards, func(s cluster.Shard) bool { return s.View.Epoch == 0 })
