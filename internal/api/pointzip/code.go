@@ -3,7 +3,6 @@ package pointzip
 import (
 	"encoding/binary"
 	"math/bits"
-	"strings"
 )
 
 // The numbers are those of RFC 1951.
@@ -14,8 +13,9 @@ const (
 	repeatLength    = 16
 	maxMatch        = 258
 	window          = 32768
-	// longestCode is our own choice.
-	longestCode = 14
+	longestCode     = 15
+	// longestDigit lets eight be written at once.
+	longestDigit = 7
 )
 
 // A code is some bits, the first lowest.
@@ -24,81 +24,87 @@ type code struct {
 	n    uint8
 }
 
-// book is the one Huffman code of every stream.
+// A book is the Huffman code of a block.
 type book struct {
 	symbols   [symbols]code
 	distances [32]code
-	lengths   [maxMatch + 1]code // with their extra bits
-	// head is the gzip header and that of the block, up to headEnd.
-	head    [256]byte
+	lengths   [maxMatch + 1]longCode // with their extra bits
+	// pairs has two characters from '.' to '9' by their low four bits, the first lowest. noDigit stands for none.
+	pairs [256]longCode
+	// head describes the code, up to headEnd. Only the usual book keeps that.
+	head    [192]byte
 	headEnd bitWriter
 }
 
-// symbolBits chooses the length of each symbol's code. The twelve characters from '.' to '9' get four bits and nothing
-// else does, so their codes are 0 to 11, which putNumber relies on.
-func symbolBits() []uint8 {
-	lengths, room := make([]uint8, symbols), 1<<longestCode
-	for s := range lengths {
-		n := uint8(longestCode)
-		switch {
-		case '.' <= s && s <= '9':
-			n = 4
-		case s == 267, s == 268: // A time that an earlier series has too.
-			n = 5
-		case s == 265, s == 269: // The start of the last point's time; a time and the start of a value.
-			n = 6
-		case s == '"', s == ',':
-			n = 7
-		case s > endOfBlock, 'a' <= s && s <= 'z', strings.ContainsRune("-_:", rune(s)):
-			n = 9
-		case ' ' <= s && s <= '~':
-			n = 12
-		}
-		lengths[s], room = n, room-1<<(longestCode-n)
+// A longCode has its bits above a byte with their number.
+type longCode uint32
+
+// then returns the bits of c and then those of next.
+func (c longCode) then(next longCode) longCode { return c>>8 | next>>8<<(c&31) }
+
+const noDigit = 10
+
+// lengthSymbol returns the symbol of a match's length, and how many extra bits it has.
+func lengthSymbol(n int) (symbol, extra uint) {
+	if n == maxMatch {
+		return symbols - 1, 0
 	}
-	// A code must be complete, so what is left over shortens the rare symbols.
-	for s := 0; room > 0; s = (s + 1) % symbols {
-		if cost := 1 << (longestCode - lengths[s]); lengths[s] > 9 && cost <= room {
-			lengths[s], room = lengths[s]-1, room-cost
-		}
+	over := uint(n - 3)
+	extra = uint(max(bits.Len(over), 3) - 3)
+	return endOfBlock + 1 + 4*extra + over>>extra, extra
+}
+
+func distanceSymbol(back int) (symbol, extra uint) {
+	over := uint(back - 1)
+	extra = uint(bits.Len(over|3)-2) & 15
+	return (2*extra + over>>extra) & 31, extra
+}
+
+// match returns the bits that say to repeat n bytes from back bytes earlier.
+func (b *book) match(n, back int) (v uint64, size uint) {
+	symbol, extra := distanceSymbol(back)
+	l, d := b.lengths[n], b.distances[symbol]
+	return uint64(l>>8) | (uint64(d.bits)|uint64(uint(back-1)&(1<<extra-1))<<(d.n&63))<<(l&63), uint(uint8(l)+d.n) + extra
+}
+
+// set gives b the codes with some lengths.
+func (b *book) set(ofSymbols, ofDistances []uint8) {
+	canonical(b.symbols[:], ofSymbols)
+	canonical(b.distances[:], ofDistances)
+	for n := 3; n <= maxMatch; n++ {
+		symbol, extra := lengthSymbol(n)
+		c := b.symbols[symbol]
+		b.lengths[n] = (longCode(c.bits)|longCode((n-3)&(1<<extra-1))<<c.n)<<8 | longCode(uint(c.n)+extra)
 	}
-	return lengths
+	var digits [16]code
+	for c := '.'; c <= '9'; c++ {
+		digits[c&15] = b.symbols[c]
+	}
+	for i := range b.pairs {
+		first, second := digits[i&15], digits[i>>4]
+		b.pairs[i] = (longCode(first.bits)|longCode(second.bits)<<first.n)<<8 | longCode(first.n+second.n)
+	}
 }
 
 // canonical fills codes with the Huffman code that has the given lengths.
 func canonical(codes []code, lengths []uint8) {
-	for n, next := uint8(1), uint16(0); n <= longestCode; n, next = n+1, next<<1 {
-		for s, length := range lengths {
-			if length == n {
-				codes[s], next = code{bits.Reverse16(next) >> (16 - n), n}, next+1
-			}
-		}
+	var count, next [longestCode + 1]uint16
+	for _, n := range lengths {
+		count[n]++
+	}
+	for n := 2; n <= longestCode; n++ {
+		next[n] = (next[n-1] + count[n-1]) << 1
+	}
+	for s, n := range lengths {
+		codes[s] = code{bits.Reverse16(next[n]) >> (16 - n), n}
+		next[n]++
 	}
 }
 
-func newBook() *book {
-	b, lengths := new(book), symbolBits()
-	canonical(b.symbols[:], lengths)
-	for s := range distanceSymbols {
-		lengths = append(lengths, uint8(min(5, 4+s/2)))
-	}
-	canonical(b.distances[:], lengths[symbols:])
-	for length := 3; length < maxMatch; length++ {
-		over := uint(length - 3)
-		extra := uint(max(bits.Len(over), 3) - 3)
-		c := b.symbols[endOfBlock+1+4*extra+over>>extra]
-		b.lengths[length] = code{c.bits | uint16(over&(1<<extra-1))<<c.n, c.n + uint8(extra)}
-	}
-	b.lengths[maxMatch] = b.symbols[symbols-1]
-	b.headEnd = putHead(b.head[:], lengths)
-	return b
-}
-
-// putHead opens a gzip member and its only block, which describes the code.
-func putHead(out []byte, lengths []uint8) bitWriter {
-	w := bitWriter{at: copy(out, "\x1f\x8b\x08\x00\x00\x00\x00\x00\x00\xff")}
+// putHead opens a block that is not the last, and describes its code.
+func (b *book) putHead(out []byte, w bitWriter) bitWriter {
 	put := func(v, n int) { w = w.put(out, uint64(v), uint(n)) }
-	put(0b101, 3) // the last block, with a code of its own
+	put(0b100, 3)
 	put(symbols-257, 5)
 	put(distanceSymbols-1, 5)
 	// The lengths have a code too, in which 1 to 16 take four bits each.
@@ -112,18 +118,20 @@ func putHead(out []byte, lengths []uint8) bitWriter {
 		}
 	}
 	putLength := func(s uint8) { put(int(bits.Reverse8(s-1)>>4), 4) }
-	for i := 0; i < len(lengths); {
-		run := 0
-		for i > 0 && run < 6 && i+run < len(lengths) && lengths[i+run] == lengths[i-1] {
-			run++
-		}
-		if run < 3 {
-			putLength(lengths[i])
-			i++
-		} else {
-			putLength(repeatLength)
-			put(run-3, 2)
-			i += run
+	for _, codes := range [...][]code{b.symbols[:], b.distances[:distanceSymbols]} {
+		for i := 0; i < len(codes); {
+			run := 0
+			for i > 0 && run < 6 && i+run < len(codes) && codes[i+run].n == codes[i-1].n {
+				run++
+			}
+			if run < 3 {
+				putLength(codes[i].n)
+				i++
+			} else {
+				putLength(repeatLength)
+				put(run-3, 2)
+				i += run
+			}
 		}
 	}
 	return w
@@ -141,4 +149,8 @@ func (w bitWriter) put(out []byte, v uint64, n uint) bitWriter {
 	v, n = w.pending|v<<(w.n&63), w.n+n
 	binary.LittleEndian.PutUint64(out[w.at:], v)
 	return bitWriter{w.at + int(n>>3), v >> (n & 56), n & 7}
+}
+
+func (w bitWriter) putCode(out []byte, c code) bitWriter {
+	return w.put(out, uint64(c.bits), uint(c.n))
 }

@@ -1,8 +1,9 @@
-// Package pointzip writes gzip for the JSON of query results, several times faster than a general compressor.
+// Package pointzip writes gzip for the JSON of query results, several times faster than a general compressor and smaller.
 //
-// Most of such a text is times that an earlier series had too, and digits that repeat nothing. So it looks for a match
-// only at a quotation mark, gives every digit four bits, and uses one fixed Huffman code. Any bytes give a valid stream,
-// though other kinds of text compress badly, and can grow by three quarters.
+// Most of such a text is times that an earlier series had too, and values. A value often ends as an earlier one did, since
+// rates are whole numbers over much the same time. So it looks for a match only to either side of a quotation mark, and codes
+// eight digits at a time. It fits its Huffman code to a sample of a long text. Any bytes give a valid stream, though other
+// kinds of text compress badly, and can nearly double.
 package pointzip
 
 import (
@@ -15,87 +16,126 @@ import (
 const (
 	tableBits = 12
 	// lookAhead is how far past its place the search may read.
-	lookAhead = 32
+	lookAhead = 48
+
+	// A code is fitted to sampleBytes of text. The first sample follows as many, in which there is little to match, and each
+	// later one refitBytes.
+	sampleBytes, refitBytes = 12 << 10, 512 << 10
+
+	spread = 0x9e37_79b9_7f4a_7c15
+	ones   = 0x0101_0101_0101_0101
 )
 
 // Zipper compresses one stream at a time. It is not safe for concurrent use.
 type Zipper struct {
-	book *book
-	// Where 16 and 8 bytes with each hash were last seen, modulo 65536. They are only guesses, so they are never cleared.
-	long, short [1 << tableBits]uint16
+	usual, fitted *book
+	// Where 16 and 8 bytes from a quotation mark on, and before one, were last seen with each hash, modulo 65536. They are
+	// only guesses, so they are never cleared.
+	long, short, longEnd, shortEnd [1 << tableBits]uint16
 
-	begun     bool
+	book      *book // of the open block, or nil between streams
+	unsampled int   // the bytes before the next sample
 	w         bitWriter
 	crc, size uint32
 }
 
 // New returns a Zipper. It is worth keeping for later streams.
-func New() *Zipper { return &Zipper{book: newBook()} }
+func New() *Zipper { return &Zipper{usual: usualBook(), fitted: new(book)} }
 
 // Append compresses the next part of a stream. Parts are compressed apart, so they should be 64 KiB or more.
 // After the last one the next call begins a new stream.
 func (z *Zipper) Append(out, text []byte, last bool) []byte {
-	if !z.begun {
-		z.begun, z.w, z.crc, z.size = true, z.book.headEnd, 0, 0
-		out = append(out, z.book.head[:z.w.at]...)
+	if z.book == nil {
+		z.book, z.w, z.crc, z.size, z.unsampled = z.usual, z.usual.headEnd, 0, 0, sampleBytes
+		out = append(append(out, "\x1f\x8b\x08\x00\x00\x00\x00\x00\x00\xff"...), z.usual.head[:z.w.at]...)
 	}
 	z.crc, z.size = crc32.Update(z.crc, crc32.IEEETable, text), z.size+uint32(len(text))
 	z.w.at = len(out)
-	out = slices.Grow(out, len(text)*longestCode/8+32)
+	out = slices.Grow(out, len(text)*longestCode/8+2*len(z.book.head))
 	out = out[:cap(out)]
-	if z.w = z.compress(z.w, out, text); !last {
-		return out[:z.w.at]
+	at := 0
+	if len(text) >= z.unsampled+2*sampleBytes {
+		var sample counts
+		at = z.compress(out, text, 0, z.unsampled, nil)
+		at = z.compress(out, text, at, at+sampleBytes, &sample)
+		z.w = z.w.putCode(out, z.book.symbols[endOfBlock])
+		z.fitted.fit(&sample)
+		z.book, z.w, z.unsampled = z.fitted, z.fitted.putHead(out, z.w), at+refitBytes
 	}
-	end := z.book.symbols[endOfBlock]
-	w := z.w.put(out, uint64(end.bits), uint(end.n)+7)
-	z.begun = false
+	at, z.unsampled = z.compress(out, text, at, len(text)-lookAhead, nil), max(z.unsampled-len(text), sampleBytes)
+	w := z.w
+	for _, b := range text[at:] {
+		w = w.putCode(out, z.book.symbols[b])
+	}
+	if z.w = w; !last {
+		return out[:w.at]
+	}
+	const emptyLastBlock = 0b011 // of the fixed code, whose end is seven zeros
+	w, z.book = w.putCode(out, z.book.symbols[endOfBlock]).put(out, emptyLastBlock, 3+7+7), nil
 	return binary.LittleEndian.AppendUint64(out[:w.at], uint64(z.size)<<32|uint64(z.crc))
 }
 
-func (z *Zipper) compress(w bitWriter, out, text []byte) bitWriter {
-	at := 0
-	for at < len(text)-lookAhead {
-		word := load(text, at)
-		if byte(word) != '"' {
-			if v, n := number(word); n > 0 {
-				w, at = w.put(out, v, 4*n), at+int(n)
+// compress codes text from one place until it has reached another, and returns where it stopped. It adds the symbols to
+// sample, unless that is nil.
+func (z *Zipper) compress(out, text []byte, at, until int, sample *counts) int {
+	w, b := z.w, z.book
+	for at < until {
+		word, n, back := load(text, at), 0, 0
+		if byte(word) == '"' {
+			if back = z.find(text, at, word); back > 0 {
+				n = matchLength(text, at, back)
+			}
+		} else if run := leadingDigits(word); run > 0 {
+			if run == 8 { // With no further branch, since values are of about 16 characters.
+				second, third := leadingDigits(load(text, at+8)), leadingDigits(load(text, at+16))
+				if run += second + third&-(second>>3); text[at+run] == '"' {
+					n, back = z.findEnding(text, at+run, run)
+				}
+			}
+			sample.addLiterals(text[at : at+run-n])
+			for end := at + run - n; at < end; at = min(at+8, end) {
+				x := lowHalves(load(text, at), min(end-at, 8))
+				p0, p1, p2, p3 := b.pairs[uint8(x)], b.pairs[uint8(x>>16)], b.pairs[uint8(x>>32)], b.pairs[uint8(x>>48)]
+				first := p0 + p1
+				w = w.put(out, uint64(p0.then(p1))|uint64(p2.then(p3))<<(first&63), uint(uint8(first+p2+p3)))
+			}
+			if n == 0 {
 				continue
 			}
-		} else if back := z.find(text, at, word); back > 0 {
-			n := matchLength(text, at, back)
-			v, size := z.book.match(n, back)
-			w, at = w.put(out, v, size), at+n
-			continue
 		}
-		c := z.book.symbols[byte(word)]
-		w, at = w.put(out, uint64(c.bits), uint(c.n)), at+1
+		if n == 0 {
+			sample.addLiterals(text[at : at+1])
+			w, at = w.putCode(out, b.symbols[byte(word)]), at+1
+		}
+		for n > 0 {
+			sample.addMatch(n, back)
+			v, size := b.match(n, back)
+			if w, at = w.put(out, v, size), at+n; n < maxMatch || at >= until || load(text, at) != load(text, at-back) {
+				break
+			}
+			n = matchLength(text, at, back)
+		}
 	}
-	for _, b := range text[at:] {
-		c := z.book.symbols[b]
-		w = w.put(out, uint64(c.bits), uint(c.n))
-	}
-	return w
+	z.w = w
+	return at
 }
 
 func load(text []byte, at int) uint64 { return binary.LittleEndian.Uint64(text[at : at+8]) }
 
-// number returns the codes of the characters from '.' to '9' with which a word begins, and how many there are.
-func number(word uint64) (codes uint64, n uint) {
-	const ones = 0x0101_0101_0101_0101
-	v := word - '.'*ones
-	size := uint(bits.TrailingZeros64((v|word|(word+(0x7f-'9')*ones))&(0x80*ones))) &^ 7
-	v &= 1<<size - 1
-	v = (v | v>>4) & 0x00ff_00ff_00ff_00ff
-	v = (v | v>>8) & 0x0000_ffff_0000_ffff
-	v = (v | v>>16) & 0xffff_ffff
-	// A code's first bit is its highest.
-	v = v&0x5555_5555<<1 | v>>1&0x5555_5555
-	return v&0x3333_3333<<2 | v>>2&0x3333_3333, size / 8
+// leadingDigits returns with how many characters from '.' to '9' a word begins.
+func leadingDigits(word uint64) int {
+	return bits.TrailingZeros64((word-'.'*ones|word|(word+(0x7f-'9')*ones))&(0x80*ones)) >> 3
+}
+
+// lowHalves returns the first n characters of a word as indexes into a book's pairs, in every other byte.
+func lowHalves(word uint64, n int) uint64 {
+	keep := ^uint64(0) >> (uint(64-8*n) & 63)
+	x := word&keep&(0x0f*ones) | (noDigit*ones)&^keep
+	return x | x>>4
 }
 
 // find returns how far back there are 16 or else 8 bytes like those at a place, which begin with word, or 0.
 func (z *Zipper) find(text []byte, at int, word uint64) int {
-	const spread = 0x9e37_79b9_7f4a_7c15
 	next, reach := load(text, at+8), uint(min(at, window))
 	long, short := &z.long[(word*spread+next)*spread>>(64-tableBits)], &z.short[word*spread>>(64-tableBits)]
 	far, near := int(uint16(at)-*long), int(uint16(at)-*short)
@@ -109,6 +149,29 @@ func (z *Zipper) find(text []byte, at int, word uint64) int {
 	return 0
 }
 
+// findEnding returns how many of the run bytes before a place repeat an earlier value's last ones, and how far back those are.
+// It returns 0 for fewer than eight.
+func (z *Zipper) findEnding(text []byte, end, run int) (n, back int) {
+	if end < 24 {
+		return 0, 0
+	}
+	own := (*[24]byte)(text[end-24:])
+	last, before := binary.LittleEndian.Uint64(own[16:]), binary.LittleEndian.Uint64(own[8:])
+	long, short := &z.longEnd[(last*spread+before)*spread>>(64-tableBits)], &z.shortEnd[last*spread>>(64-tableBits)]
+	far, near, reach := int(uint16(end)-*long), int(uint16(end)-*short), uint(min(end-24, window))
+	*long, *short = uint16(end), uint16(end)
+	if uint(near-1) >= reach || load(text, end-8-near) != last {
+		return 0, 0
+	}
+	if back = near; uint(far-1) < reach && load(text, end-8-far) == last {
+		back = far
+	}
+	other := (*[24]byte)(text[end-24-back:])
+	b := bits.LeadingZeros64(before^binary.LittleEndian.Uint64(other[8:])) >> 3
+	c := bits.LeadingZeros64(binary.LittleEndian.Uint64(own[:])^binary.LittleEndian.Uint64(other[:])) >> 3
+	return min(8+b+c&-(b>>3), run), back
+}
+
 // matchLength returns how many bytes from a place on repeat those that are back bytes earlier. Eight are known to.
 func matchLength(text []byte, at, back int) int {
 	n := 8
@@ -119,12 +182,4 @@ func matchLength(text []byte, at, back int) int {
 		}
 	}
 	return min(n, maxMatch)
-}
-
-// match returns the bits that say to repeat n bytes from back bytes earlier.
-func (b *book) match(n, back int) (v uint64, size uint) {
-	over := uint(back - 1)
-	extra := uint(bits.Len(over|3)-2) & 15
-	l, d := b.lengths[n], b.distances[(2*extra+over>>extra)&31]
-	return uint64(l.bits) | (uint64(d.bits)|uint64(over&(1<<extra-1))<<(d.n&63))<<(l.n&63), uint(l.n+d.n) + extra
 }
