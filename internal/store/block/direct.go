@@ -17,7 +17,6 @@ const constantSizes = 0xff
 type lineOf struct {
 	base, rise int64
 	width, at  uint
-	mask       uint64
 }
 
 type lines [MaxSamples / groupLen]lineOf
@@ -125,6 +124,7 @@ func (g *lineOf) append(dst []byte, group []int64) []byte {
 // direct is a column that has been opened.
 type direct struct {
 	origin, factor int64 // a number is origin + factor times what its group gives; the groups do not count if factor is 0
+	table          groupTable
 	groups         lines
 	data           source
 	padded         []byte // for a column that ends too near the end of its memory
@@ -140,48 +140,75 @@ func signedOf(size uint) signed {
 
 func (s signed) of(word uint64) int64 { return int64((word&s.mask ^ s.sign) - s.sign) }
 
+// groupTable is the form of a column's table, which its data begins with.
+type groupTable struct {
+	rise           int64 // of the group before the first
+	bases, rises   signed
+	riseAt, stride uint // bytes of an entry before its rise, and in all
+	size           uint
+	bits           uint // of the data
+}
+
+// read moves g on to an entry. Its base must be where its line has ended.
+func (t *groupTable) read(g *lineOf, data source, entry uint) {
+	g.width = uint(data.bytes(entry) & 0xff)
+	g.base += t.bases.of(data.bytes(entry + 1))
+	g.rise += t.rises.of(data.bytes(entry + t.riseAt))
+}
+
+// number returns number i of a group.
+func (g *lineOf) number(data source, i uint) int64 {
+	return g.base + g.rise*int64(i)>>groupShift + int64(data.word(g.at+i*g.width)&maskOf(g.width))
+}
+
+func maskOf(width uint) uint64 { return 1<<(width&63) - 1 - uint64(width>>6) }
+
 // open readies the numbers before index to, of a column of n, and checks that they lie within body.
 func (d *direct) open(body []byte, n, to int) bool {
+	return d.openTable(body, n) && (d.factor == 0 || d.openGroups(to))
+}
+
+// openTable is the first half of open, after which origin is the first number.
+func (d *direct) openTable(body []byte, n int) bool {
 	const overrun = groupLen*maxPaired/8 + 8
 	if cap(body)-len(body) < overrun {
 		d.padded = append(append(d.padded[:0], body...), make([]byte, overrun)...)
 		body = d.padded[:len(body)]
 	}
-	in := NewInput(body)
+	in, t := NewInput(body), &d.table
 	d.origin, d.factor = in.Varint(), 0
 	sizes := in.Byte()
 	if sizes == constantSizes {
 		return true
 	}
-	d.factor = int64(in.Uvarint())
-	baseSize, riseSize, rise := uint(sizes>>4), uint(sizes&15), in.Varint()
-	stride := 1 + baseSize + riseSize
-	rest, at := uint(in.Len()), uint((n+groupLen-1)/groupLen)*stride
-	if in.failed || at > rest || max(baseSize, riseSize) > 8 {
-		return false
+	baseSize, riseSize := uint(sizes>>4), uint(sizes&15)
+	d.factor, t.rise = int64(in.Uvarint()), in.Varint()
+	t.bases, t.rises, t.riseAt, t.stride = signedOf(baseSize), signedOf(riseSize), 1+baseSize, 1+baseSize+riseSize
+	t.size, t.bits = uint(n+groupLen-1)/groupLen*t.stride, 8*uint(in.Len())
+	d.data = source{unsafe.Pointer(unsafe.SliceData(in.rest))}
+	return !in.failed && 8*t.size <= t.bits && max(baseSize, riseSize) <= 8
+}
+
+// openGroups is the second half.
+func (d *direct) openGroups(to int) bool {
+	t, data := d.table, d.data
+	g := lineOf{rise: t.rise, at: 8 * t.size}
+	if d.factor == 1 {
+		g.base, d.origin = d.origin, 0
 	}
-	data, bases, rises := source{unsafe.Pointer(unsafe.SliceData(in.rest))}, signedOf(baseSize), signedOf(riseSize)
-	var base int64
-	if d.data = data; d.factor == 1 {
-		base, d.origin = d.origin, 0
-	}
-	groups, entry := d.groups[:(to+groupLen-1)/groupLen], uint(0)
-	at *= 8
+	groups := d.groups[:(to+groupLen-1)/groupLen]
 	for i := range groups {
-		g, width := &groups[i], uint(data.bytes(entry)&0xff)
-		base, rise = base+bases.of(data.bytes(entry+1)), rise+rises.of(data.bytes(entry+1+baseSize))
-		g.base, g.rise, g.width, g.at, g.mask = base, rise, width, at, 1<<(width&63)-1-uint64(width>>6)
-		base, entry, at = base+rise, entry+stride, at+width*groupLen
+		t.read(&g, data, uint(i)*t.stride)
+		groups[i] = g
+		g.base, g.at = g.base+g.rise, g.at+g.width*groupLen
 	}
 	last := &groups[len(groups)-1]
-	return last.at+last.width*uint((to-1)%groupLen+1) <= 8*rest
+	return last.at+last.width*uint((to-1)%groupLen+1) <= t.bits
 }
 
 // at returns number i.
 func (d *direct) at(i uint) int64 {
-	g := &d.groups[i/groupLen%uint(len(d.groups))]
-	i %= groupLen
-	return d.origin + d.factor*(g.base+g.rise*int64(i)>>groupShift+int64(d.data.word(g.at+i*g.width)&g.mask))
+	return d.origin + d.factor*d.groups[i/groupLen%uint(len(d.groups))].number(d.data, i%groupLen)
 }
 
 // readDirect sets out to the numbers from index from on.
@@ -199,7 +226,7 @@ func readDirect[N number](d *direct, out []N, from int) {
 }
 
 func unpackDirect[N number](out []N, g *lineOf, src source, first uint) {
-	base, rise, width, mask := g.base, g.rise, g.width, g.mask
+	base, rise, width, mask := g.base, g.rise, g.width, maskOf(g.width)
 	climbed, bit := rise*int64(first), g.at+first*width
 	for i := range out {
 		out[i] = N(base + climbed>>groupShift + int64(src.word(bit)&mask))
@@ -214,7 +241,7 @@ func unpackEights[N number](out []N, g *lineOf, src source) int {
 	if g.width > widest || uint64(g.base+limit)|uint64(g.rise+limit) >= 2*limit {
 		return 0
 	}
-	line, rise, mask, width := g.base<<groupShift, g.rise, g.mask<<groupShift, int(g.width)
+	line, rise, mask, width := g.base<<groupShift, g.rise, maskOf(g.width)<<groupShift, int(g.width)
 	for i, at := 0, g.at/8; i+8 <= len(out); i, at = i+8, at+uint(width) {
 		o := (*[8]N)(unsafe.Pointer(&out[i]))
 		x, y := bits.RotateLeft64(src.bytes(at), groupShift), bits.RotateLeft64(src.bytes(at+uint(width)/2), groupShift-width&1*4)

@@ -10,13 +10,16 @@ import (
 	"github.com/stretchr/testify/require"
 )
 
-// counter gives whole numbers that never fall, at any width, pace and size.
+// counter gives decimals that never fall, at any width, pace and size.
 func counter(r *rand.Rand, n int) *Samples {
 	s := shapes()[0].generate(r.Uint64(), n, -8)
 	at, pace, noise, factor := r.Int64N(1<<52)>>r.IntN(53)*int64(r.IntN(3)-1), r.Int64N(1<<r.IntN(22)), 1+r.Int64N(1<<r.IntN(20)), int64(1+r.IntN(2)*r.IntN(9))
+	scale, still := math.Pow10(r.IntN(2)*r.IntN(4)), r.IntN(2)*r.IntN(2*n)
 	for i := range s.V {
-		at += (pace + r.Int64N(noise)) * factor * int64(min(r.IntN(40), 1))
-		s.V[i] = float64(at)
+		if i >= still && r.IntN(40) > 0 {
+			at += (pace + r.Int64N(noise)) * factor
+		}
+		s.V[i] = float64(at) / scale
 	}
 	return s
 }
@@ -63,7 +66,9 @@ func requireEveryWayAgrees(t *testing.T, r *rand.Rand, in *Samples) (counted boo
 	}
 	for i, v := range want {
 		if same("in a row", int32(i), whole[i]); counted && !value.IsStaleNaN(v) {
-			same("as a count", int32(i), counts.Value(counts.Numbers[i]))
+			same("as a count", int32(i), counts.Value(int32(i)))
+		}
+		if counted && counts.Whole() && !counts.Flat() && !value.IsStaleNaN(v) {
 			same("as a change", int32(i), want[i/2]+float64(counts.Numbers[i].Since(counts.Numbers[i/2])))
 		}
 	}

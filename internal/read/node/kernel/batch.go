@@ -220,11 +220,8 @@ func (r *Runner) evalOpen(sh *store.Shard, s *store.Series, g leaf.Grid) (ok boo
 		return true, nil
 	}
 	if f.counted {
-		if ok, err := in.ReadCounts(); err != nil {
-			return false, err
-		} else if ok {
-			w.ofCounts(f, &in.Counts)
-			return true, nil
+		if ok, err := r.evalCounts(); ok || err != nil {
+			return ok, err
 		}
 	}
 	stale, err := in.Read(f.wanted, w.counter != nil)

@@ -5,8 +5,27 @@ import (
 	"harborline.example/tidemark/internal/store/block"
 )
 
-// countsKernel is a kernel for a frame that has its windows, and whose values are in c. It gives the same bits.
+// countsKernel is a kernel for a frame that has its windows, and whose values are in c, Whole and not Flat. It gives the same bits.
 type countsKernel func(f *frame, c *block.Counts)
+
+// evalCounts is evalOpen for a series that the reader can give as counts. Otherwise it returns false.
+func (r *Runner) evalCounts() (ok bool, err error) {
+	in, f, w := &r.reader, &r.frame, &r.program.window
+	if ok, err := in.ReadCounts(); !ok {
+		return false, err
+	}
+	switch c := &in.Counts; {
+	case c.Flat():
+		f.unchanged()
+	case c.Whole():
+		w.ofCounts(f, c)
+	default:
+		f.v, f.drops = in.V[:len(f.t)], nil
+		c.Pick(f.v, &f.ends)
+		w.kernel(f)
+	}
+	return true, nil
+}
 
 func (e extrapolation) ofCounts(f *frame, c *block.Counts) {
 	if f.timing.per != e.per {
@@ -19,7 +38,7 @@ func (e extrapolation) ofCounts(f *frame, c *block.Counts) {
 		if first >= last {
 			continue
 		}
-		start := c.Value(c.Numbers[first])
+		start := c.Value(first)
 		if farFromZero(most, start, 1) {
 			return
 		}
@@ -53,5 +72,16 @@ func instantRateOfCounts(f *frame, c *block.Counts) {
 			x = float64(numbers[last].Since(numbers[last-1])) / gap
 		}
 		out[i] = x
+	}
+}
+
+// unchanged gives 0 to each step whose window has two samples.
+func (f *frame) unchanged() {
+	los, his := f.lo[:len(f.out)], f.hi[:len(f.out)]
+	clear(f.out)
+	for i, lo := range los {
+		if his[i]-lo < 2 {
+			f.out[i] = partial.Absent()
+		}
 	}
 }

@@ -1,6 +1,7 @@
 package kernel
 
 import (
+	"math"
 	"slices"
 
 	"harborline.example/tidemark/internal/read/shared/partial"
@@ -36,13 +37,38 @@ func quantileOverTime(f *frame) bool {
 
 // exchange takes the leaving values out of sorted, and puts the entering ones in.
 func exchange(sorted, leaving, entering []float64) []float64 {
+	for ; len(leaving) > 0 && len(entering) > 0; leaving, entering = leaving[1:], entering[1:] {
+		out, in := below(sorted, leaving[0]), below(sorted, entering[0])
+		if in > out {
+			in--
+			copy(sorted[out:in], sorted[out+1:])
+		} else {
+			copy(sorted[in+1:], sorted[in:out])
+		}
+		sorted[in] = entering[0]
+	}
 	for _, x := range leaving {
-		i, _ := slices.BinarySearch(sorted, x)
+		i := below(sorted, x)
 		sorted = slices.Delete(sorted, i, i+1)
 	}
 	for _, x := range entering {
-		i, _ := slices.BinarySearch(sorted, x)
-		sorted = slices.Insert(sorted, i, x)
+		sorted = slices.Insert(sorted, below(sorted, x), x)
 	}
 	return sorted
+}
+
+// below returns how many of sorted come before x, as any NaN does before a number. No branch depends on them.
+func below(sorted []float64, x float64) (n int) {
+	if math.IsNaN(x) {
+		return 0
+	}
+	for left := len(sorted) + 1; left > 1; left -= left / 2 {
+		step := left / 2
+		var notBelow int
+		if sorted[n+step-1] >= x {
+			notBelow = 1
+		}
+		n += step & (notBelow - 1)
+	}
+	return n
 }

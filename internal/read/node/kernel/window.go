@@ -17,7 +17,7 @@ type window struct {
 	// kernel writes all of f.out from float samples, of which there is at least one. It returns
 	// false to leave them to Prometheus' function, as does a nil kernel.
 	kernel func(f *frame) bool
-	// ofCounts, if not nil, is kernel for whole numbers that never fall.
+	// ofCounts, if not nil, is kernel for whole numbers that never fall. Equal values must give 0.
 	ofCounts countsKernel
 	// fromStats, if not nil, computes one step from a description of its window.
 	fromStats statsKernel
