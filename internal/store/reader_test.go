@@ -26,31 +26,20 @@ func TestAReaderSeesEveryAppliedSampleOnce(t *testing.T) {
 		return round*4000 + round*round%(1+int64(id/100)*500), float64(round * round * int64(id%20))
 	}
 	sh := storetest.New(t)
-	var done atomic.Int64
-	var workers sync.WaitGroup
-	reads := make(chan struct{})
-	loop := func(work func(round int64) error) {
-		workers.Go(func() {
-			for round := int64(0); round < rounds; round = done.Load() {
-				if err := work(round); err != nil {
-					t.Error(err)
+	write := func(round int64) {
+		sh.Write(func(b *batch.Builder) {
+			for id := range series {
+				if at, v := sample(id, round); has(id, round) {
+					b.Float(b.Define(labels.FromStrings("__name__", "g", "id", strconv.Itoa(id))), at, v)
 				}
 			}
 		})
+		if round%5 == 0 {
+			sh.Sweep(0)
+		}
 	}
-	loop(func(int64) error {
-		cp, err := sh.Checkpoint()
-		if err != nil {
-			return err
-		}
-		return cp.Publish()
-	})
 	var r store.Reader
-	loop(func(applied int64) error {
-		select {
-		case <-reads:
-		default:
-		}
+	overlap(t, sh, rounds, write, func(applied int64) error {
 		found, err := sh.Selection(nil, 0, math.MaxInt64).ForOneRead(nil).Next(nil, math.MaxInt)
 		if err != nil || applied > 1 && len(found) != series {
 			return fmt.Errorf("%d series after round %d: %w", len(found), applied, err)
@@ -75,20 +64,45 @@ func TestAReaderSeesEveryAppliedSampleOnce(t *testing.T) {
 			return err
 		})
 	})
-	for round := range int64(rounds) {
-		sh.Write(func(b *batch.Builder) {
-			for id := range series {
-				if at, v := sample(id, round); has(id, round) {
-					b.Float(b.Define(labels.FromStrings("__name__", "g", "id", strconv.Itoa(id))), at, v)
+}
+
+// overlap writes round after round, while checkpoints and each read run again and again. A read is told how many rounds
+// have been written.
+func overlap(t *testing.T, sh *storetest.Shard, rounds int64, write func(round int64), reads ...func(applied int64) error) {
+	var done atomic.Int64
+	var workers sync.WaitGroup
+	loop := func(work func(applied int64) error) {
+		workers.Go(func() {
+			for applied := int64(0); applied < rounds; applied = done.Load() {
+				if err := work(applied); err != nil {
+					t.Error(err)
 				}
 			}
 		})
-		if round%5 == 0 {
-			sh.Sweep(0)
+	}
+	loop(func(int64) error {
+		cp, err := sh.Checkpoint()
+		if err != nil {
+			return err
 		}
+		return cp.Publish()
+	})
+	begun := make(chan struct{})
+	for _, read := range reads {
+		loop(func(applied int64) error {
+			select {
+			case <-begun:
+			default:
+			}
+			return read(applied)
+		})
+	}
+	for round := range rounds {
+		write(round)
 		done.Add(1)
+		// Waiting for a reader now and then makes sure that reads overlap all of the run.
 		if round%4 == 0 && round < rounds-1 && !t.Failed() {
-			reads <- struct{}{}
+			begun <- struct{}{}
 		}
 	}
 	workers.Wait()

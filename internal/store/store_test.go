@@ -4,8 +4,6 @@ import (
 	"fmt"
 	"math"
 	"slices"
-	"sync"
-	"sync/atomic"
 	"testing"
 
 	"github.com/prometheus/prometheus/model/labels"
@@ -191,51 +189,26 @@ func TestReadsSeeEveryAppliedSampleOnce(t *testing.T) {
 	const series, rounds, shift = 40, 600, 8
 	sh := storetest.New(t)
 	active := func(id int, round int64) bool { return (round/shift+int64(id))%2 == 0 }
-	var done atomic.Int64
-	var workers sync.WaitGroup
-	loop := func(work func(round int64) error) {
-		workers.Go(func() {
-			for round := int64(0); round < rounds; round = done.Load() {
-				if err := work(round); err != nil {
-					t.Error(err)
-				}
-			}
-		})
-	}
-	loop(func(int64) error {
-		cp, err := sh.Checkpoint()
-		if err != nil {
-			return err
+	read := func(round int64) error {
+		found, err := sh.Select(nil, []*labels.Matcher{labels.MustNewMatcher(labels.MatchNotEqual, "id", "")}, 0, math.MaxInt64)
+		if round > shift && len(found) != series {
+			return fmt.Errorf("%d series after round %d", len(found), round)
 		}
-		return cp.Publish()
-	})
-	reads := make(chan struct{})
-	for range 2 {
-		loop(func(round int64) error {
-			select {
-			case <-reads:
-			default:
-			}
-			found, err := sh.Select(nil, []*labels.Matcher{labels.MustNewMatcher(labels.MatchNotEqual, "id", "")}, 0, math.MaxInt64)
-			if round > shift && len(found) != series {
-				return fmt.Errorf("%d series after round %d", len(found), round)
-			}
-			var got store.Samples
-			for i := 0; i < len(found) && err == nil; i++ {
-				var want []int64
-				for at := range 2 * round {
-					if active(len(sh.Labels(found[i]).Get("id")), at/2) {
-						want = append(want, at)
-					}
-				}
-				if err = sh.Load(found[i], 0, 2*round-1, &got); err == nil && !slices.Equal(want, got.T) {
-					err = fmt.Errorf("%v has %v after round %d", sh.Labels(found[i]), got.T, round)
+		var got store.Samples
+		for i := 0; i < len(found) && err == nil; i++ {
+			var want []int64
+			for at := range 2 * round {
+				if active(len(sh.Labels(found[i]).Get("id")), at/2) {
+					want = append(want, at)
 				}
 			}
-			return err
-		})
+			if err = sh.Load(found[i], 0, 2*round-1, &got); err == nil && !slices.Equal(want, got.T) {
+				err = fmt.Errorf("%v has %v after round %d", sh.Labels(found[i]), got.T, round)
+			}
+		}
+		return err
 	}
-	for round := range int64(rounds) {
+	write := func(round int64) {
 		sh.Write(func(b *batch.Builder) {
 			for id := 1; id <= series; id++ {
 				if active(id, round) {
@@ -246,13 +219,8 @@ func TestReadsSeeEveryAppliedSampleOnce(t *testing.T) {
 			}
 		})
 		sh.Sweep(0)
-		done.Add(1)
-		// Waiting for a reader now and then makes sure that reads overlap all of the run.
-		if round%4 == 0 && round < rounds-1 && !t.Failed() {
-			reads <- struct{}{}
-		}
 	}
-	workers.Wait()
+	overlap(t, sh, rounds, write, read, read)
 }
 
 func TestFillingAGapInOrderStillFindsWhatIsStored(t *testing.T) {

@@ -128,7 +128,7 @@ func TestATypicalMixTakesAboutOneAndAHalfBytesASample(t *testing.T) {
 	for _, s := range shapes() {
 		size += s.share * float64(len(encode(s.generate(1, 4800, 8)).data)) / 4800
 	}
-	require.Less(t, size, 1.55)
+	require.Less(t, size, 1.5)
 }
 
 func TestLoadingAllocatesNothing(t *testing.T) {

@@ -10,8 +10,12 @@ import (
 // A direct column holds integers so that any one can be read without the others. Each group of them has a line of its
 // own, and each number is its distance above that line, in as many bits as the group's furthest needs.
 
-// constantSizes stands in the place of a direct column's two sizes if all its numbers are equal.
-const constantSizes = 0xff
+const (
+	// constantSizes stands in the place of a direct column's two sizes if all its numbers are equal.
+	constantSizes = 0xff
+	// noFactor is added to them, where that gives less, in place of a factor of 1.
+	noFactor = 9 << 4
+)
 
 // lineOf is one group. Number i of it is base + rise*i/groupLen, plus the bits from at + i*width on.
 type lineOf struct {
@@ -89,7 +93,11 @@ func (p *packer) appendDirect(dst []byte, xs []int64, rises bool) []byte {
 		baseSize, riseSize = max(baseSize, signedLen(g.base-base)), max(riseSize, signedLen(g.rise-rise))
 		base, rise = g.base+g.rise, g.rise
 	}
-	dst = binary.AppendUvarint(append(dst, byte(baseSize<<4|riseSize)), uint64(factor))
+	if sizes := baseSize<<4 | riseSize; factor == 1 && sizes+noFactor < constantSizes {
+		dst = append(dst, byte(sizes+noFactor))
+	} else {
+		dst = binary.AppendUvarint(append(dst, byte(sizes)), uint64(factor))
+	}
 	base, rise = origin, groups[0].rise
 	dst = binary.AppendVarint(dst, rise)
 	for _, g := range groups {
@@ -181,8 +189,13 @@ func (d *direct) openTable(body []byte, n int) bool {
 	if sizes == constantSizes {
 		return true
 	}
+	if d.factor = 1; sizes >= noFactor {
+		sizes -= noFactor
+	} else {
+		d.factor = int64(in.Uvarint())
+	}
 	baseSize, riseSize := uint(sizes>>4), uint(sizes&15)
-	d.factor, t.rise = int64(in.Uvarint()), in.Varint()
+	t.rise = in.Varint()
 	t.bases, t.rises, t.riseAt, t.stride = signedOf(baseSize), signedOf(riseSize), 1+baseSize, 1+baseSize+riseSize
 	t.size, t.bits = uint(n+groupLen-1)/groupLen*t.stride, 8*uint(in.Len())
 	d.data = source{unsafe.Pointer(unsafe.SliceData(in.rest))}

@@ -49,6 +49,9 @@ func appendSummary(dst []byte, st Stats, kind byte) []byte {
 	if dst = append(dst, exactSum); kind == kindBits {
 		dst[head] |= allFloats
 	}
+	if st.Min == st.Max {
+		st.Sum = st.Max // which leaves it out
+	}
 	var ints [summaryLen]int64
 	var prev int64
 	var before float64
