@@ -25,6 +25,8 @@ each other. So a request with old samples is *patient*: the shard refuses to let
 **The first to scrape wins, not the first to arrive.** A target's series are on many shards and in many requests, so arrival would give
 them different writers for good. Only a new series' first samples can be mixed.
 
+That held only at a series' start. [Seniority](#one-writer-for-a-target) has replaced it.
+
 **False resets.** Half an interval between two replicas' samples covers slow scrapes. For clocks that differ by more, a fall that neither
 replica saw in its own samples is left out.
 
@@ -51,4 +53,65 @@ The lag is the age of the oldest series' newest sample, polled twice a second, a
 In the second run no counter reset, each target had one writer, and 124,325 gaps between samples were all from 3 to 7 s.
 
 In the first, one target had 762 resets from the start, and two writers. A Prometheus of an aborted run had delivered one last scrape of an earlier exporter, so the resets
-were real. The two writers are a weakness: a hole right after a series' first sample is taken for the interval, so the standby takes over only where its sample came first.
+were real. The two writers were a weakness: a hole right after a series' first sample was taken for the interval, so the standby took over only where its sample came first.
+
+## One writer for a target
+
+That hole was one case of a kind. After any hole in both replicas, any outage of a target, or a stall of one queue, the request that came first
+decided each series for good. So the rule must follow from each replica's own samples, whose order nothing changes.
+
+| the writer in the end | |
+|---|---|
+| the lowest name | Every series of a pair agrees. But the writer goes back after every restart. Not built. |
+| seniority, with no return after a long cut | The threshold is a race as wide as the one that it removes. Not built. |
+| **seniority: the longest unbroken scrapes** | A restart makes a replica junior, so it stands by. One that was only late takes its series back. |
+
+A replica's first gap counts as a hole once its second shows that it was one.
+
+I first made a late replica wait five minutes. With real Prometheus a stall of 9 s then left two targets with two writers to the end of the run.
+Two classes of wait would again have a threshold. So the wait is four times the lateness, and five minutes only if that recurs.
+After the same stall one target was mixed, and had one writer again within 100 s.
+
+## What still is mixed
+
+A shard acknowledges a new series' first sample before it can know of the other replica's. So **a target's first one to three scrapes can be of both replicas,**
+each stored once. 0.1.0 gave every turn to one replica, and its racing test asserted that. It is not restored. `TestReplicasThatFillOneHoleStoreEachScrapeOnce`
+has that test's workload, and all its assertions but that one.
+
+| to agree before the first sample | why not |
+|---|---|
+| replace the junior's sample later | It was acknowledged with 204. |
+| hold each new series until the other replica has had 5 s | No query sees a new series for that long, and a request that waits stalls its queue into a takeover. |
+| an arbiter for each source, as in 0.1.0 | A second round for each request with a new series. For senders from opposite ends, for each request of a backlog too, which halves the rate of catching up. |
+
+None was built.
+
+## Import and restore
+
+An import of one replica over the other's samples stored both. Its samples cannot go through the choice above, since a retired series has no state, and an uneven series must
+lose nothing. The shard instead takes one message of a series as all that its sender has between its first and last time. A stored sample
+within those times that is not among them proves a second replica. Only then are the rules for filling a hole applied.
+
+- I first grouped a whole entry by series. Two pages of a backup can share an entry while the page between them is stored, and would have passed for two replicas.
+- Blocks of one Prometheus' late samples overlap its others, so those are merged before they are sent.
+- A message of one sample proves nothing. It is judged only while a pair is writing the series, and else stored.
+
+## The Operator's label
+
+`prometheus_replica` now names a replica. With `shards` it is also all that tells the shards' recording rules apart, so dropping it would lose their results.
+The shard's number, from the pod's name, becomes `prometheus_shard`. No Operator ran: real Prometheus had the external labels that it sets.
+
+## Three real pairs
+
+Two Prometheus 3.16 with the Operator's labels, two with `pair=main` and remote write 2.0, and two vmagent 1.150 with `__replica__`, on one cluster.
+Each had five targets with 2,700 counters, every 5 s. One target was open to one replica only, and one failed after its first scrape.
+
+| event | result, with ce44aa8 |
+|---|---|
+| a target is down for both, and returns | one writer |
+| each replica is killed in turn | lag 12.2 to 19.5 s, against a target of 20 |
+| one replica loses a target | lag under 10 s |
+| one replica gets 503 for 9 s | lag up to 16.6 s; one target of 15 had two writers for 75 to 100 s |
+| both Prometheus' snapshots are imported over that | no sample added between the other's |
+
+No counter reset. Gaps were 3 to 7 s, except where neither replica had the target.

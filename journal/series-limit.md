@@ -43,7 +43,7 @@ hundredth of a core, or a twentieth while series are being refused.
 
 ## What senders do with a refusal
 
-From their source and their trackers. I did not run vmagent or the collector.
+From their source and their trackers. 400, 401 and 503, and 413 for the collector, were later [seen](#real-senders).
 
 | status | Prometheus | vmagent | OpenTelemetry collector, OTLP |
 |---|---|---|---|
@@ -61,3 +61,28 @@ No sender splits a batch on 413, so remote write answers 400 there.
 Loading two weeks of churn into one shard failed with a 400 after nine days of it: the ended series had reached twice the limit. They would have retired
 within two minutes, and the load would meanwhile have used up the reserve of live senders. So a series whose samples are over three hours old, more than
 Prometheus holds back, may fill a node only to one and a half times its limit, and then gets 503. Import and restore also repeat the 400, for their last hours.
+
+## Real senders
+
+Prometheus 3.16 with 1.0 and with 2.0, Prometheus 2.34, vmagent 1.150, and the OpenTelemetry collector 0.165 with OTLP and with remote write, all with default queues, wrote
+to one cluster over TLS. Each had a well-behaved target whose scrapes were numbered, with one new series in each, and a target that misbehaved. There were two runs.
+
+| event | samples of the good target that were lost |
+|---|---|
+| samples too old or ahead (which Prometheus drops by itself), a label too long | none |
+| a new token by the documented steps, a new certificate | none |
+| a node paused for 10 s, the cluster stopped for 15 s | none |
+| all six leak series past the limit | none, and no sender lagged by over 3 s |
+| **a scrape of 100 MB of labels** | one scrape of Prometheus, whose batch was over 64 MiB. Senders lagged by up to 16 s behind 503s |
+| **the token revoked for 12 s** | all of that time, and what was batched, except from vmagent. They drop a 401 |
+
+The limit is now 128 MiB, which holds 2,000 of the longest series (562020d). A gateway with under 2 GiB still refuses such a batch whole.
+
+vmalert recorded `quantile(0.5, x)` of 3,600 series of 1e9 as 1e9 at every evaluation, also from a summary, and its alert never fired. Each Prometheus 3.16's own series, 20 native histograms among them,
+came back equal. With 2.0 it sends those only with `send_native_histograms`.
+
+**A hole found by a wrong guess.** Two new series of good targets were missing, and I blamed the reserve: two leaking metrics in two jobs can take all of it, and then nobody's new series get in.
+A test showed that hole, so now no group takes more than it leaves (bf58d65). But the second run points to other causes for those two series, the large batch and the revoked token.
+That commit's message claims more than was seen.
+
+The lease clock was not seen to count a suspension. The machine offers no sleep state, and stopping a process advances every clock.
