@@ -23,6 +23,10 @@ A query keeps to the same replicas, by a hash of its leaves, because a replica t
 less busy one would have doubled that upkeep. So a node becomes second choice only from four unanswered calls of this gateway, a wide read counting as four.
 A burst then spreads evenly over a hot shard's holders.
 
+Range reads of a summary are now stricter, and stay until 32 calls are unanswered. They had strayed in three ways: at four calls, which any dashboard's load reaches; to a node that the round asked anyway;
+and for a second after each hedge that their node lost. The last matters most at high rates, since the hedging mark makes every node lose one call in 32. On a fake clock, with 100 queries a second and one call in 50 stalled, a node
+got as little as 79% of the reads that prefer it. Now it takes two losses in a row, and the second call's reply, if it comes within 100 ms, undoes even that. Each node then gets over 90%.
+
 A holder that is warming up says that it lacks a summary, which costs a round trip each time. It is asked last for five seconds, but only if another replica
 then answered and the summary had answered this query before. Otherwise every new summary would mark the slower of its two replicas.
 

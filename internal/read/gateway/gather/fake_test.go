@@ -42,9 +42,10 @@ type behaviour struct {
 // fleet is a gather.Source and a gather.Caller.
 type fleet struct {
 	*gather.Gatherer
-	m     atomic.Pointer[cluster.Map]
-	p     *plan.Plan
-	inUse bool // its summaries have answered lately
+	m      atomic.Pointer[cluster.Map]
+	p      *plan.Plan
+	inUse  bool // its summaries have answered lately
+	ranged bool // its reads are the newest step of a range
 
 	mu     sync.Mutex
 	behave func(node string) behaviour
@@ -187,7 +188,11 @@ func (f *fleet) read(t *testing.T, metrics ...string) outcome {
 	q := gather.Query{Charge: func(int) error { return nil }}
 	for _, metric := range metrics {
 		l, g := sumOf(metric), leaf.Instant(1000)
-		q.Reads = append(q.Reads, gather.Read{Leaf: l, Grid: g, Cover: g, Candidates: f.p.Candidates(l, g, 1000), HadSummary: f.inUse})
+		cover := g
+		if f.ranged {
+			cover = leaf.Grid{Start: 0, Step: 1000, N: 2}
+		}
+		q.Reads = append(q.Reads, gather.Read{Leaf: l, Grid: g, Cover: cover, Candidates: f.p.Candidates(l, g, 1000), HadSummary: f.inUse})
 	}
 	var o outcome
 	began := time.Now()

@@ -86,11 +86,17 @@ func (r *round) lateLimit() time.Duration {
 	return r.g.late.get() + 2*max(r.g.usual.of(r.seed), r.mostWork)
 }
 
-// avoidLosers remembers the nodes that a hedge overtook.
+// briefStall is how much later than its hedge a reply may come from a node that is well.
+const briefStall = 100 * time.Millisecond
+
+// avoidLosers remembers the nodes that a hedge overtook. A small call that has its node avoided is left to run a little longer,
+// since its reply would undo that.
 func (r *round) avoidLosers() {
 	for _, c := range r.flying {
-		if c.overdue {
-			c.peer.avoid(r.g.now())
+		if c.overdue && c.peer.lose(c.sent, r.g.now()) && c.small && !c.hung {
+			c.pardons.Store(true)
+			time.AfterFunc(briefStall, c.cancel)
+			c.cancel = func() {}
 		}
 	}
 }

@@ -93,3 +93,37 @@ func TestAHolderThatIsWarmingUpIsAskedLast(t *testing.T) {
 		}
 	})
 }
+
+// The other warm replica has not prepared the steps, so a read that goes there costs far more.
+func TestRangeReadsKeepToTheirReplicaThroughBriefStalls(t *testing.T) {
+	simulate(t, 16, func(t *testing.T, f *fleet) {
+		f.ranged = true
+		f.summarize(t, "a")
+		f.mustRead(t, "a")
+		const queries = 2000
+		preferred, r := f.sent(), rand.New(rand.NewPCG(1, 0))
+		f.set(func(string) behaviour {
+			if r.IntN(50) == 0 {
+				return behaviour{delay: 45 * time.Millisecond}
+			}
+			return behaviour{delay: time.Millisecond}
+		})
+		for range queries {
+			require.NotNil(t, f.mustRead(t, "a").answers[0].Summary)
+			time.Sleep(10 * time.Millisecond)
+		}
+		sent := f.sent()
+		var slow string
+		for node := range preferred {
+			slow = max(slow, node)
+			require.Greater(t, sent[node], queries*9/10, node)
+		}
+
+		f.only(slow, behaviour{delay: 5 * time.Second})
+		for range 50 {
+			require.Less(t, f.mustRead(t, "a").took, 100*time.Millisecond)
+			time.Sleep(10 * time.Millisecond)
+		}
+		require.LessOrEqual(t, f.sent()[slow], 2, "one that stays slow is left")
+	})
+}

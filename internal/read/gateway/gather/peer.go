@@ -44,6 +44,7 @@ type peer struct {
 	report     atomic.Pointer[report] // nil while nothing waits there
 	asked      atomic.Int32           // the weight of this gateway's calls that it has not answered
 	cpu        atomic.Int64           // as it last told
+	lostAt     atomic.Int64           // when a hedge last overtook it, or 0 if it has answered a later call in time
 	coldUntil  atomic.Int64
 
 	mu         sync.Mutex
@@ -118,6 +119,26 @@ func (p *peer) avoid(now time.Duration) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	p.avoidUntil = now + avoidFor
+}
+
+// lose notes that a hedge has overtaken a call. That makes p second choice for the reads that cost the same anywhere. The loyal ones
+// leave only if it is late with a later call too, since every node is late now and then. It reports whether they do.
+func (p *peer) lose(sent, now time.Duration) (avoided bool) {
+	last := time.Duration(p.lostAt.Load())
+	if sent < last {
+		return false
+	}
+	if p.lostAt.Store(int64(now)); last != 0 {
+		p.avoid(now)
+	}
+	return last != 0
+}
+
+// win notes that p has answered a call in time.
+func (p *peer) win(sent time.Duration) {
+	if last := p.lostAt.Load(); last != 0 && int64(sent) >= last {
+		p.lostAt.Store(0)
+	}
 }
 
 // An average follows recent durations. Racing updates may lose one, which does no harm.

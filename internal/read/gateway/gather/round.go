@@ -64,6 +64,7 @@ type call struct {
 
 	offer   atomic.Pointer[rpc.Offer] // set if its reply is large
 	fetched bool
+	pardons atomic.Bool // its round is over, and its reply ends the avoidance of its node
 
 	cancel   func()
 	returned time.Duration
@@ -245,6 +246,9 @@ func (r *round) start(c *call) {
 		if err == nil && r.method == shardapi.ReadMethod {
 			r.g.hear(c.peer, reply)
 		}
+		if err == nil && c.pardons.Load() {
+			c.peer.avoid(c.returned - avoidFor)
+		}
 		r.inbox.put(c)
 	})
 }
@@ -302,7 +306,9 @@ func (r *round) take(c *call, it item, a answer) error {
 	if !it.settle(c, a.attests) {
 		return nil
 	}
-	it.noteCold(now)
+	if it.noteCold(now); !c.overdue {
+		c.peer.win(c.sent)
+	}
 	if took := c.returned - c.sent; c.small {
 		r.slowestSmall, r.mostWork = max(r.slowestSmall, took), max(r.mostWork, a.took-a.waited)
 		if !c.overdue && it.job == c.items[0].job {
