@@ -22,8 +22,29 @@ const (
 	timeShift = 12 // 4 bits: length of the zigzag difference from the previous time
 
 	// maxFloat bounds what a record touches, as every field is accessed as 8 bytes.
-	maxFloat = 2 + 7 + 7 + 15 + 15 + 8
+	maxFloat = 64 + 8
 )
+
+// floatRecord is the bytes from the start of a record on.
+type floatRecord [maxFloat]byte
+
+// lowBytes is a constant: the mask of a field of each length.
+var lowBytes = func() (masks [16]uint64) {
+	for n := range masks {
+		masks[n] = 1<<(8*n) - 1
+	}
+	return masks
+}()
+
+func (r *floatRecord) get(at, length uint) uint64 {
+	return binary.LittleEndian.Uint64(r[at&63:]) & lowBytes[length&15]
+}
+
+// put returns the length of the field.
+func (r *floatRecord) put(at uint, x uint64) uint {
+	binary.LittleEndian.PutUint64(r[at&63:], x)
+	return uint(bits.Len64(x)+7) >> 3
+}
 
 type floatWriter struct {
 	data []byte
@@ -34,69 +55,77 @@ type floatWriter struct {
 
 func (w *floatWriter) add(ref Ref, t int64, v float64) {
 	// Round values end in zero bytes, which come last once reversed.
-	value, head := bits.ReverseBytes64(math.Float64bits(v)), 0
-	if v >= 1 && v < 1<<53 && float64(int64(v)) == v {
-		value, head = uint64(int64(v)), wholeFlag
+	raw, whole := math.Float64bits(v), int64(v)
+	value, head := bits.ReverseBytes64(raw), uint(0)
+	if math.Float64bits(float64(whole))^raw|uint64(whole-1)>>53|uint64(whole)>>53 == 0 {
+		value, head = uint64(whole), wholeFlag
 	}
-	change, dt, end := ref^w.ref, t-w.t, 2
-	if ref == w.ref+1 && dt == 0 {
-		change, head, end = 0, head|1<<nextShift, 1
-	}
-	w.ref, w.t, w.n = ref, t, w.n+1
-
 	start := len(w.data)
-	w.data = slices.Grow(w.data, maxFloat)
-	rec, long := w.data[start:start+maxFloat], end-1
-	put := func(x uint64, shift int) {
-		binary.LittleEndian.PutUint64(rec[end:], x)
-		n := (bits.Len64(x) + 7) >> 3
-		head |= n << shift
-		end += n
+	if cap(w.data)-start < maxFloat {
+		w.data = slices.Grow(w.data, maxFloat)
 	}
-	put(uint64(change.Slot()), slotShift)
-	put(uint64(change.Gen()), genShift)
-	put(uint64(dt<<1^dt>>63), timeShift)
-	put(value, valueShift)
-	rec[long] = byte(head >> 8)
-	rec[0] = byte(head)
-	w.data = w.data[:start+end]
+	rec, end := (*floatRecord)(w.data[start:start+maxFloat]), uint(1)
+	if dt := t - w.t; uint64(ref^(w.ref+1))|uint64(dt) == 0 {
+		head |= 1 << nextShift
+	} else {
+		change := ref ^ w.ref
+		slot := rec.put(2, uint64(change.Slot()))
+		gen := rec.put(2+slot, uint64(change.Gen()))
+		time := rec.put(2+slot+gen, uint64(dt<<1^dt>>63))
+		head, end = head|slot<<slotShift|gen<<genShift|time<<timeShift, 2+slot+gen+time
+		rec[1] = byte(head >> 8)
+	}
+	length := rec.put(end, value)
+	rec[0] = byte(head | length<<valueShift)
+	w.data, w.ref, w.t, w.n = w.data[:start+int(end+length)], ref, t, w.n+1
 }
 
 // readFloats counts and validates the records in data and, unless b is nil, appends them to b.
 func readFloats(data []byte, defines int, b *Batch) (n int, err error) {
 	var (
-		s    Float
-		tail [maxFloat]byte
+		ref  Ref
+		t    int64
+		out  []Float
+		tail floatRecord
 	)
-	for ; len(data) > 0; n++ {
-		rec := data
-		if len(rec) < maxFloat {
-			copy(tail[:], rec)
-			rec = tail[:]
+	if b != nil {
+		out = b.Floats
+	}
+	at := 0
+	for ; at < len(data); n++ {
+		rec := &tail
+		if len(data)-at >= maxFloat {
+			rec = (*floatRecord)(data[at:])
+		} else {
+			copy(tail[:], data[at:])
 		}
-		next := uint(rec[0]) >> nextShift & 1
-		head, end := uint(binary.LittleEndian.Uint16(rec)&(0xffff>>(next*(16-slotShift)))), 2-next
-		get := func(n uint) uint64 {
-			x := binary.LittleEndian.Uint64(rec[end:]) & (1<<(8*n) - 1)
-			end += n
-			return x
-		}
-		slot, gen := get(head>>slotShift&7), get(head>>genShift&7)
-		dt, value := get(head>>timeShift&15), get(head>>valueShift&15)
-		s.Ref = (s.Ref ^ MakeRef(uint32(slot), uint32(gen))) + Ref(next)
-		if end > uint(len(data)) || s.Ref.Provisional() && int(s.Ref.Slot()) >= defines {
+		head := uint(binary.LittleEndian.Uint16(rec[:]))
+		next := head >> nextShift & 1
+		long := head & (next - 1)
+		slotLen, genLen, timeLen, valueLen := long>>slotShift&7, long>>genShift&7, long>>timeShift, head>>valueShift&15
+		slotAt := 2 - next
+		timeAt := slotAt + slotLen + genLen
+		at += int(timeAt + timeLen + valueLen)
+		ref = (ref ^ MakeRef(uint32(rec.get(slotAt, slotLen)), uint32(rec.get(slotAt+slotLen, genLen)))) + Ref(next)
+		if ref.Provisional() && int(ref.Slot()) >= defines {
 			return 0, wire.ErrMalformed
 		}
-		data = data[end:]
 		if b == nil {
 			continue
 		}
-		s.T += int64(dt>>1) ^ -int64(dt&1)
-		s.V = math.Float64frombits(bits.ReverseBytes64(value))
+		dt, value := rec.get(timeAt, timeLen), rec.get(timeAt+timeLen, valueLen)
+		t += int64(dt>>1) ^ -int64(dt&1)
+		raw, whole := bits.ReverseBytes64(value), math.Float64bits(float64(int64(value)))
 		if head&wholeFlag != 0 {
-			s.V = float64(int64(value))
+			raw = whole
 		}
-		b.Floats = append(b.Floats, s)
+		out = append(out, Float{ref, t, math.Float64frombits(raw)})
+	}
+	if at > len(data) {
+		return 0, wire.ErrMalformed
+	}
+	if b != nil {
+		b.Floats = out
 	}
 	return n, nil
 }
