@@ -28,7 +28,7 @@ func (h *Host) runDisk() {
 	var records []wal.Record
 	for h.await(h.workReady) {
 		var w *replica.Work
-		h.step(func(n *replica.Node) { w = n.TakeWork() })
+		h.step(func(n *replica.Node) { w = h.takeWork(n) })
 		if w == nil {
 			continue
 		}

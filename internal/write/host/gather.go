@@ -24,11 +24,12 @@ const (
 // a node's messages and fsyncs grow with the number of gateways, however little each of them sends.
 type gatherer struct {
 	submit func([]*call)
+	remind func(time.Duration) // has release called after so long, or with 0 does not
 
 	mu    sync.Mutex
 	held  []*call
 	bytes int
-	timer *time.Timer
+	armed bool
 
 	second        int64 // of the clock, in which frames have arrived
 	frames, prior int   // in that second, and in the one before
@@ -46,7 +47,8 @@ func (g *gatherer) offer(c *call, size int, m *cluster.Map) {
 		due, wait = len(g.held) >= g.gateways, phaseSlack
 	}
 	if due = due || g.bytes >= gatherBytes; !due && len(g.held) == 1 {
-		g.timer = time.AfterFunc(wait, g.release)
+		g.armed = true
+		g.remind(wait)
 	}
 	if g.mu.Unlock(); due {
 		g.release()
@@ -69,8 +71,9 @@ func (g *gatherer) busyLocked(m *cluster.Map, now time.Time) bool {
 func (g *gatherer) release() {
 	g.mu.Lock()
 	due := g.held
-	if g.held, g.bytes = nil, 0; g.timer != nil {
-		g.timer.Stop()
+	if g.held, g.bytes = nil, 0; g.armed {
+		g.armed = false
+		g.remind(0)
 	}
 	if g.mu.Unlock(); len(due) > 0 {
 		g.submit(due)

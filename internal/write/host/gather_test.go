@@ -1,6 +1,7 @@
 package host
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 	"testing"
@@ -27,7 +28,8 @@ func gatherFor(t *testing.T, phased bool, gateways, frameBytes int, millis ...ti
 	synctest.Test(t, func(t *testing.T) {
 		var offered, submitted []*call
 		arrived, g := map[*call]time.Time{}, gatherer{}
-		start := time.Now()
+		start, timer := time.Now(), time.AfterFunc(time.Hour, g.release)
+		g.remind = func(d time.Duration) { timer.Reset(cmp.Or(d, time.Hour)) }
 		g.submit = func(calls []*call) {
 			if submitted = append(submitted, calls...); arrived[calls[0]].Sub(start) >= 2*time.Second {
 				batches = append(batches, gathered{len(calls), time.Since(arrived[calls[0]])})

@@ -11,6 +11,7 @@ package host
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"log/slog"
 	"math/rand/v2"
@@ -36,7 +37,7 @@ import (
 type Control interface {
 	Map() *cluster.Map
 	Changed() <-chan struct{}
-	Refresh()
+	Refresh() // does not block
 	Propose(ctx context.Context, proposals []cluster.Proposal) error
 }
 
@@ -77,6 +78,8 @@ type Host struct {
 	exports  exports
 	copies   copier
 	gatherer gatherer
+	clock    *alarm      // for ticks
+	reminder *alarm      // for the gatherer
 	applied  atomic.Bool // some task has been applied since the last tick
 	frames   sync.Pool   // of *replica.Frame
 
@@ -97,6 +100,8 @@ type Host struct {
 	frame    []byte
 	resolved []*call // to answer once mu is released
 	outdated bool    // the node has asked for a newer map
+	tickedAt time.Duration
+	worked   bool // since then
 }
 
 // Start recovers the shards on disk, and then serves.
@@ -119,13 +124,19 @@ func Start(cfg Config) (*Host, error) {
 		return nil, fmt.Errorf("recover the shards of %s: %w", cfg.ID, err)
 	}
 	h.ctx, h.stop = context.WithCancel(context.Background())
+	for _, a := range []**alarm{&h.clock, &h.reminder} {
+		if *a, err = newAlarm(); err != nil {
+			return nil, errors.Join(err, h.Close())
+		}
+		context.AfterFunc(h.ctx, (*a).close)
+	}
 	h.node = replica.New(replica.Config{ID: cfg.ID, Env: env{h}, Rand: rand.New(rand.NewPCG(rand.Uint64(), rand.Uint64())), Found: found})
 	h.metrics = newMetrics(h)
 	h.series.max, h.series.held, h.series.refused = cfg.MaxSeries, h.slots.held, h.metrics.refusedSeries
 	h.series.weigh = func() int64 { return cfg.Store.Stats().Weight }
 	h.series.tick()
 
-	h.gatherer.submit = h.submit
+	h.gatherer.submit, h.gatherer.remind = h.submit, h.reminder.set
 	cfg.Server.Receive(frameMethod, h.receive)
 	for _, m := range []rpc.Method{batch.WriteMethod, batch.PhasedMethod} {
 		cfg.Server.Accept(m, func(req []byte, answer func([]byte, error)) { h.write(req, m == batch.PhasedMethod, answer) })
@@ -134,7 +145,7 @@ func Start(cfg Config) (*Host, error) {
 	cfg.Server.Handle(batch.PrepareMethod, h.prepareDeletion)
 	cfg.Server.Handle(exportMethod, h.serveExport)
 	cfg.Server.Handle(chunkMethod, h.serveChunk)
-	for _, loop := range []func(){h.runClock, h.runDisk, h.runProposals, h.runUpkeep} {
+	for _, loop := range []func(){h.runMaps, h.runClock, h.runGatherer, h.runDisk, h.runProposals, h.runUpkeep} {
 		h.running.Go(loop)
 	}
 	return h, nil

@@ -77,35 +77,52 @@ func (h *Host) adoptMap(n *replica.Node) {
 	}
 }
 
-// runClock gives the protocol its ticks and maps.
-func (h *Host) runClock() {
-	ticker := pulse.NewTicker(replica.TickEvery)
-	defer ticker.Stop()
-	changed := h.cfg.Control.Changed()
-	h.step(h.adoptMap)
+func (h *Host) runMaps() {
 	for {
+		changed := h.cfg.Control.Changed()
+		h.step(h.adoptMap)
 		select {
 		case <-h.ctx.Done():
 			return
 		case <-changed:
-			changed = h.cfg.Control.Changed()
-			h.step(h.adoptMap)
-		case <-ticker.C:
-			ticker.Next()
-			// A peer is often ahead for a moment, so only what a tick finds is worth a request.
-			var outdated bool
-			h.step(func(n *replica.Node) {
-				if h.applied.Swap(false) {
-					n.Progress()
-				}
-				h.outdated = false
-				n.Tick()
-				outdated = h.outdated
-			})
-			if outdated {
-				h.cfg.Control.Refresh()
-			}
 		}
+	}
+}
+
+// runClock gives the protocol the ticks that no Work has brought.
+func (h *Host) runClock() {
+	for h.clock.set(pulse.Until(replica.TickEvery)); h.clock.wait(); {
+		h.step(h.tickLocked)
+	}
+}
+
+// takeWork also ticks, if that is nearly due. Writes come about as often as ticks, so a busy node is not woken for those.
+func (h *Host) takeWork(n *replica.Node) *replica.Work {
+	if h.worked = true; h.now()-h.tickedAt >= replica.TickEvery*3/4 {
+		h.tickLocked(n)
+	}
+	return n.TakeWork()
+}
+
+func (h *Host) tickLocked(n *replica.Node) {
+	if h.worked {
+		h.clock.set(replica.TickEvery * 9 / 8)
+	} else {
+		h.clock.set(pulse.Until(replica.TickEvery))
+	}
+	if h.applied.Swap(false) {
+		n.Progress()
+	}
+	// A peer is often ahead for a moment, so only what a tick finds is worth a request.
+	h.tickedAt, h.worked, h.outdated = h.now(), false, false
+	if n.Tick(); h.outdated {
+		h.cfg.Control.Refresh()
+	}
+}
+
+func (h *Host) runGatherer() {
+	for h.reminder.wait() {
+		h.gatherer.release()
 	}
 }
 
