@@ -24,7 +24,7 @@ type chaosCommand struct {
 	Shards          int           `default:"1024" help:"Shards of the cluster."`
 	Memory          int64         `default:"2048" placeholder:"MIB" help:"Each member's --memory, in MiB."`
 	RebuildAfter    time.Duration `default:"20s" help:"The cluster's --rebuild-after. Below --hold, a killed node's shards move away."`
-	CheckpointEvery time.Duration `default:"20s" help:"How often nodes checkpoint. Outside tests it is 5m."`
+	CheckpointEvery time.Duration `default:"20s" help:"How often nodes checkpoint. Outside tests it is 10m."`
 
 	Workload workloadFlags `embed:""`
 	Output   outputFlags   `embed:""`

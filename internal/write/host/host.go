@@ -54,8 +54,8 @@ type Config struct {
 	Pool      *rpc.Pool
 	MaxSeries int64 // the limit of package quota; 0 for none
 
-	// A shard is checkpointed before its oldest logged entry is this old, or at most this far from the end of the log
-	// (see logLimit). The defaults are 5 minutes and 512 MiB. If checkpoints fall so far behind that the log is three times that size,
+	// A shard is checkpointed this often, and before its oldest entry is this far from the end of the log (see logLimit).
+	// The defaults are 10 minutes and 512 MiB. If checkpoints fall so far behind that the log is three times that size,
 	// writes are refused.
 	CheckpointEvery time.Duration
 	MaxLogBytes     int64
@@ -71,6 +71,7 @@ type Host struct {
 	cfg      Config
 	log      *wal.Log
 	origin   time.Duration // of Config.Clock
+	salt     uint32        // keeps the replicas of a shard from checkpointing together
 	metrics  *metrics
 	limit    logLimit
 	series   seriesLimit
@@ -107,13 +108,13 @@ type Host struct {
 // Start recovers the shards on disk, and then serves.
 func Start(cfg Config) (*Host, error) {
 	cfg.Logger = cmp.Or(cfg.Logger, slog.New(slog.DiscardHandler))
-	cfg.CheckpointEvery = cmp.Or(cfg.CheckpointEvery, 5*time.Minute)
+	cfg.CheckpointEvery = cmp.Or(cfg.CheckpointEvery, 10*time.Minute)
 	cfg.MaxLogBytes = cmp.Or(cfg.MaxLogBytes, DefaultMaxLogBytes)
 	if cfg.Clock == nil {
 		cfg.Clock = uptime
 	}
 	h := &Host{
-		cfg: cfg, origin: cfg.Clock() - time.Second, copies: newCopier(),
+		cfg: cfg, origin: cfg.Clock() - time.Second, salt: rand.Uint32(), copies: newCopier(),
 		workReady: make(chan struct{}, 1), viewsReady: make(chan struct{}, 1),
 		capturing: make(chan struct{}, max(4, runtime.GOMAXPROCS(0)/2)), publishing: make(chan struct{}, 16),
 	}

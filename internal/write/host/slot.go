@@ -26,6 +26,8 @@ type slot struct {
 
 	// These belong to the upkeep loop.
 	sweptAt, retryAt time.Duration
+	cleanAt          time.Duration // when it last had a new checkpoint, or needed none
+	seenDurable      uint64
 }
 
 // holdLocked makes sh, which may be nil, the slot's copy.
@@ -36,8 +38,11 @@ func (s *slot) holdLocked(sh *store.Shard) {
 	}
 }
 
+// golden spreads consecutive numbers evenly over a uint32.
+const golden = 2654435761
+
 // phase spreads periodic work over sixteen moments, as a fraction of its period.
-func (s *slot) phase() float64 { return float64(uint32(s.id)*2654435761>>28) / 16 }
+func (s *slot) phase() float64 { return float64(uint32(s.id)*golden>>28) / 16 }
 
 // slots finds slots without a lock.
 type slots struct {

@@ -61,17 +61,23 @@ func (h *Host) reportBehind(before int) (behind int) {
 	return behind
 }
 
-// startCheckpoints checkpoints each shard once its backlog reaches a share of the limits. The share differs between
-// shards, so that they do not all come due together.
+// checkpointDue reports whether a shard's instant in the period has come, or its backlog has reached a share of the limit.
+// Both differ between shards, and the instant between nodes too, so that they do not all come due together.
+func (h *Host) checkpointDue(s *slot, b wal.Backlog) bool {
+	period, now := h.cfg.CheckpointEvery, h.now()
+	if durable := s.durable.Load(); b.Entries == 0 || durable != s.seenDurable {
+		s.seenDurable, s.cleanAt = durable, now
+	}
+	offset := time.Duration(float64(uint32(s.id)*golden+h.salt) / (1 << 32) * float64(period))
+	timely := (now+offset)/period > (s.cleanAt+period/4+offset)/period
+	sh := s.held.Load()
+	return b.Entries > 0 && (timely || float64(b.Bytes) >= (1-s.phase()/2)*float64(h.limit.Load()) || sh != nil && sh.Deleting())
+}
+
 func (h *Host) startCheckpoints() {
 	for _, s := range h.slots.all() {
 		b := h.log.Backlog(s.id, s.durable.Load())
-		share := 1 - s.phase()/2
-		if sh := s.held.Load(); b.Entries == 0 || h.now() < s.retryAt || (sh == nil || !sh.Deleting()) &&
-			float64(b.Age) < share*float64(h.cfg.CheckpointEvery) && float64(b.Bytes) < share*float64(h.limit.Load()) {
-			continue
-		}
-		if !s.checkpointing.TryLock() {
+		if !h.checkpointDue(s, b) || h.now() < s.retryAt || !s.checkpointing.TryLock() {
 			continue
 		}
 		if s.failed {

@@ -14,9 +14,8 @@ import (
 // Backlog describes the entries of a shard that come after some index, and so keep the log from being trimmed.
 type Backlog struct {
 	Entries int
-	Bytes   int64         // written to the log, for any shard, since the first of them
-	Idle    int64         // and since the last
-	Age     time.Duration // of the first, to within a segment
+	Bytes   int64 // written to the log, for any shard, since the first of them
+	Idle    int64 // and since the last
 }
 
 // after returns the offsets of the entries after an index.
@@ -35,7 +34,7 @@ func (l *Log) Backlog(shard cluster.ShardID, after uint64) Backlog {
 	if len(offsets) == 0 {
 		return Backlog{}
 	}
-	return Backlog{len(offsets), l.end - offsets[0], l.end - offsets[len(offsets)-1], l.opts.Now().Sub(l.segmentAt(offsets[0]).born)}
+	return Backlog{len(offsets), l.end - offsets[0], l.end - offsets[len(offsets)-1]}
 }
 
 // Forget drops a shard's entries. They stay in the files until trimmed, and the next Open may find them again.

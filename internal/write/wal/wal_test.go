@@ -151,7 +151,6 @@ func TestTrimWaitsForEveryShardAndCarryFreesIt(t *testing.T) {
 	}
 	require.Equal(t, full, trim(0), "shard 0 needs the first segment")
 	now = now.Add(time.Minute)
-	require.Equal(t, time.Minute, l.Backlog(0, 0).Age)
 	require.NoError(t, l.Carry(0, 0))
 	require.Greater(t, trim(time.Hour), full, "young segments are kept for peers")
 	require.Less(t, trim(0), int64(200))
