@@ -24,8 +24,8 @@ import (
 const (
 	// bytesPerSeries sets the series limit: live series may fill about half of a node's memory.
 	bytesPerSeries = 1500
-	// handOverTimeout bounds a clean stop. What is not handed over by then fails over.
-	handOverTimeout = 5 * time.Second
+	// These bound a clean stop. What is not checkpointed by then is replayed, and what is not handed over fails over.
+	checkpointTimeout, handOverTimeout = 20 * time.Second, 5 * time.Second
 )
 
 // Config is a node's settings.
@@ -84,15 +84,22 @@ func Run(ctx context.Context, cfg Config) error {
 	go relief.watchStart(ready, keeper.Warm)
 	p.Farewell.Stay = func(ctx context.Context) { relief.await(ctx, agent.Map) }
 	err = p.Serve(ctx, p.API(api.Config{Ready: ready}), agent)
-	if err == nil {
-		saveSummaries(keeper, p.Logger)
+	if err != nil {
+		return err
 	}
-	if err == nil && !errors.Is(context.Cause(ctx), process.ErrAllStopping) {
-		leave, cancel := context.WithTimeout(context.WithoutCancel(ctx), handOverTimeout)
+	alone := !errors.Is(context.Cause(ctx), process.ErrAllStopping)
+	within := func(limit time.Duration, step func(context.Context)) {
+		ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), limit)
 		defer cancel()
-		shards.Leave(leave)
+		step(ctx)
 	}
-	return err
+	if alone { // first, since a checkpoint blurs what was written before it, and the summaries would have to repeat that
+		within(checkpointTimeout, shards.Checkpoint)
+	}
+	if saveSummaries(keeper, p.Logger); alone {
+		within(handOverTimeout, shards.Leave)
+	}
+	return nil
 }
 
 func openShards(p *process.Process, agent *member.Agent, checkpointEvery time.Duration) (*host.Host, *store.Store, error) {

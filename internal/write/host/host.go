@@ -25,7 +25,6 @@ import (
 	"golang.org/x/time/rate"
 
 	"harborline.example/tidemark/internal/cluster"
-	"harborline.example/tidemark/internal/pulse"
 	"harborline.example/tidemark/internal/rpc"
 	"harborline.example/tidemark/internal/store"
 	"harborline.example/tidemark/internal/write/batch"
@@ -163,16 +162,6 @@ func (h *Host) Close() error {
 	h.running.Wait()
 	h.exports.close()
 	return h.log.Close()
-}
-
-// Leave hands this node's shards to its peers, and returns when that is done or cannot be, or ctx ends. The node takes
-// no shard back afterwards.
-func (h *Host) Leave(ctx context.Context) {
-	h.step((*replica.Node).Leave)
-	for done := false; !done && pulse.Sleep(ctx, 20*time.Millisecond); {
-		done = true
-		h.step(func(n *replica.Node) { done = n.HandedOver() })
-	}
 }
 
 // BeginRead returns a shard to read, and a ticket for EndRead. It fails if this replica may be missing a committed write.

@@ -2,6 +2,7 @@ package host
 
 import (
 	"io/fs"
+	"math"
 	"os"
 	"path/filepath"
 	"slices"
@@ -10,6 +11,7 @@ import (
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus/testutil"
+	"github.com/prometheus/prometheus/model/labels"
 	"github.com/stretchr/testify/require"
 
 	"harborline.example/tidemark/internal/cluster"
@@ -291,4 +293,27 @@ func TestTheLogIsKeptForAnAbsentPeerButNotForEver(t *testing.T) {
 	require.Positive(t, away(func() bool {
 		return r.host(0).log.Read(0, reached+10, reached+10, func(*wal.Record) bool { return true }) != nil && r.host(0).Held(0).Position().Index > reached+10
 	}))
+}
+
+func TestACheckpointBeforeAStopLeavesLittleToReplay(t *testing.T) {
+	t.Parallel()
+	r := newRig(t, 3, 6, nil)
+	r.heal()
+	r.write()
+	var b batch.Builder
+	ref := b.Define(labels.FromStrings("__name__", "noise"))
+	for i := range int64(worthCheckpoint / 4) {
+		b.Float(ref, i, math.Sin(float64(i)))
+	}
+	require.Equal(t, batch.Committed, r.send(batch.Frame{{Data: b.Append(nil)}})[0].Status)
+	h := r.host(1)
+	h.Checkpoint(t.Context())
+	require.Equal(t, h.Held(0).Position(), h.Held(0).Durable())
+	require.Zero(t, h.Held(1).Durable(), "a few samples are not worth it")
+	h.Leave(t.Context())
+	r.kill(1)
+	r.write()
+	r.start(1)
+	r.heal()
+	require.Zero(t, testutil.ToFloat64(r.host(1).metrics.copies))
 }

@@ -16,6 +16,7 @@ import (
 )
 
 const (
+	commitPoll      = 40 * time.Millisecond
 	commitWait      = 2 * time.Second
 	checkpointRetry = 10 * time.Second
 
@@ -167,7 +168,7 @@ func (h *Host) awaitCommit(id cluster.ShardID, pos cluster.Position) bool {
 	for deadline := h.now() + commitWait; h.now() < deadline; {
 		var done, possible bool
 		h.step(func(n *replica.Node) { done, possible = n.Committed(id, pos) })
-		if done || !possible || !pulse.Sleep(h.ctx, replica.TickEvery/2) {
+		if done || !possible || !pulse.Sleep(h.ctx, commitPoll) {
 			return done
 		}
 	}
