@@ -12,7 +12,7 @@ import (
 func TestChoicesWithOneSeedMeetOnOneReplica(t *testing.T) {
 	peers := []*peer{{hash: 11}, {hash: 2222}, {hash: 333333}, {hash: 44444444}}
 	chosen := func(choices ...choice) *peer {
-		nodes := candidatesOf(choices, peers)
+		nodes := candidatesOf(choices, &routes{peers: peers, zones: []int{0, 1, 2, 3}})
 		assign(choices, nodes)
 		return nodes[choices[0].node].peer
 	}
@@ -38,7 +38,7 @@ func TestOtherReadsFavourTheCoolerHolder(t *testing.T) {
 		peers[1].cpu.Store(cpu1)
 		for seed := range uint64(2000) {
 			choices := []choice{{wide: wide, seed: seed * 0x2545f4914f6cdd1d, options: []int{0, 1}}}
-			assign(choices, candidatesOf(choices, peers))
+			assign(choices, candidatesOf(choices, &routes{peers: peers, zones: []int{0, 1, 2, 3}}))
 			share += float64(1-choices[0].node) / 2000
 		}
 		return share

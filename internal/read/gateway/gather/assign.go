@@ -22,6 +22,7 @@ type choice struct {
 // A candidate is a node that could be asked for some choice.
 type candidate struct {
 	peer       *peer
+	zone       int
 	busy       int32
 	preference float64
 	load       int  // the wide choices that it has been given
@@ -43,12 +44,13 @@ func (p *peer) preference(seed uint64) float64 {
 }
 
 // candidatesOf lists the nodes among the options of choices, and turns those from indexes into peers to indexes into that list.
-func candidatesOf(choices []choice, peers []*peer) []candidate {
+func candidatesOf(choices []choice, r *routes) []candidate {
+	peers := r.peers
 	all, numbers := make([]candidate, 0, min(2*len(choices), len(peers), 32)), make([]uint16, len(peers))
 	for _, c := range choices {
 		for k, node := range c.options {
 			if p := peers[node]; numbers[node] == 0 {
-				all = append(all, candidate{peer: p, busy: p.asked.Load() / wideWeight, preference: p.preference(c.seed)})
+				all = append(all, candidate{peer: p, zone: r.zones[node], busy: p.asked.Load() / wideWeight, preference: p.preference(c.seed)})
 				numbers[node] = uint16(len(all))
 			}
 			c.options[k] = int(numbers[node]) - 1
@@ -63,14 +65,11 @@ const loyalUntil = 8
 // assign picks a node for each choice. Wide choices are spread evenly, to use every replica's cores. The rest that are not
 // loyal take as few more nodes as a greedy cover finds, since for them the messages cost more than the work.
 func assign(choices []choice, nodes []candidate) {
-	open := make([]*choice, 0, len(choices))
+	var wide, open []*choice
 	for i := range choices {
 		switch c := &choices[i]; {
 		case c.wide:
-			c.node = slices.MinFunc(c.options, func(a, b int) int {
-				return cmp.Or(cmp.Compare(nodes[a].load, nodes[b].load), nodes[a].compare(&nodes[b]))
-			})
-			nodes[c.node].load++
+			wide = append(wide, c)
 		case c.loyal:
 			rank := func(n int) uint64 { return shardapi.Affinity(c.seed).Rank(nodes[n].peer.hash) }
 			c.node = slices.MinFunc(c.options, func(a, b int) int {
@@ -83,6 +82,9 @@ func assign(choices []choice, nodes []candidate) {
 				nodes[n].votes++
 			}
 		}
+	}
+	if len(wide) > 0 {
+		spreadOut(wide, nodes)
 	}
 	worth := func(c *candidate) int {
 		if c.taken && c.votes > 0 {

@@ -204,7 +204,7 @@ func (r *round) send(routes *routes, choices []choice) {
 	if len(choices) == 0 {
 		return
 	}
-	nodes := candidatesOf(choices, routes.peers)
+	nodes := candidatesOf(choices, routes)
 	assign(choices, nodes)
 	first, now := len(r.flying), r.g.now()
 	for _, ch := range choices {

@@ -12,6 +12,7 @@ type routes struct {
 	m      *cluster.Map
 	peers  []*peer
 	down   []bool // in the controller's opinion
+	zones  []int  // a node with none has its own
 	shards []route
 	nodes  int // that are up
 }
@@ -35,12 +36,17 @@ func (g *Gatherer) currentRoutes() *routes {
 	}
 	r := &routes{m: m, shards: make([]route, len(m.Shards)), nodes: m.CountLive(cluster.Node)}
 	nodes, peers := map[cluster.ID]int{}, map[string]*peer{}
+	zones := map[string]int{}
 	for id, member := range m.Members {
 		p := g.peers[member.Address]
 		if p == nil {
 			p = &peer{name: string(id), addr: member.Address, hash: shardapi.NodeHash(id)}
 		}
 		nodes[id], peers[p.addr] = len(r.peers), p
+		if _, known := zones[member.Zone]; !known || member.Zone == "" {
+			zones[member.Zone] = len(r.peers)
+		}
+		r.zones = append(r.zones, zones[member.Zone])
 		r.peers, r.down = append(r.peers, p), append(r.down, member.State == cluster.Down)
 	}
 	for i, s := range m.Shards {
