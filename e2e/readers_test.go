@@ -10,12 +10,43 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"harborline.example/tidemark/e2e/rig"
+	"harborline.example/tidemark/internal/cluster"
 )
 
 // One shard has all the reads, so it must outgrow its three replicas. Each series counts once throughout, also when its holders die.
 func TestAHotShardGainsReaders(t *testing.T) {
 	rig.Parallel(t)
-	c := rig.Start(t, rig.Options{Nodes: 9, Shards: 1, Spread: 1})
+	gainReaders(t, rig.Start(t, rig.Options{Nodes: 9, Shards: 1, Spread: 1}), func(c *rig.Cluster, reader string) {
+		c.Restart(c.Member(reader))
+		c.Restart(c.Member(string(c.Status().Shards[0].Primary)))
+	})
+}
+
+func TestAHotShardGainsReadersInThreeZonesAndOutlivesOne(t *testing.T) {
+	rig.Parallel(t)
+	zones, flags := map[string]int{}, map[string][]string{}
+	for i := range 9 {
+		id := fmt.Sprint("node-", i+1)
+		zones[id], flags[id] = i%3, []string{"--zone", fmt.Sprint(i % 3)}
+	}
+	gainReaders(t, rig.Start(t, rig.Options{Nodes: 9, Shards: 1, Spread: 1, Flags: flags}), func(c *rig.Cluster, reader string) {
+		rig.Until(t, "every reader is in sync", func() bool {
+			s := c.Status().Shards[0]
+			return len(s.InSync) >= 5 && !slices.ContainsFunc(s.Readers, func(id cluster.ID) bool { return !s.Has(id) })
+		})
+		c.Write(tick("before", rig.Now(1))...)
+		for id, zone := range zones {
+			if zone == zones[reader] {
+				c.Member(id).Kill()
+			}
+		}
+		c.Write(tick("after", rig.Now(1))...)
+		c.Check(rig.Query{Expr: `sum(count_over_time(before[1h])) + sum(count_over_time(after[1h]))`})
+	})
+}
+
+// gainReaders loads the one shard until a further node answers for it, and then checks answers through a fault.
+func gainReaders(t *testing.T, c *rig.Cluster, fault func(c *rig.Cluster, reader string)) {
 	end := rig.Now(scrape)
 	c.Write(counters("hot", 400, end-3_600_000, end)...)
 	summarized := rig.Query{Expr: `sum by (job) (rate(hot[5m]))`, Start: end - 1_800_000, End: end, Step: scrape}
@@ -47,8 +78,7 @@ func TestAHotShardGainsReaders(t *testing.T) {
 		return c.At(c.Member(reader).HTTP).Metric("tidemark_node_read_samples_total") > 0
 	})
 	stopLoad()
-	c.Restart(c.Member(reader))
-	c.Restart(c.Member(string(c.Status().Shards[0].Primary)))
+	fault(c, reader)
 	stopChecks()
 	require.Len(t, c.Await("summary", summarized).Matrix, 4)
 }
