@@ -15,10 +15,11 @@ import (
 
 // shard is one opening of a replica that is warm here. A reload makes a new one.
 type shard struct {
-	id    cluster.ShardID
-	store *store.Shard // nil while the node has no copy
-	owed  uint64       // the seq of the newest summary at the time of the opening
-	warm  atomic.Bool  // every summary up to owed has been warm on it
+	id     cluster.ShardID
+	store  *store.Shard // nil while the node has no copy
+	owed   uint64       // the seq of the newest summary at the time of the opening
+	rivals atomic.Pointer[rivals]
+	warm   atomic.Bool // every summary up to owed has been warm on it
 }
 
 // feed follows one metric on one shard, and tells each part of the series that

@@ -51,26 +51,28 @@ func (st *state) has(id plan.ID) bool {
 
 func (s *summary) holding(fam *family, started uint64) plan.Holding {
 	h := plan.Holding{
-		ID: s.id, From: s.start(), Serving: s.seq <= started && s.cold.Load() == 0,
-		Bytes: s.bytes.Load(), Series: s.series.Load(), Groups: s.groups.Load(), Upkeep: time.Duration(s.upkeep.Load()),
+		ID: s.id, From: s.start(), Bytes: s.bytes.Load(), Series: s.series.Load(), Groups: s.groups.Load(), Upkeep: time.Duration(s.upkeep.Load()),
 	}
+	from := int64(never)
 	if s.seq > started {
-		h.From = math.MaxInt64
+		from = math.MaxInt64
 	}
-	for i := 0; !h.Serving && h.From < math.MaxInt64 && i < len(fam.feeds); i++ {
-		h.From = max(h.From, fam.feeds[i].coveredFrom(s))
+	for i := 0; s.cold.Load() > 0 && from < math.MaxInt64 && i < len(fam.feeds); i++ {
+		from = max(from, fam.feeds[i].coveredFrom(s))
 	}
+	h.From, h.Serving = max(h.From, from), from == never
 	return h
 }
 
-// coveredFrom returns where a summary's coverage begins on the feed's shard, or MaxInt64.
+// coveredFrom returns where a summary's coverage begins on the feed's shard, or MaxInt64. It returns never if nobody need wait
+// for it, because it is whole, or the replica that gateways prefer is the one that counts.
 func (f *feed) coveredFrom(s *summary) int64 {
 	p, followed := f.part(s)
 	if !followed {
 		return math.MaxInt64
 	}
-	if p == nil || !p.cold.Load() {
-		return s.start()
+	if p == nil || !p.cold.Load() || p.putsOff() {
+		return never
 	}
 	p.mu.RLock()
 	defer p.mu.RUnlock()

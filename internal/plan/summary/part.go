@@ -34,6 +34,10 @@ type part struct {
 	size     atomic.Int32 // its members, at the last account
 	due      atomic.Int64 // the time of the next upkeep
 	lastRead atomic.Int64 // when a read last wanted the stored steps of many members
+	dozes    atomic.Bool  // it was idle at the last upkeep
+	calls    atomic.Int32 // reads in a row, up to lastCall
+	lastCall atomic.Int64
+	fillAt   atomic.Int64 // until then it may put its backfill off
 	openFrom atomic.Int64 // the time after sealed
 	postings atomic.Pointer[postings]
 

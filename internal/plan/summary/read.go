@@ -75,6 +75,7 @@ func (r *reader) read(ctx context.Context, t *partial.Table, sh *store.Shard, a 
 		r.attest(a, span{r.summary.start(), math.MaxInt64}, math.MaxInt64)
 		return cost, nil
 	}
+	p.noteCall(r.now)
 	v := visit{reader: r, ctx: ctx, part: p, sc: newScratch(f), out: t, statement: a}
 	defer v.sc.release()
 	if err = v.run(); errors.Is(err, errShelf) {

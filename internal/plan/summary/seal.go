@@ -35,8 +35,8 @@ const (
 // weigh returns a number of members, or fewer if a long window makes each costly to evaluate.
 func (s *summary) weigh(members int) int { return max(members/int(1+s.leaf.Reach/longReach), 2) }
 
-// idle reports whether no read has lately wanted the stored steps of many members.
-func (p *part) idle(now int64) bool { return now-p.lastRead.Load() >= attentiveFor }
+// idle reports whether no read has lately wanted the stored steps of many members, or only a stray one.
+func (p *part) idle(now int64) bool { return now-p.lastRead.Load() >= attentiveFor || p.standsBy(now) }
 
 func (p *part) eagerLocked(now int64) bool {
 	w := p.summary.window
@@ -103,6 +103,7 @@ func (p *part) seal(sc *scratch, keep bool) error {
 		return err
 	}
 	p.prepareLocked(sc)
+	p.dozes.Store(p.idle(now))
 	p.due.Store(p.nextUpkeepLocked(now))
 	if len(p.groups) == 0 && s.window.Live() && p.from <= s.start() && p.feed.unlinkIfIdle(p) {
 		p.releaseLocked()

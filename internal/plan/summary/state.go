@@ -87,7 +87,8 @@ func (k *Keeper) reconcile() *state {
 
 // warmShards lists the shards that this node should keep warm, reusing those of old that are still open.
 func (k *Keeper) warmShards(old *state, m *cluster.Map) (shards []*shard) {
-	if m != k.lastMap {
+	remapped := m != k.lastMap
+	if remapped {
 		k.lastMap, k.warmIDs = m, nil
 		for i := range m.Shards {
 			if slices.Contains(m.Shards[i].Warm, k.cfg.Self) {
@@ -102,6 +103,9 @@ func (k *Keeper) warmShards(old *state, m *cluster.Map) (shards []*shard) {
 		}
 		if sh == nil || sh.store != held {
 			sh = &shard{id: id, store: held}
+		}
+		if remapped || sh.rivals.Load() == nil {
+			sh.rivals.Store(rivalsOf(m, id, k.cfg.Self))
 		}
 		shards = append(shards, sh)
 	}

@@ -12,6 +12,7 @@ import (
 	"harborline.example/tidemark/internal/read/node/kernel"
 	"harborline.example/tidemark/internal/read/shared/leaf"
 	"harborline.example/tidemark/internal/read/shared/partial"
+	"harborline.example/tidemark/internal/read/shared/shardapi"
 )
 
 const (
@@ -38,6 +39,7 @@ type summary struct {
 	// expression names the columns that it uses, if it shares any.
 	expression unique.Handle[expression]
 	shares     bool
+	affinity   shardapi.Affinity
 	// Unless evaluating a series needs its labels, parts do not keep them, and name stands in for them in annotations.
 	needsLabels bool
 	name        labels.Labels
@@ -68,6 +70,7 @@ func newSummary(def *plan.Summary, program *kernel.Program) *summary {
 	return &summary{
 		id: def.ID, leaf: l, window: def.Window, program: program, doubt: doubt, name: labels.FromStrings(model.MetricNameLabel, l.Metric()),
 		expression: unique.Make(expression{l.Series, l.Reach}), shares: shares, needsLabels: !shares || partial.NeedsSeries(l),
+		affinity: shardapi.AffinityOf(l),
 	}
 }
 

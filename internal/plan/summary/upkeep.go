@@ -60,10 +60,11 @@ func (k *Keeper) visit(f *feed, parts []*part, sc *scratch) {
 			p.absorb()
 			sc.pause()
 		}
-		if p.due.Load() <= now {
+		idle := p.idle(now)
+		if p.due.Load() <= now || !idle && p.dozes.Load() {
 			due = append(due, p)
 		}
-		if !p.idle(now) && p.summary.window.Step > 0 {
+		if !idle && p.summary.window.Step > 0 {
 			attentive = append(attentive, p)
 		}
 	}

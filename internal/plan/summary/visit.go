@@ -146,12 +146,8 @@ func (v *visit) repeatsLocked() bool {
 // noteUseLocked asks for prompt upkeep, unless the read picked so few members that it is cheaper to evaluate those.
 func (v *visit) noteUseLocked() {
 	p := v.part
-	last := p.lastRead.Load()
-	if last >= v.now-pollEvery || v.series < int64(min(v.summary.weigh(manyMembers), (p.members.len()+3)/4)) {
-		return
-	}
-	if p.lastRead.Store(v.now); v.now-last >= attentiveFor {
-		p.due.Store(min(p.due.Load(), v.summary.clock.Load()))
+	if p.lastRead.Load() < v.now-pollEvery && v.series >= int64(min(v.summary.weigh(manyMembers), (p.members.len()+3)/4)) {
+		p.lastRead.Store(v.now)
 	}
 }
 

@@ -218,6 +218,9 @@ func (k *Keeper) nextJob(p *part) (j job, oldest int64, ok bool) {
 	if p.from > oldest && k.cfg.BackfillLimit != nil {
 		oldest = max(oldest, p.began+1-k.cfg.BackfillLimit().Milliseconds())
 	}
+	if p.putsOff() {
+		oldest = p.from
+	}
 	switch {
 	case p.dirty != nil && (p.from <= oldest || !p.repairedLast):
 		j.urgency = repairDirty

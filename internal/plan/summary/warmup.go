@@ -51,6 +51,7 @@ func (p *part) start(sc *scratch) error {
 		p.lo = start
 	}
 	p.from, p.stage = p.lo, ready
+	p.mayPutOffLocked(sc.now)
 	p.mu.Unlock()
 	return p.seal(sc, false)
 }

@@ -1,0 +1,69 @@
+package summary
+
+import (
+	"slices"
+
+	"harborline.example/tidemark/internal/cluster"
+	"harborline.example/tidemark/internal/read/shared/shardapi"
+)
+
+// Gateways send an expression's reads to one of a shard's warm replicas. The others stand by: they stay idle, and put a costly
+// backfill off until the feed's next beat, when one pass over the samples serves all the summaries that have come meanwhile.
+// journal/standby.md has the figures.
+const (
+	standbyBeat = 300_000
+	// A part that stands by gets a hedged read now and then. After so many reads in a row, none more than a slow refresh
+	// after the last, the preferred replica is taken to be out of reach.
+	callsInARow, callGap = 3, 70_000
+)
+
+// rivals is the hashes of this node and of a shard's other warm replicas that may be read.
+type rivals struct {
+	self   uint64
+	others []uint64
+}
+
+func rivalsOf(m *cluster.Map, id cluster.ShardID, self cluster.ID) *rivals {
+	r, sh := &rivals{self: shardapi.NodeHash(self)}, &m.Shards[id]
+	for _, node := range sh.Warm {
+		if node != self && m.Live(node) && slices.Contains(sh.View.InSync, node) {
+			r.others = append(r.others, shardapi.NodeHash(node))
+		}
+	}
+	return r
+}
+
+func (r *rivals) outrank(a shardapi.Affinity) bool {
+	return slices.ContainsFunc(r.others, func(node uint64) bool { return a.Rank(node) > a.Rank(r.self) })
+}
+
+// standsBy reports whether the part's reads go elsewhere.
+func (p *part) standsBy(now int64) bool {
+	called := p.calls.Load() >= callsInARow && now-p.lastCall.Load() <= callGap
+	return !called && p.feed.shard.rivals.Load().outrank(p.summary.affinity)
+}
+
+// noteCall counts a read, answered or not. Those of one refresh count as one.
+func (p *part) noteCall(now int64) {
+	last := p.lastCall.Load()
+	if now-last < pollEvery || !p.lastCall.CompareAndSwap(last, now) {
+		return
+	}
+	if now-last > callGap {
+		p.calls.Store(0)
+	}
+	p.calls.Store(min(p.calls.Load()+1, callsInARow))
+}
+
+// mayPutOffLocked lets a part that has just started wait for the beat. A shard that is opening needs all its summaries at once.
+func (p *part) mayPutOffLocked(now int64) {
+	if s := p.summary; p.seq > p.feed.shard.owed && p.members.len() >= s.weigh(eagerMembers) {
+		p.fillAt.Store(now + standbyBeat - (now+p.feed.phase*standbyBeat/idleEvery)%standbyBeat)
+	}
+}
+
+// putsOff reports whether the part's backfill must wait.
+func (p *part) putsOff() bool {
+	now := p.summary.clock.Load()
+	return now < p.fillAt.Load() && p.standsBy(now)
+}
