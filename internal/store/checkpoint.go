@@ -95,6 +95,7 @@ func (sh *Shard) capture() (*capture, error) {
 	c := &capture{frozen: frozen, written: list[:0], extras: sh.extras, unflushed: sh.unflushed}
 	sh.eachRetiree(nil, func(r *retiree) { c.retirees = append(c.retirees, r) })
 	sh.arena.Freeze(frozen)
+	sh.generation++
 	take := func(s *series) {
 		if buffer := c.frozen.Take(&s.buffer); buffer >= 0 || s.hasExtra {
 			c.written = append(c.written, written{s.key, buffer})

@@ -241,7 +241,7 @@ func (sh *Shard) swapIn(pos cluster.Position, id uint64, r *segment.Removal) err
 	}
 	sh.mu.Lock()
 	sh.history.Add(pos)
-	sh.files = files
+	sh.files, sh.generation = files, sh.generation+1
 	sh.deletions = sh.deletions.with(deletion{pos.Index, id, segment.Range{MinT: r.MinT, MaxT: min(r.MaxT, newest)}}, sh.floor)
 	for slot, span := range spans {
 		s := sh.live.at(slot)

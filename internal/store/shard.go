@@ -41,13 +41,14 @@ type Shard struct {
 
 	// Each sample is in exactly one of arena, extras, frozen and files. Those in a series' buffer are newer than all
 	// that it has in files.
-	arena     head.Arena
-	extras    map[segment.Key]*head.Extra
-	frozen    map[segment.Key]*head.Extra // the extras that a checkpoint is packing
-	unflushed int64
-	limbo     map[uint32]map[segment.Key]*retiree // by Key.Metric
-	files     []*file                             // oldest first; replaced, never changed
-	published published
+	arena      head.Arena
+	extras     map[segment.Key]*head.Extra
+	frozen     map[segment.Key]*head.Extra // the extras that a checkpoint is packing
+	unflushed  int64
+	generation uint64                              // changes whenever samples leave the arena, or are deleted
+	limbo      map[uint32]map[segment.Key]*retiree // by Key.Metric
+	files      []*file                             // oldest first; replaced, never changed
+	published  published
 
 	described  int64 // bytes of families, or 0 if they must be counted again
 	nameless   nameless

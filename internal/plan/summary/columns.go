@@ -10,6 +10,7 @@ import (
 	"github.com/prometheus/prometheus/model/histogram"
 
 	"harborline.example/tidemark/internal/read/shared/leaf"
+	"harborline.example/tidemark/internal/store"
 )
 
 // A series is a member of many summaries that differ only in filters, grouping, aggregation, step and span. Whoever first
@@ -22,7 +23,7 @@ import (
 const (
 	// maxColumnSteps is the longest grid that uses columns. Upkeep folds more only for a series that arrives with its history.
 	maxColumnSteps = 64
-	pageLen        = 64
+	pageLen        = store.PastLen // also the bits of a word
 )
 
 // expression is all that decides a series' value at a time, among the summaries of one metric.

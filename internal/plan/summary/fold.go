@@ -1,6 +1,7 @@
 package summary
 
 import (
+	"cmp"
 	"slices"
 
 	"github.com/prometheus/prometheus/model/labels"
@@ -32,6 +33,7 @@ type folder struct {
 	sc   *scratch
 	sink sink
 	wish
+	leaf *leaf.Leaf // of the sink, if that is not the summary's
 	// ranksGroups says that the sink tells series apart, and that the part's groups stand for them.
 	ranksGroups bool
 	private     int // series whose values columns cannot hold
@@ -42,20 +44,44 @@ func (f *folder) fold(members []int32, g leaf.Grid) error {
 	if g.N == 0 {
 		return nil
 	}
+	sc, l := f.sc, cmp.Or(f.leaf, f.summary.leaf)
+	binned := partial.CanBin(l) && g.N <= keptSteps && len(members) > 1 && f.members.len() >= 2*len(f.groups)
+	if binned {
+		sc.bins.Reset(l, g, len(f.groups))
+	}
 	for some := range slices.Chunk(members, max(min(batchValues/g.N, batchSize), 1)) {
 		if err := f.fetch(some, g); err != nil {
 			return err
 		}
-		f.addFloats(some, g)
+		if binned {
+			sc.rows = f.members.groups.gather(sc.rows, some)
+			sc.bins.Add(sc.rows, sc.values)
+		} else {
+			f.addFloats(some, g)
+		}
+	}
+	if binned {
+		f.addBins(g)
 	}
 	return nil
 }
 
-func (p *part) numbersLocked(members []int32, sc *scratch) []int32 {
-	sc.numbers = resize(sc.numbers, len(members))
-	for k, i := range members {
-		sc.numbers[k] = p.members.numbers.at(i)
+func (f *folder) addBins(g leaf.Grid) {
+	bins := &f.sc.bins
+	for lo := 0; lo < g.N; {
+		table, until := f.sink.table(g.At(lo))
+		hi := g.Search(until + 1)
+		for bin, group := range bins.Groups {
+			if !bins.Empty(bin, lo, hi) {
+				table.AddBin(int(f.sink.row(group)), bins, bin, f.summary.doubt)
+			}
+		}
+		lo = hi
 	}
+}
+
+func (p *part) numbersLocked(members []int32, sc *scratch) []int32 {
+	sc.numbers = p.members.numbers.gather(sc.numbers, members)
 	return sc.numbers
 }
 
@@ -70,21 +96,17 @@ func (f *folder) fetch(members []int32, g leaf.Grid) error {
 	if len(sc.missing) == 0 {
 		return nil
 	}
-	sc.series = sc.series[:0]
-	for i := range sc.missing {
-		m, lset := &sc.missing[i], s.name
-		if !s.shares {
-			lset = f.members.labels[members[m.place]]
-		}
-		sc.series = append(sc.series, m.id.With(lset))
+	var labelsOf func(i int) labels.Labels
+	if !s.shares {
+		labelsOf = func(i int) labels.Labels { return f.members.labels[members[sc.missing[i].place]] }
 	}
-	values, err := sc.evalFloats(s, f.sketches, sc.series, g.Slice(lo, hi), func(i int, steps *partial.Steps) {
+	values, err := sc.evalMissing(s, f.sketches, g.Slice(lo, hi), labelsOf, func(i int, steps *partial.Steps) {
 		if sc.missing[i].noteOdd(steps, len(sc.columns) > 0); sc.missing[i].private {
 			f.private++
 		}
 		f.addSteps(members[sc.missing[i].place], steps)
 	})
-	if err != nil {
+	if r.noteOdd(sc); err != nil {
 		return err
 	}
 	for i := range sc.missing {

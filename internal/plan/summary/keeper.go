@@ -59,19 +59,20 @@ const tick = time.Second
 
 // Keeper keeps one node's summaries. It is safe for concurrent use.
 type Keeper struct {
-	cfg     Config
-	state   atomic.Pointer[state]
-	bytes   atomic.Int64
-	spare   atomic.Int64
-	batch   int
-	helpers helpers
-	warmer  warmer
-	savings savings
-	shelf   *shelf
-	opened  int64
-	metrics *metrics
-	stop    context.CancelFunc
-	running sync.WaitGroup
+	cfg       Config
+	state     atomic.Pointer[state]
+	bytes     atomic.Int64
+	spare     atomic.Int64
+	batch     int
+	worthPast uint16
+	helpers   helpers
+	warmer    warmer
+	savings   savings
+	shelf     *shelf
+	opened    int64
+	metrics   *metrics
+	stop      context.CancelFunc
+	running   sync.WaitGroup
 
 	// tickMu is held for a whole tick, so that one goroutine at a time reviews or compacts any part.
 	tickMu    sync.Mutex
@@ -109,7 +110,7 @@ func newKeeper(cfg Config) *Keeper {
 	if cfg.Logger == nil {
 		cfg.Logger = slog.New(slog.DiscardHandler)
 	}
-	k := &Keeper{cfg: cfg, batch: batchSize, evictions: map[plan.ID]eviction{}, reported: &state{}}
+	k := &Keeper{cfg: cfg, batch: batchSize, worthPast: worthPast, evictions: map[plan.ID]eviction{}, reported: &state{}}
 	k.helpers.cores, k.helpers.each = cfg.Cores, membersPerHelper
 	k.warmer.wake = make(chan struct{}, 1)
 	k.state.Store(newState(cfg.Now().UnixMilli()))

@@ -29,6 +29,18 @@ func (l *list) add(n int32) {
 	}
 }
 
+// gather returns the numbers at some places, in dst's memory.
+func (l *list) gather(dst, places []int32) []int32 {
+	dst = resize(dst, len(places))
+	for k, i := range places {
+		dst[k] = int32(l.low[i])
+	}
+	for k := 0; l.high != nil && k < len(places); k++ {
+		dst[k] |= int32(l.high[places[k]]) << 16
+	}
+	return dst
+}
+
 // appendTo appends the numbers in [from, to).
 func (l *list) appendTo(dst []int32, from, to int) []int32 {
 	for i := from; i < min(to, l.len()); i++ {

@@ -7,7 +7,6 @@ import (
 
 	"harborline.example/tidemark/internal/read/shared/leaf"
 	"harborline.example/tidemark/internal/read/shared/partial"
-	"harborline.example/tidemark/internal/store"
 )
 
 // wish is what a fold asks of the roster.
@@ -16,13 +15,14 @@ type wish struct {
 	keep bool
 	// finalOnly leaves out the series whose values are not all final.
 	finalOnly bool
+	// wide says that a large read is waiting.
+	wide bool
 }
 
 // missing is a series that must be evaluated.
 type missing struct {
 	place, number int32
 	seen          int64
-	id            store.ID
 	odd           bool // it is not all floats
 	// private says that columns cannot hold it, as with notes, which may quote its labels.
 	private    bool
@@ -50,10 +50,10 @@ type knownHistogram struct {
 }
 
 // lookUp fills sc.values with what is known of some series on g. It lists the others in sc.missing, and the places of those
-// that are left out in sc.unready. It returns the steps that any missing one lacks, and the version to give to remember.
+// that are left out in sc.unready. If the missing are worth trying at the edge, it gives each a hint. It returns the steps that any missing one lacks, and the version to give to remember.
 func (r *roster) lookUp(s *summary, numbers []int32, g leaf.Grid, w wish, sc *scratch) (lo, hi int, version uint64) {
 	sc.values, sc.columns = resize(sc.values, len(numbers)*g.N), sc.columns[:0]
-	sc.missing, sc.unready, sc.histograms = sc.missing[:0], sc.unready[:0], sc.histograms[:0]
+	sc.missing, sc.missingIDs, sc.unready, sc.histograms = sc.missing[:0], sc.missingIDs[:0], sc.unready[:0], sc.histograms[:0]
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	if s.shares && g.N <= maxColumnSteps {
@@ -81,8 +81,17 @@ func (r *roster) lookUp(s *summary, numbers []int32, g leaf.Grid, w wish, sc *sc
 		}
 		if from, to := sc.takeKnown(out[:reached], k, n, e); from < to {
 			lo, hi = min(lo, from), max(hi, to)
-			sc.missing = append(sc.missing, missing{place: k, number: n, id: r.ids[n], seen: e.seen})
+			sc.missing, sc.missingIDs = append(sc.missing, missing{place: k, number: n, seen: e.seen}), append(sc.missingIDs, r.ids[n])
 		}
+	}
+	if sc.hints = sc.hints[:0]; s.atEdge && hi-lo <= maxEdgeSteps && lo < hi {
+		uses := hi - lo
+		if g.At(lo) < sc.now-pastBehind {
+			uses = 0
+		} else if w.wide {
+			uses *= wideUses
+		}
+		r.hintLocked(s, uses, sc)
 	}
 	return lo, hi, r.version
 }

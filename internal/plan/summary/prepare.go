@@ -19,6 +19,13 @@ const (
 	linger = 6_000
 )
 
+// noteOdd remembers if most of the missing series of a batch were not plain floats.
+func (r *roster) noteOdd(sc *scratch) {
+	if sc.odd >= pageLen/2 && sc.odd > len(sc.missing)/2 {
+		r.oddAt.Store(sc.now)
+	}
+}
+
 // want marks some series' cells in a summary's column for the time given.
 func (r *roster) want(s *summary, numbers []int32, at int64, sc *scratch) {
 	r.mu.Lock()
@@ -100,15 +107,12 @@ func (e *entry) expected(step, now int64) bool {
 }
 
 func (r *roster) prepareSome(c *column, s *summary, pages span, sc *scratch) error {
-	version := r.pickPending(c, s.leaf.Reach, pages, sc)
+	version := r.pickPending(c, s, pages, sc)
 	if len(sc.missing) == 0 {
 		return nil
 	}
-	sc.series = sc.series[:0]
-	for i := range sc.missing {
-		sc.series = append(sc.series, sc.missing[i].id.With(s.name))
-	}
-	values, err := sc.evalFloats(s, nil, sc.series, leaf.Instant(c.at), func(i int, steps *partial.Steps) { sc.missing[i].noteOdd(steps, true) })
+	values, err := sc.evalMissing(s, nil, leaf.Instant(c.at), nil, func(i int, steps *partial.Steps) { sc.missing[i].noteOdd(steps, true) })
+	r.noteOdd(sc)
 	if err == nil {
 		r.remember(sc.missing, []*column{c}, values, version)
 	}
@@ -116,10 +120,10 @@ func (r *roster) prepareSome(c *column, s *summary, pages span, sc *scratch) err
 }
 
 // pickPending lists in sc.missing the pending series that are not expected to get another sample up to the column's time.
-func (r *roster) pickPending(c *column, reach int64, pages span, sc *scratch) (version uint64) {
+func (r *roster) pickPending(c *column, s *summary, pages span, sc *scratch) (version uint64) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	sc.missing = sc.missing[:0]
+	sc.missing, sc.missingIDs, sc.hints = sc.missing[:0], sc.missingIDs[:0], sc.hints[:0]
 	for page := int(pages.from); page < min(int(pages.to), len(c.pages)); page++ {
 		if c.pages[page] == nil {
 			continue
@@ -127,12 +131,15 @@ func (r *roster) pickPending(c *column, reach int64, pages span, sc *scratch) (v
 		for left := c.pages[page].pending; left != 0; left &= left - 1 {
 			switch n := int32(page*pageLen + bits.TrailingZeros64(left)); {
 			case int(n) >= len(r.entries):
-			case r.entries[n].is(ended) && r.entries[n].seen+reach <= c.at:
+			case r.entries[n].is(ended) && r.entries[n].seen+s.leaf.Reach <= c.at:
 				c.put(n, partial.Absent(), nil, true)
 			case r.entries[n].is(ended), r.entries[n].seen+max(int64(r.entries[n].interval), 1) > c.at:
-				sc.missing = append(sc.missing, missing{number: n, id: r.ids[n], seen: r.entries[n].seen})
+				sc.missing, sc.missingIDs = append(sc.missing, missing{number: n, seen: r.entries[n].seen}), append(sc.missingIDs, r.ids[n])
 			}
 		}
+	}
+	if s.atEdge && len(sc.missing) > 0 {
+		r.hintLocked(s, 1, sc)
 	}
 	return r.version
 }

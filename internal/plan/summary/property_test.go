@@ -101,7 +101,7 @@ func (h *history) changeData() {
 		h.sweep(oracle.Pick(h.Rand, never, never, never, never, never, h.now()-25*minute-h.Int64N(hour)))
 	case roll == 17 && h.IntN(4) == 0 && !h.shared:
 		oracle.Pick(h.Rand, h.shards...).Reopen()
-	case roll == 18 && h.IntN(4) == 0:
+	case roll == 18 && h.IntN(4) == 0, roll == 19:
 		oracle.Pick(h.Rand, h.shards...).Flush()
 	}
 }

@@ -30,6 +30,8 @@ type scratch struct {
 	builder labels.ScratchBuilder
 	group   labels.Labels // in the builder's memory
 	samples store.Samples
+	pasts   store.PastReader
+	bins    partial.Bins
 
 	// These are for one batch.
 	batch, numbers, asked, rows []int32
@@ -41,9 +43,14 @@ type scratch struct {
 	histograms                  []knownHistogram
 	one                         partial.Steps
 	missing                     []missing
+	missingIDs                  []store.ID // parallel to missing, as are hints and unsettled unless they are empty
+	hints                       []store.Hint
+	unsettled                   []bool
+	slow                        []int32
+	odd                         int // of the missing
 	series                      []store.Series
 	labels                      []labels.Labels
-	values, evaluated           []float64
+	values, evaluated, atEdge   []float64
 
 	// These are for one slab.
 	packed, shelved []byte
@@ -84,6 +91,7 @@ func (sc *scratch) release() {
 	}
 	sc.store, sc.runner, sc.program, sc.worker, sc.ctx = nil, nil, nil, nil, nil
 	clear(sc.columns[:cap(sc.columns)])
+	clear(sc.hints[:cap(sc.hints)])
 	sc.histograms = nil
 	scratches.Put(sc)
 }
@@ -127,6 +135,48 @@ func (sc *scratch) evalEach(s *summary, sketches *kernel.Panes, series []store.S
 		visit(i, steps)
 	}
 	return nil
+}
+
+// maxEdgeSteps are quicker to evaluate one after another at the edge than together from their samples.
+const maxEdgeSteps = 4
+
+// evalMissing is evalFloats for sc.missing. labelsOf is nil if the summary's name can stand for their labels.
+func (sc *scratch) evalMissing(s *summary, sketches *kernel.Panes, g leaf.Grid, labelsOf func(i int) labels.Labels, odd func(i int, steps *partial.Steps)) ([]float64, error) {
+	n, tried := len(sc.missing), len(sc.hints) > 0
+	if tried {
+		r := sc.runnerOf(s)
+		sc.atEdge, sc.unsettled = resize(sc.atEdge, n*g.N), resize(sc.unsettled, n)
+		clear(sc.unsettled)
+		for j := range g.N {
+			r.EvalEdge(sc.store, sc.missingIDs, sc.hints, g.At(j), sc.atEdge[j:], g.N, sc.unsettled)
+			sc.read += r.SamplesRead
+		}
+	}
+	sc.series, sc.slow, sc.odd = sc.series[:0], sc.slow[:0], 0
+	for i := range n {
+		if tried && !sc.unsettled[i] {
+			continue
+		}
+		lset := s.name
+		if labelsOf != nil {
+			lset = labelsOf(i)
+		}
+		sc.series, sc.slow = append(sc.series, sc.missingIDs[i].With(lset)), append(sc.slow, int32(i))
+	}
+	if len(sc.slow) == 0 {
+		return sc.atEdge, nil
+	}
+	values, err := sc.evalFloats(s, sketches, sc.series, g, func(k int, steps *partial.Steps) {
+		sc.odd++
+		odd(int(sc.slow[k]), steps)
+	})
+	if !tried {
+		return values, err
+	}
+	for k, i := range sc.slow {
+		copy(sc.atEdge[int(i)*g.N:], values[k*g.N:][:g.N])
+	}
+	return sc.atEdge, err
 }
 
 // evalFloats returns the values of some series on g, one series after another, until the next call. Those that are not plain

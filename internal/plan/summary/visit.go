@@ -138,9 +138,10 @@ func (v *visit) pickLocked(from, to int, laggards bool) []int32 {
 }
 
 // repeatsLocked reports whether other reads are likely to want an instant's values, as the rules of one group and the panels of
-// one dashboard do.
+// one dashboard do. At the edge, checking a value that was kept costs as much as evaluating it.
 func (v *visit) repeatsLocked() bool {
-	return v.series >= int64(v.summary.weigh(eagerMembers)) && v.part.feed.roster.noteInstant(v.summary, v.grid.Start, v.now)
+	quick := v.summary.atEdge && v.now-v.part.feed.roster.oddAt.Load() >= attentiveFor
+	return !quick && v.series >= int64(v.summary.weigh(eagerMembers)) && v.part.feed.roster.noteInstant(v.summary, v.grid.Start, v.now)
 }
 
 // noteUseLocked asks for prompt upkeep, unless the read picked so few members that it is cheaper to evaluate those.
@@ -243,7 +244,7 @@ func (v *visit) foldOpenLocked() error {
 			}
 		}
 	}
-	f := v.folder(false)
+	f := v.folder(wish{})
 	for some := range slices.Chunk(laggards, batchSize) {
 		err := f.foldLaggards(some, forever, func(l *laggard, pr progress) leaf.Grid {
 			return v.grid.Within(l.through+1, reachOf(pr.newest, v.leaf.Reach))
@@ -257,8 +258,8 @@ func (v *visit) foldOpenLocked() error {
 }
 
 // folder adds to the result. A summary with no aggregation also serves topk and the like, and its groups are then the series.
-func (v *visit) folder(keep bool) folder {
-	return folder{part: v.part, sc: v.sc, sink: v, wish: wish{keep: keep}, ranksGroups: partial.NeedsSeries(v.leaf)}
+func (v *visit) folder(w wish) folder {
+	return folder{part: v.part, sc: v.sc, sink: v, wish: w, leaf: v.leaf, ranksGroups: partial.NeedsSeries(v.leaf)}
 }
 
 func (v *visit) table(int64) (*partial.Table, int64) { return v.out, forever }

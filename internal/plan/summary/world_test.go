@@ -70,12 +70,12 @@ func newWorld(tb testing.TB, shards int, cfg Config) *world {
 	return w
 }
 
-// open starts a keeper that shelves even small slabs.
+// open starts a keeper that shelves even small slabs, and reads the pasts of a few series.
 func (w *world) open(cfg Config) {
 	w.Keeper = newKeeper(cfg)
 	shelf := w.shelf
 	if _, isTest := w.TB.(*testing.T); isTest {
-		shelf.least = 100
+		shelf.least, w.worthPast = 100, 2
 	}
 	w.Cleanup(func() { _ = shelf.close() })
 }

@@ -1,0 +1,126 @@
+package summary
+
+import (
+	"math"
+	"slices"
+
+	"harborline.example/tidemark/internal/store"
+)
+
+// A window at the live edge mostly begins before the last checkpoint, and opening a file is four fifths of evaluating it. So
+// for the pages of series that are evaluated often, upkeep reads ahead where such windows will begin (store.Past). That is only
+// a saving: the store checks each against its own state. journal/live-edge.md has the figures.
+const (
+	// A past serves the windows that end from pastBehind before it was read to pastAhead after.
+	pastBehind, pastAhead = 15_000, 90_000
+	// Reading one costs about as much as it saves in three evaluations. Uses are halved at every pastAhead.
+	worthPast = 4 * pageLen
+	// wideUses is what an evaluation counts for in a read of membersPerHelper, whose wait matters more than its cost.
+	wideUses = 4
+)
+
+// pasts is those of one length of window, by page.
+type pasts struct {
+	reach  int64
+	halved int64
+	uses   []uint16
+	pages  []*store.Past
+}
+
+func (r *roster) pastsLocked(reach, now int64) *pasts {
+	i := slices.IndexFunc(r.pasts, func(ps *pasts) bool { return ps.reach == reach })
+	if i < 0 {
+		i, r.pasts = len(r.pasts), append(r.pasts, &pasts{reach: reach, halved: now})
+	}
+	ps := r.pasts[i]
+	if more := (len(r.ids)+pageLen-1)/pageLen - len(ps.uses); more > 0 {
+		ps.uses, ps.pages = append(ps.uses, make([]uint16, more)...), append(ps.pages, make([]*store.Past, more)...)
+	}
+	return ps
+}
+
+// hintLocked sets sc.hints for the missing series, and counts so many uses of each.
+func (r *roster) hintLocked(s *summary, uses int, sc *scratch) {
+	sc.hints = resize(sc.hints, len(sc.missing))
+	if !s.program.UsesPast() {
+		clear(sc.hints)
+		return
+	}
+	ps := r.pastsLocked(s.leaf.Reach, sc.now)
+	for i := range sc.missing {
+		n := uint32(sc.missing[i].number)
+		ps.uses[n/pageLen] = uint16(min(int(ps.uses[n/pageLen])+uses, math.MaxUint16))
+		sc.hints[i] = store.Hint{Past: ps.pages[n/pageLen], Place: int(n % pageLen)}
+	}
+}
+
+func (ps *pasts) bytes() int {
+	n := sizeOf(ps.uses) + sizeOf(ps.pages)
+	for _, p := range ps.pages {
+		if p != nil {
+			n += p.Bytes()
+		}
+	}
+	return n
+}
+
+// pastsVoid reports whether a checkpoint has made the roster's pasts useless.
+func (r *roster) pastsVoid() bool {
+	of := r.pastsOf.Load()
+	return of != 0 && of-1 != r.store.Generation()
+}
+
+type duePast struct {
+	*pasts
+	page int
+}
+
+// renewPasts reads those that have so many uses and are missing, void or about to run out, and drops the others.
+func (r *roster) renewPasts(worth uint16, sc *scratch) error {
+	for _, due := range r.duePasts(sc.now, worth) {
+		r.mu.Lock()
+		sc.ids = append(sc.ids[:0], r.ids[min(due.page*pageLen, len(r.ids)):min((due.page+1)*pageLen, len(r.ids))]...)
+		r.mu.Unlock()
+		begins := sc.now - due.reach
+		past, err := r.store.ReadPast(&sc.pasts, sc.ids, begins-pastBehind, begins+pastAhead)
+		if err != nil {
+			return err
+		}
+		r.mu.Lock()
+		due.pages[due.page] = past
+		r.mu.Unlock()
+		sc.pause()
+	}
+	return nil
+}
+
+func (r *roster) duePasts(now int64, worth uint16) (due []duePast) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	if len(r.pasts) == 0 {
+		return nil
+	}
+	generation, of := r.store.Generation(), uint64(0)
+	r.pasts = slices.DeleteFunc(r.pasts, func(ps *pasts) (unused bool) {
+		halves := now-ps.halved >= pastAhead
+		if unused = halves; halves {
+			ps.halved = now
+		}
+		for page, p := range ps.pages {
+			if halves {
+				ps.uses[page] /= 2
+			}
+			uses := ps.uses[page]
+			if unused = unused && uses == 0; uses < worth/2 || uses < worth && p == nil {
+				ps.pages[page] = nil
+				continue
+			}
+			if of = generation + 1; p == nil || !p.Of(generation) || !p.Empty() && now+2*pollEvery-ps.reach > p.To {
+				due = append(due, duePast{ps, page})
+			}
+		}
+		return unused
+	})
+	r.pastsOf.Store(of)
+	return due
+}
