@@ -120,26 +120,21 @@ func (c *Cores) countRunning(counts func(*Worker) bool) (n int) {
 	return n
 }
 
-// patientLocked reports whether a worker's job is one that nobody expects soon: a fresh one that is long or in a backlog, or warm-up,
-// unless rules or established queries are behind for the lack of it.
+// patientLocked reports whether a worker's job is one that nobody expects soon: a fresh one that is long or in a backlog, until its
+// client's time runs short, or warm-up, unless queries are behind for the lack of it.
 func (c *Cores) patientLocked(w *Worker) bool {
 	switch w.job.class {
 	case Fresh:
-		return c.yield != nil && max(w.end-w.job.start, c.pressureLocked(Fresh).Backlog) > Calm
+		return c.yield != nil && max(w.end-w.job.start, c.pressureLocked(Fresh).Backlog) > Calm && time.Since(w.job.began) < hopeless
 	case WarmUp:
-		return c.yield != nil && !c.anyBehindLocked(Rule)
+		return c.yield != nil && !c.behindLocked()
 	}
 	return false
 }
 
-// anyBehindLocked reports whether any class up to the last has a backlog.
-func (c *Cores) anyBehindLocked(last Class) bool {
-	for class := range last + 1 {
-		if c.yield != nil && c.pressureLocked(class).Backlog > Calm {
-			return true
-		}
-	}
-	return false
+// behindLocked reports whether any class of queries has a backlog.
+func (c *Cores) behindLocked() bool {
+	return c.yield != nil && max(c.pressureLocked(Established).Backlog, c.pressureLocked(Rule).Backlog, c.pressureLocked(Fresh).Backlog) > Calm
 }
 
 // restLocked takes the time for which a worker was giving way, as its core comes free.
@@ -160,7 +155,7 @@ func (c *Cores) restLocked(gaveWay time.Duration) {
 func (c *Cores) chargeLocked(w *Worker, worked time.Duration) {
 	class := w.job.class
 	q, weight := &c.queues[class], traits[class].weight
-	if class == WarmUp && c.anyBehindLocked(Fresh) { // It is the cure, so it gets a third.
+	if class == WarmUp && c.behindLocked() { // It is the cure, so it gets a third.
 		weight = 0
 		for other := range WarmUp {
 			if c.queues[other].jobs > 0 {

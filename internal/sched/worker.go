@@ -109,7 +109,7 @@ func (w *Worker) Wait(ctx context.Context) error {
 	w.settleLocked(worked, true, cores)
 	c.enqueueLocked(w)
 	c.dispatchLocked(cores)
-	behind := c.anyBehindLocked(Fresh)
+	behind := c.behindLocked()
 	c.mu.Unlock()
 	if len(w.granted) > 0 {
 		<-w.granted
