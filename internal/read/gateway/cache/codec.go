@@ -35,7 +35,7 @@ func ReadKey(r *wire.Reader) Key {
 }
 
 // Append encodes e for another gateway. It leaves out the marks of shared rounds, which mean nothing there, and the
-// windows with where they start, which are larger than what they would save.
+// bands, and the windows with where they start, which are larger than what they would save.
 func (e *Entry) Append(b []byte) []byte {
 	b = e.Grid.Append(slices.Grow(b, int(e.SentBytes())))
 	b = wire.AppendStrings(wire.AppendFloat(appendInts(b, e.Read.UnixMilli(), e.timedFrom), e.ErrorBound), e.notes)

@@ -24,7 +24,7 @@ func sampleEntry() (cache.Key, *cache.Entry) {
 }
 
 func TestAnEntrySurvivesItsEncoding(t *testing.T) {
-	for typ, fields := range map[reflect.Type]int{reflect.TypeFor[cache.Key](): 7, reflect.TypeFor[cache.Entry](): 9, reflect.TypeFor[cache.Source](): 7} {
+	for typ, fields := range map[reflect.Type]int{reflect.TypeFor[cache.Key](): 7, reflect.TypeFor[cache.Entry](): 9, reflect.TypeFor[cache.Source](): 8} {
 		require.Equal(t, fields, typ.NumField(), "a new field of %s must travel too: see codec.go", typ)
 	}
 	key, e := sampleEntry()

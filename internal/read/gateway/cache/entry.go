@@ -50,7 +50,9 @@ type Source struct {
 	FloorSum  int64              // differs if any shard's retention floor does
 	// Series and Groups are the leaf's size over the whole range, which a tail understates.
 	Series, Groups int64
-	Window         *partial.Window // or nil
+	// What makes the next refresh cheaper, on this gateway. Either may be nil.
+	Window *partial.Window
+	Bands  *partial.Bands
 }
 
 // Values returns about how many the shards send for one step. Three shards of a bundle share a reply.
@@ -167,7 +169,7 @@ func (e *Entry) HasWindow(want leaf.Grid) bool {
 // DropWindows leaves e only its result. e must not have been shared yet.
 func (e *Entry) DropWindows() {
 	for i := range e.Sources {
-		e.Sources[i].Window = nil
+		e.Sources[i].Window, e.Sources[i].Bands = nil, nil
 	}
 }
 
@@ -175,7 +177,7 @@ func (e *Entry) DropWindows() {
 func (e *Entry) Bytes() int64 {
 	n := e.SentBytes()
 	for _, s := range e.Sources {
-		n += int64(s.Window.Bytes())
+		n += int64(s.Window.Bytes() + s.Bands.Bytes())
 	}
 	return n
 }

@@ -132,10 +132,16 @@ func (r *run) shift(p *pass, part int) {
 	}
 }
 
+// sortsLast reports whether the leaves may come in any order. The result is then sorted, which often has far fewer series.
+func (r *run) sortsLast() bool { return r.req.Step > 0 || !r.q.Ordered && !r.q.NeedsSamples }
+
 // vectorValue gives the series of a vector expression the form that the request calls for.
 func (r *run) vectorValue(m promql.Matrix) parser.Value {
+	if r.sortsLast() {
+		sortSeries(m)
+	}
 	if r.req.Step > 0 {
-		if sortSeries(m); m == nil {
+		if m == nil {
 			return promql.Matrix{}
 		}
 		return m
@@ -170,7 +176,7 @@ func (r *run) prometheus(ctx context.Context, p *pass) *promql.Result {
 			continue
 		}
 		_, use := r.q.Parts[i].Grids(p.Grid)
-		if r.req.Step > 0 {
+		if r.sortsLast() {
 			sortSeries(m) // The engine breaks ties by order.
 		}
 		series[i] = make([]storage.Series, len(m))

@@ -27,3 +27,14 @@ func (r *run) askForPatch(part int, old *cache.Entry) {
 		rd.Kept = rd.Window.Kept(rd.Grid, old.FreshSteps())
 	}
 }
+
+// A quantile of leastBanded values is refreshed through the bands of its last result.
+const leastBanded = 30_000
+
+// bandsOf returns those to read a leaf with, or nil. old may be nil.
+func (r *run) bandsOf(part int, old *cache.Entry) *partial.Bands {
+	if old == nil || old.Sources[part].Series*int64(r.reads[part].Grid.N) < leastBanded {
+		return nil
+	}
+	return old.Sources[part].Bands
+}

@@ -92,6 +92,7 @@ func latePanels() [][2]string {
 		{"by-pod", `sum by (pod) (rate(requests_total{job=~"service-[1-5]"}[1m]))`},
 		{"topk", `topk(10, sum by (instance) (rate(requests_total[1m])))`},
 		{"divided", `max by (job) (errors_total / requests_total{code="0"})`},
+		{"quantile", `quantile by (job) (0.9, rate(requests_total[1m]))`},
 		{"offset", `avg without (code) (requests_total offset 40s) - count by (job, pod, instance) (requests_total offset -20s)`},
 		{"subquery", `max(max_over_time(sum by (pod) (rate(requests_total[1m]))[2m:30s]))`},
 		{"distinct", `count by (pod) (count by (pod, code) (requests_total))`},
@@ -184,10 +185,25 @@ func TestALateSourceCostsOnlyItsOwnSteps(t *testing.T) {
 	require.Less(t, bytes[patched], bytes[plain]/3)
 }
 
+func TestAQuantileIsRefreshedThroughItsLastBands(t *testing.T) {
+	f := newLateFleet(t, small, 1200, 7*minute)
+	cached, plain := f.gateway(engine.Config{Pool: f}), f.gateway(engine.Config{Pool: f, NoCache: true})
+	p, bytes := panel{query: `quantile by (code) (0.9, rate(requests_total[1m]))`, span: 5 * minute, step: 15 * second}, map[*gateway]int64{}
+	for range 5 {
+		f.advance(10 * second)
+		want := f.expect(p.request(f.now.Load()))
+		for _, g := range []*gateway{cached, plain} {
+			g.checkAgainst(p.request(f.now.Load()), want)
+			bytes[g] = f.received.Swap(0)
+		}
+	}
+	require.Less(t, bytes[cached], bytes[plain]/3)
+}
+
 // BenchmarkLateRefresh times a refresh from summaries, nodes included, with as many pods as full load has.
 func BenchmarkLateRefresh(b *testing.B) {
 	f := newLateFleet(b, placement.Layout{Shards: 32, Spread: 24, Bundled: true}, 27_000, 12*minute)
-	for _, text := range latePanels()[:3] {
+	for _, text := range latePanels()[:4] {
 		p := panel{query: text[1], span: 10 * minute, step: 15 * second}
 		f.gateway(engine.Config{}).warm(p.request(f.now.Load()))
 		for _, mode := range []string{"whole", "patched"} {

@@ -183,7 +183,7 @@ func (r *run) mayPatchAll(old *cache.Entry) bool {
 		return false
 	}
 	for i, s := range old.Sources {
-		if r.worthWindow(i, s, r.want.N) {
+		if r.worthWindow(i, s, r.want.N) || s.Bands != nil && s.Series*int64(r.want.N) >= leastBanded {
 			return true
 		}
 	}
@@ -262,6 +262,7 @@ func (r *run) evaluateOn(ctx context.Context, g leaf.Grid, old *cache.Entry) (*p
 		if _, known := r.fixed[i]; known && rd.Grid == rd.Cover || rd.Cover.N == 0 {
 			rd.Grid.N = 0
 		}
+		rd.Bands, rd.Remember = r.bandsOf(i, old), r.cacheable() && !r.memory.inTurn
 		if rd.Since, rd.Mark, rd.Kept, rd.Window = nil, (gather.Mark{}), nil, nil; old != nil {
 			rd.Since = old.Sources[i].Positions
 			rd.Mark, _ = old.Sources[i].Mark.(gather.Mark)
@@ -298,7 +299,7 @@ func (r *run) describe(p *pass) {
 	p.Changed, p.Sources = math.MaxInt64, make([]cache.Source, len(p.answers))
 	for i := range p.answers {
 		a, part := &p.answers[i], r.q.Parts[i]
-		p.Sources[i] = cache.Source{Positions: a.Positions, Mark: a.Mark, FloorSum: a.FloorSum, Series: a.Series, Groups: int64(a.Result.Len())}
+		p.Sources[i] = cache.Source{Positions: a.Positions, Mark: a.Mark, FloorSum: a.FloorSum, Bands: a.Result.Bands, Series: a.Series, Groups: int64(a.Result.Len())}
 		// A summary has the groups from before a join, which are at least one for each key.
 		p.Sources[i].Groups = max(p.Sources[i].Groups, int64(p.keys[i]))
 		if len(r.q.Joins) > 0 && r.reads[i].Grid.N > 0 {

@@ -62,6 +62,8 @@ type Read struct {
 	HadSummary bool               // one has answered it lately
 	Kept       *partial.Kept      // if set, the result may be a partial.Window
 	Window     *partial.Window    // that Kept tells of, or nil
+	Remember   bool               // a quantile's result should have Bands
+	Bands      *partial.Bands     // of an earlier result, or nil
 	Join       *partial.Join      // for the shards to apply, or nil
 }
 
@@ -95,8 +97,9 @@ func (g *Gatherer) Leaves(ctx context.Context, m *cluster.Map, p *plan.Plan, q Q
 	timing.Of(ctx).Lap(timing.Evaluate)
 	l := g.newLeaves(m, q)
 	for i := range l.reads {
-		if !q.AttestOnly && g.worthSifting(&q.Reads[i]) {
-			l.reads[i].sieve, l.reads[i].alone = partial.NewSieve(), true
+		if rd, state := &q.Reads[i], &l.reads[i]; !q.AttestOnly && rd.Leaf.Op == leaf.Quantile {
+			state.sieve = g.firstSieve(rd)
+			state.alone = state.sieve != nil
 		}
 	}
 	evidence := make([]Evidence, len(q.Reads))
@@ -234,7 +237,7 @@ func (l *leaves) start(i int) *job {
 	case state.kept != nil:
 		state.replies = partial.NewReplies(state.leaf, rd.Grid).Keep(rd.Window)
 	default:
-		state.replies = partial.NewReplies(state.leaf, rd.Grid).Sift(state.sieve)
+		state.replies = partial.NewReplies(state.leaf, rd.Grid).Sift(state.sieve).Remember(rd.Remember)
 	}
 	if state.ticket != nil {
 		return nil

@@ -4,7 +4,6 @@ import (
 	"errors"
 
 	"harborline.example/tidemark/internal/plan"
-	"harborline.example/tidemark/internal/read/shared/leaf"
 	"harborline.example/tidemark/internal/read/shared/partial"
 )
 
@@ -15,13 +14,15 @@ const (
 	leastSiftedSteps  = 16
 )
 
-// worthSifting reports whether a read is a quantile that may be large.
-func (g *Gatherer) worthSifting(rd *Read) bool {
-	if rd.Leaf.Op != leaf.Quantile || rd.Grid.N < leastSiftedSteps {
-		return false
+// firstSieve returns the one to begin a quantile with, or nil if that is not large.
+func (g *Gatherer) firstSieve(rd *Read) *partial.Sieve {
+	if s, ok := rd.Bands.Sieve(rd.Grid); ok || rd.Grid.N < leastSiftedSteps {
+		return s
 	}
-	series, known := g.SeriesOf(rd.Leaf)
-	return !known || series*int64(rd.Grid.N) >= leastSiftedValues
+	if series, known := g.SeriesOf(rd.Leaf); known && series*int64(rd.Grid.N) < leastSiftedValues {
+		return nil
+	}
+	return partial.NewSieve()
 }
 
 // finishSifted finishes the replies to a sieve, or reports that the leaf must be started again with the next one.

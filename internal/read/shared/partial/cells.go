@@ -16,7 +16,8 @@ type cells struct {
 	notes   notes
 	sifter  *sifter // a quantile under a Sieve
 
-	objectBytes int // the sum of objects' bytes
+	objectBytes int  // the sum of objects' bytes
+	scratch     bool // it is reset after each group, so the objects that it has just had are in the core's cache
 }
 
 // object is the state of one step that does not fit a row: a histogram sum, the values of a
@@ -29,11 +30,14 @@ type object interface {
 	bytes() int
 }
 
-func newObject(op leaf.Op) object {
+func (c *cells) newObject(op leaf.Op) object {
 	switch op {
 	case leaf.None, leaf.Sum, leaf.Avg:
 		return &histogramSum{}
 	case leaf.Quantile:
+		if c.scratch {
+			return spareDistributions.Get().(*distribution)
+		}
 		return &distribution{}
 	case leaf.TopK, leaf.BottomK:
 		return &ranking{}
@@ -49,7 +53,7 @@ func (c *cells) objectAt(op leaf.Op, i int) object {
 	if at := uint(i - c.objects.lo); at < uint(len(c.objects.v)) && c.objects.v[at] != nil {
 		return c.objects.v[at]
 	}
-	obj := newObject(op)
+	obj := c.newObject(op)
 	c.objects.cover(i, i+1, 1, nil)[0] = obj
 	c.objectBytes += obj.bytes()
 	return obj
@@ -108,10 +112,21 @@ func capBytes[T any](s []T) int {
 
 // scratchCells lends the buffers into which packed groups are decoded. A table does not keep its
 // own, because a node holds millions of tables and many goroutines may read one.
-var scratchCells = sync.Pool{New: func() any { return new(cells) }}
+var scratchCells = sync.Pool{New: func() any { return &cells{scratch: true} }}
+
+// dropObjects leaves nil in the place of each, and nothing else may have one.
+func (c *cells) dropObjects() {
+	for i, obj := range c.objects.v {
+		if d, ok := obj.(*distribution); ok && cap(d.values)+2*cap(d.knots) <= mostSpareValues {
+			*d = distribution{values: d.values[:0], knots: d.knots[:0]}
+			spareDistributions.Put(d)
+		}
+		c.objects.v[i] = nil
+	}
+}
 
 func (c *cells) reset() {
-	clear(c.objects.v)
+	c.dropObjects()
 	c.rows.v, c.objects.v, c.members, c.notes = c.rows.v[:0], c.objects.v[:0], nil, c.notes[:0]
 	c.objectBytes = 0
 }

@@ -178,9 +178,12 @@ func appendList(b []byte, v []float64) []byte {
 	return b
 }
 
-func (d *decoder) list() []float64 {
+func (d *decoder) list() []float64 { return d.appendList(nil) }
+
+// appendList needs an empty v.
+func (d *decoder) appendList(v []float64) []float64 {
 	n := d.upTo(d.left() / 2 * maxListChunk)
-	v := slices.Grow([]float64(nil), min(n, d.left())) // grows further as the input proves to be there
+	v = slices.Grow(v, min(n, d.left())) // grows further as the input proves to be there
 	for len(v) < n && !d.failed {
 		have, more := len(v), min(n-len(v), maxListChunk)
 		v = slices.Grow(v, more)[:have+more]

@@ -29,6 +29,8 @@ type Result struct {
 	Matrix promql.Matrix
 	// Window, if set, is in the place of Matrix. Only Replies that Keep give one.
 	Window *Window
+	// Bands are set for a quantile, by Replies that were told to Remember.
+	Bands *Bands
 	// Notes have Prometheus' texts. Locate gives them positions.
 	Notes annotations.Annotations
 	// ErrorBound is the relative error of a sketch, or 0 if the result is exact.
@@ -276,14 +278,17 @@ func (f *finisher) metricName() string {
 	return f.leaf.Metric()
 }
 
-func (f *finisher) quantiles(group labels.Labels, c *cells) (points []promql.FPoint, err error) {
-	bands := f.sieve.bandsOf(group)
+func (f *finisher) quantiles(group labels.Labels, c *cells) (_ []promql.FPoint, err error) {
+	bands, points := f.sieve.bandsOf(group), make([]promql.FPoint, 0, len(c.objects.v))
 	for i, obj := range c.objects.v {
 		if obj == nil {
 			continue
 		}
 		var v, bound float64
 		d, step := obj.(*distribution), c.objects.lo+i
+		if f.Bands != nil {
+			f.Bands.note(group, f.grid.At(step), f.leaf.Param, d, bandAt(bands, step), &f.values)
+		}
 		if bandAt(bands, step) != everything() {
 			v = f.quantileInBand(d, bands, step)
 		} else if v, bound, err = d.quantile(f.leaf.Param, &f.values); err != nil {

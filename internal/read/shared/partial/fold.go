@@ -142,6 +142,9 @@ func (t *Table) fold(group int, o overlap, src source) {
 		return
 	}
 	t.held -= c.bytes()
+	if t.leaf.Op == leaf.Quantile && c.sifter == nil && t.isReply() {
+		c.reserveDistributions(o, src)
+	}
 	c.fold(t.leaf, o, src)
 	t.held += c.bytes()
 }

@@ -230,8 +230,12 @@ func (ks knots) append(b []byte) []byte {
 	return b
 }
 
-func (d *decoder) knots() knots {
-	ks, cell := make(knots, d.count()), keyNaN>>cellBits
+func (d *decoder) knots(room knots) knots {
+	n, cell := d.count(), keyNaN>>cellBits
+	if n == 0 {
+		return room
+	}
+	ks := slices.Grow(room, n)[:n]
 	for i := range ks {
 		head := d.upTo((keyInf>>cellBits-cell)<<1 | 1)
 		cell += head >> 1

@@ -215,7 +215,7 @@ func (c *cells) readObjects(d *decoder, op leaf.Op, n, lo, hi int) {
 		if len(encoded) == 0 || step < lo || step >= hi {
 			continue
 		}
-		obj, next := newObject(op), d.at
+		obj, next := c.newObject(op), d.at
 		if obj == nil {
 			d.fail()
 			return

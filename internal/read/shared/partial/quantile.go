@@ -3,6 +3,7 @@ package partial
 import (
 	"math"
 	"slices"
+	"sync"
 	"unsafe"
 
 	"harborline.example/tidemark/internal/read/shared/leaf"
@@ -24,6 +25,11 @@ type distribution struct {
 	census *census   // in place of both, in the replies to one round of a Sieve
 }
 
+// spareDistributions have room for up to mostSpareValues. A read meets one for each shard, group and step, often of a few values.
+var spareDistributions = sync.Pool{New: func() any { return new(distribution) }}
+
+const mostSpareValues = 512
+
 func (c *cells) addToDistributions(l *leaf.Leaf, o overlap, v span[float64]) {
 	eachValue(o, v, func(step int, x float64) {
 		d := c.objectAt(l.Op, step).(*distribution)
@@ -34,6 +40,32 @@ func (c *cells) addToDistributions(l *leaf.Leaf, o overlap, v span[float64]) {
 		}
 		d.values = append(d.values, x)
 	})
+}
+
+// reserveDistributions gives c those that it lacks for src's, all in two pieces of memory. If they are small, they have room
+// for the other shards of a bundle too.
+func (c *cells) reserveDistributions(o overlap, src source) {
+	if o = o.clip(src.objects.lo, src.objects.hi(1)); o.n < 2 || !o.isRun() || src.leaf.Op != leaf.Quantile {
+		return
+	}
+	own, from := c.objects.cover(o.dst, o.dst+o.n, 1, nil), src.objects.v[o.src-src.objects.lo:]
+	room := func(k int) int {
+		if d, ok := from[k].(*distribution); ok && own[k] == nil && len(d.values) <= mostSpareValues {
+			return 3*len(d.values) + 4
+		}
+		return 0
+	}
+	steps, values := 0, 0
+	for k := range own {
+		steps, values = steps+min(room(k), 1), values+room(k)
+	}
+	all, floats := make([]distribution, steps), make([]float64, values)
+	for k := range own {
+		if n := room(k); n > 0 {
+			all[0].values, floats = floats[:0:n], floats[n:]
+			own[k], c.objectBytes, all = &all[0], c.objectBytes+all[0].bytes(), all[1:]
+		}
+	}
 }
 
 // makeRoom leaves room for as many values as there are, so that settling takes constant time a value.
@@ -74,7 +106,9 @@ func (d *distribution) settle(l *leaf.Leaf) {
 func (d *distribution) merge(_ *leaf.Leaf, from object) {
 	src := from.(*distribution)
 	d.values = append(d.values, src.values...)
-	d.knots.merge(src.knots)
+	if len(src.knots) > 0 {
+		d.knots.merge(src.knots)
+	}
 	if src.census != nil {
 		if d.census == nil {
 			d.census = new(census)
@@ -119,7 +153,7 @@ func (d *distribution) append(b []byte, _ *dictionary) []byte {
 }
 
 func (d *distribution) read(dec *decoder) {
-	if d.values, d.knots = dec.list(), dec.knots(); len(d.values)+len(d.knots) == 0 {
+	if d.values, d.knots = dec.appendList(d.values[:0]), dec.knots(d.knots[:0]); len(d.values)+len(d.knots) == 0 {
 		d.census = dec.census()
 	}
 }

@@ -28,6 +28,7 @@ type Replies struct {
 	sieve       *Sieve
 	censusCost  float64
 	leastTables int
+	remembers   bool
 }
 
 // NewReplies returns Replies that hold no table.
@@ -39,6 +40,19 @@ func NewReplies(l *leaf.Leaf, g leaf.Grid) *Replies {
 func (r *Replies) Sift(s *Sieve) *Replies {
 	r.sieve, r.censusCost, r.leastTables = s, censusCost, leastTables
 	return r
+}
+
+// Remember makes the result of a quantile have Bands, if wanted is set, and returns r.
+func (r *Replies) Remember(wanted bool) *Replies {
+	r.remembers = wanted && r.head.leaf.Op == leaf.Quantile
+	return r
+}
+
+func (r *Replies) newBands() *Bands {
+	if !r.remembers {
+		return nil
+	}
+	return newBands(r.head.grid)
 }
 
 // Bytes returns the sum of what Add has.
@@ -103,9 +117,9 @@ func (r *Replies) Finish(anyOrder bool, charge func(bytes int) error) (Result, e
 		err error
 	}
 	room := make(promql.Matrix, len(groups))
-	all.Matrix = room[:0]
+	all.Matrix, all.Bands = room[:0], r.newBands()
 	for _, c := range fan.Map(len(groups), r.nanosEach(), func(lo, hi int) chunk {
-		f := finisher{Result: Result{Matrix: room[lo:lo:hi]}, leaf: all.leaf, grid: all.grid, sieve: r.sieve, charge: chargeInTurn}
+		f := finisher{Result: Result{Matrix: room[lo:lo:hi], Bands: r.newBands()}, leaf: all.leaf, grid: all.grid, sieve: r.sieve, charge: chargeInTurn}
 		err := f.encoded(r, groups[lo:hi])
 		return chunk{f.Result, err}
 	}) {
@@ -113,6 +127,9 @@ func (r *Replies) Finish(anyOrder bool, charge func(bytes int) error) (Result, e
 			return Result{}, c.err
 		}
 		all.Matrix, all.ErrorBound = append(all.Matrix, c.Matrix...), max(all.ErrorBound, c.ErrorBound)
+		if c.Bands != nil {
+			all.Bands.merge(c.Bands)
+		}
 		if len(c.Notes) > 0 {
 			all.Notes.Merge(c.Notes)
 		}

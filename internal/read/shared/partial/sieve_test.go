@@ -17,8 +17,12 @@ import (
 // siftedRead follows sieves to a result, as a gateway does. fill gives a shard's table its values in each round.
 // bytes is that of the largest round.
 func siftedRead(t *testing.T, l *leaf.Leaf, g leaf.Grid, shards int, censusCost float64, fill func(table *Table, round, shard int)) (res Result, rounds, bytes int) {
-	for s := NewSieve(); ; rounds++ {
-		replies, sent := NewReplies(l, g).Sift(s), 0
+	return siftedFrom(t, NewSieve(), l, g, shards, censusCost, fill)
+}
+
+func siftedFrom(t *testing.T, s *Sieve, l *leaf.Leaf, g leaf.Grid, shards int, censusCost float64, fill func(*Table, int, int)) (res Result, rounds, bytes int) {
+	for ; ; rounds++ {
+		replies, sent := NewReplies(l, g).Sift(s).Remember(true), 0
 		replies.censusCost, replies.leastTables = censusCost, 1
 		for shard := range shards {
 			var received *Sieve
@@ -124,6 +128,30 @@ func TestASiftedQuantileIsThatOfItsLastRound(t *testing.T) {
 		got, rounds, _ := siftedRead(t, l, g, 2, float64(i%2*censusCost), func(table *Table, round, shard int) { table.Merge(history[min(round, changes)][shard]) })
 		require.GreaterOrEqual(t, rounds, min(changes+2, 3))
 		requireMerged(t, got, l, history[min(rounds-1, changes)])
+	}
+}
+
+func TestARefreshThroughTheLastBandsIsExact(t *testing.T) {
+	for name, draw := range draws {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			r, g := rand.New(rand.NewPCG(3, 4)), leaf.Grid{Step: 10, N: 12}
+			tables := shardsOf(r, quantileByZone(0), g, 2, 6000, draw)
+			late := append(shardsOf(r, quantileByZone(0), g, 1, 60, draw), tables...)
+			moved := append(shardsOf(r, quantileByZone(0), g, 1, 6000, draws["negative"]), tables...)
+			for _, q := range []float64{0, 0.5, 0.99, 1} {
+				l, bands := quantileByZone(q), (*Bands)(nil)
+				for i, now := range [][]*Table{tables, late, late, moved, tables} {
+					s, _ := bands.Sieve(g)
+					got, rounds, bytes := siftedFrom(t, s, l, g, len(now), 0, func(table *Table, _, shard int) { table.Merge(now[shard]) })
+					whole := requireMerged(t, got, l, now)
+					if bands = got.Bands; i == 1 || i == 2 {
+						require.Equal(t, 1, rounds, "q=%v", q)
+						require.True(t, name != "lognormal" || bytes < whole/2, "q=%v: %d bytes of %d", q, bytes, whole)
+					}
+				}
+			}
+		})
 	}
 }
 

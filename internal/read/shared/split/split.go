@@ -8,6 +8,7 @@ package split
 
 import (
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/prometheus/prometheus/promql"
@@ -50,6 +51,8 @@ type Query struct {
 	Pinned bool
 	// HasSubquery is set if it has one, in a leaf or above.
 	HasSubquery bool
+	// Ordered is set if the order of series matters at an instant: the query ranks, sorts or limits them, or puts some after others.
+	Ordered bool
 	// Contextual is set if the split holds only for the Start, End and Step that it was made for.
 	Contextual bool
 	// FromStart is set if the answer depends on where the range starts, in a way that the split does not fix.
@@ -95,7 +98,7 @@ func (m Mode) Split(p parser.Parser, text string, t Times) (*Query, error) {
 		return nil, fault.Invalid("%w", err)
 	}
 	q.HasSubquery, q.FromStart = subqueryUse(expr)
-	q.FromStart = q.FromStart || freezesParameter(expr)
+	q.FromStart, q.Ordered = q.FromStart || freezesParameter(expr), usesOrder(expr)
 	s := splitter{q: q, lookback: t.Lookback, mode: m, known: map[string]int{}}
 	q.Above = s.rewrite(expr, nil, t.Step > 0) // Rules and alerts send instants, and store or act on what they get.
 	q.Joins = q.shardJoins(s.joins)
@@ -191,6 +194,21 @@ func freezesParameter(expr parser.Expr) (frozen bool) {
 		return nil
 	})
 	return frozen
+}
+
+func usesOrder(expr parser.Expr) (uses bool) {
+	parser.Inspect(expr, func(node parser.Node, _ []parser.Node) error {
+		switch n := node.(type) {
+		case *parser.AggregateExpr:
+			uses = uses || n.Op == parser.TOPK || n.Op == parser.BOTTOMK || n.Op == parser.LIMITK
+		case *parser.BinaryExpr:
+			uses = uses || n.Op == parser.LOR
+		case *parser.Call:
+			uses = uses || strings.HasPrefix(n.Func.Name, "sort")
+		}
+		return nil
+	})
+	return uses
 }
 
 // subqueryUse reports whether expr has a subquery, and whether one lies inside another whose step is longer than its range.
