@@ -1,0 +1,6 @@
+package ahead
+
+import "unsafe"
+
+//go:noescape
+func Fetch(lines []unsafe.Pointer)
