@@ -2,9 +2,7 @@ package store
 
 import (
 	"fmt"
-	"harborline.example/tidemark/internal/store/ahead"
 	"math"
-	"unsafe"
 
 	"github.com/prometheus/prometheus/model/histogram"
 	"github.com/prometheus/prometheus/model/labels"
@@ -78,12 +76,9 @@ func (sh *Shard) write(x *scratch, res *batch.Result) {
 		}
 		return ref
 	}
-	for i := -3 * run; i < 0; i += run {
-		sh.fetch(x, b.Floats, i)
-	}
 	for i, f := range b.Floats {
-		if i%run == 0 {
-			sh.fetch(x, b.Floats, i)
+		if i%warmRun == 0 {
+			x.warmed = sh.warm(b.Floats[i:min(i+warmRun, len(b.Floats))])
 		}
 		if cause := sh.put(resolve(f.Ref), f.T, f.V, nil, &x.stored); cause != 0 {
 			res.Rejects = append(res.Rejects, batch.Reject{Index: i, Cause: cause})
@@ -298,37 +293,4 @@ func (sh *Shard) retire(r *retiree) {
 		sh.limbo[metric] = map[segment.Key]*retiree{}
 	}
 	sh.limbo[metric][r.key] = r
-}
-
-const run = 8
-
-func (sh *Shard) fetch(x *scratch, floats []batch.Float, i int) {
-	var lines [4 * run]unsafe.Pointer
-	n, l := 0, &sh.live
-	part := func(k int) []batch.Float {
-		from := i + k*run
-		if from < 0 || from >= len(floats) {
-			return nil
-		}
-		return floats[from:min(from+run, len(floats))]
-	}
-	for _, f := range part(3) {
-		if slot := int(f.Ref.Slot()); slot < len(l.places) {
-			lines[n&31] = unsafe.Pointer(&l.places[slot])
-			n++
-		}
-	}
-	for _, f := range part(2) {
-		if s := l.inSlot(f.Ref.Slot()); s != nil {
-			lines[n&31], lines[(n+1)&31] = unsafe.Pointer(s), unsafe.Add(unsafe.Pointer(s), 64)
-			n += 2
-		}
-	}
-	for _, f := range part(1) {
-		if s := l.inSlot(f.Ref.Slot()); s != nil {
-			lines[n&31] = sh.arena.TimesOf(&s.buffer)
-			n++
-		}
-	}
-	ahead.Fetch(lines[:n])
 }

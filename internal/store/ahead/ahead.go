@@ -1,6 +1,0 @@
-package ahead
-
-import "unsafe"
-
-//go:noescape
-func Fetch(lines []unsafe.Pointer)
