@@ -29,8 +29,19 @@ network the same bytes also queue in front of the heartbeat. The last row is the
 | relays that the leader names | Chosen, with compression. Teams of 32 are fixed by id, so their connections last. The leader sends a version about 32 times, and so does a relay |
 
 A relay gives only the version and hash that the leader named, and a member whose relay is slow turns to the leader after 1.5 s. What is left
-for the leader is one small reply to each member, and those go out eight at a time with a yield between. Members also spread their first
+for the leader is one small reply to each member, and those go out with a yield between. Members also spread their first
 beat to a new leader over a second, since they had all found it at once and then stayed in step.
+
+## Elections as a fleet starts
+
+A start of 1,000 nodes still had two elections in its first 12 s. `BenchmarkFleet` had none, because it started its agents one by one. It now starts them together.
+The cause is the same queue: 1,000 TLS handshakes are 0.4 s of a fast core, they all become ready at once, and a Raft heartbeat passes that queue several times on each side.
+
+Handshakes and replies now each pass a turnstile: a mutex whose holder yields once. Those that wait are parked, so the queue for the core stays short, and no
+count or rate has to fit the machine. It replaces the waking in batches of eight. A limit on open handshakes would have let one silent peer hold a place.
+
+With all three controllers and a busy loop on one core, to stand in for slow machines, the leader stood still for up to 817 ms and fell. With the turnstile the longest pause was 156 ms and it stayed.
+The first map came after 4 s in both. It has not run on 1,000 real nodes since.
 
 ## One clock
 
@@ -39,7 +50,7 @@ every 5 s while any node was down. Idleness was recalled by the gateways, so a r
 began again with each leader.
 
 Now there is one clock, which counts the time for which leaders have listened. It stands during a stall or an election, and no two machines'
-clocks meet. A reading goes into every log entry, and into an empty one every 5 s. Keeping it in the map alone would have been simpler, but that
+clocks meet. A reading goes into every log entry, and into an empty one every 5 s, or every second while a node is down. Keeping it in the map alone would have been simpler, but that
 is a write on 1,000 disks every 5 s. The map takes a reading only when it changes anyway, which is what a controller with an empty disk goes on from.
 
 The planner logs its notes whole: a few bytes for each summary. Logging only changes would be smaller, but needs a second format for snapshots

@@ -47,6 +47,7 @@ type Server struct {
 	handlers  sync.Map // method name to handler
 	receivers sync.Map // method name to func([]byte)
 
+	pace       atomic.Pointer[func()]
 	logger     atomic.Pointer[slog.Logger]
 	complaints rate.Sometimes
 }
@@ -71,6 +72,9 @@ func Listen(addr string, sec *Security) (*Server, error) {
 
 // SetLogger says where to report a peer that is refused.
 func (s *Server) SetLogger(l *slog.Logger) { s.logger.Store(l) }
+
+// PaceHandshakes has each TLS handshake call wait when its peer has spoken, and before the costly part.
+func (s *Server) PaceHandshakes(wait func()) { s.pace.Store(&wait) }
 
 // Addr returns the address that the server listens on.
 func (s *Server) Addr() string { return s.listener.Addr().String() }
@@ -117,7 +121,12 @@ func (s *Server) serve(raw *socket) {
 	conn := net.Conn(raw)
 	context.AfterFunc(ctx, func() { raw.Close() })
 	if s.security != nil {
-		secured := tls.Server(conn, s.security.config)
+		secured := tls.Server(conn, &tls.Config{GetConfigForClient: func(*tls.ClientHelloInfo) (*tls.Config, error) {
+			if wait := s.pace.Load(); wait != nil {
+				(*wait)()
+			}
+			return s.security.config, nil
+		}})
 		if handshake(ctx, secured) != nil {
 			return
 		}

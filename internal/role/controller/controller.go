@@ -75,6 +75,8 @@ type Config struct {
 
 // Controller is one member of the controller group.
 type Controller struct {
+	strangers, members turnstile // for handshakes, and for replies
+
 	cfg      Config
 	self     cluster.Member
 	machine  *machine

@@ -17,6 +17,7 @@ import (
 const probePatience = 500 * time.Millisecond
 
 func (c *Controller) serve() {
+	c.cfg.Server.PaceHandshakes(c.strangers.pass)
 	controlapi.Handle(c.cfg.Server, controlapi.BeatMethod, c.serveBeat)
 	controlapi.Handle(c.cfg.Server, controlapi.RollMethod, func(context.Context, controlapi.From, []byte) (controlapi.Presence, []byte, error) {
 		return controlapi.Presence{ID: c.cfg.ID, Troubles: c.group.Troubles()}, nil, nil
@@ -72,6 +73,7 @@ func (t *term) beat(ctx context.Context, b controlapi.Beat, telemetry []byte) (r
 			return reply, nil, nil
 		}
 	}
+	t.members.pass()
 	var parcel leader.Parcel
 	t.do(func(l *leader.Leader, now time.Time) {
 		if reply, parcel = l.Answer(now, b); t.held[b.ID] == news {
@@ -124,6 +126,7 @@ func (t *term) propose(ctx context.Context, req controlapi.Propose, _ []byte) (c
 }
 
 func (t *term) parcel(from controlapi.From) (p leader.Parcel) {
+	t.members.pass()
 	t.do(func(l *leader.Leader, now time.Time) { p = l.Parcel(now, from) })
 	return p
 }

@@ -3,7 +3,6 @@ package controller
 import (
 	"context"
 	"math/rand/v2"
-	"runtime"
 	"sync"
 	"time"
 
@@ -23,9 +22,7 @@ const (
 	commitPause    = 15 * time.Millisecond
 	pausePerMember = 100 * time.Microsecond
 	// fetchRate, in bytes a second, paces large updates, so that they leave room on the network for Raft's heartbeats.
-	fetchRate = 16 << 20
-	// wakeBatch is how many beats are answered before whatever else is ready has its turn on the core.
-	wakeBatch       = 8
+	fetchRate       = 16 << 20
 	examinePatience = 10 * time.Second
 )
 
@@ -39,15 +36,13 @@ type term struct {
 	observations chan observation
 	edits        chan edit
 	nudge        chan struct{} // a round is wanted before the next tick
-	wakes        chan struct{} // toWake has grown
 	fetches      *rate.Limiter
 	packer       feed.Packer
 	tasks        sync.WaitGroup
 
-	mu     sync.Mutex
-	lead   *leader.Leader
-	held   map[cluster.ID]chan struct{} // the beats that wait for news
-	toWake []chan struct{}
+	mu   sync.Mutex
+	lead *leader.Leader
+	held map[cluster.ID]chan struct{} // the beats that wait for news
 }
 
 // edit is a change to the map that a caller waits for.
@@ -59,7 +54,7 @@ type edit struct {
 func newTerm(ctx context.Context, c *Controller) *term {
 	notes := c.machine.notes.Load()
 	t := &term{
-		Controller: c, ctx: ctx, edits: make(chan edit, 4096), nudge: make(chan struct{}, 1), wakes: make(chan struct{}, 1),
+		Controller: c, ctx: ctx, edits: make(chan edit, 4096), nudge: make(chan struct{}, 1),
 		observations: make(chan observation, maxObservations), fetches: rate.NewLimiter(fetchRate, fetchRate/8), held: map[cluster.ID]chan struct{}{},
 		lead: leader.New(leader.Config{
 			Self: c.self, ExpectNodes: c.cfg.ExpectNodes, Layout: c.cfg.Layout, RebuildAfter: c.cfg.RebuildAfter, Halt: c.cfg.Halt, Random: rand.Uint64,
@@ -77,8 +72,7 @@ func (t *term) do(calls func(l *leader.Leader, now time.Time)) {
 	e := t.lead.Effects()
 	for _, id := range e.Wake {
 		if beat := t.held[id]; beat != nil {
-			t.toWake = append(t.toWake, beat)
-			pulse.Wake(t.wakes)
+			pulse.Wake(beat)
 		}
 	}
 	if e.Round {
@@ -107,7 +101,6 @@ func (t *term) run() {
 	defer t.tasks.Wait()
 	t.tasks.Go(t.keepPlanning)
 	t.tasks.Go(t.keepObserving)
-	t.tasks.Go(t.keepWaking)
 	ticker := time.NewTicker(leader.Tick)
 	defer ticker.Stop()
 	for noteAt := time.Now(); ; {
@@ -131,27 +124,6 @@ func (t *term) run() {
 			_ = t.commit(entry{}, feed.Update{}) // the term ends if it fails
 		}
 		time.Sleep(pause)
-	}
-}
-
-// keepWaking ends held beats a few at a time. Go runs goroutines in order of arrival, so a thousand woken together
-// would stand before each step of a Raft heartbeat.
-func (t *term) keepWaking() {
-	for {
-		select {
-		case <-t.ctx.Done():
-			return
-		case <-t.wakes:
-		}
-		t.mu.Lock()
-		beats := t.toWake
-		t.toWake = nil
-		t.mu.Unlock()
-		for i, beat := range beats {
-			if pulse.Wake(beat); i%wakeBatch == wakeBatch-1 {
-				runtime.Gosched()
-			}
-		}
 	}
 }
 
