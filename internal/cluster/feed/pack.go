@@ -14,6 +14,9 @@ import (
 // NoPlan, as the version that a member has, asks for the whole plan.
 const NoPlan = math.MaxUint64
 
+// PackAbove is the size from which an update is compressed for a disk.
+const PackAbove = 64 << 10
+
 const maxUnpacked = 1 << 30
 
 // Packer compresses a large plan update once, however many members fetch it. The zero value is ready, and it is safe

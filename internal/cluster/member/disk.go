@@ -45,15 +45,24 @@ type header struct {
 	facts      adopt.Facts
 	anchor     []cluster.ID
 	mapVersion uint64 // with which anchor was saved
+	packed     bool   // the body is compressed
 }
 
-func (r record) header() []any { return []any{r.facts, r.anchor, r.state.Map.Stamp().Version} }
+// entry returns what apply takes. Every member writes a plan version at the same moment, and a large one is fifteen times smaller packed.
+func (r record) entry(u feed.Update) []byte {
+	body := u.Encode()
+	packed := len(body) > feed.PackAbove
+	if packed {
+		body = feed.Pack(body)
+	}
+	return controlapi.Encode([]any{r.facts, r.anchor, r.state.Map.Stamp().Version, packed}, body)
+}
 
 func (h *header) UnmarshalJSON(text []byte) error {
 	if text[0] != '[' { // 0.1.0 wrote only the facts
 		return json.Unmarshal(text, &h.facts)
 	}
-	return json.Unmarshal(text, &[3]any{&h.facts, &h.anchor, &h.mapVersion})
+	return json.Unmarshal(text, &[4]any{&h.facts, &h.anchor, &h.mapVersion, &h.packed})
 }
 
 // disk holds a record as a base file and a log of updates to it, so that a new version costs a write of its delta and
@@ -144,6 +153,9 @@ func checksum(entry []byte) []byte {
 func (r record) apply(entry []byte) (record, error) {
 	var head header
 	update, err := controlapi.Decode(entry, &head)
+	if err == nil && head.packed {
+		update, err = feed.Unpack(update)
+	}
 	if err != nil {
 		return r, err
 	}
@@ -166,7 +178,7 @@ func (d *disk) save(last, next record) error {
 	if d.log == nil || next.history != last.history || d.full(next) {
 		return d.rebase(next)
 	}
-	entry := controlapi.Encode(next.header(), next.state.Since(last.state.Stamp()).Encode())
+	entry := next.entry(next.state.Since(last.state.Stamp()))
 	n, err := d.log.Write(append(wire.AppendBytes(nil, entry), checksum(entry)...))
 	if err == nil {
 		err = d.log.Sync()
@@ -183,7 +195,7 @@ func (d *disk) full(next record) bool {
 
 func (d *disk) rebase(r record) error {
 	d.close()
-	base := controlapi.Encode(r.header(), r.state.Whole().Encode())
+	base := r.entry(r.state.Whole())
 	if err := wire.WriteFile(d.basePath, baseMagic, baseVersion, base); err != nil {
 		return err
 	}

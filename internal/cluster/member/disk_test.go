@@ -6,10 +6,14 @@ import (
 	"slices"
 	"testing"
 
+	"github.com/prometheus/prometheus/model/labels"
+
 	"harborline.example/tidemark/internal/cluster"
 	"harborline.example/tidemark/internal/cluster/feed"
 	"harborline.example/tidemark/internal/cluster/placement"
+	"harborline.example/tidemark/internal/plan"
 	"harborline.example/tidemark/internal/plan/adopt"
+	"harborline.example/tidemark/internal/read/shared/leaf"
 )
 
 func must[T any](t testing.TB, v T, err error) T {
@@ -134,4 +138,22 @@ func FuzzReplay(f *testing.F) {
 			t.Error("a log took the base back")
 		}
 	})
+}
+
+func TestALargePlanIsSavedPackedWithItsAnchor(t *testing.T) {
+	dir := t.TempDir()
+	d, r := load(t, dir)
+	r = saveVersions(t, d, r, 1)
+	delta := r.state.Plan().Next(0)
+	for range 2000 {
+		l := leaf.New(leaf.Leaf{Series: "_", Matchers: []*labels.Matcher{labels.MustNewMatcher(labels.MatchEqual, "__name__", "m")}})
+		delta.Add(r.state.Plan(), l, plan.Window{}, "3 requests, 3 of them misses")
+	}
+	state, err := r.state.WithPlan(adopt.Update{Deltas: [][]byte{delta.Encode()}})
+	next := record{state: must(t, state, err), anchor: []cluster.ID{"a", "b"}}
+	must(t, 0, d.save(r, next))
+	_, got := load(t, dir)
+	if size := len(read(t, d.logPath)); got.state.Plan().Len() != 2000 || !slices.Equal(got.anchor, next.anchor) || size > len(delta.Encode())/4 {
+		t.Fatalf("%d summaries and anchor %v from %d bytes", got.state.Plan().Len(), got.anchor, size)
+	}
 }

@@ -17,9 +17,6 @@ import (
 	"harborline.example/tidemark/internal/wire"
 )
 
-// packAbove is the size from which an entry is compressed. A new leader logs the whole plan before it serves anyone.
-const packAbove = 64 << 10
-
 // entry is the header of a log entry or a snapshot. The body is a feed.Update.
 type entry struct {
 	// Whole, if set, names the state that the update makes from nothing, and that replaces the present one. Each term
@@ -37,7 +34,7 @@ type entry struct {
 
 func (e entry) with(u feed.Update) []byte {
 	body := u.Encode()
-	if e.Packed = len(body) > packAbove; e.Packed {
+	if e.Packed = len(body) > feed.PackAbove; e.Packed {
 		body = feed.Pack(body)
 	}
 	e.Sum = e.checksum(body)
