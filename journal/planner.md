@@ -205,20 +205,22 @@ A new value of `scalar(q)` still misses once, for the reason above.
 ## Nodes that warmed summaries only to drop them
 
 I took a tenth of full load's series with a tenth of one machine's memory, and 30,000 queries a minute, which is nearly full load's dashboards. In five minutes three nodes dropped
-summaries 575 times, the plan stuck at 2,100 of about 9,000, and 44.5% of panels came from summaries. There were four causes.
+summaries 575 times, the plan stuck at 2,100 of over 7,000, and 44.5% of panels came from summaries. There were four causes.
 
 | cause | cure |
 |---|---|
 | The planner put up with 88% of the budget, and a node began to drop at 83% | It grants 82.5% at most. A node a little over waits 25 s for it |
 | A node reports a summary's size only when that changes by a quarter | It reports its total too |
-| The planner summed all budgets. On 400 nodes the largest metric has half of the bytes and a quarter of the nodes, so those overflowed while the sum had room. They dropped their *largest* summaries, which save the most, and the other nodes kept their parts in vain | Each node's memory is a resource of its own. A node that must act alone drops what is large and has few series |
+| The planner summed all budgets. In a large cluster a metric has few of the nodes, so those can overflow while the sum has room. They then dropped their *largest* summaries, which save the most, and the other nodes kept their parts in vain. Three nodes cannot show this one | Each node's memory is a resource of its own. A node that must act alone drops what is large and has few series |
 | Costly panels get a summary at their first miss, so they filled a cold start's budget, and their minimum life then kept out everything else | A shape that saves eight times as much for its cost displaces a young summary |
+
+With the cures, and with old steps in a file, which came at the same time, the same run had no drop, 75% of panels on summaries, and a panel p99 of 67 ms for 89.
 
 Four rules had grown for eviction: make room, repay, relieve and lend. One contest replaces them. It charges every bid, takes out the least worthy of those on a node that is short, and then puts back,
 best first, what fits after all. Worth is now a rate. A sum over time had favoured whatever came first. And it counts 64 samples for finding a series, since a cached refresh costs mostly that;
 without it a day-long panel seemed worth fifteen hour-long ones.
 
-I tuned on a replay of the benchmark's schedule through the real demand tables and planner, with one node, where **costs are modelled**: 1.2 µs a series and 5 ns a sample. The demand was about 4 GB.
+I tuned on a replay of the benchmark's schedule through the real demand tables and planner, with one node, where **costs are modelled**: 1.2 µs a series and 5 ns a sample. The demand was over 3 GB. The rows after the first have the new measure of work.
 
 | minutes 4 to 8 of a cold start | 1.1 GB: panels on summaries; cores for exact refreshes | 1.8 GB |
 |---|---|---|
@@ -246,3 +248,19 @@ The model also says what is warmed in the steady state, at a quarter of the size
 | used twice at most | 16% | 14% | Nearly all had one costly miss. Waiting for a second would cost an exact refresh for the other five in six, which is about as much, and a slow panel |
 
 Ad hoc queries cost five times as much as all warm-up at ten times the load, and no plan can serve most of them: each has a window of its own, and `rate` extrapolates series by series.
+
+**Sharing more.** Many panels differ only in ways that the data makes empty: `by (pod)` or `by (instance)`, a namespace beside its job, `pod!=""`. I merged those in the model's plan by their text,
+which is the most that measuring could find. At ten times the load it saves 6% of the bytes and 10% of warm-up, and at full load 1% and 4%. Each read would then regroup. Not built.
+
+**Idle life.** In the model, over minutes 30 to 90 at a tenth of the size and 20,000 queries a minute, for summaries of 1,000 series or more:
+
+| idle life | history | cores: first loads, warm-up, upkeep | GB |
+|---|---|---|---|
+| 4 minutes | an hour | 0.05, 0.09, 0.15 | 2.1 |
+| 10 | an hour | 0.04, 0.09, 0.18 | 2.8 |
+| 20 | an hour | 0.04, 0.08, 0.22 | 3.4 |
+| 10 | a day | 0.20, 0.40, 0.18 | 3.2 |
+| a tenth of the span, at least 4 | a day | 0.18, 0.35, 0.20 | 4.1 |
+
+Few dashboards are opened again within minutes, so short wins for short ranges. Four minutes would drop a dashboard that refreshes every five, so a large summary of up to two hours gets a little over five, until it has
+had to come back. A longer life for long ranges saves 6% of these cores for a quarter more memory, and I left it.

@@ -9,6 +9,7 @@ import (
 
 	"harborline.example/tidemark/internal/cluster"
 	"harborline.example/tidemark/internal/plan"
+	"harborline.example/tidemark/internal/read/shared/leaf"
 )
 
 // Two nodes have room for ten summaries each. Fifteen are wanted on one, and three on the other.
@@ -64,6 +65,24 @@ func TestNothingIsEvictedForAShapeThatCannotFit(t *testing.T) {
 		require.Len(w, w.plan.All(), 5)
 		for _, s := range w.plan.All() {
 			require.Equal(w, plan.Active, s.State)
+		}
+	})
+}
+
+func TestALargeSummaryOfAShortRangeWaitsOnlyFiveMinutes(t *testing.T) {
+	run(t, 1, func(w *world) {
+		large := func(metric string) *leaf.Leaf { return sumOf(metric).Lift([]string{"job"}) }
+		w.pass(10*time.Second, func(int) {
+			w.ask(large("left"), panel())
+			w.ask(large("slow"), panel())
+			w.ask(sumOf("small"), panel())
+		})
+		slow := every(300, func() { require.True(w, w.ask(large("slow"), panel())) })
+		w.pass(8*time.Minute, slow)
+		require.Len(w, w.plan.All(), 2)
+		require.Empty(w, w.plan.Candidates(large("left"), panel(), time.Now().UnixMilli()))
+		for _, s := range w.plan.All() {
+			require.Less(w, s.Changed, uint64(3), "%s has been drained", s.Leaf)
 		}
 	})
 }

@@ -155,8 +155,8 @@ func (r *round) retire() {
 		case s.State == plan.Draining:
 			r.finishDraining(s, u, applied)
 		case r.state(s) != plan.Active:
-		case !s.Pinned && r.now.Sub(u.used) > u.patience():
-			r.drain(s, fmt.Sprintf("unused for %s", model.Duration(u.patience())))
+		case !s.Pinned && r.now.Sub(u.used) > u.idleLife(s.Window):
+			r.drain(s, fmt.Sprintf("unused for %s", model.Duration(u.idleLife(s.Window))))
 		case !u.succeeded && r.warmEverywhere(s, r.fleet.Map):
 			u.succeeded, warm = true, append(warm, s)
 		case !s.Pinned && r.now.Sub(u.reviewed) > u.patience():
@@ -171,7 +171,17 @@ func (r *round) retire() {
 	}
 }
 
-// patience is how long a summary may go unused. It doubles each time that the same one has had to come back.
+// idleLife is how long a summary may go unused. Keeping a large one of a short range for long costs more than computing it
+// again for the few that are asked for again, so it waits only for a dashboard that refreshes every five minutes.
+func (u *usage) idleLife(w plan.Window) time.Duration {
+	const manySeries, shortRange = 2000, 130 * time.Minute
+	if u.removals == 0 && w.Step > 0 && w.Until == 0 && w.Span <= shortRange.Milliseconds() && u.total().Series >= manySeries {
+		return repeatWithin
+	}
+	return u.patience()
+}
+
+// patience is the usual idle life, and the time between reviews. It doubles each time that the same summary has had to come back.
 func (u *usage) patience() time.Duration { return patienceAfter(u.removals) }
 
 func patienceAfter(removals int) time.Duration { return MinLife << min(removals, 4) }
