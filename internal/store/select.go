@@ -39,16 +39,19 @@ func (sh *Shard) selectMemory(ms []*labels.Matcher, mint, maxt int64, live func(
 	return sh.files, mint, nil
 }
 
-// eachRetiree visits the series in limbo, and skips most other metrics if the matchers fix one. The caller holds mu.
+// eachRetiree visits the series in limbo, and skips most of those whose keys rule out a match. The caller holds mu.
 func (sh *Shard) eachRetiree(ms []*labels.Matcher, visit func(*retiree)) {
 	metrics := sh.limbo
 	if name, fixed := segment.MetricOf(ms); fixed {
 		hash := segment.MetricHash(name)
 		metrics = map[uint32]map[segment.Key]*retiree{hash: sh.limbo[hash]}
 	}
+	pattern := segment.PatternOf(ms)
 	for _, peers := range metrics {
-		for _, r := range peers {
-			visit(r)
+		for key, r := range peers {
+			if pattern.Admits(key) {
+				visit(r)
+			}
 		}
 	}
 }

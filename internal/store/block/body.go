@@ -2,7 +2,6 @@ package block
 
 import (
 	"math"
-	"unsafe"
 
 	"github.com/prometheus/prometheus/model/value"
 
@@ -150,34 +149,25 @@ func (d *direct) pickEach(out []float64, kind byte, p Place, list []int32, back 
 	for len(list) > 0 && list[0]-back < p.From {
 		list = list[1:]
 	}
-	// A group at a time, so that its line stays in registers.
-	for len(list) > 0 && list[0]-back < p.To {
-		group := uint(list[0]-back-p.Start) / groupLen % uint(len(d.groups))
-		start := p.Start + int32(group*groupLen)
-		list = list[d.pickGroup(out[:min(p.To, start+groupLen)], &d.groups[group], kind, list, int(back), int(start)):]
+	if kind == 0 && d.factor == 1 {
+		return list[d.pickWhole(out, list, int(back), int(p.Start)):]
+	}
+	for ; len(list) > 0 && list[0]-back < p.To; list = list[1:] {
+		at := list[0] - back
+		out[at] = toFloat(d.at(uint(at-p.Start)), kind)
 	}
 	return list
 }
 
-// pickGroup is pickEach for one group, which begins at start and ends with out. It returns how many it read.
-func (d *direct) pickGroup(out []float64, g *lineOf, kind byte, list []int32, back, start int) int {
-	base, rise, width, mask, data := g.base, g.rise, g.width, maskOf(g.width), source{unsafe.Add(d.data.start, g.at/8)}
-	if kind == 0 && d.factor == 1 {
-		for k, index := range list {
-			at := int(index) - back
-			if uint(at) >= uint(len(out)) {
-				return k
-			}
-			out[at] = float64(base + rise*int64(at-start)>>groupShift + int64(data.word(uint(at-start)*width)&mask))
-		}
-		return len(list)
-	}
+// pickWhole is pickEach for whole numbers with no factor, up to the end of out. It returns how many it read.
+func (d *direct) pickWhole(out []float64, list []int32, back, start int) int {
+	groups, data := &d.groups, d.data
 	for k, index := range list {
 		at := int(index) - back
 		if uint(at) >= uint(len(out)) {
 			return k
 		}
-		out[at] = toFloat(d.origin+d.factor*(base+rise*int64(at-start)>>groupShift+int64(data.word(uint(at-start)*width)&mask)), kind)
+		out[at] = float64(groups[uint(at-start)/groupLen%uint(len(groups))].number(data, uint(at-start)%groupLen))
 	}
 	return len(list)
 }

@@ -21,6 +21,7 @@ const (
 type lineOf struct {
 	base, rise int64
 	width, at  uint
+	mask       uint64
 }
 
 type lines [MaxSamples / groupLen]lineOf
@@ -157,19 +158,26 @@ type groupTable struct {
 	bits           uint // of the data
 }
 
+// masks is a constant: so many low bits.
+var masks = func() (all [256]uint64) {
+	for width := range all {
+		all[width] = 1<<width - 1
+	}
+	return all
+}()
+
 // read moves g on to an entry. Its base must be where its line has ended.
 func (t *groupTable) read(g *lineOf, data source, entry uint) {
 	g.width = uint(data.bytes(entry) & 0xff)
+	g.mask = masks[byte(g.width)]
 	g.base += t.bases.of(data.bytes(entry + 1))
 	g.rise += t.rises.of(data.bytes(entry + t.riseAt))
 }
 
 // number returns number i of a group.
 func (g *lineOf) number(data source, i uint) int64 {
-	return g.base + g.rise*int64(i)>>groupShift + int64(data.word(g.at+i*g.width)&maskOf(g.width))
+	return g.base + g.rise*int64(i)>>groupShift + int64(data.word(g.at+i*g.width)&g.mask)
 }
-
-func maskOf(width uint) uint64 { return 1<<(width&63) - 1 - uint64(width>>6) }
 
 // open readies the numbers before index to, of a column of n, and checks that they lie within body.
 func (d *direct) open(body []byte, n, to int) bool {
@@ -204,16 +212,17 @@ func (d *direct) openTable(body []byte, n int) bool {
 
 // openGroups is the second half.
 func (d *direct) openGroups(to int) bool {
-	t, data := d.table, d.data
-	g := lineOf{rise: t.rise, at: 8 * t.size}
+	t, data := &d.table, d.data
+	base, rise, at := int64(0), t.rise, 8*t.size
 	if d.factor == 1 {
-		g.base, d.origin = d.origin, 0
+		base, d.origin = d.origin, 0
 	}
 	groups := d.groups[:(to+groupLen-1)/groupLen]
 	for i := range groups {
-		t.read(&g, data, uint(i)*t.stride)
-		groups[i] = g
-		g.base, g.at = g.base+g.rise, g.at+g.width*groupLen
+		g := &groups[i]
+		g.base, g.rise, g.at = base, rise, at
+		t.read(g, data, uint(i)*t.stride)
+		base, rise, at = g.base+g.rise, g.rise, at+g.width*groupLen
 	}
 	last := &groups[len(groups)-1]
 	return last.at+last.width*uint((to-1)%groupLen+1) <= t.bits
@@ -239,7 +248,7 @@ func readDirect[N number](d *direct, out []N, from int) {
 }
 
 func unpackDirect[N number](out []N, g *lineOf, src source, first uint) {
-	base, rise, width, mask := g.base, g.rise, g.width, maskOf(g.width)
+	base, rise, width, mask := g.base, g.rise, g.width, g.mask
 	climbed, bit := rise*int64(first), g.at+first*width
 	for i := range out {
 		out[i] = N(base + climbed>>groupShift + int64(src.word(bit)&mask))
@@ -254,7 +263,7 @@ func unpackEights[N number](out []N, g *lineOf, src source) int {
 	if g.width > widest || uint64(g.base+limit)|uint64(g.rise+limit) >= 2*limit {
 		return 0
 	}
-	line, rise, mask, width := g.base<<groupShift, g.rise, maskOf(g.width)<<groupShift, int(g.width)
+	line, rise, mask, width := g.base<<groupShift, g.rise, g.mask<<groupShift, int(g.width)
 	for i, at := 0, g.at/8; i+8 <= len(out); i, at = i+8, at+uint(width) {
 		o := (*[8]N)(unsafe.Pointer(&out[i]))
 		x, y := bits.RotateLeft64(src.bytes(at), groupShift), bits.RotateLeft64(src.bytes(at+uint(width)/2), groupShift-width&1*4)
