@@ -6,6 +6,7 @@ import (
 	"runtime"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"harborline.example/tidemark/internal/yield"
@@ -27,6 +28,9 @@ type Cores struct {
 	count func() int
 	yield func(toOtherProcesses bool) // nil if they are not the process' cores
 
+	epoch   time.Time
+	yielded atomic.Int64 // when a worker last began to give way, since epoch
+
 	mu       sync.Mutex
 	running  []*Worker
 	resting  int
@@ -38,7 +42,7 @@ type Cores struct {
 
 // Process returns the Cores of this process. Their number follows GOMAXPROCS, and so a container's limit.
 var Process = sync.OnceValue(func() *Cores {
-	return &Cores{count: func() int { return runtime.GOMAXPROCS(0) }, yield: yield.To}
+	return &Cores{count: func() int { return runtime.GOMAXPROCS(0) }, yield: yield.To, epoch: time.Now()}
 })
 
 // New returns Cores that stand for so many places of another kind, such as in memory. A turn there may be of any length.
@@ -58,8 +62,8 @@ type queue struct {
 	worked  time.Duration
 
 	// The pace is done over busy. Both are in seconds, and fade.
-	done, busy float64
-	noted      time.Time
+	done, busy  float64
+	noted, idle time.Time // the last note, and the last that found no jobs
 }
 
 // note brings the pace up to date. A class that has been idle is expected to get all the cores.
@@ -69,7 +73,7 @@ func (q *queue) note(now time.Time, cores int) {
 	gained := (1 - fade) * paceSpan.Seconds()
 	q.done, q.busy, q.noted = q.done*fade, q.busy*fade+gained, now
 	if q.jobs == 0 {
-		q.done += gained * float64(cores)
+		q.done, q.idle = q.done+gained*float64(cores), now
 	}
 }
 
@@ -120,14 +124,15 @@ func (c *Cores) countRunning(counts func(*Worker) bool) (n int) {
 	return n
 }
 
-// patientLocked reports whether a worker's job is one that nobody expects soon: a fresh one that is long or in a backlog, until its
-// client's time runs short, or warm-up, unless queries are behind for the lack of it.
+// patientLocked reports whether a worker's job is one that nobody expects soon. Warm-up is, unless queries are behind for the lack
+// of it. Fresh work is once a backlog has outlasted a dashboard's first load, and until its client's time runs short.
 func (c *Cores) patientLocked(w *Worker) bool {
-	switch w.job.class {
-	case Fresh:
-		return c.yield != nil && max(w.end-w.job.start, c.pressureLocked(Fresh).Backlog) > Calm && time.Since(w.job.began) < hopeless
-	case WarmUp:
-		return c.yield != nil && !c.behindLocked()
+	switch q := &c.queues[w.job.class]; {
+	case c.yield == nil:
+	case w.job.class == WarmUp:
+		return !c.behindLocked()
+	case w.job.class == Fresh:
+		return q.noted.Sub(q.idle) > paceSpan && q.pressure(q.slowness()).Backlog > Calm && q.noted.Sub(w.job.began) < hopeless
 	}
 	return false
 }

@@ -123,7 +123,9 @@ func (w *Worker) Wait(ctx context.Context) error {
 		}
 	}
 	granted := time.Now()
-	if c.yield != nil {
+	// Giving way costs as much as a tiny job, so those that have yet to work do it once in a turn for each core.
+	if now := int64(granted.Sub(c.epoch)); c.yield != nil && (worked >= w.job.class.Turn() || now-c.yielded.Load() >= int64(w.job.class.Turn())/int64(cores)) {
+		c.yielded.Store(now)
 		c.yield(w.job.rank != pressing && (behind || w.job.class == WarmUp || w.job.worked.Load() >= int64(w.job.class.Turn())))
 	}
 	w.since = time.Now()

@@ -69,7 +69,7 @@ var pollers = sync.Pool{New: func() any {
 // coresFull reports whether no core of the process is left to watch the network.
 func (p *poller) coresFull() bool {
 	metrics.Read(p.samples[:])
-	return p.samples[0].Value.Uint64() > 0 || p.samples[1].Value.Uint64()+uint64(inKernel.Load()) >= uint64(runtime.GOMAXPROCS(0))
+	return p.samples[0].Value.Uint64()+p.samples[1].Value.Uint64()+uint64(inKernel.Load()) >= uint64(runtime.GOMAXPROCS(0))
 }
 
 // pass only loses its effect if the process is out of file descriptors.
