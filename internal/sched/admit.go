@@ -28,6 +28,8 @@ const (
 
 	// A core answers about a thousand small queries a second at best, so more open ones than this would not be done within a second.
 	openPerCore = 512
+	// A storm's queries are alike and come again, so few of them need to wait: one in stormShare of that.
+	stormShare = 4
 )
 
 // A History is what an Admission knows of one text or dashboard. Its keeper must not change it. The zero value is a stranger's.
@@ -199,7 +201,8 @@ func (a *Admission) establish(q Query, known []*History, now time.Duration) {
 
 func (a *Admission) judge(q Query, class Class, cost, here, there, now time.Duration) error {
 	until, delay := &a.floodUntil[class], max(here, there)
-	full := class == Fresh && a.open[Fresh].Load() >= a.maxOpen
+	open := a.open[Fresh].Load()
+	full := class == Fresh && (open >= a.maxOpen || open >= max(a.maxOpen/stormShare, manyPanels) && a.OfStorm(q.History))
 	if delay > hopeless || full {
 		until.Store(int64(now + settle))
 	}
@@ -209,7 +212,7 @@ func (a *Admission) judge(q Query, class Class, cost, here, there, now time.Dura
 	}
 	blame := a.demand.add(now, cost.Seconds(), q.Shape, q.Dashboard).blame
 	limit := max(time.Duration(min(float64(floodWait)/blame, float64(3*floodWait))), Calm)
-	if !flood || q.Displaced || delay <= limit && (!full || !a.OfStorm(q.History) && a.open[Fresh].Load() < 2*a.maxOpen) {
+	if !flood || q.Displaced || delay <= limit && !full {
 		return nil
 	}
 	until.Store(int64(now + settle))

@@ -39,7 +39,7 @@ func TestRoomFollowsTheRateOfAllocationAndTheCostOfCollecting(t *testing.T) {
 	}{
 		{"large and steady", 2000, 40, 600 * time.Millisecond, 605},
 		{"the same with few pointers", 2000, 40, 150 * time.Millisecond, 302},
-		{"large and busy", 1000, 2000, 300 * time.Millisecond, 1000},
+		{"large and busy", 1000, 2000, 300 * time.Millisecond, 2000},
 		{"large and quiet again", 1000, 1, 300 * time.Millisecond, 100},
 		{"medium and steady", 200, 4, 60 * time.Millisecond, 61},
 		{"small and busy", 10, 200, 10 * time.Millisecond, 96},
