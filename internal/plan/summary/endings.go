@@ -24,20 +24,15 @@ const (
 // watched series has a new sample, and at each review.
 type watchList struct {
 	ids    []store.ID
-	series []watched // parallel to ids
-	woken  uint64    // the store's, at the last check
-	unsure bool      // one may have had a sample before it was watched
+	seen   []int64 // parallel to ids
+	woken  uint64  // the store's, at the last check
+	unsure bool    // one may have had a sample before it was watched
 }
 
-type watched struct {
-	labels labels.Labels
-	seen   int64
-}
-
-func (f *feed) watchLocked(s store.Series, seen int64) {
-	w, sh := &f.watched, f.shard.store
-	w.ids, w.series = append(w.ids, s.ID), append(w.series, watched{sh.Labels(s), seen})
-	w.unsure = !sh.Watch(s.ID, seen) || w.unsure
+func (f *feed) watchLocked(id store.ID, seen int64) {
+	w := &f.watched
+	w.ids, w.seen = append(w.ids, id), append(w.seen, seen)
+	w.unsure = !f.shard.store.Watch(id, seen) || w.unsure
 }
 
 // review finds the series that have ended, and frees the numbers of those that no part has.
@@ -122,10 +117,6 @@ func (f *feed) endIfOverLocked(q quietSeries, sc *scratch) error {
 		}
 		over = len(sc.samples.V) == 1 && value.IsStaleNaN(sc.samples.V[0])
 	}
-	life, live := sh.Life(q.id)
-	if !live {
-		return nil
-	}
 	r.mu.Lock()
 	e := &r.entries[q.number]
 	if over = over && e.seen == q.seen; over {
@@ -135,7 +126,7 @@ func (f *feed) endIfOverLocked(q quietSeries, sc *scratch) error {
 	}
 	r.mu.Unlock()
 	if over {
-		f.watchLocked(life.Series, q.seen)
+		f.watchLocked(q.id, q.seen)
 	}
 	return nil
 }
@@ -186,28 +177,31 @@ func (f *feed) checkWatchedLocked(sc *scratch) error {
 	w.woken, w.unsure = woken, false
 	sc.pulses = f.shard.store.Pulses(sc.pulses[:0], w.ids)
 	changed := func(i int) bool {
-		return sc.pulses[i].Newest > w.series[i].seen || sc.pulses[i].Newest == store.Retired
+		return sc.pulses[i].Newest > w.seen[i] || sc.pulses[i].Newest == store.Retired
 	}
 	for i := len(w.ids) - 1; i >= 0; i-- {
 		if !changed(i) {
 			continue
 		}
-		if err := f.wakeLocked(w.ids[i].With(w.series[i].labels), w.series[i].seen, sc.pulses[i], sc); err != nil {
+		if err := f.wakeLocked(w.ids[i], w.seen[i], sc.pulses[i], sc); err != nil {
 			return err
 		}
 		last := len(w.ids) - 1
-		w.ids[i], w.series[i] = w.ids[last], w.series[last]
-		w.ids, w.series = w.ids[:last], slices.Delete(w.series, last, last+1)
+		w.ids[i], w.seen[i] = w.ids[last], w.seen[last]
+		w.ids, w.seen = w.ids[:last], w.seen[:last]
+	}
+	if len(w.ids) < cap(w.ids)/4 {
+		w.ids, w.seen = shrink(w.ids), shrink(w.seen)
 	}
 	return nil
 }
 
 // wakeLocked deals with a watched series that has retired, or has samples after seen, or both.
-func (f *feed) wakeLocked(s store.Series, seen int64, now store.Pulse, sc *scratch) error {
+func (f *feed) wakeLocked(id store.ID, seen int64, now store.Pulse, sc *scratch) error {
 	sh, r := f.shard.store, &f.roster
 	first, over := now.Newest, now.Newest == store.Retired
 	if over || firstUnseen(seen, &now) != first {
-		if err := sh.Load(s, seen+1, math.MaxInt64, &sc.samples); err != nil {
+		if err := sh.Load(id.With(labels.EmptyLabels()), seen+1, math.MaxInt64, &sc.samples); err != nil {
 			return err
 		}
 		if first = seen + 1; len(sc.samples.T) > 0 {
@@ -215,8 +209,8 @@ func (f *feed) wakeLocked(s store.Series, seen int64, now store.Pulse, sc *scrat
 		}
 	}
 	r.mu.Lock()
-	n, known := r.findLocked(s.ID)
-	if known && r.ids[n] == s.ID {
+	n, known := r.findLocked(id)
+	if known && r.ids[n] == id {
 		e := &r.entries[n]
 		if e.seen, e.changed, e.traits = max(e.seen, now.Newest), momentOf(sc.now), e.traits&revenant; over {
 			e.traits = ended | retired | revenant
@@ -227,8 +221,24 @@ func (f *feed) wakeLocked(s store.Series, seen int64, now store.Pulse, sc *scrat
 		r.version++
 	}
 	r.mu.Unlock()
-	if known && now.Newest > seen {
+	if !known || now.Newest <= seen {
+		return nil
+	}
+	s, found, err := f.labelled(id, first)
+	if found {
 		f.tellLocked(s, news{kind: resumed, from: first}, sc)
 	}
-	return nil
+	return err
+}
+
+// labelled returns a series with its labels. If it has retired, it is found only while it has a sample from the time given on.
+func (f *feed) labelled(id store.ID, from int64) (s store.Series, found bool, err error) {
+	if life, live := f.shard.store.Life(id); live {
+		return life.Series, true, nil
+	}
+	all, err := f.shard.store.Select(nil, f.selector, from, math.MaxInt64)
+	if i := slices.IndexFunc(all, func(s store.Series) bool { return s.Same(id) }); i >= 0 {
+		return id.With(all[i].Labels()), true, err
+	}
+	return s, false, err
 }

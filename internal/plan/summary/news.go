@@ -86,7 +86,7 @@ func (f *feed) tellBirthsLocked(sc *scratch) bool {
 			}
 			f.tellLocked(s, news{kind: returned}, sc)
 			if f.roster.comeBack(s.ID, life.Before) {
-				f.watchLocked(s, life.Before)
+				f.watchLocked(s.ID, life.Before)
 			}
 		default:
 			f.tellLocked(s, news{kind: born, from: life.First}, sc)
