@@ -62,30 +62,51 @@ func (sh *Shard) ReadEdge(r *EdgeReader, ids []ID, hints []Hint, w Window) {
 	r.line = nil
 }
 
+// readEdge mostly waits for memory. So each loop takes one step of the way, and its misses overlap.
 func (sh *Shard) readEdge(r *EdgeReader, out []WindowEnds, ids []ID, hints []Hint, w Window) {
 	var (
-		found  [viewLen]*series
+		room   [viewLen]*series
+		past   [viewLen]*pastEntry
+		behind [viewLen]*byte
 		warmed uint64
 		times  head.Times
 	)
 	sh.mu.RLock()
 	defer sh.mu.RUnlock()
-	for i := range ids {
-		warmed += sh.live.warm(ids[i].ref.Slot()) + hints[i].warm()
+	found := sh.live.byHandles(room[:], ids)
+	for i, s := range found {
+		if s == nil || s.hasExtra || sh.err != nil || w.After+1 < sh.floor {
+			found[i] = nil
+		} else if b := &s.buffer; b.Times() != times && (w.Tail != 1 || s.newest > w.Until) {
+			warmed, times = warmed+sh.arena.WarmTimeline(b), b.Times()
+		}
 	}
-	for i := 0; i < len(ids) && sh.err == nil && w.After+1 >= sh.floor; i++ {
-		if s := sh.live.byHandle(&ids[i]); s != nil && !s.hasExtra {
-			if found[i] = s; w.Tail != 1 || s.newest > w.Until {
-				warmed += sh.arena.WarmEdge(&s.buffer, s.buffer.Times() != times)
-				times = s.buffer.Times()
-			}
+	n := 0
+	for i, s := range found {
+		if s == nil || s.newest <= w.After {
+			continue
+		}
+		back := uint32(0)
+		if past[i] = hints[i].entry(sh.generation, ids[i].ref, w); past[i] == nil && w.Tail == 0 { // The window begins in the run.
+			back = math.MaxUint32
+		} else if s.newest > w.Until {
+			back = w.Tail + 2
+		}
+		behind[n], n = sh.arena.Behind(&s.buffer, back), n+1
+	}
+	for _, b := range behind[:n] {
+		warmed += uint64(*b)
+	}
+	for i, e := range past[:len(ids)] {
+		if e != nil {
+			warmed += hints[i].Past.warm(e)
 		}
 	}
 	runtime.KeepAlive(warmed)
 	r.shape = Unsettled
-	for i, s := range found[:len(ids)] {
+	for i, s := range found {
 		if out[i].Shape = Unsettled; s != nil {
-			sh.readEnds(r, &out[i], s, hints[i].entry(sh.generation, ids[i].ref, w), hints[i].Past, w)
+			sh.readEnds(r, &out[i], s, past[i], hints[i].Past, w)
 		}
 	}
 }
@@ -122,20 +143,25 @@ func (sh *Shard) readEnds(r *EdgeReader, out *WindowEnds, s *series, e *pastEntr
 		first, last float64
 		flags       head.Flags
 	)
-	inRun := r.cut.From < r.cut.To
-	if inRun {
+	switch inRun := r.cut.From < r.cut.To; {
+	case r.earlier.count == 0 && !r.cut.Covered && !r.earlier.known && s.oldest < r.begins:
+		return
+	case r.earlier.count == 0 && inRun:
 		first, last, flags = sh.arena.Ends(b, &r.cut)
-	}
-	switch {
-	case r.earlier.count > 0:
-		if !e.rises || inRun && first < e.last[1] {
+	case r.earlier.count == 0:
+	case !inRun:
+		last = past.value(e, r.earlier.last)
+	case b.Rises():
+		last = sh.arena.At(b, r.cut.To-1)
+	default:
+		if first, last, flags = sh.arena.Ends(b, &r.cut); first < e.last[1] {
 			flags = head.Falls
 		}
-		if first = past.value(e, r.earlier.first); !inRun {
-			last = past.value(e, r.earlier.last)
+	}
+	if r.earlier.count > 0 {
+		if first = past.value(e, r.earlier.first); !e.rises {
+			flags = head.Falls
 		}
-	case !r.cut.Covered && !r.earlier.known && s.oldest < r.begins:
-		return
 	}
 	if w.Tail == 0 && flags == 0 || w.Tail == 1 || w.Tail == 2 && !value.IsStaleNaN(first) && !value.IsStaleNaN(last) {
 		*out = WindowEnds{first, last, r.shape}

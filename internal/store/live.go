@@ -2,6 +2,7 @@ package store
 
 import (
 	"math/bits"
+	"runtime"
 	"slices"
 	"strings"
 
@@ -132,6 +133,32 @@ func (l *liveSet) byHandle(h *ID) *series {
 		return s
 	}
 	return nil
+}
+
+// byHandles is byHandle for as many series as room holds. Each loop takes one step of the way, so that its misses overlap.
+func (l *liveSet) byHandles(room []*series, ids []ID) []*series {
+	var warmed uint64
+	for i := range ids {
+		if slot := int(ids[i].ref.Slot()); slot < len(l.places) {
+			warmed += uint64(l.places[slot])
+		}
+	}
+	found := room[:len(ids)]
+	for i := range ids {
+		found[i] = l.inSlot(ids[i].ref.Slot())
+	}
+	for _, s := range found {
+		if s != nil {
+			warmed += uint64(s.gen) + s.buffer.Warm()
+		}
+	}
+	runtime.KeepAlive(warmed)
+	for i, s := range found {
+		if s != nil && (s.key != ids[i].key || batch.MakeRef(ids[i].ref.Slot(), s.gen) != ids[i].ref) {
+			found[i] = nil
+		}
+	}
+	return found
 }
 
 func (l *liveSet) find(k segment.Key) (slot uint32, ok bool) {

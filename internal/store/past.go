@@ -19,11 +19,11 @@ const PastLen, maxListed = 64, 128
 // after the next checkpoint. Until then only a late sample can change what it tells of, and ReadEdge leaves such a series alone.
 type Past struct {
 	generation uint64
-	From, To   int64 // the stretch
+	from, to   int64 // the stretch
 
 	entries []pastEntry
 	lines   []pastLine
-	times   []uint32 // less From
+	times   []uint32 // less from
 	small   []uint16 // less the entry's first
 	wide    []float64
 }
@@ -31,7 +31,7 @@ type Past struct {
 // pastLine is the times of one or more series.
 type pastLine struct {
 	at, listed uint16 // in Past.times
-	count      int32  // of all samples after From
+	count      int32  // of all samples after from
 	last       [2]int64
 }
 
@@ -60,28 +60,31 @@ func (sh *Shard) Generation() uint64 {
 	return sh.generation
 }
 
-// Of reports whether p was read in a generation.
-func (p *Past) Of(generation uint64) bool { return p.generation == generation }
-
 // Empty reports whether no series had a sample for p.
 func (p *Past) Empty() bool { return len(p.times) == 0 }
 
-// Bytes returns p's memory.
+// Bytes returns the memory of p, which may be nil.
 func (p *Past) Bytes() int {
+	if p == nil {
+		return 0
+	}
 	return int(unsafe.Sizeof(*p)) + cap(p.entries)*int(unsafe.Sizeof(pastEntry{})) + cap(p.lines)*int(unsafe.Sizeof(pastLine{})) +
 		4*cap(p.times) + 2*cap(p.small) + 8*cap(p.wide)
 }
 
-func (h Hint) warm() uint64 {
-	if h.Past == nil || h.Place >= len(h.Past.entries) {
+// warm reads the middle of what an entry lists.
+func (p *Past) warm(e *pastEntry) uint64 {
+	l := &p.lines[e.line-1]
+	if l.listed == 0 {
 		return 0
 	}
-	return uint64(h.Past.entries[h.Place].at)
+	place := int64(l.listed) / 2
+	return uint64(p.times[int64(l.at)+place]) + math.Float64bits(p.value(e, int32(place)))
 }
 
 // entry returns nil unless the hint tells of a series' window.
 func (h Hint) entry(generation uint64, ref batch.Ref, w Window) *pastEntry {
-	if p := h.Past; p != nil && p.generation == generation && p.From <= w.After && h.Place < len(p.entries) {
+	if p := h.Past; p != nil && p.generation == generation && p.from <= w.After && h.Place < len(p.entries) {
 		if e := &p.entries[h.Place]; e.ref == ref && e.line > 0 {
 			return e
 		}
@@ -101,7 +104,7 @@ func (p *Past) cut(l *pastLine, w Window, shape *Shape) (c pastCut) {
 	listed := p.times[l.at:][:l.listed]
 	timeOf := func(i int32) (t int64, place int32, ok bool) {
 		if i < int32(l.listed) {
-			return p.From + int64(listed[i]), i, true
+			return p.from + int64(listed[i]), i, true
 		}
 		back := i - l.count
 		return l.last[(back+2)&1], back, back >= -2
@@ -161,7 +164,7 @@ type PastReader struct {
 // out those that are not live.
 func (sh *Shard) ReadPast(r *PastReader, ids []ID, from, to int64) (*Past, error) {
 	p := &r.past
-	*p = Past{From: from, To: to, lines: p.lines[:0], times: p.times[:0], small: p.small[:0], wide: p.wide[:0]}
+	*p = Past{from: from, to: to, lines: p.lines[:0], times: p.times[:0], small: p.small[:0], wide: p.wide[:0]}
 	r.series, r.places = r.series[:0], r.places[:0]
 	var before [PastLen]int64 // the samples before this time are not in the series' current run
 	sh.mu.RLock()
@@ -207,8 +210,8 @@ func (r *PastReader) addLine(ts []int64) {
 	e := &r.ends
 	*e = Ends{First: e.First[:0], End: e.End[:0], Pairs: true, Seams: true}
 	// It lists one past the stretch, which is the first sample of a window that begins at its end.
-	for i := int32(0); i < min(l.count, maxListed) && (i == 0 || ts[i-1] <= p.To) && ts[i]-p.From <= math.MaxUint32; i++ {
-		p.times, e.First, e.End = append(p.times, uint32(ts[i]-p.From)), append(e.First, i), append(e.End, i+1)
+	for i := int32(0); i < min(l.count, maxListed) && (i == 0 || ts[i-1] <= p.to) && ts[i]-p.from <= math.MaxUint32; i++ {
+		p.times, e.First, e.End = append(p.times, uint32(ts[i]-p.from)), append(e.First, i), append(e.End, i+1)
 	}
 	l.listed = uint16(len(e.First))
 	e.First, e.End = append(e.First, l.count-1), append(e.End, l.count)

@@ -1,6 +1,6 @@
 package store
 
-import "runtime"
+import "slices"
 
 // Pulse is the newest end of a series.
 type Pulse struct {
@@ -17,21 +17,17 @@ type Pulse struct {
 func (sh *Shard) Pulses(dst []Pulse, ss []ID) []Pulse {
 	sh.mu.RLock()
 	defer sh.mu.RUnlock()
-	var warmed uint64
-	for i := range ss {
-		if i%viewLen == 0 {
-			for _, id := range ss[i:min(i+viewLen, len(ss))] {
-				warmed += sh.live.warm(id.ref.Slot())
+	var room [viewLen]*series
+	for some := range slices.Chunk(ss, viewLen) {
+		for _, s := range sh.live.byHandles(room[:], some) {
+			p := Pulse{Newest: Retired}
+			if s != nil {
+				t, v, ok := s.buffer.Last()
+				p = Pulse{s.newest, s.gap, ok && t == s.newest && t >= sh.floor && sh.err == nil, v}
 			}
+			dst = append(dst, p)
 		}
-		p := Pulse{Newest: Retired}
-		if s := sh.live.byHandle(&ss[i]); s != nil {
-			t, v, ok := s.buffer.Last()
-			p = Pulse{s.newest, s.gap, ok && t == s.newest && t >= sh.floor && sh.err == nil, v}
-		}
-		dst = append(dst, p)
 	}
-	runtime.KeepAlive(warmed)
 	return dst
 }
 

@@ -21,10 +21,13 @@ const (
 
 // pasts is those of one length of window, by page.
 type pasts struct {
-	reach  int64
-	halved int64
-	uses   []uint16
-	pages  []*store.Past
+	reach      int64
+	halved     int64
+	uses       []uint16
+	pages      []*store.Past
+	until      []int64 // when each must be read again, or 0 if there is none
+	generation uint64  // the store's, before any of the pages was read
+	held       int     // their bytes
 }
 
 func (r *roster) pastsLocked(reach, now int64) *pasts {
@@ -34,6 +37,7 @@ func (r *roster) pastsLocked(reach, now int64) *pasts {
 	}
 	ps := r.pasts[i]
 	if more := (len(r.ids)+pageLen-1)/pageLen - len(ps.uses); more > 0 {
+		ps.until = append(ps.until, make([]int64, more)...)
 		ps.uses, ps.pages = append(ps.uses, make([]uint16, more)...), append(ps.pages, make([]*store.Past, more)...)
 	}
 	return ps
@@ -55,13 +59,12 @@ func (r *roster) hintLocked(s *summary, uses int, sc *scratch) {
 }
 
 func (ps *pasts) bytes() int {
-	n := sizeOf(ps.uses) + sizeOf(ps.pages)
-	for _, p := range ps.pages {
-		if p != nil {
-			n += p.Bytes()
-		}
-	}
-	return n
+	return sizeOf(ps.uses) + sizeOf(ps.pages) + sizeOf(ps.until) + ps.held
+}
+
+func (ps *pasts) set(page int, p *store.Past, until int64) {
+	ps.held += p.Bytes() - ps.pages[page].Bytes()
+	ps.pages[page], ps.until[page] = p, until
 }
 
 // pastsVoid reports whether a checkpoint has made the roster's pasts useless.
@@ -86,8 +89,12 @@ func (r *roster) renewPasts(worth uint16, sc *scratch) error {
 		if err != nil {
 			return err
 		}
+		until := sc.now + pastAhead - 2*pollEvery
+		if past.Empty() {
+			until = forever
+		}
 		r.mu.Lock()
-		due.pages[due.page] = past
+		due.set(due.page, past, until)
 		r.mu.Unlock()
 		sc.pause()
 	}
@@ -112,13 +119,14 @@ func (r *roster) duePasts(now int64, worth uint16) (due []duePast) {
 			}
 			uses := ps.uses[page]
 			if unused = unused && uses == 0; uses < worth/2 || uses < worth && p == nil {
-				ps.pages[page] = nil
+				ps.set(page, nil, 0)
 				continue
 			}
-			if of = generation + 1; p == nil || !p.Of(generation) || !p.Empty() && now+2*pollEvery-ps.reach > p.To {
+			if of = generation + 1; ps.generation != generation || now >= ps.until[page] {
 				due = append(due, duePast{ps, page})
 			}
 		}
+		ps.generation = generation
 		return unused
 	})
 	r.pastsOf.Store(of)

@@ -31,6 +31,9 @@ type Flags byte
 const (
 	Falls Flags = 1 << iota // one may be below the one before
 	Stale                   // one may be a stale marker
+
+	// troubled says of a chunk that an earlier one of its run has a flag, or that the run may begin below the sample before it.
+	troubled
 )
 
 // Constants: ten to the power of each number of places, and the values that a chunk holds at each width.
@@ -147,7 +150,7 @@ func (a *Arena) addSlowly(c *chunk, v float64) {
 	n, kind := c.count(), c[kindAt]
 	least := kind % kindBits // one odd value must not make bits of all that follow
 	if n == 0 {
-		c.start(v, least, 0, flagsOf(v, v))
+		c.start(v, least, 0, flagsOf(v, v)|Flags(c[flagsAt]))
 		return
 	}
 	x, ok := toNumber(v, kind)
@@ -164,6 +167,9 @@ func (a *Arena) addSlowly(c *chunk, v float64) {
 		a.convert(c, v)
 	default:
 		flags, next := flagsOf(c.at(n-1), v), c[widthAt]
+		if c[flagsAt] != 0 {
+			flags |= troubled
+		}
 		c.setLink(a.seal(c))
 		if c.start(v, least, next, flags); c[kindAt] != kind {
 			c[widthAt] = 0

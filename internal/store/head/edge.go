@@ -16,17 +16,35 @@ func (b *Buffer) Times() Times {
 	return Times{b.line, b.n}
 }
 
-// WarmEdge reads what Cut and Ends will first need besides b.
-func (a *Arena) WarmEdge(b *Buffer, newTimes bool) (sum uint64) {
-	if b.n > uint32(b.open.count()) {
-		sum = uint64(chunkIn(a.pages, b.open.link())[countAt])
-	}
-	if newTimes && b.n > 1 {
+// WarmTimeline reads what Cut will need besides b.
+func (a *Arena) WarmTimeline(b *Buffer) uint64 {
+	if b.n > 1 {
 		if gaps := a.lines.all[b.line-1].gaps; len(gaps) > 0 {
-			sum += uint64(gaps[len(gaps)-1])
+			return uint64(gaps[len(gaps)-1])
 		}
 	}
-	return sum
+	return 0
+}
+
+// Behind returns a byte of the chunk before b's newest if so many of the newest values reach into that, and else one of b.
+func (a *Arena) Behind(b *Buffer, values uint32) *byte {
+	if count := uint32(b.open.count()); count < min(values, b.n) {
+		return &chunkIn(a.pages, b.open.link())[countAt]
+	}
+	return &b.open[countAt]
+}
+
+// Rises reports whether b's current run has no stale marker, and no value below the one before, be that in the run or not.
+func (b *Buffer) Rises() bool { return b.open[flagsAt] == 0 }
+
+// At returns value i of b's current run.
+func (a *Arena) At(b *Buffer, i uint32) float64 {
+	c, start := &b.open, b.n-uint32(b.open.count())
+	for start > i {
+		c = chunkIn(a.pages, c.link())
+		start -= uint32(c.count())
+	}
+	return c.at(uint(i - start))
 }
 
 // Begins returns the time of the first sample of b's current run, which must have one.
@@ -72,5 +90,5 @@ func (a *Arena) Ends(b *Buffer, cut *Cut) (first, last float64, flags Flags) {
 		c = chunkIn(a.pages, c.link())
 		start, flags = start-uint32(c.count()), flags|Flags(c[flagsAt])
 	}
-	return c.at(uint(cut.From - start)), last, flags
+	return c.at(uint(cut.From - start)), last, flags &^ troubled
 }

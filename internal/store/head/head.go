@@ -79,6 +79,9 @@ func (a *Arena) Append(b *Buffer, source uint64, t int64, v float64) int {
 	if step := (advance{b.line, b.n, t}); step != a.last || b.n == 0 {
 		if b.n == 0 {
 			a.mint.admit(t)
+			if _, before, known := b.Last(); !known || v < before {
+				b.open[flagsAt] = byte(troubled)
+			}
 		}
 		if size, a.last = a.lines.follow(b, source, t), step; b.line != step.line {
 			a.last = advance{}

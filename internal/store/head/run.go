@@ -72,7 +72,7 @@ func (r *Run) Read(out []float64, p block.Place, ends *block.Ends) (flags Flags)
 		if end = start; from >= to {
 			continue
 		}
-		if flags |= Flags(c[flagsAt]); ends == nil {
+		if flags |= Flags(c[flagsAt]) &^ troubled; ends == nil {
 			c.read(out[from:to], uint(from-start))
 		} else {
 			base, width, kind := c.base(), uint(c[widthAt]), c[kindAt]
