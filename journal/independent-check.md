@@ -407,7 +407,7 @@ The tests of the six promises and of the three named failures in `e2e` are uncha
 | `TestAStutteringNodeHoldsWritesOnce` | Raised likewise, to 4 s in all. That is still under the target; the worst case takes 3.3 s, sometimes in two waits |
 | `TestCopiesThatOutlastTheLogConverge` | **Was looser:** after a failure the simulated log kept 150 entries. Keeping some is right, as nodes do, but 30 are enough, and c888f77 has that |
 | `TestATypicalMixTakesAboutOneAndAHalfBytesASample` | **Looser,** from 1.5 to 1.55 bytes, in the commit that made single values readable. Its message does not say so |
-| `TestRacingReplicasStoreEachScrapeOnce` | **A little looser:** the replicas no longer send from opposite ends, and the first scrape is excused. That follows the choice for each series |
+| `TestRacingReplicasStoreEachScrapeOnce` | **A little looser:** the replicas no longer send from opposite ends, and the first scrape is excused. That follows the choice for each series. A second test now has the opposite ends, but [one assertion is not restored](pairs.md#what-still-is-mixed) |
 | `TestInstantsStayRightWhileTheirSamplesChange`, and the removed `TestAnInstantReadsOnlyTheEndOfALongWindow` | Their mechanism is gone. The comparison of values is the same |
 | the flood's allowed replies (b0f6a9c) | Right, and stricter: 400 only for writes and with the limit named, 422 only for queries, and no 413 |
 | `TestSeriesLimitSparesOtherSendersKnownSeries`, `TestEntriesAreVettedBeforeTheyAreLogged` | Right. They assert the new refusal, and the first asserts more |

@@ -34,6 +34,19 @@ What was tried:
 The table took 45 to 54 bytes a series. Not tried: senders repeat their order, so a table in insertion order could guess the next
 slot and avoid the cache miss.
 
+### Three more tries, none kept
+
+The model was one gateway on two cores with 18 nodes beside it, and `tidemark-bench run --scale 0.2 --queries 1`: 600,000 samples a second.
+A sample cost the gateway 550 to 680 ns. Snappy was a fifth of that, system calls and wake-ups a sixth, and the hash and the merge about a tenth each.
+
+| option | result |
+|---|---|
+| a snappy decoder that moves 64 bytes for every copy, with no loop (5a1e697) | 65 to 67 ns a sample on the benchmark's bodies, against the library's 67 to 69. Slower on `BenchmarkWrite`'s: 56 to 64 against 45 to 51 |
+| `maphash.Comparable`, which hashes a series in one call, and touching a round's parts before the merge | together 469 to 659 ns against 548 to 684, in six windows of 8 s each. The nodes, unchanged, fell by 4% beside the gateway's 7%. Alone the hash took 18 to 31 ns against 23 to 35 |
+
+Snappy takes about 120 ns a sample in the running gateway, nearly twice its time in a loop. So I suspect cold caches after each wake-up more than any one function.
+Not tried: huge pages, and skipping the walk over a known series' labels, which is 3%.
+
 ### A bug that every test passed
 
 Until 577ee04 the key of a 1.0 series included its first sample. The line was `end, more := f.at, f.next()`, and Go read `f.at` after
