@@ -58,6 +58,9 @@ func printPlan(s *sheet, rep planner.Report) {
 	}
 	if rep.Budget.Full {
 		s.line("The budget is full: some repeated queries have no summary. Raise the nodes' --memory, or add nodes.")
+		if b := rep.Budget; b.FullestNode != "" {
+			s.line("Each node has its own share of it. The fullest is %s, at %.0f%%.", b.FullestNode, 100*b.FullestShare)
+		}
 	}
 	if rep.Frozen {
 		s.line("The plan is frozen; `tidemark plan unfreeze` lets it follow demand again.")

@@ -83,3 +83,16 @@ func TestRepeatsThatDoNotFitWaitForTheNextDigest(t *testing.T) {
 	require.Len(t, reported, shapes)
 	require.Greater(t, digests, 1)
 }
+
+func TestARecapRepeatsOnlyWhatIsKnownToBeRecent(t *testing.T) {
+	for jump, repeated := range map[time.Duration]int{time.Minute: 1, 6 * time.Minute: 0, -time.Hour: 0} {
+		now := time.Unix(1e9, 0)
+		table := New(Config{Now: func() time.Time { return now }})
+		l := leaf.New(leaf.Leaf{Series: "_", Matchers: []*labels.Matcher{labels.MustNewMatcher(labels.MatchEqual, "__name__", "m")}})
+		table.Record(Observation{Leaf: l, Grid: leaf.Instant(now.UnixMilli()), Request: leaf.Instant(now.UnixMilli())})
+		require.Len(t, table.Digest().Needs, 1)
+		now = now.Add(jump)
+		table.Recap()
+		require.Len(t, table.Digest().Earlier, repeated, jump)
+	}
+}

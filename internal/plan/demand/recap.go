@@ -83,6 +83,9 @@ func readEarlier(r *wire.Reader) (all []Earlier) {
 
 // add dates a digest, gives it its share of what is owed, and remembers it.
 func (s *sent) add(d *Digest, now int64) {
+	if now < s.last-minute { // The clock has gone back, so their ages are not known.
+		*s = sent{}
+	}
 	s.last = max(s.last+1, now)
 	d.At = s.last
 	old := 0

@@ -9,6 +9,7 @@ import (
 	"slices"
 	"time"
 
+	"harborline.example/tidemark/internal/cluster"
 	"harborline.example/tidemark/internal/plan"
 	"harborline.example/tidemark/internal/read/shared/leaf"
 	"harborline.example/tidemark/internal/wire"
@@ -38,6 +39,9 @@ type BudgetReport struct {
 	UsedBytes int64   `json:"used_bytes"`
 	Cores     float64 `json:"cores"`
 	UsedCores float64 `json:"used_cores"`
+	// Each node has a budget of its own, so one can be full while the sum is not.
+	FullestNode  cluster.ID `json:"fullest_node,omitempty"`
+	FullestShare float64    `json:"fullest_share"`
 }
 
 // SummaryReport describes one summary. Bytes and Cores count every warm copy.
@@ -112,12 +116,14 @@ func (pl *Planner) report(p *plan.Plan, f plan.Fleet, sel Selection, have uint64
 	pl.mu.Lock()
 	r := pl.newRound(now, p, f)
 	misses, all := r.topMisses(), sel.rank(p, func(id plan.ID) *usage { return pl.usage[id] }, now)
+	fullest, share := pl.fullestLocked()
 	pl.mu.Unlock()
 	page, found := sel.pick(p, all)
 	rep := describe(p, found)
 	rep.Measured, rep.Misses = true, misses
 	rep.Budget.Bytes, rep.Budget.UsedBytes = r.budget.Bytes, r.used.Bytes
 	rep.Budget.Cores, rep.Budget.UsedCores = r.budget.Upkeep.Minutes(), r.used.Upkeep.Minutes()
+	rep.Budget.FullestNode, rep.Budget.FullestShare = fullest, share
 	head, err := json.Marshal(rep)
 	b := binary.AppendVarint(wire.AppendBytes(nil, head), wall.UnixMilli())
 

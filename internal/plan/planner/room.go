@@ -90,6 +90,16 @@ func usable(b telemetry.Budget) telemetry.Budget {
 	return telemetry.Budget{Bytes: b.Bytes / 5 * 4, Upkeep: b.Upkeep / 5 * 4}
 }
 
+// fullestLocked returns the node that holds the largest share of what the planner may fill there.
+func (pl *Planner) fullestLocked() (fullest cluster.ID, share float64) {
+	for node, a := range pl.accounts {
+		if s := float64(a.used) / float64(max(usable(a.budget).Bytes, 1)); s > share {
+			fullest, share = node, s
+		}
+	}
+	return fullest, share
+}
+
 // claims returns what a summary takes, with its nodes' memory from index firstNode on. A node that has not measured it gets
 // an even share of cost for each shard.
 func (rm *room) claims(l *leaf.Leaf, id plan.ID, cost telemetry.Budget) []claim {

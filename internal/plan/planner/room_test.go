@@ -38,7 +38,8 @@ func TestEachNodeHasItsOwnBudget(t *testing.T) {
 			every(60, func() { ask(elsewhere) })(second)
 		})
 		require.Equal(w, []int{10, 0, 3}, []int{ask(often), ask(seldom), ask(elsewhere)})
-		require.True(w, w.plan.Policy.BudgetFull)
+		budget := w.report().Budget
+		require.Equal(w, []any{true, cluster.ID("n"), 1.0}, []any{budget.Full, budget.FullestNode, budget.FullestShare})
 		for expr, times := range w.added {
 			require.Equal(w, 1, times, expr)
 		}
