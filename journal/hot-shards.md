@@ -72,8 +72,22 @@ Gateways now send an expression's range reads to one holder only, so the others 
 
 A reader also had to end cooler than the hot node was, and was added alone. For a shard far hotter than the rest no single node qualified, and it stayed as it was. Now as many come at once as it takes.
 
+## The widest reads
+
+A wide exact read waits for its slowest shard, and nodes share machines. It was spread evenly over nodes, but not over their machines. A gateway now counts zones too, and trades a crowded choice against a neighbour's.
+In `TestAWideReadIsSpreadOverMachines`, the most shards on one machine:
+
+| shards, machines | by nodes | by zones too |
+|---|---|---|
+| 24, 100 | 1.95 | 1.00 |
+| 48, 100 | 2.46 | 1.02 |
+| 48, 25 | 3.74 | 2.62 |
+
+A read of unknown size used to count as wide, which tripled the frames of most ad hoc queries. On 48 nodes or more it is now spread only if it names no job, instance, pod or namespace. The largest metrics lose nothing by that, since their shards share no node.
+
 | not built | why |
 |---|---|
+| each holder reads a third of a shard's series | It triples the replies of a query that groups by anything but the source, and a gateway's link is what large queries wait for. Once each shard has a machine to itself, 48 shards use half of all cores already. |
 | weights that follow measured CPU | Reads' share of CPU changes by the hour, so the balance would too, and each move copies a shard's history. Parting large shards gets most of it from series alone. |
 | holders that each keep a slice of the series | It divides upkeep, which readers do not. But every query of a hot metric would send a frame to each slice, and a node must compute all its summaries again when its slice changes. |
 

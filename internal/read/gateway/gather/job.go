@@ -16,6 +16,7 @@ type job struct {
 	summary bool // only warm replicas can answer, and there is something else to try if they will not
 	inUse   bool // the summary has answered lately, so a replica that lacks it is behind the others
 	wide    bool
+	spread  bool   // over all the holders
 	seed    uint64 // if not 0, the shardapi.Affinity that it keeps to
 
 	state []shardState

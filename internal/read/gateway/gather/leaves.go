@@ -13,6 +13,7 @@ import (
 	"github.com/prometheus/prometheus/model/labels"
 
 	"harborline.example/tidemark/internal/cluster"
+	"harborline.example/tidemark/internal/cluster/placement"
 	"harborline.example/tidemark/internal/plan"
 	"harborline.example/tidemark/internal/read/gateway/hint"
 	"harborline.example/tidemark/internal/read/gateway/timing"
@@ -25,6 +26,8 @@ import (
 const (
 	// wideSamples is about where the work of an exact read outweighs two more messages.
 	wideSamples = 200_000
+	// With manyNodes, the shards that share a node are those of a small metric, so a part of them is not worth more frames.
+	manyNodes = 48
 	// maxCandidates bounds the summaries that one leaf tries.
 	maxCandidates = 3
 )
@@ -253,7 +256,7 @@ func (l *leaves) start(i int) *job {
 	case l.q.AttestOnly || l.forView:
 		return nil
 	default:
-		j.wide = l.g.isWide(rd)
+		j.wide, j.spread = l.g.widthOf(rd)
 	}
 	if l.narrow(j); j.wide && l.q.OnWide != nil {
 		l.q.OnWide()
@@ -390,13 +393,23 @@ func (l *leaves) accept(it item, reply *shardapi.Answer, resp *shardapi.Response
 	return l.q.Charge(state.tableBytes - before)
 }
 
-// isWide guesses whether an exact read is large, from the last one whose selector had the same shape.
-func (g *Gatherer) isWide(rd *Read) bool {
+// widthOf guesses whether an exact read is large, from the last one whose selector had the same shape, and whether to ask every holder.
+func (g *Gatherer) widthOf(rd *Read) (wide, spread bool) {
 	if rd.Grid.N == 0 {
-		return false
+		return false, false
 	}
 	last, known := g.sizes.Get(SelectorShape(rd.Leaf))
-	return !known || last.samplesPerMilli*rd.span()+float64(last.series)*float64(rd.Grid.N) > wideSamples
+	if !known {
+		return true, g.currentRoutes().nodes < manyNodes || !slices.ContainsFunc(rd.Leaf.Matchers, picksSources)
+	}
+	wide = last.samplesPerMilli*rd.span()+float64(last.series)*float64(rd.Grid.N) > wideSamples
+	return wide, wide
+}
+
+// picksSources reports whether a matcher is likely to leave a small part of the fleet.
+func picksSources(m *labels.Matcher) bool {
+	return slices.Contains([]string{model.JobLabel, model.InstanceLabel, placement.PodLabel, "namespace"}, m.Name) &&
+		(m.Type == labels.MatchEqual || m.Type == labels.MatchRegexp && len(m.SetMatches()) > 0)
 }
 
 // A size is what an exact read found.

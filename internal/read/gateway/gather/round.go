@@ -153,6 +153,9 @@ func (r *round) dispatch() error {
 	var stuck error
 	for n := 0; n < len(r.jobs); n++ { // Giving up adds jobs.
 		j, first := r.jobs[n], len(choices)
+		if r.sent == 0 {
+			choices = slices.Grow(choices, j.left)
+		}
 		for i := 0; i < len(j.state) && j.left > 0; i++ {
 			if j.state[i] != wanted {
 				continue
@@ -160,7 +163,7 @@ func (r *round) dispatch() error {
 			options, hope, why := p.options(j, i)
 			switch {
 			case len(options) > 0:
-				choices = append(choices, choice{job: n, shard: i, wide: j.wide, loyal: j.seed != 0, seed: cmp.Or(j.seed, r.seed), options: options})
+				choices = append(choices, choice{job: n, shard: i, wide: j.spread, loyal: j.seed != 0, seed: cmp.Or(j.seed, r.seed), options: options})
 			case hope:
 			case j.summary:
 				j.left, choices = 0, choices[:first]
