@@ -19,6 +19,8 @@ type Listing struct {
 	key    index.Key
 	found  map[string]bool
 	shapes map[string]bool // the sets of names that are in found
+	shared *sharedHashes
+	news   []int // scratch
 	bytes  int
 	// allLive adds the live series that have no sample in the range.
 	allLive bool
@@ -26,12 +28,17 @@ type Listing struct {
 
 // ListNames returns an empty Listing of label names.
 func ListNames() *Listing {
-	return &Listing{key: index.Key{Names: true}, found: map[string]bool{}, shapes: map[string]bool{}}
+	return &Listing{key: index.Key{Names: true}, found: map[string]bool{}, shapes: map[string]bool{}, shared: new(sharedHashes)}
 }
 
 // ListValues returns an empty Listing of a label's values.
 func ListValues(name string) *Listing {
-	return &Listing{key: index.Key{Label: name}, found: map[string]bool{}}
+	return &Listing{key: index.Key{Label: name}, found: map[string]bool{}, shared: new(sharedHashes)}
+}
+
+// Fork returns an empty Listing for another goroutine. It may leave out what l or another fork has, so one must Absorb all the others.
+func (l *Listing) Fork() *Listing {
+	return &Listing{key: l.key, found: map[string]bool{}, shapes: map[string]bool{}, allLive: l.allLive, shared: l.shared}
 }
 
 // WithAllLive makes l gather from every live series that matches, whatever its times, and returns it.
@@ -88,6 +95,9 @@ func (sh *Shard) List(l *Listing, ms []*labels.Matcher, mint, maxt int64) error 
 	live := &sh.live
 	files, mint, err := sh.selectMemory(ms, mint, maxt, func(mint int64) {
 		overlaps := func(slot uint32) bool { return l.allLive || live.at(slot).overlaps(mint, maxt) }
+		if len(ms) == 0 && sh.listVariety(l, overlaps) {
+			return
+		}
 		if l.key.Label == segment.NameLabel && !slices.ContainsFunc(ms, notOnName) {
 			live.eachMetric(ms, func(m *metric, _ []*labels.Matcher) {
 				if !l.has(m.name) && slices.ContainsFunc(m.Slots, overlaps) {
@@ -121,26 +131,30 @@ func notOnName(m *labels.Matcher) bool { return !onName(m) }
 // nameless indexes all the live series of a shard as if they were one metric. It is built by the first query that says
 // nothing of names, and dropped at each sweep, so a shard that gets no such queries pays nothing.
 type nameless struct {
-	build sync.Mutex // readers share the shard's lock, and one of them builds
-	index *metric
+	build     sync.Mutex // readers share the shard's lock, and one of them builds
+	index     *metric
+	varieties []*variety
 }
 
 // eachIndex visits indexes that together hold every series that can match, and gives the matchers that are left to test.
 // The caller holds mu.
 func (sh *Shard) eachIndex(ms []*labels.Matcher, visit func(m *metric, rest []*labels.Matcher)) {
-	l := &sh.live
 	if slices.ContainsFunc(ms, onName) {
-		l.eachMetric(ms, visit)
+		sh.live.eachMetric(ms, visit)
 		return
 	}
+	visit(sh.namelessIndex(), ms)
+}
+
+func (sh *Shard) namelessIndex() *metric {
+	l := &sh.live
 	sh.nameless.build.Lock()
+	defer sh.nameless.build.Unlock()
 	if sh.nameless.index == nil {
 		sh.nameless.index = &metric{Metric: index.Metric{Slots: make([]uint32, 0, len(l.series))}, typed: true}
 		for _, m := range l.metrics {
 			sh.nameless.index.Slots = append(sh.nameless.index.Slots, m.Slots...)
 		}
 	}
-	all := sh.nameless.index
-	sh.nameless.build.Unlock()
-	visit(all, ms)
+	return sh.nameless.index
 }
