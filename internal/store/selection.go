@@ -10,6 +10,7 @@ import (
 	"github.com/prometheus/prometheus/model/labels"
 	"github.com/prometheus/prometheus/schema"
 
+	"harborline.example/tidemark/internal/store/index"
 	"harborline.example/tidemark/internal/store/segment"
 	"harborline.example/tidemark/internal/write/batch"
 )
@@ -23,7 +24,8 @@ type Selection struct {
 	mint, maxt int64
 
 	oneRead, allLive bool
-	names            []string // the labels that are needed, or nil for all
+	names            []string      // the labels that are needed, or nil for all
+	liveAs           labels.Labels // unless empty
 	classes          classes
 
 	begun  bool
@@ -90,6 +92,12 @@ func (sel *Selection) ForOneRead(names []string) *Selection {
 		sel.names = slices.DeleteFunc(append([]string{}, names...), schema.IsMetadataLabel)
 		sel.classes.names = append(slices.Clone(sel.names), metadataLabels()...)
 	}
+	return sel
+}
+
+// LiveAs gives the live series lset for their labels, and no class, and returns sel. It is for a caller that knows them already.
+func (sel *Selection) LiveAs(lset labels.Labels) *Selection {
+	sel.liveAs = lset
 	return sel
 }
 
@@ -186,7 +194,13 @@ func (sel *Selection) begin() error {
 func (sel *Selection) listLive(m *metric, ms []*labels.Matcher) {
 	l := &sel.sh.live
 	rows := m.Arranged(ms, l, l.compare)
-	classes, first := sel.classesOf(m, len(rows))
+	var (
+		classes index.Classes
+		first   uint32
+	)
+	if sel.liveAs.IsEmpty() {
+		classes, first = sel.classesOf(m, len(rows))
+	}
 	live := slices.Grow(sel.live, len(rows))
 	for _, row := range rows {
 		live = append(live, listed{m.Slots[row], first + classes.Of(row)})
@@ -219,7 +233,7 @@ func (sel *Selection) appendLive(dst []Series, some []listed) []Series {
 		h := &dst[len(dst)-1]
 		if h.key, h.ref = s.key, batch.MakeRef(x.slot, s.gen); gone != nil {
 			h.lset = gone.lset
-		} else {
+		} else if h.lset = sel.liveAs; h.lset.IsEmpty() {
 			h.lset = sel.classes.labelsOf(l, x)
 		}
 		if h.class, h.life, h.filed = x.class, (coarseRange{}), false; sel.oneRead {

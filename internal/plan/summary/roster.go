@@ -87,6 +87,14 @@ func (r *roster) findLocked(id store.ID) (int32, bool) {
 	return n - 1, n > 0
 }
 
+// findAfterLocked is findLocked for the series of a selection. Those come in one order, so most follow the one before.
+func (r *roster) findAfterLocked(before int32, id store.ID) (int32, bool) {
+	if n := before + 1; int(n) < len(r.ids) && r.ids[n].Same(id) {
+		return n, true
+	}
+	return r.findLocked(id)
+}
+
 // enrollLocked returns the number of a series, with one more hold on it.
 func (r *roster) enrollLocked(id store.ID, now int64) int32 {
 	n, known := r.findLocked(id)

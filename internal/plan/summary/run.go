@@ -103,11 +103,14 @@ type pass struct {
 	takers []taker
 	// classes has the needs of some classes of dead series, which the store tells apart by the labels that the runs use.
 	classes map[uint32][]need
+	// unlabelled says that live series come without their labels, since nearly all are members.
+	unlabelled bool
 
 	// These are for one batch. The needs of series i end at ends[i].
 	series []store.Series
 	needs  []need
 	ends   []int
+	known  []numbered
 	view   partial.Steps
 }
 
@@ -126,6 +129,9 @@ func compute(runs []*run, matchers []*labels.Matcher, sc *scratch, between func(
 		return
 	}
 	selection := p.store().Selection(matchers, ps.grid.Start-p.summary.leaf.Reach+1, ps.grid.End()).ForOneRead(labelsFor(runs))
+	if ps.unlabelled = !slices.ContainsFunc(runs, func(r *run) bool { return r.part.summary.needsLabels }); ps.unlabelled {
+		selection.LiveAs(p.summary.name)
+	}
 	var batch []store.Series
 	for {
 		var err error
@@ -173,7 +179,17 @@ func (ps *pass) add(batch []store.Series, between func() bool) error {
 		return errFeedLost
 	}
 	ps.series, ps.needs, ps.ends = ps.series[:0], ps.needs[:0], append(ps.ends[:0], 0)
-	for i, known := range p.feed.roster.entriesOf(batch) {
+	ps.known = p.feed.roster.entriesOf(ps.known, batch)
+	for i, known := range ps.known {
+		if s := &batch[i]; ps.unlabelled && s.Ref() != 0 && known.is(revenant) {
+			with, found, err := p.feed.labelled(s.ID, ps.grid.Start-p.summary.leaf.Reach+1)
+			if err != nil {
+				return err
+			} else if !found { // The floor has passed it.
+				continue
+			}
+			*s = with
+		}
 		if ps.findNeeds(batch[i], known); len(ps.needs) > ps.ends[len(ps.series)] {
 			ps.series, ps.ends = append(ps.series, batch[i]), append(ps.ends, len(ps.needs))
 		}
@@ -213,15 +229,17 @@ type numbered struct {
 	number int32
 }
 
-func (r *roster) entriesOf(series []store.Series) []numbered {
-	out := make([]numbered, len(series))
+// entriesOf returns the entries of some series, in out's memory.
+func (r *roster) entriesOf(out []numbered, series []store.Series) []numbered {
+	out = resize(out, len(series))
 	r.mu.Lock()
 	defer r.mu.Unlock()
+	n, known := int32(-1), false
 	for i := range series {
-		if n, known := r.findLocked(series[i].ID); known {
+		if n, known = r.findAfterLocked(n, series[i].ID); known {
 			out[i] = numbered{r.entries[n], n}
 		} else {
-			out[i].number = -1
+			out[i] = numbered{number: -1}
 		}
 	}
 	return out

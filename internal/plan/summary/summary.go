@@ -77,10 +77,10 @@ func newSummary(def *plan.Summary, program *kernel.Program) *summary {
 
 // groupNames returns the labels of a series that the summary needs besides its kind, or nil for all.
 func (s *summary) groupNames() []string {
-	if s.needsLabels || s.leaf.Without || s.leaf.Op.PerSeries() {
+	if l := s.leaf; !s.shares || l.Without || l.Op.PerSeries() || s.needsLabels && l.Op != leaf.Distinct {
 		return nil
 	}
-	return append([]string{}, s.leaf.Grouping...)
+	return append(append([]string{}, s.leaf.Grouping...), s.leaf.Of...)
 }
 
 // batchFor returns how many members to take between two chances for other work to run.

@@ -105,8 +105,8 @@ func (r *roster) enroll(series []store.Series, numbers, unseen []int32, now int6
 	defer r.mu.Unlock()
 	n := int32(-1)
 	for i := range series {
-		// Selections come in one order, so most series follow the one before.
-		if n++; int(n) < len(r.ids) && r.ids[n] == series[i].ID {
+		if next, known := r.findAfterLocked(n, series[i].ID); known {
+			n = next
 			r.holdLocked(n)
 		} else {
 			n = r.enrollLocked(series[i].ID, now)
