@@ -17,7 +17,8 @@ type job struct {
 	inUse   bool // the summary has answered lately, so a replica that lacks it is behind the others
 	wide    bool
 	spread  bool   // over all the holders
-	seed    uint64 // if not 0, the shardapi.Affinity that it keeps to
+	seed    uint64 // if not 0, it takes the place of the round's in choosing among replicas
+	loyal   bool   // it keeps to the one that the seed ranks highest
 
 	state []shardState
 	left  int // shards with no accepted reply; 0 also once the job has been given up

@@ -251,7 +251,7 @@ func (l *leaves) start(i int) *job {
 	case a.Summary != nil:
 		// A replica prepares an expression's steps only while they are read there, and once for all its summaries.
 		if j.summary, j.inUse = true, rd.HadSummary; max(rd.Grid.N, rd.Cover.N) > 1 {
-			j.seed = xxhash.Sum64String(rd.Leaf.Metric()) ^ xxhash.Sum64String(rd.Leaf.Series)
+			j.seed, j.loyal = uint64(shardapi.AffinityOf(rd.Leaf)), true
 		}
 	case l.q.AttestOnly || l.forView:
 		return nil

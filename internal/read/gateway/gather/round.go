@@ -163,7 +163,7 @@ func (r *round) dispatch() error {
 			options, hope, why := p.options(j, i)
 			switch {
 			case len(options) > 0:
-				choices = append(choices, choice{job: n, shard: i, wide: j.spread, loyal: j.seed != 0, seed: cmp.Or(j.seed, r.seed), options: options})
+				choices = append(choices, choice{job: n, shard: i, wide: j.spread, loyal: j.loyal, seed: cmp.Or(j.seed, r.seed), options: options})
 			case hope:
 			case j.summary:
 				j.left, choices = 0, choices[:first]
