@@ -86,7 +86,7 @@ type Entry struct {
 	// Shared is the grid of the last ancestor that came from another gateway or went to one, if any did.
 	Shared leaf.Grid
 
-	tailFrom  int64    // the first step of the tail that it was made with
+	tailFrom  int64    // the first step that its windows serve
 	columns   []column // sorted by labels
 	notes     []string // includes those of every step
 	timedFrom int64
@@ -163,26 +163,46 @@ func (e *Entry) splice(g leaf.Grid, t *Tail) *Entry {
 
 // HasWindow reports whether any of e's leaves has one that reaches so near to the end of want that few steps lie beyond it.
 func (e *Entry) HasWindow(want leaf.Grid) bool {
-	return slices.ContainsFunc(e.Sources, func(s Source) bool { return s.Window != nil && Lacks(e.Grid, want) < s.Window.Grid.N })
+	return slices.ContainsFunc(e.Sources, func(s Source) bool { return s.Window != nil && Lacks(e.Grid, want) < 2*s.Window.Grid.N })
 }
 
-// DropWindows leaves e only its result. e must not have been shared yet.
-func (e *Entry) DropWindows() {
+// Shorten drops from e's windows the steps before a time, which the next refresh is not expected to read. e must not have been shared yet.
+func (e *Entry) Shorten(from int64) {
+	by := (min(from, e.Grid.End()) - e.tailFrom) / e.Grid.Step * e.Grid.Step
+	if by <= 0 || e.windowBytes() == 0 {
+		return
+	}
+	e.tailFrom += by
 	for i := range e.Sources {
-		e.Sources[i].Window, e.Sources[i].Bands = nil, nil
+		e.Sources[i].Window = e.Sources[i].Window.Without(by)
 	}
 }
 
-// Bytes estimates the memory that e holds.
-func (e *Entry) Bytes() int64 {
-	n := e.SentBytes()
+// ReadBy keeps another gateway's clock from making writes look late. It returns e, which must not have been shared yet.
+func (e *Entry) ReadBy(now time.Time) *Entry {
+	if e.Read.After(now) {
+		e.Read = now
+	}
+	return e
+}
+
+func (e *Entry) withoutWindows() *Entry {
+	plain := *e
+	plain.Sources = slices.Clone(e.Sources)
+	for i := range plain.Sources {
+		plain.Sources[i].Window, plain.Sources[i].Bands = nil, nil
+	}
+	return &plain
+}
+
+func (e *Entry) windowBytes() (n int64) {
 	for _, s := range e.Sources {
 		n += int64(s.Window.Bytes() + s.Bands.Bytes())
 	}
 	return n
 }
 
-// SentBytes is Bytes without the windows, which are not encoded.
+// SentBytes estimates the memory that e holds, without the windows and bands, which are not encoded.
 func (e *Entry) SentBytes() int64 {
 	n := 256
 	for _, s := range e.Sources {

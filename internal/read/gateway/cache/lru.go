@@ -21,7 +21,7 @@ const newShare = 16
 
 // LRU is a map bounded in bytes, which also lets go of idle items. It is safe for concurrent use.
 type LRU[K comparable, V any] struct {
-	limit int64
+	limit, largest int64
 
 	mu        sync.Mutex
 	new, used list[K, V]
@@ -41,7 +41,7 @@ type item[V any] struct {
 
 // NewLRU returns an empty map that holds at most limit bytes.
 func NewLRU[K comparable, V any](limit int64) *LRU[K, V] {
-	c := &LRU[K, V]{limit: limit, idle: minIdle}
+	c := &LRU[K, V]{limit: limit, largest: limit / 8, idle: minIdle}
 	for _, l := range []*list[K, V]{&c.new, &c.used} {
 		// This fails only for a size below 1.
 		l.LRU, _ = simplelru.NewLRU(math.MaxInt, func(_ K, it *item[V]) { l.bytes -= it.bytes })
@@ -90,16 +90,13 @@ func (c *LRU[K, V]) useLocked(key K) *item[V] {
 	return it
 }
 
-// Admits reports whether a value is small enough to be kept.
-func (c *LRU[K, V]) Admits(bytes int64) bool { return bytes <= c.limit/8 }
-
-// Put sets the value of key. A value that c does not admit only removes the old one.
+// Put sets the value of key. A value that is too large, by default over an eighth of the limit, only removes the old one.
 func (c *LRU[K, V]) Put(key K, value V, bytes int64, now time.Time) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	// Replacing allocates nothing: a goroutine that allocates may be made to help the collector, with the lock held.
 	switch it := c.useLocked(key); {
-	case !c.Admits(bytes):
+	case bytes > c.largest:
 		c.used.Remove(key)
 	case it != nil:
 		c.used.bytes += bytes - it.bytes
@@ -107,6 +104,19 @@ func (c *LRU[K, V]) Put(key K, value V, bytes int64, now time.Time) {
 	default:
 		c.new.add(key, &item[V]{value, bytes, now})
 	}
+	c.evictLocked(now)
+}
+
+// Remove drops the value of key.
+func (c *LRU[K, V]) Remove(key K, now time.Time) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	c.new.Remove(key)
+	c.used.Remove(key)
+	c.evictLocked(now)
+}
+
+func (c *LRU[K, V]) evictLocked(now time.Time) {
 	for {
 		full, tooMany, idle := c.new.bytes+c.used.bytes > c.limit, c.new.bytes > c.limit/newShare, c.new.idleFor(now)
 		switch {

@@ -24,7 +24,7 @@ func Lacks(have, want leaf.Grid) int {
 // WorthMoving reports whether an entry like e should cross the network to spare the nodes so many steps. For a wide
 // query with a small result a few are enough. It judges cost alone, so a wrong guess changes no answer.
 func (e *Entry) WorthMoving(steps int) bool {
-	return steps > e.Grid.N/2 || int64(steps)*StepCost(e.Sources) > tripCells+int64(len(e.columns)*e.Grid.N)/4
+	return steps > e.Grid.N/2 || int64(steps)*StepCost(e.Sources) > tripCells+int64(len(e.columns)*e.Grid.N)/2
 }
 
 // StepCost returns what one more step of some leaves costs the nodes, in values that they read and send.

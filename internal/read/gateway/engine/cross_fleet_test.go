@@ -120,6 +120,9 @@ func (f *fleet) start(name string) {
 	if g.ExchangeAll(); name != "ahead" {
 		g.PatchAll()
 	}
+	if name == "behind" || name == "ahead" {
+		g.DelegateAll()
+	}
 	if name == "sliced" || f.r.IntN(2) == 0 {
 		g.JoinOnShards()
 	}

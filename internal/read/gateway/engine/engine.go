@@ -75,7 +75,7 @@ type Engine struct {
 	gatherer *gather.Gatherer
 
 	splits         *cache.LRU[splitKey, *query]
-	results        *cache.LRU[cache.Key, *cache.Entry]
+	results        *cache.Results
 	drift          *cache.LRU[driftKey, *drift]
 	lateness       *cache.Lateness
 	exchange       *exchange.Exchange
@@ -89,6 +89,7 @@ type Engine struct {
 	widest         int // the most steps to evaluate at once, however little memory they take
 	breadths       breadths
 	leastExchanged int64
+	leastDelegated int64
 	leastPatched   int64
 	leastGain      int64 // for which a join is sent to the shards
 
@@ -115,9 +116,10 @@ func New(cfg Config) *Engine {
 			Source: cfg.Source, Pool: cfg.Pool, Patience: cfg.Patience, HotReads: cfg.HotReads, Registerer: cfg.Registerer,
 		}),
 		splits:         cache.NewLRU[splitKey, *query](cfg.Memory / 16),
-		results:        cache.NewLRU[cache.Key, *cache.Entry](cfg.Memory / 4),
+		results:        cache.NewResults(cfg.Memory / 4),
 		drift:          cache.NewLRU[driftKey, *drift](cfg.Memory / 256),
 		lateness:       cache.NewLateness(),
+		leastDelegated: leastDelegated,
 		leastPatched:   leastPatched,
 		leastExchanged: leastExchanged,
 		admission:      sched.NewAdmission(cmp.Or(cfg.Cores, sched.Process()), int(cfg.Memory/openBytes), cfg.Now),
@@ -132,7 +134,7 @@ func New(cfg Config) *Engine {
 		}),
 	}
 	x := cfg.Exchange
-	x.Pool, x.Results, x.Now, x.Registerer = cfg.Pool, e.results, cfg.Now, cfg.Registerer
+	x.Pool, x.Results, x.Answer, x.Now, x.Registerer = cfg.Pool, e.results, e.answerFor, cfg.Now, cfg.Registerer
 	e.exchange = exchange.New(x)
 	e.register(promauto.With(cfg.Registerer))
 	return e
@@ -189,13 +191,16 @@ func (e *Engine) Query(ctx context.Context, req Request) (*Result, error) {
 		q = out.q
 	}
 	// A query that was refused or timed out still shows demand, and a summary is its cure. One that was stopped does not.
-	if !req.Exact && (err == nil || fault.KindOf(err) == fault.KindRefused || ctx.Err() != nil && !errors.Is(context.Cause(ctx), running.ErrStopped)) {
+	// A delegated one has shown it at its home.
+	if !req.Exact && (err == nil && !out.delegated || fault.KindOf(err) == fault.KindRefused || ctx.Err() != nil && !errors.Is(context.Cause(ctx), running.ErrStopped)) {
 		e.recordDemand(q, req, out, dashboard)
 	}
 	if err != nil {
 		return nil, err
 	}
-	e.answers.WithLabelValues(out.Trace.Path).Inc()
+	if !req.delegated {
+		e.answers.WithLabelValues(out.Trace.Path).Inc()
+	}
 	res := out.Result
 	return &res, nil
 }

@@ -91,6 +91,58 @@ func TestAnotherGatewaysEntryHidesNoLateSample(t *testing.T) {
 	}
 }
 
+func TestAWideRefreshIsEvaluatedAtItsHome(t *testing.T) {
+	f := newLateFleet(t, small, 40, 12*minute)
+	all, rng := f.gateways("", "", ""), rand.New(rand.NewPCG(1, 0))
+	for _, g := range all {
+		g.PatchAll()
+		g.DelegateAll()
+	}
+	texts := []string{latePanels()[1][1], latePanels()[2][1], `sum(rate(requests_total[1m])) + sum(sort(errors_total))`, `quantile(0.5, errors_total)`}
+	for round := range 24 {
+		f.advance(5*second + rng.Int64N(20*second))
+		f.write(f.pods[round].series("requests_total", "0"), promql.FPoint{T: f.now.Load() - rng.Int64N(6*minute) - 1, F: 5})
+		f.upkeep()
+		for _, text := range texts {
+			req := (&panel{query: text, span: 8 * minute, step: 15 * second}).request(f.now.Load())
+			if round == 12 {
+				all[0].warm(req)
+			}
+			res := all[round%len(all)].check(req)
+			require.True(t, round < 12 || res.Trace.Path == engine.PathSummary && res.Trace.PlanVersion == f.Plan().Version, "%+v", res.Trace)
+			settle(all)
+		}
+	}
+	answered, patched := 0, 0
+	for _, g := range all {
+		answered, patched = answered+g.labelled("exchange_delegations", "answered"), patched+g.total("engine_patches")
+	}
+	require.Greater(t, answered, 12*len(texts))
+	require.Positive(t, patched)
+}
+
+func TestAHomeThatDoesNotAnswerFailsNoQuery(t *testing.T) {
+	for name, answer := range map[string]rpc.Handler{
+		"late":     func(ctx context.Context, _ []byte) ([]byte, error) { <-ctx.Done(); return nil, ctx.Err() },
+		"failed":   func(context.Context, []byte) ([]byte, error) { return nil, context.Canceled },
+		"none":     func(context.Context, []byte) ([]byte, error) { return nil, nil },
+		"answered": func(context.Context, []byte) ([]byte, error) { return []byte{1, 2, 3}, nil },
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			w := hourOfData(t)
+			w.member("other").Handle(rpc.Method{Name: "cache.answer"}, answer)
+			g := w.gateway(engine.Config{Exchange: exchange.Config{Self: "self"}})
+			g.DelegateAll()
+			g.check(engine.Request{Query: `g`, End: noon}) // So it is known to be too small to fetch.
+			for i := range 20 {
+				g.check(lastHour(fmt.Sprint(`sum(g) + `, i/2), w.now.Add(15*second)))
+			}
+			require.Positive(t, g.labelled("exchange_delegations", name))
+		})
+	}
+}
+
 func TestBuildsKeepTheirEntriesApart(t *testing.T) {
 	w := hourOfData(t)
 	all := w.gateways("old", "new")

@@ -31,3 +31,6 @@ func (e *Engine) PatchAll() { e.leastPatched = 0 }
 
 // ExchangeAll makes e share its results with other gateways, however small.
 func (e *Engine) ExchangeAll() { e.leastExchanged = 0 }
+
+// DelegateAll makes e have the home evaluate every query with a small result, however little it reads.
+func (e *Engine) DelegateAll() { e.leastDelegated = 0 }

@@ -32,6 +32,7 @@ type query struct {
 	sizes      []atomic.Int64 // the series that each leaf last read; only for a query with joins
 	refuted    atomic.Int64   // when the data last contradicted what its mode assumes, in milliseconds
 	width      atomic.Int64   // the most steps that are expected to fit in memory; 0 until some have not
+	homeTook   atomic.Int64   // the nanoseconds in which its home last answered it
 	mode       split.Mode
 	shape      uint64 // of its selectors
 	kept       bool   // its results are worth caching

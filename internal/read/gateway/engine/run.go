@@ -60,6 +60,7 @@ type outcome struct {
 	q            *query // as it was split in the end
 	sources      []cache.Source
 	unsketchable []bool
+	delegated    bool // It comes from the query's home, and has no sources.
 }
 
 // A pass is the query evaluated on the end of the wanted range, or on all of it.
@@ -133,6 +134,11 @@ func (r *run) answerCached(ctx context.Context) (*outcome, error) {
 	key, h := r.key(), r.hope
 	if r.hope = nil; h == nil {
 		h = &hope{entry: r.cached(ctx, key)}
+		if r.worthDelegating(h.entry) {
+			if out := r.delegate(ctx, key, h.entry); out != nil {
+				return out, nil
+			}
+		}
 		h.keep = r.guess(h.entry)
 		timing.Of(ctx).Lap(timing.Cache)
 	}
@@ -149,8 +155,9 @@ func (r *run) answerCached(ctx context.Context) (*outcome, error) {
 		r.e.lateness.Observe(r.q.Parts[i].Leaf.Metric(), old.Read, p.answers[i].Oldest, r.now)
 	}
 	if from == nil || keep == 0 && (!p.patched() || old.Fits(&p.Tail)) {
-		r.store(key, old, cache.New(&p.Tail), [...]string{"miss", "discarded"}[min(h.dashed, 1)])
-		return r.report(p, 0), nil
+		entry := cache.New(&p.Tail)
+		r.store(key, old, entry, [...]string{"miss", "discarded"}[min(h.dashed, 1)])
+		return r.reportCached(p, 0, entry), nil
 	}
 	if !old.Fits(&p.Tail) {
 		r.hope = &hope{entry: old, dashed: maxHopes}
@@ -161,11 +168,24 @@ func (r *run) answerCached(ctx context.Context) (*outcome, error) {
 		return nil, newSources
 	}
 	entry := old.Extend(r.want, &p.Tail)
-	if p.value, p.Sources, p.ErrorBound = entry.View(r.want), entry.Sources, entry.ErrorBound; !r.req.TakesView {
-		p.value = entry.Matrix(r.want)
-	}
+	p.value, p.Sources, p.ErrorBound = r.valueOf(entry), entry.Sources, entry.ErrorBound
 	r.store(key, old, entry, [maxHopes]string{"hit", "longer_tail"}[h.dashed])
-	return r.report(p, keep), nil
+	return r.reportCached(p, keep, entry), nil
+}
+
+func (r *run) valueOf(e *cache.Entry) parser.Value {
+	if r.req.TakesView {
+		return e.View(r.want)
+	}
+	return e.Matrix(r.want)
+}
+
+func (r *run) reportCached(p *pass, cachedSteps int, entry *cache.Entry) *outcome {
+	out := r.report(p, cachedSteps)
+	if r.req.delegated {
+		out.entry, out.mode = entry, uint8(r.q.mode)
+	}
+	return out
 }
 
 // A hope is how many steps an attempt takes from a cache entry, after so many earlier hopes were dashed.
@@ -225,10 +245,7 @@ const spareValues = 4000
 // changedSince guesses the first step that the writes since a read have touched. If it has the sources of that read, it errs
 // toward more steps as far as those are cheap, since a second round is not.
 func (r *run) changedSince(read time.Time, sources []cache.Source) int64 {
-	changed := int64(math.MaxInt64)
-	for _, part := range r.q.Parts {
-		changed = min(changed, r.e.lateness.Oldest(part.Leaf.Metric(), read, r.now)+part.Delay())
-	}
+	changed := r.expectedChange(read, r.now)
 	if sources == nil {
 		return changed
 	}
@@ -236,19 +253,31 @@ func (r *run) changedSince(read time.Time, sources []cache.Source) int64 {
 	return min(changed, max(cheap, r.e.lateness.OldestOfAny(read, r.now)))
 }
 
+// expectedChange guesses the first step that the writes between two times touch.
+func (r *run) expectedChange(from, to time.Time) int64 {
+	changed := int64(math.MaxInt64)
+	for _, part := range r.q.Parts {
+		changed = min(changed, r.e.lateness.Oldest(part.Leaf.Metric(), from, to)+part.Delay())
+	}
+	return changed
+}
+
+// A window keeps spareSteps more than the next refresh is expected to read.
+const spareSteps = 2
+
 // store replaces old, unless that is a live view and entry is a look at the past.
 func (r *run) store(key cache.Key, old, entry *cache.Entry, use string) {
 	r.e.cacheUses.WithLabelValues(use).Inc()
 	if old.Outranks(entry, r.now) {
 		return
 	}
-	if !r.e.results.Admits(entry.Bytes() + int64(len(key.Query))) {
-		entry.DropWindows()
+	if old != nil { // The next refresh is expected after as long as this one came.
+		entry.Shorten(r.expectedChange(r.now, r.now.Add(r.now.Sub(old.Read))) - int64(spareSteps+r.overlap())*r.want.Step)
 	}
 	if r.exchanges(entry) {
 		r.e.exchange.Leave(r.m, key, entry)
 	}
-	r.e.results.Put(key, entry, entry.Bytes()+int64(len(key.Query)), r.now)
+	r.e.results.Put(key, entry, r.now)
 }
 
 // evaluateOn runs the query on some of the wanted steps, all at once.

@@ -4,6 +4,7 @@ import (
 	"github.com/prometheus/prometheus/model/labels"
 	"github.com/prometheus/prometheus/promql/parser"
 
+	"harborline.example/tidemark/internal/read/gateway/cache"
 	"harborline.example/tidemark/internal/read/shared/leaf"
 )
 
@@ -26,8 +27,9 @@ type Request struct {
 	// Streamed says that the caller is sending the answer until its context ends, so it counts as memory in use that long.
 	Streamed bool
 
-	whole  leaf.Grid // If it has steps, the request is a stretch of one for these, and counts as demand for them all.
-	proven bool      // It comes from a repeated query whose parameter has just changed, so its leaves need not miss three times.
+	delegated bool      // It comes from another gateway.
+	whole     leaf.Grid // If it has steps, the request is a stretch of one for these, and counts as demand for them all.
+	proven    bool      // It comes from a repeated query whose parameter has just changed, so its leaves need not miss three times.
 }
 
 // Result is the answer to a Request.
@@ -36,6 +38,10 @@ type Result struct {
 	Value           parser.Value
 	Warnings, Infos []string
 	Trace           Trace
+
+	// For a delegated request: what was cached, if anything, and for which split.
+	entry *cache.Entry
+	mode  uint8
 }
 
 // Trace says where an answer came from. It is the `tidemark` member of the HTTP answer.

@@ -1,9 +1,9 @@
 // Package exchange lets the gateways of a cluster use each other's cached results.
 //
 // Each key has a home among the gateways, by rendezvous hash. A gateway leaves a copy of its entry there, and asks there
-// when its own is missing or far behind. No query is ever handed over: the gateway that was asked checks a fetched entry
-// against the shards as it does its own, so the entry's origin has no bearing on the answer. A home that is late costs
-// the queries then waiting at most Config.Patience, and is passed over until it answers a probe in time.
+// when its own is missing or far behind. It checks a fetched entry against the shards as it does its own, so the entry's origin
+// has no bearing on the answer. It may also have the home evaluate a query. A home that is late costs only the queries then
+// waiting, and is passed over until it answers a probe in time.
 // An Exchange is safe for concurrent use.
 package exchange
 
@@ -46,9 +46,11 @@ type Caller interface {
 type Config struct {
 	Self cluster.ID
 	// Build names the program. Gateways exchange entries only within one build, since another may split a query otherwise.
-	Build      string
-	Pool       Caller
-	Results    *cache.LRU[cache.Key, *cache.Entry]
+	Build   string
+	Pool    Caller
+	Results *cache.Results
+	// Answer is given what another gateway has delegated. It returns the reply, or nil.
+	Answer     func(ctx context.Context, req []byte) []byte
 	Patience   time.Duration // how long a query waits for a home
 	Now        func() time.Time
 	Registerer prometheus.Registerer
@@ -61,8 +63,8 @@ type Exchange struct {
 	ringMu  sync.Mutex   // held to replace ring
 	leaving atomic.Int64 // bytes of the copies on their way home
 
-	fetches, copies *prometheus.CounterVec
-	bytes           prometheus.Counter
+	fetches, copies, delegations *prometheus.CounterVec
+	bytes                        prometheus.Counter
 }
 
 // New returns an Exchange. It starts no lasting background work.
@@ -76,6 +78,9 @@ func New(cfg Config) *Exchange {
 		}, []string{"result"}),
 		copies: f.NewCounterVec(prometheus.CounterOpts{
 			Name: "tidemark_exchange_copies_total", Help: "Cached results left with another gateway: sent, failed, or dropped because too many were on their way.",
+		}, []string{"result"}),
+		delegations: f.NewCounterVec(prometheus.CounterOpts{
+			Name: "tidemark_exchange_delegations_total", Help: "Wide queries that another gateway was asked to evaluate: answered, none, late or failed.",
 		}, []string{"result"}),
 		bytes: f.NewCounter(prometheus.CounterOpts{
 			Name: "tidemark_exchange_bytes_total", Help: "Bytes of cached results that this gateway fetched from others or sent to them.",
@@ -97,7 +102,7 @@ func (x *Exchange) Fetch(ctx context.Context, m *cluster.Map, key cache.Key, wan
 	if home == nil {
 		return own
 	}
-	reply, result := x.ask(ctx, home, fetchRequest{key, want, lacks}.append(x.header()))
+	reply, result := x.ask(ctx, home, fetchMethod, fetchRequest{key, want, lacks}.append(x.header()), x.cfg.Patience)
 	defer func() { x.fetches.WithLabelValues(result).Inc() }()
 	if len(reply) == 0 {
 		return own
@@ -109,30 +114,22 @@ func (x *Exchange) Fetch(ctx context.Context, m *cluster.Map, key cache.Key, wan
 		return own
 	}
 	result = "found"
-	return x.adopt(e)
-}
-
-// adopt keeps another gateway's clock from making writes look late.
-func (x *Exchange) adopt(e *cache.Entry) *cache.Entry {
-	if now := x.cfg.Now(); e.Read.After(now) {
-		e.Read = now
-	}
-	return e
+	return e.ReadBy(x.cfg.Now())
 }
 
 // ask returns a home's reply. If that is empty, the second result says why.
-func (x *Exchange) ask(ctx context.Context, home *peer, req []byte) (_ []byte, why string) {
+func (x *Exchange) ask(ctx context.Context, home *peer, method rpc.Method, req []byte, patience time.Duration) (_ []byte, why string) {
 	type result struct {
 		reply []byte
 		err   error
 	}
 	done, offered := make(chan result, 1), make(chan int, 1)
-	cancel := x.cfg.Pool.Start(home.addr, fetchMethod, req, func(o rpc.Offer) {
+	cancel := x.cfg.Pool.Start(home.addr, method, req, func(o rpc.Offer) {
 		o.Fetch(sched.Rank{})
 		offered <- o.Size
 	}, func(reply []byte, err error) { done <- result{reply, err} })
 	defer cancel()
-	late := time.NewTimer(x.cfg.Patience)
+	late := time.NewTimer(max(patience, x.cfg.Patience))
 	defer late.Stop()
 	for {
 		select {

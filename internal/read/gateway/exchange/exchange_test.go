@@ -36,7 +36,7 @@ func (p *slowPool) Start(_ string, _ rpc.Method, _ []byte, _ func(rpc.Offer), do
 }
 
 func newExchange(self cluster.ID, pool Caller) *Exchange {
-	return New(Config{Self: self, Pool: pool, Results: cache.NewLRU[cache.Key, *cache.Entry](1 << 20), Now: time.Now})
+	return New(Config{Self: self, Pool: pool, Results: cache.NewResults(1 << 20), Now: time.Now})
 }
 
 func gateways(n int) *cluster.Map {

@@ -50,6 +50,7 @@ func decodeReply(reply []byte, key cache.Key) (*cache.Entry, error) {
 // Register makes this gateway a home.
 func (x *Exchange) Register(s *rpc.Server) {
 	s.Handle(fetchMethod, x.serveFetch)
+	s.Handle(answerMethod, x.serveAnswer)
 	s.Handle(leaveMethod, x.serveLeave)
 }
 
@@ -81,7 +82,7 @@ func (x *Exchange) serveLeave(_ context.Context, req []byte) ([]byte, error) {
 	}
 	now := x.cfg.Now()
 	if own := x.cfg.Results.Get(key, now); !own.Outranks(e, now) && (own == nil || !own.HasWindow(e.Grid)) {
-		x.cfg.Results.Put(key, x.adopt(e), e.Bytes()+int64(len(key.Query)), now)
+		x.cfg.Results.Put(key, e.ReadBy(now), now)
 	}
 	return nil, nil
 }

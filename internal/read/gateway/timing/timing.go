@@ -155,6 +155,23 @@ func (w *Watch) Explain(r Round) {
 	move(Retry, r.Late)
 }
 
+// Adopt is Lap for a wait in which another gateway did the work, and spent what b says. The rest goes to s.
+func (w *Watch) Adopt(b Breakdown, s Stage) {
+	left := w.Lap(s)
+	if w == nil {
+		return
+	}
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	w.b.Node, w.b.Frames, w.b.Bytes = b.Node, w.b.Frames+b.Frames, w.b.Bytes+b.Bytes
+	for to, d := range b.Spent {
+		d = min(d, left)
+		w.b.Spent[s] -= d
+		w.b.Spent[to] += d
+		left -= d
+	}
+}
+
 // Breakdown returns the laps so far.
 func (w *Watch) Breakdown() Breakdown {
 	if w == nil {

@@ -90,6 +90,30 @@ func (w *Window) Kept(g leaf.Grid, fresh int) *Kept {
 	return k
 }
 
+// Without returns w less the steps of its first so many milliseconds. It keeps the last. w may be nil.
+func (w *Window) Without(millis int64) *Window {
+	if w == nil || w.Grid.N < 2 {
+		return w
+	}
+	short, width := *w, rowWidth(w.dir.leaf.Op)
+	skip := int(min(millis/w.Grid.Step, int64(w.Grid.N-1)))
+	short.Grid, short.pieces = w.Grid.Slice(skip, w.Grid.N), slices.Clone(w.pieces)
+	for i, p := range w.pieces {
+		if p == nil {
+			continue
+		}
+		for _, step := range p.steps[:skip] {
+			short.bytes -= capBytes(step)
+		}
+		late := slices.Clone(p.late)
+		for k := range late {
+			late[k].v = late[k].v[min(skip*width, len(late[k].v)):]
+		}
+		short.pieces[i] = &keptPiece{id: p.id, steps: slices.Clone(p.steps[skip:]), late: late, lateOf: p.lateOf}
+	}
+	return &short
+}
+
 // Patched reports whether any of w's values are from the Window before it. w may be nil.
 func (w *Window) Patched() bool { return w != nil && w.patched }
 

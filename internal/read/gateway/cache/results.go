@@ -1,0 +1,41 @@
+package cache
+
+import "time"
+
+// Results holds a gateway's entries. Their windows and bands are large, and of no use after a few minutes, so an entry that has
+// them is kept for longer without. It is safe for concurrent use.
+type Results struct{ plain, warm *LRU[Key, *Entry] }
+
+// NewResults returns Results that hold at most limit bytes.
+func NewResults(limit int64) *Results {
+	c := &Results{NewLRU[Key, *Entry](limit / 3 * 2), NewLRU[Key, *Entry](limit / 3)}
+	c.plain.largest, c.warm.largest = limit/8, limit/6
+	return c
+}
+
+// ShareLoad says among how many gateways the requests are spread.
+func (c *Results) ShareLoad(gateways int) { c.plain.ShareLoad(gateways) }
+
+// Get returns the entry of key, or nil.
+func (c *Results) Get(key Key, now time.Time) *Entry {
+	e := c.plain.Get(key, now)
+	if warm := c.warm.Get(key, now); warm != nil {
+		return warm
+	}
+	return e
+}
+
+// Put sets the entry of key.
+func (c *Results) Put(key Key, e *Entry, now time.Time) {
+	bytes := e.SentBytes() + int64(len(key.Query))
+	if more := e.windowBytes(); more > 0 {
+		c.warm.Put(key, e, bytes+more, now) // It may outlast the other, with which it shares its columns.
+		e = e.withoutWindows()
+	} else {
+		c.warm.Remove(key, now)
+	}
+	c.plain.Put(key, e, bytes, now)
+}
+
+// Bytes returns the size of what is held.
+func (c *Results) Bytes() int64 { return c.plain.Bytes() + c.warm.Bytes() }

@@ -1,0 +1,93 @@
+package engine
+
+import (
+	"context"
+	"encoding/binary"
+	"encoding/json"
+	"time"
+
+	"harborline.example/tidemark/internal/read/gateway/cache"
+	"harborline.example/tidemark/internal/read/gateway/timing"
+	"harborline.example/tidemark/internal/read/shared/leaf"
+	"harborline.example/tidemark/internal/wire"
+)
+
+const (
+	// A query goes to its home if a step of its leaves has leastDelegated values, and its whole result no more than
+	// delegatedSteps such steps. One gateway then keeps its windows and bands, and sees every refresh.
+	leastDelegated, delegatedSteps = 6000, 8
+	// A home gets so many times as long as it last took, within these bounds. Then the query is evaluated here.
+	homeSlack, leastHomeWait, mostHomeWait = 4, 400 * time.Millisecond, 2 * time.Second
+)
+
+// worthDelegating reports whether a query with an entry, which may be nil, reads much and answers little.
+func (r *run) worthDelegating(e *cache.Entry) bool {
+	if e == nil || r.req.delegated || r.req.whole.N > 0 || r.req.proven || r.memory.inTurn || !r.mayExchange(e) {
+		return false
+	}
+	var values int64
+	for i, s := range e.Sources {
+		if op := r.q.Parts[i].Leaf.Op; op == leaf.Quantile || op == leaf.Distinct {
+			values += s.Series
+		} else {
+			values += s.Values()
+		}
+	}
+	return values >= r.e.leastDelegated && e.SentBytes() <= 8*delegatedSteps*max(values, leastDelegated)
+}
+
+// delegate has the query's home evaluate it, as if the client had asked there. It returns nil if that has not answered.
+func (r *run) delegate(ctx context.Context, key cache.Key, old *cache.Entry) *outcome {
+	req := binary.AppendUvarint(wire.AppendString(wire.AppendBool(key.Append(nil), r.req.Rule), r.dashboard), r.p.Version)
+	req = binary.AppendVarint(binary.AppendVarint(req, r.req.Start), r.req.End)
+	began, patience := time.Now(), mostHomeWait
+	if took := time.Duration(r.q.homeTook.Load()); took > 0 {
+		patience = min(max(homeSlack*took, leastHomeWait), mostHomeWait)
+	}
+	reply := r.e.exchange.Delegate(ctx, r.m, key, req, patience)
+	if len(reply) == 0 {
+		return nil
+	}
+	r.q.homeTook.Store(int64(time.Since(began)))
+	in, out := wire.NewReader(reply), &outcome{q: r.q, delegated: true}
+	entry, spent, trace := cache.ReadEntry(in, key), in.String(), in.Bytes()
+	out.Warnings, out.Infos = in.Strings(), in.Strings()
+	if in.Done() != nil || json.Unmarshal(trace, &out.Trace) != nil || len(out.Trace.Leaves) != len(r.q.Parts) {
+		return nil
+	}
+	timing.Of(ctx).Adopt(timing.ParseHeader(spent), timing.Cache)
+	for i, l := range out.Trace.Leaves {
+		if r.q.lastSource[i].Store(l.Summary); l.Summary != 0 {
+			r.q.lastHit[i].Store(r.now.UnixMilli())
+		}
+	}
+	if out.Value = r.valueOf(entry); !old.Outranks(entry, r.now) {
+		r.e.results.Put(key, entry.ReadBy(r.now), r.now)
+	}
+	return out
+}
+
+// answerFor evaluates what another gateway's delegate has sent. It returns nil to leave that to the other, who then meets any error itself.
+func (e *Engine) answerFor(ctx context.Context, req []byte) []byte {
+	in := wire.NewReader(req)
+	key := cache.ReadKey(in)
+	asked := Request{Query: key.Query, Step: key.Step, Lookback: key.Lookback, Rule: in.Bool(), Dashboard: in.String(), TakesView: true, delegated: true}
+	version := in.Uvarint()
+	asked.Start, asked.End = in.Varint(), in.Varint()
+	if m, p := e.cfg.Source.Map(), e.cfg.Source.Plan(); in.Done() != nil || m == nil || m.Cluster != key.Cluster || p == nil || p.Version < version {
+		return nil
+	}
+	ctx = timing.Start(ctx)
+	res, err := e.Query(ctx, asked)
+	if err != nil || res.entry == nil || res.mode != key.Mode {
+		return nil
+	}
+	trace, err := json.Marshal(res.Trace)
+	if err != nil {
+		return nil
+	}
+	watch := timing.Of(ctx)
+	watch.Lap(timing.Evaluate)
+	reply := wire.AppendBytes(wire.AppendString(res.entry.Append(nil), new(watch.Breakdown()).Header()), trace)
+	return wire.AppendStrings(wire.AppendStrings(reply, res.Warnings), res.Infos)
+}
