@@ -71,7 +71,7 @@ func (f *feed) coveredFrom(s *summary) int64 {
 	if !followed {
 		return math.MaxInt64
 	}
-	if p == nil || !p.cold.Load() || p.putsOff() {
+	if p == nil || !p.cold.Load() || p.spare() {
 		return never
 	}
 	p.mu.RLock()

@@ -11,7 +11,8 @@ import (
 // A step is final only once a series' next sample has come, a whole scrape interval later, and a dashboard asks for it at once.
 // But a series' interval tells which of its samples is the last before the step. So a wide part that is being read marks its
 // members' cells in the step's column as pending, and upkeep fills each as soon as that sample is there. A wrong guess
-// costs only a second evaluation.
+// costs only a second evaluation. What the ends of windows settle is not prepared, since evaluating that costs little more than
+// checking it.
 const (
 	// lead is how long before its time a step is prepared.
 	lead = 3_000
@@ -25,6 +26,14 @@ func (r *roster) noteOdd(sc *scratch) {
 		r.oddAt.Store(sc.now)
 	}
 }
+
+// quick reports whether the ends of windows settle most of the part's new values.
+func (p *part) quick(now int64) bool {
+	return p.summary.atEdge && now-p.feed.roster.oddAt.Load() >= attentiveFor
+}
+
+// preparesLocked reports whether an eager part's values are worth evaluating ahead.
+func (p *part) preparesLocked(now int64) bool { return p.summary.shares && !p.private && !p.quick(now) }
 
 // want marks some series' cells in a summary's column for the time given.
 func (r *roster) want(s *summary, numbers []int32, at int64, sc *scratch) {
@@ -137,9 +146,6 @@ func (r *roster) pickPending(c *column, s *summary, pages span, sc *scratch) (ve
 				sc.missing, sc.missingIDs = append(sc.missing, missing{number: n, seen: r.entries[n].seen}), append(sc.missingIDs, r.ids[n])
 			}
 		}
-	}
-	if s.atEdge && len(sc.missing) > 0 {
-		r.hintLocked(s, 1, sc)
 	}
 	return r.version
 }

@@ -60,11 +60,13 @@ func TestPreparedStepsEqualPrometheus(t *testing.T) {
 		t.Run(fmt.Sprint("seed=", seed), func(t *testing.T) {
 			t.Parallel()
 			f := newFleet(t, seed, [...]int64{4 * second, 4 * second, 20 * second}[seed%3])
-			l := sumOf(true, "service")
+			// l is prepared, and quick is taken from the ends of its windows.
+			l, quick := overTime("delta(_[1m])", minute, leaf.Sum), sumOf(true, "service")
 			if f.IntN(2) == 0 {
-				l = leaf.New(leaf.Leaf{Matchers: selector("m"), Series: "_", Reach: lookback, Op: leaf.Sum})
+				l, quick = overTime("abs(_)", lookback, leaf.Sum), sumOf(false)
 			}
-			id := f.add(l, plan.Window{Step: 15 * second, Span: 10 * minute})
+			window := plan.Window{Step: 15 * second, Span: 10 * minute}
+			id, quickID := f.add(l, window), f.add(quick, window)
 			f.scrape()
 			f.settle()
 			ahead := 0
@@ -80,9 +82,8 @@ func TestPreparedStepsEqualPrometheus(t *testing.T) {
 				ahead += knownCells(f.parts()[0].feed, f.now())
 				g := f.last(minute, 15*second)
 				g.N++ // the next step, which may have been prepared already
-				a := f.read(id, l, g)
-				require.True(t, a.whole())
-				require.NoError(t, f.compare(a))
+				f.served(id, l, g)
+				f.served(quickID, quick, g)
 			}
 			require.Greater(t, ahead, 100, "hardly any step was prepared")
 		})
@@ -91,7 +92,7 @@ func TestPreparedStepsEqualPrometheus(t *testing.T) {
 
 func TestAReadJustAfterAStepEvaluatesFewSteadyMembers(t *testing.T) {
 	f := newFleet(t, 1, 4*second)
-	l := sumOf(true)
+	l := overTime("delta(_[1m])", minute, leaf.Sum)
 	id := f.add(l, plan.Window{Step: 15 * second, Span: 10 * minute})
 	for i := range 90 {
 		f.pass(second, second, f.scrape)
@@ -101,6 +102,29 @@ func TestAReadJustAfterAStepEvaluatesFewSteadyMembers(t *testing.T) {
 			require.Less(t, a.cost.Samples/samplesInWindow, a.cost.Series/8, "second %d", i)
 		}
 	}
+}
+
+func TestAReadOfARateOpensNoFileAfterACheckpoint(t *testing.T) {
+	f := newFleet(t, 1, 4*second)
+	f.worthPast = worthPast
+	l := overTime("rate(_[5m])", 5*minute, leaf.Sum)
+	id := f.add(l, plan.Window{Step: 15 * second, Span: 10 * minute})
+	for i := range 240 {
+		if i%100 == 90 {
+			f.shards[0].Flush()
+		}
+		f.pass(second, second, f.scrape)
+		f.read(id, l, f.last(minute, 15*second))
+
+		p, sc := f.parts()[0], newScratch(f.parts()[0].feed)
+		members := p.members.numbers.appendTo(nil, 0, eagerMembers)
+		p.feed.roster.lookUp(p.summary, members, leaf.Instant(f.now()+1), wish{}, sc)
+		_, err := sc.evalMissing(p.summary, nil, leaf.Instant(f.now()+1), nil, nil)
+		require.NoError(t, err)
+		require.Len(t, sc.missing, eagerMembers)
+		require.Empty(t, sc.slow, "second %d", i)
+	}
+	f.served(id, l, leaf.Instant(f.now()+1))
 }
 
 // knownCells counts the values in a feed's columns of later times.

@@ -11,6 +11,7 @@ import (
 	"harborline.example/tidemark/internal/read/shared/partial"
 	"harborline.example/tidemark/internal/sched"
 	"harborline.example/tidemark/internal/store"
+	"harborline.example/tidemark/internal/wire"
 	"harborline.example/tidemark/internal/yield"
 )
 
@@ -92,7 +93,7 @@ func (sc *scratch) release() {
 	sc.store, sc.runner, sc.program, sc.worker, sc.ctx = nil, nil, nil, nil, nil
 	clear(sc.columns[:cap(sc.columns)])
 	clear(sc.hints[:cap(sc.hints)])
-	sc.histograms = nil
+	sc.histograms, sc.packed, sc.shelved = nil, wire.Reuse(sc.packed), wire.Reuse(sc.shelved)
 	scratches.Put(sc)
 }
 

@@ -21,7 +21,7 @@ const (
 	// grace is how overdue a part's upkeep may be before its coverage stops growing.
 	grace = 45_000
 
-	// A part that has so many members and is being read prepares each step, and seals it as soon as it can.
+	// A part that has so many members and is being read seals each step as soon as it can.
 	eagerMembers = 512
 	eagerStep    = 10_000  // with shorter steps, most members are behind the last one at any time
 	longReach    = 600_000 // a window this long about doubles the cost of a member
@@ -209,7 +209,7 @@ func (f *folder) sealLaggards() error {
 func (p *part) prepareLocked(sc *scratch) {
 	s := p.summary
 	step := s.lastStep(s.edge() + lead)
-	if step <= max(p.prepared, p.sealed) || !p.eagerLocked(sc.now) || !s.shares || p.private {
+	if step <= max(p.prepared, p.sealed) || !p.eagerLocked(sc.now) || !p.preparesLocked(sc.now) {
 		return
 	}
 	p.prepared = step
@@ -227,6 +227,8 @@ func (p *part) nextUpkeepLocked(now int64) int64 {
 	switch eager := p.eagerLocked(now); {
 	case eager && p.stragglers:
 		return now + tick.Milliseconds()*3/2
+	case eager && !p.preparesLocked(now):
+		return now + min(max(1, p.sealed+w.Step+settle-p.tended), idleEvery)
 	case eager && p.sealed < s.lastStep(p.tended+lead):
 		// It is back in time to prepare the next step, however long this one stays open.
 		try, next := p.sealed+w.Step+settle, s.lastStep(p.tended+lead)+w.Step-lead

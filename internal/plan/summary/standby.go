@@ -62,8 +62,8 @@ func (p *part) mayPutOffLocked(now int64) {
 	}
 }
 
+// spare reports whether nobody waits for the part's backfill.
+func (p *part) spare() bool { return p.fillAt.Load() != 0 && p.standsBy(p.summary.clock.Load()) }
+
 // putsOff reports whether the part's backfill must wait.
-func (p *part) putsOff() bool {
-	now := p.summary.clock.Load()
-	return now < p.fillAt.Load() && p.standsBy(now)
-}
+func (p *part) putsOff() bool { return p.summary.clock.Load() < p.fillAt.Load() && p.spare() }

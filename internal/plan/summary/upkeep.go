@@ -116,7 +116,7 @@ func (k *Keeper) sealAll(f *feed, due, attentive []*part, sc *scratch) {
 		}
 		began := sc.worker.Worked()
 		for i, p := range due[:n] {
-			k.upkeep(p, sc, i < n-1)
+			k.upkeep(p, sc, i < n-1 || slices.ContainsFunc(attentive, p.isAwaitedBy))
 			sc.pause()
 		}
 		chargeByMembers(due[:n], sc.worker.Worked()-began)
@@ -125,6 +125,12 @@ func (k *Keeper) sealAll(f *feed, due, attentive []*part, sc *scratch) {
 		}
 	}
 	sweep()
+}
+
+// isAwaitedBy reports whether another part has the same expression, and a step that it has yet to seal.
+func (p *part) isAwaitedBy(o *part) bool {
+	s := o.summary
+	return o != p && s.expression == p.summary.expression && o.openFrom.Load() <= s.lastStep(s.edge())
 }
 
 // needs reports whether a column is of a step that the part has yet to seal.

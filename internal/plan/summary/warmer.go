@@ -20,6 +20,7 @@ const (
 	repairDirty urgency = iota
 	backfillRecent
 	backfillOld
+	backfillStandby
 )
 
 const (
@@ -86,7 +87,7 @@ func (w *warmer) push(j job) {
 
 func (w *warmer) pop() (j job, ok bool) {
 	w.mu.Lock()
-	if len(w.jobs) == 0 || w.jobs[0].urgency == backfillOld {
+	if len(w.jobs) == 0 || w.jobs[0].urgency >= backfillOld {
 		w.startsAhead, w.startsWait = 0, false
 	}
 	from := &w.starts
@@ -224,6 +225,8 @@ func (k *Keeper) nextJob(p *part) (j job, oldest int64, ok bool) {
 	switch {
 	case p.dirty != nil && (p.from <= oldest || !p.repairedLast):
 		j.urgency = repairDirty
+	case p.spare():
+		j.urgency = backfillStandby
 	case p.from <= p.began-recent:
 		j.urgency, j.depth = backfillOld, bits.Len64(uint64((p.began-oldest)/recent))
 	}
