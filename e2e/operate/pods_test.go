@@ -74,3 +74,33 @@ func TestAPodsPanelSkipsShardsAndMissesNoSeries(t *testing.T) {
 		}
 	}
 }
+
+func TestAnAddressWithDotsSkipsShardsAndMissesNoSeries(t *testing.T) {
+	rig.Parallel(t)
+	c := rig.Start(t, rig.Options{Nodes: 12, Gateways: 2, Shards: 64, Spread: 24})
+	now := rig.Now(minute)
+	write := func(instance string) {
+		s := rig.Series(fmt.Sprintf(`load{job="a",instance=%q}`, instance), now-minute, now, 15*second, func(int) float64 { return 1 })
+		require.Equal(t, http.StatusNoContent, c.At(c.Gateways[1].HTTP).TryWrite(s).Code)
+	}
+	sum := func(address string) (value, shards float64) {
+		before := c.Metric("tidemark_gather_shard_reads_total")
+		a := c.Ask(rig.Query{Expr: fmt.Sprintf(`sum(load{job="a",instance=~%q})`, address), Start: now, End: now})
+		return a.Values()[0], c.Metric("tidemark_gather_shard_reads_total") - before
+	}
+	for _, instance := range []string{"10.0.0.1:80", "10.0.0.22:80", "10.0.0.333:80", "10.0-0.333:80", "localhost:80"} {
+		write(instance)
+	}
+	rig.Until(t, "a query asks one row", func() bool {
+		value, shards := sum("10.0.0.1:80")
+		require.Equal(t, 1.0, value)
+		return shards == 3
+	})
+	value, _ := sum("10.0.0.333:80")
+	require.Equal(t, 2.0, value, "by the list")
+	for i := range 8 {
+		write(fmt.Sprintf("10.0%d0.22:80", i))
+		value, _ := sum("10.0.0.22:80")
+		require.Equal(t, float64(2+i), value, "by the news")
+	}
+}

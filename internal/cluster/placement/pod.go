@@ -2,7 +2,6 @@ package placement
 
 import (
 	"encoding/binary"
-	"slices"
 
 	"github.com/cespare/xxhash/v2"
 	"github.com/prometheus/common/model"
@@ -19,31 +18,41 @@ const (
 )
 
 // A Pod says where a series with a PodLabel lies, whatever its metric. The fields are hashes of labels' values, and 0 for none.
+// The Name may also be an instance's outline.
 type Pod struct{ Name, Job, Instance uint64 }
 
-// HashOf returns a label's value as it is in a Pod. A value whose hash is 0 passes for none, which allows more shards.
-func HashOf(value string) uint64 {
+// NameOf returns a pod's name as it is in a Pod, which is never 0.
+func NameOf(pod string) uint64 { return xxhash.Sum64String(pod) | 1 }
+
+// hashOf returns 0 for no value. One whose hash is 0 passes for none, which allows more shards.
+func hashOf(value string) uint64 {
 	if value == "" {
 		return 0
 	}
 	return xxhash.Sum64String(value)
 }
 
-// PodOf returns false for a series without a PodLabel.
-func PodOf(ls labels.Labels) (Pod, bool) {
-	name := ls.Get(PodLabel)
-	if name == "" {
-		return Pod{}, false
+// NewsOf returns what the news must tell of a series: its pod, and its instance's outline, which may be anywhere. Either is zero if it has none.
+func NewsOf(ls labels.Labels) (news [2]Pod) {
+	instance := ls.Get(model.InstanceLabel)
+	if name := ls.Get(PodLabel); name != "" {
+		news[0] = Pod{NameOf(name), hashOf(ls.Get(model.JobLabel)), hashOf(instance)}
 	}
-	return Pod{HashOf(name), HashOf(ls.Get(model.JobLabel)), HashOf(ls.Get(model.InstanceLabel))}, true
+	if instance != "" {
+		news[1].Name = OutlineOf(instance)
+	}
+	return news
 }
 
-// PodsIn returns the pods of which one is in every series that the matchers select, or nil if they do not list them.
-func PodsIn(ms []*labels.Matcher) []string {
-	if names := possibleValues(ms, PodLabel); !slices.Contains(names, "") {
-		return names
+// PodsIn returns the names of the pods of which one is in every series that the matchers select, or nil if they do not list them.
+func PodsIn(ms []*labels.Matcher) (names []uint64) {
+	for _, pod := range possibleValues(ms, PodLabel) {
+		if pod == "" {
+			return nil
+		}
+		names = append(names, NameOf(pod))
 	}
-	return nil
+	return names
 }
 
 // AppendShardsOf appends every shard that can hold a metric's series of p.

@@ -28,9 +28,15 @@ type bulletin struct {
 // announce must follow the commit of the request's defines. Until it has succeeded, no other request may use their refs.
 func (r *Request) announce() error {
 	var pods []placement.Pod
+	var last [2]placement.Pod
 	for _, d := range r.defines {
-		if p, ok := placement.PodOf(d.lset); ok && r.series[d.series].ref != batch.NoRef && (len(pods) == 0 || p != pods[len(pods)-1]) {
-			pods = append(pods, p)
+		if r.series[d.series].ref == batch.NoRef {
+			continue
+		}
+		for i, p := range placement.NewsOf(d.lset) {
+			if p.Name != 0 && p != last[i] {
+				pods, last[i] = append(pods, p), p
+			}
 		}
 	}
 	if len(pods) == 0 {

@@ -29,7 +29,7 @@ const (
 	maxListing = 4
 )
 
-// hints lets reads that name their pods skip shards. Package hint says why that is safe.
+// hints lets reads that name their pods, or an address, skip shards. Package hint says why that is safe.
 type hints struct {
 	hint.Index
 	listing   atomic.Int32
@@ -38,12 +38,16 @@ type hints struct {
 
 // guess returns the shards that are likely to be enough for a read, or nil. It has the metric listed if that would help later ones.
 func (g *Gatherer) guess(m *cluster.Map, rd *Read, shards int) *hint.Guess {
-	if shards <= fewShards || rd.Leaf.Metric() == "" || int64(g.now()) < g.hints.awayUntil.Load() {
+	if shards <= fewShards || rd.Leaf.Metric() == "" || g.currentRoutes().nodes < hintNodes || int64(g.now()) < g.hints.awayUntil.Load() {
 		return nil
 	}
-	s := hint.Selector{Layout: m.Layout, Metric: rd.Leaf.Metric(), Pods: placement.PodsIn(rd.Leaf.Matchers), From: rd.Cover.Start}
-	if len(s.Pods) == 0 || len(s.Pods) > maxPods || g.currentRoutes().nodes < hintNodes {
-		return nil
+	s := hint.Selector{Layout: m.Layout, Metric: rd.Leaf.Metric(), Names: placement.PodsIn(rd.Leaf.Matchers), From: rd.Cover.Start}
+	if len(s.Names) == 0 || len(s.Names) > maxPods {
+		var literal []*labels.Matcher
+		if literal, s.Names = placement.AddressIn(rd.Leaf.Matchers); literal == nil {
+			return nil
+		}
+		s.Shards = m.ShardsFor(literal)
 	}
 	if rd.Grid.N > 0 {
 		s.From = min(s.From, rd.Grid.Start)

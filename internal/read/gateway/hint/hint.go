@@ -11,6 +11,7 @@
 //   - otherwise its news comes later, and had committed before the sample was acknowledged.
 //
 // So a Guess names every shard that a query needs, if it Holds after news that was asked for once the query had arrived.
+// The same goes for the outlines of instances (see placement.AddressIn), which count as pods here.
 // No clock has a part in that. An Index is safe for concurrent use.
 package hint
 
@@ -158,11 +159,12 @@ func (x *Index) List(metric string, from int64) func([]shardapi.Sighting) {
 	}
 }
 
-// A Selector is some pods' series of one metric, as far as they have samples at or after From.
+// A Selector is some series of one metric, as far as they have samples at or after From. Each is on one of Shards, or has one of Names.
 type Selector struct {
 	Layout placement.Layout
 	Metric string
-	Pods   []string
+	Names  []uint64 // as in placement.Pod
+	Shards []cluster.ShardID
 	From   int64
 }
 
@@ -194,9 +196,8 @@ func (x *Index) Holds(g *Guess) bool {
 }
 
 func (x *Index) shardsOf(s Selector, l *list) []cluster.ShardID {
-	shards := make([]cluster.ShardID, 0, 8)
-	for _, name := range s.Pods {
-		pod := placement.HashOf(name)
+	shards := append(make([]cluster.ShardID, 0, 8), s.Shards...)
+	for _, pod := range s.Names {
 		i, _ := slices.BinarySearch(l.sightings, shardapi.SightingOf(pod, 0))
 		for ; i < len(l.sightings) && l.sightings[i].Of(pod); i++ {
 			shards = append(shards, l.sightings[i].Shard())

@@ -60,8 +60,8 @@ func (s *sim) write() []func() {
 			ref, defined = sh.Append(x.lset, x.t, 1).Refs[0], true
 		}
 	}, func() {
-		if pod, _ := placement.PodOf(x.lset); defined {
-			s.shards[placement.NewsShard].Entry(batch.News([]placement.Pod{pod}))
+		if news := placement.NewsOf(x.lset); defined {
+			s.shards[placement.NewsShard].Entry(batch.News(news[:]))
 		}
 	}, func() {
 		s.refs[x.lset.String()], s.acked = ref, append(s.acked, x)
@@ -89,7 +89,7 @@ func (s *sim) list(metric string, from int64) []func() {
 				l := store.ListValues(placement.PodLabel).WithAllLive()
 				require.NoError(s.t, s.shards[id].List(l, ms, from, math.MaxInt64))
 				for pod := range l.All() {
-					seen = append(seen, shardapi.SightingOf(placement.HashOf(pod), id))
+					seen = append(seen, shardapi.SightingOf(placement.NameOf(pod), id))
 				}
 			}
 		})
@@ -98,7 +98,11 @@ func (s *sim) list(metric string, from int64) []func() {
 }
 
 func (s *sim) query() []func() {
-	sel, before := hint.Selector{Layout: s.m.Layout, Metric: s.metric(), Pods: []string{s.pod(), s.pod()}[s.IntN(2):], From: s.time()}, s.acked
+	sel, before := hint.Selector{Layout: s.m.Layout, Metric: s.metric(), From: s.time()}, s.acked
+	pods := []string{s.pod(), s.pod()}[s.IntN(2):]
+	for _, pod := range pods {
+		sel.Names = append(sel.Names, placement.NameOf(pod))
+	}
 	guess, stale := s.index.Guess(sel)
 	if (stale || s.IntN(30) == 0) && s.index.Claim(sel.Metric, s.now) {
 		s.tasks = append(s.tasks, s.list(sel.Metric, sel.From-int64(s.IntN(30))))
@@ -113,7 +117,7 @@ func (s *sim) query() []func() {
 		}
 		s.held, s.skipped = s.held+1, s.skipped+s.m.Layout.SpreadOf(sel.Metric)-len(guess.Shards)
 		for _, x := range before {
-			if x.t >= sel.From && x.lset.Get("__name__") == sel.Metric && slices.Contains(sel.Pods, x.lset.Get("pod")) {
+			if x.t >= sel.From && x.lset.Get("__name__") == sel.Metric && slices.Contains(pods, x.lset.Get("pod")) {
 				require.Contains(s.t, guess.Shards, s.m.ShardOf(x.lset), "%v at %d, from %d", x.lset, x.t, sel.From)
 			}
 		}

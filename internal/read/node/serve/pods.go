@@ -2,6 +2,10 @@ package serve
 
 import (
 	"context"
+	"slices"
+
+	"github.com/prometheus/common/model"
+
 	"harborline.example/tidemark/internal/cluster/placement"
 	"harborline.example/tidemark/internal/fault"
 	"harborline.example/tidemark/internal/read/shared/shardapi"
@@ -26,15 +30,20 @@ func (s *Service) news(_ context.Context, b []byte) ([]byte, error) {
 func (q *query) listPods(req *shardapi.LookupRequest) ([]shardapi.Sighting, []shardapi.Attest, error) {
 	return collect(q, asksOf(req.Shards), func() *job { return &job{} },
 		func(dst []shardapi.Sighting, src *source, _ []store.Series) ([]shardapi.Sighting, error) {
-			l, had := store.ListValues(placement.PodLabel).WithAllLive(), len(dst)
-			for _, ms := range selectorsOf(req) {
-				if err := src.List(l, ms, req.Start, req.End); err != nil {
-					return nil, err
+			had := len(dst)
+			for label, hash := range map[string]func(string) uint64{placement.PodLabel: placement.NameOf, model.InstanceLabel: placement.OutlineOf} {
+				l := store.ListValues(label).WithAllLive()
+				for _, ms := range selectorsOf(req) {
+					if err := src.List(l, ms, req.Start, req.End); err != nil {
+						return nil, err
+					}
+				}
+				for value := range l.All() {
+					dst = append(dst, shardapi.SightingOf(hash(value), src.attest.ID))
 				}
 			}
-			for pod := range l.All() {
-				dst = append(dst, shardapi.SightingOf(placement.HashOf(pod), src.attest.ID))
-			}
+			slices.Sort(dst[had:])
+			dst = dst[:had+len(slices.Compact(dst[had:]))]
 			return dst, q.held.grow(int64(len(dst)-had) * bytesPerResult)
 		})
 }

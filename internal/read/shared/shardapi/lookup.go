@@ -27,7 +27,7 @@ const (
 	LookupMetadata
 	// LookupCardinality counts the live series as of End.
 	LookupCardinality
-	// LookupPods tells, shard by shard, the pods of the series that are live or have a sample in the range.
+	// LookupPods tells, shard by shard, the pods and the outlines of the instances of the series that are live or have a sample in the range.
 	LookupPods
 )
 

@@ -46,7 +46,7 @@ func (n *News) Decode(b []byte) error {
 // A Sighting says that a shard has series of a pod. It is the hash of the pod's name, with the shard in its low 16 bits.
 type Sighting uint64
 
-// SightingOf takes a hash from placement.HashOf.
+// SightingOf takes a placement.Pod.Name.
 func SightingOf(pod uint64, id cluster.ShardID) Sighting { return Sighting(pod&^0xffff | uint64(id)) }
 
 // Shard returns the shard that has the pod.
