@@ -116,16 +116,17 @@ func (a *Admission) lately(at *atomic.Int64) bool {
 
 // A Ticket is an admitted query's. Its holder must call Done.
 type Ticket struct {
-	Class Class
-	Cost  time.Duration // a guess at the work on its busiest node: its text's last, or its shape's, or the usual
-	a     *Admission
-	text  *History
-	shape *atomic.Int64
+	Class     Class
+	Cost      time.Duration // a guess at the work on its busiest node: its text's last, or its shape's, or the usual
+	displaced bool
+	a         *Admission
+	text      *History
+	shape     *atomic.Int64
 }
 
 // Admit returns when a query may begin, or refuses it at once. The Ticket has the query's class either way.
 func (a *Admission) Admit(ctx context.Context, q Query) (Ticket, error) {
-	t := Ticket{a: a, text: q.History, shape: &a.costs[q.Shape%uint64(len(a.costs))]}
+	t := Ticket{a: a, displaced: q.Displaced, text: q.History, shape: &a.costs[q.Shape%uint64(len(a.costs))]}
 	now, known := a.now(), append(make([]*History, 0, 2), q.History)
 	if q.Dashboard != "" {
 		known = append(known, a.dashboard(q.Dashboard))
@@ -147,6 +148,23 @@ func (a *Admission) Admit(ctx context.Context, q Query) (Ticket, error) {
 		t.Done(0)
 	}
 	return t, err
+}
+
+// ErrOverdue is why a flood's query is given up.
+var ErrOverdue = fault.Refused("the cluster is too overloaded to finish this query, and rules and established dashboards go first")
+
+// Watch returns a context that ends with ErrOverdue if a flood holds the query up for nearly all of its client's time. Its class may
+// have lost most of its pace since it was admitted. Otherwise that context ends with ctx.
+func (t Ticket) Watch(ctx context.Context) (_ context.Context, stop func() bool) {
+	if t.Class != Fresh || t.displaced {
+		return ctx, func() bool { return false }
+	}
+	ctx, cancel := context.WithCancelCause(ctx)
+	return ctx, time.AfterFunc(2*hopeless-settle, func() {
+		if int64(t.a.now()) < t.a.floodUntil[Fresh].Load() {
+			cancel(ErrOverdue)
+		}
+	}).Stop
 }
 
 // Resume is called when a query's replies have come, and returns when it may go on.
@@ -212,6 +230,9 @@ func (a *Admission) judge(q Query, class Class, cost, here, there, now time.Dura
 	}
 	blame := a.demand.add(now, cost.Seconds(), q.Shape, q.Dashboard).blame
 	limit := max(time.Duration(min(float64(floodWait)/blame, float64(3*floodWait))), Calm)
+	if class != Fresh && here <= limit { // Their floods are a few nodes' trouble, and a late answer is better than none.
+		limit *= traits[class].weight / traits[Fresh].weight
+	}
 	if !flood || q.Displaced || delay <= limit && !full {
 		return nil
 	}

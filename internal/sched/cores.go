@@ -60,10 +60,29 @@ type queue struct {
 	jobs    int
 	left    time.Duration // of all the jobs' work
 	worked  time.Duration
+	turns   int
 
 	// The pace is done over busy. Both are in seconds, and fade.
 	done, busy  float64
 	noted, idle time.Time // the last note, and the last that found no jobs
+}
+
+// pop takes the worker whose turn it is. A flood keeps hundreds of small jobs waiting, and an equal share beside those would take a
+// large one minutes. So the oldest job gets every third turn, once it is older than settle.
+func (q *queue) pop() *Worker {
+	w := q.waiting[0]
+	if q.turns++; q.turns%3 == 0 {
+		if oldest := slices.MinFunc(q.waiting, func(a, b *Worker) int { return a.job.began.Compare(b.job.began) }); q.noted.Sub(oldest.job.began) > settle {
+			w = oldest
+		}
+	}
+	q.remove(w)
+	return w
+}
+
+func (q *queue) remove(w *Worker) {
+	i := slices.Index(q.waiting, w)
+	q.waiting = slices.Delete(q.waiting, i, i+1)
 }
 
 // note brings the pace up to date. A class that has been idle is expected to get all the cores.
@@ -225,8 +244,7 @@ func (c *Cores) grantLocked(cores int) {
 		if next == nil {
 			return
 		}
-		w := next.waiting[0]
-		next.waiting = slices.Delete(next.waiting, 0, 1)
+		w := next.pop()
 		c.clock, c.running, w.running = max(c.clock, next.share), append(c.running, w), true
 		w.granted <- struct{}{}
 	}

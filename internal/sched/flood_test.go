@@ -246,6 +246,43 @@ func TestAMixedFloodLosesItsCostlyQueriesFirst(t *testing.T) {
 	})
 }
 
+// A flood keeps hundreds of small queries waiting, and an equal share beside so many would take a large one minutes.
+func TestALargeJobIsNotStarvedByAFloodOfSmallOnes(t *testing.T) {
+	simulate(t, func(s *site) {
+		ctx, cancel := context.WithTimeout(s.t.Context(), 30*time.Second)
+		for range 500 {
+			s.running.Go(func() {
+				for work(ctx, s.nodes[0], Fresh, ms) {
+				}
+			})
+		}
+		time.Sleep(time.Second)
+		require.True(s.t, work(ctx, s.nodes[0], Fresh, time.Second))
+		cancel()
+		s.running.Wait()
+	})
+}
+
+func TestAQueryThatAFloodHoldsUpIsRefusedBeforeItsClientGivesUp(t *testing.T) {
+	simulate(t, func(s *site) {
+		var causes []func() error
+		for _, q := range []Query{{}, {Displaced: true}, {Rule: true}} {
+			q.History, q.Delay = new(History), func(Class, time.Duration) time.Duration { return 0 }
+			ticket, err := s.Admit(s.t.Context(), q)
+			require.NoError(s.t, err)
+			defer ticket.Done(0)
+			ctx, stop := ticket.Watch(s.t.Context())
+			defer stop()
+			causes = append(causes, func() error { return context.Cause(ctx) })
+		}
+		s.running.Go(func() {
+			time.Sleep(29 * time.Second)
+			require.Equal(s.t, []error{ErrOverdue, nil, nil}, []error{causes[0](), causes[1](), causes[2]()})
+		})
+		s.run(&load{to: 30, perSecond: 35, cost: 200 * ms})
+	})
+}
+
 func TestADashboardSeenOnceBeforeAFloodIsEstablished(t *testing.T) {
 	simulate(t, func(s *site) {
 		slow := Query{Dashboard: "hourly"}

@@ -151,8 +151,8 @@ func (w *Worker) leave(worked time.Duration, queued bool) {
 	defer c.mu.Unlock()
 	if queued && w.running {
 		<-w.granted
-	} else if q := &c.queues[w.job.class]; queued {
-		q.waiting = slices.DeleteFunc(q.waiting, func(o *Worker) bool { return o == w })
+	} else if queued {
+		c.queues[w.job.class].remove(w)
 	}
 	w.settleLocked(worked, false, cores)
 	c.dispatchLocked(cores)

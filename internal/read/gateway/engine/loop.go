@@ -10,6 +10,7 @@ import (
 	"harborline.example/tidemark/internal/fault"
 	"harborline.example/tidemark/internal/read/gateway/timing"
 	"harborline.example/tidemark/internal/read/shared/split"
+	"harborline.example/tidemark/internal/sched"
 )
 
 // cautiousFor is how long a text keeps a more cautious split, before the usual one is tried again.
@@ -41,10 +42,16 @@ func (r *run) answer(ctx context.Context) (*outcome, error) {
 		return nil, err
 	}
 	defer func() { r.ticket.Done(r.worked) }()
+	ctx, stop := r.ticket.Watch(ctx)
+	defer stop()
 	out, shared, err := r.e.rounds[xxhash.Sum64String(r.req.Query)%uint64(len(r.e.rounds))].Do(ctx, r.req, r.attempts)
 	if shared {
 		timing.Of(ctx).Lap(timing.Queue)
 		r.e.sharedRounds.Inc()
+	}
+	if err != nil && errors.Is(context.Cause(ctx), sched.ErrOverdue) {
+		r.e.shed.WithLabelValues(r.ticket.Class.String()).Inc()
+		return nil, sched.ErrOverdue
 	}
 	return out, err
 }
