@@ -22,7 +22,7 @@ const (
 	// with room of sqrt(coreBytes * seconds of a collection * rate). journal/collector.md has the figures.
 	coreBytes = 16e9
 
-	// Room is at least minRoom or a tenth of the live heap, and at most maxRoom or twice the live heap, whichever is more.
+	// Room is at least minRoom or a tenth of the live heap, and at most maxRoom more than the live heap.
 	// A heap smaller than minRoom is sure only of its own size.
 	minRoom, maxRoom = 20 << 20, 96 << 20
 
@@ -81,7 +81,7 @@ func (p *pacer) tick(now reading) (percent int, wait time.Duration) {
 	if p.last = now; now.live == 0 {
 		return 100, paceEvery
 	}
-	room := min(max(math.Sqrt(coreBytes*p.cost*p.rate), min(now.live, minRoom), now.live/10), max(maxRoom, 2*now.live))
+	room := min(max(math.Sqrt(coreBytes*p.cost*p.rate), min(now.live, minRoom), now.live/10), now.live+maxRoom)
 	if left := room - (now.allocated - p.collected.allocated); left > 0 {
 		wait = max(time.Duration(min(left/(p.recent+1), paceEvery.Seconds())*float64(time.Second)), paceSoonest)
 	}

@@ -39,10 +39,10 @@ func TestRoomFollowsTheRateOfAllocationAndTheCostOfCollecting(t *testing.T) {
 	}{
 		{"large and steady", 2000, 40, 600 * time.Millisecond, 605},
 		{"the same with few pointers", 2000, 40, 150 * time.Millisecond, 302},
-		{"large and busy", 1000, 2000, 300 * time.Millisecond, 2000},
+		{"large and busy", 1000, 2000, 300 * time.Millisecond, 1096},
 		{"large and quiet again", 1000, 1, 300 * time.Millisecond, 100},
 		{"medium and steady", 200, 4, 60 * time.Millisecond, 61},
-		{"small and busy", 10, 200, 10 * time.Millisecond, 96},
+		{"small and busy", 10, 200, 10 * time.Millisecond, 106},
 		{"small and idle", 10, 0.1, 3 * time.Millisecond, 10},
 		{"small and in use", 40, 1, 12 * time.Millisecond, 20},
 	} {
