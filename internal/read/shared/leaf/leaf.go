@@ -69,6 +69,7 @@ type Leaf struct {
 	Sketch   bool     // an approximate answer is allowed; only summaries give one
 
 	key, metric string
+	marks       Marks
 }
 
 // New returns l in canonical form. It leaves l's slices alone.
@@ -96,7 +97,7 @@ func New(l Leaf) *Leaf {
 	b = wire.AppendBool(binary.AppendVarint(wire.AppendString(b, l.Series), l.Reach), l.DropName)
 	b = wire.AppendFloat(append(b, byte(l.Op)), l.Param)
 	b = wire.AppendStrings(wire.AppendBool(wire.AppendStrings(b, l.Grouping), l.Without), l.Of)
-	l.key = string(wire.AppendBool(b, l.Sketch))
+	l.key, l.marks = string(wire.AppendBool(b, l.Sketch)), marksOf(&l)
 	return &l
 }
 

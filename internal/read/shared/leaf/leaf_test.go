@@ -48,6 +48,8 @@ func TestServesAgreesWithGroupingEachSeries(t *testing.T) {
 		require.True(t, ok, "a lifted leaf must serve its origin")
 		for _, s := range rapid.SliceOfN(anyLeaf, 20, 20).Draw(t, "summaries") {
 			filter, ok := s.Serves(q)
+			_, unmarked := s.serves(q)
+			require.Equal(t, unmarked, ok, "the marks of %s and %s", s, q)
 			if !ok {
 				continue
 			}

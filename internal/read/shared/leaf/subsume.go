@@ -5,6 +5,7 @@ import (
 	"slices"
 	"strconv"
 
+	"github.com/cespare/xxhash/v2"
 	"github.com/prometheus/common/model"
 	"github.com/prometheus/prometheus/model/labels"
 )
@@ -14,9 +15,45 @@ func (l *Leaf) Family() string {
 	return l.metric + "\x00" + l.Series + "\x00" + strconv.FormatInt(l.Reach, 10)
 }
 
+// Marks rules out most leaves that do not serve another, with no look at either. It has bits for a leaf's matchers, and for the
+// labels that it does not group by.
+type Marks uint64
+
+const groupingBits = 16
+
+func marksOf(l *Leaf) Marks {
+	var matched, grouped Marks
+	for _, m := range l.Matchers {
+		h := xxhash.Sum64String(m.Value) + 31*xxhash.Sum64String(m.Name) + uint64(m.Type)
+		matched |= 1<<(h%(64-groupingBits)) | 1<<(h>>32%(64-groupingBits))
+	}
+	for _, name := range l.Grouping {
+		if l.GroupsBy(name) {
+			grouped |= 1 << (xxhash.Sum64String(name) % groupingBits)
+		}
+	}
+	if l.Without || l.Op.PerSeries() { // Only such a leaf serves another.
+		return matched << groupingBits
+	}
+	return matched<<groupingBits | (1<<groupingBits-1)&^grouped
+}
+
+// Marks returns l's.
+func (l *Leaf) Marks() Marks { return l.marks }
+
+// MayServe is false only if the leaf that has m does not serve q.
+func (m Marks) MayServe(q *Leaf) bool { return m&^q.marks == 0 }
+
 // Serves reports whether q can be answered from l's partial results. If so, q's are the groups of l that match filter,
 // merged by q.GroupLabels.
 func (l *Leaf) Serves(q *Leaf) (filter []*labels.Matcher, ok bool) {
+	if !l.marks.MayServe(q) {
+		return nil, false
+	}
+	return l.serves(q)
+}
+
+func (l *Leaf) serves(q *Leaf) (filter []*labels.Matcher, ok bool) {
 	if l.key == q.key {
 		return nil, true
 	}

@@ -1,9 +1,9 @@
 package partial
 
 import (
+	"cmp"
 	"encoding/binary"
 	"iter"
-	"maps"
 	"math/bits"
 	"slices"
 
@@ -26,11 +26,15 @@ const blockSteps = 64
 // memberBlock holds 64 steps, as a bitmap for each key. No bitmap is 0. A key is a value's 64-bit hash, as a group's is in
 // Prometheus' engine. At a sketched step it is a HyperLogLog register and rank instead (see hll.go).
 type memberBlock struct {
-	keys     map[uint64]uint64
+	keys []member
+	// slots finds a key by open addressing: its index plus one, or 0. It is made by the first write.
+	slots    []int32
 	sketched uint64
 	// sizes counts the keys at each exact step. It is nil while they are too few for any step to need a sketch.
 	sizes *[blockSteps]int32
 }
+
+type member struct{ key, steps uint64 }
 
 // memberHash hashes the values that a series has for the counted labels.
 func memberHash(l *leaf.Leaf, series labels.Labels) uint64 {
@@ -53,7 +57,21 @@ func (c *cells) ensureMembers() *members {
 func (c *cells) addMember(l *leaf.Leaf, o overlap, series labels.Labels, v span[float64]) {
 	m, hash := c.ensureMembers(), memberHash(l, series)
 	w := stepWriter{m: m, write: func(b *memberBlock, steps uint64) { b.sketchFull(l, b.addHash(hash, steps)) }}
-	eachValue(o, v, func(step int, _ float64) { w.set(step) })
+	if o = o.clip(v.lo, v.hi(1)); !o.isRun() {
+		eachValue(o, v, func(step int, _ float64) { w.set(step) })
+		o.n = 0
+	}
+	for k := 0; k < o.n; { // A block at a time.
+		first := (o.dst + k) % blockSteps
+		values := v.v[o.src+k-v.lo:][:min(o.n-k, blockSteps-first)]
+		w.block, k = (o.dst+k)/blockSteps, k+len(values)
+		for i, x := range values {
+			if !IsAbsent(x) {
+				w.steps |= 1 << ((first + i) & 63)
+			}
+		}
+		w.flush()
+	}
 	w.flush()
 }
 
@@ -70,13 +88,19 @@ func (c *cells) foldMembers(l *leaf.Leaf, o overlap, src source) {
 			continue
 		}
 		skip := shared.src - base
-		if to := m.block(shared.dst / blockSteps); to.keys == nil {
-			to.keys = make(map[uint64]uint64, len(from.keys))
-		}
+		m.block(shared.dst / blockSteps).reserve(len(from.keys))
 		m.eachShared(shared, from.sketched>>skip, (*memberBlock).toSketch)
-		for key, steps := range from.keys {
-			m.eachShared(shared, steps&from.sketched>>skip, func(b *memberBlock, steps uint64) { b.set(key, steps) })
-			m.eachShared(shared, steps&^from.sketched>>skip, func(b *memberBlock, steps uint64) { b.addHash(key, steps) })
+		if to := shared.dst % blockSteps; shared.isRun() && to+shared.n <= blockSteps { // All go to one block.
+			b, mask := m.block(shared.dst/blockSteps), lowBits(shared.n)
+			for _, k := range from.keys {
+				b.set(k.key, k.steps&from.sketched>>skip&mask<<to)
+				b.addHash(k.key, k.steps&^from.sketched>>skip&mask<<to)
+			}
+			continue
+		}
+		for _, k := range from.keys {
+			m.eachShared(shared, k.steps&from.sketched>>skip, func(b *memberBlock, steps uint64) { b.set(k.key, steps) })
+			m.eachShared(shared, k.steps&^from.sketched>>skip, func(b *memberBlock, steps uint64) { b.addHash(k.key, steps) })
 		}
 	}
 	// Only now, since steps that fill up one after the other would each have all keys moved.
@@ -134,16 +158,41 @@ func (w *stepWriter) flush() {
 	w.steps = 0
 }
 
+// slot returns the entry of b.slots that has a key, or else the free one that would.
+func (b *memberBlock) slot(key uint64) *int32 {
+	for h := key * 0x9e3779b97f4a7c15 >> 32; ; h++ {
+		if s := &b.slots[h&uint64(len(b.slots)-1)]; *s == 0 || b.keys[*s-1].key == key {
+			return s
+		}
+	}
+}
+
+// reserve makes the slots at most half full with so many keys in all.
+func (b *memberBlock) reserve(keys int) {
+	if keys = max(keys, len(b.keys)); len(b.slots) > 2*keys {
+		return
+	}
+	b.keys, b.slots = slices.Grow(b.keys, keys-len(b.keys)), make([]int32, 2<<bits.Len(uint(keys)))
+	for i, k := range b.keys {
+		*b.slot(k.key) = int32(i + 1)
+	}
+}
+
 // set marks a key at some steps, and returns those at which it is new.
 func (b *memberBlock) set(key, steps uint64) (added uint64) {
-	old := b.keys[key]
-	if added = steps &^ old; added == 0 {
+	if steps == 0 {
 		return 0
 	}
-	if b.keys == nil {
-		b.keys = map[uint64]uint64{}
+	if len(b.slots) <= 2*(len(b.keys)+1) {
+		b.reserve(len(b.keys) + len(b.keys)/2 + 1)
 	}
-	b.keys[key] = old | steps
+	s := b.slot(key)
+	if *s == 0 {
+		b.keys = append(b.keys, member{key: key})
+		*s = int32(len(b.keys))
+	}
+	k := &b.keys[*s-1]
+	added, k.steps = steps&^k.steps, k.steps|steps
 	return added
 }
 
@@ -183,10 +232,11 @@ func (b *memberBlock) toSketch(which uint64) {
 		return
 	}
 	old := b.keys
-	b.keys, b.sketched = nil, b.sketched|which
-	for key, steps := range old {
-		b.set(key, steps&^which)
-		b.set(registerKey(key), steps&which)
+	b.keys, b.slots, b.sketched = nil, nil, b.sketched|which
+	b.reserve(len(old))
+	for _, k := range old {
+		b.set(k.key, k.steps&^which)
+		b.set(registerKey(k.key), k.steps&which)
 	}
 }
 
@@ -195,11 +245,14 @@ func (b *memberBlock) toSketch(which uint64) {
 func (b *memberBlock) entries() iter.Seq2[uint64, uint64] {
 	return func(yield func(key, steps uint64) bool) {
 		var register, outranked uint64
-		for _, key := range slices.Backward(slices.Sorted(maps.Keys(b.keys))) {
+		sorted := slices.Clone(b.keys)
+		slices.SortFunc(sorted, func(x, y member) int { return cmp.Compare(y.key, x.key) })
+		for _, k := range sorted {
+			key := k.key
 			if key>>rankBits != register {
 				register, outranked = key>>rankBits, 0
 			}
-			steps := b.keys[key] &^ outranked
+			steps := k.steps &^ outranked
 			outranked |= steps & b.sketched
 			if steps != 0 && !yield(key, steps) {
 				return
@@ -210,9 +263,9 @@ func (b *memberBlock) entries() iter.Seq2[uint64, uint64] {
 
 // exactCounts returns the number of members at each step that is not sketched.
 func (b *memberBlock) exactCounts() (counts [blockSteps]int32) {
-	for _, steps := range b.keys {
+	for _, k := range b.keys {
 		// A member is mostly present in one run, so only the ends of runs are visited.
-		steps &^= b.sketched
+		steps := k.steps &^ b.sketched
 		for starts := steps &^ (steps << 1); starts != 0; starts &= starts - 1 {
 			counts[bits.TrailingZeros64(starts)]++
 		}
@@ -252,13 +305,10 @@ func (m *members) clear(lo, hi int) {
 		if mask == 0 {
 			continue
 		}
-		for key, steps := range b.keys {
-			if steps &^= mask; steps == 0 {
-				delete(b.keys, key)
-			} else {
-				b.keys[key] = steps
-			}
+		for k := range b.keys {
+			b.keys[k].steps &^= mask
 		}
+		b.keys, b.slots = slices.DeleteFunc(b.keys, func(k member) bool { return k.steps == 0 }), nil
 		b.sketched, b.sizes = b.sketched&^mask, nil
 	}
 }
@@ -271,10 +321,9 @@ func (m *members) bytes() int {
 	if m == nil {
 		return 0
 	}
-	const perMap, perEntry = 192, 26 // of Go's maps, at their mean load
 	n := capBytes(m.blocks.v)
 	for i := range m.blocks.v {
-		n += perMap + perEntry*len(m.blocks.v[i].keys)
+		n += capBytes(m.blocks.v[i].keys) + capBytes(m.blocks.v[i].slots)
 	}
 	return n
 }
@@ -305,15 +354,16 @@ func (d *decoder) members(n, lo, hi int) *members {
 			continue
 		}
 		b := m.block(first + i)
-		b.sketched, b.keys = in.uvarint()&lowBits(n-base), make(map[uint64]uint64, in.left()/9)
+		b.sketched, b.keys = in.uvarint()&lowBits(n-base), make([]member, 0, in.left()/9)
 		var key, steps uint64
 		for in.left() > 0 {
+			last := key
 			key -= in.uvarint()
 			steps ^= in.uvarint()
-			if steps&b.sketched != 0 && !validRegisterKey(key) {
+			if steps&b.sketched != 0 && !validRegisterKey(key) || len(b.keys) > 0 && key >= last || steps&lowBits(n-base) == 0 {
 				in.fail()
 			}
-			b.set(key, steps&lowBits(n-base))
+			b.keys = append(b.keys, member{key, steps & lowBits(n-base)})
 		}
 		if in.failed {
 			d.fail()
