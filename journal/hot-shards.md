@@ -72,6 +72,9 @@ Gateways now send an expression's range reads to one holder only, so the others 
 
 A reader also had to end cooler than the hot node was, and was added alone. For a shard far hotter than the rest no single node qualified, and it stayed as it was. Now as many come at once as it takes.
 
+At ten times the queries on 400 nodes every machine was full, and 113 readers arrived in four minutes. Each had thousands of summaries to warm with cores that were not there, and gateways preferred it for some expressions at once.
+Two thirds of the nodes had a backlog then, and none at full load. So nodes now report that, and a third of them stops new readers. The map also says which readers are cold.
+
 ## The widest reads
 
 A wide exact read waits for its slowest shard, and nodes share machines. It was spread evenly over nodes, but not over their machines. A gateway now counts zones too, and trades a crowded choice against a neighbour's.

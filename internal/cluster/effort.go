@@ -5,6 +5,8 @@ type Effort struct {
 	// CPU is that of the whole process, and Reads the part of it that went to each shard's reads, in millionths of a core.
 	CPU   int64             `json:"cpu"`
 	Reads map[ShardID]int64 `json:"reads,omitempty"`
+	// Behind says that work has lately queued for the node's cores.
+	Behind bool `json:"behind,omitempty"`
 	// MaxSeries is the node's limit on live series.
 	MaxSeries int64 `json:"max_series"`
 }

@@ -93,5 +93,10 @@ func chooseWarm(m *cluster.Map, id cluster.ShardID, r Reports) {
 			want = append(want, n)
 		}
 	}
-	s.Warm = want
+	s.Warm, s.Cold = want, nil
+	for _, n := range want {
+		if (n == s.Joining || slices.Contains(s.Readers, n)) && !r.Warm(n, id) {
+			s.Cold = append(s.Cold, n)
+		}
+	}
 }

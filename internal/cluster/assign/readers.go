@@ -46,7 +46,7 @@ func (f *fleet) shareReads(r Reports) {
 			h.review(s)
 		}
 	}
-	if !h.known() {
+	if !h.known() || h.overloaded() {
 		return
 	}
 	hot := slices.DeleteFunc(slices.Clone(f.nodes), func(n *node) bool { return !n.open() || !h.above(h.cpu[n], hotAbove) })
@@ -85,6 +85,18 @@ func newHeat(f *fleet, r Reports) *heat {
 
 // known reports whether enough has been measured to judge by.
 func (h *heat) known() bool { return h.median > 0 && h.r.Loads != nil }
+
+// overloaded reports whether a third of the nodes are behind. A reader then has no idle cores to offer, and its warm-up takes busy ones.
+// The holders of one shard never count as that many.
+func (h *heat) overloaded() bool {
+	behind := 0
+	for _, e := range h.r.Efforts {
+		if e.Behind {
+			behind++
+		}
+	}
+	return behind > max(h.staying/3, MaxHolders)
+}
 
 func (h *heat) above(cpu, percent int64) bool {
 	return cpu > max(h.median, idleBelow*100/hotAbove)*percent/100
@@ -237,7 +249,7 @@ func (h *heat) coolest(s int, below int64) []*node {
 		zoneSize[n.zone]++
 	}
 	able := slices.DeleteFunc(slices.Clone(h.nodes), func(n *node) bool {
-		return slices.Contains(h.placed[s], n) || h.busy(n) || h.series[n]+h.weights[s] > h.r.Efforts[n.id].MaxSeries*roomyBelow/100
+		return slices.Contains(h.placed[s], n) || h.busy(n) || h.r.Efforts[n.id].Behind || h.series[n]+h.weights[s] > h.r.Efforts[n.id].MaxSeries*roomyBelow/100
 	})
 	byKey(able, func(n *node) int64 { return h.cpu[n] + zoneCPU[n.zone]/zoneSize[n.zone] })
 	byKey(able, func(n *node) int64 { return int64(min(len(h.largeOn(s, n)), 1)) }) // What it would keep for both is not in the model.

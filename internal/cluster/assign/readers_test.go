@@ -16,7 +16,7 @@ import (
 func (w *world) measure() {
 	w.r.Efforts = map[cluster.ID]cluster.Effort{}
 	for _, id := range w.nodes() {
-		w.r.Efforts[id] = cluster.Effort{CPU: 5000, Reads: map[cluster.ShardID]int64{}, MaxSeries: w.maxSeries}
+		w.r.Efforts[id] = cluster.Effort{CPU: 5000, Reads: map[cluster.ShardID]int64{}, MaxSeries: w.maxSeries, Behind: w.behind}
 	}
 	for s, sh := range w.m.Shards {
 		serving := slices.DeleteFunc(slices.Clone(sh.Warm), func(id cluster.ID) bool { return !w.warm[replica{id, cluster.ShardID(s)}] })
@@ -139,6 +139,7 @@ func TestReadersCoolTheHottestNodes(t *testing.T) {
 func TestNoReadersWhereTheyCannotHelp(t *testing.T) {
 	for name, tune := range map[string]func(*world){
 		"a nearly idle cluster": func(w *world) { w.query(0.3) },
+		"an overloaded cluster": func(w *world) { w.behind = true },
 		"nodes without room":    func(w *world) { w.maxSeries = 100_000 },
 	} {
 		t.Run(name, func(t *testing.T) {

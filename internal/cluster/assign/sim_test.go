@@ -27,6 +27,7 @@ type world struct {
 	// exactCPU, if set, is that of further reads that any holder can answer, and keepCPU what each warm copy costs.
 	exactCPU, keepCPU []int64
 	byHeat            bool // exact reads favour the cooler holders
+	behind            bool // every node has a backlog
 	maxSeries         int64
 }
 
@@ -178,6 +179,11 @@ func (w *world) check(id cluster.ShardID, old, s *cluster.Shard) {
 	}
 	if len(s.Warm) < min(warmCopies, len(settled(s))) || slices.ContainsFunc(s.Warm, func(n cluster.ID) bool { return !slices.Contains(s.Holders(), n) }) {
 		fail("wrong warm replicas")
+	}
+	for _, n := range s.Readers {
+		if slices.Contains(s.Cold, n) == w.r.Warm(n, id) {
+			fail("a reader is cold in the map but not in fact, or the reverse")
+		}
 	}
 	if len(s.Holders()) > MaxHolders+1 {
 		fail("too many readers")

@@ -26,7 +26,7 @@ type rivals struct {
 func rivalsOf(m *cluster.Map, id cluster.ShardID, self cluster.ID) *rivals {
 	r, sh := &rivals{self: shardapi.NodeHash(self)}, &m.Shards[id]
 	for _, node := range sh.Warm {
-		if node != self && m.Live(node) && slices.Contains(sh.View.InSync, node) {
+		if node != self && m.Live(node) && slices.Contains(sh.View.InSync, node) && !slices.Contains(sh.Cold, node) {
 			r.others = append(r.others, shardapi.NodeHash(node))
 		}
 	}

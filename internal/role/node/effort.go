@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"harborline.example/tidemark/internal/cluster"
+	"harborline.example/tidemark/internal/sched"
 )
 
 // effortSpan is the time over which effort is averaged: two refreshes of the slowest usual dashboard.
@@ -24,6 +25,8 @@ type effortMeter struct {
 	passed float64 // these three are in seconds, and fade
 	cpu    float64
 	reads  map[cluster.ShardID]float64
+
+	behindUntil time.Time
 }
 
 func newEffortMeter(maxSeries int64, now time.Time, cpu time.Duration) *effortMeter {
@@ -61,6 +64,28 @@ func (m *effortMeter) measure(now time.Time, cpu time.Duration) cluster.Effort {
 		m.reads[id] = worked * fade
 	}
 	m.passed, m.cpu = m.passed*fade, m.cpu*fade
+	return e
+}
+
+// behindFor is how long one sight of a backlog counts. Under overload it comes and goes.
+const behindFor = 20 * time.Second
+
+// behind reports whether the cores have lately been seen with a backlog of queries.
+func (m *effortMeter) behind(now time.Time, cores *sched.Cores) bool {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	for class := range sched.Queries {
+		if cores.PressureOf(class).Backlog > sched.Calm {
+			m.behindUntil = now.Add(behindFor)
+		}
+	}
+	return now.Before(m.behindUntil)
+}
+
+// report returns the node's effort now.
+func (m *effortMeter) report() cluster.Effort {
+	e := m.measure(time.Now(), processCPU())
+	e.Behind = m.behind(time.Now(), sched.Process())
 	return e
 }
 

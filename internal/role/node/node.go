@@ -77,7 +77,7 @@ func Run(ctx context.Context, cfg Config) error {
 	}).Register(p.Server)
 	agent.SetHooks(member.Hooks{
 		Loads: shards.Loads, Troubles: shards.Troubles, Warm: keeper.Warm, Telemetry: reporter(keeper, budget),
-		Effort: func() cluster.Effort { return effort.measure(time.Now(), processCPU()) },
+		Effort: effort.report,
 	})
 
 	ready := readiness(p.Self.ID, agent, shards)

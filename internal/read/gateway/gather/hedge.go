@@ -24,7 +24,7 @@ func (r *round) watch(now time.Duration) {
 			for _, it := range c.items {
 				it.missAll(c, outcome{pending: true})
 			}
-			c.overdue = true
+			c.overdue, r.hedged = true, true
 		}
 		if !c.hung && c.offer.Load() == nil && age >= r.hungLimit() {
 			r.abandonIfHung(c, now)
@@ -69,8 +69,11 @@ func (r *round) whyOverdue(c *call, age, now time.Duration) string {
 		return ""
 	}
 	limit := 250*time.Millisecond + 4*r.slowest
-	if c.small {
+	switch {
+	case c.small && !r.costly(c):
 		limit = r.lateLimit()
+	case !r.g.Calm(): // The other replica is likely to be as busy, and both would do the work.
+		limit *= 8
 	}
 	if age < limit || !straggles || c.wide() && r.slowest == 0 || r.g.hedgeCredit.Load() < hedgeCost {
 		return ""
@@ -81,6 +84,11 @@ func (r *round) whyOverdue(c *call, age, now time.Duration) string {
 	return "slow"
 }
 
+// costly reports whether a call reads many members of a summary. The other replica stands by, and would first have to catch up.
+func (r *round) costly(c *call) bool {
+	return r.mostWork >= minUsual && slices.ContainsFunc(c.items, func(it item) bool { return it.job.loyal })
+}
+
 // lateLimit returns the age at which a small call is late, given what this query and its other calls have taken.
 func (r *round) lateLimit() time.Duration {
 	return r.g.late.get() + 2*max(r.g.usual.of(r.seed), r.mostWork)
@@ -89,14 +97,27 @@ func (r *round) lateLimit() time.Duration {
 // briefStall is how much later than its hedge a reply may come from a node that is well.
 const briefStall = 100 * time.Millisecond
 
-// avoidLosers remembers the nodes that a hedge overtook. A small call that has its node avoided is left to run a little longer,
-// since its reply would undo that.
-func (r *round) avoidLosers() {
-	for _, c := range r.flying {
-		if c.overdue && c.peer.lose(c.sent, r.g.now()) && c.small && !c.hung {
-			c.pardons.Store(true)
-			time.AfterFunc(briefStall, c.cancel)
-			c.cancel = func() {}
+// dropNeedless ends the calls whose shards others have answered, so that two replicas do not both finish a scan. One that has been
+// offered has done its work.
+func (r *round) dropNeedless() {
+	r.flying = slices.DeleteFunc(r.flying, func(c *call) bool {
+		needed := slices.ContainsFunc(c.items, func(it item) bool {
+			return it.job.left > 0 && slices.ContainsFunc(it.shards, func(i int) bool { return it.job.state[i] != answered })
+		})
+		if c.dropped = !needed && c.offer.Load() == nil; c.dropped {
+			r.noteLoser(c)
+			c.end()
 		}
+		return c.dropped
+	})
+}
+
+// noteLoser remembers a node that a hedge overtook. A small call that has its node avoided is left to run a little longer,
+// since its reply would undo that.
+func (r *round) noteLoser(c *call) {
+	if c.overdue && c.peer.lose(c.sent, r.g.now()) && c.small && !c.hung {
+		c.pardons.Store(true)
+		time.AfterFunc(briefStall, c.cancel)
+		c.cancel = func() {}
 	}
 }

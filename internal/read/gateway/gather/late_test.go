@@ -127,3 +127,18 @@ func TestRangeReadsKeepToTheirReplicaThroughBriefStalls(t *testing.T) {
 		require.LessOrEqual(t, f.sent()[slow], 2, "one that stays slow is left")
 	})
 }
+
+func TestAColdReaderIsAskedOnlyIfNoOtherAnswers(t *testing.T) {
+	simulate(t, 3, func(t *testing.T, f *fleet) {
+		f.summarize(t, "a")
+		m := f.Map().Clone()
+		for i := range m.Shards {
+			m.Shards[i].Warm, m.Shards[i].Cold = m.Shards[i].Replicas, []cluster.ID{"n0", "n1"}
+		}
+		f.m.Store(m)
+		f.mustRead(t, "a")
+		require.Equal(t, map[string]int{"n2": 1}, f.sent())
+		f.only("n2", behaviour{dead: true})
+		require.NotNil(t, f.mustRead(t, "a").answers[0].Summary)
+	})
+}

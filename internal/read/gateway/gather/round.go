@@ -60,6 +60,7 @@ type call struct {
 	weight  int32         // in its peer's asked
 	small   bool          // it reads leaves, none of them wide
 	overdue bool
+	dropped bool // it was no longer needed, although its reply may have come
 	hung    bool // its summary reads are no longer waited for
 
 	offer   atomic.Pointer[rpc.Offer] // set if its reply is large
@@ -83,6 +84,7 @@ type round struct {
 
 	flying         []*call
 	sent           int
+	hedged         bool
 	inbox          inbox
 	slowest        time.Duration // of the calls that have answered
 	slowestSummary time.Duration // of those that read only summaries
@@ -108,9 +110,14 @@ func (r *round) run(ctx context.Context) error {
 			return err
 		}
 		if watch.Lap(timing.Send); !slices.ContainsFunc(r.jobs, func(j *job) bool { return j.left > 0 }) {
-			r.avoidLosers()
+			for _, c := range r.flying {
+				r.noteLoser(c)
+			}
 			r.g.usual.note(r.seed, r.slowestSmall)
 			return nil
+		}
+		if r.hedged {
+			r.dropNeedless()
 		}
 		if err := r.fetchOffers(); err != nil {
 			return err
@@ -258,13 +265,20 @@ func (r *round) start(c *call) {
 
 func (r *round) cancelFlying() {
 	for _, c := range r.flying {
-		c.cancel()
-		c.peer.asked.Add(-c.weight)
+		c.end()
 	}
 	r.offers.end()
 }
 
+func (c *call) end() {
+	c.cancel()
+	c.peer.asked.Add(-c.weight)
+}
+
 func (r *round) receive(ctx context.Context, c *call) error {
+	if c.dropped {
+		return nil
+	}
 	r.flying = slices.DeleteFunc(r.flying, func(o *call) bool { return o == c })
 	r.offers.arrived(c)
 	c.peer.asked.Add(-c.weight)

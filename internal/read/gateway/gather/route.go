@@ -20,6 +20,7 @@ type routes struct {
 type route struct {
 	inSync []int
 	warm   []int // of inSync, those that keep summaries
+	cold   []int // those that have only begun to
 	others []int // wanted replicas that may have caught up since this map was made
 }
 
@@ -61,7 +62,9 @@ func routeOf(s cluster.Shard, nodes map[cluster.ID]int) (r route) {
 	for _, id := range s.View.InSync {
 		if node, ok := nodes[id]; ok {
 			r.inSync = append(r.inSync, node)
-			if slices.Contains(s.Warm, id) {
+			if slices.Contains(s.Cold, id) {
+				r.cold = append(r.cold, node)
+			} else if slices.Contains(s.Warm, id) {
 				r.warm = append(r.warm, node)
 			}
 		}
