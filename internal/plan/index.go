@@ -2,62 +2,91 @@ package plan
 
 import (
 	"iter"
+	"math"
+	"slices"
 
+	"github.com/cespare/xxhash/v2"
 	"github.com/prometheus/common/model"
-	"github.com/prometheus/prometheus/model/labels"
 
 	"harborline.example/tidemark/internal/read/shared/leaf"
 )
 
 // Index finds the summaries that serve a leaf, without trying all of its family. The zero value is empty.
 type Index struct {
-	// A summary serves only leaves that have all its matchers. So each is listed under one of its equalities, or
-	// under the zero label if it has none.
-	buckets map[bucket][]*Summary
+	// A summary serves only leaves that have all its matchers. So each is listed under the hash of its family and one of
+	// those, or of its family alone if it has none.
+	buckets map[uint64][]entry
 }
 
-type bucket struct {
-	family string
-	labels.Label
+// An entry's bits rule out most leaves without a look at the summary, which would miss the cache several times.
+type entry struct {
+	bits
+	summary *Summary
 }
 
-func bucketsOf(l *leaf.Leaf, family string) iter.Seq[bucket] {
-	return func(yield func(bucket) bool) {
-		for _, m := range l.Matchers {
-			if m.Type == labels.MatchEqual && m.Name != model.MetricNameLabel && !yield(bucket{family, labels.Label{Name: m.Name, Value: m.Value}}) {
-				return
+// bits has a bit for each of a leaf's matchers, and for each label that it groups by, picked by a hash.
+type bits struct{ matchers, grouping uint64 }
+
+func (b bits) mayServe(q bits) bool {
+	return b.matchers&^q.matchers == 0 && q.grouping&^b.grouping == 0
+}
+
+// search is what an index needs of a leaf.
+type search struct {
+	bits
+	buckets []uint64 // the family's own is last
+}
+
+func searchFor(l *leaf.Leaf, room []uint64) (s search) {
+	family := xxhash.Sum64String(l.Metric()) ^ 3*xxhash.Sum64String(l.Series) + uint64(l.Reach)
+	for _, m := range l.Matchers {
+		if m.Name != model.MetricNameLabel {
+			h := xxhash.Sum64String(m.Name) ^ 3*xxhash.Sum64String(m.Value) + uint64(m.Type)
+			if s.matchers |= 1 << (h % 64); !slices.Contains(room, family+h) && h != 0 {
+				room = append(room, family+h)
 			}
 		}
-		yield(bucket{family: family})
 	}
+	for _, name := range l.Grouping {
+		if !l.Without && l.GroupsBy(name) {
+			s.grouping |= 1 << (xxhash.Sum64String(name) % 64)
+		}
+	}
+	s.buckets = append(room, family)
+	return s
 }
 
 // Add lists a summary.
 func (x *Index) Add(s *Summary) {
 	if x.buckets == nil {
-		x.buckets = map[bucket][]*Summary{}
+		x.buckets = map[uint64][]entry{}
 	}
-	family := s.Leaf.Family()
-	best := bucket{family: family}
-	for b := range bucketsOf(s.Leaf, family) {
-		if b.Name != "" && (best.Name == "" || len(x.buckets[b]) < len(x.buckets[best])) {
-			best = b
-		}
+	own := searchFor(s.Leaf, make([]uint64, 0, 8))
+	if s.Leaf.Without || s.Leaf.Op.PerSeries() {
+		own.grouping = math.MaxUint64
 	}
-	x.buckets[best] = append(x.buckets[best], s)
+	best := slices.MinFunc(own.buckets[:max(len(own.buckets)-1, 1)], func(a, b uint64) int { return len(x.buckets[a]) - len(x.buckets[b]) })
+	x.buckets[best] = append(x.buckets[best], entry{own.bits, s})
 }
 
 // Serving yields the summaries whose leaves serve l.
 func (x *Index) Serving(l *leaf.Leaf) iter.Seq[*Summary] {
-	return func(yield func(*Summary) bool) {
-		for b := range bucketsOf(l, l.Family()) {
-			for _, s := range x.buckets[b] {
-				if _, ok := s.Leaf.Serves(l); ok && !yield(s) {
-					return
-				}
+	return func(yield func(*Summary) bool) { x.each(l, searchFor(l, make([]uint64, 0, 8)), yield) }
+}
+
+// each reports whether yield took all.
+func (x *Index) each(l *leaf.Leaf, q search, yield func(*Summary) bool) bool {
+	for _, b := range q.buckets {
+		for _, e := range x.buckets[b] {
+			if !e.mayServe(q.bits) {
+				continue
+			}
+			if _, ok := e.summary.Leaf.Serves(l); ok && !yield(e.summary) {
+				return false
 			}
 		}
 	}
+	return true
 }
 
 // layers indexes a plan at a cost that follows its changes. Either layer may list summaries that have since changed or gone.
@@ -99,18 +128,9 @@ func (p *Plan) indexed() *layers {
 // Serving yields the summaries whose leaves serve l, whatever their windows.
 func (p *Plan) Serving(l *leaf.Leaf) iter.Seq[*Summary] {
 	return func(yield func(*Summary) bool) {
-		x := p.indexed()
-		for b := range bucketsOf(l, l.Family()) {
-			for _, list := range [...][]*Summary{x.old.buckets[b], x.recent.buckets[b]} {
-				for _, s := range list {
-					if _, ok := s.Leaf.Serves(l); !ok {
-						continue
-					}
-					if s = p.Get(s.ID); s != nil && !yield(s) {
-						return
-					}
-				}
-			}
+		current := func(s *Summary) bool { s = p.Get(s.ID); return s == nil || yield(s) }
+		if x, q := p.indexed(), searchFor(l, make([]uint64, 0, 8)); x.old.each(l, q, current) {
+			x.recent.each(l, q, current)
 		}
 	}
 }
