@@ -39,6 +39,7 @@ type part struct {
 	lastCall atomic.Int64
 	fillAt   atomic.Int64 // until then it may put its backfill off
 	openFrom atomic.Int64 // the time after sealed
+	misses   misses
 	postings atomic.Pointer[postings]
 
 	warming sync.Mutex // held for a backfill or a repair, and never waited for

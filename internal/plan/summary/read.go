@@ -81,6 +81,9 @@ func (r *reader) read(ctx context.Context, t *partial.Table, sh *store.Shard, a 
 	if err = v.run(); errors.Is(err, errShelf) {
 		r.fail(p, err)
 	}
+	if a.Status == shardapi.NotCovered && r.onGrid && p.cold.Load() {
+		p.misses.note(r.now)
+	}
 	if r.leaf.DropName {
 		t.NoteKind(r.summary.kind.Load())
 	}

@@ -30,10 +30,11 @@ const (
 	startSlice = 5 * time.Millisecond
 )
 
-// job is background work on a part, or else on its feed. Among equally urgent jobs, short and then small summaries
-// go first and one summary's shards go together, because a summary helps only once it is whole.
+// job is background work on a part, or else on its feed. Repairs go first, and then what reads are missing. Among equally urgent
+// jobs, short and then small summaries go first and one summary's shards go together, because a summary helps only once it is whole.
 type job struct {
 	urgency urgency
+	missed  int
 	depth   int // for backfillOld, the logarithm of the window's length
 	size    int // the logarithm of the part's members, to base 8
 	seq     uint64
@@ -49,7 +50,8 @@ func (js *jobs) Push(x any)   { *js = append(*js, x.(job)) }
 
 func (js jobs) Less(i, j int) bool {
 	a, b := &js[i], &js[j]
-	return cmp.Or(cmp.Compare(a.urgency, b.urgency), cmp.Compare(a.depth, b.depth), cmp.Compare(a.size, b.size), cmp.Compare(a.seq, b.seq)) < 0
+	return cmp.Or(cmp.Compare(min(a.urgency, backfillRecent), min(b.urgency, backfillRecent)), cmp.Compare(b.missed, a.missed),
+		cmp.Compare(a.urgency, b.urgency), cmp.Compare(a.depth, b.depth), cmp.Compare(a.size, b.size), cmp.Compare(a.seq, b.seq)) < 0
 }
 
 func (js *jobs) Pop() any {
@@ -68,6 +70,7 @@ type warmer struct {
 	starts, jobs jobs
 	startsAhead  time.Duration // how much longer they have worked than the others
 	startsWait   bool
+	ranked       int64         // the clock when the jobs' misses were last looked at
 	wake         chan struct{} // holds a token while a sleeping worker may have something to do
 }
 
@@ -87,7 +90,7 @@ func (w *warmer) push(j job) {
 
 func (w *warmer) pop() (j job, ok bool) {
 	w.mu.Lock()
-	if len(w.jobs) == 0 || w.jobs[0].urgency >= backfillOld {
+	if len(w.jobs) == 0 || w.jobs[0].urgency >= backfillOld && w.jobs[0].missed == 0 {
 		w.startsAhead, w.startsWait = 0, false
 	}
 	from := &w.starts
@@ -157,6 +160,7 @@ func (k *Keeper) warmOnce(ctx context.Context) bool {
 	if k.overBudget() {
 		return false
 	}
+	k.warmer.rank(k.state.Load().clock.Load())
 	j, ok := k.warmer.pop()
 	if !ok {
 		return false
@@ -214,7 +218,7 @@ func (k *Keeper) nextJob(p *part) (j job, oldest int64, ok bool) {
 	if !p.usableLocked() {
 		return j, 0, false
 	}
-	j = job{urgency: backfillRecent, size: bits.Len(uint(p.members.len())) / 3, seq: p.seq, feed: p.feed, part: p}
+	j = job{urgency: backfillRecent, missed: p.missed(p.summary.clock.Load()), size: bits.Len(uint(p.members.len())) / 3, seq: p.seq, feed: p.feed, part: p}
 	oldest = p.summary.start()
 	if p.from > oldest && k.cfg.BackfillLimit != nil {
 		oldest = max(oldest, p.began+1-k.cfg.BackfillLimit().Milliseconds())
@@ -244,7 +248,9 @@ func (k *Keeper) warmPart(p *part, sc *scratch) {
 		k.check(p, p.repair(sc))
 		p.summary.busy.Add(int64(sc.worker.Worked()))
 	case !k.restore(p, oldest, sc):
-		k.backfill(p, k.aim(p, oldest), sc)
+		if k.backfill(p, k.aim(p, oldest), sc); j.urgency == backfillOld {
+			p.misses.oldRuns.Add(1)
+		}
 	}
 	p.warming.Unlock()
 	p.queued.Store(false)
