@@ -2,7 +2,6 @@ package plan
 
 import (
 	"iter"
-	"math"
 	"slices"
 
 	"github.com/cespare/xxhash/v2"
@@ -18,42 +17,22 @@ type Index struct {
 	buckets map[uint64][]entry
 }
 
-// An entry's bits rule out most leaves without a look at the summary, which would miss the cache several times.
+// An entry's marks rule out most leaves without a look at the summary, which would miss the cache several times.
 type entry struct {
-	bits
+	marks   leaf.Marks
 	summary *Summary
 }
 
-// bits has a bit for each of a leaf's matchers, and for each label that it groups by, picked by a hash.
-type bits struct{ matchers, grouping uint64 }
-
-func (b bits) mayServe(q bits) bool {
-	return b.matchers&^q.matchers == 0 && q.grouping&^b.grouping == 0
-}
-
-// search is what an index needs of a leaf.
-type search struct {
-	bits
-	buckets []uint64 // the family's own is last
-}
-
-func searchFor(l *leaf.Leaf, room []uint64) (s search) {
+// appendBuckets appends those that can list a summary which serves l. Its family's own is last.
+func appendBuckets(dst []uint64, l *leaf.Leaf) []uint64 {
 	family := xxhash.Sum64String(l.Metric()) ^ 3*xxhash.Sum64String(l.Series) + uint64(l.Reach)
 	for _, m := range l.Matchers {
-		if m.Name != model.MetricNameLabel {
-			h := xxhash.Sum64String(m.Name) ^ 3*xxhash.Sum64String(m.Value) + uint64(m.Type)
-			if s.matchers |= 1 << (h % 64); !slices.Contains(room, family+h) && h != 0 {
-				room = append(room, family+h)
-			}
+		b := family + (xxhash.Sum64String(m.Name) ^ 3*xxhash.Sum64String(m.Value)) + uint64(m.Type)
+		if m.Name != model.MetricNameLabel && b != family && !slices.Contains(dst, b) {
+			dst = append(dst, b)
 		}
 	}
-	for _, name := range l.Grouping {
-		if !l.Without && l.GroupsBy(name) {
-			s.grouping |= 1 << (xxhash.Sum64String(name) % 64)
-		}
-	}
-	s.buckets = append(room, family)
-	return s
+	return append(dst, family)
 }
 
 // Add lists a summary.
@@ -61,24 +40,21 @@ func (x *Index) Add(s *Summary) {
 	if x.buckets == nil {
 		x.buckets = map[uint64][]entry{}
 	}
-	own := searchFor(s.Leaf, make([]uint64, 0, 8))
-	if s.Leaf.Without || s.Leaf.Op.PerSeries() {
-		own.grouping = math.MaxUint64
-	}
-	best := slices.MinFunc(own.buckets[:max(len(own.buckets)-1, 1)], func(a, b uint64) int { return len(x.buckets[a]) - len(x.buckets[b]) })
-	x.buckets[best] = append(x.buckets[best], entry{own.bits, s})
+	own := appendBuckets(make([]uint64, 0, 8), s.Leaf)
+	best := slices.MinFunc(own[:max(len(own)-1, 1)], func(a, b uint64) int { return len(x.buckets[a]) - len(x.buckets[b]) })
+	x.buckets[best] = append(x.buckets[best], entry{s.Leaf.Marks(), s})
 }
 
 // Serving yields the summaries whose leaves serve l.
 func (x *Index) Serving(l *leaf.Leaf) iter.Seq[*Summary] {
-	return func(yield func(*Summary) bool) { x.each(l, searchFor(l, make([]uint64, 0, 8)), yield) }
+	return func(yield func(*Summary) bool) { x.each(l, appendBuckets(make([]uint64, 0, 8), l), yield) }
 }
 
 // each reports whether yield took all.
-func (x *Index) each(l *leaf.Leaf, q search, yield func(*Summary) bool) bool {
-	for _, b := range q.buckets {
+func (x *Index) each(l *leaf.Leaf, buckets []uint64, yield func(*Summary) bool) bool {
+	for _, b := range buckets {
 		for _, e := range x.buckets[b] {
-			if !e.mayServe(q.bits) {
+			if !e.marks.MayServe(l) {
 				continue
 			}
 			if _, ok := e.summary.Leaf.Serves(l); ok && !yield(e.summary) {
@@ -129,8 +105,8 @@ func (p *Plan) indexed() *layers {
 func (p *Plan) Serving(l *leaf.Leaf) iter.Seq[*Summary] {
 	return func(yield func(*Summary) bool) {
 		current := func(s *Summary) bool { s = p.Get(s.ID); return s == nil || yield(s) }
-		if x, q := p.indexed(), searchFor(l, make([]uint64, 0, 8)); x.old.each(l, q, current) {
-			x.recent.each(l, q, current)
+		if x, buckets := p.indexed(), appendBuckets(make([]uint64, 0, 8), l); x.old.each(l, buckets, current) {
+			x.recent.each(l, buckets, current)
 		}
 	}
 }

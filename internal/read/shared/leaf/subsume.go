@@ -3,17 +3,11 @@ package leaf
 import (
 	"math"
 	"slices"
-	"strconv"
 
 	"github.com/cespare/xxhash/v2"
 	"github.com/prometheus/common/model"
 	"github.com/prometheus/prometheus/model/labels"
 )
-
-// Family is shared by every pair of leaves of which one Serves the other.
-func (l *Leaf) Family() string {
-	return l.metric + "\x00" + l.Series + "\x00" + strconv.FormatInt(l.Reach, 10)
-}
 
 // Marks rules out most leaves that do not serve another, with no look at either. It has bits for a leaf's matchers, and for the
 // labels that it does not group by.
