@@ -58,7 +58,7 @@ type Config struct {
 	// writes are refused.
 	CheckpointEvery time.Duration
 	MaxLogBytes     int64
-	Sync            func(*os.File) error // makes the log durable; default (*os.File).Sync
+	Sync            func(*os.File) error // makes the log durable; default fdatasync
 	Clock           func() time.Duration // of leases, for tests
 
 	Logger     *slog.Logger

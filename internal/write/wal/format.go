@@ -1,6 +1,7 @@
 package wal
 
 import (
+	"bytes"
 	"encoding/binary"
 	"fmt"
 	"math"
@@ -123,13 +124,21 @@ func maybeRecord(b []byte) (Record, bool) {
 	}, true
 }
 
+// written returns the length of a segment without the zeros at its end.
+func written(b []byte) int {
+	for len(b) >= 8 && binary.LittleEndian.Uint64(b[len(b)-8:]) == 0 {
+		b = b[:len(b)-8]
+	}
+	return len(bytes.TrimRight(b, "\x00"))
+}
+
 // scan visits the records of each whole group in a segment that begins at offset start of the log. It returns where the
 // last whole group ends, and whether anything before that is damaged.
 func scan(b []byte, start int64, visit func(r *Record, offset int64)) (end int, damaged bool) {
 	var records []Record
 	var offsets []int64
 	end = min(segmentHeader, len(b))
-	for i := end; i < len(b); {
+	for i, limit := end, written(b); i < limit; {
 		body, ok := maybeGroup(b[i:], start+int64(i))
 		if !ok {
 			i++

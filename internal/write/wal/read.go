@@ -29,7 +29,7 @@ func (l *Log) Read(shard cluster.ShardID, from, to uint64, visit func(*Record) b
 		}
 		r, ok := maybeRecord(buf)
 		if !ok || r.Shard != shard || r.Pos.Index != i {
-			return fmt.Errorf("shard %d, index %d: %w: damage in %s", shard, i, ErrGone, seg.file.Name())
+			return fmt.Errorf("shard %d, index %d: %w: damage in %s", shard, i, ErrGone, l.path(seg.start))
 		}
 		if !visit(&r) {
 			break

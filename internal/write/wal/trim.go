@@ -64,7 +64,8 @@ func (l *Log) Carry(shard cluster.ShardID, after uint64) error {
 }
 
 // Trim deletes the oldest segments while they hold no entry after needed(shard). It spares those younger than keepFor,
-// for peers to catch up from, unless the log is larger than keepBytes.
+// for peers to catch up from, unless the log is larger than keepBytes. It also makes the next segment ready, and calls must
+// not overlap.
 func (l *Log) Trim(needed func(cluster.ShardID) uint64, keepFor time.Duration, keepBytes int64) error {
 	l.writing.Lock()
 	l.maybeSealLocked()
@@ -73,9 +74,9 @@ func (l *Log) Trim(needed func(cluster.ShardID) uint64, keepFor time.Duration, k
 	var err error
 	for _, seg := range spent {
 		// One at a time, so that a crash cannot leave a hole.
-		err = errors.Join(err, seg.file.Close(), os.Remove(seg.file.Name()), wire.SyncDir(l.dir))
+		err = errors.Join(err, seg.file.Close(), os.Remove(l.path(seg.start)), wire.SyncDir(l.dir))
 	}
-	if err != nil {
+	if l.makeBlank(); err != nil {
 		return fmt.Errorf("trim the write-ahead log: %w", err)
 	}
 	return nil

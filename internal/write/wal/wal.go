@@ -20,6 +20,8 @@ import (
 	"sync"
 	"time"
 
+	"github.com/prometheus/prometheus/tsdb/fileutil"
+
 	"harborline.example/tidemark/internal/cluster"
 	"harborline.example/tidemark/internal/wire"
 )
@@ -33,7 +35,7 @@ const (
 // Options configures a Log.
 type Options struct {
 	SegmentBytes int64                // a segment ends with the group that passes this size; default 16 MiB
-	Sync         func(*os.File) error // default (*os.File).Sync
+	Sync         func(*os.File) error // default fileutil.Fdatasync
 	Now          func() time.Time     // default time.Now
 	// Visit is given every record that Open finds, oldest first, and says whether to keep it. The record is only valid
 	// during the call.
@@ -46,11 +48,13 @@ type Log struct {
 	opts    Options
 	damaged bool
 
-	writing sync.Mutex // held to change the files; taken before mu
-	active  *segment   // the last segment, unless it is sealed
-	ragged  bool       // a failed append may have left bytes after the end of active
-	buf     []byte
-	offsets []int64
+	writing    sync.Mutex // held to change the files; taken before mu
+	active     *segment   // the last segment, unless it is sealed
+	ragged     bool       // a failed append may have left bytes after the end of active
+	buf        []byte
+	offsets    []int64
+	blank      *os.File // for the next segment, or nil
+	blankBytes int64    // of the one that Trim is to make, or 0
 
 	mu       sync.RWMutex
 	segments []*segment
@@ -74,7 +78,7 @@ type index struct {
 func Open(dir string, opts Options) (*Log, error) {
 	opts.SegmentBytes = cmp.Or(opts.SegmentBytes, 16<<20)
 	if opts.Sync == nil {
-		opts.Sync = (*os.File).Sync
+		opts.Sync = fileutil.Fdatasync
 	}
 	if opts.Now == nil {
 		opts.Now = time.Now
@@ -88,7 +92,7 @@ func Open(dir string, opts Options) (*Log, error) {
 }
 
 func (l *Log) load() error {
-	if err := os.MkdirAll(l.dir, 0o700); err != nil {
+	if err := errors.Join(os.MkdirAll(l.dir, 0o700), os.RemoveAll(l.blankPath())); err != nil {
 		return err
 	}
 	entries, err := os.ReadDir(l.dir)
@@ -129,7 +133,7 @@ func (l *Log) loadSegment(start int64, last bool, room *bytes.Buffer) error {
 		}
 	})
 	missing := len(l.segments) > 0 && start != l.end
-	l.damaged = l.damaged || damaged || missing || !last && end < len(b)
+	l.damaged = l.damaged || damaged || missing || !last && end < written(b)
 	if last && end <= segmentHeader {
 		l.end = start
 		return os.Remove(l.path(start))
@@ -231,7 +235,7 @@ func (l *Log) prepareLocked() error {
 	if l.maybeSealLocked(); l.active != nil {
 		return nil
 	}
-	f, err := os.OpenFile(l.path(l.end), os.O_RDWR|os.O_CREATE|os.O_TRUNC, 0o600)
+	f, err := l.createLocked(l.path(l.end))
 	if err != nil {
 		return err
 	}
@@ -251,7 +255,7 @@ func (l *Log) maybeSealLocked() {
 	seg := l.active
 	if seg != nil && !l.ragged && seg.end > seg.start &&
 		(seg.end-seg.start >= l.opts.SegmentBytes || l.opts.Now().Sub(seg.born) >= segmentAge) {
-		l.active = nil
+		l.active, l.blankBytes = nil, l.blankFor(seg.end-seg.start)
 	}
 }
 
@@ -274,6 +278,9 @@ func (l *Log) segmentAt(offset int64) *segment {
 // Close closes the files. No other call may be in progress.
 func (l *Log) Close() error {
 	var err error
+	if l.blank != nil {
+		err = errors.Join(l.blank.Close(), os.Remove(l.blankPath()))
+	}
 	for _, seg := range l.segments {
 		err = errors.Join(err, seg.file.Close())
 	}

@@ -221,3 +221,41 @@ func FuzzRecord(f *testing.F) {
 		}
 	})
 }
+
+func TestASlowLogWritesOverZerosAndStillFindsDamage(t *testing.T) {
+	dir, now := t.TempDir(), time.Now()
+	l, _ := open(t, dir, Options{Now: func() time.Time { return now }})
+	var want []Record
+	for i := range uint64(4) {
+		want = append(want, record(1, i+1, minBlank))
+		require.NoError(t, l.Append(want[i:]))
+		now = now.Add(segmentAge)
+		require.NoError(t, l.Trim(func(cluster.ShardID) uint64 { return 0 }, 0, 0))
+	}
+	third := l.segments[2]
+	path := l.path(third.start)
+	b, err := os.ReadFile(path)
+	require.NoError(t, err)
+	require.Greater(t, int64(len(b)), third.end-third.start, "it was made ahead")
+
+	// reopen copies the files as a crash would leave them.
+	reopen := func() (*Log, []Record) {
+		crashed := t.TempDir()
+		require.NoError(t, os.CopyFS(crashed, os.DirFS(dir)))
+		return open(t, crashed, Options{})
+	}
+	require.NoError(t, os.Rename(l.blankPath(), l.path(l.end)), "just before the next append")
+	again, found := reopen()
+	require.False(t, again.Damaged())
+	require.Len(t, found, len(want))
+	require.NoError(t, again.Append([]Record{record(1, 5, 1)}))
+	got, err := read(again, 1, 1, 5)
+	require.NoError(t, err)
+	require.Equal(t, want, got[:4])
+
+	clear(b[segmentHeader:])
+	require.NoError(t, os.WriteFile(path, b, 0o600))
+	again, found = reopen()
+	require.True(t, again.Damaged(), "a group that has turned to zeros is no blank")
+	require.Len(t, found, len(want)-1)
+}
