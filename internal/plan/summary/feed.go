@@ -53,7 +53,7 @@ type feed struct {
 
 func newFeed(sh *shard, sel []*labels.Matcher, clock *atomic.Int64) *feed {
 	// All of a shard's feeds share a beat, and a prime number of milliseconds spreads the shards.
-	return &feed{shard: sh, selector: sel, clock: clock, phase: int64(sh.id) * 7919 % idleEvery, roster: roster{store: sh.store}}
+	return &feed{shard: sh, selector: sel, clock: clock, phase: int64(sh.id) * 7919 % wideIdleEvery, roster: roster{store: sh.store}}
 }
 
 // part catches up with the shard and returns a summary's part, which is nil if it

@@ -45,7 +45,7 @@ func (f *folder) fold(members []int32, g leaf.Grid) error {
 		return nil
 	}
 	sc, l := f.sc, cmp.Or(f.leaf, f.summary.leaf)
-	binned := partial.CanBin(l) && g.N <= keptSteps && len(members) > 1 && f.members.len() >= 2*len(f.groups)
+	binned := partial.CanBin(l) && g.N <= maxColumnSteps && len(members) > 1 && f.members.len() >= 2*len(f.groups)
 	if binned {
 		sc.bins.Reset(l, g, len(f.groups))
 	}

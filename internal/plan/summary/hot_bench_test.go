@@ -163,7 +163,7 @@ func BenchmarkHotShard(b *testing.B) {
 			}
 			b.ReportMetric(float64(w.bytes.Load())/1e6, "charged-MB")
 			r.run(attentiveFor+lazyEvery, "other", &other, nil)
-			r.run(idleEvery, "idle", &idle, nil)
+			r.run(wideIdleEvery, "idle", &idle, nil)
 			var stop, restart time.Duration
 			charged("save", &stop, func() { w.restart(func() {}) })
 			r.writeUntil(w.clock.Add(5*second) - 500)
@@ -182,7 +182,7 @@ func BenchmarkHotShard(b *testing.B) {
 			b.ReportMetric(backfill.Seconds()*1e3, "backfill-ms")
 			b.ReportMetric(upkeep.Seconds()*1e3/2, "upkeep-ms/min")
 			b.ReportMetric(reads.Seconds()*1e3/2, "reads-ms/min")
-			b.ReportMetric(idle.Seconds()*1e3/2, "idle-ms/min")
+			b.ReportMetric(idle.Seconds()*1e3/4, "idle-ms/min")
 		})
 	}
 }

@@ -69,6 +69,24 @@ func (p *part) groupLocked(lset labels.Labels) int32 {
 	return int32(len(p.groups) - 1)
 }
 
+// groupsByHashLocked appends the groups whose labels have one of some hashes.
+func (p *part) groupsByHashLocked(dst []int32, hashes partial.GroupSet) []int32 {
+	x := p.groupIndex
+	for g := 0; x == nil && g < len(p.groups); g++ {
+		if hashes.Has(p.groups[g].labels.Hash()) {
+			dst = append(dst, int32(g))
+		}
+	}
+	for k := 0; x != nil && k < len(hashes); k++ {
+		for h, mask := hashes[k], uint64(len(x)-1); x[h&mask] != 0; h++ {
+			if g := x[h&mask] - 1; p.groups[g].labels.Hash() == hashes[k] {
+				dst = append(dst, g)
+			}
+		}
+	}
+	return dst
+}
+
 // membersAmongLocked returns the places of the members that some news is about, by number.
 func (p *part) membersAmongLocked(inbox []news) map[int32]int32 {
 	var named bitmap

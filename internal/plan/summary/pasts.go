@@ -16,7 +16,7 @@ const (
 	// Reading one costs about as much as it saves in three evaluations. Uses are halved at every pastAhead.
 	worthPast = 4 * pageLen
 	// wideUses is what an evaluation counts for in a read of membersPerHelper, whose wait matters more than its cost.
-	wideUses = 4
+	wideUses = 8
 )
 
 // pasts is those of one length of window, by page.

@@ -59,7 +59,7 @@ type scratch struct {
 	shares          []share
 
 	// These are for one read.
-	groups, picked []int32
+	groups, picked, late []int32
 	// results maps the part's groups to those of the read's table. Entries with another stamp are void.
 	results []result
 	stamp   uint64

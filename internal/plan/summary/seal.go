@@ -13,6 +13,8 @@ const (
 	// idleEvery takes its place while no read wants more than a few of the part's members. That is so
 	// on the warm replica that is not asked, and for a summary of which each query picks some groups.
 	idleEvery = 4 * lazyEvery
+	// wideIdleEvery is for such a part with eagerMembers, whose series are most of those that are evaluated.
+	wideIdleEvery = 2 * idleEvery
 	// attentiveFor is how long after a read of manyMembers a part is not idle.
 	attentiveFor = 120_000
 	manyMembers  = 64
@@ -235,6 +237,8 @@ func (p *part) nextUpkeepLocked(now int64) int64 {
 		return now + max(1, min(try, next)-p.tended)
 	case eager:
 		return min(now+p.sealed+w.Step-lead-p.tended, now+lazyEvery)
+	case p.idle(now) && p.members.len() >= eagerMembers && w.Step > 0:
+		return earliest + leaf.Mod(p.feed.phase-earliest, wideIdleEvery)
 	case p.idle(now) && p.members.len() > 0, w.Step == 0, p.members.len() == 0 && len(p.groups) > 0:
 		return earliest + leaf.Mod(p.feed.phase-earliest, idleEvery)
 	case w.Until == 0 && w.Step > lazyEvery:

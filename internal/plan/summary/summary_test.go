@@ -18,6 +18,7 @@ import (
 	"harborline.example/tidemark/internal/plan"
 	"harborline.example/tidemark/internal/read/oracle"
 	"harborline.example/tidemark/internal/read/shared/leaf"
+	"harborline.example/tidemark/internal/read/shared/partial"
 	"harborline.example/tidemark/internal/read/shared/shardapi"
 )
 
@@ -441,4 +442,24 @@ func TestSpareMemoryIsLentAndTakenBack(t *testing.T) {
 	w.settle()
 	require.False(t, w.read(id, l, w.last(hour, step)).whole())
 	require.Zero(t, w.bytes.Load())
+}
+
+func TestAPatchedReadHasTheOldStepsOfOnlyItsLateGroups(t *testing.T) {
+	for _, pods := range []int{3, 40} { // without an index of the groups, and with one
+		w, l := newWorld(t, 1, Config{}), sumOf(true, "pod")
+		w.fleet(pods, hour)
+		id, g := w.add(l, anHour()), w.last(40*minute, step)
+		w.settle()
+		late := labels.FromStrings("pod", "2")
+		table := partial.New(l, g).Patch(&partial.Patch{From: g.End(), Groups: partial.NewGroupSet([]uint64{late.Hash(), 7})})
+		_, err := w.Reader(&shardapi.Read{Leaf: l, Grid: g, Summary: id})(t.Context(), table, w.shards[0].Shard, new(shardapi.Attest))
+		require.NoError(t, err)
+		want := finish(t, w.served(id, l, g).table).Matrix
+		for i, s := range want {
+			if !labels.Equal(s.Metric, late) {
+				want[i].Floats = s.Floats[g.N-2:] // with the step that tells that the asker has the group
+			}
+		}
+		require.NoError(t, oracle.Diff(oracle.Answer{Matrix: finish(t, table).Matrix}, oracle.Answer{Matrix: want}, oracle.Tolerance{}))
+	}
 }

@@ -186,11 +186,16 @@ func (v *visit) foldSlabsLocked() error {
 				places = append(places, int32(i))
 			}
 		}
-		for i := 0; len(v.filter) == 0 && i < len(sl.records); i++ {
+		groups, listed := sc.groups, len(v.filter) > 0
+		if late, only := v.out.Before(steps); only && (len(late) == 0 || !v.regroups && len(late) < len(sl.records)) {
+			sc.late = p.groupsByHashLocked(sc.late[:0], late)
+			groups, listed = sc.late, true
+		}
+		for i := 0; !listed && i < len(sl.records); i++ {
 			pick(i)
 		}
-		for k := 0; len(v.filter) > 0 && k < len(sc.groups); k++ {
-			if i, ok := sl.find(sc.groups[k]); ok {
+		for k := 0; listed && k < len(groups); k++ {
+			if i, ok := sl.find(groups[k]); ok {
 				pick(i)
 			}
 		}

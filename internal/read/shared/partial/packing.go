@@ -78,3 +78,11 @@ func (p *Packer) Next(b []byte) []byte {
 	p.cells.reset()
 	return b
 }
+
+// Before returns the only groups that are worth writing before a step. ok is false if any may be.
+func (t *Table) Before(step int) (groups GroupSet, ok bool) {
+	if t.extra == nil || t.extra.patch == nil || step > t.extra.patch.witness {
+		return nil, false
+	}
+	return t.extra.patch.Groups, true
+}
