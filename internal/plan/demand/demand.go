@@ -14,6 +14,7 @@ import (
 
 	"harborline.example/tidemark/internal/plan"
 	"harborline.example/tidemark/internal/read/shared/leaf"
+	"harborline.example/tidemark/internal/wire"
 )
 
 const (
@@ -66,6 +67,7 @@ type Table struct {
 	sent      sent
 	templates *simplelru.LRU[string, *template]
 	sizes     *simplelru.LRU[string, measurement] // of lifted leaves, by sizeKey
+	counts    *simplelru.LRU[string, int64]       // their series, by countKey
 	pending   map[string]*pendingNeed
 	queue     []*pendingNeed // all of pending, in order of arrival
 	firsts    int            // shapes in pending that were new when they arrived, since the last digest
@@ -90,8 +92,9 @@ func New(cfg Config) *Table {
 	}
 	templates, _ := simplelru.NewLRU[string, *template](maxTemplates, nil) // it fails only for a size below 1
 	sizes, _ := simplelru.NewLRU[string, measurement](maxTemplates, nil)
+	counts, _ := simplelru.NewLRU[string, int64](maxTemplates, nil)
 	return &Table{
-		cfg: cfg, toMeasure: make(chan *template, 1024), seen: newSeen(), templates: templates, sizes: sizes,
+		cfg: cfg, toMeasure: make(chan *template, 1024), seen: newSeen(), templates: templates, sizes: sizes, counts: counts,
 		backlog: make(chan unmet, maxBacklog), pending: map[string]*pendingNeed{}, hits: map[plan.ID]*Hit{},
 	}
 }
@@ -317,6 +320,7 @@ func (t *Table) Run(ctx context.Context, measure func(context.Context, *leaf.Lea
 			t.mu.Lock()
 			if tm.measured(last.size, err == nil, t.forbids(l)); err == nil {
 				t.sizes.Add(key, last)
+				t.counts.Add(countKey(l), last.size.Series)
 			}
 			t.mu.Unlock()
 		}
@@ -331,6 +335,8 @@ func sizeKey(l *leaf.Leaf) string {
 	}
 	return leaf.New(like).Key()
 }
+
+func countKey(l *leaf.Leaf) string { return string(wire.AppendMatchers(nil, l.Matchers)) }
 
 func (t *Table) forbids(l *leaf.Leaf) bool {
 	p := t.cfg.Plan()

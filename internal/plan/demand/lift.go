@@ -114,6 +114,13 @@ func (t *Table) propose(tm *template, now int64) {
 	if !slices.ContainsFunc(l.Matchers, func(m *labels.Matcher) bool { return !m.Matches("") }) {
 		return // it would select every series
 	}
+	// Most that are measured turn out far too large, which an earlier count of the same series can tell.
+	if series, known := t.counts.Get(countKey(l)); known && len(tm.variants) < maxVariants {
+		const doubt = 2
+		if least := (Size{series, max(series*tm.typical.Groups/max(tm.typical.Series, 1)/doubt, 1)}); 2*tm.separate < tm.cost(l, least) {
+			return
+		}
+	}
 	select {
 	case t.toMeasure <- tm:
 		tm.proposed, tm.askedAt = l, now
