@@ -40,21 +40,27 @@ func estimate(l *leaf.Leaf, size demand.Size, w plan.Window, m *cluster.Map) tel
 	return b
 }
 
-// misjudged sums the guessed and the measured bytes of summaries, by the length of their windows. A young cluster's long
-// windows are mostly empty, and that says nothing of the short ones.
-type misjudged [64]struct{ guessed, measured int64 }
+// misjudged sums the guessed and the measured bytes of summaries, by the length of their windows and by their size. A young
+// cluster's long windows are mostly empty, and that says nothing of the short ones. Nor do the small summaries, which are warm first, of the large.
+type misjudged map[[2]int]judged
 
-func (all *misjudged) add(w plan.Window, u *usage) {
+type judged struct{ guessed, measured int64 }
+
+func likeOf(w plan.Window, guess int64) [2]int {
+	return [2]int{bits.Len64(uint64(w.Steps())), bits.Len64(uint64(guess)) / 4}
+}
+
+func (all misjudged) add(w plan.Window, u *usage) {
 	if t := u.total(); u.guess > 0 && (u.measured() || t.Bytes > u.guess) {
-		sums := &all[bits.Len64(uint64(w.Steps()))]
-		sums.guessed, sums.measured = sums.guessed+u.guess, sums.measured+t.Bytes
+		like := likeOf(w, u.guess)
+		all[like] = judged{all[like].guessed + u.guess, all[like].measured + t.Bytes}
 	}
 }
 
 // correct scales a guess by how far off its like have been.
-func (all *misjudged) correct(w plan.Window, guess int64) int64 {
+func (all misjudged) correct(w plan.Window, guess int64) int64 {
 	const limit = 32
-	sums := all[bits.Len64(uint64(w.Steps()))]
+	sums := all[likeOf(w, guess)]
 	if sums.guessed == 0 {
 		return guess
 	}

@@ -9,6 +9,7 @@ import (
 	"harborline.example/tidemark/internal/cluster"
 	"harborline.example/tidemark/internal/plan"
 	"harborline.example/tidemark/internal/plan/telemetry"
+	"harborline.example/tidemark/internal/read/shared/leaf"
 )
 
 // account is what one node has reported. A fleet has millions of holdings, so they are kept small and without pointers,
@@ -68,13 +69,21 @@ func (t *tally) total() plan.Holding {
 	return h
 }
 
-// coveredFrom returns the latest start of coverage among the nodes that do not serve yet, or MinInt64.
-func (t *tally) coveredFrom() int64 {
-	latest := int64(math.MinInt64)
-	for _, from := range t.warming {
-		latest = max(latest, from)
+// coveredFrom returns the latest start of coverage among the nodes that do not serve l yet, and whether there are any. A node that is
+// only becoming a further holder of l's shards does not count, since gateways ask it last.
+func (t *tally) coveredFrom(l *leaf.Leaf, m *cluster.Map) (latest int64, warming bool) {
+	latest = math.MinInt64
+	if len(t.warming) == 0 {
+		return latest, false
 	}
-	return latest
+	for _, id := range m.ShardsFor(l.Equalities()) {
+		for _, node := range m.Shards[id].Warm {
+			if from, ok := t.warming[node]; ok && !slices.Contains(m.Shards[id].Cold, node) {
+				latest, warming = max(latest, from), true
+			}
+		}
+	}
+	return latest, warming
 }
 
 // book enters a node's report.

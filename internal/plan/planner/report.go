@@ -139,8 +139,9 @@ func (pl *Planner) report(p *plan.Plan, f plan.Fleet, sel Selection, have uint64
 			u = new(usage)
 		}
 		t := u.total()
-		b = wire.AppendBool(wire.AppendBool(b, t.Serving), t.OverBudget)
-		for _, v := range [...]int64{u.coveredFrom(), t.Bytes, int64(t.Upkeep), t.Series / warmCopies(f.Map), u.hits} {
+		from, warming := u.coveredFrom(s.Leaf, f.Map)
+		b = wire.AppendBool(wire.AppendBool(b, u.nodes > 0 && !warming), t.OverBudget)
+		for _, v := range [...]int64{from, t.Bytes, int64(t.Upkeep), t.Series / warmCopies(f.Map), u.hits} {
 			b = binary.AppendVarint(b, v)
 		}
 		b = wire.AppendStrings(wire.AppendFloat(b, u.savesPerSecond(now)), u.users.Dashboards)

@@ -2,6 +2,7 @@ package planner_test
 
 import (
 	"fmt"
+	"math"
 	"testing"
 	"time"
 
@@ -9,6 +10,7 @@ import (
 
 	"harborline.example/tidemark/internal/cluster"
 	"harborline.example/tidemark/internal/plan"
+	"harborline.example/tidemark/internal/plan/telemetry"
 	"harborline.example/tidemark/internal/read/shared/leaf"
 )
 
@@ -85,5 +87,27 @@ func TestALargeSummaryOfAShortRangeWaitsOnlyFiveMinutes(t *testing.T) {
 		for _, s := range w.plan.All() {
 			require.Less(w, s.Changed, uint64(3), "%s has been drained", s.Leaf)
 		}
+	})
+}
+
+func TestSmallSummariesThatWereUnderestimatedKeepOutNoLargeOne(t *testing.T) {
+	run(t, 1, func(w *world) {
+		w.budget, w.bytes, w.foreseen = 100*summaryBytes, map[string]int64{"large": 30 * summaryBytes}, true
+		w.pass(time.Minute, every(10, func() { w.askAll("small", 10) }))
+		w.pass(time.Minute, every(10, func() { w.askAll("small", 10); w.ask(sumOf("large"), panel()) }))
+		require.True(w, w.ask(sumOf("large"), panel()))
+	})
+}
+
+func TestAReaderThatIsStillColdLeavesASummaryServing(t *testing.T) {
+	run(t, 1, func(w *world) {
+		w.pass(time.Minute, every(10, func() { w.ask(sumOf("m"), panel()) }))
+		shard := &w.fleet.Map.Shards[0]
+		shard.Warm, w.fleet.Applied["reader"] = append(shard.Warm, "reader"), w.plan.Version
+		cold := telemetry.Report{Budget: telemetry.Budget{Bytes: w.budget}, Holdings: []plan.Holding{{ID: 1, From: math.MaxInt64}}}
+		w.planner.Observe(cluster.Member{ID: "reader", Role: cluster.Node}, cold.Encode())
+		require.Equal(w, "warming", w.report().Summaries[0].Coverage.State)
+		shard.Cold = []cluster.ID{"reader"}
+		require.Equal(w, "serving", w.report().Summaries[0].Coverage.State)
 	})
 }

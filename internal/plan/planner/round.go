@@ -36,7 +36,7 @@ type round struct {
 func (pl *Planner) newRound(now time.Time, p *plan.Plan, f plan.Fleet) *round {
 	r := &round{
 		Planner: pl, now: now, plan: p, fleet: f, delta: p.Next(now.UnixMilli()),
-		states: map[plan.ID]plan.State{}, gone: map[plan.ID]bool{},
+		states: map[plan.ID]plan.State{}, gone: map[plan.ID]bool{}, misjudged: misjudged{},
 	}
 	for node, a := range pl.accounts {
 		if _, live := f.Applied[node]; !live {
