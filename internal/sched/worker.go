@@ -23,6 +23,7 @@ type job struct {
 	workers int           // that are running or waiting
 	start   time.Duration // the queue's served when it joined, less what it had worked by then
 	left    time.Duration // as counted in the queue
+	end     time.Duration // of the worker that queued last
 }
 
 // A Worker is one goroutine's part in a job. It must call End when it is done and before it blocks, and may go on afterwards.
@@ -34,6 +35,7 @@ type Worker struct {
 	gaveWay     time.Duration // before this turn
 	inTurnSince atomic.Int64  // 1 more than the time from the job's start to since, or 0 between turns
 	joined      bool
+	after       *job // see After
 
 	// These are guarded by the lock of cores.
 	running bool
@@ -70,6 +72,13 @@ func (w *Worker) Room() int {
 
 // Expect says how much work the job has left. Without it, a job counts as one that may end in any turn.
 func (w *Worker) Expect(left time.Duration) { w.job.expected.Store(int64(w.Worked() + left)) }
+
+// After puts the worker's next turn behind that of another job of its class, if both want one. o may be nil.
+func (w *Worker) After(o *Worker) {
+	if w.after = nil; o != nil {
+		w.after = o.job
+	}
+}
 
 // Worked returns the time that the job's workers have run, this one's present turn included.
 func (w *Worker) Worked() time.Duration { return time.Duration(w.job.worked.Load()) + w.turn() }
@@ -185,5 +194,8 @@ func (w *Worker) settleLocked(worked time.Duration, stays bool, cores int) {
 	if w.joined, w.end = stays, j.start+all+left; j.workers == 0 {
 		left = 0
 	}
-	q.left, j.left = q.left+left-j.left, left
+	if o := w.after; o != nil && o.workers > 0 {
+		w.end = max(w.end, o.end+1)
+	}
+	q.left, j.left, j.end, w.after = q.left+left-j.left, left, w.end, nil
 }

@@ -36,6 +36,7 @@ type Selection struct {
 	listedUntil int64       // the newest time in the catalogs
 	catalogs    []catalog   // those still to read, the newest last
 	page        *segment.Page
+	pages       uint16 // begun
 	warmed      uint64
 	read        struct{ rows, found int } // in catalogs, so far
 
@@ -236,7 +237,7 @@ func (sel *Selection) appendLive(dst []Series, some []listed) []Series {
 		} else if h.lset = sel.liveAs; h.lset.IsEmpty() {
 			h.lset = sel.classes.labelsOf(l, x)
 		}
-		if h.class, h.life, h.filed = x.class, (coarseRange{}), false; sel.oneRead {
+		if h.class, h.life, h.filed, h.pages = x.class, (coarseRange{}), false, 0; sel.oneRead {
 			h.life = coarsen(segment.Range{MinT: s.oldest, MaxT: max(s.newest, lastCoarse)})
 		}
 		if s.oldest <= sel.listedUntil {
@@ -258,7 +259,7 @@ func (l *liveSet) compare(a, b uint32) int {
 // add adds a retired series. The catalogs still to come hold nothing after listedUntil.
 func (sel *Selection) add(s Series, life segment.Range, listedUntil int64) {
 	if sel.oneRead {
-		s.life = coarsen(life)
+		s.life, s.pages = coarsen(life), sel.pages+1
 	}
 	if sel.ready = append(sel.ready, s); life.MinT <= listedUntil {
 		sel.given.add(s.key, life.MinT)
@@ -276,6 +277,7 @@ func (sel *Selection) readPage() error {
 	}
 	c, p := &sel.catalogs[last], sel.page
 	left := c.Left()
+	sel.pages++
 	err := c.file.wrap(c.Step(p, func() {
 		classed := sel.names != nil && sel.classes.beginPage(p)
 		for _, row := range p.Rows() {

@@ -35,8 +35,27 @@ type Series struct {
 	// These are zero except after Selection.ForOneRead.
 	class uint32
 	life  coarseRange
-	filed bool // all its samples are in files
+	filed bool   // all its samples are in files
+	pages uint16 // for a retired series, one more than the pages of catalogs that its Selection had begun
 }
+
+// Place mostly rises along a Selection. Those of one metric and range give a series about the same, whatever else they match.
+func (s *Series) Place() uint64 {
+	if s.pages > 0 {
+		return uint64(s.pages) << 16
+	}
+	return uint64(s.key.Scrape())
+}
+
+// Handle is all of a Series that reading its samples depends on.
+type Handle struct {
+	ID
+	life  coarseRange
+	filed bool
+}
+
+// Handle returns that part of s.
+func (s *Series) Handle() Handle { return Handle{s.ID, s.life, s.filed} }
 
 // Labels is Shard.Labels.
 func (s *Series) Labels() labels.Labels { return s.lset }

@@ -256,7 +256,10 @@ func (l *leaves) start(i int) *job {
 	case l.q.AttestOnly || l.forView:
 		return nil
 	default:
-		j.wide, j.spread = l.g.widthOf(rd)
+		// Reads of one expression share a scan if they meet. The complement makes the choice independent of its summaries'.
+		if j.wide, j.spread = l.g.widthOf(rd); j.wide {
+			j.seed = ^uint64(shardapi.AffinityOf(rd.Leaf))
+		}
 	}
 	if l.narrow(j); j.wide && l.q.OnWide != nil {
 		l.q.OnWide()

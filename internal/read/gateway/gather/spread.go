@@ -8,6 +8,9 @@ import (
 // mostTraded is how many wide choices a zone can have for it to be worth trading one away. With more, one makes little difference.
 const mostTraded = 4
 
+// meetUntil is how many wide calls a node may have before more go elsewhere. Those that meet there may share their scan.
+const meetUntil = 4
+
 // A spread places wide choices evenly over nodes, and over zones too. A zone may be a machine whose nodes share its cores, and a
 // read lasts as long as its most crowded machine takes.
 type spread struct {
@@ -30,13 +33,13 @@ func spreadOut(choices []*choice, nodes []candidate) {
 // crowd is what a further choice would share a node's cores with.
 func (s spread) crowd(node int) int {
 	n := &s.nodes[node]
-	return len(s.inZone[n.zone]) + n.load + int(n.busy)
+	return len(s.inZone[n.zone]) + n.load + int(n.busy/meetUntil)
 }
 
 func (s spread) best(c *choice) int {
 	return slices.MinFunc(c.options, func(a, b int) int {
 		x, y := &s.nodes[a], &s.nodes[b]
-		return cmp.Or(cmp.Compare(x.load, y.load), cmp.Compare(s.crowd(a), s.crowd(b)), x.compare(y))
+		return cmp.Or(cmp.Compare(x.load, y.load), cmp.Compare(s.crowd(a), s.crowd(b)), cmp.Compare(y.preference, x.preference))
 	})
 }
 

@@ -5,7 +5,6 @@ package scan
 
 import (
 	"context"
-	"slices"
 
 	"github.com/prometheus/prometheus/model/labels"
 
@@ -49,24 +48,52 @@ func Selection(sh *store.Shard, l *leaf.Leaf, g leaf.Grid) *store.Selection {
 }
 
 // Series is Into for some series of one Selection, so that a caller can take a large scan in turns.
-func Series(ctx context.Context, t *partial.Table, sh *store.Shard, series []store.Series, l *leaf.Leaf, g leaf.Grid) (cost Cost, err error) {
+func Series(ctx context.Context, t *partial.Table, sh *store.Shard, series []store.Series, l *leaf.Leaf, g leaf.Grid) (Cost, error) {
+	return (*Rider)(nil).Series(ctx, t, sh, series, l, g)
+}
+
+// Series is the function of that name, for what one call of r.Next has given.
+func (r *Rider) Series(ctx context.Context, t *partial.Table, sh *store.Shard, series []store.Series, l *leaf.Leaf, g leaf.Grid) (cost Cost, err error) {
+	shared := r.load(series)
+	defer shared.unload()
 	program, err := kernel.Compile(l)
 	if err != nil || len(series) == 0 {
 		return cost, err
 	}
-	var groups grouper
+	var (
+		groups grouper
+		given  partial.Steps
+	)
+	add := func(s *store.Series, steps *partial.Steps, samples int64) {
+		cost.Series, cost.Samples = cost.Series+min(samples, 1), cost.Samples+samples
+		groups.add(t, l, s, steps)
+	}
 	runner := program.Runner()
 	defer runner.Release()
 	runner.Trim = true
 	runner.Within(ctx)
-	for some := range slices.Chunk(series, max(stepsBetweenChecks/g.N, 1)) {
+	for from, most := 0, max(stepsBetweenChecks/g.N, 1); from < len(series); from += most {
 		if err := ctx.Err(); err != nil {
 			return cost, err
 		}
-		err := runner.EvalEach(sh, some, g, func(i int, steps *partial.Steps) {
-			cost.Series += min(runner.SamplesRead, 1)
-			cost.Samples += runner.SamplesRead
-			groups.add(t, l, &some[i], steps)
+		rest, places := series[from:min(from+most, len(series))], []int(nil) // those to evaluate, and where they were
+		if shared.entries != nil {
+			all := rest
+			rest, places = make([]store.Series, 0, len(all)), make([]int, 0, len(all))
+			for i := range all {
+				if e := shared.has(from + i); e != nil {
+					given.Grid, given.V = e.grid, e.values
+					add(&all[i], &given, e.samples)
+				} else {
+					rest, places = append(rest, all[i]), append(places, from+i)
+				}
+			}
+		}
+		err := runner.EvalEach(sh, rest, g, func(i int, steps *partial.Steps) {
+			if places != nil {
+				shared.keep(places[i], steps, runner.SamplesRead)
+			}
+			add(&rest[i], steps, runner.SamplesRead)
 		})
 		if err != nil {
 			return cost, err
