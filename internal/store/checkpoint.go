@@ -190,6 +190,7 @@ func (sh *Shard) release(c *capture, f *file) {
 			delete(peers, r.key)
 		}
 	}
+	sh.limboIndexes.byMetric = nil
 	for metric, peers := range sh.limbo {
 		if len(peers) == 0 {
 			delete(sh.limbo, metric)

@@ -7,6 +7,7 @@ import (
 	"github.com/prometheus/prometheus/model/labels"
 
 	"harborline.example/tidemark/internal/store/index"
+	"harborline.example/tidemark/internal/store/labelpool"
 	"harborline.example/tidemark/internal/store/segment"
 )
 
@@ -64,6 +65,29 @@ func (sel *Selection) classesOf(m *metric, series int) (index.Classes, uint32) {
 	return c, first
 }
 
+// warm fetches the labels that labelsOf is likely to build for some series. The caller holds the shard's mu.
+func (c *classes) warm(l *liveSet, some []listed) uint64 {
+	var (
+		slots [viewLen]uint32
+		refs  [viewLen]labelpool.Ref
+		seen  [256]uint32
+		n     int
+	)
+	for _, x := range some {
+		if i := recentPlace(x.class); x.class == 0 || seen[i] != x.class && (c.recent == nil || c.recent[i].number != x.class) {
+			if seen[i] = x.class; int(x.slot) < len(l.places) && l.places[x.slot] != 0 {
+				slots[n], n = x.slot, n+1
+			}
+		}
+	}
+	for i, slot := range slots[:n] {
+		refs[i] = l.identityAt(slot).labels
+	}
+	return uint64(l.pool.Warm(refs[:n]))
+}
+
+func recentPlace(class uint32) uint32 { return class * 0x9e3779b1 >> 24 }
+
 // labelsOf returns the labels of a live series, or those of another of its class. The caller holds the shard's mu.
 func (c *classes) labelsOf(l *liveSet, x listed) labels.Labels {
 	if x.class == 0 {
@@ -72,7 +96,7 @@ func (c *classes) labelsOf(l *liveSet, x listed) labels.Labels {
 	if c.recent == nil {
 		c.recent = new([256]class)
 	}
-	known := &c.recent[x.class*0x9e3779b1>>24]
+	known := &c.recent[recentPlace(x.class)]
 	if known.number != x.class {
 		*known = class{x.class, l.labels(x.slot)}
 	}

@@ -7,7 +7,6 @@ import (
 	"github.com/prometheus/prometheus/model/labels"
 
 	"harborline.example/tidemark/internal/store/index"
-	"harborline.example/tidemark/internal/store/segment"
 )
 
 // Labels returns the labels of s. They may be kept.
@@ -31,29 +30,12 @@ func (sh *Shard) selectMemory(ms []*labels.Matcher, mint, maxt int64, live func(
 	live(mint)
 	if mint <= sh.retiredUntil {
 		sh.eachRetiree(ms, func(r *retiree) {
-			if r.entry().Overlaps(mint, maxt) && index.Matches(r.lset, ms) {
+			if r.entry().Overlaps(mint, maxt) {
 				visit(r)
 			}
 		})
 	}
 	return sh.files, mint, nil
-}
-
-// eachRetiree visits the series in limbo, and skips most of those whose keys rule out a match. The caller holds mu.
-func (sh *Shard) eachRetiree(ms []*labels.Matcher, visit func(*retiree)) {
-	metrics := sh.limbo
-	if name, fixed := segment.MetricOf(ms); fixed {
-		hash := segment.MetricHash(name)
-		metrics = map[uint32]map[segment.Key]*retiree{hash: sh.limbo[hash]}
-	}
-	pattern := segment.PatternOf(ms)
-	for _, peers := range metrics {
-		for key, r := range peers {
-			if pattern.Admits(key) {
-				visit(r)
-			}
-		}
-	}
 }
 
 // Born appends the live series that match and became live after a mark (0 for all), and returns the new mark.

@@ -219,6 +219,7 @@ func (sel *Selection) appendLive(dst []Series, some []listed) []Series {
 	for _, x := range some {
 		sel.warmed += l.warm(x.slot)
 	}
+	sel.warmed += sel.classes.warm(l, some)
 	for _, x := range some {
 		var s *series
 		gone := sel.since.find(x.slot)

@@ -50,12 +50,13 @@ type Shard struct {
 	files      []*file                             // oldest first; replaced, never changed
 	published  published
 
-	described  int64 // bytes of families, or 0 if they must be counted again
-	nameless   nameless
-	departures *departures
-	woken      atomic.Uint64
-	earlier    earlierLives
-	news       news
+	described    int64 // bytes of families, or 0 if they must be counted again
+	nameless     nameless
+	limboIndexes limboIndexes
+	departures   *departures
+	woken        atomic.Uint64
+	earlier      earlierLives
+	news         news
 
 	rewritten Series   // the last, whose labels need not be built again
 	returned  []uint32 // the slots that the entry being applied is the first to write since they came back

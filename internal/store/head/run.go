@@ -157,6 +157,11 @@ func (v *View) Complete(a *Arena) {
 func (v *View) complete(g *generation) {
 	v.pages = g.pages
 	var last uint32
+	for i := range v.buffers { // A loop of its own lets the waits for memory overlap.
+		if line := v.buffers[i].line - 1; int(line) < len(g.lines.all) {
+			v.warmed += g.lines.all[line].n
+		}
+	}
 	for i := range v.buffers {
 		if b := &v.buffers[i]; b.n > 0 && b.line != last {
 			v.lines, last = append(v.lines, g.lines.all[b.line-1]), b.line

@@ -135,6 +135,30 @@ func (t Text) appendPairs(dst []byte, n int, set []byte) []byte {
 	return dst
 }
 
+// Warm brings some sets and their pairs into the processor's cache. Labels would wait for each in turn, and here the waits
+// overlap. The result means nothing.
+func (t Text) Warm(refs []Ref) (sum byte) {
+	for _, r := range refs {
+		sum += t[r]
+	}
+	var room [256]int
+	pairs := room[:0]
+	for k, r := range refs {
+		for n, set := uvarint(t[r:]); n > 0 && len(pairs) < len(room); n-- {
+			var at int
+			at, set = uvarint(set)
+			pairs = append(pairs, at)
+		}
+		if len(pairs) > len(room)*3/4 || k == len(refs)-1 {
+			for _, at := range pairs {
+				sum += t[at]
+			}
+			pairs = pairs[:0]
+		}
+	}
+	return sum
+}
+
 // Labels builds a set.
 func (t Text) Labels(r Ref) labels.Labels {
 	var room [512]byte

@@ -14,7 +14,8 @@ type Finder struct {
 	Timeline block.Timeline // of the record that was opened last
 
 	s        *Segment
-	from, to float64  // about which share of a record lies before the range, and before its end
+	from, to float64  // about which share of a record lies before the blocks in range, and before their end
+	blocks   float64  // about how many a record has
 	found    []uint32 // parallel to what was sought: the offset of the record, or 0
 	bounds   [2]uint32
 	verified int // one more than the last entry that proved an absence
@@ -24,10 +25,11 @@ type Finder struct {
 func (f *Finder) Reset(s *Segment, mint, maxt int64) {
 	f.Timeline.Reset(mint, maxt)
 	if f.s, f.verified = s, 0; s != nil {
-		share := func(t int64) float64 {
-			return min(max((float64(t)-float64(s.MinT))/(float64(s.MaxT)-float64(s.MinT)+1), 0), 1)
+		f.blocks = math.Ceil(float64(s.Samples+1) / float64(s.records.len()+1) / block.MaxSamples)
+		share := func(t int64, blocks float64) float64 {
+			return min(max((float64(t)-float64(s.MinT))/(float64(s.MaxT)-float64(s.MinT)+1)+blocks/f.blocks, 0), 1)
 		}
-		f.from, f.to = share(mint), share(maxt)
+		f.from, f.to = share(mint, -1), share(maxt, 1)
 	}
 }
 
@@ -184,7 +186,9 @@ func (s *Search) settle(f *Finder, series []Sought) error {
 
 // warm reads a byte of each cache line that opening the records is likely to need.
 func (s *Search) warm(f *Finder) {
-	const line, directory, most, timeline = 64, 48, 1024, 256
+	const line, most = 64, 1536
+	const header, span, times = 20, 8, 128 // usual bytes for each block
+	directory := min(header/2+int(header*f.blocks), most)
 	data, sum, done := f.s.data, s.warmed, 0
 	touch := func(from, to int) {
 		if from < done && to >= done-line {
@@ -198,12 +202,15 @@ func (s *Search) warm(f *Finder) {
 		at, size := int(r.at), int(max(r.end, r.at)-r.at)
 		touch(at, at+directory)
 		from := at + int(f.from*float64(size))
-		touch(from-min(from-at, line), min(at+int(f.to*float64(size)), from+most))
+		touch(from, min(at+int(f.to*float64(size)), from+most))
 	}
 	for _, r := range s.records {
 		if r.leads {
 			at := block.TimelineOf(data, int(r.at))
-			touch(at, min(at+timeline, int(r.at)))
+			spans := min(at+min(int(span*f.blocks), most)+span, int(r.at))
+			touch(at, spans)
+			from := spans + int(f.from*times*f.blocks)
+			touch(from, min(spans+int(f.to*times*f.blocks), from+most, int(r.at)))
 		}
 	}
 	s.warmed = sum

@@ -5,8 +5,6 @@ import (
 	"fmt"
 	"io"
 	"math"
-	"slices"
-	"strings"
 	"testing"
 
 	"github.com/prometheus/prometheus/model/labels"
@@ -80,23 +78,4 @@ func FuzzPage(f *testing.F) {
 			}
 		}
 	})
-}
-
-func TestAPatternAdmitsEveryMatchAndFewOthers(t *testing.T) {
-	job, instance := labels.MustNewMatcher(labels.MatchEqual, "job", "3"), labels.MustNewMatcher(labels.MatchRegexp, "instance", "7")
-	for want, ms := range map[int][]*labels.Matcher{
-		1: {job, instance}, 30: {job}, 20: {labels.MustNewMatcher(labels.MatchEqual, "instance", "")},
-		600: {labels.MustNewMatcher(labels.MatchNotEqual, "job", "3"), labels.MustNewMatcher(labels.MatchNotRegexp, "instance", "7")},
-	} {
-		pattern, admitted := PatternOf(ms), 0
-		for i := range 600 {
-			lset := labels.FromStrings(NameLabel, "m", "job", fmt.Sprint(i%20), "instance", strings.TrimPrefix(fmt.Sprint(i/20), "0")).WithoutEmpty()
-			if pattern.Admits(KeyOf(lset)) {
-				admitted++
-			} else {
-				require.True(t, slices.ContainsFunc(ms, func(m *labels.Matcher) bool { return !m.Matches(lset.Get(m.Name)) }), "%v", lset)
-			}
-		}
-		require.True(t, want <= admitted && admitted <= 3*want, "%v admit %d", ms, admitted)
-	}
 }

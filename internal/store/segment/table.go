@@ -26,39 +26,10 @@ const NameLabel = "__name__"
 func KeyOf(lset labels.Labels) Key {
 	var buf [512]byte
 	h := sha256.Sum256(wire.AppendLabels(buf[:0], lset))
-	hi := uint64(MetricHash(lset.Get(NameLabel)))<<32 | jobPart(lset.Get(model.JobLabel)) | instancePart(lset.Get(model.InstanceLabel)) | uint64(binary.BigEndian.Uint16(h[:]))
+	job, instance := xxh3.HashString(lset.Get(model.JobLabel))%(1<<6), xxh3.HashString(lset.Get(model.InstanceLabel))%(1<<10)
+	hi := uint64(MetricHash(lset.Get(NameLabel)))<<32 | job<<26 | instance<<16 | uint64(binary.BigEndian.Uint16(h[:]))
 	return Key{hi, binary.BigEndian.Uint64(h[2:])}
 }
-
-const jobBits, instanceBits = 0x3f << 26, 0x3ff << 16
-
-func jobPart(job string) uint64           { return xxh3.HashString(job) << 26 & jobBits }
-func instancePart(instance string) uint64 { return xxh3.HashString(instance) << 16 & instanceBits }
-
-// Pattern is what some matchers say of the keys of the series that they accept.
-type Pattern struct{ mask, bits uint64 }
-
-// PatternOf looks at the matchers that fix a job or an instance.
-func PatternOf(ms []*labels.Matcher) (p Pattern) {
-	for _, m := range ms {
-		values := m.SetMatches()
-		if m.Type == labels.MatchEqual {
-			values = []string{m.Value}
-		} else if m.Type != labels.MatchRegexp || len(values) != 1 {
-			continue
-		}
-		switch m.Name {
-		case model.JobLabel:
-			p.mask, p.bits = p.mask|jobBits, p.bits|jobPart(values[0])
-		case model.InstanceLabel:
-			p.mask, p.bits = p.mask|instanceBits, p.bits|instancePart(values[0])
-		}
-	}
-	return p
-}
-
-// Admits is false only if the matchers do not accept the series.
-func (p Pattern) Admits(k Key) bool { return k.Hi&p.mask == p.bits }
 
 // MetricHash is the Metric of the keys of that name.
 func MetricHash(name string) uint32 { return uint32(xxh3.HashString(name)) }
