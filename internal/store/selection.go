@@ -36,7 +36,7 @@ type Selection struct {
 	listedUntil int64       // the newest time in the catalogs
 	catalogs    []catalog   // those still to read, the newest last
 	page        *segment.Page
-	pages       uint16 // begun
+	pages       uint64 // begun
 	warmed      uint64
 	read        struct{ rows, found int } // in catalogs, so far
 
@@ -238,8 +238,9 @@ func (sel *Selection) appendLive(dst []Series, some []listed) []Series {
 		} else if h.lset = sel.liveAs; h.lset.IsEmpty() {
 			h.lset = sel.classes.labelsOf(l, x)
 		}
-		if h.class, h.life, h.filed, h.pages = x.class, (coarseRange{}), false, 0; sel.oneRead {
+		if h.class, h.life, h.filed, h.place = x.class, (coarseRange{}), false, 0; sel.oneRead {
 			h.life = coarsen(segment.Range{MinT: s.oldest, MaxT: max(s.newest, lastCoarse)})
+			h.place = uint64(s.key.Scrape())<<47 | uint64(uint32(s.oldest))<<15 | uint64(uint16(s.key.Hi)>>1) // as compare has it
 		}
 		if s.oldest <= sel.listedUntil {
 			sel.given.add(s.key, s.oldest)
@@ -260,7 +261,7 @@ func (l *liveSet) compare(a, b uint32) int {
 // add adds a retired series. The catalogs still to come hold nothing after listedUntil.
 func (sel *Selection) add(s Series, life segment.Range, listedUntil int64) {
 	if sel.oneRead {
-		s.life, s.pages = coarsen(life), sel.pages+1
+		s.life, s.place = coarsen(life), 1<<63|sel.pages
 	}
 	if sel.ready = append(sel.ready, s); life.MinT <= listedUntil {
 		sel.given.add(s.key, life.MinT)

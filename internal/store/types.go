@@ -35,17 +35,12 @@ type Series struct {
 	// These are zero except after Selection.ForOneRead.
 	class uint32
 	life  coarseRange
-	filed bool   // all its samples are in files
-	pages uint16 // for a retired series, one more than the pages of catalogs that its Selection had begun
+	filed bool // all its samples are in files
+	place uint64
 }
 
-// Place mostly rises along a Selection. Those of one metric and range give a series about the same, whatever else they match.
-func (s *Series) Place() uint64 {
-	if s.pages > 0 {
-		return uint64(s.pages) << 16
-	}
-	return uint64(s.key.Scrape())
-}
+// Place mostly rises along a Selection for one read. Those of one metric and range give a series the same, whatever else they match.
+func (s *Series) Place() uint64 { return s.place }
 
 // Handle is all of a Series that reading its samples depends on.
 type Handle struct {

@@ -85,6 +85,7 @@ type Rider struct {
 	number int // among the joins
 
 	// These are guarded by the convoy's lock.
+	front   uint64         // the place that its selection has reached
 	place   uint64         // it needs no series before this, unless it has just been given them
 	pending []store.Series // that other riders were evaluating
 }
@@ -161,7 +162,7 @@ func (r *Rider) Start(sel *store.Selection) *Rider {
 
 // giveUp drops what r has begun, none of which a worker may have. The caller holds the convoy's lock.
 func (r *Rider) giveUp() {
-	r.place, r.pending = 0, nil
+	r.front, r.place, r.pending = 0, 0, nil
 	for _, p := range r.c.parts {
 		p.done = p.done || p.owner == r
 	}
@@ -190,11 +191,11 @@ func (r *Rider) take(batch []store.Series, most int) []store.Series {
 	if len(batch) == 0 {
 		n := min(most, len(r.pending))
 		if batch, r.pending = append(batch, r.pending[:n]...), r.pending[n:]; n == 0 {
-			r.place = math.MaxUint64
+			r.front, r.place = math.MaxUint64, math.MaxUint64
 		}
 		return batch
 	}
-	if r.place = batch[0].Place(); len(r.pending) > 0 {
+	if r.front, r.place = batch[0].Place(), batch[0].Place(); len(r.pending) > 0 {
 		r.place = r.pending[0].Place()
 	}
 	if len(c.riders) == 1 && len(c.parts)+len(r.pending) == 0 {
@@ -237,7 +238,7 @@ func (r *Rider) find(s *store.Series) *entry {
 // newPart returns room for a batch, or nil if there is none or no rider is left to come by. The caller holds the convoy's lock.
 func (r *Rider) newPart(batch []store.Series) (p *part) {
 	c, last := r.c, batch[len(batch)-1].Place()
-	if len(c.parts) == maxParts || !slices.ContainsFunc(c.riders, func(o *Rider) bool { return o != r && o.place <= last }) {
+	if len(c.parts) == maxParts || !slices.ContainsFunc(c.riders, func(o *Rider) bool { return o != r && o.front <= last }) {
 		return nil
 	}
 	if p = new(part); len(c.spare) > 0 {
@@ -286,8 +287,8 @@ func (r *Rider) Awaited() *sched.Worker {
 	}
 	r.c.mu.Lock()
 	defer r.c.mu.Unlock()
-	last := slices.MinFunc(r.c.riders, func(a, b *Rider) int { return cmp.Compare(a.place, b.place) })
-	if len(r.c.parts) >= maxParts/2 && last.place < r.place {
+	last := slices.MinFunc(r.c.riders, func(a, b *Rider) int { return cmp.Compare(a.front, b.front) })
+	if len(r.c.parts) >= maxParts/2 && last.front < r.front {
 		return last.worker
 	}
 	return nil

@@ -73,8 +73,10 @@ func (r *Rider) Series(ctx context.Context, t *partial.Table, sh *store.Shard, s
 	runner.Trim = true
 	runner.Within(ctx)
 	for from, most := 0, max(stepsBetweenChecks/g.N, 1); from < len(series); from += most {
-		if err := ctx.Err(); err != nil {
-			return cost, err
+		if from > 0 || shared.own == nil { // Asking may cost a turn, and others are about to need the series.
+			if err := ctx.Err(); err != nil {
+				return cost, err
+			}
 		}
 		rest, places := series[from:min(from+most, len(series))], []int(nil) // those to evaluate, and where they were
 		if shared.entries != nil {

@@ -57,3 +57,24 @@ func BenchmarkSmallAmongLarge(b *testing.B) {
 	b.ReportMetric(float64(waits[len(waits)/2].Microseconds()), "p50-µs")
 	b.ReportMetric(float64(waits[len(waits)*99/100].Microseconds()), "p99-µs")
 }
+
+// BenchmarkFirstLoad times some panels of one expression that arrive 2 ms apart.
+func BenchmarkFirstLoad(b *testing.B) {
+	const series, panels = 30_000, 3
+	l := *rateBy(leaf.Sum)
+	l.Series = "irate(_[5m])"
+	for _, cores := range []int{1, 2} {
+		n := newNode(b, series/3, Config{Cores: sched.New(cores)})
+		b.Run(fmt.Sprint("cores=", cores), func(b *testing.B) {
+			for b.Loop() {
+				var all sync.WaitGroup
+				for range panels {
+					all.Go(func() { n.ask(b, sched.Fresh, readOf(leaf.New(l))) })
+					time.Sleep(2 * time.Millisecond)
+				}
+				all.Wait()
+			}
+			b.ReportMetric(panels-float64(n.convoys.Shared.Load())/float64(b.N*series), "evaluations/series")
+		})
+	}
+}
