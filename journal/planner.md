@@ -233,6 +233,20 @@ I tuned on a replay of the benchmark's schedule through the real demand tables a
 The contest alone gained nothing there, since the model has one node. By minute 16 the old planner had caught up in part (56%; 0.21 and 77%; 0.09, against 65%; 0.18 and 82%; 0.08). The price is more
 warm-up while the budget is full: 0.14 cores against 0.09 at 1.1 GB.
 
+The minimum life is weaker than it was, on purpose, and six tests that had failed changed with the design. None lost an assertion.
+
+| test | change | why |
+|---|---|---|
+| `TestTheMostUsefulWinAFullBudget`, `TestNoElectionOrGatewayRestartResetsAnAge` | the newcomer is five and four times as busy, not 30 and 20 | Above eight it now wins at once, which `TestAFarBetterShapeDoesNotWaitOutAMinimumLife` requires |
+| `TestACheapShapeDoesNotWaitOutALargeOnesMinimumLife` | the large summary takes 80% of the budget, not 85 | At 85 a real node drops it. The planner now evicts it, with or without newcomers: `TestNoMinimumLifeShieldsWhatItsNodeWouldDrop` |
+| `TestUnusedSummariesGoWhenANodeHasNoRoomForOneInUse` | its node has a budget that is really too small | It had refused a summary with a terabyte free. The planner now goes by the node's figures |
+| `TestBudgetCostsCoverage`, `TestABudgetThatIsTooSmall` | a smaller budget; more and larger summaries | With old steps in a file, theirs fitted. The first had passed on a brief peak, and the second on too high an estimate |
+
+**A false estimate in a cold start.** Estimates were scaled by how far off others of their window's length had been. Small summaries are warm first and cost more than estimated, so
+20 s into a cold start the plan counted 5.3 GB, of what turned out to be under 2.3, and said that the budget was full. They are now scaled by those of like size.
+
+On three real nodes, after a flood of 7,000 shapes at a budget that held 800, a new dashboard was on summaries in 40 s, an established one throughout, and no node dropped anything.
+
 ## Warm-up is what new dashboards need
 
 Two profiles of 400 nodes had shown warm-up at 3% of node CPU at 9ec81a6 and 13% at 9494ce0. I ran both builds side by side on one machine, at a tenth of full load with seed 97 and room in the budget.

@@ -111,3 +111,19 @@ func TestAReaderThatIsStillColdLeavesASummaryServing(t *testing.T) {
 		require.Equal(w, "serving", w.report().Summaries[0].Coverage.State)
 	})
 }
+
+// A node stops warming at five sixths of its budget, and soon drops summaries itself.
+func TestNoMinimumLifeShieldsWhatItsNodeWouldDrop(t *testing.T) {
+	run(t, 1, func(w *world) {
+		w.budget, w.bytes, w.foreseen = 100*summaryBytes, map[string]int64{"large": 78 * summaryBytes}, true
+		ask := every(10, func() { w.ask(sumOf("large"), panel()) })
+		w.pass(time.Minute, ask)
+		w.bytes["large"] = 82 * summaryBytes
+		w.pass(time.Minute, ask)
+		require.True(w, w.ask(sumOf("large"), panel()))
+		w.bytes["large"] = 85 * summaryBytes
+		w.pass(20*time.Minute, ask)
+		require.Empty(w, w.plan.All())
+		require.Equal(w, 1, w.added[`sum(rate(large[1m]))`])
+	})
+}
