@@ -111,7 +111,7 @@ func finishRuns(runs []*run, sc *scratch) {
 	})
 	for _, r := range runs {
 		if r.wanted() {
-			r.install(r.slabs(r.part.summary.shelf, sc, sc.pause))
+			r.install(r.slabs(r.part.summary.shelf, sc.pause))
 		}
 	}
 }

@@ -85,6 +85,7 @@ type Keeper struct {
 	accounted int64             // when upkeep was last accounted
 
 	reportMu sync.Mutex
+	relieved int64  // the time of the last call of Relieve
 	reported *state // at the last call of Holdings
 }
 

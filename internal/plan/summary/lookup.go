@@ -62,7 +62,8 @@ func (r *roster) lookUp(s *summary, numbers []int32, g leaf.Grid, w wish, sc *sc
 	if !slices.ContainsFunc(sc.columns, func(c *column) bool { return c != nil }) {
 		sc.columns = sc.columns[:0]
 	}
-	if sc.takeFinal(numbers); len(sc.columns) > 0 || w.finalOnly {
+	sc.takeFinal(numbers)
+	if r.warmLocked(sc.rest); len(sc.columns) > 0 || w.finalOnly {
 		r.observeLocked(sc.rest, g.End(), sc)
 	}
 	lo = g.N

@@ -111,7 +111,7 @@ func (p *part) dropSlabsLocked(drop func(*slab) bool) {
 }
 
 // clearLocked empties a stretch of some groups' stored steps. The rest of each pane that it cuts is opened.
-func (p *part) clearLocked(groups []int32, stretch span, sc *scratch) error {
+func (p *part) clearLocked(groups []int32, stretch span) error {
 	s, sink := p.summary, paneSink{part: p}
 	p.edits++
 	for _, sl := range overlapping(s, p.slabs, stretch.from, stretch.to) {
@@ -126,7 +126,7 @@ func (p *part) clearLocked(groups []int32, stretch span, sc *scratch) error {
 		}
 		if pane := p.paneOf(sl.start); pane.Start < stretch.from || pane.End() > stretch.to {
 			table, _ := sink.table(sl.start)
-			if err := p.foldSlabLocked(table, sink.row, sl, places, sc); err != nil {
+			if err := p.foldSlabLocked(table, sink.row, sl, places); err != nil {
 				return err
 			}
 		}
@@ -144,8 +144,10 @@ func (p *part) clearLocked(groups []int32, stretch span, sc *scratch) error {
 }
 
 // foldSlabLocked adds some of a slab's records to a table.
-func (p *part) foldSlabLocked(t *partial.Table, row func(group int32) int32, sl *slab, places []int32, sc *scratch) error {
-	r, err := p.summary.openSlab(sl, len(places), &sc.shelved)
+func (p *part) foldSlabLocked(t *partial.Table, row func(group int32) int32, sl *slab, places []int32) error {
+	buf := slabBuffers.Get().(*slabBuffer)
+	defer slabBuffers.Put(buf)
+	r, err := p.summary.openSlab(sl, len(places), &buf.packed)
 	for k := 0; k < len(places) && err == nil; k++ {
 		var packed []byte
 		if packed, err = r.read(int(places[k])); err == nil {

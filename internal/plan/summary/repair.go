@@ -73,7 +73,7 @@ func (p *part) recomputeLocked(groups []int32, stretch span, sc *scratch) error 
 	if r.err != nil {
 		return r.err
 	}
-	if err := p.clearLocked(groups, stretch, sc); err != nil {
+	if err := p.clearLocked(groups, stretch); err != nil {
 		return err
 	}
 	for _, g := range groups {
@@ -84,7 +84,7 @@ func (p *part) recomputeLocked(groups []int32, stretch span, sc *scratch) error 
 	if len(p.dirty) == 0 {
 		p.dirty = nil
 	}
-	p.installLocked(r.slabs(nil, sc, sc.clock.Tick), r.table, stretch.to)
+	p.installLocked(r.slabs(nil, sc.clock.Tick), r.table, stretch.to)
 	return nil
 }
 

@@ -137,7 +137,7 @@ func (p *part) loadSlabs(saved []byte, wanted span, sc *scratch) (slabs []*slab,
 	}
 	for r.Len() > 0 && r.Err() == nil {
 		pane := p.paneOf(r.Varint())
-		b, from := s.newSlab(pane, sc), partial.Packing{Leaf: s.leaf, Grid: pane, Texts: r.Strings()}
+		b, from := s.newSlab(pane), partial.Packing{Leaf: s.leaf, Grid: pane, Texts: r.Strings()}
 		// Steps before the window do no harm, since coverage never reaches them.
 		whole := pane.End() <= wanted.to && (pane.Start >= wanted.from || wanted.from <= s.start())
 		b.Texts = slices.Clip(from.Texts)

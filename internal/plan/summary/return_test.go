@@ -58,7 +58,7 @@ func TestAFloorThatPassesARunOfBackfillClearsItsDeadGroups(t *testing.T) {
 	w.sweep(epoch - 20*minute)
 	p.feed.follow()
 	p.absorb()
-	r.install(r.slabs(nil, sc, sc.pause))
+	r.install(r.slabs(nil, sc.pause))
 	w.served(id, l, w.last(hour, step))
 }
 

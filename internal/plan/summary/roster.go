@@ -3,6 +3,7 @@ package summary
 import (
 	"math"
 	"math/bits"
+	"runtime"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -189,6 +190,15 @@ func (r *roster) accountLocked() {
 // share returns the part of the roster's memory that so many holds are charged for.
 func (r *roster) share(holds int) int64 {
 	return r.perHold.Load() * int64(holds) >> 10
+}
+
+// warmLocked brings some series' entries into the processor's cache, in a loop so tight that its misses overlap.
+func (r *roster) warmLocked(numbers []int32) {
+	var sum uint64
+	for _, n := range numbers {
+		sum += uint64(r.entries[n].seen) + r.ids[n].Hash()
+	}
+	runtime.KeepAlive(sum)
 }
 
 // observe returns the progress of some series, which is valid until the next call. It asks the store about those that are

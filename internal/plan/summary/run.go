@@ -69,12 +69,12 @@ func (r *run) bytes() int64 {
 func (r *run) wanted() bool { return r.err == nil && !r.part.summary.gone.Load() }
 
 // slabs packs the result, with the rows of the table for groups. Unless to is nil, it shelves the old panes.
-func (r *run) slabs(to *shelf, sc *scratch, between func()) (slabs []*slab) {
+func (r *run) slabs(to *shelf, between func()) (slabs []*slab) {
 	const few = 64
 	s, all := r.part.summary, r.table.Grid()
 	for t := all.Start; all.N > 0 && t <= all.End(); {
 		pane := r.part.paneOf(t)
-		b := s.newSlab(pane, sc)
+		b := s.newSlab(pane)
 		for row := range r.table.Len() {
 			b.Add(r.table, row)
 			if b.next(int32(row)); row%few == few-1 {

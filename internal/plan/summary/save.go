@@ -101,16 +101,15 @@ func (p *part) save(b []byte) (*saving, []byte) {
 	for i := range p.groups {
 		b = wire.AppendLabels(b, p.groups[i].labels)
 	}
-	sc := newScratch(p.feed)
-	defer sc.release()
+	var buf []byte
 	slabs := slices.Clone(overlapping(s, p.slabs, sv.from, sv.to))
 	for _, pn := range overlapping(s, p.panes, sv.from, sv.to) {
-		packed, _ := p.mergeLocked(pn.start, pn.table, nil, sc, func() bool { return true }) // It fails only on a slab.
+		packed, _ := p.mergeLocked(pn.start, pn.table, nil, func() bool { return true }) // It fails only on a slab.
 		slabs = append(slabs, packed.finish(nil))
 	}
 	for _, sl := range slabs {
 		b = binary.AppendUvarint(wire.AppendStrings(binary.AppendVarint(b, sl.start), sl.texts), uint64(len(sl.records)))
-		r, err := s.openSlab(sl, len(sl.records), &sc.shelved)
+		r, err := s.openSlab(sl, len(sl.records), &buf)
 		for i := 0; i < len(sl.records) && err == nil; i++ {
 			var packed []byte
 			packed, err = r.read(i)

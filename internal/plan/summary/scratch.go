@@ -11,7 +11,6 @@ import (
 	"harborline.example/tidemark/internal/read/shared/partial"
 	"harborline.example/tidemark/internal/sched"
 	"harborline.example/tidemark/internal/store"
-	"harborline.example/tidemark/internal/wire"
 	"harborline.example/tidemark/internal/yield"
 )
 
@@ -53,11 +52,6 @@ type scratch struct {
 	labels                      []labels.Labels
 	values, evaluated, atEdge   []float64
 
-	// These are for one slab.
-	packed, shelved []byte
-	records         []record
-	shares          []share
-
 	// These are for one read.
 	groups, picked, late []int32
 	// results maps the part's groups to those of the read's table. Entries with another stamp are void.
@@ -93,7 +87,7 @@ func (sc *scratch) release() {
 	sc.store, sc.runner, sc.program, sc.worker, sc.ctx = nil, nil, nil, nil, nil
 	clear(sc.columns[:cap(sc.columns)])
 	clear(sc.hints[:cap(sc.hints)])
-	sc.histograms, sc.packed, sc.shelved = nil, wire.Reuse(sc.packed), wire.Reuse(sc.shelved)
+	sc.histograms = nil
 	scratches.Put(sc)
 }
 

@@ -5,6 +5,7 @@ import (
 	"encoding/binary"
 	"fmt"
 	"slices"
+	"sync"
 	"unsafe"
 
 	"harborline.example/tidemark/internal/read/shared/leaf"
@@ -53,12 +54,22 @@ func (sl *slab) renumber(to func(int32) int32) {
 type slabBuilder struct {
 	partial.Packer
 	slab *slab
-	sc   *scratch // has the bytes and the records
+	*slabBuffer
 }
 
-func (s *summary) newSlab(pane leaf.Grid, sc *scratch) *slabBuilder {
-	b := &slabBuilder{slab: &slab{start: pane.Start}, sc: sc}
-	b.Packing, sc.packed, sc.records = partial.Packing{Leaf: s.leaf, Grid: pane}, sc.packed[:0], sc.records[:0]
+// slabBuffer is the memory for building or reading one slab. It can be large, and few are in use at once, so it is no part of a
+// scratch.
+type slabBuffer struct {
+	packed  []byte
+	records []record
+	shares  []share
+}
+
+var slabBuffers = sync.Pool{New: func() any { return new(slabBuffer) }}
+
+func (s *summary) newSlab(pane leaf.Grid) *slabBuilder {
+	b := &slabBuilder{slab: &slab{start: pane.Start}, slabBuffer: slabBuffers.Get().(*slabBuffer)}
+	b.Packing, b.packed, b.records = partial.Packing{Leaf: s.leaf, Grid: pane}, b.packed[:0], b.records[:0]
 	if s.shelf != nil {
 		b.slab.stamp = s.shelf.stamps.Add(1)
 	}
@@ -67,34 +78,35 @@ func (s *summary) newSlab(pane leaf.Grid, sc *scratch) *slabBuilder {
 
 // next ends a group, of what has been added since the last.
 func (b *slabBuilder) next(group int32) {
-	at := len(b.sc.packed)
-	b.sc.packed = b.Next(b.sc.packed)
+	at := len(b.packed)
+	b.packed = b.Next(b.packed)
 	b.end(group, at)
 }
 
 // copy adds a group that is packed already, with the builder's texts.
 func (b *slabBuilder) copy(group int32, packed []byte) {
-	at := len(b.sc.packed)
-	b.sc.packed = append(b.sc.packed, packed...)
+	at := len(b.packed)
+	b.packed = append(b.packed, packed...)
 	b.end(group, at)
 }
 
 func (b *slabBuilder) end(group int32, at int) {
-	if sc := b.sc; len(sc.packed) > at {
-		sc.records = append(sc.records, record{group, uint32(len(sc.packed) - at), int64(at)})
-		sc.packed = binary.LittleEndian.AppendUint32(sc.packed, wire.Checksum(sc.packed[at:])+b.slab.stamp)
+	if len(b.packed) > at {
+		b.records = append(b.records, record{group, uint32(len(b.packed) - at), int64(at)})
+		b.packed = binary.LittleEndian.AppendUint32(b.packed, wire.Checksum(b.packed[at:])+b.slab.stamp)
 	}
 }
 
 // finish returns the slab, which is on the shelf if that takes it. So the caller holds no lock, unless to is nil.
 func (b *slabBuilder) finish(to *shelf) *slab {
-	sl, sc := b.slab, b.sc
-	sl.texts, sl.records, sl.size = b.Texts, slices.Clone(sc.records), int64(len(sc.packed))
+	defer slabBuffers.Put(b.slabBuffer)
+	sl := b.slab
+	sl.texts, sl.records, sl.size = b.Texts, slices.Clone(b.records), int64(len(b.packed))
 	slices.SortFunc(sl.records, byGroup)
 	sl.offered = to != nil
 	var shelved bool
-	if sl.extent, shelved = to.put(sc.packed); !shelved {
-		sl.data = slices.Clone(sc.packed)
+	if sl.extent, shelved = to.put(b.packed); !shelved {
+		sl.data = slices.Clone(b.packed)
 	}
 	return sl
 }

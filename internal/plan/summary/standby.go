@@ -63,7 +63,37 @@ func (p *part) mayPutOffLocked(now int64) {
 }
 
 // spare reports whether nobody waits for the part's backfill.
-func (p *part) spare() bool { return p.fillAt.Load() != 0 && p.standsBy(p.summary.clock.Load()) }
+func (p *part) spare() bool { return p.fillAt.Load() > 0 && p.standsBy(p.summary.clock.Load()) }
 
 // putsOff reports whether the part's backfill must wait.
 func (p *part) putsOff() bool { return p.summary.clock.Load() < p.fillAt.Load() && p.spare() }
+
+// awaited takes the place of part.fillAt while a peer that is about to stop waits for the part.
+const awaited = -1
+
+// Relieve is Warm for a peer that is about to stop, and keeps asking. It starts the backfills that have been put off, and leaves
+// out the shards that still lack those of recent windows.
+func (k *Keeper) Relieve() []cluster.ShardID {
+	const pause = 30_000 // between two peers' questions
+	k.reportMu.Lock()
+	defer k.reportMu.Unlock()
+	st, warm := k.state.Load(), k.Warm()
+	now := st.clock.Load()
+	begins := now-k.relieved > pause
+	k.relieved = now
+	for _, f := range st.feeds {
+		if f.cold.Load() == 0 {
+			continue
+		}
+		for _, p := range f.snapshot(nil) {
+			if begins && p.cold.Load() && p.spare() {
+				p.fillAt.Store(awaited)
+				k.queuePart(p)
+			}
+			if p.cold.Load() && p.fillAt.Load() == awaited && p.summary.window.Span <= recent {
+				warm = slices.DeleteFunc(warm, func(id cluster.ShardID) bool { return id == f.shard.id })
+			}
+		}
+	}
+	return warm
+}

@@ -35,6 +35,11 @@ func TestAStandbyPutsBackfillOffUntilItIsNeeded(t *testing.T) {
 			w.outranked(l, cluster.Down)
 			w.pass(pollEvery, pollEvery, nil)
 		},
+		"the other is about to stop": func(w *world, _ plan.ID) {
+			require.Empty(w, w.Relieve())
+			w.settle()
+			require.Equal(w, []cluster.ShardID{0}, w.Relieve())
+		},
 		"reads keep coming": func(w *world, id plan.ID) {
 			w.pass(callsInARow*10*second, 10*second, func() { w.read(id, l, w.last(minute, step)) })
 		},

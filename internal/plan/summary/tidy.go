@@ -77,11 +77,11 @@ func (p *part) repackLocked(grid leaf.Grid, to *shelf, sc *scratch) error {
 	}
 	slabs, edits := slices.Clone(all[first:]), p.edits
 	unchanged := func() bool { return p.usableLocked() && p.edits == edits }
-	b, err := p.mergeLocked(start, table, slabs, sc, func() bool { return p.makeWayLocked(sc) && unchanged() })
+	b, err := p.mergeLocked(start, table, slabs, func() bool { return p.makeWayLocked(sc) && unchanged() })
 	if b == nil {
 		return err
 	}
-	if to.takes(len(sc.packed)) {
+	if to.takes(len(b.packed)) {
 		p.mu.Unlock()
 		b.finish(to)
 		p.mu.Lock()
@@ -104,10 +104,11 @@ type share struct{ group, slab, place int32 }
 
 // mergeLocked packs the sum of a table, which may be nil, and some slabs. It calls goOn after every few groups, and returns nil if
 // that is false.
-func (p *part) mergeLocked(start int64, table *partial.Table, slabs []*slab, sc *scratch, goOn func() bool) (*slabBuilder, error) {
+func (p *part) mergeLocked(start int64, table *partial.Table, slabs []*slab, goOn func() bool) (*slabBuilder, error) {
 	const few = 16
-	s, shares := p.summary, sc.shares[:0]
-	b, readers := s.newSlab(p.paneOf(start), sc), make([]slabReader, len(slabs))
+	s := p.summary
+	b, readers := s.newSlab(p.paneOf(start)), make([]slabReader, len(slabs))
+	shares := b.shares[:0]
 	for k, sl := range slabs {
 		var err error
 		if readers[k], err = s.openSlab(sl, len(sl.records), new([]byte)); err != nil {
@@ -126,7 +127,7 @@ func (p *part) mergeLocked(start int64, table *partial.Table, slabs []*slab, sc 
 		}
 	}
 	slices.SortFunc(shares, func(a, b share) int { return cmp.Compare(a.group, b.group) })
-	sc.shares = shares
+	b.shares = shares
 	for i, x := range shares {
 		opens, ends := i == 0 || shares[i-1].group != x.group, i == len(shares)-1 || shares[i+1].group != x.group
 		if x.slab < 0 {

@@ -200,7 +200,7 @@ func (v *visit) foldSlabsLocked() error {
 			}
 		}
 		sc.picked = places
-		if err := p.foldSlabLocked(v.out, v.row, sl, places, sc); err != nil {
+		if err := p.foldSlabLocked(v.out, v.row, sl, places); err != nil {
 			return err
 		}
 	}

@@ -81,7 +81,7 @@ func Run(ctx context.Context, cfg Config) error {
 	})
 
 	ready := readiness(p.Self.ID, agent, shards)
-	go relief.watchStart(ready, keeper.Warm)
+	go relief.watchStart(ready, keeper)
 	p.Farewell.Stay = func(ctx context.Context) { relief.await(ctx, agent.Map) }
 	err = p.Serve(ctx, p.API(api.Config{Ready: ready}), agent)
 	if err != nil {

@@ -11,6 +11,7 @@ import (
 
 	"harborline.example/tidemark/internal/cluster"
 	"harborline.example/tidemark/internal/cluster/controlapi"
+	"harborline.example/tidemark/internal/plan/summary"
 	"harborline.example/tidemark/internal/pulse"
 	"harborline.example/tidemark/internal/role/process"
 )
@@ -32,41 +33,41 @@ const (
 type relief struct {
 	p    *process.Process
 	stop context.Context // ends when the node is told to stop
-	// warm is nil until the node has caught up for the first time. It is not taken back when leases lapse, as they do
+	// keeper is nil until the node has caught up for the first time. It is not taken back when leases lapse, as they do
 	// while a cluster stops.
-	warm atomic.Pointer[func() []cluster.ShardID]
+	keeper atomic.Pointer[summary.Keeper]
 }
 
 // newRelief answers peers at once, since opening the store can take longer than they put up with silence.
 func newRelief(stop context.Context, p *process.Process) *relief {
 	r := &relief{p: p, stop: stop}
 	controlapi.Handle(p.Server, controlapi.FitnessMethod, func(context.Context, struct{}, []byte) (controlapi.Fitness, []byte, error) {
-		return r.fitness(), nil, nil
+		return r.fitness((*summary.Keeper).Relieve), nil, nil
 	})
 	return r
 }
 
 // watchStart returns once the node has been ready, or is told to stop.
-func (r *relief) watchStart(ready func(context.Context) error, warm func() []cluster.ShardID) {
+func (r *relief) watchStart(ready func(context.Context) error, keeper *summary.Keeper) {
 	for ready(r.stop) != nil {
 		if !pulse.Sleep(r.stop, askEvery/4) {
 			return
 		}
 	}
-	r.warm.Store(&warm)
+	r.keeper.Store(keeper)
 }
 
-func (r *relief) fitness() controlapi.Fitness {
+func (r *relief) fitness(warm func(*summary.Keeper) []cluster.ShardID) controlapi.Fitness {
 	f := controlapi.Fitness{ID: r.p.Self.ID, Stopping: r.stop.Err() != nil}
-	if warm := r.warm.Load(); warm != nil {
-		f.CaughtUp, f.Warm = true, (*warm)()
+	if keeper := r.keeper.Load(); keeper != nil {
+		f.CaughtUp, f.Warm = true, warm(keeper)
 	}
 	return f
 }
 
 // await returns once the node can go without leaving a shard worse off than it need be, or after reliefTimeout.
 func (r *relief) await(ctx context.Context, current func() *cluster.Map) {
-	if !r.fitness().CaughtUp {
+	if r.keeper.Load() == nil {
 		return
 	}
 	ctx, cancel := context.WithTimeout(ctx, reliefTimeout)
@@ -76,7 +77,7 @@ func (r *relief) await(ctx context.Context, current func() *cluster.Map) {
 	for {
 		m := current()
 		r.ask(ctx, m, peers, began)
-		awaited := awaitedPeers(m, r.fitness(), present(peers, time.Now()))
+		awaited := awaitedPeers(m, r.fitness((*summary.Keeper).Warm), present(peers, time.Now()))
 		if len(awaited) == 0 {
 			r.p.Logger.Info("no peer needs this node to stay", "waited", time.Since(began).Round(time.Millisecond))
 			return
