@@ -171,6 +171,7 @@ func (k *Keeper) tick(ctx context.Context) {
 	st := k.reconcile()
 	k.visitDue(ctx, st)
 	k.accountUpkeep(st)
+	k.shelf.trim()
 	if st.clock.Load()-k.opened > savedFor {
 		k.savings.close()
 	}

@@ -31,9 +31,14 @@ type shelf struct {
 	used   atomic.Int64
 	stamps atomic.Uint32
 
-	mu   sync.Mutex
-	free []extent // by place; none touch each other or the end
-	end  int64
+	// writing is held shared from reserving an extent until it is written, and exclusively to cut the file. So mu, which is
+	// taken under parts' locks, is never held while the disk works.
+	writing sync.RWMutex
+
+	mu     sync.Mutex
+	length int64    // of the file
+	free   []extent // by place; none touch each other or the end
+	end    int64
 }
 
 // extent is whole pages of the file. The zero value is none.
@@ -62,6 +67,8 @@ func (s *shelf) put(b []byte) (extent, bool) {
 		return extent{}, false
 	}
 	b = append(b, make([]byte, -len(b)&(shelfPage-1))...)
+	s.writing.RLock()
+	defer s.writing.RUnlock()
 	e, ok := s.reserve(int64(len(b)))
 	if !ok {
 		return extent{}, false
@@ -91,7 +98,7 @@ func (s *shelf) reserve(size int64) (e extent, ok bool) {
 			s.free = slices.Delete(s.free, i, i+1)
 		}
 	case s.mayReach(s.end + size):
-		e, s.end = extent{s.end, size}, s.end+size
+		e, s.end, s.length = extent{s.end, size}, s.end+size, max(s.length, s.end+size)
 	default:
 		return e, false
 	}
@@ -126,5 +133,21 @@ func (s *shelf) release(e extent) {
 		return
 	}
 	s.free, s.end = s.free[:from], e.at
-	_ = s.file.Truncate(s.end) // If it fails, the file is only longer than it need be.
+}
+
+// trim gives the disk back the file's end, if much of that is free.
+func (s *shelf) trim() {
+	if s == nil || !s.writing.TryLock() {
+		return
+	}
+	defer s.writing.Unlock()
+	s.mu.Lock()
+	end, worth := s.end, s.length-s.end > s.end/4
+	if worth {
+		s.length = end
+	}
+	s.mu.Unlock()
+	if worth {
+		_ = s.file.Truncate(end) // If it fails, the file is only longer than it need be.
+	}
 }

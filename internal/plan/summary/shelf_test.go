@@ -44,6 +44,7 @@ func TestAShelfGivesBackWhatItTookAndReusesItsRoom(t *testing.T) {
 			s.release(held[k].extent)
 			held = slices.Delete(held, k, k+1)
 		}
+		s.trim()
 		require.LessOrEqual(t, s.end, int64(limit))
 	}
 	require.Positive(t, refused)
