@@ -278,3 +278,33 @@ which is the most that measuring could find. At ten times the load it saves 6% o
 
 Few dashboards are opened again within minutes, so short wins for short ranges. Four minutes would drop a dashboard that refreshes every five, so a large summary of up to two hours gets a little over five, until it has
 had to come back. A longer life for long ranges saves 6% of these cores for a quarter more memory, and I left it.
+
+## A cold start at ten times the load
+
+On 400 nodes, four minutes after the rate went from one to ten, the plan had 100,000 summaries and 14% of panels failed. The summaries that would have saved the most were still at 0 to 5%.
+Backfill took small summaries first, and the hottest node had 6,488 jobs queued.
+
+A backfill costs about one exact read of its range, and each miss costs one too, so size cancels out: the best order is by the rate of misses. The node sees those itself, as reads that it turns
+away, so the plan needs no priority. Misses are counted in doublings, which keeps the nodes in about the same order. A standby and a newly opened shard count less, and each run into the past takes some
+of the lead away, so a 15-day window still cannot hold up the hour-long ones. A query that the gateway refuses never reaches a node, and is not counted.
+
+Three nodes on eight cores, a tenth of the series, 110,000 queries a minute from an empty plan, the first 210 s, one run each:
+
+| | small first | most missed first |
+|---|---|---|
+| panels that failed, of 307,941 | 16,184 | 9,248 |
+| panel p90 | 477 ms | 129 ms |
+| alert p99 | 724 ms | 132 ms |
+
+The first run also had the false estimate above for a round or two, which may account for some of the gap.
+
+Three smaller things came from the same profiles.
+
+| | was | change | result |
+|---|---|---|---|
+| finding a leaf's summaries | 3.4% of a gateway | List a summary under any matcher, by a hash, with a word of marks beside the pointer | 22 to 8 µs on that run's plan, with my own marks, which the leaf's have replaced |
+| measuring lifted leaves | 2.6% of a gateway, and a read of a whole metric each | Skip those that an earlier count of the same series shows too large. Sharing among a metric's expressions gained only 7% | In the model, the same plan with a third to a half fewer series read |
+| compiled regular expressions | 4 to 5% of the live heap on nodes and gateways | Share them through weak pointers | 5,000 of that run's leaves: 74 to 40 ms to decode and apply, and 8.0 to 3.9 MB |
+
+**`/api/v1/plan`** lost its figures at that size, because the leader put every summary into words and the gateway waits 3 s. The leader now sends only numbers, and the gateway adds the words from its own plan.
+With 150,000 summaries that takes 0.3 s on the leader and 0.4 s on the gateway (`BenchmarkLargeFleet`).

@@ -188,7 +188,7 @@ func (r *Reader) SkipLabels() (raw []byte, n int) {
 // maxLabelBytes is the longest name or value that labels.Labels holds without panicking.
 const maxLabelBytes = 1<<24 - 1
 
-// Matchers reads what AppendMatchers wrote, compiling regular expressions.
+// Matchers reads what AppendMatchers wrote, compiling regular expressions. The caller must not change them.
 func (r *Reader) Matchers() []*labels.Matcher {
 	var ms []*labels.Matcher
 	for range r.Count() {
@@ -199,7 +199,7 @@ func (r *Reader) Matchers() []*labels.Matcher {
 		if r.err != nil {
 			return nil
 		}
-		m, err := labels.NewMatcher(t, name, value)
+		m, err := newMatcher(matcherText{t, name, value})
 		if err != nil {
 			r.Failf("matcher: %v", err)
 			return nil
