@@ -80,30 +80,62 @@ func (a *arrivals) add(t encodedTable, d decoder) bool {
 	table, count := int32(len(a.tables)), d.upTo(d.left()/2)
 	a.tables = append(a.tables, t)
 	a.makeRoom(count)
-	for ; count > 0; count-- {
-		where := piece{at: d.at, table: table}
-		key := d.bytes()
+	var batch [32]keyed
+	for ; count > 0; count -= len(batch) {
+		some := batch[:min(count, len(batch))]
+		for k := range some {
+			at := d.at
+			key := d.bytes()
+			some[k] = keyed{labels: piece{at: at, table: table}, hash: xxhash.Sum64(key) >> 32, body: d.at}
+			d.bytes()
+		}
 		if d.failed {
 			return false
 		}
-		i := a.groupOf(where, key)
-		where.at = d.at
-		packed, g := d.bytes(), &a.groups[i]
-		// A group's first piece may be its only one, and is left to Finish, which has more cores.
-		if g.first != 0 && a.rowNumbers > 0 && isRaw(packed) && t.shared.isRun() {
-			if !a.sum(i, &t, packed) {
+		a.warm(some)
+		for _, k := range some {
+			if !a.place(k, &t) {
 				return false
 			}
-			continue
-		}
-		a.pieces = append(a.pieces, where)
-		if n := int32(len(a.pieces)); g.first == 0 {
-			g.first, g.last = n, n
-		} else {
-			a.pieces[g.last-1].next, g.last = n, n
 		}
 	}
 	return !d.failed && d.left() == 0
+}
+
+// keyed is a group of a table, with the top half of its labels' hash, and where the rest of it begins.
+type keyed struct {
+	labels piece
+	hash   uint64
+	body   int
+}
+
+// warm reads the slots of some groups, so that their cache misses overlap.
+//
+//go:noinline
+func (a *arrivals) warm(some []keyed) (sum uint64) {
+	for k := range some {
+		sum += a.slots[some[k].hash&uint64(len(a.slots)-1)]
+	}
+	return sum
+}
+
+// place adds a piece to its group, and reports whether it is well formed as far as that has shown.
+func (a *arrivals) place(k keyed, t *encodedTable) bool {
+	i, where := a.groupOf(k.labels, k.hash), piece{at: k.body, table: k.labels.table}
+	g := &a.groups[i]
+	// A group's first piece may be its only one, and is left to Finish, which has more cores.
+	if g.first != 0 && a.rowNumbers > 0 && t.shared.isRun() {
+		if packed := a.stringAt(where); isRaw(packed) {
+			return a.sum(i, t, packed)
+		}
+	}
+	a.pieces = append(a.pieces, where)
+	if n := int32(len(a.pieces)); g.first == 0 {
+		g.first, g.last = n, n
+	} else {
+		a.pieces[g.last-1].next, g.last = n, n
+	}
+	return true
 }
 
 func (a *arrivals) sumsOf(group int) []float64 {
@@ -141,7 +173,7 @@ func (a *arrivals) makeRoom(more int) {
 		return
 	}
 	more = max(more, 2*len(a.groups))
-	a.groups = slices.Grow(a.groups, more)
+	a.groups, a.pieces = slices.Grow(a.groups, more), slices.Grow(a.pieces, more)
 	old := a.slots
 	a.slots = make([]uint64, 1<<bits.Len(uint(cap(a.groups)*3/2)))
 	for _, slot := range old {
@@ -156,15 +188,14 @@ func (a *arrivals) makeRoom(more int) {
 	}
 }
 
-// groupOf finds or adds the group with some encoded labels.
-func (a *arrivals) groupOf(where piece, labels []byte) int {
-	hash := xxhash.Sum64(labels) >> 32
+// groupOf finds or adds the group with the labels at a place.
+func (a *arrivals) groupOf(where piece, hash uint64) int {
 	for h := hash; ; h++ {
 		slot := &a.slots[h&uint64(len(a.slots)-1)]
 		if *slot == 0 {
 			a.groups = append(a.groups, arrival{labels: where})
 			*slot = hash<<32 | uint64(len(a.groups))
-		} else if *slot>>32 != hash || !bytes.Equal(a.stringAt(a.groups[uint32(*slot)-1].labels), labels) {
+		} else if *slot>>32 != hash || !bytes.Equal(a.stringAt(a.groups[uint32(*slot)-1].labels), a.stringAt(where)) {
 			continue
 		}
 		return int(uint32(*slot) - 1)
