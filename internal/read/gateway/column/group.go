@@ -16,18 +16,23 @@ import (
 const labelNanos = 100
 
 // A grouping is the labels by which series are sorted into groups, or those that are left out. Groups are told apart by a
-// 64-bit hash, as in Prometheus' aggregations. Its seed is random, so no labels can be made to collide.
+// 128-bit hash. Its seeds are random, so no labels can be made to collide.
 type grouping struct {
 	names   []string // sorted
 	without bool
 	// onlySchema says that it leaves out just the name, type and unit, as most matching does.
 	onlySchema bool
-	seed       maphash.Seed
+	seeds      [2]maphash.Seed
 }
+
+// A key is the hash of a group. The first half finds it, and the second confirms that.
+type key [2]uint64
+
+func newSeeds() [2]maphash.Seed { return [2]maphash.Seed{maphash.MakeSeed(), maphash.MakeSeed()} }
 
 // newGrouping groups as by or without do, or as on and ignoring.
 func newGrouping(names []string, without bool) grouping {
-	g := grouping{names: slices.Clone(names), without: without, onlySchema: without && len(names) == 0, seed: maphash.MakeSeed()}
+	g := grouping{names: slices.Clone(names), without: without, onlySchema: without && len(names) == 0, seeds: newSeeds()}
 	if without {
 		g.names = append(g.names, "__name__", "__type__", "__unit__")
 	}
@@ -37,27 +42,27 @@ func newGrouping(names []string, without bool) grouping {
 
 // allBut groups by all labels but those given in order, even by the name.
 func allBut(names ...string) grouping {
-	return grouping{names: names, without: true, seed: maphash.MakeSeed()}
+	return grouping{names: names, without: true, seeds: newSeeds()}
 }
 
-// hashes returns the hash of each series' group. Looking them up in a loop of its own lets the cache misses overlap.
-func (g grouping) hashes(dst []uint64, vec vector) []uint64 {
+// keys appends the key of each series' group. Looking them up in a loop of its own lets the cache misses overlap.
+func (g grouping) keys(dst []key, vec vector) []key {
 	var buf []byte
 	for i := range vec {
-		var key []byte
+		var text []byte
 		switch ls := vec[i].labels; {
 		case !g.without:
 			buf = ls.BytesWithLabels(buf, g.names...)
-			key = buf
+			text = buf
 		case len(g.names) == 0:
-			key = wire.LabelBytes(ls)
+			text = wire.LabelBytes(ls)
 		case g.onlySchema:
-			key = wire.LabelBytes(ls.DropReserved(schema.IsMetadataLabel))
+			text = wire.LabelBytes(ls.DropReserved(schema.IsMetadataLabel))
 		default:
 			buf = ls.BytesWithoutLabels(buf, g.names...)
-			key = buf
+			text = buf
 		}
-		dst = append(dst, maphash.Bytes(g.seed, key))
+		dst = append(dst, key{maphash.Bytes(g.seeds[0], text), maphash.Bytes(g.seeds[1], text)})
 	}
 	return dst
 }
@@ -77,7 +82,9 @@ func (g grouping) labels(b *labels.ScratchBuilder, ls labels.Labels) labels.Labe
 type groups struct {
 	grouping
 	index fan.Index
-	of    []int32 // by series
+	// confirms has the second half of each group's key. A key whose first half is taken is indexed by the next free number.
+	confirms []uint64
+	of       []int32 // by series
 	// members has the series of group i from starts[i] on. If each is alone, starts is nil.
 	members vector
 	starts  []int32
@@ -85,15 +92,34 @@ type groups struct {
 
 // number leaves the series where they are. It expects about so many groups.
 func (g grouping) number(vec vector, expected int) *groups {
-	hashes := make([]uint64, len(vec))
-	fan.Each(len(vec), labelNanos, func(lo, hi int) { g.hashes(hashes[lo:lo], vec[lo:hi]) })
-	out := &groups{grouping: g, of: make([]int32, len(vec)), members: vec}
+	keys := make([]key, len(vec))
+	fan.Each(len(vec), labelNanos, func(lo, hi int) { g.keys(keys[lo:lo], vec[lo:hi]) })
+	out := &groups{grouping: g, confirms: make([]uint64, 0, expected), of: make([]int32, len(vec)), members: vec}
 	out.index.Reserve(expected)
-	for i, hash := range hashes {
-		n, _ := out.index.Add(hash)
-		out.of[i] = int32(n)
+	for i, k := range keys {
+		out.of[i] = out.add(k)
 	}
 	return out
+}
+
+func (g *groups) add(k key) int32 {
+	for ; ; k[0]++ {
+		n, isNew := g.index.Add(k[0])
+		if isNew {
+			g.confirms = append(g.confirms, k[1])
+		}
+		if g.confirms[n] == k[1] {
+			return int32(n)
+		}
+	}
+}
+
+func (g *groups) lookUp(k key) int32 {
+	for ; ; k[0]++ {
+		if n := g.index.Find(k[0]); n < 0 || g.confirms[n] == k[1] {
+			return int32(n)
+		}
+	}
 }
 
 func (g grouping) sort(vec vector) *groups {
@@ -126,8 +152,8 @@ func (g *groups) len() int { return len(g.index.Hashes) }
 func (g *groups) find(vec vector) []int32 {
 	found := make([]int32, len(vec))
 	fan.Each(len(vec), labelNanos, func(lo, hi int) {
-		for i, hash := range g.hashes(make([]uint64, 0, hi-lo), vec[lo:hi]) {
-			found[lo+i] = int32(g.index.Find(hash))
+		for i, k := range g.keys(make([]key, 0, hi-lo), vec[lo:hi]) {
+			found[lo+i] = g.lookUp(k)
 		}
 	})
 	return found
