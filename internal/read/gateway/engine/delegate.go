@@ -27,7 +27,7 @@ func (r *run) worthDelegating(e *cache.Entry) bool {
 	}
 	var values int64
 	for i, s := range e.Sources {
-		if op := r.q.Parts[i].Leaf.Op; op == leaf.Quantile || op == leaf.Distinct {
+		if op := r.q.Parts[i].Leaf.Op; op == leaf.Quantile && r.q.Parts[i].Use.By == leaf.ByAnything || op == leaf.Distinct {
 			values += s.Series
 		} else {
 			values += s.Values()

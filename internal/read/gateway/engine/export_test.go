@@ -1,6 +1,9 @@
 package engine
 
-import "harborline.example/tidemark/internal/sched"
+import (
+	"harborline.example/tidemark/internal/read/gateway/gather"
+	"harborline.example/tidemark/internal/sched"
+)
 
 // Leaving reports whether a copy of an entry is on its way to another gateway.
 func (e *Engine) Leaving() bool { return e.exchange.Leaving() > 0 }
@@ -34,3 +37,12 @@ func (e *Engine) ExchangeAll() { e.leastExchanged = 0 }
 
 // DelegateAll makes e have the home evaluate every query with a small result, however little it reads.
 func (e *Engine) DelegateAll() { e.leastDelegated = 0 }
+
+// FinishOnShards makes e tell the nodes of every leaf's use, however small it is, or of none.
+func (e *Engine) FinishOnShards(all bool) {
+	cfg := gather.Config{Source: e.cfg.Source, Pool: e.cfg.Pool, LeastWhole: 1 << 62}
+	if all {
+		cfg.LeastWhole = 1
+	}
+	e.gatherer = gather.New(cfg)
+}

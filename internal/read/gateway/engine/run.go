@@ -118,7 +118,7 @@ func (r *run) begin(ctx context.Context) (err error) {
 	r.reads = make([]gather.Read, len(r.q.Parts))
 	for i, part := range r.q.Parts {
 		rd := &r.reads[i]
-		rd.Leaf = part.Leaf
+		rd.Leaf, rd.Use = part.Leaf, part.Use
 		if rd.Cover, _ = part.Grids(r.want); r.req.Exact {
 			continue
 		}

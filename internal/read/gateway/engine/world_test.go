@@ -76,6 +76,9 @@ func newWorld(tb testing.TB, layout placement.Layout) *world {
 	ids := []cluster.ID{"n0", "n1", "n2", "n0", "n1"}
 	for i := range layout.Shards {
 		replicas := ids[i%3:][:3]
+		if layout.Bundled { // as a controller places them
+			replicas = ids[i/4%3:][:3]
+		}
 		w.shards = append(w.shards, storetest.Open(tb, st, cluster.ShardID(i)))
 		w.m.Shards = append(w.m.Shards, cluster.Shard{Replicas: replicas, Warm: replicas[:2], View: cluster.View{Epoch: 1, Primary: replicas[0], InSync: replicas}})
 	}

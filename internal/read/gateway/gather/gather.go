@@ -43,10 +43,12 @@ type Caller interface {
 
 // Config is what a Gatherer needs.
 type Config struct {
-	Source     Source
-	Pool       Caller
-	Patience   time.Duration // 0 means DefaultPatience
-	HotReads   int           // 0 means DefaultHotReads
+	Source   Source
+	Pool     Caller
+	Patience time.Duration // 0 means DefaultPatience
+	HotReads int           // 0 means DefaultHotReads
+	// LeastWhole is from how many values on the nodes are told of a leaf's use. 0 means DefaultLeastWhole.
+	LeastWhole int64
 	Registerer prometheus.Registerer
 }
 
@@ -65,6 +67,7 @@ type Gatherer struct {
 	probeTime, summaryTime average
 	link                   sched.Link
 	usual                  usualTimes
+	apart                  apartness
 	late                   lateMark
 	pressedUntil           atomic.Int64 // when the last backlog that any node has reported should be gone
 	hedgeCredit            atomic.Int64

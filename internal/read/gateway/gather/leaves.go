@@ -1,6 +1,7 @@
 package gather
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -65,6 +66,7 @@ type Read struct {
 	HadSummary bool               // one has answered it lately
 	Kept       *partial.Kept      // if set, the result may be a partial.Window
 	Window     *partial.Window    // that Kept tells of, or nil
+	Use        leaf.Use           // all that the query does with the result
 	Remember   bool               // a quantile's result should have Bands
 	Bands      *partial.Bands     // of an earlier result, or nil
 	Join       *partial.Join      // for the shards to apply, or nil
@@ -100,9 +102,11 @@ func (g *Gatherer) Leaves(ctx context.Context, m *cluster.Map, p *plan.Plan, q Q
 	timing.Of(ctx).Lap(timing.Evaluate)
 	l := g.newLeaves(m, q)
 	for i := range l.reads {
-		if rd, state := &q.Reads[i], &l.reads[i]; !q.AttestOnly && rd.Leaf.Op == leaf.Quantile {
-			state.sieve = g.firstSieve(rd)
-			state.alone = state.sieve != nil
+		if rd, state := &q.Reads[i], &l.reads[i]; !q.AttestOnly {
+			if state.use = g.useOf(m, rd); state.use.By == leaf.ByAnything {
+				state.sieve = g.firstSieve(rd)
+			}
+			state.alone = state.sieve != nil || state.use.By != leaf.ByAnything
 		}
 	}
 	evidence := make([]Evidence, len(q.Reads))
@@ -206,6 +210,7 @@ type leafRead struct {
 	ticket     *ticket        // set while it waits for a shared round
 	alone      bool           // it has had a shared round, a failed source or a sieve, and joins no round
 	kept       *partial.Kept  // the Read's, unless that has failed
+	use        leaf.Use       // the Read's, while its groups are hoped to lie whole
 	guess      *hint.Guess    // by which it has skipped shards, until that is confirmed
 	doubted    bool           // a guess has failed
 }
@@ -246,7 +251,7 @@ func (l *leaves) start(i int) *job {
 		return nil
 	}
 	j := newJob(i, l.shardsOf(rd.Leaf, a.Summary))
-	a.Positions = make([]cluster.Position, len(j.shards))
+	a.Positions, j.bundled = make([]cluster.Position, len(j.shards)), state.use.By != leaf.ByAnything
 	switch {
 	case a.Summary != nil:
 		// A replica prepares an expression's steps only while they are read there, and once for all its summaries.
@@ -307,6 +312,10 @@ func (l *leaves) finish() (again []*job, err error) {
 			continue
 		}
 		switch state.replies, state.table = nil, nil; {
+		case errors.Is(err, partial.ErrApart):
+			l.g.apart.of(state.leaf).Store(int64(l.g.now() + apartFor))
+			state.use, state.sieve = leaf.Use{}, l.g.firstSieve(&l.q.Reads[i])
+			fallthrough
 		case errors.Is(err, partial.ErrWindow):
 			if state.kept = nil; a.Summary != nil {
 				state.candidates = append([]*plan.Summary{a.Summary}, state.candidates...)
@@ -333,7 +342,7 @@ func (l *leaves) encode(items []item) []byte {
 	for k, it := range items {
 		rd, out := &l.q.Reads[it.job.id], &req.Reads[k]
 		*out = shardapi.Read{Leaf: l.reads[it.job.id].leaf, Grid: rd.Grid, Cover: rd.Cover, Kept: l.reads[it.job.id].kept, Join: rd.Join, Shards: make([]shardapi.Ask, len(it.shards))}
-		out.Sieve = l.reads[it.job.id].sieve
+		out.Sieve, out.Use = l.reads[it.job.id].sieve, l.reads[it.job.id].use
 		if s := l.answers[it.job.id].Summary; s != nil {
 			out.Summary = s.ID
 		}
@@ -380,10 +389,10 @@ func (l *leaves) accept(it item, reply *shardapi.Answer, resp *shardapi.Response
 	}
 	if state.replies != nil && len(reply.Table) > 0 {
 		bytes, err := state.replies.Add(reply.Table)
-		if err != nil {
+		if err = cmp.Or(err, state.replies.AddSpans(reply.Spans)); err != nil {
 			return fmt.Errorf("merging %s: %w", state.leaf, err)
 		}
-		return l.q.Charge(bytes)
+		return l.q.Charge(bytes + 4*len(reply.Spans))
 	}
 	if state.table == nil || len(reply.Table) == 0 {
 		return nil

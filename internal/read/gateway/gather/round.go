@@ -1,7 +1,6 @@
 package gather
 
 import (
-	"cmp"
 	"context"
 	"fmt"
 	"slices"
@@ -170,7 +169,9 @@ func (r *round) dispatch() error {
 			options, hope, why := p.options(j, i)
 			switch {
 			case len(options) > 0:
-				choices = append(choices, choice{job: n, shard: i, wide: j.spread, loyal: j.loyal, seed: cmp.Or(j.seed, r.seed), options: options})
+				c := r.choiceOf(n, i)
+				c.options = options
+				choices = append(choices, c)
 			case hope:
 			case j.summary:
 				j.left, choices = 0, choices[:first]

@@ -4,6 +4,7 @@ import (
 	"errors"
 
 	"harborline.example/tidemark/internal/plan"
+	"harborline.example/tidemark/internal/read/shared/leaf"
 	"harborline.example/tidemark/internal/read/shared/partial"
 )
 
@@ -14,8 +15,11 @@ const (
 	leastSiftedSteps  = 16
 )
 
-// firstSieve returns the one to begin a quantile with, or nil if that is not large.
+// firstSieve returns the one to begin a read with, or nil if that is no large quantile.
 func (g *Gatherer) firstSieve(rd *Read) *partial.Sieve {
+	if rd.Leaf.Op != leaf.Quantile {
+		return nil
+	}
 	if s, ok := rd.Bands.Sieve(rd.Grid); ok || rd.Grid.N < leastSiftedSteps {
 		return s
 	}

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"harborline.example/tidemark/internal/read/node/scan"
+	"harborline.example/tidemark/internal/read/shared/leaf"
 	"harborline.example/tidemark/internal/read/shared/partial"
 	"harborline.example/tidemark/internal/read/shared/shardapi"
 	"harborline.example/tidemark/internal/sched"
@@ -82,10 +83,12 @@ func (q *query) answer(rd *shardapi.Read) (a shardapi.Answer, err error) {
 	for _, b := range builders {
 		a.Series, a.Samples = a.Series+b.cost.Series, a.Samples+b.cost.Samples
 	}
-	if tables := tablesOf(builders, nil); len(tables) > 0 {
+	if tables := tablesOf(builders, nil); len(tables) > 0 && rd.Use.By != leaf.ByAnything {
+		a.Table, a.Spans = partial.AppendWhole(tables, rd.Use)
+	} else if len(tables) > 0 {
 		a.Table = partial.AppendMerged(nil, tables)
 	}
-	bytes := len(a.Table)
+	bytes := len(a.Table) + len(a.Spans)
 	for _, p := range pieces {
 		p.Fill(tablesOf(builders, p))
 		a.Pieces, bytes = append(a.Pieces, p.Piece), bytes+len(p.Known)+len(p.Table)

@@ -38,14 +38,16 @@ type Result struct {
 	// MayCollide means that the result does not count, since it may hide an ErrSameLabelset. Ask for the series
 	// as they are just after their names are dropped.
 	MayCollide bool
+
+	groups int // that the nodes had, if they left some out
 }
 
-// Len returns about how many series r has.
+// Len returns about how many series r has, or would have if the nodes had left none out.
 func (r *Result) Len() int {
 	if r.Window != nil {
 		return r.Window.Len()
 	}
-	return len(r.Matrix)
+	return max(len(r.Matrix), r.groups)
 }
 
 // Annotations returns r's Notes.

@@ -25,6 +25,8 @@ type Replies struct {
 	pieces []Piece
 	old    *Window
 
+	whole wholeness
+
 	sieve       *Sieve
 	censusCost  float64
 	leastTables int
@@ -83,12 +85,15 @@ func (r *Replies) Add(b []byte) (bytes int, err error) {
 // told of the memory of the points, one call at a time, and an error ends the work.
 func (r *Replies) Finish(anyOrder bool, charge func(bytes int) error) (Result, error) {
 	defer r.arrived.release()
+	if r.whole.apart {
+		return Result{}, ErrApart
+	}
 	if r.keeps {
 		if res, done, err := r.finishPieces(charge); done {
 			return res, err
 		}
 	}
-	all := finisher{leaf: r.head.leaf, grid: r.head.grid, sieve: r.sieve}
+	all := finisher{Result: Result{groups: r.whole.groups}, leaf: r.head.leaf, grid: r.head.grid, sieve: r.sieve}
 	if err := all.checkParam(); err != nil {
 		return Result{}, err
 	}

@@ -30,6 +30,7 @@ type Read struct {
 	Kept    *partial.Kept  // nil, or what the asker has of Grid; never with a Join
 	Join    *partial.Join  // nil, or what to apply to the leaf's groups
 	Sieve   *partial.Sieve // nil, or which of a quantile's values to send
+	Use     leaf.Use       // if set, groups are hoped to lie whole here; never with the last three
 }
 
 // Ask names a shard, and the position at which the asker last read it (zero if never).
@@ -60,6 +61,7 @@ type Answer struct {
 	Table []byte
 	// Series and Samples count the raw series and samples that were read.
 	Series, Samples int64
+	Spans           []byte          // of the groups, for a read with a Use
 	Pieces          []partial.Piece // in the place of Table, for a read with Kept
 }
 
@@ -83,6 +85,7 @@ func (r *Request) Append(b []byte) []byte {
 		if b = wire.AppendBool(b, rd.Sieve != nil); rd.Sieve != nil {
 			b = rd.Sieve.Append(b)
 		}
+		b = rd.Use.Append(b)
 	}
 	return b
 }
@@ -116,7 +119,7 @@ func (r *Response) Append(b []byte) []byte {
 		}
 		b = wire.AppendBytes(appendAttests(b, a.Shards), a.Table)
 		b = binary.AppendVarint(binary.AppendVarint(b, a.Series), a.Samples)
-		b = binary.AppendUvarint(b, uint64(len(a.Pieces)))
+		b = binary.AppendUvarint(wire.AppendBytes(b, a.Spans), uint64(len(a.Pieces)))
 		for k := range a.Pieces {
 			b = a.Pieces[k].Append(b)
 		}
@@ -170,6 +173,9 @@ func (d decoder) read(leafOf func([]byte) (*leaf.Leaf, error)) Read {
 	if d.Bool() {
 		rd.Sieve = partial.ReadSieve(d.Reader, l, rd.Grid)
 	}
+	if rd.Use = partial.ReadUse(d.Reader, l); rd.Use.By != leaf.ByAnything && (rd.Kept != nil || rd.Join != nil || rd.Sieve != nil) {
+		d.Failf("a read with a use has more")
+	}
 	return rd
 }
 
@@ -179,6 +185,14 @@ func (d decoder) answer() Answer {
 	}
 	return Answer{
 		Shards: d.attests(), Table: d.Bytes(), Series: d.Varint(), Samples: d.Varint(),
-		Pieces: list(d, func() partial.Piece { return partial.ReadPiece(d.Reader) }),
+		Spans: d.spans(), Pieces: list(d, func() partial.Piece { return partial.ReadPiece(d.Reader) }),
 	}
+}
+
+// spans returns nil for a read that had no use.
+func (d decoder) spans() []byte {
+	if b := d.Bytes(); len(b) > 0 {
+		return b
+	}
+	return nil
 }

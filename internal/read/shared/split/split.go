@@ -102,6 +102,7 @@ func (m Mode) Split(p parser.Parser, text string, t Times) (*Query, error) {
 	s := splitter{q: q, lookback: t.Lookback, mode: m, known: map[string]int{}}
 	q.Above = s.rewrite(expr, nil, t.Step > 0) // Rules and alerts send instants, and store or act on what they get.
 	q.Joins = q.shardJoins(s.joins)
+	q.findUses()
 	if q.NeedsSamples {
 		q.Parameters = parameters(p, text)
 		q.FromStart = q.FromStart || q.Pinned // The engine turns an @ over raw samples into an offset from there.
@@ -236,6 +237,8 @@ type Part struct {
 	Leaf *leaf.Leaf
 	// Expr is the piece of the query that the leaf replaces, for the positions of annotations.
 	Expr parser.Expr
+	// Use is set if the leaf's groups are by source, and the query needs little of each.
+	Use leaf.Use
 
 	scope   *scope
 	offset  int64

@@ -1,0 +1,58 @@
+package gather
+
+import (
+	"cmp"
+	"sync/atomic"
+	"time"
+
+	"github.com/cespare/xxhash/v2"
+
+	"harborline.example/tidemark/internal/cluster"
+	"harborline.example/tidemark/internal/read/shared/leaf"
+	"harborline.example/tidemark/internal/read/shared/partial"
+)
+
+const (
+	// DefaultLeastWhole is the default of Config.LeastWhole.
+	DefaultLeastWhole = 150_000
+	// A series' labels cost about as much as labelSteps.
+	labelSteps = 8
+	// apartFor is how long a grouping is not hoped to lie whole, once it has not. Each wrong hope costs a round.
+	apartFor = 5 * time.Minute
+)
+
+// apartness has, for each metric and grouping, until when its groups count as lying on several nodes. Some may share a slot.
+type apartness [256]atomic.Int64
+
+func (a *apartness) of(l *leaf.Leaf) *atomic.Int64 {
+	h := xxhash.Sum64String(l.Metric())
+	for _, name := range l.Grouping {
+		h = h*31 + xxhash.Sum64String(name)
+	}
+	return &a[h%uint64(len(a))]
+}
+
+// useOf returns the use to tell the nodes of. That is none unless the read may be large, and its groups may each lie on one node.
+func (g *Gatherer) useOf(m *cluster.Map, rd *Read) leaf.Use {
+	if rd.Use.By == leaf.ByAnything || rd.Kept != nil || rd.Join != nil || !m.Layout.Bundled || int64(g.now()) < g.apart.of(rd.Leaf).Load() {
+		return leaf.Use{}
+	}
+	series, known := g.SeriesOf(rd.Leaf)
+	if !known && rd.Grid.N >= leastSiftedSteps {
+		series = DefaultLeastWhole
+	}
+	if max(series, 1)*int64(rd.Grid.N+labelSteps) < cmp.Or(g.cfg.LeastWhole, DefaultLeastWhole) {
+		return leaf.Use{}
+	}
+	return rd.Use
+}
+
+// choiceOf returns the choice of a node for a job's i-th shard, but for its options.
+func (r *round) choiceOf(n, i int) choice {
+	j := r.jobs[n]
+	c := choice{job: n, shard: i, wide: j.spread, loyal: j.loyal, seed: cmp.Or(j.seed, r.seed)}
+	if j.bundled && !j.loyal { // A bundle's shards have the same replicas, and one seed then picks the same for all.
+		c.wide, c.loyal, c.seed = false, true, c.seed+uint64(j.shards[i]/partial.BundleShards)*0x9e3779b97f4a7c15
+	}
+	return c
+}

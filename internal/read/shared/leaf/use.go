@@ -1,0 +1,51 @@
+package leaf
+
+import (
+	"slices"
+
+	"harborline.example/tidemark/internal/wire"
+)
+
+// Use is all that a query does with a leaf, if that needs only a part of its result.
+type Use struct {
+	By    User
+	Param float64 // k or q
+}
+
+// User is what takes a leaf's result.
+type User uint8
+
+// The users. ByOwnQuantile is the leaf's own aggregation.
+const (
+	ByAnything User = iota
+	ByTopK
+	ByBottomK
+	ByHistogramQuantile
+	ByOwnQuantile
+)
+
+// Fits reports whether a leaf can have u.
+func (u Use) Fits(l *Leaf) bool {
+	switch u.By {
+	case ByTopK, ByBottomK:
+		return Sum <= l.Op && l.Op <= Stdvar && u.Param >= 1 && u.Param <= 1<<16
+	case ByHistogramQuantile:
+		return l.Op == Sum && u.Param >= 0 && u.Param <= 1
+	case ByOwnQuantile:
+		return l.Op == Quantile && l.Param >= 0 && l.Param <= 1
+	}
+	return u.By == ByAnything
+}
+
+// Append encodes u.
+func (u Use) Append(b []byte) []byte {
+	if b = append(b, byte(u.By)); u.By == ByAnything {
+		return b
+	}
+	return wire.AppendFloat(b, u.Param)
+}
+
+// GroupsBySource reports whether each of l's groups is likely to be of one scrape target.
+func (l *Leaf) GroupsBySource() bool {
+	return !l.Op.PerSeries() && slices.ContainsFunc([]string{"instance", "pod"}, l.GroupsBy)
+}
