@@ -70,8 +70,13 @@ type single struct {
 	reply   func(b []byte) (answer, error)
 }
 
+// shardsWorthAFrame take a node longer to open, one after the other, than a frame costs.
+const shardsWorthAFrame = 128
+
 func (g *Gatherer) single(ctx context.Context, m rpc.Method, shards []cluster.ShardID, proto single) error {
-	r := round{g: g, method: m, proto: proto, seed: xxhash.Sum64(proto.request(nil)), jobs: []*job{newJob(0, shards)}}
+	j := newJob(0, shards)
+	j.spread = len(shards) >= shardsWorthAFrame*g.currentRoutes().nodes
+	r := round{g: g, method: m, proto: proto, seed: xxhash.Sum64(proto.request(nil)), jobs: []*job{j}}
 	r.offers.transfer = g.link.Begin(sched.Fresh)
 	return r.run(ctx)
 }
