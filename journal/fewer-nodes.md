@@ -87,3 +87,31 @@ A refresh keeps asking a shard that it has had data from, since a deletion there
 The machine's host was busy in both, so trust the counts. One hinted read in a hundred had to be repeated. No checked answer differed.
 
 The price is a second commit for a write with new series of a pod, also on clusters too small to use hints. Writers cannot leave it out there, since one with an old map would not know that the cluster had grown.
+
+### Addresses
+
+On 400 nodes only 6% of reads used a hint, where a quarter of panels are about a pod. Counting the schedule's selectors showed why: on that seed, 19% of all say `instance=~"10.0.0.1:8080"`, as Grafana writes it, and only 6% name
+a pod. Placement cannot prune that, since a dot matches anything, and it asked 14 shards for what lies on three.
+
+| option | verdict |
+|---|---|
+| take the dots literally | a wrong answer on the day that `10.0.0.1:8080` meets `10.0-0.1:8080` |
+| lists of the instances' texts, matched on the gateway | any expression would work, but lists and news grow to megabytes of text, and each new selector scans them |
+| **lists of outlines** | chosen. A look-alike has the same length and ends and fewer dots, so three dots make seven hashes to look for, in the lists and news that pods already have |
+
+## Look-ups over all metrics
+
+They ask all 1,024 shards, and lose to the peers by 4 to 12 ms on three nodes. I took it for the cache misses of each shard's texts, and gave shards their distinct values as hashes side by side, with one set for all
+workers (e649c75, since removed). In `BenchmarkEveryShard` label names went from 2.7 to 1.3 ms, metric names from 11 to 6.3 and pods from 4.2 to 2.2. On real processes it gained nothing: the workers were never the wait. One node's
+handler opened all the shards and checked their leases in turn, before and after them. Sharing the shards among the three nodes divides that.
+
+Three nodes with an hour of `--scale 0.02`, in ms: the middle of three alternating runs, each the median of 60 requests.
+
+| | label names | metric names | all pods | series, none matching |
+|---|---|---|---|---|
+| before | 7.5 | 14.4 | 7.6 | 9.0 |
+| hashes | 6.4 | 14.8 | 8.6 | 10.2 |
+| **all three nodes** | 5.1 | 11.1 | 8.2 | 5.0 |
+| both | 4.8 | 12.2 | 5.9 | 5.2 |
+
+That still loses to Prometheus, which has one index. A result kept on the node would win the survey, but a live cluster has new series every second, and each request has its own range.

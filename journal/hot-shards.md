@@ -64,6 +64,9 @@ The busiest node over the median, at 400 nodes, on seeds 29 and 97. Each row add
 | the same with three zones | 1.6, 1.5 | 1.6, 1.6 | 1.8, 1.5 |
 | three zones, before all this | 2.3, 2.7 | 3.1, 2.9 | 8.3, 7.6 |
 
+The old rules with readers also reached 1.6 to 2.0 in this simulation, so it does not explain why that real team got no relief in ten minutes. One cause may be the rule below about adding one reader at a time.
+On 100 real nodes with `onejob`, at ten times the queries, the ratio was 1.9 (4720574, one run).
+
 The second and third rows cost no copy and no wait for a measurement. Each node tells its two-minute CPU in its replies, and a gateway draws a holder with a weight of that to the power -4. Always taking the coolest
 would move every gateway at once, on a figure that is two minutes old.
 

@@ -93,3 +93,8 @@ I changed the timer slack of a running 24-node cluster from outside, in turn. Ea
 
 An empty gather was no slower. Setting another thread's slack takes a privilege, but a thread inherits it. So a node or gateway sets 500 µs and
 executes itself again, which costs 30 ms at the start (8537a26). The other threads go back to 50 µs, because a thread that wants to steal a goroutine first sleeps for its slack.
+
+## What is left in a frame
+
+On 400 nodes at full load, reading frames was 2.7% of the nodes' profile, writing them 2.7%, and Go's scheduler 4.2%, for reads, writes and heartbeats together. A read's handler spent 4.5% outside scans and summaries, with no part above
+1%. Running a small read on the connection's reader could save perhaps half of the scheduler's share, so I again left it, and spent the time on [sending fewer](fewer-nodes.md#pod-hints).
