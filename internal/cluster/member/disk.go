@@ -24,7 +24,7 @@ const (
 	logFile     = "member.log"
 	baseMagic   = "TMKM"
 	baseVersion = 1
-	// The log is folded into the base by the time that it is larger than both the base and this, or has this many plan versions,
+	// The log is folded into the base by the time that it is twice as large as both the base and this, or has this many plan versions,
 	// each of which costs a copy of the plan to replay.
 	minLogBytes = 256 << 10
 	maxLogPlans = 256
@@ -175,7 +175,7 @@ func (r record) apply(entry []byte) (record, error) {
 
 // save makes next durable, given that last is.
 func (d *disk) save(last, next record) error {
-	if d.log == nil || next.history != last.history || d.full(next) {
+	if d.log == nil || next.history != last.history || d.fullness(next) > 1 {
 		return d.rebase(next)
 	}
 	entry := next.entry(next.state.Since(last.state.Stamp()))
@@ -189,9 +189,14 @@ func (d *disk) save(last, next record) error {
 	return err
 }
 
-func (d *disk) full(next record) bool {
-	return float64(d.logBytes) > d.share*float64(max(d.baseBytes, minLogBytes)) || next.state.Plan().Version > d.basePlan+uint64(d.share*maxLogPlans)
+// fullness is the share of its limits that the log has reached with r.
+func (d *disk) fullness(r record) float64 {
+	versions := float64(r.state.Plan().Version) - float64(d.basePlan)
+	return max(float64(d.logBytes)/float64(2*max(d.baseBytes, minLogBytes)), versions/maxLogPlans) / d.share
 }
+
+// wantsFolding reports whether a quiet moment should be used for rebase, so that no save has to wait for one.
+func (d *disk) wantsFolding(saved record) bool { return d.log != nil && d.fullness(saved) > 0.5 }
 
 func (d *disk) rebase(r record) error {
 	d.close()

@@ -1,10 +1,13 @@
 package member
 
 import (
+	"context"
 	"log/slog"
 	"os"
 	"slices"
 	"testing"
+	"testing/synctest"
+	"time"
 
 	"github.com/prometheus/prometheus/model/labels"
 
@@ -155,5 +158,24 @@ func TestALargePlanIsSavedPackedWithItsAnchor(t *testing.T) {
 	_, got := load(t, dir)
 	if size := len(read(t, d.logPath)); got.state.Plan().Len() != 2000 || !slices.Equal(got.anchor, next.anchor) || size > len(delta.Encode())/4 {
 		t.Fatalf("%d summaries and anchor %v from %d bytes", got.state.Plan().Len(), got.anchor, size)
+	}
+}
+
+func TestALogThatIsHalfFullIsFoldedWhenNoSaveWaits(t *testing.T) {
+	dir := t.TempDir()
+	d, r := load(t, dir)
+	r = saveVersions(t, d, r, maxLogPlans/2+2)
+	if len(read(t, d.logPath)) == 0 {
+		t.Fatal("a save has waited for the fold")
+	}
+	synctest.Test(t, func(t *testing.T) {
+		a := &Agent{head: r, saved: r, toSave: newKick()}
+		a.ctx, a.stop = context.WithCancelCause(t.Context())
+		a.toSave.send()
+		time.AfterFunc(2*quietFor, func() { a.stop(nil) })
+		a.keepSaving(d)
+	})
+	if size, got := len(read(t, d.logPath)), versionOnDisk(t, dir); size != 0 || got != r.state.Plan().Version {
+		t.Fatalf("version %d, with %d bytes in the log", got, size)
 	}
 }

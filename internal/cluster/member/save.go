@@ -10,31 +10,42 @@ import (
 	"harborline.example/tidemark/internal/plan/adopt"
 )
 
+// quietFor is how long after a save the log may be folded. Writing a large plan whole takes far longer than saving a version,
+// and would hold up this member and those that it is a witness of.
+const quietFor = 2 * time.Second
+
 // keepSaving writes the newest state whenever it changes. Changes that arrive during one write share the next.
 func (a *Agent) keepSaving(d *disk) {
 	defer d.close()
-	var retry time.Duration
-	for a.toSave.wait(a.ctx, retry) {
+	var (
+		failing bool
+		savedAt time.Time
+	)
+	for wait := time.Duration(0); a.toSave.wait(a.ctx, wait); {
 		a.mu.Lock()
 		a.head.anchor = a.rule.Anchor(a.head.anchor)
 		next, last := a.head, a.saved
 		a.mu.Unlock()
-		if next.state == last.state && maps.Equal(next.facts, last.facts) && slices.Equal(next.anchor, last.anchor) {
-			continue
-		}
-		if err := d.save(last, next); err != nil {
-			if retry == 0 {
+		if next.state != last.state || !maps.Equal(next.facts, last.facts) || !slices.Equal(next.anchor, last.anchor) {
+			err := d.save(last, next)
+			if err != nil && !failing {
 				a.cfg.Logger.Error("cannot save the map and the plan; going on with them in memory", "err", err)
+			} else if err == nil && failing {
+				a.cfg.Logger.Info("the map and the plan are saved again")
 			}
 			a.noteTried(next, err)
-			retry = time.Second
-			continue
+			failing, savedAt = err != nil, time.Now()
+		} else if d.wantsFolding(last) && time.Since(savedAt) >= quietFor {
+			_ = d.rebase(last) // All of it is on disk already, and if this fails the next save starts afresh.
 		}
-		if retry != 0 {
-			a.cfg.Logger.Info("the map and the plan are saved again")
+		switch {
+		case failing:
+			wait = time.Second
+		case d.wantsFolding(next):
+			wait = quietFor
+		default:
+			wait = 0
 		}
-		retry = 0
-		a.noteTried(next, nil)
 	}
 }
 
