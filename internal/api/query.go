@@ -109,7 +109,7 @@ func (s *Server) query(ctx context.Context, w http.ResponseWriter, p *params, re
 	defer work.Rest()
 	out.points, out.work, out.watch = true, work, watch
 	out.Raw(`{"resultType":"` + string(value.Type()) + `","result":`)
-	out.Value(value)
+	out.result(value)
 	// Only on request: given stats, Grafana forgets the result type of the first series.
 	if p.get("stats") != "" {
 		out.Raw(`,"stats":{"tidemark":` + trace + `}`)

@@ -31,10 +31,13 @@ type reply struct {
 	zipper  *pointzip.Zipper
 	general *gzip.Writer // for names and prose, which zipper would hardly shrink; made when first needed
 	zipped  bytes.Buffer
+	part    []byte // Buf compressed, if this only encodes a part for another reply
+	stream  pointzip.Stream
 
 	server     *Server
 	w          http.ResponseWriter
 	zip, begun bool
+	failed     bool          // the client has gone
 	points     bool          // it is the result of a query
 	work       *fan.Serial   // if set, a long reply takes turns with large queries
 	watch      *timing.Watch // if set, it is reported with the first part
@@ -54,6 +57,8 @@ func (s *Server) succeed(w http.ResponseWriter, r *http.Request) *reply {
 	p := s.replies.Get().(*reply)
 	p.server, p.w, p.Buf = s, w, p.Buf[:0]
 	p.zip, p.begun, p.points, p.work = acceptsGzip(r.Header.Get("Accept-Encoding")), false, false, nil
+	p.stream, p.failed = pointzip.Stream{}, false
+	p.zipper.Reset()
 	p.Raw(`{"status":"success","data":`)
 	return p
 }
@@ -67,13 +72,18 @@ func (p *reply) send(part []byte, last bool) {
 	if whole {
 		p.w.Header().Set("Content-Length", strconv.Itoa(len(part)))
 	}
+	p.write(part, last)
+}
+
+func (p *reply) write(part []byte, last bool) {
 	if p.watch != nil {
 		p.watch.Lap(timing.Encode)
 		p.w.Header().Set("Server-Timing", new(p.watch.Breakdown()).Header())
 	}
 	p.begun, p.watch = true, nil
 	p.work.Rest()
-	if _, _ = p.w.Write(part); !last {
+	_, err := p.w.Write(part)
+	if p.failed = err != nil; !last {
 		p.work.Work()
 	}
 }
@@ -81,7 +91,12 @@ func (p *reply) send(part []byte, last bool) {
 func (p *reply) compress(part []byte, last bool) []byte {
 	if p.zipped.Reset(); p.points {
 		p.zipped.Grow(2*len(part) + 512)
-		return p.zipper.Append(p.zipped.AvailableBuffer(), part, last)
+		p.stream.Add(part)
+		out := p.zipper.Append(p.stream.Begin(p.zipped.AvailableBuffer()), part)
+		if last {
+			out = p.stream.End(out)
+		}
+		return out
 	}
 	if !p.begun {
 		if p.general == nil {

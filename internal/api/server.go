@@ -82,6 +82,7 @@ type Server struct {
 	receiver *remotewrite.Receiver
 
 	replies     sync.Pool
+	inParts     atomic.Int32 // replies that are being encoded on several cores
 	connections atomic.Int64
 
 	requests  *prometheus.CounterVec

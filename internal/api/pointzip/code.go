@@ -31,7 +31,7 @@ type book struct {
 	lengths   [maxMatch + 1]longCode // with their extra bits
 	// pairs has two characters from '.' to '9' by their low four bits, the first lowest. noDigit stands for none.
 	pairs [256]longCode
-	// head describes the code, up to headEnd. Only the usual book keeps that.
+	// head describes the code, up to headEnd.
 	head    [192]byte
 	headEnd bitWriter
 }

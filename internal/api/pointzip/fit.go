@@ -56,7 +56,6 @@ func usualBook() *book {
 	}
 	b := new(book)
 	b.fit(&c)
-	b.headEnd = b.putHead(b.head[:], bitWriter{})
 	return b
 }
 
@@ -95,6 +94,7 @@ func (b *book) fit(sample *counts) {
 		}
 	}
 	b.set(ofSymbols[:], ofDistances[:])
+	b.headEnd = b.putHead(b.head[:], bitWriter{})
 }
 
 // huffman sets the lengths of the best code for some weights, and reports whether none is too long.

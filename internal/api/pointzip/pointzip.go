@@ -26,33 +26,61 @@ const (
 	ones   = 0x0101_0101_0101_0101
 )
 
-// Zipper compresses one stream at a time. It is not safe for concurrent use.
+// A Stream is the header and trailer of a gzip stream, between which any Zippers' parts may stand. The zero value is ready.
+type Stream struct {
+	begun     bool
+	crc, size uint32
+}
+
+// Begin appends the header, unless it has before.
+func (s *Stream) Begin(out []byte) []byte {
+	if s.begun {
+		return out
+	}
+	s.begun = true
+	return append(out, "\x1f\x8b\x08\x00\x00\x00\x00\x00\x00\xff"...)
+}
+
+// Add must be given the text of each part, in order.
+func (s *Stream) Add(text []byte) {
+	s.crc, s.size = crc32.Update(s.crc, crc32.IEEETable, text), s.size+uint32(len(text))
+}
+
+// End appends an empty last block and the trailer.
+func (s *Stream) End(out []byte) []byte {
+	return binary.LittleEndian.AppendUint64(append(out, 0b011, 0), uint64(s.size)<<32|uint64(s.crc))
+}
+
+// Zipper compresses parts of a stream. It is not safe for concurrent use.
 type Zipper struct {
 	usual, fitted *book
 	// Where 16 and 8 bytes from a quotation mark on, and before one, were last seen with each hash, modulo 65536. They are
 	// only guesses, so they are never cleared.
 	long, short, longEnd, shortEnd [1 << tableBits]uint16
 
-	book      *book // of the open block, or nil between streams
+	book      *book // in use
 	unsampled int   // the bytes before the next sample
 	w         bitWriter
-	crc, size uint32
 }
 
 // New returns a Zipper. It is worth keeping for later streams.
-func New() *Zipper { return &Zipper{usual: usualBook(), fitted: new(book)} }
+func New() *Zipper {
+	z := &Zipper{usual: usualBook(), fitted: new(book)}
+	z.Reset()
+	return z
+}
 
-// Append compresses the next part of a stream. Parts are compressed apart, so they should be 64 KiB or more.
-// After the last one the next call begins a new stream.
-func (z *Zipper) Append(out, text []byte, last bool) []byte {
-	if z.book == nil {
-		z.book, z.w, z.crc, z.size, z.unsampled = z.usual, z.usual.headEnd, 0, 0, sampleBytes
-		out = append(append(out, "\x1f\x8b\x08\x00\x00\x00\x00\x00\x00\xff"...), z.usual.head[:z.w.at]...)
+// Reset forgets the code that z has fitted, before a text of another kind.
+func (z *Zipper) Reset() { z.book, z.unsampled = z.usual, sampleBytes }
+
+// Append compresses a part into whole bytes that need no other part. So it should be 64 KiB or more, or all there is.
+func (z *Zipper) Append(out, text []byte) []byte {
+	if len(text) == 0 {
+		return out
 	}
-	z.crc, z.size = crc32.Update(z.crc, crc32.IEEETable, text), z.size+uint32(len(text))
-	z.w.at = len(out)
-	out = slices.Grow(out, len(text)*longestCode/8+2*len(z.book.head))
-	out = out[:cap(out)]
+	z.w = z.book.headEnd
+	out = append(slices.Grow(out, len(text)*longestCode/8+3*len(z.book.head)), z.book.head[:z.w.at]...)
+	z.w.at, out = len(out), out[:cap(out)]
 	at := 0
 	if len(text) >= z.unsampled+2*sampleBytes {
 		var sample counts
@@ -67,12 +95,9 @@ func (z *Zipper) Append(out, text []byte, last bool) []byte {
 	for _, b := range text[at:] {
 		w = w.putCode(out, z.book.symbols[b])
 	}
-	if z.w = w; !last {
-		return out[:w.at]
-	}
-	const emptyLastBlock = 0b011 // of the fixed code, whose end is seven zeros
-	w, z.book = w.putCode(out, z.book.symbols[endOfBlock]).put(out, emptyLastBlock, 3+7+7), nil
-	return binary.LittleEndian.AppendUint64(out[:w.at], uint64(z.size)<<32|uint64(z.crc))
+	// An empty stored block ends on a byte.
+	w = w.putCode(out, z.book.symbols[endOfBlock]).put(out, 0, 3+7)
+	return append(out[:w.at], 0, 0, 0xff, 0xff)
 }
 
 // compress codes text from one place until it has reached another, and returns where it stopped. It adds the symbols to

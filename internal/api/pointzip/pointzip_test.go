@@ -20,10 +20,14 @@ import (
 
 // zip compresses text in parts of a given size.
 func zip(z *Zipper, out, text []byte, part int) []byte {
+	var s Stream
+	z.Reset()
+	out = s.Begin(out)
 	for p := range slices.Chunk(text, part) {
-		out = z.Append(out, p, false)
+		s.Add(p)
+		out = z.Append(out, p)
 	}
-	return z.Append(out, nil, true)
+	return s.End(out)
 }
 
 func roundTrip(t *testing.T, z *Zipper, text []byte, part int) (size int) {

@@ -68,7 +68,7 @@ type Streamed interface {
 func (e *Encoder) Value(value parser.Value) {
 	switch v := value.(type) {
 	case promql.Matrix:
-		list(e, v, e.series)
+		list(e, v, e.Series)
 	case promql.Vector:
 		list(e, v, e.sample)
 	case Streamed:
@@ -76,7 +76,7 @@ func (e *Encoder) Value(value parser.Value) {
 		before := ""
 		for s := range v.Each {
 			e.Raw(before)
-			e.series(s)
+			e.Series(s)
 			e.maybeSpill()
 			before = ","
 		}
@@ -129,7 +129,8 @@ func (e *Encoder) sample(s *promql.Sample) {
 	e.Raw("}")
 }
 
-func (e *Encoder) series(s *promql.Series) {
+// Series appends one series of a matrix.
+func (e *Encoder) Series(s *promql.Series) {
 	e.Raw(`{"metric":`)
 	e.labels(s.Metric)
 	if len(s.Floats) > 0 {

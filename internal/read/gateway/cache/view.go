@@ -28,11 +28,20 @@ func (View) Type() parser.ValueType { return parser.ValueTypeMatrix }
 
 func (v View) String() string { return v.Matrix().String() }
 
+// Len returns the number of series, some of which may have no points.
+func (v View) Len() int { return len(v.columns) }
+
+// Steps returns the most points that a series has.
+func (v View) Steps() int { return v.grid.N }
+
 // Each yields the series in order. Each is valid only until the next.
-func (v View) Each(yield func(*promql.Series) bool) {
+func (v View) Each(yield func(*promql.Series) bool) { v.Some(0, len(v.columns), yield) }
+
+// Some is Each for those in [lo, hi).
+func (v View) Some(lo, hi int, yield func(*promql.Series) bool) {
 	var s promql.Series
 	points := make([]promql.FPoint, 0, v.grid.N)
-	for _, c := range v.columns {
+	for _, c := range v.columns[lo:hi] {
 		if s = c.series(v.grid, points); len(s.Floats)+len(s.Histograms) > 0 && !yield(&s) {
 			return
 		}

@@ -14,6 +14,7 @@ import (
 	"github.com/prometheus/prometheus/promql/parser"
 	"github.com/stretchr/testify/require"
 
+	"harborline.example/tidemark/internal/api/pointzip"
 	"harborline.example/tidemark/internal/api/promjson"
 	"harborline.example/tidemark/internal/fault"
 	"harborline.example/tidemark/internal/read/gateway/engine"
@@ -137,11 +138,16 @@ func nudged(s promql.Series, salt uint64) *promql.Series {
 // checkZip encodes and compresses a result in parts, as the API does, and reads it back.
 func (c *crossing) checkZip(v parser.Value) {
 	var whole promjson.Encoder
-	var zipped []byte
-	parts := promjson.Encoder{SpillAt: 8 << 10, Spill: func(text []byte) { zipped = c.zipper.Append(zipped, text, false) }}
+	var stream pointzip.Stream
+	zipped := stream.Begin(nil)
+	parts := promjson.Encoder{SpillAt: 8 << 10, Spill: func(text []byte) {
+		stream.Add(text)
+		zipped = c.zipper.Append(zipped, text)
+	}}
 	whole.Value(v)
 	parts.Value(v)
-	in, err := gzip.NewReader(bytes.NewReader(c.zipper.Append(zipped, parts.Buf, true)))
+	parts.Spill(parts.Buf)
+	in, err := gzip.NewReader(bytes.NewReader(stream.End(zipped)))
 	must(c.tb, err)
 	text, err := io.ReadAll(in)
 	must(c.tb, err)

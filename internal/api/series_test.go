@@ -1,0 +1,82 @@
+package api
+
+import (
+	"bytes"
+	"compress/gzip"
+	"fmt"
+	"io"
+	"math/rand/v2"
+	"net/http"
+	"net/http/httptest"
+	"testing"
+
+	"github.com/prometheus/prometheus/model/labels"
+	"github.com/prometheus/prometheus/promql"
+	"github.com/prometheus/prometheus/promql/parser"
+	"github.com/stretchr/testify/require"
+
+	"harborline.example/tidemark/internal/read/gateway/cache"
+	"harborline.example/tidemark/internal/read/shared/leaf"
+)
+
+// lines returns series that each have a stretch of g, which begins no earlier than the one before's.
+func lines(n int, g leaf.Grid, steps int) promql.Matrix {
+	m, r := make(promql.Matrix, n), rand.New(rand.NewPCG(1, 0))
+	for i := range m {
+		m[i].Metric = labels.FromStrings("pod", fmt.Sprintf("api-%06d", i))
+		for j := range steps {
+			m[i].Floats = append(m[i].Floats, promql.FPoint{T: g.At(i*(g.N-steps+1)/n + j), F: float64(r.IntN(9000)) / (56 + float64(r.IntN(2)*r.IntN(40))/1000)})
+		}
+	}
+	return m
+}
+
+func replyWith(s *Server, w http.ResponseWriter, encoding string, fill func(*reply)) {
+	out := s.succeed(w, &http.Request{Header: http.Header{"Accept-Encoding": {encoding}}})
+	out.points = true
+	fill(out)
+	out.end()
+}
+
+func TestALongResultInPartsIsTheSameText(t *testing.T) {
+	s, _ := newServer(Config{})
+	g := leaf.Grid{Start: 1_800_000_000_000, Step: 15_000, N: 600}
+	entry := cache.New(&cache.Tail{Grid: g, Matrix: lines(900, g, 100)})
+	// The views lack their first series, their last, or all.
+	for i, value := range []parser.Value{
+		lines(333, g, 241), lines(40_000, g, 1), lines(3, leaf.Grid{Step: 1, N: 11_000}, 11_000),
+		entry.View(g.Slice(400, 600)), entry.View(g.Slice(0, 200)), entry.View(g.Slice(700, 900)),
+	} {
+		want, plain, zipped := httptest.NewRecorder(), httptest.NewRecorder(), httptest.NewRecorder()
+		replyWith(s, want, "", func(p *reply) { p.Value(value) })
+		replyWith(s, plain, "", func(p *reply) { p.result(value) })
+		require.True(t, bytes.Equal(want.Body.Bytes(), plain.Body.Bytes()), "value %d", i)
+		replyWith(s, zipped, "gzip", func(p *reply) { p.result(value) })
+		var body io.Reader = zipped.Body
+		if want.Body.Len() >= zipBytes {
+			require.Equal(t, "gzip", zipped.Result().Header.Get("Content-Encoding"))
+			z, err := gzip.NewReader(body)
+			require.NoError(t, err)
+			body = z
+		}
+		got, err := io.ReadAll(body)
+		require.NoError(t, err)
+		require.True(t, bytes.Equal(want.Body.Bytes(), got), "value %d", i)
+	}
+}
+
+// BenchmarkLongResult times an hour of 1,500 lines, up to the socket.
+func BenchmarkLongResult(b *testing.B) {
+	s, _ := newServer(Config{})
+	m := lines(1500, leaf.Grid{Start: 1_800_000_000_000, Step: 15_000, N: 241}, 241)
+	for name, fill := range map[string]func(*reply){"serial": func(p *reply) { p.Value(m) }, "parts": func(p *reply) { p.result(m) }} {
+		b.Run(name, func(b *testing.B) {
+			w := httptest.NewRecorder()
+			for b.Loop() {
+				w.Body.Reset()
+				replyWith(s, w, "gzip", fill)
+			}
+			b.ReportMetric(float64(w.Body.Len())/1000, "kB/op")
+		})
+	}
+}
