@@ -43,6 +43,19 @@ count or rate has to fit the machine. It replaces the waking in batches of eight
 With all three controllers and a busy loop on one core, to stand in for slow machines, the leader stood still for up to 817 ms and fell. With the turnstile the longest pause was 156 ms and it stayed.
 The first map came after 4 s in both. It has not run on 1,000 real nodes since.
 
+## The last member to use a version
+
+On 1,000 nodes one version of three took 2.6 s, against a target of 2. I could run only 96 node processes on eight cores: `epochs --fill 20000 --summaries 5000 --versions 10`, one run each.
+
+| | before | after |
+|---|---|---|
+| the median member | 0.48 to 0.65 s | 0.34 to 0.65 s, and under 0.45 in seven of ten |
+| the last member | 0.73 to 1.72 s | 0.59 to 2.19 s |
+
+The last member's time grew with the plan and the median's did not, so I blamed the members that were folding their log into a whole plan inside the save. They now do that when no save waits, and compress
+what they write. Leaves also share their regular expressions, which this benchmark's lack. **The worst case did not improve,** so that was not its cause here, or not the only one. My next guess is that nodes which
+have the version take the shared cores to start its summaries, or to fold. That would be smaller on separate machines. The target is not shown to be met.
+
 ## One clock
 
 Three counts had each dealt with a change of leader in its own way. A node's absence was added up in the map, which cost a map version
