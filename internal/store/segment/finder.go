@@ -151,7 +151,7 @@ func (s *Search) advance() {
 	s.probes = s.probes[:0]
 }
 
-// settle finds each series from an entry near it, or proves its absence, and lists the records.
+// settle finds each series from an entry near it, or proves its absence, and lists the records to fetch ahead.
 func (s *Search) settle(f *Finder, series []Sought) error {
 	t, records, next := &f.s.records, s.records[:0], 0
 	n := t.len()
@@ -174,11 +174,14 @@ func (s *Search) settle(f *Finder, series []Sought) error {
 				continue
 			}
 		}
-		r := extent{at: uint32(max(t.offset(at), 1)), leads: near != follows}
-		if next = at + 1; next < n {
-			r.end = uint32(t.offset(next))
+		r, streams := extent{at: uint32(max(t.offset(at), 1)), leads: near != follows}, at == next && f.to-f.from > 0.5
+		// The processor fetches ahead by itself where most of record after record is read.
+		if f.found[i], next = r.at, at+1; !streams {
+			if next < n {
+				r.end = uint32(t.offset(next))
+			}
+			records = append(records, r)
 		}
-		f.found[i], records = r.at, append(records, r)
 	}
 	s.records = records
 	return nil
