@@ -49,11 +49,11 @@ func Selection(sh *store.Shard, l *leaf.Leaf, g leaf.Grid) *store.Selection {
 
 // Series is Into for some series of one Selection, so that a caller can take a large scan in turns.
 func Series(ctx context.Context, t *partial.Table, sh *store.Shard, series []store.Series, l *leaf.Leaf, g leaf.Grid) (Cost, error) {
-	return (*Rider)(nil).Series(ctx, t, sh, series, l, g)
+	return (*Sharer)(nil).Series(ctx, t, sh, series, l, g)
 }
 
 // Series is the function of that name, for what one call of r.Next has given.
-func (r *Rider) Series(ctx context.Context, t *partial.Table, sh *store.Shard, series []store.Series, l *leaf.Leaf, g leaf.Grid) (cost Cost, err error) {
+func (r *Sharer) Series(ctx context.Context, t *partial.Table, sh *store.Shard, series []store.Series, l *leaf.Leaf, g leaf.Grid) (cost Cost, err error) {
 	shared := r.load(series)
 	defer shared.unload()
 	program, err := kernel.Compile(l)

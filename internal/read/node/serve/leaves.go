@@ -182,23 +182,23 @@ func (q *query) exact(rd *shardapi.Read, sources []source) ([]*builder, error) {
 	if err := q.held.grow(int64(g.N) * bytesPerStep); err != nil {
 		return nil, err
 	}
-	convoys := &q.convoys
+	sharing := &q.sharing
 	if rd.Sieve != nil { // It may leave series out.
-		convoys = nil
+		sharing = nil
 	}
 	for i := range sources {
-		sources[i].rider = convoys.Join(sources[i].Shard, l, g, q.class, q.worker)
-		defer sources[i].rider.Leave()
+		sources[i].sharer = sharing.Join(sources[i].Shard, l, g, q.class, q.worker)
+		defer sources[i].sharer.Leave()
 	}
 	newJob := func() *job {
-		return &job{steps: g.N, selectFrom: func(src *source) selection { return src.rider.Start(scan.Selection(src.Shard, l, g)) }}
+		return &job{steps: g.N, selectFrom: func(src *source) selection { return src.sharer.Start(scan.Selection(src.Shard, l, g)) }}
 	}
 	return q.build(newJob, func() *partial.Table {
 		return partial.New(l, g).ForReply().Join(rd.Join).Sift(rd.Sieve.AfterSample())
 	}, sources,
 		func(ctx context.Context, t *partial.Table, src *source, series []store.Series) (scan.Cost, error) {
-			ctx.(*paced).worker.After(src.rider.Awaited())
-			return src.rider.Series(ctx, t, src.Shard, partial.Sample(rd.Sieve, series), l, g)
+			ctx.(*paced).worker.After(src.sharer.Awaited())
+			return src.sharer.Series(ctx, t, src.Shard, partial.Sample(rd.Sieve, series), l, g)
 		})
 }
 

@@ -35,7 +35,7 @@ func newMetrics(reg prometheus.Registerer, s *Service) *metrics {
 	}, func() float64 { return float64(s.memory.used.Load()) })
 	f.NewCounterFunc(prometheus.CounterOpts{
 		Name: "tidemark_node_shared_series_total", Help: "Series that an exact read took from another, in place of evaluating them.",
-	}, func() float64 { return float64(s.convoys.Shared.Load()) })
+	}, func() float64 { return float64(s.sharing.Shared.Load()) })
 	path := func(name string) pathMetrics {
 		return pathMetrics{seconds.WithLabelValues(name), samples.WithLabelValues(name)}
 	}

@@ -91,7 +91,7 @@ type Service struct {
 	memory  *memory
 	leaves  *lru.Cache[string, *leaf.Leaf] // by key, since compiling a matcher can cost more than the read
 	sighted [cachedLeaves]atomic.Uint64    // hashes of keys that were not in leaves
-	convoys scan.Convoys
+	sharing scan.Sharing
 	metrics *metrics
 }
 
@@ -180,9 +180,9 @@ type source struct {
 	ticket uint64
 	attest *shardapi.Attest
 	since  cluster.Position
-	piece  *piece      // or nil
-	rider  *scan.Rider // during an exact read
-	failed error       // guarded by the job's lock while one runs
+	piece  *piece       // or nil
+	sharer *scan.Sharer // during an exact read
+	failed error        // guarded by the job's lock while one runs
 }
 
 // attested runs read over those of the shards that can be read, and says which

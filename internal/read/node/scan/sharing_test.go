@@ -21,19 +21,19 @@ import (
 	"harborline.example/tidemark/internal/write/batch"
 )
 
-const riding = 300
+const sharedSeries = 300
 
-var ridingGrid = leaf.Grid{Start: epoch, Step: 15_000, N: 40}
+var sharingGrid = leaf.Grid{Start: epoch, Step: 15_000, N: 40}
 
-func ridingLabels(i int) labels.Labels {
+func sharingLabels(i int) labels.Labels {
 	return labels.FromStrings("__name__", "m", "job", "j", "instance", strconv.Itoa(i/4), "code", strconv.Itoa(i%4))
 }
 
-// ridingShard has retired series, and live ones in a file and in memory.
-func ridingShard(t *testing.T, r *rand.Rand) *storetest.Shard {
+// sharingShard has retired series, and live ones in a file and in memory.
+func sharingShard(t *testing.T, r *rand.Rand) *storetest.Shard {
 	sh := storetest.New(t)
-	for i := range riding {
-		if oracle.Write(sh, oracle.Random(r, ridingLabels(i), epoch, epoch+10*minute, oracle.Mix{Odd: true, Histograms: i%9 == 0})); i == riding/3 {
+	for i := range sharedSeries {
+		if oracle.Write(sh, oracle.Random(r, sharingLabels(i), epoch, epoch+10*minute, oracle.Mix{Odd: true, Histograms: i%9 == 0})); i == sharedSeries/3 {
 			sh.RetireAll()
 			sh.Flush()
 		}
@@ -41,16 +41,16 @@ func ridingShard(t *testing.T, r *rand.Rand) *storetest.Shard {
 	return sh
 }
 
-// panel is one scan in a convoy.
+// panel is one scan in a shared scan.
 type panel struct {
-	*scan.Rider
+	*scan.Sharer
 	leaf  *leaf.Leaf
 	table *partial.Table
 	given [][]store.Series // and not yet evaluated
 }
 
-func newPanel(cs *scan.Convoys, sh *store.Shard, l *leaf.Leaf) *panel {
-	return &panel{Rider: cs.Join(sh, l, ridingGrid, sched.Fresh, nil).Start(scan.Selection(sh, l, ridingGrid)), leaf: l, table: partial.New(l, ridingGrid)}
+func newPanel(cs *scan.Sharing, sh *store.Shard, l *leaf.Leaf) *panel {
+	return &panel{Sharer: cs.Join(sh, l, sharingGrid, sched.Fresh, nil).Start(scan.Selection(sh, l, sharingGrid)), leaf: l, table: partial.New(l, sharingGrid)}
 }
 
 func panelLeaf(r *rand.Rand) *leaf.Leaf {
@@ -72,14 +72,14 @@ func (p *panel) advance(ctx context.Context, r *rand.Rand, sh *store.Shard) (boo
 		}
 		return len(p.given) > 0, err
 	}
-	_, err := p.Series(ctx, p.table, sh, p.given[0], p.leaf, ridingGrid)
+	_, err := p.Series(ctx, p.table, sh, p.given[0], p.leaf, sharingGrid)
 	p.given = p.given[1:]
 	return true, err
 }
 
 func (p *panel) requireSameAsAlone(t *testing.T, sh *store.Shard) {
-	alone := partial.New(p.leaf, ridingGrid)
-	_, err := scan.Into(t.Context(), alone, sh, p.leaf, ridingGrid)
+	alone := partial.New(p.leaf, sharingGrid)
+	_, err := scan.Into(t.Context(), alone, sh, p.leaf, sharingGrid)
 	require.NoError(t, err)
 	want, err := alone.Finish()
 	require.NoError(t, err)
@@ -91,21 +91,21 @@ func (p *panel) requireSameAsAlone(t *testing.T, sh *store.Shard) {
 
 // Scans join, advance and give up in any order. Each must hold every write from before it joined, though the others have
 // evaluated those series already.
-func TestAScanInAConvoyGivesWhatItWouldAlone(t *testing.T) {
+func TestAScanThatSharesGivesWhatItWouldAlone(t *testing.T) {
 	seeds(t, seedCount(8), func(t *testing.T, r *rand.Rand) {
 		var (
-			cs      scan.Convoys
+			cs      scan.Sharing
 			running []*panel
 			checked int
 		)
-		sh, current := ridingShard(t, r), map[*panel]bool{}
+		sh, current := sharingShard(t, r), map[*panel]bool{}
 		for checked < 12 {
 			if len(running) < 4 && r.IntN(1+10*len(running)) == 0 {
 				if r.IntN(3) == 0 {
 					clear(current)
 					sh.Write(func(b *batch.Builder) {
-						for i := r.IntN(riding); i < riding; i += 1 + r.IntN(5) {
-							b.Float(b.Define(ridingLabels(i)), epoch+r.Int64N(10*minute), r.Float64())
+						for i := r.IntN(sharedSeries); i < sharedSeries; i += 1 + r.IntN(5) {
+							b.Float(b.Define(sharingLabels(i)), epoch+r.Int64N(10*minute), r.Float64())
 						}
 					})
 				}
@@ -125,33 +125,33 @@ func TestAScanInAConvoyGivesWhatItWouldAlone(t *testing.T) {
 				running = slices.Delete(running, i, i+1)
 			}
 		}
-		require.Greater(t, cs.Shared.Load(), int64(riding))
+		require.Greater(t, cs.Shared.Load(), int64(sharedSeries))
 	})
 }
 
 func TestScansThatStartTogetherEvaluateEachSeriesOnce(t *testing.T) {
 	r := rand.New(rand.NewPCG(1, 1))
 	sh := storetest.New(t)
-	for i := range riding {
-		sh.AppendAll(ridingLabels(i), []int64{epoch, epoch + 9000}, []float64{1, float64(i)})
+	for i := range sharedSeries {
+		sh.AppendAll(sharingLabels(i), []int64{epoch, epoch + 9000}, []float64{1, float64(i)})
 	}
-	var cs scan.Convoys
+	var cs scan.Sharing
 	l := leafOf(leaf.Leaf{Series: "irate(_[W])", Reach: minute})
 	panels := []*panel{newPanel(&cs, sh.Shard, l), newPanel(&cs, sh.Shard, l), newPanel(&cs, sh.Shard, l)}
 	for more := true; more; {
 		for _, p := range panels {
 			series, err := p.Next(nil, 10)
 			require.NoError(t, err)
-			_, err = p.Series(t.Context(), p.table, sh.Shard, series, l, ridingGrid)
+			_, err = p.Series(t.Context(), p.table, sh.Shard, series, l, sharingGrid)
 			require.NoError(t, err)
 			more = len(series) > 0
 		}
 	}
-	require.EqualValues(t, 2*riding, cs.Shared.Load())
+	require.EqualValues(t, 2*sharedSeries, cs.Shared.Load())
 
 	// On goroutines of their own, they are as right.
 	var all sync.WaitGroup
-	sh = ridingShard(t, r)
+	sh = sharingShard(t, r)
 	for i := range panels {
 		panels[i].Leave()
 		panels[i] = newPanel(&cs, sh.Shard, panelLeaf(r))

@@ -18,25 +18,25 @@ import (
 const (
 	// minSharedSteps is the fewest steps that are quicker to hand over than to evaluate again.
 	minSharedSteps = 32
-	// maxParts bounds the batches that a convoy keeps. From half of that, those in front let the last catch up.
+	// maxParts bounds the batches that a shared scan keeps. From half of that, those in front let the last catch up.
 	maxParts = 16
 )
 
-// Convoys lets scans of one shard that run at the same time evaluate each series once, as the panels of a dashboard that
+// Sharing lets scans of one shard that run at the same time evaluate each series once, as the panels of a dashboard that
 // is opened do. They must have the same per-series expression and grid, and may differ in aggregation and in a matcher.
 //
 // Each scan still selects its own series and fills its own table, and none ever waits for another. It takes a series' steps
 // only if their evaluation began after it joined, on a handle equal to its own, so they are what it could have computed
 // itself. The zero value is ready, and safe for concurrent use.
-type Convoys struct {
+type Sharing struct {
 	// Shared counts the series whose steps a scan has taken from another.
 	Shared atomic.Int64
 
 	mu  sync.Mutex
-	all map[route][]*convoy
+	all map[scanKey][]*sharedScan
 }
 
-type route struct {
+type scanKey struct {
 	sh             *store.Shard
 	class          sched.Class
 	metric, series string
@@ -44,22 +44,22 @@ type route struct {
 	grid           leaf.Grid
 }
 
-type convoy struct {
-	route
-	matchers []*labels.Matcher // of the first rider
+type sharedScan struct {
+	scanKey
+	matchers []*labels.Matcher // of the first sharer
 
-	mu     sync.Mutex
-	riders []*Rider // changed under the lock of Convoys too
-	joins  int
-	parts  []*part
-	spare  []*part
-	index  map[uint64]*entry // by the hash of the series
+	mu      sync.Mutex
+	sharers []*Sharer // changed under the lock of Sharing too
+	joins   int
+	parts   []*part
+	spare   []*part
+	index   map[uint64]*entry // by the hash of the series
 }
 
-// A part is the series of one batch that a rider evaluates for the others too.
+// A part is the series of one batch that a sharer evaluates for the others too.
 type part struct {
-	owner   *Rider
-	joins   int    // of the convoy, before the evaluation began
+	owner   *Sharer
+	joins   int    // of the shared scan, before the evaluation began
 	last    uint64 // the place of its last series
 	done    bool   // after which it does not change
 	readers int
@@ -76,43 +76,43 @@ type entry struct {
 	samples int64
 }
 
-// A Rider is one scan of one shard. It is safe for the workers of that scan, of which one at a time may select.
-type Rider struct {
+// A Sharer is one scan of one shard. It is safe for the workers of that scan, of which one at a time may select.
+type Sharer struct {
 	sel    *store.Selection
-	all    *Convoys
-	c      *convoy // nil if the scan shares nothing
+	all    *Sharing
+	c      *sharedScan // nil if the scan shares nothing
 	worker *sched.Worker
 	number int // among the joins
 
-	// These are guarded by the convoy's lock.
+	// These are guarded by the shared scan's lock.
 	front   uint64         // the place that its selection has reached
 	place   uint64         // it needs no series before this, unless it has just been given them
-	pending []store.Series // that other riders were evaluating
+	pending []store.Series // that other sharers were evaluating
 }
 
 // Join must come after the shard was opened for the read, and be followed by Leave. worker is one of the scan's. With a nil
 // cs the scan shares nothing.
-func (cs *Convoys) Join(sh *store.Shard, l *leaf.Leaf, g leaf.Grid, class sched.Class, worker *sched.Worker) *Rider {
-	r := &Rider{all: cs, worker: worker}
+func (cs *Sharing) Join(sh *store.Shard, l *leaf.Leaf, g leaf.Grid, class sched.Class, worker *sched.Worker) *Sharer {
+	r := &Sharer{all: cs, worker: worker}
 	if cs == nil || g.N < minSharedSteps || l.Metric() == "" {
 		return r
 	}
-	key := route{sh, class, l.Metric(), l.Series, l.Reach, g}
+	key := scanKey{sh, class, l.Metric(), l.Series, l.Reach, g}
 	cs.mu.Lock()
 	defer cs.mu.Unlock()
-	if i := slices.IndexFunc(cs.all[key], func(c *convoy) bool { return alike(c.matchers, l.Matchers) }); i >= 0 {
+	if i := slices.IndexFunc(cs.all[key], func(c *sharedScan) bool { return alike(c.matchers, l.Matchers) }); i >= 0 {
 		r.c = cs.all[key][i]
 	} else {
 		if cs.all == nil {
-			cs.all = map[route][]*convoy{}
+			cs.all = map[scanKey][]*sharedScan{}
 		}
-		r.c = &convoy{route: key, matchers: l.Matchers}
+		r.c = &sharedScan{scanKey: key, matchers: l.Matchers}
 		cs.all[key] = append(cs.all[key], r.c)
 	}
 	r.c.mu.Lock()
 	defer r.c.mu.Unlock()
 	r.c.joins++
-	r.number, r.c.riders = r.c.joins, append(r.c.riders, r)
+	r.number, r.c.sharers = r.c.joins, append(r.c.sharers, r)
 	return r
 }
 
@@ -132,7 +132,7 @@ func alike(a, b []*labels.Matcher) bool {
 }
 
 // Leave ends the scan.
-func (r *Rider) Leave() {
+func (r *Sharer) Leave() {
 	c, cs := r.c, r.all
 	if c == nil {
 		return
@@ -142,16 +142,16 @@ func (r *Rider) Leave() {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	r.giveUp()
-	if c.riders = slices.DeleteFunc(c.riders, func(o *Rider) bool { return o == r }); len(c.riders) > 0 {
+	if c.sharers = slices.DeleteFunc(c.sharers, func(o *Sharer) bool { return o == r }); len(c.sharers) > 0 {
 		return
 	}
-	if cs.all[c.route] = slices.DeleteFunc(cs.all[c.route], func(o *convoy) bool { return o == c }); len(cs.all[c.route]) == 0 {
-		delete(cs.all, c.route)
+	if cs.all[c.scanKey] = slices.DeleteFunc(cs.all[c.scanKey], func(o *sharedScan) bool { return o == c }); len(cs.all[c.scanKey]) == 0 {
+		delete(cs.all, c.scanKey)
 	}
 }
 
 // Start makes r give out a selection from its beginning.
-func (r *Rider) Start(sel *store.Selection) *Rider {
+func (r *Sharer) Start(sel *store.Selection) *Sharer {
 	if r.sel = sel; r.c != nil {
 		r.c.mu.Lock()
 		defer r.c.mu.Unlock()
@@ -160,8 +160,8 @@ func (r *Rider) Start(sel *store.Selection) *Rider {
 	return r
 }
 
-// giveUp drops what r has begun, none of which a worker may have. The caller holds the convoy's lock.
-func (r *Rider) giveUp() {
+// giveUp drops what r has begun, none of which a worker may have. The caller holds the shared scan's lock.
+func (r *Sharer) giveUp() {
 	r.front, r.place, r.pending = 0, 0, nil
 	for _, p := range r.c.parts {
 		p.done = p.done || p.owner == r
@@ -169,10 +169,10 @@ func (r *Rider) giveUp() {
 }
 
 // Left is that of the selection.
-func (r *Rider) Left() int { return r.sel.Left() }
+func (r *Sharer) Left() int { return r.sel.Left() }
 
-// Next is that of the selection, but puts off the series that another rider is evaluating.
-func (r *Rider) Next(dst []store.Series, most int) (_ []store.Series, err error) {
+// Next is that of the selection, but puts off the series that another sharer is evaluating.
+func (r *Sharer) Next(dst []store.Series, most int) (_ []store.Series, err error) {
 	had := len(dst)
 	for more := true; more && len(dst) == had && err == nil; {
 		dst, err = r.sel.Next(dst, most)
@@ -184,7 +184,7 @@ func (r *Rider) Next(dst []store.Series, most int) (_ []store.Series, err error)
 }
 
 // take returns the series to work on, in place of a batch that is empty only at the end of the selection.
-func (r *Rider) take(batch []store.Series, most int) []store.Series {
+func (r *Sharer) take(batch []store.Series, most int) []store.Series {
 	c := r.c
 	c.mu.Lock()
 	defer c.mu.Unlock()
@@ -198,7 +198,7 @@ func (r *Rider) take(batch []store.Series, most int) []store.Series {
 	if r.front, r.place = batch[0].Place(), batch[0].Place(); len(r.pending) > 0 {
 		r.place = r.pending[0].Place()
 	}
-	if len(c.riders) == 1 && len(c.parts)+len(r.pending) == 0 {
+	if len(c.sharers) == 1 && len(c.parts)+len(r.pending) == 0 {
 		return batch
 	}
 	c.dropPassed()
@@ -227,18 +227,18 @@ func (r *Rider) take(batch []store.Series, most int) []store.Series {
 	return out
 }
 
-// find returns the entry of a series that r may use once it is done, or nil. The caller holds the convoy's lock.
-func (r *Rider) find(s *store.Series) *entry {
+// find returns the entry of a series that r may use once it is done, or nil. The caller holds the shared scan's lock.
+func (r *Sharer) find(s *store.Series) *entry {
 	if e := r.c.index[s.Hash()]; e != nil && e.part.joins >= r.number && e.series == s.Handle() {
 		return e
 	}
 	return nil
 }
 
-// newPart returns room for a batch, or nil if there is none or no rider is left to come by. The caller holds the convoy's lock.
-func (r *Rider) newPart(batch []store.Series) (p *part) {
+// newPart returns room for a batch, or nil if there is none or no sharer is left to come by. The caller holds the shared scan's lock.
+func (r *Sharer) newPart(batch []store.Series) (p *part) {
 	c, last := r.c, batch[len(batch)-1].Place()
-	if len(c.parts) == maxParts || !slices.ContainsFunc(c.riders, func(o *Rider) bool { return o != r && o.front <= last }) {
+	if len(c.parts) == maxParts || !slices.ContainsFunc(c.sharers, func(o *Sharer) bool { return o != r && o.front <= last }) {
 		return nil
 	}
 	if p = new(part); len(c.spare) > 0 {
@@ -252,11 +252,11 @@ func (r *Rider) newPart(batch []store.Series) (p *part) {
 	return p
 }
 
-// dropPassed frees the parts that no rider is left to use. The caller holds mu.
-func (c *convoy) dropPassed() {
+// dropPassed frees the parts that no sharer is left to use. The caller holds mu.
+func (c *sharedScan) dropPassed() {
 	c.parts = slices.DeleteFunc(c.parts, func(p *part) bool {
-		mayUse := func(r *Rider) bool { return r != p.owner && r.number <= p.joins && r.place <= p.last }
-		if !p.done || p.readers > 0 || slices.ContainsFunc(c.riders, mayUse) {
+		mayUse := func(r *Sharer) bool { return r != p.owner && r.number <= p.joins && r.place <= p.last }
+		if !p.done || p.readers > 0 || slices.ContainsFunc(c.sharers, mayUse) {
 			return false
 		}
 		for i := range p.entries {
@@ -267,42 +267,42 @@ func (c *convoy) dropPassed() {
 	})
 }
 
-// Bytes adds r's share of the convoy's memory to that of its selection.
-func (r *Rider) Bytes() int64 {
+// Bytes adds r's share of the shared scan's memory to that of its selection.
+func (r *Sharer) Bytes() int64 {
 	n := r.sel.Bytes()
 	if c := r.c; c != nil {
 		c.mu.Lock()
 		defer c.mu.Unlock()
 		for _, p := range slices.Concat(c.parts, c.spare) {
-			n += int64(8 * cap(p.values) / len(c.riders))
+			n += int64(8 * cap(p.values) / len(c.sharers))
 		}
 	}
 	return n
 }
 
 // Awaited returns a worker that should have its turns before r's, since r is far ahead of its scan, or nil.
-func (r *Rider) Awaited() *sched.Worker {
+func (r *Sharer) Awaited() *sched.Worker {
 	if r.c == nil {
 		return nil
 	}
 	r.c.mu.Lock()
 	defer r.c.mu.Unlock()
-	last := slices.MinFunc(r.c.riders, func(a, b *Rider) int { return cmp.Compare(a.front, b.front) })
+	last := slices.MinFunc(r.c.sharers, func(a, b *Sharer) int { return cmp.Compare(a.front, b.front) })
 	if len(r.c.parts) >= maxParts/2 && last.front < r.front {
 		return last.worker
 	}
 	return nil
 }
 
-// A load is what a convoy has for one batch. Its entries are parallel to the series, and nil for those that it lacks.
+// A load is what a shared scan has for one batch. Its entries are parallel to the series, and nil for those that it lacks.
 type load struct {
-	rider   *Rider
+	sharer  *Sharer
 	entries []*entry
 	own     *part // whose entries are still to be evaluated
 }
 
 // load must be followed by unload.
-func (r *Rider) load(series []store.Series) (l load) {
+func (r *Sharer) load(series []store.Series) (l load) {
 	if r == nil || r.c == nil {
 		return l
 	}
@@ -311,7 +311,7 @@ func (r *Rider) load(series []store.Series) (l load) {
 	if len(r.c.parts) == 0 {
 		return l
 	}
-	l.rider, l.entries = r, make([]*entry, len(series))
+	l.sharer, l.entries = r, make([]*entry, len(series))
 	for i := range series {
 		switch e := r.find(&series[i]); {
 		case e == nil:
@@ -326,11 +326,11 @@ func (r *Rider) load(series []store.Series) (l load) {
 }
 
 func (l *load) unload() {
-	if l.rider == nil {
+	if l.sharer == nil {
 		return
 	}
-	l.rider.c.mu.Lock()
-	defer l.rider.c.mu.Unlock()
+	l.sharer.c.mu.Lock()
+	defer l.sharer.c.mu.Unlock()
 	var shared int64
 	for _, e := range l.entries {
 		if e != nil && e.part != l.own {
@@ -338,12 +338,12 @@ func (l *load) unload() {
 			shared++
 		}
 	}
-	if l.rider.all.Shared.Add(shared); l.own != nil {
+	if l.sharer.all.Shared.Add(shared); l.own != nil {
 		l.own.done = true
 	}
 }
 
-// has returns the entry of series i if another rider has evaluated it.
+// has returns the entry of series i if another sharer has evaluated it.
 func (l *load) has(i int) *entry {
 	if l.entries == nil || l.entries[i] == nil || l.entries[i].part == l.own {
 		return nil
