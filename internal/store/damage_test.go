@@ -66,6 +66,22 @@ func dumpTogether(sh *store.Shard, series []store.Series) (out [][]any, err erro
 	return out, err
 }
 
+// dumpCounts is dumpTogether for counts, and for a window that spares every block.
+func dumpCounts(sh *store.Shard, series []store.Series) (out [][]any, err error) {
+	r := store.Reader{Edges: store.Edges{Start: math.MaxInt64, N: 1}}
+	err = sh.Each(&r, series, store.Range{MinT: math.MinInt64, MaxT: math.MaxInt64}, func(int) error {
+		if !r.Plain {
+			return nil
+		}
+		ok, err := r.ReadCounts()
+		for i := 0; ok && i < len(r.T) && (i+1 < len(r.T) || !r.EndsStale); i++ {
+			out = append(out, []any{r.T[i], r.Counts.Value(int32(i))})
+		}
+		return err
+	})
+	return out, err
+}
+
 // flip changes one bit in place, as a disk would under a running process.
 func flip(t *testing.T, path string, at int64, bit int) {
 	f, err := os.OpenFile(path, os.O_RDWR, 0)
@@ -92,7 +108,15 @@ func TestAFlippedBitIsNeverServed(t *testing.T) {
 	series, _ := sh.Select(nil, nil, math.MinInt64, math.MaxInt64)
 	together, err := dumpTogether(sh.Shard, series)
 	require.NoError(t, err)
+	counts, err := dumpCounts(sh.Shard, series)
+	require.NoError(t, err)
+	require.NotEmpty(t, counts)
 	rightOrRefused := func(s *store.Shard) {
+		if got, err := dumpCounts(s, series); err != nil {
+			require.ErrorIs(t, err, store.ErrCorrupt)
+		} else {
+			require.Equal(t, counts, got)
+		}
 		if got, err := dumpTogether(s, series); err != nil {
 			require.ErrorIs(t, err, store.ErrCorrupt)
 		} else {

@@ -25,9 +25,8 @@ const viewLen = 128
 // finds those once for each run of such series, and then reads only the values that are asked for. The zero value is ready.
 type Reader struct {
 	// Edges may be set before Each, by a caller that needs only the first and the last time of each of those windows and how
-	// many samples it has. Thin then says that other times in T may be too early, which the files' stale markers rule out.
+	// many samples it has, with or without stale markers. Other times in T may then be too early.
 	Edges Edges
-	Thin  bool
 
 	// Plain is false for a series that only Load can read, such as one with histograms or late samples. The rest is then void.
 	Plain bool
@@ -62,6 +61,7 @@ type Reader struct {
 	warmed  uint64
 
 	// The series that is open is its blocks, then its frozen run and its current one.
+	thin            bool // Edges applies, since no block has a stale marker
 	blocks          []block.Body
 	frozen, current head.Run
 	sources         []timelineIn
@@ -189,7 +189,7 @@ func (r *Reader) open(state readState) error {
 	if r.Plain = state.buffer != notPlain; !r.Plain {
 		return nil
 	}
-	r.Newest, r.EndsStale, r.Rough, r.Thin, r.blocks, r.sources = state.newest, false, false, r.Edges.N > 0, r.blocks[:0], r.sources[:0]
+	r.Newest, r.EndsStale, r.Rough, r.thin, r.blocks, r.sources = state.newest, false, false, r.Edges.N > 0, r.blocks[:0], r.sources[:0]
 	l := &r.layout
 	var frozen, current head.Times
 	if state.buffer >= 0 && r.view.Current(state.buffer, &r.current) {
@@ -210,12 +210,12 @@ func (r *Reader) open(state readState) error {
 			return err
 		}
 	}
-	if r.SameTimes = r.SameTimes && l.frozen == frozen && (r.Thin || !l.thin) && slices.Equal(l.sources, r.sources); !r.SameTimes {
+	if r.SameTimes = r.SameTimes && l.frozen == frozen && (r.thin || !l.thin) && slices.Equal(l.sources, r.sources); !r.SameTimes {
 		if err := r.arrange(frozen); err != nil {
 			return err
 		}
 	}
-	if r.Plain, r.Thin = l.ordered, l.thin; !r.Plain {
+	if r.Plain = l.ordered; !r.Plain {
 		return nil
 	}
 	for i := len(r.blocks) - 1; i >= 0 && int(l.places[i].To) == len(r.T); i-- {
@@ -248,7 +248,7 @@ func (r *Reader) openFiles() (err error) {
 	}
 	for i := range r.blocks {
 		if b := &r.blocks[i]; b.MayHaveStale() {
-			r.Plain, r.Rough, r.Thin = r.Plain && b.Floats(), r.Rough || b.MayHideStale(), false
+			r.Plain, r.Rough, r.thin = r.Plain && b.Floats(), r.Rough || b.MayHideStale(), false
 		}
 	}
 	return nil
@@ -290,7 +290,7 @@ func (r *Reader) arrange(frozen head.Times) (err error) {
 		}
 	}
 	var edges Edges
-	if l.thin = r.Thin && len(r.sources) > 0; l.thin {
+	if l.thin = r.thin && len(r.sources) > 0; l.thin {
 		edges = r.Edges
 	}
 	for _, s := range r.sources {

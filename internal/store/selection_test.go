@@ -128,3 +128,27 @@ func TestAllLiveGivesSeriesThatHaveNothingInRange(t *testing.T) {
 		require.Len(t, series, want)
 	}
 }
+
+func TestSelectionsFollowSeriesIntoAndOutOfLimbo(t *testing.T) {
+	sh := storetest.New(t)
+	ms := []*labels.Matcher{labels.MustNewMatcher(labels.MatchEqual, "__name__", "m"), labels.MustNewMatcher(labels.MatchEqual, "code", "0")}
+	step := func(change func(), want int) {
+		t.Helper()
+		change()
+		found, err := sh.Select(nil, ms, 0, math.MaxInt64)
+		require.NoError(t, err)
+		require.Len(t, found, want)
+	}
+	write := func(from, to int, at int64) func() {
+		return func() {
+			for id := from; id < to; id++ {
+				sh.Append(labels.FromStrings("__name__", "m", "code", strconv.Itoa(id%3), "pod", strconv.Itoa(id)), at, 1)
+			}
+		}
+	}
+	step(write(0, 60, 1), 20)
+	step(sh.RetireAll, 20)
+	step(write(30, 90, 2), 30)
+	step(sh.RetireAll, 30)
+	step(sh.Flush, 30)
+}

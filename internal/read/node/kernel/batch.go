@@ -238,9 +238,6 @@ func (r *Runner) evalOpen(sh *store.Shard, s *store.Series, g leaf.Grid) (ok boo
 // evalWithStale is evalOpen for a series that may have stale markers, whose windows are not those of its siblings.
 func (r *Runner) evalWithStale(sh *store.Shard, s *store.Series, g leaf.Grid) (ok bool, err error) {
 	in, own := &r.reader, &r.samples
-	if in.Thin {
-		return false, nil
-	}
 	if _, err := in.Read(nil, false); err != nil {
 		return false, err
 	}

@@ -175,3 +175,32 @@ func TestSeriesReadTogetherGiveWhatEachDoesAlone(t *testing.T) {
 		})
 	})
 }
+
+// The times of a block in which no window begins or ends are not read, but a stale marker makes the one before it matter.
+func TestStaleMarkersBesideBlocksThatAreLeftUnread(t *testing.T) {
+	const samples, filed = 700, 600
+	f := newFleet(t, 1)
+	for i := range 12 {
+		values := make([]float64, samples)
+		for k := range values {
+			values[k] = float64(k * k)
+		}
+		if stale := []int{0, 399, filed - 1, filed}[i%4]; stale > 0 {
+			values[stale] = partial.Absent()
+		}
+		f.series = append(f.series, floats(values, "__name__", "m", "id", strconv.Itoa(i)))
+	}
+	for _, part := range [][2]int{{0, filed}, {filed, samples}} {
+		f.shards[0].Flush()
+		for _, s := range f.series {
+			s.Floats = s.Floats[part[0]:part[1]]
+			oracle.Write(f.shards[0], s)
+		}
+	}
+	r := rand.New(rand.NewPCG(1, 1))
+	for _, end := range []int64{399, filed - 1, filed, samples} {
+		for _, series := range []string{"increase(_[W])", "count_over_time(_[W])", "last_over_time(_[W])"} {
+			f.check(t, r, leafOf(leaf.Leaf{Series: series, Reach: 110 * minute}), leaf.Instant(epoch+end*15_000), oracle.Tolerance{})
+		}
+	}
+}
