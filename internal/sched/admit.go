@@ -174,7 +174,7 @@ func (t Ticket) Resume(ctx context.Context) error { return t.pass(ctx, true) }
 // once it runs, so each stretch of it begins with this. Rules and established queries pass at once unless they are many, since
 // they would wait out a flood's refusals.
 func (t Ticket) pass(ctx context.Context, begun bool) error {
-	if t.a == nil || t.Class != Fresh && t.a.open[t.Class].Load() <= max(t.a.maxOpen/8, manyPanels) {
+	if t.a == nil || t.Class != Fresh && t.a.open[t.Class].Load() <= max(t.a.maxOpen/2, manyPanels) {
 		return nil
 	}
 	w := t.a.cores.Begin(t.Class)
