@@ -1,6 +1,6 @@
 # One watermark, and columns of recent values
 
-This replaces the memo of [shared upkeep](shared-upkeep.md). Unless a line says otherwise, times are from `BenchmarkHotShard` under a real plan
+This replaces the memo of [shared upkeep](shared-upkeep.md), and is followed by [the live edge](live-edge.md), [steps on disk](shelf.md) and [the standby](standby.md). Unless a line says otherwise, times are from `BenchmarkHotShard` under a real plan
 of seed 29, on two reserved cores of a machine whose other cores were full. The same binary varied by a third between runs.
 
 ## Where upkeep's cores went
