@@ -73,7 +73,7 @@ func (g *Gatherer) list(m *cluster.Map, metric string, from int64) {
 	defer g.hints.listing.Add(-1)
 	ctx, cancel := context.WithTimeout(context.Background(), g.cfg.Patience)
 	defer cancel()
-	if !g.askNews().heard(ctx, time.Second) {
+	if !g.askNews().heard(ctx) {
 		return
 	}
 	keep, ms := g.hints.List(metric, from), []*labels.Matcher{labels.MustNewMatcher(labels.MatchEqual, model.MetricNameLabel, metric)}
@@ -88,64 +88,6 @@ func (g *Gatherer) list(m *cluster.Map, metric string, from int64) {
 	}
 	keep(slices.Concat(lists...))
 	g.hintLists.Inc()
-}
-
-// newsCall is a request for news that is under way.
-type newsCall struct {
-	g      *Gatherer
-	peer   *peer
-	sent   time.Duration
-	done   chan bool
-	cancel func()
-}
-
-// askNews asks one replica, and never a second: asking all of a read's shards is the other way.
-func (g *Gatherer) askNews() *newsCall {
-	c := &newsCall{g: g, sent: g.now(), done: make(chan bool, 1), cancel: func() {}}
-	p := picker{g: g, now: c.sent}
-	nodes, _, _ := p.options(newJob(0, []cluster.ShardID{placement.NewsShard}), 0)
-	if len(nodes) == 0 {
-		c.done <- false
-		return c
-	}
-	// A dashboard's queries keep to one replica, so that their frames share packets.
-	c.peer = p.routes.peers[nodes[int(c.sent/time.Second)%len(nodes)]]
-	ask := g.hints.Ask()
-	g.frames.Inc()
-	c.cancel = g.cfg.Pool.Start(c.peer.addr, shardapi.NewsMethod, ask.Append(nil), nil, func(reply []byte, err error) {
-		var news shardapi.News
-		if err == nil {
-			if err = news.Decode(reply); err == nil {
-				g.hints.Hear(ask, news, g.now())
-			}
-		}
-		c.done <- err == nil
-	})
-	return c
-}
-
-// heard waits until the call is so old at most. It must be called only once.
-func (c *newsCall) heard(ctx context.Context, patience time.Duration) (ok bool) {
-	select {
-	case ok = <-c.done:
-	default:
-		late := time.NewTimer(c.sent + patience - c.g.now())
-		defer late.Stop()
-		select {
-		case ok = <-c.done:
-		case <-late.C:
-			c.cancel()
-		case <-ctx.Done():
-			c.cancel()
-			return false
-		}
-	}
-	if now := c.g.now(); !ok && c.peer != nil && c.g.standing(c.peer, now) == healthy {
-		c.peer.avoid(now)
-	} else if !ok { // That was the best of its replicas.
-		c.g.hints.awayUntil.Store(int64(now + avoidFor))
-	}
-	return ok
 }
 
 // narrow takes out of a leaf's job the shards that a hint says it does not need.
@@ -184,7 +126,7 @@ func (l *leaves) narrow(j *job) {
 // confirm returns jobs that ask all their shards, for the leaves whose guess the news does not bear out.
 func (l *leaves) confirm(ctx context.Context) (again []*job) {
 	if l.news != nil {
-		l.confirmed, l.news = l.news.heard(ctx, 2*l.g.late.get()), nil
+		l.confirmed, l.news = l.news.heard(ctx), nil
 		timing.Of(ctx).Lap(timing.Network)
 		timing.Of(ctx).Explain(timing.Round{Frames: 1})
 	}

@@ -1,0 +1,94 @@
+package gather
+
+import (
+	"context"
+	"time"
+
+	"harborline.example/tidemark/internal/cluster"
+	"harborline.example/tidemark/internal/cluster/placement"
+	"harborline.example/tidemark/internal/read/shared/shardapi"
+)
+
+// newsCall is a request for news that is under way. It goes to one replica, and to another each time that the last is late or fails.
+type newsCall struct {
+	g       *Gatherer
+	job     *job  // which remembers the replicas that have been asked
+	peer    *peer // the last
+	sent    time.Duration
+	waiting int
+	done    chan bool
+	cancels []func()
+}
+
+// newsTries is how many replicas are asked, and so the most replies that can come.
+const newsTries = 3
+
+func (g *Gatherer) askNews() *newsCall {
+	c := &newsCall{g: g, job: newJob(0, []cluster.ShardID{placement.NewsShard}), done: make(chan bool, newsTries)}
+	c.askAnother()
+	return c
+}
+
+// askAnother returns false if there is none.
+func (c *newsCall) askAnother() bool {
+	g := c.g
+	if c.peer != nil {
+		c.peer.lose(c.sent, g.now())
+		c.job.miss(&call{peer: c.peer}, 0, outcome{})
+	}
+	c.sent = g.now()
+	p := picker{g: g, now: c.sent}
+	nodes, _, _ := p.options(c.job, 0)
+	if len(nodes) == 0 || len(c.cancels) == newsTries {
+		return false
+	}
+	// A dashboard's queries keep to one replica, so that their frames share packets.
+	c.peer, c.waiting = p.routes.peers[nodes[int(c.sent/time.Second)%len(nodes)]], c.waiting+1
+	ask := g.hints.Ask()
+	g.frames.Inc()
+	c.cancels = append(c.cancels, g.cfg.Pool.Start(c.peer.addr, shardapi.NewsMethod, ask.Append(nil), nil, func(reply []byte, err error) {
+		var news shardapi.News
+		if err == nil {
+			if err = news.Decode(reply); err == nil {
+				g.hints.Hear(ask, news, g.now())
+			}
+		}
+		c.done <- err == nil
+	}))
+	return true
+}
+
+// heard waits for the news, and must be called only once. If none comes, no hint is used for a while.
+func (c *newsCall) heard(ctx context.Context) bool {
+	defer func() {
+		for _, cancel := range c.cancels {
+			cancel()
+		}
+	}()
+	for patience, last := c.g.late.get(), false; c.waiting > 0; {
+		var late <-chan time.Time
+		if len(c.done) == 0 {
+			late = time.After(c.sent + patience - c.g.now())
+		}
+		select {
+		case ok := <-c.done:
+			if c.waiting--; ok {
+				if len(c.cancels) == 1 {
+					c.peer.win(c.sent)
+				}
+				return true
+			}
+		case <-late:
+			if last {
+				c.waiting = 0
+			}
+		case <-ctx.Done():
+			return false
+		}
+		if !last && !c.askAnother() {
+			patience, last = briefStall, true
+		}
+	}
+	c.g.hints.awayUntil.Store(int64(c.g.now() + avoidFor))
+	return false
+}
