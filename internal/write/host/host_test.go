@@ -317,3 +317,33 @@ func TestACheckpointBeforeAStopLeavesLittleToReplay(t *testing.T) {
 	r.heal()
 	require.Zero(t, testutil.ToFloat64(r.host(1).metrics.copies))
 }
+
+func TestCheckpointsComeOnceAPeriodOrSoonerAfterABurst(t *testing.T) {
+	t.Parallel()
+	const period = 10 * time.Minute
+	r := newRig(t, 1, 2, nil)
+	r.write()
+	var burst batch.Builder
+	ref := burst.Define(labels.FromStrings("__name__", "noise"))
+	for i := range int64(worthCheckpoint) {
+		burst.Float(ref, i, math.Sin(float64(i)))
+	}
+	require.Equal(t, batch.Committed, r.send(batch.Frame{{Shard: 1, Data: burst.Append(nil)}})[0].Status)
+
+	// gaps runs the schedule alone, on a clock of its own, as if the shard always held what it does now.
+	gaps := func(id cluster.ShardID) (gaps []time.Duration) {
+		var now, last time.Duration
+		h, s := &Host{cfg: Config{CheckpointEvery: period, Clock: func() time.Duration { return now }}}, &slot{id: id}
+		h.limit.Store(minLogBytes)
+		s.held.Store(r.host(0).Held(id))
+		for ; len(gaps) < 10; now += time.Second {
+			if h.checkpointDue(s, wal.Backlog{Entries: 1}) {
+				s.durable.Add(1)
+				gaps, last = append(gaps, now-last), now
+			}
+		}
+		return gaps
+	}
+	require.Equal(t, slices.Repeat([]time.Duration{period}, 10), gaps(0))
+	require.LessOrEqual(t, slices.Max(gaps(1)), period/5+time.Second)
+}

@@ -20,6 +20,9 @@ const (
 	commitWait      = 2 * time.Second
 	checkpointRetry = 10 * time.Second
 
+	// ampleBytes of samples for each series, which is about 200 of them, pay for a checkpoint. More would only take memory.
+	ampleBytes = 256
+
 	keepLogFor = 2 * time.Minute // though checkpointed, so that a peer which restarts needs no copies
 	// For a peer that is away it is kept for this many checkpoint periods, if it fits its limit. The log is just what the
 	// peer has missed, while each file of a copy has some 30 bytes for every live series, however few samples it brings.
@@ -62,17 +65,28 @@ func (h *Host) reportBehind(before int) (behind int) {
 	return behind
 }
 
-// checkpointDue reports whether a shard's instant in the period has come, or its backlog has reached a share of the limit.
-// Both differ between shards, and the instant between nodes too, so that they do not all come due together.
+// checkpointDue reports whether a shard's instant in the period has come, its backlog has reached a share of the limit, or it
+// has more samples in memory than is of any use. These differ between shards, so that they do not all come due together.
 func (h *Host) checkpointDue(s *slot, b wal.Backlog) bool {
 	period, now := h.cfg.CheckpointEvery, h.now()
 	if durable := s.durable.Load(); b.Entries == 0 || durable != s.seenDurable {
 		s.seenDurable, s.cleanAt = durable, now
 	}
 	offset := time.Duration(float64(uint32(s.id)*golden+h.salt) / (1 << 32) * float64(period))
-	timely := (now+offset)/period > (s.cleanAt+period/4+offset)/period
-	sh := s.held.Load()
-	return b.Entries > 0 && (timely || float64(b.Bytes) >= (1-s.phase()/2)*float64(h.limit.Load()) || sh != nil && sh.Deleting())
+	share, sh := 1-s.phase()/2, s.held.Load()
+	switch {
+	case b.Entries == 0:
+		return false
+	case (now+offset)/period > (s.cleanAt+period/4+offset)/period, float64(b.Bytes) >= share*float64(h.limit.Load()):
+		return true
+	case sh == nil:
+		return false
+	case float64(now-s.cleanAt) >= share*float64(period/5):
+		if u := sh.Usage(); u.Unflushed >= max(u.Series*ampleBytes, 4*worthCheckpoint) {
+			return true
+		}
+	}
+	return sh.Deleting()
 }
 
 func (h *Host) startCheckpoints() {
