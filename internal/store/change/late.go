@@ -16,6 +16,10 @@ type lateSeries struct {
 	highest uint32 // of the series' numbers, which stands for how many there are
 	from    uint64 // the lists lack what was written up to this index
 	resume  int64  // no series is listed until the shard has a sample this new; with its sign bit flipped
+
+	// The last that was listed. History comes as many samples of one series in a row.
+	lastSeries uint32
+	lastIndex  uint64
 }
 
 // list notes that a series of m got a late sample.
@@ -24,7 +28,10 @@ func (w *Writes) list(m *metricWrites, series uint32) {
 		w.late.from = w.index
 		return
 	}
-	if m.series == nil {
+	if w.late.lastIndex == w.index && w.late.lastSeries == series {
+		return
+	}
+	if w.late.lastSeries, w.late.lastIndex = series, w.index; m.series == nil {
 		m.series = map[uint32]uint64{}
 	}
 	before := len(m.series)
