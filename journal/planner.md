@@ -197,7 +197,9 @@ waited over 60 s and the slowest 192 s. A gateway's own count helped only where 
 | gateways repeat their last five minutes of digests | Chosen. Each digest has a date, and a planner counts a date once, so a lost heartbeat needs no rule of its own |
 
 The same run then had no slow shape, and the slowest took 48 s, with a refresh every 24 s. A rolling restart, repeated without a pause, still had one of 167 s: the gateway that had seen
-a miss and the leader that had heard of it were both gone. So a gateway now saves those digests at a clean stop. If a gateway *crashes* and the leader changes within the same five minutes,
+a miss and the leader that had heard of it were both gone. So a gateway now saves those digests at a clean stop. Two more
+such runs followed. The first listed one shape at 95 s, but with no miss after its third, so its requests in between probably met a gateway that was down. In the second the slowest took 47 s, and with
+elections alone 36. If a gateway *crashes* and the leader changes within the same five minutes,
 that gateway's misses are lost, and a shape may need two more.
 
 A new value of `scalar(q)` still misses once, for the reason above.
