@@ -257,7 +257,7 @@ func (sh *Shard) recall(key segment.Key, lset labels.Labels) retiree {
 // sweep raises the floor and retires the idle series.
 func (sh *Shard) sweep(floor int64) {
 	sh.floor, sh.sweeps = max(sh.floor, floor), sh.sweeps+1
-	sh.nameless.index, sh.nameless.varieties = nil, nil
+	sh.nameless.index = nil
 	sh.settlePairs()
 	gone, erased := map[uint32]*retiree{}, false
 	for slot, s := range sh.live.all {

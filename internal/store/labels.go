@@ -19,8 +19,6 @@ type Listing struct {
 	key    index.Key
 	found  map[string]bool
 	shapes map[string]bool // the sets of names that are in found
-	shared *sharedHashes
-	news   []int // scratch
 	bytes  int
 	// allLive adds the live series that have no sample in the range.
 	allLive bool
@@ -28,17 +26,12 @@ type Listing struct {
 
 // ListNames returns an empty Listing of label names.
 func ListNames() *Listing {
-	return &Listing{key: index.Key{Names: true}, found: map[string]bool{}, shapes: map[string]bool{}, shared: new(sharedHashes)}
+	return &Listing{key: index.Key{Names: true}, found: map[string]bool{}, shapes: map[string]bool{}}
 }
 
 // ListValues returns an empty Listing of a label's values.
 func ListValues(name string) *Listing {
-	return &Listing{key: index.Key{Label: name}, found: map[string]bool{}, shared: new(sharedHashes)}
-}
-
-// Fork returns an empty Listing for another goroutine. It may leave out what l or another fork has, so one must Absorb all the others.
-func (l *Listing) Fork() *Listing {
-	return &Listing{key: l.key, found: map[string]bool{}, shapes: map[string]bool{}, allLive: l.allLive, shared: l.shared}
+	return &Listing{key: index.Key{Label: name}, found: map[string]bool{}}
 }
 
 // WithAllLive makes l gather from every live series that matches, whatever its times, and returns it.
@@ -95,9 +88,6 @@ func (sh *Shard) List(l *Listing, ms []*labels.Matcher, mint, maxt int64) error 
 	live := &sh.live
 	files, mint, err := sh.selectMemory(ms, mint, maxt, func(mint int64) {
 		overlaps := func(slot uint32) bool { return l.allLive || live.at(slot).overlaps(mint, maxt) }
-		if len(ms) == 0 && sh.listVariety(l, overlaps) {
-			return
-		}
 		if l.key.Label == segment.NameLabel && !slices.ContainsFunc(ms, notOnName) {
 			live.eachMetric(ms, func(m *metric, _ []*labels.Matcher) {
 				if !l.has(m.name) && slices.ContainsFunc(m.Slots, overlaps) {
@@ -131,30 +121,26 @@ func notOnName(m *labels.Matcher) bool { return !onName(m) }
 // nameless indexes all the live series of a shard as if they were one metric. It is built by the first query that says
 // nothing of names, and dropped at each sweep, so a shard that gets no such queries pays nothing.
 type nameless struct {
-	build     sync.Mutex // readers share the shard's lock, and one of them builds
-	index     *metric
-	varieties []*variety
+	build sync.Mutex // readers share the shard's lock, and one of them builds
+	index *metric
 }
 
 // eachIndex visits indexes that together hold every series that can match, and gives the matchers that are left to test.
 // The caller holds mu.
 func (sh *Shard) eachIndex(ms []*labels.Matcher, visit func(m *metric, rest []*labels.Matcher)) {
+	l := &sh.live
 	if slices.ContainsFunc(ms, onName) {
-		sh.live.eachMetric(ms, visit)
+		l.eachMetric(ms, visit)
 		return
 	}
-	visit(sh.namelessIndex(), ms)
-}
-
-func (sh *Shard) namelessIndex() *metric {
-	l := &sh.live
 	sh.nameless.build.Lock()
-	defer sh.nameless.build.Unlock()
 	if sh.nameless.index == nil {
 		sh.nameless.index = &metric{Metric: index.Metric{Slots: make([]uint32, 0, len(l.series))}, typed: true}
 		for _, m := range l.metrics {
 			sh.nameless.index.Slots = append(sh.nameless.index.Slots, m.Slots...)
 		}
 	}
-	return sh.nameless.index
+	all := sh.nameless.index
+	sh.nameless.build.Unlock()
+	visit(all, ms)
 }

@@ -33,8 +33,8 @@ type Key struct {
 	Names bool
 }
 
-// Of returns the key's value for a series. It may be in scratch.
-func (k Key) Of(src Source, slot uint32, scratch *[]byte) string {
+// of returns the key's value for a series. It may be in scratch.
+func (k Key) of(src Source, slot uint32, scratch *[]byte) string {
 	if !k.Names {
 		return src.Value(slot, k.Label)
 	}
@@ -77,7 +77,7 @@ func (c *column) extend(slots []uint32, src Source) {
 	}
 	var scratch []byte
 	for i := have; i < len(slots); i++ {
-		c.add(c.intern(c.key.Of(src, slots[i], &scratch)))
+		c.add(c.intern(c.key.of(src, slots[i], &scratch)))
 	}
 	if have == 0 { // most columns never grow again
 		c.texts, c.values = slices.Clone(c.texts), slices.Clone(c.values)

@@ -162,7 +162,7 @@ func (m *Metric) Distinct(key Key, ms []*labels.Matcher, src Source, offer func(
 	}
 	if len(m.Slots) <= scanLimit || len(ms) > 0 && len(rows) <= scanLimit {
 		var scratch []byte
-		m.Select(ms, src, func(slot uint32) { offer(key.Of(src, slot, &scratch), slot) })
+		m.Select(ms, src, func(slot uint32) { offer(key.of(src, slot, &scratch), slot) })
 		return
 	}
 	c := m.column(key, src)

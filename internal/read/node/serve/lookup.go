@@ -64,17 +64,12 @@ func selectorsOf(req *shardapi.LookupRequest) [][]*labels.Matcher {
 
 // listLabels gives each worker one Listing for all its shards.
 func (q *query) listLabels(req *shardapi.LookupRequest) (all []string, attests []shardapi.Attest, err error) {
-	var root *store.Listing
-	newJob := func() *job {
-		if root = store.ListValues(req.Name); req.Kind == shardapi.LookupLabelNames {
-			root = store.ListNames()
-		}
-		return &job{}
-	}
-	listings, attests, err := collect(q, asksOf(req.Shards), newJob,
+	listings, attests, err := collect(q, asksOf(req.Shards), func() *job { return &job{} },
 		func(own []*store.Listing, src *source, _ []store.Series) ([]*store.Listing, error) {
-			if own == nil {
-				own = append(own, root.Fork())
+			if own == nil && req.Kind == shardapi.LookupLabelNames {
+				own = append(own, store.ListNames())
+			} else if own == nil {
+				own = append(own, store.ListValues(req.Name))
 			}
 			hadTexts, hadBytes := own[0].Size()
 			for _, ms := range selectorsOf(req) {
