@@ -63,11 +63,52 @@ The growth of the files includes what the node had in memory when it was paused.
 The cutting is one goroutine for each shard, so a single shard at 300,000 samples a second would need 22 s for it.
 
 With a week of churned history in one shard of 540 MiB, 120,000 samples a second and a log of seconds, a pause of 40 s took one copy and 14 s, and a
-kill 12.5 s. But they received 96 and 92 MiB for about 10 MiB missed. I take that for the state, since the history had just been loaded and some two million
-series were still live. The state is sent whole. Sending only its changes is the next step.
+kill 12.5 s. But they received 96 and 92 MiB for about 10 MiB missed. I took that for the state, which is sent whole. [It was not](#the-log-is-what-was-missed).
 
 A cluster with nodes to spare had a second way to copy everything. After three minutes it began to rebuild the absent node's shards elsewhere, went on
 with that when the node was back in sync, and then refilled the node for balance. Such a move is now called off.
+
+## The log is what was missed
+
+I had designed a state that sends only its changes when I logged what a copy fetches. With 15 days of history, 1.6 million live series and a checkpoint every 20 s,
+a pause of 60 s missed 29.5 MiB of frames and copied 67.9. The state was 9.8 MiB of that, or 6 bytes a series. The rest was two files, one of which took 25 MB for a million samples:
+a file costs each series about 30 bytes of table, checksums and statistics, however few samples it has. So a short absence is dear to copy, and slow scrapes make it dearer.
+
+| option | cost of that pause | |
+|---|---|---|
+| send only the changes of the state | about 59 MiB | Not built. |
+| a format for copies that names series by slot | about the samples | Not built: a second encoding of every block, which the receiver must pack again. |
+| **keep the log while a replica is away** | the 29.5 MiB | It lost above as the only mechanism. Beside copies it is ten lines. |
+
+The log is kept for four checkpoint periods or its limit, whichever is less. An absence that outlasts that has brought each series enough samples to pay for its 30 bytes.
+
+## The issue's own cases
+
+One machine of eight cores, three nodes, `--shards 1 --spread 1` and `--memory 2GiB` each, with the secret on. *Missed* is what the other backup received meanwhile, and *received*
+is all that reached the returning node until it was in sync, both from `tidemark_rpc_received_bytes_total`. Each is one run, with other clusters on the machine.
+
+| 300,000 samples a second, 1.2 million series | stored | missed, MiB | received | in sync after | most anonymous MiB of a node |
+|---|---|---|---|---|---|
+| paused for 40 s | 3.1 GiB | 46 | 48, from the log | 1.1 s | 1,156 |
+| paused for ten minutes | 3.7 GiB | 700 | 547, in one copy | 31 s | 1,715 |
+| one flipped bit in a file of 312 MiB | 3.7 GiB | | 625 | found in 60 s, and whole 45 s later | 1,011 |
+
+That is b4bed5d. An earlier run at 2cb139d, with 2.3 to 2.8 GiB, gave 48 MiB in 1.5 s, 534 in 32 s, and 580 for a file of 276. **So a damaged file costs 2.0 to 2.1 times its size, just over the target.**
+I take it that two of the peer's files were sent whole: history is loaded ten minutes at a time, so they overlap in time, and a cut by time cannot part them. I did not confirm that.
+
+| 15 days of the largest counter, 1.5 GiB, at 2cb139d | |
+|---|---|
+| `sum by (job) (rate(…[1h]))` over all of it, exact | 2.9 s; no node grew by over 3 MiB, and the largest had 1,841 |
+| `series?limit=100` | 0.01 s |
+| the subquery of 200,000 steps with `timeout=2s` | 503 after 2.0 s |
+| two 15-day summaries pinned, and then three of an hour | the short ones served after 3 s, the long ones within 35 |
+| then every node killed | 12 s with the replay, and within 44; 1,739 MiB at most |
+
+With `--shards 4096 --spread 4096` on three nodes, and a checkpoint every 10 s for six minutes, a node made over 110,000 checkpoints and never had more than 20,300 mappings, of the kernel's 65,530.
+No query failed or differed, and a killed node was back in 2.6 s.
+
+`chaos --nodes 3 --shards 64 --memory 1024 --scale 0.01 --seed 41 --past 350h --past-metric http_requests_total`, with 15 faults that include the new ones, kept every promise at b4bed5d. `absent-briefly` received 11.4 MiB where
+the others had 11.9, and `absent-node` 37.6 against 23.3. The longest write was 3.2 s in `crash-loop`, and 3.1 in `stutter-node`.
 
 ## What is left
 
@@ -93,5 +134,16 @@ The simulation found three more ways, with a node that lives 0.6 s and is slow t
 
 A node that can send but not hear kept its lease alive in the same way, and held writes for 5.8 s. It now gets no grant once it has not echoed us for 1.25 s.
 
-The price is that a restarted node answers reads 1.5 s later. On real processes, three nodes and 1,024 shards for 30 s, the longest write was 3.2 s
+The test's bound had then been raised from 4.5 to 5 s, since its worst case took 4.8. Both ways in which it got there needed the victim to *lead*, where no one can drop it for being slow:
+
+| what happened | writes waited | the rule |
+|---|---|---|
+| The restarted primary was confirmed by its peers, and proposed itself before they did | 4.8 s | It goes last. |
+| It was handed its shards back after 1.5 s, with a backlog, and died | 4.4 s | It leads nothing for 5 s. |
+| As a backup it fell behind again, and then died | 4.6 s | For 10 s after a restart, a lag of a second drops it. |
+
+The worst of the 320 runs is now 3.7 s, and the bound is 4.5 again. The stuttering test's first bound was never committed. It is now 3.5 s in all, from 4, and the worst case is still 3.3:
+a lease of 3 s, a tick and a view. To do better takes a shorter lease, which I did not try.
+
+The price is that a node that has crashed answers reads 1.5 s later. On real processes, three nodes and 1,024 shards for 30 s, the longest write was 3.2 s
 in `crash-loop` and 3.0 s in `stutter-node`. A node that runs for over 0.2 s at a time, or pauses for under 1.25 s, stays in and slows its shards.

@@ -48,6 +48,26 @@ or consecutive machines must share no shard. **I have not measured it at full lo
   could never recover without it. The question is whether the peer has been ready since its start.
 - **What is left.** A restarted peer that cannot catch up, because no controller leads, holds a stopping node for the whole five minutes.
 
+## From 11 s a machine to 3
+
+On 400 nodes a machine of four took 11 s, against a target of 5. I expected the warm-up or the status check. The model is 24 nodes on eight cores, each with the series and
+writes of one in 400, 20 minutes of history just loaded, and 2,400 queries a minute. Six "machines" restart their four nodes in turn, each waiting for `/-/ready`, and then for `tidemark status`.
+
+| seconds | stop | start until ready | of which recovery | `status` | a machine, mean of six |
+|---|---|---|---|---|---|
+| before | 0.1 | 2.3 | 0.6 | 0.02 | 9.7 |
+| no trial after a clean stop (a7d2192) | 0.1 | 0.9 | 0.9 | 0.03 | 4.1 |
+| and a checkpoint before it (9d627d7) | 0.37 | 0.34 | 0.23 | 0.03 | 2.9 |
+
+- **Most of it was our own cure for crash loops:** no lease for 1.5 s after a start. A node that hands its shards over has held nothing up, so its last frames now say so, and its next start is not on trial.
+  If it then crashes, that costs one failover, and the start after it is on trial again.
+- The checkpoint moves work from the start to the stop, where the node still serves, and packing is quicker than applying. It comes before the summaries are saved, because a checkpoint keeps only one
+  list of what was written when, and summaries from before it would be computed again for as long as the latest sender is late.
+- Small shards are skipped, or a node with 1,024 of them would wait for 4,000 fsyncs. The first failure ends it, since with the peers stopping too each would wait 2 s for a commit.
+- What is left of a start is 0.1 s of executing the program twice and hashing it, and reading a log that the checkpoints have made needless. Trimming it at the stop would cost an fsync for each segment.
+
+No panel or write failed in any of the three. The machine was busier in the last.
+
 ## The rebuild timer
 
 The count towards `--rebuild-after` was the leader's own silence, so each election began it again: 5.5 minutes for 3. A time of death in the map would

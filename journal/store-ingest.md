@@ -37,7 +37,23 @@ Not built: a series of one cache line. Its open chunk would hold ten samples, wh
 - Compaction copies blocks of 128 samples, not 192, so a sample is packed twice and not three times. Long reads pay for it, with more blocks.
 - A capture gets its memory before it takes the lock, and copies no series whole. Both kinds of work give way every 250 µs. I did not measure what that does to a read's wait.
 
-What is left is flat. The largest single part is the state, a sixth, which still spells out and compresses every label. Writing the pool's own bytes would save about 15 ns a sample, for a new version of the checkpoint.
+The largest single part was then the state, which spelled out and compressed every label: a sixth here, and two fifths of a checkpoint on 400 nodes.
+
+## A longer period
+
+`BenchmarkNode`, the three builds at once on four reserved cores, one run:
+
+| | checkpoint, ns a sample | compaction | opening, µs a series | live heap, bytes a series |
+|---|---|---|---|---|
+| before, every 64 samples | 86 | 41 | 4.0 | 377 |
+| the state holds the pool of labels as it is | 72 | 43 | 2.0 | 379 |
+| and every 132 samples | 51 | 9 | 2.9 | 519 |
+
+- The pool compresses as well as the spelled-out labels did. It holds those of retired series until a quarter have gone, so one that was deleted makes the shard renew it.
+- Most of a checkpoint's cost is for each series, and a block of 128 samples is copied by compaction rather than packed again. The period was 2.5 to 5 minutes, differing by shard to spread the work.
+  Now it is 10 for all, and each replica has its own instant in it. A node whose log fills sooner checkpoints as before.
+- What a load of history had left then stayed in memory for up to 12 minutes: 26 MB a node on a rig of 100 nodes, where 5 had been. So a shard with over 256 bytes of samples a series waits 2 minutes at most.
+- It trades about 0.6 cores for 4 GB at full load, and doubles what a crash replays, to about half a second. Senders that scrape less often than the benchmark gain more and pay less.
 
 ## Labels
 

@@ -55,7 +55,7 @@ senders who wait for each reply keep the number in progress at its peak, while i
 I first took the phases from the wall clock. On 400 separate machines clocks differed by tens of milliseconds, most rounds took 64 to 128 ms, and the
 acknowledgement p50 was 311 ms. So each reply now carries the primary's clock, and a gateway shifts that primary's phase by the least lag of the last four.
 
-Those figures are for a tick of 200 ms. It is now 250, since 0.1.0 had a p50 of 281 ms on those machines. A tick of 500 ms would halve what is left of the frames and fsyncs. But Prometheus sends at most 50 requests of 2,000 samples at a time, so that would
+Those figures are for a tick of 200 ms. It is now 250, since 0.1.0 had a p50 of 281 ms on those machines. A tick of 500 ms would halve what is left of the frames and fsyncs, and [saves a fifth](#counting-everything). But Prometheus sends at most 50 requests of 2,000 samples at a time, so that would
 cap one server at 200,000 samples a second.
 
 ## On 400 nodes
@@ -86,18 +86,64 @@ To spare a goroutine I checked each frame on its connection's reader. Past half 
 it sent everything again through relays, and a full bulk load on one machine fell to a fifth of its rate. The scale model never came near the limit. Frames that are
 large or define series now get a goroutine (cfaec75). A load of 190 million samples near the limit then took 26 s, against 37 before and 21 for 0.1.0, in one run each.
 
+## Counting everything
+
+The 9.4 cores held no checkpoint. So the second round measured over a whole period: the scale model at `--scale 0.06`, with both builds side by side on one machine of eight cores,
+from three minutes after the load, for 600 s. CPU is the threads' run time from `/proc`, so it includes the monitor thread and the switches. One millisecond a second on each node is 0.4 cores at full load.
+
+| each node | before (2cb139d) | after (9d627d7) |
+|---|---|---|
+| CPU, ms a second | 12.6 | 9.7 |
+| times that a thread ran, a second | 95 | 68 |
+| frames, bytes and fsyncs a second | 13.6, 109 kB, 4.3 | 13.3, 109 kB, 4.2 |
+| checkpoints | 24.6 | 8.5 |
+| anonymous MiB: at the end, and peak | 73, 86 | 86, 96 |
+| p99 of an empty gather, ms: idle, and under ingest | 6.2, 8.6 | 6.0, 9.1 |
+
+So the nodes take 3.9 cores on this machine where they took 5.0, and the gateways as before. On the two-core machines of the large runs the same work has cost a half to four fifths more. **The target of 5 is missed.**
+The gather was timed once, while two more clusters were loading.
+
+| what a node cannot do without | estimated limit, ms a second | after, by the shares of a profile |
+|---|---|---|
+| 22,500 samples: decode, four cache misses for a run of siblings, append | 1.6, as when the page tables are in the cache | 3.0 |
+| pack and merge them, and save 90,000 series | 0.7 | about 1.3 |
+| four syncs of the log | 0.9, the best below | 1.7 |
+| 13 frames each way, at 40 µs | 1.1 | 1.6 |
+| six wake-ups from idle and four from the disk, at 100 µs | 1.0 | about 2 |
+| in all | 5.3 | 9.7 |
+
+With the gateways' 1.3 cores for snappy, hashing and HTTP, the limit is about 3.5 cores on this machine. What is left is spread evenly, at under twice its limit.
+
+| tried | effect | |
+|---|---|---|
+| [a checkpoint every ten minutes, and its labels as they lie in memory](store-ingest.md#a-longer-period) | 127 to 60 ns a sample | kept |
+| ticks ride on the writes, and two timers are the kernel's (35fc15f) | 95 to 68 runs a second | kept |
+| floats decoded with a table of masks (76debbc) | 17 to 10 ns a sample | kept |
+| [the log writes over zeros](#the-log) (b4bed5d) | 2% of a node | kept, for the disk's sake too |
+| a tick of 500 ms | 19% of nodes and gateways, with some heartbeats still in between | No. The acknowledgement went from 240 to 482 ms, which halves what one sender can do. I found no way to tell a sender that is held up from one that is always late. |
+| prefetching three steps ahead, in assembly (49a2a23) | a fifth of applying, and 2% of a node | removed |
+| warming the end of each timeline too, and 256 samples at a time | none: 4.93 s of applying against 4.98 | not kept |
+| huge pages for the whole heap | 23% of applying, and 4% of a node | No. Memory went from 64 to 91 MiB on a node, and from 79 to 263 on a gateway. |
+
+A stopped or postponed Go timer still wakes the poller and the monitor thread at the time for which it was set, since it stays in its heap until then. Such a wake-up cost about 200 µs. A `timerfd` can be put off for nothing.
+A backup now wakes six times a second: for four frames, the controller's reply and its chores.
+
+Not tried: a third replica that only logs, and takes its files from the primary. It would save a third of applying and packing, about 0.6 cores, but could not answer a late read or take over at once.
+
 ## The log
 
-36 KB every 20 ms, on ext4 without a journal. CPU of the calling thread, two runs:
+27 kB every 240 ms, each way in turn, 120 times. CPU of the calling thread and the wait, in µs:
 
-| | µs |
-|---|---|
-| append and `fsync` (kept) | 480, 477 |
-| append and `fdatasync` | 473, 600 |
-| overwrite a recycled file, and `fdatasync` | 371, 376 |
-| the same with `O_DIRECT` and `O_DSYNC` | 278, 317 |
+| | ext4 without a journal | with one, on a loop device |
+|---|---|---|
+| append and `fsync` | 393, 995 | 279, 2,465 |
+| append and `fdatasync` | 386, 1,078 | 286, 2,475 |
+| **overwrite, and `fdatasync`** | 240, 652 | 180, 947 |
+| append with `O_DIRECT` and `O_DSYNC` | 302, 794 | 205, 2,199 |
+| overwrite with those | 220, 621 | 152, 865 |
 
-The best would save 0.35 cores in all. It needs padding, recycling, and a second way for file systems that refuse `O_DIRECT`. Not built.
+`O_DIRECT` needs padding, and a second way for file systems that refuse it. Recycled files would keep deleted samples, and hide a torn write among stale ones. So the next segment is filled with zeros ahead,
+unless the log is fast. In the scale model the log's share of a node's profile fell from 18.3% to 15.9%, the zeros included, which is less than this table promised.
 
 ## Series in the order of their scrape
 
