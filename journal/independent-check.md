@@ -403,8 +403,8 @@ The tests of the six promises and of the three named failures in `e2e` are uncha
 
 | test | verdict |
 |---|---|
-| `TestACrashLoopHoldsWritesBriefly` | **Its limit was raised after it failed,** from 4.5 to 5 s, before its first commit. 5 s is the target, and the worst case takes 4.8 s, so little slack is left |
-| `TestAStutteringNodeHoldsWritesOnce` | Raised likewise, to 4 s in all. That is still under the target; the worst case takes 3.3 s, sometimes in two waits |
+| `TestACrashLoopHoldsWritesBriefly` | **Its limit was raised after it failed,** from 4.5 to 5 s, before its first commit. 5 s is the target, and the worst case takes 4.8 s, so little slack is left. [Since mended](catch-up.md#a-node-that-only-flickers): 3.7 s, under 4.5 again |
+| `TestAStutteringNodeHoldsWritesOnce` | Raised likewise, to 4 s in all. That is still under the target; the worst case takes 3.3 s, sometimes in two waits. The bound is now 3.5 s |
 | `TestCopiesThatOutlastTheLogConverge` | **Was looser:** after a failure the simulated log kept 150 entries. Keeping some is right, as nodes do, but 30 are enough, and c888f77 has that |
 | `TestATypicalMixTakesAboutOneAndAHalfBytesASample` | **Looser,** from 1.5 to 1.55 bytes, in the commit that made single values readable. Its message does not say so |
 | `TestRacingReplicasStoreEachScrapeOnce` | **A little looser:** the replicas no longer send from opposite ends, and the first scrape is excused. That follows the choice for each series. A second test now has the opposite ends, but [one assertion is not restored](pairs.md#what-still-is-mixed) |

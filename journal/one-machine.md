@@ -38,7 +38,7 @@ The gateway's probes timed out, so it took the link for broken and sent writes t
 Runs at a tenth of full load with default memory stay under half of the limit, which is why they had not shown it.
 
 c7b59d2 weighs the store once for a 128th of the limit, and takes the routine census without the mutex. A second change moved the checks off the reader.
-The run that finished has both, so I cannot say what each gains alone. I added no test for the collapse. `--scale 0.1` with `--memory 9GiB` is past half of the limit, and shows it.
+The run that finished has both, so I cannot say what each gains alone. `TestNewSeriesWaitNeitherForOtherShardsNorForARoutineCount` fails without either. `--scale 0.1` with `--memory 9GiB` is past half of the limit, and shows it.
 
 ## Where the time goes at b0f6a9c
 

@@ -57,10 +57,10 @@ func cpuTime(b *testing.B) time.Duration {
 	return time.Duration(usage.Utime.Nano() + usage.Stime.Nano())
 }
 
-// BenchmarkNode writes 70 minutes to the eight shards of one node at full load, with its checkpoints, sweeps and
+// BenchmarkNode writes 80 minutes to the eight shards of one node at full load, with its checkpoints, sweeps and
 // compactions. It reports the process' CPU time in each, and the mean of the live heap.
 func BenchmarkNode(b *testing.B) {
-	const shards, first, scrapes, perCheckpoint, perEntry = 8, 450_000_000, 1056, 64, 400
+	const shards, first, scrapes, perCheckpoint, perSweep, perEntry = 8, 450_000_000, 1200, 150, 75, 400
 	for b.Loop() {
 		node, s := nodeOfTheWorld(b, shards, first, first+scrapes), storetest.NewStore(b)
 		var open []*storetest.Shard
@@ -109,8 +109,11 @@ func BenchmarkNode(b *testing.B) {
 			if entries = nil; (k-first)%perCheckpoint == perCheckpoint/2 {
 				heap, weighed = heap+(liveHeap()-before)/float64(s.Stats().Series), weighed+1
 			}
+			for i := 0; (k-first+1)%perSweep == 0 && i < shards; i++ {
+				timed("checkpoint", func() { open[i].Sweep(0) })
+			}
 			for i := 0; (k-first+1)%perCheckpoint == 0 && i < shards; i++ {
-				timed("checkpoint", func() { open[i].Sweep(0); open[i].Flush() })
+				timed("checkpoint", func() { open[i].Flush() })
 				timed("compact", func() { require.NoError(b, open[i].Compact()) })
 			}
 		}
