@@ -92,7 +92,7 @@ func (cmd *upCmd) Run(c console) (err error) {
 	cmd.Data = cmp.Or(cmd.Data, "tidemark-data")
 	return local.Run(cmd.hold(c), local.Config{
 		Dir: cmd.Data, Counts: local.Counts{Nodes: int(cmd.Nodes), Gateways: int(cmd.Gateways), Controllers: cmd.Controllers},
-		Command: cmd.command, Ready: cmd.ready, Out: c.out,
+		GatewayPort: cmd.port, Command: cmd.command, Ready: cmd.ready, Out: c.out,
 		OnReady: func(ctx context.Context, all []local.Slot) error {
 			m, err := member.SavedMap(filepath.Join(cmd.Data, string(local.OfRole(all, cluster.Gateway)[0].ID)))
 			if err != nil {

@@ -4,52 +4,23 @@ package fleet
 
 import (
 	"fmt"
-	"math/rand/v2"
-	"net"
 	"path/filepath"
 	"slices"
 	"strconv"
 	"strings"
 	"sync"
+
+	"harborline.example/tidemark/internal/role/local"
 )
 
 // Addresses lie below those of `tidemark up` and of outgoing connections, so none is taken while its member is down.
 const firstPort, portCount = 10000, 7000
 
-// Ports hands out free loopback addresses. It holds the UDP port of each number for as long as it lives, which keeps
-// every other Ports, in any process, from handing out the address of a member that is down.
-type Ports struct {
-	mu   sync.Mutex
-	held []net.PacketConn
-}
+// Ports hands out free loopback addresses, which stay reserved for as long as it lives.
+type Ports struct{ claimed local.Ports }
 
 // Next returns an address whose port, and the n-1 after it, are free now.
-func (p *Ports) Next(n int) (string, error) {
-	p.mu.Lock()
-	defer p.mu.Unlock()
-	for range portCount {
-		port, free := firstPort+rand.IntN(portCount-n), 0
-		for free < n && p.claim(address(port+free)) {
-			free++
-		}
-		if free == n {
-			return address(port), nil
-		}
-	}
-	return "", fmt.Errorf("no free port from %d to %d", firstPort, firstPort+portCount)
-}
-
-func address(port int) string { return "127.0.0.1:" + strconv.Itoa(port) }
-
-func (p *Ports) claim(address string) bool {
-	marker, err := net.ListenPacket("udp", address)
-	if err != nil {
-		return false
-	}
-	p.held = append(p.held, marker)
-	l, err := net.Listen("tcp", address)
-	return err == nil && l.Close() == nil
-}
+func (p *Ports) Next(n int) (string, error) { return p.claimed.Pick(firstPort, portCount, n) }
 
 // Config describes a cluster.
 type Config struct {

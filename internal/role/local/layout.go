@@ -5,8 +5,6 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
-	"math/rand/v2"
-	"net"
 	"os"
 	"path/filepath"
 	"strconv"
@@ -35,8 +33,9 @@ type Slot struct {
 // Counts is how many processes of each role to run. 0 means as many as last time, or the default.
 type Counts struct{ Nodes, Gateways, Controllers int }
 
-// arrange returns the processes to run in dir, controllers first, and records them there.
-func arrange(dir string, want Counts) ([]Slot, error) {
+// arrange returns the processes to run in cfg.Dir, controllers first, and records them there.
+func arrange(cfg Config, ports *Ports) ([]Slot, error) {
+	dir, want := cfg.Dir, cfg.Counts
 	var last []Slot
 	b, err := wire.ReadFile(filepath.Join(dir, layoutFile), layoutMagic, layoutVersion)
 	if err == nil {
@@ -46,9 +45,10 @@ func arrange(dir string, want Counts) ([]Slot, error) {
 		return nil, err
 	}
 
+	for i := range max(1, want.Gateways, len(OfRole(last, cluster.Gateway))) {
+		ports.Claim(loopback(cfg.GatewayPort + i))
+	}
 	var slots []Slot
-	ports := portPicker{}
-	defer ports.release()
 	for _, role := range []struct {
 		cluster.Role
 		want, usual int
@@ -63,9 +63,10 @@ func arrange(dir string, want Counts) ([]Slot, error) {
 			if i < len(have) {
 				s = have[i]
 			}
-			s.Address, s.HTTP = ports.keepOrPick(s.Address), ports.keepOrPick(s.HTTP)
-			if s.Address == "" || s.HTTP == "" {
-				return nil, errors.New("cannot find a free port on 127.0.0.1")
+			for _, addr := range []*string{&s.Address, &s.HTTP} {
+				if *addr, err = keepOrPick(ports, *addr); err != nil {
+					return nil, err
+				}
 			}
 			slots = append(slots, s)
 		}
@@ -120,25 +121,10 @@ func OfRole(slots []Slot, role cluster.Role) []Slot {
 	return out
 }
 
-// portPicker holds each port that it hands out until release, so that none is handed out twice.
-type portPicker struct{ held []net.Listener }
-
-// keepOrPick returns addr if that is free, or else another free address, or "".
-func (p *portPicker) keepOrPick(addr string) string {
-	for range 100 {
-		if addr != "" {
-			if l, err := net.Listen("tcp", addr); err == nil {
-				p.held = append(p.held, l)
-				return addr
-			}
-		}
-		addr = fmt.Sprintf("127.0.0.1:%d", firstPort+rand.IntN(portCount))
+// keepOrPick returns addr if that is free, or else another free address.
+func keepOrPick(ports *Ports, addr string) (string, error) {
+	if addr != "" && ports.Claim(addr) {
+		return addr, nil
 	}
-	return ""
-}
-
-func (p *portPicker) release() {
-	for _, l := range p.held {
-		l.Close()
-	}
+	return ports.Pick(firstPort, portCount, 1)
 }

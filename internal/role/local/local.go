@@ -26,6 +26,8 @@ const giveUpAfter = 5
 type Config struct {
 	Dir    string
 	Counts Counts
+	// GatewayPort is where the first gateway serves clients. The others follow it, and no member is given one of these.
+	GatewayPort int
 	// Command returns the command of one of the slots. The process must stop when its standard input closes.
 	Command func(s Slot, all []Slot) *exec.Cmd
 	// Ready returns nil once the cluster serves. OnReady is then called once, and its error stops the cluster.
@@ -45,7 +47,9 @@ func Run(ctx context.Context, cfg Config) error {
 		return fmt.Errorf("%s is in use by another cluster: %w", cfg.Dir, err)
 	}
 	defer lock.Release() //nolint:errcheck // exiting releases it too
-	slots, err := arrange(cfg.Dir, cfg.Counts)
+	var ports Ports
+	defer ports.Release()
+	slots, err := arrange(cfg, &ports)
 	if err != nil {
 		return err
 	}

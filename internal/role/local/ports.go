@@ -1,0 +1,55 @@
+package local
+
+import (
+	"fmt"
+	"math/rand/v2"
+	"net"
+	"strconv"
+	"sync"
+)
+
+// Ports hands out free loopback addresses. It holds the UDP port of each number until Release, which keeps every
+// other Ports, in any process, from handing out the address of a member that is down or has yet to start.
+type Ports struct {
+	mu   sync.Mutex
+	held []net.PacketConn
+}
+
+// Pick returns an address whose port, and the n-1 after it, are free now and among the count from first.
+func (p *Ports) Pick(first, count, n int) (string, error) {
+	for range count {
+		port, free := first+rand.IntN(count-n+1), 0
+		for free < n && p.Claim(loopback(port+free)) {
+			free++
+		}
+		if free == n {
+			return loopback(port), nil
+		}
+	}
+	return "", fmt.Errorf("no free port from %d to %d", first, first+count-1)
+}
+
+func loopback(port int) string { return "127.0.0.1:" + strconv.Itoa(port) }
+
+// Claim takes an address, and reports whether it was free.
+func (p *Ports) Claim(address string) bool {
+	marker, err := net.ListenPacket("udp", address)
+	if err != nil {
+		return false
+	}
+	p.mu.Lock()
+	p.held = append(p.held, marker)
+	p.mu.Unlock()
+	l, err := net.Listen("tcp", address)
+	return err == nil && l.Close() == nil
+}
+
+// Release gives up every address.
+func (p *Ports) Release() {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	for _, marker := range p.held {
+		marker.Close()
+	}
+	p.held = nil
+}
