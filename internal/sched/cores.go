@@ -188,8 +188,8 @@ func (c *Cores) chargeLocked(w *Worker, worked time.Duration) {
 		}
 	}
 	q.share, q.served = q.share+worked/weight, q.served+worked/time.Duration(max(q.jobs, 1))
-	if q.worked += worked; 2*(w.end-w.job.start)*time.Duration(q.jobs) < q.left {
-		worked /= 2 // A small job passes the backlog and does not clear it, and more of its kind are likely to come.
+	if q.worked += worked; q.noted.Sub(q.idle) > settle && 2*(w.end-w.job.start)*time.Duration(q.jobs) < q.left {
+		worked /= 2 // A small job passes the backlog and does not clear it, and by now more of its kind are likely to come.
 	}
 	q.done += worked.Seconds()
 }
