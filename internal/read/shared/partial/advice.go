@@ -15,15 +15,16 @@ const (
 	// These are costs, as so many values sent. A band costs bandCost for each table that it is applied to. A few large
 	// nodes fill about as many as many small ones, since each core has its own.
 	bandCost, leastTables = 5, 24
-	// A census has the shards evaluate all once more, and must save at least censusCost.
-	censusCost = 6 << 20
+	// A census takes a round, which costs censusCost. Each node also evaluates its values once more, scannedFor in the time that
+	// one takes to be sent and merged.
+	censusCost, scannedFor = 1 << 20, 24
 )
 
 // advice is what the replies of an early round say about some groups.
 type advice struct {
-	tally, census map[uint64][]float64 // the bands for either round
-	saving        float64              // of a census
-	malformed     bool
+	tally, census  map[uint64][]float64 // the bands for either round
+	saving, values float64              // of a census, and in all
+	malformed      bool
 }
 
 // NextSieve turns the replies to a Sieve that Advises into the one to ask with next.
@@ -33,17 +34,17 @@ func (r *Replies) NextSieve() (*Sieve, error) {
 		return nil, errMalformed
 	}
 	tally, census := &Sieve{round: tallyRound, bands: map[uint64][]float64{}}, &Sieve{round: censusRound, bands: map[uint64][]float64{}}
-	saving := 0.0
+	saving, values := 0.0, 0.0
 	for _, a := range fan.Map(len(groups), r.nanosEach(), func(lo, hi int) advice { return r.advise(groups[lo:hi], len(groups)) }) {
 		if a.malformed {
 			return nil, errMalformed
 		}
 		tally.take(a.tally, r.head.grid.N)
 		census.take(a.census, r.head.grid.N)
-		saving += a.saving
+		saving, values = saving+a.saving, values+a.values
 	}
 	switch {
-	case saving > r.censusCost:
+	case saving > r.censusCost*(1+values/float64(max(len(r.arrived.tables), 1)*scannedFor*censusCost)):
 		return census, nil
 	case len(tally.bands) > 0:
 		return tally, nil
@@ -90,6 +91,7 @@ func (r *Replies) advise(groups []encodedGroup, of int) advice {
 			}
 			n := float64(len(d.values))
 			values, margin := n*sampleOneIn, bernstein(q, n, surprise)
+			a.values += values
 			sent := min(overhead+values*(min(q+margin, 1)-max(q-margin, 0)), values)
 			if sent < values {
 				set(a.tally, step, BandAround(q, margin, d.values))

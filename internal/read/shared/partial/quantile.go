@@ -31,6 +31,10 @@ var spareDistributions = sync.Pool{New: func() any { return new(distribution) }}
 const mostSpareValues = 512
 
 func (c *cells) addToDistributions(l *leaf.Leaf, o overlap, v span[float64]) {
+	if o = o.trim(v, 1); o.n >= manySteps && o.isRun() && !l.Sketch {
+		c.addRunToDistributions(o.dst, v.v[o.src-v.lo:][:o.n])
+		return
+	}
 	eachValue(o, v, func(step int, x float64) {
 		d := c.objectAt(l.Op, step).(*distribution)
 		if len(d.values) == cap(d.values) {
@@ -40,6 +44,63 @@ func (c *cells) addToDistributions(l *leaf.Leaf, o overlap, v span[float64]) {
 		}
 		d.values = append(d.values, x)
 	})
+}
+
+// From manySteps on, a series' distributions are made and grown together.
+const manySteps = 8
+
+// addRunToDistributions adds the values of the steps from one on. Whatever memory that needs comes in one piece, since a small
+// group would otherwise spend most of its time allocating.
+func (c *cells) addRunToDistributions(first int, values []float64) {
+	own := c.objects.cover(first, first+len(values), 1, nil)
+	for k, x := range values {
+		if IsAbsent(x) {
+			continue
+		}
+		d, _ := own[k].(*distribution)
+		if d == nil || len(d.values) == cap(d.values) {
+			c.growDistributions(own[k:], values[k:])
+			d = own[k].(*distribution)
+		}
+		d.values = append(d.values, x)
+	}
+}
+
+// growDistributions gives room to each that is to get a value, and has none.
+func (c *cells) growDistributions(own []object, values []float64) {
+	const firstRoom, mostShared = 8, 4096
+	room := func(k int) int {
+		switch d, _ := own[k].(*distribution); {
+		case IsAbsent(values[k]) || d != nil && len(d.values) < cap(d.values):
+			return 0
+		case d == nil:
+			return firstRoom
+		default:
+			return max(2*len(d.values), firstRoom)
+		}
+	}
+	if room(0) > mostShared { // Large ones fill up at different times, and each would keep all the others' old memory.
+		own = own[:1]
+	}
+	missing, numbers := 0, 0
+	for k := range own {
+		if numbers += room(k); own[k] == nil && room(k) > 0 {
+			missing++
+		}
+	}
+	fresh, floats := make([]distribution, missing), make([]float64, numbers)
+	for k := range own {
+		n := room(k)
+		if n == 0 {
+			continue
+		}
+		if own[k] == nil {
+			own[k], c.objectBytes, fresh = &fresh[0], c.objectBytes+fresh[0].bytes(), fresh[1:]
+		}
+		d := own[k].(*distribution)
+		c.objectBytes += 8 * (n - cap(d.values))
+		d.values, floats = append(floats[:0:n], d.values...), floats[n:]
+	}
 }
 
 // reserveDistributions gives c those that it lacks for src's, all in two pieces of memory. If they are small, they have room
