@@ -3,6 +3,7 @@ package engine_test
 import (
 	"context"
 	"fmt"
+	"maps"
 	"math/rand/v2"
 	"sync/atomic"
 	"testing"
@@ -23,8 +24,16 @@ func (w *world) member(id cluster.ID) *rpc.Server {
 	server, err := rpc.Listen("127.0.0.1:0", nil)
 	must(w.tb, err)
 	w.tb.Cleanup(func() { _ = server.Close() })
-	w.m.Members[id] = cluster.Member{ID: id, Role: cluster.Gateway, Address: server.Addr(), State: cluster.Up}
+	w.addMember(id, cluster.Member{ID: id, Role: cluster.Gateway, Address: server.Addr(), State: cluster.Up})
 	return server
+}
+
+// addMember copies the map, which the nodes are reading.
+func (w *world) addMember(id cluster.ID, member cluster.Member) {
+	m := *w.Map()
+	m.Members = maps.Clone(m.Members)
+	m.Members[id] = member
+	w.grown.Store(&m)
 }
 
 // gateways returns one gateway for each build, which know of each other and never give up on a reply.

@@ -17,7 +17,7 @@ func TestOneOfManyGatewaysKeepsItsResultsLonger(t *testing.T) {
 		w.load(noon-60*minute, `g 0+1x240`)
 		for i := range gateways {
 			id := cluster.ID(fmt.Sprint("g", i))
-			w.m.Members[id] = cluster.Member{ID: id, Role: cluster.Gateway, Address: string(id), State: cluster.Up}
+			w.addMember(id, cluster.Member{ID: id, Role: cluster.Gateway, Address: string(id), State: cluster.Up})
 		}
 		g := w.gateway(engine.Config{})
 		g.check(lastHour(`sum(g)`, noon))

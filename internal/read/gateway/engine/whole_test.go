@@ -58,6 +58,16 @@ func sourcePanels() []string {
 	}
 }
 
+// warmEverywhere waits for both warm replicas of every shard. One that lacked a shard's summary would split that bundle.
+func (w *world) warmEverywhere(req engine.Request) {
+	w.gateway(engine.Config{}).warm(req)
+	for _, n := range w.nodes {
+		n.noLease.Store(-1)
+		w.gateway(engine.Config{}).awaitSummary(req)
+		n.noLease.Store(0)
+	}
+}
+
 func TestWhatLiesWholeOnANodeIsFinishedThere(t *testing.T) {
 	w, r := bundledWorld(t), rand.New(rand.NewPCG(1, 0))
 	for i := range 160 {
@@ -70,8 +80,7 @@ func TestWhatLiesWholeOnANodeIsFinishedThere(t *testing.T) {
 		plain.FinishOnShards(false)
 		for _, path := range []string{engine.PathExact, engine.PathSummary} {
 			if path == engine.PathSummary {
-				plain.warm(req)
-				w.upkeep() // A replica that still lacked one shard's summary would split that bundle.
+				w.warmEverywhere(req)
 			}
 			pool.bytes.Store(0)
 			require.Equal(t, path, g.checkAgainst(req, want).Trace.Path)

@@ -1,6 +1,7 @@
 package engine_test
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"math"
@@ -37,6 +38,7 @@ import (
 type world struct {
 	tb     testing.TB
 	m      *cluster.Map
+	grown  atomic.Pointer[cluster.Map] // m with gateways, once there are any
 	shards []*storetest.Shard
 	nodes  []*node
 	pool   *rpc.Pool
@@ -113,7 +115,7 @@ func must(tb testing.TB, err error) {
 	}
 }
 
-func (w *world) Map() *cluster.Map { return w.m }
+func (w *world) Map() *cluster.Map { return cmp.Or(w.grown.Load(), w.m) }
 func (w *world) Plan() *plan.Plan  { return w.plan.Load() }
 func (w *world) Refresh()          {}
 func (w *world) Now() time.Time    { return time.UnixMilli(w.now.Load()) }

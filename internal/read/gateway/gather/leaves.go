@@ -211,6 +211,7 @@ type leafRead struct {
 	alone      bool           // it has had a shared round, a failed source or a sieve, and joins no round
 	kept       *partial.Kept  // the Read's, unless that has failed
 	use        leaf.Use       // the Read's, while its groups are hoped to lie whole
+	bundles    bundles        // that have answered, under a use
 	guess      *hint.Guess    // by which it has skipped shards, until that is confirmed
 	doubted    bool           // a guess has failed
 }
@@ -235,7 +236,7 @@ func (l *leaves) start(i int) *job {
 		state.leaf = rd.Leaf.Exact()
 	}
 	state.replies, state.table, state.tableBytes, state.guess = nil, nil, 0, nil
-	if a.Summary != nil && l.q.Share && !state.alone && rd.Kept == nil && rd.Join == nil {
+	if state.bundles = (bundles{}); a.Summary != nil && l.q.Share && !state.alone && rd.Kept == nil && rd.Join == nil {
 		state.ticket = l.g.join(l.m, a.Summary, rd)
 	}
 	switch {
@@ -313,7 +314,9 @@ func (l *leaves) finish() (again []*job, err error) {
 		}
 		switch state.replies, state.table = nil, nil; {
 		case errors.Is(err, partial.ErrApart):
-			l.g.apart.of(state.leaf).Store(int64(l.g.now() + apartFor))
+			if !state.bundles.split { // Otherwise it tells nothing of the data.
+				l.g.apart.of(state.leaf).Store(int64(l.g.now() + apartFor))
+			}
 			state.use, state.sieve = leaf.Use{}, l.g.firstSieve(&l.q.Reads[i])
 			fallthrough
 		case errors.Is(err, partial.ErrWindow):
@@ -384,6 +387,9 @@ func (l *leaves) accept(it item, reply *shardapi.Answer, resp *shardapi.Response
 		}
 	}
 	a.Series, a.Samples, a.Worked = a.Series+reply.Series, a.Samples+reply.Samples, max(a.Worked, resp.Worked)
+	if state.use.By != leaf.ByAnything {
+		state.bundles.add(reply.Shards)
+	}
 	if state.replies != nil && state.kept != nil {
 		return l.q.Charge(state.replies.AddPieces(reply.Pieces))
 	}

@@ -2,6 +2,7 @@ package gather
 
 import (
 	"cmp"
+	"slices"
 	"sync/atomic"
 	"time"
 
@@ -10,6 +11,7 @@ import (
 	"harborline.example/tidemark/internal/cluster"
 	"harborline.example/tidemark/internal/read/shared/leaf"
 	"harborline.example/tidemark/internal/read/shared/partial"
+	"harborline.example/tidemark/internal/read/shared/shardapi"
 )
 
 const (
@@ -45,6 +47,21 @@ func (g *Gatherer) useOf(m *cluster.Map, rd *Read) leaf.Use {
 		return leaf.Use{}
 	}
 	return rd.Use
+}
+
+// bundles follows whether each bundle has come in one reply.
+type bundles struct {
+	seen  []cluster.ShardID
+	split bool
+}
+
+func (b *bundles) add(reply []shardapi.Attest) {
+	earlier := b.seen
+	for _, at := range reply {
+		if bundle := at.ID / partial.BundleShards; at.Status == shardapi.OK {
+			b.seen, b.split = append(b.seen, bundle), b.split || slices.Contains(earlier, bundle)
+		}
+	}
 }
 
 // choiceOf returns the choice of a node for a job's i-th shard, but for its options.

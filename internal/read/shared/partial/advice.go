@@ -17,7 +17,7 @@ const (
 	bandCost, leastTables = 5, 24
 	// A census takes a round, which costs censusCost. Each node also evaluates its values once more, scannedFor in the time that
 	// one takes to be sent and merged.
-	censusCost, scannedFor = 1 << 20, 24
+	censusCost, scannedFor = 1 << 20, 6
 )
 
 // advice is what the replies of an early round say about some groups.
