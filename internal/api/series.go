@@ -1,6 +1,8 @@
 package api
 
 import (
+	"slices"
+
 	"github.com/prometheus/prometheus/promql"
 	"github.com/prometheus/prometheus/promql/parser"
 
@@ -22,6 +24,7 @@ type seriesList interface {
 	Len() int
 	// Steps returns the most points that a series has.
 	Steps() int
+	HasHistograms() bool
 	// Some yields those of the series in [lo, hi) that have any points. Each is valid only until the next.
 	Some(lo, hi int, yield func(*promql.Series) bool)
 }
@@ -30,9 +33,13 @@ type matrixList struct{ promql.Matrix }
 
 func (m matrixList) Steps() (most int) {
 	for i := range m.Matrix {
-		most = max(most, len(m.Matrix[i].Floats)+len(m.Matrix[i].Histograms))
+		most = max(most, len(m.Matrix[i].Floats))
 	}
 	return most
+}
+
+func (m matrixList) HasHistograms() bool {
+	return slices.ContainsFunc(m.Matrix, func(s promql.Series) bool { return len(s.Histograms) > 0 })
 }
 
 func (m matrixList) Some(lo, hi int, yield func(*promql.Series) bool) {
@@ -46,7 +53,8 @@ func (p *reply) result(value parser.Value) {
 	if m, isMatrix := value.(promql.Matrix); isMatrix {
 		list, ok = matrixList{m}, true
 	}
-	if !ok || list.Len()*list.Steps() < 4*partPoints {
+	// A series of histograms can be megabytes, so it is sent as it is written. A part must be held whole.
+	if !ok || list.Len()*list.Steps() < 4*partPoints || list.HasHistograms() {
 		p.Value(value)
 		return
 	}
@@ -57,19 +65,15 @@ func (p *reply) result(value parser.Value) {
 	}
 	defer p.server.inParts.Add(-1)
 	// The first series goes with what came before, so that all others follow a comma.
-	done, histograms, before := 0, false, len(p.Buf)
-	for p.Raw("["); done < list.Len() && len(p.Buf) == before+1; done++ {
+	done, begun := 0, false
+	for p.Raw("["); done < list.Len() && !begun; done++ {
 		list.Some(done, done+1, func(s *promql.Series) bool {
 			p.Series(s)
-			histograms = len(s.Histograms) > 0
+			begun = true
 			return true
 		})
 	}
-	each := max(partPoints/list.Steps(), 1)
-	if histograms {
-		each = max(each/32, 1)
-	}
-	p.inParts(list, done, each)
+	p.inParts(list, done, max(partPoints/list.Steps(), 1))
 	p.Raw("]")
 }
 

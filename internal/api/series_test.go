@@ -10,6 +10,7 @@ import (
 	"net/http/httptest"
 	"testing"
 
+	"github.com/prometheus/prometheus/model/histogram"
 	"github.com/prometheus/prometheus/model/labels"
 	"github.com/prometheus/prometheus/promql"
 	"github.com/prometheus/prometheus/promql/parser"
@@ -42,9 +43,22 @@ func TestALongResultInPartsIsTheSameText(t *testing.T) {
 	s, _ := newServer(Config{})
 	g := leaf.Grid{Start: 1_800_000_000_000, Step: 15_000, N: 600}
 	entry := cache.New(&cache.Tail{Grid: g, Matrix: lines(900, g, 100)})
+	// Long series of histograms, alone and after floats. Each is larger than a part.
+	long := leaf.Grid{Start: g.Start, Step: g.Step, N: 2000}
+	histograms, mixed := lines(20, long, long.N), lines(20, long, long.N)
+	for i := range histograms {
+		for _, p := range histograms[i].Floats {
+			h := &histogram.FloatHistogram{Count: 3 * p.F, PositiveSpans: []histogram.Span{{Length: 3}}, PositiveBuckets: []float64{p.F, p.F, p.F}}
+			histograms[i].Histograms = append(histograms[i].Histograms, promql.HPoint{T: p.T, H: h})
+		}
+		if histograms[i].Floats = nil; i > 0 {
+			mixed[i] = histograms[i]
+		}
+	}
 	// The views lack their first series, their last, or all.
 	for i, value := range []parser.Value{
 		lines(333, g, 241), lines(40_000, g, 1), lines(3, leaf.Grid{Step: 1, N: 11_000}, 11_000),
+		histograms, mixed, cache.New(&cache.Tail{Grid: long, Matrix: mixed}).View(long),
 		entry.View(g.Slice(400, 600)), entry.View(g.Slice(0, 200)), entry.View(g.Slice(700, 900)),
 	} {
 		want, plain, zipped := httptest.NewRecorder(), httptest.NewRecorder(), httptest.NewRecorder()

@@ -34,6 +34,11 @@ func (v View) Len() int { return len(v.columns) }
 // Steps returns the most points that a series has.
 func (v View) Steps() int { return v.grid.N }
 
+// HasHistograms reports whether any series may have one.
+func (v View) HasHistograms() bool {
+	return slices.ContainsFunc(v.columns, func(c column) bool { return len(c.histograms) > 0 })
+}
+
 // Each yields the series in order. Each is valid only until the next.
 func (v View) Each(yield func(*promql.Series) bool) { v.Some(0, len(v.columns), yield) }
 
