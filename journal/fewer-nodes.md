@@ -99,10 +99,30 @@ a pod. Placement cannot prune that, since a dot matches anything, and it asked 1
 | lists of the instances' texts, matched on the gateway | any expression would work, but lists and news grow to megabytes of text, and each new selector scans them |
 | **lists of outlines** | chosen. A look-alike has the same length and ends and fewer dots, so three dots make seven hashes to look for, in the lists and news that pods already have |
 
+### Together
+
+The same 96 nodes, with hints of both kinds and [reads of unknown size kept to few nodes](hot-shards.md#the-widest-reads), against the same commit without them. In the order run:
+
+| | frames a panel | TCP segments a second | pod panel p50, ms | its p99 | all panels' p99 | nodes' cores | gateways' |
+|---|---|---|---|---|---|---|---|
+| with | 5.4 | 7,542 | 6.8 | 109 | 106 | 1.29 | 0.51 |
+| without | 8.1 | 8,868 | 12.7 | 55 | 79 | 1.40 | 0.55 |
+| with | 5.1 | 7,360 | 6.9 | 107 | 98 | 1.32 | 0.51 |
+| without | 7.8 | 8,869 | 15.4 | 228 | 152 | 1.49 | 0.56 |
+| with, and a second replica for late news | 5.1 | 7,320 | 7.6 | 85 | 104 | 1.42 | 0.55 |
+
+A third of the frames go, and a pod's panel takes half the time. **These runs show no gain in the p99**, which here is stalls of the whole machine. After the first three I blamed its rise on late news, for which one hinted read in a hundred
+asked all shards again. The fourth showed that to be unproven. Asking a second replica did take those repeats to none. The last row is of a later commit.
+
+On 100 nodes on separate machines, with all other changes of that hour too, a panel went from 6.2 frames to 5.1. Both kinds together have not been counted on 400. `chaos` with 12 nodes and eleven faults under load kept every promise.
+
+What is left is mostly panels of a service or a namespace, whose series do fill their shards. Choosing the band by `namespace` would halve the latter, for about one frame in seven by my arithmetic, but makes a fleet
+with one namespace as lopsided as `onejob`, and needs a hint for every `job`. Not built.
+
 ## Look-ups over all metrics
 
 They ask all 1,024 shards, and lose to the peers by 4 to 12 ms on three nodes. I took it for the cache misses of each shard's texts, and gave shards their distinct values as hashes side by side, with one set for all
-workers (e649c75, since removed). In `BenchmarkEveryShard` label names went from 2.7 to 1.3 ms, metric names from 11 to 6.3 and pods from 4.2 to 2.2. On real processes it gained nothing: the workers were never the wait. One node's
+workers (e649c75, removed in 6bbe5f2). In `BenchmarkEveryShard` label names went from 2.7 to 1.3 ms, metric names from 11 to 6.3 and pods from 4.2 to 2.2. On real processes it gained nothing: the workers were never the wait. One node's
 handler opened all the shards and checked their leases in turn, before and after them. Sharing the shards among the three nodes divides that.
 
 Three nodes with an hour of `--scale 0.02`, in ms: the middle of three alternating runs, each the median of 60 requests.
