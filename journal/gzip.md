@@ -44,3 +44,26 @@ At full load JSON and gzip are 0.67 ms of each query. Both tries are the best of
   and from 200 to 286 for a day. But values that repeat were no longer found: the ratio for zeros fell from 16.7 to 5.7, and for slow counters from 5.7 to 3.3.
 
 I had expected a third off, since a search must finish one point before it can start the next. The work is simply about 100 instructions a point either way.
+
+## Fewer bytes
+
+The cluster's links charge CPU by the byte, and large answers were the p99. I saved 153 real answers with a line for each pod, and looked for what a general compressor found that ours did not.
+"Digits that repeat nothing" was wrong. A rate is a whole number over much the same time, so values share their *last* digits: `0.26666666666666666` and `1.2666666666666666`. And one fixed code suits only one mix of symbols.
+So `pointzip` now also looks for a match before a closing quotation mark, and fits its code to a sample of a long reply (b7f35a7).
+
+| those answers | bytes a point | compressing, ns a point | the client, ms for all |
+|---|---|---|---|
+| before | 9.8 | 36 | 24 |
+| after | 8.2 | 57 | 27 |
+| zlib at level 9 | 8.2 | | |
+| Zopfli | 7.1 | | |
+
+So 16% fewer bytes cost 58% more CPU in the compressor, and the client a tenth more on these small answers. On large ones it was as fast or faster. Zopfli shows that deflate has about an eighth left.
+On a rig of 100 nodes the mean panel's body went from 42.6 to 36.8 kB.
+
+## Several cores
+
+I had taken the link for the limit of a large answer. But an idle link moved 2 MB in 13 ms, and one core took 45 to 54 ms to write an hour of 1,500 lines.
+Parts are now compressed apart and end on a byte, so any core can make one, and they go out in order (9ed410c). That answer takes 16 ms on eight cores, and 23 on four. At most eight replies do so at once.
+
+**That commit cut off long results with native histograms.** A part's encoder tried to flush a long series to a connection that it did not have. The independent check found it, and such results are written as they were before (0623b69).

@@ -99,6 +99,19 @@ panels (126 MB of gzip) every 2 s, and 71 small queries a second. Three nodes an
 The waits are within this machine's noise. None of 347 checked answers differed. `tidemark-bench chaos` kept every promise through a paused, killed, cut-off and old gateway, a split,
 a restart without controllers, a killed node and a rolling restart.
 
+## Wide refreshes go home
+
+[Windows](windows.md) do not travel. On 400 nodes with eight gateways, each built its own and saw an eighth of a panel's refreshes. Windows held 5.8 GB, tails were 40 steps and more, and the slow
+refreshes of all pods still moved 4.5 MB.
+
+Fetching a window costs as much as the read that it spares. So forwarding came back for one kind of query: a refresh that reads 6,000 values a step and has a small result (4720574). That answers the objections above:
+
+- The asker remembers how long the home took last time. It gets four times that, between 0.4 and 2 s, and then the asker evaluates the query itself. First loads, which may rightly take seconds, are never forwarded.
+- A home that meets any error answers nothing, so the asker meets the error itself, and no error crosses over.
+- The result is small, so the second hop is cheap.
+
+The price is up to 2 s for such a panel when its home hangs. Its gain was not measured apart from the other changes in [that entry's results](windows.md#results). The unit tests use homes that fail or hang on purpose.
+
 ## Left
 
 - My first try at that table sent 100 small queries a second, which made their summary hot. Their median went from 2.4 to 15 ms, waiting for shared rounds that had two queries each.

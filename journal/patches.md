@@ -1,5 +1,7 @@
 # Refreshing only what changed
 
+[Windows for each bundle](windows.md) have since replaced the guess that is described here.
+
 One source in a hundred is two to four minutes late. A shard could say only that the *metric* had been written that far back, so a refresh read about 22 steps
 of every group, where three were new. For `topk` of a sum by instance that is 8.4 MB, of which 1% differs from last time.
 

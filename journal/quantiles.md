@@ -79,3 +79,18 @@ With the whole cluster on four reserved cores, a `sum` took 0.8 to 1.0 s, one gr
 On 400 nodes, `quantile by (route)` of the whole fleet took 3.0 s, where it had timed out at 30.
 
 Counting in one pass and handling the values inside the band in a second, with no branch on the data, gained nothing: 5 to 12 ns a value both ways.
+
+## Refreshes, and small groups
+
+A refresh of a large quantile moved 18 MB on 400 nodes. It spent a round on a sample, which finds no band for a group of under a few hundred series, and then moved every value.
+But the last result already says where each quantile was. Bands around it are narrow enough for groups of about 50, and need no sample (dd0a087). The last round proves itself as before, so a stale band costs a repeat and nothing else.
+`BenchmarkWideSummary` of a median went from 64 to 49 ms.
+
+- **Pooling the distributions of a reply lost**: 73 ms, because a pooled object is cold and a new one is not. It was not committed. Only the scratch ones are pooled.
+- A small group spent its time allocating, once for each step and doubling. A series' steps now grow together (42d2b6f). That took `by (job)` only from 1.4 to 1.3 s.
+- A census trades a scan for bytes. For one group of 576,000 series on three nodes of one machine it moved 26 MB in place of 63, and took 1.07 s in place of 0.7 to 0.8.
+  Its price now follows the values that each node must scan, so many nodes take it and few do not. I did not time that on 400 nodes.
+
+Groups by pod or instance are now [finished on the nodes](finishing-on-nodes.md). Thousands of small groups by any other label still move every value on a first load.
+
+I also read the sieve, the census, the knots and the distinct count's sketch for wrong answers, and found none.

@@ -70,7 +70,7 @@ machine, and more on the slower ones of the cluster, on top of two round trips. 
 | idea | why not |
 |---|---|
 | keep compressed pieces with the cache entry | A time is a reference to the series before, whose distance changes at every refresh. Pieces that stand alone need four more symbols a point, so the client, which is the slower side, would take a fifth longer. |
-| encode on several cores | The reply is streamed, and one core is already ahead of the client. |
+| encode on several cores | The reply is streamed, and one core is already ahead of the client. That proved wrong on the cluster, and it was [built later](gzip.md#several-cores). |
 | fewer digits | It would not be Prometheus' answer. |
 | send large answers stored, inside the gzip | It removes the client's time, and triples most of the bytes that leave a gateway. Users pay for those between zones, to save 30 ms on a panel that a browser needs far longer to draw. A client that prefers it can leave out `Accept-Encoding`. |
 

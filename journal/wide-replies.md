@@ -54,4 +54,4 @@ I have not timed compression over a network.
 ## Not built
 
 `topk(10, sum by (instance) …)` still moves every instance from three shards. A threshold algorithm could ask each shard for its best few, and then for the rest of those groups. It needs
-values that are not negative, up to three rounds and another kind of patch.
+values that are not negative, up to three rounds and another kind of patch. [Finishing on the nodes](finishing-on-nodes.md) later did that in one round, and [windows](windows.md) took the labels out of a refresh.
