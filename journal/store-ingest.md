@@ -55,6 +55,8 @@ The largest single part was then the state, which spelled out and compressed eve
 - What a load of history had left then stayed in memory for up to 12 minutes: 26 MB a node on a rig of 100 nodes, where 5 had been. So a shard with over 256 bytes of samples a series waits 2 minutes at most.
 - It trades about 0.6 cores for 4 to 6 GB at full load. Files after 80 minutes take 2.02 bytes a sample in place of 1.92, since their blocks stay at 150 samples and have been merged once less. It also doubles what a crash replays, to about half a second. Senders that scrape less often than the benchmark gain more and pay less.
 
+In a load of history, listing a late series at each of its samples was a tenth of a node's profile. Doing it once for a run of them took a day of 12,000 series from 39.7 to 36.6 s, in one run each.
+
 ## Labels
 
 Labels were the largest part of a live series. A shard now keeps each pair of name and value once, and a series is a list of offsets (6b18856). I first decided against that: at full load a

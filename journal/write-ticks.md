@@ -101,7 +101,11 @@ from three minutes after the load, for 600 s. CPU is the threads' run time from 
 | p99 of an empty gather, ms: idle, and under ingest | 6.2, 8.6 | 6.0, 9.1 |
 
 So the nodes take 3.9 cores on this machine where they took 5.0, and the gateways as before. On the two-core machines of the large runs the same work has cost a half to four fifths more. **The target of 5 is missed.**
-The gather was timed once, while two more clusters were loading.
+The gather was timed while two more clusters were loading.
+
+A second such run, with d0e635a and nothing else on the machine, gave 11.9 and 8.8 ms a second, 92 and 58 runs, and peaks of 85 and 94 MiB. Its gathers had a p99 of 23 and 21 ms when idle, and 39 and 41 under ingest.
+I do not know why both builds were so much slower then, so **the target of 2 ms is not shown.** The longest acknowledgement was 1.2 s before and 5.9 s after, with a p99 of 323 and 411 ms. Most runs of two minutes had such a
+wait too, with either build, so I suspect the start, when every gateway defines every series and shards still move. I did not find when it came.
 
 | what a node cannot do without | estimated limit, ms a second | after, by the shares of a profile |
 |---|---|---|
