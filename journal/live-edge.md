@@ -57,3 +57,25 @@ It also needs each series to earn trust, or one irregular sender would have its 
 
 Adding a value to its group went through an interface, the table's group, its cells and its rows, for each member. `partial.Bins` sums up to 2,048 members in one flat list first.
 It is not used where there are over half as many groups as members.
+
+## All of it together
+
+I ran a689e5c as it is, and with the edge, bins, [the file](shelf.md), [the standby](standby.md) and the longer idle time switched off in the source. Each had 320 s of warm-up and 300 s timed, once.
+The machine was busier in the run without them: the benchmark's own send delay was 2.2 ms against 1.2. So the waits cannot be compared, and the last column is the fair one.
+
+| | off | on | on over off, each divided by `Apply` |
+|---|---|---|---|
+| `Apply`, s | 23.4 | 21.1 | |
+| upkeep, s | 31.4 | 22.0 | 0.78 |
+| summary reads, s | 30.5 | 23.1 | 0.84 |
+| warm-up, s | 15.8 | 15.8 | 1.11 |
+| summaries in memory, MB | 1,031 | 487 | |
+| the nodes' anonymous memory at the end, MB | 2,995 | 2,420 | |
+
+**Warm-up shows no gain.** The timed part includes what the standby had put off from before it. Over the whole run its workers were busy for 66 s against 79, which is within the machines' difference.
+
+On 100 nodes at a quarter of full load, 4ccd8b3 against 8644119, upkeep went from 13.6 s of a profile to 6.5, summary reads from 8.6 to 7.2 and warm-up from 3.7 to 3.3. At ten times the queries they went
+from 65 to 43, 91 to 77 and 53 to 40. That includes the store's cheaper reads and the gateways' firmer choice of replica.
+
+Reads gained much less than evaluating did. What is left of them at ten times is the edge (a fifth), old panes (a fifth), looking in the roster and columns (a seventh), and the old way (a tenth).
+A third of the edge there is walking back through several chunks. Fetching those side by side made `BenchmarkWide`, whose chains are short, a tenth slower. I had no time to try it on a cluster, and dropped it.

@@ -15,7 +15,7 @@ The price is that a wide summary has one copy for its first two and a half minut
 filled it. That starts when the map shows the failure, at the third read in a row, or when a peer asks before it stops.
 
 At 80,000 queries a minute, in the setting of [the live edge](live-edge.md), a backfill evaluated each series for 1.2 summaries on the preferred replica and for 2.4 on the other. I had guessed 3.
-Passes are apart for each step as well as each expression, and adding and packing, a quarter of warm-up, cannot be shared. So the second copy's warm-up is cheaper but far from free.
+Passes are apart for each step as well as each expression, and adding and packing, a quarter of warm-up, cannot be shared. That should take about a sixth off all warm-up, but [the one run with and without it](live-edge.md#all-of-it-together) did not show a gain.
 
 A wide idle part is also visited every four minutes and not two (407277b). I first did that for all idle parts, and a test showed that a silent series was then folded late.
 
