@@ -9,6 +9,7 @@ import (
 
 	"github.com/prometheus/prometheus/model/labels"
 	"github.com/prometheus/prometheus/promql"
+	"github.com/zeebo/xxh3"
 
 	"harborline.example/tidemark/internal/read/shared/fan"
 	"harborline.example/tidemark/internal/read/shared/leaf"
@@ -16,8 +17,8 @@ import (
 )
 
 const (
-	// joinEntryBytes is the size of a key's hash and the number of a spell.
-	joinEntryBytes = 12
+	// joinEntryBytes is the size of a joinKey and the number of a spell.
+	joinEntryBytes = 16
 	// spillBytes of groups still fit a core's cache.
 	spillBytes = 1 << 20
 )
@@ -27,8 +28,6 @@ const (
 // Keys whose info is the same form a class, such as the pods of one version. A shard keeps each group only at the steps at
 // which its key has info, and gives it the class' number in place of the labels that only the join looks at. So the groups
 // of a class merge. The gateway then joins them with one series for each class, and gets what it would have from all.
-//
-// Keys are told apart by the 64-bit hash by which Prometheus tells an aggregation's groups apart.
 type Join struct {
 	on, spent []string // sorted; the first of spent carries the class
 	spells    []spell
@@ -38,8 +37,22 @@ type Join struct {
 // A spell is the steps in [lo, hi), for which a key is in a class.
 type spell struct{ class, lo, hi int }
 
-type joinEntry struct {
+// A joinKey stands for the labels that are matched. Prometheus compares those themselves, so it has 96 bits, which is more
+// than the store has to tell a target's series apart. hash finds it, and check confirms that.
+type joinKey struct {
 	hash  uint64
+	check uint32
+}
+
+// keyOf uses and may grow buf.
+func (j *Join) keyOf(lset labels.Labels, buf *[]byte) joinKey {
+	*buf = lset.BytesWithLabels(*buf, j.on...)
+	h := xxh3.Hash128(*buf)
+	return joinKey{h.Hi, uint32(h.Lo)}
+}
+
+type joinEntry struct {
+	joinKey
 	spell spell
 }
 
@@ -63,10 +76,9 @@ func NewJoin(info promql.Matrix, g leaf.Grid, on, spent, include []string) (*Joi
 			if !known {
 				class, numbers[string(buf)], c.firsts = len(c.firsts), len(c.firsts), append(c.firsts, lo+i)
 			}
-			var hash uint64
-			hash, buf = s.Metric.HashForLabels(buf, j.on...)
+			key := j.keyOf(s.Metric, &buf)
 			if len(s.Histograms) > 0 || !eachRunOfOnes(s.Floats, g, func(lo, hi int) {
-				c.entries = append(c.entries, joinEntry{hash, spell{class, lo, hi}})
+				c.entries = append(c.entries, joinEntry{key, spell{class, lo, hi}})
 			}) {
 				return nil
 			}
@@ -154,7 +166,7 @@ func eachRunOfOnes(points []promql.FPoint, g leaf.Grid, f func(lo, hi int)) bool
 	return true
 }
 
-// byHash returns the entries in the order of their hashes, and then of their times. Hashes are spread evenly, so
+// byHash returns the entries in the order of their keys, and then of their times. Hashes are spread evenly, so
 // dealing by their top bits leaves little to sort.
 func byHash(entries []joinEntry) []joinEntry {
 	parts := len(entries)/4 + 1
@@ -164,7 +176,9 @@ func byHash(entries []joinEntry) []joinEntry {
 	}
 	sorted := entries[:0]
 	for _, part := range fan.Deal(entries, of, parts) {
-		slices.SortFunc(part, func(a, b joinEntry) int { return cmp.Or(cmp.Compare(a.hash, b.hash), a.spell.lo-b.spell.lo) })
+		slices.SortFunc(part, func(a, b joinEntry) int {
+			return cmp.Or(cmp.Compare(a.hash, b.hash), cmp.Compare(a.check, b.check), a.spell.lo-b.spell.lo)
+		})
 		sorted = append(sorted, part...)
 	}
 	return sorted
@@ -204,14 +218,15 @@ func (j *Join) pack(entries []joinEntry) bool {
 	numbers := map[spell]int{}
 	j.entries = make([]byte, 0, joinEntryBytes*len(entries))
 	for i, e := range entries {
-		if i > 0 && entries[i-1].hash == e.hash && entries[i-1].spell.hi > e.spell.lo {
+		if i > 0 && entries[i-1].joinKey == e.joinKey && entries[i-1].spell.hi > e.spell.lo {
 			return false
 		}
 		n, known := numbers[e.spell]
 		if !known {
 			n, numbers[e.spell], j.spells = len(j.spells), len(j.spells), append(j.spells, e.spell)
 		}
-		j.entries = binary.LittleEndian.AppendUint32(binary.LittleEndian.AppendUint64(j.entries, e.hash), uint32(n))
+		j.entries = binary.LittleEndian.AppendUint32(binary.LittleEndian.AppendUint64(j.entries, e.hash), e.check)
+		j.entries = binary.LittleEndian.AppendUint32(j.entries, uint32(n))
 	}
 	return true
 }
@@ -220,8 +235,12 @@ func (j *Join) len() int { return len(j.entries) / joinEntryBytes }
 
 func (j *Join) hashAt(i int) uint64 { return binary.LittleEndian.Uint64(j.entries[i*joinEntryBytes:]) }
 
-func (j *Join) spellAt(i int) uint32 {
+func (j *Join) checkAt(i int) uint32 {
 	return binary.LittleEndian.Uint32(j.entries[i*joinEntryBytes+8:])
+}
+
+func (j *Join) spellAt(i int) uint32 {
+	return binary.LittleEndian.Uint32(j.entries[i*joinEntryBytes+12:])
 }
 
 // Append encodes j.
@@ -326,11 +345,10 @@ func (j *joiner) fold(shared overlap, src source) {
 		j.out.fold(j.out.Group(labels.EmptyLabels()), shared, source{&cells{notes: src.notes}, src.leaf, src.labels})
 		src.cells = &cells{rows: src.rows, objects: src.objects}
 	}
-	var hash uint64
-	hash, j.buf = src.labels.HashForLabels(j.buf, j.on...)
-	for i := j.search(hash); i < j.len() && j.hashAt(i) == hash; i++ {
+	key := j.keyOf(src.labels, &j.buf)
+	for i := j.search(key.hash); i < j.len() && j.hashAt(i) == key.hash; i++ {
 		s := j.spells[j.spellAt(i)]
-		if at := shared.flipped().clip(s.lo, s.hi).flipped(); at.n > 0 {
+		if at := shared.flipped().clip(s.lo, s.hi).flipped(); at.n > 0 && j.checkAt(i) == key.check {
 			j.out.fold(j.group(src.labels, s.class), at, src)
 		}
 	}

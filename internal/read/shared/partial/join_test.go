@@ -51,11 +51,35 @@ func TestJoinSearchEqualsHalving(t *testing.T) {
 		var j Join
 		entries, mask := make([]joinEntry, r.IntN(500)), ^uint64(0)>>(r.IntN(3)*30)
 		for i := range entries {
-			entries[i] = joinEntry{r.Uint64() & mask, spell{lo: i, hi: i + 1}}
+			entries[i] = joinEntry{joinKey{hash: r.Uint64() & mask}, spell{lo: i, hi: i + 1}}
 		}
 		require.True(t, j.pack(slices.Clone(entries)))
-		for _, e := range append(entries, joinEntry{hash: 0}, joinEntry{hash: ^uint64(0)}, joinEntry{hash: r.Uint64()}) {
+		for _, e := range append(entries, joinEntry{}, joinEntry{joinKey: joinKey{hash: ^uint64(0)}}, joinEntry{joinKey: joinKey{hash: r.Uint64()}}) {
 			require.Equal(t, sort.Search(j.len(), func(i int) bool { return j.hashAt(i) >= e.hash }), j.search(e.hash))
 		}
 	})
+}
+
+// Prometheus matches the sides of a join by their labels, though it sorts an aggregation's groups by a hash of 64 bits.
+func TestAJoinTellsApartKeysThatPrometheusHashesAlike(t *testing.T) {
+	l, g, on := leafOf(leaf.Sum, "pod"), leaf.Grid{Step: 10, N: 2}, []string{"pod"}
+	one, other := labels.FromStrings("pod", "web-aaaaaaaa"), labels.FromStrings("pod", "2RiJkhgRpmUg")
+	oneHash, _ := one.HashForLabels(nil, on...)
+	otherHash, _ := other.HashForLabels(nil, on...)
+	require.Equal(t, oneHash, otherHash)
+
+	for want, info := range map[float64]promql.Matrix{
+		1:  {{Metric: one, Floats: appendOnes(nil, g)}},
+		11: {{Metric: one, Floats: appendOnes(nil, g)}, {Metric: other, Floats: appendOnes(nil, g)}},
+	} {
+		sent, _ := NewJoin(info, g, on, on, nil)
+		require.NotNil(t, sent)
+		table := New(l, g).Join(ReadJoin(wire.NewReader(sent.Append(nil)), l, g))
+		table.Add(table.Group(one), one, &Steps{Grid: g, V: []float64{1, 1}})
+		table.Add(table.Group(other), other, &Steps{Grid: g, V: []float64{10, 10}})
+		res, err := table.Joined().Finish()
+		require.NoError(t, err)
+		require.Len(t, res.Matrix, 1)
+		require.Equal(t, []promql.FPoint{{T: 0, F: want}, {T: 10, F: want}}, res.Matrix[0].Floats)
+	}
 }
