@@ -25,7 +25,7 @@ Most of that fall is not the collector's: summaries' old steps moved to a file m
 Halving it would save about 7 GB and cost about a core, by the formula, so I left it. On the gateways the rest is live: results and the table of series.
 
 **It did not cure the stalls.** A cycle still had 320 assists, and lasted 1.5 s on a gateway that shares two cores with three nodes. Marking takes a quarter of two
-cores by the clock, and the process gets less than one. See [the scheduler](scheduler.md#the-targets-measured).
+cores by the clock, and the process gets less than one. See [the scheduler](scheduler.md#a-gateway-that-is-itself-the-bottleneck).
 
 ## What lost
 

@@ -60,3 +60,22 @@ Both passed in the first run and failed in the second.
   cluster's settings. The error names the variable.
 - Just after a restart, `status` can show 0 live series, and shards short of a copy, although `/-/ready` passes.
 - A demo line such as "55 added and 0 removed" leaves out summaries that began to drain, so a widened summary looks like a duplicate.
+
+## A second trial, at bb3f16f
+
+Another model followed the README and its links on eight cores, on loopback, and read the source only afterwards, to check the docs.
+
+These worked as written: the demo; real Prometheus, vmagent and an OpenTelemetry collector; the plan commands; a pair that lost a replica, with no
+gap; backup, restore and import; deletion; tokens and TLS; roles started one by one; `scripts/fleet`; replacing a node, a disk and a controller. A 0.1.0
+cluster of seven members was upgraded, restarted in turn and given an empty disk under a live Prometheus, and then had the same 96 samples of `up` as the sender.
+The data was a few thousand series, so nothing here tests load. Not tried: systemd, Kubernetes, Grafana, `queries cancel` and macOS.
+
+| found | now |
+|---|---|
+| `retention --now` says "at once". A second later a query still had 6 of the old series, beside a warning that they were deleted. Each shard learns the floor at its next sweep, up to five minutes later. | The page says so. The help text and the delay remain. |
+| The rolling restart's `curl http://` fails for ever under TLS. The first trial's fix had been cut from the page. | It is back. |
+| Operations said that three zones allow no further readers, and the formats that telemetry is never stored. Both had changed. | Removed. |
+| The guarantees left out that new series wait for shard 0, and that a zone's loss can stop a shard that is changing holders. | Added. |
+| `tidemark_engine_shed_queries_total` gained a label, so it is absent until the first refusal. Comparing both builds' `/metrics` showed it. | In the changelog. |
+| Without `--yes`, `retention 7d` exits with 2 and `delete` with 0. | Left. |
+| Decommissioning a controller twice says "there is no node or gateway", as if controllers could not be. | Left. |
