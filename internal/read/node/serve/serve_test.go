@@ -1,10 +1,12 @@
 package serve
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"math"
 	"math/rand/v2"
+	"runtime"
 	"slices"
 	"strconv"
 	"sync/atomic"
@@ -67,7 +69,8 @@ func newNode(tb testing.TB, perShard int, cfg Config) *node {
 	var err error
 	n.plan, err = plan.Empty().Apply(d)
 	require.NoError(tb, err)
-	cfg.Shards, cfg.Plans, cfg.Summaries = n, n, n
+	// The process' cores are also those of package fan, whose helpers may outlast their loop, and so their test.
+	cfg.Shards, cfg.Plans, cfg.Summaries, cfg.Cores = n, n, n, cmp.Or(cfg.Cores, sched.New(runtime.GOMAXPROCS(0)))
 	n.Service = New(cfg)
 	tb.Cleanup(func() {
 		require.Zero(tb, n.memory.used.Load(), "memory")

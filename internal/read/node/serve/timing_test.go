@@ -34,7 +34,7 @@ func BenchmarkRead(b *testing.B) {
 
 // BenchmarkSmallAmongLarge times a small read, from when it was due, while 16 clients send large ones.
 func BenchmarkSmallAmongLarge(b *testing.B) {
-	n, small := newNode(b, 10_000, Config{}), smallRead()
+	n, small := newNode(b, 10_000, Config{Cores: sched.Process()}), smallRead()
 	ctx, cancel := context.WithCancel(b.Context())
 	var clients sync.WaitGroup
 	for range 16 {
