@@ -59,6 +59,15 @@ The throwaway benchmark at seed 97, before and at 4720574. The second build also
 | the division as an instant, ms | 340 | 188 |
 | a join on the shards, ms | 135 | 105 |
 
+That was the best run at that seed. The later build 18de998 gave these, and I did not find out whether seed 97 is noise or a loss. Its nodes' work for each read was higher too.
+
+| ms | panel p50, p90, p99 | whole dashboard p99 | the division's refresh |
+|---|---|---|---|
+| seed 97 | 29, 129, 242 | 317 | 113 |
+| seed 97, while the benchmark also checked 94 answers, of which none differed | 32, 175, 333 | 415 | 86 |
+| seed 29, before | 21, 113, 449 | 605 | 341 |
+| seed 29 | 22, 75, 147 | 175 | |
+
 On a rig of 100 nodes, with everything else that changed in those hours, the nodes' bytes for a panel fell from 21.5 to 14.3 kB, and panel p99 from 84 to 50 ms.
 **At ten times the queries its gateways' memory, less files, rose from 5.9 to 8.9 GB.** Windows were 1.05 GB of the live heap, and entries as much.
 
