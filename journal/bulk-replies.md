@@ -32,6 +32,8 @@ acknowledgements share although they already have their own connection. Interlea
 The price is a round trip for each reply over 256 KiB, and at most 1 MiB a round trip from one node, or 4 MiB in all. That is 2 GB/s at
 2 ms, but 80 MB/s at 50 ms. A reply that waits on its node is not charged to that node's query memory.
 
+Smallest first later starved the largest replies on a full link. See [the scheduler](scheduler.md#the-link-was-a-queue-that-nobody-counted).
+
 ## Refusing early
 
 A round charges its query for the offers. Nodes finish at different times, so the first replies would still move before the sum

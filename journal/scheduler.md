@@ -151,3 +151,88 @@ share of the cores, its rules are never refused, and the gateway's collector run
 
 The files that scheduled reads had 1,901 lines. Their successors have about 1,800, of which the one retry loop and the reserve of file descriptors are new. That is less, but not by as
 much as hoped. What went is mechanisms: three sensors and three pools became one of each.
+
+# The second round
+
+The sections above describe 9494ce0. These say what changed after it.
+
+## The link was a queue that nobody counted
+
+At four times the queries on 400 nodes, 94 large ones hung for 30 s, 89 on one gateway. We suspected a deadlock over memory. That gateway's log showed none: its slow queries had
+megabytes of replies, or none, and all their time in `network` and `retry`. Three things added up. Replies were pulled smallest first, so a full link never reached the largest. The link's
+backlog was no pressure, so nothing was refused. And a reply that waited for the link counted as slow or hung, so it was asked for again, or its summary was given up for the exact path.
+
+Now a query's replies share one rank, by when they would end with equal shares, the link's backlog counts in admission, and an offered reply is hedged only if its node is silent (3038fff).
+Turns of `Cores` for whole replies would have been less code, but sixteen large ones would hold up a small one for a second.
+
+With a proxy of 40 MB/s in front of three nodes, 8 queries of 7 MB and half a query of 24 MB a second, for 75 s, one run each:
+
+| | small: median, slowest, s | large: median, slowest, s | large that hung | hedges |
+|---|---|---|---|---|
+| before | 0.55, 3.9 | 6.4, 28.7 | 3 of 38 | 109 |
+| 3038fff | 0.81, 2.1 | 5.8, 7.7 | none | 8 |
+
+That load never reached a refusal, so only a simulation has shown the link's backlog as pressure.
+
+**The cores had the same flaw.** A flood keeps hundreds of small jobs waiting, and an equal share beside them is nearly nothing. At ten times full load 700 queries timed out, and up to 64 in a run here. Sending a job to the
+front at 15 s failed two simulations, since three giants then stop everything. The oldest now gets every third turn from 5 s on, and a fresh query that a flood has held for 25 s gets 503 (0a452aa). None has timed out here since.
+
+## The targets, measured
+
+Three nodes, a gateway and the controller on two cores, and the generator on two others: `storm --scale 0.01 --seed 23 --history 15m --queries 12000 --warmup 45s --calm 25s --duration 70s`. Two such rigs shared a machine.
+A ramp held 476 queries a second, so a second site of 750 beside the 200 is twice that. Each row is one run, in ms. The calm p99 is high because summaries were still warming.
+
+| flood | build | write p99 | established p99: calm, during, 15 s after | rules' p99: calm, during | answered a second | refusals' p99 | timed out | new panels on summaries, s |
+|---|---|---|---|---|---|---|---|---|
+| second site | a8b5b9d | 2,414 | 102, 229 failed, 149 | 43, 748 failed | 516 | | none | 37, 40 |
+| second site, at 800 | 3038fff | 1,026 | 142, 858, 136 | 39, 731 | 355 | 527 | none | 78, 66 |
+| second site | 1cc6e98 | 463 | 108, 543, 50 | 39, 395 | 500 | 197 | 12 | 41, 25 |
+| second site | 0a452aa | 387 | 108, 1,046, 60 | 23, 245 | 445 | 207 | none | 55, 47 |
+| second site, twice | a few commits later | 537; 273 | 142, 1,215, 68; 175, 565, 65 | 27, 696; 39, 133 | 368; 462 | 548; 113 | none | 47, 43; 15, 15 |
+| second site | **4ae73f2** | 1,026 | 176, 841, 52 | 41, 866 | 504 | 521 | none | 9, 21 |
+| second site, at 1,500 | 0a452aa | 910 | 128, 2,693, 71 | 26, 731 | 424 | 477 | none | 74, 63 |
+| 100 wide queries a second | 1cc6e98 | 201 | 146, 182, 50 | 43, 42 | 42 | 16 | none | 10, 8 |
+| 1,500 new shapes a second | fdb6207 | 231 | 217, 205, 64 | 47, 95 | 827 | 64 | none | 8, 8 |
+| 1,500 new shapes a second | **4ae73f2** | 618 | 168, 669, 79 | 37, 415 | 989 | 537 | none | 16, 7 |
+
+"Answered" is of the flood. With the nearly 200 beside it, a second site's runs answered over 110% of the held rate. No established panel or rule failed in a row but the first.
+
+**Established dashboards and rules miss their target under a second site.** Their p99 comes from two or three stalls of a second or more in each run. In the run that logged them, the two largest were the gateway's [collections](collector.md).
+Taking and refusing the flood leaves the gateway no room for marking, when it shares two cores with three nodes.
+The last run of new shapes missed it too, where an earlier one had not. I did not learn whether the host or a change was the cause. The wide flood was not run again on the last build.
+
+### The miss storm
+
+10,000 queries a second for 30 s, with five cores for the cluster and three for the generator.
+
+| build | refused | 95% from summaries after | its answers' p99 | established p99, calm and during | rules' p99 during | cores |
+|---|---|---|---|---|---|---|
+| a8b5b9d, twice | 73,045; 64,194 | 10; 9 s | 86; 102 | 40, 43; 33, 81 | 42; 71 | 3.0; 2.9 |
+| fdb6207, twice | 86,373; 94,667 | 11; 11 s | 1,605; 1,558 | 42, 73; 47, 158 | 66; 94 | 3.5; 3.5 |
+| a8b5b9d, with 15 s less before the storm, as below | 27,101 | 4 s | 87 | 44, 69 | 50 | 3.2 |
+| giving way once a turn | 22,369 | 4 s | 1,277 | 57, 124 | 58 | 3.7 |
+| and a quarter as many open (1cc6e98) | 20,262 | 4 s | 199 | 41, 89 | 97 | 3.4 |
+| a8b5b9d, again | 27,834 | 4 s | 67 | 49, 46 | 39 | 3.2 |
+| **4ae73f2**, just before that | 25,979 | 5 s | 260 | 73, 67 | 101 | 3.5 |
+
+It was worse than a8b5b9d's, because each query went through the network poller twice and thousands stood open. It now refuses fewer, and its waits are still longer.
+
+## What else was tried
+
+| option | result |
+|---|---|
+| One measure of blame for a flood's limit, in place of three, on the sums that also find storms (d5b6bb9) | Kept. In the mixed flood's simulation no cheap query is now refused, from first to last. That also took counting small jobs for half in a lasting backlog's pace |
+| Letting a blameless query wait 5 s (d5b6bb9, until c9c7dd6) | In a site's mix most are blameless. 2,000 stood open, their timers filled the gateway's run queue, and 510 timed out. With 1 s the simulation refuses cheap queries, so it is 1.5 |
+| Warm-up without rests in a backlog (fdb6207) | Kept. New panels got summaries in 19 s, against none within 70 in the run before |
+| Warm-up at three times the fresh class' weight | Much better in one pair of runs, worse in the other, and warm-up's CPU was no higher. Not committed |
+| No rests in a backlog over 3 s | No help to a cold start, and the wide flood's established p99 was 496 ms. Not committed |
+| Nothing established for a minute after a flood | A flood that pauses for 5 s does get established, which cost one run a p99 of 1.9 s. But in one of four runs with this rule the dashboards were never established, probably after a refusal in the cold start, and 55% of their panels failed. Not committed |
+| Established queries wait on a gateway from half of the cap, and no longer an eighth (466250a) | Kept, on one pair of runs: 643 against 1,122 ms |
+| Ranks by age, passing in groups, a cost for each dashboard | Removed (c9c7dd6). None had shown a gain |
+
+**A cold start can still be refused.** Straight after a bulk load on two cores, hardly a read ends for some seconds, and the pace of the last second makes that look like 15. At 200 queries a second, 4 of 6 starts
+had refusals while small jobs always counted for half, and 1 of 4 once that waits for 5 s (4ae73f2). The code before this round had none in 4, run at the same time as those.
+
+## Size, again
+
+By one list of files, 1,736 lines became 1,779. About 100 went, and the link, the oldest job's share and the late refusal came. So it is not clearly less code. Taking out rests or the discount of small jobs made a run or a simulation worse.
