@@ -65,14 +65,14 @@ Both passed in the first run and failed in the second.
 
 Another model followed the README and its links on eight cores, on loopback, and read the source only afterwards, to check the docs.
 
-These worked as written: the demo; real Prometheus, vmagent and an OpenTelemetry collector; the plan commands; a pair that lost a replica, with no
+These worked as written: the demo; real Prometheus, vmagent, vmalert and an OpenTelemetry collector; `queries cancel`; `scripts/release`; the plan commands; a pair that lost a replica, with no
 gap; backup, restore and import; deletion; tokens and TLS; roles started one by one; `scripts/fleet`; replacing a node, a disk and a controller. A 0.1.0
 cluster of seven members was upgraded, restarted in turn and given an empty disk under a live Prometheus, and then had the same 96 samples of `up` as the sender.
-The data was a few thousand series, so nothing here tests load. Not tried: systemd, Kubernetes, Grafana, `queries cancel` and macOS.
+The data was a few thousand series, so nothing here tests load. Not tried: systemd, Kubernetes, Grafana and macOS.
 
 | found | now |
 |---|---|
-| `retention --now` says "at once". A second later a query still had 6 of the old series, beside a warning that they were deleted. Each shard learns the floor at its next sweep, up to five minutes later. | The page says so. The help text and the delay remain. |
+| `retention --now` says "at once". Of 240 series past the new floor, a query still counted 240 after 15 s, 111 after 150 s and 50 after 255 s. Each shard learns the floor at its next sweep, up to five minutes later. | The page says so. The help text and the delay remain. |
 | The rolling restart's `curl http://` fails for ever under TLS. The first trial's fix had been cut from the page. | It is back. |
 | Operations said that three zones allow no further readers, and the formats that telemetry is never stored. Both had changed. | Removed. |
 | The guarantees left out that new series wait for shard 0, and that a zone's loss can stop a shard that is changing holders. | Added. |
