@@ -64,7 +64,8 @@ type part struct {
 	done    bool   // after which it does not change
 	readers int
 	entries []entry
-	values  []float64
+	values  []float64 // which its owner fills without the lock
+	room    int       // their capacity
 }
 
 type entry struct {
@@ -248,7 +249,7 @@ func (r *Sharer) newPart(batch []store.Series) (p *part) {
 		c.index = map[uint64]*entry{}
 	}
 	*p = part{owner: r, joins: c.joins, last: last, entries: slices.Grow(p.entries[:0], len(batch)), values: slices.Grow(p.values[:0], len(batch)*c.grid.N)}
-	c.parts = append(c.parts, p)
+	p.room, c.parts = cap(p.values), append(c.parts, p)
 	return p
 }
 
@@ -274,7 +275,7 @@ func (r *Sharer) Bytes() int64 {
 		c.mu.Lock()
 		defer c.mu.Unlock()
 		for _, p := range slices.Concat(c.parts, c.spare) {
-			n += int64(8 * cap(p.values) / len(c.sharers))
+			n += int64(8 * p.room / len(c.sharers))
 		}
 	}
 	return n
