@@ -91,7 +91,7 @@ func TestFrozenSendersDoNotHoldUpTheOthers(t *testing.T) {
 	thawed.Wait()
 }
 
-// The smallest reply used to go first, so a full link never got to the largest.
+// If the smallest reply went first, a full link would never get to the largest.
 func TestRepliesArriveByRankAndFreshOnesAreNotStarved(t *testing.T) {
 	s, p := pair(t, nil, nil)
 	freeze, thaw := Method{Name: "freeze", Lane: Read}, make(chan struct{})
