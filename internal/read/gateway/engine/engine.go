@@ -192,7 +192,7 @@ func (e *Engine) Query(ctx context.Context, req Request) (*Result, error) {
 	}
 	// A query that was refused or timed out still shows demand, and a summary is its cure. One that was stopped does not.
 	// A delegated one has shown it at its home.
-	if !req.Exact && (err == nil && !out.delegated || fault.KindOf(err) == fault.KindRefused || ctx.Err() != nil && !errors.Is(context.Cause(ctx), running.ErrStopped)) {
+	if !req.Exact && (out == nil || !out.delegated) && (err == nil || fault.KindOf(err) == fault.KindRefused || ctx.Err() != nil && !errors.Is(context.Cause(ctx), running.ErrStopped)) {
 		e.recordDemand(q, req, out, dashboard)
 	}
 	if err != nil {

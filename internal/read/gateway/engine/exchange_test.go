@@ -130,6 +130,34 @@ func TestAWideRefreshIsEvaluatedAtItsHome(t *testing.T) {
 	require.Positive(t, patched)
 }
 
+// endsOnce is a context that has ended as soon as a condition holds.
+type endsOnce struct {
+	context.Context
+	holds func() bool
+}
+
+func (c endsOnce) Err() error {
+	if c.holds() {
+		return context.Canceled
+	}
+	return nil
+}
+
+func TestAClientMayHangUpAsItsHomeAnswers(t *testing.T) {
+	w := hourOfData(t)
+	g := w.gateways("", "")[0]
+	g.DelegateAll()
+	answered := func() int { return g.labelled("exchange_delegations", "answered") }
+	for i := range 20 {
+		text := fmt.Sprint(`sum(g) + `, i)
+		g.check(lastHour(text, noon))
+		before := answered()
+		_, err := g.Query(endsOnce{t.Context(), func() bool { return answered() > before }}, lastHour(text, noon))
+		require.NoError(t, err)
+	}
+	require.Positive(t, answered())
+}
+
 func TestAHomeThatDoesNotAnswerFailsNoQuery(t *testing.T) {
 	for name, answer := range map[string]rpc.Handler{
 		"late":     func(ctx context.Context, _ []byte) ([]byte, error) { <-ctx.Done(); return nil, ctx.Err() },
