@@ -59,7 +59,7 @@ So `pointzip` now also looks for a match before a closing quotation mark, and fi
 | Zopfli | 7.1 | | |
 
 So 16% fewer bytes cost 58% more CPU in the compressor, and the client a tenth more on these small answers. On large ones it was as fast or faster. Zopfli shows that deflate has about an eighth left.
-On a rig of 100 nodes the mean panel's body went from 42.6 to 36.8 kB.
+On a cluster of 100 nodes the mean panel's body went from 42.6 to 36.8 kB.
 
 ## Several cores
 

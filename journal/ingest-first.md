@@ -12,7 +12,7 @@ acknowledgement takes about a second its backlog only grows.
 Every figure is **one run on a shared machine**, whose load average was about 100 when I looked. The same build failed 41% and 56% of panels in two runs of D,
 the second while it was being traced. Other work landed between the builds. None of this has run on separate machines.
 
-| rig | cores | scale, history | queries a minute | spread |
+| setup | cores | scale, history | queries a minute | spread |
 |---|---|---|---|---|
 | A | 10 nodes on 2, gateways on 2 | 0.04, 30 min | 100,000 | 4 |
 | C | 8 nodes on 1, gateways on 1 | 0.02, 20 min | 45,000 | 4 |
@@ -36,7 +36,7 @@ that were collecting. Each gateway had 13,000 goroutines, and every waiting roun
 
 ## The options
 
-| rig, seconds | build | write p50 | write p99 | panels failed | from summaries |
+| setup, seconds | build | write p50 | write p99 | panels failed | from summaries |
 |---|---|---|---|---|---|
 | C, 80 | before | 24,038 | 43,238 | 48% | 9% |
 | C, 80 | 1 | 506 | 2,274 | 54% | 31% |
@@ -92,7 +92,7 @@ The independent checks then saw 503s with no flood: 3 in a clean rolling restart
 arms the brake, busy cores take it to its floor within a second, and a query was refused 2 s later. So the brake now delays at once, but a queue must stand for 30 s
 before any of it is refused (83c02f3). All runs are single, on a shared machine; "before" is option 7.
 
-| rig | build | write p50 | write p99 | panels failed | alerts failed |
+| setup | build | write p50 | write p99 | panels failed | alerts failed |
 |---|---|---|---|---|---|
 | C | before | 415 | 1,424 | 63% | 58% |
 | C | a. grace, and rules first | 10,953 | 27,908 | 79% | 80% |
@@ -112,7 +112,7 @@ The checker's restart run, with both builds side by side on three cores, had 790
 now took up to about 20 s. The rolling restart itself was clean on both. With three such clusters on three cores the shortage never passed: build a refused from about 40 s after
 the old one, and then nearly as often. A stopping node there waited about two minutes for its relief, on both builds.
 
-Rig F is 12 nodes and one gateway on one core, at scale 0.025 with 16,000 queries a minute. **Neither build keeps its writes within seconds.** Their p99 was 25 and 58 s before,
+Setup F is 12 nodes and one gateway on one core, at scale 0.025 with 16,000 queries a minute. **Neither build keeps its writes within seconds.** Their p99 was 25 and 58 s before,
 and 37, 41, 54 and 59 s after, with every write acknowledged. A third run of the old build shared its core with another test, and left writes unacknowledged. With no brake, most were never
 acknowledged. After the first pair I took the difference for a regression; the runs are too noisy to say.
 
@@ -135,8 +135,8 @@ shared them with the fault run in both. The fault runs are short ones (3 to 7 fa
 - **Write time alone lost** (i, never committed). A node cannot tell the two cases apart by it: its writes took about 0.1 s in both, while on E the gateways' took 0.7 s and their senders fell behind.
 - **The number of reads** tells them apart better. In the fault run a gateway got about 19 a second and a node about 30, with peaks of 150 in faults. On E they got about 70 and 50 to 200, and on C 250 and 600.
   I had guessed 5 and 10 from the run's flags, so ii left the nodes braked most of the time. With iii the gateways never braked, and the nodes for at most 16% of any 10 s.
-- **The 50 is fitted to these rigs**, and the margin is under a factor of two on each side. Better, and not built: a gateway that tells nodes when its writes are late.
-- I changed the threshold and warm-up's rate together, and do not know each one's part. Nor do I know why ii did so much worse than iii on the rigs; the shared cores may be all of it.
+- **The 50 is fitted to these setups**, and the margin is under a factor of two on each side. Better, and not built: a gateway that tells nodes when its writes are late.
+- I changed the threshold and warm-up's rate together, and do not know each one's part. Nor do I know why ii did so much worse than iii on the setups; the shared cores may be all of it.
 - **E got worse.** The import no longer engages the brake, so it comes on a few seconds into the flood, and nodes let go after 30 s. The first run's 6.9 s is its first 10 s, after which the p99 of each 10 s was
   1.2 to 4.1 s. Over 80 s, 48% of panels failed against 24% before; the second run, of 120 s, failed 36%.
 

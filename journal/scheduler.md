@@ -8,7 +8,7 @@ nodes that took it. And at full load a small read waited for a core on machines 
 
 ## What a small read waits for
 
-The rig is four processes with `GOMAXPROCS=2` on two cores, each with two goroutines of endless background work, and a client on other cores that
+The setup is four processes with `GOMAXPROCS=2` on two cores, each with two goroutines of endless background work, and a client on other cores that
 times a request of 50 µs over loopback. Each figure is one run of 4 s on Linux 7.3 with a 250 Hz tick, in ms. The program was throwaway.
 
 | background work | p50 | p90 | p99 | p99 of a 1.5 ms request |
@@ -33,7 +33,7 @@ times a request of 50 µs over loopback. Each figure is one run of 4 s on Linux 
 - **A short kernel slice** helps the tiny request and doubles the wait of the larger one, because giving way then forfeits almost nothing.
 - A raw `sched_yield`, which keeps the goroutine's place in Go, measured the same as the blocking one. Throughput varied more with the host than with any of these.
 - I first counted every goroutine in a system call as holding a core, so the signal handler made a process always look full. The needless pipe writes were 2% of
-  the nodes' CPU on 400 nodes. The cure costs about 0.1 ms at the median on this rig.
+  the nodes' CPU on 400 nodes. The cure costs about 0.1 ms at the median on this setup.
 
 ## The order of work
 
@@ -101,8 +101,8 @@ A query's work on a gateway is short and scattered, so it is not run in turns. I
 - **Waiting only at the start oscillated.** A start costs microseconds and its replies come later. In a calm moment 1,500 queries began at once, and the gateway
   then stood half a second behind. With 12 nodes and a gateway on three cores and a cold 100,000 queries a minute, the write p99 was 24 s. Fresh queries now
   wait again after their replies, ahead of those that have not begun. At 70,000 a minute that left 28 ms before the handler, against 577 in the run before; the rates differ.
-- **Giving way to other processes there is a trade.** On that rig, doing so at both waits answered 41% of panels with a write p99 of 1.0 s, and at neither 60% with 3.3 s
-  (one run each). It is now done at the start only, which I did not measure on that rig.
+- **Giving way to other processes there is a trade.** On that setup, doing so at both waits answered 41% of panels with a write p99 of 1.0 s, and at neither 60% with 3.3 s
+  (one run each). It is now done at the start only, which I did not measure on that setup.
 - **Established queries must wait too**, or their overload would have no pressure and would starve writes. They begin 16 at a time, so that a dashboard's panels do not
   each wait out a flood's refusals. That showed no gain that I could measure.
 
@@ -179,7 +179,7 @@ front at 15 s failed two simulations, since three giants then stop everything. T
 
 ## The targets, measured
 
-Three nodes, a gateway and the controller on two cores, and the generator on two others: `storm --scale 0.01 --seed 23 --history 15m --queries 12000 --warmup 45s --calm 25s --duration 70s`. Two such rigs shared a machine.
+Three nodes, a gateway and the controller on two cores, and the generator on two others: `storm --scale 0.01 --seed 23 --history 15m --queries 12000 --warmup 45s --calm 25s --duration 70s`. Two such setups shared a machine.
 A ramp held 476 queries a second, so a second site of 750 beside the 200 is twice that. Each row is one run, in ms. The calm p99 is high because summaries were still warming.
 
 | flood | build | write p99 | established p99: calm, during, 15 s after | rules' p99: calm, during | answered a second | refusals' p99 | timed out | new panels on summaries, s |

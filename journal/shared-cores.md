@@ -17,14 +17,14 @@ asked for its summary after it had timed out.
 small `--spread` makes a few nodes hot, as 24 shards of 400 nodes are. Every figure is **one run on a shared, busy machine**, in ms.
 "Before" has the cheaper upkeep and backfill, but none of this page.
 
-| rig | nodes on cores | scale, history | queries a minute, timed | spread |
+| setup | nodes on cores | scale, history | queries a minute, timed | spread |
 |---|---|---|---|---|
 | A | 20 on 4 | 0.04, 1 h | 40,000, 70 s | 4 |
 | B | 12 on 3 | 0.03, 1 h | 32,000, 60 s | 3 |
 | C | 12 on 2 | 0.03, 45 min | 32,000, 60 s | 3 |
 | D | 8 on 1, both builds at the same time | 0.015, 40 min | 20,000, 45 s | 2 |
 
-| rig | build | panel p50 | p90 | p99 | one-pod panel p99 | write p99 | failed panels |
+| setup | build | panel p50 | p90 | p99 | one-pod panel p99 | write p99 | failed panels |
 |---|---|---|---|---|---|---|---|
 | A | before | 44 | 238 | 11,979 | 576 | 1,527 | 133 |
 | A | pacing, turns, fewer hedges (4f7e31b) | 10 | 58 | 15,210 | 149 | 599 | 224 |

@@ -52,7 +52,7 @@ The largest single part was then the state, which spelled out and compressed eve
 - The pool compresses as well as the spelled-out labels did. It holds those of retired series until a quarter have gone, so one that was deleted makes the shard renew it.
 - Most of a checkpoint's cost is for each series, and a block of 128 samples is copied by compaction rather than packed again. The period was 2.5 to 5 minutes, differing by shard to spread the work.
   Now it is 10 for all, and each replica has its own instant in it. A node whose log fills sooner checkpoints as before.
-- What a load of history had left then stayed in memory for up to 12 minutes: 26 MB a node on a rig of 100 nodes, where 5 had been. So a shard with over 256 bytes of samples a series waits 2 minutes at most.
+- What a load of history had left then stayed in memory for up to 12 minutes: 26 MB a node on a cluster of 100 nodes, where 5 had been. So a shard with over 256 bytes of samples a series waits 2 minutes at most.
 - It trades about 0.6 cores for 4 to 6 GB at full load. Files after 80 minutes take 2.02 bytes a sample in place of 1.92, since their blocks stay at 150 samples and have been merged once less. It also doubles what a crash replays, to about half a second. Senders that scrape less often than the benchmark gain more and pay less.
 
 In a load of history, listing a late series at each of its samples was a tenth of a node's profile. Doing it once for a run of them took a day of 12,000 series from 39.7 to 36.6 s, in one run each.

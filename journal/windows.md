@@ -68,7 +68,7 @@ That was the best run at that seed. The later build 18de998 gave these, and I di
 | seed 29, before | 21, 113, 449 | 605 | 341 |
 | seed 29 | 22, 75, 147 | 175 | |
 
-On a rig of 100 nodes, with everything else that changed in those hours, the nodes' bytes for a panel fell from 21.5 to 14.3 kB, and panel p99 from 84 to 50 ms.
+On a cluster of 100 nodes, with everything else that changed in those hours, the nodes' bytes for a panel fell from 21.5 to 14.3 kB, and panel p99 from 84 to 50 ms.
 **At ten times the queries its gateways' memory, less files, rose from 5.9 to 8.9 GB.** Windows were 1.05 GB of the live heap, and entries as much.
 
 ## Not built
