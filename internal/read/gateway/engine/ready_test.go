@@ -23,7 +23,7 @@ func TestProbesOfALargeFleetShareAnAnswer(t *testing.T) {
 	require.True(t, asks(), "a small cluster is asked each time")
 
 	for i := range 100 {
-		w.m.Members[cluster.ID(fmt.Sprint(i))] = cluster.Member{Role: cluster.Gateway}
+		w.addMember(cluster.ID(fmt.Sprint(i)), cluster.Member{Role: cluster.Gateway})
 	}
 	g = w.gateway(engine.Config{})
 	require.True(t, asks())
@@ -31,7 +31,9 @@ func TestProbesOfALargeFleetShareAnAnswer(t *testing.T) {
 	require.False(t, asks())
 	w.now.Add(second)
 	require.True(t, asks())
-	w.m.Version++
+	next := *w.Map()
+	next.Version++
+	w.grown.Store(&next)
 	require.True(t, asks(), "the map has changed")
 }
 
