@@ -129,3 +129,32 @@ was ready after 2 s with no flag for retention. It kept the 90 days and the plan
 | `scan.Into` and `demand.Windows` have only tests for callers. | They are short, and tests share them. |
 
 The longest changed file in `internal` has 400 lines. A search for constants, hidden flags and environment variables found no new switch that is off.
+
+# A third review, of the changes from 4cd3963 to bb3f16f
+
+A further model that wrote none of the code read the difference outside tests, once, and mostly without the unchanged code around it.
+
+It read all of it in `read`, `plan/summary`, `store`, `write`, `api`, `backup`, `cluster`, `role`, `sched`, `rpc` and `wire`, and nearly all in the rest of `plan`.
+It did not read `bench`, `cli`, `yield`, the tests or the user docs. It did not work through the bit arithmetic of the block and gzip codecs, the planner's
+policy, or the choice of a pair's writer. It started no cluster.
+
+| found | why no test saw it | mend |
+|---|---|---|
+| A wrong answer. Shards matched a join's keys by 64 bits, where Prometheus compares the labels. A pod with no info took that of another, and a sum was 11 for 1. | Random names do not collide. Two that do took a second to construct. | 96 bits, so a key takes 16 bytes in place of 12. What that costs was not measured. 17522e3, **whose message is that of another change**. `TestAJoinTellsApartKeysThatPrometheusHashesAlike`. |
+| A panic. A query whose client hung up just as its home answered looked for its demand in sources that such an answer lacks. | No test ended a context at that instant. | 85b22bb, `TestAClientMayHangUpAsItsHomeAnswers`. |
+| A data race on the slice of a shared scan's part. Only its capacity was read, which does not change. | The test of sharing has one core, and CI has no race detector. | 3166b81. With eight cores and `-race`, that test fails before it and passes after. |
+| A test wrote to the map that its nodes were reading, which can end the test program. | They did not read its members before `standby.go`. | It copies the map. |
+| The tests of `serve` once ended with a worker on the process' cores. | A helper of `fan` may outlast its loop, and did after 6 of 300 large reads under load. The read's own workers never did. | f7683ea gives each test's node its own cores. The failure itself did not recur in 2,500 runs of the old tests, so this is its likely cause and not a proven one. |
+
+More seeds than CI tries found no wrong value: 600 at the live edge, 300 of summaries, 60 of scans, 12 of the store, 600 of replication and 400 of `TestGatewaysCrossed`.
+
+## Left, and why
+
+| what | why |
+|---|---|
+| Four of those 400 crossings differ from Prometheus in an annotation: twice its position, once the times in its text, and once a warning about mixed histograms is missing. They are `-first-seed` 777396, 777303, 777090 and 777078. | The values are right. The first three fail at 4cd3963 too, and the last passed there in one run. |
+| With three zones, a shard has four members between the joins of its first two readers. If the zone with two is lost then, its writes stop until one is back. | No choice of zones avoids that, so both would have to join in one view. That changes the protocol, which knows no zones. A move has the same window. |
+| `deadcode` without tests now also lists `scan.Series`, and two methods of `bench/fleet`. | Tests call them. |
+
+`duplicates` lists 90 pairs that the change added. Of the 60 largest, those outside tests are imports, constants, metrics, an unrolled loop and two small shapes.
+No design that lost its race was found in the code, and every hash in the journal is on the main branch.
