@@ -16,7 +16,7 @@ type retentionCmd struct {
 	remote
 	Length *duration `arg:"" optional:"" help:"The new retention, such as 90d or 1y. Leave it out to see the present one."`
 	Yes    bool      `env:"-" help:"Go ahead with a lower retention. Without it, the command only says what would go."`
-	Now    bool      `env:"-" help:"Delete at once, for good, and not after a day. For a full disk."`
+	Now    bool      `env:"-" help:"Delete within five minutes, for good, and not after a day. For a full disk."`
 	Undo   bool      `env:"-" help:"Take back a lowering that is not due yet."`
 }
 
@@ -58,7 +58,7 @@ func (cmd retentionCmd) change(c console, st *controlapi.ClusterStatus) error {
 	if to := time.Duration(*cmd.Length).Milliseconds(); to < st.Retention && !cmd.Yes {
 		lowering, when := cluster.Lowering{To: to, Due: st.Clock + cluster.UndoLowering.Milliseconds()}, "after a day, in which it can be undone"
 		if cmd.Now {
-			lowering.Due, when = st.Clock, "at once"
+			lowering.Due, when = st.Clock, "within five minutes"
 		}
 		return fault.Invalid("going from %s to %s would delete %s, %s; nothing has changed, so add --yes to go ahead",
 			lengthText(st.Retention), lengthText(to), lossText(*st, lowering), when)
