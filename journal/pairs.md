@@ -72,6 +72,12 @@ I first made a late replica wait five minutes. With real Prometheus a stall of 9
 Two classes of wait would again have a threshold. So the wait is four times the lateness, and five minutes only if that recurs.
 After the same stall one target was mixed, and had one writer again within 100 s.
 
+## Holes that follow each other
+
+The independent check saw a gap of 6.7 s at a 2 s interval, with three of the standby's scrapes in it. Each hole raised the writer's estimated interval by half, so the next
+no longer looked like one. A slower rise only moves the threshold, and the least interval of all replicas would mix a pair whose intervals differ on purpose.
+So the writer's estimate may not rise above that of a standby that is still sending. If both miss scrapes together, both estimates still rise.
+
 ## What still is mixed
 
 A shard acknowledges a new series' first sample before it can know of the other replica's. So **a target's first one to three scrapes can be of both replicas,**

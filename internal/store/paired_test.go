@@ -216,6 +216,38 @@ func TestAfterAHoleInBothTheFirstToScrapeWritesWhoeverArrivesFirst(t *testing.T)
 	}
 }
 
+func TestHolesThatFollowEachOtherAreAllFilled(t *testing.T) {
+	for _, c := range []struct {
+		every            int64
+		missed           []int64
+		lateFrom, lateTo int64 // the standby's scrapes that come as a backlog
+	}{
+		{every: 2, missed: []int64{20, 22}},
+		{every: 2, missed: []int64{20, 22, 24, 25}},
+		{every: 2, missed: []int64{18, 20, 21, 22, 23, 24, 25, 26, 27, 28}, lateFrom: 23, lateTo: 30},
+		{every: 15, missed: []int64{18, 20, 21, 22}, lateFrom: 18, lateTo: 24},
+		{every: 15, missed: []int64{20, 21, 22, 23, 24, 25, 26, 27, 29}, lateFrom: 20, lateTo: 31},
+	} {
+		ms := c.every * 1000
+		writer := slices.DeleteFunc(scrapes('a', 0, 40*c.every, c.every), func(s scraped) bool { return slices.Contains(c.missed, s.t/ms) })
+		standby := changed(scrapes('b', 0, 40*c.every, c.every), func(s *scraped) {
+			if k := s.t / ms; c.lateFrom <= k && k < c.lateTo {
+				s.arrives = c.lateTo * ms
+			}
+			s.t, s.arrives, s.v = s.t+ms*65/100, s.arrives+ms*65/100, s.v+0.65*float64(c.every)
+		})
+		sh := storetest.New(t)
+		for _, s := range byArrival(writer, standby) {
+			offer(sh, "m", s)
+		}
+		stored := storedOf(t, sh, "m").T
+		require.GreaterOrEqual(t, stored[len(stored)-1], 39*ms)
+		for i := 1; i < len(stored); i++ {
+			require.LessOrEqual(t, stored[i]-stored[i-1], ms*3/2, "%+v: before %d", c, stored[i])
+		}
+	}
+}
+
 func TestAHistoryIsStoredWhereNoOtherReplicaIs(t *testing.T) {
 	type runs = [][]scraped
 	a := func(from, to int64) []scraped { return scrapes('a', from, to, 15) }

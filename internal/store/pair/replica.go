@@ -2,6 +2,7 @@ package pair
 
 import (
 	"cmp"
+	"math"
 	"slices"
 )
 
@@ -34,7 +35,9 @@ func (p *Series) note(r *replica, s Sample) (resumes bool) {
 		r.interval = gap
 	}
 	if r.last.T != None && !s.stale() && !r.last.stale() {
+		ceiling := p.ceiling(r)
 		r.measure(gap)
+		r.interval = min(r.interval, ceiling)
 		p.follow(r.last, s)
 	}
 	r.last = s.Flat()
@@ -69,6 +72,19 @@ func (r *replica) measure(gap int64) {
 	default:
 		r.interval = min(2*gap, max(gap, r.interval-r.interval/8))
 	}
+}
+
+// ceiling is how far r's interval may rise. While a standby keeps its pace, the writer's longer gaps are holes, however
+// many follow each other.
+func (p *Series) ceiling(r *replica) int64 {
+	ceiling := int64(math.MaxInt64)
+	for i := range p.replicas {
+		other := &p.replicas[i]
+		if r.id == p.writer && r.steady && other != r && other.id != 0 && other.steady && p.newest.T-other.last.T <= longestInterval {
+			ceiling = min(ceiling, max(r.interval, other.interval))
+		}
+	}
+	return ceiling
 }
 
 // follow moves the trend by two successive samples of one replica.
