@@ -3,7 +3,7 @@
 Four checkers, none of which wrote any of Tidemark, recorded clients one after the other while members failed, and checked the record
 against each promise. The client and checker share no code with the product or its benchmark, and are kept outside the repository.
 The fourth repeated the whole check on 2c5b6a6, the commit at which that round's code was frozen.
-**The latest check is the last on this page:** a fifth checker, with a new recorder, [checked df26acd](#the-check-at-df26acd).
+**The latest checks are the last on this page:** a fifth checker, with a new recorder, [checked df26acd](#the-check-at-df26acd), and a sixth [722b275](#the-check-at-722b275).
 
 **At 2c5b6a6 no acknowledged sample was lost, no answer was wrong, nothing crashed, and no run broke a promise.** On the way there the check found
 [five faults](#findings-before-2c5b6a6), which were fixed. **Promise 5 still has [known gaps](../docs/summaries.md#where-a-repeated-query-misses-again),**
@@ -416,3 +416,117 @@ The tests of the six promises and of the three named failures in `e2e` are uncha
 | the tests of the brake and the gate | Replaced by `sched`'s floods, which bound the p99 of established panels and of rules. A read from a summary can now be refused under overload, by design |
 | `TestAStormsExcessIsRefusedAndNobodyElse` | Its dashboard asks once more to be established, and the gateway has a set memory. The assertions are the same |
 | the other tests of summaries and the store | As strict, or stricter. `TestPreparedStepsEqualPrometheus` has fewer series |
+
+# The check at 722b275
+
+A sixth checker, who wrote none of Tidemark, extended the recorder above and checked what had changed since 4cd3963.
+
+**At 722b275 no acknowledged sample was lost, no answer was wrong, no plan version fell and nothing crashed. One promise of the docs was broken:**
+a pair's standby did not always [fill a hole](#findings-since-4cd3963). e74c027 fixed that, and **had only short runs, not the whole check.** The last check's gap in promise 5, under repeated elections, is closed.
+
+## What is new in the record
+
+[The list above](#what-is-promised-and-how-it-was-checked) still holds. These come on top.
+
+| promise | checked by |
+|---|---|
+| A query that skips shards on a hint misses nothing | Clients write a new pod, a second job or instance of a known one, or an instance that only an address's dots match. Some samples are hours old, some requests hang up or get 400. On the acknowledgement they ask two gateways |
+| Old steps in a file are right | queries that no cache has, over old panes, while late samples reach them; bits flipped throughout that file, on one node and on all |
+| A refresh that keeps late steps, or runs at its home, is right | panels of 1,500 to 4,500 groups, with late sources and single late series; gateways paused and killed; clients that hang up |
+| So are shared scans, and what is finished on the nodes | five panels of one expression at once, while writes arrive; `topk`, `quantile` and `histogram_quantile` by pod and instance, with some pods under two instances |
+| The store's new forms; `rate`, `increase` and `deriv` to the last bit | counters of hundredths, of summed thousandths, idle, mostly zero and past 2⁵³, at the live edge and over 24 hours |
+| A target of a pair has one writer | three pairs that stop, stall, miss scrapes or lose a target; a target's buckets have the same scrapes; summaries agree with the exact path |
+| OTLP streams stay apart | two scopes, two versions and two equal resources race for a new series every 20 s; each point is stored once, and no series mixes streams |
+| Adaptive | new shapes refreshed every 4 to 62 s. A miss over 60 s after the third is a violation under elections, rolling restarts and no fault, and is explained elsewhere |
+
+In `cuts`, `pods` and `zones` each member has a network namespace, and packets vanish silently, one way or both. So the recorder now covers partitions.
+
+## Rounds
+
+| commit | what ran | answers checked | result |
+|---|---|---|---|
+| d4cf336 | six runs of the old recorder; all 44 faults of `chaos` | 60,729 | clean |
+| b4bed5d, f5211cc | nine runs | 167,560 | clean |
+| 9ed410c | `wide` | 14,830 | finding 1 |
+| 4ae73f2, 0623b69 | `chaos` with named faults, floods and long history; the fixed cases; four runs | 71,048 | clean |
+| bb3f16f, the freeze | the whole check | 291,004 | clean |
+| d48c4c2 | seven runs and three of `chaos`; stopped when more fixes came | 124,452 | clean |
+| 722b275 | the whole check, below | 285,156 | finding 2 |
+| e74c027 | `calm`, `nodes`, `cuts` and `pods`, for 140 s each; the cases of finding 2 | 46,099 | clean |
+
+It ran on two machines of eight cores, up to five clusters at a time on each, on real disks. So its times measure no speed. Each run of the recorder has a new seed, and none that failed was repeated on its commit.
+
+| run | faults | samples acknowledged | answers checked | refused | no reply | latest miss after a third, s |
+|---|---|---|---|---|---|---|
+| `calm` | none; deletions | 4,148,109 | 16,021 | 0 | 0 | 17 |
+| `nodes` | as in the last check | 4,329,634 | 22,872 | 0 | 444 | 71 |
+| `members` | as in the last check | 3,447,718 | 18,412 | 0 | 170 | 159 |
+| `hot` | one shard on 12 nodes; its holders fail | 7,754,878 | 17,139 | 0 | 0 | 8 |
+| `ticks` | 18 nodes fail, join and leave, beside the benchmark | 3,340,616 | 14,230 | 0 | 3 | 11 |
+| `past` | 14 days, 27 million samples; absences, old and empty disks | 3,220,027 | 12,862 | 0 | 0 | 12 |
+| `retention` | 6 minutes; deletions | 1,331,013 | 22,511 | 0 | 305 | 124 |
+| `pods` | 13 nodes; shard 0's holders are killed, paused, cut off, emptied and moved | 1,618,635 | 26,560 | 25 | 187 | 72 |
+| `zones` | a hot shard with readers in three zones; a zone is killed, paused or cut off; nodes join and leave while others are killed | 8,491,235 | 20,589 | 13 | 0 | 33 |
+| `cuts` | nodes, zones, gateways and single links, one way or both; deletions | 4,471,167 | 24,861 | 71 | 0 | 47 |
+| `clean` | clean stops, kills during them, an old disk after one; flipped bits in the file of steps | 3,493,713 | 20,844 | 0 | 0 | 49 |
+| `wide` | gateways paused and killed, under 3,300 pods | 5,833,847 | 14,517 | 0 | 8 | 9 |
+| `elections` | 14 leaders killed and more paused, in five minutes | 1,645,207 | 20,875 | 0 | 0 | 8 |
+| `rolling` | every member in turn, again and again | 1,637,466 | 18,777 | 0 | 11 | 23 |
+| `upgrade` | from 0.1.0, with everything killed 0.03 to 1.5 s into each of the first five starts; the old backup restored | 3,208,660 | 6,736 | 0 | 226 | 32 |
+| `upgrade12` | from 0.1.0 on 12 nodes, so with hints | 3,148,219 | 7,350 | 0 | 15 | 15 |
+
+Of the answers, 194,704 came from summaries, 17,290 had cached steps, 63,750 were about a pod or an address just written, and 13,919 were compared bit for bit. 298 million points were equal,
+29,578 bounded and 1.7 million skipped. The recorder left out 1,237 queries while it or the cluster was behind. The members that lived to the end had used 7,282 hints that held and 2,706 that did not,
+2,385 patches, 112 refreshes at a home and 483,019 series of shared scans. The benchmark's own check found no difference in 558 answers, and the 16 fixed cases passed.
+
+Every refusal came while a gateway was cut off with one node. Requests got no reply only in runs that stopped gateways. All 30 shapes that took over 60 s met finding 4.
+In `elections` and `rolling` no established panel left its summary. In earlier rounds two more shapes were slow, because the nodes that kept their summaries were down or had just restarted.
+
+| `chaos --calm 5s --seed 7`, each once | result |
+|---|---|
+| all 44 faults; the ten named ones; the six floods with `--memory 256` | kept every promise. The floods took 275 MiB at most |
+| `crash-loop` and `stutter-node`, twice each | the same; the longest write took 3.2 s |
+| 14 days and 72 million samples: `long-reads`, `long-summaries`, `absent-and-restart`, `flip-block` | the same. After two minutes away a node received 72 MiB, the others 46 each meanwhile, and the cluster was whole in 40 s |
+
+## Findings since 4cd3963
+
+1. **A long result with native histograms was cut off, every time.** 9ed410c encoded parts on several cores, and a part that passed 128 KiB was sent to a reply with no connection.
+   The handler panicked after a 200. It was on main for 15 minutes. Fixed in 0623b69, and such queries are now among the panels.
+2. **A standby did not always fill a hole.** Each scrape that the writer missed raised the estimate of the interval by half (`measure` in `store/pair`, as at 4cd3963).
+   After two close misses a hole no longer looked like one. One pair had no sample for 6.7 s at an interval of 2 s, though the standby had sent three. Those got 202, so promise 1 holds.
+   It needed no fault: at 2 s, a writer that missed scrapes 20, 22, 24 and 25 left a gap of three intervals. At 15 s it took a late standby too, and the gap was 2.35.
+   Fixed in e74c027, where my eight cases leave 1.35 at most. The recorder had met it once in over 40 runs, so its clean runs since say only that the fix broke nothing that they check.
+3. **A gateway told a join's series apart by 64 bits,** where Prometheus compares labels. I saw it in a test that had lost its case of a collision. Fixed in 744cc60, and for joins on the shards in 17522e3.
+4. **Killing every process loses the misses so far,** so a slow panel needs three more. That is a [known gap](../docs/summaries.md#where-a-repeated-query-misses-again).
+5. `crash-loop` and `stutter-node` again held no write when they came after the absences, since their victims held none of the ledger. So they also ran on a new cluster.
+
+## Planted bugs
+
+| planted | what happened |
+|---|---|
+| a hint always holds | 917 wrong answers in 60 s |
+| a refresh leaves out half of the late groups | 1 wrong answer in 90 s. I added single late series, and then there were 18 |
+| the file of steps has no checksum | all three nodes crashed on the flipped bits |
+
+Not covered: power cuts, wrong clocks, TLS, import, ranges in slices, the three named failures, catch-up after ten minutes or of a 3 GB shard, separate machines, and anything near full load.
+No metric shows whether a read was finished on the nodes, or taken from the ends of its window, so I know only that the queries were of the stated kinds and sizes.
+
+## Tests that were changed after 4cd3963
+
+The tests of the six promises and of the three named failures are unchanged. The benchmark is no easier: its world, queries, rates, limits and check are the same.
+`chaos` has four more faults, and longer absences.
+
+| test | verdict |
+|---|---|
+| `TestTheMostUsefulWinAFullBudget`, `TestNoElectionOrGatewayRestartResetsAnAge` | **Looser.** Their newcomer asks every 5 or 6 s, not each second, and the old forms fail. That follows [a weaker minimum life](planner.md), which a new test requires |
+| `TestACheapShapeDoesNotWaitOutALargeOnesMinimumLife` | **Looser,** from 85 to 80% of the budget, and the old form fails. It is meant, and a new test pins 82 and 85 |
+| `TestUnusedSummariesGoWhenANodeHasNoRoomForOneInUse`, `TestABudgetThatIsTooSmall`, `TestBudgetCostsCoverage` | Their workloads changed after they failed, so that the budget is full again. The assertions are the same |
+| `TestIndexEqualsAMap` | **Was looser:** finding 3. The collision is back, in `column` |
+| `TestPatchedRefreshesEqualPrometheus` | It no longer requires a repeated patch at the gateway. That mechanism has moved to the nodes, which have `TestAWindowEqualsAWholeRead`. The comparison of values is the same |
+| the pacer's two tests | Rewritten for a new rule, with a tolerance of 5% for one of a percentage point, and a tenth of the rate in the case "small and busy". **A little looser** |
+| `TestPreparedStepsEqualPrometheus`, `TestAReadJustAfterAStepEvaluatesFewSteadyMembers` | Right. They use functions that are still prepared, and the first checks the others too |
+| `TestImportGivesWhatPrometheusWouldRead`, the OTLP tests | Right. They assert new behavior, and as exactly |
+| `TestWhatLiesWholeOnANodeIsFinishedThere` | New, and then made to wait until every replica is warm. Its assertions are the same |
+| f7683ea, `TestProbesOfALargeFleetShareAnAnswer`, `TestOneOfManyGatewaysKeepsItsResultsLonger` | As strict. They no longer share cores with other tests, or write to a live map |
+| two tests of listing labels by hashes | Added and removed with their mechanism |
+| the crash loop (4.5 s), the stutter (3.5 s), 1.5 bytes a sample, both floods of `sched`, the loss of a node under elections, `rate` with no tolerance | **Stricter.** The first three are the limits that the last check found loosened |
