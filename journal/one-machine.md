@@ -1,7 +1,7 @@
 # One machine: a collapse that only full size showed, and two misses
 
 The target was full load on one 32-core machine with the default `--memory`: a panel p99 of 50 ms on 14 cores. We measured 395 ms on 22.7.
-At a tenth of full load, the day's work shows no gain over 0.1.0. The tables are in [performance.md](../docs/performance.md#beside-010).
+At a tenth of full load, the day's work shows no gain over 0.1.0. The last section has the later runs.
 
 ## Method
 
@@ -82,3 +82,26 @@ and 7 to 9% less resident memory.
 ## Not measured
 
 The panel p99 with 24 hours of history at a tenth of full load, against that with one hour. Finding the collapse took its time.
+
+## The later runs
+
+The waits that went with the table above were:
+
+| seeds 71 / 72 / 73 | a8b5b9d | df26acd |
+|---|---|---|
+| panel p50, ms | 6.9 / 5.6 / 5.9 | 7.5 / 7.2 / 7.8 |
+| panel p99, ms | 18 / 115 / 22 | 32 / 76 / 34 |
+| whole dashboard p99, ms | 30 / 193 / 29 | 46 / 110 / 43 |
+| alert p99, ms | 22 / 45 / 16 | 21 / 49 / 19 |
+| ad hoc p99, ms | 39 / 55 / 41 | 26 / 71 / 43 |
+| write acknowledgement p99, ms | 215 / 252 / 222 | 245 / 305 / 252 |
+| cores | 1.31 / 1.72 / 1.22 | 1.27 / 1.61 / 1.35 |
+| peak resident memory, GB | 9.6 / 10.3 / 8.4 | 8.8 / 9.4 / 7.8 |
+| disk with logs, GB | 6.6 / 6.7 / 6.9 | 6.8 / 7.0 / 7.1 |
+| loading the history, s | 61 / 52 / 82 | 62 / 51 / 51 |
+
+By bb3f16f the p99 and the cores were [better on all three new seeds](../docs/performance.md#beside-010), and the median about level. At a fiftieth of full load the median is still slower, by 0.6 to 4.3 ms, and
+we never found why.
+
+Full load on one machine went from 395 ms on 22.7 cores, with 57 refusals, to 98 ms on 15.1 with none (722b275), against a target of 50 ms on 14. The suspected loop of warming and evicting [was real](planner.md), and
+[old steps](shelf.md) left memory. The slowest hundredth now spend 60 ms waiting for a node's core and 41 at work there, and 20 in the benchmark's own send delay.
