@@ -49,8 +49,76 @@ and some reached the bound of eight holders. The busiest node was still at 5 tim
 
 The step to 400,000 was lost to my script. One generator was still checking answers when the next run was due, so that run lacked an eighth of the load, and I stopped it.
 
+## The figures of that round
+
+| | 0.1.0 | full load | another seed | four times the queries | 1,000 nodes |
+|---|---|---|---|---|---|
+| commit, seed | a8b5b9d, 29 | 9494ce0, 29 | 9494ce0, 97 | 9494ce0, 97 | ccd6ac4, 83 |
+| nodes; million series | 400; 12 | 400; 12 | 400; 12 | 400; 12 | 1,000; 30 |
+| queries a minute; minutes timed | 40,000; 6 | 40,000; 10 | 40,000; 6 | 160,000; 4 | 100,000; 6, with [two faults](#faults) |
+| panel p50, ms | 22 | 15 | 19 | 59 | 25 |
+| **panel p99, ms** | 180 | 129 | 155 | 399 | 242 |
+| whole dashboard p99, ms | 521 | 372 | 454 | 1,573 | 1,144 |
+| first load p99, ms | 3,970 | 761 | 1,239 | 4,608 | 3,385 |
+| ad hoc p99, ms | 689 | 255 | 284 | 1,410 | 957 |
+| write p99, ms | 1,482 | 427 | 630 | 1,111 | 2,229 |
+| failed queries | 2 | 0 | 0 | 94 | 0 |
+| **cores** | 55 | 33 | 34 | 117 | 170, before the faults |
+| memory, GB | 209 | 140 | 149 | 360 | 617, likewise |
+| the busiest node's CPU over the median | 2.8 | 3.4 | 3.7 | 2.4 | 5.0, likewise |
+| checked answers that differ from Prometheus' engine | 0 of 198 | 0 of 201 | 0 of 131 | 0 of 62 | 0 of 151 |
+
+## The second round
+
+A cluster of a quarter of the size (100 nodes, two gateways, one generator) ran main again and again while the parts changed. The machines were the same throughout.
+
+| commit, seed, shape | 10,000 a minute: p99, cores | 100,000 a minute: p99, cores | busiest over median there |
+|---|---|---|---|
+| 4ccd8b3, 29 | 84 ms, 5.4 | 250 ms, 24.0 | 2.0 |
+| 8644119, 29 | 50 ms, 3.9 | 112 ms, 18.8 | 1.9 |
+| 4720574, 41, `onejob` | | 73 ms, 19.9 | 1.9 |
+| about d0e635a, 43, `huge` | | not kept, 16.6 | 1.9 |
+
+No timed query failed in the first three. I fetched the last report ten seconds too early, and lost a run of 0.1.0 to a start time that its slower load missed.
+
+**I took the quarter for a model of the whole, and it is not.** A further query costs 10 ms there and 28 at full size, because each query is larger as well as more frequent. So the quarter held ten times with room, and the whole did not.
+
+| full size, seed 29 | panel p99 | cores | anonymous GB | at ten times: panels failed, from summaries, cores |
+|---|---|---|---|---|
+| 7c76686, eight gateways | 116 ms | 34 | 109 | 14%, 75%, 163 |
+| bb3f16f, four and then eight | 136 ms | 25 | 100 | 20%, 59%, 168 |
+
+Cores fell by a quarter and the p99 did not. The tail at bb3f16f spends 155 ms between gateway and client, 39 on the way to the nodes and back, 19 on a node and 8 merging and evaluating.
+Even one-pod panels in it wait 160 ms before the handler. A bare echo saw stalls of 230 to 270 ms in that run, about TCP's shortest retransmission timeout, so I suspect losses in the tunnels. On seed 97 the echo never passed 43 ms, and the p99 was 101.
+I also suspected the pacing of BBR, and was wrong: between idle machines 2 MB took 13 ms with it, 13 with Reno and 25 with Cubic.
+
+| share of the nodes' CPU at bb3f16f | full load | five times | ten times |
+|---|---|---|---|
+| exact reads, without their helpers on other cores | 15% | 20% | 30% |
+| summary reads | 10% | 13% | 17% |
+| warm-up | 9% | 13% | 13% |
+| upkeep | 11%, or 2.2 cores | 9% | 6% |
+| applying writes | 10% | 3% | 2% |
+
+Ingest alone, over 40 s that began about a minute after the bulk load, took 9.7 cores, of which the gateways had 2.6. So the quarter that a model of 24 nodes had gained did not show.
+
+### Ten times got worse
+
+At 7c76686 the nodes' machines were nearly all over 90% busy, and the most useful summaries stayed cold behind the exact reads that they would have replaced. Backfill then learnt to go by misses, and at bb3f16f most of the top of the plan served.
+Yet fewer panels came from summaries. The budget was a third used. Members logged "lost the leading controller" from the first minute, with no election, and the one-core leader used 0.7 cores.
+**My guess is that a leader of 100,000 summaries answers too late, members fall behind in versions, and the read rule then sends their leaves to the exact path. I have not shown it.** On 1,000 nodes the plan stood at version 59, and a gateway saw no leader.
+The runs differ too: the later one had more history, and shared its network with the 1,000 nodes as they loaded theirs.
+
+The 1,000 nodes at 100,000 queries a minute used 116 cores where ccd6ac4 had used 170, but had a p99 of 302 to 543 ms before any fault, against 205 to 273. Their tail was nearly all network and HTTP, and I do not know whether the code or the neighbours did that.
+
+### The named failures on 400 nodes
+
+At 621dc68 on one machine, a half push reached 230 nodes twice, the next controller finished in 4.5 and 4.6 s, and all 825 answers were whole. The three cases of `TestYoungSummary` passed with 400 nodes.
+The miss storm ran on separate machines at 722b275, but only five of its eight generators started, so it was 6,250 a second over five eighths of full load. In the one report that I read, summaries served 95% of it after 10 s,
+nothing failed, and established dashboards had a p99 of 81 ms.
+
 ## Next
 
-1. Fleet-wide panels: fewer groups moved for `topk` and by-instance leaves, and a read just after a step that does not visit members.
-2. The exact path of ad hoc queries, 40% of the nodes' CPU at ten times the load: opening records, checksums and selection, not arithmetic.
-3. Summaries' stored steps, a third of the nodes' heap there. A full budget on one machine makes the same trouble at full load.
+1. Why members lose the leader under a large plan, and whether that is what takes panels off their summaries.
+2. Exact reads and warm-up, 43% of the nodes at ten times. [Side by side](side-by-side.md) is 1.6 to 1.9 times faster for half as much disk again, and [a stored value for each series and step](standby.md#not-built-starting-from-other-state) was not built.
+3. Bytes through a gateway: large answers, and first loads that move 8 MB.

@@ -74,3 +74,18 @@ The same command, at ccd6ac4, on a machine of eight cores that ran nothing else.
 
 Memory grew 7% in the second half, where it had grown 26%. That passes, and is not flat: it rose in every period, and an hour cannot say whether it stops. In nine faults the share of
 panels from summaries missed its target. 136 panels failed, all while a gateway was a fault's victim. The summaries, the planner and the store changed again after this commit, and the soak was not repeated.
+
+## Twice more: one failure, and a narrow pass
+
+The same command, each on a machine of eight cores that ran nothing else. Both kept the six promises, over about 92,000 answers.
+
+| ten minutes | 1 | 2 | 3 | 4 | 5 | 6 |
+|---|---|---|---|---|---|---|
+| 4720574: disk, MB | 377 | 464 | 421 | 521 | 429 | **536** |
+| all members, MB | 2,178 | 2,288 | 2,249 | 2,372 | 2,447 | 2,476 |
+| 0623b69: disk, MB | 431 | 507 | 477 | 569 | 480 | 574 |
+| all members, MB | 2,064 | 2,209 | 2,246 | 2,294 | 2,258 | 2,404 |
+
+**The first failed:** its disk grew by 27% from the third period to the sixth. The second grew by 20% and passed, but it had started before I read the first, and nothing in between was meant to cure that.
+The disk swings with a period of twenty minutes, and the third and sixth periods are at opposite ends. Like ends differ by 1 to 3%. Checkpoints had just gone from five minutes to ten, which is half of this retention, and I suspect that.
+Neither the system nor the test was changed for it. Memory still rises, by 7 to 10% in the second half.
