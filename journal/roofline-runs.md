@@ -55,7 +55,7 @@ The step to 400,000 was lost to my script. One generator was still checking answ
 |---|---|---|---|---|---|
 | commit, seed | a8b5b9d, 29 | 9494ce0, 29 | 9494ce0, 97 | 9494ce0, 97 | ccd6ac4, 83 |
 | nodes; million series | 400; 12 | 400; 12 | 400; 12 | 400; 12 | 1,000; 30 |
-| queries a minute; minutes timed | 40,000; 6 | 40,000; 10 | 40,000; 6 | 160,000; 4 | 100,000; 6, with [two faults](#faults) |
+| queries a minute; minutes timed | 40,000; 6 | 40,000; 10 | 40,000; 6 | 160,000; 4 | 100,000; 6, with two faults |
 | panel p50, ms | 22 | 15 | 19 | 59 | 25 |
 | **panel p99, ms** | 180 | 129 | 155 | 399 | 242 |
 | whole dashboard p99, ms | 521 | 372 | 454 | 1,573 | 1,144 |
@@ -77,7 +77,7 @@ A cluster of a quarter of the size (100 nodes, two gateways, one generator) ran 
 | 4ccd8b3, 29 | 84 ms, 5.4 | 250 ms, 24.0 | 2.0 |
 | 8644119, 29 | 50 ms, 3.9 | 112 ms, 18.8 | 1.9 |
 | 4720574, 41, `onejob` | | 73 ms, 19.9 | 1.9 |
-| about d0e635a, 43, `huge` | | not kept, 16.6 | 1.9 |
+| 6f5a957, 43, `huge` | | not kept, 16.6 | 1.9 |
 
 No timed query failed in the first three. I fetched the last report ten seconds too early, and lost a run of 0.1.0 to a start time that its slower load missed.
 
