@@ -76,26 +76,22 @@ func TestOneReplicaOfAPairWritesASeriesAtATime(t *testing.T) {
 	}
 }
 
-// Both replicas send every scrape at once, each from several queues and through both gateways, while a node dies.
-func TestRacingReplicasStoreEachScrapeOnce(t *testing.T) {
-	rig.Parallel(t)
-	const scrapes, queues = 60, 3
-	c, start := rig.Start(t, rig.Options{Gateways: 2}), rig.Now(minute)-hour
-	var senders, started sync.WaitGroup
-	started.Add(2 * queues)
-	for i := range 2 * queues {
+const raceScrapes, raceQueues = 60, 3
+
+// race has two replicas send every scrape, each from several queues and through both gateways, while a node dies.
+// next gives the scrape that a replica sends in its nth turn. Each scrape must be stored once.
+func race(t *testing.T, next func(replica, n int64) int64) (c *rig.Cluster, start int64) {
+	c, start = rig.Start(t, rig.Options{Gateways: 2}), rig.Now(minute)-hour
+	var senders sync.WaitGroup
+	for i := range 2 * raceQueues {
 		replica, queue := int64(i%2), i/2
 		s := sender(c, (i%2+queue)%2, fmt.Sprintf("pair=p&replica=%d", replica))
 		senders.Go(func() {
-			for n := range int64(scrapes) {
-				if n == 1 { // until the shards have heard both, whoever came first is the writer
-					started.Done()
-					started.Wait()
-				}
+			for n := range int64(raceScrapes) {
+				at := start + next(replica, n)*10*second + replica
 				if i == 0 && n == 5 {
 					c.Nodes[0].Kill()
 				}
-				at := start + n*10*second + replica
 				sample := rig.Series(fmt.Sprintf(`m{queue="%d"}`, queue), at, at, 1, func(int) float64 { return float64(replica) })
 				for s.TryWrite(sample).Code == http.StatusServiceUnavailable && t.Context().Err() == nil {
 					continue
@@ -104,35 +100,29 @@ func TestRacingReplicasStoreEachScrapeOnce(t *testing.T) {
 		})
 	}
 	senders.Wait()
-	require.Equal(t, scrapes*queues, checkSamples(c.Client, "m", start, start+scrapes*10*second, second))
-	each := rig.Query{Expr: "count(count_over_time(m[10s]) == 1) + stddev(last_over_time(m[10s]))", Start: start + 19*second, End: start + scrapes*10*second, Step: 10 * second}
-	require.Equal(t, slices.Repeat([]float64{queues}, scrapes-1), c.Check(each).Values(), "every scrape after the first has all the queues of one replica")
+	require.Equal(t, raceScrapes*raceQueues, checkSamples(c.Client, "m", start, start+raceScrapes*10*second, second))
+	return c, start
 }
 
-// The replicas send from opposite ends with nothing to hold them together, so that both win some, while a node dies.
+func TestRacingReplicasStoreEachScrapeOnce(t *testing.T) {
+	rig.Parallel(t)
+	var started sync.WaitGroup
+	started.Add(2 * raceQueues)
+	c, start := race(t, func(_, n int64) int64 {
+		if n == 1 { // until the shards have heard both, whoever came first is the writer
+			started.Done()
+			started.Wait()
+		}
+		return n
+	})
+	each := rig.Query{Expr: "count(count_over_time(m[10s]) == 1) + stddev(last_over_time(m[10s]))", Start: start + 19*second, End: start + raceScrapes*10*second, Step: 10 * second}
+	require.Equal(t, slices.Repeat([]float64{raceQueues}, raceScrapes-1), c.Check(each).Values(), "every scrape after the first has all the queues of one replica")
+}
+
+// The replicas send from opposite ends with nothing to hold them together, so that both win some.
 func TestReplicasThatFillOneHoleStoreEachScrapeOnce(t *testing.T) {
 	rig.Parallel(t)
-	const scrapes, queues = 60, 3
-	c, start := rig.Start(t, rig.Options{Gateways: 2}), rig.Now(minute)-hour
-	var senders sync.WaitGroup
-	for i := range 2 * queues {
-		replica, queue := int64(i%2), i/2
-		s := sender(c, (i%2+queue)%2, fmt.Sprintf("pair=p&replica=%d", replica))
-		senders.Go(func() {
-			for n := range int64(scrapes) {
-				if i == 0 && n == 5 {
-					c.Nodes[0].Kill()
-				}
-				at := start + []int64{n, scrapes - 1 - n}[replica]*10*second + replica
-				sample := rig.Series(fmt.Sprintf(`m{queue="%d"}`, queue), at, at, 1, func(int) float64 { return float64(replica) })
-				for s.TryWrite(sample).Code == http.StatusServiceUnavailable && t.Context().Err() == nil {
-					continue
-				}
-			}
-		})
-	}
-	senders.Wait()
-	require.Equal(t, scrapes*queues, checkSamples(c.Client, "m", start, start+scrapes*10*second, second))
-	each := rig.Query{Expr: "count(count_over_time(m[10s]) == 1)", Start: start + 9*second, End: start + scrapes*10*second, Step: 10 * second}
-	require.Equal(t, slices.Repeat([]float64{queues}, scrapes), c.Check(each).Values())
+	c, start := race(t, func(replica, n int64) int64 { return []int64{n, raceScrapes - 1 - n}[replica] })
+	each := rig.Query{Expr: "count(count_over_time(m[10s]) == 1)", Start: start + 9*second, End: start + raceScrapes*10*second, Step: 10 * second}
+	require.Equal(t, slices.Repeat([]float64{raceQueues}, raceScrapes), c.Check(each).Values())
 }

@@ -78,9 +78,12 @@ func (r *replica) measure(gap int64) {
 // many follow each other.
 func (p *Series) ceiling(r *replica) int64 {
 	ceiling := int64(math.MaxInt64)
+	if r.id != p.writer || !r.steady {
+		return ceiling
+	}
 	for i := range p.replicas {
 		other := &p.replicas[i]
-		if r.id == p.writer && r.steady && other != r && other.id != 0 && other.steady && p.newest.T-other.last.T <= longestInterval {
+		if other != r && other.id != 0 && other.steady && p.newest.T-other.last.T <= longestInterval {
 			ceiling = min(ceiling, max(r.interval, other.interval))
 		}
 	}
