@@ -1,0 +1,15 @@
+// Package knownbug marks a test as expected to fail, for a bug that the README's known issues list.
+package knownbug
+
+import "testing"
+
+// Open ends a test of the open bug called name. The test sets its case up as any other does, so a broken setup still
+// fails it, and hands over how the system broke its promise. If broken is nil the bug is gone, and the test fails.
+func Open(t testing.TB, name string, broken error) {
+	t.Helper()
+	if broken == nil {
+		t.Errorf("the known bug %s is gone: assert the right behaviour here, and remove its line from the README", name)
+		return
+	}
+	t.Logf("expected failure, the known bug %s: %v", name, broken)
+}
