@@ -40,7 +40,7 @@ type Method struct {
 const MaxPayload = 1 << 30
 
 const (
-	frameVersion = 4
+	frameVersion = 5
 	headerSize   = 27 // version, kind, length of the method's name, id (8), length of the payload (4), checksum (4), cluster (8)
 
 	tlsHandshake = 22 // the first byte of a peer that has a secret
