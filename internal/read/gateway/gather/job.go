@@ -21,8 +21,9 @@ type job struct {
 	loyal   bool   // it keeps to the one that the seed ranks highest
 	bundled bool   // the shards of a bundle should go to one node
 
-	state []shardState
-	left  int // shards with no accepted reply; 0 also once the job has been given up
+	givenUp bool
+	state   []shardState
+	left    int // shards with no accepted reply; 0 also once the job has been given up
 	// tried holds the replicas that need not be asked for a shard again for now, with what they said.
 	tried map[attempt]outcome
 }

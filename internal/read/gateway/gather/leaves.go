@@ -197,6 +197,7 @@ type leafRead struct {
 	replies    *partial.Replies
 	table      *partial.Table
 	tableBytes int
+	charged    int            // for its replies and its result
 	sieve      *partial.Sieve // outlives a source, since it is right for any
 	ticket     *ticket        // set while it waits for a shared round
 	alone      bool           // it has had a shared round, a failed source or a sieve, and joins no round
@@ -207,6 +208,20 @@ type leafRead struct {
 	doubted    bool           // a guess has failed
 }
 
+// charge counts memory that leaf i holds until it starts again.
+func (l *leaves) charge(i, bytes int) error {
+	if bytes == 0 {
+		return nil
+	}
+	l.reads[i].charged += bytes
+	return l.q.Charge(bytes)
+}
+
+// finishReplies turns the replies of leaf i into its result.
+func (l *leaves) finishReplies(i int) (partial.Result, error) {
+	return l.reads[i].replies.Finish(l.q.AnyOrder, func(bytes int) error { return l.charge(i, bytes) })
+}
+
 // start begins leaf i afresh, from its next source. It returns nil if there is nothing to ask.
 func (l *leaves) start(i int) *job {
 	rd, state, a := &l.q.Reads[i], &l.reads[i], &l.answers[i]
@@ -214,7 +229,7 @@ func (l *leaves) start(i int) *job {
 		Evidence: Evidence{Cover: rd.Cover, Applied: math.MaxUint64, From: math.MinInt64, To: math.MaxInt64},
 		Miss:     a.Miss, Unsketchable: a.Unsketchable, Oldest: math.MaxInt64, Floor: math.MinInt64,
 	}
-	if rd.Cover.N == 0 {
+	if _ = l.charge(i, -state.charged); rd.Cover.N == 0 { // Giving back cannot fail.
 		return nil
 	}
 	if len(state.candidates) > 0 {
@@ -297,7 +312,7 @@ func (l *leaves) finish() (again []*job, err error) {
 				continue
 			}
 		case state.replies != nil:
-			a.Result, err = state.replies.Finish(l.q.AnyOrder, l.q.Charge)
+			a.Result, err = l.finishReplies(i)
 		case state.table != nil:
 			a.Result, err = state.table.Finish()
 		default:
@@ -382,14 +397,14 @@ func (l *leaves) accept(it item, reply *shardapi.Answer, resp *shardapi.Response
 		state.bundles.add(reply.Shards)
 	}
 	if state.replies != nil && state.kept != nil {
-		return l.q.Charge(state.replies.AddPieces(reply.Pieces))
+		return l.charge(it.job.id, state.replies.AddPieces(reply.Pieces))
 	}
 	if state.replies != nil && len(reply.Table) > 0 {
 		bytes, err := state.replies.Add(reply.Table)
 		if err = cmp.Or(err, state.replies.AddSpans(reply.Spans)); err != nil {
 			return fmt.Errorf("merging %s: %w", state.leaf, err)
 		}
-		return l.q.Charge(bytes + 4*len(reply.Spans))
+		return l.charge(it.job.id, bytes+4*len(reply.Spans))
 	}
 	if state.table == nil || len(reply.Table) == 0 {
 		return nil
@@ -399,5 +414,5 @@ func (l *leaves) accept(it item, reply *shardapi.Answer, resp *shardapi.Response
 	}
 	before := state.tableBytes
 	state.tableBytes = max(before, state.table.Bytes())
-	return l.q.Charge(state.tableBytes - before)
+	return l.charge(it.job.id, state.tableBytes-before)
 }

@@ -1,6 +1,7 @@
 package gather
 
 import (
+	"slices"
 	"time"
 
 	"harborline.example/tidemark/internal/pulse"
@@ -34,7 +35,7 @@ func (r *round) fetchOffers() error {
 	var bytes, known, unknown int
 	for _, c := range r.flying {
 		switch o := c.offer.Load(); {
-		case c.overdue:
+		case c.overdue || c.wasteful():
 		case o == nil:
 			unknown++
 		default:
@@ -49,12 +50,39 @@ func (r *round) fetchOffers() error {
 		return nil
 	}
 	for _, c := range r.flying {
-		if o := c.offer.Load(); o != nil && !c.fetched {
+		if o := c.offer.Load(); o != nil && !c.fetched && !c.wasteful() {
 			c.fetched, r.offers.fetched = true, r.offers.fetched+o.Size
 			o.Fetch(r.offers.transfer.Add(o.Size, whole))
 		}
 	}
 	return nil
+}
+
+// wasteful reports whether some of c's reply is from a source that has been given up.
+func (c *call) wasteful() bool {
+	return slices.ContainsFunc(c.items, func(it item) bool { return it.job.givenUp })
+}
+
+// dropWasteful ends such calls once their replies prove large, since the query may have no room for two readings of a leaf.
+// Their other reads are asked for again. It reports whether it ended any.
+func (r *round) dropWasteful() bool {
+	had := len(r.flying)
+	r.flying = slices.DeleteFunc(r.flying, func(c *call) bool {
+		if c.dropped = c.offer.Load() != nil && c.wasteful(); !c.dropped {
+			return false
+		}
+		for _, it := range c.items {
+			for _, i := range it.shards {
+				delete(it.job.tried, attempt{i, c.peer})
+				it.job.release(c, i)
+			}
+		}
+		if c.end(); c.fetched {
+			r.offers.transfer.Arrived(c.offer.Load().Size)
+		}
+		return true
+	})
+	return len(r.flying) < had
 }
 
 // reserve sets what is charged for replies that have not arrived.

@@ -115,6 +115,9 @@ func (r *round) run(ctx context.Context) error {
 			r.g.usual.note(r.seed, r.slowestSmall)
 			return nil
 		}
+		if r.dropWasteful() {
+			continue
+		}
 		if r.hedged {
 			r.dropNeedless()
 		}
@@ -174,7 +177,7 @@ func (r *round) dispatch() error {
 				choices = append(choices, c)
 			case hope:
 			case j.summary:
-				j.left, choices = 0, choices[:first]
+				j.left, j.givenUp, choices = 0, true, choices[:first]
 				if next := r.proto.giveUp(j, j.shards[i], why); next != nil {
 					r.jobs = append(r.jobs, next)
 				}

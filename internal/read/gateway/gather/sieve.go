@@ -34,7 +34,7 @@ func (l *leaves) finishSifted(i int) (again bool, err error) {
 	state, a := &l.reads[i], &l.answers[i]
 	if state.sieve.Advises() {
 		state.sieve, err = state.replies.NextSieve()
-	} else if a.Result, err = state.replies.Finish(l.q.AnyOrder, l.q.Charge); errors.Is(err, partial.ErrBand) {
+	} else if a.Result, err = l.finishReplies(i); errors.Is(err, partial.ErrBand) {
 		state.sieve, err = state.sieve.Retry(), nil
 	} else {
 		return false, err
@@ -42,7 +42,6 @@ func (l *leaves) finishSifted(i int) (again bool, err error) {
 	if err != nil {
 		return false, err
 	}
-	_ = l.q.Charge(-state.replies.Bytes()) // Giving back cannot fail.
 	if a.Summary != nil {
 		state.candidates = append([]*plan.Summary{a.Summary}, state.candidates...)
 	}

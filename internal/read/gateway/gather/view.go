@@ -214,5 +214,5 @@ func (l *leaves) takeShare(i int, t *ticket) error {
 	}
 	picked, of := t.union.foldInto(state.table, t.pick), int64(max(t.union.table.Len(), 1))
 	a.Series, a.Samples = (all.Series*picked+of-1)/of, all.Samples*picked/of
-	return l.q.Charge(state.table.Bytes())
+	return l.charge(i, state.table.Bytes())
 }
