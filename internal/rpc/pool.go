@@ -188,6 +188,8 @@ func (l *link) readReplies(conn net.Conn, counts *traffic) error {
 		}
 		counts.received(f)
 		switch {
+		case f.kind == kindPing:
+			l.out.post(f)
 		case f.kind == kindOffer:
 			size, ok := offeredSize(f)
 			if !ok {

@@ -77,6 +77,7 @@ const (
 	kindOffer // the payload is the size of a reply (4)
 	kindPull  // asks for an offered reply's next piece
 	kindPiece
+	kindPing // asks the caller for another, to show that it is running
 )
 
 type frame struct {
@@ -110,7 +111,7 @@ func readFrameInto(r *bufio.Reader, place func(id uint64) []byte) (frame, error)
 	if h[0] > 0 && h[0] < ' ' && h[0] != frameVersion && h[0] != tlsHandshake {
 		return frame{}, fmt.Errorf("%w: it speaks version %d, and this build %d", errOtherBuild, h[0], frameVersion)
 	}
-	if h[0] != frameVersion || f.kind > kindPiece || size > MaxPayload {
+	if h[0] != frameVersion || f.kind > kindPing || size > MaxPayload {
 		return frame{}, fmt.Errorf("%w: not a Tidemark frame of version %d", wire.ErrMalformed, frameVersion)
 	}
 	if h, err = r.Peek(headerSize + nameLen); err != nil {

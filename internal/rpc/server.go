@@ -145,7 +145,9 @@ func (s *Server) serve(raw *socket) {
 			return
 		}
 		s.traffic.received(f)
+		peer.heard.Store(true)
 		switch f.kind {
+		case kindPing:
 		case kindMessage:
 			if h, ok := s.receivers.Load(f.method); ok && !s.foreign(f) {
 				h.(func([]byte))(f.payload)
@@ -178,6 +180,10 @@ func (s *Server) begin(ctx context.Context, peer *session, call frame) {
 	case h.accept != nil:
 		h.accept(call.payload, func(reply []byte, err error) { peer.post(s.replyTo(id, reply, err)) })
 	default:
+		if h.lane == Read && !peer.watched {
+			peer.watched = true
+			s.running.Go(func() { peer.watch(ctx) })
+		}
 		ctx, cancel := context.WithCancel(ctx)
 		peer.calls.Store(id, cancel)
 		s.run(func() {
