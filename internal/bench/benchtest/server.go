@@ -56,6 +56,8 @@ func Start(t testing.TB, options Options) *Server {
 	settings.OutOfOrderTimeWindow = (24 * time.Hour).Milliseconds()
 	db, err := tsdb.Open(t.TempDir(), nil, nil, settings, nil)
 	require.NoError(t, err)
+	// A compaction drops some of the old samples that are appended while it runs, and hours of history start one.
+	db.DisableCompactions()
 	s := &Server{DB: db, Mux: http.NewServeMux(), options: options, engine: promql.NewEngine(promql.EngineOpts{
 		MaxSamples: math.MaxInt32, Timeout: time.Minute, Parser: parser.NewParser(parser.Options{}),
 	})}

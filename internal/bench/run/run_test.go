@@ -57,7 +57,8 @@ func TestAThinPastIsLoadedAndChecked(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
-			cfg := small(benchtest.Start(t, c.store))
+			server := benchtest.Start(t, c.store)
+			cfg := small(server)
 			cfg.Past, cfg.PastEvery, cfg.PastMetric = 5*time.Hour, 2*time.Minute, c.metric
 			var verdict check.Verdict
 			cfg.Beside = func(ctx context.Context, s *Session) error {
@@ -76,6 +77,7 @@ func TestAThinPastIsLoadedAndChecked(t *testing.T) {
 				require.NotEmpty(t, verdict.Mismatch)
 				return
 			}
+			require.Empty(t, server.DB.Blocks(), "a compaction during the load can drop samples")
 			require.Empty(t, verdict.Mismatch)
 			require.Equal(t, 31, verdict.Steps)
 			require.Greater(t, verdict.Points, 30)
