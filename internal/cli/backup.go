@@ -116,16 +116,16 @@ func (cmd backupCmd) Run(c console) error {
 
 // loadRange is the times that a restore or an import loads.
 type loadRange struct {
-	From instant `env:"-" help:"Leave out earlier samples. Without it, nothing is written if any sample is past the cluster's retention."`
-	To   instant `env:"-" help:"Leave out later samples."`
+	From boundary `env:"-" help:"Leave out earlier samples. Without it, nothing is written if any sample is past the cluster's retention."`
+	To   boundary `env:"-" help:"Leave out later samples."`
 }
 
 func (r loadRange) span() backup.Span {
 	s := backup.AllTime
-	if !r.From.at.IsZero() {
+	if r.From.given {
 		s.From = r.From.at.UnixMilli()
 	}
-	if !r.To.at.IsZero() {
+	if r.To.given {
 		s.To = r.To.at.UnixMilli()
 	}
 	return s

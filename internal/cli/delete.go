@@ -20,8 +20,8 @@ const previewCounts, previewShows = 100_000, 10
 type deleteCmd struct {
 	remote
 	Selectors []string `arg:"" name:"selector" sep:"none" help:"Series to delete, such as 'http_requests_total{job=\"test\"}'."`
-	Start     instant  `env:"-" placeholder:"TIME" help:"Keep the samples before this time."`
-	End       instant  `env:"-" placeholder:"TIME" help:"Keep the samples after this time."`
+	Start     boundary `env:"-" placeholder:"TIME" help:"Keep the samples before this time."`
+	End       boundary `env:"-" placeholder:"TIME" help:"Keep the samples after this time."`
 	Yes       bool     `env:"-" help:"Delete them, for good. Without it, the command only says what would go."`
 }
 
@@ -38,9 +38,9 @@ func (cmd deleteCmd) Run(c console) error {
 	form, span := url.Values{"match[]": cmd.Selectors}, ""
 	for _, bound := range []struct {
 		name, word string
-		at         time.Time
-	}{{"start", "from", cmd.Start.at}, {"end", "up to", cmd.End.at}} {
-		if !bound.at.IsZero() {
+		boundary
+	}{{"start", "from", cmd.Start}, {"end", "up to", cmd.End}} {
+		if bound.given {
 			form.Set(bound.name, bound.at.Format(time.RFC3339Nano))
 			span += fmt.Sprintf(" %s %s", bound.word, timeText(bound.at.UnixMilli()))
 		}

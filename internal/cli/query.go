@@ -38,7 +38,7 @@ func (q queryArgs) Validate(k *kong.Context) error {
 
 func (q queryArgs) form() url.Values {
 	form, end := url.Values{"query": {q.Query}}, q.Time.at
-	if end.IsZero() {
+	if !q.Time.given {
 		end = time.Now()
 	}
 	seconds := func(ms int64) []string { return []string{strconv.FormatFloat(float64(ms)/1000, 'f', 3, 64)} }

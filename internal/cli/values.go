@@ -7,7 +7,6 @@ import (
 	"os"
 	"strconv"
 	"strings"
-	"time"
 )
 
 // tidyEnvironment trims our variables, since a secret that ends in its file's line break would match nobody's, and unsets
@@ -55,23 +54,4 @@ func (c *count) UnmarshalText(text []byte) error {
 		return fmt.Errorf("%q is not a number of at least 1", text)
 	}
 	return nil
-}
-
-// instant is a time as the HTTP API takes it, or as our tables print it.
-type instant struct{ at time.Time }
-
-// lastSecond ends the year 9999. A larger number is likely to be in milliseconds.
-const lastSecond = 253402300799
-
-func (t *instant) UnmarshalText(text []byte) (err error) {
-	if seconds, err := strconv.ParseFloat(string(text), 64); err == nil && math.Abs(seconds) <= lastSecond {
-		t.at = time.UnixMilli(int64(math.Round(1000 * seconds)))
-		return nil
-	}
-	for _, layout := range []string{time.RFC3339, time.DateTime} {
-		if t.at, err = time.ParseInLocation(layout, string(text), time.Local); err == nil {
-			return nil
-		}
-	}
-	return fmt.Errorf(`%q is not a time like 2027-01-31T15:04:05Z, "2027-01-31 15:04:05" (local), or Unix seconds`, text)
 }
