@@ -4,6 +4,7 @@ import (
 	"net"
 	"os/exec"
 	"runtime"
+	"slices"
 	"strconv"
 	"strings"
 	"testing"
@@ -12,6 +13,7 @@ import (
 
 	"harborline.example/tidemark/e2e/rig"
 	"harborline.example/tidemark/internal/bench/fleet"
+	"harborline.example/tidemark/internal/cluster"
 )
 
 func TestTheFleetScriptStartsRestartsAndStopsMembers(t *testing.T) {
@@ -44,11 +46,24 @@ func TestTheFleetScriptStartsRestartsAndStopsMembers(t *testing.T) {
 	}
 	c := rig.NewClient(t, "http://"+at(2))
 	c.AwaitHealthy()
+	pids := func() (list []int) {
+		for _, m := range c.Status().Members {
+			if m.Role == cluster.Node {
+				list = append(list, m.PID)
+			}
+		}
+		return list
+	}
 	now := rig.Now(rig.Second)
 	c.Write(rig.Series(`kept{job="a"}`, now-rig.Minute, now, rig.Second, func(i int) float64 { return float64(i) }))
 
+	before := pids()
+	dir += "/"
 	script("start", "node")
 	script("restart", "node")
+	rig.Until(t, "every node is a new process", func() bool {
+		return !slices.ContainsFunc(pids(), func(pid int) bool { return slices.Contains(before, pid) })
+	})
 	require.True(t, strings.HasPrefix(script("usage", "node"), "node 3 "))
 	require.NotEmpty(t, c.Check(rig.Query{Expr: "kept", End: now}).Values())
 
