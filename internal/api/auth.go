@@ -30,6 +30,7 @@ func (s Scope) String() string { return [...]string{"public", "read", "write", "
 type Tokens map[Scope][]string
 
 // ParseTokens reads lines of a scope's name and a token. Its errors quote nothing, since any word may be a secret.
+// A text of comments alone has no tokens. An empty one is an error, since that is how a file looks while it is replaced.
 func ParseTokens(text string) (Tokens, error) {
 	tokens := Tokens{}
 	for i, line := range strings.Split(text, "\n") {
@@ -43,8 +44,8 @@ func ParseTokens(text string) (Tokens, error) {
 		}
 		tokens[scope] = append(tokens[scope], words[1])
 	}
-	if len(tokens) == 0 {
-		return nil, errors.New("it holds no token")
+	if strings.TrimSpace(text) == "" {
+		return nil, errors.New("it is empty")
 	}
 	return tokens, nil
 }
@@ -79,8 +80,9 @@ func (g *guard) admit(w http.ResponseWriter, r *http.Request, scope Scope) bool 
 		return false
 	}
 	forbid := func(why string) bool { return deny(failure{http.StatusForbidden, "forbidden", why}) }
-	if scope >= Write && g.origins.Check(r) != nil {
-		return forbid("cross-site requests may not change anything")
+	// The check lets every GET pass, but that of an admin route starts work too.
+	if scope >= Write && g.origins.Check(&http.Request{Method: http.MethodPost, Host: r.Host, Header: r.Header, URL: r.URL}) != nil {
+		return forbid("cross-site requests may not use this route")
 	}
 	if scope == Public {
 		return true
@@ -104,11 +106,9 @@ func tokenOf(r *http.Request) string {
 	return password
 }
 
-// rebound reports whether a web page reached a loopback listener under a public
-// name. After DNS rebinding such a page passes for same-origin.
+// rebound reports whether a web page reached us under a name. After DNS rebinding such a page passes for same-origin.
 func rebound(r *http.Request) bool {
-	local, _ := r.Context().Value(http.LocalAddrContextKey).(*net.TCPAddr)
-	if local == nil || !local.IP.IsLoopback() || r.Header.Get("Origin")+r.Header.Get("Referer") == "" {
+	if r.Header.Get("Origin")+r.Header.Get("Referer") == "" {
 		return false
 	}
 	host := (&url.URL{Host: r.Host}).Hostname()

@@ -55,8 +55,8 @@ func (w *watched[T]) parseFiles(texts []string, err error) (value T, _ error) {
 	return value, nil
 }
 
-// watch reads the files every second until ctx ends. A change counts once two reads agree, so that a file which is half
-// written does not. A nil watched is never broken.
+// watch reads the files every second until ctx ends. A change counts at the read after the one that shows it, so that a file
+// which is half written does not, and one that keeps changing does. A nil watched is never broken.
 func (w *watched[T]) watch(ctx context.Context, what string, log *slog.Logger, reg prometheus.Registerer) {
 	broken := promauto.With(reg).NewGauge(prometheus.GaugeOpts{
 		Name: "tidemark_credentials_broken", Help: "1 while the token file or the certificate cannot be used, and the old one stays in use.",
@@ -65,10 +65,10 @@ func (w *watched[T]) watch(ctx context.Context, what string, log *slog.Logger, r
 	if w == nil {
 		return
 	}
-	for judged, last := w.first, w.first; pulse.Sleep(ctx, pulse.Until(time.Second)); {
+	for judged, shown := w.first, false; pulse.Sleep(ctx, pulse.Until(time.Second)); {
 		texts, err := w.read()
-		settled := slices.Equal(texts, last)
-		if last = texts; !settled || slices.Equal(texts, judged) {
+		changed := !slices.Equal(texts, judged)
+		if shown = changed && !shown; shown || !changed {
 			continue
 		}
 		judged = texts

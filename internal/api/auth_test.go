@@ -1,0 +1,27 @@
+package api
+
+import (
+	"net/http"
+	"net/http/httptest"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+)
+
+func TestAnotherSitesPageCannotUseAnAdminRoute(t *testing.T) {
+	for name, c := range map[string]struct {
+		method, host, origin, site string
+		admitted                   bool
+	}{
+		"a rebound name":       {http.MethodPost, "page.example:9290", "http://page.example:9290", "same-origin", false},
+		"a cross-site GET":     {http.MethodGet, "192.0.2.1:9290", "", "cross-site", false},
+		"the status page":      {http.MethodPost, "192.0.2.1:9290", "http://192.0.2.1:9290", "same-origin", true},
+		"the address bar":      {http.MethodGet, "192.0.2.1:9290", "", "none", true},
+		"a program, by a name": {http.MethodPost, "metrics.example:9290", "", "", true},
+	} {
+		r := httptest.NewRequest(c.method, "http://"+c.host+"/api/v1/admin/backup", nil)
+		r.Header.Set("Origin", c.origin)
+		r.Header.Set("Sec-Fetch-Site", c.site)
+		require.Equal(t, c.admitted, new(guard).admit(httptest.NewRecorder(), r, Admin), name)
+	}
+}
