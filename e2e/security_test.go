@@ -10,15 +10,18 @@ import (
 	"net/http"
 	"net/http/httptest"
 	"os"
+	"os/exec"
 	"path/filepath"
 	"regexp"
 	"slices"
+	"strconv"
 	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/require"
 
 	"harborline.example/tidemark/e2e/rig"
+	"harborline.example/tidemark/internal/bench/fleet"
 )
 
 // Each of these must end before it opens a port.
@@ -159,4 +162,23 @@ func TestStrangersCannotJoin(t *testing.T) {
 	require.Len(t, c.Status().Members, 3)
 	c.Write(tick("unharmed", rig.Now(1))...)
 	c.Check(rig.Query{Expr: "unharmed"})
+}
+
+func TestACommandLineDoesNotLetAStrangerIntoUp(t *testing.T) {
+	rig.Parallel(t)
+	c := rig.Up(t, t.TempDir(), "--nodes", "1", "--shards", "4")
+	shown, err := exec.Command("ps", "-ww", "-o", "args=", "-p", strconv.Itoa(c.Status().Members[1].PID)).Output()
+	require.NoError(t, err)
+	args := strings.Fields(string(shown))
+	listen, err := rig.Ports().Next(1)
+	require.NoError(t, err)
+	stranger := &fleet.Process{ID: "stranger", HTTP: listen, Dir: t.TempDir(), LogPath: filepath.Join(t.TempDir(), "stranger.log")}
+	stranger.Args = []string{rig.Program(), "gateway", "--supervised", "--data", stranger.Dir, "--listen", listen, "--cluster-listen", "127.0.0.1:0"}
+	for _, flag := range []string{"--controllers", "--realm"} {
+		stranger.Args = append(stranger.Args, flag, args[slices.Index(args, flag)+1])
+	}
+	require.NoError(t, stranger.Start())
+	defer stranger.Kill()
+	rig.Until(t, "it is in, or says why not", func() bool { return strings.Contains(stranger.Log(), "secret") || len(c.Status().Members) > 3 })
+	require.Len(t, c.Status().Members, 3)
 }

@@ -74,7 +74,8 @@ func (cmd *upCmd) prepare() (err error) {
 	if cmd.program, err = os.Executable(); err != nil {
 		return err
 	}
-	cmd.realm = rand.Text()
+	// Every local user can read the realm from a member's command line, so only a secret keeps them out.
+	cmd.realm, cmd.Secret = rand.Text(), cmp.Or(cmd.Secret, rand.Text()+rand.Text())
 	cmd.memory, err = cmd.Memory.orDefault()
 	return err
 }
@@ -94,7 +95,7 @@ func (cmd *upCmd) Run(c console) (err error) {
 		Dir: cmd.Data, Counts: local.Counts{Nodes: int(cmd.Nodes), Gateways: int(cmd.Gateways), Controllers: cmd.Controllers},
 		GatewayPort: cmd.port, Command: cmd.command, Ready: cmd.ready, Out: c.out,
 		OnReady: func(ctx context.Context, all []local.Slot) error {
-			m, err := member.SavedMap(filepath.Join(cmd.Data, string(local.OfRole(all, cluster.Gateway)[0].ID)))
+			m, err := cmd.savedMap(all)
 			if err != nil {
 				return err
 			}
@@ -124,7 +125,6 @@ func (cmd *upCmd) url(i int) string {
 }
 
 func (cmd *upCmd) greet(out io.Writer, all []local.Slot, retention int64) {
-	retention = max(retention, cmd.retention().Milliseconds()) // the gateway may not have heard of a raise yet
 	nodes, gateways := len(local.OfRole(all, cluster.Node)), len(local.OfRole(all, cluster.Gateway))
 	fmt.Fprintf(out, "Tidemark is ready at %s\n", cmd.url(0))
 	fmt.Fprintf(out, "  remote write  %s/api/v1/write\n", cmd.url(0))
@@ -132,6 +132,8 @@ func (cmd *upCmd) greet(out io.Writer, all []local.Slot, retention int64) {
 	fmt.Fprintf(out, "  data, logs    %s (samples are kept for %s)\n", cmd.Data, lengthText(retention))
 	if cmd.Retention != nil && cmd.retention().Milliseconds() < retention {
 		fmt.Fprintf(out, "--retention does not lower the retention of a cluster that exists. `tidemark retention %s` does.\n", cmd.Retention)
+	} else if cmd.retention().Milliseconds() > retention {
+		fmt.Fprintf(out, "A --retention that was left in place does not undo `tidemark retention`. `tidemark retention %s` does.\n", cmd.Retention)
 	}
 	if nodes < 3 {
 		fmt.Fprintf(out, "With fewer than three nodes there is %s, and the cluster does not survive the loss of a node.\n",
@@ -157,7 +159,21 @@ func (cmd *upCmd) ready(ctx context.Context, all []local.Slot) error {
 			return errors.New(strings.TrimSpace(string(why)))
 		}
 	}
-	return nil
+	m, err := cmd.savedMap(all)
+	if err != nil {
+		return err
+	}
+	for _, c := range local.OfRole(all, cluster.Controller) {
+		if m.Members[c.ID].RetentionFlag == cmd.retention().Milliseconds() {
+			return nil
+		}
+	}
+	return errors.New("the gateway has not yet heard what --retention has done")
+}
+
+// savedMap returns the map as the first gateway knows it.
+func (cmd *upCmd) savedMap(all []local.Slot) (*cluster.Map, error) {
+	return member.SavedMap(filepath.Join(cmd.Data, string(local.OfRole(all, cluster.Gateway)[0].ID)))
 }
 
 // command returns the command line of one member. Secrets go through the environment, and nothing else of ours does.
