@@ -14,6 +14,7 @@ import (
 	"github.com/prometheus/prometheus/model/metadata"
 
 	"harborline.example/tidemark/internal/fault"
+	"harborline.example/tidemark/internal/pattern"
 	"harborline.example/tidemark/internal/read/gateway/engine"
 )
 
@@ -28,8 +29,12 @@ func (s *Server) lookup(p *params) (l engine.Lookup, matchErr error) {
 	if len(texts) > maxSelectors {
 		return l, fault.Invalid("more than %d selectors", maxSelectors)
 	}
+	var patterns pattern.Tally
 	for _, text := range texts {
 		if err := checkLength(text); err != nil {
+			return l, err
+		}
+		if err := patterns.AddMatchers(text); err != nil {
 			return l, err
 		}
 		ms, err := s.parser.ParseMetricSelector(text)

@@ -22,6 +22,7 @@ type Listing struct {
 	bytes  int
 	// allLive adds the live series that have no sample in the range.
 	allLive bool
+	between func() error // or nil
 }
 
 // ListNames returns an empty Listing of label names.
@@ -38,6 +39,19 @@ func ListValues(name string) *Listing {
 func (l *Listing) WithAllLive() *Listing {
 	l.allLive = true
 	return l
+}
+
+// Pausing makes List call between now and then, with no lock held, and end if that fails. It returns l.
+func (l *Listing) Pausing(between func() error) *Listing {
+	l.between = between
+	return l
+}
+
+func (l *Listing) pause() error {
+	if l.between == nil {
+		return nil
+	}
+	return l.between()
 }
 
 // All gives what l has found, in no order.
@@ -85,6 +99,12 @@ func (l *Listing) addSeries(text string, live *liveSet, slot uint32) {
 
 // List adds to l the labels of the series that Select would give.
 func (sh *Shard) List(l *Listing, ms []*labels.Matcher, mint, maxt int64) error {
+	if _, rest := sh.divide(ms); len(rest) > 0 {
+		return sh.listEach(l, ms, mint, maxt)
+	}
+	if err := l.pause(); err != nil {
+		return err
+	}
 	live := &sh.live
 	files, mint, err := sh.selectMemory(ms, mint, maxt, func(mint int64) {
 		overlaps := func(slot uint32) bool { return l.allLive || live.at(slot).overlaps(mint, maxt) }
@@ -110,7 +130,9 @@ func (sh *Shard) List(l *Listing, ms []*labels.Matcher, mint, maxt int64) error 
 		})
 	}, func(r *retiree) { r.lset.Range(l.addLabel) })
 	for i := 0; i < len(files) && err == nil; i++ {
-		err = files[i].wrap(files[i].Pairs(ms, mint, maxt, l.addLabel))
+		if err = l.pause(); err == nil {
+			err = files[i].wrap(files[i].Pairs(ms, mint, maxt, l.addLabel))
+		}
 	}
 	return sh.wrap(err)
 }

@@ -5,6 +5,7 @@ import (
 	"math"
 	"slices"
 	"sync"
+	"time"
 	"unsafe"
 
 	"github.com/prometheus/prometheus/model/labels"
@@ -27,6 +28,10 @@ type Selection struct {
 	names            []string      // the labels that are needed, or nil for all
 	liveAs           labels.Labels // unless empty
 	classes          classes
+
+	sieve      *sieve // nil if all the matchers are quick
+	inSlices   bool
+	sliceBegan time.Time
 
 	begun  bool
 	*lists     // nil before the first Next and after the last
@@ -108,8 +113,8 @@ func (sel *Selection) AllLive() *Selection {
 	return sel
 }
 
-// Next appends up to most series, and none only if there are no more.
-func (sel *Selection) Next(dst []Series, most int) (_ []Series, err error) {
+// next is Next for the quick matchers.
+func (sel *Selection) next(dst []Series, most int) (_ []Series, err error) {
 	if !sel.begun {
 		sel.begun, sel.lists = true, spareLists.Get().(*lists)
 		err = sel.begin()
@@ -128,7 +133,9 @@ func (sel *Selection) Next(dst []Series, most int) (_ []Series, err error) {
 		default:
 			clear(sel.ready)
 			if sel.ready, sel.taken = sel.ready[:0], 0; len(sel.catalogs) > 0 {
-				err = sel.readPage()
+				if err = sel.readPage(); err == nil && len(dst)+len(sel.ready) == had && sel.sliceOver() {
+					return dst, ErrUnfinished
+				}
 				continue
 			}
 			spareLists.Put(sel.lists)

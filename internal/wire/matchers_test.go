@@ -19,7 +19,7 @@ func TestRegularExpressionsAreSharedWhileInUse(t *testing.T) {
 	require.Equal(t, `b=~"shared.*"`, read(labels.MatchRegexp, "b").String())
 	require.Eventually(t, func() bool {
 		runtime.GC()
-		_, held := compiled.Load(matcherText{labels.MatchRegexp, "b", "shared.*"})
+		_, held := compiled.Load(MatcherText{labels.MatchRegexp, "b", "shared.*"})
 		return !held
 	}, time.Minute, time.Millisecond)
 	runtime.KeepAlive(first)

@@ -187,24 +187,3 @@ func (r *Reader) SkipLabels() (raw []byte, n int) {
 
 // maxLabelBytes is the longest name or value that labels.Labels holds without panicking.
 const maxLabelBytes = 1<<24 - 1
-
-// Matchers reads what AppendMatchers wrote, compiling regular expressions. The caller must not change them.
-func (r *Reader) Matchers() []*labels.Matcher {
-	var ms []*labels.Matcher
-	for range r.Count() {
-		t, name, value := labels.MatchType(r.Byte()), r.String(), r.String()
-		if t > labels.MatchNotRegexp {
-			r.Failf("matcher type %d", t)
-		}
-		if r.err != nil {
-			return nil
-		}
-		m, err := newMatcher(matcherText{t, name, value})
-		if err != nil {
-			r.Failf("matcher: %v", err)
-			return nil
-		}
-		ms = append(ms, m)
-	}
-	return ms
-}

@@ -135,7 +135,7 @@ func compute(runs []*run, matchers []*labels.Matcher, sc *scratch, between func(
 	var batch []store.Series
 	for {
 		var err error
-		if batch, err = selection.Next(batch[:0], batchSize); err == nil && len(batch) > 0 {
+		if batch, err = selection.NextWith(batch[:0], batchSize, sc.whileWanted(between)); err == nil && len(batch) > 0 {
 			err = ps.add(batch, between)
 		}
 		if err != nil {

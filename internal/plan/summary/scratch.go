@@ -100,6 +100,16 @@ func (sc *scratch) pause() {
 	_ = sc.worker.Pause(sc.ctx) // It fails only once the keeper closes, which ends the work soon.
 }
 
+// whileWanted returns what a slow selection calls between its slices. It ends that once wanted is false or the keeper closes.
+func (sc *scratch) whileWanted(wanted func() bool) func() error {
+	return func() error {
+		if !wanted() || sc.ctx != nil && sc.ctx.Err() != nil {
+			return errFeedLost
+		}
+		return nil
+	}
+}
+
 func (sc *scratch) runnerOf(s *summary) *kernel.Runner {
 	if sc.program != s.program {
 		if sc.runner != nil {

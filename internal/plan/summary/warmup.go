@@ -30,7 +30,7 @@ func (p *part) start(sc *scratch) error {
 	empty := built.members.len() == 0
 	if empty && err == nil && s.window.Step > 0 {
 		var past []store.Series
-		past, err = sh.Selection(s.leaf.Matchers, start-s.leaf.Reach+1, horizon).Next(nil, 1)
+		past, err = sh.Selection(s.leaf.Matchers, start-s.leaf.Reach+1, horizon).NextWith(nil, 1, p.whileKept(sc, sc.pause))
 		empty = len(past) == 0
 	}
 
@@ -56,6 +56,10 @@ func (p *part) start(sc *scratch) error {
 	return p.seal(sc, false)
 }
 
+func (p *part) whileKept(sc *scratch, between func()) func() error {
+	return sc.whileWanted(func() bool { between(); return !p.summary.gone.Load() })
+}
+
 // adoptLocked makes members of the selected series that are none. They get the part's watermark. The samples of the dead matter
 // only from oldest on.
 func (p *part) adoptLocked(selection *store.Selection, oldest int64, sc *scratch, between func()) error {
@@ -72,7 +76,7 @@ func (p *part) adoptLocked(selection *store.Selection, oldest int64, sc *scratch
 	}
 	for first := true; ; first = false {
 		var err error
-		if batch, err = selection.Next(batch[:0], reviewBatch); err != nil || len(batch) == 0 {
+		if batch, err = selection.NextWith(batch[:0], reviewBatch, p.whileKept(sc, between)); err != nil || len(batch) == 0 {
 			return err
 		}
 		if first && !f.follow() { // It must have seen the births first, or it would take them for new.

@@ -151,6 +151,18 @@ func (m *Metric) Select(ms []*labels.Matcher, src Source, visit func(slot uint32
 	}
 }
 
+// Values returns the most values of a label that Select tries a matcher on, and their length.
+func (m *Metric) Values(label string, src Source) (values, bytes int) {
+	if len(m.Slots) > scanLimit {
+		c := m.column(Key{Label: label}, src)
+		return len(c.values), len(c.texts)
+	}
+	for _, slot := range m.Slots {
+		bytes += len(src.Value(slot, label))
+	}
+	return len(m.Slots), bytes
+}
+
 // Distinct offers matching series with their values of key, which last only for the call. Once offer has returned true
 // for a value, it may skip the others that have it.
 func (m *Metric) Distinct(key Key, ms []*labels.Matcher, src Source, offer func(text string, slot uint32) bool) {

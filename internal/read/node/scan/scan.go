@@ -24,7 +24,7 @@ type Cost struct{ Series, Samples int64 }
 func Into(ctx context.Context, t *partial.Table, sh *store.Shard, l *leaf.Leaf, g leaf.Grid) (total Cost, err error) {
 	var series []store.Series
 	for sel := Selection(sh, l, g); ; {
-		if series, err = sel.Next(series[:0], batchLen); err != nil || len(series) == 0 {
+		if series, err = sel.NextWith(series[:0], batchLen, ctx.Err); err != nil || len(series) == 0 {
 			return total, err
 		}
 		cost, err := Series(ctx, t, sh, series, l, g)

@@ -1,6 +1,7 @@
 package serve
 
 import (
+	"context"
 	"time"
 
 	"harborline.example/tidemark/internal/inspect/cardinality"
@@ -13,7 +14,7 @@ import (
 func (q *query) countSeries(req *shardapi.LookupRequest) ([]byte, []shardapi.Attest, error) {
 	now := time.UnixMilli(req.End)
 	counters, attests, err := collect(q, asksOf(req.Shards), func() *job { return &job{} },
-		func(own []*cardinality.Counter, src *source, _ []store.Series) ([]*cardinality.Counter, error) {
+		func(_ context.Context, own []*cardinality.Counter, src *source, _ []store.Series) ([]*cardinality.Counter, error) {
 			if own == nil {
 				own = append(own, cardinality.NewCounter(req.End))
 			}

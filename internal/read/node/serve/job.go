@@ -23,7 +23,7 @@ type work func(ctx context.Context, src *source, series []store.Series) error
 
 // A selection gives out a shard's series, a few at a time.
 type selection interface {
-	// Next appends about so many series, and none at the end.
+	// Next appends about so many series, and none at the end. It may return store.ErrUnfinished.
 	Next(dst []store.Series, most int) ([]store.Series, error)
 	Left() int    // about how many are still to come
 	Bytes() int64 // that it holds
@@ -37,6 +37,7 @@ type job struct {
 	// newWorker is called for each worker, never for two at once.
 	newWorker func() work
 	alone     bool // it takes no helpers
+	unlocked  bool // its work holds no lock when it asks its context, and so may wait for a turn there
 
 	query   *query
 	helpers sync.WaitGroup
@@ -88,13 +89,16 @@ func (j *job) work(w *sched.Worker, do work) {
 		if c == nil {
 			return
 		}
-		if j.selectFrom == nil {
-			j.fail(c.src, do(ctx.Context, c.src, nil))
-			continue
-		}
 		var err error
-		if series, err = j.next(c, series[:0]); err == nil && len(series) > 0 {
-			err = do(ctx, c.src, series)
+		switch {
+		case j.selectFrom != nil:
+			if series, err = j.next(c, series[:0]); err == nil && len(series) > 0 {
+				err = do(ctx, c.src, series)
+			}
+		case j.unlocked:
+			err = do(ctx, c.src, nil)
+		default:
+			err = do(ctx.Context, c.src, nil)
 		}
 		j.fail(c.src, err)
 	}
@@ -162,8 +166,10 @@ func (j *job) next(c *cursor, dst []store.Series) ([]store.Series, error) {
 		opened, c.sel = time.Now(), j.selectFrom(c.src)
 	}
 	dst, err := c.sel.Next(dst, j.batch())
-	bytes := c.sel.Bytes()
-	if len(dst) == 0 {
+	bytes, ended := c.sel.Bytes(), len(dst) == 0
+	if errors.Is(err, store.ErrUnfinished) {
+		err, ended = nil, false
+	} else if ended {
 		bytes = 0
 	}
 	if err == nil {
@@ -174,7 +180,7 @@ func (j *job) next(c *cursor, dst []store.Series) ([]store.Series, error) {
 	if !opened.IsZero() {
 		j.before += time.Since(opened) // That does not grow with the series to come.
 	}
-	if j.done, c.left, c.users = j.done+len(dst), c.sel.Left(), c.users-1; len(dst) == 0 {
+	if j.done, c.left, c.users = j.done+len(dst), c.sel.Left(), c.users-1; ended {
 		j.open = slices.DeleteFunc(j.open, func(o *cursor) bool { return o == c })
 	}
 	return dst, err

@@ -191,7 +191,7 @@ func (q *query) exact(rd *shardapi.Read, sources []source) ([]*builder, error) {
 		defer sources[i].sharer.Leave()
 	}
 	newJob := func() *job {
-		return &job{steps: g.N, selectFrom: func(src *source) selection { return src.sharer.Start(scan.Selection(src.Shard, l, g)) }}
+		return &job{steps: g.N, selectFrom: func(src *source) selection { return src.sharer.Start(scan.Selection(src.Shard, l, g).InSlices()) }}
 	}
 	return q.build(newJob, func() *partial.Table {
 		return partial.New(l, g).ForReply().Join(rd.Join).Sift(rd.Sieve.AfterSample())

@@ -2,6 +2,7 @@ package serve
 
 import (
 	"cmp"
+	"context"
 	"slices"
 	"sync/atomic"
 	"time"
@@ -65,7 +66,7 @@ func selectorsOf(req *shardapi.LookupRequest) [][]*labels.Matcher {
 // listLabels gives each worker one Listing for all its shards.
 func (q *query) listLabels(req *shardapi.LookupRequest) (all []string, attests []shardapi.Attest, err error) {
 	listings, attests, err := collect(q, asksOf(req.Shards), func() *job { return &job{} },
-		func(own []*store.Listing, src *source, _ []store.Series) ([]*store.Listing, error) {
+		func(ctx context.Context, own []*store.Listing, src *source, _ []store.Series) ([]*store.Listing, error) {
 			if own == nil && req.Kind == shardapi.LookupLabelNames {
 				own = append(own, store.ListNames())
 			} else if own == nil {
@@ -73,7 +74,7 @@ func (q *query) listLabels(req *shardapi.LookupRequest) (all []string, attests [
 			}
 			hadTexts, hadBytes := own[0].Size()
 			for _, ms := range selectorsOf(req) {
-				if err := src.List(own[0], ms, req.Start, req.End); err != nil {
+				if err := src.List(own[0].Pausing(ctx.Err), ms, req.Start, req.End); err != nil {
 					return nil, err
 				}
 			}
@@ -97,8 +98,8 @@ func (q *query) listSeries(req *shardapi.LookupRequest) ([]labels.Labels, []shar
 	var found *atomic.Int64
 	all, attests, err := collect(q, asksOf(req.Shards), func() *job {
 		found = new(atomic.Int64)
-		return &job{selectFrom: func(src *source) selection { return &anyOf{src: src, req: req, selectors: selectorsOf(req)} }}
-	}, func(dst []labels.Labels, src *source, series []store.Series) ([]labels.Labels, error) {
+		return &job{selectFrom: func(src *source) selection { return (&anyOf{src: src, req: req, selectors: selectorsOf(req)}).open() }}
+	}, func(_ context.Context, dst []labels.Labels, src *source, series []store.Series) ([]labels.Labels, error) {
 		var scratch store.Samples
 		for i, newest := range src.Newest(nil, series) {
 			ok, err := hasSample(src.Shard, series[i], newest, req.Start, req.End, &scratch)
@@ -126,17 +127,21 @@ type anyOf struct {
 	selection // of selectors[at]
 }
 
+func (a *anyOf) open() *anyOf {
+	a.selection = a.src.Selection(a.selectors[a.at], a.req.Start, a.req.End).InSlices()
+	return a
+}
+
 func (a *anyOf) Next(dst []store.Series, most int) (_ []store.Series, err error) {
-	for had := len(dst); len(dst) == had && err == nil && a.at < len(a.selectors); {
-		if a.selection == nil {
-			a.selection = a.src.Selection(a.selectors[a.at], a.req.Start, a.req.End)
-		}
+	if had := len(dst); a.at < len(a.selectors) {
 		if dst, err = a.selection.Next(dst, most); len(dst) == had && err == nil {
 			if a.at++; a.at < len(a.selectors) {
-				a.selection = nil
+				a.open()
 			}
 		}
-		dst = dst[:had+len(slices.DeleteFunc(dst[had:], a.listedBefore))]
+		if dst = dst[:had+len(slices.DeleteFunc(dst[had:], a.listedBefore))]; len(dst) == had && err == nil && a.at < len(a.selectors) {
+			err = store.ErrUnfinished
+		}
 	}
 	return dst, err
 }
@@ -159,7 +164,7 @@ func hasSample(sh *store.Shard, s store.Series, newest, mint, maxt int64, scratc
 
 func (q *query) listMetadata(req *shardapi.LookupRequest) ([]shardapi.Metadata, []shardapi.Attest, error) {
 	all, attests, err := collect(q, asksOf(req.Shards), func() *job { return &job{} },
-		func(dst []shardapi.Metadata, src *source, _ []store.Series) ([]shardapi.Metadata, error) {
+		func(_ context.Context, dst []shardapi.Metadata, src *source, _ []store.Series) ([]shardapi.Metadata, error) {
 			bytes := 0
 			for metric, all := range src.Metadata(req.Name) {
 				for _, m := range all {

@@ -29,7 +29,7 @@ func (s *Service) news(_ context.Context, b []byte) ([]byte, error) {
 
 func (q *query) listPods(req *shardapi.LookupRequest) ([]shardapi.Sighting, []shardapi.Attest, error) {
 	return collect(q, asksOf(req.Shards), func() *job { return &job{} },
-		func(dst []shardapi.Sighting, src *source, _ []store.Series) ([]shardapi.Sighting, error) {
+		func(_ context.Context, dst []shardapi.Sighting, src *source, _ []store.Series) ([]shardapi.Sighting, error) {
 			had := len(dst)
 			for label, hash := range map[string]func(string) uint64{placement.PodLabel: placement.NameOf, model.InstanceLabel: placement.OutlineOf} {
 				l := store.ListValues(label).WithAllLive()

@@ -21,8 +21,8 @@ func (q *query) samples(req *shardapi.SamplesRequest) (_ *shardapi.SamplesRespon
 	defer q.worker.End()
 	resp := &shardapi.SamplesResponse{PlanVersion: q.plan.Version}
 	resp.Series, resp.Shards, err = collect(q, asksOf(req.Shards), func() *job {
-		return &job{selectFrom: func(src *source) selection { return src.Selection(req.Matchers, req.Start, req.End) }}
-	}, func(dst []shardapi.Series, src *source, series []store.Series) ([]shardapi.Series, error) {
+		return &job{selectFrom: func(src *source) selection { return src.Selection(req.Matchers, req.Start, req.End).InSlices() }}
+	}, func(_ context.Context, dst []shardapi.Series, src *source, series []store.Series) ([]shardapi.Series, error) {
 		return q.load(dst, src, series, req)
 	})
 	if err != nil {
@@ -65,16 +65,17 @@ func (q *query) load(dst []shardapi.Series, src *source, series []store.Series, 
 
 // collect runs a job on the exact path whose result is a list, in no particular order.
 func collect[T any](q *query, asks []shardapi.Ask, newJob func() *job,
-	add func(dst []T, src *source, series []store.Series) ([]T, error),
+	add func(ctx context.Context, dst []T, src *source, series []store.Series) ([]T, error),
 ) (all []T, attests []shardapi.Attest, err error) {
 	attests, err = q.attested(asks, func(sources []source) error {
 		var lists []*[]T
 		j := newJob()
+		j.unlocked = true
 		j.newWorker = func() work {
 			list := new([]T)
 			lists = append(lists, list)
-			return func(_ context.Context, src *source, series []store.Series) (err error) {
-				*list, err = add(*list, src, series)
+			return func(ctx context.Context, src *source, series []store.Series) (err error) {
+				*list, err = add(ctx, *list, src, series)
 				return err
 			}
 		}

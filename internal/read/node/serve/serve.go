@@ -141,6 +141,9 @@ func (s *Service) leafOf(key []byte) (*leaf.Leaf, error) {
 		return l, nil
 	}
 	l, err := leaf.Decode(key)
+	if err == nil && l.TooLarge() {
+		return nil, errors.New("the regular expressions of a leaf are too large")
+	}
 	// A shared round's leaf, like a query that never repeats, is seen once and would only push others out.
 	h := xxhash.Sum64(key)
 	if err == nil && len(key) <= maxCachedLeaf && s.sighted[h%cachedLeaves].Swap(h) == h {

@@ -15,6 +15,7 @@ import (
 	"github.com/prometheus/prometheus/model/labels"
 	"github.com/prometheus/prometheus/schema"
 
+	"harborline.example/tidemark/internal/pattern"
 	"harborline.example/tidemark/internal/wire"
 )
 
@@ -70,6 +71,9 @@ type Leaf struct {
 
 	key, metric string
 	marks       Marks
+	bytes       int
+	slow        []*labels.Matcher // those that take too long for a filter
+	tooLarge    bool
 }
 
 // New returns l in canonical form. It leaves l's slices alone.
@@ -86,8 +90,11 @@ func New(l Leaf) *Leaf {
 	if l.Op.PerSeries() {
 		l.Grouping, l.Without = nil, false
 	}
-	l.metric = ""
+	l.metric, l.slow = "", nil
 	for _, m := range l.Matchers {
+		if pattern.OfMatcher(m).Slow() {
+			l.slow = append(l.slow, m)
+		}
 		if m.Name == model.MetricNameLabel && m.Type == labels.MatchEqual {
 			l.metric = m.Value
 		}
@@ -98,6 +105,7 @@ func New(l Leaf) *Leaf {
 	b = wire.AppendFloat(append(b, byte(l.Op)), l.Param)
 	b = wire.AppendStrings(wire.AppendBool(wire.AppendStrings(b, l.Grouping), l.Without), l.Of)
 	l.key, l.marks = string(wire.AppendBool(b, l.Sketch)), marksOf(&l)
+	l.bytes = 256 + 2*len(l.key) + pattern.Bytes(l.Matchers)
 	return &l
 }
 
@@ -167,8 +175,9 @@ func Read(r *wire.Reader) *Leaf {
 // Decode returns the leaf that has the given Key.
 func Decode(key []byte) (*Leaf, error) {
 	r := wire.NewReader(key)
+	matchers, tooLarge := readMatchers(r)
 	l := Leaf{
-		Matchers: r.Matchers(), Series: r.String(), Reach: r.Varint(), DropName: r.Bool(), Op: Op(r.Byte()), Param: r.Float(),
+		Matchers: matchers, tooLarge: tooLarge, Series: r.String(), Reach: r.Varint(), DropName: r.Bool(), Op: Op(r.Byte()), Param: r.Float(),
 		Grouping: r.Strings(), Without: r.Bool(), Of: r.Strings(), Sketch: r.Bool(),
 	}
 	if l.Op > Samples || l.Reach < 0 {
@@ -177,7 +186,11 @@ func Decode(key []byte) (*Leaf, error) {
 	if err := r.Done(); err != nil {
 		return nil, err
 	}
-	return New(l), nil
+	out := New(l)
+	if tooLarge {
+		out.key = string(key)
+	}
+	return out, nil
 }
 
 // SeriesLabels returns the labels that Series gives a stored series.

@@ -41,7 +41,7 @@ func (m Marks) MayServe(q *Leaf) bool { return m&^q.marks == 0 }
 // Serves reports whether q can be answered from l's partial results. If so, q's are the groups of l that match filter,
 // merged by q.GroupLabels.
 func (l *Leaf) Serves(q *Leaf) (filter []*labels.Matcher, ok bool) {
-	if !l.marks.MayServe(q) {
+	if !l.marks.MayServe(q) || l.tooLarge {
 		return nil, false
 	}
 	return l.serves(q)
@@ -60,7 +60,7 @@ func (l *Leaf) serves(q *Leaf) (filter []*labels.Matcher, ok bool) {
 		switch {
 		case len(own) > 0 && sameMatcher(own[0], m):
 			own = own[1:]
-		case l.GroupsBy(m.Name):
+		case l.GroupsBy(m.Name) && !slices.Contains(q.slow, m): // A filter runs under a summary's lock.
 			filter = append(filter, m)
 		default:
 			return nil, false

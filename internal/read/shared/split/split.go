@@ -15,6 +15,7 @@ import (
 	"github.com/prometheus/prometheus/promql/parser"
 
 	"harborline.example/tidemark/internal/fault"
+	"harborline.example/tidemark/internal/pattern"
 	"harborline.example/tidemark/internal/read/shared/leaf"
 )
 
@@ -124,10 +125,14 @@ func (q *Query) PartOf(e parser.Expr) (int, bool) {
 // samples, so that a range may be evaluated in pieces.
 func (q *Query) Stepwise() bool { return !q.Pinned && !q.Contextual && !q.FromStart && !q.NeedsSamples }
 
-// Parse parses a query within MaxTokens and MaxDepth. Its errors are as New's.
+// Parse parses a query within MaxTokens, MaxDepth and pattern.MaxExcess. Its errors are as New's.
 func Parse(p parser.Parser, text string) (parser.Expr, error) {
 	if len(text) > MaxTokens && countTokens(text) > MaxTokens {
 		return nil, fault.Limit("the query has more than %d tokens", MaxTokens)
+	}
+	var patterns pattern.Tally
+	if err := patterns.AddMatchers(text); err != nil {
+		return nil, err
 	}
 	expr, err := p.ParseExpr(text)
 	if err != nil {
@@ -136,7 +141,7 @@ func Parse(p parser.Parser, text string) (parser.Expr, error) {
 	if deeperThan(expr, MaxDepth) {
 		return nil, fault.Limit("the query nests more than %d expressions deep", MaxDepth)
 	}
-	return expr, nil
+	return expr, patterns.AddCalls(expr)
 }
 
 func countTokens(text string) (n int) {

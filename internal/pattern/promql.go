@@ -1,0 +1,45 @@
+package pattern
+
+import (
+	"strings"
+
+	"github.com/prometheus/prometheus/promql/parser"
+	"github.com/prometheus/prometheus/util/strutil"
+)
+
+// AddMatchers adds the expressions of the matchers in a query or a selector. It must come before parsing, which compiles them.
+func (t *Tally) AddMatchers(text string) error {
+	if !strings.Contains(text, "~") {
+		return nil
+	}
+	var item parser.Item
+	for lex, isNext := parser.Lex(text), false; item.Typ != parser.EOF && item.Typ != parser.ERROR; {
+		if lex.NextItem(&item); item.Typ == parser.COMMENT {
+			continue
+		}
+		if isNext && item.Typ == parser.STRING {
+			expr, _ := strutil.Unquote(item.Val) // The parser tells of a bad string.
+			if err := t.Add(expr); err != nil {
+				return err
+			}
+		}
+		isNext = item.Typ == parser.EQL_REGEX || item.Typ == parser.NEQ_REGEX
+	}
+	return nil
+}
+
+// AddCalls adds the expressions that a query compiles while it runs.
+func (t *Tally) AddCalls(expr parser.Expr) (err error) {
+	parser.Inspect(expr, func(node parser.Node, _ []parser.Node) error {
+		if call, ok := node.(*parser.Call); ok && call.Func.Name == "label_replace" {
+			parser.Inspect(call.Args[4], func(arg parser.Node, _ []parser.Node) error {
+				if s, ok := arg.(*parser.StringLiteral); ok {
+					err = t.Add(s.Val)
+				}
+				return nil
+			})
+		}
+		return err
+	})
+	return err
+}

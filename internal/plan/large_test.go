@@ -1,0 +1,43 @@
+package plan_test
+
+import (
+	"fmt"
+	"runtime"
+	"strings"
+	"testing"
+
+	"github.com/prometheus/prometheus/model/labels"
+	"github.com/stretchr/testify/require"
+
+	"harborline.example/tidemark/internal/plan"
+	"harborline.example/tidemark/internal/read/shared/leaf"
+)
+
+// Release 0.2.0 let such a leaf into the plan.
+func TestAPlanWithHugeExpressionsLoadsWithoutCompilingThem(t *testing.T) {
+	huge := leaf.Leaf{Matchers: []*labels.Matcher{labels.MustNewMatcher(labels.MatchEqual, "__name__", "g")}, Series: "_", Reach: 300_000, Op: leaf.Sum}
+	for i := range 4 {
+		huge.Matchers = append(huge.Matchers, &labels.Matcher{Type: labels.MatchNotRegexp, Name: fmt.Sprint("l", i), Value: fmt.Sprintf("(?:%d%s){1000}", i, strings.Repeat(".", 600))})
+	}
+	d := plan.Empty().Next(0)
+	id := d.Add(plan.Empty(), leaf.New(huge), plan.Window{}, "")
+	stored, err := plan.Empty().Apply(d)
+	require.NoError(t, err)
+
+	var before, after runtime.MemStats
+	runtime.ReadMemStats(&before)
+	delta, err := plan.DecodeDelta(d.Encode())
+	require.NoError(t, err)
+	replayed, err := plan.Empty().Apply(delta)
+	require.NoError(t, err)
+	loaded, err := plan.Decode(stored.Encode())
+	require.NoError(t, err)
+	l := loaded.Get(id).Leaf
+	runtime.ReadMemStats(&after)
+	require.Less(t, after.TotalAlloc-before.TotalAlloc, uint64(20<<20))
+
+	require.Equal(t, stored.Hash(), replayed.Hash())
+	require.Equal(t, stored.Encode(), loaded.Encode())
+	require.True(t, l.TooLarge())
+	require.Empty(t, loaded.Candidates(l, leaf.Instant(0), 0))
+}
