@@ -18,6 +18,7 @@ import (
 	"google.golang.org/protobuf/encoding/protowire"
 
 	"harborline.example/tidemark/internal/backup/frame"
+	"harborline.example/tidemark/internal/native"
 )
 
 const (
@@ -151,6 +152,10 @@ func (w *lane) encode(s *frame.Series, from, to int) error {
 	w.one = appendField(w.one[:0], seriesLabels, w.scratch)
 	for i := from; i < to; i++ {
 		if h := s.Histogram(i); h != nil {
+			// Blocks and older backups have padding, and thresholds that a gateway refuses. It reports an invalid one.
+			if normal, err := native.Normal(h); err == nil {
+				h = normal
+			}
 			encoded, err := new(writev2.FromFloatHistogram(0, s.T[i], h)).Marshal()
 			if err != nil {
 				return err

@@ -9,6 +9,7 @@ import (
 	"github.com/prometheus/prometheus/model/value"
 
 	"harborline.example/tidemark/internal/cluster"
+	"harborline.example/tidemark/internal/native"
 	"harborline.example/tidemark/internal/store/head"
 	"harborline.example/tidemark/internal/store/segment"
 	"harborline.example/tidemark/internal/write/batch"
@@ -154,9 +155,12 @@ func (sh *Shard) put(ref batch.Ref, t int64, v float64, h *histogram.FloatHistog
 	if s.idle = 0; t < sh.floor || t <= noSamples || t == math.MaxInt64 {
 		return batch.TooOld
 	}
-	// Gateways refuse these. One that got into the log anyway could not be read back, on any replica.
-	if h != nil && h.Validate() != nil {
-		return batch.Conflict
+	if h != nil {
+		var err error
+		// Gateways refuse an invalid one. If it got into the log anyway, no replica could read it back.
+		if h, err = native.Normal(h); err != nil {
+			return batch.Conflict
+		}
 	}
 	if t <= s.newest {
 		return sh.putLate(ref.Slot(), t, v, h, stored)

@@ -6,6 +6,7 @@ import (
 
 	"github.com/prometheus/prometheus/model/histogram"
 
+	"harborline.example/tidemark/internal/native"
 	"harborline.example/tidemark/internal/store/head"
 	"harborline.example/tidemark/internal/write/batch"
 )
@@ -23,7 +24,7 @@ const (
 	maxShift = 4096
 )
 
-// window is everything that a series has in [mint, maxt].
+// window is everything that a series has in [mint, maxt], with digests in place of histograms.
 type window struct {
 	Samples
 	mint, maxt, reach int64
@@ -57,7 +58,7 @@ func (ws *windows) of(slot uint32) *window {
 			ws.bySlot = map[uint32]*window{}
 		}
 		if len(ws.bySlot) == len(ws.pool) {
-			ws.pool = append(ws.pool, new(window))
+			ws.pool = append(ws.pool, &window{Samples: Samples{Reduce: native.Digest}})
 		}
 		w = ws.pool[len(ws.bySlot)]
 		w.mint, w.maxt, w.reach, ws.bySlot[slot] = math.MaxInt64, math.MinInt64, 0, w
@@ -102,7 +103,7 @@ func (sh *Shard) putLate(slot uint32, t int64, v float64, h *histogram.FloatHist
 	}
 	i, stored := slices.BinarySearch(w.T, t)
 	if stored {
-		return compare(w.V[i], v, w.Histogram(i), h)
+		return compare(w.V[i], w.Histogram(i) != nil, v, h)
 	}
 	if len(w.T)-i > maxShift {
 		w.T, w.V, w.H, w.maxt = w.T[:i], w.V[:i], w.H[:min(i, len(w.H))], t
@@ -145,13 +146,12 @@ func (sh *Shard) storeLate(slot uint32, e *head.Extra, t int64, v float64, h *hi
 	sh.live.writes.Note(s.metric, slot, t)
 }
 
-// compare tells a resend from a conflict. It ignores empty buckets and reset hints, which depend on where this replica
-// cut its chunks.
-func compare(oldV, v float64, oldH, h *histogram.FloatHistogram) batch.Cause {
-	switch {
-	case h == nil && oldH == nil && math.Float64bits(oldV) == math.Float64bits(v):
-		return 0
-	case h != nil && oldH != nil && h.Compact(0).Equals(oldH.Copy().Compact(0)):
+// compare tells a resend from a conflict. If the stored sample is a histogram, old is its digest.
+func compare(old float64, wasHistogram bool, v float64, h *histogram.FloatHistogram) batch.Cause {
+	if h != nil {
+		v = native.Digest(h)
+	}
+	if wasHistogram == (h != nil) && math.Float64bits(old) == math.Float64bits(v) {
 		return 0
 	}
 	return batch.Conflict

@@ -29,8 +29,8 @@ const (
 	headerBytes = 9 // version, samples, length
 	fullBody    = 4 << 20
 	maxBody     = 32 << 20
-	// runLength bounds how far one run can take a body past fullBody.
-	runLength, histogramRunLength = 4096, 16
+	// These bound how far one run can take a body past fullBody. A run of histograms ends once it has histogramRunBytes.
+	runLength, histogramRunLength, histogramRunBytes = 4096, 16, 1 << 20
 )
 
 // Series is samples of one series in time order. H is empty, or parallel to T with nil for floats.
@@ -55,9 +55,12 @@ func (s *Series) Run(i int) int {
 	if !isFloat {
 		end = min(end, i+histogramRunLength)
 	}
-	for j := i; j < end && len(s.H) > 0; j++ {
-		if (s.H[j] == nil) != isFloat {
+	for j, bytes := i, 0; j < end && len(s.H) > 0; j++ {
+		if (s.H[j] == nil) != isFloat || bytes >= histogramRunBytes {
 			return j
+		}
+		if !isFloat {
+			bytes += s.H[j].Size()
 		}
 	}
 	return end

@@ -5,6 +5,7 @@ package oracle
 import (
 	"context"
 	"math"
+	"math/rand/v2"
 	"slices"
 	"sort"
 	"time"
@@ -56,7 +57,8 @@ func queryable(series []promql.Series) storage.Queryable {
 }
 
 // Queryable gives Prometheus' engine the series, in the order that they have. Like Prometheus' own storage it gives
-// only the range that the engine asks for, which under some uses of @ is less than the engine then reads.
+// only the range that the engine asks for, which under some uses of @ is less than the engine then reads. Histograms
+// come compacted, as Prometheus scrapes them.
 func Queryable(series []*promql.Series) storage.Queryable {
 	return &storage.MockQueryable{MockQuerier: &storage.MockQuerier{
 		SelectMockFunction: func(_ bool, hints *storage.SelectHints, ms ...*labels.Matcher) storage.SeriesSet {
@@ -76,7 +78,11 @@ func within(s promql.Series, from, to int64) promql.Series {
 	hist := func(t int64) int {
 		return sort.Search(len(s.Histograms), func(i int) bool { return s.Histograms[i].T >= t })
 	}
-	return promql.Series{Metric: s.Metric, Floats: s.Floats[float(from):float(to+1)], Histograms: s.Histograms[hist(from):hist(to+1)]}
+	out := promql.Series{Metric: s.Metric, Floats: s.Floats[float(from):float(to+1)]}
+	for _, p := range s.Histograms[hist(from):hist(to+1)] {
+		out.Histograms = append(out.Histograms, promql.HPoint{T: p.T, H: p.H.Copy().Compact(0)})
+	}
+	return out
 }
 
 func byLabels(a, b promql.Series) int { return labels.Compare(a.Metric, b.Metric) }
@@ -104,14 +110,15 @@ type Appender[R any] interface {
 	AppendHistogram(lset labels.Labels, t int64, h *histogram.Histogram, fh *histogram.FloatHistogram) R
 }
 
-// Write stores a series: its floats, and then its histograms.
+// Write stores a series: its floats, and then its histograms, in any spelling.
 func Write[R any](to Appender[R], s promql.Series) {
 	ts, vs := make([]int64, len(s.Floats)), make([]float64, len(s.Floats))
 	for i, p := range s.Floats {
 		ts[i], vs[i] = p.T, p.F
 	}
 	to.AppendAll(s.Metric, ts, vs)
+	r := rand.New(rand.NewPCG(s.Metric.Hash(), 0))
 	for _, p := range s.Histograms {
-		to.AppendHistogram(s.Metric, p.T, nil, p.H)
+		to.AppendHistogram(s.Metric, p.T, nil, Respell(r, p.H))
 	}
 }

@@ -3,31 +3,57 @@ package block
 import (
 	"fmt"
 	"math"
+	"sync"
 
 	"github.com/prometheus/prometheus/model/histogram"
 	"github.com/prometheus/prometheus/tsdb/chunkenc"
+
+	"harborline.example/tidemark/internal/native"
 )
 
-// maxHistograms is smaller than MaxSamples because a chunk can only be read from its start.
-const maxHistograms = 120
+const (
+	// maxHistograms is smaller than MaxSamples because a chunk can only be read from its start.
+	maxHistograms = 120
+	// maxCells bounds the buckets of all the histograms in a chunk that has more than one.
+	maxCells = 1 << 17
+
+	// A chunk pads each histogram to the union of their layouts, and is written again whenever that grows. It ends
+	// before it has written maxWaste times the buckets that it was given, with baseCells more for each histogram.
+	maxWaste, baseCells = 16, 8
+)
 
 // Histograms packs native histograms that arrive in time order. The zero value is empty.
 type Histograms struct {
 	blocks   []Block // the last is open
 	chunk    chunkenc.Chunk
 	appender chunkenc.Appender
+	// Numbers of buckets, for the open chunk: in its layout, that it was given, and that it has written.
+	width, given, written int
+}
+
+// fits reports whether the open chunk should take a histogram with n buckets.
+func (hs *Histograms) fits(kind byte, n int) bool {
+	if len(hs.blocks) == 0 {
+		return false
+	}
+	open := &hs.blocks[len(hs.blocks)-1]
+	cells, least := (open.Count+1)*max(n, hs.width), hs.width
+	if n > hs.width {
+		least = cells
+	}
+	return open.kind == kind && open.Count < maxHistograms && cells <= maxCells && hs.written+least <= maxWaste*(hs.given+n+baseCells)
 }
 
 // Append adds a histogram that is later than all the others, and returns about how many bytes it takes, at least one.
-// It may pad h with empty buckets and change its hint.
-func (hs *Histograms) Append(t int64, h *histogram.FloatHistogram) int {
+func (hs *Histograms) Append(t int64, given *histogram.FloatHistogram) int {
+	h, n := new(*given), native.Buckets(given) // The chunk may replace its buckets by padded ones.
 	// The chunk finds the resets by itself, among the neighbours that the sample has now.
 	doubtHint(h)
 	whole, kind := toWhole(h), byte(kindHistogram)
 	if whole == nil {
 		kind = kindFloatHistogram
 	}
-	if n := len(hs.blocks); n == 0 || hs.blocks[n-1].kind != kind || hs.blocks[n-1].Count == maxHistograms {
+	if !hs.fits(kind, n) {
 		hs.chunk = must(chunkenc.NewEmptyChunk(encodingOf(kind)))
 		hs.appender = must(hs.chunk.Appender())
 		hs.blocks = append(hs.blocks, Block{MinT: t, kind: kind})
@@ -39,8 +65,10 @@ func (hs *Histograms) Append(t int64, h *histogram.FloatHistogram) int {
 	)
 	if whole != nil {
 		next, recoded, hs.appender, err = hs.appender.AppendHistogram(nil, 0, t, whole, false)
+		hs.width = len(whole.PositiveBuckets) + len(whole.NegativeBuckets)
 	} else {
 		next, recoded, hs.appender, err = hs.appender.AppendFloatHistogram(nil, 0, t, h, false)
+		hs.width = native.Buckets(h)
 	}
 	if must(next, err) != nil {
 		if hs.chunk = next; !recoded {
@@ -48,6 +76,12 @@ func (hs *Histograms) Append(t int64, h *histogram.FloatHistogram) int {
 		}
 	}
 	open := &hs.blocks[len(hs.blocks)-1]
+	if open.Count == 0 {
+		hs.given, hs.written = 0, 0
+	} else if recoded {
+		hs.written += open.Count * hs.width
+	}
+	hs.given, hs.written = hs.given+n+baseCells, hs.written+hs.width
 	before := len(open.body)
 	open.MaxT, open.Count, open.body = t, open.Count+1, hs.chunk.Bytes()
 	return max(1, len(open.body)-before)
@@ -82,13 +116,37 @@ func encodingOf(kind byte) chunkenc.Encoding {
 	return chunkenc.EncFloatHistogram
 }
 
+// unpacker is the scratch for decoding histograms.
+type unpacker struct {
+	padded, normal histogram.FloatHistogram
+	cells          []float64 // of a table
+}
+
+var unpackers = sync.Pool{New: func() any { return new(unpacker) }}
+
+// reduced stands in Samples.H for a histogram that was not kept. As a gauge, it never has its hint changed.
+var reduced = &histogram.FloatHistogram{CounterResetHint: histogram.GaugeType}
+
+// appendHistogram appends the normal form of h, which it does not keep.
+func (s *Samples) appendHistogram(t int64, h *histogram.FloatHistogram, x *unpacker) {
+	var v float64
+	if s.Reduce != nil {
+		v, h = s.Reduce(native.CopyTo(&x.normal, h)), reduced
+	} else {
+		h = native.CopyTo(s.Spare.Next(), h)
+	}
+	s.padH()
+	s.T, s.V, s.H = append(s.T, t), append(s.V, v), append(s.H, h)
+}
+
 func (b *Block) loadHistograms(mint, maxt int64, dst *Samples) error {
 	it := must(chunkenc.FromData(encodingOf(b.kind), b.body)).Iterator(nil)
+	x := unpackers.Get().(*unpacker)
+	defer unpackers.Put(x)
 	for it.Next() != chunkenc.ValNone && it.AtT() <= maxt {
 		if it.AtT() >= mint {
-			t, h := it.AtFloatHistogram(dst.Spare.Next())
-			dst.padH()
-			dst.T, dst.V, dst.H = append(dst.T, t), append(dst.V, 0), append(dst.H, h)
+			t, h := it.AtFloatHistogram(&x.padded)
+			dst.appendHistogram(t, h, x)
 		}
 	}
 	if err := it.Err(); err != nil {

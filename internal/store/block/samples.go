@@ -18,8 +18,8 @@ var ErrCorrupt = errors.New("damaged data")
 type Samples struct {
 	T []int64
 	V []float64
-	// H is empty, or parallel to T with nil for floats. A hint says NotCounterReset only if that is so of the sample
-	// before it here.
+	// H is empty, or parallel to T with nil for floats. Histograms are in the normal form of package native. A hint says
+	// NotCounterReset only if that is so of the sample before it here.
 	H []*histogram.FloatHistogram
 	// Newest is the time of the series' newest sample at the instant of the read. This package does not use it.
 	Newest int64
@@ -29,6 +29,9 @@ type Samples struct {
 	Memo *Memo
 	// Spare, if set, lends the histograms that are decoded.
 	Spare *Spare
+	// Reduce, if set, is for a caller that needs one number of each histogram, which it then finds in V. H says only
+	// which samples are histograms, so they take no more memory than floats.
+	Reduce func(*histogram.FloatHistogram) float64
 
 	decoder *Decoder
 	moved   *Samples // scratch
@@ -57,6 +60,9 @@ func (s *Samples) Histogram(i int) *histogram.FloatHistogram {
 
 // Insert puts a sample at index i. h is nil for a float.
 func (s *Samples) Insert(i int, t int64, v float64, h *histogram.FloatHistogram) {
+	if h != nil && s.Reduce != nil {
+		v, h = s.Reduce(h), reduced
+	}
 	if h != nil || len(s.H) > 0 {
 		s.padH()
 		s.H = slices.Insert(s.H, i, h)
@@ -83,15 +89,19 @@ func (s *Samples) merge(o *Samples, from, to int, copied bool) {
 	}
 	split := len(s.T)
 	if len(o.H) > 0 && slices.ContainsFunc(o.H[from:to], func(h *histogram.FloatHistogram) bool { return h != nil }) {
+		x := unpackers.Get().(*unpacker)
+		defer unpackers.Put(x)
 		s.padH()
-		for _, h := range o.H[from:to] {
-			if h != nil && copied {
-				h = h.Copy()
+		for i := from; i < to; i++ {
+			if h := o.H[i]; h != nil && copied {
+				s.appendHistogram(o.T[i], h, x)
+			} else {
+				s.T, s.V, s.H = append(s.T, o.T[i]), append(s.V, o.V[i]), append(s.H, h)
 			}
-			s.H = append(s.H, h)
 		}
+	} else {
+		s.T, s.V = append(s.T, o.T[from:to]...), append(s.V, o.V[from:to]...)
 	}
-	s.T, s.V = append(s.T, o.T[from:to]...), append(s.V, o.V[from:to]...)
 	s.settle(split)
 }
 

@@ -16,6 +16,9 @@ import (
 // minTable is the fewest histograms that are worth a table. A chunk takes the others, and can pad their layouts.
 const minTable = 16
 
+// maxUnpacked bounds the cells of a table that are decoded at a time.
+const maxUnpacked = 1 << 20
+
 // The columns before those of the buckets.
 const (
 	columnCount = iota
@@ -118,55 +121,46 @@ func (b *Block) loadTable(mint, maxt int64, dst *Samples) error {
 		return ErrCorrupt
 	}
 
-	dst.padH()
-	start, n := len(dst.H), to-from
-	dst.T, dst.V = append(dst.T, times[from:to]...), append(dst.V, make([]float64, n)...)
-	for range n {
-		h := dst.Spare.Next()
-		h.CounterResetHint, h.Schema, h.ZeroThreshold, h.CustomValues = hint, schema, threshold, bounds
-		h.PositiveSpans, h.NegativeSpans = append(h.PositiveSpans[:0], positiveSpans...), append(h.NegativeSpans[:0], negativeSpans...)
-		h.PositiveBuckets = slices.Grow(h.PositiveBuckets[:0], positives)[:positives]
-		h.NegativeBuckets = slices.Grow(h.NegativeBuckets[:0], negatives)[:negatives]
-		dst.H = append(dst.H, h)
+	x := unpackers.Get().(*unpacker)
+	defer unpackers.Put(x)
+	h := histogram.FloatHistogram{Schema: schema, ZeroThreshold: threshold, PositiveSpans: positiveSpans, NegativeSpans: negativeSpans, CustomValues: bounds}
+	// Nearly all the cells may be padding, so a wide table is unpacked a few rows at a time.
+	columns := columnBuckets + positives + negatives
+	for most := max(maxUnpacked/columns, 1); from < to; from += most {
+		rows := min(most, to-from)
+		x.cells = slices.Grow(x.cells[:0], rows*columns)[:rows*columns]
+		if err := b.readRows(in, from, rows, x.cells, dst.ensureDecoder()); err != nil {
+			return err
+		}
+		for i := range rows {
+			row := x.cells[i*columns:][:columns]
+			h.Count, h.ZeroCount, h.Sum = row[columnCount], row[columnZero], row[columnSum]
+			h.PositiveBuckets, h.NegativeBuckets = row[columnBuckets:][:positives], row[columnBuckets+positives:]
+			if h.CounterResetHint = hint; from+i == 0 {
+				doubtHint(&h)
+			}
+			dst.appendHistogram(times[from+i], &h, x)
+		}
 	}
-	hs := dst.H[start:]
-	if from == 0 {
-		doubtHint(hs[0])
-	}
+	return nil
+}
+
+// readRows fills cells with some rows of the columns at in, row after row.
+func (b *Block) readRows(in Input, from, rows int, cells []float64, decoder *Decoder) error {
 	var room [MaxSamples]float64
-	values := room[:n]
-	for column := range columnBuckets + positives + negatives {
+	values, columns := room[:rows], len(cells)/rows
+	for column := range columns {
 		kind, packed := in.Byte(), in.Bytes()
 		body := Body{end: uint32(len(packed)), count: int32(b.Count), kind: kind & kindMask, flags: kind & flagDirect, checked: true}
 		if in.failed || !body.Floats() {
 			return ErrCorrupt
 		}
-		if err := dst.ensureDecoder().Read(values, packed, &body, Place{Start: int32(-from), To: int32(n)}, nil); err != nil {
+		if err := decoder.Read(values, packed, &body, Place{Start: int32(-from), To: int32(rows)}, nil); err != nil {
 			return err
 		}
-		setColumn(hs, column, values)
+		for i, v := range values {
+			cells[i*columns+column] = v
+		}
 	}
 	return nil
-}
-
-func setColumn(hs []*histogram.FloatHistogram, column int, values []float64) {
-	bucket, positives := column-columnBuckets, len(hs[0].PositiveBuckets)
-	if bucket >= 0 && bucket < positives {
-		for i, h := range hs {
-			h.PositiveBuckets[bucket] = values[i]
-		}
-		return
-	}
-	for i, h := range hs {
-		switch column {
-		case columnCount:
-			h.Count = values[i]
-		case columnZero:
-			h.ZeroCount = values[i]
-		case columnSum:
-			h.Sum = values[i]
-		default:
-			h.NegativeBuckets[bucket-positives] = values[i]
-		}
-	}
 }

@@ -96,7 +96,7 @@ func (w *Writer) packTimes(ts []int64) *packedTimes {
 	return last
 }
 
-// Add packs samples that are later than those added so far. It may change the histograms as Histograms.Append does.
+// Add packs samples that are later than those added so far.
 func (w *Writer) Add(s *Samples) {
 	if len(s.H) == 0 {
 		w.addFloats(s.T, s.V)

@@ -22,10 +22,15 @@ const (
 )
 
 // maxHistogramBytes holds some 30,000 buckets, and bounds what decoding one
-// histogram allocates.
+// histogram allocates. OTLP has no such limit, so history must be spared it.
 const maxHistogramBytes = 256 << 10
 
-const histogramTime = 15<<3 | varint
+// Fields of a Histogram.
+const (
+	negativeDeltas = 9<<3 | delimited
+	positiveDeltas = 12<<3 | delimited
+	histogramTime  = 15<<3 | varint
+)
 
 var errHugeHistogram = fmt.Errorf("it is over %d KiB", maxHistogramBytes>>10)
 
@@ -133,7 +138,15 @@ func addSample(req *route.Request, p []byte) bool {
 
 // addHistogram decodes a Histogram, whose fields are the same in both versions.
 func addHistogram(req *route.Request, p []byte) error {
-	if len(p) > maxHistogramBytes {
+	switch {
+	case len(p) <= maxHistogramBytes:
+	case req.IsHistory():
+		size := decodedBytes(p)
+		if req.Hold(size); req.Full() {
+			return nil // Resolve fails.
+		}
+		req.Hold(-size)
+	default:
 		var t uint64
 		f := fields{data: p}
 		for f.next() {
@@ -157,6 +170,20 @@ func addHistogram(req *route.Request, p []byte) error {
 		req.Histogram(h.Timestamp, h.ToIntHistogram(), nil)
 	}
 	return nil
+}
+
+// decodedBytes bounds what decoding a Histogram allocates, as a request counts it.
+func decodedBytes(p []byte) (size int64) {
+	const perItem = 16 // a bucket, a bound or a span
+	for f := (fields{data: p}); f.next(); size += perItem {
+		switch n := int64(len(f.bytes())); f.tag {
+		case negativeDeltas, positiveDeltas:
+			size += perItem * n
+		default:
+			size += perItem * (n / 8)
+		}
+	}
+	return size
 }
 
 // metricType decodes the enum that both versions share.

@@ -27,7 +27,7 @@ const (
 	seriesBytes    = 48
 	floatBytes     = 64
 	histogramBytes = 320
-	bucketBytes    = 16
+	bucketBytes    = 16 // or a span
 	labelCopies    = 3
 
 	// describePeriod is how often unchanged metadata is sent to its shard again.
@@ -233,11 +233,11 @@ func (r *Request) Histogram(t int64, h *histogram.Histogram, fh *histogram.Float
 	}
 	var err error
 	if h != nil {
-		err = checkHistogram(h, h.Schema)
-		r.size += bucketBytes * int64(len(h.PositiveBuckets)+len(h.NegativeBuckets)+len(h.CustomValues))
+		err = checkHistogram(h, h.Schema, h.ZeroThreshold)
+		r.size += bucketBytes * int64(len(h.PositiveBuckets)+len(h.NegativeBuckets)+len(h.CustomValues)+cap(h.PositiveSpans)+cap(h.NegativeSpans))
 	} else {
-		err = checkHistogram(fh, fh.Schema)
-		r.size += bucketBytes * int64(len(fh.PositiveBuckets)+len(fh.NegativeBuckets)+len(fh.CustomValues))
+		err = checkHistogram(fh, fh.Schema, fh.ZeroThreshold)
+		r.size += bucketBytes * int64(len(fh.PositiveBuckets)+len(fh.NegativeBuckets)+len(fh.CustomValues)+cap(fh.PositiveSpans)+cap(fh.NegativeSpans))
 	}
 	if err != nil {
 		r.BadHistogram(t, err)
@@ -247,6 +247,9 @@ func (r *Request) Histogram(t int64, h *histogram.Histogram, fh *histogram.Float
 	r.size += histogramBytes
 	r.lastUsed = true
 }
+
+// IsHistory reports whether the request is a restore or an import.
+func (r *Request) IsHistory() bool { return r.replica == batch.History }
 
 // BadHistogram rejects a sample of the current series.
 func (r *Request) BadHistogram(t int64, why error) {

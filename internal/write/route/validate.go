@@ -3,6 +3,7 @@ package route
 import (
 	"errors"
 	"fmt"
+	"math"
 	"slices"
 	"strings"
 	"unicode/utf8"
@@ -78,7 +79,10 @@ type anyHistogram interface {
 
 // checkHistogram validates h. Like Prometheus, it first merges the buckets of a
 // schema that is finer than PromQL handles.
-func checkHistogram(h anyHistogram, schema int32) error {
+func checkHistogram(h anyHistogram, schema int32, zeroThreshold float64) error {
+	if zeroThreshold < 0 || math.IsNaN(zeroThreshold) {
+		return fmt.Errorf("its zero threshold is %v, and must be 0 or more", zeroThreshold)
+	}
 	if schema > histogram.ExponentialSchemaMax && histogram.IsExponentialSchemaReserved(schema) {
 		if err := h.ReduceResolution(histogram.ExponentialSchemaMax); err != nil {
 			return err

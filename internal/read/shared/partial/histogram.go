@@ -1,8 +1,8 @@
 package partial
 
 import (
+	"cmp"
 	"encoding/binary"
-	"errors"
 	"math"
 	"slices"
 	"unsafe"
@@ -10,17 +10,35 @@ import (
 	"github.com/prometheus/prometheus/model/histogram"
 	"github.com/prometheus/prometheus/model/labels"
 
+	"harborline.example/tidemark/internal/native"
 	"harborline.example/tidemark/internal/read/shared/leaf"
 )
 
 // histogramSum is the native histograms of one step of sum or avg, or the one histogram of an
 // unaggregated series. Floats at that step stay in the row, so a mix is seen only by Finish, once
 // every shard has had its say.
+//
+// How far a sum's zero bucket widens depends on the buckets of all its terms. So those with different zero thresholds
+// are summed apart until Finish, and the result does not depend on the order in which they came.
 type histogramSum struct {
-	sum   *histogram.FloatHistogram // nil only before the first merge
-	err   *histogram.FloatHistogram // what the additions shed, or nil
-	n     float64
-	flags histogramFlags
+	subtotal            // of the first threshold that came; sum is nil only before the first merge
+	others   []subtotal // in the order of their thresholds
+	n        float64
+	flags    histogramFlags
+}
+
+// subtotal is the sum of the histograms with one zero threshold.
+type subtotal struct {
+	sum *histogram.FloatHistogram
+	err *histogram.FloatHistogram // what the additions shed, or nil
+}
+
+// subtotals yields all of them.
+func (s *histogramSum) subtotals(yield func(*subtotal) bool) {
+	more := s.sum != nil && yield(&s.subtotal)
+	for i := 0; more && i < len(s.others); i++ {
+		more = yield(&s.others[i])
+	}
 }
 
 type histogramFlags byte
@@ -33,6 +51,7 @@ const (
 	malformed    // an addition failed in any other way
 	scaled       // sum and err are divided by overflowScale
 	hasErr       // only in the encoding
+	hasNext      // only in the encoding
 )
 
 // addHistogram folds in h at one time, if at has one.
@@ -40,7 +59,7 @@ func (c *cells) addHistogram(l *leaf.Leaf, at overlap, series labels.Labels, h *
 	if at.n == 0 {
 		return
 	}
-	one := histogramSum{sum: h, n: 1}
+	one := histogramSum{subtotal: subtotal{sum: h}, n: 1}
 	switch l.Op {
 	case leaf.None:
 		c.noteCollision(at.dst)
@@ -72,7 +91,7 @@ func (c *cells) histogramAt(step int) *histogramSum {
 
 func (s *histogramSum) merge(l *leaf.Leaf, from object) {
 	src := *from.(*histogramSum)
-	if l.Op == leaf.Avg && ((s.flags|src.flags)&scaled != 0 || nearOverflow(src.sum)) {
+	if l.Op == leaf.Avg && ((s.flags|src.flags)&scaled != 0 || src.nearOverflow()) {
 		s.rescale(true)
 		src.rescale(true)
 	} else {
@@ -80,32 +99,64 @@ func (s *histogramSum) merge(l *leaf.Leaf, from object) {
 	}
 	s.n += src.n
 	s.flags |= src.flags
-	if s.sum == nil {
-		s.sum = src.sum.Copy()
-	} else {
-		s.add(src.sum)
+	if s.sum != nil && s.sum.UsesCustomBuckets() != src.sum.UsesCustomBuckets() {
+		s.flags |= incompatible
 	}
-	if !isZero(src.err) {
-		hint := s.sum.CounterResetHint
-		s.add(src.err)
-		s.sum.CounterResetHint = hint
+	for t := range src.subtotals {
+		if s.sum != nil && s.flags&(incompatible|malformed) != 0 {
+			return
+		}
+		s.flags |= s.subtotalFor(t.sum.ZeroThreshold).merge(t)
 	}
 }
 
-func (s *histogramSum) add(h *histogram.FloatHistogram) {
-	if s.flags&(incompatible|malformed) != 0 {
-		return
+// subtotalFor returns the subtotal of a threshold, which may be a new and empty one.
+func (s *histogramSum) subtotalFor(threshold float64) *subtotal {
+	if s.sum == nil || s.sum.ZeroThreshold == threshold {
+		return &s.subtotal
 	}
-	shed, _, differed, err := s.sum.KahanAdd(h, s.err)
-	switch {
-	case errors.Is(err, histogram.ErrHistogramsIncompatibleSchema):
-		s.flags |= incompatible
+	i, found := slices.BinarySearchFunc(s.others, threshold, func(t subtotal, x float64) int { return cmp.Compare(t.sum.ZeroThreshold, x) })
+	if !found {
+		s.others = slices.Insert(s.others, i, subtotal{})
+	}
+	return &s.others[i]
+}
+
+// merge adds src, which has the same zero threshold, and returns the flags that this raises.
+func (t *subtotal) merge(src *subtotal) (flags histogramFlags) {
+	if t.sum == nil {
+		t.sum = src.sum.Copy()
+	} else {
+		flags = t.add(src.sum)
+	}
+	if !isZero(src.err) {
+		hint := t.sum.CounterResetHint
+		flags |= t.add(src.err)
+		t.sum.CounterResetHint = hint
+	}
+	return flags
+}
+
+func (t *subtotal) add(h *histogram.FloatHistogram) histogramFlags {
+	shed, differed, err := native.Add(t.sum, t.err, h)
+	switch t.err = shed; {
 	case err != nil:
-		s.flags |= malformed
+		return malformed
 	case differed:
-		s.flags |= reconciled
+		return reconciled
 	}
-	s.err = shed
+	return 0
+}
+
+// total returns a new histogram.
+func (t *subtotal) total() (*histogram.FloatHistogram, error) {
+	h := t.sum.Copy()
+	if isZero(t.err) {
+		return h, nil
+	}
+	_, _, err := native.Add(h, nil, t.err)
+	h.CounterResetHint = t.sum.CounterResetHint
+	return h, err
 }
 
 // rescale replaces the histograms by scaled or unscaled copies, unless they are so already.
@@ -113,29 +164,37 @@ func (s *histogramSum) rescale(down bool) {
 	if down == (s.flags&scaled != 0) {
 		return
 	}
-	s.flags ^= scaled
+	s.flags, s.others = s.flags^scaled, slices.Clone(s.others)
 	factor := overflowScale
 	if down {
 		factor = 1 / overflowScale
 	}
-	for _, h := range []**histogram.FloatHistogram{&s.sum, &s.err} {
-		if *h != nil {
-			*h = (*h).Copy().Mul(factor)
+	for t := range s.subtotals {
+		if t.sum = t.sum.Copy().Mul(factor); t.err != nil {
+			t.err = t.err.Copy().Mul(factor)
 		}
 	}
 }
 
 // value returns a new histogram: the sum, or for avg the mean.
 func (s *histogramSum) value(op leaf.Op) (*histogram.FloatHistogram, error) {
-	h := s.sum.Copy()
 	if op == leaf.None {
-		return h, nil
+		return s.sum.Copy(), nil
 	}
-	if !isZero(s.err) {
-		if _, _, _, err := h.Add(s.err); err != nil {
+	var totals []*histogram.FloatHistogram
+	for t := range s.subtotals {
+		h, err := t.total()
+		if err != nil {
 			return nil, err
 		}
-		h.CounterResetHint = s.sum.CounterResetHint
+		totals = append(totals, h)
+	}
+	native.Align(totals)
+	h := totals[0]
+	for _, other := range totals[1:] {
+		if _, _, err := native.Add(h, nil, other); err != nil {
+			return nil, err
+		}
 	}
 	if op == leaf.Avg {
 		h.Div(s.n)
@@ -143,7 +202,7 @@ func (s *histogramSum) value(op leaf.Op) (*histogram.FloatHistogram, error) {
 	if s.flags&scaled != 0 {
 		h.Mul(overflowScale)
 	}
-	return h.Compact(0), nil
+	return native.CopyTo(new(histogram.FloatHistogram), h), nil
 }
 
 func anyNumber(h *histogram.FloatHistogram, f func(float64) bool) bool {
@@ -155,32 +214,53 @@ func isZero(h *histogram.FloatHistogram) bool {
 	return !anyNumber(h, func(x float64) bool { return x != 0 })
 }
 
-func nearOverflow(h *histogram.FloatHistogram) bool {
-	return anyNumber(h, func(x float64) bool { return math.Abs(x) > math.MaxFloat64/overflowScale })
+func (s *histogramSum) nearOverflow() bool {
+	for t := range s.subtotals {
+		if anyNumber(t.sum, func(x float64) bool { return math.Abs(x) > math.MaxFloat64/overflowScale }) {
+			return true
+		}
+	}
+	return false
 }
 
 func (s *histogramSum) append(b []byte, _ *dictionary) []byte {
 	b = binary.AppendUvarint(b, uint64(s.n))
-	if isZero(s.err) {
-		return appendHistogram(append(b, byte(s.flags)), s.sum)
+	left := len(s.others)
+	for t := range s.subtotals {
+		flags := s.flags
+		if left--; left >= 0 {
+			flags |= hasNext
+		}
+		if isZero(t.err) {
+			b = appendHistogram(append(b, byte(flags)), t.sum)
+		} else {
+			b = appendHistogram(appendHistogram(append(b, byte(flags|hasErr)), t.sum), t.err)
+		}
 	}
-	return appendHistogram(appendHistogram(append(b, byte(s.flags|hasErr)), s.sum), s.err)
+	return b
 }
 
 func (s *histogramSum) read(d *decoder) {
 	s.n = float64(d.upTo(maxCount))
-	flags := histogramFlags(d.byte())
-	s.flags, s.sum = flags&^hasErr, d.histogram()
-	if flags&hasErr != 0 {
-		s.err = d.histogram()
+	for flags := hasNext; flags&hasNext != 0 && !d.failed; {
+		flags = histogramFlags(d.byte())
+		t := subtotal{sum: d.histogram()}
+		if s.flags = flags &^ (hasErr | hasNext); flags&hasErr != 0 {
+			t.err = d.histogram()
+		}
+		if s.sum == nil {
+			s.subtotal = t
+		} else {
+			s.others = append(s.others, t)
+		}
 	}
 }
 
 func (s *histogramSum) bytes() int {
-	n := int(unsafe.Sizeof(*s))
-	for _, h := range [...]*histogram.FloatHistogram{s.sum, s.err} {
-		if h != nil {
-			n += h.Size()
+	n := int(unsafe.Sizeof(*s)) + cap(s.others)*int(unsafe.Sizeof(subtotal{}))
+	for t := range s.subtotals {
+		if n += t.sum.Size(); t.err != nil {
+			n += t.err.Size()
 		}
 	}
 	return n

@@ -32,9 +32,12 @@ const (
 )
 
 // SetSamples makes one or more samples the value at step i. h is empty, or parallel to t with nil for floats.
+//
+// The first histogram loses its reset hint. That tells of the sample before it, which is in another step, and a write
+// there does not renew this one.
 func (s *Steps) SetSamples(i int, t []int64, v []float64, h []*histogram.FloatHistogram) {
 	b, floats := s.encoded[:0], s.floats[:0]
-	last, gap := s.Grid.At(i), int64(0)
+	last, gap, first := s.Grid.At(i), int64(0), true
 	for k := range t {
 		kind := int64(floatSample)
 		switch {
@@ -47,7 +50,11 @@ func (s *Steps) SetSamples(i int, t []int64, v []float64, h []*histogram.FloatHi
 		}
 		b = binary.AppendVarint(b, (t[k]-last-gap)<<sampleKindBits|kind)
 		if kind == histogramSample {
-			b = appendHistogram(b, h[k])
+			sample := *h[k]
+			if first && sample.CounterResetHint != histogram.GaugeType {
+				sample.CounterResetHint = histogram.UnknownCounterReset
+			}
+			b, first = appendHistogram(b, &sample), false
 		}
 		if k > 0 {
 			gap = t[k] - last

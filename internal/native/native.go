@@ -1,0 +1,150 @@
+// Package native gives Prometheus' native histograms one form, and adds them in a way that no order of terms changes.
+//
+// The same observations can be spelled in many ways, and Prometheus' arithmetic tells some of them apart, or fails on
+// them. A histogram in normal form has
+//
+//   - no empty bucket, no empty span, and no two spans that touch;
+//   - a zero threshold that is a number and not negative, and no custom bound of -0;
+//   - no exponential bucket whose index is beyond MaxIndex, either way.
+//
+// The store keeps and returns only such histograms, so an answer depends on neither a sender's spelling nor the padding
+// in a chunk.
+package native
+
+import (
+	"encoding/binary"
+	"math"
+	"slices"
+
+	"github.com/cespare/xxhash/v2"
+	"github.com/prometheus/prometheus/model/histogram"
+)
+
+// MaxIndex is past the range of a float64 in every schema. All buckets from there on have the same bounds, which are
+// infinite or 0, so merging them loses nothing. It keeps differences of indexes from overflowing, and bounds a
+// histogram's size.
+const MaxIndex = 300_000
+
+// Normal returns h in normal form, which is h itself or a copy. It fails if h is not valid.
+func Normal(h *histogram.FloatHistogram) (*histogram.FloatHistogram, error) {
+	if err := h.Validate(); err != nil {
+		return nil, err
+	}
+	limit := indexLimit(h)
+	if math.Float64bits(h.ZeroThreshold) == math.Float64bits(threshold(h)) && negativeZero(h.CustomValues) < 0 &&
+		isNormal(h.PositiveSpans, h.PositiveBuckets, limit) && isNormal(h.NegativeSpans, h.NegativeBuckets, limit) {
+		return h, nil
+	}
+	return CopyTo(new(histogram.FloatHistogram), h), nil
+}
+
+// CopyTo overwrites dst with the normal form of h, and returns it. It takes linear time, which Prometheus' Compact does
+// not, and shares only the custom bounds.
+func CopyTo(dst, h *histogram.FloatHistogram) *histogram.FloatHistogram {
+	dst.CounterResetHint, dst.Schema, dst.CustomValues = h.CounterResetHint, h.Schema, h.CustomValues
+	dst.Count, dst.Sum, dst.ZeroCount, dst.ZeroThreshold = h.Count, h.Sum, h.ZeroCount, threshold(h)
+	if i := negativeZero(h.CustomValues); i >= 0 {
+		dst.CustomValues = slices.Clone(h.CustomValues)
+		dst.CustomValues[i] = 0
+	}
+	limit := indexLimit(h)
+	dst.PositiveSpans, dst.PositiveBuckets = compact(dst.PositiveSpans[:0], dst.PositiveBuckets[:0], h.PositiveSpans, h.PositiveBuckets, limit)
+	dst.NegativeSpans, dst.NegativeBuckets = compact(dst.NegativeSpans[:0], dst.NegativeBuckets[:0], h.NegativeSpans, h.NegativeBuckets, limit)
+	return dst
+}
+
+// threshold takes one that bounds nothing for 0. Gateways refuse those, but stored data and imports may have them.
+func threshold(h *histogram.FloatHistogram) float64 {
+	if h.ZeroThreshold > 0 {
+		return h.ZeroThreshold
+	}
+	return 0
+}
+
+// negativeZero returns the index of a bound of -0, which a chunk would turn into 0, or else -1.
+func negativeZero(bounds []float64) int {
+	if i, found := slices.BinarySearch(bounds, 0); found && math.Signbit(bounds[i]) {
+		return i
+	}
+	return -1
+}
+
+func indexLimit(h *histogram.FloatHistogram) int32 {
+	if h.UsesCustomBuckets() {
+		return math.MaxInt32
+	}
+	return MaxIndex
+}
+
+func isNormal(spans []histogram.Span, counts []float64, limit int32) bool {
+	var end int64
+	for i, s := range spans {
+		start := end + int64(s.Offset)
+		if end = start + int64(s.Length); s.Length == 0 || i > 0 && s.Offset == 0 || start < -int64(limit) || end-1 > int64(limit) {
+			return false
+		}
+	}
+	return !slices.Contains(counts, 0)
+}
+
+// compact puts one side's buckets that are not empty into toSpans and to, which are empty.
+func compact(toSpans []histogram.Span, to []float64, spans []histogram.Span, counts []float64, limit int32) ([]histogram.Span, []float64) {
+	if isNormal(spans, counts, limit) {
+		return append(toSpans, spans...), append(to, counts...)
+	}
+	var index, end int32 // end is the index after the last bucket in to
+	for _, s := range spans {
+		index += s.Offset
+		for _, n := range counts[:s.Length] {
+			at := min(max(index, -limit), limit)
+			if index++; n == 0 {
+				continue
+			}
+			switch {
+			case len(to) > 0 && at < end:
+				to[len(to)-1] += n
+				continue
+			case len(to) > 0 && at == end:
+				toSpans[len(toSpans)-1].Length++
+			default:
+				toSpans = append(toSpans, histogram.Span{Offset: at - end, Length: 1})
+			}
+			to, end = append(to, n), at+1
+		}
+		counts = counts[s.Length:]
+	}
+	return toSpans, to
+}
+
+// Buckets returns how many buckets h lists, the zero bucket aside.
+func Buckets(h *histogram.FloatHistogram) int { return len(h.PositiveBuckets) + len(h.NegativeBuckets) }
+
+// Digest returns a hash of all of a normal histogram but its reset hint, as the bits of a float.
+func Digest(h *histogram.FloatHistogram) float64 {
+	var (
+		sum  xxhash.Digest
+		room [512]byte
+	)
+	sum.Reset()
+	b := room[:0]
+	add := func(word uint64) {
+		if b = binary.LittleEndian.AppendUint64(b, word); len(b) == len(room) {
+			_, _ = sum.Write(b) // It never fails.
+			b = b[:0]
+		}
+	}
+	add(uint64(h.Schema))
+	for _, spans := range [...][]histogram.Span{h.PositiveSpans, h.NegativeSpans} {
+		add(uint64(len(spans)))
+		for _, s := range spans {
+			add(uint64(s.Offset)<<32 | uint64(s.Length))
+		}
+	}
+	for _, list := range [...][]float64{{h.Count, h.Sum, h.ZeroCount, h.ZeroThreshold}, h.PositiveBuckets, h.NegativeBuckets, h.CustomValues} {
+		for _, x := range list {
+			add(math.Float64bits(x))
+		}
+	}
+	_, _ = sum.Write(b)
+	return math.Float64frombits(sum.Sum64())
+}

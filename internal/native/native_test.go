@@ -1,0 +1,60 @@
+package native_test
+
+import (
+	"math"
+	"math/rand/v2"
+	"testing"
+
+	"github.com/prometheus/prometheus/model/histogram"
+	"github.com/stretchr/testify/require"
+
+	"harborline.example/tidemark/internal/native"
+	"harborline.example/tidemark/internal/read/oracle"
+)
+
+func normal(t *testing.T, h *histogram.FloatHistogram) *histogram.FloatHistogram {
+	out, err := native.Normal(h)
+	require.NoError(t, err)
+	return out
+}
+
+func TestEverySpellingHasTheNormalFormThatPrometheusCompactsTo(t *testing.T) {
+	r := rand.New(rand.NewPCG(1, 1))
+	for range 5000 {
+		h := oracle.Shaped(r, r.IntN(4) == 0, false)
+		got := normal(t, oracle.Respell(r, h))
+		require.True(t, got.Equals(h.Copy().Compact(0)), "got %#v of %#v", got, h)
+	}
+}
+
+func TestNormalFormIsValidFinalAndTheSameForAllSpellings(t *testing.T) {
+	r := rand.New(rand.NewPCG(2, 1))
+	for range 5000 {
+		h := oracle.Shaped(r, r.IntN(4) == 0, true)
+		got, other := normal(t, h), normal(t, oracle.Respell(r, h))
+		require.Same(t, got, normal(t, got))
+		require.GreaterOrEqual(t, got.ZeroThreshold, 0.0)
+		require.True(t, got.Equals(other), "%#v and %#v", got, other)
+		require.Equal(t, math.Float64bits(native.Digest(got)), math.Float64bits(native.Digest(other)))
+	}
+}
+
+func TestBucketsBeyondEveryFloatAreMerged(t *testing.T) {
+	got := normal(t, &histogram.FloatHistogram{
+		PositiveSpans:   []histogram.Span{{Offset: math.MinInt32 + 1, Length: 2}, {Offset: math.MaxInt32 - 1, Length: 1}, {Offset: 1 << 30, Length: 2}},
+		PositiveBuckets: []float64{1, 2, 4, 8, 16},
+	})
+	require.Equal(t, []float64{3, 4, 24}, got.PositiveBuckets)
+	require.Equal(t, []histogram.Span{{Offset: -native.MaxIndex, Length: 1}, {Offset: native.MaxIndex, Length: 1}, {Offset: native.MaxIndex - 2, Length: 1}}, got.PositiveSpans)
+}
+
+func TestDigestsTellHistogramsApart(t *testing.T) {
+	r, seen := rand.New(rand.NewPCG(3, 1)), map[uint64]*histogram.FloatHistogram{}
+	for range 50_000 {
+		h := normal(t, oracle.Shaped(r, r.IntN(4) == 0, false))
+		h.Sum, h.Count = 1, 1
+		digest := math.Float64bits(native.Digest(h))
+		require.True(t, seen[digest] == nil || seen[digest].Equals(h), "%#v and %#v", seen[digest], h)
+		seen[digest] = h
+	}
+}
