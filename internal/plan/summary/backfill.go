@@ -27,7 +27,14 @@ func (k *Keeper) backfill(p *part, oldest int64, sc *scratch) {
 		return
 	}
 	runs := k.runsWith(first, sc)
-	finishRuns(runs, sc)
+	if release := k.reserve(runs, sc); release != nil {
+		finishRuns(runs, sc)
+		release()
+	} else {
+		for _, r := range runs {
+			r.err = errFeedLost // The keeper is closing.
+		}
+	}
 	for _, r := range runs {
 		if k.check(r.part, r.err); r != first {
 			r.part.warming.Unlock()
@@ -95,22 +102,30 @@ func (p *part) beginRun(oldest int64, sc *scratch) *run {
 	}
 	// It ends with a pane if it can, which saves merging two halves.
 	last, panes := s.lastStep(p.from-1), min(max(maxRunCells/paneSteps/max(len(p.groups), 1), 1), maxPanes)
-	from := s.lastStep(last - min(p.stride, s.window.Step*paneSteps*int64(panes)))
-	if whole := p.paneOf(from).Start; from-whole <= max(p.stride, last-from)/2 {
+	stepBytes := p.stepBytesLocked()
+	fits := s.window.Step * min(s.runBytes/stepBytes, 2*maxPanes*paneSteps)
+	from := s.lastStep(last - min(p.stride, s.window.Step*paneSteps*int64(panes), fits))
+	if whole := p.paneOf(from).Start; from-whole <= max(p.stride, last-from)/2 && last-whole <= fits {
 		from = whole
 	}
 	p.lo, p.repairedLast = max(from, oldest), false
-	return p.newRunLocked(span{p.lo, p.from - 1}, nil)
+	r := p.newRunLocked(span{p.lo, p.from - 1}, nil)
+	r.expected = stepBytes * int64(r.table.Grid().N)
+	return r
 }
 
 // finishRuns computes and installs runs, or sets their errors.
 func finishRuns(runs []*run, sc *scratch) {
 	compute(runs, commonMatchers(runs), sc, func() bool {
 		sc.pause()
+		for _, r := range runs {
+			r.checkSize()
+		}
 		return slices.ContainsFunc(runs, (*run).wanted)
 	})
 	for _, r := range runs {
 		if r.wanted() {
+			r.noteCells(1)
 			r.install(r.slabs(r.part.summary.shelf, sc.pause))
 		}
 	}

@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
+	"golang.org/x/sync/semaphore"
 
 	"harborline.example/tidemark/internal/cluster"
 	"harborline.example/tidemark/internal/plan"
@@ -67,6 +68,7 @@ type Keeper struct {
 	worthPast uint16
 	helpers   helpers
 	warmer    warmer
+	runs      *semaphore.Weighted // bytes of the runs of backfill that are under way
 	savings   savings
 	shelf     *shelf
 	opened    int64
@@ -113,6 +115,7 @@ func newKeeper(cfg Config) *Keeper {
 	}
 	k := &Keeper{cfg: cfg, batch: batchSize, worthPast: worthPast, evictions: map[plan.ID]eviction{}, reported: &state{}}
 	k.helpers.cores, k.helpers.each = cfg.Cores, membersPerHelper
+	k.runs = semaphore.NewWeighted(4 * runBytesOf(cfg.Budget))
 	k.warmer.wake = make(chan struct{}, 1)
 	k.state.Store(newState(cfg.Now().UnixMilli()))
 	k.opened = cfg.Now().UnixMilli()

@@ -1,6 +1,7 @@
 package summary
 
 import (
+	"cmp"
 	"slices"
 	"unsafe"
 
@@ -22,10 +23,12 @@ type run struct {
 	members []member
 	through map[int32]int64 // of the laggards, by number
 	// table has the groups of the members first, by their numbers in the part. If closed, it takes no others.
-	table  *partial.Table
-	closed bool
-	series int // that it has taken
-	err    error
+	table    *partial.Table
+	closed   bool
+	series   int   // that it has taken
+	groups   int   // that the part had, at least 1
+	expected int64 // bytes of its table; only for a backfill
+	err      error
 }
 
 // member is a series by its number, and its row in the table of a run.
@@ -34,7 +37,7 @@ type member struct{ number, row int32 }
 // newRunLocked begins a run over some of the part's groups, or all if that is nil. The part must be sealed up to its end.
 func (p *part) newRunLocked(stretch span, groups []int32) *run {
 	s := p.summary
-	r := &run{span: stretch, part: p, births: p.births, floor: p.floor, through: map[int32]int64{}, closed: groups != nil}
+	r := &run{span: stretch, part: p, births: p.births, floor: p.floor, through: map[int32]int64{}, closed: groups != nil, groups: max(len(p.groups), 1)}
 	r.table = partial.New(s.leaf, s.steps(stretch.from, stretch.to))
 	rows := make([]int32, len(p.groups)) // plus one
 	for _, g := range groups {
@@ -62,8 +65,8 @@ func (p *part) newRunLocked(stretch span, groups []int32) *run {
 
 // bytes estimates the memory that the run takes until its panes are packed.
 func (r *run) bytes() int64 {
-	const cell, copied = 16, unsafe.Sizeof(member{}) + unsafe.Sizeof(taker{})
-	return int64(r.table.Len()*r.table.Grid().N*cell + len(r.members)*int(copied))
+	const copied = unsafe.Sizeof(member{}) + unsafe.Sizeof(taker{})
+	return r.expected + int64(len(r.members)*int(copied))
 }
 
 func (r *run) wanted() bool { return r.err == nil && !r.part.summary.gone.Load() }
@@ -140,7 +143,7 @@ func compute(runs []*run, matchers []*labels.Matcher, sc *scratch, between func(
 		}
 		if err != nil {
 			for _, r := range runs {
-				r.err = err
+				r.err = cmp.Or(r.err, err)
 			}
 		}
 		if err != nil || len(batch) == 0 || !between() {
@@ -337,6 +340,9 @@ func (ps *pass) addSeries(i int, steps *partial.Steps) bool {
 }
 
 func (ps *pass) addNeed(n need, s store.Series, steps *partial.Steps) {
+	if n.run.err != nil {
+		return
+	}
 	n.run.series++
 	n.run.table.Add(int(n.row), ps.sc.store.Labels(s), steps)
 }

@@ -50,6 +50,9 @@ type summary struct {
 	total *atomic.Int64 // the bytes of all summaries
 	shelf *shelf
 
+	runBytes  int64        // that one run of backfill may take
+	cellBytes atomic.Int64 // that runs have lately taken for each group and step
+
 	// gone is set before any part is unlinked, since a missing part otherwise means "no series".
 	gone atomic.Bool
 

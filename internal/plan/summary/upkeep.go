@@ -176,7 +176,10 @@ func (k *Keeper) check(p *part, err error) {
 	if err == nil {
 		return
 	}
-	p.fail()
+	if p.fail(); errors.Is(err, errRunTooLarge) {
+		p.due.Store(p.summary.clock.Load())
+		return
+	}
 	if errors.Is(err, store.ErrClosed) || errors.Is(err, errFeedLost) {
 		return
 	}
