@@ -25,6 +25,7 @@ func RegisterMetrics(reg prometheus.Registerer, s *Server, p *Pool) {
 			return sum
 		})
 	}
+	s.reads.Register(reg, "call")
 	counter("accepted_connections_total", "Connections that other members have opened to this one.", &s.traffic.opened)
 	counter("dials_total", "Attempts to connect to another member, failed ones included.", &p.traffic.opened)
 	counter("received_frames_total", "Calls, replies and messages from other members.", &s.traffic.frames, &p.traffic.frames)

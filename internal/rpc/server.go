@@ -13,6 +13,7 @@ import (
 
 	"golang.org/x/time/rate"
 
+	"harborline.example/tidemark/internal/contain"
 	"harborline.example/tidemark/internal/fault"
 )
 
@@ -50,6 +51,7 @@ type Server struct {
 	pace       atomic.Pointer[func()]
 	logger     atomic.Pointer[slog.Logger]
 	complaints rate.Sometimes
+	reads      *contain.Guard
 }
 
 // Listen serves on addr at once; a call to a method that has no handler yet is refused. Without Security, addr must be
@@ -65,6 +67,7 @@ func Listen(addr string, sec *Security) (*Server, error) {
 		return nil, err
 	}
 	s := &Server{listener: l, security: sec, ctx: ctx, stop: stop, tasks: make(chan func()), complaints: rate.Sometimes{Interval: time.Minute}}
+	s.reads = contain.NewGuard()
 	s.SetLogger(slog.New(slog.DiscardHandler))
 	s.running.Go(s.accept)
 	return s, nil
@@ -187,7 +190,7 @@ func (s *Server) begin(ctx context.Context, peer *session, call frame) {
 		ctx, cancel := context.WithCancel(ctx)
 		peer.calls.Store(id, cancel)
 		s.run(func() {
-			reply, err := h.answer(ctx, call.payload)
+			reply, err := s.answer(ctx, h, call.payload)
 			if f := s.replyTo(id, reply, err); h.lane == Read && f.kind == kindReply && len(reply) > pieceSize {
 				peer.offer(ctx, id, reply)
 			} else {
@@ -197,6 +200,17 @@ func (s *Server) begin(ctx context.Context, peer *session, call frame) {
 			cancel()
 		})
 	}
+}
+
+// answer makes a panic the error of a call on the Read lane, since those change nothing that lasts.
+func (s *Server) answer(ctx context.Context, h handler, req []byte) (reply []byte, err error) {
+	if h.lane != Read {
+		return h.answer(ctx, req)
+	}
+	if panicked := s.reads.Run(s.logger.Load(), func() { reply, err = h.answer(ctx, req) }); panicked != nil {
+		return nil, panicked
+	}
+	return reply, err
 }
 
 // run runs f in a goroutine that has no other work. A new one would have its stack copied several times as it grows.

@@ -167,21 +167,21 @@ func (sh *Shard) ReadPast(r *PastReader, ids []ID, from, to int64) (*Past, error
 	*p = Past{from: from, to: to, lines: p.lines[:0], times: p.times[:0], small: p.small[:0], wide: p.wide[:0]}
 	r.series, r.places = r.series[:0], r.places[:0]
 	var before [PastLen]int64 // the samples before this time are not in the series' current run
-	sh.mu.RLock()
-	p.generation = sh.generation
-	for i := range ids {
-		s := sh.live.byHandle(&ids[i])
-		if s == nil || s.hasExtra || from+1 < sh.floor {
-			continue
+	sh.reading(func() {
+		p.generation = sh.generation
+		for i := range ids {
+			s := sh.live.byHandle(&ids[i])
+			if s == nil || s.hasExtra || from+1 < sh.floor {
+				continue
+			}
+			if before[i] = s.newest + 1; s.buffer.Times() != (head.Times{}) {
+				before[i] = sh.arena.Begins(&s.buffer)
+			}
+			if before[i] > from+1 {
+				r.series, r.places = append(r.series, ids[i].With(labels.EmptyLabels())), append(r.places, i)
+			}
 		}
-		if before[i] = s.newest + 1; s.buffer.Times() != (head.Times{}) {
-			before[i] = sh.arena.Begins(&s.buffer)
-		}
-		if before[i] > from+1 {
-			r.series, r.places = append(r.series, ids[i].With(labels.EmptyLabels())), append(r.places, i)
-		}
-	}
-	sh.mu.RUnlock()
+	})
 
 	if len(r.series) > 0 {
 		p.entries = make([]pastEntry, len(ids))

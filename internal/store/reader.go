@@ -132,38 +132,49 @@ func (r *Reader) dropFiles() {
 	r.files, r.inRange, r.seeking = nil, r.inRange[:0], r.seeking[:0]
 }
 
+// reading runs f under the read lock, which a panic does not leave held.
+func (sh *Shard) reading(f func()) {
+	sh.mu.RLock()
+	defer sh.mu.RUnlock()
+	f()
+}
+
 // takeView notes the state of some series at one instant.
 func (sh *Shard) takeView(r *Reader, series []Series, in Range) error {
 	r.view.Reset()
 	r.series, r.states, r.layout.valid = series, r.states[:0], false
 	r.found.from, r.found.to = r.found.from-r.found.to, 0
-	sh.mu.RLock()
-	in.MinT = max(in.MinT, sh.floor)
-	files, err := sh.files, sh.err
-	for i := range series {
-		r.warmed += sh.live.warm(series[i].ref.Slot())
-	}
-	for i := range series {
-		h, state := &series[i], readState{Retired, onlyFiles}
-		s := sh.live.byHandle(&h.ID)
-		if s != nil {
-			state.newest = s.newest
-		} else if !h.filed {
-			s = sh.inMemory(h.key)
+	var (
+		files []*file
+		err   error
+	)
+	sh.reading(func() {
+		in.MinT = max(in.MinT, sh.floor)
+		files, err = sh.files, sh.err
+		for i := range series {
+			r.warmed += sh.live.warm(series[i].ref.Slot())
 		}
-		switch {
-		case s == nil:
-		case s.newest < in.MinT:
-			state.buffer = noneInRange
-		case s.hasExtra:
-			state.buffer = notPlain
-		default:
-			state.buffer = r.view.Add(&s.buffer)
+		for i := range series {
+			h, state := &series[i], readState{Retired, onlyFiles}
+			s := sh.live.byHandle(&h.ID)
+			if s != nil {
+				state.newest = s.newest
+			} else if !h.filed {
+				s = sh.inMemory(h.key)
+			}
+			switch {
+			case s == nil:
+			case s.newest < in.MinT:
+				state.buffer = noneInRange
+			case s.hasExtra:
+				state.buffer = notPlain
+			default:
+				state.buffer = r.view.Add(&s.buffer)
+			}
+			r.states = append(r.states, state)
 		}
-		r.states = append(r.states, state)
-	}
-	r.view.Complete(&sh.arena)
-	sh.mu.RUnlock()
+		r.view.Complete(&sh.arena)
+	})
 
 	const chunkSpan, usualChunks = 100_000, 4
 	depth := int(min(uint64(in.MaxT-in.MinT)/chunkSpan+1, usualChunks))

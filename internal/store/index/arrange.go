@@ -43,7 +43,7 @@ func (m *Metric) Arranged(ms []*labels.Matcher, src Source, compare func(a, b ui
 // arranged returns all rows in order. It merges in those that are new, from the back.
 func (m *Metric) arranged(compare func(a, b int32) int) []int32 {
 	m.mu.Lock()
-	defer m.mu.Unlock()
+	defer m.unlock()
 	old := len(m.order)
 	if old == len(m.Slots) {
 		return m.order

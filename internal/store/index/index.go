@@ -51,10 +51,19 @@ func (m *Metric) Remove(gone func(slot uint32) bool) {
 	m.order = slices.Clone(slices.DeleteFunc(m.order, func(row int32) bool { return row < 0 }))
 }
 
+// unlock is deferred. After a panic it drops what may be half built, which the next read builds again.
+func (m *Metric) unlock() {
+	defer m.mu.Unlock()
+	if r := recover(); r != nil {
+		m.columns, m.order = nil, nil
+		panic(r)
+	}
+}
+
 // column returns the up-to-date column of a label.
 func (m *Metric) column(key Key, src Source) *column {
 	m.mu.Lock()
-	defer m.mu.Unlock()
+	defer m.unlock()
 	i := slices.IndexFunc(m.columns, func(c *column) bool { return c.key == key })
 	if i < 0 {
 		if len(m.columns) == maxColumns {

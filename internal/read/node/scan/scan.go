@@ -69,7 +69,6 @@ func (r *Sharer) Series(ctx context.Context, t *partial.Table, sh *store.Shard, 
 		groups.add(t, l, s, steps)
 	}
 	runner := program.Runner()
-	defer runner.Release()
 	runner.Trim = true
 	runner.Within(ctx)
 	for from, most := 0, max(stepsBetweenChecks/g.N, 1); from < len(series); from += most {
@@ -101,6 +100,7 @@ func (r *Sharer) Series(ctx context.Context, t *partial.Table, sh *store.Shard, 
 			return cost, err
 		}
 	}
+	runner.Release() // Not after a panic, which may leave its scratch in any state.
 	return cost, nil
 }
 

@@ -80,7 +80,12 @@ func (q *query) run(j *job, sources []source) error {
 	return j.err
 }
 
+// work is one worker's part of the job. A panic fails the job.
 func (j *job) work(w *sched.Worker, do work) {
+	j.fail(nil, j.query.guard.Run(j.query.cfg.Logger, func() { j.workOn(w, do) }))
+}
+
+func (j *job) workOn(w *sched.Worker, do work) {
 	ctx := &paced{Context: j.query.ctx, job: j, worker: w}
 	var series []store.Series
 	for j.hasWork() {

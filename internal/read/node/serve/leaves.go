@@ -1,6 +1,7 @@
 package serve
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"math"
@@ -31,7 +32,8 @@ func (q *query) read(req *shardapi.Request) (*shardapi.Response, error) {
 	resp := &shardapi.Response{PlanVersion: q.plan.Version, Answers: make([]shardapi.Answer, len(req.Reads))}
 	for i := range req.Reads {
 		var err error
-		if resp.Answers[i], err = q.answer(&req.Reads[i]); err != nil {
+		panicked := q.guard.Run(q.cfg.Logger, func() { resp.Answers[i], err = q.answer(&req.Reads[i]) })
+		if err = cmp.Or(panicked, err); err != nil {
 			resp.Answers[i] = shardapi.Answer{Err: err}
 		}
 		if err := q.ctx.Err(); err != nil {

@@ -22,6 +22,7 @@ func (m *pathMetrics) observe(took time.Duration, samples int64) {
 }
 
 func newMetrics(reg prometheus.Registerer, s *Service) *metrics {
+	s.guard.Register(reg, "read")
 	f := promauto.With(reg)
 	seconds := f.NewHistogramVec(prometheus.HistogramOpts{
 		Name: "tidemark_node_read_seconds", Help: "Time to answer one read on a node, queueing included.",

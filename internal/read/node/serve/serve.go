@@ -25,6 +25,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 
 	"harborline.example/tidemark/internal/cluster"
+	"harborline.example/tidemark/internal/contain"
 	"harborline.example/tidemark/internal/fault"
 	"harborline.example/tidemark/internal/plan"
 	"harborline.example/tidemark/internal/read/node/scan"
@@ -92,6 +93,7 @@ type Service struct {
 	leaves  *lru.Cache[string, *leaf.Leaf] // by key, since compiling a matcher can cost more than the read
 	sighted [cachedLeaves]atomic.Uint64    // hashes of keys that were not in leaves
 	sharing scan.Sharing
+	guard   *contain.Guard
 	metrics *metrics
 }
 
@@ -105,7 +107,7 @@ func New(cfg Config) *Service {
 		cfg.Logger = slog.New(slog.DiscardHandler)
 	}
 	leaves, _ := lru.New[string, *leaf.Leaf](cachedLeaves) // fails only for a size below 1
-	s := &Service{cfg: cfg, memory: newMemory(cfg.Memory), leaves: leaves}
+	s := &Service{cfg: cfg, memory: newMemory(cfg.Memory), leaves: leaves, guard: contain.NewGuard()}
 	s.metrics = newMetrics(cfg.Registerer, s)
 	return s
 }

@@ -4,6 +4,7 @@ import (
 	"slices"
 	"sync"
 
+	"harborline.example/tidemark/internal/contain"
 	"harborline.example/tidemark/internal/read/shared/fan"
 )
 
@@ -115,7 +116,7 @@ func (t *Table) absorb(others []*Table, workers int) {
 		}
 	}
 	t.Patch(nil) // It has done its work, and the workers must not share its state.
-	var wg sync.WaitGroup
+	var wg contain.Group
 	for _, own := range tasks {
 		view := *t // shares the groups, of which each has one worker
 		wg.Go(func() {
