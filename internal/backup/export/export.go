@@ -7,6 +7,7 @@
 package export
 
 import (
+	"cmp"
 	"context"
 	"encoding/json"
 	"fmt"
@@ -116,7 +117,7 @@ func (s *Server) page(h http.Header, r *http.Request, m *cluster.Map) ([]byte, e
 	}
 	at, first := span{start: max(m.Floor, earliest), width: -2 * earliest}, r.FormValue("cursor") == ""
 	if !first {
-		if _, err := fmt.Sscanf(r.FormValue("cursor"), "%d,%d", &at.start, &at.width); err != nil || !at.valid() {
+		if _, err := fmt.Sscanf(r.FormValue("cursor"), cursorForm, &at.start, &at.width, &at.share.First, &at.share.Count); err != nil || !at.valid() {
 			return nil, fault.Invalid("the cursor is not one that a page gave")
 		}
 	}
@@ -142,11 +143,43 @@ func (s *Server) page(h http.Header, r *http.Request, m *cluster.Map) ([]byte, e
 	return enc.Finish(), nil
 }
 
-// span is width milliseconds from start.
-type span struct{ start, width int64 }
+// span is width milliseconds from start. One instant that is too much for a page is divided into shares of its series.
+type span struct {
+	start, width int64
+	share        shardapi.Share
+}
+
+const cursorForm = "%d,%d,%d,%d"
+
+func (s span) cursor() string {
+	return fmt.Sprintf(cursorForm, s.start, s.width, s.share.First, s.share.Count)
+}
 
 func (s span) valid() bool {
-	return earliest <= s.start && s.start <= -earliest && 0 < s.width && s.width <= -2*earliest
+	shareFits := s.width == 1 && s.share.First < shardapi.Shares && 0 < s.share.Count && s.share.Count <= shardapi.Shares-s.share.First
+	return earliest <= s.start && s.start <= -earliest && 0 < s.width && s.width <= -2*earliest && (s.share == shardapi.Share{} || shareFits)
+}
+
+// narrower returns the first quarter of s, unless it cannot be divided.
+func (s span) narrower() (span, bool) {
+	switch {
+	case s.width > 1:
+		s.width = max(s.width/4, 1)
+	case s.share.Count != 1:
+		s.share.Count = max(cmp.Or(s.share.Count, shardapi.Shares)/4, 1)
+	default:
+		return s, false
+	}
+	return s, true
+}
+
+// next returns what follows s, and as much of it times growth.
+func (s span) next(growth int64) span {
+	if first := s.share.First + s.share.Count; s.share.Count > 0 && first < shardapi.Shares {
+		s.share = shardapi.Share{First: first, Count: min(uint64(growth)*s.share.Count, shardapi.Shares-first)}
+		return s
+	}
+	return span{start: s.start + s.width, width: growth * min(s.width, -2*earliest/growth)}
 }
 
 // unlimited is for replies whose size the node has bounded.
@@ -165,18 +198,20 @@ func (s *Server) metadata(ctx context.Context, shard []cluster.ShardID, enc *fra
 // samples encodes as much of the span as fits in a page, and returns the next cursor.
 func (s *Server) samples(ctx context.Context, shard []cluster.ShardID, at span, enc *frame.Encoder) (string, error) {
 	// A span that reaches the horizon is the last, and has no end, so that a slow clock here loses nothing.
-	horizon := s.cfg.Now().Add(time.Hour).UnixMilli()
+	horizon := max(s.cfg.Now().UnixMilli(), at.start) + time.Hour.Milliseconds()
 	// Repeat is the class that an overloaded node sheds first.
 	req := shardapi.SamplesRequest{Class: sched.Fresh, Start: at.start, Shards: shard, MaxBytes: s.pageBytes}
 	for {
-		if req.End = at.start + at.width - 1; req.End >= horizon {
+		if req.End, req.Share = at.start+at.width-1, at.share; req.End >= horizon && at.share.Count == 0 {
 			req.End, at.width = math.MaxInt64, horizon-at.start
-		} else if at.width == 1 {
-			req.MaxBytes = 0 // one instant cannot be divided, so only the node's own limit holds
+		}
+		narrower, divisible := at.narrower()
+		if !divisible {
+			req.MaxBytes = 0 // only the node's own limit holds
 		}
 		raw, err := s.cfg.Reader.Samples(ctx, req, unlimited)
-		if fault.KindOf(err) == fault.KindLimit && at.width > 1 {
-			at.width = max(at.width/4, 1)
+		if fault.KindOf(err) == fault.KindLimit && divisible {
+			at = narrower
 			continue
 		} else if err != nil {
 			return "", err
@@ -184,9 +219,9 @@ func (s *Server) samples(ctx context.Context, shard []cluster.ShardID, at span, 
 		if bytes := encode(raw.Series, enc); req.End == math.MaxInt64 {
 			return Done, nil
 		} else if bytes < s.pageBytes/3 {
-			at.width = 2 * min(at.width, -earliest)
+			return at.next(2).cursor(), nil
 		}
-		return fmt.Sprintf("%d,%d", req.End+1, at.width), nil
+		return at.next(1).cursor(), nil
 	}
 }
 

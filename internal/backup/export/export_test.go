@@ -7,6 +7,7 @@ import (
 	"net/http"
 	"net/http/httptest"
 	"slices"
+	"strconv"
 	"testing"
 	"time"
 
@@ -45,7 +46,7 @@ func (*times) Describe(frame.Metadata) error { return nil }
 
 const samplesAPage = 10
 
-func serve(shard *times, now time.Time) func(path string) *httptest.ResponseRecorder {
+func serve(shard Reader, now time.Time) func(path string) *httptest.ResponseRecorder {
 	server, m := api.New(api.Config{}), &cluster.Map{Cluster: "c", Shards: make([]cluster.Shard, 1)}
 	Mount(server, Config{
 		Map: func() *cluster.Map { return m }, Now: func() time.Time { return now }, Reader: shard, Memory: 2 * Pages * samplesAPage * sampleBytes,
@@ -80,9 +81,47 @@ func TestPagesHoldEverySampleOnce(t *testing.T) {
 	require.Equal(t, shard, saved)
 }
 
+// scrape is a shard whose series each have one sample, at time 7, and also the sink that counts each one's.
+type scrape struct {
+	times
+	saved map[string]int
+}
+
+func (s *scrape) Samples(_ context.Context, req shardapi.SamplesRequest, _ func(int) error) (raw gather.Raw, _ error) {
+	for i := range 20 * samplesAPage {
+		if lset := labels.FromStrings("i", strconv.Itoa(i)); req.Start <= 7 && 7 <= req.End && req.Share.Has(lset) {
+			raw.Series = append(raw.Series, shardapi.Series{Labels: lset, T: []int64{7}, V: []float64{0}})
+		}
+	}
+	if len(raw.Series) > samplesAPage {
+		return gather.Raw{}, fault.Limit("more than the node's own limit")
+	}
+	return raw, nil
+}
+
+func (s *scrape) Add(series *frame.Series) error {
+	s.saved[series.Labels.String()] += len(series.T)
+	return nil
+}
+
+func TestAnInstantThatIsTooLargeForANodeIsSavedInShares(t *testing.T) {
+	shard := &scrape{saved: map[string]int{}}
+	get, decoder := serve(shard, time.UnixMilli(1000)), frame.NewDecoder()
+	for cursor := ""; cursor != Done; {
+		page := get("/0?cluster=c&cursor=" + cursor)
+		require.Equal(t, http.StatusOK, page.Code, page.Body)
+		require.NoError(t, frame.Each(bytes.NewReader(page.Body.Bytes()), func(f frame.Frame) error { return decoder.Decode(f, shard) }))
+		cursor = page.Header().Get(NextHeader)
+	}
+	require.Len(t, shard.saved, 20*samplesAPage)
+	for series, samples := range shard.saved {
+		require.Equal(t, 1, samples, series)
+	}
+}
+
 func TestBadPagesAreRefused(t *testing.T) {
 	get := serve(&times{}, time.Unix(0, 0))
-	for _, path := range []string{"/1?cluster=c", "/-1?cluster=c", "/0?cluster=d", "/0?cluster=c&cursor=x", "/0?cluster=c&cursor=5,0"} {
+	for _, path := range []string{"/1?cluster=c", "/-1?cluster=c", "/0?cluster=d", "/0?cluster=c&cursor=x", "/0?cluster=c&cursor=5,0,0,0", "/0?cluster=c&cursor=5,2,0,9"} {
 		require.Equal(t, http.StatusBadRequest, get(path).Code, path)
 	}
 }

@@ -38,6 +38,9 @@ func (q *query) samples(req *shardapi.SamplesRequest) (_ *shardapi.SamplesRespon
 
 func (q *query) load(dst []shardapi.Series, src *source, series []store.Series, req *shardapi.SamplesRequest) ([]shardapi.Series, error) {
 	for _, s := range series {
+		if req.Share.Count > 0 && !req.Share.Has(src.Labels(s)) {
+			continue
+		}
 		var got store.Samples
 		if err := src.Load(s, req.Start, req.End, &got); err != nil {
 			return nil, err

@@ -19,6 +19,18 @@ type SamplesRequest struct {
 	Start, End int64
 	Shards     []cluster.ShardID
 	MaxBytes   int64 // if positive, a reply that takes more memory fails with fault.KindLimit
+	Share      Share
+}
+
+// Shares is how many parts a Share can tell apart.
+const Shares = 1 << 32
+
+// Share is the series whose hash is at least First and below First+Count. The zero value is all series.
+type Share struct{ First, Count uint64 }
+
+// Has reports whether a series is in the share.
+func (s Share) Has(lset labels.Labels) bool {
+	return s.Count == 0 || labels.StableHash(lset)%Shares-s.First < s.Count
 }
 
 // SamplesResponse holds the series of the shards whose status is OK, in no
@@ -42,7 +54,8 @@ func (r *SamplesRequest) Append(b []byte) []byte {
 	b = append(b, version, byte(r.Class))
 	b = wire.AppendMatchers(b, r.Matchers)
 	b = binary.AppendVarint(binary.AppendVarint(b, r.Start), r.End)
-	return binary.AppendVarint(appendShards(b, r.Shards), r.MaxBytes)
+	b = binary.AppendVarint(appendShards(b, r.Shards), r.MaxBytes)
+	return binary.AppendUvarint(binary.AppendUvarint(b, r.Share.First), r.Share.Count)
 }
 
 // Decode replaces r with the request in b.
@@ -55,6 +68,7 @@ func (r *SamplesRequest) Decode(b []byte) error {
 		End:      d.Varint(),
 		Shards:   list(d, d.shard),
 		MaxBytes: d.Varint(),
+		Share:    Share{d.Uvarint(), d.Uvarint()},
 	}
 	return d.finish("samples request")
 }
