@@ -40,22 +40,9 @@ type Block struct {
 // its write-ahead log becomes blocks under scratch.
 func findBlocks(ctx context.Context, scratch string, paths []string) (blocks []Block, err error) {
 	for i, path := range paths {
-		found, err := blocksIn(path)
+		found, err := folderBlocks(ctx, filepath.Join(scratch, strconv.Itoa(i)), path)
 		if err != nil {
 			return nil, err
-		}
-		if _, err := os.Stat(filepath.Join(path, "wal")); err == nil {
-			since := int64(math.MinInt64)
-			for _, b := range found {
-				if !b.Compaction.FromOutOfOrder() && !b.Compaction.FromStaleSeries() {
-					since = max(since, b.MaxTime)
-				}
-			}
-			logged, err := logBlocks(ctx, filepath.Join(scratch, strconv.Itoa(i)), path, since)
-			if err != nil {
-				return nil, fmt.Errorf("the write-ahead log of %s: %w", path, err)
-			}
-			found = append(found, logged...)
 		}
 		if len(found) == 0 {
 			return nil, fault.Invalid("%s holds no Prometheus block", path)
@@ -71,15 +58,35 @@ func findBlocks(ctx context.Context, scratch string, paths []string) (blocks []B
 	return rawOnly(blocks)
 }
 
+// folderBlocks copies the logs first, so that what a running Prometheus moves from them into a block meanwhile is in one of the two.
+func folderBlocks(ctx context.Context, scratch, path string) ([]Block, error) {
+	if _, err := os.ReadDir(path); err != nil {
+		return nil, fault.Invalid("%w", err)
+	}
+	hasLogs, err := copyLogs(scratch, path)
+	if err != nil {
+		return nil, fmt.Errorf("nothing was written: %w", err)
+	}
+	found, err := blocksIn(path)
+	if err != nil || !hasLogs {
+		return found, err
+	}
+	logged, err := logBlocks(ctx, scratch, found)
+	if err != nil {
+		return nil, fmt.Errorf("the write-ahead log of %s: %w", path, err)
+	}
+	return append(found, logged...), nil
+}
+
 func blocksIn(path string) (blocks []Block, err error) {
 	entries, err := os.ReadDir(path)
 	if err != nil {
-		return nil, fault.Invalid("%w", err)
+		return nil, err
 	}
 	dirs := []string{path}
 	for _, e := range entries {
-		// An extension marks a block that Prometheus is writing or deleting.
-		if !e.Type().IsRegular() && filepath.Ext(e.Name()) == "" {
+		// An extension marks a block that Prometheus is writing or deleting. Only root may look into lost+found.
+		if !e.Type().IsRegular() && filepath.Ext(e.Name()) == "" && e.Name() != lostAndFound {
 			dirs = append(dirs, filepath.Join(path, e.Name()))
 		}
 	}
@@ -106,6 +113,9 @@ func readBlock(dir string) (Block, error) {
 	err = json.Unmarshal(meta, &b)
 	return b, err
 }
+
+// source names the Prometheus that wrote b.
+func (b Block) source() [2]string { return [2]string{b.folder, b.external(nil).String()} }
 
 // overlaps reports whether b may hold a sample in s.
 func (b Block) overlaps(s Span) bool {
@@ -145,10 +155,9 @@ func (j *Job) Import(ctx context.Context, paths []string, given map[string]strin
 	if err := l.refuse(old); err != nil {
 		return Loaded{}, err
 	}
-	if keepsReplica, err := j.checkExternal(ctx, blocks[len(blocks)-1], given); err != nil {
+	keepsReplica, err := j.checkLabels(ctx, blocks, given)
+	if err != nil {
 		return Loaded{}, err
-	} else if !keepsReplica {
-		l.path = writePath
 	}
 	blocks = slices.DeleteFunc(blocks, func(b Block) bool {
 		if !b.overlaps(span) {
@@ -157,11 +166,46 @@ func (j *Job) Import(ctx context.Context, paths []string, given map[string]strin
 		return !b.overlaps(span)
 	})
 	for _, group := range overlapping(blocks) {
-		if err := l.importBlocks(ctx, group, group[0].external(given)); err != nil {
+		extra := group[0].external(given)
+		l.path = importPath(group, extra, keepsReplica[group[0].source()])
+		if err := l.importBlocks(ctx, group, extra); err != nil {
 			return l.result, fmt.Errorf("the import is unfinished, and safe to run again: %s: %w", names(group), err)
 		}
 	}
 	return l.result, nil
+}
+
+// checkLabels fails if the blocks of any Prometheus lack its external labels. It says for each whether the label that names
+// its replica must be kept.
+func (j *Job) checkLabels(ctx context.Context, blocks []Block, given map[string]string) (map[[2]string]bool, error) {
+	c, err := j.newLabelCheck(ctx, given)
+	if err != nil {
+		return nil, fmt.Errorf("nothing was written: %w", err)
+	}
+	keepsReplica := map[[2]string]bool{}
+	for _, b := range blocks {
+		if _, checked := keepsReplica[b.source()]; checked {
+			continue
+		}
+		own := slices.DeleteFunc(slices.Clone(blocks), func(other Block) bool { return other.source() != b.source() })
+		if keepsReplica[b.source()], err = c.check(ctx, own); err != nil {
+			return nil, err
+		}
+	}
+	return keepsReplica, nil
+}
+
+// importPath returns where a group's samples are written. A Prometheus' late samples lie among its others as a second
+// replica's would, so unless a label names a replica they are no history, of which a shard may leave some out.
+func importPath(group []Block, extra labels.Labels, keepsReplica bool) string {
+	late := !slices.ContainsFunc(group, func(b Block) bool { return !b.Compaction.FromOutOfOrder() })
+	switch {
+	case late && labels.Equal(extra, withoutReplica(extra)):
+		return plainPath
+	case keepsReplica:
+		return writePath + keepReplica
+	}
+	return writePath
 }
 
 // overlapping groups the blocks of one Prometheus that share times, as those of its late samples do. Sent one after the
@@ -173,7 +217,7 @@ func overlapping(blocks []Block) (groups [][]Block) {
 	}
 	last := map[[2]string]open{}
 	for _, b := range blocks {
-		source := [2]string{b.folder, b.external(nil).String()}
+		source := b.source()
 		o, ok := last[source]
 		if !ok || o.until <= b.MinTime {
 			o, groups = open{len(groups), b.MaxTime}, append(groups, nil)
@@ -241,9 +285,8 @@ func copySeries(set storage.SeriesSet, extra labels.Labels, sink frame.Sink) err
 		piece frame.Series
 		it    chunkenc.Iterator
 	)
-	for builder := labels.NewBuilder(extra); set.Next(); builder.Reset(extra) {
-		set.At().Labels().Range(func(l labels.Label) { builder.Set(l.Name, l.Value) })
-		piece.Labels, it = builder.Labels(), set.At().Iterator(it)
+	for set.Next() {
+		piece.Labels, it = withExternal(set.At().Labels(), extra), set.At().Iterator(it)
 		for more := true; more; {
 			more = readPiece(it, &piece)
 			if err := cmp.Or(it.Err(), sink.Add(&piece)); err != nil {

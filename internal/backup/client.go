@@ -63,11 +63,12 @@ func (r reply) err() error {
 		failure.Error = fmt.Sprintf("%.500s", bytes.TrimSpace(r.body))
 	}
 	kind := fault.KindOther
-	switch {
+	switch why, full := strings.CutPrefix(failure.Error, route.ErrSeriesLimit.Error()); {
+	case full: // until loaded series retire
+		return fault.Refused("the gateway answered %d: %w%s", r.status, route.ErrSeriesLimit, why)
 	case r.status == http.StatusUnauthorized || r.status == http.StatusForbidden:
 		kind = fault.KindInvalid
-	case r.status >= 500 || r.status == http.StatusTooManyRequests,
-		r.status == http.StatusBadRequest && strings.HasPrefix(failure.Error, route.ErrSeriesLimit.Error()): // until loaded series retire
+	case r.status >= 500 || r.status == http.StatusTooManyRequests:
 		kind = fault.KindRefused
 	}
 	return fault.New(kind, "the gateway answered %d: %s", r.status, failure.Error)
@@ -102,10 +103,15 @@ func (j *Job) once(ctx context.Context, path, contentType string, body []byte) (
 
 // call is once, repeated for as long as the job has patience.
 func (j *Job) call(ctx context.Context, path, contentType string, body []byte) (reply, error) {
+	return j.callUnless(ctx, func(error) bool { return false }, path, contentType, body)
+}
+
+// callUnless is call, but it returns at once an error that the caller deals with.
+func (j *Job) callUnless(ctx context.Context, dealsWith func(error) bool, path, contentType string, body []byte) (reply, error) {
 	deadline := time.Now().Add(j.Patience)
 	for pause := firstPause; ; pause = min(2*pause, longestPause) {
 		r, err := j.once(ctx, path, contentType, body)
-		if err == nil || time.Now().After(deadline) {
+		if err == nil || dealsWith(err) || time.Now().After(deadline) {
 			return r, err
 		}
 		select {

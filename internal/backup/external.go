@@ -1,58 +1,118 @@
 package backup
 
 import (
+	"cmp"
 	"context"
 	"encoding/json"
 	"fmt"
 	"net/url"
+	"slices"
 
+	"github.com/prometheus/common/model"
 	"github.com/prometheus/prometheus/model/labels"
 	"github.com/prometheus/prometheus/tsdb"
+	"github.com/prometheus/prometheus/tsdb/chunks"
 
 	"harborline.example/tidemark/internal/fault"
 	"harborline.example/tidemark/internal/write/batch"
 )
 
-// probedTargets is how many of a block's targets are looked for in the cluster.
-const probedTargets = 16
+// targetMetric has one series for each target.
+const targetMetric = "up"
 
-// checkExternal fails if the cluster has b's targets only under further labels, of which given says nothing. Those are
-// the external labels of the same Prometheus' remote write, and without them its history would count beside it.
-// It reports whether the cluster has them only with a label that names the replica, which must then be kept.
-func (j *Job) checkExternal(ctx context.Context, b Block, given map[string]string) (keepsReplica bool, _ error) {
-	targets, err := b.targets(ctx, given)
+// labelCheck finds out whether the cluster has a Prometheus' series under further labels. Those are the external labels
+// of its remote write, and without them its history would count beside that.
+type labelCheck struct {
+	*Job
+	given   map[string]string
+	metrics []string                   // that the cluster has, sorted
+	stored  map[string][]labels.Labels // the cluster's series, by what they were selected with and their instance
+	asked   map[string]bool
+}
+
+// sighting is how the cluster has some series of a block.
+type sighting struct {
+	plain, named bool  // with no further label: without and with one that names a replica
+	refusal      error // one of them only under further labels, of which given says nothing
+}
+
+func (s sighting) any() bool { return s.plain || s.named || s.refusal != nil }
+
+func (j *Job) newLabelCheck(ctx context.Context, given map[string]string) (*labelCheck, error) {
+	c := &labelCheck{Job: j, given: given, stored: map[string][]labels.Labels{}, asked: map[string]bool{}}
+	err := j.look(ctx, "/api/v1/label/__name__/values", &c.metrics)
+	slices.Sort(c.metrics)
+	return c, err
+}
+
+// check fails if the blocks, which are those of one Prometheus, lack its external labels. It reports whether the cluster
+// has their series only with a label that names the replica, which must then be kept.
+//
+// The newest block of which the cluster has any target decides. Remote write may drop up, so failing that, the newest
+// block's other metrics do.
+func (c *labelCheck) check(ctx context.Context, blocks []Block) (keepsReplica bool, err error) {
+	blocks = slices.SortedFunc(slices.Values(blocks), func(a, b Block) int { return cmp.Compare(b.MaxTime, a.MaxTime) })
+	var seen sighting
+	if slices.Contains(c.metrics, targetMetric) {
+		for i := 0; i < len(blocks) && !seen.any() && err == nil; i++ {
+			seen, err = c.sight(ctx, blocks[i], []string{targetMetric})
+		}
+	}
+	if !seen.any() && err == nil {
+		seen, err = c.sight(ctx, blocks[0], c.metrics)
+	}
 	if err != nil {
-		return false, fmt.Errorf("nothing was written: block %s: %w", b.Dir, err)
+		return false, fmt.Errorf("nothing was written: %w", err)
 	}
-	var refusal error
-	for _, target := range targets {
-		stored, err := j.seriesWith(ctx, withoutReplica(target))
+	return seen.named && !seen.plain, seen.refusal
+}
+
+// sight looks for b's series of each metric in the cluster, until it finds some.
+func (c *labelCheck) sight(ctx context.Context, b Block, metrics []string) (seen sighting, _ error) {
+	block, err := tsdb.OpenBlock(nil, b.Dir, nil, nil)
+	if err != nil {
+		return seen, fmt.Errorf("block %s: %w", b.Dir, err)
+	}
+	defer block.Close()
+	for i := 0; i < len(metrics) && !seen.any(); i++ {
+		probes, err := probesOf(ctx, block, metrics[i], b.external(c.given))
 		if err != nil {
-			return false, fmt.Errorf("nothing was written: %w", err)
+			return seen, fmt.Errorf("block %s: %w", b.Dir, err)
 		}
-		for _, s := range stored {
-			var lacking []labels.Label
-			named := false
-			s.Range(func(l labels.Label) {
-				named = named || batch.NamesReplica(l.Name)
-				if _, said := given[l.Name]; !said && !target.Has(l.Name) && !withoutReplica(target).Has(l.Name) {
-					lacking = append(lacking, l)
-				}
-			})
-			if len(lacking) == 0 && !named {
-				return false, nil
-			} else if len(lacking) == 0 {
-				keepsReplica = true
-				continue
+		for _, probe := range probes {
+			stored, err := c.seriesWith(ctx, withoutReplica(probe))
+			if err != nil {
+				return seen, err
 			}
-			refusal = fault.Invalid("nothing was written: the blocks have %s, and the cluster has %s. If that is the same Prometheus, "+
-				"give each of its external labels, as in --label %s=%s. If not, give --label %[3]s=", target, s, lacking[0].Name, lacking[0].Value)
+			one := c.judge(probe, stored)
+			seen = sighting{seen.plain || one.plain, seen.named || one.named, cmp.Or(seen.refusal, one.refusal)}
 		}
 	}
-	if keepsReplica {
-		return true, nil
+	return seen, nil
+}
+
+// judge takes the cluster's series that have all of probe's labels.
+func (c *labelCheck) judge(probe labels.Labels, stored []labels.Labels) (seen sighting) {
+	for _, s := range stored {
+		var lacking []labels.Label
+		named := false
+		s.Range(func(l labels.Label) {
+			named = named || batch.NamesReplica(l.Name)
+			if _, said := c.given[l.Name]; !said && !probe.Has(l.Name) && !withoutReplica(probe).Has(l.Name) {
+				lacking = append(lacking, l)
+			}
+		})
+		if len(lacking) == 0 {
+			seen.plain, seen.named = seen.plain || !named, seen.named || named
+			continue
+		}
+		seen.refusal = fault.Invalid("nothing was written: the blocks have %s, and the cluster has %s. If that is the same Prometheus, "+
+			"give each of its external labels, as in --label %s=%s. If not, give --label %[3]s=", probe, s, lacking[0].Name, lacking[0].Value)
 	}
-	return false, refusal
+	if seen.plain || seen.named {
+		seen.refusal = nil
+	}
+	return seen
 }
 
 // withoutReplica returns the labels under which remote write stores a series.
@@ -63,37 +123,67 @@ func withoutReplica(sent labels.Labels) labels.Labels {
 	return labels.New(list...).WithoutEmpty()
 }
 
-// targets returns the labels with which some of b's series named up would be stored.
-func (b Block) targets(ctx context.Context, given map[string]string) (targets []labels.Labels, err error) {
-	block, err := tsdb.OpenBlock(nil, b.Dir, nil, nil)
+// probesOf returns the labels with which a block's series of a metric would be stored: all its targets, or of another
+// metric the series that lived longest.
+func probesOf(ctx context.Context, block *tsdb.Block, metric string, extra labels.Labels) (probes []labels.Labels, _ error) {
+	index, err := block.Index()
 	if err != nil {
 		return nil, err
 	}
-	defer block.Close()
-	q, err := tsdb.NewBlockQuerier(block, b.MinTime, b.MaxTime)
+	defer index.Close()
+	series, err := index.Postings(ctx, model.MetricNameLabel, metric)
 	if err != nil {
 		return nil, err
 	}
-	defer q.Close()
-	set := q.Select(ctx, false, nil, labels.MustNewMatcher(labels.MatchEqual, "__name__", "up"))
-	for len(targets) < probedTargets && set.Next() {
-		builder := labels.NewBuilder(b.external(given))
-		set.At().Labels().Range(func(l labels.Label) { builder.Set(l.Name, l.Value) })
-		targets = append(targets, builder.Labels())
+	var (
+		own    labels.ScratchBuilder
+		metas  []chunks.Meta
+		latest int64
+	)
+	for series.Next() {
+		if err := index.Series(series.At(), &own, &metas); err != nil {
+			return nil, err
+		}
+		if len(metas) == 0 {
+			continue
+		}
+		if end := metas[len(metas)-1].MaxTime; metric == targetMetric {
+			probes = append(probes, withExternal(own.Labels(), extra))
+		} else if len(probes) == 0 || end > latest {
+			probes, latest = []labels.Labels{withExternal(own.Labels(), extra)}, end
+		}
 	}
-	return targets, set.Err()
+	return probes, series.Err()
 }
 
-// seriesWith returns the cluster's series that have all of these labels.
-func (j *Job) seriesWith(ctx context.Context, these labels.Labels) ([]labels.Labels, error) {
-	r, err := j.call(ctx, "/api/v1/series?"+url.Values{"match[]": {these.String()}}.Encode(), "", nil)
-	if err == nil {
-		err = r.err()
+// seriesWith returns the cluster's series that have all of these labels. It asks once for all the targets of a job.
+func (c *labelCheck) seriesWith(ctx context.Context, these labels.Labels) ([]labels.Labels, error) {
+	selector := these.String()
+	if these.Get(model.MetricNameLabel) == targetMetric {
+		selector = labels.FromStrings(model.MetricNameLabel, targetMetric, model.JobLabel, these.Get(model.JobLabel)).String()
 	}
-	if err != nil {
-		return nil, err
+	key := func(s labels.Labels) string { return selector + s.Get(model.InstanceLabel) }
+	if !c.asked[selector] {
+		var found []labels.Labels
+		if err := c.look(ctx, "/api/v1/series?"+url.Values{"match[]": {selector}}.Encode(), &found); err != nil {
+			return nil, err
+		}
+		c.asked[selector] = true
+		for _, s := range found {
+			c.stored[key(s)] = append(c.stored[key(s)], s)
+		}
 	}
-	var found struct{ Data []labels.Labels }
-	err = json.Unmarshal(r.body, &found)
-	return found.Data, err
+	return slices.DeleteFunc(slices.Clone(c.stored[key(these)]), func(s labels.Labels) (lacks bool) {
+		these.Range(func(l labels.Label) { lacks = lacks || s.Get(l.Name) != l.Value })
+		return lacks
+	}), nil
+}
+
+// look decodes the data of a look-up.
+func (j *Job) look(ctx context.Context, path string, data any) error {
+	r, err := j.call(ctx, path, "", nil)
+	if err = cmp.Or(err, r.err()); err != nil {
+		return err
+	}
+	return json.Unmarshal(r.body, &struct{ Data any }{data})
 }

@@ -3,6 +3,7 @@ package backup
 import (
 	"context"
 	"encoding/binary"
+	"errors"
 	"fmt"
 	"math"
 	"net/http"
@@ -19,6 +20,7 @@ import (
 
 	"harborline.example/tidemark/internal/backup/frame"
 	"harborline.example/tidemark/internal/native"
+	"harborline.example/tidemark/internal/write/route"
 )
 
 const (
@@ -29,6 +31,7 @@ const (
 	// What one item weighs, besides textWeight for each byte of its labels, metadata or buckets.
 	seriesWeight, floatWeight, histogramWeight, textWeight = 128, 80, 400, 4
 
+	plainPath      = "/api/v1/write?replica_label=keep"
 	writePath      = "/api/v1/write?history=true"
 	keepReplica    = "&replica_label=keep"
 	coveredHeader  = "Tidemark-Samples-Covered"
@@ -66,7 +69,11 @@ func (l *loader) run(ctx context.Context, fill func(ctx context.Context, lane in
 	for i := range lanes {
 		group.Go(func() error {
 			w := &lane{loader: l, ctx: ctx, symbols: writev2.NewSymbolTable(), floor: l.note(Loaded{Floor: math.MinInt64})}
-			if err := fill(ctx, i, w); err != nil {
+			stitched := &stitcher{Sink: w}
+			if err := fill(ctx, i, stitched); err != nil {
+				return err
+			}
+			if err := stitched.flush(); err != nil {
 				return err
 			}
 			if err := w.sendSamples(); err != nil {
@@ -101,6 +108,7 @@ type lane struct {
 	symbols  writev2.SymbolsTable
 	encoded  []byte  // the request's series
 	times    []int64 // of its samples
+	marks    []mark  // where each of its series begins
 	metadata []prompb.MetricMetadata
 
 	weight, metadataWeight int
@@ -108,6 +116,9 @@ type lane struct {
 	refs         []uint32
 	one, scratch []byte
 }
+
+// mark is a place in a lane's encoded series, and in their times.
+type mark struct{ encoded, times int }
 
 // Field numbers of remote write 2.0.
 const (
@@ -129,6 +140,9 @@ func (w *lane) Add(s *frame.Series) error {
 	}
 	for from < end {
 		to := min(s.Run(from), end)
+		if to+1 == end && (s.Histogram(from) == nil) == (s.Histogram(to) == nil) {
+			to++ // see stitcher
+		}
 		if err := w.encode(s, from, to); err != nil {
 			return err
 		}
@@ -167,6 +181,7 @@ func (w *lane) encode(s *frame.Series, from, to int) error {
 		w.scratch = protowire.AppendVarint(protowire.AppendTag(w.scratch, sampleTime, protowire.VarintType), uint64(s.T[i]))
 		w.one = appendField(w.one, seriesSamples, w.scratch)
 	}
+	w.marks = append(w.marks, mark{len(w.encoded), len(w.times)})
 	w.encoded, w.times = appendField(w.encoded, requestSeries, w.one), append(w.times, s.T[from:to]...)
 	return nil
 }
@@ -175,27 +190,43 @@ func (w *lane) sendSamples() error {
 	if len(w.times) == 0 {
 		return nil
 	}
+	if err := w.send(append(w.marks, mark{len(w.encoded), len(w.times)})); err != nil {
+		return err
+	}
+	w.symbols.Reset()
+	w.encoded, w.times, w.marks, w.weight = w.encoded[:0], w.times[:0], w.marks[:0], 0
+	return nil
+}
+
+// send writes the series between the first of marks and the last. At the series limit it sends them in halves, down to
+// one that waits for room: a request that is sent again keeps its stored series from retiring, so it may never fit.
+func (w *lane) send(marks []mark) error {
+	from, to := marks[0], marks[len(marks)-1]
 	w.one = w.one[:0]
 	for _, symbol := range w.symbols.Symbols() {
 		w.one = appendField(w.one, requestSymbols, []byte(symbol))
 	}
-	w.one = append(w.one, w.encoded...)
-	outcome, err := w.write(s2.EncodeSnappy(nil, w.one))
-	if err != nil {
+	w.one = append(w.one, w.encoded[from.encoded:to.encoded]...)
+	divide := func(err error) bool { return len(marks) > 2 && errors.Is(err, route.ErrSeriesLimit) }
+	r, err := w.callUnless(w.ctx, divide, w.path, writeV2, s2.EncodeSnappy(nil, w.one))
+	if divide(err) {
+		if err := w.send(marks[:len(marks)/2+1]); err != nil {
+			return err
+		}
+		return w.send(marks[len(marks)/2:])
+	} else if err != nil {
 		return err
 	}
-	w.symbols.Reset()
-	w.floor, w.encoded, w.times, w.weight = w.note(outcome), w.encoded[:0], w.times[:0], 0
-	return nil
+	outcome, err := w.account(r, w.times[from.times:to.times])
+	if err == nil {
+		w.floor = w.note(outcome)
+	}
+	return err
 }
 
-// write sends the request and accounts for each of its samples.
-func (w *lane) write(body []byte) (Loaded, error) {
+// account says what became of each sample of a request.
+func (w *lane) account(r reply, times []int64) (Loaded, error) {
 	out := Loaded{Floor: w.floor}
-	r, err := w.call(w.ctx, w.path, writeV2, body)
-	if err != nil {
-		return out, err
-	}
 	if r.status != http.StatusBadRequest && r.err() != nil {
 		return out, r.err()
 	}
@@ -206,7 +237,7 @@ func (w *lane) write(body []byte) (Loaded, error) {
 		}
 		out.Stored += n
 	}
-	missing := int64(len(w.times)) - out.Stored
+	missing := int64(len(times)) - out.Stored
 	out.Covered, _ = strconv.ParseInt(r.header.Get(coveredHeader), 10, 64)
 	out.Stored -= out.Covered
 	if missing == 0 {
@@ -217,7 +248,7 @@ func (w *lane) write(body []byte) (Loaded, error) {
 	if err != nil {
 		return out, err
 	}
-	for _, t := range w.times {
+	for _, t := range times {
 		if t < d.Floor && out.Expired < missing {
 			out.Expired++
 		}

@@ -97,10 +97,9 @@ func (r *reading) count(ctx context.Context, span Span) (all excess, err error) 
 }
 
 func (r *reading) damage() error {
-	const named = 5
 	all := slices.DeleteFunc(r.damaged, func(err error) bool { return err == nil })
 	if len(all) == 0 {
 		return nil
 	}
-	return fmt.Errorf("%d of %d parts are damaged or missing, and were left out: %w", len(all), len(r.m.Parts), errors.Join(all[:min(len(all), named)]...))
+	return fmt.Errorf("%d of %d parts are damaged or missing, and were left out: %w", len(all), len(r.m.Parts), errors.Join(all...))
 }

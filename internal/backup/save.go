@@ -20,7 +20,7 @@ import (
 	"harborline.example/tidemark/internal/wire"
 )
 
-const lockFile = "lock"
+const lockFile, lostAndFound = "lock", "lost+found"
 
 // Save makes a backup in dir, which must be new, empty, or an unfinished backup of the same cluster.
 func (j *Job) Save(ctx context.Context, dir string) (*Manifest, error) {
@@ -97,7 +97,7 @@ func checkFree(dir string) error {
 			return fault.Invalid("%s already holds a finished backup; choose a new folder", dir)
 		case name == unfinishedFile:
 			resumes = true
-		case name != lockFile && name != "lost+found" && !strings.HasPrefix(name, unfinishedFile):
+		case name != lockFile && name != lostAndFound && !strings.HasPrefix(name, unfinishedFile):
 			foreign = true
 		}
 	}

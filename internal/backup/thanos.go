@@ -29,6 +29,13 @@ func (b Block) external(given map[string]string) labels.Labels {
 	return all.Del("__compactor_shard_id__", "__ingester_id__", "__shard_id__").Labels()
 }
 
+// withExternal adds the labels of extra that own lacks.
+func withExternal(own, extra labels.Labels) labels.Labels {
+	all := labels.NewBuilder(extra)
+	own.Range(func(l labels.Label) { all.Set(l.Name, l.Value) })
+	return all.Labels()
+}
+
 // rawOnly drops downsampled blocks, which hold aggregates and no samples. It fails if one stands for a block that is gone.
 func rawOnly(blocks []Block) ([]Block, error) {
 	downsampled := func(b Block) bool { return b.Thanos.Downsample.Resolution > 0 }

@@ -3,24 +3,90 @@ package backup
 import (
 	"context"
 	"errors"
+	"fmt"
+	"io"
 	"io/fs"
+	"log/slog"
 	"math"
 	"os"
 	"path/filepath"
+	"strconv"
 
 	"github.com/prometheus/prometheus/tsdb"
+	"github.com/prometheus/prometheus/tsdb/tombstones"
+	"github.com/prometheus/prometheus/tsdb/wlog"
 )
 
-// logBlocks has Prometheus' library turn the write-ahead logs of the data folder dir into blocks. It works on a copy
-// in scratch, since it would change the logs. Samples before since that arrived in order are in dir's blocks already,
-// whose tombstones may have deleted them.
-func logBlocks(ctx context.Context, scratch, dir string, since int64) (blocks []Block, err error) {
+// copyLogs copies the write-ahead logs of the data folder dir to scratch, since Prometheus' library changes those that it
+// reads. It reports whether dir has any, and fails if one is damaged.
+func copyLogs(scratch, dir string) (found bool, _ error) {
 	for _, name := range []string{"wal", "wbl"} {
 		if _, err := os.Stat(filepath.Join(dir, name)); errors.Is(err, fs.ErrNotExist) {
 			continue
 		}
 		if err := os.CopyFS(filepath.Join(scratch, name), os.DirFS(filepath.Join(dir, name))); err != nil {
-			return nil, err
+			return false, err
+		}
+		if segment, err := checkLog(scratch, name); err != nil {
+			return false, fmt.Errorf("%s is damaged: %w. Starting Prometheus on a copy of the folder cuts the log off there, and the rest can be imported",
+				filepath.Join(dir, segment), err)
+		}
+		found = true
+	}
+	return found, nil
+}
+
+// checkLog returns the first damaged segment of a log under root. The library would cut the log off there, and say nothing.
+// Only the last segment may end within a record, as that of a running or crashed Prometheus does.
+func checkLog(root, name string) (segment string, err error) {
+	_, last, err := wlog.Segments(filepath.Join(root, name))
+	if err != nil {
+		return name, err
+	}
+	err = fs.WalkDir(os.DirFS(root), name, func(path string, entry fs.DirEntry, err error) error {
+		if segment = path; err != nil {
+			return err
+		} else if filepath.Ext(path) == ".tmp" && entry.IsDir() { // a checkpoint that is being written
+			return fs.SkipDir
+		} else if _, err := strconv.Atoi(entry.Name()); err != nil || entry.IsDir() {
+			return nil
+		}
+		return checkSegment(filepath.Join(root, path), path == wlog.SegmentName(name, last))
+	})
+	return segment, err
+}
+
+// checkSegment also cuts off a torn record, after which the library would not go on to the log of late samples.
+func checkSegment(path string, mayBeTorn bool) error {
+	file, err := os.Open(path)
+	if err != nil {
+		return err
+	}
+	defer file.Close()
+	if !mayBeTorn {
+		records := wlog.NewReader(file)
+		for records.Next() {
+		}
+		return records.Err()
+	}
+	var whole int64
+	records := wlog.NewLiveReader(slog.New(slog.DiscardHandler), wlog.NewLiveReaderMetrics(nil), file)
+	for records.Next() {
+		whole = records.Offset()
+	}
+	if err := records.Err(); !errors.Is(err, io.EOF) {
+		return err
+	}
+	return os.Truncate(path, whole)
+}
+
+// logBlocks has Prometheus' library turn the logs in scratch into blocks. Samples that arrived in order are left out
+// as far as the folder's own blocks reach, whose tombstones may have deleted them.
+func logBlocks(ctx context.Context, scratch string, own []Block) ([]Block, error) {
+	since := int64(math.MinInt64)
+	for _, b := range own {
+		if c := b.Compaction; !c.FromOutOfOrder() && !c.FromStaleSeries() && !c.FromSelectedSeries() {
+			since = max(since, b.MaxTime)
 		}
 	}
 	options := tsdb.DefaultOptions()
@@ -31,16 +97,34 @@ func logBlocks(ctx context.Context, scratch, dir string, since int64) (blocks []
 	}
 	defer db.Close()
 	db.DisableCompactions()
-	if err := db.CompactOOOHead(ctx); err != nil {
+	head := db.Head()
+	late, err := tsdb.NewOOOCompactionHead(ctx, head)
+	if err != nil {
 		return nil, err
 	}
-	if head := db.Head(); max(since, head.MinTime()) <= head.MaxTime() {
-		if err := db.CompactHead(tsdb.NewRangeHead(head, max(since, head.MinTime()), head.MaxTime())); err != nil {
+	compactor, err := tsdb.NewLeveledCompactor(ctx, nil, slog.New(slog.DiscardHandler), []int64{options.MinBlockDuration}, nil, nil)
+	if err != nil {
+		return nil, err
+	}
+	since = max(since, head.MinTime())
+	for _, part := range []struct {
+		samples    tsdb.BlockReader
+		mint, maxt int64
+	}{{lateSamples{late, head}, late.MinTime(), late.MaxTime()}, {tsdb.NewRangeHead(head, since, head.MaxTime()), since, head.MaxTime()}} {
+		if part.mint > part.maxt {
+			continue
+		}
+		if _, err := compactor.Write(scratch, part.samples, part.mint, part.maxt+1, nil); err != nil {
 			return nil, err
 		}
 	}
-	for _, b := range db.Blocks() {
-		blocks = append(blocks, Block{Dir: b.Dir(), BlockMeta: b.Meta()})
-	}
-	return blocks, nil
+	return blocksIn(scratch)
 }
+
+// lateSamples are those of a head that arrived out of order, less what was deleted. The library's own reader has no tombstones.
+type lateSamples struct {
+	*tsdb.OOOCompactionHead
+	head *tsdb.Head
+}
+
+func (l lateSamples) Tombstones() (tombstones.Reader, error) { return l.head.Tombstones() }

@@ -146,12 +146,13 @@ func (sh *Shard) storeLate(slot uint32, e *head.Extra, t int64, v float64, h *hi
 	sh.live.writes.Note(s.metric, slot, t)
 }
 
-// compare tells a resend from a conflict. If the stored sample is a histogram, old is its digest.
+// compare tells a resend from a conflict. If the stored sample is a histogram, old is its digest. -0 counts as 0,
+// which is how Prometheus' remote write sends it.
 func compare(old float64, wasHistogram bool, v float64, h *histogram.FloatHistogram) batch.Cause {
 	if h != nil {
 		v = native.Digest(h)
 	}
-	if wasHistogram == (h != nil) && math.Float64bits(old) == math.Float64bits(v) {
+	if wasHistogram == (h != nil) && (math.Float64bits(old) == math.Float64bits(v) || old == v) {
 		return 0
 	}
 	return batch.Conflict

@@ -63,8 +63,9 @@ func (to *pairTarget) Around(t, reach int64) (before, after pair.Sample) {
 // offered is a sample, and its place in an entry.
 type offered struct {
 	pair.Sample
-	ref batch.Ref
-	as  batch.Reject
+	ref   batch.Ref
+	as    batch.Reject
+	named bool // as in batch.Sender
 }
 
 // putHistory stores samples of one series from a run of batch.History.
@@ -86,7 +87,7 @@ func (to *pairTarget) putHistory(list []offered, res *batch.Result) {
 		for i := range list {
 			history[i] = list[i].Sample
 		}
-		covered = pair.Covered(history, to.read(pair.Reach(history)), live)
+		covered = pair.Covered(history, to.read(pair.Reach(history)), list[0].named, live)
 	}
 	for i, s := range list {
 		if covered != nil && covered[i] {
@@ -118,7 +119,7 @@ func (sh *Shard) writePaired(b *batch.Batch, stored *windows, res *batch.Result)
 		if from.Replica == 0 || sh.live.byRef(to.ref) == nil || s.T < max(sh.floor, pair.None/2) || s.T > -pair.None/2 || s.H != nil && s.H.Validate() != nil {
 			x.Cause = to.Put(s)
 		} else if from.Replica == batch.History {
-			next := offered{s, to.ref, x}
+			next := offered{s, to.ref, x, from.Named}
 			if len(history) > 0 && history[0].ref != next.ref {
 				endHistory()
 			}

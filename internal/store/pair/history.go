@@ -2,6 +2,7 @@ package pair
 
 import (
 	"cmp"
+	"math"
 	"slices"
 )
 
@@ -11,28 +12,23 @@ func Reach(history []Sample) (mint, maxt int64) {
 }
 
 // Covered says which samples of a history to leave out, because another replica's scrapes of that time are stored.
-// history is all that one replica has of a series between two times, and both lists ascend. live may be nil.
+// history is all that one replica has of a series between two times, and both lists ascend. named says that the history
+// has a replica's label, and live may be nil.
 //
-// A stored sample outside those times may be from the rest of the same history, however uneven. So nothing is left out
-// unless a pair is writing the series, or a sample within those times is not the history's.
-func Covered(history, stored []Sample, live *Series) []bool {
-	at := func(s Sample, t int64) int { return cmp.Compare(s.T, t) }
+// Nothing is left out without evidence of a second replica. A stored sample outside those times is none: it may be from
+// the rest of the same history, however uneven.
+func Covered(history, stored []Sample, named bool, live *Series) []bool {
 	var others []Sample
-	shared := false
 	covered, same := make([]bool, len(history)), make([]bool, len(history))
 	for _, s := range stored {
-		if i, found := slices.BinarySearchFunc(history, s.T, at); found {
+		if i, found := slices.BinarySearchFunc(history, s.T, atTime); found {
 			same[i] = true
 		} else {
-			others, shared = append(others, s), shared || 0 < i && i < len(history)
+			others = append(others, s)
 		}
 	}
-	judge := Series{interval: usualGap(history)}
-	if len(history) == 1 && live != nil {
-		judge.interval, judge.trend = live.knownInterval(), live.trend
-		shared = judge.interval > 0
-	}
-	if !shared {
+	judge := rivalry(history, others, named, live)
+	if judge.interval == 0 {
 		return covered
 	}
 	for i, s := range history {
@@ -40,16 +36,62 @@ func Covered(history, stored []Sample, live *Series) []bool {
 			judge.follow(s, history[i+1])
 		}
 		before, after := Sample{T: None}, Sample{T: None}
-		j, _ := slices.BinarySearchFunc(others, s.T, at)
+		j, _ := slices.BinarySearchFunc(others, s.T, atTime)
 		if j > 0 {
 			before = others[j-1]
 		}
 		if j < len(others) {
 			after = others[j]
 		}
-		covered[i] = !same[i] && !judge.fits(before, s, after)
+		// A missing scrape of the same Prometheus keeps its beat exactly, and its value needs no judging.
+		ownScrape := before.T != None && onBeat(s.T-before.T, judge.interval, judge.interval/100) && judge.isHole(before, after)
+		covered[i] = !same[i] && !ownScrape && !judge.fits(before, s, after)
 	}
 	return covered
+}
+
+func atTime(s Sample, t int64) int { return cmp.Compare(s.T, t) }
+
+// rivalry returns the judge between a history and the other stored samples. Its interval is 0 unless they are two
+// replicas': a label or a pair that is writing says so, or they interleave and keep one beat.
+func rivalry(history, others []Sample, named bool, live *Series) (judge Series) {
+	paired := live != nil && live.knownInterval() > 0
+	if len(history) == 1 {
+		if paired {
+			judge.interval, judge.trend = live.knownInterval(), live.trend
+		} else if len(others) > 0 && (named || history[0].stale()) { // a Prometheus' own stale marker is in a hole
+			judge.interval = usualGap(others)
+		}
+		return judge
+	}
+	from, _ := slices.BinarySearchFunc(others, history[0].T, atTime)
+	to, _ := slices.BinarySearchFunc(others, history[len(history)-1].T, atTime)
+	if from == to {
+		return judge
+	}
+	// Where either is sparse, the other tells how often the target was scraped.
+	others = others[max(from-1, 0):min(to+1, len(others))]
+	interval := min(usualGap(history), cmp.Or(usualGap(others), math.MaxInt64))
+	if named || paired || keepsBeat(history, interval) && keepsBeat(others, interval) {
+		judge.interval = interval
+	}
+	return judge
+}
+
+// keepsBeat reports whether most gaps of list are whole numbers of intervals.
+func keepsBeat(list []Sample, interval int64) bool {
+	kept := 0
+	for i := 1; i < len(list); i++ {
+		if onBeat(list[i].T-list[i-1].T, interval, interval/10) {
+			kept++
+		}
+	}
+	return 2*kept >= len(list)
+}
+
+// onBeat reports whether gap is one or more intervals, give or take slack.
+func onBeat(gap, interval, slack int64) bool {
+	return gap+slack >= interval && (gap+slack)%interval <= 2*slack
 }
 
 // usualGap is the median, or 0 for one sample.

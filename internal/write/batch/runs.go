@@ -12,6 +12,8 @@ type Sender struct {
 	Replica uint32
 	// Patient makes a shard answer Overdue where this replica would take over from a silent one.
 	Patient bool
+	// Named says that a History had the label of a replica.
+	Named bool
 	// Start tells apart the processes of an exclusive sender: it is when the count began, in Unix nanoseconds, or 0.
 	Start int64
 }
@@ -30,6 +32,9 @@ type Run struct {
 	Floats, Histograms int
 }
 
+// The bits of a run's flags.
+const patientFlag, namedFlag = 1, 2
+
 // From names the sender of the samples that are added next.
 func (b *Builder) From(s Sender) {
 	if s != b.sender {
@@ -43,6 +48,9 @@ func (b *Builder) EndRun() { b.runs.add(b.appendRun(b.runs.data)) }
 
 func (b *Builder) appendRun(dst []byte) []byte {
 	dst = wire.AppendBool(binary.AppendUvarint(dst, uint64(b.sender.Replica)), b.sender.Patient)
+	if b.sender.Named {
+		dst[len(dst)-1] |= namedFlag
+	}
 	if b.sender.Exclusive() {
 		dst = binary.AppendVarint(dst, b.sender.Start)
 	}
@@ -53,7 +61,11 @@ func (b *Builder) appendRun(dst []byte) []byte {
 func readRuns(r *wire.Reader, floats, histograms int, b *Batch) {
 	var last Run
 	for n := r.Count(); n > 0 && r.Err() == nil; n-- {
-		from := Sender{Replica: uint32(r.Uvarint()), Patient: r.Bool()}
+		replica, flags := uint32(r.Uvarint()), r.Byte()
+		if flags > patientFlag|namedFlag {
+			r.Failf("a run with flags %d", flags)
+		}
+		from := Sender{Replica: replica, Patient: flags&patientFlag != 0, Named: flags&namedFlag != 0}
 		if from.Exclusive() {
 			from.Start = r.Varint()
 		}

@@ -51,7 +51,7 @@ func (r *Request) From(o Origin) {
 
 func (r *Request) sender(s *series) batch.Sender {
 	if r.replica == batch.History {
-		return batch.Sender{Replica: batch.History}
+		return batch.Sender{Replica: batch.History, Named: s.replica != 0}
 	}
 	replica := cmp.Or(s.replica, r.replica)
 	from := batch.Sender{Replica: replica, Patient: r.patient && replica != 0}

@@ -1,0 +1,149 @@
+package operate
+
+import (
+	"fmt"
+	"math"
+	"os"
+	"path/filepath"
+	"testing"
+
+	"github.com/prometheus/prometheus/model/labels"
+	"github.com/prometheus/prometheus/promql"
+	"github.com/prometheus/prometheus/storage"
+	"github.com/prometheus/prometheus/tsdb"
+	"github.com/stretchr/testify/require"
+
+	"harborline.example/tidemark/e2e/rig"
+)
+
+// folder is a Prometheus data folder that is being written.
+type folder struct {
+	*tsdb.DB
+	t *testing.T
+}
+
+func newFolder(t *testing.T) folder {
+	options := tsdb.DefaultOptions()
+	options.OutOfOrderTimeWindow, options.EnableOverlappingCompaction = 24*hour, false
+	db, err := tsdb.Open(t.TempDir(), nil, nil, options, nil)
+	require.NoError(t, err)
+	db.DisableCompactions()
+	return folder{db, t}
+}
+
+// scrape stores every nth of a series' scrapes from start to end, each as a record of its own.
+func (f folder) scrape(name string, start, end, n int64) (ref storage.SeriesRef) {
+	for at := start; at <= end; at += n * 15 * second {
+		app := f.Appender(f.t.Context())
+		var err error
+		ref, err = app.Append(0, rig.Labels(name), at, float64(at/second%1000))
+		require.NoError(f.t, err)
+		require.NoError(f.t, app.Commit())
+	}
+	return ref
+}
+
+// close notes what Prometheus' own querier reads as what the cluster must have.
+func (f folder) close(c rig.Client) (samples int) {
+	q, err := f.Querier(math.MinInt64, math.MaxInt64)
+	require.NoError(f.t, err)
+	set := q.Select(f.t.Context(), false, nil, labels.MustNewMatcher(labels.MatchEqual, "", ""))
+	for set.Next() {
+		points, err := storage.ExpandSamples(set.At().Iterator(nil), nil)
+		require.NoError(f.t, err)
+		s := promql.Series{Metric: set.At().Labels()}
+		for _, p := range points {
+			s.Floats = append(s.Floats, promql.FPoint{T: p.T(), F: p.F()})
+		}
+		c.Acked.Add(s)
+		samples += len(points)
+	}
+	require.NoError(f.t, set.Err())
+	require.NoError(f.t, q.Close())
+	require.NoError(f.t, f.Close())
+	return samples
+}
+
+func TestImportOfAFolderGivesWhatItsQuerierReads(t *testing.T) {
+	rig.Parallel(t)
+	c, now := rig.Up(t, t.TempDir(), "--nodes", "1", "--shards", "4"), rig.Now(minute)
+	for name, fill := range map[string]func(f folder, name string){
+		"deleted_late_samples": func(f folder, name string) {
+			f.scrape(name, now-hour, now, 2)
+			f.scrape(name, now-hour+15*second, now, 2)
+			require.NoError(f.t, f.Delete(f.t.Context(), now-40*minute, now-20*minute, labels.MustNewMatcher(labels.MatchEqual, "__name__", name)))
+		},
+		"selected_series": func(f folder, name string) {
+			selected := f.scrape(name+`{i="0"}`, now-hour, now, 1)
+			f.scrape(name+`{i="1"}`, now-hour, now, 1)
+			require.NoError(f.t, f.CompactSelectedSeries([]storage.SeriesRef{selected}))
+			require.NotEmpty(f.t, f.Blocks())
+		},
+		"lost_and_found": func(f folder, name string) {
+			f.scrape(name, now-hour, now, 1)
+			// The tests may run as root, whom no mode stops. This is as unreadable as that folder is to others.
+			require.NoError(f.t, os.MkdirAll(filepath.Join(f.Dir(), "lost+found", "meta.json"), 0o700))
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			c, f := c.For(t), newFolder(t)
+			fill(f, name)
+			samples := f.close(c.Client)
+			loaded, _ := load(c.Client, 0, "import", f.Dir())
+			require.EqualValues(t, samples, loaded.Stored)
+			require.NotEmpty(t, c.Check(rig.Query{Expr: "count_over_time(" + name + "[2h])", End: now}).Values())
+		})
+	}
+}
+
+func TestImportStopsAtADamagedLog(t *testing.T) {
+	rig.Parallel(t)
+	c, now, f := rig.Up(t, t.TempDir(), "--nodes", "1", "--shards", "4"), rig.Now(minute), newFolder(t)
+	f.scrape("m", now-hour, now, 2)
+	f.scrape("m", now-hour+15*second, now, 2)
+	samples := f.close(c.Client)
+	for _, log := range []string{"wal", "wbl"} {
+		path := filepath.Join(f.Dir(), log, "00000000")
+		whole, err := os.ReadFile(path)
+		require.NoError(t, err)
+		whole[1000] ^= 0xff
+		require.NoError(t, os.WriteFile(path, whole, 0o600))
+		out := c.Run("import", f.Dir())
+		require.Equal(t, 1, out.Code, out.Out)
+		require.Contains(t, out.Err, path+" is damaged")
+		require.Empty(t, c.Ask(rig.Query{Expr: "count_over_time(m[2h])", End: now}).Values())
+
+		whole[1000] ^= 0xff
+		require.NoError(t, os.WriteFile(path, whole, 0o600))
+	}
+	torn := []byte{1, 0, 40, 1, 2, 3, 4, 2, 0} // the header of a record of 40 bytes, and two of them
+	require.NoError(t, os.WriteFile(filepath.Join(f.Dir(), "wal", "00000001"), torn, 0o600))
+	loaded, _ := load(c.Client, 0, "import", f.Dir())
+	require.EqualValues(t, samples, loaded.Stored)
+}
+
+func TestOnePrometheusBlocksImportedOneByOneLoseNothing(t *testing.T) {
+	rig.Parallel(t)
+	c, end := rig.Up(t, t.TempDir(), "--nodes", "1", "--shards", "4"), rig.Now(2*hour)-minute
+	for _, late := range []struct{ every, first int64 }{{20, 0}, {20, 1}, {2, 0}} {
+		name, f := fmt.Sprintf("late_%d_%d", late.every, late.first), newFolder(t)
+		for k := int64(0); k <= 240; k++ {
+			if at := end - hour + k*15*second; k%late.every != 1 {
+				f.scrape(name, at, at, 1)
+			}
+		}
+		f.scrape(name, end-hour+15*second, end, late.every)
+		require.NoError(t, f.CompactHead(tsdb.NewRangeHead(f.Head(), end-hour, end)))
+		require.NoError(t, f.CompactOOOHead(t.Context()))
+		blocks := f.Blocks()
+		require.Len(t, blocks, 2)
+		require.Equal(t, 241, f.close(c.Client))
+		if meta := blocks[0].Meta(); meta.Compaction.FromOutOfOrder() != (late.first == 1) {
+			blocks[0], blocks[1] = blocks[1], blocks[0]
+		}
+		for _, b := range blocks {
+			load(c.Client, 0, "import", b.Dir())
+		}
+		require.Equal(t, []float64{241}, c.Check(rig.Query{Expr: "count_over_time(" + name + "[2h])", End: end}).Values())
+	}
+}

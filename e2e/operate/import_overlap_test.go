@@ -1,0 +1,88 @@
+package operate
+
+import (
+	"fmt"
+	"math"
+	"testing"
+
+	"github.com/prometheus/prometheus/promql"
+	"github.com/prometheus/prometheus/tsdb/tsdbutil"
+	"github.com/stretchr/testify/require"
+
+	"harborline.example/tidemark/e2e/rig"
+)
+
+func TestImportNoticesMissingExternalLabels(t *testing.T) {
+	rig.Parallel(t)
+	now, one := rig.Now(minute), func(int) float64 { return 1 }
+	var replaced []promql.Series
+	for i := range 40 {
+		replaced = append(replaced, rig.Series(fmt.Sprintf(`up{job="a",instance="a:%d"}`, i), now-hour, now-30*minute, minute, one))
+	}
+	alive := func(metric, more string) promql.Series {
+		return rig.Series(metric+`{job="a",instance="b:1"`+more+`}`, now-20*minute, now, minute, one)
+	}
+	for name, c := range map[string]struct {
+		written string
+		blocks  [][]promql.Series
+	}{
+		"after a rollout":            {"up", [][]promql.Series{append(replaced, alive("up", ""))}},
+		"behind a backfilled block":  {"up", [][]promql.Series{{alive("up", "")}, {rig.Series("rule", now, now+minute, minute, one)}}},
+		"when remote write drops up": {"m", [][]promql.Series{{alive("up", ""), alive("m", "")}}},
+	} {
+		t.Run(name, func(t *testing.T) {
+			cluster, dir := rig.Up(t, t.TempDir(), "--nodes", "1", "--shards", "4"), t.TempDir()
+			cluster.Write(alive(c.written, `,site="eu"`))
+			for _, series := range c.blocks {
+				writeBlock(t, dir, series, nil)
+			}
+			out := cluster.Run("import", dir)
+			require.Equal(t, 2, out.Code, out.Out)
+			require.Contains(t, out.Err, "--label site=eu")
+			load(cluster.Client, 0, "import", dir, "--label", "site=eu")
+			require.Equal(t, []float64{1}, cluster.Ask(rig.Query{Expr: "sum(" + c.written + ")", End: now}).Values())
+		})
+	}
+}
+
+func TestImportOfBothReplicasStoresEachScrapeOnceAtAnyLength(t *testing.T) {
+	rig.Parallel(t)
+	c, now := rig.Up(t, t.TempDir(), "--nodes", "1", "--shards", "4"), rig.Now(minute)
+	for _, named := range []bool{true, false} {
+		for i, replica := range []string{"a", "b"} {
+			start := now - hour + int64(i)*100
+			floats := rig.Series(fmt.Sprintf(`f{named="%t"}`, named), start, start+pieceLength*second, second, func(i int) float64 { return float64(i) })
+			histograms := promql.Series{Metric: rig.Labels(fmt.Sprintf(`h{named="%t"}`, named))}
+			for k := range int64(17) {
+				histograms.Histograms = append(histograms.Histograms, promql.HPoint{T: start + k*second, H: tsdbutil.GenerateTestFloatHistogram(k)})
+			}
+			args := []string{"import", writeBlock(t, t.TempDir(), []promql.Series{floats, histograms}, nil)}
+			if named {
+				args = append(args, "--label", "__replica__="+replica)
+			}
+			load(c.Client, 0, args...)
+		}
+	}
+	ask := func(expr string) []float64 { return c.Ask(rig.Query{Expr: expr, End: now}).Values() }
+	require.Equal(t, []float64{pieceLength + 1, pieceLength + 1}, ask("count_over_time(f[2h])"))
+	require.Equal(t, []float64{17, 17}, ask("count_over_time(h[2h])"))
+
+	last := now - hour + (pieceLength-1)*second + 100
+	load(c.Client, 0, "import", writeBlock(t, t.TempDir(), []promql.Series{rig.Series(`f{named="true"}`, last, last, 1, func(int) float64 { return 0 })}, nil), "--label", "__replica__=b")
+	require.Equal(t, []float64{pieceLength + 1}, ask(`count_over_time(f{named="true"}[2h])`), "a block with one sample of the series")
+}
+
+// pieceLength is how many samples of a series an import holds at once.
+const pieceLength = 1024
+
+// Prometheus' remote write sends -0 as 0.
+func TestImportOverRemoteWriteTakesMinusZeroForZero(t *testing.T) {
+	rig.Parallel(t)
+	c, now := rig.Up(t, t.TempDir(), "--nodes", "1", "--shards", "4"), rig.Now(minute)
+	zeros := func(sign float64) promql.Series {
+		return rig.Series("rule", now-hour, now, minute, func(int) float64 { return math.Copysign(0, sign) })
+	}
+	c.Write(zeros(1))
+	loaded, _ := load(c.Client, 0, "import", writeBlock(t, t.TempDir(), []promql.Series{zeros(-1)}, nil))
+	require.EqualValues(t, 61, loaded.Stored)
+}
