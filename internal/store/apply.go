@@ -15,9 +15,6 @@ import (
 	"harborline.example/tidemark/internal/write/batch"
 )
 
-// retireAfter sweeps in a row without a write, a series retires.
-const retireAfter = 3
-
 // scratch is the memory that one Apply needs.
 type scratch struct {
 	batch  batch.Batch
@@ -38,8 +35,12 @@ func (sh *Shard) Apply(pos cluster.Position, entry []byte, res *batch.Result) er
 		res = &x.result
 	}
 	res.Reset()
-	if x.batch.Deletion != nil {
-		return sh.applyDeletion(pos, x.batch.Deletion)
+	b := &x.batch
+	if fence := sh.Fence(); b.Stamped && b.Stamp.Fence != fence {
+		res.Fenced, res.Fence = true, fence
+		b.News = nil
+	} else if b.Deletion != nil {
+		return sh.applyDeletion(pos, b)
 	}
 
 	sh.mu.Lock()
@@ -50,11 +51,15 @@ func (sh *Shard) Apply(pos cluster.Position, entry []byte, res *batch.Result) er
 	if last := sh.history.Last; pos.Index <= last.Index {
 		return sh.wrap(fmt.Errorf("entry %v does not follow %v", pos, last))
 	}
-	sh.news.add(sh.history.Last.Index, pos.Index, x.batch.News)
+	sh.news.add(sh.history.Last.Index, pos.Index, b.News)
 	sh.history.Add(pos)
-	if x.batch.Sweep {
-		sh.sweep(x.batch.Floor)
-	} else {
+	switch {
+	case res.Fenced:
+	case b.Upkeep != nil:
+		sh.upkeep(b.Upkeep)
+	case b.Sweep:
+		sh.upkeep(&batch.Upkeep{Floor: b.Floor, Sweep: sh.sweeps + 1})
+	default:
 		sh.write(x, res)
 	}
 	return sh.wrap(sh.err)
@@ -64,7 +69,7 @@ func (sh *Shard) write(x *scratch, res *batch.Result) {
 	b := &x.batch
 	defer x.stored.reset()
 	for _, lset := range b.Defines {
-		res.Refs = append(res.Refs, sh.define(lset))
+		res.Refs = append(res.Refs, sh.define(lset, b.Stamp.Salt))
 	}
 	sh.live.writes.Begin(sh.history.Last.Index)
 	if len(b.Runs) > 0 {
@@ -91,8 +96,12 @@ func (sh *Shard) write(x *scratch, res *batch.Result) {
 			res.Rejects = append(res.Rejects, batch.Reject{Index: i, Histogram: true, Cause: cause})
 		}
 	}
+	room := b.Stamp.MetadataRoom
+	if !b.Stamped {
+		room = sh.store.MetadataRoom()
+	}
 	for _, m := range b.Metadata {
-		sh.describe(m.Name, m.Metadata)
+		sh.describe(m.Name, m.Metadata, room)
 	}
 	for _, slot := range sh.returned {
 		sh.live.at(slot).returned = false
@@ -210,16 +219,21 @@ func (sh *Shard) noteRewrite(slot uint32, t int64) {
 // collided is the ref of a series whose key another has. Its samples are refused.
 var collided = batch.MakeRef(math.MaxUint32, 0)
 
-// generation tells apart the series that take one slot. Only a sweep frees a slot, and a shard that goes back to an
-// earlier state goes on under a new epoch. So a ref from a lost history names nothing, rather than another series.
-// The values repeat only after 262,144 epochs or 16,382 sweeps, and a gateway drops a ref that is unused for 15 minutes.
-func generation(epoch uint32, sweeps uint64) uint32 {
-	const sweepBits = 14
-	return epoch<<sweepBits | uint32(1+sweeps%(1<<sweepBits-2)) // neither 0 nor batch.ProvisionalGen
+// generation tells apart the series that take one slot. Only a sweep or a cull frees a slot, and rounds counts those. Under
+// one salt the values repeat only after 262,144 epochs or 16,382 rounds, and a gateway drops a ref that is unused for 15
+// minutes. A shard that is put back to an earlier state may repeat an epoch, but goes on under another salt. So a ref from
+// a lost history names nothing, but for one chance in four billion.
+func generation(epoch uint32, rounds uint64, salt uint32) uint32 {
+	const roundBits = 14
+	gen := (epoch<<roundBits | uint32(1+rounds%(1<<roundBits-2))) ^ salt
+	if gen == 0 || gen == batch.ProvisionalGen {
+		gen ^= 1 << 31
+	}
+	return gen
 }
 
 // define returns the ref of a series, and makes it live if it is not.
-func (sh *Shard) define(lset labels.Labels) batch.Ref {
+func (sh *Shard) define(lset labels.Labels, salt uint32) batch.Ref {
 	key := segment.KeyOf(lset)
 	slot, ok := sh.live.find(key)
 	if ok && !labels.Equal(sh.live.labels(slot), lset) {
@@ -228,7 +242,7 @@ func (sh *Shard) define(lset labels.Labels) batch.Ref {
 	if !ok {
 		r := sh.recall(key, lset)
 		sh.births++
-		r.gen, r.birth, r.returned = generation(sh.history.Last.Epoch, sh.sweeps), sh.births, r.newest != noSamples
+		r.gen, r.birth, r.returned = generation(sh.history.Last.Epoch, sh.sweeps+sh.culls, salt), sh.births, r.newest != noSamples
 		if slot = sh.live.add(&r); sh.nameless.index != nil {
 			sh.nameless.index.Add(slot)
 		}
@@ -256,45 +270,4 @@ func (sh *Shard) recall(key segment.Key, lset labels.Labels) retiree {
 		}
 	}
 	return retiree{series{key: key, newest: span.MaxT, oldest: span.MinT}, lset, 0}
-}
-
-// sweep raises the floor and retires the idle series.
-func (sh *Shard) sweep(floor int64) {
-	sh.floor, sh.sweeps = max(sh.floor, floor), sh.sweeps+1
-	sh.nameless.index = nil
-	sh.settlePairs()
-	gone, erased := map[uint32]*retiree{}, false
-	for slot, s := range sh.live.all {
-		if s.idle++; s.idle >= retireAfter {
-			gone[slot] = sh.live.remove(slot)
-			sh.retire(gone[slot])
-			erased = erased || gone[slot].newest == noSamples
-		}
-	}
-	if len(gone) > 0 {
-		*sh.departures = departures{gone, new(departures)}
-		sh.departures = sh.departures.next
-		sh.live.tidy()
-	}
-	if erased && sh.live.pool.Sets > len(sh.live.series) { // or checkpoints would keep the labels of a deleted series
-		sh.live.renewPool()
-	}
-	sh.rewrites.Sweep(sh.history.Last.Index)
-	sh.families.expire(sh.sweeps)
-	sh.described = 0
-}
-
-func (sh *Shard) retire(r *retiree) {
-	sh.retiredBirth, sh.retiredUntil = max(sh.retiredBirth, r.birth), max(sh.retiredUntil, r.newest)
-	if delete(sh.earlier, r.key); r.newest == noSamples {
-		return
-	}
-	metric := r.key.Metric()
-	if sh.limbo == nil {
-		sh.limbo = map[uint32]map[segment.Key]*retiree{}
-	}
-	if sh.limbo[metric] == nil {
-		sh.limbo[metric] = map[segment.Key]*retiree{}
-	}
-	sh.limbo[metric][r.key], sh.limboIndexes.byMetric = r, nil
 }

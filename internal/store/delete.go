@@ -37,6 +37,7 @@ const preparedFor = 10 * time.Minute
 type rewrite struct {
 	entry string
 	until time.Time
+	keys  []segment.Key     // whose samples the files are without
 	files map[*file]spooled // by the file that they replace; without a segment if that is untouched
 }
 
@@ -46,7 +47,7 @@ type spooled struct {
 }
 
 // PrepareDeletion does the slow part of a deletion's entry ahead of Apply, and changes no answer. It reports whether there
-// is anything to delete. What it has done is kept if ctx ends.
+// may be anything to delete. What it has done is kept if ctx ends.
 func (sh *Shard) PrepareDeletion(ctx context.Context, entry []byte) (found bool, err error) {
 	var b batch.Batch
 	if err := b.Decode(entry); err != nil || b.Deletion == nil {
@@ -54,7 +55,7 @@ func (sh *Shard) PrepareDeletion(ctx context.Context, entry []byte) (found bool,
 	}
 	r, err := sh.removalOf(b.Deletion)
 	if err != nil || len(r.Keys) == 0 {
-		return false, err
+		return sh.Deleting(), err // a deletion that has not committed can be undone
 	}
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
@@ -62,6 +63,9 @@ func (sh *Shard) PrepareDeletion(ctx context.Context, entry []byte) (found bool,
 	sh.compacting.Lock()
 	defer sh.compacting.Unlock()
 	if _, err = sh.Checkpoint(); err == nil {
+		r, err = sh.removalOf(b.Deletion) // with the series that were born meanwhile
+	}
+	if err == nil {
 		err = sh.rewriteFiles(ctx, *b.Deletion, r)
 	}
 	if sh.ctx.Err() != nil || err != nil && ctx.Err() == nil {
@@ -127,6 +131,9 @@ func (sh *Shard) rewriteFiles(ctx context.Context, d batch.Deletion, r *segment.
 	}
 	defer func() { sh.rewrite.until = time.Now().Add(preparedFor) }()
 	files, _, err := sh.view()
+	if err == nil {
+		err = sh.rewrite.extend(r)
+	}
 	var scratch Samples
 	left := func(k segment.Key) (span segment.Range, err error) {
 		span = segment.NoTimes()
@@ -151,6 +158,25 @@ func (sh *Shard) rewriteFiles(ctx context.Context, d batch.Deletion, r *segment.
 		}
 	}
 	return sh.wrap(err)
+}
+
+// extend gives up the files that were made without knowing of some series of r, and may have its samples.
+func (rw *rewrite) extend(r *segment.Removal) error {
+	known := segment.Removal{Keys: rw.keys}
+	added := &segment.Removal{Keys: slices.DeleteFunc(slices.Clone(r.Keys), known.Has), Range: r.Range}
+	for f, out := range rw.files {
+		if len(added.Keys) == 0 {
+			break
+		}
+		if touched, err := f.Touches(added); err != nil {
+			return f.wrap(err)
+		} else if touched {
+			_ = os.RemoveAll(out.path) // or the next start will
+			delete(rw.files, f)
+		}
+	}
+	rw.keys = r.Keys
+	return nil
 }
 
 // discardRewrite needs compacting.
@@ -178,8 +204,19 @@ func (sh *Shard) Deleting() bool {
 	return sh.deletions.last() > sh.published.position.Index
 }
 
+// Fence is what an entry's stamp must name for it to take effect.
+func (sh *Shard) Fence() uint64 {
+	sh.mu.RLock()
+	defer sh.mu.RUnlock()
+	return sh.fence
+}
+
 // applyDeletion is Apply for a deletion.
-func (sh *Shard) applyDeletion(pos cluster.Position, d *batch.Deletion) error {
+func (sh *Shard) applyDeletion(pos cluster.Position, b *batch.Batch) error {
+	d, fence := b.Deletion, sh.Fence()
+	if b.Stamped {
+		fence = pos.Index
+	}
 	if last := sh.Position(); pos.Index <= last.Index {
 		return sh.wrap(fmt.Errorf("entry %v does not follow %v", pos, last))
 	}
@@ -191,6 +228,7 @@ func (sh *Shard) applyDeletion(pos cluster.Position, d *batch.Deletion) error {
 	if sh.deletions.has(d.ID) || len(r.Keys) == 0 && d.ID == 0 { // one with an identity is recorded even if it finds nothing
 		defer sh.mu.Unlock()
 		sh.history.Add(pos)
+		sh.fence = fence
 		return sh.wrap(sh.err)
 	}
 	sh.mu.Unlock()
@@ -200,7 +238,7 @@ func (sh *Shard) applyDeletion(pos cluster.Position, d *batch.Deletion) error {
 		err = sh.rewriteFiles(sh.ctx, *d, r)
 	}
 	if err == nil {
-		err = sh.wrap(sh.swapIn(pos, d.ID, r))
+		err = sh.wrap(sh.swapIn(pos, d.ID, fence, r))
 	}
 	if sh.ctx.Err() != nil && err != nil {
 		err = sh.wrap(ErrClosed)
@@ -212,7 +250,7 @@ func (sh *Shard) applyDeletion(pos cluster.Position, d *batch.Deletion) error {
 }
 
 // swapIn puts the rewritten files in the place of the shard's, which hold all its samples.
-func (sh *Shard) swapIn(pos cluster.Position, id uint64, r *segment.Removal) error {
+func (sh *Shard) swapIn(pos cluster.Position, id, fence uint64, r *segment.Removal) error {
 	sh.disk.Lock()
 	defer sh.disk.Unlock()
 	old, p, err := sh.view()
@@ -241,7 +279,7 @@ func (sh *Shard) swapIn(pos cluster.Position, id uint64, r *segment.Removal) err
 	}
 	sh.mu.Lock()
 	sh.history.Add(pos)
-	sh.files, sh.generation = files, sh.generation+1
+	sh.files, sh.generation, sh.fence = files, sh.generation+1, fence
 	sh.deletions = sh.deletions.with(deletion{pos.Index, id, segment.Range{MinT: r.MinT, MaxT: min(r.MaxT, newest)}}, sh.floor)
 	for slot, span := range spans {
 		s := sh.live.at(slot)

@@ -50,15 +50,18 @@ func descriptionBytes(name string, md metadata.Metadata) int64 {
 	return int64(128 + len(name) + len(md.Unit) + len(md.Help))
 }
 
-// describe keeps a description, unless it is new and the shard's share of Options.MaxMetadataBytes is used up.
-func (sh *Shard) describe(name string, md metadata.Metadata) {
+// MetadataRoom is one shard's share of Options.MaxMetadataBytes.
+func (s *Store) MetadataRoom() int64 { return s.maxMetadata / max(s.shards.Load(), 1) }
+
+// describe keeps a description, unless it is new and would take the shard's descriptions beyond room bytes.
+func (sh *Shard) describe(name string, md metadata.Metadata, room int64) {
 	if sh.described == 0 {
 		for name := range sh.families {
 			sh.described += sh.families.bytes(name)
 		}
 	}
 	known := slices.ContainsFunc(sh.families[name], func(d description) bool { return d.Metadata == md })
-	if !known && sh.described+descriptionBytes(name, md) > sh.store.maxMetadata/max(sh.store.shards.Load(), 1) {
+	if !known && sh.described+descriptionBytes(name, md) > room {
 		return
 	}
 	sh.described -= sh.families.bytes(name)

@@ -67,6 +67,8 @@ type state struct {
 	history      change.History
 	floor        int64
 	sweeps       uint64
+	culls        uint64 // the other entries that have retired series
+	fence        uint64 // the index of the last stamped deletion, even if it found nothing
 	births       uint64
 	retiredBirth uint64 // the latest birth among the series that have retired
 	retiredUntil int64  // the newest sample that a series had when it retired

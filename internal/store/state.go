@@ -43,14 +43,15 @@ func (st *state) snapshot(room []savedSeries) *snapshot {
 	return out
 }
 
-// pooledState begins a state whose labels are in a pool. One of 0.1.0 spells them out, and begins with its position,
-// which is never zero.
-const pooledState = "\x00\x00\x03"
+// A state begins with its version. One of 0.2.0 has no fence and no culls. One of 0.1.0 has no pool of labels either, and
+// begins with its position, which is never zero.
+const fencedState, pooledState = "\x00\x00\x04", "\x00\x00\x03"
 
 // append encodes the state as docs/internals/formats/checkpoint.md says.
 func (st *snapshot) append(dst []byte) []byte {
 	const usualSeries = 10 // bytes, without the labels
-	dst = append(slices.Grow(dst, len(st.live.pool.Text)+usualSeries*len(st.series)+st.slots), pooledState...)
+	dst = append(slices.Grow(dst, len(st.live.pool.Text)+usualSeries*len(st.series)+st.slots), fencedState...)
+	dst = binary.AppendUvarint(binary.AppendUvarint(dst, st.fence), st.culls)
 	dst = binary.AppendVarint(binary.AppendVarint(st.history.Append(dst), st.floor), st.retiredUntil)
 	for _, n := range []uint64{st.sweeps, st.births, st.retiredBirth} {
 		dst = binary.AppendUvarint(dst, n)
@@ -82,9 +83,18 @@ func readHandle(r *wire.Reader) Series {
 }
 
 func decodeState(data []byte) (state, error) {
-	data, pooled := bytes.CutPrefix(data, []byte(pooledState))
+	data, fenced := bytes.CutPrefix(data, []byte(fencedState))
+	pooled := fenced
+	if !fenced {
+		data, pooled = bytes.CutPrefix(data, []byte(pooledState))
+	}
 	r := wire.NewReader(data)
+	var fence, culls uint64
+	if fenced {
+		fence, culls = r.Uvarint(), r.Uvarint()
+	}
 	st := state{
+		fence: fence, culls: culls,
 		history: change.ReadHistory(r), floor: r.Varint(), retiredUntil: r.Varint(),
 		sweeps: r.Uvarint(), births: r.Uvarint(), retiredBirth: r.Uvarint(),
 		live:     liveSet{writes: change.RestoreWrites(change.ReadMarks(r))},

@@ -29,8 +29,8 @@ type Options struct {
 	// OnDamage is told, on a background goroutine and perhaps more than once, of damage that a scrub or a compaction
 	// finds. The shard goes on serving what is undamaged. OnDamage must not close the Store.
 	OnDamage func(id cluster.ShardID, err error)
-	// MaxMetadataBytes is shared equally by the open shards, and 0 is no limit. Descriptions beyond it are dropped, which
-	// is the one way in which replicas can differ.
+	// MaxMetadataBytes is shared equally by the open shards, and 0 is no limit. Descriptions beyond a primary's share
+	// are dropped by all replicas.
 	MaxMetadataBytes int64
 	// MaxMappings is the kernel's limit for the process, and 0 is none.
 	MaxMappings int64

@@ -9,7 +9,6 @@
 package batch
 
 import (
-	"encoding/binary"
 	"errors"
 	"fmt"
 	"math"
@@ -23,7 +22,8 @@ import (
 	"harborline.example/tidemark/internal/wire"
 )
 
-const version = 2
+// version is written. Entries of oldestVersion, which lacks the last two kinds, are read too.
+const version, oldestVersion = 3, 2
 
 // The second byte of an entry.
 const (
@@ -32,6 +32,8 @@ const (
 	kindPaired
 	kindDeletion
 	kindNews
+	kindUpkeep
+	kindStamped
 )
 
 // ProvisionalGen is the generation of the refs that Builder.Define returns. A
@@ -40,7 +42,7 @@ const ProvisionalGen = math.MaxUint32
 
 // Ref names a series within one shard. The store chooses it and must never give
 // a committed ref to another series. That holds even if the shard goes back to an
-// earlier state, since a generation includes the epoch of the defining entry.
+// earlier state, since a generation includes the epoch and the salt of the defining entry.
 type Ref uint64
 
 // MakeRef joins a slot and its generation.
@@ -89,9 +91,15 @@ type Batch struct {
 	// Runs is empty unless some sample is from a replica of a pair. Then it covers all the samples.
 	Runs []Run
 
+	// Stamped is false for a primary's own entries, and in the logs of 0.2.0.
+	Stamped bool
+	Stamp   Stamp
+
 	// Sweep marks an entry that holds only Floor, the new retention floor.
 	Sweep bool
 	Floor int64
+	// Upkeep, if set, is all that the entry holds.
+	Upkeep *Upkeep
 	// Deletion, if set, is all that the entry holds.
 	Deletion *Deletion
 	// News, if set, is all that the entry holds.
@@ -100,12 +108,6 @@ type Batch struct {
 
 // News returns the entry that tells placement.NewsShard of pods that have been given series.
 func News(pods []placement.Pod) []byte { return placement.AppendPods([]byte{version, kindNews}, pods) }
-
-// Sweep returns the entry by which a primary moves the retention floor and
-// retires idle series.
-func Sweep(floor int64) []byte {
-	return binary.AppendVarint([]byte{version, kindSweep}, floor)
-}
 
 // Decode replaces b with the contents of entry, reusing b's slices.
 func (b *Batch) Decode(entry []byte) error {
@@ -121,14 +123,38 @@ func Check(entry []byte) (defines int, err error) { return walk(entry, nil) }
 // MayDefine reports whether entry, which need not be checked, may define a series.
 func MayDefine(entry []byte) bool { return len(entry) > 2 && entry[1] != kindNews && entry[2] != 0 }
 
-// IsSweep reports whether entry came from Sweep.
-func IsSweep(entry []byte) bool { return len(entry) >= 2 && entry[1] == kindSweep }
+// PrimaryOnly reports whether entry is of a kind that no gateway may send.
+func PrimaryOnly(entry []byte) bool {
+	return len(entry) >= 2 && (entry[1] == kindSweep || entry[1] == kindUpkeep || entry[1] == kindStamped)
+}
+
+// readKind reads an entry's header, and the stamp if there is one.
+func readKind(r *wire.Reader) (kind byte, s Stamp, stamped bool) {
+	header := func() byte {
+		if v := r.Byte(); v < oldestVersion || v > version {
+			r.Failf("format version %d, expected %d", v, version)
+		}
+		return r.Byte()
+	}
+	if kind = header(); kind != kindStamped {
+		return kind, s, false
+	}
+	s = readStamp(r)
+	return header(), s, true
+}
 
 // walk validates entry and, unless b is nil, appends its contents to b.
 func walk(entry []byte, b *Batch) (defines int, err error) {
 	r := wire.NewReader(entry)
-	r.Version(version)
-	switch kind := r.Byte(); kind {
+	kind, stamp, stamped := readKind(r)
+	if b != nil {
+		b.Stamp, b.Stamped = stamp, stamped
+	}
+	switch kind {
+	case kindUpkeep:
+		if u := readUpkeep(r); b != nil {
+			b.Upkeep = u
+		}
 	case kindSweep:
 		if floor := r.Varint(); b != nil {
 			b.Sweep, b.Floor = true, floor

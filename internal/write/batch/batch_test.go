@@ -83,12 +83,13 @@ func TestUndefinedProvisionalRefIsMalformed(t *testing.T) {
 
 var exampleReply = Reply{
 	{Status: Committed, Result: Result{Refs: []Ref{MakeRef(1, 2)}, Rejects: []Reject{{3, true, Conflict}}}},
+	{Status: Committed, Result: Result{Fenced: true, Fence: 9}},
 	{Status: NotPrimary},
 	{Status: Refused, Cause: "disk full"},
 }
 
 func TestMessagesRoundTrip(t *testing.T) {
-	want, frame := Frame{{3, []byte("a")}, {1000, []byte("bc")}}, Frame{}
+	want, frame := Frame{{3, []byte("a"), 0}, {1000, []byte("bc"), 77}}, Frame{}
 	require.NoError(t, frame.Decode(want.Append(nil)))
 	require.Equal(t, want, frame)
 	var reply Reply
@@ -98,9 +99,11 @@ func TestMessagesRoundTrip(t *testing.T) {
 
 func FuzzDecode(f *testing.F) {
 	_, entry := example()
-	for _, seed := range [][]byte{entry, Sweep(1), Frame{{1, entry}}.Append(nil), exampleReply.Append(nil), Relay{"n", entry}.Append(nil)} {
+	for _, seed := range [][]byte{entry, Sweep(1), Frame{{1, entry, 2}}.Append(nil), exampleReply.Append(nil), Relay{"n", entry}.Append(nil)} {
 		f.Add(seed)
 	}
+	f.Add(Stamp{1, 2, 3}.Append(nil, entry))
+	f.Add((&Upkeep{1, 2, []Ending{{3, 4}}}).Append(nil))
 	f.Fuzz(func(t *testing.T, data []byte) {
 		var relay, again Relay
 		if relay.Decode(data) == nil {

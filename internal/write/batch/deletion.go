@@ -10,13 +10,20 @@ import (
 )
 
 // PrepareMethod carries a Frame of deletions to a replica, which does what it can of them ahead of the log. The reply
-// has a byte for each entry: 1 if the shard is known to hold nothing to delete.
+// has one of the bytes below for each entry.
 var PrepareMethod = rpc.Method{Name: "write.prepare", Lane: rpc.Bulk}
 
+// What a replica has found of a deletion.
+const (
+	FoundUnknown byte = iota
+	FoundNothing
+	FoundSamples
+)
+
 // Deletion removes the samples in [MinT, MaxT] of the series that match any of the selectors. Samples that later entries
-// write stay.
+// write stay. One without selectors only moves the shard's fence.
 type Deletion struct {
-	// ID is random, and the same in each try of one request. A shard applies only the first that it gets. 0 is no identity.
+	// ID is 0 except in the logs of 0.2.0, which have no fences. Of the entries with one ID only the first is applied.
 	ID         uint64
 	Selectors  [][]*labels.Matcher
 	MinT, MaxT int64
@@ -27,6 +34,15 @@ func (d *Deletion) Append(dst []byte) []byte {
 	dst = binary.AppendVarint(binary.AppendVarint(append(dst, version, kindDeletion), d.MinT), d.MaxT)
 	dst = binary.AppendUvarint(dst, d.ID)
 	return appendList(dst, d.Selectors, wire.AppendMatchers)
+}
+
+// Removes reports whether entry, which has been checked, is a deletion with selectors.
+func Removes(entry []byte) bool {
+	r := wire.NewReader(entry)
+	if kind, _, _ := readKind(r); kind != kindDeletion {
+		return false
+	}
+	return len(readDeletion(r).Selectors) > 0
 }
 
 func readDeletion(r *wire.Reader) *Deletion {

@@ -41,6 +41,7 @@ func (r *Relay) Decode(data []byte) error {
 type Entry struct {
 	Shard cluster.ShardID
 	Data  []byte // from Builder.Append
+	Fence uint64 // the last Result.Fence of the shard that the gateway had while the entry's requests were open
 }
 
 // Frame holds a gateway's entries for the shards that one node leads. A shard
@@ -50,7 +51,7 @@ type Frame []Entry
 // Append appends the encoding of f to dst.
 func (f Frame) Append(dst []byte) []byte {
 	return appendList(append(dst, version), f, func(dst []byte, e Entry) []byte {
-		return wire.AppendBytes(binary.AppendUvarint(dst, uint64(e.Shard)), e.Data)
+		return binary.AppendUvarint(wire.AppendBytes(binary.AppendUvarint(dst, uint64(e.Shard)), e.Data), e.Fence)
 	})
 }
 
@@ -58,7 +59,7 @@ func (f Frame) Append(dst []byte) []byte {
 // not yet checked.
 func (f *Frame) Decode(data []byte) (err error) {
 	*f, err = decodeMessage("write frame", data, func(r *wire.Reader) Entry {
-		return Entry{Shard: cluster.ShardID(r.Uvarint()), Data: r.Bytes()}
+		return Entry{Shard: cluster.ShardID(r.Uvarint()), Data: r.Bytes(), Fence: r.Uvarint()}
 	})
 	return err
 }

@@ -71,6 +71,9 @@ type Result struct {
 	Limit   int64    // the primary's series limit, if it refused any series
 	// Takeovers counts the series whose writer changed to another replica of a pair.
 	Takeovers int
+	// Fenced means that the entry changed nothing, because it did not name Fence, the index of the shard's last deletion.
+	Fenced bool
+	Fence  uint64
 }
 
 // Reset empties r and keeps its memory.
@@ -78,6 +81,9 @@ func (r *Result) Reset() { *r = Result{Refs: r.Refs[:0], Rejects: r.Rejects[:0]}
 
 // Append appends the encoding of r to dst.
 func (r *Result) Append(dst []byte) []byte {
+	if dst = wire.AppendBool(dst, r.Fenced); r.Fenced {
+		return binary.AppendUvarint(dst, r.Fence)
+	}
 	dst = binary.AppendUvarint(binary.AppendVarint(dst, r.Limit), uint64(r.Takeovers))
 	dst = appendList(dst, r.Refs, func(dst []byte, ref Ref) []byte { return binary.AppendUvarint(dst, uint64(ref)) })
 	return appendList(dst, r.Rejects, func(dst []byte, x Reject) []byte {
@@ -96,6 +102,10 @@ func (r *Result) Decode(data []byte) error {
 }
 
 func (r *Result) read(in *wire.Reader) {
+	if *r = (Result{Fenced: in.Bool()}); r.Fenced {
+		r.Fence = in.Uvarint()
+		return
+	}
 	r.Limit = in.Varint()
 	r.Takeovers = int(uint32(in.Uvarint()))
 	r.Refs = readList(in, func(in *wire.Reader) Ref { return Ref(in.Uvarint()) })

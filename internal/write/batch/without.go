@@ -58,6 +58,9 @@ func (b *Batch) Without(refused []bool) ([]byte, *Cut) {
 
 // Restore turns the result of the entry that was left into that of the whole.
 func (c *Cut) Restore(part Result, limit int64) Result {
+	if part.Fenced {
+		return part
+	}
 	whole := Result{Refs: slices.Repeat([]Ref{NoRef}, c.wholeDefines), Rejects: c.rejects, Limit: limit, Takeovers: part.Takeovers}
 	for i, ref := range part.Refs {
 		whole.Refs[c.defines[i]] = ref

@@ -68,15 +68,17 @@ func (h *Host) prepare(tasks []replica.Task, records []wal.Record) (_ []wal.Reco
 	return records, weight
 }
 
-// workers returns how many goroutines the tasks are worth. One that opens its shard again waits for an fsync, not a core.
+// workers returns how many goroutines the tasks are worth. One that opens its shard again, or deletes from it, waits
+// for an fsync and not for a core.
 func (h *Host) workers(tasks []replica.Task, weight int) int {
-	reloads := 0
+	removes := func(e replica.Entry) bool { return batch.Removes(e.Data) }
+	waiting := 0
 	for i := range tasks {
-		if sh := h.slots.get(tasks[i].Shard).held.Load(); sh != nil && sh.Position().Index > tasks[i].After.Index {
-			reloads++
+		if sh := h.slots.get(tasks[i].Shard).held.Load(); sh != nil && sh.Position().Index > tasks[i].After.Index || slices.ContainsFunc(tasks[i].Entries, removes) {
+			waiting++
 		}
 	}
-	return max(min(weight/bytesPerWorker, runtime.GOMAXPROCS(0)), min(reloads, opensAtOnce))
+	return max(min(weight/bytesPerWorker, runtime.GOMAXPROCS(0)), min(waiting, opensAtOnce))
 }
 
 // persist calls f until it succeeds or the host closes. Meanwhile the Work is unfinished, so nothing is acknowledged,

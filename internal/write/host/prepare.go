@@ -18,8 +18,8 @@ func (h *Host) prepareDeletion(ctx context.Context, req []byte) ([]byte, error) 
 	if err := frame.Decode(req); err != nil {
 		return nil, fault.Invalid("frame of deletions: %v", err)
 	}
-	empty := make([]byte, len(frame))
-	return empty, eachShard(len(frame), preparesAtOnce, func(i int) error {
+	reply := make([]byte, len(frame))
+	return reply, eachShard(len(frame), preparesAtOnce, func(i int) error {
 		id := frame[i].Shard
 		sh, ticket, ok := h.BeginRead(id)
 		if !ok || ctx.Err() != nil {
@@ -31,8 +31,10 @@ func (h *Host) prepareDeletion(ctx context.Context, req []byte) ([]byte, error) 
 			return fault.Limit("%v", err)
 		case errors.Is(err, store.ErrCorrupt):
 			h.Damaged(id, err)
-		case err == nil && !found && h.EndRead(id, ticket):
-			empty[i] = 1
+		case found:
+			reply[i] = batch.FoundSamples
+		case err == nil && h.EndRead(id, ticket):
+			reply[i] = batch.FoundNothing
 		}
 		return nil
 	})

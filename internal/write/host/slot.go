@@ -17,6 +17,7 @@ type slot struct {
 	permit   atomic.Pointer[replica.Permit]
 	held     atomic.Pointer[store.Shard]
 	durable  atomic.Uint64               // the index of held's checkpoint, or of the last held's
+	copies   atomic.Uint32               // how often held has been replaced, which is the only way for a shard to go back
 	reported atomic.Pointer[store.Shard] // the copy whose damage has been logged
 
 	checkpointing sync.Mutex // held from the start of a checkpoint to its end; taken before files
@@ -25,13 +26,15 @@ type slot struct {
 	failed bool // the last checkpoint did; under checkpointing
 
 	// These belong to the upkeep loop.
-	sweptAt, retryAt time.Duration
-	cleanAt          time.Duration // when it last had a new checkpoint, or needed none
-	seenDurable      uint64
+	sweeper     sweeper
+	retryAt     time.Duration
+	cleanAt     time.Duration // when it last had a new checkpoint, or needed none
+	seenDurable uint64
 }
 
 // holdLocked makes sh, which may be nil, the slot's copy.
 func (s *slot) holdLocked(sh *store.Shard) {
+	s.copies.Add(1)
 	s.held.Store(sh)
 	if sh != nil {
 		s.durable.Store(sh.Durable().Index)

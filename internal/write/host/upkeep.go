@@ -3,14 +3,12 @@ package host
 import (
 	"errors"
 	"fmt"
-	"math"
 	"slices"
 	"time"
 
 	"harborline.example/tidemark/internal/cluster"
 	"harborline.example/tidemark/internal/pulse"
 	"harborline.example/tidemark/internal/store"
-	"harborline.example/tidemark/internal/write/batch"
 	"harborline.example/tidemark/internal/write/replica"
 	"harborline.example/tidemark/internal/write/wal"
 )
@@ -33,11 +31,6 @@ const (
 	pinLimit, refuseLimit, strainLimit = 2, 3, 4
 
 	reportEvery = time.Minute
-
-	minSweepEvery = 5 * time.Second
-	maxSweepEvery = 5 * time.Minute
-	// While series that have ended take much memory, they retire after two or three of these.
-	hastySweepEvery = 40 * time.Second
 )
 
 // runUpkeep keeps the log short and the retention floor moving.
@@ -224,48 +217,4 @@ func (h *Host) missesPeer() bool {
 		shard := &m.Shards[s.id]
 		return slices.ContainsFunc(shard.Replicas, func(id cluster.ID) bool { return id != shard.Joining && !shard.View.Has(id) })
 	})
-}
-
-// sweep logs the map's retention floor in each shard that this node leads, when that is due.
-func (h *Host) sweep() {
-	m := h.cfg.Control.Map()
-	if m == nil {
-		return
-	}
-	every, now := sweepEvery(m), h.now()
-	if h.series.cluttered.Load() {
-		every = min(every, hastySweepEvery)
-	}
-	var due []*slot
-	for _, s := range h.led() {
-		sh := s.held.Load()
-		if sh == nil {
-			continue
-		}
-		if s.sweptAt == 0 { // count from when we first led it, or each failover would age its series
-			s.sweptAt = now - time.Duration(s.phase()*float64(every))
-			if sh.Floor() == math.MinInt64 && m.Floor != math.MinInt64 {
-				due = append(due, s)
-			}
-		} else if now-s.sweptAt >= every {
-			due, s.sweptAt = append(due, s), now
-		}
-	}
-	if len(due) == 0 {
-		return
-	}
-	entry := batch.Sweep(m.Floor)
-	h.step(func(n *replica.Node) {
-		for _, s := range due {
-			n.Submit(s.id, entry, nil)
-		}
-	})
-}
-
-// sweepEvery is a tenth of the retention, within bounds.
-func sweepEvery(m *cluster.Map) time.Duration {
-	if m.Clock == 0 || m.Floor < m.Clock-10*maxSweepEvery.Milliseconds() {
-		return maxSweepEvery
-	}
-	return max(minSweepEvery, time.Duration(m.Clock-m.Floor)*time.Millisecond/10)
 }

@@ -61,11 +61,27 @@ const quickFrame = 128 << 10
 func (h *Host) admit(c *call, size int) {
 	c.writes, c.unresolved = make([]pending, len(c.frame)), len(c.frame)
 	logFull := h.log.Size() > refuseLimit*h.limit.Load()
+	stamped := make([]byte, 0, size+len(c.frame)*batch.MaxStampBytes)
 	for i, e := range c.frame {
 		c.writes[i].call = c
-		c.frame[i].Data = h.vet(e, &c.writes[i], logFull)
+		if data := h.vet(e, &c.writes[i], logFull); data != nil {
+			start := len(stamped)
+			stamped = h.stamp(e).Append(stamped, data)
+			c.frame[i].Data = slices.Clip(stamped[start:])
+		}
 	}
 	h.gatherer.offer(c, size, h.cfg.Control.Map())
+}
+
+func (h *Host) stamp(e batch.Entry) batch.Stamp {
+	stamp := batch.Stamp{Fence: e.Fence, MetadataRoom: h.cfg.Store.MetadataRoom()}
+	if batch.MayDefine(e.Data) {
+		stamp.Salt = h.salt
+		if s := h.slots.find(e.Shard); s != nil {
+			stamp.Salt += s.copies.Load() * golden
+		}
+	}
+	return stamp
 }
 
 func (h *Host) submit(calls []*call) {
@@ -123,8 +139,8 @@ func (h *Host) vet(e batch.Entry, w *pending, logFull bool) (data []byte) {
 	switch {
 	case err != nil:
 		w.cause = fmt.Sprintf("malformed entry: %v", err)
-	case batch.IsSweep(e.Data):
-		w.cause = "only a shard's primary may move its retention floor"
+	case batch.PrimaryOnly(e.Data):
+		w.cause = "only a shard's primary may stamp an entry or move its retention floor"
 	case logFull:
 		w.cause = fmt.Sprintf("node %s is behind with its checkpoints; retry shortly", h.cfg.ID)
 	default:

@@ -36,7 +36,7 @@ func (r *Request) Commit() (Written, error) {
 			break
 		}
 		if time.Now().After(r.deadline) {
-			return Written{}, fault.Refused("the shards did not take all of the write in time")
+			return Written{}, errTooLate
 		}
 		if err := r.defineUnknown(); err != nil || r.Full() {
 			return Written{}, fault.Refused("could not send retired series again with their labels")

@@ -1,10 +1,12 @@
 package route
 
 import (
+	"bytes"
+	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"maps"
-	"math/rand/v2"
 	"slices"
 	"sync"
 	"time"
@@ -16,79 +18,112 @@ import (
 	"harborline.example/tidemark/internal/write/batch"
 )
 
-// Delete returns nil once a deletion has committed on every shard that it concerns. After an error it may have on some,
-// and it is safe to repeat.
+// removalsAtOnce bounds the shards of one primary that apply a deletion together. Each waits for the disk, and the node's
+// writes wait for them.
+const removalsAtOnce = 16
+
+// erasure is a deletion on its way to the shards.
+type erasure struct {
+	entry []byte
+	left  map[cluster.ShardID]*batch.Entry // for each shard that has not committed it
+}
+
+// Delete returns nil once a deletion has committed on every shard that it concerns. Nothing that was sent to them for a
+// request that had ended by then can still take effect. After an error it may have committed on some, or may yet, and it
+// must be repeated.
 func (w *Writer) Delete(ctx context.Context, d batch.Deletion) error {
 	m := w.cfg.Source.Map()
 	if !usable(m) {
 		return errNoMap
 	}
-	d.ID = rand.Uint64() | 1
-	entry, left := d.Append(nil), map[cluster.ShardID]bool{}
+	e, fences := erasure{d.Append(nil), map[cluster.ShardID]*batch.Entry{}}, w.fences.current()
 	for _, ms := range d.Selectors {
 		for _, id := range m.ShardsFor(ms) {
-			left[id] = true
+			e.left[id] = &batch.Entry{Shard: id, Data: e.entry, Fence: fences.of(id)}
 		}
 	}
-	if err := w.prepareDeletion(ctx, m, entry, left); err != nil {
+	if err := w.prepareDeletion(ctx, m, &e); err != nil {
 		return err
 	}
-	ctx, cancel := context.WithTimeout(ctx, w.cfg.Patience)
-	defer cancel()
-	for why := ""; ; w.cfg.Source.Refresh() {
-		m = w.cfg.Source.Map()
-		try, cancel := context.WithTimeout(ctx, w.cfg.Patience/3) // a primary may be paused
-		primary := func(id cluster.ShardID) []cluster.ID { return []cluster.ID{m.Shards[id].View.Primary} }
-		w.callNodes(try, m, batch.WriteMethod, framesOf(entry, left, primary), func(node cluster.ID, f batch.Frame, data []byte, err error) {
-			var reply batch.Reply
-			if err == nil {
-				err = reply.Decode(data)
-			}
-			for i := range f {
-				if err == nil && i < len(reply) && reply[i].Status == batch.Committed {
-					delete(left, f[i].Shard)
-				} else {
-					why = fmt.Sprintf("node %q has not committed it for shard %d", node, f[i].Shard)
-				}
-			}
-		})
-		if cancel(); len(left) == 0 {
-			return nil
+	for progressAt := time.Now(); len(e.left) > 0; {
+		before := len(e.left)
+		failure := w.commitSome(ctx, &e)
+		if len(e.left) < before {
+			progressAt = time.Now()
+		} else if failure != nil {
+			w.cfg.Source.Refresh()
+			pulse.Sleep(ctx, 250*time.Millisecond)
 		}
-		if !pulse.Sleep(ctx, 250*time.Millisecond) {
-			return fault.Refused("%d shards have not taken the deletion, so send it again: %s", len(left), why)
+		if len(e.left) > 0 && (ctx.Err() != nil || time.Since(progressAt) >= w.cfg.Patience) {
+			return fault.Refused("%d shards have not taken the deletion, so send it again: %v", len(e.left), cmp.Or(failure, ctx.Err(), errOvertaken))
 		}
 	}
+	return nil
 }
 
-// prepareDeletion has every replica rewrite its files, so that writes need not wait for that behind the entry. It takes
-// out the shards that have nothing to delete. A replica that cannot be reached does its work when it applies the entry.
-func (w *Writer) prepareDeletion(ctx context.Context, m *cluster.Map, entry []byte, shards map[cluster.ShardID]bool) (failure error) {
-	frames := framesOf(entry, shards, func(id cluster.ShardID) []cluster.ID { return m.Shards[id].View.InSync })
-	w.callNodes(ctx, m, batch.PrepareMethod, frames, func(node cluster.ID, f batch.Frame, empty []byte, err error) {
+var errOvertaken = errors.New("other deletions keep coming first")
+
+// commitSome sends each primary one frame.
+func (w *Writer) commitSome(ctx context.Context, e *erasure) (failure error) {
+	ctx, cancel := context.WithTimeout(ctx, w.cfg.Patience/3) // a primary may be paused
+	defer cancel()
+	m, frames, removals := w.cfg.Source.Map(), map[cluster.ID]batch.Frame{}, map[cluster.ID]int{}
+	for id, entry := range e.left { // in any order, so that shards which are stuck do not keep out the rest
+		node := m.Shards[id].View.Primary
+		if bytes.Equal(entry.Data, e.entry) {
+			if removals[node]++; removals[node] > removalsAtOnce {
+				continue
+			}
+		}
+		frames[node] = append(frames[node], *entry)
+	}
+	w.callNodes(ctx, m, batch.WriteMethod, frames, func(node cluster.ID, f batch.Frame, data []byte, err error) {
+		var reply batch.Reply
+		if err == nil {
+			err = reply.Decode(data)
+		}
+		for i := range f {
+			switch id := f[i].Shard; {
+			case err != nil || i >= len(reply) || reply[i].Status != batch.Committed:
+				failure = fmt.Errorf("node %q has not committed it for shard %d", node, id)
+			case reply[i].Result.Fenced:
+				e.left[id].Fence = reply[i].Result.Fence
+				w.fences.learn(id, e.left[id].Fence)
+			default:
+				delete(e.left, id)
+			}
+		}
+	})
+	return failure
+}
+
+// prepareDeletion has every replica rewrite its files, so that writes need not wait for that behind the entry. A replica
+// that cannot be reached does its work when it applies the entry. A shard with nothing to delete only has its fence moved.
+func (w *Writer) prepareDeletion(ctx context.Context, m *cluster.Map, e *erasure) (failure error) {
+	frames, found := map[cluster.ID]batch.Frame{}, map[cluster.ShardID]byte{}
+	for _, id := range slices.Sorted(maps.Keys(e.left)) {
+		for _, node := range m.Shards[id].View.InSync {
+			frames[node] = append(frames[node], *e.left[id])
+		}
+	}
+	w.callNodes(ctx, m, batch.PrepareMethod, frames, func(node cluster.ID, f batch.Frame, reply []byte, err error) {
 		if fault.KindOf(err) == fault.KindLimit {
 			failure = fault.Refused("nothing was deleted, because node %s cannot rewrite its files: %v", node, err)
 		}
-		for i := 0; err == nil && i < min(len(f), len(empty)); i++ {
-			if empty[i] == 1 {
-				delete(shards, f[i].Shard)
-			}
+		for i := 0; err == nil && i < min(len(f), len(reply)); i++ {
+			found[f[i].Shard] = max(found[f[i].Shard], reply[i])
 		}
 	})
 	if ctx.Err() != nil {
 		return fault.Refused("nothing was deleted yet, and the nodes keep what they have prepared: send it again")
 	}
-	return failure
-}
-
-func framesOf(entry []byte, shards map[cluster.ShardID]bool, nodes func(cluster.ShardID) []cluster.ID) map[cluster.ID]batch.Frame {
-	frames := map[cluster.ID]batch.Frame{}
-	for _, id := range slices.Sorted(maps.Keys(shards)) {
-		for _, node := range nodes(id) {
-			frames[node] = append(frames[node], batch.Entry{Shard: id, Data: entry})
+	onlyFence := new(batch.Deletion).Append(nil)
+	for id, what := range found {
+		if what == batch.FoundNothing {
+			e.left[id].Data = onlyFence
 		}
 	}
-	return frames
+	return failure
 }
 
 // callNodes sends each node its frame, and passes on the outcomes one at a time.

@@ -26,6 +26,7 @@ type attempt struct {
 	via     string // the address of a node that relays it, or empty
 	epoch   uint32
 	failure error // nil while it is in flight
+	fenced  bool  // the parcel has had a new fence since
 	retryAt time.Time
 }
 
@@ -41,9 +42,9 @@ func (a attempt) why() string {
 
 // due reports whether to send the parcel to the shard's present primary. A call
 // to an earlier primary is not waited for, as that one may be paused or cut off.
-// Should both commit the entry, it counts once.
+// Should both commit the entry, it counts once, or else a deletion has fenced the later one off.
 func (a attempt) due(primary cluster.Member, via string, epoch uint32, now time.Time) bool {
-	if a.number == 0 || a.to.ID != primary.ID || a.to.Address != primary.Address || via != "" && via != a.via {
+	if a.number == 0 || a.fenced || a.to.ID != primary.ID || a.to.Address != primary.Address || via != "" && via != a.via {
 		return true
 	}
 	return a.failure != nil && (a.epoch != epoch || !now.Before(a.retryAt))
@@ -67,6 +68,7 @@ type delivery struct {
 	round   *round
 	cancels []func() // of its calls
 	replied chan struct{}
+	fenced  bool // some parcel has, since the last send
 
 	mu       sync.Mutex
 	replies  []*call
@@ -91,7 +93,9 @@ func (w *Writer) deliver(r *round, phased bool) {
 	for ; r.left > 0; r.giveBack(time.Now()) {
 		select {
 		case <-d.replied:
-			d.receiveAll(false)
+			if d.receiveAll(false); d.fenced {
+				changed = d.send(false)
+			}
 		case <-changed:
 			d.receiveAll(true)
 			changed = d.send(false)
@@ -112,6 +116,7 @@ func (w *Writer) deliver(r *round, phased bool) {
 // send starts one call to each node that has entries due, and returns a channel
 // that closes when the map that it used is out of date.
 func (d *delivery) send(phased bool) <-chan struct{} {
+	d.fenced = false
 	changed := d.cfg.Source.Changed()
 	m, now := d.cfg.Source.Map(), time.Now()
 	calls, detours := map[string]*call{}, d.detours.current()
@@ -146,7 +151,8 @@ func (d *delivery) send(phased bool) <-chan struct{} {
 func (d *delivery) frame(shards []cluster.ShardID) []byte {
 	frame, size := make(batch.Frame, len(shards)), 8
 	for i, id := range shards {
-		frame[i] = batch.Entry{Shard: id, Data: d.round.parcel(id).entry}
+		p := d.round.parcel(id)
+		frame[i] = batch.Entry{Shard: id, Data: p.entry, Fence: p.fence}
 		size += len(frame[i].Data) + 8
 	}
 	d.metrics.frames.Inc()
@@ -216,6 +222,12 @@ func (d *delivery) receive(c *call) {
 func (d *delivery) settle(id cluster.ShardID, o *batch.Outcome) error {
 	switch o.Status {
 	case batch.Committed:
+		if o.Result.Fenced {
+			d.fences.learn(id, o.Result.Fence)
+			d.round.refence(id, o.Result.Fence, time.Now())
+			d.fenced = true
+			return nil
+		}
 		if o.Result.Takeovers > 0 {
 			d.metrics.takeovers.Add(float64(o.Result.Takeovers))
 		}

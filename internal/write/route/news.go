@@ -71,10 +71,11 @@ func (w *Writer) publish(b *bulletin, deadline time.Time) {
 	carrier := &Request{layout: w.cfg.Source.Map(), deadline: deadline, parts: 1, done: make(chan error, 1)}
 	r := w.rounds.Get().(*round)
 	defer w.rounds.Put(r)
-	r.build([]part{{Request: carrier}})
+	r.build([]part{{Request: carrier}}, nil)
 	r.touchedBy(0).add(placement.NewsShard)
 	r.pending.add(placement.NewsShard)
-	r.parcel(placement.NewsShard).entry = batch.News(slices.Collect(maps.Keys(b.pods)))
+	p := r.parcel(placement.NewsShard)
+	p.entry, p.fence = batch.News(slices.Collect(maps.Keys(b.pods))), w.fences.current().of(placement.NewsShard)
 	w.deliver(r, false)
 	b.err = <-carrier.done
 }

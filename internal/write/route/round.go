@@ -34,6 +34,7 @@ type parcel struct {
 	// Where each item of the entry came from. For a define it is a series.
 	floats, histograms, defines []origin
 	entry                       []byte
+	fence                       uint64
 	attempt                     attempt
 }
 
@@ -63,9 +64,13 @@ func (s shardSet) all() iter.Seq[cluster.ShardID] {
 }
 
 func (w *Writer) runRound(parts []part, phased bool) {
+	fences := w.fences.current()
 	start := time.Now()
+	if parts = withoutExpired(parts, start); len(parts) == 0 {
+		return
+	}
 	r := w.rounds.Get().(*round)
-	r.build(parts)
+	r.build(parts, fences)
 	w.deliver(r, phased)
 	if !wire.Oversized(r.encoded) { // and so are the parcels
 		w.rounds.Put(r)
@@ -89,7 +94,7 @@ func (r *round) open(id cluster.ShardID) {
 	r.parcels[id], r.spare = r.spare[len(r.spare)-1], r.spare[:len(r.spare)-1]
 }
 
-func (r *round) build(parts []part) {
+func (r *round) build(parts []part, fences fenceList) {
 	shards := len(parts[0].layout.Shards)
 	if len(r.parcels) != shards {
 		r.parcels = make([]*parcel, shards)
@@ -113,7 +118,7 @@ func (r *round) build(parts []part) {
 	for id := range r.pending.all() {
 		p, start := r.parcel(id), len(r.encoded)
 		r.encoded = p.builder.Append(r.encoded)
-		p.entry = r.encoded[start:]
+		p.entry, p.fence = r.encoded[start:], fences.of(id)
 	}
 }
 

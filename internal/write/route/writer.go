@@ -72,6 +72,7 @@ type Writer struct {
 	memory  *semaphore.Weighted
 	spare   *semaphore.Weighted // for small requests while memory is full; no one waits for it
 	detours detours
+	fences  fences
 
 	pacer pacer
 

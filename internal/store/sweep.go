@@ -1,0 +1,146 @@
+package store
+
+import (
+	"math"
+	"time"
+
+	"github.com/prometheus/prometheus/model/value"
+
+	"harborline.example/tidemark/internal/store/segment"
+	"harborline.example/tidemark/internal/write/batch"
+)
+
+const (
+	// retireAfter sweeps in a row without a write, a series retires.
+	retireAfter = 3
+	// markedSilence is the least time after its stale marker at which a series is taken not to come back.
+	markedSilence = 40 * time.Second
+	// maxEnded bounds the entry that lists a shard's ended series.
+	maxEnded = 1 << 19
+)
+
+// Sweeps counts the sweeps that have been applied.
+func (sh *Shard) Sweeps() uint64 {
+	sh.mu.RLock()
+	defer sh.mu.RUnlock()
+	return sh.sweeps
+}
+
+// Ended finds the live series that may retire ahead of their time. before is what an earlier call found, and those of them
+// that have had no sample since are confirmed.
+func (sh *Shard) Ended(now time.Time, before []batch.Ending) (confirmed, found []batch.Ending) {
+	const run = 1024 // slots between which writes are let in
+	for slot, more := uint32(0), true; more; {
+		sh.mu.RLock()
+		for end := min(slot+run, uint32(len(sh.live.places))); slot < end; slot++ {
+			s := sh.live.inSlot(slot)
+			if s == nil || !s.over(now) || sh.awaitsSender(slot) {
+				continue
+			}
+			e := batch.Ending{Ref: batch.MakeRef(slot, s.gen), Newest: s.newest}
+			for len(before) > 0 && before[0].Ref.Slot() < slot {
+				before = before[1:]
+			}
+			if found = append(found, e); len(before) > 0 && before[0] == e && len(confirmed) < maxEnded {
+				confirmed = append(confirmed, e)
+			}
+		}
+		more = int(slot) < len(sh.live.places)
+		sh.mu.RUnlock()
+	}
+	return confirmed, found
+}
+
+// over reports whether a series needs no place kept for it. Silence alone does not show that, since its sender may be
+// away, and at the series limit would find it refused as new.
+func (s *series) over(now time.Time) bool {
+	silentFor := func(d time.Duration) bool { return s.newest < now.Add(-d).UnixMilli() }
+	if t, v, ok := s.buffer.Last(); ok && t == s.newest && value.IsStaleNaN(v) && s.gap > 0 {
+		// A target that has failed one scrape is back at the next.
+		return silentFor(max(markedSilence, min(missedSamples*time.Duration(s.gap)*time.Millisecond, batch.HistoryAge)))
+	}
+	return silentFor(batch.HistoryAge) || s.oldest == s.newest && silentFor(maxSilence)
+}
+
+// awaitsSender reports whether retiring a series would take it from its owner, or store samples that are held for its writer.
+func (sh *Shard) awaitsSender(slot uint32) bool {
+	if int(slot) >= len(sh.pairs) || sh.pairs[slot] == nil {
+		return false
+	}
+	return sh.pairs[slot].Owned() || sh.pairs[slot].Holds(math.MinInt64, math.MaxInt64)
+}
+
+// upkeep raises the floor, and retires the series that have ended or, in a sweep, are idle.
+func (sh *Shard) upkeep(u *batch.Upkeep) {
+	sh.floor, sh.nameless.index = max(sh.floor, u.Floor), nil
+	if u.Sweep == sh.sweeps+1 {
+		sh.sweep()
+	}
+	var slots []uint32
+	for _, e := range u.Ended {
+		if s := sh.live.byRef(e.Ref); s != nil && s.newest == e.Newest && !sh.awaitsSender(e.Ref.Slot()) {
+			slots = append(slots, e.Ref.Slot())
+		}
+	}
+	if len(slots) > 0 {
+		sh.culls++
+		sh.retireAll(slots)
+	}
+}
+
+// sweep ages everything by one period.
+func (sh *Shard) sweep() {
+	sh.sweeps++
+	sh.settlePairs()
+	var slots []uint32
+	for slot, s := range sh.live.all {
+		if s.idle++; s.idle >= retireAfter {
+			slots = append(slots, slot)
+		}
+	}
+	sh.retireAll(slots)
+	sh.rewrites.Sweep(sh.history.Last.Index)
+	sh.families.expire(sh.sweeps)
+	sh.described = 0
+}
+
+func (sh *Shard) retireAll(slots []uint32) {
+	if len(slots) == 0 {
+		return
+	}
+	gone, erased := map[uint32]*retiree{}, false
+	for _, slot := range slots {
+		if gone[slot] != nil {
+			continue
+		}
+		if gone[slot] = sh.live.remove(slot); int(slot) < len(sh.pairs) {
+			sh.pairs[slot] = nil
+		}
+		sh.retire(gone[slot])
+		erased = erased || gone[slot].newest == noSamples
+	}
+	for n := len(sh.pairs); n > 0 && sh.pairs[n-1] == nil; n-- {
+		sh.pairs = sh.pairs[:n-1]
+	}
+	*sh.departures = departures{gone, new(departures)}
+	sh.departures = sh.departures.next
+	sh.live.tidy()
+	if erased && sh.live.pool.Sets > len(sh.live.series) { // or checkpoints would keep the labels of a deleted series
+		sh.live.renewPool()
+	}
+}
+
+func (sh *Shard) retire(r *retiree) {
+	sh.retiredBirth, sh.retiredUntil = max(sh.retiredBirth, r.birth), max(sh.retiredUntil, r.newest)
+	if delete(sh.earlier, r.key); r.newest == noSamples {
+		return
+	}
+	metric := r.key.Metric()
+	if sh.limbo == nil {
+		sh.limbo = map[uint32]map[segment.Key]*retiree{}
+	}
+	if sh.limbo[metric] == nil {
+		sh.limbo[metric] = map[segment.Key]*retiree{}
+	}
+	sh.limbo[metric][r.key], sh.limboIndexes.byMetric = r, nil
+}

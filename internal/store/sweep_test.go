@@ -1,0 +1,69 @@
+package store_test
+
+import (
+	"math"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"harborline.example/tidemark/internal/store/storetest"
+	"harborline.example/tidemark/internal/write/batch"
+)
+
+func TestASweepThatSeveralPrimariesLogCountsOnce(t *testing.T) {
+	sh := storetest.New(t)
+	sh.Append(named("m"), 100, 1)
+	for i, number := range []uint64{0, 1, 1, 0, 1, 2, 2, 1} {
+		sh.Entry((&batch.Upkeep{Floor: int64(i), Sweep: number}).Append(nil))
+		require.Equal(t, int64(i), sh.Floor())
+		require.True(t, sh.IsLive(named("m")))
+	}
+	sh.Entry((&batch.Upkeep{Sweep: 3}).Append(nil))
+	require.False(t, sh.IsLive(named("m")))
+}
+
+func TestOnlySeriesThatAreOverRetireEarly(t *testing.T) {
+	sh, now := storetest.New(t), time.Now()
+	ago := func(seconds int64) int64 { return now.UnixMilli() - seconds*1000 }
+	ends := map[string]bool{}
+	write := func(name string, over bool, from batch.Sender, last float64, times ...int64) {
+		ends[name] = over
+		sh.Write(func(b *batch.Builder) {
+			ref := b.Define(named(name))
+			b.From(from)
+			for _, at := range times[:len(times)-1] {
+				b.Float(ref, ago(at), 1)
+			}
+			b.Float(ref, ago(times[len(times)-1]), last)
+		})
+	}
+	var plain batch.Sender
+	write("marked", true, plain, staleMarker, 115, 100)
+	write("history", true, plain, 1, 20015, 20000)
+	write("seen once", true, plain, 1, 400)
+	write("marked by a pair", true, batch.Sender{Replica: 3}, staleMarker, 115, 100)
+	write("slow", false, plain, 1, 235, 115)
+	write("new and slow", false, plain, 1, 115)
+	write("sender away", false, plain, 1, 415, 400)
+	write("one failed scrape", false, plain, staleMarker, 220, 100)
+	write("owned", false, batch.Sender{Replica: 2}, 1, 400)
+	write("back after the first search", false, plain, staleMarker, 115, 100)
+	write("back after the second", false, plain, staleMarker, 115, 100)
+
+	confirmed, found := sh.Ended(now, nil)
+	require.Empty(t, confirmed)
+	sh.Append(named("back after the first search"), ago(90), staleMarker)
+	confirmed, _ = sh.Ended(now, found)
+	sh.Append(named("back after the second"), ago(0), 1)
+	sh.Entry((&batch.Upkeep{Floor: math.MinInt64, Ended: confirmed}).Append(nil))
+	sh.Reopen()
+	for name, over := range ends {
+		require.Equal(t, !over, sh.IsLive(named(name)), name)
+	}
+	require.Zero(t, sh.Sweeps())
+
+	next := sh.Append(named("next"), ago(0), 1).Refs[0]
+	require.Equal(t, confirmed[0].Ref.Slot(), next.Slot())
+	require.NotEqual(t, confirmed[0].Ref, next)
+}

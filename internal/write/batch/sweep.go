@@ -1,0 +1,40 @@
+package batch
+
+import (
+	"encoding/binary"
+
+	"harborline.example/tidemark/internal/wire"
+)
+
+// Upkeep is the entry by which a primary moves the retention floor and retires series.
+type Upkeep struct {
+	Floor int64
+	// Sweep, if it is one more than the shard's sweeps so far, makes the entry the next of them. So however many
+	// primaries find a sweep due, it counts once.
+	Sweep uint64
+	// Ended are series that retire at once.
+	Ended []Ending
+}
+
+// Ending names a series that has ended, unless it has had a sample after Newest.
+type Ending struct {
+	Ref    Ref
+	Newest int64
+}
+
+// Append appends the entry that holds only u.
+func (u *Upkeep) Append(dst []byte) []byte {
+	dst = binary.AppendUvarint(binary.AppendVarint(append(dst, version, kindUpkeep), u.Floor), u.Sweep)
+	return appendList(dst, u.Ended, func(dst []byte, e Ending) []byte {
+		return binary.AppendVarint(binary.AppendUvarint(dst, uint64(e.Ref)), e.Newest)
+	})
+}
+
+func readUpkeep(r *wire.Reader) *Upkeep {
+	return &Upkeep{r.Varint(), r.Uvarint(), readList(r, func(r *wire.Reader) Ending { return Ending{Ref(r.Uvarint()), r.Varint()} })}
+}
+
+// Sweep returns an entry that moves the floor and always counts as a sweep, as those in the logs of 0.2.0 do.
+func Sweep(floor int64) []byte {
+	return binary.AppendVarint([]byte{version, kindSweep}, floor)
+}

@@ -1,0 +1,177 @@
+package host
+
+import (
+	"context"
+	"errors"
+	"math"
+	"os"
+	"slices"
+	"sync"
+	"testing"
+	"time"
+
+	"github.com/prometheus/prometheus/model/labels"
+	"github.com/stretchr/testify/require"
+
+	"harborline.example/tidemark/internal/cluster"
+	"harborline.example/tidemark/internal/cluster/placement"
+	"harborline.example/tidemark/internal/rpc"
+	"harborline.example/tidemark/internal/store"
+	"harborline.example/tidemark/internal/write/batch"
+	"harborline.example/tidemark/internal/write/route"
+)
+
+// gateway is a route.Writer whose frames can be delayed for as long as a test likes.
+type gateway struct {
+	*route.Writer
+	r *rig
+
+	mu      sync.Mutex
+	stalled bool
+	frames  []func() // each sends one of its frames once more
+}
+
+func newGatewayRig(t *testing.T, nodes int) *rig {
+	r := newRig(t, nodes, 2, nil)
+	r.control.edit(func(m *cluster.Map) { m.Layout = placement.Layout{Shards: 2, Spread: 1} })
+	r.heal()
+	return r
+}
+
+func (r *rig) gateway(patience time.Duration) *gateway {
+	g := &gateway{r: r}
+	g.Writer = route.New(route.Config{Source: r.control, Pool: g, Patience: patience})
+	r.tb.Cleanup(func() { _ = g.Close() })
+	return g
+}
+
+func (g *gateway) Start(addr string, m rpc.Method, req []byte, offered func(rpc.Offer), done func([]byte, error)) (cancel func()) {
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	if req := slices.Clone(req); m != batch.PrepareMethod {
+		g.frames = append(g.frames, func() {
+			_, err := g.r.pool.Call(context.Background(), addr, m, req)
+			require.NoError(g.r.tb, err)
+		})
+		if g.stalled {
+			return func() {}
+		}
+	}
+	return g.r.pool.Start(addr, m, req, offered, done)
+}
+
+// deliverLate sends every frame so far again.
+func (g *gateway) deliverLate() {
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	for _, send := range g.frames {
+		send()
+	}
+}
+
+// jobBody is the one series m{job="..."}.
+type jobBody string
+
+func (b jobBody) Labels(dst []labels.Label, _ uint32) ([]labels.Label, error) {
+	return append(dst, labels.Label{Name: "__name__", Value: "m"}, labels.Label{Name: "job", Value: string(b)}), nil
+}
+
+func (jobBody) Metadata(uint32) (batch.Metadata, error) {
+	return batch.Metadata{}, errors.ErrUnsupported
+}
+
+func (g *gateway) write(job string, t int64) error {
+	req, err := g.Begin(context.Background(), 1000)
+	if err != nil {
+		return err
+	}
+	defer req.Release()
+	req.Series(g.Hasher().Sum([]byte(job)), 0)
+	if req.Float(t, 1); err == nil {
+		err = req.Resolve(jobBody(job))
+	}
+	if err == nil {
+		_, err = req.Commit()
+	}
+	return err
+}
+
+func (g *gateway) deleteAll() error {
+	m := labels.MustNewMatcher(labels.MatchEqual, "__name__", "m")
+	return g.Delete(context.Background(), batch.Deletion{Selectors: [][]*labels.Matcher{{m}}, MinT: math.MinInt64, MaxT: math.MaxInt64})
+}
+
+// contents returns the times of a node's samples, by series.
+func (r *rig) contents(i int, shards ...cluster.ShardID) map[string][]int64 {
+	out := map[string][]int64{}
+	for _, id := range shards {
+		sh := r.host(i).Held(id)
+		found, err := sh.Select(nil, nil, math.MinInt64, math.MaxInt64)
+		require.NoError(r.tb, err)
+		for _, s := range found {
+			var got store.Samples
+			require.NoError(r.tb, sh.Load(s, math.MinInt64, math.MaxInt64, &got))
+			out[sh.Labels(s).String()] = got.T
+		}
+	}
+	return out
+}
+
+func (r *rig) requireOnAll(want map[string][]int64) {
+	r.tb.Helper()
+	for i := range r.nodes {
+		require.Equal(r.tb, want, r.contents(i, r.shards()...))
+	}
+}
+
+func TestALateCopyOfAWriteBringsNoDeletedSampleBack(t *testing.T) {
+	t.Parallel()
+	r := newGatewayRig(t, 3)
+	sender, operator := r.gateway(time.Minute), r.gateway(time.Minute)
+	for round := range int64(2) {
+		require.NoError(t, sender.write("a", 10*round))
+		require.NoError(t, sender.write("a", 10*round+1))
+		require.NoError(t, operator.deleteAll())
+		sender.deliverLate()
+		r.requireOnAll(map[string][]int64{})
+	}
+}
+
+func TestADeletionThatFailedSparesWhatFollowsItsSecondRun(t *testing.T) {
+	t.Parallel()
+	for name, samples := range map[string]int64{"it finds samples": 2, "it finds none": 0} {
+		t.Run(name, func(t *testing.T) {
+			r := newGatewayRig(t, 3)
+			cutOff, healthy := r.gateway(time.Second), r.gateway(time.Minute)
+			for at := range samples {
+				require.NoError(t, healthy.write("a", at))
+			}
+			cutOff.stalled = true
+			require.ErrorContains(t, cutOff.deleteAll(), "send it again")
+			require.NotEmpty(t, cutOff.frames)
+			require.NoError(t, healthy.deleteAll())
+			require.NoError(t, healthy.write("a", 1))
+			cutOff.deliverLate()
+			r.requireOnAll(map[string][]int64{`{__name__="m", job="a"}`: {1}})
+		})
+	}
+}
+
+func TestARefFromBeforeARestoreNamesNoOtherSeries(t *testing.T) {
+	t.Parallel()
+	r := newGatewayRig(t, 1)
+	r.kill(0)
+	n, saved, views := r.nodes[0], t.TempDir(), slices.Clone(r.control.Map().Shards)
+	require.NoError(t, os.CopyFS(saved, os.DirFS(n.dir)))
+	r.start(0)
+	g := r.gateway(time.Minute)
+	require.NoError(t, g.write("staging", 1))
+
+	r.kill(0)
+	n.dir = saved
+	r.control.edit(func(m *cluster.Map) { m.Shards = views })
+	r.start(0)
+	require.NoError(t, g.write("billing", 2))
+	require.NoError(t, g.write("staging", 3))
+	r.requireOnAll(map[string][]int64{`{__name__="m", job="billing"}`: {2}, `{__name__="m", job="staging"}`: {3}})
+}

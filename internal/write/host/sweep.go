@@ -1,0 +1,108 @@
+package host
+
+import (
+	"math"
+	"time"
+
+	"harborline.example/tidemark/internal/cluster"
+	"harborline.example/tidemark/internal/store"
+	"harborline.example/tidemark/internal/write/batch"
+	"harborline.example/tidemark/internal/write/replica"
+)
+
+const (
+	minSweepEvery = 5 * time.Second
+	maxSweepEvery = 5 * time.Minute
+	// While series that have ended take much memory, they are looked for this often, and retire when found twice.
+	hastyEvery = 40 * time.Second
+)
+
+// sweeper says when one shard's upkeep entries are due. Series, their owners and descriptions age by sweeps, so two must
+// never be less than a period apart, whoever leads. Every replica therefore times the next sweep from when it saw the last
+// applied, on its own clock.
+type sweeper struct {
+	watching bool
+	sweeps   uint64        // of the shard, when last looked at
+	sweptAt  time.Duration // not before the last of them
+
+	flooredAt time.Duration // when the floor was last logged; 0 if that is not known
+	loggedAt  time.Duration // when this node last offered an entry
+
+	searchedAt time.Duration
+	ended      []batch.Ending // what that search found
+}
+
+// watch must be called often, whether or not the node leads. phase spreads the shards over the period.
+func (s *sweeper) watch(sweeps uint64, now, every time.Duration, phase float64) {
+	switch spread := time.Duration(phase * float64(every)); {
+	case !s.watching && sweeps == 0:
+		s.sweptAt = now - spread
+	case !s.watching: // the last may have been a moment ago
+		s.sweptAt = now + spread/4
+	case sweeps != s.sweeps:
+		s.sweptAt, s.flooredAt = now, now
+	}
+	s.watching, s.sweeps = true, sweeps
+}
+
+// due returns the entry that the shard's primary should log now, or nil.
+func (s *sweeper) due(sh *store.Shard, floor int64, cluttered bool, now, every time.Duration, phase float64) *batch.Upkeep {
+	u, moves := batch.Upkeep{Floor: floor}, now-s.flooredAt >= every
+	if s.flooredAt == 0 {
+		s.flooredAt, moves = now-time.Duration(phase*float64(every)), sh.Floor() == math.MinInt64 && floor != math.MinInt64
+	} else if moves {
+		s.flooredAt = now
+	}
+	if now-s.sweptAt >= every && (moves || now-s.loggedAt >= minSweepEvery) {
+		u.Sweep = s.sweeps + 1
+	}
+	if !cluttered {
+		s.ended = nil
+	} else if now-s.searchedAt >= hastyEvery {
+		s.searchedAt = now
+		u.Ended, s.ended = sh.Ended(time.Now(), s.ended)
+	}
+	if !moves && u.Sweep == 0 && len(u.Ended) == 0 {
+		return nil
+	}
+	s.loggedAt = now
+	return &u
+}
+
+// sweep logs the upkeep that is due in the shards that this node leads.
+func (h *Host) sweep() {
+	m := h.cfg.Control.Map()
+	if m == nil {
+		return
+	}
+	every := sweepEvery(m)
+	for _, s := range h.slots.all() {
+		if sh := s.held.Load(); sh != nil {
+			s.sweeper.watch(sh.Sweeps(), h.now(), every, s.phase())
+		}
+	}
+	var entries batch.Frame
+	now, cluttered := h.now(), h.series.cluttered.Load()
+	for _, s := range h.led() {
+		if sh := s.held.Load(); sh != nil && s.sweeper.watching {
+			if u := s.sweeper.due(sh, m.Floor, cluttered, now, every, s.phase()); u != nil {
+				entries = append(entries, batch.Entry{Shard: s.id, Data: u.Append(nil)})
+			}
+		}
+	}
+	if len(entries) > 0 {
+		h.step(func(n *replica.Node) {
+			for _, e := range entries {
+				n.Submit(e.Shard, e.Data, nil)
+			}
+		})
+	}
+}
+
+// sweepEvery is a tenth of the retention, within bounds.
+func sweepEvery(m *cluster.Map) time.Duration {
+	if m.Clock == 0 || m.Floor < m.Clock-10*maxSweepEvery.Milliseconds() {
+		return maxSweepEvery
+	}
+	return max(minSweepEvery, time.Duration(m.Clock-m.Floor)*time.Millisecond/10)
+}

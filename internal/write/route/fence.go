@@ -1,0 +1,81 @@
+package route
+
+import (
+	"slices"
+	"sync"
+	"time"
+
+	"harborline.example/tidemark/internal/cluster"
+	"harborline.example/tidemark/internal/fault"
+)
+
+// A frame cannot be called back, and may arrive at any time after its request was answered. So each entry names the last
+// deletion of its shard that the gateway knows of, and the shard ignores it if there has been another. The gateway sends
+// it again under the new fence only while its request is open, which makes the two concurrent.
+
+// fences holds the last fence that each shard has told of. One that is wrong costs a round trip.
+type fences struct {
+	mu    sync.Mutex
+	known fenceList
+}
+
+// fenceList is indexed by shard. It is replaced, never changed.
+type fenceList []uint64
+
+func (l fenceList) of(id cluster.ShardID) uint64 {
+	if int(id) < len(l) {
+		return l[id]
+	}
+	return 0
+}
+
+func (f *fences) current() fenceList {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	return f.known
+}
+
+func (f *fences) learn(id cluster.ShardID, fence uint64) {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	if f.known.of(id) != fence {
+		f.known = slices.Concat(f.known, make(fenceList, max(0, int(id)+1-len(f.known))))
+		f.known[id] = fence
+	}
+}
+
+var errTooLate = fault.Refused("the shards did not take all of the write in time")
+
+// withoutExpired refuses the parts whose senders may have given up. The fences must have been read before now.
+func withoutExpired(parts []part, now time.Time) []part {
+	return slices.DeleteFunc(parts, func(p part) bool {
+		expired := now.After(p.deadline)
+		if expired {
+			p.finishPart(errTooLate)
+		}
+		return expired
+	})
+}
+
+// refence makes a parcel due under the fence that its shard has answered with. If it has samples of a request that is
+// over, it must never pass that fence, and the other requests in it are refused.
+func (r *round) refence(id cluster.ShardID, fence uint64, now time.Time) {
+	p, open := r.parcel(id), true
+	if p.fence == fence { // an earlier attempt has been answered
+		return
+	}
+	for i := range r.parts {
+		req := r.parts[i].Request
+		open = open && (!r.touchedBy(i).has(id) || req != nil && !now.After(req.deadline))
+	}
+	if open {
+		p.fence, p.attempt.fenced = fence, true
+		return
+	}
+	for i := range r.parts {
+		if r.parts[i].Request != nil && r.touchedBy(i).has(id) {
+			r.finish(i, fault.Refused("shard %d took a deletion while the write was waiting for it", id))
+		}
+	}
+	r.drop(id)
+}

@@ -1,0 +1,35 @@
+package route
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"harborline.example/tidemark/internal/cluster"
+)
+
+func TestSamplesOfARequestThatIsOverPassNoFence(t *testing.T) {
+	now, layout := time.Now(), &cluster.Map{Shards: make([]cluster.Shard, 2)}
+	request := func(shard cluster.ShardID, patience time.Duration) part {
+		r := &Request{layout: layout, deadline: now.Add(patience), parts: 1, done: make(chan error, 1), floats: []floatSample{{shard: shard}}}
+		return r.whole()
+	}
+	brief, patient, apart := request(0, time.Second), request(0, time.Hour), request(1, time.Hour)
+	var r round
+	r.build([]part{brief, patient, apart}, nil)
+
+	r.refence(0, 7, now)
+	require.Equal(t, uint64(7), r.parcel(0).fence)
+	require.Empty(t, brief.done)
+
+	r.refence(0, 9, now.Add(time.Minute))
+	require.False(t, r.pending.has(0))
+	require.Error(t, <-brief.done)
+	require.Error(t, <-patient.done)
+	require.Empty(t, apart.done)
+
+	late := request(0, time.Second)
+	require.Equal(t, []part{apart}, withoutExpired([]part{late, apart}, now.Add(time.Minute)))
+	require.Error(t, <-late.done)
+}
