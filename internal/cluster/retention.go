@@ -2,7 +2,9 @@ package cluster
 
 import (
 	"cmp"
+	"maps"
 	"math"
+	"slices"
 	"time"
 )
 
@@ -21,6 +23,8 @@ type Keeping struct {
 	Lowering Lowering `json:"lowering,omitzero"`
 	// Decided rises with each change, and says which of two maps with different pasts has the later word.
 	Decided int64 `json:"retention_decided,omitempty"`
+	// Doubt is how far ahead of the earliest the latest clock was when the cluster was founded, until all agree.
+	Doubt int64 `json:"clock_doubt,omitempty"`
 }
 
 // Lowering is a shorter retention that can still be undone.
@@ -31,7 +35,7 @@ type Lowering struct {
 
 // SetRetention raises the retention at once, or lowers it after a delay. Either way an earlier lowering is undone.
 func (m *Map) SetRetention(retention, delay time.Duration) {
-	next := Keeping{Retention: retention.Milliseconds(), Decided: max(m.Decided+1, m.Clock)}
+	next := Keeping{Retention: retention.Milliseconds(), Decided: max(m.Decided+1, m.Clock), Doubt: m.Doubt}
 	if next.Retention < m.Retention && delay > 0 {
 		next.Retention, next.Lowering = m.Retention, Lowering{To: next.Retention, Due: m.Clock + delay.Milliseconds()}
 	}
@@ -40,12 +44,12 @@ func (m *Map) SetRetention(retention, delay time.Duration) {
 
 // SettleRetention follows the controllers' flags, and a lowering that is due. old is the map that m was made from, or nil.
 //
-// A flag only ever raises the retention, and only when a controller first shows it. So one that was left in place does not
-// undo a later command.
+// A flag only ever raises the retention, and only when no controller has had it until now. So one that was left in place does
+// not undo a later command, on a new controller either.
 func (m *Map) SettleRetention(old *Map) {
 	var asked int64
-	for id, mb := range m.Members {
-		if old == nil || old.Members[id].RetentionFlag != mb.RetentionFlag {
+	for _, mb := range m.Members {
+		if mb.RetentionFlag > 0 && !old.hasFlag(mb.RetentionFlag) {
 			asked = max(asked, mb.RetentionFlag)
 		}
 	}
@@ -63,6 +67,11 @@ func (m *Map) SettleRetention(old *Map) {
 	case m.Lowering.To > 0 && m.Clock >= m.Lowering.Due:
 		m.SetRetention(time.Duration(m.Lowering.To)*time.Millisecond, 0)
 	}
+}
+
+// hasFlag reports whether a controller in m, which may be nil, was started with this retention.
+func (m *Map) hasFlag(retention int64) bool {
+	return m != nil && slices.ContainsFunc(slices.Collect(maps.Values(m.Members)), func(mb Member) bool { return mb.RetentionFlag == retention })
 }
 
 // laterKeeping returns the one that was decided last, or else the one that keeps more.

@@ -34,6 +34,12 @@ func TestAFlagSetsOrRaisesTheRetentionAndNeverLowersIt(t *testing.T) {
 	require.Equal(t, 60*day, kept(withFlags(m, 0, 0, 60*day)))
 }
 
+func TestANewControllerWithTheOthersFlagDoesNotUndoACommand(t *testing.T) {
+	m := withFlags(nil, 30*day, 30*day)
+	m.SetRetention(7*day, 0)
+	require.Equal(t, 7*day, kept(withFlags(m, 30*day, 30*day, 30*day)))
+}
+
 func TestALoweringWaitsForADayAndCanBeUndone(t *testing.T) {
 	m := withFlags(nil, 30*day)
 	m.Clock = 1_800_000_000_000

@@ -5,7 +5,6 @@ import (
 	"math"
 	"slices"
 	"testing"
-	"time"
 
 	"harborline.example/tidemark/internal/cluster"
 	"harborline.example/tidemark/internal/cluster/placement"
@@ -192,48 +191,6 @@ func TestRandomHistoriesKeepTheRules(t *testing.T) {
 			w.setState(id, cluster.Up)
 		}
 		w.expect("healed", 1.5, 40)
-	}
-}
-
-func TestFloor(t *testing.T) {
-	const now, year, minute = 1_800_000_000_000, 365 * 86_400_000, 60_000
-	for _, c := range []struct {
-		name     string
-		machines []int64
-		moves    int64
-	}{
-		{"right clocks", []int64{now + minute, now + minute, now + minute}, minute},
-		{"one of three ahead", []int64{now + year, now + minute, now + minute}, minute},
-		{"one of three behind", []int64{now - year, now + minute, now + minute}, minute},
-		{"one of two ahead", []int64{now + year, now + minute}, minute},
-		{"the only machine jumps ahead", []int64{now + year}, minute},
-		{"the only machine jumps back", []int64{now - year}, 0},
-		{"after a long shutdown", []int64{now + year, now + year, now + year}, 2 * minute},
-	} {
-		m := &cluster.Map{}
-		MoveFloor(m, []int64{now}, 0, time.Hour)
-		MoveFloor(m, c.machines, time.Minute, time.Hour)
-		if got := m.Floor - (now - 60*minute); got != c.moves {
-			t.Errorf("%s: the floor moved %d ms in a minute, want %d", c.name, got, c.moves)
-		}
-	}
-	m := &cluster.Map{}
-	if MoveFloor(m, []int64{now}, 0, 0); m.Floor != math.MinInt64 {
-		t.Errorf("with no retention the floor is %d", m.Floor)
-	}
-}
-
-func TestOneMachineMakesUpForDowntime(t *testing.T) {
-	const start, minute, off = 1_800_000_000_000, 60_000, 180
-	var clock LoneClock
-	m := &cluster.Map{}
-	MoveFloor(m, []int64{start}, 0, time.Hour)
-	for i := int64(1); i <= 60+off; i++ {
-		now := start + (off+i)*minute
-		MoveFloor(m, clock.Weigh([]int64{now}, time.Minute), time.Minute, time.Hour)
-		if behind := (now - m.Clock) / minute; behind != off-max(0, i-60) {
-			t.Fatalf("%d minutes after the restart the floor is %d behind", i, behind)
-		}
 	}
 }
 

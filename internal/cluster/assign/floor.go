@@ -8,6 +8,16 @@ import (
 	"harborline.example/tidemark/internal/cluster"
 )
 
+const (
+	// ClocksAgree is how far apart clocks may be that count as showing the same time.
+	ClocksAgree = time.Minute
+	// shortLag is what elections and restarts leave the cluster's clock behind by.
+	shortLag = 10 * time.Minute
+	// steadyFor is how long clocks must run without a jump before a longer lag is believed. That leaves time to correct
+	// a wrong date at no cost.
+	steadyFor = time.Hour
+)
+
 // AgreedTime returns a time that at least half of the machines' clocks have reached: the lower median of one reading
 // from each machine. With two machines or more, one clock that is ahead cannot raise it above the others.
 func AgreedTime(machines []int64) int64 {
@@ -15,43 +25,49 @@ func AgreedTime(machines []int64) int64 {
 	return sorted[(len(sorted)-1)/2]
 }
 
-// MoveFloor moves m's clock toward the machines' agreed time, and its retention floor with it. elapsed is the monotonic
-// time since the clock was last moved. One machine cannot tell a jump from time that passed while it was off, so its
-// word moves the clock by elapsed at most; several that agree make up for lost time at twice that rate. A retention of
-// zero keeps everything. Neither the clock nor the floor ever goes back.
-func MoveFloor(m *cluster.Map, machines []int64, elapsed, retention time.Duration) {
-	now := AgreedTime(machines)
-	if m.Clock == 0 {
-		m.Clock, m.Floor = now, math.MinInt64
-	}
-	allowed := elapsed.Milliseconds() * int64(min(len(machines), 2))
-	m.Clock = max(m.Clock, min(now, m.Clock+allowed))
-	if retention > 0 {
-		m.Floor = max(m.Floor, m.Clock-retention.Milliseconds())
-	}
+// Readings are what the machines' wall clocks show, in milliseconds.
+type Readings struct {
+	Machines []int64
+	// All says that every machine of the cluster is among them. One that is not may have the only right clock.
+	All bool
+	// Elapsed is the monotonic time since the last readings.
+	Elapsed time.Duration
 }
 
-// steadyFor is how long the only machine's clock must run without a jump before it is believed.
-const steadyFor = time.Hour
-
-// LoneClock lets a cluster on one machine make up for the time that it was off. The zero value has seen no reading.
-type LoneClock struct {
+// Timekeeper moves a cluster's clock, and its retention floor with it. Neither ever goes back, so in doubt both stay
+// behind, which keeps samples for longer. The zero value has seen no reading.
+type Timekeeper struct {
 	last   int64
 	steady time.Duration
 }
 
-// Weigh returns the readings for MoveFloor. A lone one counts as two that agree once it has kept step with the
-// monotonic clock for an hour, which leaves that long to correct a wrong date at no cost.
-func (c *LoneClock) Weigh(machines []int64, elapsed time.Duration) []int64 {
-	if len(machines) != 1 {
-		return machines
+// MoveFloor starts m's clock at the earliest reading, and then moves it toward the agreed time by what has elapsed. A
+// jump looks like time that passed while the cluster was off, so the clock makes up for lost time only as far as every
+// machine vouches for it, and at twice the rate. A retention of zero keeps everything.
+func (k *Timekeeper) MoveFloor(m *cluster.Map, r Readings, retention time.Duration) {
+	earliest, latest, elapsed := slices.Min(r.Machines), slices.Max(r.Machines), r.Elapsed.Milliseconds()
+	unanimous := latest-earliest <= ClocksAgree.Milliseconds()
+	if m.Clock == 0 {
+		if m.Clock, m.Floor = earliest, math.MinInt64; !unanimous {
+			m.Doubt = latest - earliest
+		}
 	}
-	drift := machines[0] - c.last - elapsed.Milliseconds()
-	if c.last, c.steady = machines[0], c.steady+elapsed; max(drift, -drift) > time.Minute.Milliseconds() {
-		c.steady = 0
+	drift := earliest - k.last - elapsed
+	if k.last, k.steady = earliest, k.steady+r.Elapsed; max(drift, -drift) > ClocksAgree.Milliseconds() {
+		k.steady = 0
 	}
-	if c.steady < steadyFor {
-		return machines
+	m.Clock = max(m.Clock, min(AgreedTime(r.Machines), m.Clock+elapsed))
+	switch lag := max(earliest-m.Clock, 0); {
+	case !r.All:
+	case m.Doubt > 0 && unanimous:
+		jump := min(lag, m.Doubt)
+		if m.Clock, m.Doubt = m.Clock+jump, 0; m.Lowering.To > 0 {
+			m.Lowering.Due += jump
+		}
+	case k.steady >= steadyFor, len(r.Machines) > 1 && lag <= shortLag.Milliseconds():
+		m.Clock += min(lag, elapsed)
 	}
-	return []int64{c.last, c.last}
+	if retention > 0 {
+		m.Floor = max(m.Floor, m.Clock-retention.Milliseconds())
+	}
 }

@@ -59,7 +59,7 @@ type Leader struct {
 
 	lastAssign, lastFloor, lastHandOver time.Time
 	othersSought                        time.Time // when another controller last said that nodes reach it
-	lone                                assign.LoneClock
+	keeper                              assign.Timekeeper
 
 	sessions map[cluster.ID]*session
 	loads    []int64
@@ -164,7 +164,7 @@ func (l *Leader) Round(now time.Time, g Group, edits []Edit) (Draft, []error) {
 	case d.old != nil:
 		d.next = d.old.Clone()
 	case g.MayFound:
-		d.next = l.found(now)
+		d.next = l.found(now, g.Seats)
 	}
 	results := make([]error, len(edits))
 	if d.next == nil || d.Adopts {

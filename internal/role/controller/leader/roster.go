@@ -2,9 +2,7 @@ package leader
 
 import (
 	"fmt"
-	"maps"
 	"slices"
-	"strings"
 	"time"
 
 	"harborline.example/tidemark/internal/cluster"
@@ -36,9 +34,11 @@ func (l *Leader) newcomers(now time.Time) (n int) {
 	return n
 }
 
-// found returns the start of a new cluster's map, or nil while too few nodes have joined.
-func (l *Leader) found(now time.Time) *cluster.Map {
-	if l.newcomers(now) < l.cfg.ExpectNodes {
+// found returns the start of a new cluster's map, or nil while too few nodes have joined. The first floor is for good, and any
+// controller may have the flag that sets it, so it listens for each for a while.
+func (l *Leader) found(now time.Time, seats []cluster.ID) *cluster.Map {
+	unheard := slices.ContainsFunc(seats, func(id cluster.ID) bool { return !l.sessions[id].fresh(now) })
+	if l.newcomers(now) < l.cfg.ExpectNodes || unheard && now.Sub(l.began) < listenFirst {
 		return nil
 	}
 	l.hearing.settled, l.hearing.sure = true, true
@@ -222,40 +222,4 @@ func (l *Leader) warmth() func(cluster.ID, cluster.ShardID) bool {
 		_, ok := slices.BinarySearch(warm[id], shard)
 		return ok || allWarm[id]
 	}
-}
-
-// moveFloor moves the retention floor, about once a minute.
-func (l *Leader) moveFloor(now time.Time, m *cluster.Map) {
-	old := l.state.Map
-	m.SettleRetention(old)
-	elapsed := now.Sub(l.lastFloor)
-	retention := time.Duration(m.Retention) * time.Millisecond
-	every := min(max(retention/100, time.Second), time.Minute)
-	if m.Clock != 0 && elapsed < every && m.Retention == old.Retention {
-		return
-	}
-	machines := map[string]int64{} // processes on one machine share a clock, so they share a vote
-	for _, s := range l.sessions {
-		if s.member.Role == cluster.Controller || !s.fresh(now) {
-			continue
-		}
-		host := machineOf(s.member.Address)
-		reading := s.clock + now.Sub(s.heard).Milliseconds()
-		if earlier, ok := machines[host]; !ok || reading < earlier {
-			machines[host] = reading
-		}
-	}
-	if len(machines) > 0 {
-		assign.MoveFloor(m, l.lone.Weigh(slices.Collect(maps.Values(machines)), elapsed), elapsed, retention)
-		l.lastFloor = now
-	}
-}
-
-// machineOf returns the host of an address, and the same for all that are loopback.
-func machineOf(address string) string {
-	host := address[:max(strings.LastIndexByte(address, ':'), 0)]
-	if host == "localhost" || host == "[::1]" || strings.HasPrefix(host, "127.") {
-		return ""
-	}
-	return host
 }

@@ -1,7 +1,9 @@
 package leader
 
 import (
+	"cmp"
 	"fmt"
+	"slices"
 	"time"
 
 	"harborline.example/tidemark/internal/cluster"
@@ -21,7 +23,8 @@ func (l *Leader) Status(now time.Time) controlapi.ClusterStatus {
 		}
 	}
 	st := controlapi.StatusOf(m, l.loads)
-	st.Leader, st.PlanVersion, st.Note = l.cfg.Self.ID, l.state.Plan().Version, l.note(now)
+	warning, trouble := l.clockTrouble(now)
+	st.Leader, st.PlanVersion, st.Note = l.cfg.Self.ID, l.state.Plan().Version, cmp.Or(l.note(now), warning)
 	st.NoteWarming(m, l.warmth())
 	stuck, patience := now.Sub(l.lastRound), l.patience(now)
 	for i := range st.Members {
@@ -37,6 +40,9 @@ func (l *Leader) Status(now time.Time) controlapi.ClusterStatus {
 			mb.Troubles = []string{fmt.Sprintf("it leads, but has been waiting for %s to commit; check the controllers' disks", stuck.Round(time.Second))}
 		} else if stuck > stall && l.silence(now, mb.ID) >= patience {
 			mb.State = cluster.Down
+		}
+		if trouble != "" && mb.ID == st.Leader {
+			mb.Troubles = append(slices.Clip(mb.Troubles), trouble)
 		}
 		if s != nil {
 			if mb.Forked = s.forked; !s.unversioned {

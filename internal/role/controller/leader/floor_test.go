@@ -1,0 +1,70 @@
+package leader_test
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"harborline.example/tidemark/internal/cluster"
+	"harborline.example/tidemark/internal/cluster/controlapi"
+	"harborline.example/tidemark/internal/cluster/feed"
+	"harborline.example/tidemark/internal/role/controller/leader"
+)
+
+// founding is a world of one node and three seated controllers, before it has a map.
+func founding(t *testing.T) (w *world, second func()) {
+	w = &world{T: t, now: time.Unix(1e9, 0), log: feed.Empty(), ids: []cluster.ID{"n"}, have: map[cluster.ID]feed.Stamp{"n": feed.Empty().Stamp()}}
+	w.elect()
+	return w, func() {
+		w.now = w.now.Add(time.Second)
+		w.beat("n")
+		draft, _ := w.Round(w.now, leader.Group{Seats: []cluster.ID{"c", "d", "e"}, MayFound: true}, nil)
+		update, _ := draft.Finish()
+		w.commit(update)
+	}
+}
+
+func TestANewClusterHasTheRetentionOfAControllerThatIsHeardLast(t *testing.T) {
+	for _, flag := range []time.Duration{365 * 24 * time.Hour, time.Hour} {
+		w, second := founding(t)
+		for i := range 4 {
+			w.Controller(w.now, leader.Colleague{Member: cluster.Member{ID: "d", Role: cluster.Controller}})
+			if i >= 2 {
+				w.Controller(w.now, leader.Colleague{Member: cluster.Member{ID: "e", Role: cluster.Controller, RetentionFlag: flag.Milliseconds()}})
+			}
+			second()
+		}
+		require.Equal(t, flag.Milliseconds(), w.log.Map.Clock-w.log.Map.Floor)
+	}
+}
+
+func TestAClusterIsFoundedThoughAControllerStaysDown(t *testing.T) {
+	w, second := founding(t)
+	for range 12 {
+		second()
+	}
+	require.NotNil(t, w.log.Map)
+}
+
+func TestStatusNamesWrongClocks(t *testing.T) {
+	w := newWorld(t, 3)
+	status := func(errors ...time.Duration) controlapi.ClusterStatus {
+		for i, id := range w.ids {
+			w.Beat(w.now, controlapi.Beat{
+				From: controlapi.From{ID: id, Have: w.have[id]}, Joined: true, Clock: 1e12 + errors[i].Milliseconds(),
+				Member: cluster.Member{ID: id, Role: cluster.Node, Address: string(id) + ":1"},
+			})
+		}
+		return w.Status(w.now)
+	}
+	const month = 30 * 24 * time.Hour
+	require.Empty(t, status(0, time.Second, 0).Note)
+	require.Contains(t, status(0, -time.Hour, time.Second).Note, "the clock of n0001 is 1h0m0s behind that of n0002")
+	var troubles []string
+	for _, mb := range status(-month, -month, -month).Members {
+		troubles = append(troubles, mb.Troubles...)
+	}
+	require.Len(t, troubles, 1)
+	require.Contains(t, troubles[0], "the retention floor is 360h0m0s ahead")
+}
