@@ -8,6 +8,8 @@
 
 **Fix.** Package `native` defines a normal form with no empty span or bucket. The store applies it to what it stores and to all that it loads, which covers old segments and replayed logs. `Compact` from Prometheus was not used, since it takes quadratic time on a histogram with many gaps. Indexes near 2^31 overflowed in the same call, so buckets beyond ±300,000 are merged; their bounds were equal already.
 
+**Containment.** Any other panic under a read is that leaf's error. One in a summary's work spoils its feed, which is computed again, and the summary to blame stays out for a doubling time. Recovering alone would not have been enough: a deferred unlock lets another read see half-changed state before the recovery runs. So the locks of package `contain` set the flag before they let go, and a read looks at it last. `TestAPanicFailsOnlyItsLeaf`, `TestAPanicUnderAReadIsItsError`, `TestAPanicStopsOneSummaryForAWhile` and `TestAReadBesideAPanicIsNotUsed` plant panics.
+
 **Tests.** `FuzzHistograms` and `TestSumsOfHistogramsCountEachObservationOnceInAnyOrder` in scan. `TestAClusterThatHistogramsCrashedStarts` opens folders that b9c9931 wrote and cannot run. The differential tests write every histogram in a random spelling.
 
 **Cost.** One more copy for each histogram that is loaded.

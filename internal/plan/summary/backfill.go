@@ -28,8 +28,8 @@ func (k *Keeper) backfill(p *part, oldest int64, sc *scratch) {
 	}
 	runs := k.runsWith(first, sc)
 	if release := k.reserve(runs, sc); release != nil {
+		defer release()
 		finishRuns(runs, sc)
-		release()
 	} else {
 		for _, r := range runs {
 			r.err = errFeedLost // The keeper is closing.
@@ -81,9 +81,10 @@ func (r *roster) size() int {
 // join begins a part's next run if that is due, and ends near where another does.
 func (k *Keeper) join(p *part, other *run, sc *scratch) *run {
 	j, oldest, ok := k.nextJob(p)
-	p.mu.RLock()
-	near := p.usableLocked() && max(p.from-other.to, other.to-p.from) <= min(paneSteps*p.summary.window.Step, max(recent, other.to-other.from)/2)
-	p.mu.RUnlock()
+	var near bool
+	p.mu.HoldShared(func() {
+		near = p.usableLocked() && max(p.from-other.to, other.to-p.from) <= min(paneSteps*p.summary.window.Step, max(recent, other.to-other.from)/2)
+	})
 	if !ok || j.urgency == repairDirty || !near || k.mayRestore(p, oldest) != nil {
 		return nil
 	}

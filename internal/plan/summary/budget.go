@@ -21,6 +21,7 @@ const plannerPatience = 25_000
 
 type eviction struct {
 	out     bool // it is not kept at present
+	broken  bool // it is out for a panic, not for its size
 	bytes   int64
 	wait    int64
 	retryAt int64
@@ -90,14 +91,20 @@ func (k *Keeper) evict(st *state, excess int64, urgent bool) (acted bool) {
 		if excess <= 0 {
 			break
 		}
-		wait := min(max(2*k.evictions[c.id].wait, firstRetry), lastRetry)
-		k.evictions[c.id] = eviction{out: true, bytes: c.size, wait: wait, retryAt: st.clock.Load() + wait}
+		k.putOut(st, c.id, eviction{bytes: c.size})
 		if excess, acted = excess-c.size, true; !st.drains(c.id) {
 			k.cfg.Logger.Warn("the summary budget is full, so a summary loses its coverage", "summary", c.id, "bytes", c.size, "budget", k.Budget())
 			k.metrics.evictions.Inc()
 		}
 	}
 	return acted
+}
+
+// putOut stops keeping a summary, for twice as long as the last time.
+func (k *Keeper) putOut(st *state, id plan.ID, e eviction) {
+	e.out, e.wait = true, min(max(2*k.evictions[id].wait, firstRetry), lastRetry)
+	e.retryAt = st.clock.Load() + e.wait
+	k.evictions[id] = e
 }
 
 func (st *state) drains(id plan.ID) bool {

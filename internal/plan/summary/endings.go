@@ -37,15 +37,13 @@ func (f *feed) watchLocked(id store.ID, seen int64) {
 
 // review finds the series that have ended, and frees the numbers of those that no part has.
 func (f *feed) review(sc *scratch) error {
-	f.mu.Lock()
-	f.watched.unsure = len(f.watched.ids) > 0 // Only a check finds those that have retired.
-	f.followLocked()
-	f.mu.Unlock()
+	f.mu.Hold(func() {
+		f.watched.unsure = len(f.watched.ids) > 0 // Only a check finds those that have retired.
+		f.followLocked()
+	})
 	r := &f.roster
-	r.mu.Lock()
-	r.tidyLocked()
-	series := len(r.ids)
-	r.mu.Unlock()
+	r.mu.Hold(r.tidyLocked)
+	series := r.size()
 	var numbers [reviewBatch]int32
 	for first := 0; first < series; first += reviewBatch {
 		for i := range numbers {
@@ -117,14 +115,14 @@ func (f *feed) endIfOverLocked(q quietSeries, sc *scratch) error {
 		}
 		over = len(sc.samples.V) == 1 && value.IsStaleNaN(sc.samples.V[0])
 	}
-	r.mu.Lock()
-	e := &r.entries[q.number]
-	if over = over && e.seen == q.seen; over {
-		e.traits |= ended
-	} else if e.seen == q.seen {
-		e.traits |= notStale
-	}
-	r.mu.Unlock()
+	r.mu.Hold(func() {
+		e := &r.entries[q.number]
+		if over = over && e.seen == q.seen; over {
+			e.traits |= ended
+		} else if e.seen == q.seen {
+			e.traits |= notStale
+		}
+	})
 	if over {
 		f.watchLocked(q.id, q.seen)
 	}
@@ -208,19 +206,23 @@ func (f *feed) wakeLocked(id store.ID, seen int64, now store.Pulse, sc *scratch)
 			first, now.Newest = sc.samples.T[0], max(now.Newest, sc.samples.T[len(sc.samples.T)-1])
 		}
 	}
-	r.mu.Lock()
-	n, known := r.findLocked(id)
-	if known && r.ids[n] == id {
-		e := &r.entries[n]
-		if e.seen, e.changed, e.traits = max(e.seen, now.Newest), momentOf(sc.now), e.traits&revenant; over {
-			e.traits = ended | retired | revenant
+	var (
+		n     int32
+		known bool
+	)
+	r.mu.Hold(func() {
+		n, known = r.findLocked(id)
+		if known && r.ids[n] == id {
+			e := &r.entries[n]
+			if e.seen, e.changed, e.traits = max(e.seen, now.Newest), momentOf(sc.now), e.traits&revenant; over {
+				e.traits = ended | retired | revenant
+			}
 		}
-	}
-	if known && now.Newest > seen {
-		r.forgetLocked(n, first)
-		r.version++
-	}
-	r.mu.Unlock()
+		if known && now.Newest > seen {
+			r.forgetLocked(n, first)
+			r.version++
+		}
+	})
 	if !known || now.Newest <= seen {
 		return nil
 	}

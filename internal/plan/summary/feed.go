@@ -4,12 +4,12 @@ import (
 	"cmp"
 	"errors"
 	"slices"
-	"sync"
 	"sync/atomic"
 
 	"github.com/prometheus/prometheus/model/labels"
 
 	"harborline.example/tidemark/internal/cluster"
+	"harborline.example/tidemark/internal/contain"
 	"harborline.example/tidemark/internal/store"
 )
 
@@ -37,11 +37,15 @@ type feed struct {
 	queued  atomic.Bool  // a job to start summaries is waiting or running
 	lost    atomic.Bool  // the store no longer tells what changed, so the feed must be replaced
 	due     atomic.Int64 // the time of the next visit
+	// spoiled says that work on it has panicked, so that it, its roster and its parts may be in any state. culprit is the
+	// summary that the work was for, if that is known.
+	spoiled atomic.Bool
+	culprit atomic.Pointer[summary]
 	// reviewed is when upkeep last looked for series that have ended. Only upkeep uses it.
 	reviewed int64
 	roster   roster
 
-	mu     sync.Mutex
+	mu     contain.Mutex
 	family *family          // nil until it is opened, and once it is closed
 	pos    cluster.Position // the parts' inboxes have been told of everything up to here
 	mark   uint64           // the same, for store.Born
@@ -53,7 +57,9 @@ type feed struct {
 
 func newFeed(sh *shard, sel []*labels.Matcher, clock *atomic.Int64) *feed {
 	// All of a shard's feeds share a beat, and a prime number of milliseconds spreads the shards.
-	return &feed{shard: sh, selector: sel, clock: clock, phase: int64(sh.id) * 7919 % wideIdleEvery, roster: roster{store: sh.store}}
+	f := &feed{shard: sh, selector: sel, clock: clock, phase: int64(sh.id) * 7919 % wideIdleEvery, roster: roster{store: sh.store}}
+	f.mu.Spoiled, f.roster.mu.Spoiled = &f.spoiled, &f.spoiled
+	return f
 }
 
 // part catches up with the shard and returns a summary's part, which is nil if it
@@ -94,7 +100,9 @@ func (f *feed) warm() bool {
 	return f.cold.Load() == 0 || !slices.ContainsFunc(f.parts, func(p *part) bool { return p.seq <= f.shard.owed && p.cold.Load() })
 }
 
-func (f *feed) openLocked() bool { return f.family != nil && !f.lost.Load() && f.shard.store != nil }
+func (f *feed) openLocked() bool {
+	return f.family != nil && !f.lost.Load() && !f.spoiled.Load() && f.shard.store != nil
+}
 
 // beginNext follows one more summary, and returns its part, which the caller must start. It returns nil if there is none.
 func (f *feed) beginNext() *part {
@@ -142,16 +150,16 @@ func (f *feed) unlinkIfIdle(p *part) bool {
 // gone. nil closes the feed. Reads that have a part go on, and the last one frees it.
 func (f *feed) setFamily(fam *family) {
 	var gone []*part
-	f.mu.Lock()
-	f.family = fam
-	f.parts = slices.DeleteFunc(f.parts, func(p *part) bool {
-		if fam == nil || p.summary.gone.Load() {
-			gone = append(gone, p)
-			return true
-		}
-		return false
+	f.mu.Hold(func() {
+		f.family = fam
+		f.parts = slices.DeleteFunc(f.parts, func(p *part) bool {
+			if fam == nil || p.summary.gone.Load() {
+				gone = append(gone, p)
+				return true
+			}
+			return false
+		})
 	})
-	f.mu.Unlock()
 	for _, p := range gone {
 		p.release()
 	}

@@ -11,7 +11,12 @@ import (
 // Holdings accounts for the summaries that have a warm shard here. Unless full is set, it lists
 // only those that differ notably from what it last said. From is as of that time: once a summary
 // is serving, its coverage slides with its window, which is not a change.
-func (k *Keeper) Holdings(full bool) []plan.Holding {
+func (k *Keeper) Holdings(full bool) (out []plan.Holding) {
+	k.workOnAll(func() { out = k.holdings(full) })
+	return out
+}
+
+func (k *Keeper) holdings(full bool) []plan.Holding {
 	k.reportMu.Lock()
 	defer k.reportMu.Unlock()
 	st := k.state.Load()

@@ -13,6 +13,7 @@ import (
 	"golang.org/x/sync/semaphore"
 
 	"harborline.example/tidemark/internal/cluster"
+	"harborline.example/tidemark/internal/contain"
 	"harborline.example/tidemark/internal/plan"
 	"harborline.example/tidemark/internal/pulse"
 	"harborline.example/tidemark/internal/sched"
@@ -72,6 +73,7 @@ type Keeper struct {
 	savings   savings
 	shelf     *shelf
 	opened    int64
+	guard     *contain.Guard
 	metrics   *metrics
 	stop      context.CancelFunc
 	running   sync.WaitGroup
@@ -114,6 +116,7 @@ func newKeeper(cfg Config) *Keeper {
 		cfg.Logger = slog.New(slog.DiscardHandler)
 	}
 	k := &Keeper{cfg: cfg, batch: batchSize, worthPast: worthPast, evictions: map[plan.ID]eviction{}, reported: &state{}}
+	k.guard = contain.NewGuard()
 	k.helpers.cores, k.helpers.each = cfg.Cores, membersPerHelper
 	k.runs = semaphore.NewWeighted(4 * runBytesOf(cfg.Budget))
 	k.warmer.wake = make(chan struct{}, 1)
@@ -149,7 +152,7 @@ func (k *Keeper) run(ctx context.Context) {
 	for {
 		changed := k.cfg.Control.Changed()
 		var again <-chan time.Time
-		if k.tick(ctx); k.replaying {
+		if k.workOnAll(func() { k.tick(ctx) }); k.replaying {
 			again = time.After(replayPoll)
 		}
 		select {

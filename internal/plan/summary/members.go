@@ -171,13 +171,13 @@ func count[T any](list []T, is func(T) bool) (n int) {
 // retiredAmong returns, in order, the places of the members that do not lag and retired with no sample after the time given.
 func (r *roster) retiredAmong(m *members, by int64) (places []int32) {
 	for first := 0; first < m.len(); first += longBatch {
-		r.mu.Lock()
-		for i := int32(first); i < int32(min(first+longBatch, m.len())); i++ {
-			if e := &r.entries[m.numbers.at(i)]; e.is(retired) && e.seen <= by && !m.lagging.has(i) {
-				places = append(places, i)
+		r.mu.Hold(func() {
+			for i := int32(first); i < int32(min(first+longBatch, m.len())); i++ {
+				if e := &r.entries[m.numbers.at(i)]; e.is(retired) && e.seen <= by && !m.lagging.has(i) {
+					places = append(places, i)
+				}
 			}
-		}
-		r.mu.Unlock()
+		})
 	}
 	return places
 }

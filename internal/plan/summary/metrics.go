@@ -13,6 +13,7 @@ type metrics struct {
 }
 
 func newMetrics(reg prometheus.Registerer, k *Keeper) *metrics {
+	k.guard.Register(reg, "summary")
 	f := promauto.With(reg)
 	gauge := func(name, help string, value func() int64) {
 		f.NewGaugeFunc(prometheus.GaugeOpts{Name: name, Help: help}, func() float64 { return float64(value()) })

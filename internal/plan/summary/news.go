@@ -169,14 +169,14 @@ func (f *feed) tellLocked(s store.Series, n news, sc *scratch) {
 			f.parts = slices.Insert(f.parts, i, newEmptyPart(sum, f))
 		}
 		if n.kind != rewritten {
-			r.mu.Lock()
-			if n.number = r.enrollLocked(s.ID, sc.now); n.kind == born && !told {
-				r.births++
-				r.entries[n.number].born = r.births
-			} else if n.kind == resumed {
-				r.entries[n.number].traits |= revenant
-			}
-			r.mu.Unlock()
+			r.mu.Hold(func() {
+				if n.number = r.enrollLocked(s.ID, sc.now); n.kind == born && !told {
+					r.births++
+					r.entries[n.number].born = r.births
+				} else if n.kind == resumed {
+					r.entries[n.number].traits |= revenant
+				}
+			})
 		}
 		p := f.parts[i]
 		p.inbox, told = append(p.inbox, n), true

@@ -5,6 +5,7 @@ import (
 	"sync/atomic"
 	"unsafe"
 
+	"harborline.example/tidemark/internal/contain"
 	"harborline.example/tidemark/internal/read/node/kernel"
 	"harborline.example/tidemark/internal/store"
 )
@@ -44,7 +45,7 @@ type part struct {
 
 	warming sync.Mutex // held for a backfill or a repair, and never waited for
 
-	mu    sync.RWMutex
+	mu    contain.RWMutex
 	stage stage
 	// repairedLast makes repair and backfill take turns, so that constant rewrites cannot keep a part young.
 	repairedLast bool
@@ -93,6 +94,7 @@ func newPart(s *summary, f *feed) *part {
 		seq: s.seq, summary: s, feed: f, sketches: kernel.NewPanes(s.leaf), horizon: forever, floor: f.floor,
 		sealed: never, sealing: never, prepared: never, stride: recent, reviewed: s.clock.Load(),
 	}
+	p.mu.Spoiled = &f.spoiled
 	p.due.Store(forever)
 	p.lastRead.Store(s.clock.Load() - attentiveFor/2) // someone has asked for it, and will refresh within a minute
 	p.setCold(true)
@@ -171,7 +173,9 @@ func (p *part) releaseLocked() {
 			numbers = append(numbers, n.number)
 		}
 	}
-	p.feed.roster.letGo(numbers...)
+	if !p.feed.spoiled.Load() {
+		p.feed.roster.letGo(numbers...)
+	}
 	p.dropSlabsLocked(func(*slab) bool { return true })
 	p.stage, p.members, p.laggards = released, members{}, nil
 	p.accountLocked()

@@ -81,9 +81,9 @@ type duePast struct {
 // renewPasts reads those that have so many uses and are missing, void or about to run out, and drops the others.
 func (r *roster) renewPasts(worth uint16, sc *scratch) error {
 	for _, due := range r.duePasts(sc.now, worth) {
-		r.mu.Lock()
-		sc.ids = append(sc.ids[:0], r.ids[min(due.page*pageLen, len(r.ids)):min((due.page+1)*pageLen, len(r.ids))]...)
-		r.mu.Unlock()
+		r.mu.Hold(func() {
+			sc.ids = append(sc.ids[:0], r.ids[min(due.page*pageLen, len(r.ids)):min((due.page+1)*pageLen, len(r.ids))]...)
+		})
 		begins := sc.now - due.reach
 		past, err := r.store.ReadPast(&sc.pasts, sc.ids, begins-pastBehind, begins+pastAhead)
 		if err != nil {
@@ -93,9 +93,7 @@ func (r *roster) renewPasts(worth uint16, sc *scratch) error {
 		if past.Empty() {
 			until = forever
 		}
-		r.mu.Lock()
-		due.set(due.page, past, until)
-		r.mu.Unlock()
+		r.mu.Hold(func() { due.set(due.page, past, until) })
 		sc.pause()
 	}
 	return nil

@@ -27,7 +27,7 @@ type reader struct {
 	onGrid     bool
 	now        int64
 	helpers    *helpers
-	fail       func(*part, error)
+	keeper     *Keeper
 }
 
 // Reader returns a function that reads one shard for rd, or nil if rd's summary is not held or does not serve its leaf.
@@ -49,7 +49,7 @@ func (k *Keeper) Reader(rd *shardapi.Read) func(ctx context.Context, t *partial.
 	r := &reader{
 		summary: s, family: st.families[s.leaf.Metric()], leaf: rd.Leaf, regroups: rd.Leaf.Key() != s.leaf.Key(),
 		filter: filter, conditions: conditionsOf(filter), grid: rd.Grid,
-		need: span{math.MaxInt64, math.MinInt64}, onGrid: s.window.Step > 0, now: now, helpers: &k.helpers, fail: k.check,
+		need: span{math.MaxInt64, math.MinInt64}, onGrid: s.window.Step > 0, now: now, helpers: &k.helpers, keeper: k,
 	}
 	for _, g := range []leaf.Grid{rd.Grid, rd.Cover} {
 		if g.N > 0 {
@@ -66,6 +66,14 @@ func (r *reader) read(ctx context.Context, t *partial.Table, sh *store.Shard, a 
 	if f == nil || f.shard.store != sh {
 		return cost, nil
 	}
+	r.keeper.workOn(f, newScratch(f), func(sc *scratch) { cost, err = r.readFeed(ctx, f, sc, t, a) })
+	if a.Status == shardapi.OK && f.spoiled.Load() { // This read may have seen what the panic left.
+		return cost, errSpoiled
+	}
+	return cost, err
+}
+
+func (r *reader) readFeed(ctx context.Context, f *feed, sc *scratch, t *partial.Table, a *shardapi.Attest) (cost scan.Cost, err error) {
 	p, followed := f.part(r.summary)
 	switch {
 	case !followed:
@@ -76,10 +84,10 @@ func (r *reader) read(ctx context.Context, t *partial.Table, sh *store.Shard, a 
 		return cost, nil
 	}
 	p.noteCall(r.now)
-	v := visit{reader: r, ctx: ctx, part: p, sc: newScratch(f), out: t, statement: a}
-	defer v.sc.release()
+	sc.of = r.summary
+	v := visit{reader: r, ctx: ctx, part: p, sc: sc, out: t, statement: a}
 	if err = v.run(); errors.Is(err, errShelf) {
-		r.fail(p, err)
+		r.keeper.check(p, err)
 	}
 	if a.Status == shardapi.NotCovered && r.onGrid && p.cold.Load() {
 		p.misses.note(r.now)

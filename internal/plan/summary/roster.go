@@ -5,10 +5,10 @@ import (
 	"math/bits"
 	"runtime"
 	"slices"
-	"sync"
 	"sync/atomic"
 	"unique"
 
+	"harborline.example/tidemark/internal/contain"
 	"harborline.example/tidemark/internal/store"
 )
 
@@ -21,7 +21,7 @@ type roster struct {
 	pastsOf atomic.Uint64 // the store's generation when pasts were last renewed, plus one; 0 if there are none
 	oddAt   atomic.Int64  // when most of a batch last had values that are not plain floats
 
-	mu      sync.Mutex
+	mu      contain.Mutex
 	ids     []store.ID // by number; zero where that is free
 	entries []entry    // parallel to ids
 	index   index      // of the numbers in use
@@ -140,14 +140,14 @@ func (r *roster) reindexLocked() {
 // letGo gives up one hold on each number.
 func (r *roster) letGo(numbers ...int32) {
 	for some := range slices.Chunk(numbers, longBatch) {
-		r.mu.Lock()
-		for _, n := range some {
-			if r.entries[n].holds--; r.entries[n].holds == 0 {
-				r.unheld++
+		r.mu.Hold(func() {
+			for _, n := range some {
+				if r.entries[n].holds--; r.entries[n].holds == 0 {
+					r.unheld++
+				}
 			}
-		}
-		r.holds -= len(some)
-		r.mu.Unlock()
+			r.holds -= len(some)
+		})
 	}
 }
 

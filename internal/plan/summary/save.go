@@ -66,13 +66,15 @@ func (k *Keeper) Save() (err error) {
 	writeFrame(w, []byte(k.cfg.Build))
 	var panes []byte
 	for _, f := range k.state.Load().feeds {
-		for _, p := range f.snapshot(nil) {
-			var sv *saving
-			if sv, panes = p.save(panes[:0]); sv != nil {
-				writeFrame(w, sv.append(nil))
-				writeFrame(w, panes)
+		k.workOn(f, newScratch(f), func(*scratch) {
+			for _, p := range f.snapshot(nil) {
+				var sv *saving
+				if sv, panes = p.save(panes[:0]); sv != nil && !f.spoiled.Load() {
+					writeFrame(w, sv.append(nil))
+					writeFrame(w, panes)
+				}
 			}
-		}
+		})
 	}
 	return w.Flush()
 }

@@ -19,6 +19,8 @@ type scratch struct {
 	store *store.Shard
 	now   int64
 	read  int64 // raw samples
+	// of is the summary that the work at hand is for, or nil. A panic is blamed on it.
+	of *summary
 
 	// Background work has a worker, which waits for its turns. A read only gives way.
 	worker *sched.Worker
@@ -84,7 +86,7 @@ func (sc *scratch) release() {
 	if sc.runner != nil {
 		sc.runner.Release()
 	}
-	sc.store, sc.runner, sc.program, sc.worker, sc.ctx = nil, nil, nil, nil, nil
+	sc.store, sc.runner, sc.program, sc.worker, sc.ctx, sc.of = nil, nil, nil, nil, nil, nil
 	clear(sc.columns[:cap(sc.columns)])
 	clear(sc.hints[:cap(sc.hints)])
 	sc.histograms = nil

@@ -120,9 +120,7 @@ func (p *part) makeWayLocked(sc *scratch) bool {
 	if sc.worker != nil && !sc.worker.Due() {
 		return true
 	}
-	p.mu.Unlock()
-	sc.pause()
-	p.mu.Lock()
+	p.mu.Without(sc.pause)
 	return p.usableLocked()
 }
 

@@ -2,9 +2,9 @@ package summary
 
 import (
 	"cmp"
-	"sync"
 	"sync/atomic"
 
+	"harborline.example/tidemark/internal/contain"
 	"harborline.example/tidemark/internal/read/shared/leaf"
 	"harborline.example/tidemark/internal/read/shared/partial"
 	"harborline.example/tidemark/internal/sched"
@@ -48,7 +48,7 @@ func (v *visit) spreadLocked(members []int32, g leaf.Grid, keep bool) error {
 		return err
 	}
 	var crew []*helper
-	var running sync.WaitGroup
+	var running contain.Group
 	for (len(crew)+1)*v.helpers.each < n && v.helpers.hire() {
 		h := &helper{visit: visit{reader: v.reader, ctx: v.ctx, part: v.part, sc: newScratch(v.part.feed), out: partial.New(v.leaf, v.grid)}}
 		crew = append(crew, h)
@@ -57,7 +57,8 @@ func (v *visit) spreadLocked(members []int32, g leaf.Grid, keep bool) error {
 			h.err = work(&h.visit)
 		})
 	}
-	err := work(v)
+	var err error
+	running.Do(func() { err = work(v) })
 	running.Wait()
 	for _, h := range crew {
 		v.out.Merge(h.out)

@@ -73,7 +73,12 @@ const awaited = -1
 
 // Relieve is Warm for a peer that is about to stop, and keeps asking. It starts the backfills that have been put off, and leaves
 // out the shards that still lack those of recent windows.
-func (k *Keeper) Relieve() []cluster.ShardID {
+func (k *Keeper) Relieve() (warm []cluster.ShardID) {
+	k.workOnAll(func() { warm = k.relieve() })
+	return warm
+}
+
+func (k *Keeper) relieve() []cluster.ShardID {
 	const pause = 30_000 // between two peers' questions
 	k.reportMu.Lock()
 	defer k.reportMu.Unlock()

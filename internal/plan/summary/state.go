@@ -65,6 +65,7 @@ func (k *Keeper) reconcile() *state {
 	k.replaying = false
 	shards := k.warmShards(old, m)
 	budgetActed := k.enforceBudget(old)
+	k.dropSpoiled(old)
 	lost := slices.ContainsFunc(old.feeds, func(f *feed) bool { return f.lost.Load() })
 	if p == old.plan && slices.Equal(shards, old.shards) && !budgetActed && !lost {
 		return old
@@ -183,7 +184,7 @@ func (st *state) feedsOf(was *family) (feeds []*feed) {
 func (k *Keeper) summariesOf(st, old *state, defs []*plan.Summary) (list []*summary) {
 	for _, def := range defs {
 		if e := k.evictions[def.ID]; e.out {
-			st.refused[def.ID] = refusal{overBudget: true, bytes: e.bytes}
+			st.refused[def.ID] = refusal{overBudget: !e.broken, bytes: e.bytes}
 			continue
 		}
 		s := old.summaries[def.ID]

@@ -82,9 +82,7 @@ func (p *part) repackLocked(grid leaf.Grid, to *shelf, sc *scratch) error {
 		return err
 	}
 	if to.takes(len(b.packed)) {
-		p.mu.Unlock()
-		b.finish(to)
-		p.mu.Lock()
+		p.mu.Without(func() { b.finish(to) })
 	} else {
 		b.finish(nil)
 	}

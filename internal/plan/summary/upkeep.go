@@ -32,10 +32,10 @@ func (k *Keeper) visitDue(ctx context.Context, st *state) {
 		var parts []*part
 		for i := int(next.Add(1)) - 1; i < len(st.feeds) && ctx.Err() == nil; i = int(next.Add(1)) - 1 {
 			if f := st.feeds[i]; f.due.Load() <= now || f.roster.pastsVoid() {
-				parts = f.snapshot(parts[:0])
-				sc := pacedScratch(ctx, f, w)
-				k.visit(f, parts, sc)
-				sc.release()
+				k.workOn(f, pacedScratch(ctx, f, w), func(sc *scratch) {
+					parts = f.snapshot(parts[:0])
+					k.visit(f, parts, sc)
+				})
 				between()
 			}
 		}
@@ -57,7 +57,9 @@ func (k *Keeper) visit(f *feed, parts []*part, sc *scratch) {
 	var due, attentive []*part
 	for _, p := range parts {
 		if p.hasNews.Load() {
+			sc.of = p.summary
 			p.absorb()
+			sc.of = nil
 			sc.pause()
 		}
 		idle := p.idle(now)
@@ -116,7 +118,9 @@ func (k *Keeper) sealAll(f *feed, due, attentive []*part, sc *scratch) {
 		}
 		began := sc.worker.Worked()
 		for i, p := range due[:n] {
+			sc.of = p.summary
 			k.upkeep(p, sc, i < n-1 || slices.ContainsFunc(attentive, p.isAwaitedBy))
+			sc.of = nil
 			sc.pause()
 		}
 		chargeByMembers(due[:n], sc.worker.Worked()-began)

@@ -28,25 +28,25 @@ type visit struct {
 }
 
 // run reads under the shared lock if it can, which is unless the steps that it wants are dirty.
-func (v *visit) run() error {
+func (v *visit) run() (err error) {
 	p := v.part
-	p.mu.RLock()
-	if p.usableLocked() && p.staleLocked(v.statement.Floor) {
-		p.mu.RUnlock()
-		if p.mu.Lock(); p.usableLocked() {
-			p.absorbLocked()
+	var stale, done bool
+	p.mu.HoldShared(func() {
+		if stale = p.usableLocked() && p.staleLocked(v.statement.Floor); !stale {
+			done, err = v.readLocked(false)
 		}
-		p.mu.Unlock()
-		p.mu.RLock()
+	})
+	if stale {
+		p.mu.Hold(func() {
+			if p.usableLocked() {
+				p.absorbLocked()
+			}
+		})
+		p.mu.HoldShared(func() { done, err = v.readLocked(false) })
 	}
-	done, err := v.readLocked(false)
-	p.mu.RUnlock()
-	if done || err != nil {
-		return err
+	if !done && err == nil {
+		p.mu.Hold(func() { _, err = v.readLocked(true) })
 	}
-	p.mu.Lock()
-	defer p.mu.Unlock()
-	_, err = v.readLocked(true)
 	return err
 }
 

@@ -168,13 +168,14 @@ func (k *Keeper) warmOnce(ctx context.Context) bool {
 	w := k.cfg.Cores.Begin(sched.WarmUp)
 	defer w.End()
 	_ = w.Wait(ctx) // It fails only once the keeper closes, which ends the job soon.
-	sc := pacedScratch(ctx, j.feed, w)
-	defer sc.release()
-	if j.part == nil {
-		k.startSummaries(j.feed, sc)
-	} else {
-		k.warmPart(j.part, sc)
-	}
+	k.workOn(j.feed, pacedScratch(ctx, j.feed, w), func(sc *scratch) {
+		if j.part == nil {
+			k.startSummaries(j.feed, sc)
+		} else {
+			sc.of = j.part.summary
+			k.warmPart(j.part, sc)
+		}
+	})
 	k.warmer.done(j, w.Worked())
 	k.metrics.warmup.Add(w.Worked().Seconds())
 	return true
@@ -192,8 +193,10 @@ func (k *Keeper) startSummaries(f *feed, sc *scratch) {
 		if p == nil {
 			break
 		}
+		sc.of = p.summary
 		k.check(p, p.start(sc))
 		k.queuePart(p)
+		sc.of = nil
 		sc.pause()
 	}
 	f.queued.Store(false)

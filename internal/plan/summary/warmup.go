@@ -34,25 +34,29 @@ func (p *part) start(sc *scratch) error {
 		empty = len(past) == 0
 	}
 
-	p.mu.Lock()
-	p.members, p.groups, p.groupIndex, p.labelBytes = built.members, built.groups, built.groupIndex, built.labelBytes
-	if p.stage == released || err != nil {
-		if p.stage == released {
-			p.releaseLocked()
+	var started bool
+	p.mu.Hold(func() {
+		p.members, p.groups, p.groupIndex, p.labelBytes = built.members, built.groups, built.groupIndex, built.labelBytes
+		if p.stage == released || err != nil {
+			if p.stage == released {
+				p.releaseLocked()
+			}
+			return
 		}
-		p.mu.Unlock()
+		p.began, p.tended, p.horizon = edge, edge, horizon
+		p.lo = forever
+		p.absorbLocked()
+		p.sealing = p.sealableLocked(sc)
+		if p.lo = max(p.sealing+1, start); s.window.Step == 0 || empty && len(p.groups) == 0 {
+			p.lo = start
+		}
+		p.from, p.stage = p.lo, ready
+		p.mayPutOffLocked(sc.now)
+		started = true
+	})
+	if !started {
 		return err
 	}
-	p.began, p.tended, p.horizon = edge, edge, horizon
-	p.lo = forever
-	p.absorbLocked()
-	p.sealing = p.sealableLocked(sc)
-	if p.lo = max(p.sealing+1, start); s.window.Step == 0 || empty && len(p.groups) == 0 {
-		p.lo = start
-	}
-	p.from, p.stage = p.lo, ready
-	p.mayPutOffLocked(sc.now)
-	p.mu.Unlock()
 	return p.seal(sc, false)
 }
 
