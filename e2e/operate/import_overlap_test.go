@@ -1,8 +1,11 @@
 package operate
 
 import (
+	"bytes"
 	"fmt"
 	"math"
+	"os"
+	"path/filepath"
 	"testing"
 
 	"github.com/prometheus/prometheus/promql"
@@ -85,4 +88,72 @@ func TestImportOverRemoteWriteTakesMinusZeroForZero(t *testing.T) {
 	c.Write(zeros(1))
 	loaded, _ := load(c.Client, 0, "import", writeBlock(t, t.TempDir(), []promql.Series{zeros(-1)}, nil))
 	require.EqualValues(t, 61, loaded.Stored)
+}
+
+func TestImportDropsTheLabelsThatCortexAndMimirDoNotShow(t *testing.T) {
+	rig.Parallel(t)
+	c, now, bucket := rig.Up(t, t.TempDir(), "--nodes", "1", "--shards", "4"), rig.Now(minute), t.TempDir()
+	up := func(from int64) promql.Series {
+		return rig.Series("up", from, now, 2*minute, func(int) float64 { return 1 })
+	}
+	thanosBlock(t, bucket, `{"labels":{"__org_id__":"fake"}}`, up(now-hour))
+	thanosBlock(t, bucket, `{"labels":{"__org_id__":"fake","__out_of_order__":"true"}}`, up(now-hour+minute))
+	load(c.Client, 0, "import", bucket)
+	c.Acked.Add(up(now-hour), up(now-hour+minute))
+	require.Equal(t, []float64{61}, c.Check(rig.Query{Expr: "count_over_time(up[2h])", End: now}).Values())
+
+	thanosBlock(t, bucket, `{"labels":{"__org_id__":"other"}}`, up(now-hour))
+	out := c.Run("import", bucket)
+	require.Equal(t, 2, out.Code)
+	require.Contains(t, out.Err, "tenants")
+}
+
+func TestImportPassesOverABlockThatACompactorHasReplaced(t *testing.T) {
+	rig.Parallel(t)
+	c, now, bucket := rig.Up(t, t.TempDir(), "--nodes", "1", "--shards", "4"), rig.Now(minute), t.TempDir()
+	block := func(name string) string {
+		return thanosBlock(t, bucket, "{}", rig.Series(name, now, now, 1, func(int) float64 { return 1 }))
+	}
+	replaced, rewritten, alone := block(`m{is="deleted"}`), block(`m{is="kept"}`), block(`m{is="only marked"}`)
+	meta, err := os.ReadFile(filepath.Join(rewritten, "meta.json"))
+	require.NoError(t, err)
+	meta = bytes.Replace(meta, []byte(`"sources":[`), []byte(`"sources":["`+filepath.Base(replaced)+`",`), 1)
+	require.NoError(t, os.WriteFile(filepath.Join(rewritten, "meta.json"), meta, 0o600))
+	for _, dir := range []string{replaced, alone} {
+		require.NoError(t, os.WriteFile(filepath.Join(dir, "deletion-mark.json"), []byte("{}"), 0o600))
+	}
+	load(c.Client, 0, "import", bucket)
+	require.Equal(t, []float64{2}, c.Ask(rig.Query{Expr: `count(m)`, End: now}).Values())
+	require.Empty(t, c.Ask(rig.Query{Expr: `m{is="deleted"}`, End: now}).Values())
+}
+
+func TestImportOfABucketKeepsToOneReplicaAcrossBlocks(t *testing.T) {
+	rig.Parallel(t)
+	c, start, bucket := rig.Up(t, t.TempDir(), "--nodes", "1", "--shards", "4"), rig.Now(minute)-3*hour, t.TempDir()
+	one := func(int) float64 { return 1 }
+	for replica, offset := range map[string]int64{"a": 50 * second, "b": 10 * second} {
+		for i := range int64(2) {
+			from := start + i*hour
+			series := []promql.Series{rig.Series("m", from+offset, from+hour-1, minute, one)}
+			if (replica == "a") == (i == 0) { // they take turns at having the earlier block
+				series = append(series, rig.Series("early", from, from, 1, one))
+			}
+			thanosBlock(t, bucket, `{"labels":{"__replica__":"`+replica+`"}}`, series...)
+		}
+	}
+	load(c.Client, 0, "import", bucket)
+	require.Empty(t, c.Ask(rig.Query{Expr: "count_over_time(m[25s]) > 1", End: start + hour + 12*second}).Values())
+	require.NotEmpty(t, c.Ask(rig.Query{Expr: "count_over_time(m[25s])", End: start + hour + 12*second}).Values())
+}
+
+// The replicas evaluate a rule at the same times, over their own scrapes.
+func TestImportOfASecondReplicaLeavesOutItsRulesResults(t *testing.T) {
+	rig.Parallel(t)
+	c, now := rig.Up(t, t.TempDir(), "--nodes", "1", "--shards", "4"), rig.Now(minute)
+	for i, replica := range []string{"a", "b"} {
+		rule := rig.Series("rule", now-hour, now, minute, func(int) float64 { return float64(i) })
+		loaded, _ := load(c.Client, 0, "import", writeBlock(t, t.TempDir(), []promql.Series{rule}, nil), "--label", "__replica__="+replica)
+		require.EqualValues(t, 61*i, loaded.Covered)
+	}
+	require.Equal(t, []float64{0}, c.Ask(rig.Query{Expr: "max_over_time(rule[2h])", End: now}).Values())
 }

@@ -32,6 +32,7 @@ type Block struct {
 	Dir string `json:"-"`
 	// folder is the data folder or bucket that it belongs to.
 	folder string
+	marked bool // for deletion
 	tsdb.BlockMeta
 	Thanos thanosMeta `json:"thanos"`
 }
@@ -55,7 +56,7 @@ func findBlocks(ctx context.Context, scratch string, paths []string) (blocks []B
 		blocks = append(blocks, found...)
 	}
 	slices.SortFunc(blocks, func(a, b Block) int { return cmp.Compare(a.MinTime, b.MinTime) })
-	return rawOnly(blocks)
+	return rawOnly(withoutReplaced(blocks))
 }
 
 // folderBlocks copies the logs first, so that what a running Prometheus moves from them into a block meanwhile is in one of the two.
@@ -110,6 +111,8 @@ func readBlock(dir string) (Block, error) {
 	} else if err != nil {
 		return b, err
 	}
+	_, unmarked := os.Stat(filepath.Join(dir, "deletion-mark.json"))
+	b.marked = unmarked == nil
 	err = json.Unmarshal(meta, &b)
 	return b, err
 }
@@ -137,6 +140,9 @@ func (j *Job) Import(ctx context.Context, paths []string, given map[string]strin
 	}
 	if len(blocks) == 0 {
 		return Loaded{}, fault.Invalid("nothing was written: every block is downsampled")
+	}
+	if err := oneTenant(blocks, given); err != nil {
+		return Loaded{}, err
 	}
 	var samples int64
 	for _, b := range blocks {
@@ -198,7 +204,7 @@ func (j *Job) checkLabels(ctx context.Context, blocks []Block, given map[string]
 // importPath returns where a group's samples are written. A Prometheus' late samples lie among its others as a second
 // replica's would, so unless a label names a replica they are no history, of which a shard may leave some out.
 func importPath(group []Block, extra labels.Labels, keepsReplica bool) string {
-	late := !slices.ContainsFunc(group, func(b Block) bool { return !b.Compaction.FromOutOfOrder() })
+	late := !slices.ContainsFunc(group, func(b Block) bool { return !b.late() })
 	switch {
 	case late && labels.Equal(extra, withoutReplica(extra)):
 		return plainPath
@@ -209,14 +215,19 @@ func importPath(group []Block, extra labels.Labels, keepsReplica bool) string {
 }
 
 // overlapping groups the blocks of one Prometheus that share times, as those of its late samples do. Sent one after the
-// other, they would pass for two replicas. The blocks and the groups are oldest first.
+// other, they would pass for two replicas. The blocks are oldest first, and so are each Prometheus' groups.
+// All of those come before the next one's, so that of two replicas the second only fills the first's holes.
 func overlapping(blocks []Block) (groups [][]Block) {
 	type open struct {
 		group int
 		until int64
 	}
 	last := map[[2]string]open{}
-	for _, b := range blocks {
+	first := map[[2]string]int{}
+	for i, b := range slices.Backward(blocks) {
+		first[b.source()] = i
+	}
+	for _, b := range slices.SortedStableFunc(slices.Values(blocks), func(a, b Block) int { return first[a.source()] - first[b.source()] }) {
 		source := b.source()
 		o, ok := last[source]
 		if !ok || o.until <= b.MinTime {

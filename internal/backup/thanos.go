@@ -1,6 +1,7 @@
 package backup
 
 import (
+	"cmp"
 	"slices"
 
 	"github.com/prometheus/prometheus/model/labels"
@@ -25,8 +26,53 @@ func (b Block) external(given map[string]string) labels.Labels {
 			all.Set(name, value)
 		}
 	}
-	// These say which process wrote a block, and would split one series.
-	return all.Del("__compactor_shard_id__", "__ingester_id__", "__shard_id__").Labels()
+	if given[tenantLabel] == "" {
+		all.Del(tenantLabel)
+	}
+	// These say how a block was written, and would split one series.
+	return all.Del("__compactor_shard_id__", "__ingester_id__", "__shard_id__", lateLabel).Labels()
+}
+
+// Labels of Cortex's and Mimir's blocks that their queries do not show.
+const tenantLabel, lateLabel = "__org_id__", "__out_of_order__"
+
+// late reports whether b holds only samples that arrived out of order.
+func (b Block) late() bool {
+	return b.Compaction.FromOutOfOrder() || b.Thanos.Labels[lateLabel] == "true"
+}
+
+// oneTenant fails if the series of several tenants would be merged unasked.
+func oneTenant(blocks []Block, given map[string]string) error {
+	if _, said := given[tenantLabel]; said {
+		return nil
+	}
+	var first string
+	for _, b := range blocks {
+		tenant := b.Thanos.Labels[tenantLabel]
+		if first = cmp.Or(first, tenant); tenant != "" && tenant != first {
+			return fault.Invalid("nothing was written: the blocks are of the tenants %q and %q. Import each with a --label of its own, "+
+				"or give --label %s= to merge them", first, tenant, tenantLabel)
+		}
+	}
+	return nil
+}
+
+// withoutReplaced drops the blocks that a compactor has marked for deletion, if others hold all that they were made from.
+// Those may lack samples on purpose: a second replica's, or deleted ones.
+func withoutReplaced(blocks []Block) []Block {
+	kept := map[[16]byte]bool{}
+	for _, b := range blocks {
+		for _, id := range b.Compaction.Sources {
+			kept[id] = kept[id] || !b.marked && b.Thanos.Downsample.Resolution == 0
+		}
+	}
+	return slices.DeleteFunc(blocks, func(b Block) bool {
+		replaced := b.marked && len(b.Compaction.Sources) > 0
+		for _, id := range b.Compaction.Sources {
+			replaced = replaced && kept[id]
+		}
+		return replaced
+	})
 }
 
 // withExternal adds the labels of extra that own lacks.
