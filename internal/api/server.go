@@ -185,7 +185,7 @@ func (s *Server) serveReady(w http.ResponseWriter, r *http.Request) {
 		err = s.cfg.Ready(ctx)
 	}
 	if err == nil && s.cfg.Writer != nil {
-		err = s.cfg.Writer.Ready()
+		err = s.cfg.Writer.Ready(ctx)
 	}
 	if err == nil && s.cfg.Engine != nil {
 		err = s.cfg.Engine.Ready(ctx)

@@ -51,6 +51,9 @@ func leavingText(leaving controlapi.MemberStatus, all []controlapi.MemberStatus)
 		return fmt.Sprintf("waiting for %s to leave", leaving.ID)
 	}
 	text := fmt.Sprintf("%d shards left on %s", leaving.Shards, leaving.ID)
+	if leaving.State == cluster.Down && !leaving.WrittenOff {
+		return text + ", which has gone down; some may wait for it, so if it is gone for good, give this command again"
+	}
 	for _, m := range all {
 		if m.ID != leaving.ID && m.Role == cluster.Node && m.State == cluster.Down {
 			return fmt.Sprintf("%s; some may wait for %s, which is down, until it is back or --rebuild-after has passed", text, m.ID)

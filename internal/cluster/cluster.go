@@ -41,4 +41,7 @@ type Member struct {
 	RetentionFlag int64 `json:"retention_flag_ms,omitempty"`
 	// DownSince is when a member that is down was last heard, by the clock of Map.Led.
 	DownSince int64 `json:"down_since_ms,omitempty"`
+	// WrittenOff says that the operator decommissioned it while it was down, and that it has not been heard since. Shards
+	// then take it to hold no lease and no data. One that falls silent while it is leaving may have both.
+	WrittenOff bool `json:"written_off,omitempty"`
 }

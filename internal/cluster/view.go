@@ -20,6 +20,8 @@ type View struct {
 	Slack int `json:"slack,omitempty"`
 	// Base had committed when the view was proposed. A log that ends before it has lost data.
 	Base Position `json:"base,omitzero"`
+	// Fresh says that no write has been logged yet, nor will be under this view. Otherwise an empty log has lost data.
+	Fresh bool `json:"fresh,omitempty"`
 	// Prior is the members of the last view that the proposer knew to have opened, unless they are those of InSync.
 	Prior []ID `json:"prior,omitempty"`
 	// Reign is the count of the reign that accepted it. Only the controller reads or sets it.

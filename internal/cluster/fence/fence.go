@@ -67,7 +67,7 @@ func (t *Term) Accept(m *cluster.Map, p cluster.Proposal) bool {
 func (t *Term) fences(m *cluster.Map, members []cluster.ID) bool {
 	doubtful := 0
 	for _, id := range members {
-		writtenOff := !m.Live(id) && (slices.Contains(m.Leaving, id) || slices.Contains(m.Departed, id))
+		writtenOff := m.Members[id].WrittenOff || !m.Live(id) && slices.Contains(m.Departed, id)
 		if !t.fenced[id] && !writtenOff {
 			doubtful++
 		}

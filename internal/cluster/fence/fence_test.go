@@ -46,6 +46,8 @@ func TestOfTwoMembersBothMustBeFencedOrWrittenOff(t *testing.T) {
 	m.Members["b"] = cluster.Member{ID: "b", State: cluster.Down}
 	require.False(t, term.Accept(m, next(m, "a", "b")))
 	m.Leaving = []cluster.ID{"b"}
+	require.False(t, term.Accept(m, next(m, "a", "b")), "it was up when it was decommissioned")
+	m.Decommission("b")
 	require.True(t, term.Accept(m, next(m, "a", "b")))
 }
 

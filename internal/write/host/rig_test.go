@@ -286,7 +286,7 @@ func (r *rig) heal() {
 	r.tb.Helper()
 	r.eventually("the cluster has healed", func() bool {
 		for id, s := range r.control.Map().Shards {
-			if s.View.Primary != s.Replicas[0] || len(s.View.InSync) != len(s.Replicas) || len(s.View.Dropped) > 0 {
+			if s.View.Primary != s.Replicas[0] || len(s.View.InSync) != len(s.Replicas) || len(s.View.Dropped) > 0 || s.View.Fresh {
 				return false
 			}
 			for i, n := range r.nodes {

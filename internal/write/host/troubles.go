@@ -3,6 +3,8 @@ package host
 import (
 	"fmt"
 	"time"
+
+	"harborline.example/tidemark/internal/write/replica"
 )
 
 // diskFailure is a write that failed.
@@ -21,6 +23,14 @@ func (h *Host) noteDiskFailure(err error, retry time.Duration) {
 func (h *Host) Troubles() (troubles []string) {
 	if f := h.diskFailure.Load(); f != nil && h.now() < f.until {
 		troubles = append(troubles, fmt.Sprintf("it cannot write to its disk, and will go on by itself once it can: %v", f.err))
+	}
+	var census replica.Census
+	h.step(func(n *replica.Node) { census = n.Census() })
+	if census.Stranded > 0 {
+		troubles = append(troubles, fmt.Sprintf("%d of its shards wait for a replica that has all their samples; start the nodes that are down, and check that each has its data volume", census.Stranded))
+	}
+	if census.Forked > 0 {
+		troubles = append(troubles, fmt.Sprintf("%d of its shards have acknowledged samples that the other replicas have lost, so it keeps them and stays out; to give them up, empty its data folder", census.Forked))
 	}
 	if err := h.cfg.Store.Cramped(); err != nil {
 		troubles = append(troubles, err.Error())

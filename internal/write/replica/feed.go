@@ -39,7 +39,7 @@ func (n *Node) onFollow(l *link, m *Message) {
 	floor, ok := s.log.maybeFloor(m.Pos)
 	switch {
 	case !ok:
-		l.send(Message{Kind: KindCopy, N: m.N})
+		l.send(Message{Kind: KindCopy, N: m.N, Pos: s.log.base})
 	case floor != m.Pos:
 		l.send(Message{Kind: KindCut, N: m.N, Pos: floor})
 	default:
@@ -112,7 +112,7 @@ func (l *link) replaying() bool {
 // wait for all of that.
 func (n *Node) gauge(p *peer) {
 	out := &p.out
-	p.pressed = n.awake-out.markedAt > keepsUpWithin || slices.ContainsFunc(p.links, (*link).replaying)
+	p.pressed = p.behind || n.awake-out.markedAt > keepsUpWithin || slices.ContainsFunc(p.links, (*link).replaying)
 	if out.drained >= out.marked {
 		out.marked, out.markedAt = out.sent, n.awake
 	}

@@ -21,7 +21,7 @@ func (n *Node) source(s *shard) *link {
 		return s.lead.longer
 	}
 	// A log that is ahead of the map must not be brought in line with a peer that has been left behind too.
-	if !s.involved || s.copying || !s.member && n.unfit() || s.log.last.Epoch > s.view.Epoch {
+	if !s.involved || s.copying || !s.member && n.unfit() || s.log.last.Epoch > s.view.Epoch || s.forked() {
 		return nil
 	}
 	primary := s.linkTo(s.view.Primary)
@@ -102,6 +102,8 @@ func (n *Node) onAnswer(l *link, m *Message) {
 		s.lead.longer, s.lead.serving = nil, true // that log is no extension of ours, which is as good
 	case m.Kind == KindCut && n.cut(s, m.Pos):
 		s.pull.request = 0
+	case !s.trusted && (m.Kind == KindCut && s.lacks(m.Pos) || m.Kind == KindCopy && s.contradicts(m.Pos)):
+		s.refutedIn = s.view.Epoch
 	default:
 		s.pull.streaming, s.pull.needsCopy = false, true
 	}
@@ -109,8 +111,8 @@ func (n *Node) onAnswer(l *link, m *Message) {
 
 // cut removes the entries that cannot be in a log whose floor for our last position is hint.
 func (n *Node) cut(s *shard, hint cluster.Position) bool {
-	keep, ok := s.log.maybeFloor(hint)
-	if !ok || keep.Index < s.commit || keep == s.log.last {
+	keep, _ := s.log.maybeFloor(hint)
+	if s.lacks(hint) || keep == s.log.last {
 		return false
 	}
 	n.enqueue(s)

@@ -9,7 +9,7 @@ import (
 	"harborline.example/tidemark/internal/wire"
 )
 
-const frameVersion = 3
+const frameVersion = 4
 
 // Frame is everything that one node has to say to another at one moment. An empty one is a heartbeat and renews leases.
 type Frame struct {
@@ -29,6 +29,7 @@ type Frame struct {
 	Sent, Echo, Grant time.Duration
 	Unfit             bool // the sender is stopping, or its disk has stalled
 	Leaving           bool // it is stopping, so its next start follows no crash
+	Behind            bool // its disk is busy with entries that it had missed, perhaps from other peers
 
 	Messages []Message
 }
@@ -42,7 +43,7 @@ const (
 	KindFollow                 // request N, in Epoch: send me what follows Pos
 	KindStream                 // request N is granted; the source's log ends at Pos
 	KindCut                    // request N is denied: our logs differ after Pos, if not before
-	KindCopy                   // request N is denied or has ended: the entries are gone
+	KindCopy                   // request N is denied or has ended: the entries are gone. Pos has committed
 	KindEntry                  // Data at Pos; N is the commit index
 	KindAck                    // my log is durable and applied up to index N
 	KindCommit                 // N is the commit index
@@ -81,7 +82,9 @@ func (f *Frame) Append(b []byte) []byte {
 	for _, u := range [...]uint64{f.Boot, f.ToBoot, f.Stream, f.Seq, f.Want, f.Drained, uint64(f.Sent), uint64(f.Echo), uint64(f.Echo - f.Grant)} {
 		b = binary.AppendUvarint(b, u)
 	}
-	b = wire.AppendBool(wire.AppendBool(wire.AppendBool(b, f.First), f.Unfit), f.Leaving)
+	for _, on := range [...]bool{f.First, f.Unfit, f.Leaving, f.Behind} {
+		b = wire.AppendBool(b, on)
+	}
 	b = binary.AppendUvarint(b, uint64(len(f.Messages)))
 	for i := range f.Messages {
 		b = f.Messages[i].append(b)
@@ -110,7 +113,7 @@ func (f *Frame) Decode(b []byte) error {
 		Boot: r.Uvarint(), ToBoot: r.Uvarint(), Stream: r.Uvarint(), Seq: r.Uvarint(), Want: r.Uvarint(), Drained: r.Uvarint(),
 		Sent: time.Duration(r.Uvarint()), Echo: time.Duration(r.Uvarint()), Messages: f.Messages[:0],
 	}
-	f.Grant, f.First, f.Unfit, f.Leaving = f.Echo-time.Duration(r.Uvarint()), r.Bool(), r.Bool(), r.Bool()
+	f.Grant, f.First, f.Unfit, f.Leaving, f.Behind = f.Echo-time.Duration(r.Uvarint()), r.Bool(), r.Bool(), r.Bool(), r.Bool()
 	for n := r.Count(); n > 0 && r.Err() == nil; n-- {
 		f.Messages = append(f.Messages, readMessage(r))
 	}

@@ -46,9 +46,10 @@ func (n *Node) Submit(id cluster.ShardID, data []byte, client any) {
 
 const causeStalled = "a shard is waiting for one of its replicas; retry shortly"
 
-// logWrites appends the writes that are not in the log yet, if the epoch is open and has enough copies.
+// logWrites appends the writes that are not in the log yet, if the epoch is open and has enough copies, and the view
+// would stop empty logs from recovering.
 func (n *Node) logWrites(s *shard) {
-	if s.lead.opening == 0 || len(s.view.InSync) < min(2, n.m.Copies) {
+	if s.lead.opening == 0 || s.view.Fresh || len(s.view.InSync) < min(2, n.m.Copies) {
 		return
 	}
 	first := len(s.writes)
@@ -155,8 +156,8 @@ func (n *Node) advanceCommit(s *shard) {
 	if index < s.lead.opening || index <= s.commit {
 		return
 	}
-	if s.commit < s.lead.opening && len(s.view.Dropped) > 0 {
-		n.touch(s) // the dropped members can be forgotten
+	if s.commit < s.lead.opening && (len(s.view.Dropped) > 0 || s.baseless()) {
+		n.touch(s) // the next view can forget the dropped members, and name a commit
 	}
 	s.commit, s.stalled = index, false
 	count := 0

@@ -85,6 +85,7 @@ type Node struct {
 	waiting   int      // bytes of unresolved writes
 
 	working    bool
+	replaying  bool // the Work after the last has entries that we had missed
 	workSince  time.Duration
 	unfitUntil time.Duration
 	leaving    bool
@@ -160,6 +161,11 @@ func (n *Node) Strained() { n.unfitUntil = n.awake + unfitFor }
 // Leave asks the peers to take this node out of every view that can spare it.
 func (n *Node) Leave() {
 	n.leaving = true
+	n.urgeAll()
+}
+
+// urgeAll has the next Flush send a frame to every peer that shares a shard.
+func (n *Node) urgeAll() {
 	for _, p := range n.peers {
 		p.urgent = p.urgent || p.active
 	}
@@ -176,7 +182,7 @@ func (n *Node) HandedOver() bool {
 // Leads reports whether this node takes writes for a shard.
 func (n *Node) Leads(id cluster.ShardID) bool {
 	s := n.find(id)
-	return s != nil && s.lead != nil && s.lead.opening != 0
+	return s != nil && s.lead != nil && s.lead.opening != 0 && !s.view.Fresh
 }
 
 // Hears reports whether a peer is alive.
@@ -195,7 +201,12 @@ func (n *Node) Committed(id cluster.ShardID, pos cluster.Position) (done, possib
 }
 
 // Census counts the shards that this node is meant to hold, and the views that it has proposed because a member failed.
-type Census struct{ Leading, Backing, CatchingUp, WaitingBytes, Failovers int }
+type Census struct {
+	Leading, Backing, CatchingUp, WaitingBytes, Failovers int
+
+	Stranded int // restarted, in shards that wait for a better disk
+	Forked   int // with committed entries that their shards have gone on without
+}
 
 // Census takes one.
 func (n *Node) Census() Census {
@@ -208,6 +219,11 @@ func (n *Node) Census() Census {
 			c.Backing++
 		case s.involved:
 			c.CatchingUp++
+		}
+		if s.forked() {
+			c.Forked++
+		} else if n.stranded(s) {
+			c.Stranded++
 		}
 	}
 	return c

@@ -15,6 +15,7 @@ type peer struct {
 	unfit  bool
 	// pressed says that it is working off a backlog, so that it would be slow to acknowledge anything new.
 	pressed bool
+	behind  bool // it says so itself
 
 	in  inbound
 	out outbound
@@ -106,7 +107,8 @@ func (n *Node) Flush() {
 		n.env.Send(&Frame{
 			Cluster: n.m.Cluster, From: n.id, To: p.id, Boot: n.boot, ToBoot: p.boot,
 			Stream: p.out.stream, Seq: p.out.seq, First: p.out.first, Want: p.in.want, Drained: p.in.drained,
-			Sent: p.lastSent, Echo: p.echo, Grant: p.grant, Unfit: n.unfit(), Leaving: n.leaving, Messages: p.out.messages,
+			Sent: p.lastSent, Echo: p.echo, Grant: p.grant, Unfit: n.unfit(), Leaving: n.leaving, Behind: n.replaying,
+			Messages: p.out.messages,
 		})
 		clear(p.out.messages)
 		p.urgent, p.out.first, p.out.messages = false, false, p.out.messages[:0]
@@ -135,13 +137,13 @@ func (n *Node) Receive(f *Frame) {
 	if f.Unfit != p.unfit || advanced && !n.alive(p) {
 		n.touchAll(p)
 	}
-	if p.unfit = f.Unfit; advanced {
+	if p.unfit, p.behind = f.Unfit, f.Behind; advanced {
 		p.echoed, p.heardAt = f.Echo, n.awake
 	}
 	for i := range f.Messages {
 		n.dispatch(p, &f.Messages[i])
 	}
-	if p.pressed {
+	if p.pressed || p.behind {
 		if n.gauge(p); !p.pressed { // so it can join without waiting for a tick
 			n.touchAll(p)
 		}

@@ -30,11 +30,13 @@ type shard struct {
 	token    uint64
 	trusted  bool // our log holds all that has committed, and nothing can commit without us while we are a member
 	stored   bool // there may be something on disk
-	doubtful bool
+	doubtful bool // it has lost data, and has not been trusted since
 	damaged  bool // parts of the store are unreadable
 	broken   bool // all of it is
 	copying  bool
 	copyAt   time.Duration // no copy starts before this
+
+	refutedIn uint32 // the latest epoch in which a source's log lacked entries that we know to have committed
 
 	pull    pull
 	lead    *leadership
@@ -166,6 +168,7 @@ func (n *Node) enter(s *shard, v cluster.View) {
 	s.view, s.member = v, v.Has(n.id)
 	s.adoptedAt, s.troubleSince = n.awake, n.awake
 	s.trusted = v.Token(n.id) == s.token
+	s.doubtful = s.doubtful || v.Epoch > 0 && !s.reachesBase() // part of a peer's log will not make it intact
 	s.lead = nil
 	for _, l := range s.links {
 		l.awaited, l.proposed = false, false
@@ -262,10 +265,6 @@ func (n *Node) ready(s *shard) bool {
 	return ready
 }
 
-func (s *shard) intact() bool {
-	return !s.doubtful && s.log.last.Index > 0 && compare(s.log.last, s.view.Base) >= 0
-}
-
 // tell sends our state to each peer for which it has changed.
 func (n *Node) tell(s *shard) {
 	if s.trusted {
@@ -304,7 +303,7 @@ func flag(f Flags, on bool) Flags {
 
 // discard deletes a copy that is no longer wanted, once the shard is complete without it.
 func (n *Node) discard(s *shard) {
-	if !s.stored || s.involved || s.copying || s.queued || s.inWork || len(s.view.Dropped) > 0 || n.awake < linger {
+	if !s.stored || s.involved || s.copying || s.queued || s.inWork || len(s.view.Dropped) > 0 || n.awake < linger || s.forked() {
 		return
 	}
 	if s.view.Epoch == 0 || slices.ContainsFunc(s.wanted, func(id cluster.ID) bool { return !s.view.Has(id) }) {
@@ -319,6 +318,6 @@ func (n *Node) discard(s *shard) {
 func (n *Node) replaceLog(s *shard, pos cluster.Position) {
 	n.distrust(s)
 	s.log, s.commit, s.applied = HistoryAt(pos), pos.Index, false
-	s.damaged, s.broken = false, false
+	s.damaged, s.broken, s.refutedIn = false, false, 0
 	s.edition++
 }

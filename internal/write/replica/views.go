@@ -58,6 +58,7 @@ func (n *Node) propose(s *shard, c change) cluster.View {
 	if committed := s.log.At(s.commit); compare(committed, v.Base) > 0 {
 		v.Base = committed
 	}
+	v.Fresh = (s.view.Epoch == 0 || s.view.Fresh) && v.Base == cluster.Position{}
 	v.InSync, v.Tokens = []cluster.ID{n.id}, []uint64{s.token}
 	for _, l := range s.links {
 		founds := s.view.Epoch == 0 && l.wanted && n.offers(l)
@@ -109,11 +110,14 @@ func (n *Node) unresponsive(l *link) bool {
 // excused reports whether a peer has asked to be left out. It is no use if we are no better.
 func (n *Node) excused(l *link) bool { return l.peer.unfit && !n.unfit() }
 
-// writtenOff reports whether the operator has decommissioned a node that no one hears from. That is the way out when
+// writtenOff reports whether the operator has given up a node that no one hears from. That is the way out when
 // two members are gone for good, since nothing else can show that they are not granting each other leases.
 func (n *Node) writtenOff(l *link) bool {
-	return !n.alive(l.peer) && !n.m.Live(l.peer.id) && slices.Contains(n.m.Leaving, l.peer.id)
+	return !n.alive(l.peer) && n.m.Members[l.peer.id].WrittenOff
 }
+
+// unheard reports whether the controller does not hear a node, which then cannot propose views.
+func (n *Node) unheard(id cluster.ID) bool { return n.m.Members[id].State == cluster.Down }
 
 // committed reports whether we know that something has committed in the present epoch.
 func (s *shard) committed() bool { return s.view.Epoch > 0 && s.log.At(s.commit).Epoch == s.view.Epoch }
@@ -224,7 +228,7 @@ func (n *Node) mayFound(s *shard) bool {
 
 // upkeep is the primary's wish: to drop who holds writes up, add who has caught up, and converge on the map.
 func (n *Node) upkeep(s *shard) (change, bool) {
-	c, due := change{primary: n.id, drop: n.burdens(s)}, len(s.view.Dropped) > 0 && s.lead.opening != 0 && s.commit >= s.lead.opening
+	c, due := change{primary: n.id, drop: n.burdens(s)}, (len(s.view.Dropped) > 0 || s.baseless()) && s.lead.opening != 0 && s.commit >= s.lead.opening
 	for _, l := range s.links {
 		renamed := l.verified() && l.deposed()
 		abandoned := l.proposed && (!n.alive(l.peer) || n.excused(l) || !l.feed.heard) // only a new epoch ends the wait for it
@@ -258,7 +262,7 @@ func (n *Node) handOver(s *shard) (change, bool) {
 	}
 	wanted := slices.Contains(s.wanted, n.id)
 	for _, id := range s.wanted {
-		if l := s.linkTo(id); l != nil && l.member && l.says(Trusted) && n.offers(l) && n.settled(l.peer) && (!wanted || n.proven(l.peer)) {
+		if l := s.linkTo(id); l != nil && l.member && l.says(Trusted) && n.offers(l) && n.settled(l.peer) && !n.unheard(id) && (!wanted || n.proven(l.peer)) {
 			return change{primary: id}, true
 		}
 		if wanted {
@@ -268,10 +272,12 @@ func (n *Node) handOver(s *shard) (change, bool) {
 	return change{}, false
 }
 
-// takeOver is a trusted backup's wish: to replace a primary that is dead, has restarted, or is stopping.
+// takeOver is a trusted backup's wish: to replace a primary that is dead, has restarted, is stopping, or cannot reach
+// the controller.
 func (n *Node) takeOver(s *shard) (change, bool) {
 	c, p := change{primary: n.id, fault: true}, s.linkTo(s.view.Primary)
 	failed := p == nil || n.unresponsive(p) || p.deposed() // without a link, the primary was our last life
+	failed = failed || n.unheard(s.view.Primary) && !n.unheard(n.id) && !n.unfit()
 	if !failed && !n.excused(p) {
 		s.troubleSince = n.awake
 		return c, false
@@ -287,30 +293,4 @@ func (n *Node) takeOver(s *shard) (change, bool) {
 		return c, false
 	}
 	return c, company && (failed || len(c.drop) > 0) && n.myTurn(s, s.troubleSince, rival)
-}
-
-// mayRecover reports whether we should lead a shard whose members have all restarted. At most one of them has lost
-// data, so the best of two intact logs, or of all, holds everything that has committed.
-func (n *Node) mayRecover(s *shard) bool {
-	// Entries that are still on their way to the store do not count: once trusted, we would answer without them.
-	intact, missing, best := 0, false, compare(s.log.last, s.view.Base) >= 0 && !s.queued && !s.inWork
-	if s.intact() {
-		intact++
-	}
-	for _, l := range s.links {
-		switch {
-		case !l.member || n.writtenOff(l):
-		case n.unresponsive(l):
-			missing = true
-		case !l.current() || l.heard.is(Trusted) || compare(l.heard.last, s.log.last) > 0:
-			best = false
-		case l.heard.is(Intact):
-			intact++
-		}
-	}
-	if !best || missing && intact < 2 {
-		s.troubleSince = n.awake
-		return false
-	}
-	return n.myTurn(s, s.troubleSince, func(l *link) bool { return l.member && n.offers(l) && l.heard.last == s.log.last })
 }

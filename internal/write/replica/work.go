@@ -150,6 +150,11 @@ func (n *Node) Finish(w *Work) {
 	for i := range w.Fetches {
 		n.finishFetch(&w.Fetches[i])
 	}
+	was := n.replaying
+	n.replaying = slices.ContainsFunc(n.queued, func(s *shard) bool { return !s.member && s.pull.streaming && s.task.After.Index < s.pull.target })
+	if was != n.replaying {
+		n.urgeAll()
+	}
 	n.reviewDirty()
 }
 

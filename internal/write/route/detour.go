@@ -70,18 +70,7 @@ func (d *delivery) suspectLinks() {
 // keepDetour names a relay for as long as a node answers through one and not directly.
 func (w *Writer) keepDetour(to cluster.Member, relays []string) {
 	defer w.detours.set(to.Address, "")
-	answers := func(via string) bool {
-		ctx, cancel := context.WithTimeout(w.ctx, probePatience)
-		defer cancel()
-		failed := make(chan error, 1)
-		defer w.carry(to, via, false, batch.Frame{}.Append(nil), func(_ []byte, err error) { failed <- err })()
-		select {
-		case err := <-failed:
-			return err == nil
-		case <-ctx.Done():
-			return false
-		}
-	}
+	answers := func(via string) bool { return w.answers(w.ctx, to, via) }
 	for !answers("") {
 		i := slices.IndexFunc(relays, answers)
 		if i < 0 {
@@ -93,6 +82,20 @@ func (w *Writer) keepDetour(to cluster.Member, relays []string) {
 			w.detours.set(to.Address, relays[0])
 		}
 		pulse.Sleep(w.ctx, probePatience)
+	}
+}
+
+// answers reports whether a node replies to an empty frame in time.
+func (w *Writer) answers(ctx context.Context, to cluster.Member, via string) bool {
+	ctx, cancel := context.WithTimeout(ctx, probePatience)
+	defer cancel()
+	failed := make(chan error, 1)
+	defer w.carry(to, via, false, batch.Frame{}.Append(nil), func(_ []byte, err error) { failed <- err })()
+	select {
+	case err := <-failed:
+		return err == nil
+	case <-ctx.Done():
+		return false
 	}
 }
 

@@ -128,20 +128,6 @@ func (w *Writer) Close() error {
 // Hasher returns the hasher from which this Writer's keys must come.
 func (w *Writer) Hasher() Hasher { return w.hasher }
 
-// Ready returns nil if every shard has a primary that is not known to be down.
-func (w *Writer) Ready() error {
-	m := w.cfg.Source.Map()
-	if !usable(m) {
-		return errNoMap
-	}
-	for id := range m.Shards {
-		if p, ok := primaryOf(m, cluster.ShardID(id)); !ok || p.State == cluster.Down {
-			return fault.Refused("shard %d has no primary", id)
-		}
-	}
-	return nil
-}
-
 var (
 	errNoMap    = fault.Refused("this gateway has no cluster map yet")
 	errNoMemory = fault.Refused("too many writes are in progress on this gateway")

@@ -112,7 +112,7 @@ func (w *world) shards() (ids []cluster.ShardID) {
 func (w *world) healthy() bool {
 	m := w.current()
 	for id, s := range m.Shards {
-		if s.View.Primary != cluster.Preference(s.Replicas, m.Large())[0] || len(s.View.InSync) != len(s.Holders()) || len(s.View.Dropped) > 0 {
+		if s.View.Primary != cluster.Preference(s.Replicas, m.Large())[0] || len(s.View.InSync) != len(s.Holders()) || len(s.View.Dropped) > 0 || s.View.Fresh {
 			return false
 		}
 		for _, r := range s.Holders() {

@@ -150,11 +150,11 @@ func (w *world) backUp(n *node) {
 }
 
 // mayBreak reports whether the wounded node may lose more.
-func (w *world) mayBreak() bool { return w.count["heal"] == 0 }
+func (w *world) mayBreak() bool { return w.count["heal"] == 0 && !w.unmounted }
 
 // wound reports whether a node may lose data now.
 func (w *world) wound(n *node) bool {
-	if w.current().Copies < 2 || w.wounded != nil && w.wounded != n {
+	if w.current().Copies < 2 || w.wounded != nil && w.wounded != n || w.unmounted {
 		return false
 	}
 	w.wounded = n

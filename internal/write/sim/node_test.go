@@ -27,6 +27,10 @@ type node struct {
 	keptRecords            int           // that trimming spares, for peers
 }
 
+func (n *node) member() cluster.Member {
+	return cluster.Member{ID: n.id, Role: cluster.Node, State: cluster.Up}
+}
+
 // process is one life of a node. It does what package host does.
 type process struct {
 	*node

@@ -313,6 +313,8 @@ func TestTwoLostMembersMustBeWrittenOff(t *testing.T) {
 			m.Leaving = []cluster.ID{"a", "b"}
 			m.Members["a"], m.Members["b"] = cluster.Member{State: cluster.Down}, cluster.Member{State: cluster.Down}
 		})
+		s.refuses("so might two that fell silent while they were leaving")
+		s.publish(func(m *cluster.Map) { m.Decommission("a"); m.Decommission("b") })
 		s.commit()
 	})
 }

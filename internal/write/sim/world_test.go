@@ -44,6 +44,9 @@ type world struct {
 	down  bool           // the controller
 	past  *past          // nil unless the controller's log can go back
 
+	heard     []time.Duration // each node's last heartbeat, if the controller follows them
+	unmounted bool            // some nodes run without their volumes, so no other may lose data
+
 	blocked map[[2]int]bool // from, to; the controller is number len(nodes)
 	mess    float64         // the share of frames that are lost, and again of those repeated, and of those delayed
 	arrival map[[2]int]time.Duration
@@ -83,7 +86,7 @@ func newWorld(seed uint64, nodes, copies, shards int, b bugs) *world {
 	m := &cluster.Map{Copies: copies, Members: map[cluster.ID]cluster.Member{}, Shards: make([]cluster.Shard, shards)}
 	for i := range nodes {
 		n := &node{w: w, index: i, id: cluster.ID(rune('a' + i)), rate: 0.98 + 0.04*w.rng.Float64(), disk: newDisk(shards)}
-		w.nodes, m.Members[n.id] = append(w.nodes, n), cluster.Member{ID: n.id, State: cluster.Up}
+		w.nodes, m.Members[n.id] = append(w.nodes, n), n.member()
 	}
 	for s := range m.Shards {
 		for i := range copies {

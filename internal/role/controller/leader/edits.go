@@ -48,8 +48,9 @@ func Decommission(id cluster.ID) Edit {
 	return func(l *Leader, m *cluster.Map) error {
 		mb, known := m.Members[id]
 		switch {
-		case slices.Contains(m.Leaving, id), slices.Contains(m.Departed, id):
+		case slices.Contains(m.Departed, id):
 			return nil
+		case known && slices.Contains(m.Leaving, id): // it may have died since
 		case !known || mb.Role == cluster.Controller:
 			return fault.Invalid("there is no node or gateway %q", id)
 		case mb.Role == cluster.Node && len(m.WithRole(cluster.Node))-len(m.Leaving) <= m.Copies:
@@ -57,7 +58,7 @@ func Decommission(id cluster.ID) Edit {
 		case mb.Role == cluster.Gateway && !slices.ContainsFunc(m.WithRole(cluster.Gateway), func(g cluster.Member) bool { return g.ID != id && m.Live(g.ID) }):
 			return fault.Invalid("without %s, no gateway would be up; start another first", id)
 		}
-		if m.Leaving = append(slices.Clone(m.Leaving), id); mb.Role == cluster.Gateway {
+		if m.Decommission(id); mb.Role == cluster.Gateway {
 			l.remove(m, id)
 		}
 		return nil

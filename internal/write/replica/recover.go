@@ -1,0 +1,70 @@
+package replica
+
+import (
+	"time"
+
+	"harborline.example/tidemark/internal/cluster"
+)
+
+// strandedAfter is how long a restarted member has no one to follow before the census counts it.
+const strandedAfter = 5 * time.Second
+
+// reachesBase reports whether our log has all that the view knows to have committed. An empty one proves nothing unless the
+// view says that nothing has been acknowledged.
+func (s *shard) reachesBase() bool {
+	return compare(s.log.last, s.view.Base) >= 0 && (s.log.last.Index > 0 || s.view.Fresh)
+}
+
+func (s *shard) intact() bool { return !s.doubtful && s.log.last.Index > 0 && s.reachesBase() }
+
+// baseless reports whether the view knows of no commit, so that the primary should propose one that does.
+func (s *shard) baseless() bool { return s.view.Base == cluster.Position{} }
+
+// mayRecover reports whether we should lead a shard whose members have all restarted. At most one of them has lost
+// data, so the best of two intact logs, or of all, holds everything that has committed.
+func (n *Node) mayRecover(s *shard) bool {
+	// Entries that are still on their way to the store do not count: once trusted, we would answer without them.
+	intact, missing, best := 0, false, s.reachesBase() && !s.queued && !s.inWork
+	if s.intact() {
+		intact++
+	}
+	for _, l := range s.links {
+		switch {
+		case !l.member || n.writtenOff(l):
+		case n.unresponsive(l):
+			missing = true
+		case !l.current() || l.heard.is(Trusted) || compare(l.heard.last, s.log.last) > 0:
+			best = false
+		case l.heard.is(Intact):
+			intact++
+		}
+	}
+	if !best || missing && intact < 2 {
+		s.troubleSince = n.awake
+		return false
+	}
+	return n.myTurn(s, s.troubleSince, func(l *link) bool { return l.member && n.offers(l) && l.heard.last == s.log.last })
+}
+
+// stranded reports whether we are a restarted member of a shard that cannot go on.
+func (n *Node) stranded(s *shard) bool {
+	return s.member && !s.trusted && !s.copying && s.pull.from == nil && n.awake-s.adoptedAt >= strandedAfter
+}
+
+// contradicts reports whether a log that has pos must lack an entry that we know to have committed.
+func (s *shard) contradicts(pos cluster.Position) bool {
+	committed := s.log.At(s.commit)
+	return pos.Epoch > committed.Epoch && pos.Index <= committed.Index
+}
+
+// forked reports whether the shard has gone on without entries that we know to have committed, as it can after several
+// disks have gone back at once. Ours may then be their only copy, so it is neither cut, replaced nor deleted.
+func (s *shard) forked() bool {
+	return !s.trusted && (s.refutedIn != 0 && s.refutedIn == s.view.Epoch || s.contradicts(s.view.Base))
+}
+
+// lacks reports whether a log whose floor for our last position is hint lacks an entry that we know to have committed.
+func (s *shard) lacks(hint cluster.Position) bool {
+	keep, ok := s.log.maybeFloor(hint)
+	return !ok || keep.Index < s.commit
+}

@@ -1,0 +1,26 @@
+# Nodes that all started on empty folders answered as an empty cluster, and then erased the real disks
+
+**Found by** the model that tested the control plane, and by the one that tested disks ([empty-disks-start-a-new-history](empty-disks-start-a-new-history.md)).
+
+**How it showed.** Three nodes whose shards were still in their first view started without their volumes. Queries got 200 with nothing, and each real folder
+that returned was overwritten from the empty ones.
+
+**Cause.** A log may lead a recovery if it reaches `View.Base`, which is zero in a first view. The empty logs opened a later epoch, and that outranked the real ones.
+
+**Fix.**
+
+- An empty log recovers a shard only under a view that is marked `Fresh`, and no write is logged under such a view. The founder proposes a second view once the first has opened.
+  The mark says "nothing yet" and not "something", so the first views that 0.2.0 stored are safe as they are.
+- A log that was found short is not intact until it has been trusted. Two emptied nodes that had taken part of the third's log could otherwise recover without it.
+- A replica does not cut, replace or delete entries that it knows to have committed. If its source's log or the view's `Base` contradicts them, it stays out and reports trouble.
+- `status` reports shards that wait for a better disk, and so exits with 1.
+
+**What lost.** Proposing a view after the first commit, and nothing else, leaves the writes before that view open to the same loss, and every shard that 0.2.0 stored until it is led again.
+
+**Tests.** `TestEmptyLogsDoNotRecoverAShard`, `TestTwoEmptiedDisksThatHaveBegunToCatchUpAreNotIntact`, `TestTheOnlyCopyOfCommittedEntriesIsKept`, and the fault `unmount` of
+`TestRandomFaultsWithAnOperator`, which failed within 20 seeds before the fix.
+
+**Found on the way.** The second view shifted the timing of `TestWritesDoNotWaitForALearnersBacklog`, and one seed then failed. A primary began to wait for a returning node
+that had drained its entries but still had another primary's in its queue. Frames say so, and none of 60 seeds waits 0.6 s, where 6 did.
+
+**Cost.** A new cluster takes one more round of views before its first write.
