@@ -146,6 +146,9 @@ func (p *params) lookback() int64 {
 	if err != nil {
 		p.fail(fault.Invalid("error parsing lookback delta duration: %w", err))
 	}
+	if 0 < d && d < time.Millisecond {
+		p.check("lookback_delta", errors.New("the smallest is one millisecond"))
+	}
 	return max(0, d.Milliseconds())
 }
 

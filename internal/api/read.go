@@ -3,9 +3,13 @@ package api
 import (
 	"context"
 	"encoding/json"
+	"fmt"
 	"net/http"
 	"runtime"
+	"runtime/debug"
+	"time"
 
+	"harborline.example/tidemark/internal/read/gateway/outlet"
 	"harborline.example/tidemark/internal/read/gateway/timing"
 )
 
@@ -38,14 +42,27 @@ func (s *Server) mountReads() {
 			"revision": s.cfg.Revision, "branch": "", "buildUser": "", "buildDate": "", "goVersion": runtime.Version(),
 		}),
 	} {
-		handler := s.measured(name, s.leavingFiles(h.serve))
+		handler := s.measured(name, s.leavingFiles(func(w http.ResponseWriter, r *http.Request) int { return s.serveRead(h, w, r) }))
 		s.Mount("GET /api/v1/"+name, Read, handler)
 		s.Mount("POST /api/v1/"+name, Read, handler)
 	}
 }
 
-func (h readHandler) serve(w http.ResponseWriter, r *http.Request) int {
-	ctx := timing.Start(r.Context())
+func (s *Server) serveRead(h readHandler, w http.ResponseWriter, r *http.Request) (status int) {
+	ctx, client := outlet.Begin(timing.Start(r.Context()), func() { _ = http.NewResponseController(w).SetWriteDeadline(time.Now()) })
+	defer client.End()
+	r = r.WithContext(ctx)
+	defer func() {
+		cause := recover()
+		if cause == nil {
+			return
+		}
+		s.slowLog.warn("a read panicked", "path", r.URL.Path, "cause", cause, "stack", string(debug.Stack()))
+		if w.Header().Get("Content-Type") != "" { // The reply has begun.
+			panic(http.ErrAbortHandler)
+		}
+		status = sendFailure(w, classify(fmt.Errorf("unexpected error: %v", cause)))
+	}()
 	p := readParams(w, r)
 	ctx, cancel := context.WithTimeout(ctx, p.timeout())
 	defer cancel()

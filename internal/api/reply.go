@@ -6,11 +6,13 @@ import (
 	"net/http"
 	"strconv"
 	"strings"
+	"time"
 
 	"github.com/klauspost/compress/gzip"
 
 	"harborline.example/tidemark/internal/api/pointzip"
 	"harborline.example/tidemark/internal/api/promjson"
+	"harborline.example/tidemark/internal/read/gateway/outlet"
 	"harborline.example/tidemark/internal/read/gateway/timing"
 	"harborline.example/tidemark/internal/read/shared/fan"
 )
@@ -22,6 +24,8 @@ const (
 	// zipBytes is the size from which a reply is compressed, if the client accepts
 	// that. A smaller one fits one packet as it is.
 	zipBytes = 1200
+	// partTimeout is how long a client may take over one part.
+	partTimeout = 20 * time.Second
 )
 
 // reply is the body of a successful read. Its methods ignore the errors of the
@@ -36,6 +40,8 @@ type reply struct {
 
 	server     *Server
 	w          http.ResponseWriter
+	client     *outlet.Client
+	until      time.Time // when the last part must have been sent
 	zip, begun bool
 	failed     bool          // the client has gone
 	points     bool          // it is the result of a query
@@ -56,6 +62,7 @@ func (s *Server) succeed(w http.ResponseWriter, r *http.Request) *reply {
 	w.Header().Set("Vary", "Accept-Encoding")
 	p := s.replies.Get().(*reply)
 	p.server, p.w, p.Buf = s, w, p.Buf[:0]
+	p.client, p.until = outlet.Of(r.Context()), time.Now().Add(2*maxTimeout)
 	p.zip, p.begun, p.points, p.work = acceptsGzip(r.Header.Get("Accept-Encoding")), false, false, nil
 	p.stream, p.failed = pointzip.Stream{}, false
 	p.zipper.Reset()
@@ -80,10 +87,16 @@ func (p *reply) write(part []byte, last bool) {
 		p.watch.Lap(timing.Encode)
 		p.w.Header().Set("Server-Timing", new(p.watch.Breakdown()).Header())
 	}
-	p.begun, p.watch = true, nil
 	p.work.Rest()
-	_, err := p.w.Write(part)
-	if p.failed = err != nil; !last {
+	if !p.failed && (p.begun || len(part) >= spillBytes/4) { // The kernel takes a small reply at once.
+		_ = http.NewResponseController(p.w).SetWriteDeadline(time.Now().Add(min(partTimeout, time.Until(p.until))))
+	}
+	p.begun, p.watch = true, nil
+	p.client.Write(func() {
+		_, err := p.w.Write(part)
+		p.failed = err != nil
+	})
+	if !last {
 		p.work.Work()
 	}
 }
@@ -121,7 +134,7 @@ func (p *reply) notes(name string, list []string) {
 func (p *reply) end() {
 	p.Raw("}")
 	p.send(p.Buf, true)
-	p.w = nil
+	p.w, p.client = nil, nil
 	p.server.replies.Put(p)
 }
 

@@ -23,8 +23,8 @@ import (
 	"harborline.example/tidemark/internal/read/shared/split"
 )
 
-// maxCells bounds the memory of one window. Columns are dense, so brief series cost more here than in the engine.
-const maxCells = 32 << 20
+// MaxCells bounds the memory of one window. Columns are dense, so brief series cost more here than in the engine.
+const MaxCells = 32 << 20
 
 // Result is the value of a vector expression on a grid.
 type Result struct {
@@ -73,10 +73,11 @@ type evaluator struct {
 // Eval evaluates q.Above on grid, given the results of q.Parts, which it does not modify. It returns false to decline,
 // as it does once ctx has ended.
 func Eval(ctx context.Context, q *split.Query, grid leaf.Grid, leaves []Leaf) (Result, bool) {
-	return eval(ctx, q, grid, leaves, maxCells)
+	return EvalWithin(ctx, q, grid, leaves, MaxCells)
 }
 
-func eval(ctx context.Context, q *split.Query, grid leaf.Grid, leaves []Leaf, limit int) (Result, bool) {
+// EvalWithin is Eval with another limit on the cells of a window.
+func EvalWithin(ctx context.Context, q *split.Query, grid leaf.Grid, leaves []Leaf, limit int) (Result, bool) {
 	if q.Above.Type() != parser.ValueTypeVector {
 		return Result{}, false
 	}

@@ -33,6 +33,9 @@ func (ev *evaluator) relabel(n *parser.Call) (vector, bool) {
 	}
 	b := labels.NewBuilder(labels.EmptyLabels())
 	for i, s := range vec {
+		if ev.ctx.Err() != nil { // An expression may be slow.
+			return nil, false
+		}
 		if value, set := valueOf(s.labels); set {
 			b.Reset(s.labels)
 			vec[i].labels = b.Set(args[0], value).Labels()

@@ -27,6 +27,7 @@ func (ev *evaluator) countValues(n *parser.AggregateExpr) (vector, bool) {
 		names = append(slices.Clip(names), name.Val)
 	}
 	groups, scratch := newGrouping(names, n.Without).sort(vec), labels.NewScratchBuilder(8)
+	const labelCells = 16 // take as much memory as a series' labels
 	var out vector
 	for i := range groups.len() {
 		group := groups.at(i)
@@ -41,7 +42,7 @@ func (ev *evaluator) countValues(n *parser.AggregateExpr) (vector, bool) {
 				}
 				counts := columns[math.Float64bits(v)]
 				if counts == nil {
-					if len(out)*ev.grid.N > maxValueCells {
+					if len(out)*(ev.grid.N+labelCells) > min(maxValueCells, ev.limit/2) {
 						return nil, false
 					}
 					counts = ev.filled(none())

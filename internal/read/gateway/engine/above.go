@@ -23,9 +23,15 @@ import (
 // maxNotes is how many warnings, and how many infos, an answer lists. It is the number in Prometheus' HTTP API.
 const maxNotes = 10
 
+// maxEngineTime is the last that Prometheus' engine can hold, in nanoseconds.
+const maxEngineTime = math.MaxInt64 / int64(time.Millisecond)
+
 // above evaluates what stands above the leaves, in the cheapest way that applies.
 func (r *run) above(ctx context.Context, p *pass) error {
 	if err := r.placeLeaves(p); err != nil {
+		return err
+	}
+	if err := r.chargeRelabelling(p); err != nil {
 		return err
 	}
 	evaluator, timedFrom := "none", int64(math.MinInt64)
@@ -69,7 +75,7 @@ func (r *run) columns(ctx context.Context, p *pass) (column.Result, bool) {
 		res := &p.answers[i].Result
 		leaves[i] = column.Leaf{Matrix: res.Matrix, Window: res.Window}
 	}
-	return column.Eval(ctx, r.q.Query, p.Grid, leaves)
+	return column.EvalWithin(ctx, r.q.Query, p.Grid, leaves, int(min(r.memory.limit()/8, column.MaxCells)))
 }
 
 // placeLeaves moves each leaf's points to the times at which the expression above expects them, and charges for evaluating that.
@@ -164,6 +170,9 @@ func sortSeries(m promql.Matrix) {
 // prometheus runs Prometheus' engine on the split expression. Giving it a tree instead of a text saves a parse and
 // keeps the user's positions in annotations.
 func (r *run) prometheus(ctx context.Context, p *pass) *promql.Result {
+	if p.Grid.Start < -maxEngineTime || max(p.Grid.End(), r.req.End) > maxEngineTime {
+		return &promql.Result{Err: fault.Invalid("this expression can be evaluated only between the years 1678 and 2262")}
+	}
 	series := make([][]storage.Series, len(p.answers))
 	p.raw = newRawStorage(r)
 	for i := range p.answers {
@@ -184,6 +193,9 @@ func (r *run) prometheus(ctx context.Context, p *pass) *promql.Result {
 			series[i][j] = promql.NewStorageSeries(withStaleMarkers(s, use))
 		}
 	}
+	if err := r.chargeEngine(p); err != nil {
+		return &promql.Result{Err: err}
+	}
 	opts := promql.NewPrometheusQueryOpts(false, time.Duration(r.req.Lookback)*time.Millisecond, nil)
 	query, err := r.e.promql.NewInstantQuery(ctx, p.raw.queryable(), opts, "0", time.UnixMilli(p.Grid.Start))
 	if err != nil {
@@ -192,8 +204,21 @@ func (r *run) prometheus(ctx context.Context, p *pass) *promql.Result {
 	// The query is never closed, since that would recycle the result's memory.
 	stmt := query.Statement().(*parser.EvalStmt)
 	end := r.req.End - (r.want.End() - p.Grid.End())
-	stmt.Expr, stmt.End, stmt.Interval = interruptible(ctx, r.q.Bind(series)), time.UnixMilli(end), time.Duration(r.req.Step)*time.Millisecond
+	stmt.Expr, stmt.End, stmt.Interval = interruptible(ctx, countingValues(r.q.Bind(series), r.memory.charge)), time.UnixMilli(end), time.Duration(r.req.Step)*time.Millisecond
 	return query.Exec(ctx)
+}
+
+// chargeEngine counts the points that the engine will make of raw samples and in subqueries, which no leaf has. That is a
+// guess, so it only makes the query take turns with others. The engine has its own limit for one query.
+func (r *run) chargeEngine(p *pass) error {
+	steps := int64(max(r.q.SubquerySteps(p.Grid), p.Grid.N))
+	points := steps
+	for i := range p.answers {
+		if r.reads[i].Leaf.Op == leaf.Samples {
+			points += steps * int64(p.answers[i].Result.Len())
+		}
+	}
+	return r.memory.charge(int(min(points*pointBytes, max(r.memory.limit()-r.memory.bytes, 0)/2)))
 }
 
 // withStaleMarkers ends each run of s's points with a stale marker, so that the engine does not look back over a gap.

@@ -14,7 +14,6 @@ import (
 	"github.com/prometheus/prometheus/promql"
 	"github.com/prometheus/prometheus/promql/parser"
 
-	"golang.org/x/sync/semaphore"
 	"golang.org/x/time/rate"
 
 	"harborline.example/tidemark/internal/cluster"
@@ -24,6 +23,7 @@ import (
 	"harborline.example/tidemark/internal/read/gateway/cache"
 	"harborline.example/tidemark/internal/read/gateway/exchange"
 	"harborline.example/tidemark/internal/read/gateway/gather"
+	"harborline.example/tidemark/internal/read/gateway/outlet"
 	"harborline.example/tidemark/internal/read/gateway/timing"
 	"harborline.example/tidemark/internal/read/shared/split"
 	"harborline.example/tidemark/internal/sched"
@@ -124,7 +124,7 @@ func New(cfg Config) *Engine {
 		leastExchanged: leastExchanged,
 		admission:      sched.NewAdmission(cmp.Or(cfg.Cores, sched.Process()), int(cfg.Memory/openBytes), cfg.Now),
 		looks:          rate.NewLimiter(maxLooks, maxLooks),
-		large:          largeQueue{turns: sched.New(largeTurns), unsent: semaphore.NewWeighted(cfg.Memory / 8)},
+		large:          largeQueue{turns: sched.New(largeTurns), unsent: outlet.NewPool(cfg.Memory / 8)},
 		widest:         math.MaxInt,
 		leastGain:      secondRoundCost,
 		promql: promql.NewEngine(promql.EngineOpts{
@@ -179,13 +179,15 @@ func (e *Engine) Query(ctx context.Context, req Request) (*Result, error) {
 		return nil, err
 	}
 	if timing.Of(ctx).Lap(timing.Parse); len(q.Parameters) > 0 {
-		if res, err := e.answerSettled(ctx, q, &req); res != nil || err != nil {
-			return res, err
+		if res, err := e.answerSettled(ctx, q, &req); err != nil {
+			return nil, err
+		} else if res != nil {
+			return res, e.holdAnswer(ctx, req, res)
 		}
 	}
 	dashboard := req.Dashboard
 	req.Dashboard = ""
-	r := run{e: e, q: q, req: req, memory: account{e: e}, dashboard: dashboard}
+	r := run{e: e, q: q, req: req, memory: account{e: e}, dashboard: dashboard, arrived: time.Now()}
 	out, err := r.answer(ctx)
 	if out != nil {
 		q = out.q

@@ -14,6 +14,7 @@ import (
 	"harborline.example/tidemark/internal/cluster"
 	"harborline.example/tidemark/internal/plan/demand"
 	"harborline.example/tidemark/internal/read/gateway/gather"
+	"harborline.example/tidemark/internal/read/gateway/outlet"
 	"harborline.example/tidemark/internal/read/shared/fan"
 	"harborline.example/tidemark/internal/read/shared/leaf"
 	"harborline.example/tidemark/internal/read/shared/shardapi"
@@ -93,11 +94,12 @@ func (e *Engine) lookup(ctx context.Context, kind shardapi.LookupKind, name stri
 	}
 	defer func(began time.Time) { ticket.Done(time.Since(began)) }(time.Now()) // Its nodes do not tell their work.
 	memory := account{e: e}
-	defer memory.release()
 	replies, err := e.gatherer.Lookup(ctx, req, memory.charge)
 	if err != nil {
+		memory.release()
 		return nil, err
 	}
+	outlet.Of(ctx).After(memory.release)
 	return replies, nil
 }
 

@@ -47,7 +47,9 @@ func (r *run) answer(ctx context.Context) (*outcome, error) {
 	out, shared, err := r.e.rounds[xxhash.Sum64String(r.req.Query)%uint64(len(r.e.rounds))].Do(ctx, r.req, r.attempts)
 	if shared {
 		timing.Of(ctx).Lap(timing.Queue)
-		r.e.sharedRounds.Inc()
+		if r.e.sharedRounds.Inc(); err == nil {
+			err = r.e.holdAnswer(ctx, r.req, &out.Result)
+		}
 	}
 	if err != nil && errors.Is(context.Cause(ctx), sched.ErrOverdue) {
 		r.e.shed.WithLabelValues(r.ticket.Class.String()).Inc()
@@ -70,7 +72,7 @@ func (r *run) attempts(ctx context.Context) (*outcome, error) {
 	for {
 		out, err := r.answerOnce(attempt)
 		if err == nil {
-			return out, r.holdAnswer(ctx, out)
+			return out, r.e.holdAnswer(ctx, r.req, &out.Result)
 		}
 		if errors.Is(context.Cause(attempt), overtaken) {
 			attempt, err = ctx, overtaken
@@ -91,6 +93,9 @@ func (r *run) revise(ctx context.Context, cause error) (err error) {
 	case errors.Is(cause, wrongSplit) && r.q.mode != split.Cautious:
 		r.q.refuted.Store(r.e.cfg.Now().UnixMilli())
 		if r.q, err = r.e.split(r.req, r.q.mode+1); err != nil {
+			return err
+		}
+		if err = r.q.check(r.req); err != nil {
 			return err
 		}
 	case errors.Is(cause, tooWide) || r.mayFitInTurns(cause) && !r.memory.inTurn:

@@ -5,10 +5,11 @@ import (
 	"sync"
 
 	"github.com/prometheus/prometheus/promql"
-	"golang.org/x/sync/semaphore"
+	"github.com/prometheus/prometheus/promql/parser"
 
 	"harborline.example/tidemark/internal/fault"
 	"harborline.example/tidemark/internal/read/gateway/cache"
+	"harborline.example/tidemark/internal/read/gateway/outlet"
 	"harborline.example/tidemark/internal/sched"
 )
 
@@ -55,28 +56,42 @@ func (a *account) release() {
 // largeQueue is where queries wait that did not fit in memory, alone or beside others. They hold none while they wait,
 // except for what they have of their answers.
 type largeQueue struct {
-	turns  *sched.Cores        // one for each slice that is being evaluated
-	unsent *semaphore.Weighted // bytes of large answers that are on their way to clients
-	loads  sync.Map            // from a cache.Key to a channel that is closed when its load ends
+	turns  *sched.Cores // one for each slice that is being evaluated
+	unsent *outlet.Pool // large answers that are on their way to clients
+	loads  sync.Map     // from a cache.Key to a channel that is closed when its load ends
 }
 
-// holdAnswer counts a large answer until ctx ends. If clients are slow, it waits for room in a turn, and so holds up the large queries behind it.
-func (r *run) holdAnswer(ctx context.Context, out *outcome) error {
-	m, _ := out.Value.(promql.Matrix)
-	if !r.req.Streamed || int64(len(m)*r.want.N*pointBytes) <= r.memory.limit()/256 {
+// holdAnswer counts a large answer until its client has it. If clients are slow, it waits for room in a turn, and so holds up
+// the large queries behind it.
+func (e *Engine) holdAnswer(ctx context.Context, req Request, res *Result) error {
+	client := outlet.Of(ctx)
+	if !req.Streamed || client == nil {
 		return nil
 	}
-	unsent, bytes := r.e.large.unsent, min(int64(answerBytes(m)), r.memory.limit()/2)
-	if !unsent.TryAcquire(bytes) {
-		turn := r.e.large.turns.Begin(sched.Established) // It has all its memory already.
-		defer turn.End()
-		_ = turn.Wait(ctx) // It fails only with ctx, as the next does then.
-		if err := unsent.Acquire(ctx, bytes); err != nil {
-			return err
+	bytes := int64(valueBytes(res.Value))
+	if bytes <= e.cfg.Memory/1024 || e.large.unsent.TryHold(client, res, bytes) {
+		return nil
+	}
+	turn := e.large.turns.Begin(sched.Established) // It has all its memory already.
+	defer turn.End()
+	_ = turn.Wait(ctx) // It fails only with ctx, as the next does then.
+	return e.large.unsent.Hold(ctx, client, res, bytes)
+}
+
+func valueBytes(v parser.Value) (bytes int) {
+	switch v := v.(type) {
+	case promql.Matrix:
+		return answerBytes(v)
+	case cache.View: // It keeps its entry, which the cache may drop.
+		return v.Len() * v.Steps() * 8
+	case promql.Vector:
+		for _, s := range v {
+			if bytes += 64 + int(s.Metric.ByteSize()); s.H != nil {
+				bytes += s.H.Size()
+			}
 		}
 	}
-	context.AfterFunc(ctx, func() { unsent.Release(bytes) })
-	return nil
+	return bytes
 }
 
 // load waits until no other query is filling a cache entry, since that will leave little to do. Unless it fails, the

@@ -29,6 +29,7 @@ type run struct {
 	req    Request
 	memory account
 
+	arrived   time.Time
 	dashboard string
 	ticket    sched.Ticket
 	worked    time.Duration // by the busiest node of each round

@@ -24,7 +24,7 @@ type Request struct {
 	Dashboard        string // Who asked, for the planner's reports. May be empty.
 	TakesView        bool   // The result may be a cache.View in the place of a promql.Matrix.
 	Rule             bool   // It is an alert or a recording rule.
-	// Streamed says that the caller is sending the answer until its context ends, so it counts as memory in use that long.
+	// Streamed says that the answer goes to the context's outlet.Client, and counts as memory in use until that ends.
 	Streamed bool
 
 	delegated bool      // It comes from another gateway.

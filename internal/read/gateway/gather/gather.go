@@ -54,6 +54,8 @@ type Config struct {
 
 // Gatherer reads from shards and remembers how their nodes have behaved.
 type Gatherer struct {
+	gaveUp sync.Map // from a cluster.ShardID to when a round last ran out of patience with it
+
 	cfg    Config
 	epoch  time.Time // of the monotonic clock
 	routes atomic.Pointer[routes]

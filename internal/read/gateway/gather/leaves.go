@@ -36,6 +36,8 @@ type Query struct {
 	// Room, if set, is about how much Charge allows. Large replies are then charged before they are fetched.
 	Room  int
 	Class sched.Class
+	// Waited is how long ago the query arrived.
+	Waited time.Duration
 	// Fetched, if set, grows by the bytes of the large replies that are asked for, even if the query fails.
 	Fetched *int64
 	// OnWide, if set, is called on the caller's goroutine whenever an exact read begins that may be large.
@@ -128,7 +130,7 @@ func (g *Gatherer) Leaves(ctx context.Context, m *cluster.Map, p *plan.Plan, q Q
 }
 
 func (g *Gatherer) newLeaves(m *cluster.Map, q Query) *leaves {
-	l := &leaves{g: g, m: m, q: q, answers: make([]Answer, len(q.Reads)), reads: make([]leafRead, len(q.Reads))}
+	l := &leaves{g: g, m: m, q: q, arrived: max(g.now()-q.Waited, 1), answers: make([]Answer, len(q.Reads)), reads: make([]leafRead, len(q.Reads))}
 	for i, rd := range q.Reads {
 		l.reads[i].candidates, l.reads[i].kept = rd.Candidates[:min(len(rd.Candidates), maxCandidates)], rd.Kept
 		l.seed ^= xxhash.Sum64String(rd.Leaf.Key())
@@ -147,7 +149,7 @@ func (l *leaves) startAll() (jobs []*job) {
 func (l *leaves) run(ctx context.Context, jobs []*job) (err error) {
 	for {
 		if len(jobs) > 0 {
-			r := round{g: l.g, method: shardapi.ReadMethod, proto: l, seed: l.seed, jobs: jobs}
+			r := round{g: l.g, method: shardapi.ReadMethod, proto: l, seed: l.seed, jobs: jobs, arrived: l.arrived}
 			if r.offers.transfer = l.g.link.Begin(l.q.Class); l.q.Room > 0 {
 				r.offers.charge, r.offers.room = l.q.Charge, l.q.Room
 			}
@@ -183,6 +185,7 @@ type leaves struct {
 	answers []Answer
 	reads   []leafRead
 	seed    uint64
+	arrived time.Duration
 	forView bool // it is a shared round, which reads nothing but its summary
 
 	news      *newsCall // under way

@@ -92,8 +92,9 @@ type round struct {
 	stuckAt        time.Duration // since when some shard has had no replica to ask, or 0
 	retryAt        time.Duration
 
-	began time.Duration
-	timed timing.Round
+	arrived time.Duration // its query, or 0 if that is not known
+	began   time.Duration
+	timed   timing.Round
 }
 
 func (r *round) run(ctx context.Context) error {
@@ -160,6 +161,7 @@ func (r *round) dispatch() error {
 	p := picker{g: r.g, now: r.g.now()}
 	var choices []choice
 	var stuck error
+	var stuckOn cluster.ShardID
 	for n := 0; n < len(r.jobs); n++ { // Giving up adds jobs.
 		j, first := r.jobs[n], len(choices)
 		if r.sent == 0 {
@@ -182,12 +184,12 @@ func (r *round) dispatch() error {
 					r.jobs = append(r.jobs, next)
 				}
 			case stuck == nil:
-				stuck = unavailable(j.shards[i], why)
+				stuck, stuckOn = unavailable(j.shards[i], why), j.shards[i]
 			}
 		}
 	}
 	r.send(p.routes, choices)
-	return r.waitOut(stuck, p.now)
+	return r.waitOut(stuck, stuckOn, p.now)
 }
 
 func unavailable(shard cluster.ShardID, why outcome) error {
@@ -197,15 +199,20 @@ func unavailable(shard cluster.ShardID, why outcome) error {
 	return fmt.Errorf("no replica of shard %d is in sync and holds a read lease", shard)
 }
 
-// waitOut keeps trying a shard that has no replica to ask, until patience runs out.
-func (r *round) waitOut(stuck error, now time.Duration) error {
+// waitOut keeps trying a shard that has no replica to ask, until patience runs out. If it has run out for another query
+// since this one arrived, which may have been waiting behind that, it counts from the arrival.
+func (r *round) waitOut(stuck error, shard cluster.ShardID, now time.Duration) error {
 	switch {
 	case stuck == nil:
 	case r.stuckAt == 0:
 		r.stuckAt, r.retryAt = now, now+retryPause/4
+		if at, ok := r.g.gaveUp.Load(shard); ok && r.arrived != 0 && at.(time.Duration) >= r.arrived {
+			r.stuckAt = r.arrived
+		}
 		r.g.retries.Inc()
 		r.g.cfg.Source.Refresh()
 	case now-r.stuckAt >= r.g.cfg.Patience:
+		r.g.gaveUp.Store(shard, now)
 		return fault.Refused("%w, and an answer without it would be partial", stuck)
 	case r.retryAt == 0:
 		r.retryAt = now + min(retryPause+(now-r.stuckAt)/8, 5*retryPause)

@@ -120,6 +120,17 @@ func (w *Window) Patched() bool { return w != nil && w.patched }
 // Len returns the number of groups, some of which may have no value.
 func (w *Window) Len() int { return w.groups }
 
+// Names returns a series with no points for each group.
+func (w *Window) Names() promql.Matrix {
+	w.dir.mu.RLock()
+	defer w.dir.mu.RUnlock()
+	m := make(promql.Matrix, w.groups)
+	for i := range m {
+		m[i].Metric = w.dir.labels[i]
+	}
+	return m
+}
+
 // Bytes estimates the memory that w holds. w may be nil.
 func (w *Window) Bytes() int {
 	if w == nil {

@@ -25,7 +25,7 @@ func (s *splitter) overSubquery(name string, params []float64, i int, sub *parse
 	// rate and increase doubt a name, and predict_linear counts from a time, that the shards would get wrong.
 	ok = ok && name != "rate" && name != "increase" && (name != "predict_linear" || within.offset == 0) &&
 		!ch.nested && ch.offset == 0 && ch.at == nil && within.at == nil &&
-		sub.Range <= maxNestedRange && within.span >= 1 && within.step >= 1 && within.span/within.step <= leaf.MaxNestedSteps
+		sub.Range <= maxNestedRange && sub.Range%time.Millisecond == 0 && within.span >= 1 && within.step >= 1 && within.span/within.step <= leaf.MaxNestedSteps
 	every := model.Duration(time.Duration(within.step) * time.Millisecond)
 	ch.Series = callText(name, params, i, ch.operand()+"["+model.Duration(sub.Range).String()+":"+every.String()+"]")
 	ch.Reach, ch.offset, ch.DropName = ch.Reach+within.span, within.offset, ch.DropName || !keepsName(name)

@@ -157,7 +157,8 @@ func (s *splitter) window(n *parser.Call, in *scope) (chain, bool) {
 	if sub, ok := n.Args[i].(*parser.SubqueryExpr); ok {
 		return s.overSubquery(name, params, i, sub, in)
 	}
-	if !isSelector || ms.Range.Milliseconds() < 1 {
+	// The engine selects by whole milliseconds but divides by the exact length, and a leaf has only the former.
+	if !isSelector || ms.Range.Milliseconds() < 1 || ms.Range%time.Millisecond != 0 {
 		return chain{}, false
 	}
 	ch, ok := s.selector(ms.VectorSelector.(*parser.VectorSelector), in)

@@ -98,6 +98,9 @@ func (m Mode) Split(p parser.Parser, text string, t Times) (*Query, error) {
 	if expr, err = promql.PreprocessExpr(expr, time.UnixMilli(t.Start), time.UnixMilli(t.End), step); err != nil {
 		return nil, fault.Invalid("%w", err)
 	}
+	if hasTinyStep(expr) {
+		return nil, fault.Limit("the smallest step of a subquery is one millisecond")
+	}
 	q.HasSubquery, q.FromStart = subqueryUse(expr)
 	q.FromStart, q.Ordered = q.FromStart || freezesParameter(expr), usesOrder(expr)
 	s := splitter{q: q, lookback: t.Lookback, mode: m, known: map[string]int{}}
@@ -230,6 +233,15 @@ func subqueryUse(expr parser.Expr) (has, inGaps bool) {
 		return nil
 	})
 	return has, inGaps
+}
+
+func hasTinyStep(expr parser.Expr) (has bool) {
+	parser.Inspect(expr, func(node parser.Node, _ []parser.Node) error {
+		sub, ok := node.(*parser.SubqueryExpr)
+		has = has || ok && sub.Step != 0 && sub.Step < time.Millisecond
+		return nil
+	})
+	return has
 }
 
 func usesContext(e parser.Expr) bool {

@@ -1,0 +1,171 @@
+// Package outlet accounts for answers on their way to clients, which may read slowly or not at all.
+package outlet
+
+import (
+	"context"
+	"sync"
+	"time"
+
+	"golang.org/x/sync/semaphore"
+)
+
+// stalledAfter is how long one part of an answer may take a client, while other answers wait for its room.
+const stalledAfter = 2 * time.Second
+
+// A Client is the receiver of one answer.
+type Client struct {
+	sending context.Context // ends when the answer is no longer held, which may be after the query's timeout
+	end     context.CancelFunc
+
+	mu      sync.Mutex
+	cutOff  func() // nil once it has ended
+	blocked time.Time
+}
+
+type key struct{}
+
+// Begin returns a context that has a Client. cutOff makes its writes fail, and is never called after End.
+func Begin(ctx context.Context, cutOff func()) (context.Context, *Client) {
+	c := &Client{cutOff: cutOff}
+	c.sending, c.end = context.WithCancel(context.Background())
+	return context.WithValue(ctx, key{}, c), c
+}
+
+// Of returns the Client of ctx, or nil.
+func Of(ctx context.Context) *Client {
+	c, _ := ctx.Value(key{}).(*Client)
+	return c
+}
+
+// End says that the answer has been sent, or never will be.
+func (c *Client) End() {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	c.cutOff = nil
+	c.end()
+}
+
+// After calls release once the client has ended, or at once if c is nil.
+func (c *Client) After(release func()) {
+	if c == nil {
+		release()
+		return
+	}
+	context.AfterFunc(c.sending, release)
+}
+
+// Write calls write, which sends one part of the answer. c may be nil.
+func (c *Client) Write(write func()) {
+	if c != nil {
+		c.setBlocked(time.Now())
+		defer c.setBlocked(time.Time{})
+	}
+	write()
+}
+
+func (c *Client) setBlocked(since time.Time) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	c.blocked = since
+}
+
+func (c *Client) cutIfStalled() {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if c.cutOff != nil && !c.blocked.IsZero() && time.Since(c.blocked) >= stalledAfter {
+		c.cutOff()
+	}
+}
+
+// A Pool bounds the large answers that are being sent. The smaller ones have a quarter more, so that they pass the largest.
+type Pool struct {
+	size        int64
+	room, spare *semaphore.Weighted
+
+	mu   sync.Mutex
+	held map[any]*hold
+}
+
+type hold struct {
+	from    *semaphore.Weighted
+	bytes   int64
+	clients map[*Client]bool
+}
+
+// NewPool returns a Pool of so many bytes. A larger answer takes all of it.
+func NewPool(size int64) *Pool {
+	return &Pool{size: size, room: semaphore.NewWeighted(size), spare: semaphore.NewWeighted(size / 4), held: map[any]*hold{}}
+}
+
+// TryHold counts an answer until c ends, or returns false if there is no room. One that several clients get counts once.
+func (p *Pool) TryHold(c *Client, answer any, bytes int64) bool {
+	bytes = min(bytes, p.size)
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	switch {
+	case p.held[answer] != nil:
+	case p.room.TryAcquire(bytes):
+		p.held[answer] = &hold{p.room, bytes, map[*Client]bool{}}
+	case bytes <= p.size/16 && p.spare.TryAcquire(bytes):
+		p.held[answer] = &hold{p.spare, bytes, map[*Client]bool{}}
+	default:
+		return false
+	}
+	p.joinLocked(c, answer)
+	return true
+}
+
+// Hold is TryHold, but waits for room. Meanwhile it cuts off the clients that have stopped reading.
+func (p *Pool) Hold(ctx context.Context, c *Client, answer any, bytes int64) error {
+	bytes = min(bytes, p.size)
+	waiting, stop := context.WithCancel(ctx)
+	defer stop()
+	go p.cutStalled(waiting)
+	if err := p.room.Acquire(ctx, bytes); err != nil {
+		return err
+	}
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	if p.held[answer] == nil {
+		p.held[answer] = &hold{p.room, bytes, map[*Client]bool{}}
+	} else {
+		p.room.Release(bytes)
+	}
+	p.joinLocked(c, answer)
+	return nil
+}
+
+func (p *Pool) joinLocked(c *Client, answer any) {
+	h := p.held[answer]
+	if h.clients[c] {
+		return
+	}
+	h.clients[c] = true
+	c.After(func() {
+		p.mu.Lock()
+		defer p.mu.Unlock()
+		if delete(h.clients, c); len(h.clients) == 0 {
+			delete(p.held, answer)
+			h.from.Release(h.bytes)
+		}
+	})
+}
+
+func (p *Pool) cutStalled(ctx context.Context) {
+	tick := time.NewTicker(stalledAfter / 8)
+	defer tick.Stop()
+	for {
+		select {
+		case <-ctx.Done():
+			return
+		case <-tick.C:
+		}
+		p.mu.Lock()
+		for _, h := range p.held {
+			for c := range h.clients {
+				c.cutIfStalled()
+			}
+		}
+		p.mu.Unlock()
+	}
+}
