@@ -92,8 +92,8 @@ func (to *pairTarget) putHistory(list []offered, res *batch.Result) {
 	for i, s := range list {
 		if covered != nil && covered[i] {
 			s.as.Cause = batch.Standby
-		} else {
-			s.as.Cause = to.Put(s.Sample)
+		} else if s.as.Cause = to.Put(s.Sample); s.as.Cause == batch.Conflict && s.named {
+			s.as.Cause = batch.Standby // replicas evaluate a rule at the same times
 		}
 		if s.as.Cause != 0 {
 			res.Rejects = append(res.Rejects, s.as)
