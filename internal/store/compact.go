@@ -127,3 +127,10 @@ func (sh *Shard) replace(old []*file, path string, merged *file) error {
 	}
 	return err
 }
+
+// DurableFloor returns the floor of the published checkpoint, by which files are deleted.
+func (sh *Shard) DurableFloor() int64 {
+	sh.mu.RLock()
+	defer sh.mu.RUnlock()
+	return sh.published.floor
+}

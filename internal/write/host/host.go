@@ -58,8 +58,9 @@ type Config struct {
 	// writes are refused.
 	CheckpointEvery time.Duration
 	MaxLogBytes     int64
-	Sync            func(*os.File) error // makes the log durable; default fdatasync
-	Clock           func() time.Duration // of leases, for tests
+	Sync            func(*os.File) error            // makes the log durable; default fdatasync
+	Space           func(dir string) (Space, error) // of the disk, for tests
+	Clock           func() time.Duration            // of leases, for tests
 
 	Logger     *slog.Logger
 	Registerer prometheus.Registerer
@@ -73,6 +74,7 @@ type Host struct {
 	salt     uint32        // keeps the replicas of a shard from checkpointing together
 	metrics  *metrics
 	limit    logLimit
+	room     room
 	series   seriesLimit
 	slots    slots
 	exports  exports
@@ -109,6 +111,9 @@ func Start(cfg Config) (*Host, error) {
 	cfg.Logger = cmp.Or(cfg.Logger, slog.New(slog.DiscardHandler))
 	cfg.CheckpointEvery = cmp.Or(cfg.CheckpointEvery, 10*time.Minute)
 	cfg.MaxLogBytes = cmp.Or(cfg.MaxLogBytes, DefaultMaxLogBytes)
+	if cfg.Space == nil {
+		cfg.Space = spaceOf
+	}
 	if cfg.Clock == nil {
 		cfg.Clock = uptime
 	}
@@ -138,6 +143,7 @@ func Start(cfg Config) (*Host, error) {
 
 	h.gatherer.submit, h.gatherer.remind = h.submit, h.reminder.set
 	cfg.Server.Receive(frameMethod, h.receive)
+	cfg.Server.Receive(shortMethod, func(id []byte) { h.room.noteShort(cluster.ID(id), h.now()) })
 	for _, m := range []rpc.Method{batch.WriteMethod, batch.PhasedMethod} {
 		cfg.Server.Accept(m, func(req []byte, answer func([]byte, error)) { h.write(req, m == batch.PhasedMethod, answer) })
 	}

@@ -23,7 +23,7 @@ func (h *Host) recover() ([]replica.Found, error) {
 		return nil, err
 	}
 	h.log, err = wal.Open(h.cfg.Dir, wal.Options{
-		SegmentBytes: min(h.cfg.MaxLogBytes, DefaultMaxLogBytes) / 32, Sync: h.cfg.Sync,
+		SegmentBytes: h.segmentBytes(), Sync: h.cfg.Sync,
 		Visit: func(r *wal.Record) bool {
 			if byID[r.Shard] == nil {
 				byID[r.Shard] = &replica.Found{Shard: r.Shard}

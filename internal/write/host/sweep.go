@@ -69,6 +69,13 @@ func (s *sweeper) due(sh *store.Shard, floor int64, cluttered bool, now, every t
 	return &u
 }
 
+// hurry makes the floor due, unless an entry was only just offered.
+func (s *sweeper) hurry(now, every time.Duration) {
+	if now-s.loggedAt >= minSweepEvery {
+		s.flooredAt = now - every
+	}
+}
+
 // sweep logs the upkeep that is due in the shards that this node leads.
 func (h *Host) sweep() {
 	m := h.cfg.Control.Map()
@@ -85,6 +92,9 @@ func (h *Host) sweep() {
 	now, cluttered := h.now(), h.series.cluttered.Load()
 	for _, s := range h.led() {
 		if sh := s.held.Load(); sh != nil && s.sweeper.watching {
+			if m.Floor > sh.Floor() && h.cramped(s.id) {
+				s.sweeper.hurry(now, every)
+			}
 			if u := s.sweeper.due(sh, m.Floor, cluttered, now, every, s.phase()); u != nil {
 				entries = append(entries, batch.Entry{Shard: s.id, Data: u.Append(nil)})
 			}

@@ -24,6 +24,9 @@ func (h *Host) Troubles() (troubles []string) {
 	if f := h.diskFailure.Load(); f != nil && h.now() < f.until {
 		troubles = append(troubles, fmt.Sprintf("it cannot write to its disk, and will go on by itself once it can: %v", f.err))
 	}
+	if !h.room.suffices(h.cfg.ID) {
+		troubles = append(troubles, "its disk is nearly full, and a shard with fewer than two other copies takes no samples; `tidemark retention` or `tidemark delete` makes room")
+	}
 	var census replica.Census
 	h.step(func(n *replica.Node) { census = n.Census() })
 	if census.Stranded > 0 {

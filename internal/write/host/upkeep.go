@@ -41,7 +41,7 @@ func (h *Host) runUpkeep() {
 			reportAt, behind = h.now()+reportEvery, h.reportBehind(behind)
 			h.pruneCopies()
 		}
-		h.limit.follow(h.cfg.Store.Stats().Series, h.log.Size(), h.cfg.MaxLogBytes)
+		h.followRoom()
 		h.series.tick()
 		h.startCheckpoints()
 		h.trimLog()
@@ -74,6 +74,8 @@ func (h *Host) checkpointDue(s *slot, b wal.Backlog) bool {
 		return true
 	case sh == nil:
 		return false
+	case !h.room.suffices(h.cfg.ID) && sh.Floor() > sh.DurableFloor(): // which may let files go
+		return true
 	case float64(now-s.cleanAt) >= share*float64(period/5):
 		if u := sh.Usage(); u.Unflushed >= max(u.Series*ampleBytes, 4*worthCheckpoint) {
 			return true

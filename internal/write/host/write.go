@@ -141,6 +141,8 @@ func (h *Host) vet(e batch.Entry, w *pending, logFull bool) (data []byte) {
 		w.cause = fmt.Sprintf("malformed entry: %v", err)
 	case batch.PrimaryOnly(e.Data):
 		w.cause = "only a shard's primary may stamp an entry or move its retention floor"
+	case h.cramped(e.Shard) && hasSamples(e.Data):
+		w.cause = noRoom
 	case logFull:
 		w.cause = fmt.Sprintf("node %s is behind with its checkpoints; retry shortly", h.cfg.ID)
 	default:

@@ -1,0 +1,130 @@
+package host
+
+import (
+	"maps"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"syscall"
+	"time"
+
+	"harborline.example/tidemark/internal/cluster"
+	"harborline.example/tidemark/internal/rpc"
+	"harborline.example/tidemark/internal/write/batch"
+)
+
+// shortMethod tells a peer that the node whose id it carries is short of room.
+var shortMethod = rpc.Method{Name: "replica.short", Lane: rpc.Write}
+
+const (
+	// A sixteenth of the disk, up to maxReserve, is kept for what a checkpoint writes besides samples, and for writes under way.
+	reserveShare, maxReserve = 16, 256 << 20
+	// shortFor is how long a node's word that it is short of room holds. It says so every second.
+	shortFor = 3 * time.Second
+
+	noRoom = "the disks of this shard's nodes are nearly full; it takes samples again once some expire or are deleted"
+)
+
+// Space is a disk's size and what is free on it, in bytes.
+type Space struct{ Size, Free int64 }
+
+func spaceOf(dir string) (Space, error) {
+	var disk syscall.Statfs_t
+	err := syscall.Statfs(dir, &disk)
+	return Space{Size: int64(disk.Blocks * uint64(disk.Bsize)), Free: int64(disk.Bavail * uint64(disk.Bsize))}, err
+}
+
+// room keeps samples from filling the disks that a shard needs. Freeing space takes space: the floor is logged, and a file
+// goes only after a checkpoint. So the log shrinks with the free space, a node is short of room when a checkpoint of its
+// whole log only just fits, and a shard takes no samples unless enough of its members are not.
+type room struct {
+	anyShort atomic.Bool // spares writes the lock
+
+	mu    sync.Mutex
+	short map[cluster.ID]time.Duration // until when
+}
+
+func (r *room) noteShort(id cluster.ID, now time.Duration) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	if r.short == nil {
+		r.short = map[cluster.ID]time.Duration{}
+	}
+	r.short[id] = now + shortFor
+	r.anyShort.Store(true)
+}
+
+func (r *room) expire(now time.Duration) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	maps.DeleteFunc(r.short, func(_ cluster.ID, until time.Duration) bool { return until <= now })
+	r.anyShort.Store(len(r.short) > 0)
+}
+
+// suffices reports whether enough of a view's members have room to commit by themselves.
+func (r *room) suffices(members ...cluster.ID) bool {
+	if !r.anyShort.Load() {
+		return true
+	}
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	roomy := 0
+	for _, id := range members {
+		if _, short := r.short[id]; !short {
+			roomy++
+		}
+	}
+	return roomy >= min(len(members), 2)
+}
+
+// cramped reports whether a shard takes no samples for want of room.
+func (h *Host) cramped(id cluster.ShardID) bool {
+	if !h.room.anyShort.Load() {
+		return false
+	}
+	m := h.cfg.Control.Map()
+	return m != nil && int(id) < len(m.Shards) && !h.room.suffices(m.Shards[id].View.InSync...)
+}
+
+// hasSamples is for a checked entry.
+func hasSamples(entry []byte) bool {
+	var b batch.Batch
+	return b.Decode(entry) == nil && len(b.Floats)+len(b.Histograms) > 0
+}
+
+// followRoom sets the log's limit for the live series and for the disk, and tells the peers if that is short of room.
+func (h *Host) followRoom() {
+	most, size := h.cfg.MaxLogBytes, h.log.Size()
+	if disk, err := h.cfg.Space(h.cfg.Dir); err != nil {
+		h.noteDiskFailure(err, time.Second)
+	} else {
+		spare := disk.Free - min(disk.Size/reserveShare, maxReserve)
+		if most = min(most, max((spare+size)/4, h.segmentBytes())); spare < size {
+			h.room.noteShort(h.cfg.ID, h.now())
+			h.metrics.diskErrors.Inc() // so that the alert for a full disk fires
+			h.tellShort()
+		}
+	}
+	h.room.expire(h.now())
+	h.limit.follow(h.cfg.Store.Stats().Series, size, most)
+}
+
+func (h *Host) tellShort() {
+	m := h.cfg.Control.Map()
+	if m == nil {
+		return
+	}
+	told := map[cluster.ID]bool{h.cfg.ID: true}
+	for i := range m.Shards {
+		members := m.Shards[i].View.InSync
+		for _, id := range members {
+			if !told[id] && slices.Contains(members, h.cfg.ID) {
+				told[id] = true
+				h.cfg.Pool.Send(m.Members[id].Address, shortMethod, []byte(h.cfg.ID))
+			}
+		}
+	}
+}
+
+// segmentBytes is the size of the log's files. The log cannot be trimmed to less than one.
+func (h *Host) segmentBytes() int64 { return min(h.cfg.MaxLogBytes, DefaultMaxLogBytes) / 32 }

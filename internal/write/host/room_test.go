@@ -1,0 +1,80 @@
+package host
+
+import (
+	"path/filepath"
+	"slices"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"harborline.example/tidemark/internal/cluster"
+	"harborline.example/tidemark/internal/write/batch"
+)
+
+// sampleFiles returns how many files of samples a node has.
+func (r *rig) sampleFiles(i int) int {
+	files, err := filepath.Glob(filepath.Join(r.nodes[i].dir, "store", "*", "*.seg"))
+	require.NoError(r.tb, err)
+	return len(files)
+}
+
+// fileAll checkpoints shard 0 on every node.
+func (r *rig) fileAll() {
+	for i := range r.nodes {
+		s := r.host(i).slots.get(0)
+		r.eventually("the shard is in files", func() bool {
+			s.checkpointing.Lock()
+			defer s.checkpointing.Unlock()
+			return r.host(i).checkpointLocked(s) == nil || r.sampleFiles(i) > 0
+		})
+	}
+}
+
+// expireAll puts the floor past every sample so far, with a retention for which sweeps are five minutes apart.
+func (r *rig) expireAll() {
+	r.clock += 1000
+	r.control.edit(func(m *cluster.Map) { m.Clock, m.Floor = r.clock+(24*time.Hour).Milliseconds(), r.clock })
+}
+
+func TestFullDisksTakeNoSamplesAndStillExpireTheOldOnes(t *testing.T) {
+	t.Parallel()
+	var full atomic.Int32 // how many of the nodes' disks are
+	r := newRig(t, 3, 1, func(cfg *Config) {
+		cfg.Space = func(string) (Space, error) {
+			if int32(cfg.ID[1]-'0') >= 3-full.Load() {
+				return Space{Size: 1 << 30, Free: 1 << 20}, nil
+			}
+			return Space{Size: 1 << 30, Free: 1 << 29}, nil
+		}
+	})
+	r.control.edit(func(m *cluster.Map) { m.Clock, m.Floor = (24 * time.Hour).Milliseconds(), 0 })
+	r.write()
+	r.heal()
+	r.eventually("the first floor is logged", func() bool { return r.host(0).Held(0).Floor() == 0 })
+	r.fileAll()
+
+	full.Store(1)
+	r.eventually("the primary knows of one full disk", r.host(0).room.anyShort.Load)
+	require.NotEmpty(t, r.host(2).Troubles())
+	r.write()
+
+	full.Store(2) // both backups'
+	r.eventually("samples are refused", func() bool { return r.send(batch.Frame{{Data: sampleEntry("other", 1)}})[0].Cause == noRoom })
+	full.Store(3)
+	r.expireAll()
+	r.eventually("the expired files have gone", func() bool {
+		return !slices.ContainsFunc([]int{0, 1, 2}, func(i int) bool { return r.sampleFiles(i) > 0 })
+	})
+	full.Store(0)
+	r.write()
+}
+
+func TestTheLogShrinksWithTheFreeSpace(t *testing.T) {
+	t.Parallel()
+	r := newRig(t, 1, 1, func(cfg *Config) {
+		cfg.Space = func(string) (Space, error) { return Space{Size: 1 << 30, Free: 192 << 20}, nil }
+	})
+	r.eventually("a checkpoint of the longest log fits", func() bool { return refuseLimit*r.host(0).limit.Load() < 128<<20 })
+}
