@@ -73,28 +73,9 @@ func (sh *Shard) write(x *scratch, res *batch.Result) {
 	}
 	sh.live.writes.Begin(sh.history.Last.Index)
 	if len(b.Runs) > 0 {
-		sh.writePaired(b, &x.stored, res)
-		b.Floats, b.Histograms = b.Floats[:0], b.Histograms[:0]
-	}
-	resolve := func(ref batch.Ref) batch.Ref {
-		if ref.Provisional() {
-			return res.Refs[ref.Slot()]
-		}
-		return ref
-	}
-	for i, f := range b.Floats {
-		if i%warmRun == 0 {
-			x.warmed = sh.warm(b.Floats[i:min(i+warmRun, len(b.Floats))])
-		}
-		if cause := sh.put(resolve(f.Ref), f.T, f.V, nil, &x.stored); cause != 0 {
-			res.Rejects = append(res.Rejects, batch.Reject{Index: i, Cause: cause})
-		}
-	}
-	for i, h := range b.Histograms {
-		v, fh := floatOrHistogram(h)
-		if cause := sh.put(resolve(h.Ref), h.T, v, fh, &x.stored); cause != 0 {
-			res.Rejects = append(res.Rejects, batch.Reject{Index: i, Histogram: true, Cause: cause})
-		}
+		sh.writeRuns(x, res)
+	} else {
+		sh.writePlain(x, res)
 	}
 	room := b.Stamp.MetadataRoom
 	if !b.Stamped {

@@ -16,7 +16,7 @@ const (
 	lateSampleBytes = 16
 
 	// A window first holds one instant. Each time that it misses, it reaches four times as far in the direction
-	// of the miss, between these bounds.
+	// of the miss, between these bounds. If the direction changes, it starts again.
 	minReach, maxReach = 5 * 60_000, 4 * 3600_000
 	// maxWindowed bounds the samples that one entry's windows have loaded.
 	maxWindowed = 1 << 20
@@ -24,10 +24,11 @@ const (
 	maxShift = 4096
 )
 
-// window is everything that a series has in [mint, maxt], with digests in place of histograms.
+// window has everything that a series has in [mint, maxt], with digests in place of histograms.
 type window struct {
 	Samples
 	mint, maxt, reach int64
+	backwards         bool // the last miss was before it
 }
 
 // windows remembers, for one entry, the stored samples around those that are not their series' newest. Finding one
@@ -35,11 +36,14 @@ type window struct {
 type windows struct {
 	bySlot map[uint32]*window
 	pool   []*window // the first len(bySlot) are in use
-	loaded int
+	loaded int       // samples, since the last reset
+	total  int       // and ever
 }
 
+func (ws *windows) used() bool { return len(ws.bySlot) > 0 }
+
 func (ws *windows) reset() {
-	if len(ws.bySlot) > 0 {
+	if ws.used() {
 		clear(ws.bySlot)
 	}
 	if ws.loaded > maxWindowed/16 {
@@ -72,7 +76,10 @@ func (sh *Shard) around(ws *windows, slot uint32, t int64) (*window, error) {
 	if w.mint <= t && t <= w.maxt {
 		return w, nil
 	}
-	if t < w.mint {
+	if backwards := t < w.mint; backwards != w.backwards {
+		w.backwards, w.reach = backwards, 0
+	}
+	if w.backwards {
 		w.mint, w.maxt = max(t, math.MinInt64+w.reach)-w.reach, t
 	} else { // It ends by the newest sample, so appends never fall into it.
 		w.mint, w.maxt = t, t+int64(min(uint64(s.newest-t), uint64(w.reach)))
@@ -82,7 +89,7 @@ func (sh *Shard) around(ws *windows, slot uint32, t int64) (*window, error) {
 	if err == nil && w.maxt >= s.oldest {
 		err = loadFiles(files, s.key, w.mint, w.maxt, &w.Samples)
 	}
-	ws.loaded += len(w.T)
+	ws.loaded, ws.total = ws.loaded+len(w.T), ws.total+len(w.T)
 	return w, err
 }
 
@@ -105,12 +112,16 @@ func (sh *Shard) putLate(slot uint32, t int64, v float64, h *histogram.FloatHist
 	if stored {
 		return compare(w.V[i], w.Histogram(i) != nil, v, h)
 	}
-	if len(w.T)-i > maxShift {
-		w.T, w.V, w.H, w.maxt = w.T[:i], w.V[:i], w.H[:min(i, len(w.H))], t
-	}
-	w.Insert(i, t, v, h)
-
 	e := sh.extra(s)
+	switch {
+	case len(w.T)-i <= maxShift:
+		w.Insert(i, t, v, h)
+	case w.backwards:
+		w.T, w.V, w.H, w.maxt = w.T[:i], w.V[:i], w.H[:min(i, len(w.H))], t
+		w.Insert(i, t, v, h)
+	default:
+		w.mint = t + 1
+	}
 	filling := e.Follows(t) && !e.Vacant(t)
 	if sh.storeLate(slot, e, t, v, h); filling {
 		sh.err = sh.findVacancy(ws, w, slot, e, t)
@@ -122,7 +133,7 @@ func (sh *Shard) putLate(slot uint32, t int64, v float64, h *histogram.FloatHist
 // until it gets there.
 func (sh *Shard) findVacancy(ws *windows, w *window, slot uint32, e *head.Extra, t int64) (err error) {
 	if w.maxt == t {
-		w.reach = max(w.reach, minReach)
+		w.backwards, w.reach = false, max(w.reach, minReach)
 		if w, err = sh.around(ws, slot, t+1); err != nil {
 			return err
 		}
