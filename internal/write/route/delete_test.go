@@ -1,0 +1,49 @@
+package route_test
+
+import (
+	"context"
+	"sync"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/prometheus/prometheus/model/labels"
+	"github.com/stretchr/testify/require"
+
+	"harborline.example/tidemark/internal/rpc"
+	"harborline.example/tidemark/internal/write/batch"
+	"harborline.example/tidemark/internal/write/route"
+	"harborline.example/tidemark/internal/write/routetest"
+)
+
+// slowDisks are nodes that find samples in every shard, and take 100 ms for each entry.
+type slowDisks struct {
+	*routetest.Cluster
+	mu               sync.Mutex
+	entries, longest int
+}
+
+func (c *slowDisks) Start(node string, m rpc.Method, req []byte, offered func(rpc.Offer), done func([]byte, error)) (cancel func()) {
+	var frame batch.Frame
+	if err := frame.Decode(req); err != nil || m == batch.PrepareMethod {
+		go done(nil, err)
+		return func() {}
+	}
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	c.entries, c.longest = c.entries+len(frame), max(c.longest, len(frame))
+	timer := time.AfterFunc(time.Duration(len(frame))*100*time.Millisecond, func() { c.Cluster.Start(node, m, req, offered, done) })
+	return func() { timer.Stop() }
+}
+
+func TestADeletionComesToANodeAFewShardsAtATime(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		c := &slowDisks{Cluster: routetest.New(3)}
+		w := route.New(route.Config{Source: c, Pool: c})
+		defer w.Close()
+		job := labels.MustNewMatcher(labels.MatchEqual, "job", "load-test")
+		require.NoError(t, w.Delete(context.Background(), batch.Deletion{Selectors: [][]*labels.Matcher{{job}}}))
+		require.Equal(t, len(c.Map().Shards), c.entries)
+		require.LessOrEqual(t, c.longest, 32)
+	})
+}
