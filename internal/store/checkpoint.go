@@ -142,14 +142,15 @@ func (c *capture) pack() (*segment.Segment, error) {
 			c.frozen.Load(s.buffer, &samples, &times)
 		} else {
 			samples.Reset()
-		}
-		extra := c.extras[s.key]
-		if err := extra.Load(math.MinInt64, math.MaxInt64, &samples); err != nil {
-			return nil, err
-		}
-		if w.Add(s.key, &samples); extra != nil || s.buffer < 0 {
-			samples.Reset()
 			times = head.Times{}
+		}
+		if extra := c.extras[s.key]; extra == nil {
+			w.Add(s.key, &samples)
+		} else if err := w.AddFrom(s.key, math.MinInt64, math.MaxInt64, func(mint, maxt int64, dst *Samples) error {
+			dst.Merge(&samples, mint, maxt)
+			return extra.Load(mint, maxt, dst)
+		}); err != nil {
+			return nil, err
 		}
 	}
 	if err := w.Finish(retired); err != nil {

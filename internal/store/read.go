@@ -2,6 +2,7 @@ package store
 
 import (
 	"harborline.example/tidemark/internal/cluster"
+	"harborline.example/tidemark/internal/store/block"
 	"harborline.example/tidemark/internal/store/segment"
 )
 
@@ -110,7 +111,11 @@ func (sh *Shard) Stats(s Series, mint, maxt int64) (Stats, bool, error) {
 // StatsWith is Stats with the sum or the drops.
 func (sh *Shard) StatsWith(want Want, s Series, mint, maxt int64) (Stats, bool, error) {
 	buf := sh.store.samples.Get().(*Samples)
-	defer sh.store.samples.Put(buf)
+	buf.Reduce = block.Ignore
+	defer func() {
+		buf.Reduce = nil
+		sh.store.samples.Put(buf)
+	}()
 	mint, maxt = s.life.clip(mint, maxt)
 	files, mint, err := sh.beginRead(&s.ID, mint, maxt, buf)
 	recent, ok := buf.Stats(want)

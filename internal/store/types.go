@@ -87,6 +87,8 @@ type (
 	Memo = block.Memo
 	// Spare, in a Samples, lends the histograms that Load decodes.
 	Spare = block.Spare
+	// Loader can give a long range of histograms in slices.
+	Loader = block.Loader
 	// Stats describes the float samples in a range, leaving out stale markers.
 	Stats = block.Stats
 	// Want names the parts of Stats that can take decoding to get.
@@ -106,6 +108,12 @@ const WeightBytes = 512
 
 // Weight is the memory of a live series, in ordinary series.
 func Weight(lset labels.Labels) int64 { return 1 + int64(lset.ByteSize())/WeightBytes }
+
+// SliceBytes is how much of one series' histograms is worth decoding at once.
+const SliceBytes = block.SliceBytes
+
+// WithoutBuckets returns Samples for a caller that needs nothing of histograms but their times.
+func WithoutBuckets() Samples { return Samples{Reduce: block.Ignore} }
 
 // Usage is the size of a shard or of all open shards.
 type Usage struct {

@@ -4,6 +4,7 @@ import (
 	"math"
 	"runtime"
 	"slices"
+	"strconv"
 	"testing"
 
 	"github.com/prometheus/prometheus/model/histogram"
@@ -79,4 +80,31 @@ func TestAResentHistogramDoesNotUnpackItsNeighbours(t *testing.T) {
 		})
 		require.Equal(t, []batch.Reject{{Index: 2, Histogram: true, Cause: batch.Conflict}}, res.Rejects)
 	}), stored*h.Size()/4)
+}
+
+// Only the limit on the log bounds the memory of samples that are in no file yet.
+func TestNewHistogramsTakeAboutWhatTheyDoInTheLog(t *testing.T) {
+	const series, width = 2000, 160
+	h := &histogram.Histogram{Schema: 3, Count: width, PositiveSpans: []histogram.Span{{Length: width}}, PositiveBuckets: make([]int64, width)}
+	h.PositiveBuckets[0] = 1
+	for name, step := range map[string]int64{"in order": 1000} {
+		sh := storetest.New(t)
+		refs := sh.Write(func(b *batch.Builder) {
+			for i := range series {
+				b.Float(b.Define(labels.FromStrings("__name__", "h", "i", strconv.Itoa(i))), 100_000, 1)
+			}
+		}).Refs
+		before, logged := liveHeap(), 0
+		for round := range int64(4) {
+			var b batch.Builder
+			for _, ref := range refs {
+				b.Histogram(ref, 100_000+(round+1)*step, h, nil)
+			}
+			entry := b.Append(nil)
+			require.Empty(t, sh.Entry(entry).Rejects)
+			logged += len(entry)
+		}
+		require.Less(t, int(liveHeap()-before), 2*logged, name)
+		runtime.KeepAlive(sh)
+	}
 }

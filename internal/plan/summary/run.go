@@ -2,6 +2,7 @@ package summary
 
 import (
 	"cmp"
+	"errors"
 	"slices"
 	"unsafe"
 
@@ -143,7 +144,9 @@ func compute(runs []*run, matchers []*labels.Matcher, sc *scratch, between func(
 		}
 		if err != nil {
 			for _, r := range runs {
-				r.err = cmp.Or(r.err, err)
+				if r.err = cmp.Or(r.err, err); errors.Is(r.err, errSeriesTooLarge) {
+					r.shorten()
+				}
 			}
 		}
 		if err != nil || len(batch) == 0 || !between() {

@@ -2,7 +2,9 @@ package summary
 
 import (
 	"errors"
+	"fmt"
 
+	"harborline.example/tidemark/internal/read/node/serve"
 	"harborline.example/tidemark/internal/read/shared/leaf"
 )
 
@@ -15,6 +17,28 @@ const (
 
 // errRunTooLarge means that the part must start again, with what its summary has learned of the size of its cells.
 var errRunTooLarge = errors.New("a run of backfill takes too much memory")
+
+var errSeriesTooLarge = fmt.Errorf("%w, since the histograms of one series take too much memory", serve.ErrSummaryLost)
+
+// limitRunner returns a kernel.Runner.Charge that allows one series twice what the table of a run may take.
+func (s *summary) limitRunner() func(int64) error {
+	var held int64
+	return func(more int64) error {
+		if held+more > 2*overrun*s.runBytes {
+			return errSeriesTooLarge
+		}
+		held += more
+		return nil
+	}
+}
+
+// shorten makes the runs that follow r a quarter as long, if they can be. It is for errSeriesTooLarge.
+func (r *run) shorten() {
+	if s, steps := r.part.summary, r.table.Grid().N; steps > minRepairSteps {
+		s.cellBytes.Store(max(4*s.runBytes/int64(r.groups*steps), s.cellBytes.Load()))
+		r.err = errRunTooLarge
+	}
+}
 
 func runBytesOf(budget int64) int64 { return max(budget/8, leastRunBytes) }
 

@@ -66,7 +66,7 @@ type result struct {
 	group int32 // or -1 if the filter has selected it, and it has no row yet
 }
 
-var scratches = sync.Pool{New: func() any { return new(scratch) }}
+var scratches = sync.Pool{New: func() any { return &scratch{samples: store.WithoutBuckets()} }}
 
 func newScratch(f *feed) *scratch {
 	sc := scratches.Get().(*scratch)
@@ -118,6 +118,7 @@ func (sc *scratch) runnerOf(s *summary) *kernel.Runner {
 			sc.runner.Release()
 		}
 		sc.runner, sc.program = s.program.Runner(), s.program
+		sc.runner.Charge(s.limitRunner())
 	}
 	return sc.runner
 }

@@ -20,13 +20,18 @@ const (
 	// A chunk pads each histogram to the union of their layouts, and is written again whenever that grows. It ends
 	// before it has written maxWaste times the buckets that it was given, with baseCells more for each histogram.
 	maxWaste, baseCells = 16, 8
+
+	// An appender takes 16 bytes a bucket, and a histogram at least one in the log. So from this many on, a series'
+	// appender is no larger than its share of the log, whose limit is what bounds the memory of new samples.
+	worthAppender = 16
 )
 
 // Histograms packs native histograms that arrive in time order. The zero value is empty.
 type Histograms struct {
 	blocks   []Block // the last is open
 	chunk    chunkenc.Chunk
-	appender chunkenc.Appender
+	appender chunkenc.Appender // or nil, if it must be made from the chunk
+	appended int
 	// Numbers of buckets, for the open chunk: in its layout, that it was given, and that it has written.
 	width, given, written int
 }
@@ -45,7 +50,15 @@ func (hs *Histograms) fits(kind byte, n int) bool {
 }
 
 // Append adds a histogram that is later than all the others, and returns about how many bytes it takes, at least one.
-func (hs *Histograms) Append(t int64, given *histogram.FloatHistogram) int {
+func (hs *Histograms) Append(t int64, h *histogram.FloatHistogram) int {
+	size := hs.add(t, h)
+	if hs.appended++; hs.appended < worthAppender {
+		hs.appender = nil
+	}
+	return size
+}
+
+func (hs *Histograms) add(t int64, given *histogram.FloatHistogram) int {
 	h, n := new(*given), native.Buckets(given) // The chunk may replace its buckets by padded ones.
 	// The chunk finds the resets by itself, among the neighbours that the sample has now.
 	doubtHint(h)
@@ -55,8 +68,10 @@ func (hs *Histograms) Append(t int64, given *histogram.FloatHistogram) int {
 	}
 	if !hs.fits(kind, n) {
 		hs.chunk = must(chunkenc.NewEmptyChunk(encodingOf(kind)))
+		hs.appender, hs.blocks = nil, append(hs.blocks, Block{MinT: t, kind: kind})
+	}
+	if hs.appender == nil {
 		hs.appender = must(hs.chunk.Appender())
-		hs.blocks = append(hs.blocks, Block{MinT: t, kind: kind})
 	}
 	var (
 		next    chunkenc.Chunk
@@ -99,7 +114,7 @@ func must[T any](v T, err error) T {
 func (hs *Histograms) Load(mint, maxt int64, dst *Samples) error {
 	split := len(dst.T)
 	for i := range hs.blocks {
-		if b := &hs.blocks[i]; b.overlaps(mint, maxt) {
+		if b := &hs.blocks[i]; b.overlaps(mint, maxt) && dst.admits(0) {
 			if err := b.loadHistograms(mint, maxt, dst); err != nil {
 				return err
 			}
@@ -127,13 +142,15 @@ var unpackers = sync.Pool{New: func() any { return new(unpacker) }}
 // reduced stands in Samples.H for a histogram that was not kept. As a gauge, it never has its hint changed.
 var reduced = &histogram.FloatHistogram{CounterResetHint: histogram.GaugeType}
 
+func (s *Samples) admits(bytes int) bool { return s.Admit == nil || s.Admit(bytes) }
+
 // appendHistogram appends the normal form of h, which it does not keep.
 func (s *Samples) appendHistogram(t int64, h *histogram.FloatHistogram, x *unpacker) {
 	var v float64
 	if s.Reduce != nil {
 		v, h = s.Reduce(native.CopyTo(&x.normal, h)), reduced
-	} else {
-		h = native.CopyTo(s.Spare.Next(), h)
+	} else if h = native.CopyTo(s.Spare.Next(h), h); !s.admits(h.Size()) {
+		return
 	}
 	s.padH()
 	s.T, s.V, s.H = append(s.T, t), append(s.V, v), append(s.H, h)

@@ -35,6 +35,9 @@ func (b *Block) load(mint, maxt int64, dst *Samples) error {
 		}
 		return b.loadFloats(mint, maxt, known, dst)
 	}
+	if !dst.admits(0) {
+		return nil
+	}
 	if err := b.verify(); err != nil {
 		return err
 	}

@@ -32,6 +32,9 @@ type Samples struct {
 	// Reduce, if set, is for a caller that needs one number of each histogram, which it then finds in V. H says only
 	// which samples are histograms, so they take no more memory than floats.
 	Reduce func(*histogram.FloatHistogram) float64
+	// Admit, if set, is asked for the bytes of each histogram that is decoded, and now and then for none. It may be
+	// called under a lock. After a refusal samples are missing, and no error says so.
+	Admit func(bytes int) bool
 
 	decoder *Decoder
 	moved   *Samples // scratch
@@ -94,7 +97,9 @@ func (s *Samples) merge(o *Samples, from, to int, copied bool) {
 		s.padH()
 		for i := from; i < to; i++ {
 			if h := o.H[i]; h != nil && copied {
-				s.appendHistogram(o.T[i], h, x)
+				if s.admits(0) {
+					s.appendHistogram(o.T[i], h, x)
+				}
 			} else {
 				s.T, s.V, s.H = append(s.T, o.T[i]), append(s.V, o.V[i]), append(s.H, h)
 			}

@@ -124,7 +124,7 @@ func (w *Writer) Add(s *Samples) {
 			}
 		} else {
 			for i := from; i < to; i++ {
-				odd.Append(s.T[i], s.H[i])
+				odd.add(s.T[i], s.H[i])
 			}
 		}
 	}
@@ -200,9 +200,14 @@ func (w *Writer) Merge(records []Record, floor int64) error {
 	slices.SortFunc(w.blocks, func(a, b Block) int { return cmp.Compare(a.MinT, b.MinT) })
 
 	pending := &w.pending
-	pending.Memo = &w.memo
+	held := 0 // bytes of histograms, since pending was last cut
+	pending.Memo, pending.Admit = &w.memo, func(bytes int) bool { held += bytes; return true }
 	pending.Reset()
 	for i := range w.blocks {
+		if held > SliceBytes {
+			w.addBefore(pending, w.blocks[i].MinT)
+			held = 0
+		}
 		b, split := &w.blocks[i], len(pending.T)
 		alone := (split == 0 || pending.T[split-1] < b.MinT) && (i+1 == len(w.blocks) || b.MaxT < w.blocks[i+1].MinT)
 		if alone && b.MinT >= floor && b.halfFull() {
@@ -221,6 +226,14 @@ func (w *Writer) Merge(records []Record, floor int64) error {
 	}
 	w.Add(pending)
 	return nil
+}
+
+// addBefore adds the samples before t, and removes them from s.
+func (w *Writer) addBefore(s *Samples, t int64) {
+	n, _ := slices.BinarySearch(s.T, t)
+	s.padH()
+	w.Add(&Samples{T: s.T[:n], V: s.V[:n], H: s.H[:n]})
+	s.T, s.V, s.H, s.Rising = slices.Delete(s.T, 0, n), slices.Delete(s.V, 0, n), slices.Delete(s.H, 0, n), 0
 }
 
 // halfFull leaves out a block of floats with no flags, which may be of the format before there were any.

@@ -24,24 +24,27 @@ func (s *Segment) Extract(ctx context.Context, out io.Writer, part Extent, other
 		return err
 	}
 	w := NewWriter(out)
-	var samples, known block.Samples
+	known := block.Samples{Reduce: block.Ignore}
 	for i := 0; i < s.records.len() && s.Overlaps(part.Samples.MinT, part.Samples.MaxT) && w.err == nil && ctx.Err() == nil; i++ {
 		k := s.records.key(i)
-		samples.Reset()
-		if err := s.Load(k, part.Samples.MinT, part.Samples.MaxT, &samples); err != nil {
+		load := block.Loader(func(mint, maxt int64, dst *block.Samples) error { return s.Load(k, mint, maxt, dst) })
+		err := load.InSlices(part.Samples.MinT, part.Samples.MaxT, &w.slice, func(samples *block.Samples) error {
+			for _, o := range others {
+				if n := len(samples.T); n > 0 && o.Overlaps(samples.T[0], samples.T[n-1]) {
+					known.Reset()
+					if err := o.Load(k, samples.T[0], samples.T[n-1], &known); err != nil {
+						return err
+					}
+					subtract(samples, known.T)
+				}
+			}
+			doubtHints(samples)
+			w.record.Add(samples)
+			return nil
+		})
+		if w.endRecord(k); err != nil {
 			return err
 		}
-		for _, o := range others {
-			if n := len(samples.T); n > 0 && o.Overlaps(samples.T[0], samples.T[n-1]) {
-				known.Reset()
-				if err := o.Load(k, samples.T[0], samples.T[n-1], &known); err != nil {
-					return err
-				}
-				subtract(&samples, known.T)
-			}
-		}
-		doubtHints(&samples)
-		w.Add(k, &samples)
 	}
 	var retired []Entry
 	err = s.Select(nil, part.Retired.MinT, part.Retired.MaxT, func(e Entry) { retired = append(retired, e) })

@@ -47,19 +47,20 @@ func (s *Segment) SpanWithout(k Key, r *Removal, span *Range, scratch *block.Sam
 		span.widen(all.MinT, all.MaxT)
 		return nil
 	}
-	err := s.loadWithout(k, r, scratch)
+	scratch.Reduce = block.Ignore
+	err := s.loadWithout(k, r, math.MinInt64, math.MaxInt64, scratch)
 	if n := len(scratch.T); n > 0 {
 		span.widen(scratch.T[0], scratch.T[n-1])
 	}
 	return err
 }
 
-func (s *Segment) loadWithout(k Key, r *Removal, dst *block.Samples) (err error) {
-	if dst.Reset(); r.MinT > math.MinInt64 {
-		err = s.Load(k, math.MinInt64, r.MinT-1, dst)
+func (s *Segment) loadWithout(k Key, r *Removal, mint, maxt int64, dst *block.Samples) (err error) {
+	if dst.Reset(); r.MinT > mint {
+		err = s.Load(k, mint, min(r.MinT-1, maxt), dst)
 	}
-	if err == nil && r.MaxT < math.MaxInt64 {
-		err = s.Load(k, r.MaxT+1, math.MaxInt64, dst)
+	if err == nil && r.MaxT < maxt {
+		err = s.Load(k, max(r.MaxT+1, mint), maxt, dst)
 	}
 	doubtHints(dst)
 	return err
@@ -73,13 +74,13 @@ func (s *Segment) Without(ctx context.Context, out io.Writer, r *Removal, left f
 		return err
 	}
 	w := NewWriter(out)
-	var samples block.Samples
 	record := make([]block.Record, 1)
 	for i := 0; i < s.records.len() && err == nil && w.err == nil && ctx.Err() == nil; i++ {
 		k := s.records.key(i)
 		if r.Has(k) {
-			err = s.loadWithout(k, r, &samples)
-			w.Add(k, &samples)
+			err = w.AddFrom(k, math.MinInt64, math.MaxInt64, func(mint, maxt int64, dst *block.Samples) error {
+				return s.loadWithout(k, r, mint, maxt, dst)
+			})
 		} else if err = record[0].Open(s.data, s.records.offset(i), k.seed()); err == nil {
 			err = w.record.Merge(record, math.MinInt64)
 			w.endRecord(k)

@@ -22,6 +22,7 @@ func NoTimes() Range { return Range{math.MaxInt64, math.MinInt64} }
 
 // Writer streams one segment. Its first error sticks, and Finish returns it.
 type Writer struct {
+	slice    block.Samples // scratch
 	out      io.Writer
 	err      error
 	buf      []byte
@@ -44,6 +45,16 @@ func NewWriter(out io.Writer) *Writer {
 func (w *Writer) Add(k Key, s *block.Samples) {
 	w.record.Add(s)
 	w.endRecord(k)
+}
+
+// AddFrom is Add for the samples that load gives in [mint, maxt], however many histograms those are.
+func (w *Writer) AddFrom(k Key, mint, maxt int64, load block.Loader) error {
+	err := load.InSlices(mint, maxt, &w.slice, func(s *block.Samples) error {
+		w.record.Add(s)
+		return nil
+	})
+	w.endRecord(k)
+	return err
 }
 
 func (w *Writer) endRecord(k Key) {

@@ -88,8 +88,7 @@ func (r *Runner) EvalWith(p *Panes, sh *store.Shard, s store.Series, g leaf.Grid
 	oldest := g.Start - r.program.reach
 	p.pruneLocked(oldest)
 
-	r.steps.Resize(g)
-	r.spare.Reclaim()
+	r.beginSeries(g)
 	r.SamplesRead = 0
 	r.readNewest(sh, s)
 	ps := p.seriesLocked(sh.Labels(s))
@@ -158,7 +157,7 @@ func (r *Runner) tallyWindow(p *Panes, ps *panedSeries, s store.Series, t int64)
 
 // tallySamples adds the samples in [mint, maxt] to r.tally, if all are floats.
 func (r *Runner) tallySamples(sh *store.Shard, s store.Series, b partial.Band, mint, maxt int64) (bool, error) {
-	if err := sh.Load(s, mint, maxt, &r.samples); err != nil || len(r.samples.H) > 0 {
+	if err := r.read(sh, s, mint, maxt, false); err != nil || len(r.samples.H) > 0 {
 		return false, err
 	}
 	r.SamplesRead += int64(len(r.samples.V))

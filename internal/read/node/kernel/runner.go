@@ -2,6 +2,7 @@ package kernel
 
 import (
 	"context"
+	"errors"
 	"math"
 	"sync"
 
@@ -30,6 +31,7 @@ type Runner struct {
 	samples store.Samples
 	memo    store.Memo
 	spare   store.Spare
+	room    room
 	stats   store.Stats
 	frame   frame
 	stock   stock
@@ -39,12 +41,16 @@ type Runner struct {
 	metric, notCounter string
 }
 
-var runners = sync.Pool{New: func() any { return new(Runner) }}
+var runners = sync.Pool{New: func() any {
+	r := new(Runner)
+	r.samples.Memo, r.samples.Spare, r.samples.Admit = &r.memo, &r.spare, r.room.admit
+	return r
+}}
 
 // Runner returns a runner for one goroutine, which should Release it.
 func (p *Program) Runner() *Runner {
 	r := runners.Get().(*Runner)
-	r.program, r.samples.Memo, r.samples.Spare = p, &r.memo, &r.spare
+	r.program = p
 	return r
 }
 
@@ -58,6 +64,10 @@ func (r *Runner) Release() {
 		r.inner.Release()
 	}
 	r.program, r.inner, r.Trim, r.frame.ctx, r.frame.err = nil, nil, false, nil, nil
+	if r.room.charged > store.SliceBytes { // Its lists still point at histograms that nobody is charged for.
+		return
+	}
+	r.room = room{}
 	runners.Put(r)
 }
 
@@ -74,8 +84,7 @@ const (
 
 // Eval returns the values of s on g. They are valid until the next call.
 func (r *Runner) Eval(sh *store.Shard, s store.Series, g leaf.Grid) (*partial.Steps, error) {
-	r.steps.Resize(g)
-	r.spare.Reclaim()
+	r.beginSeries(g)
 	r.SamplesRead, r.Newest = 0, math.MaxInt64
 	if err := r.evalWindows(sh, s, g); err != nil {
 		return nil, err
@@ -125,7 +134,18 @@ func (r *Runner) readNewest(sh *store.Shard, s store.Series) {
 
 // evalSteps writes the window function's values on g to the steps from first on.
 func (r *Runner) evalSteps(sh *store.Shard, s store.Series, g leaf.Grid, first int) error {
-	if err := r.load(sh, s, g); err != nil {
+	p := r.program
+	halves := g.End()-g.Start > p.reach
+	err := r.load(sh, s, g, halves || p.window.thins())
+	if errors.Is(err, errDivide) && halves {
+		if err := r.evalSteps(sh, s, g.Slice(0, g.N/2), first); err != nil {
+			return err
+		}
+		return r.evalSteps(sh, s, g.Slice(g.N/2, g.N), first+g.N/2)
+	} else if errors.Is(err, errDivide) {
+		err = r.loadThinned(sh, s, g)
+	}
+	if err != nil {
 		return err
 	}
 	return r.runWindow(sh, s, g, first)
@@ -157,17 +177,17 @@ func (r *Runner) runKernel(sh *store.Shard, s *store.Series, first int) error {
 			return err
 		}
 	}
-	return f.err
+	return r.room.takeErr(f.err)
 }
 
-func (r *Runner) load(sh *store.Shard, s store.Series, g leaf.Grid) error {
+func (r *Runner) load(sh *store.Shard, s store.Series, g leaf.Grid, divisible bool) error {
 	p := r.program
 	reach := p.reach
 	if p.window.tail > 0 && g.End()-g.Start < p.reach { // a long grid is not worth loading twice
 		reach = min(reach, tailReach*int64(p.window.tail))
 	}
 	for ; ; reach = min(p.reach, reach*tailGrowth) {
-		if err := sh.Load(s, g.Start-reach+1, g.End(), &r.samples); err != nil {
+		if err := r.read(sh, s, g.Start-reach+1, g.End(), divisible); err != nil {
 			return err
 		}
 		newest := r.samples.Newest
@@ -204,6 +224,11 @@ func (r *Runner) keepSamples(first int) {
 			if len(h) > 0 {
 				h = h[lo:hi]
 			}
+			for _, sample := range h {
+				if !r.room.addStep(sample) {
+					return
+				}
+			}
 			r.steps.SetSamples(first+i, f.t[lo:hi], f.v[lo:hi], h)
 		}
 	}
@@ -217,6 +242,7 @@ func (r *Runner) selectHistograms(first int) {
 	for i, end := range r.frame.hi {
 		if end > 0 && r.samples.H[end-1] != nil && !partial.IsAbsent(r.frame.out[i]) {
 			r.steps.SetHistogram(first+i, r.samples.H[end-1])
+			r.room.addStep(r.samples.H[end-1])
 		}
 	}
 }

@@ -103,7 +103,10 @@ func (r *Runner) evalStock(series labels.Labels, first int) (err error) {
 			continue
 		}
 		if lo, hi := histograms.lo, histograms.hi; counter != nil && floats.lo == floats.hi && hi-lo >= 2 && int(s.runs[hi-1]) <= lo {
-			h := r.spare.Next()
+			if !r.room.addStep(s.histograms[hi-1].H) {
+				break
+			}
+			h := r.spare.Next(s.histograms[hi-1].H)
 			counter.ofRun(h, s.histograms[lo:hi], end-f.reach, end)
 			r.steps.SetHistogram(first+i, h)
 			continue
@@ -114,7 +117,9 @@ func (r *Runner) evalStock(series labels.Labels, first int) (err error) {
 		s.window[0] = promql.Series{
 			Metric: series, Floats: s.floats[floats.lo:floats.hi], Histograms: s.histograms[histograms.lo:histograms.hi],
 		}
-		r.callStock(c, first+i, s.window[:])
+		if r.callStock(c, first+i, s.window[:]); len(r.steps.H) > 0 && !r.room.addStep(r.steps.H[first+i]) {
+			break
+		}
 	}
 	return nil
 }

@@ -64,11 +64,18 @@ func (r *Sharer) Series(ctx context.Context, t *partial.Table, sh *store.Shard, 
 		groups grouper
 		given  partial.Steps
 	)
+	runner, before := program.Runner(), t.Bytes()
+	if r != nil && r.Charge != nil {
+		var charged int64
+		runner.Charge(func(more int64) error { charged += more; return r.Charge(more) })
+		defer func() { _ = r.Charge(-charged) }()
+	}
 	add := func(s *store.Series, steps *partial.Steps, samples int64) {
 		cost.Series, cost.Samples = cost.Series+min(samples, 1), cost.Samples+samples
-		groups.add(t, l, s, steps)
+		if groups.add(t, l, s, steps); !steps.Plain() { // The caller charges for the table only afterwards.
+			runner.ChargeBesides(int64(t.Bytes() - before))
+		}
 	}
-	runner := program.Runner()
 	runner.Trim = true
 	runner.Within(ctx)
 	for from, most := 0, max(stepsBetweenChecks/g.N, 1); from < len(series); from += most {

@@ -79,6 +79,9 @@ type entry struct {
 
 // A Sharer is one scan of one shard. It is safe for the workers of that scan, of which one at a time may select.
 type Sharer struct {
+	// Charge, if set, is asked for the memory that native histograms take during a call of Series, which then gives it back.
+	Charge func(more int64) error
+
 	sel    *store.Selection
 	all    *Sharing
 	c      *sharedScan // nil if the scan shares nothing

@@ -190,6 +190,7 @@ func (q *query) exact(rd *shardapi.Read, sources []source) ([]*builder, error) {
 	}
 	for i := range sources {
 		sources[i].sharer = sharing.Join(sources[i].Shard, l, g, q.class, q.worker)
+		sources[i].sharer.Charge = q.held.grow
 		defer sources[i].sharer.Leave()
 	}
 	newJob := func() *job {

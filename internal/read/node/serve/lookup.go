@@ -100,7 +100,7 @@ func (q *query) listSeries(req *shardapi.LookupRequest) ([]labels.Labels, []shar
 		found = new(atomic.Int64)
 		return &job{selectFrom: func(src *source) selection { return (&anyOf{src: src, req: req, selectors: selectorsOf(req)}).open() }}
 	}, func(_ context.Context, dst []labels.Labels, src *source, series []store.Series) ([]labels.Labels, error) {
-		var scratch store.Samples
+		scratch := store.WithoutBuckets()
 		for i, newest := range src.Newest(nil, series) {
 			ok, err := hasSample(src.Shard, series[i], newest, req.Start, req.End, &scratch)
 			if ok && err == nil {

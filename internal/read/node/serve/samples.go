@@ -1,6 +1,7 @@
 package serve
 
 import (
+	"cmp"
 	"context"
 	"time"
 
@@ -41,25 +42,26 @@ func (q *query) load(dst []shardapi.Series, src *source, series []store.Series, 
 		if req.Share.Count > 0 && !req.Share.Has(src.Labels(s)) {
 			continue
 		}
-		var got store.Samples
-		if err := src.Load(s, req.Start, req.End, &got); err != nil {
-			return nil, err
+		var refused error
+		charge := func(bytes int) bool {
+			if refused == nil {
+				refused = q.held.grow(int64(bytes))
+			}
+			if refused == nil && req.MaxBytes > 0 && q.held.used.Load() > req.MaxBytes {
+				refused = fault.Limit("the samples take more than the %d bytes asked for", req.MaxBytes)
+			}
+			return refused == nil
+		}
+		got := store.Samples{Admit: func(bytes int) bool { return charge(2 * bytes) }} // A histogram is held, and encoded.
+		if err := src.Load(s, req.Start, req.End, &got); err != nil || refused != nil {
+			return nil, cmp.Or(err, refused)
 		}
 		if len(got.T) == 0 {
 			continue
 		}
 		lset := src.Labels(s)
-		bytes := len(got.T)*bytesPerSample + int(lset.ByteSize())
-		for _, h := range got.H {
-			if h != nil {
-				bytes += 2 * h.Size()
-			}
-		}
-		if err := q.held.grow(int64(bytes)); err != nil {
-			return nil, err
-		}
-		if req.MaxBytes > 0 && q.held.used.Load() > req.MaxBytes {
-			return nil, fault.Limit("the samples take more than the %d bytes asked for", req.MaxBytes)
+		if !charge(len(got.T)*bytesPerSample + int(lset.ByteSize())) {
+			return nil, refused
 		}
 		dst = append(dst, shardapi.Series{Labels: lset, T: got.T, V: got.V, H: got.H})
 	}
