@@ -1,6 +1,7 @@
 package otlp
 
 import (
+	"bytes"
 	"encoding/json"
 	"errors"
 	"io"
@@ -14,16 +15,14 @@ import (
 
 func decode(req *route.Request, f Format, src io.Reader) (pmetricotlp.ExportRequest, error) {
 	export := pmetricotlp.NewExportRequest()
-	// Only the network's errors are worth a retry, so they are marked at the source.
-	src = &meter{src: src, wrap: fault.Refused}
-	if f.Gzip {
-		unzipped, err := gzip.NewReader(src)
-		if err != nil {
-			return export, classify(err, fault.Invalid)
-		}
-		src = unzipped
+	var data []byte
+	err := req.Receive(src, func(src io.Reader) (err error) {
+		data, err = io.ReadAll(&meter{src: src, wrap: fault.Refused}) // Only the network's errors are worth a retry.
+		return err
+	})
+	if err == nil && f.Gzip {
+		data, err = unzip(req, data)
 	}
-	data, err := io.ReadAll(&meter{src: src, wrap: fault.Invalid, req: req})
 	if err != nil {
 		return export, err
 	}
@@ -39,6 +38,14 @@ func decode(req *route.Request, f Format, src io.Reader) (pmetricotlp.ExportRequ
 		return export, fault.Invalid("the body is not an OTLP metrics request: %.300q", err.Error())
 	}
 	return export, nil
+}
+
+func unzip(req *route.Request, data []byte) ([]byte, error) {
+	unzipped, err := gzip.NewReader(bytes.NewReader(data))
+	if err != nil {
+		return nil, classify(err, fault.Invalid)
+	}
+	return io.ReadAll(&meter{src: unzipped, wrap: fault.Invalid, req: req})
 }
 
 // admit reserves the memory that decoding data will take.

@@ -105,7 +105,7 @@ func (r *Receiver) WriteFrom(ctx context.Context, v Version, src io.Reader, from
 	if err := req.Reserve(int64(size)); err != nil { // a small gateway takes less than MaxDecodedBytes
 		return route.Written{}, err
 	}
-	if err := b.readRest(src, size); err != nil {
+	if err := req.Receive(src, func(src io.Reader) error { return b.readRest(src, size) }); err != nil {
 		return route.Written{}, err
 	}
 	if err := b.decode(req); err != nil {

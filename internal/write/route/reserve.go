@@ -26,13 +26,13 @@ func (r *Request) reserve(size int64) bool {
 }
 
 // Reserve raises what Begin reserved to size, for a decoder that learns the size
-// of a body as it reads.
+// of a body as it reads. It waits if that much is not free.
 func (r *Request) Reserve(size int64) error {
 	if limit := r.w.maxRequest(); size > limit {
 		return tooLarge(limit)
 	}
 	if size > r.reserved && !r.reserve(size) {
-		return errNoMemory
+		return r.awaitMore(size)
 	}
 	return nil
 }
@@ -40,8 +40,8 @@ func (r *Request) Reserve(size int64) error {
 // Hold counts bytes that the decoder keeps until the request is released.
 func (r *Request) Hold(size int64) { r.held += size }
 
-// Full reports whether the request has outgrown its limit, or the memory that is
-// free. The decoder must then stop, and Resolve will fail.
+// Full reports whether the request has outgrown its limit, or the memory that it
+// can get. The decoder must then stop, and Resolve will fail.
 func (r *Request) Full() bool { return r.size+r.held > r.reserved && r.grow() != nil }
 
 // grow reserves what the request holds, and an eighth more. Its error sticks.

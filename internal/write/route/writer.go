@@ -16,6 +16,7 @@ import (
 	"context"
 	"log/slog"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
@@ -71,6 +72,7 @@ type Writer struct {
 	hasher  Hasher
 	memory  *semaphore.Weighted
 	spare   *semaphore.Weighted // for small requests while memory is full; no one waits for it
+	aside   atomic.Int64        // bytes held by requests that have given back their shares
 	detours detours
 	fences  fences
 

@@ -1,0 +1,34 @@
+package otlp
+
+import (
+	"bytes"
+	"fmt"
+	"io"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"harborline.example/tidemark/internal/write/route"
+	"harborline.example/tidemark/internal/write/routetest"
+)
+
+func TestALargeRequestWaitsForItsTurn(t *testing.T) {
+	points := make([]string, 10_000)
+	for i := range points {
+		points[i] = at(5, fmt.Sprintf("pod=shop-%d", i))
+	}
+	text, _ := io.ReadAll(request("service.name=api", gauge("s", points...)))
+	for f, body := range map[Format][]byte{{JSON: true}: text, {JSON: true, Gzip: true}: zip(text)} {
+		synctest.Test(t, func(t *testing.T) {
+			c := routetest.New(3)
+			w := c.Writer(t, route.Config{Memory: 8 << 20, Now: func() time.Time { return time.Unix(10, 0) }})
+			other, err := w.Begin(t.Context(), 4<<20)
+			require.NoError(t, err)
+			time.AfterFunc(time.Second, other.Release)
+			require.NoError(t, writeAll(t, w, f, bytes.NewReader(body)))
+			require.Len(t, c.Samples(), len(points))
+		})
+	}
+}
