@@ -1,6 +1,10 @@
 package plan
 
-import "harborline.example/tidemark/internal/read/shared/leaf"
+import (
+	"strings"
+
+	"harborline.example/tidemark/internal/read/shared/leaf"
+)
 
 // Kind is what a change does. The values are stored.
 type Kind uint8
@@ -59,6 +63,7 @@ func (d *Delta) Add(p *Plan, l *leaf.Leaf, w Window, reason string) ID {
 const (
 	maxHistory      = 100
 	maxEventChanges = 10 // of each kind
+	maxEventText    = 2000
 )
 
 // Event tells people what one version changed and why.
@@ -84,8 +89,15 @@ func eventOf(d Delta, content *draft) Event {
 	for _, c := range d.Changes {
 		kind := c.Kind.String()
 		if e.Counts[kind]++; e.Counts[kind] <= maxEventChanges {
-			e.Changes = append(e.Changes, EventChange{Kind: kind, ID: c.ID, Expr: content.definition(c.ID).summary().Leaf.String(), Reason: c.Reason})
+			e.Changes = append(e.Changes, EventChange{Kind: kind, ID: c.ID, Expr: shortened(content.definition(c.ID).summary().Leaf.String()), Reason: c.Reason})
 		}
 	}
 	return e
+}
+
+func shortened(text string) string {
+	if len(text) <= maxEventText {
+		return text
+	}
+	return strings.ToValidUTF8(text[:maxEventText], "") + "…"
 }

@@ -13,6 +13,7 @@ import (
 	"github.com/hashicorp/golang-lru/v2/simplelru"
 
 	"harborline.example/tidemark/internal/plan"
+	"harborline.example/tidemark/internal/plan/bounded"
 	"harborline.example/tidemark/internal/read/shared/leaf"
 	"harborline.example/tidemark/internal/wire"
 )
@@ -54,6 +55,8 @@ type Observation struct {
 type Config struct {
 	Plan func() *plan.Plan // may return nil
 	Now  func() time.Time
+	// Memory bounds the heavy leaves in the table, in bytes. 0 is no limit.
+	Memory int64
 }
 
 // Table counts one gateway's demand. It is safe for concurrent use.
@@ -65,11 +68,12 @@ type Table struct {
 	mu        sync.Mutex
 	seen      seen
 	sent      sent
-	templates *simplelru.LRU[string, *template]
+	templates *bounded.LRU[*template]
 	sizes     *simplelru.LRU[string, measurement] // of lifted leaves, by sizeKey
 	counts    *simplelru.LRU[string, int64]       // their series, by countKey
 	pending   map[string]*pendingNeed
 	queue     []*pendingNeed // all of pending, in order of arrival
+	heavy     int64          // bytes in pending
 	firsts    int            // shapes in pending that were new when they arrived, since the last digest
 
 	hitsMu sync.Mutex
@@ -80,6 +84,7 @@ type pendingNeed struct {
 	Need
 	leaf     *leaf.Leaf
 	template *template
+	heavy    int64 // its bytes, if they count
 }
 
 // New returns an empty table.
@@ -90,8 +95,8 @@ func New(cfg Config) *Table {
 	if cfg.Plan == nil {
 		cfg.Plan = func() *plan.Plan { return nil }
 	}
-	templates, _ := simplelru.NewLRU[string, *template](maxTemplates, nil) // it fails only for a size below 1
-	sizes, _ := simplelru.NewLRU[string, measurement](maxTemplates, nil)
+	templates := bounded.New[*template](maxTemplates, cfg.Memory/2)
+	sizes, _ := simplelru.NewLRU[string, measurement](maxTemplates, nil) // it fails only for a size below 1
 	counts, _ := simplelru.NewLRU[string, int64](maxTemplates, nil)
 	return &Table{
 		cfg: cfg, toMeasure: make(chan *template, 1024), seen: newSeen(), templates: templates, sizes: sizes, counts: counts,
@@ -254,10 +259,16 @@ func (t *Table) need(l *leaf.Leaf, tm *template, n Need, now int64) {
 	if n.Seen == 1 {
 		t.firsts++
 	}
+	var heavy int64
+	if l.Bytes() >= bounded.Heavy {
+		if heavy = int64(l.Bytes()); t.cfg.Memory > 0 && t.heavy > t.cfg.Memory/2 {
+			return // Its count is kept, and goes with a later request.
+		}
+	}
 	if len(t.pending) < maxPending && (n.Seen > 1 || n.Costly || n.Proven || t.firsts <= maxFirsts) {
 		n.Dashboards = append([]string(nil), n.Dashboards...)
-		p := &pendingNeed{Need: n, leaf: l, template: tm}
-		t.pending[n.Key], t.queue = p, append(t.queue, p)
+		p := &pendingNeed{Need: n, leaf: l, template: tm, heavy: heavy}
+		t.pending[n.Key], t.queue, t.heavy = p, append(t.queue, p), t.heavy+heavy
 	}
 }
 
@@ -281,6 +292,7 @@ func (t *Table) Digest() Digest {
 			continue
 		}
 		delete(t.pending, p.Key)
+		t.heavy -= p.heavy
 		if p.leaf != p.template.lifted && p.template.covers(p.leaf) {
 			t.need(p.leaf, p.template, p.Need, now) // it was lifted while it waited
 			continue
@@ -333,10 +345,10 @@ func sizeKey(l *leaf.Leaf) string {
 	if l.Op.PerSeries() {
 		like.Op = leaf.None
 	}
-	return leaf.New(like).Key()
+	return bounded.Key(leaf.New(like).Key())
 }
 
-func countKey(l *leaf.Leaf) string { return string(wire.AppendMatchers(nil, l.Matchers)) }
+func countKey(l *leaf.Leaf) string { return bounded.Key(string(wire.AppendMatchers(nil, l.Matchers))) }
 
 func (t *Table) forbids(l *leaf.Leaf) bool {
 	p := t.cfg.Plan()

@@ -72,7 +72,7 @@ func (t *Table) template(o Observation, w plan.Window, now int64) *template {
 	tm, ok := t.templates.Get(key)
 	if !ok || now-tm.born > templateLife {
 		tm = &template{first: o.Leaf, window: w, born: now, variants: map[uint64]struct{}{}}
-		t.templates.Add(key, tm)
+		t.templates.Add(key, tm, o.Leaf.Bytes())
 	}
 	id := maphash.String(t.seen.seed, o.Leaf.Key())
 	if _, known := tm.variants[id]; known || tm.covers(o.Leaf) || len(tm.variants) >= maxVariants {

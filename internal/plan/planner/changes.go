@@ -35,7 +35,7 @@ func (pl *Planner) keepLocked(d plan.Delta, p *plan.Plan) {
 		return old.Version >= d.Version || len(p.History) > 0 && old.Version < p.History[0].Version
 	}), d)
 	for i, n := len(pl.made)-1, 0; i > 0; i-- {
-		if n += len(pl.made[i].Changes); n > maxKeptChanges {
+		if n += weightOf(pl.made[i]); n > maxKeptChanges {
 			pl.made = slices.Delete(pl.made, 0, i)
 			break
 		}
@@ -95,4 +95,14 @@ func tracesOf(p *plan.Plan, e plan.Event) (all []plan.Change) {
 		}
 	}
 	return all
+}
+
+// weightOf counts a delta's changes, and each kilobyte of its heavy leaves as one more.
+func weightOf(d plan.Delta) (n int) {
+	for _, c := range d.Changes {
+		if n++; c.Leaf != nil {
+			n += int(heavyBytes(c.Leaf) >> 10)
+		}
+	}
+	return n
 }

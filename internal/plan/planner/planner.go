@@ -45,6 +45,8 @@ type Config struct {
 	Clock  func() time.Duration
 	Notes  []byte // of the last leader's planner, if any
 	Logger *slog.Logger
+	// Memory is the controller's, in bytes. Heavy leaves may take a sixteenth as demand, and an eighth in the plan. 0 is no limit.
+	Memory int64
 }
 
 // Planner is safe for concurrent use.
@@ -73,7 +75,7 @@ type memory struct {
 
 // New returns a planner that knows only its notes.
 func New(cfg Config) *Planner {
-	pl := &Planner{cfg: cfg, wants: newWants(), usage: map[plan.ID]*usage{}, accounts: map[cluster.ID]*account{}, removed: newLRU[memory](MaxSummaries)}
+	pl := &Planner{cfg: cfg, wants: newWants(cfg.Memory / 16), usage: map[plan.ID]*usage{}, accounts: map[cluster.ID]*account{}, removed: newLRU[memory](MaxSummaries)}
 	if cfg.Notes != nil {
 		if err := pl.readNotes(cfg.Notes); err != nil {
 			cfg.Logger.Warn("ignoring the last leader's notes", "err", err)

@@ -1,6 +1,7 @@
 package planner
 
 import (
+	"math"
 	"slices"
 
 	"github.com/prometheus/common/model"
@@ -8,6 +9,7 @@ import (
 
 	"harborline.example/tidemark/internal/cluster"
 	"harborline.example/tidemark/internal/plan"
+	"harborline.example/tidemark/internal/plan/bounded"
 	"harborline.example/tidemark/internal/plan/telemetry"
 	"harborline.example/tidemark/internal/read/shared/leaf"
 )
@@ -19,7 +21,8 @@ type resource int32
 const (
 	upkeepTime resource = iota // of all nodes
 	planPlaces
-	firstNode // and those after it are the memory of one node each
+	definitions // the bytes of heavy leaves, which every member holds
+	firstNode   // and those after it are the memory of one node each
 )
 
 // claim is how much of a resource a summary takes.
@@ -42,7 +45,7 @@ type room struct {
 
 func (r *round) newRoom() *room {
 	rm := &room{
-		used: make([]int64, firstNode), limit: []int64{upkeepTime: int64(r.budget.Upkeep), planPlaces: MaxSummaries},
+		used: make([]int64, firstNode), limit: []int64{upkeepTime: int64(r.budget.Upkeep), planPlaces: MaxSummaries, definitions: r.roomForDefinitions()},
 		fleet: r.fleet.Map, nodes: make([]cluster.ID, firstNode), accounts: make([]*account, firstNode),
 	}
 	index := make(map[cluster.ID]resource, len(r.accounts))
@@ -64,6 +67,7 @@ func (r *round) newRoom() *room {
 		u, active := r.usage[s.ID], r.state(s) == plan.Active
 		if active {
 			rm.used[upkeepTime], rm.used[planPlaces] = rm.used[upkeepTime]+int64(u.cost().Upkeep), rm.used[planPlaces]+1
+			rm.used[definitions] += heavyBytes(s.Leaf)
 		}
 		if active && u.measured() {
 			continue
@@ -85,6 +89,25 @@ func (r *round) newRoom() *room {
 	return rm
 }
 
+// roomForDefinitions is an eighth of the controller's memory, or half of the smallest node's budget if that is less.
+func (r *round) roomForDefinitions() int64 {
+	if r.cfg.Memory == 0 {
+		return math.MaxInt64 / 2
+	}
+	room := r.cfg.Memory / 8
+	for _, a := range r.accounts {
+		room = min(room, a.budget.Bytes/2)
+	}
+	return room
+}
+
+func heavyBytes(l *leaf.Leaf) int64 {
+	if l.Bytes() < bounded.Heavy {
+		return 0
+	}
+	return int64(l.Bytes())
+}
+
 // usable leaves a fifth free, for summaries that drain, grow, or have been underestimated.
 func usable(b telemetry.Budget) telemetry.Budget {
 	return telemetry.Budget{Bytes: b.Bytes / 5 * 4, Upkeep: b.Upkeep / 5 * 4}
@@ -104,7 +127,7 @@ func (pl *Planner) fullestLocked() (fullest cluster.ID, share float64) {
 // an even share of cost for each shard.
 func (rm *room) claims(l *leaf.Leaf, id plan.ID, cost telemetry.Budget) []claim {
 	shards, slots := rm.fleet.ShardsFor(l.Matchers), int64(0)
-	claims := append(make([]claim, 0, int(firstNode)+min(2*len(shards), len(rm.used))), claim{upkeepTime, int64(cost.Upkeep)}, claim{planPlaces, 1})
+	claims := append(make([]claim, 0, int(firstNode)+min(2*len(shards), len(rm.used))), claim{upkeepTime, int64(cost.Upkeep)}, claim{planPlaces, 1}, claim{definitions, heavyBytes(l)})
 	for _, shard := range shards {
 		slots += int64(len(rm.fleet.Shards[shard].Warm))
 		for _, res := range rm.warm[shard] {
@@ -153,7 +176,7 @@ func (rm *room) refuser(claims []claim, slack float64) (resource, bool) {
 
 // tightMetrics returns a test of whether a metric's summaries can claim a resource that is lacking now.
 func (rm *room) tightMetrics() func(*leaf.Leaf) bool {
-	everywhere, tight, known := rm.lacks(upkeepTime) || rm.lacks(planPlaces), make([]bool, len(rm.warm)), map[string]bool{}
+	everywhere, tight, known := rm.lacks(upkeepTime) || rm.lacks(planPlaces) || rm.lacks(definitions), make([]bool, len(rm.warm)), map[string]bool{}
 	for shard, nodes := range rm.warm {
 		tight[shard] = slices.ContainsFunc(nodes, rm.lacks)
 	}
@@ -177,6 +200,8 @@ func (rm *room) describe(res resource) string {
 		return "the budget for upkeep"
 	case planPlaces:
 		return "the plan"
+	case definitions:
+		return "the plan's room for long selectors"
 	}
 	return "the budget of " + string(rm.nodes[res])
 }

@@ -9,6 +9,7 @@ import (
 
 	"harborline.example/tidemark/internal/cluster"
 	"harborline.example/tidemark/internal/plan"
+	"harborline.example/tidemark/internal/plan/bounded"
 	"harborline.example/tidemark/internal/plan/demand"
 	"harborline.example/tidemark/internal/read/shared/leaf"
 	"harborline.example/tidemark/internal/wire"
@@ -60,14 +61,14 @@ type want struct {
 // wants holds the shapes that the plan lacks. Those that keep missing are ripe, and shapes that are seen once or
 // twice cannot push them out.
 type wants struct {
-	unripe, ripe *simplelru.LRU[string, *want]
+	unripe, ripe *bounded.LRU[*want]
 	trails       *simplelru.LRU[string, *trail]
 	heard        *simplelru.LRU[string, struct{}] // the digests that have been counted
 	ripened      bool                             // since the last round
 }
 
-func newWants() *wants {
-	return &wants{unripe: newLRU[*want](maxUnripe), ripe: newLRU[*want](maxRipe), trails: newLRU[*trail](maxUnripe), heard: newLRU[struct{}](maxHeard)}
+func newWants(bytes int64) *wants {
+	return &wants{unripe: bounded.New[*want](maxUnripe, bytes/2), ripe: bounded.New[*want](maxRipe, bytes/2), trails: newLRU[*trail](maxUnripe), heard: newLRU[struct{}](maxHeard)}
 }
 
 // hear counts a digest's needs, and those of the earlier digests that it repeats if they went to another leader or were lost.
@@ -105,7 +106,7 @@ func (ws *wants) add(n *demand.Need, at time.Time) {
 	}
 	if w == nil {
 		w = &want{Need: *n, first: at}
-		ws.unripe.Add(n.Key, w)
+		ws.unripe.Add(n.Key, w, 4*len(n.Key)) // A key is far smaller than its leaf, and heavy when that is.
 	} else {
 		w.Add(n)
 	}
@@ -127,7 +128,7 @@ func (ws *wants) add(n *demand.Need, at time.Time) {
 	ws.unripe.Remove(w.Key)
 	if l, err := leaf.Decode([]byte(w.Key[:w.Leaf])); err == nil {
 		w.leaf, ws.ripened = l, true
-		ws.ripe.Add(w.Key, w)
+		ws.ripe.Add(w.Key, w, l.Bytes())
 		if fixed := w.Verbatim(); fixed != nil {
 			ws.add(fixed, at)
 		}
@@ -135,7 +136,7 @@ func (ws *wants) add(n *demand.Need, at time.Time) {
 }
 
 func (ws *wants) follow(n *demand.Need, at time.Time) *trail {
-	key := string(binary.AppendVarint([]byte(n.Key[:n.Leaf]), n.Window.Step))
+	key := bounded.Key(string(binary.AppendVarint([]byte(n.Key[:n.Leaf]), n.Window.Step)))
 	t, _ := ws.trails.Get(key)
 	near := func(ends int64, pause time.Duration) bool {
 		return ends <= (pause+time.Minute).Milliseconds()+n.Window.Step
@@ -185,4 +186,6 @@ func (w *want) gap() (gap time.Duration) {
 func (w *want) askedStep() int64 { return plan.ReadWindow(wire.NewReader([]byte(w.Key[w.Leaf:]))).Step }
 
 // shapeOf identifies a summary by what it computes, across removal and return.
-func shapeOf(l *leaf.Leaf, w plan.Window) string { return string(w.Append([]byte(l.Key()))) }
+func shapeOf(l *leaf.Leaf, w plan.Window) string {
+	return bounded.Key(string(w.Append([]byte(l.Key()))))
+}

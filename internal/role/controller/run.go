@@ -20,7 +20,7 @@ func Run(ctx context.Context, shell process.Config, cfg Config) error {
 	cfg.ID, cfg.Dir, cfg.Address, cfg.HTTP = p.Self.ID, p.Dir, p.Self.Address, p.Self.HTTP
 	cfg.Server, cfg.Pool, cfg.Logger, cfg.Registerer = p.Server, p.Pool, p.Logger, p.Registry
 	cfg.NewPlanner = func(clock func() time.Duration, notes []byte) Planner {
-		return planner.New(planner.Config{Now: time.Now, Clock: clock, Notes: notes, Logger: p.Logger})
+		return planner.New(planner.Config{Now: time.Now, Clock: clock, Notes: notes, Memory: shell.Memory, Logger: p.Logger})
 	}
 	c, err := Start(cfg)
 	if err != nil {

@@ -43,7 +43,7 @@ func Run(ctx context.Context, cfg Config) error {
 	writer := route.New(route.Config{Source: agent, Pool: p.Pool, Memory: cfg.Memory / 8, Logger: p.Logger, Registerer: p.Registry})
 	p.Defer(writer.Close)
 
-	table := demand.New(demand.Config{Plan: agent.Plan})
+	table := demand.New(demand.Config{Plan: agent.Plan, Memory: cfg.Memory / 16})
 	version, revision := process.Build()
 	reader := engine.New(engine.Config{
 		Source: agent, Pool: p.Pool, Demand: table, Memory: cfg.Memory / 2, NoCache: cfg.NoCache, Logger: p.Logger, Registerer: p.Registry,

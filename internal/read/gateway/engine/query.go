@@ -77,13 +77,15 @@ func (e *Engine) split(req Request, mode split.Mode) (*query, error) {
 	if len(s.Joins) > 0 {
 		q.sizes = make([]atomic.Int64, len(s.Parts))
 	}
+	bytes := 1024 + 20*len(req.Query)
 	for _, part := range s.Parts {
+		bytes += max(part.Leaf.Bytes()-1024, 0)
 		q.exprs = append(q.exprs, part.Leaf.String())
 		q.shape = q.shape*31 + gather.SelectorShape(part.Leaf)
 	}
 	q.history, q.kept = e.admission.Meet(req.Dashboard, q.shape)
 	if q.kept = q.kept || e.sightings.again(req.Query); q.kept && !s.Contextual {
-		e.splits.Put(key, q, int64(1024+20*len(req.Query)), now)
+		e.splits.Put(key, q, int64(bytes), now)
 	}
 	return q, nil
 }

@@ -83,7 +83,7 @@ type Config struct {
 
 const (
 	cachedLeaves  = 1 << 14
-	maxCachedLeaf = 4 << 10 // bytes of key
+	maxCachedLeaf = 8 << 10 // bytes
 )
 
 // Service answers reads. It is safe for concurrent use.
@@ -148,7 +148,7 @@ func (s *Service) leafOf(key []byte) (*leaf.Leaf, error) {
 	}
 	// A shared round's leaf, like a query that never repeats, is seen once and would only push others out.
 	h := xxhash.Sum64(key)
-	if err == nil && len(key) <= maxCachedLeaf && s.sighted[h%cachedLeaves].Swap(h) == h {
+	if err == nil && l.Bytes() <= maxCachedLeaf && s.sighted[h%cachedLeaves].Swap(h) == h {
 		s.leaves.Add(l.Key(), l)
 	}
 	return l, err
