@@ -204,6 +204,9 @@ func shapesOfQuery(req engine.Request, now time.Time) ([]planner.Shape, error) {
 	}
 	var shapes []planner.Shape
 	root := leaf.Between(req.Start, req.End, req.Step)
+	if n := q.SubquerySteps(root); n > engine.MaxSubquerySteps {
+		return nil, fault.Limit("a subquery would take %d steps; the limit is %d", n, engine.MaxSubquerySteps)
+	}
 	for _, part := range q.Parts {
 		if grid, _ := part.Grids(root); grid.N > 0 {
 			course := q.Course(part, root)

@@ -88,7 +88,31 @@ func (r *run) placeLeaves(p *pass) error {
 			bytes += res.Window.Len() * res.Window.Grid.N * 8
 		}
 	}
-	return r.memory.charge(bytes)
+	if err := r.memory.charge(bytes); err != nil {
+		return err
+	}
+	return r.chargeGuess(r.repeatedPoints(p) * 8)
+}
+
+// repeatedPoints counts the points of the leaves again for each use after their first, since each use makes a copy.
+func (r *run) repeatedPoints(p *pass) (points int64) {
+	used := make([]bool, len(p.answers))
+	parser.Inspect(r.q.Above, func(n parser.Node, _ []parser.Node) error {
+		vs, _ := n.(*parser.VectorSelector)
+		if i, ok := r.q.PartOf(vs); ok {
+			if used[i] {
+				points += int64(p.answers[i].Result.Len()) * int64(p.Grid.N)
+			}
+			used[i] = true
+		}
+		return nil
+	})
+	return points
+}
+
+// chargeGuess only makes the query take turns with others. Each evaluator has its own limit for one query.
+func (r *run) chargeGuess(bytes int64) error {
+	return r.memory.charge(int(min(bytes, max(r.memory.limit()-r.memory.bytes, 0)/2)))
 }
 
 // matrixOf returns the series of a leaf that has been placed.
@@ -208,8 +232,7 @@ func (r *run) prometheus(ctx context.Context, p *pass) *promql.Result {
 	return query.Exec(ctx)
 }
 
-// chargeEngine counts the points that the engine will make of raw samples and in subqueries, which no leaf has. That is a
-// guess, so it only makes the query take turns with others. The engine has its own limit for one query.
+// chargeEngine counts the points that the engine will make of raw samples and in subqueries, which no leaf has.
 func (r *run) chargeEngine(p *pass) error {
 	steps := int64(max(r.q.SubquerySteps(p.Grid), p.Grid.N))
 	points := steps
@@ -218,7 +241,7 @@ func (r *run) chargeEngine(p *pass) error {
 			points += steps * int64(p.answers[i].Result.Len())
 		}
 	}
-	return r.memory.charge(int(min(points*pointBytes, max(r.memory.limit()-r.memory.bytes, 0)/2)))
+	return r.chargeGuess(points * pointBytes)
 }
 
 // withStaleMarkers ends each run of s's points with a stale marker, so that the engine does not look back over a gap.

@@ -70,7 +70,11 @@ func (r *run) hadSummary(i int) bool {
 }
 
 // displaced reports whether leaf i has lost its summary: the one that answered last is not its first choice, or did not answer.
+// That lasts for as long as another in the plan has yet to answer, however long it takes to warm.
 func (r *run) displaced(i int) bool {
 	candidates := r.reads[i].Candidates
-	return r.hadSummary(i) && (len(candidates) == 0 || uint64(candidates[0].ID) != r.q.lastSource[i].Load())
+	if len(candidates) == 0 {
+		return r.hadSummary(i)
+	}
+	return r.q.lastHit[i].Load() != 0 && uint64(candidates[0].ID) != r.q.lastSource[i].Load()
 }

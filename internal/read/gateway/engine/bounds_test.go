@@ -59,6 +59,7 @@ func TestLabelsCannotGrowWithoutBound(t *testing.T) {
 	seed := `label_replace(g, "a", "xxxxx-xxxxx", "", "")`
 	for _, large := range []string{
 		nest(seed, 2, `label_replace(%s, "a", "`+strings.Repeat("$1", 700)+`", "a", "(.*)")`),
+		`label_replace(` + nest(seed, 15, `label_join(%s, "a", "", "a", "a")`) + `, "b", "c", "a", "([a-z-]*x?){1000}[0-9]")`,
 		nest(seed, 20, `label_join(%s, "a", "", "a", "a")`),
 		nest(seed, 20, `label_replace(%s, "a", "$1$2", "a", "((.*))")`),
 		nest(seed, 20, `label_replace(%s, "a", "$1${x}", "a", "(?P<x>.*)")`),
@@ -154,5 +155,7 @@ func TestTheEnginesOwnPointsAreCharged(t *testing.T) {
 	_, g := anHour(t, engine.Config{Memory: 32 << 20})
 	g.Occupy(16<<20 - 256<<10)
 	g.check(engine.Request{Query: `max_over_time(vector(time())[1d:1s])`, Start: noon, End: noon})
-	require.Positive(t, g.total("engine_queued_queries"))
+	require.Equal(t, 1, g.total("engine_queued_queries"))
+	g.check(lastHour("g"+strings.Repeat(" + g", 100), noon))
+	require.Equal(t, 2, g.total("engine_queued_queries"))
 }

@@ -10,6 +10,7 @@ import (
 	"github.com/prometheus/prometheus/promql/parser"
 
 	"harborline.example/tidemark/internal/fault"
+	"harborline.example/tidemark/internal/pattern"
 	"harborline.example/tidemark/internal/read/shared/split"
 )
 
@@ -18,6 +19,8 @@ const (
 	maxMadeLabel = 4 << 20
 	// maxStoredLabel is assumed of series that are fetched only while the engine runs.
 	maxStoredLabel = 16 << 10
+	// maxSlowWork bounds the steps of slow expressions, to some seconds.
+	maxSlowWork = 1 << 30
 	// numberBytes is the longest usual text of a float.
 	numberBytes = 24
 )
@@ -40,6 +43,7 @@ type relabelling struct {
 	stored  map[string]extent
 	bytes   float64 // the most that one vector's made labels take
 	longest float64
+	work    float64 // of slow expressions
 }
 
 func relabels(c *parser.Call) bool {
@@ -67,6 +71,9 @@ func (r *run) chargeRelabelling(p *pass) error {
 	}
 	if rl.shapeOf(r.q.Above); !(rl.longest <= maxMadeLabel) {
 		return fault.Limit("label_replace or label_join could make a value of more than %d MiB", maxMadeLabel>>20)
+	}
+	if rl.work > maxSlowWork {
+		return fault.Limit("the regular expression of label_replace is too slow for so many series")
 	}
 	return r.memory.charge(int(min(rl.bytes, 1<<60)))
 }
@@ -131,7 +138,11 @@ func (rl *relabelling) extentAfter(c *parser.Call, s shape) (e extent) {
 		return e
 	}
 	add(literal, 1)
-	add(rl.extentOf(textOf(c.Args[3]), s), float64(copies(text, textOf(c.Args[4]))))
+	source, expr := rl.extentOf(textOf(c.Args[3]), s), textOf(c.Args[4])
+	add(source, float64(copies(text, expr)))
+	if cost := pattern.Of(expr); cost.Slow() {
+		rl.work += float64(cost.PerByte) * source.sum
+	}
 	kept := s.made[textOf(c.Args[1])] // by the series that do not match
 	return extent{max(e.longest, kept.longest), max(e.sum, kept.sum)}
 }

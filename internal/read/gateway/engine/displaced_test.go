@@ -1,0 +1,50 @@
+package engine_test
+
+import (
+	"sync/atomic"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"harborline.example/tidemark/internal/plan"
+	"harborline.example/tidemark/internal/read/gateway/engine"
+	"harborline.example/tidemark/internal/sched"
+)
+
+// askAfterALongSwap returns the error of a panel in a flood, three minutes after swap has taken its summary.
+func askAfterALongSwap(t *testing.T, swap func(*world)) error {
+	w, _ := hotWorld(t)
+	var backlog [sched.Queries]atomic.Bool
+	e := pressed(w, &backlog)
+	panel := lastHour(`sum by (code) (g{pod="p.1"})`, noon)
+	ask := func(path string) {
+		res, err := e.Query(t.Context(), panel)
+		require.NoError(t, err)
+		require.Equal(t, path, res.Trace.Path)
+	}
+	ask(engine.PathSummary)
+	swap(w)
+	ask(engine.PathExact)
+	w.now.Add(3 * minute)
+	for class := range backlog {
+		backlog[class].Store(true)
+	}
+	untilRefused(t, e, false)
+	untilRefused(t, e, true)
+	panel.Rule = true // of the class that is refused last
+	_, err := e.Query(t.Context(), panel)
+	return err
+}
+
+func TestADisplacedQueryIsSparedUntilItsNextSummaryIsWarm(t *testing.T) {
+	require.NoError(t, askAfterALongSwap(t, func(w *world) {
+		old := w.Plan().All()[0]
+		w.publish(nil, func(_ *plan.Plan, d *plan.Delta) { d.Changes = []plan.Change{{Kind: plan.Drain, ID: old.ID}} })
+		w.publish(nil, func(p *plan.Plan, d *plan.Delta) { // No node gets it.
+			d.Changes = []plan.Change{{Kind: plan.Delete, ID: old.ID}}
+			window := old.Window
+			window.Span += 10 * minute
+			d.Add(p, old.Leaf, window, "")
+		})
+	}))
+}
