@@ -35,7 +35,7 @@ func (s *summary) limitRunner() func(int64) error {
 // shorten makes the runs that follow r a quarter as long, if they can be. It is for errSeriesTooLarge.
 func (r *run) shorten() {
 	if s, steps := r.part.summary, r.table.Grid().N; steps > minRepairSteps {
-		s.cellBytes.Store(max(4*s.runBytes/int64(r.groups*steps), s.cellBytes.Load()))
+		s.stepBytes.Store(max(4*s.runBytes/int64(steps), s.stepBytes.Load()))
 		r.err = errRunTooLarge
 	}
 }
@@ -61,7 +61,7 @@ func (p *part) stepBytesLocked() int64 {
 	case leaf.Samples:
 		bytes += members * value * (1 + l.Reach/assumedInterval)
 	}
-	return max(bytes, groups*p.summary.cellBytes.Load())
+	return max(bytes, groups*p.summary.cellBytes.Load(), p.summary.stepBytes.Load())
 }
 
 // noteCells tells the summary how large the cells of r have been, which for histograms or dead series only a run can find out.

@@ -52,6 +52,7 @@ type summary struct {
 
 	runBytes  int64        // that one run of backfill may take
 	cellBytes atomic.Int64 // that runs have lately taken for each group and step
+	stepBytes atomic.Int64 // the least that a step counts as, once a series has been too large for a run
 
 	// gone is set before any part is unlinked, since a missing part otherwise means "no series".
 	gone atomic.Bool
