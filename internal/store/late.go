@@ -149,10 +149,7 @@ func (sh *Shard) findVacancy(ws *windows, w *window, slot uint32, e *head.Extra,
 func (sh *Shard) storeLate(slot uint32, e *head.Extra, t int64, v float64, h *histogram.FloatHistogram) {
 	s := sh.live.at(slot)
 	s.oldest = min(s.oldest, t)
-	e.Insert(t, v, h)
-	if sh.unflushed += lateSampleBytes; h != nil {
-		sh.unflushed += int64(h.Size())
-	}
+	sh.unflushed += lateSampleBytes + int64(e.Insert(t, v, h))
 	sh.noteRewrite(slot, t)
 	sh.live.writes.Note(s.metric, slot, t)
 }

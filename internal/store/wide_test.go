@@ -87,7 +87,7 @@ func TestNewHistogramsTakeAboutWhatTheyDoInTheLog(t *testing.T) {
 	const series, width = 2000, 160
 	h := &histogram.Histogram{Schema: 3, Count: width, PositiveSpans: []histogram.Span{{Length: width}}, PositiveBuckets: make([]int64, width)}
 	h.PositiveBuckets[0] = 1
-	for name, step := range map[string]int64{"in order": 1000} {
+	for name, step := range map[string]int64{"in order": 1000, "late": -1000} {
 		sh := storetest.New(t)
 		refs := sh.Write(func(b *batch.Builder) {
 			for i := range series {

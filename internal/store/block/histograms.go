@@ -139,7 +139,7 @@ type unpacker struct {
 
 var unpackers = sync.Pool{New: func() any { return new(unpacker) }}
 
-// reduced stands in Samples.H for a histogram that was not kept. As a gauge, it never has its hint changed.
+// reduced stands in Samples.H for a histogram that is not there. As a gauge, it never has its hint changed.
 var reduced = &histogram.FloatHistogram{CounterResetHint: histogram.GaugeType}
 
 func (s *Samples) admits(bytes int) bool { return s.Admit == nil || s.Admit(bytes) }

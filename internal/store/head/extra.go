@@ -16,6 +16,7 @@ type Extra struct {
 	// Histograms takes the native histograms that arrive in order.
 	Histograms block.Histograms
 	late       []block.Samples // ordered runs, which may overlap
+	loose      block.Loose     // their histograms
 
 	// The series has no sample, here or elsewhere, in (last, until]. last is the time of the last Insert.
 	last, until int64
@@ -31,8 +32,12 @@ func (e *Extra) Vacant(t int64) bool { return e.Follows(t) && t <= e.until }
 // except by Insert.
 func (e *Extra) SetVacant(until int64) { e.until = until }
 
-// Insert adds a sample at any time that the series does not have yet. h is nil for a float, and is kept.
-func (e *Extra) Insert(t int64, v float64, h *histogram.FloatHistogram) {
+// Insert adds a sample at any time that the series does not have yet. h is nil for a float. It returns the bytes
+// that a histogram takes.
+func (e *Extra) Insert(t int64, v float64, h *histogram.FloatHistogram) (size int) {
+	if h != nil {
+		v, h, size = e.loose.Add(t, h)
+	}
 	if !e.Vacant(t) {
 		e.until = t
 	}
@@ -45,7 +50,7 @@ func (e *Extra) Insert(t int64, v float64, h *histogram.FloatHistogram) {
 		}
 		if len(run.T)-i <= maxShift {
 			run.Insert(i, t, v, h)
-			return
+			return size
 		}
 	}
 	// Runs of like length are joined, so that they stay few and each sample moves a few times only.
@@ -57,6 +62,7 @@ func (e *Extra) Insert(t int64, v float64, h *histogram.FloatHistogram) {
 	}
 	e.late = append(e.late, block.Samples{})
 	e.late[len(e.late)-1].Insert(0, t, v, h)
+	return size
 }
 
 // Load merges the samples in [mint, maxt] into dst. A nil Extra has none.
@@ -65,7 +71,9 @@ func (e *Extra) Load(mint, maxt int64, dst *block.Samples) error {
 		return nil
 	}
 	for i := range e.late {
-		dst.Merge(&e.late[i], mint, maxt)
+		if err := e.loose.Merge(&e.late[i], mint, maxt, dst); err != nil {
+			return err
+		}
 	}
 	return e.Histograms.Load(mint, maxt, dst)
 }
