@@ -15,6 +15,7 @@ type news struct {
 	number   int32
 	labels   labels.Labels
 	from, to int64
+	cut      bool // the rewrite is the floor's, and concerns only summaries that reach it
 }
 
 type newsKind uint8
@@ -58,11 +59,37 @@ func (f *feed) followLocked() bool {
 	}
 	if floor := sh.Floor(); floor > f.floor {
 		f.roster.dropColumns(func(c *column) bool { return c.at-c.expression.Value().reach < floor })
+		if !f.tellCutLocked(floor, sc) {
+			f.lost.Store(true)
+			return false
+		}
 		f.floor = floor
 	}
 	f.pos = pos
 	return true
 }
+
+// tellCutLocked tells of the series whose windows a new floor may cut, and reports success. One that had no value may get
+// one, as under a comparison, and if it is dead then no group stands for it.
+func (f *feed) tellCutLocked(floor int64, sc *scratch) bool {
+	var reach int64
+	for _, s := range f.family.summaries {
+		if s.reads(floor) {
+			reach = max(reach, s.leaf.Reach)
+		}
+	}
+	if reach == 0 {
+		return true
+	}
+	series, err := f.shard.store.Select(nil, f.selector, floor, floor+reach)
+	for _, s := range series {
+		f.tellLocked(s, news{kind: rewritten, from: f.floor, to: floor, cut: true}, sc)
+	}
+	return err == nil
+}
+
+// reads reports whether the oldest step of s needs samples from before t.
+func (s *summary) reads(t int64) bool { return t+s.leaf.Reach > s.start() }
 
 func (r *roster) forgetSeries(id store.ID, from int64) {
 	r.mu.Lock()
@@ -161,6 +188,9 @@ func (f *feed) tellLocked(s store.Series, n news, sc *scratch) {
 	r, told := &f.roster, false
 	n.labels = f.shard.store.Labels(s)
 	f.family.selecting(n.labels, func(sum *summary) {
+		if n.cut && !sum.reads(n.to) {
+			return
+		}
 		i, found := f.findLocked(sum)
 		if !found {
 			if sum.seq > f.started.Load() || sum.gone.Load() {

@@ -74,10 +74,19 @@ func (k *Keeper) mayRestore(p *part, oldest int64) *offer {
 	p.absorb()
 	p.mu.RLock()
 	defer p.mu.RUnlock()
-	if wanted := (span{max(sv.from, oldest), p.from - 1}); p.fitsLocked(sv, wanted) {
+	if wanted := (span{max(sv.from, oldest, p.uncutLocked(sv)), p.from - 1}); p.fitsLocked(sv, wanted) {
 		return &offer{sv, wanted}
 	}
 	return nil
+}
+
+// uncutLocked returns the first time at which the floor has not changed a saved step. Before it, series that the steps have
+// no group for may have values.
+func (p *part) uncutLocked(sv *saving) int64 {
+	if p.floor > sv.floor {
+		return p.floor + p.summary.leaf.Reach
+	}
+	return never
 }
 
 // restore extends a part's coverage towards oldest by what is saved, and reports whether it did. No run may be under way.
@@ -110,14 +119,13 @@ func (k *Keeper) restore(p *part, oldest int64, sc *scratch) bool {
 	if !p.usableLocked() || !p.feed.follow() {
 		return false
 	}
-	if p.absorbLocked(); !p.fitsLocked(sv, wanted) {
+	if p.absorbLocked(); !p.fitsLocked(sv, wanted) || wanted.from < p.uncutLocked(sv) {
 		return false
 	}
 	p.installLocked(slabs, groups, wanted.to)
 	slabs = nil
 	p.summary.kind.Note(sv.kind)
-	p.lo, p.from, p.floor = wanted.from, wanted.from, min(p.floor, sv.floor)
-	p.absorbLocked() // for the floor
+	p.lo, p.from = wanted.from, wanted.from
 	p.accountLocked()
 	k.metrics.restored.Inc()
 	return true
