@@ -246,6 +246,7 @@ func (q *query) stillValid(sources []source) []source {
 			q.cfg.Shards.Damaged(id, src.failed)
 		}
 		if src.failed == nil && q.cfg.Shards.EndRead(id, src.ticket) {
+			src.attest.Floor = src.Floor() // A sweep during the read has taken samples from it.
 			valid = append(valid, src)
 		} else {
 			*src.attest = shardapi.Attest{ID: id, Status: shardapi.Unavailable}
