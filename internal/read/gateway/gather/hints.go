@@ -102,25 +102,39 @@ func (l *leaves) narrow(j *job) {
 	if l.news == nil && !l.confirmed {
 		l.news = l.g.askNews()
 	}
-	needs := func(i int) bool { return slices.Contains(state.guess.Shards, j.shards[i]) }
-	// What an earlier answer had from a shard may have been deleted there, so a refresh asks that shard again, or starts afresh.
-	had := func(i int) bool { return len(rd.Since) == len(j.shards) && rd.Since[i] != cluster.Position{} }
-	extra := 0
-	for i := range j.shards {
-		if had(i) && !needs(i) {
-			extra++
-		}
+	needed := make([]bool, len(j.shards))
+	for i, id := range j.shards {
+		needed[i] = slices.Contains(state.guess.Shards, id)
 	}
-	afresh := extra > fewShards
+	ask, afresh := toAsk(needed, rd.Since)
 	if afresh {
 		l.answers[j.id].Oldest = math.MinInt64
 	}
 	for i := range j.shards {
 		// Some shard must tell the floor, and attest to the summary.
-		if !needs(i) && (!had(i) || afresh) && j.left > 1 {
+		if !ask[i] && j.left > 1 {
 			j.state[i], j.left = answered, j.left-1
 		}
 	}
+}
+
+// toAsk adds to the needed shards those that an earlier answer was read from, since what it had may have been deleted there.
+// If they are many, or since is of other shards, nothing of that answer may be kept instead.
+func toAsk(needed []bool, since []cluster.Position) (ask []bool, afresh bool) {
+	if len(since) != len(needed) {
+		return needed, since != nil
+	}
+	extra := 0
+	ask = slices.Clone(needed)
+	for i, at := range since {
+		if at != (cluster.Position{}) && !ask[i] {
+			ask[i], extra = true, extra+1
+		}
+	}
+	if extra > fewShards {
+		return needed, true
+	}
+	return ask, false
 }
 
 // confirm returns jobs that ask all their shards, for the leaves whose guess the news does not bear out.
