@@ -108,8 +108,13 @@ func (e *Entry) Guess(want leaf.Grid, changed int64, overlap int) int {
 }
 
 // FreshSteps returns how many of its last steps a refresh must evaluate, even if nothing has changed. It has to raise e's notes
-// again, and some need two steps.
-func (e *Entry) FreshSteps() int { return 2 * min(len(e.notes), 1) }
+// and its error bound again, and some need two steps.
+func (e *Entry) FreshSteps() int {
+	if len(e.notes) > 0 || e.ErrorBound > 0 {
+		return 2
+	}
+	return 0
+}
 
 // Check returns how many of want's first steps may be taken from e. If they reach up to the tail, which must have been
 // read with e's positions, the two together are the answer. Otherwise a longer tail is needed.
@@ -129,7 +134,10 @@ func (e *Entry) Fits(t *Tail) bool {
 			return false
 		}
 	}
-	// We do not know which steps raised a note, so one that the tail lacks may or may not still be due.
+	// We do not know which steps raised a note or were sketched, so what the tail lacks may or may not still be due.
+	if e.ErrorBound > 0 && t.ErrorBound == 0 {
+		return false
+	}
 	for _, note := range e.notes {
 		if !slices.Contains(t.Notes, note) {
 			return false

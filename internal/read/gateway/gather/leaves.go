@@ -237,8 +237,9 @@ func (l *leaves) start(i int) *job {
 	}
 	if len(state.candidates) > 0 {
 		a.Summary, state.candidates, state.leaf = state.candidates[0], state.candidates[1:], rd.Leaf
-		// A summary of this aggregation with no sketch is there because a sketch would not do.
-		if of := a.Summary.Leaf; !of.Sketch && (a.Unsketchable || of.Op == rd.Leaf.Op) {
+		// A summary of this aggregation with no sketch is there because a sketch would not do. One of the series has
+		// every value, and a node would sketch a quantile of them by the values of all its shards, and not of each.
+		if of := a.Summary.Leaf; !of.Sketch && (a.Unsketchable || of.Op == rd.Leaf.Op || rd.Leaf.Op == leaf.Quantile) {
 			state.leaf = rd.Leaf.Exact()
 		}
 	} else {

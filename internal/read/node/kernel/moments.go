@@ -65,7 +65,8 @@ func fit(t []int64, v []float64, origin int64) (slope, intercept float64) {
 		xys = xys.plus(float64(x * y))
 		xxs = xxs.plus(float64(x * x))
 	}
-	n, x, y, xy, xx := float64(len(t)), xs.a+xs.b, ys.a+ys.b, xys.a+xys.b, xxs.a+xxs.b
+	n, x, xx := float64(len(t)), xs.a+xs.b, xxs.a+xxs.b
+	y, xy := partial.Settle(ys.a, ys.b), partial.Settle(xys.a, xys.b)
 	slope = (xy - x*y/n) / (xx - x*x/n)
 	return slope, y/n - slope*x/n
 }

@@ -41,5 +41,17 @@ func momentsInto(row *[momentsWidth]float64, mean, squares wide, n float64) {
 	*row = [momentsWidth]float64{mean.hi, mean.lo, squares.hi, squares.lo, n}
 }
 
-func variance(row []float64) float64  { return Mean(row[2], row[3], row[4]) }
+// trustedBits of a variance are free of the noise that the order of its values leaves.
+const trustedBits = 76
+
+// variance drops that noise before it rounds. The variance of integers often lies exactly between two floats, and the noise
+// would break the tie.
+func variance(row []float64) float64 {
+	v := widen(row[2], row[3]).over(row[4])
+	if _, exp := math.Frexp(v.hi); v.lo != 0 && v.hi*0 == 0 {
+		return v.hi + math.Ldexp(math.Round(math.Ldexp(v.lo, trustedBits-exp)), exp-trustedBits)
+	}
+	return v.hi + 0
+}
+
 func deviation(row []float64) float64 { return math.Sqrt(variance(row)) }
