@@ -13,12 +13,12 @@ import (
 
 const (
 	// MaxExcess bounds the steps that all the expressions of one request compile to, beyond one for each byte of their texts.
-	// So a list of values may be as long as a query, and counted repetition is what is limited.
+	// So a list of values may be as long as a query, and counted repetition and wide classes are what is limited.
 	MaxExcess = 100_000
 	// stepBytes is the size of a compiled step, and runesPerStep how many ends of a class' ranges take as much.
 	stepBytes, runesPerStep = 40, 10
-	// classSteps is about the size of a large Unicode class.
-	classSteps = 130
+	// classSteps is what a wide class counts as. One takes up to 3 ms to compile, since each of its runes is looked at.
+	classSteps = 200
 	// An expression of up to shortText bytes is not worth parsing, unless it can expand.
 	shortText = 64
 	// slowPerByte is far more than a person's expression needs.
@@ -52,13 +52,11 @@ func OfMatcher(m *labels.Matcher) Cost {
 
 // Of returns the cost of an expression. That of an invalid one is left to its compiler to find.
 func Of(expr string) Cost {
-	switch classes := strings.Count(expr, `\p`) + strings.Count(expr, `\P`); {
+	switch {
 	case isList(expr):
 		return Cost{Steps: len(expr)}
 	case len(expr) <= shortText && !expands(expr):
 		return Cost{len(expr), len(expr), len(expr)}
-	case classes*classSteps > len(expr)+MaxExcess: // Parsing would take that memory already.
-		return Cost{classes * classSteps, len(expr), len(expr)}
 	}
 	re, err := syntax.Parse(expr, syntax.Perl|syntax.DotNL)
 	if err != nil {
@@ -70,6 +68,22 @@ func Of(expr string) Cost {
 
 func expands(expr string) bool {
 	return strings.Contains(expr, "{") || strings.Contains(expr, `\p`) || strings.Contains(expr, `\P`)
+}
+
+// wideClasses counts the classes that may have many thousands of runes. It goes by the text, since parsing one can be slow too.
+func wideClasses(expr string) (n int) {
+	for _, mark := range [...]string{`[^`, `[:^`, `\S`, `\W`, `\D`, `\p`, `\P`, `-\x{`} {
+		n += strings.Count(expr, mark)
+	}
+	if _, rest, ok := strings.Cut(expr, "["); ok {
+		const threeBytes = 0xe0 // and higher begin a rune from U+0800 on
+		for i := 1; i < len(rest); i++ {
+			if rest[i-1] == '-' && rest[i] >= threeBytes {
+				n++
+			}
+		}
+	}
+	return n
 }
 
 // isList reports whether expr is a choice of literals, as Grafana writes a variable.
@@ -145,11 +159,14 @@ type Tally struct{ excess int }
 
 // Add counts an expression. It returns an error of fault.KindLimit once they are over MaxExcess together.
 func (t *Tally) Add(expr string) error {
-	if expands(expr) {
+	if isList(expr) {
+		return nil
+	}
+	if t.excess += wideClasses(expr) * classSteps; t.excess <= MaxExcess && expands(expr) {
 		t.excess += max(Of(expr).Steps-len(expr), 0)
 	}
 	if t.excess > MaxExcess {
-		return fault.Limit("repetitions and classes would add more than %d steps to the regular expressions; use smaller counts in {}", MaxExcess)
+		return fault.Limit("repetitions and classes would add more than %d steps to the regular expressions; use smaller counts in {}, or fewer classes like [^x]", MaxExcess)
 	}
 	return nil
 }

@@ -43,3 +43,10 @@ func TestWhatPeopleWriteIsNeitherSlowNorTooLarge(t *testing.T) {
 		require.True(t, pattern.Of(expr).Slow(), expr)
 	}
 }
+
+func TestClassesThatAreSlowToCompileAreLimited(t *testing.T) {
+	for _, class := range []string{`[^/]`, `\S`, `\W`, `\pL`, `[[:^alpha:]]`, `(?i:[B-𞥂])`, `[ -\x{1e942}]`} {
+		require.NoError(t, new(pattern.Tally).Add(strings.Repeat(class, 100)), class)
+		require.Error(t, new(pattern.Tally).Add(strings.Repeat(class, 1000)), class)
+	}
+}
