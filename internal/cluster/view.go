@@ -24,6 +24,10 @@ type View struct {
 	Fresh bool `json:"fresh,omitempty"`
 	// Prior is the members of the last view that the proposer knew to have opened, unless they are those of InSync.
 	Prior []ID `json:"prior,omitempty"`
+	// Twins are two members of one zone that have not granted each other leases since one of them joined. If they are
+	// Parting, they do once this view has opened.
+	Twins   IDs  `json:"twins,omitempty"`
+	Parting bool `json:"parting,omitempty"`
 	// Reign is the count of the reign that accepted it. Only the controller reads or sets it.
 	Reign uint32 `json:"reign,omitempty"`
 }
@@ -31,6 +35,18 @@ type View struct {
 // Minority is how many of a view's members can be dropped at once. As many grant each read lease, so that those who are
 // dropped cannot keep each other's alive.
 func Minority(members int) int { return max(1, (members-1)/2) }
+
+// OnlyTwins reports whether some members are all twins, which can be dropped together although they are no Minority.
+func (v *View) OnlyTwins(ids []ID) bool {
+	return !v.Parting && !slices.ContainsFunc(ids, func(id ID) bool { return !v.Twins.Has(id) })
+}
+
+// Quorate reports whether those of some members that are present include one of any set that could go on without the
+// rest. The members are the view's, or those of an earlier one that it names.
+func (v *View) Quorate(members []ID, present func(ID) bool) bool {
+	absent := slices.DeleteFunc(slices.Clone(members), present)
+	return len(absent) == 0 || len(members) > 2 && len(absent) <= Minority(len(members)) || len(members) == 4 && v.OnlyTwins(absent)
+}
 
 // IDs is a list of members. In JSON a list of one is a plain string.
 type IDs []ID

@@ -8,7 +8,8 @@
 //  2. Nothing commits under a later view until a majority of a view's members have moved on from it. So a term
 //     changes a view of an earlier reign only once a majority of its members are fenced: then no
 //     successor that the log lacks has done anything, or ever will. If the view may never have opened, it could be a lost
-//     one itself, and the same goes for the members of the last view that did.
+//     one itself, and the same goes for the members of the last view that did. The two members beside
+//     a pair of twins count as a majority, since the twins cannot go on without them.
 //  3. An epoch rises by Leap for each reign that has begun since the view before. So of two rivals the later reign's
 //     has the higher epoch, and replaces the other wherever they meet.
 //
@@ -55,7 +56,7 @@ func (t *Term) Accept(m *cluster.Map, p cluster.Proposal) bool {
 		members = s.Replicas
 	}
 	ours := t.founded || s.View.Reign == count
-	if p.View.Epoch != s.View.Epoch+1 || m.Thins(p) || !ours && (!t.fences(m, members) || !t.fences(m, p.View.PriorMembers())) {
+	if p.View.Epoch != s.View.Epoch+1 || m.Thins(p) || !ours && (!t.fences(m, &s.View, members) || !t.fences(m, &s.View, p.View.PriorMembers())) {
 		return false
 	}
 	p.View.Epoch += Leap * (count - max(s.View.Reign, 1))
@@ -64,13 +65,9 @@ func (t *Term) Accept(m *cluster.Map, p cluster.Proposal) bool {
 	return true
 }
 
-func (t *Term) fences(m *cluster.Map, members []cluster.ID) bool {
-	doubtful := 0
-	for _, id := range members {
-		writtenOff := m.Members[id].WrittenOff || !m.Live(id) && slices.Contains(m.Departed, id)
-		if !t.fenced[id] && !writtenOff {
-			doubtful++
-		}
-	}
-	return doubtful == 0 || doubtful <= cluster.Minority(len(members)) && len(members) > 2
+// fences reports whether enough of some members of a view are fenced, or gone.
+func (t *Term) fences(m *cluster.Map, v *cluster.View, members []cluster.ID) bool {
+	return v.Quorate(members, func(id cluster.ID) bool {
+		return t.fenced[id] || m.Members[id].WrittenOff || !m.Live(id) && slices.Contains(m.Departed, id)
+	})
 }

@@ -291,7 +291,7 @@ func (n *Node) tell(s *shard) {
 // lost, and the shard may have gone on without its joiners' knowledge, so leases are only between earlier members.
 func (n *Node) vouches(l *link) bool {
 	s, prior := l.shard, l.shard.view.PriorMembers()
-	return s.trusted && l.member && (s.opened() || slices.Contains(prior, n.id) && slices.Contains(prior, l.peer.id))
+	return s.trusted && l.member && !s.apart(n.id, l.peer.id) && (s.opened() || slices.Contains(prior, n.id) && slices.Contains(prior, l.peer.id))
 }
 
 func flag(f Flags, on bool) Flags {

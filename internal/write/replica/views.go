@@ -80,6 +80,7 @@ func (n *Node) propose(s *shard, c change) cluster.View {
 	if len(prior) != len(v.InSync) || slices.ContainsFunc(prior, func(id cluster.ID) bool { return !v.Has(id) }) {
 		v.Prior = prior
 	}
+	n.nameTwins(s, &v)
 	n.publishPermit(s)
 	return v
 }
@@ -164,7 +165,8 @@ func (s *shard) opened() bool { return s.view.Epoch > 0 && s.log.last.Epoch == s
 
 // mayDrop reports whether the next view can do without some members, and whether those who stay can outwait their leases.
 func (n *Node) mayDrop(s *shard, ids cluster.IDs) bool {
-	return n.spared(s, ids...) && (len(ids) <= s.slack() || len(ids) == 1 && len(n.unfenced(s)) == 0)
+	all := append(n.unfenced(s), ids...)
+	return n.spared(s, ids...) && (len(ids) <= s.slack() || len(all) == 1 || s.view.OnlyTwins(all))
 }
 
 // othersAware reports whether all but some members have the present view, which a controller with an old log then cannot

@@ -73,8 +73,8 @@ func (n *Node) enqueue(s *shard) {
 // appendEntry adds an entry to the log and passes it on. It returns the entry's index.
 func (n *Node) appendEntry(s *shard, epoch uint32, data []byte, client any) uint64 {
 	n.enqueue(s)
-	if epoch != s.log.last.Epoch && s.view.Prior != nil {
-		n.touch(s) // the joiners can have leases
+	if epoch != s.log.last.Epoch && (s.view.Prior != nil || s.view.Parting) {
+		n.touch(s) // joiners and parting twins can have leases
 	}
 	pos := s.log.Append(epoch)
 	s.task.Entries = append(s.task.Entries, Entry{pos, data, client})

@@ -28,7 +28,11 @@ type node struct {
 }
 
 func (n *node) member() cluster.Member {
-	return cluster.Member{ID: n.id, Role: cluster.Node, State: cluster.Up}
+	mb := cluster.Member{ID: n.id, Role: cluster.Node, State: cluster.Up}
+	if n.w.zoned {
+		mb.Zone = n.zone()
+	}
+	return mb
 }
 
 // process is one life of a node. It does what package host does.

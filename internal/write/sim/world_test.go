@@ -45,6 +45,7 @@ type world struct {
 	past  *past          // nil unless the controller's log can go back
 
 	heard     []time.Duration // each node's last heartbeat, if the controller follows them
+	zoned     bool            // the members name their zones
 	unmounted bool            // some nodes run without their volumes, so no other may lose data
 
 	blocked map[[2]int]bool // from, to; the controller is number len(nodes)
