@@ -246,9 +246,10 @@ func TestAFailedCheckpointLosesNothing(t *testing.T) {
 	require.NoError(t, err)
 	tmp := filepath.Join(filepath.Dir(seg), "..", "tmp")
 	require.NoError(t, os.Remove(tmp))
+	require.NoError(t, os.WriteFile(tmp, nil, 0o600))
 	_, err = sh.Checkpoint()
 	require.Error(t, err)
-	require.NoError(t, os.Mkdir(tmp, 0o700))
+	require.NoError(t, os.Remove(tmp))
 	for range 2 {
 		got, err := dump(sh.Shard)
 		require.NoError(t, err)

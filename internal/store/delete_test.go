@@ -82,9 +82,10 @@ func TestADeletionLastsOnlyOnceItIsPublished(t *testing.T) {
 
 	tmp := filepath.Join(filepath.Dir(seg), "..", "tmp")
 	require.NoError(t, os.Remove(tmp))
+	require.NoError(t, os.WriteFile(tmp, nil, 0o600))
 	require.ErrorIs(t, sh.Apply(cluster.Position{Epoch: 1, Index: sh.Position().Index + 1}, all, nil), store.ErrDisk)
 	requireAnswers(before)
-	require.NoError(t, os.Mkdir(tmp, 0o700))
+	require.NoError(t, os.Remove(tmp))
 
 	sh.Append(named("g"), 1, 1)
 	since := sh.Position()

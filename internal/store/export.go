@@ -29,6 +29,7 @@ const (
 const (
 	askChunk byte = iota + 1 // a blob and an offset; the reply is bytes
 	askCut                   // a file's blob and an extent; the reply is the part's blob, or empty if it is not ready
+	askCheck                 // nothing: what was sent has failed its checks; the reply is empty
 )
 
 // Export is a published checkpoint, from which an Import takes what it lacks. It stays readable whatever becomes of its
@@ -39,6 +40,7 @@ type Export struct {
 	Listing []byte
 
 	store  *Store
+	check  func() // looks for damage in the shard, once
 	ctx    context.Context
 	cancel context.CancelFunc
 	files  map[blob]*segment.Segment
@@ -76,6 +78,7 @@ func (sh *Shard) Export() (*Export, error) {
 	for _, f := range files {
 		e.files[f.holding().blob], e.blobs[f.holding().blob] = f.Segment, f
 	}
+	e.check = sync.OnceFunc(func() { sh.store.report(sh, "copy", sh.verify(func(int) error { return nil })) })
 	e.ctx, e.cancel = context.WithCancel(sh.store.ctx)
 	return e, nil
 }
@@ -85,6 +88,10 @@ func (e *Export) Close() { e.cancel() }
 
 // Serve answers a request of Import.Fetch.
 func (e *Export) Serve(req []byte) ([]byte, error) {
+	if bytes.Equal(req, []byte{askCheck}) {
+		e.check()
+		return nil, nil
+	}
 	r := wire.NewReader(req)
 	kind, b := r.Byte(), readBlob(r)
 	if kind == askCut {
@@ -98,6 +105,9 @@ func (e *Export) Serve(req []byte) ([]byte, error) {
 		if from != nil {
 			chunk := make([]byte, min(ChunkBytes, b.size-int64(offset)))
 			_, err := io.ReadFull(io.NewSectionReader(from, int64(offset), b.size), chunk)
+			if err != nil {
+				e.check()
+			}
 			return chunk, err
 		}
 	}
@@ -140,6 +150,8 @@ func (e *Export) make(c *cut, from *segment.Segment, part segment.Extent) {
 		defer e.mu.Unlock()
 		c.blob = blob{seg.Size(), seg.Checksum}
 		e.blobs[c.blob] = seg
+	} else if errors.Is(c.err, ErrCorrupt) {
+		e.check()
 	}
 }
 

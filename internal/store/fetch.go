@@ -23,6 +23,9 @@ const partSuffix = ".part"
 // Fetch takes from a peer's export what is missing here. Data that fails its checks gives ErrCorrupt.
 func (im *Import) Fetch(ctx context.Context, listing []byte, peer Peer) error {
 	if err := im.fetch(ctx, listing, peer); err != nil {
+		if errors.Is(err, ErrCorrupt) {
+			_, _ = peer([]byte{askCheck}) // If the peer does not hear, the next try fails likewise and tells it.
+		}
 		return fmt.Errorf("import shard %d: %w", im.id, err)
 	}
 	return nil

@@ -12,7 +12,6 @@ import (
 	"slices"
 	"strconv"
 	"strings"
-	"syscall"
 
 	"harborline.example/tidemark/internal/cluster"
 	"harborline.example/tidemark/internal/store/segment"
@@ -156,7 +155,7 @@ func (sh *Shard) load(dir string) error {
 
 // asDamage marks the errors that mean that a manifest is gone or unreadable.
 func asDamage(err error) error {
-	if errors.Is(err, wire.ErrMalformed) || errors.Is(err, fs.ErrNotExist) || errors.Is(err, syscall.EIO) {
+	if wire.IsDamage(err) {
 		return fmt.Errorf("%w: %w", ErrCorrupt, err)
 	}
 	return err
@@ -200,7 +199,7 @@ func (sh *Shard) removeStrays() error {
 
 // spool writes a segment to the store's temporary directory, syncs it, and maps it. The caller moves or removes it.
 func (s *Store) spool(fill func(io.Writer) error) (path string, seg *segment.Segment, err error) {
-	f, err := os.CreateTemp(s.tmp, "segment")
+	f, err := os.CreateTemp(s.tmpDir(), "segment")
 	if err != nil {
 		return "", nil, err
 	}
@@ -220,7 +219,7 @@ func (sh *Shard) makeDir() error {
 		return err
 	}
 	sh.rooted = false
-	dir, err := os.MkdirTemp(sh.store.tmp, "shard")
+	dir, err := os.MkdirTemp(sh.store.tmpDir(), "shard")
 	if err != nil {
 		return err
 	}

@@ -86,10 +86,11 @@ func Open(dir string, opts Options) (*Store, error) {
 	s.encoder, encErr = zstd.NewWriter(nil, zstd.WithEncoderLevel(zstd.SpeedFastest), zstd.WithEncoderConcurrency(2),
 		zstd.WithWindowSize(256<<10), zstd.WithLowerEncoderMem(true))
 	s.decoder, decErr = zstd.NewReader(nil, zstd.WithDecoderMaxMemory(4<<30))
-	if err := errors.Join(encErr, decErr, os.RemoveAll(s.tmp), os.MkdirAll(s.tmp, 0o700),
+	if err := errors.Join(encErr, decErr, os.MkdirAll(dir, 0o700), os.RemoveAll(s.tmp),
 		wire.SyncDir(dir), wire.SyncDir(filepath.Dir(filepath.Clean(dir)))); err != nil {
 		return nil, fmt.Errorf("open the store: %w", err)
 	}
+	s.tmpDir()
 	s.register(promauto.With(opts.Registerer))
 	s.ctx, s.cancel = context.WithCancel(context.Background())
 	for range compactors {
@@ -97,6 +98,13 @@ func Open(dir string, opts Options) (*Store, error) {
 	}
 	s.workers.Go(s.scrubLoop)
 	return s, nil
+}
+
+// tmpDir returns the folder for unfinished files. It is made when it is needed, so that the store opens on a full disk and outlives
+// whatever cleans such folders away. If that fails, so does its use.
+func (s *Store) tmpDir() string {
+	_ = os.Mkdir(s.tmp, 0o700)
+	return s.tmp
 }
 
 func (s *Store) register(with promauto.Factory) {
@@ -201,7 +209,7 @@ func (s *Store) Drop(ids ...cluster.ShardID) (err error) {
 		if s.closeShard(id); s.ctx.Err() != nil {
 			return ErrClosed
 		}
-		bin := filepath.Join(s.tmp, fmt.Sprint("dropped", id))
+		bin := filepath.Join(s.tmpDir(), fmt.Sprint("dropped", id))
 		bins = append(bins, bin)
 		if failed := errors.Join(os.RemoveAll(bin), os.Rename(s.shardDir(id), bin)); !errors.Is(failed, fs.ErrNotExist) {
 			err = errors.Join(err, failed)

@@ -5,8 +5,10 @@ import (
 	"errors"
 	"fmt"
 	"hash/crc32"
+	"io/fs"
 	"os"
 	"path/filepath"
+	"syscall"
 )
 
 // Checksum is CRC-32C.
@@ -56,6 +58,11 @@ func ReadFile(path, magic string, version byte) ([]byte, error) {
 		return nil, fmt.Errorf("%s: %w %d (this release reads %d)", path, ErrVersion, got, version)
 	}
 	return b[len(magic)+1 : end], nil
+}
+
+// IsDamage reports whether an error of reading a file means that its contents are lost.
+func IsDamage(err error) bool {
+	return errors.Is(err, ErrMalformed) || errors.Is(err, fs.ErrNotExist) || errors.Is(err, syscall.EIO)
 }
 
 // SyncDir makes the creates, renames and removals in dir durable. Given a file, it makes its contents so.
