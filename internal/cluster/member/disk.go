@@ -92,15 +92,15 @@ func openDisk(dir string, logger *slog.Logger) (*disk, record, error) {
 	switch {
 	case errors.Is(err, fs.ErrNotExist):
 		return d, r, nil
-	case errors.Is(err, wire.ErrMalformed):
+	case wire.IsDamage(err):
 		logger.Warn("ignoring a damaged file; its content comes back from the cluster", "file", d.basePath, "err", err)
 		return d, r, nil
 	case err != nil:
 		return nil, r, err
 	}
-	log, err := os.ReadFile(d.logPath)
-	if err != nil && !errors.Is(err, fs.ErrNotExist) {
-		return nil, r, err
+	log, readErr := os.ReadFile(d.logPath)
+	if readErr != nil && !wire.IsDamage(readErr) {
+		return nil, r, readErr
 	}
 	// A process that was killed may have left writes unsynced, and this one is about to vouch for them.
 	if err := errors.Join(wire.SyncDir(dir), wire.SyncDir(d.logPath)); err != nil && !errors.Is(err, fs.ErrNotExist) {
@@ -109,7 +109,7 @@ func openDisk(dir string, logger *slog.Logger) (*disk, record, error) {
 	d.noteBase(len(base), r)
 	if r, err = r.replay(log); err != nil {
 		logger.Warn("ignoring the end of a file; its content comes back from the cluster", "file", d.logPath, "err", err)
-	} else {
+	} else if readErr == nil {
 		d.resume(log)
 	}
 	return d, r, nil

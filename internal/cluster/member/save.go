@@ -1,6 +1,7 @@
 package member
 
 import (
+	"errors"
 	"fmt"
 	"maps"
 	"slices"
@@ -13,6 +14,9 @@ import (
 // quietFor is how long after a save the log may be folded. Writing a large plan whole takes far longer than saving a version,
 // and would hold up this member and those that it is a witness of.
 const quietFor = 2 * time.Second
+
+// A write that has taken hungAfter holds up no map. After troubleAfter it is more than a busy disk.
+const hungAfter, troubleAfter = time.Second, 5 * time.Second
 
 // keepSaving writes the newest state whenever it changes. Changes that arrive during one write share the next.
 func (a *Agent) keepSaving(d *disk) {
@@ -27,16 +31,18 @@ func (a *Agent) keepSaving(d *disk) {
 		next, last := a.head, a.saved
 		a.mu.Unlock()
 		if next.state != last.state || !maps.Equal(next.facts, last.facts) || !slices.Equal(next.anchor, last.anchor) {
-			err := d.save(last, next)
+			err := a.write(next, func() error { return d.save(last, next) })
 			if err != nil && !failing {
 				a.cfg.Logger.Error("cannot save the map and the plan; going on with them in memory", "err", err)
 			} else if err == nil && failing {
 				a.cfg.Logger.Info("the map and the plan are saved again")
 			}
-			a.noteTried(next, err)
 			failing, savedAt = err != nil, time.Now()
 		} else if d.wantsFolding(last) && time.Since(savedAt) >= quietFor {
-			_ = d.rebase(last) // All of it is on disk already, and if this fails the next save starts afresh.
+			_ = a.write(last, func() error {
+				_ = d.rebase(last) // All of it is on disk already, and if this fails the next save starts afresh.
+				return nil
+			})
 		}
 		switch {
 		case failing:
@@ -48,6 +54,41 @@ func (a *Agent) keepSaving(d *disk) {
 		}
 	}
 }
+
+// write puts r on disk with save, and notes the outcome. If that hangs, the member goes on meanwhile with whatever arrives, as it
+// does after a failure.
+func (a *Agent) write(r record, save func() error) error {
+	done, shown := make(chan error, 1), r.state
+	go func() { done <- save() }()
+	var kicks kick // nil while the write may yet be quick
+	for began, late := time.Now(), time.After(hungAfter); ; {
+		select {
+		case err := <-done:
+			if shown == r.state {
+				a.noteTried(r, err)
+			} else if err == nil {
+				a.update(func() { a.saved = r })
+			}
+			if kicks != nil {
+				a.toSave.send() // for what has arrived
+			}
+			return err
+		case <-late:
+			kicks = a.toSave
+		case <-kicks:
+		}
+		a.mu.Lock()
+		next := a.head
+		a.mu.Unlock()
+		a.noteTried(next, hungError(began))
+		shown = next.state
+	}
+}
+
+// hungError is when a write began that has not returned.
+type hungError time.Time
+
+func (hungError) Error() string { return "a write to the disk hangs" }
 
 // noteTried is called by one goroutine at a time. A member goes on with what it has failed to save: its witnesses keep it
 // from going back, as they do if its disk is lost. But it answers as a witness only for what is on its disk.
@@ -75,7 +116,7 @@ func (a *Agent) noteTried(r record, failure error) {
 func (a *Agent) troubles() []string {
 	a.mu.Lock()
 	defer a.mu.Unlock()
-	if a.unsaved == nil {
+	if since, hung := errors.AsType[hungError](a.unsaved); a.unsaved == nil || hung && time.Since(time.Time(since)) < troubleAfter {
 		return nil
 	}
 	return []string{fmt.Sprintf("it cannot save the map and the plan, and goes on with them in memory: %v", a.unsaved)}
