@@ -5,16 +5,13 @@ package process
 import (
 	"cmp"
 	"crypto/tls"
-	"errors"
 	"fmt"
-	"io/fs"
 	"log/slog"
 	"net"
 	"os"
 	"path/filepath"
 	"runtime/debug"
 	"slices"
-	"strings"
 	"sync/atomic"
 
 	"github.com/prometheus/client_golang/prometheus"
@@ -26,11 +23,7 @@ import (
 	"harborline.example/tidemark/internal/cluster/member"
 	"harborline.example/tidemark/internal/rpc"
 	"harborline.example/tidemark/internal/sched"
-	"harborline.example/tidemark/internal/wire"
 )
-
-// The identity file's version is also that of the placement function, so that a folder placed otherwise is refused.
-const identityFile, identityMagic, identityVersion = "identity", "TMID", 3
 
 // Config is the settings that every role has.
 type Config struct {
@@ -134,8 +127,7 @@ func reachable(addr, name string) string {
 	return addr
 }
 
-// claimFolder locks the data folder and settles the member's id. One member's data under another's id would be served
-// as that other's.
+// claimFolder locks the data folder and settles the member's id.
 func (p *Process) claimFolder() error {
 	if err := os.MkdirAll(p.Dir, 0o700); err != nil {
 		return err
@@ -145,20 +137,7 @@ func (p *Process) claimFolder() error {
 		return fmt.Errorf("%s is in use by another process: %w", p.Dir, err)
 	}
 	p.closers = slices.Insert(p.closers, 0, lock.Release)
-
-	path := filepath.Join(p.Dir, identityFile)
-	stored, err := wire.ReadFile(path, identityMagic, identityVersion)
-	if errors.Is(err, fs.ErrNotExist) || errors.Is(err, wire.ErrMalformed) && p.ID != "" {
-		p.Self.ID = cmp.Or(p.ID, cluster.ID(p.Self.Address))
-		return errors.Join(wire.WriteFile(path, identityMagic, identityVersion, fmt.Appendf(nil, "%s %s", p.Self.Role, p.Self.ID)), wire.SyncDir(filepath.Dir(p.Dir)))
-	} else if err != nil {
-		return fmt.Errorf("%w; if it is damaged, give --id to write it again", err)
-	}
-	role, id, _ := strings.Cut(string(stored), " ")
-	if p.Self.ID = cluster.ID(id); cluster.Role(role) != p.Self.Role || p.ID != "" && p.ID != p.Self.ID {
-		return fmt.Errorf("%s belongs to the %s %q", p.Dir, role, id)
-	}
-	return nil
+	return p.settleIdentity()
 }
 
 // Join starts the membership of a node or a gateway.

@@ -1,0 +1,48 @@
+package process
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"io/fs"
+	"path/filepath"
+	"strings"
+
+	"harborline.example/tidemark/internal/cluster"
+	"harborline.example/tidemark/internal/wire"
+)
+
+// The identity file's version is also that of the placement function, so that a folder placed otherwise is refused.
+const identityFile, identityMagic, identityVersion = "identity", "TMID", 3
+
+// settleIdentity takes the member's id from its folder, or records it there. One member's data under another's id would be served
+// as that other's. No peer can repair the file, so it is kept twice.
+func (p *Process) settleIdentity() error {
+	path := filepath.Join(p.Dir, identityFile)
+	stored, err := wire.ReadFile(path, identityMagic, identityVersion)
+	spare, spareErr := wire.ReadFile(path+".copy", identityMagic, identityVersion)
+	switch blank := errors.Is(err, fs.ErrNotExist) && errors.Is(spareErr, fs.ErrNotExist); {
+	case err == nil:
+	case !blank && !wire.IsDamage(err):
+		return err
+	case spareErr == nil:
+		stored = spare
+	case blank || p.ID != "":
+		stored = fmt.Appendf(nil, "%s %s", p.Self.Role, cmp.Or(p.ID, cluster.ID(p.Self.Address)))
+	default:
+		return fmt.Errorf("%w; if it is damaged, give --id to write it again", err)
+	}
+	role, id, _ := strings.Cut(string(stored), " ")
+	if p.Self.ID = cluster.ID(id); cluster.Role(role) != p.Self.Role || p.ID != "" && p.ID != p.Self.ID {
+		return fmt.Errorf("%s belongs to the %s %q", p.Dir, role, id)
+	}
+	if err != nil {
+		if err := errors.Join(wire.WriteFile(path, identityMagic, identityVersion, stored), wire.SyncDir(filepath.Dir(p.Dir))); err != nil {
+			return err
+		}
+	}
+	if string(spare) != string(stored) {
+		_ = wire.WriteFile(path+".copy", identityMagic, identityVersion, stored) // A full disk must not stop a start, and the next one tries again.
+	}
+	return nil
+}

@@ -1,0 +1,35 @@
+package process
+
+import (
+	"os"
+	"path/filepath"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"harborline.example/tidemark/internal/cluster"
+)
+
+func TestADamagedIdentityIsTakenFromItsCopy(t *testing.T) {
+	dir := t.TempDir()
+	settle := func(address string) (cluster.ID, error) {
+		p := &Process{Config: Config{Dir: dir}, Self: cluster.Member{Role: cluster.Node, Address: address}}
+		err := p.settleIdentity()
+		return p.Self.ID, err
+	}
+	spoil := func(name string) {
+		require.NoError(t, os.WriteFile(filepath.Join(dir, name), []byte("TMID damaged"), 0o600))
+	}
+	_, err := settle("first:1")
+	require.NoError(t, err)
+	for _, name := range []string{"identity", "identity.copy", "identity"} {
+		spoil(name)
+		id, err := settle("second:1")
+		require.NoError(t, err)
+		require.EqualValues(t, "first:1", id)
+	}
+	spoil("identity")
+	spoil("identity.copy")
+	_, err = settle("second:1")
+	require.ErrorContains(t, err, "give --id")
+}
