@@ -90,7 +90,7 @@ func TestWaitsAndEmptyOutcomesAreExplained(t *testing.T) {
 		if r.FormValue("id") == "a" {
 			fmt.Fprint(w, `{"members":[{"id":"a","role":"node","state":"leaving","shards":7},{"id":"b","role":"node","state":"down"}]}`)
 		} else {
-			fmt.Fprint(w, `{}`)
+			fmt.Fprint(w, `{"leader":"c","map_version":2}`)
 		}
 	}))
 	defer gateway.Close()

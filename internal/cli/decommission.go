@@ -9,6 +9,7 @@ import (
 
 	"harborline.example/tidemark/internal/cluster"
 	"harborline.example/tidemark/internal/cluster/controlapi"
+	"harborline.example/tidemark/internal/fault"
 	"harborline.example/tidemark/internal/pulse"
 )
 
@@ -22,16 +23,25 @@ func (cmd decommissionCmd) Run(c console) error {
 	if _, err := cmd.fetch(c, http.MethodPost, "/api/v1/admin/decommission", url.Values{"id": {string(cmd.Member)}}, &st); err != nil {
 		return err
 	}
-	for shown := ""; ; {
+	left := func(s *sheet) { s.line("%s has left the cluster.", cmd.Member) }
+	for first, shown := st, ""; ; {
 		i := slices.IndexFunc(st.Members, func(m controlapi.MemberStatus) bool { return m.ID == cmd.Member })
 		// A gateway is out once the request is taken. It may be the one at --url, which then answers no more.
 		if i >= 0 && st.Members[i].Role == cluster.Gateway {
-			st.Members, i = slices.Delete(st.Members, i, i+1), -1
+			st.Members = slices.Delete(st.Members, i, i+1)
+			return cmd.print(c, st, left)
 		}
-		if i < 0 {
-			return cmd.print(c, st, func(s *sheet) { s.line("%s has left the cluster.", cmd.Member) })
+		// A gateway or a controller that has just started may have no map, or an old one.
+		current, line := st.Leader != "" && (first.Cluster == "" || st.Cluster == first.Cluster) && st.MapVersion >= max(first.MapVersion, 1), shown
+		switch {
+		case current && i < 0:
+			return cmd.print(c, st, left)
+		case current && st.Members[i].Role == cluster.Node && st.Members[i].State == cluster.Up:
+			return fault.Refused("%s stays, because too few other nodes can take its shards; add a node, and give this command again", cmd.Member)
+		case i >= 0:
+			line = leavingText(st.Members[i], st.Members)
 		}
-		if line := leavingText(st.Members[i], st.Members); line != shown {
+		if line != shown {
 			fmt.Fprintln(c.err, printable(line))
 			shown = line
 		}

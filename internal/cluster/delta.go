@@ -15,7 +15,7 @@ type MapDelta struct {
 	Head    Map               `json:"head"` // the new map without its shards, and with only the members that changed
 	Removed []ID              `json:"removed,omitempty"`
 	Shards  map[ShardID]Shard `json:"shards,omitempty"`
-	// SameDeparted stands for the parent's Departed, which is long and seldom changes.
+	// SameDeparted stands for the parent's Departed and Forgotten, which are long and seldom change.
 	SameDeparted bool `json:"same_departed,omitempty"`
 }
 
@@ -42,8 +42,8 @@ func Diff(old, next *Map) MapDelta {
 	d.Head.Shards, d.Head.Members = nil, map[ID]Member{}
 	if old == nil {
 		old = &Map{}
-	} else if slices.Equal(old.Departed, next.Departed) {
-		d.Head.Departed, d.SameDeparted = nil, true
+	} else if slices.Equal(old.Departed, next.Departed) && slices.Equal(old.Forgotten, next.Forgotten) {
+		d.Head.Departed, d.Head.Forgotten, d.SameDeparted = nil, nil, true
 	}
 	for id, mb := range next.Members {
 		if old.Members[id] != mb {
@@ -80,7 +80,7 @@ func (m *Map) Apply(deltas ...MapDelta) (*Map, error) {
 		next := d.Head
 		next.Members, next.Shards = m.Members, m.Shards
 		if d.SameDeparted {
-			next.Departed = m.Departed
+			next.Departed, next.Forgotten = m.Departed, m.Forgotten
 		}
 		if !ownMembers && len(d.Head.Members)+len(d.Removed) > 0 {
 			next.Members, ownMembers = make(map[ID]Member, len(m.Members)), true

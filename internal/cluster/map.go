@@ -65,6 +65,8 @@ type Map struct {
 	// so that one which is started again on its old data folder does not rejoin.
 	Leaving  []ID `json:"leaving,omitempty"`
 	Departed []ID `json:"departed,omitempty"`
+	// Forgotten lists the latest members that were taken out for being down, so that they can still be decommissioned.
+	Forgotten []ID `json:"forgotten,omitempty"`
 }
 
 // ShardOf returns the shard that holds a series.

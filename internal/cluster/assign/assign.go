@@ -33,9 +33,11 @@ type Reports struct {
 	Efforts map[cluster.ID]cluster.Effort
 	// Warm reports whether a node has all of a shard's summaries warm.
 	Warm func(cluster.ID, cluster.ShardID) bool
-	// Away holds the nodes that have been down for longer than a restart takes, and Lost those of them whose
+	// Away holds the nodes that have been down, or of no use, for longer than a restart takes, and Lost those of them whose
 	// replicas should be rebuilt elsewhere.
 	Away, Lost map[cluster.ID]bool
+	// Stuck holds the nodes that get no further with their copies. They keep their replicas, and are given no more.
+	Stuck map[cluster.ID]bool
 }
 
 // First gives out the shards of a new map, which must have a live node and a valid layout.

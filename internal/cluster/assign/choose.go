@@ -60,7 +60,7 @@ func (f *fleet) rate(l lot, nodes []*node, isNew bool) choice {
 		switch {
 		case slices.Contains(f.placed[s], n):
 			c.load -= l.weight
-		case !n.live:
+		case !n.open():
 			return choice{}
 		default:
 			c.copies++

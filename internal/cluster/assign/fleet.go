@@ -16,6 +16,7 @@ type node struct {
 	zone    int
 	live    bool
 	staying bool // neither lost nor leaving
+	stuck   bool
 
 	load   int64
 	roles  [warmCopies]int64 // the load for which it is the first, and the second, replica
@@ -25,7 +26,7 @@ type node struct {
 }
 
 // open reports whether the node can be given a replica.
-func (n *node) open() bool { return n.live && n.staying }
+func (n *node) open() bool { return n.live && n.staying && !n.stuck }
 
 type team struct {
 	nodes  []*node
@@ -84,7 +85,7 @@ func (f *fleet) listNodes(r Reports) {
 		if !known || mb.Zone == "" { // a node with no zone is its own
 			zone, zones[mb.Zone], sizes = len(sizes), len(sizes), append(sizes, 0)
 		}
-		n := &node{id: mb.ID, zone: zone, live: mb.State != cluster.Down, peers: map[*node]int{}}
+		n := &node{id: mb.ID, zone: zone, live: mb.State != cluster.Down && !r.Lost[mb.ID], stuck: r.Stuck[mb.ID], peers: map[*node]int{}}
 		n.staying, turn[n] = !r.Lost[mb.ID] && !slices.Contains(f.m.Leaving, mb.ID), int64(sizes[zone])
 		if n.staying {
 			sizes[zone]++
@@ -209,13 +210,21 @@ func (f *fleet) start(l lot, to []*node) bool {
 	return true
 }
 
-// arrange orders a team. A node that stays keeps its slot, and each free slot goes to the node with least of its role.
+// arrange orders a team. A node that stays keeps its slot, and one that replaces a node of its own zone takes that one's, so that
+// no step of the move leaves two replicas in a zone. Each other slot goes to the node with least of its role.
 func (f *fleet) arrange(from, to []*node) []*node {
 	out := make([]*node, len(to))
 	fresh := slices.DeleteFunc(slices.Clone(to), func(n *node) bool { return slices.Contains(from, n) })
+	for slot, old := range from[:min(len(from), len(to))] {
+		if slices.Contains(to, old) {
+			out[slot] = old
+		} else if i := slices.IndexFunc(fresh, func(n *node) bool { return n.zone == old.zone }); i >= 0 {
+			out[slot] = fresh[i]
+			fresh = slices.Delete(fresh, i, i+1)
+		}
+	}
 	for slot := range out {
-		if slot < len(from) && slices.Contains(to, from[slot]) {
-			out[slot] = from[slot]
+		if out[slot] != nil {
 			continue
 		}
 		if slot < warmCopies {

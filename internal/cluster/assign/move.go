@@ -18,14 +18,14 @@ func serves(m *cluster.Map, s *cluster.Shard, id cluster.ID) bool {
 	return m.Live(id) && slices.Contains(s.View.InSync, id)
 }
 
-// finishStep lets the joining replica take its place once it is ready, and calls off a move to a node that has gone.
+// finishStep lets the joining replica take its place once it is ready, and calls off a move to a node that has gone or is stuck.
 // It also calls off a rebuild whose lost node is back in sync, which would only be refilled for balance afterwards.
 func finishStep(m *cluster.Map, id cluster.ShardID, r Reports) {
 	s := &m.Shards[id]
 	have := settled(s)
 	gone := func(n cluster.ID) bool {
 		_, member := m.Members[n]
-		return !slices.Contains(have, n) && (!member || r.Away[n] || slices.Contains(m.Leaving, n))
+		return !slices.Contains(have, n) && (!member || r.Away[n] || r.Stuck[n] && !s.View.Has(n) || slices.Contains(m.Leaving, n))
 	}
 	wanting := func(n cluster.ID) bool { return !serves(m, s, n) || slices.Contains(m.Leaving, n) }
 	if slices.ContainsFunc(s.Target, gone) || s.Rebuilding && len(have) == len(s.Target) && !slices.ContainsFunc(have, wanting) {
@@ -38,7 +38,7 @@ func finishStep(m *cluster.Map, id cluster.ShardID, r Reports) {
 	switch slot := slices.Index(s.Target, s.Joining); {
 	case slot >= len(have):
 		s.Joining = ""
-	case r.Warm(s.Joining, id) || !m.Live(have[slot]): // a source that is down has no warm summaries to wait for
+	case r.Warm(s.Joining, id) || !m.Live(have[slot]) || r.Lost[have[slot]]: // a source that is down has no warm summaries to wait for
 		s.Replicas = slices.Clone(have)
 		s.Replicas[slot], s.Joining = s.Joining, ""
 	}
@@ -61,7 +61,7 @@ func startStep(m *cluster.Map, s *cluster.Shard, r Reports) {
 		if next < 0 {
 			next = slot
 		}
-		if slot >= len(s.Replicas) || !m.Live(s.Replicas[slot]) { // a missing copy comes first
+		if slot >= len(s.Replicas) || !m.Live(s.Replicas[slot]) || r.Lost[s.Replicas[slot]] { // a missing copy comes first
 			next = slot
 			break
 		}

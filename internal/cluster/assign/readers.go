@@ -161,7 +161,7 @@ func (h *heat) review(s int) {
 		slot := slices.Index(h.placed[s], n)
 		limit := h.r.Efforts[n.id].MaxSeries
 		full := slot < 0 && limit > 0 && h.series[n] > limit*fullAbove/100
-		return !n.staying || h.r.Away[n.id] || full || sh.Target == nil && slot >= 0 && slot < warmCopies
+		return !n.staying || h.r.Away[n.id] || n.stuck && !sh.View.Has(n.id) || full || sh.Target == nil && slot >= 0 && slot < warmCopies
 	})
 	if len(readers) == len(sh.Readers) && h.known() {
 		if h.needsAll(s) {

@@ -185,6 +185,16 @@ func (w *world) check(id cluster.ShardID, old, s *cluster.Shard) {
 			fail("a reader is cold in the map but not in fact, or the reverse")
 		}
 	}
+	zones := func(s *cluster.Shard) int {
+		distinct := map[string]bool{}
+		for _, n := range settled(s) {
+			distinct[w.m.Members[n].Zone] = true
+		}
+		return len(distinct)
+	}
+	if w.zones >= MaxCopies && zones(s) < zones(old) && len(w.r.Lost)+len(w.m.Leaving) == 0 {
+		fail("a step of a move has put two replicas in one zone")
+	}
 	if len(s.Holders()) > MaxHolders+1 {
 		fail("too many readers")
 	}

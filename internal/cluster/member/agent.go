@@ -52,6 +52,8 @@ type Hooks struct {
 	Effort func() cluster.Effort
 	// Warm returns the shards whose summaries are all warm here.
 	Warm func() []cluster.ShardID
+	// CaughtUp returns controlapi.Report.CaughtUp.
+	CaughtUp func() int64
 	// Troubles returns what an operator should act on, one sentence each. The cluster's status shows them.
 	Troubles func() []string
 }

@@ -185,6 +185,9 @@ func (a *Agent) report(h *heart) (*controlapi.Report, []byte) {
 	if r.Troubles = a.troubles(); hooks.Troubles != nil {
 		r.Troubles = append(r.Troubles, hooks.Troubles()...)
 	}
+	if hooks.CaughtUp != nil {
+		r.CaughtUp = hooks.CaughtUp()
+	}
 	h.reports++
 	if hooks.Telemetry == nil {
 		return r, nil

@@ -3,6 +3,7 @@ package controller
 import (
 	"context"
 	"errors"
+	"syscall"
 	"time"
 
 	"harborline.example/tidemark/internal/cluster"
@@ -97,7 +98,9 @@ func (t *term) admit(ctx context.Context, b controlapi.Beat) (err error) {
 	defer cancel()
 	there, _, failure := controlapi.Call[controlapi.Offer](ctx, t.cfg.Pool, known.Address, controlapi.PeekMethod, controlapi.Encode(controlapi.From{}, nil))
 	t.do(func(l *leader.Leader, now time.Time) {
-		err = l.CheckGone(now, *known, b.From, there, errors.Is(failure, context.DeadlineExceeded))
+		err = l.CheckGone(now, *known, b.From, leader.Probe{
+			There: there, Hung: errors.Is(failure, context.DeadlineExceeded), Refused: errors.Is(failure, syscall.ECONNREFUSED),
+		})
 	})
 	return err
 }

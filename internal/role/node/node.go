@@ -15,6 +15,7 @@ import (
 	"harborline.example/tidemark/internal/cluster/member"
 	"harborline.example/tidemark/internal/plan/summary"
 	"harborline.example/tidemark/internal/plan/telemetry"
+	"harborline.example/tidemark/internal/pulse"
 	"harborline.example/tidemark/internal/read/node/serve"
 	"harborline.example/tidemark/internal/role/process"
 	"harborline.example/tidemark/internal/store"
@@ -40,18 +41,30 @@ type Config struct {
 
 // Run serves until ctx ends or the cluster turns the node away.
 func Run(ctx context.Context, cfg Config) error {
-	p, err := process.Open(cluster.Node, cfg.Config)
-	if err != nil {
-		return err
+	for {
+		p, err := process.Open(cluster.Node, cfg.Config)
+		if err != nil {
+			return err
+		}
+		err = live(ctx, p, cfg)
+		if p.Close(); !errors.Is(err, errEmptied) {
+			return err
+		}
+		if cfg.ID = p.Self.ID; !pulse.Sleep(ctx, watchEvery) { // so that whatever empties the folder can finish
+			return nil
+		}
 	}
-	defer p.Close()
+}
+
+// live is one life of the node.
+func live(ctx context.Context, p *process.Process, cfg Config) error {
 	build, err := buildID()
 	if err != nil {
 		p.Logger.Warn("cannot read this program's file, so a restart will compute all summaries again", "err", err)
 		build = rand.Text()
 	}
-	ctx, stop := context.WithCancel(ctx)
-	defer stop()
+	ctx, stop := context.WithCancelCause(ctx)
+	defer stop(nil)
 	relief := newRelief(ctx, p)
 	agent, err := p.Join(cfg.Controllers)
 	if err != nil {
@@ -77,15 +90,19 @@ func Run(ctx context.Context, cfg Config) error {
 	}).Register(p.Server)
 	agent.SetHooks(member.Hooks{
 		Loads: shards.Loads, Troubles: shards.Troubles, Warm: keeper.Warm, Telemetry: reporter(keeper, budget),
-		Effort: effort.report,
+		Effort: effort.report, CaughtUp: shards.CaughtUp,
 	})
 
 	ready := readiness(p.Self.ID, agent, shards)
+	go watchFolder(ctx, p, stop)
 	go relief.watchStart(ready, keeper)
 	p.Farewell.Stay = func(ctx context.Context) { relief.await(ctx, agent.Map) }
 	err = p.Serve(ctx, p.API(api.Config{Ready: ready}), agent)
 	if err != nil {
 		return err
+	}
+	if errors.Is(context.Cause(ctx), errEmptied) {
+		return errEmptied
 	}
 	alone := !errors.Is(context.Cause(ctx), process.ErrAllStopping)
 	within := func(limit time.Duration, step func(context.Context)) {
@@ -104,7 +121,7 @@ func Run(ctx context.Context, cfg Config) error {
 
 func openShards(p *process.Process, agent *member.Agent, checkpointEvery time.Duration) (*host.Host, *store.Store, error) {
 	damage := newDamages()
-	st, err := store.Open(filepath.Join(p.Dir, "shards"), store.Options{
+	st, err := store.Open(filepath.Join(p.Dir, shardsDir), store.Options{
 		MaxMetadataBytes: p.Memory / 16, MaxMappings: maxMappings(),
 		Logger: p.Logger, Registerer: p.Registry,
 		OnDamage: damage.report,
@@ -114,7 +131,7 @@ func openShards(p *process.Process, agent *member.Agent, checkpointEvery time.Du
 	}
 	p.Defer(st.Close)
 	h, err := host.Start(host.Config{
-		ID: p.Self.ID, Dir: filepath.Join(p.Dir, "log"), Store: st, Control: agent, Server: p.Server, Pool: p.Pool,
+		ID: p.Self.ID, Dir: filepath.Join(p.Dir, logDir), Store: st, Control: agent, Server: p.Server, Pool: p.Pool,
 		MaxLogBytes: p.Memory / 8, // what is logged stays in memory until its checkpoint
 		MaxSeries:   p.Memory / bytesPerSeries, CheckpointEvery: checkpointEvery, Logger: p.Logger, Registerer: p.Registry,
 	})

@@ -5,6 +5,7 @@ import (
 	"encoding/binary"
 	"fmt"
 	"slices"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/time/rate"
@@ -27,10 +28,17 @@ type copier struct {
 	turns chan struct{}
 	pace  *rate.Limiter
 	warn  *rate.Limiter
+	bytes *atomic.Int64 // of those that have not failed
 }
 
 func newCopier() copier {
-	return copier{make(chan struct{}, copiesAtOnce), rate.NewLimiter(copyBytesPerSec, store.ChunkBytes), rate.NewLimiter(rate.Every(time.Second), 1)}
+	return copier{make(chan struct{}, copiesAtOnce), rate.NewLimiter(copyBytesPerSec, store.ChunkBytes), rate.NewLimiter(rate.Every(time.Second), 1), new(atomic.Int64)}
+}
+
+// CaughtUp returns a number that reaches new heights while this node gets further with shards that it is not in sync for.
+func (h *Host) CaughtUp() (count int64) {
+	h.step(func(n *replica.Node) { count = n.Replayed() })
+	return count + h.copies.bytes.Load()
 }
 
 // copyShard brings a shard to a peer's checkpoint, and tells the protocol how that went.
@@ -49,7 +57,13 @@ func (h *Host) copyShard(clusterName string, id cluster.ShardID, from cluster.Me
 	h.step(func(n *replica.Node) { n.Copied(id, pos, err == nil) })
 }
 
-func (h *Host) download(clusterName string, s *slot, from cluster.Member) error {
+func (h *Host) download(clusterName string, s *slot, from cluster.Member) (err error) {
+	var fetched int64
+	defer func() {
+		if err != nil {
+			h.copies.bytes.Add(-fetched)
+		}
+	}()
 	if err := h.requireAlive(from); err != nil {
 		return err
 	}
@@ -73,6 +87,8 @@ func (h *Host) download(clusterName string, s *slot, from cluster.Member) error 
 			return nil, err
 		}
 		h.metrics.copiedBytes.Add(float64(len(chunk)))
+		fetched += int64(len(chunk))
+		h.copies.bytes.Add(int64(len(chunk)))
 		return chunk, h.copies.pace.WaitN(h.ctx, len(chunk))
 	})
 	if err != nil {

@@ -77,6 +77,7 @@ type Host struct {
 	room     room
 	series   seriesLimit
 	slots    slots
+	strain   strain
 	exports  exports
 	copies   copier
 	gatherer gatherer

@@ -45,6 +45,7 @@ func (h *Host) runUpkeep() {
 		h.series.tick()
 		h.startCheckpoints()
 		h.trimLog()
+		h.reportStrain()
 		h.sweep()
 	}
 }
@@ -142,6 +143,7 @@ func (h *Host) checkpointLocked(s *slot) error {
 		return nil
 	case !errors.Is(err, store.ErrClosed):
 		h.noteDiskFailure(err, checkpointRetry)
+		h.strain.failingUntil.Store(int64(h.now() + failingFor))
 		h.checkpointLog.Do(func() { h.cfg.Logger.Error("cannot checkpoint a shard", "shard", s.id, "err", err) })
 	}
 	return err
@@ -150,7 +152,10 @@ func (h *Host) checkpointLocked(s *slot) error {
 // inTurn runs f once it has one of the turns.
 func (h *Host) inTurn(turns chan struct{}, f func() error) error {
 	turns <- struct{}{}
-	defer func() { <-turns }()
+	defer func() {
+		h.strain.movedAt.Store(int64(h.now()))
+		<-turns
+	}()
 	if h.ctx.Err() != nil {
 		return store.ErrClosed
 	}
@@ -203,9 +208,6 @@ func (h *Host) trimLog() {
 	if err := h.log.Trim(needed, keepFor, keepBytes); err != nil {
 		h.noteDiskFailure(err, time.Second)
 		h.cfg.Logger.Error("the write-ahead log is not shrinking", "err", err)
-	}
-	if h.log.Size() > strainLimit*h.limit.Load() {
-		h.step((*replica.Node).Strained)
 	}
 }
 

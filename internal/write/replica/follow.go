@@ -21,7 +21,7 @@ func (n *Node) source(s *shard) *link {
 		return s.lead.longer
 	}
 	// A log that is ahead of the map must not be brought in line with a peer that has been left behind too.
-	if !s.involved || s.copying || !s.member && n.unfit() || s.log.last.Epoch > s.view.Epoch || s.forked() {
+	if !s.involved || s.copying || !s.member && n.unfit() || s.log.last.Epoch > s.view.Epoch || s.forked {
 		return nil
 	}
 	primary := s.linkTo(s.view.Primary)
@@ -103,7 +103,7 @@ func (n *Node) onAnswer(l *link, m *Message) {
 	case m.Kind == KindCut && n.cut(s, m.Pos):
 		s.pull.request = 0
 	case !s.trusted && (m.Kind == KindCut && s.lacks(m.Pos) || m.Kind == KindCopy && s.contradicts(m.Pos)):
-		s.refutedIn = s.view.Epoch
+		s.forked = true
 	default:
 		s.pull.streaming, s.pull.needsCopy = false, true
 	}

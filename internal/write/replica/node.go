@@ -82,6 +82,7 @@ type Node struct {
 	wishing   bool     // some shard may want a new view
 	serial    uint64   // numbers streams and follow requests
 	failovers int      // proposals that answered a failure
+	replayed  int64    // entries applied in shards whose views we were not in
 	waiting   int      // bytes of unresolved writes
 
 	working    bool
@@ -110,6 +111,12 @@ func New(cfg Config) *Node {
 func (n *Node) SetMap(m *cluster.Map) {
 	if m == nil || m == n.m {
 		return
+	}
+	for _, p := range n.peers {
+		if p.granted != 0 && n.m.Members[p.id].Address != m.Members[p.id].Address {
+			p.formerLease = p.granted + LeaseTerm
+			n.touchAll(p)
+		}
 	}
 	n.now, n.m = n.env.Now(), m
 	large := m.Large()
@@ -208,6 +215,9 @@ type Census struct {
 	Forked   int // with committed entries that their shards have gone on without
 }
 
+// Replayed counts the entries that this node has applied in order to join views.
+func (n *Node) Replayed() int64 { return n.replayed }
+
 // Census takes one.
 func (n *Node) Census() Census {
 	c := Census{WaitingBytes: n.waiting, Failovers: n.failovers}
@@ -220,7 +230,7 @@ func (n *Node) Census() Census {
 		case s.involved:
 			c.CatchingUp++
 		}
-		if s.forked() {
+		if s.forked {
 			c.Forked++
 		} else if n.stranded(s) {
 			c.Stranded++

@@ -29,7 +29,9 @@ type peer struct {
 	echoed   time.Duration // our latest Sent that it has echoed
 	heardAt  time.Duration // Node.awake when echoed last moved, which takes a path in both directions
 	onTrial  bool          // it has lately heard us without granting a lease
-	lease    lease         // that it gave us
+	// formerLease is the Node.now at which our grants to its last address have lapsed. A process may still be running there.
+	formerLease time.Duration
+	lease       lease // that it gave us
 }
 
 type inbound struct {

@@ -57,12 +57,6 @@ func (s *shard) contradicts(pos cluster.Position) bool {
 	return pos.Epoch > committed.Epoch && pos.Index <= committed.Index
 }
 
-// forked reports whether the shard has gone on without entries that we know to have committed, as it can after several
-// disks have gone back at once. Ours may then be their only copy, so it is neither cut, replaced nor deleted.
-func (s *shard) forked() bool {
-	return !s.trusted && (s.refutedIn != 0 && s.refutedIn == s.view.Epoch || s.contradicts(s.view.Base))
-}
-
 // lacks reports whether a log whose floor for our last position is hint lacks an entry that we know to have committed.
 func (s *shard) lacks(hint cluster.Position) bool {
 	keep, ok := s.log.maybeFloor(hint)

@@ -36,7 +36,9 @@ type shard struct {
 	copying  bool
 	copyAt   time.Duration // no copy starts before this
 
-	refutedIn uint32 // the latest epoch in which a source's log lacked entries that we know to have committed
+	// forked says that the shard has gone on without entries that we know to have committed, as it can after several disks have gone
+	// back at once. Ours may be their only copy, so it is neither cut, replaced nor deleted.
+	forked bool
 
 	pull    pull
 	lead    *leadership
@@ -168,6 +170,7 @@ func (n *Node) enter(s *shard, v cluster.View) {
 	s.view, s.member = v, v.Has(n.id)
 	s.adoptedAt, s.troubleSince = n.awake, n.awake
 	s.trusted = v.Token(n.id) == s.token
+	s.forked = !s.trusted && (s.forked || s.contradicts(v.Base))
 	s.doubtful = s.doubtful || v.Epoch > 0 && !s.reachesBase() // part of a peer's log will not make it intact
 	s.lead = nil
 	for _, l := range s.links {
@@ -248,11 +251,11 @@ func (n *Node) confirm(s *shard) {
 	if s.trusted || !s.member || len(s.view.InSync) < 3 || !s.pull.streaming || !s.applied || s.done < s.pull.target {
 		return
 	}
-	s.trusted = !slices.ContainsFunc(s.links, func(l *link) bool { return l.member && !l.says(Trusted) })
+	s.trusted = !slices.ContainsFunc(s.links, func(l *link) bool { return l.member && !l.says(Trusted|Ready) })
 }
 
-// ready reports whether no dropped member can still be reading under a grant of ours. On a dropped member itself, it
-// reports whether its own grants have lapsed.
+// ready reports whether no dropped member, nor a member's former process, can still be reading under a grant of ours. On a
+// dropped member itself, it reports whether its own grants have lapsed.
 func (n *Node) ready(s *shard) bool {
 	ready := !s.view.Dropped.Has(n.id) || n.now >= s.fence
 	for _, id := range s.view.Dropped {
@@ -262,7 +265,9 @@ func (n *Node) ready(s *shard) bool {
 			ready = false
 		}
 	}
-	return ready
+	return ready && !slices.ContainsFunc(s.links, func(l *link) bool {
+		return n.now < l.peer.formerLease && (l.member || s.view.Dropped.Has(l.peer.id))
+	})
 }
 
 // tell sends our state to each peer for which it has changed.
@@ -303,7 +308,7 @@ func flag(f Flags, on bool) Flags {
 
 // discard deletes a copy that is no longer wanted, once the shard is complete without it.
 func (n *Node) discard(s *shard) {
-	if !s.stored || s.involved || s.copying || s.queued || s.inWork || len(s.view.Dropped) > 0 || n.awake < linger || s.forked() {
+	if !s.stored || s.involved || s.copying || s.queued || s.inWork || len(s.view.Dropped) > 0 || n.awake < linger || s.forked {
 		return
 	}
 	if s.view.Epoch == 0 || slices.ContainsFunc(s.wanted, func(id cluster.ID) bool { return !s.view.Has(id) }) {
@@ -318,6 +323,6 @@ func (n *Node) discard(s *shard) {
 func (n *Node) replaceLog(s *shard, pos cluster.Position) {
 	n.distrust(s)
 	s.log, s.commit, s.applied = HistoryAt(pos), pos.Index, false
-	s.damaged, s.broken, s.refutedIn = false, false, 0
+	s.damaged, s.broken, s.forked = false, false, false
 	s.edition++
 }

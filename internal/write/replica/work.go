@@ -172,6 +172,9 @@ func (n *Node) finishTask(t *Task) {
 		return
 	}
 	s.applied, s.done = true, t.After.Index+uint64(len(t.Entries))
+	if !s.member {
+		n.replayed += int64(len(t.Entries))
+	}
 	if s.pull.streaming {
 		s.pull.from.send(Message{Kind: KindAck, N: s.done})
 	}

@@ -207,3 +207,17 @@ func TestAPrimaryThatCannotReachTheControllerIsReplaced(t *testing.T) {
 		s.commit()
 	})
 }
+
+func TestTheLeaseOfAProcessThatIsReplacedAtAnotherAddressIsOutwaited(t *testing.T) {
+	play(t, func(s scene) {
+		former := s.c.proc
+		s.c.kill(false)
+		s.publish(func(m *cluster.Map) {
+			m.Members["c"] = cluster.Member{ID: "c", Address: "elsewhere", State: cluster.Up}
+		})
+		s.await("a and b can reach it", func() bool { return s.a.proc.m == s.current() && s.b.proc.m == s.current() })
+		s.c.start()
+		s.commit()
+		s.must(!former.permits[0].Valid(former.Now()), "the former process, if it still runs, does not answer")
+	})
+}

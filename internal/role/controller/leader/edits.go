@@ -50,10 +50,13 @@ func Decommission(id cluster.ID) Edit {
 		switch {
 		case slices.Contains(m.Departed, id):
 			return nil
+		case !known && slices.Contains(m.Forgotten, id):
+			m.Forgotten, m.Departed = without(m.Forgotten, id), remember(m.Departed, id)
+			return nil
 		case known && slices.Contains(m.Leaving, id): // it may have died since
 		case !known || mb.Role == cluster.Controller:
 			return fault.Invalid("there is no node or gateway %q", id)
-		case mb.Role == cluster.Node && len(m.WithRole(cluster.Node))-len(m.Leaving) <= m.Copies:
+		case mb.Role == cluster.Node && remaining(m, id) < m.Copies:
 			return fault.Invalid("without %s, too few nodes would be left for %d copies; add a node first", id, m.Copies)
 		case mb.Role == cluster.Gateway && !slices.ContainsFunc(m.WithRole(cluster.Gateway), func(g cluster.Member) bool { return g.ID != id && m.Live(g.ID) }):
 			return fault.Invalid("without %s, no gateway would be up; start another first", id)
@@ -63,6 +66,13 @@ func Decommission(id cluster.ID) Edit {
 		}
 		return nil
 	}
+}
+
+// remaining counts the nodes that would be left without one. Those that are down cannot take the place of one that is up.
+func remaining(m *cluster.Map, id cluster.ID) int {
+	return len(slices.DeleteFunc(m.WithRole(cluster.Node), func(mb cluster.Member) bool {
+		return mb.ID == id || slices.Contains(m.Leaving, mb.ID) || m.Live(id) && !m.Live(mb.ID)
+	}))
 }
 
 // MayUnseat refuses to take a controller out if that would leave the group without a live majority, which nothing could undo.

@@ -3,6 +3,7 @@ package leader
 import (
 	"errors"
 	"fmt"
+	"slices"
 	"time"
 
 	"harborline.example/tidemark/internal/cluster"
@@ -22,9 +23,13 @@ const (
 // hearing is how far a term has got with learning what the fleet has.
 type hearing struct {
 	settled bool // the map may be written, and members are served
+	heard   bool // and it has heard from as many nodes as the plan needs
 	sure    bool // and no member is known to have claimed a plan beyond the log's, so the plan may be written
 
+	inherited *cluster.Map // the last before this term marked anyone down
+
 	first, most time.Time // when one node, and more than half, had been heard
+	quorate     time.Time // and enough of every shard's view
 	examining   bool      // a member is being asked for what it has
 	examined    *session  // which one
 	found       *Finding
@@ -63,9 +68,13 @@ func (l *Leader) settle(now time.Time) bool {
 		return true
 	}
 	was := *h
-	h.settled = h.settled || l.heardEnough(now, state.Map)
+	if !h.settled {
+		h.inherited = state.Map
+	}
+	h.heard = h.heard || l.heardEnough(now, h.inherited)
+	h.settled = h.settled || h.heard || l.heardEveryShard(now, state.Map)
 	// Past RebuildAfter, the member that claimed a lost version is not coming back with it.
-	h.sure = h.settled && (l.witnessed(now) <= state.Plan().Version || now.Sub(l.began) > l.cfg.RebuildAfter)
+	h.sure = h.heard && (l.witnessed(now) <= state.Plan().Version || now.Sub(l.began) > l.cfg.RebuildAfter)
 	if h.settled != was.settled || h.sure && !was.sure {
 		l.wakeAll()
 	}
@@ -99,6 +108,20 @@ func (l *Leader) heardEnough(now time.Time, m *cluster.Map) bool {
 		h.most = now
 	}
 	return heardLive == live || !h.most.IsZero() && now.Sub(h.most) >= waitForRest || heard > 0 && now.Sub(h.first) >= waitForMost
+}
+
+// heardEveryShard reports whether, for waitForRest, no shard can have gone on unknown to the nodes that have been heard. That is
+// all that the map needs, so a lost zone holds up no failover even if it had most of the nodes.
+func (l *Leader) heardEveryShard(now time.Time, m *cluster.Map) bool {
+	h, heard := &l.hearing, func(id cluster.ID) bool { return l.sessions[id] != nil }
+	if slices.ContainsFunc(m.Shards, func(s cluster.Shard) bool { return s.View.Epoch == 0 || !s.View.Quorate(s.View.InSync, heard) }) {
+		h.quorate = time.Time{}
+		return false
+	}
+	if h.quorate.IsZero() {
+		h.quorate = now
+	}
+	return now.Sub(h.quorate) >= waitForRest
 }
 
 // witnessed returns the newest plan version that a member is on record as having.

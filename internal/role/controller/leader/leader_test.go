@@ -32,6 +32,9 @@ type world struct {
 	ids   []cluster.ID
 	have  map[cluster.ID]feed.Stamp
 	down  map[cluster.ID]bool
+
+	tune  func(*controlapi.Beat) // may be nil
+	edits func() []leader.Edit   // for each round; may be nil
 }
 
 func newWorld(t *testing.T, nodes int) *world {
@@ -66,6 +69,9 @@ func (w *world) beat(id cluster.ID) (controlapi.BeatReply, leader.Parcel) {
 		From: controlapi.From{ID: id, Have: w.have[id]}, Joined: true, Clock: 1e12, Applied: w.have[id].Plan,
 		Member: cluster.Member{ID: id, Role: cluster.Node, Address: string(id) + ":1"},
 	}
+	if w.tune != nil {
+		w.tune(&b)
+	}
 	w.Beat(w.now, b)
 	return w.Answer(w.now, b)
 }
@@ -81,12 +87,21 @@ func (w *world) pass(d time.Duration) {
 				w.have[id] = w.log.Stamp()
 			}
 		}
-		draft, _ := w.Round(w.now, leader.Group{Seats: []cluster.ID{"c"}, MayFound: true}, nil)
-		update, _ := draft.Finish()
-		if w.commit(update); w.Clock(w.now)-w.noted >= w.LogClockEvery() {
+		var edits []leader.Edit
+		if w.edits != nil {
+			edits = w.edits()
+		}
+		if w.round(edits...); w.Clock(w.now)-w.noted >= w.LogClockEvery() {
 			w.noted = w.Clock(w.now)
 		}
 	}
+}
+
+func (w *world) round(edits ...leader.Edit) []error {
+	draft, errs := w.Round(w.now, leader.Group{Seats: []cluster.ID{"c"}, MayFound: true}, edits)
+	update, _ := draft.Finish()
+	w.commit(update)
+	return errs
 }
 
 func (w *world) rebuilding(id cluster.ID) bool {

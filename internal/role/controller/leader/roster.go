@@ -41,7 +41,7 @@ func (l *Leader) found(now time.Time, seats []cluster.ID) *cluster.Map {
 	if l.newcomers(now) < l.cfg.ExpectNodes || unheard && now.Sub(l.began) < listenFirst {
 		return nil
 	}
-	l.hearing.settled, l.hearing.sure = true, true
+	l.hearing.settled, l.hearing.heard, l.hearing.sure = true, true, true
 	return &cluster.Map{Cluster: fmt.Sprintf("%016x", l.cfg.Random()), Layout: l.cfg.Layout, Members: map[cluster.ID]cluster.Member{}}
 }
 
@@ -91,6 +91,9 @@ func (l *Leader) roster(now time.Time, m *cluster.Map, seats []cluster.ID) {
 		case s.fresh(now):
 			if departed {
 				m.Departed = without(m.Departed, id)
+			}
+			if slices.Contains(m.Forgotten, id) {
+				m.Forgotten = without(m.Forgotten, id)
 			}
 			mb := s.member
 			if mb.State = cluster.Up; slices.Contains(m.Leaving, id) {
@@ -143,11 +146,18 @@ func (l *Leader) absence(now time.Time, mb cluster.Member) time.Duration {
 // remove takes a member out of the map. One that was decommissioned cannot come back with its old data.
 func (l *Leader) remove(m *cluster.Map, id cluster.ID) {
 	if slices.Contains(m.Leaving, id) {
-		m.Leaving = without(m.Leaving, id)
-		m.Departed = append(slices.Clone(m.Departed[max(len(m.Departed)-maxDeparted+1, 0):]), id)
+		m.Leaving, m.Departed = without(m.Leaving, id), remember(m.Departed, id)
+	} else if m.Members[id].Role != cluster.Controller {
+		m.Forgotten = remember(m.Forgotten, id)
 	}
 	delete(m.Members, id)
+	delete(l.knocks, id)
 	delete(l.sessions, id)
+}
+
+// remember returns the latest of some ids, and one more.
+func remember(ids []cluster.ID, id cluster.ID) []cluster.ID {
+	return append(slices.Clone(ids[max(len(ids)-maxDeparted+1, 0):]), id)
 }
 
 func without(ids []cluster.ID, id cluster.ID) []cluster.ID {
@@ -162,16 +172,34 @@ func (l *Leader) assignment(now time.Time, m *cluster.Map) func() {
 	if wait := now.Sub(l.lastAssign); wait < Tick || Moves(m) == 0 && wait < time.Second {
 		return nil
 	}
+	l.followHeadway(now, m, min(now.Sub(l.lastAssign), stall))
 	l.lastAssign = now
 	r := l.reports(now, m)
+	keepEnough(m, r)
 	if len(m.Leaving)+len(r.Lost) > 0 {
 		for _, id := range assign.Unused(m) {
-			if r.Lost[id] || slices.Contains(m.Leaving, id) {
+			if r.Lost[id] && !m.Live(id) || slices.Contains(m.Leaving, id) {
 				l.remove(m, id)
 			}
 		}
 	}
 	return func() { assign.Next(m, r) }
+}
+
+// keepEnough calls off the decommissions of live nodes whose shards have nowhere to go, the latest first.
+func keepEnough(m *cluster.Map, r assign.Reports) {
+	if len(m.Leaving) == 0 {
+		return
+	}
+	unfit := func(id cluster.ID) bool { return r.Lost[id] || r.Stuck[id] }
+	staying := len(slices.DeleteFunc(m.WithRole(cluster.Node), func(mb cluster.Member) bool { return unfit(mb.ID) || slices.Contains(m.Leaving, mb.ID) }))
+	for _, id := range slices.Backward(m.Leaving) {
+		if mb := m.Members[id]; staying < m.Copies && m.Live(id) && !unfit(id) {
+			mb.State = cluster.Up
+			m.Members[id], m.Leaving = mb, without(m.Leaving, id)
+			staying++
+		}
+	}
 }
 
 // Moves returns how many shards are on their way to other nodes.
@@ -185,7 +213,7 @@ func Moves(m *cluster.Map) (n int) {
 }
 
 func (l *Leader) reports(now time.Time, m *cluster.Map) assign.Reports {
-	r := assign.Reports{Away: map[cluster.ID]bool{}, Lost: map[cluster.ID]bool{}, Warm: l.warmth()}
+	r := assign.Reports{Away: map[cluster.ID]bool{}, Lost: map[cluster.ID]bool{}, Stuck: map[cluster.ID]bool{}, Warm: l.warmth()}
 	for id, mb := range m.Members {
 		if mb.Role == cluster.Node && mb.State == cluster.Down {
 			absence := l.absence(now, mb)
@@ -195,7 +223,7 @@ func (l *Leader) reports(now time.Time, m *cluster.Map) assign.Reports {
 			}
 		}
 	}
-	if mostDown(m) {
+	if l.reportHeadway(&r); mostDown(m) {
 		clear(r.Lost)
 	}
 	if now.Sub(l.began) > loadsKnownAfter {

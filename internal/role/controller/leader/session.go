@@ -15,6 +15,7 @@ import (
 type session struct {
 	member cluster.Member
 	boot   uint64
+	first  time.Time // when it was first heard in this term
 	heard  time.Time
 	born   time.Time // when it was first heard, if no leader had admitted it before
 	news   bool      // it has been woken since its last answer
@@ -32,6 +33,8 @@ type session struct {
 	allWarm  bool
 	warm     []cluster.ShardID // sorted
 	troubles []string
+	caughtUp int64 // the most that it has reported
+	advanced bool  // that has risen since it was last looked at
 
 	examined  feed.Stamp // what it had when it was last asked for a newer map or plan
 	examineAt time.Time  // not before, after a failure
@@ -103,25 +106,6 @@ func (l *Leader) Admit(b controlapi.Beat) (*cluster.Member, error) {
 	return nil, nil
 }
 
-// CheckGone makes sure that a member has left its last address before the caller uses its id at another. there is who
-// answered at that address, if anyone, and hung says that the call timed out.
-func (l *Leader) CheckGone(now time.Time, known cluster.Member, caller, there controlapi.From, hung bool) error {
-	if there.ID == known.ID && there.Boot != caller.Boot {
-		return fault.Invalid("%s is already running at %s, as process %d", known.ID, known.Address, known.PID)
-	}
-	heard, silence := time.Time{}, 2*controlapi.BeatInterval
-	if hung { // perhaps only paused
-		heard, silence = l.began, DownAfter
-	}
-	if s := l.sessions[known.ID]; s != nil {
-		heard = s.heard
-	}
-	if now.Sub(heard) < silence {
-		return fault.Refused("%s may still be running at %s", known.ID, known.Address)
-	}
-	return nil
-}
-
 // CheckCaller refuses a request from a process whose heartbeats this term has not accepted.
 func (l *Leader) CheckCaller(from controlapi.From) error {
 	if err := l.checkCluster(from); err != nil {
@@ -145,7 +129,7 @@ func (l *Leader) checkCluster(from controlapi.From) error {
 func (l *Leader) Beat(now time.Time, b controlapi.Beat) (observe, hold bool) {
 	s := l.sessions[b.ID]
 	if s == nil || s.boot != b.Boot {
-		s = &session{boot: b.Boot}
+		s = &session{boot: b.Boot, first: now}
 		if l.sessions[b.ID] = s; !b.Joined {
 			s.born = now
 		}
@@ -166,6 +150,9 @@ func (l *Leader) Beat(now time.Time, b controlapi.Beat) (observe, hold bool) {
 		}
 		if r.Effort != nil {
 			s.effort = r.Effort
+		}
+		if r.CaughtUp > s.caughtUp {
+			s.caughtUp, s.advanced = r.CaughtUp, true
 		}
 		l.noteLoads(r.Loads)
 	}

@@ -36,6 +36,7 @@ func (l *Leader) Status(now time.Time) controlapi.ClusterStatus {
 		if s.fresh(now) {
 			mb.Troubles = s.troubles
 		}
+		mb.Troubles = slices.Concat(mb.Troubles, l.headways[mb.ID].trouble(mb.Member))
 		if stuck > stall && mb.ID == st.Leader {
 			mb.Troubles = []string{fmt.Sprintf("it leads, but has been waiting for %s to commit; check the controllers' disks", stuck.Round(time.Second))}
 		} else if stuck > stall && l.silence(now, mb.ID) >= patience {
@@ -60,7 +61,7 @@ func (l *Leader) note(now time.Time) string {
 		return "the controller is adopting a newer map or plan from a member"
 	case l.state.Map == nil:
 		return fmt.Sprintf("the cluster starts once %d nodes have joined, and %d have", l.cfg.ExpectNodes, l.newcomers(now))
-	case !l.hearing.settled:
+	case !l.hearing.heard:
 		return "the controller is waiting to hear from the nodes"
 	case !l.hearing.sure:
 		return "the controller is waiting for a member that has a newer map or plan than its own"

@@ -1,0 +1,106 @@
+package leader
+
+import (
+	"fmt"
+	"slices"
+	"time"
+
+	"harborline.example/tidemark/internal/cluster"
+	"harborline.example/tidemark/internal/cluster/assign"
+)
+
+// A heartbeat does not show that a node can hold shards: its disk may be dead, it may fail at each start, or its peers may not
+// reach it. So the leader also counts for how long a node has been behind, in shards that could feed it, and got no further.
+const (
+	stuckAfter = 30 * time.Second // until the moves to it are called off
+	shunFor    = time.Minute      // after that, until it is tried again
+	// provenAfter is how long a process runs before what it copies counts. One that keeps crashing copies a little each time.
+	provenAfter = 10 * time.Second
+)
+
+// standing is what the map says of one node's work.
+type standing struct {
+	inSync  int
+	due     int // shards that it is a replica of, and whose view could take it in
+	missing int // those of them that it is not in sync for
+	joining int // shards that could take it in, and that it is a new holder of and not yet in sync for
+}
+
+// headway follows one node, through its restarts.
+type headway struct {
+	standing
+	idle    time.Duration // for which it has been behind and got no further
+	idleUp  time.Duration // the part of that for which it was up
+	stuckAt time.Time     // when that was last over stuckAfter
+}
+
+func standings(m *cluster.Map) map[cluster.ID]standing {
+	all := map[cluster.ID]standing{}
+	for i := range m.Shards {
+		s := &m.Shards[i]
+		feeds := m.Live(s.View.Primary)
+		for _, id := range s.Holders() {
+			st, replica := all[id], id != s.Joining && slices.Contains(s.Replicas, id)
+			switch {
+			case s.View.Has(id):
+				st.inSync++
+			case feeds && replica:
+				st.missing++
+			case feeds:
+				st.joining++
+			}
+			if feeds && replica {
+				st.due++
+			}
+			all[id] = st
+		}
+	}
+	return all
+}
+
+// followHeadway brings the record of each node up to date.
+func (l *Leader) followHeadway(now time.Time, m *cluster.Map, elapsed time.Duration) {
+	next, standings, blind := map[cluster.ID]headway{}, standings(m), mostDown(m)
+	for _, mb := range m.WithRole(cluster.Node) {
+		h, st, s := l.headways[mb.ID], standings[mb.ID], l.sessions[mb.ID]
+		proven := s.fresh(now) && s.heard.Sub(s.first) >= provenAfter
+		switch {
+		case blind, st.inSync > h.inSync, proven && s.advanced:
+			h = headway{}
+		case st.missing+st.joining == 0:
+			h.idle, h.idleUp = 0, 0
+		case mb.State == cluster.Down:
+			h.idle += elapsed
+		default:
+			h.idle, h.idleUp = h.idle+elapsed, h.idleUp+elapsed
+		}
+		if h.idleUp >= stuckAfter {
+			h.stuckAt = now
+		} else if now.Sub(h.stuckAt) >= shunFor || proven && s.first.After(h.stuckAt) {
+			h.stuckAt = time.Time{}
+		}
+		if h.standing = st; s != nil {
+			s.advanced = false
+		}
+		next[mb.ID] = h
+	}
+	l.headways = next
+}
+
+// reportHeadway adds the nodes that are stuck, and those that have done so little for so long that they are as good as lost.
+func (l *Leader) reportHeadway(r *assign.Reports) {
+	for id, h := range l.headways {
+		r.Stuck[id] = !h.stuckAt.IsZero()
+		if 2*h.missing > h.due && h.idle > max(l.cfg.RebuildAfter, provenAfter) {
+			r.Away[id], r.Lost[id] = true, true
+		}
+	}
+}
+
+// trouble says that a node is stuck, if it is.
+func (h headway) trouble(mb cluster.Member) []string {
+	if h.stuckAt.IsZero() || mb.State == cluster.Down {
+		return nil
+	}
+	return []string{fmt.Sprintf("it has not managed to copy its shards, so it is given no more for now; check its log and its disk, and that the other nodes reach %s", mb.Address)}
+}

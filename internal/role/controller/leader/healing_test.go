@@ -1,0 +1,184 @@
+package leader_test
+
+import (
+	"fmt"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"harborline.example/tidemark/internal/cluster"
+	"harborline.example/tidemark/internal/cluster/controlapi"
+	"harborline.example/tidemark/internal/role/controller/leader"
+)
+
+// fleet is a world whose views follow the map, but for the nodes that are down or useless.
+type fleet struct {
+	*world
+	useless  map[cluster.ID]bool
+	caughtUp int64 // what the useless ones report
+	boots    uint64
+}
+
+func newFleet(t *testing.T, nodes, zones int) *fleet {
+	f := &fleet{world: newWorld(t, nodes), useless: map[cluster.ID]bool{}}
+	f.edits, f.tune = f.views, func(b *controlapi.Beat) {
+		if b.Report = (&controlapi.Report{Full: true, AllWarm: true}); f.useless[b.ID] {
+			b.Report.CaughtUp, b.Boot = f.caughtUp, f.boots
+		}
+		if zones > 0 {
+			b.Member.Zone = fmt.Sprint(slices.Index(f.ids, b.ID) % zones)
+		}
+	}
+	f.pass(time.Minute)
+	return f
+}
+
+func (f *fleet) views() []leader.Edit {
+	var views []cluster.Proposal
+	for i, s := range f.log.Map.Shards {
+		able := slices.DeleteFunc(slices.Clone(s.Holders()), func(id cluster.ID) bool { return f.down[id] || f.useless[id] })
+		if len(able) >= 2 && !slices.Equal(able, s.View.InSync) {
+			views = append(views, cluster.Proposal{Shard: cluster.ShardID(i), View: cluster.View{Epoch: s.View.Epoch + 1, Primary: able[0], InSync: able}})
+		}
+	}
+	return []leader.Edit{leader.Propose(views, func() {})}
+}
+
+func (f *fleet) add(id cluster.ID) { f.ids = append(f.ids, id) }
+
+func (f *fleet) whole() bool {
+	return !slices.ContainsFunc(f.log.Map.Shards, func(s cluster.Shard) bool { return len(s.View.InSync) < 3 })
+}
+
+func (f *fleet) holds(id cluster.ID) bool {
+	return slices.ContainsFunc(f.log.Map.Shards, func(s cluster.Shard) bool { return s.Involves(id) })
+}
+
+func (f *fleet) troubles(id cluster.ID) []string {
+	members := f.Status(f.now).Members
+	return members[slices.IndexFunc(members, func(mb controlapi.MemberStatus) bool { return mb.ID == id })].Troubles
+}
+
+func (f *fleet) decommission(id cluster.ID) error { return f.round(leader.Decommission(id))[0] }
+
+func TestANodeThatBeatsButDoesNoWorkIsRebuilt(t *testing.T) {
+	for name, eachSecond := range map[string]func(*fleet){
+		"its disk is dead":               func(*fleet) {},
+		"it crashes after each start":    func(f *fleet) { f.boots, f.caughtUp = f.boots+1, f.caughtUp+1 },
+		"it is down between its crashes": func(f *fleet) { f.boots++; f.down["n0000"] = f.boots%10 > 0 },
+	} {
+		f := newFleet(t, 4, 0)
+		f.useless["n0000"] = true
+		pass := func(d time.Duration) {
+			for range d / time.Second {
+				eachSecond(f)
+				f.pass(time.Second)
+			}
+		}
+		pass(rebuildAfter - 5*time.Second)
+		require.False(t, f.rebuilding("n0000"), name)
+		pass(time.Minute)
+		require.True(t, f.whole(), name)
+	}
+}
+
+func TestANodeThatIsGettingFurtherIsGivenTime(t *testing.T) {
+	f := newFleet(t, 4, 0)
+	f.useless["n0000"] = true
+	for range 100 {
+		f.caughtUp++
+		f.pass(20 * time.Second)
+		require.False(t, f.rebuilding("n0000"))
+		require.Empty(t, f.troubles("n0000"))
+	}
+}
+
+func TestANewNodeThatCopiesNothingHoldsUpNoRebuild(t *testing.T) {
+	f := newFleet(t, 4, 0)
+	f.add("new")
+	f.useless["new"] = true
+	f.pass(45 * time.Second)
+	require.Zero(t, leader.Moves(f.log.Map))
+	require.Contains(t, f.troubles("new")[0], "reach new:1")
+	f.down["n0000"] = true
+	f.pass(rebuildAfter + time.Minute)
+	require.True(t, f.whole())
+
+	delete(f.useless, "new")
+	f.pass(2 * time.Minute)
+	require.True(t, f.holds("new"), "it is tried again")
+	require.Empty(t, f.troubles("new"))
+}
+
+func TestADecommissionNeedsThreeNodesThatAreUp(t *testing.T) {
+	f := newFleet(t, 4, 0)
+	f.down["n0000"] = true
+	f.pass(10 * time.Second)
+	require.ErrorContains(t, f.decommission("n0001"), "too few nodes")
+	require.NoError(t, f.decommission("n0000"))
+}
+
+func TestADecommissionIsCalledOffIfTooFewNodesAreLeft(t *testing.T) {
+	f := newFleet(t, 4, 0)
+	require.NoError(t, f.decommission("n0001"))
+	f.down["n0000"] = true
+	f.pass(rebuildAfter + time.Minute)
+	require.Equal(t, cluster.Up, f.log.Map.Members["n0001"].State)
+	require.True(t, f.whole())
+}
+
+func TestOnlyANodeThatIsDownIsWrittenOffAndOnlyUntilItIsHeard(t *testing.T) {
+	f := newFleet(t, 5, 0)
+	f.edits = nil // so that it keeps its shards
+	writtenOff := func() bool { return f.log.Map.Members["n0000"].WrittenOff }
+	require.NoError(t, f.decommission("n0000"))
+	f.down["n0000"] = true
+	f.pass(10 * time.Second)
+	require.False(t, writtenOff())
+	require.NoError(t, f.decommission("n0000"))
+	f.pass(10 * time.Second)
+	require.True(t, writtenOff())
+	clear(f.down)
+	f.pass(time.Second)
+	require.False(t, writtenOff())
+}
+
+func TestANodeThatWasRebuiltCanStillBeDecommissioned(t *testing.T) {
+	f := newFleet(t, 4, 0)
+	f.down["n0000"] = true
+	f.pass(rebuildAfter + time.Minute)
+	require.NotContains(t, f.log.Map.Members, cluster.ID("n0000"))
+	require.ErrorContains(t, f.decommission("typo"), "there is no node")
+	require.NoError(t, f.decommission("n0000"))
+	_, err := f.Admit(controlapi.Beat{
+		From: controlapi.From{ID: "n0000", Have: f.have["n0000"]}, Member: cluster.Member{ID: "n0000", Role: cluster.Node, Address: "n0000:1"},
+	})
+	require.ErrorContains(t, err, cluster.Decommissioned("n0000"))
+}
+
+func TestANewLeaderTakesViewsWithoutAZoneThatHadHalfTheNodes(t *testing.T) {
+	f := newFleet(t, 4, 3)
+	f.down["n0000"], f.down["n0003"] = true, true
+	f.elect()
+	f.pass(5 * time.Second)
+	require.False(t, f.log.Map.Shards[0].View.Has("n0000") || f.log.Map.Shards[0].View.Has("n0003"))
+	reply, _ := f.beat("n0001")
+	require.Nil(t, reply.Newest, "it does not yet vouch for the plan")
+}
+
+func TestANodeIsNotReplacedWhileItMayBeCutOffWithAnother(t *testing.T) {
+	f := newFleet(t, 3, 0)
+	replace := func(id cluster.ID, p leader.Probe) error {
+		return f.CheckGone(f.now, f.log.Map.Members[id], controlapi.From{ID: id, Boot: 7}, p)
+	}
+	f.down["n0000"], f.down["n0001"] = true, true
+	f.pass(time.Minute)
+	require.ErrorContains(t, replace("n0000", leader.Probe{Hung: true}), "cut off together with n0001")
+	require.NoError(t, replace("n0000", leader.Probe{Refused: true}), "its process has ended")
+	require.NoError(t, replace("n0001", leader.Probe{Hung: true}), "both have moved")
+	f.down["n0001"] = false
+	f.pass(time.Second)
+	require.NoError(t, replace("n0000", leader.Probe{Hung: true}), "it is the only one that is missing")
+}
