@@ -39,7 +39,7 @@ func Normal(h *histogram.FloatHistogram) (*histogram.FloatHistogram, error) {
 }
 
 // CopyTo overwrites dst with the normal form of h, and returns it. It takes linear time, which Prometheus' Compact does
-// not, and shares only the custom bounds.
+// not, and shares only the custom bounds. dst may be h.
 func CopyTo(dst, h *histogram.FloatHistogram) *histogram.FloatHistogram {
 	dst.CounterResetHint, dst.Schema, dst.CustomValues = h.CounterResetHint, h.Schema, h.CustomValues
 	dst.Count, dst.Sum, dst.ZeroCount, dst.ZeroThreshold = h.Count, h.Sum, h.ZeroCount, threshold(h)
@@ -91,6 +91,9 @@ func isNormal(spans []histogram.Span, counts []float64, limit int32) bool {
 func compact(toSpans []histogram.Span, to []float64, spans []histogram.Span, counts []float64, limit int32) ([]histogram.Span, []float64) {
 	if isNormal(spans, counts, limit) {
 		return append(toSpans, spans...), append(to, counts...)
+	}
+	if cap(toSpans) > 0 && len(spans) > 0 && &toSpans[:1][0] == &spans[0] { // One span may become several.
+		spans = slices.Clone(spans)
 	}
 	var index, end int32 // end is the index after the last bucket in to
 	for _, s := range spans {

@@ -58,3 +58,42 @@ func TestDigestsTellHistogramsApart(t *testing.T) {
 		seen[digest] = h
 	}
 }
+
+func TestCopyingOntoItselfCompacts(t *testing.T) {
+	r := rand.New(rand.NewPCG(4, 1))
+	for range 2000 {
+		h := oracle.Respell(r, oracle.Shaped(r, false, false))
+		want := h.Copy().Compact(0)
+		require.True(t, native.CopyTo(h, h).Equals(want))
+	}
+}
+
+func TestWideHistogramsAddUpAsNarrowOnesDo(t *testing.T) {
+	r := rand.New(rand.NewPCG(5, 1))
+	wide := func() *histogram.FloatHistogram {
+		h := &histogram.FloatHistogram{Schema: 6 + r.Int32N(3), Count: 1, Sum: r.Float64(), CounterResetHint: histogram.NotCounterReset}
+		for range 1500 {
+			h.PositiveSpans, h.PositiveBuckets = append(h.PositiveSpans, histogram.Span{Offset: 1 + r.Int32N(9), Length: 1}), append(h.PositiveBuckets, r.Float64())
+			h.NegativeSpans, h.NegativeBuckets = append(h.NegativeSpans, histogram.Span{Offset: 1 + r.Int32N(9), Length: 1}), append(h.NegativeBuckets, r.Float64())
+		}
+		return h
+	}
+	for range 10 {
+		got := wide()
+		want := got.Copy()
+		var gotShed, wantShed *histogram.FloatHistogram
+		for range 4 {
+			var err error
+			h := wide()
+			gotShed, _, err = native.Add(got, gotShed, h)
+			require.NoError(t, err)
+			wantShed, _, _, err = want.KahanAdd(h, wantShed)
+			require.NoError(t, err)
+		}
+		require.InDeltaSlice(t, want.PositiveBuckets, got.PositiveBuckets, 1e-14)
+		require.InDeltaSlice(t, want.NegativeBuckets, got.NegativeBuckets, 1e-14)
+		got.PositiveBuckets, got.NegativeBuckets = want.PositiveBuckets, want.NegativeBuckets
+		require.Equal(t, normal(t, want), normal(t, got))
+		require.Len(t, gotShed.PositiveBuckets, len(got.PositiveBuckets))
+	}
+}

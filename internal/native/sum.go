@@ -2,6 +2,7 @@ package native
 
 import (
 	"math"
+	"slices"
 
 	"github.com/prometheus/prometheus/model/histogram"
 )
@@ -9,6 +10,11 @@ import (
 // Add adds h to sum, which has the same zero threshold, as Prometheus' KahanAdd does. shed is what earlier additions to
 // sum have lost to rounding, or nil, and the result replaces it. reconciled says that custom bounds differed.
 func Add(sum, shed, h *histogram.FloatHistogram) (_ *histogram.FloatHistogram, reconciled bool, err error) {
+	if Buckets(h) > maxInserted && !h.UsesCustomBuckets() && !sum.UsesCustomBuckets() {
+		if shed, err = makeRoom(sum, shed, h); err != nil {
+			return nil, false, err
+		}
+	}
 	// Of the buckets that lie within the zero bucket, KahanAdd keeps those of sum and drops those of h. None lies
 	// within a negative threshold.
 	const none = -1
@@ -19,6 +25,60 @@ func Add(sum, shed, h *histogram.FloatHistogram) (_ *histogram.FloatHistogram, r
 		shed.ZeroThreshold = threshold
 	}
 	return shed, reconciled, err
+}
+
+// maxInserted is the most buckets that KahanAdd is left to insert. It moves all the later ones for each.
+const maxInserted = 1024
+
+// makeRoom gives sum and shed an empty bucket wherever only h has one.
+func makeRoom(sum, shed, h *histogram.FloatHistogram) (_ *histogram.FloatHistogram, err error) {
+	// Adding nothing lowers the resolution of both, and makes shed if there is none.
+	nothing := histogram.FloatHistogram{CounterResetHint: sum.CounterResetHint, Schema: h.Schema}
+	if shed, _, err = Add(sum, shed, &nothing); err != nil {
+		return nil, err
+	}
+	if h, err = h.CopyToSchema(sum.Schema); err != nil {
+		return nil, err
+	}
+	sum.PositiveSpans = pad(sum.PositiveSpans, h.PositiveSpans, &sum.PositiveBuckets, &shed.PositiveBuckets)
+	sum.NegativeSpans = pad(sum.NegativeSpans, h.NegativeSpans, &sum.NegativeBuckets, &shed.NegativeBuckets)
+	shed.PositiveSpans, shed.NegativeSpans = sum.PositiveSpans, sum.NegativeSpans
+	return shed, nil
+}
+
+// pad returns the union of two layouts, and moves lists of counts from the first to it.
+func pad(own, other []histogram.Span, lists ...*[]float64) (union []histogram.Span) {
+	had := indexes(own)
+	all := slices.Compact(slices.Sorted(slices.Values(append(indexes(other), had...))))
+	var end int32
+	for _, index := range all {
+		if len(union) == 0 || index > end {
+			union = append(union, histogram.Span{Offset: index - end})
+		}
+		union[len(union)-1].Length++
+		end = index + 1
+	}
+	for _, list := range lists {
+		padded, from := make([]float64, len(all)), 0
+		for to, index := range all {
+			if from < len(had) && had[from] == index {
+				padded[to], from = (*list)[from], from+1
+			}
+		}
+		*list = padded
+	}
+	return union
+}
+
+func indexes(spans []histogram.Span) (all []int32) {
+	var index int32
+	for _, s := range spans {
+		index += s.Offset
+		for range s.Length {
+			all, index = append(all, index), index+1
+		}
+	}
+	return all
 }
 
 // Align gives exponential histograms one zero threshold: the least that is below none of theirs, and cuts no populated

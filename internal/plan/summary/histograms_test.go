@@ -16,7 +16,7 @@ import (
 func TestASmallSummaryOfWideHistogramsWarmsInShortRuns(t *testing.T) {
 	const width, span = 1000, 24 * hour
 	w, s := newWorld(t, 1, Config{Budget: 32 << 20}), promql.Series{Metric: pod(0)}
-	for at := int64(epoch - span - hour); at <= epoch; at += 4 * minute {
+	for at := epoch - span - hour; at <= epoch; at += 4 * minute {
 		n := float64(len(s.Histograms) + 1)
 		s.Histograms = append(s.Histograms, promql.HPoint{T: at, H: &histogram.FloatHistogram{
 			Schema: 8, Count: n * width, PositiveSpans: []histogram.Span{{Length: width}}, PositiveBuckets: slices.Repeat([]float64{n}, width),

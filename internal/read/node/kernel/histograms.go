@@ -9,6 +9,7 @@ import (
 	"github.com/prometheus/prometheus/promql/parser/posrange"
 	"github.com/prometheus/prometheus/util/annotations"
 
+	"harborline.example/tidemark/internal/native"
 	"harborline.example/tidemark/internal/read/shared/partial"
 )
 
@@ -60,7 +61,7 @@ func (e extrapolation) ofRun(out *histogram.FloatHistogram, window []promql.HPoi
 	for i, n := range first.H.NegativeBuckets {
 		out.NegativeBuckets[i] -= n
 	}
-	out.Compact(0).Mul(e.factor(out.Count, first.H.Count, first.T-start, last.T-first.T, end-last.T, int64(len(window)-1)))
+	native.CopyTo(out, out).Mul(e.factor(out.Count, first.H.Count, first.T-start, last.T-first.T, end-last.T, int64(len(window)-1)))
 }
 
 func isHistogram(h *histogram.FloatHistogram) bool { return h != nil }
@@ -82,11 +83,11 @@ func (r *Runner) reduceHistograms(s *stage) {
 			continue
 		}
 		var notes annotations.Annotations
-		native := len(hs) > 0 && hs[i] != nil
-		if native {
+		isNative := len(hs) > 0 && hs[i] != nil
+		if isNative {
 			v[i], notes = s.reduce(hs[i])
 		}
-		if !native || len(notes) > 0 {
+		if !isNative || len(notes) > 0 {
 			r.steps.Annotate(noteUnassumed, i, i+1)
 		}
 	}

@@ -8,6 +8,7 @@ import (
 	"github.com/prometheus/prometheus/promql"
 	"github.com/prometheus/prometheus/util/annotations"
 
+	"harborline.example/tidemark/internal/native"
 	"harborline.example/tidemark/internal/read/shared/partial"
 )
 
@@ -111,7 +112,11 @@ func (r *Runner) evalStock(series labels.Labels, first int) (err error) {
 			r.steps.SetHistogram(first+i, h)
 			continue
 		}
-		if !f.spend(8 * (floats.hi - floats.lo + histograms.hi - histograms.lo)) {
+		each := 8 // about what a sample costs, in floats
+		if histograms.lo < histograms.hi {
+			each += native.Buckets(s.histograms[histograms.hi-1].H)
+		}
+		if !f.spend(each * (floats.hi - floats.lo + histograms.hi - histograms.lo)) {
 			break
 		}
 		s.window[0] = promql.Series{
