@@ -1,6 +1,7 @@
 package cluster
 
 import (
+	"cmp"
 	"encoding/binary"
 	"math"
 
@@ -11,6 +12,11 @@ import (
 type Position struct {
 	Epoch uint32 `json:"epoch"` // of the primary that wrote the entry; a failover can reuse an Index, never the pair
 	Index uint64 `json:"index"`
+}
+
+// Compare orders logs by their last positions.
+func (p Position) Compare(o Position) int {
+	return cmp.Or(cmp.Compare(p.Epoch, o.Epoch), cmp.Compare(p.Index, o.Index))
 }
 
 // Append encodes p.

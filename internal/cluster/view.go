@@ -18,7 +18,7 @@ type View struct {
 	Dropped IDs `json:"dropped,omitempty"`
 	// Slack is how many more members may be dropped together before something commits under this view.
 	Slack int `json:"slack,omitempty"`
-	// Base had committed when the view was proposed. A log that ends before it has lost data.
+	// Base has committed, and the controller raises it within an epoch too. A log that ends before it has lost data.
 	Base Position `json:"base,omitzero"`
 	// Fresh says that no write has been logged yet, nor will be under this view. Otherwise an empty log has lost data.
 	Fresh bool `json:"fresh,omitempty"`
@@ -95,6 +95,20 @@ func (v *View) Token(id ID) uint64 {
 type Proposal struct {
 	Shard ShardID `json:"shard"`
 	View  View    `json:"view"`
+	// Resumes is where the proposer's log ends, if every member has restarted and the shard is to go on from that.
+	Resumes *Position `json:"resumes,omitempty"`
+}
+
+// RaiseBase records that a position has committed. A shard with one copy has no better disk to wait for, so it records none.
+func (v *View) RaiseBase(committed Position) {
+	if len(v.InSync) > 1 && committed.Epoch <= v.Epoch && committed.Compare(v.Base) > 0 {
+		v.Base = committed
+	}
+}
+
+// Loses reports whether a proposal would resume a shard without something that has committed, and must be refused.
+func (m *Map) Loses(p Proposal) bool {
+	return p.Resumes != nil && p.Resumes.Compare(m.Shards[p.Shard].View.Base) < 0
 }
 
 // Thins reports whether a proposal would take a shard down to one copy, although the cluster now keeps more. Its

@@ -112,6 +112,8 @@ type Report struct {
 	Warm     *[]cluster.ShardID        `json:"warm,omitempty"`     // if it has changed
 	AllWarm  bool                      `json:"all_warm,omitempty"` // the member keeps no summaries to wait for
 	Troubles []string                  `json:"troubles,omitempty"` // all that it has now
+	// Commits comes with Loads, for the same shards.
+	Commits map[cluster.ShardID]cluster.Position `json:"commits,omitempty"`
 	// CaughtUp rises while a node copies or replays shards that it is not in sync for.
 	CaughtUp int64 `json:"caught_up,omitempty"`
 }

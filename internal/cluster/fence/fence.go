@@ -56,11 +56,12 @@ func (t *Term) Accept(m *cluster.Map, p cluster.Proposal) bool {
 		members = s.Replicas
 	}
 	ours := t.founded || s.View.Reign == count
-	if p.View.Epoch != s.View.Epoch+1 || m.Thins(p) || !ours && (!t.fences(m, &s.View, members) || !t.fences(m, &s.View, p.View.PriorMembers())) {
+	if p.View.Epoch != s.View.Epoch+1 || m.Thins(p) || m.Loses(p) || !ours && (!t.fences(m, &s.View, members) || !t.fences(m, &s.View, p.View.PriorMembers())) {
 		return false
 	}
 	p.View.Epoch += Leap * (count - max(s.View.Reign, 1))
 	p.View.Reign = count
+	p.View.RaiseBase(s.View.Base)
 	s.View = p.View
 	return true
 }

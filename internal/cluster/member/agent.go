@@ -48,6 +48,8 @@ type Hooks struct {
 	Telemetry func(full bool) []byte
 	// Loads returns the live series of the shards that this node leads.
 	Loads func() map[cluster.ShardID]int64
+	// Commits returns what has committed in those shards.
+	Commits func() map[cluster.ShardID]cluster.Position
 	// Effort returns what the node spends its CPU on.
 	Effort func() cluster.Effort
 	// Warm returns the shards whose summaries are all warm here.

@@ -175,6 +175,9 @@ func (a *Agent) report(h *heart) (*controlapi.Report, []byte) {
 		if r.Loads = hooks.Loads(); hooks.Effort != nil {
 			r.Effort = new(hooks.Effort())
 		}
+		if hooks.Commits != nil {
+			r.Commits = hooks.Commits()
+		}
 	}
 	if hooks.Warm != nil {
 		warm := append([]cluster.ShardID{}, hooks.Warm()...)

@@ -77,7 +77,7 @@ func (n *Node) Copied(id cluster.ShardID, pos cluster.Position, ok bool) {
 	n.now, s.copying, s.copyAt = n.env.Now(), false, n.awake+copyRetry
 	if ok {
 		// A checkpoint may be older than the log that it replaces.
-		s.doubtful = s.doubtful || s.broken || compare(pos, s.log.last) < 0
+		s.doubtful = s.doubtful || s.broken || pos.Compare(s.log.last) < 0
 		n.replaceLog(s, pos)
 	}
 	n.touch(s)

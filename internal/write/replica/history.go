@@ -1,7 +1,6 @@
 package replica
 
 import (
-	"cmp"
 	"slices"
 
 	"harborline.example/tidemark/internal/cluster"
@@ -68,9 +67,4 @@ func (h *History) maybeFloor(pos cluster.Position) (cluster.Position, bool) {
 		index = min(index, h.starts[i].Index-1)
 	}
 	return h.At(index), true
-}
-
-// compare orders logs by their last positions.
-func compare(a, b cluster.Position) int {
-	return cmp.Or(cmp.Compare(a.Epoch, b.Epoch), cmp.Compare(a.Index, b.Index))
 }

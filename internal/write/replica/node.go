@@ -207,6 +207,17 @@ func (n *Node) Committed(id cluster.ShardID, pos cluster.Position) (done, possib
 	return possible && s.applied && pos.Index <= min(s.commit, s.done), possible
 }
 
+// Commits returns what has committed in each shard that this node leads.
+func (n *Node) Commits() map[cluster.ShardID]cluster.Position {
+	commits := map[cluster.ShardID]cluster.Position{}
+	for _, s := range n.shards {
+		if s.lead != nil {
+			commits[s.id] = s.log.At(s.commit)
+		}
+	}
+	return commits
+}
+
 // Census counts the shards that this node is meant to hold, and the views that it has proposed because a member failed.
 type Census struct {
 	Leading, Backing, CatchingUp, WaitingBytes, Failovers int

@@ -12,13 +12,13 @@ const strandedAfter = 5 * time.Second
 // reachesBase reports whether our log has all that the view knows to have committed. An empty one proves nothing unless the
 // view says that nothing has been acknowledged.
 func (s *shard) reachesBase() bool {
-	return compare(s.log.last, s.view.Base) >= 0 && (s.log.last.Index > 0 || s.view.Fresh)
+	return s.log.last.Compare(s.view.Base) >= 0 && (s.log.last.Index > 0 || s.view.Fresh)
 }
 
 func (s *shard) intact() bool { return !s.doubtful && s.log.last.Index > 0 && s.reachesBase() }
 
-// baseless reports whether the view knows of no commit, so that the primary should propose one that does.
-func (s *shard) baseless() bool { return s.view.Base == cluster.Position{} }
+// baseless reports whether the primary should propose a view that knows of a commit.
+func (s *shard) baseless() bool { return s.view.Fresh || s.view.Base == cluster.Position{} }
 
 // mayRecover reports whether we should lead a shard whose members have all restarted. At most one of them has lost
 // data, so the best of two intact logs, or of all, holds everything that has committed.
@@ -33,7 +33,7 @@ func (n *Node) mayRecover(s *shard) bool {
 		case !l.member || n.writtenOff(l):
 		case n.unresponsive(l):
 			missing = true
-		case !l.current() || l.heard.is(Trusted) || compare(l.heard.last, s.log.last) > 0:
+		case !l.current() || l.heard.is(Trusted) || l.heard.last.Compare(s.log.last) > 0:
 			best = false
 		case l.heard.is(Intact):
 			intact++

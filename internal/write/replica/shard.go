@@ -129,6 +129,9 @@ func (s *shard) linkTo(id cluster.ID) *link {
 // adopt takes a shard's entry from a new map.
 func (n *Node) adopt(s *shard, want *cluster.Shard, large bool) {
 	wanted := slices.Concat(cluster.Preference(want.Replicas, large), want.Holders()[len(want.Replicas):])
+	if want.View.Epoch == s.view.Epoch {
+		s.view.RaiseBase(want.View.Base)
+	}
 	if want.View.Epoch < s.view.Epoch || want.View.Epoch == s.view.Epoch && slices.Equal(wanted, s.wanted) {
 		return
 	}

@@ -24,7 +24,11 @@ func (n *Node) Proposals() []cluster.Proposal {
 			if n.wishing = true; c.fault {
 				n.failovers++
 			}
-			out = append(out, cluster.Proposal{Shard: s.id, View: n.propose(s, c)})
+			p := cluster.Proposal{Shard: s.id, View: n.propose(s, c)}
+			if !s.trusted {
+				p.Resumes = new(s.log.last)
+			}
+			out = append(out, p)
 		}
 	}
 	return out
@@ -55,7 +59,7 @@ func (n *Node) wish(s *shard) (change, bool) {
 // propose builds the view for a change, and takes on the duties that come with sending it.
 func (n *Node) propose(s *shard, c change) cluster.View {
 	v := cluster.View{Epoch: s.view.Epoch + 1, Primary: c.primary, Base: s.view.Base}
-	if committed := s.log.At(s.commit); compare(committed, v.Base) > 0 {
+	if committed := s.log.At(s.commit); committed.Compare(v.Base) > 0 {
 		v.Base = committed
 	}
 	v.Fresh = (s.view.Epoch == 0 || s.view.Fresh) && v.Base == cluster.Position{}

@@ -104,6 +104,20 @@ func (w *world) bury(n *node) {
 	w.after(w.lasting(), n.start)
 }
 
+// recordCommits has a node report what it has committed, and the controller put that in the map.
+func (w *world) recordCommits(n *node) {
+	if n.proc != nil {
+		commits := n.proc.core.Commits()
+		w.transmit(n.index, w.controller(), func() {
+			w.publish(func(m *cluster.Map) {
+				for id, pos := range commits {
+					m.Shards[id].View.RaiseBase(pos)
+				}
+			})
+		})
+	}
+}
+
 // unmount starts every node on an empty folder, and then gives them their disks back, one at a time.
 func (w *world) unmount(*node) {
 	if w.wounded != nil || w.current().Copies < 2 {
@@ -142,12 +156,12 @@ func (w *world) unmount(*node) {
 
 func (w *world) operatorFaults() []func(*node) {
 	w.keepRoster()
-	return append(w.faults(), w.decommission, w.decommission, w.decommission, w.decommission, w.bury, w.unmount, w.unmount)
+	return append(w.faults(), w.decommission, w.decommission, w.decommission, w.decommission, w.recordCommits, w.bury, w.unmount, w.unmount)
 }
 
 func (w *world) operatorLogFaults() []func(*node) {
 	w.keepRoster()
-	return append(w.logFaults(), w.decommission, w.decommission, w.decommission, w.decommission)
+	return append(w.logFaults(), w.decommission, w.decommission, w.decommission, w.decommission, w.recordCommits)
 }
 
 func TestRandomFaultsWithAnOperator(t *testing.T) {

@@ -94,7 +94,20 @@ func TestTwoEmptiedDisksThatHaveBegunToCatchUpAreNotIntact(t *testing.T) {
 	}
 }
 
-// No one can tell that every disk is old. But when a real one returns, it is the only copy of what was written since.
+func TestOldLogsDoNotRecoverAShardThatIsKnownToHaveGoneFurther(t *testing.T) {
+	play(t, func(s scene) {
+		old := []disk{s.a.disk.snapshot(), s.b.disk.snapshot(), s.c.disk.snapshot()}
+		s.commit()
+		s.recordCommits(s.a)
+		s.run(10 * ms)
+		volumes := s.swapAll(old...)
+		s.refuses("the shard waits")
+		s.restartOn(s.c, volumes[2])
+	})
+}
+
+// Until a commit has been reported, no one can tell that every disk is from before it. But when a real one returns,
+// it is the only copy of what was written since.
 func TestTheOnlyCopyOfCommittedEntriesIsKept(t *testing.T) {
 	for seed := range uint64(20) {
 		w := newWorld(seed, 4, 3, 1, bugs{})

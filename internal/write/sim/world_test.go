@@ -204,7 +204,7 @@ func (w *world) decide(from *node, proposals []cluster.Proposal) {
 	}
 	proposals = slices.DeleteFunc(slices.Clone(proposals), func(p cluster.Proposal) bool {
 		epoch := w.view(p.Shard).Epoch
-		return p.View.Epoch != epoch+1 && (!w.bugs.reuseEpoch || p.View.Epoch != epoch) || w.current().Thins(p)
+		return p.View.Epoch != epoch+1 && (!w.bugs.reuseEpoch || p.View.Epoch != epoch) || w.current().Thins(p) || w.current().Loses(p)
 	})
 	if w.down || len(proposals) == 0 {
 		return
@@ -223,6 +223,7 @@ func (w *world) decide(from *node, proposals []cluster.Proposal) {
 			if len(p.View.Dropped) > 1 {
 				w.count["view without several"]++
 			}
+			p.View.RaiseBase(m.Shards[p.Shard].View.Base)
 			m.Shards[p.Shard].View = p.View
 			w.note("view", p.Shard, "by", from.id, p.View)
 		}

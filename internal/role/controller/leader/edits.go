@@ -18,6 +18,9 @@ func Propose(views []cluster.Proposal, accepted func()) Edit {
 			}
 		}
 		for _, p := range views {
+			if p.Resumes != nil {
+				m.Shards[p.Shard].View.RaiseBase(l.commits.latest[p.Shard])
+			}
 			if l.term.Accept(m, p) {
 				accepted()
 			}

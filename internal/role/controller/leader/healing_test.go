@@ -182,3 +182,25 @@ func TestANodeIsNotReplacedWhileItMayBeCutOffWithAnother(t *testing.T) {
 	f.pass(time.Second)
 	require.NoError(t, replace("n0000", leader.Probe{Hung: true}), "it is the only one that is missing")
 }
+
+func TestAShardIsNotResumedFromBeforeACommitThatWasReported(t *testing.T) {
+	for name, between := range map[string]func(*fleet){
+		"by this leader":    func(f *fleet) { f.pass(time.Second) },
+		"by an earlier one": func(f *fleet) { f.pass(12 * time.Minute); f.tune = nil; f.elect(); f.pass(5 * time.Second) },
+	} {
+		f := newFleet(t, 3, 0)
+		v := f.log.Map.Shards[3].View
+		f.tune = func(b *controlapi.Beat) {
+			b.Report = &controlapi.Report{Commits: map[cluster.ShardID]cluster.Position{3: {Epoch: v.Epoch, Index: 100}}}
+		}
+		f.edits = nil
+		between(f)
+		resumes := func(index uint64) (accepted bool) {
+			next := cluster.View{Epoch: v.Epoch + 1, Primary: v.Primary, InSync: v.InSync}
+			f.round(leader.Propose([]cluster.Proposal{{Shard: 3, View: next, Resumes: &cluster.Position{Epoch: v.Epoch, Index: index}}}, func() { accepted = true }))
+			return accepted
+		}
+		require.False(t, resumes(99), name)
+		require.True(t, resumes(100), name)
+	}
+}

@@ -64,6 +64,7 @@ type Leader struct {
 	sessions map[cluster.ID]*session
 	knocks   map[cluster.ID]time.Time // when a member last asked to be admitted at a new address
 	headways map[cluster.ID]headway
+	commits  commits
 	loads    []int64
 	trend    assign.Trend
 	hearing  hearing
@@ -182,6 +183,7 @@ func (l *Leader) Round(now time.Time, g Group, edits []Edit) (Draft, []error) {
 	}
 	l.roster(now, d.next, g.Seats)
 	l.moveFloor(now, d.next)
+	l.commits.record(d.next, l.clock)
 	d.assign = l.assignment(now, d.next)
 	return d, results
 }

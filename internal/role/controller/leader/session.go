@@ -155,6 +155,7 @@ func (l *Leader) Beat(now time.Time, b controlapi.Beat) (observe, hold bool) {
 			s.caughtUp, s.advanced = r.CaughtUp, true
 		}
 		l.noteLoads(r.Loads)
+		l.commits.note(r.Commits)
 	}
 	if !l.serves(s) {
 		l.effects.Round = true

@@ -1,0 +1,45 @@
+package leader
+
+import (
+	"time"
+
+	"harborline.example/tidemark/internal/cluster"
+)
+
+// Primaries report what has committed, so that a shard does not go on from disks that have all gone back. A leader holds a
+// recovery against the latest report. For its successors it records a share of the shards in each minute's map.
+const recordCommitsOver = 10 // minutes
+
+// commits is what the primaries have reported.
+type commits struct {
+	latest map[cluster.ShardID]cluster.Position
+	// due is recorded a minute after it was read, so that copies of the members' folders from about one moment fit together.
+	due    map[cluster.ShardID]cluster.Position
+	minute time.Duration
+}
+
+func (c *commits) note(reported map[cluster.ShardID]cluster.Position) {
+	if c.latest == nil {
+		c.latest = map[cluster.ShardID]cluster.Position{}
+	}
+	for id, pos := range reported {
+		if pos.Compare(c.latest[id]) > 0 {
+			c.latest[id] = pos
+		}
+	}
+}
+
+// record raises the bases that are due, by the cluster's clock.
+func (c *commits) record(m *cluster.Map, clock time.Duration) {
+	minute := clock / time.Minute
+	if minute == c.minute {
+		return
+	}
+	for id, pos := range c.due {
+		m.Shards[id].View.RaiseBase(pos)
+	}
+	c.minute, c.due = minute, map[cluster.ShardID]cluster.Position{}
+	for id := cluster.ShardID(minute % recordCommitsOver); int(id) < len(m.Shards); id += recordCommitsOver {
+		c.due[id] = c.latest[id]
+	}
+}

@@ -1,0 +1,12 @@
+package host
+
+import (
+	"harborline.example/tidemark/internal/cluster"
+	"harborline.example/tidemark/internal/write/replica"
+)
+
+// Commits returns what has committed in each shard that this node leads.
+func (h *Host) Commits() (commits map[cluster.ShardID]cluster.Position) {
+	h.step(func(n *replica.Node) { commits = n.Commits() })
+	return commits
+}
