@@ -121,3 +121,20 @@ Each had five targets with 2,700 counters, every 5 s. One target was open to one
 | both Prometheus' snapshots are imported over that | no sample added between the other's |
 
 No counter reset. Gaps were 3 to 7 s, except where neither replica had the target.
+
+## Invariants and a model
+
+Testers found eleven bugs in a rule that had been patched case by case. The package comment of `internal/store/pair` now lists seven invariants, and
+`model_test.go` checks them. A seed makes a target with two to eight replicas and up to four of sixteen troubles: slow and uneven scrapes, stops, restarts that lose
+a batch, lost targets, missed scrapes, resets, a new interval, outages, backlogs in any order, retirement and deletion. Each world is played twice, once with samples sent again.
+A second test requires that the model finds each kind of fault in the rule of 0.2.0, which is kept to replay that release's logs.
+
+Four mechanisms replaced the patches: turns, which say whose a stored sample is; an interval that follows from each replica's newest times in any order;
+seniority that runs out; and a release that the primary logs. journal/bugs/pair-*.md has each bug.
+
+The model excuses what no rule could know, and these are true limits:
+
+- Scrapes may be stored from both until a new interval has shown, and in a backlog from both sides of the change.
+- After a deletion and a retirement, nothing tells the interval until two samples have come in order.
+- A counter is known by eight rises since its last reset. Before that, a change of replica may show a false fall if scrapes overlap.
+- Three or more replicas that fill one hole in any order are kept half an interval apart, not a whole one.

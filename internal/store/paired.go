@@ -4,14 +4,13 @@ import (
 	"cmp"
 	"slices"
 
+	"github.com/prometheus/prometheus/model/histogram"
+
 	"harborline.example/tidemark/internal/store/pair"
 	"harborline.example/tidemark/internal/store/segment"
 	"harborline.example/tidemark/internal/wire"
 	"harborline.example/tidemark/internal/write/batch"
 )
-
-// pairReach is how far back a series' previous sample is looked for, when a pair first writes to it.
-const pairReach = 15 * 60_000
 
 // pairs holds, by slot, the choice among the replicas of each live series that a pair writes. Others have nil, or are
 // past its end.
@@ -22,7 +21,11 @@ type pairTarget struct {
 	sh     *Shard
 	ref    batch.Ref
 	stored *windows
+	// released says that 0.2.0 wrote the entry.
+	released bool
 }
+
+func (to *pairTarget) Now() int64 { return to.sh.waited.Load() }
 
 func (to *pairTarget) Put(s pair.Sample) batch.Cause {
 	return to.sh.put(to.ref, s.T, s.V, s.H, to.stored)
@@ -32,7 +35,11 @@ func (to *pairTarget) Put(s pair.Sample) batch.Cause {
 func (to *pairTarget) read(mint, maxt int64) []pair.Sample {
 	sh := to.sh
 	s, near := sh.live.at(to.ref.Slot()), sh.store.samples.Get().(*Samples)
-	defer sh.store.samples.Put(near)
+	near.Reduce = func(h *histogram.FloatHistogram) float64 { return h.Count }
+	defer func() {
+		near.Reduce = nil
+		sh.store.samples.Put(near)
+	}()
 	mint = max(mint, sh.floor) // below the floor, copies differ in what they still have
 	files, err := sh.readMemory(s, mint, maxt, near)
 	if err == nil {
@@ -44,7 +51,7 @@ func (to *pairTarget) read(mint, maxt int64) []pair.Sample {
 	}
 	list := make([]pair.Sample, len(near.T))
 	for i, t := range near.T {
-		list[i] = pair.Sample{T: t, V: near.V[i], H: near.Histogram(i)}.Flat()
+		list[i] = pair.Sample{T: t, V: near.V[i]}
 	}
 	return list
 }
@@ -75,19 +82,18 @@ func (to *pairTarget) putHistory(list []offered, res *batch.Result) {
 	}
 	to.ref = list[0].ref
 	slices.SortStableFunc(list, func(a, b offered) int { return cmp.Compare(a.T, b.T) })
-	var (
-		live    *pair.Series
-		covered []bool
-	)
-	if slot := int(to.ref.Slot()); slot < len(to.sh.pairs) {
-		live = to.sh.pairs[slot]
-	}
+	var covered []bool
+	live := to.choice()
 	if list[0].T <= to.sh.live.at(to.ref.Slot()).newest {
 		history := make([]pair.Sample, len(list))
 		for i := range list {
 			history[i] = list[i].Sample
 		}
-		covered = pair.Covered(history, to.read(pair.Reach(history)), list[0].named, live)
+		if to.released {
+			covered = pair.CoveredAsReleased(history, to.read, live)
+		} else {
+			covered = pair.Covered(history, to.read(pair.Reach(history)), list[0].named, live)
+		}
 	}
 	for i, s := range list {
 		if covered != nil && covered[i] {
@@ -105,7 +111,7 @@ func (to *pairTarget) putHistory(list []offered, res *batch.Result) {
 
 // writePaired stores the samples of an entry in which some are from replicas of pairs.
 func (sh *Shard) writePaired(b *batch.Batch, stored *windows, res *batch.Result) {
-	to := &pairTarget{sh: sh, stored: stored}
+	to := &pairTarget{sh: sh, stored: stored, released: b.Released}
 	var history []offered
 	endHistory := func() {
 		to.putHistory(history, res)
@@ -151,19 +157,36 @@ func (sh *Shard) writePaired(b *batch.Batch, stored *windows, res *batch.Result)
 	}
 }
 
+// choice returns the series' state, or nil. The first entry that 0.2.0 did not write ends that release's rule for it.
+func (to *pairTarget) choice() *pair.Series {
+	slot := to.ref.Slot()
+	if int(slot) >= len(to.sh.pairs) {
+		return nil
+	}
+	p := to.sh.pairs[slot]
+	if p != nil && p.Released() && !to.released {
+		p.Upgrade(to.sh.live.Value(slot, segment.NameLabel))
+	}
+	return p
+}
+
 func (sh *Shard) pairOf(to *pairTarget) *pair.Series {
+	if p := to.choice(); p != nil {
+		return p
+	}
 	slot := to.ref.Slot()
 	if int(slot) >= len(sh.pairs) {
 		sh.pairs = append(sh.pairs, make(pairs, int(slot)+1-len(sh.pairs))...)
 	}
-	if sh.pairs[slot] == nil {
-		previous, newest := pair.Sample{T: pair.None}, pair.Sample{T: pair.None}
-		if t := sh.live.at(slot).newest; t >= max(sh.floor, pair.None/2) {
-			previous, _ = to.Around(t-1, pairReach)
-			newest, _ = to.Around(t, 0)
-		}
-		sh.pairs[slot] = pair.New(sh.live.Value(slot, segment.NameLabel) == "up", previous, newest)
+	var stored []pair.Sample
+	if t := sh.live.at(slot).newest; t >= max(sh.floor, pair.None/2) {
+		stored = to.read(t-pair.Memory, t)
 	}
+	begin := pair.New
+	if to.released {
+		begin = pair.NewReleased
+	}
+	sh.pairs[slot] = begin(sh.live.Value(slot, segment.NameLabel), stored)
 	return sh.pairs[slot]
 }
 
@@ -172,19 +195,14 @@ func (sh *Shard) settlePairs() {
 	if len(sh.pairs) == 0 {
 		return
 	}
-	to := &pairTarget{sh: sh, stored: new(windows)}
-	sh.live.writes.Begin(sh.history.Last.Index)
-	defer sh.live.writes.End()
+	to, done := sh.storeHeld()
+	defer done()
 	for slot, p := range sh.pairs {
 		if p != nil && sh.live.at(uint32(slot)).idle+1 >= retireAfter {
 			to.ref, sh.pairs[slot] = batch.MakeRef(uint32(slot), sh.live.at(uint32(slot)).gen), nil
 			p.Settle(to)
 		}
 	}
-	for _, slot := range sh.returned {
-		sh.live.at(slot).returned = false
-	}
-	sh.returned = nil
 	for n := len(sh.pairs); n > 0 && sh.pairs[n-1] == nil; n-- {
 		sh.pairs = sh.pairs[:n-1]
 	}
@@ -200,11 +218,19 @@ func (ps pairs) clone() pairs {
 	return out
 }
 
+// The first byte of a slot's record differs from deletionMark.
+const releasedMark, pairMark = 1, 3
+
 // append writes nothing for a shard without pairs.
 func (ps pairs) append(dst []byte) []byte {
 	for _, p := range ps {
-		if dst = wire.AppendBool(dst, p != nil); p != nil {
-			dst = p.Append(dst)
+		switch {
+		case p == nil:
+			dst = append(dst, 0)
+		case p.Released():
+			dst = p.Append(append(dst, releasedMark))
+		default:
+			dst = p.Append(append(dst, pairMark))
 		}
 	}
 	return dst
@@ -214,8 +240,14 @@ func (ps pairs) append(dst []byte) []byte {
 func readPairs(r *wire.Reader, live *liveSet) (ps pairs) {
 	for r.Len() > 0 && r.Err() == nil {
 		var p *pair.Series
-		if r.Bool() {
+		switch mark := r.Byte(); mark {
+		case 0:
+		case releasedMark:
+			p = pair.ReadReleased(r)
+		case pairMark:
 			p = pair.Read(r)
+		default:
+			r.Failf("a pair's state of kind %d", mark)
 		}
 		if slot := len(ps); slot >= len(live.places) || p != nil && live.places[slot] == 0 {
 			r.Failf("a pair's state for slot %d, which is free", slot)

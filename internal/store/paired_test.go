@@ -107,7 +107,7 @@ func TestWhichReplicaIsStored(t *testing.T) {
 		},
 		"five minutes between scrapes": {
 			sent:   runs{scrapes('a', 0, 1500, 300), scrapes('b', 160, 1660, 300)},
-			stored: runs{a(0, 0), scrapes('b', 160, 1660, 300)},
+			stored: runs{scrapes('a', 0, 1500, 300)},
 		},
 		"a hole after the first scrape": {sent: runs{a(0, 0), a(105, 150), heldUntil(125, b(8, 158))}, stored: runs{a(0, 0), b(8, 83), a(105, 150)}},
 		"a short stall":                 {sent: runs{a(0, 60), heldUntil(85, a(75, 240)), b(8, 233)}, stored: runs{a(0, 60), b(68, 173), a(195, 240)}},

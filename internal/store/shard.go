@@ -55,6 +55,7 @@ type Shard struct {
 	limboIndexes limboIndexes
 	departures   *departures
 	woken        atomic.Uint64
+	waited       atomic.Int64 // milliseconds for which this copy has watched, as primary, for overdue writers of pairs
 	earlier      earlierLives
 	news         news
 

@@ -10,7 +10,11 @@ import (
 
 // Clone returns a copy that later offers do not touch.
 func (p *Series) Clone() *Series {
+	if p.old != nil {
+		return &Series{old: p.old.Clone()}
+	}
 	out := *p
+	out.turns = slices.Clone(p.turns)
 	out.replicas = slices.Clone(p.replicas)
 	for i := range out.replicas {
 		r := &out.replicas[i]
@@ -26,18 +30,28 @@ func (p *Series) Clone() *Series {
 
 // Append encodes p as docs/internals/formats/checkpoint.md says.
 func (p *Series) Append(dst []byte) []byte {
+	if p.old != nil {
+		return p.old.Append(dst)
+	}
 	base := p.newest.T
-	dst = binary.AppendVarint(append(wire.AppendBool(dst, p.up), byte(p.trend)), base)
-	dst = binary.AppendUvarint(binary.AppendUvarint(dst, uint64(p.writer)), uint64(p.source))
+	dst = binary.AppendVarint(append(wire.AppendBool(dst, p.report), byte(p.trend)), base)
+	dst = binary.AppendUvarint(wire.AppendFloat(dst, p.newest.V), uint64(p.writer))
 	if (batch.Sender{Replica: p.writer}).Exclusive() {
 		dst = p.counting.append(dst)
 	}
-	dst = wire.AppendFloat(binary.AppendVarint(binary.AppendVarint(dst, p.since-base), p.whole-base), p.newest.V)
+	dst = appendVarints(dst, p.whole-base, p.widest, p.erased-base, p.usual)
+	dst = binary.AppendUvarint(dst, uint64(len(p.turns)))
+	for _, t := range p.turns {
+		dst = binary.AppendUvarint(binary.AppendVarint(dst, t.from-base), uint64(t.id))
+	}
 	dst = binary.AppendUvarint(dst, uint64(len(p.replicas)))
 	for _, r := range p.replicas {
-		dst = binary.AppendVarint(binary.AppendUvarint(dst, uint64(r.id)), r.interval)
-		dst = binary.AppendVarint(binary.AppendVarint(wire.AppendBool(dst, r.steady), r.began-base), r.late-base)
-		dst = binary.AppendVarint(dst, r.wait)
+		dst = wire.AppendBool(binary.AppendUvarint(dst, uint64(r.id)), r.silent)
+		dst = appendVarints(dst, r.began-base, r.late-base, r.wait)
+		before := base
+		for _, t := range r.pace {
+			dst, before = binary.AppendVarint(dst, t-before), t
+		}
 		dst = binary.AppendUvarint(appendSample(dst, r.last, base), uint64(len(r.held)))
 		for _, s := range r.held {
 			dst = appendSample(dst, s, base)
@@ -48,22 +62,40 @@ func (p *Series) Append(dst []byte) []byte {
 
 // Read decodes what Append wrote.
 func Read(in *wire.Reader) *Series {
-	p := &Series{up: in.Bool(), trend: int8(in.Byte())}
-	base := in.Varint()
-	p.writer, p.source = uint32(in.Uvarint()), uint32(in.Uvarint())
+	p := &Series{report: in.Bool(), trend: int8(in.Byte()), newest: Sample{T: in.Varint(), V: in.Float()}, writer: uint32(in.Uvarint())}
 	if (batch.Sender{Replica: p.writer}).Exclusive() {
 		p.counting = readCounting(in)
 	}
-	p.since, p.whole, p.newest = base+in.Varint(), base+in.Varint(), Sample{T: base, V: in.Float()}
+	base := p.newest.T
+	p.whole, p.widest, p.erased, p.usual = base+in.Varint(), in.Varint(), base+in.Varint(), in.Varint()
 	for range in.Count() {
-		r := replica{id: uint32(in.Uvarint()), interval: in.Varint(), steady: in.Bool(), began: base + in.Varint(), late: base + in.Varint()}
-		r.wait, r.last = in.Varint(), readSample(in, base)
+		p.turns = append(p.turns, turn{base + in.Varint(), uint32(in.Uvarint())})
+	}
+	for range in.Count() {
+		r := replica{id: uint32(in.Uvarint()), silent: in.Bool(), began: base + in.Varint(), late: base + in.Varint(), wait: in.Varint(), pace: noPace}
+		t := base
+		for range r.pace {
+			t += in.Varint()
+			r.pace.add(t)
+		}
+		r.interval, r.steady = r.pace.interval()
+		r.last = readSample(in, base)
 		for range in.Count() {
 			r.held = append(r.held, readSample(in, base))
 		}
 		p.replicas = append(p.replicas, r)
 	}
+	if p.holder() != nil && p.find(p.writer) == nil {
+		in.Failf("held samples without a writer")
+	}
 	return p
+}
+
+func appendVarints(dst []byte, list ...int64) []byte {
+	for _, n := range list {
+		dst = binary.AppendVarint(dst, n)
+	}
+	return dst
 }
 
 func appendSample(dst []byte, s Sample, base int64) []byte {

@@ -103,15 +103,3 @@ func usualGap(list []Sample) int64 {
 	slices.Sort(gaps)
 	return gaps[len(gaps)/2]
 }
-
-// Adopt follows a sample that was stored from a history, so that no replica's comes too near it.
-func (p *Series) Adopt(s Sample) {
-	if s.T <= p.newest.T {
-		return
-	}
-	p.newest, p.source, p.since, p.whole = s.Flat(), 0, s.T+1, s.T
-	for i := range p.replicas {
-		r := &p.replicas[i]
-		r.held = slices.DeleteFunc(r.held, func(h Sample) bool { return h.T <= s.T })
-	}
-}

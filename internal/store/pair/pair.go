@@ -1,13 +1,21 @@
 // Package pair chooses, for one series, among replicas that scrape the same target.
 //
-// One replica is the writer, and its samples are stored. Another's sample is left out only where the writer has a
-// sample near it. So a standby's samples that are newer than the series are held until the writer passes them, and are
-// stored if it never does. A standby takes over when the writer falls silent, leaves a hole, or loses the target.
+// One replica is the writer, and its samples are stored. The others' are held while they are newer than the series.
+// Every sample enters the series by one of two doors, advance and offerOld, and both ask the same of it (seam.go).
+// These hold whatever the order of the requests, and model_test.go checks them:
 //
-// Which of two requests comes first differs among a target's series, so it must not decide for long. The writer is in
-// the end the replica that has scraped the series without a break for longest, which follows from its own samples alone.
+//  1. Once: samples of two replicas are at least half an interval apart, and one between two others fills a hole.
+//  2. No false reset: a counter does not fall from one replica's sample to another's.
+//  3. No loss: a sample is left out only for a stored one near it.
+//  4. Sending again changes nothing.
+//  5. A failure, which is a stale marker or an up of 0, waits for the other replicas' word on that time, and gives way
+//     to a success.
+//  6. Nothing waits for a replica that is silent for longer than one scrape can take (release.go).
+//  7. The writer follows in the end from the last minutes of the replicas' own samples, so a target's series agree on
+//     it whatever happened to each before (writer.go).
 //
-// Every decision follows from the samples offered and their order, with no clock, so all copies of a shard agree.
+// Every decision follows from the log, with no clock, so all copies of a shard agree. The primary's clock only prompts
+// it to log a release.
 package pair
 
 import (
@@ -18,6 +26,7 @@ import (
 	"github.com/prometheus/prometheus/model/histogram"
 	"github.com/prometheus/prometheus/model/value"
 
+	"harborline.example/tidemark/internal/store/pair/released"
 	"harborline.example/tidemark/internal/write/batch"
 )
 
@@ -29,18 +38,13 @@ const (
 	assumedInterval = 60_000
 	// longestInterval is the most that is expected between two scrapes.
 	longestInterval = 15 * 60_000
-	// skew is how far two replicas' timestamps may misstate the order of their scrapes, unless the interval is longer.
-	skew = 10_000
-	// A replica that was late writes again once it has been on time for calmFactor times as long as it was behind. The
-	// longest wait is calm, unless calmScrapes take longer.
-	calmFactor, calm, calmScrapes = 4, 5 * 60_000, 10
+	// Memory is how far back a series' samples tell its interval.
+	Memory = 2*longestInterval + batchDelay
 	// None is the time of a sample that does not exist.
 	None = math.MinInt64 / 2
 
 	maxReplicas = 8
 	maxHeld     = 1024
-	// risesToTrust is how often a series must rise after a fall to pass for a counter again.
-	risesToTrust = 8
 )
 
 // Sample is a float, or a histogram if H is set.
@@ -69,31 +73,48 @@ type Store interface {
 	Put(Sample) batch.Cause
 	// Around returns the last sample at or before t and the first after it, within reach. A missing one has time None.
 	Around(t, reach int64) (before, after Sample)
+	// Now is this copy's own clock, as Due is given it. No decision depends on it.
+	Now() int64
 }
 
 // Series is the state of the choice for one series.
 type Series struct {
-	up       bool      // the series is named up, so 0 means that a scrape failed
-	trend    int8      // positive if, to judge by each replica's own samples, it is a counter
-	writer   uint32    // 0 for none
-	source   uint32    // the replica that newest is from
-	newest   Sample    // flat
-	since    int64     // from this time on, no other replica's samples are among the writer's
-	whole    int64     // there is no hole from this time to newest
+	report   bool   // 0 means that a scrape failed
+	trend    int8   // positive if, to judge by each replica's own samples, it is a counter
+	writer   uint32 // 0 for none
+	newest   Sample // flat
+	turns    turns
+	whole    int64     // from this time to newest,
+	widest   int64     // no two samples are further apart than this
+	erased   int64     // no deletion has gone past this time
+	usual    int64     // the last interval that a replica kept throughout its pace, or that of the stored samples, or 0
 	replicas []replica // in the order in which they came
 	interval int64     // between scrapes, for the call in progress
 	counting counting  // if the writer is exclusive
+
+	old *released.Series // if set, it is all of the state
 
 	// Takeovers counts the failures of a writer that another replica has made up for. The caller may reset it.
 	Takeovers uint32
 }
 
-// New returns the state of a series whose last two stored samples are given. They have time None if there are none.
-func New(up bool, previous, newest Sample) *Series {
-	p := &Series{up: up, newest: newest.Flat(), since: None, whole: newest.T}
-	if newest.T != None {
-		p.since, p.replicas = newest.T+1, []replica{{last: previous.Flat(), late: None}}
-		p.note(&p.replicas[0], newest)
+// reportsFailure reports whether Prometheus gives a metric the value 0 when a scrape fails, and seldom otherwise.
+func reportsFailure(metric string) bool {
+	return metric == "up" || metric == "scrape_samples_scraped" || metric == "scrape_samples_post_metric_relabeling"
+}
+
+// New returns the state of a series. stored ascends, and is what it has within Memory of its newest sample.
+func New(metric string, stored []Sample) *Series {
+	p := &Series{report: reportsFailure(metric), newest: Sample{T: None}, whole: None, erased: None}
+	for _, s := range stored {
+		if p.newest.T != None {
+			p.follow(p.newest, s)
+		}
+		p.newest, p.whole = s.Flat(), s.T
+	}
+	// The median passes over holes, and over the shorter gap at a change of replica.
+	if real := slices.DeleteFunc(slices.Clone(stored[max(len(stored)-2*len(noPace), 0):]), Sample.stale); len(real) > 0 {
+		p.usual = usualGap(real)
 	}
 	return p
 }
@@ -101,57 +122,192 @@ func New(up bool, previous, newest Sample) *Series {
 // Offer stores a replica's sample and returns 0, or says why it did not. If the sender is patient, a sample that would
 // take over from a silent writer gets batch.Overdue, and must be offered again.
 func (p *Series) Offer(from batch.Sender, s Sample, st Store) batch.Cause {
-	if from.Exclusive() {
+	if p.old != nil {
+		return p.replay(from, s, st)
+	} else if from.Exclusive() {
 		return p.offerExclusive(from, s, st)
 	}
 	me := p.join(from.Replica)
-	p.interval = p.knownInterval() // before a hole that s ends can stretch it
-	resumes := p.note(me, s)
-	p.interval = cmp.Or(p.interval, p.knownInterval(), assumedInterval)
-	if p.outranksWriter(me) {
-		p.handTo(me, st)
+	fresh, judged := s.T > me.last.T, s.T > p.erased && me.hasSent(s.T) && !me.holds(s.T)
+	broke := p.note(me, s, st.Now())
+	known := p.intervalAt(me, s.T, s.T == me.last.T)
+	p.interval = cmp.Or(known, assumedInterval)
+	if judged {
+		return p.offerAgain(me, s, st)
+	}
+	if p.writer == 0 && (p.newest.T == None || known == 0) {
+		p.turns = turns{{None, me.id}} // one sample of unknown origin says nothing about how near is too near
+	}
+	if next := p.senior(s.T); fresh && next != nil {
+		if broke && me.id == p.writer {
+			p.Takeovers++
+		}
+		p.writer = next.id
+		p.drain(0, nil, st)
 	}
 	if s.T <= p.newest.T {
 		return p.offerOld(me, s, st)
 	}
-	if me.id == p.writer && (p.failed(s) || resumes) {
-		if next := p.successor(me); next != nil {
-			p.takeOver(next, st)
-			if s.T <= p.newest.T {
-				return p.offerOld(me, s, st)
+	me.hold(s, st.Now())
+	if me.id != p.writer {
+		switch p.claim(me, s, cmp.Or(known, longestInterval)) {
+		case wait:
+			p.dropCrowded(st)
+			return batch.Standby
+		case overtake:
+			if from.Patient {
+				return batch.Overdue
 			}
 		}
+		p.takeOver(me)
 	}
-	if me.id != p.writer {
-		switch vacant := p.writer == 0 || p.failed(p.newest) && !p.failed(s); {
-		case !vacant && s.T-p.newest.T <= p.patience() && len(me.held) < maxHeld:
-			me.hold(s)
-			return batch.Standby
-		case !vacant && from.Patient:
-			return batch.Overdue
-		}
-		if p.takeOver(me, st); s.T <= p.newest.T {
-			return p.offerOld(me, s, st)
-		}
-	}
-	return p.advance(me, s, st)
+	return p.drain(s.T, me, st)
 }
 
-// Settle stores what is still held, for a series that no replica writes any more.
-func (p *Series) Settle(st Store) {
-	p.interval = cmp.Or(p.knownInterval(), assumedInterval)
-	for i := range p.replicas {
-		if r := &p.replicas[i]; len(r.held) > 0 {
-			p.takeOver(r, st)
+// drain stores what the writer holds, which may make another the writer. It returns the fate of r's sample at t.
+func (p *Series) drain(t int64, r *replica, st Store) batch.Cause {
+	return p.drainThrough(math.MaxInt64, t, r, st)
+}
+
+func (p *Series) drainThrough(through, t int64, r *replica, st Store) batch.Cause {
+	fate := batch.Standby
+	for w := p.find(p.writer); len(w.held) > 0 && w.held[0].T <= through; w = p.find(p.writer) {
+		s := w.held[0]
+		if p.failed(s) {
+			if next, refutes := p.successor(w, s.T); next != nil {
+				if p.keptUp(next, p.newest.T) {
+					p.Takeovers++
+				}
+				if p.writer = next.id; refutes {
+					w.pop(st.Now())
+				}
+				continue
+			}
+		}
+		w.pop(st.Now())
+		if cause := p.advance(w, s, st); w == r && s.T == t {
+			fate = cause
 		}
 	}
+	return fate
+}
+
+// advance takes a sample of the writer that is later than all that are stored. The samples that it passes fill any hole
+// before it, or are left out.
+func (p *Series) advance(w *replica, s Sample, st Store) batch.Cause {
+	if !p.clearsBefore(w, p.newest, s, st) {
+		return batch.Standby
+	}
+	for r := p.filler(s.T); r != nil; r = p.filler(s.T) {
+		h := r.pop(st.Now())
+		if h.T <= p.newest.T || h.T == s.T || !p.fills(r, p.newest, h, s, false, st) {
+			continue
+		}
+		if p.failed(h) {
+			if _, refutes := p.successor(r, h.T); refutes {
+				continue
+			}
+		}
+		p.append(r, h, st)
+	}
+	cause := p.append(w, s, st)
+	p.dropCrowded(st)
+	return cause
+}
+
+// dropCrowded leaves out the held samples that are the same scrape as the newest stored, before the interval can change.
+func (p *Series) dropCrowded(st Store) {
+	for i := range p.replicas {
+		r := &p.replicas[i]
+		for len(r.held) > 0 && r.held[0].T-p.newest.T < min(p.interval, p.usual)/2 {
+			if r.held[0].stale() || p.failed(p.newest) || p.owns(r, p.newest) {
+				break
+			}
+			r.pop(st.Now())
+		}
+	}
+}
+
+// filler returns the standby whose held sample is the next to be judged, of those up to t. One that is filling a hole
+// goes on with it, so that others do not crowd in between.
+func (p *Series) filler(t int64) (first *replica) {
+	for i := range p.replicas {
+		r := &p.replicas[i]
+		if len(r.held) == 0 || r.held[0].T > t {
+			continue
+		}
+		if p.owns(r, p.newest) && !p.isHole(p.newest, r.held[0]) && !p.failed(r.held[0]) {
+			return r
+		}
+		if first == nil || r.held[0].T < first.held[0].T {
+			first = r
+		}
+	}
+	return first
+}
+
+func (p *Series) append(r *replica, s Sample, st Store) batch.Cause {
+	cause := st.Put(s)
+	if cause == 0 {
+		if p.widest = max(p.widest, s.T-p.newest.T); p.newest.stale() || p.widest > p.longestGap() {
+			p.whole, p.widest = s.T, 0
+		}
+		p.turns.give(r.id, s.T, math.MaxInt64)
+		p.newest = s.Flat()
+	}
+	return cause
+}
+
+// offerAgain repeats the answer to a sample, of which the judgement might differ by now.
+func (p *Series) offerAgain(r *replica, s Sample, st Store) batch.Cause {
+	if p.turns.at(s.T) != r.id {
+		return batch.Standby
+	}
+	if len(p.replicas) > 1 || !p.turns.allOf(r.id, s.T-p.reach(), s.T) {
+		if stored, _ := st.Around(s.T, 0); stored.T == None {
+			return batch.Standby
+		}
+	}
+	return st.Put(s)
+}
+
+// offerOld takes a sample that is no later than the newest stored.
+func (p *Series) offerOld(r *replica, s Sample, st Store) batch.Cause {
+	reach := p.reach()
+	switch {
+	case p.turns.allOf(r.id, s.T-reach, s.T+reach):
+		return st.Put(s)
+	case s.T >= p.whole && p.widest <= p.longestGap() && p.turns.at(s.T) != r.id:
+		return batch.Standby
+	}
+	before, after := st.Around(s.T, reach)
+	if before.T == s.T && p.owns(r, before) {
+		return st.Put(s)
+	} else if before.T == s.T || !p.fills(r, before, s, after, p.owns(r, after), st) {
+		return batch.Standby
+	}
+	cause := st.Put(s)
+	if cause == 0 {
+		from, to := s.T, s.T
+		if p.owns(r, before) {
+			from = before.T
+			p.follow(before, s)
+		}
+		if p.owns(r, after) {
+			to = after.T
+		}
+		p.turns.give(r.id, from, to)
+	}
+	return cause
 }
 
 // Holds reports whether a standby holds a sample in [mint, maxt].
 func (p *Series) Holds(mint, maxt int64) bool {
+	if p.old != nil {
+		return p.old.Holds(mint, maxt)
+	}
 	for i := range p.replicas {
-		r := &p.replicas[i]
-		if slices.ContainsFunc(r.held, func(s Sample) bool { return mint <= s.T && s.T <= maxt }) {
+		if slices.ContainsFunc(p.replicas[i].held, func(s Sample) bool { return mint <= s.T && s.T <= maxt }) {
 			return true
 		}
 	}
@@ -160,149 +316,39 @@ func (p *Series) Holds(mint, maxt int64) bool {
 
 // Delete follows the deletion of the stored samples in [mint, maxt]. Those that are held go too, and any replica may fill the hole.
 func (p *Series) Delete(mint, maxt int64) {
+	if p.old != nil {
+		p.old.Delete(mint, maxt)
+		return
+	}
+	p.dropHeld(mint, maxt)
+	for i := range p.replicas {
+		p.erased = max(p.erased, min(maxt, p.replicas[i].last.T))
+	}
+	if mint <= p.newest.T {
+		p.whole = max(p.whole, min(maxt, p.newest.T)+1)
+		if p.newest.T <= maxt && len(p.replicas) > 0 { // any sample may follow a stale marker
+			p.newest.V = math.Float64frombits(value.StaleNaN)
+		}
+	}
+}
+
+// Adopt follows a sample that was stored from a history, so that no replica's comes too near it.
+func (p *Series) Adopt(s Sample) {
+	if p.old != nil {
+		p.old.Adopt(released.Sample(s))
+	} else if s.T > p.newest.T {
+		p.newest, p.whole, p.widest = s.Flat(), s.T, 0
+		p.turns.give(0, s.T, math.MaxInt64)
+		p.dropHeld(None, s.T)
+	}
+}
+
+func (p *Series) dropHeld(mint, maxt int64) {
 	for i := range p.replicas {
 		r := &p.replicas[i]
 		r.held = slices.DeleteFunc(r.held, func(s Sample) bool { return mint <= s.T && s.T <= maxt })
 	}
-	if mint <= p.newest.T {
-		p.whole = max(p.whole, min(maxt, p.newest.T)+1)
-	}
 }
 
 // failed reports whether a sample says that its replica has lost the series or the target.
-func (p *Series) failed(s Sample) bool { return s.stale() || p.up && s.level() == 0 }
-
-// join finds a replica. A new one may take the place of the standby that has been silent for longest.
-func (p *Series) join(id uint32) (r *replica) {
-	for i := range p.replicas {
-		if p.replicas[i].id == id {
-			return &p.replicas[i]
-		}
-	}
-	if len(p.replicas) < maxReplicas {
-		p.replicas = append(p.replicas, replica{})
-		r = &p.replicas[len(p.replicas)-1]
-	} else {
-		for i := range p.replicas {
-			if other := &p.replicas[i]; other.id != p.writer && (r == nil || other.last.T < r.last.T) {
-				r = other
-			}
-		}
-	}
-	*r = replica{id: id, last: Sample{T: None}, late: None}
-	return r
-}
-
-// patience is how far a standby can be ahead of the series while the writer is well.
-func (p *Series) patience() int64 { return p.interval + batchDelay }
-
-// successor returns a replica other than the writer that has the series and has kept up, or nil.
-func (p *Series) successor(writer *replica) *replica {
-	for i := range p.replicas {
-		if r := &p.replicas[i]; r != writer && r.id != 0 && !p.failed(r.last) && p.newest.T-r.last.T <= p.patience() {
-			return r
-		}
-	}
-	return nil
-}
-
-// outranksWriter reports whether r, whose newest sample has just come, should write in place of a writer that is well.
-func (p *Series) outranksWriter(r *replica) bool {
-	if p.writer == 0 || p.writer == r.id || p.failed(r.last) || r.last.T-r.late <= r.wait {
-		return false
-	}
-	i := slices.IndexFunc(p.replicas, func(w replica) bool { return w.id == p.writer })
-	return i >= 0 && cmp.Or(cmp.Compare(r.began, p.replicas[i].began), cmp.Compare(r.id, p.writer)) < 0
-}
-
-func (p *Series) takeOver(r *replica, st Store) {
-	if p.writer != 0 {
-		p.Takeovers++
-	} else if len(p.replicas) > 0 && p.replicas[0].interval == 0 {
-		p.source = r.id // one sample of unknown origin says nothing about how near is too near
-	}
-	p.handTo(r, st)
-}
-
-func (p *Series) handTo(r *replica, st Store) {
-	if p.newest.T != None {
-		p.since = p.newest.T + 1
-	}
-	held := r.held
-	p.writer, r.held = r.id, nil
-	for _, s := range held {
-		p.advance(r, s, st)
-	}
-}
-
-// advance takes a sample of the writer that is later than all that are stored.
-func (p *Series) advance(writer *replica, s Sample, st Store) batch.Cause {
-	if p.source != writer.id && !p.mayFollow(p.newest, s) {
-		return batch.Standby
-	}
-	for i := range p.replicas {
-		r, passed := &p.replicas[i], 0
-		for ; passed < len(r.held) && r.held[passed].T <= s.T; passed++ {
-			if h := r.held[passed]; !p.failed(h) && p.fills(p.newest, h, s) {
-				p.append(r, h, st)
-				p.since = h.T + 1
-			}
-		}
-		r.held = slices.Delete(r.held, 0, passed)
-	}
-	return p.append(writer, s, st)
-}
-
-func (p *Series) append(from *replica, s Sample, st Store) batch.Cause {
-	cause := st.Put(s)
-	if cause == 0 {
-		if !from.steady || p.isHole(p.newest, s) {
-			p.whole = s.T
-		}
-		p.newest, p.source = s.Flat(), from.id
-	}
-	return cause
-}
-
-// offerOld takes a sample that is no later than the newest stored.
-func (p *Series) offerOld(r *replica, s Sample, st Store) batch.Cause {
-	switch {
-	case r.id == p.writer && s.T >= p.since:
-		return st.Put(s)
-	case s.T >= p.whole:
-		return batch.Standby
-	}
-	before, after := st.Around(s.T, max(2*p.interval, skew))
-	if before.T == s.T || !p.fills(before, s, after) {
-		return batch.Standby
-	}
-	p.since = max(p.since, min(s.T+p.interval/2, p.newest.T))
-	return st.Put(s)
-}
-
-// isHole reports whether a scrape is missing between two neighbours.
-func (p *Series) isHole(before, after Sample) bool {
-	return before.T == None || after.T == None || before.stale() || after.T-before.T > p.interval*3/2
-}
-
-// fills reports whether s stands in for a scrape that is missing between two neighbours.
-func (p *Series) fills(before, s, after Sample) bool {
-	if s.stale() && (before.T == None || before.stale()) {
-		return false
-	}
-	return p.fits(before, s, after)
-}
-
-func (p *Series) fits(before, s, after Sample) bool {
-	return p.isHole(before, after) && p.mayFollow(before, s) && (after.T == None || p.mayFollow(s, after))
-}
-
-// mayFollow reports whether b, from another replica than a, is a later scrape of its own. If a counter is lower in b
-// and neither replica has seen it fall, b was read before a, whatever the timestamps say.
-func (p *Series) mayFollow(a, b Sample) bool {
-	if a.T == None || a.stale() || b.stale() {
-		return a.T < b.T
-	}
-	gap, interval := b.T-a.T, p.interval
-	return gap >= (interval+1)/2 && (p.trend <= 0 || gap > max(interval, skew) || !(b.level() < a.level()))
-}
+func (p *Series) failed(s Sample) bool { return s.stale() || p.report && s.level() == 0 }

@@ -2,52 +2,97 @@ package pair
 
 import (
 	"cmp"
-	"math"
 	"slices"
 )
 
+// A replica that was late writes again once it has been on time for calmFactor times as long as it was behind. The
+// longest wait is calm, unless calmScrapes take longer.
+const calmFactor, calm, calmScrapes = 4, 5 * 60_000, 10
+
+func longestWait(interval int64) int64 { return max(calm, calmScrapes*interval) }
+
 type replica struct {
 	id       uint32
-	steady   bool     // interval rests on more than one gap, so it is no hole
-	interval int64    // 0 until known
+	silent   bool // a failure has waited in vain for it
+	steady   bool // this and interval are as pace gives them
+	interval int64
+	pace     pace
 	began    int64    // its first scrape since it last failed or left a hole
 	late     int64    // the series' newest time when another replica was last too far ahead of it, or None
 	wait     int64    // how long after that it may not outrank the writer
 	last     Sample   // its newest, flat
-	held     []Sample // ascending, and all later than Series.newest
+	held     []Sample // ascending, and all later than Series.newest. Between calls the writer has none
+
+	// By Store.Now, so the copies differ in these, and they are not saved.
+	heard   int64 // when last came
+	holding int64 // since when the first of held has been the first
+}
+
+func (p *Series) find(id uint32) *replica {
+	for i := range p.replicas {
+		if p.replicas[i].id == id {
+			return &p.replicas[i]
+		}
+	}
+	return nil
+}
+
+// join finds a replica. A new one may take the place of the standby that has been silent for longest.
+func (p *Series) join(id uint32) *replica {
+	r := p.find(id)
+	if r != nil {
+		return r
+	}
+	if len(p.replicas) < maxReplicas {
+		p.replicas = append(p.replicas, replica{})
+		r = &p.replicas[len(p.replicas)-1]
+	} else {
+		for i := range p.replicas {
+			if other := &p.replicas[i]; other.id != p.writer && (r == nil || other.last.T < r.last.T) {
+				r = other
+			}
+		}
+	}
+	*r = replica{id: id, pace: noPace, last: Sample{T: None}, late: None}
+	return r
 }
 
 // note learns from a replica's own samples, which no other clock has a part in. It reports whether s ends a hole in them.
-func (p *Series) note(r *replica, s Sample) (resumes bool) {
-	if s.T <= r.last.T {
+func (p *Series) note(r *replica, s Sample, now int64) (broke bool) {
+	if s.T > r.last.T {
+		known := p.knownInterval()
+		p.hear(r, now, known)
+		if p.newest.T-r.last.T > cmp.Or(known, assumedInterval)+batchDelay {
+			p.noteLate(r, cmp.Or(least(known, p.usual), assumedInterval))
+		}
+		if r.last.T == None || p.failed(r.last) {
+			p.begin(r, s.T)
+		} else {
+			p.follow(r.last, s)
+		}
+		r.last, r.silent = s.Flat(), false
+	}
+	if s.stale() && r.interval > 0 { // a marker need not keep the beat
 		return false
 	}
-	gap, patience := s.T-r.last.T, cmp.Or(p.interval, assumedInterval)+batchDelay
-	resumes = r.last.T != None && gap > patience
-	if p.newest.T-r.last.T > patience {
-		p.noteLate(r, cmp.Or(p.interval, min(gap, longestInterval)))
+	r.pace.add(s.T)
+	r.interval, r.steady = r.pace.interval()
+	if r.pace.even() {
+		p.usual = r.interval
 	}
-	switch {
-	case r.last.T == None || p.failed(r.last) || r.steady && gap > r.interval+batchDelay:
-		p.begin(r, s.T)
-	case !r.steady && r.interval > max(gap+batchDelay, gap*3/2): // what passed for the interval was a hole
-		p.begin(r, r.last.T)
-		r.interval = gap
+	for i := 0; i < r.pace.gaps() && r.pace[i] > r.began; i++ {
+		if r.pace.gap(i) > r.interval+batchDelay {
+			p.begin(r, r.pace[i])
+			return i == 0
+		}
 	}
-	if r.last.T != None && !s.stale() && !r.last.stale() {
-		ceiling := p.ceiling(r)
-		r.measure(gap)
-		r.interval = min(r.interval, ceiling)
-		p.follow(r.last, s)
-	}
-	r.last = s.Flat()
-	return resumes
+	return false
 }
 
 // noteLate keeps r from writing for a while. A short stall moves only some of a target's series, so they soon go back.
 // One that recurs gets the longest wait.
 func (p *Series) noteLate(r *replica, interval int64) {
-	longest, since := max(calm, calmScrapes*interval), p.newest.T-r.late
+	longest, since := longestWait(interval), p.newest.T-r.late
 	wait := max(min(calmFactor*min(p.newest.T-r.last.T, longest), longest), r.wait-since)
 	if !r.steady || r.wait < since && since < longest {
 		wait = longest
@@ -62,61 +107,31 @@ func (p *Series) begin(r *replica, t int64) {
 	}
 }
 
-// measure takes in a gap. One hole raises the estimate by half at most, and uneven timestamps keep it near their longer gaps.
-func (r *replica) measure(gap int64) {
-	switch r.steady = r.interval > 0; {
-	case !r.steady:
-		r.interval = gap
-	case gap > r.interval:
-		r.interval = min(gap, r.interval+r.interval/2+1)
-	default:
-		r.interval = min(2*gap, max(gap, r.interval-r.interval/8))
-	}
+// hasSent reports whether one of r's last few samples has the time t.
+func (r *replica) hasSent(t int64) bool { return t == r.last.T || slices.Contains(r.pace[:], t) }
+
+func (r *replica) holds(t int64) bool {
+	_, found := slices.BinarySearchFunc(r.held, t, byTime)
+	return found
 }
 
-// ceiling is how far r's interval may rise. While a standby keeps its pace, the writer's longer gaps are holes, however
-// many follow each other.
-func (p *Series) ceiling(r *replica) int64 {
-	ceiling := int64(math.MaxInt64)
-	if r.id != p.writer || !r.steady {
-		return ceiling
-	}
-	for i := range p.replicas {
-		other := &p.replicas[i]
-		if other != r && other.id != 0 && other.steady && p.newest.T-other.last.T <= longestInterval {
-			ceiling = min(ceiling, max(r.interval, other.interval))
-		}
-	}
-	return ceiling
-}
+func byTime(s Sample, t int64) int { return cmp.Compare(s.T, t) }
 
-// follow moves the trend by two successive samples of one replica.
-func (p *Series) follow(a, b Sample) {
-	if b.level() < a.level() {
-		p.trend = 1 - risesToTrust
-	} else if b.level() > a.level() {
-		p.trend = min(p.trend+1, 1)
+func (r *replica) hold(s Sample, now int64) {
+	if len(r.held) == 0 {
+		r.holding = now
 	}
-}
-
-// knownInterval is the writer's scrape interval if that is steady, and otherwise the least of any replica, or 0.
-func (p *Series) knownInterval() (interval int64) {
-	for i := range p.replicas {
-		if r := &p.replicas[i]; r.steady && r.id == p.writer {
-			return r.interval
-		} else if r.interval > 0 && (interval == 0 || r.interval < interval) {
-			interval = r.interval
-		}
-	}
-	return interval
-}
-
-func (r *replica) hold(s Sample) {
-	i := len(r.held)
-	for i > 0 && r.held[i-1].T >= s.T {
-		i--
-	}
-	if i == len(r.held) || r.held[i].T != s.T {
+	if i, found := slices.BinarySearchFunc(r.held, s.T, byTime); !found {
 		r.held = slices.Insert(r.held, i, s)
 	}
+}
+
+func (r *replica) pop(now int64) Sample {
+	s := r.held[0]
+	if r.holding, r.held[0] = now, (Sample{}); len(r.held) == 1 {
+		r.held = r.held[:0]
+	} else {
+		r.held = r.held[1:]
+	}
+	return s
 }

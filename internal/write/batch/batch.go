@@ -91,6 +91,8 @@ type Batch struct {
 	// Runs is empty unless some sample is from a replica of a pair. Then it covers all the samples.
 	Runs []Run
 
+	// Released says that 0.2.0 wrote the entry, and has applied it by its own rules on some copies.
+	Released bool
 	// Stamped is false for a primary's own entries, and in the logs of 0.2.0.
 	Stamped bool
 	Stamp   Stamp
@@ -148,7 +150,7 @@ func walk(entry []byte, b *Batch) (defines int, err error) {
 	r := wire.NewReader(entry)
 	kind, stamp, stamped := readKind(r)
 	if b != nil {
-		b.Stamp, b.Stamped = stamp, stamped
+		b.Stamp, b.Stamped, b.Released = stamp, stamped, len(entry) > 0 && entry[0] == oldestVersion
 	}
 	switch kind {
 	case kindUpkeep:

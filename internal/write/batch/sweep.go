@@ -14,9 +14,11 @@ type Upkeep struct {
 	Sweep uint64
 	// Ended are series that retire at once.
 	Ended []Ending
+	// Releases are series whose writer, a replica of a pair, is overdue. What a standby holds up to Newest is stored.
+	Releases []Ending
 }
 
-// Ending names a series that has ended, unless it has had a sample after Newest.
+// Ending names a series as far as a time. It has ended unless it has had a sample after that.
 type Ending struct {
 	Ref    Ref
 	Newest int64
@@ -25,14 +27,18 @@ type Ending struct {
 // Append appends the entry that holds only u.
 func (u *Upkeep) Append(dst []byte) []byte {
 	dst = binary.AppendUvarint(binary.AppendVarint(append(dst, version, kindUpkeep), u.Floor), u.Sweep)
-	return appendList(dst, u.Ended, func(dst []byte, e Ending) []byte {
-		return binary.AppendVarint(binary.AppendUvarint(dst, uint64(e.Ref)), e.Newest)
-	})
+	return appendList(appendList(dst, u.Ended, appendEnding), u.Releases, appendEnding)
 }
 
 func readUpkeep(r *wire.Reader) *Upkeep {
-	return &Upkeep{r.Varint(), r.Uvarint(), readList(r, func(r *wire.Reader) Ending { return Ending{Ref(r.Uvarint()), r.Varint()} })}
+	return &Upkeep{r.Varint(), r.Uvarint(), readList(r, readEnding), readList(r, readEnding)}
 }
+
+func appendEnding(dst []byte, e Ending) []byte {
+	return binary.AppendVarint(binary.AppendUvarint(dst, uint64(e.Ref)), e.Newest)
+}
+
+func readEnding(r *wire.Reader) Ending { return Ending{Ref(r.Uvarint()), r.Varint()} }
 
 // Sweep returns an entry that moves the floor and always counts as a sweep, as those in the logs of 0.2.0 do.
 func Sweep(floor int64) []byte {

@@ -15,6 +15,8 @@ const (
 	maxSweepEvery = 5 * time.Minute
 	// While series that have ended take much memory, they are looked for this often, and retire when found twice.
 	hastyEvery = 40 * time.Second
+	// longestLook is a little more than the time between two looks at a shard.
+	longestLook = 2 * time.Second
 )
 
 // sweeper says when one shard's upkeep entries are due. Series, their owners and descriptions age by sweeps, so two must
@@ -27,6 +29,7 @@ type sweeper struct {
 
 	flooredAt time.Duration // when the floor was last logged; 0 if that is not known
 	loggedAt  time.Duration // when this node last offered an entry
+	askedAt   time.Duration // when due was last called
 
 	searchedAt time.Duration
 	ended      []batch.Ending // what that search found
@@ -62,8 +65,13 @@ func (s *sweeper) due(sh *store.Shard, floor int64, cluttered bool, now, every t
 		s.searchedAt = now
 		u.Ended, s.ended = sh.Ended(time.Now(), s.ended)
 	}
+	// Time in which this node did not lead, or stood still, is none in which a writer could have been heard.
+	u.Releases, s.askedAt = sh.Overdue(min(now-s.askedAt, longestLook)), now
 	if !moves && u.Sweep == 0 && len(u.Ended) == 0 {
-		return nil
+		if len(u.Releases) == 0 {
+			return nil
+		}
+		return &batch.Upkeep{Floor: math.MinInt64, Releases: u.Releases}
 	}
 	s.loggedAt = now
 	return &u

@@ -23,11 +23,12 @@ const (
 	graceEvery    = time.Minute
 	overdueRetry  = 250 * time.Millisecond
 	knownReplicas = 1 << 12
+	golden        = 0x9e3779b97f4a7c15
 )
 
 // Origin is what a request's URL says about its sender.
 type Origin struct {
-	// Pair and Replica name the sender of the series whose labels name no replica. Without Replica it is no part of a pair.
+	// Pair and Replica name the sender, together with any label that does. Without either it is no part of a pair.
 	Pair, Replica string
 	// KeepLabel makes those that do name one labels like any other.
 	KeepLabel bool
@@ -35,10 +36,12 @@ type Origin struct {
 	History bool
 }
 
-// replicaID is odd, and never batch.History.
 func replicaID(pair, name string) uint32 {
-	return max(uint32(xxhash.Sum64String(pair+"\xff"+name))|1, batch.History+2)
+	return oddID(uint32(xxhash.Sum64String(pair + "\xff" + name)))
 }
+
+// oddID is never batch.History.
+func oddID(hash uint32) uint32 { return max(hash|1, batch.History+2) }
 
 // From names the request's sender. It must come before Resolve.
 func (r *Request) From(o Origin) {
@@ -54,6 +57,9 @@ func (r *Request) sender(s *series) batch.Sender {
 		return batch.Sender{Replica: batch.History, Named: s.replica != 0}
 	}
 	replica := cmp.Or(s.replica, r.replica)
+	if s.replica%2 == 1 && r.replica != 0 { // two senders are two replicas if either the label or the URL says so
+		replica = oddID(uint32((uint64(s.replica)<<32 | uint64(r.replica)) * golden >> 32))
+	}
 	from := batch.Sender{Replica: replica, Patient: r.patient && replica != 0}
 	if from.Exclusive() {
 		from.Start = r.body.(ExclusiveBody).Start(s.token)

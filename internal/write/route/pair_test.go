@@ -99,6 +99,19 @@ func TestTheReplicaLabelNamesTheSenderAndIsNotStored(t *testing.T) {
 	})
 }
 
+func TestTheLabelAndTheURLNameAReplicaTogether(t *testing.T) {
+	withShard(t, func(t *testing.T, c *oneShard) {
+		for range 3 {
+			c.send(route.Origin{Pair: "main", Replica: "a"}, "k8s-0", time.Now(), 0)
+			time.Sleep(5 * time.Second)
+			c.send(route.Origin{Pair: "main", Replica: "b"}, "k8s-0", time.Now(), 1)
+			c.send(route.Origin{Pair: "main", Replica: "a"}, "k8s-1", time.Now(), 2)
+			time.Sleep(10 * time.Second)
+		}
+		require.Equal(t, map[string][]float64{`{__name__="m"}`: {0, 0, 0}}, c.values())
+	})
+}
+
 func TestTheWriterStaysWhenBothSendTheirBacklogs(t *testing.T) {
 	withShard(t, func(t *testing.T, c *oneShard) {
 		start := time.Now().Add(-time.Hour)

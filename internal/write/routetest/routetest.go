@@ -235,8 +235,7 @@ func (c *Cluster) applyLocked(shard cluster.ShardID, b *batch.Batch) (res batch.
 			from = b.Runs[i].Sender
 		}
 		if from.Exclusive() {
-			none := pair.Sample{T: pair.None}
-			c.owners[s.Series] = cmp.Or(c.owners[s.Series], pair.New(false, none, none))
+			c.owners[s.Series] = cmp.Or(c.owners[s.Series], pair.New("", nil))
 		}
 		level, _ := v.(float64)
 		switch old := c.samples[s]; {

@@ -1,0 +1,137 @@
+package pair
+
+import (
+	"cmp"
+	"slices"
+)
+
+// pace is the times of a replica's newest samples, the newest first, and then None. It does not depend on the order in
+// which they came.
+type pace [5]int64
+
+var noPace = pace{None, None, None, None, None}
+
+func (ts *pace) add(t int64) {
+	for i := range ts {
+		if t == ts[i] {
+			return
+		} else if t > ts[i] {
+			copy(ts[i+1:], ts[i:])
+			ts[i] = t
+			return
+		}
+	}
+}
+
+// gap returns the ith newest, or 0.
+func (ts *pace) gap(i int) int64 {
+	if ts[i+1] == None {
+		return 0
+	}
+	return ts[i] - ts[i+1]
+}
+
+func (ts *pace) gaps() (n int) {
+	for n+1 < len(ts) && ts[n+1] != None {
+		n++
+	}
+	return n
+}
+
+func (ts *pace) even() bool {
+	for i := 1; i < len(ts)-1; i++ {
+		if ts.gap(i) == 0 || !alike(ts.gap(0), ts.gap(i)) {
+			return false
+		}
+	}
+	return true
+}
+
+// interval returns the time between scrapes, or 0. It is steady if it rests on more than one gap, so that it is no hole.
+func (ts *pace) interval() (interval int64, steady bool) {
+	var room [len(ts) - 1]int64
+	gaps := room[:ts.gaps()]
+	for i := range gaps {
+		if gaps[i] = ts.gap(i); i > 0 && alike(gaps[i-1], gaps[i]) {
+			interval = gaps[i-1]
+			for _, newer := range gaps[:i-1] { // shows that those two were holes
+				if isMultiple(interval, newer) {
+					interval = newer
+				}
+			}
+			return interval, true
+		}
+	}
+	if len(gaps) == 0 {
+		return 0, false
+	}
+	slices.Sort(gaps)
+	if len(gaps) <= 2 || alike(gaps[0], gaps[1]) || isMultiple(gaps[1], gaps[0]) {
+		return gaps[0], len(gaps) > 1
+	}
+	return gaps[len(gaps)/2], true // the target gives its own, uneven timestamps
+}
+
+func alike(a, b int64) bool { return max(a-b, b-a) <= min(a, b)/20 }
+
+func isMultiple(gap, of int64) bool { return gap > of*3/2 && (gap+of/20)%of <= of/10 }
+
+// intervalOf is r's interval. A longer gap is believed at once if another replica has just had the same.
+func (p *Series) intervalOf(r *replica) int64 {
+	if gap := r.pace.gap(0); gap > r.interval && gap <= longestInterval {
+		for i := range p.replicas {
+			if other := &p.replicas[i]; other != r && alike(gap, other.pace.gap(0)) {
+				return gap
+			}
+		}
+	}
+	return r.interval
+}
+
+// intervalAt returns the interval by which me's sample at t is judged, or 0. It is the least of the replicas that were
+// scraping at about that time, since holes make an interval look longer and nothing makes it look shorter. If me's
+// samples are not in order, every pace may be full of holes for now, so all that is known counts. The usual interval
+// also stands in for me's own.
+func (p *Series) intervalAt(me *replica, t int64, inOrder bool) (interval int64) {
+	if !inOrder || !me.steady {
+		interval = p.usual
+	}
+	for i := range p.replicas {
+		r := &p.replicas[i]
+		near := t-r.last.T <= 2*max(r.interval, me.interval)+batchDelay && t >= r.pace[r.pace.gaps()]
+		if r.steady && (r == me || near || !inOrder) {
+			interval = least(interval, p.intervalOf(r))
+		}
+	}
+	if interval == 0 {
+		return p.knownInterval()
+	}
+	return interval
+}
+
+// knownInterval is the least steady interval of the replicas that have not stopped, and otherwise the least guess, or 0.
+func (p *Series) knownInterval() int64 {
+	var longest, steady int64
+	latest, guess := int64(None), p.usual
+	for i := range p.replicas {
+		if r := &p.replicas[i]; r.steady {
+			longest, latest = max(longest, r.interval), max(latest, r.last.T)
+		} else {
+			guess = least(guess, r.interval)
+		}
+	}
+	for i := range p.replicas {
+		if r := &p.replicas[i]; r.steady && latest-r.last.T <= 2*longest+batchDelay {
+			steady = least(steady, r.interval)
+		}
+	}
+	return cmp.Or(steady, guess)
+}
+
+// least ignores an interval of 0.
+func least(a, b int64) int64 {
+	if a == 0 || b == 0 {
+		return a + b
+	}
+	return min(a, b)
+}

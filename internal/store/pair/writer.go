@@ -1,0 +1,90 @@
+package pair
+
+import (
+	"cmp"
+	"slices"
+)
+
+// patience is how far a standby can be ahead of the writer while that is well.
+func (p *Series) patience() int64 { return p.interval + batchDelay }
+
+func (p *Series) keptUp(r *replica, t int64) bool { return t-r.last.T <= p.patience() }
+
+func (p *Series) takeOver(r *replica) {
+	if p.writer != 0 {
+		p.Takeovers++
+	}
+	p.writer = r.id
+}
+
+// senior returns the replica that should write from t on in place of the writer, or nil.
+//
+// That is the one which has scraped for longest without a break. But the series of one target do not all have the same
+// past: a lost request breaks only some, and only some retire. So seniority counts for longestWait at most, and among
+// equals the lowest id writes.
+func (p *Series) senior(t int64) (senior *replica) {
+	best := p.find(p.writer)
+	if best == nil {
+		return nil
+	}
+	t = max(t, p.newest.T)
+	horizon := t - longestWait(p.interval)
+	for i := range p.replicas {
+		r := &p.replicas[i]
+		if r == best || p.failed(r.last) || !p.keptUp(r, t) || r.last.T-r.late <= r.wait {
+			continue
+		}
+		if cmp.Or(cmp.Compare(max(r.began, horizon), max(best.began, horizon)), cmp.Compare(r.id, best.id)) < 0 {
+			best, senior = r, r
+		}
+	}
+	return senior
+}
+
+// A claim is what a standby's sample that is newer than the series entitles it to.
+type claim int
+
+const (
+	wait     claim = iota
+	overtake       // a writer that is silent, or only slower with its backlog
+	succeed        // a writer that has failed, or none
+)
+
+// claim lets no failure overtake a success: a scrape that fails comes sooner than one that does not, by however long
+// that takes. Such a failure waits for a release.
+func (p *Series) claim(r *replica, s Sample, interval int64) claim {
+	w := p.find(p.writer)
+	switch {
+	case w == nil || p.failed(w.last) && !p.failed(s):
+		return succeed
+	case len(r.held) > maxHeld:
+		return overtake
+	case p.failed(s) && !p.failed(w.last) && !w.silent, s.T-w.last.T <= interval+batchDelay:
+		return wait
+	}
+	return overtake
+}
+
+// successor returns a replica that had the series when w lost it at t, or that may yet say so. It refutes the failure
+// if its next scrape succeeded. Otherwise all that it must store first is older than t, so the writer cannot go round.
+func (p *Series) successor(w *replica, t int64) (next *replica, refutes bool) {
+	if len(w.held) > maxHeld {
+		return nil, false
+	}
+	for i := range p.replicas {
+		r := &p.replicas[i]
+		if r == w {
+			continue
+		}
+		after, _ := slices.BinarySearchFunc(r.held, t, byTime)
+		if after < len(r.held) && !p.failed(r.held[after]) && r.held[after].T-t <= p.patience() {
+			return r, true
+		}
+		// Once w has the series again, that must not wait for a replica that is behind.
+		awaited := r.last.T < t && !p.failed(r.last) && !r.silent && (p.keptUp(r, w.last.T) || p.failed(w.last) && t-r.last.T <= longestInterval)
+		if (awaited || after > 0 && !p.failed(r.held[after-1])) && (next == nil || r.last.T > next.last.T) {
+			next = r
+		}
+	}
+	return next, false
+}

@@ -1,0 +1,156 @@
+package store_test
+
+import (
+	"math"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/prometheus/prometheus/model/labels"
+	"github.com/stretchr/testify/require"
+
+	"harborline.example/tidemark/internal/store/storetest"
+	"harborline.example/tidemark/internal/write/batch"
+)
+
+// watched offers samples as they arrive, while a primary looks for overdue writers each second until the given one.
+func watched(sh *storetest.Shard, name string, until int64, sent ...[]scraped) {
+	coming := byArrival(sent...)
+	for second := range until + 1 {
+		for ; len(coming) > 0 && coming[0].arrives <= second*1000; coming = coming[1:] {
+			offer(sh, name, coming[0])
+		}
+		if due := sh.Overdue(time.Second); len(due) > 0 {
+			sh.Entry((&batch.Upkeep{Floor: math.MinInt64, Releases: due}).Append(nil))
+		}
+	}
+}
+
+func delayed(seconds int64, list []scraped) []scraped {
+	return changed(list, func(s *scraped) { s.arrives += seconds * 1000 })
+}
+
+func TestWhatAPairHasStoredByThen(t *testing.T) {
+	type runs = [][]scraped
+	a := func(from, to int64) []scraped { return scrapes('a', from, to, 15) }
+	b := func(from, to int64) []scraped { return scrapes('b', from, to, 15) }
+	for name, c := range map[string]struct {
+		metric       string
+		until        int64
+		sent, stored runs
+	}{
+		"the writer stops, and the series ends": {
+			until: 100, sent: runs{a(0, 60), b(2, 62), valued(staleMarker, b(77, 77))}, stored: runs{a(0, 60), b(77, 77)},
+		},
+		"the writer stops, and the series ends with no marker": {until: 100, sent: runs{a(0, 60), b(8, 68)}, stored: runs{a(0, 60), b(68, 68)}},
+		"the standby stops, and the series ends": {
+			until: 100, sent: runs{a(0, 60), valued(staleMarker, a(75, 75)), b(2, 62)}, stored: runs{a(0, 75)},
+		},
+		"the standby stops, and the target goes down": {
+			metric: "up", until: 100, sent: runs{valued(1, a(0, 60)), valued(0, a(75, 90)), valued(1, b(2, 62))}, stored: runs{a(0, 90)},
+		},
+		"the writer of a slow target stops": {until: 100, sent: runs{delayed(13, a(0, 60)), delayed(13, b(5, 95))}, stored: runs{a(0, 60), b(80, 80)}},
+		"the standby's failures come sooner than the writer's successes": {
+			metric: "up", until: 200, sent: runs{delayed(9, valued(1, a(0, 180))), delayed(9, valued(1, b(22, 52))), valued(0, b(67, 187))}, stored: runs{a(0, 180)},
+		},
+		"nobody can write while the standby is failing": {
+			metric: "up", until: 200,
+			sent:   runs{valued(1, a(0, 60)), heldUntil(154, valued(1, a(75, 180))), valued(0, b(8, 68)), heldUntil(150, valued(0, b(83, 188)))},
+			stored: runs{a(0, 180)},
+		},
+		"the writer's backlog has failures, and the standby's comes later": {
+			metric: "up", until: 200,
+			sent:   runs{valued(1, a(0, 60)), valued(1, b(8, 53)), heldUntil(150, slices.Concat(valued(1, a(75, 105)), valued(0, a(120, 180)))), heldUntil(154, valued(1, b(68, 188)))},
+			stored: runs{a(0, 105), b(113, 188)},
+		},
+		"a report goes with up": {
+			metric: "scrape_samples_scraped", until: 200, sent: runs{valued(9, a(0, 60)), valued(0, a(75, 180)), valued(9, b(8, 188))}, stored: runs{a(0, 60), b(68, 188)},
+		},
+		"a takeover is sent again": {until: 200, sent: runs{a(0, 60), b(1, 91), heldUntil(92, b(61, 91))}, stored: runs{a(0, 60), b(76, 91)}},
+		"the sample at the seam comes last": {
+			until: 200, sent: runs{a(0, 60), b(1, 46), b(76, 166), heldUntil(170, b(61, 61))}, stored: runs{a(0, 60), b(76, 166)},
+		},
+		"the interval is raised": {
+			until:  400,
+			sent:   runs{scrapes('a', 0, 40, 5), scrapes('b', 1, 41, 5), scrapes('a', 50, 350, 60), scrapes('b', 52, 352, 60)},
+			stored: runs{scrapes('a', 0, 40, 5), scrapes('a', 50, 350, 60)},
+		},
+		"the writer misses a scrape after both have missed many": {
+			until:  400,
+			sent:   runs{a(0, 60), b(1, 61), scrapes('a', 90, 240, 30), scrapes('b', 91, 211, 30), b(226, 241)},
+			stored: runs{a(0, 60), scrapes('a', 90, 210, 30), b(226, 226), a(240, 240)},
+		},
+		"a late backlog has a reset": {
+			until: 500,
+			sent: runs{a(0, 60), a(150, 450), b(8, 53), heldUntil(460, b(203, 443)),
+				heldUntil(470, slices.Concat(b(68, 83), changed(b(98, 128), func(s *scraped) { s.v -= 90 })))},
+			stored: runs{a(0, 60), b(68, 128), a(150, 450)},
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			sh, metric := storetest.New(t), c.metric
+			if metric == "" {
+				metric = "m"
+			}
+			watched(sh, metric, c.until, c.sent...)
+			require.Equal(t, timesOf(c.stored...), storedOf(t, sh, metric).T)
+		})
+	}
+}
+
+func TestSeriesWithDifferentPastsEndWithTheSameWriter(t *testing.T) {
+	sh := storetest.New(t)
+	a, b := scrapes('a', 0, 900, 15), scrapes('b', 8, 908, 15)
+	watched(sh, "whole", 900, a, b)
+	watched(sh, "lost_a_request", 900, a[:10], a[11:], b)
+	watched(sh, "came_back_from_retirement", 900, a[11:], b[10:])
+	for _, name := range []string{"whole", "lost_a_request", "came_back_from_retirement"} {
+		got := storedOf(t, sh, name).T
+		require.Equal(t, timesOf(a[35:]), got[len(got)-26:], name)
+	}
+}
+
+func TestASeriesThatRetiresBetweenScrapesIsStoredOnce(t *testing.T) {
+	sh, a := storetest.New(t), scrapes('a', 0, 5400, 900)
+	for i, b := range scrapes('b', 100, 5500, 900) {
+		offer(sh, "m", a[i])
+		offer(sh, "m", b)
+		sh.RetireAll()
+	}
+	require.Equal(t, timesOf(a), storedOf(t, sh, "m").T)
+}
+
+func TestAStandbyMayWriteAnythingWhereAllWasDeleted(t *testing.T) {
+	sh := storetest.New(t)
+	watched(sh, "m", 1200, scrapes('a', 0, 1200, 60), scrapes('b', 7, 1147, 60))
+	sh.Entry((&batch.Deletion{Selectors: [][]*labels.Matcher{nil}, MaxT: math.MaxInt64}).Append(nil))
+	corrected := changed(scrapes('b', 7, 1192, 15), func(s *scraped) { s.v = float64(s.t % 200_000) })
+	for _, s := range corrected {
+		require.Empty(t, offer(sh, "m", s).Rejects)
+	}
+	require.Equal(t, timesOf(corrected), storedOf(t, sh, "m").T)
+}
+
+// Some copies applied these entries under 0.2.0, which stores b's sample at 61 s when it comes again.
+func TestEntriesOfTheLastReleaseKeepTheirOutcome(t *testing.T) {
+	sent := slices.Concat(byArrival(scrapes('a', 0, 60, 15), scrapes('b', 1, 91, 15)), scrapes('b', 61, 61, 15), scrapes('a', 99, 99, 15))
+	for reopenAt := range sent {
+		sh := storetest.New(t)
+		for i, s := range sent {
+			var b batch.Builder
+			b.From(batch.Sender{Replica: 2*uint32(s.replica) + 1})
+			b.Float(b.Define(named("m")), s.t, s.v)
+			entry := b.Append(nil)
+			entry[0] = 2 // the version
+			if sh.Entry(entry); i == reopenAt {
+				sh.Reopen()
+			}
+		}
+		require.Equal(t, timesOf(scrapes('a', 0, 60, 15), scrapes('b', 61, 91, 15)), storedOf(t, sh, "m").T)
+
+		// The writer, the interval and the held sample carry over.
+		require.NotEmpty(t, offer(sh, "m", scrapes('a', 92, 92, 15)[0]).Rejects)
+		require.Empty(t, offer(sh, "m", scrapes('b', 121, 121, 15)[0]).Rejects)
+		require.Equal(t, []int64{91_000, 99_000, 121_000}, storedOf(t, sh, "m").T[7:])
+	}
+}
