@@ -12,4 +12,4 @@
 
 **Tests.** `FuzzHistograms` and `TestSumsOfHistogramsCountEachObservationOnceInAnyOrder` in scan. `TestAClusterThatHistogramsCrashedStarts` opens folders that b9c9931 wrote and cannot run. The differential tests write every histogram in a random spelling.
 
-**Cost.** One more copy for each histogram that is loaded.
+**Cost.** One more copy for each histogram that is loaded: `BenchmarkHistograms/load` went from 81 to 162 ns for 12 buckets, on a busy machine.
