@@ -76,3 +76,16 @@ func TestARestoreGetsThroughLessRoomThanOneRequestNeeds(t *testing.T) {
 	require.EqualValues(t, series, loaded.Stored)
 	require.NotEmpty(t, refused)
 }
+
+func TestThePartsAreRestoredThoughTheManifestIsLost(t *testing.T) {
+	rig.Parallel(t)
+	c, dir := backupOfShortSeries(t, 100)
+	manifest := filepath.Join(dir, "manifest")
+	for _, lose := range []func() error{func() error { return os.Truncate(manifest, 20) }, func() error { return os.Remove(manifest) }} {
+		require.NoError(t, lose())
+		loaded, stderr := load(c.Client, 1, "restore", dir)
+		require.EqualValues(t, 100, loaded.Stored)
+		require.Contains(t, stderr, manifest)
+		require.Equal(t, 1, rig.Run(t, "restore", "--check", dir).Code)
+	}
+}

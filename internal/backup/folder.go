@@ -12,6 +12,8 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
+	"strconv"
+	"strings"
 	"time"
 
 	"harborline.example/tidemark/internal/backup/frame"
@@ -31,6 +33,8 @@ type Manifest struct {
 	Cluster string    `json:"cluster"`
 	Began   time.Time `json:"began"` // by the gateway's clock
 	Parts   []Part    `json:"parts"`
+
+	lost error // why this only stands in for the real one
 }
 
 // Part describes one file of frames.
@@ -82,6 +86,32 @@ func Open(dir string) (*Manifest, error) {
 		return nil, fmt.Errorf("the backup in %s is unfinished; run `tidemark backup` on it again", dir)
 	}
 	return nil, fmt.Errorf("%s is not a backup: it has no manifest", dir)
+}
+
+// salvage stands in for the manifest of a finished backup that has lost it, or returns nil if dir is no such thing. Each
+// frame has a checksum of its own, but nothing then tells whether a part has lost its end, or the backup its last parts.
+func salvage(ctx context.Context, dir string) *Manifest {
+	_, lost := readManifest(filepath.Join(dir, manifestFile))
+	if _, err := os.Stat(filepath.Join(dir, unfinishedFile)); err == nil || !wire.IsDamage(lost) {
+		return nil
+	}
+	entries, _ := os.ReadDir(dir) // what cannot be listed cannot be salvaged
+	parts := 0
+	for _, e := range entries {
+		if number, ok := strings.CutSuffix(e.Name(), ".part"); ok {
+			if i, err := strconv.Atoi(number); err == nil && i < maxParts {
+				parts = max(parts, i+1)
+			}
+		}
+	}
+	if parts == 0 {
+		return nil
+	}
+	m := &Manifest{Parts: make([]Part, parts), lost: fmt.Errorf("%w; without it, nothing tells whether the parts are complete", lost)}
+	for i := range m.Parts {
+		m.Parts[i], _ = scan(ctx, partPath(dir, i), nil) // reading it gives that error again
+	}
+	return m
 }
 
 // scan checks the frames of a file, passes each to do if that is not nil, and describes the file.

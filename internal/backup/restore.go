@@ -18,7 +18,9 @@ import (
 func (j *Job) Restore(ctx context.Context, dir string, span Span) (Loaded, error) {
 	m, err := Open(dir)
 	if err != nil {
-		return Loaded{}, err
+		if m = salvage(ctx, dir); m == nil {
+			return Loaded{}, err
+		}
 	}
 	samples, _ := m.Size()
 	l, err := j.newLoader(ctx, span, samples)
@@ -33,7 +35,7 @@ func (j *Job) Restore(ctx context.Context, dir string, span Span) (Loaded, error
 	if err := l.run(ctx, r.fill); err != nil {
 		return l.result, fmt.Errorf("the restore is unfinished, and safe to run again: %w", err)
 	}
-	return l.result, r.damage()
+	return l.result, errors.Join(m.lost, r.damage())
 }
 
 // Read checks the backup in dir and hands all that it holds to sink. It needs no cluster.
