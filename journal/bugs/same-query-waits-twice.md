@@ -10,6 +10,6 @@
 
 **Test.** `TestPatienceCountsTheWaitBehindARefusedQuery`.
 
-**Attempts and guesses.** Counting from the arrival always would refuse a query at once that had queued for load and then met a short failover.
+**Attempts and guesses.** Counting from the arrival always would refuse a query at once that had queued for load and then met a short failover. The first fix noted only one shard of a round, whichever was found first, so it missed at random when several were out; its own test showed that in some runs.
 
 **Cost.** Identical queries that share one evaluation share the first one's refusal, as before.

@@ -220,6 +220,9 @@ func (e *Engine) countGateways(m *cluster.Map) {
 func (e *Engine) recordDemand(q *query, req Request, out *outcome, dashboard string) {
 	root := cmp.Or(req.whole, gridOf(req))
 	for i, part := range q.Parts {
+		if out == nil && part.Leaf.Slow() { // Its summary would match the same series again and again, while others wait to warm.
+			continue
+		}
 		o := demand.Observation{Leaf: part.Leaf, Request: root, Course: q.Course(part, root), Dashboard: dashboard, Proven: req.proven}
 		o.Grid, _ = part.Grids(root)
 		if out != nil {

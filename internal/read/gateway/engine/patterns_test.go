@@ -48,7 +48,8 @@ func TestASlowMatcherStopsOnTheNodes(t *testing.T) {
 	}
 	ctx, cancel := context.WithTimeout(t.Context(), 500*time.Millisecond)
 	defer cancel()
-	_, err := g.Query(ctx, engine.Request{Query: `count(long{path=~"([a-z]*x?){1000}[xy]+"})`, End: noon})
+	_, err := g.Query(ctx, engine.Request{Query: `count(long{path=~"([a-z]*x?){1000}[xy]+"})`, End: noon, Dashboard: "d"})
 	require.ErrorIs(t, err, context.DeadlineExceeded)
+	require.Empty(t, g.demand.Digest().Needs, "it would hold up the warming of every other summary")
 	require.Eventually(t, func() bool { return w.cores.PressureOf(sched.Fresh).Backlog == 0 }, 20*time.Second, 10*time.Millisecond)
 }

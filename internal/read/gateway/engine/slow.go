@@ -42,6 +42,9 @@ func (r *run) watchSummaries(ctx context.Context) (_ context.Context, stop func(
 func (e *Engine) awaitSummaries(ctx context.Context, q *query, req Request, dashboard string) error {
 	if dashboard != "" { // It will be refreshed, so its summary should not wait for this answer.
 		for _, part := range q.Parts {
+			if part.Leaf.Slow() { // It counts only once it has been answered.
+				continue
+			}
 			o := demand.Observation{Leaf: part.Leaf, Request: gridOf(req), Dashboard: dashboard, Slow: true}
 			o.Grid, _ = part.Grids(o.Request)
 			o.Course = q.Course(part, o.Request)

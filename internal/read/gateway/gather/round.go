@@ -91,6 +91,8 @@ type round struct {
 	mostWork       time.Duration // that a node reported for one of those
 	stuckAt        time.Duration // since when some shard has had no replica to ask, or 0
 	retryAt        time.Duration
+	stuckOn        map[cluster.ShardID]bool // all that have had none
+	overdue        bool                     // its patience counts from its query's arrival
 
 	arrived time.Duration // its query, or 0 if that is not known
 	began   time.Duration
@@ -161,7 +163,6 @@ func (r *round) dispatch() error {
 	p := picker{g: r.g, now: r.g.now()}
 	var choices []choice
 	var stuck error
-	var stuckOn cluster.ShardID
 	for n := 0; n < len(r.jobs); n++ { // Giving up adds jobs.
 		j, first := r.jobs[n], len(choices)
 		if r.sent == 0 {
@@ -183,13 +184,15 @@ func (r *round) dispatch() error {
 				if next := r.proto.giveUp(j, j.shards[i], why); next != nil {
 					r.jobs = append(r.jobs, next)
 				}
-			case stuck == nil:
-				stuck, stuckOn = unavailable(j.shards[i], why), j.shards[i]
+			default:
+				if r.noteStuck(j.shards[i]); stuck == nil {
+					stuck = unavailable(j.shards[i], why)
+				}
 			}
 		}
 	}
 	r.send(p.routes, choices)
-	return r.waitOut(stuck, stuckOn, p.now)
+	return r.waitOut(stuck, p.now)
 }
 
 func unavailable(shard cluster.ShardID, why outcome) error {
@@ -199,20 +202,30 @@ func unavailable(shard cluster.ShardID, why outcome) error {
 	return fmt.Errorf("no replica of shard %d is in sync and holds a read lease", shard)
 }
 
-// waitOut keeps trying a shard that has no replica to ask, until patience runs out. If it has run out for another query
-// since this one arrived, which may have been waiting behind that, it counts from the arrival.
-func (r *round) waitOut(stuck error, shard cluster.ShardID, now time.Duration) error {
+// noteStuck notes that a shard has no replica to ask. If another round has given up on it since this query arrived, the query
+// has been waiting for that shard all along, as behind an identical one.
+func (r *round) noteStuck(shard cluster.ShardID) {
+	if r.stuckOn == nil {
+		r.stuckOn = map[cluster.ShardID]bool{}
+	}
+	r.stuckOn[shard] = true
+	if at, ok := r.g.gaveUp.Load(shard); ok && r.arrived != 0 && at.(time.Duration) >= r.arrived {
+		r.overdue = true
+	}
+}
+
+// waitOut keeps trying a shard that has no replica to ask, until patience runs out.
+func (r *round) waitOut(stuck error, now time.Duration) error {
 	switch {
 	case stuck == nil:
 	case r.stuckAt == 0:
 		r.stuckAt, r.retryAt = now, now+retryPause/4
-		if at, ok := r.g.gaveUp.Load(shard); ok && r.arrived != 0 && at.(time.Duration) >= r.arrived {
-			r.stuckAt = r.arrived
-		}
 		r.g.retries.Inc()
 		r.g.cfg.Source.Refresh()
-	case now-r.stuckAt >= r.g.cfg.Patience:
-		r.g.gaveUp.Store(shard, now)
+	case now-r.stuckAt >= r.g.cfg.Patience || r.overdue && now-r.arrived >= r.g.cfg.Patience:
+		for shard := range r.stuckOn {
+			r.g.gaveUp.Store(shard, now)
+		}
 		return fault.Refused("%w, and an answer without it would be partial", stuck)
 	case r.retryAt == 0:
 		r.retryAt = now + min(retryPause+(now-r.stuckAt)/8, 5*retryPause)

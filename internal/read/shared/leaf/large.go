@@ -32,5 +32,8 @@ func readMatchers(r *wire.Reader) (ms []*labels.Matcher, tooLarge bool) {
 	return ms, true
 }
 
+// Slow reports whether one of l's matchers can take milliseconds for a value.
+func (l *Leaf) Slow() bool { return len(l.slow) > 0 }
+
 // Bytes estimates the memory that l takes.
 func (l *Leaf) Bytes() int { return l.bytes }
