@@ -22,6 +22,8 @@ type View struct {
 	Base Position `json:"base,omitzero"`
 	// Fresh says that no write has been logged yet, nor will be under this view. Otherwise an empty log has lost data.
 	Fresh bool `json:"fresh,omitempty"`
+	// LastFresh is the epoch of the last view that was. Entries up to it hold nothing.
+	LastFresh uint32 `json:"last_fresh,omitempty"`
 	// Prior is the members of the last view that the proposer knew to have opened, unless they are those of InSync.
 	Prior []ID `json:"prior,omitempty"`
 	// Twins are two members of one zone that have not granted each other leases since one of them joined. If they are

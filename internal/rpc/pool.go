@@ -182,7 +182,7 @@ func (l *link) readReplies(conn net.Conn, counts *traffic) error {
 		return b
 	}
 	for r := newFrameReader(conn); ; {
-		f, err := readFrameInto(r, place)
+		f, err := readFrameInto(r, place, nil)
 		if err != nil {
 			return err
 		}

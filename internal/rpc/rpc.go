@@ -98,10 +98,11 @@ func (f frame) append(b []byte) []byte {
 }
 
 // readFrame returns a frame whose payload is the caller's to keep.
-func readFrame(r *bufio.Reader) (frame, error) { return readFrameInto(r, nil) }
+func readFrame(r *bufio.Reader) (frame, error) { return readFrameInto(r, nil, nil) }
 
-// readFrameInto reads a piece straight into the memory that place returns for its call, unless that is nil.
-func readFrameInto(r *bufio.Reader, place func(id uint64) []byte) (frame, error) {
+// readFrameInto reads a piece straight into the memory that place returns for its call, unless that is nil. watch, if set, is
+// shown a frame that is slow to arrive.
+func readFrameInto(r *bufio.Reader, place func(id uint64) []byte, watch func(frame)) (frame, error) {
 	h, err := r.Peek(headerSize)
 	if err != nil {
 		return frame{}, err
@@ -134,7 +135,7 @@ func readFrameInto(r *bufio.Reader, place func(id uint64) []byte) (frame, error)
 		have := len(f.payload)
 		f.payload = append(make([]byte, 0, min(size, max(4<<20, 8*have))), f.payload...)
 		f.payload = f.payload[:cap(f.payload)]
-		if _, err := io.ReadFull(r, f.payload[have:]); err != nil {
+		if err := readWatched(r, &f, have, watch); err != nil {
 			return frame{}, err
 		}
 	}

@@ -47,6 +47,7 @@ type Server struct {
 	realm     atomic.Pointer[string]
 	handlers  sync.Map // method name to handler
 	receivers sync.Map // method name to func([]byte)
+	watchers  sync.Map // likewise
 
 	pace       atomic.Pointer[func()]
 	logger     atomic.Pointer[slog.Logger]
@@ -137,8 +138,14 @@ func (s *Server) serve(raw *socket) {
 	}
 
 	peer := &session{out: outbox{socket: raw, conn: conn}, hangUp: stop}
-	for r, realm := newFrameReader(conn), new(string); ; {
-		f, err := readFrame(r)
+	realm := new(string)
+	watch := func(f frame) {
+		if h, ok := s.watchers.Load(f.method); ok && f.kind == kindMessage && s.admits(f, realm) && !s.foreign(f) {
+			h.(func([]byte))(f.payload)
+		}
+	}
+	for r := newFrameReader(conn); ; {
+		f, err := readFrameInto(r, nil, watch)
 		if errors.Is(err, errOtherBuild) {
 			s.complaints.Do(func() {
 				s.logger.Load().Error("refusing a member of another build: stop every member, then start the new build", "from", conn.RemoteAddr(), "err", err)

@@ -46,6 +46,7 @@ const DefaultMaxLogBytes = 512 << 20
 // Config configures a Host.
 type Config struct {
 	ID        cluster.ID
+	Address   string // as the map gives it; if set, the host falls silent once the map gives its id another
 	Dir       string // for the write-ahead log alone
 	Store     *store.Store
 	Control   Control
@@ -144,6 +145,7 @@ func Start(cfg Config) (*Host, error) {
 
 	h.gatherer.submit, h.gatherer.remind = h.submit, h.reminder.set
 	cfg.Server.Receive(frameMethod, h.receive)
+	cfg.Server.Watch(frameMethod, h.watch)
 	cfg.Server.Receive(shortMethod, func(id []byte) { h.room.noteShort(cluster.ID(id), h.now()) })
 	for _, m := range []rpc.Method{batch.WriteMethod, batch.PhasedMethod} {
 		cfg.Server.Accept(m, func(req []byte, answer func([]byte, error)) { h.write(req, m == batch.PhasedMethod, answer) })

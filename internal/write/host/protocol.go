@@ -70,6 +70,13 @@ func (h *Host) receive(msg []byte) {
 	h.step(func(n *replica.Node) { n.Receive(f) })
 }
 
+func (h *Host) watch(start []byte) {
+	var f replica.Frame
+	if f.DecodeHeader(start) == nil {
+		h.step(func(n *replica.Node) { n.Arriving(&f) })
+	}
+}
+
 func (h *Host) adoptMap(n *replica.Node) {
 	if m := h.cfg.Control.Map(); m != nil {
 		h.m = m
@@ -179,7 +186,8 @@ func (e env) Refresh() { e.h.outdated = true }
 func (e env) Send(f *replica.Frame) {
 	h := e.h
 	addr := h.m.Members[f.To].Address
-	if addr == "" {
+	// A process that has been replaced would keep resetting its successor's streams.
+	if replaced := h.cfg.Address != "" && h.m.Members[h.cfg.ID].Address != h.cfg.Address; addr == "" || replaced {
 		return
 	}
 	b := f.Append(h.frame[:0])

@@ -2,7 +2,7 @@
 //
 // # Driving it
 //
-// A Node is not safe for concurrent use. The caller feeds it maps (SetMap), frames (Receive), writes (Submit) and a Tick
+// A Node is not safe for concurrent use. The caller feeds it maps (SetMap), frames (Receive, and Arriving for a slow one), writes (Submit) and a Tick
 // every TickEvery, and calls Flush after each. It takes one Work at a time to the disk and returns it with Finish, and
 // takes Proposals to the controller. The Node speaks back through Env. Frames may be lost, repeated, delayed or reordered.
 //

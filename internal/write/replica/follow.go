@@ -102,7 +102,7 @@ func (n *Node) onAnswer(l *link, m *Message) {
 		s.lead.longer, s.lead.serving = nil, true // that log is no extension of ours, which is as good
 	case m.Kind == KindCut && n.cut(s, m.Pos):
 		s.pull.request = 0
-	case !s.trusted && (m.Kind == KindCut && s.lacks(m.Pos) || m.Kind == KindCopy && s.contradicts(m.Pos)):
+	case !s.trusted && s.precious() && (m.Kind == KindCut && s.lacks(m.Pos) || m.Kind == KindCopy && s.contradicts(m.Pos)):
 		s.forked = true
 	default:
 		s.pull.streaming, s.pull.needsCopy = false, true

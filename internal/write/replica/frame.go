@@ -23,6 +23,7 @@ type Frame struct {
 	First       bool
 	Want        uint64 // the stream that the sender expects in return
 	Drained     uint64 // bytes of that stream's entries that the sender has dealt with
+	Progress    uint64 // rises while a frame of that stream is slow to arrive
 
 	// Echo is the latest Sent that the sender has seen from the receiver. Grant is that or an earlier one. It grants a
 	// lease, from that moment on the receiver's clock, on the shards for which the sender vouches.
@@ -79,7 +80,7 @@ func (f *Frame) Append(b []byte) []byte {
 	for _, s := range [...]string{f.Cluster, string(f.From), string(f.To)} {
 		b = wire.AppendString(b, s)
 	}
-	for _, u := range [...]uint64{f.Boot, f.ToBoot, f.Stream, f.Seq, f.Want, f.Drained, uint64(f.Sent), uint64(f.Echo), uint64(f.Echo - f.Grant)} {
+	for _, u := range [...]uint64{f.Boot, f.ToBoot, f.Stream, f.Seq, f.Want, f.Drained, f.Progress, uint64(f.Sent), uint64(f.Echo), uint64(f.Echo - f.Grant)} {
 		b = binary.AppendUvarint(b, u)
 	}
 	for _, on := range [...]bool{f.First, f.Unfit, f.Leaving, f.Behind} {
@@ -107,17 +108,28 @@ func (m *Message) append(b []byte) []byte {
 // Decode replaces f with what Append wrote. Entries point into b.
 func (f *Frame) Decode(b []byte) error {
 	r := wire.NewReader(b)
-	r.Version(frameVersion)
-	*f = Frame{
-		Cluster: r.String(), From: cluster.ID(r.String()), To: cluster.ID(r.String()),
-		Boot: r.Uvarint(), ToBoot: r.Uvarint(), Stream: r.Uvarint(), Seq: r.Uvarint(), Want: r.Uvarint(), Drained: r.Uvarint(),
-		Sent: time.Duration(r.Uvarint()), Echo: time.Duration(r.Uvarint()), Messages: f.Messages[:0],
-	}
-	f.Grant, f.First, f.Unfit, f.Leaving, f.Behind = f.Echo-time.Duration(r.Uvarint()), r.Bool(), r.Bool(), r.Bool(), r.Bool()
+	f.readHeader(r)
 	for n := r.Count(); n > 0 && r.Err() == nil; n-- {
 		f.Messages = append(f.Messages, readMessage(r))
 	}
 	return r.Done()
+}
+
+// DecodeHeader replaces f with all but the messages of a frame, from its first bytes.
+func (f *Frame) DecodeHeader(start []byte) error {
+	r := wire.NewReader(start)
+	f.readHeader(r)
+	return r.Err()
+}
+
+func (f *Frame) readHeader(r *wire.Reader) {
+	r.Version(frameVersion)
+	*f = Frame{
+		Cluster: r.String(), From: cluster.ID(r.String()), To: cluster.ID(r.String()),
+		Boot: r.Uvarint(), ToBoot: r.Uvarint(), Stream: r.Uvarint(), Seq: r.Uvarint(), Want: r.Uvarint(), Drained: r.Uvarint(),
+		Progress: r.Uvarint(), Sent: time.Duration(r.Uvarint()), Echo: time.Duration(r.Uvarint()), Messages: f.Messages[:0],
+	}
+	f.Grant, f.First, f.Unfit, f.Leaving, f.Behind = f.Echo-time.Duration(r.Uvarint()), r.Bool(), r.Bool(), r.Bool(), r.Bool()
 }
 
 func readMessage(r *wire.Reader) Message {

@@ -27,7 +27,8 @@ type peer struct {
 	grant    time.Duration // the latest on which we have granted a lease
 	granted  time.Duration // when that arrived; no lease that we gave it outlives this by LeaseTerm
 	echoed   time.Duration // our latest Sent that it has echoed
-	heardAt  time.Duration // Node.awake when echoed last moved, which takes a path in both directions
+	hearsAt  time.Duration // the Sent of its first frame to show that, or other news of us
+	heardAt  time.Duration // Node.awake when there was last a path in both directions
 	onTrial  bool          // it has lately heard us without granting a lease
 	// formerLease is the Node.now at which our grants to its last address have lapsed. A process may still be running there.
 	formerLease time.Duration
@@ -39,6 +40,7 @@ type inbound struct {
 	open              bool
 	next              uint64
 	received, drained uint64 // bytes of entries
+	progress          uint64 // counts the calls of Arriving
 }
 
 type outbound struct {
@@ -48,6 +50,8 @@ type outbound struct {
 	sent, drained uint64 // bytes of entries
 	marked        uint64 // what sent was at markedAt, on Node.awake; renewed once that much has drained
 	markedAt      time.Duration
+	progress      uint64 // the peer's latest Progress, which came at progressAt
+	progressAt    time.Duration
 	messages      []Message
 }
 
@@ -108,7 +112,7 @@ func (n *Node) Flush() {
 		p.lastSent = n.env.Now()
 		n.env.Send(&Frame{
 			Cluster: n.m.Cluster, From: n.id, To: p.id, Boot: n.boot, ToBoot: p.boot,
-			Stream: p.out.stream, Seq: p.out.seq, First: p.out.first, Want: p.in.want, Drained: p.in.drained,
+			Stream: p.out.stream, Seq: p.out.seq, First: p.out.first, Want: p.in.want, Drained: p.in.drained, Progress: p.in.progress,
 			Sent: p.lastSent, Echo: p.echo, Grant: p.grant, Unfit: n.unfit(), Leaving: n.leaving, Behind: n.replaying,
 			Messages: p.out.messages,
 		})
@@ -135,13 +139,11 @@ func (n *Node) Receive(f *Frame) {
 	if f.Want == p.out.stream {
 		p.out.drained = f.Drained
 	}
-	advanced := f.Echo > p.echoed && f.Echo <= n.now && n.now >= p.presence.heardAt
-	if f.Unfit != p.unfit || advanced && !n.alive(p) {
+	if f.Unfit != p.unfit {
 		n.touchAll(p)
 	}
-	if p.unfit, p.behind = f.Unfit, f.Behind; advanced {
-		p.echoed, p.heardAt = f.Echo, n.awake
-	}
+	p.unfit, p.behind = f.Unfit, f.Behind
+	n.hear(p, f)
 	for i := range f.Messages {
 		n.dispatch(p, &f.Messages[i])
 	}
@@ -167,6 +169,7 @@ func (n *Node) greet(p *peer, f *Frame) {
 	n.note(&p.presence, f.Boot != p.boot, f.Leaving)
 	if f.Boot != p.boot {
 		p.boot, p.echo, p.grant, p.out.stream, p.out.messages = f.Boot, 0, 0, 0, nil
+		p.hearsAt = 0
 		n.reopen(p)
 		n.forget(p)
 	}

@@ -51,6 +51,9 @@ func (n *Node) stranded(s *shard) bool {
 	return s.member && !s.trusted && !s.copying && s.pull.from == nil && n.awake-s.adoptedAt >= strandedAfter
 }
 
+// precious reports whether what we know to have committed may include a write.
+func (s *shard) precious() bool { return !s.view.Fresh && s.log.At(s.commit).Epoch > s.view.LastFresh }
+
 // contradicts reports whether a log that has pos must lack an entry that we know to have committed.
 func (s *shard) contradicts(pos cluster.Position) bool {
 	committed := s.log.At(s.commit)

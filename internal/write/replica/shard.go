@@ -173,7 +173,7 @@ func (n *Node) enter(s *shard, v cluster.View) {
 	s.view, s.member = v, v.Has(n.id)
 	s.adoptedAt, s.troubleSince = n.awake, n.awake
 	s.trusted = v.Token(n.id) == s.token
-	s.forked = !s.trusted && (s.forked || s.contradicts(v.Base))
+	s.forked = !s.trusted && (s.forked || s.precious() && s.contradicts(v.Base))
 	s.doubtful = s.doubtful || v.Epoch > 0 && !s.reachesBase() // part of a peer's log will not make it intact
 	s.lead = nil
 	for _, l := range s.links {

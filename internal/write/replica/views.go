@@ -63,6 +63,9 @@ func (n *Node) propose(s *shard, c change) cluster.View {
 		v.Base = committed
 	}
 	v.Fresh = (s.view.Epoch == 0 || s.view.Fresh) && v.Base == cluster.Position{}
+	if v.LastFresh = s.view.LastFresh; s.view.Fresh {
+		v.LastFresh = s.view.Epoch
+	}
 	v.InSync, v.Tokens = []cluster.ID{n.id}, []uint64{s.token}
 	for _, l := range s.links {
 		founds := s.view.Epoch == 0 && l.wanted && n.offers(l)

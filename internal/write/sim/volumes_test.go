@@ -128,3 +128,18 @@ func TestTheOnlyCopyOfCommittedEntriesIsKept(t *testing.T) {
 		s.must(s.c.disk.has(0, acked) && s.c.proc.core.Census().Forked == 1, "c keeps its log, and says so")
 	}
 }
+
+func TestALogWithNothingButOpeningsIsNotWorthKeeping(t *testing.T) {
+	for seed := range uint64(20) {
+		w := newWorld(seed, 3, 3, 1, bugs{})
+		s := scene{world: w, t: t, a: w.nodes[0]}
+		s.await("the first view", func() bool { return s.view(0).Epoch > 0 })
+		s.down = true
+		s.await("its opening is in a checkpoint", func() bool { return s.a.disk.checkpoints[0] != nil })
+		volumes := s.swapAll(newDisk(1), newDisk(1), newDisk(1))
+		s.down = false
+		s.commit()
+		s.restartOn(s.a, volumes[0])
+		s.await("a is back", s.healthy)
+	}
+}
