@@ -13,7 +13,7 @@ that returned was overwritten from the empty ones.
   The mark says "nothing yet" and not "something", so the first views that 0.2.0 stored are safe as they are.
 - A log that was found short is not intact until it has been trusted. Two emptied nodes that had taken part of the third's log could otherwise recover without it.
 - A replica does not cut, replace or delete entries that it knows to have committed. If its source's log or the view's `Base` contradicts them, it stays out and reports trouble.
-- `status` reports shards that wait for a better disk, and so exits with 1.
+- `status` reports shards that wait for a better disk, and so fails.
 
 **What lost.** Proposing a view after the first commit, and nothing else, leaves the writes before that view open to the same loss, and every shard that 0.2.0 stored until it is led again.
 
@@ -22,5 +22,8 @@ that returned was overwritten from the empty ones.
 
 **Found on the way.** The second view shifted the timing of `TestWritesDoNotWaitForALearnersBacklog`, and one seed then failed. A primary began to wait for a returning node
 that had drained its entries but still had another primary's in its queue. Frames say so, and none of 60 seeds waits 0.6 s, where 6 did.
+
+A long run of the simulation then found a fault of the third rule (seeds 571 and 4,406 in wide views): a real disk with nothing but the openings of `Fresh` views stayed out for good.
+The view names the last such epoch, and `TestALogWithNothingButOpeningsIsNotWorthKeeping` plays it.
 
 **Cost.** A new cluster takes one more round of views before its first write.

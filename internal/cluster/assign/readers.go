@@ -139,6 +139,15 @@ func (h *heat) survivesZones(s int, readers []*node) bool {
 	return !slices.ContainsFunc(extra, func(n *node) bool { return !h.zoneFits(s, extra, n.zone, len(extra)) })
 }
 
+// leavesRoomToMove is survivesZones for the steps of a move, each of which has a joiner beside the replica of its zone. With no
+// further holders those two are twins.
+func (h *heat) leavesRoomToMove(s int, readers []*node) bool {
+	extra, from := h.extra(s, readers), h.lookUp(settled(&h.m.Shards[s]))
+	return len(extra) == 0 || !slices.ContainsFunc(h.placed[s], func(n *node) bool {
+		return !slices.Contains(from, n) && inZone(from, n.zone) == 1 && 2+inZone(extra, n.zone) > cluster.Minority(len(from)+len(extra)+1)
+	})
+}
+
 // zoneFits is survivesZones for one zone, and some of so many further holders.
 func (h *heat) zoneFits(s int, some []*node, zone, extra int) bool {
 	replicas := inZone(h.placed[s], zone)
@@ -170,7 +179,7 @@ func (h *heat) review(s int) {
 			readers = readers[:len(readers)-1]
 		}
 	}
-	for !h.survivesZones(s, readers) {
+	for !h.survivesZones(s, readers) || !h.leavesRoomToMove(s, readers) {
 		readers = readers[:len(readers)-1]
 	}
 	if len(readers) < len(sh.Readers) {

@@ -194,3 +194,19 @@ func TestThreeZonesGetReadersAndSurviveTheLossOfAny(t *testing.T) {
 	w.settle()
 	requireMinorities()
 }
+
+func TestAHotShardThatMovesKeepsEachZoneAMinority(t *testing.T) {
+	t.Parallel()
+	w := hotWorld(t, 400, 3, 60)
+	w.settle()
+	s := slices.IndexFunc(w.m.Shards, func(sh cluster.Shard) bool { return len(sh.Holders()) == 5 })
+	holders, zone := w.m.Shards[s].Holders(), func(id cluster.ID) string { return w.m.Members[id].Zone }
+	crowded := zone(holders[4])
+	w.m.Leaving = []cluster.ID{holders[slices.IndexFunc(holders, func(id cluster.ID) bool { return zone(id) == crowded })]}
+	for w.round() && len(w.m.Leaving) > 0 {
+		holders = w.m.Shards[s].Holders()
+		together := slices.DeleteFunc(slices.Clone(holders), func(id cluster.ID) bool { return zone(id) != crowded })
+		require.LessOrEqual(t, len(together), max(2, cluster.Minority(len(holders))), "%v", holders)
+	}
+	require.Empty(t, w.m.Leaving)
+}

@@ -1,0 +1,34 @@
+package host
+
+import (
+	"fmt"
+	"path/filepath"
+	"testing"
+
+	"harborline.example/tidemark/internal/knownbug"
+)
+
+func TestASingleNodeKeepsTheEntriesThatFollowDamage(t *testing.T) {
+	t.Parallel()
+	r := newRig(t, 1, 1, nil)
+	for range 30 {
+		r.write()
+	}
+	had := r.host(0).Held(0).Position().Index
+	r.kill(0)
+	flipBits(t, filepath.Join(r.nodes[0].dir, "wal"))
+	r.start(0)
+	var has uint64
+	r.eventually("it answers", func() bool {
+		sh, _, ok := r.host(0).BeginRead(0)
+		if ok {
+			has = sh.Position().Index
+		}
+		return ok
+	})
+	var broken error
+	if has+1 < had {
+		broken = fmt.Errorf("it answers from %d of %d entries", has, had)
+	}
+	knownbug.Open(t, "k31-single-node-log", broken)
+}

@@ -1,0 +1,113 @@
+package sim
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"harborline.example/tidemark/internal/cluster"
+	"harborline.example/tidemark/internal/knownbug"
+)
+
+func healthyScene(t *testing.T, nodes int) scene {
+	w := newWorld(1, nodes, 3, 1, bugs{})
+	w.requireHealthy()
+	return scene{w, t, w.nodes[0], w.nodes[1], w.nodes[2], w.nodes[3]}
+}
+
+func TestANodeAndTheControllersMayGoBackTogether(t *testing.T) {
+	s := sceneWithAPast(t, 1, bugs{})
+	disk, log := s.b.disk.snapshot(), s.current()
+	s.isolate(s.a)
+	s.commit()
+	s.c.kill(true)
+	s.d.kill(true)
+	s.b.kill(true)
+	s.run(time.Second)
+	s.b.disk, s.wounded = disk, s.b
+	s.lead(log)
+	s.b.start()
+	clear(s.blocked)
+	s.run(20 * time.Second)
+	knownbug.Open(t, "k3-controllers-and-a-node-go-back", s.err)
+}
+
+func TestEveryDiskMayGoBackToAfterTheLastReportedCommit(t *testing.T) {
+	s := healthyScene(t, 4)
+	old := []disk{s.a.disk.snapshot(), s.b.disk.snapshot(), s.c.disk.snapshot()}
+	s.commit()
+	s.swapAll(old...)
+	s.run(20 * time.Second)
+	knownbug.Open(t, "all-disks-go-back-a-little", s.err)
+}
+
+func TestALeaseLapsesOnAClockThatLosesTime(t *testing.T) {
+	s := healthyScene(t, 4)
+	s.run(3 * time.Second)
+	s.isolate(s.c)
+	s.c.pausedUntil, s.c.proc.born = s.now+10*time.Second, s.c.proc.born+10*time.Second // the pause is hidden from its clock
+	permit := s.c.proc.permits[0]
+	s.c.proc.permits[0] = nil // and nothing reads meanwhile
+	s.commit()
+	s.run(s.c.pausedUntil - s.now)
+	s.c.proc.permits[0] = permit
+	s.c.proc.checkRead(0)
+	knownbug.Open(t, "k31-hidden-pause", s.err)
+}
+
+func TestAShardWhoseCopiesAreAllWrittenOffStartsAfresh(t *testing.T) {
+	s := healthyScene(t, 6)
+	s.keepRoster()
+	for _, n := range s.nodes[:3] {
+		n.kill(true)
+	}
+	s.run(2 * downAfter)
+	s.publish(func(m *cluster.Map) { m.Decommission("a"); m.Decommission("b"); m.Decommission("c") })
+	s.want("d", "e", "f")
+	s.ledgers[0].acked = nil // the operator has given it up
+	var broken error
+	if !s.write(0, time.Minute) {
+		broken = errors.New("the shard takes no writes")
+	}
+	require.NoError(t, s.err)
+	knownbug.Open(t, "k15-no-way-to-accept-a-loss", broken)
+}
+
+func TestANodeThatIsAlwaysSlowIsLeftOut(t *testing.T) {
+	s := healthyScene(t, 4)
+	s.c.perEntry = 2 * time.Second
+	var last time.Duration
+	for end := s.now + 2*time.Minute; s.now < end; {
+		began, c := s.now, s.offer(0)
+		s.await("the write ends", func() bool { return c.status != 0 })
+		last = s.now - began
+	}
+	var broken error
+	if last > time.Second {
+		broken = fmt.Errorf("after two minutes a write still takes %v", last)
+	}
+	knownbug.Open(t, "k17-slow-node", broken)
+}
+
+// d shares a zone with a, and e with b.
+func TestAZoneMayBeLostJustAsAHotShardsReadersGo(t *testing.T) {
+	s := healthyScene(t, 5)
+	s.useZones()
+	s.publish(func(m *cluster.Map) { m.Shards[0].Readers = []cluster.ID{"d", "e"} })
+	s.await("the readers have joined", s.healthy)
+	s.commit()
+	s.publish(func(m *cluster.Map) { m.Shards[0].Readers = nil })
+	s.await("they are dropped", func() bool { return slices.Contains(s.view(0).Dropped, "e") })
+	s.b.kill(true)
+	s.nodes[4].kill(true)
+	var broken error
+	if !s.write(0, time.Minute) {
+		broken = errors.New("the shard takes no writes")
+	}
+	require.NoError(t, s.err)
+	knownbug.Open(t, "zone-lost-as-readers-go", broken)
+}

@@ -1,0 +1,11 @@
+# The controllers' log and one node's disk go back together (open)
+
+**Found by** an earlier model, and noted in the journal. The simulation now shows it: `TestANodeAndTheControllersMayGoBackTogether`, expected to fail.
+
+**How it shows.** a is cut off and dropped, and b and c acknowledge a write. Then c dies, and b and the controllers return on disks from before. a and b count as fenced, and answer without the write.
+
+**Why no fix keeps the other promises.** Let a restart too. Every running process then has the bytes that it would have after a power cut at the moment of those disks, from which c does not return.
+That cluster must resume, or a power cut that destroys one machine ends it. The write and the view exist only on c. A rule that discounts restarted nodes in the fence would stop both.
+
+Two restarted controllers that go on without the third do harm only in this way, since the fence covers an old log by itself. An emptied controller founds a second cluster only if enough nodes with empty folders
+reach it before any old one does. That looks like a first start, and the old nodes are turned away with their data whole. Neither was reproduced on processes.
