@@ -81,8 +81,7 @@ So the writer's estimate may not rise above that of a standby that is still send
 ## What still is mixed
 
 A shard acknowledges a new series' first sample before it can know of the other replica's. So **a target's first one to three scrapes can be of both replicas,**
-each stored once. 0.1.0 gave every turn to one replica, and its racing test asserted that. It is not restored. `TestReplicasThatFillOneHoleStoreEachScrapeOnce`
-has that test's workload, and all its assertions but that one.
+each stored once. 0.1.0 gave every turn to one replica, and its racing test asserted that. [It holds again for backlogs](bugs/k7-pair-mixes-replicas.md), which that test sends.
 
 | to agree before the first sample | why not |
 |---|---|

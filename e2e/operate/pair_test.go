@@ -78,10 +78,20 @@ func TestOneReplicaOfAPairWritesASeriesAtATime(t *testing.T) {
 
 const raceScrapes, raceQueues = 60, 3
 
-// race has two replicas send every scrape, each from several queues and through both gateways, while a node dies.
-// next gives the scrape that a replica sends in its nth turn. Each scrape must be stored once.
-func race(t *testing.T, next func(replica, n int64) int64) (c *rig.Cluster, start int64) {
-	c, start = rig.Start(t, rig.Options{Gateways: 2}), rig.Now(minute)-hour
+// Two replicas send every scrape, each from several queues and through both gateways, while a node dies. Nothing holds
+// them together.
+func TestRacingReplicasStoreEachScrapeOnce(t *testing.T) {
+	t.Parallel()
+	t.Run("from opposite ends", func(t *testing.T) {
+		race(t, func(replica, n int64) int64 { return []int64{n, raceScrapes - 1 - n}[replica] })
+	})
+	t.Run("side by side", func(t *testing.T) { race(t, func(_, n int64) int64 { return n }) })
+}
+
+// race has a replica send the scrape that next gives in its nth turn.
+func race(t *testing.T, next func(replica, n int64) int64) {
+	rig.Parallel(t)
+	c, start := rig.Start(t, rig.Options{Gateways: 2}), rig.Now(minute)-hour
 	var senders sync.WaitGroup
 	for i := range 2 * raceQueues {
 		replica, queue := int64(i%2), i/2
@@ -101,28 +111,6 @@ func race(t *testing.T, next func(replica, n int64) int64) (c *rig.Cluster, star
 	}
 	senders.Wait()
 	require.Equal(t, raceScrapes*raceQueues, checkSamples(c.Client, "m", start, start+raceScrapes*10*second, second))
-	return c, start
-}
-
-func TestRacingReplicasStoreEachScrapeOnce(t *testing.T) {
-	rig.Parallel(t)
-	var started sync.WaitGroup
-	started.Add(2 * raceQueues)
-	c, start := race(t, func(_, n int64) int64 {
-		if n == 1 { // until the shards have heard both, whoever came first is the writer
-			started.Done()
-			started.Wait()
-		}
-		return n
-	})
-	each := rig.Query{Expr: "count(count_over_time(m[10s]) == 1) + stddev(last_over_time(m[10s]))", Start: start + 19*second, End: start + raceScrapes*10*second, Step: 10 * second}
-	require.Equal(t, slices.Repeat([]float64{raceQueues}, raceScrapes-1), c.Check(each).Values(), "every scrape after the first has all the queues of one replica")
-}
-
-// The replicas send from opposite ends with nothing to hold them together, so that both win some.
-func TestReplicasThatFillOneHoleStoreEachScrapeOnce(t *testing.T) {
-	rig.Parallel(t)
-	c, start := race(t, func(replica, n int64) int64 { return []int64{n, raceScrapes - 1 - n}[replica] })
-	each := rig.Query{Expr: "count(count_over_time(m[10s]) == 1)", Start: start + 9*second, End: start + raceScrapes*10*second, Step: 10 * second}
-	require.Equal(t, slices.Repeat([]float64{raceQueues}, raceScrapes), c.Check(each).Values())
+	each := rig.Query{Expr: "count(count_over_time(m[10s]) == 1) + stddev(last_over_time(m[10s]))", Start: start + 9*second, End: start + raceScrapes*10*second, Step: 10 * second}
+	require.Equal(t, slices.Repeat([]float64{raceQueues}, raceScrapes), c.Check(each).Values(), "every scrape has all the queues of one replica")
 }

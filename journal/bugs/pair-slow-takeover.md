@@ -6,10 +6,10 @@
 
 **Cause.** The standby had to be an interval and 5 s ahead, which takes a further scrape and its length, and then waited 6 s as a backlog does.
 
-**Fix.** The [primary's release](pair-last-samples-held.md) stores the standby's samples once the writer has been silent for an interval and 8 s. A sample whose request waits is held too, so a release ends that wait.
+**Fix.** The [primary's release](pair-last-samples-held.md) stores the standby's samples once the writer has been silent for an interval and 8 s. A standby whose samples come at the pace of its scrapes is not made to wait, however old they are.
 
-**Test.** `TestWhatAPairHasStoredByThen` in internal/store ("the writer of a slow target stops").
+**Test.** `TestWhatAPairHasStoredByThen` in internal/store ("the writer of a slow target stops"), and `TestAStandbyWithSlowTargetsDoesNotWaitForAWriterThatHasStopped` in internal/write/route.
 
-**Attempts and guesses.** The report proposed a longer bound in the manual.
+**Attempts and guesses.** With the release alone, real Prometheus gave 48.1 s: each request that waited held up the standby's whole queue. The model has a queue for each series, and had not shown that. Without the wait it was 36.8 s.
 
 **Cost.** That of the release.

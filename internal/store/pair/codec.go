@@ -46,7 +46,7 @@ func (p *Series) Append(dst []byte) []byte {
 	}
 	dst = binary.AppendUvarint(dst, uint64(len(p.replicas)))
 	for _, r := range p.replicas {
-		dst = wire.AppendBool(binary.AppendUvarint(dst, uint64(r.id)), r.silent)
+		dst = wire.AppendBool(wire.AppendBool(binary.AppendUvarint(dst, uint64(r.id)), r.silent), r.patchy)
 		dst = appendVarints(dst, r.began-base, r.late-base, r.wait)
 		before := base
 		for _, t := range r.pace {
@@ -72,7 +72,8 @@ func Read(in *wire.Reader) *Series {
 		p.turns = append(p.turns, turn{base + in.Varint(), uint32(in.Uvarint())})
 	}
 	for range in.Count() {
-		r := replica{id: uint32(in.Uvarint()), silent: in.Bool(), began: base + in.Varint(), late: base + in.Varint(), wait: in.Varint(), pace: noPace}
+		r := replica{id: uint32(in.Uvarint()), silent: in.Bool(), patchy: in.Bool(), pace: noPace, asked: None}
+		r.began, r.late, r.wait = base+in.Varint(), base+in.Varint(), in.Varint()
 		t := base
 		for range r.pace {
 			t += in.Varint()
@@ -85,8 +86,8 @@ func Read(in *wire.Reader) *Series {
 		}
 		p.replicas = append(p.replicas, r)
 	}
-	if p.holder() != nil && p.find(p.writer) == nil {
-		in.Failf("held samples without a writer")
+	if len(p.replicas) > 0 && p.writer != 0 && p.find(p.writer) == nil && !p.Owned() {
+		in.Failf("a writer that is no replica")
 	}
 	return p
 }

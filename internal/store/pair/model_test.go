@@ -74,7 +74,7 @@ func (w *world) play(begin rule, series int, again *rand.Rand) (*shard, error) {
 		sh.metric = "up"
 	}
 	var failure error
-	offer := func(s sent, patient bool) batch.Cause {
+	offer := func(s sent, patient, eager bool) batch.Cause {
 		if sh.choice == nil {
 			var recent []pair.Sample
 			for _, k := range sh.stored {
@@ -84,8 +84,9 @@ func (w *world) play(begin rule, series int, again *rand.Rand) (*shard, error) {
 			}
 			sh.choice = begin(sh.metric, recent)
 		}
+		from := batch.Sender{Replica: w.ids[s.replica], Patient: patient, Replaying: sh.now-s.t > 60_000, Eager: eager}
 		sh.offered[key(s.t, s.v)] = s
-		cause := sh.choice.Offer(batch.Sender{Replica: w.ids[s.replica], Patient: patient}, pair.Sample{T: s.t, V: s.v}, sh)
+		cause := sh.choice.Offer(from, pair.Sample{T: s.t, V: s.v}, sh)
 		if i, found := sh.search(s.t); cause == batch.Conflict || cause == 0 && (!found || key(0, sh.stored[i].v) != key(0, s.v)) {
 			failure = fmt.Errorf("reply: %v for %+v", cause, s)
 		}
@@ -108,7 +109,8 @@ func (w *world) play(begin rule, series int, again *rand.Rand) (*shard, error) {
 				return false
 			}
 			waited := sh.now - grace[s.replica]
-			if offer(s, sh.now-s.t > 7000 && (waited < 6000 || waited > 60_000)) == batch.Overdue {
+			left := waited < 6000 || waited > 60_000
+			if cause := offer(s, sh.now-s.t > 7000 && left, !left); cause == batch.Overdue || cause == batch.Alone {
 				if blocked |= 1 << s.replica; waited > 60_000 {
 					grace[s.replica] = sh.now
 				}
@@ -116,7 +118,7 @@ func (w *world) play(begin rule, series int, again *rand.Rand) (*shard, error) {
 			}
 			if done = append(done, s); again != nil && again.IntN(3) == 0 {
 				if old := done[len(done)-1-again.IntN(min(len(done), 4))]; sh.now-old.arrives < 30_000 && w.has&deleted == 0 {
-					offer(old, true)
+					offer(old, true, false)
 				}
 			}
 			return true
@@ -156,13 +158,18 @@ func (w *world) near(t int64) int64 {
 	return w.interval(t) + 200
 }
 
+// backlogSpansChange reports whether a backlog may have two intervals, of which the longer looks like samples that have not come yet.
+func (w *world) backlogSpansChange() bool {
+	return w.has&intervalChanges != 0 && w.has&(retires|oneCutOff|allCutOff) != 0
+}
+
 // unsettled reports whether the interval at t is in doubt. A new one shows once each replica has kept it once.
 func (w *world) unsettled(t int64) bool {
 	shows := w.change
 	if w.has&(restarts|missesScrapes|targetDown|losesTarget) != 0 {
 		shows = max(shows, w.calm)
 	}
-	if w.has&intervalChanges != 0 && w.has&(anyOrder|retires|oneCutOff) != 0 || // a backlog from both sides of the change
+	if w.backlogSpansChange() ||
 		w.has&deleted != 0 && w.has&retires != 0 { // nothing is left to tell it by
 		return t-2*w.second < w.calm
 	}
@@ -263,10 +270,10 @@ func (w *world) check(begin rule, seed uint64) error {
 		sh, err := w.play(begin, series, nil)
 		errs = append(errs, err, w.checkOnce(sh), w.checkNoLoss(sh, series), w.checkFailures(sh, series))
 		twice, err := w.play(begin, series, rand.New(rand.NewPCG(seed, 2)))
-		if errs = append(errs, err, w.checkOnce(twice)); !slices.EqualFunc(sh.stored, twice.stored, func(a, b kept) bool { return a.t == b.t }) {
+		if errs = append(errs, err, w.checkOnce(twice)); !w.backlogSpansChange() && !slices.EqualFunc(sh.stored, twice.stored, func(a, b kept) bool { return a.t == b.t }) {
 			errs = append(errs, fmt.Errorf("again: series %d has %d samples, and other %d if some are sent twice", series, len(sh.stored), len(twice.stored)))
 		}
-		var ends []int64 // with uneven scrapes the writer is late again and again, in some series: see known_test.go
+		var ends []int64 // with uneven scrapes the writer is late again and again, in some series: see store/known_pair_test.go
 		for _, k := range sh.stored {
 			if k.t > w.end-8*w.second && k.t < w.end-2*w.second {
 				ends = append(ends, k.t)

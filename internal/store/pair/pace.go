@@ -90,10 +90,10 @@ func (p *Series) intervalOf(r *replica) int64 {
 
 // intervalAt returns the interval by which me's sample at t is judged, or 0. It is the least of the replicas that were
 // scraping at about that time, since holes make an interval look longer and nothing makes it look shorter. If me's
-// samples are not in order, every pace may be full of holes for now, so all that is known counts. The usual interval
+// samples may not be in order, every pace may be full of holes for now, so all that is known counts. The usual interval
 // also stands in for me's own.
 func (p *Series) intervalAt(me *replica, t int64, inOrder bool) (interval int64) {
-	if !inOrder || !me.steady {
+	if inOrder = inOrder && !me.patchy; !inOrder || !me.steady {
 		interval = p.usual
 	}
 	for i := range p.replicas {

@@ -36,8 +36,8 @@ const (
 	batchDelay = 5_000
 	// assumedInterval is Prometheus' default, and stands in until a replica has sent two samples.
 	assumedInterval = 60_000
-	// longestInterval is the most that is expected between two scrapes.
-	longestInterval = 15 * 60_000
+	// These are the least and the most that are expected between two scrapes.
+	shortestInterval, longestInterval = 1_000, 15 * 60_000
 	// Memory is how far back a series' samples tell its interval.
 	Memory = 2*longestInterval + batchDelay
 	// None is the time of a sample that does not exist.
@@ -120,7 +120,7 @@ func New(metric string, stored []Sample) *Series {
 }
 
 // Offer stores a replica's sample and returns 0, or says why it did not. If the sender is patient, a sample that would
-// take over from a silent writer gets batch.Overdue, and must be offered again.
+// take over from a silent writer may get batch.Overdue. Then, and after batch.Alone, it must be offered again.
 func (p *Series) Offer(from batch.Sender, s Sample, st Store) batch.Cause {
 	if p.old != nil {
 		return p.replay(from, s, st)
@@ -129,16 +129,26 @@ func (p *Series) Offer(from batch.Sender, s Sample, st Store) batch.Cause {
 	}
 	me := p.join(from.Replica)
 	fresh, judged := s.T > me.last.T, s.T > p.erased && me.hasSent(s.T) && !me.holds(s.T)
+	me.patchy = me.patchy || from.Replaying && fresh
 	broke := p.note(me, s, st.Now())
 	known := p.intervalAt(me, s.T, s.T == me.last.T)
 	p.interval = cmp.Or(known, assumedInterval)
 	if judged {
 		return p.offerAgain(me, s, st)
 	}
-	if p.writer == 0 && (p.newest.T == None || known == 0) {
-		p.turns = turns{{None, me.id}} // one sample of unknown origin says nothing about how near is too near
+	if p.writer == 0 && known == 0 && max(s.T-p.newest.T, p.newest.T-s.T) >= shortestInterval/2 {
+		p.turns = turns{{None, me.id}} // one sample of unknown origin says no more about how near is too near
 	}
-	if next := p.senior(s.T); fresh && next != nil {
+	if p.writer == 0 && from.Replaying && s.T > p.newest.T {
+		if me.hold(s, st.Now()); len(p.replicas) == 1 && !from.Eager {
+			return batch.Alone
+		}
+		p.writer = p.firstToScrape().id
+		if cause := p.drain(s.T, me, st); !me.holds(s.T) {
+			return cause
+		}
+	}
+	if next := p.senior(s.T, from.Replaying); fresh && next != nil {
 		if broke && me.id == p.writer {
 			p.Takeovers++
 		}
@@ -156,7 +166,7 @@ func (p *Series) Offer(from batch.Sender, s Sample, st Store) batch.Cause {
 			return batch.Standby
 		case overtake:
 			if from.Patient {
-				return batch.Overdue
+				return p.putOff(me, s)
 			}
 		}
 		p.takeOver(me)
@@ -252,6 +262,9 @@ func (p *Series) append(r *replica, s Sample, st Store) batch.Cause {
 		if p.widest = max(p.widest, s.T-p.newest.T); p.newest.stale() || p.widest > p.longestGap() {
 			p.whole, p.widest = s.T, 0
 		}
+		if p.newest.T == None {
+			p.turns = turns{{None, r.id}}
+		}
 		p.turns.give(r.id, s.T, math.MaxInt64)
 		p.newest = s.Flat()
 	}
@@ -296,7 +309,9 @@ func (p *Series) offerOld(r *replica, s Sample, st Store) batch.Cause {
 		if p.owns(r, after) {
 			to = after.T
 		}
-		p.turns.give(r.id, from, to)
+		if p.turns.give(r.id, from, to); s.T == p.newest.T { // in the place of one that was deleted
+			p.newest = s.Flat()
+		}
 	}
 	return cause
 }

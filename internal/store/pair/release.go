@@ -16,8 +16,13 @@ const (
 )
 
 // hear notes that r has sent a new sample. If it has itself been cut off, the writer may have been too, and gets its time anew.
-func (p *Series) hear(r *replica, now, interval int64) {
-	if now-r.heard > interval+batchDelay+lateness {
+func (p *Series) hear(r *replica, s Sample, now, interval int64) {
+	silence, expected := now-r.heard, interval+batchDelay+lateness
+	if p.failed(r.last) && !p.failed(s) { // a scrape that fails may take no time
+		expected += min(interval, scrapeTimeout)
+	}
+	cutOff := silence > expected
+	if r.paced = silence >= interval/2 && !cutOff; cutOff {
 		for i := range p.replicas {
 			p.replicas[i].heard, p.replicas[i].holding = now, now
 		}
@@ -33,6 +38,9 @@ func (p *Series) Due(now int64) (through int64, due bool) {
 	r, w := p.holder(), p.find(p.writer)
 	if r == nil {
 		return 0, false
+	}
+	if w == nil { // it got batch.Alone, and has not come again
+		return math.MaxInt64, now-r.holding > 2*batchDelay
 	}
 	interval := p.knownInterval()
 	if interval == 0 { // the next scrape of either will tell
@@ -83,6 +91,11 @@ func (p *Series) Release(through int64, st Store) {
 		return
 	}
 	p.interval = cmp.Or(p.intervalAt(r, r.last.T, true), longestInterval)
+	if w == nil {
+		p.writer = r.id
+		p.drain(0, nil, st)
+		return
+	}
 	w.silent = w.silent || slices.ContainsFunc(r.held, func(s Sample) bool { return s.T <= through && p.failed(s) })
 	p.writer = r.id
 	p.drainThrough(through, 0, nil, st)

@@ -14,6 +14,7 @@ func longestWait(interval int64) int64 { return max(calm, calmScrapes*interval) 
 type replica struct {
 	id       uint32
 	silent   bool // a failure has waited in vain for it
+	patchy   bool // since its pace was last even it has sent a backlog, which may come in any order
 	steady   bool // this and interval are as pace gives them
 	interval int64
 	pace     pace
@@ -23,9 +24,11 @@ type replica struct {
 	last     Sample   // its newest, flat
 	held     []Sample // ascending, and all later than Series.newest. Between calls the writer has none
 
-	// By Store.Now, so the copies differ in these, and they are not saved.
-	heard   int64 // when last came
+	// The copies differ in these, which are not saved. They bear on answers and on when a release is logged.
+	heard   int64 // when last came, by Store.Now
 	holding int64 // since when the first of held has been the first
+	paced   bool  // last came about an interval after the sample before
+	asked   int64 // the time of the writer's newest sample when it was last told to wait, or None
 }
 
 func (p *Series) find(id uint32) *replica {
@@ -53,7 +56,7 @@ func (p *Series) join(id uint32) *replica {
 			}
 		}
 	}
-	*r = replica{id: id, pace: noPace, last: Sample{T: None}, late: None}
+	*r = replica{id: id, pace: noPace, last: Sample{T: None}, late: None, asked: None}
 	return r
 }
 
@@ -61,7 +64,7 @@ func (p *Series) join(id uint32) *replica {
 func (p *Series) note(r *replica, s Sample, now int64) (broke bool) {
 	if s.T > r.last.T {
 		known := p.knownInterval()
-		p.hear(r, now, known)
+		p.hear(r, s, now, known)
 		if p.newest.T-r.last.T > cmp.Or(known, assumedInterval)+batchDelay {
 			p.noteLate(r, cmp.Or(least(known, p.usual), assumedInterval))
 		}
@@ -75,10 +78,12 @@ func (p *Series) note(r *replica, s Sample, now int64) (broke bool) {
 	if s.stale() && r.interval > 0 { // a marker need not keep the beat
 		return false
 	}
+	before := r.pace
 	r.pace.add(s.T)
+	r.patchy = r.patchy || s.T < r.last.T && r.pace != before
 	r.interval, r.steady = r.pace.interval()
 	if r.pace.even() {
-		p.usual = r.interval
+		p.usual, r.patchy = r.interval, false
 	}
 	for i := 0; i < r.pace.gaps() && r.pace[i] > r.began; i++ {
 		if r.pace.gap(i) > r.interval+batchDelay {

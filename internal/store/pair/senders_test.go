@@ -143,6 +143,9 @@ func newWorld(r *rand.Rand, has trouble) *world {
 			if s.v = float64(s.read + 1e9); s.read >= w.reset {
 				s.v = float64(s.read - w.reset)
 			}
+			if n := len(scrapes); n > 0 && s.read <= scrapes[n-1].read { // a reload cancels the scrape that is under way
+				scrapes = scrapes[:n-1]
+			}
 			if !away.has(at) && (!missed.has(at) || k%2 == 0 && r.IntN(4) > 0) {
 				if n := len(scrapes); n > 0 {
 					s.gap, s.recovers = s.t-scrapes[n-1].t, scrapes[n-1].failed && !s.failed

@@ -3,6 +3,8 @@ package pair
 import (
 	"cmp"
 	"slices"
+
+	"harborline.example/tidemark/internal/write/batch"
 )
 
 // patience is how far a standby can be ahead of the writer while that is well.
@@ -21,8 +23,8 @@ func (p *Series) takeOver(r *replica) {
 //
 // That is the one which has scraped for longest without a break. But the series of one target do not all have the same
 // past: a lost request breaks only some, and only some retire. So seniority counts for longestWait at most, and among
-// equals the lowest id writes.
-func (p *Series) senior(t int64) (senior *replica) {
+// equals the lowest id writes. That change waits while backlogs are replayed, since they would each meet it elsewhere.
+func (p *Series) senior(t int64, replaying bool) (senior *replica) {
 	best := p.find(p.writer)
 	if best == nil {
 		return nil
@@ -31,7 +33,7 @@ func (p *Series) senior(t int64) (senior *replica) {
 	horizon := t - longestWait(p.interval)
 	for i := range p.replicas {
 		r := &p.replicas[i]
-		if r == best || p.failed(r.last) || !p.keptUp(r, t) || r.last.T-r.late <= r.wait {
+		if r == best || p.failed(r.last) || !p.keptUp(r, t) || r.last.T-r.late <= r.wait || replaying && r.began > best.began {
 			continue
 		}
 		if cmp.Or(cmp.Compare(max(r.began, horizon), max(best.began, horizon)), cmp.Compare(r.id, best.id)) < 0 {
@@ -39,6 +41,26 @@ func (p *Series) senior(t int64) (senior *replica) {
 		}
 	}
 	return senior
+}
+
+// firstToScrape is the writer of a series that begins with a backlog. Which request comes first says nothing then.
+func (p *Series) firstToScrape() *replica {
+	first := slices.MinFunc(p.replicas, func(a, b replica) int { return cmp.Or(cmp.Compare(a.began, b.began), cmp.Compare(a.id, b.id)) })
+	return p.find(first.id)
+}
+
+// putOff answers a patient replica that would overtake the writer. Its sample is held either way, and only the answer
+// differs. The sender is made to wait unless it keeps to real time, as one with slow targets does, or the writer has
+// moved on meanwhile. So what is held grows no faster than a release or the writer takes it.
+func (p *Series) putOff(r *replica, s Sample) batch.Cause {
+	at := p.find(p.writer).last.T
+	moved := r.asked != None && at > r.asked
+	if len(r.held) <= maxHeld && (moved || r.paced && s.T == r.last.T) {
+		r.asked = None
+		return batch.Standby
+	}
+	r.asked = at
+	return batch.Overdue
 }
 
 // A claim is what a standby's sample that is newer than the series entitles it to.

@@ -28,6 +28,8 @@ const (
 	Overdue
 	// Taken answers an exclusive Sender. The gateway sends the sample again, with labels that keep it apart.
 	Taken
+	// Alone answers a Sender that is Replaying, and the first to offer a series. The gateway sends the sample again.
+	Alone
 )
 
 // HistoryAge is how old a sample must be to count as history that is being loaded, rather than as a sender's backlog.
@@ -53,6 +55,8 @@ func (c Cause) String() string {
 		return "overdue"
 	case Taken:
 		return "taken"
+	case Alone:
+		return "alone"
 	}
 	return fmt.Sprintf("cause_%d", uint8(c))
 }

@@ -12,6 +12,10 @@ type Sender struct {
 	Replica uint32
 	// Patient makes a shard answer Overdue where this replica would take over from a silent one.
 	Patient bool
+	// Replaying says that a replica's samples are a long backlog, so that the others' may come in any order with them.
+	Replaying bool
+	// Eager lets a replica that is Replaying begin a series that no other has offered. Otherwise it gets Alone.
+	Eager bool
 	// Named says that a History had the label of a replica.
 	Named bool
 	// Start tells apart the processes of an exclusive sender: it is when the count began, in Unix nanoseconds, or 0.
@@ -33,7 +37,7 @@ type Run struct {
 }
 
 // The bits of a run's flags.
-const patientFlag, namedFlag = 1, 2
+const patientFlag, namedFlag, replayingFlag, eagerFlag = 1, 2, 4, 8
 
 // From names the sender of the samples that are added next.
 func (b *Builder) From(s Sender) {
@@ -47,10 +51,13 @@ func (b *Builder) From(s Sender) {
 func (b *Builder) EndRun() { b.runs.add(b.appendRun(b.runs.data)) }
 
 func (b *Builder) appendRun(dst []byte) []byte {
-	dst = wire.AppendBool(binary.AppendUvarint(dst, uint64(b.sender.Replica)), b.sender.Patient)
-	if b.sender.Named {
-		dst[len(dst)-1] |= namedFlag
+	var flags byte
+	for i, set := range [...]bool{b.sender.Patient, b.sender.Named, b.sender.Replaying, b.sender.Eager} {
+		if set {
+			flags |= 1 << i
+		}
 	}
+	dst = append(binary.AppendUvarint(dst, uint64(b.sender.Replica)), flags)
 	if b.sender.Exclusive() {
 		dst = binary.AppendVarint(dst, b.sender.Start)
 	}
@@ -62,10 +69,11 @@ func readRuns(r *wire.Reader, floats, histograms int, b *Batch) {
 	var last Run
 	for n := r.Count(); n > 0 && r.Err() == nil; n-- {
 		replica, flags := uint32(r.Uvarint()), r.Byte()
-		if flags > patientFlag|namedFlag {
+		if flags > patientFlag|namedFlag|replayingFlag|eagerFlag {
 			r.Failf("a run with flags %d", flags)
 		}
 		from := Sender{Replica: replica, Patient: flags&patientFlag != 0, Named: flags&namedFlag != 0}
+		from.Replaying, from.Eager = flags&replayingFlag != 0, flags&eagerFlag != 0
 		if from.Exclusive() {
 			from.Start = r.Varint()
 		}

@@ -18,8 +18,9 @@ var ErrSeriesLimit = errors.New("over the series limit")
 // takes no context: a round cannot give back a request that it has merged.
 func (r *Request) Commit() (Written, error) {
 	var written Written
-	r.patient = r.hasBacklog()
+	r.judgeBacklog()
 	for len(r.floats)+len(r.histograms)+len(r.descriptions) > 0 {
+		began := time.Now()
 		r.locate()
 		r.w.pacer.submit(r, r.w.cfg.Source.Map())
 		err := <-r.done
@@ -31,7 +32,7 @@ func (r *Request) Commit() (Written, error) {
 		}
 		r.remember()
 		r.settle(&written)
-		r.awaitWriter()
+		r.awaitOthers(time.Since(began))
 		if len(r.floats)+len(r.histograms) == 0 {
 			break
 		}
@@ -130,6 +131,9 @@ func (r *Request) again(series uint32, t int64, cause batch.Cause) bool {
 			s.key, s.place = s.key.With(3), place{ref: noRef}
 			body.SetApart(s.token)
 		}
+		return true
+	case batch.Alone:
+		r.alone = r.sender(&r.series[series]).Replica
 		return true
 	case batch.Overdue:
 		r.overdue = r.sender(&r.series[series]).Replica

@@ -17,6 +17,10 @@ const (
 	// backlogAge is the age of a sample beyond which something other than its sender's batching has held it up. Then the
 	// writer's may be held up too.
 	backlogAge = 7 * time.Second
+	// replayAge is beyond any scrape's length, so a sample that old has been kept through an outage.
+	replayAge = time.Minute
+	// A round that takes longer than stalledRound has met a shard that was away, for the writer as well.
+	stalledRound = time.Second
 	// writerGrace is how long a replica with a backlog waits for the writer's. It outlasts Prometheus' longest backoff.
 	writerGrace = 6 * time.Second
 	// graceEvery is the time after which a replica that waited in vain will wait again.
@@ -60,9 +64,11 @@ func (r *Request) sender(s *series) batch.Sender {
 	if s.replica%2 == 1 && r.replica != 0 { // two senders are two replicas if either the label or the URL says so
 		replica = oddID(uint32((uint64(s.replica)<<32 | uint64(r.replica)) * golden >> 32))
 	}
-	from := batch.Sender{Replica: replica, Patient: r.patient && replica != 0}
+	from := batch.Sender{Replica: replica}
 	if from.Exclusive() {
 		from.Start = r.body.(ExclusiveBody).Start(s.token)
+	} else if replica != 0 {
+		from.Patient, from.Replaying, from.Eager = r.patient, r.replaying, r.eager
 	}
 	return from
 }
@@ -78,7 +84,7 @@ func (r *Request) cutReplica() uint32 {
 	return 0
 }
 
-// graces holds when each replica began to wait for a writer.
+// graces holds when each replica began to wait for a writer, and under its id less 1, for a second replica of a new series.
 type graces struct{ began *lru.Cache[uint32, time.Time] }
 
 func newGraces() graces {
@@ -96,22 +102,35 @@ func (g graces) left(replica uint32) bool {
 	return time.Since(began) < writerGrace
 }
 
-// hasBacklog reports whether the request's first sample is old.
-func (r *Request) hasBacklog() bool {
-	cutoff := r.w.cfg.Now().Add(-backlogAge).UnixMilli()
-	return len(r.floats) > 0 && r.floats[0].t < cutoff || len(r.histograms) > 0 && r.histograms[0].t < cutoff
+// judgeBacklog goes by the age of the request's first sample.
+func (r *Request) judgeBacklog() {
+	olderThan := func(age time.Duration) bool {
+		cutoff := r.w.cfg.Now().Add(-age).UnixMilli()
+		return len(r.floats) > 0 && r.floats[0].t < cutoff || len(r.histograms) > 0 && r.histograms[0].t < cutoff
+	}
+	if r.patient = olderThan(backlogAge); r.patient {
+		r.replaying = olderThan(replayAge)
+	}
 }
 
-// awaitWriter follows a round. If that found the writer overdue, it waits a little or ends the request's patience.
-func (r *Request) awaitWriter() {
+// awaitOthers follows a round. If that found another replica missing, it waits a little or ends the request's patience.
+func (r *Request) awaitOthers(round time.Duration) {
+	g, waits := r.w.graces, false
+	if r.alone != 0 {
+		waits = g.left(r.alone - 1)
+		r.eager = !waits
+	}
 	switch {
 	case r.overdue != 0:
-		r.waited = r.overdue
-		if r.patient = r.w.graces.left(r.overdue) && time.Until(r.deadline) > writerGrace; r.patient {
-			pulse.Sleep(r.w.ctx, overdueRetry)
+		if r.waited != 0 && round > stalledRound {
+			g.began.Remove(r.overdue)
 		}
+		r.waited, r.patient = r.overdue, g.left(r.overdue)
+		waits = waits || r.patient
 	case r.waited != 0 && r.patient: // the writer came, and is worth a whole wait again
-		r.w.graces.began.Remove(r.waited)
+		g.began.Remove(r.waited)
 	}
-	r.overdue = 0
+	if r.overdue, r.alone = 0, 0; waits {
+		pulse.Sleep(r.w.ctx, overdueRetry)
+	}
 }

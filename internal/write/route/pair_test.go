@@ -112,6 +112,46 @@ func TestTheLabelAndTheURLNameAReplicaTogether(t *testing.T) {
 	})
 }
 
+// Whichever comes first and however far it is ahead, and though the other takes longer than any one wait.
+func TestTheFirstToScrapeWritesASeriesThatBeginsWithBacklogs(t *testing.T) {
+	for _, later := range []func(n int) int{func(n int) int { return n }, func(n int) int { return 29 - n }} {
+		withShard(t, func(t *testing.T, c *oneShard) {
+			start := time.Now().Add(-time.Hour)
+			send := func(replica, n int) {
+				c.send(route.Origin{Pair: "p", Replica: fmt.Sprint(replica)}, "", start.Add(time.Duration(15*n+replica)*time.Second), float64(replica))
+			}
+			var senders sync.WaitGroup
+			senders.Go(func() {
+				for n := range 30 {
+					send(1, later(n))
+				}
+			})
+			for n := range 30 {
+				time.Sleep(3 * time.Second)
+				send(0, n)
+			}
+			senders.Wait()
+			require.Equal(t, make([]float64, 30), c.values()[`{__name__="m"}`])
+		})
+	}
+}
+
+func TestAStandbyWithSlowTargetsDoesNotWaitForAWriterThatHasStopped(t *testing.T) {
+	withShard(t, func(t *testing.T, c *oneShard) {
+		for n := range 6 {
+			began := time.Now()
+			if n < 3 {
+				c.send(route.Origin{}, "a", began.Add(-16*time.Second), 0)
+			}
+			c.send(route.Origin{}, "b", began.Add(-10*time.Second), 1)
+			require.Less(t, time.Since(began), time.Second, "its other series would be held up")
+			time.Sleep(15 * time.Second)
+			c.Entry((&batch.Upkeep{Floor: math.MinInt64, Releases: c.Overdue(15 * time.Second)}).Append(nil))
+		}
+		require.Equal(t, []float64{0, 0, 0, 1, 1, 1}, c.values()[`{__name__="m"}`])
+	})
+}
+
 func TestTheWriterStaysWhenBothSendTheirBacklogs(t *testing.T) {
 	withShard(t, func(t *testing.T, c *oneShard) {
 		start := time.Now().Add(-time.Hour)

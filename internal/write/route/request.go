@@ -82,11 +82,12 @@ type Request struct {
 	held     int64 // what the decoder keeps
 	full     error // why it may hold no more
 
-	replica         uint32 // of the series that name none
-	keepLabel       bool
-	labelled        bool   // some series names its replica
-	patient         bool   // as in batch.Sender
-	overdue, waited uint32 // a replica whose writer was overdue in the last round, and in any
+	replica                   uint32 // of the series that name none
+	keepLabel                 bool
+	labelled                  bool   // some series names its replica
+	patient, replaying, eager bool   // as in batch.Sender
+	alone                     uint32 // a replica that got batch.Alone in the last round
+	overdue, waited           uint32 // a replica whose writer was overdue in the last round, and in any
 
 	series       []series
 	floats       []floatSample
