@@ -26,4 +26,6 @@ that had drained its entries but still had another primary's in its queue. Frame
 A long run of the simulation then found a fault of the third rule (seeds 571 and 4,406 in wide views): a real disk with nothing but the openings of `Fresh` views stayed out for good.
 The view names the last such epoch, and `TestALogWithNothingButOpeningsIsNotWorthKeeping` plays it.
 
+Three seeds of 100,000 then failed by the fault's own mistake: it expected a shard to recover from a returning volume that had itself been emptied. The shard was right to wait.
+
 **Cost.** A new cluster takes one more round of views before its first write.

@@ -133,7 +133,12 @@ func (w *world) unmount(*node) {
 	}
 	// A disk that returns is an old one, so it waits for each shard that has begun to recover.
 	recovering := func(id cluster.ShardID) bool {
-		mounted := func(id cluster.ID) bool { _, away := volumes[w.node(id)]; return !away }
+		// A late proposal can add a node whose volume had been emptied too, and no shard may recover from that.
+		mounted := func(m cluster.ID) bool {
+			_, away := volumes[w.node(m)]
+			found, _ := w.node(m).disk.recover(id)
+			return !away && found.Log.Last().Index > 0
+		}
 		behind := func(m cluster.ID) bool { n := w.node(m); return !n.answers(id) || n.proc.m != w.current() }
 		v := w.view(id)
 		return slices.ContainsFunc(v.InSync, mounted) && slices.ContainsFunc(v.InSync, behind)
