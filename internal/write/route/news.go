@@ -7,22 +7,23 @@ import (
 	"time"
 
 	"harborline.example/tidemark/internal/cluster/placement"
+	"harborline.example/tidemark/internal/fault"
 	"harborline.example/tidemark/internal/write/batch"
 )
 
 // newsroom sends the pods of new series to placement.NewsShard. Queries rely on that to skip shards, as package
 // read/gateway/hint explains. One entry is under way at a time, and the requests that wait for it share the next.
 type newsroom struct {
-	sending sync.Mutex
-
 	mu   sync.Mutex
-	next *bulletin
+	next *bulletin // not sent yet
+	last *bulletin // that was opened
 }
 
 type bulletin struct {
-	pods map[placement.Pod]bool
-	done chan struct{}
-	err  error
+	pods     map[placement.Pod]bool
+	deadline time.Time // the latest of its requests'
+	done     chan struct{}
+	err      error
 }
 
 // announce must follow the commit of the request's defines. Until it has succeeded, no other request may use their refs.
@@ -44,31 +45,39 @@ func (r *Request) announce() error {
 	}
 	n := &r.w.news
 	n.mu.Lock()
-	b, first := n.next, n.next == nil
-	if first {
+	b := n.next
+	if b == nil {
 		b = &bulletin{pods: map[placement.Pod]bool{}, done: make(chan struct{})}
-		n.next = b
+		go r.w.publish(b, n.last) // which ends when the Writer closes
+		n.next, n.last = b, b
 	}
 	for _, p := range pods {
 		b.pods[p] = true
 	}
-	n.mu.Unlock()
-	if first {
-		r.w.publish(b, r.deadline)
+	if r.deadline.After(b.deadline) {
+		b.deadline = r.deadline
 	}
-	<-b.done
-	return b.err
+	n.mu.Unlock()
+	patience := time.NewTimer(time.Until(r.deadline))
+	defer patience.Stop()
+	select {
+	case <-b.done:
+		return b.err
+	case <-patience.C:
+		return fault.Refused("shard %d did not take the news of the write's new series in time", placement.NewsShard)
+	}
 }
 
-func (w *Writer) publish(b *bulletin, deadline time.Time) {
+func (w *Writer) publish(b, before *bulletin) {
 	defer close(b.done)
-	w.news.sending.Lock()
-	defer w.news.sending.Unlock()
+	if before != nil {
+		<-before.done
+	}
 	w.news.mu.Lock()
 	w.news.next = nil
 	w.news.mu.Unlock()
 
-	carrier := &Request{layout: w.cfg.Source.Map(), deadline: deadline, parts: 1, done: make(chan error, 1)}
+	carrier := &Request{layout: w.cfg.Source.Map(), deadline: b.deadline, parts: 1, done: make(chan error, 1)}
 	r := w.rounds.Get().(*round)
 	defer w.rounds.Put(r)
 	r.build([]part{{Request: carrier}}, nil)

@@ -1,0 +1,70 @@
+package route_test
+
+import (
+	"context"
+	"sync"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/prometheus/prometheus/model/labels"
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"harborline.example/tidemark/internal/cluster"
+	"harborline.example/tidemark/internal/write/route"
+	"harborline.example/tidemark/internal/write/routetest"
+)
+
+// target is a body whose one series has an instance.
+type target struct {
+	ids
+	lset labels.Labels
+}
+
+func (b target) Labels(dst []labels.Label, _ uint32) ([]labels.Label, error) {
+	b.lset.Range(func(l labels.Label) { dst = append(dst, l) })
+	return dst, nil
+}
+
+// newTarget begins a write of a new series that is not on n0, which leads the shard of the news.
+func newTarget(t *testing.T, c *routetest.Cluster, w *route.Writer, instance string) (commit func() error) {
+	m, body := c.Map(), target{}
+	for name := "m"; ; name += "x" {
+		if body.lset = labels.FromStrings("__name__", name, "instance", instance); m.Shards[m.ShardOf(body.lset)].View.Primary != cluster.ID("n0") {
+			break
+		}
+	}
+	req, err := w.Begin(context.Background(), 1000)
+	require.NoError(t, err)
+	req.Series(w.Hasher().Sum([]byte(instance)), 0)
+	req.Float(time.Now().UnixMilli(), 1)
+	require.NoError(t, req.Resolve(body))
+	return func() error {
+		defer req.Release()
+		_, err := req.Commit()
+		return err
+	}
+}
+
+func TestEachWriteWaitsForItsNewsUntilItsOwnDeadline(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		c := routetest.New(3)
+		c.Before = pause("n0")
+		w := c.Writer(t, route.Config{})
+		var writes sync.WaitGroup
+		// Each begins at the first time, and is ready to tell its news at the second.
+		for instance, at := range map[string][2]time.Duration{"slow": {0, 10}, "ahead of it": {9, 9}, "behind it": {12, 12}} {
+			writes.Go(func() {
+				time.Sleep(at[0] * time.Second)
+				commit := newTarget(t, c, w, instance)
+				waited := took(func() {
+					time.Sleep((at[1] - at[0]) * time.Second)
+					assert.Error(t, commit())
+				})
+				assert.InDelta(t, 15, waited.Seconds(), 0.5, instance)
+			})
+		}
+		writes.Wait()
+	})
+}
