@@ -5,7 +5,6 @@ import (
 	"math"
 
 	"github.com/prometheus/prometheus/model/histogram"
-	"github.com/prometheus/prometheus/model/labels"
 	"github.com/prometheus/prometheus/model/value"
 
 	"harborline.example/tidemark/internal/cluster"
@@ -68,8 +67,8 @@ func (sh *Shard) Apply(pos cluster.Position, entry []byte, res *batch.Result) er
 func (sh *Shard) write(x *scratch, res *batch.Result) {
 	b := &x.batch
 	defer x.stored.reset()
-	for _, lset := range b.Defines {
-		res.Refs = append(res.Refs, sh.define(lset, b.Stamp.Salt))
+	if len(b.Defines) > 0 {
+		sh.define(b, res)
 	}
 	sh.live.writes.Begin(sh.history.Last.Index)
 	if len(b.Runs) > 0 {
@@ -195,60 +194,4 @@ func (sh *Shard) noteRewrite(slot uint32, t int64) {
 		sh.rewritten = sh.live.handle(slot)
 	}
 	sh.rewrites.Add(sh.live.metrics[s.metric].name, sh.history.Last.Index, Rewrite{Series: sh.rewritten, MinT: t, MaxT: t})
-}
-
-// collided is the ref of a series whose key another has. Its samples are refused.
-var collided = batch.MakeRef(math.MaxUint32, 0)
-
-// generation tells apart the series that take one slot. Only a sweep or a cull frees a slot, and rounds counts those. Under
-// one salt the values repeat only after 262,144 epochs or 16,382 rounds, and a gateway drops a ref that is unused for 15
-// minutes. A shard that is put back to an earlier state may repeat an epoch, but goes on under another salt. So a ref from
-// a lost history names nothing, but for one chance in four billion.
-func generation(epoch uint32, rounds uint64, salt uint32) uint32 {
-	const roundBits = 14
-	gen := (epoch<<roundBits | uint32(1+rounds%(1<<roundBits-2))) ^ salt
-	if gen == 0 || gen == batch.ProvisionalGen {
-		gen ^= 1 << 31
-	}
-	return gen
-}
-
-// define returns the ref of a series, and makes it live if it is not.
-func (sh *Shard) define(lset labels.Labels, salt uint32) batch.Ref {
-	key := segment.KeyOf(lset)
-	slot, ok := sh.live.find(key)
-	if ok && !labels.Equal(sh.live.labels(slot), lset) {
-		return collided
-	}
-	if !ok {
-		r := sh.recall(key, lset)
-		sh.births++
-		r.gen, r.birth, r.returned = generation(sh.history.Last.Epoch, sh.sweeps+sh.culls, salt), sh.births, r.newest != noSamples
-		if slot = sh.live.add(&r); sh.nameless.index != nil {
-			sh.nameless.index.Add(slot)
-		}
-		if r.returned {
-			sh.earlier.note(key, r.newest)
-		}
-	}
-	s := sh.live.at(slot)
-	s.idle = 0
-	return batch.MakeRef(slot, s.gen)
-}
-
-// recall returns what earlier lives have left of a series that is not live.
-func (sh *Shard) recall(key segment.Key, lset labels.Labels) retiree {
-	if peers := sh.limbo[key.Metric()]; peers[key] != nil {
-		defer delete(peers, key)
-		return *peers[key]
-	}
-	span := segment.Range{MinT: math.MaxInt64, MaxT: noSamples}
-	for _, f := range sh.files {
-		if f.MinT <= sh.retiredUntil {
-			if err := f.Span(key, &span); err != nil {
-				sh.err = err
-			}
-		}
-	}
-	return retiree{series{key: key, newest: span.MaxT, oldest: span.MinT}, lset, 0}
 }
