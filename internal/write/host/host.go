@@ -45,14 +45,15 @@ const DefaultMaxLogBytes = 512 << 20
 
 // Config configures a Host.
 type Config struct {
-	ID        cluster.ID
-	Address   string // as the map gives it; if set, the host falls silent once the map gives its id another
-	Dir       string // for the write-ahead log alone
-	Store     *store.Store
-	Control   Control
-	Server    *rpc.Server
-	Pool      *rpc.Pool
-	MaxSeries int64 // the limit of package quota; 0 for none
+	ID         cluster.ID
+	Address    string // as the map gives it; if set, the host falls silent once the map gives its id another
+	Dir        string // for the write-ahead log alone
+	LedgerFile string // for what the series limit has learned; empty for none
+	Store      *store.Store
+	Control    Control
+	Server     *rpc.Server
+	Pool       *rpc.Pool
+	MaxSeries  int64 // the limit of package quota; 0 for none
 
 	// A shard is checkpointed this often, and before its oldest entry is this far from the end of the log (see logLimit).
 	// The defaults are 10 minutes and 512 MiB. If checkpoints fall so far behind that the log is three times that size,
@@ -77,6 +78,7 @@ type Host struct {
 	limit    logLimit
 	room     room
 	series   seriesLimit
+	ledger   ledgerFile
 	slots    slots
 	strain   strain
 	exports  exports
@@ -141,6 +143,8 @@ func Start(cfg Config) (*Host, error) {
 	h.metrics = newMetrics(h)
 	h.series.max, h.series.held, h.series.refused = cfg.MaxSeries, h.slots.held, h.metrics.refusedSeries
 	h.series.weigh = func() int64 { return cfg.Store.Stats().Weight }
+	h.ledger = ledgerFile{path: cfg.LedgerFile, log: cfg.Logger}
+	h.series.restored = h.ledger.load()
 	h.series.tick()
 
 	h.gatherer.submit, h.gatherer.remind = h.submit, h.reminder.set

@@ -41,6 +41,7 @@ type seriesLimit struct {
 
 	mu        sync.Mutex
 	ledger    *quota.Ledger // nil while there is ample room
+	restored  []byte        // from the last run, for the first ledger
 	countedAt time.Time
 	took      time.Duration
 	weight    int64           // of the store, at that count
@@ -62,7 +63,7 @@ func (l *seriesLimit) tick() {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	if l.max == 0 || weight <= l.max/2 {
-		l.ledger = nil
+		l.ledger, l.restored = nil, nil
 		l.counted.Store(weight)
 		l.cluttered.Store(false)
 		return
@@ -75,6 +76,16 @@ func (l *seriesLimit) tick() {
 	l.cluttered.Store(weight > l.max+l.max/4 && ended > l.max/4)
 }
 
+// save returns what a restart should begin with, or nil.
+func (l *seriesLimit) save() []byte {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	if l.ledger == nil {
+		return nil
+	}
+	return l.ledger.Save()
+}
+
 func (l *seriesLimit) outdatedLocked(weight int64) bool {
 	return l.ledger == nil || max(weight-l.weight, l.weight-weight) > l.max/countPart || time.Since(l.countedAt) > routineCost*l.took
 }
@@ -84,14 +95,14 @@ func (l *seriesLimit) census() (c *quota.Census, began time.Time, weight int64) 
 	began, weight = time.Now(), l.weigh()
 	c = quota.NewCensus(began)
 	for _, sh := range l.held() {
-		sh.EachLive(c.Add)
+		c.AddShard(sh)
 	}
 	return c, began, weight
 }
 
 func (l *seriesLimit) adoptLocked(c *quota.Census, began time.Time, weight int64) {
 	if l.ledger == nil {
-		l.ledger = quota.New(l.max)
+		l.ledger, l.restored = quota.Restore(l.max, l.restored), nil
 	}
 	l.ledger.Update(c)
 	l.countedAt, l.weight, l.confirmed, l.took = began, weight, false, time.Since(began)

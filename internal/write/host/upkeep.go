@@ -43,6 +43,7 @@ func (h *Host) runUpkeep() {
 		}
 		h.followRoom()
 		h.series.tick()
+		h.ledger.keep(h.series.save)
 		h.startCheckpoints()
 		h.trimLog()
 		h.reportStrain()

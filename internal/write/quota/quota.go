@@ -10,7 +10,6 @@
 package quota
 
 import (
-	"maps"
 	"time"
 
 	"github.com/prometheus/prometheus/model/labels"
@@ -25,9 +24,6 @@ const (
 	reservePart = 4  // that all may
 )
 
-// distrustFor is how long after a refusal a group does not count as steady. It only looks so.
-const distrustFor = time.Hour
-
 // Ledger follows a node's series from one Census to the next. It is not safe for concurrent use.
 type Ledger struct {
 	limit   int64
@@ -37,6 +33,8 @@ type Ledger struct {
 	overlap [measures]int64           // what steady groups have grown by, within their allowance
 	steady  map[group]int64           // sizes when last seen not to grow
 	refused map[group]time.Time
+	trends  map[group]trend // nil before the first Update
+	shards  int             // the most that a census has had
 }
 
 // New returns a Ledger, which needs an Update before anything else. The limit is a store.Weight.
@@ -46,22 +44,16 @@ func New(limit int64) *Ledger {
 
 func (l *Ledger) limitOf(measure int) int64 { return l.limit << measure }
 
+func (l *Ledger) comfortable(measure int) bool {
+	return l.latest.total[measure] <= l.limitOf(measure)-l.limit/groupPart
+}
+
 // Update takes over a finished census.
 func (l *Ledger) Update(c *Census) {
 	l.latest = c
-	maps.DeleteFunc(l.refused, func(g group, at time.Time) bool { return c.now.Sub(at) > distrustFor })
-	maps.DeleteFunc(l.steady, func(g group, _ int64) bool { return c.groups[g].size[resident] == 0 })
-	if c.total[active] < l.limit-l.limit/64 { // at the limit, a group may be steady because another node refuses it
-		for g, t := range c.groups {
-			// In a rollout the size falls as old series end, and the allowance must outlast that.
-			ended := t.size[resident] - t.size[active]
-			if _, refused := l.refused[g]; !refused && t.newborns <= ended {
-				l.steady[g] = max(t.size[active], min(l.steady[g], t.size[resident]))
-			}
-		}
-	}
+	l.learnSteady(c)
 	for m := range measures {
-		if l.before[m] == nil || c.total[m] <= l.limitOf(m)-l.limit/groupPart {
+		if l.before[m] == nil || l.comfortable(m) {
 			l.before[m] = make(map[group]int64, len(c.groups))
 			for g, t := range c.groups {
 				l.before[m][g] = t.size[m]
