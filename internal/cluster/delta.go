@@ -139,7 +139,7 @@ func Merge(a, b *Map) *Map {
 	}
 	m := a.Clone()
 	m.Version, m.Floor, m.Clock = max(a.Version, b.Version), max(a.Floor, b.Floor), max(a.Clock, b.Clock)
-	m.Keeping, m.Led = laterKeeping(a.Keeping, b.Keeping), max(a.Led, b.Led)
+	m.Keeping, m.Led, m.Copies = laterKeeping(a.Keeping, b.Keeping), max(a.Led, b.Led), max(a.Copies, b.Copies)
 	if !a.Reign.Follows(b.Reign) {
 		m.Reign = a.Reign.Next(0) // neither's members would take the other's
 	}

@@ -135,6 +135,9 @@ func (n *Node) onEntry(l *link, m *Message) {
 	if s.pull.from != l || !s.pull.streaming || m.Pos.Index != s.log.last.Index+1 {
 		return
 	}
+	if m.Pos.Epoch > s.view.Epoch { // we have been left behind, and would follow it with an entry of an earlier epoch
+		return
+	}
 	s.commit = max(s.commit, min(m.N, m.Pos.Index))
 	n.appendEntry(s, m.Pos.Epoch, m.Data, nil)
 	if s.lead != nil {

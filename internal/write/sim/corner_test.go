@@ -267,3 +267,13 @@ func TestALateProposalDoesNotUndoTheSecondCopy(t *testing.T) {
 	s.decide(s.a, late)
 	s.must(s.current().Copies == 2 && len(s.view(0).InSync) == 2, "both copies stay")
 }
+
+// A primary that was left behind before it opened its epoch meets a member with an old map and a log of a later epoch.
+func TestAPrimaryAdoptsNoEntryOfALaterEpoch(t *testing.T) {
+	require.NoError(t, simulate(1039, bugs{}, nil).err)
+}
+
+// The controller goes back to a map from before the cluster had two copies, and adopts a later one.
+func TestTheNumberOfCopiesOutlivesALostLog(t *testing.T) {
+	require.NoError(t, simulateWith((*world).logFaults, 13511, bugs{}, nil).err)
+}

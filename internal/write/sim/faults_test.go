@@ -157,7 +157,7 @@ func (w *world) wound(n *node) bool {
 	if w.current().Copies < 2 || w.wounded != nil && w.wounded != n || w.unmounted {
 		return false
 	}
-	w.wounded = n
+	w.wounded, w.woundedAt = n, w.now
 	return true
 }
 

@@ -120,7 +120,8 @@ func (w *world) recordCommits(n *node) {
 
 // unmount starts every node on an empty folder, and then gives them their disks back, one at a time.
 func (w *world) unmount(*node) {
-	if w.wounded != nil || w.current().Copies < 2 {
+	// A late proposal may yet add a node that has just lost its data, and then not every volume would be whole.
+	if w.wounded != nil || w.woundedAt > 0 && w.now-w.woundedAt < longestFault || w.current().Copies < 2 {
 		return
 	}
 	w.note("all empty")
@@ -133,12 +134,7 @@ func (w *world) unmount(*node) {
 	}
 	// A disk that returns is an old one, so it waits for each shard that has begun to recover.
 	recovering := func(id cluster.ShardID) bool {
-		// A late proposal can add a node whose volume had been emptied too, and no shard may recover from that.
-		mounted := func(m cluster.ID) bool {
-			_, away := volumes[w.node(m)]
-			found, _ := w.node(m).disk.recover(id)
-			return !away && found.Log.Last().Index > 0
-		}
+		mounted := func(id cluster.ID) bool { _, away := volumes[w.node(id)]; return !away }
 		behind := func(m cluster.ID) bool { n := w.node(m); return !n.answers(id) || n.proc.m != w.current() }
 		v := w.view(id)
 		return slices.ContainsFunc(v.InSync, mounted) && slices.ContainsFunc(v.InSync, behind)

@@ -56,6 +56,8 @@ type world struct {
 
 	ledgers []ledger
 	wounded *node // has lost data and is not yet whole; the promises allow one such node at a time
+
+	woundedAt time.Duration
 }
 
 type event struct {
