@@ -135,10 +135,10 @@ func (sh *Shard) rewriteFiles(ctx context.Context, d batch.Deletion, r *segment.
 		err = sh.rewrite.extend(r)
 	}
 	var scratch Samples
-	left := func(k segment.Key) (span segment.Range, err error) {
+	left := func(e segment.Entry) (span segment.Range, err error) {
 		span = segment.NoTimes()
 		for i := 0; i < len(files) && err == nil; i++ {
-			err = files[i].SpanWithout(k, r, &span, &scratch)
+			err = files[i].SpanWithout(e.Key, r, e.Range, &span, &scratch)
 		}
 		return span, err
 	}
@@ -352,6 +352,18 @@ func (ds deletions) last() uint64 {
 		return 0
 	}
 	return ds[len(ds)-1].index
+}
+
+// looseFrom returns the earliest time, from mint on, at which a listing in a catalog may end without a sample. Only the
+// deletions of 0.2.0, which have an id, left such listings.
+func (ds deletions) looseFrom(mint int64) int64 {
+	from := int64(math.MaxInt64)
+	for _, d := range ds {
+		if d.id != 0 && d.MaxT >= mint {
+			from = min(from, d.MinT)
+		}
+	}
+	return from
 }
 
 func (ds deletions) has(id uint64) bool {

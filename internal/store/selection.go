@@ -48,6 +48,8 @@ type Selection struct {
 	// A series that has come back is listed once for each life, and each listing covers the range of those before. given has
 	// the oldest time of each series that has been given and whose range overlaps a catalog that is still to come.
 	given keySet
+	// No later life need cover a listing that ends from this time on, so given takes every series to reach back to it.
+	looseFrom int64
 }
 
 type catalog struct {
@@ -172,6 +174,7 @@ func (sel *Selection) begin() error {
 	}
 	files, mint, err := sh.selectMemory(sel.ms, sel.mint, maxt, func(mint int64) {
 		sel.mint, sel.since, sel.listedUntil = mint, sh.departures, noSamples
+		sel.looseFrom = max(sh.deletions.looseFrom(mint), noSamples+1)
 		for _, f := range sh.files {
 			if f.Retired.Overlaps(mint, sel.maxt) {
 				sel.listedUntil = max(sel.listedUntil, f.Retired.MaxT)
@@ -249,9 +252,7 @@ func (sel *Selection) appendLive(dst []Series, some []listed) []Series {
 			h.life = coarsen(segment.Range{MinT: s.oldest, MaxT: max(s.newest, lastCoarse)})
 			h.place = uint64(s.key.Scrape())<<47 | uint64(uint32(s.oldest))<<15 | uint64(uint16(s.key.Hi)>>1) // as compare has it
 		}
-		if s.oldest <= sel.listedUntil {
-			sel.given.add(s.key, s.oldest)
-		}
+		sel.noteGiven(s.key, s.oldest, sel.listedUntil)
 	}
 	return dst
 }
@@ -270,8 +271,13 @@ func (sel *Selection) add(s Series, life segment.Range, listedUntil int64) {
 	if sel.oneRead {
 		s.life, s.place = coarsen(life), 1<<63|sel.pages
 	}
-	if sel.ready = append(sel.ready, s); life.MinT <= listedUntil {
-		sel.given.add(s.key, life.MinT)
+	sel.ready = append(sel.ready, s)
+	sel.noteGiven(s.key, life.MinT, listedUntil)
+}
+
+func (sel *Selection) noteGiven(key segment.Key, oldest, listedUntil int64) {
+	if oldest = min(oldest, sel.looseFrom); oldest <= listedUntil {
+		sel.given.add(key, oldest)
 	}
 }
 

@@ -37,18 +37,18 @@ func (s *Segment) Touches(r *Removal) (touched bool, err error) {
 	return touched, err
 }
 
-// SpanWithout widens span to hold those of a series' samples that are not in the removal's range.
-func (s *Segment) SpanWithout(k Key, r *Removal, span *Range, scratch *block.Samples) error {
+// SpanWithout widens span to hold those of a series' samples that are within a range, and not in the removal's.
+func (s *Segment) SpanWithout(k Key, r *Removal, within Range, span *Range, scratch *block.Samples) error {
 	all := NoTimes()
 	switch err := s.Span(k, &all); {
-	case err != nil || all.MinT > all.MaxT || r.holds(all.MinT) && r.holds(all.MaxT):
+	case err != nil || !all.Overlaps(within.MinT, within.MaxT) || r.holds(all.MinT) && r.holds(all.MaxT):
 		return err
-	case !r.holds(all.MinT) && !r.holds(all.MaxT):
+	case !r.holds(all.MinT) && !r.holds(all.MaxT) && within.MinT <= all.MinT && all.MaxT <= within.MaxT:
 		span.widen(all.MinT, all.MaxT)
 		return nil
 	}
 	scratch.Reduce = block.Ignore
-	err := s.loadWithout(k, r, math.MinInt64, math.MaxInt64, scratch)
+	err := s.loadWithout(k, r, within.MinT, within.MaxT, scratch)
 	if n := len(scratch.T); n > 0 {
 		span.widen(scratch.T[0], scratch.T[n-1])
 	}
@@ -66,9 +66,9 @@ func (s *Segment) loadWithout(k Key, r *Removal, mint, maxt int64, dst *block.Sa
 	return err
 }
 
-// Without writes a segment that is s without a removal. left gives the range of the samples that a series keeps, in all
-// of the shard's files.
-func (s *Segment) Without(ctx context.Context, out io.Writer, r *Removal, left func(Key) (Range, error)) (err error) {
+// Without writes a segment that is s without a removal. left gives the range of the samples that a series keeps within
+// a listing, in all of the shard's files. So each listing ends at a sample, which the series' later lives cover.
+func (s *Segment) Without(ctx context.Context, out io.Writer, r *Removal, left func(Entry) (Range, error)) (err error) {
 	defer s.guard(debug.SetPanicOnFault(true), &err)
 	if err := s.records.verify(0, s.records.len()); err != nil {
 		return err
@@ -89,12 +89,7 @@ func (s *Segment) Without(ctx context.Context, out io.Writer, r *Removal, left f
 	var retired []Entry
 	failed := s.Select(nil, math.MinInt64, math.MaxInt64, func(e Entry) {
 		if err == nil && e.Overlaps(r.MinT, r.MaxT) && r.Has(e.Key) {
-			var kept Range
-			kept, err = left(e.Key)
-			e.MinT, e.MaxT = max(e.MinT, kept.MinT), min(e.MaxT, kept.MaxT)
-			if r.holds(e.MinT) && r.holds(e.MaxT) { // what is kept is of later lives
-				return
-			}
+			e.Range, err = left(e)
 		}
 		if e.MinT <= e.MaxT {
 			retired = append(retired, e)
