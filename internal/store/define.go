@@ -31,6 +31,7 @@ func (sh *Shard) define(b *batch.Batch, res *batch.Result) {
 	for i, lset := range b.Defines {
 		keys[i] = segment.KeyOf(lset)
 	}
+	res.Unlisted = b.Stamped && sh.listing == batch.Unlisted
 	earlier := sh.recall(keys, b.Defines)
 	for i, lset := range b.Defines {
 		slot, live := sh.live.find(keys[i])

@@ -5,6 +5,7 @@ import (
 
 	"harborline.example/tidemark/internal/cluster"
 	"harborline.example/tidemark/internal/cluster/placement"
+	"harborline.example/tidemark/internal/write/batch"
 )
 
 // maxNews pods take 1 MiB. At full load they are about an hour's.
@@ -33,6 +34,13 @@ func (n *news) add(before, index uint64, pods []placement.Pod) {
 	if old := len(n.items) - maxNews/2; len(n.items) > maxNews {
 		n.after, n.items = n.items[old-1].index, slices.Clone(n.items[old:])
 	}
+}
+
+// Listing says whether the shard's pods may be listed for hints.
+func (sh *Shard) Listing() batch.Listing {
+	sh.mu.RLock()
+	defer sh.mu.RUnlock()
+	return sh.listing
 }
 
 // News returns the pods that were logged after since, up to a position. ok is false if the shard cannot tell.

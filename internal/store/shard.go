@@ -13,6 +13,7 @@ import (
 	"harborline.example/tidemark/internal/store/change"
 	"harborline.example/tidemark/internal/store/head"
 	"harborline.example/tidemark/internal/store/segment"
+	"harborline.example/tidemark/internal/write/batch"
 )
 
 // Shard is one replica of one shard.
@@ -70,6 +71,7 @@ type state struct {
 	sweeps       uint64
 	culls        uint64 // the other entries that have retired series
 	fence        uint64 // the index of the last stamped deletion, even if it found nothing
+	listing      batch.Listing
 	births       uint64
 	retiredBirth uint64 // the latest birth among the series that have retired
 	retiredUntil int64  // the newest sample that a series had when it retired

@@ -43,7 +43,7 @@ func (st *state) snapshot(room []savedSeries) *snapshot {
 	return out
 }
 
-// A state begins with its version. One of 0.2.0 has no fence and no culls. One of 0.1.0 has no pool of labels either, and
+// A state begins with its version. One of 0.2.0 has no fence, culls or listing. One of 0.1.0 has no pool of labels either, and
 // begins with its position, which is never zero.
 const fencedState, pooledState = "\x00\x00\x04", "\x00\x00\x03"
 
@@ -51,7 +51,7 @@ const fencedState, pooledState = "\x00\x00\x04", "\x00\x00\x03"
 func (st *snapshot) append(dst []byte) []byte {
 	const usualSeries = 10 // bytes, without the labels
 	dst = append(slices.Grow(dst, len(st.live.pool.Text)+usualSeries*len(st.series)+st.slots), fencedState...)
-	dst = binary.AppendUvarint(binary.AppendUvarint(dst, st.fence), st.culls)
+	dst = append(binary.AppendUvarint(binary.AppendUvarint(dst, st.fence), st.culls), byte(st.listing))
 	dst = binary.AppendVarint(binary.AppendVarint(st.history.Append(dst), st.floor), st.retiredUntil)
 	for _, n := range []uint64{st.sweeps, st.births, st.retiredBirth} {
 		dst = binary.AppendUvarint(dst, n)
@@ -89,12 +89,15 @@ func decodeState(data []byte) (state, error) {
 		data, pooled = bytes.CutPrefix(data, []byte(pooledState))
 	}
 	r := wire.NewReader(data)
-	var fence, culls uint64
+	var (
+		fence, culls uint64
+		listing      batch.Listing
+	)
 	if fenced {
-		fence, culls = r.Uvarint(), r.Uvarint()
+		fence, culls, listing = r.Uvarint(), r.Uvarint(), batch.Listing(r.Byte())
 	}
 	st := state{
-		fence: fence, culls: culls,
+		fence: fence, culls: culls, listing: listing,
 		history: change.ReadHistory(r), floor: r.Varint(), retiredUntil: r.Varint(),
 		sweeps: r.Uvarint(), births: r.Uvarint(), retiredBirth: r.Uvarint(),
 		live:     liveSet{writes: change.RestoreWrites(change.ReadMarks(r))},

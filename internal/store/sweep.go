@@ -73,6 +73,7 @@ func (sh *Shard) awaitsSender(slot uint32) bool {
 // upkeep raises the floor, and retires the series that have ended or, in a sweep, are idle.
 func (sh *Shard) upkeep(u *batch.Upkeep) {
 	sh.floor, sh.nameless.index = max(sh.floor, u.Floor), nil
+	sh.listing = max(sh.listing, u.Listing)
 	sh.releaseHeld(u.Releases)
 	if u.Sweep == sh.sweeps+1 {
 		sh.sweep()

@@ -15,6 +15,8 @@ const (
 	PodLabel = "pod"
 	// NewsShard is the shard whose log tells of each Pod that has been given a series.
 	NewsShard = 0
+	// HintNodes is the size of cluster from which hints save more frames than the one that confirms them.
+	HintNodes = 12
 )
 
 // A Pod says where a series with a PodLabel lies, whatever its metric. The fields are hashes of labels' values, and 0 for none.

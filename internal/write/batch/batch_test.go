@@ -84,6 +84,7 @@ func TestUndefinedProvisionalRefIsMalformed(t *testing.T) {
 var exampleReply = Reply{
 	{Status: Committed, Result: Result{Refs: []Ref{MakeRef(1, 2)}, Rejects: []Reject{{3, true, Conflict}}}},
 	{Status: Committed, Result: Result{Fenced: true, Fence: 9}},
+	{Status: Committed, Result: Result{Unlisted: true}},
 	{Status: NotPrimary},
 	{Status: Refused, Cause: "disk full"},
 }
@@ -103,7 +104,7 @@ func FuzzDecode(f *testing.F) {
 		f.Add(seed)
 	}
 	f.Add(Stamp{1, 2, 3}.Append(nil, entry))
-	f.Add((&Upkeep{1, 2, []Ending{{3, 4}}, []Ending{{5, 6}}}).Append(nil))
+	f.Add((&Upkeep{1, 2, []Ending{{3, 4}}, []Ending{{5, 6}}, Listed}).Append(nil))
 	f.Fuzz(func(t *testing.T, data []byte) {
 		var relay, again Relay
 		if relay.Decode(data) == nil {

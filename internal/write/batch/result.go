@@ -75,6 +75,8 @@ type Result struct {
 	Limit   int64    // the primary's series limit, if it refused any series
 	// Takeovers counts the series whose writer changed to another replica of a pair.
 	Takeovers int
+	// Unlisted means that the series which the entry defines need no news.
+	Unlisted bool
 	// Fenced means that the entry changed nothing, because it did not name Fence, the index of the shard's last deletion.
 	Fenced bool
 	Fence  uint64
@@ -88,7 +90,7 @@ func (r *Result) Append(dst []byte) []byte {
 	if dst = wire.AppendBool(dst, r.Fenced); r.Fenced {
 		return binary.AppendUvarint(dst, r.Fence)
 	}
-	dst = binary.AppendUvarint(binary.AppendVarint(dst, r.Limit), uint64(r.Takeovers))
+	dst = binary.AppendUvarint(binary.AppendVarint(wire.AppendBool(dst, r.Unlisted), r.Limit), uint64(r.Takeovers))
 	dst = appendList(dst, r.Refs, func(dst []byte, ref Ref) []byte { return binary.AppendUvarint(dst, uint64(ref)) })
 	return appendList(dst, r.Rejects, func(dst []byte, x Reject) []byte {
 		return append(wire.AppendBool(binary.AppendUvarint(dst, uint64(x.Index)), x.Histogram), byte(x.Cause))
@@ -110,7 +112,7 @@ func (r *Result) read(in *wire.Reader) {
 		r.Fence = in.Uvarint()
 		return
 	}
-	r.Limit = in.Varint()
+	r.Unlisted, r.Limit = in.Bool(), in.Varint()
 	r.Takeovers = int(uint32(in.Uvarint()))
 	r.Refs = readList(in, func(in *wire.Reader) Ref { return Ref(in.Uvarint()) })
 	r.Rejects = readList(in, func(in *wire.Reader) Reject {

@@ -16,7 +16,21 @@ type Upkeep struct {
 	Ended []Ending
 	// Releases are series whose writer, a replica of a pair, is overdue. What a standby holds up to Newest is stored.
 	Releases []Ending
+	// Listing is a stage that the shard has reached from this entry on.
+	Listing Listing
 }
+
+// Listing says whether gateways may list a shard's pods, and so depend on news of its new series. It never goes back.
+type Listing uint8
+
+const (
+	// Unlisted is the stage of every shard in a cluster that has always been too small for hints.
+	Unlisted Listing = iota
+	// Announced means that new series need news.
+	Announced
+	// Listed means that the entry which said so has committed, so lists may be made.
+	Listed
+)
 
 // Ending names a series as far as a time. It has ended unless it has had a sample after that.
 type Ending struct {
@@ -27,11 +41,11 @@ type Ending struct {
 // Append appends the entry that holds only u.
 func (u *Upkeep) Append(dst []byte) []byte {
 	dst = binary.AppendUvarint(binary.AppendVarint(append(dst, version, kindUpkeep), u.Floor), u.Sweep)
-	return appendList(appendList(dst, u.Ended, appendEnding), u.Releases, appendEnding)
+	return append(appendList(appendList(dst, u.Ended, appendEnding), u.Releases, appendEnding), byte(u.Listing))
 }
 
 func readUpkeep(r *wire.Reader) *Upkeep {
-	return &Upkeep{r.Varint(), r.Uvarint(), readList(r, readEnding), readList(r, readEnding)}
+	return &Upkeep{r.Varint(), r.Uvarint(), readList(r, readEnding), readList(r, readEnding), Listing(r.Byte())}
 }
 
 func appendEnding(dst []byte, e Ending) []byte {

@@ -62,6 +62,7 @@ func (c *Cut) Restore(part Result, limit int64) Result {
 		return part
 	}
 	whole := Result{Refs: slices.Repeat([]Ref{NoRef}, c.wholeDefines), Rejects: c.rejects, Limit: limit, Takeovers: part.Takeovers}
+	whole.Unlisted = part.Unlisted
 	for i, ref := range part.Refs {
 		whole.Refs[c.defines[i]] = ref
 	}

@@ -28,7 +28,8 @@ type slot struct {
 	// These belong to the upkeep loop.
 	sweeper     sweeper
 	retryAt     time.Duration
-	cleanAt     time.Duration // when it last had a new checkpoint, or needed none
+	cleanAt     time.Duration    // when it last had a new checkpoint, or needed none
+	announcedBy cluster.Position // at which the shard was seen to be batch.Announced
 	seenDurable uint64
 }
 

@@ -1,6 +1,7 @@
 package host
 
 import (
+	"cmp"
 	"math"
 	"time"
 
@@ -97,13 +98,18 @@ func (h *Host) sweep() {
 		}
 	}
 	var entries batch.Frame
-	now, cluttered := h.now(), h.series.cluttered.Load()
+	now, cluttered, nodes := h.now(), h.series.cluttered.Load(), m.CountLive(cluster.Node)
 	for _, s := range h.led() {
 		if sh := s.held.Load(); sh != nil && s.sweeper.watching {
 			if m.Floor > sh.Floor() && h.cramped(s.id) {
 				s.sweeper.hurry(now, every)
 			}
-			if u := s.sweeper.due(sh, m.Floor, cluttered, now, every, s.phase()); u != nil {
+			u := s.sweeper.due(sh, m.Floor, cluttered, now, every, s.phase())
+			if stage := h.nextListing(s, sh, nodes); stage != batch.Unlisted {
+				u = cmp.Or(u, &batch.Upkeep{Floor: math.MinInt64})
+				u.Listing = stage
+			}
+			if u != nil {
 				entries = append(entries, batch.Entry{Shard: s.id, Data: u.Append(nil)})
 			}
 		}

@@ -31,7 +31,7 @@ func (r *Request) announce() error {
 	var pods []placement.Pod
 	var last [2]placement.Pod
 	for _, d := range r.defines {
-		if r.series[d.series].ref == batch.NoRef {
+		if s := &r.series[d.series]; s.ref == batch.NoRef || s.unlisted {
 			continue
 		}
 		for i, p := range placement.NewsOf(d.lset) {

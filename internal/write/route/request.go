@@ -119,8 +119,9 @@ type Request struct {
 type series struct {
 	key Key
 	place
-	token uint32
-	bad   bool // its labels are invalid
+	token    uint32
+	bad      bool // its labels are invalid
+	unlisted bool // its shard needs no news of it
 }
 
 // floatSample has a copy of its series' place from Request.locate on, so that a round need not visit the series.

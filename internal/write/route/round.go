@@ -178,7 +178,8 @@ func (r *round) commit(id cluster.ShardID, res *batch.Result) error {
 	}
 	for i, from := range p.defines {
 		if req := r.parts[from.part].Request; req != nil {
-			req.series[from.index].ref = res.Refs[i]
+			s := &req.series[from.index]
+			s.ref, s.unlisted = res.Refs[i], res.Unlisted
 		}
 	}
 	for _, x := range res.Rejects {

@@ -18,8 +18,6 @@ import (
 )
 
 const (
-	// hintNodes is the size of cluster from which hints save more frames than the one that confirms them.
-	hintNodes = 12
 	// A selector with fewShards is not worth a hint, and one with more than maxPods gains nothing from it.
 	fewShards = 6
 	maxPods   = 8
@@ -38,7 +36,7 @@ type hints struct {
 
 // guess returns the shards that are likely to be enough for a read, or nil. It has the metric listed if that would help later ones.
 func (g *Gatherer) guess(m *cluster.Map, rd *Read, shards int) *hint.Guess {
-	if shards <= fewShards || rd.Leaf.Metric() == "" || g.currentRoutes().nodes < hintNodes || int64(g.now()) < g.hints.awayUntil.Load() {
+	if shards <= fewShards || rd.Leaf.Metric() == "" || g.currentRoutes().nodes < placement.HintNodes || int64(g.now()) < g.hints.awayUntil.Load() {
 		return nil
 	}
 	s := hint.Selector{Layout: m.Layout, Metric: rd.Leaf.Metric(), Names: placement.PodsIn(rd.Leaf.Matchers), From: rd.Cover.Start}

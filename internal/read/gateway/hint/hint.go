@@ -10,6 +10,9 @@
 //     that sample, and is in the list; or it had retired, and was defined again for that sample;
 //   - otherwise its news comes later, and had committed before the sample was acknowledged.
 //
+// A shard needs no news until its log says so, and gives no list until that has committed (batch.Listing). A series that was
+// defined without news was therefore defined before the list was asked for.
+//
 // So a Guess names every shard that a query needs, if it Holds after news that was asked for once the query had arrived.
 // The same goes for the outlines of instances (see placement.AddressIn), which count as pods here.
 // No clock has a part in that. An Index is safe for concurrent use.

@@ -10,6 +10,7 @@ import (
 	"harborline.example/tidemark/internal/fault"
 	"harborline.example/tidemark/internal/read/shared/shardapi"
 	"harborline.example/tidemark/internal/store"
+	"harborline.example/tidemark/internal/write/batch"
 )
 
 // news answers shardapi.NewsMethod. It is too little work to take a turn.
@@ -30,6 +31,9 @@ func (s *Service) news(_ context.Context, b []byte) ([]byte, error) {
 func (q *query) listPods(req *shardapi.LookupRequest) ([]shardapi.Sighting, []shardapi.Attest, error) {
 	return collect(q, asksOf(req.Shards), func() *job { return &job{} },
 		func(_ context.Context, dst []shardapi.Sighting, src *source, _ []store.Series) ([]shardapi.Sighting, error) {
+			if src.Listing() != batch.Listed {
+				return nil, fault.Refused("shard %d may have new series of which no news is sent", src.attest.ID)
+			}
 			had := len(dst)
 			for label, hash := range map[string]func(string) uint64{placement.PodLabel: placement.NameOf, model.InstanceLabel: placement.OutlineOf} {
 				l := store.ListValues(label).WithAllLive()

@@ -1,0 +1,29 @@
+package serve
+
+import (
+	"math"
+	"testing"
+
+	"github.com/prometheus/prometheus/model/labels"
+	"github.com/stretchr/testify/require"
+
+	"harborline.example/tidemark/internal/read/shared/shardapi"
+	"harborline.example/tidemark/internal/write/batch"
+)
+
+func TestNoPodsAreListedUntilNewOnesAreSureToBeInTheNews(t *testing.T) {
+	n := newNode(t, 6, Config{})
+	for _, stage := range []batch.Listing{batch.Unlisted, batch.Announced, batch.Listed} {
+		for _, sh := range n.shards {
+			sh.Entry((&batch.Upkeep{Floor: math.MinInt64, Listing: stage}).Append(nil))
+		}
+		req := shardapi.LookupRequest{Kind: shardapi.LookupPods, Matchers: [][]*labels.Matcher{matching("pod", ".+")}, End: hour, Shards: allShards()}
+		resp, err := n.Lookup(t.Context(), &req)
+		if stage != batch.Listed {
+			require.ErrorContains(t, err, "no news")
+			continue
+		}
+		require.NoError(t, err)
+		require.NotEmpty(t, resp.Pods)
+	}
+}

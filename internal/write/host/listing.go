@@ -1,0 +1,30 @@
+package host
+
+import (
+	"harborline.example/tidemark/internal/cluster"
+	"harborline.example/tidemark/internal/cluster/placement"
+	"harborline.example/tidemark/internal/store"
+	"harborline.example/tidemark/internal/write/batch"
+	"harborline.example/tidemark/internal/write/replica"
+)
+
+// nextListing returns the stage that a led shard should move on to now, or batch.Unlisted for none.
+func (h *Host) nextListing(s *slot, sh *store.Shard, nodes int) batch.Listing {
+	switch stage := sh.Listing(); {
+	case stage == batch.Listed || nodes < placement.HintNodes:
+		return batch.Unlisted
+	case stage == batch.Unlisted:
+		return batch.Announced
+	}
+	var done, possible bool
+	if s.announcedBy != (cluster.Position{}) {
+		h.step(func(n *replica.Node) { done, possible = n.Committed(s.id, s.announcedBy) })
+	}
+	if done {
+		return batch.Listed
+	}
+	if !possible {
+		s.announcedBy = sh.Position()
+	}
+	return batch.Unlisted
+}

@@ -1,0 +1,58 @@
+package host
+
+import (
+	"fmt"
+	"slices"
+	"testing"
+
+	"github.com/prometheus/prometheus/model/labels"
+	"github.com/stretchr/testify/require"
+
+	"harborline.example/tidemark/internal/cluster"
+	"harborline.example/tidemark/internal/cluster/placement"
+	"harborline.example/tidemark/internal/write/batch"
+)
+
+// podBody is the one series m{job="j", pod="..."}.
+type podBody struct{ jobBody }
+
+func (b podBody) Labels(dst []labels.Label, token uint32) ([]labels.Label, error) {
+	dst, err := jobBody("j").Labels(dst, token)
+	return append(dst, labels.Label{Name: "pod", Value: string(b.jobBody)}), err
+}
+
+func TestNewSeriesNeedShardZeroOnlyOnceHintsMayBeUsed(t *testing.T) {
+	t.Parallel()
+	r := newGatewayRig(t, 3)
+	g := r.gateway(minSweepEvery * 10)
+	news := func(pod string) []placement.Pod {
+		sh := r.host(0).Held(placement.NewsShard)
+		since := sh.Position()
+		req, err := g.Begin(t.Context(), 1000)
+		require.NoError(t, err)
+		defer req.Release()
+		req.Series(g.Hasher().Sum([]byte(pod)), 0)
+		req.Float(1, 1)
+		require.NoError(t, req.Resolve(podBody{jobBody(pod)}))
+		_, err = req.Commit()
+		require.NoError(t, err)
+		pods, _, _ := sh.News(since)
+		return pods
+	}
+	require.Empty(t, news("a"))
+
+	members := r.control.Map().Members
+	r.control.edit(func(m *cluster.Map) {
+		for i := range placement.HintNodes {
+			id := cluster.ID(fmt.Sprint("more", i))
+			m.Members[id] = cluster.Member{ID: id, Role: cluster.Node, State: cluster.Up}
+		}
+	})
+	r.eventually("every shard may be listed", func() bool {
+		return !slices.ContainsFunc(r.shards(), func(id cluster.ShardID) bool { return r.host(1).Held(id).Listing() != batch.Listed })
+	})
+	require.Len(t, news("b"), 1)
+
+	r.control.edit(func(m *cluster.Map) { m.Members = members })
+	require.Len(t, news("c"), 1, "a gateway may still have a list")
+}

@@ -1,0 +1,17 @@
+# While shard 0 was out, no shard took a new series with an instance
+
+**Found by** the model that tested suspects from the journal.
+
+**How it showed.** With two of shard 0's nodes down in a cluster of nine, every write of a series that was new to its gateway got 503, though its own shard was well.
+
+**Cause.** Each such write waited for its news to commit on shard 0, even in a cluster too small to use hints.
+
+**Fix, for clusters that have never had 12 nodes.** A shard's reply says whether its new series need news. That begins with an entry which the primary logs once its map has 12 nodes, and never ends. The shard gives no list of pods until a second entry, logged when the first has committed. So no gateway's or primary's outdated map can hide a series from a hint.
+
+**Still open** on larger clusters. A query that skips shards must ask something that every acknowledged write has reached, and a gateway that cannot reach shard 0 does not know that no query can. That takes news on a quorum of shards, or a lease from the controllers. Neither was built.
+
+**Test.** `TestNewSeriesNeedShardZeroOnlyOnceHintsMayBeUsed` in internal/write/host, and `TestNoPodsAreListedUntilNewOnesAreSureToBeInTheNews` in internal/read/node/serve. `TestALargeClusterTakesANewTargetWhileShardZeroIsOut` in internal/write/route shows what is open.
+
+**Attempts and guesses.** Letting each gateway decide by its own map was put aside: one that has not heard of the twelfth node would send no news while another uses hints.
+
+**Cost.** Hints begin a few seconds after a cluster reaches 12 nodes.
