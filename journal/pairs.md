@@ -137,3 +137,7 @@ The model excuses what no rule could know, and these are true limits:
 - After a deletion and a retirement, nothing tells the interval until two samples have come in order.
 - A counter is known by eight rises since its last reset. Before that, a change of replica may show a false fall if scrapes overlap.
 - Three or more replicas that fill one hole in any order are kept half an interval apart, not a whole one.
+
+Four of the first 8,000 worlds still fail, and `TestRareWorldsKeepTheInvariants` has them. Three lose a sample near a backlog. In the one that was traced, a shuffled backlog's newest
+samples were by chance evenly spaced at twice the interval. Never believing a longer interval from a backlog would mend that, but would double all of a backlog that spans a raised one.
+In the fourth, uneven scrapes every 2 s let one `up` of 0 through.
