@@ -10,7 +10,7 @@
 
 The search for other state that does not follow from the log found metadata: each replica dropped descriptions by its own memory and number of shards. The primary's share is in the entry's stamp.
 
-**Test.** `TestADeletionRemovesWhatWasWrittenWhileItPrepared` and `TestReplicasKeepTheSameMetadataWhateverTheirMemory`, in internal/store.
+**Test.** `TestADeletionRemovesWhatWasWrittenWhileItPrepared` and `TestReplicasKeepTheSameMetadataWhateverTheirMemory`, in internal/store. `TestReplicasAgreeAfterDeletionsBesideNewSeriesAndCrashes` in internal/write/host compares the replicas under faults.
 
 **Attempts and guesses.** Listing the keys after the checkpoint would not do alone, since a background checkpoint can add a file after that.
 
