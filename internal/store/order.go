@@ -86,6 +86,7 @@ func (sh *Shard) writeRuns(x *scratch, res *batch.Result) {
 		done = run
 	}
 	sh.writePaired(b, &x.stored, res)
+	sh.noteLoads(b, res)
 	for i, reject := range res.Rejects {
 		if origin, moved := origins[reject.Histogram][reject.Index]; moved {
 			res.Rejects[i].Index = origin

@@ -34,7 +34,7 @@ func (sh *Shard) Ended(now time.Time, before []batch.Ending) (confirmed, found [
 		sh.mu.RLock()
 		for end := min(slot+run, uint32(len(sh.live.places))); slot < end; slot++ {
 			s := sh.live.inSlot(slot)
-			if s == nil || !s.over(now) || sh.awaitsSender(slot) {
+			if s == nil || !s.over(now, sh.loaded[slot] == s.newest) || sh.awaitsSender(slot) {
 				continue
 			}
 			e := batch.Ending{Ref: batch.MakeRef(slot, s.gen), Newest: s.newest}
@@ -53,13 +53,38 @@ func (sh *Shard) Ended(now time.Time, before []batch.Ending) (confirmed, found [
 
 // over reports whether a series needs no place kept for it. Silence alone does not show that, since its sender may be
 // away, and at the series limit would find it refused as new.
-func (s *series) over(now time.Time) bool {
+func (s *series) over(now time.Time, loaded bool) bool {
 	silentFor := func(d time.Duration) bool { return s.newest < now.Add(-d).UnixMilli() }
 	if t, v, ok := s.buffer.Last(); ok && t == s.newest && value.IsStaleNaN(v) && s.gap > 0 {
 		// A target that has failed one scrape is back at the next.
 		return silentFor(max(markedSilence, min(missedSamples*time.Duration(s.gap)*time.Millisecond, batch.HistoryAge)))
 	}
-	return silentFor(batch.HistoryAge) || s.oldest == s.newest && silentFor(maxSilence)
+	return silentFor(batch.HistoryAge) || (loaded || s.oldest == s.newest) && silentFor(maxSilence)
+}
+
+// noteLoads marks the series whose newest sample a run of batch.History has.
+func (sh *Shard) noteLoads(b *batch.Batch, res *batch.Result) {
+	note := func(ref batch.Ref, t int64) {
+		ref = resolve(ref, res)
+		if s := sh.live.byRef(ref); s != nil && s.newest == t {
+			if sh.loaded == nil {
+				sh.loaded = map[uint32]int64{}
+			}
+			sh.loaded[ref.Slot()] = t
+		}
+	}
+	var done batch.Run
+	for _, run := range b.Runs {
+		if run.Replica == batch.History {
+			for _, f := range b.Floats[done.Floats:run.Floats] {
+				note(f.Ref, f.T)
+			}
+			for _, h := range b.Histograms[done.Histograms:run.Histograms] {
+				note(h.Ref, h.T)
+			}
+		}
+		done = run
+	}
 }
 
 // awaitsSender reports whether retiring a series would take it from its owner, or store samples that are held for its writer.
@@ -117,6 +142,9 @@ func (sh *Shard) retireAll(slots []uint32) {
 		}
 		if gone[slot] = sh.live.remove(slot); int(slot) < len(sh.pairs) {
 			sh.pairs[slot] = nil
+		}
+		if delete(sh.loaded, slot); len(sh.loaded) == 0 {
+			sh.loaded = nil
 		}
 		sh.retire(gone[slot])
 		erased = erased || gone[slot].newest == noSamples

@@ -11,5 +11,6 @@
 **Test.** `TestOnlySeriesThatAreOverRetireEarly` in internal/store, and `TestSeriesRetireOnTimeWhoeverLeads` in internal/write/host.
 
 **Attempts and guesses.** `Vitals.Ended` was the hint, but it holds for a sender that is away for three intervals, whose known series would still be refused. It also rests on state that no checkpoint has, so replicas could not apply it alike.
+The first rule knew history only by its age of three hours, so a restore would have waited 15 minutes for room in its last hours. A shard also marks the series whose newest sample a load gave it.
 
 **Cost.** Series that stop without a stale marker, and all OTLP series, take memory for 10 to 15 minutes even when a node is full of them. Heavy churn of that kind reaches the ceiling of twice the limit sooner.
