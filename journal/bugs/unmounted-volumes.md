@@ -31,5 +31,6 @@ Excusing empty volumes was the wrong repair, as it let the fault take two disks 
 
 Longer runs of the older tests found two more. A primary that had been left behind could adopt entries of a later epoch and then open its own after them. A copy used to hide that, but the third rule took it for a fork
 (`TestAPrimaryAdoptsNoEntryOfALaterEpoch`). And merging two maps could lower the number of copies, so that a growing cluster acknowledged a write on one disk (`TestTheNumberOfCopiesOutlivesALostLog`).
+After that fix a merged shard could want fewer replicas than there are copies (seed 12,408). The assigner adds one, so the simulated controller does too.
 
 **Cost.** A new cluster takes one more round of views before its first write.

@@ -118,8 +118,20 @@ func (w *world) hear(id cluster.ID, theirs *cluster.Map) {
 			tag := m.Tag
 			*m = *cluster.Merge(ours, theirs)
 			m.Version, m.Tag = m.Version+1, tag
+			w.topUp(m)
 		})
 		w.publish(w.claim)
+	}
+}
+
+// topUp does what the assigner would for a shard that comes from a map with fewer copies.
+func (w *world) topUp(m *cluster.Map) {
+	for i := range m.Shards {
+		for _, n := range w.nodes {
+			if s := &m.Shards[i]; len(s.Replicas) < min(2, m.Copies) && !slices.Contains(s.Replicas, n.id) {
+				s.Replicas = append(slices.Clone(s.Replicas), n.id)
+			}
+		}
 	}
 }
 
