@@ -11,5 +11,6 @@
 **Test.** `TestAMetricThatKeepsGrowingNeverPassesForSteady` and `TestAMetricThatHasStoppedGrowingBecomesSteady`, in internal/write/quota.
 
 **Attempts and guesses.** The times of samples alone were not enough, since a backlog makes new series look old.
+The fix made `TestANoisySenderAtTheSeriesLimitHarmsNoOneElse` fail in one run of three. A rollout that ended its old series first made the node comfortable, which wiped out that metric's earlier size, and only the mistaken rule had let its new series in. A metric keeps its earlier size until its ended series retire: `TestAMetricThatWasNeverSteadyMayReplaceItsEndedSeries`.
 
 **Cost.** A metric that has grown waits up to five minutes before it may double at its new size. The ledger takes 80 more bytes for each metric of each job.

@@ -54,10 +54,12 @@ func (l *Ledger) Update(c *Census) {
 	l.learnSteady(c)
 	for m := range measures {
 		if l.before[m] == nil || l.comfortable(m) {
-			l.before[m] = make(map[group]int64, len(c.groups))
+			before := make(map[group]int64, len(c.groups))
 			for g, t := range c.groups {
-				l.before[m][g] = t.size[m]
+				// The room may have come from the group's own ended series, which it is about to replace.
+				before[g] = max(t.size[m], min(l.before[m][g], t.size[resident]))
 			}
+			l.before[m] = before
 		}
 		l.excess[m], l.overlap[m] = map[group]int64{}, 0
 		for g, t := range c.groups {

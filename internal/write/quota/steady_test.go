@@ -88,3 +88,15 @@ func TestANodeThatGetsFullShardsLetsASteadyMetricRollOut(t *testing.T) {
 	require.LessOrEqual(t, len(n.live), before+limit/16)
 	require.Zero(t, n.scrape(web, 0, limit/2))
 }
+
+func TestAMetricThatWasNeverSteadyMayReplaceItsEndedSeries(t *testing.T) {
+	n, api, noisy := newNode(), of("api", "x"), of("noisy", "y")
+	n.scrape(api, 0, limit/4)
+	n.scrape(noisy, 0, limit*11/16)
+	require.Positive(t, n.scrape(noisy, 0, limit))
+	require.Zero(t, n.scrape(of("newcomer", "z"), 0, limit/16))
+	n.end(api, 0, limit/4)
+	for from := limit; from < limit+limit/4; from += 20 {
+		require.Zero(t, n.scrape(api, from, from+20))
+	}
+}
