@@ -108,7 +108,7 @@ func (n *Node) reviewLead(s *shard) {
 	for _, l := range s.links {
 		// A learner is awaited once it has been sent everything, so that the commit index cannot run away from it.
 		fed := l.feed.heard && (l.awaited || l.feed.sent == s.log.last.Index)
-		l.awaited = l.proposed || fed && !l.member && l.wanted && n.alive(l.peer) && !l.peer.unfit && n.worthAwaiting(l)
+		l.awaited = l.proposed || fed && !l.member && l.wanted && n.alive(l.peer) && !l.peer.unfit && n.worthAwaiting(l) && n.mayGrow(s)
 	}
 	n.advanceCommit(s)
 }

@@ -182,6 +182,24 @@ func (n *Node) othersAware(s *shard, ids cluster.IDs) bool {
 	return s.opened() || !slices.ContainsFunc(s.links, func(l *link) bool { return l.member && !ids.Has(l.peer.id) && !l.current() && !n.writtenOff(l) })
 }
 
+// mayGrow reports whether a view that we lead may take joiners. If no one else knows of it, we could forget it in a restart, and two
+// others could confirm us in their epoch, which would then commit without the joiners.
+func (n *Node) mayGrow(s *shard) bool {
+	if s.opened() {
+		return true
+	}
+	unaware := 0
+	for _, l := range s.links {
+		if l.member && l.current() {
+			return true
+		}
+		if (l.member || s.view.Dropped.Has(l.peer.id)) && !l.current() && !n.writtenOff(l) {
+			unaware++
+		}
+	}
+	return unaware < 2
+}
+
 // burdens returns members that the view would be better without, as many as may go at once.
 func (n *Node) burdens(s *shard) (ids cluster.IDs) {
 	for _, first := range [...]func(*link) bool{

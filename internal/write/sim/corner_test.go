@@ -277,3 +277,29 @@ func TestAPrimaryAdoptsNoEntryOfALaterEpoch(t *testing.T) {
 func TestTheNumberOfCopiesOutlivesALostLog(t *testing.T) {
 	require.NoError(t, simulateWith((*world).logFaults, 13511, bugs{}, nil).err)
 }
+
+// c takes over unheard, and forgets that. a and b then confirm it in their epoch, and commit what a joiner of c's would lack.
+func TestNoOneJoinsAViewThatOnlyItsPrimaryKnows(t *testing.T) {
+	play(t, func(s scene) {
+		s.noGossip = true
+		old := s.c.disk.snapshot()
+		old.mapVersion = s.current().Tag
+		s.cut(s.a.index, s.c.index, s.d.index, s.controller())
+		s.cut(s.b.index, s.c.index, s.d.index, s.controller())
+		s.want("c", "b", "a", "d")
+		s.run(10 * time.Second)
+		s.must(s.view(0).Primary == "c", "c has taken over")
+
+		clear(s.blocked)
+		s.isolate(s.d)
+		for _, n := range s.nodes {
+			s.cut(n.index, s.controller())
+		}
+		s.wounded = s.c
+		s.restartOn(s.c, old)
+		s.run(5 * time.Second)
+		c := s.submit(s.a, 0)
+		s.await("a commits in the old epoch", func() bool { return c.status == batch.Committed })
+		s.must(!s.view(0).Has("d"), "no view trusts d, which lacks that write")
+	})
+}
