@@ -27,7 +27,7 @@ A long run of the simulation then found a fault of the third rule (seeds 571 and
 The view names the last such epoch, and `TestALogWithNothingButOpeningsIsNotWorthKeeping` plays it.
 
 Three seeds of 100,000 then failed by the fault's own mistake: it expected a shard to recover from a returning volume that had itself been emptied. The shard was right to wait.
-Excusing empty volumes was the wrong repair, as it let the fault take two disks back at once. The fault does not begin within 10 s of a loss of data.
+Excusing empty volumes was the wrong repair, as it let the fault take two disks back at once. The fault does not begin within 10 s of a loss of data, nor while a member lacks any (seed 72,564).
 
 Longer runs of the older tests found two more. A primary that had been left behind could adopt entries of a later epoch and then open its own after them. A copy used to hide that, but the third rule took it for a fork
 (`TestAPrimaryAdoptsNoEntryOfALaterEpoch`). And merging two maps could lower the number of copies, so that a growing cluster acknowledged a write on one disk (`TestTheNumberOfCopiesOutlivesALostLog`).

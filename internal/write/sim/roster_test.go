@@ -120,8 +120,12 @@ func (w *world) recordCommits(n *node) {
 
 // unmount starts every node on an empty folder, and then gives them their disks back, one at a time.
 func (w *world) unmount(*node) {
-	// A late proposal may yet add a node that has just lost its data, and then not every volume would be whole.
-	if w.wounded != nil || w.woundedAt > 0 && w.now-w.woundedAt < longestFault || w.current().Copies < 2 {
+	// Every volume must be whole. A late proposal may have added a node that had lost its data, or may yet.
+	short := func(id cluster.ShardID) bool {
+		acked := w.ledgers[id].acked
+		return acked != nil && slices.ContainsFunc(w.view(id).InSync, func(m cluster.ID) bool { return !w.node(m).disk.has(id, acked) })
+	}
+	if w.wounded != nil || slices.ContainsFunc(w.shards(), short) || w.woundedAt > 0 && w.now-w.woundedAt < longestFault || w.current().Copies < 2 {
 		return
 	}
 	w.note("all empty")
