@@ -100,6 +100,7 @@ func TestCommands(t *testing.T) {
 	says(c, words("query", expr, "--exact"), `path exact`)
 	says(c, words("explain", expr, "--range", "10m"), `Path summary`, `summary +1: count by \(job\) \(cli\)`, `covers`)
 	rig.Until(t, "the plan shows its use", func() bool { return c.Summary(1).Hits > 0 && c.Summary(1).Bytes > 0 })
+	rig.Until(t, "every node has reported its coverage", func() bool { return strings.Contains(says(c, words("plan")), "serving 100%") })
 	says(c, words("plan"), `1 +pinned +1 +serving 100%`, `Budget: `, `an operator's pin`)
 	for _, args := range [][]string{{"status"}, {"plan"}, {"explain", expr}, {"query", expr}, {"plan", "unpin", expr}} {
 		require.True(t, json.Valid([]byte(says(c, append(args, "--json")))), args)

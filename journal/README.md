@@ -16,5 +16,7 @@ kept up to date. [docs/](../docs/architecture.md) describes the product as it is
 | speed | [the figures of 0.1.0](figures-0.1.0.md), [the workload](workload.md), [the baseline](baseline.md), [comparing with peers](peers.md), [what each layer earns](layers.md), [going wide](survey.md), [refreshes](refresh.md), [wide panels](wide-panels.md), [giant panels](giant-panels.md), [gzip](gzip.md), [the highest query rate](query-rate.md), [memory](memory.md), [a node's footprint](footprint.md) | [the roofline of a query](roofline.md), [every run on separate machines](roofline-runs.md), [one machine](one-machine.md), [the collector and the compiler's profile](collector.md) |
 | the code | [a review of the design](design-review.md) | |
 
+[bugs/](bugs) has one entry for each bug that testers found in 0.2.0 or later.
+
 Older entries use names that the code has dropped. An *outlook* was the part of a series' window that was kept ready for instant queries. A *convoy* was a group of summaries
 that backfilled together, and a *wager* what a split assumes of the data. The *brake* and the *gates* came before the scheduler.
