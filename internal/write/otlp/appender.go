@@ -69,7 +69,6 @@ func (a *appender) Append(_ storage.SeriesRef, lset labels.Labels, point, t int6
 	if n := len(a.times); (n == 0 || a.times[n-1] != t) && !a.rejected[it.point] {
 		a.times = append(a.times, t)
 	}
-	a.req.Exemplars(len(opts.Exemplars))
 	return 0, nil
 }
 

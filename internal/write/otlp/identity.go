@@ -8,6 +8,7 @@ import (
 	"math/bits"
 	"net"
 	"slices"
+	"strings"
 
 	"github.com/cespare/xxhash/v2"
 	"github.com/prometheus/common/model"
@@ -58,8 +59,11 @@ func identify(resource pcommon.Map) (job, instance string) {
 // isLoopback reports whether id is an address that every machine has. A collector that scrapes its own machine sends one.
 func isLoopback(id string) bool {
 	host, _, err := net.SplitHostPort(id)
+	if err != nil { // it has no port
+		host = strings.Trim(id, "[]")
+	}
 	ip := net.ParseIP(host)
-	return err == nil && (host == "localhost" || ip.IsLoopback() || ip.IsUnspecified())
+	return strings.EqualFold(host, "localhost") || ip.IsLoopback() || ip.IsUnspecified()
 }
 
 // digest depends on every attribute, and not on their order.

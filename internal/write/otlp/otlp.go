@@ -65,6 +65,7 @@ func Write(ctx context.Context, w *route.Writer, f Format, src io.Reader) (Parti
 		return Partial{}, err
 	}
 	defer req.Release()
+	req.From(route.Origin{KeepLabel: true}) // only remote write has pairs
 	export, err := decode(req, f, src)
 	if err != nil {
 		return Partial{}, err
