@@ -7,7 +7,6 @@ import (
 	"testing"
 
 	"github.com/stretchr/testify/require"
-	"golang.org/x/sys/unix"
 
 	"harborline.example/tidemark/e2e/rig"
 	"harborline.example/tidemark/internal/bench/fleet"
@@ -18,21 +17,6 @@ import (
 func memberOf(c *rig.Cluster, p *fleet.Process) controlapi.MemberStatus {
 	members := c.Status().Members
 	return members[slices.IndexFunc(members, func(mb controlapi.MemberStatus) bool { return string(mb.ID) == p.ID })]
-}
-
-// fillDisks makes every write to a file fail in some processes, and returns the function that ends that.
-func fillDisks(c *rig.Cluster, ps ...*fleet.Process) (free func()) {
-	var pids []int
-	for _, p := range ps {
-		pids = append(pids, memberOf(c, p).PID)
-	}
-	limit := func(bytes uint64) {
-		for _, pid := range pids {
-			require.NoError(c.T, unix.Prlimit(pid, unix.RLIMIT_FSIZE, &unix.Rlimit{Cur: bytes, Max: unix.RLIM_INFINITY}, nil))
-		}
-	}
-	limit(0)
-	return func() { limit(unix.RLIM_INFINITY) }
 }
 
 func awaitTrouble(t *testing.T, c *rig.Cluster, text string) {
@@ -47,7 +31,7 @@ func TestAControllerWithAFullDiskStepsAsideAndComesBack(t *testing.T) {
 	rig.Parallel(t)
 	c := rig.Start(t, rig.Options{Controllers: 3})
 	first := c.Member(string(c.Status().Leader))
-	free := fillDisks(c, first)
+	free := c.FillDisks(first)
 	rig.Until(t, "another leads", func() bool { leader := string(c.Status().Leader); return leader != "" && leader != first.ID })
 	awaitTrouble(t, c, first.ID+": it cannot write its data folder")
 	require.Equal(t, http.StatusServiceUnavailable, c.At(first.HTTP).Get("/-/ready").Code)
@@ -57,7 +41,7 @@ func TestAControllerWithAFullDiskStepsAsideAndComesBack(t *testing.T) {
 
 	// With both followers full the leader keeps its lease, but can commit nothing.
 	leader := c.Member(string(c.Status().Leader))
-	free = fillDisks(c, slices.DeleteFunc(slices.Clone(c.Controllers), func(p *fleet.Process) bool { return p == leader })...)
+	free = c.FillDisks(slices.DeleteFunc(slices.Clone(c.Controllers), func(p *fleet.Process) bool { return p == leader })...)
 	awaitTrouble(t, c, "to commit")
 	c.Nodes[0].Kill()
 	rig.Until(t, "the dead node shows as down", func() bool { return memberOf(c, c.Nodes[0]).State == cluster.Down })
@@ -69,7 +53,7 @@ func TestAControllerWithAFullDiskStepsAsideAndComesBack(t *testing.T) {
 func TestTheOnlyControllerSurvivesAFullDisk(t *testing.T) {
 	rig.Parallel(t)
 	c := rig.Start(t, rig.Options{})
-	free := fillDisks(c, c.Controllers[0])
+	free := c.FillDisks(c.Controllers[0])
 	awaitTrouble(t, c, "it cannot write its data folder")
 	c.Write(tick("meanwhile", rig.Now(1))...)
 	free()
@@ -81,7 +65,7 @@ func TestAGatewayWithAFullDiskFollowsThePlanAndSaysSo(t *testing.T) {
 	rig.Parallel(t)
 	c := rig.Start(t, rig.Options{})
 	c.Write(counters("unsaved", 4, rig.Now(1)-20*minute, rig.Now(1))...)
-	free := fillDisks(c, c.Gateways[0])
+	free := c.FillDisks(c.Gateways[0])
 	c.Pin(panel(`sum(rate(unsaved[1m]))`, 10*minute))
 	awaitTrouble(t, c, "it cannot save the map and the plan")
 	c.Write(counters("later", 4, rig.Now(1)-20*minute, rig.Now(1))...)

@@ -83,7 +83,10 @@ groups:
         annotations:
           summary: "{{ $labels.instance }} cannot write to its disk."
       - alert: TidemarkDamagedData
-        expr: increase(tidemark_store_damaged_shards_total[1h]) > 0
+        # Most damage is found at a start, before the first scrape, where increase cannot see it.
+        expr: >-
+          increase(tidemark_store_damaged_shards_total[1h]) > 0
+          or tidemark_store_damaged_shards_total > 0 and time() - process_start_time_seconds < 3600
         labels: {severity: warning}
         annotations:
           summary: "{{ $labels.instance }} has found damaged files, and copies them from its peers."

@@ -22,13 +22,18 @@ import (
 	"harborline.example/tidemark/e2e/rig"
 )
 
-// scrapeAll does what deploy/prometheus/prometheus.yml tells Prometheus to, and stamps the samples with the given time.
-func scrapeAll(c rig.Client, at int64) (all []promql.Series) {
-	type group struct {
-		Targets []string
-		Labels  map[string]string
-	}
-	for _, g := range rig.Decode[[]group](c.T, c.Get("/api/v1/discovery")) {
+type targetGroup struct {
+	Targets []string
+	Labels  map[string]string
+}
+
+func discover(c rig.Client) []targetGroup {
+	return rig.Decode[[]targetGroup](c.T, c.Get("/api/v1/discovery"))
+}
+
+// scrape does what deploy/prometheus/prometheus.yml tells Prometheus to, and stamps the samples with the given time.
+func scrape(c rig.Client, targets []targetGroup, at int64) (all []promql.Series) {
+	for _, g := range targets {
 		add := func(lset labels.Labels, v float64) {
 			b := labels.NewBuilder(lset).Set("job", "tidemark")
 			for name, value := range g.Labels {
@@ -76,6 +81,12 @@ func dashboardQueries(t *testing.T) (exprs []string) {
 	return exprs
 }
 
+func alertRules(t testing.TB) []rulefmt.Rule {
+	rules, errs := rulefmt.ParseFile("../../deploy/prometheus/alerts.yml", false, model.UTF8Validation, parser.NewParser(parser.Options{}), slog.New(slog.DiscardHandler))
+	require.Empty(t, errs)
+	return rules.Groups[0].Rules
+}
+
 func TestDashboardAndAlertsWorkOnWhatMembersExport(t *testing.T) {
 	rig.Parallel(t)
 	c, end := rig.Start(t, rig.Options{}), rig.Now(second)
@@ -83,9 +94,9 @@ func TestDashboardAndAlertsWorkOnWhatMembersExport(t *testing.T) {
 	c.Pin(rig.Query{Expr: pinnedExpr})
 	rig.Until(t, "a sample is rejected", func() bool { return c.TryWrite(variety(end+hour, end+hour)...).Code == http.StatusBadRequest })
 	c.Check(rig.Query{Expr: "thirds"})
-	c.Write(scrapeAll(c.Client, end-30*second)...)
+	c.Write(scrape(c.Client, discover(c.Client), end-30*second)...)
 	c.Check(rig.Query{Expr: pinnedExpr})
-	c.Write(scrapeAll(c.Client, end-15*second)...)
+	c.Write(scrape(c.Client, discover(c.Client), end-15*second)...)
 
 	p := parser.NewParser(parser.Options{})
 	requireExported := func(expr string) {
@@ -107,36 +118,14 @@ func TestDashboardAndAlertsWorkOnWhatMembersExport(t *testing.T) {
 		require.NotEmpty(t, c.Check(rig.Query{Expr: expr, Start: end - minute, End: end, Step: 15 * second}).Matrix, expr)
 	}
 
-	rules, errs := rulefmt.ParseFile("../../deploy/prometheus/alerts.yml", false, model.UTF8Validation, p, slog.New(slog.DiscardHandler))
-	require.Empty(t, errs)
 	manual, err := os.ReadFile("../../docs/monitoring.md")
 	require.NoError(t, err)
-	exprs := map[string]string{}
-	for _, rule := range rules.Groups[0].Rules {
+	for _, rule := range alertRules(t) {
 		requireExported(rule.Expr)
 		require.Contains(t, string(manual), "`"+rule.Alert+"`")
-		exprs[rule.Alert] = rule.Expr
 		// How slow this machine is, and how much it has refused meanwhile, is not the test's business.
 		if got := c.Check(rig.Query{Expr: rule.Expr, End: end}).Matrix; !strings.Contains(rule.Expr, "tidemark_http_") {
 			require.Empty(t, got, "%s fires on a healthy cluster", rule.Alert)
-		}
-	}
-
-	for _, step := range []struct {
-		kill   func()
-		alerts []string
-	}{
-		{c.Nodes[0].Kill, []string{"TidemarkMemberDown", "TidemarkShardsShort"}},
-		{c.Controllers[0].Kill, []string{"TidemarkNoLeader"}},
-	} {
-		step.kill()
-		for _, alert := range step.alerts {
-			rig.Until(t, alert+" fires", func() bool {
-				// Ten minutes apart, so that no scrape sees the series of an earlier one.
-				end -= 10 * minute
-				c.Write(scrapeAll(c.Client, end)...)
-				return len(c.Check(rig.Query{Expr: exprs[alert], End: end}).Matrix) > 0
-			})
 		}
 	}
 }

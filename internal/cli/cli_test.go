@@ -110,3 +110,17 @@ func TestAProxyWithoutAGatewayCountsAsUnreachable(t *testing.T) {
 	code, out := run("status", "--url", proxy.URL)
 	require.Equal(t, exitUnavailable, code, out)
 }
+
+func TestStatusFailsWhileTheGatewayIsNotReady(t *testing.T) {
+	gateway := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		if r.URL.Path == "/-/ready" {
+			http.Error(w, "no replica of shard 0 answers", http.StatusServiceUnavailable)
+			return
+		}
+		fmt.Fprint(w, `{"leader":"c","copies":1,"members":[{"id":"n","state":"up"}],"shards":[{"in_sync":["n"]}]}`)
+	}))
+	defer gateway.Close()
+	code, out := run("status", "--url", gateway.URL)
+	require.Equal(t, 3, code)
+	require.Contains(t, out, "no replica of shard 0 answers")
+}

@@ -4,11 +4,9 @@ import (
 	"cmp"
 	"fmt"
 	"net/http"
-	"slices"
 
 	"github.com/dustin/go-humanize"
 
-	"harborline.example/tidemark/internal/cluster"
 	"harborline.example/tidemark/internal/cluster/controlapi"
 	"harborline.example/tidemark/internal/fault"
 )
@@ -32,7 +30,12 @@ func (cmd statusCmd) Run(c console) error {
 	case len(h.troubles) > 0:
 		return fault.Refused("degraded: %s", h.troubles[0])
 	}
-	return nil
+	// The rest is what the controllers believe. This is whether the shards answer.
+	ready, err := cmd.do(c, http.MethodGet, "/-/ready", nil)
+	if err != nil {
+		return fault.Refused("degraded: %w", err)
+	}
+	return ready.Body.Close()
 }
 
 type health struct {
@@ -42,9 +45,8 @@ type health struct {
 }
 
 func healthOf(st controlapi.ClusterStatus) (h health) {
-	live := map[cluster.ID]bool{}
+	h.short = st.Short()
 	for _, m := range st.Members {
-		live[m.ID] = m.State != cluster.Down
 		for _, text := range m.Troubles {
 			h.troubles = append(h.troubles, fmt.Sprintf("%s: %s", m.ID, text))
 		}
@@ -56,9 +58,6 @@ func healthOf(st controlapi.ClusterStatus) (h health) {
 		}
 		if len(s.Warming) > 0 {
 			h.warming++
-		}
-		if len(slices.DeleteFunc(slices.Clone(s.InSync), func(id cluster.ID) bool { return !live[id] })) < st.Copies {
-			h.short++
 		}
 	}
 	return h
@@ -80,6 +79,9 @@ func printStatus(s *sheet, st controlapi.ClusterStatus) {
 	}
 	for _, text := range h.troubles {
 		s.line("Trouble at %s", text)
+	}
+	for _, m := range st.Missed {
+		s.line("The %s %s was taken out for being down. Start it again, or decommission it.", m.Role, m.ID)
 	}
 	if st.Note != "" {
 		s.line("Note: %s", st.Note)

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"maps"
 	"slices"
+	"time"
 
 	"github.com/prometheus/prometheus/model/labels"
 
@@ -66,7 +67,30 @@ type Map struct {
 	Leaving  []ID `json:"leaving,omitempty"`
 	Departed []ID `json:"departed,omitempty"`
 	// Forgotten lists the latest members that were taken out for being down, so that they can still be decommissioned.
-	Forgotten []ID `json:"forgotten,omitempty"`
+	Forgotten []Member `json:"forgotten,omitempty"`
+}
+
+// missedFor is how long a forgotten member is shown. Fleets that replace machines all the time never decommission them.
+const missedFor = 24 * time.Hour
+
+// Missed returns the forgotten members that an operator should still hear of. One whose address another has taken is replaced.
+func (m *Map) Missed() []Member {
+	taken := map[string]bool{}
+	for _, mb := range m.Members {
+		taken[mb.Address] = true
+	}
+	return slices.DeleteFunc(slices.Clone(m.Forgotten), func(mb Member) bool {
+		return taken[mb.Address] || m.Led-mb.DownSince > missedFor.Milliseconds()
+	})
+}
+
+// Unforget takes a member off Forgotten, and reports whether it was there.
+func (m *Map) Unforget(id ID) bool {
+	i := slices.IndexFunc(m.Forgotten, func(mb Member) bool { return mb.ID == id })
+	if i >= 0 {
+		m.Forgotten = slices.Concat(m.Forgotten[:i], m.Forgotten[i+1:])
+	}
+	return i >= 0
 }
 
 // ShardOf returns the shard that holds a series.

@@ -79,9 +79,6 @@ func (s *Store) report(sh *Shard, work string, err error) {
 	case err == nil || sh.ctx.Err() != nil:
 	case errors.Is(err, ErrCorrupt):
 		s.log.Error("a shard's files are damaged", "shard", sh.id, "found_by", work, "err", err)
-		if sh.damaged.CompareAndSwap(false, true) {
-			s.damages.Inc()
-		}
 		if s.onDamage != nil {
 			s.onDamage(sh.id, err)
 		}

@@ -26,7 +26,7 @@ type Shard struct {
 	ctx    context.Context // ends when the shard closes
 	cancel context.CancelFunc
 
-	wantsCompaction, wantsScrub, damaged atomic.Bool
+	wantsCompaction, wantsScrub atomic.Bool
 
 	compacting sync.Mutex
 	rewrite    *rewrite // for a deletion to come; under compacting

@@ -50,7 +50,7 @@ type Store struct {
 	decoder  *zstd.Decoder
 
 	scratch, samples, buffers sync.Pool
-	merged, damages           prometheus.Counter
+	merged                    prometheus.Counter
 
 	ctx                 context.Context // ends at Close
 	cancel              context.CancelFunc
@@ -117,7 +117,6 @@ func (s *Store) register(with promauto.Factory) {
 	gauge("file_samples", "Samples in the files in use.", func(u Usage) int64 { return u.Samples })
 	gauge("unflushed_bytes", "Memory held by samples that are in no file yet.", func(u Usage) int64 { return u.Unflushed })
 	s.merged = with.NewCounter(prometheus.CounterOpts{Name: "tidemark_store_compacted_bytes_total", Help: "Bytes written by compaction."})
-	s.damages = with.NewCounter(prometheus.CounterOpts{Name: "tidemark_store_damaged_shards_total", Help: "Shards in which background work found damage."})
 }
 
 // Close closes every shard and stops background work. It takes no checkpoint.

@@ -54,6 +54,9 @@ func (p *Process) Signal(s syscall.Signal) {
 	}
 }
 
+// PID is that of the latest run.
+func (p *Process) PID() int { return p.cmd.Process.Pid }
+
 // Kill is kill -9, and waits for the end.
 func (p *Process) Kill() {
 	if p.Signal(syscall.SIGKILL); p.cmd != nil {

@@ -22,7 +22,22 @@ type ClusterStatus struct {
 	Retention   int64            `json:"retention_ms"`
 	Lowering    cluster.Lowering `json:"lowering,omitzero"`
 	Members     []MemberStatus   `json:"members"`
+	Missed      []cluster.Member `json:"missed,omitempty"` // taken out for being down, and not decommissioned
 	Shards      []ShardStatus    `json:"shards"`
+}
+
+// Short counts the shards that have fewer live replicas in sync than the cluster keeps.
+func (st *ClusterStatus) Short() (n int) {
+	live := map[cluster.ID]bool{}
+	for _, m := range st.Members {
+		live[m.ID] = m.State != cluster.Down
+	}
+	for _, s := range st.Shards {
+		if len(slices.DeleteFunc(slices.Clone(s.InSync), func(id cluster.ID) bool { return !live[id] })) < st.Copies {
+			n++
+		}
+	}
+	return n
 }
 
 // MemberStatus is one member's line.
@@ -91,7 +106,7 @@ func StatusOf(m *cluster.Map, loads []int64) ClusterStatus {
 		return st
 	}
 	st.Cluster, st.MapVersion, st.Layout, st.Copies, st.Floor = m.Cluster, m.Version, m.Layout, m.Copies, m.Floor
-	st.Clock, st.Retention, st.Lowering = m.Clock, m.Retention, m.Lowering
+	st.Clock, st.Retention, st.Lowering, st.Missed = m.Clock, m.Retention, m.Lowering, m.Missed()
 	held, series := map[cluster.ID]int{}, map[cluster.ID]int64{}
 	for i, s := range m.Shards {
 		line := ShardStatus{ID: cluster.ShardID(i), View: s.View, Replicas: s.Replicas, Warm: s.Warm, Target: s.Target, Readers: s.Readers}

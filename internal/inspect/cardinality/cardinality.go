@@ -17,6 +17,8 @@ import (
 	"github.com/cespare/xxhash/v2"
 	"github.com/prometheus/common/model"
 	"github.com/prometheus/prometheus/model/labels"
+
+	"harborline.example/tidemark/internal/hll"
 )
 
 const (
@@ -25,7 +27,7 @@ const (
 
 	// A tally lists this many metrics, jobs, and other pairs, by size, and as many again by growth.
 	maxNamed, maxPairs = 10_000, 500
-	// sampled is how many values of a label are kept: those with the lowest hashes. They count all within about 3%.
+	// sampled is how many values of a label are kept: those with the lowest hashes. They tell what share of all is growth.
 	sampled = 1024
 )
 
@@ -48,6 +50,8 @@ type Label struct {
 	Bytes  int64
 	Values map[string]Count // the largest and the fastest growing
 	Sample map[uint64]Count // by the hash of a value
+	// Sketch has counted every value that Sample has lost. It is nil while Sample has all.
+	Sketch *hll.Sketch
 
 	highest uint64 // hash in Sample when it was last thinned, or 0
 }
@@ -169,15 +173,27 @@ func notable(all []pair, n int) []pair {
 }
 
 func (l *Label) sample(hash uint64, n Count) {
-	if l.highest == 0 || hash <= l.highest {
-		if l.Sample[hash] = l.Sample[hash].plus(n); len(l.Sample) > 2*sampled {
-			l.thin()
-		}
+	if l.highest != 0 && hash > l.highest {
+		l.Sketch.Add(hash)
+	} else if l.Sample[hash] = l.Sample[hash].plus(n); len(l.Sample) > 2*sampled {
+		l.thin()
 	}
+}
+
+// sketch returns Sketch, with the values of Sample too.
+func (l *Label) sketch() *hll.Sketch {
+	if l.Sketch == nil {
+		l.Sketch = new(hll.Sketch)
+	}
+	for hash := range l.Sample {
+		l.Sketch.Add(hash)
+	}
+	return l.Sketch
 }
 
 func (l *Label) thin() {
 	if len(l.Sample) > sampled {
+		l.sketch()
 		l.highest = slices.Sorted(maps.Keys(l.Sample))[sampled-1]
 		maps.DeleteFunc(l.Sample, func(hash uint64, _ Count) bool { return hash > l.highest })
 	}
@@ -193,6 +209,9 @@ func (t *Tally) absorb(o *Tally) {
 		}
 		for hash, n := range from.Sample {
 			l.sample(hash, n)
+		}
+		if from.Sketch != nil {
+			l.sketch().Merge(from.Sketch)
 		}
 	}
 }

@@ -52,6 +52,27 @@ func TestARolloutIsNotGrowthButALeakIs(t *testing.T) {
 	require.Error(t, err)
 }
 
+func TestValuesAreCountedWithinThreePercent(t *testing.T) {
+	for _, values := range []int{1024, 1025, 2000, 9000} {
+		var tallies [][]byte
+		for node := range 3 {
+			c := cardinality.NewCounter(now)
+			for i := node * values / 4; i < (node+2)*values/4; i++ { // each shares half of its values with the next
+				for k := range 40 {
+					c.Add(labels.FromStrings(fmt.Sprint("l", k), fmt.Sprint("pod-", k, "-", i)), now, now, false)
+				}
+			}
+			tallies = append(tallies, c.Encode())
+		}
+		rep, err := cardinality.Merge(now, tallies)
+		require.NoError(t, err)
+		require.Len(t, rep.Labels, 40)
+		for _, l := range rep.Labels {
+			require.InEpsilon(t, values, l.Value, 0.03, l.Name)
+		}
+	}
+}
+
 // A fleet of 400 nodes with 12 million series has 30,000 for each node to count.
 func BenchmarkFleet(b *testing.B) {
 	series := make([]labels.Labels, 30_000)

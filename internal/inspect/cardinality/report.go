@@ -5,8 +5,6 @@ import (
 	"cmp"
 	"encoding/gob"
 	"fmt"
-	"maps"
-	"math"
 	"slices"
 
 	"github.com/prometheus/common/model"
@@ -118,10 +116,10 @@ func growthOf[K comparable](values map[K]Count) (growth int64) {
 func (l *Label) distinct() (values, growth int64) {
 	l.thin()
 	growth = growthOf(l.Sample)
-	if len(l.Sample) < sampled {
+	if l.Sketch == nil {
 		return int64(len(l.Sample)), growth
 	}
-	estimate := max((sampled-1)*(math.MaxUint64/float64(slices.Max(slices.Collect(maps.Keys(l.Sample))))), sampled)
+	estimate := max(l.sketch().Count(), sampled)
 	return int64(estimate), int64(float64(growth) / sampled * estimate)
 }
 

@@ -8,6 +8,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus/promauto"
 
 	"harborline.example/tidemark/internal/cluster"
+	"harborline.example/tidemark/internal/cluster/controlapi"
 	"harborline.example/tidemark/internal/role/controller/leader"
 )
 
@@ -51,7 +52,7 @@ func newMetrics(c *Controller) *metrics {
 	version("map", func() uint64 { return c.Map().Stamp().Version })
 	version("plan", func() uint64 { return c.Plan().Version })
 	gauge("shards_moving", "Shards on their way to other nodes.", leader.Moves)
-	gauge("shards_short", "Shards with fewer replicas in sync than the cluster keeps.", shortShards)
+	gauge("shards_short", "Shards with fewer live replicas in sync than the cluster keeps.", shortShards)
 	gauge("members_down", "Members whose heartbeats have stopped.", membersDown)
 	with.NewGaugeFunc(prometheus.GaugeOpts{Name: prefix + "raft_term", Help: "Raft's term, which rises by one with each election, won or not."},
 		func() float64 { return float64(c.group.CurrentTerm()) })
@@ -76,13 +77,9 @@ func newMetrics(c *Controller) *metrics {
 	}
 }
 
-func shortShards(m *cluster.Map) (n int) {
-	for i := range m.Shards {
-		if len(m.Shards[i].View.InSync) < m.Copies {
-			n++
-		}
-	}
-	return n
+func shortShards(m *cluster.Map) int {
+	st := controlapi.StatusOf(m, nil)
+	return st.Short()
 }
 
 func membersDown(m *cluster.Map) (n int) {

@@ -1,9 +1,12 @@
 package gateway
 
 import (
+	"cmp"
 	"maps"
 	"net/http"
 	"slices"
+
+	"harborline.example/tidemark/internal/cluster"
 )
 
 // targetGroup is an item of Prometheus' HTTP service discovery.
@@ -20,10 +23,12 @@ func (a admin) discovery(http.ResponseWriter, *http.Request) (any, error) {
 		return nil, errNotJoined
 	}
 	groups := []targetGroup{}
-	for _, id := range slices.Sorted(maps.Keys(m.Members)) {
-		if member := m.Members[id]; member.HTTP != "" {
+	members := slices.AppendSeq(m.Missed(), maps.Values(m.Members))
+	slices.SortFunc(members, func(a, b cluster.Member) int { return cmp.Compare(a.ID, b.ID) })
+	for _, member := range members {
+		if member.HTTP != "" {
 			groups = append(groups, targetGroup{[]string{member.HTTP}, map[string]string{
-				"instance": string(id), "member_role": string(member.Role), "zone": member.Zone,
+				"instance": string(member.ID), "member_role": string(member.Role), "zone": member.Zone,
 			}})
 		}
 	}

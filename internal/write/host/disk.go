@@ -169,7 +169,7 @@ func (h *Host) apply(sh *store.Shard, pos cluster.Position, entry []byte, result
 
 // giveUp withdraws a copy that cannot be used. Its files stay until a peer's replace them.
 func (h *Host) giveUp(s *slot, err error) {
-	h.cfg.Logger.Error("a shard is unusable until it is replaced from a peer", "shard", s.id, "err", err)
+	h.noteDamage("a shard is unusable until it is replaced from a peer", "shard", s.id, "err", err)
 	s.files.Lock()
 	defer s.files.Unlock()
 	s.holdLocked(nil)

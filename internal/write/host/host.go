@@ -91,6 +91,7 @@ type Host struct {
 
 	checkpointLog rate.Sometimes // a full disk fails every shard
 	diskFailure   atomic.Pointer[diskFailure]
+	damages       atomic.Int64
 
 	ctx     context.Context
 	stop    context.CancelFunc
@@ -220,7 +221,7 @@ func (h *Host) Damaged(id cluster.ShardID, err error) {
 		return
 	}
 	if sh := s.held.Load(); s.reported.Swap(sh) != sh {
-		h.cfg.Logger.Error("a shard is damaged, and will be replaced from a peer if it has one", "shard", id, "err", err)
+		h.noteDamage("a shard is damaged, and will be replaced from a peer if it has one", "shard", id, "err", err)
 	}
 	h.step(func(n *replica.Node) { n.Damaged(id) })
 }

@@ -29,6 +29,9 @@ func newMetrics(h *Host) *metrics {
 	with.NewCounterFunc(prometheus.CounterOpts{
 		Name: "tidemark_replication_failovers_total", Help: "Views that this node has proposed because a member seemed to have failed.",
 	}, func() float64 { return float64(take().Failovers) })
+	with.NewCounterFunc(prometheus.CounterOpts{
+		Name: "tidemark_store_damaged_shards_total", Help: "Times that a shard's files or the log were found damaged.",
+	}, func() float64 { return float64(h.damages.Load()) })
 	const shardsHelp = "Shards that this node holds or is meant to."
 	census("shards", shardsHelp, prometheus.Labels{"state": "primary"}, func(c replica.Census) int { return c.Leading })
 	census("shards", shardsHelp, prometheus.Labels{"state": "backup"}, func(c replica.Census) int { return c.Backing })

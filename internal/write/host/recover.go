@@ -35,7 +35,7 @@ func (h *Host) recover() ([]replica.Found, error) {
 		return nil, err
 	}
 	if h.log.Damaged() {
-		h.cfg.Logger.Error("the write-ahead log is damaged; what it lost will be taken from peers, if there are any")
+		h.noteDamage("the write-ahead log is damaged; what it lost will be taken from peers, if there are any")
 	}
 	var found []replica.Found
 	for id, f := range byID {

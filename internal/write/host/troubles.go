@@ -19,6 +19,12 @@ func (h *Host) noteDiskFailure(err error, retry time.Duration) {
 	h.diskFailure.Store(&diskFailure{err, h.now() + retry + 2*time.Second})
 }
 
+// noteDamage logs and counts stored data that cannot be read back.
+func (h *Host) noteDamage(what string, attrs ...any) {
+	h.damages.Add(1)
+	h.cfg.Logger.Error(what, attrs...)
+}
+
 // Troubles says what an operator should know is wrong with this node.
 func (h *Host) Troubles() (troubles []string) {
 	if f := h.diskFailure.Load(); f != nil && h.now() < f.until {

@@ -53,8 +53,8 @@ func Decommission(id cluster.ID) Edit {
 		switch {
 		case slices.Contains(m.Departed, id):
 			return nil
-		case !known && slices.Contains(m.Forgotten, id):
-			m.Forgotten, m.Departed = without(m.Forgotten, id), remember(m.Departed, id)
+		case !known && m.Unforget(id):
+			m.Departed = remember(m.Departed, id)
 			return nil
 		case known && slices.Contains(m.Leaving, id): // it may have died since
 		case !known || mb.Role == cluster.Controller:

@@ -1,6 +1,7 @@
 package leader
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 	"time"
@@ -92,9 +93,7 @@ func (l *Leader) roster(now time.Time, m *cluster.Map, seats []cluster.ID) {
 			if departed {
 				m.Departed = without(m.Departed, id)
 			}
-			if slices.Contains(m.Forgotten, id) {
-				m.Forgotten = without(m.Forgotten, id)
-			}
+			m.Unforget(id)
 			mb := s.member
 			if mb.State = cluster.Up; slices.Contains(m.Leaving, id) {
 				mb.State = cluster.Leaving
@@ -147,17 +146,18 @@ func (l *Leader) absence(now time.Time, mb cluster.Member) time.Duration {
 func (l *Leader) remove(m *cluster.Map, id cluster.ID) {
 	if slices.Contains(m.Leaving, id) {
 		m.Leaving, m.Departed = without(m.Leaving, id), remember(m.Departed, id)
-	} else if m.Members[id].Role != cluster.Controller {
-		m.Forgotten = remember(m.Forgotten, id)
+	} else if mb := m.Members[id]; mb.Role != cluster.Controller {
+		mb.State, mb.DownSince = cluster.Down, cmp.Or(mb.DownSince, l.clock.Milliseconds())
+		m.Forgotten = remember(m.Forgotten, mb)
 	}
 	delete(m.Members, id)
 	delete(l.knocks, id)
 	delete(l.sessions, id)
 }
 
-// remember returns the latest of some ids, and one more.
-func remember(ids []cluster.ID, id cluster.ID) []cluster.ID {
-	return append(slices.Clone(ids[max(len(ids)-maxDeparted+1, 0):]), id)
+// remember returns the latest of a list, and one more.
+func remember[T any](list []T, more T) []T {
+	return append(slices.Clone(list[max(len(list)-maxDeparted+1, 0):]), more)
 }
 
 func without(ids []cluster.ID, id cluster.ID) []cluster.ID {
