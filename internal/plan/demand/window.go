@@ -17,8 +17,6 @@ const (
 	// horizon is a little over the longest steady pause between the requests of a shape that keeps missing. A request's next
 	// summary is asked for that long before its present one stops reaching it.
 	horizon = 3 * minute
-	// maxSteps keeps a window within what a node will store.
-	maxSteps = 200_000
 )
 
 // Windows is WindowsWithin for a leaf that is read at the request's own times.
@@ -46,7 +44,7 @@ func WindowsWithin(request, g leaf.Grid, c leaf.Course, now int64) []plan.Window
 		fixed.Until, fixed.Span = nonZero(fixed.Until+more), fixed.Span+more
 	}
 	switch {
-	case sliding.Steps() > maxSteps:
+	case sliding.Steps() > leaf.MaxSteps: // Up to that, the budget decides.
 		return []plan.Window{fixed}
 	case sliding.Live() && !c.Pinned:
 		return []plan.Window{sliding}

@@ -9,7 +9,7 @@ import (
 )
 
 // OpAbandon is repeated until the query's last digest has come, and until its summaries are deleted, for which every member
-// must first say that it knows of the drain. Meanwhile demand makes no version.
+// must first say that it knows of the drain. Meanwhile its demand counts for nothing.
 const abandonAtLeast, abandonAtMost = 3 * time.Second, Interval
 
 func madeFor(made *leaf.Leaf, sh Shape) bool {
@@ -47,11 +47,7 @@ func (pl *Planner) doomedLocked(p *plan.Plan, shapes []Shape) []plan.ID {
 // abandon undoes the demand of a query that an operator has stopped, since warming its summaries is the same work again.
 // If it is asked anew, it gets them anew.
 func (r *round) abandon(c Command) {
-	for _, w := range r.wants.ripe.Values() {
-		if slices.ContainsFunc(c.Shapes, func(sh Shape) bool { return madeFor(w.leaf, sh) }) {
-			r.wants.ripe.Remove(w.Key)
-		}
-	}
+	r.dropWants(c.Shapes)
 	left := r.unprovenLocked(r.plan, c.Shapes)
 	for _, id := range left {
 		if s := r.plan.Get(id); s.State == plan.Active {
@@ -62,5 +58,13 @@ func (r *round) abandon(c Command) {
 	}
 	if age := r.now.Sub(c.asked); age < abandonAtLeast || len(left) > 0 && age < abandonAtMost {
 		r.commands = append(r.commands, c)
+	}
+}
+
+func (r *round) dropWants(shapes []Shape) {
+	for _, w := range r.wants.ripe.Values() {
+		if slices.ContainsFunc(shapes, func(sh Shape) bool { return madeFor(w.leaf, sh) }) {
+			r.wants.ripe.Remove(w.Key)
+		}
 	}
 }

@@ -60,7 +60,7 @@ type Planner struct {
 	removed  *simplelru.LRU[string, memory] // by shape
 	commands []Command
 	made     []plan.Delta // its latest versions, oldest first
-	// The next round is at due, or once a shape has ripened and Interval has passed since published.
+	// The next round of demand is at due, or once a shape has ripened and Interval has passed since such a round published.
 	due, published time.Time
 	began, asked   time.Time // when it was first and last asked for one
 	listenUntil    time.Time
@@ -133,26 +133,28 @@ func (pl *Planner) Round(wall time.Time, p *plan.Plan, f plan.Fleet) (plan.Delta
 		pl.published = now.Add(-max(wall.Sub(time.UnixMilli(p.History[len(p.History)-1].Time)), 0))
 	}
 	pl.noteStallLocked(now)
-	commanded := len(pl.commands) > 0
-	if !commanded && (now.Before(pl.listenUntil) || now.Sub(pl.published) < Interval || now.Before(pl.due) && !pl.wants.ripened) {
-		return plan.Delta{}, false
+	begin := func() *round {
+		r := pl.newRound(now, p, f)
+		r.delta.Time = wall.UnixMilli()
+		return r
 	}
-	quiet := commanded && pl.commands[0].Op == OpAbandon // nobody waits for a version
-	r := pl.newRound(now, p, f)
-	r.delta.Time = wall.UnixMilli()
-	if commanded {
-		r.obey(pl.commands[0])
+	// Demand goes first when it is due, so that no stream of commands keeps it waiting.
+	if !now.Before(pl.listenUntil) && now.Sub(pl.published) >= Interval && (!now.Before(pl.due) || pl.wants.ripened) {
+		pl.due, pl.wants.ripened = now.Add(Interval), false
+		r := begin()
+		if r.follow(); r.changesAnything() {
+			pl.published = now
+			return r.finish()
+		}
+	}
+	if len(pl.commands) > 0 {
+		c, r := pl.commands[0], begin()
 		pl.commands = pl.commands[1:]
-	} else if pl.due, pl.wants.ripened = now.Add(Interval), false; !p.Policy.Frozen {
-		r.retire()
-		r.admit()
+		if r.obey(c); r.changesAnything() || c.Op != OpAbandon { // For the others, somebody waits for a version.
+			return r.finish()
+		}
 	}
-	if (!commanded || quiet) && len(r.delta.Changes) == 0 && r.delta.Reason == "" {
-		return plan.Delta{}, false
-	}
-	pl.published = now
-	pl.keepLocked(r.delta, p)
-	return r.delta, true
+	return plan.Delta{}, false
 }
 
 // noteStallLocked counts the time for which the leader stood still as no summary's idle time, since reports were lost or are still queued.

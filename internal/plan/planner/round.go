@@ -61,6 +61,27 @@ func (pl *Planner) newRound(now time.Time, p *plan.Plan, f plan.Fleet) *round {
 	return r
 }
 
+// follow makes the changes that demand and the passing of time call for.
+func (r *round) follow() {
+	if r.plan.Policy.Frozen {
+		return
+	}
+	for _, c := range r.commands {
+		if c.Op == OpAbandon {
+			r.dropWants(c.Shapes)
+		}
+	}
+	r.retire()
+	r.admit()
+}
+
+func (r *round) changesAnything() bool { return len(r.delta.Changes) > 0 || r.delta.Reason != "" }
+
+func (r *round) finish() (plan.Delta, bool) {
+	r.keepLocked(r.delta, r.plan)
+	return r.delta, true
+}
+
 // spent reports whether the present phase has made all the changes that it may.
 func (r *round) spent() bool { return len(r.delta.Changes)-r.counted >= MaxChanges }
 

@@ -2,7 +2,6 @@ package summary
 
 import (
 	"cmp"
-	"math"
 	"slices"
 
 	"harborline.example/tidemark/internal/plan"
@@ -60,39 +59,63 @@ func (k *Keeper) enforceBudget(st *state) bool {
 	return acted
 }
 
-// evict frees excess bytes, and reports whether it freed any. It takes the draining summaries, whose room the planner has given away.
-// If that is urgent it goes on with those that are large and have few series for their size. One that is still warming counts four
-// times: nobody is served by it yet, and it has some way to grow.
+// A standing says how much a node would lose with a summary. The lowest go first.
+type standing int
+
+const (
+	draining standing = iota // the planner has given its room away
+	warming                  // and it has answered nothing yet
+	unread                   // or read only on the other warm replica
+	resting
+	busy
+)
+
+// A summary is busy for busyFor after an answer, and then resting for as long as a repeated query may pause.
+const busyFor, restingFor = 30_000, 5 * 60_000
+
+func (st *state) standing(s *summary) standing {
+	switch idle := st.clock.Load() - s.answered.Load(); {
+	case st.drains(s.id):
+		return draining
+	case idle <= busyFor:
+		return busy
+	case idle <= restingFor:
+		return resting
+	case s.cold.Load() > 0:
+		return warming
+	}
+	return unread
+}
+
+// evict frees excess bytes, and reports whether it freed any. Unless that is urgent it takes only draining summaries.
+// Of one standing, those go first that are large and have few series for their size. But of the unread it is the newest,
+// since the planner, which knows their use on all replicas, has had time to weigh the others.
 func (k *Keeper) evict(st *state, excess int64, urgent bool) (acted bool) {
 	type candidate struct {
 		*summary
-		size   int64
-		weight float64
+		standing standing
+		size     int64
+		weight   float64
 	}
 	var all []candidate
 	for _, s := range st.summaries {
-		c := candidate{summary: s, size: s.bytes.Load()}
-		switch c.weight = float64(c.size) * float64(c.size) / float64(s.series.Load()+1); {
-		case c.size == 0:
-			continue
-		case st.drains(s.id):
-			c.weight = math.Inf(1)
-		case !urgent:
-			continue
-		case s.cold.Load() > 0:
-			c.weight *= 4
+		c := candidate{summary: s, standing: st.standing(s), size: s.bytes.Load()}
+		if c.standing != unread {
+			c.weight = float64(c.size) * float64(c.size) / float64(s.series.Load()+1)
 		}
-		all = append(all, c)
+		if c.size > 0 && (urgent || c.standing == draining) {
+			all = append(all, c)
+		}
 	}
 	slices.SortFunc(all, func(a, b candidate) int {
-		return cmp.Or(cmp.Compare(b.weight, a.weight), cmp.Compare(b.size, a.size), cmp.Compare(b.id, a.id))
+		return cmp.Or(cmp.Compare(a.standing, b.standing), cmp.Compare(b.weight, a.weight), cmp.Compare(b.id, a.id))
 	})
 	for _, c := range all {
 		if excess <= 0 {
 			break
 		}
 		k.putOut(st, c.id, eviction{bytes: c.size})
-		if excess, acted = excess-c.size, true; !st.drains(c.id) {
+		if excess, acted = excess-c.size, true; c.standing != draining {
 			k.cfg.Logger.Warn("the summary budget is full, so a summary loses its coverage", "summary", c.id, "bytes", c.size, "budget", k.Budget())
 			k.metrics.evictions.Inc()
 		}

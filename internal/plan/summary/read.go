@@ -30,7 +30,8 @@ type reader struct {
 	keeper     *Keeper
 }
 
-// Reader returns a function that reads one shard for rd, or nil if rd's summary is not held or does not serve its leaf.
+// Reader returns a function that reads one shard for rd, or nil if rd's summary does not serve its leaf, or is not held
+// for any reason but the budget.
 //
 // The function sets a's Status, From and To. If the shard covers both rd.Cover and rd.Grid, it folds the
 // shard's data into t, which must be of rd's leaf and grid. The cost's Series counts the members of the groups read, and
@@ -39,6 +40,9 @@ func (k *Keeper) Reader(rd *shardapi.Read) func(ctx context.Context, t *partial.
 	st := k.state.Load()
 	s := st.summaries[rd.Summary]
 	if s == nil {
+		if st.refused[rd.Summary].overBudget {
+			return attestOverBudget
+		}
 		return nil
 	}
 	filter, ok := s.leaf.Serves(rd.Leaf)
@@ -60,6 +64,11 @@ func (k *Keeper) Reader(rd *shardapi.Read) func(ctx context.Context, t *partial.
 	return r.read
 }
 
+func attestOverBudget(_ context.Context, _ *partial.Table, _ *store.Shard, a *shardapi.Attest) (scan.Cost, error) {
+	a.Status, a.From, a.To = shardapi.OverBudget, 1, 0
+	return scan.Cost{}, nil
+}
+
 func (r *reader) read(ctx context.Context, t *partial.Table, sh *store.Shard, a *shardapi.Attest) (cost scan.Cost, err error) {
 	a.Status, a.From, a.To = shardapi.NoSummary, 1, 0
 	f := r.family.feed(a.ID)
@@ -69,6 +78,9 @@ func (r *reader) read(ctx context.Context, t *partial.Table, sh *store.Shard, a 
 	r.keeper.workOn(f, newScratch(f), func(sc *scratch) { cost, err = r.readFeed(ctx, f, sc, t, a) })
 	if a.Status == shardapi.OK && f.spoiled.Load() { // This read may have seen what the panic left.
 		return cost, errSpoiled
+	}
+	if s, now := r.summary, r.summary.clock.Load(); a.Status == shardapi.OK && s.answered.Load() != now { // Many cores read it at once.
+		s.answered.Store(now)
 	}
 	return cost, err
 }

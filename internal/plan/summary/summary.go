@@ -57,6 +57,8 @@ type summary struct {
 	// gone is set before any part is unlinked, since a missing part otherwise means "no series".
 	gone atomic.Bool
 
+	answered atomic.Int64 // when it last answered a read here, by clock
+
 	kind partial.SharedKind // of every series that has been a member
 
 	// Sums over the parts.

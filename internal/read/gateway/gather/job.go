@@ -127,7 +127,7 @@ func (it item) noteCold(now time.Duration) {
 		return
 	}
 	for a, o := range it.job.tried {
-		if s := o.attest.Status; (s == shardapi.NotCovered || s == shardapi.NoSummary) && it.job.state[a.shard] == answered {
+		if s := o.attest.Status; s != shardapi.OK && s != shardapi.Unavailable && it.job.state[a.shard] == answered {
 			a.peer.coldUntil.Store(int64(now + coldFor))
 		}
 	}

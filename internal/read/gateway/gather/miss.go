@@ -17,6 +17,9 @@ func (l *leaves) giveUp(j *job, shard cluster.ShardID, why outcome) *job {
 		miss.Why = fmt.Sprintf("on shard %d summary %d covers %s, not all of %s", shard, id, interval(at.From, at.To), interval(a.Cover.Start, a.Cover.End()))
 	case at.Status == shardapi.NotCovered:
 		miss.Why = fmt.Sprintf("on shard %d summary %d covers nothing yet", shard, id)
+	case at.Status == shardapi.OverBudget:
+		miss.Why = fmt.Sprintf("the summary budget is full on a node of shard %d, which has given up summary %d", shard, id)
+		miss.Next = "it answers once that node has room for it again"
 	case at.Status == shardapi.NoSummary:
 		miss.Why = fmt.Sprintf("shard %d does not hold summary %d yet", shard, id)
 		miss.Next = fmt.Sprintf("it answers once that shard's nodes have applied plan version %d and warmed it", a.Summary.Since)

@@ -94,6 +94,8 @@ func (p *picker) review(j *job, i int, tiers [2][]int) (hope bool, why outcome) 
 
 func (o outcome) weight() int {
 	switch {
+	case o.attest.Status == shardapi.OverBudget:
+		return 4
 	case o.attest.Status == shardapi.NotCovered:
 		return 3
 	case o.attest.Status == shardapi.NoSummary:

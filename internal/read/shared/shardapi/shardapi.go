@@ -43,10 +43,12 @@ const (
 	NoSummary
 	// NotCovered means that it holds the summary, but not for the whole range.
 	NotCovered
+	// OverBudget means that it has given the summary up, because its budget for summaries is full.
+	OverBudget
 )
 
 func (s Status) String() string {
-	return [...]string{"unavailable", "ok", "no summary", "not covered"}[s]
+	return [...]string{"unavailable", "ok", "no summary", "not covered", "over budget"}[s]
 }
 
 // Attest is one shard's statement about a read.
@@ -137,7 +139,7 @@ func (d decoder) attests() []Attest {
 	return list(d, func() Attest {
 		a = Attest{
 			ID:       d.shard(),
-			Status:   enum(d, NotCovered),
+			Status:   enum(d, OverBudget),
 			Position: cluster.ReadPosition(d.Reader),
 			Oldest:   a.Oldest + d.Varint(),
 			Floor:    a.Floor + d.Varint(),

@@ -1,0 +1,100 @@
+package planner_test
+
+import (
+	"encoding/json"
+	"fmt"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"harborline.example/tidemark/internal/plan/demand"
+	"harborline.example/tidemark/internal/plan/planner"
+	"harborline.example/tidemark/internal/read/shared/leaf"
+)
+
+// about is a command for a panel whose query is one leaf.
+func about(op planner.Op, l *leaf.Leaf) planner.Command {
+	return planner.Command{Op: op, Shapes: []planner.Shape{{Leaf: []byte(l.Key()), Window: demand.Windows(panel(), time.Now().UnixMilli())[0]}}}
+}
+
+// queue sends a command, and lets no time pass.
+func (w *world) queue(c planner.Command) {
+	req, err := json.Marshal(c)
+	require.NoError(w, err)
+	_, err = w.planner.Ask(req, w.plan, w.fleet)
+	require.NoError(w, err)
+}
+
+func TestASubqueryOfManyStepsGetsOneSummary(t *testing.T) {
+	const day = 24 * 3600_000
+	for _, sub := range []struct{ span, step int64 }{{10 * day, 5000}, {30 * day, 10_000}, {23 * day, 1000}, {1_990_000, 1}} {
+		for name, request := range map[string]func() leaf.Grid{
+			"instant": func() leaf.Grid { return leaf.Instant(time.Now().UnixMilli()) },
+			"aligned": panel,
+		} {
+			t.Run(fmt.Sprint(name, sub), func(t *testing.T) {
+				run(t, 1, func(w *world) {
+					w.pass(10*time.Minute, func(second int) {
+						if root := request(); second%7 == 0 {
+							from := root.Start - sub.span
+							hit := w.askWithin(root, sumOf("m"), leaf.Between(from-from%sub.step+sub.step, root.End(), sub.step))
+							require.True(w, hit || second < 60, "a miss after %d s", second)
+						}
+					})
+					require.Len(w, w.plan.All(), 1)
+				})
+			})
+		}
+	}
+}
+
+func TestCommandsDoNotKeepThePlanFromFollowingDemand(t *testing.T) {
+	for _, op := range []planner.Op{planner.OpPin, planner.OpUnfreeze, planner.OpAbandon} {
+		for _, gap := range []int{1, 8} {
+			t.Run(fmt.Sprint(op, "/", gap), func(t *testing.T) {
+				run(t, 1, func(w *world) {
+					w.pass(time.Minute, func(second int) {
+						every(gap, func() { w.queue(about(op, sumOf("steered"))) })(second)
+						if second >= 20 {
+							require.True(w, w.ask(sumOf("m"), panel()) || second < 40, "a miss after %d s", second-20)
+						}
+					})
+				})
+			})
+		}
+	}
+}
+
+func TestAStoppedQuerysLastMissesEarnNothing(t *testing.T) {
+	for wait := range 12 {
+		run(t, 1, func(w *world) {
+			w.pass(time.Duration(wait)*time.Second, nil)
+			for range 3 {
+				w.ask(sumOf("m"), panel())
+			}
+			w.queue(about(planner.OpAbandon, sumOf("m")))
+			w.pass(time.Minute, nil)
+			require.Empty(w, w.added)
+		})
+	}
+}
+
+func TestForbiddingOneTextOfAVariableLeavesTheOthersTheirSummaries(t *testing.T) {
+	run(t, 2, func(w *world) {
+		text := func(i int) *leaf.Leaf { return sumOf("m", "service", fmt.Sprint(i)) }
+		refresh := func() (missed []int) {
+			for i := range 201 {
+				if !w.ask(text(i), panel()) {
+					missed = append(missed, i)
+				}
+			}
+			return missed
+		}
+		w.pass(time.Minute, every(5, func() { refresh() }))
+		require.Len(w, w.plan.All(), 1)
+		w.command(about(planner.OpForbid, text(0)))
+		w.pass(2*time.Minute, every(5, func() { refresh() }))
+		w.pass(25*time.Minute, every(5, func() { require.Equal(w, []int{0}, refresh()) }))
+	})
+}
