@@ -66,7 +66,10 @@ groups:
         annotations:
           summary: "The slowest hundredth of queries takes over {{ $value | humanizeDuration }}."
       - alert: TidemarkPlanBehind
-        expr: tidemark_member_plan_version < scalar(max(tidemark_member_plan_version offset 2m))
+        # The version is NaN, which differs from itself, until a member has caught up after its start.
+        expr: >-
+          tidemark_member_plan_version < scalar(max(tidemark_member_plan_version offset 2m))
+          or tidemark_member_plan_version != tidemark_member_plan_version
         for: 3m
         labels: {severity: warning}
         annotations:

@@ -44,7 +44,7 @@ func TestSummariesCachesAndAReturningNodeAgreeOnADeletion(t *testing.T) {
 	requireSums(2020, 2020, 2020, 2020)
 
 	preview := c.Run("delete", `{job="mistake"}`)
-	require.Zero(t, preview.Code, preview.Err)
+	require.Equal(t, 2, preview.Code, "a script must not take a preview for a deletion")
 	require.Contains(t, preview.Out, "would delete all samples of 20 series")
 	requireSums(2020, 2020, 2020, 2020)
 

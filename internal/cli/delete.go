@@ -12,6 +12,8 @@ import (
 
 	"github.com/prometheus/common/model"
 	"github.com/prometheus/prometheus/model/labels"
+
+	"harborline.example/tidemark/internal/fault"
 )
 
 // The preview counts so many series, and shows so many of them and of their metrics.
@@ -56,7 +58,10 @@ func (cmd deleteCmd) Run(c console) error {
 		}
 		resp.Body.Close()
 	}
-	return cmd.print(c, p, func(s *sheet) { p.print(s, span) })
+	if err := cmd.print(c, p, func(s *sheet) { p.print(s, span) }); err != nil || cmd.Yes || p.Series == 0 {
+		return err
+	}
+	return fault.Invalid("nothing has changed, so add --yes to go ahead")
 }
 
 func (cmd deleteCmd) preview(c console, form url.Values) (deletionPreview, error) {
@@ -87,7 +92,7 @@ func (p deletionPreview) print(s *sheet, span string) {
 		s.line("Deleted %s. A sender that still has such series will write them again.", what)
 		return
 	}
-	s.line("This would delete %s. Nothing has changed: add --yes to go ahead.", what)
+	s.line("This would delete %s.", what)
 	s.section("METRIC", "SERIES")
 	names := slices.SortedFunc(maps.Keys(p.Metrics), func(a, b string) int { return cmp.Or(p.Metrics[b]-p.Metrics[a], cmp.Compare(a, b)) })
 	for _, name := range names[:min(len(names), previewShows)] {

@@ -1,6 +1,7 @@
 package store
 
 import (
+	"math"
 	"time"
 
 	"github.com/prometheus/prometheus/model/labels"
@@ -51,6 +52,29 @@ func (sh *Shard) EachLive(visit func(Vitals)) {
 			visit(v)
 		}
 	}
+}
+
+// EachRetired visits the series that have retired although they have a sample after since, each once.
+func (sh *Shard) EachRetired(since int64, visit func(Vitals)) error {
+	lives := map[segment.Key]Vitals{}
+	note := func(e segment.Entry) {
+		v, ok := lives[e.Key]
+		if !ok {
+			v = Vitals{Labels: e.Labels, Oldest: e.MinT}
+		}
+		v.Oldest, v.Newest = min(v.Oldest, e.MinT), max(v.Newest, e.MaxT)
+		lives[e.Key] = v
+	}
+	files, mint, err := sh.selectMemory(nil, since+1, math.MaxInt64, func(int64) {}, func(r *retiree) { note(r.entry()) })
+	for i := 0; i < len(files) && err == nil; i++ {
+		err = files[i].wrap(files[i].Select(nil, mint, math.MaxInt64, note))
+	}
+	for _, v := range lives {
+		if !sh.IsLive(v.Labels) {
+			visit(v)
+		}
+	}
+	return sh.wrap(err)
 }
 
 // IsLive reports whether a series is live.

@@ -22,7 +22,7 @@ import (
 )
 
 const (
-	// Window is the time over which growth is measured. A series that has ended stays live for at least as long.
+	// Window is the time over which growth is measured.
 	Window = 10 * time.Minute
 
 	// A tally lists this many metrics, jobs, and other pairs, by size, and as many again by growth.
@@ -33,13 +33,14 @@ const (
 
 // Count is a number of live series.
 type Count struct {
-	Series int64
-	New    int64 // with no sample before the Window
-	Ended  int64 // older, and they stopped within it
+	Series  int64
+	Retired int64 // within the Window, as happens near the series limit. They are not live, but are New or Ended
+	New     int64 // with no sample before the Window
+	Ended   int64 // older, and they stopped within it
 }
 
 func (c Count) plus(o Count) Count {
-	return Count{c.Series + o.Series, c.New + o.New, c.Ended + o.Ended}
+	return Count{c.Series + o.Series, c.Retired + o.Retired, c.New + o.New, c.Ended + o.Ended}
 }
 
 // growth lets a rollout cancel out, but not a stream of series that each live for less than the Window.
@@ -107,6 +108,16 @@ func (c *Counter) Add(lset labels.Labels, oldest, newest int64, ended bool) {
 	}
 	t := c.total
 	t.Count, t.Oldest, t.Newest = t.plus(n), min(t.Oldest, oldest), max(t.Newest, newest)
+	lset.Range(func(l labels.Label) { c.add(l, n) })
+}
+
+// AddRetired counts a series that is no longer live, but has a sample within the Window.
+func (c *Counter) AddRetired(lset labels.Labels, oldest int64) {
+	n := Count{Retired: 1, Ended: 1}
+	if oldest > c.since {
+		n = Count{Retired: 1, New: 1}
+	}
+	c.total.Count = c.total.plus(n)
 	lset.Range(func(l labels.Label) { c.add(l, n) })
 }
 

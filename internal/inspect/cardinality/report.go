@@ -78,7 +78,7 @@ func Merge(now int64, tallies [][]byte) (Report, error) {
 		values, growth := l.distinct()
 		if name == model.MetricNameLabel || name == model.JobLabel {
 			if len(l.Values) < maxNamed { // so no tally has left any out
-				values, growth = int64(len(l.Values)), growthOf(l.Values)
+				values, growth = tallyValues(l.Values)
 			}
 			for value, n := range l.Values {
 				byLabel[name] = append(byLabel[name], Line{value, n.Series, n.growth()})
@@ -99,34 +99,35 @@ func Merge(now int64, tallies [][]byte) (Report, error) {
 	return rep.Top(MaxLimit), nil
 }
 
-// growthOf returns how many more values have only new series than only ended ones.
-func growthOf[K comparable](values map[K]Count) (growth int64) {
+// tallyValues returns how many values have a live series, and how many more have only new series than only ended ones.
+func tallyValues[K comparable](values map[K]Count) (live, growth int64) {
 	for _, n := range values {
-		switch n.Series {
+		live += min(n.Series, 1)
+		switch n.Series + n.Retired {
 		case n.New:
 			growth++
 		case n.Ended:
 			growth--
 		}
 	}
-	return growth
+	return live, growth
 }
 
 // distinct returns how many values the label has, and their growth.
 func (l *Label) distinct() (values, growth int64) {
 	l.thin()
-	growth = growthOf(l.Sample)
-	if l.Sketch == nil {
-		return int64(len(l.Sample)), growth
+	if values, growth = tallyValues(l.Sample); l.Sketch == nil {
+		return values, growth
 	}
-	estimate := max(l.sketch().Count(), sampled)
-	return int64(estimate), int64(float64(growth) / sampled * estimate)
+	all := max(int64(l.sketch().Count()), sampled)
+	return values * all / sampled, growth * all / sampled
 }
 
 func rank(lines []Line) Ranking {
 	r := Ranking{Largest: append([]Line{}, lines...)}
 	slices.SortFunc(r.Largest, func(a, b Line) int { return cmp.Or(cmp.Compare(b.Count, a.Count), cmp.Compare(a.Name, b.Name)) })
 	r.Growing = slices.DeleteFunc(slices.Clone(r.Largest), func(l Line) bool { return l.Growth <= 0 })
+	r.Largest = slices.DeleteFunc(r.Largest, func(l Line) bool { return l.Count == 0 })
 	slices.SortStableFunc(r.Growing, func(a, b Line) int { return cmp.Compare(b.Growth, a.Growth) })
 	return r
 }

@@ -7,18 +7,20 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
+	"regexp"
+	"slices"
 	"strconv"
 	"strings"
 
 	"harborline.example/tidemark/internal/cluster"
+	"harborline.example/tidemark/internal/fault"
 	"harborline.example/tidemark/internal/wire"
 )
 
 const (
 	layoutFile, layoutMagic, layoutVersion = "processes", "TMUP", 1
 
-	// Members' ports lie below the range from which Linux and macOS take those of outgoing connections, so that none
-	// is taken while its member restarts.
+	// Members' ports lie below the usual range of those of outgoing connections.
 	firstPort, portCount = 17000, 15000
 )
 
@@ -32,6 +34,23 @@ type Slot struct {
 
 // Counts is how many processes of each role to run. 0 means as many as last time, or the default.
 type Counts struct{ Nodes, Gateways, Controllers int }
+
+// ownFolder matches the folders that a cluster makes, and those of an empty volume.
+var ownFolder = regexp.MustCompile(`^(logs|(controller|node|gateway)-\d+|lost\+found|\..*)$`)
+
+// checkFolder keeps a new cluster out of a folder that is another's. Plain files, such as tokens, may lie beside one.
+func checkFolder(dir string) error {
+	entries, err := os.ReadDir(dir)
+	if errors.Is(err, fs.ErrNotExist) || slices.ContainsFunc(entries, func(e fs.DirEntry) bool { return e.Name() == layoutFile }) {
+		return nil
+	}
+	for _, e := range entries {
+		if e.IsDir() && !ownFolder.MatchString(e.Name()) {
+			return fault.Invalid("%s holds the folder %q and no cluster; give --data a folder of its own, such as %s", dir, e.Name(), filepath.Join(dir, "tidemark-data"))
+		}
+	}
+	return err
+}
 
 // arrange returns the processes to run in cfg.Dir, controllers first, and records them there.
 func arrange(cfg Config, ports *Ports) ([]Slot, error) {

@@ -1,6 +1,8 @@
 package local
 
 import (
+	"os"
+	"path/filepath"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -22,4 +24,18 @@ func TestClustersThatStartTogetherShareNoPort(t *testing.T) {
 			taken[s.Address], taken[s.HTTP] = true, true
 		}
 	}
+}
+
+func TestANewClusterStaysOutOfAnothersFolder(t *testing.T) {
+	dir := t.TempDir()
+	require.NoError(t, os.Mkdir(filepath.Join(dir, "lost+found"), 0o700))
+	require.NoError(t, os.WriteFile(filepath.Join(dir, "tokens"), nil, 0o600))
+	require.NoError(t, checkFolder(dir))
+
+	require.NoError(t, os.Mkdir(filepath.Join(dir, "wal"), 0o700))
+	require.ErrorContains(t, Run(t.Context(), Config{Dir: dir}), `holds the folder "wal"`)
+	require.NoDirExists(t, filepath.Join(dir, "logs"))
+
+	require.NoError(t, record(dir, nil))
+	require.NoError(t, checkFolder(dir), "a cluster that is there already starts")
 }

@@ -38,6 +38,9 @@ type Config struct {
 
 // Run runs the cluster until ctx ends, and returns once every child has gone.
 func Run(ctx context.Context, cfg Config) error {
+	if err := checkFolder(cfg.Dir); err != nil {
+		return err
+	}
 	logs := filepath.Join(cfg.Dir, "logs")
 	if err := os.MkdirAll(logs, 0o700); err != nil {
 		return err

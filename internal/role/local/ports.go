@@ -2,6 +2,7 @@ package local
 
 import (
 	"fmt"
+	"io"
 	"math/rand/v2"
 	"net"
 	"strconv"
@@ -12,7 +13,7 @@ import (
 // other Ports, in any process, from handing out the address of a member that is down or has yet to start.
 type Ports struct {
 	mu   sync.Mutex
-	held []net.PacketConn
+	held []io.Closer
 }
 
 // Pick returns an address whose port, and the n-1 after it, are free now and among the count from first.
@@ -37,11 +38,15 @@ func (p *Ports) Claim(address string) bool {
 	if err != nil {
 		return false
 	}
-	p.mu.Lock()
-	p.held = append(p.held, marker)
-	p.mu.Unlock()
+	p.hold(marker)
 	l, err := net.Listen("tcp", address)
-	return err == nil && l.Close() == nil
+	return err == nil && l.Close() == nil && p.reserve(l.Addr().(*net.TCPAddr)) == nil
+}
+
+func (p *Ports) hold(c io.Closer) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	p.held = append(p.held, c)
 }
 
 // Release gives up every address.

@@ -24,6 +24,13 @@ func (q *query) countSeries(req *shardapi.LookupRequest) ([]byte, []shardapi.Att
 				clock.Tick()
 				own[0].Add(v.Labels, v.Oldest, v.Newest, v.Ended(now))
 			})
+			err := src.EachRetired(req.End-cardinality.Window.Milliseconds(), func(v store.Vitals) {
+				clock.Tick()
+				own[0].AddRetired(v.Labels, v.Oldest)
+			})
+			if err != nil {
+				return own, err
+			}
 			return own, q.held.grow(own[0].Bytes() - had)
 		})
 	if err != nil {

@@ -1,0 +1,38 @@
+package serve
+
+import (
+	"fmt"
+	"testing"
+
+	"github.com/prometheus/prometheus/model/labels"
+	"github.com/stretchr/testify/require"
+
+	"harborline.example/tidemark/internal/inspect/cardinality"
+	"harborline.example/tidemark/internal/read/shared/shardapi"
+)
+
+func TestARolloutIsNotGrowthThoughItsOldSeriesRetireEarly(t *testing.T) {
+	n := newNode(t, 0, Config{})
+	write := func(prefix string, pods int, ts ...int64) {
+		for i := range pods {
+			n.shards[i%3].AppendAll(labels.FromStrings("__name__", "m", "pod", fmt.Sprint(prefix, i)), ts, make([]float64, len(ts)))
+		}
+	}
+	write("ancient", 7, 0, 20*minute)
+	write("old", 30, 0, hour-3*minute)
+	write("returning", 5, 0, hour-3*minute)
+	for _, sh := range n.shards {
+		sh.RetireAll()
+	}
+	n.shards[0].Flush()
+	write("new", 30, hour-2*minute, hour)
+	write("returning", 5, hour)
+
+	resp, err := n.Lookup(t.Context(), &shardapi.LookupRequest{Kind: shardapi.LookupCardinality, Shards: allShards(), End: hour})
+	require.NoError(t, err)
+	rep, err := cardinality.Merge(hour, [][]byte{resp.Tally})
+	require.NoError(t, err)
+	require.EqualValues(t, 35, rep.Head.Series)
+	require.Equal(t, []cardinality.Line{{Name: "m", Count: 35}}, rep.Tidemark.Metrics.Largest)
+	require.Equal(t, cardinality.Line{Name: "pod", Count: 35}, rep.Tidemark.Labels.Largest[0])
+}
