@@ -78,14 +78,7 @@ func (sh *Shard) recall(keys []segment.Key, lsets []labels.Labels) map[segment.K
 			found[key] = r
 			continue
 		}
-		span := segment.Range{MinT: math.MaxInt64, MaxT: noSamples}
-		for _, f := range sh.files {
-			if f.MinT <= sh.retiredUntil {
-				if err := f.Span(key, &span); err != nil {
-					sh.err = err
-				}
-			}
-		}
+		span := sh.filedSpan(key)
 		if span.MaxT == noSamples {
 			continue
 		}
@@ -110,4 +103,17 @@ func (sh *Shard) recall(keys []segment.Key, lsets []labels.Labels) map[segment.K
 		}
 	}
 	return found
+}
+
+// filedSpan returns the times of a retired series' samples. Its MaxT is noSamples if no file knows the series.
+func (sh *Shard) filedSpan(key segment.Key) segment.Range {
+	span := segment.Range{MinT: math.MaxInt64, MaxT: noSamples}
+	for _, f := range sh.files {
+		if f.MinT <= sh.retiredUntil {
+			if err := f.Span(key, &span); err != nil {
+				sh.err = err
+			}
+		}
+	}
+	return span
 }

@@ -21,6 +21,7 @@ type pairTarget struct {
 	sh     *Shard
 	ref    batch.Ref
 	stored *windows
+	sought map[segment.Key]*sought
 	// released says that 0.2.0 wrote the entry.
 	released bool
 }
@@ -121,20 +122,21 @@ func (sh *Shard) writePaired(b *batch.Batch, stored *windows, res *batch.Result)
 		if to.ref = ref; ref.Provisional() {
 			to.ref = res.Refs[ref.Slot()]
 		}
-		// What put must refuse has no part in the choice.
-		if from.Replica == 0 || sh.live.byRef(to.ref) == nil || s.T < max(sh.floor, pair.None/2) || s.T > -pair.None/2 || s.H != nil && s.H.Validate() != nil {
-			x.Cause = to.Put(s)
+		if from.Role == batch.Seeks {
+			x.Cause = to.seek(from, s)
+		} else if from.Replica == 0 || sh.live.byRef(to.ref) == nil || s.T < max(sh.floor, pair.None/2) || s.T > -pair.None/2 || s.H != nil && s.H.Validate() != nil {
+			x.Cause = to.Put(s) // What put must refuse has no part in the choice.
 		} else if from.Replica == batch.History {
 			next := offered{s, to.ref, x, from.Named}
 			if len(history) > 0 && history[0].ref != next.ref {
 				endHistory()
 			}
 			history = append(history, next)
+		} else if from.Exclusive() {
+			x.Cause = to.claim(from, s)
 		} else {
 			p := sh.pairOf(to)
-			if x.Cause = p.Offer(from, s, to); x.Cause == batch.Taken {
-				sh.live.byRef(to.ref).idle = 0 // or it would retire, and that sender's count would carry on the other's
-			}
+			x.Cause = p.Offer(from, s, to)
 			res.Takeovers, p.Takeovers = res.Takeovers+int(p.Takeovers), 0
 		}
 		if x.Cause != 0 {

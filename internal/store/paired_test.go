@@ -302,7 +302,9 @@ func TestAnExclusiveSenderHasASeriesUntilItRetires(t *testing.T) {
 	stores := func(sender uint32) bool {
 		at++
 		return !slices.ContainsFunc(sh.Write(func(b *batch.Builder) {
-			b.From(batch.Sender{Replica: sender})
+			if sender != 0 {
+				b.From(batch.Sender{Replica: sender, Past: batch.Sought})
+			}
 			b.Float(b.Define(named("m")), at, 1)
 		}).Rejects, func(x batch.Reject) bool { return x.Cause == batch.Taken })
 	}

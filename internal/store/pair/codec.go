@@ -14,7 +14,7 @@ func (p *Series) Clone() *Series {
 		return &Series{old: p.old.Clone()}
 	}
 	out := *p
-	out.turns = slices.Clone(p.turns)
+	out.turns, out.lives.list = slices.Clone(p.turns), slices.Clone(p.lives.list)
 	out.replicas = slices.Clone(p.replicas)
 	for i := range out.replicas {
 		r := &out.replicas[i]
@@ -37,7 +37,7 @@ func (p *Series) Append(dst []byte) []byte {
 	dst = binary.AppendVarint(append(wire.AppendBool(dst, p.report), byte(p.trend)), base)
 	dst = binary.AppendUvarint(wire.AppendFloat(dst, p.newest.V), uint64(p.writer))
 	if (batch.Sender{Replica: p.writer}).Exclusive() {
-		dst = p.counting.append(dst)
+		dst = p.lives.append(dst, base)
 	}
 	dst = appendVarints(dst, p.whole-base, p.widest, p.erased-base, p.usual)
 	dst = binary.AppendUvarint(dst, uint64(len(p.turns)))
@@ -64,7 +64,7 @@ func (p *Series) Append(dst []byte) []byte {
 func Read(in *wire.Reader) *Series {
 	p := &Series{report: in.Bool(), trend: int8(in.Byte()), newest: Sample{T: in.Varint(), V: in.Float()}, writer: uint32(in.Uvarint())}
 	if (batch.Sender{Replica: p.writer}).Exclusive() {
-		p.counting = readCounting(in)
+		p.lives = readLives(in, p.newest.T)
 	}
 	base := p.newest.T
 	p.whole, p.widest, p.erased, p.usual = base+in.Varint(), in.Varint(), base+in.Varint(), in.Varint()

@@ -1,69 +1,69 @@
 package pair
 
 import (
-	"cmp"
-	"encoding/binary"
-	"time"
-
-	"harborline.example/tidemark/internal/wire"
 	"harborline.example/tidemark/internal/write/batch"
 )
 
-// slidingSpan is the longest time for which a start that moves with every sample is recognised, in milliseconds.
-const slidingSpan = 60_000
+// An OTLP stream has its series to itself, and one of its processes at a time. A sample that is turned away goes to a series
+// with more labels. These hold whatever the order of the requests, and model_test.go in package write/otlp checks them:
+//
+//  1. Apart: no series has samples of two streams, nor by turns of two processes that their start times tell apart.
+//  2. Together: processes that never ran side by side share a series, and a stale marker begins no other.
+//  3. Sending again changes nothing.
+//  4. A stream that was set apart stays so, even when this state is lost to retirement or a restore. What the state cannot
+//     tell, the gateway finds out from the other series.
+//  5. Whole: the series of one data point go the same way. One of them decides, and the others follow it.
 
-// counting says which process of an exclusive sender has a series, by the times at which they began to count. Those are
-// as in batch.Sender.Start.
-type counting struct {
-	start    int64 // of the one that has it
-	previous int64 // of the one before
-	steady   bool  // starts are to be believed: one has come with two samples, or two have overlapped
+// Stream is where an exclusive sender's series is.
+type Stream interface {
+	// Put stores a sample, or says why not.
+	Put(Sample) batch.Cause
+	// Has reports whether the series has that very sample.
+	Has(Sample) bool
 }
 
-func millis(nanos int64) int64 { return nanos / int64(time.Millisecond) }
-
-// offerExclusive stores the samples of the first sender, and of one of its processes at a time.
-func (p *Series) offerExclusive(from batch.Sender, s Sample, st Store) batch.Cause {
-	if p.writer == 0 {
-		p.writer, p.counting = from.Replica, counting{}
+// Claim is Offer for an exclusive sender and a series that is not Released. After batch.Unsure the sample must be offered
+// again, with its sender's Past.
+func (p *Series) Claim(from batch.Sender, s Sample, st Stream) batch.Cause {
+	ls, follows := &p.lives, from.Role == batch.Follows
+	free := p.writer == 0
+	if free {
+		*ls = lives{horizon: p.newest.T}
 	}
-	if p.writer != from.Replica || from.Start != 0 && !p.admits(from.Start, s) {
+	mine := free || p.writer == from.Replica || follows && ls.followed
+	// The state does not say whose such a sample is.
+	resent := !follows && (free || !mine || from.Start != 0) && s.T <= ls.horizon && st.Has(s)
+	vacated := !follows && free && ls.horizon != None
+	switch {
+	case from.Past == 0 && (resent || vacated):
+		return batch.Unsure
+	case resent && from.Past&batch.Then == 0:
+		return 0
+	case !mine, vacated && from.Past&(batch.WasTaken|batch.WasBeside) == batch.WasTaken:
 		return batch.Taken
+	case vacated && from.Past&batch.WasBeside != 0:
+		return batch.Beside
 	}
-	cause := st.Put(s)
-	if cause == 0 && s.T > p.newest.T {
+	ends := s.stale() || from.Role == batch.Fails
+	var cause batch.Cause
+	if from.Start != 0 && ends {
+		cause = ls.judgeEnd(from, s, st)
+	} else if from.Start != 0 {
+		cause = ls.judge(from, s)
+	}
+	if cause == 0 {
+		cause = st.Put(s)
+	}
+	if cause != 0 {
+		ls.parted = ls.parted || cause == batch.Beside
+		return cause
+	}
+	p.writer, ls.followed = from.Replica, follows
+	if from.Start != 0 && !ends {
+		ls.note(from, s)
+	}
+	if s.T > p.newest.T {
 		p.newest = s.Flat()
 	}
-	return cause
+	return 0
 }
-
-// admits reports whether s belongs to the series, which it does unless its process has run beside the one that has it.
-func (p *Series) admits(start int64, s Sample) bool {
-	c := &p.counting
-	switch {
-	case c.start == 0:
-		c.start = start
-	case start == c.start:
-		c.steady = c.steady || s.T != p.newest.T
-	case millis(start) >= p.newest.T && start > c.start || p.slides(start, s): // a restart, unless the other is heard again
-		*c = counting{start: start, previous: c.start}
-	case s.T <= millis(c.start) && cmp.Or(c.previous, start) == start: // late, from before the restart
-		c.previous = start
-	default:
-		c.steady = c.steady || millis(start) < s.T // unless the sender gives each sample's own time as its start
-		return !c.steady
-	}
-	return true
-}
-
-// slides reports whether s looks like the next sample of a sender that always gives a start so long before the sample.
-func (p *Series) slides(start int64, s Sample) bool {
-	span, before := s.T-millis(start), p.newest.T-millis(p.counting.start)
-	return !p.counting.steady && s.T > p.newest.T && span <= slidingSpan && max(span-before, before-span) <= 1 && s.level() >= p.newest.V
-}
-
-func (c counting) append(dst []byte) []byte {
-	return wire.AppendBool(binary.AppendVarint(binary.AppendVarint(dst, c.start), c.previous), c.steady)
-}
-
-func readCounting(in *wire.Reader) counting { return counting{in.Varint(), in.Varint(), in.Bool()} }

@@ -90,7 +90,7 @@ type Series struct {
 	usual    int64     // the last interval that a replica kept throughout its pace, or that of the stored samples, or 0
 	replicas []replica // in the order in which they came
 	interval int64     // between scrapes, for the call in progress
-	counting counting  // if the writer is exclusive
+	lives    lives     // if the writer is exclusive
 
 	old *released.Series // if set, it is all of the state
 
@@ -124,8 +124,6 @@ func New(metric string, stored []Sample) *Series {
 func (p *Series) Offer(from batch.Sender, s Sample, st Store) batch.Cause {
 	if p.old != nil {
 		return p.replay(from, s, st)
-	} else if from.Exclusive() {
-		return p.offerExclusive(from, s, st)
 	}
 	me := p.join(from.Replica)
 	fresh, judged := s.T > me.last.T, s.T > p.erased && me.hasSent(s.T) && !me.holds(s.T)

@@ -30,6 +30,14 @@ const (
 	Taken
 	// Alone answers a Sender that is Replaying, and the first to offer a series. The gateway sends the sample again.
 	Alone
+	// Beside is Taken where the series is the sender's, but another of its processes has it.
+	Beside
+	// Unsure answers an exclusive Sender. The gateway sends the sample again, with the sender's Past.
+	Unsure
+	// Found answers Seek if the series has a sample at that time.
+	Found
+	// Exists does if it has only others.
+	Exists
 )
 
 // HistoryAge is how old a sample must be to count as history that is being loaded, rather than as a sender's backlog.
@@ -57,6 +65,14 @@ func (c Cause) String() string {
 		return "taken"
 	case Alone:
 		return "alone"
+	case Beside:
+		return "beside"
+	case Unsure:
+		return "unsure"
+	case Found:
+		return "found"
+	case Exists:
+		return "exists"
 	}
 	return fmt.Sprintf("cause_%d", uint8(c))
 }

@@ -18,7 +18,10 @@ type Sender struct {
 	Eager bool
 	// Named says that a History had the label of a replica.
 	Named bool
-	// Start tells apart the processes of an exclusive sender: it is when the count began, in Unix nanoseconds, or 0.
+	// Role and Past are those of an exclusive sender.
+	Role Role
+	Past Past
+	// Start tells apart its processes: it is when the count began, in Unix nanoseconds, unless Role says otherwise, or 0.
 	Start int64
 }
 
@@ -27,7 +30,7 @@ type Sender struct {
 const History = 1
 
 // Exclusive reports whether the sender shares no series with another such. The first to write a series has it until
-// all have stopped, and the others get Taken. So does a process that runs beside the one that has the series.
+// all have stopped, and the others get Taken. A process that runs beside the one that has the series gets Beside.
 func (s Sender) Exclusive() bool { return s.Replica != 0 && s.Replica%2 == 0 }
 
 // Run is the samples of one sender: those after the run before it, and below these indexes.
@@ -52,7 +55,7 @@ func (b *Builder) EndRun() { b.runs.add(b.appendRun(b.runs.data)) }
 
 func (b *Builder) appendRun(dst []byte) []byte {
 	var flags byte
-	for i, set := range [...]bool{b.sender.Patient, b.sender.Named, b.sender.Replaying, b.sender.Eager} {
+	for i, set := range [...]bool{b.sender.Patient, b.sender.Named, b.sender.Replaying, b.sender.Eager, b.sender.role() != 0} {
 		if set {
 			flags |= 1 << i
 		}
@@ -60,6 +63,9 @@ func (b *Builder) appendRun(dst []byte) []byte {
 	dst = append(binary.AppendUvarint(dst, uint64(b.sender.Replica)), flags)
 	if b.sender.Exclusive() {
 		dst = binary.AppendVarint(dst, b.sender.Start)
+	}
+	if flags&roleFlag != 0 {
+		dst = append(dst, b.sender.role())
 	}
 	return binary.AppendUvarint(binary.AppendUvarint(dst, uint64(b.floats.n)), uint64(b.histograms.n))
 }
@@ -69,13 +75,16 @@ func readRuns(r *wire.Reader, floats, histograms int, b *Batch) {
 	var last Run
 	for n := r.Count(); n > 0 && r.Err() == nil; n-- {
 		replica, flags := uint32(r.Uvarint()), r.Byte()
-		if flags > patientFlag|namedFlag|replayingFlag|eagerFlag {
+		if flags > patientFlag|namedFlag|replayingFlag|eagerFlag|roleFlag {
 			r.Failf("a run with flags %d", flags)
 		}
 		from := Sender{Replica: replica, Patient: flags&patientFlag != 0, Named: flags&namedFlag != 0}
 		from.Replaying, from.Eager = flags&replayingFlag != 0, flags&eagerFlag != 0
 		if from.Exclusive() {
 			from.Start = r.Varint()
+		}
+		if flags&roleFlag != 0 {
+			from.readRole(r)
 		}
 		run := Run{from, int(r.Uvarint()), int(r.Uvarint())}
 		if run.Floats < last.Floats || run.Histograms < last.Histograms {

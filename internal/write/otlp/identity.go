@@ -4,15 +4,11 @@ import (
 	"cmp"
 	"crypto/sha256"
 	"encoding/hex"
-	"fmt"
-	"math/bits"
 	"net"
 	"slices"
 	"strings"
 
-	"github.com/cespare/xxhash/v2"
 	"github.com/prometheus/common/model"
-	"github.com/prometheus/prometheus/model/labels"
 	"go.opentelemetry.io/collector/pdata/pcommon"
 	"go.opentelemetry.io/collector/pdata/pmetric"
 
@@ -24,8 +20,6 @@ const (
 
 	// digestBytes makes a clash among a million resources of one job and host name unlikely: 3 in 100 million.
 	digestBytes = 8
-
-	golden = 0x9e3779b97f4a7c15
 )
 
 // identify gives a resource an instance id, unless it has a usable one or nothing but its job to tell it by. It returns
@@ -44,16 +38,36 @@ func identify(resource pcommon.Map) (job, instance string) {
 	if others == 0 || instance != "" && !isLoopback(instance) {
 		return job, instance
 	}
-	place := cmp.Or(text(resource, "k8s.pod.name"), text(resource, "container.name"), text(resource, "host.name"),
-		text(resource, "k8s.node.name"), text(resource, "container.id"), text(resource, "host.id"))
+	place := placeOf(resource)
 	if instance != "" && place == "" {
 		return job, instance
 	}
-	if instance = digest(resource); place != "" {
+	naming := resource
+	if instance != "" && isScraped(resource) {
+		naming = pcommon.NewMap()
+		resource.CopyTo(naming)
+		naming.RemoveIf(func(name string, _ pcommon.Value) bool { return isTargetsOwn(name) })
+	}
+	if instance = digest(naming); place != "" {
 		instance = place + "-" + instance
 	}
 	resource.PutStr(serviceInstance, instance)
 	return job, instance
+}
+
+func placeOf(resource pcommon.Map) string {
+	return cmp.Or(text(resource, "k8s.pod.name"), text(resource, "container.name"), text(resource, "host.name"),
+		text(resource, "k8s.node.name"), text(resource, "container.id"), text(resource, "host.id"))
+}
+
+// isScraped reports whether a resource has what a collector's Prometheus receiver gives every target.
+func isScraped(resource pcommon.Map) bool {
+	return has(resource, "url.scheme") || has(resource, "http.scheme")
+}
+
+// isTargetsOwn reports whether an attribute may be a label of a scraped target_info. A scrape that fails has none of those.
+func isTargetsOwn(name string) bool {
+	return !strings.Contains(name, ".") || strings.HasPrefix(name, "telemetry.") || strings.HasPrefix(name, "process.") || name == "service.version"
 }
 
 // isLoopback reports whether id is an address that every machine has. A collector that scrapes its own machine sends one.
@@ -89,51 +103,13 @@ func text(attributes pcommon.Map, name string) string {
 	return ""
 }
 
-// stream is what OpenTelemetry tells a data point from others by, of which the translator drops a part: the scope, the
-// spelling of the metric's name and of the attributes, and the process. Two streams would then share a series. They may come
-// in different requests, so the series' shard decides: the first to write it keeps its labels, and any other's gets more.
-type stream struct {
-	scope pcommon.InstrumentationScope
-	id    uint64 // a hash of all but the resource, the attributes' values and start. It names stored series, so it must never change.
-	start int64  // as in batch.Sender
-}
-
-func (s *stream) sender() uint32 { return max(uint32(s.id)&^1, 2) }
-
-// setApart adds the labels that tell the stream's series from those of the first.
-func (s *stream) setApart(b *labels.Builder) {
-	for key, value := range s.scope.Attributes().All() {
-		b.Set(model.EscapeName("otel_scope_"+key, model.UnderscoreEscaping), value.AsString())
-	}
-	b.Set("otel_scope_name", s.scope.Name()).Set("otel_scope_version", s.scope.Version())
-	b.Set("otel_stream", fmt.Sprintf("%016x", s.id^uint64(s.start)*golden))
-}
-
-func scopeID(s pcommon.InstrumentationScope) uint64 {
-	return xxhash.Sum64String(s.Name() + "\xff" + s.Version() + "\xff" + digest(s.Attributes()))
-}
-
-func metricID(scope uint64, m pmetric.Metric) uint64 {
-	return ((scope^xxhash.Sum64String(m.Name()))*golden^xxhash.Sum64String(m.Unit()))*golden + uint64(m.Type())
-}
-
-// streamID does not depend on the order of the attributes.
-func streamID(metric uint64, attributes pcommon.Map) uint64 {
-	for key, value := range attributes.All() {
-		metric += xxhash.Sum64String(key) * (2*uint64(value.Type()) + 1)
-	}
-	return bits.RotateLeft64(metric*golden, 32)
-}
-
 // origin is what a metric's points take from their surroundings.
 type origin struct {
 	job, instance string
 	own           string // the label that the translator sets for this type of metric, if any
-	// unnamed says that the sender has not named its process, so others may have the same resource.
-	unnamed bool
-	// counts says that the metric's points are counted from their start times. A gauge's may be anything.
-	counts bool
-	stream stream // with the id of the metric
+	process       process
+	metric        pmetric.Metric
+	stream        stream // with the id of the metric
 }
 
 // distinguish changes a point's attributes so that the translator drops nothing that tells it from another.

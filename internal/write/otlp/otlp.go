@@ -3,7 +3,7 @@
 // Prometheus' own translator names the series, with Prometheus' default settings:
 // underscores and unit suffixes, job and instance from the resource, and the rest
 // of it in target_info. Delta temporality is rejected, as it is there. Unlike there,
-// streams that would become one series are kept apart (identity.go), and no sample is
+// streams that would become one series are kept apart (identity.go, stream.go), and no sample is
 // made up. What can be translated is stored, whatever else the request holds.
 package otlp
 
@@ -65,7 +65,6 @@ func Write(ctx context.Context, w *route.Writer, f Format, src io.Reader) (Parti
 		return Partial{}, err
 	}
 	defer req.Release()
-	req.From(route.Origin{KeepLabel: true}) // only remote write has pairs
 	export, err := decode(req, f, src)
 	if err != nil {
 		return Partial{}, err
@@ -118,7 +117,9 @@ func translate(ctx context.Context, all pmetric.Metrics, app *appender) (first e
 		invalid := app.prepare(resource)
 		resource.MoveTo(current)
 		_, err := converter.FromMetrics(ctx, one, settings)
-		first = cmp.Or(first, invalid, err, app.endResource())
+		app.endResource()
+		first = cmp.Or(first, invalid, err)
 	}
+	app.finish()
 	return first
 }

@@ -26,8 +26,7 @@ const maxAttributes = 2 * route.MaxLabels
 // be stored, and describes the first of it.
 func (a *appender) prepare(resource pmetric.ResourceMetrics) (invalid error) {
 	attributes := resource.Resource().Attributes()
-	id := text(attributes, serviceInstance)
-	o := &origin{unnamed: id == "" || isLoopback(id)}
+	o := &origin{process: processOf(resource)}
 	o.job, o.instance = identify(attributes)
 	if err := checkAttributes(attributes); err != nil {
 		invalid = fmt.Errorf("a resource gets no target_info: %w", err)
@@ -35,11 +34,11 @@ func (a *appender) prepare(resource pmetric.ResourceMetrics) (invalid error) {
 			return name != serviceName && name != serviceNamespace && name != serviceInstance
 		})
 	}
-	for _, scope := range resource.ScopeMetrics().All() {
-		o.stream.scope = pcommon.NewInstrumentationScope()
-		scope.Scope().MoveTo(o.stream.scope)
-		within := scopeID(o.stream.scope)
-		scope.Metrics().RemoveIf(func(metric pmetric.Metric) bool {
+	for _, metrics := range resource.ScopeMetrics().All() {
+		o.stream.scope = &scope{InstrumentationScope: pcommon.NewInstrumentationScope()}
+		metrics.Scope().MoveTo(o.stream.scope.InstrumentationScope)
+		within := o.stream.scope.id()
+		metrics.Metrics().RemoveIf(func(metric pmetric.Metric) bool {
 			err := checkMetric(metric)
 			unusable := err != nil
 			if !unusable {
@@ -76,7 +75,7 @@ func checkMetric(m pmetric.Metric) error {
 }
 
 func (a *appender) prepareMetric(m pmetric.Metric, o *origin) (err error) {
-	o.own, o.counts = "", m.Type() != pmetric.MetricTypeGauge
+	o.own, o.metric = "", m
 	switch m.Type() {
 	case pmetric.MetricTypeGauge:
 		err = preparePoints(m.Gauge().DataPoints().RemoveIf, o, a)
@@ -118,9 +117,8 @@ func preparePoints[P point](removeIf func(func(P) bool), o *origin, a *appender)
 			a.req.Exemplars(with.Exemplars().Len())
 			with.Exemplars().RemoveIf(func(pmetric.Exemplar) bool { return true })
 		}
-		if o.unnamed && o.counts && p.StartTimestamp() <= p.Timestamp() {
-			s.start = int64(p.StartTimestamp())
-		}
+		s.several = o.own != ""
+		s.role, s.start = o.process.startOf(o.metric, p)
 		// The start time is all that the translator passes on from a point, in milliseconds. So it carries the point's number.
 		a.streams = append(a.streams, s)
 		p.SetStartTimestamp(pcommon.Timestamp(len(a.streams)) * pcommon.Timestamp(time.Millisecond))

@@ -19,25 +19,28 @@ var ErrSeriesLimit = errors.New("over the series limit")
 func (r *Request) Commit() (Written, error) {
 	var written Written
 	r.judgeBacklog()
-	for len(r.floats)+len(r.histograms)+len(r.descriptions) > 0 {
+	r.holdFollowers()
+	for {
 		began := time.Now()
-		r.locate()
-		r.w.pacer.submit(r, r.w.cfg.Source.Map())
-		err := <-r.done
-		if r.w.pacer.leave(); err == nil {
-			err = r.announce()
-		}
-		if err != nil {
+		if err := r.exchange(); err != nil {
 			return Written{}, err
 		}
 		r.remember()
 		r.settle(&written)
 		r.awaitOthers(time.Since(began))
 		if len(r.floats)+len(r.histograms) == 0 {
+			r.releaseFollowers()
+		}
+		if len(r.floats)+len(r.histograms) == 0 {
 			break
 		}
 		if time.Now().After(r.deadline) {
 			return Written{}, errTooLate
+		}
+		if len(r.streams.unsure) > 0 {
+			if err := r.seekPasts(); err != nil {
+				return Written{}, err
+			}
 		}
 		if err := r.defineUnknown(); err != nil || r.Full() {
 			return Written{}, fault.Refused("could not send retired series again with their labels")
@@ -47,6 +50,20 @@ func (r *Request) Commit() (Written, error) {
 	r.w.metrics.histograms.Add(float64(written.Histograms))
 	r.w.metrics.standby.Add(float64(written.Standby))
 	return written, r.firstRejection()
+}
+
+// exchange sends what the request holds, and leaves the shards' rejects in it.
+func (r *Request) exchange() error {
+	if len(r.floats)+len(r.histograms)+len(r.descriptions) == 0 {
+		return nil
+	}
+	r.locate()
+	r.w.pacer.submit(r, r.w.cfg.Source.Map())
+	err := <-r.done
+	if r.w.pacer.leave(); err != nil {
+		return err
+	}
+	return r.announce()
 }
 
 func (r *Request) locate() {
@@ -125,12 +142,13 @@ func (r *Request) again(series uint32, t int64, cause batch.Cause) bool {
 	case batch.SeriesLimit:
 		r.reject(int(series), t, cause.String(), ErrSeriesLimit)
 	case batch.Taken:
-		// The first key keeps its place, so the shard is asked each time and all gateways agree.
-		if body, ok := r.body.(ExclusiveBody); ok && r.series[series].replica != 0 {
-			s := &r.series[series]
-			s.key, s.place = s.key.With(3), place{ref: noRef}
-			body.SetApart(s.token)
-		}
+		r.setApart(&r.series[series], OfStream)
+		return true
+	case batch.Beside:
+		r.setApart(&r.series[series], OfProcess)
+		return true
+	case batch.Unsure:
+		r.streams.unsure = append(r.streams.unsure, question{series, t})
 		return true
 	case batch.Alone:
 		r.alone = r.sender(&r.series[series]).Replica

@@ -66,7 +66,7 @@ func (r *Request) sender(s *series) batch.Sender {
 	}
 	from := batch.Sender{Replica: replica}
 	if from.Exclusive() {
-		from.Start = r.body.(ExclusiveBody).Start(s.token)
+		return r.exclusiveSender(s)
 	} else if replica != 0 {
 		from.Patient, from.Replaying, from.Eager = r.patient, r.replaying, r.eager
 	}

@@ -44,17 +44,6 @@ type Body interface {
 	Metadata(token uint32) (batch.Metadata, error)
 }
 
-// ExclusiveBody is a Body in which series with the same labels may be of different senders, and must then be kept apart.
-// Their keys must differ too.
-type ExclusiveBody interface {
-	// Sender returns an exclusive batch.Sender.Replica for a series, or 0.
-	Sender(token uint32) uint32
-	// Start returns its batch.Sender.Start.
-	Start(token uint32) int64
-	// SetApart makes Labels add what tells the series from other senders', and Sender return 0.
-	SetApart(token uint32)
-}
-
 // ErrBadRefs, from Body.Labels, rejects one series. Any other error rejects the request.
 var ErrBadRefs = errors.New("an odd number of label references, or a reference outside the symbol table")
 
@@ -89,6 +78,8 @@ type Request struct {
 	alone                     uint32 // a replica that got batch.Alone in the last round
 	overdue, waited           uint32 // a replica whose writer was overdue in the last round, and in any
 
+	streams streams
+
 	series       []series
 	floats       []floatSample
 	decoded      int // how many floats there were at first
@@ -122,6 +113,8 @@ type series struct {
 	token    uint32
 	bad      bool // its labels are invalid
 	unlisted bool // its shard needs no news of it
+	unsent   bool // its one sample waits for its lead, or has been rejected
+	sought   bool // it is no series of the body, and its key is the store's
 }
 
 // floatSample has a copy of its series' place from Request.locate on, so that a round need not visit the series.
@@ -290,6 +283,10 @@ func (r *Request) reject(series int, t int64, reason string, why error) {
 		r.first = rejection{token, t, why}
 	}
 	r.rejected++
+	if s := &r.series[series]; r.streams.body != nil {
+		s.unsent = true
+		r.update(s.token, func(st *standing) { st.reason, st.why = reason, why })
+	}
 	if r.OnReject != nil {
 		r.OnReject(r.series[series].token)
 	}

@@ -17,6 +17,7 @@ func (r *Request) Resolve(body Body) error {
 	}
 	r.dropUnused()
 	r.body, r.decoded = body, len(r.floats)
+	r.streams.body, _ = body.(ExclusiveBody)
 	if r.keepLabel { // the same bytes then name another series
 		for i := range r.series {
 			r.series[i].key = r.series[i].key.With(2)
@@ -37,20 +38,16 @@ func (r *Request) Resolve(body Body) error {
 // samples of those whose labels are invalid.
 func (r *Request) defineUnknown() error {
 	var firstBad error
-	exclusive, _ := r.body.(ExclusiveBody)
 	for i := 0; i < len(r.series) && !r.Full(); i++ {
 		s := &r.series[i]
-		if s.ref != noRef || s.bad {
+		if s.ref != noRef || s.bad || s.unsent {
 			continue
 		}
 		var (
 			lset labels.Labels
 			err  error
 		)
-		if r.list, err = r.body.Labels(r.list[:0], s.token); err == nil {
-			if s.replica = r.cutReplica(); s.replica == 0 && exclusive != nil {
-				s.replica = exclusive.Sender(s.token)
-			}
+		if err = r.labelsOf(s); err == nil {
 			lset, err = canonical(r.list, &r.scratch)
 		} else if !errors.Is(err, ErrBadRefs) {
 			return err
@@ -63,7 +60,7 @@ func (r *Request) defineUnknown() error {
 		}
 		s.shard = r.layout.ShardOf(lset)
 		r.defines = append(r.defines, define{uint32(i), lset})
-		r.size += seriesBytes + labelCopies*int64(lset.ByteSize())
+		r.size += defineBytes(lset)
 	}
 	if firstBad != nil {
 		drop := func(series uint32, t int64) bool {
@@ -77,6 +74,8 @@ func (r *Request) defineUnknown() error {
 	}
 	return nil
 }
+
+func defineBytes(lset labels.Labels) int64 { return seriesBytes + labelCopies*int64(lset.ByteSize()) }
 
 // resolveMetadata keeps the metadata that no shard has been sent lately.
 // Metadata that is not valid is dropped, as it must not cost a sender its samples.

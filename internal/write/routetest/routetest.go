@@ -35,6 +35,8 @@ type Cluster struct {
 	RefuseNew bool
 	// Discard makes the nodes ignore samples, for benchmarks of the gateway.
 	Discard bool
+	// Apply, if set, takes the place of the model's shards. It is called for one entry at a time.
+	Apply func(shard cluster.ShardID, entry []byte) batch.Result
 
 	mu       sync.Mutex
 	m        *cluster.Map
@@ -180,6 +182,8 @@ func (c *Cluster) call(ctx context.Context, node string, m rpc.Method, req []byt
 		switch {
 		case c.m.Shards[e.Shard].View.Primary != cluster.ID(node):
 			reply[i].Status = batch.NotPrimary
+		case c.Apply != nil:
+			reply[i] = batch.Outcome{Status: batch.Committed, Result: c.Apply(e.Shard, e.Data)}
 		case c.RefuseNew && len(b.Defines) > 0:
 			left, cut := b.Without(slices.Repeat([]bool{true}, len(b.Defines)))
 			if err := b.Decode(left); err != nil {
@@ -196,10 +200,11 @@ func (c *Cluster) call(ctx context.Context, node string, m rpc.Method, req []byt
 	return reply.Append(nil), nil
 }
 
-// nowhere lets a pair.Series decide, and stores nothing.
-type nowhere struct{ pair.Store }
+// stream lets a pair.Series decide, and stores nothing.
+type stream struct{ has bool }
 
-func (nowhere) Put(pair.Sample) batch.Cause { return 0 }
+func (stream) Put(pair.Sample) batch.Cause { return 0 }
+func (s stream) Has(pair.Sample) bool      { return s.has }
 
 // applyLocked panics if the gateway sent anything to the wrong shard.
 func (c *Cluster) applyLocked(shard cluster.ShardID, b *batch.Batch) (res batch.Result) {
@@ -226,23 +231,27 @@ func (c *Cluster) applyLocked(shard cluster.ShardID, b *batch.Batch) (res batch.
 		if ref.Provisional() {
 			ref = res.Refs[ref.Slot()]
 		}
-		belongs(cluster.ShardID(ref.Gen()))
-		s := Sample{c.series[ref], t}
 		var from batch.Sender
 		if i := slices.IndexFunc(b.Runs, func(r batch.Run) bool {
 			return x.Histogram && x.Index < r.Histograms || !x.Histogram && x.Index < r.Floats
 		}); i >= 0 {
 			from = b.Runs[i].Sender
 		}
-		if from.Exclusive() {
-			c.owners[s.Series] = cmp.Or(c.owners[s.Series], pair.New("", nil))
+		if from.Role == batch.Seeks {
+			panic("a test in which a stream's past matters needs Apply")
 		}
-		level, _ := v.(float64)
-		switch old := c.samples[s]; {
+		belongs(cluster.ShardID(ref.Gen()))
+		s := Sample{c.series[ref], t}
+		old := c.samples[s]
+		if from.Exclusive() && s.Series != "" {
+			level, _ := v.(float64)
+			c.owners[s.Series] = cmp.Or(c.owners[s.Series], pair.New("", nil))
+			x.Cause = c.owners[s.Series].Claim(from, pair.Sample{T: t, V: level}, stream{old == Value(v)})
+		}
+		switch {
 		case s.Series == "":
 			x.Cause = batch.UnknownRef
-		case from.Exclusive() && c.owners[s.Series].Offer(from, pair.Sample{T: t, V: level}, nowhere{}) == batch.Taken:
-			x.Cause = batch.Taken
+		case x.Cause != 0:
 		case old != "" && old != Value(v):
 			x.Cause = batch.Conflict
 		default:

@@ -1,0 +1,193 @@
+package pair
+
+import (
+	"cmp"
+	"encoding/binary"
+	"math"
+	"slices"
+	"time"
+
+	"harborline.example/tidemark/internal/wire"
+	"harborline.example/tidemark/internal/write/batch"
+)
+
+const (
+	// slidingSpan is the longest time for which a start that moves with every sample is recognised, in milliseconds.
+	slidingSpan = 60_000
+	// maxLives are kept, or fewLives for a gauge whose every point has had a start of its own, as many senders' do.
+	maxLives, fewLives = 16, 4
+)
+
+// life is the samples that a series has from one process of an exclusive sender.
+type life struct {
+	start       int64   // as in batch.Sender
+	first, last int64   // the times of its samples, but for stale markers
+	level       float64 // at last
+	sure        bool    // it is a process, and no artefact of how its sender sets starts
+}
+
+// risesWith reports whether one count could have both s and the life's last sample.
+func (l *life) risesWith(s Sample) bool {
+	return !(s.T > l.last && s.level() < l.level || s.T < l.last && s.level() > l.level)
+}
+
+// lives says which processes have written a series. A life only grows, so a sample that is turned away stays so.
+type lives struct {
+	list     []life
+	horizon  int64 // the samples after this time are all of lives in the list; None if all are
+	parted   bool  // a process has been turned away
+	followed bool  // the writer is batch.Follows
+}
+
+func millis(nanos int64) int64 { return nanos / int64(time.Millisecond) }
+
+func (ls *lives) find(start int64) *life {
+	if i := slices.IndexFunc(ls.list, func(l life) bool { return l.start == start }); i >= 0 {
+		return &ls.list[i]
+	}
+	return nil
+}
+
+// judge returns 0 if s belongs in the series, which it does unless its process has run beside one that is there.
+func (ls *lives) judge(from batch.Sender, s Sample) batch.Cause {
+	own, since := ls.find(from.Start), millis(from.Start) // s would give its process the time in (since, until]
+	until := s.T
+	switch {
+	case own != nil && s.T < own.first && from.Role == batch.Gauges:
+		since, until = s.T, own.first
+	case own != nil && s.T <= own.last:
+		return 0
+	case own != nil:
+		since = own.last
+	case from.Role == batch.Marked:
+		since = s.T
+	}
+	beside := false
+	for i := range ls.list {
+		other := &ls.list[i]
+		began := other.first
+		if from.Role == batch.Counts && other.start > 0 {
+			began = millis(other.start)
+		}
+		if other != own && (began < until && other.last > since || other.last == s.T) && (other.sure || twoProcesses(from, s, own, other)) {
+			other.sure, beside = true, true
+		}
+	}
+	switch {
+	case beside, own == nil && s.T <= ls.horizon && ls.parted: // Among several processes, a forgotten time is likely another's.
+		return batch.Beside
+	case since < ls.horizon, own == nil && from.Role == batch.Marked && (ls.parted || ls.horizon != None):
+		return byPast(from)
+	}
+	return 0
+}
+
+// twoProcesses reports whether an overlap of s with another life is to be believed. own is nil for a new life.
+func twoProcesses(from batch.Sender, s Sample, own, other *life) bool {
+	if from.Role == batch.Rises {
+		// Two collectors that scrape one target have one id and two starts as well, but their counts rise together.
+		return own != nil && s.level() >= own.level && (other.level < own.level || !other.risesWith(s))
+	}
+	if other.last == s.T && math.Float64bits(other.level) != math.Float64bits(s.level()) {
+		return true
+	}
+	switch from.Role {
+	case batch.Counts:
+		return own != nil || millis(from.Start) < s.T && !slides(from.Start, s, other) // Some give a point's own time as its start.
+	case batch.Marked:
+		// After a longer spell of the other, it is the target's old version that has come back.
+		return s.T < other.last || own != nil && other.first == other.last
+	default:
+		return own != nil || s.T < other.last
+	}
+}
+
+// slides reports whether s and another life's only sample look like those of a sender whose start is always so long ago.
+func slides(start int64, s Sample, other *life) bool {
+	span, before := s.T-millis(start), other.last-millis(other.start)
+	return s.T != other.last && other.risesWith(s) && span <= slidingSpan && max(span-before, before-span) <= 1
+}
+
+// judgeEnd is judge for a stale marker or the report of a failed scrape. Its start may be any, so it goes where its process's
+// samples are, and if it has none, here.
+func (ls *lives) judgeEnd(from batch.Sender, s Sample, st Stream) batch.Cause {
+	own := ls.find(from.Start)
+	succeeded := own != nil && slices.ContainsFunc(ls.list, func(l life) bool { return l.last > own.last && l.first <= s.T })
+	switch {
+	case succeeded && (from.Role == batch.Counts || from.Role == batch.Gauges) && !st.Has(s):
+		return batch.Beside // or it would hide its successor
+	case !ls.parted && ls.horizon == None, own != nil && !succeeded && own.last >= ls.horizon, st.Has(s):
+		return 0
+	}
+	return byPast(from)
+}
+
+func byPast(from batch.Sender) batch.Cause {
+	switch {
+	case from.Past == 0:
+		return batch.Unsure
+	case from.Past&batch.WasBeside != 0:
+		return batch.Beside
+	}
+	return 0
+}
+
+// note records a sample that has been stored.
+func (ls *lives) note(from batch.Sender, s Sample) {
+	own := ls.find(from.Start)
+	switch {
+	case own != nil:
+		own.sure = own.sure || from.Role == batch.Counts && s.T != own.last
+		if from.Role != batch.Marked {
+			own.first = min(own.first, s.T)
+		} else if s.T > own.last && slices.ContainsFunc(ls.list, func(l life) bool { return l.last > own.last }) {
+			own.first = s.T
+		}
+		if s.T > own.last {
+			own.last, own.level = s.T, s.level()
+		}
+		return
+	case s.T <= ls.horizon:
+		return
+	}
+	ls.list = append(ls.list, life{start: from.Start, first: s.T, last: s.T, level: s.level()})
+	steady := from.Role != batch.Gauges || ls.parted || slices.ContainsFunc(ls.list, func(l life) bool { return l.first != l.last })
+	if len(ls.list) <= fewLives || len(ls.list) <= maxLives && steady {
+		return
+	}
+	// The oldest stays for a while, so that one of many processes is known when it is heard again.
+	slices.SortStableFunc(ls.list, func(a, b life) int { return cmp.Compare(a.last, b.last) })
+	gone := 0
+	if ls.list[0].last >= s.T-longestInterval {
+		gone = 1
+	}
+	ls.horizon = max(ls.horizon, ls.list[gone].last)
+	ls.list = slices.Delete(ls.list, gone, gone+1)
+}
+
+// append writes times relative to base.
+func (ls *lives) append(dst []byte, base int64) []byte {
+	dst = wire.AppendBool(wire.AppendBool(binary.AppendVarint(dst, ls.horizon-base), ls.parted), ls.followed)
+	dst = binary.AppendUvarint(dst, uint64(len(ls.list)))
+	for _, l := range ls.list {
+		dst = wire.AppendBool(wire.AppendFloat(appendVarints(dst, l.start, l.first-base, l.last-base), l.level), l.sure)
+	}
+	return dst
+}
+
+func readLives(in *wire.Reader, base int64) lives {
+	ls := lives{horizon: base + in.Varint(), parted: in.Bool(), followed: in.Bool()}
+	for range in.Count() {
+		ls.list = append(ls.list, life{in.Varint(), base + in.Varint(), base + in.Varint(), in.Float(), in.Bool()})
+	}
+	return ls
+}
+
+// releasedLives returns what 0.2.0 knew: the start of the process that has the series, and that its newest sample is that one's.
+func releasedLives(start int64, steady bool, newest Sample) lives {
+	ls := lives{horizon: newest.T}
+	if start != 0 && newest.T != None && !newest.stale() {
+		ls.list = []life{{start: start, first: newest.T, last: newest.T, level: newest.V, sure: steady}}
+	}
+	return ls
+}

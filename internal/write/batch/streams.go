@@ -1,0 +1,64 @@
+package batch
+
+import (
+	"math"
+
+	"harborline.example/tidemark/internal/wire"
+)
+
+// Role says what an exclusive Sender's Start is worth, or what else it wants of a series. Package store/pair has the rules.
+type Role uint8
+
+const (
+	// Counts is for a sum, histogram or summary of a process that has no id.
+	Counts Role = iota
+	// Gauges is for a gauge of such a process. Its start may be anything.
+	Gauges
+	// Rises is for a count that never falls, of a process that has an id.
+	Rises
+	// Marked is for a scraped point with no start. Start is negative, and a hash of what the target says of itself.
+	Marked
+	// Fails is Marked for the report of a scrape that has failed, and so has not heard what the target says.
+	Fails
+	// Follows is for a series of a point whose place another of its series has settled.
+	Follows
+	// Seeks stores nothing. See Seek.
+	Seeks
+)
+
+// Past is what a gateway has found out after Unsure: whether the sender has been set apart from the series before.
+type Past uint8
+
+const (
+	// Sought is set in every Past but the zero one.
+	Sought Past = 1 << iota
+	// WasTaken says that the series to which Taken leads has samples.
+	WasTaken
+	// WasBeside says so of the one to which Beside leads.
+	WasBeside
+	// Then says that one of them has a sample at the time of the one that is offered.
+	Then
+)
+
+// Seek returns the sender and the value of a float that asks whether the series with a key has samples. Its ref is 0.
+// It gets Found or Exists if so.
+func Seek(hi, lo uint64) (Sender, float64) {
+	return Sender{Replica: 2, Role: Seeks, Start: int64(hi)}, math.Float64frombits(lo)
+}
+
+// SoughtKey is the inverse of Seek.
+func SoughtKey(from Sender, v float64) (hi, lo uint64) {
+	return uint64(from.Start), math.Float64bits(v)
+}
+
+// roleFlag, among a run's flags, says that a byte with the Role and the Past follows its start.
+const roleFlag = 16
+
+func (s Sender) role() byte { return byte(s.Role) | byte(s.Past)<<4 }
+
+func (s *Sender) readRole(r *wire.Reader) {
+	b := r.Byte()
+	if s.Role, s.Past = Role(b&15), Past(b>>4); s.Role > Seeks || !s.Exclusive() {
+		r.Failf("a run of sender %d with the role %d", s.Replica, s.Role)
+	}
+}
