@@ -73,6 +73,15 @@ func TestImportOfAFolderGivesWhatItsQuerierReads(t *testing.T) {
 			f.scrape(name, now-hour+15*second, now, 2)
 			require.NoError(f.t, f.Delete(f.t.Context(), now-40*minute, now-20*minute, labels.MustNewMatcher(labels.MatchEqual, "__name__", name)))
 		},
+		"corrected_after_a_cut": func(f folder, name string) {
+			remove := func(from, to int64) {
+				require.NoError(f.t, f.Delete(f.t.Context(), from, to, labels.MustNewMatcher(labels.MatchEqual, "__name__", name)))
+			}
+			f.scrape(name, now-hour, now, 1)
+			remove(now-50*minute, now-40*minute)
+			require.NoError(f.t, f.CompactHead(tsdb.NewRangeHead(f.Head(), now-hour, now-30*minute)))
+			f.scrape(name, now-50*minute, now-40*minute, 1)
+		},
 		"selected_series": func(f folder, name string) {
 			selected := f.scrape(name+`{i="0"}`, now-hour, now, 1)
 			f.scrape(name+`{i="1"}`, now-hour, now, 1)

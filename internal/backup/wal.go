@@ -15,6 +15,7 @@ import (
 	"github.com/prometheus/prometheus/tsdb"
 	"github.com/prometheus/prometheus/tsdb/tombstones"
 	"github.com/prometheus/prometheus/tsdb/wlog"
+	"github.com/prometheus/prometheus/util/compression"
 )
 
 // copyLogs copies the write-ahead logs of the data folder dir to scratch, since Prometheus' library changes those that it
@@ -80,8 +81,8 @@ func checkSegment(path string, mayBeTorn bool) error {
 	return os.Truncate(path, whole)
 }
 
-// logBlocks has Prometheus' library turn the logs in scratch into blocks. Samples that arrived in order are left out
-// as far as the folder's own blocks reach, whose tombstones may have deleted them.
+// logBlocks has Prometheus' library turn the logs in scratch into blocks. Tombstones, and samples that arrived in order, are
+// left out as far as the folder's own blocks reach.
 func logBlocks(ctx context.Context, scratch string, own []Block) ([]Block, error) {
 	since := int64(math.MinInt64)
 	for _, b := range own {
@@ -89,20 +90,16 @@ func logBlocks(ctx context.Context, scratch string, own []Block) ([]Block, error
 			since = max(since, b.MaxTime)
 		}
 	}
-	options := tsdb.DefaultOptions()
-	options.RetentionDuration, options.OutOfOrderTimeWindow = 0, math.MaxInt64/4
-	db, err := tsdb.Open(scratch, nil, nil, options, nil)
+	head, err := replayLogs(scratch, since)
 	if err != nil {
 		return nil, err
 	}
-	defer db.Close()
-	db.DisableCompactions()
-	head := db.Head()
+	defer head.Close()
 	late, err := tsdb.NewOOOCompactionHead(ctx, head)
 	if err != nil {
 		return nil, err
 	}
-	compactor, err := tsdb.NewLeveledCompactor(ctx, nil, slog.New(slog.DiscardHandler), []int64{options.MinBlockDuration}, nil, nil)
+	compactor, err := tsdb.NewLeveledCompactor(ctx, nil, slog.New(slog.DiscardHandler), []int64{tsdb.DefaultBlockDuration}, nil, nil)
 	if err != nil {
 		return nil, err
 	}
@@ -119,6 +116,28 @@ func logBlocks(ctx context.Context, scratch string, own []Block) ([]Block, error
 		}
 	}
 	return blocksIn(scratch)
+}
+
+// replayLogs returns the head that Prometheus starts with if its blocks reach to since.
+func replayLogs(scratch string, since int64) (*tsdb.Head, error) {
+	var logs [2]*wlog.WL
+	for i, name := range []string{"wal", "wbl"} {
+		var err error
+		if logs[i], err = wlog.New(nil, nil, filepath.Join(scratch, name), compression.None); err != nil {
+			return nil, err
+		}
+	}
+	options := tsdb.DefaultHeadOptions()
+	options.ChunkDirRoot = scratch
+	options.OutOfOrderTimeWindow.Store(math.MaxInt64 / 4)
+	head, err := tsdb.NewHead(nil, nil, logs[0], logs[1], options, nil)
+	if err != nil {
+		return nil, err
+	}
+	if err := head.Init(since); err != nil {
+		return nil, errors.Join(err, head.Close())
+	}
+	return head, nil
 }
 
 // lateSamples are those of a head that arrived out of order, less what was deleted. The library's own reader has no tombstones.

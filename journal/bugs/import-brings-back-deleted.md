@@ -9,3 +9,6 @@
 **Fix.** The import writes that block itself, with the tombstones. It costs nothing.
 
 **Test.** `TestImportOfAFolderGivesWhatItsQuerierReads`.
+
+**The first fix lost samples.** A second model that tested the operator's tools found that corrected late samples were left out, with exit code 0. The log was opened with no blocks,
+so its head kept tombstones that Prometheus' own head drops at a cut. It is replayed from where the blocks end, as Prometheus does. The case is `corrected_after_a_cut` in the same test.
