@@ -134,17 +134,17 @@ func (s *Store) shardDir(id cluster.ShardID) string {
 }
 
 // Shards lists the shards that have files on disk.
-func (s *Store) Shards() (ids []cluster.ShardID) {
+func (s *Store) Shards() (ids []cluster.ShardID, err error) {
 	entries, err := os.ReadDir(s.dir)
 	if err != nil {
-		s.log.Error("cannot list the shards on disk", "err", err)
+		return nil, fmt.Errorf("list the shards on disk: %w", err)
 	}
 	for _, e := range entries {
 		if id, err := strconv.ParseUint(e.Name(), 10, 32); err == nil {
 			ids = append(ids, cluster.ShardID(id))
 		}
 	}
-	return ids
+	return ids, nil
 }
 
 // Stats sums the usage of the open shards.

@@ -56,18 +56,24 @@ func TestAnUnpublishedFloorDeletesNothing(t *testing.T) {
 	require.Equal(t, []float64{9}, got[named("g").String()][1])
 }
 
+func listed(t *testing.T, st *store.Store) []cluster.ShardID {
+	ids, err := st.Shards()
+	require.NoError(t, err)
+	return ids
+}
+
 func TestAnEmptyShardHasNoFilesAndCanBeCopied(t *testing.T) {
 	sh := storetest.New(t)
 	sh.Flush()
-	require.Empty(t, sh.Store.Shards())
+	require.Empty(t, listed(t, sh.Store))
 	e, err := sh.Export()
 	require.NoError(t, err)
 	copied, err := copyShard(t, e, sh.Store, nil)
 	require.NoError(t, err)
 	require.Equal(t, store.Usage{}, copied.Usage())
-	require.Equal(t, []cluster.ShardID{7}, sh.Store.Shards())
+	require.Equal(t, []cluster.ShardID{7}, listed(t, sh.Store))
 	require.NoError(t, sh.Store.Drop(7))
-	require.Empty(t, sh.Store.Shards())
+	require.Empty(t, listed(t, sh.Store))
 	require.ErrorIs(t, copied.Verify(), store.ErrClosed)
 }
 

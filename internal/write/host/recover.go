@@ -23,7 +23,7 @@ func (h *Host) recover() ([]replica.Found, error) {
 		return nil, err
 	}
 	h.log, err = wal.Open(h.cfg.Dir, wal.Options{
-		SegmentBytes: h.segmentBytes(), Sync: h.cfg.Sync,
+		SegmentBytes: h.segmentBytes(), Sync: h.cfg.Sync, Alone: h.alone,
 		Visit: func(r *wal.Record) bool {
 			if byID[r.Shard] == nil {
 				byID[r.Shard] = &replica.Found{Shard: r.Shard}
@@ -35,7 +35,7 @@ func (h *Host) recover() ([]replica.Found, error) {
 		return nil, err
 	}
 	if h.log.Damaged() {
-		h.noteDamage("the write-ahead log is damaged; what it lost will be taken from peers, if there are any")
+		h.noteDamage("the write-ahead log is damaged; what it lost will be taken from peers")
 	}
 	var found []replica.Found
 	for id, f := range byID {
@@ -56,8 +56,17 @@ func (h *Host) recover() ([]replica.Found, error) {
 	return found, nil
 }
 
+// alone reports whether a write is acknowledged with no copy but this node's.
+func (h *Host) alone() bool {
+	m := h.cfg.Control.Map()
+	return m != nil && m.Copies == 1
+}
+
 func (h *Host) openCheckpoints() (map[cluster.ShardID]*replica.Found, error) {
-	ids := h.cfg.Store.Shards()
+	ids, err := h.cfg.Store.Shards()
+	if err != nil {
+		return nil, err
+	}
 	byID := map[cluster.ShardID]*replica.Found{}
 	for _, id := range ids {
 		byID[id] = &replica.Found{Shard: id}

@@ -58,7 +58,9 @@ func TestShardsThatAreDroppedTogetherShareAnFsync(t *testing.T) {
 	}
 	r.host(0).drop(tasks)
 	require.EqualValues(t, 1, syncs.Load())
-	require.Empty(t, r.host(0).cfg.Store.Shards())
+	left, err := r.host(0).cfg.Store.Shards()
+	require.NoError(t, err)
+	require.Empty(t, left)
 }
 
 func TestACopyDoesNotWaitForCheckpointsThatAreQueued(t *testing.T) {

@@ -74,7 +74,7 @@ func (l *Log) Trim(needed func(cluster.ShardID) uint64, keepFor time.Duration, k
 	var err error
 	for _, seg := range spent {
 		// One at a time, so that a crash cannot leave a hole.
-		err = errors.Join(err, seg.file.Close(), os.Remove(l.path(seg.start)), wire.SyncDir(l.dir))
+		err = errors.Join(err, seg.onBoth((*os.File).Close), l.removeMirror(seg.start), os.Remove(l.path(seg.start)), wire.SyncDir(l.dir))
 	}
 	if l.makeBlank(); err != nil {
 		return fmt.Errorf("trim the write-ahead log: %w", err)

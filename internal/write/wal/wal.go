@@ -8,15 +8,12 @@
 package wal
 
 import (
-	"bytes"
 	"cmp"
 	"errors"
 	"fmt"
 	"os"
 	"path/filepath"
 	"slices"
-	"strconv"
-	"strings"
 	"sync"
 	"time"
 
@@ -37,6 +34,9 @@ type Options struct {
 	SegmentBytes int64                // a segment ends with the group that passes this size; default 16 MiB
 	Sync         func(*os.File) error // default fileutil.Fdatasync
 	Now          func() time.Time     // default time.Now
+	// Alone reports whether the log is the only copy of its entries; by default it is not. New segments are then
+	// mirrored. Open fails on damage that it cannot mend in a log that has mirrors.
+	Alone func() bool
 	// Visit is given every record that Open finds, oldest first, and says whether to keep it. The record is only valid
 	// during the call.
 	Visit func(*Record) bool
@@ -44,9 +44,10 @@ type Options struct {
 
 // Log is an open log. An offset is a place in the concatenation of all the segments that it has ever had.
 type Log struct {
-	dir     string
-	opts    Options
-	damaged bool
+	dir      string
+	opts     Options
+	damaged  bool
+	mirrored bool // Open found mirrors
 
 	writing    sync.Mutex // held to change the files; taken before mu
 	active     *segment   // the last segment, unless it is sealed
@@ -64,6 +65,7 @@ type Log struct {
 
 type segment struct {
 	file       *os.File
+	mirror     *os.File // nil unless this process has written one
 	start, end int64
 	born       time.Time // or when it was found
 }
@@ -83,6 +85,9 @@ func Open(dir string, opts Options) (*Log, error) {
 	if opts.Now == nil {
 		opts.Now = time.Now
 	}
+	if opts.Alone == nil {
+		opts.Alone = func() bool { return false }
+	}
 	l := &Log{dir: dir, opts: opts, shards: map[cluster.ShardID]*index{}}
 	if err := l.load(); err != nil {
 		l.Close()
@@ -91,81 +96,8 @@ func Open(dir string, opts Options) (*Log, error) {
 	return l, nil
 }
 
-func (l *Log) load() error {
-	if err := errors.Join(os.MkdirAll(l.dir, 0o700), os.RemoveAll(l.blankPath())); err != nil {
-		return err
-	}
-	entries, err := os.ReadDir(l.dir)
-	if err != nil {
-		return err
-	}
-	var starts []int64
-	for _, e := range entries {
-		name, ok := strings.CutSuffix(e.Name(), suffix)
-		if start, err := strconv.ParseUint(name, 16, 62); ok && err == nil {
-			starts = append(starts, int64(start))
-		}
-	}
-	var room bytes.Buffer
-	for i, start := range starts {
-		if err := l.loadSegment(start, i == len(starts)-1, &room); err != nil {
-			return fmt.Errorf("segment %s: %w", filepath.Base(l.path(start)), err)
-		}
-	}
-	return errors.Join(wire.SyncDir(l.dir), wire.SyncDir(filepath.Dir(l.dir)))
-}
-
 func (l *Log) path(start int64) string {
 	return filepath.Join(l.dir, fmt.Sprintf("%016x%s", start, suffix))
-}
-
-func (l *Log) loadSegment(start int64, last bool, room *bytes.Buffer) error {
-	b, err := readFile(l.path(start), room)
-	if err == nil {
-		err = checkVersion(b)
-	}
-	if err != nil {
-		return err
-	}
-	end, damaged := scan(b, start, func(r *Record, offset int64) {
-		if l.opts.Visit == nil || l.opts.Visit(r) {
-			l.note(r, offset)
-		}
-	})
-	missing := len(l.segments) > 0 && start != l.end
-	l.damaged = l.damaged || damaged || missing || !last && end < written(b)
-	if last && end <= segmentHeader {
-		l.end = start
-		return os.Remove(l.path(start))
-	}
-	f, err := os.OpenFile(l.path(start), os.O_RDWR, 0)
-	if err != nil {
-		return err
-	}
-	l.end = start + int64(end)
-	l.segments = append(l.segments, &segment{f, start, l.end, l.opts.Now()})
-	if !last {
-		return nil
-	}
-	// What a killed process wrote may still be only in the page cache, and is about to be counted as durable.
-	return errors.Join(f.Truncate(int64(end)), l.opts.Sync(f))
-}
-
-// readFile reuses memory, since getting that takes longer than filling it.
-func readFile(path string, room *bytes.Buffer) ([]byte, error) {
-	f, err := os.Open(path)
-	if err != nil {
-		return nil, err
-	}
-	defer f.Close()
-	info, err := f.Stat()
-	if err != nil {
-		return nil, err
-	}
-	room.Reset()
-	room.Grow(int(info.Size()) + bytes.MinRead)
-	_, err = room.ReadFrom(f)
-	return room.Bytes(), err
 }
 
 // Damaged reports whether Open found that records other than the last group have been lost.
@@ -206,10 +138,12 @@ func (l *Log) appendLocked(records []Record) error {
 		l.buf = wire.Reuse(b)
 	}
 	// A failed fsync may drop the pages that it could not write, so a retry always writes them again.
-	_, err := seg.file.WriteAt(b, seg.end-seg.start)
-	if err == nil {
-		err = l.opts.Sync(seg.file)
-	}
+	err := seg.onBoth(func(f *os.File) error {
+		if _, err := f.WriteAt(b, seg.end-seg.start); err != nil {
+			return err
+		}
+		return l.opts.Sync(f)
+	})
 	if err != nil {
 		l.ragged = true
 		return fmt.Errorf("append to the write-ahead log: %w", err)
@@ -227,7 +161,7 @@ func (l *Log) appendLocked(records []Record) error {
 // prepareLocked makes l.active a segment that ends cleanly and has room.
 func (l *Log) prepareLocked() error {
 	if seg := l.active; l.ragged {
-		if err := errors.Join(seg.file.Truncate(seg.end-seg.start), l.opts.Sync(seg.file)); err != nil {
+		if err := seg.onBoth(func(f *os.File) error { return errors.Join(f.Truncate(seg.end-seg.start), l.opts.Sync(f)) }); err != nil {
 			return err
 		}
 		l.ragged = false
@@ -239,13 +173,17 @@ func (l *Log) prepareLocked() error {
 	if err != nil {
 		return err
 	}
-	if err := wire.SyncDir(l.dir); err != nil {
+	var mirror *os.File
+	if err = wire.SyncDir(l.dir); err == nil && l.opts.Alone() {
+		mirror, err = l.createMirror(l.end)
+	}
+	if err != nil {
 		f.Close()
 		return err
 	}
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	l.active = &segment{f, l.end, l.end, l.opts.Now()}
+	l.active = &segment{f, mirror, l.end, l.end, l.opts.Now()}
 	l.segments = append(l.segments, l.active)
 	return nil
 }
@@ -282,7 +220,7 @@ func (l *Log) Close() error {
 		err = errors.Join(l.blank.Close(), os.Remove(l.blankPath()))
 	}
 	for _, seg := range l.segments {
-		err = errors.Join(err, seg.file.Close())
+		err = errors.Join(err, seg.onBoth((*os.File).Close))
 	}
 	return err
 }

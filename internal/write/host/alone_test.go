@@ -1,11 +1,10 @@
 package host
 
 import (
-	"fmt"
 	"path/filepath"
 	"testing"
 
-	"harborline.example/tidemark/internal/knownbug"
+	"github.com/stretchr/testify/require"
 )
 
 func TestASingleNodeKeepsTheEntriesThatFollowDamage(t *testing.T) {
@@ -26,9 +25,5 @@ func TestASingleNodeKeepsTheEntriesThatFollowDamage(t *testing.T) {
 		}
 		return ok
 	})
-	var broken error
-	if has+1 < had {
-		broken = fmt.Errorf("it answers from %d of %d entries", has, had)
-	}
-	knownbug.Open(t, "k31-single-node-log", broken)
+	require.GreaterOrEqual(t, has, had)
 }
