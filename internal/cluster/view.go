@@ -113,6 +113,12 @@ func (m *Map) Loses(p Proposal) bool {
 	return p.Resumes != nil && p.Resumes.Compare(m.Shards[p.Shard].View.Base) < 0
 }
 
+// Forgets reports whether a proposal would go on without a write that was acknowledged at a position: it changes a view
+// that the write's had already replaced, or resumes from a log that ends before it. One copy has no better disk to wait for.
+func (p Proposal) Forgets(acked Position) bool {
+	return acked.Epoch >= p.View.Epoch || p.Resumes != nil && len(p.View.InSync) > 1 && p.Resumes.Compare(acked) < 0
+}
+
 // Thins reports whether a proposal would take a shard down to one copy, although the cluster now keeps more. Its
 // proposer had an older map, and it must be refused.
 func (m *Map) Thins(p Proposal) bool {

@@ -31,6 +31,7 @@ type Frame struct {
 	Unfit             bool // the sender is stopping, or its disk has stalled
 	Leaving           bool // it is stopping, so its next start follows no crash
 	Behind            bool // its disk is busy with entries that it had missed, perhaps from other peers
+	Asks              bool // a read waits for a grant on this frame
 
 	Messages []Message
 }
@@ -83,7 +84,7 @@ func (f *Frame) Append(b []byte) []byte {
 	for _, u := range [...]uint64{f.Boot, f.ToBoot, f.Stream, f.Seq, f.Want, f.Drained, f.Progress, uint64(f.Sent), uint64(f.Echo), uint64(f.Echo - f.Grant)} {
 		b = binary.AppendUvarint(b, u)
 	}
-	for _, on := range [...]bool{f.First, f.Unfit, f.Leaving, f.Behind} {
+	for _, on := range [...]bool{f.First, f.Unfit, f.Leaving, f.Behind, f.Asks} {
 		b = wire.AppendBool(b, on)
 	}
 	b = binary.AppendUvarint(b, uint64(len(f.Messages)))
@@ -130,6 +131,7 @@ func (f *Frame) readHeader(r *wire.Reader) {
 		Progress: r.Uvarint(), Sent: time.Duration(r.Uvarint()), Echo: time.Duration(r.Uvarint()), Messages: f.Messages[:0],
 	}
 	f.Grant, f.First, f.Unfit, f.Leaving, f.Behind = f.Echo-time.Duration(r.Uvarint()), r.Bool(), r.Bool(), r.Bool(), r.Bool()
+	f.Asks = r.Bool()
 }
 
 func readMessage(r *wire.Reader) Message {

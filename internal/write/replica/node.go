@@ -12,7 +12,7 @@ import (
 // TickEvery is how often the caller must call Tick.
 const TickEvery = 250 * time.Millisecond
 
-// LeaseTerm is how long a grant binds the node that gave it. It is the only period that safety depends on.
+// LeaseTerm is how long a grant binds the node that gave it. Only Permit.Valid depends on it for safety.
 const LeaseTerm = 3 * time.Second
 
 // These periods are measured on Node.awake, so a node that was itself starved or paused accuses no one.

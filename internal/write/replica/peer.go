@@ -33,6 +33,7 @@ type peer struct {
 	// formerLease is the Node.now at which our grants to its last address have lapsed. A process may still be running there.
 	formerLease time.Duration
 	lease       lease // that it gave us
+	asking      asking
 }
 
 type inbound struct {
@@ -114,9 +115,11 @@ func (n *Node) Flush() {
 			Cluster: n.m.Cluster, From: n.id, To: p.id, Boot: n.boot, ToBoot: p.boot,
 			Stream: p.out.stream, Seq: p.out.seq, First: p.out.first, Want: p.in.want, Drained: p.in.drained, Progress: p.in.progress,
 			Sent: p.lastSent, Echo: p.echo, Grant: p.grant, Unfit: n.unfit(), Leaving: n.leaving, Behind: n.replaying,
-			Messages: p.out.messages,
+			Asks: p.asking.due, Messages: p.out.messages,
 		})
-		clear(p.out.messages)
+		if clear(p.out.messages); p.asking.due {
+			p.asking = asking{sent: p.lastSent}
+		}
 		p.urgent, p.out.first, p.out.messages = false, false, p.out.messages[:0]
 	}
 }
@@ -155,6 +158,7 @@ func (n *Node) Receive(f *Frame) {
 	n.reviewDirty()
 	if p.onTrial = f.Grant != f.Echo; f.Grant <= n.now {
 		p.lease.renew(f.Grant) // only now that the permits reflect what the frame revoked
+		p.askAgain()
 	}
 }
 
@@ -174,7 +178,7 @@ func (n *Node) greet(p *peer, f *Frame) {
 		n.forget(p)
 	}
 	if p.echo = max(p.echo, f.Sent); f.Sent > p.grant && n.mayGrant(p) {
-		p.urgent = p.urgent || p.grant == 0 || n.now-p.granted > lapseAfter // it has no lease, or soon will not
+		p.urgent = p.urgent || f.Asks || p.grant == 0 || n.now-p.granted > lapseAfter // it has no lease, or soon will not
 		p.grant, p.granted = f.Sent, n.now
 	}
 	if f.ToBoot != n.boot {

@@ -20,9 +20,15 @@ func (l *lease) renew(asked time.Duration) {
 	}
 }
 
+// asked returns the Sent on which the latest grant was given.
+func (l *lease) asked() time.Duration { return time.Duration(l.until.Load()) - leaseHeld }
+
+// grants reports whether the peer's grants cover the shard.
+func (l *link) grants() bool { return l.member && l.heard.is(Vouches) }
+
 // Permit is the right to read a shard while enough of its leases last. It is immutable and safe for concurrent use.
 //
-// A reader loads the shard's permit, reads, and then checks that the permit is Valid and still the published one, in
+// A reader loads the shard's permit, reads, and then checks that the permit is Confirmed and still the published one, in
 // that order: a lease may be renewed for other shards just after this one's permit was replaced. If it was replaced, the
 // check may be made again on a successor with the same Ticket.
 type Permit struct {
@@ -59,7 +65,7 @@ func (n *Node) publishPermit(s *shard) {
 	leases, sole := make([]*lease, 0, 4), true
 	for _, l := range s.links {
 		sole = sole && !l.member && !l.proposed
-		if l.member && l.heard.is(Vouches) {
+		if l.grants() {
 			leases = append(leases, &l.peer.lease)
 		}
 	}

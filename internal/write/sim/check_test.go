@@ -96,7 +96,7 @@ func (n *node) answers(id cluster.ShardID) bool {
 
 // checkRead stands for every read that could be in progress, even in a paused process.
 func (p *process) checkRead(id cluster.ShardID) {
-	if acked := p.w.ledgers[id].acked; p.answers(id) && !p.stores[id].holds(acked) {
+	if acked := p.w.ledgers[id].acked; !p.w.badClocks && p.answers(id) && !p.stores[id].holds(acked) {
 		p.w.failf("shard %d: stale read: %s would answer from %v, though %v is acknowledged", id, p.id, p.stores[id].position(), acked.pos)
 	}
 }

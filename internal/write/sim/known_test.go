@@ -19,44 +19,9 @@ func healthyScene(t *testing.T, nodes int) scene {
 	return scene{w, t, w.nodes[0], w.nodes[1], w.nodes[2], w.nodes[3]}
 }
 
-func TestANodeAndTheControllersMayGoBackTogether(t *testing.T) {
-	s := sceneWithAPast(t, 1, bugs{})
-	disk, log := s.b.disk.snapshot(), s.current()
-	s.isolate(s.a)
-	s.commit()
-	s.c.kill(true)
-	s.d.kill(true)
-	s.b.kill(true)
-	s.run(time.Second)
-	s.b.disk, s.wounded = disk, s.b
-	s.lead(log)
-	s.b.start()
-	clear(s.blocked)
-	s.run(20 * time.Second)
-	knownbug.Open(t, "k3-controllers-and-a-node-go-back", s.err)
-}
-
-func TestEveryDiskMayGoBackToAfterTheLastReportedCommit(t *testing.T) {
-	s := healthyScene(t, 4)
-	old := []disk{s.a.disk.snapshot(), s.b.disk.snapshot(), s.c.disk.snapshot()}
-	s.commit()
-	s.swapAll(old...)
-	s.run(20 * time.Second)
-	knownbug.Open(t, "all-disks-go-back-a-little", s.err)
-}
-
-func TestALeaseLapsesOnAClockThatLosesTime(t *testing.T) {
-	s := healthyScene(t, 4)
-	s.run(3 * time.Second)
-	s.isolate(s.c)
-	s.c.pausedUntil, s.c.proc.born = s.now+10*time.Second, s.c.proc.born+10*time.Second // the pause is hidden from its clock
-	permit := s.c.proc.permits[0]
-	s.c.proc.permits[0] = nil // and nothing reads meanwhile
-	s.commit()
-	s.run(s.c.pausedUntil - s.now)
-	s.c.proc.permits[0] = permit
-	s.c.proc.checkRead(0)
-	knownbug.Open(t, "k31-hidden-pause", s.err)
+func TestDisksMayGoBackWhileNoGatewayRemembers(t *testing.T) {
+	knownbug.Open(t, "k3-controllers-and-a-node-go-back", nodeAndControllersGoBack(t, 1, false).err)
+	knownbug.Open(t, "all-disks-go-back-a-little", everyDiskGoesBack(t, 1, false).err)
 }
 
 func TestAShardWhoseCopiesAreAllWrittenOffStartsAfresh(t *testing.T) {

@@ -47,7 +47,10 @@ type process struct {
 	damaged []bool
 	permits []*replica.Permit
 
+	lost, stillUntil time.Duration // how long its clock has stood still, and until when
+
 	proposing bool
+	reads     []read // that wait to be confirmed
 }
 
 // sameTokens is a random source whose first number, from which the tokens come, is the same in every life.
@@ -124,6 +127,7 @@ func (p *process) enter(do func()) {
 		for id := range p.permits {
 			p.checkRead(cluster.ShardID(id))
 		}
+		p.endReads()
 	}
 }
 
@@ -159,7 +163,7 @@ func (p *process) startProposal() {
 	w := p.w
 	p.proposing = true
 	p.after(w.between(ms, 30*ms), func() {
-		if proposals := p.core.Proposals(); len(proposals) > 0 {
+		if proposals := w.witness(p.core.Proposals()); len(proposals) > 0 {
 			w.transmit(p.index, w.controller(), func() { w.decide(p.node, proposals) })
 		}
 		p.after(w.between(20*ms, 200*ms), func() { p.proposing = false })
@@ -294,7 +298,7 @@ func (p *process) trim() {
 // The rest is replica.Env.
 
 func (p *process) Now() time.Duration {
-	return time.Second + time.Duration(float64(p.w.now-p.born)*p.rate)
+	return time.Second + time.Duration(float64(max(p.w.now, p.stillUntil)-p.lost-p.born)*p.rate)
 }
 
 func (p *process) Send(f *replica.Frame) {

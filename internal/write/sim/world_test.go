@@ -22,6 +22,8 @@ type bugs struct {
 	endlessSlack    bool // any number of members may be dropped before the first of them is fenced
 	eagerCheckpoint bool // checkpoints are published before they commit
 
+	skipConfirming bool // a reader trusts its lease
+
 	skipFence bool // a term takes every node for fenced
 	skipLeap  bool // epochs do not rise with the reign
 	skipPrior bool // a view that may never have opened is taken at its word
@@ -51,6 +53,9 @@ type world struct {
 	blocked map[[2]int]bool // from, to; the controller is number len(nodes)
 	mess    float64         // the share of frames that are lost, and again of those repeated, and of those delayed
 	arrival map[[2]int]time.Duration
+
+	witnessed bool // a gateway that has seen every acknowledgement keeps running, and the nodes reach it
+	badClocks bool // clocks lose time, so only reads that peers have confirmed are checked
 
 	noGossip bool // maps do not pass from node to node
 
