@@ -11,7 +11,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"harborline.example/tidemark/e2e/rig"
-	"harborline.example/tidemark/internal/cluster/placement"
 )
 
 func TestAPodsPanelSkipsShardsAndMissesNoSeries(t *testing.T) {
@@ -59,7 +58,7 @@ func TestAPodsPanelSkipsShardsAndMissesNoSeries(t *testing.T) {
 
 	for i, fail := range []syscall.Signal{syscall.SIGSTOP, syscall.SIGKILL} {
 		awaitHint(10+i, 4)
-		primary := c.Status().Shards[placement.NewsShard].Primary
+		primary := c.Status().Shards[0].Primary
 		for _, n := range c.Nodes {
 			if n.ID == string(primary) {
 				n.Signal(fail)

@@ -12,6 +12,8 @@
 
 **Attempts and guesses.** Deadlines on frames were put aside on paper: they need a bound on clocks or delays. Ids had to go from new entries, because whether a deletion "found" a series near the floor can differ between replicas, and so would their lists of ids.
 Reading the code showed a further hole. A replica that had applied a deletion which had not committed told a second run that there was nothing to delete, and one such reply outvoted the others. See `TestADeletionThatMayBeUndoneDoesNotPassForNothingToDelete`.
-A failed deletion that is never run again can still take effect at any time, as any request with an unknown outcome can.
+
+**A deletion that was never run again** could still land at any time, and take samples that were written after its failure. Its frames carry a ticket, a reading of the primary's own clock that is good for 3 s,
+and the gateway outwaits that before it reports a failure. An entry that was logged in time comes before every later write. That costs a round trip for each frame. `TestADeletionThatFailedSparesWhatFollowsIt`.
 
 **Cost.** Log entries are version 3 and checkpoint states version 4. A primary copies each entry once to stamp it, which adds 7 to 16 bytes. After a deletion, or a gateway's restart in a cluster that has had one, each gateway sends its first entry to each such shard twice.

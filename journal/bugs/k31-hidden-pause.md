@@ -1,10 +1,19 @@
-# A pause that is hidden from the lease clock, and a single node's damaged log (open)
+# A pause that was hidden from the lease clock gave stale reads
 
-**Found by** earlier models, as arguments. Both now have tests that are expected to fail.
+**Found by** earlier models, as an argument, and then shown in the simulation.
 
-**A hidden pause.** `TestALeaseLapsesOnAClockThatLosesTime`. A replica whose clock stood still answers under what is left of its lease, up to 3 s, if no frame from a peer reaches it first and a gateway with an old map asks it.
-No lease can prevent that, because nothing on the machine shows that time has passed. The one cure is to confirm every read with a peer, which adds a round trip to each. That was not tried.
-Clock rates over 5% apart are the same case.
+**How it showed.** A replica was cut off and paused with its clock standing still. Its peers dropped it and went on, and it then answered under what was left of its lease. A clock that runs over 5% slow does the same.
 
-**A single node.** `TestASingleNodeKeepsTheEntriesThatFollowDamage`. It answered from 17 of 32 entries after one flipped bit. The damaged entry has no other copy, and later ones may use refs that it defined.
-Refusing for good would lose the shard's older samples too. No fix was tried.
+**Cause.** Nothing on a machine shows that time has passed while its clock stood still, so no lease can be safe.
+
+**Fix.** A read is answered only after as many peers as grant its lease have granted one on a frame that was sent after the request came. Nothing commits without the replica until one of them has stopped
+vouching for it, so that needs no clock. The frame goes out as the read begins, to the peer that answered last, and to all after 5 ms. Reads that wait together share a round trip. News and a deletion's "nothing to delete" are confirmed too.
+
+**Tests.** `TestALeaseLapsesOnAClockThatLosesTime` and the two `TestRandomFaultsWithClocksThatLoseTime` in internal/write/sim, which count the stale reads that a lease alone would have let through;
+`TestANodeWhoseClockStoodStillConfirmsNoRead` in internal/write/host; `TestAShardThatNoPeerConfirmsIsLeftOut` in internal/read/node/serve. No hypervisor was used.
+
+**Attempts and guesses.** Taking the asking gateway's clock as a second opinion fails when both are on the paused machine. The first random runs found three stale reads that were the simulator's:
+an ordinary pause cut a hidden one short, and the clock ran backwards.
+
+**Cost.** Up to two more frames between nodes for each read of a node, and a round trip where the read is quicker than that. A replica whose peers have all gone silent stops answering at once, and not after 3 s.
+Its frames queue behind entries, so a primary on a slow link answers late, and gateways ask another replica.

@@ -64,6 +64,7 @@ func Next(m *cluster.Map, r Reports) {
 	f := survey(m, r)
 	f.repair()
 	if r.Loads != nil {
+		f.partNews()
 		f.balance()
 		f.balanceRoles()
 	}

@@ -184,7 +184,7 @@ func (f *fleet) shed(n *node, split bool) bool {
 		keep := slices.DeleteFunc(slices.Clone(from), func(o *node) bool { return o == n })
 		to := f.bestTeam(l, keep, true)
 		gain := f.rate(l, from, false).load - to.load
-		if to.team == nil || to.copies == 0 || gain < to.copies*f.percent(worthwhile) || f.pairsLarge(l, to.team) {
+		if to.team == nil || to.copies == 0 || gain < to.copies*f.percent(worthwhile) || f.pairsLarge(l, to.team) || f.joinsNews(l, to.team) {
 			continue
 		}
 		if g := float64(gain) * float64(l.weight); g > bestGain {

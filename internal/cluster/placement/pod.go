@@ -13,11 +13,13 @@ import (
 const (
 	// PodLabel is what panels filter by most, besides the labels that place a series.
 	PodLabel = "pod"
-	// NewsShard is the shard whose log tells of each Pod that has been given a series.
-	NewsShard = 0
-	// HintNodes is the size of cluster from which hints save more frames than the one that confirms them.
+	// HintNodes is the size of cluster from which hints save more frames than those that confirm them.
 	HintNodes = 12
 )
+
+// NewsShards returns the two shards whose logs tell, between them, of each Pod that has been given a series. They are of
+// different bundles, so they can be kept on different nodes. A layout of one shard gives it twice.
+func NewsShards[S ~uint32](l Layout) [2]S { return [2]S{0, S(min(l.Bundle(), l.Shards-1))} }
 
 // A Pod says where a series with a PodLabel lies, whatever its metric. The fields are hashes of labels' values, and 0 for none.
 // The Name may also be an instance's outline.

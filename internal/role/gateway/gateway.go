@@ -42,6 +42,7 @@ func Run(ctx context.Context, cfg Config) error {
 	}
 	writer := route.New(route.Config{Source: agent, Pool: p.Pool, Memory: cfg.Memory / 8, Logger: p.Logger, Registerer: p.Registry})
 	p.Defer(writer.Close)
+	writer.Register(p.Server)
 
 	table := demand.New(demand.Config{Plan: agent.Plan, Memory: cfg.Memory / 16})
 	version, revision := process.Build()

@@ -85,7 +85,7 @@ func live(ctx context.Context, p *process.Process, cfg Config) error {
 	p.Defer(func() error { keeper.Close(); return nil })
 	effort := newEffortMeter(cfg.Memory/bytesPerSeries, time.Now(), processCPU())
 	serve.New(serve.Config{
-		Shards: shards, Plans: agent, Summaries: keeper, Memory: cfg.Memory / 4, OnRead: effort.read, CPU: effort.lastCPU.Load,
+		Shards: shards, Peers: shards, Plans: agent, Summaries: keeper, Memory: cfg.Memory / 4, OnRead: effort.read, CPU: effort.lastCPU.Load,
 		Logger: p.Logger, Registerer: p.Registry,
 	}).Register(p.Server)
 	agent.SetHooks(member.Hooks{

@@ -108,7 +108,7 @@ type Batch struct {
 	News []placement.Pod
 }
 
-// News returns the entry that tells placement.NewsShard of pods that have been given series.
+// News returns the entry that tells one of placement.NewsShards of pods that have been given series.
 func News(pods []placement.Pod) []byte { return placement.AppendPods([]byte{version, kindNews}, pods) }
 
 // Decode replaces b with the contents of entry, reusing b's slices.

@@ -90,7 +90,7 @@ var exampleReply = Reply{
 }
 
 func TestMessagesRoundTrip(t *testing.T) {
-	want, frame := Frame{{3, []byte("a"), 0}, {1000, []byte("bc"), 77}}, Frame{}
+	want, frame := Frame{{3, []byte("a"), 0, 0}, {1000, []byte("bc"), 77, 5}}, Frame{}
 	require.NoError(t, frame.Decode(want.Append(nil)))
 	require.Equal(t, want, frame)
 	var reply Reply
@@ -100,7 +100,7 @@ func TestMessagesRoundTrip(t *testing.T) {
 
 func FuzzDecode(f *testing.F) {
 	_, entry := example()
-	for _, seed := range [][]byte{entry, Sweep(1), Frame{{1, entry, 2}}.Append(nil), exampleReply.Append(nil), Relay{"n", entry}.Append(nil)} {
+	for _, seed := range [][]byte{entry, Sweep(1), Frame{{1, entry, 2, 3}}.Append(nil), exampleReply.Append(nil), Relay{"n", entry}.Append(nil)} {
 		f.Add(seed)
 	}
 	f.Add(Stamp{1, 2, 3}.Append(nil, entry))

@@ -42,6 +42,8 @@ type Entry struct {
 	Shard cluster.ShardID
 	Data  []byte // from Builder.Append
 	Fence uint64 // the last Result.Fence of the shard that the gateway had while the entry's requests were open
+	// Ticket, unless it is 0, is from the node, which refuses the entry once TicketTerm has passed.
+	Ticket uint64
 }
 
 // Frame holds a gateway's entries for the shards that one node leads. A shard
@@ -51,7 +53,8 @@ type Frame []Entry
 // Append appends the encoding of f to dst.
 func (f Frame) Append(dst []byte) []byte {
 	return appendList(append(dst, version), f, func(dst []byte, e Entry) []byte {
-		return binary.AppendUvarint(wire.AppendBytes(binary.AppendUvarint(dst, uint64(e.Shard)), e.Data), e.Fence)
+		dst = wire.AppendBytes(binary.AppendUvarint(dst, uint64(e.Shard)), e.Data)
+		return binary.AppendUvarint(binary.AppendUvarint(dst, e.Fence), e.Ticket)
 	})
 }
 
@@ -59,7 +62,7 @@ func (f Frame) Append(dst []byte) []byte {
 // not yet checked.
 func (f *Frame) Decode(data []byte) (err error) {
 	*f, err = decodeMessage("write frame", data, func(r *wire.Reader) Entry {
-		return Entry{Shard: cluster.ShardID(r.Uvarint()), Data: r.Bytes(), Fence: r.Uvarint()}
+		return Entry{Shard: cluster.ShardID(r.Uvarint()), Data: r.Bytes(), Fence: r.Uvarint(), Ticket: r.Uvarint()}
 	})
 	return err
 }
@@ -81,10 +84,11 @@ const (
 
 // Outcome answers one Entry.
 type Outcome struct {
-	Status Status
-	Sent   int64  // the node's clock, in Unix microseconds, or 0
-	Result Result // if Committed
-	Cause  string // if Refused; shown to the sender
+	Status   Status
+	Sent     int64            // the node's clock, in Unix microseconds, or 0
+	Result   Result           // if Committed
+	Position cluster.Position // of the entry, likewise
+	Cause    string           // if Refused; shown to the sender
 }
 
 // Reply has one Outcome for each entry of a Frame, in the same order.
@@ -94,7 +98,7 @@ type Reply []Outcome
 func (r Reply) Append(dst []byte) []byte {
 	return appendList(append(dst, version), r, func(dst []byte, o Outcome) []byte {
 		if dst = binary.AppendVarint(append(dst, byte(o.Status)), o.Sent); o.Status == Committed {
-			return o.Result.Append(dst)
+			return o.Position.Append(o.Result.Append(dst))
 		}
 		return wire.AppendString(dst, o.Cause)
 	})
@@ -106,6 +110,7 @@ func (r *Reply) Decode(data []byte) (err error) {
 		o := Outcome{Status: Status(in.Byte()), Sent: in.Varint()}
 		if o.Status == Committed {
 			o.Result.read(in)
+			o.Position = cluster.ReadPosition(in)
 		} else {
 			o.Cause = in.String()
 		}

@@ -141,7 +141,7 @@ func (h *Host) applyTask(t *replica.Task) {
 		e := &t.Entries[i]
 		var result *batch.Result
 		if w, ok := e.Client.(*pending); ok {
-			result = &w.result
+			w.pos, result = e.Pos, &w.result
 		}
 		err = h.apply(sh, e.Pos, e.Data, result)
 	}

@@ -49,7 +49,7 @@ func (r *rig) gateway(patience time.Duration) *gateway {
 func (g *gateway) Start(addr string, m rpc.Method, req []byte, offered func(rpc.Offer), done func([]byte, error)) (cancel func()) {
 	g.mu.Lock()
 	defer g.mu.Unlock()
-	if req := slices.Clone(req); m != batch.PrepareMethod {
+	if req := slices.Clone(req); m != batch.PrepareMethod && m != batch.TicketMethod {
 		g.frames = append(g.frames, func() {
 			_, err := g.r.pool.Call(context.Background(), addr, m, req)
 			require.NoError(g.r.tb, err)
@@ -184,4 +184,17 @@ func TestDeletionsAreAppliedSideBySide(t *testing.T) {
 		tasks[i] = replica.Task{Shard: cluster.ShardID(i), Entries: []replica.Entry{{Data: removal}}}
 	}
 	require.Equal(t, len(tasks), new(Host).workers(tasks, len(tasks)*len(removal)))
+}
+
+func TestADeletionThatFailedSparesWhatFollowsIt(t *testing.T) {
+	t.Parallel()
+	r := newGatewayRig(t, 3)
+	cutOff, healthy := r.gateway(3*time.Second), r.gateway(time.Minute)
+	require.NoError(t, healthy.write("a", 1))
+	cutOff.stalled = true
+	require.ErrorContains(t, cutOff.deleteAll(), "send it again")
+	require.NotEmpty(t, cutOff.frames)
+	require.NoError(t, healthy.write("a", 2))
+	cutOff.deliverLate()
+	r.requireOnAll(map[string][]int64{`{__name__="m", job="a"}`: {1, 2}})
 }

@@ -2,8 +2,9 @@
 // and the store, and it checkpoints, sweeps and copies shards.
 //
 // A write that it answers as Committed is on the disk of every in-sync replica and visible there. A read between a
-// BeginRead and an EndRead that both succeed has seen every write that was answered so before it began. The Host is the
-// store's only writer, and the only one to open, drop or import its shards.
+// BeginRead and an EndRead that both succeed has seen every write that was answered so before it began, if clocks keep
+// time, and whatever they do if it was Confirmed in between. The Host is the store's
+// only writer, and the only one to open, drop or import its shards.
 //
 // Nothing that blocks is done under Host.mu, so heartbeats and leases go on while the disk or the store is busy.
 package host
@@ -70,24 +71,27 @@ type Config struct {
 
 // Host is a running node's write side.
 type Host struct {
-	cfg      Config
-	log      *wal.Log
-	origin   time.Duration // of Config.Clock
-	salt     uint32        // keeps the replicas of a shard from checkpointing together
-	metrics  *metrics
-	limit    logLimit
-	room     room
-	series   seriesLimit
-	ledger   ledgerFile
-	slots    slots
-	strain   strain
-	exports  exports
-	copies   copier
-	gatherer gatherer
-	clock    *alarm      // for ticks
-	reminder *alarm      // for the gatherer
-	applied  atomic.Bool // some task has been applied since the last tick
-	frames   sync.Pool   // of *replica.Frame
+	cfg        Config
+	log        *wal.Log
+	origin     time.Duration // of Config.Clock
+	salt       uint32        // keeps the replicas of a shard from checkpointing together
+	metrics    *metrics
+	limit      logLimit
+	room       room
+	series     seriesLimit
+	ledger     ledgerFile
+	slots      slots
+	strain     strain
+	exports    exports
+	copies     copier
+	gatherer   gatherer
+	arrivals   arrivals
+	objection  objection
+	ticketBase uint64
+	clock      *alarm      // for ticks
+	reminder   *alarm      // for the gatherer
+	applied    atomic.Bool // some task has been applied since the last tick
+	frames     sync.Pool   // of *replica.Frame
 
 	checkpointLog rate.Sometimes // a full disk fails every shard
 	diskFailure   atomic.Pointer[diskFailure]
@@ -123,7 +127,7 @@ func Start(cfg Config) (*Host, error) {
 		cfg.Clock = uptime
 	}
 	h := &Host{
-		cfg: cfg, origin: cfg.Clock() - time.Second, salt: rand.Uint32(), copies: newCopier(),
+		cfg: cfg, origin: cfg.Clock() - time.Second, salt: rand.Uint32(), ticketBase: rand.Uint64() >> 1, copies: newCopier(),
 		workReady: make(chan struct{}, 1), viewsReady: make(chan struct{}, 1),
 		capturing: make(chan struct{}, max(4, runtime.GOMAXPROCS(0)/2)), publishing: make(chan struct{}, 16),
 	}
@@ -157,6 +161,7 @@ func Start(cfg Config) (*Host, error) {
 	}
 	cfg.Server.Handle(batch.RelayMethod, h.relay)
 	cfg.Server.Handle(batch.PrepareMethod, h.prepareDeletion)
+	cfg.Server.Handle(batch.TicketMethod, h.giveTicket)
 	cfg.Server.Handle(exportMethod, h.serveExport)
 	cfg.Server.Handle(chunkMethod, h.serveChunk)
 	for _, loop := range []func(){h.runMaps, h.runClock, h.runGatherer, h.runDisk, h.runProposals, h.runUpkeep} {

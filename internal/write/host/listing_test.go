@@ -26,7 +26,7 @@ func TestNewSeriesNeedShardZeroOnlyOnceHintsMayBeUsed(t *testing.T) {
 	r := newGatewayRig(t, 3)
 	g := r.gateway(minSweepEvery * 10)
 	news := func(pod string) []placement.Pod {
-		sh := r.host(0).Held(placement.NewsShard)
+		sh := r.host(0).Held(0)
 		since := sh.Position()
 		req, err := g.Begin(t.Context(), 1000)
 		require.NoError(t, err)

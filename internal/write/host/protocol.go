@@ -68,6 +68,7 @@ func (h *Host) receive(msg []byte) {
 		return
 	}
 	h.step(func(n *replica.Node) { n.Receive(f) })
+	h.arrivals.fire()
 }
 
 func (h *Host) watch(start []byte) {
@@ -140,6 +141,11 @@ func (h *Host) runProposals() {
 		var before *cluster.Map
 		h.step(func(n *replica.Node) { proposals, before = n.Proposals(), h.m })
 		if len(proposals) == 0 {
+			continue
+		}
+		if proposals = h.witnessed(before, proposals); len(proposals) == 0 {
+			h.cfg.Control.Refresh()
+			pulse.Sleep(h.ctx, proposalRetry)
 			continue
 		}
 		ctx, cancel := context.WithTimeout(h.ctx, proposalTimeout)

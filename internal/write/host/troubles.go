@@ -38,6 +38,10 @@ func (h *Host) Troubles() (troubles []string) {
 	if census.Stranded > 0 {
 		troubles = append(troubles, fmt.Sprintf("%d of its shards wait for a replica that has all their samples; start the nodes that are down, and check that each has its data volume", census.Stranded))
 	}
+	if g := h.objection.standing(h.now()); g != "" {
+		troubles = append(troubles, fmt.Sprintf("some of its shards wait, because gateway %s saw writes acknowledged that their disks lack; start the nodes "+
+			"that are down, and check that each has its latest data volume. To give those writes up, restart the gateways on empty folders", g))
+	}
 	if census.Forked > 0 {
 		troubles = append(troubles, fmt.Sprintf("%d of its shards have acknowledged samples that the other replicas have lost, so it keeps them and stays out; to give them up, empty its data folder", census.Forked))
 	}

@@ -6,6 +6,7 @@ import (
 	"slices"
 	"time"
 
+	"harborline.example/tidemark/internal/cluster"
 	"harborline.example/tidemark/internal/fault"
 	"harborline.example/tidemark/internal/write/batch"
 	"harborline.example/tidemark/internal/write/replica"
@@ -25,8 +26,9 @@ type pending struct {
 	call   *call
 	status batch.Status
 	cause  string
-	cut    *batch.Cut   // if the series limit took anything out
-	result batch.Result // written by the apply, so it may be read only once the entry has committed
+	cut    *batch.Cut       // if the series limit took anything out
+	result batch.Result     // written by the apply, so it may be read only once the entry has committed
+	pos    cluster.Position // likewise
 }
 
 func (h *Host) resolveLocked(w *pending, status batch.Status, cause string) {
@@ -90,6 +92,8 @@ func (h *Host) submit(calls []*call) {
 			for i, e := range c.frame {
 				if w := &c.writes[i]; w.cause != "" {
 					h.resolveLocked(w, batch.Refused, w.cause)
+				} else if h.expired(e) {
+					h.resolveLocked(w, batch.Refused, causeExpired)
 				} else {
 					n.Submit(e.Shard, e.Data, w)
 				}
@@ -121,7 +125,7 @@ func (h *Host) reply(writes []pending) batch.Reply {
 		reply[i] = batch.Outcome{Status: w.status, Cause: w.cause}
 		switch w.status {
 		case batch.Committed:
-			if reply[i].Result = w.result; w.cut != nil {
+			if reply[i].Position, reply[i].Result = w.pos, w.result; w.cut != nil {
 				reply[i].Result = w.cut.Restore(w.result, h.cfg.MaxSeries)
 			}
 		case batch.Refused:

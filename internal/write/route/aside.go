@@ -66,7 +66,7 @@ func (r *Request) Receive(src io.Reader, read func(io.Reader) error) error {
 	if err != nil {
 		return err
 	}
-	return r.await(max(share, min(a.bytes, r.w.maxRequest())))
+	return r.await(max(share, min(a.bytes, r.w.MaxRequest())))
 }
 
 type arrival struct {

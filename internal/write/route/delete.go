@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"cmp"
 	"context"
+	"encoding/binary"
 	"errors"
 	"fmt"
 	"maps"
@@ -26,17 +27,19 @@ const removalsAtOnce = 16
 type erasure struct {
 	entry []byte
 	left  map[cluster.ShardID]*batch.Entry // for each shard that has not committed it
+	// openUntil is when no frame that went unanswered can be taken any more.
+	openUntil time.Time
 }
 
 // Delete returns nil once a deletion has committed on every shard that it concerns. Nothing that was sent to them for a
-// request that had ended by then can still take effect. After an error it may have committed on some, or may yet, and it
-// must be repeated.
+// request that had ended by then can still take effect. After an error it may have committed on some, and must be
+// repeated. It then spares whatever is written after Delete has returned, or batch.TicketTerm later if ctx has ended.
 func (w *Writer) Delete(ctx context.Context, d batch.Deletion) error {
 	m := w.cfg.Source.Map()
 	if !usable(m) {
 		return errNoMap
 	}
-	e, fences := erasure{d.Append(nil), map[cluster.ShardID]*batch.Entry{}}, w.fences.current()
+	e, fences := erasure{entry: d.Append(nil), left: map[cluster.ShardID]*batch.Entry{}}, w.fences.current()
 	for _, ms := range d.Selectors {
 		for _, id := range m.ShardsFor(ms) {
 			e.left[id] = &batch.Entry{Shard: id, Data: e.entry, Fence: fences.of(id)}
@@ -55,6 +58,7 @@ func (w *Writer) Delete(ctx context.Context, d batch.Deletion) error {
 			pulse.Sleep(ctx, 250*time.Millisecond)
 		}
 		if len(e.left) > 0 && (ctx.Err() != nil || time.Since(progressAt) >= w.cfg.Patience) {
+			pulse.Sleep(ctx, time.Until(e.openUntil))
 			return fault.Refused("%d shards have not taken the deletion, so send it again: %v", len(e.left), cmp.Or(failure, ctx.Err(), errOvertaken))
 		}
 	}
@@ -81,6 +85,11 @@ func (w *Writer) commitSome(ctx context.Context, e *erasure) (failure error) {
 		var reply batch.Reply
 		if err == nil {
 			err = reply.Decode(data)
+		} else if f[0].Ticket != 0 {
+			e.openUntil = time.Now().Add(batch.TicketTerm * 11 / 10) // The node's clock may run slower.
+		}
+		if err == nil && len(reply) == len(f) {
+			w.witness.note(func(i int) cluster.ShardID { return f[i].Shard }, reply)
 		}
 		for i := range f {
 			switch id := f[i].Shard; {
@@ -136,13 +145,29 @@ func (w *Writer) callNodes(ctx context.Context, m *cluster.Map, method rpc.Metho
 	)
 	for node, f := range frames {
 		calls.Go(func() {
-			reply, err := w.callNode(ctx, m.Members[node], method, f.Append(nil))
+			var reply []byte
+			var err error
+			if method == batch.WriteMethod {
+				err = w.addTicket(ctx, m.Members[node], f)
+			}
+			if err == nil {
+				reply, err = w.callNode(ctx, m.Members[node], method, f.Append(nil))
+			}
 			mu.Lock()
 			defer mu.Unlock()
 			outcome(node, f, reply, err)
 		})
 	}
 	calls.Wait()
+}
+
+// addTicket limits the time in which a frame can take effect. One that is delayed would delete what was written meanwhile.
+func (w *Writer) addTicket(ctx context.Context, to cluster.Member, f batch.Frame) error {
+	reply, err := w.callNode(ctx, to, batch.TicketMethod, nil)
+	for i := range f {
+		f[i].Ticket, _ = binary.Uvarint(reply)
+	}
+	return err
 }
 
 // callNode stops waiting for a node that is marked down while it prepares, which may take minutes.

@@ -24,6 +24,10 @@ type slowDisks struct {
 }
 
 func (c *slowDisks) Start(node string, m rpc.Method, req []byte, offered func(rpc.Offer), done func([]byte, error)) (cancel func()) {
+	if m == batch.TicketMethod {
+		go done([]byte{1}, nil)
+		return func() {}
+	}
 	var frame batch.Frame
 	if err := frame.Decode(req); err != nil || m == batch.PrepareMethod {
 		go done(nil, err)

@@ -79,7 +79,7 @@ type delivery struct {
 // deliver sends a round's entries until every request has been given back.
 func (w *Writer) deliver(r *round, phased bool) {
 	defer r.end()
-	d := &delivery{Writer: w, round: r, replied: make(chan struct{}, 1)}
+	d := &delivery{Writer: w, round: r, replied: make(chan struct{}, 1), slow: r.anyOne}
 	defer func() {
 		for _, cancel := range d.cancels {
 			cancel()
@@ -190,6 +190,9 @@ func (d *delivery) receiveAll(slow bool) {
 		}
 		if c.err == nil && c.reply[0].Sent != 0 {
 			d.pacer.phases.clocks.note(c.to.ID, c.arrived.Sub(time.UnixMicro(c.reply[0].Sent)))
+		}
+		if c.err == nil {
+			d.witness.note(func(i int) cluster.ShardID { return c.shards[i] }, c.reply)
 		}
 		d.receive(c)
 	}

@@ -6,13 +6,14 @@ import (
 	"sync"
 	"time"
 
+	"harborline.example/tidemark/internal/cluster"
 	"harborline.example/tidemark/internal/cluster/placement"
 	"harborline.example/tidemark/internal/fault"
 	"harborline.example/tidemark/internal/write/batch"
 )
 
-// newsroom sends the pods of new series to placement.NewsShard. Queries rely on that to skip shards, as package
-// read/gateway/hint explains. One entry is under way at a time, and the requests that wait for it share the next.
+// newsroom sends the pods of new series to both of placement.NewsShards, and waits for the first. Queries rely on that to
+// skip shards, as package read/gateway/hint explains. One entry is under way at a time, and the requests that wait for it share the next.
 type newsroom struct {
 	mu   sync.Mutex
 	next *bulletin // not sent yet
@@ -64,7 +65,7 @@ func (r *Request) announce() error {
 	case <-b.done:
 		return b.err
 	case <-patience.C:
-		return fault.Refused("shard %d did not take the news of the write's new series in time", placement.NewsShard)
+		return fault.Refused("neither of the shards %d took the news of the write's new series in time", placement.NewsShards[cluster.ShardID](r.layout.Layout))
 	}
 }
 
@@ -81,10 +82,14 @@ func (w *Writer) publish(b, before *bulletin) {
 	r := w.rounds.Get().(*round)
 	defer w.rounds.Put(r)
 	r.build([]part{{Request: carrier}}, nil)
-	r.touchedBy(0).add(placement.NewsShard)
-	r.pending.add(placement.NewsShard)
-	p := r.parcel(placement.NewsShard)
-	p.entry, p.fence = batch.News(slices.Collect(maps.Keys(b.pods))), w.fences.current().of(placement.NewsShard)
+	r.anyOne = true
+	entry := batch.News(slices.Collect(maps.Keys(b.pods)))
+	for _, id := range placement.NewsShards[cluster.ShardID](carrier.layout.Layout) {
+		r.touchedBy(0).add(id)
+		r.pending.add(id)
+		p := r.parcel(id)
+		p.entry, p.fence = entry, w.fences.current().of(id)
+	}
 	w.deliver(r, false)
 	b.err = <-carrier.done
 }

@@ -2,6 +2,8 @@ package route_test
 
 import (
 	"context"
+	"errors"
+	"slices"
 	"sync"
 	"testing"
 	"testing/synctest"
@@ -12,6 +14,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"harborline.example/tidemark/internal/cluster"
+	"harborline.example/tidemark/internal/cluster/placement"
 	"harborline.example/tidemark/internal/write/route"
 	"harborline.example/tidemark/internal/write/routetest"
 )
@@ -27,11 +30,18 @@ func (b target) Labels(dst []labels.Label, _ uint32) ([]labels.Label, error) {
 	return dst, nil
 }
 
-// newTarget begins a write of a new series that is not on n0, which leads the shard of the news.
+func newsPrimaries(m *cluster.Map) (nodes []string) {
+	for _, id := range placement.NewsShards[cluster.ShardID](m.Layout) {
+		nodes = append(nodes, string(m.Shards[id].View.Primary))
+	}
+	return nodes
+}
+
+// newTarget begins a write of a new series that is on neither of the news shards' primaries.
 func newTarget(t *testing.T, c *routetest.Cluster, w *route.Writer, instance string) (commit func() error) {
 	m, body := c.Map(), target{}
 	for name := "m"; ; name += "x" {
-		if body.lset = labels.FromStrings("__name__", name, "instance", instance); m.Shards[m.ShardOf(body.lset)].View.Primary != cluster.ID("n0") {
+		if body.lset = labels.FromStrings("__name__", name, "instance", instance); !slices.Contains(newsPrimaries(m), string(m.Shards[m.ShardOf(body.lset)].View.Primary)) {
 			break
 		}
 	}
@@ -47,10 +57,25 @@ func newTarget(t *testing.T, c *routetest.Cluster, w *route.Writer, instance str
 	}
 }
 
+// The model's shards all need news, as those of a cluster that has had twelve nodes do.
+func TestALargeClusterTakesANewTargetWhileShardZeroIsOut(t *testing.T) {
+	for out := range 2 {
+		synctest.Test(t, func(t *testing.T) {
+			c := routetest.New(12)
+			c.Before = pause(newsPrimaries(c.Map())[out])
+			commit := newTarget(t, c, c.Writer(t, route.Config{}), "new")
+			require.Less(t, took(func() { require.NoError(t, commit()) }), 100*time.Millisecond)
+		})
+	}
+}
+
 func TestEachWriteWaitsForItsNewsUntilItsOwnDeadline(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		c := routetest.New(3)
-		c.Before = pause("n0")
+		news := newsPrimaries(c.Map())
+		c.Before = func(ctx context.Context, node string) error {
+			return errors.Join(pause(news[0])(ctx, node), pause(news[1])(ctx, node))
+		}
 		w := c.Writer(t, route.Config{})
 		var writes sync.WaitGroup
 		// Each begins at the first time, and is ready to tell its news at the second.

@@ -28,7 +28,7 @@ func (r *Request) reserve(size int64) bool {
 // Reserve raises what Begin reserved to size, for a decoder that learns the size
 // of a body as it reads. It waits if that much is not free.
 func (r *Request) Reserve(size int64) error {
-	if limit := r.w.maxRequest(); size > limit {
+	if limit := r.w.MaxRequest(); size > limit {
 		return tooLarge(limit)
 	}
 	if size > r.reserved && !r.reserve(size) {
@@ -47,7 +47,7 @@ func (r *Request) Full() bool { return r.size+r.held > r.reserved && r.grow() !=
 // grow reserves what the request holds, and an eighth more. Its error sticks.
 func (r *Request) grow() error {
 	if size := r.size + r.held; r.full == nil {
-		r.full = r.Reserve(max(size, min(size+size/8, r.w.maxRequest())))
+		r.full = r.Reserve(max(size, min(size+size/8, r.w.MaxRequest())))
 	}
 	return r.full
 }

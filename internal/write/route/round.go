@@ -24,6 +24,7 @@ type round struct {
 	parcels []*parcel // by shard; nil unless it is pending
 	spare   []*parcel // the last is the likeliest to be in the cache
 	pending shardSet
+	anyOne  bool   // the first commit ends it
 	encoded []byte // backs every parcel.entry
 	frame   []byte // the last that was sent
 }
@@ -99,7 +100,7 @@ func (r *round) build(parts []part, fences fenceList) {
 	if len(r.parcels) != shards {
 		r.parcels = make([]*parcel, shards)
 	}
-	r.parts, r.left = parts, len(parts)
+	r.parts, r.left, r.anyOne = parts, len(parts), false
 	r.cursors = append(r.cursors[:0], make([]int, len(parts))...)
 	r.pending = r.pending.emptied(shards)
 	r.touched = r.touched.emptied(64 * len(r.pending) * len(parts))
@@ -191,8 +192,16 @@ func (r *round) commit(id cluster.ShardID, res *batch.Result) error {
 			req.mu.Unlock()
 		}
 	}
-	r.drop(id)
+	if r.drop(id); r.anyOne {
+		r.dropAll()
+	}
 	return nil
+}
+
+func (r *round) dropAll() {
+	for id := range r.pending.all() {
+		r.drop(id)
+	}
 }
 
 // drop takes a shard out of the round, leaving its parcel ready for the next.
@@ -238,7 +247,5 @@ func (r *round) end() {
 			r.finish(i, errClosed)
 		}
 	}
-	for id := range r.pending.all() {
-		r.drop(id)
-	}
+	r.dropAll()
 }

@@ -75,6 +75,7 @@ type Writer struct {
 	aside   atomic.Int64        // bytes held by requests that have given back their shares
 	detours detours
 	fences  fences
+	witness witness
 
 	pacer pacer
 
@@ -102,6 +103,7 @@ func New(cfg Config) *Writer {
 	keys := int(2 * cfg.Memory / keyBytes)
 	cfg.Memory = min(cfg.Memory, usefulMemory)
 	w := &Writer{cfg: cfg, hasher: newHasher(), graces: newGraces(), memory: semaphore.NewWeighted(cfg.Memory)}
+	w.witness.acked = map[cluster.ShardID]cluster.Position{}
 	w.spare = semaphore.NewWeighted(cfg.Memory / 4)
 	w.series.limit, w.described.limit = keys+1, keys/16+1
 	w.metrics = newMetrics(cfg.Registerer, &w.series)
@@ -114,8 +116,8 @@ func New(cfg Config) *Writer {
 	return w
 }
 
-// maxRequest is the most that one request may hold. One that needs more than the Writer's memory runs alone.
-func (w *Writer) maxRequest() int64 {
+// MaxRequest is the most that one request may hold. One that needs more than the Writer's memory runs alone.
+func (w *Writer) MaxRequest() int64 {
 	return min(MaxRequestBytes, max(2*w.cfg.Memory, minRequestLimit))
 }
 

@@ -71,7 +71,7 @@ func (g *Gatherer) list(m *cluster.Map, metric string, from int64) {
 	defer g.hints.listing.Add(-1)
 	ctx, cancel := context.WithTimeout(context.Background(), g.cfg.Patience)
 	defer cancel()
-	if !g.askNews().heard(ctx) {
+	if !g.askNews(m).heard(ctx) {
 		return
 	}
 	keep, ms := g.hints.List(metric, from), []*labels.Matcher{labels.MustNewMatcher(labels.MatchEqual, model.MetricNameLabel, metric)}
@@ -98,7 +98,7 @@ func (l *leaves) narrow(j *job) {
 		return
 	}
 	if l.news == nil && !l.confirmed {
-		l.news = l.g.askNews()
+		l.news = l.g.askNews(l.m)
 	}
 	needed := make([]bool, len(j.shards))
 	for i, id := range j.shards {
@@ -140,7 +140,7 @@ func (l *leaves) confirm(ctx context.Context) (again []*job) {
 	if l.news != nil {
 		l.confirmed, l.news = l.news.heard(ctx), nil
 		timing.Of(ctx).Lap(timing.Network)
-		timing.Of(ctx).Explain(timing.Round{Frames: 1})
+		timing.Of(ctx).Explain(timing.Round{Frames: int64(len(newsCalls{}))})
 	}
 	for i := range l.reads {
 		state := &l.reads[i]

@@ -188,8 +188,8 @@ type leaves struct {
 	arrived time.Duration
 	forView bool // it is a shared round, which reads nothing but its summary
 
-	news      *newsCall // under way
-	confirmed bool      // news has been heard since the query arrived
+	news      *newsCalls // under way
+	confirmed bool       // news has been heard since the query arrived
 }
 
 // leafRead is the state of one leaf's current source.

@@ -2,16 +2,18 @@ package gather
 
 import (
 	"context"
+	"slices"
 	"time"
 
 	"harborline.example/tidemark/internal/cluster"
-	"harborline.example/tidemark/internal/cluster/placement"
+	"harborline.example/tidemark/internal/read/gateway/hint"
 	"harborline.example/tidemark/internal/read/shared/shardapi"
 )
 
 // newsCall is a request for news that is under way. It goes to one replica, and to another each time that the last is late or fails.
 type newsCall struct {
 	g       *Gatherer
+	ask     hint.Ask
 	job     *job  // which remembers the replicas that have been asked
 	peer    *peer // the last
 	sent    time.Duration
@@ -23,10 +25,26 @@ type newsCall struct {
 // newsTries is how many replicas are asked, and so the most replies that can come.
 const newsTries = 3
 
-func (g *Gatherer) askNews() *newsCall {
-	c := &newsCall{g: g, job: newJob(0, []cluster.ShardID{placement.NewsShard}), done: make(chan bool, newsTries)}
-	c.askAnother()
-	return c
+// newsCalls are those to the two news shards.
+type newsCalls [2]newsCall
+
+func (g *Gatherer) askNews(m *cluster.Map) *newsCalls {
+	var calls newsCalls
+	for i, ask := range g.hints.Ask(m.Layout) {
+		calls[i] = newsCall{g: g, ask: ask, job: newJob(0, []cluster.ShardID{ask.Shard}), done: make(chan bool, newsTries)}
+		calls[i].askAnother()
+	}
+	return &calls
+}
+
+// heard waits for the news, and must be called only once. If some does not come, no hint is used for a while.
+func (calls *newsCalls) heard(ctx context.Context) bool {
+	defer func() {
+		for _, cancel := range slices.Concat(calls[0].cancels, calls[1].cancels) {
+			cancel()
+		}
+	}()
+	return calls[0].heard(ctx) && calls[1].heard(ctx)
 }
 
 // askAnother returns false if there is none.
@@ -44,13 +62,12 @@ func (c *newsCall) askAnother() bool {
 	}
 	// A dashboard's queries keep to one replica, so that their frames share packets.
 	c.peer, c.waiting = p.routes.peers[nodes[int(c.sent/time.Second)%len(nodes)]], c.waiting+1
-	ask := g.hints.Ask()
 	g.frames.Inc()
-	c.cancels = append(c.cancels, g.cfg.Pool.Start(c.peer.addr, shardapi.NewsMethod, ask.Append(nil), nil, func(reply []byte, err error) {
+	c.cancels = append(c.cancels, g.cfg.Pool.Start(c.peer.addr, shardapi.NewsMethod, c.ask.Append(nil), nil, func(reply []byte, err error) {
 		var news shardapi.News
 		if err == nil {
 			if err = news.Decode(reply); err == nil {
-				g.hints.Hear(ask, news, g.now())
+				g.hints.Hear(c.ask, news, g.now())
 			}
 		}
 		c.done <- err == nil
@@ -58,13 +75,7 @@ func (c *newsCall) askAnother() bool {
 	return true
 }
 
-// heard waits for the news, and must be called only once. If none comes, no hint is used for a while.
 func (c *newsCall) heard(ctx context.Context) bool {
-	defer func() {
-		for _, cancel := range c.cancels {
-			cancel()
-		}
-	}()
 	for patience, last := c.g.late.get(), false; c.waiting > 0; {
 		var late <-chan time.Time
 		if len(c.done) == 0 {

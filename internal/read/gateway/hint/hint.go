@@ -1,10 +1,11 @@
 // Package hint knows which of a metric's shards can hold a pod's series, so that a query need not ask the others. It has no I/O.
 //
 // It has two sources. A list is what all of a metric's shards have said: the pods of their live series, and of those that
-// have a sample after some time. News comes from the log of placement.NewsShard, to which a gateway adds the pod of every series
-// that it defines: after the series' shard has committed it, and before the gateway acknowledges or reuses it.
+// have a sample after some time. News comes from the logs of placement.NewsShards. A gateway adds the pod of every series
+// that it defines to at least one of them: after the series' shard has committed it, and before the gateway acknowledges or reuses it.
+// So a write needs either, and a hint both.
 //
-// A list is asked for only once the news has been read up to some position. So of a series that has an acknowledged sample in a list's range:
+// A list is asked for only once each log has been read up to some position. So of a series that has an acknowledged sample in a list's range:
 //
 //   - if its news is at or before that position, it was defined before the list was asked for. It was then still live or had
 //     that sample, and is in the list; or it had retired, and was defined again for that sample;
@@ -13,7 +14,7 @@
 // A shard needs no news until its log says so, and gives no list until that has committed (batch.Listing). A series that was
 // defined without news was therefore defined before the list was asked for.
 //
-// So a Guess names every shard that a query needs, if it Holds after news that was asked for once the query had arrived.
+// So a Guess names every shard that a query needs, if it Holds after both logs' news that was asked for once the query had arrived.
 // The same goes for the outlines of instances (see placement.AddressIn), which count as pods here.
 // No clock has a part in that. An Index is safe for concurrent use.
 package hint
@@ -42,10 +43,12 @@ const (
 
 // Index is one gateway's knowledge. The zero value knows nothing.
 type Index struct {
-	mu         sync.RWMutex
-	position   cluster.Position // of the news
-	gaps       uint64           // in the news so far
-	heard      uint64           // counts the replies with news
+	mu   sync.RWMutex
+	logs [2]struct {
+		position cluster.Position
+		gaps     uint64 // so far
+	}
+	heard      uint64 // counts the replies with news
 	generation uint64
 	began      time.Duration        // the present generation
 	news       [2]map[uint64][]item // by the pod's name, of this generation and the last
@@ -68,25 +71,30 @@ type list struct {
 // Ask is a request for news.
 type Ask struct {
 	shardapi.NewsRequest
+	log  int
 	gaps uint64
 }
 
-// Ask returns what to ask for now. Any number may be under way.
-func (x *Index) Ask() Ask {
+// Ask returns what to ask of each news shard now. Any number may be under way.
+func (x *Index) Ask(l placement.Layout) (asks [2]Ask) {
 	x.mu.RLock()
 	defer x.mu.RUnlock()
-	return Ask{shardapi.NewsRequest{Since: x.position}, x.gaps}
+	for i, id := range placement.NewsShards[cluster.ShardID](l) {
+		asks[i] = Ask{shardapi.NewsRequest{Shard: id, Since: x.logs[i].position}, i, x.logs[i].gaps}
+	}
+	return asks
 }
 
 // Hear takes the reply to an Ask.
 func (x *Index) Hear(a Ask, n shardapi.News, now time.Duration) {
 	x.mu.Lock()
 	defer x.mu.Unlock()
-	if a.gaps != x.gaps { // That gap has ended every guess that waits for this.
+	log := &x.logs[a.log]
+	if a.gaps != log.gaps { // That gap has ended every guess that waits for this.
 		return
 	}
 	if n.Gap {
-		x.gaps, x.position = x.gaps+1, n.Position
+		log.gaps, log.position = log.gaps+1, n.Position
 		x.age(now)
 		x.age(now)
 		return
@@ -94,8 +102,8 @@ func (x *Index) Hear(a Ask, n shardapi.News, now time.Duration) {
 	if x.news[0] == nil || now-x.began >= generationSpan || len(x.news[0]) >= generationPods {
 		x.age(now)
 	}
-	if x.heard++; n.Position.Index > x.position.Index {
-		x.position = n.Position
+	if x.heard++; n.Position.Index > log.position.Index {
+		log.position = n.Position
 	}
 	for _, p := range n.Pods {
 		known := x.news[0][p.Name]
@@ -141,7 +149,7 @@ func (x *Index) Claim(metric string, now time.Duration) bool {
 	return true
 }
 
-// List must be called after a Claim and after some news has been heard, and before the shards are asked for a metric's pods
+// List must be called after a Claim and after news has been heard from both logs, and before the shards are asked for a metric's pods
 // from a time on. The function that it returns takes all their sightings.
 func (x *Index) List(metric string, from int64) func([]shardapi.Sighting) {
 	x.mu.RLock()

@@ -61,21 +61,30 @@ func (s *sim) write() []func() {
 		}
 	}, func() {
 		if news := placement.NewsOf(x.lset); defined {
-			s.shards[placement.NewsShard].Entry(batch.News(news[:]))
+			s.newsShard().Entry(batch.News(news[:]))
 		}
 	}, func() {
 		s.refs[x.lset.String()], s.acked = ref, append(s.acked, x)
 	}}
 }
 
-// news returns the steps of one request for news, of which the first must come at once.
+func (s *sim) newsShard() *storetest.Shard {
+	return s.shards[placement.NewsShards[cluster.ShardID](s.m.Layout)[s.IntN(2)]]
+}
+
+// news returns the steps of a request to each news shard, which are made at once.
 func (s *sim) news() []func() {
-	ask, n := s.index.Ask(), shardapi.News{}
-	return []func(){func() {
+	asks, news, first := s.index.Ask(s.m.Layout), [2]shardapi.News{}, s.IntN(2)
+	answer := func(i int) {
 		var whole bool
-		n.Pods, n.Position, whole = s.shards[placement.NewsShard].News(ask.Since)
-		n.Gap = !whole
-	}, func() { s.index.Hear(ask, n, s.now) }}
+		news[i].Pods, news[i].Position, whole = s.shards[asks[i].Shard].News(asks[i].Since)
+		news[i].Gap = !whole
+	}
+	hear := func(i int) { s.index.Hear(asks[i], news[i], s.now) }
+	if s.IntN(2) == 0 {
+		return []func(){func() { answer(0); answer(1) }, func() { hear(first); hear(1 - first) }}
+	}
+	return []func(){func() { answer(first); hear(first) }, func() { answer(1 - first); hear(1 - first) }}
 }
 
 func (s *sim) list(metric string, from int64) []func() {
@@ -136,8 +145,9 @@ func (s *sim) step() {
 	case p < 162:
 		sh.Flush()
 	case p < 163:
-		s.shards[placement.NewsShard].Flush()
-		s.shards[placement.NewsShard].Reopen()
+		sh = s.newsShard()
+		sh.Flush()
+		sh.Reopen()
 	case p < 165:
 		s.now += time.Hour
 	case len(s.tasks) > 0:

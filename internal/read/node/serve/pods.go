@@ -14,14 +14,17 @@ import (
 )
 
 // news answers shardapi.NewsMethod. It is too little work to take a turn.
-func (s *Service) news(_ context.Context, b []byte) ([]byte, error) {
+func (s *Service) news(ctx context.Context, b []byte) ([]byte, error) {
 	var req shardapi.NewsRequest
 	if err := req.Decode(b); err != nil {
 		return nil, fault.Invalid("%w", err)
 	}
-	if sh, ticket, ok := s.cfg.Shards.BeginRead(placement.NewsShard); ok {
+	arrived := s.cfg.Peers.Now()
+	s.cfg.Peers.Ask(arrived, req.Shard)
+	s.cfg.Peers.Await(ctx, arrived, req.Shard)
+	if sh, ticket, ok := s.cfg.Shards.BeginRead(req.Shard); ok {
 		pods, upTo, whole := sh.News(req.Since)
-		if s.cfg.Shards.EndRead(placement.NewsShard, ticket) {
+		if s.endRead(arrived, req.Shard, ticket) {
 			return (&shardapi.News{Position: upTo, Gap: !whole, Pods: pods}).Append(nil), nil
 		}
 	}

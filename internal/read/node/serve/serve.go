@@ -1,8 +1,8 @@
 // Package serve answers gateways' reads on a node: leaves from summaries or by
 // the exact path, raw samples, and look-ups.
 //
-// A shard is in an answer only if it was in sync before the read and still had
-// its lease afterwards. The plan version and each shard's position are taken
+// A shard is in an answer only if it was in sync before the read, and peers have
+// confirmed that since the request came. The plan version and each shard's position are taken
 // before the read, so the data is at least as new as the answer says. Nothing is
 // answered until the node has caught up with the plan.
 //
@@ -68,6 +68,7 @@ type Summaries interface {
 // Config is what a Service needs.
 type Config struct {
 	Shards    Shards
+	Peers     Peers // nil if the shards have no other copy
 	Plans     Plans
 	Summaries Summaries // nil if the node keeps none
 	// Memory bounds the results of all running queries, in bytes; one query may have half. The default is 1 GiB.
@@ -102,6 +103,7 @@ func New(cfg Config) *Service {
 	if cfg.Memory <= 0 {
 		cfg.Memory = 1 << 30
 	}
+	cfg.Peers = cmp.Or[Peers](cfg.Peers, noPeers{})
 	cfg.Cores = cmp.Or(cfg.Cores, sched.Process())
 	if cfg.Logger == nil {
 		cfg.Logger = slog.New(slog.DiscardHandler)
@@ -157,15 +159,16 @@ func (s *Service) leafOf(key []byte) (*leaf.Leaf, error) {
 // query is one request while it is being answered.
 type query struct {
 	*Service
-	ctx    context.Context
-	held   allowance
-	class  sched.Class
-	plan   *plan.Plan
-	worker *sched.Worker // of the goroutine that received it
+	ctx     context.Context
+	arrived time.Duration // by Peers.Now
+	held    allowance
+	class   sched.Class
+	plan    *plan.Plan
+	worker  *sched.Worker // of the goroutine that received it
 }
 
 func (s *Service) newQuery(ctx context.Context) *query {
-	return &query{Service: s, ctx: ctx, held: allowance{memory: s.memory}}
+	return &query{Service: s, ctx: ctx, arrived: s.cfg.Peers.Now(), held: allowance{memory: s.memory}}
 }
 
 // begin starts the work. Unless it fails, the caller must end q.worker. Fresh work can come in any amount, so even its first turn is queued.
@@ -196,17 +199,20 @@ type source struct {
 func (q *query) attested(asks []shardapi.Ask, read func([]source) error) ([]shardapi.Attest, error) {
 	defer q.tellCost(asks, q.worker.Worked())
 	attests := make([]shardapi.Attest, len(asks))
-	sources := make([]source, 0, len(asks))
+	sources, ids := make([]source, 0, len(asks)), make([]cluster.ShardID, 0, len(asks))
 	for i, ask := range asks {
 		attests[i].ID = ask.ID
 		if sh, ticket, ok := q.cfg.Shards.BeginRead(ask.ID); ok {
 			attests[i] = shardapi.Attest{ID: ask.ID, Status: shardapi.OK, Position: sh.Position(), Floor: sh.Floor()}
 			sources = append(sources, source{Shard: sh, ticket: ticket, attest: &attests[i], since: ask.Since})
+			ids = append(ids, ask.ID)
 		}
 	}
+	q.cfg.Peers.Ask(q.arrived, ids...)
 	for before := q.held.used.Load(); ; {
 		err := read(sources)
 		n := len(sources)
+		q.awaitPeers(ids)
 		sources = q.stillValid(sources)
 		mustWait := errors.Is(err, errNodeFull)
 		if err != nil && !isShardFault(err) && !mustWait {
@@ -245,7 +251,7 @@ func (q *query) stillValid(sources []source) []source {
 			q.cfg.Logger.Error("a read found damaged data", "shard", id, "err", src.failed)
 			q.cfg.Shards.Damaged(id, src.failed)
 		}
-		if src.failed == nil && q.cfg.Shards.EndRead(id, src.ticket) {
+		if src.failed == nil && q.endRead(q.arrived, id, src.ticket) {
 			src.attest.Floor = src.Floor() // A sweep during the read has taken samples from it.
 			valid = append(valid, src)
 		} else {

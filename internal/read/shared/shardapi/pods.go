@@ -1,17 +1,22 @@
 package shardapi
 
 import (
+	"encoding/binary"
+
 	"harborline.example/tidemark/internal/cluster"
 	"harborline.example/tidemark/internal/cluster/placement"
 	"harborline.example/tidemark/internal/rpc"
 	"harborline.example/tidemark/internal/wire"
 )
 
-// NewsMethod takes a NewsRequest to a replica of placement.NewsShard, and returns News.
+// NewsMethod takes a NewsRequest to a replica of one of placement.NewsShards, and returns News.
 var NewsMethod = rpc.Method{Name: "read.news", Lane: rpc.Read}
 
-// NewsRequest asks for the pods that the log tells of after a position.
-type NewsRequest struct{ Since cluster.Position }
+// NewsRequest asks for the pods that a shard's log tells of after a position.
+type NewsRequest struct {
+	Shard cluster.ShardID
+	Since cluster.Position
+}
 
 // News is complete up to Position, which is past every entry that had committed when it was asked for.
 type News struct {
@@ -22,12 +27,14 @@ type News struct {
 }
 
 // Append encodes the request onto b.
-func (r *NewsRequest) Append(b []byte) []byte { return r.Since.Append(append(b, version)) }
+func (r *NewsRequest) Append(b []byte) []byte {
+	return r.Since.Append(binary.AppendUvarint(append(b, version), uint64(r.Shard)))
+}
 
 // Decode replaces r with the request in b.
 func (r *NewsRequest) Decode(b []byte) error {
 	d := newDecoder(b)
-	r.Since = cluster.ReadPosition(d.Reader)
+	*r = NewsRequest{cluster.ShardID(d.Uvarint()), cluster.ReadPosition(d.Reader)}
 	return d.finish("request for news")
 }
 

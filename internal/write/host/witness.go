@@ -1,0 +1,82 @@
+package host
+
+import (
+	"context"
+	"slices"
+	"sync"
+	"time"
+
+	"harborline.example/tidemark/internal/cluster"
+	"harborline.example/tidemark/internal/write/batch"
+)
+
+// How long a gateway is waited for. A failover proposes its view half a second before leases have lapsed, so the shorter
+// wait costs writes nothing. A shard whose members have all restarted is the likelier to have gone back.
+const (
+	witnessPatience = 250 * time.Millisecond
+	resumePatience  = time.Second
+)
+
+// witnessed leaves out the proposals that would forget a write which a gateway saw acknowledged. A gateway that does not
+// answer is passed over, since any may be gone for good.
+func (h *Host) witnessed(m *cluster.Map, proposals []cluster.Proposal) []cluster.Proposal {
+	shards, patience := make(batch.Inquiry, len(proposals)), witnessPatience
+	for i, p := range proposals {
+		if shards[i] = p.Shard; p.Resumes != nil {
+			patience = resumePatience
+		}
+	}
+	ctx, cancel := context.WithTimeout(h.ctx, patience)
+	defer cancel()
+	gateways, req := m.WithRole(cluster.Gateway), shards.Append(nil)
+	replies := make([]batch.Acked, len(gateways))
+	var calls sync.WaitGroup
+	for i, g := range gateways {
+		calls.Go(func() {
+			var a batch.Acked
+			if b, err := h.cfg.Pool.Call(ctx, g.Address, batch.AckedMethod, req); err == nil && a.Decode(b) == nil && a.Cluster == m.Cluster {
+				replies[i] = a
+			}
+		})
+	}
+	calls.Wait()
+	var kept []cluster.Proposal
+	for i, p := range proposals {
+		g := slices.IndexFunc(replies, func(a batch.Acked) bool { return i < len(a.Positions) && p.Forgets(a.Positions[i]) })
+		if g < 0 {
+			kept = append(kept, p)
+		} else {
+			h.objection.note(gateways[g].ID, h.now())
+		}
+	}
+	return kept
+}
+
+// objectionLasts is longer than a round of proposals. An objection that lasts no longer is to a map that was merely old.
+const objectionLasts = 3 * time.Second
+
+// objection is the latest run of proposals that were held back.
+type objection struct {
+	mu          sync.Mutex
+	by          cluster.ID
+	first, last time.Duration
+}
+
+func (o *objection) note(by cluster.ID, now time.Duration) {
+	o.mu.Lock()
+	defer o.mu.Unlock()
+	if o.by == "" || now-o.last > objectionLasts {
+		o.first = now
+	}
+	o.by, o.last = by, now
+}
+
+// standing returns the gateway that keeps objecting, or "".
+func (o *objection) standing(now time.Duration) cluster.ID {
+	o.mu.Lock()
+	defer o.mu.Unlock()
+	if now-o.last > objectionLasts || o.last-o.first < objectionLasts {
+		return ""
+	}
+	return o.by
+}
