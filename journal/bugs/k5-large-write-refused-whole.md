@@ -1,4 +1,4 @@
-# A remote write that is too large is refused whole (open)
+# A remote write that is too large is refused whole
 
 **Found by** a model that tested real senders against the series limit.
 
@@ -6,8 +6,17 @@
 
 **Cause.** A body is one snappy block, which is decompressed and decoded whole, and no sender splits a batch that is refused.
 
-**Not fixed.** Committing a body in pieces was designed and not built. The decompressed block must still fit the gateway, so the limit would only move. And a small 2.0 body can stand for more labels than 15 s can store: it would get 503 for ever, and hold up all of that sender's data.
+**Fix.** A body that is over a limit is decompressed as a stream and committed in pieces, which are halved while they are too large once decoded. The reply stays 400, so that the sender's log
+shows the limit, and says whether any sample was left out. If a piece fails, the reply is 503, and the series that are known by then make the next try cheaper.
+
+**What is still left out** is in docs/limits.md: a series that is too large by itself, and in 2.0 those whose long symbols do not fit. The work for one body ends after 256 pieces, since a small 2.0 body
+can stand for any amount of labels, and 503 for ever would hold up all of that sender's data.
+
+**Attempts and guesses.** A first design decompressed the block whole, which only moved the limit. The libraries have no streaming decoder for snappy's block format, so there is a small one.
+Its first test failed, because klauspost's encoder copies from any distance. Prometheus' and vmagent's keeps to 64 KiB, and the window is at least 4 MiB.
 
 Two new series of good targets that went missing near the series limit in the same runs were not reproduced. The ledger's mistakes in [restart-forgets-steady-metrics](restart-forgets-steady-metrics.md) and [slow-series-refused-at-limit](slow-series-refused-at-limit.md) are of that kind, but nothing ties them to it.
 
-**Test.** `TestOneTargetsHugeLabelsCostNoOtherItsSamples` in internal/write/remotewrite, expected to fail.
+**Tests.** `TestOneTargetsHugeLabelsCostNoOtherItsSamples`, `TestAWriteInPiecesThatFailsIsToBeSentAgain` and `FuzzUnsnapper` in internal/write/remotewrite.
+
+**Cost.** None for a write within the limits. One that is over them holds up to about the limit again in memory that no request counts, so a gateway stores one at a time.

@@ -3,11 +3,13 @@
 //
 // It walks the protobuf in place and names each series by a hash of its encoded
 // labels, so a series that the gateway knows costs no allocation. A body that is
-// not well formed is rejected whole. Exemplars are counted and start timestamps
+// not well formed is rejected whole, and one that is too large is stored in pieces.
+// Exemplars are counted and start timestamps
 // are ignored.
 package remotewrite
 
 import (
+	"bytes"
 	"context"
 	"encoding/binary"
 	"errors"
@@ -68,6 +70,7 @@ func Negotiate(contentType, encoding string) (Version, error) {
 type Receiver struct {
 	writer           *route.Writer
 	bodies, messages sync.Pool
+	splitting        sync.Mutex
 }
 
 // New returns a Receiver that writes to w.
@@ -89,7 +92,15 @@ func (r *Receiver) WriteFrom(ctx context.Context, v Version, src io.Reader, from
 	defer r.bodies.Put(b)
 	defer b.close()
 	b.version = v
+	written, err := r.storeWhole(ctx, b, src, from)
+	if fault.KindOf(err) == fault.KindLimit && !from.History { // A load of history sizes its own requests.
+		b.close()
+		return r.storeInPieces(ctx, v, io.MultiReader(bytes.NewReader(b.compressed), src), from, err)
+	}
+	return written, err
+}
 
+func (r *Receiver) storeWhole(ctx context.Context, b *body, src io.Reader, from route.Origin) (route.Written, error) {
 	// The first bytes give the decoded size, so memory is reserved before the
 	// rest is read and an overloaded gateway pushes back through TCP.
 	size, err := b.readHead(src)
