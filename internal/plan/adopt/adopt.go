@@ -1,7 +1,7 @@
 // Package adopt is the rule by which a member moves from one plan version to the next. It has no I/O.
 //
-// A Chain takes versions in order and refuses forks. A Member decides when one of them may be used: once half of
-// the member's witnesses, a few nodes chosen from the map, have it on their disks that the member has got that far. A
+// A Chain takes versions in order and refuses forks. A Member decides when one of them may be used: once two
+// witnesses, out of a few nodes chosen from the map, have it on their disks that the member has got that far. A
 // restarted member may have an old or empty disk, so it uses nothing until it has asked its witnesses how far it had got.
 // The version that a member uses therefore never goes back, even across restarts.
 //
@@ -46,10 +46,12 @@ func (m *Member) Need() uint64 { return m.need }
 func (m *Member) Surround(circle []cluster.ID) { m.circle = circle }
 
 // asked returns the nodes whose answers count. A member that catches up with no controller cannot know who its last
-// witnesses were, so it asks its circle too. So does one whose witnesses may be too few of that circle.
+// witnesses were, so it asks its circle too. So does one whose witnesses may be too few of that circle, or
+// have failed it: the controller hears a node that nobody can dial, or whose disk is full.
 func (m *Member) asked() []cluster.ID {
 	ids := slices.Clone(m.witnesses)
-	short := m.applied != m.saved && len(m.inCircle(m.witnesses)) < min(len(m.circle), maxWitnesses)
+	working := slices.DeleteFunc(m.inCircle(m.witnesses), func(id cluster.ID) bool { return m.failed[id] })
+	short := m.applied != m.saved && len(working) < min(len(m.circle), maxWitnesses)
 	for _, id := range m.circle {
 		if (short || m.applied == nil && !m.vouched) && !slices.Contains(ids, id) {
 			ids = append(ids, id)
@@ -111,6 +113,7 @@ func (m *Member) answer(witness cluster.ID, p *plan.Plan, version uint64, doubtf
 	if !slices.Contains(m.asked(), witness) {
 		return
 	}
+	delete(m.failed, witness)
 	_, before := m.answers[witness]
 	m.doubtful[witness] = doubtful && (m.doubtful[witness] || !before)
 	m.answers[witness] = max(m.answers[witness], version)
@@ -157,9 +160,9 @@ func (m *Member) advance(p *plan.Plan) {
 		return
 	}
 	lacks := func(id cluster.ID) bool { return !m.holds(id, p) }
-	witnesses, circle := slices.DeleteFunc(slices.Clone(m.witnesses), lacks), slices.DeleteFunc(slices.Clone(m.circle), lacks)
+	holders, circle := slices.DeleteFunc(m.asked(), lacks), slices.DeleteFunc(slices.Clone(m.circle), lacks)
 	// Who the witnesses are depends on who is up, which a process with an old disk cannot know. Its circle it can.
-	recorded := 2*len(witnesses) >= len(m.witnesses) && len(circle) >= quorum(m.circle) && m.handover.done()
+	recorded := 2*len(holders) >= len(m.witnesses) && len(circle) >= quorum(m.circle) && m.handover.done()
 	if recorded && (m.applied != nil || m.caughtUp()) {
 		m.applied = p
 	}
