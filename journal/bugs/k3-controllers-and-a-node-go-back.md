@@ -7,5 +7,4 @@
 **Why no fix keeps the other promises.** Let a restart too. Every running process then has the bytes that it would have after a power cut at the moment of those disks, from which c does not return.
 That cluster must resume, or a power cut that destroys one machine ends it. The write and the view exist only on c. A rule that discounts restarted nodes in the fence would stop both.
 
-Two restarted controllers that go on without the third do harm only in this way, since the fence covers an old log by itself. An emptied controller founds a second cluster only if enough nodes with empty folders
-reach it before any old one does. That looks like a first start, and the old nodes are turned away with their data whole. Neither was reproduced on processes.
+The controllers' own parts have entries too: [two that go on without the third](k3-two-controllers-go-on.md), and [an emptied one that founds a cluster](k3-emptied-controller-founds-a-cluster.md).

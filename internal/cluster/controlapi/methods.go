@@ -19,8 +19,12 @@ var (
 	StatusMethod  = rpc.Method{Name: "control.status", Lane: rpc.Control}  // From; ClusterStatus
 	RemoveMethod  = rpc.Method{Name: "control.remove", Lane: rpc.Control}  // Remove; nothing
 	RetainMethod  = rpc.Method{Name: "control.retain", Lane: rpc.Control}  // Retain; nothing
+	ShowMethod    = rpc.Method{Name: "control.show", Lane: rpc.Bulk}       // Show and an update; nothing
 	FetchMethod   = rpc.Method{Name: "control.fetch", Lane: rpc.Bulk}      // From; Offer and an update
 )
+
+// Relayed returns the method by which any other controller passes a call of m on to the leader.
+func Relayed(m rpc.Method) rpc.Method { return rpc.Method{Name: "relay." + m.Name, Lane: m.Lane} }
 
 // Methods of nodes and gateways.
 var (
@@ -100,12 +104,17 @@ type Beat struct {
 	Controllers []cluster.Member `json:"controllers,omitempty"`
 	// Failed is the address that last gave it no answer, sent likewise.
 	Failed string `json:"failed,omitempty"`
+	// Relayed says that the beat comes by way of another controller.
+	Relayed bool `json:"relayed,omitempty"`
 
 	Report *Report `json:"report,omitempty"` // once each BeatInterval, with telemetry as the body
 }
 
 // Report is the part of a beat that may be a difference from the one before.
 type Report struct {
+	// Number counts the reports of a process. One whose reply was lost is sent again under its number.
+	Number uint64 `json:"number"`
+
 	Full     bool                      `json:"full,omitempty"`
 	Loads    map[cluster.ShardID]int64 `json:"loads,omitempty"`
 	Effort   *cluster.Effort           `json:"effort,omitempty"`   // with Loads
@@ -121,8 +130,9 @@ type Report struct {
 // BeatReply answers a beat.
 type BeatReply struct {
 	Leads    bool   `json:"leads"`
-	Redirect string `json:"redirect,omitempty"` // the leader's address, from a controller that does not lead
-	WantFull bool   `json:"want_full,omitempty"`
+	Redirect string `json:"redirect,omitempty"` // the leader's address, from a controller that does not lead, or if the beat was relayed
+	// WantFull means that the leader has no unbroken run of reports that began with a full one.
+	WantFull bool `json:"want_full,omitempty"`
 	// Admitted means that the member is in the map and the leader has heard from the fleet. Until then there is no update.
 	Admitted bool `json:"admitted,omitempty"`
 	// Newest, if set, is a plan version that no member has gone beyond.
@@ -130,6 +140,20 @@ type BeatReply struct {
 	Fetch  bool        `json:"fetch,omitempty"` // the map is too large for this lane
 	Plan   *PlanSource `json:"plan,omitempty"`
 	Forked bool        `json:"forked,omitempty"` // the member's plan has another history than the leader's
+	Wanted *Wanted     `json:"wanted,omitempty"`
+}
+
+// Wanted asks a member to show the leader its whole map, and its plan's versions after one.
+type Wanted struct {
+	After uint64 `json:"after"`
+	// Instead asks for the whole plan, to take the place of the leader's.
+	Instead bool `json:"instead,omitempty"`
+}
+
+// Show answers a Wanted.
+type Show struct {
+	From
+	Instead bool `json:"instead,omitempty"`
 }
 
 // Propose asks for new views.

@@ -44,7 +44,7 @@ type Config struct {
 
 // Hooks supply what rides on the heartbeat. Each may be nil. They are called from one goroutine, and should be quick.
 type Hooks struct {
-	// Telemetry goes to the planner once a second. full is set after a lost beat or a change of leader.
+	// Telemetry goes to the planner once a second. full is set if the leader lacks an earlier report, as a new one does.
 	Telemetry func(full bool) []byte
 	// Loads returns the live series of the shards that this node leads.
 	Loads func() map[cluster.ShardID]int64
@@ -68,13 +68,13 @@ type Agent struct {
 	stop    context.CancelCauseFunc
 	running sync.WaitGroup
 
-	hooks                          atomic.Pointer[Hooks]
-	shownMap                       atomic.Pointer[cluster.Map]
-	shownPlan                      atomic.Pointer[plan.Plan]
-	changed, progress              signal // progress fires at any change of the fields under mu
-	toSave, toClaim, stale         kick
-	hinted, fetching, fetchingPlan atomic.Bool
-	packer                         feed.Packer
+	hooks                                   atomic.Pointer[Hooks]
+	shownMap                                atomic.Pointer[cluster.Map]
+	shownPlan                               atomic.Pointer[plan.Plan]
+	changed, progress                       signal // progress fires at any change of the fields under mu
+	toSave, toClaim, stale                  kick
+	hinted, fetching, fetchingPlan, showing atomic.Bool
+	packer                                  feed.Packer
 
 	witnesses, circle []cluster.ID // of the saved map; only the saving goroutine uses them
 

@@ -18,34 +18,37 @@ const (
 	loadsEvery = 5
 )
 
-// link is a controller that has answered as the leader. ctx ends when it stops doing so, and with it every call to it.
-type link struct {
-	addr string
-	ctx  context.Context
-	drop context.CancelFunc
-}
-
 // heart is the state of the heartbeat loop.
 type heart struct {
 	link       *link
 	failed     string // the controller that last gave no answer
 	nextReport time.Time
-	reports    int // since the last full one
-	warm       []cluster.ShardID
 	resting    bool // the last update could not be used, so asking again at once would only spin
+
+	// These outlast a link. A leader that was only busy must not be sent everything again, which would keep it so.
+	number    uint64 // of the last report
+	reports   int    // since the last full one
+	warm      []cluster.ShardID
+	unheard   *controlapi.Report // the last, until the leader has replied to it
+	telemetry []byte             // with unheard
 }
 
 func (a *Agent) keepBeating() {
 	var (
 		h        heart
 		failures int
+		detoured bool // the last try for the leader was a relayed one
 		turn     = rand.IntN(1 << 16)
-		addr     = a.controller(turn)
+		to       = way{addr: a.controller(turn)}
 	)
 	for a.ctx.Err() == nil {
-		reply, err := a.beat(&h, addr)
+		if h.link != nil {
+			to = *h.link.way.Load()
+		}
+		addr := to.addr
+		reply, err := a.beat(&h, to)
 		if err == nil && reply.Leads {
-			failures = 0
+			failures, detoured = 0, false
 			continue
 		}
 		if fault.KindOf(err) == fault.KindInvalid {
@@ -53,7 +56,7 @@ func (a *Agent) keepBeating() {
 			a.stop(err)
 		}
 		a.disconnect(&h, err)
-		if err != nil {
+		if err != nil && !to.relayed {
 			h.failed = addr
 		}
 		if failures++; failures == 3 && a.Map() == nil {
@@ -62,13 +65,16 @@ func (a *Agent) keepBeating() {
 		if failures%200 == 20 && err != nil {
 			a.cfg.Logger.Warn("no controller answers; if one runs, check its address and that it has the same secret", "controller", addr, "err", err)
 		}
-		if reply.Redirect != "" {
-			addr = reply.Redirect
-		} else {
+		switch {
+		case reply.Redirect != "" && reply.Redirect == h.failed && !detoured: // so the leader lives, and the link to it is at fault
+			to, detoured = way{addr: addr, relayed: true}, true
+		case reply.Redirect != "":
+			to, detoured = way{addr: reply.Redirect}, false
+		default:
 			if turn++; a.controller(turn) == h.failed { // if it hangs, another try would cost the whole patience
 				turn++
 			}
-			addr = a.controller(turn)
+			to = way{addr: a.controller(turn)}
 		}
 		if err != nil || failures > 20 { // a controller that answered has held the search if there was reason to
 			pause(a.ctx, min(time.Duration(failures)*30*time.Millisecond, 300*time.Millisecond))
@@ -92,17 +98,17 @@ func (a *Agent) controller(turn int) string {
 func (a *Agent) disconnect(h *heart, err error) {
 	if h.link != nil {
 		if a.ctx.Err() == nil {
-			a.cfg.Logger.Warn("lost the leading controller", "controller", h.link.addr, "err", err)
+			a.cfg.Logger.Warn("lost the leading controller", "controller", h.link.way.Load().addr, "err", err)
 		}
 		h.link.drop()
 		a.update(func() { a.leader, a.admitted = nil, false })
 	}
-	*h = heart{failed: h.failed}
+	h.link, h.nextReport, h.resting = nil, time.Time{}, false
 }
 
 // beat sends one heartbeat and acts on the reply.
-func (a *Agent) beat(h *heart, addr string) (controlapi.BeatReply, error) {
-	b := controlapi.Beat{Member: a.cfg.Self, Fetching: h.resting || a.fetching.Load(), FetchingPlan: a.fetchingPlan.Load()}
+func (a *Agent) beat(h *heart, to way) (controlapi.BeatReply, error) {
+	b := controlapi.Beat{Member: a.cfg.Self, Relayed: to.relayed, Fetching: h.resting || a.fetching.Load(), FetchingPlan: a.fetchingPlan.Load()}
 	var telemetry []byte
 	// A search for the leader carries no report, so a long outage does not build a full one several times a second.
 	if h.link != nil {
@@ -111,7 +117,10 @@ func (a *Agent) beat(h *heart, addr string) (controlapi.BeatReply, error) {
 			if h.nextReport.IsZero() { // a fleet finds a new leader all at once, and should not go on beating in step
 				wait = rand.N(wait)
 			}
-			b.Report, telemetry = a.report(h)
+			if h.unheard == nil {
+				h.unheard, h.telemetry = a.report(h)
+			}
+			b.Report, telemetry = h.unheard, h.telemetry
 			h.nextReport = time.Now().Add(wait)
 		}
 		b.Hold = max(time.Until(h.nextReport), 0)
@@ -129,18 +138,22 @@ func (a *Agent) beat(h *heart, addr string) (controlapi.BeatReply, error) {
 
 	ctx, cancel := context.WithTimeout(a.ctx, b.Hold+replyPatience)
 	defer cancel()
-	reply, update, err := controlapi.Call[controlapi.BeatReply](ctx, a.cfg.Pool, addr, controlapi.BeatMethod, controlapi.Encode(b, telemetry))
+	reply, update, err := callBy[controlapi.BeatReply](ctx, a, to, controlapi.BeatMethod, b, telemetry)
 	if err == nil && reply.Leads {
-		a.heed(h, addr, b, reply, update)
+		a.heed(h, to, b, reply, update)
 	}
 	return reply, err
 }
 
-func (a *Agent) heed(h *heart, addr string, b controlapi.Beat, reply controlapi.BeatReply, update []byte) {
+func (a *Agent) heed(h *heart, by way, b controlapi.Beat, reply controlapi.BeatReply, update []byte) {
 	if h.link == nil {
-		h.link, h.failed = &link{addr: addr}, ""
-		h.link.ctx, h.link.drop = context.WithCancel(a.ctx)
-		a.cfg.Logger.Info("found the leading controller", "controller", addr)
+		h.link = a.connect(by, reply.Redirect)
+	}
+	if h.failed = reply.Redirect; by.relayed {
+		h.link.behind.Store(&reply.Redirect)
+	}
+	if b.Report != nil || reply.WantFull {
+		h.unheard, h.telemetry = nil, nil
 	}
 	if reply.WantFull {
 		h.reports = 0
@@ -162,6 +175,9 @@ func (a *Agent) heed(h *heart, addr string, b controlapi.Beat, reply controlapi.
 	if reply.Plan != nil && !a.fetchingPlan.Swap(true) {
 		a.running.Go(func() { a.fetchPlan(*reply.Plan) })
 	}
+	if reply.Wanted != nil && !a.showing.Swap(true) {
+		a.running.Go(func() { a.show(*reply.Wanted) })
+	}
 	if reply.Fetch {
 		a.fetching.Store(true)
 		a.Refresh()
@@ -170,7 +186,8 @@ func (a *Agent) heed(h *heart, addr string, b controlapi.Beat, reply controlapi.
 
 func (a *Agent) report(h *heart) (*controlapi.Report, []byte) {
 	hooks := a.hooks.Load()
-	r := &controlapi.Report{Full: h.reports == 0, AllWarm: hooks.Warm == nil}
+	h.number++
+	r := &controlapi.Report{Number: h.number, Full: h.reports == 0, AllWarm: hooks.Warm == nil}
 	if hooks.Loads != nil && h.reports%loadsEvery == 0 {
 		if r.Loads = hooks.Loads(); hooks.Effort != nil {
 			r.Effort = new(hooks.Effort())

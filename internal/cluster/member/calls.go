@@ -6,6 +6,7 @@ import (
 
 	"harborline.example/tidemark/internal/cluster"
 	"harborline.example/tidemark/internal/cluster/controlapi"
+	"harborline.example/tidemark/internal/cluster/feed"
 	"harborline.example/tidemark/internal/fault"
 	"harborline.example/tidemark/internal/rpc"
 )
@@ -32,7 +33,7 @@ func call[Reply any](ctx context.Context, a *Agent, m rpc.Method, header any, bo
 	ctx, cancel = context.WithCancel(ctx)
 	defer cancel()
 	defer context.AfterFunc(leader.ctx, cancel)()
-	reply, body, err := controlapi.Call[Reply](ctx, a.cfg.Pool, leader.addr, m, controlapi.Encode(header, body))
+	reply, body, err := callBy[Reply](ctx, a, *leader.way.Load(), m, header, body)
 	if err != nil && leader.ctx.Err() != nil {
 		return none, nil, errNoController
 	}
@@ -50,6 +51,21 @@ func (a *Agent) Propose(ctx context.Context, views []cluster.Proposal) error {
 		return fault.Refused("cannot use the controller's map: %w", err)
 	}
 	return a.await(ctx, func() bool { return a.Map().Stamp().Version >= offer.Have.Map.Version })
+}
+
+// show gives the leader what its log may lack.
+func (a *Agent) show(w controlapi.Wanted) {
+	defer a.showing.Store(false)
+	ctx, cancel := context.WithTimeout(a.ctx, fetchPatience)
+	defer cancel()
+	state := a.state()
+	u := state.Since(feed.Stamp{Plan: w.After})
+	if w.Instead {
+		u.Plan = state.Plans.Whole()
+	}
+	if _, _, err := call[struct{}](ctx, a, controlapi.ShowMethod, controlapi.Show{From: a.fromState(state), Instead: w.Instead}, u.Encode()); err != nil {
+		a.cfg.Logger.Warn("cannot give the controller a newer map or plan than its own", "err", err)
+	}
 }
 
 // Ask passes a request to the leader's planner.

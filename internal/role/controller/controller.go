@@ -11,6 +11,7 @@ import (
 	"errors"
 	"log/slog"
 	"os"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -83,7 +84,7 @@ type Controller struct {
 	group    *consensus.Group
 	metrics  *metrics
 	term     atomic.Pointer[term]          // nil unless this member leads
-	veteran  atomic.Pointer[time.Time]     // when a node last called that has a map for this group to inherit
+	veteran  atomic.Pointer[veteran]       // the last to call
 	planned  atomic.Pointer[time.Time]     // when it last began to commit a plan version
 	elected  atomic.Pointer[chan struct{}] // closed and replaced at each change of leader
 	sought   atomic.Pointer[time.Time]     // when a node last looked here for another leader
@@ -110,10 +111,12 @@ func Start(cfg Config) (*Controller, error) {
 		ID: cfg.ID, Role: cluster.Controller, Address: cmp.Or(cfg.Address, cfg.Server.Addr()), HTTP: cfg.HTTP, Zone: cfg.Zone, PID: os.Getpid(),
 		RetentionFlag: cfg.Retention.Milliseconds(),
 	}}
+	c.strangers, c.members = make(turnstile, handshakesAtOnce), make(turnstile, repliesAtOnce)
 	var err error
 	c.group, err = consensus.Start(consensus.Config{
 		Self: c.self, Dir: cfg.Dir, Peers: cfg.Peers, Server: cfg.Server, Pool: cfg.Pool, Logger: cfg.Logger,
 		Machine: c.machine, Progress: c.machine.progress, Sought: c.isSought,
+		Departed: func(id cluster.ID) bool { m := c.Map(); return m != nil && slices.Contains(m.Departed, id) },
 		OnHello: func(h consensus.Hello) {
 			if t := c.term.Load(); t != nil {
 				t.do(func(l *leader.Leader, now time.Time) {
@@ -142,6 +145,12 @@ func (c *Controller) Close() error {
 	c.running.Wait()
 	return err
 }
+
+// Done is closed when the controller stops, by Close or by itself: it has been decommissioned, runs elsewhere already, or must be started again.
+func (c *Controller) Done() <-chan struct{} { return c.group.Done() }
+
+// Err returns why the controller stopped by itself, or nil.
+func (c *Controller) Err() error { return c.group.Err() }
 
 // Leads reports whether this controller is the leader.
 func (c *Controller) Leads() bool { return c.term.Load() != nil }

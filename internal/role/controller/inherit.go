@@ -1,6 +1,7 @@
 package controller
 
 import (
+	"fmt"
 	"slices"
 	"time"
 
@@ -17,6 +18,7 @@ func (c *Controller) checkInheritance(b controlapi.Beat) error {
 	if b.Have.Cluster == "" || c.Map() != nil {
 		return nil
 	}
+	c.veteran.Store(&veteran{b.ID, b.Have.Cluster, time.Now()})
 	ours := append([]string{string(c.self.ID), c.self.Address}, c.cfg.Peers...)
 	for _, id := range c.group.Seats() {
 		ours = append(ours, string(id))
@@ -25,9 +27,6 @@ func (c *Controller) checkInheritance(b controlapi.Beat) error {
 		return slices.Contains(ours, string(mb.ID)) || slices.Contains(ours, mb.Address)
 	})
 	if len(others) == 0 || 2*len(others) < len(b.Controllers) {
-		if b.Member.Role == cluster.Node {
-			c.veteran.Store(new(time.Now()))
-		}
 		return nil
 	}
 	c.group.SuspectGroup()
@@ -37,8 +36,26 @@ func (c *Controller) checkInheritance(b controlapi.Beat) error {
 	return err
 }
 
-// mayInherit reports whether it is too early to tell that there is no cluster to take over.
+// veteran is a member that has called with a map, while this controller had none.
+type veteran struct {
+	id      cluster.ID
+	cluster string
+	at      time.Time
+}
+
+func (v *veteran) String() string {
+	return fmt.Sprintf("%s has the data of cluster %s, so the controller waits for that cluster; to start a new one, stop %[1]s and empty its data folder", v.id, v.cluster)
+}
+
+func (c *Controller) recentVeteran(now time.Time) *veteran {
+	if v := c.veteran.Load(); v != nil && now.Sub(v.at) < leader.DownAfter {
+		return v
+	}
+	return nil
+}
+
+// mayInherit reports whether there is a sign of an earlier cluster, or it is too early to tell. A new one beside it would
+// answer without its samples.
 func (c *Controller) mayInherit(now time.Time) bool {
-	last := c.veteran.Load()
-	return now.Sub(c.started) < consensus.ListenFirst || last != nil && now.Sub(*last) < leader.DownAfter
+	return now.Sub(c.started) < consensus.ListenFirst || c.recentVeteran(now) != nil || c.group.SuspectsGroup()
 }

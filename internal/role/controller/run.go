@@ -2,16 +2,27 @@ package controller
 
 import (
 	"context"
+	"errors"
 	"time"
 
 	"harborline.example/tidemark/internal/api"
 	"harborline.example/tidemark/internal/cluster"
 	"harborline.example/tidemark/internal/plan/planner"
+	"harborline.example/tidemark/internal/role/controller/consensus"
 	"harborline.example/tidemark/internal/role/process"
 )
 
 // Run serves as a controller with the real planner until ctx ends. It fills in the fields of cfg that come from the process.
 func Run(ctx context.Context, shell process.Config, cfg Config) error {
+	for {
+		if err := run(ctx, shell, cfg); !errors.Is(err, consensus.ErrStartAgain) {
+			return err
+		}
+		shell.Logger.Warn("starting again with an empty log", "reason", consensus.ErrStartAgain)
+	}
+}
+
+func run(ctx context.Context, shell process.Config, cfg Config) error {
 	p, err := process.Open(cluster.Controller, shell)
 	if err != nil {
 		return err
@@ -27,5 +38,5 @@ func Run(ctx context.Context, shell process.Config, cfg Config) error {
 		return err
 	}
 	p.Defer(c.Close)
-	return p.Serve(ctx, p.API(api.Config{Ready: func(context.Context) error { return c.Fit() }}), ctx)
+	return p.Serve(ctx, p.API(api.Config{Ready: func(context.Context) error { return c.Fit() }}), c)
 }

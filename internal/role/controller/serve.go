@@ -18,13 +18,15 @@ import (
 const probePatience = 500 * time.Millisecond
 
 func (c *Controller) serve() {
-	c.cfg.Server.PaceHandshakes(c.strangers.pass)
+	c.cfg.Server.PaceHandshakes(func() { c.strangers.pass(context.Background()) })
 	controlapi.Handle(c.cfg.Server, controlapi.BeatMethod, c.serveBeat)
+	c.relay(controlapi.BeatMethod)
 	controlapi.Handle(c.cfg.Server, controlapi.RollMethod, func(context.Context, controlapi.From, []byte) (controlapi.Presence, []byte, error) {
 		return controlapi.Presence{ID: c.cfg.ID, Troubles: c.group.Troubles()}, nil, nil
 	})
 	serveAsLeader(c, controlapi.ProposeMethod, (*term).propose)
 	serveAsLeader(c, controlapi.FetchMethod, (*term).fetch)
+	serveAsLeader(c, controlapi.ShowMethod, (*term).show)
 	serveAsLeader(c, controlapi.PlanMethod, (*term).fetchPlan)
 	serveAsLeader(c, controlapi.AskMethod, (*term).ask)
 	serveAsLeader(c, controlapi.StatusMethod, (*term).status)
@@ -74,13 +76,16 @@ func (t *term) beat(ctx context.Context, b controlapi.Beat, telemetry []byte) (r
 			return reply, nil, nil
 		}
 	}
-	t.members.pass()
+	t.members.pass(ctx)
 	var parcel leader.Parcel
 	t.do(func(l *leader.Leader, now time.Time) {
 		if reply, parcel = l.Answer(now, b); t.held[b.ID] == news {
 			delete(t.held, b.ID)
 		}
 	})
+	if b.Relayed {
+		reply.Redirect = t.self.Address
+	}
 	update, source := parcel.Update()
 	if reply.Plan, reply.Fetch = source, (feed.Update{Maps: update.Maps}).Size() > leader.MaxInlineMap; reply.Fetch {
 		return reply, nil, nil
@@ -109,6 +114,7 @@ func (t *term) admit(ctx context.Context, b controlapi.Beat) (err error) {
 func serveAsLeader[Request interface{ Caller() controlapi.From }, Reply any](
 	c *Controller, m rpc.Method, h func(*term, context.Context, Request, []byte) (Reply, []byte, error),
 ) {
+	c.relay(m)
 	controlapi.Handle(c.cfg.Server, m, func(ctx context.Context, req Request, body []byte) (none Reply, _ []byte, err error) {
 		t := c.term.Load()
 		if t == nil {
@@ -125,17 +131,21 @@ func (t *term) propose(ctx context.Context, req controlapi.Propose, _ []byte) (c
 	if err := t.edit(ctx, leader.Propose(req.Views, t.metrics.views.Inc)); err != nil {
 		return controlapi.Offer{}, nil, err
 	}
-	return t.fetch(ctx, req.From, nil)
+	return t.offer(ctx, req.From) // writes wait for this reply, so it stands in no line
 }
 
 func (t *term) parcel(from controlapi.From) (p leader.Parcel) {
-	t.members.pass()
 	t.do(func(l *leader.Leader, now time.Time) { p = l.Parcel(now, from) })
 	return p
 }
 
-// fetch leaves a large plan for the next beat to name a source of.
 func (t *term) fetch(ctx context.Context, from controlapi.From, _ []byte) (controlapi.Offer, []byte, error) {
+	t.members.pass(ctx)
+	return t.offer(ctx, from)
+}
+
+// offer leaves a large plan for the next beat to name a source of.
+func (t *term) offer(ctx context.Context, from controlapi.From) (controlapi.Offer, []byte, error) {
 	parcel := t.parcel(from)
 	update, _ := parcel.Update()
 	state, _ := parcel.Plan()
@@ -149,6 +159,7 @@ func (t *term) fetch(ctx context.Context, from controlapi.From, _ []byte) (contr
 }
 
 func (t *term) fetchPlan(ctx context.Context, req controlapi.WantPlan, _ []byte) (struct{}, []byte, error) {
+	t.members.pass(ctx)
 	packed := t.packer.Plan(t.parcel(req.From).Plan())
 	return struct{}{}, packed, t.pace(ctx, len(packed))
 }
@@ -158,7 +169,21 @@ func (t *term) pace(ctx context.Context, bytes int) error {
 	return t.fetches.WaitN(ctx, min(bytes, t.fetches.Burst()))
 }
 
-func (t *term) ask(_ context.Context, _ controlapi.From, req []byte) (struct{}, []byte, error) {
+func (t *term) show(_ context.Context, shown controlapi.Show, body []byte) (struct{}, []byte, error) {
+	f, err := leader.ReadFinding(time.Now(), t.machine.state(), shown, body)
+	if err != nil {
+		t.cfg.Logger.Warn("cannot use the map and the plan of a member that is ahead of the log", "id", shown.ID, "err", err)
+	} else if f.Forked {
+		t.cfg.Logger.Warn("a member's plan has another history than the log's", "id", shown.ID)
+	}
+	t.do(func(l *leader.Leader, now time.Time) { l.Examined(now, shown.ID, f) })
+	return struct{}{}, nil, err
+}
+
+func (t *term) ask(_ context.Context, from controlapi.From, req []byte) (struct{}, []byte, error) {
+	if from.Have.Plan > t.Plan().Version {
+		return struct{}{}, nil, fault.Refused("the controller is catching up with the members' plan; try again in a few seconds")
+	}
 	var fleet plan.Fleet
 	if t.do(func(l *leader.Leader, _ time.Time) { fleet = l.Fleet() }); fleet.Map == nil {
 		return struct{}{}, nil, fault.Refused("the cluster is waiting for its first nodes")
@@ -169,20 +194,26 @@ func (t *term) ask(_ context.Context, _ controlapi.From, req []byte) (struct{}, 
 
 func (t *term) status(context.Context, controlapi.From, []byte) (st controlapi.ClusterStatus, _ []byte, _ error) {
 	t.do(func(l *leader.Leader, now time.Time) { st = l.Status(now) })
+	if v := t.recentVeteran(time.Now()); v != nil && t.Map() == nil {
+		st.Note = v.String()
+	}
 	return st, nil, nil
 }
 
 func (t *term) remove(ctx context.Context, req controlapi.Remove, _ []byte) (none struct{}, _ []byte, err error) {
 	if !req.Controller {
-		return none, nil, t.edit(ctx, leader.Decommission(req.Member))
+		return none, nil, t.command(ctx, leader.Decommission(req.Member))
 	}
 	seats := t.group.Seats()
 	if t.do(func(l *leader.Leader, now time.Time) { err = l.MayUnseat(now, seats, req.Member) }); err != nil {
+		return none, nil, err
+	}
+	if err := t.command(ctx, leader.Dismiss(req.Member)); err != nil {
 		return none, nil, err
 	}
 	return none, nil, t.group.Remove(req.Member)
 }
 
 func (t *term) retain(ctx context.Context, req controlapi.Retain, _ []byte) (struct{}, []byte, error) {
-	return struct{}{}, nil, t.edit(ctx, leader.Retain(req))
+	return struct{}{}, nil, t.command(ctx, leader.Retain(req))
 }

@@ -9,7 +9,6 @@ import (
 	"golang.org/x/time/rate"
 
 	"harborline.example/tidemark/internal/cluster"
-	"harborline.example/tidemark/internal/cluster/controlapi"
 	"harborline.example/tidemark/internal/cluster/feed"
 	"harborline.example/tidemark/internal/fault"
 	"harborline.example/tidemark/internal/pulse"
@@ -22,8 +21,9 @@ const (
 	commitPause    = 15 * time.Millisecond
 	pausePerMember = 100 * time.Microsecond
 	// fetchRate, in bytes a second, paces large updates, so that they leave room on the network for Raft's heartbeats.
-	fetchRate       = 16 << 20
-	examinePatience = 10 * time.Second
+	fetchRate = 16 << 20
+	// spreadPoll is how often a command looks whether the members have its map.
+	spreadPoll = 20 * time.Millisecond
 )
 
 var errNotLeading = fault.Refused("this controller does not lead; try again in a few seconds")
@@ -77,9 +77,6 @@ func (t *term) do(calls func(l *leader.Leader, now time.Time)) {
 	}
 	if e.Round {
 		pulse.Wake(t.nudge)
-	}
-	if e.Examine != nil {
-		t.tasks.Go(func() { t.examine(*e.Examine) })
 	}
 	if e.HandOver {
 		t.tasks.Go(func() {
@@ -144,6 +141,21 @@ func (t *term) edit(ctx context.Context, change leader.Edit) error {
 	}
 }
 
+// command is edit for an operator, who is told of success only once the members have the change too.
+func (t *term) command(ctx context.Context, change leader.Edit) error {
+	if err := t.edit(ctx, change); err != nil {
+		return err
+	}
+	for version, spread := t.Map().Version, false; ; {
+		if t.do(func(l *leader.Leader, now time.Time) { spread = l.Spread(now, version) }); spread {
+			return nil
+		}
+		if !pulse.Sleep(ctx, spreadPoll) || t.ctx.Err() != nil {
+			return errNotLeading
+		}
+	}
+}
+
 // round reports whether it made a map version.
 func (t *term) round(edits []edit) bool {
 	var (
@@ -159,7 +171,12 @@ func (t *term) round(edits []edit) bool {
 	t.do(func(l *leader.Leader, now time.Time) { draft, results = l.Round(now, group, changes) })
 	update, delta := draft.Finish()
 	if update.Size() > 0 {
-		if err = t.commit(entry{}, update); err == nil {
+		if draft.Replaces {
+			err = t.commitOtherPlan(update)
+		} else {
+			err = t.commit(entry{}, update)
+		}
+		if err == nil {
 			t.logChanges(old, delta)
 		}
 	}
@@ -185,25 +202,16 @@ func (t *term) commit(e entry, u feed.Update) error {
 	return err
 }
 
-// examine asks a member for what it has beyond the log.
-func (t *term) examine(mb cluster.Member) {
-	ctx, cancel := context.WithTimeout(t.ctx, examinePatience)
-	defer cancel()
-	ours := t.machine.state()
-	have := ours.Stamp()
-	have.Map = cluster.MapStamp{} // ask for all of it, since it may not descend from ours
-	msg := controlapi.Encode(controlapi.From{ID: t.cfg.ID, Have: have}, nil)
-	offer, body, err := controlapi.Call[controlapi.Offer](ctx, t.cfg.Pool, mb.Address, controlapi.SyncMethod, msg)
-	var f *leader.Finding
+// commitOtherPlan commits an update whose whole plan replaces the log's, by restating all of the state.
+func (t *term) commitOtherPlan(u feed.Update) error {
+	next, err := t.machine.state().WithMaps(u.Maps)
 	if err == nil {
-		f, err = leader.ReadFinding(ours, offer, body)
+		next, err = next.WithOtherPlan(u.Plan)
 	}
 	if err != nil {
-		t.cfg.Logger.Warn("waiting for a member that has a newer map or plan than the log", "id", mb.ID, "err", err)
-	} else if f.Forked {
-		t.cfg.Logger.Error("a member's plan has another history, and is not adopted", "id", mb.ID)
+		return err
 	}
-	t.do(func(l *leader.Leader, now time.Time) { l.Examined(now, f) })
+	return t.commit(entry{Whole: new(next.Stamp())}, next.Whole())
 }
 
 func (t *term) logChanges(old *cluster.Map, d cluster.MapDelta) {

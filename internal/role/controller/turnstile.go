@@ -1,16 +1,25 @@
 package controller
 
 import (
+	"context"
 	"runtime"
-	"sync"
 )
 
-// turnstile lets goroutines go on one at a time, each after all that are ready have had their turn on the core. Go runs goroutines
-// in order of arrival, so a thousand members that call at once would stand before each step of a Raft heartbeat.
-type turnstile struct{ mu sync.Mutex }
+// The widths of the turnstiles: each batch is about 10 ms of work.
+const handshakesAtOnce, repliesAtOnce = 8, 64
 
-func (t *turnstile) pass() {
-	t.mu.Lock()
-	defer t.mu.Unlock()
-	runtime.Gosched()
+// turnstile lets goroutines go on a batch at a time, each after all that are ready have had their turn on the core. Go runs goroutines
+// in order of arrival, so a thousand members that call at once would stand before each step of a Raft heartbeat.
+//
+// One that computes keeps the core for up to 20 ms whenever it is its turn. A batch must be large enough that the largest
+// fleet still gets a reply each second then.
+type turnstile chan struct{}
+
+func (t turnstile) pass(ctx context.Context) {
+	select {
+	case t <- struct{}{}:
+		runtime.Gosched()
+		<-t
+	case <-ctx.Done():
+	}
 }

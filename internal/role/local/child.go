@@ -39,9 +39,9 @@ type death struct {
 	lastLog string
 }
 
-// retired reports whether the child exited because it is a node or a gateway that the cluster has let go.
+// retired reports whether the child exited because the cluster has let it go.
 func (d death) retired() bool {
-	return d.Role != cluster.Controller && strings.HasPrefix(d.lastLog, "tidemark: "+cluster.Decommissioned(d.ID))
+	return strings.HasPrefix(d.lastLog, "tidemark: "+cluster.Decommissioned(d.ID))
 }
 
 // supervise runs the child until ctx ends or it has retired, and again whenever it dies.

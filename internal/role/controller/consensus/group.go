@@ -18,7 +18,6 @@ import (
 	"github.com/hashicorp/go-hclog"
 	"github.com/hashicorp/raft"
 	raftbolt "github.com/hashicorp/raft-boltdb/v2"
-	"go.etcd.io/bbolt"
 
 	"harborline.example/tidemark/internal/cluster"
 	"harborline.example/tidemark/internal/fault"
@@ -47,6 +46,8 @@ type Config struct {
 	Progress func() (string, uint64)
 	// Sought reports whether a node has lately looked for the leader here.
 	Sought func() bool
+	// Departed reports whether Machine has a member as decommissioned.
+	Departed func(cluster.ID) bool
 	// OnHello is called on the leader, about once a second for each other member of the group.
 	OnHello func(Hello)
 }
@@ -60,20 +61,32 @@ type Group struct {
 	store   *raftbolt.BoltStore
 	disk    *timedDisk   // over store
 	guard   *guardedDisk // over disk, and what Raft sees
+	alone   atomic.Bool  // see aloneKey
 	lonely  atomic.Bool  // see AwaitsPeers
 	net     *transport
 	name    atomic.Pointer[string]    // of the cluster, as the disk has it
 	refusal atomic.Pointer[error]     // why another controller last turned this one away
 	rumour  atomic.Pointer[time.Time] // when there was last word of an existing group
-	stop    context.CancelFunc
+	ctx     context.Context
+	stop    context.CancelCauseFunc
 	running sync.WaitGroup
 
-	retiming sync.Mutex
+	retiming, moving sync.Mutex
 }
 
 // Start opens the member's disk and starts to look for the others.
 func Start(cfg Config) (*Group, error) {
-	return start(cfg, func(d disk) disk { return d })
+	plain := func(d disk) disk { return d }
+	g, err := start(cfg, plain)
+	if !errors.Is(err, errDamaged) {
+		return g, err
+	}
+	// The other controllers and the fleet have all that the log had, and a member with an empty disk catches up before it votes.
+	cfg.Logger.Error("setting the log aside, and starting with an empty one", "to", filepath.Join(cfg.Dir, damagedDir), "err", err)
+	if err := setAside(cfg.Dir); err != nil {
+		return nil, fmt.Errorf("setting a damaged log aside: %w", err)
+	}
+	return start(cfg, plain)
 }
 
 // start lets a test come between Raft and its disk.
@@ -81,19 +94,18 @@ func start(cfg Config, wrap func(disk) disk) (*Group, error) {
 	if err := os.MkdirAll(cfg.Dir, 0o700); err != nil {
 		return nil, fmt.Errorf("creating the controller's folder: %w", err)
 	}
-	path := filepath.Join(cfg.Dir, "raft.db")
-	store, err := raftbolt.New(raftbolt.Options{Path: path, BoltOptions: &bbolt.Options{Timeout: time.Second}})
+	store, err := openStore(cfg.Dir)
 	if err != nil {
-		return nil, fmt.Errorf("opening %s, which only one process may use: %w", path, err)
+		return nil, err
 	}
-	ctx, stop := context.WithCancel(context.Background())
-	g := &Group{cfg: cfg, boot: rand.Uint64(), store: store, disk: &timedDisk{disk: wrap(store), written: make(chan struct{}, 1)}, stop: stop}
+	ctx, stop := context.WithCancelCause(context.Background())
+	g := &Group{cfg: cfg, boot: rand.Uint64(), store: store, disk: &timedDisk{disk: wrap(store), written: make(chan struct{}, 1)}, ctx: ctx, stop: stop}
 	g.guard = &guardedDisk{disk: g.disk, ctx: ctx, logger: cfg.Logger, test: func(size int) error { return testRoom(filepath.Join(cfg.Dir, "room"), size) }}
 	if err = wire.SyncDir(cfg.Dir); err == nil { // bbolt syncs its file, but not the name
 		err = g.open(ctx)
 	}
 	if err != nil {
-		stop()
+		stop(nil)
 		return nil, errors.Join(fmt.Errorf("starting Raft in %s: %w", cfg.Dir, err), store.Close())
 	}
 	g.net.serve(cfg.Server)
@@ -110,6 +122,8 @@ func (g *Group) open(ctx context.Context) error {
 		return err
 	}
 	g.name.Store(new(string(name)))
+	_, err = g.store.Get([]byte(aloneKey))
+	g.alone.Store(err == nil)
 	// Raft repeats its complaints about a dead peer several times a second, so they are for debugging only.
 	logger := hclog.FromStandardLogger(slog.NewLogLogger(g.cfg.Logger.Handler(), slog.LevelDebug), &hclog.LoggerOptions{Name: "raft"})
 	snapshots, err := raft.NewFileSnapshotStoreWithLogger(g.cfg.Dir, 2, logger)
@@ -126,16 +140,32 @@ func (g *Group) open(ctx context.Context) error {
 	c.CommitTimeout = 100 * time.Millisecond
 	c.SnapshotInterval, c.SnapshotThreshold, c.TrailingLogs = 15*time.Second, 256, 256
 	g.net = newTransport(ctx, g)
-	g.Raft, err = raft.NewRaft(c, g.cfg.Machine, logs, g.guard, snapshots, g.net)
-	return err
+	return unlessDamaged(func() (err error) {
+		g.Raft, err = raft.NewRaft(c, g.cfg.Machine, logs, g.guard, snapshots, g.net)
+		return unreadable(err)
+	})
+}
+
+// Done is closed when the member stops, by Close, because it must not run, or with ErrStartAgain.
+func (g *Group) Done() <-chan struct{} { return g.ctx.Done() }
+
+// Err returns why the member stopped by itself, or nil.
+func (g *Group) Err() error {
+	if err := context.Cause(g.ctx); !errors.Is(err, context.Canceled) {
+		return err
+	}
+	return nil
 }
 
 // Close stops the member without leaving the group.
 func (g *Group) Close() error {
-	g.stop()
+	g.stop(nil)
 	err := g.Shutdown().Error()
 	g.running.Wait()
-	return errors.Join(err, g.store.Close())
+	if err = errors.Join(err, g.store.Close()); err == nil && errors.Is(g.Err(), ErrStartAgain) && g.provisional() {
+		return discard(g.cfg.Dir)
+	}
+	return err
 }
 
 // Voting reports whether this member has caught up since it started.
@@ -143,8 +173,8 @@ func (g *Group) Voting() bool { return g.net.gate.Load() != nil }
 
 // LeaderAddress returns where the leader is, or "" if none is known.
 func (g *Group) LeaderAddress() string {
-	addr, id := g.LeaderWithID()
-	return g.net.resolve(id, addr)
+	addr, _ := g.LeaderWithID() // the leader's own word, whatever its seat says
+	return string(addr)
 }
 
 // Servers returns the group's members as this one knows them.
@@ -200,6 +230,12 @@ func (g *Group) rememberCluster() {
 
 // SuspectGroup reports a sign that this member belongs to a group which exists already, so it must not found one alone.
 func (g *Group) SuspectGroup() { g.rumour.Store(new(time.Now())) }
+
+// SuspectsGroup reports whether there has lately been such a sign.
+func (g *Group) SuspectsGroup() bool {
+	last := g.rumour.Load()
+	return last != nil && time.Since(*last) < rumourLife
+}
 
 // checkCluster vets another controller's message.
 func (g *Group) checkCluster(theirs string) error {

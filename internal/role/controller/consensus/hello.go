@@ -2,6 +2,7 @@ package consensus
 
 import (
 	"context"
+	"fmt"
 	"maps"
 	"slices"
 	"strconv"
@@ -41,6 +42,8 @@ type Hello struct {
 	Sought   bool          `json:"sought,omitempty"` // a node has lately looked for the leader at this controller
 	Troubles []string      `json:"troubles,omitempty"`
 	Joining  bool          `json:"joining"` // asks the leader for a seat; set until the process has had one
+	// Dismissed, in a reply, says why the caller must not run.
+	Dismissed string `json:"dismissed,omitempty"`
 }
 
 func (g *Group) hello() Hello {
@@ -60,76 +63,34 @@ func (g *Group) hello() Hello {
 	}
 }
 
-// seat returns a member's place in a list of servers.
-func seat(servers []raft.Server, id cluster.ID) (raft.Server, bool) {
-	i := slices.IndexFunc(servers, func(s raft.Server) bool { return s.ID == raft.ServerID(id) })
-	if i < 0 {
-		return raft.Server{}, false
-	}
-	return servers[i], true
-}
-
 func (g *Group) serveHello() {
 	controlapi.Handle(g.cfg.Server, helloMethod, func(ctx context.Context, h Hello, _ []byte) (Hello, []byte, error) {
 		if err := g.checkCluster(h.Cluster); err != nil {
 			return Hello{}, nil, err
 		}
-		if h.Boot != g.boot && g.State() == raft.Leader {
-			if err := g.welcome(ctx, h); err != nil {
+		if _, listed := seat(h.Servers, g.cfg.Self.ID); listed && h.Member.ID != g.cfg.Self.ID {
+			if err := g.claimed(); err != nil {
 				return Hello{}, nil, err
 			}
 		}
-		return g.hello(), nil, nil
+		if s, seated := seat(g.Servers(), h.Member.ID); seated && string(s.Address) == h.Member.Address {
+			g.net.addresses.Delete(s.ID) // it may have answered from another before
+		}
+		var (
+			dismissed string
+			err       error
+		)
+		switch own, _ := seat(g.Servers(), g.cfg.Self.ID); {
+		case h.Boot == g.boot:
+		case h.Member.ID == g.cfg.Self.ID && string(own.Address) == g.cfg.Self.Address: // in a group of one, a copy would lead beside it
+			dismissed = fmt.Sprintf("controller %s is already running at %s", own.ID, own.Address)
+		case g.State() == raft.Leader:
+			dismissed, err = g.welcome(ctx, h)
+		}
+		reply := g.hello()
+		reply.Dismissed = dismissed
+		return reply, nil, err
 	})
-}
-
-// welcome is the leader's side of a hello.
-func (g *Group) welcome(ctx context.Context, h Hello) error {
-	s, seated := seat(g.Servers(), h.Member.ID)
-	if h.Joining {
-		if err := g.admit(ctx, h, s, seated); err != nil {
-			return err
-		}
-	}
-	if seated && string(s.Address) == h.Member.Address {
-		g.cfg.OnHello(h)
-	}
-	return nil
-}
-
-// admit seats a new member in two steps, without a vote until it has caught up, and follows one that has moved.
-func (g *Group) admit(ctx context.Context, h Hello, s raft.Server, seated bool) error {
-	// It stopped before it had recorded its cluster's name. Its log is not from this group, in which it has no seat.
-	if !seated && h.Cluster == "" && h.End != (logEnd{}) {
-		return fault.Invalid("controller %s has the log of another group; to use it here, empty its data folder", h.Member.ID)
-	}
-	// The caller will take this leader's log as the one to catch up with, so it must not be a deposed leader's.
-	if err := g.VerifyLeader().Error(); err != nil {
-		return fault.Refused("confirming the leadership: %w", err)
-	}
-	id, addr := raft.ServerID(h.Member.ID), raft.ServerAddress(h.Member.Address)
-	moved := seated && s.Address != addr
-	if moved {
-		other, ok := g.greet(ctx, []string{string(s.Address)}, g.hello())[string(s.Address)]
-		if h.Member.ID == g.cfg.Self.ID || ok && other.Member.ID == h.Member.ID && other.Boot != h.Boot {
-			return fault.Invalid("controller %s is already running at %s", id, s.Address)
-		}
-		g.net.addresses.Store(id, h.Member.Address)
-	}
-	for _, old := range g.Servers() {
-		if !seated && old.Address == addr && old.ID != raft.ServerID(g.cfg.Self.ID) { // replaced under a new id
-			if err := g.Remove(cluster.ID(old.ID)); err != nil {
-				return err
-			}
-		}
-	}
-	switch {
-	case !seated || moved:
-		return g.AddNonvoter(id, addr, 0, changeTimeout).Error() // a voter that has moved stays a voter
-	case h.Voting && s.Suffrage != raft.Voter:
-		return g.AddVoter(id, addr, 0, changeTimeout).Error()
-	}
-	return nil
 }
 
 // greet says hello at each address, and returns the replies by address.
@@ -148,7 +109,9 @@ func (g *Group) greet(ctx context.Context, addrs []string, h Hello) map[string]H
 			if fault.KindOf(err) == fault.KindInvalid {
 				g.refusal.Store(&err)
 			}
-			if err == nil {
+			if err == nil && reply.Dismissed != "" {
+				g.stop(fault.Invalid("%s", reply.Dismissed))
+			} else if err == nil {
 				mu.Lock()
 				defer mu.Unlock()
 				replies[addr] = reply
@@ -180,12 +143,18 @@ func (g *Group) run(ctx context.Context) {
 	g.lonely.Store(false)
 	for pulse.Sleep(ctx, time.Second) {
 		g.rememberCluster()
-		if g.guard.trouble() != nil { // it cannot record a new term, so it may not know who leads
+		// One that cannot record a new term may not know who leads, and one that has lost its seat hears from no leader.
+		if addr := g.LeaderAddress(); addr == "" || g.guard.trouble() != nil || !g.seated() {
 			g.greet(ctx, g.addresses(), g.hello())
-		} else if addr := g.LeaderAddress(); addr != "" && g.State() != raft.Leader {
+		} else if g.State() != raft.Leader {
 			g.greet(ctx, []string{addr}, g.hello())
 		}
 	}
+}
+
+func (g *Group) seated() bool {
+	_, ok := seat(g.Servers(), g.cfg.Self.ID)
+	return ok
 }
 
 func (g *Group) addresses() (all []string) {
@@ -201,8 +170,7 @@ func (g *Group) arrive(ctx context.Context, a *arrival) bool {
 	self.Joining = true
 	if self.Leads {
 		s, _ := seat(self.Servers, self.Member.ID)
-		return string(s.Address) == self.Member.Address ||
-			g.AddVoter(s.ID, raft.ServerAddress(self.Member.Address), 0, changeTimeout).Error() == nil
+		return string(s.Address) == self.Member.Address || g.move(s.ID, raft.ServerAddress(self.Member.Address)) == nil
 	}
 	a.learn(self)
 	delete(a.addresses, self.Member.Address)
@@ -236,7 +204,9 @@ func (g *Group) arrive(ctx context.Context, a *arrival) bool {
 
 func (a *arrival) learn(h Hello) {
 	for _, s := range h.Servers {
-		a.addresses[string(s.Address)] = true
+		if !isNowhere(s.Address) {
+			a.addresses[string(s.Address)] = true
+		}
 	}
 }
 
@@ -269,10 +239,17 @@ func (g *Group) found(a *arrival, self Hello, replies map[string]Hello) {
 			servers = append(servers, raft.Server{ID: raft.ServerID(h.Member.ID), Address: raft.ServerAddress(h.Member.Address)})
 		}
 	}
-	if last := g.rumour.Load(); len(servers) == 1 && (time.Since(a.began) < ListenFirst || last != nil && time.Since(*last) < rumourLife) {
+	if len(servers) == 1 && (time.Since(a.began) < ListenFirst || g.SuspectsGroup()) {
 		return
 	}
-	if err := g.BootstrapCluster(raft.Configuration{Servers: servers}).Error(); err != nil {
+	var err error
+	if g.alone.Store(len(servers) == 1); len(servers) == 1 {
+		err = g.store.Set([]byte(aloneKey), []byte{1})
+	}
+	if err == nil {
+		err = g.BootstrapCluster(raft.Configuration{Servers: servers}).Error()
+	}
+	if err != nil {
 		g.cfg.Logger.Error("cannot create the controller group", "err", err)
 	}
 }

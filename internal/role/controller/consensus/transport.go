@@ -78,6 +78,9 @@ func receive[Request any](t *transport, s *rpc.Server, m rpc.Method, intercept f
 		if err := t.group.checkCluster(e.Cluster); err != nil {
 			return nil, nil, err
 		}
+		if err := t.group.claimed(); err != nil {
+			return nil, nil, err
+		}
 		if intercept != nil {
 			if reply := intercept(e.Request); reply != nil {
 				return reply, nil, nil

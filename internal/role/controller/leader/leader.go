@@ -68,6 +68,7 @@ type Leader struct {
 	loads    []int64
 	trend    assign.Trend
 	hearing  hearing
+	exam     examination
 	term     fence.Term
 	teams    relayTeams
 	halted   *haltedPush
@@ -76,11 +77,10 @@ type Leader struct {
 
 // Effects is work for the caller.
 type Effects struct {
-	Wake     []cluster.ID    // answer their beats, if those are being held
-	Round    bool            // call Round before the next Tick
-	Examine  *cluster.Member // fetch its whole map and its plan, and call Examined
-	HandOver bool            // ask another controller to lead
-	Halted   uint64          // call Halt.Reached with this version
+	Wake     []cluster.ID // answer their beats, if those are being held
+	Round    bool         // call Round before the next Tick
+	HandOver bool         // ask another controller to lead
+	Halted   uint64       // call Halt.Reached with this version
 }
 
 // New begins a term from the log's state, and from the last reading of the cluster's clock in the log.
@@ -131,6 +131,7 @@ type Edit func(*Leader, *cluster.Map) error
 // Draft is what a round has decided.
 type Draft struct {
 	Adopts    bool // it is what a member had beyond the log
+	Replaces  bool // and its plan is a whole one, to take the place of the log's
 	old, next *cluster.Map
 	plan      adopt.Update
 	clock     time.Duration
@@ -194,6 +195,13 @@ func (l *Leader) Committed(state *feed.State) {
 	l.state = state
 	if state.Map != nil {
 		l.clock = max(l.clock, time.Duration(state.Map.Led)*time.Millisecond)
+	}
+	if old.Map != nil && state.Map != old.Map {
+		for id, s := range l.sessions {
+			if state.Map.Live(id) && !old.Map.Live(id) { // the planner forgets what a member that is down holds
+				s.hasFull = false
+			}
+		}
 	}
 	switch {
 	case state.Plan() != old.Plan(), state.Map != old.Map && (old.Map == nil || old.Map.Reign != state.Map.Reign):

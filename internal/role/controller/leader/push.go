@@ -34,10 +34,10 @@ type Parcel struct {
 func (l *Leader) Answer(now time.Time, b controlapi.Beat) (controlapi.BeatReply, Parcel) {
 	s := l.sessions[b.ID]
 	if s == nil || s.boot != b.Boot {
-		return controlapi.BeatReply{Leads: true}, Parcel{}
+		return controlapi.BeatReply{Leads: true, WantFull: true}, Parcel{}
 	}
 	s.news = false
-	reply := controlapi.BeatReply{Leads: true, WantFull: b.Report != nil && !s.hasFull, Forked: s.forked, Admitted: l.serves(s)}
+	reply := controlapi.BeatReply{Leads: true, WantFull: !s.hasFull, Forked: s.forked, Admitted: l.serves(s), Wanted: l.wanted(s)}
 	if reply.Admitted && l.hearing.sure {
 		reply.Newest = new(l.state.Plan().Version)
 	}
@@ -55,7 +55,7 @@ func (l *Leader) Parcel(now time.Time, from controlapi.From) Parcel {
 	p, version := Parcel{state: l.state, have: from.Have, inline: maxInlinePlan / max(len(l.sessions), 1)}, l.state.Plan().Version
 	switch s := l.sessions[from.ID]; {
 	case from.Have.Plan >= version:
-	case s == nil || l.offered(s) < version:
+	case s == nil || l.offered(s) < version || s.forked && !l.hearing.upheld:
 		p.have.Plan = version
 	case s.forked:
 		p.rejoins = true

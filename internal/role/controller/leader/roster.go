@@ -42,7 +42,7 @@ func (l *Leader) found(now time.Time, seats []cluster.ID) *cluster.Map {
 	if l.newcomers(now) < l.cfg.ExpectNodes || unheard && now.Sub(l.began) < listenFirst {
 		return nil
 	}
-	l.hearing.settled, l.hearing.heard, l.hearing.sure = true, true, true
+	l.hearing.settled, l.hearing.heard, l.hearing.upheld, l.hearing.sure = true, true, true, true
 	return &cluster.Map{Cluster: fmt.Sprintf("%016x", l.cfg.Random()), Layout: l.cfg.Layout, Members: map[cluster.ID]cluster.Member{}}
 }
 
@@ -90,7 +90,8 @@ func (l *Leader) roster(now time.Time, m *cluster.Map, seats []cluster.ID) {
 		case s.have.Cluster != "" && (departed || s.have.Cluster != m.Cluster):
 			delete(l.sessions, id)
 		case s.fresh(now):
-			if departed {
+			// A controller is dismissed before it loses its seat.
+			if _, listed := m.Members[id]; departed && (s.member.Role != cluster.Controller || !listed && slices.Contains(seats, id)) {
 				m.Departed = without(m.Departed, id)
 			}
 			m.Unforget(id)

@@ -28,7 +28,8 @@ type session struct {
 	forked      bool
 	unversioned bool // applied is not known, since the process is catching up
 
-	hasFull  bool // a full report has arrived, so differences make sense
+	hasFull  bool   // a full report has arrived, and every one since, so differences make sense
+	report   uint64 // the number of the last
 	effort   *cluster.Effort
 	allWarm  bool
 	warm     []cluster.ShardID // sorted
@@ -134,6 +135,7 @@ func (l *Leader) Beat(now time.Time, b controlapi.Beat) (observe, hold bool) {
 			s.born = now
 		}
 	}
+	wasForked := s.forked
 	// A fork is a property of one plan, so a member that has moved on is judged afresh.
 	s.forked = s.forked && bytes.Equal(s.have.PlanHash, b.Have.PlanHash) || b.Forked && b.Have.Plan < l.state.Plan().Version
 	if ours := l.state.Stamp(); b.Have.Plan == ours.Plan {
@@ -142,8 +144,11 @@ func (l *Leader) Beat(now time.Time, b controlapi.Beat) (observe, hold bool) {
 	s.member, s.heard, s.have, s.clock = b.Member, now, b.Have, b.Clock
 	s.applied, s.witnessed, s.diverged, s.unversioned = b.Applied, b.Witnessed, b.Diverged, b.CatchingUp
 	l.term.Heard(b.ID, b.Have.Reign)
-	if r := b.Report; r != nil {
-		s.hasFull = s.hasFull || r.Full
+	if wasForked && !s.forked { // the planner has not counted it meanwhile
+		s.hasFull = false
+	}
+	if r := b.Report; r != nil && (r.Number > s.report || s.report == 0) {
+		s.hasFull, s.report = r.Full || s.hasFull && r.Number == s.report+1, r.Number
 		observe, s.allWarm, s.troubles = s.hasFull, r.AllWarm, r.Troubles
 		if r.Warm != nil {
 			s.warm = slices.Sorted(slices.Values(*r.Warm))

@@ -57,7 +57,7 @@ func (l *Leader) Status(now time.Time) controlapi.ClusterStatus {
 // note says what the leader is waiting for, if anything.
 func (l *Leader) note(now time.Time) string {
 	switch {
-	case l.hearing.examining:
+	case l.exam.of != nil:
 		return "the controller is adopting a newer map or plan from a member"
 	case l.state.Map == nil:
 		return fmt.Sprintf("the cluster starts once %d nodes have joined, and %d have", l.cfg.ExpectNodes, l.newcomers(now))

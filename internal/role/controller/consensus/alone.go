@@ -1,0 +1,38 @@
+package consensus
+
+import (
+	"errors"
+	"os"
+	"path/filepath"
+
+	"harborline.example/tidemark/internal/fault"
+	"harborline.example/tidemark/internal/wire"
+)
+
+// aloneKey marks a log that this member began as a group of one.
+const aloneKey = "TidemarkFoundedAlone"
+
+// ErrStartAgain is why a member stops that has founded a group of one by mistake. Close empties its folder, and the next
+// Start joins the real group.
+var ErrStartAgain = errors.New("this controller has a seat in another group than the one that it founded")
+
+// claimed is called when another controller counts this one as a member of its group, and fails if their logs must not meet.
+//
+// An emptied member that has no peers to ask founds a group if its own is silent just then. Raft would take the two logs for
+// one, since both begin with the same terms, and leave this member believing that it is a majority by itself.
+func (g *Group) claimed() error {
+	if !g.provisional() {
+		return nil
+	}
+	g.stop(ErrStartAgain)
+	return fault.Refused("controller %s is starting again", g.cfg.Self.ID)
+}
+
+// provisional reports whether this member has founded a group in which nothing has happened yet.
+func (g *Group) provisional() bool {
+	return g.alone.Load() && g.Cluster() == "" && len(g.Servers()) == 1
+}
+
+func discard(dir string) error {
+	return errors.Join(os.RemoveAll(filepath.Join(dir, snapshotsDir)), os.Remove(filepath.Join(dir, logFile)), wire.SyncDir(dir))
+}

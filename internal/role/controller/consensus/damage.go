@@ -1,0 +1,105 @@
+package consensus
+
+import (
+	"errors"
+	"fmt"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"runtime/debug"
+	"syscall"
+	"time"
+
+	"github.com/hashicorp/raft"
+	raftbolt "github.com/hashicorp/raft-boltdb/v2"
+	"go.etcd.io/bbolt"
+
+	"harborline.example/tidemark/internal/wire"
+)
+
+const (
+	logFile      = "raft.db"
+	snapshotsDir = "snapshots" // Raft's choice
+	damagedDir   = "damaged"
+)
+
+// errDamaged marks a log or snapshots that can never be read, unlike a folder that is locked, full or not permitted.
+var errDamaged = errors.New("it is damaged")
+
+// unlessDamaged runs a step that reads the folder. bbolt has no checksums on its pages, and panics or faults at a bad one.
+// Raft panics at a hole in the log.
+func unlessDamaged(step func() error) (err error) {
+	defer debug.SetPanicOnFault(debug.SetPanicOnFault(true))
+	defer func() {
+		if r := recover(); r != nil {
+			err = fmt.Errorf("%w: %v", errDamaged, r)
+		}
+	}()
+	return step()
+}
+
+// unreadable marks the error of a step that only reads, unless it says nothing of what the files hold.
+func unreadable(err error) error {
+	if errno, ok := errors.AsType[syscall.Errno](err); err == nil || errors.Is(err, bbolt.ErrTimeout) || ok && errno != syscall.EIO {
+		return err
+	}
+	return fmt.Errorf("%w: %w", errDamaged, err)
+}
+
+// openStore opens the log, once all of it has been read without a write, which a full disk could fail.
+func openStore(dir string) (store *raftbolt.BoltStore, err error) {
+	path := filepath.Join(dir, logFile)
+	open := func(readOnly bool) (err error) {
+		store, err = raftbolt.New(raftbolt.Options{Path: path, BoltOptions: &bbolt.Options{Timeout: time.Second, ReadOnly: readOnly}})
+		return err
+	}
+	err = unlessDamaged(func() error {
+		if info, err := os.Stat(path); err == nil && info.Size() > 0 {
+			if err = open(true); err == nil {
+				err = errors.Join(readThrough(store), store.Close())
+			}
+			if err != nil {
+				return unreadable(err)
+			}
+		}
+		return open(false)
+	})
+	if err != nil {
+		return nil, fmt.Errorf("opening %s, which only one process may use: %w", path, err)
+	}
+	return store, nil
+}
+
+func readThrough(store *raftbolt.BoltStore) error {
+	if _, err := store.Get([]byte(clusterKey)); err != nil && !errors.Is(err, raftbolt.ErrKeyNotFound) {
+		return err
+	}
+	first, err := store.FirstIndex()
+	if err != nil {
+		return err
+	}
+	last, err := store.LastIndex()
+	for i := last; err == nil && i >= max(first, 1); i-- {
+		var l raft.Log
+		if err = store.GetLog(i, &l); errors.Is(err, raft.ErrLogNotFound) {
+			return nil // a snapshot from the leader leaves a gap
+		} else if err == nil && l.Type == raft.LogConfiguration {
+			raft.DecodeConfiguration(l.Data)
+		}
+	}
+	return err
+}
+
+// setAside makes the folder that of an empty member, and keeps the latest damaged files for a person to look at.
+func setAside(dir string) error {
+	aside := filepath.Join(dir, damagedDir)
+	if err := errors.Join(os.RemoveAll(aside), os.Mkdir(aside, 0o700)); err != nil {
+		return err
+	}
+	for _, name := range []string{snapshotsDir, logFile} {
+		if err := os.Rename(filepath.Join(dir, name), filepath.Join(aside, name)); err != nil && !errors.Is(err, fs.ErrNotExist) {
+			return err
+		}
+	}
+	return wire.SyncDir(dir)
+}

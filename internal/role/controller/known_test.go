@@ -1,0 +1,54 @@
+package controller_test
+
+import (
+	"fmt"
+	"slices"
+	"testing"
+
+	"harborline.example/tidemark/internal/cluster"
+	"harborline.example/tidemark/internal/knownbug"
+)
+
+// One node misses version 2. The gateway and the two nodes that recorded it go back, and no controller runs.
+func TestAMemberWhoseWitnessesGoBackWithItKeepsItsPlanVersion(t *testing.T) {
+	t.Parallel()
+	f := newFleet(t, 1, 3)
+	g := f.add("g0", cluster.Gateway)
+	f.awaitPlan(1)
+	f.kill(f.members...)
+	var restores []func()
+	for _, p := range f.members[1:] {
+		restores = append(restores, f.backUp(p))
+	}
+	f.start(f.members[1:]...)
+	f.awaitPlan(2)
+	f.kill(slices.Concat(f.controllers, f.members)...)
+	for _, restore := range restores {
+		restore()
+	}
+	f.start(f.members...)
+	f.until("the gateway to use a plan", func() bool { return g.Plan() != nil })
+	var broken error
+	if version := g.Plan().Version; version < 2 {
+		broken = fmt.Errorf("the gateway went from version 2 to %d", version)
+	}
+	knownbug.Open(t, "k24-older-plan-version", broken)
+}
+
+// Every process that runs has an empty folder, and every other is silent.
+func TestAnEmptiedControllerWaitsForASilentCluster(t *testing.T) {
+	t.Parallel()
+	f := newFleet(t, 1, 1)
+	c, old := f.controllers[0], f.members[0]
+	name := old.Map().Cluster
+	f.kill(c, old)
+	f.wipe(c)
+	f.start(c)
+	fresh := f.add("fresh", cluster.Node)
+	f.until("a map", func() bool { return fresh.Map() != nil })
+	var broken error
+	if got := fresh.Map().Cluster; got != name {
+		broken = fmt.Errorf("the controller founded %s beside %s", got, name)
+	}
+	knownbug.Open(t, "k3-emptied-controller-founds-a-cluster", broken)
+}

@@ -1,0 +1,34 @@
+package leader
+
+import (
+	"slices"
+	"time"
+
+	"harborline.example/tidemark/internal/cluster"
+)
+
+// Dismiss records that a controller is decommissioned, before it loses its seat. It then gets none again with its old log.
+func Dismiss(id cluster.ID) Edit {
+	return func(_ *Leader, m *cluster.Map) error {
+		if !slices.Contains(m.Departed, id) {
+			m.Departed = remember(m.Departed, id)
+		}
+		return nil
+	}
+}
+
+// Spread reports whether most of the members that this leader serves have a map version, and wakes those that lack it.
+// The log alone does not make an operator's command safe, since controllers may go on from old disks.
+func (l *Leader) Spread(now time.Time, version uint64) bool {
+	var members, lacking int
+	for _, s := range l.sessions {
+		if s.member.Role == cluster.Controller || !s.fresh(now) || !l.serves(s) {
+			continue
+		}
+		if members++; s.have.Map.Version < version {
+			lacking++
+			l.wake(s)
+		}
+	}
+	return lacking == 0 || 2*lacking < members
+}
