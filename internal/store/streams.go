@@ -54,7 +54,14 @@ type sought struct {
 func (to *pairTarget) seek(from batch.Sender, s pair.Sample) batch.Cause {
 	var key segment.Key
 	key.Hi, key.Lo = batch.SoughtKey(from, s.V)
-	sh, x := to.sh, to.find(key)
+	sh := to.sh
+	if from.Leads {
+		if slot, live := sh.live.find(key); live && int(slot) < len(sh.pairs) && sh.pairs[slot] != nil && !sh.pairs[slot].MayFollow(from.Replica) {
+			return batch.Taken
+		}
+		return 0
+	}
+	x := to.find(key)
 	if x.span.MaxT == noSamples || x.span.MaxT < sh.floor {
 		return 0
 	} else if s.T < x.span.MinT || s.T > x.span.MaxT {

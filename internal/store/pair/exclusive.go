@@ -22,6 +22,15 @@ type Stream interface {
 	Has(Sample) bool
 }
 
+// MayFollow reports whether the series would take a sample with the role batch.Follows from a sender.
+func (p *Series) MayFollow(sender uint32) bool {
+	writer := p.writer
+	if p.old != nil {
+		writer = p.old.Handover().Writer
+	}
+	return writer == 0 || writer == sender || p.lives.followed
+}
+
 // Claim is Offer for an exclusive sender and a series that is not Released. After batch.Unsure the sample must be offered
 // again, with its sender's Past.
 func (p *Series) Claim(from batch.Sender, s Sample, st Stream) batch.Cause {
@@ -30,10 +39,11 @@ func (p *Series) Claim(from batch.Sender, s Sample, st Stream) batch.Cause {
 	if free {
 		*ls = lives{horizon: p.newest.T}
 	}
-	mine := free || p.writer == from.Replica || follows && ls.followed
+	mine := free || p.writer == from.Replica || follows && p.MayFollow(from.Replica)
 	// The state does not say whose such a sample is.
 	resent := !follows && (free || !mine || from.Start != 0) && s.T <= ls.horizon && st.Has(s)
-	vacated := !follows && free && ls.horizon != None
+	// Nor does it say whether the series has been another's, or whether those that should follow it are.
+	vacated := !follows && free && (ls.horizon != None || from.Leads)
 	switch {
 	case from.Past == 0 && (resent || vacated):
 		return batch.Unsure

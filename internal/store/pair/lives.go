@@ -14,7 +14,7 @@ import (
 const (
 	// slidingSpan is the longest time for which a start that moves with every sample is recognised, in milliseconds.
 	slidingSpan = 60_000
-	// maxLives are kept, or fewLives for a gauge whose every point has had a start of its own, as many senders' do.
+	// maxLives are kept, or fewLives while every point has had a start of its own, as many senders' gauges do.
 	maxLives, fewLives = 16, 4
 )
 
@@ -53,7 +53,7 @@ func (ls *lives) judge(from batch.Sender, s Sample) batch.Cause {
 	own, since := ls.find(from.Start), millis(from.Start) // s would give its process the time in (since, until]
 	until := s.T
 	switch {
-	case own != nil && s.T < own.first && from.Role == batch.Gauges:
+	case own != nil && s.T < own.first && from.Role == batch.Repeats:
 		since, until = s.T, own.first
 	case own != nil && s.T <= own.last:
 		return 0
@@ -114,7 +114,7 @@ func (ls *lives) judgeEnd(from batch.Sender, s Sample, st Stream) batch.Cause {
 	own := ls.find(from.Start)
 	succeeded := own != nil && slices.ContainsFunc(ls.list, func(l life) bool { return l.last > own.last && l.first <= s.T })
 	switch {
-	case succeeded && (from.Role == batch.Counts || from.Role == batch.Gauges) && !st.Has(s):
+	case succeeded && (from.Role == batch.Counts || from.Role == batch.Repeats) && !st.Has(s):
 		return batch.Beside // or it would hide its successor
 	case !ls.parted && ls.horizon == None, own != nil && !succeeded && own.last >= ls.horizon, st.Has(s):
 		return 0
@@ -151,7 +151,7 @@ func (ls *lives) note(from batch.Sender, s Sample) {
 		return
 	}
 	ls.list = append(ls.list, life{start: from.Start, first: s.T, last: s.T, level: s.level()})
-	steady := from.Role != batch.Gauges || ls.parted || slices.ContainsFunc(ls.list, func(l life) bool { return l.first != l.last })
+	steady := from.Role != batch.Repeats || ls.parted || slices.ContainsFunc(ls.list, func(l life) bool { return l.first != l.last })
 	if len(ls.list) <= fewLives || len(ls.list) <= maxLives && steady {
 		return
 	}

@@ -18,6 +18,8 @@ type Sender struct {
 	Eager bool
 	// Named says that a History had the label of a replica.
 	Named bool
+	// Leads says that other series of a data point will go where this one does.
+	Leads bool
 	// Role and Past are those of an exclusive sender.
 	Role Role
 	Past Past
@@ -55,7 +57,7 @@ func (b *Builder) EndRun() { b.runs.add(b.appendRun(b.runs.data)) }
 
 func (b *Builder) appendRun(dst []byte) []byte {
 	var flags byte
-	for i, set := range [...]bool{b.sender.Patient, b.sender.Named, b.sender.Replaying, b.sender.Eager, b.sender.role() != 0} {
+	for i, set := range [...]bool{b.sender.Patient, b.sender.Named, b.sender.Replaying, b.sender.Eager, b.sender.role() != 0, b.sender.Leads} {
 		if set {
 			flags |= 1 << i
 		}
@@ -75,11 +77,11 @@ func readRuns(r *wire.Reader, floats, histograms int, b *Batch) {
 	var last Run
 	for n := r.Count(); n > 0 && r.Err() == nil; n-- {
 		replica, flags := uint32(r.Uvarint()), r.Byte()
-		if flags > patientFlag|namedFlag|replayingFlag|eagerFlag|roleFlag {
+		if flags > patientFlag|namedFlag|replayingFlag|eagerFlag|roleFlag|leadsFlag {
 			r.Failf("a run with flags %d", flags)
 		}
 		from := Sender{Replica: replica, Patient: flags&patientFlag != 0, Named: flags&namedFlag != 0}
-		from.Replaying, from.Eager = flags&replayingFlag != 0, flags&eagerFlag != 0
+		from.Replaying, from.Eager, from.Leads = flags&replayingFlag != 0, flags&eagerFlag != 0, flags&leadsFlag != 0
 		if from.Exclusive() {
 			from.Start = r.Varint()
 		}

@@ -12,9 +12,9 @@ type Role uint8
 const (
 	// Counts is for a sum, histogram or summary of a process that has no id.
 	Counts Role = iota
-	// Gauges is for a gauge of such a process. Its start may be anything.
-	Gauges
-	// Rises is for a count that never falls, of a process that has an id.
+	// Repeats is for a gauge of such a process, whose start may be anything, and for all that an SDK sends under an id.
+	Repeats
+	// Rises is for any other count that never falls.
 	Rises
 	// Marked is for a scraped point with no start. Start is negative, and a hash of what the target says of itself.
 	Marked
@@ -32,7 +32,7 @@ type Past uint8
 const (
 	// Sought is set in every Past but the zero one.
 	Sought Past = 1 << iota
-	// WasTaken says that the series to which Taken leads has samples.
+	// WasTaken says that the series to which Taken leads has samples, or that one which should follow would not.
 	WasTaken
 	// WasBeside says so of the one to which Beside leads.
 	WasBeside
@@ -40,10 +40,10 @@ const (
 	Then
 )
 
-// Seek returns the sender and the value of a float that asks whether the series with a key has samples. Its ref is 0.
-// It gets Found or Exists if so.
-func Seek(hi, lo uint64) (Sender, float64) {
-	return Sender{Replica: 2, Role: Seeks, Start: int64(hi)}, math.Float64frombits(lo)
+// Seek makes a float by which an exclusive sender asks about the series with a key. Its ref is 0. It gets Found or Exists
+// if the series has samples. If the sender Leads, it gets Taken instead, and only if the series would not follow it.
+func Seek(from Sender, hi, lo uint64) (Sender, float64) {
+	return Sender{Replica: from.Replica, Role: Seeks, Leads: from.Leads, Start: int64(hi)}, math.Float64frombits(lo)
 }
 
 // SoughtKey is the inverse of Seek.
@@ -51,8 +51,8 @@ func SoughtKey(from Sender, v float64) (hi, lo uint64) {
 	return uint64(from.Start), math.Float64bits(v)
 }
 
-// roleFlag, among a run's flags, says that a byte with the Role and the Past follows its start.
-const roleFlag = 16
+// Among a run's flags, roleFlag says that a byte with the Role and the Past follows its start.
+const roleFlag, leadsFlag = 16, 32
 
 func (s Sender) role() byte { return byte(s.Role) | byte(s.Past)<<4 }
 

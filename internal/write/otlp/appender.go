@@ -220,8 +220,9 @@ func (a *appender) sender(it *item) batch.Sender {
 	if it.point == 0 {
 		return batch.Sender{}
 	}
-	from := a.streams[it.point-1].sender()
-	if it.follows {
+	s := &a.streams[it.point-1]
+	from := s.sender()
+	if from.Leads = s.several && !it.follows; it.follows {
 		from.Role, from.Start = batch.Follows, 0
 	}
 	return from

@@ -40,6 +40,9 @@ func newWorld(seed uint64) *world {
 	resource := map[string]any{"service.name": "api"}
 	if w.named {
 		resource["service.instance.id"], w.lines = "i", 1
+		if w.IntN(2) == 0 {
+			resource["telemetry.sdk.name"], w.lines = "go", 1+w.IntN(2)
+		}
 	}
 	process := 0
 	for scope := range w.scopes {
@@ -70,8 +73,8 @@ func newWorld(seed uint64) *world {
 func (w *world) deliver(r *rig, readings, earlier []reading) {
 	queue := slices.Clone(readings)
 	reach := 2 + w.IntN(40)
-	if w.kind == pmetric.MetricTypeGauge && w.lines > 1 {
-		reach = 3 // A shard keeps few starts of a gauge until one repeats, and cannot place a point from before those.
+	if (w.kind == pmetric.MetricTypeGauge || w.named) && w.lines > 1 {
+		reach = 3 // A shard keeps few of such starts until one repeats, and cannot place a point from before those.
 	}
 	if w.shuffled {
 		for some := range slices.Chunk(queue, reach) {

@@ -96,6 +96,8 @@ func streamID(metric uint64, attributes pcommon.Map) uint64 {
 type process struct {
 	// unnamed says that the sender has not named it, so others may have the same resource.
 	unnamed bool
+	// sdk says that the points come from the process itself, so that no other observer gives them another start.
+	sdk bool
 	// mark is a negative hash of the resource if its instance leaves attributes out that may tell it from another, or else 0.
 	mark int64
 	// failed says that the resource has no report of a scrape that has worked.
@@ -106,7 +108,7 @@ func processOf(resource pmetric.ResourceMetrics) process {
 	attributes := resource.Resource().Attributes()
 	id := text(attributes, serviceInstance)
 	if !isLoopback(id) {
-		return process{unnamed: id == ""}
+		return process{unnamed: id == "", sdk: has(attributes, "telemetry.sdk.name") && !isScraped(attributes)}
 	}
 	p := process{unnamed: true, failed: isScraped(attributes) && !isUp(resource)}
 	if isScraped(attributes) || placeOf(attributes) == "" {
@@ -140,8 +142,8 @@ func (pr process) startOf(m pmetric.Metric, p point) (batch.Role, int64) {
 		return batch.Marked, pr.mark
 	case start == 0, pr.unnamed && !gauge:
 		return batch.Counts, start
-	case pr.unnamed:
-		return batch.Gauges, start
+	case pr.unnamed, pr.sdk:
+		return batch.Repeats, start
 	case gauge, m.Type() == pmetric.MetricTypeSum && !m.Sum().IsMonotonic():
 		return batch.Counts, 0 // Two observers of one thing look the same as two things.
 	}

@@ -72,6 +72,7 @@ func TestWhichProcessesShareASeries(t *testing.T) {
 		"gauges at one instant":          {"", isGauge, []point{{1, 10, 1}, {2, 10, 2}, {1, 20, 1}, {2, 20, 2}}, [][]float64{{10, 20}, {10, 20}}},
 		"a gauge whose start moves":      {"", isGauge, []point{{1, 310, 9}, {1, 320, 8}, {2, 330, 7}, {40, 340, 6}, {50, 350, 5}}, [][]float64{{310, 320, 330, 340, 350}}},
 		"counts that share an id":        {"i", isSum, []point{{1, 10, 100}, {2, 11, 1}, {1, 20, 110}, {2, 21, 200}, {1, 30, 210}}, [][]float64{{10, 11, 21}, {20, 30}}},
+		"SDKs that share an id":          {"i telemetry.sdk.name=go", isGauge, []point{{1, 10, 1}, {2, 11, 1}, {1, 20, 1}, {2, 21, 1}}, [][]float64{{10, 11, 21}, {20}}},
 		"two observers of one count":     {"i", isSum, []point{{1, 10, 1}, {2, 11, 2}, {2, 21, 4}, {1, 20, 3}, {1, 30, 0}, {2, 31, 1}}, [][]float64{{10, 11, 20, 21, 30, 31}}},
 		"an id's restart that overlaps":  {"i", isSum, []point{{1, 10, 5}, {15, 30, 1}, {1, 20, 6}, {15, 40, 2}}, [][]float64{{10, 20, 30, 40}}},
 	} {
@@ -105,6 +106,22 @@ func TestAHistogramWithNewBoundsIsSetApartWhole(t *testing.T) {
 		r.send(reading{with("service.instance.id=i"), "new", "m", kind, []float64{0.5, 0.9}, 11, 20, 1})
 		require.Equal(t, slices.Repeat([][]float64{{20}}, before), r.times("otel_stream"))
 		require.Len(t, r.times(), 2*before)
+	}
+}
+
+func TestAMetricNamedLikeAPartOfAHistogramSplitsNone(t *testing.T) {
+	for _, name := range []string{"m_sum", "m_count"} {
+		for first := range 2 {
+			r := newRig(t)
+			both := []reading{{with("service.name=api"), "", name, isGauge, nil, 0, 0, 1}, {with("service.name=api"), "", "m", isHistogram, nil, 1, 0, 1}}
+			for i := range 4 {
+				x := both[(first+i)%2]
+				x.at = float64(10 + i)
+				r.send(x)
+			}
+			require.Equal(t, slices.Repeat([][]float64{{11, 13}}, []int{3, 1}[first]), r.times("otel_stream"), name)
+			require.Len(t, r.times(), 4)
+		}
 	}
 }
 

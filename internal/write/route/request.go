@@ -114,7 +114,7 @@ type series struct {
 	bad      bool // its labels are invalid
 	unlisted bool // its shard needs no news of it
 	unsent   bool // its one sample waits for its lead, or has been rejected
-	sought   bool // it is no series of the body, and its key is the store's
+	sought   bool // it is no series of the body, but stands for a seek
 }
 
 // floatSample has a copy of its series' place from Request.locate on, so that a round need not visit the series.

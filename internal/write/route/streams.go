@@ -49,12 +49,20 @@ type streams struct {
 	standings map[uint32]standing // by token, unless zero
 	followers []floatSample       // that wait for their leads
 	unsure    []question
+	seeks     []seek // by the token of a series that is sought
 }
 
 // question is a sample that got batch.Unsure.
 type question struct {
 	series uint32
 	t      int64
+}
+
+// seek is a question to a shard, for the sample with a token. Any answer adds meaning to that one's past.
+type seek struct {
+	from    batch.Sender
+	token   uint32
+	meaning batch.Past
 }
 
 func (r *Request) update(token uint32, change func(*standing)) {
@@ -84,8 +92,7 @@ func (r *Request) labelsOf(s *series) (err error) {
 
 func (r *Request) exclusiveSender(s *series) batch.Sender {
 	if s.sought {
-		from, _ := batch.Seek(s.key.a, s.key.b)
-		return from
+		return r.streams.seeks[s.token].from
 	}
 	from := r.streams.body.Sender(s.token)
 	from.Past = r.streams.standings[s.token].past
@@ -135,48 +142,58 @@ func (r *Request) releaseFollowers() {
 	r.streams.followers = nil
 }
 
-// seekPasts finds out, for each sample that got batch.Unsure, whether the series to which it could be set apart exist.
+// seekPasts finds out, for each sample that got batch.Unsure, whether the series to which it could be set apart exist, and
+// whether those that should follow it would.
 func (r *Request) seekPasts() error {
-	floats, histograms, known := r.floats, r.histograms, len(r.series)
-	r.floats, r.histograms = nil, nil
+	floats, histograms, known, body := r.floats, r.histograms, len(r.series), r.streams.body
+	r.floats, r.histograms, r.streams.seeks = nil, nil, nil
 	defer func() {
 		r.floats, r.histograms, r.series, r.rejects = floats, histograms, r.series[:known], r.rejects[:0]
 	}()
 
-	var meanings []batch.Past // of a find, for each series from known on
+	leads := map[uint32]bool{}
 	for _, q := range r.streams.unsure {
 		token := r.series[q.series].token
 		r.update(token, func(st *standing) { st.past = batch.Sought })
-		for d := r.streams.standings[token].distance + 1; d <= OfProcess; d++ {
-			if d == OfProcess && r.streams.body.Sender(token).Start == 0 {
-				break
-			}
-			r.list = r.streams.body.LabelsAt(r.list[:0], token, d)
-			lset, err := canonical(r.list, &r.scratch)
-			if err != nil { // so there is no such series
-				continue
-			}
-			key := segment.KeyOf(lset)
-			from, v := batch.Seek(key.Hi, key.Lo)
-			r.floats = append(r.floats, floatSample{series: uint32(len(r.series)), t: q.t, v: v})
-			at := place{shard: r.layout.ShardOf(lset), replica: from.Replica}
-			r.series = append(r.series, series{key: Key{key.Hi, key.Lo}, place: at, token: token, sought: true})
-			meanings = append(meanings, [...]batch.Past{OfStream: batch.WasTaken, OfProcess: batch.WasBeside}[d])
+		from := body.Sender(token)
+		if r.streams.standings[token].distance == Plain {
+			leads[token] = from.Leads
+			r.ask(seek{batch.Sender{Replica: from.Replica}, token, batch.WasTaken}, token, OfStream, q.t)
+		}
+		if from.Start != 0 {
+			r.ask(seek{batch.Sender{Replica: from.Replica}, token, batch.WasBeside}, token, OfProcess, q.t)
 		}
 	}
-	if r.streams.unsure = nil; len(r.floats) == 0 {
-		return nil
+	for _, f := range r.streams.followers {
+		if token := r.series[f.series].token; leads[body.Lead(token)] {
+			r.ask(seek{body.Sender(body.Lead(token)), body.Lead(token), batch.WasTaken}, token, Plain, f.t)
+		}
 	}
+	r.streams.unsure = nil
 	if err := r.exchange(); err != nil {
 		return err
 	}
 	for _, x := range r.rejects {
-		i := int(r.floats[x.Index].series)
-		r.update(r.series[i].token, func(st *standing) {
-			if st.past |= meanings[i-known]; x.Cause == batch.Found {
+		answered := r.streams.seeks[r.series[r.floats[x.Index].series].token]
+		r.update(answered.token, func(st *standing) {
+			if st.past |= answered.meaning; x.Cause == batch.Found {
 				st.past |= batch.Then
 			}
 		})
 	}
 	return nil
+}
+
+// ask adds a seek for the series that a token names at a distance.
+func (r *Request) ask(q seek, token uint32, d Distance, t int64) {
+	r.list = r.streams.body.LabelsAt(r.list[:0], token, d)
+	lset, err := canonical(r.list, &r.scratch)
+	if err != nil { // so there is no such series
+		return
+	}
+	key, f := segment.KeyOf(lset), floatSample{series: uint32(len(r.series)), t: t}
+	q.from, f.v = batch.Seek(q.from, key.Hi, key.Lo)
+	at := place{shard: r.layout.ShardOf(lset), replica: q.from.Replica}
+	r.series = append(r.series, series{place: at, token: uint32(len(r.streams.seeks)), sought: true})
+	r.floats, r.streams.seeks = append(r.floats, f), append(r.streams.seeks, q)
 }

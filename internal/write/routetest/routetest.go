@@ -237,8 +237,8 @@ func (c *Cluster) applyLocked(shard cluster.ShardID, b *batch.Batch) (res batch.
 		}); i >= 0 {
 			from = b.Runs[i].Sender
 		}
-		if from.Role == batch.Seeks {
-			panic("a test in which a stream's past matters needs Apply")
+		if from.Role == batch.Seeks { // It finds nothing. A test in which a stream's past matters needs Apply.
+			return
 		}
 		belongs(cluster.ShardID(ref.Gen()))
 		s := Sample{c.series[ref], t}
