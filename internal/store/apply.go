@@ -81,7 +81,7 @@ func (sh *Shard) write(x *scratch, res *batch.Result) {
 		room = sh.store.MetadataRoom()
 	}
 	for _, m := range b.Metadata {
-		sh.describe(m.Name, m.Metadata, room)
+		sh.describe(m.Name, m.Metadata, room, b.Released)
 	}
 	for _, slot := range sh.returned {
 		sh.live.at(slot).returned = false

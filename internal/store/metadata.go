@@ -31,7 +31,7 @@ func (fs *families) note(name string, md metadata.Metadata, sweep uint64) {
 		*fs = families{}
 	}
 	list := (*fs)[name]
-	if slices.Contains(list, description{md, sweep}) {
+	if len(list) > 0 && list[len(list)-1] == (description{md, sweep}) {
 		return
 	}
 	list = slices.DeleteFunc(slices.Clone(list), func(d description) bool { return d.Metadata == md })
@@ -53,8 +53,12 @@ func descriptionBytes(name string, md metadata.Metadata) int64 {
 // MetadataRoom is one shard's share of Options.MaxMetadataBytes.
 func (s *Store) MetadataRoom() int64 { return s.maxMetadata / max(s.shards.Load(), 1) }
 
-// describe keeps a description, unless it is new and would take the shard's descriptions beyond room bytes.
-func (sh *Shard) describe(name string, md metadata.Metadata, room int64) {
+// describe keeps a description, unless it is new and would take the shard's descriptions beyond room bytes. In an entry that
+// 0.2.0 wrote, only its first mention between two sweeps counts.
+func (sh *Shard) describe(name string, md metadata.Metadata, room int64, released bool) {
+	if released && slices.Contains(sh.families[name], description{md, sh.sweeps}) {
+		return
+	}
 	if sh.described == 0 {
 		for name := range sh.families {
 			sh.described += sh.families.bytes(name)

@@ -1,6 +1,7 @@
 package remotewrite
 
 import (
+	"github.com/prometheus/common/model"
 	"github.com/prometheus/prometheus/model/labels"
 	"github.com/prometheus/prometheus/model/metadata"
 	"github.com/prometheus/prometheus/prompb"
@@ -108,7 +109,9 @@ func labelsV1(dst []labels.Label, series []byte) ([]labels.Label, error) {
 		if pair.bad {
 			return dst, errMalformed
 		}
-		dst = append(dst, l)
+		if l.Value != "" || l.Name == model.MetricNameLabel {
+			dst = append(dst, l)
+		}
 	}
 	return dst, nil
 }

@@ -154,6 +154,9 @@ func (m *message) readRefs(p []byte) bool {
 			return false
 		}
 		refs, at = append(refs, uint32(ref)), at+n
+		if s, last := &m.symbols[ref], len(refs)-1; s.from == s.to && last%2 == 1 && m.text(refs[last-1]) != model.MetricNameLabel {
+			refs = refs[:last-1] // a label with no value is none
+		}
 	}
 	m.refs = refs
 	return true

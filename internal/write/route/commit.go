@@ -99,7 +99,7 @@ func (r *Request) remember() {
 		r.w.series.put(defined...)
 	}
 	for _, d := range r.descriptions {
-		r.w.described.put(series{key: d.key})
+		r.w.noteDescribed(d)
 	}
 	r.defines, r.descriptions = nil, nil
 }

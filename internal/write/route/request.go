@@ -38,7 +38,7 @@ const (
 // own name for an item, and tokens grow in the order of the body. The strings
 // need to last only until the Request method that asked for them returns.
 type Body interface {
-	// Labels appends a series' labels as they were sent, or MaxLabels+1 of them.
+	// Labels appends a series' labels as they were sent, or MaxLabels+1 of them, but for those with no value other than the name.
 	Labels(dst []labels.Label, token uint32) ([]labels.Label, error)
 	// Metadata returns what Describe announced. The result is kept.
 	Metadata(token uint32) (batch.Metadata, error)
@@ -128,6 +128,7 @@ type floatSample struct {
 
 type histogramSample struct {
 	series uint32
+	after  uint32 // how many floats were decoded before it
 	t      int64
 	h      *histogram.Histogram
 	fh     *histogram.FloatHistogram
@@ -144,8 +145,8 @@ type announcement struct {
 }
 
 type description struct {
-	key   Key
-	shard cluster.ShardID
+	key, family Key // both within a period
+	shard       cluster.ShardID
 	batch.Metadata
 }
 
@@ -238,7 +239,7 @@ func (r *Request) Histogram(t int64, h *histogram.Histogram, fh *histogram.Float
 		r.BadHistogram(t, err)
 		return
 	}
-	r.histograms = append(r.histograms, histogramSample{uint32(len(r.series) - 1), t, h, fh})
+	r.histograms = append(r.histograms, histogramSample{uint32(len(r.series) - 1), uint32(len(r.floats)), t, h, fh})
 	r.size += histogramBytes
 	r.lastUsed = true
 }

@@ -18,6 +18,7 @@ func (r *Request) Resolve(body Body) error {
 	r.dropUnused()
 	r.body, r.decoded = body, len(r.floats)
 	r.streams.body, _ = body.(ExclusiveBody)
+	r.rejectOvertaking()
 	if r.keepLabel { // the same bytes then name another series
 		for i := range r.series {
 			r.series[i].key = r.series[i].key.With(2)
@@ -93,7 +94,8 @@ func (r *Request) resolveMetadata() error {
 			return err
 		}
 		if md.Name != "" && validMetadata(md.Name, md.Unit, md.Help) {
-			r.descriptions = append(r.descriptions, description{key, r.layout.HomeOf(md.Name), md})
+			family := r.w.hasher.Sum([]byte(md.Name)).With(period)
+			r.descriptions = append(r.descriptions, description{key, family, r.layout.HomeOf(md.Name), md})
 		}
 		r.size += seriesBytes + labelCopies*int64(len(md.Name)+len(md.Unit)+len(md.Help))
 	}

@@ -13,7 +13,7 @@ import (
 	"github.com/prometheus/prometheus/model/labels"
 )
 
-// Limits on one series. Labels with empty values count.
+// Limits on one series.
 const (
 	MaxLabels      = 128
 	MaxNameBytes   = 1 << 10

@@ -81,6 +81,7 @@ type Writer struct {
 
 	series    table
 	described table // the metadata that the shards have
+	families  families
 
 	graces graces
 	news   newsroom

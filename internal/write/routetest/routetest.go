@@ -35,7 +35,7 @@ type Cluster struct {
 	RefuseNew bool
 	// Discard makes the nodes ignore samples, for benchmarks of the gateway.
 	Discard bool
-	// Apply, if set, takes the place of the model's shards. It is called for one entry at a time.
+	// Apply, if set, takes the place of the model's shards. It is called for one entry at a time, but for news, which may outlast its write.
 	Apply func(shard cluster.ShardID, entry []byte) batch.Result
 
 	mu       sync.Mutex
@@ -182,7 +182,7 @@ func (c *Cluster) call(ctx context.Context, node string, m rpc.Method, req []byt
 		switch {
 		case c.m.Shards[e.Shard].View.Primary != cluster.ID(node):
 			reply[i].Status = batch.NotPrimary
-		case c.Apply != nil:
+		case len(b.News) == 0 && c.Apply != nil:
 			reply[i] = batch.Outcome{Status: batch.Committed, Result: c.Apply(e.Shard, e.Data)}
 		case c.RefuseNew && len(b.Defines) > 0:
 			left, cut := b.Without(slices.Repeat([]bool{true}, len(b.Defines)))
