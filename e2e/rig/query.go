@@ -17,7 +17,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"harborline.example/tidemark/internal/bench/client"
-	"harborline.example/tidemark/internal/read/corpus"
 	"harborline.example/tidemark/internal/read/gateway/engine"
 	"harborline.example/tidemark/internal/read/oracle"
 	"harborline.example/tidemark/internal/read/shared/leaf"
@@ -183,7 +182,7 @@ func (r *Record) expect(q Query) (want oracle.Answer, err error) {
 		}
 		flat = append(flat, flatten(histograms)...)
 	}
-	return oracle.Answer{Matrix: flat, Notes: corpus.WithoutCounts(want.Notes)}, nil
+	return oracle.Answer{Matrix: flat, Notes: want.Notes}, nil
 }
 
 // Verify compares an answer with Prometheus' over the record, within the bound that it states. Where
@@ -199,7 +198,7 @@ func (r *Record) Verify(a Answer) error {
 	if err == nil {
 		notes := slices.DeleteFunc(slices.Concat(a.Warnings, a.Infos), func(n string) bool { return a.ErrorBound > 0 && strings.HasPrefix(n, "approximate") })
 		slices.Sort(notes)
-		err = oracle.Diff(oracle.Answer{Matrix: a.Matrix, Notes: corpus.WithoutCounts(notes)}, want, oracle.Tolerance{Relative: a.ErrorBound + 1e-9, Absolute: 1e-9})
+		err = oracle.Diff(oracle.Answer{Matrix: a.Matrix, Notes: notes}, want, oracle.Tolerance{Relative: a.ErrorBound + 1e-9, Absolute: 1e-9})
 	}
 	if err != nil {
 		return fmt.Errorf("%+v on the path %q: %w", a.Query, a.Path, err)

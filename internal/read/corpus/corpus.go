@@ -7,7 +7,6 @@ import (
 	"encoding/json"
 	"os"
 	"path/filepath"
-	"regexp"
 	"testing"
 )
 
@@ -40,15 +39,4 @@ func Load(tb testing.TB) []Query {
 		queries = append(queries, q)
 	}
 	return queries
-}
-
-// WithoutCounts returns annotations without the number of samples that histogram_quantile's info on monotonicity
-// gives. Prometheus' engine doubles that number at each later step of a range, and we give the true one.
-func WithoutCounts(notes []string) []string {
-	count := regexp.MustCompile(`over -?\d+ samples`)
-	out := make([]string, len(notes))
-	for i, note := range notes {
-		out[i] = count.ReplaceAllString(note, "over some samples")
-	}
-	return out
 }

@@ -58,7 +58,7 @@ func queryable(series []promql.Series) storage.Queryable {
 
 // Queryable gives Prometheus' engine the series, in the order that they have. Like Prometheus' own storage it gives
 // only the range that the engine asks for, which under some uses of @ is less than the engine then reads. Histograms
-// come compacted, as Prometheus scrapes them.
+// come compacted, as Prometheus scrapes them, and with the reset hints of chunks that end only at a pause of five minutes.
 func Queryable(series []*promql.Series) storage.Queryable {
 	return &storage.MockQueryable{MockQuerier: &storage.MockQuerier{
 		SelectMockFunction: func(_ bool, hints *storage.SelectHints, ms ...*labels.Matcher) storage.SeriesSet {
@@ -79,8 +79,16 @@ func within(s promql.Series, from, to int64) promql.Series {
 		return sort.Search(len(s.Histograms), func(i int) bool { return s.Histograms[i].T >= t })
 	}
 	out := promql.Series{Metric: s.Metric, Floats: s.Floats[float(from):float(to+1)]}
-	for _, p := range s.Histograms[hist(from):hist(to+1)] {
-		out.Histograms = append(out.Histograms, promql.HPoint{T: p.T, H: p.H.Copy().Compact(0)})
+	for i, end := hist(from), hist(to+1); i < end; i++ {
+		p := promql.HPoint{T: s.Histograms[i].T, H: s.Histograms[i].H.Copy().Compact(0)}
+		if i > 0 && p.H.CounterResetHint == histogram.UnknownCounterReset {
+			before := s.Histograms[i-1]
+			sameChunk := float(before.T) == float(p.T) && p.T-before.T <= 5*60_000 && before.H.CounterResetHint != histogram.GaugeType
+			if sameChunk && !p.H.DetectReset(before.H.Copy().Compact(0)) {
+				p.H.CounterResetHint = histogram.NotCounterReset
+			}
+		}
+		out.Histograms = append(out.Histograms, p)
 	}
 	return out
 }

@@ -6,7 +6,6 @@ import (
 
 	"github.com/prometheus/prometheus/model/labels"
 	"github.com/prometheus/prometheus/promql/parser"
-	"github.com/prometheus/prometheus/util/annotations"
 
 	"harborline.example/tidemark/internal/read/shared/split"
 )
@@ -32,9 +31,6 @@ func (ev *evaluator) call(n *parser.Call) (vector, bool) {
 func (ev *evaluator) sort(n *parser.Call) (vector, bool) {
 	vec, ok := ev.vector(n.Args[0])
 	if ev.grid.N > 1 {
-		if !ev.once {
-			ev.out.Notes.Add(annotations.NewSortInRangeQueryWarning(n.PositionRange()))
-		}
 		return vec, ok
 	}
 	highest := n.Func.Name == "sort_desc"

@@ -15,8 +15,8 @@ import (
 	"github.com/prometheus/prometheus/promql"
 	"github.com/prometheus/prometheus/promql/parser"
 	"github.com/prometheus/prometheus/schema"
-	"github.com/prometheus/prometheus/util/annotations"
 
+	"harborline.example/tidemark/internal/read/gateway/notes"
 	"harborline.example/tidemark/internal/read/shared/fan"
 	"harborline.example/tidemark/internal/read/shared/leaf"
 	"harborline.example/tidemark/internal/read/shared/partial"
@@ -29,7 +29,7 @@ const MaxCells = 32 << 20
 // Result is the value of a vector expression on a grid.
 type Result struct {
 	Matrix promql.Matrix // in the engine's order for an instant, where it promises one
-	Notes  annotations.Annotations
+	Notes  notes.Ledger
 	// TimedFrom is the first step that drew a note whose text names its steps, or MaxInt64.
 	TimedFrom int64
 }
@@ -64,8 +64,7 @@ type evaluator struct {
 	grid   leaf.Grid
 	leaves []Leaf
 	cells  int
-	limit  int  // of cells
-	once   bool // in an expression that the engine evaluates at one step only
+	limit  int // of cells
 	out    Result
 	slabs  slabs
 }
@@ -125,8 +124,6 @@ func (ev *evaluator) compute(e parser.Expr) (vector, bool) {
 		return ev.vector(n.Expr)
 	case *parser.StepInvariantExpr:
 		if !ev.q.Pinned { // Then it has no leaves, like vector(0), and is the same at every step anyway.
-			defer func(was bool) { ev.once = was }(ev.once)
-			ev.once = true
 			return ev.vector(n.Expr)
 		}
 	case *parser.UnaryExpr:

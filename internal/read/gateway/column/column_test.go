@@ -8,6 +8,7 @@ import (
 
 	"github.com/prometheus/prometheus/promql"
 	"github.com/prometheus/prometheus/promql/parser"
+	"github.com/prometheus/prometheus/util/annotations"
 
 	"harborline.example/tidemark/internal/read/corpus"
 	"harborline.example/tidemark/internal/read/gateway/column"
@@ -89,8 +90,8 @@ func compareWithEngine(t *testing.T, eval evaluator, seeds uint64, least int, gr
 			}
 			want, err := oracle.Query(data, q.Text, g, lookback)
 			if err == nil {
-				answer := oracle.Answer{Matrix: got.Matrix, Notes: corpus.WithoutCounts(oracle.Texts(got.Notes, q.Text))}
-				want.Notes = corpus.WithoutCounts(want.Notes)
+				notes := got.Notes.All(q, g, g.End(), func(int) annotations.Annotations { return nil })
+				answer := oracle.Answer{Matrix: got.Matrix, Notes: oracle.Texts(notes, q.Text)}
 				err = oracle.Diff(answer, want, oracle.Tolerance{Relative: 1e-12})
 			}
 			if compared++; err != nil {

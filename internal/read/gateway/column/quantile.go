@@ -29,8 +29,7 @@ type quantiler struct {
 	buckets []bucket // of the current histogram, by bound
 	now     promql.Buckets
 
-	notes     annotations.Annotations
-	timedFrom int64
+	notes []annotations.Annotations // by step, or nil
 }
 
 func (ev *evaluator) histogramQuantile(n *parser.Call) (vector, bool) {
@@ -45,8 +44,9 @@ func (ev *evaluator) histogramQuantile(n *parser.Call) (vector, bool) {
 	// Unlike `without (le)`, this tells metrics apart.
 	histograms := allBut(labels.BucketLabel).sort(vec)
 	out := make(vector, histograms.len())
+	var raised []annotations.Annotations
 	for _, z := range fan.Map(len(out), ev.nanosEach(histograms, 3), func(lo, hi int) *quantiler {
-		z, b := &quantiler{evaluator: ev, call: n, q: q, timedFrom: math.MaxInt64}, labels.NewScratchBuilder(8)
+		z, b := &quantiler{evaluator: ev, call: n, q: q}, labels.NewScratchBuilder(8)
 		for i := lo; i < hi; i++ {
 			group := histograms.at(i)
 			if !z.load(group) {
@@ -59,9 +59,17 @@ func (ev *evaluator) histogramQuantile(n *parser.Call) (vector, bool) {
 		if z == nil {
 			return nil, false
 		}
-		if len(z.notes) > 0 {
-			ev.out.Notes.Merge(z.notes)
-			ev.out.TimedFrom = min(ev.out.TimedFrom, z.timedFrom)
+		if raised == nil {
+			raised = z.notes
+			continue
+		}
+		for j, more := range z.notes {
+			raised[j].Merge(more)
+		}
+	}
+	for j, some := range raised {
+		if t := ev.grid.At(j); len(some) > 0 && ev.out.Notes.Raise(ev.q.SiteOf(n), t, some) {
+			ev.out.TimedFrom = min(ev.out.TimedFrom, t)
 		}
 	}
 	return dropNames(out)
@@ -148,9 +156,10 @@ func (z *quantiler) anyQuantile(j int) float64 {
 	}
 	v, forced, _, low, high, diff := promql.BucketQuantile(z.q, z.now)
 	if forced {
-		t := z.grid.At(j)
-		z.notes.Add(annotations.NewHistogramQuantileForcedMonotonicityInfo("", z.call.Args[1].PositionRange(), t, low, high, diff))
-		z.timedFrom = min(z.timedFrom, t)
+		if z.notes == nil {
+			z.notes = make([]annotations.Annotations, z.grid.N)
+		}
+		z.notes[j].Add(annotations.NewHistogramQuantileForcedMonotonicityInfo("", z.call.Args[1].PositionRange(), z.grid.At(j), low, high, diff))
 	}
 	return v
 }

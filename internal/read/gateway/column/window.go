@@ -44,9 +44,7 @@ func evalInWindows(ctx context.Context, q *split.Query, grid leaf.Grid, leaves [
 			return Result{}, false
 		}
 		all.Matrix, all.TimedFrom = append(all.Matrix, res.Matrix...), min(all.TimedFrom, res.TimedFrom)
-		if len(res.Notes) > 0 {
-			all.Notes.Merge(res.Notes)
-		}
+		all.Notes.Append(res.Notes)
 		i++
 	}
 	all.Matrix = stitch(all.Matrix)

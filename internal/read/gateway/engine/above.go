@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"math"
-	"slices"
 	"time"
 
 	"github.com/prometheus/prometheus/model/labels"
@@ -15,6 +14,7 @@ import (
 
 	"harborline.example/tidemark/internal/fault"
 	"harborline.example/tidemark/internal/read/gateway/column"
+	"harborline.example/tidemark/internal/read/gateway/notes"
 	"harborline.example/tidemark/internal/read/shared/fan"
 	"harborline.example/tidemark/internal/read/shared/leaf"
 	"harborline.example/tidemark/internal/read/shared/partial"
@@ -52,16 +52,11 @@ func (r *run) above(ctx context.Context, p *pass) error {
 			return engineError(ctx, res.Err)
 		}
 		evaluator, p.value = "prometheus", res.Value
-		p.raised = res.Warnings
+		p.raised.Place(r.q.Query, res.Warnings)
 	}
 	r.e.evaluations.WithLabelValues(evaluator).Inc()
-	p.notes = r.notesOf(p)
-	for text, note := range p.notes {
-		if errors.Is(note, annotations.HistogramQuantileForcedMonotonicityInfo) {
-			p.TimedFrom = timedFrom
-		} else {
-			p.Notes = append(p.Notes, text)
-		}
+	if r.annotate(p) {
+		p.TimedFrom = timedFrom
 	}
 	return nil
 }
@@ -128,22 +123,19 @@ func (r *run) matrixOf(p *pass, part int) (promql.Matrix, error) {
 	return res.Matrix, nil
 }
 
-// notesOf returns the annotations of p's leaves and of the expression above them.
-func (r *run) notesOf(p *pass) (notes annotations.Annotations) {
-	var noted []int
-	for i := range p.answers {
-		if len(p.answers[i].Result.Notes) > 0 {
-			noted = append(noted, i)
+// annotate gives p the annotations of its leaves and of the expression above them. It reports whether any names its steps.
+func (r *run) annotate(p *pass) (timed bool) {
+	p.notes = p.raised.All(r.q.Query, r.want, r.req.End, func(part int) annotations.Annotations { return p.answers[part].Result.Notes })
+	p.Notes = nil
+	for text, note := range p.notes {
+		if notes.Timed(note) {
+			timed = true
+		} else { // with its position, which other steps may give differently
+			warnings, infos := annotations.Annotations{text: note}.AsStrings(r.req.Query, 0, 0)
+			p.Notes = append(append(p.Notes, warnings...), infos...)
 		}
 	}
-	// Of equal annotations the engine keeps the one that it meets last.
-	slices.SortFunc(noted, func(i, j int) int {
-		return int(r.q.Parts[i].Expr.PositionRange().Start - r.q.Parts[j].Expr.PositionRange().Start)
-	})
-	for _, i := range noted {
-		notes.Merge(partial.Locate(p.answers[i].Result.Notes, r.q.Parts[i].Expr))
-	}
-	return notes.Merge(p.raised)
+	return timed
 }
 
 func (r *run) shift(p *pass, part int) {
@@ -228,7 +220,7 @@ func (r *run) prometheus(ctx context.Context, p *pass) *promql.Result {
 	// The query is never closed, since that would recycle the result's memory.
 	stmt := query.Statement().(*parser.EvalStmt)
 	end := r.req.End - (r.want.End() - p.Grid.End())
-	stmt.Expr, stmt.End, stmt.Interval = interruptible(ctx, countingValues(r.q.Bind(series), r.memory.charge)), time.UnixMilli(end), time.Duration(r.req.Step)*time.Millisecond
+	stmt.Expr, stmt.End, stmt.Interval = countingValues(hooked(ctx, r.q.Bind(series), &p.raised, r.memory.charge), r.memory.charge), time.UnixMilli(end), time.Duration(r.req.Step)*time.Millisecond
 	return query.Exec(ctx)
 }
 

@@ -14,7 +14,7 @@ const countedName = "tidemark_counted"
 
 // A valueCounter charges for the series that a count_values will make, while its operand is evaluated. Prometheus' engine
 // gives each of them room for every step and counts only the points, of which it may have one. It lies past the end of a
-// call's arguments, as an interrupter does.
+// call's arguments, as a hook does.
 type valueCounter struct {
 	parser.NumberLiteral
 	grouping []string

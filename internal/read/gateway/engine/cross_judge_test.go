@@ -3,15 +3,18 @@ package engine_test
 import (
 	"bytes"
 	"compress/gzip"
+	"errors"
 	"io"
 	"maps"
 	"math"
 	"math/rand/v2"
 	"slices"
 	"strings"
+	"sync"
 
 	"github.com/prometheus/prometheus/promql"
 	"github.com/prometheus/prometheus/promql/parser"
+	"github.com/prometheus/prometheus/util/annotations"
 	"github.com/stretchr/testify/require"
 
 	"harborline.example/tidemark/internal/api/pointzip"
@@ -22,30 +25,39 @@ import (
 )
 
 func (c *crossing) judge(req engine.Request, replies []reply, want *promql.Result) {
+	variants := sync.OnceValue(func() []*promql.Result { return c.variants(req) })
 	for _, r := range replies {
 		c.seen["answers"]++
 		if fault.KindOf(r.err) == fault.KindRefused {
 			c.seen["refused"]++
 			continue
 		}
+		if r.err == nil {
+			r.res.Warnings, r.res.Infos = slices.DeleteFunc(slices.Concat(r.res.Warnings, r.res.Infos), func(note string) bool {
+				return c.floor > math.MinInt64 && strings.Contains(note, "past retention") || r.res.Trace.ErrorBound > 0 && strings.HasPrefix(note, "approximate")
+			}), nil
+		}
+		want := want
+		if r.path == "small" && r.err == nil && r.res.Lenient() { // See TestKnownALargeSumOfCountersLacksTheWarningAboutResets.
+			want = &promql.Result{Value: want.Value, Err: want.Err, Warnings: maps.Clone(want.Warnings)}
+			maps.DeleteFunc(want.Warnings, func(_ string, note error) bool {
+				return errors.Is(note, annotations.HistogramCounterResetCollisionWarning)
+			})
+		}
 		if r.err == nil && r.res.Trace.ErrorBound > 0 {
 			c.seen["sketch"]++
-			bound := oracle.Tolerance{Relative: 2 * r.res.Trace.ErrorBound, Absolute: 1e-9} // a count's bound is statistical
-			require.NoError(c.tb, oracle.Diff(answerOf(r.res.Value, nil), answerOf(want.Value, nil), bound), "%+v", req)
+			bound := oracle.Tolerance{Relative: r.res.Trace.ErrorBound, Absolute: 1e-9}
+			require.NoError(c.tb, oracle.Diff(answerOf(r.res.Value, r.res.Warnings), answerOf(want.Value, oracle.Texts(want.Warnings, req.Query)), bound), "%+v", req)
 			continue
-		}
-		if r.err == nil {
-			mayDiffer := func(note string) bool { return c.mayDiffer(req.Query, note) }
-			r.res.Warnings, r.res.Infos = slices.DeleteFunc(slices.Concat(r.res.Warnings, r.res.Infos), mayDiffer), nil
 		}
 		if err := differs(req.Query, r.res, r.err, want); err != nil {
 			if c.agreesInStages(req, r, want) {
 				c.seen["judged in stages"]++
 				continue
 			}
-			if c.seen["unstable"]++; closeInTime(req, r.res, want) || c.unstable(req, want, differsInValue(r.res, r.err, want)) {
+			if c.seen["unstable"]++; closeInTime(req, r.res, want) || unstable(req, r, want, variants) {
 				c.tb.Logf("unstable: %s: %.200q", req.Query, err)
-				return
+				continue
 			}
 			var trace engine.Trace
 			if r.res != nil {
@@ -68,25 +80,39 @@ func (c *crossing) judge(req engine.Request, replies []reply, want *promql.Resul
 	}
 }
 
-// unstable reports whether Prometheus' own answer depends on the order of the series or on the last bits of their values,
-// as when ranks tie or a sum is compared with another. Such a query has no one right answer.
-// An annotation that comes and goes is no excuse for a difference in value.
-func (c *crossing) unstable(req engine.Request, want *promql.Result, inValue bool) bool {
-	if !inValue && len(want.Warnings) > 10 { // The API lists any ten.
-		return true
-	}
-	first := &engine.Result{Value: want.Value, Warnings: oracle.Texts(want.Warnings, req.Query)}
+// variants returns Prometheus' answers over the series in other orders, and with the last bits of their values changed.
+func (c *crossing) variants(req engine.Request) (all []*promql.Result) {
 	for try := range uint64(24) {
 		series := slices.Clone(c.series)
 		rand.New(rand.NewPCG(try, 3)).Shuffle(len(series), func(i, j int) { series[i], series[j] = series[j], series[i] })
 		for i := 0; i < len(series) && try%2 == 1; i++ {
 			series[i] = nudged(*series[i], try)
 		}
-		if again := c.prometheus(series, req); differsInValue(first, want.Err, again) || !inValue && differs(req.Query, first, want.Err, again) != nil {
-			return true
+		all = append(all, c.prometheus(series, req))
+	}
+	return all
+}
+
+// unstable reports whether a reply differs only as Prometheus' own variants do, as when ranks tie or a sum is compared with
+// another. Such a query has no one right answer. An annotation that comes and goes is no excuse for a difference in value,
+// nor for one in another annotation.
+func unstable(req engine.Request, r reply, want *promql.Result, variants func() []*promql.Result) bool {
+	if differsInValue(r.res, r.err, want) {
+		return slices.ContainsFunc(variants(), func(v *promql.Result) bool { return differsInValue(&engine.Result{Value: want.Value}, want.Err, v) })
+	}
+	raised, answers := map[string]int{}, slices.DeleteFunc(append([]*promql.Result{want}, variants()...), func(v *promql.Result) bool { return v.Err != nil })
+	for _, v := range answers {
+		for _, note := range oracle.Texts(v.Warnings, req.Query) {
+			raised[note]++
 		}
 	}
-	return false
+	listed := slices.DeleteFunc(slices.Clone(r.res.Warnings), func(note string) bool { return strings.HasSuffix(note, "annotations omitted") })
+	for note, n := range raised {
+		if n == len(answers) && len(listed) == len(r.res.Warnings) && !slices.Contains(listed, note) { // The API lists any ten.
+			return false
+		}
+	}
+	return !slices.ContainsFunc(listed, func(note string) bool { return raised[note] == 0 })
 }
 
 // closeInTime allows for the digits that are lost where a query subtracts timestamps, which no nudge of values shows.
@@ -103,18 +129,7 @@ func differsInValue(got *engine.Result, err error, want *promql.Result) bool {
 }
 
 func (c *crossing) prometheus(series []*promql.Series, req engine.Request) *promql.Result {
-	res := execute(stock(parser.Options{}), oracle.Queryable(series), req)
-	maps.DeleteFunc(res.Warnings, func(text string, _ error) bool { return c.mayDiffer(req.Query, text) })
-	return res
-}
-
-// mayDiffer reports whether an annotation is one of the differences that docs/promql.md lists.
-func (c *crossing) mayDiffer(query, note string) bool {
-	anyIn := func(text string, parts ...string) bool {
-		return slices.ContainsFunc(parts, func(part string) bool { return strings.Contains(text, part) })
-	}
-	withoutBuckets := anyIn(query, "histogram_count", "histogram_sum", "histogram_avg", "timestamp", "absent")
-	return withoutBuckets && anyIn(note, "conflicting counter resets", "custom buckets were reconciled") || c.floor > math.MinInt64 && anyIn(note, "past retention")
+	return execute(stock(parser.Options{}), oracle.Queryable(series), req)
 }
 
 // nudged changes the last bits of a series' values. Equal values stay equal, and 0 and 1 stay as they are.

@@ -46,3 +46,6 @@ func (e *Engine) FinishOnShards(all bool) {
 	}
 	e.gatherer = gather.New(cfg)
 }
+
+// Lenient reports whether the answer was too large to look for conflicting counter resets.
+func (r *Result) Lenient() bool { return r.lenient }

@@ -98,6 +98,11 @@ func (r *run) revise(ctx context.Context, cause error) (err error) {
 		if err = r.q.check(r.req); err != nil {
 			return err
 		}
+	case fault.KindOf(cause) == fault.KindLimit && r.q.ForResets && !r.lenient:
+		r.lenient = true
+		if r.q, err = r.e.split(r.req, split.Plain); err != nil {
+			return err
+		}
 	case errors.Is(cause, tooWide) || r.mayFitInTurns(cause) && !r.memory.inTurn:
 		if fault.KindOf(cause) == fault.KindLimit {
 			r.narrow(r.tried)

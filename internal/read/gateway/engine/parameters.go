@@ -1,6 +1,7 @@
 package engine
 
 import (
+	"cmp"
 	"context"
 	"math"
 	"slices"
@@ -8,9 +9,11 @@ import (
 
 	"github.com/prometheus/prometheus/model/labels"
 	"github.com/prometheus/prometheus/promql"
+	"github.com/prometheus/prometheus/promql/parser"
 	"github.com/prometheus/prometheus/util/annotations"
 
 	"harborline.example/tidemark/internal/fault"
+	"harborline.example/tidemark/internal/read/shared/split"
 )
 
 // maxStretches bounds the pieces that a range is cut into. Each is a query of its own.
@@ -47,8 +50,8 @@ func (e *Engine) answerSettled(ctx context.Context, q *query, asked *Request) (*
 			return nil, nil
 		}
 	}
-	// Stretches that all have one step would lack the warnings that only a range draws.
-	if n := len(stretches); n > maxStretches || n > 1 && (q.Pinned || q.Contextual || n == gridOf(req).N) {
+	// Stretches that all have one step would lack the warnings that only a range draws, and a subquery also runs between them.
+	if n := len(stretches); n > maxStretches || n > 1 && (q.Pinned || q.Contextual || q.HasSubquery || n == gridOf(req).N) {
 		return nil, nil
 	}
 	req.whole = gridOf(req)
@@ -57,18 +60,40 @@ func (e *Engine) answerSettled(ctx context.Context, q *query, asked *Request) (*
 		req.Start, req.End = s.start, s.end
 		req.Query, inPlace = q.With(s.values)
 		res, err := e.Query(ctx, req)
-		if err != nil || !inPlace && res.annotated() || len(stretches) > 1 && slices.ContainsFunc(res.Infos, namesItsSteps) {
+		if err != nil || !inPlace && res.annotated() {
 			return nil, unlessOfTheText(ctx, err)
 		}
 		pieces = append(pieces, res)
+	}
+	if len(pieces) > 1 && !notesAddUp(q, pieces) {
+		return nil, nil
 	}
 	return joined(pieces, params), nil
 }
 
 func (r *Result) annotated() bool { return len(r.Warnings)+len(r.Infos) > 0 }
 
-func namesItsSteps(info string) bool {
-	return strings.HasPrefix(info, annotations.HistogramQuantileForcedMonotonicityInfo.Error())
+// notesAddUp reports whether the annotations of a range are all those of its stretches together.
+func notesAddUp(q *query, pieces []*Result) bool {
+	ranks := slices.ContainsFunc(q.Sites, func(s split.Site) bool {
+		agg, _ := s.Node.(*parser.AggregateExpr)
+		return agg != nil && agg.Op == parser.QUANTILE // which warns only of the extremes of its parameter
+	})
+	placed := map[string]string{}
+	for _, r := range pieces {
+		if max(len(r.Warnings), len(r.Infos)) > maxNotes {
+			return false
+		}
+		for _, note := range slices.Concat(r.Warnings, r.Infos) {
+			text := note[:max(strings.LastIndex(note, " ("), 0)]
+			if strings.HasPrefix(note, annotations.HistogramQuantileForcedMonotonicityInfo.Error()) ||
+				ranks && strings.HasPrefix(note, annotations.InvalidQuantileWarning.Error()) || text != "" && cmp.Or(placed[text], note) != note {
+				return false
+			}
+			placed[text] = note
+		}
+	}
+	return true
 }
 
 // unlessOfTheText drops an error that the user's own text should be left to give.

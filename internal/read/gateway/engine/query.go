@@ -17,6 +17,7 @@ type splitKey struct {
 	mode     split.Mode
 	text     string
 	lookback int64
+	step     int64 // only if the text has been split for another, and that is ByStep
 	instant  bool
 }
 
@@ -34,6 +35,7 @@ type query struct {
 	width      atomic.Int64   // the most steps that are expected to fit in memory; 0 until some have not
 	homeTook   atomic.Int64   // the nanoseconds in which its home last answered it
 	mode       split.Mode
+	step       int64  // that it was split for
 	shape      uint64 // of its selectors
 	kept       bool   // its results are worth caching
 }
@@ -65,15 +67,20 @@ func (e *Engine) prepare(req Request) (*query, Request, error) {
 }
 
 func (e *Engine) split(req Request, mode split.Mode) (*query, error) {
-	key, now := splitKey{mode, req.Query, req.Lookback, req.Step == 0}, e.cfg.Now()
-	if q := e.splits.Get(key, now); q != nil {
+	key, now := splitKey{mode: mode, text: req.Query, lookback: req.Lookback, instant: req.Step == 0}, e.cfg.Now()
+	q := e.splits.Get(key, now)
+	if q != nil && q.ByStep && q.step != req.Step {
+		key.step = req.Step
+		q = e.splits.Get(key, now)
+	}
+	if q != nil {
 		return q, nil
 	}
 	s, err := mode.Split(e.parser, req.Query, split.Times{Start: req.Start, End: req.End, Step: req.Step, Lookback: req.Lookback})
 	if err != nil {
 		return nil, err
 	}
-	q := &query{Query: s, mode: mode, lastHit: make([]atomic.Int64, len(s.Parts)), lastSource: make([]atomic.Uint64, len(s.Parts))}
+	q = &query{Query: s, mode: mode, step: req.Step, lastHit: make([]atomic.Int64, len(s.Parts)), lastSource: make([]atomic.Uint64, len(s.Parts))}
 	if len(s.Joins) > 0 {
 		q.sizes = make([]atomic.Int64, len(s.Parts))
 	}

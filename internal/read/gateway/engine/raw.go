@@ -8,6 +8,7 @@ import (
 	"sort"
 	"time"
 
+	"github.com/prometheus/prometheus/model/histogram"
 	"github.com/prometheus/prometheus/model/labels"
 	"github.com/prometheus/prometheus/promql"
 	"github.com/prometheus/prometheus/storage"
@@ -16,6 +17,7 @@ import (
 	"harborline.example/tidemark/internal/read/gateway/gather"
 	"harborline.example/tidemark/internal/read/shared/leaf"
 	"harborline.example/tidemark/internal/read/shared/shardapi"
+	"harborline.example/tidemark/internal/read/shared/split"
 )
 
 // rawStorage gives Prometheus' engine samples: those of a leaf if one holds them, and otherwise fetched ones, of which
@@ -40,6 +42,9 @@ type heldSamples struct {
 func (s *rawStorage) hold(rd *gather.Read, m promql.Matrix, floor int64) {
 	if g := rd.Grid; g.N > 0 {
 		sortSeries(m)
+		for i := 0; i < len(m) && s.r.q.ForResets; i++ {
+			settleHints(m[i])
+		}
 		s.held = append(s.held, heldSamples{rd.Leaf, g.Start - rd.Leaf.Reach + 1, g.End(), floor, m})
 	}
 }
@@ -95,6 +100,24 @@ func (s *rawStorage) followedBy(next *rawStorage) *rawStorage {
 // Select is lazy, because the engine also calls it for the stand-ins of leaves, and then ignores the result.
 func (s *rawStorage) Select(ctx context.Context, _ bool, hints *storage.SelectHints, ms ...*labels.Matcher) storage.SeriesSet {
 	return &lazySet{fetch: func() (promql.Matrix, error) { return s.find(ctx, ms, hints.Start, hints.End) }}
+}
+
+// settleHints marks each counter histogram that carries on from the sample before it, as a chunk of Prometheus does. The
+// store's own hints depend on where its blocks end.
+func settleHints(s promql.Series) {
+	for i, p := range s.Histograms {
+		if p.H.CounterResetHint == histogram.GaugeType {
+			continue
+		}
+		if p.H.CounterResetHint = histogram.UnknownCounterReset; i == 0 {
+			continue
+		}
+		before := s.Histograms[i-1]
+		floats := between(s.Floats, before.T, p.T, func(p promql.FPoint) int64 { return p.T })
+		if len(floats) == 0 && p.T-before.T <= split.HintReach && before.H.CounterResetHint != histogram.GaugeType && !p.H.DetectReset(before.H) {
+			p.H.CounterResetHint = histogram.NotCounterReset
+		}
+	}
 }
 
 func (s *rawStorage) queryable() storage.Queryable {

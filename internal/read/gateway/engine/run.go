@@ -15,6 +15,7 @@ import (
 	"harborline.example/tidemark/internal/plan"
 	"harborline.example/tidemark/internal/read/gateway/cache"
 	"harborline.example/tidemark/internal/read/gateway/gather"
+	"harborline.example/tidemark/internal/read/gateway/notes"
 	"harborline.example/tidemark/internal/read/gateway/timing"
 	"harborline.example/tidemark/internal/read/shared/leaf"
 	"harborline.example/tidemark/internal/read/shared/partial"
@@ -43,6 +44,7 @@ type run struct {
 	reads []gather.Read // with Cover set for want
 	tried int           // the steps of the last evaluation
 
+	lenient  bool  // the warning about conflicting counter resets takes too much memory to find
 	unjoined bool  // no join is sent to the shards
 	hope     *hope // for the next attempt, if the last took too much from the cache
 
@@ -69,7 +71,7 @@ type pass struct {
 	cache.Tail
 	value   parser.Value
 	notes   annotations.Annotations
-	raised  annotations.Annotations // those of notes that arose above the leaves
+	raised  notes.Ledger // what arose above the leaves
 	version uint64
 	answers []gather.Answer
 	keys    map[int]int // by leaf, the series of its join's info side, if the shards did that join
@@ -304,7 +306,8 @@ func (r *run) evaluateOn(ctx context.Context, g leaf.Grid, old *cache.Entry) (*p
 		}
 	}
 	r.reuseFixed(p)
-	if slices.ContainsFunc(p.answers, func(a gather.Answer) bool { return a.Result.MayCollide }) || !r.q.Holds(p.result) {
+	if slices.ContainsFunc(p.answers, func(a gather.Answer) bool { return a.Result.MayCollide }) || !r.q.Holds(p.result) ||
+		!r.lenient && r.q.MayLackResets(p.result) {
 		return nil, wrongSplit
 	}
 	r.describe(p)

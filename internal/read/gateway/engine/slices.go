@@ -18,7 +18,7 @@ import (
 )
 
 const (
-	// leastWidth is the narrowest slice, in steps. Some warnings are drawn only by a range of two.
+	// leastWidth is the narrowest slice, in steps.
 	leastWidth = 2
 	// After a failure, the next slice is so many times narrower. It is cheap, and tells how wide the rest may be.
 	narrowing = 16
@@ -244,8 +244,8 @@ func (p *pass) followedBy(next *pass) *pass {
 	}
 	p.Grid.N += next.Grid.N
 	p.version, p.ErrorBound, p.NearFloor = min(p.version, next.version), max(p.ErrorBound, next.ErrorBound), p.NearFloor || next.NearFloor
-	p.Changed, p.TimedFrom, p.Notes = min(p.Changed, next.Changed), min(p.TimedFrom, next.TimedFrom), appendNew(p.Notes, next.Notes)
-	p.raised.Merge(next.raised)
+	p.Changed, p.TimedFrom = min(p.Changed, next.Changed), min(p.TimedFrom, next.TimedFrom)
+	p.raised.Append(next.raised)
 	for i := range p.answers {
 		a, b, s := &p.answers[i], &next.answers[i], &p.Sources[i]
 		a.From, a.To, a.Oldest, a.Floor = max(a.From, b.From), min(a.To, b.To), min(a.Oldest, b.Oldest), max(a.Floor, b.Floor)
@@ -273,7 +273,8 @@ func earlier(a, b cluster.Position) cluster.Position {
 
 func (r *run) conclude(all *pass, results []promql.Matrix) *pass {
 	all.Matrix = concatenated(results)
-	all.value, all.notes = all.Matrix, r.notesOf(all)
+	all.value = all.Matrix
+	r.annotate(all)
 	return all
 }
 

@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"strings"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -136,20 +135,13 @@ func (s *suite) run(data *twinStorage, req engine.Request) *promql.Result {
 	return res
 }
 
-// whySkip returns why the suite's expectation cannot hold for our answer, or "". It removes from plain the one warning
-// that we are known not to give.
+// whySkip returns why the suite's expectation cannot hold for our answer, or "".
 func whySkip(query string, got *engine.Result, plain, featured *promql.Result) string {
 	if differs(query, &engine.Result{Value: plain.Value, Infos: oracle.Texts(plain.Warnings, query)}, plain.Err, featured) != nil {
 		return "it expects delayed name removal or start timestamps, which are off by default"
 	}
 	if got == nil || plain.Err != nil {
 		return ""
-	}
-	for text, note := range plain.Warnings {
-		if errors.Is(note, annotations.HistogramCounterResetCollisionWarning) && strings.HasPrefix(query, "histogram_count(") {
-			delete(plain.Warnings, text)
-			return "it expects a warning about reset hints that Prometheus derives only when it skips the buckets"
-		}
 	}
 	if knownResets(got.Value) != knownResets(plain.Value) {
 		return "it expects a histogram's reset hint, which depends on the TSDB's chunks and is in no HTTP answer"

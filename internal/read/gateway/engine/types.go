@@ -39,6 +39,8 @@ type Result struct {
 	Warnings, Infos []string
 	Trace           Trace
 
+	lenient bool // It may lack the warning about conflicting counter resets.
+
 	// For a delegated request: what was cached, if anything, and for which split.
 	entry *cache.Entry
 	mode  uint8

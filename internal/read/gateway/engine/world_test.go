@@ -23,7 +23,6 @@ import (
 	"harborline.example/tidemark/internal/plan"
 	"harborline.example/tidemark/internal/plan/demand"
 	"harborline.example/tidemark/internal/plan/summary"
-	"harborline.example/tidemark/internal/read/corpus"
 	"harborline.example/tidemark/internal/read/gateway/engine"
 	"harborline.example/tidemark/internal/read/node/serve"
 	"harborline.example/tidemark/internal/read/oracle"
@@ -293,7 +292,7 @@ func execute(ng *promql.Engine, data storage.Queryable, req engine.Request) *pro
 }
 
 func answerOf(value parser.Value, notes []string) oracle.Answer {
-	a := oracle.Answer{Notes: slices.Sorted(slices.Values(corpus.WithoutCounts(notes)))}
+	a := oracle.Answer{Notes: slices.Sorted(slices.Values(notes))}
 	switch v := value.(type) {
 	case promql.Matrix:
 		a.Matrix = v

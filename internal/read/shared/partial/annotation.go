@@ -1,6 +1,7 @@
 package partial
 
 import (
+	"errors"
 	"fmt"
 	"slices"
 	"strings"
@@ -17,6 +18,8 @@ type annotation struct {
 	pos     posrange.PositionRange
 	located bool
 	query   string
+	// ofGroup is set if a leaf's aggregation has raised it. Some texts can also come from a window function below that.
+	ofGroup bool
 }
 
 func (a *annotation) Error() string {
@@ -34,20 +37,27 @@ func (a *annotation) Unwrap() error {
 }
 
 func (a *annotation) SetQuery(query string) { a.query = query }
-func (a *annotation) Merge(error) error     { return a }
+
+func (a *annotation) Merge(other error) error {
+	if o, _ := errors.AsType[*annotation](other); o != nil && o.ofGroup && !a.located {
+		return o
+	}
+	return a
+}
 
 // Locate returns a copy of a Result's notes that point into the user's query, as Prometheus' do.
 // expr is the part of the parsed query that the leaf stands for.
 func Locate(notes annotations.Annotations, expr parser.Expr) annotations.Annotations {
 	var located annotations.Annotations
-	for text := range notes {
-		located.Add(&annotation{text: text, pos: culprit(text, expr).PositionRange(), located: true})
+	for text, note := range notes {
+		a, _ := errors.AsType[*annotation](note)
+		located.Add(&annotation{text: text, pos: culprit(text, a != nil && a.ofGroup, expr).PositionRange(), located: true})
 	}
 	return located
 }
 
 // culprit returns the node of expr that Prometheus blames for an annotation.
-func culprit(text string, expr parser.Expr) parser.Node {
+func culprit(text string, ofGroup bool, expr parser.Expr) parser.Node {
 	var found parser.Node
 	is := func(kind error) bool { return strings.HasPrefix(text, kind.Error()) }
 	parser.Inspect(expr, func(node parser.Node, _ []parser.Node) error {
@@ -58,20 +68,17 @@ func culprit(text string, expr parser.Expr) parser.Node {
 				found = n.Param
 			case is(annotations.HistogramIgnoredInAggregationInfo) && (n.Op == parser.TOPK || n.Op == parser.BOTTOMK):
 				found = n
-			case is(annotations.MismatchedCustomBucketsHistogramsInfo) && n.Op != parser.SUM && n.Op != parser.AVG: // the window's
-			case strings.HasSuffix(text, " aggregation"), is(annotations.MixedExponentialCustomHistogramsWarning):
+			case ofGroup:
 				found = n.Expr
 			}
 		case *parser.BinaryExpr:
-			if is(annotations.IncompatibleTypesInBinOpInfo) && strings.Contains(text, `"`+n.Op.String()+`"`) {
+			if is(annotations.IncompatibleTypesInBinOpInfo) && strings.Contains(text, `"`+n.Op.String()+`"`) &&
+				strings.HasSuffix(text, "histogram") == (n.LHS.Type() == parser.ValueTypeScalar) {
 				found = n
 			}
 		case *parser.Call:
-			// An aggregation over a window has no metric name to give, unless the window only picks a sample.
-			picks := n.Func.Name == "last_over_time" || n.Func.Name == "first_over_time"
-			named := is(annotations.MixedExponentialCustomHistogramsWarning) && !strings.HasSuffix(text, `""`) && !picks
 			ranks := is(annotations.InvalidQuantileWarning) && n.Func.Name == "quantile_over_time"
-			if slices.Contains(n.Func.ArgTypes, parser.ValueTypeMatrix) && (found == nil || named || ranks) {
+			if slices.Contains(n.Func.ArgTypes, parser.ValueTypeMatrix) && (found == nil || ranks) {
 				found = n.Args[0]
 			}
 		}

@@ -134,11 +134,13 @@ func (f *finisher) annotate(text string) {
 	}
 }
 
+func (f *finisher) annotateGroup(text string) { f.Notes.Add(&annotation{text: text, ofGroup: true}) }
+
 func (f *finisher) checkParam() error {
 	switch p := f.leaf.Param; f.leaf.Op {
 	case leaf.Quantile:
 		if _, invalid := invalidQuantile(p); invalid {
-			f.annotate(annotations.NewInvalidQuantileWarning(p, posrange.PositionRange{}).Error())
+			f.annotateGroup(annotations.NewInvalidQuantileWarning(p, posrange.PositionRange{}).Error())
 		}
 	case leaf.TopK, leaf.BottomK:
 		// Both texts are the engine's.
@@ -197,7 +199,7 @@ func (f *finisher) notes(ns notes) error {
 			return ErrSameLabelset
 		case noteIgnored:
 			if op := f.leaf.Op; op != leaf.TopK && op != leaf.BottomK || f.leaf.Param >= 1 {
-				f.annotate(annotations.NewHistogramIgnoredInAggregationInfo(op.String(), posrange.PositionRange{}).Error())
+				f.annotateGroup(annotations.NewHistogramIgnoredInAggregationInfo(op.String(), posrange.PositionRange{}).Error())
 			}
 		default:
 			f.annotate(n.text)
@@ -247,21 +249,23 @@ func (f *finisher) histograms(c *cells) (points []promql.HPoint, err error) {
 		if s.flags&malformed != 0 {
 			return nil, errors.New("cannot add a native histogram whose buckets are malformed")
 		}
-		if s.flags&reconciled != 0 {
-			f.annotate(annotations.NewMismatchedCustomBucketsHistogramsInfo(nowhere, annotations.HistogramAgg).Error())
+		// What the engine says of a group with several faults depends on the order of its series. This is for an order that
+		// begins with an exponential histogram and a float.
+		if s.flags&(reconciled|incompatible) == reconciled {
+			f.annotateGroup(annotations.NewMismatchedCustomBucketsHistogramsInfo(nowhere, annotations.HistogramAgg).Error())
 		}
 		if s.flags&incompatible != 0 {
-			f.annotate(annotations.NewMixedExponentialCustomHistogramsWarning(f.metricName(), nowhere).Error())
+			f.annotateGroup(annotations.NewMixedExponentialCustomHistogramsWarning(f.metricName(), nowhere).Error())
 		}
 		mixed := c.rowAt(step, rowWidth(f.leaf.Op)) != nil
 		if mixed {
-			f.annotate(annotations.NewMixedFloatsHistogramsAggWarning(nowhere).Error())
+			f.annotateGroup(annotations.NewMixedFloatsHistogramsAggWarning(nowhere).Error())
 		}
 		if mixed || s.flags&incompatible != 0 {
 			continue
 		}
 		if s.flags&sawReset != 0 && s.flags&sawNoReset != 0 {
-			f.annotate(annotations.NewHistogramCounterResetCollisionWarning(nowhere, annotations.HistogramAgg).Error())
+			f.annotateGroup(annotations.NewHistogramCounterResetCollisionWarning(nowhere, annotations.HistogramAgg).Error())
 		}
 		h, err := s.value(f.leaf.Op)
 		if err != nil {

@@ -26,11 +26,26 @@ func (s *splitter) overSubquery(name string, params []float64, i int, sub *parse
 	ok = ok && name != "rate" && name != "increase" && (name != "predict_linear" || within.offset == 0) &&
 		!ch.nested && ch.offset == 0 && ch.at == nil && within.at == nil &&
 		sub.Range <= maxNestedRange && sub.Range%time.Millisecond == 0 && within.span >= 1 && within.step >= 1 && within.span/within.step <= leaf.MaxNestedSteps
+	if ok && ch.Series != leaf.Placeholder && s.stepOf(in) > within.span {
+		// The engine also runs the subquery between its windows, where no value depends on it and yet it can raise a note.
+		all := ch.Leaf
+		all.Op = leaf.Group
+		ch.inGaps = &Part{Leaf: leaf.New(all), Expr: sub.Expr, scope: within}
+	}
 	every := model.Duration(time.Duration(within.step) * time.Millisecond)
 	ch.Series = callText(name, params, i, ch.operand()+"["+model.Duration(sub.Range).String()+":"+every.String()+"]")
 	ch.Reach, ch.offset, ch.DropName = ch.Reach+within.span, within.offset, ch.DropName || !keepsName(name)
 	ch.nested, ch.assumed, ch.pointwise, ch.infix = true, true, false, false
 	return ch, ok
+}
+
+// stepOf returns the distance between the times of a scope, or 0 if it has only one.
+func (s *splitter) stepOf(in *scope) int64 {
+	if in != nil {
+		return in.step
+	}
+	s.q.ByStep = true
+	return s.q.times.Step
 }
 
 // ofNativeHistograms returns the chain of histogram_quantile or histogram_fraction, unless the metric is named like a

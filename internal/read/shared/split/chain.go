@@ -29,6 +29,10 @@ type chain struct {
 	// countsOnly is set for a rate for which the engine reads no buckets. It then misses a fall of a gauge histogram that
 	// only buckets show, and the shards do not.
 	countsOnly bool
+	// marked is set if the engine may warn of counter resets in it. Nothing that could hide a histogram may go into the same leaf.
+	marked bool
+	// inGaps, if set, runs the subquery between its windows too.
+	inGaps *Part
 }
 
 // mayCollide reports whether series of different metrics can have lost their names. The engine refuses such series if
@@ -81,6 +85,11 @@ func (s *splitter) selector(vs *parser.VectorSelector, in *scope) (chain, bool) 
 		offset:   vs.OriginalOffset.Milliseconds(),
 		at:       vs.Timestamp,
 		cautious: s.mode == Cautious,
+		marked:   s.marked[vs],
+	}
+	if ch.marked && s.mode == Cautious {
+		s.q.ForResets = true
+		return ch, false
 	}
 	pinsOneTime := in != nil && in.once && !in.shifted()
 	return ch, !vs.Anchored && !vs.Smoothed && (vs.Timestamp == nil || pinsOneTime)
@@ -139,7 +148,7 @@ func (s *splitter) call(n *parser.Call, in *scope) (chain, bool) {
 	}
 	ch, ok := s.under(n.Args[0], in)
 	ch.Series, ch.infix, ch.DropName = callText(n.Func.Name, params, 0, ch.Series), false, true
-	return ch, ok
+	return ch, ok && !ch.marked
 }
 
 // window returns the chain of a function over a range selector.

@@ -23,6 +23,7 @@ type assumption struct {
 	part    int // indexes Parts
 	allOnes bool
 	lacks   []string
+	silent  bool // it does not even doubt a name
 }
 
 // pushDown has the shards do most of agg, whose operand is no leaf. It reports whether it could, and has then rewritten
@@ -152,7 +153,7 @@ func (q *Query) Holds(result func(part int) Outcome) bool {
 		}
 	}
 	for _, a := range q.assumptions {
-		if o := result(a.part); !a.allOnes && !onlyDoubtsName(o.Annotations()) || !o.Floats(a.lacks, a.allOnes) {
+		if o := result(a.part); !a.allOnes && !onlyDoubtsName(o.Annotations()) || a.silent && len(o.Annotations()) > 0 || !o.Floats(a.lacks, a.allOnes) {
 			return false
 		}
 	}

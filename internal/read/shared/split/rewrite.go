@@ -20,6 +20,10 @@ type splitter struct {
 	mode     Mode
 	known    map[string]int // leaf and timing to index in Parts
 	joins    []Join
+
+	replaced   map[parser.Expr]parser.Expr // by stand-in
+	bucketless map[parser.Node]bool
+	marked     map[*parser.VectorSelector]bool
 }
 
 // rewrite replaces the leaves in e, which it may modify, with stand-ins. rough says that a relative error in e's values
@@ -123,7 +127,7 @@ func (s *splitter) aggregate(n *parser.AggregateExpr, in *scope) (chain, bool) {
 		return chain{}, false
 	}
 	ch, ok := s.perSeries(n.Expr, in)
-	if !ok || ch.mayCollide() {
+	if !ok || ch.mayCollide() || ch.marked && (op == leaf.Count || op == leaf.Group) {
 		return chain{}, false
 	}
 	ch.Op, ch.Param, ch.Grouping, ch.Without = op, param, n.Grouping, n.Without
@@ -186,7 +190,14 @@ func (s *splitter) distinct(n *parser.AggregateExpr, in *scope) (chain, bool) {
 func (s *splitter) standIn(e parser.Expr, ch chain, in *scope) *parser.VectorSelector {
 	i := s.addPart(&Part{Leaf: leaf.New(ch.Leaf), Expr: e, scope: in, offset: ch.offset, at: ch.at})
 	vs := &parser.VectorSelector{Name: "leaf" + strconv.Itoa(i), PosRange: e.PositionRange()}
-	s.q.standIns[vs] = i
+	s.q.standIns[vs], s.replaced[vs] = i, e
+	if ch.marked {
+		s.q.marked = append(s.q.marked, i)
+	}
+	if ch.inGaps != nil {
+		s.q.subqueries = append(s.q.subqueries, ch.inGaps.scope)
+		s.q.assumptions = append(s.q.assumptions, assumption{part: s.addPart(ch.inGaps), silent: true})
+	}
 	if ch.assumed {
 		s.q.assumptions = append(s.q.assumptions, assumption{part: i})
 	}
@@ -208,7 +219,7 @@ func (s *splitter) addPart(part *Part) int {
 		s.known[key] = i
 		s.q.Parts = append(s.q.Parts, nil)
 	}
-	s.q.Parts[i] = part // Of equal annotations the engine keeps the last, so the last position is the one to keep.
+	s.q.Parts[i] = part
 	return i
 }
 

@@ -45,6 +45,9 @@ func (s *splitter) addSamples(vs *parser.VectorSelector, window int64, in *scope
 	if window == 0 || vs.Anchored || vs.Smoothed {
 		m.before += s.lookback
 	}
+	if s.marked[vs] {
+		m.before += HintReach
+	}
 	if vs.Smoothed {
 		m.after = s.lookback
 	}

@@ -40,6 +40,8 @@ type Query struct {
 	// Above is the expression, preprocessed as the engine does it, with a stand-in selector for each leaf. It is
 	// read-only: evaluate what Bind returns.
 	Above parser.Expr
+	// Sites are the nodes of Above, in the order in which the engine finishes them.
+	Sites []Site
 	// NeedsSamples is set if Above has selectors that are no stand-ins. Each has a Part of leaf.Samples, or is in Raw.
 	NeedsSamples bool
 	// Raw holds the expressions whose selectors are in no leaf.
@@ -58,12 +60,17 @@ type Query struct {
 	Contextual bool
 	// FromStart is set if the answer depends on where the range starts, in a way that the split does not fix.
 	FromStart bool
+	// ByStep is set if the split holds only for the Step that it was made for.
+	ByStep bool
+	// ForResets is set if a selector is left to the engine only for its warning about conflicting counter resets.
+	ForResets bool
 
 	times       Times
 	standIns    map[*parser.VectorSelector]int
 	subqueries  []*scope
 	assumptions []assumption
 	counted     []int // the Parts that are right unless they meet a gauge histogram
+	marked      []int // those that may lack a warning if they meet any native histogram
 }
 
 // RawSelector is a selector that needs raw samples on the gateway.
@@ -79,7 +86,7 @@ const (
 	// histogram_count or the like is of a gauge histogram.
 	Plain
 	// Cautious ends a leaf where it drops those labels, so that series which collide without them are found. It
-	// leaves such a rate to the gateway.
+	// leaves such a rate to the gateway, and a sum of counter histograms there too.
 	Cautious
 )
 
@@ -104,12 +111,14 @@ func (m Mode) Split(p parser.Parser, text string, t Times) (*Query, error) {
 	q.HasSubquery, q.FromStart = subqueryUse(expr)
 	q.FromStart, q.Ordered = q.FromStart || freezesParameter(expr), usesOrder(expr)
 	s := splitter{q: q, lookback: t.Lookback, mode: m, known: map[string]int{}}
+	s.replaced, s.bucketless, s.marked = map[parser.Expr]parser.Expr{}, map[parser.Node]bool{}, map[*parser.VectorSelector]bool{}
+	s.findBucketless(expr)
 	q.Above = s.rewrite(expr, nil, t.Step > 0) // Rules and alerts send instants, and store or act on what they get.
-	q.Joins = q.shardJoins(s.joins)
+	q.Joins, q.Sites = q.shardJoins(s.joins), s.sites()
 	q.findUses()
 	if q.NeedsSamples {
 		q.Parameters = parameters(p, text)
-		q.FromStart = q.FromStart || q.Pinned // The engine turns an @ over raw samples into an offset from there.
+		q.FromStart = q.FromStart || q.ForResets || q.Pinned // The engine turns an @ over raw samples into an offset from there.
 	}
 	if len(q.Parts) > MaxLeaves {
 		return nil, fault.Limit("the query has %d different selectors; the limit is %d", len(q.Parts), MaxLeaves)
