@@ -4,10 +4,8 @@ import (
 	"net"
 	"net/http"
 
-	"harborline.example/tidemark/internal/fault"
+	"harborline.example/tidemark/internal/sched"
 )
-
-var errConnections = fault.Refused("this gateway is overloaded with connections, and writes go first")
 
 // isRule reports whether Grafana says that an alert rule asks.
 func isRule(h http.Header) bool { return h.Get("FromAlert") == "true" }
@@ -22,16 +20,22 @@ func (s *Server) countConnection(_ net.Conn, state http.ConnState) {
 	}
 }
 
-// leavingFiles keeps reads from taking the last file descriptors, without which no sender could connect. From half of them a
-// read's connection closes after it, and from three quarters it is refused, or from seven eighths if it is a rule.
-func (s *Server) leavingFiles(read func(http.ResponseWriter, *http.Request) int) func(http.ResponseWriter, *http.Request) int {
+// Nothing else may take the last file descriptors, without which no sender could connect. From half of them every connection
+// but a write's closes after its request. From three quarters a read is refused, or from seven eighths if it is a rule or
+// has lost its summary.
+
+// usesOver reports whether connections take more than so many eighths of the file descriptors.
+func (s *Server) usesOver(eighths int64) bool {
+	return s.cfg.OpenFiles > 0 && s.connections.Load() > s.cfg.OpenFiles*eighths/8
+}
+
+func (s *Server) crowded() bool { return s.usesOver(6) }
+
+// leavingFiles refuses a read for the sake of writes. Only the engine knows whether a query has lost its summary.
+func (s *Server) leavingFiles(isQuery bool, read func(http.ResponseWriter, *http.Request) int) func(http.ResponseWriter, *http.Request) int {
 	return func(w http.ResponseWriter, r *http.Request) int {
-		open, limit := s.connections.Load(), s.cfg.OpenFiles
-		if limit == 0 || open <= limit/2 {
-			return read(w, r)
-		}
-		if w.Header().Set("Connection", "close"); open > limit/8*7 || open > limit/4*3 && !isRule(r.Header) {
-			return sendFailure(w, classify(errConnections))
+		if s.usesOver(7) || s.crowded() && !isQuery && !isRule(r.Header) {
+			return sendFailure(w, classify(sched.ErrCrowded))
 		}
 		return read(w, r)
 	}

@@ -11,7 +11,7 @@ import (
 )
 
 func TestReadsLeaveFileDescriptorsToWrites(t *testing.T) {
-	s, _ := newServer(Config{OpenFiles: 100, Writer: routetest.New(1).Writer(t, route.Config{})})
+	s, e := newServer(Config{OpenFiles: 100, Writer: routetest.New(1).Writer(t, route.Config{})})
 	change := func(n int, state http.ConnState) (code int, connection string) {
 		for range n {
 			s.HTTPServer().ConnState(nil, state)
@@ -19,7 +19,11 @@ func TestReadsLeaveFileDescriptorsToWrites(t *testing.T) {
 		write := do(s, http.MethodPost, "/api/v1/write", "")
 		require.Equal(t, http.StatusBadRequest, write.Code, "the empty write is read")
 		require.Empty(t, write.Header().Get("Connection"))
-		read := do(s, http.MethodGet, "/api/v1/query?query=1", "")
+		read := do(s, http.MethodGet, "/api/v1/labels", "")
+		for _, other := range []string{"/api/v1/query?query=1", "/-/ready", "/nowhere"} {
+			require.Equal(t, read.Header().Get("Connection"), do(s, http.MethodGet, other, "").Header().Get("Connection"), other)
+		}
+		require.Equal(t, read.Code == http.StatusServiceUnavailable, e.request.Crowded, "the engine refuses a query")
 		return read.Code, read.Header().Get("Connection")
 	}
 	for _, step := range []struct {

@@ -12,13 +12,14 @@ import (
 
 	"harborline.example/tidemark/internal/fault"
 	"harborline.example/tidemark/internal/inspect/running"
+	"harborline.example/tidemark/internal/sched"
 )
 
 // Limits on a read.
 const (
 	maxFormBytes  = 1 << 20
 	maxQueryBytes = 256 << 10
-	maxTimeout    = 2 * time.Minute
+	maxTimeout    = sched.MaxTimeout
 
 	// maxTime leaves room to add and subtract times and durations.
 	maxTime = math.MaxInt64 / 4

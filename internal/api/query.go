@@ -83,7 +83,7 @@ func (s *Server) query(ctx context.Context, w http.ResponseWriter, p *params, re
 		return p.err
 	}
 	start := time.Now()
-	req.TakesView = limit == 0
+	req.TakesView, req.Crowded = limit == 0, s.crowded()
 	res, err := s.cfg.Engine.Query(ctx, req)
 	watch := timing.Of(ctx)
 	watch.Lap(timing.Evaluate)

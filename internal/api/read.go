@@ -42,7 +42,7 @@ func (s *Server) mountReads() {
 			"revision": s.cfg.Revision, "branch": "", "buildUser": "", "buildDate": "", "goVersion": runtime.Version(),
 		}),
 	} {
-		handler := s.measured(name, s.leavingFiles(func(w http.ResponseWriter, r *http.Request) int { return s.serveRead(h, w, r) }))
+		handler := s.measured(name, s.leavingFiles(name == "query" || name == "query_range", func(w http.ResponseWriter, r *http.Request) int { return s.serveRead(h, w, r) }))
 		s.Mount("GET /api/v1/"+name, Read, handler)
 		s.Mount("POST /api/v1/"+name, Read, handler)
 	}

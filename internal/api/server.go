@@ -125,7 +125,12 @@ func New(cfg Config) *Server {
 }
 
 // ServeHTTP implements http.Handler.
-func (s *Server) ServeHTTP(w http.ResponseWriter, r *http.Request) { s.mux.ServeHTTP(w, r) }
+func (s *Server) ServeHTTP(w http.ResponseWriter, r *http.Request) {
+	if s.usesOver(4) {
+		w.Header().Set("Connection", "close")
+	}
+	s.mux.ServeHTTP(w, r)
+}
 
 // HTTPServer returns a server for s whose timeouts shed stalled clients.
 func (s *Server) HTTPServer() *http.Server {
@@ -146,9 +151,13 @@ func (s *Server) HTTPServer() *http.Server {
 func (s *Server) Mount(pattern string, scope Scope, h http.Handler) {
 	s.mux.HandleFunc(pattern, func(w http.ResponseWriter, r *http.Request) {
 		w.Header().Set("X-Content-Type-Options", "nosniff")
-		if s.guard.admit(w, r, scope) {
-			h.ServeHTTP(w, r)
+		if !s.guard.admit(w, r, scope) {
+			return
 		}
+		if scope == Write {
+			w.Header().Del("Connection")
+		}
+		h.ServeHTTP(w, r)
 	})
 }
 

@@ -20,6 +20,8 @@ const (
 	Calm = time.Second / 4
 	// settle is also how long after its first sight a query can become established. It is Grafana's shortest refresh.
 	settle = 5 * time.Second
+	// MaxTimeout is the longest that a read may take.
+	MaxTimeout = 2 * time.Minute
 
 	// No dashboard has manyPanels, and no site's own traffic brings a gateway manyTexts new texts at once. Beyond that, a
 	// dashboard or a shape with manyPanels new texts is a storm, and those texts stay the storm's for stormMemory.
@@ -49,6 +51,8 @@ type Query struct {
 	Instant   bool
 	Light     bool // it counts as cheap unless its shape is known to be costly
 	Displaced bool // a plan change or a restart has taken its summary, so it is never refused
+	Bereft    bool // that was a while ago and it has none yet, so it is refused only if it could not be answered anyway
+	Crowded   bool // the gateway is short of file descriptors
 	AllCalm   bool // no node has a backlog
 	// Delay returns the most that so much work of a class would be held up on any node that the query needs.
 	Delay func(class Class, work time.Duration) time.Duration
@@ -126,7 +130,7 @@ type Ticket struct {
 
 // Admit returns when a query may begin, or refuses it at once. The Ticket has the query's class either way.
 func (a *Admission) Admit(ctx context.Context, q Query) (Ticket, error) {
-	t := Ticket{a: a, displaced: q.Displaced, text: q.History, shape: &a.costs[q.Shape%uint64(len(a.costs))]}
+	t := Ticket{a: a, displaced: q.Displaced || q.Bereft, text: q.History, shape: &a.costs[q.Shape%uint64(len(a.costs))]}
 	now, known := a.now(), append(make([]*History, 0, 2), q.History)
 	if q.Dashboard != "" {
 		known = append(known, a.dashboard(q.Dashboard))
@@ -149,6 +153,9 @@ func (a *Admission) Admit(ctx context.Context, q Query) (Ticket, error) {
 	}
 	return t, err
 }
+
+// ErrCrowded refuses a read whose connection the writes need.
+var ErrCrowded = fault.Refused("this gateway is overloaded with connections, and writes go first")
 
 // ErrOverdue is why a flood's query is given up.
 var ErrOverdue = fault.Refused("the cluster is too overloaded to finish this query, and rules and established dashboards go first")
@@ -219,6 +226,10 @@ func (a *Admission) establish(q Query, known []*History, now time.Duration) {
 
 func (a *Admission) judge(q Query, class Class, cost, here, there, now time.Duration) error {
 	until, delay := &a.floodUntil[class], max(here, there)
+	spared := q.Displaced || q.Bereft && delay < MaxTimeout && a.open[class].Load() < a.maxOpen
+	if q.Crowded && !spared && !q.Rule {
+		return ErrCrowded
+	}
 	open := a.open[Fresh].Load()
 	full := class == Fresh && (open >= a.maxOpen || open >= max(a.maxOpen/stormShare, manyPanels) && a.OfStorm(q.History))
 	if delay > hopeless || full {
@@ -233,7 +244,7 @@ func (a *Admission) judge(q Query, class Class, cost, here, there, now time.Dura
 	if class != Fresh && here <= limit { // Their floods are a few nodes' trouble, and a late answer is better than none.
 		limit *= traits[class].weight / traits[Fresh].weight
 	}
-	if !flood || q.Displaced || delay <= limit && !full {
+	if !flood || spared || delay <= limit && !full {
 		return nil
 	}
 	until.Store(int64(now + settle))

@@ -15,19 +15,24 @@ import (
 const (
 	// displacedFor is how long after a summary last answered a leaf its query is never refused for the lack of one.
 	displacedFor = 2 * time.Minute
+	// A query that pauses for unusedFor would have lost its summary under any plan.
+	unusedFor = 10 * time.Minute
 	// A waiting query holds its connection, its stack and its frames. openBytes is what one is allowed of Config.Memory.
 	openBytes = 256 << 10
 )
 
 // admit asks once whether the whole query may run. Unless it fails, the caller must end the ticket.
 func (r *run) admit(ctx context.Context) (sched.Ticket, error) {
-	displaced := false
-	for i := range r.reads {
-		displaced = displaced || r.displaced(i)
+	var displaced, bereft bool
+	for i := 0; i < len(r.reads) && !r.req.Exact; i++ {
+		displaced, bereft = r.displaced(i) || displaced, r.bereft(i) || bereft
+	}
+	if !r.req.Exact {
+		r.q.lastAsked.Store(r.now.UnixMilli())
 	}
 	return r.e.admit(ctx, sched.Query{
 		History: r.q.history, Shape: r.q.shape*31 + uint64(bits.Len64(uint64(r.req.End-r.req.Start))), Dashboard: r.dashboard,
-		Rule: r.req.Rule, Instant: r.req.Step == 0, Displaced: displaced,
+		Rule: r.req.Rule, Instant: r.req.Step == 0, Displaced: displaced, Bereft: bereft, Crowded: r.req.Crowded,
 		Delay: func(class sched.Class, work time.Duration) time.Duration {
 			bytes := cmp.Or(r.q.fetched.Load(), work.Nanoseconds()) // At a guess, a node makes a byte in a nanosecond.
 			delay := max(r.e.gatherer.Delay(r.shards, class, work), r.e.gatherer.LinkDelay(class, bytes))
@@ -77,4 +82,16 @@ func (r *run) displaced(i int) bool {
 		return r.hadSummary(i)
 	}
 	return r.q.lastHit[i].Load() != 0 && uint64(candidates[0].ID) != r.q.lastSource[i].Load()
+}
+
+// bereft reports whether leaf i once had a summary, has none in the plan, and has kept being asked for meanwhile.
+func (r *run) bereft(i int) bool {
+	if len(r.reads[i].Candidates) > 0 || r.q.lastHit[i].Load() == 0 {
+		return false
+	}
+	if r.now.UnixMilli()-r.q.lastAsked.Load() >= unusedFor.Milliseconds() {
+		r.q.lastHit[i].Store(0)
+		return false
+	}
+	return true
 }

@@ -48,3 +48,26 @@ func TestADisplacedQueryIsSparedUntilItsNextSummaryIsWarm(t *testing.T) {
 		})
 	}))
 }
+
+func TestAQueryWhoseSummaryIsGoneIsSparedWhileItKeepsComing(t *testing.T) {
+	require.NoError(t, askAfterALongSwap(t, func(w *world) { w.plan.Store(plan.Empty()) }))
+
+	w, _ := hotWorld(t)
+	var backlog [sched.Queries]atomic.Bool
+	e := pressed(w, &backlog)
+	panel := lastHour(`sum by (code) (g{pod="p.1"})`, noon)
+	askAfter := func(pause int64) error {
+		w.now.Add(pause)
+		_, err := e.Query(t.Context(), panel)
+		return err
+	}
+	require.NoError(t, askAfter(0))
+	panel.Crowded = true
+	require.ErrorIs(t, askAfter(0), sched.ErrCrowded)
+	w.plan.Store(plan.Empty())
+	for range 12 {
+		require.NoError(t, askAfter(5*minute))
+	}
+	require.ErrorIs(t, askAfter(11*minute), sched.ErrCrowded, "a summary would have gone unused")
+	require.ErrorIs(t, askAfter(second), sched.ErrCrowded)
+}

@@ -13,15 +13,10 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"harborline.example/tidemark/internal/knownbug"
-	"harborline.example/tidemark/internal/plan"
 	"harborline.example/tidemark/internal/read/gateway/engine"
 	"harborline.example/tidemark/internal/rpc"
 	"harborline.example/tidemark/internal/sched"
 )
-
-func TestKnownAQueryWhoseSummaryIsGoneIsRefusedInTheEnd(t *testing.T) {
-	knownbug.Open(t, "k25-displaced-query-refused", askAfterALongSwap(t, func(w *world) { w.plan.Store(plan.Empty()) }))
-}
 
 func TestKnownAFloodThatPausesBecomesEstablished(t *testing.T) {
 	w, _ := hotWorld(t)

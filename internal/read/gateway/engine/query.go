@@ -28,6 +28,7 @@ type query struct {
 	// lastHit is when a summary last answered each leaf, in milliseconds.
 	lastHit    []atomic.Int64
 	lastSource []atomic.Uint64 // the summary of each leaf's last answer, or 0
+	lastAsked  atomic.Int64    // in milliseconds, and not with Exact
 	history    *sched.History
 	fetched    atomic.Int64   // one more than the bytes of its last run's large replies, or 0
 	sizes      []atomic.Int64 // the series that each leaf last read; only for a query with joins

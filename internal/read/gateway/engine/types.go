@@ -24,6 +24,8 @@ type Request struct {
 	Dashboard        string // Who asked, for the planner's reports. May be empty.
 	TakesView        bool   // The result may be a cache.View in the place of a promql.Matrix.
 	Rule             bool   // It is an alert or a recording rule.
+	// Crowded says that the gateway is short of file descriptors. Only a rule, or a query that has lost its summary, is admitted then.
+	Crowded bool
 	// Streamed says that the answer goes to the context's outlet.Client, and counts as memory in use until that ends.
 	Streamed bool
 

@@ -12,6 +12,9 @@ import (
 // stalledAfter is how long one part of an answer may take a client, while other answers wait for its room.
 const stalledAfter = 2 * time.Second
 
+// slowAfter is how long all its parts may take, once another answer has waited as long.
+const slowAfter = 10 * time.Second
+
 // A Client is the receiver of one answer.
 type Client struct {
 	sending context.Context // ends when the answer is no longer held, which may be after the query's timeout
@@ -20,6 +23,7 @@ type Client struct {
 	mu      sync.Mutex
 	cutOff  func() // nil once it has ended
 	blocked time.Time
+	took    time.Duration // over the earlier parts
 }
 
 type key struct{}
@@ -66,13 +70,19 @@ func (c *Client) Write(write func()) {
 func (c *Client) setBlocked(since time.Time) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
+	if since.IsZero() {
+		c.took += time.Since(c.blocked)
+	}
 	c.blocked = since
 }
 
-func (c *Client) cutIfStalled() {
+func (c *Client) cutIfStalled(waited time.Duration) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	if c.cutOff != nil && !c.blocked.IsZero() && time.Since(c.blocked) >= stalledAfter {
+	if c.cutOff == nil || c.blocked.IsZero() {
+		return
+	}
+	if part := time.Since(c.blocked); part >= stalledAfter || min(waited, c.took+part) >= slowAfter {
 		c.cutOff()
 	}
 }
@@ -115,7 +125,7 @@ func (p *Pool) TryHold(c *Client, answer any, bytes int64) bool {
 	return true
 }
 
-// Hold is TryHold, but waits for room. Meanwhile it cuts off the clients that have stopped reading.
+// Hold is TryHold, but waits for room. Meanwhile it cuts off the clients that have stopped reading, and in the end the slow ones.
 func (p *Pool) Hold(ctx context.Context, c *Client, answer any, bytes int64) error {
 	bytes = min(bytes, p.size)
 	waiting, stop := context.WithCancel(ctx)
@@ -152,6 +162,7 @@ func (p *Pool) joinLocked(c *Client, answer any) {
 }
 
 func (p *Pool) cutStalled(ctx context.Context) {
+	began := time.Now()
 	tick := time.NewTicker(stalledAfter / 8)
 	defer tick.Stop()
 	for {
@@ -163,7 +174,7 @@ func (p *Pool) cutStalled(ctx context.Context) {
 		p.mu.Lock()
 		for _, h := range p.held {
 			for c := range h.clients {
-				c.cutIfStalled()
+				c.cutIfStalled(time.Since(began))
 			}
 		}
 		p.mu.Unlock()
