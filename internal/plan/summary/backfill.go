@@ -49,7 +49,7 @@ func (k *Keeper) runsWith(first *run, sc *scratch) []*run {
 	s, members := p.summary, int64(0)
 	alike := slices.DeleteFunc(p.feed.snapshot(nil), func(q *part) bool {
 		o := q.summary
-		return !q.cold.Load() || !s.shares || o.expression != s.expression || o.window.Step != s.window.Step || o.window.Phase != s.window.Phase
+		return !q.cold.Load() || !s.shares || o.leaf.Slow() || o.expression != s.expression || o.window.Step != s.window.Step || o.window.Phase != s.window.Phase
 	})
 	for _, q := range alike {
 		members += int64(q.size.Load())

@@ -61,22 +61,23 @@ const tick = time.Second
 
 // Keeper keeps one node's summaries. It is safe for concurrent use.
 type Keeper struct {
-	cfg       Config
-	state     atomic.Pointer[state]
-	bytes     atomic.Int64
-	spare     atomic.Int64
-	batch     int
-	worthPast uint16
-	helpers   helpers
-	warmer    warmer
-	runs      *semaphore.Weighted // bytes of the runs of backfill that are under way
-	savings   savings
-	shelf     *shelf
-	opened    int64
-	guard     *contain.Guard
-	metrics   *metrics
-	stop      context.CancelFunc
-	running   sync.WaitGroup
+	cfg        Config
+	state      atomic.Pointer[state]
+	bytes      atomic.Int64
+	spare      atomic.Int64
+	batch      int
+	worthPast  uint16
+	helpers    helpers
+	warmer     warmer
+	slowWarmer warmer
+	runs       *semaphore.Weighted // bytes of the runs of backfill that are under way
+	savings    savings
+	shelf      *shelf
+	opened     int64
+	guard      *contain.Guard
+	metrics    *metrics
+	stop       context.CancelFunc
+	running    sync.WaitGroup
 
 	// tickMu is held for a whole tick, so that one goroutine at a time reviews or compacts any part.
 	tickMu    sync.Mutex
@@ -119,7 +120,7 @@ func newKeeper(cfg Config) *Keeper {
 	k.guard = contain.NewGuard()
 	k.helpers.cores, k.helpers.each = cfg.Cores, membersPerHelper
 	k.runs = semaphore.NewWeighted(4 * runBytesOf(cfg.Budget))
-	k.warmer.wake = make(chan struct{}, 1)
+	k.warmer.wake, k.slowWarmer.wake = make(chan struct{}, 1), make(chan struct{}, 1)
 	k.state.Store(newState(cfg.Now().UnixMilli()))
 	k.opened = cfg.Now().UnixMilli()
 	if err := k.savings.open(cfg.File, cfg.Build); err != nil {
@@ -182,5 +183,6 @@ func (k *Keeper) tick(ctx context.Context) {
 		k.savings.close()
 	}
 	k.warmer.signal()
+	k.slowWarmer.signal()
 	k.metrics.upkeep.Observe(time.Since(began).Seconds())
 }

@@ -26,7 +26,7 @@ func newMetrics(reg prometheus.Registerer, k *Keeper) *metrics {
 		gauge("tidemark_node_summary_file_bytes", "Old steps of summaries that are on disk and not in memory.", k.shelf.used.Load)
 	}
 	gauge("tidemark_node_summary_budget_bytes", "Memory that summaries may hold.", k.Budget)
-	gauge("tidemark_node_summary_jobs", "Warm-up and repair jobs that are waiting.", func() int64 { return int64(k.warmer.len()) })
+	gauge("tidemark_node_summary_jobs", "Warm-up and repair jobs that are waiting.", func() int64 { return int64(k.warmer.len() + k.slowWarmer.len()) })
 	return &metrics{
 		upkeep: f.NewHistogram(prometheus.HistogramOpts{
 			Name: "tidemark_node_summary_tick_seconds", Help: "Length of one tick of summary upkeep.",

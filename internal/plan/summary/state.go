@@ -218,6 +218,7 @@ func (k *Keeper) publish(old, st *state) {
 		}
 	}
 	k.warmer.forgetGone()
+	k.slowWarmer.forgetGone()
 	for metric, was := range old.families {
 		if fam := st.families[metric]; fam != was {
 			for _, f := range was.feeds {

@@ -157,11 +157,12 @@ func chargeByMembers(parts []*part, worked time.Duration) {
 
 func (k *Keeper) upkeep(p *part, sc *scratch, keep bool) {
 	if p.failed() {
-		if p = p.feed.replace(p); p == nil {
-			return
+		if p = p.feed.replace(p); p != nil {
+			k.startPart(p, sc)
 		}
-		k.check(p, p.start(sc))
-	} else if err := p.lookFurther(sc); err != nil {
+		return
+	}
+	if err := p.lookFurther(sc); err != nil {
 		k.check(p, err)
 	} else {
 		k.check(p, p.seal(sc, keep))

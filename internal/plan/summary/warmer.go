@@ -40,6 +40,7 @@ type job struct {
 	seq     uint64
 	feed    *feed
 	part    *part
+	start   bool // the part has yet to be started
 }
 
 type jobs []job
@@ -138,14 +139,15 @@ func (w *warmer) signal() {
 	}
 }
 
-// startWarmers lets warm-up use every core that the scheduler gives it.
+// startWarmers lets warm-up use every core that the scheduler gives it. Summaries with a slow matcher have one worker of their
+// own, since a job of theirs can take minutes.
 func (k *Keeper) startWarmers(ctx context.Context) {
-	for range k.cfg.Cores.Count() {
+	for _, from := range append(slices.Repeat([]*warmer{&k.warmer}, k.cfg.Cores.Count()), &k.slowWarmer) {
 		k.running.Go(func() {
 			for ctx.Err() == nil {
-				if !k.warmOnce(ctx) {
+				if !k.warmFrom(ctx, from) {
 					select {
-					case <-k.warmer.wake:
+					case <-from.wake:
 					case <-ctx.Done():
 					}
 				}
@@ -154,14 +156,14 @@ func (k *Keeper) startWarmers(ctx context.Context) {
 	}
 }
 
-// warmOnce does the most urgent job, and reports whether there was one.
+// warmFrom does the most urgent job of a queue, and reports whether there was one.
 // Over budget it does none, until the next tick has made room.
-func (k *Keeper) warmOnce(ctx context.Context) bool {
+func (k *Keeper) warmFrom(ctx context.Context, queue *warmer) bool {
 	if k.overBudget() {
 		return false
 	}
-	k.warmer.rank(k.state.Load().clock.Load())
-	j, ok := k.warmer.pop()
+	queue.rank(k.state.Load().clock.Load())
+	j, ok := queue.pop()
 	if !ok {
 		return false
 	}
@@ -171,12 +173,14 @@ func (k *Keeper) warmOnce(ctx context.Context) bool {
 	k.workOn(j.feed, pacedScratch(ctx, j.feed, w), func(sc *scratch) {
 		if j.part == nil {
 			k.startSummaries(j.feed, sc)
+		} else if sc.of = j.part.summary; j.start {
+			k.check(j.part, j.part.start(sc))
+			k.queuePart(j.part)
 		} else {
-			sc.of = j.part.summary
 			k.warmPart(j.part, sc)
 		}
 	})
-	k.warmer.done(j, w.Worked())
+	queue.done(j, w.Worked())
 	k.metrics.warmup.Add(w.Worked().Seconds())
 	return true
 }
@@ -194,13 +198,22 @@ func (k *Keeper) startSummaries(f *feed, sc *scratch) {
 			break
 		}
 		sc.of = p.summary
-		k.check(p, p.start(sc))
-		k.queuePart(p)
+		k.startPart(p, sc)
 		sc.of = nil
 		sc.pause()
 	}
 	f.queued.Store(false)
 	k.queueFeed(f)
+}
+
+// startPart starts a part, or leaves that to the worker for slow matchers.
+func (k *Keeper) startPart(p *part, sc *scratch) {
+	if p.summary.leaf.Slow() {
+		k.slowWarmer.push(job{urgency: backfillRecent, seq: p.seq, feed: p.feed, part: p, start: true})
+		return
+	}
+	k.check(p, p.start(sc))
+	k.queuePart(p)
 }
 
 // queuePart queues a part's repair or backfill, if it needs either.
@@ -210,7 +223,11 @@ func (k *Keeper) queuePart(p *part) {
 	}
 	p.soiled.Store(false)
 	if j, _, ok := k.nextJob(p); ok && p.queued.CompareAndSwap(false, true) {
-		k.warmer.push(j)
+		if p.summary.leaf.Slow() {
+			k.slowWarmer.push(j)
+		} else {
+			k.warmer.push(j)
+		}
 	}
 }
 

@@ -14,6 +14,10 @@ const lookAhead = 3_600_000
 
 // start selects the part's members and makes it live: it covers every step after the present edge.
 func (p *part) start(sc *scratch) error {
+	var gone bool
+	if p.mu.HoldShared(func() { gone = p.stage == released }); gone { // It may have waited for its turn.
+		return nil
+	}
 	s, sh := p.summary, p.store()
 	start, edge, horizon := s.start(), s.edge(), int64(forever)
 	if s.window.Until != 0 {

@@ -107,6 +107,11 @@ func (w *world) remove(id plan.ID) {
 	}
 }
 
+// warmOnce does the most urgent job, and reports whether there was one.
+func (k *Keeper) warmOnce(ctx context.Context) bool {
+	return k.warmFrom(ctx, &k.warmer) || k.warmFrom(ctx, &k.slowWarmer)
+}
+
 // settle does all the background work that is due.
 func (w *world) settle() {
 	for range 2 { // a feed that the first tick finds lost is replaced by the second
