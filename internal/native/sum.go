@@ -120,3 +120,12 @@ func eachCovered(h *histogram.FloatHistogram, threshold float64, visit func(coun
 		visit(&h.NegativeBuckets[i], -it.At().Lower)
 	}
 }
+
+// BucketInZero reports whether a bucket lies within the zero bucket, where Prometheus would not add or subtract it.
+func BucketInZero(h *histogram.FloatHistogram) bool {
+	if h.UsesCustomBuckets() {
+		return false
+	}
+	positive, negative := h.PositiveBucketIterator(), h.NegativeBucketIterator()
+	return positive.Next() && positive.At().Upper <= h.ZeroThreshold || negative.Next() && math.Abs(negative.At().Lower) <= h.ZeroThreshold
+}

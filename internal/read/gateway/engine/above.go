@@ -220,20 +220,12 @@ func (r *run) prometheus(ctx context.Context, p *pass) *promql.Result {
 	// The query is never closed, since that would recycle the result's memory.
 	stmt := query.Statement().(*parser.EvalStmt)
 	end := r.req.End - (r.want.End() - p.Grid.End())
-	stmt.Expr, stmt.End, stmt.Interval = countingValues(hooked(ctx, r.q.Bind(series), &p.raised, r.memory.charge), r.memory.charge), time.UnixMilli(end), time.Duration(r.req.Step)*time.Millisecond
-	return query.Exec(ctx)
-}
-
-// chargeEngine counts the points that the engine will make of raw samples and in subqueries, which no leaf has.
-func (r *run) chargeEngine(p *pass) error {
-	steps := int64(max(r.q.SubquerySteps(p.Grid), p.Grid.N))
-	points := steps
-	for i := range p.answers {
-		if r.reads[i].Leaf.Op == leaf.Samples {
-			points += steps * int64(p.answers[i].Result.Len())
-		}
+	stmt.Expr = countingValues(hooked(ctx, r.q.Bind(series), &p.raised, r.memory.charge), r.memory.charge)
+	if awkward(p.histograms) {
+		summing(stmt.Expr)
 	}
-	return r.chargeGuess(points * pointBytes)
+	stmt.End, stmt.Interval = time.UnixMilli(end), time.Duration(r.req.Step)*time.Millisecond
+	return query.Exec(ctx)
 }
 
 // withStaleMarkers ends each run of s's points with a stale marker, so that the engine does not look back over a gap.

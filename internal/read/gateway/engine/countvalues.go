@@ -31,8 +31,7 @@ func countingValues(expr parser.Expr, charge func(int) error) parser.Expr {
 	parser.Inspect(expr, func(n parser.Node, _ []parser.Node) error {
 		if agg, ok := n.(*parser.AggregateExpr); ok && agg.Op == parser.COUNT_VALUES {
 			c := &valueCounter{grouping: slices.Sorted(slices.Values(agg.Grouping)), without: agg.Without, charge: charge, seen: map[[2]uint64]struct{}{}}
-			f := &parser.Function{Name: countedName, ArgTypes: []parser.ValueType{parser.ValueTypeVector}, ReturnType: parser.ValueTypeVector}
-			agg.Expr = &parser.Call{Func: f, Args: parser.Expressions{agg.Expr, c}[:1], PosRange: agg.Expr.PositionRange()}
+			agg.Expr = passedThrough(countedName, agg.Expr, c)
 		}
 		return nil
 	})

@@ -1,7 +1,6 @@
 package kernel
 
 import (
-	"math"
 	"slices"
 
 	"github.com/prometheus/prometheus/model/histogram"
@@ -23,7 +22,7 @@ func (s *stock) findRuns() {
 			s.runs[i] = int32(i + 1)
 		case i > 0 && s.runs[i-1] < int32(i) && continues(s.histograms[i-1].H, p.H):
 			s.runs[i] = s.runs[i-1]
-		case bucketInZero(p.H):
+		case native.BucketInZero(p.H):
 			s.runs[i] = int32(i + 1)
 		default:
 			s.runs[i] = int32(i)
@@ -35,15 +34,6 @@ func continues(before, h *histogram.FloatHistogram) bool {
 	return h.Schema == before.Schema && h.ZeroThreshold == before.ZeroThreshold &&
 		slices.Equal(h.PositiveSpans, before.PositiveSpans) && slices.Equal(h.NegativeSpans, before.NegativeSpans) &&
 		slices.Equal(h.CustomValues, before.CustomValues) && !h.DetectReset(before)
-}
-
-// bucketInZero reports whether a bucket lies within the zero bucket, where Prometheus would not subtract it.
-func bucketInZero(h *histogram.FloatHistogram) bool {
-	if h.UsesCustomBuckets() {
-		return false
-	}
-	positive, negative := h.PositiveBucketIterator(), h.NegativeBucketIterator()
-	return positive.Next() && positive.At().Upper <= h.ZeroThreshold || negative.Next() && math.Abs(negative.At().Lower) <= h.ZeroThreshold
 }
 
 // ofRun writes to out the rate or increase of a window (start, end] that holds part of one run, with two samples or more.

@@ -247,7 +247,7 @@ func (f *finisher) histograms(c *cells) (points []promql.HPoint, err error) {
 		}
 		s, step := obj.(*histogramSum), c.objects.lo+i
 		if s.flags&malformed != 0 {
-			return nil, errors.New("cannot add a native histogram whose buckets are malformed")
+			return nil, errBuckets
 		}
 		// What the engine says of a group with several faults depends on the order of its series. This is for an order that
 		// begins with an exponential histogram and a float.

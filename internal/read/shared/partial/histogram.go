@@ -3,6 +3,7 @@ package partial
 import (
 	"cmp"
 	"encoding/binary"
+	"errors"
 	"math"
 	"slices"
 	"unsafe"
@@ -204,6 +205,20 @@ func (s *histogramSum) value(op leaf.Op) (*histogram.FloatHistogram, error) {
 	}
 	return native.CopyTo(new(histogram.FloatHistogram), h), nil
 }
+
+// SumHistograms returns what a leaf with l's Op makes of a group of exponential histograms.
+func SumHistograms(l *leaf.Leaf, terms []*histogram.FloatHistogram) (*histogram.FloatHistogram, error) {
+	var s histogramSum
+	for _, h := range terms {
+		s.merge(l, &histogramSum{subtotal: subtotal{sum: h}, n: 1})
+	}
+	if s.flags&malformed != 0 {
+		return nil, errBuckets
+	}
+	return s.value(l.Op)
+}
+
+var errBuckets = errors.New("cannot add a native histogram whose buckets are malformed")
 
 func anyNumber(h *histogram.FloatHistogram, f func(float64) bool) bool {
 	return h != nil && (f(h.Count) || f(h.Sum) || f(h.ZeroCount) ||
