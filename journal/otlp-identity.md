@@ -52,4 +52,39 @@ Hand-written senders often give a start that slides with the point. Their second
 is equal and at most a minute, the count has not fallen, and the start has never repeated, I take it for sliding. Where that is wrong, the error is at most what the second process counted in its first minute. Senders with an id are exempt,
 since they have said who they are, and a wrong split doubles their sums.
 
-What remains: gauges of equal resources, whose start times SDKs fill as they like; processes that share an id, or a start time by forking; and two streams that both pause until the series retires, and return in the other order.
+## One decision for a point, kept for good
+
+Ten bugs had three causes. Each series of a point was judged by its own shard. A shard knew two start times, and took any third for a second process. And it knew nothing after a restore or a retirement.
+The invariants are at the top of `internal/store/pair/exclusive.go`. `TestSendersKeepTheInvariants` runs seeded senders through two gateways into real shards. The rule before failed 98 of its first 120 worlds.
+
+| question | options | verdict |
+|---|---|---|
+| who decides for a histogram | place its series on one shard | changes the placement of stored data |
+| | **`_count` goes first, and the others follow** | chosen: one more round for each export that has one |
+| what a shard remembers | nothing: look at the stored samples | they do not say whose they are |
+| | **a span of time for each process** | chosen. Spans only grow, so a verdict never changes and the order of requests cannot store a point twice |
+| what holds once that is lost | put the owner in the backup | helps neither old backups nor a retired series |
+| | **look whether the stream's own series exists** | chosen. That series is on another shard, so the gateway asks, by its key: defining it would count towards the series limit |
+
+The model found two faults in my first version. I had asked only whether the other series began before the point, which stored a late gauge twice, so the question is whether it has that very time.
+And four remembered starts were too few once one of them repeated.
+
+A stream that loses its series by scope had its start time in `otel_stream`, so each restart renamed it and a marker with another start missed it. Its processes take turns in one series of their own.
+
+## What cannot be told apart
+
+Each of these is, byte for byte, also the traffic of a sender that must not be split. A wrong split doubles a sum, and Prometheus gives the merged answer. `TestKnownSendersThatLookLikeOneAreMerged` has them.
+
+| two processes | send the same as |
+|---|---|
+| gauges with equal resources, and no start time or a new one for each point | one process that exports twice as often |
+| equal resources and one start time, after a fork | the same, or with a count that falls, one that resets and keeps its start |
+| first points with equal spans of at most a minute, the second no lower | a sender whose start slides. The next point tells them apart |
+| gauges, up-down sums or counts that rise together, under one id and not from an SDK | two collectors that watch one target |
+| the first point of a second process under one id, or of its gauge | a restart, with a clock that is a little off. The first one's next point tells them apart, and the series keeps one step between their values |
+
+I considered lending a gauge the start of a sum in its request. Instruments start at different times and a collector cuts its batches anywhere, so a lone process would seem to be several.
+Telling holders of one id apart by their other attributes fails too: collectors in the path add their own.
+
+One case is a limit and no impossibility. Start times are not stored with the samples, so a backlog that is older than a shard's memory, from a process that was never heard before, joins the series.
+Keeping them would take a new format of segments and backups. `TestKnownABacklogFromBeforeARestoreJoinsAnotherProcess` shows it.

@@ -1,0 +1,52 @@
+package otlp
+
+import (
+	"fmt"
+	"testing"
+
+	"go.opentelemetry.io/collector/pdata/pmetric"
+
+	"harborline.example/tidemark/internal/knownbug"
+)
+
+// Two processes send what one could have sent, or two observers of one. journal/otlp-identity.md has each one's twin.
+func TestKnownSendersThatLookLikeOneAreMerged(t *testing.T) {
+	type point struct{ start, at, value float64 } // of the two in turn
+	for name, test := range map[string]struct {
+		id     string
+		kind   pmetric.MetricType
+		points []point
+	}{
+		"gauges with no start":          {"", isGauge, []point{{0, 10, 1}, {0, 15, 9}, {0, 20, 1}, {0, 25, 9}}},
+		"a start shared by forking":     {"", isSum, []point{{1, 10, 1}, {1, 15, 2}, {1, 20, 3}, {1, 25, 4}}},
+		"first points that slide":       {"", isSum, []point{{1, 61, 1}, {8, 68, 2}}},
+		"gauges of one id, with no SDK": {"i", isGauge, []point{{1, 10, 1}, {2, 15, 9}, {1, 20, 1}, {2, 25, 9}}},
+		"the first points of one id":    {"i telemetry.sdk.name=go", isSum, []point{{1, 110, 1}, {2, 115, 1e6}}},
+	} {
+		r := newRig(t)
+		for _, p := range test.points {
+			r.send(reading{with("service.name=api service.instance.id=" + test.id), "", "m", test.kind, nil, p.start, p.at, p.value})
+		}
+		var broken error
+		if got := r.times(); len(got) == 1 {
+			broken = fmt.Errorf("%s: two processes have one series, with samples at %v", name, got[0])
+		}
+		knownbug.Open(t, "k6-otlp-merges-streams", broken)
+	}
+}
+
+func TestKnownABacklogFromBeforeARestoreJoinsAnotherProcess(t *testing.T) {
+	r := newRig(t)
+	send := func(start, at, value float64) {
+		r.send(reading{with("service.name=api"), "", "m", isSum, nil, start, at, value})
+	}
+	send(1, 100, 1)
+	send(1, 200, 2)
+	r = r.restored()
+	send(2, 150, 1e6)
+	var broken error
+	if got := r.times(); len(got) == 1 {
+		broken = fmt.Errorf("two processes have one series, with samples at %v", got[0])
+	}
+	knownbug.Open(t, "k6-otlp-merges-streams", broken)
+}
