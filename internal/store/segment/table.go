@@ -3,12 +3,9 @@ package segment
 import (
 	"bytes"
 	"cmp"
-	"crypto/sha256"
 	"encoding/binary"
 
-	"github.com/prometheus/common/model"
 	"github.com/prometheus/prometheus/model/labels"
-	"github.com/zeebo/xxh3"
 
 	"harborline.example/tidemark/internal/store/block"
 	"harborline.example/tidemark/internal/wire"
@@ -24,15 +21,12 @@ const NameLabel = "__name__"
 
 // KeyOf returns the key of a series.
 func KeyOf(lset labels.Labels) Key {
-	var buf [512]byte
-	h := sha256.Sum256(wire.AppendLabels(buf[:0], lset))
-	job, instance := xxh3.HashString(lset.Get(model.JobLabel))%(1<<6), xxh3.HashString(lset.Get(model.InstanceLabel))%(1<<10)
-	hi := uint64(MetricHash(lset.Get(NameLabel)))<<32 | job<<26 | instance<<16 | uint64(binary.BigEndian.Uint16(h[:]))
-	return Key{hi, binary.BigEndian.Uint64(h[2:])}
+	hi, lo := wire.SeriesKey(lset)
+	return Key{hi, lo}
 }
 
 // MetricHash is the Metric of the keys of that name.
-func MetricHash(name string) uint32 { return uint32(xxh3.HashString(name)) }
+func MetricHash(name string) uint32 { return wire.MetricHash(name) }
 
 // Metric is a hash of the series' metric name.
 func (k Key) Metric() uint32 { return uint32(k.Hi >> 32) }

@@ -5,7 +5,7 @@ import (
 
 	"github.com/prometheus/prometheus/model/labels"
 
-	"harborline.example/tidemark/internal/store/segment"
+	"harborline.example/tidemark/internal/wire"
 	"harborline.example/tidemark/internal/write/batch"
 )
 
@@ -191,8 +191,9 @@ func (r *Request) ask(q seek, token uint32, d Distance, t int64) {
 	if err != nil { // so there is no such series
 		return
 	}
-	key, f := segment.KeyOf(lset), floatSample{series: uint32(len(r.series)), t: t}
-	q.from, f.v = batch.Seek(q.from, key.Hi, key.Lo)
+	hi, lo := wire.SeriesKey(lset)
+	f := floatSample{series: uint32(len(r.series)), t: t}
+	q.from, f.v = batch.Seek(q.from, hi, lo)
 	at := place{shard: r.layout.ShardOf(lset), replica: q.from.Replica}
 	r.series = append(r.series, series{place: at, token: uint32(len(r.streams.seeks)), sought: true})
 	r.floats, r.streams.seeks = append(r.floats, f), append(r.streams.seeks, q)
