@@ -32,3 +32,6 @@ func ReadPosition(r *wire.Reader) Position {
 	}
 	return Position{Epoch: uint32(epoch), Index: r.Uvarint()}
 }
+
+// Nowhere returns a position that is in no log.
+func Nowhere() Position { return Position{Epoch: math.MaxUint32} }

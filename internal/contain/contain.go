@@ -6,6 +6,7 @@
 package contain
 
 import (
+	"cmp"
 	"fmt"
 	"log/slog"
 	"runtime/debug"
@@ -65,6 +66,12 @@ func (g *Guard) Run(log *slog.Logger, f func()) error {
 	g.count.Add(1)
 	g.logs.Do(func() { log.Error("contained a panic; please report it", "panic", p.value, "stack", string(p.stack)) })
 	return p
+}
+
+// With returns Run for a logger, which may be nil.
+func (g *Guard) With(log *slog.Logger) func(func()) error {
+	log = cmp.Or(log, slog.New(slog.DiscardHandler))
+	return func(f func()) error { return g.Run(log, f) }
 }
 
 // Group is a sync.WaitGroup whose Wait panics if one of its goroutines did.

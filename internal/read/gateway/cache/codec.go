@@ -38,7 +38,7 @@ func ReadKey(r *wire.Reader) Key {
 // bands, and the windows with where they start, which are larger than what they would save.
 func (e *Entry) Append(b []byte) []byte {
 	b = e.Grid.Append(slices.Grow(b, int(e.SentBytes())))
-	b = wire.AppendStrings(wire.AppendFloat(appendInts(b, e.Read.UnixMilli(), e.timedFrom), e.ErrorBound), e.notes)
+	b = wire.AppendStrings(wire.AppendFloat(appendInts(b, e.Read.UnixMilli(), time.Since(e.Began).Microseconds(), e.timedFrom), e.ErrorBound), e.notes)
 	b = binary.AppendUvarint(b, uint64(len(e.Sources)))
 	for _, s := range e.Sources {
 		b = appendInts(binary.AppendUvarint(b, uint64(s.Summary)), s.FloorSum, s.Series, s.Groups)
@@ -71,7 +71,8 @@ func (c *column) append(b []byte, g leaf.Grid) []byte {
 
 // ReadEntry decodes what Entry.Append wrote, which must be on the grid of key. The entry counts as shared.
 func ReadEntry(r *wire.Reader, key Key) *Entry {
-	e := &Entry{Grid: leaf.ReadGrid(r), Read: time.UnixMilli(r.Varint()), timedFrom: r.Varint(), ErrorBound: r.Float(), notes: r.Strings()}
+	e := &Entry{Grid: leaf.ReadGrid(r), Read: time.UnixMilli(r.Varint()), Began: time.Now().Add(-time.Duration(r.Varint()) * time.Microsecond)}
+	e.timedFrom, e.ErrorBound, e.notes = r.Varint(), r.Float(), r.Strings()
 	if g := e.Grid; g.N == 0 || g.Step <= 0 || g.Step != key.Step || leaf.Mod(g.Start, g.Step) != key.Phase {
 		r.Failf("an entry that is not on the grid of its key")
 	}

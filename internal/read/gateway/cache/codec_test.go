@@ -19,12 +19,13 @@ func sampleEntry() (cache.Key, *cache.Entry) {
 	key, t := cache.KeyOf("c", "up", sampleGrid, 5), tail(sampleGrid, nil)
 	key.Mode = 2
 	t.Read, t.ErrorBound, t.Notes, t.TimedFrom = time.UnixMilli(99), 0.01, []string{"note"}, sampleGrid.At(30)
+	t.Began = time.Now().Add(-time.Hour)
 	t.Sources = []cache.Source{{Summary: 3, Positions: []cluster.Position{{Epoch: 1, Index: 2}}, FloorSum: -4, Series: 5, Groups: 6}}
 	return key, cache.New(t)
 }
 
 func TestAnEntrySurvivesItsEncoding(t *testing.T) {
-	for typ, fields := range map[reflect.Type]int{reflect.TypeFor[cache.Key](): 7, reflect.TypeFor[cache.Entry](): 9, reflect.TypeFor[cache.Source](): 8} {
+	for typ, fields := range map[reflect.Type]int{reflect.TypeFor[cache.Key](): 7, reflect.TypeFor[cache.Entry](): 10, reflect.TypeFor[cache.Source](): 8} {
 		require.Equal(t, fields, typ.NumField(), "a new field of %s must travel too: see codec.go", typ)
 	}
 	key, e := sampleEntry()
@@ -34,6 +35,7 @@ func TestAnEntrySurvivesItsEncoding(t *testing.T) {
 	require.NoError(t, r.Done())
 	require.Equal(t, e.Matrix(e.Grid).String(), got.Matrix(got.Grid).String())
 	require.Equal(t, []any{e.Read, e.Grid, e.Sources, e.ErrorBound}, []any{got.Read, got.Grid, got.Sources, got.ErrorBound})
+	require.WithinDuration(t, e.Began, got.Began, time.Minute)
 	require.Equal(t, 30, got.Guess(sampleGrid, sampleGrid.End(), 0), "the first step with a timed note")
 	lacksNote := tail(sampleGrid.Slice(30, 40), nil)
 	lacksNote.Sources = e.Sources

@@ -61,6 +61,7 @@ func (s Source) Values() int64 { return min(s.Series, s.Groups*int64((len(s.Posi
 // Tail is a query freshly evaluated on the last steps of a range, or on all or none of them.
 type Tail struct {
 	Read       time.Time // about when; for Lateness only
+	Began      time.Time // by this process' monotonic clock, before any position was taken
 	Grid       leaf.Grid
 	Matrix     promql.Matrix // sorted by labels
 	Sources    []Source
@@ -80,6 +81,7 @@ type Tail struct {
 // Entry is a result on Grid, right as of its Sources' positions.
 type Entry struct {
 	Read       time.Time
+	Began      time.Time
 	Grid       leaf.Grid
 	Sources    []Source
 	ErrorBound float64
@@ -164,7 +166,7 @@ func (e *Entry) splice(g leaf.Grid, t *Tail) *Entry {
 		until = t.Grid.Start - 1
 	}
 	return &Entry{
-		Read: t.Read, Grid: g, Sources: slices.Clone(t.Sources), ErrorBound: t.ErrorBound, tailFrom: t.Grid.Start, notes: t.Notes, timedFrom: t.TimedFrom,
+		Read: t.Read, Began: t.Began, Grid: g, Sources: slices.Clone(t.Sources), ErrorBound: t.ErrorBound, tailFrom: t.Grid.Start, notes: t.Notes, timedFrom: t.TimedFrom,
 		columns: splice(e.columns, g.Within(g.Start, until), t.Matrix),
 	}
 }

@@ -17,6 +17,7 @@ import (
 	"golang.org/x/time/rate"
 
 	"harborline.example/tidemark/internal/cluster"
+	"harborline.example/tidemark/internal/contain"
 	"harborline.example/tidemark/internal/fault"
 	"harborline.example/tidemark/internal/inspect/running"
 	"harborline.example/tidemark/internal/plan/demand"
@@ -73,6 +74,7 @@ type Engine struct {
 	parser   parser.Parser
 	promql   *promql.Engine
 	gatherer *gather.Gatherer
+	contain  func(work func()) error // for work outside a request
 
 	splits         *cache.LRU[splitKey, *query]
 	results        *cache.Results
@@ -109,11 +111,15 @@ func New(cfg Config) *Engine {
 	if cfg.Demand == nil {
 		cfg.Demand = demand.New(demand.Config{Now: cfg.Now})
 	}
+	guard := contain.NewGuard()
+	guard.Register(cfg.Registerer, "gateway")
+	contained := guard.With(cfg.Logger)
 	e := &Engine{
-		cfg:    cfg,
-		parser: parser.NewParser(cfg.Syntax),
+		contain: contained,
+		cfg:     cfg,
+		parser:  parser.NewParser(cfg.Syntax),
 		gatherer: gather.New(gather.Config{
-			Source: cfg.Source, Pool: cfg.Pool, Patience: cfg.Patience, HotReads: cfg.HotReads, Registerer: cfg.Registerer,
+			Source: cfg.Source, Pool: cfg.Pool, Patience: cfg.Patience, HotReads: cfg.HotReads, Contain: contained, Registerer: cfg.Registerer,
 		}),
 		splits:         cache.NewLRU[splitKey, *query](cfg.Memory / 16),
 		results:        cache.NewResults(cfg.Memory / 4),
@@ -135,6 +141,7 @@ func New(cfg Config) *Engine {
 	}
 	x := cfg.Exchange
 	x.Pool, x.Results, x.Answer, x.Now, x.Registerer = cfg.Pool, e.results, e.answerFor, cfg.Now, cfg.Registerer
+	x.Contain = contained
 	e.exchange = exchange.New(x)
 	e.register(promauto.With(cfg.Registerer))
 	return e

@@ -150,7 +150,11 @@ func (e *Engine) Measure(ctx context.Context, l *leaf.Leaf) (demand.Size, error)
 	}
 	now := leaf.Instant(e.cfg.Now().UnixMilli())
 	// It leads to the summary that ends an overload, so it is never refused.
-	a, err := e.readExact(ctx, gather.Read{Leaf: leaf.New(count), Grid: now, Cover: now})
+	var a gather.Answer
+	var err error
+	if panicked := e.contain(func() { a, err = e.readExact(ctx, gather.Read{Leaf: leaf.New(count), Grid: now, Cover: now}) }); panicked != nil {
+		return demand.Size{}, panicked
+	}
 	size := demand.Size{Series: a.Series, Groups: int64(len(a.Result.Matrix))}
 	if l.Op.PerSeries() {
 		size.Groups = size.Series

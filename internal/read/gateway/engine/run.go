@@ -286,7 +286,7 @@ func (r *run) store(key cache.Key, old, entry *cache.Entry, use string) {
 // evaluateOn runs the query on some of the wanted steps, all at once.
 func (r *run) evaluateOn(ctx context.Context, g leaf.Grid, old *cache.Entry) (*pass, error) {
 	r.memory.release()
-	p := &pass{Tail: cache.Tail{Read: r.now, Grid: g, TimedFrom: math.MaxInt64}, version: r.p.Version}
+	p := &pass{Tail: cache.Tail{Read: r.now, Began: time.Now(), Grid: g, TimedFrom: math.MaxInt64}, version: r.p.Version}
 	for i, part := range r.q.Parts {
 		rd := &r.reads[i]
 		rd.Grid, _ = part.Grids(g)
@@ -296,7 +296,7 @@ func (r *run) evaluateOn(ctx context.Context, g leaf.Grid, old *cache.Entry) (*p
 		}
 		rd.Bands, rd.Remember = r.bandsOf(i, old), r.cacheable() && !r.memory.inTurn
 		if rd.Since, rd.Mark, rd.Kept, rd.Window = nil, (gather.Mark{}), nil, nil; old != nil {
-			rd.Since = old.Sources[i].Positions
+			rd.Since, rd.SinceAt = old.Sources[i].Positions, old.Began
 			rd.Mark, _ = old.Sources[i].Mark.(gather.Mark)
 		}
 	}

@@ -266,7 +266,7 @@ func (p *pass) followedBy(next *pass) *pass {
 // earlier returns a position that both reads reflect. Of two epochs, either may be a branch of the log that was cut off.
 func earlier(a, b cluster.Position) cluster.Position {
 	if a.Epoch != b.Epoch {
-		return cluster.Position{Epoch: math.MaxUint32} // in no log; the zero position is that of a shard that was not read
+		return cluster.Nowhere() // The zero position is that of a shard that was not read
 	}
 	return cluster.Position{Epoch: a.Epoch, Index: min(a.Index, b.Index)}
 }

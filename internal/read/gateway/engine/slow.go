@@ -28,7 +28,9 @@ func (r *run) watchSummaries(ctx context.Context) (_ context.Context, stop func(
 	var watch *time.Timer
 	r.onWide = func() {
 		if q := r.q; watch == nil {
-			watch = time.AfterFunc(slowAfter, func() { cancel(r.e.awaitSummaries(timing.Without(ctx), q, r.req, r.dashboard)) })
+			watch = time.AfterFunc(slowAfter, func() {
+				_ = r.e.contain(func() { cancel(r.e.awaitSummaries(timing.Without(ctx), q, r.req, r.dashboard)) })
+			})
 		}
 	}
 	return ctx, func() {

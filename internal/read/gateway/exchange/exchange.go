@@ -18,6 +18,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus/promauto"
 
 	"harborline.example/tidemark/internal/cluster"
+	"harborline.example/tidemark/internal/contain"
 	"harborline.example/tidemark/internal/read/gateway/cache"
 	"harborline.example/tidemark/internal/read/shared/leaf"
 	"harborline.example/tidemark/internal/rpc"
@@ -53,6 +54,7 @@ type Config struct {
 	Answer     func(ctx context.Context, req []byte) []byte
 	Patience   time.Duration // how long a query waits for a home
 	Now        func() time.Time
+	Contain    func(work func()) error // as in gather.Config
 	Registerer prometheus.Registerer
 }
 
@@ -70,6 +72,9 @@ type Exchange struct {
 // New returns an Exchange. It starts no lasting background work.
 func New(cfg Config) *Exchange {
 	cfg.Patience = cmp.Or(cfg.Patience, DefaultPatience)
+	if cfg.Contain == nil {
+		cfg.Contain = contain.NewGuard().With(nil)
+	}
 	f := promauto.With(cfg.Registerer)
 	return &Exchange{
 		cfg: cfg,
@@ -173,14 +178,18 @@ func (x *Exchange) Leave(m *cluster.Map, key cache.Key, e *cache.Entry) {
 	e.Shared = e.Grid
 	go func() {
 		defer x.leaving.Add(-size)
-		ctx, cancel := context.WithTimeout(context.Background(), callTimeout)
-		defer cancel()
-		req, result := e.Append(key.Append(x.header())), "sent"
-		if _, err := x.cfg.Pool.Call(ctx, home.addr, leaveMethod, req); err != nil {
-			home.shun()
-			result = "failed"
-		}
-		x.bytes.Add(float64(len(req)))
-		x.copies.WithLabelValues(result).Inc()
+		_ = x.cfg.Contain(func() { x.send(home, key, e) })
 	}()
+}
+
+func (x *Exchange) send(home *peer, key cache.Key, e *cache.Entry) {
+	ctx, cancel := context.WithTimeout(context.Background(), callTimeout)
+	defer cancel()
+	req, result := e.Append(key.Append(x.header())), "sent"
+	if _, err := x.cfg.Pool.Call(ctx, home.addr, leaveMethod, req); err != nil {
+		home.shun()
+		result = "failed"
+	}
+	x.bytes.Add(float64(len(req)))
+	x.copies.WithLabelValues(result).Inc()
 }

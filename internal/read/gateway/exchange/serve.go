@@ -1,6 +1,7 @@
 package exchange
 
 import (
+	"cmp"
 	"context"
 	"encoding/binary"
 
@@ -51,7 +52,10 @@ func decodeReply(reply []byte, key cache.Key) (*cache.Entry, error) {
 func (x *Exchange) Register(s *rpc.Server) {
 	s.Handle(fetchMethod, x.serveFetch)
 	s.Handle(answerMethod, x.serveAnswer)
-	s.Handle(leaveMethod, x.serveLeave)
+	s.Handle(leaveMethod, func(ctx context.Context, req []byte) (reply []byte, err error) { // Only the lane of reads contains panics itself.
+		panicked := x.cfg.Contain(func() { reply, err = x.serveLeave(ctx, req) })
+		return reply, cmp.Or(panicked, err)
+	})
 }
 
 func (x *Exchange) serveFetch(_ context.Context, req []byte) ([]byte, error) {

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"math"
 	"slices"
+	"time"
 
 	"harborline.example/tidemark/internal/cluster"
 )
@@ -26,6 +27,7 @@ type writeChain struct {
 	id        *chainID
 	rounds    uint64
 	positions []cluster.Position // the furthest that the last round read each shard at
+	began     time.Time          // that round
 	// links ascend in both fields. The oldest write of a round and all after it is in the first link not before it.
 	links []link
 }

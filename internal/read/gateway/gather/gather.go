@@ -18,6 +18,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus/promauto"
 
 	"harborline.example/tidemark/internal/cluster"
+	"harborline.example/tidemark/internal/contain"
 	"harborline.example/tidemark/internal/fault"
 	"harborline.example/tidemark/internal/plan"
 	"harborline.example/tidemark/internal/pulse"
@@ -49,6 +50,8 @@ type Config struct {
 	HotReads int           // 0 means DefaultHotReads
 	// LeastWhole is from how many values on the nodes are told of a leaf's use. 0 means DefaultLeastWhole.
 	LeastWhole int64
+	// Contain runs work that no query waits for alone, and returns its panic. By default it does so in silence.
+	Contain    func(work func()) error
 	Registerer prometheus.Registerer
 }
 
@@ -84,6 +87,9 @@ type Gatherer struct {
 func New(cfg Config) *Gatherer {
 	if cfg.Patience == 0 {
 		cfg.Patience = DefaultPatience
+	}
+	if cfg.Contain == nil {
+		cfg.Contain = contain.NewGuard().With(nil)
 	}
 	cfg.HotReads = cmp.Or(cfg.HotReads, DefaultHotReads)
 	sizes, _ := lru.New[uint64, size](1 << 16) // It fails only for a size below 1.

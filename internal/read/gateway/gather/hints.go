@@ -58,7 +58,8 @@ func (g *Gatherer) guess(m *cluster.Map, rd *Read, shards int) *hint.Guess {
 	guess, stale := g.hints.Guess(s)
 	if stale && g.hints.listing.Load() < maxListing && g.hints.Claim(s.Metric, g.now()) {
 		g.hints.listing.Add(1)
-		go g.list(m, s.Metric, min(s.From-leastListed.Milliseconds()/8, now.Add(-leastListed).UnixMilli()))
+		from := min(s.From-leastListed.Milliseconds()/8, now.Add(-leastListed).UnixMilli())
+		go func() { _ = g.cfg.Contain(func() { g.list(m, s.Metric, from) }) }()
 	}
 	if guess != nil && 2*len(guess.Shards) > shards {
 		return nil

@@ -54,6 +54,7 @@ type Read struct {
 	Grid       leaf.Grid          // the steps wanted; may be empty
 	Cover      leaf.Grid          // the whole range, of which Grid is the end
 	Since      []cluster.Position // an earlier Answer's Positions, or nil
+	SinceAt    time.Time          // no later than when that Answer's read began
 	Mark       Mark               // that Answer's
 	Candidates []*plan.Summary    // from the plan passed to Leaves, best first
 	HadSummary bool               // one has answered it lately
@@ -356,6 +357,9 @@ func (l *leaves) encode(items []item) []byte {
 		rd, out := &l.q.Reads[it.job.id], &req.Reads[k]
 		*out = shardapi.Read{Leaf: l.reads[it.job.id].leaf, Grid: rd.Grid, Cover: rd.Cover, Kept: l.reads[it.job.id].kept, Join: rd.Join, Shards: make([]shardapi.Ask, len(it.shards))}
 		out.Sieve, out.Use = l.reads[it.job.id].sieve, l.reads[it.job.id].use
+		if rd.Since != nil {
+			out.Age = time.Since(rd.SinceAt)
+		}
 		if s := l.answers[it.job.id].Summary; s != nil {
 			out.Summary = s.ID
 		}

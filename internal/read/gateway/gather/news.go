@@ -62,12 +62,14 @@ func (c *newsCall) askAnother() bool {
 	}
 	// A dashboard's queries keep to one replica, so that their frames share packets.
 	c.peer, c.waiting = p.routes.peers[nodes[int(c.sent/time.Second)%len(nodes)]], c.waiting+1
+	ask, sent := c.ask, c.sent
+	ask.Age = sent - ask.Confirmed
 	g.frames.Inc()
-	c.cancels = append(c.cancels, g.cfg.Pool.Start(c.peer.addr, shardapi.NewsMethod, c.ask.Append(nil), nil, func(reply []byte, err error) {
+	c.cancels = append(c.cancels, g.cfg.Pool.Start(c.peer.addr, shardapi.NewsMethod, ask.Append(nil), nil, func(reply []byte, err error) {
 		var news shardapi.News
 		if err == nil {
 			if err = news.Decode(reply); err == nil {
-				g.hints.Hear(c.ask, news, g.now())
+				g.hints.Hear(ask, news, sent)
 			}
 		}
 		c.done <- err == nil

@@ -118,21 +118,31 @@ func (g *Gatherer) runView(v *view) {
 			v.writes = writeChain{}
 		}
 		v.lastRound = g.now()
-		r, since := v.next, v.writes.positions
+		r, since := v.next, Read{Since: v.writes.positions, SinceAt: v.writes.began}
 		v.next, v.running = nil, r != nil
 		v.mu.Unlock()
 		if r == nil {
 			return
 		}
-		began := g.now()
-		if r.err = g.readUnions(v.summary, r, since); r.err == nil {
-			v.mu.Lock()
-			r.mark = v.writes.extend(r.unions)
-			v.mu.Unlock()
+		began := time.Now()
+		if err := g.cfg.Contain(func() { r.err = g.runRound(v, r, since, began) }); err != nil {
+			r.err = err
 		}
 		close(r.done)
-		time.Sleep(began + viewPace - g.now())
+		time.Sleep(viewPace - time.Since(began))
 	}
+}
+
+func (g *Gatherer) runRound(v *view, r *viewRound, since Read, began time.Time) error {
+	if err := g.readUnions(v.summary, r, since); err != nil {
+		return err
+	}
+	v.mu.Lock()
+	defer v.mu.Unlock()
+	if r.mark = v.writes.extend(r.unions); r.mark != (Mark{}) {
+		v.writes.began = began
+	}
+	return nil
 }
 
 var errOverBudget = errors.New("the replies take too much memory")
@@ -148,7 +158,7 @@ func budget(bytes int) func(int) error {
 }
 
 // readUnions reads all the unions of a round from the summary, with one frame to each node.
-func (g *Gatherer) readUnions(s *plan.Summary, r *viewRound, since []cluster.Position) error {
+func (g *Gatherer) readUnions(s *plan.Summary, r *viewRound, since Read) error {
 	ctx, cancel := context.WithTimeout(context.Background(), g.cfg.Patience)
 	defer cancel()
 	q := Query{Charge: budget(maxViewBytes)}
@@ -157,7 +167,7 @@ func (g *Gatherer) readUnions(s *plan.Summary, r *viewRound, since []cluster.Pos
 		if err != nil {
 			return err
 		}
-		q.Reads = append(q.Reads, Read{Leaf: l, Grid: u.grid, Cover: u.cover, Since: since, Candidates: []*plan.Summary{s}})
+		q.Reads = append(q.Reads, Read{Leaf: l, Grid: u.grid, Cover: u.cover, Since: since.Since, SinceAt: since.SinceAt, Candidates: []*plan.Summary{s}})
 	}
 	l := g.newLeaves(r.m, q)
 	l.seed, l.forView = uint64(s.ID)*0x9e3779b97f4a7c15, true

@@ -16,7 +16,7 @@
 //
 // So a Guess names every shard that a query needs, if it Holds after both logs' news that was asked for once the query had arrived.
 // The same goes for the outlines of instances (see placement.AddressIn), which count as pods here.
-// No clock has a part in that. An Index is safe for concurrent use.
+// No clock has a part in that, unless data folders are put back. An Index is safe for concurrent use.
 package hint
 
 import (
@@ -45,8 +45,9 @@ const (
 type Index struct {
 	mu   sync.RWMutex
 	logs [2]struct {
-		position cluster.Position
-		gaps     uint64 // so far
+		position  cluster.Position
+		confirmed time.Duration // when the last news was asked for
+		gaps      uint64        // so far
 	}
 	heard      uint64 // counts the replies with news
 	generation uint64
@@ -71,8 +72,9 @@ type list struct {
 // Ask is a request for news.
 type Ask struct {
 	shardapi.NewsRequest
-	log  int
-	gaps uint64
+	Confirmed time.Duration // from which its Age counts
+	log       int
+	gaps      uint64
 }
 
 // Ask returns what to ask of each news shard now. Any number may be under way.
@@ -80,12 +82,12 @@ func (x *Index) Ask(l placement.Layout) (asks [2]Ask) {
 	x.mu.RLock()
 	defer x.mu.RUnlock()
 	for i, id := range placement.NewsShards[cluster.ShardID](l) {
-		asks[i] = Ask{shardapi.NewsRequest{Shard: id, Since: x.logs[i].position}, i, x.logs[i].gaps}
+		asks[i] = Ask{shardapi.NewsRequest{Shard: id, Since: x.logs[i].position}, x.logs[i].confirmed, i, x.logs[i].gaps}
 	}
 	return asks
 }
 
-// Hear takes the reply to an Ask.
+// Hear takes the reply to an Ask, with the time at which that was sent.
 func (x *Index) Hear(a Ask, n shardapi.News, now time.Duration) {
 	x.mu.Lock()
 	defer x.mu.Unlock()
@@ -93,7 +95,7 @@ func (x *Index) Hear(a Ask, n shardapi.News, now time.Duration) {
 	if a.gaps != log.gaps { // That gap has ended every guess that waits for this.
 		return
 	}
-	if n.Gap {
+	if log.confirmed = max(log.confirmed, now); n.Gap {
 		log.gaps, log.position = log.gaps+1, n.Position
 		x.age(now)
 		x.age(now)

@@ -57,6 +57,9 @@ func (q *query) answer(rd *shardapi.Read) (a shardapi.Answer, err error) {
 	if q.held.urgent = rd.Summary != 0; q.held.urgent {
 		read, path = q.summary, &q.metrics.summary
 	}
+	for i := range rd.Shards {
+		rd.Shards[i].Since = q.trusted(rd.Shards[i].Since, rd.Age)
+	}
 	var builders []*builder
 	var pieces []*piece
 	a.Shards, err = q.attested(rd.Shards, func(sources []source) (err error) {

@@ -23,7 +23,7 @@ func (s *Service) news(ctx context.Context, b []byte) ([]byte, error) {
 	s.cfg.Peers.Ask(arrived, req.Shard)
 	s.cfg.Peers.Await(ctx, arrived, req.Shard)
 	if sh, ticket, ok := s.cfg.Shards.BeginRead(req.Shard); ok {
-		pods, upTo, whole := sh.News(req.Since)
+		pods, upTo, whole := sh.News(s.trusted(req.Since, req.Age))
 		if s.endRead(arrived, req.Shard, ticket) {
 			return (&shardapi.News{Position: upTo, Gap: !whole, Pods: pods}).Append(nil), nil
 		}

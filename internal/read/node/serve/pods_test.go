@@ -3,10 +3,12 @@ package serve
 import (
 	"math"
 	"testing"
+	"time"
 
 	"github.com/prometheus/prometheus/model/labels"
 	"github.com/stretchr/testify/require"
 
+	"harborline.example/tidemark/internal/cluster/placement"
 	"harborline.example/tidemark/internal/read/shared/shardapi"
 	"harborline.example/tidemark/internal/write/batch"
 )
@@ -25,5 +27,17 @@ func TestNoPodsAreListedUntilNewOnesAreSureToBeInTheNews(t *testing.T) {
 		}
 		require.NoError(t, err)
 		require.NotEmpty(t, resp.Pods)
+	}
+}
+
+func TestNewsHasAGapAfterAPositionFromBeforeTheNodeStarted(t *testing.T) {
+	n := newNode(t, 1, Config{})
+	n.shards[0].Entry(batch.News([]placement.Pod{{Name: 1}}))
+	for age, gap := range map[time.Duration]bool{0: false, time.Hour: true} {
+		reply, err := n.news(t.Context(), (&shardapi.NewsRequest{Since: n.shards[0].Position(), Age: age}).Append(nil))
+		require.NoError(t, err)
+		var news shardapi.News
+		require.NoError(t, news.Decode(reply))
+		require.Equal(t, gap, news.Gap)
 	}
 }

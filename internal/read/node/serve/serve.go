@@ -90,6 +90,7 @@ const (
 // Service answers reads. It is safe for concurrent use.
 type Service struct {
 	cfg     Config
+	began   time.Time
 	memory  *memory
 	leaves  *lru.Cache[string, *leaf.Leaf] // by key, since compiling a matcher can cost more than the read
 	sighted [cachedLeaves]atomic.Uint64    // hashes of keys that were not in leaves
@@ -109,9 +110,18 @@ func New(cfg Config) *Service {
 		cfg.Logger = slog.New(slog.DiscardHandler)
 	}
 	leaves, _ := lru.New[string, *leaf.Leaf](cachedLeaves) // fails only for a size below 1
-	s := &Service{cfg: cfg, memory: newMemory(cfg.Memory), leaves: leaves, guard: contain.NewGuard()}
+	s := &Service{cfg: cfg, began: time.Now(), memory: newMemory(cfg.Memory), leaves: leaves, guard: contain.NewGuard()}
 	s.metrics = newMetrics(cfg.Registerer, s)
 	return s
+}
+
+// trusted returns a position that an asker got so long ago, unless that was before this node started. If data folders have been
+// put back since, the log can have come to the same position with other entries.
+func (s *Service) trusted(at cluster.Position, age time.Duration) cluster.Position {
+	if at != (cluster.Position{}) && age > time.Since(s.began) {
+		return cluster.Nowhere()
+	}
+	return at
 }
 
 // Register makes srv answer the calls of package shardapi.

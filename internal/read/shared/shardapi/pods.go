@@ -2,6 +2,7 @@ package shardapi
 
 import (
 	"encoding/binary"
+	"time"
 
 	"harborline.example/tidemark/internal/cluster"
 	"harborline.example/tidemark/internal/cluster/placement"
@@ -16,6 +17,7 @@ var NewsMethod = rpc.Method{Name: "read.news", Lane: rpc.Read}
 type NewsRequest struct {
 	Shard cluster.ShardID
 	Since cluster.Position
+	Age   time.Duration // as in a Read
 }
 
 // News is complete up to Position, which is past every entry that had committed when it was asked for.
@@ -28,13 +30,13 @@ type News struct {
 
 // Append encodes the request onto b.
 func (r *NewsRequest) Append(b []byte) []byte {
-	return r.Since.Append(binary.AppendUvarint(append(b, version), uint64(r.Shard)))
+	return binary.AppendVarint(r.Since.Append(binary.AppendUvarint(append(b, version), uint64(r.Shard))), r.Age.Microseconds())
 }
 
 // Decode replaces r with the request in b.
 func (r *NewsRequest) Decode(b []byte) error {
 	d := newDecoder(b)
-	*r = NewsRequest{cluster.ShardID(d.Uvarint()), cluster.ReadPosition(d.Reader)}
+	*r = NewsRequest{cluster.ShardID(d.Uvarint()), cluster.ReadPosition(d.Reader), time.Duration(d.Varint()) * time.Microsecond}
 	return d.finish("request for news")
 }
 

@@ -27,6 +27,7 @@ type Read struct {
 	Summary plan.ID   // the summary to read, or 0 for the exact path
 	Cover   leaf.Grid // the whole range that the summary must cover, besides Grid
 	Shards  []Ask
+	Age     time.Duration  // since the read that gave their positions began, in whole microseconds
 	Kept    *partial.Kept  // nil, or what the asker has of Grid; never with a Join
 	Join    *partial.Join  // nil, or what to apply to the leaf's groups
 	Sieve   *partial.Sieve // nil, or which of a quantile's values to send
@@ -76,6 +77,7 @@ func (r *Request) Append(b []byte) []byte {
 		for _, a := range rd.Shards {
 			b = a.Since.Append(binary.AppendUvarint(b, uint64(a.ID)))
 		}
+		b = binary.AppendVarint(b, rd.Age.Microseconds())
 		if b = wire.AppendBool(b, rd.Kept != nil); rd.Kept != nil {
 			b = rd.Kept.Append(b)
 		}
@@ -161,6 +163,7 @@ func (d decoder) read(leafOf func([]byte) (*leaf.Leaf, error)) Read {
 		Cover:   leaf.ReadGrid(d.Reader),
 		Summary: plan.ID(d.Uvarint()),
 		Shards:  list(d, func() Ask { return Ask{ID: d.shard(), Since: cluster.ReadPosition(d.Reader)} }),
+		Age:     time.Duration(d.Varint()) * time.Microsecond,
 	}
 	if d.Bool() {
 		rd.Kept = partial.ReadKept(d.Reader)
