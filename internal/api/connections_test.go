@@ -2,6 +2,7 @@ package api
 
 import (
 	"net/http"
+	"net/http/httptest"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -34,5 +35,16 @@ func TestReadsLeaveFileDescriptorsToWrites(t *testing.T) {
 	}{{50, http.StateNew, 200, ""}, {25, http.StateNew, 200, "close"}, {1, http.StateNew, 503, "close"}, {26, http.StateClosed, 200, ""}} {
 		code, connection := change(step.n, step.state)
 		require.Equal(t, []any{step.code, step.connection}, []any{code, connection})
+	}
+}
+
+func TestAWriteStillHearsThatTheProcessIsStopping(t *testing.T) {
+	s, _ := newServer(Config{OpenFiles: 100, Writer: routetest.New(1).Writer(t, route.Config{})})
+	for range 100 {
+		s.HTTPServer().ConnState(nil, http.StateNew)
+		w := httptest.NewRecorder()
+		w.Header().Set("Connection", "close")
+		s.ServeHTTP(w, httptest.NewRequest(http.MethodPost, "/api/v1/write", nil))
+		require.Equal(t, "close", w.Header().Get("Connection"))
 	}
 }

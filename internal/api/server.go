@@ -127,7 +127,9 @@ func New(cfg Config) *Server {
 // ServeHTTP implements http.Handler.
 func (s *Server) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 	if s.usesOver(4) {
-		w.Header().Set("Connection", "close")
+		if _, route := s.mux.Handler(r); route == "" {
+			w.Header().Set("Connection", "close")
+		}
 	}
 	s.mux.ServeHTTP(w, r)
 }
@@ -151,10 +153,14 @@ func (s *Server) HTTPServer() *http.Server {
 func (s *Server) Mount(pattern string, scope Scope, h http.Handler) {
 	s.mux.HandleFunc(pattern, func(w http.ResponseWriter, r *http.Request) {
 		w.Header().Set("X-Content-Type-Options", "nosniff")
+		closes := s.usesOver(4) && w.Header().Get("Connection") == "" // A process that is stopping has said so already.
+		if closes {
+			w.Header().Set("Connection", "close")
+		}
 		if !s.guard.admit(w, r, scope) {
 			return
 		}
-		if scope == Write {
+		if closes && scope == Write {
 			w.Header().Del("Connection")
 		}
 		h.ServeHTTP(w, r)
