@@ -15,6 +15,7 @@ func (n *Node) Arriving(f *Frame) {
 	n.note(&p.presence, false, p.presence.leaving)
 	p.in.progress++
 	n.hear(p, f)
+	n.measure(p, f, false)
 	n.reviewDirty()
 }
 

@@ -33,6 +33,7 @@ type peer struct {
 	// formerLease is the Node.now at which our grants to its last address have lapsed. A process may still be running there.
 	formerLease time.Duration
 	lease       lease // that it gave us
+	delay       delay
 	asking      asking
 }
 
@@ -147,6 +148,7 @@ func (n *Node) Receive(f *Frame) {
 	}
 	p.unfit, p.behind = f.Unfit, f.Behind
 	n.hear(p, f)
+	n.measure(p, f, true)
 	for i := range f.Messages {
 		n.dispatch(p, &f.Messages[i])
 	}
@@ -173,7 +175,7 @@ func (n *Node) greet(p *peer, f *Frame) {
 	n.note(&p.presence, f.Boot != p.boot, f.Leaving)
 	if f.Boot != p.boot {
 		p.boot, p.echo, p.grant, p.out.stream, p.out.messages = f.Boot, 0, 0, 0, nil
-		p.hearsAt = 0
+		p.hearsAt, p.delay.echo = 0, 0
 		n.reopen(p)
 		n.forget(p)
 	}

@@ -115,8 +115,8 @@ func (n *Node) unresponsive(l *link) bool {
 	return !n.alive(l.peer) || !l.current() && n.awake-max(l.shard.adoptedAt, l.tokenSince) >= stuckAfter
 }
 
-// excused reports whether a peer has asked to be left out. It is no use if we are no better.
-func (n *Node) excused(l *link) bool { return l.peer.unfit && !n.unfit() }
+// excused reports whether a peer has asked to be left out, which is no use if we are no better, or its link cannot keep up.
+func (n *Node) excused(l *link) bool { return l.peer.unfit && !n.unfit() || n.clogged(l) }
 
 // writtenOff reports whether the operator has given up a node that no one hears from. That is the way out when
 // two members are gone for good, since nothing else can show that they are not granting each other leases.
@@ -289,7 +289,7 @@ func (n *Node) handOver(s *shard) (change, bool) {
 	}
 	wanted := slices.Contains(s.wanted, n.id)
 	for _, id := range s.wanted {
-		if l := s.linkTo(id); l != nil && l.member && l.says(Trusted) && n.offers(l) && n.settled(l.peer) && !n.unheard(id) && (!wanted || n.proven(l.peer)) {
+		if l := s.linkTo(id); l != nil && l.member && l.says(Trusted) && n.offers(l) && n.settled(l.peer) && !n.unheard(id) && (!wanted || n.proven(l.peer) && n.rested(l.peer)) {
 			return change{primary: id}, true
 		}
 		if wanted {

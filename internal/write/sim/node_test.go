@@ -306,6 +306,7 @@ func (p *process) Send(f *replica.Frame) {
 	w.count["frame"]++
 	w.count["byte"] += len(b)
 	w.count["message"] += len(f.Messages)
+	w.queue([2]int{p.index, to.index}, f)
 	w.transmit(p.index, to.index, func() {
 		if q := to.proc; q != nil {
 			q.enter(func() {

@@ -53,6 +53,7 @@ type world struct {
 	blocked map[[2]int]bool // from, to; the controller is number len(nodes)
 	mess    float64         // the share of frames that are lost, and again of those repeated, and of those delayed
 	arrival map[[2]int]time.Duration
+	narrow  map[[2]int]time.Duration // what an entry takes on a slow link
 
 	witnessed bool // a gateway that has seen every acknowledgement keeps running, and the nodes reach it
 	badClocks bool // clocks lose time, so only reads that peers have confirmed are checked

@@ -1,0 +1,69 @@
+package replica
+
+import (
+	"slices"
+	"time"
+)
+
+// A link that carries less than is written queues frames without end, and its peer is never silent. So a peer is left out
+// when its link is seconds behind and another member's is not. If all are, as under one large write, that would gain nothing.
+const (
+	// Either end of a link may be the slow one. The sender goes first, since it can compare two links that carry the same entries.
+	cloggedOut, cloggedIn = stallAfter, stallAfter + 2*time.Second
+	// cloggedRest is for how long such a peer is then given no shard to lead.
+	cloggedRest = 30 * time.Second
+)
+
+// delay says how long frames are on their way, in each direction. The two clocks are compared with what they showed when
+// there was last none to speak of.
+type delay struct {
+	out, in time.Duration
+	// The peer's Sent and Echo at that time, and Node.now.
+	sent, echo, at time.Duration
+
+	// On Node.awake: when the present delay was first seen, the last time that there was one, and that it was a clog.
+	firstAt, lastAt, cloggedAt time.Duration
+	// The first and the last whole frame of the present delay. One large frame is no queue.
+	firstWhole, lastWhole time.Duration
+}
+
+// measure takes a frame, or the header of one that is arriving.
+func (n *Node) measure(p *peer, f *Frame, whole bool) {
+	d := &p.delay
+	if n.now-f.Echo <= lapseAfter || d.echo == 0 {
+		*d = delay{sent: f.Sent, echo: f.Echo, at: n.now, lastAt: d.lastAt, cloggedAt: d.cloggedAt}
+		return
+	}
+	d.out, d.in, d.lastAt = f.Sent-d.sent-(f.Echo-d.echo), n.now-d.at-(f.Sent-d.sent), n.awake
+	if d.firstAt == 0 {
+		d.firstAt = n.awake
+	}
+	if whole {
+		if d.lastWhole = n.awake; d.firstWhole == 0 {
+			d.firstWhole = n.awake
+		}
+	}
+	if d.clog() {
+		d.cloggedAt = n.awake
+	}
+}
+
+func (d *delay) some() bool { return d.out+d.in > lapseAfter }
+
+// clog leaves out what the end of a pause looks like for a moment.
+func (d *delay) clog() bool {
+	queued := d.in >= cloggedIn && d.lastWhole-d.firstWhole >= stallAfter
+	return d.lastAt-d.firstAt >= time.Second && (d.out >= cloggedOut || queued || d.in >= transferPatience)
+}
+
+// clogged reports whether a peer's link holds up a shard that another member keeps up with.
+func (n *Node) clogged(l *link) bool {
+	return l.peer.delay.clog() && slices.ContainsFunc(l.shard.links, func(o *link) bool {
+		return o != l && o.member && !n.quiet(o.peer) && n.awake-o.peer.delay.lastAt >= cloggedOut
+	})
+}
+
+// rested reports whether a peer's link has long been clear.
+func (n *Node) rested(p *peer) bool {
+	return p.delay.cloggedAt == 0 || n.awake-p.delay.cloggedAt >= cloggedRest
+}

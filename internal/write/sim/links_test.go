@@ -1,0 +1,86 @@
+package sim
+
+// Here links carry less than is written.
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"harborline.example/tidemark/internal/write/batch"
+	"harborline.example/tidemark/internal/write/replica"
+)
+
+// longestQueue bounds a link's backlog, so that a run heals in time.
+const longestQueue = 20 * time.Second
+
+// queue holds a route up for the time that a frame's entries take on it.
+func (w *world) queue(route [2]int, f *replica.Frame) {
+	for _, m := range f.Messages {
+		if perEntry := w.narrow[route]; m.Kind == replica.KindEntry && perEntry > 0 {
+			w.arrival[route] = max(w.arrival[route], min(max(w.arrival[route], w.now)+perEntry, w.now+longestQueue))
+		}
+	}
+}
+
+// throttle slows the links to a node, or from it.
+func (w *world) throttle(n *node, inward bool, perEntry time.Duration) {
+	w.note("slow link", n.id, inward, perEntry)
+	if w.narrow == nil {
+		w.narrow = map[[2]int]time.Duration{}
+	}
+	for i := range w.nodes {
+		if inward {
+			w.narrow[[2]int{i, n.index}] = perEntry
+		} else {
+			w.narrow[[2]int{n.index, i}] = perEntry
+		}
+	}
+}
+
+func (w *world) slowLink(n *node) {
+	inward := w.chance(0.5)
+	w.throttle(n, inward, w.between(0, 500*ms))
+	w.after(w.lasting(), func() { w.throttle(n, inward, 0) })
+}
+
+func TestRandomFaultsWithSlowLinks(t *testing.T) {
+	runSeeds(t, func(w *world) []func(*node) {
+		return append(w.faults(), w.slowLink, w.slowLink, w.slowLink, w.slowLink)
+	}, "slow link")
+}
+
+// longestBacklog writes ten times a second for a while, and returns the longest that a sender which retries had to wait.
+func (s scene) longestBacklog(d time.Duration) (longest time.Duration) {
+	var sent []*client
+	done, began := 0, s.now
+	for s.now < began+d && s.err == nil {
+		sent = append(sent, s.offer(0))
+		s.run(100 * ms)
+		for i := done; i < len(sent); i++ {
+			if sent[i].status == batch.Committed {
+				done = i + 1
+			}
+		}
+		longest = max(longest, time.Duration(len(sent)-done)*100*ms)
+	}
+	return longest
+}
+
+func TestANodeBehindALinkThatCannotKeepUpIsLeftOut(t *testing.T) {
+	for name, slow := range map[string]func(s scene, perEntry time.Duration){
+		"to a backup":      func(s scene, perEntry time.Duration) { s.throttle(s.c, true, perEntry) },
+		"from the primary": func(s scene, perEntry time.Duration) { s.throttle(s.a, false, perEntry) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			play(t, func(s scene) {
+				s.run(3 * time.Second)
+				slow(s, s.between(150*ms, 700*ms))
+				require.Less(t, s.longestBacklog(90*time.Second), 12*time.Second)
+				s.must(s.view(0).Has("b"), "the healthy one stays")
+				clear(s.narrow)
+			})
+		})
+	}
+}
