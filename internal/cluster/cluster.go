@@ -37,6 +37,8 @@ type Member struct {
 	Zone    string `json:"zone,omitempty"`
 	PID     int    `json:"pid"`
 	State   State  `json:"state"`
+	// Folder tells a node's data folder from any copy of its files, and stays the same across restarts.
+	Folder int64 `json:"folder,omitempty"`
 	// RetentionFlag is the retention that a controller was started with, in milliseconds, if any.
 	RetentionFlag int64 `json:"retention_flag_ms,omitempty"`
 	// DownSince is when a member that is down was last heard, by the clock of Map.Led.

@@ -12,4 +12,4 @@ A member that is written off, or that asks for a new address itself, is not sile
 
 **Test.** `TestANodeIsNotReplacedWhileItMayBeCutOffWithAnother`.
 
-**Cost.** If two nodes are gone and one returns elsewhere, it waits until the other returns or is decommissioned. **Limits:** a name that moves to another machine is no new address, and two nodes that are replaced at once pass for a move.
+**Cost.** If two nodes are gone and one returns elsewhere, it waits for the other, [unless it has its own folder](moved-nodes-wait-for-a-dead-one.md). **Limits:** a name that moves to another machine is no new address, and two nodes that are replaced at once pass for a move.

@@ -105,6 +105,7 @@ func (t *term) admit(ctx context.Context, b controlapi.Beat) (err error) {
 	t.do(func(l *leader.Leader, now time.Time) {
 		err = l.CheckGone(now, *known, b.From, leader.Probe{
 			There: there, Hung: errors.Is(failure, context.DeadlineExceeded), Refused: errors.Is(failure, syscall.ECONNREFUSED),
+			Moved: known.Folder != 0 && known.Folder == b.Member.Folder,
 		})
 	})
 	return err

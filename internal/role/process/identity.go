@@ -8,6 +8,8 @@ import (
 	"path/filepath"
 	"strings"
 
+	"golang.org/x/sys/unix"
+
 	"harborline.example/tidemark/internal/cluster"
 	"harborline.example/tidemark/internal/wire"
 )
@@ -43,6 +45,11 @@ func (p *Process) settleIdentity() error {
 	}
 	if string(spare) != string(stored) {
 		_ = wire.WriteFile(path+".copy", identityMagic, identityVersion, stored) // A full disk must not stop a start, and the next one tries again.
+	}
+	// No program that copies files can keep the time at which an inode last changed.
+	var info unix.Stat_t
+	if p.Self.Role == cluster.Node && unix.Stat(path, &info) == nil {
+		p.Self.Folder = info.Ctim.Nano() / 1000
 	}
 	return nil
 }

@@ -4,6 +4,7 @@ import (
 	"os"
 	"path/filepath"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -32,4 +33,18 @@ func TestADamagedIdentityIsTakenFromItsCopy(t *testing.T) {
 	spoil("identity.copy")
 	_, err = settle("second:1")
 	require.ErrorContains(t, err, "give --id")
+}
+
+func TestAFolderIsToldFromItsCopy(t *testing.T) {
+	folder := func(dir string) int64 {
+		p := &Process{Config: Config{Dir: dir}, Self: cluster.Member{Role: cluster.Node, Address: "a:1"}}
+		require.NoError(t, p.settleIdentity())
+		return p.Self.Folder
+	}
+	dir, other := t.TempDir(), t.TempDir()
+	first := folder(dir)
+	time.Sleep(20 * time.Millisecond) // a file system's clock moves in steps
+	require.NoError(t, os.CopyFS(other, os.DirFS(dir)))
+	require.Equal(t, first, folder(dir))
+	require.NotEqual(t, first, folder(other))
 }

@@ -14,6 +14,7 @@ type Probe struct {
 	There   controlapi.From // who answered, if anyone
 	Hung    bool            // the call timed out
 	Refused bool            // nothing listens there
+	Moved   bool            // the caller has the very folder that the member had there, and no copy
 }
 
 // CheckGone makes sure that a member has left its last address before the caller uses its id at another.
@@ -32,8 +33,8 @@ func (l *Leader) CheckGone(now time.Time, known cluster.Member, caller controlap
 		return fault.Refused("%s may still be running at %s", known.ID, known.Address)
 	}
 	l.knocks[known.ID] = now
-	if other := l.silentPartner(now, known.ID); other != "" && !p.Refused && p.There.ID == "" {
-		return fault.Refused("%s may still be running at %s, cut off together with %s; start %[3]s, or decommission it if it is gone for good", known.ID, known.Address, other)
+	if other := l.silentPartner(now, known.ID); other != "" && !p.Refused && !p.Moved && p.There.ID == "" {
+		return fault.Refused("%s may still be running at %s, cut off together with %s; start %[3]s, or bring this node back with its own volume, or have its old address refuse connections", known.ID, known.Address, other)
 	}
 	return nil
 }

@@ -176,6 +176,7 @@ func TestANodeIsNotReplacedWhileItMayBeCutOffWithAnother(t *testing.T) {
 	f.down["n0000"], f.down["n0001"] = true, true
 	f.pass(time.Minute)
 	require.ErrorContains(t, replace("n0000", leader.Probe{Hung: true}), "cut off together with n0001")
+	require.NoError(t, replace("n0000", leader.Probe{Hung: true, Moved: true}), "its process has lost its folder")
 	require.NoError(t, replace("n0000", leader.Probe{Refused: true}), "its process has ended")
 	require.NoError(t, replace("n0001", leader.Probe{Hung: true}), "both have moved")
 	f.down["n0001"] = false
