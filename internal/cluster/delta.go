@@ -115,12 +115,15 @@ func (d *MapDelta) checkWhole() error {
 }
 
 // Follows reports whether a member that holds old, which may be nil, can take m in its place: m is of the same
-// cluster, is later, and takes back neither a reign, a view nor the retention floor.
+// cluster, is later, and takes back neither a reign, a view nor the retention floor, except by a rewind.
 func (m *Map) Follows(old *Map) bool {
 	if old == nil {
 		return true
 	}
-	if m.Cluster != old.Cluster || m.Layout != old.Layout || m.Version <= old.Version || !m.Reign.Follows(old.Reign) || m.Floor < old.Floor {
+	if m.Cluster != old.Cluster || m.Layout != old.Layout || m.Version <= old.Version || !m.Reign.Follows(old.Reign) {
+		return false
+	}
+	if cmp.Or(cmp.Compare(m.Rewinds, old.Rewinds), cmp.Compare(m.Floor, old.Floor)) < 0 {
 		return false
 	}
 	for i := range m.Shards {
@@ -140,6 +143,11 @@ func Merge(a, b *Map) *Map {
 	m := a.Clone()
 	m.Version, m.Floor, m.Clock = max(a.Version, b.Version), max(a.Floor, b.Floor), max(a.Clock, b.Clock)
 	m.Keeping, m.Led, m.Copies = laterKeeping(a.Keeping, b.Keeping), max(a.Led, b.Led), max(a.Copies, b.Copies)
+	for _, pair := range [...][2]*Map{{a, b}, {b, a}} {
+		if later := pair[0]; later.Rewinds > pair[1].Rewinds {
+			m.Floor, m.Clock, m.Founded, m.Rewinds = later.Floor, later.Clock, later.Founded, later.Rewinds
+		}
+	}
 	if !a.Reign.Follows(b.Reign) {
 		m.Reign = a.Reign.Next(0) // neither's members would take the other's
 	}

@@ -3,6 +3,7 @@ package store
 import (
 	"fmt"
 	"math"
+	"time"
 
 	"github.com/prometheus/prometheus/model/histogram"
 	"github.com/prometheus/prometheus/model/value"
@@ -36,7 +37,7 @@ func (sh *Shard) Apply(pos cluster.Position, entry []byte, res *batch.Result) er
 	res.Reset()
 	b := &x.batch
 	if fence := sh.Fence(); b.Stamped && b.Stamp.Fence != fence {
-		res.Fenced, res.Fence = true, fence
+		res.Fenced, res.Fence, res.FenceAge = true, fence, time.Since(sh.fencedAt)
 		b.News = nil
 	} else if b.Deletion != nil {
 		return sh.applyDeletion(pos, b)

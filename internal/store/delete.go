@@ -215,7 +215,7 @@ func (sh *Shard) Fence() uint64 {
 func (sh *Shard) applyDeletion(pos cluster.Position, b *batch.Batch) error {
 	d, fence := b.Deletion, sh.Fence()
 	if b.Stamped {
-		fence = pos.Index
+		fence, sh.fencedAt = pos.Index, time.Now()
 	}
 	if last := sh.Position(); pos.Index <= last.Index {
 		return sh.wrap(fmt.Errorf("entry %v does not follow %v", pos, last))

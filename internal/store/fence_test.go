@@ -43,7 +43,8 @@ func TestOnlyEntriesThatNameTheLastDeletionTakeEffect(t *testing.T) {
 			require.False(t, under(fence, oneSample(named("m"), 2)).Fenced)
 			for _, stale := range []uint64{0, first, fence + 1} {
 				for _, late := range [][]byte{oneSample(named("m"), 1), everything} {
-					require.Equal(t, batch.Result{Fenced: true, Fence: fence}, under(stale, late))
+					got := under(stale, late)
+					require.Equal(t, batch.Result{Fenced: true, Fence: fence, FenceAge: got.FenceAge}, got)
 				}
 			}
 			require.Equal(t, []int64{2}, storedOf(t, sh, "m").T)

@@ -6,6 +6,7 @@ import (
 	"math"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"github.com/prometheus/prometheus/model/labels"
 
@@ -27,6 +28,8 @@ type Shard struct {
 	cancel context.CancelFunc
 
 	wantsCompaction, wantsScrub atomic.Bool
+
+	fencedAt time.Time // not before the last deletion began to be applied; only Apply uses it
 
 	compacting sync.Mutex
 	rewrite    *rewrite // for a deletion to come; under compacting

@@ -15,6 +15,7 @@ import (
 	"strconv"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"github.com/klauspost/compress/zstd"
 	"github.com/prometheus/client_golang/prometheus"
@@ -163,7 +164,7 @@ func (s *Store) openShards() []*Shard {
 }
 
 func (s *Store) newShard(id cluster.ShardID) *Shard {
-	sh := &Shard{store: s, id: id, dir: s.shardDir(id), nextFile: 1, departures: new(departures), state: emptyState(), published: nothingPublished()}
+	sh := &Shard{store: s, id: id, dir: s.shardDir(id), nextFile: 1, fencedAt: time.Now(), departures: new(departures), state: emptyState(), published: nothingPublished()}
 	sh.ctx, sh.cancel = context.WithCancel(s.ctx)
 	return sh
 }

@@ -95,8 +95,11 @@ func (sh *Shard) awaitsSender(slot uint32) bool {
 	return sh.pairs[slot].Owned() || sh.pairs[slot].Holds(math.MinInt64, math.MaxInt64)
 }
 
-// upkeep raises the floor, and retires the series that have ended or, in a sweep, are idle.
+// upkeep moves the floor, and retires the series that have ended or, in a sweep, are idle.
 func (sh *Shard) upkeep(u *batch.Upkeep) {
+	if u.Rewind {
+		sh.floor = u.Floor
+	}
 	sh.floor, sh.nameless.index = max(sh.floor, u.Floor), nil
 	sh.listing = max(sh.listing, u.Listing)
 	sh.releaseHeld(u.Releases)
@@ -105,7 +108,8 @@ func (sh *Shard) upkeep(u *batch.Upkeep) {
 	}
 	var slots []uint32
 	for _, e := range u.Ended {
-		if s := sh.live.byRef(e.Ref); s != nil && s.newest == e.Newest && !sh.awaitsSender(e.Ref.Slot()) {
+		// Replicas differ in what they still have below the floor, and must free the same slots.
+		if s := sh.live.byRef(e.Ref); s != nil && (s.newest == e.Newest || max(s.newest, e.Newest) < sh.floor) && !sh.awaitsSender(e.Ref.Slot()) {
 			slots = append(slots, e.Ref.Slot())
 		}
 	}

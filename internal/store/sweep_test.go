@@ -70,3 +70,23 @@ func TestOnlySeriesThatAreOverRetireEarly(t *testing.T) {
 	require.Equal(t, confirmed[0].Ref.Slot(), next.Slot())
 	require.NotEqual(t, confirmed[0].Ref, next)
 }
+
+func TestReplicasThatDifferBelowTheFloorRetireTheSameSeries(t *testing.T) {
+	var next []batch.Ref
+	for _, compacts := range []bool{true, false} {
+		sh := storetest.New(t)
+		ref := sh.Append(named("m"), 1, 1).Refs[0]
+		sh.Flush()
+		if sh.Sweep(10); compacts {
+			sh.Flush()
+			require.NoError(t, sh.Compact())
+			require.Zero(t, sh.Usage().Files)
+		}
+		sh.Append(named("m"), 20, 1)
+		sh.Entry(batch.Stamp{}.Append(nil, deleteAll(15, 25)))
+		// The primary still has the sample at 1.
+		sh.Entry((&batch.Upkeep{Ended: []batch.Ending{{Ref: ref, Newest: 1}}}).Append(nil))
+		next = append(next, sh.Append(named("other"), 30, 1).Refs[0])
+	}
+	require.Equal(t, next[0], next[1])
+}

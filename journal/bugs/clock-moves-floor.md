@@ -13,8 +13,6 @@ If the clocks disagreed at the founding, the map keeps by how much, and the cloc
 **Cost.** One machine whose clock stays behind keeps the cluster from making up for downtime, so samples stay longer. After a long shutdown several machines wait an hour, as one did already:
 `TestFloor` expects that, where it expected twice the rate at once.
 
-**Still open.** If every clock is far ahead at the founding, as on one machine with a wrong date, the floor is in the future and cannot come back, because maps and shards both refuse a lower one.
-A command to reset it would need both to change. If every clock is ahead for over an hour, the floor gains as much again as that lasts beyond the hour.
+**Still open.** If every clock is ahead for over an hour, the floor gains as much again as that lasts beyond the hour.
 
-**Tests.** `TestFloor`, `TestOneRightClockKeepsEverySample`, `TestAClusterFoundedBehindCatchesUpOnceTheClocksAgree`, `TestStatusNamesWrongClocks`; and for what is open,
-`TestAClusterFoundedWithEveryClockAheadTakesWritesOnceTheyAreRight`.
+**Tests.** `TestFloor`, `TestOneRightClockKeepsEverySample`, `TestAClusterFoundedBehindCatchesUpOnceTheClocksAgree`, `TestStatusNamesWrongClocks`. For a founding with every clock ahead, see [every-clock-ahead-at-founding](every-clock-ahead-at-founding.md).

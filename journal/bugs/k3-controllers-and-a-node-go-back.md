@@ -1,10 +1,14 @@
-# The controllers' log and one node's disk go back together (open)
+# The controllers' log and one node's disk go back together (open if no gateway remembers)
 
-**Found by** an earlier model, and noted in the journal. The simulation now shows it: `TestANodeAndTheControllersMayGoBackTogether`, expected to fail.
+**Found by** an earlier model, and noted in the journal. The simulation now shows it: `TestANodeAndTheControllersMayGoBackTogether`.
 
 **How it shows.** a is cut off and dropped, and b and c acknowledge a write. Then c dies, and b and the controllers return on disks from before. a and b count as fenced, and answer without the write.
 
-**Why no fix keeps the other promises.** Let a restart too. Every running process then has the bytes that it would have after a power cut at the moment of those disks, from which c does not return.
+**Why nodes and controllers cannot tell.** Let a restart too. Every running process then has the bytes that it would have after a power cut at the moment of those disks, from which c does not return.
 That cluster must resume, or a power cut that destroys one machine ends it. The write and the view exist only on c. A rule that discounts restarted nodes in the fence would stop both.
+
+**Fix, while a gateway remembers.** That argument leaves out the gateways. One that saw the write acknowledged knows its position, and so its epoch. A node asks the gateways before it proposes a view,
+and proposes none that would replace an earlier view than that. The shard waits, and heals when c returns. See [all-disks-go-back-a-little](all-disks-go-back-a-little.md) for the cost.
+With no such gateway the argument stands: `TestDisksMayGoBackWhileNoGatewayRemembers`, expected to fail.
 
 The controllers' own parts have entries too: [two that go on without the third](k3-two-controllers-go-on.md), and [an emptied one that founds a cluster](k3-emptied-controller-founds-a-cluster.md).

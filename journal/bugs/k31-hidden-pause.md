@@ -7,7 +7,7 @@
 **Cause.** Nothing on a machine shows that time has passed while its clock stood still, so no lease can be safe.
 
 **Fix.** A read is answered only after as many peers as grant its lease have granted one on a frame that was sent after the request came. Nothing commits without the replica until one of them has stopped
-vouching for it, so that needs no clock. The frame goes out as the read begins, to the peer that answered last, and to all after 5 ms. Reads that wait together share a round trip. News and a deletion's "nothing to delete" are confirmed too.
+vouching for it, so that needs no clock. The frame goes out as the read begins, to the peer that answered last, and to all after 5 ms. Reads that wait together share a round trip. News is confirmed too.
 
 **Tests.** `TestALeaseLapsesOnAClockThatLosesTime` and the two `TestRandomFaultsWithClocksThatLoseTime` in internal/write/sim, which count the stale reads that a lease alone would have let through;
 `TestANodeWhoseClockStoodStillConfirmsNoRead` in internal/write/host; `TestAShardThatNoPeerConfirmsIsLeftOut` in internal/read/node/serve. No hypervisor was used.

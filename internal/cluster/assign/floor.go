@@ -16,6 +16,10 @@ const (
 	// steadyFor is how long clocks must run without a jump before a longer lag is believed. That leaves time to correct
 	// a wrong date at no cost.
 	steadyFor = time.Hour
+	// rewindAfter is the same for clocks that have gone back, since writes wait meanwhile.
+	rewindAfter = time.Minute
+	// earliestDate is 2026. A clock that shows less has lost its time, and has not been set right.
+	earliestDate = 1_767_225_600_000
 )
 
 // AgreedTime returns a time that at least half of the machines' clocks have reached: the lower median of one reading
@@ -34,11 +38,20 @@ type Readings struct {
 	Elapsed time.Duration
 }
 
-// Timekeeper moves a cluster's clock, and its retention floor with it. Neither ever goes back, so in doubt both stay
-// behind, which keeps samples for longer. The zero value has seen no reading.
+// Timekeeper moves a cluster's clock, and its retention floor with it. Neither goes back once samples may have expired, so in doubt
+// both stay behind, which keeps samples for longer. The zero value has seen no reading.
 type Timekeeper struct {
 	last   int64
 	steady time.Duration
+}
+
+// rewind starts the clock of a cluster anew that was founded with every clock ahead. Nothing that was written at the time of
+// those clocks has expired yet, so no answer lacks samples without a warning.
+func rewind(m *cluster.Map, now int64) {
+	if m.Lowering.To > 0 {
+		m.Lowering.Due -= m.Clock - now
+	}
+	m.Clock, m.Founded, m.Floor, m.Doubt, m.Rewinds = now, now, math.MinInt64, 0, m.Rewinds+1
 }
 
 // MoveFloor starts m's clock at the earliest reading, and then moves it toward the agreed time by what has elapsed. A
@@ -48,13 +61,16 @@ func (k *Timekeeper) MoveFloor(m *cluster.Map, r Readings, retention time.Durati
 	earliest, latest, elapsed := slices.Min(r.Machines), slices.Max(r.Machines), r.Elapsed.Milliseconds()
 	unanimous := latest-earliest <= ClocksAgree.Milliseconds()
 	if m.Clock == 0 {
-		if m.Clock, m.Floor = earliest, math.MinInt64; !unanimous {
+		if m.Clock, m.Founded, m.Floor = earliest, earliest, math.MinInt64; !unanimous {
 			m.Doubt = latest - earliest
 		}
 	}
 	drift := earliest - k.last - elapsed
 	if k.last, k.steady = earliest, k.steady+r.Elapsed; max(drift, -drift) > ClocksAgree.Milliseconds() {
 		k.steady = 0
+	}
+	if young := m.Floor < m.Founded-retention.Milliseconds()/2; young && m.Floor > latest && earliest >= earliestDate && r.All && unanimous && k.steady >= rewindAfter {
+		rewind(m, earliest)
 	}
 	m.Clock = max(m.Clock, min(AgreedTime(r.Machines), m.Clock+elapsed))
 	switch lag := max(earliest-m.Clock, 0); {

@@ -1,7 +1,6 @@
 package assign
 
 import (
-	"fmt"
 	"math"
 	"testing"
 	"time"
@@ -9,7 +8,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"harborline.example/tidemark/internal/cluster"
-	"harborline.example/tidemark/internal/knownbug"
 )
 
 const rightTime, aYear, aMinute = 1_800_000_000_000, 365 * 86_400_000, 60_000
@@ -99,12 +97,38 @@ func TestAClusterFoundedBehindCatchesUpOnceTheClocksAgree(t *testing.T) {
 
 func TestAClusterFoundedWithEveryClockAheadTakesWritesOnceTheyAreRight(t *testing.T) {
 	w := foundedWith(aYear)
+	ahead := w.Map.Clone()
 	for range 120 {
 		w.pass(aMinute, true, 0)
 	}
-	var broken error
-	if w.Floor > w.now {
-		broken = fmt.Errorf("the floor is %d days in the future", (w.Floor-w.now)/(24*60*aMinute))
+	require.Zero(t, w.early())
+	w.Version++
+	require.True(t, w.Follows(ahead))
+	ahead.Version += 2
+	require.False(t, ahead.Follows(&w.Map))
+	require.Equal(t, w.Floor, cluster.Merge(ahead, &w.Map).Floor)
+}
+
+func TestTheFloorIsNotSetBackInDoubt(t *testing.T) {
+	for name, c := range map[string]struct {
+		age    int
+		all    bool
+		errors []int64
+	}{
+		"samples may have expired":    {40, true, []int64{0}},
+		"a machine is not heard":      {0, false, []int64{0}},
+		"the clocks disagree":         {0, true, []int64{0, 5 * aMinute}},
+		"they have lost their time":   {0, true, []int64{-rightTime}},
+		"they are ahead of the floor": {0, true, []int64{aYear - 30*aMinute}},
+	} {
+		w := foundedWith(aYear)
+		for range c.age {
+			w.pass(aMinute, true, aYear)
+		}
+		floor := w.Floor
+		for range 20 {
+			w.pass(aMinute, c.all, c.errors...)
+		}
+		require.GreaterOrEqual(t, w.Floor, floor, name)
 	}
-	knownbug.Open(t, "every-clock-ahead-at-founding", broken)
 }

@@ -49,7 +49,7 @@ func (f *feed) followLocked() bool {
 	sc := newScratch(f)
 	defer sc.release()
 	rewrites, ok := sh.Rewrites(nil, f.family.metric, f.pos)
-	if !ok || !f.tellBirthsLocked(sc) || f.checkWatchedLocked(sc) != nil {
+	if !ok || sh.Floor() < f.floor || !f.tellBirthsLocked(sc) || f.checkWatchedLocked(sc) != nil {
 		f.lost.Store(true)
 		return false
 	}

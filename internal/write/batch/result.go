@@ -96,6 +96,8 @@ type Result struct {
 	// Fenced means that the entry changed nothing, because it did not name Fence, the index of the shard's last deletion.
 	Fenced bool
 	Fence  uint64
+	// FenceAge is at most how long ago that deletion was applied.
+	FenceAge time.Duration
 }
 
 // Reset empties r and keeps its memory.
@@ -104,7 +106,7 @@ func (r *Result) Reset() { *r = Result{Refs: r.Refs[:0], Rejects: r.Rejects[:0]}
 // Append appends the encoding of r to dst.
 func (r *Result) Append(dst []byte) []byte {
 	if dst = wire.AppendBool(dst, r.Fenced); r.Fenced {
-		return binary.AppendUvarint(dst, r.Fence)
+		return binary.AppendVarint(binary.AppendUvarint(dst, r.Fence), int64(r.FenceAge))
 	}
 	dst = binary.AppendUvarint(binary.AppendVarint(wire.AppendBool(dst, r.Unlisted), r.Limit), uint64(r.Takeovers))
 	dst = appendList(dst, r.Refs, func(dst []byte, ref Ref) []byte { return binary.AppendUvarint(dst, uint64(ref)) })
@@ -125,7 +127,7 @@ func (r *Result) Decode(data []byte) error {
 
 func (r *Result) read(in *wire.Reader) {
 	if *r = (Result{Fenced: in.Bool()}); r.Fenced {
-		r.Fence = in.Uvarint()
+		r.Fence, r.FenceAge = in.Uvarint(), time.Duration(in.Varint())
 		return
 	}
 	r.Unlisted, r.Limit = in.Bool(), in.Varint()

@@ -9,6 +9,8 @@ import (
 // Upkeep is the entry by which a primary moves the retention floor and retires series.
 type Upkeep struct {
 	Floor int64
+	// Rewind makes Floor count although it is lower than the shard's.
+	Rewind bool
 	// Sweep, if it is one more than the shard's sweeps so far, makes the entry the next of them. So however many
 	// primaries find a sweep due, it counts once.
 	Sweep uint64
@@ -38,14 +40,23 @@ type Ending struct {
 	Newest int64
 }
 
+const rewindBit = 0x80
+
 // Append appends the entry that holds only u.
 func (u *Upkeep) Append(dst []byte) []byte {
 	dst = binary.AppendUvarint(binary.AppendVarint(append(dst, version, kindUpkeep), u.Floor), u.Sweep)
-	return append(appendList(appendList(dst, u.Ended, appendEnding), u.Releases, appendEnding), byte(u.Listing))
+	last := byte(u.Listing)
+	if u.Rewind {
+		last |= rewindBit
+	}
+	return append(appendList(appendList(dst, u.Ended, appendEnding), u.Releases, appendEnding), last)
 }
 
 func readUpkeep(r *wire.Reader) *Upkeep {
-	return &Upkeep{r.Varint(), r.Uvarint(), readList(r, readEnding), readList(r, readEnding), Listing(r.Byte())}
+	u := &Upkeep{Floor: r.Varint(), Sweep: r.Uvarint(), Ended: readList(r, readEnding), Releases: readList(r, readEnding)}
+	last := r.Byte()
+	u.Listing, u.Rewind = Listing(last&^rewindBit), last&rewindBit != 0
+	return u
 }
 
 func appendEnding(dst []byte, e Ending) []byte {

@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"github.com/prometheus/prometheus/model/labels"
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"harborline.example/tidemark/internal/cluster"
@@ -197,4 +198,46 @@ func TestADeletionThatFailedSparesWhatFollowsIt(t *testing.T) {
 	require.NoError(t, healthy.write("a", 2))
 	cutOff.deliverLate()
 	r.requireOnAll(map[string][]int64{`{__name__="m", job="a"}`: {1, 2}})
+}
+
+// heldAt is a gateway's pool that holds up the first call of a method.
+type heldAt struct {
+	*rpc.Pool
+	method rpc.Method
+	once   sync.Once
+	do     func()
+}
+
+func (p *heldAt) Start(addr string, m rpc.Method, req []byte, offered func(rpc.Offer), done func([]byte, error)) (cancel func()) {
+	if m == p.method {
+		p.once.Do(p.do)
+	}
+	return p.Pool.Start(addr, m, req, offered, done)
+}
+
+// deleteBeside runs a deletion, and meanwhile do, just before its first call of a method.
+func (r *rig) deleteBeside(m rpc.Method, do func()) error {
+	w := route.New(route.Config{Source: r.control, Pool: &heldAt{Pool: r.pool, method: m, do: do}})
+	defer w.Close()
+	return (&gateway{Writer: w}).deleteAll()
+}
+
+func TestADeletionThatIsHeldUpSparesWhatFollowsItsSecondRun(t *testing.T) {
+	t.Parallel()
+	r := newGatewayRig(t, 3)
+	healthy := r.gateway(time.Minute)
+	require.NoError(t, healthy.write("a", 1))
+	require.ErrorContains(t, r.deleteBeside(batch.PrepareMethod, func() {
+		time.Sleep(500 * time.Millisecond) // until its client gives up
+		assert.NoError(t, healthy.deleteAll())
+		assert.NoError(t, healthy.write("a", 2))
+	}), "send it again")
+	r.requireOnAll(map[string][]int64{`{__name__="m", job="a"}`: {2}})
+}
+
+func TestADeletionRemovesWhatNoReplicaHadWhenItPrepared(t *testing.T) {
+	t.Parallel()
+	r := newGatewayRig(t, 3)
+	require.NoError(t, r.deleteBeside(batch.TicketMethod, func() { assert.NoError(t, r.gateway(time.Minute).write("a", 1)) }))
+	r.requireOnAll(map[string][]int64{})
 }

@@ -238,6 +238,23 @@ func TestSweepsMoveTheFloorOnEveryReplica(t *testing.T) {
 	require.Equal(t, []batch.Reject{{Cause: batch.TooOld}}, out.Result.Rejects)
 }
 
+func TestARewindLowersTheFloorOnEveryReplica(t *testing.T) {
+	t.Parallel()
+	r := newRig(t, 3, 1, nil)
+	for rewinds, floor := range []int64{9000, 1000} {
+		r.control.edit(func(m *cluster.Map) { m.Clock, m.Floor, m.Rewinds = floor+1000, floor, rewinds })
+		r.heal()
+		r.eventually("all floors have moved", func() bool {
+			return !slices.ContainsFunc(r.nodes, func(n *node) bool { return n.host.Load().Held(0).Floor() != floor })
+		})
+	}
+	r.clock = 2000
+	r.write()
+	r.kill(1)
+	r.start(1)
+	r.heal()
+}
+
 func TestEntriesAreVettedBeforeTheyAreLogged(t *testing.T) {
 	t.Parallel()
 	r := newRig(t, 1, 1, func(cfg *Config) { cfg.MaxSeries = 2 })

@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 
-	"harborline.example/tidemark/internal/cluster"
 	"harborline.example/tidemark/internal/fault"
 	"harborline.example/tidemark/internal/store"
 	"harborline.example/tidemark/internal/write/batch"
@@ -19,12 +18,7 @@ func (h *Host) prepareDeletion(ctx context.Context, req []byte) ([]byte, error) 
 	if err := frame.Decode(req); err != nil {
 		return nil, fault.Invalid("frame of deletions: %v", err)
 	}
-	reply, arrived, ids := make([]byte, len(frame)), h.now(), make([]cluster.ShardID, len(frame))
-	for i := range frame {
-		ids[i] = frame[i].Shard
-	}
-	h.Ask(arrived, ids...)
-	h.Await(ctx, arrived, ids...)
+	reply := make([]byte, len(frame))
 	return reply, eachShard(len(frame), preparesAtOnce, func(i int) error {
 		id := frame[i].Shard
 		sh, ticket, ok := h.BeginRead(id)
@@ -39,7 +33,7 @@ func (h *Host) prepareDeletion(ctx context.Context, req []byte) ([]byte, error) 
 			h.Damaged(id, err)
 		case found:
 			reply[i] = batch.FoundSamples
-		case err == nil && h.Confirmed(arrived, id) && h.EndRead(id, ticket):
+		case err == nil && h.EndRead(id, ticket):
 			reply[i] = batch.FoundNothing
 		}
 		return nil

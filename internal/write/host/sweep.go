@@ -105,6 +105,11 @@ func (h *Host) sweep() {
 				s.sweeper.hurry(now, every)
 			}
 			u := s.sweeper.due(sh, m.Floor, cluttered, now, every, s.phase())
+			// No later primary can raise it again, since its view is in a map that has been rewound too.
+			if m.Rewinds > 0 && sh.Floor() > m.Clock {
+				u = cmp.Or(u, new(batch.Upkeep))
+				u.Floor, u.Rewind = m.Floor, true
+			}
 			if stage := h.nextListing(s, sh, nodes); stage != batch.Unlisted {
 				u = cmp.Or(u, &batch.Upkeep{Floor: math.MinInt64})
 				u.Listing = stage

@@ -138,6 +138,9 @@ func (r *Request) again(series uint32, t int64, cause batch.Cause) bool {
 	case batch.Conflict:
 		r.reject(int(series), t, cause.String(), errConflict)
 	case batch.TooOld:
+		if m := r.layout; m.Rewinds > 0 && t > m.Floor+m.Retention/2 { // The shard has yet to set its floor back.
+			return true
+		}
 		r.reject(int(series), t, cause.String(), errTooOld)
 	case batch.SeriesLimit:
 		r.reject(int(series), t, cause.String(), ErrSeriesLimit)

@@ -1,7 +1,6 @@
 package route
 
 import (
-	"bytes"
 	"cmp"
 	"context"
 	"encoding/binary"
@@ -25,8 +24,11 @@ const removalsAtOnce = 16
 
 // erasure is a deletion on its way to the shards.
 type erasure struct {
-	entry []byte
-	left  map[cluster.ShardID]*batch.Entry // for each shard that has not committed it
+	entry     []byte
+	left      map[cluster.ShardID]*batch.Entry // for each shard that has not committed it
+	light     map[cluster.ShardID]bool         // where it will probably find nothing
+	began     time.Time
+	overtaken bool
 	// openUntil is when no frame that went unanswered can be taken any more.
 	openUntil time.Time
 }
@@ -39,7 +41,7 @@ func (w *Writer) Delete(ctx context.Context, d batch.Deletion) error {
 	if !usable(m) {
 		return errNoMap
 	}
-	e, fences := erasure{entry: d.Append(nil), left: map[cluster.ShardID]*batch.Entry{}}, w.fences.current()
+	e, fences := erasure{entry: d.Append(nil), left: map[cluster.ShardID]*batch.Entry{}, light: map[cluster.ShardID]bool{}, began: time.Now()}, w.fences.current()
 	for _, ms := range d.Selectors {
 		for _, id := range m.ShardsFor(ms) {
 			e.left[id] = &batch.Entry{Shard: id, Data: e.entry, Fence: fences.of(id)}
@@ -57,7 +59,7 @@ func (w *Writer) Delete(ctx context.Context, d batch.Deletion) error {
 			w.cfg.Source.Refresh()
 			pulse.Sleep(ctx, 250*time.Millisecond)
 		}
-		if len(e.left) > 0 && (ctx.Err() != nil || time.Since(progressAt) >= w.cfg.Patience) {
+		if len(e.left) > 0 && (e.overtaken || ctx.Err() != nil || time.Since(progressAt) >= w.cfg.Patience) {
 			pulse.Sleep(ctx, time.Until(e.openUntil))
 			return fault.Refused("%d shards have not taken the deletion, so send it again: %v", len(e.left), cmp.Or(failure, ctx.Err(), errOvertaken))
 		}
@@ -65,7 +67,17 @@ func (w *Writer) Delete(ctx context.Context, d batch.Deletion) error {
 	return nil
 }
 
-var errOvertaken = errors.New("other deletions keep coming first")
+var errOvertaken = errors.New("another deletion came first")
+
+// atOnce is how much later a deletion may take effect than another began, and still count as having come with it.
+const atOnce = 250 * time.Millisecond
+
+// mayPass reports whether the deletion may go on past another that took effect some time ago. Not if that came after it
+// began: its client may have given up unnoticed, have run it again, and since have written what it would delete.
+func (e *erasure) mayPass(age time.Duration) bool {
+	// Only the wall clock runs while the machine is suspended.
+	return max(time.Since(e.began), time.Since(e.began.Round(0))) < age+atOnce
+}
 
 // commitSome sends each primary one frame.
 func (w *Writer) commitSome(ctx context.Context, e *erasure) (failure error) {
@@ -74,7 +86,7 @@ func (w *Writer) commitSome(ctx context.Context, e *erasure) (failure error) {
 	m, frames, removals := w.cfg.Source.Map(), map[cluster.ID]batch.Frame{}, map[cluster.ID]int{}
 	for id, entry := range e.left { // in any order, so that shards which are stuck do not keep out the rest
 		node := m.Shards[id].View.Primary
-		if bytes.Equal(entry.Data, e.entry) {
+		if !e.light[id] {
 			if removals[node]++; removals[node] > removalsAtOnce {
 				continue
 			}
@@ -96,6 +108,7 @@ func (w *Writer) commitSome(ctx context.Context, e *erasure) (failure error) {
 			case err != nil || i >= len(reply) || reply[i].Status != batch.Committed:
 				failure = fmt.Errorf("node %q has not committed it for shard %d", node, id)
 			case reply[i].Result.Fenced:
+				e.overtaken = e.overtaken || !e.mayPass(reply[i].Result.FenceAge)
 				e.left[id].Fence = reply[i].Result.Fence
 				w.fences.learn(id, e.left[id].Fence)
 			default:
@@ -107,7 +120,8 @@ func (w *Writer) commitSome(ctx context.Context, e *erasure) (failure error) {
 }
 
 // prepareDeletion has every replica rewrite its files, so that writes need not wait for that behind the entry. A replica
-// that cannot be reached does its work when it applies the entry. A shard with nothing to delete only has its fence moved.
+// that cannot be reached does its work when it applies the entry. One that finds nothing gets the entry all the same,
+// since a write may be on its way into the log.
 func (w *Writer) prepareDeletion(ctx context.Context, m *cluster.Map, e *erasure) (failure error) {
 	frames, found := map[cluster.ID]batch.Frame{}, map[cluster.ShardID]byte{}
 	for _, id := range slices.Sorted(maps.Keys(e.left)) {
@@ -126,11 +140,8 @@ func (w *Writer) prepareDeletion(ctx context.Context, m *cluster.Map, e *erasure
 	if ctx.Err() != nil {
 		return fault.Refused("nothing was deleted yet, and the nodes keep what they have prepared: send it again")
 	}
-	onlyFence := new(batch.Deletion).Append(nil)
 	for id, what := range found {
-		if what == batch.FoundNothing {
-			e.left[id].Data = onlyFence
-		}
+		e.light[id] = what == batch.FoundNothing
 	}
 	return failure
 }

@@ -44,6 +44,12 @@ func TestGatewayWithASlowClockDropsNoSample(t *testing.T) {
 	require.Equal(t, fault.KindRefused, fault.KindOf(write(w, now.Add(time.Hour).UnixMilli(), ids{1})))
 }
 
+func TestAFloorInTheFutureDropsNoSample(t *testing.T) {
+	c, now := routetest.New(3), time.Now()
+	c.Map().Clock, c.Map().Floor = now.Add(72*time.Hour).UnixMilli(), now.Add(48*time.Hour).UnixMilli()
+	require.Equal(t, fault.KindRefused, fault.KindOf(write(c.Writer(t, route.Config{}), now.UnixMilli(), ids{1})))
+}
+
 func TestSmallWritesDoNotQueueBehindHugeOnes(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		const memory = 16 << 20

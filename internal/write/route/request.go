@@ -63,13 +63,15 @@ type Request struct {
 	deadline time.Time
 	oldest   int64 // inclusive bounds on sample times
 	newest   int64
-	behind   bool  // the gateway's clock is, so it cannot tell that a sample is in the future
-	unjudged bool  // and one may be
-	reserved int64 // of w.memory
-	borrowed int64 // of reserved, from the spare memory
-	size     int64 // what the items occupy
-	held     int64 // what the decoder keeps
-	full     error // why it may hold no more
+	behind   bool // the gateway's clock is, so it cannot tell that a sample is in the future
+	// beforeFloor says that it is even behind the retention floor, which may yet be set back.
+	beforeFloor bool
+	unjudged    bool  // and one may be
+	reserved    int64 // of w.memory
+	borrowed    int64 // of reserved, from the spare memory
+	size        int64 // what the items occupy
+	held        int64 // what the decoder keeps
+	full        error // why it may hold no more
 
 	replica                   uint32 // of the series that name none
 	keepLabel                 bool
@@ -162,7 +164,7 @@ var (
 	errTooOld   = errors.New("too old sample: before the retention period")
 	errConflict = errors.New("duplicate sample for timestamp: another value is stored, and stays")
 
-	errSlowClock = fault.Refused("this gateway's clock is behind the cluster's, so it cannot tell whether a sample is in the future")
+	errSlowClock = fault.Refused("this gateway's clock is behind the cluster's, so it cannot tell whether a sample is in the future or too old")
 )
 
 func (r *Request) begin(w *Writer, m *cluster.Map, reserved int64, deadline time.Time) {
@@ -170,6 +172,7 @@ func (r *Request) begin(w *Writer, m *cluster.Map, reserved int64, deadline time
 	// The map's clock never runs ahead of the machines', so it corrects a gateway whose own is behind.
 	now := w.cfg.Now().UnixMilli()
 	r.newest, r.behind = max(now, m.Clock)+MaxAhead.Milliseconds(), now < m.Clock-time.Minute.Milliseconds()
+	r.beforeFloor = now < m.Floor
 	// A floor of 0 is one that was never set. Differences of times must not overflow.
 	if r.oldest = m.Floor; m.Floor <= 0 {
 		r.oldest = math.MinInt64 / 4
@@ -269,7 +272,7 @@ func (r *Request) Describe(key Key, token uint32) {
 }
 
 func (r *Request) rejectTime(t int64) {
-	if t > r.newest && r.behind {
+	if t > r.newest && r.behind || t < r.oldest && r.beforeFloor {
 		r.unjudged = true
 	} else if t > r.newest {
 		r.reject(len(r.series)-1, t, "too_new", errAhead)

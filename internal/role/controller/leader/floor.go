@@ -64,8 +64,8 @@ func (l *Leader) clockTrouble(now time.Time) (warning, trouble string) {
 		warning = fmt.Sprintf("the clock of %s is %s behind that of %s, and retention goes by the earlier", first, span(apart), last)
 	}
 	if m.Floor > machines[last] {
-		trouble = fmt.Sprintf("the retention floor is %s ahead of every machine's clock, so new samples are refused. Set the clocks right, "+
-			"or if they were wrong when the cluster was founded, found it anew", span(m.Floor-machines[last]))
+		trouble = fmt.Sprintf("the retention floor is %s ahead of every machine's clock, so new samples are refused. Set the clocks right. "+
+			"If they were wrong when the cluster was founded, it follows them within minutes; one that ran so for half its retention must be founded anew", span(m.Floor-machines[last]))
 	}
 	return warning, trouble
 }
