@@ -1,5 +1,12 @@
-# A missed recovery target does not fail `chaos` (open)
+# `chaos` passed runs that it should have failed
 
-**Found by** an earlier model, and noted in the journal. `TestAMissedRecoveryTargetFailsTheRun` shows it, and is expected to fail.
+**Found by** an earlier model, and by the one that reviewed the tests.
 
-`chaos` prints the targets that an episode missed, and exits with 0. The test suite runs it on shared machines, where a verdict on times would fail at random, so this was left. Why targets are missed at times was not looked into.
+**How it showed.** A missed recovery target was printed and changed nothing. A victim might hold none of the checked samples. One replica alone was read back.
+Promise 5's clock stopped during the faults of a gateway.
+
+**Fix.** A missed target fails the command. The Go tests judge only findings, since they run on shared machines. Victims are chosen among the nodes that hold some of the ledger:
+a first version that only checked the victim failed in its first run, on 256 shards and eight nodes. The ledger is read back again without each zone, which adds about 15 s.
+That comparison first failed on a write that the load had abandoned in flight, so writers finish their last try. Seven partial faults and crossings were added.
+
+**Tests.** `TestAMissedRecoveryTargetFailsTheRun`, `TestAVictimMustHoldSomeOfTheLedger`, `TestJudgeCatchesEachBrokenPromise`.

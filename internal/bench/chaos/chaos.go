@@ -83,7 +83,7 @@ func (c *conductor) run(ctx context.Context) (*Result, error) {
 	if err := errors.Join(c.underLoad(ctx), ctx.Err()); err != nil {
 		return nil, err
 	}
-	if err := await(ctx, func(ctx context.Context) error { return c.record.audit(ctx, c.all(gateway)[0]) }); err != nil {
+	if err := c.auditReplicas(ctx); err != nil {
 		c.find(durable, "the samples cannot be read back: %v", err)
 	}
 	stop(syscall.SIGKILL, c.all()...)
@@ -218,8 +218,12 @@ func (c *conductor) endure(ctx context.Context, f fault) error {
 	if f.role == leader || f.role == follower {
 		candidates = slices.DeleteFunc(c.all(controller), func(m *member) bool { return before.Leader != "" && (m.id == before.Leader) != (f.role == leader) })
 	}
+	if candidates = slices.DeleteFunc(candidates, func(m *member) bool { return m.role == node && !before.holdsLedger(m.id) }); len(candidates) == 0 {
+		return errors.New("no possible victim holds any of the checked samples, so the fault would show nothing")
+	}
 	s.victim = candidates[s.rng.IntN(len(candidates))]
-	e := &Episode{Fault: f.name, Victims: []string{s.victim.id}, Began: time.Now(), harm: f.harm, stopsPlanner: f.role == leader || f.harm != timeOnly}
+	e := &Episode{Fault: f.name, Victims: []string{s.victim.id}, Began: time.Now(), harm: f.harm}
+	e.stopsPlanner = f.role == leader || f.harm != timeOnly && (f.harm != oneGateway || f.role != gateway)
 	s.episode, c.result.Episodes = e, append(c.result.Episodes, e)
 	c.logf("%s %s", f.name, s.victim.id)
 

@@ -122,7 +122,7 @@ func (s *scene) kill(ctx context.Context) error {
 
 func (s *scene) killZone(ctx context.Context) error {
 	s.episode.Victims = []string{"zone " + s.victim.zone}
-	stop(syscall.SIGKILL, slices.DeleteFunc(s.all(node), func(m *member) bool { return m.zone != s.victim.zone })...)
+	stop(syscall.SIGKILL, s.zone()...)
 	return s.hold(ctx)
 }
 
@@ -308,13 +308,21 @@ func (s *scene) addNode(ctx context.Context) error {
 }
 
 func (s *scene) decommission(ctx context.Context) error {
+	if err := s.beginDecommission(ctx); err != nil {
+		return err
+	}
+	return s.awaitDeparture(ctx)
+}
+
+func (s *scene) beginDecommission(ctx context.Context) error {
 	if err := s.spare(ctx); err != nil {
 		return err
 	}
-	s.victim.current.Load().expected.Store(true)
-	if err := s.fleet.decommission(ctx, s.victim); err != nil {
-		return err
-	}
+	s.victim.leaving.Store(true)
+	return s.fleet.decommission(ctx, s.victim)
+}
+
+func (s *scene) awaitDeparture(ctx context.Context) error {
 	return errors.Join(await(ctx, func(context.Context) error {
 		if s.victim.running() {
 			return fmt.Errorf("%s has not left", s.victim.id)

@@ -35,6 +35,7 @@ type member struct {
 	cluster, http       *proxy
 	client              *client.Client
 	current             atomic.Pointer[process]
+	leaving             atomic.Bool // so the end of its processes is no finding
 }
 
 type process struct {
@@ -171,7 +172,7 @@ func (f *fleet) start(m *member) error {
 		err := p.cmd.Wait()
 		m.cluster.target.Store(nil)
 		m.http.target.Store(nil)
-		if !p.expected.Load() {
+		if !p.expected.Load() && !m.leaving.Load() {
 			f.crashed(m, err)
 		}
 	}()

@@ -9,8 +9,11 @@ import (
 	"slices"
 	"time"
 
+	"github.com/prometheus/prometheus/model/labels"
+
 	"harborline.example/tidemark/internal/bench/client"
 	"harborline.example/tidemark/internal/cluster"
+	"harborline.example/tidemark/internal/cluster/placement"
 )
 
 // patience is how long the cluster may take over anything before it counts as stuck.
@@ -19,8 +22,20 @@ const patience = 3 * time.Minute
 // status is the part of /api/v1/cluster that says whether the cluster is whole.
 type status struct {
 	Leader  string
+	Layout  placement.Layout
 	Members []client.Member
 	Shards  []shard
+}
+
+// holdsLedger reports whether a node has a copy of any of the ledger's series.
+func (st status) holdsLedger(id string) bool {
+	for i := range metrics * writers * seriesPerWriter {
+		lset := labels.FromStrings(ledgerLabels(i%metrics, i/metrics%writers, i/metrics/writers)...)
+		if slices.Contains(st.Shards[st.Layout.ShardOf(lset)].InSync, id) {
+			return true
+		}
+	}
+	return false
 }
 
 type shard struct {

@@ -65,7 +65,7 @@ func (r *record) judge(episodes []*Episode, found findings) {
 			found.add(versioned, "%s went through the plan versions %v", id, r.Versions[id])
 		}
 	}
-	j.checkAudit()
+	j.checkAudits()
 	j.checkAdaptation()
 }
 
@@ -146,13 +146,28 @@ func (j *judge) checkTrace(a *read) {
 	}
 }
 
-// checkAudit finds every acknowledged sample, with its value and time, and no sample that was not sent.
-func (j *judge) checkAudit() {
-	var stored [writers]map[int]int // samples by batch
+// checkAudits also requires the replicas to agree on the writes that were never acknowledged.
+func (j *judge) checkAudits() {
+	var first [writers]map[int]int
+	for i, a := range j.Audits {
+		stored := j.checkAudit(a)
+		if i == 0 {
+			first = stored
+		}
+		for _, w := range j.Writes {
+			if n, want := stored[w.Writer][w.Batch], first[w.Writer][w.Batch]; w.Acked.IsZero() && j.kept(w.Batch, a.Ended) && n != want {
+				j.found.add(sameAnswer, "batch %d of writer %d has %d samples, and %d without zone %s", w.Batch, w.Writer, want, n, a.Without)
+			}
+		}
+	}
+}
+
+// checkAudit finds every acknowledged sample, with its value and time, and no sample that was not sent. It counts them by batch.
+func (j *judge) checkAudit(a audit) (stored [writers]map[int]int) {
 	for w := range stored {
 		stored[w] = map[int]int{}
 	}
-	for _, s := range j.Audit {
+	for _, s := range a.Samples {
 		writer, _ := strconv.Atoi(string(s.Metric["writer"]))
 		series, _ := strconv.Atoi(string(s.Metric["series"]))
 		for _, p := range s.Values {
@@ -165,10 +180,11 @@ func (j *judge) checkAudit() {
 		}
 	}
 	for _, w := range j.Writes {
-		if n := stored[w.Writer][w.Batch]; !w.Acked.IsZero() && j.kept(w.Batch, j.Audited) && n != metrics*seriesPerWriter {
-			j.found.add(durable, "batch %d of writer %d, acknowledged at %s, ends with %d of %d samples", w.Batch, w.Writer, clock(w.Acked), n, metrics*seriesPerWriter)
+		if n := stored[w.Writer][w.Batch]; !w.Acked.IsZero() && j.kept(w.Batch, a.Ended) && n != metrics*seriesPerWriter {
+			j.found.add(durable, "batch %d of writer %d, acknowledged at %s, ends with %d of %d samples (zone down: %q)", w.Batch, w.Writer, clock(w.Acked), n, metrics*seriesPerWriter, a.Without)
 		}
 	}
+	return stored
 }
 
 // checkAdaptation gives each panel a minute from its third miss, warm-up included, not counting faults that stop the planner.

@@ -30,7 +30,7 @@ func batchSum(batch int) (sum float64) {
 
 // faultless returns a record of one writer and one read, which has not seen the batch in flight.
 func faultless() *record {
-	r := &record{Origin: testOrigin, Versions: map[string][]uint64{"node-1": {1, 2, 5}}, Since: map[uint64]uint64{7: 2}}
+	r := &record{Origin: testOrigin, Audits: []audit{{}}, Versions: map[string][]uint64{"node-1": {1, 2, 5}}, Since: map[uint64]uint64{7: 2}}
 	for batch := range testBatches {
 		r.Writes = append(r.Writes, write{Batch: batch, Sent: at(float64(batch)), Acked: at(float64(batch) + 0.5)})
 	}
@@ -39,7 +39,7 @@ func faultless() *record {
 		for batch := range testBatches {
 			s.Values = append(s.Values, model.SamplePair{Timestamp: model.Time(r.timeOf(batch)), Value: model.SampleValue(value(i%seriesPerWriter, batch))})
 		}
-		r.Audit = append(r.Audit, s)
+		r.Audits[0].Samples = append(r.Audits[0].Samples, s)
 	}
 	a := read{
 		Panel: 2, Query: panel(2).query(r.timeOf(testBatches)), Gateway: "gateway-1", Due: at(5.1), Sent: at(5.1), Answered: at(5.2),
@@ -65,7 +65,7 @@ func TestJudgeCatchesEachBrokenPromise(t *testing.T) {
 	}{
 		"nothing wrong":                {change: func(*record, *read) {}},
 		"part of a write in flight":    {change: func(_ *record, a *read) { a.Sums[0][0] += float64(value(3, inFlight)) }},
-		"one sample lost for good":     {change: func(r *record, _ *read) { r.Audit[9].Values = r.Audit[9].Values[1:] }, broken: durable},
+		"one sample lost for good":     {change: func(r *record, _ *read) { r.Audits[0].Samples[9].Values = r.Audits[0].Samples[9].Values[1:] }, broken: durable},
 		"an exact answer is stale":     {change: func(_ *record, a *read) { exact(a); a.Sums[0][0] -= batchSum(inFlight - 1) }, broken: durable},
 		"a summary lacks one sample":   {change: func(_ *record, a *read) { a.Sums[0][0] -= float64(value(0, 0)) }, broken: whole},
 		"a summary covers too little":  {change: func(_ *record, a *read) { a.Trace.Leaves[0].Coverage.From = a.Query.End + 1 }, broken: whole},
@@ -74,9 +74,18 @@ func TestJudgeCatchesEachBrokenPromise(t *testing.T) {
 		"an answer without a version":  {change: func(_ *record, a *read) { a.Trace = nil }, broken: versioned},
 		"a write counts twice":         {change: func(_ *record, a *read) { a.Sums[0][0] += batchSum(0) + batchSum(inFlight) }, broken: sameAnswer},
 		"a stored value has changed": {change: func(r *record, _ *read) {
-			r.Audit[0].Values[testBatches-1].Value++
+			r.Audits[0].Samples[0].Values[testBatches-1].Value++
 			r.Writes[testBatches-1].Acked = time.Time{}
 		}, broken: sameAnswer},
+		"one replica has lost a sample": {broken: durable, change: func(r *record, _ *read) {
+			r.Audits = append(r.Audits, audit{Without: "a", Samples: r.Audits[0].Samples[1:]})
+		}},
+		"replicas differ in a failed write": {broken: sameAnswer, change: func(r *record, _ *read) {
+			for i := range r.Writes {
+				r.Writes[i].Acked = time.Time{}
+			}
+			r.Audits = append(r.Audits, audit{Without: "a"})
+		}},
 		"writes stop for good": {broken: healing, change: func(r *record, _ *read) {
 			r.Writes = append(r.Writes, write{Writer: 1, Batch: 1000, Sent: at(9), Abandoned: at(9).Add(2 * patience)})
 		}},

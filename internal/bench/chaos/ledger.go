@@ -35,6 +35,10 @@ const (
 // value is a sample's value. It is positive, so a missing sample always lowers a sum.
 func value(series, batch int) int { return 1 + series + batch%1000 }
 
+func ledgerLabels(metric, writer, series int) []string {
+	return []string{"__name__", "ledger_" + strconv.Itoa(metric), "series", strconv.Itoa(series), "writer", strconv.Itoa(writer)}
+}
+
 func timeSeries(t int64, v int, pairs ...string) prompb.TimeSeries {
 	s := prompb.TimeSeries{Samples: []prompb.Sample{{Timestamp: t, Value: float64(v)}}}
 	for i := 0; i < len(pairs); i += 2 {
@@ -61,14 +65,13 @@ func (r *record) write(ctx context.Context, gateways []*member, writer int) {
 		var series []prompb.TimeSeries
 		for m := range metrics {
 			for s := range seriesPerWriter {
-				series = append(series, timeSeries(r.timeOf(batch), value(s, batch),
-					"__name__", "ledger_"+strconv.Itoa(m), "series", strconv.Itoa(s), "writer", strconv.Itoa(writer)))
+				series = append(series, timeSeries(r.timeOf(batch), value(s, batch), ledgerLabels(m, writer, s)...))
 			}
 		}
 		body, w := encode(series), write{Writer: writer, Batch: batch, Sent: time.Now()}
 		for w.Acked.IsZero() && ctx.Err() == nil {
 			turn++
-			err := gateways[turn%len(gateways)].client.Write(ctx, body, false)
+			err := gateways[turn%len(gateways)].client.Write(context.WithoutCancel(ctx), body, false) // so that none is in flight in the audit
 			if err == nil {
 				w.Acked = time.Now()
 			} else if ctx.Err() == nil {

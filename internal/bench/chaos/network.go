@@ -16,6 +16,7 @@ import (
 // cut is a network fault between some members and all the others. Bytes that it stops are held, and arrive when it ends.
 type cut struct {
 	side       []*member
+	from       *cut          // if set, only its side is the others
 	deaf, mute bool          // nothing reaches the side, or nothing leaves it
 	delay      time.Duration // for each read that crosses
 	over       chan struct{}
@@ -117,6 +118,9 @@ func (p *proxy) obey(ctx context.Context, port int, accepted time.Time, toOwner 
 	}
 	ownerInside := slices.Contains(c.side, p.owner)
 	if ownerInside == c.dialled(port, accepted) {
+		return
+	}
+	if f := c.from; f != nil && !slices.Contains(f.side, p.owner) && !f.dialled(port, accepted) {
 		return
 	}
 	if inward := ownerInside == toOwner; inward && c.deaf || !inward && c.mute {

@@ -9,8 +9,6 @@ import (
 	"sync"
 	"time"
 
-	"github.com/prometheus/common/model"
-
 	"harborline.example/tidemark/internal/bench/client"
 )
 
@@ -20,10 +18,8 @@ type record struct {
 	Origin int64 // the time of batch 0, in milliseconds
 	Writes []write
 	Reads  []read
-	// Audit is every sample of the ledger, read with exact=true after the last write.
-	Audit model.Matrix
-	// Audited is when that read ended. Retention is the cluster's, or 0 if nothing expires in the run.
-	Audited   time.Time
+	Audits []audit
+	// Retention is the cluster's, or 0 if nothing expires in the run.
 	Retention time.Duration
 	// Versions is each member's plan version, every time that it was seen to change.
 	Versions map[string][]uint64
@@ -126,25 +122,6 @@ func (a *read) decode(answer client.Answer, err error) {
 			a.Sums[w][i] = float64(p.Value)
 		}
 	}
-}
-
-// audit reads back all samples of the ledger.
-func (r *record) audit(ctx context.Context, g *member) error {
-	r.Audit = nil
-	for m := range metrics {
-		now := time.Now().UnixMilli()
-		answer, err := g.client.Query(ctx, client.Query{Expr: fmt.Sprintf("ledger_%d[%dms]", m, now-r.Origin+1), End: now, Exact: true}, true)
-		if err != nil {
-			return err
-		}
-		var body struct{ Data struct{ Result model.Matrix } }
-		if err := json.Unmarshal(answer.Body, &body); err != nil {
-			return err
-		}
-		r.Audit = append(r.Audit, body.Data.Result...)
-	}
-	r.Audited = time.Now()
-	return nil
 }
 
 // watch notes each member's plan version and the plan's summaries, once a second until ctx ends.

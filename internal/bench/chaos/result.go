@@ -122,10 +122,15 @@ type Result struct {
 	Harborline *report.Report `json:"harborline,omitempty"`
 }
 
-// Verdict is an error if there is any finding. A missed target for time is none.
+// Verdict is an error if there is any finding, or a fault missed a target for its recovery.
 func (r *Result) Verdict() error {
 	if len(r.Findings) > 0 {
 		return fmt.Errorf("seed %d broke %d promises", r.Seed, len(r.Findings))
+	}
+	for _, e := range r.Episodes {
+		if missed := r.missed(e); len(missed) > 0 {
+			return fmt.Errorf("seed %d kept every promise, but %s at %s missed the targets %v", r.Seed, e.Fault, clock(e.Began), missed)
+		}
 	}
 	return nil
 }
@@ -151,7 +156,7 @@ func (r *Result) missed(e *Episode) (missed []string) {
 		"p99":     p99 <= 3*normal,
 		"writes":  e.LongestWrite <= 5*time.Second,
 		"summary": r.Calm.Queries.Share("summary")-e.Queries.Share("summary") < 0.05,
-		"ready":   e.Ready.Sub(e.Ended) <= 15*time.Second,
+		"whole":   e.Whole.Sub(e.Ended) <= 15*time.Second,
 	} {
 		if !met {
 			missed = append(missed, target)

@@ -22,7 +22,7 @@ func TestOnlyExpiredSamplesMayBeMissing(t *testing.T) {
 	origin := time.UnixMilli(1_000_000)
 	for audited, missing := range map[time.Duration]int{time.Minute: 1, time.Minute + time.Millisecond: 0} {
 		r := &record{
-			Origin: origin.UnixMilli(), Retention: time.Minute, Audited: origin.Add(audited),
+			Origin: origin.UnixMilli(), Retention: time.Minute, Audits: []audit{{Ended: origin.Add(audited)}},
 			Writes: []write{{Sent: origin, Acked: origin}},
 		}
 		found := findings{}
