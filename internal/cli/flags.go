@@ -26,7 +26,7 @@ type accessFlags struct {
 	NoAuth     bool   `group:"Security" help:"Serve HTTP off loopback without tokens: anyone who reaches the port may read, write and administer."`
 	TLSCert    string `group:"Security" name:"tls-cert" type:"existingfile" placeholder:"FILE" help:"Serve HTTPS with this PEM certificate. Changes need no restart."`
 	TLSKey     string `group:"Security" name:"tls-key" type:"existingfile" placeholder:"FILE" help:"The certificate's PEM key."`
-	Secret     string `group:"Security" help:"The cluster secret, from which members authenticate and encrypt their traffic. Required off loopback. Prefer the environment, which other users cannot see."`
+	Secret     string `group:"Security" help:"The cluster secret, from which members authenticate and encrypt their traffic. Required off loopback, and for members of different users. Prefer the environment, which other users cannot see."`
 }
 
 func (a accessFlags) http(listen string) process.HTTPConfig {

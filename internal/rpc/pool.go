@@ -5,6 +5,7 @@ import (
 	"crypto/tls"
 	"fmt"
 	"net"
+	"os"
 	"sync"
 	"time"
 
@@ -23,6 +24,7 @@ type Pool struct {
 	traffic  traffic
 	intake   intake
 	security *Security
+	user     int // whose processes may be called, without security
 	realm    string
 	ctx      context.Context
 	stop     context.CancelFunc
@@ -62,7 +64,7 @@ type result struct {
 // NewPool returns a pool that uses TLS if sec is not nil.
 func NewPool(sec *Security) *Pool {
 	ctx, stop := context.WithCancel(context.Background())
-	return &Pool{security: sec, ctx: ctx, stop: stop, links: map[route]*link{}}
+	return &Pool{security: sec, user: os.Geteuid(), ctx: ctx, stop: stop, links: map[route]*link{}}
 }
 
 // Close ends all connections and fails the calls on them.
@@ -168,7 +170,7 @@ func (p *Pool) dial(ctx context.Context, addr string) (*socket, net.Conn, error)
 	s := newSocket(conn)
 	context.AfterFunc(ctx, func() { s.Close() })
 	if p.security == nil {
-		return s, s, nil
+		return s, s, checkCallee(s, p.user)
 	}
 	secured := tls.Client(s, p.security.config)
 	return s, secured, handshake(ctx, secured)

@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"log/slog"
 	"net"
+	"os"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -39,6 +40,7 @@ type Server struct {
 	traffic   traffic
 	listener  net.Listener
 	security  *Security
+	user      int // whose processes may call, without security
 	ctx       context.Context
 	stop      context.CancelFunc
 	running   sync.WaitGroup
@@ -56,8 +58,10 @@ type Server struct {
 }
 
 // Listen serves on addr at once; a call to a method that has no handler yet is refused. Without Security, addr must be
-// a loopback address.
-func Listen(addr string, sec *Security) (*Server, error) {
+// a loopback address; see KnowsUsers.
+func Listen(addr string, sec *Security) (*Server, error) { return listenAs(addr, sec, os.Geteuid()) }
+
+func listenAs(addr string, sec *Security, user int) (*Server, error) {
 	if sec == nil && !IsLoopback(addr) {
 		return nil, fmt.Errorf("%s is not a loopback address, so a cluster secret is required", addr)
 	}
@@ -67,7 +71,7 @@ func Listen(addr string, sec *Security) (*Server, error) {
 		stop()
 		return nil, err
 	}
-	s := &Server{listener: l, security: sec, ctx: ctx, stop: stop, tasks: make(chan func()), complaints: rate.Sometimes{Interval: time.Minute}}
+	s := &Server{listener: l, security: sec, user: user, ctx: ctx, stop: stop, tasks: make(chan func()), complaints: rate.Sometimes{Interval: time.Minute}}
 	s.reads = contain.NewGuard()
 	s.SetLogger(slog.New(slog.DiscardHandler))
 	s.running.Go(s.accept)
@@ -135,6 +139,8 @@ func (s *Server) serve(raw *socket) {
 			return
 		}
 		conn = secured
+	} else if checkCaller(raw, s.user) != nil {
+		return
 	}
 
 	peer := &session{out: outbox{socket: raw, conn: conn}, hangUp: stop}

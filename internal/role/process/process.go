@@ -58,21 +58,37 @@ type Process struct {
 
 // Validate reports why the ports must not be opened.
 func (cfg Config) Validate() error {
-	_, err := cfg.security()
-	return cmp.Or(cfg.HTTP.Validate(), err)
+	return cmp.Or(cfg.HTTP.Validate(), cfg.checkSecret())
+}
+
+func (cfg Config) checkSecret() error {
+	if cfg.Secret != "" {
+		_, err := rpc.NewSecurity(cfg.Secret)
+		return err
+	}
+	if _, _, err := net.SplitHostPort(cfg.ClusterListen); err != nil {
+		return fmt.Errorf("--cluster-listen: %w", err)
+	}
+	if !rpc.IsLoopback(cfg.ClusterListen) {
+		return fmt.Errorf("%s is not a loopback address, so set the cluster's --secret", cfg.ClusterListen)
+	}
+	return nil
 }
 
 func (cfg Config) security() (*rpc.Security, error) {
-	if cfg.Secret != "" {
-		return rpc.NewSecurity(cfg.Secret)
+	secret, err := cfg.Secret, cfg.checkSecret()
+	if err != nil {
+		return nil, err
 	}
-	if _, _, err := net.SplitHostPort(cfg.ClusterListen); err != nil {
-		return nil, fmt.Errorf("--cluster-listen: %w", err)
+	if secret == "" && rpc.KnowsUsers() {
+		return nil, nil
 	}
-	if !rpc.IsLoopback(cfg.ClusterListen) {
-		return nil, fmt.Errorf("%s is not a loopback address, so set the cluster's --secret", cfg.ClusterListen)
+	if secret == "" {
+		if secret, err = userSecret(); err != nil {
+			return nil, fmt.Errorf("set the cluster's --secret, since none can be kept for this user: %w", err)
+		}
 	}
-	return nil, nil
+	return rpc.NewSecurity(secret)
 }
 
 // Open takes the data folder and both ports.
