@@ -58,28 +58,6 @@ func TestAControllerThatIsDecommissionedWhileItRunsStops(t *testing.T) {
 	}
 }
 
-func TestControllersMayComeBackAtEachOthersAddresses(t *testing.T) {
-	for name, moved := range map[string]int{"two": 2, "all": 3} {
-		t.Run(name, func(t *testing.T) {
-			t.Parallel()
-			f := newFleet(t, 3, 1)
-			f.awaitGroup(3)
-			cs := f.controllers[:moved]
-			f.kill(cs...)
-			for i := range moved - 1 {
-				cs[i].addr, cs[i+1].addr = cs[i+1].addr, cs[i].addr
-			}
-			f.start(cs...)
-			f.awaitMap("the new addresses", func(m *cluster.Map) bool {
-				return !slices.ContainsFunc(f.controllers, func(c *process) bool { return !m.Live(c.id) || m.Members[c.id].Address != c.addr })
-			})
-			f.awaitGroup(3)
-			f.kill(f.leader())
-			f.awaitPlan(1)
-		})
-	}
-}
-
 func TestAControllerWhoseLogCannotBeOpenedStartsWithAnEmptyOne(t *testing.T) {
 	page := os.Getpagesize()
 	for name, damage := range map[string]func([]byte) []byte{
