@@ -97,7 +97,7 @@ func TestAClusterFoundedBehindCatchesUpOnceTheClocksAgree(t *testing.T) {
 
 func TestAClusterFoundedWithEveryClockAheadTakesWritesOnceTheyAreRight(t *testing.T) {
 	w := foundedWith(aYear)
-	ahead := w.Map.Clone()
+	ahead := w.Clone()
 	for range 120 {
 		w.pass(aMinute, true, 0)
 	}

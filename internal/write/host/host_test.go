@@ -210,6 +210,7 @@ func TestAStuckShardDoesNotPinTheLog(t *testing.T) {
 	r := newRig(t, 3, 2, func(cfg *Config) { cfg.MaxLogBytes, cfg.CheckpointEvery = 8<<10, time.Second })
 	r.control.edit(func(m *cluster.Map) { m.Shards[1].Replicas = []cluster.ID{"n0", "n1"} })
 	r.heal()
+	r.write() // so that the last views have opened
 	r.control.down.Store(true)
 	r.kill(2)
 	require.NotEmpty(t, r.tryWrite([]cluster.ShardID{0}), "the entry is logged and can be neither committed nor checkpointed")

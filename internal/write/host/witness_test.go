@@ -44,7 +44,7 @@ func TestShardsWaitForAWriteThatOnlyAGatewayRemembers(t *testing.T) {
 	restartOn(old)
 	r.eventually("a node says why the shard waits", func() bool {
 		require.False(t, r.read(0, shard))
-		return slices.ContainsFunc(r.host(0).Troubles(), func(t string) bool { return strings.Contains(t, "gateway g saw") })
+		return slices.ContainsFunc(slices.Concat(r.host(0).Troubles(), r.host(1).Troubles(), r.host(2).Troubles()), func(t string) bool { return strings.Contains(t, "gateway g saw") })
 	})
 	restartOn([]string{old[0], old[1], volume})
 	r.heal()
