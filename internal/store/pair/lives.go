@@ -76,7 +76,7 @@ func (ls *lives) judge(from batch.Sender, s Sample) batch.Cause {
 	switch {
 	case beside, own == nil && s.T <= ls.horizon && ls.parted: // Among several processes, a forgotten time is likely another's.
 		return batch.Beside
-	case since < ls.horizon, own == nil && from.Role == batch.Marked && (ls.parted || ls.horizon != None):
+	case since < ls.horizon, own == nil && from.Leads, own == nil && from.Role == batch.Marked && (ls.parted || ls.horizon != None):
 		return byPast(from)
 	}
 	return 0
@@ -116,7 +116,7 @@ func (ls *lives) judgeEnd(from batch.Sender, s Sample, st Stream) batch.Cause {
 	switch {
 	case succeeded && (from.Role == batch.Counts || from.Role == batch.Repeats) && !st.Has(s):
 		return batch.Beside // or it would hide its successor
-	case !ls.parted && ls.horizon == None, own != nil && !succeeded && own.last >= ls.horizon, st.Has(s):
+	case !ls.parted && ls.horizon == None && !from.Leads, own != nil && !succeeded && own.last >= ls.horizon, st.Has(s):
 		return 0
 	}
 	return byPast(from)

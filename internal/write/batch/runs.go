@@ -18,7 +18,8 @@ type Sender struct {
 	Eager bool
 	// Named says that a History had the label of a replica.
 	Named bool
-	// Leads says that other series of a data point will go where this one does.
+	// Leads says that other series of a data point will go where this one does. A series that does not know the
+	// sender, or its start, then answers Unsure.
 	Leads bool
 	// Role and Past are those of an exclusive sender.
 	Role Role

@@ -95,7 +95,9 @@ func (r *Request) exclusiveSender(s *series) batch.Sender {
 		return r.streams.seeks[s.token].from
 	}
 	from := r.streams.body.Sender(s.token)
-	from.Past = r.streams.standings[s.token].past
+	st := r.streams.standings[s.token]
+	// 0.2.0 gave each process of such a stream a series of its own, which it keeps.
+	from.Past, from.Leads = st.past, from.Leads || st.distance == OfStream
 	return from
 }
 

@@ -1,0 +1,43 @@
+package otlp
+
+import (
+	"cmp"
+	"testing"
+
+	"github.com/prometheus/prometheus/model/labels"
+	"github.com/stretchr/testify/require"
+
+	"harborline.example/tidemark/internal/store/storetest"
+	"harborline.example/tidemark/internal/write/batch"
+)
+
+func TestStreamsKeepTheSeriesThatTheLastReleaseGaveThem(t *testing.T) {
+	r := newRig(t)
+	// old applies an entry as 0.2.0 logged it. The sender and the hash are the ones that it derives from these points.
+	old := func(from batch.Sender, at int64, more ...string) []batch.Reject {
+		var b batch.Builder
+		lset := labels.FromStrings(append(more, "__name__", "m_total", "job", "api")...)
+		b.From(from)
+		b.Float(b.Define(lset), at*1000, 1)
+		entry := b.Append(nil)
+		entry[0] = 2
+		return r.shard(r.cluster.Map().ShardOf(lset)).Entry(entry).Rejects
+	}
+	const a = 1381240984
+	for _, life := range [][2]int64{{1, 10}, {11, 20}, {21, 30}} {
+		require.Empty(t, old(batch.Sender{Replica: a, Start: life[0] * 1e9}, life[1]))
+	}
+	require.Equal(t, []batch.Reject{{Cause: batch.Taken}}, old(batch.Sender{Replica: a, Start: 1e9}, 10), "a replay decides as 0.2.0 did")
+	require.Empty(t, old(batch.Sender{}, 31, "otel_scope_name", "b", "otel_stream", "de2b67edc727e52c"))
+	r.each((*storetest.Shard).Reopen)
+
+	for _, x := range []reading{{scope: "b", start: 2, at: 31}, {scope: "a", start: 11, at: 20}, {scope: "b", start: 2, at: 41}, {scope: "a", start: 21, at: 40}} {
+		r.send(reading{with("service.name=api"), x.scope, "m", isSum, nil, x.start, x.at, 1})
+	}
+	require.Equal(t, [][]float64{{10, 20, 30, 40}, {31, 41}}, r.times())
+
+	for _, x := range []reading{{start: 42, at: 50}, {start: 2, at: 41}, {start: 2, at: 42, value: ended}} {
+		r.send(reading{with("service.name=api"), "b", "m", isSum, nil, x.start, x.at, cmp.Or(x.value, 1)})
+	}
+	require.Equal(t, [][]float64{{10, 20, 30, 40}, {31, 41, 42}, {50}}, r.times(), "also once the next process has begun the stream's series")
+}
