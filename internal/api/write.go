@@ -1,8 +1,10 @@
 package api
 
 import (
+	"io"
 	"net/http"
 	"strconv"
+	"time"
 
 	"harborline.example/tidemark/internal/fault"
 	"harborline.example/tidemark/internal/write/otlp"
@@ -22,6 +24,14 @@ func (s *Server) mountWrites() {
 	s.Mount("POST "+otlpPath, Write, s.measured("otlp", s.otlpWrite))
 }
 
+// remoteBody is a route.Remote.
+type remoteBody struct {
+	io.Reader
+	w http.ResponseWriter
+}
+
+func (b remoteBody) Interrupt() { _ = http.NewResponseController(b.w).SetReadDeadline(time.Now()) }
+
 func (s *Server) remoteWrite(w http.ResponseWriter, r *http.Request) int {
 	version, err := remotewrite.Negotiate(r.Header.Get("Content-Type"), r.Header.Get("Content-Encoding"))
 	if err != nil {
@@ -30,7 +40,7 @@ func (s *Server) remoteWrite(w http.ResponseWriter, r *http.Request) int {
 	var written route.Written
 	from, err := originOf(r)
 	if err == nil {
-		written, err = s.receiver.WriteFrom(r.Context(), version, r.Body, from)
+		written, err = s.receiver.WriteFrom(r.Context(), version, remoteBody{r.Body, w}, from)
 	}
 	if version == remotewrite.V2 {
 		w.Header().Set("X-Prometheus-Remote-Write-Samples-Written", strconv.Itoa(written.Floats))
@@ -57,7 +67,7 @@ func (s *Server) otlpWrite(w http.ResponseWriter, r *http.Request) int {
 	if err != nil {
 		return sendOTLPFailure(w, r, failure{status: http.StatusUnsupportedMediaType, message: err.Error()})
 	}
-	partial, err := otlp.Write(r.Context(), s.cfg.Writer, format, r.Body)
+	partial, err := otlp.Write(r.Context(), s.cfg.Writer, format, remoteBody{r.Body, w})
 	if err != nil {
 		return sendOTLPFailure(w, r, s.writeFailure(r, err, http.StatusRequestEntityTooLarge))
 	}

@@ -2,6 +2,7 @@ package otlp
 
 import (
 	"bytes"
+	"context"
 	"encoding/json"
 	"errors"
 	"io"
@@ -13,10 +14,10 @@ import (
 	"harborline.example/tidemark/internal/write/route"
 )
 
-func decode(req *route.Request, f Format, src io.Reader) (pmetricotlp.ExportRequest, error) {
+func decode(ctx context.Context, req *route.Request, f Format, src io.Reader) (pmetricotlp.ExportRequest, error) {
 	export := pmetricotlp.NewExportRequest()
 	var data []byte
-	err := req.Receive(src, func(src io.Reader) (err error) {
+	err := req.Receive(ctx, src, 1<<20, func(src io.Reader) (err error) {
 		data, err = io.ReadAll(&meter{src: src, wrap: fault.Refused}) // Only the network's errors are worth a retry.
 		return err
 	})

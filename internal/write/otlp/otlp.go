@@ -60,12 +60,12 @@ func (f Format) ContentType() string {
 // Write stores the request that src holds. Its errors are those of route, but
 // rejected data points are an error only if no other is stored.
 func Write(ctx context.Context, w *route.Writer, f Format, src io.Reader) (Partial, error) {
-	req, err := w.Begin(ctx, 1<<20)
+	req, err := w.Begin(ctx, 0)
 	if err != nil {
 		return Partial{}, err
 	}
 	defer req.Release()
-	export, err := decode(req, f, src)
+	export, err := decode(ctx, req, f, src)
 	if err != nil {
 		return Partial{}, err
 	}

@@ -2,6 +2,7 @@ package remotewrite
 
 import (
 	"bufio"
+	"bytes"
 	"cmp"
 	"context"
 	"encoding/binary"
@@ -53,13 +54,18 @@ type splitter struct {
 }
 
 // storeInPieces returns tooLarge, with what became of the samples, unless the body should be sent again.
-func (r *Receiver) storeInPieces(ctx context.Context, v Version, src io.Reader, from route.Origin, tooLarge error) (route.Written, error) {
+func (r *Receiver) storeInPieces(ctx context.Context, v Version, head []byte, rest *route.Watched, from route.Origin, tooLarge error) (route.Written, error) {
 	if !r.splitting.TryLock() { // which bounds the memory that no request counts
-		return route.Written{}, errBusy
+		if other := r.beingSplit.Load(); other == nil || !other.CutIfStalled() || !r.beingSplit.CompareAndSwap(other, nil) {
+			return route.Written{}, errBusy
+		}
+		r.splitting.Lock()
 	}
 	defer r.splitting.Unlock()
+	r.beingSplit.Store(rest)
+	defer r.beingSplit.Store(nil)
 	s := splitter{Receiver: r, version: v, from: from, limit: int(r.writer.MaxRequest())}
-	err := s.run(ctx, src)
+	err := s.run(ctx, io.MultiReader(bytes.NewReader(head), rest))
 	if err != nil && fault.KindOf(err) != fault.KindInvalid {
 		return route.Written{}, err
 	}

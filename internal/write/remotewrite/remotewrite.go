@@ -9,7 +9,6 @@
 package remotewrite
 
 import (
-	"bytes"
 	"context"
 	"encoding/binary"
 	"errors"
@@ -19,6 +18,7 @@ import (
 	"slices"
 	"strings"
 	"sync"
+	"sync/atomic"
 
 	"github.com/klauspost/compress/s2"
 	"github.com/prometheus/prometheus/model/labels"
@@ -71,6 +71,7 @@ type Receiver struct {
 	writer           *route.Writer
 	bodies, messages sync.Pool
 	splitting        sync.Mutex
+	beingSplit       atomic.Pointer[route.Watched]
 }
 
 // New returns a Receiver that writes to w.
@@ -95,28 +96,27 @@ func (r *Receiver) WriteFrom(ctx context.Context, v Version, src io.Reader, from
 	written, err := r.storeWhole(ctx, b, src, from)
 	if fault.KindOf(err) == fault.KindLimit && !from.History { // A load of history sizes its own requests.
 		b.close()
-		return r.storeInPieces(ctx, v, io.MultiReader(bytes.NewReader(b.compressed), src), from, err)
+		return r.storeInPieces(ctx, v, b.compressed, route.Watch(src), from, err)
 	}
 	return written, err
 }
 
 func (r *Receiver) storeWhole(ctx context.Context, b *body, src io.Reader, from route.Origin) (route.Written, error) {
-	// The first bytes give the decoded size, so memory is reserved before the
-	// rest is read and an overloaded gateway pushes back through TCP.
 	size, err := b.readHead(src)
+	if err == nil {
+		err = r.writer.Fits(int64(size)) // a small gateway takes less than MaxDecodedBytes
+	}
 	if err != nil {
 		return route.Written{}, err
 	}
-	req, err := r.writer.Begin(ctx, 4*int64(size))
+	req, err := r.writer.Begin(ctx, 0)
 	if err != nil {
 		return route.Written{}, err
 	}
 	defer req.Release()
 	req.From(from)
-	if err := req.Reserve(int64(size)); err != nil { // a small gateway takes less than MaxDecodedBytes
-		return route.Written{}, err
-	}
-	if err := req.Receive(src, func(src io.Reader) error { return b.readRest(src, size) }); err != nil {
+	share := min(4*int64(size), r.writer.MaxRequest())
+	if err := req.Receive(ctx, src, share, func(src io.Reader) error { return b.readRest(src, size) }); err != nil {
 		return route.Written{}, err
 	}
 	if err := b.decode(req); err != nil {

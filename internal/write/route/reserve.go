@@ -28,8 +28,8 @@ func (r *Request) reserve(size int64) bool {
 // Reserve raises what Begin reserved to size, for a decoder that learns the size
 // of a body as it reads. It waits if that much is not free.
 func (r *Request) Reserve(size int64) error {
-	if limit := r.w.MaxRequest(); size > limit {
-		return tooLarge(limit)
+	if err := r.w.Fits(size); err != nil {
+		return err
 	}
 	if size > r.reserved && !r.reserve(size) {
 		return r.awaitMore(size)
@@ -52,6 +52,10 @@ func (r *Request) grow() error {
 	return r.full
 }
 
-func tooLarge(limit int64) error {
-	return fault.Limit("the request takes more than %d MiB once decoded: send smaller batches", limit>>20)
+// Fits returns an error if no request may hold so much.
+func (w *Writer) Fits(size int64) error {
+	if limit := w.MaxRequest(); size > limit {
+		return fault.Limit("the request takes more than %d MiB once decoded: send smaller batches", limit>>20)
+	}
+	return nil
 }

@@ -73,6 +73,7 @@ type Writer struct {
 	memory  *semaphore.Weighted
 	spare   *semaphore.Weighted // for small requests while memory is full; no one waits for it
 	aside   atomic.Int64        // bytes held by requests that have given back their shares
+	lobby   lobby
 	detours detours
 	fences  fences
 	witness witness
@@ -106,6 +107,7 @@ func New(cfg Config) *Writer {
 	w := &Writer{cfg: cfg, hasher: newHasher(), graces: newGraces(), memory: semaphore.NewWeighted(cfg.Memory)}
 	w.witness.acked = map[cluster.ShardID]cluster.Position{}
 	w.spare = semaphore.NewWeighted(cfg.Memory / 4)
+	w.lobby = lobby{room: cfg.Memory / 2, further: cfg.Memory / 8, holders: map[*arrival]bool{}}
 	w.series.limit, w.described.limit = keys+1, keys/16+1
 	w.metrics = newMetrics(cfg.Registerer, &w.series)
 	w.requests.New = func() any { return new(Request) }
@@ -169,8 +171,10 @@ func (w *Writer) Begin(ctx context.Context, size int64) (*Request, error) {
 // borrow takes more of the spare memory for a request that will hold size bytes, if that is small. So ordinary senders
 // do not queue behind a flood of huge bodies.
 func (w *Writer) borrow(more, size int64) bool {
-	return size <= w.cfg.Memory/16 && w.spare.TryAcquire(more)
+	return size <= w.smallShare() && w.spare.TryAcquire(more)
 }
+
+func (w *Writer) smallShare() int64 { return w.cfg.Memory / 16 }
 
 func (w *Writer) awaitMap(ctx context.Context) *cluster.Map {
 	for {
