@@ -1,0 +1,15 @@
+# OTLP merged some streams with status 200
+
+**Found by** the model that wrote the first rule, which listed them in [otlp-identity.md](../otlp-identity.md).
+
+**How it showed.** One series had the samples of two senders: gauges of equal resources, processes with one instance id or one start time, two streams that paused until the series retired, and a second process that passed for a sliding start.
+
+**Cause.** Start times were used only for the sums, histograms and summaries of senders with no id, and a retired series had no owner.
+
+**Fix.** A start that is heard again after another one shows two processes, so that sets apart gauges, and all that SDKs send under one id. For other senders of one id the counts must also disagree. A stream that was set apart stays so. **Still open:** senders whose traffic is also that of one process, which the journal page lists with their twins, and a backlog from before a shard's memory.
+
+**Test.** `TestWhichProcessesShareASeries`, `TestManyGaugesOfEqualResourcesStayApart` and `TestAStreamKeepsItsSeriesWhenTheShardsForget` in internal/write/otlp. What is open is in known_test.go there.
+
+**Attempts and guesses.** Judging all of them by overlapping spans would split two collectors that watch one target, and a lone sender whose boot time wavers by a second.
+
+**Cost.** The first points of such processes share a series, so a counter there has one false step.

@@ -1,0 +1,15 @@
+# Three small gaps in remote write
+
+**Found by** the model that tested clients.
+
+**How it showed.** A float displaced a histogram that came before it in the request, at the same time of the same series. A series of 128 labels and an empty one got 400. A description that eight others had pushed out was not kept when it was sent again.
+
+**Cause.** A shard takes the floats of an entry first. Labels were counted before the empty ones were dropped. A gateway sent each description once in ten minutes, and a shard counted only its first mention between two sweeps.
+
+**Fix.** The gateway rejects such a float. The decoders drop empty labels. A gateway that has seen over four descriptions of a family sends every mention, and each counts. **Still open:** descriptions that come through other gateways can push one out for up to ten minutes.
+
+**Test.** edges_test.go in internal/write/remotewrite, and `TestADescriptionThatOtherGatewaysPushedOutComesBack` for what is open.
+
+**Attempts and guesses.** A gateway cannot know what the others have sent, short of sending every mention, and remote write 2.0 has one on each series.
+
+**Cost.** One test of a bit for each float of a request that has histograms too, and one comparison for each label reference of 2.0. Not timed.
