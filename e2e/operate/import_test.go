@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"log/slog"
 	"math"
+	"net/http"
 	"os"
 	"path/filepath"
 	"slices"
@@ -170,6 +171,35 @@ func TestImportDoesNotCountBesideRemoteWrite(t *testing.T) {
 
 	load(c.Client, 0, "import", block, "--label", "site=") // it is another Prometheus
 	require.Equal(t, []float64{2}, sum(now))
+}
+
+func TestALateBlockLosesItsReplicaLabelToo(t *testing.T) {
+	rig.Parallel(t)
+	c, now := rig.Up(t, t.TempDir(), "--nodes", "1", "--shards", "4"), rig.Now(minute)
+	one := func(int) float64 { return 1 }
+	load(c.Client, 0, "import", thanosBlock(t, t.TempDir(), `{"labels":{"__out_of_order__":"true"}}`,
+		rig.Series(`up{job="a",prometheus_replica="p-0"}`, now-hour, now, minute, one), rig.Series(`up{job="b"}`, now-hour, now, minute, one)))
+	c.Acked.Add(rig.Series(`up{job="a"}`, now-hour, now, minute, one), rig.Series(`up{job="b"}`, now-hour, now, minute, one))
+	require.Equal(t, 2*61, checkSamples(c.Client, "up", now-hour, now, minute))
+}
+
+func TestTheLabelCheckAsksOnlyForTheBlocksTargets(t *testing.T) {
+	rig.Parallel(t)
+	c, now := rig.Start(t, rig.Options{Flags: map[string][]string{"gateway": {"--memory", "48MiB"}}}), rig.Now(minute)
+	target := func(i int, at int64) promql.Series {
+		return rig.Series(fmt.Sprintf(`up{job="a",instance="%0400d"}`, i), at, at, 1, func(int) float64 { return 1 })
+	}
+	for i := 0; c.Get("/api/v1/series?match[]=up").Code == http.StatusOK; {
+		for range 10 {
+			var some []promql.Series
+			for range 500 {
+				i, some = i+1, append(some, target(i, now))
+			}
+			c.Write(some...)
+		}
+	}
+	loaded, _ := load(c.Client, 0, "import", writeBlock(t, t.TempDir(), []promql.Series{target(7, now-hour)}, nil))
+	require.EqualValues(t, 1, loaded.Stored)
 }
 
 // Each replica reads the counter later than its timestamps say, and b's clock is ahead, so their samples mixed would fall.

@@ -172,10 +172,11 @@ func (j *Job) Import(ctx context.Context, paths []string, given map[string]strin
 		return !b.overlaps(span)
 	})
 	for _, group := range overlapping(blocks) {
-		extra := group[0].external(given)
-		l.path = importPath(group, extra, keepsReplica[group[0].source()])
-		if err := l.importBlocks(ctx, group, extra); err != nil {
-			return l.result, fmt.Errorf("the import is unfinished, and safe to run again: %s: %w", names(group), err)
+		for _, p := range passesOf(group, keepsReplica[group[0].source()]) {
+			l.path = p.path
+			if err := l.importBlocks(ctx, group, group[0].external(given), p.takes); err != nil {
+				return l.result, fmt.Errorf("the import is unfinished, and safe to run again: %s: %w", names(group), err)
+			}
 		}
 	}
 	return l.result, nil
@@ -199,19 +200,6 @@ func (j *Job) checkLabels(ctx context.Context, blocks []Block, given map[string]
 		}
 	}
 	return keepsReplica, nil
-}
-
-// importPath returns where a group's samples are written. A Prometheus' late samples lie among its others as a second
-// replica's would, so unless a label names a replica they are no history, of which a shard may leave some out.
-func importPath(group []Block, extra labels.Labels, keepsReplica bool) string {
-	late := !slices.ContainsFunc(group, func(b Block) bool { return !b.late() })
-	switch {
-	case late && labels.Equal(extra, withoutReplica(extra)):
-		return plainPath
-	case keepsReplica:
-		return writePath + keepReplica
-	}
-	return writePath
 }
 
 // overlapping groups the blocks of one Prometheus that share times, as those of its late samples do. Sent one after the
@@ -260,10 +248,10 @@ func (e *excess) addBlock(ctx context.Context, b Block) error {
 		e.note(int64(b.Stats.NumSamples), b.MinTime)
 		return nil
 	}
-	return readShare(ctx, []*tsdb.Block{block}, &storage.SelectHints{Start: e.span.From, End: e.span.To}, labels.EmptyLabels(), e)
+	return readShare(ctx, []*tsdb.Block{block}, &storage.SelectHints{Start: e.span.From, End: e.span.To}, labels.EmptyLabels(), nil, e)
 }
 
-func (l *loader) importBlocks(ctx context.Context, group []Block, extra labels.Labels) error {
+func (l *loader) importBlocks(ctx context.Context, group []Block, extra labels.Labels, takes func(labels.Labels) bool) error {
 	var blocks []*tsdb.Block
 	for _, b := range group {
 		block, err := tsdb.OpenBlock(nil, b.Dir, nil, nil)
@@ -274,11 +262,11 @@ func (l *loader) importBlocks(ctx context.Context, group []Block, extra labels.L
 		blocks = append(blocks, block)
 	}
 	return l.run(ctx, func(ctx context.Context, lane int, sink frame.Sink) error {
-		return readShare(ctx, blocks, &storage.SelectHints{Start: math.MinInt64, End: math.MaxInt64, ShardIndex: uint64(lane), ShardCount: lanes}, extra, sink)
+		return readShare(ctx, blocks, &storage.SelectHints{Start: math.MinInt64, End: math.MaxInt64, ShardIndex: uint64(lane), ShardCount: lanes}, extra, takes, sink)
 	})
 }
 
-func readShare(ctx context.Context, blocks []*tsdb.Block, share *storage.SelectHints, extra labels.Labels, sink frame.Sink) error {
+func readShare(ctx context.Context, blocks []*tsdb.Block, share *storage.SelectHints, extra labels.Labels, takes func(labels.Labels) bool, sink frame.Sink) error {
 	var sets []storage.SeriesSet
 	for _, block := range blocks {
 		q, err := tsdb.NewBlockQuerier(block, share.Start, share.End)
@@ -288,16 +276,19 @@ func readShare(ctx context.Context, blocks []*tsdb.Block, share *storage.SelectH
 		defer q.Close()
 		sets = append(sets, q.Select(ctx, true, share, labels.MustNewMatcher(labels.MatchEqual, "", "")))
 	}
-	return copySeries(storage.NewMergeSeriesSet(sets, 0, storage.ChainedSeriesMerge), extra, sink)
+	return copySeries(storage.NewMergeSeriesSet(sets, 0, storage.ChainedSeriesMerge), extra, takes, sink)
 }
 
-func copySeries(set storage.SeriesSet, extra labels.Labels, sink frame.Sink) error {
+func copySeries(set storage.SeriesSet, extra labels.Labels, takes func(labels.Labels) bool, sink frame.Sink) error {
 	var (
 		piece frame.Series
 		it    chunkenc.Iterator
 	)
 	for set.Next() {
-		piece.Labels, it = withExternal(set.At().Labels(), extra), set.At().Iterator(it)
+		if piece.Labels = withExternal(set.At().Labels(), extra); takes != nil && !takes(piece.Labels) {
+			continue
+		}
+		it = set.At().Iterator(it)
 		for more := true; more; {
 			more = readPiece(it, &piece)
 			if err := cmp.Or(it.Err(), sink.Add(&piece)); err != nil {

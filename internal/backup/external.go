@@ -25,9 +25,8 @@ const targetMetric = "up"
 type labelCheck struct {
 	*Job
 	given   map[string]string
-	metrics []string                   // that the cluster has, sorted
-	stored  map[string][]labels.Labels // the cluster's series, by what they were selected with and their instance
-	asked   map[string]bool
+	metrics []string        // that the cluster has, sorted
+	absent  map[string]bool // the probes that it was found not to have
 }
 
 // sighting is how the cluster has some series of a block.
@@ -39,7 +38,7 @@ type sighting struct {
 func (s sighting) any() bool { return s.plain || s.named || s.refusal != nil }
 
 func (j *Job) newLabelCheck(ctx context.Context, given map[string]string) (*labelCheck, error) {
-	c := &labelCheck{Job: j, given: given, stored: map[string][]labels.Labels{}, asked: map[string]bool{}}
+	c := &labelCheck{Job: j, given: given, absent: map[string]bool{}}
 	err := j.look(ctx, "/api/v1/label/__name__/values", &c.metrics)
 	slices.Sort(c.metrics)
 	return c, err
@@ -79,13 +78,17 @@ func (c *labelCheck) sight(ctx context.Context, b Block, metrics []string) (seen
 		if err != nil {
 			return seen, fmt.Errorf("block %s: %w", b.Dir, err)
 		}
-		for _, probe := range probes {
-			stored, err := c.seriesWith(ctx, withoutReplica(probe))
+		probes = slices.DeleteFunc(probes, func(probe labels.Labels) bool { return c.absent[probe.String()] })
+		for some := range slices.Chunk(probes, probesAtOnce) {
+			stored, err := c.fetch(ctx, some)
 			if err != nil {
 				return seen, err
 			}
-			one := c.judge(probe, stored)
-			seen = sighting{seen.plain || one.plain, seen.named || one.named, cmp.Or(seen.refusal, one.refusal)}
+			for _, probe := range some {
+				one := c.judge(probe, having(stored, withoutReplica(probe)))
+				seen = sighting{seen.plain || one.plain, seen.named || one.named, cmp.Or(seen.refusal, one.refusal)}
+				c.absent[probe.String()] = !one.any()
+			}
 		}
 	}
 	return seen, nil
@@ -156,27 +159,25 @@ func probesOf(ctx context.Context, block *tsdb.Block, metric string, extra label
 	return probes, series.Err()
 }
 
-// seriesWith returns the cluster's series that have all of these labels. It asks once for all the targets of a job.
-func (c *labelCheck) seriesWith(ctx context.Context, these labels.Labels) ([]labels.Labels, error) {
-	selector := these.String()
-	if these.Get(model.MetricNameLabel) == targetMetric {
-		selector = labels.FromStrings(model.MetricNameLabel, targetMetric, model.JobLabel, these.Get(model.JobLabel)).String()
+// probesAtOnce keeps a look-up's address short, and its answer small however many targets the cluster has had.
+const probesAtOnce = 50
+
+// fetch returns the cluster's series that have all the labels of any of the probes.
+func (c *labelCheck) fetch(ctx context.Context, probes []labels.Labels) (found []labels.Labels, _ error) {
+	form := url.Values{}
+	for _, probe := range probes {
+		form.Add("match[]", withoutReplica(probe).String())
 	}
-	key := func(s labels.Labels) string { return selector + s.Get(model.InstanceLabel) }
-	if !c.asked[selector] {
-		var found []labels.Labels
-		if err := c.look(ctx, "/api/v1/series?"+url.Values{"match[]": {selector}}.Encode(), &found); err != nil {
-			return nil, err
-		}
-		c.asked[selector] = true
-		for _, s := range found {
-			c.stored[key(s)] = append(c.stored[key(s)], s)
-		}
-	}
-	return slices.DeleteFunc(slices.Clone(c.stored[key(these)]), func(s labels.Labels) (lacks bool) {
+	err := c.look(ctx, "/api/v1/series?"+form.Encode(), &found)
+	return found, err
+}
+
+// having returns the series that have all of these labels.
+func having(series []labels.Labels, these labels.Labels) []labels.Labels {
+	return slices.DeleteFunc(slices.Clone(series), func(s labels.Labels) (lacks bool) {
 		these.Range(func(l labels.Label) { lacks = lacks || s.Get(l.Name) != l.Value })
 		return lacks
-	}), nil
+	})
 }
 
 // look decodes the data of a look-up.

@@ -88,7 +88,7 @@ func (sh *Shard) removalOf(d *batch.Deletion) (*segment.Removal, error) {
 		if err != nil {
 			return nil, err
 		}
-		held, err := sh.keysHeld(ms, d.MinT, d.MaxT)
+		held, err := sh.keysPaired(ms, d)
 		if err != nil {
 			return nil, err
 		}
@@ -110,14 +110,19 @@ func keysOf(sel *Selection) (keys []segment.Key, err error) {
 	return keys, err
 }
 
-// keysHeld returns the matching series of which a pair's standby holds a sample in a range.
-func (sh *Shard) keysHeld(ms []*labels.Matcher, mint, maxt int64) ([]segment.Key, error) {
+// keysPaired returns the matching series whose pair's state a deletion changes. That must not depend on when a series
+// begins, in which replicas differ once its first samples have expired. A deletion of 0.2.0 is replayed as it was.
+func (sh *Shard) keysPaired(ms []*labels.Matcher, d *batch.Deletion) ([]segment.Key, error) {
 	keys, err := keysOf(sh.Selection(ms, math.MaxInt64, math.MaxInt64).AllLive())
 	sh.mu.RLock()
 	defer sh.mu.RUnlock()
 	return slices.DeleteFunc(keys, func(k segment.Key) bool {
 		slot, ok := sh.live.find(k)
-		return !ok || int(slot) >= len(sh.pairs) || sh.pairs[slot] == nil || !sh.pairs[slot].Holds(mint, maxt)
+		if !ok || int(slot) >= len(sh.pairs) || sh.pairs[slot] == nil {
+			return true
+		}
+		reaches := d.ID == 0 && min(d.MaxT, sh.live.at(slot).newest) >= max(d.MinT, sh.floor)
+		return !reaches && !sh.pairs[slot].Holds(d.MinT, d.MaxT)
 	}), err
 }
 

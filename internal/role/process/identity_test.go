@@ -9,6 +9,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"harborline.example/tidemark/internal/cluster"
+	"harborline.example/tidemark/internal/wire"
 )
 
 func TestADamagedIdentityIsTakenFromItsCopy(t *testing.T) {
@@ -33,6 +34,20 @@ func TestADamagedIdentityIsTakenFromItsCopy(t *testing.T) {
 	spoil("identity.copy")
 	_, err = settle("second:1")
 	require.ErrorContains(t, err, "give --id")
+}
+
+func TestTheReleasesRefuseAFolderThatThisBuildHasOpened(t *testing.T) {
+	p := &Process{Config: Config{Dir: t.TempDir()}, Self: cluster.Member{Role: cluster.Node, Address: "new:1"}}
+	path := filepath.Join(p.Dir, "identity")
+	require.NoError(t, wire.WriteFile(path, "TMID", 3, []byte("node old")))
+	for range 2 {
+		require.NoError(t, p.settleIdentity())
+		require.EqualValues(t, "old", p.Self.ID)
+		_, err := wire.ReadFile(path, "TMID", 3)
+		require.ErrorIs(t, err, wire.ErrVersion)
+	}
+	require.NoError(t, wire.WriteFile(path, "TMID", 200, []byte("node old")))
+	require.ErrorIs(t, p.settleIdentity(), wire.ErrVersion, "as this build refuses a later one's")
 }
 
 func TestAFolderIsToldFromItsCopy(t *testing.T) {
