@@ -66,3 +66,24 @@ func TestAnnotationsAreThoseOfOneEvaluation(t *testing.T) {
 		}
 	}
 }
+
+func TestAGroupWithSeveralFaultsAlwaysHasTheSameWarning(t *testing.T) {
+	w := newWorld(t, small)
+	w.now.Store(noon)
+	for _, line := range []string{`a{pod="1"} 1x9`, `b{pod="2"} {{count:1 sum:1 buckets:[1]}}x9`, `c{pod="3"} {{schema:-53 custom_values:[1] count:1 sum:1 buckets:[1]}}x9`} {
+		w.load(noon-2*minute, line)
+	}
+	g := w.gateway(engine.Config{})
+	for query, warning := range map[string]string{
+		`sum({pod=~".+"})`:             "mix of histograms and floats",
+		`sum({pod=~".+"} unless none)`: "mix of histograms and floats",
+		`sum({pod=~"2|3"})`:            `schemas for metric name "b"`,
+	} {
+		for range 20 {
+			got, err := g.Query(t.Context(), engine.Request{Query: query, Start: noon - minute, End: noon, Step: 15 * second})
+			require.NoError(t, err)
+			require.Len(t, got.Warnings, 1, query)
+			require.Contains(t, got.Warnings[0], warning)
+		}
+	}
+}

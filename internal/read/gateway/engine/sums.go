@@ -17,24 +17,22 @@ import (
 const summedName = "tidemark_summed"
 
 // A summer takes from a sum or avg the groups of native histograms whose result in Prometheus' engine depends on the order
-// of their series, which is that of a map. It gives the engine one histogram for each, the one that a leaf would have.
+// of their series, which is that of a map. It gives the engine one histogram for each, the one that a leaf would have,
+// or two series that show the fault which a leaf would report.
 // It lies past the end of a call's arguments, as a hook does.
 type summer struct {
 	parser.NumberLiteral
 	of leaf.Leaf // only its Op and its grouping
 }
 
-// awkward reports whether the order of some histograms can matter to their sum.
+// awkward reports whether the order of some histograms can matter to their sum, or to its annotations.
 func awkward(histograms func(func(*histogram.FloatHistogram) bool)) bool {
 	var first *histogram.FloatHistogram
 	for h := range histograms {
-		if h.UsesCustomBuckets() {
-			continue
-		}
 		if first == nil {
 			first = h
 		}
-		if h.ZeroThreshold != first.ZeroThreshold || native.BucketInZero(h) {
+		if h.UsesCustomBuckets() || h.ZeroThreshold != first.ZeroThreshold || native.BucketInZero(h) {
 			return true
 		}
 	}
@@ -85,20 +83,35 @@ func (s *summer) sum(out, operand promql.Vector) promql.Vector {
 		groups[key] = append(groups[key], sample)
 	}
 	for _, group := range groups {
-		var terms []*histogram.FloatHistogram
-		for _, sample := range group {
-			if sample.H != nil && !sample.H.UsesCustomBuckets() {
-				terms = append(terms, sample.H)
-			}
-		}
-		if len(terms) == len(group) && awkward(slices.Values(terms)) {
-			h, err := partial.SumHistograms(&s.of, terms)
-			if err != nil {
-				panic(err)
-			}
-			group[0].H, group = h, group[:1]
+		first := func(is func(promql.Sample) bool) int { return slices.IndexFunc(group, is) }
+		float := first(func(s promql.Sample) bool { return s.H == nil })
+		custom := first(func(s promql.Sample) bool { return s.H != nil && s.H.UsesCustomBuckets() })
+		exponential := first(func(s promql.Sample) bool { return s.H != nil && !s.H.UsesCustomBuckets() })
+		switch other := max(custom, exponential); {
+		case float >= 0 && other >= 0:
+			group = promql.Vector{group[float], group[other]}
+		case custom >= 0 && exponential >= 0:
+			group = promql.Vector{group[exponential], group[custom]}
+		case exponential >= 0:
+			group = s.total(group)
 		}
 		out = append(out, group...)
 	}
 	return out
+}
+
+// total sums up a group of exponential histograms, unless the engine can.
+func (s *summer) total(group promql.Vector) promql.Vector {
+	terms := make([]*histogram.FloatHistogram, len(group))
+	for i, sample := range group {
+		terms[i] = sample.H
+	}
+	if !awkward(slices.Values(terms)) {
+		return group
+	}
+	var err error
+	if group[0].H, err = partial.SumHistograms(&s.of, terms); err != nil {
+		panic(err)
+	}
+	return group[:1]
 }

@@ -1,6 +1,7 @@
 package partial
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"math"
@@ -250,19 +251,17 @@ func (f *finisher) histograms(c *cells) (points []promql.HPoint, err error) {
 			return nil, errBuckets
 		}
 		// What the engine says of a group with several faults depends on the order of its series. This is for an order that
-		// begins with an exponential histogram and a float.
-		if s.flags&(reconciled|incompatible) == reconciled {
-			f.annotateGroup(annotations.NewMismatchedCustomBucketsHistogramsInfo(nowhere, annotations.HistogramAgg).Error())
+		// has the floats first, and then the exponential histograms.
+		if c.rowAt(step, rowWidth(f.leaf.Op)) != nil {
+			f.annotateGroup(annotations.NewMixedFloatsHistogramsAggWarning(nowhere).Error())
+			continue
 		}
 		if s.flags&incompatible != 0 {
-			f.annotateGroup(annotations.NewMixedExponentialCustomHistogramsWarning(f.metricName(), nowhere).Error())
-		}
-		mixed := c.rowAt(step, rowWidth(f.leaf.Op)) != nil
-		if mixed {
-			f.annotateGroup(annotations.NewMixedFloatsHistogramsAggWarning(nowhere).Error())
-		}
-		if mixed || s.flags&incompatible != 0 {
+			f.annotateGroup(annotations.NewMixedExponentialCustomHistogramsWarning(cmp.Or(s.metric, f.metricName()), nowhere).Error())
 			continue
+		}
+		if s.flags&reconciled != 0 {
+			f.annotateGroup(annotations.NewMismatchedCustomBucketsHistogramsInfo(nowhere, annotations.HistogramAgg).Error())
 		}
 		if s.flags&sawReset != 0 && s.flags&sawNoReset != 0 {
 			f.annotateGroup(annotations.NewHistogramCounterResetCollisionWarning(nowhere, annotations.HistogramAgg).Error())

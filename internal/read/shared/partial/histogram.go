@@ -6,13 +6,16 @@ import (
 	"errors"
 	"math"
 	"slices"
+	"strings"
 	"unsafe"
 
+	"github.com/prometheus/common/model"
 	"github.com/prometheus/prometheus/model/histogram"
 	"github.com/prometheus/prometheus/model/labels"
 
 	"harborline.example/tidemark/internal/native"
 	"harborline.example/tidemark/internal/read/shared/leaf"
+	"harborline.example/tidemark/internal/wire"
 )
 
 // histogramSum is the native histograms of one step of sum or avg, or the one histogram of an
@@ -26,6 +29,7 @@ type histogramSum struct {
 	others   []subtotal // in the order of their thresholds
 	n        float64
 	flags    histogramFlags
+	metric   string // the least name of its series, for a warning; only if the leaf has several and keeps them
 }
 
 // subtotal is the sum of the histograms with one zero threshold.
@@ -74,6 +78,9 @@ func (c *cells) addHistogram(l *leaf.Leaf, at overlap, series labels.Labels, h *
 		case histogram.NotCounterReset:
 			one.flags = sawNoReset
 		}
+		if !l.DropName && l.Metric() == "" {
+			one.metric = strings.Clone(series.Get(model.MetricNameLabel))
+		}
 		c.mergeObject(l, at.dst, &one)
 	case leaf.Count, leaf.Group, leaf.Distinct:
 		c.addFloats(l, at, series, span[float64]{at.src, []float64{0}})
@@ -97,6 +104,9 @@ func (s *histogramSum) merge(l *leaf.Leaf, from object) {
 		src.rescale(true)
 	} else {
 		src.rescale(false)
+	}
+	if s.sum == nil || src.metric < s.metric {
+		s.metric = src.metric
 	}
 	s.n += src.n
 	s.flags |= src.flags
@@ -239,7 +249,7 @@ func (s *histogramSum) nearOverflow() bool {
 }
 
 func (s *histogramSum) append(b []byte, _ *dictionary) []byte {
-	b = binary.AppendUvarint(b, uint64(s.n))
+	b = wire.AppendString(binary.AppendUvarint(b, uint64(s.n)), s.metric)
 	left := len(s.others)
 	for t := range s.subtotals {
 		flags := s.flags
@@ -256,7 +266,7 @@ func (s *histogramSum) append(b []byte, _ *dictionary) []byte {
 }
 
 func (s *histogramSum) read(d *decoder) {
-	s.n = float64(d.upTo(maxCount))
+	s.n, s.metric = float64(d.upTo(maxCount)), string(d.bytes())
 	for flags := hasNext; flags&hasNext != 0 && !d.failed; {
 		flags = histogramFlags(d.byte())
 		t := subtotal{sum: d.histogram()}
@@ -272,7 +282,7 @@ func (s *histogramSum) read(d *decoder) {
 }
 
 func (s *histogramSum) bytes() int {
-	n := int(unsafe.Sizeof(*s)) + cap(s.others)*int(unsafe.Sizeof(subtotal{}))
+	n := int(unsafe.Sizeof(*s)) + len(s.metric) + cap(s.others)*int(unsafe.Sizeof(subtotal{}))
 	for t := range s.subtotals {
 		if n += t.sum.Size(); t.err != nil {
 			n += t.err.Size()
