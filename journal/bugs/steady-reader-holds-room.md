@@ -6,10 +6,10 @@
 
 **Cause.** Only a client that took 2 s over one part was cut off.
 
-**Fix.** Once another answer has waited for 10 s, so is one whose parts have taken 10 s in all.
+**Fix.** When another answer waits, a slow client's steps aside into a second room of the same size. If that is full, the client is cut off once the other has waited for 10 s.
 
-**Test.** `TestASlowButSteadyClientIsCutOffOnlyForAnAnswerThatWaits`.
+**Test.** `TestASlowButSteadyClientHoldsUpNobodyForLong`.
 
-**Attempts and guesses.** A least rate was put aside: at any rate that a real link has, a large gateway's room still takes minutes.
+**Attempts and guesses.** A least rate was put aside: at any rate that a real link has, a large gateway's room still takes minutes. A first fix had no second room, and cost one slow client its answer for one other graph.
 
-**Cost.** A client on a slow link can lose a large answer while others wait for its room.
+**Cost.** Unsent answers can take another sixteenth of a gateway. Beyond that, a client on a slow link can lose a large answer.

@@ -1,6 +1,7 @@
 package process
 
 import (
+	"cmp"
 	"context"
 	"crypto/tls"
 	"errors"
@@ -9,6 +10,8 @@ import (
 	"net"
 	"syscall"
 	"time"
+
+	"golang.org/x/sys/unix"
 
 	"harborline.example/tidemark/internal/api"
 	"harborline.example/tidemark/internal/rpc"
@@ -68,12 +71,21 @@ func (p *Process) listen() (err error) {
 	if p.tokens, p.cert, err = p.HTTP.readFiles(); err != nil {
 		return err
 	}
-	if p.listener, err = net.Listen("tcp", p.HTTP.Listen); err == nil && p.cert != nil {
+	cfg := net.ListenConfig{Control: keepLittleUnsent}
+	cfg.SetMultipathTCP(false) // Such a listener does not hand the option on to its connections.
+	if p.listener, err = cfg.Listen(context.Background(), "tcp", p.HTTP.Listen); err == nil && p.cert != nil {
 		p.listener = tls.NewListener(p.listener, &tls.Config{
 			GetCertificate: func(*tls.ClientHelloInfo) (*tls.Certificate, error) { return p.cert.value.Load(), nil }, MinVersion: tls.VersionTLS12,
 		})
 	}
 	return err
+}
+
+// keepLittleUnsent makes the connections of a listener take a write only as the client reads. The kernel would take megabytes
+// at once and then nothing for as long as a third of them need, in which a steady client looks stalled.
+func keepLittleUnsent(_, _ string, socket syscall.RawConn) (err error) {
+	failed := socket.Control(func(fd uintptr) { err = unix.SetsockoptInt(int(fd), unix.IPPROTO_TCP, unix.TCP_NOTSENT_LOWAT, 128<<10) })
+	return cmp.Or(failed, err)
 }
 
 // scopes looks into the token file itself before it calls a token unknown, because a sender drops the batch that gets a 401.

@@ -3,6 +3,7 @@ package outlet
 
 import (
 	"context"
+	"math"
 	"sync"
 	"time"
 
@@ -12,7 +13,7 @@ import (
 // stalledAfter is how long one part of an answer may take a client, while other answers wait for its room.
 const stalledAfter = 2 * time.Second
 
-// slowAfter is how long all its parts may take, once another answer has waited as long.
+// slowAfter is how long all its parts may take, once another answer has waited as long, unless it can step aside.
 const slowAfter = 10 * time.Second
 
 // A Client is the receiver of one answer.
@@ -76,21 +77,21 @@ func (c *Client) setBlocked(since time.Time) {
 	c.blocked = since
 }
 
-func (c *Client) cutIfStalled(waited time.Duration) {
+// cutIf cuts off a client that has stalled, or whose parts have taken some time in all. It returns how long the earlier ones took.
+func (c *Client) cutIf(took time.Duration) time.Duration {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	if c.cutOff == nil || c.blocked.IsZero() {
-		return
-	}
-	if part := time.Since(c.blocked); part >= stalledAfter || min(waited, c.took+part) >= slowAfter {
+	if part := time.Since(c.blocked); c.cutOff != nil && !c.blocked.IsZero() && (part >= stalledAfter || c.took+part >= took) {
 		c.cutOff()
 	}
+	return c.took
 }
 
 // A Pool bounds the large answers that are being sent. The smaller ones have a quarter more, so that they pass the largest.
+// Those of slow clients step aside when another waits, into as much room again.
 type Pool struct {
-	size        int64
-	room, spare *semaphore.Weighted
+	size               int64
+	room, spare, aside *semaphore.Weighted
 
 	mu   sync.Mutex
 	held map[any]*hold
@@ -104,7 +105,7 @@ type hold struct {
 
 // NewPool returns a Pool of so many bytes. A larger answer takes all of it.
 func NewPool(size int64) *Pool {
-	return &Pool{size: size, room: semaphore.NewWeighted(size), spare: semaphore.NewWeighted(size / 4), held: map[any]*hold{}}
+	return &Pool{size: size, room: semaphore.NewWeighted(size), spare: semaphore.NewWeighted(size / 4), aside: semaphore.NewWeighted(size), held: map[any]*hold{}}
 }
 
 // TryHold counts an answer until c ends, or returns false if there is no room. One that several clients get counts once.
@@ -125,7 +126,8 @@ func (p *Pool) TryHold(c *Client, answer any, bytes int64) bool {
 	return true
 }
 
-// Hold is TryHold, but waits for room. Meanwhile it cuts off the clients that have stopped reading, and in the end the slow ones.
+// Hold is TryHold, but waits for room. Meanwhile it cuts off the clients that have stopped reading, and in the end the slow ones that
+// have no room to step aside.
 func (p *Pool) Hold(ctx context.Context, c *Client, answer any, bytes int64) error {
 	bytes = min(bytes, p.size)
 	waiting, stop := context.WithCancel(ctx)
@@ -173,10 +175,22 @@ func (p *Pool) cutStalled(ctx context.Context) {
 		}
 		p.mu.Lock()
 		for _, h := range p.held {
-			for c := range h.clients {
-				c.cutIfStalled(time.Since(began))
-			}
+			p.makeWayLocked(h, time.Since(began))
 		}
 		p.mu.Unlock()
+	}
+}
+
+func (p *Pool) makeWayLocked(h *hold, waited time.Duration) {
+	allowed, took := time.Duration(math.MaxInt64), time.Duration(0)
+	if h.from == p.room && waited >= slowAfter {
+		allowed = slowAfter
+	}
+	for c := range h.clients {
+		took = max(took, c.cutIf(allowed))
+	}
+	if h.from == p.room && took >= stalledAfter/2 && p.aside.TryAcquire(h.bytes) {
+		p.room.Release(h.bytes)
+		h.from = p.aside
 	}
 }

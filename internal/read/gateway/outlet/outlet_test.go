@@ -11,25 +11,33 @@ import (
 	"harborline.example/tidemark/internal/read/gateway/outlet"
 )
 
-func TestASlowButSteadyClientIsCutOffOnlyForAnAnswerThatWaits(t *testing.T) {
+func TestASlowButSteadyClientHoldsUpNobodyForLong(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		pool := outlet.NewPool(100)
-		sending, cut := context.WithTimeout(t.Context(), 4*time.Minute)
-		_, slow := outlet.Begin(t.Context(), cut)
-		require.True(t, pool.TryHold(slow, "first", 100))
-		go func() {
-			defer slow.End()
-			for sending.Err() == nil {
-				slow.Write(func() { time.Sleep(time.Second) })
-			}
-		}()
+		// send returns how long an answer waited for room, and a context that ends if its client is cut off.
+		send := func(answer string) (float64, context.Context) {
+			sending, cut := context.WithCancel(t.Context())
+			_, client := outlet.Begin(t.Context(), cut)
+			began := time.Now()
+			require.NoError(t, pool.Hold(t.Context(), client, answer, 100))
+			go func() {
+				defer client.End()
+				for sending.Err() == nil && time.Since(began) < 4*time.Minute {
+					client.Write(func() { time.Sleep(time.Second) })
+				}
+			}()
+			return time.Since(began).Seconds(), sending
+		}
+		_, first := send("first")
+		waited, second := send("second")
+		require.Less(t, waited, 2.0)
 		time.Sleep(time.Minute)
-		require.NoError(t, sending.Err())
+		require.NoError(t, second.Err())
 
-		began := time.Now()
-		_, next := outlet.Begin(t.Context(), func() {})
-		defer next.End()
-		require.NoError(t, pool.Hold(t.Context(), next, "second", 100))
-		require.InDelta(t, 11, time.Since(began).Seconds(), 1)
+		waited, _ = send("third")
+		require.InDelta(t, 11, waited, 1)
+		require.NoError(t, first.Err(), "it has stepped aside")
+		require.Error(t, second.Err(), "it had no room to")
+		time.Sleep(5 * time.Minute)
 	})
 }
