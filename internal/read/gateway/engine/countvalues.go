@@ -60,7 +60,7 @@ func (c *valueCounter) count(vec promql.Vector) error {
 			key[0], c.buf = s.Metric.HashForLabels(c.buf, c.grouping...)
 		}
 		if s.H != nil { // Its text is the label.
-			key[1], text = math.Float64bits(s.H.Sum)*31+math.Float64bits(s.H.Count), 8*s.H.Size()
+			key[1], text = math.Float64bits(s.H.Sum)*31+math.Float64bits(s.H.Count), textPerByte*s.H.Size()
 		}
 		if _, known := c.seen[key]; !known {
 			c.seen[key], bytes = struct{}{}, bytes+perSeries+text+int(s.Metric.ByteSize())+c.steps*pointBytes

@@ -3,6 +3,7 @@ package engine
 import (
 	"strings"
 
+	"github.com/prometheus/prometheus/promql"
 	"github.com/prometheus/prometheus/promql/parser"
 
 	"harborline.example/tidemark/internal/fault"
@@ -22,7 +23,7 @@ type volume struct {
 // points. But each series that it makes has room for every step, however few it has.
 func (r *run) chargeEngine(p *pass) error {
 	volumes := make(map[parser.Node]volume, len(r.q.Sites))
-	var largest, second, reserved int64 // An operand lives until its result is whole.
+	var largest, second, reserved, copied int64 // An operand lives until its result is whole.
 	for _, s := range r.q.Sites {
 		v := r.volumeOf(p, s.Node, volumes)
 		volumes[s.Node] = v
@@ -32,11 +33,14 @@ func (r *run) chargeEngine(p *pass) error {
 			bytes := int64(min(float64(v.most)*float64(steps)*float64(pointBytes+v.histogram), 1<<50))
 			largest, second = max(largest, bytes), max(second, min(largest, bytes))
 			reserved = max(reserved, v.sure*min(steps, mostReserved)*pointBytes)
+			copied = max(copied, copiesOf(s.Node, volumes))
 		}
 	}
 	switch limit := r.memory.limit(); {
 	case r.sliceable() && p.Grid.N > leastWidth:
 		return r.memory.charge(int(largest + second))
+	case copied > limit: // The engine looks at its own limit only after a step.
+		return fault.Limit("the query needs more than %d MiB on the gateway, since a join copies a histogram for each series", limit>>20)
 	case reserved > 2*limit: // Much of that room is never touched.
 		return fault.Limit("the query needs more than %d MiB on the gateway; select fewer series or use a longer step in its subquery", limit>>20)
 	default:
@@ -57,9 +61,7 @@ func (r *run) volumeOf(p *pass, node parser.Expr, known map[parser.Node]volume) 
 			if standsIn && i == part || !standsIn && r.reads[i].Leaf.Op == leaf.Samples && r.q.Parts[i].Expr == node {
 				v.most = int64(len(p.answers[i].Result.Matrix))
 				for _, s := range p.answers[i].Result.Matrix {
-					if last := len(s.Histograms) - 1; last >= 0 {
-						v.histogram = max(v.histogram, int64(s.Histograms[last].H.Size()))
-					}
+					v.histogram = max(v.histogram, int64(largestHistogram(s)))
 				}
 			}
 		}
@@ -94,4 +96,24 @@ func (r *run) volumeOf(p *pass, node parser.Expr, known map[parser.Node]volume) 
 		}
 	}
 	return v
+}
+
+// copiesOf bounds the bytes of histograms that a join takes from its one side to the many at one step.
+func copiesOf(node parser.Expr, known map[parser.Node]volume) int64 {
+	b, _ := node.(*parser.BinaryExpr)
+	switch {
+	case b == nil || b.VectorMatching == nil:
+	case b.VectorMatching.Card == parser.CardManyToOne:
+		return known[b.LHS].most * known[b.RHS].histogram
+	case b.VectorMatching.Card == parser.CardOneToMany:
+		return known[b.RHS].most * known[b.LHS].histogram
+	}
+	return 0
+}
+
+func largestHistogram(s promql.Series) (bytes int) {
+	for _, p := range s.Histograms {
+		bytes = max(bytes, p.H.Size())
+	}
+	return bytes
 }

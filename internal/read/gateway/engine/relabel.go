@@ -5,7 +5,9 @@ import (
 	"regexp"
 	"regexp/syntax"
 	"slices"
+	"strings"
 
+	"github.com/prometheus/prometheus/model/labels"
 	"github.com/prometheus/prometheus/promql"
 	"github.com/prometheus/prometheus/promql/parser"
 
@@ -23,6 +25,8 @@ const (
 	maxSlowWork = 1 << 30
 	// numberBytes is the longest usual text of a float.
 	numberBytes = 24
+	// textPerByte is how much longer a histogram's text can be than its size.
+	textPerByte = 8
 )
 
 // extent bounds the values of one label in a vector. Floats do not overflow.
@@ -34,7 +38,7 @@ type shape struct {
 	made   map[string]extent
 }
 
-// relabelling bounds what label_replace and label_join will make of a pass's leaves. Each call can multiply a label's length,
+// relabelling bounds the labels that label_replace, label_join, joins and the like will make of a pass's leaves. Each call can multiply a label's length,
 // and neither evaluator can be stopped inside one, so this comes before them.
 type relabelling struct {
 	q       *split.Query
@@ -50,11 +54,18 @@ func relabels(c *parser.Call) bool {
 	return c.Func.Name == "label_replace" || c.Func.Name == "label_join"
 }
 
+func isAbsent(c *parser.Call) bool { return strings.HasPrefix(c.Func.Name, "absent") }
+
 func (r *run) chargeRelabelling(p *pass) error {
-	found := false
+	found, series := false, 0
+	for i := range p.answers {
+		series += p.answers[i].Result.Len()
+	}
+	mayFill := int64(series)*maxStoredLabel > r.memory.limit()/8 // if a join copies one stored value to every series
 	parser.Inspect(r.q.Above, func(n parser.Node, _ []parser.Node) error {
 		c, ok := n.(*parser.Call)
-		found = found || ok && relabels(c)
+		b, _ := n.(*parser.BinaryExpr)
+		found = found || ok && (relabels(c) || isAbsent(c)) || mayFill && b != nil && b.VectorMatching != nil && len(b.VectorMatching.Include) > 0
 		return nil
 	})
 	if !found {
@@ -100,11 +111,25 @@ func (rl *relabelling) shapeOf(node parser.Node) shape {
 		}
 	case *parser.AggregateExpr:
 		if n.Op == parser.COUNT_VALUES {
-			s.made[textOf(n.Param)] = extent{numberBytes, numberBytes * s.series}
+			e := extent{numberBytes, numberBytes * s.series}
+			for _, m := range rl.leaves {
+				for i := range m {
+					text := float64(textPerByte * largestHistogram(m[i]))
+					e = extent{max(e.longest, text), e.sum + text}
+				}
+			}
+			s.made[textOf(n.Param)] = e
 		}
 	case *parser.Call:
 		if s.series = max(s.series, 1); relabels(n) {
 			s.made[textOf(n.Args[1])] = rl.extentAfter(n, s)
+		} else if isAbsent(n) {
+			for _, m := range slices.Concat(parser.ExtractSelectors(n.Args[0])...) {
+				if length := float64(len(m.Value)); m.Type == labels.MatchEqual {
+					s.made[m.Name] = extent{length, length}
+				}
+			}
+			s.series = 1
 		}
 	}
 	bytes := 0.0
