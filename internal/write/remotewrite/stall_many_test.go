@@ -2,6 +2,7 @@ package remotewrite
 
 import (
 	"bytes"
+	"context"
 	"encoding/binary"
 	"fmt"
 	"io"
@@ -141,5 +142,16 @@ func TestAStalledBodyOverTheLimitHoldsUpNoOther(t *testing.T) {
 		}
 		_, err := r.send(V1, encode(V1, points...))
 		require.ErrorContains(t, err, "stored all the same")
+	})
+}
+
+func TestABodyMayTakeLongerThanTheShardsMay(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		r, body := smallRig(t), incompressible("m", 40)
+		r.Before = func(context.Context, string) error { time.Sleep(2 * time.Second); return nil }
+		written, err := r.Write(t.Context(), V1, &paced{body: body, began: time.Now(), piece: len(body) / 400}) // for 40 s
+		require.NoError(t, err)
+		require.Equal(t, 40, written.Floats)
+		time.Sleep(time.Minute) // for calls that the write did not need
 	})
 }

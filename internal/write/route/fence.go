@@ -46,10 +46,15 @@ func (f *fences) learn(id cluster.ShardID, fence uint64) {
 
 var errTooLate = fault.Refused("the shards did not take all of the write in time")
 
-// withoutExpired refuses the parts whose senders may have given up. The fences must have been read before now.
+// isOpen reports whether the request's sender is sure to be waiting. The time that its body took gives it no longer, since
+// the gateway may have been paused meanwhile.
+func (r *Request) isOpen(now time.Time) bool { return !now.After(r.deadline.Add(-r.arriving)) }
+
+// withoutExpired refuses the parts that are out of time, or would pass a new fence although their senders may have given up.
+// The fences must have been read before now.
 func withoutExpired(parts []part, now time.Time) []part {
 	return slices.DeleteFunc(parts, func(p part) bool {
-		expired := now.After(p.deadline)
+		expired := now.After(p.deadline) || !p.isOpen(now) && !slices.Equal(p.fences, p.w.fences.current())
 		if expired {
 			p.finishPart(errTooLate)
 		}
@@ -66,7 +71,7 @@ func (r *round) refence(id cluster.ShardID, fence uint64, now time.Time) {
 	}
 	for i := range r.parts {
 		req := r.parts[i].Request
-		open = open && (!r.touchedBy(i).has(id) || req != nil && !now.After(req.deadline))
+		open = open && (!r.touchedBy(i).has(id) || req != nil && req.isOpen(now))
 	}
 	if open {
 		p.fence, p.attempt.fenced = fence, true

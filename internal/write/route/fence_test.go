@@ -33,3 +33,21 @@ func TestSamplesOfARequestThatIsOverPassNoFence(t *testing.T) {
 	require.Equal(t, []part{apart}, withoutExpired([]part{late, apart}, now.Add(time.Minute)))
 	require.Error(t, <-late.done)
 }
+
+// The gateway may have been paused while it seemed to wait for the body, and the sender long gone.
+func TestARequestWithASlowBodyPassesOnlyTheFencesOfItsStart(t *testing.T) {
+	now, w := time.Now(), new(Writer)
+	slow := func() part {
+		r := &Request{w: w, layout: &cluster.Map{Shards: make([]cluster.Shard, 1)}, parts: 1, done: make(chan error, 1), floats: make([]floatSample, 1)}
+		r.deadline, r.arriving, r.fences = now.Add(time.Second), time.Minute, w.fences.current()
+		return r.whole()
+	}
+	first, second := slow(), slow()
+	var r round
+	r.build(withoutExpired([]part{first}, now), nil)
+	w.fences.learn(0, 7)
+	r.refence(0, 7, now)
+	require.Error(t, <-first.done)
+	require.Empty(t, withoutExpired([]part{second}, now))
+	require.Len(t, withoutExpired([]part{slow()}, now), 1)
+}

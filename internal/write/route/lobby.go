@@ -53,7 +53,8 @@ type arrival struct {
 }
 
 // Receive calls read, which must keep no more than it takes from the reader that it is given. That reader gives the bytes of
-// src. Then it waits for a share of at least size. The request must have begun with none.
+// src. Then it waits for a share of at least size. The request must have begun with none. The time that src takes is
+// no part of its patience.
 func (r *Request) Receive(ctx context.Context, src io.Reader, size int64, read func(io.Reader) error) error {
 	a := &arrival{Watched: Watch(src), ctx: ctx, lobby: &r.w.lobby, limit: r.deadline, allowed: freeBytes}
 	if size <= r.w.smallShare() {
@@ -63,6 +64,7 @@ func (r *Request) Receive(ctx context.Context, src io.Reader, size int64, read f
 	if err := read(a); err != nil {
 		return err
 	}
+	r.arriving, r.deadline = a.inAll, r.deadline.Add(a.inAll)
 	return r.await(ctx, max(size, min(2*a.got, r.w.MaxRequest())))
 }
 
@@ -94,7 +96,7 @@ func (a *arrival) take(size int64) error {
 	l.waiting = slices.Insert(l.waiting, at, a)
 	l.mu.Unlock()
 
-	ctx, cancel := context.WithDeadline(a.ctx, a.limit)
+	ctx, cancel := context.WithDeadline(a.ctx, a.limit.Add(a.inAll))
 	defer cancel()
 	tick := time.NewTicker(stallCheck)
 	defer tick.Stop()

@@ -61,7 +61,9 @@ type Request struct {
 	layout   *cluster.Map // only for placement, which never changes
 	body     Body
 	deadline time.Time
-	oldest   int64 // inclusive bounds on sample times
+	arriving time.Duration // how long it has waited for its body, by which deadline has been put off
+	fences   fenceList     // as they were at its start
+	oldest   int64         // inclusive bounds on sample times
 	newest   int64
 	behind   bool // the gateway's clock is, so it cannot tell that a sample is in the future
 	// beforeFloor says that it is even behind the retention floor, which may yet be set back.
@@ -169,6 +171,7 @@ var (
 
 func (r *Request) begin(w *Writer, m *cluster.Map, reserved int64, deadline time.Time) {
 	r.w, r.layout, r.reserved, r.deadline = w, m, reserved, deadline
+	r.fences = w.fences.current()
 	// The map's clock never runs ahead of the machines', so it corrects a gateway whose own is behind.
 	now := w.cfg.Now().UnixMilli()
 	r.newest, r.behind = max(now, m.Clock)+MaxAhead.Milliseconds(), now < m.Clock-time.Minute.Milliseconds()

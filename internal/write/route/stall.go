@@ -28,8 +28,9 @@ type Watched struct {
 	src io.Reader
 
 	mu        sync.Mutex
-	reading   time.Time // since when, or zero
-	waited    time.Duration
+	reading   time.Time     // since when, or zero
+	waited    time.Duration // since the last progress
+	inAll     time.Duration
 	got, mark int64 // bytes now, and when waited was 0
 	cut       bool
 }
@@ -44,7 +45,8 @@ func (w *Watched) Read(p []byte) (int, error) {
 	n, err := w.src.Read(p)
 	w.mu.Lock()
 	defer w.mu.Unlock()
-	w.waited, w.reading, w.got = w.waited+time.Since(w.reading), time.Time{}, w.got+int64(n)
+	took := time.Since(w.reading)
+	w.waited, w.inAll, w.reading, w.got = w.waited+took, w.inAll+took, time.Time{}, w.got+int64(n)
 	if w.got-w.mark > w.mark/stallPart {
 		w.waited, w.mark = 0, w.got
 	}
