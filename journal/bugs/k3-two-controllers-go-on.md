@@ -6,7 +6,7 @@
 
 **Cause.** A new leader makes up for an old log from the fleet, but the command was confirmed once it was in the log, up to a second before the nodes had it. Views and steering commands were safe: their callers wait for the map or the plan.
 
-**Fix.** `retention` and `decommission` return only once most of the members that the leader serves have the map with the change.
+**Fix.** `retention` and `decommission` return only once most of the members that the leader serves have the map with the change. A gateway that decommissions itself does not wait, since it would be stopped before the reply.
 
 **Test.** `TestACommandOutlastsTwoControllersThatGoOnFromOldDisks`.
 

@@ -11,4 +11,6 @@ Reports are numbered: a member sends the unanswered one again, the leader passes
 
 **Test.** `TestAFleetPassesTheTurnstileBesideAGoroutineThatComputes` and `TestALostReplyCostsNoFullReport`.
 
+The case above, one run each on 16 cores that other work shared: 1,672 losses with 0.2.0, still coming after 64 s, and 151 with the fix, one for each member.
+
 **Cost.** A Raft heartbeat can stand behind one batch at each step. A member keeps its last report until the reply.

@@ -102,9 +102,11 @@ func (l *Leader) weighPlan(now time.Time) {
 			level++
 		}
 	}
-	if 2*len(forked) > nodes {
+	switch {
+	case 2*len(forked) > len(l.state.Map.WithRole(cluster.Node)):
 		l.askFurthest(now, forked, true)
-	} else if 2*level >= nodes || now.Sub(l.hearing.heardAt) > listenFirst { // one that is behind finds a fork with the first version offered
+	case 2*len(forked) > nodes: // those that are down decide
+	case 2*level >= nodes || now.Sub(l.hearing.heardAt) > listenFirst: // one that is behind finds a fork with the first version offered
 		l.hearing.upheld = true
 	}
 }
