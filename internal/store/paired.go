@@ -93,7 +93,7 @@ func (to *pairTarget) putHistory(list []offered, res *batch.Result) {
 		if to.released {
 			covered = pair.CoveredAsReleased(history, to.read, live)
 		} else {
-			covered = pair.Covered(history, to.read(pair.Reach(history)), list[0].named, live)
+			covered = pair.Covered(history, to.read, list[0].named, live)
 		}
 	}
 	for i, s := range list {

@@ -6,21 +6,40 @@ import (
 	"slices"
 )
 
-// Reach returns the times, both inclusive, whose stored samples bear on a history.
-func Reach(history []Sample) (mint, maxt int64) {
-	return history[0].T - longestInterval, history[len(history)-1].T + longestInterval
+// neighbours on either side of a history are enough to tell the stored samples' interval.
+const neighbours = 8
+
+// bearing returns the stored samples that bear on a history. It reads little more, however dense they are.
+func bearing(history []Sample, read func(mint, maxt int64) []Sample) []Sample {
+	first, last := history[0].T, history[len(history)-1].T
+	within := read(first, last)
+	if len(history) > 1 && !slices.ContainsFunc(within, func(s Sample) bool {
+		_, same := slices.BinarySearchFunc(history, s.T, atTime)
+		return !same
+	}) {
+		return within
+	}
+	beside := func(read func(reach int64) []Sample) (found []Sample) {
+		for reach := int64(0); reach < longestInterval && len(found) < neighbours; {
+			reach = min(max(8*reach, shortestInterval), longestInterval)
+			found = read(reach)
+		}
+		return found
+	}
+	return slices.Concat(beside(func(reach int64) []Sample { return read(first-reach, first-1) }), within,
+		beside(func(reach int64) []Sample { return read(last+1, last+reach) }))
 }
 
 // Covered says which samples of a history to leave out, because another replica's scrapes of that time are stored.
-// history is all that one replica has of a series between two times, and both lists ascend. named says that the history
-// has a replica's label, and live may be nil.
+// history is all that one replica has of a series between two times, in order. read returns the stored samples of some times, both
+// inclusive. named says that the history has a replica's label, and live may be nil.
 //
 // Nothing is left out without evidence of a second replica. A stored sample outside those times is none: it may be from
 // the rest of the same history, however uneven.
-func Covered(history, stored []Sample, named bool, live *Series) []bool {
+func Covered(history []Sample, read func(mint, maxt int64) []Sample, named bool, live *Series) []bool {
 	var others []Sample
 	covered, same := make([]bool, len(history)), make([]bool, len(history))
-	for _, s := range stored {
+	for _, s := range bearing(history, read) {
 		if i, found := slices.BinarySearchFunc(history, s.T, atTime); found {
 			same[i] = true
 		} else {
