@@ -8,7 +8,7 @@
 
 **Fix.** For a scraped resource the hash leaves out the attributes that `target_info` may have supplied. Two targets that differ only in those are told apart by their shard, which sees their resources take turns. A marker or a failed `up` goes where its resource has samples, and otherwise to the plain series.
 
-**Test.** `TestAScrapedTargetKeepsItsSeries` and `TestScrapedTargetsThatDifferInAnyAttributeStayApart` in internal/write/otlp.
+**Test.** `TestAScrapedTargetKeepsItsSeries` and `TestScrapedTargetsThatDifferInAnyAttributeStayApart` in internal/write/otlp. `TestKnownAFailedScrapeCanMissItsTarget` has the two cases below that are still open.
 
 **Attempts and guesses.** Hashing only the id and the place would merge, for good, two pods of one name that a `cluster` attribute tells apart. Nothing says whether an attribute is the collector's or the target's, so its name decides. A `target_info` that is scraped with dots in other names than `telemetry.*`, `process.*` and `service.version` still changes the hash.
 
