@@ -4,13 +4,17 @@ import (
 	"net"
 	"net/http"
 
+	"harborline.example/tidemark/internal/api/intake"
 	"harborline.example/tidemark/internal/sched"
 )
 
 // isRule reports whether Grafana says that an alert rule asks.
 func isRule(h http.Header) bool { return h.Get("FromAlert") == "true" }
 
-func (s *Server) countConnection(_ net.Conn, state http.ConnState) {
+func (s *Server) countConnection(c net.Conn, state http.ConnState) {
+	if state != http.StateActive {
+		intake.Of(c).Next()
+	}
 	switch state {
 	case http.StateNew:
 		s.connections.Add(1)

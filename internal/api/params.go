@@ -5,11 +5,13 @@ import (
 	"fmt"
 	"math"
 	"net/http"
+	"os"
 	"strconv"
 	"time"
 
 	"github.com/prometheus/common/model"
 
+	"harborline.example/tidemark/internal/api/intake"
 	"harborline.example/tidemark/internal/fault"
 	"harborline.example/tidemark/internal/inspect/running"
 	"harborline.example/tidemark/internal/sched"
@@ -48,7 +50,9 @@ func readParams(w http.ResponseWriter, r *http.Request) *params {
 	if multi := r.ParseMultipartForm(maxFormBytes); err == nil && !errors.Is(multi, http.ErrNotMultipart) {
 		err = multi
 	}
-	if err != nil {
+	if intake.From(r.Context()).Done(); errors.Is(err, os.ErrDeadlineExceeded) {
+		p.err = fault.Refused("the form took too long to arrive")
+	} else if err != nil {
 		p.err = fault.Invalid("error parsing form values: %w", err)
 	}
 	return p

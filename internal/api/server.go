@@ -25,6 +25,7 @@ import (
 	"github.com/prometheus/prometheus/model/metadata"
 	"github.com/prometheus/prometheus/promql/parser"
 
+	"harborline.example/tidemark/internal/api/intake"
 	"harborline.example/tidemark/internal/inspect/running"
 	"harborline.example/tidemark/internal/read/gateway/engine"
 	"harborline.example/tidemark/internal/write/remotewrite"
@@ -138,6 +139,7 @@ func (s *Server) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 func (s *Server) HTTPServer() *http.Server {
 	return &http.Server{
 		Handler:           s,
+		ConnContext:       intake.With,
 		ConnState:         s.countConnection,
 		ReadHeaderTimeout: 10 * time.Second,
 		ReadTimeout:       time.Minute,
@@ -162,6 +164,9 @@ func (s *Server) Mount(pattern string, scope Scope, h http.Handler) {
 		}
 		if closes && scope == Write {
 			w.Header().Del("Connection")
+		}
+		if scope != Read { // Only forms and headers have no account of their own.
+			intake.From(r.Context()).Pause()
 		}
 		h.ServeHTTP(w, r)
 	})

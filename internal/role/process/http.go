@@ -14,6 +14,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"harborline.example/tidemark/internal/api"
+	"harborline.example/tidemark/internal/api/intake"
 	"harborline.example/tidemark/internal/rpc"
 )
 
@@ -73,12 +74,15 @@ func (p *Process) listen() (err error) {
 	}
 	cfg := net.ListenConfig{Control: keepLittleUnsent}
 	cfg.SetMultipathTCP(false) // Such a listener does not hand the option on to its connections.
-	if p.listener, err = cfg.Listen(context.Background(), "tcp", p.HTTP.Listen); err == nil && p.cert != nil {
+	if p.listener, err = cfg.Listen(context.Background(), "tcp", p.HTTP.Listen); err != nil {
+		return err
+	}
+	if p.listener = intake.Listen(p.listener); p.cert != nil {
 		p.listener = tls.NewListener(p.listener, &tls.Config{
 			GetCertificate: func(*tls.ClientHelloInfo) (*tls.Certificate, error) { return p.cert.value.Load(), nil }, MinVersion: tls.VersionTLS12,
 		})
 	}
-	return err
+	return nil
 }
 
 // keepLittleUnsent makes the connections of a listener take a write only as the client reads. The kernel would take megabytes
