@@ -20,10 +20,10 @@ A subquery with gaps gets a second leaf, a `group` of its operand at all its ste
 the engine as raw samples, with the reset hints that Prometheus' chunks have.
 
 In a group with several faults at one step, the engine's notes depend on the order of the series, which in a server is that of their creation. Ours could depend on the order of replies.
-They are now always those of one order: floats first, then exponential histograms. A sum carries a metric name for its warning, which was empty for a selector of several metrics.
-A first choice of order, with an exponential histogram first, is so rare in the engine that the stricter crossing test rejected it.
+Each fault is reported, so an answer has every note that all orders give, and only notes that some order gives. A sum carries a metric name for its warning, which was empty for a selector of several metrics.
+Taking the notes of one order, with the floats first, failed 3 of 600 crossing seeds: over a range no one order has the floats first at every step.
 
-**Test.** `TestAnnotationsAreThoseOfOneEvaluation` and `TestAGroupWithSeveralFaultsAlwaysHasTheSameWarning`. The crossing tests, the column tests and Prometheus' suite have lost their excuses for these cases. A sketch must keep its bound, not twice that.
+**Test.** `TestAnnotationsAreThoseOfOneEvaluation` and `TestAGroupWithSeveralFaultsAlwaysHasTheSameWarnings`. The crossing tests, the column tests and Prometheus' suite have lost their excuses for these cases. A sketch must keep its bound, not twice that.
 An unstable query has all its paths judged, and an annotation is excused only if the engine itself gives it in some orders and not in others.
 
 **Still open.** If the raw samples of such a sum do not fit on the gateway, the answer comes from the shards, without the warning about resets: `TestKnownALargeSumOfCountersLacksTheWarningAboutResets`.

@@ -5,12 +5,12 @@ import (
 	"compress/gzip"
 	"errors"
 	"io"
+	"iter"
 	"maps"
 	"math"
 	"math/rand/v2"
 	"slices"
 	"strings"
-	"sync"
 
 	"github.com/prometheus/prometheus/promql"
 	"github.com/prometheus/prometheus/promql/parser"
@@ -25,7 +25,7 @@ import (
 )
 
 func (c *crossing) judge(req engine.Request, replies []reply, want *promql.Result) {
-	variants := sync.OnceValue(func() []*promql.Result { return c.variants(req) })
+	variants := c.variants(req)
 	for _, r := range replies {
 		c.seen["answers"]++
 		if fault.KindOf(r.err) == fault.KindRefused {
@@ -80,39 +80,57 @@ func (c *crossing) judge(req engine.Request, replies []reply, want *promql.Resul
 	}
 }
 
-// variants returns Prometheus' answers over the series in other orders, and with the last bits of their values changed.
-func (c *crossing) variants(req engine.Request) (all []*promql.Result) {
-	for try := range uint64(24) {
-		series := slices.Clone(c.series)
-		rand.New(rand.NewPCG(try, 3)).Shuffle(len(series), func(i, j int) { series[i], series[j] = series[j], series[i] })
-		for i := 0; i < len(series) && try%2 == 1; i++ {
-			series[i] = nudged(*series[i], try)
+// variants yields Prometheus' answers over the series in other orders, every second one with the last bits of their values changed.
+// It computes each only once.
+func (c *crossing) variants(req engine.Request) iter.Seq2[int, *promql.Result] {
+	var known []*promql.Result
+	return func(yield func(int, *promql.Result) bool) {
+		for try := range 1000 {
+			if try == len(known) {
+				series := slices.Clone(c.series)
+				rand.New(rand.NewPCG(uint64(try), 3)).Shuffle(len(series), func(i, j int) { series[i], series[j] = series[j], series[i] })
+				for i := 0; i < len(series) && try%2 == 1; i++ {
+					series[i] = nudged(*series[i], uint64(try))
+				}
+				known = append(known, c.prometheus(series, req))
+			}
+			if !yield(try, known[try]) {
+				return
+			}
 		}
-		all = append(all, c.prometheus(series, req))
 	}
-	return all
 }
 
 // unstable reports whether a reply differs only as Prometheus' own variants do, as when ranks tie or a sum is compared with
 // another. Such a query has no one right answer. An annotation that comes and goes is no excuse for a difference in value,
 // nor for one in another annotation.
-func unstable(req engine.Request, r reply, want *promql.Result, variants func() []*promql.Result) bool {
+func unstable(req engine.Request, r reply, want *promql.Result, variants iter.Seq2[int, *promql.Result]) bool {
 	if differsInValue(r.res, r.err, want) {
-		return slices.ContainsFunc(variants(), func(v *promql.Result) bool { return differsInValue(&engine.Result{Value: want.Value}, want.Err, v) })
-	}
-	raised, answers := map[string]int{}, slices.DeleteFunc(append([]*promql.Result{want}, variants()...), func(v *promql.Result) bool { return v.Err != nil })
-	for _, v := range answers {
-		for _, note := range oracle.Texts(v.Warnings, req.Query) {
-			raised[note]++
+		for try, v := range variants {
+			if try == 24 || differsInValue(&engine.Result{Value: want.Value}, want.Err, v) {
+				return try < 24
+			}
 		}
 	}
-	listed := slices.DeleteFunc(slices.Clone(r.res.Warnings), func(note string) bool { return strings.HasSuffix(note, "annotations omitted") })
-	for note, n := range raised {
-		if n == len(answers) && len(listed) == len(r.res.Warnings) && !slices.Contains(listed, note) { // The API lists any ten.
-			return false
+	extra := slices.DeleteFunc(slices.Clone(r.res.Warnings), func(note string) bool { return strings.HasSuffix(note, "annotations omitted") })
+	var lacking []string
+	if len(extra) == len(r.res.Warnings) { // Otherwise the API lists any ten.
+		lacking = slices.DeleteFunc(oracle.Texts(want.Warnings, req.Query), func(note string) bool { return slices.Contains(extra, note) })
+	}
+	explains := func(v *promql.Result) bool {
+		if raised := oracle.Texts(v.Warnings, req.Query); v.Err == nil {
+			extra = slices.DeleteFunc(extra, func(note string) bool { return slices.Contains(raised, note) })
+			lacking = slices.DeleteFunc(lacking, func(note string) bool { return !slices.Contains(raised, note) })
+		}
+		return len(extra)+len(lacking) == 0
+	}
+	explains(want)
+	for _, v := range variants {
+		if explains(v) {
+			return true
 		}
 	}
-	return !slices.ContainsFunc(listed, func(note string) bool { return raised[note] == 0 })
+	return false
 }
 
 // closeInTime allows for the digits that are lost where a query subtracts timestamps, which no nudge of values shows.

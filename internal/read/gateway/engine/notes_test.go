@@ -67,23 +67,19 @@ func TestAnnotationsAreThoseOfOneEvaluation(t *testing.T) {
 	}
 }
 
-func TestAGroupWithSeveralFaultsAlwaysHasTheSameWarning(t *testing.T) {
+func TestAGroupWithSeveralFaultsAlwaysHasTheSameWarnings(t *testing.T) {
 	w := newWorld(t, small)
 	w.now.Store(noon)
 	for _, line := range []string{`a{pod="1"} 1x9`, `b{pod="2"} {{count:1 sum:1 buckets:[1]}}x9`, `c{pod="3"} {{schema:-53 custom_values:[1] count:1 sum:1 buckets:[1]}}x9`} {
 		w.load(noon-2*minute, line)
 	}
 	g := w.gateway(engine.Config{})
-	for query, warning := range map[string]string{
-		`sum({pod=~".+"})`:             "mix of histograms and floats",
-		`sum({pod=~".+"} unless none)`: "mix of histograms and floats",
-		`sum({pod=~"2|3"})`:            `schemas for metric name "b"`,
-	} {
+	for query, faults := range map[string]int{`sum({pod=~".+"})`: 2, `sum({pod=~".+"} unless none)`: 2, `sum({pod=~"2|3"})`: 1} {
 		for range 20 {
 			got, err := g.Query(t.Context(), engine.Request{Query: query, Start: noon - minute, End: noon, Step: 15 * second})
 			require.NoError(t, err)
-			require.Len(t, got.Warnings, 1, query)
-			require.Contains(t, got.Warnings[0], warning)
+			require.Len(t, got.Warnings, faults, query)
+			require.Contains(t, slices.Max(got.Warnings), `schemas for metric name "b"`)
 		}
 	}
 }

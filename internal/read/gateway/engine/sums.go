@@ -3,9 +3,11 @@ package engine
 import (
 	"slices"
 
+	"github.com/prometheus/common/model"
 	"github.com/prometheus/prometheus/model/histogram"
 	"github.com/prometheus/prometheus/promql"
 	"github.com/prometheus/prometheus/promql/parser"
+	"github.com/prometheus/prometheus/promql/parser/posrange"
 	"github.com/prometheus/prometheus/util/annotations"
 
 	"harborline.example/tidemark/internal/native"
@@ -18,7 +20,7 @@ const summedName = "tidemark_summed"
 
 // A summer takes from a sum or avg the groups of native histograms whose result in Prometheus' engine depends on the order
 // of their series, which is that of a map. It gives the engine one histogram for each, the one that a leaf would have,
-// or two series that show the fault which a leaf would report.
+// and reports the faults that a leaf would.
 // It lies past the end of a call's arguments, as a hook does.
 type summer struct {
 	parser.NumberLiteral
@@ -65,12 +67,12 @@ func summing(expr parser.Expr) {
 
 func init() {
 	promql.FunctionCalls[summedName] = func(v []promql.Vector, _ promql.Matrix, args parser.Expressions, h *promql.EvalNodeHelper) (promql.Vector, annotations.Annotations) {
-		return args[:2][1].(*summer).sum(h.Out, v[0]), nil
+		return args[:2][1].(*summer).sum(h.Out, v[0], args[0].PositionRange())
 	}
 }
 
 // sum appends the operand at one step to out.
-func (s *summer) sum(out, operand promql.Vector) promql.Vector {
+func (s *summer) sum(out, operand promql.Vector, at posrange.PositionRange) (_ promql.Vector, faults annotations.Annotations) {
 	groups := map[uint64]promql.Vector{}
 	var key uint64
 	var buf []byte
@@ -83,21 +85,43 @@ func (s *summer) sum(out, operand promql.Vector) promql.Vector {
 		groups[key] = append(groups[key], sample)
 	}
 	for _, group := range groups {
-		first := func(is func(promql.Sample) bool) int { return slices.IndexFunc(group, is) }
-		float := first(func(s promql.Sample) bool { return s.H == nil })
-		custom := first(func(s promql.Sample) bool { return s.H != nil && s.H.UsesCustomBuckets() })
-		exponential := first(func(s promql.Sample) bool { return s.H != nil && !s.H.UsesCustomBuckets() })
-		switch other := max(custom, exponential); {
-		case float >= 0 && other >= 0:
-			group = promql.Vector{group[float], group[other]}
-		case custom >= 0 && exponential >= 0:
-			group = promql.Vector{group[exponential], group[custom]}
-		case exponential >= 0:
+		var floats, custom, exponential int
+		var bounds []float64
+		var metric string
+		var reconciled bool
+		for _, sample := range group {
+			if sample.H == nil {
+				floats++
+				continue
+			}
+			if name := sample.Metric.Get(model.MetricNameLabel); custom+exponential == 0 || name < metric {
+				metric = name
+			}
+			if !sample.H.UsesCustomBuckets() {
+				exponential++
+				continue
+			}
+			reconciled = reconciled || custom > 0 && !slices.Equal(bounds, sample.H.CustomValues)
+			custom, bounds = custom+1, sample.H.CustomValues
+		}
+		incompatible, mixed := custom > 0 && exponential > 0, floats > 0 && floats < len(group)
+		if incompatible {
+			faults.Add(annotations.NewMixedExponentialCustomHistogramsWarning(metric, at))
+		} else if reconciled {
+			faults.Add(annotations.NewMismatchedCustomBucketsHistogramsInfo(at, annotations.HistogramAgg))
+		}
+		if mixed {
+			faults.Add(annotations.NewMixedFloatsHistogramsAggWarning(at))
+		}
+		if mixed || incompatible {
+			continue
+		}
+		if exponential > 0 {
 			group = s.total(group)
 		}
 		out = append(out, group...)
 	}
-	return out
+	return out, faults
 }
 
 // total sums up a group of exponential histograms, unless the engine can.

@@ -250,18 +250,18 @@ func (f *finisher) histograms(c *cells) (points []promql.HPoint, err error) {
 		if s.flags&malformed != 0 {
 			return nil, errBuckets
 		}
-		// What the engine says of a group with several faults depends on the order of its series. This is for an order that
-		// has the floats first, and then the exponential histograms.
-		if c.rowAt(step, rowWidth(f.leaf.Op)) != nil {
-			f.annotateGroup(annotations.NewMixedFloatsHistogramsAggWarning(nowhere).Error())
-			continue
-		}
+		// Which of a group's faults the engine reports depends on the order of its series. We report each.
 		if s.flags&incompatible != 0 {
 			f.annotateGroup(annotations.NewMixedExponentialCustomHistogramsWarning(cmp.Or(s.metric, f.metricName()), nowhere).Error())
-			continue
-		}
-		if s.flags&reconciled != 0 {
+		} else if s.flags&reconciled != 0 {
 			f.annotateGroup(annotations.NewMismatchedCustomBucketsHistogramsInfo(nowhere, annotations.HistogramAgg).Error())
+		}
+		mixed := c.rowAt(step, rowWidth(f.leaf.Op)) != nil
+		if mixed {
+			f.annotateGroup(annotations.NewMixedFloatsHistogramsAggWarning(nowhere).Error())
+		}
+		if mixed || s.flags&incompatible != 0 {
+			continue
 		}
 		if s.flags&sawReset != 0 && s.flags&sawNoReset != 0 {
 			f.annotateGroup(annotations.NewHistogramCounterResetCollisionWarning(nowhere, annotations.HistogramAgg).Error())
