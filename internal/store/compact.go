@@ -6,6 +6,7 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"time"
 
 	"harborline.example/tidemark/internal/store/segment"
 )
@@ -16,7 +17,8 @@ const (
 	maxFileBytes    = 1 << 30
 	// A file is deleted whole, so one that spans more than this share of the retention would hold much expired data.
 	retentionShare = 8
-	minSpan        = 2 * 3600_000
+	// minSpan is for a shard whose newest samples are old, unless the retention is short.
+	minSpan = 2 * 3600_000
 )
 
 // Compact deletes the files that are below the floor and merges those that are due. The store calls it after each
@@ -46,7 +48,7 @@ func (sh *Shard) Compact() error {
 
 // pickMerge returns the neighbouring files to merge next, if any.
 func pickMerge(files []*file, floor int64, budget int) []*file {
-	maxSpan := float64(minSpan)
+	maxSpan := min(minSpan, (float64(time.Now().UnixMilli())-float64(floor))/retentionShare)
 	for _, f := range files {
 		maxSpan = max(maxSpan, (float64(f.newest())-float64(floor))/retentionShare)
 	}

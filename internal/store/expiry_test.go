@@ -97,3 +97,15 @@ func TestReplicasAgreeWhateverTheyStillHoldBelowTheFloor(t *testing.T) {
 		})
 	}
 }
+
+func TestAShortRetentionKeepsLittleExpiredData(t *testing.T) {
+	const every, retention = 20_000, 20 * 60_000
+	sh, began := storetest.New(t), time.Now().UnixMilli()
+	for now := began; now < began+3*retention; now += every {
+		sh.Append(named("m"), now, 1)
+		sh.Sweep(now - retention)
+		sh.Flush()
+		require.NoError(t, sh.Compact())
+		require.LessOrEqual(t, sh.Usage().Samples, int64(retention/every*5/4), "after %d ms", now-began)
+	}
+}
