@@ -3,22 +3,67 @@ package plan
 import (
 	"encoding/binary"
 	"encoding/json"
+	"slices"
 
 	"harborline.example/tidemark/internal/read/shared/leaf"
 	"harborline.example/tidemark/internal/wire"
 )
 
-const formatVersion = 1
+// A format of version 2 also has the owners of pins and forbids. What has no owners is written in version 1, so a delta that an earlier
+// release stored keeps its bytes, and with them its hash.
+type format byte
+
+const (
+	unowned format = 1
+	owned   format = 2
+)
+
+func (p Policy) format(hasOwnedPins bool) format {
+	if hasOwnedPins || slices.ContainsFunc(p.Forbidden, func(f Forbid) bool { return f.By != "" }) {
+		return owned
+	}
+	return unowned
+}
+
+func readFormat(r *wire.Reader) format {
+	f := format(r.Byte())
+	if f != unowned && f != owned {
+		r.Failf("format version %d, expected %d or %d", f, unowned, owned)
+	}
+	return f
+}
+
+func (f format) appendOwners(b []byte, set Owners) []byte {
+	if f == unowned {
+		return b
+	}
+	return wire.AppendString(b, string(set))
+}
+
+func (f format) readOwners(r *wire.Reader) Owners {
+	if f == unowned {
+		return ""
+	}
+	set := Owners(r.String())
+	if len(set)%ownerSize != 0 {
+		r.Failf("owners of %d bytes", len(set))
+	}
+	return set
+}
 
 // Encode returns the bytes that travel to members, and whose hash is the new version's Hash.
 func (d Delta) Encode() []byte {
-	b := append(binary.AppendUvarint([]byte{formatVersion}, d.Version), d.Parent[:]...)
-	b = d.Policy.append(wire.AppendString(binary.AppendVarint(b, d.Time), d.Reason))
+	f := d.Policy.format(slices.ContainsFunc(d.Changes, func(c Change) bool { return c.PinnedBy != "" }))
+	b := append(binary.AppendUvarint([]byte{byte(f)}, d.Version), d.Parent[:]...)
+	b = d.Policy.append(wire.AppendString(binary.AppendVarint(b, d.Time), d.Reason), f)
 	b = binary.AppendUvarint(b, uint64(len(d.Changes)))
 	for _, c := range d.Changes {
 		b = wire.AppendString(binary.AppendUvarint(append(b, byte(c.Kind)), uint64(c.ID)), c.Reason)
-		if c.Kind == Add {
+		switch c.Kind {
+		case Add:
 			b = c.Window.Append(c.Leaf.Append(b))
+		case Pin, Unpin:
+			b = f.appendOwners(b, c.PinnedBy)
 		}
 	}
 	return b
@@ -27,13 +72,17 @@ func (d Delta) Encode() []byte {
 // DecodeDelta reads what Delta.Encode wrote.
 func DecodeDelta(b []byte) (Delta, error) {
 	r := wire.NewReader(b)
-	r.Version(formatVersion)
-	d := Delta{Version: r.Uvarint(), Parent: readHash(r), Time: r.Varint(), Reason: r.String(), Policy: readPolicy(r)}
+	f := readFormat(r)
+	d := Delta{Version: r.Uvarint(), Parent: readHash(r), Time: r.Varint(), Reason: r.String(), Policy: readPolicy(r, f)}
 	for n := r.Count(); n > 0 && r.Err() == nil; n-- {
 		c := Change{Kind: Kind(r.Byte()), ID: ID(r.Uvarint()), Reason: r.String()}
-		if c.Kind == Add {
+		switch c.Kind {
+		case Add:
 			c.Leaf, c.Window = leaf.Read(r), ReadWindow(r)
-		} else if c.Kind > Unpin {
+		case Pin, Unpin:
+			c.PinnedBy = f.readOwners(r)
+		case Drain, Revive, Delete:
+		default:
 			r.Failf("change of kind %d", c.Kind)
 		}
 		d.Changes = append(d.Changes, c)
@@ -47,12 +96,17 @@ func (p *Plan) Encode() []byte {
 	if err != nil {
 		panic(err) // it is only numbers and strings
 	}
-	b := append(binary.AppendUvarint([]byte{formatVersion}, p.Version), p.hash[:]...)
-	b = wire.AppendBytes(p.Policy.append(binary.AppendUvarint(b, uint64(p.NextID))), history)
+	f := p.Policy.format(slices.ContainsFunc(p.pages, func(pg *page) bool {
+		return slices.ContainsFunc(pg.marks, func(m mark) bool { return m.pinnedBy != "" })
+	}))
+	b := append(binary.AppendUvarint([]byte{byte(f)}, p.Version), p.hash[:]...)
+	b = wire.AppendBytes(p.Policy.append(binary.AppendUvarint(b, uint64(p.NextID)), f), history)
 	b = binary.AppendUvarint(b, uint64(p.Len()))
 	for _, pg := range p.pages {
 		for _, rec := range pg.records() {
-			b = rec.append(b)
+			if b = rec.append(b); rec.Pinned {
+				b = f.appendOwners(b, rec.PinnedBy)
+			}
 		}
 	}
 	return b
@@ -61,8 +115,8 @@ func (p *Plan) Encode() []byte {
 // Decode reads what Plan.Encode wrote.
 func Decode(b []byte) (*Plan, error) {
 	r := wire.NewReader(b)
-	r.Version(formatVersion)
-	p := &Plan{Version: r.Uvarint(), hash: readHash(r), NextID: ID(r.Uvarint()), Policy: readPolicy(r)}
+	f := readFormat(r)
+	p := &Plan{Version: r.Uvarint(), hash: readHash(r), NextID: ID(r.Uvarint()), Policy: readPolicy(r, f)}
 	if err := json.Unmarshal(r.Bytes(), &p.History); err != nil {
 		r.Failf("plan history: %v", err)
 	}
@@ -72,6 +126,9 @@ func Decode(b []byte) (*Plan, error) {
 	)
 	for n := r.Count(); n > 0; n-- {
 		s := readRecord(r)
+		if s.Pinned {
+			s.PinnedBy = f.readOwners(r)
+		}
 		var err error
 		if s.Leaf, err = leaf.Decode([]byte(s.key)); err != nil {
 			r.Failf("summary %d: %v", s.ID, err)
@@ -96,18 +153,18 @@ func readHash(r *wire.Reader) (h Hash) {
 	return h
 }
 
-func (p Policy) append(b []byte) []byte {
+func (p Policy) append(b []byte, f format) []byte {
 	b = binary.AppendUvarint(wire.AppendBool(wire.AppendBool(b, p.Frozen), p.BudgetFull), uint64(len(p.Forbidden)))
-	for _, l := range p.Forbidden {
-		b = l.Append(b)
+	for _, forbid := range p.Forbidden {
+		b = f.appendOwners(forbid.Leaf.Append(b), forbid.By)
 	}
 	return b
 }
 
-func readPolicy(r *wire.Reader) Policy {
+func readPolicy(r *wire.Reader, f format) Policy {
 	p := Policy{Frozen: r.Bool(), BudgetFull: r.Bool()}
 	for n := r.Count(); n > 0 && r.Err() == nil; n-- {
-		p.Forbidden = append(p.Forbidden, leaf.Read(r))
+		p.Forbidden = append(p.Forbidden, Forbid{leaf.Read(r), f.readOwners(r)})
 	}
 	return p
 }

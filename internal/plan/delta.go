@@ -29,7 +29,9 @@ type Change struct {
 	ID     ID
 	Leaf   *leaf.Leaf // for Add
 	Window Window     // for Add
-	Reason string
+	// PinnedBy is for Pin and Unpin: the queries that have a pin on it afterwards.
+	PinnedBy Owners
+	Reason   string
 }
 
 // Delta makes one version from its parent.

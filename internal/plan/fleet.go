@@ -23,4 +23,5 @@ type Holding struct {
 type Fleet struct {
 	Map     *cluster.Map
 	Applied map[cluster.ID]uint64 // the plan version of each live node and gateway
+	Skew    time.Duration         // how far the nodes' clocks are ahead of the controller's, if they do not about agree
 }

@@ -35,20 +35,21 @@ type definitions struct {
 
 // mark is what may change of a summary. A changed of 0 stands for its Since.
 type mark struct {
-	id      ID
-	changed uint64
-	state   State
-	pinned  bool
+	id       ID
+	changed  uint64
+	state    State
+	pinned   bool
+	pinnedBy Owners
 }
 
 func (m mark) plain() bool { return m == mark{id: m.id} }
 
 func (m mark) onto(s *Summary) {
-	s.State, s.Changed, s.Pinned = m.state, cmp.Or(m.changed, s.Since), m.pinned
+	s.State, s.Changed, s.Pinned, s.PinnedBy = m.state, cmp.Or(m.changed, s.Since), m.pinned, m.pinnedBy
 }
 
 func markOf(s *Summary) mark {
-	m := mark{id: s.ID, changed: s.Changed, state: s.State, pinned: s.Pinned}
+	m := mark{id: s.ID, changed: s.Changed, state: s.State, pinned: s.Pinned, pinnedBy: s.PinnedBy}
 	if s.Changed == s.Since {
 		m.changed = 0
 	}

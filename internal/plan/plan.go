@@ -28,32 +28,21 @@ const (
 
 func (s State) String() string { return [...]string{"active", "draining"}[s] }
 
-// Summary is a leaf that the shards evaluate ahead. It is immutable, and only State, Changed and Pinned differ between
+// Summary is a leaf that the shards evaluate ahead. It is immutable, and only State, Changed and its pins differ between
 // versions.
 type Summary struct {
-	ID      ID
-	Leaf    *leaf.Leaf
-	Window  Window
-	Since   uint64 // the version that added it
-	State   State
-	Changed uint64 // the version that last set State
-	Pinned  bool
+	ID       ID
+	Leaf     *leaf.Leaf
+	Window   Window
+	Since    uint64 // the version that added it
+	State    State
+	Changed  uint64 // the version that last set State
+	Pinned   bool
+	PinnedBy Owners
 }
 
 // Hash identifies a version together with all its ancestors.
 type Hash [sha256.Size]byte
-
-// Policy is the part of a plan that says why it might not follow demand.
-type Policy struct {
-	Frozen     bool         // by an operator
-	BudgetFull bool         // some repeated shapes have no summary for lack of room
-	Forbidden  []*leaf.Leaf // by an operator
-}
-
-// Forbids reports whether an operator has ruled out a summary of l, with a sketch or without.
-func (p Policy) Forbids(l *leaf.Leaf) bool {
-	return slices.ContainsFunc(p.Forbidden, func(f *leaf.Leaf) bool { return f.Exact().Key() == l.Exact().Key() })
-}
 
 // Plan is one version. It is immutable and safe for concurrent use.
 type Plan struct {
@@ -182,11 +171,11 @@ func (p *Plan) change(c Change, content *draft) error {
 	}
 	switch c.Kind {
 	case Drain:
-		m.state, m.changed, m.pinned = Draining, p.Version, false
+		m.state, m.changed, m.pinned, m.pinnedBy = Draining, p.Version, false, ""
 	case Revive:
 		m.state, m.changed = Active, p.Version
 	case Pin, Unpin:
-		m.pinned = c.Kind == Pin
+		m.pinned, m.pinnedBy = c.Kind == Pin || c.PinnedBy != "", c.PinnedBy
 	case Delete:
 		if m.state != Draining || m.changed == p.Version {
 			return errors.New("an earlier version must drain it")

@@ -14,7 +14,7 @@ func firstVersion(t require.TestingT) (*Plan, Delta) {
 	l := leaf.New(leaf.Leaf{Matchers: []*labels.Matcher{labels.MustNewMatcher(labels.MatchEqual, "__name__", "m")}, Series: "_", Reach: 300_000, Op: leaf.Sum})
 	d := Empty().Next(1)
 	d.Add(Empty(), l, Window{Step: 15_000, Span: 3600_000}, "asked for")
-	d.Policy.Forbidden = []*leaf.Leaf{l.Lift([]string{"pod"})}
+	d.Policy.Forbidden = []Forbid{{Leaf: l.Lift([]string{"pod"})}}
 	p, err := Empty().Apply(d)
 	require.NoError(t, err)
 	return p, d

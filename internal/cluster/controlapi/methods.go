@@ -135,6 +135,8 @@ type BeatReply struct {
 	WantFull bool `json:"want_full,omitempty"`
 	// Admitted means that the member is in the map and the leader has heard from the fleet. Until then there is no update.
 	Admitted bool `json:"admitted,omitempty"`
+	// Skew is how far the nodes' clocks are ahead of the member's, or 0 if they about agree.
+	Skew time.Duration `json:"skew,omitempty"`
 	// Newest, if set, is a plan version that no member has gone beyond.
 	Newest *uint64     `json:"newest,omitempty"`
 	Fetch  bool        `json:"fetch,omitempty"` // the map is too large for this lane

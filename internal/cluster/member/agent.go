@@ -75,6 +75,7 @@ type Agent struct {
 	toSave, toClaim, stale                  kick
 	hinted, fetching, fetchingPlan, showing atomic.Bool
 	packer                                  feed.Packer
+	skew                                    atomic.Int64
 
 	witnesses, circle []cluster.ID // of the saved map; only the saving goroutine uses them
 
@@ -97,6 +98,9 @@ type Agent struct {
 	diverged bool
 	forked   bool
 }
+
+// Skew returns how far the nodes' clocks are ahead of this member's, as a leader last said. It is 0 if they about agree.
+func (a *Agent) Skew() time.Duration { return time.Duration(a.skew.Load()) }
 
 // Start loads what the disk has and returns at once.
 func Start(cfg Config) (*Agent, error) {

@@ -158,6 +158,9 @@ func (a *Agent) heed(h *heart, by way, b controlapi.Beat, reply controlapi.BeatR
 	if reply.WantFull {
 		h.reports = 0
 	}
+	if reply.Admitted {
+		a.skew.Store(int64(reply.Skew))
+	}
 	err := a.receive(update, fromLeader)
 	if h.resting = err != nil; h.resting {
 		a.cfg.Logger.Debug("cannot use the controller's update", "err", err)

@@ -55,6 +55,8 @@ type Observation struct {
 type Config struct {
 	Plan func() *plan.Plan // may return nil
 	Now  func() time.Time
+	// Skew is how far the nodes' clocks, with which windows move, are ahead of Now. It may be nil.
+	Skew func() time.Duration
 	// Memory bounds the heavy leaves in the table, in bytes. 0 is no limit.
 	Memory int64
 }
@@ -92,6 +94,9 @@ func New(cfg Config) *Table {
 	if cfg.Now == nil {
 		cfg.Now = time.Now
 	}
+	if own := cfg.Now; cfg.Skew != nil {
+		cfg.Now = func() time.Time { return own().Add(cfg.Skew()) }
+	}
 	if cfg.Plan == nil {
 		cfg.Plan = func() *plan.Plan { return nil }
 	}
@@ -111,6 +116,9 @@ func (t *Table) Record(o Observation) {
 	}
 	now := t.cfg.Now().UnixMilli()
 	windows := WindowsWithin(o.Request, o.Grid, o.Course, now)
+	if o.Grid.N == 1 && o.Request.End() > now+liveInstant { // It may wait for its time to come, as an @ does.
+		o.Course.Pinned = true
+	}
 	o.Dashboard = o.Dashboard[:min(len(o.Dashboard), maxDashboardName)]
 	u := unmet{Observation: o, windows: windows, at: now}
 	if o.Summary != 0 {
@@ -213,7 +221,7 @@ func (t *Table) count(u unmet) {
 	case sliding.Until != 0: // it is too long to slide
 		want(fixed, o.Proven, false)
 	case o.Course.Pinned:
-		if fixed.Until <= now+2*horizon { // the planner waits for that time
+		if fixed.Until <= now+3*horizon { // time for three requests; the planner waits for the rest
 			want(fixed, o.Proven, false)
 		} else {
 			remember()
@@ -350,7 +358,8 @@ func sizeKey(l *leaf.Leaf) string {
 
 func countKey(l *leaf.Leaf) string { return bounded.Key(string(wire.AppendMatchers(nil, l.Matchers))) }
 
+// forbids reports whether no texts may be lifted to l, since an operator has forbidden one of them.
 func (t *Table) forbids(l *leaf.Leaf) bool {
 	p := t.cfg.Plan()
-	return p != nil && p.Policy.Forbids(l)
+	return p != nil && p.Policy.Touches(l)
 }

@@ -55,10 +55,10 @@ func (n *Need) Add(o *Need) {
 	n.Series, n.Groups, n.Lifted = max(n.Series, o.Series), max(n.Groups, o.Groups), n.Lifted || o.Lifted
 }
 
-// Verbatim returns the need of a fixed window, if n is for instants and all of its requests were for the same time. A window
-// of instants would stop reaching them within a minute or so, perhaps before the next request can say so.
+// Verbatim returns the need of a fixed window, for an n whose requests have all been for the same time, or nil unless
+// it is for instants. A window of instants would stop reaching them within a minute or so, perhaps before the next request can say so.
 func (n *Need) Verbatim() *Need {
-	if n.Window.Step != 0 || n.First != n.Last || n.Requests < 3 {
+	if n.Window.Step != 0 {
 		return nil
 	}
 	fixed := *n

@@ -2,6 +2,7 @@ package demand
 
 import (
 	"encoding/binary"
+	"math"
 	"slices"
 
 	"harborline.example/tidemark/internal/wire"
@@ -43,12 +44,26 @@ func (t *Table) Recap() {
 	t.sent.owed = len(t.sent.all)
 }
 
-// Save returns what a later table needs to repeat this one's digests, and its needs that have been in none.
+// Save returns what a later table needs to repeat this one's digests, and its needs that have been in none. It is for the end, since
+// those then go in no digest.
 func (t *Table) Save() []byte {
 	t.Digest()
+	saved, _ := t.SaveAfter(math.MinInt64)
+	return saved
+}
+
+// SaveAfter is Save for the digests alone. It also returns a mark, and gives nil for that until a further digest has needs.
+func (t *Table) SaveAfter(mark int64) (saved []byte, next int64) {
 	t.mu.Lock()
-	defer t.mu.Unlock()
-	return appendEarlier(nil, t.sent.all)
+	all := slices.Clone(t.sent.all)
+	t.mu.Unlock()
+	if len(all) > 0 {
+		next = all[len(all)-1].At
+	}
+	if next == mark {
+		return nil, mark
+	}
+	return appendEarlier(nil, all), next
 }
 
 // Load takes what Save returned. It must come before the first digest.

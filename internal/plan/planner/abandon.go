@@ -5,24 +5,18 @@ import (
 	"time"
 
 	"harborline.example/tidemark/internal/plan"
-	"harborline.example/tidemark/internal/read/shared/leaf"
 )
 
 // OpAbandon is repeated until the query's last digest has come, and until its summaries are deleted, for which every member
 // must first say that it knows of the drain. Meanwhile its demand counts for nothing.
 const abandonAtLeast, abandonAtMost = 3 * time.Second, Interval
 
-func madeFor(made *leaf.Leaf, sh Shape) bool {
-	_, ok := made.Serves(sh.leaf)
-	return ok && made.Fits(sh.leaf)
-}
-
 // unprovenLocked returns the summaries of these shapes that have never answered, and were not warm at the last round.
 func (pl *Planner) unprovenLocked(p *plan.Plan, shapes []Shape) (ids []plan.ID) {
 	for _, sh := range shapes {
 		for s := range p.Serving(sh.leaf) {
 			u := pl.usage[s.ID]
-			if !p.Policy.Frozen && !s.Pinned && madeFor(s.Leaf, sh) && u != nil && u.hits == 0 && !u.succeeded {
+			if !p.Policy.Frozen && !s.Pinned && plan.MadeFor(s.Leaf, sh.leaf) && u != nil && u.hits == 0 && !u.succeeded {
 				ids = append(ids, s.ID)
 			}
 		}
@@ -36,7 +30,7 @@ func (pl *Planner) doomedLocked(p *plan.Plan, shapes []Shape) []plan.ID {
 	ids := pl.unprovenLocked(p, shapes)
 	if n := len(pl.made); n > 0 && pl.made[n-1].Version > p.Version {
 		for _, c := range pl.made[n-1].Changes {
-			if c.Kind == plan.Add && slices.ContainsFunc(shapes, func(sh Shape) bool { return madeFor(c.Leaf, sh) }) {
+			if c.Kind == plan.Add && slices.ContainsFunc(shapes, func(sh Shape) bool { return plan.MadeFor(c.Leaf, sh.leaf) }) {
 				ids = append(ids, c.ID)
 			}
 		}
@@ -47,8 +41,8 @@ func (pl *Planner) doomedLocked(p *plan.Plan, shapes []Shape) []plan.ID {
 // abandon undoes the demand of a query that an operator has stopped, since warming its summaries is the same work again.
 // If it is asked anew, it gets them anew.
 func (r *round) abandon(c Command) {
-	r.dropWants(c.Shapes)
-	left := r.unprovenLocked(r.plan, c.Shapes)
+	r.dropWants(c.shapes())
+	left := r.unprovenLocked(r.plan, c.shapes())
 	for _, id := range left {
 		if s := r.plan.Get(id); s.State == plan.Active {
 			r.evict(s, "an operator has stopped its query")
@@ -63,7 +57,7 @@ func (r *round) abandon(c Command) {
 
 func (r *round) dropWants(shapes []Shape) {
 	for _, w := range r.wants.ripe.Values() {
-		if slices.ContainsFunc(shapes, func(sh Shape) bool { return madeFor(w.leaf, sh) }) {
+		if slices.ContainsFunc(shapes, func(sh Shape) bool { return plan.MadeFor(w.leaf, sh.leaf) }) {
 			r.wants.ripe.Remove(w.Key)
 		}
 	}

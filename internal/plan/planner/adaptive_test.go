@@ -13,11 +13,6 @@ import (
 	"harborline.example/tidemark/internal/read/shared/leaf"
 )
 
-// about is a command for a panel whose query is one leaf.
-func about(op planner.Op, l *leaf.Leaf) planner.Command {
-	return planner.Command{Op: op, Shapes: []planner.Shape{{Leaf: []byte(l.Key()), Window: demand.Windows(panel(), time.Now().UnixMilli())[0]}}}
-}
-
 // queue sends a command, and lets no time pass.
 func (w *world) queue(c planner.Command) {
 	req, err := json.Marshal(c)
@@ -96,5 +91,14 @@ func TestForbiddingOneTextOfAVariableLeavesTheOthersTheirSummaries(t *testing.T)
 		w.command(about(planner.OpForbid, text(0)))
 		w.pass(2*time.Minute, every(5, func() { refresh() }))
 		w.pass(25*time.Minute, every(5, func() { require.Equal(w, []int{0}, refresh()) }))
+	})
+}
+
+func TestALeaderWhoseClockIsBehindGrantsPastTimes(t *testing.T) {
+	run(t, 1, func(w *world) {
+		w.fleet.Skew = 72 * time.Hour
+		w.gateways[0] = demand.New(demand.Config{Skew: func() time.Duration { return w.fleet.Skew }})
+		end := time.Now().Add(w.fleet.Skew - 24*time.Hour).UnixMilli()
+		w.earnOn(sumOf("m"), leaf.Between(end-3600_123, end, 20_000))
 	})
 }

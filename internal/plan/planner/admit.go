@@ -102,7 +102,7 @@ func (r *round) grant(b *bid) {
 	if s != nil && r.usage[s.ID].shrinking && len(s.Leaf.Matchers) < len(b.leaf.Matchers) {
 		s, reason = nil, fmt.Sprintf("it takes over from summary %d, which is far larger than its queries need", s.ID)
 	}
-	if s != nil && !r.plan.Policy.Forbids(s.Leaf) {
+	if s != nil && (s.Leaf.Key() == b.leaf.Key() || !r.plan.Policy.Touches(s.Leaf)) {
 		r.revive(s, reason)
 	} else {
 		s = r.add(b.leaf, b.window, b.cost, reason)
@@ -116,7 +116,11 @@ func (r *round) grant(b *bid) {
 // bids returns the open demand, best first.
 func (r *round) bids() (bids []*bid) {
 	for _, w := range r.wants.current(r.now) {
-		if w.Window.Until > r.delta.Time || r.plan.Policy.Forbids(w.leaf) || r.credit(w, w.Window) {
+		if w.Lifted && r.plan.Policy.Touches(w.leaf) { // Gateways go on to count its texts one by one.
+			r.wants.ripe.Remove(w.Key)
+			continue
+		}
+		if w.Window.Until > r.delta.Time+r.fleet.Skew.Milliseconds() || r.plan.Policy.Forbids(w.leaf) || r.credit(w, w.Window) {
 			continue
 		}
 		b := &bid{want: w, window: r.gridFor(w), late: r.now.Sub(w.recent[0]) > w.gap()+Interval}

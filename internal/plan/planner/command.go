@@ -9,7 +9,6 @@ import (
 
 	"harborline.example/tidemark/internal/fault"
 	"harborline.example/tidemark/internal/plan"
-	"harborline.example/tidemark/internal/plan/telemetry"
 	"harborline.example/tidemark/internal/read/shared/leaf"
 )
 
@@ -32,8 +31,8 @@ const (
 
 // Command is the request that Ask takes, as JSON.
 type Command struct {
-	Op     Op      `json:"op"`
-	Shapes []Shape `json:"shapes,omitempty"`
+	Op      Op      `json:"op"`
+	Queries []Query `json:"queries,omitempty"`
 	// Reason goes into the version's history, where the sender can watch for it.
 	Reason string `json:"reason,omitempty"`
 
@@ -41,6 +40,22 @@ type Command struct {
 	Version   uint64 `json:"version,omitempty"` // whose changes are wanted; for a report, the one that the asker has
 
 	asked time.Time // of OpAbandon
+}
+
+// Query is one that a command is about.
+type Query struct {
+	Text   string     `json:"text"`
+	Owner  plan.Owner `json:"owner"`
+	Shapes []Shape    `json:"shapes"`           // that it reads
+	Others []Shape    `json:"others,omitempty"` // that it would read with other data
+}
+
+// shapes returns all that the command's queries can read.
+func (c Command) shapes() (all []Shape) {
+	for _, q := range c.Queries {
+		all = append(append(all, q.Shapes...), q.Others...)
+	}
+	return all
 }
 
 // Shape is one leaf of an operator's query.
@@ -55,8 +70,12 @@ type Shape struct {
 func (pl *Planner) Ask(req []byte, p *plan.Plan, f plan.Fleet) ([]byte, error) {
 	var c Command
 	err := json.Unmarshal(req, &c)
-	for i := 0; i < len(c.Shapes) && err == nil; i++ {
-		c.Shapes[i].leaf, err = leaf.Decode(c.Shapes[i].Leaf)
+	for _, q := range c.Queries {
+		for _, shapes := range [...][]Shape{q.Shapes, q.Others} {
+			for i := 0; i < len(shapes) && err == nil; i++ {
+				shapes[i].leaf, err = leaf.Decode(shapes[i].Leaf)
+			}
+		}
 	}
 	if err = cmp.Or(err, c.Check()); err != nil {
 		return nil, fault.Invalid("planner command: %w", err)
@@ -75,11 +94,16 @@ func (pl *Planner) Ask(req []byte, p *plan.Plan, f plan.Fleet) ([]byte, error) {
 		pl.mu.Lock()
 		defer pl.mu.Unlock()
 		pl.commands = append(pl.commands, c)
-		return json.Marshal(pl.doomedLocked(p, c.Shapes))
+		return json.Marshal(pl.doomedLocked(p, c.shapes()))
 	case OpPin:
-		for _, sh := range c.Shapes {
-			if p.Policy.Forbids(sh.leaf) {
-				return nil, fault.Invalid("%s is forbidden; allow it first", sh.leaf)
+		for _, q := range c.Queries {
+			for _, sh := range q.Shapes {
+				if p.Policy.Forbids(sh.leaf) {
+					return nil, fault.Invalid("%s is forbidden; allow it first", sh.leaf)
+				}
+			}
+			if p.Policy.ForbidsQuery(q.Owner) {
+				return nil, fault.Invalid("the query is forbidden; allow it first")
 			}
 		}
 	case OpUnpin, OpForbid, OpAllow, OpFreeze, OpUnfreeze:
@@ -98,52 +122,22 @@ func (r *round) obey(c Command) {
 		return
 	}
 	r.delta.Reason = c.Reason
-	reason := fmt.Sprintf("an operator's %s", c.Op)
 	if c.Op == OpFreeze || c.Op == OpUnfreeze {
 		r.delta.Policy.Frozen = c.Op == OpFreeze
 	}
-	for _, sh := range c.Shapes {
+	r.delta.Policy.Forbidden = slices.Clone(r.delta.Policy.Forbidden)
+	st := steering{r, fmt.Sprintf("an operator's %s", c.Op), map[plan.ID]plan.Owners{}}
+	pinned := slices.DeleteFunc(slices.Clone(r.plan.All()), func(s *plan.Summary) bool { return !s.Pinned })
+	for _, q := range c.Queries {
 		switch c.Op {
 		case OpPin:
-			r.pin(sh, reason)
+			st.pin(q)
 		case OpUnpin:
-			for _, s := range r.serving(sh.leaf) {
-				if s.Pinned {
-					r.change(plan.Unpin, s, reason)
-				}
-			}
+			st.unpin(q, pinned)
 		case OpForbid:
-			r.forbid(sh.leaf)
-			for _, s := range r.serving(sh.leaf) {
-				r.forbid(s.Leaf)
-				if r.state(s) == plan.Active {
-					r.drain(s, reason)
-				}
-			}
+			st.forbid(q, pinned)
 		case OpAllow:
-			r.delta.Policy.Forbidden = slices.DeleteFunc(slices.Clone(r.delta.Policy.Forbidden), func(f *leaf.Leaf) bool {
-				_, ok := f.Exact().Serves(sh.leaf)
-				return ok
-			})
+			st.allow(q)
 		}
 	}
-}
-
-func (r *round) pin(sh Shape, reason string) {
-	s := r.find(sh.leaf, sh.Window, plan.Active)
-	if s == nil {
-		s = r.add(sh.leaf, sh.Window, telemetry.Budget{}, reason)
-	}
-	r.change(plan.Pin, s, reason)
-}
-
-func (r *round) forbid(l *leaf.Leaf) {
-	if !r.delta.Policy.Forbids(l) {
-		r.delta.Policy.Forbidden = append(slices.Clip(r.delta.Policy.Forbidden), l)
-	}
-}
-
-// serving returns the summaries that were made for l, alone or among other texts.
-func (r *round) serving(l *leaf.Leaf) []*plan.Summary {
-	return slices.DeleteFunc(slices.Collect(r.plan.Serving(l)), func(s *plan.Summary) bool { return !s.Leaf.Fits(l) })
 }

@@ -18,8 +18,9 @@ import (
 // Whatever command is accepted must make a version that members can read.
 func FuzzCommand(f *testing.F) {
 	l := leaf.New(leaf.Leaf{Matchers: []*labels.Matcher{labels.MustNewMatcher(labels.MatchEqual, "__name__", "m")}, Series: "_", Reach: 1})
+	shapes := []planner.Shape{{Leaf: []byte(l.Key()), Window: plan.Window{Step: 1000, Span: 60_000}}}
 	for _, op := range []planner.Op{planner.OpReport, planner.OpPin, planner.OpForbid, planner.OpFreeze} {
-		seed, err := json.Marshal(planner.Command{Op: op, Shapes: []planner.Shape{{Leaf: []byte(l.Key()), Window: plan.Window{Step: 1000, Span: 60_000}}}})
+		seed, err := json.Marshal(planner.Command{Op: op, Queries: []planner.Query{{Shapes: shapes}}})
 		require.NoError(f, err)
 		f.Add(seed)
 	}

@@ -100,6 +100,7 @@ func TestAVerbatimRequestMissesThreeTimes(t *testing.T) {
 		"short range":     func(w *world) bool { return w.askFor(`m`, leaf.Between(began-hour/12, began, 1000)) },
 		"range, offset":   func(w *world) bool { return w.askFor(`m offset 1d`, leaf.Between(began-hour, began, 15_000)) },
 		"subquery":        func(w *world) bool { return w.askFor(`max_over_time(sum(m)[1h:1m])`, leaf.Instant(began)) },
+		"instant to come": func(w *world) bool { return w.askFor(`m`, leaf.Instant(began+1500_000)) },
 		"@ in 10 minutes": func(w *world) bool { return w.askFor(`m @ 946685400`, leaf.Instant(time.Now().UnixMilli())) },
 	} {
 		for _, gap := range []int{5, 13, 20, 37, 80, 140} {
@@ -112,6 +113,22 @@ func TestAVerbatimRequestMissesThreeTimes(t *testing.T) {
 					w.pass(140*time.Second, nil)
 					require.True(w, ask(w))
 				}
+			})
+		})
+	}
+}
+
+// No gateway sees such a request often enough to tell by itself that its time stays.
+func TestARareVerbatimInstantMissesThreeTimesOnManyGateways(t *testing.T) {
+	for _, ahead := range []int64{-60, 0, 30, 100, 300, 1285, 1453, 1500} {
+		t.Run(fmt.Sprint(ahead), func(t *testing.T) {
+			run(t, 3, func(w *world) {
+				at := leaf.Instant(time.Now().UnixMilli() + ahead*1000)
+				w.pass(40*time.Minute, func(second int) {
+					if second%145 == 0 {
+						require.True(w, w.askFor(`m`, at) || second <= 2*145, "a miss after %d s", second)
+					}
+				})
 			})
 		})
 	}

@@ -396,14 +396,11 @@ func TestACheapShapeDoesNotWaitOutALargeOnesMinimumLife(t *testing.T) {
 
 func TestOperatorCommands(t *testing.T) {
 	run(t, 1, func(w *world) {
-		shape := func(metric string) []planner.Shape {
-			return []planner.Shape{{Leaf: []byte(sumOf(metric).Key()), Window: demand.Windows(panel(), time.Now().UnixMilli())[0]}}
-		}
 		keepAsking := func() bool {
 			w.pass(time.Minute, func(int) { w.ask(sumOf("m"), panel()) })
 			return w.ask(sumOf("m"), panel())
 		}
-		w.command(planner.Command{Op: planner.OpPin, Shapes: shape("pinned")})
+		w.command(about(planner.OpPin, sumOf("pinned")))
 		w.command(planner.Command{Op: planner.OpFreeze})
 		require.False(w, keepAsking())
 		w.command(planner.Command{Op: planner.OpUnfreeze})
@@ -414,15 +411,15 @@ func TestOperatorCommands(t *testing.T) {
 		require.Equal(w, []string{"fleet"}, rep.Summaries[0].Dashboards)
 		require.Positive(w, rep.Summaries[0].Hits)
 
-		w.command(planner.Command{Op: planner.OpForbid, Shapes: shape("m")})
+		w.command(about(planner.OpForbid, sumOf("m")))
 		keepAsking()
 		require.False(w, keepAsking())
-		w.command(planner.Command{Op: planner.OpAllow, Shapes: shape("m")})
+		w.command(about(planner.OpAllow, sumOf("m")))
 		require.True(w, keepAsking())
 
 		w.pass(time.Hour, nil)
 		require.True(w, w.ask(sumOf("pinned"), panel()))
-		w.command(planner.Command{Op: planner.OpUnpin, Shapes: shape("pinned")})
+		w.command(about(planner.OpUnpin, sumOf("pinned")))
 		w.pass(time.Hour, nil)
 		require.Empty(w, w.plan.All())
 	})

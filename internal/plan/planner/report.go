@@ -95,8 +95,8 @@ func describe(p *plan.Plan, found int) Report {
 		Version: p.Version, Frozen: p.Policy.Frozen, Budget: BudgetReport{Full: p.Policy.BudgetFull}, Total: len(p.All()), Found: found,
 		Forbidden: []string{}, Summaries: []SummaryReport{}, Misses: []MissReport{}, History: append([]plan.Event{}, p.History...),
 	}
-	for _, l := range p.Policy.Forbidden {
-		rep.Forbidden = append(rep.Forbidden, l.String())
+	for _, f := range p.Policy.Forbidden {
+		rep.Forbidden = append(rep.Forbidden, f.Leaf.String())
 	}
 	return rep
 }
@@ -125,7 +125,7 @@ func (pl *Planner) report(p *plan.Plan, f plan.Fleet, sel Selection, have uint64
 	rep.Budget.Cores, rep.Budget.UsedCores = r.budget.Upkeep.Minutes(), r.used.Upkeep.Minutes()
 	rep.Budget.FullestNode, rep.Budget.FullestShare = fullest, share
 	head, err := json.Marshal(rep)
-	b := binary.AppendVarint(wire.AppendBytes(nil, head), wall.UnixMilli())
+	b := binary.AppendVarint(wire.AppendBytes(nil, head), wall.Add(f.Skew).UnixMilli())
 
 	pl.mu.Lock()
 	defer pl.mu.Unlock()

@@ -64,11 +64,12 @@ func (pl *Planner) newRound(now time.Time, p *plan.Plan, f plan.Fleet) *round {
 // follow makes the changes that demand and the passing of time call for.
 func (r *round) follow() {
 	if r.plan.Policy.Frozen {
+		r.finishForbidden()
 		return
 	}
 	for _, c := range r.commands {
 		if c.Op == OpAbandon {
-			r.dropWants(c.Shapes)
+			r.dropWants(c.shapes())
 		}
 	}
 	r.retire()
@@ -107,6 +108,7 @@ func (r *round) drain(s *plan.Summary, reason string) {
 	r.change(plan.Drain, s, reason)
 	r.states[s.ID] = plan.Draining
 	u := r.usage[s.ID]
+	u.drained = r.now
 	past := memory{removals: u.removals + 1, cost: u.cost()}
 	if u.unused(r.now) {
 		past.idleSince = u.used
@@ -146,14 +148,24 @@ func (r *round) standsFor(s *plan.Summary, l *leaf.Leaf, w plan.Window) bool {
 
 // find returns a summary in the given state that stands for l over w, or nil.
 func (r *round) find(l *leaf.Leaf, w plan.Window, state plan.State) *plan.Summary {
-	for _, family := range [...]iter.Seq[*plan.Summary]{r.plan.Serving(l), r.added.Serving(l)} {
-		for s := range family {
-			if r.state(s) == state && !r.gone[s.ID] && r.standsFor(s, l, w) {
-				return s
-			}
+	for s := range r.serving(l) {
+		if r.state(s) == state && !r.gone[s.ID] && r.standsFor(s, l, w) {
+			return s
 		}
 	}
 	return nil
+}
+
+// serving yields the summaries that serve l, with those that the delta adds.
+func (r *round) serving(l *leaf.Leaf) iter.Seq[*plan.Summary] {
+	return func(yield func(*plan.Summary) bool) {
+		for s := range r.plan.Serving(l) {
+			if !yield(s) {
+				return
+			}
+		}
+		r.added.Serving(l)(yield)
+	}
 }
 
 // appliedEverywhere returns the newest version that all live members have.
@@ -192,6 +204,16 @@ func (r *round) retire() {
 	}
 }
 
+// finishForbidden is all that a frozen plan retires, since an operator has asked for it.
+func (r *round) finishForbidden() {
+	applied := r.appliedEverywhere()
+	for _, s := range r.plan.All() {
+		if s.State == plan.Draining && !r.spent() && r.plan.Policy.Touches(s.Leaf) {
+			r.finishDraining(s, r.usage[s.ID], applied)
+		}
+	}
+}
+
 // idleLife is how long a summary may go unused. Keeping a large one of a short range for long costs more than computing it
 // again for the few that are asked for again, so it waits only for a dashboard that refreshes every five minutes.
 func (u *usage) idleLife(w plan.Window) time.Duration {
@@ -214,7 +236,7 @@ func (r *round) finishDraining(s *plan.Summary, u *usage, applied uint64) {
 	}
 	switch {
 	case u.shrinking && r.now.Sub(u.drained) < MinLife: // it answers until its successors are warm
-	case wanted && !u.evicted && !r.plan.Policy.Forbids(s.Leaf) && r.find(s.Leaf, s.Window, plan.Active) == nil:
+	case wanted && !u.evicted && !r.plan.Policy.Touches(s.Leaf) && r.find(s.Leaf, s.Window, plan.Active) == nil:
 		r.revive(s, "asked for again while draining")
 	case (u.evicted || r.now.Sub(u.drained) >= grace) && applied >= s.Changed:
 		r.change(plan.Delete, s, "drained, and every live member knows")

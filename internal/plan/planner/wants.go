@@ -122,16 +122,19 @@ func (ws *wants) add(n *demand.Need, at time.Time) {
 		}
 	}
 	repeated := n.Costly || n.Proven || n.Seen >= repeats || all.recent.repeated()
-	if slides := all.first != all.last || w.First != w.Last; ripe || !repeated || w.Doubtful && !slides {
+	slides := all.first != all.last || w.First != w.Last
+	if !ripe && !slides && all.recent.repeated() {
+		if fixed := w.Verbatim(); fixed != nil {
+			defer ws.add(fixed, at)
+		}
+	}
+	if ripe || !repeated || w.Doubtful && !slides {
 		return
 	}
 	ws.unripe.Remove(w.Key)
 	if l, err := leaf.Decode([]byte(w.Key[:w.Leaf])); err == nil {
 		w.leaf, ws.ripened = l, true
 		ws.ripe.Add(w.Key, w, l.Bytes())
-		if fixed := w.Verbatim(); fixed != nil {
-			ws.add(fixed, at)
-		}
 	}
 }
 

@@ -44,10 +44,10 @@ func Run(ctx context.Context, cfg Config) error {
 	p.Defer(writer.Close)
 	writer.Register(p.Server)
 
-	table := demand.New(demand.Config{Plan: agent.Plan, Memory: cfg.Memory / 16})
+	table := demand.New(demand.Config{Plan: agent.Plan, Skew: agent.Skew, Memory: cfg.Memory / 16})
 	version, revision := process.Build()
 	reader := engine.New(engine.Config{
-		Source: agent, Pool: p.Pool, Demand: table, Memory: cfg.Memory / 2, NoCache: cfg.NoCache, Logger: p.Logger, Registerer: p.Registry,
+		Source: agent, Pool: p.Pool, Demand: table, Skew: agent.Skew, Memory: cfg.Memory / 2, NoCache: cfg.NoCache, Logger: p.Logger, Registerer: p.Registry,
 		Exchange: exchange.Config{Self: p.Self.ID, Build: version + " " + revision},
 	})
 	reader.Register(p.Server)
@@ -60,8 +60,8 @@ func Run(ctx context.Context, cfg Config) error {
 
 	listed := running.NewTable(string(p.Self.ID), time.Now)
 	handler := p.API(api.Config{Running: listed, Writer: writer, Engine: reader})
-	admin{agent}.mount(handler)
-	queries{admin{agent}, p, listed}.mount(handler)
+	admin{agent, reader}.mount(handler)
+	queries{admin{agent, reader}, p, listed}.mount(handler)
 	shards := gather.New(gather.Config{Source: agent, Pool: p.Pool})
 	(&census{reader: shards}).mount(handler)
 	export.Mount(handler, export.Config{Map: agent.Map, Reader: shards, Memory: cfg.Memory / 8, Now: time.Now})

@@ -111,14 +111,16 @@ func (q queries) cancel(_ http.ResponseWriter, r *http.Request) (any, error) {
 // abandon waits for the removal of the summaries that are being warmed for a stopped query. With no leader they stay.
 func (q queries) abandon(ctx context.Context, stopped running.Query) {
 	req := engine.Request{Query: stopped.Text, Start: stopped.Began - stopped.Range, End: stopped.Began, Step: stopped.Step}
-	shapes, err := shapesOfQuery(req, time.Now())
+	look, end := context.WithTimeout(ctx, 0) // No part of it is to run again.
+	defer end()
+	query, err := q.queryOf(look, req)
 	if err != nil || !strings.HasPrefix(stopped.Route, "query") {
 		return
 	}
 	ctx, cancel := context.WithTimeout(ctx, planner.Interval)
 	defer cancel()
 	var ids []plan.ID
-	reply, err := q.ask(ctx, planner.Command{Op: planner.OpAbandon, Shapes: shapes})
+	reply, err := q.ask(ctx, planner.Command{Op: planner.OpAbandon, Queries: []planner.Query{query}})
 	for err = cmp.Or(err, json.Unmarshal(reply, &ids)); err == nil; err = ctx.Err() {
 		changed := q.agent.Changed()
 		if p := q.agent.Plan(); p == nil || !slices.ContainsFunc(ids, func(id plan.ID) bool { return id >= p.NextID || p.Has(id) }) {

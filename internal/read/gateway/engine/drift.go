@@ -30,8 +30,11 @@ func (e *Engine) drifts(req Request, stretches []stretch) (drifts, changed bool)
 		}
 	}
 	e.drift.Put(key, next, int64(1024+len(req.Query)), now)
-	return now.Sub(next.changes[1]) < driftWithin, changed
+	return next.goesOn(now), changed
 }
+
+// goesOn reports whether more new values are expected. d may be nil.
+func (d *drift) goesOn(now time.Time) bool { return d != nil && now.Sub(d.changes[1]) < driftWithin }
 
 func (d *drift) lacks(s stretch) bool {
 	return !slices.ContainsFunc(d.stretches, func(had stretch) bool { return slices.EqualFunc(had.values, s.values, sameNumber) })

@@ -20,6 +20,7 @@ import (
 	"harborline.example/tidemark/internal/contain"
 	"harborline.example/tidemark/internal/fault"
 	"harborline.example/tidemark/internal/inspect/running"
+	"harborline.example/tidemark/internal/plan"
 	"harborline.example/tidemark/internal/plan/demand"
 	"harborline.example/tidemark/internal/read/gateway/cache"
 	"harborline.example/tidemark/internal/read/gateway/exchange"
@@ -53,6 +54,8 @@ type Config struct {
 	Demand *demand.Table // is told of every leaf of every query that is not Exact
 	Cores  *sched.Cores  // by default the process'
 	Now    func() time.Time
+	// Skew is how far the nodes' clocks, with which the windows of summaries move, are ahead of Now. It may be nil.
+	Skew func() time.Duration
 	// Memory is in bytes. Running queries may take half of it, those that have queued a quarter more, and cached
 	// results a quarter. One query may hold a quarter at a time.
 	Memory   int64
@@ -79,6 +82,7 @@ type Engine struct {
 	splits         *cache.LRU[splitKey, *query]
 	results        *cache.Results
 	drift          *cache.LRU[driftKey, *drift]
+	owners         *cache.LRU[string, plan.Owner] // by text
 	lateness       *cache.Lateness
 	exchange       *exchange.Exchange
 	rounds         [64]cache.Rounds[Request, *outcome] // by the hash of the text, so that few queries share a lock
@@ -109,7 +113,7 @@ func New(cfg Config) *Engine {
 		cfg.Memory = DefaultMemory
 	}
 	if cfg.Demand == nil {
-		cfg.Demand = demand.New(demand.Config{Now: cfg.Now})
+		cfg.Demand = demand.New(demand.Config{Now: cfg.Now, Skew: cfg.Skew})
 	}
 	guard := contain.NewGuard()
 	guard.Register(cfg.Registerer, "gateway")
@@ -124,6 +128,7 @@ func New(cfg Config) *Engine {
 		splits:         cache.NewLRU[splitKey, *query](cfg.Memory / 16),
 		results:        cache.NewResults(cfg.Memory / 4),
 		drift:          cache.NewLRU[driftKey, *drift](cfg.Memory / 256),
+		owners:         cache.NewLRU[string, plan.Owner](cfg.Memory / 256),
 		lateness:       cache.NewLateness(),
 		leastDelegated: leastDelegated,
 		leastPatched:   leastPatched,
@@ -185,6 +190,7 @@ func (e *Engine) Query(ctx context.Context, req Request) (*Result, error) {
 	if err != nil {
 		return nil, err
 	}
+	req.forbidden = req.forbidden || !req.Exact && e.forbids(req.Query)
 	if timing.Of(ctx).Lap(timing.Parse); len(q.Parameters) > 0 {
 		if res, err := e.answerSettled(ctx, q, &req); err != nil {
 			return nil, err
@@ -199,10 +205,11 @@ func (e *Engine) Query(ctx context.Context, req Request) (*Result, error) {
 	if out != nil {
 		q = out.q
 	}
-	// A query that was refused or timed out still shows demand, and a summary is its cure. One that was stopped does not.
+	// A query that was refused, timed out or passed a limit still shows demand, and a summary is its cure. One that was stopped does not.
 	// A delegated one has shown it at its home.
-	if !req.Exact && (out == nil || !out.delegated) && (err == nil || fault.KindOf(err) == fault.KindRefused || ctx.Err() != nil && !errors.Is(context.Cause(ctx), running.ErrStopped)) {
-		e.recordDemand(q, req, out, dashboard)
+	kind := fault.KindOf(err)
+	if !req.Exact && (out == nil || !out.delegated) && (err == nil || kind == fault.KindRefused || kind == fault.KindLimit || ctx.Err() != nil && !errors.Is(context.Cause(ctx), running.ErrStopped)) {
+		e.recordDemand(q, req, out, dashboard, kind == fault.KindLimit)
 	}
 	if err != nil {
 		return nil, err
@@ -212,6 +219,14 @@ func (e *Engine) Query(ctx context.Context, req Request) (*Result, error) {
 	}
 	res := out.Result
 	return &res, nil
+}
+
+// onNodes returns what the nodes' clocks show at a time, in milliseconds.
+func (e *Engine) onNodes(t time.Time) int64 {
+	if e.cfg.Skew != nil {
+		t = t.Add(e.cfg.Skew())
+	}
+	return t.UnixMilli()
 }
 
 func (e *Engine) countGateways(m *cluster.Map) {
@@ -224,10 +239,13 @@ func (e *Engine) countGateways(m *cluster.Map) {
 	e.results.ShareLoad(n)
 }
 
-func (e *Engine) recordDemand(q *query, req Request, out *outcome, dashboard string) {
+func (e *Engine) recordDemand(q *query, req Request, out *outcome, dashboard string, tooLarge bool) {
 	root := cmp.Or(req.whole, gridOf(req))
 	for i, part := range q.Parts {
 		if out == nil && part.Leaf.Slow() { // Its summary would match the same series again and again, while others wait to warm.
+			continue
+		}
+		if tooLarge && part.Leaf.Op.PerSeries() { // A summary would return as much.
 			continue
 		}
 		o := demand.Observation{Leaf: part.Leaf, Request: root, Course: q.Course(part, root), Dashboard: dashboard, Proven: req.proven}
@@ -239,6 +257,6 @@ func (e *Engine) recordDemand(q *query, req Request, out *outcome, dashboard str
 			}
 			o.Summary, o.Series, o.Groups, o.Samples = s.Summary, s.Series, s.Groups, out.Trace.Leaves[i].Samples
 		}
-		e.cfg.Demand.Record(o)
+		e.record(req, o)
 	}
 }

@@ -32,15 +32,9 @@ type stretch struct {
 func (e *Engine) answerSettled(ctx context.Context, q *query, asked *Request) (*Result, error) {
 	req := *asked
 	req.TakesView, req.Streamed = false, false
-	var params, pieces []*Result
-	for _, p := range q.Parameters {
-		one := req
-		one.Query = p.Expr
-		res, err := e.Query(ctx, one)
-		if err != nil || res.annotated() {
-			return nil, unlessOfTheText(ctx, err)
-		}
-		params = append(params, res)
+	params, err := e.parametersOf(ctx, q, req)
+	if params == nil {
+		return nil, err
 	}
 	stretches := stretchesOf(req, params)
 	if !req.Exact {
@@ -50,10 +44,10 @@ func (e *Engine) answerSettled(ctx context.Context, q *query, asked *Request) (*
 			return nil, nil
 		}
 	}
-	// Stretches that all have one step would lack the warnings that only a range draws, and a subquery also runs between them.
-	if n := len(stretches); n > maxStretches || n > 1 && (q.Pinned || q.Contextual || q.HasSubquery || n == gridOf(req).N) {
+	if !q.settlesOn(req, stretches) {
 		return nil, nil
 	}
+	var pieces []*Result
 	req.whole = gridOf(req)
 	for _, s := range stretches {
 		var inPlace bool
@@ -69,6 +63,26 @@ func (e *Engine) answerSettled(ctx context.Context, q *query, asked *Request) (*
 		return nil, nil
 	}
 	return joined(pieces, params), nil
+}
+
+// parametersOf evaluates q's parameters. It returns nil if they cannot be taken out of the query.
+func (e *Engine) parametersOf(ctx context.Context, q *query, req Request) (params []*Result, _ error) {
+	for _, p := range q.Parameters {
+		req.Query = p.Expr
+		res, err := e.Query(ctx, req)
+		if err != nil || res.annotated() {
+			return nil, unlessOfTheText(ctx, err)
+		}
+		params = append(params, res)
+	}
+	return params, nil
+}
+
+// settlesOn reports whether q may be answered stretch by stretch. Stretches that all have one step would lack the warnings that
+// only a range draws, and a subquery also runs between them.
+func (q *query) settlesOn(req Request, stretches []stretch) bool {
+	n := len(stretches)
+	return n == 1 || n <= maxStretches && !q.Pinned && !q.Contextual && !q.HasSubquery && n != gridOf(req).N
 }
 
 func (r *Result) annotated() bool { return len(r.Warnings)+len(r.Infos) > 0 }

@@ -18,6 +18,7 @@ type splitKey struct {
 	text     string
 	lookback int64
 	step     int64 // only if the text has been split for another, and that is ByStep
+	scale    int
 	instant  bool
 }
 
@@ -68,7 +69,8 @@ func (e *Engine) prepare(req Request) (*query, Request, error) {
 }
 
 func (e *Engine) split(req Request, mode split.Mode) (*query, error) {
-	key, now := splitKey{mode: mode, text: req.Query, lookback: req.Lookback, instant: req.Step == 0}, e.cfg.Now()
+	times := split.Times{Start: req.Start, End: req.End, Step: req.Step, Lookback: req.Lookback}
+	key, now := splitKey{mode: mode, text: req.Query, lookback: req.Lookback, scale: times.Scale(), instant: req.Step == 0}, e.cfg.Now()
 	q := e.splits.Get(key, now)
 	if q != nil && q.ByStep && q.step != req.Step {
 		key.step = req.Step
@@ -77,7 +79,7 @@ func (e *Engine) split(req Request, mode split.Mode) (*query, error) {
 	if q != nil {
 		return q, nil
 	}
-	s, err := mode.Split(e.parser, req.Query, split.Times{Start: req.Start, End: req.End, Step: req.Step, Lookback: req.Lookback})
+	s, err := mode.Split(e.parser, req.Query, times)
 	if err != nil {
 		return nil, err
 	}

@@ -95,8 +95,10 @@ func (r *run) whyExact(i int, a *gather.Answer) string {
 		return "the range is too long for a summary of samples; a shorter one can have one"
 	case a.Miss.Summary != nil:
 		return a.Miss.Why + "; " + a.Miss.Next
+	case r.req.forbidden:
+		return "no summary of this shape; an operator has forbidden one"
 	default:
-		return r.p.WhyNone(rd.Leaf, rd.Cover, r.now.UnixMilli())
+		return r.p.WhyNone(rd.Leaf, rd.Cover, r.e.onNodes(r.now))
 	}
 }
 
@@ -106,6 +108,7 @@ func (e *Engine) Explain(ctx context.Context, req Request) (*Explanation, error)
 	if err != nil {
 		return nil, err
 	}
+	req.forbidden = e.forbids(req.Query)
 	r := run{e: e, q: q, req: req}
 	if err := r.begin(ctx); err != nil {
 		return nil, err

@@ -125,7 +125,7 @@ func (r *run) begin(ctx context.Context) (err error) {
 		if rd.Cover, _ = part.Grids(r.want); r.req.Exact {
 			continue
 		}
-		rd.Candidates = r.p.Candidates(rd.Leaf, rd.Cover, r.now.UnixMilli())
+		rd.Candidates = r.p.Candidates(rd.Leaf, rd.Cover, r.e.onNodes(r.now))
 		rd.HadSummary = r.hadSummary(i)
 	}
 	return nil

@@ -50,7 +50,7 @@ func (e *Engine) awaitSummaries(ctx context.Context, q *query, req Request, dash
 			o := demand.Observation{Leaf: part.Leaf, Request: gridOf(req), Dashboard: dashboard, Slow: true}
 			o.Grid, _ = part.Grids(o.Request)
 			o.Course = q.Course(part, o.Request)
-			e.cfg.Demand.Record(o)
+			e.record(req, o)
 		}
 	}
 	for wait := slowAfter; !e.covered(ctx, q, req); wait += wait / 16 {

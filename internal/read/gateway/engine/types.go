@@ -31,6 +31,7 @@ type Request struct {
 
 	delegated bool      // It comes from another gateway.
 	whole     leaf.Grid // If it has steps, the request is a stretch of one for these, and counts as demand for them all.
+	forbidden bool      // An operator has forbidden it, or the query that it is a part of.
 	proven    bool      // It comes from a repeated query whose parameter has just changed, so its leaves need not miss three times.
 }
 

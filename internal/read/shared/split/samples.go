@@ -1,6 +1,7 @@
 package split
 
 import (
+	"math"
 	"time"
 
 	"github.com/prometheus/prometheus/promql/parser"
@@ -8,12 +9,26 @@ import (
 	"harborline.example/tidemark/internal/read/shared/leaf"
 )
 
-const (
-	// A leaf of samples has a step of shortRun, or of longRun if one step of the query reads more than a day.
-	shortRun, longRun = 30 * time.Second, time.Hour
-	// maxRuns bounds the grid of such a leaf. A longer range is fetched with no leaf.
-	maxRuns = 100_000
-)
+// maxRuns bounds the grid of a leaf of samples.
+const maxRuns = 100_000
+
+const day = 24 * time.Hour
+
+// A leaf of samples has the first of these steps that allows for what one step of the query reads, and for the length of the request.
+// Together those make under maxRuns steps.
+var runSizes = [...]struct{ run, reach, length time.Duration }{
+	{30 * time.Second, day, 33 * day},
+	{time.Hour, 2000 * day, 2000 * day},
+	{7 * day, math.MaxInt64, math.MaxInt64},
+}
+
+// Scale is higher for times that are so far apart that leaves of samples need longer steps. A split holds only for its own.
+func (t Times) Scale() (scale int) {
+	for scale < len(runSizes)-1 && t.End-t.Start+t.Step > runSizes[scale].length.Milliseconds() {
+		scale++
+	}
+	return scale
+}
 
 // margins say how far before and after an evaluation time a selector may read.
 type margins struct{ before, after int64 }
@@ -51,13 +66,13 @@ func (s *splitter) addSamples(vs *parser.VectorSelector, window int64, in *scope
 	if vs.Smoothed {
 		m.after = s.lookback
 	}
-	run := shortRun
-	if from, to := in.selected(0, 0); to-from+m.before > 24*time.Hour.Milliseconds() {
-		run = longRun
+	size := s.q.times.Scale()
+	for from, to := in.selected(0, 0); size < len(runSizes)-1 && to-from+m.before+m.after > runSizes[size].reach.Milliseconds(); {
+		size++
 	}
 	s.q.NeedsSamples = true
 	s.addPart(&Part{
-		Leaf: leaf.OfSamples(vs.LabelMatchers, run), Expr: vs,
+		Leaf: leaf.OfSamples(vs.LabelMatchers, runSizes[size].run), Expr: vs,
 		scope: in, offset: vs.OriginalOffset.Milliseconds(), at: vs.Timestamp, margins: m,
 	})
 }

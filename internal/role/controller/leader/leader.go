@@ -60,6 +60,7 @@ type Leader struct {
 	lastAssign, lastFloor, lastHandOver time.Time
 	othersSought                        time.Time // when another controller last said that nodes reach it
 	keeper                              assign.Timekeeper
+	nodesClock                          nodesClock
 
 	sessions map[cluster.ID]*session
 	knocks   map[cluster.ID]time.Time // when a member last asked to be admitted at a new address
@@ -161,6 +162,7 @@ func (l *Leader) Round(now time.Time, g Group, edits []Edit) (Draft, []error) {
 		l.awake = now
 	}
 	l.clock, l.lastRound = l.Clock(now), now
+	l.readNodesClock(now)
 	l.Controller(now, Colleague{Member: l.cfg.Self, Plan: l.state.Plan().Version})
 	d := Draft{old: l.state.Map, clock: l.clock, tag: l.cfg.Random()}
 	l.effects.HandOver = len(g.Seats) > 1 && l.cutOff(now)

@@ -27,7 +27,7 @@ func (l *Leader) Fleet() plan.Fleet {
 	if m == nil {
 		return plan.Fleet{}
 	}
-	f := plan.Fleet{Map: m, Applied: make(map[cluster.ID]uint64, len(m.Members))}
+	f := plan.Fleet{Map: m, Applied: make(map[cluster.ID]uint64, len(m.Members)), Skew: l.nodesClock.skew(l.lastRound.UnixMilli(), l.lastRound)}
 	for id, mb := range m.Members {
 		switch s := l.sessions[id]; {
 		case mb.Role == cluster.Controller || mb.State == cluster.Down:

@@ -1,0 +1,93 @@
+package plan
+
+import (
+	"encoding/binary"
+	"slices"
+
+	"harborline.example/tidemark/internal/read/shared/leaf"
+)
+
+// Policy is the part of a plan that says why it might not follow demand.
+type Policy struct {
+	Frozen     bool // by an operator
+	BudgetFull bool // some repeated shapes have no summary for lack of room
+	Forbidden  []Forbid
+}
+
+// Forbid is an operator's ban on summaries of a leaf, with a sketch or without.
+type Forbid struct {
+	Leaf *leaf.Leaf
+	By   Owners
+}
+
+// Forbids reports whether an operator has ruled out a summary of l.
+func (p Policy) Forbids(l *leaf.Leaf) bool { return p.FindForbid(l) >= 0 }
+
+// FindForbid returns the index of l in Forbidden, or -1.
+func (p Policy) FindForbid(l *leaf.Leaf) int {
+	if len(p.Forbidden) == 0 {
+		return -1
+	}
+	key := l.Exact().Key()
+	return slices.IndexFunc(p.Forbidden, func(f Forbid) bool { return f.Leaf.Exact().Key() == key })
+}
+
+// Touches reports whether a summary of l would be one for a forbidden leaf, alone or among others. Only queries of l itself
+// can earn such a summary.
+func (p Policy) Touches(l *leaf.Leaf) bool {
+	if len(p.Forbidden) == 0 {
+		return false
+	}
+	l = l.Exact()
+	return slices.ContainsFunc(p.Forbidden, func(f Forbid) bool { return MadeFor(l, f.Leaf) })
+}
+
+// ForbidsQuery reports whether an operator has forbidden a query, whichever leaves it has by now.
+func (p Policy) ForbidsQuery(o Owner) bool {
+	return slices.ContainsFunc(p.Forbidden, func(f Forbid) bool { return f.By.Has(o) })
+}
+
+// MadeFor reports whether a summary of made is one that queries of l earn, alone or among other texts. Sketches make no difference.
+func MadeFor(made, l *leaf.Leaf) bool {
+	_, ok := made.Exact().Serves(l)
+	return ok && made.Fits(l)
+}
+
+// Owner names the query of an operator's command, however that is spelled.
+type Owner uint64
+
+// Owners is a set of them, as eight bytes each, so that it is immutable and comparable. It is empty for a pin or forbid
+// that release 0.2.0 or an earlier one made.
+type Owners string
+
+const ownerSize = 8
+
+func (o Owner) alone() Owners { return Owners(binary.LittleEndian.AppendUint64(nil, uint64(o))) }
+
+// Has reports whether o is in the set.
+func (set Owners) Has(o Owner) bool { return set.index(o) >= 0 }
+
+func (set Owners) index(o Owner) int {
+	for i, want := 0, o.alone(); i < len(set); i += ownerSize {
+		if set[i:i+ownerSize] == want {
+			return i
+		}
+	}
+	return -1
+}
+
+// With returns the set with o in it.
+func (set Owners) With(o Owner) Owners {
+	if set.Has(o) {
+		return set
+	}
+	return set + o.alone()
+}
+
+// Without returns the set with o left out.
+func (set Owners) Without(o Owner) Owners {
+	if i := set.index(o); i >= 0 {
+		return set[:i] + set[i+ownerSize:]
+	}
+	return set
+}
