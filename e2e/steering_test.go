@@ -54,18 +54,17 @@ func TestSamplesOfAnyLengthGetASummary(t *testing.T) {
 		{Expr: ofSamples, Start: end - hour, End: end, Step: 10 * minute}, // Its split must not be kept for the next.
 		{Expr: ofSamples, Start: end - 40*day, End: end, Step: 10 * minute},
 		{Expr: ofSamples, Start: end - 7000*day, End: end, Step: 5 * day},
+		{Expr: `long[35d]`, End: end}, {Expr: `long[20y]`, End: end},
 	}
-	selectors := []rig.Query{{Expr: `long[35d]`}, {Expr: `long[20y]`}}
-	for _, q := range append(queries, selectors...) {
+	for _, q := range queries {
 		for range 3 {
 			c.Ask(q)
 		}
 	}
 	for _, q := range queries {
-		c.Await(summary, q)
-	}
-	for _, q := range selectors {
 		rig.Until(t, q.Expr+" has a summary", func() bool { return c.Ask(q).Path == summary })
-		require.Equal(t, c.Ask(q.Exactly()).Values(), c.Ask(q).Values())
+		want := c.Ask(q.Exactly()).Values()
+		require.NotEmpty(t, want)
+		require.ElementsMatch(t, want, c.Ask(q).Values())
 	}
 }
