@@ -275,7 +275,7 @@ func TestExplain(t *testing.T) {
 	f(req, engine.PathSummary, "")
 	f(lastHour(`sum(g)`, noon-second), engine.PathExact, "another grid")
 	f(engine.Request{Query: `g[5m]`, End: noon}, engine.PathExact, "no summary of this shape")
-	f(engine.Request{Query: `g[50y]`, End: noon}, engine.PathExact, "too long")
+	f(engine.Request{Query: `predict_linear(g[3m] offset 1m, time())`, Start: -1e14, End: noon, Step: 1e13}, engine.PathExact, "too long")
 }
 
 func TestBadRequests(t *testing.T) {
