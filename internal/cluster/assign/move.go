@@ -35,9 +35,16 @@ func finishStep(m *cluster.Map, id cluster.ShardID, r Reports) {
 	if s.Joining == "" || !serves(m, s, s.Joining) {
 		return
 	}
+	// A replica that was to stay may have been lost meanwhile. Its place comes first, and what is left of the move is planned again.
+	lost := slices.IndexFunc(have, func(n cluster.ID) bool {
+		return slices.Contains(s.Target, n) && (r.Lost[n] || m.Members[n].WrittenOff) && !m.Live(n)
+	})
 	switch slot := slices.Index(s.Target, s.Joining); {
 	case slot >= len(have):
 		s.Joining = ""
+	case lost >= 0 && m.Live(have[slot]) && !r.Warm(s.Joining, id):
+		s.Replicas = slices.Clone(have)
+		s.Replicas[lost], s.Target, s.Joining, s.Rebuilding = s.Joining, nil, "", false
 	case r.Warm(s.Joining, id) || !m.Live(have[slot]) || r.Lost[have[slot]]: // a source that is down has no warm summaries to wait for
 		s.Replicas = slices.Clone(have)
 		s.Replicas[slot], s.Joining = s.Joining, ""
