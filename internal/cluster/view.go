@@ -18,6 +18,9 @@ type View struct {
 	Dropped IDs `json:"dropped,omitempty"`
 	// Slack is how many more members may be dropped together before something commits under this view.
 	Slack int `json:"slack,omitempty"`
+	// Cut is the Minority of the view from which all of Dropped went at once, if that had committed and no member has come or
+	// gone since. They need as many leases, so as they learn that they are out, others may be dropped in their place.
+	Cut int `json:"cut,omitempty"`
 	// Base has committed, and the controller raises it within an epoch too. A log that ends before it has lost data.
 	Base Position `json:"base,omitzero"`
 	// Fresh says that no write has been logged yet, nor will be under this view. Otherwise an empty log has lost data.

@@ -17,4 +17,4 @@ A hot shard lets readers go before a move that would put half its holders in one
 **Tests.** `TestAZoneThatIsLostDuringAMoveIsLikeANode` loses the zone at 400 moments, with and without an election. `TestRandomFaultsInZones` and its sibling for lost logs catch twins that do grant leases.
 `TestAHotShardThatMovesKeepsEachZoneAMinority`, and a check in every round of the assigner's simulation.
 
-**Cost.** During a move the twins answer reads only while one of the other two is up. **Open:** the moment in which a hot shard drops its readers, `TestAZoneMayBeLostJustAsAHotShardsReadersGo`.
+**Cost.** During a move the twins answer reads only while one of the other two is up. For a hot shard, see [zone-lost-as-readers-go](zone-lost-as-readers-go.md).

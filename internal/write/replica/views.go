@@ -80,6 +80,12 @@ func (n *Node) propose(s *shard, c change) cluster.View {
 		v.InSync, v.Tokens = append(v.InSync, l.peer.id), append(v.Tokens, token)
 	}
 	v.Dropped, v.Slack = append(n.unfenced(s), c.drop...), max(0, s.slack()-len(c.drop))
+	switch same := len(v.InSync) == len(s.view.InSync)-len(c.drop); {
+	case same && s.committed() && len(c.drop) > 1:
+		v.Cut = s.slack()
+	case same && !s.committed() && len(c.drop) == 0:
+		v.Cut = n.cutOf(s)
+	}
 	prior := s.view.PriorMembers()
 	if s.opened() {
 		prior = s.view.InSync
@@ -138,6 +144,14 @@ func (s *shard) slack() int {
 	return s.view.Slack
 }
 
+// cutOf returns the view's Cut, or 0 once one of the dropped is written off, since its grants may outlive it.
+func (n *Node) cutOf(s *shard) int {
+	if slices.ContainsFunc(s.view.Dropped, func(id cluster.ID) bool { return n.writtenOff(s.linkTo(id)) }) {
+		return 0
+	}
+	return s.view.Cut
+}
+
 // unfenced returns the dropped members that the next view must still name.
 func (n *Node) unfenced(s *shard) (ids cluster.IDs) {
 	for _, id := range s.view.Dropped {
@@ -173,7 +187,8 @@ func (s *shard) opened() bool { return s.view.Epoch > 0 && s.log.last.Epoch == s
 // mayDrop reports whether the next view can do without some members, and whether those who stay can outwait their leases.
 func (n *Node) mayDrop(s *shard, ids cluster.IDs) bool {
 	all := append(n.unfenced(s), ids...)
-	return n.spared(s, ids...) && (len(ids) <= s.slack() || len(all) == 1 || s.view.OnlyTwins(all))
+	inPlace := len(all) <= n.cutOf(s) && len(ids) <= cluster.Minority(len(s.view.InSync))
+	return n.spared(s, ids...) && (len(ids) <= s.slack() || inPlace || len(all) == 1 || s.view.OnlyTwins(all))
 }
 
 // othersAware reports whether all but some members have the present view, which a controller with an old log then cannot

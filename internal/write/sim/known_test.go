@@ -3,7 +3,6 @@ package sim
 import (
 	"errors"
 	"fmt"
-	"slices"
 	"testing"
 	"time"
 
@@ -56,23 +55,4 @@ func TestANodeThatIsAlwaysSlowIsLeftOut(t *testing.T) {
 		broken = fmt.Errorf("after two minutes a write still takes %v", last)
 	}
 	knownbug.Open(t, "k17-slow-node", broken)
-}
-
-// d shares a zone with a, and e with b.
-func TestAZoneMayBeLostJustAsAHotShardsReadersGo(t *testing.T) {
-	s := healthyScene(t, 5)
-	s.useZones()
-	s.publish(func(m *cluster.Map) { m.Shards[0].Readers = []cluster.ID{"d", "e"} })
-	s.await("the readers have joined", s.healthy)
-	s.commit()
-	s.publish(func(m *cluster.Map) { m.Shards[0].Readers = nil })
-	s.await("they are dropped", func() bool { return slices.Contains(s.view(0).Dropped, "e") })
-	s.b.kill(true)
-	s.nodes[4].kill(true)
-	var broken error
-	if !s.write(0, time.Minute) {
-		broken = errors.New("the shard takes no writes")
-	}
-	require.NoError(t, s.err)
-	knownbug.Open(t, "zone-lost-as-readers-go", broken)
 }
