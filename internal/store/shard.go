@@ -30,6 +30,7 @@ type Shard struct {
 	wantsCompaction, wantsScrub atomic.Bool
 
 	fencedAt time.Time // not before the last deletion began to be applied; only Apply uses it
+	recent   atomic.Pointer[recent]
 
 	compacting sync.Mutex
 	rewrite    *rewrite // for a deletion to come; under compacting

@@ -10,5 +10,4 @@
 
 **Test.** `TestADeletionThatIsHeldUpSparesWhatFollowsItsSecondRun` in internal/write/host.
 
-**Cost.** Of two deletions that overlap in time and shards, the earlier can get 503. So can one whose own reply was lost in a failover. A write passes a fence until its 15 s are over, also if its client has hung up:
-its sender would send it again in any case.
+**Cost.** Of two deletions that overlap in time and shards, the earlier can get 503. So can one whose own reply was lost in a failover. For writes, see [abandoned-write-undoes-delete](abandoned-write-undoes-delete.md).

@@ -88,7 +88,11 @@ type Outcome struct {
 	Sent     int64            // the node's clock, in Unix microseconds, or 0
 	Result   Result           // if Committed
 	Position cluster.Position // of the entry, likewise
-	Cause    string           // if Refused; shown to the sender
+	// Fence is the one that the entry was logged under. The primary moves it past deletions that select none of the entry's
+	// series. Barred says that it knew of one which may.
+	Fence  uint64
+	Barred bool
+	Cause  string // if Refused; shown to the sender
 }
 
 // Reply has one Outcome for each entry of a Frame, in the same order.
@@ -98,7 +102,7 @@ type Reply []Outcome
 func (r Reply) Append(dst []byte) []byte {
 	return appendList(append(dst, version), r, func(dst []byte, o Outcome) []byte {
 		if dst = binary.AppendVarint(append(dst, byte(o.Status)), o.Sent); o.Status == Committed {
-			return o.Position.Append(o.Result.Append(dst))
+			return wire.AppendBool(binary.AppendUvarint(o.Position.Append(o.Result.Append(dst)), o.Fence), o.Barred)
 		}
 		return wire.AppendString(dst, o.Cause)
 	})
@@ -110,7 +114,7 @@ func (r *Reply) Decode(data []byte) (err error) {
 		o := Outcome{Status: Status(in.Byte()), Sent: in.Varint()}
 		if o.Status == Committed {
 			o.Result.read(in)
-			o.Position = cluster.ReadPosition(in)
+			o.Position, o.Fence, o.Barred = cluster.ReadPosition(in), in.Uvarint(), in.Bool()
 		} else {
 			o.Cause = in.String()
 		}

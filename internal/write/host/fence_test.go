@@ -241,3 +241,51 @@ func TestADeletionRemovesWhatNoReplicaHadWhenItPrepared(t *testing.T) {
 	require.NoError(t, r.deleteBeside(batch.TicketMethod, func() { assert.NoError(t, r.gateway(time.Minute).write("a", 1)) }))
 	r.requireOnAll(map[string][]int64{})
 }
+
+func TestAWriteThatIsHeldUpBringsNoDeletedSampleBack(t *testing.T) {
+	t.Parallel()
+	for job, deleted := range map[string]bool{"a": true, "b": false} {
+		r := newGatewayRig(t, 3)
+		healthy := r.gateway(time.Minute)
+		held := route.New(route.Config{Source: r.control, Pool: &heldAt{Pool: r.pool, method: batch.WriteMethod, do: func() {
+			time.Sleep(1500 * time.Millisecond) // until its sender gives up
+			assert.NoError(t, healthy.write(job, 1))
+			assert.NoError(t, healthy.deleteJob("a"))
+		}}})
+		defer held.Close()
+		if err := (&gateway{Writer: held}).write(job, 1); deleted {
+			require.ErrorContains(t, err, "took a deletion")
+			r.requireOnAll(map[string][]int64{})
+		} else {
+			require.NoError(t, err)
+		}
+	}
+}
+
+func (g *gateway) deleteJob(job string) error {
+	m := labels.MustNewMatcher(labels.MatchEqual, "job", job)
+	return g.Delete(context.Background(), batch.Deletion{Selectors: [][]*labels.Matcher{{m}}, MinT: math.MinInt64, MaxT: math.MaxInt64})
+}
+
+// distant is a gateway's pool on whose way to the nodes something else always comes first.
+type distant struct {
+	*rpc.Pool
+	first func()
+}
+
+func (p distant) Start(addr string, m rpc.Method, req []byte, offered func(rpc.Offer), done func([]byte, error)) (cancel func()) {
+	p.first()
+	return p.Pool.Start(addr, m, req, offered, done)
+}
+
+func TestDeletionsOfOtherSeriesHoldUpNoWrite(t *testing.T) {
+	t.Parallel()
+	r := newGatewayRig(t, 3)
+	operator := r.gateway(time.Minute)
+	far := route.New(route.Config{Source: r.control, Pool: distant{r.pool, func() { assert.NoError(t, operator.deleteJob("other")) }}})
+	defer far.Close()
+	for at := range int64(3) {
+		require.NoError(t, (&gateway{Writer: far}).write("a", at))
+	}
+	r.requireOnAll(map[string][]int64{`{__name__="m", job="a"}`: {0, 1, 2}})
+}

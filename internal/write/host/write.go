@@ -26,6 +26,8 @@ type pending struct {
 	call   *call
 	status batch.Status
 	cause  string
+	fence  uint64           // that it is stamped with
+	barred bool             // as in batch.Outcome
 	cut    *batch.Cut       // if the series limit took anything out
 	result batch.Result     // written by the apply, so it may be read only once the entry has committed
 	pos    cluster.Position // likewise
@@ -67,6 +69,11 @@ func (h *Host) admit(c *call, size int) {
 	for i, e := range c.frame {
 		c.writes[i].call = c
 		if data := h.vet(e, &c.writes[i], logFull); data != nil {
+			if w, sh := &c.writes[i], h.Held(e.Shard); sh != nil {
+				var spared bool
+				e.Fence, spared = sh.Spares(data, e.Fence)
+				w.fence, w.barred = e.Fence, !spared
+			}
 			start := len(stamped)
 			stamped = h.stamp(e).Append(stamped, data)
 			c.frame[i].Data = slices.Clip(stamped[start:])
@@ -125,6 +132,7 @@ func (h *Host) reply(writes []pending) batch.Reply {
 		reply[i] = batch.Outcome{Status: w.status, Cause: w.cause}
 		switch w.status {
 		case batch.Committed:
+			reply[i].Fence, reply[i].Barred = w.fence, w.barred
 			if reply[i].Position, reply[i].Result = w.pos, w.result; w.cut != nil {
 				reply[i].Result = w.cut.Restore(w.result, h.cfg.MaxSeries)
 			}

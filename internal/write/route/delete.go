@@ -74,10 +74,7 @@ const atOnce = 250 * time.Millisecond
 
 // mayPass reports whether the deletion may go on past another that took effect some time ago. Not if that came after it
 // began: its client may have given up unnoticed, have run it again, and since have written what it would delete.
-func (e *erasure) mayPass(age time.Duration) bool {
-	// Only the wall clock runs while the machine is suspended.
-	return max(time.Since(e.began), time.Since(e.began.Round(0))) < age+atOnce
-}
+func (e *erasure) mayPass(age time.Duration) bool { return !cameAfter(age, atOnce, e.began) }
 
 // commitSome sends each primary one frame.
 func (w *Writer) commitSome(ctx context.Context, e *erasure) (failure error) {

@@ -227,9 +227,12 @@ func (d *delivery) settle(id cluster.ShardID, o *batch.Outcome) error {
 	case batch.Committed:
 		if o.Result.Fenced {
 			d.fences.learn(id, o.Result.Fence)
-			d.round.refence(id, o.Result.Fence, time.Now())
+			d.round.refence(id, o, time.Now())
 			d.fenced = true
 			return nil
+		}
+		if o.Fence > d.round.parcel(id).fence {
+			d.fences.learn(id, o.Fence)
 		}
 		if o.Result.Takeovers > 0 {
 			d.metrics.takeovers.Add(float64(o.Result.Takeovers))

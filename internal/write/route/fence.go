@@ -7,11 +7,12 @@ import (
 
 	"harborline.example/tidemark/internal/cluster"
 	"harborline.example/tidemark/internal/fault"
+	"harborline.example/tidemark/internal/write/batch"
 )
 
 // A frame cannot be called back, and may arrive at any time after its request was answered. So each entry names the last
-// deletion of its shard that the gateway knows of, and the shard ignores it if there has been another. The gateway sends
-// it again under the new fence only while its request is open, which makes the two concurrent.
+// deletion of its shard that the gateway knows of, and the shard ignores it if there has been another that selects one of its
+// series. The gateway sends it again under the new fence only while its request is open, which makes the two concurrent.
 
 // fences holds the last fence that each shard has told of. One that is wrong costs a round trip.
 type fences struct {
@@ -51,7 +52,6 @@ var errTooLate = fault.Refused("the shards did not take all of the write in time
 func (r *Request) isOpen(now time.Time) bool { return !now.After(r.deadline.Add(-r.arriving)) }
 
 // withoutExpired refuses the parts that are out of time, or would pass a new fence although their senders may have given up.
-// The fences must have been read before now.
 func withoutExpired(parts []part, now time.Time) []part {
 	return slices.DeleteFunc(parts, func(p part) bool {
 		expired := now.After(p.deadline) || !p.isOpen(now) && !slices.Equal(p.fences, p.w.fences.current())
@@ -62,19 +62,31 @@ func withoutExpired(parts []part, now time.Time) []part {
 	})
 }
 
-// refence makes a parcel due under the fence that its shard has answered with. If it has samples of a request that is
-// over, it must never pass that fence, and the other requests in it are refused.
-func (r *round) refence(id cluster.ShardID, fence uint64, now time.Time) {
+// cameAfter reports whether a deletion of some age came more than slack after a request began.
+func cameAfter(age, slack time.Duration, began time.Time) bool {
+	// Only the wall clock runs while the machine is suspended.
+	return max(time.Since(began), time.Since(began.Round(0))) >= age+slack
+}
+
+// senderWaits is the least time for which a sender is taken to wait for its reply.
+const senderWaits = time.Second
+
+// refence makes a parcel due under the fence that its shard has answered with. It must never pass a deletion of its series if
+// it has samples of a request that is over, or whose sender may have given up unnoticed. All requests in it are then refused.
+func (r *round) refence(id cluster.ShardID, o *batch.Outcome, now time.Time) {
 	p, open := r.parcel(id), true
-	if p.fence == fence { // an earlier attempt has been answered
+	if p.fence == o.Result.Fence { // an earlier attempt has been answered
 		return
 	}
 	for i := range r.parts {
 		req := r.parts[i].Request
-		open = open && (!r.touchedBy(i).has(id) || req != nil && req.isOpen(now))
+		open = open && (!r.touchedBy(i).has(id) || req != nil && req.isOpen(now) && !cameAfter(o.Result.FenceAge, senderWaits, req.began))
 	}
 	if open {
-		p.fence, p.attempt.fenced = fence, true
+		p.fence = o.Result.Fence
+	}
+	if open || !o.Barred { // The primary had not applied that deletion yet, and will judge it at the next try.
+		p.attempt.fenced = true
 		return
 	}
 	for i := range r.parts {

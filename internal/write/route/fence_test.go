@@ -7,23 +7,28 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"harborline.example/tidemark/internal/cluster"
+	"harborline.example/tidemark/internal/write/batch"
 )
+
+func barredBy(fence uint64) *batch.Outcome {
+	return &batch.Outcome{Barred: true, Result: batch.Result{Fenced: true, Fence: fence, FenceAge: time.Hour}}
+}
 
 func TestSamplesOfARequestThatIsOverPassNoFence(t *testing.T) {
 	now, layout := time.Now(), &cluster.Map{Shards: make([]cluster.Shard, 2)}
 	request := func(shard cluster.ShardID, patience time.Duration) part {
-		r := &Request{layout: layout, deadline: now.Add(patience), parts: 1, done: make(chan error, 1), floats: []floatSample{{shard: shard}}}
+		r := &Request{layout: layout, began: now, deadline: now.Add(patience), parts: 1, done: make(chan error, 1), floats: []floatSample{{shard: shard}}}
 		return r.whole()
 	}
 	brief, patient, apart := request(0, time.Second), request(0, time.Hour), request(1, time.Hour)
 	var r round
 	r.build([]part{brief, patient, apart}, nil)
 
-	r.refence(0, 7, now)
+	r.refence(0, barredBy(7), now)
 	require.Equal(t, uint64(7), r.parcel(0).fence)
 	require.Empty(t, brief.done)
 
-	r.refence(0, 9, now.Add(time.Minute))
+	r.refence(0, barredBy(9), now.Add(time.Minute))
 	require.False(t, r.pending.has(0))
 	require.Error(t, <-brief.done)
 	require.Error(t, <-patient.done)
@@ -38,7 +43,7 @@ func TestSamplesOfARequestThatIsOverPassNoFence(t *testing.T) {
 func TestARequestWithASlowBodyPassesOnlyTheFencesOfItsStart(t *testing.T) {
 	now, w := time.Now(), new(Writer)
 	slow := func() part {
-		r := &Request{w: w, layout: &cluster.Map{Shards: make([]cluster.Shard, 1)}, parts: 1, done: make(chan error, 1), floats: make([]floatSample, 1)}
+		r := &Request{w: w, began: now, layout: &cluster.Map{Shards: make([]cluster.Shard, 1)}, parts: 1, done: make(chan error, 1), floats: make([]floatSample, 1)}
 		r.deadline, r.arriving, r.fences = now.Add(time.Second), time.Minute, w.fences.current()
 		return r.whole()
 	}
@@ -46,7 +51,7 @@ func TestARequestWithASlowBodyPassesOnlyTheFencesOfItsStart(t *testing.T) {
 	var r round
 	r.build(withoutExpired([]part{first}, now), nil)
 	w.fences.learn(0, 7)
-	r.refence(0, 7, now)
+	r.refence(0, barredBy(7), now)
 	require.Error(t, <-first.done)
 	require.Empty(t, withoutExpired([]part{second}, now))
 	require.Len(t, withoutExpired([]part{slow()}, now), 1)

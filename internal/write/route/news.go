@@ -78,7 +78,7 @@ func (w *Writer) publish(b, before *bulletin) {
 	w.news.next = nil
 	w.news.mu.Unlock()
 
-	carrier := &Request{layout: w.cfg.Source.Map(), deadline: b.deadline, parts: 1, done: make(chan error, 1)}
+	carrier := &Request{layout: w.cfg.Source.Map(), began: time.Now(), deadline: b.deadline, parts: 1, done: make(chan error, 1)}
 	r := w.rounds.Get().(*round)
 	defer w.rounds.Put(r)
 	r.build([]part{{Request: carrier}}, nil)

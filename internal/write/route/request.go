@@ -60,6 +60,7 @@ type Request struct {
 	w        *Writer
 	layout   *cluster.Map // only for placement, which never changes
 	body     Body
+	began    time.Time
 	deadline time.Time
 	arriving time.Duration // how long it has waited for its body, by which deadline has been put off
 	fences   fenceList     // as they were at its start
@@ -171,7 +172,7 @@ var (
 
 func (r *Request) begin(w *Writer, m *cluster.Map, reserved int64, deadline time.Time) {
 	r.w, r.layout, r.reserved, r.deadline = w, m, reserved, deadline
-	r.fences = w.fences.current()
+	r.fences, r.began = w.fences.current(), deadline.Add(-w.cfg.Patience)
 	// The map's clock never runs ahead of the machines', so it corrects a gateway whose own is behind.
 	now := w.cfg.Now().UnixMilli()
 	r.newest, r.behind = max(now, m.Clock)+MaxAhead.Milliseconds(), now < m.Clock-time.Minute.Milliseconds()

@@ -65,13 +65,13 @@ func (s shardSet) all() iter.Seq[cluster.ShardID] {
 }
 
 func (w *Writer) runRound(parts []part, phased bool) {
-	fences := w.fences.current()
 	start := time.Now()
 	if parts = withoutExpired(parts, start); len(parts) == 0 {
 		return
 	}
 	r := w.rounds.Get().(*round)
-	r.build(parts, fences)
+	// What the gateway has learned since may be of deletions that came after a sender had given up.
+	r.build(parts, slices.MinFunc(parts, func(a, b part) int { return a.began.Compare(b.began) }).fences)
 	w.deliver(r, phased)
 	if !wire.Oversized(r.encoded) { // and so are the parcels
 		w.rounds.Put(r)
