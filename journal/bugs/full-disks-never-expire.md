@@ -13,6 +13,6 @@ Such a shard logs a new floor at once, and a short node checkpoints when the flo
 
 **Cost.** A `statfs` each second, and an atomic load for each entry. Writes stop with a sixteenth of the disk, at most 256 MiB, and the log's size still free.
 
-**Still open.** One node that fills alone is dropped as before, and then gets no more floors. Disks that another program fills to the last byte have no way out but to remove its files.
+**Still open.** Disks that another program fills to the last byte have no way out but to remove its files.
 
-**Tests.** `TestFullDisksTakeNoSamplesAndStillExpireTheOldOnes`, `TestTheLogShrinksWithTheFreeSpace`; and for what is open, `TestANodeThatFilledItsDiskAloneDeletesItsExpiredFiles`.
+**Tests.** `TestFullDisksTakeNoSamplesAndStillExpireTheOldOnes`, `TestTheLogShrinksWithTheFreeSpace`. For one full disk, see [lone-full-disk-never-expires](lone-full-disk-never-expires.md).

@@ -17,3 +17,6 @@ an ordinary pause cut a hidden one short, and the clock ran backwards.
 
 **Cost.** Up to two more frames between nodes for each read of a node, and a round trip where the read is quicker than that. A replica whose peers have all gone silent stops answering at once, and not after 3 s.
 Its frames queue behind entries, so a primary on a slow link answers late, and gateways ask another replica.
+
+Measured with the second news shard and the gateways' positions, on 12 nodes on one 32-core machine (`tidemark-bench run --scale 0.01 --queries 12000 --history 5m --warmup 25s --duration 25s`, medians of three):
+a panel's p50 rose from 4.1 to 4.9 ms and its p99 from 9.8 to 10.5 ms, and the cluster's cores from 1.05 to 1.19. Full load was not measured.

@@ -36,3 +36,19 @@ func TestASaveThatHangsHoldsUpNoMap(t *testing.T) {
 		require.Same(t, second.state, a.saved.state)
 	})
 }
+
+func TestNoMapWaitsForADiskThatIsKnownToHang(t *testing.T) {
+	d, first := load(t, t.TempDir())
+	first = saveVersions(t, d, first, 1)
+	second := saveVersions(t, d, first, 1)
+	synctest.Test(t, func(t *testing.T) {
+		a := &Agent{head: second, saved: first, tried: first.state, oldest: 1, toSave: newKick()}
+		a.ctx, a.stop = context.WithCancelCause(t.Context())
+		a.SetHooks(Hooks{DiskHangs: func() bool { return true }})
+		thaw := make(chan error)
+		defer close(thaw)
+		go func() { _ = a.write(second, func() error { return <-thaw }) }()
+		time.Sleep(time.Millisecond)
+		require.Same(t, second.state.Map, a.Map())
+	})
+}

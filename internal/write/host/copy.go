@@ -48,8 +48,10 @@ func (h *Host) copyShard(clusterName string, id cluster.ShardID, from cluster.Me
 	s := h.slots.get(id)
 	var pos cluster.Position
 	err := h.download(clusterName, s, from)
-	if err == nil {
-		pos = s.held.Load().Position()
+	if sh := s.held.Load(); err == nil && sh == nil {
+		err = store.ErrClosed // by forfeitExpired
+	} else if err == nil {
+		pos = sh.Position()
 		h.metrics.copies.Inc()
 	} else if h.copies.warn.Allow() && h.ctx.Err() == nil {
 		h.cfg.Logger.Warn("cannot copy a shard; will try again", "shard", id, "from", from.ID, "err", err)

@@ -105,9 +105,17 @@ func (h *Host) persist(f func() error) {
 func (h *Host) appendDurably(records []wal.Record) {
 	if len(records) > 0 {
 		start := time.Now()
+		h.appending.Store(int64(h.now()))
 		h.persist(func() error { return h.log.Append(records) })
+		h.appending.Store(0)
 		h.metrics.appendSeconds.Observe(time.Since(start).Seconds())
 	}
+}
+
+// DiskHangs reports whether a write to the log has been under way for seconds.
+func (h *Host) DiskHangs() bool {
+	since := time.Duration(h.appending.Load())
+	return since != 0 && h.now()-since >= 2*time.Second
 }
 
 // drop deletes the shards that are to go, all at once. Writes wait meanwhile, and an fsync for each would pass for a stall.

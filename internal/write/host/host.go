@@ -94,6 +94,8 @@ type Host struct {
 	frames     sync.Pool   // of *replica.Frame
 
 	checkpointLog rate.Sometimes // a full disk fails every shard
+	appending     atomic.Int64   // since when the log has been busy, as a time.Duration, or 0
+	forfeited     int64          // the last floor by which the upkeep loop has deleted files
 	diskFailure   atomic.Pointer[diskFailure]
 	damages       atomic.Int64
 

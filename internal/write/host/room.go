@@ -31,7 +31,7 @@ type Space struct{ Size, Free int64 }
 func spaceOf(dir string) (Space, error) {
 	var disk syscall.Statfs_t
 	err := syscall.Statfs(dir, &disk)
-	return Space{Size: int64(disk.Blocks * uint64(disk.Bsize)), Free: int64(disk.Bavail * uint64(disk.Bsize))}, err
+	return Space{Size: int64(disk.Blocks) * blockBytes(&disk), Free: int64(disk.Bavail) * blockBytes(&disk)}, err
 }
 
 // room keeps samples from filling the disks that a shard needs. Freeing space takes space: the floor is logged, and a file
@@ -97,7 +97,7 @@ func (h *Host) followRoom() {
 	most, size := h.cfg.MaxLogBytes, h.log.Size()
 	if disk, err := h.cfg.Space(h.cfg.Dir); err != nil {
 		h.noteDiskFailure(err, time.Second)
-	} else {
+	} else if disk.Size > 0 { // Some file systems give no size.
 		spare := disk.Free - min(disk.Size/reserveShare, maxReserve)
 		if most = min(most, max((spare+size)/4, h.segmentBytes())); spare < size {
 			h.room.noteShort(h.cfg.ID, h.now())

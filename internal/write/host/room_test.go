@@ -71,6 +71,18 @@ func TestFullDisksTakeNoSamplesAndStillExpireTheOldOnes(t *testing.T) {
 	r.write()
 }
 
+func TestADiskThatGivesNoSizeIsNotFull(t *testing.T) {
+	t.Parallel()
+	var asked atomic.Int32
+	r := newRig(t, 1, 1, func(cfg *Config) {
+		cfg.Space = func(string) (Space, error) { asked.Add(1); return Space{}, nil }
+	})
+	r.write()
+	asked.Store(0)
+	r.eventually("it has looked at the disk again", func() bool { return asked.Load() >= 2 })
+	require.Empty(t, r.tryWrite(r.shards()))
+}
+
 func TestTheLogShrinksWithTheFreeSpace(t *testing.T) {
 	t.Parallel()
 	r := newRig(t, 1, 1, func(cfg *Config) {

@@ -1,13 +1,10 @@
 package host
 
 import (
-	"errors"
 	"syscall"
 	"testing"
-	"time"
 
 	"harborline.example/tidemark/internal/cluster"
-	"harborline.example/tidemark/internal/knownbug"
 )
 
 func TestANodeThatFilledItsDiskAloneDeletesItsExpiredFiles(t *testing.T) {
@@ -20,11 +17,9 @@ func TestANodeThatFilledItsDiskAloneDeletesItsExpiredFiles(t *testing.T) {
 	r.write()
 	r.clock += 1000
 	r.control.edit(func(m *cluster.Map) { m.Clock, m.Floor = r.clock+1000, r.clock })
-	r.eventually("the others have deleted theirs", func() bool { return r.sampleFiles(0)+r.sampleFiles(1) == 0 })
-	time.Sleep(2 * time.Second) // two more rounds of its upkeep
-	var broken error
-	if r.sampleFiles(2) > 0 {
-		broken = errors.New("the node that is full keeps its expired files")
-	}
-	knownbug.Open(t, "lone-full-disk-never-expires", broken)
+	r.eventually("all have deleted theirs", func() bool { return r.sampleFiles(0)+r.sampleFiles(1)+r.sampleFiles(2) == 0 })
+	r.nodes[2].syncErr.Store(nil)
+	clear(r.acked)
+	r.write()
+	r.heal()
 }

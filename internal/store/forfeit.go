@@ -1,0 +1,27 @@
+package store
+
+import (
+	"errors"
+	"io/fs"
+	"os"
+	"path/filepath"
+
+	"harborline.example/tidemark/internal/cluster"
+)
+
+// Forfeit deletes a shard's files that are below a floor which its log has not reached, and reports whether there were any.
+// It needs no free space, since it writes no manifest. The shard is then damaged, and only an Import mends it: entries
+// from before that floor would not be applied to it as they were to its peers.
+func (s *Store) Forfeit(id cluster.ShardID, floor int64) (some bool, err error) {
+	for _, dir := range []string{s.shardDir(id), s.importDir(id)} {
+		for _, h := range loadHoldings(dir).files {
+			if max(h.Samples.MaxT, h.Retired.MaxT) >= floor {
+				continue
+			}
+			if failed := os.Remove(filepath.Join(dir, (&file{number: h.number}).name())); !errors.Is(failed, fs.ErrNotExist) {
+				some, err = some || failed == nil, errors.Join(err, failed)
+			}
+		}
+	}
+	return some, err
+}
