@@ -62,7 +62,7 @@ func Of(expr string) Cost {
 	if err != nil {
 		return Cost{}
 	}
-	c, _ := measure(re)
+	c, _, _ := measure(re)
 	return c
 }
 
@@ -110,31 +110,32 @@ func isList(expr string) bool {
 const varies = -1
 
 // measure also returns the length of the texts that re matches. A step that always lies at one distance from the start is
-// tried once for a value. Any other may be tried at every byte.
-func measure(re *syntax.Regexp) (c Cost, length int) {
+// tried once for a value. Any other may be tried at every byte, and floating is how many are if re itself can begin anywhere.
+func measure(re *syntax.Regexp) (c Cost, length, floating int) {
 	switch re.Op {
 	case syntax.OpLiteral:
-		return Cost{Steps: len(re.Rune), PerValue: len(re.Rune)}, len(re.Rune)
+		return Cost{Steps: len(re.Rune), PerValue: len(re.Rune)}, len(re.Rune), overlaps(re.Rune)
 	case syntax.OpCharClass, syntax.OpAnyChar, syntax.OpAnyCharNotNL:
-		return Cost{Steps: 1 + len(re.Rune)/runesPerStep, PerValue: 1}, 1
+		return Cost{Steps: 1 + len(re.Rune)/runesPerStep, PerValue: 1}, 1, 1
 	case syntax.OpStar, syntax.OpPlus, syntax.OpQuest, syntax.OpRepeat:
-		sub, length := measure(re.Sub[0])
+		sub, length, floating := measure(re.Sub[0])
 		n := 1
 		if re.Op == syntax.OpRepeat {
 			n = max(re.Min, re.Max, 1)
 		}
 		if re.Op == syntax.OpRepeat && re.Min == re.Max && length != varies {
-			return Cost{n * sub.Steps, n * sub.PerValue, n * sub.PerByte}, n * length
+			return Cost{n * sub.Steps, n * sub.PerValue, n * sub.PerByte}, n * length, n * floating
 		}
 		choices := 1
 		if re.Op == syntax.OpRepeat {
 			choices = max(re.Max-re.Min, 1)
 		}
-		return Cost{n*sub.Steps + choices, n*sub.PerValue + choices, n*sub.PerValue + choices}, varies
+		return Cost{n*sub.Steps + choices, n*sub.PerValue + choices, n*floating + choices}, varies, n*floating + choices
 	}
-	c = Cost{Steps: 1, PerValue: 1}
+	c, floating = Cost{Steps: 1, PerValue: 1}, 1
 	for i, sub := range re.Sub {
-		s, n := measure(sub)
+		s, n, f := measure(sub)
+		floating += f
 		switch {
 		case re.Op == syntax.OpAlternate && i == 0:
 			length = n
@@ -143,7 +144,7 @@ func measure(re *syntax.Regexp) (c Cost, length int) {
 				length = varies
 			}
 		case length == varies:
-			s.PerByte = s.PerValue
+			s.PerByte = f
 		case n == varies:
 			length = varies
 		default:
@@ -151,7 +152,25 @@ func measure(re *syntax.Regexp) (c Cost, length int) {
 		}
 		c = Cost{c.Steps + s.Steps, c.PerValue + s.PerValue, c.PerByte + s.PerByte}
 	}
-	return c, length
+	return c, length, floating
+}
+
+// overlaps returns how many attempts to match a literal can be under way at once. The beginning that each has matched ends
+// the one that the attempt before it has.
+func overlaps(literal []rune) (most int) {
+	border, attempts := make([]int, len(literal)+1), make([]int, len(literal)+1)
+	for n := 1; n <= len(literal); n++ {
+		b := border[n-1]
+		for b > 0 && literal[b] != literal[n-1] {
+			b = border[b]
+		}
+		if n > 1 && literal[b] == literal[n-1] {
+			border[n] = b + 1
+		}
+		attempts[n] = attempts[border[n]] + 1
+		most = max(most, attempts[n])
+	}
+	return min(most+1, len(literal))
 }
 
 // A Tally adds up the expressions of one request. The zero value has none.
