@@ -32,14 +32,16 @@ const (
 	openPerCore = 512
 	// A storm's queries are alike and come again, so few of them need to wait: one in stormShare of that.
 	stormShare = 4
+	// A text or dashboard that is refused with floodShare of the demand is the flood's own. In a cold start none has as much.
+	floodShare = 0.1
 )
 
 // A History is what an Admission knows of one text or dashboard. Its keeper must not change it. The zero value is a stranger's.
 type History struct {
-	first, stormed atomic.Int64 // on the Admission's clock, or 0
-	cost           atomic.Int64
-	established    atomic.Bool
-	stranger       bool // it is not established just because its dashboard is
+	first, stormed, flooded atomic.Int64 // on the Admission's clock, or 0
+	cost                    atomic.Int64
+	established             atomic.Bool
+	stranger                bool // it is not established just because its dashboard is
 }
 
 // A Query is what Admit needs to know.
@@ -209,7 +211,7 @@ func (a *Admission) classOf(q Query, known []*History) Class {
 }
 
 // establish marks a text or dashboard once there has been room for more, settle after its first sight: everywhere, or now where
-// it runs. So what comes with a flood stays fresh while that lasts.
+// it runs. So what comes with a flood stays fresh while that lasts, and the flood itself for stormMemory longer.
 func (a *Admission) establish(q Query, known []*History, now time.Duration) {
 	calm := int64(now) >= a.floodUntil[Fresh].Load() && a.cores.PressureOf(Fresh).Backlog <= Calm
 	if calm && q.AllCalm {
@@ -218,7 +220,7 @@ func (a *Admission) establish(q Query, known []*History, now time.Duration) {
 	for _, h := range known {
 		h.first.CompareAndSwap(0, int64(now))
 		settled := h.first.Load() + int64(settle)
-		if !h.established.Load() && (a.calmAt.Load() >= settled || calm && int64(now) >= settled && q.Delay(Fresh, hopeless) <= Calm) {
+		if !h.established.Load() && !a.lately(&h.flooded) && (a.calmAt.Load() >= settled || calm && int64(now) >= settled && q.Delay(Fresh, hopeless) <= Calm) {
 			h.established.Store(true)
 		}
 	}
@@ -239,8 +241,8 @@ func (a *Admission) judge(q Query, class Class, cost, here, there, now time.Dura
 	if !flood && delay <= Calm {
 		return nil
 	}
-	blame := a.demand.add(now, cost.Seconds(), q.Shape, q.Dashboard).blame
-	limit := max(time.Duration(min(float64(floodWait)/blame, float64(3*floodWait))), Calm)
+	demand := a.demand.add(now, cost.Seconds(), q.Shape, q.Dashboard)
+	limit := max(time.Duration(min(float64(floodWait)/demand.blame, float64(3*floodWait))), Calm)
 	if class != Fresh && here <= limit { // Their floods are a few nodes' trouble, and a late answer is better than none.
 		limit *= traits[class].weight / traits[Fresh].weight
 	}
@@ -248,6 +250,12 @@ func (a *Admission) judge(q Query, class Class, cost, here, there, now time.Dura
 		return nil
 	}
 	until.Store(int64(now + settle))
+	if demand.shape >= floodShare*demand.all {
+		q.History.flooded.Store(int64(now))
+	}
+	if q.Dashboard != "" && demand.dashboard >= floodShare*demand.all {
+		a.dashboard(q.Dashboard).flooded.Store(int64(now))
+	}
 	cause := "the nodes that hold this data are overloaded"
 	if delay <= limit {
 		cause = "this gateway is overloaded with new queries"

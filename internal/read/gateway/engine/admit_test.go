@@ -96,3 +96,28 @@ func TestAQueryThatAPlanChangeDisplacedIsNeverRefused(t *testing.T) {
 		untilRefused(t, e, false)
 	}
 }
+
+func TestAFloodThatPausesStaysFresh(t *testing.T) {
+	w, _ := hotWorld(t)
+	var backlog [sched.Queries]atomic.Bool
+	e := pressed(w, &backlog)
+	flood := func() error {
+		req := lastHour(`avg(g)`, noon)
+		req.Dashboard = "flood"
+		_, err := e.Query(t.Context(), req)
+		return err
+	}
+	backlog[sched.Fresh].Store(true)
+	untilRefused(t, e, false)
+	require.Error(t, flood())
+	backlog[sched.Fresh].Store(false)
+	w.now.Add(6 * second)
+	require.Eventually(t, func() bool { return flood() == nil }, time.Minute, 10*time.Millisecond)
+	for range 50 { // so that it hears from every replica
+		w.now.Add(second / 10)
+		_ = flood()
+	}
+	backlog[sched.Fresh].Store(true)
+	untilRefused(t, e, false)
+	require.Error(t, flood(), "it ranks with the dashboards that were open before it")
+}
