@@ -183,6 +183,23 @@ func TestALateBlockLosesItsReplicaLabelToo(t *testing.T) {
 	require.Equal(t, 2*61, checkSamples(c.Client, "up", now-hour, now, minute))
 }
 
+func TestBlocksThatHoldBothReplicasGiveTheFirst(t *testing.T) {
+	rig.Parallel(t)
+	c, end, dir := rig.Up(t, t.TempDir(), "--nodes", "1", "--shards", "4"), rig.Now(minute)-minute, t.TempDir()
+	for from := end - 3*hour; from < end; from += hour {
+		var both []promql.Series
+		for i := range 60 {
+			scrapes := func(replica string, offset int64) promql.Series {
+				return rig.Series(fmt.Sprintf(`m{i="%d",prometheus_replica=%q}`, i, replica), from+offset, from+hour-1, 15*second, func(int) float64 { return 1 })
+			}
+			both = append(both, scrapes("a", 0), scrapes("b", 14*second))
+		}
+		writeBlock(t, dir, both, nil)
+	}
+	load(c.Client, 0, "import", dir)
+	require.Equal(t, slices.Repeat([]float64{3 * 240}, 60), c.Ask(rig.Query{Expr: "count_over_time(m[4h])", End: end - 10*second}).Values())
+}
+
 func TestTheLabelCheckAsksOnlyForTheBlocksTargets(t *testing.T) {
 	rig.Parallel(t)
 	c, now := rig.Start(t, rig.Options{Flags: map[string][]string{"gateway": {"--memory", "48MiB"}}}), rig.Now(minute)

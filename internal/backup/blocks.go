@@ -171,10 +171,15 @@ func (j *Job) Import(ctx context.Context, paths []string, given map[string]strin
 		}
 		return !b.overlaps(span)
 	})
-	for _, group := range overlapping(blocks) {
-		for _, p := range passesOf(group, keepsReplica[group[0].source()]) {
-			l.path = p.path
-			if err := l.importBlocks(ctx, group, group[0].external(given), p.takes); err != nil {
+	replicas, err := replicasIn(ctx, blocks)
+	if err != nil {
+		return Loaded{}, err
+	}
+	for _, r := range replicas { // each in whole before the next, which then only fills its holes
+		for _, group := range overlapping(blocks) {
+			extra := group[0].external(given)
+			l.path = r.path(group, extra, keepsReplica[group[0].source()])
+			if err := l.importBlocks(ctx, group, extra, r.matchers); err != nil {
 				return l.result, fmt.Errorf("the import is unfinished, and safe to run again: %s: %w", names(group), err)
 			}
 		}
@@ -248,10 +253,10 @@ func (e *excess) addBlock(ctx context.Context, b Block) error {
 		e.note(int64(b.Stats.NumSamples), b.MinTime)
 		return nil
 	}
-	return readShare(ctx, []*tsdb.Block{block}, &storage.SelectHints{Start: e.span.From, End: e.span.To}, labels.EmptyLabels(), nil, e)
+	return readShare(ctx, []*tsdb.Block{block}, &storage.SelectHints{Start: e.span.From, End: e.span.To}, []*labels.Matcher{labels.MustNewMatcher(labels.MatchEqual, "", "")}, labels.EmptyLabels(), e)
 }
 
-func (l *loader) importBlocks(ctx context.Context, group []Block, extra labels.Labels, takes func(labels.Labels) bool) error {
+func (l *loader) importBlocks(ctx context.Context, group []Block, extra labels.Labels, ms []*labels.Matcher) error {
 	var blocks []*tsdb.Block
 	for _, b := range group {
 		block, err := tsdb.OpenBlock(nil, b.Dir, nil, nil)
@@ -262,11 +267,11 @@ func (l *loader) importBlocks(ctx context.Context, group []Block, extra labels.L
 		blocks = append(blocks, block)
 	}
 	return l.run(ctx, func(ctx context.Context, lane int, sink frame.Sink) error {
-		return readShare(ctx, blocks, &storage.SelectHints{Start: math.MinInt64, End: math.MaxInt64, ShardIndex: uint64(lane), ShardCount: lanes}, extra, takes, sink)
+		return readShare(ctx, blocks, &storage.SelectHints{Start: math.MinInt64, End: math.MaxInt64, ShardIndex: uint64(lane), ShardCount: lanes}, ms, extra, sink)
 	})
 }
 
-func readShare(ctx context.Context, blocks []*tsdb.Block, share *storage.SelectHints, extra labels.Labels, takes func(labels.Labels) bool, sink frame.Sink) error {
+func readShare(ctx context.Context, blocks []*tsdb.Block, share *storage.SelectHints, ms []*labels.Matcher, extra labels.Labels, sink frame.Sink) error {
 	var sets []storage.SeriesSet
 	for _, block := range blocks {
 		q, err := tsdb.NewBlockQuerier(block, share.Start, share.End)
@@ -274,21 +279,18 @@ func readShare(ctx context.Context, blocks []*tsdb.Block, share *storage.SelectH
 			return err
 		}
 		defer q.Close()
-		sets = append(sets, q.Select(ctx, true, share, labels.MustNewMatcher(labels.MatchEqual, "", "")))
+		sets = append(sets, q.Select(ctx, true, share, slices.Clone(ms)...))
 	}
-	return copySeries(storage.NewMergeSeriesSet(sets, 0, storage.ChainedSeriesMerge), extra, takes, sink)
+	return copySeries(storage.NewMergeSeriesSet(sets, 0, storage.ChainedSeriesMerge), extra, sink)
 }
 
-func copySeries(set storage.SeriesSet, extra labels.Labels, takes func(labels.Labels) bool, sink frame.Sink) error {
+func copySeries(set storage.SeriesSet, extra labels.Labels, sink frame.Sink) error {
 	var (
 		piece frame.Series
 		it    chunkenc.Iterator
 	)
 	for set.Next() {
-		if piece.Labels = withExternal(set.At().Labels(), extra); takes != nil && !takes(piece.Labels) {
-			continue
-		}
-		it = set.At().Iterator(it)
+		piece.Labels, it = withExternal(set.At().Labels(), extra), set.At().Iterator(it)
 		for more := true; more; {
 			more = readPiece(it, &piece)
 			if err := cmp.Or(it.Err(), sink.Add(&piece)); err != nil {

@@ -6,6 +6,6 @@
 
 **Cause.** A late block went to the plain write route, which keeps such labels, unless its external labels named a replica. In a receiver's blocks the series do.
 
-**Fix.** The route is chosen for each series, so a late block's index is read twice.
+**Fix.** The route is chosen for each replica label that the series have, and for those that have none.
 
 **Test.** `TestALateBlockLosesItsReplicaLabelToo`.

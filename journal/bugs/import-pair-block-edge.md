@@ -8,6 +8,5 @@
 
 **Fix.** All of one Prometheus' blocks go before the next one's. It costs nothing.
 
-**Not tried.** One block that holds both replicas as series, whose runs race in two lanes.
 
 **Test.** `TestImportOfABucketKeepsToOneReplicaAcrossBlocks`.

@@ -2,6 +2,7 @@ package batch
 
 import (
 	"regexp"
+	"slices"
 
 	"github.com/prometheus/prometheus/model/labels"
 )
@@ -11,8 +12,11 @@ var operatorShard = regexp.MustCompile(`-shard-(\d+)-\d+$`)
 
 // NamesReplica reports whether a label tells apart the replicas of a pair. All but the first are the Prometheus Operator's.
 func NamesReplica(label string) bool {
-	return label == "__replica__" || label == "prometheus_replica" || label == "thanos_ruler_replica"
+	return slices.Contains(ReplicaLabels[:], label)
 }
+
+// ReplicaLabels are those for which NamesReplica holds.
+var ReplicaLabels = [...]string{"__replica__", "prometheus_replica", "thanos_ruler_replica"}
 
 // CutReplica empties the labels that name a replica, and returns their values. Where such a label alone tells the
 // Operator's shards apart, whose rules give the same series different values, prometheus_shard takes its place.

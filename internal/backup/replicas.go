@@ -1,0 +1,71 @@
+package backup
+
+import (
+	"context"
+	"fmt"
+	"slices"
+	"strings"
+
+	"github.com/prometheus/prometheus/model/labels"
+	"github.com/prometheus/prometheus/tsdb"
+
+	"harborline.example/tidemark/internal/write/batch"
+)
+
+// replica selects the series of blocks that one sender wrote. A receiver's blocks may hold those of several.
+type replica struct {
+	matchers []*labels.Matcher
+	named    bool
+}
+
+// replicasIn returns selections that between them have each series once. The first has those that name no replica.
+func replicasIn(ctx context.Context, blocks []Block) ([]replica, error) {
+	var named []replica
+	var lacking []*labels.Matcher
+	for _, name := range batch.ReplicaLabels {
+		var values []string
+		for _, b := range blocks {
+			more, err := b.labelValues(ctx, name)
+			if err != nil {
+				return nil, fmt.Errorf("nothing was written: block %s: %w", b.Dir, err)
+			}
+			values = append(values, more...)
+		}
+		for _, value := range slices.Compact(slices.Sorted(slices.Values(values))) {
+			named = append(named, replica{append(slices.Clone(lacking), labels.MustNewMatcher(labels.MatchEqual, name, value)), true})
+		}
+		lacking = append(lacking, labels.MustNewMatcher(labels.MatchEqual, name, ""))
+	}
+	return append([]replica{{matchers: lacking}}, named...), nil
+}
+
+func (b Block) labelValues(ctx context.Context, name string) ([]string, error) {
+	block, err := tsdb.OpenBlock(nil, b.Dir, nil, nil)
+	if err != nil {
+		return nil, err
+	}
+	defer block.Close()
+	index, err := block.Index()
+	if err != nil {
+		return nil, err
+	}
+	defer index.Close()
+	values, err := index.LabelValues(ctx, name, nil)
+	for i := range values {
+		values[i] = strings.Clone(values[i]) // or it would point into the closed file
+	}
+	return values, err
+}
+
+// path returns where a replica's series of a group are written. A Prometheus' late samples lie among its others as a
+// second replica's would, so unless a label names a replica they are no history, of which a shard may leave some out.
+func (r replica) path(group []Block, extra labels.Labels, keepsReplica bool) string {
+	late := !slices.ContainsFunc(group, func(b Block) bool { return !b.late() })
+	switch {
+	case late && (keepsReplica || !r.named && labels.Equal(extra, withoutReplica(extra))):
+		return plainPath
+	case keepsReplica:
+		return writePath + keepReplica
+	}
+	return writePath
+}
