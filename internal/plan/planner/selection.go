@@ -16,12 +16,12 @@ import (
 type Selection struct {
 	// Search is a summary's id, or else a part of its expression or of a dashboard's name, in either case.
 	Search string `json:"search,omitempty"`
-	// Leaves are the keys of the leaves of Search, if that is a query. Every summary that serves one is found too.
-	Leaves [][]byte `json:"leaves,omitempty"`
-	Sort   string   `json:"sort,omitempty"` // a key of orders; the highest come first, unless Rising
-	Rising bool     `json:"rising,omitempty"`
-	Offset int      `json:"offset,omitempty"`
-	Limit  int      `json:"limit,omitempty"` // 0 is all
+	// Serving are found too: the summaries that serve Search, if that is a query. See FindServing.
+	Serving []plan.ID `json:"serving,omitempty"`
+	Sort    string    `json:"sort,omitempty"` // a key of orders; the highest come first, unless Rising
+	Rising  bool      `json:"rising,omitempty"`
+	Offset  int       `json:"offset,omitempty"`
+	Limit   int       `json:"limit,omitempty"` // 0 is all
 }
 
 // orders give the figure that summaries are sorted by.
@@ -42,6 +42,18 @@ func (sel Selection) Check() error {
 		return fault.Invalid("offset and limit must not be negative")
 	}
 	return nil
+}
+
+// FindServing adds the summaries that serve some shapes. The asker does that with its own plan, since it takes compiling
+// their regular expressions, and the leader has little memory and every member waiting for it.
+func (sel *Selection) FindServing(p *plan.Plan, shapes []Shape) {
+	for _, sh := range shapes {
+		if l, err := leaf.Decode(sh.Leaf); err == nil {
+			for s := range p.Serving(l) {
+				sel.Serving = append(sel.Serving, s.ID)
+			}
+		}
+	}
 }
 
 // ranked is a summary with what a selection needs of its usage.
@@ -68,12 +80,8 @@ func (sel Selection) pick(p *plan.Plan, all []ranked) (page []ranked, found int)
 		all = slices.DeleteFunc(all, func(s ranked) bool { return s.ID != plan.ID(id) })
 	} else if sel.Search != "" {
 		serving, part := map[plan.ID]bool{}, strings.ToLower(sel.Search)
-		for _, key := range sel.Leaves {
-			if l, err := leaf.Decode(key); err == nil {
-				for s := range p.Serving(l) {
-					serving[s.ID] = true
-				}
-			}
+		for _, id := range sel.Serving {
+			serving[id] = true
 		}
 		has := func(text string) bool { return strings.Contains(strings.ToLower(text), part) }
 		all = slices.DeleteFunc(all, func(s ranked) bool {

@@ -92,9 +92,7 @@ func (a admin) selectionOf(r *http.Request) (sel planner.Selection, err error) {
 	look, cancel := context.WithTimeout(r.Context(), 0) // The status page repeats its search, so that reads no data.
 	defer cancel()
 	q, _ := a.queryOf(look, engine.Request{Query: sel.Search, End: time.Now().UnixMilli()}) // It need not be a query.
-	for _, sh := range slices.Concat(q.Shapes, q.Others) {
-		sel.Leaves = append(sel.Leaves, sh.Leaf)
-	}
+	sel.FindServing(cmp.Or(a.agent.Plan(), plan.Empty()), slices.Concat(q.Shapes, q.Others))
 	return sel, sel.Check()
 }
 
