@@ -64,11 +64,14 @@ func healthOf(st controlapi.ClusterStatus) (h health) {
 }
 
 func printStatus(s *sheet, st controlapi.ClusterStatus) {
-	h := healthOf(st)
+	h, count := healthOf(st), humanize.Comma
+	if st.Counting {
+		count = func(int64) string { return "?" }
+	}
 	if st.Leader == "" {
 		s.line("Cluster %s: plan version %d, led by no controller", st.Cluster, st.PlanVersion)
 	} else {
-		s.line("Cluster %s: plan version %d, %s live series, led by %s", st.Cluster, st.PlanVersion, humanize.Comma(h.series), st.Leader)
+		s.line("Cluster %s: plan version %d, %s live series, led by %s", st.Cluster, st.PlanVersion, count(h.series), st.Leader)
 	}
 	s.line("%d shards in %d copies: %d short of a copy, %d moving, %d warming summaries", len(st.Shards), st.Copies, h.short, h.moving, h.warming)
 	if st.Copies > 0 && st.Copies < 3 {
@@ -88,7 +91,7 @@ func printStatus(s *sheet, st controlapi.ClusterStatus) {
 	}
 	s.section("MEMBER", "ROLE", "STATE", "ADDRESS", "ZONE", "PID", "PLAN", "SHARDS", "WARMING", "SERIES")
 	for _, m := range st.Members {
-		s.row(m.ID, m.Role, m.State, m.Address, cmp.Or(m.Zone, "-"), m.PID, versionOf(m), m.Shards, m.Warming, humanize.Comma(m.Series))
+		s.row(m.ID, m.Role, m.State, m.Address, cmp.Or(m.Zone, "-"), m.PID, versionOf(m), m.Shards, m.Warming, count(m.Series))
 	}
 }
 

@@ -21,6 +21,7 @@ type ClusterStatus struct {
 	Clock       int64            `json:"clock"`
 	Retention   int64            `json:"retention_ms"`
 	Lowering    cluster.Lowering `json:"lowering,omitzero"`
+	Counting    bool             `json:"counting,omitempty"` // some shard has not reported its series, so sums of those are too low
 	Members     []MemberStatus   `json:"members"`
 	Missed      []cluster.Member `json:"missed,omitempty"` // taken out for being down, and not decommissioned
 	Shards      []ShardStatus    `json:"shards"`
@@ -99,6 +100,9 @@ func (st *ClusterStatus) NoteWarming(m *cluster.Map, warm func(cluster.ID, clust
 	}
 }
 
+// Uncounted stands for the series of a shard that has not reported them.
+const Uncounted = -1
+
 // StatusOf describes a map, which may be nil. loads is the live series of each shard, or nil.
 func StatusOf(m *cluster.Map, loads []int64) ClusterStatus {
 	st := ClusterStatus{Members: []MemberStatus{}, Shards: []ShardStatus{}}
@@ -110,8 +114,10 @@ func StatusOf(m *cluster.Map, loads []int64) ClusterStatus {
 	held, series := map[cluster.ID]int{}, map[cluster.ID]int64{}
 	for i, s := range m.Shards {
 		line := ShardStatus{ID: cluster.ShardID(i), View: s.View, Replicas: s.Replicas, Warm: s.Warm, Target: s.Target, Readers: s.Readers}
-		if i < len(loads) {
+		if i < len(loads) && loads[i] != Uncounted {
 			line.Series = loads[i]
+		} else {
+			st.Counting = true
 		}
 		for _, id := range s.View.InSync {
 			held[id]++

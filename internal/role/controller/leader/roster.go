@@ -229,7 +229,9 @@ func (l *Leader) reports(now time.Time, m *cluster.Map) assign.Reports {
 	}
 	if now.Sub(l.began) > loadsKnownAfter {
 		r.Loads = make([]int64, len(m.Shards))
-		copy(r.Loads, l.loads)
+		for i, series := range l.loads {
+			r.Loads[i] = max(series, 0)
+		}
 		l.trend.Smooth(r.Loads, now)
 	}
 	r.Efforts = map[cluster.ID]cluster.Effort{}

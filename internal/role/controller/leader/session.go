@@ -182,7 +182,7 @@ func (l *Leader) noteLoads(loads map[cluster.ShardID]int64) {
 		return
 	}
 	if l.loads == nil {
-		l.loads = make([]int64, len(l.state.Map.Shards))
+		l.loads = slices.Repeat([]int64{controlapi.Uncounted}, len(l.state.Map.Shards))
 	}
 	for id, series := range loads {
 		if int(id) < len(l.loads) {

@@ -4,7 +4,7 @@
  * @typedef {{id: string, role: string, state: string, address: string, zone?: string, plan_version: number | null,
  *   plan_version_remembered?: boolean, shards: number, series: number, troubles?: string[]}} Member
  * @typedef {{leader: string, note?: string, plan_version: number, copies: number, members: Member[],
- *   shards: {in_sync?: string[], series: number}[]}} Cluster
+ *   counting?: boolean, shards: {in_sync?: string[], series: number}[]}} Cluster
  * @typedef {{id: number, expr: string, state: string, pinned: boolean, since_version: number, window_text: string,
  *   coverage: {state: string, fraction: number, from_ms: number, to_ms: number}, bytes: number, cores: number, hits: number,
  *   samples_saved_per_second: number, dashboards: string[]}} Summary

@@ -21,7 +21,7 @@ function showOverview() {
   if (cluster) showHealth(cluster, plan);
   const figures = {
     "plan version": plan ? String(plan.version) : "?",
-    "live series": cluster?.leader ? compact(cluster.shards.reduce((sum, s) => sum + s.series, 0)) : "?",
+    "live series": cluster?.leader && !cluster.counting ? compact(cluster.shards.reduce((sum, s) => sum + s.series, 0)) : "?",
     "summaries": plan ? compact(plan.total_summaries) : "?",
     "summary memory": plan?.measured ? `${bytes(plan.budget.used_bytes)} of ${bytes(plan.budget.bytes)}` : "?",
   };
