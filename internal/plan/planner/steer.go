@@ -56,20 +56,28 @@ func (st *steering) findOwn(l *leaf.Leaf, w plan.Window) *plan.Summary {
 	return nil
 }
 
-// adopts reports whether a query that has no pin or forbid of its own may take back the one on l. It may if that has no owner
-// and could be its own. It also may if it is the expression that the plan's report shows, which does not tell the owners.
-func (q Query) adopts(l *leaf.Leaf, by plan.Owners) bool {
+// adopts reports whether q may take back a pin or forbid on l that is not listed as its own. It may if that has no owner and is on one of
+// its leaves. If q owns none, it also may if that has no owner and is on a shared leaf, or if q is the expression that the plan's
+// report shows, which does not tell the owners.
+func (q Query) adopts(l *leaf.Leaf, by plan.Owners, ownsAny bool) bool {
+	if ownsAny && by != "" {
+		return false
+	}
 	return slices.ContainsFunc(slices.Concat(q.Shapes, q.Others), func(sh Shape) bool {
-		return by == "" && plan.MadeFor(l, sh.leaf) || l.Metric() == sh.leaf.Metric() && l.String() == q.Text
+		switch {
+		case l.Metric() != sh.leaf.Metric():
+			return false
+		case ownsAny:
+			return l.Exact().Key() == sh.leaf.Exact().Key()
+		}
+		return by == "" && plan.MadeFor(l, sh.leaf) || l.String() == q.Text
 	})
 }
 
 func (st *steering) unpin(q Query, pinned []*plan.Summary) {
-	if st.unpinOwn(q, pinned) != nil {
-		return
-	}
+	ownsAny := st.unpinOwn(q, pinned) != nil
 	for _, s := range pinned {
-		if by, still := st.pinnedBy(s); still && q.adopts(s.Leaf, by) {
+		if by, still := st.pinnedBy(s); still && q.adopts(s.Leaf, by, ownsAny) {
 			st.setPins(plan.Unpin, s, "")
 		}
 	}
@@ -126,7 +134,7 @@ func (st *steering) allow(q Query) {
 	owns, kept := policy.ForbidsQuery(q.Owner), policy.Forbidden[:0]
 	for _, f := range policy.Forbidden {
 		rest := f.By.Without(q.Owner)
-		if lifted := rest != f.By && rest == "" || !owns && q.adopts(f.Leaf, f.By); !lifted {
+		if lifted := rest != f.By && rest == "" || q.adopts(f.Leaf, f.By, owns); !lifted {
 			kept = append(kept, plan.Forbid{Leaf: f.Leaf, By: rest})
 		}
 	}

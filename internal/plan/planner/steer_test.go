@@ -182,6 +182,7 @@ func TestThePinsAndForbidsOfEarlierReleasesCanBeUndone(t *testing.T) {
 		require.EqualValues(w, 1, d.Encode()[0], "the hash of a stored version must stay the same")
 		w.commit(d)
 
+		w.command(about(planner.OpPin, median(false))) // as the upgrade from 0.1.0 asks
 		w.command(about(planner.OpUnpin, median(false)))
 		w.command(about(planner.OpUnpin, sumOf("a")))
 		w.requirePinned(finer)

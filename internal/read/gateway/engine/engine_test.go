@@ -11,6 +11,7 @@ import (
 
 	"github.com/prometheus/prometheus/model/labels"
 	"github.com/prometheus/prometheus/promql"
+	"github.com/prometheus/prometheus/promql/parser"
 
 	"harborline.example/tidemark/internal/cluster"
 	"harborline.example/tidemark/internal/fault"
@@ -156,14 +157,18 @@ func TestTheCacheOutlivesTheExactPathButNotItsSummary(t *testing.T) {
 }
 
 func TestRawSamplesObeyThePlanVersionToo(t *testing.T) {
-	t.Run("in a leaf of samples", func(t *testing.T) { readSamplesFromANodeThatIsBehind(t, "5m") })
-	t.Run("too long for a leaf", func(t *testing.T) { readSamplesFromANodeThatIsBehind(t, "50y") })
+	for name, query := range map[string]string{
+		"in a leaf of samples": `quantile_over_time(scalar(min(g)) / 1000, {i="0", __name__!="g"}[5m])`,
+		"of fifty years":       `quantile_over_time(scalar(min(g)) / 1000, {i="0", __name__!="g"}[50y])`,
+		"in no leaf":           `scalar(min(g)) * info({i="0", __name__!="g"})`,
+	} {
+		t.Run(name, func(t *testing.T) { readSamplesFromANodeThatIsBehind(t, query) })
+	}
 }
 
-func readSamplesFromANodeThatIsBehind(t *testing.T, window string) {
-	w, g := anHour(t, engine.Config{})
+func readSamplesFromANodeThatIsBehind(t *testing.T, query string) {
+	w, g := anHour(t, engine.Config{Syntax: parser.Options{EnableExperimentalFunctions: true}})
 	w.load(noon, `other{i="0"} 1`)
-	req := engine.Request{Query: `quantile_over_time(scalar(min(g)) / 1000, {i="0", __name__!="g"}[` + window + `])`, End: noon}
 	w.publish(w.nodes[:2], func(p *plan.Plan, d *plan.Delta) { w.summarize(engine.Request{Query: `min(g)`, End: noon}, same, p, d) })
 	g.awaitSummary(engine.Request{Query: `min(g)`, End: noon})
 
@@ -175,11 +180,15 @@ func readSamplesFromANodeThatIsBehind(t *testing.T, window string) {
 			w.nodes[1].noLease.Store(1 << id)
 		}
 	}
-	if res := g.wantTrace(req, engine.PathExact, false); res.Trace.PlanVersion != 0 {
-		t.Errorf("version %d", res.Trace.PlanVersion)
+	req := engine.Request{Query: query, End: noon}
+	want := w.expect(engine.Request{Query: strings.Replace(query, "info", "", 1), End: noon}) // There are no labels for it to add.
+	if trace := g.checkAgainst(req, want).Trace; trace.Path != engine.PathExact || trace.PlanVersion != 0 {
+		t.Errorf("%+v", trace)
 	}
 	w.nodes[2].apply(w.Plan())
-	g.wantTrace(req, engine.PathMixed, false)
+	if trace := g.checkAgainst(req, want).Trace; trace.Path != engine.PathMixed {
+		t.Errorf("%+v", trace)
+	}
 }
 
 func TestPartialAnswersAreRefusedAndNotCached(t *testing.T) {
