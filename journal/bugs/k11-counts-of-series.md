@@ -8,5 +8,6 @@
 The 0 was the leader's count for shards whose primaries had not reported yet.
 
 **Fix.** The count also visits the series that have retired within the ten minutes. They count toward growth and not toward sizes. That reads the newest pages of each shard's catalogs.
+`status` and the status page show `?` until every shard has reported.
 
-**Test.** `TestARolloutIsNotGrowthThoughItsOldSeriesRetireEarly`.
+**Tests.** `TestARolloutIsNotGrowthThoughItsOldSeriesRetireEarly`, `TestSeriesAreUnknownUntilEveryShardHasReported`.
