@@ -9,4 +9,7 @@ Promise 5's clock stopped during the faults of a gateway.
 a first version that only checked the victim failed in its first run, on 256 shards and eight nodes. The ledger is read back again without each zone, which adds about 15 s.
 That comparison first failed on a write that the load had abandoned in flight, so writers finish their last try. Seven partial faults and crossings were added.
 
+**Why targets were missed.** In a soak at 677e0cd on a shared machine, 7 of 12 kills, restarts and pauses of a node missed the share of summary answers, and 2 the p99. That share fell as far under faults
+that touch no node, since the calm minute had no new dashboard and later ones did. So it is judged among the queries that a summary had answered before the fault.
+
 **Tests.** `TestAMissedRecoveryTargetFailsTheRun`, `TestAVictimMustHoldSomeOfTheLedger`, `TestJudgeCatchesEachBrokenPromise`.

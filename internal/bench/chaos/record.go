@@ -53,8 +53,8 @@ type write struct {
 
 // outcome is how a query went.
 type outcome struct {
-	Due, Answered time.Time
-	Path, Err     string
+	Due, Answered   time.Time
+	Expr, Path, Err string
 }
 
 // read is one query of the ledger.

@@ -39,6 +39,8 @@ type Episode struct {
 
 	// Queries are Harborline's panels if there are any, and else the ledger's.
 	Queries report.Latency `json:"queries"`
+	// Served are those of them that a summary had answered before the episode. New dashboards miss, fault or no fault.
+	Served report.Latency `json:"served"`
 	// Errors counts the failed queries of both Harborline and the ledger, by their text.
 	Errors map[string]int `json:"errors,omitempty"`
 	// LongestWrite is the longest that a batch of the ledger took to be acknowledged, with its retries.
@@ -79,12 +81,18 @@ func (e *Episode) measure(r *record, gap time.Duration) {
 	queries := r.Panels
 	for _, a := range r.Reads {
 		if len(r.Panels) == 0 && !a.Query.Exact {
-			queries = append(queries, outcome{a.Due, a.Answered, a.Path, a.Err})
+			queries = append(queries, outcome{a.Due, a.Answered, a.Query.Expr, a.Path, a.Err})
 		}
+	}
+	served := map[string]bool{}
+	for _, o := range queries {
+		served[o.Expr] = served[o.Expr] || o.Path == "summary" && o.Answered.Before(e.Began)
 	}
 	for _, o := range queries {
 		if measured.overlaps(span{o.Answered, o.Answered}) {
-			e.Queries.Add(o.Answered.Sub(o.Due), o.Path, o.Err != "")
+			if e.Queries.Add(o.Answered.Sub(o.Due), o.Path, o.Err != ""); served[o.Expr] {
+				e.Served.Add(o.Answered.Sub(o.Due), o.Path, o.Err != "")
+			}
 		}
 	}
 	e.Errors = map[string]int{}
@@ -155,7 +163,7 @@ func (r *Result) missed(e *Episode) (missed []string) {
 	for target, met := range map[string]bool{
 		"p99":     p99 <= 3*normal,
 		"writes":  e.LongestWrite <= 5*time.Second,
-		"summary": r.Calm.Queries.Share("summary")-e.Queries.Share("summary") < 0.05,
+		"summary": r.Calm.Served.Share("summary")-e.Served.Share("summary") < 0.05,
 		"whole":   e.Whole.Sub(e.Ended) <= 15*time.Second,
 	} {
 		if !met {

@@ -16,6 +16,20 @@ func TestAMissedRecoveryTargetFailsTheRun(t *testing.T) {
 	require.ErrorContains(t, r.Verdict(), "writes")
 }
 
+func TestOnlyAPanelThatLosesItsSummaryCountsAgainstAFault(t *testing.T) {
+	for lost, want := range map[string][]string{"new": nil, "old": {"summary"}} {
+		rec := &record{}
+		for _, second := range []float64{0, 2, 12} {
+			rec.Panels = append(rec.Panels, outcome{Due: at(second), Answered: at(second), Expr: "old", Path: "summary"})
+		}
+		rec.Panels = append(rec.Panels, outcome{Due: at(13), Answered: at(13), Expr: lost, Path: "exact"})
+		r, e := &Result{Calm: &Episode{Began: at(1), Whole: at(9)}}, &Episode{Fault: "kill-node", Began: at(10), Ended: at(20), Whole: at(20)}
+		r.Calm.measure(rec, 0)
+		e.measure(rec, 0)
+		require.Equal(t, want, r.missed(e))
+	}
+}
+
 func TestAVictimMustHoldSomeOfTheLedger(t *testing.T) {
 	st := status{Layout: placement.Layout{Shards: 64, Spread: 1}, Shards: make([]shard, 64)}
 	for i := range st.Shards {
