@@ -9,6 +9,7 @@ import (
 	"sync"
 	"sync/atomic"
 	"time"
+	"unique"
 
 	"harborline.example/tidemark/internal/read/shared/leaf"
 	"harborline.example/tidemark/internal/sched"
@@ -103,32 +104,36 @@ func (k *Keeper) sealAll(f *feed, due, attentive []*part, sc *scratch) {
 		x, y := a.summary, b.summary
 		return cmp.Or(strings.Compare(x.leaf.Series, y.leaf.Series), cmp.Compare(x.leaf.Reach, y.leaf.Reach), cmp.Compare(x.window.Step, y.window.Step))
 	})
-	sweep := func() {
-		f.roster.dropColumns(func(c *column) bool {
-			if c.wantedBy != nil && c.at+linger < c.wantedBy.edge() {
-				c.wantedBy = nil
-			}
-			return c.wantedBy == nil && !slices.ContainsFunc(attentive, func(p *part) bool { return p.needs(c) })
-		})
+	// A flood brings thousands of expressions of one metric. Asking every part about every column after each of them would
+	// hold up a tick for minutes, while the parts' news piles up.
+	users := map[unique.Handle[expression]][]*part{}
+	for _, p := range attentive {
+		users[p.summary.expression] = append(users[p.summary.expression], p)
+	}
+	useless := func(c *column) bool {
+		if c.wantedBy != nil && c.at+linger < c.wantedBy.edge() {
+			c.wantedBy = nil
+		}
+		return c.wantedBy == nil && !slices.ContainsFunc(users[c.expression], func(p *part) bool { return p.needs(c) })
 	}
 	for len(due) > 0 {
-		n := 1
-		for n < len(due) && due[n].summary.expression == due[0].summary.expression {
+		n, e := 1, due[0].summary.expression
+		for n < len(due) && due[n].summary.expression == e {
 			n++
 		}
 		began := sc.worker.Worked()
 		for i, p := range due[:n] {
 			sc.of = p.summary
-			k.upkeep(p, sc, i < n-1 || slices.ContainsFunc(attentive, p.isAwaitedBy))
+			k.upkeep(p, sc, i < n-1 || slices.ContainsFunc(users[e], p.isAwaitedBy))
 			sc.of = nil
 			sc.pause()
 		}
 		chargeByMembers(due[:n], sc.worker.Worked()-began)
 		if due = due[n:]; len(due) > 0 {
-			sweep()
+			f.roster.dropColumns(func(c *column) bool { return c.expression == e && useless(c) })
 		}
 	}
-	sweep()
+	f.roster.dropColumns(useless)
 }
 
 // isAwaitedBy reports whether another part has the same expression, and a step that it has yet to seal.
