@@ -1,6 +1,7 @@
 package e2e
 
 import (
+	"io"
 	"net/http"
 	"os"
 	"slices"
@@ -115,6 +116,25 @@ func TestAStoppingGatewaySeesItsClientsOut(t *testing.T) {
 		require.Equal(t, http.StatusOK, resp.StatusCode)
 		require.True(t, resp.Close || time.Since(began) < time.Second, "the client is told to close its connection")
 	}
+	require.Zero(t, g.ExitCode())
+}
+
+// A read may take two minutes, so a gateway that stops must not cut it short. A form that is slow to come stands for one.
+func TestAStoppingGatewayFinishesALongRead(t *testing.T) {
+	rig.Parallel(t)
+	g := rig.Start(t, rig.Options{}).Gateways[0]
+	form, send := io.Pipe()
+	go func() {
+		_, _ = io.WriteString(send, "query=")
+		g.Signal(syscall.SIGTERM)
+		time.Sleep(32 * time.Second)
+		_, _ = io.WriteString(send, "1")
+		_ = send.Close()
+	}()
+	resp, err := http.Post("http://"+g.HTTP+"/api/v1/query", "application/x-www-form-urlencoded", form)
+	require.NoError(t, err)
+	require.NoError(t, resp.Body.Close())
+	require.Equal(t, http.StatusOK, resp.StatusCode)
 	require.Zero(t, g.ExitCode())
 }
 

@@ -15,7 +15,7 @@ spec:
     spec:
       enableServiceLinks: false # Their variables would begin with TIDEMARK_ too.
       automountServiceAccountToken: false
-      terminationGracePeriodSeconds: 30
+      terminationGracePeriodSeconds: 150 # A read in progress may take two minutes.
       securityContext:
         runAsNonRoot: true
         fsGroup: 65532

@@ -16,6 +16,7 @@ import (
 	"harborline.example/tidemark/internal/read/gateway/exchange"
 	"harborline.example/tidemark/internal/read/gateway/gather"
 	"harborline.example/tidemark/internal/role/process"
+	"harborline.example/tidemark/internal/sched"
 	"harborline.example/tidemark/internal/web"
 	"harborline.example/tidemark/internal/write/route"
 )
@@ -35,7 +36,7 @@ func Run(ctx context.Context, cfg Config) error {
 	}
 	defer p.Close()
 	// The notice covers two failed checks 2 s apart. All of it fits in the 30 s that Kubernetes allows.
-	p.Farewell = process.Farewell{Notice: 5 * time.Second, Finish: 18 * time.Second}
+	p.Farewell = process.Farewell{Notice: 5 * time.Second, Finish: sched.MaxTimeout + 10*time.Second}
 	agent, err := p.Join(cfg.Controllers)
 	if err != nil {
 		return err
