@@ -77,6 +77,8 @@ type Node struct {
 	byName map[cluster.ID]*peer
 	peers  []*peer
 
+	givenUp map[cluster.ID]time.Duration // since when the map has had a member written off
+
 	dirty     []*shard // to review before the current call returns
 	queued    []*shard // with a task for the next Work
 	behind    []*link  // feeds that need entries from the disk
@@ -98,7 +100,7 @@ func New(cfg Config) *Node {
 	n := &Node{
 		id: cfg.ID, env: cfg.Env, token: cfg.Rand.Uint64()>>20 + 1, boot: cfg.Rand.Uint64() | 1,
 		noop: new(batch.Builder).Append(nil), now: cfg.Env.Now(),
-		byName: map[cluster.ID]*peer{},
+		byName: map[cluster.ID]*peer{}, givenUp: map[cluster.ID]time.Duration{},
 	}
 	n.started, n.lastTick = n.now, n.now
 	for _, f := range cfg.Found {
@@ -120,6 +122,7 @@ func (n *Node) SetMap(m *cluster.Map) {
 		}
 	}
 	n.now, n.m = n.env.Now(), m
+	n.noteWriteOffs()
 	large := m.Large()
 	for i := range m.Shards {
 		id, want := cluster.ShardID(i), &m.Shards[i]

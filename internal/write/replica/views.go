@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"maps"
 	"slices"
 	"time"
 
@@ -84,7 +85,7 @@ func (n *Node) propose(s *shard, c change) cluster.View {
 	case same && s.committed() && len(c.drop) > 1:
 		v.Cut = s.slack()
 	case same && !s.committed() && len(c.drop) == 0:
-		v.Cut = n.cutOf(s)
+		v.Cut = s.view.Cut
 	}
 	prior := s.view.PriorMembers()
 	if s.opened() {
@@ -125,9 +126,21 @@ func (n *Node) unresponsive(l *link) bool {
 func (n *Node) excused(l *link) bool { return l.peer.unfit && !n.unfit() || n.clogged(l) }
 
 // writtenOff reports whether the operator has given up a node that no one hears from. That is the way out when
-// two members are gone for good, since nothing else can show that they are not granting each other leases.
+// two members are gone for good, since nothing else can show that they are not granting each other leases. It may have
+// died only just before, so that counts once its last grants have lapsed.
 func (n *Node) writtenOff(l *link) bool {
-	return !n.alive(l.peer) && n.m.Members[l.peer.id].WrittenOff
+	since, off := n.givenUp[l.peer.id]
+	return off && n.now-since >= LeaseTerm && !n.alive(l.peer)
+}
+
+// noteWriteOffs follows a new map.
+func (n *Node) noteWriteOffs() {
+	maps.DeleteFunc(n.givenUp, func(id cluster.ID, _ time.Duration) bool { return !n.m.Members[id].WrittenOff })
+	for id, mb := range n.m.Members {
+		if _, known := n.givenUp[id]; mb.WrittenOff && !known {
+			n.givenUp[id] = n.now
+		}
+	}
 }
 
 // unheard reports whether the controller does not hear a node, which then cannot propose views.
@@ -142,14 +155,6 @@ func (s *shard) slack() int {
 		return cluster.Minority(len(s.view.InSync))
 	}
 	return s.view.Slack
-}
-
-// cutOf returns the view's Cut, or 0 once one of the dropped is written off, since its grants may outlive it.
-func (n *Node) cutOf(s *shard) int {
-	if slices.ContainsFunc(s.view.Dropped, func(id cluster.ID) bool { return n.writtenOff(s.linkTo(id)) }) {
-		return 0
-	}
-	return s.view.Cut
 }
 
 // unfenced returns the dropped members that the next view must still name.
@@ -187,7 +192,7 @@ func (s *shard) opened() bool { return s.view.Epoch > 0 && s.log.last.Epoch == s
 // mayDrop reports whether the next view can do without some members, and whether those who stay can outwait their leases.
 func (n *Node) mayDrop(s *shard, ids cluster.IDs) bool {
 	all := append(n.unfenced(s), ids...)
-	inPlace := len(all) <= n.cutOf(s) && len(ids) <= cluster.Minority(len(s.view.InSync))
+	inPlace := len(all) <= s.view.Cut && len(ids) <= cluster.Minority(len(s.view.InSync))
 	return n.spared(s, ids...) && (len(ids) <= s.slack() || inPlace || len(all) == 1 || s.view.OnlyTwins(all))
 }
 

@@ -35,3 +35,10 @@ func TestAZoneMayBeLostJustAsAHotShardsReadersGo(t *testing.T) {
 		require.NoError(t, s.err, "seed %d", seed)
 	}
 }
+
+// In both runs a node is written off within seconds of its death, while a replica that is cut off still holds its grant.
+func TestTheLastGrantsOfANodeThatIsWrittenOffAreOutwaited(t *testing.T) {
+	for _, seed := range []uint64{2353, 16806} {
+		require.NoError(t, simulateWide((*world).operatorFaults, seed, bugs{}, nil).err, "seed %d", seed)
+	}
+}
