@@ -56,3 +56,20 @@ func TestANodeThatIsAlwaysSlowIsLeftOut(t *testing.T) {
 	}
 	knownbug.Open(t, "k17-slow-node", broken)
 }
+
+// d's copy of the map is from later than the disks of the shard's replicas, and the emptied controllers take it up.
+func TestSnapshotsFromDifferentMinutesMayBePutBack(t *testing.T) {
+	s := healthyScene(t, 4)
+	old, before := []disk{s.a.disk.snapshot(), s.b.disk.snapshot(), s.c.disk.snapshot()}, s.ledgers[0].acked
+	s.commit()
+	s.recordCommits(s.a)
+	s.run(10 * ms)
+	s.ledgers[0].acked = before // the operator has given the rest up
+	s.swapAll(old...)
+	var broken error
+	if !s.write(0, time.Minute) {
+		broken = errors.New("the shard takes no writes")
+	}
+	require.NoError(t, s.err)
+	knownbug.Open(t, "staggered-snapshots-never-start", broken)
+}
