@@ -26,6 +26,9 @@ Taking the notes of one order, with the floats first, failed 3 of 600 crossing s
 **Test.** `TestAnnotationsAreThoseOfOneEvaluation` and `TestAGroupWithSeveralFaultsAlwaysHasTheSameWarnings`. The crossing tests, the column tests and Prometheus' suite have lost their excuses for these cases. A sketch must keep its bound, not twice that.
 An unstable query has all its paths judged, and an annotation is excused only if the engine itself gives it in some orders and not in others.
 
+New seeds of the crossing of gateways found two more. A summary of `clamp(rate(g[1m]), 9, 0)` lost the info about the name along with the values: `TestASummaryDoubtsANameWhoseValuesAreAllDropped`.
+A small gateway passed a result without the warning below to larger ones, so such a result is not cached: `TestAResultThatMayLackAWarningIsNotCached`.
+
 **Still open.** If the raw samples of such a sum do not fit on the gateway, the answer comes from the shards, without the warning about resets: `TestKnownALargeSumOfCountersLacksTheWarningAboutResets`.
 The alternative is 422 for a query whose values are right. Shards cannot raise it, since the engine's marks depend on all that it has read since the range began.
 

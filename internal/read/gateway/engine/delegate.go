@@ -22,7 +22,7 @@ const (
 
 // worthDelegating reports whether a query with an entry, which may be nil, reads much and answers little.
 func (r *run) worthDelegating(e *cache.Entry) bool {
-	if e == nil || r.lenient || r.req.delegated || r.req.whole.N > 0 || r.req.proven || r.memory.inTurn || !r.mayExchange(e) {
+	if e == nil || r.req.delegated || r.req.whole.N > 0 || r.req.proven || r.memory.inTurn || !r.mayExchange(e) {
 		return false
 	}
 	var values int64

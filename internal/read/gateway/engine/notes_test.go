@@ -83,3 +83,27 @@ func TestAGroupWithSeveralFaultsAlwaysHasTheSameWarnings(t *testing.T) {
 		}
 	}
 }
+
+func TestASummaryDoubtsANameWhoseValuesAreAllDropped(t *testing.T) {
+	w, g := hotWorld(t)
+	req := lastHour(`sum(clamp(rate(g[1m]), 9, 0))`, noon)
+	g.warm(req)
+	res := w.gateway(engine.Config{}).check(req)
+	require.Equal(t, engine.PathSummary, res.Trace.Path)
+	require.Len(t, res.Infos, 1)
+}
+
+// Another gateway may have the memory to find the warning, and must not take this one's result.
+func TestAResultThatMayLackAWarningIsNotCached(t *testing.T) {
+	w := newWorld(t, small)
+	w.now.Store(noon)
+	for pod := range 100 {
+		w.load(noon-20*minute, fmt.Sprintf(`h{pod="%d"} {{count:9 sum:9 buckets:[9]}}x80`, pod))
+	}
+	g := w.gateway(engine.Config{Memory: 1 << 20})
+	for range 2 {
+		res := g.check(engine.Request{Query: `histogram_count(sum(h))`, Start: noon - 10*minute, End: noon, Step: 15 * second})
+		require.True(t, res.Lenient())
+		require.Zero(t, res.Trace.Leaves[0].CachedSteps)
+	}
+}

@@ -9,7 +9,7 @@ import (
 // note at each step that has a float. If the later stages keep just those steps, it returns that note and a program which leaves it
 // to the caller. Otherwise it returns p and "".
 func (p *Program) WithoutDoubt() (*Program, string) {
-	changesSteps := func(s stage) bool { return s.call != nil || s.reduce != nil }
+	changesSteps := func(s stage) bool { return s.call != nil || s.reduce != nil || s.empty }
 	if p.notCounter == "" || p.inner != nil || slices.ContainsFunc(p.stages, changesSteps) || strings.ContainsAny(p.text, "<=>") {
 		return p, ""
 	}

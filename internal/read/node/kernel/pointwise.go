@@ -19,6 +19,7 @@ type stage struct {
 
 	// float maps a value, to Absent if it drops it.
 	float func(x float64) float64
+	empty bool // it drops every value
 	// histogram maps a copy in place. If it is nil, histograms are dropped, and raise note if any.
 	histogram func(h *histogram.FloatHistogram) *histogram.FloatHistogram
 	note      string
@@ -186,7 +187,7 @@ func rounding(unit []float64) stage {
 }
 
 func clamping(least, most float64) stage {
-	return stage{float: func(x float64) float64 {
+	return stage{empty: most < least, float: func(x float64) float64 {
 		if most < least {
 			return partial.Absent()
 		}
