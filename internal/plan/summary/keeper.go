@@ -87,6 +87,7 @@ type Keeper struct {
 	replaying bool  // at the last tick a shard awaited its replay
 	lastMap   *cluster.Map
 	warmIDs   []cluster.ShardID // in that map
+	resumeAt  int               // the place in the feeds at which the last upkeep gave way to a plan version
 	accounted int64             // when upkeep was last accounted
 
 	reportMu sync.Mutex

@@ -88,7 +88,7 @@ func (p *part) groupsByHashLocked(dst []int32, hashes partial.GroupSet) []int32 
 }
 
 // membersAmongLocked returns the places of the members that some news is about, by number.
-func (p *part) membersAmongLocked(inbox []news) map[int32]int32 {
+func (p *part) membersAmongLocked(inbox []*news) map[int32]int32 {
 	var named bitmap
 	for _, n := range inbox {
 		if n.kind != rewritten {

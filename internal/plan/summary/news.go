@@ -9,7 +9,8 @@ import (
 	"harborline.example/tidemark/internal/store"
 )
 
-// news is what a feed tells a part about one series. Unless it is of a rewrite, it has a hold on the series' number.
+// news is what a feed tells parts about one series. Unless it is of a rewrite, each of them has a hold on the series' number.
+// They share it, since a flood brings thousands of parts with the same series.
 type news struct {
 	kind     newsKind
 	number   int32
@@ -17,6 +18,9 @@ type news struct {
 	from, to int64
 	cut      bool // the rewrite is the floor's, and concerns only summaries that reach it
 }
+
+// inboxBytes is what a place in an inbox counts as in the budget: a pointer, and as much again for the room to grow.
+const inboxBytes = 16
 
 type newsKind uint8
 
@@ -209,18 +213,25 @@ func (f *feed) tellLocked(s store.Series, n news, sc *scratch) {
 			})
 		}
 		p := f.parts[i]
-		p.inbox, told = append(p.inbox, n), true
+		p.inbox, told = append(p.inbox, &n), true
+		sum.chargeInbox(1)
 		p.hasNews.Store(true)
 	})
 }
 
+func (s *summary) chargeInbox(places int) {
+	s.bytes.Add(int64(places) * inboxBytes)
+	s.total.Add(int64(places) * inboxBytes)
+}
+
 // takeNews empties the inbox, and returns what it held. The caller holds p.mu.
-func (p *part) takeNews() (inbox []news, floor int64) {
+func (p *part) takeNews() (inbox []*news, floor int64) {
 	f := p.feed
 	f.mu.Lock()
 	defer f.mu.Unlock()
 	inbox, p.inbox, p.births = p.inbox, nil, f.roster.births
 	p.hasNews.Store(false)
+	p.summary.chargeInbox(-len(inbox))
 	return inbox, f.floor
 }
 
@@ -229,7 +240,7 @@ func (p *part) absorbLocked() {
 	inbox, floor := p.takeNews()
 	reach := p.summary.leaf.Reach
 	var known map[int32]int32
-	if slices.ContainsFunc(inbox, func(n news) bool { return n.kind != rewritten && (n.kind != born || p.stage == starting) }) {
+	if slices.ContainsFunc(inbox, func(n *news) bool { return n.kind != rewritten && (n.kind != born || p.stage == starting) }) {
 		known = p.membersAmongLocked(inbox)
 	}
 	retracted := map[int32]int64{}

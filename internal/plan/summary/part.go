@@ -26,7 +26,7 @@ type part struct {
 	summary  *summary
 	feed     *feed
 	sketches *kernel.Panes // for long quantile windows, else nil; it has its own locks
-	inbox    []news        // guarded by feed.mu, and emptied only while mu is held too
+	inbox    []*news       // guarded by feed.mu, and emptied only while mu is held too
 
 	hasNews  atomic.Bool  // the inbox is not empty
 	queued   atomic.Bool  // a job to warm or repair it is waiting or running

@@ -280,7 +280,7 @@ func TestSummaryEqualsScanEqualsPrometheus(t *testing.T) {
 
 func TestHistoriesCatchPlantedBugs(t *testing.T) {
 	ignoring := func(kind newsKind) func(*part) {
-		return func(p *part) { p.inbox = slices.DeleteFunc(p.inbox, func(n news) bool { return n.kind == kind }) }
+		return func(p *part) { p.inbox = slices.DeleteFunc(p.inbox, func(n *news) bool { return n.kind == kind }) }
 	}
 	for name, plant := range map[string]func(*part){
 		"the coverage check is skipped": func(p *part) { p.from = min(p.from, p.summary.start()) },

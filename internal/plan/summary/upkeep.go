@@ -24,6 +24,7 @@ const (
 )
 
 // visitDue visits feeds shard by shard. It adds a worker for as long as work is left, up to half the cores.
+// It gives way to a new plan version, which may be the one that sheds the work, and the next tick goes on from there.
 func (k *Keeper) visitDue(ctx context.Context, st *state) {
 	now := st.clock.Load()
 	var next atomic.Int64
@@ -32,11 +33,14 @@ func (k *Keeper) visitDue(ctx context.Context, st *state) {
 		defer w.End()
 		var parts []*part
 		for i := int(next.Add(1)) - 1; i < len(st.feeds) && ctx.Err() == nil; i = int(next.Add(1)) - 1 {
-			if f := st.feeds[i]; f.due.Load() <= now || f.roster.pastsVoid() {
+			if f := st.feeds[(k.resumeAt+i)%len(st.feeds)]; f.due.Load() <= now || f.roster.pastsVoid() {
 				k.workOn(f, pacedScratch(ctx, f, w), func(sc *scratch) {
 					parts = f.snapshot(parts[:0])
 					k.visit(f, parts, sc)
 				})
+				if k.cfg.Control.Plan() != st.plan {
+					return
+				}
 				between()
 			}
 		}
@@ -50,6 +54,9 @@ func (k *Keeper) visitDue(ctx context.Context, st *state) {
 		}
 	})
 	helpers.Wait()
+	if taken := int(next.Load()); taken < len(st.feeds) {
+		k.resumeAt = (k.resumeAt + taken) % len(st.feeds)
+	}
 }
 
 // visit does the upkeep that is due on a feed.
