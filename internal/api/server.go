@@ -28,6 +28,7 @@ import (
 	"harborline.example/tidemark/internal/api/intake"
 	"harborline.example/tidemark/internal/inspect/running"
 	"harborline.example/tidemark/internal/read/gateway/engine"
+	"harborline.example/tidemark/internal/write/otlp"
 	"harborline.example/tidemark/internal/write/remotewrite"
 	"harborline.example/tidemark/internal/write/route"
 )
@@ -81,6 +82,7 @@ type Server struct {
 	guard    *guard
 	parser   parser.Parser
 	receiver *remotewrite.Receiver
+	otlp     *otlp.Receiver
 
 	replies     sync.Pool
 	inParts     atomic.Int32 // replies that are being encoded on several cores

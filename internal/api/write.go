@@ -20,6 +20,7 @@ const (
 func (s *Server) mountWrites() {
 	s.mountDeletion()
 	s.receiver = remotewrite.New(s.cfg.Writer)
+	s.otlp = otlp.NewReceiver(s.cfg.Writer)
 	s.Mount("POST /api/v1/write", Write, s.measured("write", s.remoteWrite))
 	s.Mount("POST "+otlpPath, Write, s.measured("otlp", s.otlpWrite))
 }
@@ -67,7 +68,7 @@ func (s *Server) otlpWrite(w http.ResponseWriter, r *http.Request) int {
 	if err != nil {
 		return sendOTLPFailure(w, r, failure{status: http.StatusUnsupportedMediaType, message: err.Error()})
 	}
-	partial, err := otlp.Write(r.Context(), s.cfg.Writer, format, remoteBody{r.Body, w})
+	partial, err := s.otlp.Write(r.Context(), format, remoteBody{r.Body, w})
 	if err != nil {
 		return sendOTLPFailure(w, r, s.writeFailure(r, err, http.StatusRequestEntityTooLarge))
 	}

@@ -22,6 +22,7 @@ import (
 type appender struct {
 	req       *route.Request
 	hasher    route.Hasher
+	targets   *targets
 	scratch   []byte
 	items     []item
 	described []batch.Metadata

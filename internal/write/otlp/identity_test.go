@@ -93,7 +93,7 @@ func TestStreamsOfOneResourceStayApart(t *testing.T) {
 func TestScopesStayApartHoweverTheyAreCutIntoRequests(t *testing.T) {
 	const resource = "service.name=api service.instance.id=i"
 	c, w := newCluster(t)
-	gateways := []*route.Writer{w, c.Writer(t, route.Config{})}
+	gateways := []*Receiver{w, NewReceiver(c.Writer(t, route.Config{}))}
 	upgraded := strings.Replace(gauge("a", at(7, "")), `"name":"a"`, `"name":"a","version":"2"`, 1)
 	for i, scopes := range [][]string{
 		{gauge("a", at(1, ""))}, {gauge("b", at(2, ""))}, {gauge("b", at(3, "")), gauge("a", at(4, ""))},
@@ -165,8 +165,8 @@ func TestStartTimesTellEqualResourcesApart(t *testing.T) {
 func TestNoSampleIsMadeUp(t *testing.T) {
 	const now = 1_700_000_000
 	c := routetest.New(3)
-	w := c.Writer(t, route.Config{Now: func() time.Time { return time.Unix(now, 0) }})
-	p, err := Write(t.Context(), w, Format{JSON: true}, request("service.instance.id=i os=linux", gauge("",
+	w := NewReceiver(c.Writer(t, route.Config{Now: func() time.Time { return time.Unix(now, 0) }}))
+	p, err := w.Write(t.Context(), Format{JSON: true}, request("service.instance.id=i os=linux", gauge("",
 		`{"asInt":"1"}`, `{"timeUnixNano":"18000000000000000000","asInt":"1"}`, `{"timeUnixNano":"1700000000000000000"}`, at(now+86400, ""),
 		at(now-864000, ""), at(now-200, ""), at(now-100, ""), at(now-40, ""), at(now-20, ""), at(now-10, ""))))
 	require.NoError(t, err)

@@ -2,7 +2,6 @@ package otlp
 
 import (
 	"fmt"
-	"strings"
 	"testing"
 
 	"go.opentelemetry.io/collector/pdata/pmetric"
@@ -52,24 +51,14 @@ func TestKnownABacklogFromBeforeARestoreJoinsAnotherProcess(t *testing.T) {
 	knownbug.Open(t, "k6-otlp-merges-streams", broken)
 }
 
-// Nothing says which attributes of a scraped resource are the collector's and which the target's.
+// Nothing in a request says which attributes of a scraped resource are the collector's and which the target's.
 func TestKnownAFailedScrapeCanMissItsTarget(t *testing.T) {
-	dotted := newRig(t)
-	dotted.scrape("", "os.type=linux", 10, true)
-	dotted.scrape("", "os.type=linux", 20, false)
-
-	twins := newRig(t)
-	for at := 10.0; at <= 30; at += 10 {
-		twins.scrape("cluster=a", "version=1", at, at < 30)
-		twins.scrape("cluster=b", "version=1", at+1, true)
+	r := newRig(t)
+	r.scrape("", "os.type=linux", 10, true)
+	r.scrape("", "os.type=linux", 20, false) // through a gateway that has seen no other
+	var broken error
+	if got := r.times(`"up"`); len(got) != 1 {
+		broken = fmt.Errorf("one target has up at %v", got)
 	}
-	for name, r := range map[string]*rig{"a target_info with dots": dotted, "twin targets": twins} {
-		var broken error
-		for series, samples := range r.stored() {
-			if last := samples[len(samples)-1]; strings.Contains(series, `"up"`) && last.value == 1 && last.at <= 20 {
-				broken = fmt.Errorf("%s: %s is still 1 after its scrape failed", name, series)
-			}
-		}
-		knownbug.Open(t, "otlp-up-split", broken)
-	}
+	knownbug.Open(t, "otlp-up-split", broken)
 }

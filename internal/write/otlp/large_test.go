@@ -23,8 +23,8 @@ func TestALargeRequestWaitsForItsTurn(t *testing.T) {
 	for f, body := range map[Format][]byte{{JSON: true}: text, {JSON: true, Gzip: true}: zip(text)} {
 		synctest.Test(t, func(t *testing.T) {
 			c := routetest.New(3)
-			w := c.Writer(t, route.Config{Memory: 8 << 20, Now: func() time.Time { return time.Unix(10, 0) }})
-			other, err := w.Begin(t.Context(), 4<<20)
+			w := NewReceiver(c.Writer(t, route.Config{Memory: 8 << 20, Now: func() time.Time { return time.Unix(10, 0) }}))
+			other, err := w.writer.Begin(t.Context(), 4<<20)
 			require.NoError(t, err)
 			time.AfterFunc(time.Second, other.Release)
 			require.NoError(t, writeAll(t, w, f, bytes.NewReader(body)))

@@ -57,10 +57,19 @@ func (f Format) ContentType() string {
 	return "application/x-protobuf"
 }
 
+// Receiver stores a gateway's OTLP requests.
+type Receiver struct {
+	writer  *route.Writer
+	targets *targets
+}
+
+// NewReceiver returns a Receiver that writes through w.
+func NewReceiver(w *route.Writer) *Receiver { return &Receiver{w, newTargets()} }
+
 // Write stores the request that src holds. Its errors are those of route, but
 // rejected data points are an error only if no other is stored.
-func Write(ctx context.Context, w *route.Writer, f Format, src io.Reader) (Partial, error) {
-	req, err := w.Begin(ctx, 0)
+func (r *Receiver) Write(ctx context.Context, f Format, src io.Reader) (Partial, error) {
+	req, err := r.writer.Begin(ctx, 0)
 	if err != nil {
 		return Partial{}, err
 	}
@@ -70,7 +79,7 @@ func Write(ctx context.Context, w *route.Writer, f Format, src io.Reader) (Parti
 		return Partial{}, err
 	}
 
-	app := &appender{req: req, hasher: w.Hasher(), rejected: map[int]bool{}}
+	app := &appender{req: req, hasher: r.writer.Hasher(), targets: r.targets, rejected: map[int]bool{}}
 	req.OnReject = app.reject
 	sent := export.Metrics().DataPointCount()
 	untranslated := translate(ctx, export.Metrics(), app)

@@ -41,9 +41,9 @@ func zip(data []byte) []byte {
 	return out.Bytes()
 }
 
-func newCluster(tb testing.TB) (*routetest.Cluster, *route.Writer) {
+func newCluster(tb testing.TB) (*routetest.Cluster, *Receiver) {
 	c := routetest.New(3)
-	return c, c.Writer(tb, route.Config{Now: func() time.Time { return time.Unix(10, 0) }})
+	return c, NewReceiver(c.Writer(tb, route.Config{Now: func() time.Time { return time.Unix(10, 0) }}))
 }
 
 func TestNamesFollowPrometheusDefaults(t *testing.T) {
@@ -63,8 +63,8 @@ func TestNamesFollowPrometheusDefaults(t *testing.T) {
 }
 
 // writeAll is Write, with a partial success as an error.
-func writeAll(t *testing.T, w *route.Writer, f Format, src io.Reader) error {
-	p, err := Write(t.Context(), w, f, src)
+func writeAll(t *testing.T, w *Receiver, f Format, src io.Reader) error {
+	p, err := w.Write(t.Context(), f, src)
 	if p != (Partial{}) {
 		return fault.Invalid("%+v", p)
 	}
@@ -73,13 +73,13 @@ func writeAll(t *testing.T, w *route.Writer, f Format, src io.Reader) error {
 
 func TestDeltaIsRejectedAndTheRestKept(t *testing.T) {
 	c, w := newCluster(t)
-	p, err := Write(t.Context(), w, Format{JSON: true}, strings.NewReader(strings.Replace(export, `Temporality":2`, `Temporality":1`, 1)))
+	p, err := w.Write(t.Context(), Format{JSON: true}, strings.NewReader(strings.Replace(export, `Temporality":2`, `Temporality":1`, 1)))
 	require.NoError(t, err)
 	require.Equal(t, 1, p.Rejected)
 	require.Contains(t, p.Why, "temporality")
 	require.Len(t, c.Samples(), 2)
 
-	_, err = Write(t.Context(), w, Format{JSON: true}, strings.NewReader(strings.ReplaceAll(export, `Temporality":2`, `Temporality":1`)))
+	_, err = w.Write(t.Context(), Format{JSON: true}, strings.NewReader(strings.ReplaceAll(export, `Temporality":2`, `Temporality":1`)))
 	require.Equal(t, fault.KindInvalid, fault.KindOf(err), "nothing is accepted")
 }
 
@@ -94,7 +94,7 @@ func TestPartialSuccessCountsDataPoints(t *testing.T) {
 		{"name":"s","summary":{"dataPoints":[{NOW,"quantileValues":[{"quantile":0.5}]},{LATER,"quantileValues":[{"quantile":0.5}]}]}}
 		]}]}]}`)
 	c, w := newCluster(t)
-	p, err := Write(t.Context(), w, Format{JSON: true}, strings.NewReader(body))
+	p, err := w.Write(t.Context(), Format{JSON: true}, strings.NewReader(body))
 	require.NoError(t, err)
 	require.Equal(t, 5, p.Rejected)
 	require.Len(t, c.Samples(), 1+3+4+3)
@@ -128,7 +128,7 @@ func TestBadBodies(t *testing.T) {
 		string(zip([]byte("plain"))):              fault.KindInvalid,
 		string(zip(make([]byte, MaxBodyBytes+1))): fault.KindLimit,
 	} {
-		_, err := Write(t.Context(), w, Format{Gzip: true}, strings.NewReader(body))
+		_, err := w.Write(t.Context(), Format{Gzip: true}, strings.NewReader(body))
 		require.Equal(t, want, fault.KindOf(err), err)
 	}
 }

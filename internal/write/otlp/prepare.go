@@ -26,8 +26,7 @@ const maxAttributes = 2 * route.MaxLabels
 // be stored, and describes the first of it.
 func (a *appender) prepare(resource pmetric.ResourceMetrics) (invalid error) {
 	attributes := resource.Resource().Attributes()
-	o := &origin{process: processOf(resource)}
-	o.job, o.instance = identify(attributes)
+	o := a.targets.originOf(resource)
 	if err := checkAttributes(attributes); err != nil {
 		invalid = fmt.Errorf("a resource gets no target_info: %w", err)
 		attributes.RemoveIf(func(name string, _ pcommon.Value) bool {

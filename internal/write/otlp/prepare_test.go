@@ -32,7 +32,7 @@ func TestABadPointCostsNoOther(t *testing.T) {
 		"an empty exemplar":     {"histogram", `{"exemplars":[{}],` + when + `}`, "", 4},
 	} {
 		c, w := newCluster(t)
-		p, err := Write(t.Context(), w, Format{JSON: true}, request("service.name=api", fmt.Sprintf(
+		p, err := w.Write(t.Context(), Format{JSON: true}, request("service.name=api", fmt.Sprintf(
 			`{"metrics":[{"name":"m",%q:{"aggregationTemporality":2,"dataPoints":[%s,%s]}}]}`, test.kind, test.first, at(2, "k=1"))))
 		require.NoError(t, err, name)
 		require.Len(t, c.Samples(), test.samples, name)
@@ -43,7 +43,7 @@ func TestABadPointCostsNoOther(t *testing.T) {
 
 func TestAResourceWithManyAttributesKeepsItsPoints(t *testing.T) {
 	c, w := newCluster(t)
-	p, err := Write(t.Context(), w, Format{JSON: true}, request("service.instance.id=i "+numbered(maxAttributes, "a%d=v"), gauge("", at(1, ""))))
+	p, err := w.Write(t.Context(), Format{JSON: true}, request("service.instance.id=i "+numbered(maxAttributes, "a%d=v"), gauge("", at(1, ""))))
 	require.NoError(t, err)
 	require.Equal(t, Partial{Why: "a resource gets no target_info: 257 are more than the 128 labels that a series may have"}, p)
 	require.Len(t, stored(c, "m"), 1)
@@ -53,7 +53,7 @@ func TestAResourceWithManyAttributesKeepsItsPoints(t *testing.T) {
 func TestOnlyTheFirstUnusableMetricIsDescribed(t *testing.T) {
 	_, w := newCluster(t)
 	for _, metric := range []string{`{"name":"d","sum":{"aggregationTemporality":1}}`, `{"name":"d"}`, `{"name":"地域","gauge":{}}`} {
-		p, err := Write(t.Context(), w, Format{JSON: true}, request("", `{"metrics":[`+metric+","+metric+`]}`, gauge("", at(1, ""))))
+		p, err := w.Write(t.Context(), Format{JSON: true}, request("", `{"metrics":[`+metric+","+metric+`]}`, gauge("", at(1, ""))))
 		require.NoError(t, err)
 		require.NotEmpty(t, p.Why)
 		require.NotContains(t, p.Why, "\n")

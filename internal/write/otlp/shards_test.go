@@ -24,7 +24,7 @@ import (
 // rig is two gateways in front of real shards.
 type rig struct {
 	t        *testing.T
-	gateways [2]*route.Writer
+	gateways [2]*Receiver
 	sent     int
 	cluster  *routetest.Cluster
 	store    *store.Store
@@ -35,7 +35,7 @@ func newRig(t *testing.T) *rig {
 	r := &rig{t: t, cluster: routetest.New(3), store: storetest.NewStore(t), shards: map[cluster.ShardID]*storetest.Shard{}}
 	r.cluster.Apply = func(id cluster.ShardID, entry []byte) batch.Result { return r.shard(id).Entry(entry) }
 	for i := range r.gateways {
-		r.gateways[i] = r.cluster.Writer(t, route.Config{Now: func() time.Time { return time.Unix(1e6, 0) }})
+		r.gateways[i] = NewReceiver(r.cluster.Writer(t, route.Config{Now: func() time.Time { return time.Unix(1e6, 0) }}))
 	}
 	return r
 }

@@ -129,6 +129,11 @@ func isUp(resource pmetric.ResourceMetrics) bool {
 	return false
 }
 
+// isReport reports whether a metric is one that a collector makes of every scrape.
+func isReport(m pmetric.Metric) bool {
+	return m.Type() == pmetric.MetricTypeGauge && (m.Name() == "up" || strings.HasPrefix(m.Name(), "scrape_"))
+}
+
 // startOf returns what tells a point's process from others that write the same series.
 func (pr process) startOf(m pmetric.Metric, p point) (batch.Role, int64) {
 	start, gauge := int64(p.StartTimestamp()), m.Type() == pmetric.MetricTypeGauge
@@ -136,7 +141,7 @@ func (pr process) startOf(m pmetric.Metric, p point) (batch.Role, int64) {
 		start = 0
 	}
 	switch {
-	case pr.failed && gauge && (m.Name() == "up" || strings.HasPrefix(m.Name(), "scrape_")):
+	case pr.failed && isReport(m):
 		return batch.Fails, pr.mark
 	case pr.mark != 0 && (gauge || start == 0):
 		return batch.Marked, pr.mark
