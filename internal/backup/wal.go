@@ -13,6 +13,7 @@ import (
 	"strconv"
 
 	"github.com/prometheus/prometheus/tsdb"
+	"github.com/prometheus/prometheus/tsdb/record"
 	"github.com/prometheus/prometheus/tsdb/tombstones"
 	"github.com/prometheus/prometheus/tsdb/wlog"
 	"github.com/prometheus/prometheus/util/compression"
@@ -67,18 +68,32 @@ func checkSegment(path string, mayBeTorn bool) error {
 	if !mayBeTorn {
 		records := wlog.NewReader(file)
 		for records.Next() {
+			if err := checkRecord(records.Record()); err != nil {
+				return err
+			}
 		}
 		return records.Err()
 	}
 	var whole int64
 	records := wlog.NewLiveReader(slog.New(slog.DiscardHandler), wlog.NewLiveReaderMetrics(nil), file)
 	for records.Next() {
+		if err := checkRecord(records.Record()); err != nil {
+			return err
+		}
 		whole = records.Offset()
 	}
 	if err := records.Err(); !errors.Is(err, io.EOF) {
 		return err
 	}
 	return os.Truncate(path, whole)
+}
+
+// checkRecord fails for a record that the library would pass over. No checksum covers the flag that says that one is compressed.
+func checkRecord(data []byte) error {
+	if new(record.Decoder).Type(data) == record.Unknown {
+		return errors.New("a record is of no type that Prometheus 3.14 knows")
+	}
+	return nil
 }
 
 // logBlocks has Prometheus' library turn the logs in scratch into blocks. Tombstones, and samples that arrived in order, are

@@ -1,0 +1,39 @@
+package backup
+
+import (
+	"os"
+	"path/filepath"
+	"testing"
+
+	"github.com/prometheus/prometheus/tsdb/record"
+	"github.com/prometheus/prometheus/tsdb/wlog"
+	"github.com/prometheus/prometheus/util/compression"
+	"github.com/stretchr/testify/require"
+)
+
+func TestARecordThatLostItsCompressionFlagIsDamage(t *testing.T) {
+	dir := t.TempDir()
+	log, err := wlog.New(nil, nil, filepath.Join(dir, "wal"), compression.Snappy)
+	require.NoError(t, err)
+	for range 2 {
+		require.NoError(t, log.Log(new(record.Encoder).Samples(make([]record.RefSample, 100), nil)))
+		_, err = log.NextSegmentSync()
+		require.NoError(t, err)
+	}
+	require.NoError(t, log.Close())
+	require.NoError(t, os.Remove(wlog.SegmentName(log.Dir(), 2)))
+
+	const snappyFlag = 1 << 3
+	for segment := range 2 {
+		_, err = copyLogs(t.TempDir(), dir)
+		require.NoError(t, err)
+
+		path := wlog.SegmentName(log.Dir(), segment)
+		whole, err := os.ReadFile(path)
+		require.NoError(t, err)
+		require.NoError(t, os.WriteFile(path, append([]byte{whole[0] ^ snappyFlag}, whole[1:]...), 0o600))
+		_, err = copyLogs(t.TempDir(), dir)
+		require.ErrorContains(t, err, path+" is damaged")
+		require.NoError(t, os.WriteFile(path, whole, 0o600))
+	}
+}
