@@ -37,11 +37,11 @@ func (p *Series) Claim(from batch.Sender, s Sample, st Stream) batch.Cause {
 	ls, follows := &p.lives, from.Role == batch.Follows
 	free := p.writer == 0
 	if free {
-		*ls = lives{horizon: p.newest.T}
+		*ls = lives{horizon: p.newest.T, taken: p.newest.T}
 	}
 	mine := free || p.writer == from.Replica || follows && p.MayFollow(from.Replica)
 	// The state does not say whose such a sample is.
-	resent := !follows && (free || !mine || from.Start != 0) && s.T <= ls.horizon && st.Has(s)
+	resent := !follows && ((free || !mine) && s.T <= ls.taken || mine && from.Start != 0 && s.T <= ls.horizon) && st.Has(s)
 	// Nor does it say whether the series has been another's, or whether those that should follow it are.
 	vacated := !follows && free && (ls.horizon != None || from.Leads)
 	switch {

@@ -35,6 +35,7 @@ func (l *life) risesWith(s Sample) bool {
 type lives struct {
 	list     []life
 	horizon  int64 // the samples after this time are all of lives in the list; None if all are
+	taken    int64 // those after this time are all the writer's
 	parted   bool  // a process has been turned away
 	followed bool  // the writer is batch.Follows
 }
@@ -88,7 +89,7 @@ func twoProcesses(from batch.Sender, s Sample, own, other *life) bool {
 		// Two collectors that scrape one target have one id and two starts as well, but their counts rise together.
 		return own != nil && s.level() >= own.level && (other.level < own.level || !other.risesWith(s))
 	}
-	if other.last == s.T && math.Float64bits(other.level) != math.Float64bits(s.level()) {
+	if other.last == s.T && (from.Role == batch.Marked || math.Float64bits(other.level) != math.Float64bits(s.level())) {
 		return true
 	}
 	switch from.Role {
@@ -167,7 +168,7 @@ func (ls *lives) note(from batch.Sender, s Sample) {
 
 // append writes times relative to base.
 func (ls *lives) append(dst []byte, base int64) []byte {
-	dst = wire.AppendBool(wire.AppendBool(binary.AppendVarint(dst, ls.horizon-base), ls.parted), ls.followed)
+	dst = wire.AppendBool(wire.AppendBool(appendVarints(dst, ls.horizon-base, ls.taken-base), ls.parted), ls.followed)
 	dst = binary.AppendUvarint(dst, uint64(len(ls.list)))
 	for _, l := range ls.list {
 		dst = wire.AppendBool(wire.AppendFloat(appendVarints(dst, l.start, l.first-base, l.last-base), l.level), l.sure)
@@ -176,7 +177,7 @@ func (ls *lives) append(dst []byte, base int64) []byte {
 }
 
 func readLives(in *wire.Reader, base int64) lives {
-	ls := lives{horizon: base + in.Varint(), parted: in.Bool(), followed: in.Bool()}
+	ls := lives{horizon: base + in.Varint(), taken: base + in.Varint(), parted: in.Bool(), followed: in.Bool()}
 	for range in.Count() {
 		ls.list = append(ls.list, life{in.Varint(), base + in.Varint(), base + in.Varint(), in.Float(), in.Bool()})
 	}
@@ -185,7 +186,7 @@ func readLives(in *wire.Reader, base int64) lives {
 
 // releasedLives returns what 0.2.0 knew: the start of the process that has the series, and that its newest sample is that one's.
 func releasedLives(start int64, steady bool, newest Sample) lives {
-	ls := lives{horizon: newest.T}
+	ls := lives{horizon: newest.T, taken: newest.T}
 	if start != 0 && newest.T != None && !newest.stale() {
 		ls.list = []life{{start: start, first: newest.T, last: newest.T, level: newest.V, sure: steady}}
 	}

@@ -225,3 +225,17 @@ func TestShuffledPointsReachTheirShardInOrder(t *testing.T) {
 	require.Len(t, slices.Concat(slices.Collect(maps.Values(r.stored()))...), 1000)
 	require.Len(t, r.times(), 1)
 }
+
+func TestALatePointIsStoredThoughAnotherStreamHasItsValue(t *testing.T) {
+	r := newRig(t)
+	collect := func(at float64) {
+		for _, scope := range []string{"a", "b"} {
+			r.send(reading{with("service.instance.id=i telemetry.sdk.name=go"), scope, "m", isGauge, nil, at - 10, at, 0})
+		}
+	}
+	for _, at := range []float64{20, 40, 50, 60, 70, 80, 90, 30, 30} {
+		collect(at)
+	}
+	want := []float64{20, 30, 40, 50, 60, 70, 80, 90}
+	require.Equal(t, [][]float64{want, want}, r.times())
+}

@@ -52,3 +52,12 @@ func TestAFailedScrapeInPiecesReachesItsTarget(t *testing.T) {
 	r.send(reading{with(scraped), "", "up", isGauge, nil, 0, 20, 0})
 	require.Equal(t, [][]float64{{10, 20}, {10, 20}}, r.times())
 }
+
+func TestTwinsThatAreScrapedInOneMillisecondStayApart(t *testing.T) {
+	r := newRig(t)
+	for at := 10.0; at <= 30; at += 10 {
+		r.scrape("cluster=a", "", at, true)
+		r.scrape("cluster=b", "", at, true)
+	}
+	require.Equal(t, [][]float64{{10, 20, 30}, {10, 20, 30}}, r.times(`"up"`))
+}
