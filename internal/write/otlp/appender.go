@@ -30,6 +30,7 @@ type appender struct {
 	infos     []info
 	current   info // of the resource that is being translated
 
+	own      int          // how many of streams are the sender's
 	points   int          // data points translated
 	rejected map[int]bool // those of them that lost a sample
 }
@@ -54,7 +55,7 @@ type info struct {
 }
 
 func (a *appender) reject(token uint32) {
-	if point := a.items[token].point; point > 0 {
+	if point := a.items[token].point; point > 0 && point <= a.own {
 		a.rejected[point] = true
 	}
 }

@@ -42,13 +42,7 @@ func identify(resource pcommon.Map) (job, instance string) {
 	if instance != "" && place == "" {
 		return job, instance
 	}
-	naming := resource
-	if instance != "" && isScraped(resource) {
-		naming = pcommon.NewMap()
-		resource.CopyTo(naming)
-		naming.RemoveIf(func(name string, _ pcommon.Value) bool { return isTargetsOwn(name) })
-	}
-	if instance = digest(naming); place != "" {
+	if instance = digest(resource); place != "" {
 		instance = place + "-" + instance
 	}
 	resource.PutStr(serviceInstance, instance)
@@ -60,14 +54,10 @@ func placeOf(resource pcommon.Map) string {
 		text(resource, "k8s.node.name"), text(resource, "container.id"), text(resource, "host.id"))
 }
 
-// isScraped reports whether a resource has what a collector's Prometheus receiver gives every target.
-func isScraped(resource pcommon.Map) bool {
-	return has(resource, "url.scheme") || has(resource, "http.scheme")
-}
-
-// isTargetsOwn reports whether an attribute may be a label of a scraped target_info. A scrape that fails has none of those.
-func isTargetsOwn(name string) bool {
-	return !strings.Contains(name, ".") || strings.HasPrefix(name, "telemetry.") || strings.HasPrefix(name, "process.") || name == "service.version"
+func keepOnlyService(resource pcommon.Map) {
+	resource.RemoveIf(func(name string, _ pcommon.Value) bool {
+		return name != serviceName && name != serviceNamespace && name != serviceInstance
+	})
 }
 
 // isLoopback reports whether id is an address that every machine has. A collector that scrapes its own machine sends one.

@@ -119,16 +119,32 @@ func translate(ctx context.Context, all pmetric.Metrics, app *appender) (first e
 	}
 	converter, one := translator.NewPrometheusConverter(app), pmetric.NewMetrics()
 	current := one.ResourceMetrics().AppendEmpty()
+	convert := func(resource pmetric.ResourceMetrics, o *origin) error {
+		invalid := app.prepare(resource, o)
+		resource.MoveTo(current)
+		_, err := converter.FromMetrics(ctx, one, settings)
+		app.endResource()
+		return cmp.Or(invalid, err)
+	}
+	var ends []pmetric.ResourceMetrics
 	for _, resource := range all.ResourceMetrics().All() {
 		if ctx.Err() != nil || app.req.Full() {
 			break
 		}
-		invalid := app.prepare(resource)
-		resource.MoveTo(current)
-		_, err := converter.FromMetrics(ctx, one, settings)
-		app.endResource()
-		first = cmp.Or(first, invalid, err)
+		o, former := app.targets.originOf(resource)
+		if former != "" {
+			ends = append(ends, endOfReport(resource, former))
+		}
+		first = cmp.Or(first, convert(resource, o))
 	}
+	// What follows is not the sender's, and counts in no reply.
+	points := app.points
+	app.own = len(app.streams)
+	for _, end := range ends {
+		o, _ := app.targets.originOf(end)
+		_ = convert(end, o) // The resource that it was copied from has had any error.
+	}
+	app.points = points
 	app.finish()
 	return first
 }

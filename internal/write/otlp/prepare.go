@@ -24,14 +24,11 @@ const maxAttributes = 2 * route.MaxLabels
 // prepare readies a resource for the translator. That would merge streams that differ, make up a time or a value for a
 // point that lacks one, and give up a metric at the first point that it cannot translate. So prepare removes whatever cannot
 // be stored, and describes the first of it.
-func (a *appender) prepare(resource pmetric.ResourceMetrics) (invalid error) {
+func (a *appender) prepare(resource pmetric.ResourceMetrics, o *origin) (invalid error) {
 	attributes := resource.Resource().Attributes()
-	o := a.targets.originOf(resource)
 	if err := checkAttributes(attributes); err != nil {
 		invalid = fmt.Errorf("a resource gets no target_info: %w", err)
-		attributes.RemoveIf(func(name string, _ pcommon.Value) bool {
-			return name != serviceName && name != serviceNamespace && name != serviceInstance
-		})
+		keepOnlyService(attributes)
 	}
 	for _, metrics := range resource.ScopeMetrics().All() {
 		o.stream.scope = &scope{InstrumentationScope: pcommon.NewInstrumentationScope()}

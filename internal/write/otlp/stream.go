@@ -4,7 +4,7 @@ import (
 	"fmt"
 	"math/bits"
 	"slices"
-	"strings"
+	"time"
 
 	"github.com/cespare/xxhash/v2"
 	"github.com/prometheus/common/model"
@@ -110,29 +110,15 @@ func processOf(resource pmetric.ResourceMetrics) process {
 	if !isLoopback(id) {
 		return process{unnamed: id == "", sdk: has(attributes, "telemetry.sdk.name") && !isScraped(attributes)}
 	}
-	p := process{unnamed: true, failed: isScraped(attributes) && !isUp(resource)}
-	if isScraped(attributes) || placeOf(attributes) == "" {
+	p := process{unnamed: true, failed: isScraped(attributes) && timeOfUp(resource) == 0}
+	if placeOf(attributes) == "" {
 		p.mark = int64(xxhash.Sum64String(digest(attributes)) | 1<<63)
 	}
 	return p
 }
 
-func isUp(resource pmetric.ResourceMetrics) bool {
-	for _, scope := range resource.ScopeMetrics().All() {
-		for _, m := range scope.Metrics().All() {
-			if m.Name() == "up" && m.Type() == pmetric.MetricTypeGauge && m.Gauge().DataPoints().Len() > 0 {
-				p := m.Gauge().DataPoints().At(0)
-				return p.DoubleValue() == 1 || p.IntValue() == 1
-			}
-		}
-	}
-	return false
-}
-
-// isReport reports whether a metric is one that a collector makes of every scrape.
-func isReport(m pmetric.Metric) bool {
-	return m.Type() == pmetric.MetricTypeGauge && (m.Name() == "up" || strings.HasPrefix(m.Name(), "scrape_"))
-}
+// longestExport is the longest span of a gauge whose start may be only the time of the export before.
+const longestExport = 5 * time.Minute
 
 // startOf returns what tells a point's process from others that write the same series.
 func (pr process) startOf(m pmetric.Metric, p point) (batch.Role, int64) {
@@ -143,6 +129,8 @@ func (pr process) startOf(m pmetric.Metric, p point) (batch.Role, int64) {
 	switch {
 	case pr.failed && isReport(m):
 		return batch.Fails, pr.mark
+	case pr.mark != 0 && gauge && start != 0 && int64(p.Timestamp())-start > longestExport.Nanoseconds():
+		return batch.Marked, pr.mark ^ start
 	case pr.mark != 0 && (gauge || start == 0):
 		return batch.Marked, pr.mark
 	case start == 0, pr.unnamed && !gauge:

@@ -183,7 +183,7 @@ func (r *rig) scrape(collectors, targets string, at float64, up bool) {
 func TestAScrapedTargetKeepsItsSeries(t *testing.T) {
 	r := newRig(t)
 	var want []float64
-	for i, info := range []string{"version=1", "version=1", "", "version=1", "", "", "version=2 telemetry.sdk.name=go", "version=2 telemetry.sdk.name=go", "version=1", "version=1"} {
+	for i, info := range []string{"version=1", "version=1", "", "version=1", "", "", "version=1", "version=1"} {
 		want = append(want, float64(10+i))
 		r.scrape("", info, want[i], info != "")
 	}
@@ -191,10 +191,8 @@ func TestAScrapedTargetKeepsItsSeries(t *testing.T) {
 }
 
 func TestScrapedTargetsThatDifferInAnyAttributeStayApart(t *testing.T) {
-	for attribute, want := range map[string][][]float64{
-		"k8s.cluster.name": {{10, 20, 30, 40}, {11, 21, 31, 41}},
-		"cluster":          {{10, 11, 21, 31, 41}, {20, 30, 40}},
-	} {
+	want := [][]float64{{10, 20, 30, 40}, {11, 21, 31, 41}}
+	for _, attribute := range []string{"k8s.cluster.name", "cluster"} {
 		r := newRig(t)
 		for at := 10.0; at <= 40; at += 10 {
 			r.scrape(attribute+"=a", "", at, at != 30)
@@ -238,4 +236,14 @@ func TestALatePointIsStoredThoughAnotherStreamHasItsValue(t *testing.T) {
 	}
 	want := []float64{20, 30, 40, 50, 60, 70, 80, 90}
 	require.Equal(t, [][]float64{want, want}, r.times())
+}
+
+func TestGaugesOfOneLoopbackIDAreToldApartByTheirStarts(t *testing.T) {
+	r := newRig(t)
+	for at := 1000.0; at <= 1020; at += 10 {
+		for _, start := range []float64{1, 2} {
+			r.send(reading{with("service.instance.id=127.0.0.1:80"), "", "m", isGauge, nil, start, at + start, start})
+		}
+	}
+	require.Equal(t, [][]float64{{1001, 1002, 1012, 1022}, {1011, 1021}}, r.times())
 }

@@ -1,7 +1,6 @@
 package otlp
 
 import (
-	"iter"
 	"slices"
 	"sync"
 
@@ -15,10 +14,10 @@ const (
 	// knownAddresses bounds the table, which takes about 300 bytes for a usual target.
 	knownAddresses = 1 << 16
 	// targetsAtAnAddress leaves room for twins, and for the versions that each has just had.
-	targetsAtAnAddress = 4
+	targetsAtAnAddress = 8
 )
 
-// targets remembers the loopback targets whose scrapes have worked. A collector copies a target's target_info into its
+// targets remembers the loopback targets that collectors scrape. A collector copies a target's target_info into its
 // resource, so a scrape that fails has only a part of the attributes that name the target's series.
 type targets struct {
 	mu    sync.Mutex
@@ -31,6 +30,10 @@ type target struct {
 	instance    string
 	mark        int64
 	first, last uint64 // as targets.heard
+	seen        bool   // a scrape of it has worked
+	// failed is the attributes of its last scrape, if that failed. It may come back with others, and so as another instance.
+	failed []uint32
+	ended  pcommon.Timestamp // when it did
 }
 
 func newTargets() *targets {
@@ -38,33 +41,49 @@ func newTargets() *targets {
 	return &targets{at: at}
 }
 
-// originOf identifies a resource. What reports a failed scrape is taken for the target that it was tried on.
-func (ts *targets) originOf(resource pmetric.ResourceMetrics) *origin {
+// originOf identifies a resource. What reports a failed scrape is taken for the target that it was tried on. If a target has
+// come back as another instance, it also returns the one that was down.
+func (ts *targets) originOf(resource pmetric.ResourceMetrics) (o *origin, former string) {
 	attributes := resource.Resource().Attributes()
 	o, id := &origin{process: processOf(resource)}, text(attributes, serviceInstance)
 	if !isLoopback(id) || !isScraped(attributes) || attributes.Len() > maxAttributes {
 		o.job, o.instance = identify(attributes)
-		return o
+		return o, ""
 	}
-	hashes := hashesOf(attributes)
+	t := target{attributes: hashesOf(attributes), mark: o.process.mark, seen: hasScrapedValues(resource)}
 	o.job, o.instance = identify(attributes)
-	address := xxhash.Sum64String(o.job + "\xff" + id + "\xff" + placeOf(attributes))
+	address, upAt := xxhash.Sum64String(o.job+"\xff"+id+"\xff"+placeOf(attributes)), timeOfUp(resource)
 	ts.mu.Lock()
 	defer ts.mu.Unlock()
 	known, _ := ts.at.Get(address)
-	if hasScrapedValues(resource) {
-		ts.heard++
-		ts.at.Add(address, heardAgain(known, target{hashes, o.instance, o.process.mark, ts.heard, ts.heard}))
-	} else if t := tried(known, hashes); t != nil {
-		o.instance, o.process.mark = t.instance, t.mark
-		attributes.PutStr(serviceInstance, t.instance)
+	ts.heard++
+	if !t.seen {
+		t.failed = t.attributes
+		if k := tried(known, t.attributes); k != nil {
+			o.instance, o.process.mark, k.failed, k.ended = k.instance, k.mark, t.failed, 0
+			attributes.PutStr(serviceInstance, k.instance)
+			return o, ""
+		}
 	}
-	return o
+	t.instance, t.first, t.last = o.instance, ts.heard, ts.heard
+	known = heardAgain(known, t)
+	ts.at.Add(address, known)
+	for i, k := range known {
+		// A request that is sent again has the same time.
+		due := upAt != 0 && (k.ended == 0 || k.ended == upAt)
+		if due && k.failed != nil && k.last < known[len(known)-1].first && k.instance != t.instance && t.has(k.failed) {
+			known[i].ended = upAt
+			return o, k.instance
+		}
+	}
+	return o, ""
 }
 
 func heardAgain(known []target, t target) []target {
-	if i := slices.IndexFunc(known, func(k target) bool { return k.mark == t.mark }); i >= 0 {
-		t.first = known[i].first
+	if i := slices.IndexFunc(known, func(k target) bool { return slices.Equal(k.attributes, t.attributes) }); i >= 0 {
+		if known[i].ended == 0 {
+			t.first = known[i].first
+		}
 		known = slices.Delete(known, i, i+1)
 	} else if len(known) == targetsAtAnAddress {
 		known = slices.Delete(known, 0, 1)
@@ -72,19 +91,23 @@ func heardAgain(known []target, t target) []target {
 	return append(known, t)
 }
 
-// tried returns the latest target that has all of some attributes. Of those that have run side by side, it is the one that has fewest others.
+// tried returns the latest target that has been seen with all of some attributes. Of those that have run side by side, it is
+// the one that has fewest others.
 func tried(known []target, attributes []uint32) (found *target) {
 	for i := range slices.Backward(known) {
 		t := &known[i]
-		lacks := slices.ContainsFunc(attributes, func(hash uint32) bool {
-			_, has := slices.BinarySearch(t.attributes, hash)
-			return !has
-		})
-		if !lacks && (found == nil || t.last > found.first && len(t.attributes) < len(found.attributes)) {
+		if t.seen && t.has(attributes) && (found == nil || t.last > found.first && len(t.attributes) < len(found.attributes)) {
 			found = t
 		}
 	}
 	return found
+}
+
+func (t *target) has(attributes []uint32) bool {
+	return !slices.ContainsFunc(attributes, func(hash uint32) bool {
+		_, has := slices.BinarySearch(t.attributes, hash)
+		return !has
+	})
 }
 
 func hashesOf(attributes pcommon.Map) []uint32 {
@@ -94,43 +117,4 @@ func hashesOf(attributes pcommon.Map) []uint32 {
 	}
 	slices.Sort(hashes)
 	return hashes
-}
-
-// hasScrapedValues reports whether a resource has what no failed scrape gives. A collector may cut a scrape into several requests.
-func hasScrapedValues(resource pmetric.ResourceMetrics) bool {
-	for _, scope := range resource.ScopeMetrics().All() {
-		for _, m := range scope.Metrics().All() {
-			if !isReport(m) && !isEnded(m) {
-				return true
-			}
-		}
-	}
-	return isUp(resource)
-}
-
-// isEnded reports whether a metric has only stale markers.
-func isEnded(m pmetric.Metric) bool {
-	switch m.Type() {
-	case pmetric.MetricTypeGauge:
-		return allEnded(m.Gauge().DataPoints().All())
-	case pmetric.MetricTypeSum:
-		return allEnded(m.Sum().DataPoints().All())
-	case pmetric.MetricTypeHistogram:
-		return allEnded(m.Histogram().DataPoints().All())
-	case pmetric.MetricTypeExponentialHistogram:
-		return allEnded(m.ExponentialHistogram().DataPoints().All())
-	case pmetric.MetricTypeSummary:
-		return allEnded(m.Summary().DataPoints().All())
-	case pmetric.MetricTypeEmpty:
-	}
-	return true
-}
-
-func allEnded[P interface{ Flags() pmetric.DataPointFlags }](points iter.Seq2[int, P]) bool {
-	for _, p := range points {
-		if !p.Flags().NoRecordedValue() {
-			return false
-		}
-	}
-	return true
 }

@@ -1,6 +1,8 @@
 package otlp
 
 import (
+	"slices"
+	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -56,8 +58,40 @@ func TestAFailedScrapeInPiecesReachesItsTarget(t *testing.T) {
 func TestTwinsThatAreScrapedInOneMillisecondStayApart(t *testing.T) {
 	r := newRig(t)
 	for at := 10.0; at <= 30; at += 10 {
-		r.scrape("cluster=a", "", at, true)
-		r.scrape("cluster=b", "", at, true)
+		for _, cluster := range []string{"cluster=a", "cluster=b"} {
+			r.scrape(cluster, "", at, true)
+			r.scrape(cluster+" host.name=", "", at, true)
+		}
 	}
-	require.Equal(t, [][]float64{{10, 20, 30}, {10, 20, 30}}, r.times(`"up"`))
+	require.Equal(t, slices.Repeat([][]float64{{10, 20, 30}}, 4), r.times(`"up"`))
+}
+
+// ups returns what an instant query of up finds after the last sample.
+func (r *rig) ups() (values []float64) {
+	for series, samples := range r.stored() {
+		if last := samples[len(samples)-1]; strings.Contains(series, `"up"`) && last.value != ended {
+			values = append(values, last.value)
+		}
+	}
+	slices.Sort(values)
+	return values
+}
+
+func TestATargetThatComesBackAsAnotherIsNotDown(t *testing.T) {
+	r := newRig(t).oneGateway()
+	for i, info := range []string{"", "", "pid=1", "pid=1", "", "pid=2", "", "", "pid=3 os.type=linux", "", "pid=3 os.type=linux", "", "pid=2"} {
+		for range 2 {
+			r.scrape("", info, float64(10+i), info != "")
+			require.Equal(t, []float64{float64(min(1, len(info)))}, r.ups(), i)
+		}
+	}
+}
+
+func TestATargetThatWasNeverUpLeavesItsTwinAlone(t *testing.T) {
+	r := newRig(t).oneGateway()
+	for at := 10.0; at <= 40; at += 10 {
+		r.scrape("cluster=a", "", at, true)
+		r.scrape("cluster=b", "", at+1, false)
+		require.Equal(t, []float64{0, 1}, r.ups())
+	}
 }
