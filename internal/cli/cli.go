@@ -47,6 +47,7 @@ type commands struct {
 	Queries      queriesCmd      `cmd:"" group:"Operate" help:"List the running and the recent costly queries of all gateways, or cancel one."`
 	Cardinality  cardinalityCmd  `cmd:"" group:"Operate" help:"Show the metrics, jobs and labels with the most series, and those that grow fastest."`
 	Decommission decommissionCmd `cmd:"" group:"Operate" help:"Move all data off a member and take it out of the cluster."`
+	AcceptLoss   acceptLossCmd   `cmd:"" group:"Operate" help:"Show the shards that wait for disks which are gone, and with --yes let them go on without those samples."`
 	Retention    retentionCmd    `cmd:"" group:"Operate" help:"Show or change how long samples are kept. A lower retention can be undone for a day."`
 	Delete       deleteCmd       `cmd:"" group:"Operate" help:"Show which series match, and with --yes delete their samples."`
 	Backup       backupCmd       `cmd:"" group:"Operate" help:"Copy every sample into a folder, while the cluster runs."`

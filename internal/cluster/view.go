@@ -23,9 +23,9 @@ type View struct {
 	Cut int `json:"cut,omitempty"`
 	// Base has committed, and the controller raises it within an epoch too. A log that ends before it has lost data.
 	Base Position `json:"base,omitzero"`
-	// Fresh says that no write has been logged yet, nor will be under this view. Otherwise an empty log has lost data.
+	// Fresh says that no write that must be kept has been logged yet, nor will be under this view. Otherwise an empty log has lost data.
 	Fresh bool `json:"fresh,omitempty"`
-	// LastFresh is the epoch of the last view that was. Entries up to it hold nothing.
+	// LastFresh is the epoch of the last view that was, or that an operator gave up. No entry up to it is waited for.
 	LastFresh uint32 `json:"last_fresh,omitempty"`
 	// Prior is the members of the last view that the proposer knew to have opened, unless they are those of InSync.
 	Prior []ID `json:"prior,omitempty"`
@@ -106,7 +106,7 @@ type Proposal struct {
 
 // RaiseBase records that a position has committed. A shard with one copy has no better disk to wait for, so it records none.
 func (v *View) RaiseBase(committed Position) {
-	if len(v.InSync) > 1 && committed.Epoch <= v.Epoch && committed.Compare(v.Base) > 0 {
+	if len(v.InSync) > 1 && v.LastFresh < committed.Epoch && committed.Epoch <= v.Epoch && committed.Compare(v.Base) > 0 {
 		v.Base = committed
 	}
 }
@@ -119,7 +119,7 @@ func (m *Map) Loses(p Proposal) bool {
 // Forgets reports whether a proposal would go on without a write that was acknowledged at a position: it changes a view
 // that the write's had already replaced, or resumes from a log that ends before it. One copy has no better disk to wait for.
 func (p Proposal) Forgets(acked Position) bool {
-	return acked.Epoch >= p.View.Epoch || p.Resumes != nil && len(p.View.InSync) > 1 && p.Resumes.Compare(acked) < 0
+	return acked.Epoch >= p.View.Epoch || acked.Epoch > p.View.LastFresh && p.Resumes != nil && len(p.View.InSync) > 1 && p.Resumes.Compare(acked) < 0
 }
 
 // Thins reports whether a proposal would take a shard down to one copy, although the cluster now keeps more. Its

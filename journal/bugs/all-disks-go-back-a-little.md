@@ -11,7 +11,7 @@ a minute late, so that snapshots of all members from about one moment still fit 
 
 **Tests.** `TestAShardIsNotResumedFromBeforeACommitThatWasReported` and `TestOldLogsDoNotRecoverAShardThatIsKnownToHaveGoneFurther`.
 
-**Cost.** Each minute's map has a tenth of the shards in its delta. To go back on purpose, the controllers' and gateways' folders must go back too, or be emptied.
+**Cost.** Each minute's map has a tenth of the shards in its delta. To go back on purpose, the controllers' and gateways' folders must go back too or be emptied, or the operator [accepts the loss](k15-no-way-to-accept-a-loss.md).
 
 **Fix, for the last seconds.** Reports leave out the last 5 s, or 11 minutes if the leader has changed too. But a reply to a write gives its position, and each gateway remembers the latest for each shard.
 A node asks all gateways before it proposes a view, and holds back a recovery from a log that ends earlier. `status` names the gateway. A report in the heartbeats lost to this, since it too is always late.
@@ -19,5 +19,10 @@ A node asks all gateways before it proposes a view, and holds back a recovery fr
 
 It costs a few bytes for each entry of a reply, and a round trip before each batch of views: 250 ms if a gateway is silent, or 1 s after a restart of all members.
 
-**Open, and why no fix is possible.** If the gateway has restarted too, no process and no disk holds a trace of the write. The cluster is then byte for byte one whose power was cut at the moment of those disks,
-which must resume. Only a fourth synced copy of every write's position would differ, and it could go back as well. Waiting for a silent gateway would let a dead one stop every failover. `TestDisksMayGoBackWhileNoGatewayRemembers`.
+**Fix, for a gateway that restarts.** It writes the positions to a file before it answers, and syncs that each second. After a stop of the whole cluster the nodes would have resumed before it was up, so a recovery
+waits up to a minute for the first gateway, and 10 s for the rest. `TestShardsWaitForAGatewayThatStartsAfterTheirNodes`, and `TestAWriteThatEveryNodeHasLostIsGivenUpOnlyByTheOperator` in e2e.
+
+It costs each round of writes one unsynced write of up to 16 bytes a shard, and a restart of all nodes 10 s if a gateway stays away. Syncing before the answer would add a second fsync to every write, for a gateway that loses power within a second of it.
+
+**Open, and why no fix is possible.** If the gateway's folder has gone too, no process and no disk holds a trace of the write. The cluster is then byte for byte one whose power was cut at the moment of those disks,
+which must resume. A gateway that stays silent cannot be told from one that the power cut destroyed, and the loss of one machine must not end the cluster. `TestDisksMayGoBackWhileNoGatewayRemembers`.

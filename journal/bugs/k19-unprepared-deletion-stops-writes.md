@@ -1,4 +1,4 @@
-# A deletion that a replica has not prepared holds up that node's writes (open)
+# A deletion that a replica had not prepared held up that node's writes
 
 **Found by** the model that built deletion, by argument.
 
@@ -6,11 +6,12 @@
 
 **Cause.** A node applies all its shards' entries in one batch of work, and starts no other until that is done.
 
-**Not fixed.** It takes work that finishes shard by shard in the replication protocol. Giving the shard up and copying it instead was put aside, since no replica may have prepared.
+**Fix.** A task with a deletion is logged with its batch, and applied beside the later ones. The protocol holds back that shard's next task, and reads none of its log for peers meanwhile.
+A node whose deletions get no further for 3 s still asks to be left out, since a sender's batch touches nearly every shard.
 
-A second look found little to gain. A sender's batch touches nearly every shard, so it would still wait for the one that is being rewritten. Today the node counts as stalled after 3 s and is dropped,
-which ends that wait; with the deletion in the background it would have to count as stalled all the same. No code was written.
+**What lost.** Giving the shard up and copying it, since no replica may have prepared.
 
-**Test.** `TestAnUnpreparedDeletionHoldsUpNoOtherShard` in internal/write/host, expected to fail.
+**Tests.** `TestAnUnpreparedDeletionHoldsUpNoOtherShard` in internal/write/host, and `TestRandomFaultsWithSlowDisksAndLateTasks` in internal/write/sim.
+`TestDeletionsAreAppliedSideBySide` asked a function that no longer deals with deletions, and now holds 20 real ones at the disk together.
 
 **Wrong guesses.** The test's first form blocked the checkpoint that follows a deletion, not the deletion, and showed nothing.

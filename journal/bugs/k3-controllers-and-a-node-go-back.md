@@ -7,7 +7,7 @@
 **Why nodes and controllers cannot tell.** Let a restart too. Every running process then has the bytes that it would have after a power cut at the moment of those disks, from which c does not return.
 That cluster must resume, or a power cut that destroys one machine ends it. The write and the view exist only on c. A rule that discounts restarted nodes in the fence would stop both.
 
-**Fix, while a gateway remembers.** That argument leaves out the gateways. One that saw the write acknowledged knows its position, and so its epoch. A node asks the gateways before it proposes a view,
+**Fix, while a gateway remembers.** That argument leaves out the gateways. One that saw the write acknowledged knows its position, and so its epoch, also after a restart. A node asks the gateways before it proposes a view,
 and proposes none that would replace an earlier view than that. The shard waits, and heals when c returns. See [all-disks-go-back-a-little](all-disks-go-back-a-little.md) for the cost.
 With no such gateway the argument stands: `TestDisksMayGoBackWhileNoGatewayRemembers`, expected to fail.
 

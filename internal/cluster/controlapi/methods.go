@@ -19,6 +19,7 @@ var (
 	StatusMethod  = rpc.Method{Name: "control.status", Lane: rpc.Control}  // From; ClusterStatus
 	RemoveMethod  = rpc.Method{Name: "control.remove", Lane: rpc.Control}  // Remove; nothing
 	RetainMethod  = rpc.Method{Name: "control.retain", Lane: rpc.Control}  // Retain; nothing
+	LossMethod    = rpc.Method{Name: "control.loss", Lane: rpc.Control}    // AcceptLoss; Loss
 	ShowMethod    = rpc.Method{Name: "control.show", Lane: rpc.Bulk}       // Show and an update; nothing
 	FetchMethod   = rpc.Method{Name: "control.fetch", Lane: rpc.Bulk}      // From; Offer and an update
 )
@@ -123,6 +124,8 @@ type Report struct {
 	Troubles []string                  `json:"troubles,omitempty"` // all that it has now
 	// Commits comes with Loads, for the same shards.
 	Commits map[cluster.ShardID]cluster.Position `json:"commits,omitempty"`
+	// Stranded has the epoch of each shard in which the node waits for a better disk.
+	Stranded map[cluster.ShardID]uint32 `json:"stranded,omitempty"`
 	// CaughtUp rises while a node copies or replays shards that it is not in sync for.
 	CaughtUp int64 `json:"caught_up,omitempty"`
 }
@@ -177,6 +180,18 @@ type Retain struct {
 	Retention time.Duration `json:"retention"`
 	Lower     bool          `json:"lower"` // the operator knows that it deletes samples
 	Now       bool          `json:"now"`   // and wants no time to undo it
+}
+
+// AcceptLoss asks which shards wait for writes that no node is left to bring.
+type AcceptLoss struct {
+	From
+	Confirm bool `json:"confirm"` // the operator gives those writes up
+}
+
+// Loss answers AcceptLoss.
+type Loss struct {
+	Shards   []cluster.ShardID `json:"shards"`
+	Accepted bool              `json:"accepted"`
 }
 
 // Claim tells a witness that the caller has a plan version on disk.

@@ -50,6 +50,8 @@ type Hooks struct {
 	Loads func() map[cluster.ShardID]int64
 	// Commits returns what has committed in those shards.
 	Commits func() map[cluster.ShardID]cluster.Position
+	// Stranded returns controlapi.Report.Stranded.
+	Stranded func() map[cluster.ShardID]uint32
 	// DiskHangs reports whether the disk is known to hang, so that no save is worth waiting for. Any goroutine may call it.
 	DiskHangs func() bool
 	// Effort returns what the node spends its CPU on.

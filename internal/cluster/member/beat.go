@@ -208,6 +208,9 @@ func (a *Agent) report(h *heart) (*controlapi.Report, []byte) {
 	if r.Troubles = a.troubles(); hooks.Troubles != nil {
 		r.Troubles = append(r.Troubles, hooks.Troubles()...)
 	}
+	if hooks.Stranded != nil {
+		r.Stranded = hooks.Stranded()
+	}
 	if hooks.CaughtUp != nil {
 		r.CaughtUp = hooks.CaughtUp()
 	}

@@ -94,6 +94,12 @@ func (a *Agent) Retain(ctx context.Context, r controlapi.Retain) error {
 	return err
 }
 
+// AcceptLoss returns the shards that wait for writes which no node is left to bring, and with confirm gives those writes up.
+func (a *Agent) AcceptLoss(ctx context.Context, confirm bool) (controlapi.Loss, error) {
+	loss, _, err := call[controlapi.Loss](ctx, a, controlapi.LossMethod, controlapi.AcceptLoss{From: a.from(), Confirm: confirm}, nil)
+	return loss, err
+}
+
 // Connected reports whether a leading controller answered the last heartbeat.
 func (a *Agent) Connected() bool {
 	a.mu.Lock()

@@ -32,6 +32,7 @@ func (c *Controller) serve() {
 	serveAsLeader(c, controlapi.StatusMethod, (*term).status)
 	serveAsLeader(c, controlapi.RemoveMethod, (*term).remove)
 	serveAsLeader(c, controlapi.RetainMethod, (*term).retain)
+	serveAsLeader(c, controlapi.LossMethod, (*term).acceptLoss)
 }
 
 func (c *Controller) serveBeat(ctx context.Context, b controlapi.Beat, telemetry []byte) (controlapi.BeatReply, []byte, error) {
@@ -220,4 +221,14 @@ func (t *term) remove(ctx context.Context, req controlapi.Remove, _ []byte) (non
 
 func (t *term) retain(ctx context.Context, req controlapi.Retain, _ []byte) (struct{}, []byte, error) {
 	return struct{}{}, nil, t.command(ctx, leader.Retain(req))
+}
+
+func (t *term) acceptLoss(ctx context.Context, req controlapi.AcceptLoss, _ []byte) (controlapi.Loss, []byte, error) {
+	loss := controlapi.Loss{Shards: []cluster.ShardID{}}
+	t.do(func(l *leader.Leader, now time.Time) { loss.Shards = append(loss.Shards, l.Hopeless(now)...) })
+	if loss.Accepted = req.Confirm && len(loss.Shards) > 0; !loss.Accepted {
+		return loss, nil, nil
+	}
+	t.cfg.Logger.Warn("an operator gives up the samples that some shards wait for", "shards", loss.Shards, "gateway", req.ID)
+	return loss, nil, t.command(ctx, leader.AcceptLoss(time.Now(), loss.Shards))
 }

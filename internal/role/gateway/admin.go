@@ -41,6 +41,7 @@ func (a admin) mount(s *api.Server) {
 	s.Mount("POST /api/v1/admin/plan/{op}", api.Admin, jsonRoute(a.steer))
 	s.Mount("POST /api/v1/admin/decommission", api.Admin, jsonRoute(a.decommission))
 	s.Mount("POST /api/v1/admin/retention", api.Admin, jsonRoute(a.retention))
+	s.Mount("POST /api/v1/admin/accept_loss", api.Admin, jsonRoute(a.acceptLoss))
 }
 
 type jsonRoute func(http.ResponseWriter, *http.Request) (any, error)
@@ -160,4 +161,8 @@ func (a admin) retention(w http.ResponseWriter, r *http.Request) (any, error) {
 		return nil, err
 	}
 	return a.cluster(w, r)
+}
+
+func (a admin) acceptLoss(_ http.ResponseWriter, r *http.Request) (any, error) {
+	return a.agent.AcceptLoss(r.Context(), r.FormValue("confirm") == "true")
 }

@@ -4,6 +4,7 @@ package gateway
 
 import (
 	"context"
+	"path/filepath"
 	"sync"
 	"time"
 
@@ -41,7 +42,9 @@ func Run(ctx context.Context, cfg Config) error {
 	if err != nil {
 		return err
 	}
-	writer := route.New(route.Config{Source: agent, Pool: p.Pool, Memory: cfg.Memory / 8, Logger: p.Logger, Registerer: p.Registry})
+	writer := route.New(route.Config{
+		Source: agent, Pool: p.Pool, Memory: cfg.Memory / 8, AckedFile: filepath.Join(p.Dir, "acked"), Logger: p.Logger, Registerer: p.Registry,
+	})
 	p.Defer(writer.Close)
 	writer.Register(p.Server)
 

@@ -10,3 +10,9 @@ func (h *Host) Commits() (commits map[cluster.ShardID]cluster.Position) {
 	h.step(func(n *replica.Node) { commits = n.Commits() })
 	return commits
 }
+
+// Stranded returns the epoch of each shard in which this node waits for a better disk.
+func (h *Host) Stranded() (epochs map[cluster.ShardID]uint32) {
+	h.step(func(n *replica.Node) { epochs = n.Stranded() })
+	return epochs
+}

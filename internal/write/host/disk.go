@@ -34,7 +34,12 @@ func (h *Host) runDisk() {
 		}
 		var weight int
 		records, weight = h.prepare(w.Tasks, records[:0])
-		apply := func(i int) { h.applyTask(&w.Tasks[i]) }
+		finished := h.applyRemovals(w.Tasks)
+		apply := func(i int) {
+			if t := &w.Tasks[i]; !t.Late {
+				h.applyTask(t)
+			}
+		}
 		if workers := h.workers(w.Tasks, weight); workers == 0 {
 			inParallel(len(w.Tasks), 1, apply)
 			h.appendDurably(records)
@@ -47,7 +52,30 @@ func (h *Host) runDisk() {
 		clear(records)
 		h.fetch(w.Fetches)
 		h.step(func(n *replica.Node) { n.Finish(w) })
+		finished()
 	}
+}
+
+// applyRemovals starts the tasks that delete samples, and marks them Late. One that was not prepared rewrites its shard's files,
+// which the other shards must not wait for. Call finished once their Work is.
+func (h *Host) applyRemovals(tasks []replica.Task) (finished func()) {
+	var work sync.WaitGroup
+	work.Add(1)
+	for i := range tasks {
+		if !slices.ContainsFunc(tasks[i].Entries, func(e replica.Entry) bool { return batch.Removes(e.Data) }) {
+			continue
+		}
+		tasks[i].Late = true
+		t := tasks[i]
+		h.running.Go(func() {
+			h.removing <- struct{}{}
+			h.applyTask(&t)
+			<-h.removing
+			work.Wait()
+			h.step(func(n *replica.Node) { n.FinishLate(&t) })
+		})
+	}
+	return work.Done
 }
 
 // prepare deletes the shards that are to go, lists the records to log, and weighs the rest of the tasks in bytes.
@@ -68,13 +96,12 @@ func (h *Host) prepare(tasks []replica.Task, records []wal.Record) (_ []wal.Reco
 	return records, weight
 }
 
-// workers returns how many goroutines the tasks are worth. One that opens its shard again, or deletes from it, waits
-// for an fsync and not for a core.
+// workers returns how many goroutines the tasks are worth. One that opens its shard again waits for an
+// fsync and not for a core.
 func (h *Host) workers(tasks []replica.Task, weight int) int {
-	removes := func(e replica.Entry) bool { return batch.Removes(e.Data) }
 	waiting := 0
 	for i := range tasks {
-		if sh := h.slots.get(tasks[i].Shard).held.Load(); sh != nil && sh.Position().Index > tasks[i].After.Index || slices.ContainsFunc(tasks[i].Entries, removes) {
+		if sh := h.slots.get(tasks[i].Shard).held.Load(); sh != nil && sh.Position().Index > tasks[i].After.Index {
 			waiting++
 		}
 	}

@@ -19,7 +19,6 @@ import (
 	"harborline.example/tidemark/internal/rpc"
 	"harborline.example/tidemark/internal/store"
 	"harborline.example/tidemark/internal/write/batch"
-	"harborline.example/tidemark/internal/write/replica"
 	"harborline.example/tidemark/internal/write/route"
 )
 
@@ -176,15 +175,6 @@ func TestARefFromBeforeARestoreNamesNoOtherSeries(t *testing.T) {
 	require.NoError(t, g.write("billing", 2))
 	require.NoError(t, g.write("staging", 3))
 	r.requireOnAll(map[string][]int64{`{__name__="m", job="billing"}`: {2}, `{__name__="m", job="staging"}`: {3}})
-}
-
-func TestDeletionsAreAppliedSideBySide(t *testing.T) {
-	removal := batch.Stamp{}.Append(nil, (&batch.Deletion{Selectors: [][]*labels.Matcher{nil}}).Append(nil))
-	tasks := make([]replica.Task, 20)
-	for i := range tasks {
-		tasks[i] = replica.Task{Shard: cluster.ShardID(i), Entries: []replica.Entry{{Data: removal}}}
-	}
-	require.Equal(t, len(tasks), new(Host).workers(tasks, len(tasks)*len(removal)))
 }
 
 func TestADeletionThatFailedSparesWhatFollowsIt(t *testing.T) {

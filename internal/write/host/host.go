@@ -106,6 +106,8 @@ type Host struct {
 	workReady, viewsReady chan struct{}
 	// Turns at the two halves of a checkpoint. In one queue, none would be published until all that are due were written.
 	capturing, publishing chan struct{}
+	removing              chan struct{} // turns at applying a deletion
+	rollCall              rollCall
 
 	mu       sync.Mutex
 	node     *replica.Node
@@ -132,6 +134,7 @@ func Start(cfg Config) (*Host, error) {
 		cfg: cfg, origin: cfg.Clock() - time.Second, salt: rand.Uint32(), ticketBase: rand.Uint64() >> 1, copies: newCopier(),
 		workReady: make(chan struct{}, 1), viewsReady: make(chan struct{}, 1),
 		capturing: make(chan struct{}, max(4, runtime.GOMAXPROCS(0)/2)), publishing: make(chan struct{}, 16),
+		removing: make(chan struct{}, opensAtOnce),
 	}
 	h.limit.Store(cfg.MaxLogBytes)
 	h.checkpointLog.Interval = checkpointRetry

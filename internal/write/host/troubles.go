@@ -35,12 +35,17 @@ func (h *Host) Troubles() (troubles []string) {
 	}
 	var census replica.Census
 	h.step(func(n *replica.Node) { census = n.Census() })
-	if census.Stranded > 0 {
-		troubles = append(troubles, fmt.Sprintf("%d of its shards wait for a replica that has all their samples; start the nodes that are down, and check that each has its data volume", census.Stranded))
+	if h.rollCall.open(h.now()) {
+		troubles = append(troubles, "some of its shards wait a little for the gateways, which know how far their disks must reach; start those that are down")
+	} else if census.Stranded > 0 {
+		troubles = append(troubles, fmt.Sprintf("%d of its shards wait for a replica that has all their samples; start the nodes that are down, and check that each has its data volume. If those samples are gone for good, see `tidemark accept-loss`", census.Stranded))
 	}
 	if g := h.objection.standing(h.now()); g != "" {
 		troubles = append(troubles, fmt.Sprintf("some of its shards wait, because gateway %s saw writes acknowledged that their disks lack; start the nodes "+
-			"that are down, and check that each has its latest data volume. To give those writes up, restart the gateways on empty folders", g))
+			"that are down, and check that each has its latest data volume. If those writes are gone for good, see `tidemark accept-loss`", g))
+	}
+	if census.Outpaced > 0 {
+		troubles = append(troubles, fmt.Sprintf("it takes far longer over writes than its peers, so %d of its shards go on without it; check its disk and its load", census.Outpaced))
 	}
 	if census.Forked > 0 {
 		troubles = append(troubles, fmt.Sprintf("%d of its shards have acknowledged samples that the other replicas have lost, so it keeps them and stays out; to give them up, empty its data folder", census.Forked))

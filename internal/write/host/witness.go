@@ -17,8 +17,12 @@ const (
 	resumePatience  = time.Second
 )
 
+// A gateway keeps what it saw on its disk, and after a stop of the whole cluster it may start later than the nodes. So such a shard
+// waits for the first gateway, without which it has no client anyway, and then a little for the rest.
+const firstWitnessWait, otherWitnessesWait = time.Minute, 10 * time.Second
+
 // witnessed leaves out the proposals that would forget a write which a gateway saw acknowledged. A gateway that does not
-// answer is passed over, since any may be gone for good.
+// answer is passed over in the end, since any may be gone for good.
 func (h *Host) witnessed(m *cluster.Map, proposals []cluster.Proposal) []cluster.Proposal {
 	shards, patience := make(batch.Inquiry, len(proposals)), witnessPatience
 	for i, p := range proposals {
@@ -40,8 +44,15 @@ func (h *Host) witnessed(m *cluster.Map, proposals []cluster.Proposal) []cluster
 		})
 	}
 	calls.Wait()
+	heard := 0
+	for _, a := range replies {
+		heard += min(len(a.Positions), 1)
+	}
 	var kept []cluster.Proposal
 	for i, p := range proposals {
+		if old := &m.Shards[p.Shard].View; p.Resumes != nil && len(old.InSync) > 1 && !old.Fresh && h.rollCall.waits(heard, len(gateways), h.now()) {
+			continue
+		}
 		g := slices.IndexFunc(replies, func(a batch.Acked) bool { return i < len(a.Positions) && p.Forgets(a.Positions[i]) })
 		if g < 0 {
 			kept = append(kept, p)
@@ -50,6 +61,38 @@ func (h *Host) witnessed(m *cluster.Map, proposals []cluster.Proposal) []cluster
 		}
 	}
 	return kept
+}
+
+// rollCall is the latest run of tries to hear every gateway.
+type rollCall struct {
+	mu          sync.Mutex
+	until, last time.Duration
+	answered    bool
+}
+
+// waits takes the outcome of a try, and reports whether the silent gateways are still waited for.
+func (r *rollCall) waits(heard, gateways int, now time.Duration) bool {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	if heard == gateways {
+		r.until, r.last = 0, 0
+		return false
+	}
+	if r.last == 0 || now-r.last > otherWitnessesWait {
+		r.until, r.answered = now+firstWitnessWait, false
+	}
+	if heard > 0 && !r.answered {
+		r.until, r.answered = now+otherWitnessesWait, true
+	}
+	r.last = now
+	return now < r.until
+}
+
+// open reports whether a wait is under way.
+func (r *rollCall) open(now time.Duration) bool {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	return now < r.until && now-r.last <= objectionLasts
 }
 
 // objectionLasts is longer than a round of proposals. An objection that lasts no longer is to a map that was merely old.

@@ -2,6 +2,7 @@ package host
 
 import (
 	"os"
+	"path/filepath"
 	"slices"
 	"strings"
 	"testing"
@@ -11,19 +12,30 @@ import (
 
 	"harborline.example/tidemark/internal/cluster"
 	"harborline.example/tidemark/internal/rpc"
+	"harborline.example/tidemark/internal/write/route"
 )
 
-func TestShardsWaitForAWriteThatOnlyAGatewayRemembers(t *testing.T) {
+func TestShardsWaitForAWriteThatOnlyAGatewayRemembers(t *testing.T) { testWitness(t, false) }
+
+func TestShardsWaitForAGatewayThatStartsAfterTheirNodes(t *testing.T) { testWitness(t, true) }
+
+func testWitness(t *testing.T, restart bool) {
 	t.Parallel()
 	r := newGatewayRig(t, 3)
-	g := r.gateway(time.Minute)
-	server, err := rpc.Listen("127.0.0.1:0", nil)
-	require.NoError(t, err)
-	defer server.Close()
-	g.Register(server)
-	r.control.edit(func(m *cluster.Map) {
-		m.Members["g"] = cluster.Member{ID: "g", Role: cluster.Gateway, Address: server.Addr()}
-	})
+	file := filepath.Join(t.TempDir(), "acked")
+	startGateway := func() (*gateway, *rpc.Server) {
+		g := &gateway{r: r}
+		g.Writer = route.New(route.Config{Source: r.control, Pool: g, Patience: time.Minute, AckedFile: file})
+		server, err := rpc.Listen("127.0.0.1:0", nil)
+		require.NoError(t, err)
+		t.Cleanup(func() { _, _ = server.Close(), g.Close() })
+		g.Register(server)
+		r.control.edit(func(m *cluster.Map) {
+			m.Members["g"] = cluster.Member{ID: "g", Role: cluster.Gateway, Address: server.Addr()}
+		})
+		return g, server
+	}
+	g, server := startGateway()
 
 	restartOn := func(dirs []string) {
 		for i := range r.nodes {
@@ -41,12 +53,32 @@ func TestShardsWaitForAWriteThatOnlyAGatewayRemembers(t *testing.T) {
 	}
 	require.NoError(t, g.write("a", 1))
 	shard, volume := cluster.ShardID(len(r.contents(0, 1))), r.nodes[2].dir
-	restartOn(old)
-	r.eventually("a node says why the shard waits", func() bool {
-		require.False(t, r.read(0, shard))
-		return slices.ContainsFunc(slices.Concat(r.host(0).Troubles(), r.host(1).Troubles(), r.host(2).Troubles()), func(t string) bool { return strings.Contains(t, "gateway g saw") })
-	})
+	awaitTrouble := func(text string) {
+		r.eventually("a node says why the shard waits", func() bool {
+			require.False(t, r.read(0, shard))
+			return slices.ContainsFunc(slices.Concat(r.host(0).Troubles(), r.host(1).Troubles(), r.host(2).Troubles()), func(t string) bool { return strings.Contains(t, text) })
+		})
+	}
+	if restart {
+		require.NoError(t, server.Close())
+	}
+	if restartOn(old); restart {
+		awaitTrouble("wait a little for the gateways")
+		startGateway()
+	}
+	awaitTrouble("gateway g saw")
 	restartOn([]string{old[0], old[1], volume})
 	r.heal()
 	r.requireOnAll(map[string][]int64{`{__name__="m", job="a"}`: {1}})
+}
+
+func TestSilentGatewaysAreWaitedForOnlySoLong(t *testing.T) {
+	for heard, want := range []time.Duration{firstWitnessWait, otherWitnessesWait, 0} {
+		var r rollCall
+		waited := time.Duration(0)
+		for r.waits(heard, 2, time.Hour+waited) {
+			waited += time.Second
+		}
+		require.Equal(t, want, waited)
+	}
 }

@@ -25,6 +25,8 @@ type delay struct {
 	firstAt, lastAt, cloggedAt time.Duration
 	// The first and the last whole frame of the present delay. One large frame is no queue.
 	firstWhole, lastWhole time.Duration
+	// The first of the whole frames in a row whose round trips took stallAfter, or 0.
+	firstStalled time.Duration
 }
 
 // measure takes a frame, or the header of one that is arriving.
@@ -42,8 +44,13 @@ func (n *Node) measure(p *peer, f *Frame, whole bool) {
 		if d.lastWhole = n.awake; d.firstWhole == 0 {
 			d.firstWhole = n.awake
 		}
+		if n.now-f.Echo < stallAfter {
+			d.firstStalled = 0
+		} else if d.firstStalled == 0 {
+			d.firstStalled = n.awake
+		}
 	}
-	if d.clog() {
+	if d.clog() || d.distant(0) {
 		d.cloggedAt = n.awake
 	}
 }
@@ -56,9 +63,18 @@ func (d *delay) clog() bool {
 	return d.lastAt-d.firstAt >= time.Second && (d.out >= cloggedOut || queued || d.in >= transferPatience)
 }
 
+// distant reports whether round trips stay so long that writes fail, or have long slowed them, however the two directions share that.
+func (d *delay) distant(grace time.Duration) bool {
+	return d.firstStalled != 0 && d.lastWhole-d.firstStalled >= stallAfter+grace || d.lastWhole-d.firstWhole >= slowFor+grace
+}
+
 // clogged reports whether a peer's link holds up a shard that another member keeps up with.
 func (n *Node) clogged(l *link) bool {
-	return l.peer.delay.clog() && slices.ContainsFunc(l.shard.links, func(o *link) bool {
+	var grace time.Duration
+	if l.shard.lead == nil {
+		grace = cloggedIn - cloggedOut
+	}
+	return (l.peer.delay.clog() || l.peer.delay.distant(grace)) && slices.ContainsFunc(l.shard.links, func(o *link) bool {
 		return o != l && o.member && !n.quiet(o.peer) && n.awake-o.peer.delay.lastAt >= cloggedOut
 	})
 }

@@ -29,5 +29,6 @@
 //     lease until a view with it has opened. Twins give each other none, so both may be among the dropped.
 //  6. A restarted replica neither answers, grants leases nor lets anything commit until it is trusted again: when a view names its new token; or, without a controller, when it has caught
 //     up and at least two other members, which must be all of them, confirm that the epoch is current.
-//  7. No write is logged under a view that is Fresh, and no empty log leads from one that is not.
+//  7. No write is logged under a view that is Fresh, and no empty log leads from one that is not. Only an operator
+//     who accepts a loss makes a shard Fresh again.
 package replica

@@ -9,7 +9,7 @@ import (
 	"harborline.example/tidemark/internal/wire"
 )
 
-const frameVersion = 4
+const frameVersion = 5
 
 // Frame is everything that one node has to say to another at one moment. An empty one is a heartbeat and renews leases.
 type Frame struct {
@@ -32,6 +32,9 @@ type Frame struct {
 	Leaving           bool // it is stopping, so its next start follows no crash
 	Behind            bool // its disk is busy with entries that it had missed, perhaps from other peers
 	Asks              bool // a read waits for a grant on this frame
+
+	Pace time.Duration // what the sender's disk takes over a Work, in whole milliseconds
+	Slow bool          // that has long been too much
 
 	Messages []Message
 }
@@ -81,10 +84,10 @@ func (f *Frame) Append(b []byte) []byte {
 	for _, s := range [...]string{f.Cluster, string(f.From), string(f.To)} {
 		b = wire.AppendString(b, s)
 	}
-	for _, u := range [...]uint64{f.Boot, f.ToBoot, f.Stream, f.Seq, f.Want, f.Drained, f.Progress, uint64(f.Sent), uint64(f.Echo), uint64(f.Echo - f.Grant)} {
+	for _, u := range [...]uint64{f.Boot, f.ToBoot, f.Stream, f.Seq, f.Want, f.Drained, f.Progress, uint64(f.Sent), uint64(f.Echo), uint64(f.Echo - f.Grant), uint64(f.Pace / time.Millisecond)} {
 		b = binary.AppendUvarint(b, u)
 	}
-	for _, on := range [...]bool{f.First, f.Unfit, f.Leaving, f.Behind, f.Asks} {
+	for _, on := range [...]bool{f.First, f.Unfit, f.Leaving, f.Behind, f.Asks, f.Slow} {
 		b = wire.AppendBool(b, on)
 	}
 	b = binary.AppendUvarint(b, uint64(len(f.Messages)))
@@ -130,8 +133,8 @@ func (f *Frame) readHeader(r *wire.Reader) {
 		Boot: r.Uvarint(), ToBoot: r.Uvarint(), Stream: r.Uvarint(), Seq: r.Uvarint(), Want: r.Uvarint(), Drained: r.Uvarint(),
 		Progress: r.Uvarint(), Sent: time.Duration(r.Uvarint()), Echo: time.Duration(r.Uvarint()), Messages: f.Messages[:0],
 	}
-	f.Grant, f.First, f.Unfit, f.Leaving, f.Behind = f.Echo-time.Duration(r.Uvarint()), r.Bool(), r.Bool(), r.Bool(), r.Bool()
-	f.Asks = r.Bool()
+	f.Grant, f.Pace = f.Echo-time.Duration(r.Uvarint()), time.Duration(read32(r))*time.Millisecond
+	f.First, f.Unfit, f.Leaving, f.Behind, f.Asks, f.Slow = r.Bool(), r.Bool(), r.Bool(), r.Bool(), r.Bool(), r.Bool()
 }
 
 func readMessage(r *wire.Reader) Message {

@@ -89,8 +89,12 @@ type Node struct {
 	waiting   int      // bytes of unresolved writes
 
 	working    bool
-	replaying  bool // the Work after the last has entries that we had missed
-	workSince  time.Duration
+	replaying  bool          // the Work after the last has entries that we had missed
+	workBegan  time.Duration // on now
+	workSince  time.Duration // it last made progress
+	pace       pace
+	late       int           // tasks that have outlasted their Works
+	lateSince  time.Duration // they last made progress
 	unfitUntil time.Duration
 	leaving    bool
 }
@@ -139,9 +143,10 @@ func (n *Node) Tick() {
 	n.now = n.env.Now()
 	n.awake += min(n.now-n.lastTick, 2*TickEvery)
 	n.lastTick = n.now
-	if n.working && n.awake-n.workSince >= stallAfter {
+	if n.working && n.awake-n.workSince >= stallAfter || n.late > 0 && n.awake-n.lateSince >= stallAfter {
 		n.Strained()
 	}
+	n.pace.expire(n.awake)
 	for _, p := range n.peers {
 		if !n.working && len(n.queued) == 0 {
 			p.in.drained = p.in.received // entries that were ignored never reach a Work
@@ -228,6 +233,7 @@ type Census struct {
 
 	Stranded int // restarted, in shards that wait for a better disk
 	Forked   int // with committed entries that their shards have gone on without
+	Outpaced int // that it is left out of, since its disk is slow
 }
 
 // Replayed counts the entries that this node has applied in order to join views.
@@ -243,7 +249,9 @@ func (n *Node) Census() Census {
 		case s.trusted:
 			c.Backing++
 		case s.involved:
-			c.CatchingUp++
+			if c.CatchingUp++; n.outpaced(s) {
+				c.Outpaced++
+			}
 		}
 		if s.forked {
 			c.Forked++

@@ -16,6 +16,8 @@ type peer struct {
 	// pressed says that it is working off a backlog, so that it would be slow to acknowledge anything new.
 	pressed bool
 	behind  bool // it says so itself
+	pace    time.Duration
+	slow    bool
 
 	in  inbound
 	out outbound
@@ -116,7 +118,7 @@ func (n *Node) Flush() {
 			Cluster: n.m.Cluster, From: n.id, To: p.id, Boot: n.boot, ToBoot: p.boot,
 			Stream: p.out.stream, Seq: p.out.seq, First: p.out.first, Want: p.in.want, Drained: p.in.drained, Progress: p.in.progress,
 			Sent: p.lastSent, Echo: p.echo, Grant: p.grant, Unfit: n.unfit(), Leaving: n.leaving, Behind: n.replaying,
-			Asks: p.asking.due, Messages: p.out.messages,
+			Asks: p.asking.due, Pace: n.pace.usual, Slow: n.pace.slow, Messages: p.out.messages,
 		})
 		if clear(p.out.messages); p.asking.due {
 			p.asking = asking{sent: p.lastSent}
@@ -146,7 +148,7 @@ func (n *Node) Receive(f *Frame) {
 	if f.Unfit != p.unfit {
 		n.touchAll(p)
 	}
-	p.unfit, p.behind = f.Unfit, f.Behind
+	p.unfit, p.behind, p.pace, p.slow = f.Unfit, f.Behind, f.Pace, f.Slow
 	n.hear(p, f)
 	n.measure(p, f, true)
 	for i := range f.Messages {

@@ -21,7 +21,7 @@ func (s *shard) intact() bool { return !s.doubtful && s.log.last.Index > 0 && s.
 func (s *shard) baseless() bool { return s.view.Fresh || s.view.Base == cluster.Position{} }
 
 // mayRecover reports whether we should lead a shard whose members have all restarted. At most one of them has lost
-// data, so the best of two intact logs, or of all, holds everything that has committed.
+// data, so the best of two intact logs, or of all, holds everything that has committed. After a loss any one may be the best.
 func (n *Node) mayRecover(s *shard) bool {
 	// Entries that are still on their way to the store do not count: once trusted, we would answer without them.
 	intact, missing, best := 0, false, s.reachesBase() && !s.queued && !s.inWork
@@ -39,7 +39,7 @@ func (n *Node) mayRecover(s *shard) bool {
 			intact++
 		}
 	}
-	if !best || missing && intact < 2 {
+	if !best || missing && (intact < 2 || s.view.GivesUp()) {
 		s.troubleSince = n.awake
 		return false
 	}
@@ -49,6 +49,17 @@ func (n *Node) mayRecover(s *shard) bool {
 // stranded reports whether we are a restarted member of a shard that cannot go on.
 func (n *Node) stranded(s *shard) bool {
 	return s.member && !s.trusted && !s.copying && s.pull.from == nil && n.awake-s.adoptedAt >= strandedAfter
+}
+
+// Stranded returns the epoch of each shard in which this node waits for a better disk.
+func (n *Node) Stranded() map[cluster.ShardID]uint32 {
+	epochs := map[cluster.ShardID]uint32{}
+	for _, s := range n.shards {
+		if n.stranded(s) {
+			epochs[s.id] = s.view.Epoch
+		}
+	}
+	return epochs
 }
 
 // precious reports whether what we know to have committed may include a write.

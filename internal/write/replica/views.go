@@ -63,6 +63,9 @@ func (n *Node) propose(s *shard, c change) cluster.View {
 	if committed := s.log.At(s.commit); committed.Compare(v.Base) > 0 {
 		v.Base = committed
 	}
+	if s.view.GivesUp() { // or two of the worse logs would pass for intact
+		v.Base = s.log.last
+	}
 	v.Fresh = (s.view.Epoch == 0 || s.view.Fresh) && v.Base == cluster.Position{}
 	if v.LastFresh = s.view.LastFresh; s.view.Fresh {
 		v.LastFresh = s.view.Epoch
@@ -122,8 +125,10 @@ func (n *Node) unresponsive(l *link) bool {
 	return !n.alive(l.peer) || !l.current() && n.awake-max(l.shard.adoptedAt, l.tokenSince) >= stuckAfter
 }
 
-// excused reports whether a peer has asked to be left out, which is no use if we are no better, or its link cannot keep up.
-func (n *Node) excused(l *link) bool { return l.peer.unfit && !n.unfit() || n.clogged(l) }
+// excused reports whether a peer has asked to be left out, which is no use if we are no better, or its link or disk cannot keep up.
+func (n *Node) excused(l *link) bool {
+	return l.peer.unfit && !n.unfit() || n.clogged(l) || n.sluggish(l)
+}
 
 // writtenOff reports whether the operator has given up a node that no one hears from. That is the way out when
 // two members are gone for good, since nothing else can show that they are not granting each other leases. It may have

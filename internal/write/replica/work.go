@@ -30,6 +30,9 @@ type Task struct {
 	Drop    bool   // first delete the shard; if there are no Entries, leave it deleted
 
 	Failed bool // set by the caller: the store's copy is unusable
+	// Late is set by the caller if the entries are in the log, but are still being applied. It then calls FinishLate.
+	// Meanwhile the shard gets no other task, and the others go on.
+	Late bool
 
 	edition uint64
 }
@@ -94,12 +97,15 @@ func (l *link) blocking() bool { return l.member || l.awaited }
 
 func (l *link) fetchable() bool {
 	inFlight := l.peer.out.inFlight()
-	return l.lagging() && (inFlight < catchUpWindow || inFlight < liveWindow && l.blocking())
+	return l.lagging() && !l.shard.heldBack() && (inFlight < catchUpWindow || inFlight < liveWindow && l.blocking())
 }
+
+// heldBack reports whether a shard's next task waits for its last, so that the log on disk stays behind ours.
+func (s *shard) heldBack() bool { return s.queued && s.inWork }
 
 // HasWork reports whether TakeWork would return any.
 func (n *Node) HasWork() bool {
-	return !n.working && (len(n.queued) > 0 || slices.ContainsFunc(n.behind, (*link).fetchable))
+	return !n.working && (slices.ContainsFunc(n.queued, func(s *shard) bool { return !s.heldBack() }) || slices.ContainsFunc(n.behind, (*link).fetchable))
 }
 
 // TakeWork returns the next Work, or nil if there is none or the last one is not finished.
@@ -107,13 +113,15 @@ func (n *Node) TakeWork() *Work {
 	if !n.HasWork() {
 		return nil
 	}
-	n.working, n.workSince = true, n.awake
-	w := &Work{Tasks: make([]Task, len(n.queued))}
-	for i, s := range n.queued {
-		s.task.Commit, s.task.edition = s.commit, s.edition
-		w.Tasks[i], s.task, s.queued, s.inWork = s.task, Task{}, false, true
+	n.working, n.workSince, n.workBegan = true, n.awake, n.env.Now()
+	w := &Work{Tasks: make([]Task, 0, len(n.queued))}
+	for _, s := range n.queued {
+		if !s.heldBack() {
+			s.task.Commit, s.task.edition = s.commit, s.edition
+			w.Tasks, s.task, s.queued, s.inWork = append(w.Tasks, s.task), Task{}, false, true
+		}
 	}
-	n.queued = n.queued[:0]
+	n.queued = slices.DeleteFunc(n.queued, func(s *shard) bool { return !s.queued })
 	n.behind = slices.DeleteFunc(n.behind, func(l *link) bool {
 		l.listed = l.lagging()
 		return !l.listed
@@ -145,7 +153,14 @@ func (n *Node) Finish(w *Work) {
 		}
 	}
 	for i := range w.Tasks {
-		n.finishTask(&w.Tasks[i])
+		if t := &w.Tasks[i]; !t.Late {
+			n.finishTask(t)
+		} else if n.late++; n.late == 1 {
+			n.lateSince = n.awake
+		}
+	}
+	if len(w.Tasks) > 0 {
+		n.pace.note(n.now-n.workBegan, n.awake)
 	}
 	for i := range w.Fetches {
 		n.finishFetch(&w.Fetches[i])
@@ -155,6 +170,13 @@ func (n *Node) Finish(w *Work) {
 	if was != n.replaying {
 		n.urgeAll()
 	}
+	n.reviewDirty()
+}
+
+// FinishLate says that a task which Finish found Late is done.
+func (n *Node) FinishLate(t *Task) {
+	n.now, n.late, n.lateSince = n.env.Now(), n.late-1, n.awake
+	n.finishTask(t)
 	n.reviewDirty()
 }
 
@@ -172,7 +194,7 @@ func (n *Node) finishTask(t *Task) {
 		return
 	}
 	s.applied, s.done = true, t.After.Index+uint64(len(t.Entries))
-	if !s.member {
+	if !s.member && !n.outpaced(s) { // a slow disk gets no nearer to joining
 		n.replayed += int64(len(t.Entries))
 	}
 	if s.pull.streaming {

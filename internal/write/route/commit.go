@@ -46,6 +46,7 @@ func (r *Request) Commit() (Written, error) {
 			return Written{}, fault.Refused("could not send retired series again with their labels")
 		}
 	}
+	r.w.witness.keep()
 	r.w.metrics.floats.Add(float64(written.Floats))
 	r.w.metrics.histograms.Add(float64(written.Histograms))
 	r.w.metrics.standby.Add(float64(written.Standby))

@@ -47,6 +47,7 @@ func (w *Writer) Delete(ctx context.Context, d batch.Deletion) error {
 			e.left[id] = &batch.Entry{Shard: id, Data: e.entry, Fence: fences.of(id)}
 		}
 	}
+	defer w.witness.keep()
 	if err := w.prepareDeletion(ctx, m, &e); err != nil {
 		return err
 	}
@@ -98,7 +99,7 @@ func (w *Writer) commitSome(ctx context.Context, e *erasure) (failure error) {
 			e.openUntil = time.Now().Add(batch.TicketTerm * 11 / 10) // The node's clock may run slower.
 		}
 		if err == nil && len(reply) == len(f) {
-			w.witness.note(func(i int) cluster.ShardID { return f[i].Shard }, reply)
+			w.witness.note(m, func(i int) cluster.ShardID { return f[i].Shard }, reply)
 		}
 		for i := range f {
 			switch id := f[i].Shard; {

@@ -192,7 +192,7 @@ func (d *delivery) receiveAll(slow bool) {
 			d.pacer.phases.clocks.note(c.to.ID, c.arrived.Sub(time.UnixMicro(c.reply[0].Sent)))
 		}
 		if c.err == nil {
-			d.witness.note(func(i int) cluster.ShardID { return c.shards[i] }, c.reply)
+			d.witness.note(d.cfg.Source.Map(), func(i int) cluster.ShardID { return c.shards[i] }, c.reply)
 		}
 		d.receive(c)
 	}

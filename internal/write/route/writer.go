@@ -59,6 +59,8 @@ type Config struct {
 	// Patience is how long a request waits for memory and for its shards before
 	// it is refused; 15 s by default.
 	Patience time.Duration
+	// AckedFile keeps how far writes were acknowledged, across restarts.
+	AckedFile string
 	// Now is the clock against which samples are too far ahead.
 	Now        func() time.Time
 	Logger     *slog.Logger
@@ -105,7 +107,6 @@ func New(cfg Config) *Writer {
 	keys := int(2 * cfg.Memory / keyBytes)
 	cfg.Memory = min(cfg.Memory, usefulMemory)
 	w := &Writer{cfg: cfg, hasher: newHasher(), graces: newGraces(), memory: semaphore.NewWeighted(cfg.Memory)}
-	w.witness.acked = map[cluster.ShardID]cluster.Position{}
 	w.spare = semaphore.NewWeighted(cfg.Memory / 4)
 	w.lobby = lobby{room: cfg.Memory / 2, further: cfg.Memory / 8, holders: map[*arrival]bool{}}
 	w.series.limit, w.described.limit = keys+1, keys/16+1
@@ -116,6 +117,9 @@ func New(cfg Config) *Writer {
 	w.pacer.phases.depart = func(parts []part, phased bool) { w.running.Go(func() { w.runRound(parts, phased) }) }
 	w.ctx, w.stop = context.WithCancel(context.Background())
 	w.running.Go(w.forgetIdle)
+	if cfg.AckedFile != "" {
+		w.witness.open(w.ctx, cfg.AckedFile, cfg.Logger)
+	}
 	return w
 }
 
@@ -129,6 +133,7 @@ func (w *Writer) Close() error {
 	w.stop()
 	w.pacer.close()
 	w.running.Wait()
+	w.witness.close()
 	return nil
 }
 

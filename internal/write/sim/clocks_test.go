@@ -141,3 +141,9 @@ func TestReadsAtOnceShareTheirFrames(t *testing.T) {
 	s.must(s.runUntil(20*ms, func() bool { return s.count["confirmed read"] == 100 }), "they need no heartbeat")
 	require.LessOrEqual(t, s.count["frame"]-frames, 4+6, "two round trips, and perhaps heartbeats")
 }
+
+func healthyScene(t *testing.T, nodes int) scene {
+	w := newWorld(1, nodes, 3, 1, bugs{})
+	w.requireHealthy()
+	return scene{w, t, w.nodes[0], w.nodes[1], w.nodes[2], w.nodes[3]}
+}

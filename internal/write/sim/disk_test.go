@@ -34,8 +34,9 @@ func (s *state) holds(o *state) bool {
 
 // ledger is the truth about one shard.
 type ledger struct {
-	states map[cluster.Position]*state
-	acked  *state // the furthest that has been acknowledged
+	givenUp cluster.Position // the last write that is gone for good
+	states  map[cluster.Position]*state
+	acked   *state // the furthest that has been acknowledged
 }
 
 const valueSize = 16

@@ -3,6 +3,7 @@ package sim
 // Here links carry less than is written.
 
 import (
+	"fmt"
 	"testing"
 	"time"
 
@@ -80,6 +81,67 @@ func TestANodeBehindALinkThatCannotKeepUpIsLeftOut(t *testing.T) {
 				require.Less(t, s.longestBacklog(90*time.Second), 12*time.Second)
 				s.must(s.view(0).Has("b"), "the healthy one stays")
 				clear(s.narrow)
+			})
+		})
+	}
+}
+
+// recede adds to the time that frames take to a node and from it, so gradually that it never passes for silent.
+func (w *world) recede(n *node, to, from, over time.Duration) {
+	w.note("long link", n.id, to, from)
+	if w.latency == nil {
+		w.latency = map[[2]int]time.Duration{}
+	}
+	const steps = 50
+	for step := range time.Duration(steps) {
+		w.after(over*step/steps, func() {
+			for i := range w.nodes {
+				w.latency[[2]int{i, n.index}], w.latency[[2]int{n.index, i}] = to*(step+1)/steps, from*(step+1)/steps
+			}
+		})
+	}
+}
+
+func TestRandomFaultsWithLongLinks(t *testing.T) {
+	runSeeds(t, func(w *world) []func(*node) {
+		longLink := func(n *node) {
+			w.recede(n, w.between(0, 2500*ms), w.between(0, 2500*ms), w.lasting())
+			w.after(longestFault+w.lasting()/2, func() { clear(w.latency) })
+		}
+		return append(w.faults(), longLink, longLink, longLink, longLink)
+	}, "long link")
+}
+
+func TestANodeWhoseRoundTripsAreLongIsLeftOut(t *testing.T) {
+	for _, delay := range [][2]time.Duration{{2200 * ms, 2200 * ms}, {0, 4400 * ms}, {2900 * ms, 1500 * ms}, {800 * ms, 800 * ms}} {
+		for _, index := range []int{0, 2} {
+			t.Run(fmt.Sprint(delay, index), func(t *testing.T) {
+				play(t, func(s scene) {
+					far := s.nodes[index]
+					s.recede(far, delay[0], delay[1], 20*time.Second)
+					require.Less(t, s.longestBacklog(50*time.Second), 12*time.Second)
+					require.Less(t, s.longestBacklog(time.Minute), time.Second)
+					s.must(!s.view(0).Has(far.id), "it stays out")
+					clear(s.latency)
+				})
+			})
+		}
+	}
+}
+
+func TestANodeThatJoinsBehindASlowLinkHoldsUpNoWrite(t *testing.T) {
+	for name, slow := range map[string]func(s scene){
+		"narrow": func(s scene) { s.throttle(s.d, true, s.between(150*ms, 700*ms)) },
+		"long":   func(s scene) { s.recede(s.d, 2200*ms, 2200*ms, s.between(0, 20*time.Second)) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			play(t, func(s scene) {
+				slow(s)
+				s.want("a", "b", "c", "d")
+				require.Less(t, s.longestBacklog(50*time.Second), 12*time.Second)
+				require.Less(t, s.longestBacklog(time.Minute), time.Second)
+				clear(s.narrow)
+				clear(s.latency)
 			})
 		})
 	}

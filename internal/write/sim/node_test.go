@@ -23,6 +23,8 @@ type node struct {
 
 	pausedUntil, slowUntil time.Duration
 	perEntry               time.Duration // that applying takes, beyond the usual
+	perWork                time.Duration // that a sync takes, likewise
+	lateUntil              time.Duration
 	perCopied              time.Duration // that a copy takes for each entry that the node lacks
 	keptRecords            int           // that trimming spares, for peers
 }
@@ -197,6 +199,8 @@ func (p *process) startWork() {
 	if w.now < p.slowUntil {
 		syncTime = w.between(0, p.slowUntil-w.now)
 	}
+	syncTime += p.perWork
+	finished := p.startLate(work.Tasks)
 	p.after(applyTime, func() { p.applyTasks(work.Tasks) })
 	if w.bugs.ackBeforeSync {
 		p.after(syncTime, sync)
@@ -210,6 +214,7 @@ func (p *process) startWork() {
 			}
 			p.fetch(work.Fetches)
 			p.core.Finish(work)
+			finished()
 		})
 	})
 }
@@ -217,7 +222,7 @@ func (p *process) startWork() {
 func (p *process) applyTasks(tasks []replica.Task) {
 	for i := range tasks {
 		t := &tasks[i]
-		if t.Drop && len(t.Entries) == 0 {
+		if t.Late || t.Drop && len(t.Entries) == 0 {
 			continue
 		}
 		if p.w.wounded == p.node && p.w.chance(0.02) && p.w.mayBreak() {

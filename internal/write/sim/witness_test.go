@@ -12,10 +12,15 @@ import (
 	"harborline.example/tidemark/internal/cluster"
 )
 
+// remembered is the latest position that the gateway has seen acknowledged.
+func (w *world) remembered(id cluster.ShardID) cluster.Position {
+	return slices.MaxFunc([]cluster.Position{w.ledgers[id].acked.position(), w.ledgers[id].givenUp}, cluster.Position.Compare)
+}
+
 // witness returns the proposals that a host passes on, having asked the gateways.
 func (w *world) witness(proposals []cluster.Proposal) []cluster.Proposal {
 	return slices.DeleteFunc(proposals, func(p cluster.Proposal) bool {
-		held := w.witnessed && p.Forgets(w.ledgers[p.Shard].acked.position())
+		held := w.witnessed && p.Forgets(w.remembered(p.Shard))
 		if held && p.Resumes != nil {
 			w.count["recovery held back"]++
 		}

@@ -54,6 +54,7 @@ type world struct {
 	mess    float64         // the share of frames that are lost, and again of those repeated, and of those delayed
 	arrival map[[2]int]time.Duration
 	narrow  map[[2]int]time.Duration // what an entry takes on a slow link
+	latency map[[2]int]time.Duration // that every frame takes, beyond the usual
 
 	witnessed bool // a gateway that has seen every acknowledgement keeps running, and the nodes reach it
 	badClocks bool // clocks lose time, so only reads that peers have confirmed are checked
@@ -169,7 +170,7 @@ func (w *world) transmit(from, to int, deliver func()) {
 		w.after(w.between(0, time.Second), deliver)
 		return
 	}
-	w.arrival[route] = max(w.arrival[route], w.now+w.between(ms/10, 5*ms))
+	w.arrival[route] = max(w.arrival[route], w.now+w.latency[route]+w.between(ms/10, 5*ms))
 	w.after(w.arrival[route]-w.now, deliver)
 }
 

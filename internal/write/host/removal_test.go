@@ -1,9 +1,9 @@
 package host
 
 import (
-	"errors"
 	"math"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -12,7 +12,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"harborline.example/tidemark/internal/cluster"
-	"harborline.example/tidemark/internal/knownbug"
 	"harborline.example/tidemark/internal/write/batch"
 )
 
@@ -37,15 +36,41 @@ func TestAnUnpreparedDeletionHoldsUpNoOtherShard(t *testing.T) {
 	r.eventually("the deletion is being applied", func() bool { return r.host(0).log.Backlog(0, cp.Position.Index).Entries > 0 })
 	taken := make(chan bool, 1)
 	calls.Go(func() { taken <- len(r.tryWrite([]cluster.ShardID{1})) == 0 })
-	broken := errors.New("a write to another shard waits until the deletion has written its files")
 	select {
 	case ok := <-taken:
-		if ok {
-			broken = nil
-		}
-	case <-time.After(2 * time.Second):
+		assert.True(t, ok)
+	case <-time.After(20 * time.Second):
+		t.Error("a write to another shard waits until the deletion has written its files")
 	}
 	close(finish)
 	calls.Wait()
-	knownbug.Open(t, "k19-unprepared-deletion-stops-writes", broken)
+}
+
+// Each waits for the disk until all of them do.
+func TestDeletionsAreAppliedSideBySide(t *testing.T) {
+	t.Parallel()
+	const shards = 20
+	r := newRig(t, 1, shards, nil)
+	r.write()
+	r.heal()
+	var frame batch.Frame
+	all := batch.Deletion{Selectors: [][]*labels.Matcher{nil}, MinT: math.MinInt64, MaxT: math.MaxInt64}
+	for id := range cluster.ShardID(shards) {
+		frame = append(frame, batch.Entry{Shard: id, Data: all.Append(nil)})
+	}
+	var waiting atomic.Int32
+	finish := make(chan struct{})
+	slowFiles := func(string) { waiting.Add(1); <-finish }
+	r.nodes[0].onSyncDir.Store(&slowFiles)
+	var calls sync.WaitGroup
+	defer calls.Wait()
+	defer close(finish)
+	for _, e := range frame {
+		cp, err := r.host(0).Held(e.Shard).Checkpoint()
+		require.NoError(t, err)
+		calls.Go(func() { assert.NoError(t, cp.Publish()) })
+	}
+	r.eventually("every shard's files are stuck", func() bool { return waiting.Load() >= shards })
+	calls.Go(func() { r.send(frame) })
+	r.eventually("every deletion has begun", func() bool { return len(r.host(0).removing) == shards })
 }

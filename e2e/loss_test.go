@@ -1,0 +1,91 @@
+package e2e
+
+import (
+	"net/http"
+	"os"
+	"slices"
+	"strings"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"harborline.example/tidemark/e2e/rig"
+	"harborline.example/tidemark/internal/bench/fleet"
+)
+
+// acceptLoss gives the command until every shard goes on.
+func acceptLoss(t *testing.T, c *rig.Cluster) {
+	rig.Until(t, "the command names a loss", func() bool {
+		out := c.Run("accept-loss")
+		require.Equal(t, 2, out.Code)
+		return strings.Contains(out.Out+out.Err, "add --yes")
+	})
+	require.NotZero(t, c.Run("status").Code)
+	rig.Until(t, "the shards go on", func() bool { c.Run("accept-loss", "--yes"); return c.Run("status").Code == 0 })
+	require.Contains(t, c.Run("accept-loss", "--yes").Err, "no loss to accept")
+}
+
+// Only the gateway's folder knows of the last write, and the gateway starts last.
+func TestAWriteThatEveryNodeHasLostIsGivenUpOnlyByTheOperator(t *testing.T) {
+	rig.Parallel(t)
+	c := rig.Start(t, rig.Options{})
+	c.Write(counters("kept", 40, rig.Now(1)-20*minute, rig.Now(1))...)
+	back := slices.Concat(c.Controllers, c.Nodes)
+	for _, p := range back {
+		p.Kill()
+	}
+	for _, p := range back {
+		require.NoError(t, os.CopyFS(p.Dir+".old", os.DirFS(p.Dir)))
+	}
+	c.Restart(back...)
+	rig.Until(t, "a write is taken", func() bool {
+		return c.TryWrite(counters("lost", 40, rig.Now(1)-minute, rig.Now(1))...).Code == http.StatusNoContent
+	})
+	for _, p := range c.All() {
+		p.Kill()
+	}
+	for _, p := range back {
+		require.NoError(t, os.RemoveAll(p.Dir))
+		require.NoError(t, os.Rename(p.Dir+".old", p.Dir))
+		require.NoError(t, p.Start())
+	}
+	rig.Until(t, "the controller leads", func() bool { return c.At(c.Controllers[0].HTTP).Get("/-/ready").Code == http.StatusOK })
+	require.NoError(t, c.Gateways[0].Start())
+	rig.Until(t, "the gateway has joined", func() bool { return c.Run("accept-loss").Code == 2 })
+	acceptLoss(t, c)
+	c.Check(panel(`sum(rate(kept[1m]))`, 10*minute))
+	c.Write(counters("later", 40, rig.Now(1)-20*minute, rig.Now(1))...)
+	c.Restart(c.All()...)
+	c.Check(panel(`sum(rate(later[1m]))`, 10*minute))
+}
+
+func TestAClusterGoesOnAfterEveryCopyHasBeenWrittenOff(t *testing.T) {
+	rig.Parallel(t)
+	c := rig.Start(t, rig.Options{})
+	series := counters("m", 40, rig.Now(1)-20*minute, rig.Now(1))
+	require.Equal(t, http.StatusNoContent, c.TryWrite(counters("m", 40, rig.Now(1)-5*minute, rig.Now(1))...).Code)
+	graph := panel(`sum(rate(m[1m]))`, 10*minute)
+	c.Ask(graph) // so that the gateway has it cached
+	dead := slices.Clone(c.Nodes)
+	var added []*fleet.Process
+	for _, n := range dead {
+		n.Kill()
+	}
+	for range dead {
+		n, err := c.Add("node")
+		require.NoError(t, err)
+		require.NoError(t, n.Start())
+		added = append(added, n)
+	}
+	for _, n := range dead {
+		rig.Until(t, n.ID+" is written off", func() bool {
+			c.Post("/api/v1/admin/decommission", map[string][]string{"id": {n.ID}})
+			return strings.Count(c.Get("/api/v1/cluster").Body, `"written_off":true`) > slices.Index(dead, n)
+		})
+	}
+	c.Nodes, c.Acked = added, new(rig.Record)
+	acceptLoss(t, c)
+	c.Check(graph)
+	c.Write(series...)
+	c.Check(graph)
+}

@@ -1,0 +1,31 @@
+package cli
+
+import (
+	"net/http"
+	"net/url"
+	"strconv"
+
+	"harborline.example/tidemark/internal/cluster/controlapi"
+	"harborline.example/tidemark/internal/fault"
+)
+
+type acceptLossCmd struct {
+	remote
+	Yes bool `env:"-" help:"Give the samples up, for good. Without it, the command only counts the shards."`
+}
+
+func (cmd acceptLossCmd) Run(c console) error {
+	var loss controlapi.Loss
+	if _, err := cmd.fetch(c, http.MethodPost, "/api/v1/admin/accept_loss", url.Values{"confirm": {strconv.FormatBool(cmd.Yes)}}, &loss); err != nil {
+		return err
+	}
+	switch {
+	case len(loss.Shards) == 0:
+		return fault.Invalid("there is no loss to accept, so nothing has changed; a shard that waits for a node which is down counts once that is decommissioned")
+	case !loss.Accepted:
+		return fault.Invalid("%d shards wait for acknowledged samples that no running node has; nothing has changed, so bring back the latest disks, or add --yes to go on without those samples for good", len(loss.Shards))
+	}
+	return cmd.print(c, loss, func(s *sheet) {
+		s.line("%d shards go on from the best copies that are left, or empty. Answers will lack the samples that they have lost.", len(loss.Shards))
+	})
+}

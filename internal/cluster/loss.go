@@ -1,0 +1,33 @@
+package cluster
+
+import "slices"
+
+// Hopeless reports whether a shard waits for writes that no node is left to bring. Each node that could have them is written
+// off or up, and each member of the view that is up says that it is stranded.
+func (m *Map) Hopeless(id ShardID, stranded func(ID) bool) bool {
+	s := &m.Shards[id]
+	awaited := func(n ID) bool {
+		mb, listed := m.Members[n]
+		return listed && !mb.WrittenOff && (mb.State == Down || s.View.Has(n) && !stranded(n))
+	}
+	return s.View.Epoch > 0 && !s.View.GivesUp() && !slices.ContainsFunc(slices.Concat(s.View.InSync, s.Holders()), awaited)
+}
+
+// GiveUp returns the view under which a Hopeless shard goes on from the best log that any node has left. It is the only view
+// that no node proposes. It trusts none of its members, so they recover as after a power cut.
+func (m *Map) GiveUp(id ShardID) Proposal {
+	s := &m.Shards[id]
+	v := View{Epoch: s.View.Epoch + 1, Fresh: true, LastFresh: s.View.Epoch, Prior: s.View.InSync}
+	for _, n := range slices.Concat(s.Holders(), s.View.InSync) {
+		if m.Live(n) && !v.Has(n) {
+			v.InSync = append(v.InSync, n)
+		}
+	}
+	if len(v.InSync) > 0 {
+		v.Primary = v.InSync[0]
+	}
+	return Proposal{Shard: id, View: v}
+}
+
+// GivesUp reports whether the view comes from GiveUp.
+func (v *View) GivesUp() bool { return v.Fresh && len(v.Tokens) == 0 }

@@ -1,0 +1,56 @@
+package leader_test
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"harborline.example/tidemark/internal/cluster"
+	"harborline.example/tidemark/internal/cluster/controlapi"
+	"harborline.example/tidemark/internal/role/controller/leader"
+)
+
+func TestALossIsAcceptedOnlyOnceEveryCopyIsWrittenOff(t *testing.T) {
+	f := newFleet(t, 9, 3)
+	dead := f.log.Map.Shards[0].Replicas
+	for _, id := range dead {
+		f.down[id] = true
+	}
+	f.pass(10 * time.Second)
+	for _, id := range dead {
+		require.Empty(t, f.Hopeless(f.now))
+		require.Error(t, f.round(leader.AcceptLoss(f.now, []cluster.ShardID{0}))[0])
+		require.NoError(t, f.decommission(id))
+	}
+	f.pass(time.Minute)
+	lost, old := f.Hopeless(f.now), f.log.Map
+	require.Contains(t, lost, cluster.ShardID(0))
+	require.NoError(t, f.round(leader.AcceptLoss(f.now, lost))[0])
+	for id, s := range f.log.Map.Shards {
+		require.Equal(t, !slices.ContainsFunc(old.Shards[id].View.InSync, old.Live), s.View.GivesUp())
+	}
+	f.pass(time.Minute)
+	require.True(t, f.whole())
+	require.ElementsMatch(t, dead, f.log.Map.Departed)
+}
+
+func TestALossIsAcceptedOnlyIfEveryMemberIsStrandedInThePresentView(t *testing.T) {
+	f := newFleet(t, 3, 0)
+	epoch, epochs := f.log.Map.Shards[1].View.Epoch, map[cluster.ID]uint32{}
+	f.tune = func(b *controlapi.Beat) {
+		b.Report = &controlapi.Report{Full: true, Stranded: map[cluster.ShardID]uint32{1: epochs[b.ID]}}
+	}
+	for _, id := range f.ids {
+		epochs[id] = epoch - 1
+		f.pass(time.Second)
+		require.Empty(t, f.Hopeless(f.now))
+		epochs[id] = epoch
+	}
+	f.pass(time.Second)
+	require.Equal(t, []cluster.ShardID{1}, f.Hopeless(f.now))
+	require.NoError(t, f.round(leader.AcceptLoss(f.now, f.Hopeless(f.now)))[0])
+	require.True(t, f.log.Map.Shards[1].View.GivesUp())
+	require.Empty(t, f.Hopeless(f.now))
+}

@@ -1,0 +1,133 @@
+package sim
+
+// Here acknowledged writes are gone for good, and an operator says so.
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"harborline.example/tidemark/internal/cluster"
+)
+
+// acceptLoss is the operator's command. What the nodes have reported is a little old by the time that it acts.
+func (w *world) acceptLoss() {
+	reports := map[cluster.ID]map[cluster.ShardID]uint32{}
+	for _, n := range w.nodes {
+		if n.proc != nil {
+			reports[n.id] = n.proc.core.Stranded()
+		}
+	}
+	w.after(w.between(0, 2*time.Second), func() {
+		for _, id := range w.shards() {
+			if !w.down && w.current().Hopeless(id, func(n cluster.ID) bool { return reports[n][id] == w.view(id).Epoch }) {
+				w.note("loss accepted", id)
+				w.publish(func(m *cluster.Map) { m.Shards[id].View = m.GiveUp(id).View })
+			}
+		}
+	})
+}
+
+func TestAShardWhoseCopiesAreAllWrittenOffStartsAfresh(t *testing.T) {
+	for seed := range uint64(20) {
+		w := newWorld(seed, 6, 3, 1, bugs{})
+		s := scene{world: w, t: t}
+		s.witnessed = true
+		s.requireHealthy()
+		s.keepRoster()
+		for _, n := range s.nodes[:3] {
+			n.kill(true)
+		}
+		s.run(2 * downAfter)
+		s.publish(func(m *cluster.Map) { m.Decommission("a"); m.Decommission("b") })
+		s.want("d", "e", "f")
+		s.acceptLoss()
+		s.refuses("c may return")
+		s.publish(func(m *cluster.Map) { m.Decommission("c") })
+		s.refuses("no one has accepted the loss")
+		s.giveUpSince(0, nil)
+		s.acceptLoss()
+		s.commit()
+		s.await("the shard is whole", s.healthy)
+	}
+}
+
+// giveUpSince takes the later writes off the ledger. The gateway goes on remembering them.
+func (w *world) giveUpSince(id cluster.ShardID, kept *state) {
+	l := &w.ledgers[id]
+	l.givenUp, l.acked = w.remembered(id), kept
+}
+
+// d's copy of the map is from later than the disks of the shard's replicas, and the emptied controllers take it up.
+func TestSnapshotsFromDifferentMinutesMayBePutBack(t *testing.T) {
+	play(t, func(s scene) {
+		s.witnessed = true
+		old := []disk{s.a.disk.snapshot(), s.b.disk.snapshot(), {}}
+		s.commit()
+		old[2] = s.c.disk.snapshot()
+		best := s.ledgers[0].acked
+		s.commit()
+		s.recordCommits(s.a)
+		s.run(10 * ms)
+		s.giveUpSince(0, best)
+		s.swapAll(old...)
+		s.refuses("no one has accepted the loss")
+		s.acceptLoss()
+		s.c.kill(true)
+		s.refuses("c may have the best log")
+		s.c.start()
+		s.commit()
+	})
+}
+
+func TestAShardThatCanGoOnIsNotGivenUp(t *testing.T) {
+	play(t, func(s scene) {
+		s.keepRoster()
+		s.b.kill(true)
+		s.c.kill(true)
+		s.restartOn(s.a, s.a.disk)
+		s.run(10 * time.Second)
+		s.acceptLoss()
+		s.run(3 * time.Second)
+		s.must(s.count["loss accepted"] == 0, "b and c may return")
+	})
+}
+
+// putBack has every node go on for good from a copy of its disk from a moment ago.
+func (w *world) putBack(*node) {
+	if w.unmounted || w.current().Copies < 3 {
+		return
+	}
+	w.unmounted = true
+	copies, kept := map[cluster.ID]disk{}, slices.Clone(w.ledgers)
+	for _, n := range w.nodes {
+		copies[n.id] = n.disk.snapshot()
+	}
+	w.after(w.between(0, 5*time.Second), func() {
+		w.unmounted = false
+		for _, id := range w.shards() {
+			if acked := kept[id].acked; acked == nil || slices.ContainsFunc(w.view(id).InSync, func(m cluster.ID) bool { d := copies[m]; return !d.has(id, acked) }) {
+				return
+			}
+		}
+		w.note("put back")
+		for _, id := range w.shards() {
+			w.giveUpSince(id, kept[id].acked)
+		}
+		for _, n := range w.nodes {
+			n.kill(true)
+			n.disk = copies[n.id]
+			w.after(w.between(0, time.Second), n.start)
+		}
+	})
+}
+
+func TestRandomFaultsWithAcceptedLosses(t *testing.T) {
+	runSeeds(t, func(w *world) []func(*node) {
+		w.witnessed = true
+		var insist func()
+		insist = func() { w.acceptLoss(); w.after(w.between(0, 4*time.Second), insist) }
+		insist()
+		return []func(*node){w.crash, w.powerCut, w.pause, w.isolate, w.split, w.stopController, w.disturbNetwork, w.move, w.putBack, w.putBack, w.putBack}
+	}, "put back", "loss accepted")
+}
