@@ -6,8 +6,6 @@
 
 **Cause.** Collectors with one host name scrape in the same millisecond. A shard took two resources' points of one time for two targets only if the values differed.
 
-**Fix.** Two resources at one time are two targets, whatever the values.
+**Fix.** Two resources at one time are two targets, whatever the values. After [the next find](otlp-dead-twin-spoils-up.md), the hash covers all attributes again, so this rule is needed only where nothing names the host.
 
 **Test.** `TestTwinsThatAreScrapedInOneMillisecondStayApart`.
-
-**An option that lost.** Hashing every attribute again keeps all twins apart. But a collector that starts before its target fails first, and that `up` of 0 would linger under another instance after every start of a pod.

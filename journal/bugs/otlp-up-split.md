@@ -6,14 +6,17 @@
 
 **Cause.** With a loopback id, `instance` is a hash of the resource. The collector copies the labels of `target_info` into the resource, and a scrape that fails has none.
 
-**Fix.** For a scraped resource the hash leaves out the attributes that `target_info` may have supplied. Two targets that differ only in those are told apart by their shard, which sees their resources take turns. A marker or a failed `up` goes where its resource has samples, and otherwise to the plain series.
-That left two cases: a `target_info` with other dotted names, and twins that serve one. So a gateway also remembers the resources of good scrapes, and takes a failed one for the latest of which it is a part.
+**Fix.** A gateway remembers the resources of good scrapes, and takes a failed one for the latest of which it is a part. A target may then come back with other attributes, such as a new `process.pid`, or be seen for the first time.
+It has another instance, as in 0.2.0, and the gateway ends the old one's `up` of 0 with a stale marker.
 
-**Test.** `TestAScrapedTargetKeepsItsSeries` and `TestScrapedTargetsThatDifferInAnyAttributeStayApart` in internal/write/otlp. The three tests of targets_test.go have the gateway's memory, and fail without it. `TestKnownAFailedScrapeCanMissItsTarget` has what is open.
+**Test.** `TestAScrapedTargetKeepsItsSeries` and targets_test.go in internal/write/otlp. `TestKnownAFailedScrapeCanMissItsTarget` has what is open.
 
-**Attempts and guesses.** Hashing only the id and the place would merge, for good, two pods of one name that a `cluster` attribute tells apart. Nothing says whether an attribute is the collector's or the target's, so its name decides. A `target_info` that is scraped with dots in other names than `telemetry.*`, `process.*` and `service.version` still changes the hash.
-A Bloom filter of the attributes as the mark would let the shard see that one resource is part of another, but 63 bits confuse a fifth of the twins that have 20 attributes (calculated).
+**A first fix failed.** It had no memory, and left out of the hash the attributes whose names a `target_info` may have, such as those with no dot. But collectors add such names too, above all `cluster`.
+Targets that differed only in one were left to their shard, and a tester showed that it [merged them](otlp-twin-targets-merged.md), [also when one was dead](otlp-dead-twin-spoils-up.md). It also renamed series that 0.2.0 had stored.
+`TestAScrapedTargetKeepsItsSeries` then had a change of version keep its series. That part went with the first fix, and `TestATargetThatComesBackAsAnotherIsNotDown` checks what a query sees instead.
 
-**Still open.** A gateway that has seen no good scrape has only the names to go by. If the target alone names its host, a failed scrape is the same bytes from every host, and no fix is possible.
+**Another guess.** With a Bloom filter of the attributes, a shard could see that one resource is part of another. But 63 bits confuse a fifth of the twins that have 20 attributes (calculated).
 
-**Cost.** Such series are renamed once. Two targets that differ only in a left-out attribute have their first points in one series, and then `otel_stream` in place of two instances. A gateway keeps about 300 bytes for each such target (calculated).
+**Still open.** A gateway that has seen no good scrape cannot know the target. If the target alone names its host, a failed scrape is the same bytes from every host, and no fix is possible.
+
+**Cost.** A gateway keeps about 300 bytes for each such target (calculated).
