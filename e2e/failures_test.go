@@ -3,8 +3,11 @@ package e2e
 import (
 	"fmt"
 	"net/http"
+	"slices"
 	"strings"
+	"sync"
 	"sync/atomic"
+	"syscall"
 	"testing"
 	"time"
 
@@ -38,6 +41,33 @@ func TestHalfPush(t *testing.T) {
 			}
 		})
 	}
+	t.Run("BesideALeafThatIsBehind", summaryBesideALeafThatIsBehind)
+}
+
+// A node without a version has none of its summaries to offer, so only a second leaf can hold a query's version below its summary's.
+func summaryBesideALeafThatIsBehind(t *testing.T) {
+	rig.Parallel(t)
+	c := rig.Start(t, rig.Options{Nodes: 5, Shards: 64, Spread: 1, Flags: map[string][]string{"controller": {"--test-halt-at", "add", "--test-halt-nodes", "2"}}})
+	var sums []string
+	for i := range 32 {
+		c.Write(tick(fmt.Sprint("added_", i), rig.Now(1))...)
+		sums = append(sums, fmt.Sprintf("sum(added_%d)", i))
+	}
+	c.Post("/api/v1/admin/plan/pin", rig.Query{Expr: strings.Join(sums, " + ")}.Form()) // The controller may die before it replies.
+	rig.Until(t, "the controller dies", c.Controllers[0].Exited)
+
+	var alone rig.Answer
+	rig.Until(t, "a summary answers from the nodes that have the version", func() bool {
+		return slices.ContainsFunc(sums, func(sum string) bool { alone = c.Check(rig.Query{Expr: sum}); return alone.Path == summary })
+	})
+	behind := 0
+	for range 20 {
+		if a := c.Check(rig.Query{Expr: alone.Query.Expr + ` + count({i="0"})`}); a.PlanVersion < alone.PlanVersion {
+			require.Equal(t, exact, a.Path, "a summary answered under a version without it")
+			behind++
+		}
+	}
+	require.Positive(t, behind, "no shard was read from a node that is behind")
 }
 
 func TestYoungSummary(t *testing.T) {
@@ -92,9 +122,51 @@ func TestYoungSummary(t *testing.T) {
 	}
 }
 
-// TestMissStorm is the storm in small: 2,000 texts of four shapes, and as many queries that never repeat. The full size
-// and its timings belong to `tidemark-bench storm`.
+// TestMissStorm is the storm in small. The full size and its timings belong to `tidemark-bench storm`.
 func TestMissStorm(t *testing.T) {
+	t.Parallel()
+	t.Run("SummariesTakeItOver", summariesTakeAStormOver)
+	t.Run("TheExcessIsRefused", aStormsExcessIsRefused)
+}
+
+// The nodes stand still, so the storm outruns them on any machine. It has more texts than the gateway has room to keep waiting.
+func aStormsExcessIsRefused(t *testing.T) {
+	rig.Parallel(t)
+	c := rig.Start(t, rig.Options{Flags: map[string][]string{"gateway": {"--memory", "64MiB"}}})
+	c.Write(counters("stormy", 400, rig.Now(1)-8*minute, rig.Now(1))...)
+	signal := func(s syscall.Signal) {
+		for _, p := range c.Nodes {
+			p.Signal(s)
+		}
+	}
+	signal(syscall.SIGSTOP)
+	answers := make([]rig.Answer, 400)
+	var ended, shed atomic.Int64
+	var asking sync.WaitGroup
+	for i := range answers {
+		asking.Go(func() {
+			defer ended.Add(1)
+			if answers[i] = c.Ask(panel(fmt.Sprintf(`max(stormy{pod="p%d"})`, i), 5*minute)); strings.Contains(answers[i].Body, "overloaded") {
+				shed.Add(1)
+			}
+		})
+	}
+	rig.Until(t, "a query is shed, or all have ended", func() bool { return shed.Load() > 0 || ended.Load() == int64(len(answers)) })
+	signal(syscall.SIGCONT)
+	asking.Wait()
+	require.Positive(t, shed.Load(), "the gateway took on the whole storm")
+	require.Less(t, shed.Load(), int64(len(answers)), "it had room for some")
+	for _, a := range answers {
+		if a.Code == http.StatusServiceUnavailable {
+			require.NotEmpty(t, a.Header.Get("Retry-After"))
+		} else {
+			require.NoError(t, c.Acked.Verify(a))
+		}
+	}
+}
+
+// The storm has 2,000 texts of four shapes, and as many queries that never repeat.
+func summariesTakeAStormOver(t *testing.T) {
 	rig.Parallel(t)
 	c := rig.Start(t, rig.Options{})
 	now := rig.Now(1)

@@ -1,6 +1,7 @@
 package e2e
 
 import (
+	"net/http"
 	"os"
 	"path/filepath"
 	"strings"
@@ -24,9 +25,18 @@ func TestANodeWhoseFolderIsEmptiedUnderItStartsAfresh(t *testing.T) {
 }
 
 func TestNodesThatAllStartWithoutTheirVolumesWaitForThem(t *testing.T) {
+	t.Parallel()
+	t.Run("beside a gateway that remembers the write", func(t *testing.T) { startWithoutVolumes(t, false) })
+	t.Run("beside one that has restarted", func(t *testing.T) { startWithoutVolumes(t, true) })
+}
+
+func startWithoutVolumes(t *testing.T, restartGateway bool) {
 	rig.Parallel(t)
 	c := rig.Start(t, rig.Options{})
 	c.Write(counters("kept", 40, rig.Now(1)-20*minute, rig.Now(1))...)
+	if restartGateway {
+		c.Restart(c.Gateways[0])
+	}
 	for _, n := range c.Nodes {
 		n.Kill()
 	}
@@ -34,7 +44,11 @@ func TestNodesThatAllStartWithoutTheirVolumesWaitForThem(t *testing.T) {
 		require.NoError(t, os.Rename(n.Dir, n.Dir+".volume"))
 		require.NoError(t, n.Start())
 	}
-	rig.Until(t, "status says why shards wait", func() bool { return strings.Contains(c.Run("status").Out, "check that each has its data volume") })
+	rig.Until(t, "status says why shards wait", func() bool {
+		a := c.Ask(rig.Query{Expr: "count(kept)", Exact: true})
+		require.Equal(t, http.StatusServiceUnavailable, a.Code, a.Body)
+		return strings.Contains(c.Run("status").Out, "check that each has its data volume")
+	})
 	for _, n := range c.Nodes {
 		n.Kill()
 		require.NoError(t, os.RemoveAll(n.Dir))

@@ -6,7 +6,9 @@ import (
 	"net/http"
 	"os"
 	"sync"
+	"syscall"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -17,7 +19,7 @@ import (
 // These tests take that help away.
 
 // Promise 1. A node outlives its peers and then loses its disk, so only their logs can hold what was acknowledged.
-func TestPromiseDurableWithoutTheLastNodesDisk(t *testing.T) {
+func lastNodeLosesItsDisk(t *testing.T) {
 	rig.Parallel(t)
 	c := rig.Start(t, rig.Options{})
 	c.Write(tick("before", rig.Now(1))...)
@@ -47,6 +49,60 @@ func TestPromiseDurableWithoutTheLastNodesDisk(t *testing.T) {
 	for _, expr := range exprs {
 		require.NotEmpty(t, c.On(exact, rig.Query{Expr: expr, Exact: true}).Matrix)
 	}
+}
+
+// Promise 1. A node comes back on an old disk of the present epoch, beside one that was dropped earlier. Only the third, which is
+// down, knows of the last write, since the controller and the gateway have not lived to tell.
+func nodeReturnsOnAnOldDisk(t *testing.T) {
+	rig.Parallel(t)
+	c := rig.Start(t, rig.Options{})
+	q, old := rig.Query{Expr: `sum_over_time(kept[1h])`, Exact: true}, t.TempDir()
+	node, whole, dropped := c.Nodes[0], c.Nodes[1], c.Nodes[2]
+	dropped.Kill()
+	c.Write(tick("kept", rig.Now(1)-2*second)...)
+	rig.Until(t, "every shard has gone on with two", func() bool {
+		for _, s := range c.Status().Shards {
+			if len(s.InSync) != 2 {
+				return false
+			}
+		}
+		return true
+	})
+	c.Write(tick("kept", rig.Now(1)-second)...)
+	c.Controllers[0].Kill()
+	node.Signal(syscall.SIGSTOP)
+	rig.Until(t, "the folder stands still and is copied", func() bool { return os.RemoveAll(old) == nil && os.CopyFS(old, os.DirFS(node.Dir)) == nil })
+	node.Signal(syscall.SIGCONT)
+	c.Write(tick("kept", rig.Now(1))...)
+
+	c.Close()
+	require.NoError(t, os.RemoveAll(node.Dir))
+	require.NoError(t, os.Rename(old, node.Dir))
+	for _, p := range c.All() {
+		if p != whole {
+			require.NoError(t, p.Start())
+		}
+	}
+	rig.Until(t, "the gateway listens", func() bool { return c.Get("/-/healthy").Code == http.StatusOK })
+	for end := time.Now().Add(20 * time.Second); time.Now().Before(end); time.Sleep(100 * time.Millisecond) { // several times a failover
+		if a := c.Ask(q); a.Code != http.StatusServiceUnavailable {
+			require.NoError(t, c.Acked.Verify(a))
+		}
+	}
+	c.Restart(whole)
+	c.On(exact, q)
+}
+
+// Promise 2. Every replica's summary is young, so that no warm peer and no cache can stand in for it.
+func noReplicaCoversTheRange(t *testing.T) {
+	rig.Parallel(t)
+	c := rig.Start(t, rig.Options{Flags: map[string][]string{"node": {"--test-backfill", "10m"}}})
+	c.Write(counters("whole", 64, rig.Now(1)-40*minute, rig.Now(1))...)
+	c.Write(counters("whole", 64, rig.Now(1)+minute, rig.Now(1)+minute)...) // so that no summary sees a series born
+	long, short := panel(`sum(rate(whole[1m]))`, 30*minute), panel(`sum(rate(whole[1m]))`, 2*minute)
+	c.Steer("pin", long)
+	c.Await(summary, short)
+	c.On(exact, long)
 }
 
 // Promise 3. A node comes back from an old disk while nobody can tell it so.

@@ -46,8 +46,16 @@ func tick(metric string, at int64) (all []promql.Series) {
 	return all
 }
 
-// Promise 1. Each node dies right after an acknowledgement, and the last loses its disk too.
+// Promise 1.
 func TestPromiseDurable(t *testing.T) {
+	t.Parallel()
+	t.Run("NodesDieInTurn", nodesDieInTurn)
+	t.Run("WithoutTheLastNodesDisk", lastNodeLosesItsDisk)
+	t.Run("OnAnOldDisk", nodeReturnsOnAnOldDisk)
+}
+
+// Each node dies right after an acknowledgement, and the last loses its disk too.
+func nodesDieInTurn(t *testing.T) {
 	rig.Parallel(t)
 	c := rig.Start(t, rig.Options{})
 	q := rig.Query{Expr: `sum_over_time(kept[1h])`, Exact: true}
@@ -65,8 +73,15 @@ func TestPromiseDurable(t *testing.T) {
 	c.On(exact, q)
 }
 
-// Promise 2. Nodes pause and restart under a summary. Every answer is whole or a refusal with a hint.
+// Promise 2.
 func TestPromiseWhole(t *testing.T) {
+	t.Parallel()
+	t.Run("NodesPauseAndRestart", nodesPauseAndRestart)
+	t.Run("NoReplicaCoversTheRange", noReplicaCoversTheRange)
+}
+
+// Nodes pause and restart under a summary. Every answer is whole or a refusal with a hint.
+func nodesPauseAndRestart(t *testing.T) {
 	rig.Parallel(t)
 	c := rig.Start(t, rig.Options{Nodes: 4})
 	c.Write(counters("whole", 64, rig.Now(1)-20*minute, rig.Now(1))...)

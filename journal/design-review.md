@@ -28,7 +28,7 @@ Sixteen bugs were planted, one at a time, in a copy of the tree. Each was first 
 | planted bug | the named test | otherwise caught by |
 |---|---|---|
 | a node writes no log | `Durable` failed | |
-| a write is acknowledged before its second copy | `Durable` **passed** | `write/sim`, and now `DurableWithoutTheLastNodesDisk` |
+| a write is acknowledged before its second copy | `Durable` **passed** | `write/sim`, and now `Durable/WithoutTheLastNodesDisk` |
 | a restarted replica trusts its disk | `Durable` **passed** | `write/sim` only |
 | the log is not synced | not run, since a killed process loses no page cache | `write/wal`, `write/host` |
 | a summary answers for only some shards | `Whole` and `HalfPush` failed | |
