@@ -35,7 +35,7 @@ type member struct {
 	cluster, http       *proxy
 	client              *client.Client
 	current             atomic.Pointer[process]
-	leaving             atomic.Bool // so the end of its processes is no finding
+	leaving             atomic.Bool // so a process that says it has been decommissioned may end
 }
 
 type process struct {
@@ -157,7 +157,7 @@ func (f *fleet) start(m *member) error {
 	}
 	p := &process{cmd: exec.Command(f.cfg.Program, f.arguments(m)...), ended: make(chan struct{})}
 	p.cmd.Env = plain.Environ()
-	p.cmd.Stderr = &tap{m, log} // through a pipe, so that a full disk spares the log
+	p.cmd.Stderr = &tap{m, p, log} // through a pipe, so that a full disk spares the log
 	// The member stops when this pipe closes, so it does not outlive a benchmark that is killed.
 	if _, err = p.cmd.StdinPipe(); err == nil {
 		err = p.cmd.Start()
@@ -172,20 +172,25 @@ func (f *fleet) start(m *member) error {
 		err := p.cmd.Wait()
 		m.cluster.target.Store(nil)
 		m.http.target.Store(nil)
-		if !p.expected.Load() && !m.leaving.Load() {
+		if !p.expected.Load() {
 			f.crashed(m, err)
 		}
 	}()
 	return nil
 }
 
-// tap copies a process's log, and points the proxies at the ports that it names.
+// tap copies a process's log, and points the proxies at the ports that it names. Only the log tells a process that has
+// left from one that has crashed, since both exit with 2.
 type tap struct {
 	m   *member
+	p   *process
 	log io.Writer
 }
 
 func (t *tap) Write(lines []byte) (int, error) {
+	if t.m.leaving.Load() && strings.Contains(string(lines), "has been decommissioned") {
+		t.p.expected.Store(true)
+	}
 	if _, rest, ok := strings.Cut(string(lines), "msg=listening "); ok {
 		var id, http, cluster string
 		if _, err := fmt.Sscanf(rest, "member=%s http=%s cluster=%s", &id, &http, &cluster); err == nil {

@@ -160,10 +160,14 @@ func (r *Result) missed(e *Episode) (missed []string) {
 	}
 	normal, _ := r.Calm.Queries.Millis(0.99)
 	p99, _ := e.Queries.Millis(0.99)
+	usual := r.Calm.Served.Share("summary")
+	if r.Calm.Served.Count == 0 { // No panel had a summary when the calm began, and a share of 0 would excuse any loss.
+		usual = 1
+	}
 	for target, met := range map[string]bool{
 		"p99":     p99 <= 3*normal,
 		"writes":  e.LongestWrite <= 5*time.Second,
-		"summary": r.Calm.Served.Share("summary")-e.Served.Share("summary") < 0.05,
+		"summary": e.Served.Count == 0 && r.Calm.Served.Count == 0 || usual-e.Served.Share("summary") < 0.05,
 		"whole":   e.Whole.Sub(e.Ended) <= 15*time.Second,
 	} {
 		if !met {

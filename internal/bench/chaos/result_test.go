@@ -23,10 +23,12 @@ func TestOnlyAPanelThatLosesItsSummaryCountsAgainstAFault(t *testing.T) {
 			rec.Panels = append(rec.Panels, outcome{Due: at(second), Answered: at(second), Expr: "old", Path: "summary"})
 		}
 		rec.Panels = append(rec.Panels, outcome{Due: at(13), Answered: at(13), Expr: lost, Path: "exact"})
-		r, e := &Result{Calm: &Episode{Began: at(1), Whole: at(9)}}, &Episode{Fault: "kill-node", Began: at(10), Ended: at(20), Whole: at(20)}
-		r.Calm.measure(rec, 0)
-		e.measure(rec, 0)
-		require.Equal(t, want, r.missed(e))
+		for _, calm := range []float64{1, -1} { // after the first summary answer, and before it
+			r, e := &Result{Calm: &Episode{Began: at(calm), Whole: at(9)}}, &Episode{Fault: "kill-node", Began: at(10), Ended: at(20), Whole: at(20)}
+			r.Calm.measure(rec, 0)
+			e.measure(rec, 0)
+			require.Equal(t, want, r.missed(e), "the calm began at %v", calm)
+		}
 	}
 }
 
