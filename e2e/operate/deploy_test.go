@@ -120,12 +120,32 @@ func TestDashboardAndAlertsWorkOnWhatMembersExport(t *testing.T) {
 
 	manual, err := os.ReadFile("../../docs/monitoring.md")
 	require.NoError(t, err)
+	exprs := map[string]string{}
 	for _, rule := range alertRules(t) {
 		requireExported(rule.Expr)
+		exprs[rule.Alert] = rule.Expr
 		require.Contains(t, string(manual), "`"+rule.Alert+"`")
 		// How slow this machine is, and how much it has refused meanwhile, is not the test's business.
 		if got := c.Check(rig.Query{Expr: rule.Expr, End: end}).Matrix; !strings.Contains(rule.Expr, "tidemark_http_") {
 			require.Empty(t, got, "%s fires on a healthy cluster", rule.Alert)
+		}
+	}
+
+	for _, step := range []struct {
+		kill   func()
+		alerts []string
+	}{
+		{c.Nodes[0].Kill, []string{"TidemarkMemberDown", "TidemarkShardsShort"}},
+		{c.Controllers[0].Kill, []string{"TidemarkNoLeader"}},
+	} {
+		step.kill()
+		for _, alert := range step.alerts {
+			rig.Until(t, alert+" fires", func() bool {
+				// Ten minutes apart, so that no scrape sees the series of an earlier one.
+				end -= 10 * minute
+				c.Write(scrape(c.Client, discover(c.Client), end)...)
+				return len(c.Check(rig.Query{Expr: exprs[alert], End: end}).Matrix) > 0
+			})
 		}
 	}
 }

@@ -121,7 +121,7 @@ func TestAnInstantThatIsTooLargeForANodeIsSavedInShares(t *testing.T) {
 
 func TestBadPagesAreRefused(t *testing.T) {
 	get := serve(&times{}, time.Unix(0, 0))
-	for _, path := range []string{"/1?cluster=c", "/-1?cluster=c", "/0?cluster=d", "/0?cluster=c&cursor=x", "/0?cluster=c&cursor=5,0,0,0", "/0?cluster=c&cursor=5,2,0,9"} {
+	for _, path := range []string{"/1?cluster=c", "/-1?cluster=c", "/0?cluster=d", "/0?cluster=c&cursor=x", "/0?cluster=c&cursor=5,0", "/0?cluster=c&cursor=5,0,0,0", "/0?cluster=c&cursor=5,2,0,9"} {
 		require.Equal(t, http.StatusBadRequest, get(path).Code, path)
 	}
 }

@@ -10,6 +10,7 @@ import (
 
 	"harborline.example/tidemark/internal/cluster"
 	"harborline.example/tidemark/internal/plan"
+	"harborline.example/tidemark/internal/plan/planner"
 	"harborline.example/tidemark/internal/plan/telemetry"
 	"harborline.example/tidemark/internal/read/shared/leaf"
 )
@@ -57,6 +58,18 @@ func TestAFarBetterShapeDoesNotWaitOutAMinimumLife(t *testing.T) {
 		w.pass(time.Minute, func(second int) { poor(second); w.ask(sumOf("busy"), panel()) })
 		require.True(w, w.ask(sumOf("busy"), panel()))
 	})
+}
+
+func TestAMinimumLifeHoldsUpToEightTimesTheWorth(t *testing.T) {
+	for times, wins := range map[int]bool{7: false, 9: true} {
+		run(t, 1, func(w *world) {
+			w.budget, w.bytes, w.foreseen = summaryBytes*5/4, map[string]int64{"poor": summaryBytes, "busy": summaryBytes}, true
+			poor := every(times, func() { w.ask(sumOf("poor"), panel()) })
+			w.pass(2*time.Minute, poor)
+			w.pass(planner.MinLife-3*time.Minute, func(second int) { poor(second); w.ask(sumOf("busy"), panel()) })
+			require.Equal(w, wins, w.ask(sumOf("busy"), panel()), "%d times as busy", times)
+		})
+	}
 }
 
 func TestNothingIsEvictedForAShapeThatCannotFit(t *testing.T) {

@@ -42,14 +42,22 @@ func TestRoomFollowsTheRateOfAllocationAndTheCostOfCollecting(t *testing.T) {
 		{"large and busy", 1000, 2000, 300 * time.Millisecond, 1096},
 		{"large and quiet again", 1000, 1, 300 * time.Millisecond, 100},
 		{"medium and steady", 200, 4, 60 * time.Millisecond, 61},
+		{"medium and busy", 256, 2000, 60 * time.Millisecond, 352},
 		{"small and busy", 10, 200, 10 * time.Millisecond, 106},
+		{"small and very busy", 10, 2000, 10 * time.Millisecond, 106},
 		{"small and idle", 10, 0.1, 3 * time.Millisecond, 10},
 		{"small and in use", 40, 1, 12 * time.Millisecond, 20},
 	} {
 		room, percent := h.run(10*riseSpan, c.live*mib, c.perSecond*mib, c.cost)
-		require.InEpsilon(t, c.room, room/mib, 0.05, c.name)
-		require.InEpsilon(t, min(100*goalRooms*c.room/c.live, maxPercent), percent, 0.05, c.name)
+		late := c.perSecond * (paceSoonest + time.Millisecond).Seconds() // what may be allocated between two looks, and in a collection
+		require.InDelta(t, c.room+late/2, room/mib, late/2+1, c.name)
+		require.InDelta(t, min(100*goalRooms*c.room/c.live, maxPercent), percent, 1, c.name)
 	}
+}
+
+func TestAProcessThatHasNotCollectedYetKeepsTheDefault(t *testing.T) {
+	percent, _ := new(pacer).tick(reading{at: time.Now(), allocated: mib})
+	require.Equal(t, 100, percent)
 }
 
 func TestOneBurstWinsLittleRoom(t *testing.T) {
