@@ -1,6 +1,6 @@
 # A busy leader on one core kept losing its members
 
-**Found by** the model that tested at scale, which traced a loss that the journal had only guessed at.
+**Found by** the model that tested at scale, which traced a loss that the journal had only guessed at (K12).
 
 **How it showed.** With 150 nodes, 100,000 summaries and half a core, one election was followed by over a thousand lost heartbeats, which had not ended after a minute.
 

@@ -4,3 +4,5 @@
 that node's backups then made writes get 503 until it was back, because only a primary drops a backup.
 
 [node-link-unreadies-gateways](node-link-unreadies-gateways.md) has the cause, the fix and the tests of both.
+
+**Tests.** `TestAPrimaryThatIsMarkedDownCountsWhileItAnswers` and `TestAPrimaryThatCannotReachTheControllerIsReplaced`.

@@ -1,6 +1,6 @@
 # While shard 0 was out, no shard took a new series with an instance
 
-**Found by** the model that tested suspects from the journal.
+**Found by** the model that tested suspects from the journal (K14).
 
 **How it showed.** With two of shard 0's nodes down in a cluster of nine, every write of a series that was new to its gateway got 503, though its own shard was well.
 

@@ -1,6 +1,6 @@
 # A gateway's refs named other series after data folders were put back
 
-**Found by** the model that tested suspects from the journal.
+**Found by** the model that tested suspects from the journal (K2).
 
 **How it showed.** Controllers and nodes were put back to a copy while a gateway ran on. 167 of its next 200 samples went into another job's series, with 204.
 

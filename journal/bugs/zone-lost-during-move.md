@@ -1,6 +1,6 @@
 # A zone that was lost while a shard moved stopped writes until it returned
 
-**Found by** the model that tested suspects from the journal, where it had only been argued.
+**Found by** the model that tested suspects from the journal, where it had only been argued (K13).
 
 **How it showed.** A node was added, and its zone was killed while some shards had both it and the node that it replaces in their views. No write was stored for 90 s.
 
