@@ -31,40 +31,52 @@ func sender(c *rig.Cluster, gateway int, query string) rig.Client {
 func TestOneReplicaOfAPairWritesASeriesAtATime(t *testing.T) {
 	rig.Parallel(t)
 	c, start := rig.Start(t, rig.Options{Gateways: 2}), rig.Now(minute)-hour
-	// scrape sends one sample, and reports whether it was stored. Only then does it enter the record.
+	// scrape sends one sample, and reports whether it was stored for good. Only then does it enter the record by itself.
+	sample := func(metric string, at int64) promql.Series {
+		return promql.Series{Metric: rig.Labels(metric), Floats: []promql.FPoint{{T: start + at*second, F: float64(at)}}}
+	}
 	scrape := func(s rig.Client, metric string, at int64) bool {
 		var r rig.Reply
-		rig.Until(t, "a write is answered", func() bool {
-			r = s.TryWrite(promql.Series{Metric: rig.Labels(metric), Floats: []promql.FPoint{{T: start + at*second, F: float64(at)}}})
-			return r.Code/100 == 2
-		})
+		rig.Until(t, "a write is answered", func() bool { r = s.TryWrite(sample(metric, at)); return r.Code/100 == 2 })
 		return r.Code == http.StatusNoContent
+	}
+	tentative := func(s rig.Client, metric string, at int64, why ...any) {
+		require.False(t, scrape(s, metric, at), why...)
+		c.Acked.Add(sample(metric, at))
 	}
 	a, b := sender(c, 0, "pair=main&replica=a"), sender(c, 1, "pair=main&replica=b")
 	for at := int64(0); at <= 60; at += 15 {
-		require.True(t, scrape(a, "m", at))
-		require.False(t, scrape(b, "m", at+7))
-		require.True(t, scrape(b, "n", at+7), "only the standby reaches this target")
-		require.True(t, scrape(sender(c, 0, "pair=main&replica=c"), "o", at), "another site has copied the pair's name")
+		tentative(a, "m", at)
+		require.False(t, scrape(b, "m", at+8))
+		tentative(b, "n", at+7, "only the standby reaches this target")
+		tentative(sender(c, 0, "pair=main&replica=c"), "o", at, "another site has copied the pair's name")
 	}
+	require.True(t, scrape(a, "m", 75))
+	require.False(t, scrape(b, "m", 83))
 
 	// The choice is in the shard's log, so it outlasts the gateways, a node, and a sender that changes its gateway.
 	c.Restart(c.Gateways...)
 	c.Nodes[0].Kill()
 	a, b = sender(c, 1, "pair=main&replica=a"), sender(c, 0, "pair=main&replica=b")
-	require.False(t, scrape(b, "m", 37), "a has that time")
+	require.False(t, scrape(b, "m", 38), "a has that time")
 	require.True(t, scrape(a, "m", 45), "a resend")
 
-	// a last sent at 60 s.
-	require.True(t, scrape(b, "m", 82))
-	require.True(t, scrape(b, "m", 97))
-	require.False(t, scrape(a, "m", 75), "a is back, with its backlog")
-	require.False(t, scrape(a, "m", 90))
-	for at := int64(105); at <= 180; at += 15 {
-		require.False(t, scrape(a, "m", at))
-		require.True(t, scrape(b, "m", at+7))
+	// a last sent at 75 s. b stands in, and has the series for good after five minutes.
+	c.Acked.Add(sample("m", 83))
+	for at := int64(98); at < 375; at += 15 {
+		tentative(b, "m", at)
 	}
-	require.Equal(t, 13, checkSamples(c.Client, "m", start, start+5*minute, second))
+	require.Equal(t, 26, checkSamples(c.Client, "m", start, start+10*minute, second))
+	require.True(t, scrape(b, "m", 383))
+	for at := int64(90); at <= 375; at += 15 {
+		require.False(t, scrape(a, "m", at), "a is back, with its backlog")
+	}
+	for at := int64(390); at <= 465; at += 15 {
+		require.False(t, scrape(a, "m", at))
+		scrape(b, "m", at+8)
+		c.Acked.Add(sample("m", at+8))
+	}
+	require.Equal(t, 33, checkSamples(c.Client, "m", start, start+10*minute, second))
 	require.Equal(t, 5, checkSamples(c.Client, "n", start, start+5*minute, second))
 	require.Equal(t, 5, checkSamples(c.Client, "o", start, start+5*minute, second))
 
@@ -105,6 +117,9 @@ func race(t *testing.T, next func(replica, n int64) int64) {
 				sample := rig.Series(fmt.Sprintf(`m{queue="%d"}`, queue), at, at, 1, func(int) float64 { return float64(replica) })
 				for s.TryWrite(sample).Code == http.StatusServiceUnavailable && t.Context().Err() == nil {
 					continue
+				}
+				if replica == 0 { // the first to scrape, whose samples may have been tentative when they were answered
+					c.Acked.Add(sample)
 				}
 			}
 		})

@@ -158,23 +158,27 @@ func (sh *Shard) put(ref batch.Ref, t int64, v float64, h *histogram.FloatHistog
 	if t <= s.newest {
 		return sh.putLate(ref.Slot(), t, v, h, stored)
 	}
-	if s.newest == noSamples {
-		s.oldest = t
-	}
-	if s.gap, s.newest = gapBetween(s.newest, t), t; h == nil {
+	if sh.noteAppend(s, ref.Slot(), t); h == nil {
 		sh.unflushed += int64(sh.arena.Append(&s.buffer, uint64(s.key.Scrape()), t, v))
 	} else {
 		sh.unflushed += int64(sh.extra(s).Histograms.Append(t, h))
 	}
-	if s.returned {
-		sh.noteRewrite(ref.Slot(), t)
+	return 0
+}
+
+// noteAppend tells readers that a series has a new newest sample.
+func (sh *Shard) noteAppend(s *series, slot uint32, t int64) {
+	if s.newest == noSamples {
+		s.oldest = t
+	}
+	if s.gap, s.newest = gapBetween(s.newest, t), t; s.returned {
+		sh.noteRewrite(slot, t)
 	}
 	if s.watched {
 		s.watched = false
 		sh.woken.Add(1)
 	}
-	sh.live.writes.Note(s.metric, ref.Slot(), t)
-	return 0
+	sh.live.writes.Note(s.metric, slot, t)
 }
 
 func (sh *Shard) extra(s *series) *head.Extra {

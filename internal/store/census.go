@@ -42,8 +42,8 @@ func (sh *Shard) EachLive(visit func(Vitals)) {
 		sh.mu.RLock()
 		for list = list[:0]; slot < len(sh.live.places) && len(list) < run; slot++ {
 			if s := sh.live.inSlot(uint32(slot)); s != nil {
-				t, v, ok := s.buffer.Last()
-				list = append(list, Vitals{sh.live.labels(uint32(slot)), s.oldest, s.newest, s.gap, ok && t == s.newest && value.IsStaleNaN(v)})
+				v, ok := sh.lastFloat(uint32(slot))
+				list = append(list, Vitals{sh.live.labels(uint32(slot)), s.oldest, s.newest, s.gap, ok && value.IsStaleNaN(v)})
 			}
 		}
 		more = slot < len(sh.live.places)

@@ -182,7 +182,7 @@ func (sh *Shard) release(c *capture, f *file) {
 	sh.arena.Thaw()
 	for key := range c.extras {
 		if slot, ok := sh.live.find(key); ok {
-			sh.live.at(slot).hasExtra = sh.extras[key] != nil
+			sh.reviewExtra(slot)
 		}
 	}
 	for _, r := range c.retirees {

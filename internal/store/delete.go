@@ -288,10 +288,17 @@ func (sh *Shard) swapIn(pos cluster.Position, id, fence uint64, r *segment.Remov
 	sh.deletions = sh.deletions.with(deletion{pos.Index, id, segment.Range{MinT: r.MinT, MaxT: min(r.MaxT, newest)}}, sh.floor)
 	for slot, span := range spans {
 		s := sh.live.at(slot)
+		if s.newest >= sh.floor && (s.newest < r.MinT || s.newest > r.MaxT) { // That of a tentative sample stays on every replica.
+			span.MinT, span.MaxT = min(span.MinT, s.newest), s.newest
+		}
 		s.oldest, s.newest, s.gap, s.buffer = span.MinT, span.MaxT, 0, head.Buffer{}
 		delete(sh.earlier, s.key)
-		if int(slot) < len(sh.pairs) && sh.pairs[slot] != nil {
-			sh.pairs[slot].Delete(r.MinT, r.MaxT)
+		if p := sh.pairs.of(slot); p != nil {
+			p.Delete(r.MinT, r.MaxT)
+			for _, x := range p.Tentative() {
+				s.oldest, s.newest = min(s.oldest, x.T), max(s.newest, x.T)
+			}
+			sh.reviewExtra(slot)
 		}
 	}
 	sh.mu.Unlock()

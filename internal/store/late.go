@@ -95,22 +95,32 @@ func (sh *Shard) around(ws *windows, slot uint32, t int64) (*window, error) {
 
 // putLate is put for a sample that is not later than its series' newest.
 func (sh *Shard) putLate(slot uint32, t int64, v float64, h *histogram.FloatHistogram, ws *windows) batch.Cause {
+	inserted, cause := sh.insertLate(slot, t, v, h, ws)
+	if inserted {
+		sh.pairs.of(slot).Displace(t)
+		sh.noteLate(slot, t)
+	}
+	return cause
+}
+
+// insertLate is putLate that tells no reader.
+func (sh *Shard) insertLate(slot uint32, t int64, v float64, h *histogram.FloatHistogram, ws *windows) (inserted bool, _ batch.Cause) {
 	if sh.err != nil { // a window may be half loaded, and Apply fails anyway
-		return 0
+		return false, 0
 	}
 	s := sh.live.at(slot)
 	if e := sh.extras[s.key]; e != nil && e.Vacant(t) && ws.bySlot[slot] == nil {
-		sh.storeLate(slot, e, t, v, h)
-		return 0
+		sh.storeLate(e, t, v, h)
+		return true, 0
 	}
 	w, err := sh.around(ws, slot, t)
 	if err != nil {
 		sh.err = err
-		return 0
+		return false, 0
 	}
 	i, stored := slices.BinarySearch(w.T, t)
 	if stored {
-		return compare(w.V[i], w.Histogram(i) != nil, v, h)
+		return false, compare(w.V[i], w.Histogram(i) != nil, v, h)
 	}
 	e := sh.extra(s)
 	switch {
@@ -122,11 +132,11 @@ func (sh *Shard) putLate(slot uint32, t int64, v float64, h *histogram.FloatHist
 	default:
 		w.mint = t + 1
 	}
-	filling := e.Follows(t) && !e.Vacant(t)
-	if sh.storeLate(slot, e, t, v, h); filling {
+	filling := e.Follows(t) && !e.Vacant(t) && t < s.newest // appends may come after the newest
+	if sh.storeLate(e, t, v, h); filling {
 		sh.err = sh.findVacancy(ws, w, slot, e, t)
 	}
-	return 0
+	return true, 0
 }
 
 // findVacancy looks for the sample that follows t, which w holds. A sender that fills a gap in order needs no window
@@ -146,10 +156,14 @@ func (sh *Shard) findVacancy(ws *windows, w *window, slot uint32, e *head.Extra,
 	return nil
 }
 
-func (sh *Shard) storeLate(slot uint32, e *head.Extra, t int64, v float64, h *histogram.FloatHistogram) {
+func (sh *Shard) storeLate(e *head.Extra, t int64, v float64, h *histogram.FloatHistogram) {
+	sh.unflushed += lateSampleBytes + int64(e.Insert(t, v, h))
+}
+
+// noteLate tells readers that a series has changed at a time that is not later than its newest.
+func (sh *Shard) noteLate(slot uint32, t int64) {
 	s := sh.live.at(slot)
 	s.oldest = min(s.oldest, t)
-	sh.unflushed += lateSampleBytes + int64(e.Insert(t, v, h))
 	sh.noteRewrite(slot, t)
 	sh.live.writes.Note(s.metric, slot, t)
 }

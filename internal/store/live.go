@@ -28,7 +28,7 @@ type series struct {
 	idle     uint8  // sweeps since the last write
 	returned bool   // back from retirement, and no entry has stored a sample since
 	watched  bool   // its next append counts in Shard.woken
-	hasExtra bool   // may have samples in Shard.extras or Shard.frozen
+	hasExtra bool   // may have samples in Shard.extras or Shard.frozen, or tentative ones
 	gap      int32  // see Pulse
 	buffer   head.Buffer
 }

@@ -6,6 +6,7 @@ import (
 
 	"github.com/prometheus/prometheus/model/histogram"
 
+	"harborline.example/tidemark/internal/native"
 	"harborline.example/tidemark/internal/store/pair"
 	"harborline.example/tidemark/internal/store/segment"
 	"harborline.example/tidemark/internal/wire"
@@ -85,6 +86,9 @@ func (to *pairTarget) putHistory(list []offered, res *batch.Result) {
 	slices.SortStableFunc(list, func(a, b offered) int { return cmp.Compare(a.T, b.T) })
 	var covered []bool
 	live := to.choice()
+	if live != nil && live.Meets(list[len(list)-1].T) {
+		live.Conclude(to)
+	}
 	if list[0].T <= to.sh.live.at(to.ref.Slot()).newest {
 		history := make([]pair.Sample, len(list))
 		for i := range list {
@@ -136,6 +140,9 @@ func (sh *Shard) writePaired(b *batch.Batch, stored *windows, res *batch.Result)
 			x.Cause = to.claim(from, s)
 		} else {
 			p := sh.pairOf(to)
+			if s.H != nil && !to.released {
+				s.H, _ = native.Normal(s.H) // which is valid, and which storing then leaves as it is
+			}
 			x.Cause = p.Offer(from, s, to)
 			res.Takeovers, p.Takeovers = res.Takeovers+int(p.Takeovers), 0
 		}
@@ -200,13 +207,39 @@ func (sh *Shard) settlePairs() {
 	to, done := sh.storeHeld()
 	defer done()
 	for slot, p := range sh.pairs {
-		if p != nil && sh.live.at(uint32(slot)).idle+1 >= retireAfter {
-			to.ref, sh.pairs[slot] = batch.MakeRef(uint32(slot), sh.live.at(uint32(slot)).gen), nil
-			p.Settle(to)
+		if p == nil {
+			continue
+		}
+		if s := sh.live.at(uint32(slot)); s.idle+1 >= retireAfter && p.Outlasts() {
+			s.idle = retireAfter - 2
+		} else if s.idle+1 >= retireAfter {
+			to.settle(uint32(slot))
 		}
 	}
 	for n := len(sh.pairs); n > 0 && sh.pairs[n-1] == nil; n-- {
 		sh.pairs = sh.pairs[:n-1]
+	}
+}
+
+// settleEnded ends the choice for series that retire ahead of their time.
+func (sh *Shard) settleEnded(slots []uint32) {
+	if len(sh.pairs) == 0 {
+		return
+	}
+	to, done := sh.storeHeld()
+	defer done()
+	for _, slot := range slots {
+		to.settle(slot)
+	}
+}
+
+func (to *pairTarget) settle(slot uint32) {
+	if p := to.sh.pairs.of(slot); p != nil {
+		to.ref = batch.MakeRef(slot, to.sh.live.at(slot).gen)
+		if p.Settle(to); !p.Released() && !p.Owned() {
+			to.tighten()
+		}
+		to.sh.pairs[slot] = nil
 	}
 }
 
@@ -221,7 +254,7 @@ func (ps pairs) clone() pairs {
 }
 
 // The first byte of a slot's record differs from deletionMark.
-const releasedMark, pairMark = 1, 3
+const releasedMark, ruleMark, pairMark = 1, 3, 4
 
 // append writes nothing for a shard without pairs.
 func (ps pairs) append(dst []byte) []byte {
@@ -246,6 +279,8 @@ func readPairs(r *wire.Reader, live *liveSet) (ps pairs) {
 		case 0:
 		case releasedMark:
 			p = pair.ReadReleased(r)
+		case ruleMark:
+			p = pair.ReadRule(r)
 		case pairMark:
 			p = pair.Read(r)
 		default:
@@ -253,6 +288,8 @@ func readPairs(r *wire.Reader, live *liveSet) (ps pairs) {
 		}
 		if slot := len(ps); slot >= len(live.places) || p != nil && live.places[slot] == 0 {
 			r.Failf("a pair's state for slot %d, which is free", slot)
+		} else if len(p.Tentative()) > 0 {
+			live.at(uint32(slot)).hasExtra = true
 		}
 		ps = append(ps, p)
 	}

@@ -58,6 +58,9 @@ func (sh *Shard) beginRead(h *ID, mint, maxt int64, dst *Samples) ([]*file, int6
 		return sh.files, mint, sh.err
 	}
 	files, err := sh.readMemory(s, mint, maxt, dst)
+	if s.hasExtra && len(sh.pairs) > 0 && err == nil {
+		sh.readTentative(s, mint, maxt, dst)
+	}
 	return files, mint, err
 }
 
@@ -72,7 +75,7 @@ func (sh *Shard) inMemory(key segment.Key) *series {
 	return nil
 }
 
-// readMemory is beginRead for a series whose state is at hand. The caller holds mu.
+// readMemory is beginRead for a series whose state is at hand, without tentative samples. The caller holds mu.
 func (sh *Shard) readMemory(s *series, mint, maxt int64, dst *Samples) (files []*file, err error) {
 	if dst.Reset(); mint > min(s.newest, maxt) {
 		return nil, nil

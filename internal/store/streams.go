@@ -34,6 +34,7 @@ func (to *pairTarget) claim(from batch.Sender, s pair.Sample) (cause batch.Cause
 	if p := to.sh.pairOf(to); p.Released() {
 		cause = p.Offer(from, s, to)
 	} else {
+		p.Conclude(to)
 		cause = p.Claim(from, s, to)
 	}
 	if cause == batch.Taken || cause == batch.Beside || cause == batch.Unsure {

@@ -1,7 +1,6 @@
 package store
 
 import (
-	"math"
 	"time"
 
 	"github.com/prometheus/prometheus/model/value"
@@ -34,7 +33,7 @@ func (sh *Shard) Ended(now time.Time, before []batch.Ending) (confirmed, found [
 		sh.mu.RLock()
 		for end := min(slot+run, uint32(len(sh.live.places))); slot < end; slot++ {
 			s := sh.live.inSlot(slot)
-			if s == nil || !s.over(now, sh.loaded[slot] == s.newest) || sh.awaitsSender(slot) {
+			if s == nil || !sh.over(slot, now) || sh.awaitsSender(slot) {
 				continue
 			}
 			e := batch.Ending{Ref: batch.MakeRef(slot, s.gen), Newest: s.newest}
@@ -53,13 +52,14 @@ func (sh *Shard) Ended(now time.Time, before []batch.Ending) (confirmed, found [
 
 // over reports whether a series needs no place kept for it. Silence alone does not show that, since its sender may be
 // away, and at the series limit would find it refused as new.
-func (s *series) over(now time.Time, loaded bool) bool {
+func (sh *Shard) over(slot uint32, now time.Time) bool {
+	s := sh.live.at(slot)
 	silentFor := func(d time.Duration) bool { return s.newest < now.Add(-d).UnixMilli() }
-	if t, v, ok := s.buffer.Last(); ok && t == s.newest && value.IsStaleNaN(v) && s.gap > 0 {
+	if v, ok := sh.lastFloat(slot); ok && value.IsStaleNaN(v) && s.gap > 0 {
 		// A target that has failed one scrape is back at the next.
 		return silentFor(max(markedSilence, min(missedSamples*time.Duration(s.gap)*time.Millisecond, batch.HistoryAge)))
 	}
-	return silentFor(batch.HistoryAge) || (loaded || s.oldest == s.newest) && silentFor(maxSilence)
+	return silentFor(batch.HistoryAge) || (sh.loaded[slot] == s.newest || s.oldest == s.newest) && silentFor(maxSilence)
 }
 
 // noteLoads marks the series whose newest sample a run of batch.History has.
@@ -89,10 +89,8 @@ func (sh *Shard) noteLoads(b *batch.Batch, res *batch.Result) {
 
 // awaitsSender reports whether retiring a series would take it from its owner, or store samples that are held for its writer.
 func (sh *Shard) awaitsSender(slot uint32) bool {
-	if int(slot) >= len(sh.pairs) || sh.pairs[slot] == nil {
-		return false
-	}
-	return sh.pairs[slot].Owned() || sh.pairs[slot].Holds(math.MinInt64, math.MaxInt64)
+	p := sh.pairs.of(slot)
+	return p != nil && (p.Owned() || p.Withholds())
 }
 
 // upkeep moves the floor, and retires the series that have ended or, in a sweep, are idle.
@@ -115,6 +113,7 @@ func (sh *Shard) upkeep(u *batch.Upkeep) {
 	}
 	if len(slots) > 0 {
 		sh.culls++
+		sh.settleEnded(slots)
 		sh.retireAll(slots)
 	}
 }

@@ -15,15 +15,12 @@ func (p *Series) Clone() *Series {
 	}
 	out := *p
 	out.turns, out.lives.list = slices.Clone(p.turns), slices.Clone(p.lives.list)
-	out.replicas = slices.Clone(p.replicas)
+	out.replicas, out.shown = slices.Clone(p.replicas), slices.Clone(p.shown)
 	for i := range out.replicas {
-		r := &out.replicas[i]
-		r.held = slices.Clone(r.held)
-		for j, s := range r.held {
-			if s.H != nil { // storing a histogram may change its layout
-				r.held[j].H = s.H.Copy()
-			}
-		}
+		out.replicas[i].held = slices.Clone(out.replicas[i].held)
+	}
+	if d := p.draft; d != nil {
+		out.draft = &draft{d.ahead.Clone(), slices.Clone(d.queue)}
 	}
 	return &out
 }
@@ -33,6 +30,23 @@ func (p *Series) Append(dst []byte) []byte {
 	if p.old != nil {
 		return p.old.Append(dst)
 	}
+	d, base := p.draft, p.newest.T
+	dst = binary.AppendUvarint(append(binary.AppendVarint(p.appendRule(dst), p.undone-base), p.sweeps), uint64(len(p.shown)))
+	for _, s := range p.shown {
+		dst = appendSample(dst, s, base)
+	}
+	if dst = wire.AppendBool(dst, d != nil); d == nil {
+		return dst
+	}
+	dst = binary.AppendUvarint(d.ahead.appendRule(dst), uint64(len(d.queue)))
+	for _, q := range d.queue {
+		dst = binary.AppendVarint(appendSample(dst, q.Sample, base), q.came-q.T)
+		dst = wire.AppendBool(binary.AppendUvarint(dst, uint64(q.from)), q.replaying)
+	}
+	return dst
+}
+
+func (p *Series) appendRule(dst []byte) []byte {
 	base := p.newest.T
 	dst = binary.AppendVarint(append(wire.AppendBool(dst, p.report), byte(p.trend)), base)
 	dst = binary.AppendUvarint(wire.AppendFloat(dst, p.newest.V), uint64(p.writer))
@@ -46,7 +60,7 @@ func (p *Series) Append(dst []byte) []byte {
 	}
 	dst = binary.AppendUvarint(dst, uint64(len(p.replicas)))
 	for _, r := range p.replicas {
-		dst = wire.AppendBool(wire.AppendBool(binary.AppendUvarint(dst, uint64(r.id)), r.silent), r.patchy)
+		dst = append(wire.AppendBool(binary.AppendUvarint(dst, uint64(r.id)), r.silent), r.patchy)
 		dst = appendVarints(dst, r.began-base, r.late-base, r.wait)
 		before := base
 		for _, t := range r.pace {
@@ -62,7 +76,27 @@ func (p *Series) Append(dst []byte) []byte {
 
 // Read decodes what Append wrote.
 func Read(in *wire.Reader) *Series {
-	p := &Series{report: in.Bool(), trend: int8(in.Byte()), newest: Sample{T: in.Varint(), V: in.Float()}, writer: uint32(in.Uvarint())}
+	p := ReadRule(in)
+	base := p.newest.T
+	p.undone, p.sweeps = base+in.Varint(), in.Byte()
+	for range in.Count() {
+		p.shown = append(p.shown, readSample(in, base))
+	}
+	if !in.Bool() {
+		return p
+	}
+	d := &draft{ahead: ReadRule(in)}
+	for range in.Count() {
+		s := readSample(in, base)
+		d.queue = append(d.queue, queued{s, s.T + in.Varint(), uint32(in.Uvarint()), in.Bool()})
+	}
+	p.draft, d.ahead.hasty = d, true
+	return p
+}
+
+// ReadRule decodes a state that ends after the replicas.
+func ReadRule(in *wire.Reader) *Series {
+	p := &Series{undone: None, report: in.Bool(), trend: int8(in.Byte()), newest: Sample{T: in.Varint(), V: in.Float()}, writer: uint32(in.Uvarint())}
 	if (batch.Sender{Replica: p.writer}).Exclusive() {
 		p.lives = readLives(in, p.newest.T)
 	}
@@ -72,7 +106,7 @@ func Read(in *wire.Reader) *Series {
 		p.turns = append(p.turns, turn{base + in.Varint(), uint32(in.Uvarint())})
 	}
 	for range in.Count() {
-		r := replica{id: uint32(in.Uvarint()), silent: in.Bool(), patchy: in.Bool(), pace: noPace, asked: None}
+		r := replica{id: uint32(in.Uvarint()), silent: in.Bool(), patchy: in.Byte(), pace: noPace, watch: watch{asked: None}}
 		r.began, r.late, r.wait = base+in.Varint(), base+in.Varint(), in.Varint()
 		t := base
 		for range r.pace {

@@ -27,6 +27,8 @@ func (p *Series) MayFollow(sender uint32) bool {
 	writer := p.writer
 	if p.old != nil {
 		writer = p.old.Handover().Writer
+	} else if p.draft != nil {
+		writer = p.draft.ahead.writer
 	}
 	return writer == 0 || writer == sender || p.lives.followed
 }

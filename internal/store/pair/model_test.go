@@ -32,6 +32,8 @@ type shard struct {
 	choice  *pair.Series
 	offered map[[2]uint64]sent
 	stored  []kept
+	shown   map[int64]int64 // since when each tentative sample has been
+	hidden  []kept          // the times of those that have gone
 	now     int64
 }
 
@@ -53,6 +55,34 @@ func (sh *shard) Put(s pair.Sample) batch.Cause {
 	return 0
 }
 
+func (sh *shard) Show(t int64) bool {
+	sh.shown[t] = sh.now
+	return true
+}
+
+func (sh *shard) Hide(t int64) {
+	sh.hidden = append(sh.hidden, kept{sent{t: t}, sh.shown[t]})
+	delete(sh.shown, t)
+}
+
+func (sh *shard) Keep(s pair.Sample) batch.Cause {
+	cause := sh.Put(s)
+	i, _ := sh.search(s.T)
+	sh.stored[i].since = sh.shown[s.T]
+	delete(sh.shown, s.T)
+	return cause
+}
+
+// seen returns what a query would see now.
+func (sh *shard) seen() []kept {
+	list := slices.Clone(sh.stored)
+	for _, s := range sh.choice.Tentative() {
+		list = append(list, kept{sh.offered[key(s.T, s.V)], sh.shown[s.T]})
+	}
+	slices.SortFunc(list, func(a, b kept) int { return cmp.Compare(a.t, b.t) })
+	return list
+}
+
 func (sh *shard) Around(t, reach int64) (before, after pair.Sample) {
 	before.T, after.T = pair.None, pair.None
 	i, _ := sh.search(t + 1)
@@ -69,7 +99,7 @@ type rule func(metric string, stored []pair.Sample) *pair.Series
 
 // play delivers one series' samples as gateways do, and releases as a primary does. again, if set, sends some twice.
 func (w *world) play(begin rule, series int, again *rand.Rand) (*shard, error) {
-	sh := &shard{metric: "requests_total", offered: map[[2]uint64]sent{}}
+	sh := &shard{metric: "requests_total", offered: map[[2]uint64]sent{}, shown: map[int64]int64{}}
 	if series == 0 {
 		sh.metric = "up"
 	}
@@ -94,6 +124,7 @@ func (w *world) play(begin rule, series int, again *rand.Rand) (*shard, error) {
 	}
 	coming := slices.DeleteFunc(slices.Clone(w.sent), func(s sent) bool { return s.series != series })
 	var waiting, done []sent
+	checked := 0
 	grace := make([]int64, len(w.ids)) // when each replica began to wait for a writer
 	retire, remove := w.retire, w.delete
 	for second := int64(0); second < w.end+60_000; {
@@ -132,6 +163,9 @@ func (w *world) play(begin rule, series int, again *rand.Rand) (*shard, error) {
 		if through, due := sh.choice.Due(sh.now); due && !sh.choice.Released() {
 			sh.choice.Release(through, sh)
 		}
+		if tip := sh.choice.Tentative(); len(tip) > 0 && failure == nil && len(done) > checked { // at every instant
+			failure, checked = w.checkOnce(&shard{stored: sh.seen()}), len(done)
+		}
 		if sh.now >= remove {
 			sh.stored, remove = slices.DeleteFunc(sh.stored, func(k kept) bool { return k.t <= w.delete }), math.MaxInt64
 			sh.choice.Delete(0, w.delete)
@@ -146,6 +180,7 @@ func (w *world) play(begin rule, series int, again *rand.Rand) (*shard, error) {
 			}
 		}
 	}
+	sh.stored = sh.seen()
 	return sh, failure
 }
 
@@ -212,6 +247,11 @@ func (w *world) checkNoLoss(sh *shard, series int) error {
 		for i, _ := sh.search(s.t - near); i < len(sh.stored) && sh.stored[i].t <= s.t+near; i++ {
 			first = min(first, sh.stored[i].since)
 		}
+		for _, k := range sh.hidden { // which stood in until then
+			if first != math.MaxInt64 && max(k.t-s.t, s.t-k.t) <= near {
+				first = min(first, k.since)
+			}
+		}
 		// A whole scrape may be missing between two samples that are both within an interval.
 		i, _ := sh.search(s.t)
 		if half := near / 2; w.has&(unevenScrapes|counterResets|intervalChanges) == 0 && near == w.near(s.t) && 0 < i && i < len(sh.stored) {
@@ -263,9 +303,23 @@ func (w *world) checkFailures(sh *shard, series int) error {
 	return nil
 }
 
+// scrapesOf describes what is sent of a series. That is prompt if nothing is minutes late, retired or deleted.
+func (w *world) scrapesOf(series int) (_ string, prompt bool) {
+	var list []string
+	prompt = w.has&(retires|deleted|manyReplicas) == 0
+	for _, s := range w.sent {
+		if s.series == series {
+			list, prompt = append(list, fmt.Sprint(s.replica, s.t)), prompt && s.arrives-s.t < 4*60_000
+		}
+	}
+	slices.Sort(list)
+	return strings.Join(list, ","), prompt
+}
+
 func (w *world) check(begin rule, seed uint64) error {
 	var errs []error
 	var agreed []int64
+	bySent := map[string][]int64{}
 	for series := range targetSeries {
 		sh, err := w.play(begin, series, nil)
 		errs = append(errs, err, w.checkOnce(sh), w.checkNoLoss(sh, series), w.checkFailures(sh, series))
@@ -283,6 +337,22 @@ func (w *world) check(begin rule, seed uint64) error {
 			errs = append(errs, fmt.Errorf("writer: series end with %v and %v", agreed, ends))
 		}
 		agreed = ends
+		if scrapes, prompt := w.scrapesOf(series); series > 0 && prompt {
+			var times []int64
+			for _, k := range sh.stored {
+				if !k.failed && k.t < w.end-2*w.second {
+					times = append(times, k.t)
+				}
+			}
+			if other, ok := bySent[scrapes]; ok && !slices.Equal(other, times) {
+				i := 0
+				for i < min(len(other), len(times))-1 && other[i] == times[i] {
+					i++
+				}
+				errs = append(errs, fmt.Errorf("mixed: series %d has %d where another has %d", series, times[i], other[i]))
+			}
+			bySent[scrapes] = times
+		}
 	}
 	return errors.Join(errs...)
 }

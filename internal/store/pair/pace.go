@@ -93,7 +93,7 @@ func (p *Series) intervalOf(r *replica) int64 {
 // samples may not be in order, every pace may be full of holes for now, so all that is known counts. The usual interval
 // also stands in for me's own.
 func (p *Series) intervalAt(me *replica, t int64, inOrder bool) (interval int64) {
-	if inOrder = inOrder && !me.patchy; !inOrder || !me.steady {
+	if inOrder = inOrder && me.patchy == 0; !inOrder || !me.steady {
 		interval = p.usual
 	}
 	for i := range p.replicas {

@@ -13,6 +13,8 @@
 //  6. Nothing waits for a replica that is silent for longer than one scrape can take (release.go).
 //  7. The writer follows in the end from the last minutes of the replicas' own samples, so a target's series agree on
 //     it whatever happened to each before (writer.go).
+//  8. What is stored for good follows from the replicas' samples and not from when they came, unless one is minutes
+//     late. Until that is known, samples are tentative (draft.go).
 //
 // Every decision follows from the log, with no clock, so all copies of a shard agree. The primary's clock only prompts
 // it to log a release.
@@ -71,7 +73,14 @@ func (s Sample) Flat() Sample { return Sample{T: s.T, V: s.level()} }
 type Store interface {
 	// Put stores a sample, or says why not.
 	Put(Sample) batch.Cause
+	// Show says that a sample at t is about to be among the Tentative ones. It reports false if that must not be.
+	Show(t int64) bool
+	// Hide says that a tentative sample has gone.
+	Hide(t int64)
+	// Keep is Put for one that has been tentative until now.
+	Keep(Sample) batch.Cause
 	// Around returns the last sample at or before t and the first after it, within reach. A missing one has time None.
+	// It knows of no tentative ones.
 	Around(t, reach int64) (before, after Sample)
 	// Now is this copy's own clock, as Due is given it. No decision depends on it.
 	Now() int64
@@ -80,6 +89,7 @@ type Store interface {
 // Series is the state of the choice for one series.
 type Series struct {
 	report   bool   // 0 means that a scrape failed
+	hasty    bool   // it is a draft's ahead
 	trend    int8   // positive if, to judge by each replica's own samples, it is a counter
 	writer   uint32 // 0 for none
 	newest   Sample // flat
@@ -90,7 +100,12 @@ type Series struct {
 	usual    int64     // the last interval that a replica kept throughout its pace, or that of the stored samples, or 0
 	replicas []replica // in the order in which they came
 	interval int64     // between scrapes, for the call in progress
+	hint     int64     // if not 0, it is no longer than this, as samples show that are still queued
 	lives    lives     // if the writer is exclusive
+	shown    []Sample  // the tentative ones, ascending
+	sweeps   uint8     // that it has outlasted for their sake
+	draft    *draft    // or nil
+	undone   int64     // newest, when a draft last ended that had another writer
 
 	old *released.Series // if set, it is all of the state
 
@@ -105,7 +120,7 @@ func reportsFailure(metric string) bool {
 
 // New returns the state of a series. stored ascends, and is what it has within Memory of its newest sample.
 func New(metric string, stored []Sample) *Series {
-	p := &Series{report: reportsFailure(metric), newest: Sample{T: None}, whole: None, erased: None}
+	p := &Series{report: reportsFailure(metric), newest: Sample{T: None}, whole: None, erased: None, undone: None}
 	for _, s := range stored {
 		if p.newest.T != None {
 			p.follow(p.newest, s)
@@ -119,17 +134,15 @@ func New(metric string, stored []Sample) *Series {
 	return p
 }
 
-// Offer stores a replica's sample and returns 0, or says why it did not. If the sender is patient, a sample that would
-// take over from a silent writer may get batch.Overdue. Then, and after batch.Alone, it must be offered again.
-func (p *Series) Offer(from batch.Sender, s Sample, st Store) batch.Cause {
-	if p.old != nil {
-		return p.replay(from, s, st)
-	}
+// offer is the rule. racing says that the replicas' backlogs reach it in any order.
+func (p *Series) offer(from batch.Sender, s Sample, racing bool, st Store) batch.Cause {
 	me := p.join(from.Replica)
 	fresh, judged := s.T > me.last.T, s.T > p.erased && me.hasSent(s.T) && !me.holds(s.T)
-	me.patchy = me.patchy || from.Replaying && fresh
+	if fresh && (from.Replaying || me.patchy > 0) {
+		me.patchy = max(me.patchy, 2) - 1
+	}
 	broke := p.note(me, s, st.Now())
-	known := p.intervalAt(me, s.T, s.T == me.last.T)
+	known := least(p.intervalAt(me, s.T, s.T == me.last.T), p.hint)
 	p.interval = cmp.Or(known, assumedInterval)
 	if judged {
 		return p.offerAgain(me, s, st)
@@ -146,7 +159,7 @@ func (p *Series) Offer(from batch.Sender, s Sample, st Store) batch.Cause {
 			return cause
 		}
 	}
-	if next := p.senior(s.T, from.Replaying); fresh && next != nil {
+	if next := p.senior(s.T, racing); fresh && next != nil {
 		if broke && me.id == p.writer {
 			p.Takeovers++
 		}
@@ -244,7 +257,7 @@ func (p *Series) filler(t int64) (first *replica) {
 		if len(r.held) == 0 || r.held[0].T > t {
 			continue
 		}
-		if p.owns(r, p.newest) && !p.isHole(p.newest, r.held[0]) && !p.failed(r.held[0]) {
+		if p.owns(r, p.newest) && !p.isHole(p.newest, r.held[0]) && (!p.failed(r.held[0]) || p.failed(p.newest)) {
 			return r
 		}
 		if first == nil || r.held[0].T < first.held[0].T {
@@ -314,17 +327,34 @@ func (p *Series) offerOld(r *replica, s Sample, st Store) batch.Cause {
 	return cause
 }
 
-// Holds reports whether a standby holds a sample in [mint, maxt].
+// Withholds reports whether there is a sample that queries do not see and may yet need.
+func (p *Series) Withholds() bool {
+	if p.draft != nil {
+		p = p.draft.ahead
+	}
+	return p.holder() != nil || p.old != nil && p.Holds(None, math.MaxInt64)
+}
+
+// Holds reports whether a sample in [mint, maxt] is held, queued or tentative.
 func (p *Series) Holds(mint, maxt int64) bool {
 	if p.old != nil {
 		return p.old.Holds(mint, maxt)
 	}
+	within := between(mint, maxt)
+	if d := p.draft; slices.ContainsFunc(p.shown, within) ||
+		d != nil && (d.ahead.Holds(mint, maxt) || slices.ContainsFunc(d.queue, func(q queued) bool { return within(q.Sample) })) {
+		return true
+	}
 	for i := range p.replicas {
-		if slices.ContainsFunc(p.replicas[i].held, func(s Sample) bool { return mint <= s.T && s.T <= maxt }) {
+		if slices.ContainsFunc(p.replicas[i].held, within) {
 			return true
 		}
 	}
 	return false
+}
+
+func between(mint, maxt int64) func(Sample) bool {
+	return func(s Sample) bool { return mint <= s.T && s.T <= maxt }
 }
 
 // Delete follows the deletion of the stored samples in [mint, maxt]. Those that are held go too, and any replica may fill the hole.
@@ -333,19 +363,31 @@ func (p *Series) Delete(mint, maxt int64) {
 		p.old.Delete(mint, maxt)
 		return
 	}
+	within := between(mint, maxt)
+	p.shown = slices.DeleteFunc(p.shown, within)
+	if d := p.draft; d != nil {
+		d.ahead.Delete(mint, maxt)
+		d.queue = slices.DeleteFunc(d.queue, func(q queued) bool { return within(q.Sample) })
+	}
 	p.dropHeld(mint, maxt)
 	for i := range p.replicas {
 		p.erased = max(p.erased, min(maxt, p.replicas[i].last.T))
 	}
+	p.vacate(mint, maxt)
+}
+
+// vacate notes that the samples in [mint, maxt] have gone.
+func (p *Series) vacate(mint, maxt int64) {
 	if mint <= p.newest.T {
-		p.whole = max(p.whole, min(maxt, p.newest.T)+1)
+		p.whole = p.newest.T + 1
 		if p.newest.T <= maxt && len(p.replicas) > 0 { // any sample may follow a stale marker
 			p.newest.V = math.Float64frombits(value.StaleNaN)
 		}
 	}
 }
 
-// Adopt follows a sample that was stored from a history, so that no replica's comes too near it.
+// Adopt follows a sample that was stored from a history, so that no replica's comes too near it. If the
+// history Meets others, Conclude must have been called.
 func (p *Series) Adopt(s Sample) {
 	if p.old != nil {
 		p.old.Adopt(released.Sample(s))
@@ -359,7 +401,7 @@ func (p *Series) Adopt(s Sample) {
 func (p *Series) dropHeld(mint, maxt int64) {
 	for i := range p.replicas {
 		r := &p.replicas[i]
-		r.held = slices.DeleteFunc(r.held, func(s Sample) bool { return mint <= s.T && s.T <= maxt })
+		r.held = slices.DeleteFunc(r.held, between(mint, maxt))
 	}
 }
 

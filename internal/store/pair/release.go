@@ -35,6 +35,9 @@ func (p *Series) Due(now int64) (through int64, due bool) {
 	if p.old != nil {
 		return math.MaxInt64, now > assumedInterval && p.Holds(None, math.MaxInt64)
 	}
+	if p.draft != nil {
+		return p.draft.ahead.Due(now)
+	}
 	r, w := p.holder(), p.find(p.writer)
 	if r == nil {
 		return 0, false
@@ -83,9 +86,18 @@ func (p *Series) holder() (first *replica) {
 	return first
 }
 
-// Release stores a standby's held samples up to a time. The writer stays unless it is far behind, since it may only
-// have been kept from writing, as all were.
+// Release stores a standby's held samples up to a time, tentatively.
 func (p *Series) Release(through int64, st Store) {
+	if p.old == nil && p.Withholds() {
+		was := p.seam()
+		p.open().ahead.release(through, tentative{st, p})
+		p.countTakeovers()
+		p.trim(was, st)
+	}
+}
+
+// release leaves the writer in place unless it is far behind, since it may only have been kept from writing, as all were.
+func (p *Series) release(through int64, st Store) {
 	r, w := p.holder(), p.find(p.writer)
 	if r == nil {
 		return
@@ -116,10 +128,11 @@ func (p *Series) Settle(st Store) {
 		p.old.Settle(oldStore{st})
 		return
 	}
+	p.Conclude(st)
 	for i := range p.replicas {
 		p.replicas[i].silent = true
 	}
 	for p.holder() != nil {
-		p.Release(math.MaxInt64, st)
+		p.release(math.MaxInt64, st)
 	}
 }

@@ -9,12 +9,15 @@ import (
 // longest wait is calm, unless calmScrapes take longer.
 const calmFactor, calm, calmScrapes = 4, 5 * 60_000, 10
 
-func longestWait(interval int64) int64 { return max(calm, calmScrapes*interval) }
+// longestWait counts in whole seconds, so that series whose intervals differ by jitter agree on it.
+func longestWait(interval int64) int64 { return max(calm, calmScrapes*((interval+500)/1000*1000)) }
 
 type replica struct {
-	id       uint32
-	silent   bool // a failure has waited in vain for it
-	patchy   bool // since its pace was last even it has sent a backlog, which may come in any order
+	id     uint32
+	silent bool // a failure has waited in vain for it
+	// patchy is positive if since its pace was last even it has sent a backlog, which may come in any order. It is one more
+	// than the samples that must yet come in order before a longer interval is believed.
+	patchy   uint8
 	steady   bool // this and interval are as pace gives them
 	interval int64
 	pace     pace
@@ -23,8 +26,11 @@ type replica struct {
 	wait     int64    // how long after that it may not outrank the writer
 	last     Sample   // its newest, flat
 	held     []Sample // ascending, and all later than Series.newest. Between calls the writer has none
+	watch
+}
 
-	// The copies differ in these, which are not saved. They bear on answers and on when a release is logged.
+// The copies differ in a replica's watch, which is not saved. It bears on answers and on when a release is logged.
+type watch struct {
 	heard   int64 // when last came, by Store.Now
 	holding int64 // since when the first of held has been the first
 	paced   bool  // last came about an interval after the sample before
@@ -56,7 +62,7 @@ func (p *Series) join(id uint32) *replica {
 			}
 		}
 	}
-	*r = replica{id: id, pace: noPace, last: Sample{T: None}, late: None, asked: None}
+	*r = replica{id: id, pace: noPace, last: Sample{T: None}, late: None, watch: watch{asked: None}}
 	return r
 }
 
@@ -65,7 +71,8 @@ func (p *Series) note(r *replica, s Sample, now int64) (broke bool) {
 	if s.T > r.last.T {
 		known := p.knownInterval()
 		p.hear(r, s, now, known)
-		if p.newest.T-r.last.T > cmp.Or(known, assumedInterval)+batchDelay {
+		// Only a draft has had to choose without a replica that is less late.
+		if behind, interval := p.newest.T-r.last.T, cmp.Or(known, assumedInterval); behind > interval+batchDelay && (p.hasty || behind > longestWait(interval)) {
 			p.noteLate(r, cmp.Or(least(known, p.usual), assumedInterval))
 		}
 		if r.last.T == None || p.failed(r.last) {
@@ -80,10 +87,12 @@ func (p *Series) note(r *replica, s Sample, now int64) (broke bool) {
 	}
 	before := r.pace
 	r.pace.add(s.T)
-	r.patchy = r.patchy || s.T < r.last.T && r.pace != before
+	if s.T < r.last.T && (r.pace != before || r.patchy > 0 && !r.hasSent(s.T)) {
+		r.patchy = uint8(len(noPace))
+	}
 	r.interval, r.steady = r.pace.interval()
-	if r.pace.even() {
-		p.usual, r.patchy = r.interval, false
+	if r.pace.even() && (r.patchy <= 1 || r.interval <= p.usual*3/2) {
+		p.usual, r.patchy = r.interval, 0
 	}
 	for i := 0; i < r.pace.gaps() && r.pace[i] > r.began; i++ {
 		if r.pace.gap(i) > r.interval+batchDelay {

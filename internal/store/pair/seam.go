@@ -60,7 +60,7 @@ func (p *Series) mayFollow(a, b Sample) bool {
 		return a.T < b.T
 	}
 	gap, interval := b.T-a.T, p.interval
-	return gap >= (interval+1)/2 && (p.trend <= 0 || gap > max(interval, skew) || !(b.level() < a.level()))
+	return gap >= (interval+1)/2 && (p.trend <= 0 || gap > max(interval, skew) || p.failed(b) || !(b.level() < a.level()))
 }
 
 // follow moves the trend by two successive samples of one replica.

@@ -36,11 +36,16 @@ func (p *Series) senior(t int64, replaying bool) (senior *replica) {
 		if r == best || p.failed(r.last) || !p.keptUp(r, t) || r.last.T-r.late <= r.wait || replaying && r.began > best.began {
 			continue
 		}
-		if cmp.Or(cmp.Compare(max(r.began, horizon), max(best.began, horizon)), cmp.Compare(r.id, best.id)) < 0 {
+		if r.outranks(best, horizon) {
 			best, senior = r, r
 		}
 	}
 	return senior
+}
+
+// outranks compares two replicas' seniority, of which none counts from before the horizon.
+func (r *replica) outranks(o *replica, horizon int64) bool {
+	return cmp.Or(cmp.Compare(max(r.began, horizon), max(o.began, horizon)), cmp.Compare(r.id, o.id)) < 0
 }
 
 // firstToScrape is the writer of a series that begins with a backlog. Which request comes first says nothing then.

@@ -88,14 +88,18 @@ func (c *oneShard) values() map[string][]float64 {
 
 func TestTheReplicaLabelNamesTheSenderAndIsNotStored(t *testing.T) {
 	withShard(t, func(t *testing.T, c *oneShard) {
-		for range 3 {
-			require.Equal(t, route.Written{Floats: 1}, c.send(route.Origin{}, "a", time.Now(), 0))
+		for n := range 8 {
+			tentative := 0
+			if n < 5 { // until each replica has been known for a minute
+				tentative = 1
+			}
+			require.Equal(t, route.Written{Floats: 1, Standby: tentative}, c.send(route.Origin{}, "a", time.Now(), 0), n)
 			time.Sleep(7 * time.Second)
 			require.Equal(t, route.Written{Floats: 1, Standby: 1}, c.send(route.Origin{}, "b", time.Now(), 1))
 			require.Equal(t, route.Written{Floats: 1}, c.send(route.Origin{KeepLabel: true}, "b", time.Now(), 2))
 			time.Sleep(8 * time.Second)
 		}
-		require.Equal(t, map[string][]float64{`{__name__="m"}`: {0, 0, 0}, `{__name__="m", __replica__="b"}`: {2, 2, 2}}, c.values())
+		require.Equal(t, map[string][]float64{`{__name__="m"}`: make([]float64, 8), `{__name__="m", __replica__="b"}`: slices.Repeat([]float64{2}, 8)}, c.values())
 	})
 }
 

@@ -1,0 +1,281 @@
+package pair
+
+import (
+	"cmp"
+	"math"
+	"slices"
+
+	"harborline.example/tidemark/internal/write/batch"
+)
+
+// Which request comes first differs among the series of a target, so what is stored for good must not depend on it. A
+// sample whose fate could depend on one that has not come yet waits in a queue, and the rule takes it in the order of
+// time once the other replicas have passed it. Meanwhile a copy of the rule runs ahead, in the order of arrival. What
+// that stores is tentative: queries see it, and it gives way to what is stored for good.
+const (
+	// shuffled is how long a hole in a replica's samples may be just those that are still on their way.
+	shuffled  = 60_000
+	maxQueued = 2 * maxHeld
+)
+
+// draft is what a series has while it cannot tell what to store for good.
+type draft struct {
+	ahead *Series  // has been offered all that is queued
+	queue []queued // by time, and then by replica
+}
+
+type queued struct {
+	Sample
+	came      int64 // the newest time of any replica, when it came
+	from      uint32
+	replaying bool
+}
+
+// Offer stores a replica's sample for good and returns 0, or says why it did not. After batch.Standby it may be stored
+// tentatively, or later. If the sender is patient, a sample that would take over from a silent writer may get
+// batch.Overdue. Then, and after batch.Alone, it must be offered again. A histogram is shared from here on.
+func (p *Series) Offer(from batch.Sender, s Sample, st Store) batch.Cause {
+	if p.old != nil {
+		return p.replay(from, s, st)
+	}
+	certain := p.certain(from.Replica, s)
+	if certain && p.draft == nil && len(p.shown) == 0 {
+		return p.offer(from, s, from.Replaying, st)
+	} else if certain && p.draft == nil {
+		return p.take(queued{s, s.T, from.Replica, from.Replaying}, false, st)
+	}
+	d, was := p.open(), p.seam()
+	q := queued{s, max(d.ahead.latest(), s.T), from.Replica, from.Replaying}
+	var cause batch.Cause
+	p.refute(d.ahead, from.Replica, s, st)
+	if certain && (s.T <= was.stored || len(d.queue) == 0 || q.from == p.writer && d.firstOf(q.from) < 0) {
+		cause = p.take(q, false, st)
+		d.ahead.offer(from, s, from.Replaying, tentative{st, p})
+	} else {
+		cause = cmp.Or(d.ahead.offer(from, s, from.Replaying, tentative{st, p}), batch.Standby)
+		if i, found := slices.BinarySearchFunc(d.queue, q, inTimeOrder); !found {
+			d.queue = slices.Insert(d.queue, i, q)
+		}
+	}
+	for i, ordered := p.next(); i >= 0; i, ordered = p.next() {
+		next := d.queue[i]
+		d.queue = slices.Delete(d.queue, i, i+1)
+		if fate := p.take(next, ordered, st); inTimeOrder(next, q) == 0 && cause != batch.Conflict {
+			cause = fate
+		}
+	}
+	p.countTakeovers()
+	p.trim(was, st)
+	if tip := p.tip(); len(d.queue) == 0 && (len(tip) == 0 || p.newest.T > was.stored && !slices.ContainsFunc(tip, p.failed)) {
+		p.close(st)
+	}
+	return cause
+}
+
+func inTimeOrder(a, b queued) int { return cmp.Or(cmp.Compare(a.T, b.T), cmp.Compare(a.from, b.from)) }
+
+// certain reports whether the rule may take a sample at once, since nothing that is yet to come would change its fate.
+func (p *Series) certain(id uint32, s Sample) bool {
+	r, w := p.find(id), p.find(p.writer)
+	if s.T <= p.newest.T || r != nil && s.T > p.erased && r.hasSent(s.T) {
+		return true
+	}
+	if r == nil || w == nil || p.failed(s) || p.failed(w.last) || s.T <= r.last.T {
+		return false
+	}
+	interval := p.knownInterval()
+	if s.T-r.last.T > interval*3/2 || p.contested(w, s.T, interval) {
+		return false
+	}
+	if r == w {
+		return p.newest.T == w.last.T
+	}
+	slack := interval / 10 // by which s may shorten the interval
+	return s.T-r.last.T >= interval-slack && s.T-w.last.T <= interval-slack+batchDelay && len(r.held) < maxHeld
+}
+
+// contested reports whether another replica would outrank the writer at t, should it prove to have scraped until then.
+func (p *Series) contested(w *replica, t, interval int64) bool {
+	horizon := t - longestWait(interval) // which a shorter interval would bring as near as calm
+	for i := range p.replicas {
+		if r := &p.replicas[i]; r != w && r.last.T >= horizon && (r.outranks(w, horizon) || r.outranks(w, t-calm)) {
+			return true
+		}
+	}
+	return false
+}
+
+// next returns the place of a queued sample that the rule may take now, or -1. It is ordered if no earlier one is missing.
+func (p *Series) next() (i int, ordered bool) {
+	d := p.draft
+	if len(d.queue) == 0 {
+		return -1, false
+	}
+	head, full := d.queue[0], len(d.queue) > maxQueued
+	if p.certain(head.from, head.Sample) {
+		return 0, false
+	}
+	if i := d.firstOf(p.writer); i > 0 && p.certain(p.writer, d.queue[i].Sample) {
+		return i, false
+	}
+	if p.find(p.writer) == nil && len(d.ahead.replicas) == 1 && !full && d.ahead.newest.T-head.T <= longestWait(d.ahead.interval) {
+		return -1, false // a replica that scraped it sooner may yet come
+	}
+	ordered, company := true, false
+	var room [maxReplicas]*replica
+	missing := room[:0]
+	for k := range d.ahead.replicas {
+		switch r := &d.ahead.replicas[k]; {
+		case r.id == head.from:
+		case p.passed(r, head.T):
+			company = true
+		case !full && p.awaits(r, head):
+			return -1, false
+		default:
+			ordered, missing = false, append(missing, r)
+		}
+	}
+	if company && !full && !p.believes(head) {
+		return -1, false
+	}
+	for _, r := range missing {
+		if r := p.find(r.id); r != nil && p.failed(head.Sample) && !p.failed(r.last) {
+			r.silent = true
+		}
+	}
+	return 0, ordered
+}
+
+// firstOf returns the place of a replica's first sample in a queue that has some, or -1.
+func (d *draft) firstOf(id uint32) int {
+	if r := d.ahead.find(id); r != nil && r.last.T < d.queue[0].T {
+		return -1
+	}
+	return slices.IndexFunc(d.queue, func(q queued) bool { return q.from == id })
+}
+
+// passed reports whether one of ahead's replicas will send no more that is earlier than t, the time of the queue's head.
+func (p *Series) passed(r *replica, t int64) bool {
+	if taken := p.find(r.id); taken != nil && taken.last.T >= t {
+		return true
+	}
+	i := p.draft.firstOf(r.id)
+	return i >= 0 && p.believes(p.draft.queue[i])
+}
+
+// believes reports whether q, the first in the queue of its replica, is that one's next sample.
+func (p *Series) believes(q queued) bool {
+	ahead, r := p.draft.ahead, p.find(q.from)
+	return r != nil && q.T-r.last.T <= cmp.Or(p.knownInterval(), ahead.interval)*3/2 || ahead.latest()-q.came >= shuffled
+}
+
+// awaits reports whether q must wait for one of ahead's replicas that has not passed it.
+func (p *Series) awaits(r *replica, q queued) bool {
+	ahead := p.draft.ahead
+	switch taken := p.find(r.id); {
+	case r.last.T >= q.T: // after a hole
+		return true
+	case taken != nil && taken.silent && taken.last.T == r.last.T:
+		return false
+	case q.stale() && r.last.stale() && q.T-r.last.T <= ahead.patience(): // the series has ended
+		return false
+	}
+	return ahead.newest.T-r.last.T <= longestWait(ahead.interval)
+}
+
+// latest returns the time of the newest sample that any replica has sent.
+func (p *Series) latest() int64 {
+	t := int64(None)
+	for i := range p.replicas {
+		t = max(t, p.replicas[i].last.T)
+	}
+	return t
+}
+
+// take gives the rule a sample. Any takeover is ahead's to count.
+func (p *Series) take(q queued, ordered bool, st Store) batch.Cause {
+	counted := p.Takeovers
+	if p.draft != nil && q.replaying && q.T <= p.newest.T {
+		p.hint = p.draft.ahead.knownInterval()
+	}
+	p.refute(p, q.from, q.Sample, st)
+	cause := p.offer(batch.Sender{Replica: q.from, Replaying: q.replaying, Eager: true}, q.Sample, q.replaying && !ordered, final{st, p})
+	p.Takeovers, p.hint = counted, 0
+	p.keepThrough(p.newest.T-longestBacklog, st)
+	if _, doubted := p.shownAt(q.T); doubted && cause == 0 {
+		return batch.Standby
+	}
+	return cause
+}
+
+// countTakeovers counts ahead's, unless one has lately been undone, as happens at every scrape if a clock is ahead.
+func (p *Series) countTakeovers() {
+	ahead := p.draft.ahead
+	if ahead.newest.T-p.undone > calm {
+		p.Takeovers += ahead.Takeovers
+	}
+	ahead.Takeovers = 0
+}
+
+func (p *Series) open() *draft {
+	if p.draft == nil {
+		ahead := p.Clone()
+		ahead.hasty, ahead.Takeovers, ahead.shown = true, 0, nil
+		p.draft = &draft{ahead: ahead}
+	}
+	return p.draft
+}
+
+// seam is the times of the newest stored sample and of the first tentative one, or None.
+type seam struct{ stored, tentative int64 }
+
+func (p *Series) seam() seam {
+	if tip := p.tip(); len(tip) > 0 {
+		return seam{p.newest.T, tip[0].T}
+	}
+	return seam{p.newest.T, None}
+}
+
+// trim withdraws the tentative samples that cannot follow the newest stored, which ahead may have left out.
+func (p *Series) trim(was seam, st Store) {
+	d := p.draft
+	if p.seam() == was {
+		return
+	}
+	p.interval = d.ahead.interval
+	for tip := p.tip(); len(tip) > 0 && !p.clearsBefore(&replica{id: d.ahead.turns.at(tip[0].T)}, p.newest, tip[0], final{st, p}); tip = p.tip() {
+		p.withdraw(tip[0].T, tip[0].T, st)
+	}
+}
+
+func (p *Series) close(st Store) {
+	d := p.draft
+	p.withdraw(p.newest.T+1, math.MaxInt64, st)
+	if p.draft = nil; d.ahead.writer != p.writer {
+		p.undone = p.newest.T
+	}
+	for i := range p.replicas {
+		if r := d.ahead.find(p.replicas[i].id); r != nil {
+			p.replicas[i].watch = r.watch
+		}
+	}
+}
+
+// Conclude waits no longer, and leaves no sample tentative.
+func (p *Series) Conclude(st Store) {
+	if d := p.draft; d != nil {
+		for _, q := range d.queue {
+			p.take(q, false, st)
+		}
+		if tip := p.tip(); len(tip) > 0 {
+			counted := p.Takeovers
+			p.release(tip[len(tip)-1].T, final{st, p})
+			p.Takeovers = counted
+		}
+		p.close(st)
+	}
+	p.keepThrough(math.MaxInt64, st)
+}
+
+// Meets reports whether a history that ends at t may bear on the samples that are not stored for good.
+func (p *Series) Meets(t int64) bool { return p.Holds(None, min(t, -None)+longestInterval) }

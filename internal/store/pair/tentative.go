@@ -1,0 +1,184 @@
+package pair
+
+import (
+	"cmp"
+	"math"
+	"slices"
+
+	"harborline.example/tidemark/internal/write/batch"
+)
+
+// Two kinds of sample are tentative. The tip is what a draft has stored past the series' newest. A doubted failure is one
+// that the rule has stored without the word of a silent replica, whose backlog may yet refute it.
+const (
+	// longestBacklog is how long Prometheus keeps what it cannot send.
+	longestBacklog = 2 * 3600_000
+	// backlogSweeps last as long.
+	backlogSweeps = 24
+)
+
+// Tentative returns the samples that queries see although they are not stored for good. They ascend, and must not be changed.
+func (p *Series) Tentative() []Sample {
+	if p == nil {
+		return nil
+	}
+	return p.shown
+}
+
+// Displace drops the tentative sample at t, if there is one, for a sender that is no replica.
+func (p *Series) Displace(t int64) {
+	if i, found := slices.BinarySearchFunc(p.Tentative(), t, byTime); found {
+		p.cut(i, i+1)
+	}
+}
+
+// Outlasts is called by a sweep that would retire the series. It reports whether a failure still waits for a backlog.
+func (p *Series) Outlasts() bool {
+	rule := p
+	if p.draft != nil {
+		rule = p.draft.ahead
+	}
+	if p.sweeps >= backlogSweeps || !slices.ContainsFunc(p.shown, rule.doubts) {
+		return false
+	}
+	p.sweeps++
+	return true
+}
+
+// doubts reports whether s is a failure from a time of which a replica that had the series has not told yet.
+func (p *Series) doubts(s Sample) bool {
+	return p.failed(s) && slices.ContainsFunc(p.replicas, func(r replica) bool {
+		return r.last.T < s.T && s.T-r.last.T <= longestBacklog && !p.failed(r.last)
+	})
+}
+
+// refute withdraws other replicas' tentative failures at the time of a success, which leaves a hole for it to fill.
+// rule is p for the doubted ones, and ahead for the tip.
+func (p *Series) refute(rule *Series, id uint32, s Sample, st Store) {
+	if len(p.shown) == 0 || p.failed(s) {
+		return
+	}
+	interval := cmp.Or(rule.knownInterval(), assumedInterval)
+	from, _ := p.shownAt(s.T - interval - batchDelay)
+	to, _ := p.shownAt(s.T + interval/2)
+	for i := to - 1; i >= from; i-- {
+		f := p.shown[i]
+		if owner := rule.turns.at(f.T); !p.failed(f) || rule.hasty != (f.T > p.newest.T) || owner == id || owner == 0 {
+			continue
+		}
+		if rule.vacate(f.T, f.T); f.T <= s.T || !f.stale() { // a marker that follows may be right
+			p.withdraw(f.T, f.T, st)
+		}
+	}
+}
+
+func (p *Series) shownAt(t int64) (i int, found bool) {
+	return slices.BinarySearchFunc(p.shown, t, byTime)
+}
+
+func (p *Series) tip() []Sample {
+	i, _ := p.shownAt(p.newest.T + 1)
+	return p.shown[i:]
+}
+
+func (p *Series) cut(i, j int) {
+	if p.shown = slices.Delete(p.shown, i, j); len(p.shown) == 0 {
+		p.shown, p.sweeps = nil, 0
+	}
+}
+
+// withdraw takes back the tentative samples in [mint, maxt].
+func (p *Series) withdraw(mint, maxt int64, st Store) {
+	for i, _ := p.shownAt(mint); i < len(p.shown) && p.shown[i].T <= maxt; {
+		t := p.shown[i].T
+		p.cut(i, i+1)
+		st.Hide(t)
+	}
+}
+
+// keepThrough stores the tentative samples up to a time for good.
+func (p *Series) keepThrough(t int64, st Store) {
+	for len(p.shown) > 0 && p.shown[0].T <= t {
+		s := p.shown[0]
+		p.cut(0, 1)
+		st.Keep(s)
+	}
+}
+
+// show makes a sample tentative, unless there is one at its time.
+func (p *Series) show(s Sample, st Store) batch.Cause {
+	i, found := p.shownAt(s.T)
+	if found && !p.shown[i].same(s) {
+		return batch.Conflict
+	} else if !found && st.Show(s.T) {
+		p.shown = slices.Insert(p.shown, i, s)
+	}
+	return 0
+}
+
+func (s Sample) same(o Sample) bool {
+	if s.H != nil || o.H != nil {
+		return s.H != nil && o.H != nil && s.H.Equals(o.H) && s.H.CounterResetHint == o.H.CounterResetHint
+	}
+	return s.V == o.V || math.Float64bits(s.V) == math.Float64bits(o.V)
+}
+
+// around is Store.Around with some tentative samples. It looks past such a stale marker after t, which must not keep out a
+// sample that would refute it.
+func around(st Store, shown []Sample, t, reach int64) (before, after Sample) {
+	before, after = st.Around(t, reach)
+	i, _ := slices.BinarySearchFunc(shown, t+1, byTime)
+	if i > 0 && shown[i-1].T > before.T && t-shown[i-1].T <= reach {
+		before = shown[i-1].Flat()
+	}
+	if i < len(shown) && shown[i].stale() {
+		i++
+	}
+	if i < len(shown) && (after.T == None || shown[i].T < after.T) && shown[i].T-t <= reach {
+		after = shown[i].Flat()
+	}
+	return before, after
+}
+
+// final is the Store of a series that has a draft or tentative samples. What it stores takes the place of the tip up to there.
+type final struct {
+	Store
+	p *Series
+}
+
+func (f final) Put(s Sample) batch.Cause {
+	p, isNew := f.p, s.T > f.p.newest.T
+	if p.withdraw(p.newest.T+1, s.T-1, f.Store); isNew && len(p.tip()) > 0 && !p.tip()[0].same(s) {
+		p.withdraw(s.T, s.T, f.Store)
+	}
+	switch i, shown := p.shownAt(s.T); {
+	case isNew && p.doubts(s), !isNew && shown:
+		return p.show(s, f.Store)
+	case shown:
+		s = p.shown[i]
+		p.cut(i, i+1)
+		return f.Keep(s)
+	}
+	return f.Store.Put(s)
+}
+
+func (f final) Around(t, reach int64) (before, after Sample) {
+	return around(f.Store, f.p.shown[:len(f.p.shown)-len(f.p.tip())], t, reach)
+}
+
+// tentative is the Store of a draft's ahead.
+type tentative struct {
+	Store
+	p *Series
+}
+
+func (v tentative) Put(s Sample) batch.Cause {
+	if s.T <= v.p.newest.T {
+		return 0
+	}
+	return v.p.show(s, v.Store)
+}
+
+func (v tentative) Around(t, reach int64) (before, after Sample) {
+	return around(v.Store, v.p.shown, t, reach)
+}

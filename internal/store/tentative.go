@@ -1,0 +1,111 @@
+package store
+
+import (
+	"math"
+	"slices"
+
+	"harborline.example/tidemark/internal/store/pair"
+	"harborline.example/tidemark/internal/store/segment"
+	"harborline.example/tidemark/internal/write/batch"
+)
+
+// A pair's tentative samples are in its state and never in a file, so they can be taken back. Reads find them as they do
+// late samples. A series' oldest and newest count them, and stay when one goes: whatever then comes before the newest is
+// a rewrite, so nobody who has read up to there misses it.
+
+// of returns a slot's state, or nil.
+func (ps pairs) of(slot uint32) *pair.Series {
+	if int(slot) >= len(ps) {
+		return nil
+	}
+	return ps[slot]
+}
+
+func (to *pairTarget) Show(t int64) bool {
+	sh, slot := to.sh, to.ref.Slot()
+	s := sh.live.at(slot)
+	if s.idle = 0; t < sh.floor || sh.err != nil {
+		return false
+	}
+	if t > s.newest {
+		sh.noteAppend(s, slot, t)
+	} else {
+		w, err := sh.around(to.stored, slot, t)
+		if _, stored := slices.BinarySearch(w.T, t); stored || err != nil {
+			sh.err = err
+			return false
+		}
+		sh.noteLate(slot, t)
+	}
+	s.hasExtra = true
+	return true
+}
+
+func (to *pairTarget) Hide(t int64) {
+	to.sh.noteLate(to.ref.Slot(), t)
+	to.sh.reviewExtra(to.ref.Slot())
+}
+
+func (to *pairTarget) Keep(s pair.Sample) batch.Cause {
+	defer to.sh.reviewExtra(to.ref.Slot())
+	if s.T < to.sh.floor {
+		return batch.TooOld
+	}
+	_, cause := to.sh.insertLate(to.ref.Slot(), s.T, s.V, s.H, to.stored)
+	return cause
+}
+
+// tighten takes the times of withdrawn samples out of the bounds of a series that is about to retire, since its next life
+// takes them from what is stored. If the newest falls, the series must not live on.
+func (to *pairTarget) tighten() {
+	sh, near := to.sh, WithoutBuckets()
+	s, span := sh.live.at(to.ref.Slot()), segment.Range{MinT: math.MaxInt64, MaxT: noSamples}
+	_, err := sh.readMemory(s, math.MinInt64, math.MaxInt64, &near)
+	if n := len(near.T); n > 0 {
+		span.MinT, span.MaxT = near.T[0], near.T[n-1]
+	}
+	for i := 0; i < len(sh.files) && err == nil; i++ {
+		err = sh.files[i].wrap(sh.files[i].Span(s.key, &span))
+	}
+	if err != nil {
+		sh.err = err
+		return
+	}
+	if span.MaxT < s.newest && s.newest >= sh.floor {
+		s.idle = retireAfter - 1
+	}
+	s.oldest, s.newest = span.MinT, span.MaxT
+}
+
+// reviewExtra makes a live series' hasExtra exact.
+func (sh *Shard) reviewExtra(slot uint32) {
+	s := sh.live.at(slot)
+	s.hasExtra = sh.extras[s.key] != nil || sh.frozen[s.key] != nil || len(sh.pairs.of(slot).Tentative()) > 0
+}
+
+// readTentative merges a series' tentative samples in [mint, maxt] into dst. The caller holds mu.
+func (sh *Shard) readTentative(s *series, mint, maxt int64, dst *Samples) {
+	slot, live := sh.live.find(s.key)
+	list := sh.pairs.of(slot).Tentative()
+	if !live || len(list) == 0 {
+		return
+	}
+	var run Samples
+	for _, x := range list {
+		if mint <= x.T && x.T <= maxt {
+			run.Insert(len(run.T), x.T, x.V, x.H)
+		}
+	}
+	dst.Merge(&run, mint, maxt)
+}
+
+// lastFloat returns the value of a live series' newest sample, if that is a float and at hand.
+func (sh *Shard) lastFloat(slot uint32) (v float64, ok bool) {
+	s := sh.live.at(slot)
+	t, v, ok := s.buffer.Last()
+	if list := sh.pairs.of(slot).Tentative(); len(list) > 0 {
+		last := list[len(list)-1]
+		t, v, ok = last.T, last.V, last.H == nil
+	}
+	return v, ok && t == s.newest
+}

@@ -1,0 +1,155 @@
+package store_test
+
+import (
+	"math"
+	"slices"
+	"testing"
+
+	"github.com/prometheus/prometheus/model/labels"
+	"github.com/stretchr/testify/require"
+
+	"harborline.example/tidemark/internal/store"
+	"harborline.example/tidemark/internal/store/storetest"
+	"harborline.example/tidemark/internal/write/batch"
+)
+
+func TestABacklogUndoesAFalseOutage(t *testing.T) {
+	sh := storetest.New(t)
+	writer := slices.Concat(valued(1, scrapes('a', 0, 44, 4)), valued(0, scrapes('a', 48, 76, 4)), valued(1, scrapes('a', 80, 100, 4)))
+	watched(sh, "up", 110, writer, valued(1, scrapes('b', 1, 25, 4)), heldUntil(78, valued(1, scrapes('b', 29, 101, 4))))
+	require.NotContains(t, storedOf(t, sh, "up").V, 0.0, "the standby always had the target")
+}
+
+// The standby is cut off for an hour. Meanwhile the writer loses the target, for a while or for good.
+func TestALongBacklogUndoesAFalseOutage(t *testing.T) {
+	a := func(from, to int64) []scraped { return scrapes('a', from, to, 15) }
+	for name, c := range map[string]struct {
+		metric string
+		writer []scraped
+	}{
+		"up":                {"up", slices.Concat(a(15, 1200), valued(0, a(1215, 1500)), a(1515, 4200))},
+		"a marker":          {"m", slices.Concat(a(15, 1200), valued(staleMarker, a(1215, 1215)), a(1515, 4200))},
+		"a marker for good": {"m", slices.Concat(a(15, 1200), valued(staleMarker, a(1215, 1215)))},
+	} {
+		for _, offset := range []int64{1, 7, 14} {
+			t.Run(name, func(t *testing.T) {
+				sh, failed := storetest.New(t), func(v float64) bool { return !(v > 0) }
+				watched(sh, c.metric, 4200, c.writer, scrapes('b', 15+offset, 600, 15))
+				require.True(t, slices.ContainsFunc(storedOf(t, sh, c.metric).V, failed), "a standby that has stopped looks the same")
+				for range 10 {
+					sh.Sweep(0)
+				}
+				sh.Reopen()
+				for _, s := range scrapes('b', 600+offset, 4200, 15) {
+					offer(sh, c.metric, s)
+				}
+				for range 2 {
+					got := storedOf(t, sh, c.metric)
+					require.False(t, slices.ContainsFunc(got.V, failed), "%v", got.V)
+					require.Greater(t, got.T[len(got.T)-1], int64(4170_000))
+					for i := 1; i < len(got.T); i++ {
+						require.InDelta(t, 15_000, got.T[i]-got.T[i-1], 7_500, "before %d", got.T[i])
+					}
+					sh.RetireAll()
+				}
+			})
+		}
+	}
+}
+
+func TestAFailureThatNoBacklogRefutesStays(t *testing.T) {
+	sh := storetest.New(t)
+	watched(sh, "m", 200, scrapes('a', 0, 120, 15), valued(staleMarker, scrapes('a', 135, 135, 15)), scrapes('b', 2, 92, 15))
+	for sweeps := 0; sh.Usage().Series > 0; sweeps++ {
+		require.Less(t, sweeps, 30)
+		sh.Sweep(0)
+	}
+	sh.Reopen()
+	require.Equal(t, timesOf(scrapes('a', 0, 135, 15)), storedOf(t, sh, "m").T)
+}
+
+// Two series of a target have the same scrapes, and the writer's samples of the second come a little later.
+func TestATargetsSeriesAgreeAtEveryScrape(t *testing.T) {
+	a, b := func() []scraped { return scrapes('a', 0, 300, 15) }, func(offset int64) []scraped { return scrapes('b', offset, 300, 15) }
+	for name, c := range map[string]struct{ a, b []scraped }{
+		"a new target":   {slices.Concat(heldUntil(4, a()[:1]), a()[1:]), b(2)},
+		"a stall":        {slices.Concat(a()[:5], heldUntil(85, a()[5:])), b(8)},
+		"uneven scrapes": {slices.Concat(a()[:5], delayed(7, a()[5:6]), a()[6:]), b(6)},
+	} {
+		t.Run(name, func(t *testing.T) {
+			sh := storetest.New(t)
+			watched(sh, "m_bucket", 300, a(), c.b)
+			watched(sh, "m_count", 300, c.a, c.b)
+			require.Equal(t, storedOf(t, sh, "m_bucket").T, storedOf(t, sh, "m_count").T)
+		})
+	}
+}
+
+// standingIn returns a shard in which b's samples from 128 s to 158 s are tentative.
+func standingIn(t *testing.T, histograms bool) *storetest.Shard {
+	sh := storetest.New(t)
+	for _, s := range byArrival(scrapes('a', 0, 120, 15), scrapes('b', 8, 158, 15)) {
+		s.asHistogram = histograms
+		require.Equal(t, s.replica == 'a' && s.t >= 75_000, len(offer(sh, "m", s).Rejects) == 0, "only what stays is acknowledged: %+v", s)
+	}
+	return sh
+}
+
+func TestReadersLearnThatATentativeSampleHasGone(t *testing.T) {
+	for _, histograms := range []bool{false, true} {
+		sh := standingIn(t, histograms)
+		sh.Reopen()
+		require.Equal(t, timesOf(scrapes('a', 0, 120, 15), scrapes('b', 128, 158, 15)), storedOf(t, sh, "m").T)
+		found, err := sh.Select(nil, nil, 150_000, 160_000)
+		require.NoError(t, err)
+		require.Len(t, found, 1)
+		var r store.Reader
+		require.NoError(t, sh.Each(&r, found, store.Range{MaxT: math.MaxInt64}, func(int) error {
+			require.False(t, r.Plain)
+			return nil
+		}))
+
+		before := sh.Position()
+		offer(sh, "m", scraped{replica: 'a', t: 135_000, v: 135, asHistogram: histograms})
+		got := storedOf(t, sh, "m")
+		require.Equal(t, timesOf(scrapes('a', 0, 135, 15), scrapes('b', 143, 158, 15)), got.T)
+		require.Equal(t, histograms, got.Histogram(len(got.T)-1) != nil)
+		oldest, _ := sh.Oldest("m", before)
+		require.LessOrEqual(t, oldest, int64(128_000))
+		rewrites, _ := sh.Rewrites(nil, "m", before)
+		require.Len(t, rewrites, 1)
+		require.Equal(t, [2]int64{128_000, 135_000}, [2]int64{rewrites[0].MinT, rewrites[0].MaxT})
+	}
+}
+
+func TestOtherWritersMeetTentativeSamples(t *testing.T) {
+	a, b := timesOf(scrapes('a', 0, 120, 15)), timesOf(scrapes('b', 128, 158, 15))
+	for name, c := range map[string]struct {
+		act    func(*storetest.Shard)
+		stored []int64
+	}{
+		"a deletion": {func(sh *storetest.Shard) {
+			sh.Entry((&batch.Deletion{Selectors: [][]*labels.Matcher{nil}, MinT: 100_000, MaxT: 130_000}).Append(nil))
+		}, slices.Concat(a[:7], b[1:])},
+		"a plain sender": {func(sh *storetest.Shard) { require.Empty(t, sh.Append(named("m"), 143_000, 143).Rejects) }, slices.Concat(a, b)},
+		"an import": {func(sh *storetest.Shard) {
+			sh.Write(func(b *batch.Builder) {
+				b.From(batch.Sender{Replica: batch.History, Named: true})
+				ref := b.Define(named("m"))
+				for _, s := range scrapes('a', 0, 150, 15) {
+					b.Float(ref, s.t, s.v)
+				}
+			})
+		}, slices.Concat(a, b)},
+	} {
+		t.Run(name, func(t *testing.T) {
+			sh := standingIn(t, false)
+			c.act(sh)
+			for range 3 {
+				require.Equal(t, c.stored, storedOf(t, sh, "m").T)
+				sh.Reopen()
+				sh.RetireAll()
+			}
+		})
+	}
+}
