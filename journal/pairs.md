@@ -78,7 +78,9 @@ The independent check saw a gap of 6.7 s at a 2 s interval, with three of the st
 no longer looked like one. A slower rise only moves the threshold, and the least interval of all replicas would mix a pair whose intervals differ on purpose.
 So the writer's estimate may not rise above that of a standby that is still sending. If both miss scrapes together, both estimates still rise.
 
-## What still is mixed
+## What was still mixed
+
+[Tentative samples](#tentative-samples) have since mended this.
 
 A shard acknowledges a new series' first sample before it can know of the other replica's. So **a target's first one to three scrapes can be of both replicas,**
 each stored once. 0.1.0 gave every turn to one replica, and its racing test asserted that. [It holds again for backlogs](bugs/k7-pair-mixes-replicas.md), which that test sends.
@@ -138,6 +140,30 @@ The model excuses what no rule could know, and these are true limits:
 - A counter is known by eight rises since its last reset. Before that, a change of replica may show a false fall if scrapes overlap.
 - Three or more replicas that fill one hole in any order are kept half an interval apart, not a whole one.
 
-Four of the first 8,000 worlds still fail, and `TestRareWorldsKeepTheInvariants` has them. Three lose a sample near a backlog. In the one that was traced, a shuffled backlog's newest
-samples were by chance evenly spaced at twice the interval. Never believing a longer interval from a backlog would mend that, but would double all of a backlog that spans a raised one.
-In the fourth, uneven scrapes every 2 s let one `up` of 0 through.
+[Four of the first 8,000 worlds](bugs/pair-rare-worlds.md) failed at first.
+
+## Tentative samples
+
+[A false outage](bugs/pair-false-downtime.md) and [mixed replicas](bugs/k7-pair-mixes-replicas.md) both needed a sample to be taken back.
+
+| to take a sample back | |
+|---|---|
+| marks that hide stored samples | Every reader of blocks, compaction, copies and backups must honour them, and they outlive their series. Not built. |
+| **keep it out of the files until it is sure** | It is in the pair's state, which checkpoints and copies already carry. Readers treat its series as one with late samples, and summaries get a rewrite. |
+
+The rule itself is unchanged, and runs twice. One copy runs in the order of arrival, and keeps answers fresh. The other takes a queue in the order of time, and stores for good.
+A sample that nothing to come can displace, as nearly all are, skips both the queue and the copy.
+
+- A tentative sample gets 202, since 204 promises that every later query sees it. So a new series has 202 for a minute, or five with one replica.
+- Rebuilding the first copy whenever the second moves would be quadratic in a backlog. It is left as it is, and only the seam between the two is checked.
+- Checking that seam at every sample hid good ones, when an outage had made the interval look longer. It is checked when either side of it changes.
+- A series' newest time stays when a tentative sample goes, or a summary would miss the next. Left in a catalog it made replicas differ, so it is made exact at retirement.
+
+50,000 series of a pair at 15 s on one shard, on a shared machine, one run each. Heap is after a checkpoint, and a plain series has 246 bytes.
+
+| | bytes a series, before | after | ns a sample, before | after |
+|---|---|---|---|---|
+| the first minute | 818 | 1,554 | 562 | 1,264 |
+| both are well | 832 | 880 | 238 | 503 |
+| the five minutes after the writer stops | 859 | 3,833 | 219 | 1,794 |
+| the minute in which those are stored | 849 | 897 | 290 | 7,149 |

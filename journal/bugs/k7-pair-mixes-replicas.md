@@ -14,15 +14,20 @@ whose backlog is moving, and the time for which a shard is away does not count a
 **Test.** `TestRacingReplicasStoreEachScrapeOnce` in e2e/operate has the workload and the assertion of 0.1.0, and covers the first scrape of its own first workload too.
 `TestTheFirstToScrapeWritesASeriesThatBeginsWithBacklogs` in internal/write/route forces the order. "five minutes between scrapes" is a case of `TestWhichReplicaIsStored`.
 
-**Still open.** Live samples can be mixed at a target's first scrapes, around a stall, and again and again where scrapes differ in length by seconds.
-`TestATargetsSeriesAgreeAtEveryScrape` in internal/store shows each. These were weighed, and none was built:
+**Second fix, for live samples.** Any threshold in time is a race between the requests of one scrape, so a sample must be able to go again. It is [tentative](../pairs.md#tentative-samples) until the
+other replicas have passed its time, and the rule then takes the samples in the order of time. `TestATargetsSeriesAgreeAtEveryScrape` passes, and the model now requires equal results of series that were sent the same scrapes.
 
-| to agree on live samples | why not |
+**Still open.** `TestKnownATargetsSeriesDifferWhereTheWritersSamplesOfOneNeverCame` shows the first two.
+
+- The writer dies with a scrape sent for some series only. Those have been acknowledged with 204, and the others never come. Agreeing would need every scrape to be held until all its series have come, which no sender tells.
+- One queue stalls for over five minutes. The bound is memory: see the cost.
+- In the model, 21 of 8,000 worlds with two replicas differ at one change of writer, all after a lowered interval or a shuffled backlog. Those bear on seniority at different moments in different series.
+- With three or more replicas, which standby takes over can depend on the order. Queueing all their samples would mend that, but a pair whose pods have been renamed would then never leave its draft.
+
+| weighed, and not built | why not |
 |---|---|
 | a request with a new series waits | Under churn every request has one, so the queue would stall into a takeover. |
-| a new series' first sample is held, with 202 | A series that only one replica has would be in no answer for about 15 s, with no other sample near it. |
 | an arbiter for each target | Every new series and every takeover would depend on one more shard. |
-| no wait after a short lateness | A standby whose clock is ahead would take over at every scrape. |
 
 **Cost.** A replica that replays a backlog with series of its own waits 6 s once a minute. A standby's backlog goes no faster than a writer's that is moving,
-and its request gets 503 if shards keep it waiting past its deadline.
+and its request gets 503 if shards keep it waiting past its deadline. For tentative samples, see [the figures](../pairs.md#tentative-samples).
