@@ -97,7 +97,7 @@ func TestWhichReplicaIsStored(t *testing.T) {
 		"the writer dies and returns":   {sent: runs{a(0, 60), a(200, 290), b(8, 293)}, stored: runs{a(0, 60), b(68, 293)}},
 		"histograms":                    {sent: runs{histograms(a(0, 60)), histograms(b(8, 113))}, stored: runs{a(0, 60), b(68, 113)}},
 		"the writer is cut off":         {sent: runs{a(0, 60), heldUntil(200, a(75, 300)), b(8, 293)}, stored: runs{a(0, 300)}},
-		"and for over five minutes": {sent: runs{a(0, 60), heldUntil(400, a(75, 600)), b(8, 593)}, stored: runs{a(0, 60), b(68, 593)}},
+		"and for over five minutes":     {sent: runs{a(0, 60), heldUntil(400, a(75, 600)), b(8, 593)}, stored: runs{a(0, 60), b(68, 593)}},
 		"the writer restarts quickly":   {sent: runs{a(0, 60), a(82, 142), b(8, 143)}, stored: runs{a(0, 60), b(68, 143)}},
 		"each dies in turn":             {sent: runs{a(0, 60), a(150, 300), b(8, 203)}, stored: runs{a(0, 60), b(68, 203), a(225, 300)}},
 		"a backlog fills a hole":        {sent: runs{a(0, 60), a(210, 300), heldUntil(400, b(8, 293))}, stored: runs{a(0, 60), b(68, 188), a(210, 300)}},
