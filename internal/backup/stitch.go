@@ -3,6 +3,7 @@ package backup
 import (
 	"github.com/prometheus/prometheus/model/histogram"
 	"github.com/prometheus/prometheus/model/labels"
+	"github.com/prometheus/prometheus/model/value"
 
 	"harborline.example/tidemark/internal/backup/frame"
 )
@@ -33,7 +34,20 @@ func (s *stitcher) Add(piece *frame.Series) error {
 	return nil
 }
 
+// retypeMarkers gives each stale marker the type of the sample before it, so that it is not alone in its run.
+func retypeMarkers(s *frame.Series) {
+	for i := 1; i < len(s.H); i++ {
+		switch h, before := s.H[i], s.H[i-1]; {
+		case h == nil && before != nil && value.IsStaleNaN(s.V[i]):
+			s.H[i] = &histogram.FloatHistogram{Sum: s.V[i]}
+		case h != nil && before == nil && value.IsStaleNaN(h.Sum):
+			s.V[i], s.H[i] = h.Sum, nil
+		}
+	}
+}
+
 func (s *stitcher) flush() error {
+	retypeMarkers(&s.held)
 	err := s.Sink.Add(&s.held)
 	s.held.T, s.held.V, s.held.H = s.held.T[:0], s.held.V[:0], s.held.H[:0]
 	return err
