@@ -109,3 +109,26 @@ func TestNoClusterIsFoundedBesideAMemberOfAnEarlierOne(t *testing.T) {
 		})
 	}
 }
+
+func TestAControllerThatItsGroupHasClaimedFoundsNoOtherWhileThatIsSilent(t *testing.T) {
+	t.Parallel()
+	f := newFleet(t, 3, 1)
+	f.awaitGroup(3)
+	f.awaitPlan(1)
+	c, others, peers := f.controllers[0], f.controllers[1:], f.peers
+	f.kill(slices.Concat(f.controllers, f.members)...)
+	f.wipe(c)
+	f.peers = []string{c.addr}
+	f.start(c)
+	f.leader()
+	f.peers = peers
+	f.start(others...)
+	f.until("it to give its own group up", func() bool { return c.control.Err() != nil })
+	f.kill(f.controllers...)
+	f.peers = nil
+	f.start(c)
+	require.Never(t, c.control.Leads, 3*consensus.ListenFirst, 20*time.Millisecond)
+	f.peers = peers
+	f.start(others...)
+	f.awaitGroup(3)
+}

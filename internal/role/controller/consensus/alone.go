@@ -12,6 +12,10 @@ import (
 // aloneKey marks a log that this member began as a group of one.
 const aloneKey = "TidemarkFoundedAlone"
 
+// claimedFile says that a group has counted this member as one of theirs, after it had founded one alone. That group may be
+// silent again at its next start, as it is during an election, so it never founds one alone again.
+const claimedFile = "claimed"
+
 // ErrStartAgain is why a member stops that has founded a group of one by mistake. Close empties its folder, and the next
 // Start joins the real group.
 var ErrStartAgain = errors.New("this controller has a seat in another group than the one that it founded")
@@ -33,6 +37,14 @@ func (g *Group) provisional() bool {
 	return g.alone.Load() && g.Cluster() == "" && len(g.Servers()) == 1
 }
 
+func wasClaimed(dir string) bool {
+	_, err := os.Stat(filepath.Join(dir, claimedFile))
+	return err == nil
+}
+
 func discard(dir string) error {
+	if err := errors.Join(os.WriteFile(filepath.Join(dir, claimedFile), nil, 0o600), wire.SyncDir(dir)); err != nil {
+		return err
+	}
 	return errors.Join(os.RemoveAll(filepath.Join(dir, snapshotsDir)), os.Remove(filepath.Join(dir, logFile)), wire.SyncDir(dir))
 }

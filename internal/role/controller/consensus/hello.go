@@ -128,6 +128,7 @@ type arrival struct {
 	addresses map[string]bool
 	target    gate // what the leader had when this process first heard from it
 	logged    string
+	waits     sync.Once
 }
 
 func (g *Group) run(ctx context.Context) {
@@ -240,6 +241,12 @@ func (g *Group) found(a *arrival, self Hello, replies map[string]Hello) {
 		}
 	}
 	if len(servers) == 1 && (time.Since(a.began) < ListenFirst || g.SuspectsGroup()) {
+		return
+	}
+	if len(servers) == 1 && wasClaimed(g.cfg.Dir) {
+		a.waits.Do(func() {
+			g.cfg.Logger.Warn("waiting for the group that has a seat for this controller; to start a new cluster, empty its data folder")
+		})
 		return
 	}
 	var err error
