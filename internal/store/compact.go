@@ -35,7 +35,12 @@ func (sh *Shard) Compact() error {
 		if expired := slices.DeleteFunc(slices.Clone(files), func(f *file) bool { return f.newest() >= p.floor }); len(expired) > 0 {
 			err = sh.replace(expired, "", nil)
 		} else if inputs := pickMerge(files, p.floor, sh.store.fileBudget()); len(inputs) > 0 {
+			release, fits := sh.store.reserve(inputs)
+			if !fits {
+				return nil
+			}
 			err = sh.merge(inputs, p.floor)
+			release()
 		} else {
 			return nil
 		}
@@ -44,6 +49,20 @@ func (sh *Shard) Compact() error {
 		}
 	}
 	return nil
+}
+
+// reserve takes room for a merge, if there is that much to spare. One that ran until the disk was full would take the log's.
+func (s *Store) reserve(inputs []*file) (release func(), fits bool) {
+	var size int64
+	for _, f := range inputs {
+		size += f.Size()
+	}
+	release = func() { s.merging.Add(-size) }
+	if total := s.merging.Add(size); s.spare != nil && total > s.spare() {
+		release()
+		return nil, false
+	}
+	return release, true
 }
 
 // pickMerge returns the neighbouring files to merge next, if any.

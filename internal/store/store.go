@@ -35,6 +35,8 @@ type Options struct {
 	MaxMetadataBytes int64
 	// MaxMappings is the kernel's limit for the process, and 0 is none.
 	MaxMappings int64
+	// Spare returns the bytes of the disk that merges may use. By default there is no limit.
+	Spare func() int64
 	// SyncDir stands in for wire.SyncDir where the folders of shards are opened and dropped. It is for tests.
 	SyncDir    func(dir string) error
 	Logger     *slog.Logger
@@ -47,6 +49,8 @@ type Store struct {
 	log      *slog.Logger
 	onDamage func(cluster.ShardID, error)
 	syncDir  func(string) error
+	spare    func() int64
+	merging  atomic.Int64 // bytes of the files that are being merged
 	encoder  *zstd.Encoder
 	decoder  *zstd.Decoder
 
@@ -72,7 +76,7 @@ type Store struct {
 func Open(dir string, opts Options) (*Store, error) {
 	s := &Store{
 		dir: dir, tmp: filepath.Join(dir, "tmp"), log: cmp.Or(opts.Logger, slog.New(slog.DiscardHandler)),
-		onDamage: opts.OnDamage, syncDir: wire.SyncDir,
+		onDamage: opts.OnDamage, spare: opts.Spare, syncDir: wire.SyncDir,
 		scratch:     sync.Pool{New: func() any { return new(scratch) }},
 		samples:     sync.Pool{New: func() any { return new(Samples) }},
 		buffers:     sync.Pool{New: func() any { return new([2][]byte) }},

@@ -168,6 +168,15 @@ func (a *Agent) Err() error {
 // Map returns the newest map, or nil until one is known.
 func (a *Agent) Map() *cluster.Map { return a.shownMap.Load() }
 
+// Copies returns how many copies a write has at least, or 0 if that is not known. It never falls, so the disk's map will do
+// before Map has one.
+func (a *Agent) Copies() int {
+	if m := a.state().Map; m != nil {
+		return m.Copies
+	}
+	return 0
+}
+
 // Plan returns the applied plan, or nil until this process has caught up. Its version never goes back.
 func (a *Agent) Plan() *plan.Plan { return a.shownPlan.Load() }
 

@@ -124,7 +124,7 @@ func openShards(p *process.Process, agent *member.Agent, checkpointEvery time.Du
 	st, err := store.Open(filepath.Join(p.Dir, shardsDir), store.Options{
 		MaxMetadataBytes: p.Memory / 16, MaxMappings: maxMappings(),
 		Logger: p.Logger, Registerer: p.Registry,
-		OnDamage: damage.report,
+		OnDamage: damage.report, Spare: func() int64 { return host.Spare(p.Dir) },
 	})
 	if err != nil {
 		return nil, nil, err

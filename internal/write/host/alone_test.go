@@ -1,6 +1,7 @@
 package host
 
 import (
+	"os"
 	"path/filepath"
 	"testing"
 
@@ -26,4 +27,22 @@ func TestASingleNodeKeepsTheEntriesThatFollowDamage(t *testing.T) {
 		return ok
 	})
 	require.GreaterOrEqual(t, has, had)
+}
+
+func TestANodeThatWasOnceAloneIsRepairedFromItsPeers(t *testing.T) {
+	t.Parallel()
+	r := newRig(t, 3, 1, nil)
+	r.heal()
+	r.kill(0)
+	dir := filepath.Join(r.nodes[0].dir, "wal")
+	require.NoError(t, os.CopyFS(dir+".mirror", os.DirFS(dir)))
+	r.start(0)
+	r.heal()
+	for range 30 {
+		r.write()
+	}
+	r.kill(0)
+	flipBits(t, dir)
+	r.start(0)
+	r.heal()
 }

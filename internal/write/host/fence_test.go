@@ -3,6 +3,7 @@ package host
 import (
 	"context"
 	"errors"
+	"fmt"
 	"math"
 	"os"
 	"slices"
@@ -278,4 +279,38 @@ func TestDeletionsOfOtherSeriesHoldUpNoWrite(t *testing.T) {
 		require.NoError(t, (&gateway{Writer: far}).write("a", at))
 	}
 	r.requireOnAll(map[string][]int64{`{__name__="m", job="a"}`: {0, 1, 2}})
+}
+
+func TestAWriteThatADeletionBarsFailsNoOtherInItsRound(t *testing.T) {
+	t.Parallel()
+	r := newGatewayRig(t, 3)
+	g := r.gateway(time.Minute)
+	begin := func(job string) *route.Request {
+		req, err := g.Begin(t.Context(), 1000)
+		require.NoError(t, err)
+		t.Cleanup(req.Release)
+		req.Series(g.Hasher().Sum([]byte(job)), 0)
+		req.Float(1, 1)
+		require.NoError(t, req.Resolve(jobBody(job)))
+		return req
+	}
+	slow, want := begin("a"), map[string][]int64{}
+	others := make([]*route.Request, 20)
+	for i := range others {
+		others[i], want[fmt.Sprintf(`{__name__="m", job="b%d"}`, i)] = begin(fmt.Sprint("b", i)), []int64{1}
+	}
+	time.Sleep(1500 * time.Millisecond) // until a sender may have given up
+	require.NoError(t, r.gateway(time.Minute).deleteJob("a"))
+	var commits sync.WaitGroup
+	for _, req := range slices.Insert(others, len(others)/2, slow) {
+		commits.Go(func() {
+			if _, err := req.Commit(); req == slow {
+				assert.ErrorContains(t, err, "took a deletion")
+			} else {
+				assert.NoError(t, err)
+			}
+		})
+	}
+	commits.Wait()
+	r.requireOnAll(want)
 }

@@ -36,6 +36,7 @@ import (
 // Control is the host's view of the controller, as member.Agent gives it.
 type Control interface {
 	Map() *cluster.Map
+	Copies() int // of the newest map, even before Map returns one; 0 without any
 	Changed() <-chan struct{}
 	Refresh() // does not block
 	Propose(ctx context.Context, proposals []cluster.Proposal) error
@@ -94,6 +95,7 @@ type Host struct {
 	frames     sync.Pool   // of *replica.Frame
 
 	checkpointLog rate.Sometimes // a full disk fails every shard
+	unmappedAt    atomic.Int64   // a time.Duration
 	appending     atomic.Int64   // since when the log has been busy, as a time.Duration, or 0
 	forfeited     int64          // the last floor by which the upkeep loop has deleted files
 	diskFailure   atomic.Pointer[diskFailure]

@@ -3,6 +3,8 @@ package host
 import (
 	"context"
 	"errors"
+	"sync/atomic"
+	"time"
 
 	"harborline.example/tidemark/internal/fault"
 	"harborline.example/tidemark/internal/store"
@@ -19,15 +21,18 @@ func (h *Host) prepareDeletion(ctx context.Context, req []byte) ([]byte, error) 
 		return nil, fault.Invalid("frame of deletions: %v", err)
 	}
 	reply := make([]byte, len(frame))
+	var full atomic.Bool
 	return reply, eachShard(len(frame), preparesAtOnce, func(i int) error {
 		id := frame[i].Shard
 		sh, ticket, ok := h.BeginRead(id)
-		if !ok || ctx.Err() != nil {
+		if !ok || ctx.Err() != nil || full.Load() {
 			return nil
 		}
 		found, err := sh.PrepareDeletion(ctx, frame[i].Data)
 		switch {
 		case errors.Is(err, store.ErrDisk):
+			full.Store(true)
+			h.unmapFiles(time.Second)
 			return fault.Limit("%v", err)
 		case errors.Is(err, store.ErrCorrupt):
 			h.Damaged(id, err)

@@ -39,6 +39,8 @@ func (c *control) Map() *cluster.Map {
 	return c.m
 }
 
+func (c *control) Copies() int { return c.Map().Copies }
+
 func (c *control) Changed() <-chan struct{} {
 	c.mu.Lock()
 	defer c.mu.Unlock()

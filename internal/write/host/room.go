@@ -2,6 +2,8 @@ package host
 
 import (
 	"maps"
+	"math"
+	"runtime"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -32,6 +34,17 @@ func spaceOf(dir string) (Space, error) {
 	var disk syscall.Statfs_t
 	err := syscall.Statfs(dir, &disk)
 	return Space{Size: int64(disk.Blocks) * blockBytes(&disk), Free: int64(disk.Bavail) * blockBytes(&disk)}, err
+}
+
+// spare is what is free beyond the reserve.
+func (s Space) spare() int64 { return s.Free - min(s.Size/reserveShare, maxReserve) }
+
+// Spare returns the bytes that dir's disk has beyond the reserve, or no limit if it does not say.
+func Spare(dir string) int64 {
+	if disk, err := spaceOf(dir); err == nil && disk.Size > 0 {
+		return disk.spare()
+	}
+	return math.MaxInt64
 }
 
 // room keeps samples from filling the disks that a shard needs. Freeing space takes space: the floor is logged, and a file
@@ -98,15 +111,23 @@ func (h *Host) followRoom() {
 	if disk, err := h.cfg.Space(h.cfg.Dir); err != nil {
 		h.noteDiskFailure(err, time.Second)
 	} else if disk.Size > 0 { // Some file systems give no size.
-		spare := disk.Free - min(disk.Size/reserveShare, maxReserve)
+		spare := disk.spare()
 		if most = min(most, max((spare+size)/4, h.segmentBytes())); spare < size {
 			h.room.noteShort(h.cfg.ID, h.now())
 			h.metrics.diskErrors.Inc() // so that the alert for a full disk fires
 			h.tellShort()
+			h.unmapFiles(checkpointRetry)
 		}
 	}
 	h.room.expire(h.now())
 	h.limit.follow(h.cfg.Store.Stats().Series, size, most)
+}
+
+// unmapFiles collects garbage, unless it did within some time. A deleted file keeps its room until then.
+func (h *Host) unmapFiles(within time.Duration) {
+	if last, now := h.unmappedAt.Load(), h.now(); now-time.Duration(last) >= within && h.unmappedAt.CompareAndSwap(last, int64(now)) {
+		go runtime.GC()
+	}
 }
 
 func (h *Host) tellShort() {

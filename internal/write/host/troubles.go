@@ -31,7 +31,7 @@ func (h *Host) Troubles() (troubles []string) {
 		troubles = append(troubles, fmt.Sprintf("it cannot write to its disk, and will go on by itself once it can: %v", f.err))
 	}
 	if !h.room.suffices(h.cfg.ID) {
-		troubles = append(troubles, "its disk is nearly full, and a shard with fewer than two other copies takes no samples; `tidemark retention` makes room, and so does `tidemark delete` if what is left of the files that it rewrites fits")
+		troubles = append(troubles, "its disk is nearly full, and a shard with fewer than two other copies takes no samples; `tidemark retention` and `tidemark delete` make room")
 	}
 	var census replica.Census
 	h.step(func(n *replica.Node) { census = n.Census() })

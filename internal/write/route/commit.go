@@ -61,7 +61,10 @@ func (r *Request) exchange() error {
 	r.locate()
 	r.w.pacer.submit(r, r.w.cfg.Source.Map())
 	err := <-r.done
-	if r.w.pacer.leave(); err != nil {
+	if r.w.pacer.leave(); errors.Is(err, errBarredTogether) {
+		err = r.exchangeAlone()
+	}
+	if err != nil {
 		return err
 	}
 	return r.announce()

@@ -48,12 +48,19 @@ func (w *Writer) Delete(ctx context.Context, d batch.Deletion) error {
 		}
 	}
 	defer w.witness.keep()
-	if err := w.prepareDeletion(ctx, m, &e); err != nil {
+	switch err := w.prepareDeletion(ctx, m, &e); {
+	case errors.Is(err, errNoRoom):
+		return w.deletePiecemeal(ctx, d, &e)
+	case err != nil:
 		return err
 	}
+	return w.commitDeletion(ctx, &e)
+}
+
+func (w *Writer) commitDeletion(ctx context.Context, e *erasure) error {
 	for progressAt := time.Now(); len(e.left) > 0; {
 		before := len(e.left)
-		failure := w.commitSome(ctx, &e)
+		failure := w.commitSome(ctx, e)
 		if len(e.left) < before {
 			progressAt = time.Now()
 		} else if failure != nil {
@@ -110,6 +117,7 @@ func (w *Writer) commitSome(ctx context.Context, e *erasure) (failure error) {
 				e.left[id].Fence = reply[i].Result.Fence
 				w.fences.learn(id, e.left[id].Fence)
 			default:
+				e.left[id].Fence = reply[i].Position.Index // for its next piece
 				delete(e.left, id)
 			}
 		}
@@ -129,14 +137,14 @@ func (w *Writer) prepareDeletion(ctx context.Context, m *cluster.Map, e *erasure
 	}
 	w.callNodes(ctx, m, batch.PrepareMethod, frames, func(node cluster.ID, f batch.Frame, reply []byte, err error) {
 		if fault.KindOf(err) == fault.KindLimit {
-			failure = fault.Refused("nothing was deleted, because node %s cannot rewrite its files: %v", node, err)
+			failure = fmt.Errorf("node %s %w: %v", node, errNoRoom, err.Error())
 		}
 		for i := 0; err == nil && i < min(len(f), len(reply)); i++ {
 			found[f[i].Shard] = max(found[f[i].Shard], reply[i])
 		}
 	})
 	if ctx.Err() != nil {
-		return fault.Refused("nothing was deleted yet, and the nodes keep what they have prepared: send it again")
+		return fault.Refused("the deletion is not finished, and the nodes keep what they have prepared: send it again")
 	}
 	for id, what := range found {
 		e.light[id] = what == batch.FoundNothing

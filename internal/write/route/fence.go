@@ -1,6 +1,7 @@
 package route
 
 import (
+	"errors"
 	"slices"
 	"sync"
 	"time"
@@ -72,7 +73,8 @@ func cameAfter(age, slack time.Duration, began time.Time) bool {
 const senderWaits = time.Second
 
 // refence makes a parcel due under the fence that its shard has answered with. It must never pass a deletion of its series if
-// it has samples of a request that is over, or whose sender may have given up unnoticed. All requests in it are then refused.
+// it has samples of a request that is over, or whose sender may have given up unnoticed. Each request in it is then refused, or
+// if the round has others, tried by itself.
 func (r *round) refence(id cluster.ShardID, o *batch.Outcome, now time.Time) {
 	p, open := r.parcel(id), true
 	if p.fence == o.Result.Fence { // an earlier attempt has been answered
@@ -89,10 +91,24 @@ func (r *round) refence(id cluster.ShardID, o *batch.Outcome, now time.Time) {
 		p.attempt.fenced = true
 		return
 	}
+	err := errBarredTogether
+	if len(r.parts) == 1 {
+		err = fault.Refused("shard %d took a deletion while the write was waiting for it", id)
+	}
 	for i := range r.parts {
 		if r.parts[i].Request != nil && r.touchedBy(i).has(id) {
-			r.finish(i, fault.Refused("shard %d took a deletion while the write was waiting for it", id))
+			r.finish(i, err)
 		}
 	}
 	r.drop(id)
+}
+
+var errBarredTogether = errors.New("a deletion bars one of the requests of a round")
+
+// exchangeAlone sends the request again in a round of its own, under the fences that it began with. So it is judged by its own
+// series and its own age.
+func (r *Request) exchangeAlone() error {
+	r.parts, r.failure, r.rejects = 1, nil, r.rejects[:0]
+	r.w.runRound([]part{r.whole()}, false)
+	return <-r.done
 }

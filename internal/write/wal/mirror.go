@@ -63,7 +63,7 @@ func (s *segment) onBoth(f func(*os.File) error) error {
 // mendAll gives each segment that has a mirror, and the mirror, every group that is whole in either.
 func (l *Log) mendAll() error {
 	starts, err := listSegments(l.mirrorDir())
-	l.mirrored = len(starts) > 0
+	l.mirrored = len(starts) > 0 && !l.opts.Replicated
 	for i := 0; err == nil && i < len(starts); i++ {
 		if err := l.mend(starts[i]); err != nil {
 			return fmt.Errorf("segment %s: %w", filepath.Base(l.path(starts[i])), err)
@@ -89,6 +89,9 @@ func (l *Log) mend(start int64) error {
 		found[i], holed[i] = b, holes || err != nil
 	}
 	if holed[0] && holed[1] { // what neither can show may have been a group, and must not pass for the end
+		if l.opts.Replicated {
+			return nil // and loadSegment finds the holes
+		}
 		return l.errLost()
 	}
 	mended := mergeGroups(found[0], found[1], start)

@@ -37,6 +37,8 @@ type Options struct {
 	// Alone reports whether the log is the only copy of its entries; by default it is not. New segments are then
 	// mirrored. Open fails on damage that it cannot mend in a log that has mirrors.
 	Alone func() bool
+	// Replicated says that peers are known to have every entry by now, so damage that no mirror mends does not stop Open.
+	Replicated bool
 	// Visit is given every record that Open finds, oldest first, and says whether to keep it. The record is only valid
 	// during the call.
 	Visit func(*Record) bool
