@@ -27,15 +27,17 @@ func TestANodeWhoseFolderIsEmptiedUnderItStartsAfresh(t *testing.T) {
 func TestNodesThatAllStartWithoutTheirVolumesWaitForThem(t *testing.T) {
 	t.Parallel()
 	t.Run("beside a gateway that remembers the write", func(t *testing.T) { startWithoutVolumes(t, false) })
-	t.Run("beside one that has restarted", func(t *testing.T) { startWithoutVolumes(t, true) })
+	t.Run("beside one that has lost its folder", func(t *testing.T) { startWithoutVolumes(t, true) })
 }
 
-func startWithoutVolumes(t *testing.T, restartGateway bool) {
+func startWithoutVolumes(t *testing.T, emptyGateway bool) {
 	rig.Parallel(t)
 	c := rig.Start(t, rig.Options{})
 	c.Write(counters("kept", 40, rig.Now(1)-20*minute, rig.Now(1))...)
-	if restartGateway {
-		c.Restart(c.Gateways[0])
+	if g := c.Gateways[0]; emptyGateway {
+		g.Kill()
+		require.NoError(t, os.RemoveAll(g.Dir))
+		c.Restart(g)
 	}
 	for _, n := range c.Nodes {
 		n.Kill()

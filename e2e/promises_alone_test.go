@@ -52,7 +52,7 @@ func lastNodeLosesItsDisk(t *testing.T) {
 }
 
 // Promise 1. A node comes back on an old disk of the present epoch, beside one that was dropped earlier. Only the third, which is
-// down, knows of the last write, since the controller and the gateway have not lived to tell.
+// down, knows of the last write, since the controller was dead by then and the gateway has lost its folder.
 func nodeReturnsOnAnOldDisk(t *testing.T) {
 	rig.Parallel(t)
 	c := rig.Start(t, rig.Options{})
@@ -78,19 +78,27 @@ func nodeReturnsOnAnOldDisk(t *testing.T) {
 	c.Close()
 	require.NoError(t, os.RemoveAll(node.Dir))
 	require.NoError(t, os.Rename(old, node.Dir))
+	require.NoError(t, os.RemoveAll(c.Gateways[0].Dir))
 	for _, p := range c.All() {
 		if p != whole {
 			require.NoError(t, p.Start())
 		}
 	}
 	rig.Until(t, "the gateway listens", func() bool { return c.Get("/-/healthy").Code == http.StatusOK })
+	stop := meanwhile(t, 100*time.Millisecond, func() { c.TryWrite(tick("later", rig.Now(1))...) }) // which must not take the last write's place
 	for end := time.Now().Add(20 * time.Second); time.Now().Before(end); time.Sleep(100 * time.Millisecond) { // several times a failover
 		if a := c.Ask(q); a.Code != http.StatusServiceUnavailable {
 			require.NoError(t, c.Acked.Verify(a))
 		}
 	}
 	c.Restart(whole)
-	c.On(exact, q)
+	stop()
+	for _, p := range c.Nodes {
+		c.On(exact, q)
+		p.Kill()
+		c.On(exact, q)
+		c.Restart(p)
+	}
 }
 
 // Promise 2. Every replica's summary is young, so that no warm peer and no cache can stand in for it.
