@@ -48,6 +48,9 @@ inside an older test. Bugs were planted one at a time with `go test -overlay`. A
 | `TestABudgetThatIsTooSmall` | Likewise. With only the node's limit gone it passes, since the planner keeps the budget | node and planner both ignore it |
 | `TestCopiesThatOutlastTheLogConverge` | Not restored. It still fails with no log kept for peers, but real nodes keep some. It requires three copies, so they do outlast the log | a second copy never starts |
 
+Two gaps are left as they were. The crossing tests let 2% of their answers be refused, unstable or judged in stages. And `chaos` stops promise 5's clock
+in every fault that may fail queries, bar a gateway's, although the controller is up in some.
+
 ## End-to-end tests that passed with their own bug
 
 Each keeps its old workload as a subtest, and has more. The bugs are those of [the design review](design-review.md#can-the-tests-fail).
@@ -61,6 +64,7 @@ Each keeps its old workload as a subtest, and has more. The bugs are those of [t
 | admission refuses nothing | `TestMissStorm/TheExcessIsRefused` | no query is shed |
 
 A first test of the old disk restarted a primary beside two whole backups, and passed with the bug. The whole copy must be down, and the controller and the gateway must not remember the write.
+With no writes meanwhile it failed in three runs of five. With them it failed in six of six.
 
 Both tests of e2e/folders_test.go fail without their fixes. That of the emptied folder fails if the node does not look for it. That of the volumes fails on the commit before fe7e624 with an empty 200,
 which it now asks for, and if `status` is silent. It passes with only the nodes' rule on empty logs undone, since other guards remain; `TestEmptyLogsDoNotRecoverAShard` fails then.
@@ -80,6 +84,19 @@ Each was taken out alone at 59eae9f, with the usual 640 seeds of pairs and 120 o
 | OTLP: little reordering among equal gauges | 1 | A late point joins another process' series, [a known bug](bugs/k6-otlp-merges-streams.md) |
 | OTLP: one more turn after the shards have lost their state | 4 | The same bug, with a test |
 | OTLP: periods of over a minute | none, at 15 to 44 s | Nothing in these seeds |
+
+At 762bcb3, after tentative samples, seed 252 passes without its excuse. The first two still hide 16 and 2 seeds (150 and 454), and had no test that is expected to fail.
+
+## Changed from 59eae9f to 762bcb3
+
+| test | verdict |
+|---|---|
+| `TestOneReplicaOfAPairWritesASeriesAtATime` | **Another workload, and a little weaker.** The standby is 8 s behind and not 7, and the replies to its last six scrapes are not asserted. The stored samples are compared as exactly. It expects 202 for a new series' first minute and for a replica that is alone, where 0.2.0 gave 204 |
+| `TestEntriesOfTheLastReleaseKeepTheirOutcome` | **A little weaker:** one reply is not asserted. What is stored still is |
+| `TestWhichReplicaIsStored`, `TestRacingReplicasStoreEachScrapeOnce`, the model of pairs | Stricter: fewer changes of writer, a named winner, and checks of tentative samples and of mixed replicas |
+| `TestTheReplicaLabelNamesTheSenderAndIsNotStored` | As exact, for the new replies |
+| `TestAScrapedTargetKeepsItsSeries` | **Lost a case** with [the fix that was undone](bugs/otlp-up-split.md): a target with a new version gets another series, as in 0.2.0 |
+| `TestScrapedTargetsThatDifferInAnyAttributeStayApart`, `TestDeletionsAreAppliedSideBySide`, the witness's test | Stricter |
 
 ## Does each bug have a test?
 
