@@ -85,7 +85,7 @@ func nodeReturnsOnAnOldDisk(t *testing.T) {
 		}
 	}
 	rig.Until(t, "the gateway listens", func() bool { return c.Get("/-/healthy").Code == http.StatusOK })
-	stop := meanwhile(t, 100*time.Millisecond, func() { c.TryWrite(tick("later", rig.Now(1))...) }) // which must not take the last write's place
+	stop := meanwhile(t, 100*time.Millisecond, func() { c.TryWrite(tick("later", rig.Now(1))...) })           // which must not take the last write's place
 	for end := time.Now().Add(20 * time.Second); time.Now().Before(end); time.Sleep(100 * time.Millisecond) { // several times a failover
 		if a := c.Ask(q); a.Code != http.StatusServiceUnavailable {
 			require.NoError(t, c.Acked.Verify(a))
