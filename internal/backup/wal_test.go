@@ -3,6 +3,7 @@ package backup
 import (
 	"os"
 	"path/filepath"
+	"slices"
 	"testing"
 
 	"github.com/prometheus/prometheus/tsdb/record"
@@ -35,5 +36,30 @@ func TestARecordThatLostItsCompressionFlagIsDamage(t *testing.T) {
 		_, err = copyLogs(t.TempDir(), dir)
 		require.ErrorContains(t, err, path+" is damaged")
 		require.NoError(t, os.WriteFile(path, whole, 0o600))
+	}
+}
+
+func TestAWrongLengthIsNotTakenForATornRecord(t *testing.T) {
+	dir := t.TempDir()
+	log, err := wlog.New(nil, nil, filepath.Join(dir, "wal"), compression.None)
+	require.NoError(t, err)
+	one := new(record.Encoder).Samples(make([]record.RefSample, 10), nil)
+	require.NoError(t, log.Log(one, one, one))
+	path, size := wlog.SegmentName(log.Dir(), 0), fragmentHeader+len(one)
+	whole, err := os.ReadFile(path) // as a running Prometheus has it, with no padding
+	require.NoError(t, err)
+	require.NoError(t, log.Close())
+
+	for i := range 3 {
+		damaged := slices.Clone(whole)
+		damaged[i*size+1] ^= 0x10
+		require.NoError(t, os.WriteFile(path, damaged, 0o600))
+		_, err = copyLogs(t.TempDir(), dir)
+		require.ErrorContains(t, err, path+" is damaged")
+	}
+	for end := 2 * size; end <= 3*size; end++ {
+		require.NoError(t, os.WriteFile(path, whole[:end], 0o600))
+		_, err = copyLogs(t.TempDir(), dir)
+		require.NoError(t, err)
 	}
 }

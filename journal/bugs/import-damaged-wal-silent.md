@@ -11,6 +11,6 @@ The logs are also copied before the blocks are listed, so a running Prometheus c
 
 **A first attempt** left the torn record for the library to repair. The test then got 121 of 241 samples: after a repair the library does not load the log of late samples. The import cuts that record off its copy itself.
 
-**What is left.** A flipped length in the last 32 KiB of the last segment can look like a torn record.
+A flipped length near the end was [mended later](import-damaged-length-silent.md).
 
 **Cost.** The logs are read twice. **Test.** `TestImportStopsAtADamagedLog`.
