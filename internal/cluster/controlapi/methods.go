@@ -128,6 +128,8 @@ type Report struct {
 	Stranded map[cluster.ShardID]uint32 `json:"stranded,omitempty"`
 	// CaughtUp rises while a node copies or replays shards that it is not in sync for.
 	CaughtUp int64 `json:"caught_up,omitempty"`
+	// Expiring says that the retention floor has come near one of the node's samples.
+	Expiring bool `json:"expiring,omitempty"`
 }
 
 // BeatReply answers a beat.
@@ -178,8 +180,9 @@ type Remove struct {
 type Retain struct {
 	From
 	Retention time.Duration `json:"retention"`
-	Lower     bool          `json:"lower"` // the operator knows that it deletes samples
-	Now       bool          `json:"now"`   // and wants no time to undo it
+	Lower     bool          `json:"lower"`        // the operator knows that it deletes samples
+	Now       bool          `json:"now"`          // and wants no time to undo it
+	At        int64         `json:"at,omitempty"` // what the operator's own clock shows
 }
 
 // AcceptLoss asks which shards wait for writes that no node is left to bring.

@@ -21,6 +21,7 @@ import (
 	"harborline.example/tidemark/internal/plan"
 	"harborline.example/tidemark/internal/plan/planner"
 	"harborline.example/tidemark/internal/read/gateway/engine"
+	"harborline.example/tidemark/internal/write/route"
 )
 
 const reportPatience = 3 * time.Second
@@ -33,21 +34,33 @@ type admin struct {
 	engine *engine.Engine
 }
 
-func (a admin) mount(s *api.Server) {
+func (a admin) mount(s *api.Server, writer *route.Writer) {
 	s.Mount("GET /api/v1/plan", api.Read, jsonRoute(a.plan))
 	s.Mount("GET /api/v1/plan/changes", api.Read, jsonRoute(a.changes))
 	s.Mount("GET /api/v1/cluster", api.Read, jsonRoute(a.cluster))
 	s.Mount("GET /api/v1/discovery", api.Read, jsonRoute(a.discovery))
 	s.Mount("POST /api/v1/admin/plan/{op}", api.Admin, jsonRoute(a.steer))
-	s.Mount("POST /api/v1/admin/decommission", api.Admin, jsonRoute(a.decommission))
-	s.Mount("POST /api/v1/admin/retention", api.Admin, jsonRoute(a.retention))
-	s.Mount("POST /api/v1/admin/accept_loss", api.Admin, jsonRoute(a.acceptLoss))
+	s.Mount("POST /api/v1/admin/decommission", api.Admin, unlessPaused(writer, a.decommission))
+	s.Mount("POST /api/v1/admin/retention", api.Admin, unlessPaused(writer, a.retention))
+	s.Mount("POST /api/v1/admin/accept_loss", api.Admin, unlessPaused(writer, a.acceptLoss))
+}
+
+var errPaused = fault.Refused("this gateway has just been paused, and the command may be from before that: send it again")
+
+// unlessPaused keeps a command that destroys data from striking long after its operator has given up on it.
+func unlessPaused(writer *route.Writer, command jsonRoute) jsonRoute {
+	return func(w http.ResponseWriter, r *http.Request) (any, error) {
+		if writer.WasPaused() {
+			return nil, errPaused
+		}
+		return command(w, r)
+	}
 }
 
 type jsonRoute func(http.ResponseWriter, *http.Request) (any, error)
 
-func (route jsonRoute) ServeHTTP(w http.ResponseWriter, r *http.Request) {
-	reply, err := route(w, r)
+func (answer jsonRoute) ServeHTTP(w http.ResponseWriter, r *http.Request) {
+	reply, err := answer(w, r)
 	if err != nil {
 		api.SendError(w, err)
 		return
@@ -157,6 +170,11 @@ func (a admin) retention(w http.ResponseWriter, r *http.Request) (any, error) {
 		return nil, fault.Invalid("retention: %w", err)
 	}
 	req := controlapi.Retain{Retention: time.Duration(length), Lower: r.FormValue("lower") == "true", Now: r.FormValue("now") == "true"}
+	if at := r.FormValue("at_ms"); at != "" {
+		if req.At, err = strconv.ParseInt(at, 10, 64); err != nil {
+			return nil, fault.Invalid("at_ms: %w", err)
+		}
+	}
 	if err := a.agent.Retain(r.Context(), req); err != nil {
 		return nil, err
 	}

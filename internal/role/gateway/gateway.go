@@ -43,7 +43,8 @@ func Run(ctx context.Context, cfg Config) error {
 		return err
 	}
 	writer := route.New(route.Config{
-		Source: agent, Pool: p.Pool, Memory: cfg.Memory / 8, AckedFile: filepath.Join(p.Dir, "acked"), Logger: p.Logger, Registerer: p.Registry,
+		Source: agent, Pool: p.Pool, Memory: cfg.Memory / 8, AckedFile: filepath.Join(p.Dir, "acked"), ScratchDir: p.Dir,
+		Logger: p.Logger, Registerer: p.Registry,
 	})
 	p.Defer(writer.Close)
 	writer.Register(p.Server)
@@ -64,7 +65,7 @@ func Run(ctx context.Context, cfg Config) error {
 
 	listed := running.NewTable(string(p.Self.ID), time.Now)
 	handler := p.API(api.Config{Running: listed, Writer: writer, Engine: reader})
-	admin{agent, reader}.mount(handler)
+	admin{agent, reader}.mount(handler, writer)
 	queries{admin{agent, reader}, p, listed}.mount(handler)
 	shards := gather.New(gather.Config{Source: agent, Pool: p.Pool})
 	(&census{reader: shards}).mount(handler)

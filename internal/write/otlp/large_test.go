@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"fmt"
 	"io"
+	"strings"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -30,5 +31,21 @@ func TestALargeRequestWaitsForItsTurn(t *testing.T) {
 			require.NoError(t, writeAll(t, w, f, bytes.NewReader(body)))
 			require.Len(t, c.Samples(), len(points))
 		})
+	}
+}
+
+func TestARequestThatFitsStillDoesWhenItIsSetApart(t *testing.T) {
+	const points, seriesOfEach = 300, 13
+	r := newRig(t)
+	r.gateways[0] = NewReceiver(r.cluster.Writer(t, route.Config{Memory: 1 << 20, Now: func() time.Time { return time.Unix(1e6, 0) }}))
+	r.oneGateway()
+	// The second library's name is in each of its series.
+	for i, scope := range []string{"a", strings.Repeat("b", 2<<10)} {
+		var readings []reading
+		for pod := range points {
+			readings = append(readings, reading{with(fmt.Sprint("service.instance.id=", pod)), scope, "h", isHistogram, []float64{0, 1, 2, 3, 4, 5, 6, 7, 8, 9}, 1, float64(10 + i), 1})
+		}
+		r.send(readings...)
+		require.Len(t, r.stored(), (i+1)*points*seriesOfEach)
 	}
 }

@@ -8,7 +8,6 @@ import (
 	"encoding/binary"
 	"errors"
 	"io"
-	"slices"
 	"unsafe"
 
 	"google.golang.org/protobuf/encoding/protowire"
@@ -24,17 +23,12 @@ const (
 	maxPiece = 16 << 20
 	// maxTries at pieces bound the work for a small body that stands for very much.
 	maxTries = 256
-	// When a 2.0 body's symbols are many, the last of their room is for those of up to shortSymbol bytes.
-	shortSymbol = 256
-	// lostSymbol is not UTF-8, so the series that have it are rejected.
-	lostSymbol = "\xff"
 )
 
 var (
-	errBusy        = fault.Refused("the write is over this gateway's limits, and it stores one such at a time")
-	errHugeSeries  = fault.Invalid("a series is over the limit by itself")
-	errLostSymbols = fault.Invalid("the series whose symbols did not fit are left out")
-	errTooMany     = fault.Invalid("the rest is left out after %d pieces", maxTries)
+	errBusy       = fault.Refused("the write is over this gateway's limits, and it stores one such at a time")
+	errHugeSeries = fault.Invalid("a series is over the limit by itself")
+	errTooMany    = fault.Invalid("the rest is left out after %d pieces", maxTries)
 )
 
 // splitter stores one body in pieces.
@@ -44,9 +38,7 @@ type splitter struct {
 	from    route.Origin
 	limit   int // of one request
 
-	symbols     []byte // encoded, to go before each piece
-	symbolCount int
-	symbolsFull bool
+	symbols symbolTable
 
 	tries   int
 	written route.Written
@@ -64,7 +56,8 @@ func (r *Receiver) storeInPieces(ctx context.Context, v Version, head []byte, re
 	defer r.splitting.Unlock()
 	r.beingSplit.Store(rest)
 	defer r.beingSplit.Store(nil)
-	s := splitter{Receiver: r, version: v, from: from, limit: int(r.writer.MaxRequest())}
+	s := splitter{Receiver: r, version: v, from: from, limit: int(r.writer.MaxRequest()), symbols: symbolTable{writer: r.writer}}
+	defer s.symbols.close()
 	err := s.run(ctx, io.MultiReader(bytes.NewReader(head), rest))
 	if err != nil && fault.KindOf(err) != fault.KindInvalid {
 		return route.Written{}, err
@@ -118,16 +111,15 @@ func (s *splitter) next(in *bufio.Reader) (field []byte, err error) {
 	}
 	total, symbol := tagBytes+headBytes+int(size), s.version == V2 && protowire.EncodeTag(number, kind) == v2Symbol
 	switch {
-	case symbol && s.roomForSymbol(total):
-		s.symbols = append(s.symbols, make([]byte, total)...)
-		_, err = io.ReadFull(in, s.symbols[len(s.symbols)-total:])
-	case !symbol && total <= s.limit/4:
+	case symbol:
+		if err = s.symbols.read(in, total); s.symbols.full {
+			s.lost = cmp.Or(s.lost, errLostSymbols)
+		}
+	case total <= s.limit/4:
 		field = make([]byte, total)
 		_, err = io.ReadFull(in, field)
 	default:
-		if !symbol {
-			s.lost = cmp.Or(s.lost, errHugeSeries)
-		}
+		s.lost = cmp.Or(s.lost, errHugeSeries)
 		_, err = in.Discard(total)
 	}
 	if err != nil {
@@ -143,22 +135,6 @@ func cutShort(err error) error {
 	return err
 }
 
-// roomForSymbol counts a symbol of some size, or else puts lostSymbol in its place.
-func (s *splitter) roomForSymbol(size int) bool {
-	used := len(s.symbols) + s.symbolCount*int(unsafe.Sizeof(symbol{}))
-	s.symbolsFull = s.symbolsFull || used > s.limit/2 || s.symbolCount == maxSymbols
-	fits := !s.symbolsFull && (size <= shortSymbol || used+size <= s.limit*3/8)
-	if !fits {
-		s.lost = cmp.Or(s.lost, errLostSymbols)
-	}
-	if !s.symbolsFull {
-		if s.symbolCount++; !fits {
-			s.symbols = protowire.AppendString(append(s.symbols, v2Symbol), lostSymbol)
-		}
-	}
-	return fits
-}
-
 // store commits some fields, in halves if they are too large once decoded.
 func (s *splitter) store(ctx context.Context, piece [][]byte) error {
 	if len(piece) == 0 {
@@ -170,7 +146,7 @@ func (s *splitter) store(ctx context.Context, piece [][]byte) error {
 	if err := ctx.Err(); err != nil {
 		return fault.Refused("the sender has given up: %w", err)
 	}
-	written, err := s.commit(ctx, slices.Concat(append([][]byte{s.symbols}, piece...)...))
+	written, err := s.commit(ctx, piece)
 	s.written = route.Written{Floats: s.written.Floats + written.Floats, Histograms: s.written.Histograms + written.Histograms, Standby: s.written.Standby + written.Standby}
 	switch kind, half := fault.KindOf(err), len(piece)/2; {
 	case err == nil:
@@ -189,7 +165,11 @@ func (s *splitter) store(ctx context.Context, piece [][]byte) error {
 	return nil
 }
 
-func (s *splitter) commit(ctx context.Context, data []byte) (route.Written, error) {
+func (s *splitter) commit(ctx context.Context, piece [][]byte) (route.Written, error) {
+	data, err := s.symbols.before(piece)
+	if err != nil {
+		return route.Written{}, err
+	}
 	req, err := s.writer.Begin(ctx, 4*int64(len(data)))
 	if err != nil {
 		return route.Written{}, err

@@ -46,7 +46,7 @@ func TestOneTargetsHugeLabelsCostNoOtherItsSamples(t *testing.T) {
 		"over the limit decompressed": {V1, sameText, true},
 		"over it once decoded":        {V2, sameText, true},
 		"over the limit on a body":    {V1, func(i int) string { return randomText(i) + randomText(i + 2000)[:380] }, true},
-		"with too many symbols":       {V2, randomText, false},
+		"with too many symbols":       {V2, randomText, true},
 		"with invalid labels":         {V1, func(i int) string { return strings.Repeat("x", max(i/1997*9<<20, 70_000)) }, false},
 	} {
 		t.Run(name, func(t *testing.T) {

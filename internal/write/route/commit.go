@@ -28,6 +28,7 @@ func (r *Request) Commit() (Written, error) {
 		r.remember()
 		r.settle(&written)
 		r.awaitOthers(time.Since(began))
+		r.resume()
 		if len(r.floats)+len(r.histograms) == 0 {
 			r.releaseFollowers()
 		}
@@ -42,8 +43,8 @@ func (r *Request) Commit() (Written, error) {
 				return Written{}, err
 			}
 		}
-		if err := r.defineUnknown(); err != nil || r.Full() {
-			return Written{}, fault.Refused("could not send retired series again with their labels")
+		if err := r.defineAgain(); err != nil {
+			return Written{}, fault.Refused("could not send series again with their labels: %v", err)
 		}
 	}
 	r.w.witness.keep()
@@ -96,6 +97,7 @@ func (r *Request) remember() {
 	for some := range slices.Chunk(r.defines, 512) {
 		defined := make([]series, 0, len(some))
 		for _, d := range some {
+			r.size -= defineBytes(d.lset)
 			if s := r.series[d.series]; !s.ref.Provisional() {
 				defined = append(defined, s)
 			}

@@ -41,7 +41,8 @@ func (w *Writer) Delete(ctx context.Context, d batch.Deletion) error {
 	if !usable(m) {
 		return errNoMap
 	}
-	e, fences := erasure{entry: d.Append(nil), left: map[cluster.ShardID]*batch.Entry{}, light: map[cluster.ShardID]bool{}, began: time.Now()}, w.fences.current()
+	since, _ := w.sinceWhen()
+	e, fences := erasure{entry: d.Append(nil), left: map[cluster.ShardID]*batch.Entry{}, light: map[cluster.ShardID]bool{}, began: since.at}, since.fences
 	for _, ms := range d.Selectors {
 		for _, id := range m.ShardsFor(ms) {
 			e.left[id] = &batch.Entry{Shard: id, Data: e.entry, Fence: fences.of(id)}

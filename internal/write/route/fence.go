@@ -65,8 +65,7 @@ func withoutExpired(parts []part, now time.Time) []part {
 
 // cameAfter reports whether a deletion of some age came more than slack after a request began.
 func cameAfter(age, slack time.Duration, began time.Time) bool {
-	// Only the wall clock runs while the machine is suspended.
-	return max(time.Since(began), time.Since(began.Round(0))) >= age+slack
+	return elapsed(began, time.Now()) >= age+slack
 }
 
 // senderWaits is the least time for which a sender is taken to wait for its reply.

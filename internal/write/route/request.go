@@ -83,7 +83,8 @@ type Request struct {
 	alone                     uint32 // a replica that got batch.Alone in the last round
 	overdue, waited           uint32 // a replica whose writer was overdue in the last round, and in any
 
-	streams streams
+	streams   streams
+	postponed postponed
 
 	series       []series
 	floats       []floatSample
@@ -170,9 +171,9 @@ var (
 	errSlowClock = fault.Refused("this gateway's clock is behind the cluster's, so it cannot tell whether a sample is in the future or too old")
 )
 
-func (r *Request) begin(w *Writer, m *cluster.Map, reserved int64, deadline time.Time) {
+func (r *Request) begin(w *Writer, m *cluster.Map, reserved int64, since moment, deadline time.Time) {
 	r.w, r.layout, r.reserved, r.deadline = w, m, reserved, deadline
-	r.fences, r.began = w.fences.current(), deadline.Add(-w.cfg.Patience)
+	r.fences, r.began = since.fences, since.at
 	// The map's clock never runs ahead of the machines', so it corrects a gateway whose own is behind.
 	now := w.cfg.Now().UnixMilli()
 	r.newest, r.behind = max(now, m.Clock)+MaxAhead.Milliseconds(), now < m.Clock-time.Minute.Milliseconds()

@@ -25,7 +25,8 @@ func (r *Request) Resolve(body Body) error {
 		}
 	}
 	r.w.series.lookUp(r.series)
-	if err := errors.Join(r.defineUnknown(), r.resolveMetadata()); err != nil {
+	_, err := r.defineUntil(r.Full)
+	if err := errors.Join(err, r.resolveMetadata()); err != nil {
 		return err
 	}
 	if r.Full() {
@@ -35,11 +36,11 @@ func (r *Request) Resolve(body Body) error {
 	return nil
 }
 
-// defineUnknown builds the labels of the series that have no ref, and drops the
-// samples of those whose labels are invalid.
-func (r *Request) defineUnknown() error {
+// defineUntil builds the labels of the series that have no ref, and drops the samples of those whose labels are invalid.
+// It returns the first series that it has not come to.
+func (r *Request) defineUntil(full func() bool) (i int, _ error) {
 	var firstBad error
-	for i := 0; i < len(r.series) && !r.Full(); i++ {
+	for ; i < len(r.series) && !full(); i++ {
 		s := &r.series[i]
 		if s.ref != noRef || s.bad || s.unsent {
 			continue
@@ -51,7 +52,7 @@ func (r *Request) defineUnknown() error {
 		if err = r.labelsOf(s); err == nil {
 			lset, err = canonical(r.list, &r.scratch)
 		} else if !errors.Is(err, ErrBadRefs) {
-			return err
+			return i, err
 		}
 		if s.bad = err != nil; s.bad {
 			if firstBad == nil {
@@ -73,7 +74,7 @@ func (r *Request) defineUnknown() error {
 		r.floats = slices.DeleteFunc(r.floats, func(s floatSample) bool { return drop(s.series, s.t) })
 		r.histograms = slices.DeleteFunc(r.histograms, func(s histogramSample) bool { return drop(s.series, s.t) })
 	}
-	return nil
+	return i, nil
 }
 
 func defineBytes(lset labels.Labels) int64 { return seriesBytes + labelCopies*int64(lset.ByteSize()) }

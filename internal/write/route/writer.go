@@ -61,6 +61,8 @@ type Config struct {
 	Patience time.Duration
 	// AckedFile keeps how far writes were acknowledged, across restarts.
 	AckedFile string
+	// ScratchDir is where decoders may keep a file for the time of a request; the system's folder for that by default.
+	ScratchDir string
 	// Now is the clock against which samples are too far ahead.
 	Now        func() time.Time
 	Logger     *slog.Logger
@@ -78,6 +80,7 @@ type Writer struct {
 	lobby   lobby
 	detours detours
 	fences  fences
+	pauses  pauses
 	witness witness
 
 	pacer pacer
@@ -117,6 +120,7 @@ func New(cfg Config) *Writer {
 	w.pacer.phases.depart = func(parts []part, phased bool) { w.running.Go(func() { w.runRound(parts, phased) }) }
 	w.ctx, w.stop = context.WithCancel(context.Background())
 	w.running.Go(w.forgetIdle)
+	w.running.Go(w.noticePauses)
 	if cfg.AckedFile != "" {
 		w.witness.open(w.ctx, cfg.AckedFile, cfg.Logger)
 	}
@@ -137,6 +141,9 @@ func (w *Writer) Close() error {
 	return nil
 }
 
+// ScratchDir is that of the Config.
+func (w *Writer) ScratchDir() string { return w.cfg.ScratchDir }
+
 // Hasher returns the hasher from which this Writer's keys must come.
 func (w *Writer) Hasher() Hasher { return w.hasher }
 
@@ -149,6 +156,7 @@ var (
 // Begin waits until a request that will hold about size bytes fits in memory.
 // The caller must Release the request.
 func (w *Writer) Begin(ctx context.Context, size int64) (*Request, error) {
+	since, _ := w.sinceWhen()
 	deadline := time.Now().Add(w.cfg.Patience)
 	size = min(size, w.cfg.Memory, MaxRequestBytes)
 	m := w.cfg.Source.Map()
@@ -168,7 +176,7 @@ func (w *Writer) Begin(ctx context.Context, size int64) (*Request, error) {
 	}
 	w.metrics.held.Add(float64(size))
 	r := w.requests.Get().(*Request)
-	r.begin(w, m, size, deadline)
+	r.begin(w, m, size, since, deadline)
 	r.borrowed = borrowed
 	return r, nil
 }

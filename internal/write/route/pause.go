@@ -1,0 +1,72 @@
+package route
+
+import (
+	"sync"
+	"time"
+
+	"harborline.example/tidemark/internal/pulse"
+)
+
+// A request lies in its socket for as long as the gateway is paused, and its sender may have given up and gone elsewhere. So
+// those that are read just after a pause count as having begun before it.
+
+const (
+	lookPeriod = 250 * time.Millisecond
+	// backlogTime is enough to begin every request that has waited.
+	backlogTime = 3 * time.Second
+)
+
+// moment is a time, and the fences that were known then.
+type moment struct {
+	at     time.Time
+	fences fenceList
+}
+
+type pauses struct {
+	mu      sync.Mutex
+	last    moment
+	before  moment    // the last pause
+	backlog time.Time // when its requests have all begun
+}
+
+// earliest returns when a request that is read now may have arrived, and whether that was before a pause.
+func (p *pauses) earliest(now moment) (_ moment, paused bool) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	if !p.last.at.IsZero() && elapsed(p.last.at, now.at) > senderWaits {
+		if !p.last.at.Before(p.backlog) {
+			p.before = p.last
+		}
+		p.backlog = now.at.Add(backlogTime)
+	}
+	if now.at.After(p.last.at) {
+		p.last = now
+	}
+	if now.at.Before(p.backlog) {
+		return p.before, true
+	}
+	return now, false
+}
+
+// elapsed is the longer of what the two clocks say. Only the wall clock runs while the machine is suspended.
+func elapsed(from, to time.Time) time.Duration {
+	return max(to.Sub(from), to.Round(0).Sub(from.Round(0)))
+}
+
+func (w *Writer) sinceWhen() (_ moment, paused bool) {
+	fences := w.fences.current()
+	return w.pauses.earliest(moment{time.Now(), fences})
+}
+
+// WasPaused reports whether a request that begins now may have waited through a pause of the gateway.
+func (w *Writer) WasPaused() bool {
+	_, paused := w.sinceWhen()
+	return paused
+}
+
+func (w *Writer) noticePauses() {
+	for w.ctx.Err() == nil {
+		w.sinceWhen()
+		pulse.Sleep(w.ctx, pulse.Until(lookPeriod))
+	}
+}
