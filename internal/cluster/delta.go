@@ -146,6 +146,8 @@ func Merge(a, b *Map) *Map {
 	for _, pair := range [...][2]*Map{{a, b}, {b, a}} {
 		if later := pair[0]; later.Rewinds > pair[1].Rewinds {
 			m.Floor, m.Clock, m.Founded, m.Rewinds = later.Floor, later.Clock, later.Founded, later.Rewinds
+		} else if later.Rewinds == pair[1].Rewinds && later.Clock != 0 && later.Founded == 0 {
+			m.Founded = 0
 		}
 	}
 	if !a.Reign.Follows(b.Reign) {

@@ -59,7 +59,8 @@ type Map struct {
 	Reign Reign `json:"reign"`
 	// Clock is the time that the members' clocks were last trusted to show. Floor follows it.
 	Clock int64 `json:"clock"`
-	// Founded is what Clock was at first. Rewinds counts how often it was set back, with Floor, since every machine's was ahead then.
+	// Founded is what Clock was at first, or 0 once samples may have expired.
+	// Rewinds counts how often it was set back, with Floor, since every machine's was ahead then.
 	Founded int64 `json:"founded,omitempty"`
 	Rewinds int   `json:"rewinds,omitempty"`
 	// Led is for how many milliseconds leaders had listened to the fleet when they made this map.

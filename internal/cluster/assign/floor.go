@@ -36,6 +36,23 @@ type Readings struct {
 	All bool
 	// Elapsed is the monotonic time since the last readings.
 	Elapsed time.Duration
+	// Expiring says that samples have expired, or are about to.
+	Expiring bool
+}
+
+// Lag is how far m's clock is behind every machine's, as after downtime.
+func (r Readings) Lag(m *cluster.Map) time.Duration {
+	if len(r.Machines) == 0 || m.Clock == 0 {
+		return 0
+	}
+	return time.Duration(max(slices.Min(r.Machines)-m.Clock, 0)) * time.Millisecond
+}
+
+// CatchUp makes up for the lag at once, as far as every machine and the clock of an operator who asks for it vouch.
+func (r Readings) CatchUp(m *cluster.Map, operator int64) {
+	if r.All {
+		m.Clock = max(m.Clock, min(m.Clock+r.Lag(m).Milliseconds(), operator))
+	}
 }
 
 // Timekeeper moves a cluster's clock, and its retention floor with it. Neither goes back once samples may have expired, so in doubt
@@ -45,8 +62,8 @@ type Timekeeper struct {
 	steady time.Duration
 }
 
-// rewind starts the clock of a cluster anew that was founded with every clock ahead. Nothing that was written at the time of
-// those clocks has expired yet, so no answer lacks samples without a warning.
+// rewind starts the clock of a cluster anew that was founded with every clock ahead. Nothing has
+// expired yet, so no answer lacks samples without a warning.
 func rewind(m *cluster.Map, now int64) {
 	if m.Lowering.To > 0 {
 		m.Lowering.Due -= m.Clock - now
@@ -69,7 +86,10 @@ func (k *Timekeeper) MoveFloor(m *cluster.Map, r Readings, retention time.Durati
 	if k.last, k.steady = earliest, k.steady+r.Elapsed; max(drift, -drift) > ClocksAgree.Milliseconds() {
 		k.steady = 0
 	}
-	if young := m.Floor < m.Founded-retention.Milliseconds()/2; young && m.Floor > latest && earliest >= earliestDate && r.All && unanimous && k.steady >= rewindAfter {
+	if r.Expiring || m.Floor >= m.Founded-retention.Milliseconds()/2 {
+		m.Founded = 0
+	}
+	if m.Founded != 0 && m.Floor > latest && earliest >= earliestDate && r.All && unanimous && k.steady >= rewindAfter {
 		rewind(m, earliest)
 	}
 	m.Clock = max(m.Clock, min(AgreedTime(r.Machines), m.Clock+elapsed))

@@ -109,6 +109,19 @@ func TestAClusterFoundedWithEveryClockAheadTakesWritesOnceTheyAreRight(t *testin
 	require.Equal(t, w.Floor, cluster.Merge(ahead, &w.Map).Floor)
 }
 
+func TestTheFloorIsNotSetBackOnceHistoryHasExpired(t *testing.T) {
+	w := foundedWith(0)
+	before := w.Clone()
+	w.MoveFloor(&w.Map, Readings{Machines: []int64{w.now}, Expiring: true}, time.Hour)
+	before.Version++
+	w.Map = *cluster.Merge(before, &w.Map)
+	floor := w.Floor
+	for range 20 {
+		w.pass(aMinute, true, -180*aMinute)
+	}
+	require.Equal(t, floor, w.Floor)
+}
+
 func TestTheFloorIsNotSetBackInDoubt(t *testing.T) {
 	for name, c := range map[string]struct {
 		age    int

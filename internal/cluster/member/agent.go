@@ -60,6 +60,8 @@ type Hooks struct {
 	Warm func() []cluster.ShardID
 	// CaughtUp returns controlapi.Report.CaughtUp.
 	CaughtUp func() int64
+	// Expiring returns controlapi.Report.Expiring.
+	Expiring func() bool
 	// Troubles returns what an operator should act on, one sentence each. The cluster's status shows them.
 	Troubles func() []string
 }

@@ -214,6 +214,7 @@ func (a *Agent) report(h *heart) (*controlapi.Report, []byte) {
 	if hooks.CaughtUp != nil {
 		r.CaughtUp = hooks.CaughtUp()
 	}
+	r.Expiring = hooks.Expiring != nil && hooks.Expiring()
 	h.reports++
 	if hooks.Telemetry == nil {
 		return r, nil

@@ -220,7 +220,7 @@ func (t *term) remove(ctx context.Context, req controlapi.Remove, _ []byte) (non
 }
 
 func (t *term) retain(ctx context.Context, req controlapi.Retain, _ []byte) (struct{}, []byte, error) {
-	return struct{}{}, nil, t.command(ctx, leader.Retain(req))
+	return struct{}{}, nil, t.command(ctx, leader.Retain(time.Now(), req))
 }
 
 func (t *term) acceptLoss(ctx context.Context, req controlapi.AcceptLoss, _ []byte) (controlapi.Loss, []byte, error) {

@@ -89,7 +89,7 @@ func live(ctx context.Context, p *process.Process, cfg Config) error {
 		Logger: p.Logger, Registerer: p.Registry,
 	}).Register(p.Server)
 	agent.SetHooks(member.Hooks{
-		Loads: shards.Loads, Troubles: shards.Troubles, Warm: keeper.Warm, Telemetry: reporter(keeper, budget),
+		Loads: shards.Loads, Troubles: shards.Troubles, Expiring: shards.Expiring, Warm: keeper.Warm, Telemetry: reporter(keeper, budget),
 		Effort: effort.report, CaughtUp: shards.CaughtUp, Commits: shards.Commits, Stranded: shards.Stranded, DiskHangs: shards.DiskHangs,
 	})
 

@@ -83,6 +83,7 @@ type Host struct {
 	ledger     ledgerFile
 	slots      slots
 	strain     strain
+	expiry     expiry
 	exports    exports
 	copies     copier
 	gatherer   gatherer

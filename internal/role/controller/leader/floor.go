@@ -26,13 +26,20 @@ func (l *Leader) moveFloor(now time.Time, m *cluster.Map) {
 	if len(machines) == 0 {
 		return
 	}
+	l.keeper.MoveFloor(m, l.readings(m, machines, elapsed), retention)
+	l.lastFloor = now
+}
+
+func (l *Leader) readings(m *cluster.Map, machines map[string]int64, elapsed time.Duration) assign.Readings {
 	r := assign.Readings{Machines: slices.Collect(maps.Values(machines)), All: true, Elapsed: elapsed}
 	for _, mb := range m.Members {
 		_, heard := machines[machineOf(mb.Address)]
 		r.All = r.All && (heard || mb.Role == cluster.Controller)
 	}
-	l.keeper.MoveFloor(m, r, retention)
-	l.lastFloor = now
+	for _, s := range l.sessions {
+		r.Expiring = r.Expiring || s.expiring
+	}
+	return r
 }
 
 // clocks returns the time on each machine that has a node or a gateway. Its processes share a clock, so they share a vote.
@@ -65,7 +72,7 @@ func (l *Leader) clockTrouble(now time.Time) (warning, trouble string) {
 	}
 	if m.Floor > machines[last] {
 		trouble = fmt.Sprintf("the retention floor is %s ahead of every machine's clock, so new samples are refused. Set the clocks right. "+
-			"If they were wrong when the cluster was founded, it follows them within minutes; one that ran so for half its retention must be founded anew", span(m.Floor-machines[last]))
+			"If they were wrong when the cluster was founded, it follows them within minutes; one that ran so for half its retention, or until samples expired, must be founded anew", span(m.Floor-machines[last]))
 	}
 	return warning, trouble
 }

@@ -68,3 +68,27 @@ func TestStatusNamesWrongClocks(t *testing.T) {
 	require.Len(t, troubles, 1)
 	require.Contains(t, troubles[0], "the retention floor is 360h0m0s ahead")
 }
+
+func TestALowerRetentionCountsFromTodayAfterDowntime(t *testing.T) {
+	const day = 24 * time.Hour
+	today := 1e12 + 2*day.Milliseconds()
+	w := newWorld(t, 3)
+	w.tune = func(b *controlapi.Beat) { b.Clock = today }
+	w.pass(2 * time.Second)
+	retain := func(req controlapi.Retain) *cluster.Map {
+		req.Lower = true
+		require.NoError(t, w.round(leader.Retain(w.now, req))[0])
+		return w.log.Map
+	}
+	require.Equal(t, today+day.Milliseconds(), retain(controlapi.Retain{Retention: 7 * day}).Lowering.Due)
+	require.Less(t, retain(controlapi.Retain{Retention: 6 * day, Now: true, At: 1e12}).Clock, today-day.Milliseconds(), "the machines' clocks may be ahead")
+	require.Equal(t, today-day.Milliseconds(), retain(controlapi.Retain{Retention: day, Now: true, At: 2e12}).Floor)
+}
+
+func TestANodeWhoseSamplesExpireEndsTheTimeForARewind(t *testing.T) {
+	w := newWorld(t, 3)
+	require.NotZero(t, w.log.Map.Founded)
+	w.tune = func(b *controlapi.Beat) { b.Report = &controlapi.Report{Expiring: b.ID == w.ids[1]} }
+	w.pass(61 * time.Second)
+	require.Zero(t, w.log.Map.Founded)
+}

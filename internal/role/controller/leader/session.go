@@ -21,6 +21,7 @@ type session struct {
 	news   bool      // it has been woken since its last answer
 
 	have        feed.Stamp
+	expiring    bool
 	clock       int64 // its wall clock, at heard
 	applied     uint64
 	witnessed   uint64
@@ -160,6 +161,7 @@ func (l *Leader) Beat(now time.Time, b controlapi.Beat) (observe, hold bool) {
 		if r.CaughtUp > s.caughtUp {
 			s.caughtUp, s.advanced = r.CaughtUp, true
 		}
+		s.expiring = r.Expiring
 		l.noteLoads(r.Loads)
 		l.commits.note(r.Commits)
 	}
