@@ -21,6 +21,7 @@ import (
 	"github.com/prometheus/prometheus/tsdb/chunkenc"
 
 	"harborline.example/tidemark/internal/backup/frame"
+	"harborline.example/tidemark/internal/native"
 	"harborline.example/tidemark/internal/fault"
 )
 
@@ -315,7 +316,9 @@ func readPiece(it chunkenc.Iterator, s *frame.Series) bool {
 		case chunkenc.ValFloat:
 			t, v = it.At()
 		default:
-			t, h = it.AtFloatHistogram(nil)
+			if t, h = it.AtFloatHistogram(nil); h.Validate() == nil {
+				h = native.CompactTo(new(histogram.FloatHistogram), h) // A chunk's empty buckets are its padding.
+			}
 		}
 		s.T, s.V, s.H = append(s.T, t), append(s.V, v), append(s.H, h)
 	}

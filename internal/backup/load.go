@@ -166,7 +166,7 @@ func (w *lane) encode(s *frame.Series, from, to int) error {
 	w.one = appendField(w.one[:0], seriesLabels, w.scratch)
 	for i := from; i < to; i++ {
 		if h := s.Histogram(i); h != nil {
-			// Blocks and older backups have padding, and thresholds that a gateway refuses. It reports an invalid one.
+			// Older backups have empty spans, and thresholds that a gateway refuses. It reports an invalid one.
 			if normal, err := native.Normal(h); err == nil {
 				h = normal
 			}

@@ -3,6 +3,7 @@ package native_test
 import (
 	"math"
 	"math/rand/v2"
+	"slices"
 	"testing"
 
 	"github.com/prometheus/prometheus/model/histogram"
@@ -18,23 +19,38 @@ func normal(t *testing.T, h *histogram.FloatHistogram) *histogram.FloatHistogram
 	return out
 }
 
-func TestEverySpellingHasTheNormalFormThatPrometheusCompactsTo(t *testing.T) {
+func compact(t *testing.T, h *histogram.FloatHistogram) *histogram.FloatHistogram {
+	return native.CompactTo(new(histogram.FloatHistogram), normal(t, h))
+}
+
+func TestNormalFormEqualsWhatWasSent(t *testing.T) {
+	r := rand.New(rand.NewPCG(6, 1))
+	for range 5000 {
+		h := oracle.Respell(r, oracle.Shaped(r, r.IntN(4) == 0, false))
+		got, c := normal(t, h), compact(t, h)
+		require.True(t, got.Equals(h), "got %#v of %#v", got, h)
+		require.Equal(t, got.Equals(c), native.IsCompact(got))
+		require.True(t, slices.Equal(got.PositiveBuckets, native.Relist(nil, got.PositiveSpans, c.PositiveSpans, c.PositiveBuckets)))
+	}
+}
+
+func TestEverySpellingHasTheFormThatPrometheusCompactsTo(t *testing.T) {
 	r := rand.New(rand.NewPCG(1, 1))
 	for range 5000 {
 		h := oracle.Shaped(r, r.IntN(4) == 0, false)
-		got := normal(t, oracle.Respell(r, h))
+		got := compact(t, oracle.Respell(r, h))
 		require.True(t, got.Equals(h.Copy().Compact(0)), "got %#v of %#v", got, h)
 	}
 }
 
-func TestNormalFormIsValidFinalAndTheSameForAllSpellings(t *testing.T) {
+func TestNormalFormIsValidFinalAndCompactsAlikeInAllSpellings(t *testing.T) {
 	r := rand.New(rand.NewPCG(2, 1))
 	for range 5000 {
 		h := oracle.Shaped(r, r.IntN(4) == 0, true)
 		got, other := normal(t, h), normal(t, oracle.Respell(r, h))
 		require.Same(t, got, normal(t, got))
 		require.GreaterOrEqual(t, got.ZeroThreshold, 0.0)
-		require.True(t, got.Equals(other), "%#v and %#v", got, other)
+		require.True(t, compact(t, got).Equals(compact(t, other)), "%#v and %#v", got, other)
 		require.Equal(t, math.Float64bits(native.Digest(got)), math.Float64bits(native.Digest(other)))
 	}
 }
@@ -51,7 +67,7 @@ func TestBucketsBeyondEveryFloatAreMerged(t *testing.T) {
 func TestDigestsTellHistogramsApart(t *testing.T) {
 	r, seen := rand.New(rand.NewPCG(3, 1)), map[uint64]*histogram.FloatHistogram{}
 	for range 50_000 {
-		h := normal(t, oracle.Shaped(r, r.IntN(4) == 0, false))
+		h := compact(t, oracle.Shaped(r, r.IntN(4) == 0, false))
 		h.Sum, h.Count = 1, 1
 		digest := math.Float64bits(native.Digest(h))
 		require.True(t, seen[digest] == nil || seen[digest].Equals(h), "%#v and %#v", seen[digest], h)
@@ -64,7 +80,7 @@ func TestCopyingOntoItselfCompacts(t *testing.T) {
 	for range 2000 {
 		h := oracle.Respell(r, oracle.Shaped(r, false, false))
 		want := h.Copy().Compact(0)
-		require.True(t, native.CopyTo(h, h).Equals(want))
+		require.True(t, native.CompactTo(h, h).Equals(want))
 	}
 }
 
@@ -93,7 +109,7 @@ func TestWideHistogramsAddUpAsNarrowOnesDo(t *testing.T) {
 		require.InDeltaSlice(t, want.PositiveBuckets, got.PositiveBuckets, 1e-14)
 		require.InDeltaSlice(t, want.NegativeBuckets, got.NegativeBuckets, 1e-14)
 		got.PositiveBuckets, got.NegativeBuckets = want.PositiveBuckets, want.NegativeBuckets
-		require.Equal(t, normal(t, want), normal(t, got))
+		require.Equal(t, compact(t, want), compact(t, got))
 		require.Len(t, gotShed.PositiveBuckets, len(got.PositiveBuckets))
 	}
 }

@@ -241,7 +241,7 @@ func checkSeries(t *testing.T, sh *store.Shard, m *model, s store.Series, mint, 
 	plain, magnitude := true, 0.0
 	for i, ts := range times {
 		x := want.samples[ts]
-		if !x.equal(sample{got.V[i], got.Histogram(i)}) {
+		if !x.equal(sample{got.V[i], got.Histogram(i)}) || x.h != nil && !x.h.Equals(got.H[i]) {
 			t.Fatalf("%v at %d: got %v %v, want %v", want.lset, ts, got.V[i], got.Histogram(i), x)
 		}
 		checkHint(t, &got, i, x.h)

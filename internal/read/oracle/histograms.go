@@ -22,6 +22,22 @@ func Respell(r *rand.Rand, h *histogram.FloatHistogram) *histogram.FloatHistogra
 	return out
 }
 
+// withoutEmptySpans returns a copy of h that lists the same buckets.
+func withoutEmptySpans(h *histogram.FloatHistogram) *histogram.FloatHistogram {
+	h = h.Copy()
+	for _, spans := range []*[]histogram.Span{&h.PositiveSpans, &h.NegativeSpans} {
+		var kept []histogram.Span
+		var skipped int32
+		for _, s := range *spans {
+			if skipped += s.Offset; s.Length > 0 {
+				kept, skipped = append(kept, histogram.Span{Offset: skipped, Length: s.Length}), 0
+			}
+		}
+		*spans = kept
+	}
+	return h
+}
+
 // respell lists one side's buckets, and adds only indexes in [least, most].
 func respell(r *rand.Rand, it histogram.BucketIterator[float64], least, most int64) (spans []histogram.Span, counts []float64) {
 	var end int64 // of the spans

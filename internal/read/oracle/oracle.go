@@ -5,7 +5,6 @@ package oracle
 import (
 	"context"
 	"math"
-	"math/rand/v2"
 	"slices"
 	"sort"
 	"time"
@@ -58,7 +57,7 @@ func queryable(series []promql.Series) storage.Queryable {
 
 // Queryable gives Prometheus' engine the series, in the order that they have. Like Prometheus' own storage it gives
 // only the range that the engine asks for, which under some uses of @ is less than the engine then reads. Histograms
-// come compacted, as Prometheus scrapes them, and with the reset hints of chunks that end only at a pause of five minutes.
+// come without empty spans, which its sums get wrong, and with the reset hints of chunks that end only at a pause of five minutes.
 func Queryable(series []*promql.Series) storage.Queryable {
 	return &storage.MockQueryable{MockQuerier: &storage.MockQuerier{
 		SelectMockFunction: func(_ bool, hints *storage.SelectHints, ms ...*labels.Matcher) storage.SeriesSet {
@@ -80,11 +79,11 @@ func within(s promql.Series, from, to int64) promql.Series {
 	}
 	out := promql.Series{Metric: s.Metric, Floats: s.Floats[float(from):float(to+1)]}
 	for i, end := hist(from), hist(to+1); i < end; i++ {
-		p := promql.HPoint{T: s.Histograms[i].T, H: s.Histograms[i].H.Copy().Compact(0)}
+		p := promql.HPoint{T: s.Histograms[i].T, H: withoutEmptySpans(s.Histograms[i].H)}
 		if i > 0 && p.H.CounterResetHint == histogram.UnknownCounterReset {
 			before := s.Histograms[i-1]
 			sameChunk := float(before.T) == float(p.T) && p.T-before.T <= 5*60_000 && before.H.CounterResetHint != histogram.GaugeType
-			if sameChunk && !p.H.DetectReset(before.H.Copy().Compact(0)) {
+			if sameChunk && !p.H.Copy().Compact(0).DetectReset(before.H.Copy().Compact(0)) {
 				p.H.CounterResetHint = histogram.NotCounterReset
 			}
 		}
@@ -118,15 +117,14 @@ type Appender[R any] interface {
 	AppendHistogram(lset labels.Labels, t int64, h *histogram.Histogram, fh *histogram.FloatHistogram) R
 }
 
-// Write stores a series: its floats, and then its histograms, in any spelling.
+// Write stores a series: its floats, and then its histograms.
 func Write[R any](to Appender[R], s promql.Series) {
 	ts, vs := make([]int64, len(s.Floats)), make([]float64, len(s.Floats))
 	for i, p := range s.Floats {
 		ts[i], vs[i] = p.T, p.F
 	}
 	to.AppendAll(s.Metric, ts, vs)
-	r := rand.New(rand.NewPCG(s.Metric.Hash(), 0))
 	for _, p := range s.Histograms {
-		to.AppendHistogram(s.Metric, p.T, nil, Respell(r, p.H))
+		to.AppendHistogram(s.Metric, p.T, nil, p.H)
 	}
 }

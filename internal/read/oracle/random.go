@@ -18,7 +18,7 @@ type Mix struct {
 }
 
 // Random returns a series with up to a few hundred samples in [start, end]. It is a counter or a
-// gauge, and may have jitter, gaps, resets and stale markers.
+// gauge, and may have jitter, gaps, resets and stale markers. Its histograms come in any spelling.
 func Random(r *rand.Rand, lset labels.Labels, start, end int64, mix Mix) promql.Series {
 	interval := max(1000, (end-start)/int64(20+r.IntN(300))/1000*1000)
 	jitter := Pick[int64](r, 1, 1, 50, interval/2)
@@ -45,6 +45,10 @@ func Random(r *rand.Rand, lset labels.Labels, start, end int64, mix Mix) promql.
 		default:
 			s.Floats = append(s.Floats, promql.FPoint{T: t, F: next()})
 		}
+	}
+	spelling := rand.New(rand.NewPCG(lset.Hash(), 0))
+	for i, p := range s.Histograms {
+		s.Histograms[i].H = Respell(spelling, p.H)
 	}
 	return s
 }

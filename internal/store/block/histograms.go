@@ -32,12 +32,14 @@ type Histograms struct {
 	chunk    chunkenc.Chunk
 	appender chunkenc.Appender // or nil, if it must be made from the chunk
 	appended int
-	// Numbers of buckets, for the open chunk: in its layout, that it was given, and that it has written.
-	width, given, written int
+	// Numbers of buckets, for the open chunk: in its layout, that it was given, that it has written, and the most
+	// that one of its histograms lists.
+	width, given, written, listed int
+	lastLayout                    int // where the last of the open block's layouts has its spans
 }
 
-// fits reports whether the open chunk should take a histogram with n buckets.
-func (hs *Histograms) fits(kind byte, n int) bool {
+// fits reports whether the open chunk should take a histogram that lists some buckets, of which n are not empty.
+func (hs *Histograms) fits(kind byte, listed, n int) bool {
 	if len(hs.blocks) == 0 {
 		return false
 	}
@@ -46,7 +48,8 @@ func (hs *Histograms) fits(kind byte, n int) bool {
 	if n > hs.width {
 		least = cells
 	}
-	return open.kind == kind && open.Count < maxHistograms && cells <= maxCells && hs.written+least <= maxWaste*(hs.given+n+baseCells)
+	return open.kind == kind && open.Count < maxHistograms && max(cells, (open.Count+1)*max(listed, hs.listed)) <= maxCells &&
+		hs.written+least <= maxWaste*(hs.given+n+baseCells)
 }
 
 // Append adds a histogram that is later than all the others, and returns about how many bytes it takes, at least one.
@@ -59,14 +62,18 @@ func (hs *Histograms) Append(t int64, h *histogram.FloatHistogram) int {
 }
 
 func (hs *Histograms) add(t int64, given *histogram.FloatHistogram) int {
-	h, n := new(*given), native.Buckets(given) // The chunk may replace its buckets by padded ones.
+	h, compact := new(*given), native.IsCompact(given) // The chunk may replace its buckets by padded ones.
+	if !compact {
+		h = native.CompactTo(new(histogram.FloatHistogram), given)
+	}
+	listed, n := native.Buckets(given), native.Buckets(h)
 	// The chunk finds the resets by itself, among the neighbours that the sample has now.
 	doubtHint(h)
 	whole, kind := toWhole(h), byte(kindHistogram)
 	if whole == nil {
 		kind = kindFloatHistogram
 	}
-	if !hs.fits(kind, n) {
+	if !hs.fits(kind, listed, n) {
 		hs.chunk = must(chunkenc.NewEmptyChunk(encodingOf(kind)))
 		hs.appender, hs.blocks = nil, append(hs.blocks, Block{MinT: t, kind: kind})
 	}
@@ -92,14 +99,17 @@ func (hs *Histograms) add(t int64, given *histogram.FloatHistogram) int {
 	}
 	open := &hs.blocks[len(hs.blocks)-1]
 	if open.Count == 0 {
-		hs.given, hs.written = 0, 0
+		hs.given, hs.written, hs.listed = 0, 0, 0
 	} else if recoded {
 		hs.written += open.Count * hs.width
 	}
-	hs.given, hs.written = hs.given+n+baseCells, hs.written+hs.width
-	before := len(open.body)
+	hs.given, hs.written, hs.listed = hs.given+n+baseCells, hs.written+hs.width, max(hs.listed, listed)
+	before := len(open.body) + len(open.times)
+	if !compact || len(open.times) > 0 {
+		hs.noteLayout(open, given, compact)
+	}
 	open.MaxT, open.Count, open.body = t, open.Count+1, hs.chunk.Bytes()
-	return max(1, len(open.body)-before)
+	return max(1, len(open.body)+len(open.times)-before)
 }
 
 // must is for chunkenc calls that fail only on an unknown encoding, or when told not to start a new chunk.
@@ -133,8 +143,8 @@ func encodingOf(kind byte) chunkenc.Encoding {
 
 // unpacker is the scratch for decoding histograms.
 type unpacker struct {
-	padded, normal histogram.FloatHistogram
-	cells          []float64 // of a table
+	padded, listed, normal histogram.FloatHistogram
+	cells                  []float64 // of a table, or the buckets that a histogram lists
 }
 
 var unpackers = sync.Pool{New: func() any { return new(unpacker) }}
@@ -144,12 +154,16 @@ var reduced = &histogram.FloatHistogram{CounterResetHint: histogram.GaugeType}
 
 func (s *Samples) admits(bytes int) bool { return s.Admit == nil || s.Admit(bytes) }
 
-// appendHistogram appends the normal form of h, which it does not keep.
-func (s *Samples) appendHistogram(t int64, h *histogram.FloatHistogram, x *unpacker) {
+// appendHistogram appends the normal form of h, which it does not keep. If padded, its empty buckets are not its sender's.
+func (s *Samples) appendHistogram(t int64, h *histogram.FloatHistogram, padded bool, x *unpacker) {
 	var v float64
+	copyTo := native.CopyTo
+	if padded {
+		copyTo = native.CompactTo
+	}
 	if s.Reduce != nil {
-		v, h = s.Reduce(native.CopyTo(&x.normal, h)), reduced
-	} else if h = native.CopyTo(s.Spare.Next(h), h); !s.admits(h.Size()) {
+		v, h = s.Reduce(copyTo(&x.normal, h)), reduced
+	} else if h = copyTo(s.Spare.Next(h), h); !s.admits(h.Size()) {
 		return
 	}
 	s.padH()
@@ -160,11 +174,19 @@ func (b *Block) loadHistograms(mint, maxt int64, dst *Samples) error {
 	it := must(chunkenc.FromData(encodingOf(b.kind), b.body)).Iterator(nil)
 	x := unpackers.Get().(*unpacker)
 	defer unpackers.Put(x)
-	for it.Next() != chunkenc.ValNone && it.AtT() <= maxt {
-		if it.AtT() >= mint {
-			t, h := it.AtFloatHistogram(&x.padded)
-			dst.appendHistogram(t, h, x)
+	layouts := readLayouts(b.times)
+	for i := 0; it.Next() != chunkenc.ValNone && it.AtT() <= maxt; i++ {
+		if err := layouts.advance(i); err != nil {
+			return err
 		}
+		if it.AtT() < mint {
+			continue
+		}
+		t, h := it.AtFloatHistogram(&x.padded)
+		if layouts.listed {
+			h = layouts.apply(h, x)
+		}
+		dst.appendHistogram(t, h, !layouts.listed, x)
 	}
 	if err := it.Err(); err != nil {
 		return fmt.Errorf("%w: %w", ErrCorrupt, err)

@@ -12,7 +12,7 @@ import (
 //
 // A Samples orders them, with the stand-ins that Add gives.
 type Loose struct {
-	data []byte // for each, its kind and then its chunk, with a length
+	data []byte // for each, its kind, its layout and its chunk, the last two with a length
 }
 
 // Add packs h. It returns what to put in a Samples in its place, and the bytes that it takes here.
@@ -20,7 +20,7 @@ func (l *Loose) Add(t int64, h *histogram.FloatHistogram) (v float64, standIn *h
 	var one Histograms
 	one.add(t, h)
 	at, b := len(l.data), &one.blocks[0]
-	l.data = wire.AppendBytes(append(l.data, b.kind), b.body)
+	l.data = wire.AppendBytes(wire.AppendBytes(append(l.data, b.kind), b.times), b.body)
 	return float64(at), reduced, len(l.data) - at
 }
 
@@ -37,7 +37,7 @@ func (l *Loose) Merge(run *Samples, mint, maxt int64, dst *Samples) error {
 			continue
 		}
 		in := NewInput(l.data[int(run.V[i]):])
-		b := Block{kind: in.Byte(), body: in.Bytes()}
+		b := Block{kind: in.Byte(), times: in.Bytes(), body: in.Bytes()}
 		if !dst.admits(0) {
 			break
 		} else if err := b.loadHistograms(math.MinInt64, math.MaxInt64, dst); err != nil {

@@ -11,7 +11,7 @@ type Block struct {
 	kind, flags byte
 	checksum    uint32 // of times, XOR that of body
 	summary     []byte // empty unless every sample is a finite float
-	times       []byte // empty for a chunk of histograms, whose body has them
+	times       []byte // A chunk of histograms has them in its body, and its layouts here.
 	body        []byte
 }
 

@@ -98,7 +98,7 @@ func (s *Samples) merge(o *Samples, from, to int, copied bool) {
 		for i := from; i < to; i++ {
 			if h := o.H[i]; h != nil && copied {
 				if s.admits(0) {
-					s.appendHistogram(o.T[i], h, x)
+					s.appendHistogram(o.T[i], h, false, x)
 				}
 			} else {
 				s.T, s.V, s.H = append(s.T, o.T[i]), append(s.V, o.V[i]), append(s.H, h)

@@ -27,6 +27,12 @@ const (
 	columnBuckets
 )
 
+// The bits of a table's first byte.
+const (
+	tableGauge  = 1 << iota
+	tableListed // Its empty buckets are the sender's. Without this bit they may be padding.
+)
+
 func sameLayout(a, b *histogram.FloatHistogram) bool {
 	return a.Schema == b.Schema && math.Float64bits(a.ZeroThreshold) == math.Float64bits(b.ZeroThreshold) &&
 		slices.Equal(a.PositiveSpans, b.PositiveSpans) && slices.Equal(a.NegativeSpans, b.NegativeSpans) && slices.Equal(a.CustomValues, b.CustomValues)
@@ -56,13 +62,11 @@ func cell(h *histogram.FloatHistogram, column int) float64 {
 
 func (w *Writer) addTable(ts []int64, hs []*histogram.FloatHistogram) {
 	first := hs[0]
-	body := wire.AppendFloat(binary.AppendVarint(wire.AppendBool(w.body[:0], first.CounterResetHint == histogram.GaugeType), int64(first.Schema)), first.ZeroThreshold)
-	for _, spans := range [][]histogram.Span{first.PositiveSpans, first.NegativeSpans} {
-		body = binary.AppendUvarint(body, uint64(len(spans)))
-		for _, s := range spans {
-			body = binary.AppendUvarint(binary.AppendVarint(body, int64(s.Offset)), uint64(s.Length))
-		}
+	traits := byte(tableListed)
+	if first.CounterResetHint == histogram.GaugeType {
+		traits |= tableGauge
 	}
+	body := appendSpans(wire.AppendFloat(binary.AppendVarint(append(w.body[:0], traits), int64(first.Schema)), first.ZeroThreshold), first)
 	body = binary.AppendUvarint(body, uint64(len(first.CustomValues)))
 	for _, bound := range first.CustomValues {
 		body = wire.AppendFloat(body, bound)
@@ -86,15 +90,6 @@ func (w *Writer) addTable(ts []int64, hs []*histogram.FloatHistogram) {
 	})
 }
 
-// readSpans returns spans and how many buckets they have.
-func readSpans(in *Input) (spans []histogram.Span, buckets int) {
-	for n := in.Uvarint(); n > 0 && !in.failed; n-- {
-		s := histogram.Span{Offset: int32(in.Varint()), Length: uint32(in.Uvarint())}
-		spans, buckets = append(spans, s), buckets+int(s.Length)
-	}
-	return spans, buckets
-}
-
 // loadTable appends the histograms in [mint, maxt].
 func (b *Block) loadTable(mint, maxt int64, dst *Samples) error {
 	var times Column
@@ -106,8 +101,8 @@ func (b *Block) loadTable(mint, maxt int64, dst *Samples) error {
 	}
 
 	in = NewInput(b.body)
-	hint := histogram.NotCounterReset
-	if in.Byte() != 0 {
+	hint, traits := histogram.NotCounterReset, in.Byte()
+	if traits&tableGauge != 0 {
 		hint = histogram.GaugeType
 	}
 	schema, threshold := int32(in.Varint()), math.Float64frombits(in.Uint64())
@@ -139,7 +134,7 @@ func (b *Block) loadTable(mint, maxt int64, dst *Samples) error {
 			if h.CounterResetHint = hint; from+i == 0 {
 				doubtHint(&h)
 			}
-			dst.appendHistogram(times[from+i], &h, x)
+			dst.appendHistogram(times[from+i], &h, traits&tableListed == 0, x)
 		}
 	}
 	return nil

@@ -61,7 +61,7 @@ func TestHistogramsComeBackWithTrueHints(t *testing.T) {
 			if require.Equal(t, want == nil, got == nil); got == nil {
 				continue
 			}
-			require.True(t, got.Copy().Compact(0).Equals(want.Copy().Compact(0)), "seed %d: got %v, want %v", seed, got, want)
+			require.True(t, got.Equals(want), "seed %d: got %v, want %v", seed, got, want)
 			require.Equal(t, want.CounterResetHint == histogram.GaugeType, got.CounterResetHint == histogram.GaugeType)
 			if got.CounterResetHint == histogram.NotCounterReset {
 				require.False(t, i == 0 || want.DetectReset(in.H[from+i-1]), "seed %d, sample %d", seed, i)

@@ -178,7 +178,8 @@ func (c *crossing) deliver() {
 			refs[s] = b.Define(s.Metric)
 		}
 		if d.h != nil {
-			b.Histogram(refs[s], d.t, nil, oracle.Respell(rand.New(rand.NewPCG(uint64(d.t), 0)), d.h))
+			d.h = oracle.Respell(rand.New(rand.NewPCG(uint64(d.t), 0)), d.h)
+			b.Histogram(refs[s], d.t, nil, d.h)
 		} else {
 			b.Float(refs[s], d.t, d.v)
 		}

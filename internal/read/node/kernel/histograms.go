@@ -51,7 +51,7 @@ func (e extrapolation) ofRun(out *histogram.FloatHistogram, window []promql.HPoi
 	for i, n := range first.H.NegativeBuckets {
 		out.NegativeBuckets[i] -= n
 	}
-	native.CopyTo(out, out).Mul(e.factor(out.Count, first.H.Count, first.T-start, last.T-first.T, end-last.T, int64(len(window)-1)))
+	native.CompactTo(out, out).Mul(e.factor(out.Count, first.H.Count, first.T-start, last.T-first.T, end-last.T, int64(len(window)-1)))
 }
 
 func isHistogram(h *histogram.FloatHistogram) bool { return h != nil }

@@ -40,14 +40,18 @@ func shifting(r *rand.Rand, wild bool) (all []promql.Series) {
 				side[r.IntN(len(side))]++
 				h.Count++
 			}
-			s.Histograms = append(s.Histograms, promql.HPoint{T: at, H: h})
+			sent := h
+			if i%2 == 0 { // The others keep one spelling, as a table needs.
+				sent = oracle.Respell(rand.New(rand.NewPCG(uint64(at), uint64(i))), h)
+			}
+			s.Histograms = append(s.Histograms, promql.HPoint{T: at, H: sent})
 		}
 		all = append(all, s)
 	}
 	return all
 }
 
-// stored writes each series to any shard, in any spelling, with some samples late, some twice, and flushes between.
+// stored writes each series to any shard, with some samples late, one again in another spelling, and flushes between.
 func stored(t *testing.T, r *rand.Rand, all []promql.Series) *fleet {
 	f := newFleet(t, 1+r.IntN(3))
 	f.series = all
@@ -57,8 +61,10 @@ func stored(t *testing.T, r *rand.Rand, all []promql.Series) *fleet {
 			a, b := r.IntN(len(points)), r.IntN(len(points))
 			points[a], points[b] = points[b], points[a]
 		}
-		for _, p := range append(points, oracle.Pick(r, points...)) {
-			require.Empty(t, sh.AppendHistogram(all[i].Metric, p.T, nil, oracle.Respell(r, p.H)).Rejects)
+		again := oracle.Pick(r, points...)
+		again.H = oracle.Respell(r, again.H)
+		for _, p := range append(points, again) {
+			require.Empty(t, sh.AppendHistogram(all[i].Metric, p.T, nil, p.H).Rejects)
 			if r.IntN(150) == 0 {
 				sh.Flush()
 			}
@@ -67,7 +73,7 @@ func stored(t *testing.T, r *rand.Rand, all []promql.Series) *fleet {
 	return f
 }
 
-func TestFunctionsOfHistogramsDependOnNeitherSpellingNorChunks(t *testing.T) {
+func TestFunctionsOfHistogramsSeeThemAsSentInAnyChunks(t *testing.T) {
 	seeds(t, seedCount(20), func(t *testing.T, r *rand.Rand) {
 		f := stored(t, r, shifting(r, false))
 		for _, series := range ofHistograms {

@@ -213,7 +213,7 @@ func (s *histogramSum) value(op leaf.Op) (*histogram.FloatHistogram, error) {
 	if s.flags&scaled != 0 {
 		h.Mul(overflowScale)
 	}
-	return native.CopyTo(new(histogram.FloatHistogram), h), nil
+	return native.CompactTo(new(histogram.FloatHistogram), h), nil
 }
 
 // SumHistograms returns what a leaf with l's Op makes of a group of exponential histograms.
