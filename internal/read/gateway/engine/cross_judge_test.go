@@ -38,7 +38,7 @@ func (c *crossing) judge(req engine.Request, replies []reply, want *promql.Resul
 			}), nil
 		}
 		want := want
-		if r.path == "small" && r.err == nil && r.res.Lenient() { // See TestKnownALargeSumOfCountersLacksTheWarningAboutResets.
+		if r.path == "small" && r.err == nil && r.res.Unsure() { // See TestKnownALargeSumOfSumsLacksTheWarningAboutResets.
 			want = &promql.Result{Value: want.Value, Err: want.Err, Warnings: maps.Clone(want.Warnings)}
 			maps.DeleteFunc(want.Warnings, func(_ string, note error) bool {
 				return errors.Is(note, annotations.HistogramCounterResetCollisionWarning)

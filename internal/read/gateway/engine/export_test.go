@@ -47,5 +47,8 @@ func (e *Engine) FinishOnShards(all bool) {
 	e.gatherer = gather.New(cfg)
 }
 
-// Lenient reports whether the answer was too large to look for conflicting counter resets.
+// Lenient reports whether the answer had too many raw samples for the engine to look for conflicting counter resets.
 func (r *Result) Lenient() bool { return r.lenient }
+
+// Unsure reports whether the answer may lack the warning about them.
+func (r *Result) Unsure() bool { return r.unsure }

@@ -63,13 +63,17 @@ func (s *rawStorage) find(ctx context.Context, ms []*labels.Matcher, start, end 
 	}
 	m := make(promql.Matrix, 0, len(h.series))
 	for _, series := range h.series {
-		series.Floats = between(series.Floats, start, end, func(p promql.FPoint) int64 { return p.T })
-		series.Histograms = between(series.Histograms, start, end, func(p promql.HPoint) int64 { return p.T })
-		if len(series.Floats)+len(series.Histograms) > 0 {
+		if series = within(series, start, end); len(series.Floats)+len(series.Histograms) > 0 {
 			m = append(m, series)
 		}
 	}
 	return m, nil
+}
+
+func within(s promql.Series, start, end int64) promql.Series {
+	s.Floats = between(s.Floats, start, end, func(p promql.FPoint) int64 { return p.T })
+	s.Histograms = between(s.Histograms, start, end, func(p promql.HPoint) int64 { return p.T })
+	return s
 }
 
 func between[P any](points []P, start, end int64, timeOf func(P) int64) []P {

@@ -44,7 +44,7 @@ type run struct {
 	reads []gather.Read // with Cover set for want
 	tried int           // the steps of the last evaluation
 
-	lenient  bool  // the warning about conflicting counter resets takes too much memory to find
+	lenient  bool  // the raw samples do not fit, so the warning about conflicting counter resets is looked for apart
 	unjoined bool  // no join is sent to the shards
 	hope     *hope // for the next attempt, if the last took too much from the cache
 
@@ -76,6 +76,7 @@ type pass struct {
 	answers []gather.Answer
 	keys    map[int]int // by leaf, the series of its join's info side, if the shards did that join
 	raw     *rawStorage
+	unsure  bool // It may lack the warning about conflicting counter resets.
 
 	windows []*partial.Window // by leaf; nil for one that has none
 }
@@ -100,6 +101,9 @@ func (r *run) answerOnce(ctx context.Context) (*outcome, error) {
 		return r.answerCached(ctx)
 	}
 	p, err := r.evaluate(ctx, 0, nil)
+	if err == nil && r.lenient {
+		err = r.findCollisions(ctx, p)
+	}
 	if err != nil {
 		return nil, err
 	}

@@ -42,7 +42,8 @@ type Result struct {
 	Warnings, Infos []string
 	Trace           Trace
 
-	lenient bool // It may lack the warning about conflicting counter resets.
+	lenient bool // Its raw samples did not fit.
+	unsure  bool // It may lack the warning about conflicting counter resets.
 
 	// For a delegated request: what was cached, if anything, and for which split.
 	entry *cache.Entry

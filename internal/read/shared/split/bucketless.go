@@ -28,6 +28,9 @@ func (s *splitter) findBucketless(expr parser.Expr) {
 			}
 			adds, passes := treatsMarks(above)
 			s.bucketless[above], s.marked[vs], marked = true, s.marked[vs] || marked && adds, marked && passes
+			if adds && s.marked[vs] {
+				s.q.adders[vs] = append(s.q.adders[vs], above)
+			}
 		}
 		return nil
 	})
@@ -64,4 +67,45 @@ func (q *Query) MayLackResets(result func(part int) Outcome) bool {
 	return slices.ContainsFunc(q.marked, func(part int) bool {
 		return !result(part).Floats(nil, false) || !onlyDoubtsName(result(part).Annotations())
 	})
+}
+
+// A MarkedLeaf is one use of a leaf whose histograms the engine may warn of.
+type MarkedLeaf struct {
+	Site, Part int
+	// Series is the leaf without its aggregation.
+	Series parser.Expr
+	// Window and Group are where the leaf adds histograms, over time and over series. Either may be nil.
+	Window *parser.Call
+	Group  *parser.AggregateExpr
+	// Opaque is set if they are added elsewhere too.
+	Opaque bool
+}
+
+// MarkedLeaves returns those of q, in the order of Sites.
+func (q *Query) MarkedLeaves() (all []MarkedLeaf) {
+	for i, site := range q.Sites {
+		part, ok := q.PartOf(site.Node)
+		if !ok {
+			continue
+		}
+		parser.Inspect(site.Replaces, func(node parser.Node, path []parser.Node) error {
+			vs, _ := node.(*parser.VectorSelector)
+			if len(q.adders[vs]) == 0 {
+				return nil
+			}
+			m := MarkedLeaf{Site: i, Part: part, Series: site.Replaces}
+			for _, adder := range q.adders[vs] {
+				if !slices.Contains(path, adder) {
+					m.Opaque = true
+				} else if agg, _ := adder.(*parser.AggregateExpr); agg != nil {
+					m.Series, m.Group = agg.Expr, agg
+				} else {
+					m.Window, _ = adder.(*parser.Call)
+				}
+			}
+			all = append(all, m)
+			return nil
+		})
+	}
+	return all
 }

@@ -71,6 +71,8 @@ type Query struct {
 	assumptions []assumption
 	counted     []int // the Parts that are right unless they meet a gauge histogram
 	marked      []int // those that may lack a warning if they meet any native histogram
+
+	adders map[*parser.VectorSelector][]parser.Node // what adds up the histograms of such a selector
 }
 
 // RawSelector is a selector that needs raw samples on the gateway.
@@ -99,7 +101,7 @@ func (m Mode) Split(p parser.Parser, text string, t Times) (*Query, error) {
 	if err != nil {
 		return nil, err
 	}
-	q := &Query{Text: text, times: t, standIns: map[*parser.VectorSelector]int{}}
+	q := &Query{Text: text, times: t, standIns: map[*parser.VectorSelector]int{}, adders: map[*parser.VectorSelector][]parser.Node{}}
 	q.Pinned, q.Contextual = timeUse(expr)
 	step := time.Duration(t.Step) * time.Millisecond
 	if expr, err = promql.PreprocessExpr(expr, time.UnixMilli(t.Start), time.UnixMilli(t.End), step); err != nil {

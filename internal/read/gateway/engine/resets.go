@@ -1,0 +1,229 @@
+package engine
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/prometheus/prometheus/model/histogram"
+	"github.com/prometheus/prometheus/model/labels"
+	"github.com/prometheus/prometheus/promql"
+	"github.com/prometheus/prometheus/promql/parser"
+	"github.com/prometheus/prometheus/storage"
+	"github.com/prometheus/prometheus/tsdb/chunkenc"
+	"github.com/prometheus/prometheus/util/annotations"
+
+	"harborline.example/tidemark/internal/fault"
+	"harborline.example/tidemark/internal/read/shared/shardapi"
+	"harborline.example/tidemark/internal/read/shared/split"
+)
+
+// The engine's marks of counter resets on a series depend on no other series, and it warns only where it adds one that
+// says "reset" to one that says "none". So if a sum's raw samples do not fit, the shards say which series reset at all,
+// and the engine is given those one at a time, with others of their groups, until two marks collide.
+
+// findCollisions adds the warnings about conflicting counter resets to a pass over the whole range.
+func (r *run) findCollisions(ctx context.Context, p *pass) error {
+	for _, m := range r.q.MarkedLeaves() {
+		s := collisionSearch{run: r, MarkedLeaf: m, marks: map[groupStep]histogram.CounterResetHint{}}
+		err := s.search(ctx, p.answers[m.Part].Result.Notes)
+		if fault.KindOf(err) == fault.KindRefused || err != nil && ctx.Err() != nil {
+			return err
+		}
+		if p.unsure = p.unsure || err != nil; s.blamed != nil {
+			note := annotations.NewHistogramCounterResetCollisionWarning(s.blamed.PositionRange(), annotations.HistogramAgg)
+			p.raised.Raise(m.Site, 0, new(annotations.Annotations).Add(note))
+		}
+	}
+	r.annotate(p)
+	return nil
+}
+
+var errOpaque = errors.New("the marks of single series do not tell whether they collide")
+
+type groupStep struct {
+	group uint64
+	t     int64
+}
+
+// A collisionSearch is for one use of a leaf.
+type collisionSearch struct {
+	*run
+	split.MarkedLeaf
+	marks  map[groupStep]histogram.CounterResetHint // of the group at hand
+	blamed parser.Expr                              // the last operand in which marks collide
+	done   bool
+}
+
+// search is told what else the leaf has raised.
+func (s *collisionSearch) search(ctx context.Context, raised annotations.Annotations) error {
+	groups, err := s.groupsThatReset(ctx)
+	if len(groups) == 0 {
+		return err
+	}
+	if s.Opaque || s.Group != nil && dropsSteps(raised) {
+		return errOpaque
+	}
+	for _, members := range groups {
+		if len(members) == 1 && s.Window == nil {
+			continue
+		}
+		clear(s.marks)
+		for _, member := range members {
+			if member.F == 0 && !s.sawReset() {
+				break
+			}
+			if err := s.read(ctx, member.Metric); err != nil || s.done {
+				return err
+			}
+		}
+	}
+	return nil
+}
+
+// dropsSteps reports whether a sum has no value at some step, where the engine says nothing of marks.
+func dropsSteps(raised annotations.Annotations) bool {
+	for text := range raised {
+		if strings.HasPrefix(text, annotations.MixedFloatsHistogramsWarning.Error()) ||
+			strings.HasPrefix(text, annotations.MixedExponentialCustomHistogramsWarning.Error()) {
+			return true
+		}
+	}
+	return false
+}
+
+func (s *collisionSearch) sawReset() bool {
+	for _, mark := range s.marks {
+		if mark == histogram.CounterReset {
+			return true
+		}
+	}
+	return false
+}
+
+func (s *collisionSearch) groupOf(series labels.Labels) (group uint64) {
+	if s.Group == nil {
+		return series.Hash()
+	}
+	names := slices.Sorted(slices.Values(s.Group.Grouping))
+	if s.Group.Without {
+		group, _ = series.HashWithoutLabels(nil, names...)
+	} else {
+		group, _ = series.HashForLabels(nil, names...)
+	}
+	return group
+}
+
+// groupsThatReset lists the series of each, without their names and with their numbers of resets. Those with any come first.
+func (s *collisionSearch) groupsThatReset(ctx context.Context) (groups []promql.Vector, _ error) {
+	part := s.q.Parts[s.Part]
+	g, _ := part.Grids(s.want)
+	query := fmt.Sprintf("resets(%s[%dms])", part.Leaf.Selector(), g.End()-g.Start+part.Leaf.Reach)
+	res, err := s.e.Query(ctx, Request{Query: query, Start: g.End(), End: g.End(), Exact: true, Rule: s.req.Rule, Dashboard: s.dashboard})
+	if err != nil {
+		return nil, err
+	}
+	index := map[uint64]int{}
+	for _, resets := range []bool{true, false} {
+		for _, series := range res.Value.(promql.Vector) {
+			if series.F > 0 != resets {
+				continue
+			}
+			group := s.groupOf(series.Metric)
+			if i, known := index[group]; known {
+				groups[i] = append(groups[i], series)
+			} else if resets {
+				index[group], groups = len(groups), append(groups, promql.Vector{series})
+			}
+		}
+	}
+	return groups, nil
+}
+
+// read has the engine mark the series with these labels. One that has more labels does no harm.
+func (s *collisionSearch) read(ctx context.Context, series labels.Labels) error {
+	memory := account{e: s.e}
+	defer memory.release()
+	source := storage.QueryableFunc(func(int64, int64) (storage.Querier, error) {
+		return oneSeries{storage.NoopQuerier(), s.run, series, &memory}, nil
+	})
+	opts := promql.NewPrometheusQueryOpts(false, time.Duration(s.req.Lookback)*time.Millisecond, nil)
+	step := time.Duration(max(s.req.Step, 1)) * time.Millisecond
+	query, err := s.e.promql.NewRangeQuery(ctx, source, opts, s.Series.String(), time.UnixMilli(s.want.Start), time.UnixMilli(s.req.End), step)
+	if err != nil {
+		return err
+	}
+	defer query.Close()
+	res := query.Exec(ctx)
+	m, err := res.Matrix()
+	if err != nil {
+		return engineError(ctx, err)
+	}
+	for _, note := range res.Warnings {
+		if errors.Is(note, annotations.HistogramCounterResetCollisionWarning) && s.Window != nil {
+			s.blamed, s.done = s.Window.Args[0], s.Group == nil
+		}
+	}
+	if s.Group != nil && slices.ContainsFunc(m, s.collides) {
+		s.blamed, s.done = s.Group.Expr, true
+	}
+	return nil
+}
+
+// collides notes the marks of a series, and reports whether one contradicts that of another in its group.
+func (s *collisionSearch) collides(series promql.Series) bool {
+	group := s.groupOf(series.Metric)
+	for _, p := range series.Histograms {
+		if mark := p.H.CounterResetHint; mark == histogram.CounterReset || mark == histogram.NotCounterReset {
+			at := groupStep{group, p.T}
+			if other, seen := s.marks[at]; seen && other != mark {
+				return true
+			}
+			s.marks[at] = mark
+		}
+	}
+	return false
+}
+
+// oneSeries narrows a selector to some labels.
+type oneSeries struct {
+	storage.Querier
+	*run
+	labels labels.Labels
+	held   *account
+}
+
+func (s oneSeries) Select(ctx context.Context, _ bool, hints *storage.SelectHints, ms ...*labels.Matcher) storage.SeriesSet {
+	s.labels.Range(func(l labels.Label) {
+		ms = append(slices.Clip(ms), labels.MustNewMatcher(labels.MatchEqual, l.Name, l.Value))
+	})
+	return bucketless{&lazySet{fetch: func() (promql.Matrix, error) { return s.fetch(ctx, ms, hints.Start, hints.End) }}}
+}
+
+func (s oneSeries) fetch(ctx context.Context, ms []*labels.Matcher, start, end int64) (promql.Matrix, error) {
+	req := shardapi.SamplesRequest{Class: s.ticket.Class, Matchers: ms, Start: start - split.HintReach, End: end, Shards: s.m.ShardsFor(ms)}
+	raw, err := s.e.gatherer.Samples(ctx, req, s.held.charge)
+	if err != nil {
+		return nil, err
+	}
+	m := make(promql.Matrix, len(raw.Series))
+	for i := range m {
+		m[i] = pointsOf(&raw.Series[i])
+		settleHints(m[i])
+		m[i] = within(m[i], start, end)
+	}
+	return m, nil
+}
+
+// bucketless gives histograms as the engine reads them under histogram_count.
+type bucketless struct{ storage.SeriesSet }
+
+func (b bucketless) At() storage.Series {
+	series := b.SeriesSet.At()
+	return &storage.SeriesEntry{Lset: series.Labels(), SampleIteratorFn: func(chunkenc.Iterator) chunkenc.Iterator {
+		return promql.NewHistogramStatsIterator(series.Iterator(nil))
+	}}
+}
