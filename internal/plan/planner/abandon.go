@@ -28,8 +28,8 @@ func (pl *Planner) unprovenLocked(p *plan.Plan, shapes []Shape) (ids []plan.ID) 
 // doomedLocked returns the summaries that OpAbandon will delete, with those of a version that is just being committed.
 func (pl *Planner) doomedLocked(p *plan.Plan, shapes []Shape) []plan.ID {
 	ids := pl.unprovenLocked(p, shapes)
-	if n := len(pl.made); n > 0 && pl.made[n-1].Version > p.Version {
-		for _, c := range pl.made[n-1].Changes {
+	if pl.made.Version > p.Version {
+		for _, c := range pl.made.Changes {
 			if c.Kind == plan.Add && slices.ContainsFunc(shapes, func(sh Shape) bool { return plan.MadeFor(c.Leaf, sh.leaf) }) {
 				ids = append(ids, c.ID)
 			}

@@ -84,7 +84,7 @@ func (pl *Planner) Ask(req []byte, p *plan.Plan, f plan.Fleet) ([]byte, error) {
 	case OpReport:
 		return pl.report(p, f, c.Selection, c.Version)
 	case OpChanges:
-		changes, err := pl.changes(p, c.Version, c.Selection)
+		changes, err := changesOf(p, pl.cfg.Archive, c.Version, c.Selection)
 		if err != nil {
 			return nil, err
 		}

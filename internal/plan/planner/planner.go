@@ -45,6 +45,8 @@ type Config struct {
 	Clock  func() time.Duration
 	Notes  []byte // of the last leader's planner, if any
 	Logger *slog.Logger
+	// Archive, if set, is given each committed version by the caller.
+	Archive *Archive
 	// Memory is the controller's, in bytes. Heavy leaves may take a sixteenth as demand, and an eighth in the plan. 0 is no limit.
 	Memory int64
 }
@@ -59,7 +61,7 @@ type Planner struct {
 	accounts map[cluster.ID]*account
 	removed  *simplelru.LRU[string, memory] // by shape
 	commands []Command
-	made     []plan.Delta // its latest versions, oldest first
+	made     plan.Delta // its latest version
 	// The next round of demand is at due, or once a shape has ripened and Interval has passed since such a round published.
 	due, published time.Time
 	began, asked   time.Time // when it was first and last asked for one

@@ -79,7 +79,7 @@ func (r *round) follow() {
 func (r *round) changesAnything() bool { return len(r.delta.Changes) > 0 || r.delta.Reason != "" }
 
 func (r *round) finish() (plan.Delta, bool) {
-	r.keepLocked(r.delta, r.plan)
+	r.made = r.delta
 	return r.delta, true
 }
 

@@ -47,6 +47,7 @@ type world struct {
 	maxInbound int            // bytes in one second
 	turn       int
 	notes      []byte // in the log
+	archive    planner.Archive
 }
 
 func run(t *testing.T, gateways int, body func(*world)) {
@@ -72,7 +73,7 @@ func run(t *testing.T, gateways int, body func(*world)) {
 }
 
 func (w *world) newLeader() {
-	w.planner = planner.New(planner.Config{Now: time.Now, Notes: w.notes, Logger: slog.New(slog.DiscardHandler)})
+	w.planner = planner.New(planner.Config{Now: time.Now, Notes: w.notes, Archive: &w.archive, Logger: slog.New(slog.DiscardHandler)})
 	for _, g := range w.gateways {
 		g.Recap()
 	}
@@ -165,6 +166,7 @@ func (w *world) reportNode(shard cluster.ShardID) {
 func (w *world) commit(d plan.Delta) {
 	d, err := plan.DecodeDelta(d.Encode())
 	require.NoError(w, err)
+	w.archive.Add(d, w.plan)
 	w.plan, err = w.plan.Apply(d)
 	require.NoError(w, err)
 	for _, s := range w.fleet.Map.Shards {

@@ -21,6 +21,7 @@ import (
 	"harborline.example/tidemark/internal/cluster"
 	"harborline.example/tidemark/internal/cluster/placement"
 	"harborline.example/tidemark/internal/plan"
+	"harborline.example/tidemark/internal/plan/planner"
 	"harborline.example/tidemark/internal/role/controller/consensus"
 	"harborline.example/tidemark/internal/role/controller/leader"
 	"harborline.example/tidemark/internal/rpc"
@@ -67,6 +68,8 @@ type Config struct {
 
 	// NewPlanner is given the cluster's clock, which runs only while a controller leads, and the last Notes in the log.
 	NewPlanner func(clock func() time.Duration, notes []byte) Planner
+	// Archive, if set, is given every plan version that this controller applies.
+	Archive *planner.Archive
 	// Halt is nil except in fault tests.
 	Halt *Halt
 
@@ -107,7 +110,7 @@ func Start(cfg Config) (*Controller, error) {
 	if err := cfg.Layout.Validate(); err != nil {
 		return nil, err
 	}
-	c := &Controller{cfg: cfg, started: time.Now(), machine: newMachine(cfg.Logger), self: cluster.Member{
+	c := &Controller{cfg: cfg, started: time.Now(), machine: newMachine(cfg.Logger, cfg.Archive), self: cluster.Member{
 		ID: cfg.ID, Role: cluster.Controller, Address: cmp.Or(cfg.Address, cfg.Server.Addr()), HTTP: cfg.HTTP, Zone: cfg.Zone, PID: os.Getpid(),
 		RetentionFlag: cfg.Retention.Milliseconds(),
 	}}

@@ -1,6 +1,7 @@
 package controller
 
 import (
+	"cmp"
 	"encoding/binary"
 	"errors"
 	"fmt"
@@ -14,6 +15,8 @@ import (
 
 	"harborline.example/tidemark/internal/cluster/controlapi"
 	"harborline.example/tidemark/internal/cluster/feed"
+	"harborline.example/tidemark/internal/plan"
+	"harborline.example/tidemark/internal/plan/planner"
 	"harborline.example/tidemark/internal/wire"
 )
 
@@ -26,6 +29,8 @@ type entry struct {
 	Clock time.Duration `json:"clock,omitempty"`
 	// Planner, if set, replaces the planner's notes.
 	Planner []byte `json:"planner,omitempty"`
+	// Changes is in a snapshot, and replaces the archive of plan changes. It has its own checksum.
+	Changes []byte `json:"changes,omitempty"`
 	// Packed says that the body is compressed.
 	Packed bool `json:"packed,omitempty"`
 	// Sum is the checksum of the body and the notes, because Raft's store has none.
@@ -54,8 +59,10 @@ type notes struct {
 	Planner []byte
 }
 
-func restate(s *feed.State, n *notes) []byte {
-	return entry{Whole: new(s.Stamp()), Clock: n.Clock, Planner: n.Planner}.with(s.Whole())
+func restate(s *feed.State, n *notes) []byte { return headerOf(s, n).with(s.Whole()) }
+
+func headerOf(s *feed.State, n *notes) entry {
+	return entry{Whole: new(s.Stamp()), Clock: n.Clock, Planner: n.Planner}
 }
 
 // machine is the state that Raft replicates. The leader makes every decision, so applying one is only a swap.
@@ -63,10 +70,11 @@ type machine struct {
 	logger  *slog.Logger
 	current atomic.Pointer[feed.State]
 	notes   atomic.Pointer[notes]
+	archive *planner.Archive
 }
 
-func newMachine(logger *slog.Logger) *machine {
-	m := &machine{logger: logger}
+func newMachine(logger *slog.Logger, archive *planner.Archive) *machine {
+	m := &machine{logger: logger, archive: cmp.Or(archive, new(planner.Archive))}
 	m.current.Store(feed.Empty())
 	m.notes.Store(&notes{})
 	return m
@@ -93,6 +101,11 @@ func (m *machine) apply(data []byte) error {
 		n.Planner = e.Planner
 	}
 	m.notes.Store(&n)
+	if e.Changes != nil {
+		if err := m.archive.Restore(e.Changes); err != nil {
+			m.logger.Warn("ignoring a snapshot's list of plan changes", "err", err)
+		}
+	}
 	state := m.state()
 	if e.Whole != nil {
 		if e.Whole.Equal(state.Stamp()) {
@@ -105,11 +118,30 @@ func (m *machine) apply(data []byte) error {
 			return err
 		}
 	}
-	if state, err = state.Apply(update); err != nil {
+	next, err := state.Apply(update)
+	if err != nil {
 		return err
 	}
-	m.current.Store(state)
+	if next.Plan() != state.Plan() {
+		m.archiveVersions(state.Plan(), next.Plans.Since(state.Plan().Version).Deltas)
+	}
+	m.current.Store(next)
 	return nil
+}
+
+// archiveVersions takes the deltas that have been applied to p.
+func (m *machine) archiveVersions(p *plan.Plan, deltas [][]byte) {
+	for i, raw := range deltas {
+		d, err := plan.DecodeDelta(raw)
+		if err != nil {
+			return
+		}
+		if m.archive.Add(d, p); i+1 < len(deltas) {
+			if p, err = p.Apply(d); err != nil {
+				return
+			}
+		}
+	}
 }
 
 // Apply passes over an entry that is damaged or does not fit. That leaves this member with an old state, which the next
@@ -123,7 +155,7 @@ func (m *machine) Apply(l *raft.Log) any {
 }
 
 func (m *machine) Snapshot() (raft.FSMSnapshot, error) {
-	return snapshot{m.state(), m.notes.Load()}, nil
+	return snapshot{m.state(), m.notes.Load(), m.archive}, nil
 }
 
 func (m *machine) Restore(r io.ReadCloser) error {
@@ -135,12 +167,15 @@ func (m *machine) Restore(r io.ReadCloser) error {
 }
 
 type snapshot struct {
-	state *feed.State
-	notes *notes
+	state   *feed.State
+	notes   *notes
+	archive *planner.Archive // It may get later versions meanwhile, which the log then brings again.
 }
 
 func (s snapshot) Persist(sink raft.SnapshotSink) error {
-	if _, err := sink.Write(restate(s.state, s.notes)); err != nil {
+	e := headerOf(s.state, s.notes)
+	e.Changes = s.archive.Encode()
+	if _, err := sink.Write(e.with(s.state.Whole())); err != nil {
 		return errors.Join(err, sink.Cancel())
 	}
 	return sink.Close()
