@@ -20,9 +20,6 @@ import (
 	"harborline.example/tidemark/internal/read/shared/partial"
 )
 
-// maxNotes is how many warnings, and how many infos, an answer lists. It is the number in Prometheus' HTTP API.
-const maxNotes = 10
-
 // maxEngineTime is the last that Prometheus' engine can hold, in nanoseconds.
 const maxEngineTime = math.MaxInt64 / int64(time.Millisecond)
 
@@ -126,7 +123,9 @@ func (r *run) matrixOf(p *pass, part int) (promql.Matrix, error) {
 // annotate gives p the annotations of its leaves and of the expression above them. It reports whether any names its steps.
 func (r *run) annotate(p *pass) (timed bool) {
 	p.notes = p.raised.All(r.q.Query, r.want, r.req.End, func(part int) annotations.Annotations { return p.answers[part].Result.Notes })
-	p.Notes = nil
+	if p.Notes = nil; !p.raised.Whole() {
+		p.TimedFrom = math.MinInt64 // No step can be reused without its count.
+	}
 	for text, note := range p.notes {
 		if notes.Timed(note) {
 			timed = true

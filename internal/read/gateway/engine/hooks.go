@@ -62,8 +62,9 @@ func init() {
 				h.count(len(m[0].Floats) + 16*len(m[0].Histograms))
 			}
 			out, raised := call(v, m, args, enh)
-			if len(raised) > 0 && h.raised.Raise(h.site, enh.Ts, raised) {
-				if err := h.charge(notes.FixBytes); err != nil {
+			if before := h.raised.Bytes(); len(raised) > 0 {
+				h.raised.Raise(h.site, enh.Ts, raised)
+				if err := h.charge(h.raised.Bytes() - before); err != nil {
 					panic(err)
 				}
 			}

@@ -2,6 +2,7 @@ package engine
 
 import (
 	"context"
+	"slices"
 	"sync"
 
 	"github.com/prometheus/prometheus/promql"
@@ -69,6 +70,9 @@ func (e *Engine) holdAnswer(ctx context.Context, req Request, res *Result) error
 		return nil
 	}
 	bytes := int64(valueBytes(res.Value))
+	for _, note := range slices.Concat(res.Warnings, res.Infos) {
+		bytes += int64(len(note))
+	}
 	if bytes <= e.cfg.Memory/1024 || e.large.unsent.TryHold(client, res, bytes) {
 		return nil
 	}

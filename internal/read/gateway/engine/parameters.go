@@ -13,6 +13,7 @@ import (
 	"github.com/prometheus/prometheus/util/annotations"
 
 	"harborline.example/tidemark/internal/fault"
+	"harborline.example/tidemark/internal/read/gateway/notes"
 	"harborline.example/tidemark/internal/read/shared/split"
 )
 
@@ -95,7 +96,7 @@ func notesAddUp(q *query, pieces []*Result) bool {
 	})
 	placed := map[string]string{}
 	for _, r := range pieces {
-		if max(len(r.Warnings), len(r.Infos)) > maxNotes {
+		if max(len(r.Warnings), len(r.Infos)) > notes.MaxListed {
 			return false
 		}
 		for _, note := range slices.Concat(r.Warnings, r.Infos) {

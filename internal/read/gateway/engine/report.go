@@ -18,8 +18,8 @@ func (r *run) report(p *pass, cachedSteps int) *outcome {
 		Value: p.value, lenient: r.lenient, unsure: p.unsure,
 		Trace: Trace{PlanVersion: p.version, ErrorBound: p.ErrorBound, Leaves: make([]LeafTrace, len(p.answers))},
 	}}
-	if len(p.notes) > 0 {
-		out.Warnings, out.Infos = p.notes.AsStrings(r.req.Query, maxNotes, maxNotes)
+	if len(p.notes) > 0 || !p.raised.Whole() {
+		out.Warnings, out.Infos = p.raised.List(p.notes, r.req.Query)
 	}
 	floor := int64(math.MinInt64)
 	for i := range p.answers {

@@ -115,7 +115,7 @@ func (r *run) evaluateInSlices(ctx context.Context, g leaf.Grid, old *cache.Entr
 			p.skip(shared)
 			was := pinned
 			pinned = r.fixedBytes()
-			err = r.kept.charge(2*answerBytes(p.Matrix) + pinned - was) // the answer once more for joining them
+			err = r.kept.charge(2*answerBytes(p.Matrix) + pinned - was + p.raised.Bytes()) // the answer once more for joining them
 		}
 		if err == nil {
 			err = r.judgeSlice(all, p)

@@ -21,7 +21,11 @@ import (
 )
 
 // A Ledger has what was raised above the leaves of one split, by site. The zero value is empty.
-type Ledger struct{ sites map[int]*entry }
+type Ledger struct {
+	sites map[int]*entry
+	texts [2]texts // of what functions have raised: warnings, and infos
+	bytes int
+}
 
 type entry struct {
 	own    annotations.Annotations
@@ -35,8 +39,11 @@ type fix struct {
 	info error
 }
 
-// FixBytes is the memory that a Ledger takes for each step at which a call raises a Timed note.
-const FixBytes = 160
+// fixBytes is the memory of a fix, and noteBytes that of any other note besides its text. Both allow for copies.
+const fixBytes, noteBytes = 160, 400
+
+// Bytes returns about how much memory l takes. It never falls.
+func (l *Ledger) Bytes() int { return l.bytes }
 
 // Timed reports whether the text of a note counts and names the steps that raised it.
 func Timed(note error) bool {
@@ -58,12 +65,23 @@ func (l *Ledger) Raise(site int, t int64, raised annotations.Annotations) (timed
 	for text, note := range raised {
 		e := l.at(site)
 		if Timed(note) {
-			e.fixes, timed = append(e.fixes, fix{t, note}), true
-		} else if e.own[text] == nil {
-			e.own.Add(note)
+			e.fixes, timed, l.bytes = append(e.fixes, fix{t, note}), true, l.bytes+fixBytes
+		} else {
+			l.keep(e, text, note)
 		}
 	}
 	return timed
+}
+
+func (l *Ledger) keep(e *entry, text string, note error) {
+	if e.own[text] == nil && (reconciles(text) || l.textsOf(note).admit(text, &l.bytes)) {
+		e.own.Add(note)
+		l.bytes += noteBytes + 3*len(text)
+	}
+}
+
+func reconciles(text string) bool {
+	return strings.HasPrefix(text, annotations.MismatchedCustomBucketsHistogramsInfo.Error())
 }
 
 // Place takes what the engine's operators have raised, and finds the sites by the positions.
@@ -87,19 +105,27 @@ func (l *Ledger) Place(q *split.Query, raised annotations.Annotations) {
 
 // Append takes over the ledger of the next piece of the range, which may begin with steps that l has.
 func (l *Ledger) Append(next Ledger) {
+	for i := range l.texts {
+		for hash := range next.texts[i].counted {
+			l.texts[i].count(hash, &l.bytes)
+		}
+	}
 	for site, more := range next.sites {
 		e := l.at(site)
-		e.own.Merge(more.own)
+		for text, note := range more.own {
+			l.keep(e, text, note)
+		}
 		e.blamed.Merge(more.blamed)
 		for _, f := range more.fixes {
 			if n := len(e.fixes); n == 0 || f.t > e.fixes[n-1].t {
-				e.fixes = append(e.fixes, f)
+				e.fixes, l.bytes = append(e.fixes, f), l.bytes+fixBytes
 			}
 		}
 	}
 }
 
-// All returns the annotations of q on the steps of a request that ends at end. They share nothing with l.
+// All returns the annotations of q on the steps of a request that ends at end. They share nothing with l, and lack those
+// that it has only counted.
 func (l *Ledger) All(q *split.Query, steps leaf.Grid, end int64, ofPart func(int) annotations.Annotations) (all annotations.Annotations) {
 	for i, s := range q.Sites {
 		var own, blamed annotations.Annotations
@@ -116,7 +142,7 @@ func (l *Ledger) All(q *split.Query, steps leaf.Grid, end int64, ofPart func(int
 		}
 		for _, some := range [...]annotations.Annotations{own, blamed} {
 			for text, note := range some {
-				if !s.Bucketless || !strings.HasPrefix(text, annotations.MismatchedCustomBucketsHistogramsInfo.Error()) {
+				if !(s.Bucketless && reconciles(text)) && !l.textsOf(note).isCounted(text) {
 					all.Add(clone(note)) // Of equal texts the last stays, as in the engine.
 				}
 			}
