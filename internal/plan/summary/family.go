@@ -52,11 +52,18 @@ func selector(metric string) []*labels.Matcher {
 
 // selecting calls visit for each summary whose selector matches a series.
 func (f *family) selecting(lset labels.Labels, visit func(*summary)) {
+	f.candidates(lset, func(s *summary) {
+		if matches(s.leaf.Matchers, lset) {
+			visit(s)
+		}
+	})
+}
+
+// candidates calls visit for each summary whose selector may match a series.
+func (f *family) candidates(lset labels.Labels, visit func(*summary)) {
 	try := func(list []*summary) {
 		for _, s := range list {
-			if matches(s.leaf.Matchers, lset) {
-				visit(s)
-			}
+			visit(s)
 		}
 	}
 	try(f.rest)

@@ -139,7 +139,7 @@ func (f *feed) unlinkIfIdle(p *part) bool {
 	f.mu.Lock()
 	defer f.mu.Unlock()
 	i, found := f.findLocked(p.summary)
-	if !found || f.parts[i] != p || len(p.inbox) > 0 {
+	if !found || f.parts[i] != p || len(p.inbox) > 0 || p.blind.Load() {
 		return false
 	}
 	f.parts = slices.Delete(f.parts, i, i+1)

@@ -81,7 +81,7 @@ func (f *feed) coveredFrom(s *summary) int64 {
 	}
 	p.mu.RLock()
 	defer p.mu.RUnlock()
-	if p.stage != ready {
+	if !p.usableLocked() {
 		return math.MaxInt64
 	}
 	return p.from

@@ -70,6 +70,7 @@ type Keeper struct {
 	helpers    helpers
 	warmer     warmer
 	slowWarmer warmer
+	slowTime   allowance
 	runs       *semaphore.Weighted // bytes of the runs of backfill that are under way
 	savings    savings
 	shelf      *shelf

@@ -191,16 +191,25 @@ func (r *roster) entryOf(of store.ID) (n int32, id store.ID, seen int64, known b
 func (f *feed) tellLocked(s store.Series, n news, sc *scratch) {
 	r, told := &f.roster, false
 	n.labels = f.shard.store.Labels(s)
-	f.family.selecting(n.labels, func(sum *summary) {
-		if n.cut && !sum.reads(n.to) {
+	started := f.started.Load()
+	f.family.candidates(n.labels, func(sum *summary) {
+		if sum.seq > started || n.cut && !sum.reads(n.to) {
+			return
+		}
+		selects, sure := sum.selects(n.labels)
+		if !selects {
 			return
 		}
 		i, found := f.findLocked(sum)
 		if !found {
-			if sum.seq > f.started.Load() || sum.gone.Load() {
+			if sum.gone.Load() {
 				return
 			}
 			f.parts = slices.Insert(f.parts, i, newEmptyPart(sum, f))
+		}
+		if p := f.parts[i]; !sure || p.blind.Load() {
+			p.makeBlind()
+			return
 		}
 		if n.kind != rewritten {
 			r.mu.Hold(func() {

@@ -29,6 +29,7 @@ type part struct {
 	inbox    []*news       // guarded by feed.mu, and emptied only while mu is held too
 
 	hasNews  atomic.Bool  // the inbox is not empty
+	blind    atomic.Bool  // it has missed news, and counts as failed
 	queued   atomic.Bool  // a job to warm or repair it is waiting or running
 	soiled   atomic.Bool  // it has got dirty steps since it was last considered for a job
 	cold     atomic.Bool  // counted in its summary's and its feed's cold
@@ -139,7 +140,7 @@ func (p *part) accountLocked() {
 	s.groups.Add(u.groups - p.charged.groups)
 	p.charged = u
 	p.size.Store(int32(u.series))
-	p.setCold(p.stage != released && (p.stage != ready || p.from > s.start()))
+	p.setCold(p.stage != released && (!p.usableLocked() || p.from > s.start()))
 }
 
 func (p *part) bytesLocked() int64 {
@@ -182,7 +183,7 @@ func (p *part) releaseLocked() {
 }
 
 // usableLocked reports whether there is any point in working on the part.
-func (p *part) usableLocked() bool { return p.stage == ready }
+func (p *part) usableLocked() bool { return p.stage == ready && !p.blind.Load() }
 
 // fail gives up the part's coverage after an error.
 func (p *part) fail() {
@@ -202,5 +203,5 @@ func (p *part) failLocked() {
 func (p *part) failed() bool {
 	p.mu.RLock()
 	defer p.mu.RUnlock()
-	return p.stage == failed
+	return p.stage == failed || p.stage != released && p.blind.Load()
 }

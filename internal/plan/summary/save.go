@@ -85,7 +85,7 @@ func (p *part) save(b []byte) (*saving, []byte) {
 	defer p.mu.Unlock()
 	s := p.summary
 	since := p.store().Position()
-	if !p.usableLocked() || s.window.Step == 0 || !p.feed.follow() {
+	if !p.usableLocked() || s.window.Step == 0 || !p.feed.follow() || p.blind.Load() {
 		return nil, b
 	}
 	p.absorbLocked()

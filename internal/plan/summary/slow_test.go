@@ -36,3 +36,44 @@ func TestASummaryWithASlowMatcherWarms(t *testing.T) {
 	w.settle()
 	w.served(id, l, w.last(hour, step))
 }
+
+func TestNewSeriesUnderASlowMatcherHoldUpNoOtherSummary(t *testing.T) {
+	w := newWorld(t, 2, Config{})
+	w.fleet(8, 10*minute)
+	good := sumOf(false, "service")
+	slow := filtered(good, nil, labels.MustNewMatcher(labels.MatchNotRegexp, "pod", "([a-z]*x?){1000}[xy]+"))
+	goodID, slowID := w.add(good, anHour()), w.add(slow, anHour())
+	w.settle()
+	w.served(slowID, slow, w.last(hour, step))
+	for i := range 20_000 { // Matching them all takes many minutes.
+		w.write(named(good.Metric(), "pod", fmt.Sprint(strings.Repeat("abcde", 200), i)), w.now(), 1)
+	}
+	done := make(chan bool, 1)
+	go func() { done <- w.read(goodID, good, w.last(minute, step)).whole() }()
+	select {
+	case whole := <-done:
+		require.True(t, whole)
+	case <-time.After(time.Minute):
+		t.Fatal("a read of another summary waits for the slow matcher")
+	}
+	require.False(t, w.read(slowID, slow, w.last(minute, step)).whole(), "it has not seen all its series")
+}
+
+func TestASummaryThatMissedNewsStartsAgain(t *testing.T) {
+	w := newWorld(t, 2, Config{})
+	w.fleet(8, 10*minute)
+	l := filtered(sumOf(false, "service"), nil, labels.MustNewMatcher(labels.MatchRegexp, "pod", "new([a-z]*x?){1000}"))
+	id := w.add(l, anHour())
+	w.settle()
+	for _, pod := range []string{"newa", "newb"} { // It has no part at first.
+		w.slowTime.paidAt = time.Now().Add(time.Hour)
+		for _, ago := range []int64{30_000, 15_000, 0} {
+			w.write(named(l.Metric(), "pod", pod), w.now()-ago, float64(60_000-ago))
+		}
+		require.False(t, w.read(id, l, w.last(hour, step)).whole())
+		w.slowTime.paidAt = time.Time{}
+		w.clock.Add(2 * pollEvery)
+		w.settle()
+		w.served(id, l, w.last(hour, step))
+	}
+}

@@ -47,6 +47,7 @@ type summary struct {
 
 	batch int           // how many members upkeep takes at a time
 	clock *atomic.Int64 // the time of the last tick; it never goes back
+	slow  *allowance
 	total *atomic.Int64 // the bytes of all summaries
 	shelf *shelf
 

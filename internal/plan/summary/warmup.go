@@ -1,6 +1,8 @@
 package summary
 
 import (
+	"time"
+
 	"github.com/prometheus/prometheus/model/labels"
 
 	"harborline.example/tidemark/internal/read/shared/leaf"
@@ -15,7 +17,7 @@ const lookAhead = 3_600_000
 // start selects the part's members and makes it live: it covers every step after the present edge.
 func (p *part) start(sc *scratch) error {
 	var gone bool
-	if p.mu.HoldShared(func() { gone = p.stage == released }); gone { // It may have waited for its turn.
+	if p.mu.HoldShared(func() { gone = p.stage == released || p.blind.Load() }); gone { // It may have waited for its turn.
 		return nil
 	}
 	s, sh := p.summary, p.store()
@@ -65,7 +67,7 @@ func (p *part) start(sc *scratch) error {
 }
 
 func (p *part) whileKept(sc *scratch, between func()) func() error {
-	return sc.whileWanted(func() bool { between(); return !p.summary.gone.Load() })
+	return sc.whileWanted(func() bool { between(); return !p.summary.gone.Load() && !p.blind.Load() })
 }
 
 // adoptLocked makes members of the selected series that are none. They get the part's watermark. The samples of the dead matter
@@ -188,5 +190,10 @@ func (p *part) lookFurther(sc *scratch) error {
 		return nil
 	}
 	p.horizon = horizon
-	return p.adoptLocked(p.store().Selection(s.leaf.Matchers, old+1, horizon), old+1, sc, sc.clock.Tick)
+	began := time.Now()
+	return p.adoptLocked(p.store().Selection(s.leaf.Matchers, old+1, horizon), old+1, sc, func() {
+		if sc.clock.Tick(); s.leaf.Slow() && time.Since(began) > slowBurst { // This holds up the tick.
+			p.makeBlind()
+		}
+	})
 }

@@ -1,6 +1,8 @@
 package leaf
 
 import (
+	"slices"
+
 	"github.com/prometheus/common/model"
 	"github.com/prometheus/prometheus/model/labels"
 
@@ -34,6 +36,9 @@ func readMatchers(r *wire.Reader) (ms []*labels.Matcher, tooLarge bool) {
 
 // Slow reports whether one of l's matchers can take milliseconds for a value.
 func (l *Leaf) Slow() bool { return len(l.slow) > 0 }
+
+// IsSlow reports whether m is such a matcher of l.
+func (l *Leaf) IsSlow(m *labels.Matcher) bool { return slices.Contains(l.slow, m) }
 
 // Bytes estimates the memory that l takes.
 func (l *Leaf) Bytes() int { return l.bytes }
