@@ -141,6 +141,39 @@ func TestAClientThatStopsReadingHoldsUpNobodyForLong(t *testing.T) {
 	}
 }
 
+func TestClientsThatStopReadingOrdinaryAnswersAreCutOffToo(t *testing.T) {
+	w, g := anHour(t, engine.Config{Memory: 64 << 20})
+	w.load(noon-60*minute, "one 1+1x240")
+	long := `label_replace(vector(1), "le", "` + strings.Repeat("x", 50_000) + `", "", "")`
+	for _, req := range []engine.Request{
+		{Query: "one", Start: noon - 60*minute, End: noon, Step: second},
+		{Query: "histogram_quantile(0.5, " + long + ")", End: noon}, // It has only a warning.
+	} {
+		req.Streamed = true
+		var cut []chan struct{}
+		for range 45 { // They would hold over 11 MiB.
+			cut = append(cut, stall(t, func(ctx context.Context) error {
+				_, err := g.Query(ctx, req)
+				return err
+			}))
+		}
+		select {
+		case <-cut[0]:
+		case <-time.After(10 * time.Second):
+			t.Fatalf("nothing bounds the answers to %.30s", req.Query)
+		}
+	}
+}
+
+func TestLabelsAreChargedForEachSeriesThatCountValuesMakes(t *testing.T) {
+	_, g := anHour(t, engine.Config{Memory: 32 << 20})
+	labelled := `label_replace(count_values("v", vector(time())), "a", "` + strings.Repeat("x", 100_000) + `", "", "")`
+	_, err := g.Query(t.Context(), engine.Request{Query: "count(count_over_time(" + labelled + "[5m:1s]))", End: noon})
+	require.Equal(t, fault.KindLimit, fault.KindOf(err), "%v", err)
+	g.check(lastHour("count("+labelled+")", noon))
+	require.Positive(t, g.total("engine_slices"))
+}
+
 func TestALookUpIsChargedUntilItsClientHasIt(t *testing.T) {
 	_, g := anHour(t, engine.Config{})
 	ctx, client := outlet.Begin(t.Context(), func() {})

@@ -17,9 +17,10 @@ const countedName = "tidemark_counted"
 // call's arguments, as a hook does.
 type valueCounter struct {
 	parser.NumberLiteral
-	grouping []string
-	without  bool
-	charge   func(int) error
+	grouping   []string
+	without    bool
+	madeLabels int // bytes for each series, since it can make new ones at every step
+	charge     func(int) error
 
 	seen  map[[2]uint64]struct{}
 	steps int
@@ -27,10 +28,10 @@ type valueCounter struct {
 }
 
 // countingValues prepares an expression that is this evaluation's own, and returns it.
-func countingValues(expr parser.Expr, charge func(int) error) parser.Expr {
+func countingValues(expr parser.Expr, madeLabels int, charge func(int) error) parser.Expr {
 	parser.Inspect(expr, func(n parser.Node, _ []parser.Node) error {
 		if agg, ok := n.(*parser.AggregateExpr); ok && agg.Op == parser.COUNT_VALUES {
-			c := &valueCounter{grouping: slices.Sorted(slices.Values(agg.Grouping)), without: agg.Without, charge: charge, seen: map[[2]uint64]struct{}{}}
+			c := &valueCounter{grouping: slices.Sorted(slices.Values(agg.Grouping)), without: agg.Without, madeLabels: madeLabels, charge: charge, seen: map[[2]uint64]struct{}{}}
 			agg.Expr = passedThrough(countedName, agg.Expr, c)
 		}
 		return nil
@@ -63,7 +64,7 @@ func (c *valueCounter) count(vec promql.Vector) error {
 			key[1], text = math.Float64bits(s.H.Sum)*31+math.Float64bits(s.H.Count), textPerByte*s.H.Size()
 		}
 		if _, known := c.seen[key]; !known {
-			c.seen[key], bytes = struct{}{}, bytes+perSeries+text+int(s.Metric.ByteSize())+c.steps*pointBytes
+			c.seen[key], bytes = struct{}{}, bytes+perSeries+c.madeLabels+text+int(s.Metric.ByteSize())+c.steps*pointBytes
 		}
 	}
 	return c.charge(bytes)

@@ -135,7 +135,7 @@ func New(cfg Config) *Engine {
 		leastExchanged: leastExchanged,
 		admission:      sched.NewAdmission(cmp.Or(cfg.Cores, sched.Process()), int(cfg.Memory/openBytes), cfg.Now),
 		looks:          rate.NewLimiter(maxLooks, maxLooks),
-		large:          largeQueue{turns: sched.New(largeTurns), unsent: outlet.NewPool(cfg.Memory / 8)},
+		large:          largeQueue{turns: sched.New(largeTurns), unsent: outlet.NewPool(cfg.Memory / 8), brief: outlet.NewPool(cfg.Memory / 8)},
 		widest:         math.MaxInt,
 		leastGain:      secondRoundCost,
 		promql: promql.NewEngine(promql.EngineOpts{

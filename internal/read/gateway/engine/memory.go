@@ -17,6 +17,8 @@ import (
 const (
 	// pointBytes is the size of a promql.FPoint.
 	pointBytes = 16
+	// An answer of up to atOnceBytes fits in a socket. A larger one also keeps a buffer of up to encodingBytes while it is sent.
+	atOnceBytes, encodingBytes = 16 << 10, 256 << 10
 	// largeTurns is how many large queries work at once.
 	largeTurns = 2
 )
@@ -59,11 +61,12 @@ func (a *account) release() {
 type largeQueue struct {
 	turns  *sched.Cores // one for each slice that is being evaluated
 	unsent *outlet.Pool // large answers that are on their way to clients
+	brief  *outlet.Pool // and the smaller ones, which never wait for those
 	loads  sync.Map     // from a cache.Key to a channel that is closed when its load ends
 }
 
-// holdAnswer counts a large answer until its client has it. If clients are slow, it waits for room in a turn, and so holds up
-// the large queries behind it.
+// holdAnswer counts an answer until its client has it. If clients are slow, it waits for room. A large one waits in a turn, and
+// so holds up the large queries behind it.
 func (e *Engine) holdAnswer(ctx context.Context, req Request, res *Result) error {
 	client := outlet.Of(ctx)
 	if !req.Streamed || client == nil {
@@ -73,7 +76,13 @@ func (e *Engine) holdAnswer(ctx context.Context, req Request, res *Result) error
 	for _, note := range slices.Concat(res.Warnings, res.Infos) {
 		bytes += int64(len(note))
 	}
-	if bytes <= e.cfg.Memory/1024 || e.large.unsent.TryHold(client, res, bytes) {
+	if bytes <= e.cfg.Memory/1024 {
+		if held := bytes + min(4*bytes, encodingBytes); bytes > atOnceBytes && !e.large.brief.TryHold(client, client, held) {
+			return e.large.brief.Hold(ctx, client, client, held)
+		}
+		return nil
+	}
+	if e.large.unsent.TryHold(client, res, bytes) {
 		return nil
 	}
 	turn := e.large.turns.Begin(sched.Established) // It has all its memory already.

@@ -44,8 +44,10 @@ type relabelling struct {
 	q       *split.Query
 	leaves  []promql.Matrix
 	fetches bool
+	counts  bool // There is a count_values, whose series may be new at every step.
 	stored  map[string]extent
 	bytes   float64 // the most that one vector's made labels take
+	widest  float64 // and one series'
 	longest float64
 	work    float64 // of slow expressions
 }
@@ -86,6 +88,9 @@ func (r *run) chargeRelabelling(p *pass) error {
 	if rl.work > maxSlowWork {
 		return fault.Limit("the regular expression of label_replace is too slow for so many series")
 	}
+	if rl.counts {
+		p.madeLabels = int(rl.widest)
+	}
 	return r.memory.charge(int(min(rl.bytes, 1<<60)))
 }
 
@@ -118,7 +123,7 @@ func (rl *relabelling) shapeOf(node parser.Node) shape {
 					e = extent{max(e.longest, text), e.sum + text}
 				}
 			}
-			s.made[textOf(n.Param)] = e
+			s.made[textOf(n.Param)], rl.counts = e, true
 		}
 	case *parser.Call:
 		if s.series = max(s.series, 1); relabels(n) {
@@ -132,11 +137,11 @@ func (rl *relabelling) shapeOf(node parser.Node) shape {
 			s.series = 1
 		}
 	}
-	bytes := 0.0
+	var bytes, widest float64
 	for e := range maps.Values(s.made) {
-		bytes, rl.longest = bytes+e.sum, max(rl.longest, e.longest)
+		bytes, widest, rl.longest = bytes+e.sum, widest+e.longest, max(rl.longest, e.longest)
 	}
-	rl.bytes = max(rl.bytes, 2*bytes) // with its operand's
+	rl.bytes, rl.widest = max(rl.bytes, 2*bytes), max(rl.widest, 2*widest) // with its operand's
 	return s
 }
 

@@ -78,6 +78,8 @@ type pass struct {
 	raw     *rawStorage
 	unsure  bool // It may lack the warning about conflicting counter resets.
 
+	madeLabels int // the most bytes of labels that the query makes for one series of a count_values
+
 	windows []*partial.Window // by leaf; nil for one that has none
 }
 
