@@ -1,7 +1,13 @@
-# A new leader lists fewer of a version's changes
+# A new leader listed fewer of a version's changes
 
 **Found by** the model that listed the promises: two pages disagreed on whether `plan changes` lists all.
 
-**Cause.** The plan's history has ten changes of each kind. The rest are in the memory of the leader that made the version. Its successor can list only those that the summaries still show, and says how many it lacks.
+**Cause.** The plan's history has ten changes of each kind. The rest were in the memory of the leader that made the version.
 
-**Open.** A fix has to store up to 10,000 changes for each of 100 versions, either in the plan, which every member holds, or in a further part of the controllers' state. Neither was tried. `TestKnownANewLeaderListsFewerChanges`.
+**Fix.** Every controller applies every delta, so each keeps an archive of them, as compressed text, and its snapshots carry that.
+
+**Tests.** `TestANewLeaderListsAllChanges` and `TestAFollowerAndItsSnapshotKnowAllOfAVersionsChanges`.
+
+**Limits.** A version that a controller learned only as part of a whole plan, as after an upgrade or from the members after its disk went back, is listed from the plan alone. So is any with no controller up. The reply says how many it lacks.
+
+**Cost.** Up to 64 MiB on each controller and in its snapshots, and the text of each change when it is applied. Not measured.

@@ -18,7 +18,7 @@ The clocks were tested piece by piece, and not on real processes.
 ## Still open
 
 **Misses that only a lost gateway and a lost leader knew** (k23-misses-lost). If the gateway does not return, or had not saved them yet, the shape needs up to two more.
-The counts would have to be in the leader's notes, where [every ad hoc query is a key](../planner.md#misses-across-leaders). That was not tried again. `TestKnownMissesAreLostWithBothTheirGatewayAndTheLeader`.
+The counts would have to be in the leader's notes, where [every ad hoc query is a key](../planner.md#misses-across-leaders). Hashes would do there, since the third miss brings the leaf. By estimate that is 240 KB in the log every 5 s at full load, and it still loses the last 5 s, so it was not built. `TestKnownMissesAreLostWithBothTheirGatewayAndTheLeader`.
 
 **A parameter's new value** (k23-new-parameter) is a new leaf, which misses until the next version has warmed it. Only a summary of all the selector's samples could answer at once.
 Keeping one beside every such query would fill the budget with raw samples, so it is made only once the value has changed twice in half an hour. No other way was tried. `TestKnownAParametersNewValueMissesAgain`.

@@ -13,6 +13,7 @@ with pauses under ten minutes, unless it would wait past the longest timeout or 
 **Test.** `TestADisplacedQueryIsSparedUntilItsNextSummaryIsWarm` and `TestAQueryWhoseSummaryIsGoneIsSparedWhileItKeepsComing`.
 
 **Still open.** Beyond seven eighths of the descriptors every read is refused: `TestKnownADisplacedQueryIsRefusedWhenNearlyNoDescriptorIsLeft`. To admit more would let a plan change stop writes.
+Admitting displaced queries up to a share of their own would pass that test, whose connections are other people's. It was not built, since it leaves the case that a swap causes: their own pile.
 An exact read that takes the cluster over two minutes still times out.
 
 **Attempts and guesses.** Sparing such queries without any bound would let them pile up when the budget is full, which is when summaries go.

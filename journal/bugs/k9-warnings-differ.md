@@ -29,8 +29,9 @@ An unstable query has all its paths judged, and an annotation is excused only if
 New seeds of the crossing of gateways found two more. A summary of `clamp(rate(g[1m]), 9, 0)` lost the info about the name along with the values: `TestASummaryDoubtsANameWhoseValuesAreAllDropped`.
 A small gateway passed a result without the warning below to larger ones, so such a result is not cached: `TestAResultThatMayLackAWarningIsNotCached`.
 
-**Still open.** If the raw samples of such a sum do not fit on the gateway, the answer comes from the shards, without the warning about resets: `TestKnownALargeSumOfCountersLacksTheWarningAboutResets`.
-The alternative is 422 for a query whose values are right. Shards cannot raise it, since the engine's marks depend on all that it has read since the range began.
+A sum whose raw samples do not fit on the gateway has [its own entry](large-sum-lacks-reset-warning.md).
+
+Seeds 777396, 777303, 777090 and 777078 pass both crossing tests.
 
 **Attempts and guesses.** Clearing all reset hints failed two cases of Prometheus' suite, which rely on a chunk's hint for a window's first sample. Giving up stretches whenever their notes differ
 sent an ordinary query to raw samples. Seeds 777396, 777303 and 777078 no longer failed before the fix, so cases of their kinds were written out.

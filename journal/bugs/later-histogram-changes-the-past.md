@@ -6,8 +6,8 @@
 
 **Cause.** The open chunk padded its earlier samples with an empty negative bucket, and the engine takes any negative bucket to mean that the zero bucket reaches below 0. `changes` and `==` compare layouts, and had the same fault.
 
-**Fix.** Loaded histograms have no empty buckets. Those that a sender lists go too, since old segments cannot tell them from padding. docs/promql.md says so.
+**Fix.** Loaded histograms have no empty buckets. Those that a sender lists went too, until [they were kept apart](empty-buckets-dropped.md).
 
-**Test.** `TestFunctionsOfHistogramsDependOnNeitherSpellingNorChunks`, over 22 expressions.
+**Test.** `TestFunctionsOfHistogramsSeeThemAsSentInAnyChunks`, over 22 expressions.
 
 **Cost.** Layouts change more often, so fewer runs fit a table or take the short way through `rate`.

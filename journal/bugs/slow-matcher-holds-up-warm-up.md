@@ -10,6 +10,6 @@
 
 **Test.** `TestASlowMatcherHoldsUpNoOtherWarmUp` and `TestASummaryWithASlowMatcherWarms`.
 
-**Attempts and guesses.** A new series is still matched under the lock of its metric's feed, one value at a time. That was not changed.
+**Attempts and guesses.** A new series is still matched under the lock of its metric's feed, one value at a time. That was [bounded later](slow-summary-blocks-plan.md).
 
 **Cost.** Such summaries warm on one core of a node, one shard at a time.
