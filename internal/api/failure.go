@@ -4,7 +4,10 @@ import (
 	"context"
 	"encoding/json"
 	"errors"
+	"fmt"
 	"net/http"
+	"strings"
+	"time"
 
 	"github.com/prometheus/prometheus/promql"
 
@@ -16,6 +19,17 @@ const retryAfter = "1"
 
 // statusClientGone is what Prometheus records for a cancelled query.
 const statusClientGone = 499
+
+// maxMessage bounds the text of an error, which can quote labels of megabytes. A socket takes so much at once, however it is escaped.
+const maxMessage = 16 << 10
+
+// shortened keeps the two ends of a long text, which have the cause and the hint.
+func shortened(text string) string {
+	if len(text) <= maxMessage {
+		return text
+	}
+	return strings.ToValidUTF8(fmt.Sprintf("%s[%d bytes left out]%s", text[:maxMessage/2], len(text)-maxMessage, text[len(text)-maxMessage/2:]), "")
+}
 
 // failure is an error as a client sees it.
 type failure struct {
@@ -52,6 +66,7 @@ func (f failure) send(w http.ResponseWriter, contentType string, body []byte) in
 		w.Header().Set("Retry-After", retryAfter)
 	}
 	w.Header().Set("Content-Type", contentType)
+	_ = http.NewResponseController(w).SetWriteDeadline(time.Now().Add(partTimeout)) // Its socket may be full of earlier replies.
 	w.WriteHeader(f.status)
 	_, _ = w.Write(body)
 	return f.status
@@ -62,7 +77,7 @@ func sendFailure(w http.ResponseWriter, f failure) int {
 		Status string `json:"status"`
 		Kind   string `json:"errorType"`
 		Error  string `json:"error"`
-	}{"error", f.kind, f.message})
+	}{"error", f.kind, shortened(f.message)})
 	return f.send(w, "application/json", body)
 }
 

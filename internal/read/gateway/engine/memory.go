@@ -76,6 +76,9 @@ func (e *Engine) holdAnswer(ctx context.Context, req Request, res *Result) error
 	for _, note := range slices.Concat(res.Warnings, res.Infos) {
 		bytes += int64(len(note))
 	}
+	for _, l := range res.Trace.Leaves {
+		bytes += int64(len(l.Expr))
+	}
 	if bytes <= e.cfg.Memory/1024 {
 		if held := bytes + min(4*bytes, encodingBytes); bytes > atOnceBytes && !e.large.brief.TryHold(client, client, held) {
 			return e.large.brief.Hold(ctx, client, client, held)
