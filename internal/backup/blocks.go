@@ -21,8 +21,8 @@ import (
 	"github.com/prometheus/prometheus/tsdb/chunkenc"
 
 	"harborline.example/tidemark/internal/backup/frame"
-	"harborline.example/tidemark/internal/native"
 	"harborline.example/tidemark/internal/fault"
+	"harborline.example/tidemark/internal/native"
 )
 
 // pieceSamples is how much of a block's series is in memory at once.
