@@ -142,7 +142,7 @@ func (l *Ledger) All(q *split.Query, steps leaf.Grid, end int64, ofPart func(int
 		}
 		for _, some := range [...]annotations.Annotations{own, blamed} {
 			for text, note := range some {
-				if !(s.Bucketless && reconciles(text)) && !l.textsOf(note).isCounted(text) {
+				if (!s.Bucketless || !reconciles(text)) && !l.textsOf(note).isCounted(text) {
 					all.Add(clone(note)) // Of equal texts the last stays, as in the engine.
 				}
 			}
