@@ -47,3 +47,17 @@ func TestRequestsThatWaitedInAPausedGatewayUndoNothing(t *testing.T) {
 	require.Equal(t, []float64{2}, other.Ask(rig.Query{Expr: "corrected", End: end}.Exactly()).Values())
 	require.Equal(t, [3]int{503, 503, 503}, codes)
 }
+
+func TestADeletionThatWaitedInAPausedGatewaySparesLaterSamples(t *testing.T) {
+	rig.Parallel(t)
+	c, end := rig.Start(t, rig.Options{Gateways: 2}), rig.Now(minute)
+	paused, other := c.At(c.Gateways[1].HTTP), c.At(c.Gateways[0].HTTP)
+	c.Gateways[1].Signal(syscall.SIGSTOP)
+	reply := make(chan rig.Reply)
+	go func() { reply <- paused.Post("/api/v1/admin/tsdb/delete_series", url.Values{"match[]": {"m"}}) }()
+	time.Sleep(2 * time.Second)
+	other.Write(rig.Series("m", end, end, second, func(int) float64 { return 1 }))
+	c.Gateways[1].Signal(syscall.SIGCONT)
+	require.Contains(t, (<-reply).Body, "paused")
+	require.Equal(t, []float64{1}, other.Check(rig.Query{Expr: "m", End: end}).Values())
+}

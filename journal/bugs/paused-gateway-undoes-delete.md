@@ -8,7 +8,9 @@ Behind a load balancer that passes no hang-up on, an abandoned deletion likewise
 **Cause.** A request passes only the deletions that came before it, and was dated when the gateway read it. I had written that this was beyond any fence.
 
 **Fix.** A gateway looks at its clocks four times a second. For three seconds after a gap of over one, requests count as having begun before the gap, with the fences of that time.
-`retention`, `decommission` and `accept-loss` get 503 in those seconds.
+`delete`, `retention`, `decommission` and `accept-loss` get 503 in those seconds.
+
+**A first fix** only dated a deletion back, which stops it at a later one. The next tester showed, as paused-delete-not-rerun, that it still struck if nobody had run it again. A deletion now stops at any pause after its beginning.
 
 **An option that lost.** Linux tells when a socket last had data. That misdates a body that is larger than the socket's buffer, and macOS has another interface.
 
@@ -16,4 +18,4 @@ Behind a load balancer that passes no hang-up on, an abandoned deletion likewise
 
 **Cost.** In those three seconds, a write to series that were deleted during the pause gets 503. Each write takes one more lock.
 
-**Test.** `TestRequestsThatWaitedInAPausedGatewayUndoNothing` in e2e/operate, and `TestRequestsAfterAPauseAreDatedBeforeIt`.
+**Test.** `TestRequestsThatWaitedInAPausedGatewayUndoNothing` and `TestADeletionThatWaitedInAPausedGatewaySparesLaterSamples` in e2e/operate, and `TestRequestsAfterAPauseAreDatedBeforeIt`.

@@ -45,13 +45,10 @@ func (a admin) mount(s *api.Server, writer *route.Writer) {
 	s.Mount("POST /api/v1/admin/accept_loss", api.Admin, unlessPaused(writer, a.acceptLoss))
 }
 
-var errPaused = fault.Refused("this gateway has just been paused, and the command may be from before that: send it again")
-
-// unlessPaused keeps a command that destroys data from striking long after its operator has given up on it.
 func unlessPaused(writer *route.Writer, command jsonRoute) jsonRoute {
 	return func(w http.ResponseWriter, r *http.Request) (any, error) {
 		if writer.WasPaused() {
-			return nil, errPaused
+			return nil, fault.Refused("%v: send it again", route.ErrPaused)
 		}
 		return command(w, r)
 	}

@@ -68,12 +68,19 @@ func (w *Writer) commitDeletion(ctx context.Context, e *erasure) error {
 			w.cfg.Source.Refresh()
 			pulse.Sleep(ctx, 250*time.Millisecond)
 		}
-		if len(e.left) > 0 && (e.overtaken || ctx.Err() != nil || time.Since(progressAt) >= w.cfg.Patience) {
+		if len(e.left) > 0 && (e.overtaken || w.pausedAfter(e.began) || ctx.Err() != nil || time.Since(progressAt) >= w.cfg.Patience) {
 			pulse.Sleep(ctx, time.Until(e.openUntil))
-			return fault.Refused("%d shards have not taken the deletion, so send it again: %v", len(e.left), cmp.Or(failure, ctx.Err(), errOvertaken))
+			return fault.Refused("%d shards have not taken the deletion, so send it again: %v", len(e.left), w.whyStopped(ctx, e, failure))
 		}
 	}
 	return nil
+}
+
+func (w *Writer) whyStopped(ctx context.Context, e *erasure, failure error) error {
+	if w.pausedAfter(e.began) {
+		return ErrPaused
+	}
+	return cmp.Or(failure, ctx.Err(), errOvertaken)
 }
 
 var errOvertaken = errors.New("another deletion came first")
@@ -99,7 +106,7 @@ func (w *Writer) commitSome(ctx context.Context, e *erasure) (failure error) {
 		}
 		frames[node] = append(frames[node], *entry)
 	}
-	w.callNodes(ctx, m, batch.WriteMethod, frames, func(node cluster.ID, f batch.Frame, data []byte, err error) {
+	w.callNodes(ctx, m, batch.WriteMethod, e.began, frames, func(node cluster.ID, f batch.Frame, data []byte, err error) {
 		var reply batch.Reply
 		if err == nil {
 			err = reply.Decode(data)
@@ -136,7 +143,7 @@ func (w *Writer) prepareDeletion(ctx context.Context, m *cluster.Map, e *erasure
 			frames[node] = append(frames[node], *e.left[id])
 		}
 	}
-	w.callNodes(ctx, m, batch.PrepareMethod, frames, func(node cluster.ID, f batch.Frame, reply []byte, err error) {
+	w.callNodes(ctx, m, batch.PrepareMethod, e.began, frames, func(node cluster.ID, f batch.Frame, reply []byte, err error) {
 		if fault.KindOf(err) == fault.KindLimit {
 			failure = fmt.Errorf("node %s %w: %v", node, errNoRoom, err.Error())
 		}
@@ -154,7 +161,7 @@ func (w *Writer) prepareDeletion(ctx context.Context, m *cluster.Map, e *erasure
 }
 
 // callNodes sends each node its frame, and passes on the outcomes one at a time.
-func (w *Writer) callNodes(ctx context.Context, m *cluster.Map, method rpc.Method, frames map[cluster.ID]batch.Frame,
+func (w *Writer) callNodes(ctx context.Context, m *cluster.Map, method rpc.Method, began time.Time, frames map[cluster.ID]batch.Frame,
 	outcome func(cluster.ID, batch.Frame, []byte, error),
 ) {
 	var (
@@ -166,7 +173,7 @@ func (w *Writer) callNodes(ctx context.Context, m *cluster.Map, method rpc.Metho
 			var reply []byte
 			var err error
 			if method == batch.WriteMethod {
-				err = w.addTicket(ctx, m.Members[node], f)
+				err = w.addTicket(ctx, m.Members[node], f, began)
 			}
 			if err == nil {
 				reply, err = w.callNode(ctx, m.Members[node], method, f.Append(nil))
@@ -180,8 +187,11 @@ func (w *Writer) callNodes(ctx context.Context, m *cluster.Map, method rpc.Metho
 }
 
 // addTicket limits the time in which a frame can take effect. One that is delayed would delete what was written meanwhile.
-func (w *Writer) addTicket(ctx context.Context, to cluster.Member, f batch.Frame) error {
+func (w *Writer) addTicket(ctx context.Context, to cluster.Member, f batch.Frame, began time.Time) error {
 	reply, err := w.callNode(ctx, to, batch.TicketMethod, nil)
+	if w.pausedAfter(began) {
+		return ErrPaused
+	}
 	for i := range f {
 		f[i].Ticket, _ = binary.Uvarint(reply)
 	}

@@ -4,6 +4,7 @@ import (
 	"sync"
 	"time"
 
+	"harborline.example/tidemark/internal/fault"
 	"harborline.example/tidemark/internal/pulse"
 )
 
@@ -15,6 +16,9 @@ const (
 	// backlogTime is enough to begin every request that has waited.
 	backlogTime = 3 * time.Second
 )
+
+// ErrPaused refuses a command that destroys data, which must not strike long after its operator has given up on it.
+var ErrPaused = fault.Refused("this gateway has just been paused, and the command may be from before that")
 
 // moment is a time, and the fences that were known then.
 type moment struct {
@@ -62,6 +66,14 @@ func (w *Writer) sinceWhen() (_ moment, paused bool) {
 func (w *Writer) WasPaused() bool {
 	_, paused := w.sinceWhen()
 	return paused
+}
+
+// pausedAfter reports whether a pause has ended since some time.
+func (w *Writer) pausedAfter(t time.Time) bool {
+	w.sinceWhen()
+	w.pauses.mu.Lock()
+	defer w.pauses.mu.Unlock()
+	return w.pauses.backlog.After(t.Add(backlogTime))
 }
 
 func (w *Writer) noticePauses() {
