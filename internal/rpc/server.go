@@ -156,6 +156,7 @@ func (s *Server) serve(raw *socket) {
 			s.complaints.Do(func() {
 				s.logger.Load().Error("refusing a member of another build: stop every member, then start the new build", "from", conn.RemoteAddr(), "err", err)
 			})
+			_, _ = conn.Write(frame{kind: kindPing}.append(nil)) // whose version tells the caller why
 		}
 		if err != nil || !s.admits(f, realm) {
 			return

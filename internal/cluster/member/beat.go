@@ -63,7 +63,7 @@ func (a *Agent) keepBeating() {
 			a.Refresh()
 		}
 		if failures%200 == 20 && err != nil {
-			a.cfg.Logger.Warn("no controller answers; if one runs, check its address and that it has the same secret", "controller", addr, "err", err)
+			a.cfg.Logger.Warn("no controller answers; if one runs, check its address and that it has the same secret and build", "controller", addr, "err", err)
 		}
 		switch {
 		case reply.Redirect != "" && reply.Redirect == h.failed && !detoured: // so the leader lives, and the link to it is at fault
