@@ -126,9 +126,10 @@ func (n *Node) unresponsive(l *link) bool {
 }
 
 // excused reports whether a peer has asked to be left out, which is no use if we are no better, or its link or disk cannot keep up.
-func (n *Node) excused(l *link) bool {
-	return l.peer.unfit && !n.unfit() || n.clogged(l) || n.sluggish(l)
-}
+func (n *Node) excused(l *link) bool { return l.peer.unfit && !n.unfit() || n.hampers(l) }
+
+// hampers reports whether a peer's link or disk is far worse than another member's.
+func (n *Node) hampers(l *link) bool { return n.clogged(l) || n.sluggish(l) }
 
 // writtenOff reports whether the operator has given up a node that no one hears from. That is the way out when
 // two members are gone for good, since nothing else can show that they are not granting each other leases. It may have
@@ -314,7 +315,7 @@ func (n *Node) handOver(s *shard) (change, bool) {
 	}
 	wanted := slices.Contains(s.wanted, n.id)
 	for _, id := range s.wanted {
-		if l := s.linkTo(id); l != nil && l.member && l.says(Trusted) && n.offers(l) && n.settled(l.peer) && !n.unheard(id) && (!wanted || n.proven(l.peer) && n.rested(l.peer)) {
+		if l := s.linkTo(id); l != nil && l.member && l.says(Trusted) && n.offers(l) && !n.hampers(l) && n.settled(l.peer) && !n.unheard(id) && (!wanted || n.proven(l.peer) && n.rested(l.peer)) {
 			return change{primary: id}, true
 		}
 		if wanted {
@@ -344,5 +345,7 @@ func (n *Node) takeOver(s *shard) (change, bool) {
 	if p == nil && slices.ContainsFunc(s.links, rival) && n.awake-s.troubleSince < time.Duration(len(s.view.InSync)-1)*rankDelay {
 		return c, false
 	}
-	return c, company && (failed || len(c.drop) > 0) && n.myTurn(s, s.troubleSince, rival)
+	// One that cannot be spared yet still makes way if a copy waits to catch up, since only the primary feeds it.
+	starved := slices.ContainsFunc(s.links, func(l *link) bool { return l != p && (l.member || l.wanted) && n.offers(l) && !n.whole(l) })
+	return c, company && (failed || len(c.drop) > 0 || starved) && n.myTurn(s, s.troubleSince, rival)
 }

@@ -146,3 +146,32 @@ func TestANodeThatJoinsBehindASlowLinkHoldsUpNoWrite(t *testing.T) {
 		})
 	}
 }
+
+// losePackets stalls each route to and from a node now and then until some time, as TCP does while it repeats a packet.
+func (w *world) losePackets(n *node, until time.Duration) {
+	w.note("lossy link", n.id)
+	var stall func(route [2]int)
+	stall = func(route [2]int) {
+		w.after(w.between(time.Second, 10*time.Second), func() {
+			if w.now < until {
+				w.arrival[route] = max(w.arrival[route], w.now+[]time.Duration{600 * ms, 1400 * ms, 1400 * ms, 3 * time.Second}[w.rng.IntN(4)])
+				stall(route)
+			}
+		})
+	}
+	for i := range w.nodes {
+		stall([2]int{i, n.index})
+		stall([2]int{n.index, i})
+	}
+}
+
+func TestRandomFaultsWithLossyLinks(t *testing.T) {
+	runSeeds(t, func(w *world) []func(*node) {
+		lossy := func(n *node) {
+			if w.count["lossy link"] == 0 {
+				w.losePackets(n, 55*time.Second)
+			}
+		}
+		return append(w.faults(), lossy, lossy, lossy, lossy)
+	}, "lossy link")
+}

@@ -24,7 +24,7 @@ type node struct {
 	pausedUntil, slowUntil time.Duration
 	perEntry               time.Duration // that applying takes, beyond the usual
 	perWork                time.Duration // that a sync takes, likewise
-	lateUntil              time.Duration
+	hungUntil, lateUntil   time.Duration
 	perCopied              time.Duration // that a copy takes for each entry that the node lacks
 	keptRecords            int           // that trimming spares, for peers
 }
@@ -199,7 +199,7 @@ func (p *process) startWork() {
 	if w.now < p.slowUntil {
 		syncTime = w.between(0, p.slowUntil-w.now)
 	}
-	syncTime += p.perWork
+	syncTime += p.perWork + max(0, p.hungUntil-w.now)
 	finished := p.startLate(work.Tasks)
 	p.after(applyTime, func() { p.applyTasks(work.Tasks) })
 	if w.bugs.ackBeforeSync {

@@ -76,6 +76,33 @@ func TestNoNodeIsLeftOutIfItsPeersAreNoQuicker(t *testing.T) {
 	}
 }
 
+// hangDisk has no sync end for a while.
+func (w *world) hangDisk(n *node, d time.Duration) {
+	w.note("hung disk", n.id)
+	n.hungUntil = w.now + d
+}
+
+func TestAPrimaryWhoseDiskHangsMakesWayForACopyThatReturns(t *testing.T) {
+	for name, dropped := range map[string]bool{"it was dropped": true, "it is still a member": false} {
+		t.Run(name, func(t *testing.T) {
+			play(t, func(s scene) {
+				old := s.c.disk.snapshot()
+				s.commit()
+				if s.c.kill(true); dropped {
+					s.commit()
+					s.run(5 * time.Second)
+				}
+				s.hangDisk(s.a, 40*time.Second)
+				s.offer(0)
+				s.run(100 * ms)
+				s.c.disk, s.wounded = old, s.c
+				s.c.start()
+				s.commit()
+			})
+		})
+	}
+}
+
 // sluggishDisk slows a node from now until the faults end, less its time to count as quick again.
 func (w *world) sluggishDisk(n *node) {
 	w.note("sluggish disk", n.id)
@@ -109,4 +136,11 @@ func TestRandomFaultsWithSlowDisksAndLateTasks(t *testing.T) {
 	runSeeds(t, func(w *world) []func(*node) {
 		return append(w.faults(), w.sluggishDisk, w.sluggishDisk, w.holdUp, w.holdUp, w.holdUp, w.holdUp)
 	}, "sluggish disk", "late task")
+}
+
+func TestRandomFaultsWithHungDisks(t *testing.T) {
+	runSeeds(t, func(w *world) []func(*node) {
+		hang := func(n *node) { w.hangDisk(n, 2*w.lasting()) }
+		return append(w.faults(), hang, hang, hang, hang)
+	}, "hung disk")
 }
