@@ -154,3 +154,23 @@ func TestEntriesOfTheLastReleaseKeepTheirOutcome(t *testing.T) {
 		require.Equal(t, []int64{91_000, 99_000, 121_000}, storedOf(t, sh, "m").T[7:])
 	}
 }
+
+// A reload gives a replica a new offset, so that one gap is short. That is no new interval, even if it divides the old.
+func TestOneShortGapInAReplicasScrapesDoublesNothing(t *testing.T) {
+	for short := int64(1); short < 30; short++ {
+		for _, offset := range []int64{2, 11, 15, 26} {
+			for _, ofWriter := range []bool{true, false} {
+				sh, a, b := storetest.New(t), scrapes('a', 0, 600, 30), scrapes('b', offset, 590, 30)
+				if ofWriter {
+					a = slices.Concat(a[:11], scrapes('a', 300+short, 620, 30))
+				} else {
+					b = slices.Concat(b[:11], scrapes('b', 300+offset+short, 590, 30))
+				}
+				for _, s := range byArrival(a, b) {
+					offer(sh, "m", s)
+				}
+				require.Equal(t, timesOf(a), storedOf(t, sh, "m").T, "a gap of %d s, b at %d s, the writer's: %t", short, offset, ofWriter)
+			}
+		}
+	}
+}

@@ -31,14 +31,14 @@ func (p *Series) Append(dst []byte) []byte {
 		return p.old.Append(dst)
 	}
 	d, base := p.draft, p.newest.T
-	dst = binary.AppendUvarint(append(binary.AppendVarint(p.appendRule(dst), p.undone-base), p.sweeps), uint64(len(p.shown)))
+	dst = binary.AppendUvarint(append(appendVarints(p.appendRule(dst), p.finest, p.undone-base), p.sweeps), uint64(len(p.shown)))
 	for _, s := range p.shown {
 		dst = appendSample(dst, s, base)
 	}
 	if dst = wire.AppendBool(dst, d != nil); d == nil {
 		return dst
 	}
-	dst = binary.AppendUvarint(d.ahead.appendRule(dst), uint64(len(d.queue)))
+	dst = binary.AppendUvarint(appendVarints(d.ahead.appendRule(dst), d.ahead.finest), uint64(len(d.queue)))
 	for _, q := range d.queue {
 		dst = binary.AppendVarint(appendSample(dst, q.Sample, base), q.came-q.T)
 		dst = wire.AppendBool(binary.AppendUvarint(dst, uint64(q.from)), q.replaying)
@@ -76,7 +76,7 @@ func (p *Series) appendRule(dst []byte) []byte {
 
 // Read decodes what Append wrote.
 func Read(in *wire.Reader) *Series {
-	p := ReadRule(in)
+	p := readFinest(in)
 	base := p.newest.T
 	p.undone, p.sweeps = base+in.Varint(), in.Byte()
 	for range in.Count() {
@@ -85,12 +85,19 @@ func Read(in *wire.Reader) *Series {
 	if !in.Bool() {
 		return p
 	}
-	d := &draft{ahead: ReadRule(in)}
+	d := &draft{ahead: readFinest(in)}
 	for range in.Count() {
 		s := readSample(in, base)
 		d.queue = append(d.queue, queued{s, s.T + in.Varint(), uint32(in.Uvarint()), in.Bool()})
 	}
 	p.draft, d.ahead.hasty = d, true
+	return p
+}
+
+func readFinest(in *wire.Reader) *Series {
+	p := ReadRule(in)
+	p.finest = in.Varint()
+	p.gauge()
 	return p
 }
 
@@ -113,14 +120,13 @@ func ReadRule(in *wire.Reader) *Series {
 			t += in.Varint()
 			r.pace.add(t)
 		}
-		r.interval, r.steady = r.pace.interval()
 		r.last = readSample(in, base)
 		for range in.Count() {
 			r.held = append(r.held, readSample(in, base))
 		}
 		p.replicas = append(p.replicas, r)
 	}
-	if len(p.replicas) > 0 && p.writer != 0 && p.find(p.writer) == nil && !p.Owned() {
+	if p.gauge(); len(p.replicas) > 0 && p.writer != 0 && p.find(p.writer) == nil && !p.Owned() {
 		in.Failf("a writer that is no replica")
 	}
 	return p

@@ -48,14 +48,18 @@ func (ts *pace) even() bool {
 }
 
 // interval returns the time between scrapes, or 0. It is steady if it rests on more than one gap, so that it is no hole.
-func (ts *pace) interval() (interval int64, steady bool) {
+// One short gap shows the longer ones to be holes only if it keeps the finest beat known, which may be 0: a reload gives any.
+func (ts *pace) interval(finest int64) (interval int64, steady bool) {
+	divides := func(gap, of int64) bool {
+		return isMultiple(of, gap) && (finest == 0 || alike(gap, finest) || isMultiple(gap, finest))
+	}
 	var room [len(ts) - 1]int64
 	gaps := room[:ts.gaps()]
 	for i := range gaps {
 		if gaps[i] = ts.gap(i); i > 0 && alike(gaps[i-1], gaps[i]) {
 			interval = gaps[i-1]
 			for _, newer := range gaps[:i-1] { // shows that those two were holes
-				if isMultiple(interval, newer) {
+				if divides(newer, interval) {
 					interval = newer
 				}
 			}
@@ -66,7 +70,7 @@ func (ts *pace) interval() (interval int64, steady bool) {
 		return 0, false
 	}
 	slices.Sort(gaps)
-	if len(gaps) <= 2 || alike(gaps[0], gaps[1]) || isMultiple(gaps[1], gaps[0]) {
+	if len(gaps) <= 2 || alike(gaps[0], gaps[1]) || divides(gaps[0], gaps[1]) {
 		return gaps[0], len(gaps) > 1
 	}
 	return gaps[len(gaps)/2], true // the target gives its own, uneven timestamps
@@ -75,6 +79,14 @@ func (ts *pace) interval() (interval int64, steady bool) {
 func alike(a, b int64) bool { return max(a-b, b-a) <= min(a, b)/20 }
 
 func isMultiple(gap, of int64) bool { return gap > of*3/2 && (gap+of/20)%of <= of/10 }
+
+// gauge works out each replica's interval anew.
+func (p *Series) gauge() {
+	for i := range p.replicas {
+		r := &p.replicas[i]
+		r.interval, r.steady = r.pace.interval(p.finest)
+	}
+}
 
 // intervalOf is r's interval. A longer gap is believed at once if another replica has just had the same.
 func (p *Series) intervalOf(r *replica) int64 {

@@ -98,6 +98,7 @@ type Series struct {
 	widest   int64     // no two samples are further apart than this
 	erased   int64     // no deletion has gone past this time
 	usual    int64     // the last interval that a replica kept throughout its pace, or that of the stored samples, or 0
+	finest   int64     // the least that a replica has kept so, or 0
 	replicas []replica // in the order in which they came
 	interval int64     // between scrapes, for the call in progress
 	hint     int64     // if not 0, it is no longer than this, as samples show that are still queued

@@ -90,9 +90,12 @@ func (p *Series) note(r *replica, s Sample, now int64) (broke bool) {
 	if s.T < r.last.T && (r.pace != before || r.patchy > 0 && !r.hasSent(s.T)) {
 		r.patchy = uint8(len(noPace))
 	}
-	r.interval, r.steady = r.pace.interval()
+	r.interval, r.steady = r.pace.interval(p.finest)
 	if r.pace.even() && (r.patchy <= 1 || r.interval <= p.usual*3/2) {
-		p.usual, r.patchy = r.interval, 0
+		if p.usual, r.patchy = r.interval, 0; p.finest == 0 || p.usual < p.finest && !alike(p.usual, p.finest) {
+			p.finest = p.usual
+			p.gauge()
+		}
 	}
 	for i := 0; i < r.pace.gaps() && r.pace[i] > r.began; i++ {
 		if r.pace.gap(i) > r.interval+batchDelay {
