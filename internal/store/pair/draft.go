@@ -24,6 +24,17 @@ type draft struct {
 	queue []queued // by time, and then by replica
 }
 
+// hint is what the queue shows of the interval, for the sample that the rule is taking. Each part may be 0.
+type hint struct{ most, onward int64 }
+
+// mend returns the interval by which to judge, given the one that the samples so far show.
+func (h hint) mend(interval int64) int64 {
+	if h.onward != 0 && max(h.onward, interval) > min(h.onward, interval)*3/2 {
+		return h.onward
+	}
+	return least(interval, h.most)
+}
+
 type queued struct {
 	Sample
 	came      int64 // the newest time of any replica, when it came
@@ -166,7 +177,42 @@ func (p *Series) passed(r *replica, t int64) bool {
 // believes reports whether q, the first in the queue of its replica, is that one's next sample.
 func (p *Series) believes(q queued) bool {
 	ahead, r := p.draft.ahead, p.find(q.from)
-	return r != nil && q.T-r.last.T <= cmp.Or(p.knownInterval(), ahead.interval)*3/2 || ahead.latest()-q.came >= shuffled
+	interval, waited := cmp.Or(p.knownInterval(), ahead.interval), ahead.latest()-q.came
+	switch {
+	case r != nil && q.T-r.last.T <= interval*3/2:
+		return true
+	case r == nil || p.finest == 0 || waited < shuffled:
+		return waited >= shuffled
+	}
+	// Only what follows tells missed scrapes from a longer interval.
+	gap, _ := p.onward(q.T)
+	return gap != 0 && gap <= interval*3/2 || waited >= max(longestWait(interval), 3*ahead.interval)
+}
+
+// onward returns the least gap that a replica leaves between queued samples from t on, or 0, and whether it recurs.
+// None counts that is finer than any interval so far.
+func (p *Series) onward(t int64) (gap int64, recurs bool) {
+	var last [maxReplicas]int64
+	for _, q := range p.draft.queue {
+		i := slices.IndexFunc(p.draft.ahead.replicas, func(r replica) bool { return r.id == q.from })
+		if i < 0 || q.T < t {
+			continue
+		}
+		next := q.T - last[i]
+		if last[i] != 0 && !q.stale() && (next > p.finest || alike(next, p.finest)) {
+			if alike(next, p.finest) {
+				return next, true
+			} else if alike(next, gap) {
+				recurs = true
+			} else if gap == 0 || next < gap {
+				gap, recurs = next, false
+			}
+		}
+		if last[i] = q.T; q.stale() {
+			last[i] = 0
+		}
+	}
+	return gap, recurs
 }
 
 // awaits reports whether q must wait for one of ahead's replicas that has not passed it.
@@ -196,11 +242,17 @@ func (p *Series) latest() int64 {
 func (p *Series) take(q queued, ordered bool, st Store) batch.Cause {
 	counted := p.Takeovers
 	if p.draft != nil && q.replaying && q.T <= p.newest.T {
-		p.hint = p.draft.ahead.knownInterval()
+		p.hint.most = p.draft.ahead.knownInterval()
+	} else if p.draft != nil && p.finest != 0 && q.T > p.newest.T {
+		// A longer one counts from a replica's first long gap.
+		gap, recurs := p.onward(q.T)
+		if r, known := p.find(q.from), p.knownInterval(); recurs && (gap < known || r != nil && q.T-r.last.T > known*3/2) {
+			p.hint.onward = gap
+		}
 	}
 	p.refute(p, q.from, q.Sample, st)
 	cause := p.offer(batch.Sender{Replica: q.from, Replaying: q.replaying, Eager: true}, q.Sample, q.replaying && !ordered, final{st, p})
-	p.Takeovers, p.hint = counted, 0
+	p.Takeovers, p.hint = counted, hint{}
 	p.keepThrough(p.newest.T-longestBacklog, st)
 	if _, doubted := p.shownAt(q.T); doubted && cause == 0 {
 		return batch.Standby

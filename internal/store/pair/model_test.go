@@ -200,6 +200,9 @@ func (w *world) backlogSpansChange() bool {
 
 // unsettled reports whether the interval at t is in doubt. A new one shows once each replica has kept it once.
 func (w *world) unsettled(t int64) bool {
+	if w.strict {
+		return false
+	}
 	shows := w.change
 	if w.has&(restarts|missesScrapes|targetDown|losesTarget) != 0 {
 		shows = max(shows, w.calm)
@@ -234,11 +237,11 @@ func (w *world) checkOnce(sh *shard) error {
 func (w *world) checkNoLoss(sh *shard, series int) error {
 	onTime := w.has&(oneCutOff|allCutOff|retires) == 0
 	for _, s := range w.sent {
-		if s.series != series || s.failed || s.t > w.end-2*w.second || w.has&deleted != 0 && (s.t-w.near(s.t) <= w.delete || w.has&retires != 0 && w.has&anyOrder != 0) {
+		if s.series != series || s.failed || s.t > w.end-2*w.second || w.has&deleted != 0 && (s.t-w.near(s.t) <= w.delete || !w.strict && w.has&retires != 0 && w.has&anyOrder != 0) {
 			continue
 		}
 		first, near := int64(math.MaxInt64), w.near(s.t)
-		if w.has&missesScrapes != 0 && (s.gap > near || w.has&anyOrder != 0) { // for all that it shows, that is its interval
+		if !w.strict && w.has&missesScrapes != 0 && (s.gap > near || w.has&anyOrder != 0) { // for all that it shows, that is its interval
 			near = max(s.gap, 2*near)
 		}
 		if s.t+near >= w.reset && s.t-near-10_000 < w.reset { // a fall that its own replica has not shown may be left out
@@ -261,7 +264,7 @@ func (w *world) checkNoLoss(sh *shard, series int) error {
 		}
 		if first == math.MaxInt64 {
 			return fmt.Errorf("loss: nothing is stored near %+v", s)
-		} else if onTime && first > s.arrives+near+10_000 {
+		} else if onTime && !w.strict && first > s.arrives+near+10_000 {
 			return fmt.Errorf("held: nothing is stored near %+v until %d", s, first)
 		}
 	}
@@ -303,6 +306,13 @@ func (w *world) checkFailures(sh *shard, series int) error {
 	return nil
 }
 
+// checkInTheEnd allows for no doubt about the interval, which only tentative samples may show.
+func (w *world) checkInTheEnd(sh *shard, series int) error {
+	strict := *w
+	strict.strict = true
+	return errors.Join(strict.checkOnce(sh), strict.checkNoLoss(sh, series))
+}
+
 // scrapesOf describes what is sent of a series. That is prompt if nothing is minutes late, retired or deleted.
 func (w *world) scrapesOf(series int) (_ string, prompt bool) {
 	var list []string
@@ -323,6 +333,9 @@ func (w *world) check(begin rule, seed uint64) error {
 	for series := range targetSeries {
 		sh, err := w.play(begin, series, nil)
 		errs = append(errs, err, w.checkOnce(sh), w.checkNoLoss(sh, series), w.checkFailures(sh, series))
+		if w.has&retires == 0 {
+			errs = append(errs, w.checkInTheEnd(sh, series))
+		}
 		twice, err := w.play(begin, series, rand.New(rand.NewPCG(seed, 2)))
 		if errs = append(errs, err, w.checkOnce(twice)); !w.backlogSpansChange() && !slices.EqualFunc(sh.stored, twice.stored, func(a, b kept) bool { return a.t == b.t }) {
 			errs = append(errs, fmt.Errorf("again: series %d has %d samples, and other %d if some are sent twice", series, len(sh.stored), len(twice.stored)))

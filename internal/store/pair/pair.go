@@ -101,12 +101,12 @@ type Series struct {
 	finest   int64     // the least that a replica has kept so, or 0
 	replicas []replica // in the order in which they came
 	interval int64     // between scrapes, for the call in progress
-	hint     int64     // if not 0, it is no longer than this, as samples show that are still queued
-	lives    lives     // if the writer is exclusive
-	shown    []Sample  // the tentative ones, ascending
-	sweeps   uint8     // that it has outlasted for their sake
-	draft    *draft    // or nil
-	undone   int64     // newest, when a draft last ended that had another writer
+	hint     hint
+	lives    lives    // if the writer is exclusive
+	shown    []Sample // the tentative ones, ascending
+	sweeps   uint8    // that it has outlasted for their sake
+	draft    *draft   // or nil
+	undone   int64    // newest, when a draft last ended that had another writer
 
 	old *released.Series // if set, it is all of the state
 
@@ -143,7 +143,7 @@ func (p *Series) offer(from batch.Sender, s Sample, racing bool, st Store) batch
 		me.patchy = max(me.patchy, 2) - 1
 	}
 	broke := p.note(me, s, st.Now())
-	known := least(p.intervalAt(me, s.T, s.T == me.last.T), p.hint)
+	known := p.hint.mend(p.intervalAt(me, s.T, s.T == me.last.T))
 	p.interval = cmp.Or(known, assumedInterval)
 	if judged {
 		return p.offerAgain(me, s, st)

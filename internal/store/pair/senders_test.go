@@ -56,6 +56,7 @@ func (s span) has(t int64) bool { return s.from <= t && t < s.to }
 // world is a target, its replicas, and all that they will send. Its troubles end by calm.
 type world struct {
 	has            trouble
+	strict         bool // the checks allow for no doubt about the interval
 	ids            []uint32
 	first, second  int64 // intervals
 	change         int64 // from one to the other
