@@ -176,14 +176,23 @@ func (j *Job) Import(ctx context.Context, paths []string, given map[string]strin
 	if err != nil {
 		return Loaded{}, err
 	}
+	var doubtful []Block
 	for _, r := range replicas { // each in whole before the next, which then only fills its holes
 		for _, group := range overlapping(blocks) {
 			extra := group[0].external(given)
 			l.path = r.path(group, extra, keepsReplica[group[0].source()])
+			covered := l.result.Covered
 			if err := l.importBlocks(ctx, group, extra, r.matchers); err != nil {
 				return l.result, fmt.Errorf("the import is unfinished, and safe to run again: %s: %w", names(group), err)
 			}
+			if l.result.Covered > covered && onlyLate(blocks, group[0].source()) {
+				doubtful = append(doubtful, group...)
+			}
 		}
+	}
+	if len(doubtful) > 0 {
+		return l.result, fmt.Errorf("%s has late samples that were left out for another replica's, but those may be its own Prometheus': "+
+			"import it in one command with that one's other blocks of the same times", names(doubtful))
 	}
 	return l.result, nil
 }

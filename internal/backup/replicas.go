@@ -69,3 +69,9 @@ func (r replica) path(group []Block, extra labels.Labels, keepsReplica bool) str
 	}
 	return writePath
 }
+
+// onlyLate reports whether all of one Prometheus' blocks hold its late samples. The cluster does not know whose samples it
+// has, so without the other blocks nothing tells that Prometheus' own from a second replica's.
+func onlyLate(blocks []Block, source [2]string) bool {
+	return !slices.ContainsFunc(blocks, func(b Block) bool { return b.source() == source && !b.late() })
+}

@@ -28,3 +28,24 @@ func TestKnownATargetsSeriesDifferWhereTheWritersSamplesOfOneNeverCame(t *testin
 		})
 	}
 }
+
+func TestKnownSeniorityRunsOut(t *testing.T) {
+	sh := storetest.New(t)
+	watched(sh, "m", 900, scrapes('b', 0, 900, 15), scrapes('a', 68, 893, 15))
+	var err error
+	if got := storedOf(t, sh, "m").T; !slices.Equal(got, timesOf(scrapes('b', 0, 900, 15))) {
+		err = fmt.Errorf("b has scraped for longest, but the samples are at %v", got)
+	}
+	knownbug.Open(t, "pair-differs-from-0.2.0", err)
+}
+
+// From 150 s the writer's scrapes time out, after 10 s.
+func TestKnownAScrapesDurationStaysWithAWriterThatHasLostTheTarget(t *testing.T) {
+	sh := storetest.New(t)
+	watched(sh, "scrape_duration_seconds", 300, valued(0.1, scrapes('a', 0, 135, 15)), delayed(10, valued(10, scrapes('a', 150, 285, 15))), valued(0.1, scrapes('b', 8, 293, 15)))
+	var err error
+	if got := storedOf(t, sh, "scrape_duration_seconds").V; slices.Contains(got, 10) {
+		err = fmt.Errorf("up is the standby's, but the durations are %v", got)
+	}
+	knownbug.Open(t, "pair-lost-target-report", err)
+}

@@ -14,6 +14,7 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
+	"harborline.example/tidemark/internal/knownbug"
 	"harborline.example/tidemark/internal/rpc"
 	"harborline.example/tidemark/internal/store"
 	"harborline.example/tidemark/internal/store/storetest"
@@ -181,5 +182,33 @@ func TestTheWriterStaysWhenBothSendTheirBacklogs(t *testing.T) {
 		}
 		require.Equal(t, slices.Concat(make([]float64, 30), slices.Repeat([]float64{1}, 30)), c.values()[`{__name__="m"}`])
 		require.Less(t, time.Since(began), 7*time.Second, "a backlog waits once for a writer that is gone")
+	})
+}
+
+func TestKnownAStandbyWaitsForAsLongAsTheWritersBacklogMoves(t *testing.T) {
+	withShard(t, func(t *testing.T, c *oneShard) {
+		start := time.Now().Add(-time.Hour)
+		send := func(replica, n int) {
+			c.send(route.Origin{Pair: "p", Replica: fmt.Sprint(replica)}, "", start.Add(time.Duration(15*n+replica)*time.Second), float64(replica))
+		}
+		send(0, 0)
+		send(0, 1)
+		var writer sync.WaitGroup
+		writer.Go(func() {
+			for n := 2; n < 30; n++ {
+				time.Sleep(2 * time.Second)
+				send(0, n)
+			}
+		})
+		began := time.Now()
+		for n := 20; n < 30; n++ {
+			send(1, n)
+		}
+		var err error
+		if waited := time.Since(began); waited > 7*time.Second {
+			err = fmt.Errorf("the standby waited for %v", waited)
+		}
+		writer.Wait()
+		knownbug.Open(t, "pair-differs-from-0.2.0", err)
 	})
 }
