@@ -13,3 +13,5 @@
 **Attempts and guesses.** `scrape_duration_seconds` and `scrape_series_added` have no value that means failure, and lie on other shards than `up`. They stay with the writer.
 
 **Cost.** When a target begins to return no samples, that 0 waits for the other replica's next scrape.
+
+**Still open.** `scrape_duration_seconds` and `scrape_series_added` have no value that shows a failure, and `up` may be in another request and on another shard: `TestKnownAScrapesDurationStaysWithAWriterThatHasLostTheTarget`.
