@@ -73,7 +73,7 @@ func TestWhatAPairHasStoredByThen(t *testing.T) {
 		"the interval is raised": {
 			until:  400,
 			sent:   runs{scrapes('a', 0, 40, 5), scrapes('b', 1, 41, 5), scrapes('a', 50, 350, 60), scrapes('b', 70, 370, 60)},
-			stored: runs{scrapes('a', 0, 40, 5), a(50, 50), b(70, 70), scrapes('a', 110, 350, 60)},
+			stored: runs{scrapes('a', 0, 40, 5), a(50, 50), scrapes('a', 110, 350, 60)},
 		},
 		"the writer misses a scrape after both have missed many": {
 			until:  400,

@@ -1,9 +1,12 @@
 package store_test
 
 import (
+	"fmt"
 	"math"
+	"math/rand/v2"
 	"slices"
 	"testing"
+	"time"
 
 	"github.com/prometheus/prometheus/model/labels"
 	"github.com/stretchr/testify/require"
@@ -150,6 +153,74 @@ func TestOtherWritersMeetTentativeSamples(t *testing.T) {
 				sh.Reopen()
 				sh.RetireAll()
 			}
+		})
+	}
+}
+
+// One copy restarts and compacts at random, while two replicas stall, fail and miss scrapes, and others write and delete.
+func TestCopiesAgreeOnTentativeSamples(t *testing.T) {
+	list := []uint64{68} // in which a plain sender has the time of a doubted failure
+	for seed := range 3 * *seeds {
+		list = append(list, seed)
+	}
+	for _, seed := range slices.Compact(slices.Sorted(slices.Values(list))) {
+		t.Run(fmt.Sprint("seed=", seed), func(t *testing.T) {
+			t.Parallel()
+			rng, steady, restless := rand.New(rand.NewPCG(seed, 3)), storetest.New(t), storetest.New(t)
+			acked := map[string]float64{}
+			apply := func(entry []byte) batch.Result {
+				res := steady.Entry(entry)
+				require.Equal(t, res, restless.Entry(entry))
+				return res
+			}
+			write := func(from uint32, at int64, v float64) {
+				var b batch.Builder
+				b.From(batch.Sender{Replica: from})
+				if b.Float(b.Define(named("up")), at, v); len(apply(b.Append(nil)).Rejects) == 0 {
+					acked[fmt.Sprint(named("up"), at)] = v
+				}
+			}
+			var (
+				unsent            [2][]scraped
+				cut, lost, absent [2]int64
+			)
+			for now := int64(0); now < 3600_000; now += 15_000 {
+				for i := range 2 {
+					if spell := []*int64{&cut[i], &lost[i], &absent[i]}; rng.IntN(12) == 0 {
+						*spell[rng.IntN(3)] = now + rng.Int64N(1+rng.Int64N(900_000))
+					}
+					if s := (scraped{t: now + int64(i)*int64(seed%3)*5000, v: 1}); now >= absent[i] {
+						if now < lost[i] {
+							s.v = []float64{0, staleMarker}[seed%2]
+						}
+						unsent[i] = append(unsent[i], s)
+					}
+					for ; now >= cut[i] && len(unsent[i]) > 0; unsent[i] = unsent[i][1:] {
+						write(uint32(3+2*i), unsent[i][0].t, unsent[i][0].v)
+					}
+				}
+				apply((&batch.Upkeep{Floor: math.MinInt64, Sweep: steady.Sweeps() + rng.Uint64N(9)/8, Releases: steady.Overdue(15 * time.Second)}).Append(nil))
+				switch back := now - 15_000*rng.Int64N(8); rng.IntN(40) {
+				case 0:
+					write(0, back, 7)
+				case 1:
+					apply((&batch.Deletion{Selectors: [][]*labels.Matcher{nil}, MinT: back, MaxT: back + 20_000}).Append(nil))
+					clear(acked)
+				case 2, 3:
+					restless.Flush()
+					require.NoError(t, restless.Compact())
+				case 4, 5, 6, 7:
+					restless.Reopen()
+				}
+				got := retained(t, restless)
+				require.Equal(t, fmt.Sprint(retained(t, steady)), fmt.Sprint(got), "at %d", now)
+				for sample, v := range acked {
+					require.Contains(t, got, sample)
+					require.Equal(t, math.Float64bits(v), math.Float64bits(got[sample]), sample)
+				}
+			}
+			ts := storedOf(t, restless, "up").T
+			require.Len(t, slices.Compact(slices.Clone(ts)), len(ts))
 		})
 	}
 }

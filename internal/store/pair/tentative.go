@@ -153,7 +153,10 @@ func (f final) Put(s Sample) batch.Cause {
 	}
 	switch i, shown := p.shownAt(s.T); {
 	case isNew && p.doubts(s), !isNew && shown:
-		return p.show(s, f.Store)
+		cause := p.show(s, f.Store)
+		if _, shown = p.shownAt(s.T); shown { // or else the store has that time, or refuses it
+			return cause
+		}
 	case shown:
 		s = p.shown[i]
 		p.cut(i, i+1)
