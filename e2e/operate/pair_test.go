@@ -47,36 +47,34 @@ func TestOneReplicaOfAPairWritesASeriesAtATime(t *testing.T) {
 	a, b := sender(c, 0, "pair=main&replica=a"), sender(c, 1, "pair=main&replica=b")
 	for at := int64(0); at <= 60; at += 15 {
 		tentative(a, "m", at)
-		require.False(t, scrape(b, "m", at+8))
+		require.False(t, scrape(b, "m", at+7))
 		tentative(b, "n", at+7, "only the standby reaches this target")
 		tentative(sender(c, 0, "pair=main&replica=c"), "o", at, "another site has copied the pair's name")
 	}
 	require.True(t, scrape(a, "m", 75))
-	require.False(t, scrape(b, "m", 83))
+	require.False(t, scrape(b, "m", 82))
 
 	// The choice is in the shard's log, so it outlasts the gateways, a node, and a sender that changes its gateway.
 	c.Restart(c.Gateways...)
 	c.Nodes[0].Kill()
 	a, b = sender(c, 1, "pair=main&replica=a"), sender(c, 0, "pair=main&replica=b")
-	require.False(t, scrape(b, "m", 38), "a has that time")
+	require.False(t, scrape(b, "m", 37), "a has that time")
 	require.True(t, scrape(a, "m", 45), "a resend")
 
 	// a last sent at 75 s. b stands in, and has the series for good after five minutes.
-	c.Acked.Add(sample("m", 83))
-	for at := int64(98); at < 375; at += 15 {
+	for at := int64(97); at < 375; at += 15 {
 		tentative(b, "m", at)
 	}
-	require.Equal(t, 26, checkSamples(c.Client, "m", start, start+10*minute, second))
-	require.True(t, scrape(b, "m", 383))
+	require.Equal(t, 25, checkSamples(c.Client, "m", start, start+10*minute, second))
+	require.True(t, scrape(b, "m", 382))
 	for at := int64(90); at <= 375; at += 15 {
 		require.False(t, scrape(a, "m", at), "a is back, with its backlog")
 	}
 	for at := int64(390); at <= 465; at += 15 {
 		require.False(t, scrape(a, "m", at))
-		scrape(b, "m", at+8)
-		c.Acked.Add(sample("m", at+8))
+		require.True(t, scrape(b, "m", at+7))
 	}
-	require.Equal(t, 33, checkSamples(c.Client, "m", start, start+10*minute, second))
+	require.Equal(t, 32, checkSamples(c.Client, "m", start, start+10*minute, second))
 	require.Equal(t, 5, checkSamples(c.Client, "n", start, start+5*minute, second))
 	require.Equal(t, 5, checkSamples(c.Client, "o", start, start+5*minute, second))
 

@@ -150,7 +150,7 @@ func TestEntriesOfTheLastReleaseKeepTheirOutcome(t *testing.T) {
 
 		// The writer, the interval and the held sample carry over.
 		require.NotEmpty(t, offer(sh, "m", scrapes('a', 92, 92, 15)[0]).Rejects)
-		offer(sh, "m", scrapes('b', 121, 121, 15)[0])
+		require.Equal(t, []batch.Reject{{Cause: batch.Standby}}, offer(sh, "m", scrapes('b', 121, 121, 15)[0]).Rejects, "it follows a hole, so it is tentative")
 		require.Equal(t, []int64{91_000, 99_000, 121_000}, storedOf(t, sh, "m").T[7:])
 	}
 }

@@ -109,7 +109,7 @@ func (p *Series) certain(id uint32, s Sample) bool {
 func (p *Series) contested(w *replica, t, interval int64) bool {
 	horizon := t - longestWait(interval) // which a shorter interval would bring as near as calm
 	for i := range p.replicas {
-		if r := &p.replicas[i]; r != w && r.last.T >= horizon && (r.outranks(w, horizon) || r.outranks(w, t-calm)) {
+		if r := &p.replicas[i]; r != w && r.last.T >= horizon && t-r.late > r.wait && (r.outranks(w, horizon) || r.outranks(w, t-calm)) {
 			return true
 		}
 	}
