@@ -6,7 +6,7 @@
 
 **Cause.** The instance left out attributes with no dot, and a shard puts the failure of a resource that it has no samples of into the plain series.
 
-**Fix.** The hash covers all attributes again.
+**Fix.** The hash leaves out only the names that SDKs supply.
 
 **An option that lost.** A shard could take failures for a process of their own. One failed scrape of a target that serves `target_info` would then pass for a twin, and move its series for good.
 

@@ -6,8 +6,10 @@
 
 **Cause.** A shard is told one number to know a process by. For these gauges it was the hash of the resource, which was equal.
 
-**Fix.** A start that is over five minutes old is mixed into it. A younger one may be only the time of the export before, and would hide that two resources differ.
+**Fix.** A gauge that has a start is known by that.
 
-**What is left.** Such processes share the series for their first five minutes.
+**A first fix** mixed the start into the hash once it was five minutes old. That gave one process two identities, and the next tester showed it split from itself, as otlp-gauge-splits-at-five-minutes.
 
-**Test.** `TestGaugesOfOneLoopbackIDAreToldApartByTheirStarts`.
+**What is left.** Gauges whose start moves with every point share a series if only other attributes than the id and the place tell their resources apart, as in 0.2.0.
+
+**Test.** `TestGaugesOfOneLoopbackIDAreToldApartByTheirStarts` and `TestOneProcessesGaugeKeepsItsSeriesWhateverItsAge`.

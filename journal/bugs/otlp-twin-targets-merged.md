@@ -6,6 +6,6 @@
 
 **Cause.** Collectors with one host name scrape in the same millisecond. A shard took two resources' points of one time for two targets only if the values differed.
 
-**Fix.** Two resources at one time are two targets, whatever the values. After [the next find](otlp-dead-twin-spoils-up.md), the hash covers all attributes again, so this rule is needed only where nothing names the host.
+**Fix.** Two resources at one time are two targets, whatever the values. After [the next find](otlp-dead-twin-spoils-up.md), the hash covers `cluster` again, so this rule is needed only where nothing names the host, or the twins differ only in what SDKs supply.
 
 **Test.** `TestTwinsThatAreScrapedInOneMillisecondStayApart`.

@@ -10,6 +10,7 @@
 
 **An option that lost.** Decompressing the body again for each piece needs no file, but works only for a body that is itself small enough to keep.
 
-**Cost.** Such a write gets 503 while the gateway's disk is full.
+**A first version** answered 503 if the file failed. The next tester showed, as full-gateway-disk-stalls-prometheus, that a full disk then held up all of that sender's data. Such symbols are now left out, with 400, and
+`TestAGatewayWithNoDiskForSymbolsStoresTheRest` shows it.
 
 **Test.** `TestOneTargetsHugeLabelsCostNoOtherItsSamples`, whose case with too many symbols now expects every sample.

@@ -42,7 +42,13 @@ func identify(resource pcommon.Map) (job, instance string) {
 	if instance != "" && place == "" {
 		return job, instance
 	}
-	if instance = digest(resource); place != "" {
+	naming := resource
+	if instance != "" && isScraped(resource) { // A target stays the same through its restarts, and a failed scrape has none of these.
+		naming = pcommon.NewMap()
+		resource.CopyTo(naming)
+		naming.RemoveIf(isSDKs)
+	}
+	if instance = digest(naming); place != "" {
 		instance = place + "-" + instance
 	}
 	resource.PutStr(serviceInstance, instance)

@@ -98,6 +98,7 @@ type point interface {
 	StartTimestamp() pcommon.Timestamp
 	SetStartTimestamp(pcommon.Timestamp)
 	Attributes() pcommon.Map
+	Flags() pmetric.DataPointFlags
 }
 
 // preparePoints returns what was wrong with the first point that it removed.

@@ -2,6 +2,7 @@ package otlp
 
 import (
 	"iter"
+	"slices"
 	"strings"
 
 	"go.opentelemetry.io/collector/pdata/pcommon"
@@ -13,6 +14,23 @@ import (
 // isScraped reports whether a resource has what the receiver gives every target.
 func isScraped(resource pcommon.Map) bool {
 	return has(resource, "url.scheme") || has(resource, "http.scheme")
+}
+
+// ofSDKs are the beginnings of the names by which OpenTelemetry's SDKs describe a process in target_info. Collectors spell their
+// own with dots, so few of those are here. They name stored series, so they must never change.
+var ofSDKs = []string{"telemetry_", "process_", "service_", "os_", "host_", "container_", "telemetry.", "process.", "service.version"}
+
+func isSDKs(name string, _ pcommon.Value) bool {
+	return slices.ContainsFunc(ofSDKs, func(prefix string) bool { return strings.HasPrefix(name, prefix) })
+}
+
+func hasSDKs(resource pcommon.Map) bool {
+	for name, value := range resource.All() {
+		if isSDKs(name, value) {
+			return true
+		}
+	}
+	return false
 }
 
 // isReport reports whether a metric is one that the receiver makes of every scrape.
@@ -37,37 +55,56 @@ func timeOfUp(resource pmetric.ResourceMetrics) pcommon.Timestamp {
 
 // hasScrapedValues reports whether a resource has what no failed scrape gives.
 func hasScrapedValues(resource pmetric.ResourceMetrics) bool {
-	for _, scope := range resource.ScopeMetrics().All() {
-		for _, m := range scope.Metrics().All() {
-			if !isReport(m) && !isEnded(m) {
-				return true
-			}
+	for m, p := range pointsOf(resource) {
+		if !isReport(m) && !p.Flags().NoRecordedValue() {
+			return true
 		}
 	}
 	return timeOfUp(resource) != 0
 }
 
-// isEnded reports whether a metric has only stale markers.
-func isEnded(m pmetric.Metric) bool {
+// timeOfScrape returns that of a report or a stale marker, or 0. Other samples may have times of their own.
+func timeOfScrape(resource pmetric.ResourceMetrics) pcommon.Timestamp {
+	for m, p := range pointsOf(resource) {
+		if isReport(m) || p.Flags().NoRecordedValue() {
+			return p.Timestamp()
+		}
+	}
+	return 0
+}
+
+func pointsOf(resource pmetric.ResourceMetrics) iter.Seq2[pmetric.Metric, point] {
+	return func(yield func(pmetric.Metric, point) bool) {
+		for _, scope := range resource.ScopeMetrics().All() {
+			for _, m := range scope.Metrics().All() {
+				if !eachPoint(m, yield) {
+					return
+				}
+			}
+		}
+	}
+}
+
+func eachPoint(m pmetric.Metric, yield func(pmetric.Metric, point) bool) bool {
 	switch m.Type() {
 	case pmetric.MetricTypeGauge:
-		return allEnded(m.Gauge().DataPoints().All())
+		return yieldAll(m, m.Gauge().DataPoints().All(), yield)
 	case pmetric.MetricTypeSum:
-		return allEnded(m.Sum().DataPoints().All())
+		return yieldAll(m, m.Sum().DataPoints().All(), yield)
 	case pmetric.MetricTypeHistogram:
-		return allEnded(m.Histogram().DataPoints().All())
+		return yieldAll(m, m.Histogram().DataPoints().All(), yield)
 	case pmetric.MetricTypeExponentialHistogram:
-		return allEnded(m.ExponentialHistogram().DataPoints().All())
+		return yieldAll(m, m.ExponentialHistogram().DataPoints().All(), yield)
 	case pmetric.MetricTypeSummary:
-		return allEnded(m.Summary().DataPoints().All())
+		return yieldAll(m, m.Summary().DataPoints().All(), yield)
 	case pmetric.MetricTypeEmpty:
 	}
 	return true
 }
 
-func allEnded[P interface{ Flags() pmetric.DataPointFlags }](points iter.Seq2[int, P]) bool {
+func yieldAll[P point](m pmetric.Metric, points iter.Seq2[int, P], yield func(pmetric.Metric, point) bool) bool {
 	for _, p := range points {
-		if !p.Flags().NoRecordedValue() {
+		if !yield(m, p) {
 			return false
 		}
 	}

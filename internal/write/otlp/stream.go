@@ -4,7 +4,6 @@ import (
 	"fmt"
 	"math/bits"
 	"slices"
-	"time"
 
 	"github.com/cespare/xxhash/v2"
 	"github.com/prometheus/common/model"
@@ -111,14 +110,11 @@ func processOf(resource pmetric.ResourceMetrics) process {
 		return process{unnamed: id == "", sdk: has(attributes, "telemetry.sdk.name") && !isScraped(attributes)}
 	}
 	p := process{unnamed: true, failed: isScraped(attributes) && timeOfUp(resource) == 0}
-	if placeOf(attributes) == "" {
+	if placeOf(attributes) == "" || isScraped(attributes) && hasSDKs(attributes) {
 		p.mark = int64(xxhash.Sum64String(digest(attributes)) | 1<<63)
 	}
 	return p
 }
-
-// longestExport is the longest span of a gauge whose start may be only the time of the export before.
-const longestExport = 5 * time.Minute
 
 // startOf returns what tells a point's process from others that write the same series.
 func (pr process) startOf(m pmetric.Metric, p point) (batch.Role, int64) {
@@ -129,9 +125,7 @@ func (pr process) startOf(m pmetric.Metric, p point) (batch.Role, int64) {
 	switch {
 	case pr.failed && isReport(m):
 		return batch.Fails, pr.mark
-	case pr.mark != 0 && gauge && start != 0 && int64(p.Timestamp())-start > longestExport.Nanoseconds():
-		return batch.Marked, pr.mark ^ start
-	case pr.mark != 0 && (gauge || start == 0):
+	case pr.mark != 0 && start == 0:
 		return batch.Marked, pr.mark
 	case start == 0, pr.unnamed && !gauge:
 		return batch.Counts, start

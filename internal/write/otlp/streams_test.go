@@ -181,9 +181,10 @@ func (r *rig) scrape(collectors, targets string, at float64, up bool) {
 }
 
 func TestAScrapedTargetKeepsItsSeries(t *testing.T) {
+	const one, two = "service_version=1", "service_version=2 telemetry.sdk.name=go"
 	r := newRig(t)
 	var want []float64
-	for i, info := range []string{"version=1", "version=1", "", "version=1", "", "", "version=1", "version=1"} {
+	for i, info := range []string{one, one, "", one, "", "", two, two, one, one} {
 		want = append(want, float64(10+i))
 		r.scrape("", info, want[i], info != "")
 	}
@@ -246,4 +247,12 @@ func TestGaugesOfOneLoopbackIDAreToldApartByTheirStarts(t *testing.T) {
 		}
 	}
 	require.Equal(t, [][]float64{{1001, 1002, 1012, 1022}, {1011, 1021}}, r.times())
+}
+
+func TestOneProcessesGaugeKeepsItsSeriesWhateverItsAge(t *testing.T) {
+	r := newRig(t)
+	for _, p := range [][2]float64{{1, 61}, {1, 290}, {1, 330}, {340, 400}, {340, 460}, {460, 760}, {760, 1060.001}, {1060.001, 1360}} {
+		r.send(reading{with("service.instance.id=127.0.0.1:80"), "", "m", isGauge, nil, p[0], p[1], 7})
+	}
+	require.Len(t, r.times(), 1)
 }

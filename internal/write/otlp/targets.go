@@ -1,6 +1,8 @@
 package otlp
 
 import (
+	"cmp"
+	"math"
 	"slices"
 	"sync"
 
@@ -18,26 +20,28 @@ const (
 )
 
 // targets remembers the loopback targets that collectors scrape. A collector copies a target's target_info into its
-// resource, so a scrape that fails has only a part of the attributes that name the target's series.
+// resource, so a scrape that fails has only a part of the attributes. An instance leaves out those that SDKs supply, and this is for the others.
 type targets struct {
-	mu    sync.Mutex
-	at    *simplelru.LRU[uint64, []target] // by address, the one heard last at the end
-	heard uint64                           // counts the scrapes
+	mu sync.Mutex
+	at *simplelru.LRU[uint64, []*target] // by address, the one heard last at the end
 }
 
+// target has its times in nanoseconds, by its collector's clock.
 type target struct {
-	attributes  []uint32 // hashes, sorted
-	instance    string
-	mark        int64
-	first, last uint64 // as targets.heard
-	seen        bool   // a scrape of it has worked
-	// failed is the attributes of its last scrape, if that failed. It may come back with others, and so as another instance.
+	attributes []uint32 // hashes, sorted
+	instance   string
+	mark       int64
+	described  bool // it has attributes that an SDK's target_info supplies
+
+	since, last int64 // its first scrape, or the first since it ended, and its latest
+	interval    int64 // the shortest; 0 until it is known
+	// failed is the attributes of its latest scrape, if that failed. It may come back with others, and so as another instance.
 	failed []uint32
-	ended  pcommon.Timestamp // when it did
+	ended  int64 // when it did
 }
 
 func newTargets() *targets {
-	at, _ := simplelru.NewLRU[uint64, []target](knownAddresses, nil) // fails only for a size below 1
+	at, _ := simplelru.NewLRU[uint64, []*target](knownAddresses, nil) // fails only for a size below 1
 	return &targets{at: at}
 }
 
@@ -50,58 +54,77 @@ func (ts *targets) originOf(resource pmetric.ResourceMetrics) (o *origin, former
 		o.job, o.instance = identify(attributes)
 		return o, ""
 	}
-	t := target{attributes: hashesOf(attributes), mark: o.process.mark, seen: hasScrapedValues(resource)}
+	own := &target{attributes: hashesOf(attributes), mark: o.process.mark, described: hasSDKs(attributes)}
 	o.job, o.instance = identify(attributes)
-	address, upAt := xxhash.Sum64String(o.job+"\xff"+id+"\xff"+placeOf(attributes)), timeOfUp(resource)
+	own.instance = o.instance
+	address := xxhash.Sum64String(o.job + "\xff" + id + "\xff" + placeOf(attributes))
+	at, failed, up := int64(timeOfScrape(resource)), !hasScrapedValues(resource), timeOfUp(resource) != 0
+
 	ts.mu.Lock()
 	defer ts.mu.Unlock()
 	known, _ := ts.at.Get(address)
-	ts.heard++
-	if !t.seen {
-		t.failed = t.attributes
-		if k := tried(known, t.attributes); k != nil {
-			o.instance, o.process.mark, k.failed, k.ended = k.instance, k.mark, t.failed, 0
-			attributes.PutStr(serviceInstance, k.instance)
-			return o, ""
-		}
+	t, failure := own, []uint32(nil)
+	if i := slices.IndexFunc(known, func(k *target) bool { return slices.Equal(k.attributes, own.attributes) }); i >= 0 {
+		t = known[i]
 	}
-	t.instance, t.first, t.last = o.instance, ts.heard, ts.heard
-	known = heardAgain(known, t)
+	if failed {
+		t, failure = tried(known, t, at), own.attributes
+		o.instance, o.process.mark = t.instance, t.mark
+		attributes.PutStr(serviceInstance, t.instance)
+	}
+	t.scraped(at, failure)
+	known = append(slices.DeleteFunc(known, func(k *target) bool { return k == t }), t)
+	known = slices.Delete(known, 0, max(0, len(known)-targetsAtAnAddress))
 	ts.at.Add(address, known)
-	for i, k := range known {
+	for _, k := range known {
 		// A request that is sent again has the same time.
-		due := upAt != 0 && (k.ended == 0 || k.ended == upAt)
-		if due && k.failed != nil && k.last < known[len(known)-1].first && k.instance != t.instance && t.has(k.failed) {
-			known[i].ended = upAt
+		if up && k.failed != nil && (k.ended == 0 || k.ended == at) && k.last < t.since && k.instance != t.instance && t.has(k.failed) {
+			k.ended = at
 			return o, k.instance
 		}
 	}
 	return o, ""
 }
 
-func heardAgain(known []target, t target) []target {
-	if i := slices.IndexFunc(known, func(k target) bool { return slices.Equal(k.attributes, t.attributes) }); i >= 0 {
-		if known[i].ended == 0 {
-			t.first = known[i].first
-		}
-		known = slices.Delete(known, i, i+1)
-	} else if len(known) == targetsAtAnAddress {
-		known = slices.Delete(known, 0, 1)
+func (t *target) scraped(at int64, failed []uint32) {
+	if at <= t.last {
+		return
 	}
-	return append(known, t)
+	if t.last == 0 || t.ended != 0 {
+		t.since = at
+	} else {
+		t.interval = min(cmp.Or(t.interval, at-t.last), at-t.last)
+	}
+	t.last, t.failed, t.ended = at, failed, 0
 }
 
-// tried returns the latest target that has been seen with all of some attributes. Of those that have run side by side, it is
-// the one that has fewest others.
-func tried(known []target, attributes []uint32) (found *target) {
-	for i := range slices.Backward(known) {
-		t := &known[i]
-		if t.seen && t.has(attributes) && (found == nil || t.last > found.first && len(t.attributes) < len(found.attributes)) {
+// tried returns the target of a scrape that has failed at some time. bare is the one that has its attributes and no more.
+// Of those that have them all, it is the one that was due.
+func tried(known []*target, bare *target, at int64) *target {
+	found := bare
+	miss := func(t *target) int64 {
+		switch {
+		case at == t.last:
+			return 0
+		case t.ended != 0 && at > t.ended:
+			return math.MaxInt64
+		}
+		return distance(at, t.last+t.interval)
+	}
+	for _, t := range known {
+		switch {
+		case t == bare, !t.has(bare.attributes):
+		case !t.described && t.interval == 0: // Nothing says that it serves target_info.
+		case distance(at, t.last) < t.interval*9/10 && (at != t.last || t.failed == nil):
+		case bare.last > t.since && bare.last > t.last-2*t.interval: // They run side by side.
+		case cmp.Or(cmp.Compare(miss(t), miss(found)), cmp.Compare(len(t.attributes), len(found.attributes))) < 0:
 			found = t
 		}
 	}
 	return found
 }
+
+func distance(a, b int64) int64 { return max(a-b, b-a) }
 
 func (t *target) has(attributes []uint32) bool {
 	return !slices.ContainsFunc(attributes, func(hash uint32) bool {

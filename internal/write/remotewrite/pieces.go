@@ -112,9 +112,8 @@ func (s *splitter) next(in *bufio.Reader) (field []byte, err error) {
 	total, symbol := tagBytes+headBytes+int(size), s.version == V2 && protowire.EncodeTag(number, kind) == v2Symbol
 	switch {
 	case symbol:
-		if err = s.symbols.read(in, total); s.symbols.full {
-			s.lost = cmp.Or(s.lost, errLostSymbols)
-		}
+		err = s.symbols.read(in, total)
+		s.lost = cmp.Or(s.lost, s.symbols.lost)
 	case total <= s.limit/4:
 		field = make([]byte, total)
 		_, err = io.ReadFull(in, field)

@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"io"
 	"math/rand/v2"
+	"path/filepath"
 	"strings"
 	"testing"
 	"testing/iotest"
@@ -17,6 +18,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"harborline.example/tidemark/internal/fault"
+	"harborline.example/tidemark/internal/write/route"
 	"harborline.example/tidemark/internal/write/routetest"
 )
 
@@ -62,6 +64,14 @@ func TestOneTargetsHugeLabelsCostNoOtherItsSamples(t *testing.T) {
 			require.Equal(t, c.all, !strings.Contains(err.Error(), "but not all"), err)
 		})
 	}
+}
+
+func TestAGatewayWithNoDiskForSymbolsStoresTheRest(t *testing.T) {
+	c := routetest.New(3)
+	r := rig{c, New(c.Writer(t, route.Config{Memory: 8 << 20, ScratchDir: filepath.Join(t.TempDir(), "gone")}))}
+	_, err := r.send(V2, encode(V2, hugeBatch(randomText)...))
+	require.Equal(t, fault.KindLimit, fault.KindOf(err), err)
+	require.Contains(t, r.Samples(), routetest.Sample{Series: `{__name__="up", job="last"}`, T: 1})
 }
 
 func TestAWriteInPiecesThatFailsIsToBeSentAgain(t *testing.T) {

@@ -15,8 +15,8 @@ import (
 const (
 	// When a body's symbols are many, the last of their room in memory is for those of up to shortSymbol bytes.
 	shortSymbol = 64
-	// standIn is an encoded symbol that takes the place of one in the file.
-	standIn = string(rune(v2Symbol)) + "\x01-"
+	// standIn is an encoded symbol that takes the place of one in the file. It is not UTF-8, so a series that is left with it is rejected.
+	standIn = string(rune(v2Symbol)) + "\x01\xff"
 )
 
 var (
@@ -30,7 +30,8 @@ type symbolTable struct {
 	writer  *route.Writer
 	encoded []byte
 	count   int
-	full    bool // later symbols are lost, and the series that use them rejected
+	full    bool  // later symbols are lost, and the series that use them rejected
+	lost    error // why some are
 
 	file    *os.File
 	size    int64
@@ -47,6 +48,7 @@ func (t *symbolTable) read(in io.Reader, size int) error {
 	limit := int(t.writer.MaxRequest())
 	used := len(t.encoded) + t.count*int(unsafe.Sizeof(symbol{})) + len(t.spilled)*int(unsafe.Sizeof(spilled{}))
 	if t.full = t.full || used > limit/2 || t.count == maxSymbols; t.full {
+		t.lost = cmp.Or(t.lost, errLostSymbols)
 		_, err := io.CopyN(io.Discard, in, int64(size))
 		return err
 	}
@@ -58,21 +60,32 @@ func (t *symbolTable) read(in io.Reader, size int) error {
 	return err
 }
 
-func (t *symbolTable) spill(in io.Reader, size int64) (err error) {
-	if t.file == nil {
+// spill loses the symbol if the disk fails. A refusal would hold up all of the sender's data for as long as that lasts.
+func (t *symbolTable) spill(in io.Reader, size int64) error {
+	from := t.size
+	_, err := io.CopyN(t, in, size)
+	if t.lost == nil {
+		t.spilled = append(t.spilled, spilled{uint32(t.count - 1), uint32(len(t.encoded)), from, size})
+	}
+	t.encoded = append(t.encoded, standIn...)
+	return err
+}
+
+// Write appends to the file. It keeps an error to itself, so that the body is read on.
+func (t *symbolTable) Write(p []byte) (int, error) {
+	var err error
+	if t.file == nil && t.lost == nil {
 		if t.file, err = os.CreateTemp(t.writer.ScratchDir(), "symbols"); err == nil {
 			err = os.Remove(t.file.Name())
 		}
 	}
-	if err == nil {
-		_, err = io.CopyN(t.file, in, size)
+	if err == nil && t.lost == nil {
+		_, err = t.file.Write(p)
 	}
-	if _, ofFile := err.(*os.PathError); ofFile { //nolint:errorlint // one that the body's reader wraps is not the file's
-		return fault.Refused("keeping the symbols of a large write: %v", err)
+	if t.size += int64(len(p)); err != nil {
+		t.lost = fault.Invalid("%v: %v", errLostSymbols, err)
 	}
-	t.spilled = append(t.spilled, spilled{uint32(t.count - 1), uint32(len(t.encoded)), t.size, size})
-	t.encoded, t.size = append(t.encoded, standIn...), t.size+size
-	return err
+	return len(p), nil
 }
 
 func (t *symbolTable) close() {
