@@ -2,17 +2,14 @@ package backup
 
 import (
 	"context"
-	"encoding/binary"
 	"errors"
 	"fmt"
-	"hash/crc32"
 	"io"
 	"io/fs"
 	"log/slog"
 	"math"
 	"os"
 	"path/filepath"
-	"slices"
 	"strconv"
 
 	"github.com/prometheus/prometheus/tsdb"
@@ -92,33 +89,10 @@ func checkSegment(path string, mayBeTorn bool) error {
 	if err != nil {
 		return err
 	}
-	if hasWrongLength(rest, int(whole%logPage)) {
-		return errors.New("a record near the end has a wrong length")
+	if !isTorn(rest, int(whole%logPage)) {
+		return errors.New("a record near the end has a wrong header")
 	}
 	return os.Truncate(path, whole)
-}
-
-// A log is pages of fragments, each with a header: a type, a length, and a checksum of the data alone.
-const logPage, fragmentHeader = 32 << 10, 7
-
-// hasWrongLength reports whether the fragment that runs past a log's end is whole after all. rest begins at an offset in its page.
-func hasWrongLength(rest []byte, offset int) bool {
-	for len(rest) > fragmentHeader {
-		size := logPage - offset%logPage // of padding
-		if rest[0] != 0 {
-			size = fragmentHeader + int(binary.BigEndian.Uint16(rest[1:]))
-		}
-		if size > len(rest) && rest[0] != 0 {
-			table, sum := crc32.MakeTable(crc32.Castagnoli), uint32(0)
-			for b := range slices.Chunk(rest[fragmentHeader:], 1) {
-				if sum = crc32.Update(sum, table, b); sum == binary.BigEndian.Uint32(rest[3:]) {
-					return true
-				}
-			}
-		}
-		rest, offset = rest[min(size, len(rest)):], offset+size
-	}
-	return false
 }
 
 // checkRecord fails for a record that the library would pass over. No checksum covers the flag that says that one is compressed.

@@ -39,7 +39,7 @@ func TestARecordThatLostItsCompressionFlagIsDamage(t *testing.T) {
 	}
 }
 
-func TestAWrongLengthIsNotTakenForATornRecord(t *testing.T) {
+func TestAWrongHeaderIsNotTakenForATornRecord(t *testing.T) {
 	dir := t.TempDir()
 	log, err := wlog.New(nil, nil, filepath.Join(dir, "wal"), compression.None)
 	require.NoError(t, err)
@@ -50,9 +50,9 @@ func TestAWrongLengthIsNotTakenForATornRecord(t *testing.T) {
 	require.NoError(t, err)
 	require.NoError(t, log.Close())
 
-	for i := range 3 {
+	for at, header := range map[int][]byte{1: {0x10}, size + 1: {0x10}, 2*size + 1: {0x10}, size: {0}, 2 * size: {0}, 0: {1, 0x10, 0, 1, 2, 3, 4}} {
 		damaged := slices.Clone(whole)
-		damaged[i*size+1] ^= 0x10
+		copy(damaged[at:], header)
 		require.NoError(t, os.WriteFile(path, damaged, 0o600))
 		_, err = copyLogs(t.TempDir(), dir)
 		require.ErrorContains(t, err, path+" is damaged")

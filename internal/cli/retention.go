@@ -55,19 +55,15 @@ func (cmd retentionCmd) Run(c console) error {
 }
 
 func (cmd retentionCmd) change(c console, st *controlapi.ClusterStatus) error {
-	now := time.Now().UnixMilli()
 	if to := time.Duration(*cmd.Length).Milliseconds(); to < st.Retention && !cmd.Yes {
-		lowering, when := cluster.Lowering{To: to, Due: max(st.Clock, now) + cluster.UndoLowering.Milliseconds()}, "after a day, in which it can be undone"
+		lowering, when := cluster.Lowering{To: to, Due: max(st.Clock, time.Now().UnixMilli()) + cluster.UndoLowering.Milliseconds()}, "after a day, in which it can be undone"
 		if cmd.Now {
-			lowering.Due, when = max(st.Clock, now), "within five minutes"
+			lowering.Due, when = st.Clock, "within five minutes"
 		}
 		return fault.Invalid("going from %s to %s would delete %s, %s; nothing has changed, so add --yes to go ahead",
 			lengthText(st.Retention), lengthText(to), lossText(*st, lowering), when)
 	}
 	form := url.Values{"retention": {cmd.Length.String()}, "lower": {strconv.FormatBool(cmd.Yes)}, "now": {strconv.FormatBool(cmd.Now)}}
-	if cmd.Now {
-		form.Set("at_ms", strconv.FormatInt(now, 10))
-	}
 	*st = controlapi.ClusterStatus{}
 	_, err := cmd.fetch(c, http.MethodPost, "/api/v1/admin/retention", form, st)
 	return err

@@ -8,4 +8,6 @@
 
 **Fix.** It is damage if its checksum fits any shorter run of the bytes behind it. A torn record of a whole page fits by chance once in 130,000 (calculated), and the import then stops with a message.
 
-**Test.** `TestAWrongLengthIsNotTakenForATornRecord`.
+The next tester found, as import-zeroed-header-silent, that a zero for a type passed for padding, and a wholly wrong header for a torn one. Padding must now be all zeros, and a torn record must hold no whole fragment.
+
+**Test.** `TestAWrongHeaderIsNotTakenForATornRecord`.

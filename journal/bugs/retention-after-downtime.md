@@ -6,10 +6,10 @@
 
 **Cause.** Both went by the cluster's clock, which makes up for downtime slowly, since downtime looks like a wrong date.
 
-**Fix.** A lowering is due a day after the machines' time. With `--now` the command sends its own clock's time, and the cluster's jumps as far as that and every machine agree.
+**Fix,** for the day to undo: a lowering is due a day after the machines' time. After long downtime it can come later than that, until the clock has caught up.
 
-**An option that lost.** Jumping on the machines' word alone would delete everything if they all had a wrong date.
+**`--now` is still open, and a fix was undone.** I let the command send its own clock's time, and the cluster's jump as far as that and every machine agreed. But the command often runs on the cluster's only machine.
+The next tester set that one's date 30 days ahead, and `retention 14d --yes --now` deleted every sample (retention-now-wrong-clock-deletes-all).
+A machine that starts after two days off shows the same as one that starts with a date two days ahead, so no rule is right for both. This one keeps the data.
 
-**Cost.** After long downtime a lowering can come later than the time that it names, until the clock has caught up. If the operator's clock is as wrong as the machines', `--now` deletes by that date, as its preview says.
-
-**Test.** `TestALowerRetentionCountsFromTodayAfterDowntime`.
+**Test.** `TestALowerRetentionCountsFromTodayAfterDowntime` has the fix and what is open. `TestALowerRetentionUnderAWrongDateKeepsWhatItShould` has the other side.

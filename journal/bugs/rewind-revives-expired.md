@@ -8,6 +8,8 @@
 
 **Fix.** While a cluster is that young, each node looks every five seconds whether the floor is within a minute of a sample that it leads, and says so in its report. The leader then rules out any rewind.
 
+The next tester found, as rewind-barred-by-longer-retention, that raising the retention made a new cluster count as old, since its age was read off the floor. It is now the time since the founding (`TestALongerRetentionLeavesAClusterYoung`).
+
 **What is left.** A sample that is written and swept between two looks is not noticed.
 
 **Cost.** A walk over the series in memory for each look. Not timed.

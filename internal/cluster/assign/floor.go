@@ -48,13 +48,6 @@ func (r Readings) Lag(m *cluster.Map) time.Duration {
 	return time.Duration(max(slices.Min(r.Machines)-m.Clock, 0)) * time.Millisecond
 }
 
-// CatchUp makes up for the lag at once, as far as every machine and the clock of an operator who asks for it vouch.
-func (r Readings) CatchUp(m *cluster.Map, operator int64) {
-	if r.All {
-		m.Clock = max(m.Clock, min(m.Clock+r.Lag(m).Milliseconds(), operator))
-	}
-}
-
 // Timekeeper moves a cluster's clock, and its retention floor with it. Neither goes back once samples may have expired, so in doubt
 // both stay behind, which keeps samples for longer. The zero value has seen no reading.
 type Timekeeper struct {
@@ -86,7 +79,7 @@ func (k *Timekeeper) MoveFloor(m *cluster.Map, r Readings, retention time.Durati
 	if k.last, k.steady = earliest, k.steady+r.Elapsed; max(drift, -drift) > ClocksAgree.Milliseconds() {
 		k.steady = 0
 	}
-	if r.Expiring || m.Floor >= m.Founded-retention.Milliseconds()/2 {
+	if r.Expiring || m.Clock-m.Founded >= retention.Milliseconds()/2 {
 		m.Founded = 0
 	}
 	if m.Founded != 0 && m.Floor > latest && earliest >= earliestDate && r.All && unanimous && k.steady >= rewindAfter {

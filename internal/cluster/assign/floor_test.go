@@ -109,6 +109,14 @@ func TestAClusterFoundedWithEveryClockAheadTakesWritesOnceTheyAreRight(t *testin
 	require.Equal(t, w.Floor, cluster.Merge(ahead, &w.Map).Floor)
 }
 
+func TestALongerRetentionLeavesAClusterYoung(t *testing.T) {
+	w := foundedWith(aYear)
+	for range 5 {
+		w.MoveFloor(&w.Map, Readings{Machines: []int64{rightTime}, All: true, Elapsed: time.Minute}, 3*time.Hour)
+	}
+	require.Less(t, w.Floor, int64(rightTime))
+}
+
 func TestTheFloorIsNotSetBackOnceHistoryHasExpired(t *testing.T) {
 	w := foundedWith(0)
 	before := w.Clone()

@@ -180,9 +180,8 @@ type Remove struct {
 type Retain struct {
 	From
 	Retention time.Duration `json:"retention"`
-	Lower     bool          `json:"lower"`        // the operator knows that it deletes samples
-	Now       bool          `json:"now"`          // and wants no time to undo it
-	At        int64         `json:"at,omitempty"` // what the operator's own clock shows
+	Lower     bool          `json:"lower"` // the operator knows that it deletes samples
+	Now       bool          `json:"now"`   // and wants no time to undo it
 }
 
 // AcceptLoss asks which shards wait for writes that no node is left to bring.

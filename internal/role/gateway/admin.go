@@ -167,11 +167,6 @@ func (a admin) retention(w http.ResponseWriter, r *http.Request) (any, error) {
 		return nil, fault.Invalid("retention: %w", err)
 	}
 	req := controlapi.Retain{Retention: time.Duration(length), Lower: r.FormValue("lower") == "true", Now: r.FormValue("now") == "true"}
-	if at := r.FormValue("at_ms"); at != "" {
-		if req.At, err = strconv.ParseInt(at, 10, 64); err != nil {
-			return nil, fault.Invalid("at_ms: %w", err)
-		}
-	}
 	if err := a.agent.Retain(r.Context(), req); err != nil {
 		return nil, err
 	}

@@ -62,3 +62,14 @@ func TestKnownAFailedScrapeCanMissItsTarget(t *testing.T) {
 	}
 	knownbug.Open(t, "otlp-up-split", broken)
 }
+
+func TestKnownATargetThatChangesItsOwnAttributeCountsTwice(t *testing.T) {
+	r := newRig(t).oneGateway()
+	r.scrape("", "build=1", 10, true)
+	r.scrape("", "build=2", 20, true)
+	var broken error
+	if got := r.ups(); len(got) != 1 {
+		broken = fmt.Errorf("one target has an up of %v", got)
+	}
+	knownbug.Open(t, "otlp-up-split", broken)
+}

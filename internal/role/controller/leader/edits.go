@@ -32,19 +32,15 @@ func Propose(views []cluster.Proposal, accepted func()) Edit {
 // Retain changes the retention.
 func Retain(now time.Time, req controlapi.Retain) Edit {
 	return func(l *Leader, m *cluster.Map) error {
-		r := l.readings(m, l.clocks(now), 0)
 		switch asked := req.Retention.Milliseconds(); {
 		case asked <= 0:
 			return fault.Invalid("the retention must be above 0")
 		case asked < m.Retention && !req.Lower:
 			return fault.Invalid("a lower retention deletes samples, so it needs lower=true")
 		case req.Now:
-			if asked < m.Retention {
-				r.CatchUp(m, req.At)
-			}
 			m.SetRetention(req.Retention, 0)
 		default:
-			m.SetRetention(req.Retention, cluster.UndoLowering+r.Lag(m))
+			m.SetRetention(req.Retention, cluster.UndoLowering+l.readings(m, l.clocks(now), 0).Lag(m))
 		}
 		return nil
 	}
