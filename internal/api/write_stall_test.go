@@ -7,7 +7,10 @@ import (
 	"net"
 	"net/http"
 	"net/http/httptest"
+	"path/filepath"
+	"strings"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -15,26 +18,33 @@ import (
 	"harborline.example/tidemark/internal/write/routetest"
 )
 
-// Two bodies stall, and only one fits. Whichever has the room must be cut off, with a status that makes its sender try again.
+// A body stalls where no file can take it. When others need the room it must be cut off, with a status that makes its sender
+// try again.
 func TestAStalledBodyIsCutOffForAnother(t *testing.T) {
-	s, _ := newServer(Config{Writer: routetest.New(3).Writer(t, route.Config{Memory: 64 << 10})})
+	cfg := route.Config{Memory: 64 << 10, ScratchDir: filepath.Join(t.TempDir(), "missing")}
+	s, _ := newServer(Config{Writer: routetest.New(3).Writer(t, cfg)})
 	server := httptest.NewServer(s)
 	defer server.Close()
-	replies := make(chan string, 2)
-	for range cap(replies) {
-		conn, err := new(net.Dialer).DialContext(t.Context(), "tcp", server.Listener.Addr().String())
-		require.NoError(t, err)
-		defer conn.Close()
-		_, err = fmt.Fprintf(conn, "POST %s HTTP/1.1\r\nHost: 127.0.0.1\r\nContent-Type: application/json\r\nContent-Length: 1000000\r\n\r\n%30000s", otlpPath, "")
-		require.NoError(t, err)
-		go func() {
-			var text bytes.Buffer
-			if reply, err := http.ReadResponse(bufio.NewReader(conn), nil); err == nil {
-				_ = reply.Write(&text)
-				_ = reply.Body.Close()
-			}
-			replies <- text.String()
-		}()
+	conn, err := new(net.Dialer).DialContext(t.Context(), "tcp", server.Listener.Addr().String())
+	require.NoError(t, err)
+	defer conn.Close()
+	_, err = fmt.Fprintf(conn, "POST %s HTTP/1.1\r\nHost: 127.0.0.1\r\nContent-Type: application/json\r\nContent-Length: 1000000\r\n\r\n%40000s", otlpPath, "")
+	require.NoError(t, err)
+	replies := make(chan string, 1)
+	go func() {
+		var text bytes.Buffer
+		if reply, err := http.ReadResponse(bufio.NewReader(conn), nil); err == nil {
+			_ = reply.Write(&text)
+			_ = reply.Body.Close()
+		}
+		replies <- text.String()
+	}()
+	for deadline := time.Now().Add(30 * time.Second); len(replies) == 0; time.Sleep(50 * time.Millisecond) {
+		require.True(t, time.Now().Before(deadline), "the stalled body is not cut off")
+		other, reply := httptest.NewRequestWithContext(t.Context(), http.MethodPost, otlpPath, strings.NewReader(fmt.Sprintf("%60000s", "{}"))), httptest.NewRecorder()
+		other.Header.Set("Content-Type", "application/json")
+		s.ServeHTTP(reply, other)
+		require.Equal(t, http.StatusOK, reply.Code, reply.Body.String())
 	}
 	first := <-replies
 	require.Contains(t, first, "503")

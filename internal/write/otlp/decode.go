@@ -14,13 +14,14 @@ import (
 	"harborline.example/tidemark/internal/write/route"
 )
 
+var errLargeBody = fault.Limit("the body is over %d MiB: send smaller batches", MaxBodyBytes>>20)
+
 func decode(ctx context.Context, req *route.Request, f Format, src io.Reader) (pmetricotlp.ExportRequest, error) {
 	export := pmetricotlp.NewExportRequest()
-	var data []byte
-	err := req.Receive(ctx, src, 1<<20, func(src io.Reader) (err error) {
-		data, err = io.ReadAll(&meter{src: src, wrap: fault.Refused}) // Only the network's errors are worth a retry.
-		return err
-	})
+	data, err := req.Receive(ctx, nil, src, MaxBodyBytes+1, 1<<20)
+	if len(data) > MaxBodyBytes {
+		err = errLargeBody
+	}
 	if err == nil && f.Gzip {
 		data, err = unzip(req, data)
 	}
@@ -44,9 +45,9 @@ func decode(ctx context.Context, req *route.Request, f Format, src io.Reader) (p
 func unzip(req *route.Request, data []byte) ([]byte, error) {
 	unzipped, err := gzip.NewReader(bytes.NewReader(data))
 	if err != nil {
-		return nil, classify(err, fault.Invalid)
+		return nil, unzipError(err)
 	}
-	return io.ReadAll(&meter{src: unzipped, wrap: fault.Invalid, req: req})
+	return io.ReadAll(&meter{src: unzipped, req: req})
 }
 
 // admit reserves the memory that decoding data will take.
@@ -63,11 +64,9 @@ func admit(req *route.Request, f Format, data []byte) error {
 	return req.Reserve(int64(expansion*len(data) + messageBytes*s.messages))
 }
 
-// meter enforces MaxBodyBytes and, if it has a request, reserves memory for what
-// passes through it.
+// meter enforces MaxBodyBytes on what is unzipped, and reserves memory for it.
 type meter struct {
 	src  io.Reader
-	wrap func(format string, args ...any) error
 	req  *route.Request
 	read int64
 }
@@ -75,22 +74,15 @@ type meter struct {
 func (m *meter) Read(p []byte) (int, error) {
 	n, err := m.src.Read(p)
 	if m.read += int64(n); m.read > MaxBodyBytes {
-		return 0, fault.Limit("the body is over %d MiB: send smaller batches", MaxBodyBytes>>20)
+		return 0, errLargeBody
 	}
-	if m.req != nil {
-		if err := m.req.Reserve(expansion * m.read); err != nil {
-			return 0, err
-		}
+	if err := m.req.Reserve(expansion * m.read); err != nil {
+		return 0, err
 	}
 	if err == nil || errors.Is(err, io.EOF) {
 		return n, err
 	}
-	return n, classify(err, m.wrap)
+	return n, unzipError(err)
 }
 
-func classify(err error, wrap func(format string, args ...any) error) error {
-	if fault.KindOf(err) != fault.KindOther {
-		return err
-	}
-	return wrap("reading the body: %v", err)
-}
+func unzipError(err error) error { return fault.Invalid("reading the body: %v", err) }

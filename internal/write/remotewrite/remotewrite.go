@@ -115,8 +115,7 @@ func (r *Receiver) storeWhole(ctx context.Context, b *body, src io.Reader, from 
 	}
 	defer req.Release()
 	req.From(from)
-	share := min(4*int64(size), r.writer.MaxRequest())
-	if err := req.Receive(ctx, src, share, func(src io.Reader) error { return b.readRest(src, size) }); err != nil {
+	if err := b.readRest(ctx, req, src, size); err != nil {
 		return route.Written{}, err
 	}
 	if err := b.decode(req); err != nil {
@@ -174,15 +173,18 @@ func (b *body) readHead(src io.Reader) (size int, err error) {
 	return size, nil
 }
 
-func (b *body) readRest(src io.Reader, size int) error {
-	limit := min(MaxBodyBytes, 2*size+64)
-	switch err := b.fill(src, limit+1); {
+func (b *body) readRest(ctx context.Context, req *route.Request, src io.Reader, size int) (err error) {
+	limit, share := min(MaxBodyBytes, 2*size+64), min(4*int64(size), b.receiver.writer.MaxRequest())
+	b.compressed, err = req.Receive(ctx, b.compressed, src, int64(limit+1-len(b.compressed)), share)
+	switch {
+	case err != nil:
+		return err
 	case len(b.compressed) > MaxBodyBytes:
 		return fault.Limit("the body is over %d MiB: send smaller batches", MaxBodyBytes>>20)
 	case len(b.compressed) > limit:
 		return errNotSnappy
 	default:
-		return err
+		return nil
 	}
 }
 

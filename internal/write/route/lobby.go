@@ -3,181 +3,226 @@ package route
 import (
 	"cmp"
 	"context"
+	"errors"
 	"io"
 	"slices"
 	"sync"
 	"time"
+
+	"harborline.example/tidemark/internal/fault"
 )
 
-// A request takes its share of the Writer's memory only once its body is whole. Until then it is in the lobby, and holds room
-// for what has come, whatever size it claims. So a sender that stalls holds no share and stands in no queue for one. If the
-// lobby is full:
+// A request takes its share of the Writer's memory only once its body is whole. Until then the body is in the lobby, in
+// chunks. From half of the lobby's room on, the slowest bodies move to files (spool.go). If the room fills all the same,
+// because the disk is full, hung or too slow, the slowest are refused. So:
 //
-//  1. A body that needs more room is not read, which pushes back through TCP.
-//  2. Those that have stalled are cut off.
-//  3. The newest that waits goes first, or it would wait while each of the older ones is read and found to stall.
-//  4. One body may pass the limit, so that those which are half read cannot deadlock.
-//  5. Small bodies have further room, and a large one that waits gives way to them.
+//  1. No body waits for another's sender. It may wait for the disk, for diskPatience in all.
+//  2. While the disk keeps up no body is refused, however slow it is.
+//  3. The chunks in memory are at most the room and the largest body. Each body also has the chunk that it is filling.
+//  4. The largest body can always grow, so one that is larger than the room needs no disk.
 
 const (
-	// freeBytes of a body are not counted, as a connection's buffers are not.
-	freeBytes = 16 << 10
-	// stallCheck is how often a full lobby looks for bodies that have stalled.
+	chunkBytes = 16 << 10
+	// A body is slow once its reads have waited for slowTime in all.
+	slowTime = 500 * time.Millisecond
+	// stallCheck is how often a lobby that is short of room looks for bodies that have stalled.
 	stallCheck = 100 * time.Millisecond
 )
 
+var errCrowdedOut = fault.Refused("the body came too slowly while others needed its room")
+
+type chunk [chunkBytes]byte
+
 type lobby struct {
-	room, further int64
+	room   int64
+	chunks sync.Pool
 
 	mu      sync.Mutex
-	used    int64 // by all but over
-	over    *arrival
-	holders map[*arrival]bool
-	waiting []*arrival // oldest first
+	bodies  map[*arrival]bool // those that have filled a chunk
+	used    int64
+	largest *arrival // nil only if there are no bodies
 	checked time.Time
+	spool   spool
 }
 
-// arrival is a body in the lobby.
+// arrival is a body in the lobby: what its file has, then its chunks.
 type arrival struct {
 	*Watched
-	ctx     context.Context
-	lobby   *lobby
-	limit   time.Time // its request's deadline
-	smallTo int64     // it is small while it wants no more
-	got     int64
-	allowed int64 // bytes that may be read
+	lobby    *lobby
+	patience time.Duration // what is left of diskPatience
 
-	// Under the lobby's lock.
-	held, wanted int64
-	answer       chan error
+	// Under the lobby's lock, while it is among the bodies.
+	chunks []*chunk
+	file   spoolFile
+	filed  int64
+	err    error // why it was put out
 }
 
-// Receive calls read, which must keep no more than it takes from the reader that it is given. That reader gives the bytes of
-// src. Then it waits for a share of at least size. The request must have begun with none. The time that src takes is
-// no part of its patience.
-func (r *Request) Receive(ctx context.Context, src io.Reader, size int64, read func(io.Reader) error) error {
-	a := &arrival{Watched: Watch(src), ctx: ctx, lobby: &r.w.lobby, limit: r.deadline, allowed: freeBytes}
-	if size <= r.w.smallShare() {
-		a.smallTo = r.w.smallShare()
-	}
+func (a *arrival) held() int64 { return int64(len(a.chunks)) * chunkBytes }
+
+// Receive reads src to its end or to limit bytes, waits for a share of at least size, and appends the bytes to dst.
+// The request must have begun with no share. The time that src takes is no part of its patience.
+func (r *Request) Receive(ctx context.Context, dst []byte, src io.Reader, limit, size int64) ([]byte, error) {
+	l := &r.w.lobby
+	a := &arrival{Watched: Watch(src), lobby: l, patience: diskPatience}
 	defer a.leave()
-	if err := read(a); err != nil {
-		return err
+	last, n, err := a.readAll(limit)
+	defer l.chunks.Put(last)
+	if err != nil {
+		return dst, err
 	}
 	r.arriving, r.deadline = a.inAll, r.deadline.Add(a.inAll)
-	return r.await(ctx, max(size, min(2*a.got, r.w.MaxRequest())))
-}
-
-func (a *arrival) Read(p []byte) (int, error) {
-	if a.got == a.allowed {
-		more := a.got + max(freeBytes, a.got/8)
-		if err := a.take(2 * more); err != nil { // buffers grow by doubling
-			return 0, err
-		}
-		a.allowed = more
+	if err := r.await(ctx, max(size, min(2*a.got, r.w.MaxRequest()))); err != nil {
+		return dst, err
 	}
-	n, err := a.Watched.Read(p[:min(int64(len(p)), a.allowed-a.got)])
-	a.got += int64(n)
-	return n, err
+	dst, err = a.appendTo(slices.Grow(dst, int(a.got)))
+	return append(dst, last[:n]...), err
 }
 
-func (a *arrival) small() bool { return a.wanted <= a.smallTo }
+// readAll leaves all but the last n bytes in the lobby.
+func (a *arrival) readAll(limit int64) (last *chunk, n int, _ error) {
+	for last = a.lobby.newChunk(); a.got < limit; {
+		if n == chunkBytes {
+			if err := a.keep(last); err != nil {
+				return last, 0, err
+			}
+			last, n = a.lobby.newChunk(), 0
+		}
+		more, err := a.Read(last[n:min(chunkBytes, int64(n)+limit-a.got)])
+		if n += more; errors.Is(err, io.EOF) {
+			break
+		} else if err != nil {
+			return last, 0, fault.Refused("reading the body: %w", err)
+		}
+	}
+	return last, n, nil
+}
 
-// take waits until the body holds so much room.
-func (a *arrival) take(size int64) error {
+func (l *lobby) newChunk() *chunk {
+	if c, ok := l.chunks.Get().(*chunk); ok {
+		return c
+	}
+	return new(chunk)
+}
+
+// keep adds a full chunk to the body.
+func (a *arrival) keep(c *chunk) error {
 	l := a.lobby
 	l.mu.Lock()
-	if a.wanted = size; l.grantLocked(a) {
-		l.mu.Unlock()
-		return nil
+	defer l.mu.Unlock()
+	if a.err == nil {
+		l.bodies[a], l.largest = true, cmp.Or(l.largest, a)
 	}
-	a.answer = make(chan error, 1)
-	at, _ := slices.BinarySearchFunc(l.waiting, a, func(x, y *arrival) int { return cmp.Or(x.limit.Compare(y.limit), -1) })
-	l.waiting = slices.Insert(l.waiting, at, a)
-	l.mu.Unlock()
-
-	ctx, cancel := context.WithDeadline(a.ctx, a.limit.Add(a.inAll))
-	defer cancel()
-	tick := time.NewTicker(stallCheck)
-	defer tick.Stop()
-	for {
-		l.makeRoom()
-		select {
-		case err := <-a.answer:
-			return err
-		case <-ctx.Done():
-			return errNoMemory
-		case <-tick.C:
+	for a.err == nil && a.held() < l.largest.held() && l.countedLocked()+chunkBytes > l.room {
+		if !a.awaitDiskLocked() && !l.cutStalledLocked() {
+			l.putOutLocked(l.slowestLocked(-1, func(b *arrival) bool { return b == a || b != l.largest && b.held() > 0 }), errCrowdedOut)
 		}
 	}
+	if a.err != nil {
+		return a.err
+	}
+	a.chunks, l.used = append(a.chunks, c), l.used+chunkBytes
+	if a.held() > l.largest.held() {
+		l.largest = a
+	}
+	l.spoolLocked()
+	return nil
 }
 
-func (l *lobby) grantLocked(a *arrival) bool {
-	room := l.room
-	if a.small() {
-		room += l.further
+// countedLocked is how much of the room is taken.
+func (l *lobby) countedLocked() int64 {
+	if l.largest == nil {
+		return 0
 	}
-	switch more := a.wanted - a.held; {
-	case a == l.over:
-	case l.used+more <= room:
-		l.used += more
-	case l.over == nil:
-		l.over, l.used = a, l.used-a.held
-	default:
+	return l.used - l.largest.held()
+}
+
+// slowestLocked returns the eligible body that has waited longest for its sender. Of several that are slow it returns the
+// largest, or the smallest if bySize is -1.
+func (l *lobby) slowestLocked(bySize int64, eligible func(*arrival) bool) (slowest *arrival) {
+	var longest time.Duration
+	now := time.Now()
+	for a := range l.bodies {
+		if !eligible(a) {
+			continue
+		}
+		waited := min(a.waitedInAll(now), slowTime)
+		if slowest == nil || waited > longest || waited == longest && bySize*(a.held()-slowest.held()) > 0 {
+			slowest, longest = a, waited
+		}
+	}
+	return slowest
+}
+
+// cutStalledLocked puts out the bodies that have stalled, and reports whether there were any.
+func (l *lobby) cutStalledLocked() (found bool) {
+	if time.Since(l.checked) < stallCheck {
 		return false
 	}
-	a.held, l.holders[a] = a.wanted, true
-	return true
+	l.checked = time.Now()
+	for a := range l.bodies {
+		if a.CutIfStalled() {
+			l.putOutLocked(a, errStalled)
+			found = true
+		}
+	}
+	return found
 }
 
-// makeRoom ends the bodies that must give way. Their room is free once they have left.
-func (l *lobby) makeRoom() {
+// putOutLocked frees what a body holds at once, whenever its request may learn of that.
+func (l *lobby) putOutLocked(a *arrival, why error) {
+	delete(l.bodies, a)
+	a.err = why
+	l.freeLocked(a, len(a.chunks))
+	l.spool.discard(a)
+}
+
+// freeLocked frees a body's first n chunks.
+func (l *lobby) freeLocked(a *arrival, n int) {
+	for _, c := range a.chunks[:n] {
+		l.chunks.Put(c)
+	}
+	a.chunks, l.used = slices.Delete(a.chunks, 0, n), l.used-int64(n)*chunkBytes
+	if a == l.largest {
+		l.findLargestLocked()
+	}
+}
+
+func (l *lobby) findLargestLocked() {
+	l.largest = nil
+	for a := range l.bodies {
+		if l.largest == nil || a.held() > l.largest.held() {
+			l.largest = a
+		}
+	}
+}
+
+// appendTo takes the body out of the lobby, since its share now counts it.
+func (a *arrival) appendTo(dst []byte) ([]byte, error) {
+	if a.got < chunkBytes {
+		return dst, nil
+	}
+	l := a.lobby
 	l.mu.Lock()
-	defer l.mu.Unlock()
-	if time.Since(l.checked) < stallCheck {
-		return
+	chunks, err := a.chunks, a.err
+	delete(l.bodies, a)
+	a.chunks, l.used = nil, l.used-a.held()
+	l.freeLocked(a, 0)
+	l.mu.Unlock()
+	if err == nil && a.filed > 0 {
+		dst, err = l.spool.appendFile(dst, a.file, a.filed)
 	}
-	l.checked = time.Now()
-	var lacking int64 // for the small ones
-	for a := range l.holders {
-		if a.CutIfStalled() {
-			lacking -= a.held
-		}
+	for _, c := range chunks {
+		dst = append(dst, c[:]...)
+		l.chunks.Put(c)
 	}
-	for _, a := range l.waiting {
-		if a.small() {
-			lacking += a.wanted - a.held
-		}
-	}
-	l.waiting = slices.DeleteFunc(l.waiting, func(a *arrival) bool {
-		yields := lacking > 0 && a.held > 0 && !a.small()
-		if yields {
-			lacking -= a.held
-			a.answer <- errNoMemory
-		}
-		return yields
-	})
+	return dst, err
 }
 
 func (a *arrival) leave() {
-	if a.got < freeBytes {
-		return
+	if a.got >= chunkBytes {
+		a.lobby.mu.Lock()
+		defer a.lobby.mu.Unlock()
+		a.lobby.putOutLocked(a, nil)
 	}
-	l := a.lobby
-	l.mu.Lock()
-	defer l.mu.Unlock()
-	if delete(l.holders, a); a == l.over {
-		l.over = nil
-	} else {
-		l.used -= a.held
-	}
-	for i, next := range slices.Backward(l.waiting) {
-		if next == a {
-			l.waiting[i] = nil
-		} else if l.grantLocked(next) {
-			l.waiting[i] = nil
-			next.answer <- nil
-		}
-	}
-	l.waiting = slices.DeleteFunc(l.waiting, func(a *arrival) bool { return a == nil })
 }

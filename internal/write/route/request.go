@@ -72,6 +72,7 @@ type Request struct {
 	unjudged    bool  // and one may be
 	reserved    int64 // of w.memory
 	borrowed    int64 // of reserved, from the spare memory
+	overdrawn   int64 // of reserved, from the overdraft
 	size        int64 // what the items occupy
 	held        int64 // what the decoder keeps
 	full        error // why it may hold no more

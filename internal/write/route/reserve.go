@@ -1,6 +1,8 @@
 package route
 
 import (
+	"golang.org/x/sync/semaphore"
+
 	"harborline.example/tidemark/internal/fault"
 )
 
@@ -10,10 +12,7 @@ func (r *Request) reserve(size int64) bool {
 	more := min(size, r.w.cfg.Memory) - min(r.reserved, r.w.cfg.Memory)
 	switch {
 	case more <= 0:
-		repaid := min(-more, r.borrowed)
-		r.borrowed -= repaid
-		r.w.spare.Release(repaid)
-		r.w.memory.Release(-more - repaid)
+		r.w.memory.Release(repay(r.w.spare, &r.borrowed, repay(r.w.overdraft, &r.overdrawn, -more)))
 	case r.w.memory.TryAcquire(more):
 	case r.w.borrow(more, size):
 		r.borrowed += more
@@ -23,6 +22,16 @@ func (r *Request) reserve(size int64) bool {
 	r.reserved = size
 	r.w.metrics.held.Add(float64(more))
 	return true
+}
+
+// repay gives a lender up to size of what it is owed, and returns the rest of size.
+func repay(lender *semaphore.Weighted, owed *int64, size int64) int64 {
+	paid := min(size, *owed)
+	if paid > 0 {
+		*owed -= paid
+		lender.Release(paid)
+	}
+	return size - paid
 }
 
 // Reserve raises what Begin reserved to size, for a decoder that learns the size

@@ -56,6 +56,16 @@ func (w *Watched) Read(p []byte) (int, error) {
 	return n, err
 }
 
+// waitedInAll is how long reads have waited for the sender.
+func (w *Watched) waitedInAll(now time.Time) time.Duration {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	if w.reading.IsZero() {
+		return w.inAll
+	}
+	return w.inAll + now.Sub(w.reading)
+}
+
 // CutIfStalled makes a stalled body's read fail, and reports whether it has stalled.
 func (w *Watched) CutIfStalled() bool {
 	w.mu.Lock()

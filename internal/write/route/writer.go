@@ -61,7 +61,7 @@ type Config struct {
 	Patience time.Duration
 	// AckedFile keeps how far writes were acknowledged, across restarts.
 	AckedFile string
-	// ScratchDir is where decoders may keep a file for the time of a request; the system's folder for that by default.
+	// ScratchDir is where a request may keep a file while it lasts; the system's folder for that by default.
 	ScratchDir string
 	// Now is the clock against which samples are too far ahead.
 	Now        func() time.Time
@@ -71,17 +71,18 @@ type Config struct {
 
 // Writer is safe for concurrent use.
 type Writer struct {
-	cfg     Config
-	metrics metrics
-	hasher  Hasher
-	memory  *semaphore.Weighted
-	spare   *semaphore.Weighted // for small requests while memory is full; no one waits for it
-	aside   atomic.Int64        // bytes held by requests that have given back their shares
-	lobby   lobby
-	detours detours
-	fences  fences
-	pauses  pauses
-	witness witness
+	cfg       Config
+	metrics   metrics
+	hasher    Hasher
+	memory    *semaphore.Weighted
+	spare     *semaphore.Weighted // for small requests while memory is full; no one waits for it
+	overdraft *semaphore.Weighted // for requests that must grow and cannot step aside
+	aside     atomic.Int64        // bytes held by requests that have given back their shares
+	lobby     lobby
+	detours   detours
+	fences    fences
+	pauses    pauses
+	witness   witness
 
 	pacer pacer
 
@@ -110,8 +111,9 @@ func New(cfg Config) *Writer {
 	keys := int(2 * cfg.Memory / keyBytes)
 	cfg.Memory = min(cfg.Memory, usefulMemory)
 	w := &Writer{cfg: cfg, hasher: newHasher(), graces: newGraces(), memory: semaphore.NewWeighted(cfg.Memory)}
-	w.spare = semaphore.NewWeighted(cfg.Memory / 4)
-	w.lobby = lobby{room: cfg.Memory / 2, further: cfg.Memory / 8, holders: map[*arrival]bool{}}
+	w.spare, w.overdraft = semaphore.NewWeighted(cfg.Memory/4), semaphore.NewWeighted(w.overdraftLimit())
+	w.lobby = lobby{room: cfg.Memory / 2, bodies: map[*arrival]bool{}}
+	w.lobby.spool = spool{create: func() (spoolFile, error) { return unnamedFile(cfg.ScratchDir) }, room: spoolBytes, logger: cfg.Logger}
 	w.series.limit, w.described.limit = keys+1, keys/16+1
 	w.metrics = newMetrics(cfg.Registerer, &w.series)
 	w.requests.New = func() any { return new(Request) }
