@@ -56,6 +56,7 @@ func (sh *Shard) Apply(pos cluster.Position, entry []byte, res *batch.Result) er
 	}
 	sh.news.add(sh.history.Last.Index, pos.Index, b.News)
 	sh.history.Add(pos)
+	sh.arrivals.now = time.Now().UnixMilli()
 	switch {
 	case res.Fenced:
 	case b.Upkeep != nil:
@@ -174,6 +175,7 @@ func (sh *Shard) noteAppend(s *series, slot uint32, t int64) {
 	if s.gap, s.newest = gapBetween(s.newest, t), t; s.returned {
 		sh.noteRewrite(slot, t)
 	}
+	sh.arrivals.note(slot, t, s.gap)
 	if s.watched {
 		s.watched = false
 		sh.woken.Add(1)

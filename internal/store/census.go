@@ -23,15 +23,25 @@ type Vitals struct {
 	Oldest, Newest int64 // times of samples; Oldest is above Newest if there are none
 	Gap            int32 // as in Pulse
 	Stale          bool  // the sample at Newest is known to be a stale marker
+	Heard          int64 // when a sample last came that was far behind the clock, but no history; or 0
 }
 
-// Ended reports whether the series is no longer being sent.
-func (v Vitals) Ended(now time.Time) bool {
-	silence := maxSilence
-	if v.Gap > 0 {
-		silence = min(max(missedSamples*time.Duration(v.Gap)*time.Millisecond, minSilence), maxSilence)
+// Ended reports whether the series' samples have stopped by the time now.
+func (v Vitals) Ended(now time.Time) bool { return v.Stale || v.EndsAt() < now.UnixMilli() }
+
+// EndsAt is when the series has ended if it gets no later sample.
+func (v Vitals) EndsAt() int64 { return v.Newest + silenceOf(v.Gap).Milliseconds() }
+
+// Behind reports whether samples of the series are still coming at the time now, however old they are.
+func (v Vitals) Behind(now time.Time) bool {
+	return !v.Stale && v.Oldest <= v.Newest && v.Heard >= now.Add(-silenceOf(v.Gap)).UnixMilli()
+}
+
+func silenceOf(gap int32) time.Duration {
+	if gap <= 0 {
+		return maxSilence
 	}
-	return v.Stale || v.Newest < now.Add(-silence).UnixMilli()
+	return min(max(missedSamples*time.Duration(gap)*time.Millisecond, minSilence), maxSilence)
 }
 
 // EachLive visits the live series. It lets writes in every so often, so it may miss those that are born meanwhile.
@@ -43,7 +53,11 @@ func (sh *Shard) EachLive(visit func(Vitals)) {
 		for list = list[:0]; slot < len(sh.live.places) && len(list) < run; slot++ {
 			if s := sh.live.inSlot(uint32(slot)); s != nil {
 				v, ok := sh.lastFloat(uint32(slot))
-				list = append(list, Vitals{sh.live.labels(uint32(slot)), s.oldest, s.newest, s.gap, ok && value.IsStaleNaN(v)})
+				heard := sh.arrivals.of(uint32(slot))
+				if heard != 0 && sh.loaded[uint32(slot)] == s.newest {
+					heard = 0
+				}
+				list = append(list, Vitals{sh.live.labels(uint32(slot)), s.oldest, s.newest, s.gap, ok && value.IsStaleNaN(v), heard})
 			}
 		}
 		more = slot < len(sh.live.places)

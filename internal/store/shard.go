@@ -63,6 +63,7 @@ type Shard struct {
 	waited       atomic.Int64 // milliseconds for which this copy has watched, as primary, for overdue writers of pairs
 	earlier      earlierLives
 	loaded       map[uint32]int64 // by slot: the newest time, if a restore or an import has given it; no part of the state
+	arrivals     arrivals
 	news         news
 
 	rewritten Series   // the last, whose labels need not be built again

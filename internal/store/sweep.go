@@ -149,6 +149,7 @@ func (sh *Shard) retireAll(slots []uint32) {
 		if delete(sh.loaded, slot); len(sh.loaded) == 0 {
 			sh.loaded = nil
 		}
+		sh.arrivals.forget(slot)
 		sh.retire(gone[slot])
 		erased = erased || gone[slot].newest == noSamples
 	}

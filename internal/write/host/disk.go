@@ -245,6 +245,7 @@ func (h *Host) replay(id cluster.ShardID, sh *store.Shard, pos cluster.Position)
 	if at == pos {
 		return nil
 	}
+	defer sh.ForgetArrivals()
 	readErr := h.log.Read(id, at.Index+1, pos.Index, func(r *wal.Record) bool {
 		if r.Prev() != at {
 			return false

@@ -1,6 +1,8 @@
 package quota
 
 import (
+	"cmp"
+	"slices"
 	"time"
 
 	"github.com/cespare/xxhash/v2"
@@ -45,10 +47,16 @@ type Census struct {
 	shards int
 	groups map[group]tally
 	total  [measures]int64
+	behind map[group][]span // not yet counted
 }
 
+// span is what counts of a series.
+type span struct{ weight, oldest, newest, endsAt int64 }
+
 // NewCensus starts an empty one.
-func NewCensus(now time.Time) *Census { return &Census{now: now, groups: map[group]tally{}} }
+func NewCensus(now time.Time) *Census {
+	return &Census{now: now, groups: map[group]tally{}, behind: map[group][]span{}}
+}
 
 // AddShard counts a shard and its series.
 func (c *Census) AddShard(sh *store.Shard) {
@@ -58,22 +66,43 @@ func (c *Census) AddShard(sh *store.Shard) {
 
 // Add counts a series.
 func (c *Census) Add(v store.Vitals) {
-	g, weight := groupOf(v.Labels), store.Weight(v.Labels)
-	t := c.groups[g]
-	t.size[resident] += weight
-	c.total[resident] += weight
-	since, ended := c.now.Add(-lately).UnixMilli(), v.Ended(c.now)
-	if v.Oldest >= since {
-		t.gained += weight
+	g := groupOf(v.Labels)
+	s := span{weight: store.Weight(v.Labels), oldest: v.Oldest, newest: v.Newest, endsAt: v.EndsAt()}
+	if ended := v.Ended(c.now); ended && v.Behind(c.now) {
+		c.behind[g] = append(c.behind[g], s)
+	} else {
+		c.count(g, s, c.now.UnixMilli(), ended)
 	}
-	if ended && v.Newest >= since {
-		t.gained -= weight
+}
+
+// finish counts the series whose senders are behind. Their group's newest sample stands in for the clock, or all that has
+// come and gone in a backlog would count at once.
+func (c *Census) finish() {
+	for g, list := range c.behind {
+		now := slices.MaxFunc(list, func(a, b span) int { return cmp.Compare(a.newest, b.newest) }).newest
+		for _, s := range list {
+			c.count(g, s, now, s.endsAt < now)
+		}
+	}
+	c.behind = map[group][]span{}
+}
+
+func (c *Census) count(g group, s span, now int64, ended bool) {
+	t := c.groups[g]
+	t.size[resident] += s.weight
+	c.total[resident] += s.weight
+	since := now - lately.Milliseconds()
+	if s.oldest >= since {
+		t.gained += s.weight
+	}
+	if ended && s.newest >= since {
+		t.gained -= s.weight
 	}
 	if !ended {
-		t.size[active] += weight
-		c.total[active] += weight
-		if v.Oldest == v.Newest {
-			t.newborns += weight
+		t.size[active] += s.weight
+		c.total[active] += s.weight
+		if s.oldest == s.newest {
+			t.newborns += s.weight
 		}
 	}
 	c.groups[g] = t

@@ -48,8 +48,9 @@ func (l *Ledger) comfortable(measure int) bool {
 	return l.latest.total[measure] <= l.limitOf(measure)-l.limit/groupPart
 }
 
-// Update takes over a finished census.
+// Update takes over a census that has all series.
 func (l *Ledger) Update(c *Census) {
+	c.finish()
 	l.latest = c
 	l.learnSteady(c)
 	for m := range measures {

@@ -1,0 +1,52 @@
+package store
+
+import (
+	"time"
+
+	"harborline.example/tidemark/internal/write/batch"
+)
+
+// arrivals remembers when this copy last heard of the series whose senders are behind. By the times of their samples they
+// would seem to have ended. It is no part of the state.
+type arrivals struct {
+	now   int64    // of the entry that is being applied
+	heard []uint32 // by slot: Unix seconds, rounded up, or 0
+}
+
+// note is told of a series' newest sample.
+func (a *arrivals) note(slot uint32, t int64, gap int32) {
+	if t < a.now-minSilence.Milliseconds()/2 {
+		a.noteOld(slot, t, gap)
+	}
+}
+
+func (a *arrivals) noteOld(slot uint32, t int64, gap int32) {
+	if t < a.now-batch.HistoryAge.Milliseconds() || t >= a.now-silenceOf(gap).Milliseconds()/2 {
+		return
+	}
+	if more := int(slot) + 1 - len(a.heard); more > 0 {
+		a.heard = append(a.heard, make([]uint32, more)...)
+	}
+	a.heard[slot] = uint32(a.now/1000 + 1)
+}
+
+// of returns the time for Vitals.Heard.
+func (a *arrivals) of(slot uint32) int64 {
+	if int(slot) >= len(a.heard) {
+		return 0
+	}
+	return int64(a.heard[slot]) * time.Second.Milliseconds()
+}
+
+func (a *arrivals) forget(slot uint32) {
+	if int(slot) < len(a.heard) {
+		a.heard[slot] = 0
+	}
+}
+
+// ForgetArrivals says that the entries so far were not news, as when they are read from the log again.
+func (sh *Shard) ForgetArrivals() {
+	sh.mu.Lock()
+	defer sh.mu.Unlock()
+	sh.arrivals.heard = nil
+}
