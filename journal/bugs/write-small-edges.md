@@ -11,5 +11,7 @@
 **Test.** edges_test.go in internal/write/remotewrite, and `TestADescriptionThatOtherGatewaysPushedOutComesBack` for what is open.
 
 **Attempts and guesses.** A gateway cannot know what the others have sent, short of sending every mention, and remote write 2.0 has one on each series.
+A second look, with no code written, found the same. To the first gateway, the open test and `TestMetadataIsSentOnceUnderItsFamily` are one history: a mention, no news, and the mention again.
+One test wants it sent and the other does not. A fix needs the shards' replies to name the families that have lost a description, and an open test in which the first gateway writes meanwhile.
 
 **Cost.** One test of a bit for each float of a request that has histograms too, and one comparison for each label reference of 2.0. Not timed.
