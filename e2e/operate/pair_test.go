@@ -61,20 +61,20 @@ func TestOneReplicaOfAPairWritesASeriesAtATime(t *testing.T) {
 	require.False(t, scrape(b, "m", 37), "a has that time")
 	require.True(t, scrape(a, "m", 45), "a resend")
 
-	// a last sent at 75 s. b stands in, and has the series for good after five minutes.
-	for at := int64(97); at < 375; at += 15 {
+	// a last sent at 75 s. b stands in, and has the series for good after four scrapes.
+	for at := int64(97); at < 135; at += 15 {
 		tentative(b, "m", at)
 	}
-	require.Equal(t, 25, checkSamples(c.Client, "m", start, start+10*minute, second))
-	require.True(t, scrape(b, "m", 382))
-	for at := int64(90); at <= 375; at += 15 {
+	require.Equal(t, 9, checkSamples(c.Client, "m", start, start+10*minute, second))
+	require.True(t, scrape(b, "m", 142))
+	for at := int64(90); at <= 135; at += 15 {
 		require.False(t, scrape(a, "m", at), "a is back, with its backlog")
 	}
-	for at := int64(390); at <= 465; at += 15 {
+	for at := int64(150); at <= 225; at += 15 {
 		require.False(t, scrape(a, "m", at))
 		require.True(t, scrape(b, "m", at+7))
 	}
-	require.Equal(t, 32, checkSamples(c.Client, "m", start, start+10*minute, second))
+	require.Equal(t, 16, checkSamples(c.Client, "m", start, start+10*minute, second))
 	require.Equal(t, 5, checkSamples(c.Client, "n", start, start+5*minute, second))
 	require.Equal(t, 5, checkSamples(c.Client, "o", start, start+5*minute, second))
 

@@ -14,7 +14,7 @@ func TestKnownATargetsSeriesDifferWhereTheWritersSamplesOfOneNeverCame(t *testin
 	a, b := func(to int64) []scraped { return scrapes('a', 0, to, 15) }, scrapes('b', 8, 900, 15)
 	for name, c := range map[string]struct{ first, second []scraped }{
 		"it dies in the middle of a scrape": {a(150), a(135)},
-		"one queue stalls for six minutes":  {a(900), slices.Concat(a(135), heldUntil(510, a(900)[10:]))},
+		"one queue stalls for two minutes":  {a(900), slices.Concat(a(135), heldUntil(270, a(900)[10:]))},
 	} {
 		t.Run(name, func(t *testing.T) {
 			sh := storetest.New(t)

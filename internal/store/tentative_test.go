@@ -88,6 +88,19 @@ func TestATargetsSeriesAgreeAtEveryScrape(t *testing.T) {
 	}
 }
 
+// Every series has them at once when a writer stops, so their number sets a node's memory.
+func TestASeriesHasFewTentativeSamples(t *testing.T) {
+	for name, a := range map[string][]scraped{"the writer stops": scrapes('a', 0, 300, 15), "there is no other": nil} {
+		sh, tentative := storetest.New(t), 0
+		for _, s := range byArrival(a, scrapes('b', 8, 900, 15)) {
+			if len(offer(sh, "m", s).Rejects) > 0 && (a == nil || s.t > 300_000) {
+				tentative++
+			}
+		}
+		require.LessOrEqual(t, tentative, 5, name)
+	}
+}
+
 // standingIn returns a shard in which b's samples from 128 s to 158 s are tentative.
 func standingIn(t *testing.T, histograms bool) *storetest.Shard {
 	sh := storetest.New(t)

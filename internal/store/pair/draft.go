@@ -13,10 +13,23 @@ import (
 // time once the other replicas have passed it. Meanwhile a copy of the rule runs ahead, in the order of arrival. What
 // that stores is tentative: queries see it, and it gives way to what is stored for good.
 const (
-	// shuffled is how long a hole in a replica's samples may be just those that are still on their way.
-	shuffled  = 60_000
+	// A late sample is waited for during draftScrapes, or draftWait if that is longer. When a writer stops, all its series
+	// have a draft at once, so these bound a node's memory. They are the same for every series, or a target's would differ.
+	draftScrapes, draftWait = 4, 30_000
+	// So many samples with long gaps are enough to tell a new interval from missed scrapes.
+	longGaps  = 12
 	maxQueued = 2 * maxHeld
 )
+
+func draftWindow(interval int64) int64 { return max(draftWait, draftScrapes*wholeSeconds(interval)) }
+
+// insert is slices.Insert that leaves little room in a short list, of which there may be one for every series.
+func insert[T any](list []T, i int, x T) []T {
+	if n := len(list); n == cap(list) && n < 2*longGaps {
+		list = append(make([]T, 0, n+2), list...)
+	}
+	return slices.Insert(list, i, x)
+}
 
 // draft is what a series has while it cannot tell what to store for good.
 type draft struct {
@@ -65,7 +78,7 @@ func (p *Series) Offer(from batch.Sender, s Sample, st Store) batch.Cause {
 	} else {
 		cause = cmp.Or(d.ahead.offer(from, s, from.Replaying, tentative{st, p}), batch.Standby)
 		if i, found := slices.BinarySearchFunc(d.queue, q, inTimeOrder); !found {
-			d.queue = slices.Insert(d.queue, i, q)
+			d.queue = insert(d.queue, i, q)
 		}
 	}
 	for i, ordered := p.next(); i >= 0; i, ordered = p.next() {
@@ -109,7 +122,7 @@ func (p *Series) certain(id uint32, s Sample) bool {
 func (p *Series) contested(w *replica, t, interval int64) bool {
 	horizon := t - longestWait(interval) // which a shorter interval would bring as near as calm
 	for i := range p.replicas {
-		if r := &p.replicas[i]; r != w && r.last.T >= horizon && t-r.late > r.wait && (r.outranks(w, horizon) || r.outranks(w, t-calm)) {
+		if r := &p.replicas[i]; r != w && t-r.last.T <= draftWindow(interval) && t-r.late > r.wait && (r.outranks(w, horizon) || r.outranks(w, t-calm)) {
 			return true
 		}
 	}
@@ -129,7 +142,7 @@ func (p *Series) next() (i int, ordered bool) {
 	if i := d.firstOf(p.writer); i > 0 && p.certain(p.writer, d.queue[i].Sample) {
 		return i, false
 	}
-	if p.find(p.writer) == nil && len(d.ahead.replicas) == 1 && !full && d.ahead.newest.T-head.T <= longestWait(d.ahead.interval) {
+	if p.find(p.writer) == nil && len(d.ahead.replicas) == 1 && !full && d.ahead.newest.T-head.T <= draftWindow(d.ahead.interval) {
 		return -1, false // a replica that scraped it sooner may yet come
 	}
 	ordered, company := true, false
@@ -178,6 +191,7 @@ func (p *Series) passed(r *replica, t int64) bool {
 func (p *Series) believes(q queued) bool {
 	ahead, r := p.draft.ahead, p.find(q.from)
 	interval, waited := cmp.Or(p.knownInterval(), ahead.interval), ahead.latest()-q.came
+	shuffled := min(draftWindow(interval), 60_000) // until then a hole may be samples that are still on their way
 	switch {
 	case r != nil && q.T-r.last.T <= interval*3/2:
 		return true
@@ -186,7 +200,7 @@ func (p *Series) believes(q queued) bool {
 	}
 	// Only what follows tells missed scrapes from a longer interval.
 	gap, _ := p.onward(q.T)
-	return gap != 0 && gap <= interval*3/2 || waited >= max(longestWait(interval), 3*ahead.interval)
+	return gap != 0 && gap <= interval*3/2 || len(p.draft.queue) >= longGaps || waited >= max(longestWait(interval), 3*ahead.interval)
 }
 
 // onward returns the least gap that a replica leaves between queued samples from t on, or 0, and whether it recurs.
@@ -226,7 +240,12 @@ func (p *Series) awaits(r *replica, q queued) bool {
 	case q.stale() && r.last.stale() && q.T-r.last.T <= ahead.patience(): // the series has ended
 		return false
 	}
-	return ahead.newest.T-r.last.T <= longestWait(ahead.interval)
+	// If q's replica has had a break too, as when the target was down, both have their time from its end.
+	since := r.last.T
+	if own := ahead.find(q.from); own != nil && q.T-since <= longestBacklog {
+		since = max(since, min(own.began, q.T))
+	}
+	return ahead.newest.T-since <= draftWindow(ahead.interval)
 }
 
 // latest returns the time of the newest sample that any replica has sent.

@@ -313,13 +313,13 @@ func (w *world) checkInTheEnd(sh *shard, series int) error {
 	return errors.Join(strict.checkOnce(sh), strict.checkNoLoss(sh, series))
 }
 
-// scrapesOf describes what is sent of a series. That is prompt if nothing is minutes late, retired or deleted.
+// scrapesOf describes what is sent of a series. That is prompt if nothing is four scrapes and 30 s late, retired or deleted.
 func (w *world) scrapesOf(series int) (_ string, prompt bool) {
 	var list []string
 	prompt = w.has&(retires|deleted|manyReplicas) == 0
 	for _, s := range w.sent {
 		if s.series == series {
-			list, prompt = append(list, fmt.Sprint(s.replica, s.t)), prompt && s.arrives-s.t < 4*60_000
+			list, prompt = append(list, fmt.Sprint(s.replica, s.t)), prompt && s.arrives-s.t < max(30_000, 4*min(w.first, w.second))-max(w.first, w.second)
 		}
 	}
 	slices.Sort(list)

@@ -13,8 +13,8 @@
 //  6. Nothing waits for a replica that is silent for longer than one scrape can take (release.go).
 //  7. The writer follows in the end from the last minutes of the replicas' own samples, so a target's series agree on
 //     it whatever happened to each before (writer.go).
-//  8. What is stored for good follows from the replicas' samples and not from when they came, unless one is minutes
-//     late. Until that is known, samples are tentative (draft.go).
+//  8. What is stored for good follows from the replicas' samples and not from when they came, unless one is several
+//     scrapes late. Until that is known, samples are tentative (draft.go).
 //
 // Every decision follows from the log, with no clock, so all copies of a shard agree. The primary's clock only prompts
 // it to log a release.

@@ -9,8 +9,10 @@ import (
 // longest wait is calm, unless calmScrapes take longer.
 const calmFactor, calm, calmScrapes = 4, 5 * 60_000, 10
 
-// longestWait counts in whole seconds, so that series whose intervals differ by jitter agree on it.
-func longestWait(interval int64) int64 { return max(calm, calmScrapes*((interval+500)/1000*1000)) }
+func longestWait(interval int64) int64 { return max(calm, calmScrapes*wholeSeconds(interval)) }
+
+// wholeSeconds makes series whose intervals differ by jitter agree on a wait.
+func wholeSeconds(interval int64) int64 { return (interval + 500) / 1000 * 1000 }
 
 type replica struct {
 	id     uint32
@@ -72,7 +74,7 @@ func (p *Series) note(r *replica, s Sample, now int64) (broke bool) {
 		known := p.knownInterval()
 		p.hear(r, s, now, known)
 		// Only a draft has had to choose without a replica that is less late.
-		if behind, interval := p.newest.T-r.last.T, cmp.Or(known, assumedInterval); behind > interval+batchDelay && (p.hasty || behind > longestWait(interval)) {
+		if behind, interval := p.newest.T-r.last.T, cmp.Or(known, assumedInterval); behind > interval+batchDelay && (p.hasty || behind > draftWindow(interval)) {
 			p.noteLate(r, cmp.Or(least(known, p.usual), assumedInterval))
 		}
 		if r.last.T == None || p.failed(r.last) {

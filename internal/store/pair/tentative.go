@@ -111,7 +111,7 @@ func (p *Series) show(s Sample, st Store) batch.Cause {
 	if found && !p.shown[i].same(s) {
 		return batch.Conflict
 	} else if !found && st.Show(s.T) {
-		p.shown = slices.Insert(p.shown, i, s)
+		p.shown = insert(p.shown, i, s)
 	}
 	return 0
 }
