@@ -154,12 +154,12 @@ The model excuses what no rule could know, and these are true limits:
 The rule itself is unchanged, and runs twice. One copy runs in the order of arrival, and keeps answers fresh. The other takes a queue in the order of time, and stores for good.
 A sample that nothing to come can displace, as nearly all are, skips both the queue and the copy.
 
-- A tentative sample gets 202, since 204 promises that every later query sees it. So a new series has 202 for a minute, or five with one replica.
+- A tentative sample gets 202, since 204 promises that every later query sees it. So a new series has 202 for a minute, at 15 s.
 - Rebuilding the first copy whenever the second moves would be quadratic in a backlog. It is left as it is, and only the seam between the two is checked.
 - Checking that seam at every sample hid good ones, when an outage had made the interval look longer. It is checked when either side of it changes.
 - A series' newest time stays when a tentative sample goes, or a summary would miss the next. Left in a catalog it made replicas differ, so it is made exact at retirement.
 
-50,000 series of a pair at 15 s on one shard, on a shared machine, one run each. Heap is after a checkpoint, and a plain series has 246 bytes.
+50,000 series of a pair at 15 s on one shard, on a shared machine, one run each. Samples were then tentative for five minutes, [which was too long](bugs/pair-writer-stop-fills-nodes.md). Heap is after a checkpoint, and a plain series has 246 bytes.
 
 | | bytes a series, before | after | ns a sample, before | after |
 |---|---|---|---|---|

@@ -20,8 +20,8 @@ other replicas have passed its time, and the rule then takes the samples in the 
 **Still open.** `TestKnownATargetsSeriesDifferWhereTheWritersSamplesOfOneNeverCame` shows the first two.
 
 - The writer dies with a scrape sent for some series only. Those have been acknowledged with 204, and the others never come. Agreeing would need every scrape to be held until all its series have come, which no sender tells.
-- One queue stalls for over five minutes. The bound is memory: see the cost.
-- In the model, 15 of 8,000 worlds with two replicas differ at one change of writer, all after a new interval or a shuffled backlog. Those bear on seniority at different moments in different series.
+- One queue stalls for over four scrapes and 30 s. The bound is [memory](pair-writer-stop-fills-nodes.md).
+- In the model, while that bound was five minutes, 15 of 8,000 worlds with two replicas differ at one change of writer, all after a new interval or a shuffled backlog. Those bear on seniority at different moments in different series.
 - With three or more replicas, which standby takes over can depend on the order. Queueing all their samples would mend that, but a pair whose pods have been renamed would then never leave its draft.
 
 | weighed, and not built | why not |

@@ -9,6 +9,6 @@
 **Fix, in part.** Samples after such a hole stay tentative, and are judged by the gaps that follow them in the queue. The model now checks the end result with no excuse, except in worlds whose series retire.
 Without the excuses 71 of the first 2,000 worlds failed these checks before, and 16 with the first version of the fix, 15 of them with retirement. That version also judged the last samples before the change by the longer interval, and so kept a refuted marker.
 
-**Still open.** `TestKnownTheIntervalIsMisjudged`. In a backlog of over five minutes the queue is not waited for. Of 8,000 worlds, 14 without retirement fail too, and were not mended.
+**Still open.** `TestKnownTheIntervalIsMisjudged`. In a backlog of over four scrapes the queue is not waited for. Of 2,000 worlds, 5 without retirement fail too, and were not mended.
 
-**Cost.** Tentative samples for up to five minutes or ten scrapes after such a hole.
+**Cost.** Tentative samples for up to twelve samples after such a hole.
