@@ -12,13 +12,13 @@ import (
 // aloneKey marks a log that this member began as a group of one.
 const aloneKey = "TidemarkFoundedAlone"
 
-// claimedFile says that a group has counted this member as one of theirs, after it had founded one alone. That group may be
-// silent again at its next start, as it is during an election, so it never founds one alone again.
+// claimedFile says that a group has counted this member as one of theirs, when it gave its own log up. That group may be
+// silent again at its next start, as it is during an election, so it never founds one alone.
 const claimedFile = "claimed"
 
-// ErrStartAgain is why a member stops that has founded a group of one by mistake. Close empties its folder, and the next
-// Start joins the real group.
-var ErrStartAgain = errors.New("this controller has a seat in another group than the one that it founded")
+// ErrStartAgain is why a member stops that has founded a group of one by mistake, or whose log has diverged. Close empties its
+// folder, and the next Start joins the real group.
+var ErrStartAgain = errors.New("this controller's log is not that of the group in which it has a seat")
 
 // claimed is called when another controller counts this one as a member of its group, and fails if their logs must not meet.
 //
@@ -42,8 +42,12 @@ func wasClaimed(dir string) bool {
 	return err == nil
 }
 
+func markClaimed(dir string) error {
+	return errors.Join(os.WriteFile(filepath.Join(dir, claimedFile), nil, 0o600), wire.SyncDir(dir))
+}
+
 func discard(dir string) error {
-	if err := errors.Join(os.WriteFile(filepath.Join(dir, claimedFile), nil, 0o600), wire.SyncDir(dir)); err != nil {
+	if err := markClaimed(dir); err != nil {
 		return err
 	}
 	return errors.Join(os.RemoveAll(filepath.Join(dir, snapshotsDir)), os.Remove(filepath.Join(dir, logFile)), wire.SyncDir(dir))

@@ -162,7 +162,11 @@ func (g *Group) Close() error {
 	g.stop(nil)
 	err := g.Shutdown().Error()
 	g.running.Wait()
-	if err = errors.Join(err, g.store.Close()); err == nil && errors.Is(g.Err(), ErrStartAgain) && g.provisional() {
+	switch err = errors.Join(err, g.store.Close()); {
+	case err != nil:
+	case errors.Is(g.Err(), errDiverged):
+		return errors.Join(markClaimed(g.cfg.Dir), setAside(g.cfg.Dir))
+	case errors.Is(g.Err(), ErrStartAgain) && g.provisional():
 		return discard(g.cfg.Dir)
 	}
 	return err

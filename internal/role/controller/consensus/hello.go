@@ -101,6 +101,7 @@ func (g *Group) greet(ctx context.Context, addrs []string, h Hello) map[string]H
 		calls   sync.WaitGroup
 		mu      sync.Mutex
 		replies = map[string]Hello{}
+		before  = g.progress()
 		msg     = controlapi.Encode(h, nil)
 	)
 	for _, addr := range addrs {
@@ -112,6 +113,7 @@ func (g *Group) greet(ctx context.Context, addrs []string, h Hello) map[string]H
 			if err == nil && reply.Dismissed != "" {
 				g.stop(fault.Invalid("%s", reply.Dismissed))
 			} else if err == nil {
+				g.checkLeader(before, reply)
 				mu.Lock()
 				defer mu.Unlock()
 				replies[addr] = reply

@@ -114,7 +114,12 @@ func (t *transport) deliver(ctx context.Context, m rpc.Method, req any, body []b
 
 func (t *transport) serve(s *rpc.Server) {
 	receive[raft.AppendEntriesRequest](t, s, heartbeatMethod, nil)
-	receive[raft.AppendEntriesRequest](t, s, appendMethod, nil)
+	receive(t, s, appendMethod, func(r *raft.AppendEntriesRequest) any {
+		if !t.group.checkEntries(r) {
+			return raft.AppendEntriesResponse{}
+		}
+		return nil
+	})
 	receive[raft.InstallSnapshotRequest](t, s, snapshotMethod, nil)
 	receive[raft.TimeoutNowRequest](t, s, timeoutMethod, nil)
 	receive(t, s, voteMethod, func(r *raft.RequestVoteRequest) any {
