@@ -31,7 +31,7 @@ A small gateway passed a result without the warning below to larger ones, so suc
 
 A sum whose raw samples do not fit on the gateway has [its own entry](large-sum-lacks-reset-warning.md).
 
-Seeds 777396, 777303, 777090 and 777078 pass both crossing tests.
+Seeds 777396, 777303, 777090 and 777078 pass both crossing tests. So did the 1,000 from 5200000 on: of 1,737,958 answers, 6,824 were excused as unstable in Prometheus itself and 904 judged in stages.
 
 **Attempts and guesses.** Clearing all reset hints failed two cases of Prometheus' suite, which rely on a chunk's hint for a window's first sample. Giving up stretches whenever their notes differ
 sent an ordinary query to raw samples. Seeds 777396, 777303 and 777078 no longer failed before the fix, so cases of their kinds were written out.
