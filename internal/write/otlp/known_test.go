@@ -4,6 +4,8 @@ import (
 	"fmt"
 	"testing"
 
+	"github.com/stretchr/testify/require"
+	"go.opentelemetry.io/collector/pdata/pcommon"
 	"go.opentelemetry.io/collector/pdata/pmetric"
 
 	"harborline.example/tidemark/internal/knownbug"
@@ -72,4 +74,29 @@ func TestKnownATargetThatChangesItsOwnAttributeCountsTwice(t *testing.T) {
 		broken = fmt.Errorf("one target has an up of %v", got)
 	}
 	knownbug.Open(t, "otlp-up-split", broken)
+}
+
+// Two targets that differ only in their version send the same.
+func TestKnownATargetThatIsRolledBackAtOnceCountsTwice(t *testing.T) {
+	r := newRig(t)
+	for i, version := range []string{"1", "1", "2", "1", "1"} {
+		r.scrape("", "service_version="+version, float64(10+i), true)
+	}
+	var broken error
+	if got := r.ups(); len(got) != 1 {
+		broken = fmt.Errorf("one target has an up of %v", got)
+	}
+	knownbug.Open(t, "otlp-up-split", broken)
+}
+
+func TestKnownATargetThatTheUpgradeRenamesCountsTwice(t *testing.T) {
+	r, attributes := newRig(t), pcommon.NewMap()
+	require.NoError(t, attributes.FromRaw(with(scraped+"service_version=1")))
+	r.send(reading{with("service.name=app service.instance.id=web1-" + digest(attributes)), "", "up", isGauge, nil, 0, 10, 1}) // as 0.2.0 named it
+	r.scrape("", "service_version=1", 20, true)
+	var broken error
+	if got := r.ups(); len(got) != 1 {
+		broken = fmt.Errorf("one target has an up of %v", got)
+	}
+	knownbug.Open(t, "otlp-upgrade-renames-targets", broken)
 }

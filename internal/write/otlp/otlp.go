@@ -126,12 +126,13 @@ func translate(ctx context.Context, all pmetric.Metrics, app *appender) (first e
 		app.endResource()
 		return cmp.Or(invalid, err)
 	}
+	marked := withMarkers(all)
 	var ends []pmetric.ResourceMetrics
 	for _, resource := range all.ResourceMetrics().All() {
 		if ctx.Err() != nil || app.req.Full() {
 			break
 		}
-		o, former := app.targets.originOf(resource)
+		o, former := app.targets.originOf(resource, marked)
 		if former != "" {
 			ends = append(ends, endOfReport(resource, former))
 		}
@@ -141,7 +142,7 @@ func translate(ctx context.Context, all pmetric.Metrics, app *appender) (first e
 	points := app.points
 	app.own = len(app.streams)
 	for _, end := range ends {
-		o, _ := app.targets.originOf(end)
+		o, _ := app.targets.originOf(end, nil)
 		_ = convert(end, o) // The resource that it was copied from has had any error.
 	}
 	app.points = points

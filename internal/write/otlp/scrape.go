@@ -18,7 +18,10 @@ func isScraped(resource pcommon.Map) bool {
 
 // ofSDKs are the beginnings of the names by which OpenTelemetry's SDKs describe a process in target_info. Collectors spell their
 // own with dots, so few of those are here. They name stored series, so they must never change.
-var ofSDKs = []string{"telemetry_", "process_", "service_", "os_", "host_", "container_", "telemetry.", "process.", "service.version"}
+var ofSDKs = []string{
+	"telemetry_", "process_", "os_", "service_version", "service_name", "service_instance_id", "host_name", "host_arch", "host_id", "container_id",
+	"telemetry.", "process.", "service.version",
+}
 
 func isSDKs(name string, _ pcommon.Value) bool {
 	return slices.ContainsFunc(ofSDKs, func(prefix string) bool { return strings.HasPrefix(name, prefix) })
@@ -61,6 +64,26 @@ func hasScrapedValues(resource pmetric.ResourceMetrics) bool {
 		}
 	}
 	return timeOfUp(resource) != 0
+}
+
+// withMarkers returns the digests of the scraped loopback resources that have a stale marker, as the first failure after a good scrape does.
+func withMarkers(all pmetric.Metrics) map[string]bool {
+	found := map[string]bool{}
+	for _, resource := range all.ResourceMetrics().All() {
+		if attributes := resource.Resource().Attributes(); isLocalTarget(attributes) {
+			for _, p := range pointsOf(resource) {
+				if p.Flags().NoRecordedValue() {
+					found[digest(attributes)] = true
+					break
+				}
+			}
+		}
+	}
+	return found
+}
+
+func isLocalTarget(resource pcommon.Map) bool {
+	return isScraped(resource) && isLoopback(text(resource, serviceInstance)) && resource.Len() <= maxAttributes
 }
 
 // timeOfScrape returns that of a report or a stale marker, or 0. Other samples may have times of their own.

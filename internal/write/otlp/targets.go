@@ -31,7 +31,6 @@ type target struct {
 	attributes []uint32 // hashes, sorted
 	instance   string
 	mark       int64
-	described  bool // it has attributes that an SDK's target_info supplies
 
 	since, last int64 // its first scrape, or the first since it ended, and its latest
 	interval    int64 // the shortest; 0 until it is known
@@ -47,14 +46,15 @@ func newTargets() *targets {
 
 // originOf identifies a resource. What reports a failed scrape is taken for the target that it was tried on. If a target has
 // come back as another instance, it also returns the one that was down.
-func (ts *targets) originOf(resource pmetric.ResourceMetrics) (o *origin, former string) {
+func (ts *targets) originOf(resource pmetric.ResourceMetrics, withMarkers map[string]bool) (o *origin, former string) {
 	attributes := resource.Resource().Attributes()
 	o, id := &origin{process: processOf(resource)}, text(attributes, serviceInstance)
-	if !isLoopback(id) || !isScraped(attributes) || attributes.Len() > maxAttributes {
+	if !isLocalTarget(attributes) {
 		o.job, o.instance = identify(attributes)
 		return o, ""
 	}
-	own := &target{attributes: hashesOf(attributes), mark: o.process.mark, described: hasSDKs(attributes)}
+	markers := len(withMarkers) > 0 && withMarkers[digest(attributes)]
+	own := &target{attributes: hashesOf(attributes), mark: o.process.mark}
 	o.job, o.instance = identify(attributes)
 	own.instance = o.instance
 	address := xxhash.Sum64String(o.job + "\xff" + id + "\xff" + placeOf(attributes))
@@ -68,7 +68,7 @@ func (ts *targets) originOf(resource pmetric.ResourceMetrics) (o *origin, former
 		t = known[i]
 	}
 	if failed {
-		t, failure = tried(known, t, at), own.attributes
+		t, failure = tried(known, t, at, markers), own.attributes
 		o.instance, o.process.mark = t.instance, t.mark
 		attributes.PutStr(serviceInstance, t.instance)
 	}
@@ -100,7 +100,7 @@ func (t *target) scraped(at int64, failed []uint32) {
 
 // tried returns the target of a scrape that has failed at some time. bare is the one that has its attributes and no more.
 // Of those that have them all, it is the one that was due.
-func tried(known []*target, bare *target, at int64) *target {
+func tried(known []*target, bare *target, at int64, markers bool) *target {
 	found := bare
 	miss := func(t *target) int64 {
 		switch {
@@ -114,7 +114,7 @@ func tried(known []*target, bare *target, at int64) *target {
 	for _, t := range known {
 		switch {
 		case t == bare, !t.has(bare.attributes):
-		case !t.described && t.interval == 0: // Nothing says that it serves target_info.
+		case !markers && t.failed == nil && (t.interval == 0 || distance(at, t.last) < t.interval*19/10): // Its first failure would end its series.
 		case distance(at, t.last) < t.interval*9/10 && (at != t.last || t.failed == nil):
 		case bare.last > t.since && bare.last > t.last-2*t.interval: // They run side by side.
 		case cmp.Or(cmp.Compare(miss(t), miss(found)), cmp.Compare(len(t.attributes), len(found.attributes))) < 0:

@@ -50,7 +50,7 @@ func TestAFailedScrapeLeavesItsTargetsTwinAlone(t *testing.T) {
 
 func TestAFailedScrapeInPiecesReachesItsTarget(t *testing.T) {
 	r := newRig(t).oneGateway()
-	r.scrape("", "os.type=linux process_pid=1", 10, true)
+	r.scrape("", "os.type=linux", 10, true)
 	r.send(reading{with(scraped), "", "m", isSum, nil, 0, 20, ended})
 	r.send(reading{with(scraped), "", "up", isGauge, nil, 0, 20, 0})
 	require.Equal(t, [][]float64{{10, 20}, {10, 20}}, r.times())
@@ -80,7 +80,7 @@ func (r *rig) ups() (values []float64) {
 
 func TestATargetThatComesBackAsAnotherIsNotDown(t *testing.T) {
 	r := newRig(t).oneGateway()
-	for i, info := range []string{"", "", "telemetry_sdk_name=go pid=1", "telemetry_sdk_name=go pid=1", "", "telemetry_sdk_name=go pid=2", "", "", "telemetry_sdk_name=go pid=3 os.type=linux", "", "telemetry_sdk_name=go pid=3 os.type=linux", "", "telemetry_sdk_name=go pid=2"} {
+	for i, info := range []string{"", "", "pid=1", "pid=1", "", "pid=2", "", "", "pid=3 os.type=linux", "", "pid=3 os.type=linux", "", "pid=2"} {
 		for range 2 {
 			r.scrape("", info, float64(10+i), info != "")
 			require.Equal(t, []float64{float64(min(1, len(info)))}, r.ups(), i)
@@ -89,14 +89,18 @@ func TestATargetThatComesBackAsAnotherIsNotDown(t *testing.T) {
 }
 
 func TestATargetThatWasNeverUpLeavesItsTwinAlone(t *testing.T) {
-	for _, dead := range []string{"cluster=b", ""} {
+	for _, twins := range [][2]string{{"cluster=a", "cluster=b"}, {"cluster=a", ""}, {"service_tier=a", "service_tier=b"}} {
 		for _, info := range []string{"", "process_pid=1"} {
-			r := newRig(t).oneGateway()
-			r.scrape("cluster=a", info, 10, true)
-			for at := 20.0; at <= 60; at += 10 {
-				r.scrape("cluster=a", info, at, true)
-				r.scrape(dead, "", at+at/6.25, false) // It drifts up to the other's beat.
-				require.Equal(t, []float64{0, 1}, r.ups())
+			for _, offset := range []float64{-0.5, 0, 0.5, 5} {
+				r := newRig(t).oneGateway()
+				r.scrape(twins[0], info, 10, true)
+				r.scrape(twins[0], info, 20, true)
+				for at := 30.0; at <= 60; at += 10 {
+					r.send(reading{with(scraped + twins[1]), "", "up", isGauge, nil, 0, at + offset, 0})
+					require.Equal(t, []float64{0, 1}, r.ups())
+					r.scrape(twins[0], info, at, true)
+					require.Equal(t, []float64{0, 1}, r.ups())
+				}
 			}
 		}
 	}
