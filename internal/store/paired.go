@@ -98,6 +98,8 @@ func (to *pairTarget) putHistory(list []offered, res *batch.Result) {
 			covered = pair.CoveredAsReleased(history, to.read, live)
 		} else {
 			covered = pair.Covered(history, to.read, list[0].named, live)
+			last := len(history) - 1
+			covered[last] = covered[last] || live.GaveWay(history[last], to)
 		}
 	}
 	for i, s := range list {

@@ -237,3 +237,53 @@ func TestCopiesAgreeOnTentativeSamples(t *testing.T) {
 		})
 	}
 }
+
+// The counter rises by 1 a second. The slow replica begins, and has the name that is preferred in the end, or the other.
+func TestAWriterWhoseClockIsSlowHandsOverOnceAndShowsNoReset(t *testing.T) {
+	for _, c := range []struct{ every, skew int64 }{{15, 25}, {15, 14}, {5, 14}, {15, 40}} {
+		for _, names := range []string{"ab", "ba"} {
+			for offset := int64(0); offset < c.every; offset += 4 {
+				sh, takeovers := storetest.New(t), 0
+				slow := changed(scrapes(names[0], 0, 1200, c.every), func(s *scraped) { s.t -= c.skew * 1000 })
+				for _, s := range byArrival(slow, scrapes(names[1], 30+offset, 1200, c.every)) {
+					res := offer(sh, "m", s)
+					about := fmt.Sprintf("%+v, %s, at %d s: %+v", c, names, offset, s)
+					got := storedOf(t, sh, "m")
+					require.True(t, slices.IsSorted(got.V), "a false reset: %s in %v at %v", about, got.V, got.T)
+					if takeovers += res.Takeovers; s.arrives > 200_000 && c.skew > c.every+5 {
+						require.Equal(t, s.replica == names[1], len(res.Rejects) == 0, about)
+						require.Equal(t, 1, takeovers, about)
+					}
+					if s.arrives%90_000 == 0 {
+						sh.Reopen()
+					}
+				}
+			}
+		}
+	}
+}
+
+// A backup was made while its last sample was tentative.
+func TestARestoreBringsBackNoSampleThatGaveWay(t *testing.T) {
+	for name, c := range map[string]struct{ sent, backup []scraped }{
+		"the standby's sample": {
+			byArrival(scrapes('a', 0, 300, 15), scrapes('b', 12, 297, 15)), slices.Concat(scrapes('a', 0, 150, 15), scrapes('b', 162, 162, 15)),
+		},
+		"the writer's marker": {
+			byArrival(scrapes('a', 0, 150, 15), valued(staleMarker, scrapes('a', 165, 165, 15)), scrapes('b', 3, 303, 15)),
+			slices.Concat(scrapes('a', 0, 150, 15), valued(staleMarker, scrapes('a', 165, 165, 15))),
+		},
+	} {
+		sh := storetest.New(t)
+		watched(sh, "m", 310, c.sent)
+		before := storedOf(t, sh, "m").T
+		sh.Write(func(b *batch.Builder) {
+			b.From(batch.Sender{Replica: batch.History})
+			ref := b.Define(named("m"))
+			for _, s := range c.backup {
+				b.Float(ref, s.t, s.v)
+			}
+		})
+		require.Equal(t, before, storedOf(t, sh, "m").T, name)
+	}
+}

@@ -31,7 +31,7 @@ func (p *Series) Append(dst []byte) []byte {
 		return p.old.Append(dst)
 	}
 	d, base := p.draft, p.newest.T
-	dst = binary.AppendUvarint(append(appendVarints(p.appendRule(dst), p.finest, p.undone-base), p.sweeps), uint64(len(p.shown)))
+	dst = binary.AppendUvarint(append(appendVarints(p.appendRule(dst), p.finest, p.overtaken-base, p.undone-base), p.sweeps), uint64(len(p.shown)))
 	for _, s := range p.shown {
 		dst = appendSample(dst, s, base)
 	}
@@ -78,7 +78,7 @@ func (p *Series) appendRule(dst []byte) []byte {
 func Read(in *wire.Reader) *Series {
 	p := readFinest(in)
 	base := p.newest.T
-	p.undone, p.sweeps = base+in.Varint(), in.Byte()
+	p.overtaken, p.undone, p.sweeps = base+in.Varint(), base+in.Varint(), in.Byte()
 	for range in.Count() {
 		p.shown = append(p.shown, readSample(in, base))
 	}
@@ -103,7 +103,7 @@ func readFinest(in *wire.Reader) *Series {
 
 // ReadRule decodes a state that ends after the replicas.
 func ReadRule(in *wire.Reader) *Series {
-	p := &Series{undone: None, report: in.Bool(), trend: int8(in.Byte()), newest: Sample{T: in.Varint(), V: in.Float()}, writer: uint32(in.Uvarint())}
+	p := &Series{undone: None, overtaken: None, report: in.Bool(), trend: int8(in.Byte()), newest: Sample{T: in.Varint(), V: in.Float()}, writer: uint32(in.Uvarint())}
 	if (batch.Sender{Replica: p.writer}).Exclusive() {
 		p.lives = readLives(in, p.newest.T)
 	}

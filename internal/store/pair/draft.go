@@ -62,6 +62,9 @@ func (p *Series) Offer(from batch.Sender, s Sample, st Store) batch.Cause {
 	if p.old != nil {
 		return p.replay(from, s, st)
 	}
+	if from.Replica == p.writer {
+		p.watchWriter(s.T, st)
+	}
 	certain := p.certain(from.Replica, s)
 	if certain && p.draft == nil && len(p.shown) == 0 {
 		return p.offer(from, s, from.Replaying, st)
@@ -94,6 +97,35 @@ func (p *Series) Offer(from batch.Sender, s Sample, st Store) batch.Cause {
 		p.close(st)
 	}
 	return cause
+}
+
+// watchWriter is called with each sample of the writer. One that has been overtaken at every scrape for a while is not catching
+// up: its clock is slow, or its queue stays behind. The seam with the tip would then travel with the present, so it hands over.
+func (p *Series) watchWriter(t int64, st Store) {
+	ahead := p
+	if p.draft != nil {
+		ahead = p.draft.ahead
+	}
+	w := ahead.find(p.writer)
+	if w == nil || t <= w.last.T {
+		return
+	}
+	if ahead.writer == p.writer || p.failed(w.last) {
+		p.overtaken = None
+		return
+	}
+	switch interval := ahead.knownInterval(); {
+	case t-w.last.T > interval*3/2 || ahead.newest.T-w.last.T <= interval+batchDelay:
+		p.overtaken = None
+	case p.overtaken == None:
+		p.overtaken = ahead.newest.T
+	case ahead.newest.T-p.overtaken >= draftWindow(interval)-interval/10:
+		p.adopt(st)
+		if w := p.find(w.id); w != nil {
+			w.late, w.wait = p.newest.T, longestWait(interval)
+		}
+		p.overtaken = None
+	}
 }
 
 func inTimeOrder(a, b queued) int { return cmp.Or(cmp.Compare(a.T, b.T), cmp.Compare(a.from, b.from)) }
@@ -314,7 +346,14 @@ func (p *Series) trim(was seam, st Store) {
 		return
 	}
 	p.interval = d.ahead.interval
-	for tip := p.tip(); len(tip) > 0 && !p.clearsBefore(&replica{id: d.ahead.turns.at(tip[0].T)}, p.newest, tip[0], final{st, p}); tip = p.tip() {
+	for tip := p.tip(); len(tip) > 0; tip = p.tip() {
+		id := d.ahead.turns.at(tip[0].T)
+		r := d.ahead.find(id) // which may have seen a fall that is still queued
+		// If the newest has only just come, no reset lies between, however lately r has begun.
+		short := r != nil && !p.owns(r, p.newest) && (r.began <= p.newest.T || p.newest.T > was.stored) && d.ahead.fallsShort(p.newest, tip[0])
+		if !short && p.clearsBefore(&replica{id: id, began: math.MaxInt64}, p.newest, tip[0], final{st, p}) {
+			return
+		}
 		p.withdraw(tip[0].T, tip[0].T, st)
 	}
 }
@@ -334,18 +373,23 @@ func (p *Series) close(st Store) {
 
 // Conclude waits no longer, and leaves no sample tentative.
 func (p *Series) Conclude(st Store) {
-	if d := p.draft; d != nil {
-		for _, q := range d.queue {
-			p.take(q, false, st)
-		}
-		if tip := p.tip(); len(tip) > 0 {
-			counted := p.Takeovers
-			p.release(tip[len(tip)-1].T, final{st, p})
-			p.Takeovers = counted
-		}
-		p.close(st)
+	if p.draft != nil {
+		p.adopt(st)
 	}
 	p.keepThrough(math.MaxInt64, st)
+}
+
+// adopt ends the draft with no more waiting.
+func (p *Series) adopt(st Store) {
+	for _, q := range p.draft.queue {
+		p.take(q, false, st)
+	}
+	if tip := p.tip(); len(tip) > 0 {
+		counted := p.Takeovers
+		p.release(tip[len(tip)-1].T, final{st, p})
+		p.Takeovers = counted
+	}
+	p.close(st)
 }
 
 // Meets reports whether a history that ends at t may bear on the samples that are not stored for good.

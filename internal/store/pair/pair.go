@@ -88,25 +88,26 @@ type Store interface {
 
 // Series is the state of the choice for one series.
 type Series struct {
-	report   bool   // 0 means that a scrape failed
-	hasty    bool   // it is a draft's ahead
-	trend    int8   // positive if, to judge by each replica's own samples, it is a counter
-	writer   uint32 // 0 for none
-	newest   Sample // flat
-	turns    turns
-	whole    int64     // from this time to newest,
-	widest   int64     // no two samples are further apart than this
-	erased   int64     // no deletion has gone past this time
-	usual    int64     // the last interval that a replica kept throughout its pace, or that of the stored samples, or 0
-	finest   int64     // the least that a replica has kept so, or 0
-	replicas []replica // in the order in which they came
-	interval int64     // between scrapes, for the call in progress
-	hint     hint
-	lives    lives    // if the writer is exclusive
-	shown    []Sample // the tentative ones, ascending
-	sweeps   uint8    // that it has outlasted for their sake
-	draft    *draft   // or nil
-	undone   int64    // newest, when a draft last ended that had another writer
+	report    bool   // 0 means that a scrape failed
+	hasty     bool   // it is a draft's ahead
+	trend     int8   // positive if, to judge by each replica's own samples, it is a counter
+	writer    uint32 // 0 for none
+	newest    Sample // flat
+	turns     turns
+	whole     int64     // from this time to newest,
+	widest    int64     // no two samples are further apart than this
+	erased    int64     // no deletion has gone past this time
+	usual     int64     // the last interval that a replica kept throughout its pace, or that of the stored samples, or 0
+	finest    int64     // the least that a replica has kept so, or 0
+	replicas  []replica // in the order in which they came
+	interval  int64     // between scrapes, for the call in progress
+	hint      hint
+	lives     lives    // if the writer is exclusive
+	shown     []Sample // the tentative ones, ascending
+	sweeps    uint8    // that it has outlasted for their sake
+	draft     *draft   // or nil
+	overtaken int64    // since when ahead has been past the writer at each of its samples, or None
+	undone    int64    // newest, when a draft last ended that had another writer
 
 	old *released.Series // if set, it is all of the state
 
@@ -121,7 +122,7 @@ func reportsFailure(metric string) bool {
 
 // New returns the state of a series. stored ascends, and is what it has within Memory of its newest sample.
 func New(metric string, stored []Sample) *Series {
-	p := &Series{report: reportsFailure(metric), newest: Sample{T: None}, whole: None, erased: None, undone: None}
+	p := &Series{report: reportsFailure(metric), newest: Sample{T: None}, whole: None, erased: None, undone: None, overtaken: None}
 	for _, s := range stored {
 		if p.newest.T != None {
 			p.follow(p.newest, s)

@@ -74,7 +74,8 @@ func (p *Series) note(r *replica, s Sample, now int64) (broke bool) {
 		known := p.knownInterval()
 		p.hear(r, s, now, known)
 		// Only a draft has had to choose without a replica that is less late.
-		if behind, interval := p.newest.T-r.last.T, cmp.Or(known, assumedInterval); behind > interval+batchDelay && (p.hasty || behind > draftWindow(interval)) {
+		behind, interval, barred := p.newest.T-r.last.T, cmp.Or(known, assumedInterval), r.last.T-r.late <= r.wait && r.last.T != None
+		if behind > interval+batchDelay && (p.hasty || barred || behind > draftWindow(interval)) {
 			p.noteLate(r, cmp.Or(least(known, p.usual), assumedInterval))
 		}
 		if r.last.T == None || p.failed(r.last) {

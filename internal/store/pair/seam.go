@@ -8,7 +8,7 @@ const (
 )
 
 // reach is how far away a stored sample can bear on another.
-func (p *Series) reach() int64 { return max(2*p.interval, skew) }
+func (p *Series) reach() int64 { return draftWindow(p.interval) }
 
 // longestGap is the most that lies between two scrapes with none missing.
 func (p *Series) longestGap() int64 { return p.interval * 3 / 2 }
@@ -33,7 +33,12 @@ func (p *Series) fills(r *replica, before, s, after Sample, ownsAfter bool, st S
 		_, after = st.Around(after.T, p.reach())
 		ownsAfter = p.owns(r, after)
 	}
-	return after.T == None || ownsAfter || p.mayFollow(s, after)
+	if after.T == None || ownsAfter {
+		return true
+	}
+	next := p.find(p.turns.at(after.T))
+	watched := p.hasty || next != nil && next.began <= s.T // a draft may leave out too much, since that is not for good
+	return p.mayFollow(s, after) && (!watched || !p.fallsShort(s, after))
 }
 
 // clearsBefore reports whether r's sample s may follow a stored one. It looks past stale markers, as rate does.
@@ -45,7 +50,13 @@ func (p *Series) clearsBefore(r *replica, before, s Sample, st Store) bool {
 	for before.stale() && !s.stale() && s.T-before.T < reach {
 		before, _ = st.Around(before.T-1, reach)
 	}
-	return p.owns(r, before) || p.mayFollow(before, s)
+	return p.owns(r, before) || p.mayFollow(before, s) && (r.began > before.T || !p.fallsShort(before, s))
+}
+
+// fallsShort reports whether a sample of a counter was read before another replica's, although it is stamped much later.
+// Its replica must have been scraping all the while, so that it would have seen a reset.
+func (p *Series) fallsShort(before, s Sample) bool {
+	return p.trend > 0 && s.T-before.T <= p.reach() && !p.failed(s) && s.level() < before.level()
 }
 
 // fits is fills for a sample whose neighbours are both another replica's.

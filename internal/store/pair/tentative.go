@@ -45,6 +45,23 @@ func (p *Series) Outlasts() bool {
 	return true
 }
 
+// GaveWay reports whether the last sample of a history was tentative when that was saved, to judge by the stored one that follows it.
+func (p *Series) GaveWay(last Sample, st Store) bool {
+	if p == nil || len(p.replicas) < 2 {
+		return false
+	}
+	interval := p.knownInterval()
+	at, next := st.Around(last.T, interval)
+	switch gap := next.T - last.T; {
+	case at.T == last.T || next.T == None:
+		return false
+	case p.failed(last) && !p.failed(next):
+		return gap < interval-interval/10
+	default:
+		return !next.stale() && gap < interval/2
+	}
+}
+
 // doubts reports whether s is a failure from a time of which a replica that had the series has not told yet.
 func (p *Series) doubts(s Sample) bool {
 	return p.failed(s) && slices.ContainsFunc(p.replicas, func(r replica) bool {

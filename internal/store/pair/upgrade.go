@@ -66,7 +66,7 @@ func (p *Series) Upgrade(metric string) {
 	h := p.old.Handover()
 	*p = Series{
 		report: reportsFailure(metric), trend: h.Trend, writer: h.Writer, newest: Sample(h.Newest), whole: h.Newest.T, erased: h.Newest.T,
-		undone: None, lives: releasedLives(h.Start, h.Steady, Sample(h.Newest)),
+		undone: None, overtaken: None, lives: releasedLives(h.Start, h.Steady, Sample(h.Newest)),
 	}
 	p.turns.give(h.Writer, h.Since, math.MaxInt64)
 	for _, old := range h.Replicas {
