@@ -8,4 +8,4 @@
 | a standby with a backlog waits up to 6 s | it waits while the writer's moves, and can get 503 | Overtaking would [mix replicas](k7-pair-mixes-replicas.md) in any long backlog. |
 | about 300 bytes a series | about 650 | Each replica's last five times, the turns and the draft's fields are what the fixes rest on. Packing them was not tried. |
 
-Tentative samples changed two more. A writer that was late by under four scrapes writes again at once, and its backlog replaces the standby's samples. A standby whose clock is ahead supplies only the newest sample.
+Tentative samples changed one more. A writer that was late by under four scrapes writes again at once, and its backlog replaces the standby's samples.
