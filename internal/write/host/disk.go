@@ -178,9 +178,11 @@ func (h *Host) applyTask(t *replica.Task) {
 		if w, ok := e.Client.(*pending); ok {
 			w.pos, result = e.Pos, &w.result
 		}
-		err = h.apply(sh, e.Pos, e.Data, result)
+		err = h.apply(s.id, sh, e.Pos, e.Data, result)
 	}
-	if t.Failed = err != nil; t.Failed {
+	if t.Failed = err != nil; errors.Is(err, store.ErrDisk) {
+		h.forfeitShard(s, err)
+	} else if t.Failed {
 		h.giveUp(s, err)
 	}
 	if !h.applied.Load() {
@@ -188,12 +190,13 @@ func (h *Host) applyTask(t *replica.Task) {
 	}
 }
 
-// apply waits for the disk if the entry needs it. At start-up it fails instead.
-func (h *Host) apply(sh *store.Shard, pos cluster.Position, entry []byte, result *batch.Result) error {
+// apply waits for the disk if the entry needs it. At start-up it fails instead, as it does if the shard is better copied.
+func (h *Host) apply(id cluster.ShardID, sh *store.Shard, pos cluster.Position, entry []byte, result *batch.Result) error {
 	err := sh.Apply(pos, entry, result)
 	if err != nil && errors.Is(err, store.ErrDisk) && h.ctx != nil {
+		began := h.now()
 		h.persist(func() error {
-			if err = sh.Apply(pos, entry, result); errors.Is(err, store.ErrDisk) {
+			if err = sh.Apply(pos, entry, result); errors.Is(err, store.ErrDisk) && (h.now()-began < forfeitAfter || !h.dispensable(id)) {
 				return err
 			}
 			return nil
@@ -250,7 +253,7 @@ func (h *Host) replay(id cluster.ShardID, sh *store.Shard, pos cluster.Position)
 		if r.Prev() != at {
 			return false
 		}
-		at, err = r.Pos, h.apply(sh, r.Pos, r.Data, nil)
+		at, err = r.Pos, h.apply(id, sh, r.Pos, r.Data, nil)
 		return err == nil
 	})
 	if err = errors.Join(err, readErr); err == nil && at != pos {

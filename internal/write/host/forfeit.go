@@ -2,8 +2,11 @@ package host
 
 import (
 	"errors"
+	"slices"
 	"syscall"
+	"time"
 
+	"harborline.example/tidemark/internal/cluster"
 	"harborline.example/tidemark/internal/write/replica"
 )
 
@@ -35,4 +38,27 @@ func (h *Host) forfeitExpired() {
 			_, _ = h.open(s) // It fails, and lets go of the files.
 		}
 	}
+}
+
+// forfeitAfter is how long a replica that is out of its view tries to rewrite the files of a deletion.
+const forfeitAfter = 5 * time.Second
+
+// dispensable reports whether a shard goes on without this node, on two or more that are up.
+func (h *Host) dispensable(id cluster.ShardID) bool {
+	m := h.cfg.Control.Map()
+	if m == nil || int(id) >= len(m.Shards) {
+		return false
+	}
+	v := &m.Shards[id].View
+	return !v.Has(h.cfg.ID) && len(v.InSync) >= 2 && !slices.ContainsFunc(v.InSync, func(n cluster.ID) bool { return !m.Live(n) })
+}
+
+// forfeitShard deletes a copy that has no room to replay a deletion. Its peers' files are smaller by now, and fit in its place.
+func (h *Host) forfeitShard(s *slot, cause error) {
+	if h.ctx.Err() != nil { // the wait for the disk has only been cut short
+		return
+	}
+	h.cfg.Logger.Warn("deleting a shard's files, to copy it from a peer", "shard", s.id, "err", cause)
+	h.drop([]replica.Task{{Shard: s.id, Drop: true}})
+	h.unmapFiles(0)
 }

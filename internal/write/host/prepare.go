@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"sync/atomic"
-	"time"
 
 	"harborline.example/tidemark/internal/fault"
 	"harborline.example/tidemark/internal/store"
@@ -32,7 +31,7 @@ func (h *Host) prepareDeletion(ctx context.Context, req []byte) ([]byte, error) 
 		switch {
 		case errors.Is(err, store.ErrDisk):
 			full.Store(true)
-			h.unmapFiles(time.Second)
+			h.unmapFiles(diskRetry)
 			return fault.Limit("%v", err)
 		case errors.Is(err, store.ErrCorrupt):
 			h.Damaged(id, err)

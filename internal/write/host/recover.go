@@ -104,7 +104,7 @@ func (h *Host) replayCommitted(f *replica.Found) (err error) {
 		}
 	}
 	if err := h.replay(s.id, sh, f.Log.At(f.Commit)); errors.Is(err, store.ErrDisk) {
-		return err
+		h.cfg.Logger.Warn("a deletion waits for the disk, and its shard with it", "shard", s.id, "err", err) // Its first task goes on from here.
 	} else if err != nil {
 		*f = replica.Found{Shard: f.Shard, Broken: true}
 		h.giveUp(s, err)

@@ -1,7 +1,10 @@
 package host
 
 import (
+	"errors"
 	"math"
+	"os"
+	"path/filepath"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -73,4 +76,23 @@ func TestDeletionsAreAppliedSideBySide(t *testing.T) {
 	r.eventually("every shard's files are stuck", func() bool { return waiting.Load() >= shards })
 	calls.Go(func() { r.send(frame) })
 	r.eventually("every deletion has begun", func() bool { return len(r.host(0).removing) == shards })
+}
+
+// A file stands where the store makes its unfinished ones.
+func TestAReplicaThatCannotReplayADeletionCopiesItsShard(t *testing.T) {
+	t.Parallel()
+	r := newGatewayRig(t, 3)
+	g := r.gateway(time.Minute)
+	require.NoError(t, g.write("a", 1))
+	require.NoError(t, g.write("b", 1))
+	shard := cluster.ShardID(min(len(r.contents(0, 1)), 1))
+	r.eventually("it has the samples", func() bool { return len(r.contents(2, shard)) == 2 })
+	tmp := filepath.Join(r.nodes[2].dir, "store", "tmp")
+	require.NoError(t, errors.Join(os.RemoveAll(tmp), os.WriteFile(tmp, nil, 0o600)))
+	all := batch.Deletion{Selectors: [][]*labels.Matcher{{labels.MustNewMatcher(labels.MatchEqual, "job", "a")}}, MinT: math.MinInt64, MaxT: math.MaxInt64}
+	r.send(batch.Frame{{Shard: shard, Data: all.Append(nil)}})
+	r.eventually("it gives its copy up", func() bool { return r.host(2).Held(shard) == nil })
+	require.NoError(t, os.Remove(tmp))
+	r.heal()
+	r.requireOnAll(map[string][]int64{`{__name__="m", job="b"}`: {1}})
 }

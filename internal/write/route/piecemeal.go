@@ -47,7 +47,8 @@ func (w *Writer) deletePiecemeal(ctx context.Context, d batch.Deletion, whole *e
 	for _, id := range slices.Sorted(maps.Keys(whole.left)) {
 		todo = append(todo, piece{id, d.MinT, d.MaxT})
 	}
-	var freedAt time.Time
+	// The files of a try that has failed take a moment to go too.
+	waitUntil := time.Now().Add(roomReturns)
 	for misfits := 0; len(todo) > 0; {
 		p, m := todo[0], w.cfg.Source.Map()
 		d.MinT, d.MaxT = p.minT, p.maxT
@@ -60,16 +61,16 @@ func (w *Writer) deletePiecemeal(ctx context.Context, d batch.Deletion, whole *e
 		switch halves := p.halves(m.Floor, w.cfg.Now().UnixMilli()); {
 		case err == nil:
 			if todo, whole.openUntil = todo[1:], e.openUntil; !e.light[p.shard] {
-				freedAt, misfits = time.Now(), 0
+				waitUntil, misfits = time.Now().Add(roomReturns), 0
 			}
 		case !errors.Is(err, errNoRoom):
 			return err
-		case time.Since(freedAt) < roomReturns:
+		case time.Now().Before(waitUntil):
 			pulse.Sleep(ctx, roomReturns/10)
 		case halves != nil:
-			todo = slices.Replace(todo, 0, 1, halves...)
+			todo, waitUntil = slices.Replace(todo, 0, 1, halves...), time.Now().Add(roomReturns/5)
 		case misfits < min(maxMisfits, len(todo)-1):
-			todo, misfits = append(todo[1:], p), misfits+1
+			todo, misfits, waitUntil = append(todo[1:], p), misfits+1, time.Now().Add(roomReturns/5)
 		default:
 			return fault.Refused("the deletion is not finished, because there is no room for what is left of one file; free some, and send it again: %w", err)
 		}

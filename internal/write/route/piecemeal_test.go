@@ -82,3 +82,27 @@ func TestADeletionGoesByHalvesOfItsRangeIfOneShardIsTooMuch(t *testing.T) {
 		})
 	}
 }
+
+// litteredDisks have no room until the files of the first try have gone.
+type litteredDisks struct {
+	slowDisks
+	until time.Time
+}
+
+func (c *litteredDisks) Start(node string, m rpc.Method, req []byte, offered func(rpc.Offer), done func([]byte, error)) (cancel func()) {
+	if m == batch.PrepareMethod && time.Now().Before(c.until) {
+		go done(nil, fault.Limit("no space left on device"))
+		return func() {}
+	}
+	return c.slowDisks.Start(node, m, req, offered, done)
+}
+
+func TestADeletionWaitsForTheRoomThatItsFirstTryTook(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		c := &litteredDisks{slowDisks{Cluster: routetest.New(3)}, time.Now().Add(2 * time.Second)}
+		w := route.New(route.Config{Source: c, Pool: c})
+		defer w.Close()
+		job := labels.MustNewMatcher(labels.MatchEqual, "job", "load-test")
+		require.NoError(t, w.Delete(t.Context(), batch.Deletion{Selectors: [][]*labels.Matcher{{job}}}))
+	})
+}
