@@ -89,7 +89,7 @@ func (to *pairTarget) putHistory(list []offered, res *batch.Result) {
 	if live != nil && live.Meets(list[len(list)-1].T) {
 		live.Conclude(to)
 	}
-	if list[0].T <= to.sh.live.at(to.ref.Slot()).newest {
+	if newest := to.sh.live.at(to.ref.Slot()).newest; list[0].T <= newest || !to.released && pair.Adjoins(newest, list[0].T, list[0].named, live) {
 		history := make([]pair.Sample, len(list))
 		for i := range list {
 			history[i] = list[i].Sample

@@ -2,7 +2,6 @@ package pair
 
 import (
 	"cmp"
-	"math"
 	"slices"
 )
 
@@ -10,11 +9,11 @@ import (
 const neighbours = 8
 
 // bearing returns the stored samples that bear on a history. It reads little more, however dense they are.
-func bearing(history []Sample, read func(mint, maxt int64) []Sample, named bool) []Sample {
+func bearing(history []Sample, read func(mint, maxt int64) []Sample, replicas bool) []Sample {
 	first, last := history[0].T, history[len(history)-1].T
 	within := read(first, last)
 	endsStored := len(within) > 0 && within[0].T == first && within[len(within)-1].T == last
-	if len(history) > 1 && (!named || endsStored) && !slices.ContainsFunc(within, func(s Sample) bool {
+	if len(history) > 1 && (!replicas || endsStored) && !slices.ContainsFunc(within, func(s Sample) bool {
 		_, same := slices.BinarySearchFunc(history, s.T, atTime)
 		return !same
 	}) {
@@ -31,6 +30,11 @@ func bearing(history []Sample, read func(mint, maxt int64) []Sample, named bool)
 		beside(func(reach int64) []Sample { return read(last+1, last+reach) }))
 }
 
+// Adjoins reports whether a history that begins at first, after the newest stored sample, may yet repeat that scrape.
+func Adjoins(newest, first int64, named bool, live *Series) bool {
+	return (named || live != nil) && newest > first-longestInterval
+}
+
 // Covered says which samples of a history to leave out, because another replica's scrapes of that time are stored.
 // history is all that one replica has of a series between two times, in order. read returns the stored samples of some times, both
 // inclusive. named says that the history has a replica's label, and live may be nil.
@@ -40,16 +44,20 @@ func bearing(history []Sample, read func(mint, maxt int64) []Sample, named bool)
 func Covered(history []Sample, read func(mint, maxt int64) []Sample, named bool, live *Series) []bool {
 	var others []Sample
 	covered, same := make([]bool, len(history)), make([]bool, len(history))
-	for _, s := range bearing(history, read, named) {
+	paired := live != nil && live.knownInterval() > 0
+	stored := bearing(history, read, named || paired)
+	for _, s := range stored {
 		if i, found := slices.BinarySearchFunc(history, s.T, atTime); found {
 			same[i] = true
 		} else {
 			others = append(others, s)
 		}
 	}
-	judge := rivalry(history, others, named, live)
+	judge := Series{interval: rivalry(history, stored, others, named || paired)}
 	if judge.interval == 0 {
 		return covered
+	} else if paired && len(history) == 1 {
+		judge.trend = live.trend
 	}
 	for i, s := range history {
 		if i+1 < len(history) {
@@ -73,67 +81,81 @@ func Covered(history []Sample, read func(mint, maxt int64) []Sample, named bool,
 
 func atTime(s Sample, t int64) int { return cmp.Compare(s.T, t) }
 
-// rivalry returns the judge between a history and the other stored samples. Its interval is 0 unless they are two
-// replicas' scrapes. Those interleave and keep one beat, or each its own if a label or a pair that is writing says that
-// there are replicas.
-func rivalry(history, others []Sample, named bool, live *Series) (judge Series) {
-	paired := live != nil && live.knownInterval() > 0
+// rivalry returns the interval by which a history is judged against the others, which are the stored samples that it
+// lacks. It is 0 unless they are two replicas' scrapes. replicas says that a label or a pair that is writing shows some to exist.
+//
+// The others that lie within the history are one sender's, so their beat is evidence. Those beside it may be a mixture
+// of both replicas', the history's own among them, so they may add to that evidence but never take from it.
+func rivalry(history, stored, others []Sample, replicas bool) (interval int64) {
 	from, _ := slices.BinarySearchFunc(others, history[0].T, atTime)
 	to, _ := slices.BinarySearchFunc(others, history[len(history)-1].T, atTime)
 	if from == to {
-		if named || paired {
-			judge.interval = brokenBeat(others[:from], history, others[from:])
+		if !replicas {
+			return 0
 		}
-		if paired && len(history) == 1 {
-			judge.trend = live.trend
-		}
-		return judge
+		return brokenBeat(others[:from], history, others[from:], stored)
 	}
-	// Where either is sparse, the other tells how often the target was scraped.
-	others = others[max(from-1, 0):min(to+1, len(others))]
-	interval := min(scrapeGap(history), cmp.Or(scrapeGap(others), math.MaxInt64))
+	within, widened := others[from:to], others[max(from-1, 0):min(to+1, len(others))]
+	// Where either is sparse, the other tells how often the target was scraped, and where both are, their surroundings do.
+	interval = scrapeGap(history)
+	witnesses := [][]Sample{within}
+	if len(history)+len(within) < neighbours {
+		witnesses = append(witnesses, stored)
+	}
+	for _, list := range witnesses {
+		if gap := scrapeGap(list); gap > 0 && (len(within) >= neighbours || keepsBeat(history, gap) || len(list) > 2 && isSteady(list)) {
+			interval = min(interval, gap)
+		}
+	}
 	scraped := func(list []Sample) bool {
-		return keepsBeat(list, interval) || (named || paired) && (len(list) <= 2 || isSteady(list))
+		return keepsBeat(list, interval) || replicas && (len(list) == 1 || len(list) > 2 && isSteady(list))
 	}
 	// A target that gives its own timestamps keeps no beat, but both replicas have about as many.
-	alikeMany := min(len(history), len(others)) >= max(neighbours, max(len(history), len(others))*3/4)
-	if scraped(history) && scraped(others) || (named || paired) && alikeMany {
-		judge.interval = interval
+	alikeMany := min(len(history), len(widened)) >= max(neighbours, max(len(history), len(widened))*3/4)
+	if scraped(history) && scraped(widened) || replicas && alikeMany ||
+		keepsBeat(history, interval) && (replicas || len(within) > 2) && scraped(within) {
+		return interval
 	}
-	return judge
+	return 0
 }
 
-// brokenBeat returns the interval of a history and of the stored samples on either side of it, if it comes too near them
-// to be the same replica's, and otherwise 0.
-func brokenBeat(before, history, after []Sample) (interval int64) {
-	stored := slices.Concat(before, after)
-	if len(stored) < 3 {
+// brokenBeat returns the interval of a history that has no other sample within it, if it comes too near those on either
+// side to be the same replica's, and otherwise 0. The history and what is stored must keep that beat closely, since an
+// uneven series comes as near to itself.
+func brokenBeat(before, history, after, stored []Sample) (interval int64) {
+	for _, list := range [][]Sample{history, stored} {
+		gap := scrapeGap(list)
+		if kept := beats(history, gap, gap/100) + beats(stored, gap, gap/100); kept >= 2 && 2*kept > len(history)+len(stored)-2 {
+			interval = least(interval, gap)
+		}
+	}
+	if interval == 0 || len(history) > 1 && !keepsBeat(history, interval) {
 		return 0
 	}
-	interval = least(scrapeGap(stored), scrapeGap(history))
-	nearest, across := int64(math.MaxInt64), int64(math.MaxInt64)
-	if n := len(before); n > 0 {
-		nearest, interval = history[0].T-before[n-1].T, least(interval, usualGap(before[max(n-2, 0):]))
+	limit := interval / 2
+	if len(history) == 1 || len(stored) == 1 {
+		limit = min(limit, skew) // Much later than that, a sample with no beat of its own may as well be the second of a burst.
 	}
-	if len(after) > 0 {
-		nearest, interval = min(nearest, after[0].T-history[len(history)-1].T), least(interval, usualGap(after[:min(len(after), 2)]))
+	head := func(list []Sample) []Sample { return list[:min(len(list), 2)] }
+	tail := func(list []Sample) []Sample { return list[max(len(list)-2, 0):] }
+	for _, end := range [][]Sample{tail(before), head(history), tail(history), head(after)} {
+		if gap := usualGap(end); gap > 0 && gap < interval/2 {
+			limit = min(limit, gap/2) // The interval has just been lowered.
+		}
 	}
-	if len(before) > 0 && len(after) > 0 {
-		across = after[0].T - before[len(before)-1].T
+	switch first, last, n := history[0].T, history[len(history)-1].T, len(before); {
+	case n > 0 && first-before[n-1].T < limit, len(after) > 0 && after[0].T-last < limit,
+		n > 0 && len(after) > 0 && after[0].T-before[n-1].T <= interval*3/2:
+		return interval
 	}
-	// Much later than skew, it may as well be the second of a burst.
-	if !keepsBeat(stored, scrapeGap(stored)) || len(history) > 1 && !keepsBeat(history, scrapeGap(history)) ||
-		nearest >= min(interval/2, skew) && across > interval*3/2 {
-		return 0
-	}
-	return interval
+	return 0
 }
 
 // isSteady reports whether most gaps of list are about the usual one.
 func isSteady(list []Sample) bool {
 	usual, like := usualGap(list), 0
 	for i := 1; i < len(list); i++ {
-		if gap := list[i].T - list[i-1].T; max(gap-usual, usual-gap) <= usual/4 {
+		if gap := list[i].T - list[i-1].T; max(gap-usual, usual-gap) <= usual/10 {
 			like++
 		}
 	}
@@ -157,13 +179,17 @@ func scrapeGap(list []Sample) int64 {
 
 // keepsBeat reports whether most gaps of list are whole numbers of intervals.
 func keepsBeat(list []Sample, interval int64) bool {
-	kept := 0
-	for i := 1; i < len(list); i++ {
-		if onBeat(list[i].T-list[i-1].T, interval, interval/10) {
+	return 2*beats(list, interval, interval/10) >= len(list)
+}
+
+// beats counts the gaps of list that are whole numbers of intervals, give or take slack.
+func beats(list []Sample, interval, slack int64) (kept int) {
+	for i := 1; i < len(list) && interval > 0; i++ {
+		if onBeat(list[i].T-list[i-1].T, interval, slack) {
 			kept++
 		}
 	}
-	return 2*kept >= len(list)
+	return kept
 }
 
 // onBeat reports whether gap is one or more intervals, give or take slack.
@@ -171,8 +197,11 @@ func onBeat(gap, interval, slack int64) bool {
 	return gap+slack >= interval && (gap+slack)%interval <= 2*slack
 }
 
-// usualGap is the median, or 0 for one sample.
+// usualGap is the median, or 0 if there is no gap.
 func usualGap(list []Sample) int64 {
+	if len(list) == 0 {
+		return 0
+	}
 	gaps := make([]int64, len(list))
 	for i := 1; i < len(list); i++ {
 		gaps[i] = list[i].T - list[i-1].T

@@ -1,12 +1,15 @@
 package pair
 
 import (
+	"errors"
 	"math"
 	"slices"
 	"testing"
 
 	"github.com/prometheus/prometheus/model/value"
 	"github.com/stretchr/testify/require"
+
+	"harborline.example/tidemark/internal/knownbug"
 )
 
 func TestJudgingAHistoryReadsAboutItsOwnSize(t *testing.T) {
@@ -122,4 +125,25 @@ func TestALateStaleMarkerOfOnePrometheusIsStored(t *testing.T) {
 	}
 	require.Equal(t, []bool{false}, Covered(marker, read, false, nil))
 	require.Equal(t, []bool{true}, Covered(marker, read, true, nil), "a second replica's")
+}
+
+// Replica a has some scrapes from before remote write, which b then took up. Both are imported, in either order.
+func TestScrapesFromBeforeRemoteWriteAreStoredOnce(t *testing.T) {
+	for scrapes := int64(1); scrapes < 8; scrapes++ {
+		written, a, b := every(150, 150*scrapes+20, 3000), every(150, 0, 2000), every(150, 20, 2000)
+		for _, got := range [][]int64{imported(true, written, a, b), imported(true, written, b, a)} {
+			require.Less(t, got[0], int64(150))
+			for i := 1; i < len(got); i++ {
+				require.InDelta(t, 150, got[i]-got[i-1], 75, "before %d, with %d scrapes", got[i], scrapes)
+			}
+		}
+	}
+}
+
+func TestKnownALoneScrapeFarFromTheOtherReplicasIsStoredTwice(t *testing.T) {
+	var err error
+	if got := imported(true, every(600, 200, 6000), []int64{0}); got[0] == 0 {
+		err = errors.New("at an interval of a minute, two scrapes are stored 20 s apart")
+	}
+	knownbug.Open(t, "import-pair-lone-scrape-twice", err)
 }
