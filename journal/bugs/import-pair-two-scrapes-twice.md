@@ -23,6 +23,8 @@ The finder's random runs have no seam on seeds 1 and 2.
 **Still open.**
 - import-pair-lone-scrape-twice: a sample that is alone in its run, and 10 s or more from the other replica's, is stored though it is nearer than half an interval. That takes an interval over 20 s.
   Leaving it out would lose one Prometheus' bursts. The model allows this case, and still demands that no counter falls.
+- The same with at most three samples between the two replicas' runs and neighbours, at any distance: one gap is no beat, and one Prometheus' uneven series looks the same.
+  The model does not allow this, so its seed 5 fails on one series. Seeds 0 to 8 pass otherwise.
 - [A late block that is imported first](import-late-block-named.md). The model showed that it needs no label if about every second sample of a series is late. The model gives that block with the others or last.
 
 **Cost.** Each run of a named import, or of a load into a series that a pair writes, now reads its stored neighbours also when it is the newest. Not measured.

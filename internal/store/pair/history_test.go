@@ -147,3 +147,11 @@ func TestKnownALoneScrapeFarFromTheOtherReplicasIsStoredTwice(t *testing.T) {
 	}
 	knownbug.Open(t, "import-pair-lone-scrape-twice", err)
 }
+
+func TestKnownThreeSamplesShowNoSecondReplica(t *testing.T) {
+	var err error
+	if len(imported(true, []int64{0}, []int64{1, 601})) == 3 {
+		err = errors.New("two scrapes are stored 0.1 s apart")
+	}
+	knownbug.Open(t, "import-pair-lone-scrape-twice", err)
+}
