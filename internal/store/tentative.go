@@ -51,6 +51,7 @@ func (to *pairTarget) Keep(s pair.Sample) batch.Cause {
 	if s.T < to.sh.floor {
 		return batch.TooOld
 	}
+	to.sh.live.writes.Move(s.T)
 	if sh, slot := to.sh, to.ref.Slot(); to.stored.bySlot[slot] == nil { // No other has its time, and no window needs it.
 		sh.storeLate(sh.extra(sh.live.at(slot)), s.T, s.V, s.H)
 		return 0

@@ -181,8 +181,25 @@ func TestCopiesAgreeOnTentativeSamples(t *testing.T) {
 			t.Parallel()
 			rng, steady, restless := rand.New(rand.NewPCG(seed, 3)), storetest.New(t), storetest.New(t)
 			acked := map[string]float64{}
+			// A third copy leaves now and then, and fetches what it has missed.
+			traveller, away, trips := storetest.Open(t, storetest.NewStore(t), 7), false, rand.New(rand.NewPCG(seed, 4))
+			travel := func() {
+				if away = !away; away {
+					traveller.Flush()
+					return
+				}
+				steady.Flush()
+				e, err := steady.Export()
+				require.NoError(t, err)
+				traveller.Shard, err = copyShard(t, e, traveller.Store, nil)
+				require.NoError(t, err)
+				require.Equal(t, fmt.Sprint(retained(t, steady)), fmt.Sprint(retained(t, traveller)))
+			}
 			apply := func(entry []byte) batch.Result {
 				res := steady.Entry(entry)
+				if !away {
+					require.Equal(t, res, traveller.Entry(entry))
+				}
 				require.Equal(t, res, restless.Entry(entry))
 				return res
 			}
@@ -224,6 +241,9 @@ func TestCopiesAgreeOnTentativeSamples(t *testing.T) {
 					require.NoError(t, restless.Compact())
 				case 4, 5, 6, 7:
 					restless.Reopen()
+				}
+				if trips.IntN(8) == 0 {
+					travel()
 				}
 				got := retained(t, restless)
 				require.Equal(t, fmt.Sprint(retained(t, steady)), fmt.Sprint(got), "at %d", now)

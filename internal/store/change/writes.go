@@ -21,6 +21,7 @@ type Writes struct {
 	// Of the entry that is being applied.
 	index        uint64
 	oldestTimely int64
+	oldestMoved  int64
 	lateMetrics  []uint32
 }
 
@@ -70,7 +71,9 @@ func (w *Writes) Keep(keep func(metric int) bool) {
 }
 
 // Begin starts the entry at index.
-func (w *Writes) Begin(index uint64) { w.index, w.oldestTimely = index, math.MaxInt64 }
+func (w *Writes) Begin(index uint64) {
+	w.index, w.oldestTimely, w.oldestMoved = index, math.MaxInt64, math.MaxInt64
+}
 
 // Note adds a sample to the entry. Series are numbered from 0 within the shard.
 func (w *Writes) Note(metric, series uint32, t int64) {
@@ -91,6 +94,10 @@ func (w *Writes) Note(metric, series uint32, t int64) {
 	marks.oldest = min(marks.oldest, t)
 }
 
+// Move adds a sample that readers know already, and that files are to have from this entry on. It counts only in All, by which
+// a copy learns what its files lack.
+func (w *Writes) Move(t int64) { w.oldestMoved = min(w.oldestMoved, t) }
+
 // End finishes the entry.
 func (w *Writes) End() {
 	oldest := w.oldestTimely
@@ -101,6 +108,7 @@ func (w *Writes) End() {
 		m := &w.metrics[i]
 		oldest = min(oldest, m.listed.end(w.index), m.unlisted.end(w.index))
 	}
+	oldest = min(oldest, w.oldestMoved)
 	if w.lateMetrics = w.lateMetrics[:0]; oldest != math.MaxInt64 {
 		w.all.Add(w.index, oldest)
 	}
