@@ -10,17 +10,18 @@ taskset -c 24-31 bin/tidemark-bench compare --cpus 0-23 --tidemark bin/tidemark 
   --history 20m --warmup 60s --duration 40s --checks 20 --native-histograms
 ```
 
-Medians, with the range of the three runs:
+Medians, with the range of the three runs. Each pair of columns is one such comparison. 4cc7e5c adds a gateway's record of acknowledged writes on its disk, and another way of taking bodies in.
 
-| | 0.2.0 | 59eae9f |
-|---|---|---|
-| cores | 0.85 (0.84 to 0.88) | 0.98 (0.98 to 1.01) |
-| panel p50, ms | 4.4 (4.4 to 4.5) | 5.5 (5.3 to 5.7) |
-| panel p99, ms | 15.2 (13.9 to 15.6) | 18.8 (15.9 to 19.4) |
-| whole dashboard p99, ms | 23.6 (20.3 to 26.9) | 27.7 (23.6 to 28.2) |
-| alert p99, ms | 10.7 (10.4 to 11.7) | 12.7 (12.5 to 13.7) |
-| ad hoc p99, ms | 24.3 (20.5 to 24.6) | 22.7 (22.5 to 25.8) |
-| write acknowledged p99, ms | 222 (222 to 224) | 228 (226 to 228) |
-| peak resident MB | 5,435 (5,285 to 5,492) | 5,536 (5,403 to 5,559) |
+| | 0.2.0 | 59eae9f | 0.2.0 | 4cc7e5c |
+|---|---|---|---|---|
+| cores | 0.85 (0.84 to 0.88) | 0.98 (0.98 to 1.01) | 0.81 (0.79 to 0.85) | 0.89 (0.88 to 0.96) |
+| panel p50, ms | 4.4 (4.4 to 4.5) | 5.5 (5.3 to 5.7) | 4.4 (4.4 to 4.4) | 5.2 (5.1 to 5.5) |
+| panel p99, ms | 15.2 (13.9 to 15.6) | 18.8 (15.9 to 19.4) | 15.6 (14.2 to 19.2) | 17.3 (14.8 to 19.2) |
+| whole dashboard p99, ms | 23.6 (20.3 to 26.9) | 27.7 (23.6 to 28.2) | 23.4 (21.6 to 30.3) | 24.8 (23.2 to 26.9) |
+| alert p99, ms | 10.7 (10.4 to 11.7) | 12.7 (12.5 to 13.7) | 11.4 (9.7 to 11.5) | 10.3 (9.4 to 11.8) |
+| ad hoc p99, ms | 24.3 (20.5 to 24.6) | 22.7 (22.5 to 25.8) | 26.1 (21.2 to 27.7) | 21.8 (20.5 to 23.6) |
+| write acknowledged p99, ms | 222 (222 to 224) | 228 (226 to 228) | 222 (219 to 222) | 222 (222 to 226) |
+| peak resident MB | 5,435 (5,285 to 5,492) | 5,536 (5,403 to 5,559) | 5,290 (5,266 to 5,296) | 5,546 (5,417 to 5,587) |
 
+In both, the cores and the panel p50 lie beyond 0.2.0's range: by 10 to 15%, and by about a millisecond.
 No panel failed and no checked answer differed. The load has no pair and no OTLP, and nothing was timed on separate machines.
