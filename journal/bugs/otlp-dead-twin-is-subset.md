@@ -1,0 +1,11 @@
+# A dead twin with fewer attributes made a healthy target's `up` flap
+
+**Found by** the model that tested the second fixes to OTLP, retention and imports.
+
+**How it showed.** `up` was 1001010100101 for as long as the twin was down. 0.2.0 had two series.
+
+**Cause.** The gateway gave a failure to any target that had all its attributes.
+
+**Fix.** Not if the failure is off that target's beat, or its resource has been failing beside it. With no pod or host name it is still open. [The attempts](otlp-scraped-targets-again.md) are listed together.
+
+**Test.** `TestATargetThatWasNeverUpLeavesItsTwinAlone`.
