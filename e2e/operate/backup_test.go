@@ -59,8 +59,9 @@ func describeMetric(c rig.Client) {
 	require.Equal(c.T, http.StatusNoContent, r.Code, r.Body)
 }
 
-func checkMetadata(c rig.Client) {
-	require.JSONEq(c.T, `{"status":"success","data":{"requests_total":[{"type":"counter","unit":"","help":"Served."}]}}`, c.Get("/api/v1/metadata").Body)
+// checkMetadata requires that of describeMetric and no other, but for some members of the reply's data that each end in a comma.
+func checkMetadata(c rig.Client, others ...string) {
+	require.JSONEq(c.T, `{"status":"success","data":{`+strings.Join(others, "")+`"requests_total":[{"type":"counter","unit":"","help":"Served."}]}}`, c.Get("/api/v1/metadata").Body)
 }
 
 func TestBackupUnderLoadWithMembersKilledRestoresIntoAnotherLayout(t *testing.T) {

@@ -4,7 +4,9 @@ import (
 	"archive/zip"
 	"encoding/json"
 	"flag"
+	"fmt"
 	"io/fs"
+	"net/http"
 	"os"
 	"path/filepath"
 	"slices"
@@ -31,6 +33,8 @@ const (
 type fixtureFacts struct {
 	Cluster              string
 	PlanVersion, Summary uint64
+	// Senders says that it has what writeAsSenders wrote, at fixtureTail and fixtureEnd.
+	Senders bool
 }
 
 // TestStoredFolders opens what each release wrote: a three-node cluster after a crash, and a backup.
@@ -47,7 +51,7 @@ func TestStoredFolders(t *testing.T) {
 			rig.Parallel(t)
 			dir, facts := unpack(t, path)
 			c := rig.Up(t, filepath.Join(dir, "cluster"), "--retention", forever)
-			checkFixture(c.Client)
+			facts.check(c.Client)
 			require.Equal(t, facts.Cluster, c.Status().Cluster)
 			require.GreaterOrEqual(t, c.Plan().Version, facts.PlanVersion)
 			require.True(t, c.Summary(facts.Summary).Pinned)
@@ -57,22 +61,40 @@ func TestStoredFolders(t *testing.T) {
 			a := c.Await("summary", rig.Query{Expr: pinnedExpr})
 			require.Len(t, a.Matrix, 2)
 			c.AwaitHealthy()
-			checkFixture(c.Client)
+			facts.check(c.Client)
 		})
 		t.Run(filepath.Base(path)+"/backup", func(t *testing.T) {
 			rig.Parallel(t)
-			dir, _ := unpack(t, path)
+			dir, facts := unpack(t, path)
 			c := rig.Up(t, t.TempDir(), "--retention", forever, "--nodes", "1", "--shards", "8")
 			load(c.Client, 0, "restore", filepath.Join(dir, "backup"))
-			checkFixture(c.Client)
+			facts.check(c.Client)
 		})
 	}
 }
 
-func checkFixture(c rig.Client) {
+func (f fixtureFacts) check(c rig.Client) {
 	c.Acked.Add(variety(fixtureStart, fixtureEnd)...)
 	checkVariety(c, fixtureStart, fixtureEnd)
-	checkMetadata(c)
+	if !f.Senders {
+		checkMetadata(c)
+		return
+	}
+	checkMetadata(c, `"pushed":[{"type":"gauge","help":"","unit":""}],`)
+	for _, metric := range []string{"paired", "pushed"} {
+		require.Equal(c.T, []float64{2}, c.Ask(rig.Query{Expr: "count_over_time(" + metric + "[1h])", End: fixtureEnd}).Values(), metric)
+	}
+}
+
+// writeAsSenders makes the shards keep the state of a pair and of an OTLP stream.
+func writeAsSenders(c rig.Client, at int64) {
+	for _, replica := range []string{"a", "b"} {
+		r := c.TryWrite(rig.Series(`paired{__replica__="`+replica+`"}`, at, at, second, func(int) float64 { return 1 }))
+		require.Less(c.T, r.Code, 300, r.Body)
+	}
+	r := c.Send(http.MethodPost, "/api/v1/otlp/v1/metrics", fmt.Sprintf(`{"resourceMetrics":[{"scopeMetrics":[{"metrics":[{"name":"pushed",
+		"gauge":{"dataPoints":[{"startTimeUnixNano":"1000","timeUnixNano":"%d000000","asInt":"1"}]}}]}]}]}`, at), "Content-Type", "application/json")
+	require.Equal(c.T, http.StatusOK, r.Code, r.Body)
 }
 
 func unpack(t *testing.T, path string) (dir string, facts fixtureFacts) {
@@ -100,6 +122,7 @@ func makeFixture(t *testing.T, path string) {
 			return first.At(node.HTTP).Metric("tidemark_store_file_samples") == float64(count(variety(fixtureStart, fixtureTail)))
 		})
 	}
+	writeAsSenders(first.Client, fixtureTail)
 	first.Close()
 	data := filepath.Join(dir, "cluster")
 	for _, p := range first.All() {
@@ -108,9 +131,10 @@ func makeFixture(t *testing.T, path string) {
 
 	c := rig.Up(t, data, "--retention", forever)
 	c.Write(variety(fixtureStart, fixtureEnd)...)
+	writeAsSenders(c.Client, fixtureEnd)
 	require.Zero(t, c.Run("backup", filepath.Join(dir, "backup")).Code)
 	status, plan := c.Status(), c.Plan()
-	facts, err := json.Marshal(fixtureFacts{status.Cluster, plan.Version, uint64(plan.Summaries[0].ID)})
+	facts, err := json.Marshal(fixtureFacts{status.Cluster, plan.Version, uint64(plan.Summaries[0].ID), true})
 	require.NoError(t, err)
 	require.NoError(t, os.WriteFile(filepath.Join(dir, "facts.json"), facts, 0o600))
 
