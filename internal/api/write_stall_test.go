@@ -4,6 +4,7 @@ import (
 	"bufio"
 	"bytes"
 	"fmt"
+	"io"
 	"net"
 	"net/http"
 	"net/http/httptest"
@@ -23,12 +24,19 @@ import (
 func TestAStalledBodyIsCutOffForAnother(t *testing.T) {
 	cfg := route.Config{Memory: 64 << 10, ScratchDir: filepath.Join(t.TempDir(), "missing")}
 	s, _ := newServer(Config{Writer: routetest.New(3).Writer(t, cfg)})
-	server := httptest.NewServer(s)
+	const stallsAt = 100_000 // more than the others' bodies, so that they are the ones that lack room
+	seen, tee := io.Pipe()
+	server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		r.Body = io.NopCloser(io.TeeReader(r.Body, tee))
+		s.ServeHTTP(w, r)
+	}))
 	defer server.Close()
 	conn, err := new(net.Dialer).DialContext(t.Context(), "tcp", server.Listener.Addr().String())
 	require.NoError(t, err)
 	defer conn.Close()
-	_, err = fmt.Fprintf(conn, "POST %s HTTP/1.1\r\nHost: 127.0.0.1\r\nContent-Type: application/json\r\nContent-Length: 1000000\r\n\r\n%40000s", otlpPath, "")
+	_, err = fmt.Fprintf(conn, "POST %s HTTP/1.1\r\nHost: 127.0.0.1\r\nContent-Type: application/json\r\nContent-Length: 1000000\r\n\r\n%*s", otlpPath, stallsAt, "")
+	require.NoError(t, err)
+	_, err = io.CopyN(io.Discard, seen, stallsAt)
 	require.NoError(t, err)
 	replies := make(chan string, 1)
 	go func() {
@@ -39,13 +47,14 @@ func TestAStalledBodyIsCutOffForAnother(t *testing.T) {
 		}
 		replies <- text.String()
 	}()
-	for deadline := time.Now().Add(30 * time.Second); len(replies) == 0; time.Sleep(50 * time.Millisecond) {
-		require.True(t, time.Now().Before(deadline), "the stalled body is not cut off")
-		other, reply := httptest.NewRequestWithContext(t.Context(), http.MethodPost, otlpPath, strings.NewReader(fmt.Sprintf("%60000s", "{}"))), httptest.NewRecorder()
-		other.Header.Set("Content-Type", "application/json")
-		s.ServeHTTP(reply, other)
-		require.Equal(t, http.StatusOK, reply.Code, reply.Body.String())
+	other := func() int {
+		req, reply := httptest.NewRequestWithContext(t.Context(), http.MethodPost, otlpPath, strings.NewReader(fmt.Sprintf("%60000s", "{}"))), httptest.NewRecorder()
+		req.Header.Set("Content-Type", "application/json")
+		s.ServeHTTP(reply, req)
+		return reply.Code
 	}
+	// Until the body has stood still for a second, the one that lacks room is refused.
+	require.Eventually(t, func() bool { return other() == http.StatusOK }, 30*time.Second, 150*time.Millisecond)
 	first := <-replies
 	require.Contains(t, first, "503")
 	require.Contains(t, first, "the body stopped coming")

@@ -12,7 +12,7 @@ If the disk fails, the slowest are refused and their chunks freed at once. No bo
 The script's longest prompt write took 0.1 s, and 160 of 160 slow ones got 204. With 200 slow senders and 300 that stall after 2.5 MB and reconnect, prompt writes of up to 3 MB took at most 0.2 s, and 800 of 800 slow ones got 204.
 
 **Test.** `TestTheLobbyKeepsItsRulesAmongMixedSenders` is a seeded model of prompt, steady and stalling senders, on a disk that is sound, full, hung, slow or at its limit. Also `TestMoreRequestsMayGrowThanCanStepAside`.
-`TestAStalledBodyIsCutOffForAnother` expected one of two stalled bodies to be cut off, and now both fit. It has a gateway without a usable folder, and also checks that the other writes succeed.
+`TestAStalledBodyIsCutOffForAnother` expected one of two stalled bodies to be cut off, and now both fit. It has a gateway without a usable folder, and also checks that the other writes succeed. That version failed 1 of 48 runs for a tester, since its other body never lacked room and the cut depended on a race. The stalled body is now the larger one, and the others may be refused until it has stood still for a second. 144 runs passed.
 
 **Attempts and guesses.** The first version made `TestSlowSendersAreAllServed` fail now and then. The old lobby had spread the bodies out. Now a hundred ended together, all had to grow, and those that found no room to step aside got 503.
 Such a request now keeps its share and waits for an overdraft. Letting requests write their own files was considered and left, since a hung disk would keep their memory.
