@@ -1,6 +1,7 @@
 package plan
 
 import (
+	"cmp"
 	"encoding/binary"
 	"slices"
 
@@ -61,6 +62,12 @@ type Owner uint64
 type Owners string
 
 const ownerSize = 8
+
+// Earlier stands for the unknown queries of such a pin or forbid, once others share it.
+const Earlier Owner = 1
+
+// OrEarlier returns the owners of a pin or forbid that is in force, which has at least one.
+func (set Owners) OrEarlier() Owners { return cmp.Or(set, Earlier.alone()) }
 
 func (o Owner) alone() Owners { return Owners(binary.LittleEndian.AppendUint64(nil, uint64(o))) }
 

@@ -6,6 +6,8 @@ import (
 	"time"
 
 	"harborline.example/tidemark/internal/knownbug"
+	"harborline.example/tidemark/internal/plan/planner"
+	"harborline.example/tidemark/internal/read/shared/leaf"
 )
 
 func TestKnownMissesAreLostWithBothTheirGatewayAndTheLeader(t *testing.T) {
@@ -20,5 +22,18 @@ func TestKnownMissesAreLostWithBothTheirGatewayAndTheLeader(t *testing.T) {
 			broken = errors.New("there is no summary a minute after the third miss")
 		}
 		knownbug.Open(w, "k23-misses-lost", broken)
+	})
+}
+
+// Release 0.2.0 stored the same for a pin of the finer query, which this unpin must leave.
+func TestKnownAnEarlierReleasesPinOnAFinerSummaryOutlastsItsUnpin(t *testing.T) {
+	run(t, 1, func(w *world) {
+		w.pinAsEarlier(panelWindow(), with(sumOf("m"), leaf.Sum, "job"))
+		w.command(about(planner.OpUnpin, sumOf("m")))
+		var broken error
+		if w.plan.Get(1).Pinned {
+			broken = errors.New("the finer summary is still pinned")
+		}
+		knownbug.Open(w, "old-pin-lost-to-other-query", broken)
 	})
 }

@@ -16,11 +16,12 @@ type steering struct {
 	pins   map[plan.ID]plan.Owners // that the delta sets
 }
 
-func (st *steering) pinnedBy(s *plan.Summary) (by plan.Owners, pinned bool) {
-	if by, ok := st.pins[s.ID]; ok {
-		return by, by != ""
+// pinnedBy is empty only if s is not pinned.
+func (st *steering) pinnedBy(s *plan.Summary) plan.Owners {
+	if by, ok := st.pins[s.ID]; ok || !s.Pinned {
+		return by
 	}
-	return s.PinnedBy, s.Pinned
+	return s.PinnedBy.OrEarlier()
 }
 
 func (st *steering) setPins(kind plan.Kind, s *plan.Summary, by plan.Owners) {
@@ -41,8 +42,7 @@ func (st *steering) pin(q Query) {
 		if s == nil {
 			s = st.add(sh.leaf, sh.Window, telemetry.Budget{}, st.reason)
 		}
-		by, _ := st.pinnedBy(s)
-		st.setPins(plan.Pin, s, by.With(q.Owner))
+		st.setPins(plan.Pin, s, st.pinnedBy(s).With(q.Owner))
 	}
 }
 
@@ -56,29 +56,39 @@ func (st *steering) findOwn(l *leaf.Leaf, w plan.Window) *plan.Summary {
 	return nil
 }
 
-// adopts reports whether q may take back a pin or forbid on l that is not listed as its own. It may if that has no owner and is on one of
-// its leaves. If q owns none, it also may if that has no owner and is on a shared leaf, or if q is the expression that the plan's
-// report shows, which does not tell the owners.
-func (q Query) adopts(l *leaf.Leaf, by plan.Owners, ownsAny bool) bool {
-	if ownsAny && by != "" {
-		return false
+// leftBy returns who keeps a pin or forbid on l after q, which owns none, is taken back. Nobody does if q is the expression that the
+// plan's report shows, which does not tell the owners. Otherwise q passes for the query that an earlier release made it for, if it can be.
+func (q Query) leftBy(l *leaf.Leaf, by plan.Owners) plan.Owners {
+	switch {
+	case l.String() == q.Text:
+		return ""
+	case q.hasLeaf(func(own *leaf.Leaf) bool { return l.Metric() == own.Metric() && plan.MadeFor(l, own) }):
+		return by.Without(plan.Earlier)
 	}
-	return slices.ContainsFunc(slices.Concat(q.Shapes, q.Others), func(sh Shape) bool {
-		switch {
-		case l.Metric() != sh.leaf.Metric():
-			return false
-		case ownsAny:
-			return l.Exact().Key() == sh.leaf.Exact().Key()
-		}
-		return by == "" && plan.MadeFor(l, sh.leaf) || l.String() == q.Text
-	})
+	return by
+}
+
+func (q Query) hasLeaf(that func(*leaf.Leaf) bool) bool {
+	return slices.ContainsFunc(slices.Concat(q.Shapes, q.Others), func(sh Shape) bool { return that(sh.leaf) })
+}
+
+// replaces reports whether s is the sketch that release 0.1.0 made for an instant of q. It answers no query now, so q's new pin took its place.
+func (q Query) replaces(s *plan.Summary) bool {
+	return s.Leaf.Sketch && s.Window.Step == 0 && q.hasLeaf(func(own *leaf.Leaf) bool { return own.Exact().Key() == s.Leaf.Exact().Key() })
 }
 
 func (st *steering) unpin(q Query, pinned []*plan.Summary) {
 	ownsAny := st.unpinOwn(q, pinned) != nil
 	for _, s := range pinned {
-		if by, still := st.pinnedBy(s); still && q.adopts(s.Leaf, by, ownsAny) {
-			st.setPins(plan.Unpin, s, "")
+		by := st.pinnedBy(s)
+		rest := by
+		if !ownsAny {
+			rest = q.leftBy(s.Leaf, by)
+		} else if q.replaces(s) {
+			rest = by.Without(plan.Earlier)
+		}
+		if rest != by {
+			st.setPins(plan.Unpin, s, rest)
 		}
 	}
 }
@@ -86,7 +96,7 @@ func (st *steering) unpin(q Query, pinned []*plan.Summary) {
 // unpinOwn returns the summaries from which it has taken q's pin.
 func (st *steering) unpinOwn(q Query, pinned []*plan.Summary) (own []*plan.Summary) {
 	for _, s := range pinned {
-		if by, _ := st.pinnedBy(s); by.Has(q.Owner) {
+		if by := st.pinnedBy(s); by.Has(q.Owner) {
 			st.setPins(plan.Unpin, s, by.Without(q.Owner))
 			own = append(own, s)
 		}
@@ -107,14 +117,14 @@ func (st *steering) forbid(q Query, pinned []*plan.Summary) {
 	policy := &st.delta.Policy
 	for _, l := range leaves {
 		if i := policy.FindForbid(l); i >= 0 {
-			policy.Forbidden[i].By = policy.Forbidden[i].By.With(q.Owner)
+			policy.Forbidden[i].By = policy.Forbidden[i].By.OrEarlier().With(q.Owner)
 		} else {
 			policy.Forbidden = append(policy.Forbidden, plan.Forbid{Leaf: l.Exact(), By: plan.Owners("").With(q.Owner)})
 		}
 	}
 	for _, l := range leaves {
 		for s := range st.serving(allowingSketch(l)) {
-			if by, _ := st.pinnedBy(s); st.state(s) == plan.Active && s.Leaf.Fits(l) && (by == "" || policy.Forbids(s.Leaf)) {
+			if by := st.pinnedBy(s); st.state(s) == plan.Active && s.Leaf.Fits(l) && (by == "" || policy.Forbids(s.Leaf)) {
 				st.drain(s, st.reason)
 				st.pins[s.ID] = ""
 			}
@@ -133,8 +143,13 @@ func (st *steering) allow(q Query) {
 	policy := &st.delta.Policy
 	owns, kept := policy.ForbidsQuery(q.Owner), policy.Forbidden[:0]
 	for _, f := range policy.Forbidden {
-		rest := f.By.Without(q.Owner)
-		if lifted := rest != f.By && rest == "" || q.adopts(f.Leaf, f.By, owns); !lifted {
+		rest := f.By.OrEarlier().Without(q.Owner)
+		if !owns {
+			rest = q.leftBy(f.Leaf, rest)
+		}
+		if rest == f.By.OrEarlier() {
+			kept = append(kept, f) // as it is stored, so that a command which lifts nothing changes nothing
+		} else if rest != "" {
 			kept = append(kept, plan.Forbid{Leaf: f.Leaf, By: rest})
 		}
 	}

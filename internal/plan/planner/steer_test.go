@@ -226,3 +226,60 @@ func TestAUseJustAfterADrainRevivesItAcrossAnElection(t *testing.T) {
 		require.Equal(w, plan.Active, w.plan.Get(1).State)
 	})
 }
+
+// pinAsEarlier commits pins with no owner.
+func (w *world) pinAsEarlier(window plan.Window, leaves ...*leaf.Leaf) {
+	d := w.plan.Next(0)
+	for _, l := range leaves {
+		id := d.Add(w.plan, l, window, "")
+		d.Changes = append(d.Changes, plan.Change{Kind: plan.Pin, ID: id})
+	}
+	w.commit(d)
+}
+
+func TestAnEarlierReleasesPinOutlastsAnotherQuerys(t *testing.T) {
+	a, b, c := sumOf("a"), sumOf("b"), sumOf("c")
+	for _, window := range []plan.Window{panelWindow(), {}} { // The new pin takes the same summary, or makes another.
+		run(t, 1, func(w *world) {
+			w.pinAsEarlier(window, a, b)
+			w.command(about(planner.OpPin, b))
+			w.reopen()
+			w.command(about(planner.OpUnpin, b))
+			w.requirePinned(a, b)
+			w.command(about(planner.OpPin, b, c))
+			w.command(about(planner.OpUnpin, a, b))
+			w.requirePinned(b, c)
+			w.command(about(planner.OpUnpin, b, c))
+			w.requirePinned()
+		})
+	}
+}
+
+func TestAnEarlierReleasesPinOutlastsTheForbidOfAQueryThatSharesIt(t *testing.T) {
+	run(t, 1, func(w *world) {
+		average := with(sumOf("a"), leaf.Avg)
+		w.pinAsEarlier(panelWindow(), average)
+		w.command(about(planner.OpForbid, sumOf("a")))
+		w.requirePinned(average)
+		w.command(about(planner.OpForbid, average))
+		w.requirePinned()
+	})
+}
+
+func TestAnEarlierReleasesForbidOutlastsAnotherQuerys(t *testing.T) {
+	run(t, 1, func(w *world) {
+		a, b, c := sumOf("a"), sumOf("b"), sumOf("c")
+		d := w.plan.Next(0)
+		d.Policy.Forbidden = []plan.Forbid{{Leaf: a}, {Leaf: b}}
+		w.commit(d)
+		w.command(about(planner.OpForbid, b))
+		w.reopen()
+		w.command(about(planner.OpAllow, b))
+		require.Equal(w, []string{a.String(), b.String()}, w.report().Forbidden)
+		w.command(about(planner.OpForbid, b, c))
+		w.command(about(planner.OpAllow, a, b))
+		require.Equal(w, []string{b.String(), c.String()}, w.report().Forbidden)
+		w.command(about(planner.OpAllow, b, c))
+		require.Empty(w, w.report().Forbidden)
+	})
+}
