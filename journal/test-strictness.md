@@ -117,3 +117,28 @@ Ten bugs of rank 1 or 2 were drawn at random, and the core of each fix was switc
 | deaf-zone-freezes-plan | the circle stands in | `TestAnyTwoOfTheCircleStandInForWitnessesThatFail` |
 | delete-misreads-times | the check of ambiguity; whether a time was given | `TestADeletionHasTheBoundsThatWereGiven`, each time |
 | long-queries-fill-memory | no leaf is heavy | `TestLongQueriesThatNeverRepeatFillNoTable` |
+
+## Changed from 762bcb3 to 83ed77c, and in ed41a4e, a673dc5 and 05855ac
+
+Another model that wrote none of these read them. It ran the old forms that are said to pass or fail, and planted no bugs.
+
+| test | verdict |
+|---|---|
+| `TestATargetThatWasNeverUpLeavesItsTwinAlone` | **Had lost two cases** while it gained others: a twin with only one good scrape, and a beat that drifts. Both are restored as tests of their own, and pass |
+| `TestAScrapedTargetKeepsItsSeries` | It has the new version again, but **had lost** the attribute that is no SDK's. Restored beside it, and passes |
+| the model of pairs: mixed replicas | **Weaker.** It excuses samples that are about four scrapes or 30 s late, where it took four minutes. With the old bound seeds 43, 84, 248 and 330 fail, so it is not restored. That is the [cost of a fix](bugs/pair-writer-stop-fills-nodes.md), and a known bug with a test |
+| the model of pairs: the other excuses | Stricter. A second check allows no doubt about the interval, nor twice the distance. Worlds with a retirement are spared it, and keep the old check |
+| `TestWhichReplicaIsStored` | As exact, for **a weaker rule**, at the same cost: a writer that is cut off for 140 s loses the series, which it had kept |
+| `TestAStalledBodyIsCutOffForAnother` | **Narrower:** only a gateway with no scratch folder must cut the body off. It also requires that the others are stored. The old form hangs, so it is not restored |
+| `TestOneReplicaOfAPairWritesASeriesAtATime` | Shorter, for the new rule. The standby is 7 s behind again, and its last replies are asserted again. `TestEntriesOfTheLastReleaseKeepTheirOutcome` has its reply back too |
+| K15: `TestAShardWhoseCopiesAreAllWrittenOffStartsAfresh`, `TestSnapshotsFromDifferentMinutesMayBePutBack` | They add the operator's `accept-loss`, where the old ones expected the shard to go on unasked. Otherwise stricter: more seeds, a gateway that remembers, refusals before the command, and the best copy must win |
+| K17: `TestANodeThatIsAlwaysSlowIsLeftOut` | Stricter. The old scene is `TestANodeThatIsSlowOverEachEntryIsLeftOut`, with the same second for every write of the last minute |
+| K19: `TestAnUnpreparedDeletionHoldsUpNoOtherShard` | It waits 20 s, not 2, so **a hold-up that ends by itself in between passes.** The files stay stuck throughout, so the bug fails either way. With 2 s it passed ten times of ten, in about 0.1 s. Not restored: the old wait could fail no run, and would now fail on one slow sync |
+| `TestDeletionsAreAppliedSideBySide` | Stricter: twenty real deletions must be under way at once, where a count of workers was compared |
+| the oracle | Stricter: it keeps empty buckets. It drops empty spans, as it did. `Random` now respells in place of `Write`, so histograms that a test builds by hand come in one spelling only |
+| the crossing's excuse | Narrower: only an answer whose search for resets failed, not every large one. The product still says which those are, but `TestALargeSumOfCountersHasTheWarningAboutResets` forbids it for nine queries |
+| the normal form, the store's model, the tables, spellings in scans | Stricter: the spelling must come back. In scans, half of the series keep one spelling |
+| the import | No older test changed. The test of a wrong length keeps its three places and has three more |
+| the old disk and the missing volumes, end to end | As strict. The gateway loses its folder, since a restart no longer makes it forget. The first also reads with each node down |
+| the stored folders, too many symbols, a raised interval, chaos, the witness, the simulator | Stricter, or the same with new fields |
+| the known bugs of a new leader's changes, empty buckets, large sums and full disks | Ordinary tests now, of the same cases |

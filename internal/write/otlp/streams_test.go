@@ -256,3 +256,13 @@ func TestOneProcessesGaugeKeepsItsSeriesWhateverItsAge(t *testing.T) {
 	}
 	require.Len(t, r.times(), 1)
 }
+
+func TestAScrapedTargetWithAnAttributeOfItsOwnKeepsItsSeries(t *testing.T) {
+	r := newRig(t)
+	var want []float64
+	for i, info := range []string{"version=1", "version=1", "", "version=1", "", "", "version=1", "version=1"} {
+		want = append(want, float64(10+i))
+		r.scrape("", info, want[i], info != "")
+	}
+	require.Equal(t, [][]float64{want, want}, r.times())
+}

@@ -117,3 +117,26 @@ func TestATargetKeepsItsSeriesThroughRestartsInAnyOrder(t *testing.T) {
 		require.Len(t, r.times(), 2, seed)
 	}
 }
+
+func TestATargetThatWasNeverUpLeavesAloneATwinThatIsJustAsNew(t *testing.T) {
+	r := newRig(t).oneGateway()
+	for at := 10.0; at <= 40; at += 10 {
+		r.scrape("cluster=a", "", at, true)
+		r.scrape("cluster=b", "", at+1, false)
+		require.Equal(t, []float64{0, 1}, r.ups())
+	}
+}
+
+func TestATargetThatWasNeverUpLeavesAloneATwinWhoseBeatItDriftsTo(t *testing.T) {
+	for _, dead := range []string{"cluster=b", ""} {
+		for _, info := range []string{"", "process_pid=1"} {
+			r := newRig(t).oneGateway()
+			r.scrape("cluster=a", info, 10, true)
+			for at := 20.0; at <= 60; at += 10 {
+				r.scrape("cluster=a", info, at, true)
+				r.scrape(dead, "", at+at/6.25, false) // It drifts up to the other's beat.
+				require.Equal(t, []float64{0, 1}, r.ups())
+			}
+		}
+	}
+}
