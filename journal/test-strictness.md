@@ -129,7 +129,7 @@ Another model that wrote none of these read them. It ran the old forms that are 
 | the model of pairs: mixed replicas | **Weaker.** It excuses samples that are about four scrapes or 30 s late, where it took four minutes. With the old bound seeds 43, 84, 248 and 330 fail, so it is not restored. That is the [cost of a fix](bugs/pair-writer-stop-fills-nodes.md), and a known bug with a test |
 | the model of pairs: the other excuses | Stricter. A second check allows no doubt about the interval, nor twice the distance. Worlds with a retirement are spared it, and keep the old check |
 | `TestWhichReplicaIsStored` | As exact, for **a weaker rule**, at the same cost: a writer that is cut off for 140 s loses the series, which it had kept |
-| `TestAStalledBodyIsCutOffForAnother` | **Narrower:** only a gateway with no scratch folder must cut the body off. It also requires that the others are stored. The old form hangs, so it is not restored |
+| `TestAStalledBodyIsCutOffForAnother` | **Narrower:** only a gateway with no scratch folder must cut the body off. It also requires that another write is stored, which since c143d8e may be refused first. The old form hangs, so it is not restored |
 | `TestOneReplicaOfAPairWritesASeriesAtATime` | Shorter, for the new rule. The standby is 7 s behind again, and its last replies are asserted again. `TestEntriesOfTheLastReleaseKeepTheirOutcome` has its reply back too |
 | K15: `TestAShardWhoseCopiesAreAllWrittenOffStartsAfresh`, `TestSnapshotsFromDifferentMinutesMayBePutBack` | They add the operator's `accept-loss`, where the old ones expected the shard to go on unasked. Otherwise stricter: more seeds, a gateway that remembers, refusals before the command, and the best copy must win |
 | K17: `TestANodeThatIsAlwaysSlowIsLeftOut` | Stricter. The old scene is `TestANodeThatIsSlowOverEachEntryIsLeftOut`, with the same second for every write of the last minute |
