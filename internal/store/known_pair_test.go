@@ -1,12 +1,14 @@
 package store_test
 
 import (
+	"errors"
 	"fmt"
 	"slices"
 	"testing"
 
 	"harborline.example/tidemark/internal/knownbug"
 	"harborline.example/tidemark/internal/store/storetest"
+	"harborline.example/tidemark/internal/write/batch"
 )
 
 // Two series of a target have the same scrapes, but the writer's samples of the second come much later, or never.
@@ -48,4 +50,35 @@ func TestKnownAScrapesDurationStaysWithAWriterThatHasLostTheTarget(t *testing.T)
 		err = fmt.Errorf("up is the standby's, but the durations are %v", got)
 	}
 	knownbug.Open(t, "pair-lost-target-report", err)
+}
+
+// The standby is cut off for three hours, which is longer than a failure stays tentative.
+func TestKnownABacklogOfHoursLeavesAFalseOutage(t *testing.T) {
+	const end = 4 * 3600
+	sh := storetest.New(t)
+	a := func(from, to int64) []scraped { return scrapes('a', from, to, 15) }
+	watched(sh, "up", end, slices.Concat(a(15, 1200), valued(0, a(1215, 1500)), a(1515, end)), scrapes('b', 22, 600, 15), heldUntil(end, scrapes('b', 607, end, 15)))
+	var err error
+	if slices.Contains(storedOf(t, sh, "up").V, 0) {
+		err = errors.New("up is 0 although the standby always had the target")
+	}
+	knownbug.Open(t, "pair-false-downtime", err)
+}
+
+func TestKnownARestoreBringsBackWhatGaveWayInARetiredSeries(t *testing.T) {
+	sh := storetest.New(t)
+	watched(sh, "m", 310, scrapes('a', 0, 300, 15), scrapes('b', 12, 297, 15))
+	sh.RetireAll()
+	sh.Write(func(b *batch.Builder) {
+		b.From(batch.Sender{Replica: batch.History})
+		ref := b.Define(named("m"))
+		for _, s := range slices.Concat(scrapes('a', 0, 150, 15), scrapes('b', 162, 162, 15)) {
+			b.Float(ref, s.t, s.v)
+		}
+	})
+	var err error
+	if ts := storedOf(t, sh, "m").T; slices.Contains(ts, 162_000) && slices.Contains(ts, 165_000) {
+		err = errors.New("one scrape is stored from both replicas")
+	}
+	knownbug.Open(t, "pair-restore-revives-tentative", err)
 }

@@ -17,4 +17,6 @@ With only the final rule refuting, the script still failed (count 6 of 10): the 
 
 **Test.** `TestABacklogUndoesAFalseOutage` and `TestALongBacklogUndoesAFalseOutage` in internal/store, and `TestSummariesFollowAPairsTentativeSamples`.
 
+**Still open.** A backlog that comes later than that leaves the outage: `TestKnownABacklogOfHoursLeavesAFalseOutage`.
+
 **Cost.** For two hours after a standby has stopped, failures get 202, their series are read the slow way, and series that end stay live.

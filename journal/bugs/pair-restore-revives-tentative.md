@@ -8,7 +8,7 @@
 
 **Fix.** It is, if two replicas are writing the series. Leaving tentative samples out of backups was rejected: most become final, and a restore into a new cluster would lack them.
 
-**What is left.** If the series has retired by then, nothing says that a pair wrote it, and the sample comes back.
+**What is left.** If the series has retired by then, nothing says that a pair wrote it, and the sample comes back. `TestKnownARestoreBringsBackWhatGaveWayInARetiredSeries` shows that.
 
 **Test.** `TestARestoreBringsBackNoSampleThatGaveWay` in internal/store.
 
