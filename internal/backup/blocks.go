@@ -22,7 +22,6 @@ import (
 
 	"harborline.example/tidemark/internal/backup/frame"
 	"harborline.example/tidemark/internal/fault"
-	"harborline.example/tidemark/internal/native"
 )
 
 // pieceSamples is how much of a block's series is in memory at once.
@@ -325,9 +324,7 @@ func readPiece(it chunkenc.Iterator, s *frame.Series) bool {
 		case chunkenc.ValFloat:
 			t, v = it.At()
 		default:
-			if t, h = it.AtFloatHistogram(nil); h.Validate() == nil {
-				h = native.CompactTo(new(histogram.FloatHistogram), h) // A chunk's empty buckets are its padding.
-			}
+			t, h = it.AtFloatHistogram(nil)
 		}
 		s.T, s.V, s.H = append(s.T, t), append(s.V, v), append(s.H, h)
 	}

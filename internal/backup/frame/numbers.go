@@ -6,7 +6,6 @@ import (
 
 	"github.com/prometheus/prometheus/model/histogram"
 
-	"harborline.example/tidemark/internal/native"
 	"harborline.example/tidemark/internal/wire"
 )
 
@@ -15,9 +14,6 @@ const (
 	// escape stands in the column of integers for a value that is in the column of bits.
 	escape = 1
 )
-
-// listedEmpty is the count of an empty bucket that a sender listed. Older backups have a chunk's padding, which is 0.
-var listedEmpty = math.Copysign(0, -1)
 
 // number is what the next value in its place is encoded against.
 type number struct {
@@ -102,13 +98,13 @@ func (d *Decoder) stamps(dst []int64, n int) []int64 {
 }
 
 // eachNumber visits the numbers of h in their encoded order, each with its place in previous.
-func eachNumber(h *histogram.FloatHistogram, previous *[]number, visit func(v *float64, last *number, bucket bool)) {
-	place, firstBucket := 0, 4+len(h.CustomValues)
+func eachNumber(h *histogram.FloatHistogram, previous *[]number, visit func(*float64, *number)) {
+	place := 0
 	next := func(v *float64) {
 		if place == len(*previous) {
 			*previous = append(*previous, number{})
 		}
-		visit(v, &(*previous)[place], place >= firstBucket)
+		visit(v, &(*previous)[place])
 		place++
 	}
 	for _, v := range []*float64{&h.Count, &h.Sum, &h.ZeroThreshold, &h.ZeroCount} {
@@ -134,13 +130,7 @@ func (e *Encoder) histograms(hs []*histogram.FloatHistogram) {
 		for _, list := range [][]float64{h.CustomValues, h.NegativeBuckets, h.PositiveBuckets} {
 			e.integers = binary.AppendUvarint(e.integers, uint64(len(list)))
 		}
-		eachNumber(h, &e.previous, func(v *float64, last *number, bucket bool) {
-			if bucket && *v == 0 {
-				e.value(last, listedEmpty, 1)
-			} else {
-				e.value(last, *v, 1)
-			}
-		})
+		eachNumber(h, &e.previous, func(v *float64, last *number) { e.value(last, *v, 1) })
 	}
 }
 
@@ -159,15 +149,7 @@ func (d *Decoder) histograms(dst []*histogram.FloatHistogram, n int) []*histogra
 		for _, list := range []*[]float64{&h.CustomValues, &h.NegativeBuckets, &h.PositiveBuckets} {
 			*list = append(*list, make([]float64, d.integers.Count())...)
 		}
-		var padded bool
-		eachNumber(h, &d.previous, func(v *float64, last *number, bucket bool) {
-			if *v = d.value(last, 1); bucket && *v == 0 {
-				padded, *v = padded || !math.Signbit(*v), 0
-			}
-		})
-		if padded && h.Validate() == nil {
-			native.CompactTo(h, h)
-		}
+		eachNumber(h, &d.previous, func(v *float64, last *number) { *v = d.value(last, 1) })
 		dst = append(dst, h)
 	}
 	return dst

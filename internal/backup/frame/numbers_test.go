@@ -8,19 +8,15 @@ import (
 	"github.com/stretchr/testify/require"
 )
 
-func TestEmptyBucketsComeBackUnlessAnOlderBuildWroteThem(t *testing.T) {
-	series := func(offset int32, counts ...float64) (s *Series, lines transcript) {
-		h := &histogram.FloatHistogram{Count: 1, PositiveSpans: []histogram.Span{{Offset: offset, Length: uint32(len(counts))}}, PositiveBuckets: counts}
-		s = &Series{Labels: labels.FromStrings("__name__", "h"), T: []int64{1}, V: []float64{0}, H: []*histogram.FloatHistogram{h}}
-		require.NoError(t, lines.Add(s))
-		return s, lines
-	}
-	sent, listed := series(0, 0, 1)
-	_, compact := series(1, 1)
+func TestEmptyBucketsComeBackWhicheverBuildWroteThem(t *testing.T) {
+	h := &histogram.FloatHistogram{Count: 1, PositiveSpans: []histogram.Span{{Length: 2}}, PositiveBuckets: []float64{0, 1}}
+	sent := &Series{Labels: labels.FromStrings("__name__", "h"), T: []int64{1}, V: []float64{0}, H: []*histogram.FloatHistogram{h}}
+	var want transcript
+	require.NoError(t, want.Add(sent))
 	for _, older := range []bool{false, true} {
-		e, want := NewEncoder(), listed
+		e := NewEncoder()
 		if e.Add(sent); older { // It wrote the last two numbers as the integers 0 and 1.
-			e.integers[len(e.integers)-2], e.bits, want = 0, nil, compact
+			e.integers[len(e.integers)-2], e.bits = 0, nil
 		}
 		got, err := decode(e.Finish())
 		require.NoError(t, err)

@@ -105,9 +105,7 @@ func (hs *Histograms) add(t int64, given *histogram.FloatHistogram) int {
 	}
 	hs.given, hs.written, hs.listed = hs.given+n+baseCells, hs.written+hs.width, max(hs.listed, listed)
 	before := len(open.body) + len(open.times)
-	if !compact || len(open.times) > 0 {
-		hs.noteLayout(open, given, compact)
-	}
+	hs.noteLayout(open, given, compact)
 	open.MaxT, open.Count, open.body = t, open.Count+1, hs.chunk.Bytes()
 	return max(1, len(open.body)+len(open.times)-before)
 }
@@ -186,7 +184,7 @@ func (b *Block) loadHistograms(mint, maxt int64, dst *Samples) error {
 		if layouts.listed {
 			h = layouts.apply(h, x)
 		}
-		dst.appendHistogram(t, h, !layouts.listed, x)
+		dst.appendHistogram(t, h, layouts.compact, x)
 	}
 	if err := it.Err(); err != nil {
 		return fmt.Errorf("%w: %w", ErrCorrupt, err)

@@ -11,6 +11,7 @@ import (
 
 // A chunk pads its histograms to one layout, so it cannot tell which empty buckets a sender listed. Its block has the
 // senders' layouts in place of a column of times: from some sample on, either spans or word that the samples are compact.
+// A chunk of 0.2.0 has no layouts. Its samples keep all their empty buckets, as that release returned them.
 
 // maxBuckets is above the buckets of any histogram in normal form.
 const maxBuckets = 1 << 27
@@ -50,7 +51,7 @@ func (hs *Histograms) noteLayout(open *Block, h *histogram.FloatHistogram, compa
 type layouts struct {
 	in                 Input
 	next               int // the sample at which the layout changes, or -1
-	listed             bool
+	listed, compact    bool // Neither is set in a block without layouts.
 	positive, negative []histogram.Span
 }
 
@@ -74,7 +75,8 @@ func (l *layouts) advance(sample int) error {
 	var positives, negatives int
 	l.positive, positives = readSpans(&l.in)
 	l.negative, negatives = readSpans(&l.in)
-	if l.listed = positives+negatives > 0; positives+negatives > maxBuckets {
+	l.listed, l.compact = positives+negatives > 0, positives+negatives == 0
+	if positives+negatives > maxBuckets {
 		return ErrCorrupt
 	}
 	l.findNext()

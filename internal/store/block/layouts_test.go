@@ -1,12 +1,17 @@
 package block
 
 import (
+	"fmt"
 	"math"
 	"math/rand/v2"
 	"testing"
 
 	"github.com/prometheus/prometheus/model/histogram"
+	"github.com/prometheus/prometheus/tsdb/chunkenc"
 	"github.com/stretchr/testify/require"
+
+	"harborline.example/tidemark/internal/knownbug"
+	"harborline.example/tidemark/internal/native"
 )
 
 // anyLayout returns a gauge with touching spans, and empty buckets, now and then.
@@ -50,14 +55,56 @@ func TestEachHistogramKeepsItsOwnLayout(t *testing.T) {
 	}
 }
 
-func TestATableFromBeforeLayoutsWereKeptLosesItsPadding(t *testing.T) {
-	var in, out Samples
+// asReleased returns the chunk that 0.2.0 made of some histograms, the first of which is at time 0.
+func asReleased(t *testing.T, hs ...*histogram.FloatHistogram) *Block {
+	chunk := chunkenc.Chunk(chunkenc.NewFloatHistogramChunk())
+	appender := must(chunk.Appender())
+	for i, h := range hs {
+		next, recoded, a, err := appender.AppendFloatHistogram(nil, 0, int64(i), h.Copy(), false)
+		require.NoError(t, err)
+		require.Equal(t, next != nil, recoded)
+		if appender = a; recoded {
+			chunk = next
+		}
+	}
+	return &Block{MaxT: int64(len(hs) - 1), Count: len(hs), kind: kindFloatHistogram, body: chunk.Bytes()}
+}
+
+func withBuckets(counts ...float64) *histogram.FloatHistogram {
+	return &histogram.FloatHistogram{Count: 9, PositiveSpans: []histogram.Span{{Length: uint32(len(counts))}}, PositiveBuckets: counts}
+}
+
+func TestBlocksOfAReleaseKeepTheirEmptyBucketsThroughMerges(t *testing.T) {
+	sent := withBuckets(2, 0, 1)
+	var in, ofTable, ofChunk Samples
 	for i := range minTable {
-		in.Insert(i, int64(i), 0, &histogram.FloatHistogram{Count: 1, PositiveSpans: []histogram.Span{{Length: 2}}, PositiveBuckets: []float64{0, 1}})
+		in.Insert(i, int64(i), 0, sent)
 	}
 	var w Writer
 	w.Add(&in)
-	w.bodies[0] &^= tableListed
-	require.NoError(t, (&Block{MaxT: minTable - 1, Count: minTable, times: w.times, body: w.bodies}).loadTable(0, 0, &out))
-	require.Equal(t, []float64{1}, out.H[0].PositiveBuckets)
+	w.bodies[0] = 0 // as 0.2.0 began a table of counters
+	require.NoError(t, (&Block{MaxT: minTable - 1, Count: minTable, times: w.times, body: w.bodies}).loadTable(0, minTable, &ofTable))
+	require.NoError(t, asReleased(t, sent, sent).loadHistograms(0, 1, &ofChunk))
+	for _, loaded := range []*Samples{&ofTable, &ofChunk} {
+		var merged Samples
+		require.NoError(t, decode(encode(loaded), 0, minTable, &merged))
+		require.NotEmpty(t, merged.H)
+		for i, h := range merged.H {
+			require.True(t, sent.Equals(loaded.H[i]) && sent.Equals(h), "%#v, then %#v", loaded.H[i], h)
+		}
+	}
+}
+
+// Two replicas of 0.2.0 could end a chunk at different samples.
+func TestKnownReplicasOfAReleaseDifferInEmptyBuckets(t *testing.T) {
+	first, second := withBuckets(2), withBuckets(2, 1)
+	var cut, whole Samples
+	require.NoError(t, asReleased(t, first).loadHistograms(0, 0, &cut))
+	require.NoError(t, asReleased(t, first, second).loadHistograms(0, 0, &whole))
+	require.Equal(t, native.Digest(cut.H[0]), native.Digest(whole.H[0]))
+	var broken error
+	if !cut.H[0].Equals(whole.H[0]) {
+		broken = fmt.Errorf("one replica lists the buckets %v, and another %v", cut.H[0].PositiveBuckets, whole.H[0].PositiveBuckets)
+	}
+	knownbug.Open(t, "released-padding-differs-by-replica", broken)
 }
