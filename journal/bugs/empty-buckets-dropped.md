@@ -16,6 +16,6 @@ The oracle now gives the engine each histogram as it was sent, but for empty spa
 
 **Attempts and guesses.** Marking empty buckets as -0 in the store too needs no new field. It was put aside unbuilt: every such histogram would go into a float chunk, and touching spans would be lost.
 
-**What cannot be had.** Files of 0.2.0 and Prometheus' own blocks do not say which empty buckets were sent, so those samples have none.
+**What cannot be had.** Files of 0.2.0 and Prometheus' own blocks do not say which empty buckets were sent, so those samples had none. That was [a bug too](upgrade-drops-empty-buckets.md), whose fix removed the table's bit and the -0, and replaced the last two tests above.
 
 **Cost.** A few bytes for each change of a layout that has empty buckets, and one more copy of such a histogram when it is stored and when it is read from a chunk. Neither was measured.
