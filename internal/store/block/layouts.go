@@ -50,7 +50,7 @@ func (hs *Histograms) noteLayout(open *Block, h *histogram.FloatHistogram, compa
 // layouts is a cursor over those of one block.
 type layouts struct {
 	in                 Input
-	next               int // the sample at which the layout changes, or -1
+	next               int  // the sample at which the layout changes, or -1
 	listed, compact    bool // Neither is set in a block without layouts.
 	positive, negative []histogram.Span
 }
