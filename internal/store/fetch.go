@@ -88,7 +88,7 @@ func (im *Import) aim(st *state) {
 	if !st.history.Holds(im.through) {
 		// Both the goal and what is sure have committed, so one follows from the other, unless the shard has lost its
 		// history and begun another, under a later epoch.
-		agreed, im.quiet = min(im.sure.Index, goal.Index), math.MinInt64
+		agreed = min(im.sure.Index, goal.Index)
 		if st.history.Refutes(im.sure) || goal.Index < im.sure.Index && goal.Epoch > im.sure.Epoch {
 			agreed = 0
 		}
@@ -112,10 +112,10 @@ func (im *Import) aim(st *state) {
 	for i := range im.gaps {
 		im.gaps[i].index = min(im.gaps[i].index, agreed)
 	}
-	// A series that has retired since was either live then, or has been written since.
+	// A series that has retired since may have ended at any time: a pair's newest samples can be withdrawn.
 	since := st.live.writes.All().Oldest(whole)
 	im.gaps = append(im.gaps, stretch{whole, goal.Index, segment.Extent{
-		Samples: segment.Range{MinT: since, MaxT: math.MaxInt64}, Retired: segment.Range{MinT: min(since, im.quiet), MaxT: math.MaxInt64},
+		Samples: segment.Range{MinT: since, MaxT: math.MaxInt64}, Retired: allTimes(),
 	}})
 	im.through, im.sure = goal, goal
 }
@@ -132,7 +132,6 @@ func (im *Import) miss(d deletion) {
 	for i := range im.gaps {
 		im.gaps[i].Retired = allTimes()
 	}
-	im.quiet = math.MinInt64
 }
 
 // fillThrough notes that nothing is missing up to an index.

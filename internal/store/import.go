@@ -5,7 +5,6 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
-	"math"
 	"os"
 	"path/filepath"
 	"slices"
@@ -36,7 +35,6 @@ type Import struct {
 	// The files and gaps account for the log through this position. It has committed if it is sure.
 	through, sure cluster.Position
 	deleted       uint64    // no deletion after this index has been applied to the files
-	quiet         int64     // no series that was live at through had its newest sample before this
 	unsynced      []*file   // or not known to be
 	next          uint64    // numbers the files
 	deletions     deletions // of state
@@ -48,7 +46,7 @@ func (s *Store) Import(id cluster.ShardID, suspect bool) (*Import, error) {
 	s.importing.Lock()
 	s.imports[id] = true
 	s.importing.Unlock()
-	im := &Import{store: s, id: id, dir: s.importDir(id), quiet: math.MinInt64, next: 1}
+	im := &Import{store: s, id: id, dir: s.importDir(id), next: 1}
 	if err := im.begin(suspect); err != nil {
 		im.Close()
 		return nil, fmt.Errorf("import shard %d: %w", id, err)
@@ -113,17 +111,11 @@ func (im *Import) begin(suspect bool) error {
 func (im *Import) link(sh *Shard, listed holdings) (holdings, error) {
 	im.through, im.sure = listed.through, listed.through
 	if sh != nil {
-		quiet := int64(math.MaxInt64) // the caller applies nothing meanwhile
-		sh.EachLive(func(v Vitals) {
-			if v.Oldest <= v.Newest {
-				quiet = min(quiet, v.Newest)
-			}
-		})
 		cp, failed := sh.Checkpoint()
 		sh.disk.Lock()
 		defer sh.disk.Unlock()
 		if files, p, err := sh.view(); err == nil && failed == nil && !sh.Deleting() {
-			listed, im.sure, im.quiet = holdingsOf(cp.Position, cp.next.covered(files)), p.position, quiet
+			listed, im.sure = holdingsOf(cp.Position, cp.next.covered(files)), p.position
 		} else {
 			listed = holdingsOf(p.position, sh.publishedFiles(&p, files))
 			im.sure = p.position

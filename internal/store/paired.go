@@ -99,7 +99,7 @@ func (to *pairTarget) putHistory(list []offered, res *batch.Result) {
 		} else {
 			covered = pair.Covered(history, to.read, list[0].named, live)
 			last := len(history) - 1
-			covered[last] = covered[last] || live.GaveWay(history[last], to)
+			covered[last] = covered[last] || live.GaveWay(history, covered, to)
 		}
 	}
 	for i, s := range list {

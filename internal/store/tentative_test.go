@@ -307,3 +307,63 @@ func TestARestoreBringsBackNoSampleThatGaveWay(t *testing.T) {
 		require.Equal(t, before, storedOf(t, sh, "m").T, name)
 	}
 }
+
+func TestALoadIntoAPairsSeriesKeepsItsLastSample(t *testing.T) {
+	sh := storetest.New(t)
+	watched(sh, "m", 2400, scrapes('a', 0, 885, 15), scrapes('b', 4, 889, 15), scrapes('a', 900, 2400, 60), scrapes('b', 904, 2400, 60))
+	before := storedOf(t, sh, "m").T
+	for _, from := range []int64{300, 600} {
+		sh.Entry((&batch.Deletion{Selectors: [][]*labels.Matcher{nil}, MinT: from * 1000, MaxT: 600_000}).Append(nil))
+		sh.Write(func(b *batch.Builder) {
+			b.From(batch.Sender{Replica: batch.History})
+			ref := b.Define(named("m"))
+			for _, s := range scrapes('a', 300, 600, 15) {
+				b.Float(ref, s.t, s.v)
+			}
+		})
+		require.Equal(t, before, storedOf(t, sh, "m").T)
+	}
+}
+
+// The standby's last samples give way to the writer's, so the series ends before the newest time that the copy knew of it.
+func TestACopyKeepsASeriesThatRetiredWithItsNewestSampleWithdrawn(t *testing.T) {
+	for late := range int64(4) {
+		peer, own, away := storetest.New(t), storetest.Open(t, storetest.NewStore(t), 7), false
+		apply := func(entry []byte) {
+			if peer.Entry(entry); !away {
+				own.Entry(entry)
+			}
+		}
+		write := func(name string, from uint32, at int64, sweeps uint64) {
+			var b batch.Builder
+			b.From(batch.Sender{Replica: from})
+			b.Float(b.Define(named(name)), at, float64(at))
+			apply(b.Append(nil))
+			if from != 3 {
+				apply((&batch.Upkeep{Floor: math.MinInt64, Sweep: peer.Sweeps() + sweeps, Releases: peer.Overdue(15 * time.Second)}).Append(nil))
+			}
+		}
+		for i := range int64(21) {
+			if i <= 20-late {
+				write("paired", 3, i*15_000, 0)
+			}
+			write("paired", 5, i*15_000+3000, 0)
+		}
+		for i := 21 - late; i <= 20; i++ {
+			write("paired", 3, i*15_000, 0)
+		}
+		for i := range int64(20) {
+			if i == 10 {
+				away = true
+				own.Flush()
+			}
+			write("plain", 0, 1e6+i*10_000, uint64(i/12))
+		}
+		peer.Flush()
+		e, err := peer.Export()
+		require.NoError(t, err)
+		own.Shard, err = copyShard(t, e, own.Store, nil)
+		require.NoError(t, err)
+		require.Equal(t, retained(t, peer), retained(t, own), late)
+	}
+}

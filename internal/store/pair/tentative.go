@@ -46,11 +46,19 @@ func (p *Series) Outlasts() bool {
 }
 
 // GaveWay reports whether the last sample of a history was tentative when that was saved, to judge by the stored one that follows it.
-func (p *Series) GaveWay(last Sample, st Store) bool {
-	if p == nil || len(p.replicas) < 2 {
+// That takes a history which is stored but for its end, or for what is covered: any other has been deleted, or was never here.
+func (p *Series) GaveWay(history []Sample, covered []bool, st Store) bool {
+	last, before := history[len(history)-1], len(history)-2
+	for before >= 0 && covered[before] {
+		before--
+	}
+	if p == nil || len(p.replicas) < 2 || before < 0 {
 		return false
 	}
-	interval := p.knownInterval()
+	interval := min(p.knownInterval(), usualGap(history[max(0, len(history)-neighbours):]))
+	if at, _ := st.Around(history[before].T, interval); at.T != history[before].T {
+		return false
+	}
 	at, next := st.Around(last.T, interval)
 	switch gap := next.T - last.T; {
 	case at.T == last.T || next.T == None:
