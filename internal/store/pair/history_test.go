@@ -155,3 +155,12 @@ func TestKnownThreeSamplesShowNoSecondReplica(t *testing.T) {
 	}
 	knownbug.Open(t, "import-pair-lone-scrape-twice", err)
 }
+
+func TestKnownANewBeatAtABlocksEdgePassesForAnotherReplicas(t *testing.T) {
+	earlier, later := every(600, 0, 12_000), every(300, 12_090, 24_000)
+	var err error
+	if len(imported(true, earlier, later)) < len(earlier)+len(later) {
+		err = errors.New("one Prometheus' first scrape at a new interval is left out")
+	}
+	knownbug.Open(t, "import-named-new-beat-at-block-edge", err)
+}
