@@ -9,7 +9,19 @@ With a retention of 20 minutes, all shards merged 21 minutes into one file toget
 
 **Fix.** The two hours are capped at an eighth of the retention. A short retention has more files for it.
 
-**Cause of the memory's.** It follows the size of the plan, which rose from 185 summaries to 482 and fell to 272 in the last minutes. The spared node had 326, 349, 343 and 342 MB in the last four periods, and two heap
-profiles of it, 20 minutes apart, showed no one thing growing. Unused summaries go late when a leader and a gateway both change every few minutes, as [was chosen](../soak.md#the-cure). That was left as it is.
+**The memory's is still open.** I first thought that it follows the size of the plan, which rose from 185 summaries to 482 and fell to 272 in the last minutes. The spared node had 326, 349, 343 and 342 MB in the last four periods, and two heap
+profiles of it, 20 minutes apart, showed no one thing growing.
+
+Two more soaks ran on six cores of a crowded machine:
+
+| ten minutes | 1 | 2 | 3 | 4 | 5 | 6 |
+|---|---|---|---|---|---|---|
+| 59eae9f: disk, MB | 538 | 753 | 717 | 710 | 748 | 743 |
+| all members, MB | 2,178 | 2,516 | 2,623 | 2,568 | 2,797 | 2,771 |
+| c1430ca: disk, MB | 538 | 754 | 708 | 723 | 771 | 753 |
+| all members, MB | 2,287 | 2,566 | 2,606 | 2,646 | 2,699 | 2,714 |
+
+The disk no longer swings, but is larger than before. Memory rose by 6% and 4% from the third period to the sixth. In the second run I took heap profiles 24, 36, 48 and 60 minutes after the start.
+The spared node had 73, 71, 69 and 60 MB live, and the gateway 76, 74, 75 and 73. So their heaps do not leak, and the node's summaries, at under 10 MB, are too small to be the cause. I did not find what is.
 
 **Test.** `TestAShortRetentionKeepsLittleExpiredData`.
