@@ -12,7 +12,7 @@ That comparison first failed on a write that the load had abandoned in flight, s
 **Why targets were missed.** In a soak at 677e0cd on a shared machine, 7 of 12 kills, restarts and pauses of a node missed the share of summary answers, and 2 the p99. That share fell as far under faults
 that touch no node, since the calm minute had no new dashboard and later ones did. So it is judged among the queries that a summary had answered before the fault.
 
-**Still open.** Two later soaks kept every promise and failed on these targets. At 59eae9f a kill missed the p99, with 120 ms. At c1430ca one missed the share, and another the p99, with 211 ms.
-Other tests ran on the same machine, at a load average of up to 43, so that may be the cause. Neither was repeated on a quiet one.
+**Still open.** Two later soaks kept every promise and failed on these targets. At 59eae9f two kills missed the p99, with 120 and 203 ms. At c1430ca one missed the share, and another the p99, with 211 ms.
+Other tests ran on the same machine, at a load average of up to 43, but they were the same two of the four kills in both runs, each within two minutes of a gateway's. So load is probably not all of it. Neither was repeated on a quiet one.
 
 **Tests.** `TestAMissedRecoveryTargetFailsTheRun`, `TestAVictimMustHoldSomeOfTheLedger`, `TestJudgeCatchesEachBrokenPromise`.
