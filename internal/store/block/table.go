@@ -27,8 +27,11 @@ const (
 	columnBuckets
 )
 
-// tableGauge is the bit of a table's first byte that marks gauges. The others mean nothing.
-const tableGauge = 1
+// The bits of a table's first byte.
+const (
+	tableGauge  = 1 << iota
+	tableListed // Its empty buckets are the sender's. Without this bit they may be padding.
+)
 
 func sameLayout(a, b *histogram.FloatHistogram) bool {
 	return a.Schema == b.Schema && math.Float64bits(a.ZeroThreshold) == math.Float64bits(b.ZeroThreshold) &&
@@ -59,7 +62,7 @@ func cell(h *histogram.FloatHistogram, column int) float64 {
 
 func (w *Writer) addTable(ts []int64, hs []*histogram.FloatHistogram) {
 	first := hs[0]
-	var traits byte
+	traits := byte(tableListed)
 	if first.CounterResetHint == histogram.GaugeType {
 		traits |= tableGauge
 	}
@@ -131,7 +134,7 @@ func (b *Block) loadTable(mint, maxt int64, dst *Samples) error {
 			if h.CounterResetHint = hint; from+i == 0 {
 				doubtHint(&h)
 			}
-			dst.appendHistogram(times[from+i], &h, false, x)
+			dst.appendHistogram(times[from+i], &h, traits&tableListed == 0 && isMostlyPadding(&h), x)
 		}
 	}
 	return nil
