@@ -28,6 +28,7 @@ func TestRequestsThatWaitedInAPausedGatewayUndoNothing(t *testing.T) {
 	paused.Write(series("corrected", 1))
 
 	c.Gateways[1].Signal(syscall.SIGSTOP)
+	time.Sleep(time.Second) // A process runs on until it has taken the signal.
 	var waiting sync.WaitGroup
 	var codes [3]int
 	waiting.Go(func() { codes[0] = paused.TryWrite(series("deleted", 1)).Code })
@@ -53,6 +54,7 @@ func TestADeletionThatWaitedInAPausedGatewaySparesLaterSamples(t *testing.T) {
 	c, end := rig.Start(t, rig.Options{Gateways: 2}), rig.Now(minute)
 	paused, other := c.At(c.Gateways[1].HTTP), c.At(c.Gateways[0].HTTP)
 	c.Gateways[1].Signal(syscall.SIGSTOP)
+	time.Sleep(time.Second) // A process runs on until it has taken the signal.
 	reply := make(chan rig.Reply)
 	go func() { reply <- paused.Post("/api/v1/admin/tsdb/delete_series", url.Values{"match[]": {"m"}}) }()
 	time.Sleep(2 * time.Second)

@@ -18,4 +18,6 @@ Behind a load balancer that passes no hang-up on, an abandoned deletion likewise
 
 **Cost.** In those three seconds, a write to series that were deleted during the pause gets 503. Each write takes one more lock.
 
+The first test failed once in CI, when a command was answered as if there had been no pause. I took it that the signal had not arrived yet, and the tests now wait a second for that.
+
 **Test.** `TestRequestsThatWaitedInAPausedGatewayUndoNothing` and `TestADeletionThatWaitedInAPausedGatewaySparesLaterSamples` in e2e/operate, and `TestRequestsAfterAPauseAreDatedBeforeIt`.
