@@ -60,7 +60,7 @@ func (r *run) above(ctx context.Context, p *pass) error {
 
 func (r *run) columns(ctx context.Context, p *pass) (column.Result, bool) {
 	const usualLabels = 512 // Columns allow for no more.
-	if r.q.NeedsSamples || p.madeLabels > usualLabels {
+	if r.q.NeedsSamples || r.marks != nil || p.madeLabels > usualLabels {
 		return column.Result{}, false
 	}
 	leaves := make([]column.Leaf, len(p.answers))
@@ -220,7 +220,9 @@ func (r *run) prometheus(ctx context.Context, p *pass) *promql.Result {
 	// The query is never closed, since that would recycle the result's memory.
 	stmt := query.Statement().(*parser.EvalStmt)
 	end := r.req.End - (r.want.End() - p.Grid.End())
-	stmt.Expr = countingValues(hooked(ctx, r.q.Bind(series), &p.raised, r.memory.charge), p.madeLabels, r.memory.charge)
+	bound := hooked(ctx, r.q.Bind(series), &p.raised, r.memory.charge)
+	marking(bound, r.marks)
+	stmt.Expr = countingValues(bound, p.madeLabels, r.memory.charge)
 	if awkward(p.histograms) {
 		summing(stmt.Expr)
 	}

@@ -3,10 +3,8 @@ package engine_test
 import (
 	"bytes"
 	"compress/gzip"
-	"errors"
 	"io"
 	"iter"
-	"maps"
 	"math"
 	"math/rand/v2"
 	"slices"
@@ -14,7 +12,6 @@ import (
 
 	"github.com/prometheus/prometheus/promql"
 	"github.com/prometheus/prometheus/promql/parser"
-	"github.com/prometheus/prometheus/util/annotations"
 	"github.com/stretchr/testify/require"
 
 	"harborline.example/tidemark/internal/api/pointzip"
@@ -36,13 +33,6 @@ func (c *crossing) judge(req engine.Request, replies []reply, want *promql.Resul
 			r.res.Warnings, r.res.Infos = slices.DeleteFunc(slices.Concat(r.res.Warnings, r.res.Infos), func(note string) bool {
 				return c.floor > math.MinInt64 && strings.Contains(note, "past retention") || r.res.Trace.ErrorBound > 0 && strings.HasPrefix(note, "approximate")
 			}), nil
-		}
-		want := want
-		if r.path == "small" && r.err == nil && r.res.Unsure() { // See TestKnownALargeSumOfSumsLacksTheWarningAboutResets.
-			want = &promql.Result{Value: want.Value, Err: want.Err, Warnings: maps.Clone(want.Warnings)}
-			maps.DeleteFunc(want.Warnings, func(_ string, note error) bool {
-				return errors.Is(note, annotations.HistogramCounterResetCollisionWarning)
-			})
 		}
 		if r.err == nil && r.res.Trace.ErrorBound > 0 {
 			c.seen["sketch"]++

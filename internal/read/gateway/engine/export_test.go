@@ -49,6 +49,3 @@ func (e *Engine) FinishOnShards(all bool) {
 
 // Lenient reports whether the answer had too many raw samples for the engine to look for conflicting counter resets.
 func (r *Result) Lenient() bool { return r.lenient }
-
-// Unsure reports whether the answer may lack the warning about them.
-func (r *Result) Unsure() bool { return r.unsure }

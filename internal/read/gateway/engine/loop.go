@@ -25,7 +25,7 @@ type revision string
 
 const (
 	wrongSplit revision = "the series of a leaf are not as its split assumed"
-	newSources revision = "a summary, a join or cached steps cannot be used after all" // Whoever returns it has ruled one out.
+	newSources revision = "a summary, a join, cached steps or unmarked leaves cannot be used after all" // Whoever returns it has ruled one out.
 	tooWide    revision = "the range must be evaluated in slices"
 	overtaken  revision = "summaries now cover the query"
 )
@@ -68,6 +68,8 @@ func (r *run) attempts(ctx context.Context) (*outcome, error) {
 	attempt, stop := r.watchSummaries(ctx)
 	defer stop()
 	defer r.end()
+	r.marksHeld.e = r.e
+	defer r.marksHeld.release()
 	defer func() { r.q.fetched.Store(r.fetched + 1) }()
 	for {
 		out, err := r.answerOnce(attempt)
@@ -92,6 +94,7 @@ func (r *run) revise(ctx context.Context, cause error) (err error) {
 		r.e.overtaken.Inc()
 	case errors.Is(cause, wrongSplit) && r.q.mode != split.Cautious:
 		r.q.refuted.Store(r.e.cfg.Now().UnixMilli())
+		r.marks = nil // They are by the sites of this split.
 		if r.q, err = r.e.split(r.req, r.q.mode+1); err != nil {
 			return err
 		}

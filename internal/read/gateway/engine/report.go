@@ -15,7 +15,7 @@ import (
 // report makes the answer from a pass whose value is the whole result, of which the cache gave the first steps.
 func (r *run) report(p *pass, cachedSteps int) *outcome {
 	out := &outcome{q: r.q, sources: p.Sources, Result: Result{
-		Value: p.value, lenient: r.lenient, unsure: p.unsure,
+		Value: p.value, lenient: r.lenient,
 		Trace: Trace{PlanVersion: p.version, ErrorBound: p.ErrorBound, Leaves: make([]LeafTrace, len(p.answers))},
 	}}
 	if len(p.notes) > 0 || !p.raised.Whole() {

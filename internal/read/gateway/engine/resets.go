@@ -25,21 +25,47 @@ import (
 // says "reset" to one that says "none". So if a sum's raw samples do not fit, the shards say which series reset at all,
 // and the engine is given those one at a time, with others of their groups, until two marks collide.
 
-// findCollisions adds the warnings about conflicting counter resets to a pass over the whole range.
+// findCollisions adds the warnings about conflicting counter resets to a pass over the whole range. It returns newSources if they
+// can arise above the leaves, once those can be given their marks.
 func (r *run) findCollisions(ctx context.Context, p *pass) error {
-	for _, m := range r.q.MarkedLeaves() {
-		s := collisionSearch{run: r, MarkedLeaf: m, marks: map[groupStep]histogram.CounterResetHint{}}
-		err := s.search(ctx, p.answers[m.Part].Result.Notes)
-		if fault.KindOf(err) == fault.KindRefused || err != nil && ctx.Err() != nil {
+	var found []*marker
+	if r.marks == nil {
+		var err error
+		if found, err = r.searchLeaves(ctx, p); fault.KindOf(err) == fault.KindRefused || err != nil && ctx.Err() != nil {
 			return err
+		} else if err != nil {
+			if err := r.tabulateMarks(ctx); err != nil {
+				return err
+			}
+			if slices.ContainsFunc(r.marks, func(t *markTable) bool { return t.Opaque }) {
+				r.unjoined = true
+				return newSources
+			}
 		}
-		if p.unsure = p.unsure || err != nil; s.blamed != nil {
-			note := annotations.NewHistogramCounterResetCollisionWarning(s.blamed.PositionRange(), annotations.HistogramAgg)
+	}
+	for _, t := range r.marks {
+		found = append(found, &t.marker)
+	}
+	for _, m := range found {
+		if m.blamed != nil {
+			note := annotations.NewHistogramCounterResetCollisionWarning(m.blamed.PositionRange(), annotations.HistogramAgg)
 			p.raised.Raise(m.Site, 0, new(annotations.Annotations).Add(note))
 		}
 	}
 	r.annotate(p)
 	return nil
+}
+
+// searchLeaves fails unless it can decide for each.
+func (r *run) searchLeaves(ctx context.Context, p *pass) (found []*marker, _ error) {
+	for _, m := range r.q.MarkedLeaves() {
+		s := &collisionSearch{marker: marker{run: r, MarkedLeaf: m}, marks: map[groupStep]histogram.CounterResetHint{}}
+		if err := s.search(ctx, p.answers[m.Part].Result.Notes); err != nil {
+			return nil, err
+		}
+		found = append(found, &s.marker)
+	}
+	return found, nil
 }
 
 var errOpaque = errors.New("the marks of single series do not tell whether they collide")
@@ -49,13 +75,18 @@ type groupStep struct {
 	t     int64
 }
 
-// A collisionSearch is for one use of a leaf.
-type collisionSearch struct {
+// A marker has the engine mark the series of one use of a leaf.
+type marker struct {
 	*run
 	split.MarkedLeaf
-	marks  map[groupStep]histogram.CounterResetHint // of the group at hand
-	blamed parser.Expr                              // the last operand in which marks collide
-	done   bool
+	blamed parser.Expr // the last operand in which marks collide
+}
+
+// A collisionSearch reads only as many of them as it must.
+type collisionSearch struct {
+	marker
+	marks map[groupStep]histogram.CounterResetHint // of the group at hand
+	done  bool
 }
 
 // search is told what else the leaf has raised.
@@ -104,7 +135,7 @@ func (s *collisionSearch) sawReset() bool {
 	return false
 }
 
-func (s *collisionSearch) groupOf(series labels.Labels) (group uint64) {
+func (s *marker) groupOf(series labels.Labels) (group uint64) {
 	if s.Group == nil {
 		return series.Hash()
 	}
@@ -143,34 +174,39 @@ func (s *collisionSearch) groupsThatReset(ctx context.Context) (groups []promql.
 	return groups, nil
 }
 
-// read has the engine mark the series with these labels. One that has more labels does no harm.
+// read looks at the series with these labels. One that has more labels does no harm.
 func (s *collisionSearch) read(ctx context.Context, series labels.Labels) error {
+	m, _, err := s.mark(ctx, series, shardapi.Share{})
+	if s.done = s.blamed != nil && s.Group == nil; s.Group != nil && slices.ContainsFunc(m, s.collides) {
+		s.blamed, s.done = s.Group.Expr, true
+	}
+	return err
+}
+
+// mark returns the series of a share that have some labels, before their aggregation, and the memory that they took.
+func (s *marker) mark(ctx context.Context, having labels.Labels, share shardapi.Share) (_ promql.Matrix, bytes int64, _ error) {
 	memory := account{e: s.e}
 	defer memory.release()
 	source := storage.QueryableFunc(func(int64, int64) (storage.Querier, error) {
-		return oneSeries{storage.NoopQuerier(), s.run, series, &memory}, nil
+		return someSeries{storage.NoopQuerier(), s.run, having, share, &memory}, nil
 	})
 	opts := promql.NewPrometheusQueryOpts(false, time.Duration(s.req.Lookback)*time.Millisecond, nil)
 	step := time.Duration(max(s.req.Step, 1)) * time.Millisecond
 	query, err := s.e.promql.NewRangeQuery(ctx, source, opts, s.Series.String(), time.UnixMilli(s.want.Start), time.UnixMilli(s.req.End), step)
 	if err != nil {
-		return err
+		return nil, 0, err
 	}
-	defer query.Close()
-	res := query.Exec(ctx)
+	res := query.Exec(ctx) // The query is never closed, since that would recycle the result's memory.
 	m, err := res.Matrix()
 	if err != nil {
-		return engineError(ctx, err)
+		return nil, 0, engineError(ctx, err)
 	}
 	for _, note := range res.Warnings {
 		if errors.Is(note, annotations.HistogramCounterResetCollisionWarning) && s.Window != nil {
-			s.blamed, s.done = s.Window.Args[0], s.Group == nil
+			s.blamed = s.Window.Args[0]
 		}
 	}
-	if s.Group != nil && slices.ContainsFunc(m, s.collides) {
-		s.blamed, s.done = s.Group.Expr, true
-	}
-	return nil
+	return m, memory.peak + int64(answerBytes(m)), nil
 }
 
 // collides notes the marks of a series, and reports whether one contradicts that of another in its group.
@@ -188,23 +224,24 @@ func (s *collisionSearch) collides(series promql.Series) bool {
 	return false
 }
 
-// oneSeries narrows a selector to some labels.
-type oneSeries struct {
+// someSeries narrows a selector to some labels and a share.
+type someSeries struct {
 	storage.Querier
 	*run
 	labels labels.Labels
+	share  shardapi.Share
 	held   *account
 }
 
-func (s oneSeries) Select(ctx context.Context, _ bool, hints *storage.SelectHints, ms ...*labels.Matcher) storage.SeriesSet {
+func (s someSeries) Select(ctx context.Context, _ bool, hints *storage.SelectHints, ms ...*labels.Matcher) storage.SeriesSet {
 	s.labels.Range(func(l labels.Label) {
 		ms = append(slices.Clip(ms), labels.MustNewMatcher(labels.MatchEqual, l.Name, l.Value))
 	})
 	return bucketless{&lazySet{fetch: func() (promql.Matrix, error) { return s.fetch(ctx, ms, hints.Start, hints.End) }}}
 }
 
-func (s oneSeries) fetch(ctx context.Context, ms []*labels.Matcher, start, end int64) (promql.Matrix, error) {
-	req := shardapi.SamplesRequest{Class: s.ticket.Class, Matchers: ms, Start: start - split.HintReach, End: end, Shards: s.m.ShardsFor(ms)}
+func (s someSeries) fetch(ctx context.Context, ms []*labels.Matcher, start, end int64) (promql.Matrix, error) {
+	req := shardapi.SamplesRequest{Class: s.ticket.Class, Matchers: ms, Start: start - split.HintReach, End: end, Shards: s.m.ShardsFor(ms), Share: s.share}
 	raw, err := s.e.gatherer.Samples(ctx, req, s.held.charge)
 	if err != nil {
 		return nil, err

@@ -2,6 +2,7 @@ package engine_test
 
 import (
 	"fmt"
+	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -26,8 +27,7 @@ func resettingPods(t *testing.T) *world {
 }
 
 func TestALargeSumOfCountersHasTheWarningAboutResets(t *testing.T) {
-	g := resettingPods(t).gateway(engine.Config{Memory: 1 << 20})
-	for query, warns := range map[string]bool{
+	requireResetWarnings(resettingPods(t), map[string]bool{
 		`histogram_count(sum(h))`:                                      true,
 		`histogram_sum(sum(h)) / histogram_count(avg((-h offset 1m)))`: true,
 		`histogram_count(sum without (pod, wave) (h @ end()))`:         false,
@@ -37,14 +37,51 @@ func TestALargeSumOfCountersHasTheWarningAboutResets(t *testing.T) {
 		`histogram_count(sum(gap))`:                                    true,
 		`histogram_count(sum(steady))`:                                 false,
 		`histogram_count(sum(steady) + sum(steady offset 1m))`:         false,
-	} {
+	})
+}
+
+func TestALargeSumOfSumsHasTheWarningAboutResets(t *testing.T) {
+	w := resettingPods(t)
+	w.load(noon-20*minute, `info{wave="1",team="a"} 1x80`)
+	requireResetWarnings(w, map[string]bool{
+		`histogram_count(sum(sum by (pod) (h)))`:                                        true,
+		`histogram_count(avg(avg by (wave) (h)))`:                                       true,
+		`histogram_count(sum by (wave) (sum by (wave, pod) (h)))`:                       false,
+		`histogram_count(sum(h{wave="1"}) + sum(steady))`:                               true,
+		`histogram_count(sum(steady) - (sum(h{wave="1"} @ end())))`:                     false,
+		`histogram_count(sum by (wave) (h) + sum by (wave) (h))`:                        false,
+		`histogram_count(sum(h) + sum(steady))`:                                         true,
+		`histogram_count(sum(h + on (pod) steady))`:                                     true,
+		`histogram_sum(sum(label_replace(h, "w", "$1", "wave", "(.*)")))`:               true,
+		`histogram_sum(sum(sum by (wave) (h) * on (wave) group_left (team) info))`:      false,
+		`histogram_sum(sum(sum by (wave) (h))) / histogram_fraction(0, 9, sum(steady))`: true,
+	})
+}
+
+// The engine says nothing of the marks of a group at a step where that has no sum.
+func TestALargeSumOfMixedKindsHasTheWarningAboutResets(t *testing.T) {
+	w := resettingPods(t)
+	w.load(noon-20*minute, `h{pod="float",wave="early"} 1x50 stale`)
+	w.load(noon-20*minute, `h{pod="float",wave="always"} 1x80`)
+	w.load(noon-20*minute, `twin{pod="0",wave="0"} {{count:9 sum:9 buckets:[9]}}x80`)
+	requireResetWarnings(w, map[string]bool{
+		`histogram_count(sum(h{wave!="always"}))`:                 true,
+		`histogram_count(sum(h))`:                                 false,
+		`histogram_count(sum({__name__=~"h|twin",pod!="float"}))`: true,
+	})
+}
+
+// requireResetWarnings also compares each whole answer with Prometheus'.
+func requireResetWarnings(w *world, queries map[string]bool) {
+	t, g := w.tb, w.gateway(engine.Config{Memory: 1 << 20})
+	for query, warns := range queries {
 		for _, step := range []int64{15 * second, 4 * minute, 330 * second} {
 			res := g.check(engine.Request{Query: query, Start: noon - 10*minute, End: noon, Step: step})
-			require.False(t, res.Unsure(), query)
 			if step == 15*second {
 				require.True(t, res.Lenient(), query)
-				require.Equal(t, warns, len(res.Warnings) > 0, query)
+				require.Equal(t, warns, strings.Contains(strings.Join(res.Warnings, ""), "conflicting counter resets"), query)
 			}
 		}
 	}
+	require.Equal(t, []int64{0, 0, 0}, g.Held())
 }

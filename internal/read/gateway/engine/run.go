@@ -48,6 +48,9 @@ type run struct {
 	unjoined bool  // no join is sent to the shards
 	hope     *hope // for the next attempt, if the last took too much from the cache
 
+	marks     []*markTable // if lenient, and single series do not tell whether marks collide
+	marksHeld account
+
 	// These are for a range that is evaluated in slices. The maps are by leaf.
 	turn    *sched.Worker
 	loaded  func()  // lets the next query fill the same cache entry
@@ -76,7 +79,6 @@ type pass struct {
 	answers []gather.Answer
 	keys    map[int]int // by leaf, the series of its join's info side, if the shards did that join
 	raw     *rawStorage
-	unsure  bool // It may lack the warning about conflicting counter resets.
 
 	madeLabels int // the most bytes of labels that the query makes for one series of a count_values
 

@@ -43,7 +43,6 @@ type Result struct {
 	Trace           Trace
 
 	lenient bool // Its raw samples did not fit.
-	unsure  bool // It may lack the warning about conflicting counter resets.
 
 	// For a delegated request: what was cached, if anything, and for which split.
 	entry *cache.Entry
