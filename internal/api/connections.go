@@ -25,8 +25,8 @@ func (s *Server) countConnection(c net.Conn, state http.ConnState) {
 }
 
 // Nothing else may take the last file descriptors, without which no sender could connect. From half of them every connection
-// but a write's closes after its request. From three quarters a read is refused, or from seven eighths if it is a rule or
-// has lost its summary.
+// but a write's closes after its request. From three quarters a read is refused, or from seven eighths if it is a rule.
+// Queries that have lost their summary may take half of the rest.
 
 // usesOver reports whether connections take more than so many eighths of the file descriptors.
 func (s *Server) usesOver(eighths int64) bool {
@@ -35,10 +35,18 @@ func (s *Server) usesOver(eighths int64) bool {
 
 func (s *Server) crowded() bool { return s.usesOver(6) }
 
-// leavingFiles refuses a read for the sake of writes. Only the engine knows whether a query has lost its summary.
+// lastFiles returns what engine.Request takes.
+func (s *Server) lastFiles() int64 {
+	if s.usesOver(7) {
+		return max(s.cfg.OpenFiles/16, 1)
+	}
+	return 0
+}
+
+// leavingFiles refuses a look-up for the sake of writes. Only the engine knows whether a query has lost its summary.
 func (s *Server) leavingFiles(isQuery bool, read func(http.ResponseWriter, *http.Request) int) func(http.ResponseWriter, *http.Request) int {
 	return func(w http.ResponseWriter, r *http.Request) int {
-		if s.usesOver(7) || s.crowded() && !isQuery && !isRule(r.Header) {
+		if !isQuery && (s.usesOver(7) || s.crowded() && !isRule(r.Header)) {
 			return sendFailure(w, classify(sched.ErrCrowded))
 		}
 		return read(w, r)

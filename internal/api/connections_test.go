@@ -48,3 +48,14 @@ func TestAWriteStillHearsThatTheProcessIsStopping(t *testing.T) {
 		require.Equal(t, "close", w.Header().Get("Connection"))
 	}
 }
+
+// Only the engine knows whether a query has lost its summary, so each must reach it.
+func TestAQueryReachesTheEngineWhenNearlyNoDescriptorIsLeft(t *testing.T) {
+	s, e := newServer(Config{OpenFiles: 100})
+	for range 90 {
+		s.HTTPServer().ConnState(nil, http.StateNew)
+	}
+	require.Equal(t, http.StatusOK, get(s, "query?query=up").Code)
+	require.EqualValues(t, 6, e.request.LastFiles)
+	require.Equal(t, http.StatusServiceUnavailable, get(s, "labels").Code)
+}

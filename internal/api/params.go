@@ -131,14 +131,14 @@ func (p *params) timeOr(name string, absent int64) int64 {
 func (p *params) timeout() time.Duration {
 	text := p.get("timeout")
 	if text == "" {
-		return maxTimeout
+		return math.MaxInt64
 	}
 	d, err := parseDuration(text)
 	if err == nil && d <= 0 {
 		err = fmt.Errorf("timeout must be positive, got %s", d)
 	}
 	p.check("timeout", err)
-	return min(d, maxTimeout)
+	return d
 }
 
 // lookback returns 0 for the default.

@@ -83,8 +83,11 @@ func (s *Server) query(ctx context.Context, w http.ResponseWriter, p *params, re
 		return p.err
 	}
 	start := time.Now()
-	req.TakesView, req.Crowded = limit == 0, s.crowded()
+	req.TakesView, req.Crowded, req.LastFiles = limit == 0, s.crowded(), s.lastFiles()
+	_ = http.NewResponseController(w).SetWriteDeadline(time.Time{}) // It is for the reply, however long the query takes.
 	res, err := s.cfg.Engine.Query(ctx, req)
+	_ = http.NewResponseController(w).SetWriteDeadline(time.Now().Add(2 * maxTimeout))
+	err = orTimeout(ctx, err)
 	watch := timing.Of(ctx)
 	watch.Lap(timing.Evaluate)
 	if took := time.Since(start); took >= s.cfg.SlowQuery {

@@ -3,6 +3,7 @@ package api
 import (
 	"context"
 	"encoding/json"
+	"errors"
 	"fmt"
 	"net/http"
 	"runtime"
@@ -11,6 +12,7 @@ import (
 
 	"harborline.example/tidemark/internal/read/gateway/outlet"
 	"harborline.example/tidemark/internal/read/gateway/timing"
+	"harborline.example/tidemark/internal/sched"
 )
 
 // prometheusVersion is the release whose PromQL and API we implement. Clients
@@ -42,13 +44,14 @@ func (s *Server) mountReads() {
 			"revision": s.cfg.Revision, "branch": "", "buildUser": "", "buildDate": "", "goVersion": runtime.Version(),
 		}),
 	} {
-		handler := s.measured(name, s.leavingFiles(name == "query" || name == "query_range", func(w http.ResponseWriter, r *http.Request) int { return s.serveRead(h, w, r) }))
+		isQuery := name == "query" || name == "query_range"
+		handler := s.measured(name, s.leavingFiles(isQuery, func(w http.ResponseWriter, r *http.Request) int { return s.serveRead(h, isQuery, w, r) }))
 		s.Mount("GET /api/v1/"+name, Read, handler)
 		s.Mount("POST /api/v1/"+name, Read, handler)
 	}
 }
 
-func (s *Server) serveRead(h readHandler, w http.ResponseWriter, r *http.Request) (status int) {
+func (s *Server) serveRead(h readHandler, isQuery bool, w http.ResponseWriter, r *http.Request) (status int) {
 	ctx, client := outlet.Begin(timing.Start(r.Context()), func() { _ = http.NewResponseController(w).SetWriteDeadline(time.Now()) })
 	defer client.End()
 	r = r.WithContext(ctx)
@@ -64,7 +67,15 @@ func (s *Server) serveRead(h readHandler, w http.ResponseWriter, r *http.Request
 		status = sendFailure(w, classify(fmt.Errorf("unexpected error: %v", cause)))
 	}()
 	p := readParams(w, r)
-	ctx, cancel := context.WithTimeout(ctx, p.timeout())
+	timeout := p.timeout()
+	if isQuery && timeout > maxTimeout {
+		var stop context.CancelFunc
+		ctx, stop = sched.WithMaxTimeout(ctx)
+		defer stop()
+	} else {
+		timeout = min(timeout, maxTimeout)
+	}
+	ctx, cancel := context.WithTimeout(ctx, timeout)
 	defer cancel()
 	err := p.err
 	if err == nil {
@@ -74,6 +85,14 @@ func (s *Server) serveRead(h readHandler, w http.ResponseWriter, r *http.Request
 		return sendFailure(w, classify(err))
 	}
 	return http.StatusOK
+}
+
+// orTimeout names the cause of a query's end under sched.WithMaxTimeout.
+func orTimeout(ctx context.Context, err error) error {
+	if errors.Is(err, context.Canceled) && errors.Is(context.Cause(ctx), context.DeadlineExceeded) {
+		return context.DeadlineExceeded
+	}
+	return err
 }
 
 func (s *Server) constant(data any) readHandler {

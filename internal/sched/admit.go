@@ -20,7 +20,7 @@ const (
 	Calm = time.Second / 4
 	// settle is also how long after its first sight a query can become established. It is Grafana's shortest refresh.
 	settle = 5 * time.Second
-	// MaxTimeout is the longest that a read may take.
+	// MaxTimeout is the longest that a read may take, unless it has lost its summary.
 	MaxTimeout = 2 * time.Minute
 
 	// No dashboard has manyPanels, and no site's own traffic brings a gateway manyTexts new texts at once. Beyond that, a
@@ -53,9 +53,11 @@ type Query struct {
 	Instant   bool
 	Light     bool // it counts as cheap unless its shape is known to be costly
 	Displaced bool // a plan change or a restart has taken its summary, so it is never refused
-	Bereft    bool // that was a while ago and it has none yet, so it is refused only if it could not be answered anyway
+	Bereft    bool // that was a while ago and it has none yet, so it is refused only if too many are open
 	Crowded   bool // the gateway is short of file descriptors
 	AllCalm   bool // no node has a backlog
+	// LastFiles is positive if the gateway has nearly none. They are for so many queries that have lost their summary, and for no others.
+	LastFiles int64
 	// Delay returns the most that so much work of a class would be held up on any node that the query needs.
 	Delay func(class Class, work time.Duration) time.Duration
 }
@@ -67,15 +69,19 @@ type Admission struct {
 	clock   func() time.Time
 	epoch   time.Time
 
-	dashboards *lru.Cache[string, *History]
-	costs      [1 << 14]atomic.Int64 // of a text's first run, by shape
-	usualCost  atomic.Int64          // of all those
-	texts      demand                // those seen for the first time
-	stormed    atomic.Int64
-	calmAt     atomic.Int64          // when there was last no backlog anywhere
-	open       [Queries]atomic.Int64 // queries
-	floodUntil [Queries]atomic.Int64
-	demand     demand // the work that a flood asks for
+	dashboards  *lru.Cache[string, *History]
+	costs       [1 << 14]atomic.Int64 // of a text's first run, by shape
+	usualCost   atomic.Int64          // of all those
+	texts       demand                // those seen for the first time
+	stormed     atomic.Int64
+	calmAt      atomic.Int64          // when there was last no backlog anywhere
+	open        [Queries]atomic.Int64 // queries
+	onLastFiles atomic.Int64          // those of them that were admitted on LastFiles
+	floodUntil  [Queries]atomic.Int64
+	// The latest flood that had established queries to harm came after floodCalm, and last refused one at floodRefused.
+	floodCalm, floodRefused atomic.Int64
+	firstEstablished        atomic.Int64
+	demand                  demand // the work that a flood asks for
 }
 
 // NewAdmission returns one for a gateway that has memory for maxOpen waiting queries.
@@ -125,6 +131,7 @@ type Ticket struct {
 	Class     Class
 	Cost      time.Duration // a guess at the work on its busiest node: its text's last, or its shape's, or the usual
 	displaced bool
+	lastFile  bool
 	a         *Admission
 	text      *History
 	shape     *atomic.Int64
@@ -147,6 +154,13 @@ func (a *Admission) Admit(ctx context.Context, q Query) (Ticket, error) {
 	here, there := a.cores.PressureOf(t.Class).Delay(max(t.Cost, 2*t.Class.Turn())), q.Delay(t.Class, t.Cost)
 	if err := a.judge(q, t.Class, t.Cost, here, there, now); err != nil {
 		return t, err
+	}
+	if t.lastFile = q.LastFiles > 0; t.lastFile && a.onLastFiles.Add(1) > q.LastFiles {
+		a.onLastFiles.Add(-1)
+		return t, ErrCrowded
+	}
+	if t.displaced {
+		liftTimeout(ctx)
 	}
 	a.open[t.Class].Add(1)
 	err := t.pass(ctx, false)
@@ -211,7 +225,7 @@ func (a *Admission) classOf(q Query, known []*History) Class {
 }
 
 // establish marks a text or dashboard once there has been room for more, settle after its first sight: everywhere, or now where
-// it runs. So what comes with a flood stays fresh while that lasts, and the flood itself for stormMemory longer.
+// it runs. So what comes with a flood stays fresh while that lasts, and for stormMemory longer.
 func (a *Admission) establish(q Query, known []*History, now time.Duration) {
 	calm := int64(now) >= a.floodUntil[Fresh].Load() && a.cores.PressureOf(Fresh).Backlog <= Calm
 	if calm && q.AllCalm {
@@ -220,16 +234,43 @@ func (a *Admission) establish(q Query, known []*History, now time.Duration) {
 	for _, h := range known {
 		h.first.CompareAndSwap(0, int64(now))
 		settled := h.first.Load() + int64(settle)
-		if !h.established.Load() && !a.lately(&h.flooded) && (a.calmAt.Load() >= settled || calm && int64(now) >= settled && q.Delay(Fresh, hopeless) <= Calm) {
-			h.established.Store(true)
+		if h.established.Load() || a.lately(&h.flooded) {
+			continue
 		}
+		if room := a.calmAt.Load() >= settled || calm && int64(now) >= settled && q.Delay(Fresh, hopeless) <= Calm; !room {
+			continue
+		}
+		if refused := a.floodRefused.Load(); settled > a.floodCalm.Load() && h.first.Load() <= refused {
+			h.flooded.CompareAndSwap(0, refused)
+		}
+		if !a.lately(&h.flooded) {
+			h.established.Store(true)
+			a.firstEstablished.CompareAndSwap(0, int64(now))
+		}
+	}
+}
+
+// blame notes who is of the flood that has refused a query. In a cold start that is only what makes much of the demand. Where
+// others were established before, it is all that is new, since a flood may be spread over any number of dashboards.
+func (a *Admission) blame(q Query, class Class, demand sums, now time.Duration) {
+	first, calm := a.firstEstablished.Load(), a.calmAt.Load()
+	intrudes := class == Fresh && first != 0 && first <= calm
+	if intrudes {
+		a.floodCalm.Store(calm)
+		a.floodRefused.Store(int64(now))
+	}
+	if intrudes || demand.shape >= floodShare*demand.all {
+		q.History.flooded.Store(int64(now))
+	}
+	if q.Dashboard != "" && (intrudes || demand.dashboard >= floodShare*demand.all) {
+		a.dashboard(q.Dashboard).flooded.Store(int64(now))
 	}
 }
 
 func (a *Admission) judge(q Query, class Class, cost, here, there, now time.Duration) error {
 	until, delay := &a.floodUntil[class], max(here, there)
-	spared := q.Displaced || q.Bereft && delay < MaxTimeout && a.open[class].Load() < a.maxOpen
-	if q.Crowded && !spared && !q.Rule {
+	spared := q.Displaced || q.Bereft && a.open[class].Load() < a.maxOpen
+	if !spared && (q.Crowded && !q.Rule || q.LastFiles > 0) {
 		return ErrCrowded
 	}
 	open := a.open[Fresh].Load()
@@ -250,12 +291,7 @@ func (a *Admission) judge(q Query, class Class, cost, here, there, now time.Dura
 		return nil
 	}
 	until.Store(int64(now + settle))
-	if demand.shape >= floodShare*demand.all {
-		q.History.flooded.Store(int64(now))
-	}
-	if q.Dashboard != "" && demand.dashboard >= floodShare*demand.all {
-		a.dashboard(q.Dashboard).flooded.Store(int64(now))
-	}
+	a.blame(q, class, demand, now)
 	cause := "the nodes that hold this data are overloaded"
 	if delay <= limit {
 		cause = "this gateway is overloaded with new queries"
@@ -267,7 +303,9 @@ func (a *Admission) judge(q Query, class Class, cost, here, there, now time.Dura
 
 // Done takes the work that the query cost its busiest node, or 0 if that is not known.
 func (t Ticket) Done(cost time.Duration) {
-	t.a.open[t.Class].Add(-1)
+	if t.a.open[t.Class].Add(-1); t.lastFile {
+		t.a.onLastFiles.Add(-1)
+	}
 	if cost > 0 && t.text.cost.Swap(int64(cost)) == 0 {
 		t.shape.Store(int64(cost))
 		t.a.usualCost.Add((int64(cost) - t.a.usualCost.Load()) / 16)

@@ -71,3 +71,20 @@ func TestAQueryWhoseSummaryIsGoneIsSparedWhileItKeepsComing(t *testing.T) {
 	require.ErrorIs(t, askAfter(11*minute), sched.ErrCrowded, "a summary would have gone unused")
 	require.ErrorIs(t, askAfter(second), sched.ErrCrowded)
 }
+
+func TestTheLastDescriptorsAreForQueriesThatHaveLostTheirSummary(t *testing.T) {
+	w, _ := hotWorld(t)
+	e := pressed(w, new([sched.Queries]atomic.Bool))
+	panel := lastHour(`sum by (code) (g{pod="p.1"})`, noon)
+	ask := func() error {
+		_, err := e.Query(t.Context(), panel)
+		return err
+	}
+	require.NoError(t, ask())
+	panel.Crowded, panel.LastFiles, panel.Rule = true, 1, true
+	require.ErrorIs(t, ask(), sched.ErrCrowded)
+	w.plan.Store(plan.Empty())
+	for range 3 {
+		require.NoError(t, ask())
+	}
+}

@@ -26,6 +26,8 @@ type Request struct {
 	Rule             bool   // It is an alert or a recording rule.
 	// Crowded says that the gateway is short of file descriptors. Only a rule, or a query that has lost its summary, is admitted then.
 	Crowded bool
+	// LastFiles is positive if nearly none is left. Only queries that have lost their summary are admitted then, and at most so many.
+	LastFiles int64
 	// Streamed says that the answer goes to the context's outlet.Client, and counts as memory in use until that ends.
 	Streamed bool
 
