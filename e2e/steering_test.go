@@ -44,6 +44,24 @@ func TestMissesCountThoughEveryProcessIsKilled(t *testing.T) {
 	rig.Until(t, "it has a summary", func() bool { return c.Explain(q).Path == summary })
 }
 
+func TestMissesCountThoughTheirGatewayIsLostAndTheLeaderChanges(t *testing.T) {
+	rig.Parallel(t)
+	c := rig.Start(t, rig.Options{Gateways: 2})
+	c.Write(counters("asked", 4, rig.Now(1)-10*minute, rig.Now(1))...)
+	q, lost := panel(`sum(asked)`, 5*minute), c.At(c.Gateways[1].HTTP)
+	lost.On(exact, q)
+	lost.On(exact, q)
+	counted := func() bool { misses := c.Plan().Misses; return len(misses) == 1 && misses[0].Misses == 2 }
+	rig.Until(t, "the leader has the misses", counted)
+	lost.On(exact, panel(`max(asked)`, 5*minute)) // Its digest comes after the copies of the others.
+	rig.Until(t, "the leader has a later digest", func() bool { return len(c.Plan().Misses) == 2 })
+	c.Gateways[1].Kill()
+	c.Controllers[0].Kill()
+	require.NoError(t, c.Controllers[0].Start())
+	c.On(exact, q)
+	rig.Until(t, "it has a summary", func() bool { return c.Explain(q).Path == summary })
+}
+
 func TestSamplesOfAnyLengthGetASummary(t *testing.T) {
 	rig.Parallel(t)
 	c := rig.Start(t, rig.Options{})

@@ -51,10 +51,16 @@ func (cmd planShowCmd) Run(c console, parent *planCmd) error {
 
 func printPlan(s *sheet, rep planner.Report) {
 	s.line("Plan version %d: %s", rep.Version, english.Plural(rep.Total, "summary", "summaries"))
-	if b := rep.Budget; rep.Measured {
+	if b := rep.Budget; rep.Measured || rep.Surveyed {
 		s.line("Budget: %s of %s, %.2f of %.1f cores", bytesText(b.UsedBytes), bytesText(b.Bytes), b.UsedCores, b.Cores)
 	} else {
 		s.line("No controller answers, so coverage, costs and savings are missing.")
+	}
+	if rep.Surveyed {
+		s.line("No controller answers, so misses are unknown, and hits count from each gateway's start.")
+	}
+	if len(rep.Silent) > 0 {
+		s.line("The figures lack those of %s, which did not answer.", english.Plural(len(rep.Silent), "member", "members"))
 	}
 	if rep.Budget.Full {
 		s.line("The budget is full: some repeated queries have no summary. Raise the nodes' --memory, or add nodes.")

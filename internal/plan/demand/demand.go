@@ -49,6 +49,9 @@ type Observation struct {
 	Dashboard      string
 	Slow           bool // it is still running, so its size is not known
 	Proven         bool // the query has been repeating, and a new value of its parameter has made this leaf
+	// Standby is set if the query did not read the leaf, but will if its parameter takes a new value. Summary is the one that would
+	// answer. It is neither a hit nor a miss, and saves next to nothing.
+	Standby bool
 }
 
 // Config is what a Table needs. The zero value counts every request as a need and lifts nothing.
@@ -78,8 +81,10 @@ type Table struct {
 	heavy     int64          // bytes in pending
 	firsts    int            // shapes in pending that were new when they arrived, since the last digest
 
-	hitsMu sync.Mutex
-	hits   map[plan.ID]*Hit
+	hitsMu  sync.Mutex
+	hits    map[plan.ID]*Hit
+	totals  map[plan.ID]*total
+	sweepAt int // so many totals
 }
 
 type pendingNeed struct {
@@ -105,7 +110,7 @@ func New(cfg Config) *Table {
 	counts, _ := simplelru.NewLRU[string, int64](maxTemplates, nil)
 	return &Table{
 		cfg: cfg, toMeasure: make(chan *template, 1024), seen: newSeen(), templates: templates, sizes: sizes, counts: counts,
-		backlog: make(chan unmet, maxBacklog), pending: map[string]*pendingNeed{}, hits: map[plan.ID]*Hit{},
+		backlog: make(chan unmet, maxBacklog), pending: map[string]*pendingNeed{}, hits: map[plan.ID]*Hit{}, totals: map[plan.ID]*total{},
 	}
 }
 
@@ -126,7 +131,7 @@ func (t *Table) Record(o Observation) {
 		if p := t.cfg.Plan(); p != nil {
 			answered = p.Get(o.Summary)
 		}
-		t.hit(o, answered)
+		t.hit(o, answered, now)
 		if u.by = answered; u.suited() && (!o.Course.Pinned || answered.Window.Until != 0) {
 			return
 		}
@@ -145,7 +150,7 @@ func (t *Table) Record(o Observation) {
 	t.catchUp(16)
 }
 
-func (t *Table) hit(o Observation, answered *plan.Summary) {
+func (t *Table) hit(o Observation, answered *plan.Summary, now int64) {
 	breadth := Breadth{Variants: math.MaxUint64, Series: o.Series}
 	if answered != nil && len(answered.Leaf.Matchers) < len(o.Leaf.Matchers) {
 		breadth.Variants = 1 << (xxhash.Sum64String(o.Leaf.Key()) % 64)
@@ -157,8 +162,13 @@ func (t *Table) hit(o Observation, answered *plan.Summary) {
 		hit = &Hit{ID: o.Summary}
 		t.hits[o.Summary] = hit
 	}
-	hit.Add(Use{Requests: 1, Dashboards: []string{o.Dashboard}})
-	hit.Work += exactWork(o)
+	use, work, sum := Use{Requests: 1, Dashboards: []string{o.Dashboard}}, exactWork(o), t.totalOfLocked(o.Summary, now)
+	if o.Standby {
+		use.Requests = 0
+	}
+	hit.Add(use)
+	sum.Add(use)
+	hit.Work, sum.work = hit.Work+work, sum.work+work
 	hit.Widen(breadth)
 }
 
@@ -204,7 +214,7 @@ func (t *Table) count(u unmet) {
 		Use:   Use{Requests: 1, Dashboards: []string{o.Dashboard}},
 		First: end, Last: end, Series: o.Series, Groups: o.Groups, Work: exactWork(o),
 	}
-	if o.Summary == 0 {
+	if o.Summary == 0 && !o.Standby {
 		n.Misses = 1
 		t.seen.add(o.Leaf.Key(), now)
 	}
@@ -250,6 +260,9 @@ func (t *Table) count(u unmet) {
 
 func exactWork(o Observation) int64 {
 	const perRequest = 5000 // for a selection on each shard
+	if o.Standby {
+		return perRequest
+	}
 	return perRequest + Work(o.Series, o.Grid.End()-o.Grid.Start, o.Leaf.Reach)
 }
 

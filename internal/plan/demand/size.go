@@ -56,3 +56,6 @@ func Work(series, length, reach int64) int64 {
 	const refreshesPerLoad, perSeries = 16, 64 // finding a series costs as much as reading that many of its samples
 	return series * ((length/refreshesPerLoad+min(length, minute)+reach)/assumedInterval + perSeries)
 }
+
+// Samples guesses how many some series have in a length of time.
+func Samples(series, length int64) int64 { return series * (length/assumedInterval + 1) }

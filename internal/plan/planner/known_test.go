@@ -10,12 +10,12 @@ import (
 	"harborline.example/tidemark/internal/read/shared/leaf"
 )
 
-func TestKnownMissesAreLostWithBothTheirGatewayAndTheLeader(t *testing.T) {
+// A gateway tells others of its misses once a second.
+func TestKnownAKilledGatewayLosesTheMissesOfItsLastSecond(t *testing.T) {
 	run(t, 2, func(w *world) {
-		w.pass(time.Minute, every(30, func() { w.ask(sumOf("m"), panel()) })) // one on each
+		w.ask(sumOf("m"), panel()) // on the second
 		w.gateways = w.gateways[:1]
-		w.newLeader()
-		w.ask(sumOf("m"), panel())
+		w.pass(time.Minute, every(30, func() { w.ask(sumOf("m"), panel()) }))
 		w.pass(time.Minute, nil)
 		var broken error
 		if !w.ask(sumOf("m"), panel()) {

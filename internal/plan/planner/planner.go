@@ -5,6 +5,7 @@
 package planner
 
 import (
+	"errors"
 	"log/slog"
 	"math"
 	"sync"
@@ -112,7 +113,11 @@ func (pl *Planner) Observe(from cluster.Member, encoded []byte) {
 	now := pl.clock(pl.cfg.Now())
 	pl.mu.Lock()
 	defer pl.mu.Unlock()
-	if err := pl.wants.hear(from.ID, rep.Demand, now); err != nil {
+	err = pl.wants.hear(from.ID, rep.Demand, now)
+	for _, c := range rep.Copies {
+		err = errors.Join(err, pl.wants.hear(cluster.ID(c.From), c.Digest(), now))
+	}
+	if err != nil {
 		pl.cfg.Logger.Warn("ignoring earlier demand", "member", from.ID, "err", err)
 	}
 	for _, h := range rep.Demand.Hits {

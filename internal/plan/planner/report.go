@@ -20,8 +20,11 @@ const maxReportedMisses = 20
 // Report is the JSON of GET /api/v1/plan.
 type Report struct {
 	Version uint64 `json:"version"`
-	// Measured is false if no controller answered, and the figures that only it has are missing.
+	// Measured is false if no controller answered, and the misses are unknown. If the report is Surveyed then, its other figures come
+	// from the members themselves, but for the Silent ones.
 	Measured  bool            `json:"measured"`
+	Surveyed  bool            `json:"surveyed,omitempty"`
+	Silent    []cluster.ID    `json:"silent,omitempty"`
 	Frozen    bool            `json:"frozen"`
 	Forbidden []string        `json:"forbidden"`
 	Budget    BudgetReport    `json:"budget"`
@@ -57,7 +60,7 @@ type SummaryReport struct {
 	Bytes        int64       `json:"bytes"`
 	Cores        float64     `json:"cores"`
 	Series       int64       `json:"series"`
-	Hits         int64       `json:"hits"`                     // since this controller became the leader
+	Hits         int64       `json:"hits"`                     // since this controller became the leader, or if Surveyed, since each gateway started
 	Saves        float64     `json:"samples_saved_per_second"` // an estimate, averaged over the last hour or so
 	Dashboards   []string    `json:"dashboards"`
 }

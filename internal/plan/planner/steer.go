@@ -62,7 +62,9 @@ func (q Query) leftBy(l *leaf.Leaf, by plan.Owners) plan.Owners {
 	switch {
 	case l.String() == q.Text:
 		return ""
-	case q.hasLeaf(func(own *leaf.Leaf) bool { return l.Metric() == own.Metric() && plan.MadeFor(l, own) }):
+	case q.hasLeaf(func(own *leaf.Leaf) bool {
+		return l.Metric() == own.Metric() && (plan.MadeFor(l, own) || plan.MadeFor(l, asInFirstRelease(own)))
+	}):
 		return by.Without(plan.Earlier)
 	}
 	return by
@@ -127,6 +129,13 @@ func (st *steering) forbid(q Query, pinned []*plan.Summary) {
 			if by := st.pinnedBy(s); st.state(s) == plan.Active && s.Leaf.Fits(l) && (by == "" || policy.Forbids(s.Leaf)) {
 				st.drain(s, st.reason)
 				st.pins[s.ID] = ""
+			}
+		}
+	}
+	for _, sh := range q.Others { // It may keep its samples on standby.
+		for s := range st.serving(sh.leaf) {
+			if s.Leaf.Op == leaf.Samples && s.Leaf.Key() == sh.leaf.Key() && st.state(s) == plan.Active && st.pinnedBy(s) == "" {
+				st.drain(s, st.reason)
 			}
 		}
 	}

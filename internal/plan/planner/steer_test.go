@@ -283,3 +283,27 @@ func TestAnEarlierReleasesForbidOutlastsAnotherQuerys(t *testing.T) {
 		require.Empty(w, w.report().Forbidden)
 	})
 }
+
+func TestTheFirstReleasesForecastWithAnOffsetCanBeUnpinnedAndAllowed(t *testing.T) {
+	of := func(series string) *leaf.Leaf {
+		l := *sumOf("m")
+		l.Series = series
+		return leaf.New(l)
+	}
+	for today, then := range map[string]string{
+		"predict_linear(_[5m] offset 1m, 60)":               "predict_linear(_[5m], 120)",
+		"abs(predict_linear(_[5m] offset -1s500ms, 1e+06))": "abs(predict_linear(_[5m], 999998.5))",
+	} {
+		run(t, 1, func(w *world) {
+			other := of("predict_linear(_[5m], 60)")
+			w.pinAsEarlier(panelWindow(), of(then), other)
+			w.command(about(planner.OpUnpin, of(today)))
+			w.requirePinned(other)
+			d := w.plan.Next(0)
+			d.Policy.Forbidden = []plan.Forbid{{Leaf: of(then)}}
+			w.commit(d)
+			w.command(about(planner.OpAllow, of(today)))
+			require.Empty(w, w.report().Forbidden)
+		})
+	}
+}

@@ -46,7 +46,9 @@ type world struct {
 	added      map[string]int // times, by expression
 	maxInbound int            // bytes in one second
 	turn       int
-	notes      []byte // in the log
+	notes      []byte        // in the log
+	copies     demand.Copies // on the nodes
+	unheard    bool          // the leader has had no report from them
 	archive    planner.Archive
 }
 
@@ -74,6 +76,7 @@ func run(t *testing.T, gateways int, body func(*world)) {
 
 func (w *world) newLeader() {
 	w.planner = planner.New(planner.Config{Now: time.Now, Notes: w.notes, Archive: &w.archive, Logger: slog.New(slog.DiscardHandler)})
+	w.unheard = true
 	for _, g := range w.gateways {
 		g.Recap()
 	}
@@ -132,7 +135,11 @@ func (w *world) pass(d time.Duration, each func(second int)) {
 		time.Sleep(time.Second)
 		inbound := 0
 		for i, g := range w.gateways {
-			b := telemetry.Report{Demand: g.Digest()}.Encode()
+			d := g.Digest()
+			if b := d.Copy(fmt.Sprint("g", i)); b != nil {
+				require.NoError(w, w.copies.Keep(b, time.Now()))
+			}
+			b := telemetry.Report{Demand: d}.Encode()
 			inbound += len(b)
 			w.planner.Observe(cluster.Member{ID: cluster.ID(fmt.Sprint("g", i)), Role: cluster.Gateway}, b)
 		}
@@ -151,6 +158,7 @@ func (w *world) pass(d time.Duration, each func(second int)) {
 // reportNode sends the heartbeat of the one node that has a shard.
 func (w *world) reportNode(shard cluster.ShardID) {
 	rep := telemetry.Report{Budget: telemetry.Budget{Bytes: w.budget, Upkeep: time.Hour}}
+	rep.Copies, w.unheard = w.copies.Recap(w.unheard, time.Now()), false
 	for _, s := range w.plan.All() {
 		if w.fleet.Map.ShardsFor(s.Leaf.Matchers)[0] == shard {
 			h := plan.Holding{ID: s.ID, Serving: time.Since(w.born[s.ID]) >= w.warmUp, Bytes: cmp.Or(w.bytes[s.Leaf.Metric()], summaryBytes), Series: seriesOf(s.Leaf), Groups: 1}

@@ -16,6 +16,27 @@ func (k *Keeper) Holdings(full bool) (out []plan.Holding) {
 	return out
 }
 
+// AllHoldings is a full report for somebody other than the leader, so it leaves alone what that has been told.
+func (k *Keeper) AllHoldings() (out []plan.Holding) {
+	k.workOnAll(func() {
+		st := k.state.Load()
+		for _, fam := range st.families {
+			started := fam.started()
+			for _, s := range fam.summaries {
+				out = append(out, s.holding(fam, started))
+			}
+		}
+		for id, r := range st.refused {
+			out = append(out, r.holding(id))
+		}
+	})
+	return out
+}
+
+func (r refusal) holding(id plan.ID) plan.Holding {
+	return plan.Holding{ID: id, OverBudget: r.overBudget, From: math.MaxInt64, Bytes: r.bytes}
+}
+
 func (k *Keeper) holdings(full bool) []plan.Holding {
 	k.reportMu.Lock()
 	defer k.reportMu.Unlock()
@@ -32,7 +53,7 @@ func (k *Keeper) holdings(full bool) []plan.Holding {
 	old := k.reported
 	for id, r := range st.refused {
 		if was, ok := old.refused[id]; full || !ok || was != r {
-			out = append(out, plan.Holding{ID: id, OverBudget: r.overBudget, From: math.MaxInt64, Bytes: r.bytes})
+			out = append(out, r.holding(id))
 		}
 	}
 	if k.reported = st; full || old == st || st.plan == nil {

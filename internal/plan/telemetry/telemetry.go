@@ -3,22 +3,42 @@
 package telemetry
 
 import (
+	"context"
 	"encoding/binary"
 	"fmt"
 	"time"
 
 	"github.com/klauspost/compress/s2"
 
+	"harborline.example/tidemark/internal/fault"
 	"harborline.example/tidemark/internal/plan"
 	"harborline.example/tidemark/internal/plan/demand"
+	"harborline.example/tidemark/internal/rpc"
 	"harborline.example/tidemark/internal/wire"
 )
 
 const (
 	// Version changes with the encoding of a report, or of a digest in it.
-	Version    = 5
+	Version    = 6
 	maxDecoded = 64 << 20
 )
+
+var (
+	// CopyMethod gives a node what demand.Copies keeps.
+	CopyMethod = rpc.Method{Name: "plan.copy", Lane: rpc.Bulk}
+	// FiguresMethod takes a member's id, and returns a Report with all that a node holds, or all of a gateway's hits.
+	FiguresMethod = rpc.Method{Name: "plan.figures", Lane: rpc.Bulk}
+)
+
+// ServeFigures answers FiguresMethod for one member. Another may have had its address.
+func ServeFigures(s *rpc.Server, self string, figures func() Report) {
+	s.Handle(FiguresMethod, func(_ context.Context, id []byte) ([]byte, error) {
+		if string(id) != self {
+			return nil, fault.Refused("this is %s", self)
+		}
+		return figures().Encode(), nil
+	})
+}
 
 // Budget is what one node gives to summaries.
 type Budget struct {
@@ -38,7 +58,8 @@ type Report struct {
 	Budget   Budget
 	Used     int64 // the bytes that the node's summaries take now, of which Holdings tells only the larger changes
 	Holdings []plan.Holding
-	Full     bool // Holdings is all that the node has, not only what changed
+	Full     bool          // Holdings is all that the node has, not only what changed
+	Copies   []demand.Copy // that a node repeats
 }
 
 // Encode returns the compressed report.
@@ -52,7 +73,7 @@ func (rep Report) Encode() []byte {
 			b = binary.AppendVarint(b, v)
 		}
 	}
-	return append([]byte{Version}, s2.Encode(nil, b)...)
+	return append([]byte{Version}, s2.Encode(nil, demand.AppendCopies(b, rep.Copies))...)
 }
 
 // Decode reads what Report.Encode wrote.
@@ -78,5 +99,6 @@ func Decode(b []byte) (Report, error) {
 			From: r.Varint(), Bytes: r.Varint(), Series: r.Varint(), Groups: r.Varint(), Upkeep: time.Duration(r.Varint()),
 		})
 	}
+	rep.Copies = demand.ReadCopies(r)
 	return rep, r.Done()
 }

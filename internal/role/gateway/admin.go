@@ -30,8 +30,9 @@ var errNotJoined = fault.Refused("this gateway has not joined the cluster yet")
 
 // admin serves the routes that are Tidemark's own. Their replies are plain JSON, without Prometheus' envelope.
 type admin struct {
-	agent  *member.Agent
-	engine *engine.Engine
+	agent   *member.Agent
+	engine  *engine.Engine
+	members *surveyor
 }
 
 func (a admin) mount(s *api.Server, writer *route.Writer) {
@@ -107,7 +108,7 @@ func (a admin) selectionOf(r *http.Request) (sel planner.Selection, err error) {
 	return sel, sel.Check()
 }
 
-// report asks the leader, and if none answers, tells what this gateway's plan can.
+// report asks the leader, and if none answers, has this gateway's plan described.
 func (a admin) report(r *http.Request, c planner.Command, read func([]byte) (any, error), describe func(*plan.Plan, planner.Selection) (any, error)) (_ any, err error) {
 	if c.Selection, err = a.selectionOf(r); err != nil {
 		return nil, err
@@ -130,9 +131,7 @@ func (a admin) report(r *http.Request, c planner.Command, read func([]byte) (any
 func (a admin) plan(_ http.ResponseWriter, r *http.Request) (any, error) {
 	have := cmp.Or(a.agent.Plan(), plan.Empty())
 	read := func(reply []byte) (any, error) { return planner.ReadReport(reply, have) }
-	return a.report(r, planner.Command{Op: planner.OpReport, Version: have.Version}, read, func(p *plan.Plan, sel planner.Selection) (any, error) {
-		return planner.Describe(p, sel), nil
-	})
+	return a.report(r, planner.Command{Op: planner.OpReport, Version: have.Version}, read, a.members.report)
 }
 
 func (a admin) changes(_ http.ResponseWriter, r *http.Request) (any, error) {

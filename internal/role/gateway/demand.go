@@ -5,9 +5,13 @@ import (
 	"errors"
 	"io/fs"
 	"path/filepath"
+	"slices"
 	"sync"
 	"time"
 
+	"github.com/cespare/xxhash/v2"
+
+	"harborline.example/tidemark/internal/cluster"
 	"harborline.example/tidemark/internal/cluster/member"
 	"harborline.example/tidemark/internal/plan/demand"
 	"harborline.example/tidemark/internal/plan/telemetry"
@@ -20,10 +24,11 @@ const (
 	demandFile, demandMagic = "demand", "TMKQ"
 	// New misses are saved every saveEvery, but at no more than a megabyte a second.
 	saveEvery, savePerByte = time.Second, time.Microsecond
+	copyPatience           = 5 * time.Second
 )
 
-// reportDemand has the heartbeat carry a table's digests. It keeps the latest on disk for the next process, so that a count
-// of misses outlasts the end of both this gateway and the leading controller.
+// reportDemand has the heartbeat carry a table's digests. It keeps the latest on disk for the next process and on two nodes,
+// so that a count of misses outlasts the end of both this gateway and the leading controller.
 func reportDemand(p *process.Process, agent *member.Agent, table *demand.Table) (stop func()) {
 	path := filepath.Join(p.Dir, demandFile)
 	saved, err := wire.ReadFile(path, demandMagic, telemetry.Version)
@@ -33,12 +38,14 @@ func reportDemand(p *process.Process, agent *member.Agent, table *demand.Table) 
 	if err != nil && !errors.Is(err, fs.ErrNotExist) {
 		p.Logger.Warn("ignoring the misses that the last process saved", "err", err)
 	}
+	telemetry.ServeFigures(p.Server, string(p.Self.ID), func() telemetry.Report { return telemetry.Report{Demand: demand.Digest{Hits: table.Totals()}} })
 	table.Recap()
 	agent.SetHooks(member.Hooks{Telemetry: func(full bool) []byte {
 		if full {
 			table.Recap()
 		}
 		if d := table.Digest(); !d.Empty() {
+			leaveCopies(p, agent.Map(), d)
 			return telemetry.Report{Demand: d}.Encode()
 		}
 		return nil
@@ -65,5 +72,27 @@ func reportDemand(p *process.Process, agent *member.Agent, table *demand.Table) 
 		cancel()
 		saving.Wait()
 		save(table.Save())
+	}
+}
+
+// leaveCopies gives a digest's needs to two live nodes, in different zones if it can, and does not wait for them.
+func leaveCopies(p *process.Process, m *cluster.Map, d demand.Digest) {
+	b := d.Copy(string(p.Self.ID))
+	if b == nil || m == nil {
+		return
+	}
+	nodes := slices.DeleteFunc(m.WithRole(cluster.Node), func(n cluster.Member) bool { return n.State == cluster.Down })
+	if len(nodes) > 2 {
+		first := int(xxhash.Sum64String(string(p.Self.ID)) % uint64(len(nodes)))
+		nodes = slices.Concat(nodes[first:], nodes[:first])
+		second := max(slices.IndexFunc(nodes, func(n cluster.Member) bool { return n.Zone != nodes[0].Zone }), 1)
+		nodes = []cluster.Member{nodes[0], nodes[second]}
+	}
+	for _, n := range nodes {
+		go func() {
+			ctx, cancel := context.WithTimeout(context.Background(), copyPatience)
+			defer cancel()
+			_, _ = p.Pool.Call(ctx, n.Address, telemetry.CopyMethod, b) // The leader and this gateway still have it.
+		}()
 	}
 }

@@ -65,8 +65,9 @@ func Run(ctx context.Context, cfg Config) error {
 
 	listed := running.NewTable(string(p.Self.ID), time.Now)
 	handler := p.API(api.Config{Running: listed, Writer: writer, Engine: reader})
-	admin{agent, reader}.mount(handler, writer)
-	queries{admin{agent, reader}, p, listed}.mount(handler)
+	operator := admin{agent, reader, &surveyor{process: p, agent: agent}}
+	operator.mount(handler, writer)
+	queries{operator, p, listed}.mount(handler)
 	shards := gather.New(gather.Config{Source: agent, Pool: p.Pool})
 	(&census{reader: shards}).mount(handler)
 	export.Mount(handler, export.Config{Map: agent.Map, Reader: shards, Memory: cfg.Memory / 8, Now: time.Now})

@@ -89,7 +89,7 @@ func live(ctx context.Context, p *process.Process, cfg Config) error {
 		Logger: p.Logger, Registerer: p.Registry,
 	}).Register(p.Server)
 	agent.SetHooks(member.Hooks{
-		Loads: shards.Loads, Troubles: shards.Troubles, Expiring: shards.Expiring, Warm: keeper.Warm, Telemetry: reporter(keeper, budget),
+		Loads: shards.Loads, Troubles: shards.Troubles, Expiring: shards.Expiring, Warm: keeper.Warm, Telemetry: reporter(p, keeper, budget.Upkeep),
 		Effort: effort.report, CaughtUp: shards.CaughtUp, Commits: shards.Commits, Stranded: shards.Stranded, DiskHangs: shards.DiskHangs,
 	})
 
@@ -149,17 +149,4 @@ func openShards(p *process.Process, agent *member.Agent, checkpointEvery time.Du
 func spareMemory(memory, weight int64) int64 {
 	unit := max(memory/100, 1)
 	return min(max(memory/2-weight*bytesPerSeries/2, 0)/unit, 15) * unit
-}
-
-// reporter sends nothing while nothing changes much.
-func reporter(keeper *summary.Keeper, budget telemetry.Budget) func(full bool) []byte {
-	var told int64
-	return func(full bool) []byte {
-		holdings, used := keeper.Holdings(full), keeper.Bytes()
-		if !full && len(holdings) == 0 && keeper.Budget() == budget.Bytes && max(used-told, told-used) < budget.Bytes/200 {
-			return nil
-		}
-		budget.Bytes, told = keeper.Budget(), used
-		return telemetry.Report{Budget: budget, Used: used, Holdings: holdings, Full: full}.Encode()
-	}
 }

@@ -198,6 +198,11 @@ func (e *Engine) Query(ctx context.Context, req Request) (*Result, error) {
 			return res, e.holdAnswer(ctx, req, res)
 		}
 	}
+	return e.answer(ctx, q, req)
+}
+
+// answer runs a query as it is split, and counts it as demand.
+func (e *Engine) answer(ctx context.Context, q *query, req Request) (*Result, error) {
 	dashboard := req.Dashboard
 	req.Dashboard = ""
 	r := run{e: e, q: q, req: req, memory: account{e: e}, dashboard: dashboard, arrived: time.Now()}

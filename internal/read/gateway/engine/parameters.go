@@ -48,14 +48,20 @@ func (e *Engine) answerSettled(ctx context.Context, q *query, asked *Request) (*
 	if !q.settlesOn(req, stretches) {
 		return nil, nil
 	}
+	requests, inPlace := make([]Request, len(stretches)), make([]bool, len(stretches))
+	for i, s := range stretches {
+		piece := req
+		piece.Start, piece.End, piece.whole = s.start, s.end, gridOf(req)
+		piece.Query, inPlace[i] = q.With(s.values)
+		requests[i] = piece
+	}
+	if res := e.answerFromStandby(ctx, q, req, requests); res != nil {
+		return res, nil
+	}
 	var pieces []*Result
-	req.whole = gridOf(req)
-	for _, s := range stretches {
-		var inPlace bool
-		req.Start, req.End = s.start, s.end
-		req.Query, inPlace = q.With(s.values)
-		res, err := e.Query(ctx, req)
-		if err != nil || !inPlace && res.annotated() {
+	for i, piece := range requests {
+		res, err := e.Query(ctx, piece)
+		if err != nil || !inPlace[i] && res.annotated() {
 			return nil, unlessOfTheText(ctx, err)
 		}
 		pieces = append(pieces, res)
@@ -63,7 +69,11 @@ func (e *Engine) answerSettled(ctx context.Context, q *query, asked *Request) (*
 	if len(pieces) > 1 && !notesAddUp(q, pieces) {
 		return nil, nil
 	}
-	return joined(pieces, params), nil
+	res := joined(pieces, params)
+	if res != nil {
+		e.keepStandby(q, req, requests, res)
+	}
+	return res, nil
 }
 
 // parametersOf evaluates q's parameters. It returns nil if they cannot be taken out of the query.

@@ -36,6 +36,8 @@ type query struct {
 	refuted    atomic.Int64   // when the data last contradicted what its mode assumes, in milliseconds
 	width      atomic.Int64   // the most steps that are expected to fit in memory; 0 until some have not
 	homeTook   atomic.Int64   // the nanoseconds in which its home last answered it
+	served     atomic.Uint64  // the nameOf the last values of its parameters that summaries of their own answered
+	noStandby  atomic.Bool    // its samples are too many for one
 	mode       split.Mode
 	step       int64  // that it was split for
 	shape      uint64 // of its selectors

@@ -10,7 +10,7 @@
  *   samples_saved_per_second: number, dashboards: string[]}} Summary
  * @typedef {{version: number, time_ms: number, reason?: string, counts: Record<string, number>,
  *   changes: {kind: string, id: number, expr: string, reason: string}[]}} Version
- * @typedef {{version: number, frozen: boolean, measured: boolean, total_summaries: number, found_summaries: number,
+ * @typedef {{version: number, frozen: boolean, measured: boolean, surveyed?: boolean, total_summaries: number, found_summaries: number,
  *   summaries: Summary[], history: Version[], budget: {full: boolean, bytes: number, used_bytes: number},
  *   misses: {expr: string, window_text: string, misses: number, why: string}[]}} Plan
  * @typedef {{metric: Record<string, string>, value?: [number, string], values?: [number, string][],

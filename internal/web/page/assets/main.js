@@ -23,7 +23,7 @@ function showOverview() {
     "plan version": plan ? String(plan.version) : "?",
     "live series": cluster?.leader && !cluster.counting ? compact(cluster.shards.reduce((sum, s) => sum + s.series, 0)) : "?",
     "summaries": plan ? compact(plan.total_summaries) : "?",
-    "summary memory": plan?.measured ? `${bytes(plan.budget.used_bytes)} of ${bytes(plan.budget.bytes)}` : "?",
+    "summary memory": plan?.measured || plan?.surveyed ? `${bytes(plan.budget.used_bytes)} of ${bytes(plan.budget.bytes)}` : "?",
   };
   update("figures", ...Object.entries(figures).map(([name, value]) => el("div", "", el("dt", "", name), el("dd", "", value))));
 }

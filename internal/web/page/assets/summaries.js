@@ -35,16 +35,16 @@ function coverageOf({ state, fraction, from_ms, to_ms }) {
 }
 
 /** @param {Plan} plan */
-export function showSummaries({ summaries, measured, found_summaries: found, total_summaries: total }) {
-  const before = (page() - 1) * pageSize, last = Math.max(1, Math.ceil(found / pageSize));
+export function showSummaries({ summaries, measured, surveyed, found_summaries: found, total_summaries: total }) {
+  const known = measured || surveyed, before = (page() - 1) * pageSize, last = Math.max(1, Math.ceil(found / pageSize));
   if (page() > last) return go({ page: String(last) }, { replace: true });
   [previous.disabled, next.disabled] = [page() === 1, page() === last];
   fill("summaries-shown", found > 0 ? `${before + 1} to ${before + summaries.length} of ${found}${found < total ? ` found among ${total}` : ""}` : "");
   update("summaries", table(
     [heading("id"), "Expression", "State", "Window", "Coverage", heading("bytes"), heading("cores"), heading("hits"), heading("saves"), "Dashboards"],
     summaries.map((s) => [
-      tight(String(s.id)), code(s.expr), tag(s.pinned ? "pinned" : s.state), tight(s.window_text), measured ? coverageOf(s.coverage) : tight("?"),
-      ...[bytes(s.bytes), (1000 * s.cores).toFixed(2), compact(s.hits), compact(s.samples_saved_per_second)].map((text) => tight(measured ? text : "?")),
+      tight(String(s.id)), code(s.expr), tag(s.pinned ? "pinned" : s.state), tight(s.window_text), known ? coverageOf(s.coverage) : tight("?"),
+      ...[bytes(s.bytes), (1000 * s.cores).toFixed(2), compact(s.hits), compact(s.samples_saved_per_second)].map((text) => tight(known ? text : "?")),
       el("small", "", ...(s.dashboards.length > 0 ? [s.dashboards.join(", ")] : [])),
     ]),
     total ? "None matches." : "None yet. A query that is asked three times in five minutes gets one."));

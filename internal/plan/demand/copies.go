@@ -1,0 +1,96 @@
+package demand
+
+import (
+	"encoding/binary"
+	"slices"
+	"sync"
+	"time"
+
+	"harborline.example/tidemark/internal/wire"
+)
+
+// A Copy is the needs of a gateway's digest, as a node has kept them.
+type Copy struct {
+	From string
+	Age  int64 // in milliseconds
+	Earlier
+}
+
+// Copy returns what Copies.Keep takes, or nil if d has no needs.
+func (d Digest) Copy(from string) []byte {
+	if len(d.Needs) == 0 {
+		return nil
+	}
+	return appendNeeds(binary.AppendVarint(wire.AppendString(nil, from), d.At), d.Needs)
+}
+
+// Copies is what a node keeps of gateways' digests. It repeats them to a new leader as the gateways do, so that misses still count
+// if their gateway is lost too. The zero value is empty, and it is safe for concurrent use.
+type Copies struct {
+	mu    sync.Mutex
+	all   []keptCopy // oldest first
+	bytes int
+	owed  int // all[:owed] are to be repeated
+}
+
+type keptCopy struct {
+	Copy
+	came time.Time
+}
+
+// Keep takes what Digest.Copy returned.
+func (c *Copies) Keep(b []byte, now time.Time) error {
+	r := wire.NewReader(b)
+	kept := keptCopy{Copy{From: r.String(), Earlier: Earlier{r.Varint(), slices.Clone(r.Take(r.Len()))}}, now}
+	if err := r.Done(); err != nil {
+		return err
+	}
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	c.all, c.bytes = append(c.all, kept), c.bytes+len(kept.needs)
+	c.trimLocked(now)
+	return nil
+}
+
+func (c *Copies) trimLocked(now time.Time) {
+	old := 0
+	for ; old < len(c.all) && (c.bytes > maxSentBytes || now.Sub(c.all[old].came).Milliseconds() > sentLife); old++ {
+		c.bytes -= len(c.all[old].needs)
+	}
+	c.all, c.owed = slices.Delete(c.all, 0, old), max(c.owed-old, 0)
+}
+
+// Recap returns one heartbeat's share of the copies that are owed, newest first. With anew, that is all of them.
+func (c *Copies) Recap(anew bool, now time.Time) (some []Copy) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if c.trimLocked(now); anew {
+		c.owed = len(c.all)
+	}
+	for size := 0; c.owed > 0 && size < recapBytes; c.owed-- {
+		kept := c.all[c.owed-1]
+		kept.Age = now.Sub(kept.came).Milliseconds()
+		some, size = append(some, kept.Copy), size+len(kept.needs)
+	}
+	return some
+}
+
+// Digest returns one in which its gateway would repeat c now.
+func (c Copy) Digest() Digest { return Digest{At: c.At + c.Age, Earlier: []Earlier{c.Earlier}} }
+
+// AppendCopies encodes what ReadCopies decodes.
+func AppendCopies(b []byte, all []Copy) []byte {
+	b = binary.AppendUvarint(b, uint64(len(all)))
+	for _, c := range all {
+		b = wire.AppendBytes(binary.AppendVarint(binary.AppendVarint(wire.AppendString(b, c.From), c.Age), c.At), c.needs)
+	}
+	return b
+}
+
+// ReadCopies decodes what AppendCopies wrote.
+func ReadCopies(r *wire.Reader) (all []Copy) {
+	for i := r.Count(); i > 0 && r.Err() == nil; i-- {
+		all = append(all, Copy{r.String(), r.Varint(), Earlier{r.Varint(), r.Bytes()}})
+	}
+	return all
+}
