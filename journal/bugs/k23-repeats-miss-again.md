@@ -15,10 +15,24 @@ The clocks were tested piece by piece, and not on real processes.
 
 **Cost.** A gateway with new misses writes and syncs a file once a second, at a megabyte a second at most. A query that is too large can start the warm-up of a summary that is too large, which the budget then stops.
 
-## Still open
+## Misses that only a lost gateway and a lost leader knew (k23-misses-lost)
 
-**Misses that only a lost gateway and a lost leader knew** (k23-misses-lost). If the gateway does not return, or had not saved them yet, the shape needs up to two more.
-The counts would have to be in the leader's notes, where [every ad hoc query is a key](../planner.md#misses-across-leaders). Hashes would do there, since the third miss brings the leaf. By estimate that is 240 KB in the log every 5 s at full load, and it still loses the last 5 s, so it was not built. `TestKnownMissesAreLostWithBothTheirGatewayAndTheLeader`.
+A gateway gives each digest's needs to two nodes, in different zones if it can. They repeat them to a new leader as the gateway would, and the digest's date makes each count once.
+`TestMissesOutlastBothTheirGatewayAndTheLeader`, and on real processes `TestMissesCountThoughTheirGatewayIsLostAndTheLeaderChanges`.
 
-**A parameter's new value** (k23-new-parameter) is a new leaf, which misses until the next version has warmed it. Only a summary of all the selector's samples could answer at once.
-Keeping one beside every such query would fill the budget with raw samples, so it is made only once the value has changed twice in half an hour. No other way was tried. `TestKnownAParametersNewValueMissesAgain`.
+Hashes in the leader's notes were put aside unbuilt: by estimate 240 KB in the log every 5 s at full load. Another gateway as the keeper would not help a cluster that has one.
+
+**Cost.** Two more calls a second from a gateway that has misses, and up to 8 MiB on a node. Telemetry is version 6, so the misses that an earlier build saved are ignored.
+
+**Still open.** A killed gateway's last second is in no digest: `TestKnownAKilledGatewayLosesTheMissesOfItsLastSecond`. What is left is then the same as if it had seen no miss, unless each
+answer waited for a copy. The copies are in memory, so they also go if both nodes restart in those five minutes.
+
+## A parameter's new value (k23-new-parameter)
+
+It is a new leaf, which missed until the next version had warmed it. The query now also earns a summary of its samples, which it keeps alive with no hit. While a value's own summary is not
+attested, that one answers. It counts as saving next to nothing, so it is the first to go from a full budget. `TestAParametersNewValueIsAnsweredFromASummary`.
+
+**Cost.** One more summary, of raw samples, for each such query. One or two rounds of attestation for a request whose values have not been answered from their own summaries yet.
+
+**Still open** where the samples would take over half of a query's memory: `TestKnownAParametersNewValueMissesWhereItsSamplesAreMany`. The gateway would have to fetch them all,
+where the exact path sends it one series for each group. Shards that evaluate a window function over a summary of samples would close it. That was not built.

@@ -15,7 +15,12 @@
 Letting a query wait for 30 s or 60 s before anything is refused was tried for the cold start. Either fails four tests of floods, because queries then outwait their clients.
 Until it has lasted, a burst that will clear looks like one that will not. The test's burst is 100 s of work for one core, and its clients give up at 30 s, so most of it would time out instead.
 
-**Still open.** A flood that is spread over many dashboards and selectors looks like a cold start, and is not marked. A cold start that would take over 15 s is refused like a flood:
-`TestKnownAColdStartIsRefusedWithNoFlood`. On a saturated gateway established dashboards slow to seconds, which has no test.
+**A flood that was spread over many dashboards** was not marked. What tells it from a cold start is known for certain: whether anything was established before. If so, all that came with it or
+was refused stays fresh. `TestASpreadFloodThatPausesStaysFresh`, in which the older panels' p99 was 6.2 s before, and `TestAColdStartThatWasRefusedIsEstablishedOnceItIsOver`.
 
-**Cost.** A heavy new dashboard that was refused is protected five minutes later.
+**Still open: the cold start.** `TestKnownAColdStartIsRefusedWithNoFlood` sends 250 queries of 200 ms a second for 2 s. Take another history, in which they go on for a minute. The two are the same for 2 s.
+The flood's tests demand that each of its queries is answered within 30 s or refused at once, so at most 160 of the first 500 may be admitted. This test demands all 500. No rule does both.
+
+**Still open: a saturated gateway** slows established dashboards too. It is a matter of speed, whose cause [was not found](../scheduler.md), and nothing was tried here. It has no Go test.
+
+**Cost.** A dashboard or an unmarked rule that is first seen during a flood is protected five minutes later.

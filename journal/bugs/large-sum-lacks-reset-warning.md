@@ -1,4 +1,4 @@
-# A large sum of counter histograms lacked the warning about resets (partly open)
+# A large sum of counter histograms lacked the warning about resets
 
 **Found by** the model that fixed [the other annotations](k9-warnings-differ.md).
 
@@ -9,13 +9,15 @@
 **Fix.** A series' marks depend on no other series, and only one that resets can have the mark that collides. So the gateway asks the shards for `resets` over the whole range. With none, the answer is complete.
 Otherwise the engine reads the series that reset one at a time, and then others of their groups, until two marks collide. That covers `sum`, `avg`, `sum_over_time` and `avg_over_time` within one leaf.
 
-**Test.** `TestALargeSumOfCountersHasTheWarningAboutResets`. The crossing of gateways excuses a missing warning only where the search has said that it could not decide.
+**Test.** `TestALargeSumOfCountersHasTheWarningAboutResets`.
 
-**Still open.** The search does not decide if a series resets and its histograms are added again above the leaf, as in `sum(a) + sum(b)` or a sum of sums; nor if a group mixes kinds of sample at some step,
-or the list of series does not fit or has two that differ only in name. The second addition depends on the marks of whole groups, so every member would have to be read at every step:
-`TestKnownALargeSumOfSumsLacksTheWarningAboutResets`. The alternative is 422 for a query whose values are right.
+**Where that search cannot decide** the warning was still missing: in `sum(a) + sum(b)` or a sum of sums, in a group that mixes kinds of sample, and where the list of series does not fit or has two that differ only in name.
+The engine now marks all the series then, in shares by their hash, and the gateway keeps a byte for each group and step. A sum's mark follows from that byte in any order of its terms.
+The query runs again with those marks on its leaves, so the engine itself warns of the additions above them. `TestALargeSumOfSumsHasTheWarningAboutResets` and `TestALargeSumOfMixedKindsHasTheWarningAboutResets`.
+The crossing of gateways has lost its excuse.
 
 **Attempts and guesses.** Two ways were put aside unbuilt. Slices of time lose the mark of a reset that follows a long gap, and do not help a wide instant. Marks on the shards cannot be kept in a summary.
 
 **Cost.** Such a query also scans its selector once on the exact path, whatever answers its values, and its trace does not show that. It then makes a read for each series that it looks at.
 Where many reset and none collide, that is all of them, in turn. Not timed.
+Where the search cannot decide, all the selector's raw samples pass through the gateway. If one series, or the table, does not fit in a query's memory, the query gets 422.

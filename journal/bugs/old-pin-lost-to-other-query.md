@@ -13,4 +13,10 @@ And a forbid took an old pin on a shared summary for no pin, and drained that.
 
 **Still open,** so the script still exits with 1. 0.2.0's `pin sum(e)` could land on `sum by (job) (e)`, and `unpin sum(e)` leaves that, saying that nothing matches.
 0.2.0 stored the same pin for `pin sum by (job) (e)`, which that unpin must not take, so no rule on the stored plan is right for both. The finer expression unpins it.
-`TestKnownAnEarlierReleasesPinOnAFinerSummaryOutlastsItsUnpin`. The tester saw the like for 0.1.0's `predict_linear` with an `offset`, whose leaf has changed. That was neither repeated nor tried.
+`TestKnownAnEarlierReleasesPinOnAFinerSummaryOutlastsItsUnpin`.
+
+The two histories are: demand makes `sum by (job) (e)`, and the operator pins either `sum(e)` or `sum by (job) (e)`. Both store one version with a pin of that id, whose reason has only a random request name.
+A summary's `Since` and the history of versions can show that a pin made its summary, and so rule the first history out, but never the second. To take the pin anyway would lose another query's
+with exit code 0, where today's answer loses nothing. `TestThePinsAndForbidsOfEarlierReleasesCanBeUndone` demands that it stays, for the same stored plan as the known test's.
+
+**0.1.0's `predict_linear` with an `offset`** had another leaf, with the offset added to the horizon. `unpin` and `allow` now match that too: `TestTheFirstReleasesForecastWithAnOffsetCanBeUnpinnedAndAllowed`.
