@@ -1,34 +1,32 @@
 package remotewrite
 
 import (
-	"bufio"
 	"bytes"
 	"cmp"
 	"context"
-	"encoding/binary"
-	"errors"
 	"io"
+	"time"
 	"unsafe"
-
-	"google.golang.org/protobuf/encoding/protowire"
 
 	"harborline.example/tidemark/internal/fault"
 	"harborline.example/tidemark/internal/write/route"
 )
 
-// A sender drops a batch that gets 400, and never splits it. So a body that is over a limit is read as a stream and stored
-// in pieces, or one target's huge labels would cost all others their samples.
+// A sender drops a batch that gets 400, and never splits it. So a body that is over a limit is put on a tape and stored
+// in pieces, or one target's huge labels would cost all others their samples. Whatever keeps a valid sample out is a refusal.
 
 const (
 	maxPiece = 16 << 20
-	// maxTries at pieces bound the work for a small body that stands for very much.
-	maxTries = 256
+	// A series is cut into items of about so many samples or bytes, so that any one item fits in a request.
+	itemSamples = 4096
+	itemBytes   = 64 << 10
+	// splitTime bounds the work for a small body that stands for very much. Senders give up sooner.
+	splitTime = time.Minute
 )
 
 var (
-	errBusy       = fault.Refused("the write is over this gateway's limits, and it stores one such at a time")
-	errHugeSeries = fault.Invalid("a series is over the limit by itself")
-	errTooMany    = fault.Invalid("the rest is left out after %d pieces", maxTries)
+	errBusy      = fault.Refused("the write is over this gateway's limits, and it stores one such at a time")
+	errHugeField = fault.Invalid("a series' labels, or one sample, are far over their limit")
 )
 
 // splitter stores one body in pieces.
@@ -36,28 +34,37 @@ type splitter struct {
 	*Receiver
 	version Version
 	from    route.Origin
-	limit   int // of one request
+	since   route.Moment // of the whole write, so that no piece passes a deletion that came after it
+	limit   int          // of one request
 
-	symbols symbolTable
+	tape    *tape
+	symbols *symbolIndex // 2.0 only
+	piece   []item
+	size    int
 
-	tries   int
 	written route.Written
-	lost    error // why the first of the samples that were not stored was not
+	lost    error // why the first of the invalid samples is
+}
+
+// item is a series' labels and metadata with some of its samples, or with no tag, another field of the request.
+type item struct {
+	tag        uint64
+	head, rest []byte
 }
 
 // storeInPieces returns tooLarge, with what became of the samples, unless the body should be sent again.
-func (r *Receiver) storeInPieces(ctx context.Context, v Version, head []byte, rest *route.Watched, from route.Origin, tooLarge error) (route.Written, error) {
-	if !r.splitting.TryLock() { // which bounds the memory that no request counts
-		if other := r.beingSplit.Load(); other == nil || !other.CutIfStalled() || !r.beingSplit.CompareAndSwap(other, nil) {
+func (s *splitter) storeInPieces(ctx context.Context, head []byte, rest *route.Watched, tooLarge error) (route.Written, error) {
+	if !s.splitting.TryLock() { // which bounds the memory that no request counts
+		if other := s.beingSplit.Load(); other == nil || !other.CutIfStalled() || !s.beingSplit.CompareAndSwap(other, nil) {
 			return route.Written{}, errBusy
 		}
-		r.splitting.Lock()
+		s.splitting.Lock()
 	}
-	defer r.splitting.Unlock()
-	r.beingSplit.Store(rest)
-	defer r.beingSplit.Store(nil)
-	s := splitter{Receiver: r, version: v, from: from, limit: int(r.writer.MaxRequest()), symbols: symbolTable{writer: r.writer}}
-	defer s.symbols.close()
+	defer s.splitting.Unlock()
+	s.beingSplit.Store(rest)
+	defer s.beingSplit.Store(nil)
+	ctx, cancel := context.WithTimeout(ctx, splitTime)
+	defer cancel()
 	err := s.run(ctx, io.MultiReader(bytes.NewReader(head), rest))
 	if err != nil && fault.KindOf(err) != fault.KindInvalid {
 		return route.Written{}, err
@@ -68,82 +75,115 @@ func (r *Receiver) storeInPieces(ctx context.Context, v Version, head []byte, re
 	return s.written, fault.Limit("%v. Its samples are stored all the same", tooLarge)
 }
 
-func (s *splitter) run(ctx context.Context, src io.Reader) error {
-	u, err := newUnsnapper(src, s.limit/4)
+func stopped(ctx context.Context) error {
+	if err := ctx.Err(); err != nil {
+		return fault.Refused("the write is over this gateway's limits, and was not all stored in time: %w", err)
+	}
+	return nil
+}
+
+func (s *splitter) run(ctx context.Context, src io.Reader) (err error) {
+	file := s.writer.Scratch()
+	defer file.Close()
+	if s.tape, err = newTape(ctx, src, file, s.limit); err == nil && s.version == V2 {
+		s.symbols, err = indexSymbols(s.tape)
+	}
 	if err != nil {
 		return err
 	}
-	var piece [][]byte
-	for in, size := bufio.NewReader(u), 0; ; {
-		field, err := s.next(in)
-		if field != nil {
-			piece, size = append(piece, field), size+len(field)+int(unsafe.Sizeof(field))
-		}
-		if err == nil && size < min(s.limit/8, maxPiece) {
-			continue
-		}
-		if err := s.store(ctx, piece); err != nil {
-			return err
-		}
-		if piece, size = nil, 0; errors.Is(err, io.EOF) {
+	err = s.tape.walk(s.tape.whole(), func(f span) error {
+		switch {
+		case s.version == V1 && f.tag == v1Series, s.version == V2 && f.tag == v2Series:
+			return s.addSeries(ctx, f)
+		case s.version == V2 && f.tag == v2Symbol:
 			return nil
-		} else if err != nil {
+		}
+		field, err := s.appendSmall(nil, f, f.tag == v1Series || f.tag == v2Series)
+		if err != nil {
 			return err
 		}
+		return s.add(ctx, item{rest: field})
+	})
+	if err != nil && fault.KindOf(err) != fault.KindInvalid {
+		return err
 	}
+	return cmp.Or(s.store(ctx, s.piece), err)
 }
 
-// next reads one field of the request, and returns it if it belongs in a piece. At the end it returns io.EOF.
-func (s *splitter) next(in *bufio.Reader) (field []byte, err error) {
-	head, err := in.Peek(2 * binary.MaxVarintLen64)
-	if len(head) == 0 {
-		return nil, err
+// appendSmall appends a field unless it is too large to be valid.
+func (s *splitter) appendSmall(dst []byte, f span, hasSamples bool) ([]byte, error) {
+	if f.size() <= s.limit/8 {
+		return s.tape.appendTo(dst, f.start, f.to)
 	}
-	number, kind, tagBytes := protowire.ConsumeTag(head)
-	size, headBytes := uint64(0), -1
-	if tagBytes > 0 && kind == delimited {
-		size, headBytes = protowire.ConsumeVarint(head[tagBytes:])
-	} else if tagBytes > 0 {
-		headBytes = protowire.ConsumeFieldValue(number, kind, head[tagBytes:])
+	if hasSamples {
+		s.lost = cmp.Or(s.lost, errHugeField)
 	}
-	if headBytes < 0 || size >= 1<<32 {
-		return nil, cutShort(cmp.Or(err, io.EOF))
+	return dst, nil
+}
+
+func (s *splitter) inHead(f span) bool {
+	if s.version == V1 {
+		return f.tag == v1Label
 	}
-	total, symbol := tagBytes+headBytes+int(size), s.version == V2 && protowire.EncodeTag(number, kind) == v2Symbol
-	switch {
-	case symbol:
-		err = s.symbols.read(in, total)
-		s.lost = cmp.Or(s.lost, s.symbols.lost)
-	case total <= s.limit/4:
-		field = make([]byte, total)
-		_, err = io.ReadFull(in, field)
-	default:
-		s.lost = cmp.Or(s.lost, errHugeSeries)
-		_, err = in.Discard(total)
+	return f.tag == v2Refs || f.tag == v2Ref || f.tag == v2Metadata
+}
+
+func (s *splitter) isExemplar(f span) bool {
+	return s.version == V1 && f.tag == v1Exemplar || s.version == V2 && f.tag == v2Exemplar
+}
+
+// addSeries walks a series twice, since its labels may follow its samples.
+func (s *splitter) addSeries(ctx context.Context, series span) error {
+	it, headBytes, samples := item{tag: series.tag}, 0, 0
+	err := s.tape.walk(series, func(f span) (err error) {
+		if s.inHead(f) {
+			if headBytes += f.size(); headBytes <= s.limit/8 {
+				it.head, err = s.tape.appendTo(it.head, f.start, f.to)
+			}
+		}
+		return err
+	})
+	if err != nil || headBytes > s.limit/8 {
+		s.lost = cmp.Or(s.lost, errHugeField)
+		return err
 	}
+	err = s.tape.walk(series, func(f span) (err error) {
+		if s.inHead(f) {
+			return nil
+		}
+		if samples == itemSamples || len(it.rest)+f.size() > itemBytes && samples > 0 {
+			if err := s.add(ctx, it); err != nil {
+				return err
+			}
+			it.rest, samples = nil, 0
+		}
+		samples++
+		it.rest, err = s.appendSmall(it.rest, f, !s.isExemplar(f))
+		return err
+	})
 	if err != nil {
-		return nil, cutShort(err)
+		return err
 	}
-	return field, nil
+	return s.add(ctx, it)
 }
 
-func cutShort(err error) error {
-	if errors.Is(err, io.EOF) || errors.Is(err, io.ErrUnexpectedEOF) {
-		return errMalformed
+func (s *splitter) add(ctx context.Context, it item) error {
+	s.piece, s.size = append(s.piece, it), s.size+len(it.head)+len(it.rest)+int(unsafe.Sizeof(it))
+	if s.size < min(s.limit/8, maxPiece) {
+		return nil
 	}
-	return err
+	piece := s.piece
+	s.piece, s.size = nil, 0
+	return s.store(ctx, piece)
 }
 
-// store commits some fields, in halves if they are too large once decoded.
-func (s *splitter) store(ctx context.Context, piece [][]byte) error {
+// store commits some items, in halves if they are too large once decoded.
+func (s *splitter) store(ctx context.Context, piece []item) error {
 	if len(piece) == 0 {
 		return nil
 	}
-	if s.tries++; s.tries > maxTries {
-		return errTooMany
-	}
-	if err := ctx.Err(); err != nil {
-		return fault.Refused("the sender has given up: %w", err)
+	if err := stopped(ctx); err != nil {
+		return err
 	}
 	written, err := s.commit(ctx, piece)
 	s.written = route.Written{Floats: s.written.Floats + written.Floats, Histograms: s.written.Histograms + written.Histograms, Standby: s.written.Standby + written.Standby}
@@ -154,7 +194,7 @@ func (s *splitter) store(ctx context.Context, piece [][]byte) error {
 	case kind != fault.KindLimit:
 		return err
 	case half == 0:
-		s.lost = cmp.Or(s.lost, errHugeSeries)
+		s.lost = cmp.Or(s.lost, errHugeField)
 	default:
 		if err := s.store(ctx, piece[:half]); err != nil {
 			return err
@@ -164,12 +204,40 @@ func (s *splitter) store(ctx context.Context, piece [][]byte) error {
 	return nil
 }
 
-func (s *splitter) commit(ctx context.Context, piece [][]byte) (route.Written, error) {
-	data, err := s.symbols.before(piece)
+// encode makes a request of a piece.
+func (s *splitter) encode(piece []item) (data []byte, err error) {
+	var (
+		symbols *numbering
+		series  []byte
+	)
+	if s.version == V2 {
+		symbols = s.symbols.number(s.limit / 4)
+	}
+	for _, it := range piece {
+		if it.tag == 0 {
+			data = append(data, it.rest...)
+			continue
+		}
+		if symbols == nil {
+			series = append(series[:0], it.head...)
+		} else if series, err = symbols.appendHead(series[:0], it.head); err != nil {
+			return nil, err
+		}
+		series = append(series, it.rest...)
+		data = appendField(data, it.tag, series)
+	}
+	if symbols == nil {
+		return data, nil
+	}
+	return symbols.appendTable(data)
+}
+
+func (s *splitter) commit(ctx context.Context, piece []item) (route.Written, error) {
+	data, err := s.encode(piece)
 	if err != nil {
 		return route.Written{}, err
 	}
-	req, err := s.writer.Begin(ctx, 4*int64(len(data)))
+	req, err := s.writer.BeginSince(ctx, 4*int64(len(data)), s.since)
 	if err != nil {
 		return route.Written{}, err
 	}

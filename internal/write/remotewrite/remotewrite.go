@@ -93,15 +93,17 @@ func (r *Receiver) WriteFrom(ctx context.Context, v Version, src io.Reader, from
 	defer r.bodies.Put(b)
 	defer b.close()
 	b.version = v
-	written, err := r.storeWhole(ctx, b, src, from)
+	since := r.writer.Arrived()
+	written, err := r.storeWhole(ctx, b, src, from, since)
 	if fault.KindOf(err) == fault.KindLimit && !from.History { // A load of history sizes its own requests.
 		b.close()
-		return r.storeInPieces(ctx, v, b.compressed, route.Watch(src), from, err)
+		s := splitter{Receiver: r, version: v, from: from, since: since, limit: int(r.writer.MaxRequest())}
+		return s.storeInPieces(ctx, b.compressed, route.Watch(src), err)
 	}
 	return written, err
 }
 
-func (r *Receiver) storeWhole(ctx context.Context, b *body, src io.Reader, from route.Origin) (route.Written, error) {
+func (r *Receiver) storeWhole(ctx context.Context, b *body, src io.Reader, from route.Origin, since route.Moment) (route.Written, error) {
 	size, err := b.readHead(src)
 	if err == nil {
 		err = r.writer.Fits(int64(size)) // a small gateway takes less than MaxDecodedBytes
@@ -109,7 +111,7 @@ func (r *Receiver) storeWhole(ctx context.Context, b *body, src io.Reader, from 
 	if err != nil {
 		return route.Written{}, err
 	}
-	req, err := r.writer.Begin(ctx, 0)
+	req, err := r.writer.BeginSince(ctx, 0, since)
 	if err != nil {
 		return route.Written{}, err
 	}

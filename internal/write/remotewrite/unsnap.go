@@ -9,24 +9,19 @@ import (
 	"harborline.example/tidemark/internal/fault"
 )
 
-var errFarCopy = fault.Invalid("its compression refers further back than this gateway can remember")
-
-// unsnapper decompresses one snappy block as a stream, which the libraries cannot. It remembers only a window of what it
-// has given out. The format allows a copy from any distance, but Prometheus and vmagent keep to 64 KiB.
+// unsnapper decompresses one snappy block as a stream, which the libraries cannot.
 type unsnapper struct {
-	src    *bufio.Reader
-	window []byte // a ring
-	at     int    // bytes given out
-	size   int
+	src  *bufio.Reader
+	at   int // bytes given out
+	size int
 	// What is left of the present element, and how far back it copies from, or 0 for a literal.
 	left, back int
 }
 
-func newUnsnapper(src io.Reader, window int) (*unsnapper, error) {
+func newUnsnapper(src io.Reader) (*unsnapper, error) {
 	u := &unsnapper{src: bufio.NewReader(src)}
 	size, err := binary.ReadUvarint(u.src)
 	u.size = int(size) // readHead has checked it
-	u.window = make([]byte, max(1, min(u.size, window)))
 	return u, readError(err)
 }
 
@@ -41,25 +36,29 @@ func readError(err error) error {
 	return fault.Refused("reading the body: %w", err)
 }
 
-func (u *unsnapper) Read(p []byte) (n int, err error) {
-	for n < len(p) && err == nil {
-		switch {
-		case u.at == u.size:
-			return n, io.EOF
-		case u.left == 0:
-			err = u.nextElement()
-			continue
+// read gives out some more bytes, of which there must be one. past returns some of those given out, from an offset on.
+func (u *unsnapper) read(p []byte, past func(at int) ([]byte, error)) (n int, _ error) {
+	if u.left == 0 {
+		if err := u.nextElement(); err != nil {
+			return 0, err
 		}
-		to := u.window[u.at%len(u.window):]
-		to = to[:min(len(to), u.left, len(p)-n)]
-		if u.back > 0 {
-			to = to[:copy(to[:min(len(to), u.back)], u.window[(u.at-u.back)%len(u.window):])]
-		} else if _, err := io.ReadFull(u.src, to); err != nil {
-			return n, readError(err)
-		}
-		n, u.at, u.left = n+copy(p[n:], to), u.at+len(to), u.left-len(to)
 	}
-	return n, err
+	if p = p[:min(len(p), u.left)]; u.back == 0 {
+		if _, err := io.ReadFull(u.src, p); err != nil {
+			return 0, readError(err)
+		}
+		n = len(p)
+	} else {
+		from, err := past(u.at - u.back)
+		if err != nil {
+			return 0, err
+		}
+		for n = copy(p, from); n >= u.back && n < len(p); { // a copy may overlap what it makes
+			n += copy(p[n:], p[:n])
+		}
+	}
+	u.at, u.left = u.at+n, u.left-n
+	return n, nil
 }
 
 func (u *unsnapper) nextElement() error {
@@ -87,8 +86,6 @@ func (u *unsnapper) nextElement() error {
 		return readError(err)
 	case kind > 0 && back == 0, back > u.at, left > u.size-u.at:
 		return errNotSnappy
-	case back > len(u.window):
-		return errFarCopy
 	}
 	u.left, u.back = left, back
 	return nil

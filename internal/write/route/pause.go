@@ -20,21 +20,21 @@ const (
 // ErrPaused refuses a command that destroys data, which must not strike long after its operator has given up on it.
 var ErrPaused = fault.Refused("this gateway has just been paused, and the command may be from before that")
 
-// moment is a time, and the fences that were known then.
-type moment struct {
+// Moment is a time, and the fences that were known then.
+type Moment struct {
 	at     time.Time
 	fences fenceList
 }
 
 type pauses struct {
 	mu      sync.Mutex
-	last    moment
-	before  moment    // the last pause
+	last    Moment
+	before  Moment    // the last pause
 	backlog time.Time // when its requests have all begun
 }
 
 // earliest returns when a request that is read now may have arrived, and whether that was before a pause.
-func (p *pauses) earliest(now moment) (_ moment, paused bool) {
+func (p *pauses) earliest(now Moment) (_ Moment, paused bool) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	if !p.last.at.IsZero() && elapsed(p.last.at, now.at) > senderWaits {
@@ -57,9 +57,15 @@ func elapsed(from, to time.Time) time.Duration {
 	return max(to.Sub(from), to.Round(0).Sub(from.Round(0)))
 }
 
-func (w *Writer) sinceWhen() (_ moment, paused bool) {
+func (w *Writer) sinceWhen() (_ Moment, paused bool) {
 	fences := w.fences.current()
-	return w.pauses.earliest(moment{time.Now(), fences})
+	return w.pauses.earliest(Moment{time.Now(), fences})
+}
+
+// Arrived returns the earliest moment at which a request that is read now may have arrived.
+func (w *Writer) Arrived() Moment {
+	since, _ := w.sinceWhen()
+	return since
 }
 
 // WasPaused reports whether a request that begins now may have waited through a pause of the gateway.

@@ -172,7 +172,7 @@ var (
 	errSlowClock = fault.Refused("this gateway's clock is behind the cluster's, so it cannot tell whether a sample is in the future or too old")
 )
 
-func (r *Request) begin(w *Writer, m *cluster.Map, reserved int64, since moment, deadline time.Time) {
+func (r *Request) begin(w *Writer, m *cluster.Map, reserved int64, since Moment, deadline time.Time) {
 	r.w, r.layout, r.reserved, r.deadline = w, m, reserved, deadline
 	r.fences, r.began = since.fences, since.at
 	// The map's clock never runs ahead of the machines', so it corrects a gateway whose own is behind.

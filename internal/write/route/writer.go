@@ -79,6 +79,7 @@ type Writer struct {
 	overdraft *semaphore.Weighted // for requests that must grow and cannot step aside
 	aside     atomic.Int64        // bytes held by requests that have given back their shares
 	lobby     lobby
+	hungCalls atomic.Int32 // of Scratch files
 	detours   detours
 	fences    fences
 	pauses    pauses
@@ -143,9 +144,6 @@ func (w *Writer) Close() error {
 	return nil
 }
 
-// ScratchDir is that of the Config.
-func (w *Writer) ScratchDir() string { return w.cfg.ScratchDir }
-
 // Hasher returns the hasher from which this Writer's keys must come.
 func (w *Writer) Hasher() Hasher { return w.hasher }
 
@@ -158,7 +156,11 @@ var (
 // Begin waits until a request that will hold about size bytes fits in memory.
 // The caller must Release the request.
 func (w *Writer) Begin(ctx context.Context, size int64) (*Request, error) {
-	since, _ := w.sinceWhen()
+	return w.BeginSince(ctx, size, w.Arrived())
+}
+
+// BeginSince is Begin for all or part of a write that arrived earlier. It passes no deletion that the write would not.
+func (w *Writer) BeginSince(ctx context.Context, size int64, since Moment) (*Request, error) {
 	deadline := time.Now().Add(w.cfg.Patience)
 	size = min(size, w.cfg.Memory, MaxRequestBytes)
 	m := w.cfg.Source.Map()
