@@ -6,6 +6,7 @@
 
 **Cause.** [An earlier fix](remote-write-2-large-loses-samples.md) keeps long symbols in a file, and asked for a retry if that failed.
 
-**Fix.** The series with those symbols are left out, with 400, and the others stored.
+**Fix.** The gateway keeps the body compressed, so this batch needs no disk. A first fix left the series with those symbols out, with 400, which [lost valid samples](oversized-write-loses-samples.md).
+A batch that does not fit in memory even so gets 503 until the disk is freed.
 
-**Test.** `TestAGatewayWithNoDiskForSymbolsStoresTheRest`.
+**Test.** `TestAGatewayWithNoDiskStoresAllOfAWriteOrRefusesIt`.

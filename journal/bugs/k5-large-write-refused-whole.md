@@ -9,8 +9,7 @@
 **Fix.** A body that is over a limit is decompressed as a stream and committed in pieces, which are halved while they are too large once decoded. The reply stays 400, so that the sender's log
 shows the limit, and says whether any sample was left out. If a piece fails, the reply is 503, and the series that are known by then make the next try cheaper.
 
-**What is still left out** is in docs/limits.md: a series that is too large by itself, and in 2.0 those behind very many symbols. The work for one body ends after 256 pieces, since a small 2.0 body
-can stand for any amount of labels, and 503 for ever would hold up all of that sender's data.
+**What it still left out** is in [oversized-write-loses-samples](oversized-write-loses-samples.md).
 
 **Attempts and guesses.** A first design decompressed the block whole, which only moved the limit. The libraries have no streaming decoder for snappy's block format, so there is a small one.
 Its first test failed, because klauspost's encoder copies from any distance. Prometheus' and vmagent's keeps to 64 KiB, and the window is at least 4 MiB.

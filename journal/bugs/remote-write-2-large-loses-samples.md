@@ -10,7 +10,6 @@
 
 **An option that lost.** Decompressing the body again for each piece needs no file, but works only for a body that is itself small enough to keep.
 
-**A first version** answered 503 if the file failed. The next tester showed, as full-gateway-disk-stalls-prometheus, that a full disk then held up all of that sender's data. Such symbols are now left out, with 400, and
-`TestAGatewayWithNoDiskForSymbolsStoresTheRest` shows it.
+**A first version** answered 503 if the file failed. The next tester showed, as full-gateway-disk-stalls-prometheus, that a full disk then held up all of that sender's data. [A later fix](oversized-write-loses-samples.md) has replaced that file.
 
 **Test.** `TestOneTargetsHugeLabelsCostNoOtherItsSamples`, whose case with too many symbols now expects every sample.
