@@ -50,21 +50,21 @@ func (s *Scratch) call(do func(spoolFile) error) error {
 	if s.err != nil {
 		return s.err
 	}
-	file, done := s.file, make(chan error, 1)
+	var err error
+	file, done := s.file, make(chan struct{})
 	s.file = nil // the call owns it
 	go func() {
-		var err error
+		defer close(done)
 		if file == nil {
 			file, err = s.w.lobby.spool.create()
 		}
 		if err == nil {
 			err = do(file)
 		}
-		done <- err
 	}()
 	select {
-	case s.err = <-done:
-		s.file = file
+	case <-done:
+		s.file, s.err = file, err
 	case <-time.After(scratchPatience):
 		s.err = errSpoolHung
 		s.w.hungCalls.Add(1)
