@@ -10,6 +10,11 @@ import (
 )
 
 const (
+	// MaxSweepEvery is the time between sweeps, unless the retention is short.
+	MaxSweepEvery = 5 * time.Minute
+	// EndedEvery is the time between calls of Ended while such series take much memory.
+	EndedEvery = 40 * time.Second
+
 	// retireAfter sweeps in a row without a write, a series retires.
 	retireAfter = 3
 	// markedSilence is the least time after its stale marker at which a series is taken not to come back.
@@ -54,12 +59,20 @@ func (sh *Shard) Ended(now time.Time, before []batch.Ending) (confirmed, found [
 // away, and at the series limit would find it refused as new.
 func (sh *Shard) over(slot uint32, now time.Time) bool {
 	s := sh.live.at(slot)
-	silentFor := func(d time.Duration) bool { return s.newest < now.Add(-d).UnixMilli() }
-	if v, ok := sh.lastFloat(slot); ok && value.IsStaleNaN(v) && s.gap > 0 {
-		// A target that has failed one scrape is back at the next.
-		return silentFor(max(markedSilence, min(missedSamples*time.Duration(s.gap)*time.Millisecond, batch.HistoryAge)))
+	v, ok := sh.lastFloat(slot)
+	silence := overAfter(ok && value.IsStaleNaN(v), s.gap, sh.loaded[slot] == s.newest || s.oldest == s.newest)
+	return s.newest < now.Add(-silence).UnixMilli()
+}
+
+// overAfter is the silence after which a series is over. One that is lone has a single sample, or was loaded.
+func overAfter(marked bool, gap int32, lone bool) time.Duration {
+	switch {
+	case marked && gap > 0: // A target that has failed one scrape is back at the next.
+		return max(markedSilence, min(missedSamples*time.Duration(gap)*time.Millisecond, batch.HistoryAge))
+	case lone:
+		return maxSilence
 	}
-	return silentFor(batch.HistoryAge) || (sh.loaded[slot] == s.newest || s.oldest == s.newest) && silentFor(maxSilence)
+	return batch.HistoryAge
 }
 
 // noteLoads marks the series whose newest sample a run of batch.History has.

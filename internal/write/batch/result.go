@@ -38,6 +38,8 @@ const (
 	Found
 	// Exists does if it has only others.
 	Exists
+	// Crowded is SeriesLimit where room will come as other series of a backlog, or of a load of history, retire.
+	Crowded
 )
 
 // HistoryAge is how old a sample must be to count as history that is being loaded, rather than as a sender's backlog.
@@ -55,7 +57,7 @@ func (c Cause) String() string {
 		return "too_old"
 	case UnknownRef:
 		return "unknown_ref"
-	case SeriesLimit:
+	case SeriesLimit, Crowded:
 		return "series_limit"
 	case Standby:
 		return "standby"

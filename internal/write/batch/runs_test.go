@@ -24,7 +24,7 @@ func TestSamplesKeepTheirSendersWhenOthersAreCut(t *testing.T) {
 	var got batch.Batch
 	require.NoError(t, got.Decode(b.Append(nil)))
 	require.Equal(t, []batch.Run{{Floats: 1}, {Sender: one, Floats: 2, Histograms: 1}, {Sender: two, Floats: 3, Histograms: 1}}, got.Runs)
-	entry, _ := got.Without([]bool{false, true})
+	entry, _ := got.Without([]batch.Cause{0, batch.SeriesLimit})
 	require.NoError(t, got.Decode(entry))
 	require.Equal(t, []batch.Run{{Floats: 1}, {Sender: one, Floats: 1, Histograms: 1}, {Sender: two, Floats: 2, Histograms: 1}}, got.Runs)
 }

@@ -1,6 +1,10 @@
 package batch
 
-import "slices"
+import (
+	"math"
+	"slices"
+	"time"
+)
 
 // Cut relates an entry to the one that it was cut from.
 type Cut struct {
@@ -9,19 +13,43 @@ type Cut struct {
 	rejects                     []Reject
 }
 
-// Without returns an entry that is b without some of its defines and their samples.
-func (b *Batch) Without(refused []bool) ([]byte, *Cut) {
+// Span has the times of the first and the last sample that an entry has for a series.
+type Span struct{ Oldest, Newest int64 }
+
+// Historical reports whether the samples are a load of history at the time now.
+func (s Span) Historical(now time.Time) bool { return s.Newest < now.Add(-HistoryAge).UnixMilli() }
+
+// Spans returns one for each series that b defines.
+func (b *Batch) Spans() []Span {
+	spans := slices.Repeat([]Span{{math.MaxInt64, math.MinInt64}}, len(b.Defines))
+	note := func(ref Ref, t int64) {
+		if ref.Provisional() {
+			s := &spans[ref.Slot()]
+			s.Oldest, s.Newest = min(s.Oldest, t), max(s.Newest, t)
+		}
+	}
+	for _, f := range b.Floats {
+		note(f.Ref, f.T)
+	}
+	for _, h := range b.Histograms {
+		note(h.Ref, h.T)
+	}
+	return spans
+}
+
+// Without returns an entry that is b without the defines for which refused has a cause, and their samples.
+func (b *Batch) Without(refused []Cause) ([]byte, *Cut) {
 	var out Builder
 	c := &Cut{wholeDefines: len(b.Defines)}
 	refs := make([]Ref, len(b.Defines))
 	for i, lset := range b.Defines {
-		if !refused[i] {
+		if refused[i] == 0 {
 			refs[i], c.defines = out.Define(lset), append(c.defines, i)
 		}
 	}
 	keep := func(ref Ref, x Reject, kept *[]int) (Ref, bool) {
 		if ref.Provisional() {
-			if refused[ref.Slot()] {
+			if x.Cause = refused[ref.Slot()]; x.Cause != 0 {
 				c.rejects = append(c.rejects, x)
 				return 0, false
 			}
@@ -38,13 +66,13 @@ func (b *Batch) Without(refused []bool) ([]byte, *Cut) {
 		out.From(run.Sender)
 		for i := done.Floats; i < run.Floats; i++ {
 			f := b.Floats[i]
-			if ref, ok := keep(f.Ref, Reject{Index: i, Cause: SeriesLimit}, &c.floats); ok {
+			if ref, ok := keep(f.Ref, Reject{Index: i}, &c.floats); ok {
 				out.Float(ref, f.T, f.V)
 			}
 		}
 		for i := done.Histograms; i < run.Histograms; i++ {
 			h := b.Histograms[i]
-			if ref, ok := keep(h.Ref, Reject{Index: i, Histogram: true, Cause: SeriesLimit}, &c.histograms); ok {
+			if ref, ok := keep(h.Ref, Reject{Index: i, Histogram: true}, &c.histograms); ok {
 				out.Histogram(ref, h.T, h.H, h.FH)
 			}
 		}

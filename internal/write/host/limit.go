@@ -2,7 +2,6 @@ package host
 
 import (
 	"fmt"
-	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -148,7 +147,7 @@ func (l *seriesLimit) vet(sh *store.Shard, entry []byte, defines int) ([]byte, *
 			firsts[name], fresh = i, append(fresh, i)
 		}
 	}
-	refused := l.admit(b.Defines, fresh, historical(&b))
+	refused := l.admit(b.Defines, fresh, b.Spans())
 	if refused == nil {
 		return entry, nil
 	}
@@ -158,25 +157,8 @@ func (l *seriesLimit) vet(sh *store.Shard, entry []byte, defines int) ([]byte, *
 	return b.Without(refused)
 }
 
-// historical reports, for each series that b defines, whether it has only old samples.
-func historical(b *batch.Batch) []bool {
-	old, before := slices.Repeat([]bool{true}, len(b.Defines)), time.Now().Add(-batch.HistoryAge).UnixMilli()
-	note := func(ref batch.Ref, t int64) {
-		if ref.Provisional() && t >= before {
-			old[ref.Slot()] = false
-		}
-	}
-	for _, f := range b.Floats {
-		note(f.Ref, f.T)
-	}
-	for _, h := range b.Histograms {
-		note(h.Ref, h.T)
-	}
-	return old
-}
-
-// admit returns which of the series are refused, or nil for none. Only the fresh ones can be.
-func (l *seriesLimit) admit(series []labels.Labels, fresh []int, old []bool) (refused []bool) {
+// admit returns why each of the series is refused, or nil if none is. Only the fresh ones can be.
+func (l *seriesLimit) admit(series []labels.Labels, fresh []int, spans []batch.Span) (refused []batch.Cause) {
 	if len(fresh) == 0 {
 		return nil
 	}
@@ -191,38 +173,41 @@ func (l *seriesLimit) admit(series []labels.Labels, fresh []int, old []bool) (re
 			l.adoptLocked(l.census())
 		}
 	}
-	count, refuse := 0, func(i int) {
+	count, refuse := 0, func(i int, why batch.Cause) {
 		if refused == nil {
-			refused = make([]bool, len(series))
+			refused = make([]batch.Cause, len(series))
 		}
-		refused[i] = true
+		refused[i] = why
 	}
 	for k, i := range fresh {
-		if old[i] { // it is told to wait, so it loses nothing
+		if spans[i].Historical(began) {
 			if !l.ledger.AdmitHistory(series[i]) {
-				refuse(i)
+				refuse(i, batch.Crowded)
 			}
 			continue
 		}
-		fits := l.ledger.Fits(series[i])
+		cause := l.ledger.Judge(series[i], spans[i].Oldest)
 		// Series may have ended since the last count. A sender that insists does not get one for each request.
-		if !fits && l.countedAt.Before(began) && (!l.confirmed || l.ledger.InGoodStanding(series[i]) ||
+		if cause == batch.SeriesLimit && l.countedAt.Before(began) && (!l.confirmed || l.ledger.InGoodStanding(series[i]) ||
 			began.Sub(l.countedAt) > max(time.Second, refusalCost*l.took)) {
 			l.adoptLocked(l.census())
 			for _, admitted := range fresh[:k] {
-				if !old[admitted] && (refused == nil || !refused[admitted]) {
+				if !spans[admitted].Historical(began) && (refused == nil || refused[admitted] == 0) {
 					l.ledger.Admit(series[admitted])
 				}
 			}
-			fits = l.ledger.Fits(series[i])
+			cause = l.ledger.Judge(series[i], spans[i].Oldest)
 		}
-		if fits {
+		if cause == 0 {
 			if l.ledger.Admit(series[i]); l.counting {
 				l.meanwhile = append(l.meanwhile, series[i])
 			}
 			continue
 		}
-		if refuse(i); count == 0 {
+		if refuse(i, cause); cause == batch.Crowded {
+			continue
+		}
+		if count == 0 {
 			l.refusal.Store(&refusal{began, series[i].Get(model.MetricNameLabel), series[i].Get(model.JobLabel)})
 		}
 		l.ledger.Refuse(series[i])

@@ -13,9 +13,9 @@ import (
 
 const (
 	minSweepEvery = 5 * time.Second
-	maxSweepEvery = 5 * time.Minute
+	maxSweepEvery = store.MaxSweepEvery
 	// While series that have ended take much memory, they are looked for this often, and retire when found twice.
-	hastyEvery = 40 * time.Second
+	hastyEvery = store.EndedEvery
 	// longestLook is a little more than the time between two looks at a shard.
 	longestLook = 2 * time.Second
 )

@@ -1,8 +1,6 @@
 package quota
 
 import (
-	"cmp"
-	"slices"
 	"time"
 
 	"github.com/cespare/xxhash/v2"
@@ -47,7 +45,10 @@ type Census struct {
 	shards int
 	groups map[group]tally
 	total  [measures]int64
-	behind map[group][]span // not yet counted
+
+	late     map[group]*lateGroup
+	passing  [measures]timeline // of the series that count only because they came late
+	backlogs map[group]bool     // their jobs and metrics
 }
 
 // span is what counts of a series.
@@ -55,7 +56,7 @@ type span struct{ weight, oldest, newest, endsAt int64 }
 
 // NewCensus starts an empty one.
 func NewCensus(now time.Time) *Census {
-	return &Census{now: now, groups: map[group]tally{}, behind: map[group][]span{}}
+	return &Census{now: now, groups: map[group]tally{}, late: map[group]*lateGroup{}, backlogs: map[group]bool{}}
 }
 
 // AddShard counts a shard and its series.
@@ -68,23 +69,18 @@ func (c *Census) AddShard(sh *store.Shard) {
 func (c *Census) Add(v store.Vitals) {
 	g := groupOf(v.Labels)
 	s := span{weight: store.Weight(v.Labels), oldest: v.Oldest, newest: v.Newest, endsAt: v.EndsAt()}
-	if ended := v.Ended(c.now); ended && v.Behind(c.now) {
-		c.behind[g] = append(c.behind[g], s)
-	} else {
+	ended := v.Ended(c.now)
+	if ended {
+		c.noteEnded(g, v)
+	}
+	if !ended || !v.Behind(c.now) {
 		c.count(g, s, c.now.UnixMilli(), ended)
+		return
 	}
-}
-
-// finish counts the series whose senders are behind. Their group's newest sample stands in for the clock, or all that has
-// come and gone in a backlog would count at once.
-func (c *Census) finish() {
-	for g, list := range c.behind {
-		now := slices.MaxFunc(list, func(a, b span) int { return cmp.Compare(a.newest, b.newest) }).newest
-		for _, s := range list {
-			c.count(g, s, now, s.endsAt < now)
-		}
+	if c.late[g] == nil {
+		c.late[g] = new(lateGroup)
 	}
-	c.behind = map[group][]span{}
+	c.late[g].spans = append(c.late[g].spans, s)
 }
 
 func (c *Census) count(g group, s span, now int64, ended bool) {

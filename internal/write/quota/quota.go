@@ -33,13 +33,14 @@ type Ledger struct {
 	overlap [measures]int64           // what steady groups have grown by, within their allowance
 	steady  map[group]int64           // sizes when last seen not to grow
 	refused map[group]time.Time
+	asked   map[group]int64 // the times at which late series are counted, if not their newest
 	trends  map[group]trend // nil before the first Update
 	shards  int             // the most that a census has had
 }
 
 // New returns a Ledger, which needs an Update before anything else. The limit is a store.Weight.
 func New(limit int64) *Ledger {
-	return &Ledger{limit: limit, steady: map[group]int64{}, refused: map[group]time.Time{}}
+	return &Ledger{limit: limit, steady: map[group]int64{}, refused: map[group]time.Time{}, asked: map[group]int64{}}
 }
 
 func (l *Ledger) limitOf(measure int) int64 { return l.limit << measure }
@@ -50,7 +51,7 @@ func (l *Ledger) comfortable(measure int) bool {
 
 // Update takes over a census that has all series.
 func (l *Ledger) Update(c *Census) {
-	c.finish()
+	c.countLate(l.asked)
 	l.latest = c
 	l.learnSteady(c)
 	for m := range measures {
@@ -91,32 +92,30 @@ func (l *Ledger) grow(measure int, g group, from, to int64) {
 	}
 }
 
-// Fits reports whether there is room for a new series.
-func (l *Ledger) Fits(lset labels.Labels) bool {
-	g, weight := groupOf(lset), store.Weight(lset)
-	for m := range measures {
-		if l.latest.total[m]+weight <= l.limitOf(m) || l.latest.groups[g].size[m]+weight <= l.allowance(m, g) {
-			continue
-		}
-		// None takes more than it leaves, so however many grow, some is left for those that have taken less.
-		left := l.limitOf(m) + l.overlap[m] + l.limit/reservePart - l.latest.total[m]
-		within := func(k group, part int64) bool { return l.excess[m][k]+weight <= min(l.limit/part, left) }
-		if !within(g, groupPart) || !within(group{job: g.job}, familyPart) || !within(group{metric: g.metric}, familyPart) {
-			return false
-		}
+// fits reports whether one measure has room for a new series.
+func (l *Ledger) fits(m int, g group, weight int64) bool {
+	if l.latest.total[m]+weight <= l.limitOf(m) || l.latest.groups[g].size[m]+weight <= l.allowance(m, g) {
+		return true
 	}
-	return true
+	// None takes more than it leaves, so however many grow, some is left for those that have taken less.
+	left := l.limitOf(m) + l.overlap[m] + l.limit/reservePart - l.latest.total[m]
+	within := func(k group, part int64) bool { return l.excess[m][k]+weight <= min(l.limit/part, left) }
+	return within(g, groupPart) && within(group{job: g.job}, familyPart) && within(group{metric: g.metric}, familyPart)
 }
 
 // Admit counts a new series.
 func (l *Ledger) Admit(lset labels.Labels) {
 	g, weight := groupOf(lset), store.Weight(lset)
-	t := l.latest.groups[g]
 	for m := range measures {
-		t.size[m] += weight
-		l.latest.total[m] += weight
-		l.grow(m, g, t.size[m]-weight, t.size[m])
+		l.add(m, g, weight)
 	}
+}
+
+func (l *Ledger) add(measure int, g group, weight int64) {
+	t := l.latest.groups[g]
+	t.size[measure] += weight
+	l.latest.total[measure] += weight
+	l.grow(measure, g, t.size[measure]-weight, t.size[measure])
 	l.latest.groups[g] = t
 }
 

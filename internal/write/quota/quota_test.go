@@ -42,7 +42,7 @@ func (n *node) scrape(src source, from, to int) (refused int) {
 		lset := src(i)
 		if v, ok := n.live[lset.String()]; ok {
 			n.live[lset.String()] = store.Vitals{Labels: lset, Oldest: v.Oldest, Newest: t, Gap: 60_000}
-		} else if n.ledger.Fits(lset) {
+		} else if n.ledger.Judge(lset, t) == 0 {
 			n.ledger.Admit(lset)
 			n.live[lset.String()] = store.Vitals{Labels: lset, Oldest: t, Newest: t}
 		} else {

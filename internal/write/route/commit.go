@@ -14,6 +14,9 @@ import (
 // ErrSeriesLimit rejects the samples of a new series. It outranks other rejections, since a later try may succeed.
 var ErrSeriesLimit = errors.New("over the series limit")
 
+// errCrowded outranks that in turn, since a later try will.
+var errCrowded = fmt.Errorf("%w for now", ErrSeriesLimit)
+
 // Commit sends the request and waits until it is durable or out of patience. It
 // takes no context: a round cannot give back a request that it has merged.
 func (r *Request) Commit() (Written, error) {
@@ -150,6 +153,8 @@ func (r *Request) again(series uint32, t int64, cause batch.Cause) bool {
 		r.reject(int(series), t, cause.String(), errTooOld)
 	case batch.SeriesLimit:
 		r.reject(int(series), t, cause.String(), ErrSeriesLimit)
+	case batch.Crowded:
+		r.reject(int(series), t, cause.String(), errCrowded)
 	case batch.Taken:
 		r.setApart(&r.series[series], OfStream)
 		return true
@@ -175,6 +180,17 @@ func (r *Request) again(series uint32, t int64, cause batch.Cause) bool {
 	return false
 }
 
+// rank orders the reasons for a rejection. A request reports one of the highest.
+func rank(why error) int {
+	switch {
+	case errors.Is(why, errCrowded):
+		return 2
+	case errors.Is(why, ErrSeriesLimit):
+		return 1
+	}
+	return 0
+}
+
 func (r *Request) firstRejection() error {
 	if r.rejected == 0 {
 		return nil
@@ -182,11 +198,11 @@ func (r *Request) firstRejection() error {
 	// Labels that cannot be read in full are shown as far as they go.
 	list, _ := r.body.Labels(r.list[:0], r.first.token)
 	why := r.first.why
+	if errors.Is(why, errCrowded) {
+		return fault.Refused("%w: a node is at its limit of %d series, so series %s must wait until others of this backlog or history have retired", ErrSeriesLimit, r.limit, show(list))
+	}
 	if errors.Is(why, ErrSeriesLimit) {
 		why = fmt.Errorf("%w: a node is at its limit of %d series, and this metric or job is growing", why, r.limit)
-		if r.first.t < r.w.cfg.Now().Add(-batch.HistoryAge).UnixMilli() {
-			return fault.Refused("%w: a node is at its limit of %d series, so series %s must wait until others of this history have retired", ErrSeriesLimit, r.limit, show(list))
-		}
 	}
 	return fault.Invalid("%w, for series %s at timestamp %d (samples rejected: %d; the others are stored)",
 		why, show(list), r.first.t, r.rejected)

@@ -74,3 +74,22 @@ func TestAWriteBeyondTheSeriesLimitHoldsNoMemoryForLong(t *testing.T) {
 		}))
 	})
 }
+
+func TestASeriesThatMayWaitOutranksOneThatIsRefused(t *testing.T) {
+	simulate(t, func(t *testing.T, c *routetest.Cluster, w *route.Writer) {
+		c.RefuseNew = true
+		now := time.Now().UnixMilli()
+		for _, times := range [][2]int64{{now, 1}, {1, now}} {
+			req, err := w.Begin(t.Context(), 1000)
+			require.NoError(t, err)
+			for i, at := range times {
+				req.Series(w.Hasher().Sum([]byte{byte(i)}), uint32(i))
+				req.Float(at, 1)
+			}
+			require.NoError(t, req.Resolve(span(0, 2)))
+			_, err = req.Commit()
+			req.Release()
+			require.Equal(t, fault.KindRefused, fault.KindOf(err), times)
+		}
+	})
+}

@@ -1,6 +1,7 @@
 package route
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"math"
@@ -288,8 +289,7 @@ func (r *Request) rejectTime(t int64) {
 }
 
 func (r *Request) reject(series int, t int64, reason string, why error) {
-	limit, hadLimit := errors.Is(why, ErrSeriesLimit), errors.Is(r.first.why, ErrSeriesLimit)
-	if token := r.series[series].token; r.rejected == 0 || limit && !hadLimit || limit == hadLimit && token < r.first.token {
+	if token := r.series[series].token; r.rejected == 0 || cmp.Or(rank(r.first.why)-rank(why), cmp.Compare(token, r.first.token)) < 0 {
 		r.first = rejection{token, t, why}
 	}
 	r.rejected++

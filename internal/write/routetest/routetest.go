@@ -185,7 +185,13 @@ func (c *Cluster) call(ctx context.Context, node string, m rpc.Method, req []byt
 		case len(b.News) == 0 && c.Apply != nil:
 			reply[i] = batch.Outcome{Status: batch.Committed, Result: c.Apply(e.Shard, e.Data)}
 		case c.RefuseNew && len(b.Defines) > 0:
-			left, cut := b.Without(slices.Repeat([]bool{true}, len(b.Defines)))
+			refused := slices.Repeat([]batch.Cause{batch.SeriesLimit}, len(b.Defines))
+			for i, s := range b.Spans() {
+				if s.Historical(time.Now()) {
+					refused[i] = batch.Crowded
+				}
+			}
+			left, cut := b.Without(refused)
 			if err := b.Decode(left); err != nil {
 				return nil, err
 			}

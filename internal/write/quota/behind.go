@@ -1,0 +1,110 @@
+package quota
+
+import (
+	"github.com/prometheus/prometheus/model/labels"
+
+	"harborline.example/tidemark/internal/store"
+	"harborline.example/tidemark/internal/write/batch"
+)
+
+// A sender that is behind is judged as it would have been at the times of its samples. So being late neither gets it more
+// series than the limit allows, nor costs it any that would have got in.
+
+// lateGroup has the series of a group that have ended by the clock, although their samples are still coming.
+type lateGroup struct {
+	spans        []span
+	births, ends timeline
+	counted      int64 // the weight of those that count
+}
+
+func (g *lateGroup) aliveAt(t int64) int64 { return g.births.before(t+1) - g.ends.before(t) }
+
+// countLate counts each group's late series that were alive at one time, or all that has come and gone in a backlog would
+// count at once. That is the time of their newest sample, or one at which a new series has asked, if more were alive then.
+func (c *Census) countLate(asked map[group]int64) {
+	for k, g := range c.late {
+		now := g.spans[0].newest
+		for _, s := range g.spans {
+			now = max(now, s.newest)
+			g.births, g.ends = append(g.births, moment{s.oldest, s.weight}), append(g.ends, moment{s.endsAt, s.weight})
+		}
+		g.births.seal()
+		g.ends.seal()
+		if t, ok := asked[k]; ok && g.aliveAt(t) > g.aliveAt(now) {
+			now = t
+		} else {
+			delete(asked, k)
+		}
+		for _, s := range g.spans {
+			ended := s.endsAt < now || s.oldest > now
+			if c.count(k, s, now, ended); !ended {
+				c.notePassing(active, k, s.endsAt, s.weight)
+			}
+		}
+		g.spans, g.counted = nil, g.aliveAt(now)
+	}
+	for k := range asked {
+		if c.late[k] == nil {
+			delete(asked, k)
+		}
+	}
+	for _, p := range c.passing {
+		p.seal()
+	}
+}
+
+// noteEnded notes a series that has ended, if it came late and is still to retire in the time that this takes.
+func (c *Census) noteEnded(g group, v store.Vitals) {
+	for _, stay := range v.Stays() {
+		if v.Heard >= c.now.Add(-stay).UnixMilli() {
+			c.notePassing(resident, g, v.Newest+stay.Milliseconds(), store.Weight(v.Labels))
+			return
+		}
+	}
+}
+
+// notePassing notes a series that is counted now, but would not have been after the time until if it had come on time.
+func (c *Census) notePassing(measure int, g group, until, weight int64) {
+	c.passing[measure] = append(c.passing[measure], moment{until, weight})
+	c.backlogs[group{job: g.job}], c.backlogs[group{metric: g.metric}] = true, true
+}
+
+// Judge returns why a new series, whose first sample is at t, cannot get in now, or 0 if it can.
+func (l *Ledger) Judge(lset labels.Labels, t int64) batch.Cause {
+	g, weight := groupOf(lset), store.Weight(lset)
+	switch l.countAt(g, t); {
+	case l.fits(active, g, weight) && l.fits(resident, g, weight):
+		return 0
+	case l.fitsLater(g, weight, t):
+		return batch.Crowded
+	}
+	return batch.SeriesLimit
+}
+
+// countAt counts a group's late series that were alive at t, although another sender of theirs may be further ahead.
+func (l *Ledger) countAt(k group, t int64) {
+	if g := l.latest.late[k]; g != nil && g.aliveAt(t) > g.counted {
+		l.add(active, k, g.aliveAt(t)-g.counted)
+		g.counted, l.asked[k] = g.aliveAt(t), t
+	}
+}
+
+// fitsLater reports whether a new series, whose first sample is at t, lacks room only because a backlog of its job or metric
+// has brought series faster than they go. Those go within the time by which they were late, so a sender that waits for
+// that falls no further behind than the backlog was.
+func (l *Ledger) fitsLater(g group, weight, t int64) bool {
+	c := l.latest
+	if !c.backlogs[group{job: g.job}] && !c.backlogs[group{metric: g.metric}] {
+		return false
+	}
+	for m := range measures {
+		passing := c.passing[m].before(t)
+		if m == active && t >= c.now.Add(-lately).UnixMilli() {
+			passing = 0 // They may be those of a sender that stays behind, and one that is on time must not wait for that.
+		}
+		if !l.fits(m, g, weight) && c.total[m]-passing+weight > l.limitOf(m) {
+			return false
+		}
+	}
+	return true
+}
