@@ -12,8 +12,9 @@ import (
 )
 
 const (
-	// maxDescriptions is the most that one metric family keeps. The one that was sent longest ago goes first.
-	maxDescriptions = 8
+	// A metric family keeps its lastDescriptions. A gateway sends a description once in ten minutes, so one may have been
+	// mentioned up to unsentSweeps later than the shard knows. It stays while it may be among the last, up to maxDescriptions.
+	lastDescriptions, unsentSweeps, maxDescriptions = 8, 2, 64
 	// descriptionSweeps is how long a description outlives its last mention: 15 days, at a sweep every 5 minutes.
 	descriptionSweeps = 15 * 24 * 12
 )
@@ -26,7 +27,8 @@ type description struct {
 // families holds the descriptions of each metric family. Lists are replaced, never changed, so a shallow copy is a snapshot.
 type families map[string][]description
 
-func (fs *families) note(name string, md metadata.Metadata, sweep uint64) {
+// note keeps a description, and at most so many of its family. The one that was sent longest ago goes first.
+func (fs *families) note(name string, md metadata.Metadata, sweep uint64, most int) {
 	if *fs == nil {
 		*fs = families{}
 	}
@@ -35,7 +37,11 @@ func (fs *families) note(name string, md metadata.Metadata, sweep uint64) {
 		return
 	}
 	list = slices.DeleteFunc(slices.Clone(list), func(d description) bool { return d.Metadata == md })
-	(*fs)[name] = append(list[max(0, len(list)+1-maxDescriptions):], description{md, sweep})
+	list = append(list, description{md, sweep})
+	for len(list) > most || len(list) > lastDescriptions && list[len(list)-lastDescriptions].sweep > list[0].sweep+unsentSweeps {
+		list = list[1:]
+	}
+	(*fs)[name] = list
 }
 
 // bytes estimates the memory of one family.
@@ -54,7 +60,7 @@ func descriptionBytes(name string, md metadata.Metadata) int64 {
 func (s *Store) MetadataRoom() int64 { return s.maxMetadata / max(s.shards.Load(), 1) }
 
 // describe keeps a description, unless it is new and would take the shard's descriptions beyond room bytes. In an entry that
-// 0.2.0 wrote, only its first mention between two sweeps counts.
+// 0.2.0 wrote, only its first mention between two sweeps counts, and a family has only its last descriptions.
 func (sh *Shard) describe(name string, md metadata.Metadata, room int64, released bool) {
 	if released && slices.Contains(sh.families[name], description{md, sh.sweeps}) {
 		return
@@ -69,7 +75,11 @@ func (sh *Shard) describe(name string, md metadata.Metadata, room int64, release
 		return
 	}
 	sh.described -= sh.families.bytes(name)
-	sh.families.note(name, md, sh.sweeps)
+	most := maxDescriptions
+	if released {
+		most = lastDescriptions
+	}
+	sh.families.note(name, md, sh.sweeps, most)
 	sh.described += sh.families.bytes(name)
 }
 
@@ -93,7 +103,7 @@ func readFamilies(r *wire.Reader) (fs families) {
 	for range r.Count() {
 		name := r.String()
 		for range r.Count() {
-			fs.note(name, metadata.Metadata{Type: model.MetricType(r.String()), Unit: r.String(), Help: r.String()}, r.Uvarint())
+			fs.note(name, metadata.Metadata{Type: model.MetricType(r.String()), Unit: r.String(), Help: r.String()}, r.Uvarint(), maxDescriptions)
 		}
 	}
 	return fs

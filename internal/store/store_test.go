@@ -185,8 +185,21 @@ func TestMetadataIsKeptOnceAndBounded(t *testing.T) {
 	}
 	sh.Reopen()
 	require.Equal(t, map[string][]metadata.Metadata{"steady": {{Type: "gauge", Unit: "bytes", Help: "h"}}}, sh.Metadata("steady"))
-	require.Len(t, sh.Metadata("")["fickle"], 8)
+	require.Len(t, sh.Metadata("")["fickle"], 40, "any of them may still be sent, through a gateway that knows it")
 	require.Empty(t, sh.Metadata("absent"))
+	describe := func(from, to int) (sent []metadata.Metadata) {
+		for i := from; i < to; i++ {
+			sent = append(sent, metadata.Metadata{Help: fmt.Sprint(i)})
+			sh.Write(func(b *batch.Builder) { b.Metadata("fickle", sent[i-from]) })
+		}
+		sh.Reopen()
+		return sent
+	}
+	require.Equal(t, describe(40, 140)[100-64:], sh.Metadata("")["fickle"])
+	for range 3 {
+		sh.Sweep(0)
+	}
+	require.Equal(t, describe(140, 148), sh.Metadata("")["fickle"])
 }
 
 // TestReadsSeeEveryAppliedSampleOnce runs readers against a writer, checkpoints and compaction. Round r writes the times

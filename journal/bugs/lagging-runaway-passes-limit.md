@@ -12,7 +12,7 @@ Loads of history and a node's replay of its own log do not count as arrivals. Th
 **Test.** `TestSeriesOfASenderThatIsBehindCountUntilTheyStopComing`, in internal/write/quota.
 
 **Attempts and guesses.** Judging by arrival alone would count at once all that came and went in a backlog, and refuse samples that were stored before.
-The price is that a runaway can still reach twice the limit while another late sender of the same metric and job is three intervals ahead of it. `TestKnownARunawayHidesBehindAnotherLateSender` shows that.
+That let a runaway [hide behind another late sender](runaway-behind-its-sibling.md).
 
 **Cost.** A reading of the clock for each entry and a comparison for each sample, not timed. 4 bytes for each series of a shard that has had late samples, and 32 during a census for each that is late.
 New series with samples under 3 hours old count for up to 5 minutes after they come, even if no more follow.

@@ -69,6 +69,10 @@ func keptAfter(t *testing.T, via func(help int) int, helps ...int) (kept []strin
 
 func TestADescriptionThatIsSentAgainIsAmongTheLast(t *testing.T) {
 	one := func(int) int { return 0 }
-	require.Equal(t, []string{"2", "3", "4", "5", "6", "7", "8", "0"}, keptAfter(t, one, 0, 1, 2, 3, 4, 5, 6, 7, 8, 0))
-	require.Equal(t, []string{"2", "3", "4", "5", "6", "7", "0", "8"}, keptAfter(t, one, 0, 1, 2, 3, 4, 5, 6, 7, 0, 8))
+	require.Equal(t, []string{"1", "2", "3", "4", "5", "6", "7", "8", "0"}, keptAfter(t, one, 0, 1, 2, 3, 4, 5, 6, 7, 8, 0))
+	require.Equal(t, []string{"1", "2", "3", "4", "5", "6", "7", "0", "8"}, keptAfter(t, one, 0, 1, 2, 3, 4, 5, 6, 7, 0, 8))
+}
+
+func TestOtherGatewaysPushOutNoDescriptionThatIsStillSent(t *testing.T) {
+	require.Contains(t, keptAfter(t, func(help int) int { return min(help, 1) }, 0, 1, 2, 3, 4, 5, 6, 7, 8, 0), "0")
 }
