@@ -174,3 +174,13 @@ func TestOneShortGapInAReplicasScrapesDoublesNothing(t *testing.T) {
 		}
 	}
 }
+
+func TestAPlainSenderCannotReplaceATentativeSample(t *testing.T) {
+	sh := standingIn(t, false)
+	require.Equal(t, []batch.Reject{{Cause: batch.Conflict}}, sh.Append(named("m"), 143_000, 7).Rejects)
+	for range 2 {
+		require.Equal(t, []float64{128, 143, 158}, storedOf(t, sh, "m").V[9:])
+		sh.Reopen()
+		sh.RetireAll()
+	}
+}

@@ -37,8 +37,11 @@ type draft struct {
 	queue []queued // by time, and then by replica
 }
 
-// hint is what the queue shows of the interval, for the sample that the rule is taking. Each part may be 0.
-type hint struct{ most, onward int64 }
+// hint is what the queue shows about the sample that the rule is taking. Each part may be 0.
+type hint struct {
+	most, onward int64 // of the interval
+	waited       int64 // how far the series has moved on since it came, which does not make its replica late
+}
 
 // mend returns the interval by which to judge, given the one that the samples so far show.
 func (h hint) mend(interval int64) int64 {
@@ -69,7 +72,7 @@ func (p *Series) Offer(from batch.Sender, s Sample, st Store) batch.Cause {
 	if certain && p.draft == nil && len(p.shown) == 0 {
 		return p.offer(from, s, from.Replaying, st)
 	} else if certain && p.draft == nil {
-		return p.take(queued{s, s.T, from.Replica, from.Replaying}, false, st)
+		return p.take(queued{s, max(p.latest(), s.T), from.Replica, from.Replaying}, false, st)
 	}
 	d, was := p.open(), p.seam()
 	q := queued{s, max(d.ahead.latest(), s.T), from.Replica, from.Replaying}
@@ -93,8 +96,14 @@ func (p *Series) Offer(from batch.Sender, s Sample, st Store) batch.Cause {
 	}
 	p.countTakeovers()
 	p.trim(was, st)
-	if tip := p.tip(); len(d.queue) == 0 && (len(tip) == 0 || p.newest.T > was.stored && !slices.ContainsFunc(tip, p.failed)) {
+	switch tip := p.tip(); {
+	case len(d.queue) > 0:
+	case len(tip) == 0:
 		p.close(st)
+	case d.ahead.writer != p.writer && p.newest.T > was.stored && !slices.ContainsFunc(tip, p.failed):
+		// The writer is back. What queries have seen of a standby's samples stays until the writer passes it.
+		d.ahead.writer, p.undone = p.writer, p.newest.T
+		d.ahead.drain(0, nil, tentative{st, p})
 	}
 	return cause
 }
@@ -146,8 +155,22 @@ func (p *Series) certain(id uint32, s Sample) bool {
 	if r == w {
 		return p.newest.T == w.last.T
 	}
+	if p.rivalled(r, s.T, interval) {
+		return false
+	}
 	slack := interval / 10 // by which s may shorten the interval
 	return s.T-r.last.T >= interval-slack && s.T-w.last.T <= interval-slack+batchDelay && len(r.held) < maxHeld
+}
+
+// rivalled reports whether a standby other than r is scraping at t. Which of them stands in for the writer depends on what each
+// holds, so they must come to hold it in the order of time.
+func (p *Series) rivalled(r *replica, t, interval int64) bool {
+	for i := range p.replicas {
+		if o := &p.replicas[i]; o != r && o.id != p.writer && t-o.last.T <= draftWindow(interval) {
+			return true
+		}
+	}
+	return false
 }
 
 // contested reports whether another replica would outrank the writer at t, should it prove to have scraped until then.
@@ -297,10 +320,11 @@ func (p *Series) take(q queued, ordered bool, st Store) batch.Cause {
 	} else if p.draft != nil && p.finest != 0 && q.T > p.newest.T {
 		// A longer one counts from a replica's first long gap.
 		gap, recurs := p.onward(q.T)
-		if r, known := p.find(q.from), p.knownInterval(); recurs && (gap < known || r != nil && q.T-r.last.T > known*3/2) {
+		if r, known := p.find(q.from), p.knownInterval(); recurs && (gap <= known*3/2 || r != nil && q.T-r.last.T > known*3/2) {
 			p.hint.onward = gap
 		}
 	}
+	p.hint.waited = max(p.newest.T-q.came, 0)
 	p.refute(p, q.from, q.Sample, st)
 	cause := p.offer(batch.Sender{Replica: q.from, Replaying: q.replaying, Eager: true}, q.Sample, q.replaying && !ordered, final{st, p})
 	p.Takeovers, p.hint = counted, hint{}
@@ -347,11 +371,14 @@ func (p *Series) trim(was seam, st Store) {
 	}
 	p.interval = d.ahead.interval
 	for tip := p.tip(); len(tip) > 0; tip = p.tip() {
-		id := d.ahead.turns.at(tip[0].T)
+		next, id := tip[0], d.ahead.turns.at(tip[0].T)
+		if taken := p.find(id); taken != nil && taken.last.T < next.T && next.level() < taken.last.level() {
+			next = Sample{T: next.T, V: math.Inf(1)} // Its own replica has seen the counter fall, so only its time is judged.
+		}
 		r := d.ahead.find(id) // which may have seen a fall that is still queued
 		// If the newest has only just come, no reset lies between, however lately r has begun.
-		short := r != nil && !p.owns(r, p.newest) && (r.began <= p.newest.T || p.newest.T > was.stored) && d.ahead.fallsShort(p.newest, tip[0])
-		if !short && p.clearsBefore(&replica{id: id, began: math.MaxInt64}, p.newest, tip[0], final{st, p}) {
+		short := r != nil && p.trend >= 0 && !p.owns(r, p.newest) && (r.began <= p.newest.T || p.newest.T > was.stored) && d.ahead.fallsShort(p.newest, next)
+		if !short && p.clearsBefore(&replica{id: id, began: math.MaxInt64}, p.newest, next, final{st, p}) {
 			return
 		}
 		p.withdraw(tip[0].T, tip[0].T, st)

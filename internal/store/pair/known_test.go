@@ -5,24 +5,58 @@ import (
 	"fmt"
 	"testing"
 
+	"github.com/stretchr/testify/require"
+
 	"harborline.example/tidemark/internal/knownbug"
 	"harborline.example/tidemark/internal/store/pair"
 )
 
-// In the first two worlds both replicas miss scrapes. In the others a backlog spans a new interval, or follows a deletion.
+// inTheEnd checks what a world stores with no excuse about its interval.
+func inTheEnd(t *testing.T, seed uint64) error {
+	var errs []error
+	w := worldOf(seed)
+	for series := range targetSeries {
+		sh, err := w.play(pair.New, series, nil)
+		require.NoError(t, err)
+		errs = append(errs, w.checkInTheEnd(sh, series))
+	}
+	return errors.Join(errs...)
+}
+
+// In the first two worlds both replicas miss scrapes. In the next two a backlog has the first scrapes at a new interval, in order and
+// shuffled. In the last it follows a deletion.
 func TestKnownTheIntervalIsMisjudged(t *testing.T) {
-	for _, seed := range []uint64{1174, 2452, 2073, 1069, 252} {
+	for _, seed := range []uint64{1174, 2452, 1131, 1721, 252} {
+		t.Run(fmt.Sprint(seed), func(t *testing.T) { knownbug.Open(t, "pair-interval-misjudged", inTheEnd(t, seed)) })
+	}
+}
+
+// Both replicas miss scrapes in the first world, and in the second their backlogs are shuffled.
+func TestKnownAScrapeIsMissingWhileTheIntervalIsMisjudged(t *testing.T) {
+	for _, seed := range []uint64{7593, 3052} {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
-			var errs []error
 			w := worldOf(seed)
-			for series := range targetSeries {
-				sh, err := w.play(pair.New, series, nil)
-				if err != nil {
-					t.Fatal(err)
-				}
-				errs = append(errs, w.checkInTheEnd(sh, series))
+			w.watchful = true
+			err := w.check(pair.New, seed)
+			if err != nil {
+				require.ErrorContains(t, err, "replaced:")
 			}
-			knownbug.Open(t, "pair-interval-misjudged", errors.Join(errs...))
+			knownbug.Open(t, "pair-tentative-goes-early", err)
+		})
+	}
+}
+
+// The writer changes after a new interval, after both have missed scrapes, by seniority, and among six replicas.
+func TestKnownATargetsSeriesSeldomDifferAtAChangeOfWriter(t *testing.T) {
+	for _, seed := range []uint64{3752, 12116, 10388, 5730} {
+		t.Run(fmt.Sprint(seed), func(t *testing.T) {
+			w := worldOf(seed)
+			w.manyAgree = true
+			err := w.check(pair.New, seed)
+			if err != nil {
+				require.ErrorContains(t, err, "mixed:")
+			}
+			knownbug.Open(t, "k7-pair-mixes-replicas", err)
 		})
 	}
 }

@@ -34,6 +34,8 @@ type shard struct {
 	stored  []kept
 	shown   map[int64]int64 // since when each tentative sample has been
 	hidden  []kept          // the times of those that have gone
+	visible []pair.Sample   // the tentative samples at the last look
+	early   error           // the first of them that went too soon
 	now     int64
 }
 
@@ -120,6 +122,7 @@ func (w *world) play(begin rule, series int, again *rand.Rand) (*shard, error) {
 		if i, found := sh.search(s.t); cause == batch.Conflict || cause == 0 && (!found || key(0, sh.stored[i].v) != key(0, s.v)) {
 			failure = fmt.Errorf("reply: %v for %+v", cause, s)
 		}
+		sh.early = cmp.Or(sh.early, w.checkReplaced(sh))
 		return cause
 	}
 	coming := slices.DeleteFunc(slices.Clone(w.sent), func(s sent) bool { return s.series != series })
@@ -162,6 +165,7 @@ func (w *world) play(begin rule, series int, again *rand.Rand) (*shard, error) {
 		}
 		if through, due := sh.choice.Due(sh.now); due && !sh.choice.Released() {
 			sh.choice.Release(through, sh)
+			sh.early = cmp.Or(sh.early, w.checkReplaced(sh))
 		}
 		if tip := sh.choice.Tentative(); len(tip) > 0 && failure == nil && len(done) > checked { // at every instant
 			failure, checked = w.checkOnce(&shard{stored: sh.seen()}), len(done)
@@ -169,9 +173,11 @@ func (w *world) play(begin rule, series int, again *rand.Rand) (*shard, error) {
 		if sh.now >= remove {
 			sh.stored, remove = slices.DeleteFunc(sh.stored, func(k kept) bool { return k.t <= w.delete }), math.MaxInt64
 			sh.choice.Delete(0, w.delete)
+			sh.visible = nil
 		}
 		if sh.now >= retire && series%2 == 1 {
 			sh.choice.Settle(sh)
+			sh.early = cmp.Or(sh.early, w.checkReplaced(sh))
 			sh.choice, retire = nil, math.MaxInt64
 		} else if second%60_000 == 0 && !sh.choice.Released() {
 			saved := sh.choice.Clone().Append(nil)
@@ -271,6 +277,25 @@ func (w *world) checkNoLoss(sh *shard, series int) error {
 	return nil
 }
 
+// checkReplaced requires that a success which queries have seen goes only as another replica's of that scrape is seen.
+func (w *world) checkReplaced(sh *shard) error {
+	was := sh.visible
+	sh.visible = slices.Clone(sh.choice.Tentative())
+	for _, x := range was {
+		s := sh.offered[key(x.T, x.V)]
+		if _, shown := sh.shown[s.t]; shown || s.failed {
+			continue
+		}
+		if !slices.ContainsFunc(sh.seen(), func(k kept) bool {
+			apart := max(k.t-s.t, s.t-k.t)
+			return apart <= w.near(s.t)/2 || apart <= w.near(s.t) && !k.failed
+		}) {
+			return fmt.Errorf("replaced: %+v has gone at %d, and nothing is near it", s, sh.now)
+		}
+	}
+	return nil
+}
+
 // checkFailures requires that no failure is stored while a replica that is on time has the target, and that the end of a
 // series is stored soon if the last to have the series has reported it.
 func (w *world) checkFailures(sh *shard, series int) error {
@@ -316,7 +341,7 @@ func (w *world) checkInTheEnd(sh *shard, series int) error {
 // scrapesOf describes what is sent of a series. That is prompt if nothing is four scrapes and 30 s late, retired or deleted.
 func (w *world) scrapesOf(series int) (_ string, prompt bool) {
 	var list []string
-	prompt = w.has&(retires|deleted|manyReplicas) == 0
+	prompt = w.has&(retires|deleted) == 0 && (w.has&manyReplicas == 0 || w.manyAgree)
 	for _, s := range w.sent {
 		if s.series == series {
 			list, prompt = append(list, fmt.Sprint(s.replica, s.t)), prompt && s.arrives-s.t < max(30_000, 4*min(w.first, w.second))-max(w.first, w.second)
@@ -333,6 +358,9 @@ func (w *world) check(begin rule, seed uint64) error {
 	for series := range targetSeries {
 		sh, err := w.play(begin, series, nil)
 		errs = append(errs, err, w.checkOnce(sh), w.checkNoLoss(sh, series), w.checkFailures(sh, series))
+		if w.watchful {
+			errs = append(errs, sh.early)
+		}
 		if w.has&retires == 0 {
 			errs = append(errs, w.checkInTheEnd(sh, series))
 		}
@@ -384,6 +412,7 @@ func TestTheRuleKeepsItsInvariantsUnderRealSenders(t *testing.T) {
 	t.Parallel()
 	for seed := range *worlds {
 		w := worldOf(seed)
+		w.watchful = true
 		if err := w.check(pair.New, seed); err != nil {
 			t.Errorf("seed %d, troubles %016b, every %d then %d ms: %v", seed, w.has, w.first, w.second, err)
 		}

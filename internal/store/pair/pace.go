@@ -121,6 +121,40 @@ func (p *Series) intervalAt(me *replica, t int64, inOrder bool) (interval int64)
 	return interval
 }
 
+// intervalThen returns the interval at the time of r's old sample s if that was longer than the present one, or else 0.
+// The stored samples on one side of s must keep it, and r's own last gap must not show theirs to be holes.
+func (p *Series) intervalThen(r *replica, s Sample, st Store) int64 {
+	own := r.pace.gap(0)
+	if s.T != r.last.T || alike(own, p.interval) {
+		return 0
+	}
+	before, after := st.Around(s.T, longestInterval)
+	later := p.longerBeat(after, func(t int64) Sample { _, next := st.Around(t, longestInterval); return next })
+	if later != 0 && (alike(own, later) || !isMultiple(own, p.interval)) {
+		return later
+	}
+	earlier := p.longerBeat(before, func(t int64) Sample { next, _ := st.Around(t-1, longestInterval); return next })
+	if own == 0 || alike(own, earlier) {
+		return earlier
+	}
+	return 0
+}
+
+// longerBeat returns the gap that stored samples keep from s on, for as long as tells a longer interval from missed scrapes, or 0.
+func (p *Series) longerBeat(s Sample, step func(t int64) Sample) (beat int64) {
+	for range longGaps / 2 {
+		if s.T == None {
+			return 0
+		}
+		next := step(s.T)
+		gap := max(next.T-s.T, s.T-next.T)
+		if s, beat = next, cmp.Or(beat, gap); next.T == None || gap <= p.longestGap() || !alike(gap, beat) {
+			return 0
+		}
+	}
+	return beat
+}
+
 // knownInterval is the least steady interval of the replicas that have not stopped, and otherwise the least guess, or 0.
 func (p *Series) knownInterval() int64 {
 	var longest, steady int64

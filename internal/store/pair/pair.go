@@ -132,6 +132,7 @@ func New(metric string, stored []Sample) *Series {
 	// The median passes over holes, and over the shorter gap at a change of replica.
 	if real := slices.DeleteFunc(slices.Clone(stored[max(len(stored)-2*len(noPace), 0):]), Sample.stale); len(real) > 0 {
 		p.usual = usualGap(real)
+		p.finest = p.usual // or the queue would not be asked whether a longer gap is a new interval
 	}
 	return p
 }
@@ -307,6 +308,12 @@ func (p *Series) offerOld(r *replica, s Sample, st Store) batch.Cause {
 		return batch.Standby
 	}
 	before, after := st.Around(s.T, reach)
+	if before.T != s.T && p.isHole(before, after) {
+		if then := p.intervalThen(r, s, st); then != 0 {
+			p.interval = then
+			before, after = st.Around(s.T, p.reach())
+		}
+	}
 	if before.T == s.T && p.owns(r, before) {
 		return st.Put(s)
 	} else if before.T == s.T || !p.fills(r, before, s, after, p.owns(r, after), st) {

@@ -14,3 +14,34 @@ func TestRareWorldsKeepTheInvariants(t *testing.T) {
 		assert.NoError(t, worldOf(seed).check(pair.New, seed), "seed %d", seed)
 	}
 }
+
+// A standby's sample that waited in the queue made it late at every scrape, so some series never went to it.
+func TestAStandbyThatWasLateOnceGetsAllItsSeriesBack(t *testing.T) {
+	for _, seed := range []uint64{9021, 16125} {
+		assert.NoError(t, worldOf(seed).check(pair.New, seed), "seed %d", seed)
+	}
+}
+
+func TestTheSameOfSeveralStandbysStandsInForEachSeries(t *testing.T) {
+	for _, seed := range []uint64{3951, 4447, 5605, 7147} {
+		w := worldOf(seed)
+		w.manyAgree = true
+		assert.NoError(t, w.check(pair.New, seed), "seed %d", seed)
+	}
+}
+
+// The writer comes back, or a counter is reset, while samples are tentative.
+func TestATentativeSampleGoesOnlyForAnotherOfThatScrape(t *testing.T) {
+	for _, seed := range []uint64{257, 602, 1065, 1441, 1547, 2927, 5482, 7019} {
+		w := worldOf(seed)
+		w.watchful = true
+		assert.NoError(t, w.check(pair.New, seed), "seed %d", seed)
+	}
+}
+
+// The interval is raised or lowered. In all but the first world, some series retire before the backlog comes.
+func TestABacklogThatSpansANewIntervalIsStoredOnce(t *testing.T) {
+	for _, seed := range []uint64{2073, 1069, 626, 2397, 6061, 1400} {
+		assert.NoError(t, inTheEnd(t, seed), "seed %d", seed)
+	}
+}

@@ -74,7 +74,7 @@ func (p *Series) note(r *replica, s Sample, now int64) (broke bool) {
 		known := p.knownInterval()
 		p.hear(r, s, now, known)
 		// Only a draft has had to choose without a replica that is less late.
-		behind, interval, barred := p.newest.T-r.last.T, cmp.Or(known, assumedInterval), r.last.T-r.late <= r.wait && r.last.T != None
+		behind, interval, barred := p.newest.T-p.hint.waited-r.last.T, cmp.Or(known, assumedInterval), r.last.T-r.late <= r.wait && r.last.T != None
 		if behind > interval+batchDelay && (p.hasty || barred || behind > draftWindow(interval)) {
 			p.noteLate(r, cmp.Or(least(known, p.usual), assumedInterval))
 		}

@@ -57,6 +57,8 @@ func (s span) has(t int64) bool { return s.from <= t && t < s.to }
 type world struct {
 	has            trouble
 	strict         bool // the checks allow for no doubt about the interval
+	watchful       bool // nor for a moment in which queries lack a scrape that they have seen
+	manyAgree      bool // nor for series that differ among three or more replicas
 	ids            []uint32
 	first, second  int64 // intervals
 	change         int64 // from one to the other

@@ -25,7 +25,13 @@ func (p *Series) Tentative() []Sample {
 	return p.shown
 }
 
-// Displace drops the tentative sample at t, if there is one, for a sender that is no replica.
+// Contradicts reports whether a tentative sample has the time of s and another value.
+func (p *Series) Contradicts(s Sample) bool {
+	i, found := slices.BinarySearchFunc(p.Tentative(), s.T, byTime)
+	return found && !p.shown[i].same(s)
+}
+
+// Displace drops the tentative sample at t, if there is one, as a sender that is no replica has stored the same.
 func (p *Series) Displace(t int64) {
 	if i, found := slices.BinarySearchFunc(p.Tentative(), t, byTime); found {
 		p.cut(i, i+1)
