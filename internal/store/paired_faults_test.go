@@ -184,3 +184,31 @@ func TestAPlainSenderCannotReplaceATentativeSample(t *testing.T) {
 		sh.RetireAll()
 	}
 }
+
+// Both replicas put a 0 at a counter's birth, less than an interval before their first scrapes.
+func TestAShortFirstGapDoublesNothing(t *testing.T) {
+	for _, every := range []int64{5, 15, 60} {
+		for first := int64(1); first <= every; first += every/10 + 1 {
+			for second := int64(1); second <= every; second += every/10 + 1 {
+				sh := storetest.New(t)
+				a := slices.Concat(heldUntil(first, scrapes('a', 0, 0, 1)), scrapes('a', first, 9*every+30, every))
+				b := slices.Concat(heldUntil(second, scrapes('b', 0, 0, 1)), scrapes('b', second, 9*every+30, every))
+				for _, s := range byArrival(a, b) {
+					offer(sh, "m", s)
+				}
+				got := storedOf(t, sh, "m").T
+				for i := 2; i < len(got); i++ {
+					require.InDelta(t, every*1000, got[i]-got[i-1], float64(every*500), "every %d s, from %d and %d: %v", every, first, second, got)
+				}
+			}
+		}
+	}
+}
+
+func TestABacklogDoesNotDoubleARetiredSeriesOfOneScrape(t *testing.T) {
+	sh := storetest.New(t)
+	watched(sh, "m", 20, scrapes('a', 0, 0, 15), valued(staleMarker, scrapes('a', 15, 15, 15)))
+	sh.RetireAll()
+	watched(sh, "m", 20, scrapes('b', 1, 1, 15), valued(staleMarker, scrapes('b', 16, 16, 15)))
+	require.Equal(t, []float64{0}, slices.DeleteFunc(storedOf(t, sh, "m").V, math.IsNaN))
+}

@@ -250,13 +250,16 @@ func (p *Series) believes(q queued) bool {
 	switch {
 	case r != nil && q.T-r.last.T <= interval*3/2:
 		return true
-	case r == nil || p.finest == 0 || waited < shuffled:
+	case r == nil || p.finest == 0 && !r.young() || waited < shuffled:
 		return waited >= shuffled
 	}
 	// Only what follows tells missed scrapes from a longer interval.
-	gap, _ := p.onward(q.T)
-	return gap != 0 && gap <= interval*3/2 || len(p.draft.queue) >= longGaps || waited >= max(longestWait(interval), 3*ahead.interval)
+	gap, recurs := p.onward(q.T)
+	return gap != 0 && gap <= interval*3/2 || recurs && p.finest == 0 || len(p.draft.queue) >= longGaps || waited >= max(longestWait(interval), 3*ahead.interval)
 }
+
+// young reports whether r's interval may still rest on its first gap, which is short if the series began with a 0 or off the beat.
+func (r *replica) young() bool { return r.pace.gaps() < 3 }
 
 // onward returns the least gap that a replica leaves between queued samples from t on, or 0, and whether it recurs.
 // None counts that is finer than any interval so far.
@@ -317,10 +320,10 @@ func (p *Series) take(q queued, ordered bool, st Store) batch.Cause {
 	counted := p.Takeovers
 	if p.draft != nil && q.replaying && q.T <= p.newest.T {
 		p.hint.most = p.draft.ahead.knownInterval()
-	} else if p.draft != nil && p.finest != 0 && q.T > p.newest.T {
+	} else if r := p.find(q.from); p.draft != nil && (p.finest != 0 || r != nil && r.young()) && q.T > p.newest.T {
 		// A longer one counts from a replica's first long gap.
 		gap, recurs := p.onward(q.T)
-		if r, known := p.find(q.from), p.knownInterval(); recurs && (gap <= known*3/2 || r != nil && q.T-r.last.T > known*3/2) {
+		if known := p.knownInterval(); recurs && (gap <= known*3/2 || r != nil && q.T-r.last.T > known*3/2) {
 			p.hint.onward = gap
 		}
 	}

@@ -133,6 +133,9 @@ func New(metric string, stored []Sample) *Series {
 	if real := slices.DeleteFunc(slices.Clone(stored[max(len(stored)-2*len(noPace), 0):]), Sample.stale); len(real) > 0 {
 		p.usual = usualGap(real)
 		p.finest = p.usual // or the queue would not be asked whether a longer gap is a new interval
+		if i, _ := slices.BinarySearchFunc(stored, real[0].T, byTime); len(real) == 1 && i+1 < len(stored) {
+			p.usual = stored[i+1].T - stored[i].T // a stale marker has the time of the next scrape
+		}
 	}
 	return p
 }
