@@ -24,7 +24,7 @@ const (
 	// Standby means that another replica of a pair has the series at that time.
 	// Should that one turn out not to, the shard stores the sample later.
 	Standby
-	// Overdue answers a patient Sender. The gateway sends the sample again.
+	// Overdue answers a patient Sender. The sample is held as after Standby, and the gateway sends it again while it waits.
 	Overdue
 	// Taken answers an exclusive Sender. The gateway sends the sample again, with labels that keep it apart.
 	Taken

@@ -123,7 +123,7 @@ func (r *Request) settle(written *Written) {
 		histograms []histogramSample
 	)
 	for _, x := range r.rejects {
-		if x.Cause == batch.Standby {
+		if x.Cause == batch.Standby || x.Cause == batch.Overdue && r.leavesHeld {
 			written.Standby++
 		} else if x.Histogram {
 			written.Histograms--

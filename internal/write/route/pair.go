@@ -125,9 +125,13 @@ func (r *Request) awaitOthers(round time.Duration) {
 		if r.waited != 0 && round > stalledRound {
 			g.began.Remove(r.overdue)
 		}
-		r.waited, r.patient = r.overdue, g.left(r.overdue)
-		waits = waits || r.patient
-	case r.waited != 0 && r.patient: // the writer came, and is worth a whole wait again
+		if r.patient = g.left(r.overdue); r.waited == 0 {
+			r.waitsUntil = time.Now().Add(writerGrace)
+		}
+		// Other requests renew the grace while the writer's backlog moves. The shard holds the samples meanwhile, as durably as any.
+		r.waited, r.leavesHeld = r.overdue, r.patient && (!time.Now().Before(r.waitsUntil) || time.Until(r.deadline) < stalledRound)
+		waits = waits || r.patient && !r.leavesHeld
+	case r.waited != 0 && r.patient && !r.leavesHeld: // the writer came, and is worth a whole wait again
 		g.began.Remove(r.waited)
 	}
 	if r.overdue, r.alone = 0, 0; waits {

@@ -185,6 +185,46 @@ func TestTheWriterStaysWhenBothSendTheirBacklogs(t *testing.T) {
 	})
 }
 
+// One queue of the standby is far ahead, while another keeps finding that the writer's backlog has moved.
+func TestAStandbysRequestWaitsSixSecondsAtMostAndTheWriterStays(t *testing.T) {
+	withShard(t, func(t *testing.T, c *oneShard) {
+		start := time.Now().Add(-time.Hour)
+		send := func(replica int, series labelled, n int) {
+			from := route.Origin{Pair: "p", Replica: fmt.Sprint(replica), KeepLabel: true}
+			c.send(from, series, start.Add(time.Duration(15*n+replica)*time.Second), float64(replica))
+		}
+		for n := range 2 {
+			send(0, "moves", n)
+			send(0, "waits", n)
+		}
+		var senders sync.WaitGroup
+		senders.Go(func() {
+			for n := 2; n < 30; n++ {
+				time.Sleep(2 * time.Second)
+				send(0, "moves", n)
+			}
+		})
+		senders.Go(func() {
+			for n := range 29 {
+				send(1, "moves", n)
+			}
+		})
+		time.Sleep(10 * time.Second)
+		for n := 20; n < 23; n++ {
+			began := time.Now()
+			send(1, "waits", n)
+			assert.Less(t, time.Since(began), 7*time.Second, "with its own rounds")
+		}
+		senders.Wait()
+		for n := 2; n < 22; n++ {
+			send(0, "waits", n)
+		}
+		require.Equal(t, make([]float64, 22), c.values()[`{__name__="m", __replica__="waits"}`])
+		c.RetireAll()
+		require.Equal(t, append(make([]float64, 22), 1), c.values()[`{__name__="m", __replica__="waits"}`], "what got 202 was held")
+	})
+}
+
 func TestKnownAStandbyWaitsForAsLongAsTheWritersBacklogMoves(t *testing.T) {
 	withShard(t, func(t *testing.T, c *oneShard) {
 		start := time.Now().Add(-time.Hour)

@@ -84,6 +84,8 @@ type Request struct {
 	patient, replaying, eager bool   // as in batch.Sender
 	alone                     uint32 // a replica that got batch.Alone in the last round
 	overdue, waited           uint32 // a replica whose writer was overdue in the last round, and in any
+	waitsUntil                time.Time
+	leavesHeld                bool // it has waited long enough for a writer that is still coming, so batch.Overdue counts as batch.Standby
 
 	streams   streams
 	postponed postponed
