@@ -108,6 +108,7 @@ func (r *round) grant(b *bid) {
 		s = r.add(b.leaf, b.window, b.cost, reason)
 		u := r.usage[s.ID]
 		u.used, u.gap, u.removals, u.guess = b.recent[0], max(b.gap(), b.away), b.removals, b.guess
+		u.gapGuessed = b.recent[repeats-1].IsZero() && b.away == 0
 	}
 	r.usage[s.ID].use(b.Dashboards, int64(b.work.at(r.now)), b.recent[0])
 	r.wants.ripe.Remove(b.Key)

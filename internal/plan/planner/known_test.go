@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"harborline.example/tidemark/internal/knownbug"
+	"harborline.example/tidemark/internal/plan"
 	"harborline.example/tidemark/internal/plan/planner"
 	"harborline.example/tidemark/internal/read/shared/leaf"
 )
@@ -28,7 +29,10 @@ func TestKnownAKilledGatewayLosesTheMissesOfItsLastSecond(t *testing.T) {
 // Release 0.2.0 stored the same for a pin of the finer query, which this unpin must leave.
 func TestKnownAnEarlierReleasesPinOnAFinerSummaryOutlastsItsUnpin(t *testing.T) {
 	run(t, 1, func(w *world) {
-		w.pinAsEarlier(panelWindow(), with(sumOf("m"), leaf.Sum, "job"))
+		w.pass(time.Minute, every(10, func() { w.ask(with(sumOf("m"), leaf.Sum, "job"), panel()) }))
+		d := w.plan.Next(0)
+		d.Changes = []plan.Change{{Kind: plan.Pin, ID: 1}}
+		w.commit(d)
 		w.command(about(planner.OpUnpin, sumOf("m")))
 		var broken error
 		if w.plan.Get(1).Pinned {

@@ -14,6 +14,7 @@ type usage struct {
 	tally
 	born, used, drained time.Time     // born is when it became active
 	gap                 time.Duration // the longest recent pause between two uses
+	gapGuessed          bool          // it was admitted on too few requests to show one, and no pause has been as long since
 	removals            int           // of earlier summaries of its shape
 	hits                int64
 	users               demand.Use
@@ -40,7 +41,11 @@ func (pl *Planner) usageOf(id plan.ID, now time.Time) *usage {
 
 func (u *usage) use(dashboards []string, work int64, now time.Time) {
 	if pause := now.Sub(u.used); pause > 0 {
-		u.used, u.gap = now, max(pause, u.gap-pause/4)
+		faded := u.gap - pause/4
+		if u.gapGuessed { // Each use that comes sooner tells against the guess.
+			faded = u.gap * 3 / 4
+		}
+		u.used, u.gap, u.gapGuessed = now, max(pause, faded), u.gapGuessed && pause < faded
 	}
 	u.users.Add(demand.Use{Dashboards: dashboards})
 	u.saved.add(float64(work), u.used)
