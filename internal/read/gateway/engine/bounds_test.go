@@ -147,7 +147,8 @@ func TestClientsThatStopReadingOrdinaryAnswersAreCutOffToo(t *testing.T) {
 	long := `label_replace(vector(1), "le", "` + strings.Repeat("x", 50_000) + `", "", "")`
 	for _, req := range []engine.Request{
 		{Query: "one", Start: noon - 60*minute, End: noon, Step: second},
-		{Query: "histogram_quantile(0.5, " + long + ")", End: noon}, // It has only a warning.
+		{Query: "histogram_quantile(0.5, " + long + ")", End: noon},         // It has only a warning.
+		{Query: `none{a="` + strings.Repeat("x", 50_000) + `"}`, End: noon}, // It has only its trace.
 	} {
 		req.Streamed = true
 		var cut []chan struct{}

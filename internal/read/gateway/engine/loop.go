@@ -95,7 +95,7 @@ func (r *run) revise(ctx context.Context, cause error) (err error) {
 	case errors.Is(cause, wrongSplit) && r.q.mode != split.Cautious:
 		r.q.refuted.Store(r.e.cfg.Now().UnixMilli())
 		r.marks = nil // They are by the sites of this split.
-		if r.q, err = r.e.split(r.req, r.q.mode+1); err != nil {
+		if r.q, err = r.e.split(r.req, min(r.q.mode+1, split.Cautious)); err != nil {
 			return err
 		}
 		if err = r.q.check(r.req); err != nil {

@@ -44,7 +44,7 @@ type run struct {
 	reads []gather.Read // with Cover set for want
 	tried int           // the steps of the last evaluation
 
-	lenient  bool  // the raw samples do not fit, so the warning about conflicting counter resets is looked for apart
+	lenient  bool  // the raw samples are not read, so the warning about conflicting counter resets is looked for apart
 	unjoined bool  // no join is sent to the shards
 	hope     *hope // for the next attempt, if the last took too much from the cache
 
@@ -126,6 +126,9 @@ func (r *run) begin(ctx context.Context) (err error) {
 		r.p = plan.Empty()
 	}
 	r.now = r.e.cfg.Now()
+	if q := r.steeredEarlier(); q != nil {
+		r.q, r.lenient = q, true
+	}
 	r.reads = make([]gather.Read, len(r.q.Parts))
 	for i, part := range r.q.Parts {
 		rd := &r.reads[i]

@@ -53,7 +53,7 @@ func (e *Engine) addShapes(look context.Context, f *Footprint, req Request) erro
 			mode = out.q.mode
 		}
 	}
-	for m := split.Bold; m <= split.Cautious; m++ {
+	for m := split.Bold; m <= split.Unmarked; m++ {
 		switch other, err := e.split(req, m); {
 		case m != mode && err != nil:
 		case err != nil:
@@ -152,6 +152,28 @@ func (e *Engine) forbids(text string) bool {
 		e.owners.Put(text, owner, int64(128+len(text)), now)
 	}
 	return p.Policy.ForbidsQuery(owner)
+}
+
+// steeredEarlier returns the split without samples, if the run reads those only for the warning about counter resets, and an earlier
+// release has pinned or forbidden a leaf that the query had in their place.
+func (r *run) steeredEarlier() *query {
+	if !r.q.ForResets || r.lenient || r.req.Exact {
+		return nil
+	}
+	q, err := r.e.split(r.req, split.Unmarked)
+	if err != nil {
+		return nil
+	}
+	earlier := func(by plan.Owners) bool { return by.OrEarlier().Has(plan.Earlier) }
+	for _, m := range q.MarkedLeaves() {
+		part := q.Parts[m.Part]
+		cover, _ := part.Grids(r.want)
+		if i := r.p.Policy.FindForbid(part.Leaf); i >= 0 && earlier(r.p.Policy.Forbidden[i].By) ||
+			slices.ContainsFunc(r.p.Candidates(part.Leaf, cover, r.e.onNodes(r.now)), func(s *plan.Summary) bool { return s.Pinned && earlier(s.PinnedBy) }) {
+			return q
+		}
+	}
+	return nil
 }
 
 // record counts a leaf as demand. Of a forbidden query only the forbidden leaves count, for which the plan's report says why they miss.

@@ -2,6 +2,7 @@ package engine_test
 
 import (
 	"context"
+	"slices"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -106,5 +107,36 @@ func TestAForbiddenQueryEarnsNothingWithOtherLeaves(t *testing.T) {
 	}
 	for _, n := range g.demand.Digest().Needs {
 		require.NotContains(t, n.Key, "quantile_over_time")
+	}
+}
+
+// Those releases read the sum, and not the samples that its warning about counter resets takes.
+func TestAnEarlierReleasesPinAndForbidOfASumOfCountersHold(t *testing.T) {
+	for query, was := range map[string]string{
+		`histogram_count(sum(h))`:                    `sum(h)`,
+		`sum(histogram_count(avg_over_time(h[1m])))`: `sum(histogram_count(avg_over_time(h[1m])))`,
+	} {
+		for _, forbid := range []bool{false, true} {
+			w, req := resettingPods(t), engine.Request{Query: query, Start: noon - 10*minute, End: noon, Step: 15 * second}
+			g := w.gateway(engine.Config{})
+			f, err := g.Footprint(t.Context(), req)
+			require.NoError(t, err)
+			i := slices.IndexFunc(f.Others, func(sh engine.Shape) bool { return sh.Leaf.String() == was })
+			require.GreaterOrEqual(t, i, 0, "unpin and allow find it")
+			w.publish(w.nodes, func(p *plan.Plan, d *plan.Delta) {
+				if old := f.Others[i]; forbid {
+					d.Policy.Forbidden = []plan.Forbid{{Leaf: old.Leaf}}
+				} else {
+					id := d.Add(p, old.Leaf, old.Window, "")
+					d.Changes = append(d.Changes, plan.Change{Kind: plan.Pin, ID: id})
+				}
+			})
+			for _, g := range []*gateway{g, w.gateway(engine.Config{})} {
+				res := g.check(req)
+				require.NotEmpty(t, res.Warnings)
+				require.Equal(t, was, res.Trace.Leaves[0].Expr)
+				require.Equal(t, !forbid, res.Trace.Path == engine.PathSummary)
+			}
+		}
 	}
 }

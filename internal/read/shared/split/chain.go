@@ -85,7 +85,7 @@ func (s *splitter) selector(vs *parser.VectorSelector, in *scope) (chain, bool) 
 		offset:   vs.OriginalOffset.Milliseconds(),
 		at:       vs.Timestamp,
 		cautious: s.mode == Cautious,
-		marked:   s.marked[vs],
+		marked:   s.marked[vs] && s.mode != Unmarked,
 	}
 	if ch.marked && s.mode == Cautious {
 		s.q.ForResets = true

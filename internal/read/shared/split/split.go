@@ -90,6 +90,9 @@ const (
 	// Cautious ends a leaf where it drops those labels, so that series which collide without them are found. It
 	// leaves such a rate to the gateway, and a sum of counter histograms there too.
 	Cautious
+	// Unmarked is no step on that way. It is Plain with leaves that may hide counter histograms, as release 0.2.0 had them. The warning
+	// about their resets must be looked for apart.
+	Unmarked
 )
 
 // New parses a query and splits it in the Plain mode. Its errors are of fault.KindInvalid or fault.KindLimit.
