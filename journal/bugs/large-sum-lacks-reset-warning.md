@@ -14,7 +14,7 @@ Otherwise the engine reads the series that reset one at a time, and then others 
 **Where that search cannot decide** the warning was still missing: in `sum(a) + sum(b)` or a sum of sums, in a group that mixes kinds of sample, and where the list of series does not fit or has two that differ only in name.
 The engine now marks all the series then, in shares by their hash, and the gateway keeps a byte for each group and step. A sum's mark follows from that byte in any order of its terms.
 The query runs again with those marks on its leaves, so the engine itself warns of the additions above them. `TestALargeSumOfSumsHasTheWarningAboutResets` and `TestALargeSumOfMixedKindsHasTheWarningAboutResets`.
-The crossing of gateways has lost its excuse.
+`TestRandomSumsOfLargeCountersHavePrometheusWarnings` tries nested forms, and the crossing of gateways has lost its excuse.
 
 **Attempts and guesses.** Two ways were put aside unbuilt. Slices of time lose the mark of a reset that follows a long gap, and do not help a wide instant. Marks on the shards cannot be kept in a summary.
 

@@ -17,6 +17,6 @@ And a forbid took an old pin on a shared summary for no pin, and drained that.
 
 The two histories are: demand makes `sum by (job) (e)`, and the operator pins either `sum(e)` or `sum by (job) (e)`. Both store one version with a pin of that id, whose reason has only a random request name.
 A summary's `Since` and the history of versions can show that a pin made its summary, and so rule the first history out, but never the second. To take the pin anyway would lose another query's
-with exit code 0, where today's answer loses nothing. `TestThePinsAndForbidsOfEarlierReleasesCanBeUndone` demands that it stays, for the same stored plan as the known test's.
+with exit code 0, where today's answer loses nothing. `TestThePinsAndForbidsOfEarlierReleasesCanBeUndone` demands that it stays. The known test had that test's plan, in which the pin made the summary, and now has the one that both histories store.
 
 **0.1.0's `predict_linear` with an `offset`** had another leaf, with the offset added to the horizon. `unpin` and `allow` now match that too: `TestTheFirstReleasesForecastWithAnOffsetCanBeUnpinnedAndAllowed`.

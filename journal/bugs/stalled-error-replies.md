@@ -8,6 +8,7 @@
 
 **Fix.** The text keeps its first and last 8 KiB, which a socket takes at once, and every error reply has a deadline. The expressions in an answer's trace now count too.
 
-**Test.** `TestAnErrorReplyIsBoundedInSizeAndTime`.
+**Test.** `TestAnErrorReplyIsBoundedInSizeAndTime` fails without the bound, and without the deadline. The trace had no test, and now has a case in
+`TestClientsThatStopReadingOrdinaryAnswersAreCutOffToo`, which fails if it is not counted.
 
 **Cost.** A longer error differs from Prometheus' in its middle.

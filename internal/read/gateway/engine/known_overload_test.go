@@ -8,14 +8,17 @@ import (
 
 	"github.com/prometheus/prometheus/model/labels"
 	"github.com/prometheus/prometheus/promql"
+	"github.com/stretchr/testify/require"
 
 	"harborline.example/tidemark/internal/knownbug"
 	"harborline.example/tidemark/internal/read/gateway/engine"
 	"harborline.example/tidemark/internal/rpc"
 )
 
-func TestKnownAQuantileOfSmallGroupsMovesEveryValue(t *testing.T) {
-	const series, steps, groups = 2000, 241, 40
+const smallGroupsSeries, smallGroupsSteps = 2000, 241
+
+func smallGroups(t *testing.T) *world {
+	const series, steps, groups = smallGroupsSeries, smallGroupsSteps, 40
 	w := newWorld(t, small)
 	w.now.Store(noon)
 	for i := range series {
@@ -25,6 +28,19 @@ func TestKnownAQuantileOfSmallGroupsMovesEveryValue(t *testing.T) {
 		}
 		w.write(labels.FromStrings("__name__", "g", "i", fmt.Sprint(i), "node", fmt.Sprint(i%groups)), points...)
 	}
+	return w
+}
+
+// Its values alone take over three times as much as a query may hold.
+func TestAQuantileOfSmallGroupsKeepsToItsMemory(t *testing.T) {
+	g := smallGroups(t).gateway(engine.Config{Memory: 4 << 20})
+	require.NotNil(t, g.check(lastHour(`quantile by (node) (0.9, g)`, noon)))
+	require.Positive(t, g.total("engine_slices"))
+}
+
+func TestKnownAQuantileOfSmallGroupsMovesEveryValue(t *testing.T) {
+	const series, steps = smallGroupsSeries, smallGroupsSteps
+	w := smallGroups(t)
 	var moved atomic.Int64
 	g := w.gateway(engine.Config{Pool: callFunc(func(ctx context.Context, addr string, m rpc.Method, req []byte) ([]byte, error) {
 		reply, err := w.Call(ctx, addr, m, req)
