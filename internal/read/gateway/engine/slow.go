@@ -5,6 +5,8 @@ import (
 	"slices"
 	"time"
 
+	"golang.org/x/time/rate"
+
 	"harborline.example/tidemark/internal/plan/demand"
 	"harborline.example/tidemark/internal/pulse"
 	"harborline.example/tidemark/internal/read/gateway/gather"
@@ -53,7 +55,7 @@ func (e *Engine) awaitSummaries(ctx context.Context, q *query, req Request, dash
 			e.record(req, o)
 		}
 	}
-	for wait := slowAfter; !e.covered(ctx, q, req); wait += wait / 16 {
+	for wait := slowAfter; !e.covered(ctx, q, req, e.looks); wait += wait / 16 {
 		if !pulse.Sleep(ctx, wait) {
 			return ctx.Err()
 		}
@@ -61,12 +63,13 @@ func (e *Engine) awaitSummaries(ctx context.Context, q *query, req Request, dash
 	return overtaken
 }
 
-func (e *Engine) covered(ctx context.Context, q *query, req Request) bool {
+// covered asks the shards whether summaries would answer all the leaves, if looks is nil or allows it.
+func (e *Engine) covered(ctx context.Context, q *query, req Request, looks *rate.Limiter) bool {
 	r := run{e: e, q: q, req: req}
 	if r.begin(ctx) != nil || slices.ContainsFunc(r.reads, func(rd gather.Read) bool { return len(rd.Candidates) == 0 }) {
 		return false
 	}
-	if !e.looks.Allow() {
+	if looks != nil && !looks.Allow() {
 		return false
 	}
 	answers, _, err := e.gatherer.Leaves(ctx, r.m, r.p, gather.Query{Reads: r.reads, AttestOnly: true})

@@ -26,7 +26,7 @@ func nameOf(pieces []Request) uint64 {
 
 // answerFromStandby answers req, or returns nil if its pieces are to be asked instead.
 func (e *Engine) answerFromStandby(ctx context.Context, q *query, req Request, pieces []Request) *Result {
-	if req.Exact || req.forbidden || q.served.Load() == nameOf(pieces) || q.noStandby.Load() || !e.covered(ctx, q, req) {
+	if req.Exact || req.forbidden || q.served.Load() == nameOf(pieces) || q.noStandby.Load() || !e.covered(ctx, q, req, nil) {
 		return nil
 	}
 	splits, ready := make([]*query, len(pieces)), true
@@ -35,7 +35,7 @@ func (e *Engine) answerFromStandby(ctx context.Context, q *query, req Request, p
 		if splits[i], _, err = e.prepare(pieces[i]); err != nil {
 			return nil
 		}
-		ready = ready && e.covered(ctx, splits[i], pieces[i])
+		ready = ready && e.covered(ctx, splits[i], pieces[i], nil)
 	}
 	if ready {
 		return nil

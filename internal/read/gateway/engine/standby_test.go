@@ -2,6 +2,7 @@ package engine_test
 
 import (
 	"log/slog"
+	"slices"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -18,7 +19,7 @@ func TestAParametersNewValueIsAnsweredFromASummary(t *testing.T) {
 		req.Start = max(req.Start, noon-30*minute)
 		g.earn(req)
 		w.load(noon-15*second, `share{is="new"} 0.75x1`)
-		for _, g := range []*gateway{g, g, g, w.gateway(engine.Config{})} {
+		for _, g := range append(slices.Repeat([]*gateway{g}, 100), w.gateway(engine.Config{})) {
 			res := g.check(req)
 			require.Equal(t, engine.PathSummary, res.Trace.Path, "%+v", res.Trace)
 			require.NotContains(t, res.Trace.Leaves[0].Expr, "quantile_over_time")
