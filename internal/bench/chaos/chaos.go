@@ -136,7 +136,7 @@ func (c *conductor) underLoad(ctx context.Context) (err error) {
 	h.Retention = c.cfg.Retention
 	h.Beside = func(context.Context, *run.Session) error { return c.play(ctx) }
 	h.OnOutcome = func(o run.Outcome) {
-		seen := outcome{Due: time.Now().Add(-time.Since(o.At)), Expr: o.Query.Expr, Path: o.Answer.Path}
+		seen := outcome{Due: time.Now().Add(-time.Since(o.At)), Expr: o.Query.Expr, Path: o.Answer.Path, Grid: gridOf(o.Query)}
 		if seen.Answered = seen.Due.Add(o.Wait); o.Err != nil {
 			seen.Err = o.Err.Error()
 		}

@@ -55,6 +55,22 @@ type write struct {
 type outcome struct {
 	Due, Answered   time.Time
 	Expr, Path, Err string
+	Grid            grid
+}
+
+// grid is a query's step and the length of its range. An expression on another grid may need another summary.
+type grid struct{ Step, Range int64 }
+
+// within reports whether a summary that has answered o also has g's steps.
+func (g grid) within(o grid) bool {
+	return g == o || o.Step > 0 && g.Step > 0 && g.Step%o.Step == 0 && g.Range <= o.Range+o.Step
+}
+
+func gridOf(q client.Query) grid {
+	if q.Step == 0 {
+		return grid{}
+	}
+	return grid{q.Step, q.End - q.Start}
 }
 
 // read is one query of the ledger.

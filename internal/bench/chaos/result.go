@@ -81,16 +81,19 @@ func (e *Episode) measure(r *record, gap time.Duration) {
 	queries := r.Panels
 	for _, a := range r.Reads {
 		if len(r.Panels) == 0 && !a.Query.Exact {
-			queries = append(queries, outcome{a.Due, a.Answered, a.Query.Expr, a.Path, a.Err})
+			queries = append(queries, outcome{a.Due, a.Answered, a.Query.Expr, a.Path, a.Err, gridOf(a.Query)})
 		}
 	}
-	served := map[string]bool{}
+	served := map[string][]grid{}
 	for _, o := range queries {
-		served[o.Expr] = served[o.Expr] || o.Path == "summary" && o.Answered.Before(e.Began)
+		if o.Path == "summary" && o.Answered.Before(e.Began) && !slices.Contains(served[o.Expr], o.Grid) {
+			served[o.Expr] = append(served[o.Expr], o.Grid)
+		}
 	}
 	for _, o := range queries {
 		if measured.overlaps(span{o.Answered, o.Answered}) {
-			if e.Queries.Add(o.Answered.Sub(o.Due), o.Path, o.Err != ""); served[o.Expr] {
+			e.Queries.Add(o.Answered.Sub(o.Due), o.Path, o.Err != "")
+			if slices.ContainsFunc(served[o.Expr], o.Grid.within) {
 				e.Served.Add(o.Answered.Sub(o.Due), o.Path, o.Err != "")
 			}
 		}

@@ -32,6 +32,22 @@ func TestOnlyAPanelThatLosesItsSummaryCountsAgainstAFault(t *testing.T) {
 	}
 }
 
+func TestAnExpressionOnAGridThatNoSummaryHasAnsweredIsANewPanel(t *testing.T) {
+	for lost, want := range map[grid][]string{
+		{15, 3600}: {"summary"}, {15, 3615}: {"summary"}, {15, 900}: {"summary"}, {30, 3600}: {"summary"}, {5, 3600}: nil, {15, 7200}: nil,
+	} {
+		rec := &record{}
+		for _, second := range []float64{0, 2, 12} {
+			rec.Panels = append(rec.Panels, outcome{Due: at(second), Answered: at(second), Path: "summary", Grid: grid{15, 3600}})
+		}
+		rec.Panels = append(rec.Panels, outcome{Due: at(13), Answered: at(13), Path: "exact", Grid: lost})
+		r, e := &Result{Calm: &Episode{Began: at(1), Whole: at(9)}}, &Episode{Fault: "kill-node", Began: at(10), Ended: at(20), Whole: at(20)}
+		r.Calm.measure(rec, 0)
+		e.measure(rec, 0)
+		require.Equal(t, want, r.missed(e), lost)
+	}
+}
+
 func TestAVictimMustHoldSomeOfTheLedger(t *testing.T) {
 	st := status{Layout: placement.Layout{Shards: 64, Spread: 1}, Shards: make([]shard, 64)}
 	for i := range st.Shards {
