@@ -3,6 +3,7 @@ package api
 import (
 	"net/http"
 
+	"harborline.example/tidemark/internal/api/intake"
 	"harborline.example/tidemark/internal/fault"
 	"harborline.example/tidemark/internal/write/batch"
 )
@@ -29,6 +30,7 @@ func (s *Server) deleteSeries(w http.ResponseWriter, r *http.Request) int {
 	case l.End < l.Start:
 		err = fault.Invalid("end is before start")
 	default:
+		defer intake.From(r.Context()).Probe()() // A deletion that outlives its client would take what is written afterwards.
 		s.cfg.Logger.Warn("deleting series", "match", r.Form["match[]"], "start", r.Form.Get("start"), "end", r.Form.Get("end"), "from", r.RemoteAddr)
 		err = s.cfg.Writer.Delete(r.Context(), batch.Deletion{Selectors: l.Matchers, MinT: l.Start, MaxT: l.End})
 	}

@@ -2,6 +2,7 @@ package store
 
 import (
 	"slices"
+	"time"
 
 	"github.com/prometheus/prometheus/model/labels"
 
@@ -14,22 +15,24 @@ const maxRecentBytes = 8 << 10
 // recent is the latest deletions that this copy has applied. It is replaced, never changed, and no checkpoint has it.
 type recent struct {
 	fence     uint64
+	at        time.Time // when this copy learned of it
 	deletions []recentDeletion
 }
 
 type recentDeletion struct {
-	before uint64 // the fence that it replaced
-	entry  []byte
+	before   uint64 // the fence that it replaced
+	beforeAt time.Time
+	entry    []byte
 }
 
 // noteFence must follow the first entry, and each deletion, which it takes.
 func (sh *Shard) noteFence(deletion []byte) {
-	old, next := sh.recent.Load(), &recent{fence: sh.Fence()}
+	old, next := sh.recent.Load(), &recent{fence: sh.Fence(), at: time.Now()}
 	if old != nil && old.fence == next.fence {
 		return
 	}
 	if old != nil {
-		next.deletions = append(slices.Clone(old.deletions), recentDeletion{old.fence, slices.Clone(deletion)})
+		next.deletions = append(slices.Clone(old.deletions), recentDeletion{old.fence, old.at, slices.Clone(deletion)})
 	}
 	for i, bytes := len(next.deletions)-1, 0; i >= 0; i-- {
 		if bytes += len(next.deletions[i].entry) + 32; bytes > maxRecentBytes {
@@ -60,6 +63,18 @@ func (sh *Shard) Spares(entry []byte, since uint64) (fence uint64, ok bool) {
 		}
 	}
 	return r.fence, true
+}
+
+// OldestFence returns the first fence from which Spares can judge, and a time by which that had been applied.
+func (sh *Shard) OldestFence() (fence uint64, by time.Time) {
+	switch r := sh.recent.Load(); {
+	case r == nil:
+		return 0, time.Now()
+	case len(r.deletions) == 0:
+		return r.fence, r.at
+	default:
+		return r.deletions[0].before, r.deletions[0].beforeAt
+	}
 }
 
 // seriesOf returns the labels of an entry's series, unless it has a ref that names none.

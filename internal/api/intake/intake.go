@@ -96,6 +96,18 @@ func (c *Conn) Read(b []byte) (int, error) {
 // CloseWrite lets the server end a connection without losing its last reply.
 func (c *Conn) CloseWrite() error { return c.Conn.(*net.TCPConn).CloseWrite() }
 
+// Probe makes the request's context end within three seconds of its client's being cut off, since no hang-up would arrive
+// then. It returns the function that stops that. It does nothing on a nil Conn.
+func (c *Conn) Probe() (stop func()) {
+	set := func(cfg net.KeepAliveConfig) {
+		if c != nil {
+			_ = c.Conn.(*net.TCPConn).SetKeepAliveConfig(cfg) // It fails only if the connection is closed.
+		}
+	}
+	set(net.KeepAliveConfig{Enable: true, Idle: time.Second, Interval: time.Second, Count: 2})
+	return func() { set(net.KeepAliveConfig{Enable: true}) }
+}
+
 // Pause says that the rest of the request is accounted for elsewhere.
 func (c *Conn) Pause() { c.change(false, true) }
 

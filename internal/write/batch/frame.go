@@ -3,6 +3,7 @@ package batch
 import (
 	"encoding/binary"
 	"fmt"
+	"time"
 
 	"harborline.example/tidemark/internal/cluster"
 	"harborline.example/tidemark/internal/rpc"
@@ -92,7 +93,10 @@ type Outcome struct {
 	// series. Barred says that it knew of one which may.
 	Fence  uint64
 	Barred bool
-	Cause  string // if Refused; shown to the sender
+	// Oldest is then the first fence from which it knows what each deletion selects. That is at least OldestAge old.
+	Oldest    uint64
+	OldestAge time.Duration
+	Cause     string // if Refused; shown to the sender
 }
 
 // Reply has one Outcome for each entry of a Frame, in the same order.
@@ -102,7 +106,10 @@ type Reply []Outcome
 func (r Reply) Append(dst []byte) []byte {
 	return appendList(append(dst, version), r, func(dst []byte, o Outcome) []byte {
 		if dst = binary.AppendVarint(append(dst, byte(o.Status)), o.Sent); o.Status == Committed {
-			return wire.AppendBool(binary.AppendUvarint(o.Position.Append(o.Result.Append(dst)), o.Fence), o.Barred)
+			if dst = wire.AppendBool(binary.AppendUvarint(o.Position.Append(o.Result.Append(dst)), o.Fence), o.Barred); o.Barred {
+				dst = binary.AppendVarint(binary.AppendUvarint(dst, o.Oldest), int64(o.OldestAge))
+			}
+			return dst
 		}
 		return wire.AppendString(dst, o.Cause)
 	})
@@ -114,7 +121,9 @@ func (r *Reply) Decode(data []byte) (err error) {
 		o := Outcome{Status: Status(in.Byte()), Sent: in.Varint()}
 		if o.Status == Committed {
 			o.Result.read(in)
-			o.Position, o.Fence, o.Barred = cluster.ReadPosition(in), in.Uvarint(), in.Bool()
+			if o.Position, o.Fence, o.Barred = cluster.ReadPosition(in), in.Uvarint(), in.Bool(); o.Barred {
+				o.Oldest, o.OldestAge = in.Uvarint(), time.Duration(in.Varint())
+			}
 		} else {
 			o.Cause = in.String()
 		}

@@ -7,6 +7,7 @@ import (
 	"math"
 	"os"
 	"slices"
+	"strings"
 	"sync"
 	"testing"
 	"time"
@@ -313,4 +314,31 @@ func TestAWriteThatADeletionBarsFailsNoOtherInItsRound(t *testing.T) {
 	}
 	commits.Wait()
 	r.requireOnAll(want)
+}
+
+func TestAWaitingWritePassesTheDeletionsThatItsShardHasForgotten(t *testing.T) {
+	t.Parallel()
+	r := newGatewayRig(t, 3)
+	operator := r.gateway(time.Minute)
+	for i := range 3 { // more than a shard remembers
+		require.NoError(t, operator.deleteJob(strings.Repeat("x", 5000)+fmt.Sprint(i)))
+	}
+	begin := func(job string) *route.Request {
+		g := r.gateway(time.Minute)
+		req, err := g.Begin(t.Context(), 1000)
+		require.NoError(t, err)
+		t.Cleanup(req.Release)
+		req.Series(g.Hasher().Sum([]byte(job)), 0)
+		req.Float(1, 1)
+		require.NoError(t, req.Resolve(jobBody(job)))
+		return req
+	}
+	selected, other := begin("a"), begin("b")
+	time.Sleep(1500 * time.Millisecond) // until a sender may have given up
+	require.NoError(t, operator.deleteJob("a"))
+	_, err := selected.Commit()
+	require.ErrorContains(t, err, "took a deletion")
+	_, err = other.Commit()
+	require.NoError(t, err)
+	r.requireOnAll(map[string][]int64{`{__name__="m", job="b"}`: {1}})
 }

@@ -23,14 +23,16 @@ type call struct {
 
 // pending is one entry of a call.
 type pending struct {
-	call   *call
-	status batch.Status
-	cause  string
-	fence  uint64           // that it is stamped with
-	barred bool             // as in batch.Outcome
-	cut    *batch.Cut       // if the series limit took anything out
-	result batch.Result     // written by the apply, so it may be read only once the entry has committed
-	pos    cluster.Position // likewise
+	call     *call
+	status   batch.Status
+	cause    string
+	fence    uint64 // that it is stamped with
+	barred   bool   // as in batch.Outcome
+	oldest   uint64 // likewise
+	oldestAt time.Time
+	cut      *batch.Cut       // if the series limit took anything out
+	result   batch.Result     // written by the apply, so it may be read only once the entry has committed
+	pos      cluster.Position // likewise
 }
 
 func (h *Host) resolveLocked(w *pending, status batch.Status, cause string) {
@@ -72,7 +74,9 @@ func (h *Host) admit(c *call, size int) {
 			if w, sh := &c.writes[i], h.Held(e.Shard); sh != nil {
 				var spared bool
 				e.Fence, spared = sh.Spares(data, e.Fence)
-				w.fence, w.barred = e.Fence, !spared
+				if w.fence, w.barred = e.Fence, !spared; w.barred {
+					w.oldest, w.oldestAt = sh.OldestFence()
+				}
 			}
 			start := len(stamped)
 			stamped = h.stamp(e).Append(stamped, data)
@@ -132,7 +136,9 @@ func (h *Host) reply(writes []pending) batch.Reply {
 		reply[i] = batch.Outcome{Status: w.status, Cause: w.cause}
 		switch w.status {
 		case batch.Committed:
-			reply[i].Fence, reply[i].Barred = w.fence, w.barred
+			if reply[i].Fence, reply[i].Barred = w.fence, w.barred; w.barred {
+				reply[i].Oldest, reply[i].OldestAge = w.oldest, time.Since(w.oldestAt)
+			}
 			if reply[i].Position, reply[i].Result = w.pos, w.result; w.cut != nil {
 				reply[i].Result = w.cut.Restore(w.result, h.cfg.MaxSeries)
 			}

@@ -75,18 +75,17 @@ const senderWaits = time.Second
 // it has samples of a request that is over, or whose sender may have given up unnoticed. Each request in it is then refused, or
 // if the round has others, tried by itself.
 func (r *round) refence(id cluster.ShardID, o *batch.Outcome, now time.Time) {
-	p, open := r.parcel(id), true
+	p := r.parcel(id)
 	if p.fence == o.Result.Fence { // an earlier attempt has been answered
 		return
 	}
-	for i := range r.parts {
-		req := r.parts[i].Request
-		open = open && (!r.touchedBy(i).has(id) || req != nil && req.isOpen(now) && !cameAfter(o.Result.FenceAge, senderWaits, req.began))
-	}
-	if open {
+	before := p.fence
+	if r.mayPass(id, o.Result.FenceAge, now) {
 		p.fence = o.Result.Fence
+	} else if o.Oldest > p.fence && r.mayPass(id, o.OldestAge, now) { // The primary can judge the deletions since then.
+		p.fence = o.Oldest
 	}
-	if open || !o.Barred { // The primary had not applied that deletion yet, and will judge it at the next try.
+	if p.fence != before || !o.Barred { // If it had not applied that deletion yet, it will judge it at the next try.
 		p.attempt.fenced = true
 		return
 	}
@@ -100,6 +99,16 @@ func (r *round) refence(id cluster.ShardID, o *batch.Outcome, now time.Time) {
 		}
 	}
 	r.drop(id)
+}
+
+// mayPass reports whether all requests that have samples for a shard may go on past a deletion of some age.
+func (r *round) mayPass(id cluster.ShardID, age time.Duration, now time.Time) bool {
+	for i := range r.parts {
+		if req := r.parts[i].Request; r.touchedBy(i).has(id) && (req == nil || !req.isOpen(now) || cameAfter(age, senderWaits, req.began)) {
+			return false
+		}
+	}
+	return true
 }
 
 var errBarredTogether = errors.New("a deletion bars one of the requests of a round")
