@@ -181,7 +181,6 @@ func drawAlone(r *rand.Rand) target {
 	return g
 }
 
-// The block of late samples comes with the others or after them. Before them it is the known bug import-late-block-named.
 func TestImportModelOnePrometheusLosesNothing(t *testing.T) {
 	eachWorld(t, func(t *testing.T, w world) {
 		for _, name := range []string{"folder", "blocks", "named_folder", "named_blocks"} {
@@ -194,15 +193,12 @@ func TestImportModelOnePrometheusLosesNothing(t *testing.T) {
 				args = append(args, "--label", "__replica__=a")
 			}
 			paths := w.blocks(t, dir, name, targets, 0, math.MaxInt64)
-			w.Shuffle(modelBlocks, func(i, j int) { paths[i], paths[j] = paths[j], paths[i] })
+			w.Shuffle(len(paths), func(i, j int) { paths[i], paths[j] = paths[j], paths[i] })
 			if strings.HasSuffix(name, "folder") {
 				paths = []string{dir, dir}
 			}
-			for i, path := range paths {
+			for _, path := range paths {
 				out := w.Run(append(args, path)...)
-				if named && i == modelBlocks && out.Code == 1 && strings.Contains(out.Err, "in one command") {
-					out = w.Run(append(args, dir)...)
-				}
 				require.Zero(t, out.Code, out.Err)
 				assert.Contains(t, out.Out, `"covered":0,`, name)
 			}
@@ -273,8 +269,7 @@ func (g target) check(got []int64, until int64) error {
 	}
 	for i := 1; i < len(got); i++ {
 		gap := got[i] - got[i-1]
-		known := gap >= 10*second && (g.alone(got[i-1], until) || g.alone(got[i], until)) // the known bug import-pair-lone-scrape-twice
-		if gap < g.interval/2-3 && !known || scrapes[got[i]].level < scrapes[got[i-1]].level {
+		if gap < g.interval/2-3 || scrapes[got[i]].level < scrapes[got[i-1]].level {
 			return fmt.Errorf("the scrape at %d is stored twice: %s", got[i], around(got[i]))
 		}
 	}
@@ -284,17 +279,4 @@ func (g target) check(got []int64, until int64) error {
 		}
 	}
 	return nil
-}
-
-// alone reports whether a sample is all that its replica has of that type in its block.
-func (g target) alone(at, until int64) bool {
-	for _, list := range g.scrapes {
-		if i := slices.IndexFunc(list, func(s reading) bool { return s.at == at }); i >= 0 {
-			joins := func(k int) bool {
-				return k >= 0 && k < len(list) && list[k].at < until && list[k].at/modelBlock == at/modelBlock && list[k].histogram == list[i].histogram
-			}
-			return !joins(i-1) && !joins(i+1)
-		}
-	}
-	return false
 }

@@ -2,6 +2,7 @@ package api
 
 import (
 	"net/http"
+	"strconv"
 	"unicode/utf8"
 
 	"harborline.example/tidemark/internal/fault"
@@ -19,6 +20,12 @@ func originOf(r *http.Request) (route.Origin, error) {
 	o := route.Origin{Pair: query.Get("pair"), Replica: query.Get("replica"), KeepLabel: query.Has("replica_label"), History: query.Get("history") == "true"}
 	if o.KeepLabel && query.Get("replica_label") != "keep" {
 		return o, fault.Invalid("the only value of the parameter replica_label is keep")
+	}
+	if o.Late = query.Get("late") == "true"; o.History && query.Has("interval") {
+		seconds, err := strconv.ParseUint(query.Get("interval"), 10, 16)
+		if o.Interval = uint16(seconds); err != nil {
+			return o, fault.Invalid("the parameter interval is a whole number of seconds below 65,536")
+		}
 	}
 	if !query.Has("pair") && !query.Has("replica") {
 		return o, nil

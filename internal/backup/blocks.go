@@ -178,10 +178,9 @@ func (j *Job) Import(ctx context.Context, paths []string, given map[string]strin
 	var doubtful []Block
 	for _, r := range replicas { // each in whole before the next, which then only fills its holes
 		for _, group := range overlapping(blocks) {
-			extra := group[0].external(given)
-			l.path = r.path(group, extra, keepsReplica[group[0].source()])
+			l.path = pathFor(group, keepsReplica[group[0].source()])
 			covered := l.result.Covered
-			if err := l.importBlocks(ctx, group, extra, r.matchers); err != nil {
+			if err := l.importBlocks(ctx, group, group[0].external(given), r); err != nil {
 				return l.result, fmt.Errorf("the import is unfinished, and safe to run again: %s: %w", names(group), err)
 			}
 			if l.result.Covered > covered && onlyLate(blocks, group[0].source()) {
@@ -274,6 +273,10 @@ func (l *loader) importBlocks(ctx context.Context, group []Block, extra labels.L
 		}
 		defer block.Close()
 		blocks = append(blocks, block)
+	}
+	var err error
+	if l.intervals, err = readIntervals(ctx, blocks, ms, extra); err != nil {
+		return err
 	}
 	return l.run(ctx, func(ctx context.Context, lane int, sink frame.Sink) error {
 		return readShare(ctx, blocks, &storage.SelectHints{Start: math.MinInt64, End: math.MaxInt64, ShardIndex: uint64(lane), ShardCount: lanes}, ms, extra, sink)

@@ -5,6 +5,7 @@ import (
 	"encoding/binary"
 	"errors"
 	"fmt"
+	"maps"
 	"math"
 	"net/http"
 	"slices"
@@ -31,9 +32,9 @@ const (
 	// What one item weighs, besides textWeight for each byte of its labels, metadata or buckets.
 	seriesWeight, floatWeight, histogramWeight, textWeight = 128, 80, 400, 4
 
-	plainPath      = "/api/v1/write?replica_label=keep"
 	writePath      = "/api/v1/write?history=true"
 	keepReplica    = "&replica_label=keep"
+	allLate        = "&late=true"
 	coveredHeader  = "Tidemark-Samples-Covered"
 	writeV1        = "application/x-protobuf"
 	writeV2        = writeV1 + ";proto=io.prometheus.write.v2.Request"
@@ -55,9 +56,10 @@ type Loaded struct {
 // loader writes samples to a cluster.
 type loader struct {
 	*Job
-	span  Span
-	path  string    // of its writes
-	began time.Time // by the gateway's clock
+	span      Span
+	path      string    // of its writes
+	began     time.Time // by the gateway's clock
+	intervals intervals // of the blocks that it is loading
 
 	mu     sync.Mutex
 	result Loaded
@@ -68,7 +70,7 @@ func (l *loader) run(ctx context.Context, fill func(ctx context.Context, lane in
 	group, ctx := errgroup.WithContext(ctx)
 	for i := range lanes {
 		group.Go(func() error {
-			w := &lane{loader: l, ctx: ctx, symbols: writev2.NewSymbolTable(), floor: l.note(Loaded{Floor: math.MinInt64})}
+			w := &lane{loader: l, ctx: ctx, symbols: writev2.NewSymbolTable(), requests: map[uint16]*request{}, floor: l.note(Loaded{Floor: math.MinInt64})}
 			stitched := &stitcher{Sink: w}
 			if err := fill(ctx, i, stitched); err != nil {
 				return err
@@ -106,9 +108,7 @@ type lane struct {
 	floor int64
 
 	symbols  writev2.SymbolsTable
-	encoded  []byte  // the request's series
-	times    []int64 // of its samples
-	marks    []mark  // where each of its series begins
+	requests map[uint16]*request // by the interval that they tell, or 0
 	metadata []prompb.MetricMetadata
 
 	weight, metadataWeight int
@@ -117,7 +117,26 @@ type lane struct {
 	one, scratch []byte
 }
 
-// mark is a place in a lane's encoded series, and in their times.
+// request is the series of one write.
+type request struct {
+	path    string
+	encoded []byte
+	times   []int64 // of its samples
+	marks   []mark  // where each series begins
+}
+
+func (w *lane) request(interval uint16) *request {
+	q := w.requests[interval]
+	if q == nil {
+		if q = (&request{path: w.path}); interval > 0 {
+			q.path += fmt.Sprint("&interval=", interval)
+		}
+		w.requests[interval] = q
+	}
+	return q
+}
+
+// mark is a place in a request's encoded series, and in their times.
 type mark struct{ encoded, times int }
 
 // Field numbers of remote write 2.0.
@@ -181,43 +200,45 @@ func (w *lane) encode(s *frame.Series, from, to int) error {
 		w.scratch = protowire.AppendVarint(protowire.AppendTag(w.scratch, sampleTime, protowire.VarintType), uint64(s.T[i]))
 		w.one = appendField(w.one, seriesSamples, w.scratch)
 	}
-	w.marks = append(w.marks, mark{len(w.encoded), len(w.times)})
-	w.encoded, w.times = appendField(w.encoded, requestSeries, w.one), append(w.times, s.T[from:to]...)
+	q := w.request(w.intervals.of(s.Labels, to-from))
+	q.marks = append(q.marks, mark{len(q.encoded), len(q.times)})
+	q.encoded, q.times = appendField(q.encoded, requestSeries, w.one), append(q.times, s.T[from:to]...)
 	return nil
 }
 
 func (w *lane) sendSamples() error {
-	if len(w.times) == 0 {
-		return nil
-	}
-	if err := w.send(append(w.marks, mark{len(w.encoded), len(w.times)})); err != nil {
-		return err
+	for _, interval := range slices.Sorted(maps.Keys(w.requests)) {
+		q := w.requests[interval]
+		if err := w.send(q, append(q.marks, mark{len(q.encoded), len(q.times)})); err != nil {
+			return err
+		}
 	}
 	w.symbols.Reset()
-	w.encoded, w.times, w.marks, w.weight = w.encoded[:0], w.times[:0], w.marks[:0], 0
+	clear(w.requests)
+	w.weight = 0
 	return nil
 }
 
 // send writes the series between the first of marks and the last. At the series limit it sends them in halves, down to
 // one that waits for room: a request that is sent again keeps its stored series from retiring, so it may never fit.
-func (w *lane) send(marks []mark) error {
+func (w *lane) send(q *request, marks []mark) error {
 	from, to := marks[0], marks[len(marks)-1]
 	w.one = w.one[:0]
 	for _, symbol := range w.symbols.Symbols() {
 		w.one = appendField(w.one, requestSymbols, []byte(symbol))
 	}
-	w.one = append(w.one, w.encoded[from.encoded:to.encoded]...)
+	w.one = append(w.one, q.encoded[from.encoded:to.encoded]...)
 	divide := func(err error) bool { return len(marks) > 2 && errors.Is(err, route.ErrSeriesLimit) }
-	r, err := w.callUnless(w.ctx, divide, w.path, writeV2, s2.EncodeSnappy(nil, w.one))
+	r, err := w.callUnless(w.ctx, divide, q.path, writeV2, s2.EncodeSnappy(nil, w.one))
 	if divide(err) {
-		if err := w.send(marks[:len(marks)/2+1]); err != nil {
+		if err := w.send(q, marks[:len(marks)/2+1]); err != nil {
 			return err
 		}
-		return w.send(marks[len(marks)/2:])
+		return w.send(q, marks[len(marks)/2:])
 	} else if err != nil {
 		return err
 	}
-	outcome, err := w.account(r, w.times[from.times:to.times])
+	outcome, err := w.account(r, q.times[from.times:to.times])
 	if err == nil {
 		w.floor = w.note(outcome)
 	}

@@ -13,10 +13,7 @@ import (
 )
 
 // replica selects the series of blocks that one sender wrote. A receiver's blocks may hold those of several.
-type replica struct {
-	matchers []*labels.Matcher
-	named    bool
-}
+type replica []*labels.Matcher
 
 // replicasIn returns selections that between them have each series once. The first has those that name no replica.
 func replicasIn(ctx context.Context, blocks []Block) ([]replica, error) {
@@ -32,11 +29,11 @@ func replicasIn(ctx context.Context, blocks []Block) ([]replica, error) {
 			values = append(values, more...)
 		}
 		for _, value := range slices.Compact(slices.Sorted(slices.Values(values))) {
-			named = append(named, replica{append(slices.Clone(lacking), labels.MustNewMatcher(labels.MatchEqual, name, value)), true})
+			named = append(named, append(slices.Clone(lacking), labels.MustNewMatcher(labels.MatchEqual, name, value)))
 		}
 		lacking = append(lacking, labels.MustNewMatcher(labels.MatchEqual, name, ""))
 	}
-	return append([]replica{{matchers: lacking}}, named...), nil
+	return append([]replica{lacking}, named...), nil
 }
 
 func (b Block) labelValues(ctx context.Context, name string) ([]string, error) {
@@ -57,21 +54,21 @@ func (b Block) labelValues(ctx context.Context, name string) ([]string, error) {
 	return values, err
 }
 
-// path returns where a replica's series of a group are written. A Prometheus' late samples lie among its others as a
-// second replica's would, so unless a label names a replica they are no history, of which a shard may leave some out.
-func (r replica) path(group []Block, extra labels.Labels, keepsReplica bool) string {
-	late := !slices.ContainsFunc(group, func(b Block) bool { return !b.late() })
-	switch {
-	case late && (keepsReplica || !r.named && labels.Equal(extra, withoutReplica(extra))):
-		return plainPath
-	case keepsReplica:
-		return writePath + keepReplica
+// pathFor returns where the series of a group are written. A Prometheus' late samples lie among its others as a second
+// replica's would, so a shard must be told of them.
+func pathFor(group []Block, keepsReplica bool) string {
+	path := writePath
+	if keepsReplica {
+		path += keepReplica
 	}
-	return writePath
+	if !slices.ContainsFunc(group, func(b Block) bool { return !b.late() }) {
+		path += allLate
+	}
+	return path
 }
 
-// onlyLate reports whether all of one Prometheus' blocks hold its late samples. The cluster does not know whose samples it
-// has, so without the other blocks nothing tells that Prometheus' own from a second replica's.
+// onlyLate reports whether all of one Prometheus' blocks hold its late samples. The cluster may not know whose samples it
+// has, and then without the other blocks nothing tells that Prometheus' own from a second replica's.
 func onlyLate(blocks []Block, source [2]string) bool {
 	return !slices.ContainsFunc(blocks, func(b Block) bool { return b.source() == source && !b.late() })
 }

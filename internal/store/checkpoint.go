@@ -107,10 +107,13 @@ func (sh *Shard) capture() (*capture, error) {
 	for _, r := range c.retirees {
 		take(&r.series)
 	}
+	for _, key := range sh.sourceKeys {
+		c.written = append(c.written, written{key, -1})
+	}
 	if c.snapshot = sh.snapshot(saved); c.empty() {
 		sh.arena.Thaw()
 	}
-	sh.frozen, sh.extras = sh.extras, nil
+	sh.frozen, sh.extras, sh.sourceKeys = sh.extras, nil, nil
 	return c, nil
 }
 

@@ -93,6 +93,9 @@ func (sh *Shard) removalOf(d *batch.Deletion) (*segment.Removal, error) {
 			return nil, err
 		}
 		r.Keys = append(append(r.Keys, stored...), held...)
+		for _, k := range stored {
+			r.Keys = append(r.Keys, sourcesOf(k))
+		}
 	}
 	slices.SortFunc(r.Keys, segment.Key.Compare)
 	r.Keys = slices.Compact(r.Keys)

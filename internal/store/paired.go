@@ -51,9 +51,13 @@ func (to *pairTarget) read(mint, maxt int64) []pair.Sample {
 		sh.err = err
 		return nil
 	}
-	list := make([]pair.Sample, len(near.T))
-	for i, t := range near.T {
-		list[i] = pair.Sample{T: t, V: near.V[i]}
+	return pairSamples(near)
+}
+
+func pairSamples(from *Samples) []pair.Sample {
+	list := make([]pair.Sample, len(from.T))
+	for i, t := range from.T {
+		list[i] = pair.Sample{T: t, V: from.V[i]}
 	}
 	return list
 }
@@ -72,13 +76,12 @@ func (to *pairTarget) Around(t, reach int64) (before, after pair.Sample) {
 // offered is a sample, and its place in an entry.
 type offered struct {
 	pair.Sample
-	ref   batch.Ref
-	as    batch.Reject
-	named bool // as in batch.Sender
+	ref batch.Ref
+	as  batch.Reject
 }
 
 // putHistory stores samples of one series from a run of batch.History.
-func (to *pairTarget) putHistory(list []offered, res *batch.Result) {
+func (to *pairTarget) putHistory(from batch.Sender, list []offered, res *batch.Result) {
 	if len(list) == 0 {
 		return
 	}
@@ -89,7 +92,7 @@ func (to *pairTarget) putHistory(list []offered, res *batch.Result) {
 	if live != nil && live.Meets(list[len(list)-1].T) {
 		live.Conclude(to)
 	}
-	if newest := to.sh.live.at(to.ref.Slot()).newest; list[0].T <= newest || !to.released && pair.Adjoins(newest, list[0].T, list[0].named, live) {
+	if newest := to.sh.live.at(to.ref.Slot()).newest; list[0].T <= newest || !to.released && pair.Adjoins(newest, list[0].T, from.Named(), live) {
 		history := make([]pair.Sample, len(list))
 		for i := range list {
 			history[i] = list[i].Sample
@@ -97,31 +100,33 @@ func (to *pairTarget) putHistory(list []offered, res *batch.Result) {
 		if to.released {
 			covered = pair.CoveredAsReleased(history, to.read, live)
 		} else {
-			covered = pair.Covered(history, to.read, list[0].named, live)
+			covered = pair.Covered(history, from, to, live)
 			last := len(history) - 1
 			covered[last] = covered[last] || live.GaveWay(history, covered, to)
 		}
 	}
+	var stored []int64
 	for i, s := range list {
 		if covered != nil && covered[i] {
 			s.as.Cause = batch.Standby
-		} else if s.as.Cause = to.Put(s.Sample); s.as.Cause == batch.Conflict && s.named {
+		} else if s.as.Cause = to.Put(s.Sample); s.as.Cause == batch.Conflict && from.Named() {
 			s.as.Cause = batch.Standby // replicas evaluate a rule at the same times
 		}
 		if s.as.Cause != 0 {
 			res.Rejects = append(res.Rejects, s.as)
-		} else if live != nil {
+		} else if stored = append(stored, s.T); live != nil {
 			live.Adopt(s.Sample)
 		}
 	}
+	to.noteSource(from.Source, stored)
 }
 
 // writePaired stores the samples of an entry in which some are from replicas of pairs.
 func (sh *Shard) writePaired(b *batch.Batch, stored *windows, res *batch.Result) {
 	to := &pairTarget{sh: sh, stored: stored, released: b.Released}
 	var history []offered
-	endHistory := func() {
-		to.putHistory(history, res)
+	endHistory := func(from batch.Sender) {
+		to.putHistory(from, history, res)
 		history = history[:0]
 	}
 	offer := func(x batch.Reject, from batch.Sender, ref batch.Ref, s pair.Sample) {
@@ -133,9 +138,9 @@ func (sh *Shard) writePaired(b *batch.Batch, stored *windows, res *batch.Result)
 		} else if from.Replica == 0 || sh.live.byRef(to.ref) == nil || s.T < max(sh.floor, pair.None/2) || s.T > -pair.None/2 || s.H != nil && s.H.Validate() != nil {
 			x.Cause = to.Put(s) // What put must refuse has no part in the choice.
 		} else if from.Replica == batch.History {
-			next := offered{s, to.ref, x, from.Named}
+			next := offered{s, to.ref, x}
 			if len(history) > 0 && history[0].ref != next.ref {
-				endHistory()
+				endHistory(from)
 			}
 			history = append(history, next)
 		} else if from.Exclusive() {
@@ -158,13 +163,13 @@ func (sh *Shard) writePaired(b *batch.Batch, stored *windows, res *batch.Result)
 			f := b.Floats[floats]
 			offer(batch.Reject{Index: floats}, run.Sender, f.Ref, pair.Sample{T: f.T, V: f.V})
 		}
-		endHistory()
+		endHistory(run.Sender)
 		for ; histograms < run.Histograms; histograms++ {
 			h := b.Histograms[histograms]
 			v, fh := floatOrHistogram(h)
 			offer(batch.Reject{Index: histograms, Histogram: true}, run.Sender, h.Ref, pair.Sample{T: h.T, V: v, H: fh})
 		}
-		endHistory()
+		endHistory(run.Sender)
 	}
 }
 

@@ -150,7 +150,7 @@ func TestOtherWritersMeetTentativeSamples(t *testing.T) {
 		"a plain sender": {func(sh *storetest.Shard) { require.Empty(t, sh.Append(named("m"), 143_000, 143).Rejects) }, slices.Concat(a, b)},
 		"an import": {func(sh *storetest.Shard) {
 			sh.Write(func(b *batch.Builder) {
-				b.From(batch.Sender{Replica: batch.History, Named: true})
+				b.From(batch.Sender{Replica: batch.History, Source: 'a'})
 				ref := b.Define(named("m"))
 				for _, s := range scrapes('a', 0, 150, 15) {
 					b.Float(ref, s.t, s.v)

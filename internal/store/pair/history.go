@@ -3,6 +3,8 @@ package pair
 import (
 	"cmp"
 	"slices"
+
+	"harborline.example/tidemark/internal/write/batch"
 )
 
 // neighbours on either side of a history are enough to tell the stored samples' interval.
@@ -35,26 +37,32 @@ func Adjoins(newest, first int64, named bool, live *Series) bool {
 	return (named || live != nil) && newest > first-longestInterval
 }
 
+// Past is what is stored of one series. Times are inclusive.
+type Past interface {
+	Samples(mint, maxt int64) []Sample
+	// Sources returns the batch.Sender.Source of each sample that has one on record, as its value.
+	Sources(mint, maxt int64) []Sample
+}
+
 // Covered says which samples of a history to leave out, because another replica's scrapes of that time are stored.
-// history is all that one replica has of a series between two times, in order. read returns the stored samples of some times, both
-// inclusive. named says that the history has a replica's label, and live may be nil.
+// history is all that one sender has of a series between two times, in order. live may be nil.
 //
-// Nothing is left out without evidence of a second replica. A stored sample outside those times may be from the rest of
-// the same history, however uneven, so it is evidence only if it breaks a beat that both keep.
-func Covered(history []Sample, read func(mint, maxt int64) []Sample, named bool, live *Series) []bool {
-	var others []Sample
-	covered, same := make([]bool, len(history)), make([]bool, len(history))
-	paired := live != nil && live.knownInterval() > 0
-	stored := bearing(history, read, named || paired)
-	for _, s := range stored {
-		if i, found := slices.BinarySearchFunc(history, s.T, atTime); found {
-			same[i] = true
-		} else {
-			others = append(others, s)
-		}
+// A sample is never left out for one of its own source, and is always judged against those of another replica. Against
+// samples of no known source it is judged only if their times are evidence of a second replica.
+func Covered(history []Sample, from batch.Sender, past Past, live *Series) []bool {
+	covered := make([]bool, len(history))
+	if from.Source == batch.LateSource { // Its times look like a second replica's, whether or not there is one.
+		return covered
 	}
-	judge := Series{interval: rivalry(history, stored, others, named || paired)}
-	if judge.interval == 0 {
+	paired := live != nil && live.knownInterval() > 0
+	stored := bearing(history, past.Samples, from.Named() || paired)
+	if len(stored) == 0 {
+		return covered
+	}
+	by := sortOut(history, from, stored, past.Sources(stored[0].T, stored[len(stored)-1].T), live)
+	var judge Series
+	guessed := rivalry(history, stored, by.unknown, from.Named() || paired)
+	if guessed == 0 && len(by.rivals) == 0 {
 		return covered
 	} else if paired && len(history) == 1 {
 		judge.trend = live.trend
@@ -63,149 +71,103 @@ func Covered(history []Sample, read func(mint, maxt int64) []Sample, named bool,
 		if i+1 < len(history) {
 			judge.follow(s, history[i+1])
 		}
-		before, after := Sample{T: None}, Sample{T: None}
-		j, _ := slices.BinarySearchFunc(others, s.T, atTime)
-		if j > 0 {
-			before = others[j-1]
+		if _, same := slices.BinarySearchFunc(stored, s.T, atTime); same {
+			continue
 		}
-		if j < len(others) {
-			after = others[j]
+		if len(by.rivals) > 0 {
+			judge.interval = intervalOf(near(by.own, s.T), near(by.rivals, s.T), int64(from.Interval)*1000)
+			before, after := flanks(by.rivals, s.T)
+			covered[i] = !judge.fits(before, s, after)
 		}
-		// A missing scrape of the same Prometheus keeps its beat exactly, and its value needs no judging.
-		exact := func(a, b Sample) bool { return onBeat(b.T-a.T, judge.interval, judge.interval/100) }
-		ownScrape := before.T != None && exact(before, s) && (after.T == None || exact(s, after)) && judge.isHole(before, after)
-		covered[i] = !same[i] && !ownScrape && !judge.fits(before, s, after)
+		if judge.interval = guessed; guessed > 0 && !covered[i] {
+			before, after := flanks(by.others, s.T)
+			// A missing scrape of the same Prometheus keeps its beat exactly, and its value needs no judging.
+			exact := func(a, b Sample) bool { return onBeat(b.T-a.T, guessed, guessed/100) }
+			ownScrape := before.T != None && exact(before, s) && (after.T == None || exact(s, after)) && judge.isHole(before, after)
+			covered[i] = !ownScrape && !judge.fits(before, s, after)
+		}
 	}
 	return covered
 }
 
+// sorted is samples by whose they are. Each list ascends.
+type sorted struct {
+	own     []Sample // the history, and the stored samples of its source
+	others  []Sample // the rest of what is stored, among which
+	rivals  []Sample // these are another replica's,
+	unknown []Sample // and these may be. The late samples of no replica are in neither.
+}
+
+func sortOut(history []Sample, from batch.Sender, stored, sources []Sample, live *Series) sorted {
+	by := sorted{own: slices.Clone(history)}
+	for _, s := range stored {
+		if _, same := slices.BinarySearchFunc(history, s.T, atTime); same {
+			continue
+		}
+		source := live.senderAt(s.T, from.Source)
+		if i, found := slices.BinarySearchFunc(sources, s.T, atTime); found {
+			source = uint32(sources[i].V)
+		}
+		switch {
+		case source == batch.LateSource:
+		case source == 0 || !from.Named():
+			by.unknown = append(by.unknown, s)
+		case source == from.Source:
+			by.own = append(by.own, s)
+			continue
+		default:
+			by.rivals = append(by.rivals, s)
+		}
+		by.others = append(by.others, s)
+	}
+	slices.SortFunc(by.own, func(a, b Sample) int { return atTime(a, b.T) })
+	return by
+}
+
+// senderAt returns the replica from whose remote write the stored sample at t is, or 0 if that is not known. A name in
+// the URL changes a replica's id, so ids tell nothing unless the one that they will be compared with is among them.
+func (p *Series) senderAt(t int64, comparedWith uint32) uint32 {
+	if p == nil || p.find(comparedWith) == nil {
+		return 0
+	}
+	if r := p.find(p.turns.at(t)); r != nil && r.began <= t {
+		return r.id
+	}
+	return 0
+}
+
+// intervalOf returns how often two replicas scraped. told is what the sender says of the target, or 0. It counts where
+// the samples are too few to show a beat, since a series need not keep its target's.
+func intervalOf(own, rivals []Sample, told int64) int64 {
+	seen := least(scrapeGap(own), scrapeGap(rivals))
+	switch {
+	case beats(own, seen, seen/10)+beats(rivals, seen, seen/10) >= 2:
+		return seen
+	case told > 0:
+		return least(seen, told)
+	case seen > 0: // which may be a hole
+		return min(seen, assumedInterval)
+	}
+	return 2 * skew
+}
+
+// near returns the neighbours of a time in list.
+func near(list []Sample, t int64) []Sample {
+	i, _ := slices.BinarySearchFunc(list, t, atTime)
+	return list[max(i-neighbours, 0):min(i+neighbours, len(list))]
+}
+
+// flanks returns the samples of list on either side of a time. A missing one has time None.
+func flanks(list []Sample, t int64) (before, after Sample) {
+	before.T, after.T = None, None
+	i, _ := slices.BinarySearchFunc(list, t, atTime)
+	if i > 0 {
+		before = list[i-1]
+	}
+	if i < len(list) {
+		after = list[i]
+	}
+	return before, after
+}
+
 func atTime(s Sample, t int64) int { return cmp.Compare(s.T, t) }
-
-// rivalry returns the interval by which a history is judged against the others, which are the stored samples that it
-// lacks. It is 0 unless they are two replicas' scrapes. replicas says that a label or a pair that is writing shows some to exist.
-//
-// The others that lie within the history are one sender's, so their beat is evidence. Those beside it may be a mixture
-// of both replicas', the history's own among them, so they may add to that evidence but never take from it.
-func rivalry(history, stored, others []Sample, replicas bool) (interval int64) {
-	from, _ := slices.BinarySearchFunc(others, history[0].T, atTime)
-	to, _ := slices.BinarySearchFunc(others, history[len(history)-1].T, atTime)
-	if from == to {
-		if !replicas {
-			return 0
-		}
-		return brokenBeat(others[:from], history, others[from:], stored)
-	}
-	within, widened := others[from:to], others[max(from-1, 0):min(to+1, len(others))]
-	// Where either is sparse, the other tells how often the target was scraped, and where both are, their surroundings do.
-	interval = scrapeGap(history)
-	witnesses := [][]Sample{within}
-	if len(history)+len(within) < neighbours {
-		witnesses = append(witnesses, stored)
-	}
-	for _, list := range witnesses {
-		if gap := scrapeGap(list); gap > 0 && (len(within) >= neighbours || keepsBeat(history, gap) || len(list) > 2 && isSteady(list)) {
-			interval = min(interval, gap)
-		}
-	}
-	scraped := func(list []Sample) bool {
-		return keepsBeat(list, interval) || replicas && (len(list) == 1 || len(list) > 2 && isSteady(list))
-	}
-	// A target that gives its own timestamps keeps no beat, but both replicas have about as many.
-	alikeMany := min(len(history), len(widened)) >= max(neighbours, max(len(history), len(widened))*3/4)
-	if scraped(history) && scraped(widened) || replicas && alikeMany ||
-		keepsBeat(history, interval) && (replicas || len(within) > 2) && scraped(within) {
-		return interval
-	}
-	return 0
-}
-
-// brokenBeat returns the interval of a history that has no other sample within it, if it comes too near those on either
-// side to be the same replica's, and otherwise 0. The history and what is stored must keep that beat closely, since an
-// uneven series comes as near to itself.
-func brokenBeat(before, history, after, stored []Sample) (interval int64) {
-	for _, list := range [][]Sample{history, stored} {
-		gap := scrapeGap(list)
-		if kept := beats(history, gap, gap/100) + beats(stored, gap, gap/100); kept >= 2 && 2*kept > len(history)+len(stored)-2 {
-			interval = least(interval, gap)
-		}
-	}
-	if interval == 0 || len(history) > 1 && !keepsBeat(history, interval) {
-		return 0
-	}
-	limit := interval / 2
-	if len(history) == 1 || len(stored) == 1 {
-		limit = min(limit, skew) // Much later than that, a sample with no beat of its own may as well be the second of a burst.
-	}
-	head := func(list []Sample) []Sample { return list[:min(len(list), 2)] }
-	tail := func(list []Sample) []Sample { return list[max(len(list)-2, 0):] }
-	for _, end := range [][]Sample{tail(before), head(history), tail(history), head(after)} {
-		if gap := usualGap(end); gap > 0 && gap < interval/2 {
-			limit = min(limit, gap/2) // The interval has just been lowered.
-		}
-	}
-	switch first, last, n := history[0].T, history[len(history)-1].T, len(before); {
-	case n > 0 && first-before[n-1].T < limit, len(after) > 0 && after[0].T-last < limit,
-		n > 0 && len(after) > 0 && after[0].T-before[n-1].T <= interval*3/2:
-		return interval
-	}
-	return 0
-}
-
-// isSteady reports whether most gaps of list are about the usual one.
-func isSteady(list []Sample) bool {
-	usual, like := usualGap(list), 0
-	for i := 1; i < len(list); i++ {
-		if gap := list[i].T - list[i-1].T; max(gap-usual, usual-gap) <= usual/10 {
-			like++
-		}
-	}
-	return 2*like >= len(list)
-}
-
-// scrapeGap is usualGap, or the interval of which that is a multiple because many scrapes are missing.
-func scrapeGap(list []Sample) int64 {
-	usual := usualGap(list)
-	var shorter []int64
-	for i := 1; i < len(list); i++ {
-		if gap := list[i].T - list[i-1].T; gap < usual && onBeat(usual, gap, gap/100) && usual > gap*3/2 {
-			shorter = append(shorter, gap)
-		}
-	}
-	if slices.Sort(shorter); 4*len(shorter) >= len(list) && len(shorter) > 1 {
-		return shorter[len(shorter)/2]
-	}
-	return usual
-}
-
-// keepsBeat reports whether most gaps of list are whole numbers of intervals.
-func keepsBeat(list []Sample, interval int64) bool {
-	return 2*beats(list, interval, interval/10) >= len(list)
-}
-
-// beats counts the gaps of list that are whole numbers of intervals, give or take slack.
-func beats(list []Sample, interval, slack int64) (kept int) {
-	for i := 1; i < len(list) && interval > 0; i++ {
-		if onBeat(list[i].T-list[i-1].T, interval, slack) {
-			kept++
-		}
-	}
-	return kept
-}
-
-// onBeat reports whether gap is one or more intervals, give or take slack.
-func onBeat(gap, interval, slack int64) bool {
-	return gap+slack >= interval && (gap+slack)%interval <= 2*slack
-}
-
-// usualGap is the median, or 0 if there is no gap.
-func usualGap(list []Sample) int64 {
-	if len(list) == 0 {
-		return 0
-	}
-	gaps := make([]int64, len(list))
-	for i := 1; i < len(list); i++ {
-		gaps[i] = list[i].T - list[i-1].T
-	}
-	slices.Sort(gaps)
-	return gaps[len(gaps)/2]
-}

@@ -1,7 +1,6 @@
 package pair
 
 import (
-	"errors"
 	"math"
 	"slices"
 	"testing"
@@ -9,7 +8,7 @@ import (
 	"github.com/prometheus/prometheus/model/value"
 	"github.com/stretchr/testify/require"
 
-	"harborline.example/tidemark/internal/knownbug"
+	"harborline.example/tidemark/internal/write/batch"
 )
 
 func TestJudgingAHistoryReadsAboutItsOwnSize(t *testing.T) {
@@ -26,38 +25,67 @@ func TestJudgingAHistoryReadsAboutItsOwnSize(t *testing.T) {
 		"one sample":        {[]Sample{{T: middle[0].T + 100}}, true},
 		"another replica's": {[]Sample{{T: middle[0].T + 100}, {T: middle[1].T + 100}}, true},
 	} {
-		read := 0
-		covered := Covered(c.history, func(mint, maxt int64) []Sample {
-			some := slices.DeleteFunc(slices.Clone(dense), func(s Sample) bool { return s.T < mint || s.T > maxt })
-			read += len(some)
-			return some
-		}, true, nil)
+		stored := &past{samples: dense}
+		covered := Covered(c.history, batch.Sender{Source: 'a'}, stored, nil)
 		require.Equal(t, slices.Repeat([]bool{c.covered}, len(c.history)), covered, name)
-		require.Less(t, read, 50, name)
+		require.Less(t, stored.read, 50, name)
 	}
 }
 
-// imported returns the times that are stored after some blocks, which hold times in tenths of a second.
-func imported(named bool, blocks ...[]int64) (times []int64) {
-	var stored []Sample
+// past is a Past. Its methods take times in tenths of a second.
+type past struct {
+	samples, sources []Sample
+	read             int
+}
+
+func (p *past) some(list []Sample, mint, maxt int64) []Sample {
+	list = slices.DeleteFunc(slices.Clone(list), func(s Sample) bool { return s.T < mint || s.T > maxt })
+	p.read += len(list)
+	return list
+}
+
+func (p *past) Samples(mint, maxt int64) []Sample { return p.some(p.samples, mint, maxt) }
+func (p *past) Sources(mint, maxt int64) []Sample { return p.some(p.sources, mint, maxt) }
+
+func (p *past) load(from batch.Sender, blocks ...[]int64) *past {
+	insert := func(list *[]Sample, s Sample) {
+		if at, found := slices.BinarySearchFunc(*list, s.T, atTime); !found {
+			*list = slices.Insert(*list, at, s)
+		}
+	}
 	for _, block := range blocks {
 		var history []Sample
 		for _, t := range block {
 			history = append(history, Sample{T: 100 * t, V: float64(t)})
 		}
-		read := func(mint, maxt int64) []Sample {
-			return slices.DeleteFunc(slices.Clone(stored), func(s Sample) bool { return s.T < mint || s.T > maxt })
-		}
-		for i, covered := range Covered(history, read, named, nil) {
-			if at, found := slices.BinarySearchFunc(stored, history[i].T, atTime); !covered && !found {
-				stored = slices.Insert(stored, at, history[i])
+		for i, covered := range Covered(history, from, p, nil) {
+			if !covered {
+				insert(&p.samples, history[i])
+			}
+			if !covered && from.Source != 0 {
+				insert(&p.sources, Sample{T: history[i].T, V: float64(from.Source)})
 			}
 		}
 	}
-	for _, s := range stored {
+	return p
+}
+
+func (p *past) times() (times []int64) {
+	for _, s := range p.samples {
 		times = append(times, s.T/100)
 	}
 	return times
+}
+
+var fromA, fromB = batch.Sender{Source: 'a'}, batch.Sender{Source: 'b'}
+
+// imported returns the times that are stored after some named blocks, if no sample's source is on record.
+func imported(blocks ...[]int64) []int64 {
+	var p past
+	for _, block := range blocks {
+		p.load(fromA, block).sources = nil
+	}
+	return p.times()
 }
 
 func every(step, from, to int64) (times []int64) {
@@ -79,7 +107,8 @@ func TestOneNamedReplicasBlocksLoseNothing(t *testing.T) {
 		"late samples off the beat":   {every(150, 0, 9000), {170, 1010, 1290, 4000, 4420, 8111}},
 	} {
 		for range 2 {
-			require.Equal(t, slices.Sorted(slices.Values(slices.Concat(blocks...))), imported(true, blocks...), name)
+			require.Equal(t, slices.Sorted(slices.Values(slices.Concat(blocks...))), imported(blocks...), name)
+			require.Equal(t, slices.Sorted(slices.Values(slices.Concat(blocks...))), new(past).load(fromA, blocks...).times(), name)
 			slices.Reverse(blocks)
 		}
 	}
@@ -91,7 +120,8 @@ func TestBothReplicasBlocksGiveEachScrapeOnce(t *testing.T) {
 		for edge := int64(2400); edge < 6600; edge += 50 {
 			for _, late := range []bool{false, true} {
 				var blocks [][]int64
-				for _, all := range [][]int64{slices.Concat(every(150, 150, 3000), every(150, 6000, 9000)), every(150, 150+offset, 9000+offset)} {
+				var recorded past
+				for replica, all := range [][]int64{slices.Concat(every(150, 150, 3000), every(150, 6000, 9000)), every(150, 150+offset, 9000+offset)} {
 					var delayed []int64
 					all = slices.DeleteFunc(all, func(t int64) bool {
 						if late && (t+75)/150%7 == 3 {
@@ -101,14 +131,17 @@ func TestBothReplicasBlocksGiveEachScrapeOnce(t *testing.T) {
 						return false
 					})
 					i, _ := slices.BinarySearch(all, edge)
-					blocks = append(blocks, all[:i], all[i:], delayed)
+					own := slices.DeleteFunc([][]int64{all[:i], all[i:], delayed}, func(b []int64) bool { return len(b) == 0 })
+					blocks = append(blocks, own...)
+					recorded.load([]batch.Sender{fromA, fromB}[replica], own...)
 				}
-				blocks = slices.DeleteFunc(blocks, func(b []int64) bool { return len(b) == 0 })
-				got := imported(true, blocks...)
-				for i := 1; i < len(got); i++ {
-					require.InDelta(t, 150, got[i]-got[i-1], 75, "before %d, with b at %+d, an edge at %d, late blocks %t", got[i], offset, edge, late)
+				got := imported(blocks...)
+				for _, got := range [][]int64{got, recorded.times()} {
+					for i := 1; i < len(got); i++ {
+						require.InDelta(t, 150, got[i]-got[i-1], 75, "before %d, with b at %+d, an edge at %d, late blocks %t", got[i], offset, edge, late)
+					}
 				}
-				require.Equal(t, got, imported(true, slices.Concat(blocks, blocks)...), "again")
+				require.Equal(t, got, imported(slices.Concat(blocks, blocks)...), "again")
 			}
 		}
 	}
@@ -120,18 +153,15 @@ func TestALateStaleMarkerOfOnePrometheusIsStored(t *testing.T) {
 		stored = append(stored, Sample{T: at})
 	}
 	marker := []Sample{{T: 100_000, V: math.Float64frombits(value.StaleNaN)}}
-	read := func(mint, maxt int64) []Sample {
-		return slices.DeleteFunc(slices.Clone(stored), func(s Sample) bool { return s.T < mint || s.T > maxt })
-	}
-	require.Equal(t, []bool{false}, Covered(marker, read, false, nil))
-	require.Equal(t, []bool{true}, Covered(marker, read, true, nil), "a second replica's")
+	require.Equal(t, []bool{false}, Covered(marker, batch.Sender{}, &past{samples: stored}, nil))
+	require.Equal(t, []bool{true}, Covered(marker, fromB, &past{samples: stored}, nil), "a second replica's")
 }
 
 // Replica a has some scrapes from before remote write, which b then took up. Both are imported, in either order.
 func TestScrapesFromBeforeRemoteWriteAreStoredOnce(t *testing.T) {
 	for scrapes := int64(1); scrapes < 8; scrapes++ {
 		written, a, b := every(150, 150*scrapes+20, 3000), every(150, 0, 2000), every(150, 20, 2000)
-		for _, got := range [][]int64{imported(true, written, a, b), imported(true, written, b, a)} {
+		for _, got := range [][]int64{imported(written, a, b), imported(written, b, a)} {
 			require.Less(t, got[0], int64(150))
 			for i := 1; i < len(got); i++ {
 				require.InDelta(t, 150, got[i]-got[i-1], 75, "before %d, with %d scrapes", got[i], scrapes)
@@ -140,27 +170,37 @@ func TestScrapesFromBeforeRemoteWriteAreStoredOnce(t *testing.T) {
 	}
 }
 
-func TestKnownALoneScrapeFarFromTheOtherReplicasIsStoredTwice(t *testing.T) {
-	var err error
-	if got := imported(true, every(600, 200, 6000), []int64{0}); got[0] == 0 {
-		err = errors.New("at an interval of a minute, two scrapes are stored 20 s apart")
-	}
-	knownbug.Open(t, "import-pair-lone-scrape-twice", err)
+func TestALoneScrapeFarFromTheOtherReplicasIsStoredOnce(t *testing.T) {
+	require.Equal(t, every(600, 200, 6000), new(past).load(fromB, every(600, 200, 6000)).load(fromA, []int64{0}).times())
 }
 
-func TestKnownThreeSamplesShowNoSecondReplica(t *testing.T) {
-	var err error
-	if len(imported(true, []int64{0}, []int64{1, 601})) == 3 {
-		err = errors.New("two scrapes are stored 0.1 s apart")
-	}
-	knownbug.Open(t, "import-pair-lone-scrape-twice", err)
+func TestThreeSamplesOfTwoReplicasAreTwoScrapes(t *testing.T) {
+	require.Equal(t, []int64{0, 601}, new(past).load(fromA, []int64{0}).load(fromB, []int64{1, 601}).times())
 }
 
-func TestKnownANewBeatAtABlocksEdgePassesForAnotherReplicas(t *testing.T) {
+func TestTwoLoneSamplesGoByTheirTargetsInterval(t *testing.T) {
+	for interval, want := range map[uint16][]int64{0: {0, 400}, 15: {0, 400}, 300: {0}} {
+		require.Equal(t, want, new(past).load(fromA, []int64{0}).load(batch.Sender{Source: 'b', Interval: interval}, []int64{400}).times(), interval)
+	}
+}
+
+func TestANewBeatAtABlocksEdgeLosesNothing(t *testing.T) {
 	earlier, later := every(600, 0, 12_000), every(300, 12_090, 24_000)
-	var err error
-	if len(imported(true, earlier, later)) < len(earlier)+len(later) {
-		err = errors.New("one Prometheus' first scrape at a new interval is left out")
-	}
-	knownbug.Open(t, "import-named-new-beat-at-block-edge", err)
+	require.Equal(t, slices.Concat(earlier, later), new(past).load(fromA, earlier, later).times())
+	require.Equal(t, slices.Concat(earlier, later), new(past).load(fromA, later, earlier).times())
+	require.Equal(t, slices.Concat(earlier, later[1:]), new(past).load(fromA, earlier).load(fromB, later).times(), "the same times from two replicas")
+}
+
+func TestASecondReplicaIsJudgedByTheIntervalOfEachTime(t *testing.T) {
+	a, b := slices.Concat(every(600, 0, 12_000), every(150, 12_150, 24_000)), slices.Concat(every(600, 200, 11_600), every(150, 12_200, 24_050))
+	require.Equal(t, a, new(past).load(fromA, a).load(fromB, b).times())
+}
+
+func TestLateSamplesOfNoReplicaAreNoEvidenceOfOne(t *testing.T) {
+	late, other := every(300, 150, 9000), every(300, 0, 9000)
+	require.Equal(t, every(150, 0, 9000), new(past).load(batch.Sender{Source: batch.LateSource}, late).load(batch.Sender{}, other).times())
+
+	late, other = []int64{1500}, slices.Concat(every(150, 0, 1350), every(150, 1650, 3000))
+	both := new(past).load(batch.Sender{Source: batch.LateSource}, late).load(batch.Sender{}, other, every(150, 20, 3020))
+	require.Equal(t, every(150, 0, 3000), both.times(), "a second replica that the others show")
 }

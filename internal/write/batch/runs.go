@@ -16,14 +16,16 @@ type Sender struct {
 	Replaying bool
 	// Eager lets a replica that is Replaying begin a series that no other has offered. Otherwise it gets Alone.
 	Eager bool
-	// Named says that a History had the label of a replica.
-	Named bool
 	// Leads says that other series of a data point will go where this one does. A series that does not know the
 	// sender, or its start, then answers Unsure.
 	Leads bool
 	// Role and Past are those of an exclusive sender.
 	Role Role
 	Past Past
+	// Interval is the seconds between the scrapes of a Named history's target, or 0 if that is not known.
+	Interval uint16
+	// Source is whose a History is: the Replica that its label names, LateSource, or 0 if that is not known.
+	Source uint32
 	// Start tells apart its processes: it is when the count began, in Unix nanoseconds, unless Role says otherwise, or 0.
 	Start int64
 }
@@ -31,6 +33,12 @@ type Sender struct {
 // History is the Replica of a restore or an import. The floats of a run, and its histograms, are all that it has of one
 // series between their times. Those for which another replica's scrapes are stored get Standby.
 const History = 1
+
+// LateSource is the Source of samples that came out of order to a Prometheus which no label names.
+const LateSource = 1
+
+// Named reports whether a History had the label of a replica.
+func (s Sender) Named() bool { return s.Source > LateSource }
 
 // Exclusive reports whether the sender shares no series with another such. The first to write a series has it until
 // all have stopped, and the others get Taken. A process that runs beside the one that has the series gets Beside.
@@ -43,7 +51,7 @@ type Run struct {
 }
 
 // The bits of a run's flags.
-const patientFlag, namedFlag, replayingFlag, eagerFlag = 1, 2, 4, 8
+const patientFlag, sourceFlag, replayingFlag, eagerFlag = 1, 2, 4, 8
 
 // From names the sender of the samples that are added next.
 func (b *Builder) From(s Sender) {
@@ -58,7 +66,7 @@ func (b *Builder) EndRun() { b.runs.add(b.appendRun(b.runs.data)) }
 
 func (b *Builder) appendRun(dst []byte) []byte {
 	var flags byte
-	for i, set := range [...]bool{b.sender.Patient, b.sender.Named, b.sender.Replaying, b.sender.Eager, b.sender.role() != 0, b.sender.Leads} {
+	for i, set := range [...]bool{b.sender.Patient, b.sender.Source != 0, b.sender.Replaying, b.sender.Eager, b.sender.role() != 0, b.sender.Leads} {
 		if set {
 			flags |= 1 << i
 		}
@@ -66,6 +74,9 @@ func (b *Builder) appendRun(dst []byte) []byte {
 	dst = append(binary.AppendUvarint(dst, uint64(b.sender.Replica)), flags)
 	if b.sender.Exclusive() {
 		dst = binary.AppendVarint(dst, b.sender.Start)
+	}
+	if flags&sourceFlag != 0 {
+		dst = binary.AppendUvarint(binary.AppendUvarint(dst, uint64(b.sender.Source)), uint64(b.sender.Interval))
 	}
 	if flags&roleFlag != 0 {
 		dst = append(dst, b.sender.role())
@@ -78,13 +89,16 @@ func readRuns(r *wire.Reader, floats, histograms int, b *Batch) {
 	var last Run
 	for n := r.Count(); n > 0 && r.Err() == nil; n-- {
 		replica, flags := uint32(r.Uvarint()), r.Byte()
-		if flags > patientFlag|namedFlag|replayingFlag|eagerFlag|roleFlag|leadsFlag {
+		if flags > patientFlag|sourceFlag|replayingFlag|eagerFlag|roleFlag|leadsFlag {
 			r.Failf("a run with flags %d", flags)
 		}
-		from := Sender{Replica: replica, Patient: flags&patientFlag != 0, Named: flags&namedFlag != 0}
+		from := Sender{Replica: replica, Patient: flags&patientFlag != 0}
 		from.Replaying, from.Eager, from.Leads = flags&replayingFlag != 0, flags&eagerFlag != 0, flags&leadsFlag != 0
 		if from.Exclusive() {
 			from.Start = r.Varint()
+		}
+		if flags&sourceFlag != 0 {
+			from.Source, from.Interval = uint32(r.Uvarint()), uint16(r.Uvarint())
 		}
 		if flags&roleFlag != 0 {
 			from.readRole(r)

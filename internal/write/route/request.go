@@ -79,7 +79,8 @@ type Request struct {
 	full        error // why it may hold no more
 
 	replica                   uint32 // of the series that name none
-	keepLabel                 bool
+	keepLabel, late           bool   // as in Origin
+	interval                  uint16
 	labelled                  bool   // some series names its replica
 	patient, replaying, eager bool   // as in batch.Sender
 	alone                     uint32 // a replica that got batch.Alone in the last round

@@ -1,0 +1,57 @@
+package store
+
+import (
+	"cmp"
+	"slices"
+
+	"harborline.example/tidemark/internal/store/head"
+	"harborline.example/tidemark/internal/store/pair"
+	"harborline.example/tidemark/internal/store/segment"
+)
+
+// The source of an imported sample is on record, as a float at the same time under a second key. That key has no labels,
+// so no query finds it, while checkpoints, merges, copies and retention treat its floats as any others.
+
+// sourcesOf returns the key that holds the sources of a series' samples.
+func sourcesOf(k segment.Key) segment.Key { return segment.Key{Hi: ^k.Hi, Lo: ^k.Lo} }
+
+// Sources makes a pairTarget a pair.Past. A failure stops the shard.
+func (to *pairTarget) Sources(mint, maxt int64) []pair.Sample {
+	sh := to.sh
+	key, mint := sourcesOf(sh.live.at(to.ref.Slot()).key), max(mint, sh.floor)
+	var found Samples
+	if err := cmp.Or(sh.frozen[key].Load(mint, maxt, &found), sh.extras[key].Load(mint, maxt, &found), loadFiles(sh.files, key, mint, maxt, &found)); err != nil {
+		sh.err = err
+		return nil
+	}
+	return pairSamples(&found)
+}
+
+// Samples is the other half of pair.Past.
+func (to *pairTarget) Samples(mint, maxt int64) []pair.Sample { return to.read(mint, maxt) }
+
+// noteSource records the source of the stored samples at some times, which ascend. One that has a source keeps it, and one
+// that is tentative gets none, since that would outlast it.
+func (to *pairTarget) noteSource(source uint32, times []int64) {
+	if source == 0 || len(times) == 0 {
+		return
+	}
+	sh, slot := to.sh, to.ref.Slot()
+	has := func(list []pair.Sample, t int64) bool {
+		_, found := slices.BinarySearchFunc(list, t, func(s pair.Sample, t int64) int { return cmp.Compare(s.T, t) })
+		return found
+	}
+	key, noted := sourcesOf(sh.live.at(slot).key), to.Sources(times[0], times[len(times)-1])
+	for _, t := range slices.Compact(times) {
+		if has(noted, t) || has(sh.pairs.of(slot).Tentative(), t) {
+			continue
+		}
+		if sh.extras[key] == nil {
+			if sh.extras == nil {
+				sh.extras = map[segment.Key]*head.Extra{}
+			}
+			sh.extras[key], sh.sourceKeys = new(head.Extra), append(sh.sourceKeys, key)
+		}
+		sh.storeLate(sh.extras[key], t, float64(source), nil)
+	}
+}
