@@ -1,12 +1,15 @@
 package operate
 
 import (
+	"fmt"
+	"path/filepath"
 	"testing"
 
 	"github.com/prometheus/prometheus/promql"
 	"github.com/stretchr/testify/require"
 
 	"harborline.example/tidemark/e2e/rig"
+	"harborline.example/tidemark/internal/knownbug"
 )
 
 // lateAndOther returns a folder with two blocks of one replica, which has 121 samples on time and 30 late ones among them.
@@ -63,4 +66,39 @@ func TestLoneSamplesOfTwoReplicasGoByTheirTargetsInterval(t *testing.T) {
 	}
 	require.Equal(t, []float64{1}, c.Ask(rig.Query{Expr: `count_over_time(m{job="slow"}[1h])`, End: end}).Values())
 	require.Equal(t, []float64{2}, c.Ask(rig.Query{Expr: `count_over_time(m{job="fast"}[1h])`, End: end}).Values())
+}
+
+// The writer changes at the sample that is deleted, so its neighbours are only one and a half intervals apart.
+func TestARestoreBringsBackOneDeletedSampleOfAPair(t *testing.T) {
+	rig.Parallel(t)
+	c, end, one := rig.Up(t, t.TempDir(), "--nodes", "1", "--shards", "4"), rig.Now(minute), func(int) float64 { return 1 }
+	seam, saved := end-10*minute, filepath.Join(t.TempDir(), "backup")
+	c.Write(rig.Series("m", seam-10*minute, seam, minute, one))
+	require.Equal(t, 2, c.TryWrite(rig.Series(`m{__replica__="b"}`, seam+30*second, end, minute, one)).Code/100)
+	count := func() []float64 { return c.Ask(rig.Query{Expr: "count_over_time(m[1h])", End: end}).Values() }
+	require.Equal(t, []float64{21}, count())
+	require.Zero(t, c.Run("backup", saved).Code)
+	at := fmt.Sprint(seam / 1000)
+	out := c.Run("delete", "m", "--start", at, "--end", at, "--yes")
+	require.Zero(t, out.Code, out.Err)
+	require.Equal(t, []float64{20}, count())
+	load(c.Client, 0, "restore", saved, "--from", at, "--to", at)
+	require.Equal(t, []float64{21}, count())
+}
+
+// A backup does not hold its samples' sources.
+func TestKnownRestoredSamplesCanPassForAnotherReplicas(t *testing.T) {
+	rig.Parallel(t)
+	start := func() rig.Client { return rig.Up(t, t.TempDir(), "--nodes", "1", "--shards", "4").Client }
+	from, to, end, saved := start(), start(), rig.Now(minute), filepath.Join(t.TempDir(), "backup")
+	_, late, other := lateAndOther(t, end)
+	load(from, 0, "import", late)
+	require.Zero(t, from.Run("backup", saved).Code)
+	load(to, 0, "restore", saved)
+	load(to, 0, "import", other)
+	var err error
+	if got := to.Ask(rig.Query{Expr: "count_over_time(m[1h])", End: end}).Values(); got[0] != 151 {
+		err = fmt.Errorf("%v of 151 samples are stored", got[0])
+	}
+	knownbug.Open(t, "import-source-not-on-record", err)
 }

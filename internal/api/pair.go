@@ -1,11 +1,13 @@
 package api
 
 import (
+	"cmp"
 	"net/http"
 	"strconv"
 	"unicode/utf8"
 
 	"harborline.example/tidemark/internal/fault"
+	"harborline.example/tidemark/internal/write/batch"
 	"harborline.example/tidemark/internal/write/route"
 )
 
@@ -21,10 +23,11 @@ func originOf(r *http.Request) (route.Origin, error) {
 	if o.KeepLabel && query.Get("replica_label") != "keep" {
 		return o, fault.Invalid("the only value of the parameter replica_label is keep")
 	}
-	if o.Late = query.Get("late") == "true"; o.History && query.Has("interval") {
-		seconds, err := strconv.ParseUint(query.Get("interval"), 10, 16)
-		if o.Interval = uint16(seconds); err != nil {
-			return o, fault.Invalid("the parameter interval is a whole number of seconds below 65,536")
+	if o.History {
+		seconds, err := strconv.ParseUint(cmp.Or(query.Get("interval"), "0"), 10, 16)
+		source, known := map[string]uint32{"": 0, "late": batch.LateSource, "own": batch.OwnBackup}[query.Get("source")]
+		if o.Source, o.Interval = source, uint16(seconds); err != nil || !known {
+			return o, fault.Invalid("a history's interval is a whole number of seconds below 65,536, and its source is late or own")
 		}
 	}
 	if !query.Has("pair") && !query.Has("replica") {

@@ -329,7 +329,7 @@ func readPiece(it chunkenc.Iterator, s *frame.Series) bool {
 		default:
 			t, h = it.AtFloatHistogram(nil)
 		}
-		s.T, s.V, s.H = append(s.T, t), append(s.V, v), append(s.H, h)
+		s.T, s.V, s.H = append(s.T, t), append(s.V, v), append(s.H, unpadded(h))
 	}
 	return true
 }

@@ -91,5 +91,5 @@ func (j *Job) newLoader(ctx context.Context, span Span, samples int64) (*loader,
 		}
 	}
 	j.Progress.Total.Store(samples)
-	return &loader{Job: j, span: span, path: writePath + keepReplica, began: d.Time, result: Loaded{Floor: d.Floor}}, err
+	return &loader{Job: j, cluster: d.Cluster, span: span, path: writePath + keepReplica, began: d.Time, result: Loaded{Floor: d.Floor}}, err
 }

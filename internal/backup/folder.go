@@ -33,6 +33,7 @@ type Manifest struct {
 	Cluster string    `json:"cluster"`
 	Began   time.Time `json:"began"` // by the gateway's clock
 	Parts   []Part    `json:"parts"`
+	Listed  bool      `json:"listed,omitempty"` // as in export.Description
 
 	lost error // why this only stands in for the real one
 }

@@ -34,7 +34,8 @@ const (
 
 	writePath      = "/api/v1/write?history=true"
 	keepReplica    = "&replica_label=keep"
-	allLate        = "&late=true"
+	allLate        = "&source=late"
+	ownBackup      = "&source=own"
 	coveredHeader  = "Tidemark-Samples-Covered"
 	writeV1        = "application/x-protobuf"
 	writeV2        = writeV1 + ";proto=io.prometheus.write.v2.Request"
@@ -56,6 +57,7 @@ type Loaded struct {
 // loader writes samples to a cluster.
 type loader struct {
 	*Job
+	cluster   string
 	span      Span
 	path      string    // of its writes
 	began     time.Time // by the gateway's clock

@@ -31,8 +31,16 @@ func (j *Job) Restore(ctx context.Context, dir string, span Span) (Loaded, error
 	if err = cmp.Or(err, l.refuse(old)); err != nil {
 		return Loaded{}, err
 	}
+	if m.Cluster == l.cluster {
+		l.path += ownBackup
+	}
 	r := newReading(dir, m)
-	if err := l.run(ctx, r.fill); err != nil {
+	if err := l.run(ctx, func(ctx context.Context, lane int, sink frame.Sink) error {
+		if !m.Listed {
+			sink = unpadder{sink}
+		}
+		return r.fill(ctx, lane, sink)
+	}); err != nil {
 		return l.result, fmt.Errorf("the restore is unfinished, and safe to run again: %w", err)
 	}
 	return l.result, errors.Join(m.lost, r.damage())

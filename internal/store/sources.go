@@ -7,6 +7,7 @@ import (
 	"harborline.example/tidemark/internal/store/head"
 	"harborline.example/tidemark/internal/store/pair"
 	"harborline.example/tidemark/internal/store/segment"
+	"harborline.example/tidemark/internal/write/batch"
 )
 
 // The source of an imported sample is on record, as a float at the same time under a second key. That key has no labels,
@@ -32,9 +33,13 @@ func (to *pairTarget) Samples(mint, maxt int64) []pair.Sample { return to.read(m
 
 // noteSource records the source of the stored samples at some times, which ascend. One that has a source keeps it, and one
 // that is tentative gets none, since that would outlast it.
+//
+// A load of no known source gets 0, and only at its ends, where its next piece may adjoin it.
 func (to *pairTarget) noteSource(source uint32, times []int64) {
-	if source == 0 || len(times) == 0 {
+	if len(times) == 0 || to.released || source == batch.OwnBackup {
 		return
+	} else if source == 0 {
+		times = []int64{times[0], times[len(times)-1]}
 	}
 	sh, slot := to.sh, to.ref.Slot()
 	has := func(list []pair.Sample, t int64) bool {

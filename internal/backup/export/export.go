@@ -51,6 +51,8 @@ type Description struct {
 	Parts   int       `json:"parts"`
 	Floor   int64     `json:"floor"` // samples before it are past retention
 	Time    time.Time `json:"time"`
+	// Listed says that no histogram is native.MostlyPadding unless its sender made it so. 0.2.0 leaves it out.
+	Listed bool `json:"listed"`
 }
 
 // Reader is the part of gather.Gatherer that a Server uses.
@@ -104,7 +106,7 @@ func (s *Server) route(answer func(http.Header, *http.Request, *cluster.Map) ([]
 
 func (s *Server) describe(h http.Header, _ *http.Request, m *cluster.Map) ([]byte, error) {
 	h.Set("Content-Type", "application/json")
-	return json.Marshal(Description{Cluster: m.Cluster, Parts: len(m.Shards), Floor: m.Floor, Time: s.cfg.Now().UTC()})
+	return json.Marshal(Description{Cluster: m.Cluster, Parts: len(m.Shards), Floor: m.Floor, Time: s.cfg.Now().UTC(), Listed: true})
 }
 
 func (s *Server) page(h http.Header, r *http.Request, m *cluster.Map) ([]byte, error) {

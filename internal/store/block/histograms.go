@@ -184,7 +184,7 @@ func (b *Block) loadHistograms(mint, maxt int64, dst *Samples) error {
 		if layouts.listed {
 			h = layouts.apply(h, x)
 		}
-		dst.appendHistogram(t, h, layouts.compact || !layouts.listed && isMostlyPadding(h), x)
+		dst.appendHistogram(t, h, layouts.compact || !layouts.listed && native.MostlyPadding(h), x)
 	}
 	if err := it.Err(); err != nil {
 		return fmt.Errorf("%w: %w", ErrCorrupt, err)

@@ -12,26 +12,7 @@ import (
 // A chunk pads its histograms to one layout, so it cannot tell which empty buckets a sender listed. Its block has the
 // senders' layouts in place of a column of times: from some sample on, either spans or word that the samples are compact.
 // A chunk of 0.2.0 has no layouts. Its samples keep all their empty buckets, as that release returned them,
-// unless there are more than mostListedEmpty.
-
-// mostListedEmpty is far above the empty buckets that senders list. More come from one very wide histogram in the chunk, and
-// would make every other as costly to read.
-const mostListedEmpty = 1 << 12
-
-func isMostlyPadding(h *histogram.FloatHistogram) bool {
-	if len(h.PositiveBuckets)+len(h.NegativeBuckets) <= mostListedEmpty {
-		return false
-	}
-	empty := 0
-	for _, side := range [...][]float64{h.PositiveBuckets, h.NegativeBuckets} {
-		for _, count := range side {
-			if count == 0 {
-				empty++
-			}
-		}
-	}
-	return empty > mostListedEmpty
-}
+// unless they are native.MostlyPadding.
 
 // maxBuckets is above the buckets of any histogram in normal form.
 const maxBuckets = 1 << 27

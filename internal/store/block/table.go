@@ -7,6 +7,8 @@ import (
 
 	"github.com/prometheus/prometheus/model/histogram"
 
+	"harborline.example/tidemark/internal/native"
+
 	"harborline.example/tidemark/internal/wire"
 )
 
@@ -134,7 +136,7 @@ func (b *Block) loadTable(mint, maxt int64, dst *Samples) error {
 			if h.CounterResetHint = hint; from+i == 0 {
 				doubtHint(&h)
 			}
-			dst.appendHistogram(times[from+i], &h, traits&tableListed == 0 && isMostlyPadding(&h), x)
+			dst.appendHistogram(times[from+i], &h, traits&tableListed == 0 && native.MostlyPadding(&h), x)
 		}
 	}
 	return nil

@@ -9,14 +9,18 @@ import "slices"
 //
 // The others that lie within the history are one sender's, so their beat is evidence. Those beside it may be a mixture
 // of both replicas', the history's own among them, so they may add to that evidence but never take from it.
-func rivalry(history, stored, others []Sample, replicas bool) (interval int64) {
+func rivalry(history, stored, others []Sample, replicas bool, telling func(beside Sample) bool) (interval int64) {
 	from, _ := slices.BinarySearchFunc(others, history[0].T, atTime)
 	to, _ := slices.BinarySearchFunc(others, history[len(history)-1].T, atTime)
 	if from == to {
-		if !replicas {
-			return 0
+		before, after := others[:from], others[from:]
+		if len(before) > 0 && !telling(before[len(before)-1]) {
+			before = nil
 		}
-		return brokenBeat(others[:from], history, others[from:], stored)
+		if len(after) > 0 && !telling(after[0]) {
+			after = nil
+		}
+		return brokenBeat(before, history, after, stored)
 	}
 	within, widened := others[from:to], others[max(from-1, 0):min(to+1, len(others))]
 	// Where either is sparse, the other tells how often the target was scraped, and where both are, their surroundings do.

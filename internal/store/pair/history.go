@@ -40,7 +40,7 @@ func Adjoins(newest, first int64, named bool, live *Series) bool {
 // Past is what is stored of one series. Times are inclusive.
 type Past interface {
 	Samples(mint, maxt int64) []Sample
-	// Sources returns the batch.Sender.Source of each sample that has one on record, as its value.
+	// Sources returns the batch.Sender.Source of each sample that has one on record, as its value. A 0 says only that it was loaded.
 	Sources(mint, maxt int64) []Sample
 }
 
@@ -59,9 +59,15 @@ func Covered(history []Sample, from batch.Sender, past Past, live *Series) []boo
 	if len(stored) == 0 {
 		return covered
 	}
-	by := sortOut(history, from, stored, past.Sources(stored[0].T, stored[len(stored)-1].T), live)
+	sources := past.Sources(stored[0].T, stored[len(stored)-1].T)
+	by := sortOut(history, from, stored, sources, live)
+	// That a sample adjoins the history tells nothing if both may be pieces of one load, or were stored side by side before.
+	telling := func(beside Sample) bool {
+		_, loaded := slices.BinarySearchFunc(sources, beside.T, atTime)
+		return from.Named() || paired && !loaded && from.Source != batch.OwnBackup
+	}
 	var judge Series
-	guessed := rivalry(history, stored, by.unknown, from.Named() || paired)
+	guessed := rivalry(history, stored, by.unknown, from.Named() || paired, telling)
 	if guessed == 0 && len(by.rivals) == 0 {
 		return covered
 	} else if paired && len(history) == 1 {
@@ -75,7 +81,7 @@ func Covered(history []Sample, from batch.Sender, past Past, live *Series) []boo
 			continue
 		}
 		if len(by.rivals) > 0 {
-			judge.interval = intervalOf(near(by.own, s.T), near(by.rivals, s.T), int64(from.Interval)*1000)
+			judge.interval = by.intervalAt(s.T, int64(from.Interval)*1000)
 			before, after := flanks(by.rivals, s.T)
 			covered[i] = !judge.fits(before, s, after)
 		}
@@ -105,7 +111,7 @@ func sortOut(history []Sample, from batch.Sender, stored, sources []Sample, live
 			continue
 		}
 		source := live.senderAt(s.T, from.Source)
-		if i, found := slices.BinarySearchFunc(sources, s.T, atTime); found {
+		if i, found := slices.BinarySearchFunc(sources, s.T, atTime); found && sources[i].V != 0 {
 			source = uint32(sources[i].V)
 		}
 		switch {
@@ -136,25 +142,44 @@ func (p *Series) senderAt(t int64, comparedWith uint32) uint32 {
 	return 0
 }
 
-// intervalOf returns how often two replicas scraped. told is what the sender says of the target, or 0. It counts where
-// the samples are too few to show a beat, since a series need not keep its target's.
-func intervalOf(own, rivals []Sample, told int64) int64 {
-	seen := least(scrapeGap(own), scrapeGap(rivals))
-	switch {
-	case beats(own, seen, seen/10)+beats(rivals, seen, seen/10) >= 2:
-		return seen
+// intervalAt returns how often the replicas scraped at t. told is what the sender says of the target, or 0. It counts only
+// where the samples are too few to show a beat, since a series need not keep its target's.
+func (by sorted) intervalAt(t, told int64) int64 {
+	if gap := sharedGap(near(by.own, t, 2), near(by.rivals, t, 2)); gap > 0 {
+		return gap // although the interval may have changed a few scrapes away
+	}
+	own, rivals := near(by.own, t, neighbours), near(by.rivals, t, neighbours)
+	switch gap := least(scrapeGap(own), scrapeGap(rivals)); {
+	case beats(own, gap, gap/10)+beats(rivals, gap, gap/10) >= 2:
+		return gap
 	case told > 0:
-		return least(seen, told)
-	case seen > 0: // which may be a hole
-		return min(seen, assumedInterval)
+		return least(gap, told)
+	case gap > 0: // which may be a hole
+		return min(gap, assumedInterval)
 	}
 	return 2 * skew
 }
 
-// near returns the neighbours of a time in list.
-func near(list []Sample, t int64) []Sample {
+// sharedGap returns the length of five or more of two lists' gaps, or 0.
+func sharedGap(a, b []Sample) int64 {
+	gap, kept := usualGap(a), 0
+	for _, list := range [][]Sample{a, b} {
+		for i := 1; i < len(list); i++ {
+			if off := list[i].T - list[i-1].T - gap; max(off, -off) <= gap/100 {
+				kept++
+			}
+		}
+	}
+	if kept < 5 {
+		return 0
+	}
+	return gap
+}
+
+// near returns the samples of list that are nearest to a time, up to reach on either side.
+func near(list []Sample, t int64, reach int) []Sample {
 	i, _ := slices.BinarySearchFunc(list, t, atTime)
-	return list[max(i-neighbours, 0):min(i+neighbours, len(list))]
+	return list[max(i-reach, 0):min(i+reach, len(list))]
 }
 
 // flanks returns the samples of list on either side of a time. A missing one has time None.

@@ -24,7 +24,7 @@ type Sender struct {
 	Past Past
 	// Interval is the seconds between the scrapes of a Named history's target, or 0 if that is not known.
 	Interval uint16
-	// Source is whose a History is: the Replica that its label names, LateSource, or 0 if that is not known.
+	// Source is whose a History is: the Replica that its label names, one of the constants below, or 0 if that is not known.
 	Source uint32
 	// Start tells apart its processes: it is when the count began, in Unix nanoseconds, unless Role says otherwise, or 0.
 	Start int64
@@ -34,11 +34,14 @@ type Sender struct {
 // series between their times. Those for which another replica's scrapes are stored get Standby.
 const History = 1
 
-// LateSource is the Source of samples that came out of order to a Prometheus which no label names.
-const LateSource = 1
+// Sources that are no replica.
+const (
+	LateSource = 1 + iota // samples that came out of order to a Prometheus which no label names
+	OwnBackup             // a backup of the cluster that it is restored into
+)
 
 // Named reports whether a History had the label of a replica.
-func (s Sender) Named() bool { return s.Source > LateSource }
+func (s Sender) Named() bool { return s.Source > OwnBackup }
 
 // Exclusive reports whether the sender shares no series with another such. The first to write a series has it until
 // all have stopped, and the others get Taken. A process that runs beside the one that has the series gets Beside.

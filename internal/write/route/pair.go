@@ -38,8 +38,8 @@ type Origin struct {
 	KeepLabel bool
 	// History marks a restore or an import, as in batch.History.
 	History bool
-	// Late says that a history holds only samples which came out of order, and Interval is as in batch.Sender.
-	Late     bool
+	// Source is that of a history's series which name no replica. It and Interval are as in batch.Sender.
+	Source   uint32
 	Interval uint16
 }
 
@@ -53,7 +53,7 @@ func oddID(hash uint32) uint32 { return max(hash|1, batch.History+2) }
 // From names the request's sender. It must come before Resolve.
 func (r *Request) From(o Origin) {
 	if r.keepLabel = o.KeepLabel; o.History {
-		r.replica, r.late, r.interval = batch.History, o.Late, o.Interval
+		r.replica, r.source, r.interval = batch.History, o.Source, o.Interval
 	} else if o.Replica != "" {
 		r.replica = replicaID(o.Pair, o.Replica)
 	}
@@ -61,13 +61,7 @@ func (r *Request) From(o Origin) {
 
 func (r *Request) sender(s *series) batch.Sender {
 	if r.replica == batch.History {
-		from := batch.Sender{Replica: batch.History, Source: s.replica}
-		if from.Named() {
-			from.Interval = r.interval
-		} else if r.late {
-			from.Source = batch.LateSource
-		}
-		return from
+		return batch.Sender{Replica: batch.History, Source: cmp.Or(s.replica, r.source), Interval: r.interval}
 	}
 	replica := cmp.Or(s.replica, r.replica)
 	if s.replica%2 == 1 && r.replica != 0 { // two senders are two replicas if either the label or the URL says so

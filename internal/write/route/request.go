@@ -79,8 +79,9 @@ type Request struct {
 	full        error // why it may hold no more
 
 	replica                   uint32 // of the series that name none
-	keepLabel, late           bool   // as in Origin
+	source                    uint32 // as in Origin
 	interval                  uint16
+	keepLabel                 bool
 	labelled                  bool   // some series names its replica
 	patient, replaying, eager bool   // as in batch.Sender
 	alone                     uint32 // a replica that got batch.Alone in the last round
