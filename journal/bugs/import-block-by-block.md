@@ -11,6 +11,6 @@ on the stored beat is always stored. An out-of-order block with no replica label
 
 **Rejected.** Asking for the label in every case: blocks of a plain Prometheus do not hold it, and both replicas of a pair would count twice.
 
-**What is left.** If exactly every second scrape was late, and the late block is imported by itself before the other, the other looks like a second replica. One command for both is right.
+**What was left,** until [sources were recorded](import-source-not-on-record.md). If exactly every second scrape was late, and the late block is imported by itself before the other, the other looks like a second replica. One command for both is right.
 
 **Cost.** None measured. **Test.** `TestOnePrometheusBlocksImportedOneByOneLoseNothing`.

@@ -1,6 +1,6 @@
 # A named replica's late block passed for another replica's
 
-**Found by** a model that tested the operator's tools. Its script was lost. It is fixed in part.
+**Found by** a model that tested the operator's tools. Its script was lost.
 
 **How it showed.** Blocks of one replica were imported one at a time, and samples were left out with exit code 0. Reproduced with late samples every minute, 5 s off a beat of 15 s. The doubling that it also reported was
 reproduced only [at the ends of holes](import-pair-hole-end-twice.md).
@@ -12,7 +12,7 @@ So if a command with only late blocks leaves any out, it fails and says to give 
 
 **Rejected.** Sending them as plain writes would store a second replica's late scrapes beside the first's, with false resets that no second command undoes.
 
-**Still open.** If the late block comes first, the other blocks lose their samples near it: `TestKnownALateBlockThatIsImportedFirstPassesForAnotherReplicas`. Importing the folder afterwards should store them.
+**If the late block came first,** the other blocks lost their samples near it, until the cluster [recorded their source](import-source-not-on-record.md).
 
 **Test.** `TestOneNamedReplicasBlocksLoseNothing` and `TestALateBlockThatPassesForAnotherReplicasFailsUntilItComesWithTheOthers`.
 

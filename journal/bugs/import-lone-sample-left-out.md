@@ -9,7 +9,7 @@
 **Fix.** The neighbours must keep a beat, the nearest gaps count and not only the median, and the sample must lie within that beat or under 10 s from its end. A marker is no evidence.
 So that a second replica's marker is still judged, the loader gives it the type of the sample before it, which keeps it in that run.
 
-**What is left.** One replica's sample is still left out if it is the first of a block, and follows a steady beat by under half an interval and 10 s. Nothing tells that from a second replica.
+**What was left,** until [sources were recorded](import-source-not-on-record.md). One replica's sample is still left out if it is the first of a block, and follows a steady beat by under half an interval and 10 s. Nothing tells that from a second replica.
 
 **Test.** `TestOneNamedReplicasBlocksLoseNothing` and `TestALateStaleMarkerOfOnePrometheusIsStored` in internal/store/pair. The finder's random runs with markers were not repeated.
 

@@ -6,6 +6,6 @@
 
 **Cause.** A named history that adjoins stored samples off their beat is taken for a second replica's, although those came from the same command.
 
-**Open.** No fix was tried. The cluster does not record whose a sample is, but the command knows what it has loaded.
+**Fix.** The cluster [records whose each imported sample is](import-source-not-on-record.md).
 
-**Test.** `TestKnownANewBeatAtABlocksEdgePassesForAnotherReplicas`.
+**Test.** `TestANewBeatAtABlocksEdgeLosesNothing`.

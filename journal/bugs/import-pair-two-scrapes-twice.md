@@ -20,7 +20,7 @@ The finder's random runs have no seam on seeds 1 and 2.
 
 **Not built.** Sending each block's bounds needs a new field in requests and in the log, and settles only neighbours within the same block. Only a record of whose each stored sample is would settle all.
 
-**Still open.**
+**Left open then,** and since mended where [the source is on record](import-source-not-on-record.md).
 - import-pair-lone-scrape-twice: a sample that is alone in its run, and 10 s or more from the other replica's, is stored though it is nearer than half an interval. That takes an interval over 20 s.
   Leaving it out would lose one Prometheus' bursts. The model allows this case, and still demands that no counter falls.
 - The same with at most three samples between the two replicas' runs and neighbours, at any distance: one gap is no beat, and one Prometheus' uneven series looks the same.

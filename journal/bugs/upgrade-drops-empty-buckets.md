@@ -15,4 +15,4 @@ The first two replace tests that demanded the dropping. The tester's script pass
 
 **Cost.** Three bytes for a chunk of compact histograms. What really was padding in old data counts again, as it did in 0.2.0, and [can differ by replica](released-padding-differs-by-replica.md).
 
-**The fix broke `TestAClusterThatHistogramsCrashedStarts`.** 0.2.0 had padded 119 narrow samples to the width of one with 250,000 buckets, and a query over them got 422. A sample of an old chunk or table with over 4,096 empty buckets now loses them all, so a table has its bit for listed buckets again. Restores of old backups and imports have no such bound.
+**The fix broke `TestAClusterThatHistogramsCrashedStarts`.** 0.2.0 had padded 119 narrow samples to the width of one with 250,000 buckets, and a query over them got 422. A sample of an old chunk or table with over 4,096 empty buckets now loses them all, so a table has its bit for listed buckets again. [Restores and imports](load-keeps-wide-padding.md) have the same bound.

@@ -67,7 +67,10 @@ func Covered(history []Sample, from batch.Sender, past Past, live *Series) []boo
 		return from.Named() || paired && !loaded && from.Source != batch.OwnBackup
 	}
 	var judge Series
-	guessed := rivalry(history, stored, by.unknown, from.Named() || paired, telling)
+	var guessed int64
+	if len(by.suspects) > len(by.rivals) {
+		guessed = rivalry(history, stored, by.suspects, from.Named() || paired, telling)
+	}
 	if guessed == 0 && len(by.rivals) == 0 {
 		return covered
 	} else if paired && len(history) == 1 {
@@ -98,10 +101,10 @@ func Covered(history []Sample, from batch.Sender, past Past, live *Series) []boo
 
 // sorted is samples by whose they are. Each list ascends.
 type sorted struct {
-	own     []Sample // the history, and the stored samples of its source
-	others  []Sample // the rest of what is stored, among which
-	rivals  []Sample // these are another replica's,
-	unknown []Sample // and these may be. The late samples of no replica are in neither.
+	own      []Sample // the history, and the stored samples of its source
+	others   []Sample // the rest of what is stored
+	suspects []Sample // the others, less the late samples of no replica
+	rivals   []Sample // the suspects that are known to be another replica's
 }
 
 func sortOut(history []Sample, from batch.Sender, stored, sources []Sample, live *Series) sorted {
@@ -117,12 +120,12 @@ func sortOut(history []Sample, from batch.Sender, stored, sources []Sample, live
 		switch {
 		case source == batch.LateSource:
 		case source == 0 || !from.Named():
-			by.unknown = append(by.unknown, s)
+			by.suspects = append(by.suspects, s)
 		case source == from.Source:
 			by.own = append(by.own, s)
 			continue
 		default:
-			by.rivals = append(by.rivals, s)
+			by.suspects, by.rivals = append(by.suspects, s), append(by.rivals, s)
 		}
 		by.others = append(by.others, s)
 	}

@@ -1,6 +1,7 @@
 package pair
 
 import (
+	"fmt"
 	"math"
 	"slices"
 	"testing"
@@ -8,6 +9,7 @@ import (
 	"github.com/prometheus/prometheus/model/value"
 	"github.com/stretchr/testify/require"
 
+	"harborline.example/tidemark/internal/knownbug"
 	"harborline.example/tidemark/internal/write/batch"
 )
 
@@ -32,7 +34,7 @@ func TestJudgingAHistoryReadsAboutItsOwnSize(t *testing.T) {
 	}
 }
 
-// past is a Past. Its methods take times in tenths of a second.
+// past is a Past, which load and times give times in tenths of a second.
 type past struct {
 	samples, sources []Sample
 	read             int
@@ -196,6 +198,11 @@ func TestASecondReplicaIsJudgedByTheIntervalOfEachTime(t *testing.T) {
 	require.Equal(t, a, new(past).load(fromA, a).load(fromB, b).times())
 }
 
+func TestThereIsNoHoleWhereTheRecordOfAReplicaEnds(t *testing.T) {
+	b := every(150, 0, 3000)
+	require.Equal(t, b, new(past).load(fromB, b[:11]).load(batch.Sender{}, b[11:]).load(fromA, every(150, 100, 1600)).times())
+}
+
 func TestLateSamplesOfNoReplicaAreNoEvidenceOfOne(t *testing.T) {
 	late, other := every(300, 150, 9000), every(300, 0, 9000)
 	require.Equal(t, every(150, 0, 9000), new(past).load(batch.Sender{Source: batch.LateSource}, late).load(batch.Sender{}, other).times())
@@ -203,4 +210,22 @@ func TestLateSamplesOfNoReplicaAreNoEvidenceOfOne(t *testing.T) {
 	late, other = []int64{1500}, slices.Concat(every(150, 0, 1350), every(150, 1650, 3000))
 	both := new(past).load(batch.Sender{Source: batch.LateSource}, late).load(batch.Sender{}, other, every(150, 20, 3020))
 	require.Equal(t, every(150, 0, 3000), both.times(), "a second replica that the others show")
+}
+
+// Each case has a twin with the same times, and the other source, that needs the other outcome.
+func TestKnownTimesAloneMisjudgeAnEdge(t *testing.T) {
+	for name, c := range map[string]struct {
+		stored, history []int64
+		leftOut         int
+	}{
+		"its own first scrape at a new interval":    {every(600, 0, 12_000), every(300, 12_090, 24_000), 0},
+		"a lone scrape 20 s from another replica's": {every(600, 200, 6000), []int64{0}, 1},
+		"three samples of two replicas":             {[]int64{0}, []int64{1, 601}, 1},
+	} {
+		var err error
+		if got := len(c.stored) + len(c.history) - len(imported(c.stored, c.history)); got != c.leftOut {
+			err = fmt.Errorf("%s: %d samples are left out", name, got)
+		}
+		knownbug.Open(t, "import-source-not-on-record", err)
+	}
 }

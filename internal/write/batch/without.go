@@ -63,9 +63,10 @@ func (b *Batch) Without(refused []Cause) ([]byte, *Cut) {
 		runs = []Run{{Floats: len(b.Floats), Histograms: len(b.Histograms)}}
 	}
 	for _, run := range runs {
-		if out.From(run.Sender); run.Replica == History {
+		if run.Replica == History && run.Sender == done.Sender {
 			out.EndRun() // Two pieces of a series are not all that it has between them.
 		}
+		out.From(run.Sender)
 		for i := done.Floats; i < run.Floats; i++ {
 			f := b.Floats[i]
 			if ref, ok := keep(f.Ref, Reject{Index: i}, &c.floats); ok {
