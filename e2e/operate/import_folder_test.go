@@ -8,9 +8,11 @@ import (
 	"testing"
 
 	"github.com/prometheus/prometheus/model/labels"
+	"github.com/prometheus/prometheus/model/value"
 	"github.com/prometheus/prometheus/promql"
 	"github.com/prometheus/prometheus/storage"
 	"github.com/prometheus/prometheus/tsdb"
+	"github.com/prometheus/prometheus/tsdb/tsdbutil"
 	"github.com/stretchr/testify/require"
 
 	"harborline.example/tidemark/e2e/rig"
@@ -82,6 +84,13 @@ func TestImportOfAFolderGivesWhatItsQuerierReads(t *testing.T) {
 			require.NoError(f.t, f.CompactHead(tsdb.NewRangeHead(f.Head(), now-hour, now-30*minute)))
 			f.scrape(name, now-50*minute, now-40*minute, 1)
 		},
+		"late_during_a_compaction": func(f folder, name string) {
+			f.scrape(name, now-hour, now, 2)
+			f.scrape(name, now-hour+15*second, now-50*minute, 2)
+			_, err := tsdb.NewOOOCompactionHead(f.t.Context(), f.Head()) // with which one begins
+			require.NoError(f.t, err)
+			f.scrape(name, now-15*second, now, 2)
+		},
 		"selected_series": func(f folder, name string) {
 			selected := f.scrape(name+`{i="0"}`, now-hour, now, 1)
 			f.scrape(name+`{i="1"}`, now-hour, now, 1)
@@ -103,6 +112,30 @@ func TestImportOfAFolderGivesWhatItsQuerierReads(t *testing.T) {
 			require.NotEmpty(t, c.Check(rig.Query{Expr: "count_over_time(" + name + "[2h])", End: now}).Values())
 		})
 	}
+}
+
+// Prometheus logs the marker before the histograms that precede it, so only its chunks have those in order.
+func TestImportKeepsTheHistogramsBeforeAMarkerInTheirRequest(t *testing.T) {
+	rig.Parallel(t)
+	c, now, f := rig.Up(t, t.TempDir(), "--nodes", "1", "--shards", "4"), rig.Now(minute), newFolder(t)
+	for from := int64(0); from < 400; from += 20 {
+		app := f.Appender(t.Context())
+		const stale = 50
+		if from == 40 { // A request's floats come before its histograms.
+			_, err := app.Append(0, rig.Labels("h"), now-(400-stale)*second, math.Float64frombits(value.StaleNaN))
+			require.NoError(t, err)
+		}
+		for k := from; k < from+20; k++ {
+			if k != stale {
+				_, err := app.AppendHistogram(0, rig.Labels("h"), now-(400-k)*second, nil, tsdbutil.GenerateTestFloatHistogram(k))
+				require.NoError(t, err)
+			}
+		}
+		require.NoError(t, app.Commit())
+	}
+	require.NoError(t, f.Close())
+	load(c.Client, 0, "import", f.Dir())
+	require.Equal(t, []float64{399}, c.Ask(rig.Query{Expr: "count_over_time(h[1h])", End: now}).Values())
 }
 
 func TestImportStopsAtADamagedLog(t *testing.T) {

@@ -33,9 +33,16 @@ func copyLogs(scratch, dir string) (found bool, _ error) {
 			return false, fmt.Errorf("%s is damaged: %w. Starting Prometheus on a copy of the folder cuts the log off there, and the rest can be imported",
 				filepath.Join(dir, segment), err)
 		}
-		found = true
+		if found = true; name == "wbl" {
+			if err := dropMarkers(filepath.Join(scratch, name)); err != nil {
+				return false, err
+			}
+		}
 	}
-	return found, nil
+	if !found {
+		return false, nil
+	}
+	return true, copyChunks(scratch, dir)
 }
 
 // checkLog returns the first damaged segment of a log under root. The library would cut the log off there, and say nothing.
