@@ -8,6 +8,7 @@ import (
 	"path/filepath"
 	"testing"
 
+	"github.com/prometheus/prometheus/model/histogram"
 	"github.com/prometheus/prometheus/promql"
 	"github.com/prometheus/prometheus/tsdb/tsdbutil"
 	"github.com/stretchr/testify/require"
@@ -88,6 +89,17 @@ func TestImportOverRemoteWriteTakesMinusZeroForZero(t *testing.T) {
 	c.Write(zeros(1))
 	loaded, _ := load(c.Client, 0, "import", writeBlock(t, t.TempDir(), []promql.Series{zeros(-1)}, nil))
 	require.EqualValues(t, 61, loaded.Stored)
+}
+
+func TestAHistogramsSumOfMinusZeroIsLoadedAsItIsAndEqualsZero(t *testing.T) {
+	rig.Parallel(t)
+	c, now := rig.Up(t, t.TempDir(), "--nodes", "1", "--shards", "4"), rig.Now(minute)
+	summing := func(name string, sign float64) promql.Series {
+		return promql.Series{Metric: rig.Labels(name), Histograms: []promql.HPoint{{T: now, H: &histogram.FloatHistogram{Sum: math.Copysign(0, sign)}}}}
+	}
+	c.Write(summing("written", 1))
+	load(c.Client, 0, "import", writeBlock(t, t.TempDir(), []promql.Series{summing("written", -1), summing("loaded", -1)}, nil))
+	require.Equal(t, []float64{math.Inf(-1)}, c.Ask(rig.Query{Expr: "1 / histogram_sum(loaded)", End: now}).Values())
 }
 
 func TestImportDropsTheLabelsThatCortexAndMimirDoNotShow(t *testing.T) {

@@ -160,6 +160,7 @@ func Relist(dst []float64, layout, spans []histogram.Span, counts []float64) []f
 func Buckets(h *histogram.FloatHistogram) int { return len(h.PositiveBuckets) + len(h.NegativeBuckets) }
 
 // Digest returns a hash of all of a normal histogram's compact form but its reset hint, as the bits of a float.
+// A sum of -0 counts as 0, which is how Prometheus' remote write sends it.
 func Digest(h *histogram.FloatHistogram) float64 {
 	if !IsCompact(h) {
 		h = CompactTo(new(histogram.FloatHistogram), h)
@@ -176,6 +177,10 @@ func Digest(h *histogram.FloatHistogram) float64 {
 			b = b[:0]
 		}
 	}
+	total := h.Sum
+	if total == 0 {
+		total = 0
+	}
 	add(uint64(h.Schema))
 	for _, spans := range [...][]histogram.Span{h.PositiveSpans, h.NegativeSpans} {
 		add(uint64(len(spans)))
@@ -183,7 +188,7 @@ func Digest(h *histogram.FloatHistogram) float64 {
 			add(uint64(s.Offset)<<32 | uint64(s.Length))
 		}
 	}
-	for _, list := range [...][]float64{{h.Count, h.Sum, h.ZeroCount, h.ZeroThreshold}, h.PositiveBuckets, h.NegativeBuckets, h.CustomValues} {
+	for _, list := range [...][]float64{{h.Count, total, h.ZeroCount, h.ZeroThreshold}, h.PositiveBuckets, h.NegativeBuckets, h.CustomValues} {
 		for _, x := range list {
 			add(math.Float64bits(x))
 		}

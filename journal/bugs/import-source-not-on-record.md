@@ -24,6 +24,6 @@ In e2e/operate, import_late_test.go. The import model now shuffles the late bloc
 **Still open.** Samples that were restored, stored by 0.2.0, imported with no label, or remote-written by a pair that no longer tells, have no source. Take samples every minute, 5 s off an import's beat of 15 s.
 If they are the same replica's late ones, all must be stored. If they are another's that scraped more seldom, storing all gives false resets. The cluster holds the same bytes in both cases, and the command reads the same block.
 For 0.2.0's data and for no label, nothing can tell. Backups could carry sources, and remote write could record them at a second float for each sample; neither was built.
-`TestKnownRestoredSamplesCanPassForAnotherReplicas` and `TestKnownTimesAloneMisjudgeAnEdge` show it. SEEDS
+`TestKnownRestoredSamplesCanPassForAnotherReplicas` and `TestKnownTimesAloneMisjudgeAnEdge` show it. So does the import model's seed 11, with two remote-written samples; seeds 0 to 10 pass.
 
 **Cost.** COST

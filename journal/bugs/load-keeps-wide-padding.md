@@ -1,6 +1,6 @@
 # A restore or an import stored very wide padding
 
-**Found by** the model that [bounded the padding in 0.2.0's files](upgrade-drops-empty-buckets.md), by reading.
+**Found by** the model that [bounded the padding in 0.2.0's files](upgrade-drops-empty-buckets.md), by reading. The model that tested backup, restore and import then got 422 for the neighbours of a histogram of 100,000 buckets.
 
 **How it showed.** A histogram of one bucket shared a chunk of Prometheus with one of 5,000. It was imported with 5,000, which then counted as its sender's.
 
