@@ -100,6 +100,8 @@ func TestAHistogramsSumOfMinusZeroIsLoadedAsItIsAndEqualsZero(t *testing.T) {
 	c.Write(summing("written", 1))
 	load(c.Client, 0, "import", writeBlock(t, t.TempDir(), []promql.Series{summing("written", -1), summing("loaded", -1)}, nil))
 	require.Equal(t, []float64{math.Inf(-1)}, c.Ask(rig.Query{Expr: "1 / histogram_sum(loaded)", End: now}).Values())
+	require.Equal(t, []float64{math.Inf(-1)}, c.Ask(rig.Query{Expr: "1 / histogram_sum(loaded)", End: now}.Exactly()).Values())
+	require.Contains(t, c.Ask(rig.Query{Expr: "loaded[1m]", End: now}).Body, `"sum":"-0"`, "raw samples, as a backup reads them")
 }
 
 func TestImportDropsTheLabelsThatCortexAndMimirDoNotShow(t *testing.T) {

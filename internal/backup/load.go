@@ -146,7 +146,6 @@ const (
 	requestSymbols, requestSeries                 = 4, 5
 	seriesLabels, seriesSamples, seriesHistograms = 1, 2, 3
 	sampleValue, sampleTime                       = 1, 2
-	histogramSum                                  = 3
 )
 
 func appendField(b []byte, field protowire.Number, value []byte) []byte {
@@ -178,7 +177,7 @@ func (w *lane) Add(s *frame.Series) error {
 	return nil
 }
 
-// encode adds a run to the request. Floats and sums are not left to the generated code, which turns -0 into 0.
+// encode adds a run to the request. Floats are not left to the generated code, which turns -0 into 0.
 func (w *lane) encode(s *frame.Series, from, to int) error {
 	w.weight += seriesWeight + textWeight*int(s.Labels.ByteSize()) + floatWeight*(to-from)
 	w.refs, w.scratch = w.symbols.SymbolizeLabels(s.Labels, w.refs), w.scratch[:0]
@@ -196,9 +195,7 @@ func (w *lane) encode(s *frame.Series, from, to int) error {
 			if err != nil {
 				return err
 			}
-			if h.Sum == 0 && math.Signbit(h.Sum) {
-				encoded = protowire.AppendFixed64(protowire.AppendTag(encoded, histogramSum, protowire.Fixed64Type), math.Float64bits(h.Sum))
-			}
+			encoded = native.KeepSum(encoded, h)
 			w.one, w.weight = appendField(w.one, seriesHistograms, encoded), w.weight+histogramWeight+textWeight*len(encoded)
 			continue
 		}

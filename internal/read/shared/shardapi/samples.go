@@ -8,6 +8,7 @@ import (
 	"github.com/prometheus/prometheus/prompb"
 
 	"harborline.example/tidemark/internal/cluster"
+	"harborline.example/tidemark/internal/native"
 	"harborline.example/tidemark/internal/sched"
 	"harborline.example/tidemark/internal/wire"
 )
@@ -117,7 +118,7 @@ func appendHistogram(b []byte, h *histogram.FloatHistogram) []byte {
 	if err != nil {
 		panic(err) // the message has no field that can fail to encode
 	}
-	return wire.AppendBytes(b, enc)
+	return wire.AppendBytes(b, native.KeepSum(enc, h))
 }
 
 func (d decoder) series() Series {
