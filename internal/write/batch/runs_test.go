@@ -40,7 +40,7 @@ func TestPiecesOfAHistoryStayApartWhenOthersAreCut(t *testing.T) {
 	b.EndRun()
 	b.Float(ref, 9, 1)
 	require.NoError(t, whole.Decode(b.Append(nil)))
-	entry, _ := whole.Without([]bool{false})
+	entry, _ := whole.Without([]batch.Cause{0})
 	require.NoError(t, cut.Decode(entry))
 	require.Contains(t, cut.Runs, batch.Run{Sender: batch.Sender{Replica: batch.History, Source: 7, Interval: 15}, Floats: 1})
 }
