@@ -2,6 +2,7 @@ package operate
 
 import (
 	"fmt"
+	"os"
 	"path/filepath"
 	"testing"
 
@@ -42,6 +43,22 @@ func TestAReplicasLateBlockAndItsOthersComeInAnyOrder(t *testing.T) {
 	}
 	require.Equal(t, []float64{151, 151}, c.Ask(rig.Query{Expr: "count_over_time(m[1h])", End: end}).Values())
 	require.Equal(t, []float64{2}, c.Ask(rig.Query{Expr: `count({__name__=~".+"})`, End: end}).Values())
+}
+
+func TestSourcesOutlastTheLossOfEachDiskInTurn(t *testing.T) {
+	rig.Parallel(t)
+	c, end := rig.Start(t, rig.Options{Shards: 4, Flags: map[string][]string{"node": {"--test-checkpoint-every", "1s"}}}), rig.Now(minute)
+	_, late, other := lateAndOther(t, end)
+	load(c.Client, 0, "import", late)
+	for _, node := range c.Nodes {
+		node.Kill()
+		require.NoError(t, os.RemoveAll(node.Dir))
+		require.NoError(t, node.Start())
+		c.AwaitWhole()
+		rig.Until(t, "the node has its copy in files", func() bool { return c.At(node.HTTP).Metric("tidemark_store_file_samples") > 0 })
+	}
+	load(c.Client, 0, "import", other)
+	require.Equal(t, []float64{151}, c.Ask(rig.Query{Expr: "count_over_time(m[1h])", End: end}).Values())
 }
 
 func TestEverySecondSampleMayBeLateAndComeFirstWithNoLabel(t *testing.T) {

@@ -11,8 +11,9 @@
 Dropping all empty buckets was tried: it gave 10 on every replica here, but changed the answers for senders with a fixed layout, which 0.2.0 had right. Keeping them leaves each replica's data as it was.
 
 **No reader of one replica's files can mend it.** Let a bucket be first listed at sample k of a series. A replica whose chunk begins at k-1 holds the same bytes as if it had been listed from k-1 on.
-So a reader on which replicas agree must read "listed from k" and "listed from k-1" alike, and by induction it must not heed where in the series the bucket was first listed. For a bucket that later fills, two such readers are left.
-One drops it wherever it is empty, which is the attempt above. The other pads every sample with it back to the series' beginning, which turns the 10 above into -4.25 for samples that every replica has right.
+So a reader on which replicas agree must read "listed from k" and "listed from k-1" alike, and by induction it must not heed where in the series the bucket was first listed.
+It then gives one answer for a sender that listed the bucket from the start and for one that added it last, and so is wrong for one of them, also for samples that every replica has right today.
+Dropping the bucket is the attempt above. Padding with it back to the series' beginning would turn the 10 above into -4.25 everywhere.
 Dropping only the buckets that fill later in the same block is no such reader: it would make replicas differ for senders with a fixed layout.
 
 **Not built.** The replicas could agree by taking one's files. That needs a chosen copy that survives failovers, and every other copy of all old data replaced during the upgrade. The answers would agree and could still be wrong.
