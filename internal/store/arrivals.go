@@ -10,6 +10,7 @@ import (
 // would seem to have ended. It is no part of the state.
 type arrivals struct {
 	now   int64    // of the entry that is being applied
+	since int64    // when it last forgot, or 0
 	heard []uint32 // by slot: Unix seconds, rounded up, or 0
 }
 
@@ -48,5 +49,5 @@ func (a *arrivals) forget(slot uint32) {
 func (sh *Shard) ForgetArrivals() {
 	sh.mu.Lock()
 	defer sh.mu.Unlock()
-	sh.arrivals.heard = nil
+	sh.arrivals.heard, sh.arrivals.since = nil, time.Now().UnixMilli()
 }

@@ -24,6 +24,7 @@ type Vitals struct {
 	Gap            int32 // as in Pulse
 	Stale          bool  // the sample at Newest is known to be a stale marker
 	Heard          int64 // when a sample last came that was far behind the clock, but no history; or 0
+	Opened         int64 // Heard says nothing of what came before this
 }
 
 // Ended reports whether the series' samples have stopped by the time now.
@@ -64,7 +65,7 @@ func (sh *Shard) EachLive(visit func(Vitals)) {
 				if heard != 0 && sh.loaded[uint32(slot)] == s.newest {
 					heard = 0
 				}
-				list = append(list, Vitals{sh.live.labels(uint32(slot)), s.oldest, s.newest, s.gap, ok && value.IsStaleNaN(v), heard})
+				list = append(list, Vitals{sh.live.labels(uint32(slot)), s.oldest, s.newest, s.gap, ok && value.IsStaleNaN(v), heard, sh.arrivals.since})
 			}
 		}
 		more = slot < len(sh.live.places)

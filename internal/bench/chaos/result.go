@@ -75,6 +75,9 @@ func (e *Episode) excuses(query span, id string) bool {
 		slices.ContainsFunc(e.absent, func(a absence) bool { return is(a.member) && a.overlaps(query) })
 }
 
+// summaryKept is how long an unused summary stays, unless it has had to come back.
+const summaryKept = 10 * time.Minute
+
 // measure covers the episode and the gap after it.
 func (e *Episode) measure(r *record, gap time.Duration) {
 	measured := span{e.Began, e.Whole.Add(gap)}
@@ -86,7 +89,8 @@ func (e *Episode) measure(r *record, gap time.Duration) {
 	}
 	served := map[string][]grid{}
 	for _, o := range queries {
-		if o.Path == "summary" && o.Answered.Before(e.Began) && !slices.Contains(served[o.Expr], o.Grid) {
+		lately := o.Answered.Before(e.Began) && e.Began.Sub(o.Answered) < summaryKept
+		if o.Path == "summary" && lately && !slices.Contains(served[o.Expr], o.Grid) {
 			served[o.Expr] = append(served[o.Expr], o.Grid)
 		}
 	}

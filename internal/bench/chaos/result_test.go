@@ -48,6 +48,18 @@ func TestAnExpressionOnAGridThatNoSummaryHasAnsweredIsANewPanel(t *testing.T) {
 	}
 }
 
+func TestAPanelThatWasClosedUntilItsSummaryWentIsNew(t *testing.T) {
+	for closed, want := range map[float64][]string{590: {"summary"}, 610: nil} {
+		rec := &record{Panels: []outcome{
+			{Due: at(0), Answered: at(0), Path: "summary"}, {Due: at(closed + 1), Answered: at(closed + 1), Path: "exact"},
+		}}
+		r, e := &Result{Calm: &Episode{Began: at(0), Whole: at(9)}}, &Episode{Fault: "kill-node", Began: at(closed), Ended: at(closed + 9), Whole: at(closed + 9)}
+		r.Calm.measure(rec, 0)
+		e.measure(rec, 0)
+		require.Equal(t, want, r.missed(e), closed)
+	}
+}
+
 func TestAVictimMustHoldSomeOfTheLedger(t *testing.T) {
 	st := status{Layout: placement.Layout{Shards: 64, Spread: 1}, Shards: make([]shard, 64)}
 	for i := range st.Shards {

@@ -53,10 +53,10 @@ func (c *Census) countLate(asked map[group]int64) {
 	}
 }
 
-// noteEnded notes a series that has ended, if it came late and is still to retire in the time that this takes.
+// noteEnded notes a series that has ended, if it may have come late and is still to retire in the time that this takes.
 func (c *Census) noteEnded(g group, v store.Vitals) {
 	for _, stay := range v.Stays() {
-		if v.Heard >= c.now.Add(-stay).UnixMilli() {
+		if max(v.Heard, v.Opened) >= c.now.Add(-stay).UnixMilli() {
 			c.notePassing(resident, g, v.Newest+stay.Milliseconds(), store.Weight(v.Labels))
 			return
 		}

@@ -3,9 +3,11 @@ package quota
 import (
 	"fmt"
 	"maps"
+	"math"
 	"testing"
 	"time"
 
+	"github.com/prometheus/prometheus/model/value"
 	"github.com/stretchr/testify/require"
 
 	"harborline.example/tidemark/internal/store"
@@ -131,4 +133,24 @@ func TestABacklogOfShortLivedSeriesWaitsForRoom(t *testing.T) {
 			require.Less(t, furthest, time.Hour+time.Minute)
 		})
 	}
+}
+
+func TestABacklogStillWaitsAfterARestart(t *testing.T) {
+	sh, work, began := storetest.New(t), of("ci", "work"), time.Now().Add(-time.Hour).UnixMilli()
+	sh.Write(func(b *batch.Builder) {
+		for i := range int64(2*limit + limit/4) {
+			ref := b.Define(work(int(i)))
+			b.Float(ref, began+100*i, 1)
+			b.Float(ref, began+100*i+2000, math.Float64frombits(value.StaleNaN))
+		}
+	})
+	sh.ForgetArrivals()
+	judge := func(now time.Time) batch.Cause {
+		c, l := NewCensus(now), New(limit)
+		c.AddShard(sh.Shard)
+		l.Update(c)
+		return l.Judge(work(-1), began+100*(2*limit+limit/4))
+	}
+	require.Equal(t, batch.Crowded, judge(time.Now()))
+	require.Equal(t, batch.SeriesLimit, judge(time.Now().Add(time.Hour)), "waiting has not helped")
 }
