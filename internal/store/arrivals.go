@@ -10,7 +10,7 @@ import (
 // would seem to have ended. It is no part of the state.
 type arrivals struct {
 	now   int64    // of the entry that is being applied
-	since int64    // when it last forgot, or 0
+	since int64    // when this copy was opened, or last forgot
 	heard []uint32 // by slot: Unix seconds, rounded up, or 0
 }
 

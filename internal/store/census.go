@@ -25,6 +25,7 @@ type Vitals struct {
 	Stale          bool  // the sample at Newest is known to be a stale marker
 	Heard          int64 // when a sample last came that was far behind the clock, but no history; or 0
 	Opened         int64 // Heard says nothing of what came before this
+	Loaded         bool  // a restore or an import brought the sample at Newest
 }
 
 // Ended reports whether the series' samples have stopped by the time now.
@@ -42,7 +43,7 @@ func (v Vitals) Behind(now time.Time) bool {
 // those that have Ended, and then on any.
 func (v Vitals) Stays() [2]time.Duration {
 	const swept = retireAfter * MaxSweepEvery
-	return [...]time.Duration{min(overAfter(v.Stale, v.Gap, v.Oldest == v.Newest)+2*EndedEvery, swept), swept}
+	return [...]time.Duration{min(overAfter(v.Stale, v.Gap, v.Loaded || v.Oldest == v.Newest)+2*EndedEvery, swept), swept}
 }
 
 func silenceOf(gap int32) time.Duration {
@@ -62,10 +63,11 @@ func (sh *Shard) EachLive(visit func(Vitals)) {
 			if s := sh.live.inSlot(uint32(slot)); s != nil {
 				v, ok := sh.lastFloat(uint32(slot))
 				heard := sh.arrivals.of(uint32(slot))
-				if heard != 0 && sh.loaded[uint32(slot)] == s.newest {
+				at, loaded := sh.loaded[uint32(slot)]
+				if loaded = loaded && at == s.newest; loaded {
 					heard = 0
 				}
-				list = append(list, Vitals{sh.live.labels(uint32(slot)), s.oldest, s.newest, s.gap, ok && value.IsStaleNaN(v), heard, sh.arrivals.since})
+				list = append(list, Vitals{sh.live.labels(uint32(slot)), s.oldest, s.newest, s.gap, ok && value.IsStaleNaN(v), heard, sh.arrivals.since, loaded})
 			}
 		}
 		more = slot < len(sh.live.places)

@@ -14,27 +14,44 @@ type Cut struct {
 }
 
 // Span has the times of the first and the last sample that an entry has for a series.
-type Span struct{ Oldest, Newest int64 }
+type Span struct {
+	Oldest, Newest int64
+	Loaded         bool // all are from runs of History
+}
 
 // Historical reports whether the samples are a load of history at the time now.
-func (s Span) Historical(now time.Time) bool { return s.Newest < now.Add(-HistoryAge).UnixMilli() }
+func (s Span) Historical(now time.Time) bool {
+	return s.Loaded || s.Newest < now.Add(-HistoryAge).UnixMilli()
+}
 
 // Spans returns one for each series that b defines.
 func (b *Batch) Spans() []Span {
-	spans := slices.Repeat([]Span{{math.MaxInt64, math.MinInt64}}, len(b.Defines))
-	note := func(ref Ref, t int64) {
+	spans := slices.Repeat([]Span{{math.MaxInt64, math.MinInt64, true}}, len(b.Defines))
+	note := func(ref Ref, t int64, from Sender) {
 		if ref.Provisional() {
 			s := &spans[ref.Slot()]
-			s.Oldest, s.Newest = min(s.Oldest, t), max(s.Newest, t)
+			*s = Span{min(s.Oldest, t), max(s.Newest, t), s.Loaded && from.Replica == History}
 		}
 	}
-	for _, f := range b.Floats {
-		note(f.Ref, f.T)
-	}
-	for _, h := range b.Histograms {
-		note(h.Ref, h.T)
+	var done Run
+	for _, run := range b.allRuns() {
+		for _, f := range b.Floats[done.Floats:run.Floats] {
+			note(f.Ref, f.T, run.Sender)
+		}
+		for _, h := range b.Histograms[done.Histograms:run.Histograms] {
+			note(h.Ref, h.T, run.Sender)
+		}
+		done = run
 	}
 	return spans
+}
+
+// allRuns gives an entry that has none a single run, from no sender.
+func (b *Batch) allRuns() []Run {
+	if len(b.Runs) == 0 {
+		return []Run{{Floats: len(b.Floats), Histograms: len(b.Histograms)}}
+	}
+	return b.Runs
 }
 
 // Without returns an entry that is b without the defines for which refused has a cause, and their samples.
@@ -58,11 +75,8 @@ func (b *Batch) Without(refused []Cause) ([]byte, *Cut) {
 		*kept = append(*kept, x.Index)
 		return ref, true
 	}
-	runs, done := b.Runs, Run{}
-	if len(runs) == 0 {
-		runs = []Run{{Floats: len(b.Floats), Histograms: len(b.Histograms)}}
-	}
-	for _, run := range runs {
+	var done Run
+	for _, run := range b.allRuns() {
 		if run.Replica == History && run.Sender == done.Sender {
 			out.EndRun() // Two pieces of a series are not all that it has between them.
 		}

@@ -150,3 +150,24 @@ func TestNewSeriesWaitNeitherForOtherShardsNorForARoutineCount(t *testing.T) {
 	<-ticked
 	require.EqualValues(t, 1, l.counted.Load(), "the count has missed the series that came meanwhile")
 }
+
+func TestALoadOfRecentSamplesWaitsAndLeavesRoomForASender(t *testing.T) {
+	t.Parallel()
+	r := newRig(t, 1, 1, func(cfg *Config) { cfg.MaxSeries = 160 })
+	r.heal()
+	write := func(from batch.Sender, first, n int, at time.Time) []batch.Reject {
+		var b batch.Builder
+		b.From(from)
+		for i := range n {
+			b.Float(b.Define(labels.FromStrings("__name__", "x", "id", fmt.Sprint(first+i))), at.UnixMilli(), 1)
+		}
+		return r.send(batch.Frame{{Data: b.Append(nil)}})[0].Result.Rejects
+	}
+	for first := 0; first < 500; first += 50 {
+		for _, x := range write(batch.Sender{Replica: batch.History}, first, 50, time.Now().Add(-time.Hour)) {
+			require.Equal(t, batch.Crowded, x.Cause)
+		}
+	}
+	require.EqualValues(t, 240, r.host(0).Held(0).Usage().Series)
+	require.Empty(t, write(batch.Sender{}, 1000, 50, time.Now()))
+}

@@ -54,9 +54,11 @@ func (c *Census) countLate(asked map[group]int64) {
 }
 
 // noteEnded notes a series that has ended, if it may have come late and is still to retire in the time that this takes.
+// History always is, since no more of it gets in while room is short.
 func (c *Census) noteEnded(g group, v store.Vitals) {
+	history := v.Oldest <= v.Newest && batch.Span{Newest: v.Newest, Loaded: v.Loaded}.Historical(c.now)
 	for _, stay := range v.Stays() {
-		if max(v.Heard, v.Opened) >= c.now.Add(-stay).UnixMilli() {
+		if history || max(v.Heard, v.Opened) >= c.now.Add(-stay).UnixMilli() {
 			c.notePassing(resident, g, v.Newest+stay.Milliseconds(), store.Weight(v.Labels))
 			return
 		}

@@ -154,3 +154,16 @@ func TestABacklogStillWaitsAfterARestart(t *testing.T) {
 	require.Equal(t, batch.Crowded, judge(time.Now()))
 	require.Equal(t, batch.SeriesLimit, judge(time.Now().Add(time.Hour)), "waiting has not helped")
 }
+
+// Several primaries let history in at once, so a node can have more than each allows.
+func TestASenderWaitsForALoadThatHasOvershot(t *testing.T) {
+	n, api := newNode(), of("api", "x")
+	n.pass(0)
+	c := NewCensus(n.now)
+	for i := range 3 * limit {
+		at := n.now.Add(-time.Hour).UnixMilli()
+		c.Add(store.Vitals{Labels: api(i), Oldest: at, Newest: at, Loaded: true})
+	}
+	n.ledger.Update(c)
+	require.Equal(t, batch.Crowded, n.ledger.Judge(api(-1), n.now.UnixMilli()))
+}
