@@ -1,6 +1,7 @@
 package store_test
 
 import (
+	"fmt"
 	"math"
 	"slices"
 	"testing"
@@ -211,4 +212,52 @@ func TestABacklogDoesNotDoubleARetiredSeriesOfOneScrape(t *testing.T) {
 	sh.RetireAll()
 	watched(sh, "m", 20, scrapes('b', 1, 1, 15), valued(staleMarker, scrapes('b', 16, 16, 15)))
 	require.Equal(t, []float64{0}, slices.DeleteFunc(storedOf(t, sh, "m").V, math.IsNaN))
+}
+
+// The target is down for both replicas, or for the writer alone, while the standby is cut off. Its backlog then comes twice.
+func TestABacklogKeepsATrueOutageAndUndoesAFalseOne(t *testing.T) {
+	for metric, failure := range map[string]float64{"up": 0, "m": staleMarker} {
+		for _, every := range []int64{2, 15} {
+			for _, missed := range []int64{1, 3} {
+				for offset := int64(0); offset < every*1000; offset += every * 160 {
+					for _, both := range []bool{true, false} {
+						scrape := func(replica byte, offset int64, fails bool) (list []scraped) {
+							for n := range int64(70) {
+								s := scraped{replica: replica, t: n*every*1000 + offset, arrives: n*every*1000 + offset, v: 1}
+								if fails && 40 <= n && n < 40+missed {
+									if s.v = failure; metric == "m" && n > 40 {
+										continue
+									}
+								}
+								list = append(list, s)
+							}
+							return list
+						}
+						sh, b := storetest.New(t), scrape('b', offset, both)
+						for _, s := range byArrival(scrape('a', 0, true), b[:20], heldUntil(62*every, b[20:]), heldUntil(66*every, slices.Clone(b[20:58]))) {
+							offer(sh, metric, s)
+						}
+						got, failures := storedOf(t, sh, metric), int64(0)
+						about := fmt.Sprintf("%s every %d s, %d missed, offset %d, by both: %t: %v %v", metric, every, missed, offset, both, got.T[38:46], got.V[38:46])
+						for i := 1; i < len(got.T); i++ {
+							if got.V[i] != 1 {
+								failures++
+							}
+							if metric == "up" || !both {
+								require.InDelta(t, every*1000, got.T[i]-got.T[i-1], float64(every*500), about)
+							}
+						}
+						switch {
+						case !both:
+							require.Zero(t, failures, about)
+						case metric == "up":
+							require.Equal(t, missed, failures, about)
+						default:
+							require.NotZero(t, failures, about)
+						}
+					}
+				}
+			}
+		}
+	}
 }

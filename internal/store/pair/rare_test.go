@@ -45,3 +45,9 @@ func TestABacklogThatSpansANewIntervalIsStoredOnce(t *testing.T) {
 		assert.NoError(t, inTheEnd(t, seed), "seed %d", seed)
 	}
 }
+
+func TestASuccessThatIsSentAgainRefutesNoMore(t *testing.T) {
+	for _, seed := range []uint64{7227, 7466} {
+		assert.NoError(t, worldOf(seed).check(pair.New, seed), "seed %d", seed)
+	}
+}

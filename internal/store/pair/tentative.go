@@ -77,30 +77,73 @@ func (p *Series) GaveWay(history []Sample, covered []bool, st Store) bool {
 }
 
 // doubts reports whether s is a failure from a time of which a replica that had the series has not told yet.
-func (p *Series) doubts(s Sample) bool {
+func (p *Series) doubts(s Sample) bool { return p.doubtsBut(0, s) }
+
+func (p *Series) doubtsBut(id uint32, s Sample) bool {
 	return p.failed(s) && slices.ContainsFunc(p.replicas, func(r replica) bool {
-		return r.last.T < s.T && s.T-r.last.T <= longestBacklog && !p.failed(r.last)
+		return r.id != id && r.last.T < s.T && s.T-r.last.T <= longestBacklog && !p.failed(r.last)
 	})
 }
 
-// refute withdraws other replicas' tentative failures at the time of a success, which leaves a hole for it to fill.
-// rule is p for the doubted ones, and ahead for the tip.
+// refute tries other replicas' tentative failures by a replica's sample. A success withdraws them, which leaves a hole for it
+// to fill, unless that replica has failed then too. rule is p for the doubted ones, and ahead for the tip.
 func (p *Series) refute(rule *Series, id uint32, s Sample, st Store) {
-	if len(p.shown) == 0 || p.failed(s) {
+	r := rule.find(id)
+	if len(p.shown) == 0 || r != nil && s.T > rule.erased && r.hasSent(s.T) {
 		return
 	}
-	interval := cmp.Or(rule.knownInterval(), assumedInterval)
-	from, _ := p.shownAt(s.T - interval - batchDelay)
-	to, _ := p.shownAt(s.T + interval/2)
-	for i := to - 1; i >= from; i-- {
-		f := p.shown[i]
-		if owner := rule.turns.at(f.T); !p.failed(f) || rule.hasty != (f.T > p.newest.T) || owner == id || owner == 0 {
+	interval, inOrder := cmp.Or(rule.knownInterval(), assumedInterval), r != nil && r.last.T < s.T
+	if p.failed(s) {
+		for _, f := range p.failuresIn(rule, id, s.T-interval+1, s.T+interval/2) {
+			if !rule.hasty && !p.doubtsBut(id, f) {
+				i, _ := p.shownAt(f.T)
+				p.cut(i, i+1)
+				st.Keep(f)
+			}
+		}
+		return
+	}
+	from := s.T - interval - batchDelay
+	if inOrder && p.failed(r.last) {
+		from = max(from, min(r.last.T+interval/2, s.T-interval/2))
+	}
+	// A 0 just after a success may begin a true outage. So it waits for the next scrape, and only then does that success take its place.
+	waits := func(f, success Sample) bool {
+		return inOrder && !rule.hasty && !f.stale() && f.H == nil && f.T > success.T+interval/100 && f.T < success.T+interval/2
+	}
+	refills := false
+	if inOrder && !p.failed(r.last) && r.last.T > p.erased {
+		for _, f := range p.failuresIn(rule, id, r.last.T, r.last.T+interval/2) {
+			if waits(f, r.last) {
+				p.vacate(f.T, f.T)
+				p.withdraw(f.T, f.T, st)
+				refills = true
+			}
+		}
+	}
+	for _, f := range p.failuresIn(rule, id, from, s.T+interval/2-1) {
+		if waits(f, s) {
 			continue
 		}
 		if rule.vacate(f.T, f.T); f.T <= s.T || !f.stale() { // a marker that follows may be right
 			p.withdraw(f.T, f.T, st)
 		}
 	}
+	if refills {
+		p.interval = interval
+		p.offerOld(r, r.last, final{st, p})
+	}
+}
+
+// failuresIn returns the tentative failures in [mint, maxt] that a rule has stored from other replicas than one.
+func (p *Series) failuresIn(rule *Series, id uint32, mint, maxt int64) (list []Sample) {
+	for i, _ := p.shownAt(mint); i < len(p.shown) && p.shown[i].T <= maxt; i++ {
+		f := p.shown[i]
+		if owner := rule.turns.at(f.T); p.failed(f) && rule.hasty == (f.T > p.newest.T) && owner != id && owner != 0 {
+			list = append(list, f)
+		}
+	}
+	return list
 }
 
 func (p *Series) shownAt(t int64) (i int, found bool) {
