@@ -6,9 +6,10 @@ import (
 	"slices"
 	"testing"
 
+	"github.com/stretchr/testify/require"
+
 	"harborline.example/tidemark/internal/knownbug"
 	"harborline.example/tidemark/internal/store/storetest"
-	"harborline.example/tidemark/internal/write/batch"
 )
 
 // Two series of a target have the same scrapes, but the writer's samples of the second come much later, or never.
@@ -65,20 +66,38 @@ func TestKnownABacklogOfHoursLeavesAFalseOutage(t *testing.T) {
 	knownbug.Open(t, "pair-false-downtime", err)
 }
 
-func TestKnownARestoreBringsBackWhatGaveWayInARetiredSeries(t *testing.T) {
+// With no stale marker, nothing tells the stored sample from the standby's own, at an interval of a second.
+func TestKnownABacklogDoublesARetiredSeriesOfOneScrapeAndNoMarker(t *testing.T) {
 	sh := storetest.New(t)
-	watched(sh, "m", 310, scrapes('a', 0, 300, 15), scrapes('b', 12, 297, 15))
+	watched(sh, "m", 20, scrapes('a', 0, 0, 15))
 	sh.RetireAll()
-	sh.Write(func(b *batch.Builder) {
-		b.From(batch.Sender{Replica: batch.History})
-		ref := b.Define(named("m"))
-		for _, s := range slices.Concat(scrapes('a', 0, 150, 15), scrapes('b', 162, 162, 15)) {
-			b.Float(ref, s.t, s.v)
-		}
-	})
+	watched(sh, "m", 20, scrapes('b', 1, 1, 15))
+	sh.RetireAll()
 	var err error
-	if ts := storedOf(t, sh, "m").T; slices.Contains(ts, 162_000) && slices.Contains(ts, 165_000) {
-		err = errors.New("one scrape is stored from both replicas")
+	if got := storedOf(t, sh, "m").T; len(got) > 1 {
+		err = fmt.Errorf("one scrape is stored at %v", got)
 	}
-	knownbug.Open(t, "pair-restore-revives-tentative", err)
+	knownbug.Open(t, "pair-interval-misjudged", err)
+}
+
+// Until the other replica has had its time, a series' first sample may prove to be the standby's.
+func TestKnownATentativeSampleGets202AndMayBeReplaced(t *testing.T) {
+	t.Run("the only replica", func(t *testing.T) {
+		var err error
+		if rejects := offer(storetest.New(t), "m", scrapes('a', 0, 0, 15)[0]).Rejects; len(rejects) > 0 {
+			err = fmt.Errorf("the writer is answered with %v", rejects[0].Cause)
+		}
+		knownbug.Open(t, "pair-tentative-is-not-final", err)
+	})
+	t.Run("the first to scrape comes second", func(t *testing.T) {
+		sh := storetest.New(t)
+		offer(sh, "m", scrapes('b', 2, 2, 15)[0])
+		require.Equal(t, []int64{2000}, storedOf(t, sh, "m").T)
+		watched(sh, "m", 120, scrapes('a', 0, 120, 15), scrapes('b', 17, 120, 15))
+		var err error
+		if got := storedOf(t, sh, "m").T; !slices.Contains(got, 2000) {
+			err = fmt.Errorf("a query saw a sample at 2000, and now sees %v", got)
+		}
+		knownbug.Open(t, "pair-tentative-is-not-final", err)
+	})
 }

@@ -87,27 +87,27 @@ func (to *pairTarget) putHistory(from batch.Sender, list []offered, res *batch.R
 	}
 	to.ref = list[0].ref
 	slices.SortStableFunc(list, func(a, b offered) int { return cmp.Compare(a.T, b.T) })
-	var covered []bool
+	history, covered := make([]pair.Sample, len(list)), make([]bool, len(list))
+	for i := range list {
+		history[i] = list[i].Sample
+	}
 	live := to.choice()
 	if live != nil && live.Meets(list[len(list)-1].T) {
 		live.Conclude(to)
 	}
 	if newest := to.sh.live.at(to.ref.Slot()).newest; list[0].T <= newest || !to.released && pair.Adjoins(newest, list[0].T, from.Named(), live) {
-		history := make([]pair.Sample, len(list))
-		for i := range list {
-			history[i] = list[i].Sample
-		}
 		if to.released {
 			covered = pair.CoveredAsReleased(history, to.read, live)
 		} else {
 			covered = pair.Covered(history, from, to, live)
-			last := len(history) - 1
-			covered[last] = covered[last] || live.GaveWay(history, covered, to)
 		}
+	}
+	if !to.released {
+		to.coverWithdrawn(history, covered)
 	}
 	var stored []int64
 	for i, s := range list {
-		if covered != nil && covered[i] {
+		if covered[i] {
 			s.as.Cause = batch.Standby
 		} else if s.as.Cause = to.Put(s.Sample); s.as.Cause == batch.Conflict && from.Named() {
 			s.as.Cause = batch.Standby // replicas evaluate a rule at the same times

@@ -49,7 +49,7 @@ type Shard struct {
 	arena      head.Arena
 	extras     map[segment.Key]*head.Extra
 	frozen     map[segment.Key]*head.Extra // the extras that a checkpoint is packing
-	sourceKeys []segment.Key               // those of extras that are no series' but sourcesOf one
+	sourceKeys []segment.Key               // those of extras that are no series' but sourcesOf or withdrawalsOf one
 	unflushed  int64
 	generation uint64                              // changes whenever samples leave the arena, or are deleted
 	limbo      map[uint32]map[segment.Key]*retiree // by Key.Metric

@@ -18,9 +18,13 @@ func sourcesOf(k segment.Key) segment.Key { return segment.Key{Hi: ^k.Hi, Lo: ^k
 
 // Sources makes a pairTarget a pair.Past. A failure stops the shard.
 func (to *pairTarget) Sources(mint, maxt int64) []pair.Sample {
-	sh := to.sh
-	key, mint := sourcesOf(sh.live.at(to.ref.Slot()).key), max(mint, sh.floor)
+	return to.sh.readRecord(sourcesOf(to.sh.live.at(to.ref.Slot()).key), mint, maxt)
+}
+
+// readRecord returns the floats of a key that is no series'. A failure stops the shard.
+func (sh *Shard) readRecord(key segment.Key, mint, maxt int64) []pair.Sample {
 	var found Samples
+	mint = max(mint, sh.floor)
 	if err := cmp.Or(sh.frozen[key].Load(mint, maxt, &found), sh.extras[key].Load(mint, maxt, &found), loadFiles(sh.files, key, mint, maxt, &found)); err != nil {
 		sh.err = err
 		return nil
@@ -43,7 +47,7 @@ func (to *pairTarget) noteSource(source uint32, times []int64) {
 	}
 	sh, slot := to.sh, to.ref.Slot()
 	has := func(list []pair.Sample, t int64) bool {
-		_, found := slices.BinarySearchFunc(list, t, func(s pair.Sample, t int64) int { return cmp.Compare(s.T, t) })
+		_, found := slices.BinarySearchFunc(list, t, atTime)
 		return found
 	}
 	key, noted := sourcesOf(sh.live.at(slot).key), to.Sources(times[0], times[len(times)-1])
@@ -51,12 +55,17 @@ func (to *pairTarget) noteSource(source uint32, times []int64) {
 		if has(noted, t) || has(sh.pairs.of(slot).Tentative(), t) {
 			continue
 		}
-		if sh.extras[key] == nil {
-			if sh.extras == nil {
-				sh.extras = map[segment.Key]*head.Extra{}
-			}
-			sh.extras[key], sh.sourceKeys = new(head.Extra), append(sh.sourceKeys, key)
-		}
-		sh.storeLate(sh.extras[key], t, float64(source), nil)
+		sh.record(key, t, float64(source))
 	}
+}
+
+// record adds a float to a key that is no series', and has none at that time.
+func (sh *Shard) record(key segment.Key, t int64, v float64) {
+	if sh.extras[key] == nil {
+		if sh.extras == nil {
+			sh.extras = map[segment.Key]*head.Extra{}
+		}
+		sh.extras[key], sh.sourceKeys = new(head.Extra), append(sh.sourceKeys, key)
+	}
+	sh.storeLate(sh.extras[key], t, v, nil)
 }

@@ -1,6 +1,7 @@
 package store
 
 import (
+	"cmp"
 	"math"
 	"slices"
 
@@ -42,9 +43,29 @@ func (to *pairTarget) Show(t int64) bool {
 }
 
 func (to *pairTarget) Hide(t int64) {
-	to.sh.noteLate(to.ref.Slot(), t)
-	to.sh.reviewExtra(to.ref.Slot())
+	sh, slot := to.sh, to.ref.Slot()
+	sh.noteLate(slot, t)
+	sh.reviewExtra(slot)
+	if key := withdrawalsOf(sh.live.at(slot).key); t >= sh.floor && len(sh.readRecord(key, t, t)) == 0 {
+		sh.record(key, t, float64(sh.pairs[slot].Interval()))
+	}
 }
+
+// withdrawalsOf returns the key that holds, for each tentative sample that a series has taken back, the interval at its time.
+// A backup may have such a sample, and may be restored long after the pair's state has gone.
+func withdrawalsOf(k segment.Key) segment.Key { return segment.Key{Hi: ^k.Hi, Lo: k.Lo} }
+
+// coverWithdrawn marks the samples of a history that have given way here to others, which are still stored.
+func (to *pairTarget) coverWithdrawn(history []pair.Sample, covered []bool) {
+	key := withdrawalsOf(to.sh.live.at(to.ref.Slot()).key)
+	for _, w := range to.sh.readRecord(key, history[0].T, history[len(history)-1].T) {
+		if i, found := slices.BinarySearchFunc(history, w.T, atTime); found && pair.Replaced(w.T, int64(w.V), to) {
+			covered[i] = true
+		}
+	}
+}
+
+func atTime(s pair.Sample, t int64) int { return cmp.Compare(s.T, t) }
 
 func (to *pairTarget) Keep(s pair.Sample) batch.Cause {
 	defer to.sh.reviewExtra(to.ref.Slot())

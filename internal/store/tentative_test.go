@@ -283,28 +283,55 @@ func TestAWriterWhoseClockIsSlowHandsOverOnceAndShowsNoReset(t *testing.T) {
 	}
 }
 
-// A backup was made while its last sample was tentative.
+func restoring(name string, ts []int64, vs []float64) []byte {
+	var b batch.Builder
+	b.From(batch.Sender{Replica: batch.History, Source: batch.OwnBackup})
+	ref := b.Define(named(name))
+	for i, t := range ts {
+		b.Float(ref, t, vs[i])
+	}
+	return b.Append(nil)
+}
+
+// A backup is made while its last samples are tentative.
 func TestARestoreBringsBackNoSampleThatGaveWay(t *testing.T) {
-	for name, c := range map[string]struct{ sent, backup []scraped }{
-		"the standby's sample": {
-			byArrival(scrapes('a', 0, 300, 15), scrapes('b', 12, 297, 15)), slices.Concat(scrapes('a', 0, 150, 15), scrapes('b', 162, 162, 15)),
-		},
-		"the writer's marker": {
-			byArrival(scrapes('a', 0, 150, 15), valued(staleMarker, scrapes('a', 165, 165, 15)), scrapes('b', 3, 303, 15)),
-			slices.Concat(scrapes('a', 0, 150, 15), valued(staleMarker, scrapes('a', 165, 165, 15))),
-		},
+	a := func(from, to int64) []scraped { return scrapes('a', from, to, 15) }
+	for name, c := range map[string]struct{ early, late []scraped }{
+		"the standby's sample":  {byArrival(a(0, 150), scrapes('b', 12, 162, 15)), byArrival(a(165, 300), scrapes('b', 177, 297, 15))},
+		"the standby's samples": {byArrival(a(0, 150), scrapes('b', 12, 192, 15)), byArrival(a(165, 300), scrapes('b', 207, 297, 15))},
+		"the writer's marker":   {byArrival(a(0, 150), valued(staleMarker, a(165, 165)), scrapes('b', 3, 153, 15)), scrapes('b', 168, 303, 15)},
 	} {
-		sh := storetest.New(t)
-		watched(sh, "m", 310, c.sent)
-		before := storedOf(t, sh, "m").T
-		sh.Write(func(b *batch.Builder) {
-			b.From(batch.Sender{Replica: batch.History})
-			ref := b.Define(named("m"))
-			for _, s := range c.backup {
-				b.Float(ref, s.t, s.v)
+		for _, retires := range []bool{false, true} {
+			sh := storetest.New(t)
+			watched(sh, "m", 200, c.early)
+			backup := storedOf(t, sh, "m")
+			watched(sh, "m", 310, heldUntil(201, c.late))
+			if retires {
+				sh.RetireAll()
+				sh.Reopen()
 			}
-		})
-		require.Equal(t, before, storedOf(t, sh, "m").T, name)
+			before, last := storedOf(t, sh, "m").T, len(backup.T)-1
+			require.NotContains(t, before, backup.T[last], name)
+			for _, from := range []int{0, last} {
+				sh.Entry(restoring("m", backup.T[from:], backup.V[from:]))
+				require.Equal(t, before, storedOf(t, sh, "m").T, "%s, from sample %d, retired: %t", name, from, retires)
+			}
+			sh.Entry((&batch.Deletion{Selectors: [][]*labels.Matcher{nil}, MinT: 164_000, MaxT: math.MaxInt64}).Append(nil))
+			sh.Entry(restoring("m", backup.T, backup.V))
+			require.Equal(t, backup.T, storedOf(t, sh, "m").T, "%s: what took their place has been deleted", name)
+		}
+	}
+}
+
+func TestARestoreBringsBackADeletedMarkerOfAPair(t *testing.T) {
+	sh := storetest.New(t)
+	watched(sh, "m", 400, scrapes('a', 0, 150, 15), valued(staleMarker, scrapes('a', 165, 165, 15)), scrapes('b', 3, 153, 15),
+		valued(staleMarker, scrapes('b', 168, 168, 15)), scrapes('a', 180, 390, 15), scrapes('b', 183, 393, 15))
+	backup := storedOf(t, sh, "m")
+	for i, at := range backup.T {
+		sh.Entry((&batch.Deletion{Selectors: [][]*labels.Matcher{nil}, MinT: at, MaxT: at}).Append(nil))
+		sh.Entry(restoring("m", backup.T[:i+1], backup.V[:i+1]))
+		require.Equal(t, backup.T, storedOf(t, sh, "m").T, at)
 	}
 }
 
@@ -365,5 +392,34 @@ func TestACopyKeepsASeriesThatRetiredWithItsNewestSampleWithdrawn(t *testing.T) 
 		own.Shard, err = copyShard(t, e, own.Store, nil)
 		require.NoError(t, err)
 		require.Equal(t, retained(t, peer), retained(t, own), late)
+	}
+}
+
+// The copy has a checkpoint from while the samples were tentative, and fetches the rest.
+func TestACopyKnowsWhatGaveWay(t *testing.T) {
+	for _, retires := range []bool{false, true} {
+		peer, own := storetest.New(t), storetest.Open(t, storetest.NewStore(t), 7)
+		for _, s := range byArrival(scrapes('a', 0, 150, 15), scrapes('b', 12, 177, 15)) {
+			offer(peer, "m", s)
+			offer(own, "m", s)
+		}
+		own.Flush()
+		backup := storedOf(t, peer, "m")
+		for _, s := range byArrival(scrapes('a', 165, 300, 15), scrapes('b', 192, 297, 15)) {
+			offer(peer, "m", s)
+		}
+		if retires {
+			peer.RetireAll()
+		}
+		peer.Flush()
+		require.NoError(t, peer.Compact())
+		e, err := peer.Export()
+		require.NoError(t, err)
+		own.Shard, err = copyShard(t, e, own.Store, nil)
+		require.NoError(t, err)
+		for _, sh := range []*storetest.Shard{peer, own} {
+			require.Len(t, sh.Entry(restoring("m", backup.T, backup.V)).Rejects, 2)
+			require.Equal(t, timesOf(scrapes('a', 0, 300, 15)), storedOf(t, sh, "m").T[:21])
+		}
 	}
 }

@@ -41,7 +41,7 @@ func TestKnownAScrapeIsMissingWhileTheIntervalIsMisjudged(t *testing.T) {
 			if err != nil {
 				require.ErrorContains(t, err, "replaced:")
 			}
-			knownbug.Open(t, "pair-tentative-goes-early", err)
+			knownbug.Open(t, "pair-tentative-is-not-final", err)
 		})
 	}
 }

@@ -51,29 +51,21 @@ func (p *Series) Outlasts() bool {
 	return true
 }
 
-// GaveWay reports whether the last sample of a history was tentative when that was saved, to judge by the stored one that follows it.
-// That takes a history which is stored but for its end, or for what is covered: any other has been deleted, or was never here.
-func (p *Series) GaveWay(history []Sample, covered []bool, st Store) bool {
-	last, before := history[len(history)-1], len(history)-2
-	for before >= 0 && covered[before] {
-		before--
+// Interval returns the time between the series' scrapes, as far as that is known.
+func (p *Series) Interval() int64 {
+	if p.draft != nil {
+		p = p.draft.ahead
 	}
-	if p == nil || len(p.replicas) < 2 || before < 0 {
+	return cmp.Or(p.knownInterval(), assumedInterval)
+}
+
+// Replaced reports whether a scrape is still stored in the place of a tentative sample that was withdrawn at t, under an interval.
+func Replaced(t, interval int64, st Store) bool {
+	before, after := st.Around(t, interval*3/2)
+	if before.T == None || before.T == t {
 		return false
 	}
-	interval := min(p.knownInterval(), usualGap(history[max(0, len(history)-neighbours):]))
-	if at, _ := st.Around(history[before].T, interval); at.T != history[before].T {
-		return false
-	}
-	at, next := st.Around(last.T, interval)
-	switch gap := next.T - last.T; {
-	case at.T == last.T || next.T == None:
-		return false
-	case p.failed(last) && !p.failed(next):
-		return gap < interval-interval/10
-	default:
-		return !next.stale() && gap < interval/2
-	}
+	return t-before.T < interval/2 || after.T != None && (after.T-t < interval/2 || after.T-before.T <= interval*3/2)
 }
 
 // doubts reports whether s is a failure from a time of which a replica that had the series has not told yet.
