@@ -17,12 +17,20 @@ whose backlog is moving, and the time for which a shard is away does not count a
 **Second fix, for live samples.** Any threshold in time is a race between the requests of one scrape, so a sample must be able to go again. It is [tentative](../pairs.md#tentative-samples) until the
 other replicas have passed its time, and the rule then takes the samples in the order of time. `TestATargetsSeriesAgreeAtEveryScrape` passes, and the model now requires equal results of series that were sent the same scrapes.
 
-**Still open.** `TestKnownATargetsSeriesDifferWhereTheWritersSamplesOfOneNeverCame` shows the first two.
+**Third fix, for three or more replicas.** Which standby stands in depends on what each holds, and they came to hold it in the order of arrival. While two standbys are scraping, their samples now go through the queue.
+One that has been silent for four scrapes does not count, so a pair whose pods were renamed leaves its draft. In the first 10,000 worlds, those with many replicas that mix fell from 9 to 5.
+The first try gave 47 worlds two writers for good, which led to [an older bug](pair-late-for-ever.md). `TestTheSameOfSeveralStandbysStandsInForEachSeries` shows the fix.
+With 50,000 series of three replicas on one shard, in one run, heap rose from 1,592 to 2,536 bytes a series and a scrape of all three from 2.3 to 7.5 µs. Two replicas pay nothing.
 
-- The writer dies with a scrape sent for some series only. Those have been acknowledged with 204, and the others never come. Agreeing would need every scrape to be held until all its series have come, which no sender tells.
-- One queue stalls for over four scrapes and 30 s. The bound is [memory](pair-writer-stop-fills-nodes.md).
-- In the model, while that bound was five minutes, 15 of 8,000 worlds with two replicas differ at one change of writer, all after a new interval or a shuffled backlog. Those bear on seniority at different moments in different series.
-- With three or more replicas, which standby takes over can depend on the order. Queueing all their samples would mend that, but a pair whose pods have been renamed would then never leave its draft.
+**Still open, and why.** `TestKnownATargetsSeriesDifferWhereTheWritersSamplesOfOneNeverCame` shows the first two, and `TestKnownATargetsSeriesSeldomDifferAtAChangeOfWriter` the last.
+
+- **The writer dies with a scrape sent for some series only.** No fix is possible. In one history it sends `m_bucket` at 150 s and is well, and `m_count` follows in the next request. In the other it dies after the first request.
+  That request must be answered before they differ, and no sender says how many series a scrape has. After its 204 the sample stays, and `m_count` has none of that replica.
+- **One queue stalls for over four scrapes and 30 s.** The series looks the same if the writer has died, and then the standby must get 204 in the end. So there is a bound, and [memory](pair-writer-stop-fills-nodes.md) sets it.
+  I weighed waiting longer while the shard hears the writer in other series. But names differ only among senders of one series, so `a` of another site would count. Shards with and without that site
+  would then give up at different times, and mix a target where today they agree. Not built. So the model's bound on lateness and the case of `TestWhichReplicaIsStored` stay as they are.
+- **Seldom, one change of writer.** Of worlds 8,000 to 19,999, ten with two replicas did, before the third fix. Those that I traced had a [misjudged interval](pair-interval-misjudged.md), or replicas exactly half an interval apart,
+  where a jitter of 2 ms in the estimate decides. Not mended. None had a shuffled backlog, since the model excuses those as too late.
 
 | weighed, and not built | why not |
 |---|---|

@@ -18,5 +18,6 @@ With only the final rule refuting, the script still failed (count 6 of 10): the 
 **Test.** `TestABacklogUndoesAFalseOutage` and `TestALongBacklogUndoesAFalseOutage` in internal/store, and `TestSummariesFollowAPairsTentativeSamples`.
 
 **Still open.** A backlog that comes later than that leaves the outage: `TestKnownABacklogOfHoursLeavesAFalseOutage`.
+No bound mends it. A standby that has been removed looks the same until then, and without a bound its writer's failures would get 202 and stay in memory for ever. After a 204 they cannot go.
 
 **Cost.** For two hours after a standby has stopped, failures get 202, their series are read the slow way, and series that end stay live.

@@ -9,6 +9,18 @@
 **Fix, in part.** Samples after such a hole stay tentative, and are judged by the gaps that follow them in the queue. The model now checks the end result with no excuse, except in worlds whose series retire.
 Without the excuses 71 of the first 2,000 worlds failed these checks before, and 16 with the first version of the fix, 15 of them with retirement. That version also judged the last samples before the change by the longer interval, and so kept a refuted marker.
 
-**Still open.** `TestKnownTheIntervalIsMisjudged`. In a backlog of over four scrapes the queue is not waited for. Of 2,000 worlds, 5 without retirement fail too, and were not mended.
+**Second fix, for backlogs.** There were three causes.
 
-**Cost.** Tentative samples for up to twelve samples after such a hole.
+- What the queue showed of the interval was dropped once it equalled the replicas' own, and a backlog then fell back to the old one.
+- A series that had retired did not ask the queue at all.
+- A standby's old sample was judged by the present interval, so all its backlog from before a lowering was stored. It is now judged by the gap that six stored samples keep beside it, unless its own gap shows those to be holes.
+  With four, one world lost a sample.
+
+With the strict check on worlds that retire too, those of worlds 8,000 to 19,999 that store a scrape twice fell from 104 to 55, and those that leave one out stayed at 11. I had not looked at these worlds before.
+`TestABacklogThatSpansANewIntervalIsStoredOnce` has six others. Taking a far stored sample for nobody's mended world 252, but lost another of its samples, and was undone.
+
+**Still open.** `TestKnownTheIntervalIsMisjudged`. Let `a` scrape at 0, 4, 8 s and so on, and `b` at 2, 6, 10. If the interval is 4 s, half must be left out. If it is 2 s and each misses every other scrape, none may be.
+Remote write carries no interval, so for any number of gaps that a rule waits for, there are two such histories. The first scrapes of a new interval in a backlog, and a shuffled backlog, could be told by waiting for
+the other replica's whole backlog, which [memory](pair-writer-stop-fills-nodes.md) forbids.
+
+**Cost.** Tentative samples for up to twelve samples after such a hole. An old sample in a hole takes up to 13 more reads, unless it keeps the present interval.

@@ -15,3 +15,4 @@
 **Cost.** When a target begins to return no samples, that 0 waits for the other replica's next scrape.
 
 **Still open.** `scrape_duration_seconds` and `scrape_series_added` have no value that shows a failure, and `up` may be in another request and on another shard: `TestKnownAScrapesDurationStaysWithAWriterThatHasLostTheTarget`.
+Their shard sees the same for a scrape that succeeds after 10 s as for one that times out. A gateway could mark them where `up` is in the same request, but with several queues it seldom is. A fix needs one shard to wait for another's word, and was not tried.

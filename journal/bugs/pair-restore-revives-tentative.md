@@ -6,10 +6,12 @@
 
 **Cause.** An unnamed history's last sample was not judged against the stored one just after it.
 
-**Fix.** It is, if two replicas are writing the series. Leaving tentative samples out of backups was rejected: most become final, and a restore into a new cluster would lack them.
+**First fix.** It was judged, if two replicas were writing the series. That missed a series that had retired, and it was a guess: the model that mended imports found that it kept out a deleted stale marker in 3 of 150 worlds.
 
-**What is left.** If the series has retired by then, nothing says that a pair wrote it, and the sample comes back. `TestKnownARestoreBringsBackWhatGaveWayInARetiredSeries` shows that.
+**Fix.** The shard records the time of each tentative sample that it takes back, as it records [an import's sources](../../docs/internals/store.md#sources). A load leaves out a sample with such a time while a scrape is stored in its place.
+The guess is gone. Leaving tentative samples out of backups was rejected: most become final, and a restore into a new cluster would lack them.
 
-**Test.** `TestARestoreBringsBackNoSampleThatGaveWay` in internal/store.
+**Tests.** `TestARestoreBringsBackNoSampleThatGaveWay` now takes its backups from the shard, and also retires the series. Its old ones were made up, with samples that had never been tentative.
+`TestACopyKnowsWhatGaveWay` and `TestARestoreBringsBackADeletedMarkerOfAPair` are new. The 150 worlds pass.
 
-**Cost.** One more read for each run that is restored over a pair's series.
+**Cost.** One more read for each run that is loaded. A series in which a sample gave way takes about 440 bytes more until the next checkpoint (50,000 series on one shard, one run), and a float on disk for each.

@@ -13,3 +13,4 @@
 **Test.** `TestASeriesHasFewTentativeSamples` in internal/store. The finder's script now peaks at 314 MiB.
 
 **Cost.** A stall of one queue for over four scrapes [mixes replicas](k7-pair-mixes-replicas.md) again. The minute after a hole in the writer's scrapes still takes 1.35 KB a series, and native histograms more. No guard counts that.
+The scrape at which a stopped writer's stand-ins become final took 8.9 µs a series, against 0.7 after it, with 50,000 series on one shard in one run. That was left as it is.
