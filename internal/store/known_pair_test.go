@@ -101,3 +101,17 @@ func TestKnownATentativeSampleGets202AndMayBeReplaced(t *testing.T) {
 		knownbug.Open(t, "pair-tentative-is-not-final", err)
 	})
 }
+
+// Both replicas fail one scrape. The standby's next success comes before its failure.
+func TestKnownAShuffledBacklogShortensATrueOutage(t *testing.T) {
+	sh := storetest.New(t)
+	a := func(from, to int64) []scraped { return scrapes('a', from, to, 15) }
+	b := func(from, to int64) []scraped { return scrapes('b', from, to, 15) }
+	watched(sh, "up", 620, a(15, 435), valued(0, a(450, 450)), a(465, 600), b(18, 303),
+		heldUntil(610, slices.Concat(b(318, 438), b(468, 603))), heldUntil(612, valued(0, b(453, 453))))
+	var err error
+	if !slices.Contains(storedOf(t, sh, "up").V, 0) {
+		err = errors.New("up is never 0, although both replicas sent that")
+	}
+	knownbug.Open(t, "pair-backlog-shortens-true-outage", err)
+}

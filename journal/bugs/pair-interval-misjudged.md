@@ -16,7 +16,7 @@ Without the excuses 71 of the first 2,000 worlds failed these checks before, and
 - A standby's old sample was judged by the present interval, so all its backlog from before a lowering was stored. It is now judged by the gap that six stored samples keep beside it, unless its own gap shows those to be holes.
   With four, one world lost a sample.
 
-With the strict check on worlds that retire too, those of worlds 8,000 to 19,999 that store a scrape twice fell from 104 to 55, and those that leave one out stayed at 11. I had not looked at these worlds before.
+With the strict check on worlds that retire too, those of worlds 8,000 to 19,999 that store a scrape twice fell from 104 to 56, and those that leave one out from 11 to 10. I had not looked at these worlds before.
 `TestABacklogThatSpansANewIntervalIsStoredOnce` has six others. Taking a far stored sample for nobody's mended world 252, but lost another of its samples, and was undone.
 
 **Still open.** `TestKnownTheIntervalIsMisjudged`. Let `a` scrape at 0, 4, 8 s and so on, and `b` at 2, 6, 10. If the interval is 4 s, half must be left out. If it is 2 s and each misses every other scrape, none may be.

@@ -12,3 +12,5 @@ Tentative samples moved the faults to four other seeds at first. Among them, zer
 **Test.** `TestRareWorldsKeepTheInvariants` has all eight. The first 8,000 worlds keep the seven older invariants.
 
 **Cost.** None measured.
+
+**Later.** In world 10,548, with four replicas, slow scrapes and missed ones, a stale marker is stored although a replica has the target. It was not traced.
