@@ -9,7 +9,7 @@ import (
 	"harborline.example/tidemark/internal/wire"
 )
 
-const frameVersion = 5
+const frameVersion = 6
 
 // Frame is everything that one node has to say to another at one moment. An empty one is a heartbeat and renews leases.
 type Frame struct {
@@ -35,6 +35,9 @@ type Frame struct {
 
 	Pace time.Duration // what the sender's disk takes over a Work, in whole milliseconds
 	Slow bool          // that has long been too much
+
+	Late   bool        // some of the receiver's frames have lately been held up on their way
+	Misses cluster.IDs // the peers that the sender does not hear
 
 	Messages []Message
 }
@@ -65,6 +68,7 @@ const (
 	Serving                    // it is the primary and takes followers
 	Intact                     // nothing suggests that it has lost data
 	Unusable                   // its log cannot be read at present
+	Yields                     // it has lost touch with a member, and its own links are the likelier cause
 )
 
 // Message concerns one shard. Kind says which fields matter.
@@ -87,8 +91,12 @@ func (f *Frame) Append(b []byte) []byte {
 	for _, u := range [...]uint64{f.Boot, f.ToBoot, f.Stream, f.Seq, f.Want, f.Drained, f.Progress, uint64(f.Sent), uint64(f.Echo), uint64(f.Echo - f.Grant), uint64(f.Pace / time.Millisecond)} {
 		b = binary.AppendUvarint(b, u)
 	}
-	for _, on := range [...]bool{f.First, f.Unfit, f.Leaving, f.Behind, f.Asks, f.Slow} {
+	for _, on := range [...]bool{f.First, f.Unfit, f.Leaving, f.Behind, f.Asks, f.Slow, f.Late} {
 		b = wire.AppendBool(b, on)
+	}
+	b = binary.AppendUvarint(b, uint64(len(f.Misses)))
+	for _, id := range f.Misses {
+		b = wire.AppendString(b, string(id))
 	}
 	b = binary.AppendUvarint(b, uint64(len(f.Messages)))
 	for i := range f.Messages {
@@ -114,12 +122,15 @@ func (f *Frame) Decode(b []byte) error {
 	r := wire.NewReader(b)
 	f.readHeader(r)
 	for n := r.Count(); n > 0 && r.Err() == nil; n-- {
+		f.Misses = append(f.Misses, cluster.ID(r.String()))
+	}
+	for n := r.Count(); n > 0 && r.Err() == nil; n-- {
 		f.Messages = append(f.Messages, readMessage(r))
 	}
 	return r.Done()
 }
 
-// DecodeHeader replaces f with all but the messages of a frame, from its first bytes.
+// DecodeHeader replaces f with all but the lists of a frame, from its first bytes.
 func (f *Frame) DecodeHeader(start []byte) error {
 	r := wire.NewReader(start)
 	f.readHeader(r)
@@ -134,7 +145,7 @@ func (f *Frame) readHeader(r *wire.Reader) {
 		Progress: r.Uvarint(), Sent: time.Duration(r.Uvarint()), Echo: time.Duration(r.Uvarint()), Messages: f.Messages[:0],
 	}
 	f.Grant, f.Pace = f.Echo-time.Duration(r.Uvarint()), time.Duration(read32(r))*time.Millisecond
-	f.First, f.Unfit, f.Leaving, f.Behind, f.Asks, f.Slow = r.Bool(), r.Bool(), r.Bool(), r.Bool(), r.Bool(), r.Bool()
+	f.First, f.Unfit, f.Leaving, f.Behind, f.Asks, f.Slow, f.Late = r.Bool(), r.Bool(), r.Bool(), r.Bool(), r.Bool(), r.Bool(), r.Bool()
 }
 
 func readMessage(r *wire.Reader) Message {

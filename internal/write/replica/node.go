@@ -76,6 +76,7 @@ type Node struct {
 	shards []*shard // in a fixed order, as are peers, so that a run can be repeated
 	byName map[cluster.ID]*peer
 	peers  []*peer
+	misses cluster.IDs // those that have fallen silent
 
 	givenUp map[cluster.ID]time.Duration // since when the map has had a member written off
 
@@ -147,6 +148,7 @@ func (n *Node) Tick() {
 		n.Strained()
 	}
 	n.pace.expire(n.awake)
+	n.surveyLinks()
 	for _, p := range n.peers {
 		if !n.working && len(n.queued) == 0 {
 			p.in.drained = p.in.received // entries that were ignored never reach a Work

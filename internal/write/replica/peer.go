@@ -36,6 +36,7 @@ type peer struct {
 	formerLease time.Duration
 	lease       lease // that it gave us
 	delay       delay
+	rough       roughness
 	asking      asking
 }
 
@@ -118,7 +119,7 @@ func (n *Node) Flush() {
 			Cluster: n.m.Cluster, From: n.id, To: p.id, Boot: n.boot, ToBoot: p.boot,
 			Stream: p.out.stream, Seq: p.out.seq, First: p.out.first, Want: p.in.want, Drained: p.in.drained, Progress: p.in.progress,
 			Sent: p.lastSent, Echo: p.echo, Grant: p.grant, Unfit: n.unfit(), Leaving: n.leaving, Behind: n.replaying,
-			Asks: p.asking.due, Pace: n.pace.usual, Slow: n.pace.slow, Messages: p.out.messages,
+			Asks: p.asking.due, Pace: n.pace.usual, Slow: n.pace.slow, Late: n.comesLate(p), Misses: n.misses, Messages: p.out.messages,
 		})
 		if clear(p.out.messages); p.asking.due {
 			p.asking = asking{sent: p.lastSent}
@@ -151,6 +152,7 @@ func (n *Node) Receive(f *Frame) {
 	p.unfit, p.behind, p.pace, p.slow = f.Unfit, f.Behind, f.Pace, f.Slow
 	n.hear(p, f)
 	n.measure(p, f, true)
+	n.feel(p, f)
 	for i := range f.Messages {
 		n.dispatch(p, &f.Messages[i])
 	}

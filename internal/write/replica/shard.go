@@ -207,6 +207,9 @@ func (n *Node) onState(l *link, st state) {
 	if st.token != l.heard.token || st.epoch != l.heard.epoch {
 		n.hangUp(l)
 	}
+	if st.is(Yields) {
+		l.peer.delay.cloggedAt = n.awake
+	}
 	l.heard = st
 	n.touch(l.shard)
 }
@@ -282,7 +285,7 @@ func (n *Node) tell(s *shard) {
 		s.reported = s.log.last
 	}
 	flags := flag(Trusted, s.trusted) | flag(Ready, n.ready(s)) | flag(Serving, s.lead != nil && s.lead.serving) |
-		flag(Intact, s.intact()) | flag(Unusable, s.broken || s.copying)
+		flag(Intact, s.intact()) | flag(Unusable, s.broken || s.copying) | flag(Yields, n.yielding(s))
 	for _, l := range s.links {
 		st := state{s.view.Epoch, s.token, flags | flag(Vouches, n.vouches(l)), s.reported}
 		if !l.near {

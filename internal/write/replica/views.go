@@ -126,7 +126,9 @@ func (n *Node) unresponsive(l *link) bool {
 }
 
 // excused reports whether a peer has asked to be left out, which is no use if we are no better, or its link or disk cannot keep up.
-func (n *Node) excused(l *link) bool { return l.peer.unfit && !n.unfit() || n.hampers(l) }
+func (n *Node) excused(l *link) bool {
+	return l.peer.unfit && !n.unfit() || n.hampers(l) || n.yielded(l)
+}
 
 // hampers reports whether a peer's link or disk is far worse than another member's.
 func (n *Node) hampers(l *link) bool { return n.clogged(l) || n.sluggish(l) }
@@ -234,7 +236,7 @@ func (n *Node) burdens(s *shard) (ids cluster.IDs) {
 		func(*link) bool { return true },
 	} {
 		for _, l := range s.links {
-			if !l.member || ids.Has(l.peer.id) || !first(l) || l.wanted && !n.failing(s, l) {
+			if !l.member || ids.Has(l.peer.id) || !first(l) || l.wanted && !n.failing(s, l) || n.yields(l) {
 				continue
 			}
 			if more := append(slices.Clip(ids), l.peer.id); (n.failing(s, l) || n.copiesWithout(s, more) >= len(s.wanted)) && n.mayDrop(s, more) {
@@ -315,7 +317,7 @@ func (n *Node) handOver(s *shard) (change, bool) {
 	}
 	wanted := slices.Contains(s.wanted, n.id)
 	for _, id := range s.wanted {
-		if l := s.linkTo(id); l != nil && l.member && l.says(Trusted) && n.offers(l) && !n.hampers(l) && n.settled(l.peer) && !n.unheard(id) && (!wanted || n.proven(l.peer) && n.rested(l.peer)) {
+		if l := s.linkTo(id); l != nil && l.member && l.says(Trusted) && n.offers(l) && !n.hampers(l) && n.settled(l.peer) && !n.unheard(id) && (!wanted || l.reachesAll() && n.proven(l.peer) && n.rested(l.peer)) {
 			return change{primary: id}, true
 		}
 		if wanted {
@@ -333,6 +335,9 @@ func (n *Node) takeOver(s *shard) (change, bool) {
 	failed = failed || n.unheard(s.view.Primary) && !n.unheard(n.id) && !n.unfit()
 	if !failed && !n.excused(p) {
 		s.troubleSince = n.awake
+		return c, false
+	}
+	if p != nil && n.yields(p) {
 		return c, false
 	}
 	if ids := (cluster.IDs{s.view.Primary}); p != nil && (!n.whole(p) || n.excused(p)) && n.mayDrop(s, ids) && n.othersAware(s, ids) {

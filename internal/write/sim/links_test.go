@@ -165,6 +165,62 @@ func (w *world) losePackets(n *node, until time.Duration) {
 	}
 }
 
+func TestANodeThatLosesPacketsIsLeftOutRatherThanItsPeers(t *testing.T) {
+	s := healthyScene(t, 4)
+	s.losePackets(s.a, time.Hour)
+	s.keepsHealthyMembers(s.a)
+	require.NoError(t, s.err)
+}
+
+// keepsHealthyMembers writes for three minutes, in which no member but one may leave the view.
+func (s scene) keepsHealthyMembers(but *node) {
+	for end := s.now + 3*time.Minute; s.now < end && s.err == nil; s.longestBacklog(time.Second) {
+		for _, n := range s.nodes[:3] {
+			v := s.view(0)
+			s.must(n == but || v.Has(n.id), fmt.Sprintf("%s is in the view at %v", n.id, s.now))
+		}
+	}
+}
+
+// Losses that are just beginning show nothing yet, so the first ones are short.
+func TestNoHealthyMemberIsDroppedForOneThatLosesPackets(t *testing.T) {
+	eachVictim(t, "loses packets", func(s scene, victim *node) {
+		s.holdUp(victim)
+		s.losePackets(victim, s.now+3*time.Minute)
+		s.keepsHealthyMembers(victim)
+	})
+}
+
+// holdUp delays a frame or two on each route to a node.
+func (s scene) holdUp(n *node) {
+	for i := range s.nodes {
+		s.arrival[[2]int{i, n.index}] = s.now + 800*ms
+	}
+	s.run(time.Second)
+}
+
+func TestRoughLinksDoNotDelayTheDropOfADeadMember(t *testing.T) {
+	eachVictim(t, "dies", func(s scene, victim *node) {
+		for _, n := range s.nodes {
+			s.holdUp(n)
+		}
+		victim.kill(false)
+		longest, _ := s.longestWait(10 * time.Second)
+		s.must(longest < 3500*ms, fmt.Sprint("writes waited ", longest))
+	})
+}
+
+func TestABrokenLinkBetweenTwoRoughNodesStillDropsOne(t *testing.T) {
+	play(t, func(s scene) {
+		for _, n := range s.nodes {
+			s.holdUp(n)
+		}
+		s.blocked[[2]int{s.a.index, s.b.index}], s.blocked[[2]int{s.b.index, s.a.index}] = true, true
+		longest, _ := s.longestWait(15 * time.Second)
+		s.must(longest < 7*time.Second, fmt.Sprint("writes waited ", longest))
+	})
+}
+
 func TestRandomFaultsWithLossyLinks(t *testing.T) {
 	runSeeds(t, func(w *world) []func(*node) {
 		lossy := func(n *node) {
