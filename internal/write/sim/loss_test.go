@@ -52,6 +52,32 @@ func TestAShardWhoseCopiesAreAllWrittenOffStartsAfresh(t *testing.T) {
 	}
 }
 
+// d has caught up, but no view has taken it in. Its log is the only one left, and it is not among the next replicas.
+func TestALossIsAcceptedFromTheLogOfAJoiner(t *testing.T) {
+	for seed := range uint64(20) {
+		w := newWorld(seed, 7, 3, 1, bugs{})
+		s := scene{w, t, w.nodes[0], w.nodes[1], w.nodes[2], w.nodes[3]}
+		s.requireHealthy()
+		s.commit()
+		s.blocked[[2]int{s.a.index, s.controller()}] = true
+		s.want("a", "b", "c", "d")
+		s.await("d has every write", func() bool { return s.d.disk.has(0, s.ledgers[0].acked) })
+		s.keepRoster()
+		for _, n := range s.nodes[:3] {
+			n.kill(true)
+		}
+		s.run(2 * downAfter)
+		s.publish(func(m *cluster.Map) { m.Decommission("a"); m.Decommission("b"); m.Decommission("c") })
+		s.must(!s.view(0).Has("d") && s.current().Hopeless(0, nil), "the shard waits without d")
+		s.publish(func(m *cluster.Map) {
+			next := []cluster.ID{"e", "f", "g"}
+			m.Shards[0] = cluster.Shard{Replicas: next, View: m.GiveUp(0, next...).View}
+		})
+		s.commit()
+		s.await("the shard is whole", s.healthy)
+	}
+}
+
 // giveUpSince takes the later writes off the ledger. The gateway goes on remembering them.
 func (w *world) giveUpSince(id cluster.ShardID, kept *state) {
 	l := &w.ledgers[id]

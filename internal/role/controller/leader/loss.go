@@ -35,7 +35,7 @@ func AcceptLoss(now time.Time, shards []cluster.ShardID) Edit {
 			return fault.Invalid("nothing was given up, because too few nodes are up for %d copies; add nodes first", m.Copies)
 		}
 		for _, id := range shards {
-			if !l.hopeless(now, m, id) || !l.term.Accept(next, next.GiveUp(id)) {
+			if !l.hopeless(now, m, id) || !l.term.Accept(next, m.GiveUp(id, next.Shards[id].Replicas...)) {
 				return fault.Refused("nothing was given up, because shard %d is changing; try again in a few seconds", id)
 			}
 		}

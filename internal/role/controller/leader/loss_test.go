@@ -36,6 +36,34 @@ func TestALossIsAcceptedOnlyOnceEveryCopyIsWrittenOff(t *testing.T) {
 	require.ElementsMatch(t, dead, f.log.Map.Departed)
 }
 
+func TestALossIsAcceptedWithEveryNodeThatMayHaveACopy(t *testing.T) {
+	for name, hold := range map[string]func(*cluster.Shard, cluster.ID){
+		"a joiner": func(s *cluster.Shard, id cluster.ID) {
+			s.Target = []cluster.ID{id, s.Replicas[1], s.Replicas[2]}
+			s.Replicas, s.Joining = append(slices.Clone(s.Replicas), id), id
+		},
+		"a member that was just replaced": func(s *cluster.Shard, id cluster.ID) { s.View.Dropped = cluster.IDs{id} },
+	} {
+		for i := range 6 {
+			f := newFleet(t, 9, 3)
+			dead := f.log.Map.Shards[0].Replicas
+			holder := slices.DeleteFunc(slices.Clone(f.ids), func(id cluster.ID) bool { return slices.Contains(dead, id) })[i]
+			for _, id := range dead {
+				f.down[id] = true
+			}
+			f.pass(10 * time.Second)
+			require.NoError(t, f.round(func(_ *leader.Leader, m *cluster.Map) error { hold(&m.Shards[0], holder); return nil })[0])
+			for _, id := range dead {
+				require.NoError(t, f.decommission(id))
+			}
+			f.pass(time.Minute)
+			require.NoError(t, f.round(leader.AcceptLoss(f.now, f.Hopeless(f.now)))[0])
+			require.True(t, f.log.Map.Shards[0].View.GivesUp())
+			require.Contains(t, f.log.Map.Shards[0].View.InSync, holder, name)
+		}
+	}
+}
+
 func TestALossIsAcceptedOnlyIfEveryMemberIsStrandedInThePresentView(t *testing.T) {
 	f := newFleet(t, 3, 0)
 	epoch, epochs := f.log.Map.Shards[1].View.Epoch, map[cluster.ID]uint32{}
