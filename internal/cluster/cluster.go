@@ -39,6 +39,9 @@ type Member struct {
 	State   State  `json:"state"`
 	// Folder tells a node's data folder from any copy of its files, and stays the same across restarts.
 	Folder int64 `json:"folder,omitempty"`
+	// Network tells a node's network stack from any other, and changes when its machine or container restarts. Only within one does
+	// a process that listens at an address show that the last to listen there has ended.
+	Network string `json:"network,omitempty"`
 	// RetentionFlag is the retention that a controller was started with, in milliseconds, if any.
 	RetentionFlag int64 `json:"retention_flag_ms,omitempty"`
 	// DownSince is when a member that is down was last heard, by the clock of Map.Led.

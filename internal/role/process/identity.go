@@ -8,6 +8,7 @@ import (
 	"path/filepath"
 	"strings"
 
+	"github.com/cespare/xxhash/v2"
 	"golang.org/x/sys/unix"
 
 	"harborline.example/tidemark/internal/cluster"
@@ -61,6 +62,9 @@ func (p *Process) recordIdentity(path string, stored []byte, lacking bool, spare
 	var info unix.Stat_t
 	if p.Self.Role == cluster.Node && unix.Stat(path, &info) == nil {
 		p.Self.Folder = info.Ctim.Nano() / 1000
+	}
+	if name := networkName(); p.Self.Role == cluster.Node && name != "" {
+		p.Self.Network = fmt.Sprintf("%016x", xxhash.Sum64String(name))
 	}
 	return nil
 }

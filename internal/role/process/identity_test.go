@@ -50,6 +50,17 @@ func TestTheReleasesRefuseAFolderThatThisBuildHasOpened(t *testing.T) {
 	require.ErrorIs(t, p.settleIdentity(), wire.ErrVersion, "as this build refuses a later one's")
 }
 
+func TestNodesOfOneMachineNameOneNetwork(t *testing.T) {
+	network := func() string {
+		p := &Process{Config: Config{Dir: t.TempDir()}, Self: cluster.Member{Role: cluster.Node, Address: "a:1"}}
+		require.NoError(t, p.settleIdentity())
+		return p.Self.Network
+	}
+	first := network()
+	require.NotEmpty(t, first)
+	require.Equal(t, first, network())
+}
+
 func TestAFolderIsToldFromItsCopy(t *testing.T) {
 	folder := func(dir string) int64 {
 		p := &Process{Config: Config{Dir: dir}, Self: cluster.Member{Role: cluster.Node, Address: "a:1"}}

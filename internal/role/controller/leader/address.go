@@ -15,9 +15,10 @@ type Probe struct {
 	Hung    bool            // the call timed out
 	Refused bool            // nothing listens there
 	Moved   bool            // the caller has the very folder that the member had there, and no copy
+	Taken   bool            // the caller has that address itself, so the name may lead to another machine now
 }
 
-// CheckGone makes sure that a member has left its last address before the caller uses its id at another.
+// CheckGone makes sure that a member has left its last address before the caller uses its id at another, or on another machine.
 func (l *Leader) CheckGone(now time.Time, known cluster.Member, caller controlapi.From, p Probe) error {
 	if p.There.ID == known.ID && p.There.Boot != caller.Boot {
 		return fault.Invalid("%s is already running at %s, as process %d", known.ID, known.Address, known.PID)
@@ -32,34 +33,54 @@ func (l *Leader) CheckGone(now time.Time, known cluster.Member, caller controlap
 	if now.Sub(heard) < silence {
 		return fault.Refused("%s may still be running at %s", known.ID, known.Address)
 	}
-	l.knocks[known.ID] = now
-	if other := l.silentPartner(now, known.ID); other != "" && !p.Refused && !p.Moved && p.There.ID == "" {
-		return fault.Refused("%s may still be running at %s, cut off together with %s; start %[3]s, or bring this node back with its own volume, or have its old address refuse connections", known.ID, known.Address, other)
+	ended := p.Moved || !p.Taken && (p.Refused || p.There.ID != "")
+	if l.knocks[known.ID] = (knock{now, ended || l.knocks[known.ID].clearedAt(now)}); ended {
+		return nil
+	}
+	if other := l.silentPartner(now, known.ID); other != "" {
+		return fault.Refused("%s may still be running where it was at %s, cut off together with %s; start %[3]s as it was, or decommission it if it is gone for good, "+
+			"or bring this node back with its own volume, or have its old address refuse connections", known.ID, known.Address, other)
 	}
 	return nil
 }
 
+// knock is a member's last request to be admitted in another place.
+type knock struct {
+	at      time.Time
+	cleared bool // its former process has ended, or all of a view have moved
+}
+
+func (k knock) recent(now time.Time) bool    { return now.Sub(k.at) < 2*controlapi.BeatInterval }
+func (k knock) clearedAt(now time.Time) bool { return k.cleared && k.recent(now) }
+
 // silentPartner returns a node with which a former process of id could still be trading read leases. The new process would
-// count as a whole copy, so the view would drop that node as if it were the only one to be missing.
+// count as a whole copy, so the view would drop that node as if it were the only one to be missing. One that is being replaced
+// too is no better, unless the whole view is: that is a cluster which moves.
 func (l *Leader) silentPartner(now time.Time, id cluster.ID) cluster.ID {
 	m := l.state.Map
 	if m == nil || m.Members[id].WrittenOff {
 		return ""
 	}
-	silent := func(other cluster.ID) bool {
-		heard := l.knocks[other]
-		if s := l.sessions[other]; s != nil && s.heard.After(heard) {
-			heard = s.heard
-		}
-		return other != id && now.Sub(heard) >= 2*controlapi.BeatInterval && !m.Members[other].WrittenOff
+	unheard := func(other cluster.ID) bool {
+		s := l.sessions[other]
+		return (s == nil || now.Sub(s.heard) >= 2*controlapi.BeatInterval) && !m.Members[other].WrittenOff && !l.knocks[other].clearedAt(now)
 	}
+	stays := func(other cluster.ID) bool { return !l.knocks[other].recent(now) && !m.Members[other].WrittenOff }
+	var moving []cluster.ID
 	for i := range m.Shards {
-		if v := &m.Shards[i].View; v.Has(id) || v.Dropped.Has(id) {
-			members := slices.Concat(v.InSync, v.Dropped)
-			if i := slices.IndexFunc(members, silent); i >= 0 {
-				return members[i]
-			}
+		v := &m.Shards[i].View
+		if !v.Has(id) && !v.Dropped.Has(id) {
+			continue
 		}
+		members := slices.Concat(v.InSync, v.Dropped)
+		if !slices.ContainsFunc(members, stays) {
+			moving = append(moving, members...)
+		} else if i := slices.IndexFunc(members, func(other cluster.ID) bool { return other != id && unheard(other) }); i >= 0 {
+			return members[i]
+		}
+	}
+	for _, other := range moving {
+		l.knocks[other] = knock{l.knocks[other].at, true}
 	}
 	return ""
 }

@@ -1,6 +1,7 @@
 package leader_test
 
 import (
+	"errors"
 	"fmt"
 	"slices"
 	"testing"
@@ -10,6 +11,7 @@ import (
 
 	"harborline.example/tidemark/internal/cluster"
 	"harborline.example/tidemark/internal/cluster/controlapi"
+	"harborline.example/tidemark/internal/knownbug"
 	"harborline.example/tidemark/internal/role/controller/leader"
 )
 
@@ -182,6 +184,85 @@ func TestANodeIsNotReplacedWhileItMayBeCutOffWithAnother(t *testing.T) {
 	f.down["n0001"] = false
 	f.pass(time.Second)
 	require.NoError(t, replace("n0000", leader.Probe{Hung: true}), "it is the only one that is missing")
+}
+
+// replace has a process with an empty folder ask for a node's id, at its address but on another machine.
+func (f *fleet) replace(id cluster.ID) error {
+	mb := f.log.Map.Members[id]
+	mb.Network = "another"
+	from := controlapi.From{ID: id, Boot: 7}
+	known, err := f.Admit(controlapi.Beat{From: from, Member: mb})
+	if known == nil {
+		return err
+	}
+	return f.CheckGone(f.now, *known, from, leader.Probe{There: from, Taken: true})
+}
+
+// cutOff returns a fleet in which some nodes have long been silent.
+func cutOff(t *testing.T, nodes int, silent ...cluster.ID) *fleet {
+	f := newFleet(t, nodes, 0)
+	tune := f.tune
+	f.tune = func(b *controlapi.Beat) { tune(b); b.Member.Network = "first" }
+	f.pass(2 * time.Second)
+	for _, id := range silent {
+		f.down[id] = true
+	}
+	f.pass(time.Minute)
+	return f
+}
+
+func TestANameThatMovesToAnotherMachineDoesNotShowThatItsNodeHasEnded(t *testing.T) {
+	f := cutOff(t, 3, "n0000", "n0001")
+	require.ErrorContains(t, f.replace("n0000"), "cut off together with n0001")
+	known, err := f.Admit(controlapi.Beat{From: controlapi.From{ID: "n0000", Boot: 7}, Member: f.log.Map.Members["n0000"]})
+	require.NoError(t, err)
+	require.Nil(t, known, "on the same machine it does")
+	f.down["n0001"] = false
+	f.pass(time.Second)
+	require.NoError(t, f.replace("n0000"))
+}
+
+func TestTwoNodesThatMayBeCutOffTogetherAreNotBothReplaced(t *testing.T) {
+	f := cutOff(t, 3, "n0000", "n0001")
+	for range 3 {
+		for _, id := range f.ids[:2] {
+			require.ErrorContains(t, f.CheckGone(f.now, f.log.Map.Members[id], controlapi.From{ID: id, Boot: 7}, leader.Probe{Hung: true}), "cut off together")
+		}
+		f.pass(time.Second)
+	}
+	f.add("n0003")
+	f.pass(2 * time.Second)
+	require.NoError(t, f.decommission("n0001"))
+	require.NoError(t, f.replace("n0000"), "the operator says that the other is gone")
+}
+
+func TestAWholeClusterMayMove(t *testing.T) {
+	for _, nodes := range []int{3, 10} {
+		f := cutOff(t, nodes)
+		for _, id := range f.ids {
+			f.down[id] = true
+		}
+		f.pass(time.Minute)
+		for range 3 {
+			for _, id := range f.ids {
+				f.down[id] = f.down[id] && f.CheckGone(f.now, f.log.Map.Members[id], controlapi.From{ID: id, Boot: 7}, leader.Probe{Hung: true}) != nil
+			}
+			f.pass(time.Second)
+		}
+		require.False(t, slices.ContainsFunc(f.ids, func(id cluster.ID) bool { return f.down[id] }), f.down)
+	}
+}
+
+// A snapshot of the volume passes for the folder itself, and so does a copy of its files at the same address.
+func TestKnownACopyOfARunningNodePassesForItsRestart(t *testing.T) {
+	f := cutOff(t, 3, "n0000", "n0001")
+	mb := f.log.Map.Members["n0000"]
+	mb.Network = "another"
+	var broken error
+	if known, err := f.Admit(controlapi.Beat{From: controlapi.From{ID: mb.ID, Boot: 7, Have: f.log.Stamp()}, Member: mb}); known == nil && err == nil {
+		broken = errors.New("it is admitted, although n0000 and n0001 may still confirm each other's reads")
+	}
+	knownbug.Open(t, "replaced-node-keeps-granting-leases", broken)
 }
 
 func TestAShardIsNotResumedFromBeforeACommitThatWasReported(t *testing.T) {

@@ -63,7 +63,7 @@ type Leader struct {
 	nodesClock                          nodesClock
 
 	sessions map[cluster.ID]*session
-	knocks   map[cluster.ID]time.Time // when a member last asked to be admitted at a new address
+	knocks   map[cluster.ID]knock
 	headways map[cluster.ID]headway
 	commits  commits
 	loads    []int64
@@ -87,7 +87,7 @@ type Effects struct {
 // New begins a term from the log's state, and from the last reading of the cluster's clock in the log.
 func New(cfg Config, now time.Time, state *feed.State, clock time.Duration) *Leader {
 	l := &Leader{cfg: cfg, state: feed.Empty(), began: now, clock: clock, lastRound: now, awake: now, lastFloor: now, sessions: map[cluster.ID]*session{}}
-	l.knocks = map[cluster.ID]time.Time{}
+	l.knocks = map[cluster.ID]knock{}
 	l.Committed(state)
 	return l
 }
