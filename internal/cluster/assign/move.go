@@ -55,9 +55,14 @@ func finishStep(m *cluster.Map, id cluster.ShardID, r Reports) {
 }
 
 // startStep adds the next replica of a move, once the view has shrunk back from the last step. It does not wait for the
-// replaced member itself to go, because the nodes keep that one for as long as the shard is short without it.
+// replaced member itself to go, because the nodes keep that one for as long as the shard is short without it. Nor does it wait
+// for members that are lost: a view with one whole copy can drop none of them until it has another.
 func startStep(m *cluster.Map, s *cluster.Shard, r Reports) {
-	if s.Target == nil || s.Joining != "" || len(s.View.InSync) > len(s.Holders()) {
+	if s.Target == nil || s.Joining != "" {
+		return
+	}
+	lost := func(n cluster.ID) bool { return !m.Live(n) && (r.Lost[n] || m.Members[n].WrittenOff) }
+	if len(slices.DeleteFunc(slices.Clone(s.View.InSync), lost)) > len(s.Holders()) {
 		return
 	}
 	next := -1

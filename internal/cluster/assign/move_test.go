@@ -1,6 +1,7 @@
 package assign
 
 import (
+	"slices"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -19,4 +20,23 @@ func TestLostReplicasAreReplacedThoughAMoveWaitsForWarmth(t *testing.T) {
 	w.lose("n0002")
 	w.settle()
 	require.Equal(t, []cluster.ID{"n0000", "n0003", "n0004"}, w.nodes())
+}
+
+// The view keeps its lost members until it has a second whole copy, so the next step must not wait for it to shrink.
+func TestAShardThatLosesThreeOfFourMembersDuringAMoveGetsAJoiner(t *testing.T) {
+	for survivor := range 4 {
+		w := newWorld(t, 1, placement.Layout{Shards: 1, Spread: 1}, 3, 0)
+		w.add(4)
+		s, members := &w.m.Shards[0], append(slices.Clone(w.m.Shards[0].Replicas), "n0003")
+		s.Replicas, s.View.InSync = members[1:], members
+		for i, id := range members {
+			if i != survivor {
+				w.lose(id)
+			}
+		}
+		for range 3 {
+			Next(w.m, w.r)
+		}
+		require.NotEmpty(t, s.Joining, "beside %s", members[survivor])
+	}
 }
