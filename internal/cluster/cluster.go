@@ -50,3 +50,9 @@ type Member struct {
 	// then take it to hold no lease and no data. One that falls silent while it is leaving may have both.
 	WrittenOff bool `json:"written_off,omitempty"`
 }
+
+// Displaces reports whether a process may run beside the last that had its id: it is at another address, or it has neither
+// that one's folder nor its network.
+func (m Member) Displaces(last Member) bool {
+	return m.Address != last.Address || last.Network != "" && m.Network != last.Network && m.Folder != last.Folder
+}

@@ -131,7 +131,7 @@ func openShards(p *process.Process, agent *member.Agent, checkpointEvery time.Du
 	}
 	p.Defer(st.Close)
 	h, err := host.Start(host.Config{
-		ID: p.Self.ID, Address: p.Self.Address, Dir: filepath.Join(p.Dir, logDir), Store: st, Control: agent, Server: p.Server, Pool: p.Pool,
+		ID: p.Self.ID, Self: p.Self, Dir: filepath.Join(p.Dir, logDir), Store: st, Control: agent, Server: p.Server, Pool: p.Pool,
 		LedgerFile:  filepath.Join(p.Dir, "series-limit"),
 		MaxLogBytes: p.Memory / 8, // what is logged stays in memory until its checkpoint
 		MaxSeries:   p.Memory / bytesPerSeries, CheckpointEvery: checkpointEvery, Logger: p.Logger, Registerer: p.Registry,

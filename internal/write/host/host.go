@@ -48,9 +48,9 @@ const DefaultMaxLogBytes = 512 << 20
 // Config configures a Host.
 type Config struct {
 	ID         cluster.ID
-	Address    string // as the map gives it; if set, the host falls silent once the map gives its id another
-	Dir        string // for the write-ahead log alone
-	LedgerFile string // for what the series limit has learned; empty for none
+	Self       cluster.Member // if set, the host is silent while the map has another process in its place
+	Dir        string         // for the write-ahead log alone
+	LedgerFile string         // for what the series limit has learned; empty for none
 	Store      *store.Store
 	Control    Control
 	Server     *rpc.Server

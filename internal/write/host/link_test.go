@@ -74,15 +74,27 @@ func TestAnEntryThatIsSlowToArriveCommits(t *testing.T) {
 
 func TestAProcessThatHasBeenReplacedFallsSilent(t *testing.T) {
 	t.Parallel()
-	r := newRig(t, 3, 1, func(cfg *Config) { cfg.Address = cfg.Server.Addr() })
-	r.heal()
 	other, err := net.Listen("tcp", "127.0.0.1:0")
 	require.NoError(t, err)
 	defer other.Close()
-	r.setAddress("n2", other.Addr().String())
+	requireSilence(t, func(mb *cluster.Member) { mb.Address = other.Addr().String() })
+}
+
+func TestACopyOfAFolderOnAnotherMachineIsSilentUntilItIsAdmitted(t *testing.T) {
+	t.Parallel()
+	requireSilence(t, func(mb *cluster.Member) { mb.Folder, mb.Network = 1, "another" })
+}
+
+// requireSilence edits what the map has of n2, which must then send no frame.
+func requireSilence(t *testing.T, edit func(*cluster.Member)) {
+	r := newRig(t, 3, 1, func(cfg *Config) { cfg.Self.Address = cfg.Server.Addr() })
+	r.heal()
+	other := r.control.Map().Members["n2"]
+	edit(&other)
+	r.control.edit(func(m *cluster.Map) { m.Members["n2"] = other })
 	r.eventually("n2 has the map", func() (has bool) {
 		h := r.host(2)
-		h.step(func(*replica.Node) { has = h.m.Members["n2"].Address == other.Addr().String() })
+		h.step(func(*replica.Node) { has = h.m.Members["n2"] == other })
 		return has
 	})
 	listener, err := rpc.Listen("127.0.0.1:0", nil)

@@ -192,8 +192,9 @@ func (e env) Refresh() { e.h.outdated = true }
 func (e env) Send(f *replica.Frame) {
 	h := e.h
 	addr := h.m.Members[f.To].Address
-	// A process that has been replaced would keep resetting its successor's streams.
-	if replaced := h.cfg.Address != "" && h.m.Members[h.cfg.ID].Address != h.cfg.Address; addr == "" || replaced {
+	// A process that has been replaced would keep resetting its successor's streams, and one that has not been
+	// admitted would count as a copy while its predecessor may still run.
+	if replaced := h.cfg.Self.Address != "" && h.cfg.Self.Displaces(h.m.Members[h.cfg.ID]); addr == "" || replaced {
 		return
 	}
 	b := f.Append(h.frame[:0])

@@ -121,7 +121,7 @@ func (n *Node) SetMap(m *cluster.Map) {
 		return
 	}
 	for _, p := range n.peers {
-		if p.granted != 0 && n.m.Members[p.id].Address != m.Members[p.id].Address {
+		if p.granted != 0 && m.Members[p.id].Displaces(n.m.Members[p.id]) {
 			p.formerLease = p.granted + LeaseTerm
 			n.touchAll(p)
 		}

@@ -186,10 +186,10 @@ func TestANodeIsNotReplacedWhileItMayBeCutOffWithAnother(t *testing.T) {
 	require.NoError(t, replace("n0000", leader.Probe{Hung: true}), "it is the only one that is missing")
 }
 
-// replace has a process with an empty folder ask for a node's id, at its address but on another machine.
+// replace has a process with another folder ask for a node's id, at its address but on another machine.
 func (f *fleet) replace(id cluster.ID) error {
 	mb := f.log.Map.Members[id]
-	mb.Network = "another"
+	mb.Network, mb.Folder = "another", 2
 	from := controlapi.From{ID: id, Boot: 7}
 	known, err := f.Admit(controlapi.Beat{From: from, Member: mb})
 	if known == nil {
@@ -214,7 +214,9 @@ func cutOff(t *testing.T, nodes int, silent ...cluster.ID) *fleet {
 func TestANameThatMovesToAnotherMachineDoesNotShowThatItsNodeHasEnded(t *testing.T) {
 	f := cutOff(t, 3, "n0000", "n0001")
 	require.ErrorContains(t, f.replace("n0000"), "cut off together with n0001")
-	known, err := f.Admit(controlapi.Beat{From: controlapi.From{ID: "n0000", Boot: 7}, Member: f.log.Map.Members["n0000"]})
+	emptied := f.log.Map.Members["n0000"]
+	emptied.Folder = 2
+	known, err := f.Admit(controlapi.Beat{From: controlapi.From{ID: emptied.ID, Boot: 7}, Member: emptied})
 	require.NoError(t, err)
 	require.Nil(t, known, "on the same machine it does")
 	f.down["n0001"] = false
@@ -253,8 +255,8 @@ func TestAWholeClusterMayMove(t *testing.T) {
 	}
 }
 
-// A snapshot of the volume passes for the folder itself, and so does a copy of its files at the same address.
-func TestKnownACopyOfARunningNodePassesForItsRestart(t *testing.T) {
+// A snapshot of the block device shows all that the folder itself shows after a reboot.
+func TestKnownASnapshotOfARunningNodePassesForItsRestart(t *testing.T) {
 	f := cutOff(t, 3, "n0000", "n0001")
 	mb := f.log.Map.Members["n0000"]
 	mb.Network = "another"
