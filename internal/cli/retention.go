@@ -17,6 +17,7 @@ type retentionCmd struct {
 	Length *duration `arg:"" optional:"" help:"The new retention, such as 90d or 1y. Leave it out to see the present one."`
 	Yes    bool      `env:"-" help:"Go ahead with a lower retention. Without it, the command only says what would go."`
 	Now    bool      `env:"-" help:"Delete within five minutes, for good, and not after a day. For a full disk."`
+	Before boundary  `env:"-" placeholder:"TIME" help:"With --now after downtime: confirm that every sample before this time goes. The command names it when it is needed."`
 	Undo   bool      `env:"-" help:"Take back a lowering that is not due yet."`
 }
 
@@ -26,6 +27,8 @@ func (cmd retentionCmd) Run(c console) error {
 		return fault.Invalid("--undo takes no length")
 	case cmd.Length == nil && (cmd.Yes || cmd.Now):
 		return fault.Invalid("--yes and --now need the new retention")
+	case cmd.Before.given && !cmd.Now:
+		return fault.Invalid("--before needs --now")
 	case cmd.Length != nil && *cmd.Length == 0:
 		return fault.Invalid("the retention must be above 0")
 	}
@@ -55,15 +58,22 @@ func (cmd retentionCmd) Run(c console) error {
 }
 
 func (cmd retentionCmd) change(c console, st *controlapi.ClusterStatus) error {
-	if to := time.Duration(*cmd.Length).Milliseconds(); to < st.Retention && !cmd.Yes {
-		lowering, when := cluster.Lowering{To: to, Due: max(st.Clock, time.Now().UnixMilli()) + cluster.UndoLowering.Milliseconds()}, "after a day, in which it can be undone"
+	if to := time.Duration(*cmd.Length).Milliseconds(); (to < st.Retention || cmd.Before.given) && !cmd.Yes {
+		today := max(st.Clock, time.Now().UnixMilli())
+		if cmd.Before.given {
+			today = max(st.Clock, cmd.Before.at.UnixMilli()+to)
+		}
+		loss, when := lossText(*st, cluster.Lowering{To: to, Due: today + cluster.UndoLowering.Milliseconds()}), "after a day, in which it can be undone"
 		if cmd.Now {
-			lowering.Due, when = st.Clock, "within five minutes"
+			loss, when = samplesText(st.Floor, today-to), "within five minutes"
 		}
 		return fault.Invalid("going from %s to %s would delete %s, %s; nothing has changed, so add --yes to go ahead",
-			lengthText(st.Retention), lengthText(to), lossText(*st, lowering), when)
+			lengthText(st.Retention), lengthText(to), loss, when)
 	}
 	form := url.Values{"retention": {cmd.Length.String()}, "lower": {strconv.FormatBool(cmd.Yes)}, "now": {strconv.FormatBool(cmd.Now)}}
+	if cmd.Before.given {
+		form.Set("before", cmd.Before.at.Format(time.RFC3339Nano))
+	}
 	*st = controlapi.ClusterStatus{}
 	_, err := cmd.fetch(c, http.MethodPost, "/api/v1/admin/retention", form, st)
 	return err
@@ -83,7 +93,10 @@ func printRetention(s *sheet, st controlapi.ClusterStatus) {
 
 // lossText names the samples that a lowering deletes and the present retention would keep.
 func lossText(st controlapi.ClusterStatus, l cluster.Lowering) string {
-	from, to := max(st.Floor, l.Due-st.Retention), l.Due-l.To
+	return samplesText(max(st.Floor, l.Due-st.Retention), l.Due-l.To)
+}
+
+func samplesText(from, to int64) string {
 	if from >= to {
 		return "no sample yet"
 	}

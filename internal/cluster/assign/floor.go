@@ -11,8 +11,8 @@ import (
 const (
 	// ClocksAgree is how far apart clocks may be that count as showing the same time.
 	ClocksAgree = time.Minute
-	// shortLag is what elections and restarts leave the cluster's clock behind by.
-	shortLag = 10 * time.Minute
+	// ShortLag is what elections and restarts leave the cluster's clock behind by.
+	ShortLag = 10 * time.Minute
 	// steadyFor is how long clocks must run without a jump before a longer lag is believed. That leaves time to correct
 	// a wrong date at no cost.
 	steadyFor = time.Hour
@@ -93,7 +93,7 @@ func (k *Timekeeper) MoveFloor(m *cluster.Map, r Readings, retention time.Durati
 		if m.Clock, m.Doubt = m.Clock+jump, 0; m.Lowering.To > 0 {
 			m.Lowering.Due += jump
 		}
-	case k.steady >= steadyFor, len(r.Machines) > 1 && lag <= shortLag.Milliseconds():
+	case k.steady >= steadyFor, len(r.Machines) > 1 && lag <= ShortLag.Milliseconds():
 		m.Clock += min(lag, elapsed)
 	}
 	if retention > 0 {

@@ -182,6 +182,8 @@ type Retain struct {
 	Retention time.Duration `json:"retention"`
 	Lower     bool          `json:"lower"` // the operator knows that it deletes samples
 	Now       bool          `json:"now"`   // and wants no time to undo it
+	// Before is the operator's word that Now may delete every sample before this time, although the cluster's clock is not that far.
+	Before time.Time `json:"before,omitzero"`
 }
 
 // AcceptLoss asks which shards wait for writes that no node is left to bring.

@@ -166,6 +166,11 @@ func (a admin) retention(w http.ResponseWriter, r *http.Request) (any, error) {
 		return nil, fault.Invalid("retention: %w", err)
 	}
 	req := controlapi.Retain{Retention: time.Duration(length), Lower: r.FormValue("lower") == "true", Now: r.FormValue("now") == "true"}
+	if before := r.FormValue("before"); before != "" {
+		if req.Before, err = time.Parse(time.RFC3339, before); err != nil {
+			return nil, fault.Invalid("before must be a time like 2027-01-31T15:04:05Z")
+		}
+	}
 	if err := a.agent.Retain(r.Context(), req); err != nil {
 		return nil, err
 	}

@@ -35,9 +35,14 @@ func Retain(now time.Time, req controlapi.Retain) Edit {
 		switch asked := req.Retention.Milliseconds(); {
 		case asked <= 0:
 			return fault.Invalid("the retention must be above 0")
-		case asked < m.Retention && !req.Lower:
+		case (asked < m.Retention || !req.Before.IsZero()) && !req.Lower:
 			return fault.Invalid("a lower retention deletes samples, so it needs lower=true")
+		case !req.Before.IsZero() && !req.Now:
+			return fault.Invalid("before needs now=true")
 		case req.Now:
+			if err := l.settleDate(now, m, req); err != nil {
+				return err
+			}
 			m.SetRetention(req.Retention, 0)
 		default:
 			m.SetRetention(req.Retention, cluster.UndoLowering+l.readings(m, l.clocks(now), 0).Lag(m))

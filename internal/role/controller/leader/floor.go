@@ -10,6 +10,8 @@ import (
 
 	"harborline.example/tidemark/internal/cluster"
 	"harborline.example/tidemark/internal/cluster/assign"
+	"harborline.example/tidemark/internal/cluster/controlapi"
+	"harborline.example/tidemark/internal/fault"
 )
 
 // moveFloor moves the retention floor, about once a minute.
@@ -28,6 +30,27 @@ func (l *Leader) moveFloor(now time.Time, m *cluster.Map) {
 	}
 	l.keeper.MoveFloor(m, l.readings(m, machines, elapsed), retention)
 	l.lastFloor = now
+}
+
+// settleDate finds the date from which a retention that applies at once counts back. Machines that are far ahead of the cluster's
+// clock have been off or have a wrong date, and only the operator knows which. To go by them unasked could delete every sample.
+func (l *Leader) settleDate(now time.Time, m *cluster.Map, req controlapi.Retain) error {
+	lag, asked := l.readings(m, l.clocks(now), 0).Lag(m), req.Retention.Milliseconds()
+	today, named := m.Clock+lag.Milliseconds(), req.Before.UnixMilli()
+	text := func(ms int64) string { return time.UnixMilli(ms).UTC().Format(time.RFC3339) }
+	switch {
+	case req.Before.IsZero() && (lag <= assign.ShortLag || asked > m.Retention):
+	case req.Before.IsZero():
+		return fault.Invalid("nothing has changed: the machines' clocks show %s and the cluster's %s, as after downtime or under a wrong date. "+
+			"If the machines are right, add --before %s, which deletes every sample before that time", text(today), text(m.Clock), text(today-asked))
+	case named > today-asked:
+		return fault.Invalid("nothing has changed: this retention keeps the samples from %s on, so --before must be no later", text(today-asked))
+	case named < m.Clock-asked:
+		return fault.Invalid("nothing has changed: this retention deletes the samples up to %s, which is later than --before", text(m.Clock-asked))
+	default:
+		m.Clock = max(m.Clock, named+asked)
+	}
+	return nil
 }
 
 func (l *Leader) readings(m *cluster.Map, machines map[string]int64, elapsed time.Duration) assign.Readings {

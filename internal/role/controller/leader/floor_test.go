@@ -1,7 +1,6 @@
 package leader_test
 
 import (
-	"fmt"
 	"testing"
 	"time"
 
@@ -84,12 +83,28 @@ func TestALowerRetentionCountsFromTodayAfterDowntime(t *testing.T) {
 	}
 	require.Equal(t, today+day.Milliseconds(), retain(controlapi.Retain{Retention: 7 * day}).Lowering.Due)
 
-	// The same readings come from machines whose date is wrong, where going by them would delete every sample.
-	var broken error
-	if behind := today - day.Milliseconds() - retain(controlapi.Retain{Retention: day, Now: true}).Floor; behind > 0 {
-		broken = fmt.Errorf("the floor is %d ms behind", behind)
+	cut := time.UnixMilli(today).Add(-day)
+	now := controlapi.Retain{Retention: day, Lower: true, Now: true}
+	for before, refusal := range map[time.Time]string{
+		{}:                 "add --before " + cut.UTC().Format(time.RFC3339),
+		cut.Add(time.Hour): "must be no later",
+		cut.Add(-3 * day):  "later than --before",
+	} {
+		now.Before = before
+		require.ErrorContains(t, w.round(leader.Retain(w.now, now))[0], refusal)
+		require.Equal(t, cluster.DefaultRetention.Milliseconds(), w.log.Map.Retention)
+		require.Less(t, w.log.Map.Floor, 1e12-14*day.Milliseconds())
 	}
-	knownbug.Open(t, "retention-after-downtime", broken)
+	now.Before = cut
+	require.Equal(t, cut.UnixMilli(), retain(now).Floor)
+}
+
+// The same readings come from machines whose date is wrong, where going by them would delete every sample.
+func TestKnownRetentionNowNeedsTheOperatorsWordAfterDowntime(t *testing.T) {
+	w := newWorld(t, 3)
+	w.tune = func(b *controlapi.Beat) { b.Clock = 1e12 + 48*time.Hour.Milliseconds() }
+	w.pass(2 * time.Second)
+	knownbug.Open(t, "retention-after-downtime", w.round(leader.Retain(w.now, controlapi.Retain{Retention: time.Hour, Lower: true, Now: true}))[0])
 }
 
 func TestALowerRetentionUnderAWrongDateKeepsWhatItShould(t *testing.T) {
@@ -97,8 +112,8 @@ func TestALowerRetentionUnderAWrongDateKeepsWhatItShould(t *testing.T) {
 	w := newWorld(t, 3)
 	w.tune = func(b *controlapi.Beat) { b.Clock = 1e12 + 30*day.Milliseconds() }
 	w.pass(85 * time.Second)
-	require.NoError(t, w.round(leader.Retain(w.now, controlapi.Retain{Retention: 14 * day, Lower: true, Now: true}))[0])
-	require.Less(t, w.log.Map.Floor, 1e12-13*day.Milliseconds())
+	require.Error(t, w.round(leader.Retain(w.now, controlapi.Retain{Retention: 14 * day, Lower: true, Now: true}))[0])
+	require.Less(t, w.log.Map.Floor, 1e12-14*day.Milliseconds())
 }
 
 func TestANodeWhoseSamplesExpireEndsTheTimeForARewind(t *testing.T) {
