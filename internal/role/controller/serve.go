@@ -106,7 +106,8 @@ func (t *term) admit(ctx context.Context, b controlapi.Beat) (err error) {
 	t.do(func(l *leader.Leader, now time.Time) {
 		err = l.CheckGone(now, *known, b.From, leader.Probe{
 			There: there, Hung: errors.Is(failure, context.DeadlineExceeded), Refused: errors.Is(failure, syscall.ECONNREFUSED),
-			Moved: known.Folder != 0 && known.Folder == b.Member.Folder, Taken: known.Address == b.Member.Address,
+			Moved: known.Folder != 0 && known.Folder == b.Member.Folder,
+			Taken: known.Address == b.Member.Address, Here: !b.Member.Displaces(*known),
 		})
 	})
 	return err

@@ -16,6 +16,7 @@ type Probe struct {
 	Refused bool            // nothing listens there
 	Moved   bool            // the caller has the very folder that the member had there, and no copy
 	Taken   bool            // the caller has that address itself, so the name may lead to another machine now
+	Here    bool            // and it has it in the same network, so nothing else listens there
 }
 
 // CheckGone makes sure that a member has left its last address before the caller uses its id at another, or on another machine.
@@ -33,15 +34,23 @@ func (l *Leader) CheckGone(now time.Time, known cluster.Member, caller controlap
 	if now.Sub(heard) < silence {
 		return fault.Refused("%s may still be running at %s", known.ID, known.Address)
 	}
-	ended := p.Moved || !p.Taken && (p.Refused || p.There.ID != "")
-	if l.knocks[known.ID] = (knock{now, ended || l.knocks[known.ID].clearedAt(now)}); ended {
+	ended := p.Moved || p.Here || !p.Taken && (p.Refused || p.There.ID != "")
+	if l.knocks[known.ID] = (knock{now, ended || l.knocks[known.ID].clearedAt(now)}); ended && !l.forgetful(known, p.Moved) {
 		return nil
 	}
-	if other := l.silentPartner(now, known.ID); other != "" {
+	if other := l.silentPartner(now, known.ID); other != "" && ended {
+		return fault.Refused("%s has another folder than it had, and only %s may know what became of their shards; start %[2]s, or decommission it if it is gone for good", known.ID, other)
+	} else if other != "" {
 		return fault.Refused("%s may still be running where it was at %s, cut off together with %s; start %[3]s as it was, or decommission it if it is gone for good, "+
 			"or bring this node back with its own volume, or have its old address refuse connections", known.ID, known.Address, other)
 	}
 	return nil
+}
+
+// forgetful reports whether a node may have lost a view that our log lacks too: this term has never heard from the folder that it
+// had. It would pass for fenced, and its shards could go on without a silent member that has the only copy of later writes.
+func (l *Leader) forgetful(known cluster.Member, sameFolder bool) bool {
+	return known.Network != "" && !sameFolder && l.sessions[known.ID] == nil
 }
 
 // knock is a member's last request to be admitted in another place.

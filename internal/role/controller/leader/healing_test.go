@@ -238,6 +238,26 @@ func TestTwoNodesThatMayBeCutOffTogetherAreNotBothReplaced(t *testing.T) {
 	require.NoError(t, f.replace("n0000"), "the operator says that the other is gone")
 }
 
+// The controllers' log may be an old one, and n0000 may have been one of only two that knew of a later view.
+func TestANodeWithAnotherFolderDoesNotStandInForASilentOneAfterAnElection(t *testing.T) {
+	f := cutOff(t, 3, "n0000", "n0001")
+	f.elect()
+	f.pass(10 * time.Second)
+	from, mb := controlapi.From{ID: "n0000", Boot: 7}, f.log.Map.Members["n0000"]
+	known, err := f.Admit(controlapi.Beat{From: from, Member: mb})
+	require.NoError(t, err)
+	require.Nil(t, known, "with its own folder it does")
+	mb.Folder = 2
+	known, err = f.Admit(controlapi.Beat{From: from, Member: mb})
+	require.NoError(t, err)
+	require.NotNil(t, known)
+	probe := leader.Probe{There: from, Taken: true, Here: true}
+	require.ErrorContains(t, f.CheckGone(f.now, *known, from, probe), "only n0001 may know")
+	f.down["n0001"] = false
+	f.pass(time.Second)
+	require.NoError(t, f.CheckGone(f.now, *known, from, probe))
+}
+
 func TestAWholeClusterMayMove(t *testing.T) {
 	for _, nodes := range []int{3, 10} {
 		f := cutOff(t, nodes)

@@ -79,7 +79,7 @@ func (l *Leader) Controller(now time.Time, c Colleague) {
 }
 
 // Admit turns away a process that must not act under its id. An Invalid error is final, and the process exits on it.
-// If it displaces the last with its id, Admit returns that member, for the caller to call there and ask CheckGone.
+// If it displaces the last with its id, or may have forgotten a view, Admit returns that member, for the caller to call there and ask CheckGone.
 func (l *Leader) Admit(b controlapi.Beat) (*cluster.Member, error) {
 	mb, m := b.Member, l.state.Map
 	if mb.ID == "" || mb.ID != b.ID || mb.Address == "" || mb.Role != cluster.Node && mb.Role != cluster.Gateway {
@@ -103,7 +103,7 @@ func (l *Leader) Admit(b controlapi.Beat) (*cluster.Member, error) {
 	case known.ID == "":
 	case known.Role != mb.Role:
 		return nil, fault.Invalid("the id %s belongs to a %s", mb.ID, known.Role)
-	case mb.Displaces(known):
+	case mb.Displaces(known), l.forgetful(known, known.Folder == mb.Folder):
 		return new(known), nil
 	}
 	return nil, nil
