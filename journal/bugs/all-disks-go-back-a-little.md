@@ -25,4 +25,5 @@ waits up to a minute for the first gateway, and 10 s for the rest. `TestShardsWa
 It costs each round of writes one unsynced write of up to 16 bytes a shard, and a restart of all nodes 10 s if a gateway stays away. Syncing before the answer would add a second fsync to every write, for a gateway that loses power within a second of it.
 
 **Open, and why no fix is possible.** If the gateway's folder has gone too, no process and no disk holds a trace of the write. The cluster is then byte for byte one whose power was cut at the moment of those disks,
-which must resume. A gateway that stays silent cannot be told from one that the power cut destroyed, and the loss of one machine must not end the cluster. `TestDisksMayGoBackWhileNoGatewayRemembers`.
+which must resume. A gateway that stays silent cannot be told from one that the power cut destroyed, and the loss of one machine must not end the cluster.
+That the folders are copies is no reason to wait either: putting all of them back is how an operator goes back on purpose, and snapshots of block devices do not show it. `TestDisksMayGoBackWhileNoGatewayRemembers`.

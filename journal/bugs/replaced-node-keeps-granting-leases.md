@@ -12,4 +12,17 @@ A member that is written off, or that asks for a new address itself, is not sile
 
 **Test.** `TestANodeIsNotReplacedWhileItMayBeCutOffWithAnother`.
 
-**Cost.** If two nodes are gone and one returns elsewhere, it waits for the other, [unless it has its own folder](moved-nodes-wait-for-a-dead-one.md). **Limits:** a name that moves to another machine is no new address, and two nodes that are replaced at once pass for a move.
+**Cost.** If two nodes are gone and one returns elsewhere, it waits for the other, [unless it has its own folder](moved-nodes-wait-for-a-dead-one.md).
+
+**Three ways around that rule** showed on real processes, each as a 204 on the near side and an answer without that write on the far one. Confirming reads does not help, since the two old processes confirm each other's.
+
+| way | fix | test |
+|---|---|---|
+| both far nodes are replaced at once, which passed for a move | one that asks for a new address still counts as silent, unless its old process has ended or the whole view moves | `TestTwoNodesThatMayBeCutOffTogetherAreNotBothReplaced`, `TestAWholeClusterMayMove` |
+| the name goes to another machine, with an empty folder | an address shows that its last listener has ended only within one boot and network namespace, which members now name | `TestANameThatMovesToAnotherMachineDoesNotShowThatItsNodeHasEnded` |
+| the same with a copy of the files, which has a map and needs no controller | it also sends no frames until the map has it | `TestACopyOfAFolderOnAnotherMachineIsSilentUntilItIsAdmitted` |
+
+In all three the write now gets 503. The price: two nodes that both return without their folders, on machines that have restarted, wait until one has its volume back or is decommissioned. So do two whose files were given a new owner.
+
+**Open, and why no fix is possible.** A snapshot of the block device on another machine shows what the node itself shows after a reboot: its own folder, a new boot id. With a second node silent, that node must be admitted,
+since two that are down wait only until one returns. So the snapshot is admitted too: `TestKnownASnapshotOfARunningNodePassesForItsRestart`. Copies of all members of a view likewise pass for a cluster that has moved.
