@@ -1,6 +1,6 @@
 # A moving shard that was down to one whole copy waited for ever
 
-**Found by** the model that tested the operator's tools.
+**Found by** the model that kept the record of requests.
 
 **How it showed.** Three of the four members of a moving shard's view were lost for good. After the documented steps its writes and queries still got 503, and `accept-loss` found nothing to accept.
 
