@@ -135,6 +135,8 @@ func (sh *Shard) writePaired(b *batch.Batch, stored *windows, res *batch.Result)
 		}
 		if from.Role == batch.Seeks {
 			x.Cause = to.seek(from, s)
+		} else if from.Role == batch.Ends {
+			to.end(from, s)
 		} else if from.Replica == 0 || sh.live.byRef(to.ref) == nil || s.T < max(sh.floor, pair.None/2) || s.T > -pair.None/2 || s.H != nil && s.H.Validate() != nil {
 			x.Cause = to.Put(s) // What put must refuse has no part in the choice.
 		} else if from.Replica == batch.History {

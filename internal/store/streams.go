@@ -5,6 +5,8 @@ import (
 	"math"
 	"slices"
 
+	"github.com/prometheus/prometheus/model/value"
+
 	"harborline.example/tidemark/internal/native"
 	"harborline.example/tidemark/internal/store/pair"
 	"harborline.example/tidemark/internal/store/segment"
@@ -83,6 +85,25 @@ func (to *pairTarget) seek(from batch.Sender, s pair.Sample) batch.Cause {
 		return batch.Found
 	}
 	return batch.Exists
+}
+
+// end carries out a sample made by batch.End.
+func (to *pairTarget) end(from batch.Sender, s pair.Sample) {
+	var key segment.Key
+	key.Hi, key.Lo = batch.SoughtKey(from, s.V)
+	slot, live := to.sh.live.find(key)
+	if !live || s.T < max(to.sh.floor, pair.None/2) || s.T > -pair.None/2 {
+		return
+	}
+	if p := to.sh.pairs.of(slot); from.Leads && (p == nil || !p.Released()) {
+		return
+	}
+	to.ref = batch.MakeRef(slot, to.sh.live.at(slot).gen)
+	if seen := to.read(s.T-maxSilence.Milliseconds(), s.T); len(seen) > 0 {
+		if last := seen[len(seen)-1]; last.T < s.T && !value.IsStaleNaN(last.V) {
+			to.Put(pair.Sample{T: s.T, V: math.Float64frombits(value.StaleNaN)})
+		}
+	}
 }
 
 func (to *pairTarget) find(key segment.Key) *sought {

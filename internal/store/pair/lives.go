@@ -14,6 +14,8 @@ import (
 const (
 	// slidingSpan is the longest time for which a start that moves with every sample is recognised, in milliseconds.
 	slidingSpan = 60_000
+	// handover is for how long a process may run before the last sample of the one that it replaces, in milliseconds.
+	handover = 60_000
 	// maxLives are kept, or fewLives while every point has had a start of its own, as many senders' gauges do.
 	maxLives, fewLives = 16, 4
 )
@@ -42,6 +44,8 @@ type lives struct {
 
 func millis(nanos int64) int64 { return nanos / int64(time.Millisecond) }
 
+func repeats(from batch.Sender) bool { return from.Role == batch.Repeats || from.Role == batch.Spans }
+
 func (ls *lives) find(start int64) *life {
 	if i := slices.IndexFunc(ls.list, func(l life) bool { return l.start == start }); i >= 0 {
 		return &ls.list[i]
@@ -54,7 +58,7 @@ func (ls *lives) judge(from batch.Sender, s Sample) batch.Cause {
 	own, since := ls.find(from.Start), millis(from.Start) // s would give its process the time in (since, until]
 	until := s.T
 	switch {
-	case own != nil && s.T < own.first && from.Role == batch.Repeats:
+	case own != nil && s.T < own.first && repeats(from):
 		since, until = s.T, own.first
 	case own != nil && s.T <= own.last:
 		return 0
@@ -70,7 +74,11 @@ func (ls *lives) judge(from batch.Sender, s Sample) batch.Cause {
 		if from.Role == batch.Counts && other.start > 0 {
 			began = millis(other.start)
 		}
-		if other != own && (began < until && other.last > since || other.last == s.T) && (other.sure || twoProcesses(from, s, own, other)) {
+		overlaps := (began < until && other.last > since || other.last == s.T) && (other.sure || twoProcesses(from, s, own, other))
+		if from.Role == batch.Spans && other.start > 0 {
+			overlaps = overlaps || min(s.T, other.last)-millis(max(from.Start, other.start)) > handover
+		}
+		if other != own && overlaps {
 			other.sure, beside = true, true
 		}
 	}
@@ -115,7 +123,7 @@ func (ls *lives) judgeEnd(from batch.Sender, s Sample, st Stream) batch.Cause {
 	own := ls.find(from.Start)
 	succeeded := own != nil && slices.ContainsFunc(ls.list, func(l life) bool { return l.last > own.last && l.first <= s.T })
 	switch {
-	case succeeded && (from.Role == batch.Counts || from.Role == batch.Repeats) && !st.Has(s):
+	case succeeded && (from.Role == batch.Counts || repeats(from)) && !st.Has(s):
 		return batch.Beside // or it would hide its successor
 	case !ls.parted && ls.horizon == None && !from.Leads, own != nil && !succeeded && own.last >= ls.horizon, st.Has(s):
 		return 0
@@ -152,7 +160,7 @@ func (ls *lives) note(from batch.Sender, s Sample) {
 		return
 	}
 	ls.list = append(ls.list, life{start: from.Start, first: s.T, last: s.T, level: s.level()})
-	steady := from.Role != batch.Repeats || ls.parted || slices.ContainsFunc(ls.list, func(l life) bool { return l.first != l.last })
+	steady := !repeats(from) || ls.parted || slices.ContainsFunc(ls.list, func(l life) bool { return l.first != l.last })
 	if len(ls.list) <= fewLives || len(ls.list) <= maxLives && steady {
 		return
 	}

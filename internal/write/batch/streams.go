@@ -12,7 +12,7 @@ type Role uint8
 const (
 	// Counts is for a sum, histogram or summary of a process that has no id.
 	Counts Role = iota
-	// Repeats is for a gauge of such a process, whose start may be anything, and for all that an SDK sends under an id.
+	// Repeats is for a gauge of such a process, whose start may be anything, and for one that an SDK sends under an id.
 	Repeats
 	// Rises is for any other count that never falls.
 	Rises
@@ -24,6 +24,10 @@ const (
 	Follows
 	// Seeks stores nothing. See Seek.
 	Seeks
+	// Ends puts a stale marker in a series that has been renamed. See End.
+	Ends
+	// Spans is Repeats for an SDK's sum, histogram or summary, whose start is that of its process.
+	Spans
 )
 
 // Past is what a gateway has found out after Unsure: whether the sender has been set apart from the series before.
@@ -46,7 +50,14 @@ func Seek(from Sender, hi, lo uint64) (Sender, float64) {
 	return Sender{Replica: from.Replica, Role: Seeks, Leads: from.Leads, Start: int64(hi)}, math.Float64frombits(lo)
 }
 
-// SoughtKey is the inverse of Seek.
+// End makes a float that ends the series with a key at its time, if a query would find a sample of that series then. Its ref is 0.
+// A series whose name is still in use, and so may be another sender's, is ended only if 0.2.0 was the last to write it.
+func End(hi, lo uint64, inUse bool) (Sender, float64) {
+	const anyExclusive = 2
+	return Sender{Replica: anyExclusive, Role: Ends, Leads: inUse, Start: int64(hi)}, math.Float64frombits(lo)
+}
+
+// SoughtKey is the inverse of Seek and of End.
 func SoughtKey(from Sender, v float64) (hi, lo uint64) {
 	return uint64(from.Start), math.Float64bits(v)
 }
@@ -58,7 +69,7 @@ func (s Sender) role() byte { return byte(s.Role) | byte(s.Past)<<4 }
 
 func (s *Sender) readRole(r *wire.Reader) {
 	b := r.Byte()
-	if s.Role, s.Past = Role(b&15), Past(b>>4); s.Role > Seeks || !s.Exclusive() {
+	if s.Role, s.Past = Role(b&15), Past(b>>4); s.Role > Spans || !s.Exclusive() {
 		r.Failf("a run of sender %d with the role %d", s.Replica, s.Role)
 	}
 }

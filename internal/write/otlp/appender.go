@@ -20,6 +20,7 @@ import (
 // appender takes the translator's output. It is the storage.AppenderV2 of the translator and the route.ExclusiveBody of the
 // request. A series' token indexes items, and a description's indexes described.
 type appender struct {
+	writer    *route.Writer
 	req       *route.Request
 	hasher    route.Hasher
 	targets   *targets
@@ -51,6 +52,7 @@ type item struct {
 type info struct {
 	lset     labels.Labels
 	md       batch.Metadata
+	former   formerName
 	from, to int
 }
 
@@ -77,6 +79,7 @@ func (a *appender) Append(_ storage.SeriesRef, lset labels.Labels, point, t int6
 		a.points++
 	}
 	a.describe(md)
+	a.endFormer(a.current.former, lset, t)
 	// Every histogram and summary has a _count, whatever its bounds.
 	follows := s.several && strings.TrimPrefix(name, md.Name) != "_count"
 	return 0, a.add(item{lset: lset, point: int(point), follows: follows, t: t, v: v, h: h, fh: fh})
@@ -194,6 +197,7 @@ func (a *appender) addInfo(in info) {
 			if a.add(item{lset: in.lset, t: times[i], v: 1}) != nil {
 				return
 			}
+			a.endFormer(formerName{instance: in.former.instance}, in.lset, times[i]) // Its labels name its host.
 			due = times[i] + infoPeriod.Milliseconds()
 		}
 	}

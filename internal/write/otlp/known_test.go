@@ -4,8 +4,6 @@ import (
 	"fmt"
 	"testing"
 
-	"github.com/stretchr/testify/require"
-	"go.opentelemetry.io/collector/pdata/pcommon"
 	"go.opentelemetry.io/collector/pdata/pmetric"
 
 	"harborline.example/tidemark/internal/knownbug"
@@ -23,7 +21,7 @@ func TestKnownSendersThatLookLikeOneAreMerged(t *testing.T) {
 		"a start shared by forking":     {"", isSum, []point{{1, 10, 1}, {1, 15, 2}, {1, 20, 3}, {1, 25, 4}}},
 		"first points that slide":       {"", isSum, []point{{1, 61, 1}, {8, 68, 2}}},
 		"gauges of one id, with no SDK": {"i", isGauge, []point{{1, 10, 1}, {2, 15, 9}, {1, 20, 1}, {2, 25, 9}}},
-		"the first points of one id":    {"i telemetry.sdk.name=go", isSum, []point{{1, 110, 1}, {2, 115, 1e6}}},
+		"the first points of one id":    {"i telemetry.sdk.name=go", isSum, []point{{1, 110, 1}, {60, 115, 1e6}}},
 	} {
 		r := newRig(t)
 		for _, p := range test.points {
@@ -76,27 +74,39 @@ func TestKnownATargetThatChangesItsOwnAttributeCountsTwice(t *testing.T) {
 	knownbug.Open(t, "otlp-up-split", broken)
 }
 
-// Two targets that differ only in their version send the same.
+// Two targets that differ only in their version send the same, if the first one's scrape is lost or late.
 func TestKnownATargetThatIsRolledBackAtOnceCountsTwice(t *testing.T) {
-	r := newRig(t)
-	for i, version := range []string{"1", "1", "2", "1", "1"} {
-		r.scrape("", "service_version="+version, float64(10+i), true)
+	// A collector that supplies start times keeps one for each version.
+	for _, test := range []struct {
+		versions []float64
+		starts   float64
+	}{{[]float64{1, 1, 2, 1, 1}, 0}, {[]float64{1, 1, 3, 3, 3, 1, 1}, 1}} {
+		r := newRig(t)
+		for i, v := range test.versions {
+			r.send(reading{with(scraped + fmt.Sprint("service_version=", v)), "", "m", isSum, nil, test.starts * (9 + v), float64(10 + i), 3})
+		}
+		var broken error
+		if got := r.times(); len(got) != 1 {
+			broken = fmt.Errorf("one target has samples at %v", got)
+		}
+		knownbug.Open(t, "otlp-one-target-splits", broken)
 	}
-	var broken error
-	if got := r.ups(); len(got) != 1 {
-		broken = fmt.Errorf("one target has an up of %v", got)
-	}
-	knownbug.Open(t, "otlp-up-split", broken)
 }
 
-func TestKnownATargetThatTheUpgradeRenamesCountsTwice(t *testing.T) {
-	r, attributes := newRig(t), pcommon.NewMap()
-	require.NoError(t, attributes.FromRaw(with(scraped+"service_version=1")))
-	r.send(reading{with("service.name=app service.instance.id=web1-" + digest(attributes)), "", "up", isGauge, nil, 0, 10, 1}) // as 0.2.0 named it
-	r.scrape("", "service_version=1", 20, true)
+// The target's own failure is the same bytes, if it has `cluster` in its target_info and its samples have their own times.
+func TestKnownADeadTwinCanPassForOneFailedScrape(t *testing.T) {
 	var broken error
-	if got := r.ups(); len(got) != 1 {
-		broken = fmt.Errorf("one target has an up of %v", got)
+	if got := deadTwinInInfosPlace(t, 30); len(got) != 2 {
+		broken = fmt.Errorf("a healthy target and a dead one have an up of %v", got)
 	}
-	knownbug.Open(t, "otlp-upgrade-renames-targets", broken)
+	knownbug.Open(t, "otlp-round-robin-splits-up", broken)
+}
+
+// The same holds here, and with no host name even a twin that has shown itself has no instance of its own.
+func TestKnownADeadTwinWithNoHostNameSpoilsUp(t *testing.T) {
+	var broken error
+	if got := deadTwinWithNoHostName(t, ""); len(got) != 2 {
+		broken = fmt.Errorf("a healthy target and a dead one have an up of %v", got)
+	}
+	knownbug.Open(t, "otlp-dead-twin-is-subset", broken)
 }

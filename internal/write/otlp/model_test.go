@@ -37,11 +37,12 @@ func newWorld(seed uint64) *world {
 	w := &world{Rand: rand.New(rand.NewPCG(seed, 27))}
 	w.kind, w.named, w.shuffled = pmetric.MetricType(1+w.IntN(5)), w.IntN(4) == 0, w.IntN(3) > 0
 	w.scopes, w.lines = 1+w.IntN(2), max(1, w.IntN(4))
-	resource := map[string]any{"service.name": "api"}
+	resource := with("service.name=api")
 	if w.named {
-		resource["service.instance.id"], w.lines = "i", 1
-		if w.IntN(2) == 0 {
-			resource["telemetry.sdk.name"], w.lines = "go", 1+w.IntN(2)
+		resource.PutStr("service.instance.id", "i")
+		if w.lines = 1; w.IntN(2) == 0 {
+			resource.PutStr("telemetry.sdk.name", "go")
+			w.lines = 1 + w.IntN(2)
 		}
 	}
 	process := 0

@@ -79,7 +79,7 @@ func (r *Receiver) Write(ctx context.Context, f Format, src io.Reader) (Partial,
 		return Partial{}, err
 	}
 
-	app := &appender{req: req, hasher: r.writer.Hasher(), targets: r.targets, rejected: map[int]bool{}}
+	app := &appender{writer: r.writer, req: req, hasher: r.writer.Hasher(), targets: r.targets, rejected: map[int]bool{}}
 	req.OnReject = app.reject
 	sent := export.Metrics().DataPointCount()
 	untranslated := translate(ctx, export.Metrics(), app)
@@ -91,6 +91,9 @@ func (r *Receiver) Write(ctx context.Context, f Format, src io.Reader) (Partial,
 	}
 	_, err = req.Commit()
 	if err != nil && fault.KindOf(err) != fault.KindInvalid {
+		return Partial{}, err
+	}
+	if err := req.CommitEnds(); err != nil {
 		return Partial{}, err
 	}
 	if err = errors.Join(untranslated, err); err == nil {
@@ -132,6 +135,7 @@ func translate(ctx context.Context, all pmetric.Metrics, app *appender) (first e
 		if ctx.Err() != nil || app.req.Full() {
 			break
 		}
+		app.current.former = formerNameOf(resource.Resource().Attributes())
 		o, former := app.targets.originOf(resource, marked)
 		if former != "" {
 			ends = append(ends, endOfReport(resource, former))

@@ -11,9 +11,12 @@ import (
 
 // What a collector's Prometheus receiver makes of a scrape. It may cut one into several requests.
 
+// The last of the attributes that the receiver gives every target, by its version.
+const urlScheme, httpScheme = "url.scheme", "http.scheme"
+
 // isScraped reports whether a resource has what the receiver gives every target.
 func isScraped(resource pcommon.Map) bool {
-	return has(resource, "url.scheme") || has(resource, "http.scheme")
+	return has(resource, urlScheme) || has(resource, httpScheme)
 }
 
 // ofSDKs are the beginnings of the names by which OpenTelemetry's SDKs describe a process in target_info. Collectors spell their

@@ -111,7 +111,7 @@ func (r *rig) stored() map[string][]sample {
 
 // reading is one data point, with its times in seconds.
 type reading struct {
-	resource         map[string]any
+	resource         pcommon.Map
 	scope, name      string
 	kind             pmetric.MetricType
 	bounds           []float64 // or quantiles
@@ -140,7 +140,7 @@ func encode(t *testing.T, readings ...reading) *bytes.Reader {
 	all := pmetric.NewMetrics()
 	for _, x := range readings {
 		resource := all.ResourceMetrics().AppendEmpty()
-		require.NoError(t, resource.Resource().Attributes().FromRaw(x.resource))
+		x.resource.CopyTo(resource.Resource().Attributes())
 		scope := resource.ScopeMetrics().AppendEmpty()
 		scope.Scope().SetName(x.scope)
 		m := scope.Metrics().AppendEmpty()

@@ -129,6 +129,8 @@ func (pr process) startOf(m pmetric.Metric, p point) (batch.Role, int64) {
 		return batch.Marked, pr.mark
 	case start == 0, pr.unnamed && !gauge:
 		return batch.Counts, start
+	case pr.sdk && !gauge:
+		return batch.Spans, start
 	case pr.unnamed, pr.sdk:
 		return batch.Repeats, start
 	case gauge, m.Type() == pmetric.MetricTypeSum && !m.Sum().IsMonotonic():

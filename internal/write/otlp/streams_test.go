@@ -8,6 +8,7 @@ import (
 	"testing"
 
 	"github.com/stretchr/testify/require"
+	"go.opentelemetry.io/collector/pdata/pcommon"
 	"go.opentelemetry.io/collector/pdata/pmetric"
 
 	"harborline.example/tidemark/internal/cluster"
@@ -20,12 +21,12 @@ const (
 	isHistogram    = pmetric.MetricTypeHistogram
 )
 
-// with returns attributes from "a=1 b=2".
-func with(pairs string) map[string]any {
-	all := map[string]any{}
+// with returns attributes from "a=1 b=2", in that order.
+func with(pairs string) pcommon.Map {
+	all := pcommon.NewMap()
 	for pair := range strings.FieldsSeq(pairs) {
 		name, value, _ := strings.Cut(pair, "=")
-		all[name] = value
+		all.PutStr(name, value)
 	}
 	return all
 }
@@ -73,6 +74,9 @@ func TestWhichProcessesShareASeries(t *testing.T) {
 		"a gauge whose start moves":      {"", isGauge, []point{{1, 310, 9}, {1, 320, 8}, {2, 330, 7}, {40, 340, 6}, {50, 350, 5}}, [][]float64{{310, 320, 330, 340, 350}}},
 		"counts that share an id":        {"i", isSum, []point{{1, 10, 100}, {2, 11, 1}, {1, 20, 110}, {2, 21, 200}, {1, 30, 210}}, [][]float64{{10, 11, 21}, {20, 30}}},
 		"SDKs that share an id":          {"i telemetry.sdk.name=go", isGauge, []point{{1, 10, 1}, {2, 11, 1}, {1, 20, 1}, {2, 21, 1}}, [][]float64{{10, 11, 21}, {20}}},
+		"SDKs' counts that overlap":      {"i telemetry.sdk.name=go", isSum, []point{{1, 110, 1}, {2, 115, 1e6}}, [][]float64{{110}, {115}}},
+		"and whose first is late":        {"i telemetry.sdk.name=go", isSum, []point{{2, 115, 1e6}, {1, 110, 1}}, [][]float64{{110}, {115}}},
+		"an SDK's handover":              {"i telemetry.sdk.name=go", isSum, []point{{1, 110, 9}, {80, 140, 1}, {80, 200, 2}}, [][]float64{{110, 140, 200}}},
 		"two observers of one count":     {"i", isSum, []point{{1, 10, 1}, {2, 11, 2}, {2, 21, 4}, {1, 20, 3}, {1, 30, 0}, {2, 31, 1}}, [][]float64{{10, 11, 20, 21, 30, 31}}},
 		"an id's restart that overlaps":  {"i", isSum, []point{{1, 10, 5}, {15, 30, 1}, {1, 20, 6}, {15, 40, 2}}, [][]float64{{10, 20, 30, 40}}},
 	} {
@@ -167,12 +171,16 @@ func TestAStreamKeepsItsSeriesWhenTheShardsForget(t *testing.T) {
 	}
 }
 
-const scraped = "service.name=app service.instance.id=127.0.0.1:80 url.scheme=http host.name=web1 "
+// A collector's receiver puts the labels of a target's target_info after its own attributes, and processors add theirs after those.
+const (
+	received = "service.name=app service.instance.id=127.0.0.1:80 url.scheme=http "
+	scraped  = received + "host.name=web1 "
+)
 
 // scrape sends what a collector does. If the target is down, the resource lacks the labels of its target_info.
 func (r *rig) scrape(collectors, targets string, at float64, up bool) {
 	if up {
-		resource := with(scraped + collectors + " " + targets)
+		resource := with(received + targets + " host.name=web1 " + collectors)
 		r.send(reading{resource, "", "up", isGauge, nil, 0, at, 1}, reading{resource, "", "m", isSum, nil, 0, at, at})
 	} else {
 		resource := with(scraped + collectors)

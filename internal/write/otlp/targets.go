@@ -13,7 +13,7 @@ import (
 )
 
 const (
-	// knownAddresses bounds the table, which takes about 300 bytes for a usual target.
+	// knownAddresses bounds the table, which takes about 400 bytes for a usual target.
 	knownAddresses = 1 << 16
 	// targetsAtAnAddress leaves room for twins, and for the versions that each has just had.
 	targetsAtAnAddress = 8
@@ -29,8 +29,12 @@ type targets struct {
 // target has its times in nanoseconds, by its collector's clock.
 type target struct {
 	attributes []uint32 // hashes, sorted
-	instance   string
-	mark       int64
+	// afterScheme are those that follow the receiver's own, in order. Those of a target_info come first there.
+	afterScheme []uint32
+	// twinned says that a failure was taken for its own, and yet it was scraped at that time.
+	twinned  bool
+	instance string
+	mark     int64
 
 	since, last int64 // its first scrape, or the first since it ended, and its latest
 	interval    int64 // the shortest; 0 until it is known
@@ -54,7 +58,8 @@ func (ts *targets) originOf(resource pmetric.ResourceMetrics, withMarkers map[st
 		return o, ""
 	}
 	markers := len(withMarkers) > 0 && withMarkers[digest(attributes)]
-	own := &target{attributes: hashesOf(attributes), mark: o.process.mark}
+	own := &target{mark: o.process.mark}
+	own.attributes, own.afterScheme = hashesOf(attributes)
 	o.job, o.instance = identify(attributes)
 	own.instance = o.instance
 	address := xxhash.Sum64String(o.job + "\xff" + id + "\xff" + placeOf(attributes))
@@ -71,6 +76,13 @@ func (ts *targets) originOf(resource pmetric.ResourceMetrics, withMarkers map[st
 		t, failure = tried(known, t, at, markers), own.attributes
 		o.instance, o.process.mark = t.instance, t.mark
 		attributes.PutStr(serviceInstance, t.instance)
+		// With no host name the shard tells twins apart, and would put a failure with whoever has the series.
+		if placeOf(attributes) == "" && len(t.attributes) == len(failure) && isStranger(known, t) {
+			o.process.failed = false
+		}
+	}
+	if up && t.failed != nil && len(t.failed) < len(t.attributes) && distance(at, t.last) < t.interval/2 {
+		t.twinned, t.failed, t.last = true, nil, at
 	}
 	t.scraped(at, failure)
 	known = append(slices.DeleteFunc(known, func(k *target) bool { return k == t }), t)
@@ -114,7 +126,7 @@ func tried(known []*target, bare *target, at int64, markers bool) *target {
 	for _, t := range known {
 		switch {
 		case t == bare, !t.has(bare.attributes):
-		case !markers && t.failed == nil && (t.interval == 0 || distance(at, t.last) < t.interval*19/10): // Its first failure would end its series.
+		case !markers && !t.failsAs(bare) && t.failed == nil && (t.interval == 0 || distance(at, t.last) < t.interval*19/10): // Its first failure would end its series.
 		case distance(at, t.last) < t.interval*9/10 && (at != t.last || t.failed == nil):
 		case bare.last > t.since && bare.last > t.last-2*t.interval: // They run side by side.
 		case cmp.Or(cmp.Compare(miss(t), miss(found)), cmp.Compare(len(t.attributes), len(found.attributes))) < 0:
@@ -124,20 +136,36 @@ func tried(known []*target, bare *target, at int64, markers bool) *target {
 	return found
 }
 
+// failsAs reports whether a part of the target's attributes lacks just what stands in the place of a target_info. A twin
+// may send that too, which shows only against the target's beat.
+func (t *target) failsAs(part *target) bool {
+	n := len(t.attributes) - len(part.attributes)
+	return !t.twinned && t.interval != 0 && n <= len(t.afterScheme) && !slices.ContainsFunc(t.afterScheme[:n], part.hasOne)
+}
+
+// isStranger reports whether there are other targets, and each lacks an attribute of t.
+func isStranger(known []*target, t *target) bool {
+	others := slices.DeleteFunc(slices.Clone(known), func(k *target) bool { return k == t })
+	return len(others) > 0 && !slices.ContainsFunc(others, func(k *target) bool { return k.has(t.attributes) })
+}
+
 func distance(a, b int64) int64 { return max(a-b, b-a) }
 
 func (t *target) has(attributes []uint32) bool {
-	return !slices.ContainsFunc(attributes, func(hash uint32) bool {
-		_, has := slices.BinarySearch(t.attributes, hash)
-		return !has
-	})
+	return !slices.ContainsFunc(attributes, func(hash uint32) bool { return !t.hasOne(hash) })
 }
 
-func hashesOf(attributes pcommon.Map) []uint32 {
-	hashes := make([]uint32, 0, attributes.Len())
+func (t *target) hasOne(attribute uint32) bool {
+	_, found := slices.BinarySearch(t.attributes, attribute)
+	return found
+}
+
+func hashesOf(attributes pcommon.Map) (sorted, afterScheme []uint32) {
+	hashes, after := make([]uint32, 0, attributes.Len()), 0
 	for name, value := range attributes.All() {
-		hashes = append(hashes, uint32(xxhash.Sum64String(name+"\x00"+value.AsString())))
+		if hashes = append(hashes, uint32(xxhash.Sum64String(name+"\x00"+value.AsString()))); name == urlScheme || name == httpScheme {
+			after = len(hashes)
+		}
 	}
-	slices.Sort(hashes)
-	return hashes
+	return slices.Sorted(slices.Values(hashes)), hashes[after:]
 }

@@ -140,3 +140,59 @@ func TestATargetThatWasNeverUpLeavesAloneATwinWhoseBeatItDriftsTo(t *testing.T) 
 		}
 	}
 }
+
+// Only a target's first failure has stale markers, in one of its requests, and none has if its samples have their own times.
+func TestAFailedScrapeNeedsNoMarkersToReachItsTarget(t *testing.T) {
+	for _, info := range []string{"deployment_environment=prod telemetry_sdk_name=go", "build=1"} {
+		for name, r := range map[string]*rig{"round robin": newRig(t), "one gateway": newRig(t).oneGateway()} {
+			var want []float64
+			for at := 10.0; at <= 140; at += 10 {
+				if want = append(want, at); at <= 40 || at > 100 {
+					r.scrape("cluster=a", info, at, true)
+				} else {
+					r.send(reading{with(scraped + "cluster=a"), "", "up", isGauge, nil, 0, at, 0})
+				}
+			}
+			require.Equal(t, [][]float64{want}, r.times(`"up"`), name)
+		}
+	}
+}
+
+// deadTwinInInfosPlace returns up at some time, for a healthy target whose collector's first attribute looks like its
+// target_info, and a dead one that lacks it. That begins at 30, on the same beat, and is heard first.
+func deadTwinInInfosPlace(t *testing.T, until float64) []float64 {
+	r := newRig(t).oneGateway()
+	for at := 10.0; at <= until; at += 10 {
+		if at >= 30 {
+			r.send(reading{with(scraped), "", "up", isGauge, nil, 0, at, 0})
+		}
+		r.scrape("", "cluster=a", at+0.001, true)
+	}
+	return r.ups()
+}
+
+func TestAGoodScrapeBesideAFailedOneShowsATwin(t *testing.T) {
+	for until := 40.0; until <= 70; until += 10 {
+		require.Equal(t, []float64{0, 1}, deadTwinInInfosPlace(t, until))
+	}
+}
+
+// deadTwinWithNoHostName returns up for a healthy target of cluster a, and a dead one with some attributes.
+func deadTwinWithNoHostName(t *testing.T, dead string) []float64 {
+	r := newRig(t).oneGateway()
+	for at := 10.0; at <= 30; at += 10 {
+		r.send(reading{with(received + "cluster=a"), "", "up", isGauge, nil, 0, at, 1})
+		r.send(reading{with(received + dead), "", "up", isGauge, nil, 0, at + 1, 0})
+	}
+	return r.ups()
+}
+
+func TestAFailureThatCanBeNoKnownTargetsIsAProcessOfItsOwn(t *testing.T) {
+	require.Equal(t, []float64{0, 1}, deadTwinWithNoHostName(t, "cluster=b"))
+
+	r := newRig(t).oneGateway() // One target, whose collector is changed while it is down.
+	for i, attributes := range []string{"process_pid=1 cluster=a", "cluster=a", "cluster=b", "cluster=b", "process_pid=2 cluster=b", "cluster=b", "process_pid=3 cluster=b"} {
+		r.send(reading{with(received + attributes), "", "up", isGauge, nil, 0, float64(10 + i), float64(strings.Count(attributes, "pid"))})
+	}
+	require.Len(t, r.times(), 1)
+}

@@ -41,3 +41,38 @@ func TestStreamsKeepTheSeriesThatTheLastReleaseGaveThem(t *testing.T) {
 	}
 	require.Equal(t, [][]float64{{10, 20, 30, 40}, {31, 41, 42}, {50}}, r.times(), "also once the next process has begun the stream's series")
 }
+
+func TestATargetThatTheUpgradeRenamesCountsOnce(t *testing.T) {
+	for _, order := range [][]float64{{20, 30, 40}, {40, 20, 30, 20}} {
+		r, old := newRig(t), "web1-"+digest(with(scraped+"service_version=1")) // as 0.2.0 named it
+		r.send(reading{with("service.name=app service.instance.id=" + old), "", "up", isGauge, nil, 0, 10, 1})
+		for _, at := range order {
+			r.scrape("", "service_version=1", at, true)
+		}
+		require.Equal(t, []float64{1}, r.ups())
+		require.Equal(t, []sample{{10, 1}, {20, ended}}, r.stored()[`{__name__="up", instance="`+old+`", job="app"}`][:2])
+		require.Len(t, r.times(old), 1, "a marker begins no series")
+	}
+}
+
+// Senders with no host name go on writing the series that 0.2.0 gave to all with such an id.
+func TestAnIDWithNoPortEndsItsOldSeriesUnlessAnotherHasItNow(t *testing.T) {
+	const id = "service.name=api service.instance.id=localhost "
+	for _, taken := range []bool{false, true} {
+		r, lset := newRig(t), labels.FromStrings("__name__", "m_total", "instance", "localhost", "job", "api")
+		var b batch.Builder
+		b.From(batch.Sender{Replica: 1381240984})
+		b.Float(b.Define(lset), 10_000, 1)
+		entry := b.Append(nil)
+		entry[0] = 2
+		require.Empty(t, r.shard(r.cluster.Map().ShardOf(lset)).Entry(entry).Rejects)
+		r.each((*storetest.Shard).Reopen)
+		want := []sample{{10, 1}, {20, ended}}
+		if taken {
+			r.send(reading{with(id), "a", "m", isSum, nil, 0, 15, 2})
+			want[1] = sample{15, 2}
+		}
+		r.send(reading{with(id + "host.name=web1"), "a", "m", isSum, nil, 0, 20, 3})
+		require.Equal(t, want, r.stored()[lset.String()])
+	}
+}

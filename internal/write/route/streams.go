@@ -5,6 +5,7 @@ import (
 
 	"github.com/prometheus/prometheus/model/labels"
 
+	"harborline.example/tidemark/internal/cluster"
 	"harborline.example/tidemark/internal/wire"
 	"harborline.example/tidemark/internal/write/batch"
 )
@@ -50,6 +51,7 @@ type streams struct {
 	followers []floatSample       // that wait for their leads
 	unsure    []question
 	seeks     []seek // by the token of a series that is sought
+	ends      []end
 }
 
 // question is a sample that got batch.Unsure.
@@ -194,9 +196,13 @@ func (r *Request) ask(q seek, token uint32, d Distance, t int64) {
 		return
 	}
 	hi, lo := wire.SeriesKey(lset)
-	f := floatSample{series: uint32(len(r.series)), t: t}
-	q.from, f.v = batch.Seek(q.from, hi, lo)
-	at := place{shard: r.layout.ShardOf(lset), replica: q.from.Replica}
-	r.series = append(r.series, series{place: at, token: uint32(len(r.streams.seeks)), sought: true})
-	r.floats, r.streams.seeks = append(r.floats, f), append(r.streams.seeks, q)
+	var v float64
+	q.from, v = batch.Seek(q.from, hi, lo)
+	r.addSeek(q, r.layout.ShardOf(lset), t, v)
+}
+
+func (r *Request) addSeek(q seek, shard cluster.ShardID, t int64, v float64) {
+	r.floats = append(r.floats, floatSample{series: uint32(len(r.series)), t: t, v: v})
+	r.series = append(r.series, series{place: place{shard: shard, replica: q.from.Replica}, token: uint32(len(r.streams.seeks)), sought: true})
+	r.streams.seeks = append(r.streams.seeks, q)
 }

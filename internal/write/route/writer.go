@@ -72,6 +72,7 @@ type Config struct {
 // Writer is safe for concurrent use.
 type Writer struct {
 	cfg       Config
+	started   time.Time
 	metrics   metrics
 	hasher    Hasher
 	memory    *semaphore.Weighted
@@ -111,7 +112,7 @@ func New(cfg Config) *Writer {
 	}
 	keys := int(2 * cfg.Memory / keyBytes)
 	cfg.Memory = min(cfg.Memory, usefulMemory)
-	w := &Writer{cfg: cfg, hasher: newHasher(), graces: newGraces(), memory: semaphore.NewWeighted(cfg.Memory)}
+	w := &Writer{cfg: cfg, started: cfg.Now(), hasher: newHasher(), graces: newGraces(), memory: semaphore.NewWeighted(cfg.Memory)}
 	w.spare, w.overdraft = semaphore.NewWeighted(cfg.Memory/4), semaphore.NewWeighted(w.overdraftLimit())
 	w.lobby = lobby{room: cfg.Memory / 2, bodies: map[*arrival]bool{}}
 	w.lobby.spool = spool{create: func() (spoolFile, error) { return unnamedFile(cfg.ScratchDir) }, room: spoolBytes, logger: cfg.Logger}

@@ -243,7 +243,7 @@ func (c *Cluster) applyLocked(shard cluster.ShardID, b *batch.Batch) (res batch.
 		}); i >= 0 {
 			from = b.Runs[i].Sender
 		}
-		if from.Role == batch.Seeks { // It finds nothing. A test in which a stream's past matters needs Apply.
+		if from.Role == batch.Seeks || from.Role == batch.Ends { // It finds nothing. A test in which a stream's past matters needs Apply.
 			return
 		}
 		belongs(cluster.ShardID(ref.Gen()))
