@@ -33,6 +33,12 @@ func (l *life) risesWith(s Sample) bool {
 	return !(s.T > l.last && s.level() < l.level || s.T < l.last && s.level() > l.level)
 }
 
+// mayHaveBegunAt reports whether s may be the life's next sample, with its true start. A collector that sees a count fall knows
+// only that it began before that sample, and says so with a start one millisecond earlier. After its own restart it may know better.
+func (l *life) mayHaveBegunAt(start int64, s Sample) bool {
+	return millis(l.start) == l.first-1 && 0 < start && start < l.start && s.T > l.last && l.risesWith(s)
+}
+
 // lives says which processes have written a series. A life only grows, so a sample that is turned away stays so.
 type lives struct {
 	list     []life
@@ -78,7 +84,7 @@ func (ls *lives) judge(from batch.Sender, s Sample) batch.Cause {
 		if from.Role == batch.Spans && other.start > 0 {
 			overlaps = overlaps || min(s.T, other.last)-millis(max(from.Start, other.start)) > handover
 		}
-		if other != own && overlaps {
+		if other != own && overlaps && (own != nil || !other.mayHaveBegunAt(from.Start, s)) {
 			other.sure, beside = true, true
 		}
 	}

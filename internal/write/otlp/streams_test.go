@@ -49,6 +49,7 @@ func (r *rig) times(parts ...string) (all [][]float64) {
 func TestWhichProcessesShareASeries(t *testing.T) {
 	type point struct{ start, at, value float64 }
 	threeRuns := []point{{1, 10, 1}, {1, 20, 2}, {21, 30, 1}, {21, 40, 2}, {41, 50, 1}}
+	reset := []point{{1, 10, 8}, {1, 20, 9}, {29.999, 30, 1}, {29.999, 40, 2}} // as a collector reports one
 	var manyRuns []point
 	var manyTimes []float64
 	for i := range 40 {
@@ -61,24 +62,28 @@ func TestWhichProcessesShareASeries(t *testing.T) {
 		points []point
 		want   [][]float64
 	}{
-		"sent again after two restarts":  {"", isSum, append(threeRuns, threeRuns[1]), [][]float64{{10, 20, 30, 40, 50}}},
-		"sent again after many":          {"", isSum, slices.Concat(manyRuns, manyRuns), [][]float64{manyTimes}},
-		"late by many restarts":          {"", isSum, slices.Concat(manyRuns[2:], manyRuns[:2]), [][]float64{manyTimes}},
-		"a whole run is late":            {"", isSum, []point{{1, 10, 5}, {41, 50, 5}, {21, 30, 5}, {21, 40, 5}}, [][]float64{{10, 30, 40, 50}}},
-		"a sliding start, out of order":  {"", isSum, []point{{16, 76, 2}, {1, 61, 1}, {31, 91, 3}}, [][]float64{{61, 76, 91}}},
-		"a marker with an old start":     {"", isSum, []point{{5, 10, 1}, {5, 20, 2}, {2, 30, ended}}, [][]float64{{10, 20, 30}}},
-		"begun before a marker":          {"", isSum, []point{{1, 10, 1}, {1, 20, 2}, {1, 30, ended}, {25, 40, 1}}, [][]float64{{10, 20, 30, 40}}},
-		"the marker of a second process": {"", isSum, []point{{1, 110, 1}, {5, 115, 1}, {5, 125, ended}, {1, 130, 2}}, [][]float64{{110, 130}, {115, 125}}},
-		"gauges side by side":            {"", isGauge, []point{{1, 10, 1}, {2, 11, 1}, {1, 20, 1}, {2, 21, 1}}, [][]float64{{10, 11, 21}, {20}}},
-		"gauges at one instant":          {"", isGauge, []point{{1, 10, 1}, {2, 10, 2}, {1, 20, 1}, {2, 20, 2}}, [][]float64{{10, 20}, {10, 20}}},
-		"a gauge whose start moves":      {"", isGauge, []point{{1, 310, 9}, {1, 320, 8}, {2, 330, 7}, {40, 340, 6}, {50, 350, 5}}, [][]float64{{310, 320, 330, 340, 350}}},
-		"counts that share an id":        {"i", isSum, []point{{1, 10, 100}, {2, 11, 1}, {1, 20, 110}, {2, 21, 200}, {1, 30, 210}}, [][]float64{{10, 11, 21}, {20, 30}}},
-		"SDKs that share an id":          {"i telemetry.sdk.name=go", isGauge, []point{{1, 10, 1}, {2, 11, 1}, {1, 20, 1}, {2, 21, 1}}, [][]float64{{10, 11, 21}, {20}}},
-		"SDKs' counts that overlap":      {"i telemetry.sdk.name=go", isSum, []point{{1, 110, 1}, {2, 115, 1e6}}, [][]float64{{110}, {115}}},
-		"and whose first is late":        {"i telemetry.sdk.name=go", isSum, []point{{2, 115, 1e6}, {1, 110, 1}}, [][]float64{{110}, {115}}},
-		"an SDK's handover":              {"i telemetry.sdk.name=go", isSum, []point{{1, 110, 9}, {80, 140, 1}, {80, 200, 2}}, [][]float64{{110, 140, 200}}},
-		"two observers of one count":     {"i", isSum, []point{{1, 10, 1}, {2, 11, 2}, {2, 21, 4}, {1, 20, 3}, {1, 30, 0}, {2, 31, 1}}, [][]float64{{10, 11, 20, 21, 30, 31}}},
-		"an id's restart that overlaps":  {"i", isSum, []point{{1, 10, 5}, {15, 30, 1}, {1, 20, 6}, {15, 40, 2}}, [][]float64{{10, 20, 30, 40}}},
+		"sent again after two restarts":   {"", isSum, append(threeRuns, threeRuns[1]), [][]float64{{10, 20, 30, 40, 50}}},
+		"sent again after many":           {"", isSum, slices.Concat(manyRuns, manyRuns), [][]float64{manyTimes}},
+		"late by many restarts":           {"", isSum, slices.Concat(manyRuns[2:], manyRuns[:2]), [][]float64{manyTimes}},
+		"a whole run is late":             {"", isSum, []point{{1, 10, 5}, {41, 50, 5}, {21, 30, 5}, {21, 40, 5}}, [][]float64{{10, 30, 40, 50}}},
+		"a sliding start, out of order":   {"", isSum, []point{{16, 76, 2}, {1, 61, 1}, {31, 91, 3}}, [][]float64{{61, 76, 91}}},
+		"a marker with an old start":      {"", isSum, []point{{5, 10, 1}, {5, 20, 2}, {2, 30, ended}}, [][]float64{{10, 20, 30}}},
+		"begun before a marker":           {"", isSum, []point{{1, 10, 1}, {1, 20, 2}, {1, 30, ended}, {25, 40, 1}}, [][]float64{{10, 20, 30, 40}}},
+		"the marker of a second process":  {"", isSum, []point{{1, 110, 1}, {5, 115, 1}, {5, 125, ended}, {1, 130, 2}}, [][]float64{{110, 130}, {115, 125}}},
+		"gauges side by side":             {"", isGauge, []point{{1, 10, 1}, {2, 11, 1}, {1, 20, 1}, {2, 21, 1}}, [][]float64{{10, 11, 21}, {20}}},
+		"gauges at one instant":           {"", isGauge, []point{{1, 10, 1}, {2, 10, 2}, {1, 20, 1}, {2, 20, 2}}, [][]float64{{10, 20}, {10, 20}}},
+		"a gauge whose start moves":       {"", isGauge, []point{{1, 310, 9}, {1, 320, 8}, {2, 330, 7}, {40, 340, 6}, {50, 350, 5}}, [][]float64{{310, 320, 330, 340, 350}}},
+		"counts that share an id":         {"i", isSum, []point{{1, 10, 100}, {2, 11, 1}, {1, 20, 110}, {2, 21, 200}, {1, 30, 210}}, [][]float64{{10, 11, 21}, {20, 30}}},
+		"SDKs that share an id":           {"i telemetry.sdk.name=go", isGauge, []point{{1, 10, 1}, {2, 11, 1}, {1, 20, 1}, {2, 21, 1}}, [][]float64{{10, 11, 21}, {20}}},
+		"SDKs' counts that overlap":       {"i telemetry.sdk.name=go", isSum, []point{{1, 110, 1}, {2, 115, 1e6}}, [][]float64{{110}, {115}}},
+		"and whose first is late":         {"i telemetry.sdk.name=go", isSum, []point{{2, 115, 1e6}, {1, 110, 1}}, [][]float64{{110}, {115}}},
+		"an SDK's handover":               {"i telemetry.sdk.name=go", isSum, []point{{1, 110, 9}, {80, 140, 1}, {80, 200, 2}}, [][]float64{{110, 140, 200}}},
+		"a reset's true start comes late": {"", isSum, append(reset, point{25, 50, 3}, point{25, 60, 4}, reset[3]), [][]float64{{10, 20, 30, 40, 50, 60}}},
+		"but not with a lower count":      {"", isSum, append(reset, point{25, 50, 1}), [][]float64{{10, 20, 30, 40}, {50}}},
+		"nor from before the reset":       {"", isSum, append(reset, point{15, 50, 3}), [][]float64{{10, 20, 30, 40}, {50}}},
+		"nor if the other goes on":        {"", isSum, append(reset, point{25, 45, 3}, point{29.999, 50, 3}), [][]float64{{10, 20, 30, 40, 45}, {50}}},
+		"two observers of one count":      {"i", isSum, []point{{1, 10, 1}, {2, 11, 2}, {2, 21, 4}, {1, 20, 3}, {1, 30, 0}, {2, 31, 1}}, [][]float64{{10, 11, 20, 21, 30, 31}}},
+		"an id's restart that overlaps":   {"i", isSum, []point{{1, 10, 5}, {15, 30, 1}, {1, 20, 6}, {15, 40, 2}}, [][]float64{{10, 20, 30, 40}}},
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
