@@ -196,3 +196,39 @@ func TestAFailureThatCanBeNoKnownTargetsIsAProcessOfItsOwn(t *testing.T) {
 	}
 	require.Len(t, r.times(), 1)
 }
+
+func TestAFailureWithNoMarkersIsNotTakenForATargetWhoseBeatIsUnknown(t *testing.T) {
+	r := newRig(t).oneGateway()
+	for at := 10.0; at <= 40; at += 10 {
+		r.scrape("", "cluster=a", at, true)
+		r.send(reading{with(scraped), "", "up", isGauge, nil, 0, at + 1, 0})
+		require.Equal(t, []float64{0, 1}, r.ups())
+	}
+}
+
+// Both have gaps, after which the healthy one is the nearer to being due.
+func TestADeadTwinKeepsItsFailuresWhileTheOtherIsNotHeard(t *testing.T) {
+	r := newRig(t).oneGateway()
+	for _, at := range [][2]float64{{10, 11}, {20, 21}, {30, 31}, {40, 60}} {
+		r.scrape("cluster=a", "", at[0], true)
+		r.send(reading{with(scraped), "", "up", isGauge, nil, 0, at[1], 0})
+		require.Equal(t, []float64{0, 1}, r.ups())
+	}
+}
+
+func TestTwinsThatDifferOnlyInWhatSDKsSupplyKeepTheirFailuresApart(t *testing.T) {
+	for failing := range 2 {
+		r := newRig(t).oneGateway()
+		for at := 10.0; at <= 40; at += 10 {
+			for i, info := range []string{"process_pid=1", "process_pid=2"} {
+				r.scrape("", info, at+float64(i), at < 40 || i != failing)
+			}
+		}
+		require.Equal(t, []float64{0, 1}, r.ups())
+		for series, samples := range r.stored() {
+			last := samples[len(samples)-1]
+			require.Equal(t, samples[len(samples)-2].at+10, last.at, series)
+			require.Equal(t, last.at == 40+float64(failing), last.value <= 0, series)
+		}
+	}
+}
