@@ -81,10 +81,17 @@ Each of these is, byte for byte, also the traffic of a sender that must not be s
 | equal resources and one start time, after a fork | the same, or with a count that falls, one that resets and keeps its start |
 | first points with equal spans of at most a minute, the second no lower | a sender whose start slides. The next point tells them apart |
 | gauges, up-down sums or counts that rise together, under one id and not from an SDK | two collectors that watch one target |
-| the first point of a second process under one id, or of its gauge | a restart, with a clock that is a little off. The first one's next point tells them apart, and the series keeps one step between their values |
+| the first point of a second process under one id, or of its gauge, but for an SDK's count that overlaps by over a minute | a restart that overlaps its predecessor, or whose clock is a little off. The first one's next point tells them apart, and the series keeps one step between their values |
 
 I considered lending a gauge the start of a sum in its request. Instruments start at different times and a collector cuts its batches anywhere, so a lone process would seem to be several.
 Telling holders of one id apart by their other attributes fails too: collectors in the path add their own.
 
-One case is a limit and no impossibility. Start times are not stored with the samples, so a backlog that is older than a shard's memory, from a process that was never heard before, joins the series.
-Keeping them would take a new format of segments and backups. `TestKnownABacklogFromBeforeARestoreJoinsAnotherProcess` shows it.
+A backlog that is older than a shard's memory, from a process that was never heard before, joins the series. Start times are not stored with the samples, so these two leave the same backup, of 1 at 100 s and 2 at 200 s.
+Then a point of 1,000,000 at 150 s comes, with the start 2.
+
+| before the backup | the point belongs |
+|---|---|
+| both samples had the start 1 | in another series |
+| the first had the start 2, and the second is from a restart at 160 s | in this one |
+
+So no fix is possible from what segments and backups hold. A new format of both could keep the starts for later data, and was not built. `TestKnownABacklogFromBeforeARestoreJoinsAnotherProcess` shows it.

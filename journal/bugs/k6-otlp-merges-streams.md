@@ -13,3 +13,6 @@
 **Attempts and guesses.** Judging all of them by overlapping spans would split two collectors that watch one target, and a lone sender whose boot time wavers by a second.
 
 **Cost.** The first points of such processes share a series, so a counter there has one false step.
+
+**A second fix.** The first points of two SDKs under one id were merged although their counts had overlapped for 108 s, which no restart explains. An overlap of over a minute now parts an SDK's sums, histograms and summaries at once.
+`TestWhichProcessesShareASeries` has that case, and the known test one with 50 s. A process that replaces another and overlaps it for longer, or whose clock is that far behind, now gets `otel_stream`.

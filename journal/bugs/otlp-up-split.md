@@ -20,4 +20,4 @@ For any other attribute of `target_info`, a gateway remembers the good scrapes, 
 
 **Still open.** A gateway that has seen no good scrape cannot know a target with attributes of its own making. One that changes such an attribute between two scrapes counts twice for five minutes, as in 0.2.0. If the target alone names its host, a failed scrape is the same bytes from every host, and no fix is possible.
 
-**Cost.** Series of targets that serve an SDK's `target_info` are renamed once. A gateway keeps about 300 bytes for each such target (calculated).
+**Cost.** Series of targets that serve an SDK's `target_info` are renamed once. A gateway keeps about 400 bytes for each such target (calculated).

@@ -19,3 +19,6 @@ Such a request now keeps its share and waits for an overdraft. Letting requests 
 
 **Cost.** Every body is copied once more, is read 16 KiB at a time, and takes a lock for each full chunk. Not timed. A gateway's folder may hold 1 GiB more, and writes 1/32 more of its memory.
 With a failed disk and a full lobby, slow senders get 503 and others wait up to 1 s for room. A body over the limits waits for a share before it is found to be so.
+
+**The model was checked** by switching off 13 parts of the fix, one at a time. It failed for eight. It passed without the wait for the disk, the bound on that wait, the cut of stalled bodies, the largest body's freedom to grow, and the refusal to read from a disk that is known to hang.
+Each of those now fails a test in lobby_disk_test.go.

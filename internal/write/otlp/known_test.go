@@ -4,6 +4,8 @@ import (
 	"fmt"
 	"testing"
 
+	"github.com/prometheus/prometheus/model/labels"
+	"github.com/stretchr/testify/require"
 	"go.opentelemetry.io/collector/pdata/pmetric"
 
 	"harborline.example/tidemark/internal/knownbug"
@@ -109,4 +111,29 @@ func TestKnownADeadTwinWithNoHostNameSpoilsUp(t *testing.T) {
 		broken = fmt.Errorf("a healthy target and a dead one have an up of %v", got)
 	}
 	knownbug.Open(t, "otlp-dead-twin-is-subset", broken)
+}
+
+// 0.2.0 set apart only those series of a histogram that another stream had.
+func TestKnownASeriesThatTheUpgradeSetsApartCountsTwice(t *testing.T) {
+	r, bucket := newRig(t), labels.FromStrings("__name__", "m_bucket", "job", "api", "le", "0.9")
+	r.released(2, labels.FromStrings("__name__", "m_count", "job", "api"))
+	r.released(4, bucket)
+	r.send(reading{with("service.name=api"), "b", "m", isHistogram, []float64{0.9}, 1, 20, 1})
+	var broken error
+	if got := r.times(`le="0.9"`); len(got) == 2 && len(r.stored()[bucket.String()]) == 1 {
+		broken = fmt.Errorf("one bucket has samples at %v, and no stale marker", got)
+	}
+	knownbug.Open(t, "otlp-upgrade-renames-targets", broken)
+}
+
+// 0.2.0 took that label off.
+func TestKnownAReplicasLabelThatTheUpgradeKeepsCountsTwice(t *testing.T) {
+	r, old := newRig(t), labels.FromStrings("__name__", "m", "instance", "i", "job", "api")
+	r.released(3, old)
+	require.NoError(t, writeAll(t, r.gateways[0], Format{JSON: true}, request("service.name=api service.instance.id=i", gauge("", at(20, "prometheus_replica=a")))))
+	var broken error
+	if got := r.times(); len(got) == 2 && len(r.stored()[old.String()]) == 1 {
+		broken = fmt.Errorf("one gauge has samples at %v, and no stale marker", got)
+	}
+	knownbug.Open(t, "otlp-upgrade-renames-targets", broken)
 }

@@ -60,13 +60,7 @@ func TestAnIDWithNoPortEndsItsOldSeriesUnlessAnotherHasItNow(t *testing.T) {
 	const id = "service.name=api service.instance.id=localhost "
 	for _, taken := range []bool{false, true} {
 		r, lset := newRig(t), labels.FromStrings("__name__", "m_total", "instance", "localhost", "job", "api")
-		var b batch.Builder
-		b.From(batch.Sender{Replica: 1381240984})
-		b.Float(b.Define(lset), 10_000, 1)
-		entry := b.Append(nil)
-		entry[0] = 2
-		require.Empty(t, r.shard(r.cluster.Map().ShardOf(lset)).Entry(entry).Rejects)
-		r.each((*storetest.Shard).Reopen)
+		r.released(1381240984, lset)
 		want := []sample{{10, 1}, {20, ended}}
 		if taken {
 			r.send(reading{with(id), "a", "m", isSum, nil, 0, 15, 2})
@@ -75,4 +69,15 @@ func TestAnIDWithNoPortEndsItsOldSeriesUnlessAnotherHasItNow(t *testing.T) {
 		r.send(reading{with(id + "host.name=web1"), "a", "m", isSum, nil, 0, 20, 3})
 		require.Equal(t, want, r.stored()[lset.String()])
 	}
+}
+
+// released stores a 1 at 10 s, as 0.2.0 logged it.
+func (r *rig) released(sender uint32, lset labels.Labels) {
+	var b batch.Builder
+	b.From(batch.Sender{Replica: sender})
+	b.Float(b.Define(lset), 10_000, 1)
+	entry := b.Append(nil)
+	entry[0] = 2
+	require.Empty(r.t, r.shard(r.cluster.Map().ShardOf(lset)).Entry(entry).Rejects)
+	r.each((*storetest.Shard).Reopen)
 }
