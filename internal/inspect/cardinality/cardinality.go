@@ -143,15 +143,34 @@ func (c *Counter) Absorb(o *Counter) {
 	}
 }
 
-// Encode returns the tally.
-func (c *Counter) Encode() []byte {
-	t := newTally()
-	t.absorb(c.total)
+// Shrink forgets the pairs that a tally would not list, but for what they add to their labels. If one of them turns out to be
+// notable after all, its count falls short, as it does where another node has not listed it.
+func (c *Counter) Shrink() {
+	all, kept := c.pairs, map[labels.Label]bool{}
+	for _, p := range c.listed() {
+		kept[p.Label] = true
+	}
+	c.places, c.pairs, c.bytes = map[labels.Label]int{}, nil, 0
+	for _, p := range all {
+		if kept[p.Label] {
+			c.add(p.Label, p.Count)
+		} else {
+			c.total.note(p)
+		}
+	}
+}
+
+// note adds a pair to what is known of its label.
+func (t *Tally) note(p pair) {
+	l := t.label(p.Name)
+	l.Bytes += int64(labels.SizeOfLabels(p.Name, p.Value, uint64(p.Series)))
+	l.sample(xxhash.Sum64String(p.Value), p.Count)
+}
+
+// listed returns the pairs that a tally names, which may repeat.
+func (c *Counter) listed() []pair {
 	var metrics, jobs, others []pair
 	for _, p := range c.pairs {
-		l := t.label(p.Name)
-		l.Bytes += int64(labels.SizeOfLabels(p.Name, p.Value, uint64(p.Series)))
-		l.sample(xxhash.Sum64String(p.Value), p.Count)
 		switch p.Name {
 		case model.MetricNameLabel:
 			metrics = append(metrics, p)
@@ -161,7 +180,17 @@ func (c *Counter) Encode() []byte {
 			others = append(others, p)
 		}
 	}
-	for _, p := range slices.Concat(notable(metrics, maxNamed), notable(jobs, maxNamed), notable(others, maxPairs)) {
+	return slices.Concat(notable(metrics, maxNamed), notable(jobs, maxNamed), notable(others, maxPairs))
+}
+
+// Encode returns the tally.
+func (c *Counter) Encode() []byte {
+	t := newTally()
+	t.absorb(c.total)
+	for _, p := range c.pairs {
+		t.note(p)
+	}
+	for _, p := range c.listed() {
 		t.Labels[p.Name].Values[p.Value] = p.Count
 	}
 	for _, l := range t.Labels {

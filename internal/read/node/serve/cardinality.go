@@ -31,6 +31,9 @@ func (q *query) countSeries(req *shardapi.LookupRequest) ([]byte, []shardapi.Att
 			if err != nil {
 				return own, err
 			}
+			if q.held.used.Load()+own[0].Bytes()-had > q.memory.limit*3/8 { // Near the series limit, which is when it is needed.
+				own[0].Shrink()
+			}
 			return own, q.held.grow(own[0].Bytes() - had)
 		})
 	if err != nil {

@@ -9,6 +9,7 @@ import (
 
 	"harborline.example/tidemark/internal/inspect/cardinality"
 	"harborline.example/tidemark/internal/read/shared/shardapi"
+	"harborline.example/tidemark/internal/write/batch"
 )
 
 func TestARolloutIsNotGrowthThoughItsOldSeriesRetireEarly(t *testing.T) {
@@ -35,4 +36,24 @@ func TestARolloutIsNotGrowthThoughItsOldSeriesRetireEarly(t *testing.T) {
 	require.EqualValues(t, 35, rep.Head.Series)
 	require.Equal(t, []cardinality.Line{{Name: "m", Count: 35}}, rep.Tidemark.Metrics.Largest)
 	require.Equal(t, cardinality.Line{Name: "pod", Count: 35}, rep.Tidemark.Labels.Largest[0])
+}
+
+func TestCardinalityNamesARunawayWhoseValuesDoNotFitInMemory(t *testing.T) {
+	const perShard = 10_000
+	n := newNode(t, 0, Config{Memory: 4 << 20})
+	for s, sh := range n.shards {
+		sh.Write(func(b *batch.Builder) {
+			for i := range perShard {
+				b.Float(b.Define(labels.FromStrings("__name__", "m", "id", fmt.Sprint(s, "-", i), "zone", fmt.Sprint(i%2))), hour, 1)
+			}
+		})
+	}
+	resp, err := n.Lookup(t.Context(), &shardapi.LookupRequest{Kind: shardapi.LookupCardinality, Shards: allShards(), End: hour})
+	require.NoError(t, err)
+	rep, err := cardinality.Merge(hour, [][]byte{resp.Tally})
+	require.NoError(t, err)
+	require.Equal(t, []cardinality.Line{{Name: "m", Count: 3 * perShard, Growth: 3 * perShard}}, rep.Tidemark.Metrics.Largest)
+	require.Equal(t, "id", rep.Tidemark.Labels.Largest[0].Name)
+	require.InEpsilon(t, 3*perShard, rep.Tidemark.Labels.Largest[0].Count, 0.03)
+	require.Equal(t, cardinality.Line{Name: "zone", Count: 2, Growth: 2}, rep.Tidemark.Labels.Largest[1])
 }
