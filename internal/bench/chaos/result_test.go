@@ -60,6 +60,26 @@ func TestAPanelThatWasClosedUntilItsSummaryWentIsNew(t *testing.T) {
 	}
 }
 
+func TestPanelsAreAsFastAsTheirLikeWereBeforeTheFault(t *testing.T) {
+	panel := func(expr, path string, second, wait float64) outcome {
+		return outcome{Due: at(second), Answered: at(second + wait), Expr: expr, Path: path}
+	}
+	for _, c := range []struct {
+		served, fresh float64
+		want          []string
+	}{{0.02, 0.2, nil}, {0.04, 0.2, []string{"p99"}}, {0.02, 0.4, []string{"p99"}}} {
+		rec := &record{Panels: []outcome{
+			panel("old", "exact", 0, 0.1), panel("old", "summary", 1, 0.01), panel("old", "summary", 3, 0.01),
+			panel("old", "summary", 12, c.served), panel("new", "exact", 13, c.fresh),
+		}}
+		r := &Result{Calm: &Episode{Fault: noFault, Began: at(2), Whole: at(9)}}
+		e := &Episode{Fault: "kill-node", Began: at(10), Ended: at(20), Whole: at(20)}
+		r.Calm.measure(rec, 0)
+		e.measure(rec, 0)
+		require.Equal(t, c.want, r.missed(e), c)
+	}
+}
+
 func TestAVictimMustHoldSomeOfTheLedger(t *testing.T) {
 	st := status{Layout: placement.Layout{Shards: 64, Spread: 1}, Shards: make([]shard, 64)}
 	for i := range st.Shards {
