@@ -31,6 +31,8 @@ func TestAnUnpreparedDeletionHoldsUpNoOtherShard(t *testing.T) {
 	slowFiles := func(string) { begun(); <-finish }
 	r.nodes[0].onSyncDir.Store(&slowFiles)
 	var calls sync.WaitGroup
+	defer calls.Wait()
+	defer close(finish)
 	calls.Go(func() { assert.NoError(t, cp.Publish()) })
 	<-stuck
 
@@ -45,8 +47,6 @@ func TestAnUnpreparedDeletionHoldsUpNoOtherShard(t *testing.T) {
 	case <-time.After(20 * time.Second):
 		t.Error("a write to another shard waits until the deletion has written its files")
 	}
-	close(finish)
-	calls.Wait()
 }
 
 // Each waits for the disk until all of them do.

@@ -16,6 +16,23 @@ const (
 type strain struct {
 	failingUntil atomic.Int64 // a time.Duration
 	movedAt      atomic.Int64 // likewise: when a checkpoint last ended a stage, or none was in one
+	cramped      bool         // the disk was short of room at the upkeep loop's last turn
+}
+
+// forgiveFailures forgets the checkpoints that failed on a full disk, once it has room. A node that catches up fills its log in
+// seconds, so one that waited to try them again would rejoin its views only to ask to be left out.
+func (h *Host) forgiveFailures() {
+	was := h.strain.cramped
+	if h.strain.cramped = !h.room.suffices(h.cfg.ID); h.strain.cramped || !was {
+		return
+	}
+	h.strain.failingUntil.Store(0)
+	for _, s := range h.slots.all() {
+		if s.retryAt = 0; s.checkpointing.TryLock() {
+			s.failed = false
+			s.checkpointing.Unlock()
+		}
+	}
 }
 
 // reportStrain asks the peers to go on without this node if its log is out of hand. One whose checkpoints fail or hang does so by

@@ -3,6 +3,7 @@ package host
 import (
 	"os"
 	"path/filepath"
+	"sync/atomic"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -44,4 +45,33 @@ func TestANodeThatCannotCheckpointIsLeftOutUntilItCan(t *testing.T) {
 			r.heal()
 		})
 	}
+}
+
+func TestCheckpointsThatFailedOnAFullDiskAreForgottenOnceItHasRoom(t *testing.T) {
+	t.Parallel()
+	var full atomic.Bool
+	r := newRig(t, 1, 1, func(cfg *Config) {
+		cfg.Space = func(string) (Space, error) {
+			if full.Load() {
+				return Space{Size: 1 << 30}, nil
+			}
+			return Space{Size: 1 << 30, Free: 1 << 29}, nil
+		}
+	})
+	r.write()
+	h, tmp := r.host(0), filepath.Join(r.nodes[0].dir, "store", "tmp")
+	full.Store(true)
+	r.eventually("it is short of room", func() bool { return !h.room.suffices(h.cfg.ID) })
+	s := h.slots.get(0)
+	func() {
+		s.checkpointing.Lock()
+		defer s.checkpointing.Unlock()
+		require.NoError(t, os.RemoveAll(tmp))
+		require.NoError(t, os.WriteFile(tmp, nil, 0o600))
+		require.Error(t, h.checkpointLocked(s))
+		require.NoError(t, os.Remove(tmp))
+	}()
+	require.Positive(t, h.strain.failingUntil.Load())
+	full.Store(false)
+	r.eventually("the failure no longer counts", func() bool { return h.strain.failingUntil.Load() == 0 })
 }

@@ -104,5 +104,6 @@ func TestADeletionWaitsForTheRoomThatItsFirstTryTook(t *testing.T) {
 		defer w.Close()
 		job := labels.MustNewMatcher(labels.MatchEqual, "job", "load-test")
 		require.NoError(t, w.Delete(t.Context(), batch.Deletion{Selectors: [][]*labels.Matcher{{job}}}))
+		require.Equal(t, len(c.Map().Shards), c.entries, "no piece is halved meanwhile")
 	})
 }
