@@ -11,5 +11,6 @@ On three full disks of 64 MiB, deleting half of the series took 21 s, the files 
 **What lost.** Committing only the shards that had prepared. It does nothing if one shard's rest is larger than the reserve, as it was here.
 
 **Tests.** `TestADeletionFreesDisksThatAreNearlyFull` and `TestADeletionGoesByHalvesOfItsRangeIfOneShardIsTooMuch` in internal/write/route. Their nodes are a model.
+Both fail if the gateway does not go piece by piece, and the second if it does not halve.
 
 **Cost.** A piece that does not fit fills the disk for a moment. What is left of one file must still fit.

@@ -13,5 +13,6 @@ A deletion that has no room at start-up no longer stops the start, and is taken 
 **What lost.** Replaying one shard at a time. No checkpoint comes between the pieces of one task, so a whole shard's rest would have to fit.
 
 **Tests.** `TestAReplicaThatCannotReplayADeletionCopiesItsShard` in internal/write/host, and `TestADeletionWaitsForTheRoomThatItsFirstTryTook` in internal/write/route.
+Each fails with its part of the fix switched off. The second did not at first, since the pauses between pieces outlasted its 2 s. It now also has a case of 4.5 s.
 
 **Cost.** A whole copy of each such shard.

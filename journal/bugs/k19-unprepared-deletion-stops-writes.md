@@ -14,4 +14,6 @@ A node whose deletions get no further for 3 s still asks to be left out, since a
 **Tests.** `TestAnUnpreparedDeletionHoldsUpNoOtherShard` in internal/write/host, and `TestRandomFaultsWithSlowDisksAndLateTasks` in internal/write/sim.
 `TestDeletionsAreAppliedSideBySide` asked a function that no longer deals with deletions, and now holds 20 real ones at the disk together.
 
+With no task marked late, `TestAnUnpreparedDeletionHoldsUpNoOtherShard` fails: the deletion holds up even its own logging. The test then hung in its clean-up, and now lets go of the disk.
+
 **Wrong guesses.** The test's first form blocked the checkpoint that follows a deletion, not the deletion, and showed nothing.
