@@ -38,13 +38,17 @@ func (l *Leader) CheckGone(now time.Time, known cluster.Member, caller controlap
 	if l.knocks[known.ID] = (knock{now, ended || l.knocks[known.ID].clearedAt(now)}); ended && !l.forgetful(known, p.Moved) {
 		return nil
 	}
-	if other := l.silentPartner(now, known.ID); other != "" && ended {
-		return fault.Refused("%s has another folder than it had, and only %s may know what became of their shards; start %[2]s, or decommission it if it is gone for good", known.ID, other)
-	} else if other != "" {
-		return fault.Refused("%s may still be running where it was at %s, cut off together with %s; start %[3]s as it was, or decommission it if it is gone for good, "+
-			"or bring this node back with its own volume, or have its old address refuse connections", known.ID, known.Address, other)
+	const advice = "start %[2]s as it was, or decommission it if its old process is gone for good, or bring this node back with its own volume"
+	switch other := l.silentPartner(now, known.ID); {
+	case other == "":
+		return nil
+	case ended:
+		return fault.Refused("%s has another folder than it had, and only %s may know what became of their shards; "+advice, known.ID, other)
+	case p.Taken:
+		return fault.Refused("%s may still be running on its last machine, cut off together with %s; "+advice, known.ID, other)
+	default:
+		return fault.Refused("%[1]s may still be running at %[3]s, cut off together with %[2]s; "+advice+", or have its old address refuse connections", known.ID, other, known.Address)
 	}
-	return nil
 }
 
 // forgetful reports whether a node may have lost a view that our log lacks too: this term has never heard from the folder that it
