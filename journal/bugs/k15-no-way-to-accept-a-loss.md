@@ -14,6 +14,6 @@ The controller replaces its dead replicas at once, and makes a view that is `Fre
 
 **Tests.** `TestAShardWhoseCopiesAreAllWrittenOffStartsAfresh`, which now gives the command and first checks that the shard waits without it, and `TestRandomFaultsWithAcceptedLosses` in internal/write/sim;
 `TestALossIsAcceptedOnlyOnceEveryCopyIsWrittenOff`; `TestAClusterGoesOnAfterEveryCopyHasBeenWrittenOff` in e2e.
-With no shard ever counted as hopeless, the first, the third and `TestSnapshotsFromDifferentMinutesMayBePutBack` fail; the other two were not seen with it off. That test also fails if the recovery does not make its log the base.
+With no shard ever counted as hopeless, all four fail, and so does `TestSnapshotsFromDifferentMinutesMayBePutBack`. That test also fails if the recovery does not make its log the base.
 
 **Left as it is.** A shard at two copies that loses one and then meets a restart must wait: see "A lost node and two restarts" in [fencing](../fencing.md). A shard whose every copy is unreadable is not helped by the command.
