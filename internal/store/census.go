@@ -39,11 +39,12 @@ func (v Vitals) Behind(now time.Time) bool {
 	return !v.Stale && v.Oldest <= v.Newest && v.Heard >= now.Add(-silenceOf(v.Gap)).UnixMilli()
 }
 
-// Stays returns how long after its newest sample a series that came on time retires at the latest: on a node that looks for
-// those that have Ended, and then on any.
-func (v Vitals) Stays() [2]time.Duration {
+// Stays returns how long after its newest sample a series that came on time retires at the latest: at either pace of
+// looking for those that have Ended, and by sweeps alone.
+func (v Vitals) Stays() [3]time.Duration {
 	const swept = retireAfter * MaxSweepEvery
-	return [...]time.Duration{min(overAfter(v.Stale, v.Gap, v.Loaded || v.Oldest == v.Newest)+2*EndedEvery, swept), swept}
+	over := overAfter(v.Stale, v.Gap, v.Loaded || v.Oldest == v.Newest)
+	return [...]time.Duration{min(over+3*PackedEvery, swept), min(over+2*EndedEvery, swept), swept}
 }
 
 func silenceOf(gap int32) time.Duration {

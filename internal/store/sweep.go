@@ -12,8 +12,9 @@ import (
 const (
 	// MaxSweepEvery is the time between sweeps, unless the retention is short.
 	MaxSweepEvery = 5 * time.Minute
-	// EndedEvery is the time between calls of Ended while such series take much memory.
-	EndedEvery = 40 * time.Second
+	// EndedEvery is the time between calls of Ended while such series take much memory, and PackedEvery once they are about to
+	// keep new ones out. A sender that is behind has that long to bring the rest of a series that seems to have ended.
+	EndedEvery, PackedEvery = 40 * time.Second, 5 * time.Second
 
 	// retireAfter sweeps in a row without a write, a series retires.
 	retireAfter = 3

@@ -34,7 +34,7 @@ type seriesLimit struct {
 
 	resident  atomic.Int64 // the store's weight at the last tick, and all that may have been added since
 	counted   atomic.Int64 // against the limit, at the last tick
-	cluttered atomic.Bool  // with series that have ended, so they should retire sooner
+	cullEvery atomic.Int64 // how often to look for series that have ended, or 0 while they take little room
 	refusal   atomic.Pointer[refusal]
 	refused   prometheus.Counter
 
@@ -64,7 +64,7 @@ func (l *seriesLimit) tick() {
 	if l.max == 0 || weight <= l.max/2 {
 		l.ledger, l.restored = nil, nil
 		l.counted.Store(weight)
-		l.cluttered.Store(false)
+		l.cullEvery.Store(0)
 		return
 	}
 	if l.unweighed = 0; l.outdatedLocked(weight) {
@@ -72,7 +72,14 @@ func (l *seriesLimit) tick() {
 	}
 	counted, ended := l.ledger.Size()
 	l.counted.Store(counted)
-	l.cluttered.Store(weight > l.max+l.max/4 && ended > l.max/4)
+	switch {
+	case weight <= l.max+l.max/4 || ended <= l.max/4:
+		l.cullEvery.Store(0)
+	case weight <= 2*l.max-l.max/4:
+		l.cullEvery.Store(int64(store.EndedEvery))
+	default: // Prometheus can drop what it has queued if it is made to wait for a minute.
+		l.cullEvery.Store(int64(store.PackedEvery))
+	}
 }
 
 // save returns what a restart should begin with, or nil.

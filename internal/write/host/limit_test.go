@@ -16,6 +16,7 @@ import (
 
 	"harborline.example/tidemark/internal/rpc"
 	"harborline.example/tidemark/internal/store"
+	"harborline.example/tidemark/internal/store/storetest"
 	"harborline.example/tidemark/internal/write/batch"
 	"harborline.example/tidemark/internal/write/replica"
 )
@@ -170,4 +171,18 @@ func TestALoadOfRecentSamplesWaitsAndLeavesRoomForASender(t *testing.T) {
 	}
 	require.EqualValues(t, 240, r.host(0).Held(0).Usage().Series)
 	require.Empty(t, write(batch.Sender{}, 1000, 50, time.Now()))
+}
+
+func TestEndedSeriesAreLookedForMoreOftenAsTheyFillANode(t *testing.T) {
+	t.Parallel()
+	sh, written := storetest.New(t), 0
+	l := &seriesLimit{max: 160, weigh: func() int64 { return int64(written) }, held: func() []*store.Shard { return []*store.Shard{sh.Shard} }}
+	for _, want := range []time.Duration{0, 0, store.EndedEvery, store.PackedEvery} {
+		for range 80 {
+			sh.AppendAll(labels.FromStrings("__name__", "x", "id", fmt.Sprint(written)), []int64{1}, []float64{1})
+			written++
+		}
+		l.tick()
+		require.EqualValues(t, want, l.cullEvery.Load(), "%d series", written)
+	}
 }

@@ -14,8 +14,6 @@ import (
 const (
 	minSweepEvery = 5 * time.Second
 	maxSweepEvery = store.MaxSweepEvery
-	// While series that have ended take much memory, they are looked for this often, and retire when found twice.
-	hastyEvery = store.EndedEvery
 	// longestLook is a little more than the time between two looks at a shard.
 	longestLook = 2 * time.Second
 )
@@ -49,8 +47,9 @@ func (s *sweeper) watch(sweeps uint64, now, every time.Duration, phase float64) 
 	s.watching, s.sweeps = true, sweeps
 }
 
-// due returns the entry that the shard's primary should log now, or nil.
-func (s *sweeper) due(sh *store.Shard, floor int64, cluttered bool, now, every time.Duration, phase float64) *batch.Upkeep {
+// due returns the entry that the shard's primary should log now, or nil. Series that have ended are looked for every
+// cullEvery, unless that is 0, and retire when found twice.
+func (s *sweeper) due(sh *store.Shard, floor int64, cullEvery, now, every time.Duration, phase float64) *batch.Upkeep {
 	u, moves := batch.Upkeep{Floor: floor}, now-s.flooredAt >= every
 	if s.flooredAt == 0 {
 		s.flooredAt, moves = now-time.Duration(phase*float64(every)), sh.Floor() == math.MinInt64 && floor != math.MinInt64
@@ -60,9 +59,9 @@ func (s *sweeper) due(sh *store.Shard, floor int64, cluttered bool, now, every t
 	if now-s.sweptAt >= every && (moves || now-s.loggedAt >= minSweepEvery) {
 		u.Sweep = s.sweeps + 1
 	}
-	if !cluttered {
+	if cullEvery == 0 {
 		s.ended = nil
-	} else if now-s.searchedAt >= hastyEvery {
+	} else if now-s.searchedAt >= cullEvery {
 		s.searchedAt = now
 		u.Ended, s.ended = sh.Ended(time.Now(), s.ended)
 	}
@@ -98,13 +97,13 @@ func (h *Host) sweep() {
 		}
 	}
 	var entries batch.Frame
-	now, cluttered, nodes := h.now(), h.series.cluttered.Load(), m.CountLive(cluster.Node)
+	now, cullEvery, nodes := h.now(), time.Duration(h.series.cullEvery.Load()), m.CountLive(cluster.Node)
 	for _, s := range h.led() {
 		if sh := s.held.Load(); sh != nil && s.sweeper.watching {
 			if m.Floor > sh.Floor() && h.cramped(s.id) {
 				s.sweeper.hurry(now, every)
 			}
-			u := s.sweeper.due(sh, m.Floor, cluttered, now, every, s.phase())
+			u := s.sweeper.due(sh, m.Floor, cullEvery, now, every, s.phase())
 			// No later primary can raise it again, since its view is in a map that has been rewound too.
 			if m.Rewinds > 0 && sh.Floor() > m.Clock {
 				u = cmp.Or(u, new(batch.Upkeep))

@@ -8,12 +8,17 @@ import (
 	"github.com/prometheus/prometheus/model/labels"
 	"github.com/stretchr/testify/require"
 
+	"harborline.example/tidemark/internal/store"
 	"harborline.example/tidemark/internal/store/storetest"
 )
 
 func TestSeriesRetireOnTimeWhoeverLeads(t *testing.T) {
-	for name, faults := range map[string]struct{ failovers, restarts, cluttered bool }{
-		"no fault": {}, "failovers": {failovers: true}, "restarts": {failovers: true, restarts: true}, "many ended series": {cluttered: true},
+	for name, faults := range map[string]struct {
+		failovers, restarts bool
+		cullEvery           time.Duration
+	}{
+		"no fault": {}, "failovers": {failovers: true}, "restarts": {failovers: true, restarts: true},
+		"many ended series": {cullEvery: store.EndedEvery}, "no room for new ones": {cullEvery: store.PackedEvery},
 	} {
 		t.Run(name, func(t *testing.T) {
 			sh, r, lset := storetest.New(t), rand.New(rand.NewPCG(1, 2)), labels.FromStrings("__name__", "m")
@@ -41,7 +46,7 @@ func TestSeriesRetireOnTimeWhoeverLeads(t *testing.T) {
 				for i := range replicas {
 					replicas[i].watch(sh.Sweeps(), now, maxSweepEvery, 15.0/16)
 				}
-				if u := replicas[primary].due(sh.Shard, 0, faults.cluttered, now, maxSweepEvery, 15.0/16); u != nil {
+				if u := replicas[primary].due(sh.Shard, 0, faults.cullEvery, now, maxSweepEvery, 15.0/16); u != nil {
 					sh.Entry(u.Append(nil))
 				}
 			}
