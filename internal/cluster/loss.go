@@ -14,12 +14,12 @@ func (m *Map) Hopeless(id ShardID, stranded func(ID) bool) bool {
 }
 
 // GiveUp returns the view under which a Hopeless shard goes on from the best log that any node has left. It is the only view
-// that no node proposes. It trusts none of its members, so they recover as after a power cut. Those are the shard's
-// next replicas, and every node that may have a log of it: a joiner's, or that of a member which was just replaced, can be the best.
-func (m *Map) GiveUp(id ShardID, next ...ID) Proposal {
+// that no node proposes. It trusts none of its members, so they recover as after a power cut. Those are the ones that
+// the caller adds, and every node that by the map may have a log of it: a joiner's, or that of a member which was just replaced, can be the best.
+func (m *Map) GiveUp(id ShardID, more ...ID) Proposal {
 	s := &m.Shards[id]
 	v := View{Epoch: s.View.Epoch + 1, Fresh: true, LastFresh: s.View.Epoch, Prior: s.View.InSync}
-	for _, n := range slices.Concat(next, s.Holders(), s.View.InSync, s.View.Dropped) {
+	for _, n := range slices.Concat(more, s.Holders(), s.View.InSync, s.View.Dropped) {
 		if m.Live(n) && !v.Has(n) {
 			v.InSync = append(v.InSync, n)
 		}

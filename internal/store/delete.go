@@ -212,6 +212,13 @@ func (sh *Shard) Deleting() bool {
 	return sh.deletions.last() > sh.published.position.Index
 }
 
+// LastDeletion returns the index of the last entry that deleted samples, or 0.
+func (sh *Shard) LastDeletion() uint64 {
+	sh.mu.RLock()
+	defer sh.mu.RUnlock()
+	return sh.deletions.last()
+}
+
 // Fence is what an entry's stamp must name for it to take effect.
 func (sh *Shard) Fence() uint64 {
 	sh.mu.RLock()

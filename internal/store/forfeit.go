@@ -25,3 +25,10 @@ func (s *Store) Forfeit(id cluster.ShardID, floor int64) (some bool, err error) 
 	}
 	return some, err
 }
+
+// Refutes reports whether the shard is known to have applied another entry at the index of pos. A copy that has pos must then stay.
+func (sh *Shard) Refutes(pos cluster.Position) bool {
+	sh.mu.RLock()
+	defer sh.mu.RUnlock()
+	return sh.history.Refutes(pos)
+}

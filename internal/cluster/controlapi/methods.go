@@ -126,6 +126,8 @@ type Report struct {
 	Commits map[cluster.ShardID]cluster.Position `json:"commits,omitempty"`
 	// Stranded has the epoch of each shard in which the node waits for a better disk.
 	Stranded map[cluster.ShardID]uint32 `json:"stranded,omitempty"`
+	// Spares are the shards of which the node has a log, although the map does not say so.
+	Spares []cluster.ShardID `json:"spares,omitempty"`
 	// CaughtUp rises while a node copies or replays shards that it is not in sync for.
 	CaughtUp int64 `json:"caught_up,omitempty"`
 	// Expiring says that the retention floor has come near one of the node's samples.

@@ -211,6 +211,9 @@ func (a *Agent) report(h *heart) (*controlapi.Report, []byte) {
 	if hooks.Stranded != nil {
 		r.Stranded = hooks.Stranded()
 	}
+	if hooks.Spares != nil {
+		r.Spares = hooks.Spares()
+	}
 	if hooks.CaughtUp != nil {
 		r.CaughtUp = hooks.CaughtUp()
 	}

@@ -90,7 +90,7 @@ func live(ctx context.Context, p *process.Process, cfg Config) error {
 	}).Register(p.Server)
 	agent.SetHooks(member.Hooks{
 		Loads: shards.Loads, Troubles: shards.Troubles, Expiring: shards.Expiring, Warm: keeper.Warm, Telemetry: reporter(p, keeper, budget.Upkeep),
-		Effort: effort.report, CaughtUp: shards.CaughtUp, Commits: shards.Commits, Stranded: shards.Stranded, DiskHangs: shards.DiskHangs,
+		Effort: effort.report, CaughtUp: shards.CaughtUp, Commits: shards.Commits, Stranded: shards.Stranded, Spares: shards.Spares, DiskHangs: shards.DiskHangs,
 	})
 
 	ready := readiness(p.Self.ID, agent, shards)

@@ -3,9 +3,11 @@ package host
 import (
 	"context"
 	"encoding/binary"
+	"errors"
 	"fmt"
 	"slices"
 	"sync/atomic"
+	"syscall"
 	"time"
 
 	"golang.org/x/time/rate"
@@ -46,8 +48,13 @@ func (h *Host) copyShard(clusterName string, id cluster.ShardID, from cluster.Me
 	h.copies.turns <- struct{}{}
 	defer func() { <-h.copies.turns }()
 	s := h.slots.get(id)
+	s.importing.Lock()
+	defer s.importing.Unlock()
 	var pos cluster.Position
 	err := h.download(clusterName, s, from)
+	if errors.Is(err, syscall.ENOSPC) {
+		h.noteDiskFailure(err, time.Second)
+	}
 	if sh := s.held.Load(); err == nil && sh == nil {
 		err = store.ErrClosed // by forfeitExpired
 	} else if err == nil {

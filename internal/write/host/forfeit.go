@@ -10,11 +10,17 @@ import (
 	"harborline.example/tidemark/internal/write/replica"
 )
 
+// outOfSpace reports whether a write has just failed for want of room.
+func (h *Host) outOfSpace() bool {
+	f := h.diskFailure.Load()
+	return f != nil && h.now() < f.until && errors.Is(f.err, syscall.ENOSPC)
+}
+
 // forfeitExpired frees the disk of a node that has been left out for being full. Its shards get no more entries, and so no
 // floor. It goes by the map's, and copies them from its peers once it has room.
 func (h *Host) forfeitExpired() {
-	m, f := h.cfg.Control.Map(), h.diskFailure.Load()
-	if full := f != nil && h.now() < f.until && errors.Is(f.err, syscall.ENOSPC) || !h.room.suffices(h.cfg.ID); !full || m == nil || m.Floor == h.forfeited {
+	m := h.cfg.Control.Map()
+	if full := h.outOfSpace() || !h.room.suffices(h.cfg.ID); !full || m == nil || m.Floor == h.forfeited {
 		return
 	}
 	var census replica.Census
@@ -40,6 +46,23 @@ func (h *Host) forfeitExpired() {
 	}
 }
 
+// forfeitDeleted frees the disk of a node that has been left out for being full, if the shard has deleted samples since our checkpoint.
+// That node can neither log the deletion, nor put its peers' smaller files beside its own.
+func (h *Host) forfeitDeleted(s *slot, w whole) {
+	if !s.importing.TryLock() {
+		return
+	}
+	defer s.importing.Unlock()
+	forgotten := false
+	if w.Deleted > max(s.durable.Load(), s.forfeitedFor) {
+		h.step(func(n *replica.Node) { forgotten = n.Forfeit(s.id, w.Epoch) })
+	}
+	if forgotten {
+		s.forfeitedFor = w.Deleted
+		h.forfeitShard(s, syscall.ENOSPC)
+	}
+}
+
 // forfeitAfter is how long a replica that is out of its view tries to rewrite the files of a deletion.
 const forfeitAfter = 5 * time.Second
 
@@ -53,12 +76,15 @@ func (h *Host) dispensable(id cluster.ShardID) bool {
 	return !v.Has(h.cfg.ID) && len(v.InSync) >= 2 && !slices.ContainsFunc(v.InSync, func(n cluster.ID) bool { return !m.Live(n) })
 }
 
-// forfeitShard deletes a copy that has no room to replay a deletion. Its peers' files are smaller by now, and fit in its place.
+// forfeitShard deletes a copy that has no room to take in a deletion. Its peers' files are smaller by now, and fit in its place.
 func (h *Host) forfeitShard(s *slot, cause error) {
 	if h.ctx.Err() != nil { // the wait for the disk has only been cut short
 		return
 	}
 	h.cfg.Logger.Warn("deleting a shard's files, to copy it from a peer", "shard", s.id, "err", cause)
 	h.drop([]replica.Task{{Shard: s.id, Drop: true}})
+	if err := h.cfg.Store.PruneImports(func(id cluster.ShardID) bool { return id != s.id }); err != nil { // It has links to the files.
+		h.cfg.Logger.Warn("cannot remove what a copy has left", "err", err)
+	}
 	h.unmapFiles(0)
 }

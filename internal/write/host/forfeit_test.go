@@ -1,10 +1,15 @@
 package host
 
 import (
+	"math"
 	"syscall"
 	"testing"
 
+	"github.com/prometheus/prometheus/model/labels"
+	"github.com/stretchr/testify/require"
+
 	"harborline.example/tidemark/internal/cluster"
+	"harborline.example/tidemark/internal/write/batch"
 )
 
 func TestANodeThatFilledItsDiskAloneDeletesItsExpiredFiles(t *testing.T) {
@@ -22,4 +27,23 @@ func TestANodeThatFilledItsDiskAloneDeletesItsExpiredFiles(t *testing.T) {
 	clear(r.acked)
 	r.write()
 	r.heal()
+}
+
+// Its log takes nothing, so the deletion never reaches it.
+func TestADeletionFreesTheDiskOfANodeThatFilledItAlone(t *testing.T) {
+	t.Parallel()
+	r := newRig(t, 3, 1, shortLog)
+	r.write()
+	r.heal()
+	r.fileAll()
+	r.nodes[2].syncErr.Store(new(error(syscall.ENOSPC)))
+	r.write()
+	require.Positive(t, r.sampleFiles(2))
+	older := batch.Deletion{Selectors: [][]*labels.Matcher{nil}, MinT: math.MinInt64, MaxT: r.clock - 1}
+	r.eventually("the deletion commits", func() bool { return r.send(batch.Frame{{Data: older.Append(nil)}})[0].Status == batch.Committed })
+	r.eventually("it has deleted its files", func() bool { return r.sampleFiles(2) == 0 })
+	r.nodes[2].syncErr.Store(nil)
+	clear(r.acked)
+	r.heal()
+	r.requireOnAll(map[string][]int64{`{__name__="up"}`: {r.clock}})
 }

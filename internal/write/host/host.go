@@ -170,9 +170,10 @@ func Start(cfg Config) (*Host, error) {
 	cfg.Server.Handle(batch.RelayMethod, h.relay)
 	cfg.Server.Handle(batch.PrepareMethod, h.prepareDeletion)
 	cfg.Server.Handle(batch.TicketMethod, h.giveTicket)
+	cfg.Server.Handle(wholeMethod, h.serveWhole)
 	cfg.Server.Handle(exportMethod, h.serveExport)
 	cfg.Server.Handle(chunkMethod, h.serveChunk)
-	for _, loop := range []func(){h.runMaps, h.runClock, h.runGatherer, h.runDisk, h.runProposals, h.runUpkeep} {
+	for _, loop := range []func(){h.runMaps, h.runClock, h.runGatherer, h.runDisk, h.runProposals, h.runUpkeep, h.runSpares} {
 		h.running.Go(loop)
 	}
 	return h, nil

@@ -20,10 +20,13 @@ type slot struct {
 	copies   atomic.Uint32               // how often held has been replaced, which is the only way for a shard to go back
 	reported atomic.Pointer[store.Shard] // the copy whose damage has been logged
 
+	importing     sync.Mutex // held from the start of a copy to its end, and to forfeit the files; taken before files
 	checkpointing sync.Mutex // held from the start of a checkpoint to its end; taken before files
 	files         sync.Mutex // held to replace held, or to publish a checkpoint of it
 
 	failed bool // the last checkpoint did; under checkpointing
+
+	forfeitedFor uint64 // the index of the last deletion for which the files went; under importing
 
 	// These belong to the upkeep loop.
 	sweeper     sweeper

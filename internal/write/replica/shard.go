@@ -240,7 +240,6 @@ func (n *Node) review(s *shard) {
 	}
 	_, s.wishing = n.wish(s)
 	n.wishing = n.wishing || s.wishing
-	n.discard(s)
 }
 
 // outdated reports whether there is evidence of an epoch that our map lacks.
@@ -310,19 +309,6 @@ func flag(f Flags, on bool) Flags {
 		return f
 	}
 	return 0
-}
-
-// discard deletes a copy that is no longer wanted, once the shard is complete without it.
-func (n *Node) discard(s *shard) {
-	if !s.stored || s.involved || s.copying || s.queued || s.inWork || len(s.view.Dropped) > 0 || n.awake < linger || s.forked {
-		return
-	}
-	if s.view.Epoch == 0 || slices.ContainsFunc(s.wanted, func(id cluster.ID) bool { return !s.view.Has(id) }) {
-		return
-	}
-	n.replaceLog(s, cluster.Position{})
-	n.enqueue(s)
-	s.task.Drop, s.stored = true, false
 }
 
 // replaceLog starts the log afresh, after a committed position.

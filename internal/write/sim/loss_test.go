@@ -13,16 +13,20 @@ import (
 // acceptLoss is the operator's command. What the nodes have reported is a little old by the time that it acts.
 func (w *world) acceptLoss() {
 	reports := map[cluster.ID]map[cluster.ShardID]uint32{}
+	spares := map[cluster.ShardID][]cluster.ID{}
 	for _, n := range w.nodes {
 		if n.proc != nil {
 			reports[n.id] = n.proc.core.Stranded()
+			for _, id := range n.proc.core.Spares() {
+				spares[id] = append(spares[id], n.id)
+			}
 		}
 	}
 	w.after(w.between(0, 2*time.Second), func() {
 		for _, id := range w.shards() {
 			if !w.down && w.current().Hopeless(id, func(n cluster.ID) bool { return reports[n][id] == w.view(id).Epoch }) {
 				w.note("loss accepted", id)
-				w.publish(func(m *cluster.Map) { m.Shards[id].View = m.GiveUp(id).View })
+				w.publish(func(m *cluster.Map) { m.Shards[id].View = m.GiveUp(id, spares[id]...).View })
 			}
 		}
 	})
@@ -75,6 +79,45 @@ func TestALossIsAcceptedFromTheLogOfAJoiner(t *testing.T) {
 		})
 		s.commit()
 		s.await("the shard is whole", s.healthy)
+	}
+}
+
+// a is replaced while it is down, and returns when the copies of its successors are gone.
+func TestTheLastCopyIsKeptAlthoughItIsUnwanted(t *testing.T) {
+	for name, lose := range map[string]func(s scene){
+		"the members are written off": func(s scene) {
+			s.run(2 * downAfter)
+			s.publish(func(m *cluster.Map) { m.Decommission("b"); m.Decommission("c"); m.Decommission("d") })
+		},
+		"the members are up with empty disks": func(s scene) {
+			for _, n := range s.nodes[1:4] {
+				n.disk = newDisk(1)
+				n.start()
+			}
+		},
+	} {
+		for seed := range uint64(10) {
+			w := newWorld(seed, 7, 3, 1, bugs{})
+			s := scene{w, t, w.nodes[0], w.nodes[1], w.nodes[2], w.nodes[3]}
+			s.requireHealthy()
+			kept := s.ledgers[0].acked
+			s.a.kill(true)
+			s.want("b", "c", "d")
+			s.requireHealthy()
+			s.keepRoster()
+			for _, n := range s.nodes[1:4] {
+				n.kill(true)
+			}
+			lose(s)
+			s.a.start()
+			s.run(time.Minute)
+			s.must(s.a.disk.has(0, kept), "a keeps its copy when "+name)
+			s.giveUpSince(0, kept)
+			s.want("e", "f", "g")
+			s.acceptLoss()
+			s.commit()
+			s.await("a's copy goes once the shard is whole", func() bool { return s.healthy() && s.a.proc.stores[0] == nil })
+		}
 	}
 }
 

@@ -145,7 +145,30 @@ func (p *process) tick() {
 	if p.w.chance(0.1) {
 		p.trim()
 	}
+	p.discardUnwanted()
 	p.after(time.Duration(float64(replica.TickEvery)/p.rate), p.tick)
+}
+
+func (p *process) discardUnwanted() {
+	for _, c := range p.core.Outsiders() {
+		if c.Unwanted {
+			p.ifWhole(c, func(epoch uint32) { p.core.Discard(c.Shard, epoch) })
+		}
+	}
+}
+
+// ifWhole asks the primary whether a shard can do without our copy.
+func (p *process) ifWhole(c replica.Outside, do func(epoch uint32)) {
+	w, primary := p.w, p.w.node(c.Primary)
+	w.transmit(p.index, primary.index, func() {
+		if q := primary.proc; q != nil {
+			q.enter(func() {
+				if epoch, ok := q.core.Whole(c.Shard); ok {
+					w.transmit(q.index, p.index, func() { p.enter(func() { do(epoch) }) })
+				}
+			})
+		}
+	})
 }
 
 func (p *process) setMap(m *cluster.Map) {

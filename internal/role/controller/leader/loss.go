@@ -1,6 +1,7 @@
 package leader
 
 import (
+	"slices"
 	"time"
 
 	"harborline.example/tidemark/internal/cluster"
@@ -34,12 +35,34 @@ func AcceptLoss(now time.Time, shards []cluster.ShardID) Edit {
 		if !assign.Refill(next, shards) {
 			return fault.Invalid("nothing was given up, because too few nodes are up for %d copies; add nodes first", m.Copies)
 		}
+		spares, err := l.spares(now, m)
+		if err != nil {
+			return err
+		}
 		for _, id := range shards {
-			if !l.hopeless(now, m, id) || !l.term.Accept(next, m.GiveUp(id, next.Shards[id].Replicas...)) {
+			if !l.hopeless(now, m, id) || !l.term.Accept(next, m.GiveUp(id, slices.Concat(next.Shards[id].Replicas, spares[id])...)) {
 				return fault.Refused("nothing was given up, because shard %d is changing; try again in a few seconds", id)
 			}
 		}
 		m.Shards = next.Shards
 		return nil
 	}
+}
+
+// spares returns the nodes that have a log of each shard, although the map does not say so. It needs the word of all that are up.
+func (l *Leader) spares(now time.Time, m *cluster.Map) (map[cluster.ShardID][]cluster.ID, error) {
+	holders := map[cluster.ShardID][]cluster.ID{}
+	for _, mb := range m.WithRole(cluster.Node) {
+		if !m.Live(mb.ID) {
+			continue
+		}
+		s := l.sessions[mb.ID]
+		if !s.fresh(now) || !s.reported {
+			return nil, fault.Refused("nothing was given up, because %s has not said which copies it has; try again in a few seconds", mb.ID)
+		}
+		for _, id := range s.spares {
+			holders[id] = append(holders[id], mb.ID)
+		}
+	}
+	return holders, nil
 }

@@ -37,7 +37,9 @@ func TestALossIsAcceptedOnlyOnceEveryCopyIsWrittenOff(t *testing.T) {
 }
 
 func TestALossIsAcceptedWithEveryNodeThatMayHaveACopy(t *testing.T) {
+	var spare cluster.ID
 	for name, hold := range map[string]func(*cluster.Shard, cluster.ID){
+		"a node that the map has no use for": func(_ *cluster.Shard, id cluster.ID) { spare = id },
 		"a joiner": func(s *cluster.Shard, id cluster.ID) {
 			s.Target = []cluster.ID{id, s.Replicas[1], s.Replicas[2]}
 			s.Replicas, s.Joining = append(slices.Clone(s.Replicas), id), id
@@ -46,6 +48,11 @@ func TestALossIsAcceptedWithEveryNodeThatMayHaveACopy(t *testing.T) {
 	} {
 		for i := range 6 {
 			f := newFleet(t, 9, 3)
+			spare, f.tune = "", func(b *controlapi.Beat) {
+				if b.Report = (&controlapi.Report{Full: true, AllWarm: true}); b.ID == spare {
+					b.Report.Spares = []cluster.ShardID{0}
+				}
+			}
 			dead := f.log.Map.Shards[0].Replicas
 			holder := slices.DeleteFunc(slices.Clone(f.ids), func(id cluster.ID) bool { return slices.Contains(dead, id) })[i]
 			for _, id := range dead {

@@ -36,6 +36,8 @@ type session struct {
 	warm     []cluster.ShardID // sorted
 	troubles []string
 	stranded map[cluster.ShardID]uint32
+	spares   []cluster.ShardID
+	reported bool  // at all
 	caughtUp int64 // the most that it has reported
 	advanced bool  // that has risen since it was last looked at
 
@@ -152,6 +154,7 @@ func (l *Leader) Beat(now time.Time, b controlapi.Beat) (observe, hold bool) {
 	if r := b.Report; r != nil && (r.Number > s.report || s.report == 0) {
 		s.hasFull, s.report = r.Full || s.hasFull && r.Number == s.report+1, r.Number
 		observe, s.allWarm, s.troubles, s.stranded = s.hasFull, r.AllWarm, r.Troubles, r.Stranded
+		s.spares, s.reported = r.Spares, true
 		if r.Warm != nil {
 			s.warm = slices.Sorted(slices.Values(*r.Warm))
 		}
