@@ -2,6 +2,7 @@ package e2e
 
 import (
 	"net/http"
+	"net/url"
 	"os"
 	"slices"
 	"strings"
@@ -88,4 +89,39 @@ func TestAClusterGoesOnAfterEveryCopyHasBeenWrittenOff(t *testing.T) {
 	c.Check(graph)
 	c.Write(series...)
 	c.Check(graph)
+}
+
+// The one node that is left was down during the deletion, and the gateway that took it is down when the loss is accepted.
+func TestAnAcceptedLossBringsNoDeletedSampleBack(t *testing.T) {
+	rig.Parallel(t)
+	c := rig.Start(t, rig.Options{Gateways: 2})
+	away, lost, deleter, end := c.Nodes[0], c.Nodes[1:], c.Gateways[1], rig.Now(1)
+	remove := func(name string) {
+		rig.Until(t, name+" is deleted", func() bool {
+			return c.At(deleter.HTTP).Post("/api/v1/admin/tsdb/delete_series", url.Values{"match[]": {name}}).Code == http.StatusNoContent
+		})
+	}
+	remove("corrected")
+	c.Write(counters("corrected", 40, end-20*minute, end)...)
+	require.Equal(t, http.StatusNoContent, c.TryWrite(counters("secret", 40, end-5*minute, end)...).Code)
+	away.Kill()
+	remove("secret")
+	for _, p := range append([]*fleet.Process{deleter}, lost...) {
+		p.Kill()
+	}
+	for _, n := range lost {
+		require.NoError(t, os.RemoveAll(n.Dir))
+		require.NoError(t, n.Start())
+	}
+	require.NoError(t, away.Start())
+	rig.Until(t, "the shards wait for the gateway", func() bool {
+		c.Run("accept-loss", "--yes")
+		return strings.Contains(c.Get("/api/v1/cluster").Body, "what it has deleted")
+	})
+	require.NoError(t, deleter.Start())
+	rig.Until(t, "the shards go on", func() bool { c.Run("accept-loss", "--yes"); return c.Run("status").Code == 0 })
+	for range 2 {
+		c.Check(panel(`count by (__name__) ({__name__=~"secret|corrected"})`, 10*minute))
+		c.Restart(c.All()...)
+	}
 }

@@ -9,6 +9,8 @@ import (
 	"harborline.example/tidemark/internal/fault"
 )
 
+const lostDeletions = "Samples that were deleted through a gateway which has since lost its folder or left the cluster can come back"
+
 type acceptLossCmd struct {
 	remote
 	Yes bool `env:"-" help:"Give the samples up, for good. Without it, the command only counts the shards."`
@@ -23,9 +25,10 @@ func (cmd acceptLossCmd) Run(c console) error {
 	case len(loss.Shards) == 0:
 		return fault.Invalid("there is no loss to accept, so nothing has changed; a shard that waits for a node which is down counts once that is decommissioned")
 	case !loss.Accepted:
-		return fault.Invalid("%d shards wait for acknowledged samples that no running node has; nothing has changed, so bring back the latest disks, or add --yes to go on without those samples for good", len(loss.Shards))
+		return fault.Invalid("%d shards wait for acknowledged samples that no running node has; nothing has changed, so bring back the latest disks, or add --yes to go on without those samples for good. %s", len(loss.Shards), lostDeletions)
 	}
 	return cmd.print(c, loss, func(s *sheet) {
 		s.line("%d shards go on from the best copies that are left, or empty. Answers will lack the samples that they have lost.", len(loss.Shards))
+		s.line("%s.", lostDeletions)
 	})
 }

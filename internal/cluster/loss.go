@@ -18,7 +18,7 @@ func (m *Map) Hopeless(id ShardID, stranded func(ID) bool) bool {
 // the caller adds, and every node that by the map may have a log of it: a joiner's, or that of a member which was just replaced, can be the best.
 func (m *Map) GiveUp(id ShardID, more ...ID) Proposal {
 	s := &m.Shards[id]
-	v := View{Epoch: s.View.Epoch + 1, Fresh: true, LastFresh: s.View.Epoch, Prior: s.View.InSync}
+	v := View{Epoch: s.View.Epoch + 1, Fresh: true, LastFresh: s.View.Epoch, Prior: s.View.InSync, Resumed: s.View.Resumed}
 	for _, n := range slices.Concat(more, s.Holders(), s.View.InSync, s.View.Dropped) {
 		if m.Live(n) && !v.Has(n) {
 			v.InSync = append(v.InSync, n)
@@ -32,3 +32,6 @@ func (m *Map) GiveUp(id ShardID, more ...ID) Proposal {
 
 // GivesUp reports whether the view comes from GiveUp.
 func (v *View) GivesUp() bool { return v.Fresh && len(v.Tokens) == 0 }
+
+// Redoing reports whether the shard's log may lack deletions after a loss. It then takes neither reads nor writes.
+func (v *View) Redoing() bool { return v.Resumed != Position{} }

@@ -44,7 +44,7 @@ func Run(ctx context.Context, cfg Config) error {
 	}
 	writer := route.New(route.Config{
 		Source: agent, Pool: p.Pool, Memory: cfg.Memory / 8, AckedFile: filepath.Join(p.Dir, "acked"), ScratchDir: p.Dir,
-		Logger: p.Logger, Registerer: p.Registry,
+		DeletionsDir: filepath.Join(p.Dir, "deletions"), Logger: p.Logger, Registerer: p.Registry,
 	})
 	p.Defer(writer.Close)
 	writer.Register(p.Server)

@@ -5,6 +5,7 @@ import (
 
 	"github.com/prometheus/prometheus/model/labels"
 
+	"harborline.example/tidemark/internal/cluster"
 	"harborline.example/tidemark/internal/rpc"
 	"harborline.example/tidemark/internal/wire"
 )
@@ -12,6 +13,21 @@ import (
 // PrepareMethod carries a Frame of deletions to a replica, which does what it can of them ahead of the log. The reply
 // has one of the bytes below for each entry.
 var PrepareMethod = rpc.Method{Name: "write.prepare", Lane: rpc.Bulk}
+
+// MissedMethod carries LogEnds from a node to a gateway, and returns a list of Missed. Both are JSON.
+var MissedMethod = rpc.Method{Name: "write.missed", Lane: rpc.Bulk}
+
+// LogEnds asks for the deletions that a gateway has seen commit after some positions.
+type LogEnds struct {
+	Cluster string                               `json:"cluster"`
+	Ends    map[cluster.ShardID]cluster.Position `json:"ends"`
+}
+
+// Missed is the entry of a deletion, and the shards whose logs end before it.
+type Missed struct {
+	Entry  []byte            `json:"entry"`
+	Shards []cluster.ShardID `json:"shards"`
+}
 
 // What a replica has found of a deletion.
 const (

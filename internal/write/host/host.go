@@ -100,6 +100,7 @@ type Host struct {
 	appending     atomic.Int64   // since when the log has been busy, as a time.Duration, or 0
 	forfeited     int64          // the last floor by which the upkeep loop has deleted files
 	diskFailure   atomic.Pointer[diskFailure]
+	redoFailure   atomic.Pointer[error]
 	damages       atomic.Int64
 
 	ctx     context.Context
@@ -173,7 +174,7 @@ func Start(cfg Config) (*Host, error) {
 	cfg.Server.Handle(wholeMethod, h.serveWhole)
 	cfg.Server.Handle(exportMethod, h.serveExport)
 	cfg.Server.Handle(chunkMethod, h.serveChunk)
-	for _, loop := range []func(){h.runMaps, h.runClock, h.runGatherer, h.runDisk, h.runProposals, h.runUpkeep, h.runSpares} {
+	for _, loop := range []func(){h.runMaps, h.runClock, h.runGatherer, h.runDisk, h.runProposals, h.runUpkeep, h.runSpares, h.runRedos} {
 		h.running.Go(loop)
 	}
 	return h, nil

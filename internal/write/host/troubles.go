@@ -44,6 +44,9 @@ func (h *Host) Troubles() (troubles []string) {
 		troubles = append(troubles, fmt.Sprintf("some of its shards wait, because gateway %s saw writes acknowledged that their disks lack; start the nodes "+
 			"that are down, and check that each has its latest data volume. If those writes are gone for good, see `tidemark accept-loss`", g))
 	}
+	if err := h.redoFailure.Load(); err != nil && *err != nil {
+		troubles = append(troubles, fmt.Sprintf("some of its shards wait after a loss to hear from every gateway what it has deleted (%v); start or mend that gateway, or decommission it and repeat its deletions", *err))
+	}
 	if census.Outpaced > 0 {
 		troubles = append(troubles, fmt.Sprintf("it takes far longer over writes than its peers, so %d of its shards go on without it; check its disk and its load", census.Outpaced))
 	}

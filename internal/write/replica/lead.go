@@ -17,6 +17,7 @@ type leadership struct {
 	serving bool   // the log is final, apart from this epoch's entries
 	floor   uint64 // the end of the log at that point
 	opening uint64 // the index of this epoch's first entry, once written
+	redone  uint64 // the end of the log after Redo
 }
 
 // write is an unresolved Submit. Those in the log come before those that are not.
@@ -49,7 +50,7 @@ const causeStalled = "a shard is waiting for one of its replicas; retry shortly"
 // logWrites appends the writes that are not in the log yet, if the epoch is open and has enough copies, and the view
 // would stop empty logs from recovering.
 func (n *Node) logWrites(s *shard) {
-	if s.lead.opening == 0 || s.view.Fresh || len(s.view.InSync) < min(2, n.m.Copies) {
+	if s.lead.opening == 0 || s.view.Fresh || s.view.Redoing() || len(s.view.InSync) < min(2, n.m.Copies) {
 		return
 	}
 	first := len(s.writes)

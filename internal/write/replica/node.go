@@ -200,7 +200,7 @@ func (n *Node) HandedOver() bool {
 // Leads reports whether this node takes writes for a shard.
 func (n *Node) Leads(id cluster.ShardID) bool {
 	s := n.find(id)
-	return s != nil && s.lead != nil && s.lead.opening != 0 && !s.view.Fresh
+	return s != nil && s.lead != nil && s.lead.opening != 0 && !s.view.Fresh && !s.view.Redoing()
 }
 
 // Hears reports whether a peer is alive.

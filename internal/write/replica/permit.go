@@ -69,6 +69,9 @@ func (n *Node) publishPermit(s *shard) {
 			leases = append(leases, &l.peer.lease)
 		}
 	}
+	if s.view.Redoing() { // never valid, but peers may copy the shard
+		leases, sole = nil, false
+	}
 	need := cluster.Minority(len(s.view.InSync))
 	if !s.opened() { // joiners grant nothing yet, and add nothing to the slack
 		need = min(need, cluster.Minority(len(s.view.PriorMembers())))

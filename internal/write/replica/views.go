@@ -59,7 +59,7 @@ func (n *Node) wish(s *shard) (change, bool) {
 
 // propose builds the view for a change, and takes on the duties that come with sending it.
 func (n *Node) propose(s *shard, c change) cluster.View {
-	v := cluster.View{Epoch: s.view.Epoch + 1, Primary: c.primary, Base: s.view.Base}
+	v := cluster.View{Epoch: s.view.Epoch + 1, Primary: c.primary, Base: s.view.Base, Resumed: s.resumed()}
 	if committed := s.log.At(s.commit); committed.Compare(v.Base) > 0 {
 		v.Base = committed
 	}
@@ -290,7 +290,7 @@ func (n *Node) upkeep(s *shard) (change, bool) {
 		due = due || renamed || abandoned
 		c.fault = c.fault || (abandoned || c.drop.Has(l.peer.id)) && n.failing(s, l)
 	}
-	if due || len(c.drop) > 0 {
+	if due || len(c.drop) > 0 || s.redone() {
 		return c, true
 	}
 	return n.handOver(s)

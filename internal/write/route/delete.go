@@ -29,6 +29,7 @@ type erasure struct {
 	light     map[cluster.ShardID]bool         // where it will probably find nothing
 	began     time.Time
 	overtaken bool
+	receipt   *receipt
 	// openUntil is when no frame that went unanswered can be taken any more.
 	openUntil time.Time
 }
@@ -48,6 +49,8 @@ func (w *Writer) Delete(ctx context.Context, d batch.Deletion) error {
 			e.left[id] = &batch.Entry{Shard: id, Data: e.entry, Fence: fences.of(id)}
 		}
 	}
+	e.receipt = w.openReceipt(m, d)
+	defer w.closeReceipt(e.receipt)
 	defer w.witness.keep()
 	switch err := w.prepareDeletion(ctx, m, &e); {
 	case errors.Is(err, errNoRoom):
@@ -125,6 +128,7 @@ func (w *Writer) commitSome(ctx context.Context, e *erasure) (failure error) {
 				e.left[id].Fence = reply[i].Result.Fence
 				w.fences.learn(id, e.left[id].Fence)
 			default:
+				w.receipts.note(e.receipt, f[i], reply[i].Position)
 				e.left[id].Fence = reply[i].Position.Index // for its next piece
 				delete(e.left, id)
 			}

@@ -19,7 +19,7 @@ func (w *Writer) Ready(ctx context.Context) error {
 	asked := map[cluster.ID]bool{}
 	for id := range cluster.ShardID(len(m.Shards)) {
 		p, ok := primaryOf(m, id)
-		ok = ok && !m.Shards[id].View.Fresh
+		ok = ok && !m.Shards[id].View.Fresh && !m.Shards[id].View.Redoing()
 		if ok && (p.State != cluster.Down || asked[p.ID]) {
 			continue
 		}

@@ -61,8 +61,11 @@ func (w *witness) markLocked(from, to int) {
 	w.to = max(w.to, to)
 }
 
-// Register makes srv answer batch.AckedMethod.
-func (w *Writer) Register(srv *rpc.Server) { srv.Handle(batch.AckedMethod, w.testify) }
+// Register makes srv answer batch.AckedMethod and batch.MissedMethod.
+func (w *Writer) Register(srv *rpc.Server) {
+	srv.Handle(batch.AckedMethod, w.testify)
+	srv.Handle(batch.MissedMethod, w.listMissed)
+}
 
 func (w *Writer) testify(_ context.Context, req []byte) ([]byte, error) {
 	var shards batch.Inquiry

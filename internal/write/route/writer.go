@@ -61,6 +61,8 @@ type Config struct {
 	Patience time.Duration
 	// AckedFile keeps how far writes were acknowledged, across restarts.
 	AckedFile string
+	// DeletionsDir keeps where deletions have committed, likewise.
+	DeletionsDir string
 	// ScratchDir is where a request may keep a file while it lasts; the system's folder for that by default.
 	ScratchDir string
 	// Now is the clock against which samples are too far ahead.
@@ -85,6 +87,7 @@ type Writer struct {
 	fences    fences
 	pauses    pauses
 	witness   witness
+	receipts  receipts
 
 	pacer pacer
 

@@ -96,6 +96,9 @@ func (n *node) answers(id cluster.ShardID) bool {
 
 // checkRead stands for every read that could be in progress, even in a paused process.
 func (p *process) checkRead(id cluster.ShardID) {
+	if p.answers(id) && p.w.ledgers[id].undone(p.stores[id], p.m.Shards[id].View.Epoch) {
+		p.w.failf("shard %d: %s would answer without the lost deletions", id, p.id)
+	}
 	if acked := p.w.ledgers[id].acked; !p.w.badClocks && p.answers(id) && !p.stores[id].holds(acked) {
 		p.w.failf("shard %d: stale read: %s would answer from %v, though %v is acknowledged", id, p.id, p.stores[id].position(), acked.pos)
 	}
@@ -112,7 +115,7 @@ func (w *world) shards() (ids []cluster.ShardID) {
 func (w *world) healthy() bool {
 	m := w.current()
 	for id, s := range m.Shards {
-		if s.View.Primary != cluster.Preference(s.Replicas, m.Large())[0] || len(s.View.InSync) != len(s.Holders()) || len(s.View.Dropped) > 0 || s.View.Fresh {
+		if s.View.Primary != cluster.Preference(s.Replicas, m.Large())[0] || len(s.View.InSync) != len(s.Holders()) || len(s.View.Dropped) > 0 || s.View.Fresh || s.View.Redoing() {
 			return false
 		}
 		for _, r := range s.Holders() {

@@ -15,6 +15,8 @@ type state struct {
 	prev  *state
 	pos   cluster.Position
 	value uint64 // 0 for the entry that opens an epoch
+
+	began, redone uint32 // the epochs of the first entry, and of the last that redid a deletion
 }
 
 func (s *state) position() cluster.Position {
@@ -35,6 +37,7 @@ func (s *state) holds(o *state) bool {
 // ledger is the truth about one shard.
 type ledger struct {
 	givenUp cluster.Position // the last write that is gone for good
+	losses  []uint32         // the epochs that were given up
 	states  map[cluster.Position]*state
 	acked   *state // the furthest that has been acknowledged
 }
@@ -46,6 +49,14 @@ func (w *world) apply(shard cluster.ShardID, prev *state, pos cluster.Position, 
 	next, l := state{prev: prev, pos: pos}, &w.ledgers[shard]
 	if len(data) == valueSize {
 		next.value = binary.LittleEndian.Uint64(data)
+	}
+	if next.began = pos.Epoch; prev != nil {
+		next.began, next.redone = prev.began, prev.redone
+	}
+	if string(data) == lostDeletion {
+		next.redone = pos.Epoch
+	} else if next.value != 0 && l.undone(&next, pos.Epoch) {
+		w.failf("shard %d: a write was logged at %v, before the lost deletions", shard, pos)
 	}
 	if pos.Index != prev.position().Index+1 {
 		w.failf("shard %d: entry %v applied after %v", shard, pos, prev.position())

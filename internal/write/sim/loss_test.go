@@ -3,6 +3,7 @@ package sim
 // Here acknowledged writes are gone for good, and an operator says so.
 
 import (
+	"maps"
 	"slices"
 	"testing"
 	"time"
@@ -26,10 +27,27 @@ func (w *world) acceptLoss() {
 		for _, id := range w.shards() {
 			if !w.down && w.current().Hopeless(id, func(n cluster.ID) bool { return reports[n][id] == w.view(id).Epoch }) {
 				w.note("loss accepted", id)
+				w.ledgers[id].losses = append(w.ledgers[id].losses, w.view(id).Epoch)
 				w.publish(func(m *cluster.Map) { m.Shards[id].View = m.GiveUp(id, spares[id]...).View })
 			}
 		}
 	})
+}
+
+// lostDeletion stands for the deletions that every loss takes with it.
+const lostDeletion = "a deletion"
+
+// redo asks the gateways for them.
+func (p *process) redo() {
+	ends := p.core.Redos()
+	for _, id := range slices.Sorted(maps.Keys(ends)) {
+		p.after(p.w.between(0, 2*time.Second), func() { p.core.Redo(id, ends[id], [][]byte{[]byte(lostDeletion)}) })
+	}
+}
+
+// undone reports whether a state has entries from before a loss that an epoch follows, and not the deletions.
+func (l *ledger) undone(s *state, epoch uint32) bool {
+	return s != nil && slices.ContainsFunc(l.losses, func(loss uint32) bool { return loss < epoch && s.began <= loss && s.redone <= loss })
 }
 
 func TestAShardWhoseCopiesAreAllWrittenOffStartsAfresh(t *testing.T) {

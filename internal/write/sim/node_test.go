@@ -40,14 +40,15 @@ func (n *node) member() cluster.Member {
 // process is one life of a node. It does what package host does.
 type process struct {
 	*node
-	born    time.Duration
-	core    *replica.Node
-	m       *cluster.Map
-	logs    []shardLog
-	stores  []*state
-	open    []bool
-	damaged []bool
-	permits []*replica.Permit
+	born      time.Duration
+	core      *replica.Node
+	m         *cluster.Map
+	logs      []shardLog
+	stores    []*state
+	open      []bool
+	damaged   []bool
+	forfeited []bool // and not copied since
+	permits   []*replica.Permit
 
 	lost, stillUntil time.Duration // how long its clock has stood still, and until when
 
@@ -76,7 +77,7 @@ func (n *node) start() {
 	w.note("start", n.id)
 	p := &process{
 		node: n, born: w.now, logs: make([]shardLog, shards), stores: slices.Clone(n.disk.checkpoints),
-		open: make([]bool, shards), damaged: make([]bool, shards), permits: make([]*replica.Permit, shards),
+		open: make([]bool, shards), damaged: make([]bool, shards), forfeited: make([]bool, shards), permits: make([]*replica.Permit, shards),
 	}
 	n.proc, n.pausedUntil = p, 0
 	var found []replica.Found
@@ -146,6 +147,7 @@ func (p *process) tick() {
 		p.trim()
 	}
 	p.discardUnwanted()
+	p.redo()
 	p.after(time.Duration(float64(replica.TickEvery)/p.rate), p.tick)
 }
 
@@ -205,6 +207,7 @@ func (p *process) startWork() {
 	for _, t := range work.Tasks {
 		if t.Drop {
 			w.note("discard", p.id, t.Shard)
+			p.forfeited[t.Shard] = false
 			p.logs[t.Shard], p.stores[t.Shard], p.open[t.Shard], p.disk.checkpoints[t.Shard] = nil, nil, false, nil
 		}
 		prev := t.After.Epoch
@@ -246,6 +249,9 @@ func (p *process) applyTasks(tasks []replica.Task) {
 	for i := range tasks {
 		t := &tasks[i]
 		if t.Late || t.Drop && len(t.Entries) == 0 {
+			continue
+		}
+		if t.Failed = p.forfeited[t.Shard]; t.Failed {
 			continue
 		}
 		if p.w.wounded == p.node && p.w.chance(0.02) && p.w.mayBreak() {
@@ -375,7 +381,7 @@ func (p *process) Copy(id cluster.ShardID, from cluster.ID) {
 		p.after(w.between(ms, time.Second)+time.Duration(lacking)*p.perCopied, func() {
 			w.note("copy", p.id, id, s.position())
 			p.disk.checkpoints[id], p.stores[id], p.open[id], p.logs[id] = s, s, true, nil
-			p.damaged[id] = false
+			p.damaged[id], p.forfeited[id] = false, false
 			p.core.Copied(id, s.position(), true)
 		})
 	})

@@ -1,0 +1,75 @@
+package host
+
+import (
+	"context"
+	"encoding/json"
+	"fmt"
+	"time"
+
+	"harborline.example/tidemark/internal/cluster"
+	"harborline.example/tidemark/internal/pulse"
+	"harborline.example/tidemark/internal/write/batch"
+	"harborline.example/tidemark/internal/write/replica"
+)
+
+// redoPatience is for a gateway to read its record of deletions.
+const redoPatience = time.Minute
+
+// runRedos gives the shards that go on after a loss the deletions that their logs have lost.
+func (h *Host) runRedos() {
+	for pulse.Sleep(h.ctx, pulse.Until(time.Second)) {
+		var (
+			m    *cluster.Map
+			ends map[cluster.ShardID]cluster.Position
+		)
+		h.step(func(n *replica.Node) { m, ends = h.m, n.Redos() })
+		deletions, err := h.deletionsAfter(m, ends)
+		if h.redoFailure.Store(&err); err != nil || len(ends) == 0 {
+			continue
+		}
+		h.step(func(n *replica.Node) {
+			for id, end := range ends {
+				n.Redo(id, end, deletions[id])
+			}
+		})
+	}
+}
+
+// deletionsAfter needs the answer of every gateway that is not written off, since each knows only of its own.
+func (h *Host) deletionsAfter(m *cluster.Map, ends map[cluster.ShardID]cluster.Position) (map[cluster.ShardID][][]byte, error) {
+	if len(ends) == 0 {
+		return nil, nil
+	}
+	req, err := json.Marshal(batch.LogEnds{Cluster: m.Cluster, Ends: ends})
+	if err != nil {
+		return nil, err
+	}
+	ctx, cancel := context.WithTimeout(h.ctx, redoPatience)
+	defer cancel()
+	deletions := map[cluster.ShardID][][]byte{}
+	for _, g := range m.WithRole(cluster.Gateway) {
+		if g.WrittenOff {
+			continue
+		}
+		if g.State == cluster.Down {
+			return nil, fmt.Errorf("%s is down", g.ID)
+		}
+		var missed []batch.Missed
+		reply, err := h.cfg.Pool.Call(ctx, g.Address, batch.MissedMethod, req)
+		if err == nil {
+			err = json.Unmarshal(reply, &missed)
+		}
+		if err != nil {
+			return nil, fmt.Errorf("%s: %w", g.ID, err)
+		}
+		for _, d := range missed {
+			if _, err := batch.Check(d.Entry); err != nil || !batch.Removes(d.Entry) {
+				return nil, fmt.Errorf("%s has sent an entry that is no deletion", g.ID)
+			}
+			for _, id := range d.Shards {
+				deletions[id] = append(deletions[id], d.Entry)
+			}
+		}
+	}
+	return deletions, nil
+}

@@ -1,0 +1,164 @@
+package route
+
+import (
+	"context"
+	"crypto/rand"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io/fs"
+	"maps"
+	"os"
+	"path/filepath"
+	"slices"
+	"strconv"
+	"strings"
+	"sync"
+	"time"
+
+	"harborline.example/tidemark/internal/cluster"
+	"harborline.example/tidemark/internal/fault"
+	"harborline.example/tidemark/internal/wire"
+	"harborline.example/tidemark/internal/write/batch"
+)
+
+// A shard that goes on from an old copy after a loss would have deleted samples again. So a gateway keeps a receipt for each of its
+// deletions until those samples have expired. See docs/internals/formats/member-state.md.
+const (
+	receiptMagic, receiptVersion, receiptSuffix = "TMDEL", 1, ".deletion"
+	// receiptPatience is how long a deletion waits for a disk that hangs.
+	receiptPatience = 5 * time.Second
+	// receiptSlack allows for samples from gateways whose clocks are ahead.
+	receiptSlack = 24 * time.Hour
+)
+
+// receipt says where one call of Delete has committed.
+type receipt struct {
+	Cluster string         `json:"cluster"`
+	Pieces  []receiptPiece `json:"pieces"`
+	until   int64          // no sample that it has deleted is later
+}
+
+type receiptPiece struct {
+	Entry []byte                               `json:"entry"`
+	At    map[cluster.ShardID]cluster.Position `json:"at"`
+}
+
+// receipts holds those that are in no file: their deletions are under way, or the disk has failed.
+type receipts struct {
+	mu      sync.Mutex
+	unsaved []*receipt
+}
+
+func (w *Writer) openReceipt(m *cluster.Map, d batch.Deletion) *receipt {
+	r := &receipt{Cluster: m.Cluster, until: min(d.MaxT, max(w.cfg.Now().UnixMilli(), m.Clock)+receiptSlack.Milliseconds())}
+	w.receipts.mu.Lock()
+	defer w.receipts.mu.Unlock()
+	w.receipts.unsaved = append(slices.DeleteFunc(w.receipts.unsaved, func(old *receipt) bool { return old.until < m.Floor }), r)
+	return r
+}
+
+func (rs *receipts) note(r *receipt, e batch.Entry, pos cluster.Position) {
+	rs.mu.Lock()
+	defer rs.mu.Unlock()
+	if last := len(r.Pieces) - 1; last < 0 || !slices.Equal(r.Pieces[last].Entry, e.Data) {
+		r.Pieces = append(r.Pieces, receiptPiece{e.Data, map[cluster.ShardID]cluster.Position{}})
+	}
+	r.Pieces[len(r.Pieces)-1].At[e.Shard] = pos
+}
+
+// closeReceipt moves a receipt to the disk. A deletion succeeds without that, since it may be what frees the disk.
+func (w *Writer) closeReceipt(r *receipt) {
+	if w.cfg.DeletionsDir == "" {
+		return
+	}
+	done := make(chan struct{})
+	go func() {
+		defer close(done)
+		if err := saveReceipt(w.cfg.DeletionsDir, r, w.cfg.Source.Map().Floor); err != nil {
+			w.cfg.Logger.Warn("cannot keep a deletion on disk; going on with it in memory", "err", err)
+			return
+		}
+		w.receipts.mu.Lock()
+		defer w.receipts.mu.Unlock()
+		w.receipts.unsaved = slices.DeleteFunc(w.receipts.unsaved, func(o *receipt) bool { return o == r })
+	}()
+	select {
+	case <-done:
+	case <-time.After(receiptPatience):
+	}
+}
+
+// saveReceipt also removes the files of those that have expired.
+func saveReceipt(dir string, r *receipt, floor int64) error {
+	if len(r.Pieces) == 0 {
+		return nil
+	}
+	payload, err := json.Marshal(r)
+	if err := errors.Join(err, os.MkdirAll(dir, 0o700), wire.SyncDir(filepath.Dir(dir))); err != nil {
+		return err
+	}
+	files, _ := os.ReadDir(dir) // If this fails, or a removal, the next deletion tries again.
+	for _, f := range files {
+		prefix, _, _ := strings.Cut(f.Name(), "_")
+		if until, err := strconv.ParseInt(prefix, 10, 64); err == nil && until < floor {
+			_ = os.Remove(filepath.Join(dir, f.Name()))
+		}
+	}
+	return wire.WriteFile(filepath.Join(dir, fmt.Sprint(r.until, "_", rand.Text(), receiptSuffix)), receiptMagic, receiptVersion, payload)
+}
+
+// eachSavedReceipt fails on a file that is damaged.
+func eachSavedReceipt(dir string, visit func(*receipt)) error {
+	files, err := os.ReadDir(dir)
+	if err != nil && !errors.Is(err, fs.ErrNotExist) {
+		return err
+	}
+	for _, f := range files {
+		if !strings.HasSuffix(f.Name(), receiptSuffix) {
+			continue
+		}
+		var r receipt
+		payload, err := wire.ReadFile(filepath.Join(dir, f.Name()), receiptMagic, receiptVersion)
+		if err == nil {
+			err = json.Unmarshal(payload, &r)
+		}
+		if err != nil && !errors.Is(err, fs.ErrNotExist) {
+			return err
+		}
+		visit(&r)
+	}
+	return nil
+}
+
+// listMissed serves batch.MissedMethod.
+func (w *Writer) listMissed(_ context.Context, body []byte) ([]byte, error) {
+	var req batch.LogEnds
+	if err := json.Unmarshal(body, &req); err != nil {
+		return nil, fault.Invalid("a question about deletions: %v", err)
+	}
+	shards := map[string][]cluster.ShardID{} // by entry
+	visit := func(r *receipt) {
+		for _, p := range r.Pieces {
+			for id, at := range p.At {
+				if end, asked := req.Ends[id]; asked && r.Cluster == req.Cluster && end.Compare(at) < 0 {
+					shards[string(p.Entry)] = append(shards[string(p.Entry)], id)
+				}
+			}
+		}
+	}
+	w.receipts.mu.Lock() // first, so that none slips from here into a file unseen
+	for _, r := range w.receipts.unsaved {
+		visit(r)
+	}
+	w.receipts.mu.Unlock()
+	if err := eachSavedReceipt(w.cfg.DeletionsDir, visit); err != nil {
+		return nil, fmt.Errorf("read the record of deletions: %w", err)
+	}
+	var missed []batch.Missed
+	for _, entry := range slices.Sorted(maps.Keys(shards)) {
+		slices.Sort(shards[entry])
+		missed = append(missed, batch.Missed{Entry: []byte(entry), Shards: slices.Compact(shards[entry])})
+	}
+	return json.Marshal(missed)
+}

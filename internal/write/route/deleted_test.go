@@ -1,0 +1,79 @@
+package route
+
+import (
+	"context"
+	"encoding/json"
+	"math"
+	"os"
+	"path/filepath"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"harborline.example/tidemark/internal/cluster"
+	"harborline.example/tidemark/internal/write/batch"
+)
+
+type fixedMap struct{ m *cluster.Map }
+
+func (s fixedMap) Map() *cluster.Map      { return s.m }
+func (fixedMap) Changed() <-chan struct{} { return nil }
+func (fixedMap) Refresh()                 {}
+
+func TestAGatewayNamesTheDeletionsThatALogLacks(t *testing.T) {
+	m, dir := &cluster.Map{Cluster: "c"}, filepath.Join(t.TempDir(), "deletions")
+	start := func() *Writer {
+		w := New(Config{Source: fixedMap{m}, DeletionsDir: dir})
+		t.Cleanup(func() { _ = w.Close() })
+		return w
+	}
+	at := func(index uint64) cluster.Position { return cluster.Position{Epoch: 1, Index: index} }
+	remove := func(w *Writer, entry string, maxT int64, index uint64) {
+		r := w.openReceipt(m, batch.Deletion{MaxT: maxT})
+		w.receipts.note(r, batch.Entry{Shard: 3, Data: []byte(entry)}, at(index))
+		w.closeReceipt(r)
+	}
+	ask := func(w *Writer, name string, index uint64) (entries string, err error) {
+		req, _ := json.Marshal(batch.LogEnds{Cluster: name, Ends: map[cluster.ShardID]cluster.Position{3: at(index), 4: {}}})
+		reply, err := w.listMissed(context.Background(), req)
+		if err != nil {
+			return "", err
+		}
+		var missed []batch.Missed
+		require.NoError(t, json.Unmarshal(reply, &missed))
+		for _, d := range missed {
+			require.Equal(t, []cluster.ShardID{3}, d.Shards)
+			entries += string(d.Entry)
+		}
+		return entries, nil
+	}
+	requireMissed := func(w *Writer, name string, index uint64, want string) {
+		t.Helper()
+		got, err := ask(w, name, index)
+		require.NoError(t, err)
+		require.Equal(t, want, got)
+	}
+
+	w := start()
+	require.NoError(t, os.WriteFile(dir, nil, 0o600))
+	remove(w, "m", math.MaxInt64, 5)
+	require.NoError(t, os.Remove(dir))
+	requireMissed(w, "c", 4, "m") // from memory
+
+	w = start()
+	remove(w, "a", 1000, 10)
+	remove(w, "b", math.MaxInt64, 20)
+	w = start()
+	requireMissed(w, "c", 9, "ab")
+	requireMissed(w, "c", 10, "b")
+	requireMissed(w, "c", 20, "")
+	requireMissed(w, "another", 9, "")
+
+	m.Floor = 1001
+	remove(w, "b", math.MaxInt64, 30)
+	requireMissed(w, "c", 9, "b")
+
+	require.NoError(t, os.WriteFile(filepath.Join(dir, "1_x"+receiptSuffix), []byte("torn"), 0o600))
+	_, err := ask(w, "c", 9)
+	require.ErrorContains(t, err, "1_x")
+}
