@@ -103,7 +103,7 @@ func TestAnAcceptedLossBringsNoDeletedSampleBack(t *testing.T) {
 	}
 	remove("corrected")
 	c.Write(counters("corrected", 40, end-20*minute, end)...)
-	require.Equal(t, http.StatusNoContent, c.TryWrite(counters("secret", 40, end-5*minute, end)...).Code)
+	rig.NewClient(t, c.URL).Write(counters("secret", 40, end-5*minute, end)...) // so the record does not expect them
 	away.Kill()
 	remove("secret")
 	for _, p := range append([]*fleet.Process{deleter}, lost...) {
