@@ -12,6 +12,7 @@ import (
 
 	"harborline.example/tidemark/e2e/rig"
 	"harborline.example/tidemark/internal/bench/fleet"
+	"harborline.example/tidemark/internal/knownbug"
 )
 
 // acceptLoss gives the command until every shard goes on.
@@ -91,9 +92,8 @@ func TestAClusterGoesOnAfterEveryCopyHasBeenWrittenOff(t *testing.T) {
 	c.Check(graph)
 }
 
-// The one node that is left was down during the deletion, and the gateway that took it is down when the loss is accepted.
-func TestAnAcceptedLossBringsNoDeletedSampleBack(t *testing.T) {
-	rig.Parallel(t)
+// loseDeletion returns a cluster whose only copy missed a deletion, and whose shards wait for the second gateway, which took that.
+func loseDeletion(t *testing.T) (*rig.Cluster, rig.Query) {
 	c := rig.Start(t, rig.Options{Gateways: 2})
 	away, lost, deleter, end := c.Nodes[0], c.Nodes[1:], c.Gateways[1], rig.Now(1)
 	remove := func(name string) {
@@ -104,6 +104,7 @@ func TestAnAcceptedLossBringsNoDeletedSampleBack(t *testing.T) {
 	remove("corrected")
 	c.Write(counters("corrected", 40, end-20*minute, end)...)
 	rig.NewClient(t, c.URL).Write(counters("secret", 40, end-5*minute, end)...) // so the record does not expect them
+	c.AwaitWhole()
 	away.Kill()
 	remove("secret")
 	for _, p := range append([]*fleet.Process{deleter}, lost...) {
@@ -118,10 +119,28 @@ func TestAnAcceptedLossBringsNoDeletedSampleBack(t *testing.T) {
 		c.Run("accept-loss", "--yes")
 		return strings.Contains(c.Get("/api/v1/cluster").Body, "what it has deleted")
 	})
-	require.NoError(t, deleter.Start())
+	return c, panel(`count by (__name__) ({__name__=~"secret|corrected"})`, 10*minute)
+}
+
+func TestAnAcceptedLossBringsNoDeletedSampleBack(t *testing.T) {
+	rig.Parallel(t)
+	c, both := loseDeletion(t)
+	require.NoError(t, c.Gateways[1].Start())
 	rig.Until(t, "the shards go on", func() bool { c.Run("accept-loss", "--yes"); return c.Run("status").Code == 0 })
-	for range 2 {
-		c.Check(panel(`count by (__name__) ({__name__=~"secret|corrected"})`, 10*minute))
-		c.Restart(c.All()...)
-	}
+	c.Check(both)
+	c.Restart(c.All()...)
+	c.Check(both)
+}
+
+func TestKnownALossUndoesADeletionThatNoGatewayRemembers(t *testing.T) {
+	rig.Parallel(t)
+	c, both := loseDeletion(t)
+	var a rig.Answer
+	rig.Until(t, "the shards go on without the gateway", func() bool {
+		c.Post("/api/v1/admin/decommission", url.Values{"id": {c.Gateways[1].ID}})
+		c.Run("accept-loss", "--yes")
+		a = c.Ask(both)
+		return a.Code == http.StatusOK
+	})
+	knownbug.Open(t, "accept-loss-undoes-delete", c.Acked.Verify(a))
 }
