@@ -128,6 +128,8 @@ type Report struct {
 	Stranded map[cluster.ShardID]uint32 `json:"stranded,omitempty"`
 	// Spares are the shards of which the node has a log, although the map does not say so.
 	Spares []cluster.ShardID `json:"spares,omitempty"`
+	// Starting says that the node has not opened its shards yet, so Spares says nothing.
+	Starting bool `json:"starting,omitempty"`
 	// CaughtUp rises while a node copies or replays shards that it is not in sync for.
 	CaughtUp int64 `json:"caught_up,omitempty"`
 	// Expiring says that the retention floor has come near one of the node's samples.

@@ -52,7 +52,7 @@ type Hooks struct {
 	Commits func() map[cluster.ShardID]cluster.Position
 	// Stranded returns controlapi.Report.Stranded.
 	Stranded func() map[cluster.ShardID]uint32
-	// Spares returns controlapi.Report.Spares.
+	// Spares returns controlapi.Report.Spares. A node without it counts as starting.
 	Spares func() []cluster.ShardID
 	// DiskHangs reports whether the disk is known to hang, so that no save is worth waiting for. Any goroutine may call it.
 	DiskHangs func() bool

@@ -213,6 +213,8 @@ func (a *Agent) report(h *heart) (*controlapi.Report, []byte) {
 	}
 	if hooks.Spares != nil {
 		r.Spares = hooks.Spares()
+	} else {
+		r.Starting = a.cfg.Self.Role == cluster.Node
 	}
 	if hooks.CaughtUp != nil {
 		r.CaughtUp = hooks.CaughtUp()

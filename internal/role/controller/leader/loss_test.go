@@ -89,3 +89,22 @@ func TestALossIsAcceptedOnlyIfEveryMemberIsStrandedInThePresentView(t *testing.T
 	require.True(t, f.log.Map.Shards[1].View.GivesUp())
 	require.Empty(t, f.Hopeless(f.now))
 }
+
+func TestALossIsNotAcceptedWhileANodeIsOpeningItsShards(t *testing.T) {
+	f := newFleet(t, 9, 3)
+	dead := f.log.Map.Shards[0].Replicas
+	starting := slices.DeleteFunc(slices.Clone(f.ids), func(id cluster.ID) bool { return slices.Contains(dead, id) })[0]
+	f.tune = func(b *controlapi.Beat) { b.Report = &controlapi.Report{Full: true, Starting: b.ID == starting} }
+	for _, id := range dead {
+		f.down[id] = true
+	}
+	f.pass(10 * time.Second)
+	for _, id := range dead {
+		require.NoError(t, f.decommission(id))
+	}
+	f.pass(time.Minute)
+	require.ErrorContains(t, f.round(leader.AcceptLoss(f.now, f.Hopeless(f.now)))[0], string(starting))
+	starting = ""
+	f.pass(time.Second)
+	require.NoError(t, f.round(leader.AcceptLoss(f.now, f.Hopeless(f.now)))[0])
+}

@@ -37,7 +37,7 @@ type session struct {
 	troubles []string
 	stranded map[cluster.ShardID]uint32
 	spares   []cluster.ShardID
-	reported bool  // at all
+	reported bool  // its spares
 	caughtUp int64 // the most that it has reported
 	advanced bool  // that has risen since it was last looked at
 
@@ -154,7 +154,7 @@ func (l *Leader) Beat(now time.Time, b controlapi.Beat) (observe, hold bool) {
 	if r := b.Report; r != nil && (r.Number > s.report || s.report == 0) {
 		s.hasFull, s.report = r.Full || s.hasFull && r.Number == s.report+1, r.Number
 		observe, s.allWarm, s.troubles, s.stranded = s.hasFull, r.AllWarm, r.Troubles, r.Stranded
-		s.spares, s.reported = r.Spares, true
+		s.spares, s.reported = r.Spares, !r.Starting
 		if r.Warm != nil {
 			s.warm = slices.Sorted(slices.Values(*r.Warm))
 		}
