@@ -14,6 +14,6 @@ The primary now says which of the two it means. The gateway had guessed that fro
 
 **What lost.** 503 for every late sample. A runaway's sender would never catch up after an outage, and would lose its healthy series too.
 
-**Cost.** Such a backlog pauses for up to two minutes at a time, or 15 if its series end with no stale marker. Another sender of the same job or metric may wait with it.
+**Cost.** Such a backlog pauses for about ten seconds at a time, or 15 minutes if its series end with no stale marker. The pauses were up to two minutes at first, in which a Prometheus seemed to drop its queue, so a nearly full node now looks for ended series every 5 s. Another sender of the same job or metric may wait with it.
 
 **A gap in the first fix.** The same model restarted the nodes while the backlog waited, and it got 400 again: a copy forgets which series came late. Those that a copy opens with now count as having come then. `TestABacklogStillWaitsAfterARestart`.

@@ -6,7 +6,7 @@
 
 **Cause.** Only samples over three hours old counted as history, so the newer part of a load took the node to twice its limit, and used up the reserve of its metrics.
 
-**Fix.** An entry says which samples are a load's, and those count as history at any age. Several primaries can still let in more than one and a half times the limit together.
+**Fix.** An entry says which samples are a load's, and those count as history from five minutes on. Several primaries can still let in more than one and a half times the limit together.
 A sender that lacks room only for that gets 503.
 
 **Tests.** `TestALoadOfRecentSamplesWaitsAndLeavesRoomForASender` and `TestASenderWaitsForALoadThatHasOvershot`.

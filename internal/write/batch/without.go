@@ -21,7 +21,8 @@ type Span struct {
 
 // Historical reports whether the samples are a load of history at the time now.
 func (s Span) Historical(now time.Time) bool {
-	return s.Loaded || s.Newest < now.Add(-HistoryAge).UnixMilli()
+	const lookback = 5 * time.Minute // A series with a later sample may not have ended, and a sender may carry it on.
+	return s.Loaded && s.Newest < now.Add(-lookback).UnixMilli() || s.Newest < now.Add(-HistoryAge).UnixMilli()
 }
 
 // Spans returns one for each series that b defines.

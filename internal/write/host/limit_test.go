@@ -173,6 +173,18 @@ func TestALoadOfRecentSamplesWaitsAndLeavesRoomForASender(t *testing.T) {
 	require.Empty(t, write(batch.Sender{}, 1000, 50, time.Now()))
 }
 
+func TestALoadOfSeriesThatHaveNotEndedKeepsToTheLimit(t *testing.T) {
+	t.Parallel()
+	r := newRig(t, 1, 1, func(cfg *Config) { cfg.MaxSeries = 160 })
+	r.heal()
+	var b batch.Builder
+	b.From(batch.Sender{Replica: batch.History})
+	for i := range 200 {
+		b.Float(b.Define(labels.FromStrings("__name__", "x", "id", fmt.Sprint(i))), time.Now().UnixMilli(), 1)
+	}
+	require.Len(t, r.send(batch.Frame{{Data: b.Append(nil)}})[0].Result.Rejects, 40)
+}
+
 func TestEndedSeriesAreLookedForMoreOftenAsTheyFillANode(t *testing.T) {
 	t.Parallel()
 	sh, written := storetest.New(t), 0

@@ -38,7 +38,9 @@ func (c *Census) countLate(asked map[group]int64) {
 		for _, s := range g.spans {
 			ended := s.endsAt < now || s.oldest > now
 			if c.count(k, s, now, ended); !ended {
-				c.notePassing(active, k, s.endsAt, s.weight)
+				for _, f := range k.families() {
+					c.ending[f] = append(c.ending[f], moment{s.endsAt, s.weight})
+				}
 			}
 		}
 		g.spans, g.counted = nil, g.aliveAt(now)
@@ -48,8 +50,9 @@ func (c *Census) countLate(asked map[group]int64) {
 			delete(asked, k)
 		}
 	}
-	for _, p := range c.passing {
-		p.seal()
+	c.retiring.seal()
+	for _, l := range c.ending {
+		l.seal()
 	}
 }
 
@@ -59,16 +62,13 @@ func (c *Census) noteEnded(g group, v store.Vitals) {
 	history := v.Oldest <= v.Newest && batch.Span{Newest: v.Newest, Loaded: v.Loaded}.Historical(c.now)
 	for _, stay := range v.Stays() {
 		if history || max(v.Heard, v.Opened) >= c.now.Add(-stay).UnixMilli() {
-			c.notePassing(resident, g, v.Newest+stay.Milliseconds(), store.Weight(v.Labels))
+			c.retiring = append(c.retiring, moment{v.Newest + stay.Milliseconds(), store.Weight(v.Labels)})
+			for _, f := range g.families() {
+				c.backlogs[f] = true
+			}
 			return
 		}
 	}
-}
-
-// notePassing notes a series that is counted now, but would not have been after the time until if it had come on time.
-func (c *Census) notePassing(measure int, g group, until, weight int64) {
-	c.passing[measure] = append(c.passing[measure], moment{until, weight})
-	c.backlogs[group{job: g.job}], c.backlogs[group{metric: g.metric}] = true, true
 }
 
 // Judge returns why a new series, whose first sample is at t, cannot get in now, or 0 if it can.
@@ -96,15 +96,18 @@ func (l *Ledger) countAt(k group, t int64) {
 // that falls no further behind than the backlog was.
 func (l *Ledger) fitsLater(g group, weight, t int64) bool {
 	c := l.latest
-	if !c.backlogs[group{job: g.job}] && !c.backlogs[group{metric: g.metric}] {
-		return false
+	var going [measures]int64
+	for _, k := range g.families() {
+		if c.backlogs[k] {
+			going[resident] = c.retiring.before(t)
+		}
+		// These may be the series of a sender that stays behind, for which one that is on time must not wait.
+		if t < c.now.Add(-lately).UnixMilli() {
+			going[active] = max(going[active], c.ending[k].before(t))
+		}
 	}
 	for m := range measures {
-		passing := c.passing[m].before(t)
-		if m == active && t >= c.now.Add(-lately).UnixMilli() {
-			passing = 0 // They may be those of a sender that stays behind, and one that is on time must not wait for that.
-		}
-		if !l.fits(m, g, weight) && c.total[m]-passing+weight > l.limitOf(m) {
+		if !l.fits(m, g, weight) && c.total[m]-going[m]+weight > l.limitOf(m) {
 			return false
 		}
 	}

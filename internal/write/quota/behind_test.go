@@ -167,3 +167,16 @@ func TestASenderWaitsForALoadThatHasOvershot(t *testing.T) {
 	n.ledger.Update(c)
 	require.Equal(t, batch.Crowded, n.ledger.Judge(api(-1), n.now.UnixMilli()))
 }
+
+func TestARunawayWaitsForNoOtherJobThatStaysBehind(t *testing.T) {
+	n, slow, runaway := newNode(), of("cloud", "a"), of("bad", "b")
+	for range 10 {
+		n.pass(10 * time.Second)
+		for i := range limit / 4 {
+			n.arrive(slow, i, n.now.Add(-10*time.Minute), false)
+		}
+		for i := range 2 * limit {
+			require.NotEqual(t, batch.Crowded, n.arrive(runaway, i, n.now.Add(-3*time.Minute), false))
+		}
+	}
+}

@@ -24,6 +24,9 @@ func groupOf(lset labels.Labels) group {
 	return group{xxhash.Sum64String(lset.Get(model.JobLabel)) | 1, xxhash.Sum64String(lset.Get(model.MetricNameLabel)) | 1}
 }
 
+// families returns the groups that stand for g's job, and for its metric.
+func (g group) families() [2]group { return [...]group{{job: g.job}, {metric: g.metric}} }
+
 // tally weighs a group.
 type tally struct {
 	size     [measures]int64
@@ -46,9 +49,11 @@ type Census struct {
 	groups map[group]tally
 	total  [measures]int64
 
-	late     map[group]*lateGroup
-	passing  [measures]timeline // of the series that count only because they came late
+	late map[group]*lateGroup
+	// These have the series that count only because they came late, by when they would have gone.
+	retiring timeline           // those that have ended
 	backlogs map[group]bool     // their jobs and metrics
+	ending   map[group]timeline // the others, by job and by metric
 }
 
 // span is what counts of a series.
@@ -56,7 +61,7 @@ type span struct{ weight, oldest, newest, endsAt int64 }
 
 // NewCensus starts an empty one.
 func NewCensus(now time.Time) *Census {
-	return &Census{now: now, groups: map[group]tally{}, late: map[group]*lateGroup{}, backlogs: map[group]bool{}}
+	return &Census{now: now, groups: map[group]tally{}, late: map[group]*lateGroup{}, backlogs: map[group]bool{}, ending: map[group]timeline{}}
 }
 
 // AddShard counts a shard and its series.

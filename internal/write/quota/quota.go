@@ -31,6 +31,7 @@ type Ledger struct {
 	before  [measures]map[group]int64 // sizes when the node was last comfortable
 	excess  [measures]map[group]int64 // what groups, jobs and metrics have taken of the reserve
 	overlap [measures]int64           // what steady groups have grown by, within their allowance
+	taken   [measures]int64           // what all groups have of the reserve
 	steady  map[group]int64           // sizes when last seen not to grow
 	refused map[group]time.Time
 	asked   map[group]int64 // the times at which late series are counted, if not their newest
@@ -63,7 +64,7 @@ func (l *Ledger) Update(c *Census) {
 			}
 			l.before[m] = before
 		}
-		l.excess[m], l.overlap[m] = map[group]int64{}, 0
+		l.excess[m], l.overlap[m], l.taken[m] = map[group]int64{}, 0, 0
 		for g, t := range c.groups {
 			l.grow(m, g, 0, t.size[m])
 		}
@@ -83,6 +84,7 @@ func (l *Ledger) allowance(measure int, g group) int64 {
 func (l *Ledger) grow(measure int, g group, from, to int64) {
 	within := func(start, length int64) int64 { return min(to, start+length) - max(from, start) }
 	if taken := within(l.allowance(measure, g), l.limit/groupPart); taken > 0 {
+		l.taken[measure] += taken
 		for _, k := range [...]group{g, {job: g.job}, {metric: g.metric}} {
 			l.excess[measure][k] += taken
 		}
@@ -98,7 +100,11 @@ func (l *Ledger) fits(m int, g group, weight int64) bool {
 		return true
 	}
 	// None takes more than it leaves, so however many grow, some is left for those that have taken less.
-	left := l.limitOf(m) + l.overlap[m] + l.limit/reservePart - l.latest.total[m]
+	used := l.latest.total[m] - l.limitOf(m) - l.overlap[m]
+	if m == active { // Series that had ended can come back unasked. That is not held against the other groups.
+		used = min(used, l.taken[m])
+	}
+	left := l.limit/reservePart - used
 	within := func(k group, part int64) bool { return l.excess[m][k]+weight <= min(l.limit/part, left) }
 	return within(g, groupPart) && within(group{job: g.job}, familyPart) && within(group{metric: g.metric}, familyPart)
 }

@@ -157,3 +157,13 @@ func TestALoadOfHistoryLeavesRoomForLiveSeries(t *testing.T) {
 	require.Equal(t, limit, loaded)
 	require.Zero(t, n.scrape(of("api", "x"), 0, limit))
 }
+
+func TestSeriesThatComeBackBeyondTheLimitLeaveRoomForOthers(t *testing.T) {
+	n, noisy := newNode(), of("noisy", "x")
+	n.scrape(noisy, 0, limit)
+	n.end(noisy, 0, limit)
+	n.scrape(noisy, limit, limit+limit*3/4)
+	require.Zero(t, n.scrape(noisy, 0, limit), "they are known")
+	require.Equal(t, 10, n.scrape(noisy, 5*limit, 5*limit+10))
+	require.Zero(t, n.scrape(of("newcomer", "y"), 0, 50))
+}
