@@ -100,7 +100,7 @@ func newConductor(cfg Config) (c *conductor, err error) {
 	c = &conductor{
 		fleet:  &fleet{cfg: cfg, made: map[string]int{}},
 		record: &record{Versions: map[string][]uint64{}, Since: map[uint64]uint64{}, Retention: cfg.Retention},
-		result: &Result{Seed: cfg.Seed, Calm: &Episode{Fault: noFault}, Answers: map[string]int{}, Findings: findings{}},
+		result: &Result{Seed: cfg.Seed, Calm: &Episode{Fault: "none"}, Answers: map[string]int{}, Findings: findings{}},
 		rng:    rand.New(rand.NewPCG(cfg.Seed, 1)),
 	}
 	c.crashed = func(m *member, err error) {

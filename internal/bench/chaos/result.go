@@ -41,8 +41,6 @@ type Episode struct {
 	Queries report.Latency `json:"queries"`
 	// Served are those of them that a summary had answered before the episode. New dashboards miss, fault or no fault.
 	Served report.Latency `json:"served"`
-	// Fresh are the others. The calm adds those that took the exact path before it.
-	Fresh report.Latency `json:"fresh"`
 	// Errors counts the failed queries of both Harborline and the ledger, by their text.
 	Errors map[string]int `json:"errors,omitempty"`
 	// LongestWrite is the longest that a batch of the ledger took to be acknowledged, with its retries.
@@ -77,11 +75,39 @@ func (e *Episode) excuses(query span, id string) bool {
 		slices.ContainsFunc(e.absent, func(a absence) bool { return is(a.member) && a.overlaps(query) })
 }
 
-// noFault names the calm.
-const noFault = "none"
-
 // summaryKept is how long an unused summary stays, unless it has had to come back.
 const summaryKept = 10 * time.Minute
+
+// servedAt returns the grids on which each expression is owed a summary at some time: one has answered it, and it has not gone
+// unasked for summaryKept since.
+func servedAt(now time.Time, queries []outcome) map[string][]grid {
+	asked := map[string]map[grid]time.Time{}
+	for _, o := range slices.SortedFunc(slices.Values(queries), func(a, b outcome) int { return a.Answered.Compare(b.Answered) }) {
+		if !o.Answered.Before(now) {
+			break
+		}
+		if asked[o.Expr] == nil {
+			asked[o.Expr] = map[grid]time.Time{}
+		}
+		for g, last := range asked[o.Expr] {
+			if o.Grid.within(g) && o.Answered.Sub(last) < summaryKept {
+				asked[o.Expr][g] = o.Answered
+			}
+		}
+		if o.Path == "summary" {
+			asked[o.Expr][o.Grid] = o.Answered
+		}
+	}
+	served := map[string][]grid{}
+	for expr, grids := range asked {
+		for g, last := range grids {
+			if now.Sub(last) < summaryKept {
+				served[expr] = append(served[expr], g)
+			}
+		}
+	}
+	return served
+}
 
 // measure covers the episode and the gap after it.
 func (e *Episode) measure(r *record, gap time.Duration) {
@@ -92,23 +118,13 @@ func (e *Episode) measure(r *record, gap time.Duration) {
 			queries = append(queries, outcome{a.Due, a.Answered, a.Query.Expr, a.Path, a.Err, gridOf(a.Query)})
 		}
 	}
-	served := map[string][]grid{}
-	for _, o := range queries {
-		lately := o.Answered.Before(e.Began) && e.Began.Sub(o.Answered) < summaryKept
-		if o.Path == "summary" && lately && !slices.Contains(served[o.Expr], o.Grid) {
-			served[o.Expr] = append(served[o.Expr], o.Grid)
-		}
-	}
+	served := servedAt(e.Began, queries)
 	for _, o := range queries {
 		if measured.overlaps(span{o.Answered, o.Answered}) {
 			e.Queries.Add(o.Answered.Sub(o.Due), o.Path, o.Err != "")
 			if slices.ContainsFunc(served[o.Expr], o.Grid.within) {
 				e.Served.Add(o.Answered.Sub(o.Due), o.Path, o.Err != "")
-			} else {
-				e.Fresh.Add(o.Answered.Sub(o.Due), o.Path, o.Err != "")
 			}
-		} else if e.Fault == noFault && o.Answered.Before(e.Began) && o.Path == "exact" {
-			e.Fresh.Add(o.Answered.Sub(o.Due), o.Path, false)
 		}
 	}
 	e.Errors = map[string]int{}
@@ -174,18 +190,14 @@ func (r *Result) missed(e *Episode) (missed []string) {
 	if !slices.Contains([]string{"kill-node", "restart-node", "pause-node"}, e.Fault) {
 		return nil
 	}
-	p99 := func(l *report.Latency) float64 {
-		ms, _ := l.Millis(0.99)
-		return ms
-	}
-	// A new dashboard is slower with no fault too, and the calm may have had none.
-	normal := p99(&r.Calm.Queries)
+	normal, _ := r.Calm.Queries.Millis(0.99)
+	p99, _ := e.Queries.Millis(0.99)
 	usual := r.Calm.Served.Share("summary")
 	if r.Calm.Served.Count == 0 { // No panel had a summary when the calm began, and a share of 0 would excuse any loss.
 		usual = 1
 	}
 	for target, met := range map[string]bool{
-		"p99":     p99(&e.Served) <= 3*normal && p99(&e.Fresh) <= 3*max(normal, p99(&r.Calm.Fresh)),
+		"p99":     p99 <= 3*normal,
 		"writes":  e.LongestWrite <= 5*time.Second,
 		"summary": e.Served.Count == 0 && r.Calm.Served.Count == 0 || usual-e.Served.Share("summary") < 0.05,
 		"whole":   e.Whole.Sub(e.Ended) <= 15*time.Second,

@@ -60,23 +60,33 @@ func TestAPanelThatWasClosedUntilItsSummaryWentIsNew(t *testing.T) {
 	}
 }
 
-func TestPanelsAreAsFastAsTheirLikeWereBeforeTheFault(t *testing.T) {
+func TestAPanelThatHasBeenAskedSinceItLostItsSummaryIsNotNew(t *testing.T) {
+	for every, want := range map[float64][]string{300: {"summary"}, 700: nil} {
+		rec := &record{Panels: []outcome{{Due: at(0), Answered: at(0), Path: "summary"}}}
+		for second := every; second <= 2100; second += every {
+			rec.Panels = append(rec.Panels, outcome{Due: at(second), Answered: at(second), Path: "exact"})
+		}
+		r, e := &Result{Calm: &Episode{Began: at(0), Whole: at(9)}}, &Episode{Fault: "kill-node", Began: at(2099), Ended: at(2109), Whole: at(2109)}
+		r.Calm.measure(rec, 0)
+		e.measure(rec, 0)
+		require.Equal(t, want, r.missed(e), every)
+	}
+}
+
+// A slow start before the calm excuses nothing.
+func TestEveryPanelCountsTowardsTheP99OfAFault(t *testing.T) {
 	panel := func(expr, path string, second, wait float64) outcome {
 		return outcome{Due: at(second), Answered: at(second + wait), Expr: expr, Path: path}
 	}
-	for _, c := range []struct {
-		served, fresh float64
-		want          []string
-	}{{0.02, 0.2, nil}, {0.04, 0.2, []string{"p99"}}, {0.02, 0.4, []string{"p99"}}} {
+	for waits, want := range map[[2]float64][]string{{0.02, 0.02}: nil, {0.04, 0.02}: {"p99"}, {0.02, 0.04}: {"p99"}} {
 		rec := &record{Panels: []outcome{
-			panel("old", "exact", 0, 0.1), panel("old", "summary", 1, 0.01), panel("old", "summary", 3, 0.01),
-			panel("old", "summary", 12, c.served), panel("new", "exact", 13, c.fresh),
+			panel("old", "exact", 0, 0.5), panel("old", "summary", 1, 0.01), panel("old", "summary", 3, 0.01),
+			panel("old", "summary", 12, waits[0]), panel("new", "exact", 13, waits[1]),
 		}}
-		r := &Result{Calm: &Episode{Fault: noFault, Began: at(2), Whole: at(9)}}
-		e := &Episode{Fault: "kill-node", Began: at(10), Ended: at(20), Whole: at(20)}
+		r, e := &Result{Calm: &Episode{Began: at(2), Whole: at(9)}}, &Episode{Fault: "kill-node", Began: at(10), Ended: at(20), Whole: at(20)}
 		r.Calm.measure(rec, 0)
 		e.measure(rec, 0)
-		require.Equal(t, c.want, r.missed(e), c)
+		require.Equal(t, want, r.missed(e), waits)
 	}
 }
 
