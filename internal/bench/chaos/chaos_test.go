@@ -4,6 +4,7 @@ import (
 	"context"
 	"os/exec"
 	"path/filepath"
+	"syscall"
 	"testing"
 	"time"
 
@@ -48,7 +49,12 @@ func TestRealProcesses(t *testing.T) {
 		t.Parallel()
 		c, err := newConductor(small(t, program, 3))
 		require.NoError(t, err)
-		c.faults = []fault{{"old-everything", node, outage, func(s *scene, ctx context.Context) error { return s.rollBack(ctx, s.all()...) }}}
+		c.faults = []fault{{"old-everything", node, outage, func(s *scene, ctx context.Context) error {
+			for _, m := range s.all() { // at once, since shards wait for an operator if the copies are of different moments
+				m.signal(syscall.SIGSTOP)
+			}
+			return s.rollBack(ctx, s.all()...)
+		}}}
 		result, err := c.run(t.Context())
 		require.NoError(t, err)
 		require.NotEmpty(t, result.Findings[durable])

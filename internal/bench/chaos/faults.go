@@ -189,15 +189,11 @@ func (s *scene) oldDisk(ctx context.Context) error { return s.rollBack(ctx, s.vi
 
 // rollBack copies members' disks, lets them run on, and then kills them and puts the copies back.
 func (s *scene) rollBack(ctx context.Context, members ...*member) (err error) {
-	for _, m := range members { // all at once, since shards wait for an operator if the copies are of different moments
-		m.signal(syscall.SIGSTOP)
-	}
 	for _, m := range members {
+		m.signal(syscall.SIGSTOP)
 		err = errors.Join(err, await(ctx, func(context.Context) error { // a file may go before the signal has arrived
 			return errors.Join(os.RemoveAll(m.dir+".old"), os.CopyFS(m.dir+".old", os.DirFS(m.dir)))
 		}))
-	}
-	for _, m := range members {
 		m.signal(syscall.SIGCONT)
 	}
 	if err := errors.Join(err, s.hold(ctx)); err != nil {
