@@ -9,6 +9,7 @@ import (
 	"go.opentelemetry.io/collector/pdata/pmetric"
 
 	"harborline.example/tidemark/internal/knownbug"
+	"harborline.example/tidemark/internal/store/storetest"
 )
 
 // Two processes send what one could have sent, or two observers of one. journal/otlp-identity.md has each one's twin.
@@ -38,19 +39,24 @@ func TestKnownSendersThatLookLikeOneAreMerged(t *testing.T) {
 }
 
 func TestKnownABacklogFromBeforeARestoreJoinsAnotherProcess(t *testing.T) {
-	r := newRig(t)
-	send := func(start, at, value float64) {
-		r.send(reading{with("service.name=api"), "", "m", isSum, nil, start, at, value})
+	for name, forget := range map[string]func(*rig) *rig{
+		"a restore":    (*rig).restored,
+		"a long pause": func(r *rig) *rig { r.each((*storetest.Shard).RetireAll); return r },
+	} {
+		r := newRig(t)
+		send := func(start, at, value float64) {
+			r.send(reading{with("service.name=api"), "", "m", isSum, nil, start, at, value})
+		}
+		send(1, 100, 1)
+		send(1, 200, 2)
+		r = forget(r)
+		send(2, 150, 1e6)
+		var broken error
+		if got := r.times(); len(got) == 1 {
+			broken = fmt.Errorf("after %s two processes have one series, with samples at %v", name, got[0])
+		}
+		knownbug.Open(t, "k6-otlp-merges-streams", broken)
 	}
-	send(1, 100, 1)
-	send(1, 200, 2)
-	r = r.restored()
-	send(2, 150, 1e6)
-	var broken error
-	if got := r.times(); len(got) == 1 {
-		broken = fmt.Errorf("two processes have one series, with samples at %v", got[0])
-	}
-	knownbug.Open(t, "k6-otlp-merges-streams", broken)
 }
 
 // Nothing in a request says which attributes of a scraped resource are the collector's and which the target's.

@@ -11,6 +11,7 @@ import (
 
 	"harborline.example/tidemark/internal/cluster"
 	"harborline.example/tidemark/internal/cluster/controlapi"
+	"harborline.example/tidemark/internal/cluster/feed"
 	"harborline.example/tidemark/internal/knownbug"
 	"harborline.example/tidemark/internal/role/controller/leader"
 )
@@ -287,24 +288,50 @@ func TestKnownASnapshotOfARunningNodePassesForItsRestart(t *testing.T) {
 	knownbug.Open(t, "replaced-node-keeps-granting-leases", broken)
 }
 
+// reportedCommit has the nodes report a shard's commit at index 100. It returns whether, after between, the shard may resume from an index.
+func reportedCommit(t *testing.T, between func(*fleet)) (resumes func(index uint64) bool) {
+	f := newFleet(t, 3, 0)
+	v := f.log.Map.Shards[3].View
+	f.tune = func(b *controlapi.Beat) {
+		b.Report = &controlapi.Report{Commits: map[cluster.ShardID]cluster.Position{3: {Epoch: v.Epoch, Index: 100}}}
+	}
+	f.edits = nil
+	between(f)
+	return func(index uint64) (accepted bool) {
+		next := cluster.View{Epoch: v.Epoch + 1, Primary: v.Primary, InSync: v.InSync}
+		f.round(leader.Propose([]cluster.Proposal{{Shard: 3, View: next, Resumes: &cluster.Position{Epoch: v.Epoch, Index: index}}}, func() { accepted = true }))
+		return accepted
+	}
+}
+
 func TestAShardIsNotResumedFromBeforeACommitThatWasReported(t *testing.T) {
 	for name, between := range map[string]func(*fleet){
 		"by this leader":    func(f *fleet) { f.pass(time.Second) },
 		"by an earlier one": func(f *fleet) { f.pass(12 * time.Minute); f.tune = nil; f.elect(); f.pass(5 * time.Second) },
 	} {
-		f := newFleet(t, 3, 0)
-		v := f.log.Map.Shards[3].View
-		f.tune = func(b *controlapi.Beat) {
-			b.Report = &controlapi.Report{Commits: map[cluster.ShardID]cluster.Position{3: {Epoch: v.Epoch, Index: 100}}}
-		}
-		f.edits = nil
-		between(f)
-		resumes := func(index uint64) (accepted bool) {
-			next := cluster.View{Epoch: v.Epoch + 1, Primary: v.Primary, InSync: v.InSync}
-			f.round(leader.Propose([]cluster.Proposal{{Shard: 3, View: next, Resumes: &cluster.Position{Epoch: v.Epoch, Index: index}}}, func() { accepted = true }))
-			return accepted
-		}
+		resumes := reportedCommit(t, between)
 		require.False(t, resumes(99), name)
 		require.True(t, resumes(100), name)
 	}
+}
+
+func TestKnownANewLeaderLacksTheCommitsOfTheLastMinutes(t *testing.T) {
+	var broken error
+	if reportedCommit(t, func(f *fleet) { f.pass(time.Minute); f.tune = nil; f.elect(); f.pass(5 * time.Second) })(99) {
+		broken = errors.New("a shard resumes from before a commit that was reported a minute before the election")
+	}
+	knownbug.Open(t, "all-disks-go-back-a-little", broken)
+}
+
+func TestKnownEmptiedControllersAdmitANodeWithAnotherFolder(t *testing.T) {
+	f := cutOff(t, 3, "n0000", "n0001")
+	beat := controlapi.Beat{From: controlapi.From{ID: "n0000", Boot: 7, Have: f.log.Stamp()}, Member: f.log.Map.Members["n0000"]}
+	beat.Member.Folder = 2
+	f.log = feed.Empty()
+	f.elect()
+	var broken error
+	if known, err := f.Admit(beat); known == nil && err == nil {
+		broken = errors.New("it stands in for n0000, although only n0001 may know of a later view")
+	}
+	knownbug.Open(t, "k3-controllers-and-a-node-go-back", broken)
 }
