@@ -91,6 +91,15 @@ func TestImportOfAFolderGivesWhatItsQuerierReads(t *testing.T) {
 			require.NoError(f.t, err)
 			f.scrape(name, now-15*second, now, 2)
 		},
+		"late_compacted_and_deleted": func(f folder, name string) {
+			f.scrape(name, now-10*minute, now, 1)
+			f.scrape(name, now-hour, now-15*minute, 1)
+			require.NoError(f.t, f.CompactOOOHead(f.t.Context()))
+			require.NoError(f.t, f.Delete(f.t.Context(), now-40*minute, now-20*minute, labels.MustNewMatcher(labels.MatchEqual, "__name__", name)))
+			require.NoError(f.t, f.CleanTombstones())
+			f.scrape(name+"_other", now, now, 1)
+			f.scrape(name+"_other", now-minute, now-minute, 1)
+		},
 		"selected_series": func(f folder, name string) {
 			selected := f.scrape(name+`{i="0"}`, now-hour, now, 1)
 			f.scrape(name+`{i="1"}`, now-hour, now, 1)

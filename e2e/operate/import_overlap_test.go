@@ -101,7 +101,12 @@ func TestAHistogramsSumOfMinusZeroIsLoadedAsItIsAndEqualsZero(t *testing.T) {
 	load(c.Client, 0, "import", writeBlock(t, t.TempDir(), []promql.Series{summing("written", -1), summing("loaded", -1)}, nil))
 	require.Equal(t, []float64{math.Inf(-1)}, c.Ask(rig.Query{Expr: "1 / histogram_sum(loaded)", End: now}).Values())
 	require.Equal(t, []float64{math.Inf(-1)}, c.Ask(rig.Query{Expr: "1 / histogram_sum(loaded)", End: now}.Exactly()).Values())
-	require.Contains(t, c.Ask(rig.Query{Expr: "loaded[1m]", End: now}).Body, `"sum":"-0"`, "raw samples, as a backup reads them")
+	require.Contains(t, c.Ask(rig.Query{Expr: "loaded[1m]", End: now}).Body, `"sum":"-0"`)
+
+	saved, to := filepath.Join(t.TempDir(), "backup"), rig.Up(t, t.TempDir(), "--nodes", "1", "--shards", "4")
+	require.Zero(t, c.Run("backup", saved).Code)
+	load(to.Client, 0, "restore", saved)
+	require.Equal(t, []float64{math.Inf(-1)}, to.Ask(rig.Query{Expr: "1 / histogram_sum(loaded)", End: now}).Values())
 }
 
 func TestImportDropsTheLabelsThatCortexAndMimirDoNotShow(t *testing.T) {

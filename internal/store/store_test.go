@@ -199,7 +199,33 @@ func TestMetadataIsKeptOnceAndBounded(t *testing.T) {
 	for range 3 {
 		sh.Sweep(0)
 	}
-	require.Equal(t, describe(140, 148), sh.Metadata("")["fickle"])
+	last := describe(140, 148)
+	require.Equal(t, last, sh.Metadata("")["fickle"])
+
+	for range 2 {
+		sh.Sweep(0)
+	}
+	last = append(last, describe(148, 156)...)
+	require.Equal(t, last, sh.Metadata("")["fickle"], "a gateway may not have passed the older ones on again yet")
+	for i := 156; i < 170; i++ {
+		for range 3 {
+			sh.Sweep(0)
+		}
+		last = append(last, describe(i, i+1)...)
+	}
+	require.Equal(t, last[len(last)-8:], sh.Metadata("")["fickle"], "the last eight stay, however far apart they came")
+}
+
+func TestEntriesOfTheLastReleaseKeepEightDescriptions(t *testing.T) {
+	sh := storetest.New(t)
+	for i := range 40 {
+		var b batch.Builder
+		b.Metadata("fickle", metadata.Metadata{Help: fmt.Sprint(i)})
+		entry := b.Append(nil)
+		entry[0] = 2 // the version that 0.2.0 logged
+		sh.Entry(entry)
+	}
+	require.Len(t, sh.Metadata("")["fickle"], 8)
 }
 
 // TestReadsSeeEveryAppliedSampleOnce runs readers against a writer, checkpoints and compaction. Round r writes the times

@@ -95,6 +95,24 @@ func TestBlocksOfAReleaseKeepTheirEmptyBucketsThroughMerges(t *testing.T) {
 	}
 }
 
+func TestBlocksOfAReleaseLoseVeryWidePadding(t *testing.T) {
+	padded := withBuckets(append([]float64{9}, make([]float64, 5000)...)...)
+	var in, ofToday, ofTable, ofChunk Samples
+	for i := range minTable {
+		in.Insert(i, int64(i), 0, padded)
+	}
+	var w Writer
+	w.Add(&in)
+	table := &Block{MaxT: minTable - 1, Count: minTable, times: w.times, body: w.bodies}
+	require.NoError(t, table.loadTable(0, 0, &ofToday))
+	require.Len(t, ofToday.H[0].PositiveBuckets, 5001, "a sender listed them")
+	w.bodies[0] = 0 // as 0.2.0 began a table of counters
+	require.NoError(t, table.loadTable(0, 0, &ofTable))
+	require.Len(t, ofTable.H[0].PositiveBuckets, 1)
+	require.NoError(t, asReleased(t, padded).loadHistograms(0, 0, &ofChunk))
+	require.Len(t, ofChunk.H[0].PositiveBuckets, 1)
+}
+
 // Two replicas of 0.2.0 could end a chunk at different samples.
 func TestKnownReplicasOfAReleaseDifferInEmptyBuckets(t *testing.T) {
 	first, second := withBuckets(2), withBuckets(2, 1)
