@@ -3,7 +3,7 @@
 A model that wrote none of the changes read every line that a test, an oracle or a checker lost or changed from b9c9931 (0.2.0) to 59eae9f, and every line added
 inside an older test. Bugs were planted one at a time with `go test -overlay`. A verdict that names no planted bug rests on reading.
 
-**Four checks had become weaker, and are restored. The reference for histograms is weaker still,** which is an [open bug](bugs/empty-buckets-dropped.md).
+**Four checks had become weaker, and are restored. The reference for histograms was weaker too,** until [its bug](bugs/empty-buckets-dropped.md) was fixed. [The last section](#file-by-file-from-020-to-the-last-change) has today's verdicts.
 [Three excuses in the model of pairs](#excuses-in-the-seeded-models) hid breaches that no other test showed.
 
 ## Changed since 0.2.0
@@ -142,3 +142,131 @@ Another model that wrote none of these read them. It ran the old forms that are 
 | the old disk and the missing volumes, end to end | As strict. The gateway loses its folder, since a restart no longer makes it forget. The first also reads with each node down |
 | the stored folders, too many symbols, a raised interval, chaos, the witness, the simulator | Stricter, or the same with new fields |
 | the known bugs of a new leader's changes, empty buckets, large sums and full disks | Ordinary tests now, of the same cases |
+
+## File by file, from 0.2.0 to the last change
+
+A third model read the whole difference of each file below, from b9c9931 and from 51e5966. Files under internal/ go without that prefix.
+It ran the old tests of ten known bugs that went. **Five checks had become weaker, and are restored.**
+
+| file | verdict |
+|---|---|
+| e2e/disk_linux_test.go | The same: a helper moved to the rig |
+| e2e/failures_test.go | Stricter: the old workloads are subtests, beside new ones |
+| e2e/operate/backup_test.go | As exact: the whole reply of metadata is still compared |
+| e2e/operate/delete_test.go | As exact, for the preview's new exit code |
+| e2e/operate/deploy_test.go | The same, with helpers split off |
+| e2e/operate/import_late_test.go | Stricter: the known bug is an ordinary test of both orders. The old refusal is checked beside samples of no source |
+| e2e/operate/import_model_test.go | Stricter: the late block comes in any place with no retry, and a lone scrape is excused only beside remote write |
+| e2e/operate/import_overlap_test.go | Stricter: the sum of -0 goes through a real backup |
+| e2e/operate/known_plan_test.go | Gone with its bug. `TestThePlanHasItsFiguresWithoutAController` asks for the figures themselves, and not for a flag |
+| e2e/operate/pair_test.go | As exact about what is stored. It expects 202 for tentative samples, a known issue. The race is stricter |
+| e2e/operate/paused_test.go | **Was weaker** (51e5966): the pause grew from 2 to 3 s. The unit test now has one of 2 s, and fails if the bound is 2.5 s |
+| e2e/operate/pods_test.go | The same: shard 0 is still a news shard |
+| e2e/operate/stored_test.go | Stricter: v1 and v2 are checked as before, and v3 also for a pair and an OTLP stream |
+| e2e/promises_alone_test.go | Stricter: one test became a subtest, beside new ones |
+| e2e/promises_test.go | Stricter: the old workloads are subtests, beside new ones |
+| e2e/rig/query.go | Stricter: counts in notes are compared |
+| api/connections_test.go | As strict: a lookup is refused, and the engine is told for a query |
+| api/known_test.go | Gone with its bug, as its old form says. It is an ordinary test, and what is left has its own |
+| api/write_stall_test.go | Narrower, as judged above |
+| backup/export/export_test.go | As strict, with more cases |
+| backup/frame/numbers_test.go | As exact (1871b6e): an older build's empty buckets must now come back, where the old test pinned their loss |
+| bench/chaos/chaos.go | Stricter: audits of each zone, a victim that holds checked data, and no stopped clock for a gateway |
+| bench/chaos/chaos_test.go | As strict. It stops all members itself before their disks are copied, which the check of a loss needs |
+| bench/chaos/faults.go | **Was weaker** (b5ef21e): `old-controllers` too got copies of one moment. Restored |
+| bench/chaos/fleet.go | As strict: only a process that logs its decommission may end |
+| bench/chaos/judge.go | Stricter: the replicas must agree, also on failed writes |
+| bench/chaos/judge_test.go | Stricter: the replicas must agree, also on failed writes |
+| bench/chaos/ledger.go | Stricter: the replicas must agree, also on failed writes |
+| bench/chaos/record.go | The audit moved, and a query has its grid. A summary need not answer a finer or longer one |
+| bench/chaos/result.go | **Was weaker twice.** 929a910 gave new panels three times the p99 of the cold start. Restored: in the log of a soak all ten faults of a node pass the old form, at up to 84 ms against 48. And a panel that had lost its summary ten minutes before passed for new, although it was asked all along. Now only one that nobody asked for does. The share still leaves out new panels, since it fell to 73% under faults that touch no node |
+| bench/chaos/result_test.go | Stricter: it pins both of those |
+| bench/chaos/schedule.go | The same, with new names or fields |
+| bench/chaos/soak_test.go | The same, with new names or fields |
+| bench/run/run_test.go | Stricter by one assertion |
+| cli/cli_test.go | As strict: the mock's last reply names a leader |
+| cluster/assign/assign_test.go | The tests of the floor moved, and are judged above |
+| layers_test.go | The same, with new names or fields |
+| plan/plan_test.go | The same, with new names or fields |
+| plan/planner/command_test.go | The same, with new names or fields |
+| plan/planner/known_test.go | The old form of the lost misses says that its bug is gone, and is an ordinary test. The old form of the pin still shows its bug |
+| plan/planner/planner_test.go | The same, with new names or fields |
+| plan/planner/world_test.go | As strict: its nodes keep copies of misses, as real ones do |
+| plan/summary/property_test.go | The same, with new names or fields |
+| read/corpus/corpus.go | Stricter: counts in notes are compared |
+| read/gateway/cache/codec_test.go | Stricter by one assertion |
+| read/gateway/column/column_test.go | Stricter: counts in notes are compared |
+| read/gateway/column/export_test.go | Gone, since its function is exported |
+| read/gateway/engine/bounds_test.go | As strict, with more cases |
+| read/gateway/engine/cross_judge_test.go | Stricter: no excuse for a missing warning is left |
+| read/gateway/engine/engine_test.go | As strict: other queries take the paths that fifty years took |
+| read/gateway/engine/export_test.go | Stricter: no excuse for a missing warning is left |
+| read/gateway/engine/known_answers_test.go | Its old form says that the bug is gone, and an ordinary test has the same case |
+| read/gateway/engine/known_overload_test.go | As strict, with more cases |
+| read/gateway/engine/known_parameter_test.go | Its old form says that the bug is gone, and an ordinary test has the same case |
+| read/gateway/engine/resets_test.go | Stricter: it asks for the text of the warning, of more queries |
+| read/gateway/engine/suite_test.go | Stricter: no excuse for a missing warning is left |
+| read/gateway/engine/world_test.go | Stricter: counts in notes are compared |
+| read/gateway/hint/hint_test.go | Stricter: two news shards answer in any order |
+| read/oracle/oracle.go | Stricter: reset hints and any spelling. Only empty spans are dropped |
+| read/oracle/random.go | Stricter: reset hints and any spelling. Only empty spans are dropped |
+| role/controller/leader/floor_test.go | Stricter: `--now` must be refused or exact, where it could delete less |
+| role/controller/leader/healing_test.go | The same, with a helper split off |
+| role/controller/leader/leader_test.go | The same, with hooks |
+| role/controller/machine_test.go | As strict, with more cases |
+| role/process/pace_test.go | Stricter: the old tolerances are back |
+| store/block/layouts_test.go | Likewise (1871b6e), and it fails if a release's tables or chunks are compacted. The limit on very wide padding had no test, and has one |
+| store/block/table_test.go | Stricter: the spelling must come back |
+| store/damage_test.go | As strict: a file stands in the folder's place |
+| store/delete_test.go | As strict: a file stands in the folder's place |
+| store/exclusive_test.go | As strict, for the new causes |
+| store/known_pair_test.go | The restore's case is an ordinary test. Its old form still fails, but no backup could have had its sample: no query ever saw that |
+| store/pair/history_test.go | Stricter: each old case runs with and without sources. The three known ones are right with them, and stay known without |
+| store/pair/known_test.go | Seeds 2073 and 1069 are ordinary. Seed 252 still fails, but **its case had left the README.** It is back |
+| store/pair/model_test.go | Stricter: one more check, and no new excuse |
+| store/paired_test.go | As exact, with fewer changes of writer |
+| store/random_test.go | Stricter: the spelling must come back |
+| store/store_test.go | **Was weaker:** it passed if a family kept only one old description, not eight. Restored, and fails with 1, 7 or 9, with fewer sweeps, or if 0.2.0's entries keep more |
+| store/tentative_test.go | Stricter: real backups, and series that have retired |
+| wire/matchers_test.go | The same, with new names or fields |
+| write/batch/batch_test.go | As strict, with more cases |
+| write/batch/runs_test.go | As strict, with more cases |
+| write/host/link_test.go | As strict, with more cases |
+| write/host/removal_test.go | The same: it cleans up when it fails |
+| write/host/rig_test.go | Stricter: "healed" asks more |
+| write/host/slow_test.go | The same, with new names or fields |
+| write/host/sweep_test.go | As strict, with more cases |
+| write/otlp/identity_test.go | The same, with new names or fields |
+| write/otlp/known_test.go | Two old forms say that their bugs are gone, and are ordinary tests. The row's "long pause" had no test, and has one |
+| write/otlp/model_test.go | The same, with new names or fields |
+| write/otlp/otlp_test.go | The same, with new names or fields |
+| write/otlp/shards_test.go | The same, with new names or fields |
+| write/otlp/streams_test.go | As strict. Attributes come in a collector's order, not in any, but the old files pass unchanged |
+| write/quota/known_test.go | Its old form counts 1 of 101 series as before, and 100 once a new one asks, which is when it matters. The new test asks |
+| write/quota/quota_test.go | The same, with new names or fields |
+| write/remotewrite/edges_test.go | As exact, for the new bound. It fails if a description that is sent again keeps its place |
+| write/remotewrite/known_metadata_test.go | Its old form says that the bug is gone, and an ordinary test has the same case |
+| write/remotewrite/pieces_test.go | Stricter: with no disk, all is stored or the write gets 503, where some samples could be lost |
+| write/route/limits_test.go | As strict: a short patience only ends a wait sooner |
+| write/route/pair_test.go | As exact, for the new replies |
+| write/route/pause_test.go | Stricter: a pause of 2 s |
+| write/route/piecemeal_test.go | As strict, with more cases |
+| write/routetest/routetest.go | A mock, which follows the new causes and roles |
+| write/sim/check_test.go | Stricter. Only the new tests of clocks check confirmed reads in place of leases |
+| write/sim/disk_test.go | Stricter: it follows the real node and controller, and checks lost deletions |
+| write/sim/faults_test.go | As strict: only the new faults hold back other losses |
+| write/sim/known_test.go | The lossy node is an ordinary test, with the same scene |
+| write/sim/loss_test.go | Stricter: it follows the real node and controller, and checks lost deletions |
+| write/sim/node_test.go | Stricter: it follows the real node and controller, and checks lost deletions |
+| write/sim/world_test.go | Stricter: it follows the real node and controller, and checks lost deletions |
+
+### Planted bugs
+
+The fixes of imports and restores were switched off in 26 ways, one at a time, and 23 failed a test. Two more do now: a node that drops a sum of -0 from a backup,
+and an import that reads late samples from the head's chunks, where deleted ones stay. **One still passes:** a deletion that leaves the record of withdrawn samples.
+
+### The known issues
+
+A script matched the README with the code both ways: every test that a row names exists and calls `knownbug.Open`, and every such test has a row. Three rows say that they have no Go test.
+Three cases of other rows had no test, and have one: OTLP after a long pause, the commits that a new leader lacks, and emptied controllers that admit another folder.
+The last two show only the controller's wrong decision, not the loss that can follow. The padding of 0.2.0 is shown as a difference between replicas, not in each function that the row names.

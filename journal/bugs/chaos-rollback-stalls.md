@@ -6,4 +6,4 @@
 
 **Cause,** from the logs and the code, not reproduced. The disks were copied one after another while the other members ran. Shards [wait for an operator](staggered-snapshots-never-start.md) if their copies are of different moments.
 
-**Fix.** All members stand still while the copies are made. The test's assertions are unchanged, and so is the fault of a single old disk.
+**Fix.** The test stops all members before the copies are made. Its assertions are unchanged, and so are the faults of a single old disk and of the controllers'.

@@ -11,7 +11,7 @@ differed by up to the zero threshold. `changes` and `==` also tell spellings apa
 Its block lists the sender's layout wherever that changes, in the place of the column of times, which a chunk did not use. A table has a bit that says its layout is the sender's. A backup writes a listed
 empty bucket as -0. Whether a sample is a resend still goes by the compact form, so the first spelling stays.
 
-**Tests.** `TestAnEmptyBucketThatWasSentCounts`, `TestEachHistogramKeepsItsOwnLayout`, `TestATableFromBeforeLayoutsWereKeptLosesItsPadding` and `TestEmptyBucketsComeBackUnlessAnOlderBuildWroteThem`.
+**Tests.** `TestAnEmptyBucketThatWasSentCounts`, `TestEachHistogramKeepsItsOwnLayout`, `TestBlocksOfAReleaseKeepTheirEmptyBucketsThroughMerges` and `TestEmptyBucketsComeBackWhicheverBuildWroteThem`.
 The oracle now gives the engine each histogram as it was sent, but for empty spans, and the store's model demands the spelling back.
 
 **Attempts and guesses.** Marking empty buckets as -0 in the store too needs no new field. It was put aside unbuilt: every such histogram would go into a float chunk, and touching spans would be lost.
