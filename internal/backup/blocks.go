@@ -261,7 +261,8 @@ func (e *excess) addBlock(ctx context.Context, b Block) error {
 		e.note(int64(b.Stats.NumSamples), b.MinTime)
 		return nil
 	}
-	return readShare(ctx, []*tsdb.Block{block}, &storage.SelectHints{Start: e.span.From, End: e.span.To}, []*labels.Matcher{labels.MustNewMatcher(labels.MatchEqual, "", "")}, labels.EmptyLabels(), e)
+	// To the end, since the library panics if it cuts a series off before any deletion but its first.
+	return readShare(ctx, []*tsdb.Block{block}, &storage.SelectHints{Start: e.span.From, End: math.MaxInt64}, []*labels.Matcher{labels.MustNewMatcher(labels.MatchEqual, "", "")}, labels.EmptyLabels(), e)
 }
 
 func (l *loader) importBlocks(ctx context.Context, group []Block, extra labels.Labels, ms []*labels.Matcher) error {

@@ -133,10 +133,11 @@ func logBlocks(ctx context.Context, scratch string, own []Block) ([]Block, error
 		return nil, err
 	}
 	since = max(since, head.MinTime())
+	end := head.MaxTime() + 1 // The library panics if it cuts a series off next to any deletion but its first.
 	for _, part := range []struct {
 		samples    tsdb.BlockReader
 		mint, maxt int64
-	}{{lateSamples{late, head}, late.MinTime(), late.MaxTime()}, {tsdb.NewRangeHead(head, since, head.MaxTime()), since, head.MaxTime()}} {
+	}{{lateSamples{late, head}, late.MinTime(), late.MaxTime()}, {tsdb.NewRangeHead(head, since, end), since, end}} {
 		if part.mint > part.maxt {
 			continue
 		}
