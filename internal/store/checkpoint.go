@@ -113,7 +113,7 @@ func (sh *Shard) capture() (*capture, error) {
 	if c.snapshot = sh.snapshot(saved); c.empty() {
 		sh.arena.Thaw()
 	}
-	sh.frozen, sh.extras, sh.sourceKeys = sh.extras, nil, nil
+	sh.frozen, sh.extras, sh.sourceKeys, sh.scattered = sh.extras, nil, nil, 0
 	return c, nil
 }
 

@@ -15,6 +15,8 @@ import (
 const (
 	// lateSampleBytes is the memory that an out-of-order float takes.
 	lateSampleBytes = 16
+	// lateKeyBytes is about what a key takes besides, once it has any.
+	lateKeyBytes = 512
 
 	// A window first holds one instant. Each time that it misses, it reaches four times as far in the direction
 	// of the miss, between these bounds. If the direction changes, it starts again.
@@ -161,6 +163,9 @@ func (sh *Shard) findVacancy(ws *windows, w *window, slot uint32, e *head.Extra,
 }
 
 func (sh *Shard) storeLate(e *head.Extra, t int64, v float64, h *histogram.FloatHistogram) {
+	if !e.HasLate() {
+		sh.scattered += lateKeyBytes
+	}
 	sh.unflushed += lateSampleBytes + int64(e.Insert(t, v, h))
 }
 

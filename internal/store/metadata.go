@@ -66,11 +66,12 @@ func (sh *Shard) describe(name string, md metadata.Metadata, room int64, release
 		return
 	}
 	if sh.described == 0 {
-		for name := range sh.families {
-			sh.described += sh.families.bytes(name)
-		}
+		sh.weighDescriptions(maxDescriptions)
 	}
 	known := slices.ContainsFunc(sh.families[name], func(d description) bool { return d.Metadata == md })
+	if !known && sh.described+descriptionBytes(name, md) > room && sh.surplus {
+		sh.weighDescriptions(lastDescriptions)
+	}
 	if !known && sh.described+descriptionBytes(name, md) > room {
 		return
 	}
@@ -80,7 +81,18 @@ func (sh *Shard) describe(name string, md metadata.Metadata, room int64, release
 		most = lastDescriptions
 	}
 	sh.families.note(name, md, sh.sweeps, most)
-	sh.described += sh.families.bytes(name)
+	sh.described, sh.surplus = sh.described+sh.families.bytes(name), sh.surplus || len(sh.families[name]) > lastDescriptions
+}
+
+// weighDescriptions cuts each family to its last so many, and counts what is left.
+func (sh *Shard) weighDescriptions(most int) {
+	sh.described, sh.surplus = 0, false
+	for name, list := range sh.families {
+		if len(list) > most {
+			sh.families[name] = slices.Clone(list[len(list)-most:])
+		}
+		sh.described, sh.surplus = sh.described+sh.families.bytes(name), sh.surplus || len(sh.families[name]) > lastDescriptions
+	}
 }
 
 func (fs families) expire(sweep uint64) {

@@ -51,6 +51,8 @@ type Shard struct {
 	frozen     map[segment.Key]*head.Extra // the extras that a checkpoint is packing
 	sourceKeys []segment.Key               // those of extras that are no series' but sourcesOf or withdrawalsOf one
 	unflushed  int64
+	scattered  int64                               // as in Usage
+	surplus    bool                                // a family has more than its last descriptions; known unless described is 0
 	generation uint64                              // changes whenever samples leave the arena, or are deleted
 	limbo      map[uint32]map[segment.Key]*retiree // by Key.Metric
 	files      []*file                             // oldest first; replaced, never changed
@@ -127,7 +129,7 @@ func (sh *Shard) Floor() int64 {
 func (sh *Shard) Usage() Usage {
 	sh.mu.RLock()
 	defer sh.mu.RUnlock()
-	u := Usage{Series: int64(len(sh.live.series)), Weight: sh.live.weight, Bytes: int64(sh.published.size), Unflushed: sh.unflushed}
+	u := Usage{Series: int64(len(sh.live.series)), Weight: sh.live.weight, Bytes: int64(sh.published.size), Unflushed: sh.unflushed, Scattered: sh.scattered}
 	for _, f := range sh.files {
 		if f.inMemory() {
 			u.Unflushed += f.Size()

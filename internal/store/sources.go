@@ -23,13 +23,15 @@ func (to *pairTarget) Sources(mint, maxt int64) []pair.Sample {
 
 // readRecord returns the floats of a key that is no series'. A failure stops the shard.
 func (sh *Shard) readRecord(key segment.Key, mint, maxt int64) []pair.Sample {
-	var found Samples
+	found := sh.store.samples.Get().(*Samples)
+	defer sh.store.samples.Put(found)
+	found.Reset()
 	mint = max(mint, sh.floor)
-	if err := cmp.Or(sh.frozen[key].Load(mint, maxt, &found), sh.extras[key].Load(mint, maxt, &found), loadFiles(sh.files, key, mint, maxt, &found)); err != nil {
+	if err := cmp.Or(sh.frozen[key].Load(mint, maxt, found), sh.extras[key].Load(mint, maxt, found), loadFiles(sh.files, key, mint, maxt, found)); err != nil {
 		sh.err = err
 		return nil
 	}
-	return pairSamples(&found)
+	return pairSamples(found)
 }
 
 // Samples is the other half of pair.Past.

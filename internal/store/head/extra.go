@@ -22,6 +22,9 @@ type Extra struct {
 	last, until int64
 }
 
+// HasLate reports whether Insert has been called.
+func (e *Extra) HasLate() bool { return len(e.late) > 0 }
+
 // Follows reports whether t is later than the sample that was inserted last.
 func (e *Extra) Follows(t int64) bool { return len(e.late) > 0 && t > e.last }
 

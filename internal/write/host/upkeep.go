@@ -88,10 +88,29 @@ func (h *Host) checkpointDue(s *slot, b wal.Backlog) bool {
 	return sh.Deleting()
 }
 
+// scattered returns the shards that should checkpoint because late samples take too much memory. One for each series
+// takes far more of it than of the log.
+func (h *Host) scattered() map[*slot]bool {
+	sizes, total := map[*slot]int64{}, int64(0)
+	for _, s := range h.slots.all() {
+		if sh := s.held.Load(); sh != nil {
+			if n := sh.Usage().Scattered; n > 0 {
+				sizes[s], total = n, total+n
+			}
+		}
+	}
+	due := map[*slot]bool{}
+	for s, n := range sizes {
+		due[s] = total > h.cfg.MaxLogBytes/2 && n >= total/int64(2*len(sizes))
+	}
+	return due
+}
+
 func (h *Host) startCheckpoints() {
+	scattered := h.scattered()
 	for _, s := range h.slots.all() {
 		b := h.log.Backlog(s.id, s.durable.Load())
-		if !h.checkpointDue(s, b) || h.now() < s.retryAt || !s.checkpointing.TryLock() {
+		if !h.checkpointDue(s, b) && !scattered[s] || h.now() < s.retryAt || !s.checkpointing.TryLock() {
 			continue
 		}
 		if s.failed {
