@@ -5,7 +5,6 @@ import (
 	"time"
 
 	"github.com/prometheus/prometheus/model/labels"
-	"github.com/prometheus/prometheus/model/value"
 
 	"harborline.example/tidemark/internal/store/segment"
 )
@@ -62,13 +61,13 @@ func (sh *Shard) EachLive(visit func(Vitals)) {
 		sh.mu.RLock()
 		for list = list[:0]; slot < len(sh.live.places) && len(list) < run; slot++ {
 			if s := sh.live.inSlot(uint32(slot)); s != nil {
-				v, ok := sh.lastFloat(uint32(slot))
+				marked, gap := sh.ending(uint32(slot))
 				heard := sh.arrivals.of(uint32(slot))
 				at, loaded := sh.loaded[uint32(slot)]
 				if loaded = loaded && at == s.newest; loaded {
 					heard = 0
 				}
-				list = append(list, Vitals{sh.live.labels(uint32(slot)), s.oldest, s.newest, s.gap, ok && value.IsStaleNaN(v), heard, sh.arrivals.since, loaded})
+				list = append(list, Vitals{sh.live.labels(uint32(slot)), s.oldest, s.newest, gap, marked, heard, sh.arrivals.since, loaded})
 			}
 		}
 		more = slot < len(sh.live.places)

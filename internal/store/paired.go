@@ -152,7 +152,9 @@ func (sh *Shard) writePaired(b *batch.Batch, stored *windows, res *batch.Result)
 			if s.H != nil && !to.released {
 				s.H, _ = native.Normal(s.H) // which is valid, and which storing then leaves as it is
 			}
-			x.Cause = p.Offer(from, s, to)
+			if x.Cause = p.Offer(from, s, to); sh.revived(to.ref.Slot()) {
+				sh.arrivals.note(to.ref.Slot(), s.T, gapBetween(0, p.Interval()))
+			}
 			res.Takeovers, p.Takeovers = res.Takeovers+int(p.Takeovers), 0
 		}
 		if x.Cause != 0 {

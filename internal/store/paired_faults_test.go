@@ -10,6 +10,7 @@ import (
 	"github.com/prometheus/prometheus/model/labels"
 	"github.com/stretchr/testify/require"
 
+	"harborline.example/tidemark/internal/store"
 	"harborline.example/tidemark/internal/store/storetest"
 	"harborline.example/tidemark/internal/write/batch"
 )
@@ -260,4 +261,32 @@ func TestABacklogKeepsATrueOutageAndUndoesAFalseOne(t *testing.T) {
 			}
 		}
 	}
+}
+
+// All of the backlog is left out, so the series has nothing in memory that shows its end.
+func TestASeriesThatAStandbysBacklogRevivesHasEnded(t *testing.T) {
+	sh, now := storetest.New(t), time.Now()
+	began := now.Unix() - 300
+	life := func(replica byte, from int64) []scraped {
+		return slices.Concat(scrapes(replica, from, from+6, 2), valued(staleMarker, scrapes(replica, from+8, from+8, 2)))
+	}
+	for _, s := range life('a', began) {
+		offer(sh, "m", s)
+	}
+	sh.RetireAll()
+	sh.Flush()
+	for _, s := range life('b', began-1) {
+		offer(sh, "m", s)
+	}
+	var live []store.Vitals
+	sh.EachLive(func(v store.Vitals) { live = append(live, v) })
+	require.Len(t, live, 1)
+	require.True(t, live[0].Ended(now))
+	require.GreaterOrEqual(t, live[0].Heard, now.UnixMilli(), "it came late, so others should wait for its room")
+	_, found := sh.Ended(now, nil)
+	require.Len(t, found, 1)
+	before := storedOf(t, sh, "m").T
+	sh.Entry((&batch.Upkeep{Floor: math.MinInt64, Ended: found}).Append(nil))
+	require.Zero(t, sh.Usage().Series)
+	require.Equal(t, before, storedOf(t, sh, "m").T)
 }

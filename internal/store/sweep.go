@@ -3,8 +3,6 @@ package store
 import (
 	"time"
 
-	"github.com/prometheus/prometheus/model/value"
-
 	"harborline.example/tidemark/internal/store/segment"
 	"harborline.example/tidemark/internal/write/batch"
 )
@@ -60,8 +58,8 @@ func (sh *Shard) Ended(now time.Time, before []batch.Ending) (confirmed, found [
 // away, and at the series limit would find it refused as new.
 func (sh *Shard) over(slot uint32, now time.Time) bool {
 	s := sh.live.at(slot)
-	v, ok := sh.lastFloat(slot)
-	silence := overAfter(ok && value.IsStaleNaN(v), s.gap, sh.loaded[slot] == s.newest || s.oldest == s.newest)
+	marked, gap := sh.ending(slot)
+	silence := overAfter(marked, gap, sh.loaded[slot] == s.newest || s.oldest == s.newest)
 	return s.newest < now.Add(-silence).UnixMilli()
 }
 

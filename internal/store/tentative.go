@@ -5,6 +5,8 @@ import (
 	"math"
 	"slices"
 
+	"github.com/prometheus/prometheus/model/value"
+
 	"harborline.example/tidemark/internal/store/pair"
 	"harborline.example/tidemark/internal/store/segment"
 	"harborline.example/tidemark/internal/write/batch"
@@ -125,13 +127,23 @@ func (sh *Shard) readTentative(s *series, mint, maxt int64, dst *Samples) {
 	dst.Merge(&run, mint, maxt)
 }
 
-// lastFloat returns the value of a live series' newest sample, if that is a float and at hand.
-func (sh *Shard) lastFloat(slot uint32) (v float64, ok bool) {
-	s := sh.live.at(slot)
+// ending reports whether a live series' newest sample is known to be a stale marker, and returns its gap as in Pulse.
+func (sh *Shard) ending(slot uint32) (marked bool, gap int32) {
+	s, p := sh.live.at(slot), sh.pairs.of(slot)
+	if sh.revived(slot) {
+		return p.EndsWithMarker(s.newest), gapBetween(0, p.Interval())
+	}
 	t, v, ok := s.buffer.Last()
-	if list := sh.pairs.of(slot).Tentative(); len(list) > 0 {
+	if list := p.Tentative(); len(list) > 0 {
 		last := list[len(list)-1]
 		t, v, ok = last.T, last.V, last.H == nil
 	}
-	return v, ok && t == s.newest
+	return ok && t == s.newest && value.IsStaleNaN(v), s.gap
+}
+
+// revived reports whether nothing has been added to the end of a pair's series since it was retired or this copy was opened, as
+// when a standby's backlog has made it live again. Only the pair's state then knows how it ended.
+func (sh *Shard) revived(slot uint32) bool {
+	s, p := sh.live.at(slot), sh.pairs.of(slot)
+	return s.gap == 0 && s.oldest < s.newest && p != nil && !p.Released() && !p.Owned() && len(p.Tentative()) == 0
 }

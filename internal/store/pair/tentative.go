@@ -59,6 +59,9 @@ func (p *Series) Interval() int64 {
 	return cmp.Or(p.knownInterval(), assumedInterval)
 }
 
+// EndsWithMarker reports whether the newest sample that is stored for good is a stale marker at t.
+func (p *Series) EndsWithMarker(t int64) bool { return p.newest.T == t && p.newest.stale() }
+
 // Replaced reports whether a scrape is still stored in the place of a tentative sample that was withdrawn at t, under an interval.
 func Replaced(t, interval int64, st Store) bool {
 	before, after := st.Around(t, interval*3/2)
