@@ -16,6 +16,8 @@ const (
 	slidingSpan = 60_000
 	// handover is for how long a process may run before the last sample of the one that it replaces, in milliseconds.
 	handover = 60_000
+	// wobble is how close two starts must be, in nanoseconds, to pass for one that is worked out anew at each sample.
+	wobble = int64(time.Second)
 	// maxLives are kept, or fewLives while every point has had a start of its own, as many senders' gauges do.
 	maxLives, fewLives = 16, 4
 )
@@ -73,7 +75,7 @@ func (ls *lives) judge(from batch.Sender, s Sample) batch.Cause {
 	case from.Role == batch.Marked:
 		since = s.T
 	}
-	beside := false
+	beside, spans := false, from.Role == batch.Spans && !ls.wobbles(from.Start)
 	for i := range ls.list {
 		other := &ls.list[i]
 		began := other.first
@@ -81,7 +83,7 @@ func (ls *lives) judge(from batch.Sender, s Sample) batch.Cause {
 			began = millis(other.start)
 		}
 		overlaps := (began < until && other.last > since || other.last == s.T) && (other.sure || twoProcesses(from, s, own, other))
-		if from.Role == batch.Spans && other.start > 0 {
+		if spans && other.start > 0 {
 			overlaps = overlaps || min(s.T, other.last)-millis(max(from.Start, other.start)) > handover
 		}
 		if other != own && overlaps && (own != nil || !other.mayHaveBegunAt(from.Start, s)) {
@@ -95,6 +97,17 @@ func (ls *lives) judge(from batch.Sender, s Sample) batch.Cause {
 		return byPast(from)
 	}
 	return 0
+}
+
+// wobbles reports whether two of the starts, with one more, are nearly the same. A new one then says nothing by itself, however far off it is.
+func (ls *lives) wobbles(start int64) bool {
+	for i, l := range ls.list {
+		near := func(start int64) bool { return start != l.start && max(start-l.start, l.start-start) < wobble }
+		if near(start) || slices.ContainsFunc(ls.list[:i], func(other life) bool { return near(other.start) }) {
+			return true
+		}
+	}
+	return false
 }
 
 // twoProcesses reports whether an overlap of s with another life is to be believed. own is nil for a new life.

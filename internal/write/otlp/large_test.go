@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"fmt"
 	"io"
+	"sort"
 	"strings"
 	"testing"
 	"testing/synctest"
@@ -11,6 +12,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"harborline.example/tidemark/internal/fault"
 	"harborline.example/tidemark/internal/write/route"
 	"harborline.example/tidemark/internal/write/routetest"
 )
@@ -48,4 +50,22 @@ func TestARequestThatFitsStillDoesWhenItIsSetApart(t *testing.T) {
 		r.send(readings...)
 		require.Len(t, r.stored(), (i+1)*points*seriesOfEach)
 	}
+}
+
+func TestARequestThatFitsStillDoesWhenItEndsItsFormerSeries(t *testing.T) {
+	// write sends so many histograms, of resources that the upgrade renames if their attribute is an SDK's.
+	write := func(attribute string, n int) error {
+		readings, bounds := make([]reading, n), make([]float64, 100)
+		for i := range bounds {
+			bounds[i] = float64(i)
+		}
+		for i := range readings {
+			readings[i] = reading{with(fmt.Sprint(scraped, attribute, "=go pod=", i)), "", "h", isHistogram, bounds, 1, 5, 1}
+		}
+		w := NewReceiver(routetest.New(3).Writer(t, route.Config{Memory: 1 << 20, Now: func() time.Time { return time.Unix(10, 0) }}))
+		return writeAll(t, w, Format{}, encode(t, readings...))
+	}
+	most := sort.Search(512, func(n int) bool { return write("telemetrx_sdk_language", n+1) != nil })
+	require.Equal(t, fault.KindLimit, fault.KindOf(write("telemetrx_sdk_language", most+1)))
+	require.NoError(t, write("telemetry_sdk_language", most))
 }

@@ -77,6 +77,8 @@ func TestWhichProcessesShareASeries(t *testing.T) {
 		"SDKs that share an id":           {"i telemetry.sdk.name=go", isGauge, []point{{1, 10, 1}, {2, 11, 1}, {1, 20, 1}, {2, 21, 1}}, [][]float64{{10, 11, 21}, {20}}},
 		"SDKs' counts that overlap":       {"i telemetry.sdk.name=go", isSum, []point{{1, 110, 1}, {2, 115, 1e6}}, [][]float64{{110}, {115}}},
 		"and whose first is late":         {"i telemetry.sdk.name=go", isSum, []point{{2, 115, 1e6}, {1, 110, 1}}, [][]float64{{110}, {115}}},
+		"an SDK's start that wobbles":     {"i telemetry.sdk.name=go", isSum, []point{{5, 110, 1}, {5.00002, 125, 2}, {4.7, 140, 1}, {9, 155, 4}, {5.1, 170, 5}}, [][]float64{{110, 125, 140, 155, 170}}},
+		"SDKs that start together":        {"i telemetry.sdk.name=go", isSum, []point{{5, 110, 1}, {5.1, 115, 9}, {5, 170, 2}, {5.1, 175, 9}}, [][]float64{{110, 115, 175}, {170}}},
 		"an SDK's handover":               {"i telemetry.sdk.name=go", isSum, []point{{1, 110, 9}, {80, 140, 1}, {80, 200, 2}}, [][]float64{{110, 140, 200}}},
 		"a reset's true start comes late": {"", isSum, append(reset, point{25, 50, 3}, point{25, 60, 4}, reset[3]), [][]float64{{10, 20, 30, 40, 50, 60}}},
 		"but not with a lower count":      {"", isSum, append(reset, point{25, 50, 1}), [][]float64{{10, 20, 30, 40}, {50}}},

@@ -76,10 +76,6 @@ func (ts *targets) originOf(resource pmetric.ResourceMetrics, withMarkers map[st
 		t, failure = tried(known, t, at, markers), own.attributes
 		o.instance, o.process.mark = t.instance, t.mark
 		attributes.PutStr(serviceInstance, t.instance)
-		// With no host name the shard tells twins apart, and would put a failure with whoever has the series.
-		if placeOf(attributes) == "" && len(t.attributes) == len(failure) && isStranger(known, t) {
-			o.process.failed = false
-		}
 	}
 	if up && t.failed != nil && len(t.failed) < len(t.attributes) && distance(at, t.last) < t.interval/2 {
 		t.twinned, t.failed, t.last = true, nil, at
@@ -141,12 +137,6 @@ func tried(known []*target, bare *target, at int64, markers bool) *target {
 func (t *target) failsAs(part *target) bool {
 	n := len(t.attributes) - len(part.attributes)
 	return !t.twinned && t.interval != 0 && n <= len(t.afterScheme) && !slices.ContainsFunc(t.afterScheme[:n], part.hasOne)
-}
-
-// isStranger reports whether there are other targets, and each lacks an attribute of t.
-func isStranger(known []*target, t *target) bool {
-	others := slices.DeleteFunc(slices.Clone(known), func(k *target) bool { return k == t })
-	return len(others) > 0 && !slices.ContainsFunc(others, func(k *target) bool { return k.has(t.attributes) })
 }
 
 func distance(a, b int64) int64 { return max(a-b, b-a) }

@@ -1,6 +1,7 @@
 package otlp
 
 import (
+	"fmt"
 	"math/rand/v2"
 	"slices"
 	"strings"
@@ -187,10 +188,24 @@ func deadTwinWithNoHostName(t *testing.T, dead string) []float64 {
 	return r.ups()
 }
 
-func TestAFailureThatCanBeNoKnownTargetsIsAProcessOfItsOwn(t *testing.T) {
-	require.Equal(t, []float64{0, 1}, deadTwinWithNoHostName(t, "cluster=b"))
+// A gateway may have forgotten the target that fails, or never have heard of it.
+func TestAFailureThatNoKnownTargetHasMovesNoSeries(t *testing.T) {
+	for hosts, r := range map[int]*rig{targetsAtAnAddress + 1: newRig(t).oneGateway(), 2 * targetsAtAnAddress: newRig(t).oneGateway()} {
+		for round := range 8 {
+			for host := range hosts {
+				attributes, up := fmt.Sprint("telemetry_sdk_language=go node=", host), 1.0
+				if round == 4 && host == 0 {
+					attributes, up = "node=0", 0
+				}
+				r.send(reading{with(received + attributes), "", "up", isGauge, nil, 0, float64(100*(round+1) + host), up})
+			}
+		}
+		require.Equal(t, slices.Repeat([]float64{1}, hosts), r.ups())
+	}
+}
 
-	r := newRig(t).oneGateway() // One target, whose collector is changed while it is down.
+func TestATargetWhoseCollectorIsChangedWhileItIsDownKeepsItsSeries(t *testing.T) {
+	r := newRig(t).oneGateway()
 	for i, attributes := range []string{"process_pid=1 cluster=a", "cluster=a", "cluster=b", "cluster=b", "process_pid=2 cluster=b", "cluster=b", "process_pid=3 cluster=b"} {
 		r.send(reading{with(received + attributes), "", "up", isGauge, nil, 0, float64(10 + i), float64(strings.Count(attributes, "pid"))})
 	}

@@ -35,13 +35,16 @@ func (r *Request) End(former labels.Labels, t int64, inUse bool) {
 	hi, lo := wire.SeriesKey(former)
 	from, v := batch.End(hi, lo, inUse)
 	r.streams.ends = append(r.streams.ends, end{from, r.layout.ShardOf(former), t, v})
-	r.size += seriesBytes + 2*floatBytes
 }
 
 // CommitEnds follows a Commit that has stored the valid samples. It ends their former series, so that a query does not find both.
 func (r *Request) CommitEnds() error {
 	if len(r.streams.ends) == 0 {
 		return nil
+	}
+	// The limit is for what the sender can know of, so these only wait for their memory.
+	if err := r.Reserve(min(r.size+r.held+int64(len(r.streams.ends))*(seriesBytes+2*floatBytes), r.w.MaxRequest())); err != nil {
+		return err
 	}
 	r.streams.seeks = nil
 	for _, e := range r.streams.ends {
