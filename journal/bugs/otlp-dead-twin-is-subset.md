@@ -6,7 +6,7 @@
 
 **Cause.** The gateway gave a failure to any target that had all its attributes.
 
-**Fix.** Not if the failure is off that target's beat, or its resource has been failing beside it. With no pod or host name, a failure that has an attribute which every known target lacks is a process of its own, and shares only its first point (`TestAFailureThatCanBeNoKnownTargetsIsAProcessOfItsOwn`).
+**Fix.** Not if the failure is off that target's beat, or its resource has been failing beside it. With no pod or host name, a failure that has an attribute which every known target lacks was taken for a process of its own. That [was undone](otlp-one-failure-moves-up.md), so it is open.
 One that only lacks attributes is still open (`TestKnownADeadTwinWithNoHostNameSpoilsUp`): to its shard it is the same as a target with a `target_info` that fails at every other scrape. [The attempts](otlp-scraped-targets-again.md) are listed together.
 
 **Test.** `TestATargetThatWasNeverUpLeavesItsTwinAlone`.
