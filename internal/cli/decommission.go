@@ -15,13 +15,21 @@ import (
 
 type decommissionCmd struct {
 	remote
-	Member cluster.ID `arg:"" help:"The id that status shows."`
+	Member   cluster.ID `arg:"" help:"The id that status shows."`
+	Replaced bool       `env:"-" help:"Keep the node, and only confirm that its old process has ended, so that the one which waits with its id may join. If the old one still runs, answers can be stale."`
 }
 
 func (cmd decommissionCmd) Run(c console) error {
 	var st controlapi.ClusterStatus
-	if _, err := cmd.fetch(c, http.MethodPost, "/api/v1/admin/decommission", url.Values{"id": {string(cmd.Member)}}, &st); err != nil {
+	form := url.Values{"id": {string(cmd.Member)}}
+	if cmd.Replaced {
+		form.Set("replaced", "true")
+	}
+	if _, err := cmd.fetch(c, http.MethodPost, "/api/v1/admin/decommission", form, &st); err != nil {
 		return err
+	}
+	if cmd.Replaced {
+		return cmd.print(c, st, func(s *sheet) { s.line("The old process of %s is written off, and the new one may join.", cmd.Member) })
 	}
 	left := func(s *sheet) { s.line("%s has left the cluster.", cmd.Member) }
 	for first, shown := st, ""; ; {

@@ -101,6 +101,8 @@ type Beat struct {
 	Fetching     bool   `json:"fetching,omitempty"`      // so the reply needs no update
 	FetchingPlan bool   `json:"fetching_plan,omitempty"` // so it needs only the map
 
+	// Shuns has each Member.Shunned of the map that the member acts on.
+	Shuns []uint32 `json:"shuns,omitempty"`
 	// Controllers are those of the member's map, sent while it looks for the leader.
 	Controllers []cluster.Member `json:"controllers,omitempty"`
 	// Failed is the address that last gave it no answer, sent likewise.
@@ -178,6 +180,8 @@ type Remove struct {
 	From
 	Member     cluster.ID `json:"member"`
 	Controller bool       `json:"controller"`
+	// Replaced keeps the node in the cluster, and only writes off its last process.
+	Replaced bool `json:"replaced,omitempty"`
 }
 
 // Retain asks for another retention.

@@ -135,6 +135,7 @@ func (a *Agent) beat(h *heart, to way) (controlapi.BeatReply, error) {
 	b.CatchingUp = a.Plan() == nil
 	b.Joined, b.Diverged, b.Forked, b.Clock = a.joined, a.diverged, a.forked, a.cfg.Now().UnixMilli()
 	a.mu.Unlock()
+	b.Shuns = a.Map().Shunned()
 
 	ctx, cancel := context.WithTimeout(a.ctx, b.Hold+replyPatience)
 	defer cancel()

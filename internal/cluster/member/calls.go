@@ -81,6 +81,12 @@ func (a *Agent) Decommission(ctx context.Context, id cluster.ID) error {
 	return err
 }
 
+// WriteOff passes on the operator's word that the last process of a node has ended, so that another may take its place.
+func (a *Agent) WriteOff(ctx context.Context, id cluster.ID) error {
+	_, _, err := call[struct{}](ctx, a, controlapi.RemoveMethod, controlapi.Remove{From: a.from(), Member: id, Replaced: true}, nil)
+	return err
+}
+
 // RemoveController takes a controller out of the Raft group.
 func (a *Agent) RemoveController(ctx context.Context, id cluster.ID) error {
 	_, _, err := call[struct{}](ctx, a, controlapi.RemoveMethod, controlapi.Remove{From: a.from(), Member: id, Controller: true}, nil)

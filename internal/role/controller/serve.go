@@ -204,6 +204,9 @@ func (t *term) status(context.Context, controlapi.From, []byte) (st controlapi.C
 }
 
 func (t *term) remove(ctx context.Context, req controlapi.Remove, _ []byte) (none struct{}, _ []byte, err error) {
+	if req.Replaced {
+		return none, nil, t.command(ctx, leader.WriteOff(req.Member))
+	}
 	if req.Member == req.ID { // it may be turned away at any moment after the commit, and would then miss the reply
 		return none, nil, t.edit(ctx, leader.Decommission(req.Member))
 	}

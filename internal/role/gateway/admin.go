@@ -151,7 +151,9 @@ func (a admin) decommission(w http.ResponseWriter, r *http.Request) (any, error)
 		return nil, errNotJoined
 	}
 	remove := a.agent.Decommission
-	if m.Members[id].Role == cluster.Controller {
+	if r.FormValue("replaced") == "true" {
+		remove = a.agent.WriteOff
+	} else if m.Members[id].Role == cluster.Controller {
 		remove = a.agent.RemoveController
 	}
 	if err := remove(r.Context(), id); err != nil {

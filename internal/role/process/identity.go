@@ -9,7 +9,6 @@ import (
 	"strings"
 
 	"github.com/cespare/xxhash/v2"
-	"golang.org/x/sys/unix"
 
 	"harborline.example/tidemark/internal/cluster"
 	"harborline.example/tidemark/internal/wire"
@@ -58,10 +57,8 @@ func (p *Process) recordIdentity(path string, stored []byte, lacking bool, spare
 	if string(spare) != string(stored) {
 		_ = wire.WriteFile(path+".copy", identityMagic, identityVersion, stored) // A full disk must not stop a start, and the next one tries again.
 	}
-	// No program that copies files can keep the time at which an inode last changed.
-	var info unix.Stat_t
-	if p.Self.Role == cluster.Node && unix.Stat(path, &info) == nil {
-		p.Self.Folder = info.Ctim.Nano() / 1000
+	if made, err := madeAt(path); p.Self.Role == cluster.Node && err == nil {
+		p.Self.Folder = made.UnixMicro()
 	}
 	if name := networkName(); p.Self.Role == cluster.Node && name != "" {
 		p.Self.Network = fmt.Sprintf("%016x", xxhash.Sum64String(name))

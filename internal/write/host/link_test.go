@@ -114,3 +114,27 @@ func requireSilence(t *testing.T, edit func(*cluster.Member)) {
 	_, spoke := from.Load(cluster.ID("n2"))
 	require.False(t, spoke)
 }
+
+// n2's own map is not what counts: it may be cut off from every later one.
+func TestFramesOfAProcessThatIsBeingReplacedAreIgnored(t *testing.T) {
+	t.Parallel()
+	for name, edit := range map[string]func(*cluster.Member){
+		"shunned":  func(mb *cluster.Member) { mb.Shunned = 1 },
+		"replaced": func(mb *cluster.Member) { mb.Folder, mb.Network = 1, "another" },
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			r := newRig(t, 3, 1, nil)
+			r.heal()
+			r.control.edit(func(m *cluster.Map) {
+				mb := m.Members["n2"]
+				edit(&mb)
+				m.Members["n2"] = mb
+			})
+			r.eventually("n0 no longer hears n2", func() (deaf bool) {
+				r.host(0).step(func(n *replica.Node) { deaf = !n.Hears("n2") })
+				return deaf
+			})
+		})
+	}
+}

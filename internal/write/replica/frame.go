@@ -16,6 +16,8 @@ type Frame struct {
 	Cluster      string
 	From, To     cluster.ID
 	Boot, ToBoot uint64 // the two processes; ToBoot is 0 until the sender has heard from the receiver
+	Folder       int64  // with Network, the sender's as a cluster.Member; the caller fills them in and checks them
+	Network      string
 
 	// The receiver chooses a stream's number, and asks for a new one when it misses a frame. The first frame of a
 	// stream restates everything, so nothing is ever retransmitted.
@@ -85,10 +87,10 @@ type Message struct {
 // Append appends the encoding of f to b.
 func (f *Frame) Append(b []byte) []byte {
 	b = append(b, frameVersion)
-	for _, s := range [...]string{f.Cluster, string(f.From), string(f.To)} {
+	for _, s := range [...]string{f.Cluster, string(f.From), string(f.To), f.Network} {
 		b = wire.AppendString(b, s)
 	}
-	for _, u := range [...]uint64{f.Boot, f.ToBoot, f.Stream, f.Seq, f.Want, f.Drained, f.Progress, uint64(f.Sent), uint64(f.Echo), uint64(f.Echo - f.Grant), uint64(f.Pace / time.Millisecond)} {
+	for _, u := range [...]uint64{f.Boot, f.ToBoot, f.Stream, f.Seq, f.Want, f.Drained, f.Progress, uint64(f.Sent), uint64(f.Echo), uint64(f.Echo - f.Grant), uint64(f.Pace / time.Millisecond), uint64(f.Folder)} {
 		b = binary.AppendUvarint(b, u)
 	}
 	for _, on := range [...]bool{f.First, f.Unfit, f.Leaving, f.Behind, f.Asks, f.Slow, f.Late} {
@@ -140,11 +142,12 @@ func (f *Frame) DecodeHeader(start []byte) error {
 func (f *Frame) readHeader(r *wire.Reader) {
 	r.Version(frameVersion)
 	*f = Frame{
-		Cluster: r.String(), From: cluster.ID(r.String()), To: cluster.ID(r.String()),
+		Cluster: r.String(), From: cluster.ID(r.String()), To: cluster.ID(r.String()), Network: r.String(),
 		Boot: r.Uvarint(), ToBoot: r.Uvarint(), Stream: r.Uvarint(), Seq: r.Uvarint(), Want: r.Uvarint(), Drained: r.Uvarint(),
 		Progress: r.Uvarint(), Sent: time.Duration(r.Uvarint()), Echo: time.Duration(r.Uvarint()), Messages: f.Messages[:0],
 	}
 	f.Grant, f.Pace = f.Echo-time.Duration(r.Uvarint()), time.Duration(read32(r))*time.Millisecond
+	f.Folder = int64(r.Uvarint())
 	f.First, f.Unfit, f.Leaving, f.Behind, f.Asks, f.Slow, f.Late = r.Bool(), r.Bool(), r.Bool(), r.Bool(), r.Bool(), r.Bool(), r.Bool()
 }
 

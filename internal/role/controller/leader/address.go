@@ -1,6 +1,7 @@
 package leader
 
 import (
+	"fmt"
 	"slices"
 	"time"
 
@@ -35,20 +36,25 @@ func (l *Leader) CheckGone(now time.Time, known cluster.Member, caller controlap
 		return fault.Refused("%s may still be running at %s", known.ID, known.Address)
 	}
 	ended := p.Moved || p.Here || !p.Taken && (p.Refused || p.There.ID != "")
-	if l.knocks[known.ID] = (knock{now, ended || l.knocks[known.ID].clearedAt(now)}); ended && !l.forgetful(known, p.Moved) {
+	k := knock{at: now, ended: ended, cleared: ended || l.knocks[known.ID].clearedAt(now)}
+	if l.knocks[known.ID] = k; ended && !l.forgetful(known, p.Moved) {
 		return nil
 	}
-	const advice = "start %[2]s as it was, or decommission it if its old process is gone for good, or bring this node back with its own volume"
-	switch other := l.silentPartner(now, known.ID); {
-	case other == "":
+	other := l.silentPartner(now, known.ID)
+	if other == "" {
 		return nil
-	case ended:
-		return fault.Refused("%s has another folder than it had, and only %s may know what became of their shards; "+advice, known.ID, other)
-	case p.Taken:
-		return fault.Refused("%s may still be running on its last machine, cut off together with %s; "+advice, known.ID, other)
-	default:
-		return fault.Refused("%[1]s may still be running at %[3]s, cut off together with %[2]s; "+advice+", or have its old address refuse connections", known.ID, other, known.Address)
 	}
+	advice := fmt.Sprintf("start %s, or decommission it if it is gone for good, or bring this node back with its own volume", other)
+	if l.knocks[other].recent(now) {
+		advice = fmt.Sprintf("if the old process of %s has ended, say so with `tidemark decommission %[1]s --replaced`", other)
+	}
+	if ended {
+		k.refusal = fault.Refused("%s has another folder than it had, and only %s may know what became of their shards; %s", known.ID, other, advice)
+	} else {
+		k.refusal = fault.Refused("%s may still be running where it was at %s, cut off together with %s; %s", known.ID, known.Address, other, advice)
+	}
+	l.knocks[known.ID] = k
+	return k.refusal
 }
 
 // forgetful reports whether a node may have lost a view that our log lacks too: this term has never heard from the folder that it
@@ -60,7 +66,19 @@ func (l *Leader) forgetful(known cluster.Member, sameFolder bool) bool {
 // knock is a member's last request to be admitted in another place.
 type knock struct {
 	at      time.Time
-	cleared bool // its former process has ended, or all of a view have moved
+	ended   bool // its former process has
+	cleared bool // that, or all of a view have moved
+	refusal error
+}
+
+// shun marks the silent nodes that may still run, and whose ids others ask for. A heartbeat under that id ends the mark.
+func (l *Leader) shun(now time.Time, m *cluster.Map) {
+	for id, k := range l.knocks {
+		if mb := m.Members[id]; mb.Role == cluster.Node && mb.Shunned == 0 && k.recent(now) && !k.ended && !l.sessions[id].fresh(now) {
+			mb.Shunned = uint32(l.cfg.Random()) | 1
+			m.Members[id] = mb
+		}
+	}
 }
 
 func (k knock) recent(now time.Time) bool    { return now.Sub(k.at) < 2*controlapi.BeatInterval }
@@ -68,7 +86,8 @@ func (k knock) clearedAt(now time.Time) bool { return k.cleared && k.recent(now)
 
 // silentPartner returns a node with which a former process of id could still be trading read leases. The new process would
 // count as a whole copy, so the view would drop that node as if it were the only one to be missing. One that is being replaced
-// too is no better, unless the whole view is: that is a cluster which moves.
+// too is no better, unless the whole view is: that is a cluster which moves. Nor is one that is heard, until it shuns the former
+// process: it may be cut off at any moment.
 func (l *Leader) silentPartner(now time.Time, id cluster.ID) cluster.ID {
 	m := l.state.Map
 	if m == nil || m.Members[id].WrittenOff {
@@ -76,7 +95,8 @@ func (l *Leader) silentPartner(now time.Time, id cluster.ID) cluster.ID {
 	}
 	unheard := func(other cluster.ID) bool {
 		s := l.sessions[other]
-		return (s == nil || now.Sub(s.heard) >= 2*controlapi.BeatInterval) && !m.Members[other].WrittenOff && !l.knocks[other].clearedAt(now)
+		heard := s != nil && now.Sub(s.heard) < 2*controlapi.BeatInterval && (l.knocks[id].ended || slices.Contains(s.shuns, m.Members[id].Shunned))
+		return !heard && !m.Members[other].WrittenOff && !l.knocks[other].clearedAt(now)
 	}
 	stays := func(other cluster.ID) bool { return !l.knocks[other].recent(now) && !m.Members[other].WrittenOff }
 	var moving []cluster.ID
@@ -93,7 +113,9 @@ func (l *Leader) silentPartner(now time.Time, id cluster.ID) cluster.ID {
 		}
 	}
 	for _, other := range moving {
-		l.knocks[other] = knock{l.knocks[other].at, true}
+		k := l.knocks[other]
+		k.cleared = true
+		l.knocks[other] = k
 	}
 	return ""
 }

@@ -76,6 +76,19 @@ func Decommission(id cluster.ID) Edit {
 	}
 }
 
+// WriteOff takes the operator's word that the last process of a node has ended, and keeps the node for the one that waits to replace it.
+func WriteOff(id cluster.ID) Edit {
+	return func(_ *Leader, m *cluster.Map) error {
+		mb := m.Members[id]
+		if mb.State != cluster.Down || mb.Shunned == 0 {
+			return fault.Invalid("no process waits to replace a node %q that is down", id)
+		}
+		mb.WrittenOff = true
+		m.Members[id] = mb
+		return nil
+	}
+}
+
 // remaining counts the nodes that would be left without one. Those that are down cannot take the place of one that is up.
 func remaining(m *cluster.Map, id cluster.ID) int {
 	return len(slices.DeleteFunc(m.WithRole(cluster.Node), func(mb cluster.Member) bool {

@@ -102,6 +102,7 @@ func (l *Leader) roster(now time.Time, m *cluster.Map, seats []cluster.ID) {
 			m.Members[id] = mb
 		}
 	}
+	l.shun(now, m)
 	patience := l.patience(now)
 	for id, mb := range m.Members {
 		silence := l.silence(now, id)

@@ -21,6 +21,7 @@ type session struct {
 	news   bool      // it has been woken since its last answer
 
 	have        feed.Stamp
+	shuns       []uint32
 	expiring    bool
 	clock       int64 // its wall clock, at heard
 	applied     uint64
@@ -145,7 +146,7 @@ func (l *Leader) Beat(now time.Time, b controlapi.Beat) (observe, hold bool) {
 	if ours := l.state.Stamp(); b.Have.Plan == ours.Plan {
 		s.forked = !bytes.Equal(b.Have.PlanHash, ours.PlanHash)
 	}
-	s.member, s.heard, s.have, s.clock = b.Member, now, b.Have, b.Clock
+	s.member, s.heard, s.have, s.clock, s.shuns = b.Member, now, b.Have, b.Clock, b.Shuns
 	s.applied, s.witnessed, s.diverged, s.unversioned = b.Applied, b.Witnessed, b.Diverged, b.CatchingUp
 	l.term.Heard(b.ID, b.Have.Reign)
 	if wasForked && !s.forked { // the planner has not counted it meanwhile

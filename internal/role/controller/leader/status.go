@@ -37,6 +37,9 @@ func (l *Leader) Status(now time.Time) controlapi.ClusterStatus {
 			mb.Troubles = s.troubles
 		}
 		mb.Troubles = slices.Concat(mb.Troubles, l.headways[mb.ID].trouble(mb.Member))
+		if k := l.knocks[mb.ID]; k.recent(now) && k.refusal != nil {
+			mb.Troubles = append(mb.Troubles, "a new process waits to take its place: "+k.refusal.Error())
+		}
 		if stuck > stall && mb.ID == st.Leader {
 			mb.Troubles = []string{fmt.Sprintf("it leads, but has been waiting for %s to commit; check the controllers' disks", stuck.Round(time.Second))}
 		} else if stuck > stall && l.silence(now, mb.ID) >= patience {
