@@ -10,12 +10,12 @@ That cluster must resume, or a power cut that destroys one machine ends it. The 
 **Fix, while a gateway remembers.** That argument leaves out the gateways. One that saw the write acknowledged knows its position, and so its epoch, also after a restart. A node asks the gateways before it proposes a view,
 and proposes none that would replace an earlier view than that. The shard waits, and heals when c returns. See [all-disks-go-back-a-little](all-disks-go-back-a-little.md) for the cost.
 
-**Fix, for a folder that is a copy.** The argument also takes b's folder for the same bytes. But a copy of files, or an empty folder, has another time of change on its file `identity` than the map records.
+**Fix, for a folder that is a copy.** The argument also takes b's folder for the same bytes. But a copy of files, or an empty folder, has another time of birth on its file `identity` than the map records.
 A leader that has never heard from the former folder admits no such node while another member of its views is silent. On real processes, with the gateway's folder put back too, a query lacked the write,
 even after c had returned. It now gets 503, and then the right answer. `TestANodeWithAnotherFolderDoesNotStandInForASilentOneAfterAnElection`.
 It costs a wait for the silent node, or its decommissioning, where an election, a lost disk and a silent node come together.
 
-**Open.** For a snapshot of the block device, or a restore that leaves that file alone, the argument stands: `TestDisksMayGoBackWhileNoGatewayRemembers`, expected to fail.
+**Open.** For a snapshot of the block device, or a restore that keeps that file's inode, the argument stands: `TestDisksMayGoBackWhileNoGatewayRemembers`, expected to fail.
 Emptied controllers have no record of b's folder when they admit it. They could check it against the map that they inherit; that was not built.
 
 The controllers' own parts have entries too: [two that go on without the third](k3-two-controllers-go-on.md), and [an emptied one that founds a cluster](k3-emptied-controller-founds-a-cluster.md).

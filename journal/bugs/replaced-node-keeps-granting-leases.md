@@ -22,7 +22,7 @@ A member that is written off, or that asks for a new address itself, is not sile
 | the name goes to another machine, with an empty folder | an address shows that its last listener has ended only within one boot and network namespace, which members now name | `TestANameThatMovesToAnotherMachineDoesNotShowThatItsNodeHasEnded` |
 | the same with a copy of the files, which has a map and needs no controller | it also sends no frames until the map has it | `TestACopyOfAFolderOnAnotherMachineIsSilentUntilItIsAdmitted` |
 
-In all three the write now gets 503. The price: two nodes that both return without their folders, on machines that have restarted, wait until one has its volume back or is decommissioned. So do two whose files were given a new owner.
+In all three the write now gets 503. That left [a race](replacement-races-spreading-cut.md), and made [two nodes wait for each other](two-nodes-wait-for-each-other.md).
 
 **Open, and why no fix is possible.** A snapshot of the block device on another machine shows what the node itself shows after a reboot: its own folder, a new boot id. With a second node silent, that node must be admitted,
 since two that are down wait only until one returns. So the snapshot is admitted too: `TestKnownASnapshotOfARunningNodePassesForItsRestart`. Copies of all members of a view likewise pass for a cluster that has moved.

@@ -1,0 +1,68 @@
+package leader_test
+
+import (
+	"errors"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"harborline.example/tidemark/internal/cluster"
+	"harborline.example/tidemark/internal/cluster/controlapi"
+	"harborline.example/tidemark/internal/knownbug"
+	"harborline.example/tidemark/internal/role/controller/leader"
+)
+
+// insist asks once a second, as a process does that is refused, and returns the third answer.
+func (f *fleet) insist(ask func() error) (err error) {
+	for range 3 {
+		if err = ask(); err == nil {
+			break
+		}
+		f.pass(time.Second)
+	}
+	return err
+}
+
+// n0001 is heard, but its cut may come before the next map does.
+func TestAReplacementWaitsUntilItsPeersShunTheOldProcess(t *testing.T) {
+	f := cutOff(t, 3)
+	f.edits, f.down["n0000"] = nil, true
+	f.pass(time.Minute)
+	tune, replace := f.tune, func() error { return f.replace("n0000") }
+	f.tune = func(b *controlapi.Beat) {
+		if tune(b); b.ID == "n0001" {
+			b.Shuns = nil
+		}
+	}
+	require.ErrorContains(t, f.insist(replace), "cut off together with n0001")
+	require.NotZero(t, f.log.Map.Members["n0000"].Shunned)
+	f.tune = tune
+	require.NoError(t, f.insist(replace))
+
+	f.down["n0000"] = false
+	f.pass(2 * time.Second)
+	require.Zero(t, f.log.Map.Members["n0000"].Shunned)
+}
+
+func TestTheOperatorsWordAdmitsTwoReplacementsThatWaitForEachOther(t *testing.T) {
+	f := cutOff(t, 3, "n0000", "n0001")
+	writeOff := func(id cluster.ID) error { return f.round(leader.WriteOff(id))[0] }
+	require.ErrorContains(t, writeOff("n0001"), "no process waits")
+	require.Error(t, f.insist(func() error { require.Error(t, f.replace("n0001")); return f.replace("n0000") }))
+	require.Contains(t, f.troubles("n0000")[0], "tidemark decommission n0001 --replaced")
+	require.Error(t, writeOff("n0002"))
+	require.NoError(t, writeOff("n0001"))
+	require.NoError(t, f.replace("n0000"))
+	require.NoError(t, f.replace("n0001"))
+	f.down["n0000"], f.down["n0001"] = false, false
+	f.pass(2 * time.Second)
+	require.Empty(t, f.log.Map.Leaving)
+	require.False(t, f.log.Map.Members["n0001"].WrittenOff)
+}
+
+// The same is seen if the two old processes run on, cut off together.
+func TestKnownTwoNodesWithNewDisksNeedTheOperatorsWord(t *testing.T) {
+	f := cutOff(t, 3, "n0000", "n0001")
+	knownbug.Open(t, "two-nodes-wait-for-each-other", f.insist(func() error { return errors.Join(f.replace("n0000"), f.replace("n0001")) }))
+}
