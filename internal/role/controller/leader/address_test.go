@@ -13,9 +13,9 @@ import (
 	"harborline.example/tidemark/internal/role/controller/leader"
 )
 
-// insist asks once a second, as a process does that is refused, and returns the third answer.
+// insist asks once a second, as a process does that is refused, for as long as a mark takes to reach the nodes and be reported.
 func (f *fleet) insist(ask func() error) (err error) {
-	for range 3 {
+	for range 5 {
 		if err = ask(); err == nil {
 			break
 		}

@@ -181,7 +181,10 @@ func TestANodeIsNotReplacedWhileItMayBeCutOffWithAnother(t *testing.T) {
 	require.ErrorContains(t, replace("n0000", leader.Probe{Hung: true}), "cut off together with n0001")
 	require.NoError(t, replace("n0000", leader.Probe{Hung: true, Moved: true}), "its process has lost its folder")
 	require.NoError(t, replace("n0000", leader.Probe{Refused: true}), "its process has ended")
-	require.NoError(t, replace("n0001", leader.Probe{Hung: true}), "both have moved")
+	require.NoError(t, f.insist(func() error {
+		require.NoError(t, replace("n0000", leader.Probe{Refused: true}))
+		return replace("n0001", leader.Probe{Hung: true})
+	}), "both have moved")
 	f.down["n0001"] = false
 	f.pass(time.Second)
 	require.NoError(t, replace("n0000", leader.Probe{Hung: true}), "it is the only one that is missing")

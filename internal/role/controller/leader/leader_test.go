@@ -69,6 +69,9 @@ func (w *world) beat(id cluster.ID) (controlapi.BeatReply, leader.Parcel) {
 		From: controlapi.From{ID: id, Have: w.have[id]}, Joined: true, Clock: 1e12, Applied: w.have[id].Plan,
 		Member: cluster.Member{ID: id, Role: cluster.Node, Address: string(id) + ":1"},
 	}
+	if w.have[id].Map == w.log.Stamp().Map {
+		b.Shuns = w.log.Map.Shunned()
+	}
 	if w.tune != nil {
 		w.tune(&b)
 	}
