@@ -239,7 +239,7 @@ func TestTwoNodesThatMayBeCutOffTogetherAreNotBothReplaced(t *testing.T) {
 	f.add("n0003")
 	f.pass(2 * time.Second)
 	require.NoError(t, f.decommission("n0001"))
-	require.NoError(t, f.replace("n0000"), "the operator says that the other is gone")
+	require.NoError(t, f.insist(func() error { return f.replace("n0000") }), "the operator says that the other is gone")
 }
 
 // The controllers' log may be an old one, and n0000 may have been one of only two that knew of a later view.
