@@ -31,6 +31,7 @@ type world struct {
 	noted time.Duration // the cluster's clock, in the log
 	ids   []cluster.ID
 	have  map[cluster.ID]feed.Stamp
+	shuns map[cluster.ID][]uint32
 	down  map[cluster.ID]bool
 
 	tune  func(*controlapi.Beat) // may be nil
@@ -69,9 +70,7 @@ func (w *world) beat(id cluster.ID) (controlapi.BeatReply, leader.Parcel) {
 		From: controlapi.From{ID: id, Have: w.have[id]}, Joined: true, Clock: 1e12, Applied: w.have[id].Plan,
 		Member: cluster.Member{ID: id, Role: cluster.Node, Address: string(id) + ":1"},
 	}
-	if w.have[id].Map == w.log.Stamp().Map {
-		b.Shuns = w.log.Map.Shunned()
-	}
+	b.Shuns = w.shuns[id]
 	if w.tune != nil {
 		w.tune(&b)
 	}
@@ -87,7 +86,10 @@ func (w *world) pass(d time.Duration) {
 				continue
 			}
 			if reply, _ := w.beat(id); reply.Admitted {
-				w.have[id] = w.log.Stamp()
+				if w.shuns == nil {
+					w.shuns = map[cluster.ID][]uint32{}
+				}
+				w.have[id], w.shuns[id] = w.log.Stamp(), w.log.Map.Shunned()
 			}
 		}
 		var edits []leader.Edit
