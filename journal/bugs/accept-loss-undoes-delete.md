@@ -16,4 +16,4 @@ The command says so before and after it acts. Copies on several gateways would n
 **Tests.** `TestAnAcceptedLossBringsNoDeletedSampleBack` and `TestKnownALossUndoesADeletionThatNoGatewayRemembers` in e2e, `TestAGatewayNamesTheDeletionsThatALogLacks` in internal/write/route, and a check of every read and write
 in `TestRandomFaultsWithAcceptedLosses` in internal/write/sim.
 
-**Cost.** A small file and its syncs for each deletion. After a loss, shards wait a second or two longer, and for any gateway that is down, until it is decommissioned or `--rebuild-after` has passed.
+**Cost.** A small file and its syncs for each deletion. After a loss, shards wait a second or two longer, and for any gateway that is down, until it is decommissioned or [a day has passed](accept-loss-forgets-down-gateway.md).

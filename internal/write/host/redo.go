@@ -46,6 +46,11 @@ func (h *Host) deletionsAfter(m *cluster.Map, ends map[cluster.ShardID]cluster.P
 	}
 	ctx, cancel := context.WithTimeout(h.ctx, redoPatience)
 	defer cancel()
+	for _, mb := range m.Missed() {
+		if mb.Role == cluster.Gateway && !mb.WrittenOff {
+			return nil, fmt.Errorf("%s is down", mb.ID)
+		}
+	}
 	deletions := map[cluster.ShardID][][]byte{}
 	for _, g := range m.WithRole(cluster.Gateway) {
 		if g.WrittenOff {
