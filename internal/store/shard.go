@@ -65,7 +65,6 @@ type Shard struct {
 	woken        atomic.Uint64
 	waited       atomic.Int64 // milliseconds for which this copy has watched, as primary, for overdue writers of pairs
 	earlier      earlierLives
-	loaded       map[uint32]int64 // by slot: the newest time, if a restore or an import has given it; no part of the state
 	arrivals     arrivals
 	news         news
 
@@ -89,6 +88,7 @@ type state struct {
 	families     families
 	live         liveSet
 	pairs        pairs
+	loaded       map[uint32]int64 // by slot: the newest time, if a restore or an import has given it
 }
 
 func emptyState() state { return state{floor: math.MinInt64, retiredUntil: noSamples} }

@@ -28,17 +28,27 @@ type savedSeries struct {
 	oldest, newest int64
 	slot, gen      uint32
 	idle           uint8
-	returned       bool
+	marks          byte
 }
+
+// The marks of a savedSeries.
+const isReturned, isLoaded = 1, 2
 
 // snapshot copies the series into room, if they fit.
 func (st *state) snapshot(room []savedSeries) *snapshot {
 	out := &snapshot{*st, len(st.live.places), room[:0]}
 	out.rewrites, out.families, out.pairs = st.rewrites.Clone(), maps.Clone(st.families), st.pairs.clone()
-	out.live = liveSet{writes: change.RestoreWrites(slices.Clone(st.live.writes.All()))}
+	out.loaded, out.live = nil, liveSet{writes: change.RestoreWrites(slices.Clone(st.live.writes.All()))}
 	out.live.pool = labelpool.Pool{Text: st.live.pool.Text, Sets: st.live.pool.Sets}
 	for slot, s := range st.live.all {
-		out.series = append(out.series, savedSeries{*st.live.identityAt(slot), s.oldest, s.newest, slot, s.gen, s.idle, s.returned})
+		var marks byte
+		if s.returned {
+			marks = isReturned
+		}
+		if at, ok := st.loaded[slot]; ok && at == s.newest {
+			marks |= isLoaded
+		}
+		out.series = append(out.series, savedSeries{*st.live.identityAt(slot), s.oldest, s.newest, slot, s.gen, s.idle, marks})
 	}
 	return out
 }
@@ -64,7 +74,7 @@ func (st *snapshot) append(dst []byte) []byte {
 	for i := range st.series {
 		s := &st.series[i]
 		dst = wire.AppendBool(append(dst, make([]byte, s.slot-slot)...), true) // after a 0 for each free slot
-		dst = binary.AppendVarint(wire.AppendBool(append(dst, s.idle), s.returned), int64(s.birth-prev.birth))
+		dst = binary.AppendVarint(append(dst, s.idle, s.marks), int64(s.birth-prev.birth))
 		dst = binary.AppendUvarint(dst, uint64(s.gen^prev.gen))
 		dst = binary.AppendVarint(binary.AppendVarint(dst, s.oldest-prev.oldest), s.newest-prev.newest)
 		dst, prev, slot = binary.AppendVarint(dst, int64(s.labels-prev.labels)), s, s.slot+1
@@ -103,13 +113,14 @@ func decodeState(data []byte) (state, error) {
 		live:     liveSet{writes: change.RestoreWrites(change.ReadMarks(r))},
 		rewrites: change.ReadRewrites(r, readHandle), families: readFamilies(r),
 	}
-	st.live.read(r, pooled)
+	st.loaded = st.live.read(r, pooled)
 	st.deletions = readDeletions(r)
 	st.pairs = readPairs(r, &st.live)
 	return st, r.Done()
 }
 
-func (l *liveSet) read(r *wire.Reader, pooled bool) {
+// read returns what state.loaded holds.
+func (l *liveSet) read(r *wire.Reader, pooled bool) (loaded map[uint32]int64) {
 	pool := new(labelpool.Restorer)
 	if pooled {
 		pool = labelpool.NewRestorer(r.Bytes(), int(uint32(r.Uvarint())))
@@ -128,11 +139,18 @@ func (l *liveSet) read(r *wire.Reader, pooled bool) {
 		if !r.Bool() {
 			continue
 		}
-		s.idle, s.returned = r.Byte(), r.Bool()
+		s.idle = r.Byte()
+		marks := r.Byte()
+		s.returned = marks&isReturned != 0
 		id.birth += uint64(r.Varint())
 		s.gen ^= uint32(r.Uvarint())
 		s.oldest += r.Varint()
-		s.newest += r.Varint()
+		if s.newest += r.Varint(); marks&isLoaded != 0 {
+			if loaded == nil {
+				loaded = map[uint32]int64{}
+			}
+			loaded[uint32(slot)] = s.newest
+		}
 		if pooled {
 			id.labels += labelpool.Ref(r.Varint())
 		} else {
@@ -141,7 +159,7 @@ func (l *liveSet) read(r *wire.Reader, pooled bool) {
 		}
 		if s.gen == 0 || pooled && (len(slots) >= pool.Sets || !pool.Keep(id.labels)) {
 			r.Failf("a series of generation 0, or without labels")
-			return
+			return nil
 		}
 		lset := pool.Labels(id.labels)
 		s.key, l.weight = segment.KeyOf(lset), l.weight+Weight(lset)
@@ -154,4 +172,5 @@ func (l *liveSet) read(r *wire.Reader, pooled bool) {
 		l.join(slot)
 	}
 	l.tidy()
+	return loaded
 }
