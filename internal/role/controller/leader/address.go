@@ -25,6 +25,7 @@ func (l *Leader) CheckGone(now time.Time, known cluster.Member, caller controlap
 	if p.There.ID == known.ID && p.There.Boot != caller.Boot {
 		return fault.Invalid("%s is already running at %s, as process %d", known.ID, known.Address, known.PID)
 	}
+	l.lastKnock = now
 	heard, silence := time.Time{}, 2*controlapi.BeatInterval
 	if p.Hung { // perhaps only paused
 		heard, silence = l.began, DownAfter
@@ -36,7 +37,7 @@ func (l *Leader) CheckGone(now time.Time, known cluster.Member, caller controlap
 		return fault.Refused("%s may still be running at %s", known.ID, known.Address)
 	}
 	ended := p.Moved || p.Here || !p.Taken && (p.Refused || p.There.ID != "")
-	k := knock{at: now, ended: ended, cleared: ended || l.knocks[known.ID].clearedAt(now)}
+	k := knock{at: now, ended: ended, moves: l.knocks[known.ID].moves && l.knocking(known.ID)}
 	if l.knocks[known.ID] = k; ended && !l.forgetful(known, p.Moved) {
 		return nil
 	}
@@ -45,7 +46,7 @@ func (l *Leader) CheckGone(now time.Time, known cluster.Member, caller controlap
 		return nil
 	}
 	advice := fmt.Sprintf("start %s, or decommission it if it is gone for good, or bring this node back with its own volume", other)
-	if l.knocks[other].recent(now) {
+	if l.knocking(other) {
 		advice = fmt.Sprintf("if the old process of %s has ended, say so with `tidemark decommission %[1]s --replaced`", other)
 	}
 	if ended {
@@ -67,22 +68,31 @@ func (l *Leader) forgetful(known cluster.Member, sameFolder bool) bool {
 type knock struct {
 	at      time.Time
 	ended   bool // its former process has
-	cleared bool // that, or all of a view have moved
+	moves   bool // together with all of a view
 	refusal error
 }
 
 // shun marks the silent nodes that may still run, and whose ids others ask for. A heartbeat under that id ends the mark.
 func (l *Leader) shun(now time.Time, m *cluster.Map) {
 	for id, k := range l.knocks {
-		if mb := m.Members[id]; mb.Role == cluster.Node && mb.Shunned == 0 && k.recent(now) && !k.ended && !l.sessions[id].fresh(now) {
+		if mb := m.Members[id]; mb.Role == cluster.Node && mb.Shunned == 0 && l.knocking(id) && !k.ended && !l.sessions[id].fresh(now) {
 			mb.Shunned = uint32(l.cfg.Random()) | 1
 			m.Members[id] = mb
 		}
 	}
 }
 
-func (k knock) recent(now time.Time) bool    { return now.Sub(k.at) < 2*controlapi.BeatInterval }
-func (k knock) clearedAt(now time.Time) bool { return k.cleared && k.recent(now) }
+// knocking reports whether a process has asked for an id, and none has been heard under it since. That does not lapse: one
+// that is refused tries every controller that it knows, dead ones too, before it asks again.
+func (l *Leader) knocking(id cluster.ID) bool {
+	k, asked := l.knocks[id]
+	return asked && (l.sessions[id] == nil || l.sessions[id].heard.Before(k.at))
+}
+
+// cleared reports whether a node is being replaced, and no one need wait for its former process.
+func (l *Leader) cleared(id cluster.ID) bool {
+	return (l.knocks[id].ended || l.knocks[id].moves) && l.knocking(id)
+}
 
 // silentPartner returns a node with which a former process of id could still be trading read leases. The new process would
 // count as a whole copy, so the view would drop that node as if it were the only one to be missing. One that is being replaced
@@ -96,9 +106,12 @@ func (l *Leader) silentPartner(now time.Time, id cluster.ID) cluster.ID {
 	unheard := func(other cluster.ID) bool {
 		s := l.sessions[other]
 		heard := s != nil && now.Sub(s.heard) < 2*controlapi.BeatInterval && (l.knocks[id].ended || slices.Contains(s.shuns, m.Members[id].Shunned))
-		return !heard && !m.Members[other].WrittenOff && !l.knocks[other].clearedAt(now)
+		return !heard && !m.Members[other].WrittenOff && !l.cleared(other)
 	}
-	stays := func(other cluster.ID) bool { return !l.knocks[other].recent(now) && !m.Members[other].WrittenOff }
+	stays := func(other cluster.ID) bool {
+		wentAhead := l.knocks[id].moves && l.knocks[other].moves
+		return !l.knocking(other) && !wentAhead && !m.Members[other].WrittenOff
+	}
 	var moving []cluster.ID
 	for i := range m.Shards {
 		v := &m.Shards[i].View
@@ -114,7 +127,7 @@ func (l *Leader) silentPartner(now time.Time, id cluster.ID) cluster.ID {
 	}
 	for _, other := range moving {
 		k := l.knocks[other]
-		k.cleared = true
+		k.moves = true
 		l.knocks[other] = k
 	}
 	return ""

@@ -61,6 +61,36 @@ func TestTheOperatorsWordAdmitsTwoReplacementsThatWaitForEachOther(t *testing.T)
 	require.False(t, f.log.Map.Members["n0001"].WrittenOff)
 }
 
+// Each asks seldom, since it tries the dead controllers of its map in between.
+func TestALeaderStaysForAClusterThatMovesAndAdmitsItsNodesOneByOne(t *testing.T) {
+	f := cutOff(t, 5)
+	for _, id := range f.ids {
+		f.down[id] = true
+	}
+	f.elect()
+	for turn := range 3 * len(f.ids) {
+		if id := f.ids[turn%len(f.ids)]; f.down[id] {
+			f.down[id] = f.CheckGone(f.now, f.log.Map.Members[id], controlapi.From{ID: id, Boot: 7}, leader.Probe{Hung: true}) != nil
+		}
+		for range 3 {
+			f.Controller(f.now, leader.Colleague{Member: cluster.Member{ID: "d", Role: cluster.Controller}, Sought: true})
+			draft, _ := f.Round(f.now, leader.Group{Seats: []cluster.ID{"c", "d", "e"}}, nil)
+			update, _ := draft.Finish()
+			f.commit(update)
+			require.False(t, f.Effects().HandOver)
+			f.now = f.now.Add(time.Second)
+			for _, id := range f.ids {
+				if !f.down[id] {
+					f.beat(id)
+				}
+			}
+		}
+	}
+	for _, id := range f.ids {
+		require.False(t, f.down[id], id)
+	}
+}
+
 // The same is seen if the two old processes run on, cut off together.
 func TestKnownTwoNodesWithNewDisksNeedTheOperatorsWord(t *testing.T) {
 	f := cutOff(t, 3, "n0000", "n0001")

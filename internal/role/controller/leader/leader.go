@@ -62,18 +62,19 @@ type Leader struct {
 	keeper                              assign.Timekeeper
 	nodesClock                          nodesClock
 
-	sessions map[cluster.ID]*session
-	knocks   map[cluster.ID]knock
-	headways map[cluster.ID]headway
-	commits  commits
-	loads    []int64
-	trend    assign.Trend
-	hearing  hearing
-	exam     examination
-	term     fence.Term
-	teams    relayTeams
-	halted   *haltedPush
-	effects  Effects
+	sessions  map[cluster.ID]*session
+	knocks    map[cluster.ID]knock
+	lastKnock time.Time // also of those that came too early to count
+	headways  map[cluster.ID]headway
+	commits   commits
+	loads     []int64
+	trend     assign.Trend
+	hearing   hearing
+	exam      examination
+	term      fence.Term
+	teams     relayTeams
+	halted    *haltedPush
+	effects   Effects
 }
 
 // Effects is work for the caller.

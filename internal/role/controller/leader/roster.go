@@ -19,6 +19,8 @@ const (
 	// listenFirst is how long a leader listens for a node itself before it acts on when the map says that it went down.
 	listenFirst = 10 * time.Second
 	maxDeparted = 4096
+	// deafAfter is longer than a node that is refused takes to try every controller that it knows.
+	deafAfter = 15 * time.Second
 
 	// Processes that start together are slow together, and each that is marked down makes work for the others. So each
 	// that has started within startingFor adds to the silence that is put up with. Up to 80 change nothing.
@@ -66,10 +68,11 @@ func (l *Leader) patience(now time.Time) time.Duration {
 }
 
 // cutOff reports, at most once in DownAfter, that every node has been silent for that long, though some
-// reach another controller. If they reach none, as while a fleet restarts, an election would only delay them.
+// reach another controller. If they reach none, as while a fleet restarts, an election would only delay them. So it would
+// if this leader hears nodes that it does not admit yet.
 func (l *Leader) cutOff(now time.Time) bool {
 	m := l.state.Map
-	if m == nil || now.Sub(l.lastHandOver) < DownAfter || now.Sub(l.othersSought) > controlapi.BeatInterval {
+	if m == nil || now.Sub(l.lastHandOver) < DownAfter || now.Sub(l.lastKnock) < deafAfter || now.Sub(l.othersSought) > controlapi.BeatInterval {
 		return false
 	}
 	for id, mb := range m.Members {

@@ -37,8 +37,8 @@ func (l *Leader) Status(now time.Time) controlapi.ClusterStatus {
 			mb.Troubles = s.troubles
 		}
 		mb.Troubles = slices.Concat(mb.Troubles, l.headways[mb.ID].trouble(mb.Member))
-		if k := l.knocks[mb.ID]; k.recent(now) && k.refusal != nil {
-			mb.Troubles = append(mb.Troubles, "a new process waits to take its place: "+k.refusal.Error())
+		if k := l.knocks[mb.ID]; l.knocking(mb.ID) && k.refusal != nil {
+			mb.Troubles = append(mb.Troubles, "a new process has asked to take its place: "+k.refusal.Error())
 		}
 		if stuck > stall && mb.ID == st.Leader {
 			mb.Troubles = []string{fmt.Sprintf("it leads, but has been waiting for %s to commit; check the controllers' disks", stuck.Round(time.Second))}
