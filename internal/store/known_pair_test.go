@@ -115,3 +115,15 @@ func TestKnownAShuffledBacklogShortensATrueOutage(t *testing.T) {
 	}
 	knownbug.Open(t, "pair-backlog-shortens-true-outage", err)
 }
+
+// Until its backlog comes, the series has had only one replica.
+func TestKnownAStandbyThatWasNeverHeardLeavesAFalseOutage(t *testing.T) {
+	sh := storetest.New(t)
+	a := func(from, to int64) []scraped { return scrapes('a', from, to, 15) }
+	watched(sh, "up", 620, a(15, 285), valued(0, a(300, 330)), a(345, 600), heldUntil(610, scrapes('b', 22, 600, 15)))
+	var err error
+	if slices.Contains(storedOf(t, sh, "up").V, 0) {
+		err = errors.New("up is 0 although the standby always had the target")
+	}
+	knownbug.Open(t, "pair-false-downtime", err)
+}

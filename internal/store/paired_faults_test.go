@@ -290,3 +290,22 @@ func TestASeriesThatAStandbysBacklogRevivesHasEnded(t *testing.T) {
 	require.Zero(t, sh.Usage().Series)
 	require.Equal(t, before, storedOf(t, sh, "m").T)
 }
+
+// The standby is cut off while the target is down for both. Minutes later the writer alone loses the target.
+func TestAStandbyThatWasLastHeardFailingUndoesALaterFalseOutage(t *testing.T) {
+	for metric, failure := range map[string]float64{"up": 0, "m": staleMarker} {
+		for _, offset := range []int64{1, 7, 14} {
+			a := func(from, to int64) []scraped { return scrapes('a', from, to, 15) }
+			b := func(from, to int64) []scraped { return scrapes('b', from+offset, to+offset, 15) }
+			sh := storetest.New(t)
+			watched(sh, metric, 900, a(15, 135), valued(failure, a(150, 150)), a(165, 435), valued(failure, a(450, 450)), a(465, 885),
+				b(15, 135), valued(failure, b(150, 150)), heldUntil(720, b(165, 870)))
+			got := storedOf(t, sh, metric)
+			failed := slices.IndexFunc(got.V, func(v float64) bool { return !(v > 0) })
+			require.InDelta(t, 150_000, got.T[failed], 15_000, "%s, offset %d", metric, offset)
+			for i, at := range got.T {
+				require.True(t, at < 180_000 || got.V[i] > 0 && at-got.T[i-1] <= 22_500, "%s, offset %d, at %d", metric, offset, at)
+			}
+		}
+	}
+}
