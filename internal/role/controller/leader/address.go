@@ -37,7 +37,8 @@ func (l *Leader) CheckGone(now time.Time, known cluster.Member, caller controlap
 		return fault.Refused("%s may still be running at %s", known.ID, known.Address)
 	}
 	ended := p.Moved || p.Here || !p.Taken && (p.Refused || p.There.ID != "")
-	k := knock{at: now, ended: ended, moves: l.knocks[known.ID].moves && l.knocking(known.ID)}
+	k := knock{at: now, ended: ended, copied: caller.Have.Cluster != "" && !p.Moved}
+	k.moves = k.copied && l.knocks[known.ID].moves && l.knocking(known.ID)
 	if l.knocks[known.ID] = k; ended && !l.forgetful(known, p.Moved) {
 		return nil
 	}
@@ -68,6 +69,7 @@ func (l *Leader) forgetful(known cluster.Member, sameFolder bool) bool {
 type knock struct {
 	at      time.Time
 	ended   bool // its former process has
+	copied  bool // it brings a copy of a folder: neither an empty one nor the very same
 	moves   bool // together with all of a view
 	refusal error
 }
@@ -96,7 +98,7 @@ func (l *Leader) cleared(id cluster.ID) bool {
 
 // silentPartner returns a node with which a former process of id could still be trading read leases. The new process would
 // count as a whole copy, so the view would drop that node as if it were the only one to be missing. One that is being replaced
-// too is no better, unless the whole view is: that is a cluster which moves. Nor is one that is heard, until it shuns the former
+// too is no better, unless the whole view is, by copies: that is a cluster which moves. Nor is one that is heard, until it shuns the former
 // process: it may be cut off at any moment.
 func (l *Leader) silentPartner(now time.Time, id cluster.ID) cluster.ID {
 	m := l.state.Map
@@ -110,7 +112,8 @@ func (l *Leader) silentPartner(now time.Time, id cluster.ID) cluster.ID {
 	}
 	stays := func(other cluster.ID) bool {
 		wentAhead := l.knocks[id].moves && l.knocks[other].moves
-		return !l.knocking(other) && !wentAhead && !m.Members[other].WrittenOff
+		follows := l.knocking(other) && l.knocks[other].copied
+		return !follows && !wentAhead && !m.Members[other].WrittenOff
 	}
 	var moving []cluster.ID
 	for i := range m.Shards {

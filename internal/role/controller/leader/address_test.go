@@ -70,7 +70,7 @@ func TestALeaderStaysForAClusterThatMovesAndAdmitsItsNodesOneByOne(t *testing.T)
 	f.elect()
 	for turn := range 3 * len(f.ids) {
 		if id := f.ids[turn%len(f.ids)]; f.down[id] {
-			f.down[id] = f.CheckGone(f.now, f.log.Map.Members[id], controlapi.From{ID: id, Boot: 7}, leader.Probe{Hung: true}) != nil
+			f.down[id] = f.CheckGone(f.now, f.log.Map.Members[id], controlapi.From{ID: id, Boot: 7, Have: f.have[id]}, leader.Probe{Hung: true}) != nil
 		}
 		for range 3 {
 			f.Controller(f.now, leader.Colleague{Member: cluster.Member{ID: "d", Role: cluster.Controller}, Sought: true})
@@ -88,6 +88,28 @@ func TestALeaderStaysForAClusterThatMovesAndAdmitsItsNodesOneByOne(t *testing.T)
 	}
 	for _, id := range f.ids {
 		require.False(t, f.down[id], id)
+	}
+}
+
+func TestAViewMovesOnlyIfEveryMemberBringsACopy(t *testing.T) {
+	for name, c := range map[string]struct{ copies, ownFolder bool }{
+		"two copies and a node that restarts": {true, true},
+		"two empty folders and a copy":        {false, false},
+	} {
+		f := cutOff(t, 3, "n0000", "n0001", "n0002")
+		ask := func(id cluster.ID, hasMap, moved bool) error {
+			from := controlapi.From{ID: id, Boot: 7}
+			if hasMap {
+				from.Have = f.have[id]
+			}
+			return f.CheckGone(f.now, f.log.Map.Members[id], from, leader.Probe{Hung: true, Moved: moved})
+		}
+		for range 3 {
+			require.Equal(t, c.ownFolder, ask("n0002", true, c.ownFolder) == nil, name)
+			require.Error(t, ask("n0000", c.copies, false), name)
+			require.Error(t, ask("n0001", c.copies, false), name)
+			f.pass(time.Second)
+		}
 	}
 }
 

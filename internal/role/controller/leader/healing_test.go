@@ -271,7 +271,7 @@ func TestAWholeClusterMayMove(t *testing.T) {
 		f.pass(time.Minute)
 		for range 3 {
 			for _, id := range f.ids {
-				f.down[id] = f.down[id] && f.CheckGone(f.now, f.log.Map.Members[id], controlapi.From{ID: id, Boot: 7}, leader.Probe{Hung: true}) != nil
+				f.down[id] = f.down[id] && f.CheckGone(f.now, f.log.Map.Members[id], controlapi.From{ID: id, Boot: 7, Have: f.have[id]}, leader.Probe{Hung: true}) != nil
 			}
 			f.pass(time.Second)
 		}
