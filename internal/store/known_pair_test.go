@@ -127,3 +127,15 @@ func TestKnownAStandbyThatWasNeverHeardLeavesAFalseOutage(t *testing.T) {
 	}
 	knownbug.Open(t, "pair-false-downtime", err)
 }
+
+func TestKnownAnOlderBackupBringsWhatGaveWayToAnotherCluster(t *testing.T) {
+	_, older, newer := refutedBetweenBackups(t)
+	sh := storetest.New(t)
+	sh.Entry(restoring("up", newer.T, newer.V))
+	sh.Entry(restoring("up", older.T, older.V))
+	var err error
+	if slices.Contains(storedOf(t, sh, "up").V, 0) {
+		err = errors.New("the 0 that a backlog had refuted is back")
+	}
+	knownbug.Open(t, "pair-restore-revives-tentative", err)
+}

@@ -309,3 +309,14 @@ func TestAStandbyThatWasLastHeardFailingUndoesALaterFalseOutage(t *testing.T) {
 		}
 	}
 }
+
+// An agent that loses a target sends its markers at once.
+func TestAnEarlyMarkerOfARetiredSeriesIsNotItsInterval(t *testing.T) {
+	sh := storetest.New(t)
+	watched(sh, "m", 20, scrapes('a', 0, 0, 15), valued(staleMarker, scrapes('a', 1, 1, 15)))
+	sh.RetireAll()
+	for _, s := range byArrival(scrapes('a', 200, 500, 15), scrapes('b', 232, 502, 15)) {
+		offer(sh, "m", s)
+	}
+	require.Equal(t, timesOf(scrapes('a', 200, 500, 15)), storedOf(t, sh, "m").T[2:])
+}

@@ -54,7 +54,7 @@ func (to *pairTarget) Hide(t int64) {
 }
 
 // withdrawalsOf returns the key that holds, for each tentative sample that a series has taken back, the interval at its time.
-// A backup may have such a sample, and may be restored long after the pair's state has gone.
+// A backup may have such a sample, and may be restored long after the pair's state has gone, or after a deletion, which keeps these.
 func withdrawalsOf(k segment.Key) segment.Key { return segment.Key{Hi: ^k.Hi, Lo: k.Lo} }
 
 // coverWithdrawn marks the samples of a history that have given way here to others, which are still stored.

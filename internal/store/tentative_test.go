@@ -423,3 +423,26 @@ func TestACopyKnowsWhatGaveWay(t *testing.T) {
 		}
 	}
 }
+
+// refutedBetweenBackups returns a shard, a backup that ends with a tentative 0, and one from after that has given way.
+func refutedBetweenBackups(t *testing.T) (sh *storetest.Shard, older, newer store.Samples) {
+	sh = storetest.New(t)
+	watched(sh, "up", 340, scrapes('a', 15, 285, 15), valued(0, scrapes('a', 300, 300, 15)), scrapes('b', 18, 198, 15))
+	older = storedOf(t, sh, "up")
+	watched(sh, "up", 600, heldUntil(341, byArrival(scrapes('a', 315, 585, 15), scrapes('b', 213, 588, 15))))
+	newer = storedOf(t, sh, "up")
+	require.Contains(t, older.V, 0.0)
+	require.NotContains(t, newer.V, 0.0)
+	return sh, older, newer
+}
+
+func TestWhatGaveWayStaysOutAfterADeletionAndARestore(t *testing.T) {
+	sh, older, newer := refutedBetweenBackups(t)
+	sh.Entry((&batch.Deletion{Selectors: [][]*labels.Matcher{nil}, MaxT: math.MaxInt64}).Append(nil))
+	sh.RetireAll()
+	sh.Reopen()
+	require.NoError(t, sh.Compact())
+	sh.Entry(restoring("up", newer.T, newer.V))
+	sh.Entry(restoring("up", older.T, older.V))
+	require.Equal(t, newer.T, storedOf(t, sh, "up").T)
+}

@@ -133,9 +133,6 @@ func New(metric string, stored []Sample) *Series {
 	if real := slices.DeleteFunc(slices.Clone(stored[max(len(stored)-2*len(noPace), 0):]), Sample.stale); len(real) > 0 {
 		p.usual = usualGap(real)
 		p.finest = p.usual // or the queue would not be asked whether a longer gap is a new interval
-		if i, _ := slices.BinarySearchFunc(stored, real[0].T, byTime); len(real) == 1 && i+1 < len(stored) {
-			p.usual = stored[i+1].T - stored[i].T // a stale marker has the time of the next scrape
-		}
 	}
 	return p
 }
@@ -149,6 +146,12 @@ func (p *Series) offer(from batch.Sender, s Sample, racing bool, st Store) batch
 	}
 	broke := p.note(me, s, st.Now())
 	known := p.hint.mend(p.intervalAt(me, s.T, s.T == me.last.T))
+	if known == 0 && p.writer == 0 && p.newest.stale() && s.T < p.newest.T {
+		// A marker mostly has the time of the next scrape. One may come sooner, so that tells only of the time before it.
+		if before, _ := st.Around(p.newest.T-1, longestInterval); before.T != None {
+			known = p.newest.T - before.T
+		}
+	}
 	p.interval = cmp.Or(known, assumedInterval)
 	if judged {
 		return p.offerAgain(me, s, st)
