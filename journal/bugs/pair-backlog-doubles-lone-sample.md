@@ -6,7 +6,7 @@
 
 **Cause.** One stored sample shows no interval, so it was taken for the sender's own. The stale marker after it was ignored.
 
-**Fix.** A marker has the time of the next scrape, so its distance is the interval if there is no other.
+**Fix.** A marker has the time of the next scrape, so its distance is the interval [before it](pair-early-marker-sets-interval.md) if there is no other.
 
 **Test.** `TestABacklogDoesNotDoubleARetiredSeriesOfOneScrape` in internal/store. The finder's script gives 100.
 
