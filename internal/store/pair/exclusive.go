@@ -61,7 +61,7 @@ func (p *Series) Claim(from batch.Sender, s Sample, st Stream) batch.Cause {
 	if from.Start != 0 && ends {
 		cause = ls.judgeEnd(from, s, st)
 	} else if from.Start != 0 {
-		cause = ls.judge(from, s)
+		cause = ls.judge(from, s, st)
 	}
 	if cause == 0 {
 		cause = st.Put(s)

@@ -7,6 +7,8 @@ import (
 	"slices"
 	"time"
 
+	"github.com/prometheus/prometheus/model/value"
+
 	"harborline.example/tidemark/internal/wire"
 	"harborline.example/tidemark/internal/write/batch"
 )
@@ -36,9 +38,11 @@ func (l *life) risesWith(s Sample) bool {
 }
 
 // mayHaveBegunAt reports whether s may be the life's next sample, with its true start. A collector that sees a count fall knows
-// only that it began before that sample, and says so with a start one millisecond earlier. After its own restart it may know better.
-func (l *life) mayHaveBegunAt(start int64, s Sample) bool {
-	return millis(l.start) == l.first-1 && 0 < start && start < l.start && s.T > l.last && l.risesWith(s)
+// only that it began before that sample, and says so with a start one millisecond earlier. It takes a stale marker for a fall too.
+// After its own restart it may know better.
+func (l *life) mayHaveBegunAt(start int64, s Sample, st Stream) bool {
+	fall := Sample{T: millis(l.start) + 1, V: math.Float64frombits(value.StaleNaN)}
+	return 0 < start && millis(start) < l.first && s.T > l.last && l.risesWith(s) && (fall.T == l.first || st.Has(fall))
 }
 
 // lives says which processes have written a series. A life only grows, so a sample that is turned away stays so.
@@ -52,6 +56,8 @@ type lives struct {
 
 func millis(nanos int64) int64 { return nanos / int64(time.Millisecond) }
 
+func counts(from batch.Sender) bool { return from.Role == batch.Counts || from.Role == batch.Scraped }
+
 func repeats(from batch.Sender) bool { return from.Role == batch.Repeats || from.Role == batch.Spans }
 
 func (ls *lives) find(start int64) *life {
@@ -61,8 +67,17 @@ func (ls *lives) find(start int64) *life {
 	return nil
 }
 
+// repeatsNewest reports whether s follows all the lives, with the count that they end on. No rate changes by it, whoever it is from.
+func (ls *lives) repeatsNewest(s Sample) bool {
+	if len(ls.list) == 0 {
+		return false
+	}
+	newest := slices.MaxFunc(ls.list, func(a, b life) int { return cmp.Compare(a.last, b.last) })
+	return s.T > newest.last && s.level() == newest.level
+}
+
 // judge returns 0 if s belongs in the series, which it does unless its process has run beside one that is there.
-func (ls *lives) judge(from batch.Sender, s Sample) batch.Cause {
+func (ls *lives) judge(from batch.Sender, s Sample, st Stream) batch.Cause {
 	own, since := ls.find(from.Start), millis(from.Start) // s would give its process the time in (since, until]
 	until := s.T
 	switch {
@@ -74,19 +89,21 @@ func (ls *lives) judge(from batch.Sender, s Sample) batch.Cause {
 		since = own.last
 	case from.Role == batch.Marked:
 		since = s.T
+	case from.Role == batch.Scraped && !ls.parted && ls.repeatsNewest(s):
+		since = s.T // A collector keeps an old start until the count falls, or until it restarts itself.
 	}
 	beside, spans := false, from.Role == batch.Spans && !ls.wobbles(from.Start)
 	for i := range ls.list {
 		other := &ls.list[i]
 		began := other.first
-		if from.Role == batch.Counts && other.start > 0 {
+		if counts(from) && other.start > 0 {
 			began = millis(other.start)
 		}
 		overlaps := (began < until && other.last > since || other.last == s.T) && (other.sure || twoProcesses(from, s, own, other))
 		if spans && other.start > 0 {
 			overlaps = overlaps || min(s.T, other.last)-millis(max(from.Start, other.start)) > handover
 		}
-		if other != own && overlaps && (own != nil || !other.mayHaveBegunAt(from.Start, s)) {
+		if other != own && overlaps && (own != nil || ls.parted || !other.mayHaveBegunAt(from.Start, s, st)) {
 			other.sure, beside = true, true
 		}
 	}
@@ -120,7 +137,7 @@ func twoProcesses(from batch.Sender, s Sample, own, other *life) bool {
 		return true
 	}
 	switch from.Role {
-	case batch.Counts:
+	case batch.Counts, batch.Scraped:
 		return own != nil || millis(from.Start) < s.T && !slides(from.Start, s, other) // Some give a point's own time as its start.
 	case batch.Marked:
 		// After a longer spell of the other, it is the target's old version that has come back.
@@ -142,7 +159,7 @@ func (ls *lives) judgeEnd(from batch.Sender, s Sample, st Stream) batch.Cause {
 	own := ls.find(from.Start)
 	succeeded := own != nil && slices.ContainsFunc(ls.list, func(l life) bool { return l.last > own.last && l.first <= s.T })
 	switch {
-	case succeeded && (from.Role == batch.Counts || repeats(from)) && !st.Has(s):
+	case succeeded && (counts(from) || repeats(from)) && !st.Has(s):
 		return batch.Beside // or it would hide its successor
 	case !ls.parted && ls.horizon == None && !from.Leads, own != nil && !succeeded && own.last >= ls.horizon, st.Has(s):
 		return 0
@@ -165,7 +182,7 @@ func (ls *lives) note(from batch.Sender, s Sample) {
 	own := ls.find(from.Start)
 	switch {
 	case own != nil:
-		own.sure = own.sure || from.Role == batch.Counts && s.T != own.last
+		own.sure = own.sure || counts(from) && s.T != own.last
 		if from.Role != batch.Marked {
 			own.first = min(own.first, s.T)
 		} else if s.T > own.last && slices.ContainsFunc(ls.list, func(l life) bool { return l.last > own.last }) {

@@ -143,3 +143,16 @@ func TestKnownAReplicasLabelThatTheUpgradeKeepsCountsTwice(t *testing.T) {
 	}
 	knownbug.Open(t, "otlp-upgrade-renames-targets", broken)
 }
+
+// The target restarts at 15, which its collector misses since the count does not fall. Then the collector restarts.
+func TestKnownACollectorsRestartSplitsACountThatNeverFell(t *testing.T) {
+	r := newRig(t)
+	for _, p := range []struct{ start, at, value float64 }{{1, 10, 0}, {1, 20, 1}, {1, 30, 2}, {15, 40, 3}} {
+		r.send(reading{with(received), "", "m", isSum, nil, p.start, p.at, p.value})
+	}
+	var broken error
+	if got := r.times(); len(got) != 1 {
+		broken = fmt.Errorf("one target has several series, with samples at %v", got)
+	}
+	knownbug.Open(t, "otlp-collector-restart-still-splits", broken)
+}
