@@ -147,6 +147,41 @@ func TestImportKeepsTheHistogramsBeforeAMarkerInTheirRequest(t *testing.T) {
 	require.Equal(t, []float64{399}, c.Ask(rig.Query{Expr: "count_over_time(h[1h])", End: now}).Values())
 }
 
+func TestImportKeepsTheHistogramsBeforeAMarkerInAnOpenChunk(t *testing.T) {
+	rig.Parallel(t)
+	c, now, f := rig.Up(t, t.TempDir(), "--nodes", "1", "--shards", "4"), rig.Now(minute), newFolder(t)
+	at := func(k int64) int64 { return now - (30-k)*second }
+	for name, stale := range map[string]int64{"ints": 15, "floats": 19, "custom": 12, "deleted": 15} {
+		for from := int64(0); from < 30; from += 10 {
+			app := f.Appender(t.Context())
+			var err error
+			if from == 10 {
+				_, err = app.Append(0, rig.Labels(name), at(stale), math.Float64frombits(value.StaleNaN))
+				require.NoError(t, err)
+			}
+			for k := from; k < from+10; k++ {
+				switch {
+				case k == stale:
+				case name == "floats":
+					_, err = app.AppendHistogram(0, rig.Labels(name), at(k), nil, tsdbutil.GenerateTestFloatHistogram(k))
+				case name == "custom":
+					_, err = app.AppendHistogram(0, rig.Labels(name), at(k), tsdbutil.GenerateTestCustomBucketsHistogram(k), nil)
+				default:
+					_, err = app.AppendHistogram(0, rig.Labels(name), at(k), tsdbutil.GenerateTestHistogram(k), nil)
+				}
+				require.NoError(t, err)
+			}
+			require.NoError(t, app.Commit())
+		}
+	}
+	require.NoError(t, f.Delete(t.Context(), at(11), at(12), labels.MustNewMatcher(labels.MatchEqual, "__name__", "deleted")))
+	require.NoError(t, f.Close())
+	load(c.Client, 0, "import", f.Dir())
+	for name, want := range map[string]float64{"ints": 29, "floats": 29, "custom": 29, "deleted": 27} {
+		require.Equal(t, []float64{want}, c.Ask(rig.Query{Expr: "count_over_time(" + name + "[1h])", End: now}).Values(), name)
+	}
+}
+
 func TestImportStopsAtADamagedLog(t *testing.T) {
 	rig.Parallel(t)
 	c, now, f := rig.Up(t, t.TempDir(), "--nodes", "1", "--shards", "4"), rig.Now(minute), newFolder(t)

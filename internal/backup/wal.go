@@ -157,6 +157,9 @@ func replayLogs(scratch string, since int64) (*tsdb.Head, error) {
 			return nil, err
 		}
 	}
+	if err := keepOvertaken(logs[0], logs[1], since); err != nil {
+		return nil, errors.Join(err, logs[0].Close(), logs[1].Close())
+	}
 	options := tsdb.DefaultHeadOptions()
 	options.ChunkDirRoot = scratch
 	options.OutOfOrderTimeWindow.Store(math.MaxInt64 / 4)

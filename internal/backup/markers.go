@@ -1,0 +1,102 @@
+package backup
+
+import (
+	"errors"
+	"log/slog"
+	"slices"
+
+	"github.com/prometheus/prometheus/model/value"
+	"github.com/prometheus/prometheus/tsdb/chunks"
+	"github.com/prometheus/prometheus/tsdb/record"
+	"github.com/prometheus/prometheus/tsdb/wlog"
+)
+
+// overtaken finds the histograms that came in order, but that a replay drops: Prometheus logs a request's floats, stale
+// markers among them, before its histograms, although it stores the marker of a series of histograms after those.
+type overtaken struct {
+	decoder record.Decoder
+	series  map[chunks.HeadSeriesRef]logged // those whose newest sample is a histogram
+}
+
+// logged has the times of a series' newest histogram, and of its newest stale marker if that is later.
+type logged struct{ histogram, marker int64 }
+
+// in returns those that are in the log's next record.
+func (o *overtaken) in(data []byte) (found []record.RefFloatHistogramSample, _ error) {
+	switch o.decoder.Type(data) {
+	case record.Samples, record.SamplesV2:
+		floats, err := o.decoder.Samples(data, nil)
+		for _, s := range floats {
+			o.noteFloat(s)
+		}
+		return nil, err
+	case record.HistogramSamples, record.CustomBucketsHistogramSamples, record.HistogramSamplesV2:
+		all, err := o.decoder.HistogramSamples(data, nil)
+		for _, s := range all {
+			if o.noteHistogram(s.Ref, s.T) {
+				found = append(found, record.RefFloatHistogramSample{Ref: s.Ref, T: s.T, FH: s.H.ToFloat(nil)})
+			}
+		}
+		return found, err
+	case record.FloatHistogramSamples, record.CustomBucketsFloatHistogramSamples, record.FloatHistogramSamplesV2:
+		all, err := o.decoder.FloatHistogramSamples(data, nil)
+		for _, s := range all {
+			if o.noteHistogram(s.Ref, s.T) {
+				found = append(found, s)
+			}
+		}
+		return found, err
+	}
+	return nil, nil
+}
+
+func (o *overtaken) noteFloat(s record.RefSample) {
+	switch l, known := o.series[s.Ref]; {
+	case !known || s.T <= l.marker:
+	case value.IsStaleNaN(s.V):
+		o.series[s.Ref] = logged{l.histogram, s.T}
+	default:
+		delete(o.series, s.Ref)
+	}
+}
+
+// noteHistogram reports whether only a marker makes the histogram late.
+func (o *overtaken) noteHistogram(ref chunks.HeadSeriesRef, t int64) bool {
+	l, known := o.series[ref]
+	if !known {
+		l.marker = t
+	} else if t <= l.histogram {
+		return false
+	}
+	o.series[ref] = logged{t, max(t, l.marker)}
+	return t < l.marker
+}
+
+// keepOvertaken adds the overtaken histograms of wal, from the time since on, to the log of late samples.
+func keepOvertaken(wal, late *wlog.WL, since int64) error {
+	parts := []wlog.SegmentRange{{Dir: wal.Dir(), First: -1, Last: -1}}
+	if dir, last, err := wlog.LastCheckpoint(wal.Dir()); err == nil {
+		parts = []wlog.SegmentRange{{Dir: dir, First: -1, Last: -1}, {Dir: wal.Dir(), First: last + 1, Last: -1}}
+	} else if !errors.Is(err, record.ErrNotFound) {
+		return err
+	}
+	segments, err := wlog.NewSegmentsRangeReader(parts...)
+	if err != nil {
+		return err
+	}
+	defer segments.Close()
+	o := overtaken{record.NewDecoder(nil, slog.New(slog.DiscardHandler)), map[chunks.HeadSeriesRef]logged{}}
+	encoder := record.Encoder{EnableSTStorage: true} // Its one record takes all schemas.
+	records := wlog.NewReader(segments)
+	for records.Next() {
+		found, err := o.in(records.Record())
+		if found = slices.DeleteFunc(found, func(s record.RefFloatHistogramSample) bool { return s.T < since }); err == nil && len(found) > 0 {
+			data, _ := encoder.FloatHistogramSamples(found, nil)
+			err = late.Log(data)
+		}
+		if err != nil {
+			return err
+		}
+	}
+	return records.Err()
+}
