@@ -14,4 +14,4 @@ The stale marker is logged before its request's histograms, so a replay takes th
 
 **Tests.** `TestImportOfAFolderGivesWhatItsQuerierReads/late_during_a_compaction` and `TestImportKeepsTheHistogramsBeforeAMarkerInTheirRequest`.
 
-**Cost.** `$TMPDIR` holds `chunks_head` too, twice for a moment. While their chunk is still open, those histograms are in no file from which even Prometheus reads them back.
+**Cost.** `$TMPDIR` holds `chunks_head` too, twice for a moment. While their chunk is still open, those histograms need [another fix](import-drops-overtaken-histograms.md).
