@@ -111,6 +111,9 @@ func (r *run) revise(ctx context.Context, cause error) (err error) {
 			r.narrow(r.tried)
 		}
 		return r.queue(ctx)
+	case fault.KindOf(cause) == fault.KindLimit && r.marks != nil: // It did fit before its leaves were marked.
+		r.giveUpMarks()
+		r.unjoined = false
 	default:
 		return cause
 	}

@@ -2,7 +2,6 @@ package engine
 
 import (
 	"context"
-	"errors"
 	"slices"
 
 	"github.com/prometheus/prometheus/model/histogram"
@@ -11,7 +10,6 @@ import (
 	"github.com/prometheus/prometheus/promql/parser"
 	"github.com/prometheus/prometheus/util/annotations"
 
-	"harborline.example/tidemark/internal/fault"
 	"harborline.example/tidemark/internal/read/shared/shardapi"
 	"harborline.example/tidemark/internal/read/shared/split"
 )
@@ -87,7 +85,7 @@ func (t *markTable) fill(ctx context.Context) error {
 	for share := (shardapi.Share{Count: shardapi.Shares}); share.First < shardapi.Shares; {
 		share.Count = min(share.Count, shardapi.Shares-share.First)
 		m, bytes, err := t.mark(ctx, labels.EmptyLabels(), share)
-		if (fault.KindOf(err) == fault.KindLimit || errors.Is(err, errFull)) && share.Count > 1 {
+		if doesNotFit(err) && share.Count > 1 {
 			share.Count = max(share.Count/4, 1)
 			continue
 		}

@@ -29,18 +29,14 @@ import (
 // can arise above the leaves, once those can be given their marks.
 func (r *run) findCollisions(ctx context.Context, p *pass) error {
 	var found []*marker
-	if r.marks == nil {
+	if r.marks == nil && !r.unmarked {
 		var err error
-		if found, err = r.searchLeaves(ctx, p); fault.KindOf(err) == fault.KindRefused || err != nil && ctx.Err() != nil {
+		if found, err = r.searchOrTabulate(ctx, p); err != nil {
 			return err
-		} else if err != nil {
-			if err := r.tabulateMarks(ctx); err != nil {
-				return err
-			}
-			if slices.ContainsFunc(r.marks, func(t *markTable) bool { return t.Opaque }) {
-				r.unjoined = true
-				return newSources
-			}
+		}
+		if slices.ContainsFunc(r.marks, func(t *markTable) bool { return t.Opaque }) {
+			r.unjoined = true
+			return newSources
 		}
 	}
 	for _, t := range r.marks {
@@ -54,6 +50,32 @@ func (r *run) findCollisions(ctx context.Context, p *pass) error {
 	}
 	r.annotate(p)
 	return nil
+}
+
+// searchOrTabulate returns what the search has found, or else fills r.marks. The values are right without either, so it does
+// neither where that would pass a limit, or take more than half of the time that the query has left.
+func (r *run) searchOrTabulate(ctx context.Context, p *pass) ([]*marker, error) {
+	bounded := ctx
+	if deadline, ok := ctx.Deadline(); ok {
+		var cancel context.CancelFunc
+		bounded, cancel = context.WithTimeout(ctx, time.Until(deadline)/2)
+		defer cancel()
+	}
+	found, err := r.searchLeaves(bounded, p)
+	if err != nil && fault.KindOf(err) != fault.KindRefused && bounded.Err() == nil {
+		err = r.tabulateMarks(bounded)
+	}
+	if err == nil || ctx.Err() != nil || fault.KindOf(err) == fault.KindRefused && bounded.Err() == nil {
+		return found, err
+	}
+	r.giveUpMarks()
+	return nil, nil
+}
+
+// giveUpMarks lets the query go on without the warning.
+func (r *run) giveUpMarks() {
+	r.marks, r.unmarked = nil, true
+	r.marksHeld.release()
 }
 
 // searchLeaves fails unless it can decide for each.
@@ -185,11 +207,17 @@ func (s *collisionSearch) read(ctx context.Context, series labels.Labels) error 
 
 // mark returns the series of a share that have some labels, before their aggregation, and the memory that they took.
 func (s *marker) mark(ctx context.Context, having labels.Labels, share shardapi.Share) (_ promql.Matrix, bytes int64, _ error) {
-	memory := account{e: s.e}
-	defer memory.release()
-	source := storage.QueryableFunc(func(int64, int64) (storage.Querier, error) {
-		return someSeries{storage.NoopQuerier(), s.run, having, share, &memory}, nil
-	})
+	some := someSeries{Querier: storage.NoopQuerier(), run: s.run, labels: having, share: share, held: &account{e: s.e}}
+	m, bytes, err := s.markFrom(ctx, some)
+	if some.paged = doesNotFit(err) && share.Count <= 1; some.paged {
+		return s.markFrom(ctx, some)
+	}
+	return m, bytes, err
+}
+
+func (s *marker) markFrom(ctx context.Context, some someSeries) (_ promql.Matrix, bytes int64, _ error) {
+	defer some.held.release()
+	source := storage.QueryableFunc(func(int64, int64) (storage.Querier, error) { return some, nil })
 	opts := promql.NewPrometheusQueryOpts(false, time.Duration(s.req.Lookback)*time.Millisecond, nil)
 	step := time.Duration(max(s.req.Step, 1)) * time.Millisecond
 	query, err := s.e.promql.NewRangeQuery(ctx, source, opts, s.Series.String(), time.UnixMilli(s.want.Start), time.UnixMilli(s.req.End), step)
@@ -206,7 +234,7 @@ func (s *marker) mark(ctx context.Context, having labels.Labels, share shardapi.
 			s.blamed = s.Window.Args[0]
 		}
 	}
-	return m, memory.peak + int64(answerBytes(m)), nil
+	return m, some.held.peak + int64(answerBytes(m)), nil
 }
 
 // collides notes the marks of a series, and reports whether one contradicts that of another in its group.
@@ -231,13 +259,22 @@ type someSeries struct {
 	labels labels.Labels
 	share  shardapi.Share
 	held   *account
+	paged  bool
 }
 
 func (s someSeries) Select(ctx context.Context, _ bool, hints *storage.SelectHints, ms ...*labels.Matcher) storage.SeriesSet {
-	s.labels.Range(func(l labels.Label) {
+	if ms = narrowed(ms, s.labels); s.paged {
+		pages := pager{source: s, matchers: ms, from: hints.Start, to: hints.End}
+		return bucketless{pagedSet{&lazySet{fetch: func() (promql.Matrix, error) { return pages.list(ctx) }}, ctx, pages}}
+	}
+	return bucketless{&lazySet{fetch: func() (promql.Matrix, error) { return s.fetch(ctx, ms, hints.Start, hints.End) }}}
+}
+
+func narrowed(ms []*labels.Matcher, to labels.Labels) []*labels.Matcher {
+	to.Range(func(l labels.Label) {
 		ms = append(slices.Clip(ms), labels.MustNewMatcher(labels.MatchEqual, l.Name, l.Value))
 	})
-	return bucketless{&lazySet{fetch: func() (promql.Matrix, error) { return s.fetch(ctx, ms, hints.Start, hints.End) }}}
+	return ms
 }
 
 func (s someSeries) fetch(ctx context.Context, ms []*labels.Matcher, start, end int64) (promql.Matrix, error) {

@@ -85,3 +85,37 @@ func requireResetWarnings(w *world, queries map[string]bool) {
 	}
 	require.Equal(t, []int64{0, 0, 0}, g.Held())
 }
+
+func TestASumOfLongSeriesHasTheWarningAboutResets(t *testing.T) {
+	w := newWorld(t, small)
+	w.now.Store(noon)
+	wide := func(n int) string {
+		return fmt.Sprintf(`{{count:%d sum:9 buckets:[%s]}}`, 40*n, strings.TrimSpace(strings.Repeat(fmt.Sprint(n, " "), 40)))
+	}
+	const start = noon - 120*minute
+	w.load(start, fmt.Sprintf(`once{pod="0"} %sx239 %sx240`, wide(9), wide(1)))
+	w.load(start, fmt.Sprintf(`gap{pod="0"} %sx199 _x80 %sx200`, wide(9), wide(1)))
+	w.load(start, fmt.Sprintf(`both{pod="0"} %sx239 %sx240`, wide(9), wide(1)))
+	w.load(start, fmt.Sprintf(`both{pod="0",more="labels"} %sx239 %sx240`, wide(9), wide(1)))
+	w.load(start, fmt.Sprintf(`once{pod="1"} %sx480`, wide(9)))
+	w.load(start, fmt.Sprintf(`gap{pod="1"} %sx480`, wide(9)))
+	g := w.gateway(engine.Config{Memory: 1 << 20})
+	for query, warns := range map[string]bool{
+		`histogram_count(sum(once))`:                       true,
+		`histogram_count(sum(gap))`:                        true,
+		`histogram_count(sum(both))`:                       false,
+		`histogram_count(sum(sum by (pod) (once)))`:        true,
+		`histogram_count(sum(sum by (more) (both)))`:       false,
+		`histogram_count(sum_over_time(once[10m]))`:        true,
+		`histogram_count(sum_over_time(once[2h] @ end()))`: true,
+	} {
+		for _, step := range []int64{5 * minute, 7 * minute, 30 * minute} {
+			res := g.check(engine.Request{Query: query, Start: start, End: noon, Step: step})
+			if step == 5*minute {
+				require.True(t, res.Lenient(), query)
+				require.Equal(t, warns, len(res.Warnings) > 0, query)
+			}
+		}
+	}
+	require.Equal(t, []int64{0, 0, 0}, g.Held())
+}

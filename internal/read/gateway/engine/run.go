@@ -50,6 +50,7 @@ type run struct {
 
 	marks     []*markTable // if lenient, and single series do not tell whether marks collide
 	marksHeld account
+	unmarked  bool // The marks took too much memory or time, so the answer may lack that warning.
 
 	// These are for a range that is evaluated in slices. The maps are by leaf.
 	turn    *sched.Worker

@@ -1,0 +1,33 @@
+package engine_test
+
+import (
+	"errors"
+	"fmt"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"harborline.example/tidemark/internal/knownbug"
+	"harborline.example/tidemark/internal/read/gateway/engine"
+)
+
+// The marks take a byte for each pod and step, which is more than the query's memory. The values must come all the same.
+func TestKnownASumOfVeryManySumsLacksTheWarningAboutResets(t *testing.T) {
+	w := newWorld(t, small)
+	w.now.Store(noon)
+	for pod := range 300 {
+		w.load(noon-300*minute+int64(pod)*minute, fmt.Sprintf(`h{pod="%d"} {{count:9 sum:9 buckets:[9]}}x4 {{count:1 sum:1 buckets:[1]}}x4 stale`, pod))
+	}
+	req := engine.Request{Query: `histogram_count(sum(sum by (pod) (h)))`, Start: noon - 300*minute, End: noon, Step: 15 * second}
+	g := w.gateway(engine.Config{Memory: 1 << 20})
+	got, err := g.Query(t.Context(), req)
+	want := w.expect(req)
+	require.NoError(t, err)
+	require.False(t, differsInValue(got, err, want))
+	require.Equal(t, []int64{0, 0, 0}, g.Held())
+	var broken error
+	if differs(req.Query, got, err, want) != nil {
+		broken = errors.New("the warning about conflicting counter resets is missing where the marks do not fit on the gateway")
+	}
+	knownbug.Open(t, "k9-warnings-differ", broken)
+}

@@ -1,0 +1,113 @@
+package engine
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"slices"
+
+	"github.com/prometheus/prometheus/model/labels"
+	"github.com/prometheus/prometheus/promql"
+	"github.com/prometheus/prometheus/storage"
+	"github.com/prometheus/prometheus/tsdb/chunkenc"
+
+	"harborline.example/tidemark/internal/fault"
+	"harborline.example/tidemark/internal/read/shared/split"
+)
+
+// A series whose samples do not fit in memory is fetched in pages of time, as the engine's iterator gets to them. The engine
+// still sees one series over the whole range, so its marks are the same, which they would not be in slices of the query.
+
+// doesNotFit reports whether a smaller read may succeed.
+func doesNotFit(err error) bool {
+	return fault.KindOf(err) == fault.KindLimit || errors.Is(err, errFull)
+}
+
+// A pager has yet to read [from, to].
+type pager struct {
+	source          someSeries
+	matchers        []*labels.Matcher
+	from, to, width int64
+}
+
+// next gives up the last page and reads as much as fits.
+func (p *pager) next(ctx context.Context) (promql.Matrix, error) {
+	for held := p.source.held; ; p.width /= 4 {
+		held.release()
+		p.width = min(max(p.width, split.HintReach), p.to-p.from+1)
+		m, err := p.source.fetch(ctx, p.matchers, p.from, p.from+p.width-1)
+		if doesNotFit(err) && p.width > split.HintReach {
+			continue
+		}
+		if p.from += p.width; held.bytes < held.limit()/8 {
+			p.width *= 2
+		}
+		return m, err
+	}
+}
+
+// list goes through a copy of the pager, and returns the series without their samples.
+func (p pager) list(ctx context.Context) (all promql.Matrix, _ error) {
+	for p.from <= p.to {
+		m, err := p.next(ctx)
+		if err != nil {
+			return nil, err
+		}
+		for _, s := range m {
+			if indexOfSeries(all, s.Metric) < 0 {
+				all = append(all, promql.Series{Metric: s.Metric.Copy()})
+			}
+		}
+	}
+	return all, nil
+}
+
+func indexOfSeries(m promql.Matrix, series labels.Labels) int {
+	return slices.IndexFunc(m, func(s promql.Series) bool { return labels.Equal(s.Metric, series) })
+}
+
+// pagedSet gives samples to the series of a list.
+type pagedSet struct {
+	storage.SeriesSet
+	ctx   context.Context
+	pages pager
+}
+
+func (s pagedSet) At() storage.Series {
+	series, pages := s.SeriesSet.At().Labels(), s.pages
+	pages.matchers = narrowed(pages.matchers, series)
+	return &storage.SeriesEntry{Lset: series, SampleIteratorFn: func(chunkenc.Iterator) chunkenc.Iterator {
+		return &pagedIterator{Iterator: chunkenc.NewNopIterator(), ctx: s.ctx, series: series, pages: pages}
+	}}
+}
+
+type pagedIterator struct {
+	chunkenc.Iterator // of the page at hand
+	ctx               context.Context
+	series            labels.Labels
+	pages             pager
+	err               error
+}
+
+func (it *pagedIterator) Next() chunkenc.ValueType {
+	kind := it.Iterator.Next()
+	for kind == chunkenc.ValNone && it.err == nil && it.pages.from <= it.pages.to {
+		var m promql.Matrix
+		m, it.err = it.pages.next(it.ctx)
+		if i := indexOfSeries(m, it.series); i >= 0 {
+			it.Iterator = promql.NewStorageSeries(m[i]).Iterator(nil)
+			kind = it.Iterator.Next()
+		}
+	}
+	return kind
+}
+
+func (it *pagedIterator) Seek(t int64) chunkenc.ValueType {
+	if kind := it.Iterator.Seek(t); kind != chunkenc.ValNone {
+		return kind
+	}
+	it.pages.from = max(it.pages.from, t)
+	return it.Next()
+}
+
+func (it *pagedIterator) Err() error { return cmp.Or(it.err, it.Iterator.Err()) }
