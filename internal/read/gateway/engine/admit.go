@@ -25,7 +25,10 @@ const (
 func (r *run) admit(ctx context.Context) (sched.Ticket, error) {
 	var displaced, bereft bool
 	for i := 0; i < len(r.reads) && !r.req.Exact; i++ {
-		displaced, bereft = r.displaced(i) || displaced, r.bereft(i) || bereft
+		lately, longAgo := r.displaced(i), r.bereft(i)
+		if (lately || longAgo) && r.wasServed(i) {
+			displaced, bereft = displaced || lately, bereft || longAgo
+		}
 	}
 	if !r.req.Exact {
 		r.q.lastAsked.Store(r.now.UnixMilli())
@@ -72,6 +75,13 @@ func (e *Engine) admit(ctx context.Context, q sched.Query) (sched.Ticket, error)
 func (r *run) hadSummary(i int) bool {
 	hit := r.q.lastHit[i].Load()
 	return hit != 0 && r.now.UnixMilli()-hit < displacedFor.Milliseconds()
+}
+
+// wasServed reports whether a summary that has answered leaf i would reach this range, now or when the last one answered.
+// Any other range of the same text has lost none.
+func (r *run) wasServed(i int) bool {
+	windows, cover := &r.q.windows[i], r.reads[i].Cover
+	return !windows.miss(cover, r.e.onNodes(r.now)) || !windows.miss(cover, r.e.onNodes(time.UnixMilli(r.q.lastHit[i].Load())))
 }
 
 // displaced reports whether leaf i has lost its summary: the one that answered last is not its first choice, or did not answer.

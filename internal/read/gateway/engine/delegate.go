@@ -6,6 +6,7 @@ import (
 	"encoding/json"
 	"time"
 
+	"harborline.example/tidemark/internal/plan"
 	"harborline.example/tidemark/internal/read/gateway/cache"
 	"harborline.example/tidemark/internal/read/gateway/timing"
 	"harborline.example/tidemark/internal/read/shared/leaf"
@@ -59,6 +60,9 @@ func (r *run) delegate(ctx context.Context, key cache.Key, old *cache.Entry) *ou
 	for i, l := range out.Trace.Leaves {
 		if r.q.lastSource[i].Store(l.Summary); l.Summary != 0 {
 			r.q.lastHit[i].Store(r.now.UnixMilli())
+			if s := r.p.Get(plan.ID(l.Summary)); s != nil {
+				r.q.windows[i].add(s.Window)
+			}
 		}
 	}
 	if out.Value = r.valueOf(entry); !old.Outranks(entry, r.now) {

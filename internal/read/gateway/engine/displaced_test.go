@@ -88,3 +88,30 @@ func TestTheLastDescriptorsAreForQueriesThatHaveLostTheirSummary(t *testing.T) {
 		require.NoError(t, ask())
 	}
 }
+
+func TestARangeThatHadNoSummaryHasLostNone(t *testing.T) {
+	w, _ := hotWorld(t)
+	e := pressed(w, new([sched.Queries]atomic.Bool))
+	panel := lastHour(`sum by (code) (g{pod="p.1"})`, noon)
+	ask := func(req engine.Request) error {
+		req.Crowded = true
+		_, err := e.Query(t.Context(), req)
+		return err
+	}
+	_, err := e.Query(t.Context(), panel)
+	require.NoError(t, err)
+	zoomed := panel
+	zoomed.Start -= 600 * minute
+	require.ErrorIs(t, ask(zoomed), sched.ErrCrowded)
+
+	w.publish(nil, func(p *plan.Plan, d *plan.Delta) { // No node gets it.
+		window := p.All()[0].Window
+		window.Span += 600 * minute
+		d.Add(p, p.All()[0].Leaf, window, "")
+	})
+	require.ErrorIs(t, ask(zoomed), sched.ErrCrowded, "its first summary is warming")
+
+	w.plan.Store(plan.Empty())
+	require.ErrorIs(t, ask(zoomed), sched.ErrCrowded)
+	require.NoError(t, ask(panel))
+}

@@ -1,14 +1,18 @@
 package engine_test
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
 	"harborline.example/tidemark/internal/knownbug"
 	"harborline.example/tidemark/internal/read/gateway/engine"
+	"harborline.example/tidemark/internal/read/shared/shardapi"
+	"harborline.example/tidemark/internal/rpc"
 )
 
 // The marks take a byte for each pod and step, which is more than the query's memory. The values must come all the same.
@@ -30,4 +34,26 @@ func TestKnownASumOfVeryManySumsLacksTheWarningAboutResets(t *testing.T) {
 		broken = errors.New("the warning about conflicting counter resets is missing where the marks do not fit on the gateway")
 	}
 	knownbug.Open(t, "k9-warnings-differ", broken)
+}
+
+// hurried always has a little time left, however slow the machine is.
+type hurried struct{ context.Context }
+
+func (hurried) Deadline() (time.Time, bool) { return time.Now().Add(time.Second), true }
+
+func TestKnownASumWhoseMarksAreSlowLacksTheWarningAboutResets(t *testing.T) {
+	w := resettingPods(t)
+	e := engine.New(engine.Config{Source: w, Now: w.Now, Memory: 1 << 20, Pool: callFunc(func(ctx context.Context, addr string, m rpc.Method, req []byte) ([]byte, error) {
+		if m == shardapi.SamplesMethod {
+			<-ctx.Done()
+			return nil, ctx.Err()
+		}
+		return w.Call(ctx, addr, m, req)
+	})})
+	req := engine.Request{Query: `histogram_count(sum(sum by (pod) (h)))`, Start: noon - 10*minute, End: noon, Step: 15 * second}
+	got, err := e.Query(hurried{t.Context()}, req)
+	want := w.expect(req)
+	require.NoError(t, err)
+	require.False(t, differsInValue(got, err, want))
+	knownbug.Open(t, "k9-warnings-differ", differs(req.Query, got, err, want))
 }

@@ -29,6 +29,7 @@ type query struct {
 	// lastHit is when a summary last answered each leaf, in milliseconds.
 	lastHit    []atomic.Int64
 	lastSource []atomic.Uint64 // the summary of each leaf's last answer, or 0
+	windows    []servedWindows // by leaf
 	lastAsked  atomic.Int64    // in milliseconds, and not with Exact
 	history    *sched.History
 	fetched    atomic.Int64   // one more than the bytes of its last run's large replies, or 0
@@ -86,6 +87,7 @@ func (e *Engine) split(req Request, mode split.Mode) (*query, error) {
 		return nil, err
 	}
 	q = &query{Query: s, mode: mode, step: req.Step, lastHit: make([]atomic.Int64, len(s.Parts)), lastSource: make([]atomic.Uint64, len(s.Parts))}
+	q.windows = make([]servedWindows, len(s.Parts))
 	if len(s.Joins) > 0 {
 		q.sizes = make([]atomic.Int64, len(s.Parts))
 	}

@@ -29,6 +29,7 @@ func (r *run) report(p *pass, cachedSteps int) *outcome {
 		if a.Summary != nil {
 			t.Path, t.Summary, t.Coverage = PathSummary, uint64(a.Summary.ID), coverage(a)
 			r.q.lastHit[i].Store(r.now.UnixMilli())
+			r.q.windows[i].add(a.Summary.Window)
 		} else {
 			t.Reason, t.unread = r.whyExact(i, a), hasNoStep(r.reads[i])
 		}

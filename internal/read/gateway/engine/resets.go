@@ -19,6 +19,7 @@ import (
 	"harborline.example/tidemark/internal/fault"
 	"harborline.example/tidemark/internal/read/shared/shardapi"
 	"harborline.example/tidemark/internal/read/shared/split"
+	"harborline.example/tidemark/internal/sched"
 )
 
 // The engine's marks of counter resets on a series depend on no other series, and it warns only where it adds one that
@@ -55,12 +56,8 @@ func (r *run) findCollisions(ctx context.Context, p *pass) error {
 // searchOrTabulate returns what the search has found, or else fills r.marks. The values are right without either, so it does
 // neither where that would pass a limit, or take more than half of the time that the query has left.
 func (r *run) searchOrTabulate(ctx context.Context, p *pass) ([]*marker, error) {
-	bounded := ctx
-	if deadline, ok := ctx.Deadline(); ok {
-		var cancel context.CancelFunc
-		bounded, cancel = context.WithTimeout(ctx, time.Until(deadline)/2)
-		defer cancel()
-	}
+	bounded, cancel := context.WithTimeout(ctx, sched.TimeLeft(ctx)/2)
+	defer cancel()
 	found, err := r.searchLeaves(bounded, p)
 	if err != nil && fault.KindOf(err) != fault.KindRefused && bounded.Err() == nil {
 		err = r.tabulateMarks(bounded)

@@ -1,0 +1,39 @@
+package engine
+
+import (
+	"slices"
+	"sync/atomic"
+
+	"harborline.example/tidemark/internal/plan"
+	"harborline.example/tidemark/internal/read/shared/leaf"
+)
+
+// keptWindows is more than the ranges and grids on which one text is usually shown.
+const keptWindows = 16
+
+// servedWindows are those of the latest summaries that have answered a leaf. They outlast those summaries.
+type servedWindows struct {
+	all atomic.Pointer[[]plan.Window] // the newest first, and never changed in place
+}
+
+func (s *servedWindows) add(w plan.Window) {
+	for {
+		old := s.all.Load()
+		var known []plan.Window
+		if old != nil {
+			known = *old
+		}
+		if slices.Contains(known, w) {
+			return
+		}
+		if all := append([]plan.Window{w}, known[:min(len(known), keptWindows-1)]...); s.all.CompareAndSwap(old, &all) {
+			return
+		}
+	}
+}
+
+// miss reports whether none reaches g. That is not known before the first is added.
+func (s *servedWindows) miss(g leaf.Grid, now int64) bool {
+	all := s.all.Load()
+	return all != nil && !slices.ContainsFunc(*all, func(w plan.Window) bool { return w.Reaches(g, now) })
+}
