@@ -12,6 +12,7 @@ import (
 	"github.com/prometheus/prometheus/tsdb/chunkenc"
 
 	"harborline.example/tidemark/internal/fault"
+	"harborline.example/tidemark/internal/read/shared/shardapi"
 	"harborline.example/tidemark/internal/read/shared/split"
 )
 
@@ -34,9 +35,9 @@ type pager struct {
 func (p *pager) next(ctx context.Context) (promql.Matrix, error) {
 	for held := p.source.held; ; p.width /= 4 {
 		held.release()
-		p.width = min(max(p.width, split.HintReach), p.to-p.from+1)
+		p.width = min(max(p.width, 1), p.to-p.from+1)
 		m, err := p.source.fetch(ctx, p.matchers, p.from, p.from+p.width-1)
-		if doesNotFit(err) && p.width > split.HintReach {
+		if doesNotFit(err) && p.width > 1 {
 			continue
 		}
 		if p.from += p.width; held.bytes < held.limit()/8 {
@@ -75,9 +76,10 @@ type pagedSet struct {
 
 func (s pagedSet) At() storage.Series {
 	series, pages := s.SeriesSet.At().Labels(), s.pages
-	pages.matchers = narrowed(pages.matchers, series)
+	pages.matchers, pages.from = narrowed(pages.matchers, series), pages.from-split.HintReach
+	pages.source.share = shardapi.Share{First: labels.StableHash(series) % shardapi.Shares, Count: 1}
 	return &storage.SeriesEntry{Lset: series, SampleIteratorFn: func(chunkenc.Iterator) chunkenc.Iterator {
-		return &pagedIterator{Iterator: chunkenc.NewNopIterator(), ctx: s.ctx, series: series, pages: pages}
+		return &pagedIterator{Iterator: chunkenc.NewNopIterator(), ctx: s.ctx, series: series, pages: pages, start: s.pages.from}
 	}}
 }
 
@@ -86,6 +88,8 @@ type pagedIterator struct {
 	ctx               context.Context
 	series            labels.Labels
 	pages             pager
+	start             int64         // Earlier samples are read only for the hint of the first.
+	last              promql.HPoint // the last sample of the pages so far, if that is a histogram
 	err               error
 }
 
@@ -95,18 +99,35 @@ func (it *pagedIterator) Next() chunkenc.ValueType {
 		var m promql.Matrix
 		m, it.err = it.pages.next(it.ctx)
 		if i := indexOfSeries(m, it.series); i >= 0 {
-			it.Iterator = promql.NewStorageSeries(m[i]).Iterator(nil)
+			it.Iterator = promql.NewStorageSeries(it.settled(m[i])).Iterator(nil)
 			kind = it.Iterator.Next()
 		}
 	}
 	return kind
 }
 
+// settled gives a page the hints that it would have as part of the whole series.
+func (it *pagedIterator) settled(page promql.Series) promql.Series {
+	before := it.last
+	if before.H != nil {
+		page.Histograms = slices.Insert(page.Histograms, 0, before)
+	}
+	settleHints(page)
+	it.last = promql.HPoint{}
+	if h, f := len(page.Histograms)-1, len(page.Floats)-1; h >= 0 && (f < 0 || page.Floats[f].T < page.Histograms[h].T) {
+		it.last = page.Histograms[h]
+	}
+	if before.H != nil {
+		page.Histograms = page.Histograms[1:]
+	}
+	return within(page, it.start, it.pages.to)
+}
+
 func (it *pagedIterator) Seek(t int64) chunkenc.ValueType {
 	if kind := it.Iterator.Seek(t); kind != chunkenc.ValNone {
 		return kind
 	}
-	it.pages.from = max(it.pages.from, t)
+	it.start, it.pages.from = max(it.start, t), max(it.pages.from, t-split.HintReach)
 	return it.Next()
 }
 

@@ -16,6 +16,7 @@ import (
 	"github.com/prometheus/prometheus/tsdb/chunkenc"
 	"github.com/prometheus/prometheus/util/annotations"
 
+	"harborline.example/tidemark/internal/cluster"
 	"harborline.example/tidemark/internal/fault"
 	"harborline.example/tidemark/internal/read/shared/shardapi"
 	"harborline.example/tidemark/internal/read/shared/split"
@@ -261,10 +262,17 @@ type someSeries struct {
 
 func (s someSeries) Select(ctx context.Context, _ bool, hints *storage.SelectHints, ms ...*labels.Matcher) storage.SeriesSet {
 	if ms = narrowed(ms, s.labels); s.paged {
-		pages := pager{source: s, matchers: ms, from: hints.Start, to: hints.End}
+		pages := pager{source: s, matchers: ms, from: hints.Start, to: hints.End, width: split.HintReach}
 		return bucketless{pagedSet{&lazySet{fetch: func() (promql.Matrix, error) { return pages.list(ctx) }}, ctx, pages}}
 	}
-	return bucketless{&lazySet{fetch: func() (promql.Matrix, error) { return s.fetch(ctx, ms, hints.Start, hints.End) }}}
+	return bucketless{&lazySet{fetch: func() (promql.Matrix, error) {
+		m, err := s.fetch(ctx, ms, hints.Start-split.HintReach, hints.End)
+		for i := range m {
+			settleHints(m[i])
+			m[i] = within(m[i], hints.Start, hints.End)
+		}
+		return m, err
+	}}}
 }
 
 func narrowed(ms []*labels.Matcher, to labels.Labels) []*labels.Matcher {
@@ -275,7 +283,8 @@ func narrowed(ms []*labels.Matcher, to labels.Labels) []*labels.Matcher {
 }
 
 func (s someSeries) fetch(ctx context.Context, ms []*labels.Matcher, start, end int64) (promql.Matrix, error) {
-	req := shardapi.SamplesRequest{Class: s.ticket.Class, Matchers: ms, Start: start - split.HintReach, End: end, Shards: s.m.ShardsFor(ms), Share: s.share}
+	req := shardapi.SamplesRequest{Class: s.ticket.Class, Matchers: ms, Start: start, End: end, Shards: s.m.ShardsFor(ms), Share: s.share}
+	req.MaxBytes = s.bytesPerNode(len(req.Shards))
 	raw, err := s.e.gatherer.Samples(ctx, req, s.held.charge)
 	if err != nil {
 		return nil, err
@@ -283,10 +292,18 @@ func (s someSeries) fetch(ctx context.Context, ms []*labels.Matcher, start, end 
 	m := make(promql.Matrix, len(raw.Series))
 	for i := range m {
 		m[i] = pointsOf(&raw.Series[i])
-		settleHints(m[i])
-		m[i] = within(m[i], start, end)
 	}
 	return m, nil
+}
+
+// bytesPerNode bounds the replies, which are charged only once they have come. A share of one hash comes from one node.
+func (s someSeries) bytesPerNode(shards int) int64 {
+	const least = 256 << 10 // A node also counts what it takes to select the series.
+	nodes := 1
+	if s.share.Count != 1 {
+		nodes = min(shards, s.m.CountLive(cluster.Node))
+	}
+	return max(s.held.limit()/int64(max(nodes, 1)), least)
 }
 
 // bucketless gives histograms as the engine reads them under histogram_count.

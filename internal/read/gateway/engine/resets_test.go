@@ -1,6 +1,7 @@
 package engine_test
 
 import (
+	"context"
 	"fmt"
 	"strings"
 	"testing"
@@ -8,6 +9,8 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"harborline.example/tidemark/internal/read/gateway/engine"
+	"harborline.example/tidemark/internal/read/shared/shardapi"
+	"harborline.example/tidemark/internal/rpc"
 )
 
 // resettingPods has more raw samples than a gateway of 1 MiB holds. The pods of one wave reset together.
@@ -89,16 +92,13 @@ func requireResetWarnings(w *world, queries map[string]bool) {
 func TestASumOfLongSeriesHasTheWarningAboutResets(t *testing.T) {
 	w := newWorld(t, small)
 	w.now.Store(noon)
-	wide := func(n int) string {
-		return fmt.Sprintf(`{{count:%d sum:9 buckets:[%s]}}`, 40*n, strings.TrimSpace(strings.Repeat(fmt.Sprint(n, " "), 40)))
-	}
 	const start = noon - 120*minute
-	w.load(start, fmt.Sprintf(`once{pod="0"} %sx239 %sx240`, wide(9), wide(1)))
-	w.load(start, fmt.Sprintf(`gap{pod="0"} %sx199 _x80 %sx200`, wide(9), wide(1)))
-	w.load(start, fmt.Sprintf(`both{pod="0"} %sx239 %sx240`, wide(9), wide(1)))
-	w.load(start, fmt.Sprintf(`both{pod="0",more="labels"} %sx239 %sx240`, wide(9), wide(1)))
-	w.load(start, fmt.Sprintf(`once{pod="1"} %sx480`, wide(9)))
-	w.load(start, fmt.Sprintf(`gap{pod="1"} %sx480`, wide(9)))
+	w.load(start, fmt.Sprintf(`once{pod="0"} %sx239 %sx240`, wideHistogram(9), wideHistogram(1)))
+	w.load(start, fmt.Sprintf(`gap{pod="0"} %sx199 _x80 %sx200`, wideHistogram(9), wideHistogram(1)))
+	w.load(start, fmt.Sprintf(`both{pod="0"} %sx239 %sx240`, wideHistogram(9), wideHistogram(1)))
+	w.load(start, fmt.Sprintf(`both{pod="0",more="labels"} %sx239 %sx240`, wideHistogram(9), wideHistogram(1)))
+	w.load(start, fmt.Sprintf(`once{pod="1"} %sx480`, wideHistogram(9)))
+	w.load(start, fmt.Sprintf(`gap{pod="1"} %sx480`, wideHistogram(9)))
 	g := w.gateway(engine.Config{Memory: 1 << 20})
 	for query, warns := range map[string]bool{
 		`histogram_count(sum(once))`:                       true,
@@ -118,4 +118,28 @@ func TestASumOfLongSeriesHasTheWarningAboutResets(t *testing.T) {
 		}
 	}
 	require.Equal(t, []int64{0, 0, 0}, g.Held())
+}
+
+func TestNoNodeSendsMoreSamplesToMarkThanTheQueryMayHold(t *testing.T) {
+	const memory = 1 << 20
+	w := newWorld(t, small)
+	w.now.Store(noon)
+	for pod := range 100 {
+		w.load(noon-20*minute, fmt.Sprintf(`h{pod="%d"} %sx%d %sx20`, pod, wideHistogram(9), 60+pod%9, wideHistogram(1)))
+	}
+	e := engine.New(engine.Config{Source: w, Now: w.Now, Memory: memory, Pool: callFunc(func(ctx context.Context, addr string, m rpc.Method, req []byte) ([]byte, error) {
+		reply, err := w.Call(ctx, addr, m, req)
+		if m == shardapi.SamplesMethod && len(reply) > memory/4 {
+			t.Errorf("a reply has %d bytes", len(reply))
+		}
+		return reply, err
+	})})
+	req := engine.Request{Query: `histogram_count(sum(sum by (pod) (h)))`, Start: noon - 10*minute, End: noon, Step: 15 * second}
+	got, err := e.Query(t.Context(), req)
+	require.NoError(t, differs(req.Query, got, err, w.expect(req)))
+	require.NotEmpty(t, got.Warnings)
+}
+
+func wideHistogram(each int) string {
+	return fmt.Sprintf(`{{count:%d sum:9 buckets:[%s]}}`, 40*each, strings.TrimSpace(strings.Repeat(fmt.Sprint(each, " "), 40)))
 }
