@@ -123,7 +123,10 @@ func (it *pagedIterator) settled(page promql.Series) promql.Series {
 	return within(page, it.start, it.pages.to)
 }
 
-func (it *pagedIterator) Seek(t int64) chunkenc.ValueType {
+// millis tells go vet that Seek is not meant to be that of an io.Seeker.
+type millis = int64
+
+func (it *pagedIterator) Seek(t millis) chunkenc.ValueType {
 	if kind := it.Iterator.Seek(t); kind != chunkenc.ValNone {
 		return kind
 	}
