@@ -11,3 +11,4 @@
 **Test.** `TestAViewMovesOnlyIfEveryMemberBringsACopy` in internal/role/controller/leader, which fails without it.
 
 **Cost.** A move that mixes copies with other folders, and a view whose nodes all return empty on restarted machines, need [the operator's word](two-nodes-wait-for-each-other.md).
+A new leader that had admitted no node took no command, so that word could not be given. Requests now start its 30 s of listening too: `TestANewLeaderTakesTheOperatorsWordThoughItHasAdmittedNoNode`.

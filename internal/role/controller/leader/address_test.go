@@ -113,6 +113,19 @@ func TestAViewMovesOnlyIfEveryMemberBringsACopy(t *testing.T) {
 	}
 }
 
+func TestANewLeaderTakesTheOperatorsWordThoughItHasAdmittedNoNode(t *testing.T) {
+	f := cutOff(t, 3, "n0000", "n0001", "n0002")
+	f.elect()
+	for range 40 {
+		for _, id := range f.ids {
+			require.Error(t, f.replace(id))
+		}
+		f.pass(time.Second)
+	}
+	require.NoError(t, f.round(leader.WriteOff("n0001"))[0])
+	require.NoError(t, f.replace("n0001"))
+}
+
 // The same is seen if the two old processes run on, cut off together.
 func TestKnownTwoNodesWithNewDisksNeedTheOperatorsWord(t *testing.T) {
 	f := cutOff(t, 3, "n0000", "n0001")

@@ -75,7 +75,9 @@ func (l *Leader) heardEnough(now time.Time, m *cluster.Map) bool {
 		live, heardLive = nodes, heard
 	}
 	h := &l.hearing
-	if heard > 0 && h.first.IsZero() {
+	// Nodes that are not admitted may wait for an edit of the map.
+	some := heard > 0 || len(l.knocks) > 0
+	if some && h.first.IsZero() {
 		h.first = now
 	}
 	if 2*heardLive <= live {
@@ -83,7 +85,7 @@ func (l *Leader) heardEnough(now time.Time, m *cluster.Map) bool {
 	} else if h.most.IsZero() {
 		h.most = now
 	}
-	return heardLive == live || !h.most.IsZero() && now.Sub(h.most) >= waitForRest || heard > 0 && now.Sub(h.first) >= waitForMost
+	return heardLive == live || !h.most.IsZero() && now.Sub(h.most) >= waitForRest || some && now.Sub(h.first) >= waitForMost
 }
 
 // heardEveryShard reports whether, for waitForRest, no shard can have gone on unknown to the nodes that have been heard. That is
