@@ -3,6 +3,7 @@ package store_test
 import (
 	"errors"
 	"fmt"
+	"math"
 	"slices"
 	"testing"
 
@@ -138,4 +139,46 @@ func TestKnownAnOlderBackupBringsWhatGaveWayToAnotherCluster(t *testing.T) {
 		err = errors.New("the 0 that a backlog had refuted is back")
 	}
 	knownbug.Open(t, "pair-restore-revives-tentative", err)
+}
+
+// The standby is cut off while the target is down for both. Minutes later the writer alone loses the target.
+func TestKnownAStandbyThatWasLastHeardFailingLeavesAFalseOutage(t *testing.T) {
+	sh := storetest.New(t)
+	a := func(from, to int64) []scraped { return scrapes('a', from, to, 15) }
+	b := func(from, to int64) []scraped { return scrapes('b', from, to, 15) }
+	watched(sh, "up", 900, a(15, 135), valued(0, a(150, 150)), a(165, 435), valued(0, a(450, 450)), a(465, 885),
+		b(22, 142), valued(0, b(157, 157)), heldUntil(720, b(172, 877)))
+	var err error
+	if slices.Contains(storedOf(t, sh, "up").T, 450_000) {
+		err = errors.New("up is 0 although the standby had the target again")
+	}
+	knownbug.Open(t, "pair-false-outage-after-shared-one", err)
+}
+
+// The standby is down from before an outage of the target until just after it.
+func TestKnownAStandbysFirstSuccessShortensAnOutageThatItMissed(t *testing.T) {
+	sh := storetest.New(t)
+	a := func(from, to int64) []scraped { return scrapes('a', from, to, 15) }
+	watched(sh, "up", 600, a(15, 135), valued(0, a(150, 330)), a(345, 585), scrapes('b', 16, 61, 15), scrapes('b', 331, 586, 15))
+	var err error
+	if !slices.Contains(storedOf(t, sh, "up").T, 315_000) {
+		err = errors.New("a true 0 has gone, and nothing is in its place")
+	}
+	knownbug.Open(t, "pair-backlog-shortens-true-outage", err)
+}
+
+// Every 2 s. Both end a new series after one scrape, then only a sees it once, and it is back for both within the first 40 s.
+func TestKnownAYoungSeriesThatComesAndGoesLosesAMarker(t *testing.T) {
+	sh := storetest.New(t)
+	once := func(replica byte, at int64) []scraped {
+		return slices.Concat(scrapes(replica, at, at, 2), valued(staleMarker, scrapes(replica, at+2, at+2, 2)))
+	}
+	b := changed(slices.Concat(once('b', 1), scrapes('b', 33, 47, 2)), func(s *scraped) { s.t, s.arrives = s.t+200, s.arrives+200 })
+	watched(sh, "m", 58, once('a', 2), once('a', 18), scrapes('a', 32, 46, 2), b)
+	got := storedOf(t, sh, "m")
+	var err error
+	if i, _ := slices.BinarySearch(got.T, 26_000); !math.IsNaN(got.V[i-1]) {
+		err = fmt.Errorf("neither replica had the series at 26 s, but it has %v at %v", got.V, got.T)
+	}
+	knownbug.Open(t, "pair-erases-true-marker", err)
 }

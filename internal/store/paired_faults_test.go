@@ -291,23 +291,25 @@ func TestASeriesThatAStandbysBacklogRevivesHasEnded(t *testing.T) {
 	require.Equal(t, before, storedOf(t, sh, "m").T)
 }
 
-// The standby is cut off while the target is down for both. Minutes later the writer alone loses the target.
-func TestAStandbyThatWasLastHeardFailingUndoesALaterFalseOutage(t *testing.T) {
-	for metric, failure := range map[string]float64{"up": 0, "m": staleMarker} {
-		for _, offset := range []int64{1, 7, 14} {
-			a := func(from, to int64) []scraped { return scrapes('a', from, to, 15) }
-			b := func(from, to int64) []scraped { return scrapes('b', from+offset, to+offset, 15) }
-			sh := storetest.New(t)
-			watched(sh, metric, 900, a(15, 135), valued(failure, a(150, 150)), a(165, 435), valued(failure, a(450, 450)), a(465, 885),
-				b(15, 135), valued(failure, b(150, 150)), heldUntil(720, b(165, 870)))
-			got := storedOf(t, sh, metric)
-			failed := slices.IndexFunc(got.V, func(v float64) bool { return !(v > 0) })
-			require.InDelta(t, 150_000, got.T[failed], 15_000, "%s, offset %d", metric, offset)
-			for i, at := range got.T {
-				require.True(t, at < 180_000 || got.V[i] > 0 && at-got.T[i-1] <= 22_500, "%s, offset %d, at %d", metric, offset, at)
-			}
-		}
+// Both have ended the series. Then only a sees it, for one scrape, and later it is back for both.
+func TestAMarkerStaysThatTheOtherReplicaHadNoSeriesFor(t *testing.T) {
+	sh := storetest.New(t)
+	once := func(replica byte, at int64) []scraped {
+		return slices.Concat(scrapes(replica, at, at, 15), valued(staleMarker, scrapes(replica, at+15, at+15, 15)))
 	}
+	for _, s := range byArrival(once('b', 9), once('a', 15), once('a', 135), scrapes('a', 240, 345, 15), scrapes('b', 249, 354, 15)) {
+		offer(sh, "m", s)
+	}
+	require.Contains(t, storedOf(t, sh, "m").T, int64(150_000))
+}
+
+// The standby restarts in the middle of an outage that it has seen begin.
+func TestAStandbyThatWasDownRefutesNoZeroOfAnOutageThatItSaw(t *testing.T) {
+	sh := storetest.New(t)
+	a := func(from, to int64) []scraped { return scrapes('a', from, to, 15) }
+	b := func(from, to int64) []scraped { return scrapes('b', from, to, 15) }
+	watched(sh, "up", 600, a(15, 135), valued(0, a(150, 330)), a(345, 585), b(16, 136), valued(0, b(151, 196)), b(331, 586))
+	require.Contains(t, storedOf(t, sh, "up").T, int64(315_000))
 }
 
 // An agent that loses a target sends its markers at once.

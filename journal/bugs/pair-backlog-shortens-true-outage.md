@@ -14,5 +14,6 @@ If that succeeds too, the earlier success takes its place. There is no new state
 **Test.** `TestABacklogKeepsATrueOutageAndUndoesAFalseOne` in internal/store. The finder's script keeps 150 of 150 zeros, and 50 of 50 with one failed scrape.
 
 **Still open.** A success that comes before its replica's earlier failure still refutes: `TestKnownAShuffledBacklogShortensATrueOutage`. It looks like the first success after a lost request, for which the false outage must go.
+The first success of a standby that was down throughout takes out zeros too, and leaves a hole: `TestKnownAStandbysFirstSuccessShortensAnOutageThatItMissed`. That was not tried.
 
 **Cost.** None measured.

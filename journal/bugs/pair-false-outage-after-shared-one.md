@@ -6,10 +6,10 @@
 
 **Cause.** A failure was tentative only while a silent replica's last sample was a success, however long ago that replica had failed.
 
-**Fix.** It is also tentative once the next scrape of a replica that last failed is overdue.
+**A fix that was undone.** I made a failure tentative once the next scrape of a replica that last failed was overdue. The finder's script passed, but the model that tested it found two worse bugs.
+A replica sends nothing of a series that it lacks, so a healthy pair lost [true markers](pair-erases-true-marker.md). And a standby that had been down withdrew the last zeros of an outage that it had seen begin.
+`TestAMarkerStaysThatTheOtherReplicaHadNoSeriesFor` and `TestAStandbyThatWasDownRefutesNoZeroOfAnOutageThatItSaw` fail with that fix.
 
-**Test.** `TestAStandbyThatWasLastHeardFailingUndoesALaterFalseOutage` in internal/store. The finder's script leaves no false zero.
+**Still open.** `TestKnownAStandbyThatWasLastHeardFailingLeavesAFalseOutage`. Next, try that fix for zeros only, and let a success refute only what lies between two successes of its replica or within half an interval.
 
-**Still open.** A standby whose first sample of the series is in its backlog: `TestKnownAStandbyThatWasNeverHeardLeavesAFalseOutage`. Until then the series looks like one of a single replica, whose failures must get 204.
-
-**Cost.** A replica sends nothing of a series that it has lost. So for two hours after that, the other's stale marker gets 202 and keeps the series live, unless its shard needs the room.
+A standby whose first sample of the series is in its backlog leaves the outage too: `TestKnownAStandbyThatWasNeverHeardLeavesAFalseOutage`. Until then the series looks like one of a single replica, whose failures must get 204.

@@ -76,8 +76,7 @@ func (p *Series) doubts(s Sample) bool { return p.doubtsBut(0, s) }
 
 func (p *Series) doubtsBut(id uint32, s Sample) bool {
 	return p.failed(s) && slices.ContainsFunc(p.replicas, func(r replica) bool {
-		silence := s.T - r.last.T // one that has failed too may have the series again, once its next scrape is overdue
-		return r.id != id && silence > 0 && silence <= longestBacklog && (!p.failed(r.last) || silence > p.Interval()+batchDelay)
+		return r.id != id && r.last.T < s.T && s.T-r.last.T <= longestBacklog && !p.failed(r.last)
 	})
 }
 
