@@ -56,8 +56,6 @@ type lives struct {
 
 func millis(nanos int64) int64 { return nanos / int64(time.Millisecond) }
 
-func counts(from batch.Sender) bool { return from.Role == batch.Counts || from.Role == batch.Scraped }
-
 func repeats(from batch.Sender) bool { return from.Role == batch.Repeats || from.Role == batch.Spans }
 
 func (ls *lives) find(start int64) *life {
@@ -65,15 +63,6 @@ func (ls *lives) find(start int64) *life {
 		return &ls.list[i]
 	}
 	return nil
-}
-
-// repeatsNewest reports whether s follows all the lives, with the count that they end on. No rate changes by it, whoever it is from.
-func (ls *lives) repeatsNewest(s Sample) bool {
-	if len(ls.list) == 0 {
-		return false
-	}
-	newest := slices.MaxFunc(ls.list, func(a, b life) int { return cmp.Compare(a.last, b.last) })
-	return s.T > newest.last && s.level() == newest.level
 }
 
 // judge returns 0 if s belongs in the series, which it does unless its process has run beside one that is there.
@@ -89,14 +78,12 @@ func (ls *lives) judge(from batch.Sender, s Sample, st Stream) batch.Cause {
 		since = own.last
 	case from.Role == batch.Marked:
 		since = s.T
-	case from.Role == batch.Scraped && !ls.parted && ls.repeatsNewest(s):
-		since = s.T // A collector keeps an old start until the count falls, or until it restarts itself.
 	}
 	beside, spans := false, from.Role == batch.Spans && !ls.wobbles(from.Start)
 	for i := range ls.list {
 		other := &ls.list[i]
 		began := other.first
-		if counts(from) && other.start > 0 {
+		if from.Role == batch.Counts && other.start > 0 {
 			began = millis(other.start)
 		}
 		overlaps := (began < until && other.last > since || other.last == s.T) && (other.sure || twoProcesses(from, s, own, other))
@@ -137,7 +124,7 @@ func twoProcesses(from batch.Sender, s Sample, own, other *life) bool {
 		return true
 	}
 	switch from.Role {
-	case batch.Counts, batch.Scraped:
+	case batch.Counts:
 		return own != nil || millis(from.Start) < s.T && !slides(from.Start, s, other) // Some give a point's own time as its start.
 	case batch.Marked:
 		// After a longer spell of the other, it is the target's old version that has come back.
@@ -159,7 +146,7 @@ func (ls *lives) judgeEnd(from batch.Sender, s Sample, st Stream) batch.Cause {
 	own := ls.find(from.Start)
 	succeeded := own != nil && slices.ContainsFunc(ls.list, func(l life) bool { return l.last > own.last && l.first <= s.T })
 	switch {
-	case succeeded && (counts(from) || repeats(from)) && !st.Has(s):
+	case succeeded && (from.Role == batch.Counts || repeats(from)) && !st.Has(s):
 		return batch.Beside // or it would hide its successor
 	case !ls.parted && ls.horizon == None && !from.Leads, own != nil && !succeeded && own.last >= ls.horizon, st.Has(s):
 		return 0
@@ -182,7 +169,7 @@ func (ls *lives) note(from batch.Sender, s Sample) {
 	own := ls.find(from.Start)
 	switch {
 	case own != nil:
-		own.sure = own.sure || counts(from) && s.T != own.last
+		own.sure = own.sure || from.Role == batch.Counts && s.T != own.last
 		if from.Role != batch.Marked {
 			own.first = min(own.first, s.T)
 		} else if s.T > own.last && slices.ContainsFunc(ls.list, func(l life) bool { return l.last > own.last }) {

@@ -28,8 +28,6 @@ const (
 	Ends
 	// Spans is Repeats for an SDK's sum, histogram or summary, whose start is that of its process.
 	Spans
-	// Scraped is Counts for what a collector scrapes, whose start is what the collector makes of it.
-	Scraped
 )
 
 // Past is what a gateway has found out after Unsure: whether the sender has been set apart from the series before.
@@ -71,7 +69,7 @@ func (s Sender) role() byte { return byte(s.Role) | byte(s.Past)<<4 }
 
 func (s *Sender) readRole(r *wire.Reader) {
 	b := r.Byte()
-	if s.Role, s.Past = Role(b&15), Past(b>>4); s.Role > Scraped || !s.Exclusive() {
+	if s.Role, s.Past = Role(b&15), Past(b>>4); s.Role > Spans || !s.Exclusive() {
 		r.Failf("a run of sender %d with the role %d", s.Replica, s.Role)
 	}
 }

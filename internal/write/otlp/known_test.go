@@ -146,13 +146,21 @@ func TestKnownAReplicasLabelThatTheUpgradeKeepsCountsTwice(t *testing.T) {
 
 // The target restarts at 15, which its collector misses since the count does not fall. Then the collector restarts.
 func TestKnownACollectorsRestartSplitsACountThatNeverFell(t *testing.T) {
-	r := newRig(t)
-	for _, p := range []struct{ start, at, value float64 }{{1, 10, 0}, {1, 20, 1}, {1, 30, 2}, {15, 40, 3}} {
-		r.send(reading{with(received), "", "m", isSum, nil, p.start, p.at, p.value})
+	for name, points := range map[string][]struct{ start, at, value float64 }{
+		"it rises":       {{1, 10, 0}, {1, 20, 1}, {1, 30, 2}, {15, 40, 3}},
+		"it is constant": {{1, 10, 7}, {1, 20, 7}, {1, 30, 7}, {15, 40, 7}},
+		"a scrape fails": {{1, 10, 0}, {1, 20, 1}, {29.999, 30, ended}, {29.999, 40, 2}, {15, 50, 2}},
+	} {
+		t.Run(name, func(t *testing.T) {
+			r := newRig(t)
+			for _, p := range points {
+				r.send(reading{with(received), "", "m", isSum, nil, p.start, p.at, p.value})
+			}
+			var broken error
+			if got := r.times(); len(got) != 1 {
+				broken = fmt.Errorf("one target has several series, with samples at %v", got)
+			}
+			knownbug.Open(t, "otlp-collector-restart-still-splits", broken)
+		})
 	}
-	var broken error
-	if got := r.times(); len(got) != 1 {
-		broken = fmt.Errorf("one target has several series, with samples at %v", got)
-	}
-	knownbug.Open(t, "otlp-collector-restart-still-splits", broken)
 }

@@ -97,8 +97,6 @@ type process struct {
 	unnamed bool
 	// sdk says that the points come from the process itself, so that no other observer gives them another start.
 	sdk bool
-	// scraped says that a collector has the points from a loopback address.
-	scraped bool
 	// mark is a negative hash of the resource if its instance leaves attributes out that may tell it from another, or else 0.
 	mark int64
 	// failed says that the resource has no report of a scrape that has worked.
@@ -111,7 +109,7 @@ func processOf(resource pmetric.ResourceMetrics) process {
 	if !isLoopback(id) {
 		return process{unnamed: id == "", sdk: has(attributes, "telemetry.sdk.name") && !isScraped(attributes)}
 	}
-	p := process{unnamed: true, scraped: isScraped(attributes), failed: isScraped(attributes) && timeOfUp(resource) == 0}
+	p := process{unnamed: true, failed: isScraped(attributes) && timeOfUp(resource) == 0}
 	if placeOf(attributes) == "" || isScraped(attributes) && hasSDKs(attributes) {
 		p.mark = int64(xxhash.Sum64String(digest(attributes)) | 1<<63)
 	}
@@ -129,8 +127,6 @@ func (pr process) startOf(m pmetric.Metric, p point) (batch.Role, int64) {
 		return batch.Fails, pr.mark
 	case pr.mark != 0 && start == 0:
 		return batch.Marked, pr.mark
-	case start != 0 && pr.scraped && !gauge:
-		return batch.Scraped, start
 	case start == 0, pr.unnamed && !gauge:
 		return batch.Counts, start
 	case pr.sdk && !gauge:

@@ -108,12 +108,10 @@ func TestACollectorsRestartKeepsATargetsCounts(t *testing.T) {
 		points   []point
 		want     [][]float64
 	}{
-		"a count that never changes":   {received, append(constant, point{15, 40, 7}, point{15, 50, 8}, constant[2]), [][]float64{{10, 20, 30, 40, 50}}},
-		"or not since a failed scrape": {received, []point{{1, 10, 0}, {1, 20, 1}, {29.999, 30, ended}, {29.999, 40, 2}, {15, 50, 2}}, [][]float64{{10, 20, 30, 40, 50}}},
 		"a reset, and a failed scrape": {received, append(failed, point{15, 50, 3}, point{15, 60, 4}), [][]float64{{10, 20, 30, 40, 50, 60}}},
 		"a restart while scrapes fail": {received, append(failed, point{35, 50, 3}), [][]float64{{10, 20, 30, 40, 50}}},
 		"a twin with another count":    {received, append(constant, point{15, 40, 8}), [][]float64{{10, 20, 30}, {40}}},
-		"a twin with the same count":   {received, append(constant, point{15, 35, 7}, point{1, 40, 7}, point{15, 45, 7}), [][]float64{{10, 20, 30, 35, 45}, {40}}},
+		"a twin with the same count":   {received, append(constant, point{15, 35, 7}, point{1, 40, 7}, point{15, 45, 7}), [][]float64{{10, 20, 30, 40}, {35, 45}}},
 		"a twin whose count draws up":  {received, append(constant, point{15, 35, 6}, point{15, 45, 7}), [][]float64{{10, 20, 30}, {35, 45}}},
 		"or overtakes after a reset":   {received, []point{{19.999, 20, 5}, {15, 25, 1}, {15, 35, 9}}, [][]float64{{20}, {25, 35}}},
 		"equal counts of no collector": {"service.name=app", append(constant, point{15, 40, 7}), [][]float64{{10, 20, 30}, {40}}},
