@@ -10,6 +10,7 @@
 package quota
 
 import (
+	"slices"
 	"time"
 
 	"github.com/prometheus/prometheus/model/labels"
@@ -31,7 +32,7 @@ type Ledger struct {
 	before  [measures]map[group]int64 // sizes when the node was last comfortable
 	excess  [measures]map[group]int64 // what groups, jobs and metrics have taken of the reserve
 	overlap [measures]int64           // what steady groups have grown by, within their allowance
-	taken   [measures]int64           // what all groups have of the reserve
+	taken   int64                     // at most what active series have been granted of the reserve
 	steady  map[group]int64           // sizes when last seen not to grow
 	refused map[group]time.Time
 	asked   map[group]int64 // the times at which late series are counted, if not their newest
@@ -64,11 +65,27 @@ func (l *Ledger) Update(c *Census) {
 			}
 			l.before[m] = before
 		}
-		l.excess[m], l.overlap[m], l.taken[m] = map[group]int64{}, 0, 0
+		l.excess[m], l.overlap[m] = map[group]int64{}, 0
 		for g, t := range c.groups {
 			l.grow(m, g, 0, t.size[m])
 		}
 	}
+	l.taken = min(l.granted(func(k group) bool { return k.metric == 0 }), l.granted(func(k group) bool { return k.job == 0 }))
+}
+
+// granted is the most of the reserve that the jobs, or the metrics, can have got by asking, since none takes more than it leaves.
+func (l *Ledger) granted(isFamily func(group) bool) (sum int64) {
+	var sizes []int64
+	for k, n := range l.excess[active] {
+		if isFamily(k) {
+			sizes = append(sizes, n)
+		}
+	}
+	slices.Sort(sizes)
+	for _, n := range slices.Backward(sizes) {
+		sum += min(n, (l.limit/reservePart-sum+1)/2)
+	}
+	return sum
 }
 
 // allowance is the size that a group may have without the reserve.
@@ -84,7 +101,9 @@ func (l *Ledger) allowance(measure int, g group) int64 {
 func (l *Ledger) grow(measure int, g group, from, to int64) {
 	within := func(start, length int64) int64 { return min(to, start+length) - max(from, start) }
 	if taken := within(l.allowance(measure, g), l.limit/groupPart); taken > 0 {
-		l.taken[measure] += taken
+		if measure == active {
+			l.taken += taken
+		}
 		for _, k := range [...]group{g, {job: g.job}, {metric: g.metric}} {
 			l.excess[measure][k] += taken
 		}
@@ -102,7 +121,7 @@ func (l *Ledger) fits(m int, g group, weight int64) bool {
 	// None takes more than it leaves, so however many grow, some is left for those that have taken less.
 	used := l.latest.total[m] - l.limitOf(m) - l.overlap[m]
 	if m == active { // Series that had ended can come back unasked. That is not held against the other groups.
-		used = min(used, l.taken[m])
+		used = min(used, l.taken)
 	}
 	left := l.limit/reservePart - used
 	within := func(k group, part int64) bool { return l.excess[m][k]+weight <= min(l.limit/part, left) }

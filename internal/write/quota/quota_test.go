@@ -167,3 +167,15 @@ func TestSeriesThatComeBackBeyondTheLimitLeaveRoomForOthers(t *testing.T) {
 	require.Equal(t, 10, n.scrape(noisy, 5*limit, 5*limit+10))
 	require.Zero(t, n.scrape(of("newcomer", "y"), 0, 50))
 }
+
+func TestJobsThatComeBackBeyondTheLimitLeaveRoomForOthers(t *testing.T) {
+	for _, jobs := range []int{1, 2, 3} {
+		n := newNode()
+		noisy := func(i int) labels.Labels { return of(fmt.Sprint("noisy", i%jobs), fmt.Sprint("x", i%7))(i) }
+		n.scrape(noisy, 0, limit)
+		n.end(noisy, 0, limit)
+		n.scrape(noisy, limit, limit+limit*3/4)
+		require.Zero(t, n.scrape(noisy, 0, limit), "they are known")
+		require.Zero(t, n.scrape(of("newcomer", "y"), 0, 10), "%d jobs", jobs)
+	}
+}
