@@ -22,6 +22,21 @@ Two more soaks ran on six cores of a crowded machine:
 | all members, MB | 2,287 | 2,566 | 2,606 | 2,646 | 2,699 | 2,714 |
 
 The disk no longer swings, but is larger than before. Memory rose by 6% and 4% from the third period to the sixth. In the second run I took heap profiles 24, 36, 48 and 60 minutes after the start.
-The spared node had 73, 71, 69 and 60 MB live, and the gateway 76, 74, 75 and 73. So their heaps do not leak, and the node's summaries, at under 10 MB, are too small to be the cause. I did not find what is.
+The spared node had 73, 71, 69 and 60 MB live, and the gateway 76, 74, 75 and 73. So their heaps do not leak, and the node's summaries, at under 10 MB, are too small to be the cause.
+
+**Most of it is the collector's room.** In a run at 929a910 with a fault every eight minutes, I read the kernel's and the runtime's figures every 30 s. These are medians:
+
+| sixteen minutes | 1 | 2 | 3 | 4 |
+|---|---|---|---|---|
+| summaries in the plan | 254 | 339 | 386 | 348 |
+| the gateway: live heap, MB | 68 | 68 | 71 | 72 |
+| its GOGC | 144 | 172 | 232 | 259 |
+| its anonymous memory, MB | 118 | 131 | 160 | 173 |
+| the node: live heap, MB | 58 | 64 | 66 | 64 |
+| its GOGC | 296 | 342 | 378 | 400 |
+| its anonymous memory, MB | 179 | 212 | 247 | 248 |
+
+[The pacer](../collector.md) leaves more room the longer a collection takes, and the machine grew more crowded during this run. That room has a bound, which `TestRoomFollowsTheRateOfAllocationAndTheCostOfCollecting` checks.
+So I see no leak. I have not shown that memory stays flat on a quiet machine, so the known issue stands.
 
 **Test.** `TestAShortRetentionKeepsLittleExpiredData`.

@@ -13,6 +13,12 @@ That comparison first failed on a write that the load had abandoned in flight, s
 that touch no node, since the calm minute had no new dashboard and later ones did. So it is judged among the queries that a summary had answered before the fault.
 
 **Still open.** Two later soaks kept every promise and failed on these targets. At 59eae9f two kills missed the p99, with 120 and 203 ms. At c1430ca one missed the share, and another the p99, with 211 ms.
-Other tests ran on the same machine, at a load average of up to 43, but they were the same two of the four kills in both runs, each within two minutes of a gateway's. So load is probably not all of it. Neither was repeated on a quiet one.
+Other tests ran on the same machine, at a load average of up to 43, but they were the same two of the four kills in both runs, each within two minutes of a gateway's. I guessed that the gateway's kill mattered, and was wrong.
+
+A soak at 51e5966 with every query logged showed what those kills have in common: the seed opens a new dashboard in the same minute.
+
+- **The share** was misjudged. An expression counted as served although it now came at another step or range, or after its summary had gone unused and been deleted. Those are new panels now.
+- **The p99** of some 300 panels is that of one dashboard's first load, and the calm minute has none. One of 12 faults missed it, with 215 ms against 49: a dashboard over the whole fleet opened a second after a restart, on a crowded machine.
+  I first judged new panels against their like before the fault. The model that checked the tests found that weaker than the documented target, and put the old rule back. So this part is open.
 
 **Tests.** `TestAMissedRecoveryTargetFailsTheRun`, `TestAVictimMustHoldSomeOfTheLedger`, `TestJudgeCatchesEachBrokenPromise`.

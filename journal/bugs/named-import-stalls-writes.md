@@ -10,4 +10,5 @@
 
 **Test.** `TestALateSampleOfEachOfManySeriesBringsACheckpoint`, which fails without that.
 
-**Cost.** More and smaller files during such a load, or while a sender fills a gap in many series.
+**Cost.** A sender that fills a gap scrape by scrape, in over about a fifth of the series limit, has every shard checkpoint at nearly every scrape. The model that tested this fix sent 120 such scrapes
+of 60,000 series to nodes of 128 MiB, on shared cores. A node made 1,970 checkpoints where 51e5966 made 29, used 245 CPU seconds for 82, and wrote 536 MiB for 27. It peaked at 127 MiB for 168.
