@@ -210,9 +210,10 @@ It ran the old tests of ten known bugs that went. **Five checks had become weake
 | read/gateway/hint/hint_test.go | Stricter: two news shards answer in any order |
 | read/oracle/oracle.go | Stricter: reset hints and any spelling. Only empty spans are dropped |
 | read/oracle/random.go | Stricter: reset hints and any spelling. Only empty spans are dropped |
+| role/controller/leader/address_test.go | Likewise: the nodes that move bring copies |
 | role/controller/leader/floor_test.go | Stricter: `--now` must be refused or exact, where it could delete less |
-| role/controller/leader/healing_test.go | The same, with a helper split off |
-| role/controller/leader/leader_test.go | The same, with hooks |
+| role/controller/leader/healing_test.go | **Narrower, as the fixes intend:** two replacements may take five tries, since peers must shun the old process first, and a whole cluster moves only with copies of its folders. Empty ones wait, a known issue. Its refusals are as they were, and fail if a silent peer is ignored |
+| role/controller/leader/leader_test.go | The same, with hooks, and nodes that report whom they shun |
 | role/controller/machine_test.go | As strict, with more cases |
 | role/process/pace_test.go | Stricter: the old tolerances are back |
 | store/block/layouts_test.go | Likewise (1871b6e), and it fails if a release's tables or chunks are compacted. The limit on very wide padding had no test, and has one |
@@ -224,6 +225,7 @@ It ran the old tests of ten known bugs that went. **Five checks had become weake
 | store/pair/history_test.go | Stricter: each old case runs with and without sources. The three known ones are right with them, and stay known without |
 | store/pair/known_test.go | Seeds 2073 and 1069 are ordinary. Seed 252 still fails, but **its case had left the README.** It is back |
 | store/pair/model_test.go | Stricter: one more check, and no new excuse |
+| store/paired_faults_test.go | **Lost a test** with a fix that was undone (87f2938). Its false outage is a known bug, with a test and a row |
 | store/paired_test.go | As exact, with fewer changes of writer |
 | store/random_test.go | Stricter: the spelling must come back |
 | store/store_test.go | **Was weaker:** it passed if a family kept only one old description, not eight. Restored, and fails with 1, 7 or 9, with fewer sweeps, or if 0.2.0's entries keep more |
@@ -241,7 +243,8 @@ It ran the old tests of ten known bugs that went. **Five checks had become weake
 | write/otlp/model_test.go | The same, with new names or fields |
 | write/otlp/otlp_test.go | The same, with new names or fields |
 | write/otlp/shards_test.go | The same, with new names or fields |
-| write/otlp/streams_test.go | As strict. Attributes come in a collector's order, not in any, but the old files pass unchanged |
+| write/otlp/streams_test.go | Attributes come in a collector's order, not in any, but the old files pass unchanged. **Lost two cases** with a fix that was undone (51b821f), which are a known bug's now |
+| write/otlp/targets_test.go | **Lost a case** with a fix that was undone: a dead twin of another cluster. It is a known bug again, with a test and a row |
 | write/quota/known_test.go | Its old form counts 1 of 101 series as before, and 100 once a new one asks, which is when it matters. The new test asks |
 | write/quota/quota_test.go | The same, with new names or fields |
 | write/remotewrite/edges_test.go | As exact, for the new bound. It fails if a description that is sent again keeps its place |
@@ -263,7 +266,8 @@ It ran the old tests of ten known bugs that went. **Five checks had become weake
 ### Planted bugs
 
 The fixes of imports and restores were switched off in 26 ways, one at a time, and 23 failed a test. Two more do now: a node that drops a sum of -0 from a backup,
-and an import that reads late samples from the head's chunks, where deleted ones stay. **One still passes:** a deletion that leaves the record of withdrawn samples.
+and an import that reads late samples from the head's chunks, where deleted ones stay. The last was a deletion that leaves the record of withdrawn samples, which has since become the rule, with a test.
+Sixteen later fixes, from 4d0104b to 578d251, were each undone or switched off, and each time one of their tests failed. Two have since been undone for good, in whole or in part.
 
 ### The known issues
 
