@@ -179,7 +179,7 @@ It ran the old tests of ten known bugs that went. **Five checks had become weake
 | bench/chaos/judge_test.go | Stricter: the replicas must agree, also on failed writes |
 | bench/chaos/ledger.go | Stricter: the replicas must agree, also on failed writes |
 | bench/chaos/record.go | The audit moved, and a query has its grid. A summary need not answer a finer or longer one |
-| bench/chaos/result.go | **Was weaker twice.** 929a910 gave new panels three times the p99 of the cold start. Restored: in the log of a soak all ten faults of a node pass the old form, at up to 84 ms against 48. And a panel that had lost its summary ten minutes before passed for new, although it was asked all along. Now only one that nobody asked for does. The share still leaves out new panels, since it fell to 73% under faults that touch no node |
+| bench/chaos/result.go | **Was weaker twice.** 929a910 gave new panels three times the p99 of the cold start. Restored. In the log of a soak the first ten faults of a node pass the old form, but [a later one misses it](bugs/k28-missed-targets.md), a known issue. And a panel that had lost its summary ten minutes before passed for new, although it was asked all along. Now only one that nobody asked for does. The share still leaves out new panels, since it fell to 73% under faults that touch no node |
 | bench/chaos/result_test.go | Stricter: it pins both of those |
 | bench/chaos/schedule.go | The same, with new names or fields |
 | bench/chaos/soak_test.go | The same, with new names or fields |
