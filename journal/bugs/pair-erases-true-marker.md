@@ -1,6 +1,6 @@
 # A healthy pair loses a true stale marker of a series that comes and goes
 
-**Found by** the model that tested the last fixes. At 15 s [a fix that was undone](pair-false-outage-after-shared-one.md) caused it. At 2 s it is older, and open.
+**Found by** the model that tested the last fixes. At 15 s [a fix that was undone](pair-false-outage-after-shared-one.md) caused it. At 2 and 3 s it is older, and open; 0.2.0 is right at 2 s.
 
 **How it showed.** Both replicas end a new series, one sees it again for a scrape, and later it is back for both. The second marker is gone, so the series is in answers while neither had it.
 

@@ -13,4 +13,4 @@ Tentative samples moved the faults to four other seeds at first. Among them, zer
 
 **Cost.** None measured.
 
-**Later.** In world 10,548, with four replicas, slow scrapes and missed ones, a stale marker is stored although a replica has the target. It was not traced.
+**Later.** In world 10,548, with four replicas, slow scrapes and missed ones, a stale marker is stored although a replica has the target. It was not traced. `TestKnownAMarkerIsSeldomStoredAlthoughAReplicaHasTheTarget` shows it.
