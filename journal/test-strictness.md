@@ -274,3 +274,8 @@ Sixteen later fixes, from 4d0104b to 578d251, were each undone or switched off, 
 A script matched the README with the code both ways: every test that a row names exists and calls `knownbug.Open`, and every such test has a row. Three rows say that they have no Go test.
 Three cases of other rows had no test, and have one: OTLP after a long pause, the commits that a new leader lacks, and emptied controllers that admit another folder.
 The last two show only the controller's wrong decision, not the loss that can follow. The padding of 0.2.0 is shown as a difference between replicas, not in each function that the row names.
+
+## Not checked by another model
+
+Three tests of internal/write/host sent one large entry and required it to commit. Under `-race` on a crowded machine one was refused, after a run of 10 s, and a node refuses what has waited for 4 s.
+They now send it again after that refusal, as a gateway does, and fail on any other.

@@ -323,7 +323,7 @@ func TestACheckpointBeforeAStopLeavesLittleToReplay(t *testing.T) {
 	for i := range int64(worthCheckpoint / 4) {
 		b.Float(ref, i, math.Sin(float64(i)))
 	}
-	require.Equal(t, batch.Committed, r.send(batch.Frame{{Data: b.Append(nil)}})[0].Status)
+	r.commit(batch.Entry{Data: b.Append(nil)})
 	h := r.host(1)
 	h.Checkpoint(t.Context())
 	require.Equal(t, h.Held(0).Position(), h.Held(0).Durable())
@@ -346,7 +346,7 @@ func TestCheckpointsComeOnceAPeriodOrSoonerAfterABurst(t *testing.T) {
 	for i := range int64(worthCheckpoint) {
 		burst.Float(ref, i, math.Sin(float64(i)))
 	}
-	require.Equal(t, batch.Committed, r.send(batch.Frame{{Shard: 1, Data: burst.Append(nil)}})[0].Status)
+	r.commit(batch.Entry{Shard: 1, Data: burst.Append(nil)})
 
 	// gaps runs the schedule alone, on a clock of its own, as if the shard always held what it does now.
 	gaps := func(id cluster.ShardID) (gaps []time.Duration) {

@@ -203,6 +203,17 @@ func (r *rig) send(entries batch.Frame) batch.Reply {
 	return out
 }
 
+// commit sends a large entry, and again if it took too long, as it can on a crowded machine. Any other refusal fails the test.
+func (r *rig) commit(e batch.Entry) {
+	r.tb.Helper()
+	var out batch.Outcome
+	r.eventually("it is applied in time", func() bool {
+		out = r.send(batch.Frame{e})[0]
+		return out.Cause != causeExpired
+	})
+	require.Equal(r.tb, batch.Committed, out.Status, out.Cause)
+}
+
 func sampleEntry(name string, t int64) []byte {
 	var b batch.Builder
 	b.Float(b.Define(labels.FromStrings("__name__", name)), t, float64(t))

@@ -20,7 +20,7 @@ func TestALateSampleOfEachOfManySeriesBringsACheckpoint(t *testing.T) {
 		for i := range 10_000 {
 			b.Float(b.Define(labels.FromStrings("__name__", "m", "i", fmt.Sprint(i))), at, 1)
 		}
-		require.Equal(t, batch.Committed, r.send(batch.Frame{{Data: b.Append(nil)}})[0].Status)
+		r.commit(batch.Entry{Data: b.Append(nil)})
 	}
 	h, now := r.host(0), time.Now().UnixMilli()
 	write(now)
