@@ -89,7 +89,8 @@ func TestNoClusterIsFoundedBesideAMemberOfAnEarlierOne(t *testing.T) {
 			f.start(caller)
 			f.until("the caller to be heard", func() bool { return c.control.Inherits() })
 			fresh := f.add("fresh", cluster.Node)
-			require.Never(t, func() bool { return c.control.Map() != nil }, 3*time.Second, 20*time.Millisecond)
+			emptied := c.control // Never does not wait for its last look, and c is started again.
+			require.Never(t, func() bool { return emptied.Map() != nil }, 3*time.Second, 20*time.Millisecond)
 			require.Contains(t, fresh.Cluster(t.Context()).Note, "has the data of cluster "+name)
 
 			f.peers = peers

@@ -24,7 +24,8 @@ func TestNoPlanIsWrittenWhileAWitnessKnowsOfALaterOne(t *testing.T) {
 	f.wanted.Store(3)
 	f.start(c)
 	f.setView(witness, 1) // the map goes on
-	require.Never(t, func() bool { return c.control.Plan().Version > 2 }, 2*time.Second, 20*time.Millisecond)
+	control := c.control  // Never does not wait for its last look.
+	require.Never(t, func() bool { return control.Plan().Version > 2 }, 2*time.Second, 20*time.Millisecond)
 	require.Contains(t, witness.Cluster(t.Context()).Note, "waiting for a member that has a newer map or plan")
 }
 
