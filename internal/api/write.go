@@ -31,7 +31,11 @@ type remoteBody struct {
 	w http.ResponseWriter
 }
 
-func (b remoteBody) Interrupt() { _ = http.NewResponseController(b.w).SetReadDeadline(time.Now()) }
+func (b remoteBody) Interrupt() { b.SetReadDeadline(time.Now()) }
+
+func (b remoteBody) SetReadDeadline(t time.Time) {
+	_ = http.NewResponseController(b.w).SetReadDeadline(t) // It fails only if the connection is closed.
+}
 
 func (s *Server) remoteWrite(w http.ResponseWriter, r *http.Request) int {
 	version, err := remotewrite.Negotiate(r.Header.Get("Content-Type"), r.Header.Get("Content-Encoding"))

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"cmp"
 	"context"
+	"errors"
 	"io"
 	"time"
 	"unsafe"
@@ -14,14 +15,15 @@ import (
 
 // A sender drops a batch that gets 400, and never splits it. So a body that is over a limit is put on a tape and stored
 // in pieces, or one target's huge labels would cost all others their samples. Whatever keeps a valid sample out is a refusal.
+// The work goes on for as long as the sender waits: a write that met a limit on its time would meet it again at every try.
 
 const (
 	maxPiece = 16 << 20
 	// A series is cut into items of about so many samples or bytes, so that any one item fits in a request.
 	itemSamples = 4096
 	itemBytes   = 64 << 10
-	// splitTime bounds the work for a small body that stands for very much. Senders give up sooner.
-	splitTime = time.Minute
+	// longestSilence is how long the sender may take over its next bytes.
+	longestSilence = time.Minute
 )
 
 var (
@@ -53,7 +55,7 @@ type item struct {
 }
 
 // storeInPieces returns tooLarge, with what became of the samples, unless the body should be sent again.
-func (s *splitter) storeInPieces(ctx context.Context, head []byte, rest *route.Watched, tooLarge error) (route.Written, error) {
+func (s *splitter) storeInPieces(ctx context.Context, head []byte, src io.Reader, tooLarge error) (route.Written, error) {
 	if !s.splitting.TryLock() { // which bounds the memory that no request counts
 		if other := s.beingSplit.Load(); other == nil || !other.CutIfStalled() || !s.beingSplit.CompareAndSwap(other, nil) {
 			return route.Written{}, errBusy
@@ -61,11 +63,11 @@ func (s *splitter) storeInPieces(ctx context.Context, head []byte, rest *route.W
 		s.splitting.Lock()
 	}
 	defer s.splitting.Unlock()
+	rest := route.Watch(src)
 	s.beingSplit.Store(rest)
 	defer s.beingSplit.Store(nil)
-	ctx, cancel := context.WithTimeout(ctx, splitTime)
-	defer cancel()
-	err := s.run(ctx, io.MultiReader(bytes.NewReader(head), rest))
+	conn, _ := src.(timed)
+	err := s.run(ctx, io.MultiReader(bytes.NewReader(head), unhurried{rest, conn}))
 	if err != nil && fault.KindOf(err) != fault.KindInvalid {
 		return route.Written{}, err
 	}
@@ -73,6 +75,27 @@ func (s *splitter) storeInPieces(ctx context.Context, head []byte, rest *route.W
 		return s.written, fault.Limit("%v. %d of its samples are stored all the same, but not all: %v", tooLarge, s.written.Floats+s.written.Histograms, err)
 	}
 	return s.written, fault.Limit("%v. Its samples are stored all the same", tooLarge)
+}
+
+// timed is a body whose reads fail at a deadline.
+type timed interface{ SetReadDeadline(time.Time) }
+
+// unhurried reads a body whose sender has to wait while pieces are stored, so that time must not count against it.
+type unhurried struct {
+	body *route.Watched
+	conn timed // or nil
+}
+
+func (u unhurried) Read(p []byte) (int, error) {
+	if u.conn == nil {
+		return u.body.Read(p)
+	}
+	u.conn.SetReadDeadline(time.Now().Add(longestSilence))
+	n, err := u.body.Read(p)
+	if errors.Is(err, io.EOF) { // The server now reads on to notice a hang-up, and would take a timeout for one.
+		u.conn.SetReadDeadline(time.Time{})
+	}
+	return n, err
 }
 
 func stopped(ctx context.Context) error {
@@ -86,7 +109,10 @@ func (s *splitter) run(ctx context.Context, src io.Reader) (err error) {
 	file := s.writer.Scratch()
 	defer file.Close()
 	if s.tape, err = newTape(ctx, src, file, s.limit); err == nil && s.version == V2 {
-		s.symbols, err = indexSymbols(s.tape)
+		if s.symbols, err = indexSymbols(s.tape); err == nil {
+			// A few refs can stand for any amount of work, and a server notices a hang-up only once it has all of the body.
+			err = s.tape.readToEnd()
+		}
 	}
 	if err != nil {
 		return err

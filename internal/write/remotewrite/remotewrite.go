@@ -98,7 +98,7 @@ func (r *Receiver) WriteFrom(ctx context.Context, v Version, src io.Reader, from
 	if fault.KindOf(err) == fault.KindLimit && !from.History { // A load of history sizes its own requests.
 		b.close()
 		s := splitter{Receiver: r, version: v, from: from, since: since, limit: int(r.writer.MaxRequest())}
-		return s.storeInPieces(ctx, b.compressed, route.Watch(src), err)
+		return s.storeInPieces(ctx, b.compressed, src, err)
 	}
 	return written, err
 }

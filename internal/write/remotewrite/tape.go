@@ -71,6 +71,17 @@ func (t *tape) view(at int) ([]byte, error) {
 	return data[at%pageBytes:], nil
 }
 
+// readToEnd takes all that the sender has yet to send.
+func (t *tape) readToEnd() error {
+	if t.src.at < t.src.size {
+		if _, err := t.view(t.src.size - 1); err != nil {
+			return err
+		}
+	}
+	_, err := io.Copy(io.Discard, t.src.src)
+	return readError(err)
+}
+
 func (t *tape) turnPage() error {
 	packed := s2.Encode(nil, t.last)
 	p := page{at: t.filed, size: int64(len(packed))}
