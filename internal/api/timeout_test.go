@@ -2,6 +2,7 @@ package api
 
 import (
 	"context"
+	"fmt"
 	"net/http"
 	"testing"
 	"testing/synctest"
@@ -9,6 +10,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"harborline.example/tidemark/internal/knownbug"
 	"harborline.example/tidemark/internal/read/gateway/engine"
 	"harborline.example/tidemark/internal/sched"
 )
@@ -53,5 +55,18 @@ func TestOnlyItsClientTimesOutAQueryThatHasLostItsSummary(t *testing.T) {
 				require.Contains(t, w.Body.String(), `"timeout","error":"query timed out`)
 			}
 		}
+	})
+}
+
+// The test above requires the opposite, for the promise that a plan change fails no query.
+func TestKnownAQueryThatHasLostItsSummaryOutlastsTheLimitOnARead(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		_, e := newServer(Config{})
+		s, began := New(Config{Engine: slowEngine{e, sched.NewAdmission(sched.New(1), 100, time.Now)}}), time.Now()
+		var broken error
+		if w := get(s, "query?query=displaced"); time.Since(began) > sched.MaxTimeout {
+			broken = fmt.Errorf("it got %d after %v of a fake clock", w.Code, time.Since(began))
+		}
+		knownbug.Open(t, "displaced-query-has-no-time-limit", broken)
 	})
 }

@@ -15,6 +15,6 @@ So any valid sample fits in some piece, and every other failure is a 503. A minu
 
 **An option that lost.** 503 for every failure of the file would bring [full-gateway-disk-stalls-prometheus](full-gateway-disk-stalls-prometheus.md) back. Compressed pages keep that batch in memory, and a page that the disk has lost matters only if it is read again.
 
-**Cost.** None within the limits. Beyond them a body is compressed once more, not timed. A 2.0 body of over half the limit, once compressed, holds its sender up while the gateway's disk fails, and so does a write that always takes over a minute.
+**Cost.** None within the limits. Beyond them a body is compressed once more, not timed. A 2.0 body of over half the limit, once compressed, holds its sender up while the gateway's disk fails. The minute [has since gone](oversized-write-times-out.md).
 
 **The tests were checked** by switching off, one at a time, the pieces, their halving, the file, the pages in memory, and the 503 for a lost page. Each time `TestOneTargetsHugeLabelsCostNoOtherItsSamples` or `TestAGatewayWithNoDiskStoresAllOfAWriteOrRefusesIt` failed.
