@@ -103,19 +103,79 @@ func TestARestoreBringsBackOneDeletedSampleOfAPair(t *testing.T) {
 	require.Equal(t, []float64{21}, count())
 }
 
-// A backup does not hold its samples' sources.
-func TestKnownRestoredSamplesCanPassForAnotherReplicas(t *testing.T) {
+func TestARestoreKeepsItsSamplesSources(t *testing.T) {
 	rig.Parallel(t)
 	start := func() rig.Client { return rig.Up(t, t.TempDir(), "--nodes", "1", "--shards", "4").Client }
 	from, to, end, saved := start(), start(), rig.Now(minute), filepath.Join(t.TempDir(), "backup")
 	_, late, other := lateAndOther(t, end)
 	load(from, 0, "import", late)
 	require.Zero(t, from.Run("backup", saved).Code)
-	load(to, 0, "restore", saved)
+	require.Contains(t, from.Run("restore", "--check", saved).Out, " 30 samples")
+	restored, _ := load(to, 0, "restore", saved)
+	require.EqualValues(t, 30, restored.Stored)
+	require.Equal(t, []float64{30}, to.Ask(rig.Query{Expr: "sum_over_time(m[1h])", End: end}).Values())
 	load(to, 0, "import", other)
+	require.Equal(t, []float64{151}, to.Ask(rig.Query{Expr: "count_over_time(m[1h])", End: end}).Values())
+}
+
+func TestAnImportThatLeavesSamplesOutByAGuessFailsUntilThatIsSettled(t *testing.T) {
+	rig.Parallel(t)
+	c, end := rig.Up(t, t.TempDir(), "--nodes", "1", "--shards", "4"), rig.Now(minute)
+	_, late, other := lateAndOther(t, end)
+	c.Write(rig.Series("m", end-30*minute+5*second, end, minute, func(int) float64 { return 1 }))
+	for range 2 {
+		loaded, said := load(c.Client, 1, "import", other)
+		require.Positive(t, loaded.Guessed)
+		require.Equal(t, loaded.Covered, loaded.Guessed)
+		require.Contains(t, said, "keep the original")
+	}
+	c.Run("import", late)
+	load(c.Client, 0, "import", other)
+	require.Equal(t, []float64{151}, c.Ask(rig.Query{Expr: "count_over_time(m[1h])", End: end}).Values())
+}
+
+// The later block's samples are there with no source, and the earlier block ends 9 s before them, at another interval.
+func TestOneCommandSettlesTheEdgeBetweenItsBlocks(t *testing.T) {
+	rig.Parallel(t)
+	c, end, one := rig.Up(t, t.TempDir(), "--nodes", "1", "--shards", "4"), rig.Now(minute), func(int) float64 { return 1 }
+	dir, edge := t.TempDir(), end-20*minute
+	writeBlock(t, dir, []promql.Series{rig.Series("m", edge-20*minute, edge, minute, one)}, nil)
+	load(c.Client, 0, "import", writeBlock(t, dir, []promql.Series{rig.Series("m", edge+9*second, end, 30*second, one)}, nil))
+	loaded, _ := load(c.Client, 0, "import", dir, "--label", "__replica__=a")
+	require.EqualValues(t, 61, loaded.Stored)
+	require.Equal(t, []float64{61}, c.Ask(rig.Query{Expr: "count_over_time(m[1h])", End: end}).Values())
+}
+
+func TestAnImportThatMayHaveStoredAScrapeTwiceSaysSo(t *testing.T) {
+	rig.Parallel(t)
+	c, end, one := rig.Up(t, t.TempDir(), "--nodes", "1", "--shards", "4"), rig.Now(minute), func(int) float64 { return 1 }
+	c.Write(rig.Series("m", end-10*minute+20*second, end, minute, one))
+	args := []string{"import", writeBlock(t, t.TempDir(), []promql.Series{rig.Series("m", end-10*minute, end-10*minute, 1, one)}, nil), "--label", "__replica__=a"}
+	loaded, said := load(c.Client, 1, args...)
+	require.EqualValues(t, 1, loaded.MayRepeat)
+	require.Contains(t, said, "count twice")
+}
+
+// The twin is a sample of its own replica, which must be stored.
+func TestKnownALoneScrapeBesideUnrecordedSamplesCountsTwice(t *testing.T) {
+	rig.Parallel(t)
+	c, end, one := rig.Up(t, t.TempDir(), "--nodes", "1", "--shards", "4"), rig.Now(minute), func(int) float64 { return 1 }
+	c.Write(rig.Series("m", end-10*minute+20*second, end, minute, one))
+	args := []string{"import", writeBlock(t, t.TempDir(), []promql.Series{rig.Series("m", end-10*minute, end-10*minute, 1, one)}, nil), "--label", "__replica__=a"}
+	c.Run(args...)
 	var err error
-	if got := to.Ask(rig.Query{Expr: "count_over_time(m[1h])", End: end}).Values(); got[0] != 151 {
-		err = fmt.Errorf("%v of 151 samples are stored", got[0])
+	if again, got := c.Run(args...), c.Ask(rig.Query{Expr: "count_over_time(m[1h])", End: end}).Values(); again.Code == 0 && got[0] > 10 {
+		err = fmt.Errorf("10 scrapes have %v samples, and a second run says nothing", got[0])
 	}
 	knownbug.Open(t, "import-source-not-on-record", err)
+}
+
+func TestAnotherValueOfTheSameReplicaIsAConflict(t *testing.T) {
+	rig.Parallel(t)
+	c, end := rig.Up(t, t.TempDir(), "--nodes", "1", "--shards", "4"), rig.Now(minute)
+	for code := range 2 {
+		block := writeBlock(t, t.TempDir(), []promql.Series{rig.Series("rule", end-10*minute, end, minute, func(int) float64 { return float64(code) })}, nil)
+		loaded, _ := load(c.Client, code, "import", block, "--label", "__replica__=a")
+		require.EqualValues(t, 11*code, loaded.Rejected)
+	}
 }

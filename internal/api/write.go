@@ -54,6 +54,8 @@ func (s *Server) remoteWrite(w http.ResponseWriter, r *http.Request) int {
 	}
 	if from.History {
 		w.Header().Set("Tidemark-Samples-Covered", strconv.Itoa(written.Standby))
+		w.Header().Set("Tidemark-Samples-Guessed", strconv.Itoa(written.Guessed))
+		w.Header().Set("Tidemark-Samples-May-Repeat", strconv.Itoa(written.MayRepeat))
 	}
 	if err != nil {
 		f := s.writeFailure(r, err, http.StatusBadRequest) // vmagent would send the request again for ever after a 413

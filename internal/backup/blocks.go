@@ -175,24 +175,55 @@ func (j *Job) Import(ctx context.Context, paths []string, given map[string]strin
 	if err != nil {
 		return Loaded{}, err
 	}
-	var doubtful []Block
+	var passes []pass
 	for _, r := range replicas { // each in whole before the next, which then only fills its holes
 		for _, group := range overlapping(blocks) {
-			l.path = pathFor(group, keepsReplica[group[0].source()])
-			covered := l.result.Covered
-			if err := l.importBlocks(ctx, group, group[0].external(given), r); err != nil {
-				return l.result, fmt.Errorf("the import is unfinished, and safe to run again: %s: %w", names(group), err)
-			}
-			if l.result.Covered > covered && onlyLate(blocks, group[0].source()) {
-				doubtful = append(doubtful, group...)
-			}
+			passes = append(passes, pass{group: group, replica: r, path: pathFor(group, keepsReplica[group[0].source()]), extra: group[0].external(given)})
 		}
+	}
+	err = l.importAll(ctx, passes)
+	var doubtful []Block
+	for _, p := range passes {
+		if l.result.add(p.result); p.result.Covered > 0 && onlyLate(blocks, p.group[0].source()) {
+			doubtful = append(doubtful, p.group...)
+		}
+	}
+	if err != nil {
+		return l.result, fmt.Errorf("the import is unfinished, and safe to run again: %w", err)
 	}
 	if len(doubtful) > 0 {
 		return l.result, fmt.Errorf("%s has late samples that were left out for another replica's, but those may be its own Prometheus': "+
 			"import it in one command with that one's other blocks of the same times", names(doubtful))
 	}
 	return l.result, nil
+}
+
+// pass is what one replica has in a group of blocks, and what became of that.
+type pass struct {
+	group   []Block
+	replica replica
+	path    string
+	extra   labels.Labels
+	result  Loaded
+}
+
+// importAll makes each pass, and then once more those that left samples out by a guess: all of them have by then put on
+// record which of the stored samples are theirs.
+func (l *loader) importAll(ctx context.Context, passes []pass) error {
+	for _, again := range []bool{false, true} {
+		for i := range passes {
+			p := &passes[i]
+			if again && p.result.Guessed == 0 {
+				continue
+			}
+			one := &loader{Job: l.Job, span: l.span, path: p.path, quiet: again, result: Loaded{Floor: l.result.Floor, MayRepeat: p.result.MayRepeat}}
+			err := one.importBlocks(ctx, p.group, p.extra, p.replica)
+			if p.result, l.result.Floor = one.result, one.result.Floor; err != nil {
+				return fmt.Errorf("%s: %w", names(p.group), err)
+			}
+		}
+	}
+	return nil
 }
 
 // checkLabels fails if the blocks of any Prometheus lack its external labels. It says for each whether the label that names

@@ -1,6 +1,7 @@
 package backup
 
 import (
+	"cmp"
 	"context"
 	"encoding/binary"
 	"errors"
@@ -36,7 +37,8 @@ const (
 	keepReplica    = "&replica_label=keep"
 	allLate        = "&source=late"
 	ownBackup      = "&source=own"
-	coveredHeader  = "Tidemark-Samples-Covered"
+	asRecords      = "&source=records"
+	countHeaders   = "Tidemark-Samples-%s"
 	writeV1        = "application/x-protobuf"
 	writeV2        = writeV1 + ";proto=io.prometheus.write.v2.Request"
 	writtenHeaders = "X-Prometheus-Remote-Write-%s-Written"
@@ -52,6 +54,19 @@ type Loaded struct {
 	// Rejected are those that the cluster will never take, and Rejection is why, for one of them.
 	Rejected  int64  `json:"rejected"`
 	Rejection string `json:"rejection,omitempty"`
+	// Guessed are those of Covered for which nothing shows that the stored scrapes are another replica's. MayRepeat are those
+	// of Stored that count twice if their neighbours, whose source is not on record, are.
+	Guessed   int64 `json:"guessed,omitempty"`
+	MayRepeat int64 `json:"may_repeat,omitempty"`
+}
+
+func (l *Loaded) samples() int64 { return l.Stored + l.Covered + l.Skipped + l.Expired + l.Rejected }
+
+func (l *Loaded) add(more Loaded) {
+	l.Stored, l.Covered, l.Skipped = l.Stored+more.Stored, l.Covered+more.Covered, l.Skipped+more.Skipped
+	l.Expired, l.Floor = l.Expired+more.Expired, max(l.Floor, more.Floor)
+	l.Rejected, l.Rejection = l.Rejected+more.Rejected, cmp.Or(l.Rejection, more.Rejection)
+	l.Guessed, l.MayRepeat = l.Guessed+more.Guessed, l.MayRepeat+more.MayRepeat
 }
 
 // loader writes samples to a cluster.
@@ -62,6 +77,7 @@ type loader struct {
 	path      string    // of its writes
 	began     time.Time // by the gateway's clock
 	intervals intervals // of the blocks that it is loading
+	quiet     bool      // what it writes is no part of the job's progress
 
 	mu     sync.Mutex
 	result Loaded
@@ -91,16 +107,14 @@ func (l *loader) run(ctx context.Context, fill func(ctx context.Context, lane in
 
 // note adds to the result, and returns the highest floor that any lane has seen.
 func (l *loader) note(more Loaded) int64 {
-	l.Progress.Samples.Add(more.Stored)
-	l.Progress.Done.Add(more.Stored + more.Covered + more.Skipped + more.Expired + more.Rejected)
+	if !l.quiet {
+		l.Progress.Samples.Add(more.Stored)
+		l.Progress.Done.Add(more.samples())
+	}
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	r := &l.result
-	r.Stored, r.Expired, r.Rejected, r.Floor = r.Stored+more.Stored, r.Expired+more.Expired, r.Rejected+more.Rejected, max(r.Floor, more.Floor)
-	if r.Skipped, r.Covered = r.Skipped+more.Skipped, r.Covered+more.Covered; r.Rejection == "" {
-		r.Rejection = more.Rejection
-	}
-	return r.Floor
+	l.result.add(more)
+	return l.result.Floor
 }
 
 // lane gathers samples into remote write 2.0 requests, and sends one at a time.
@@ -262,7 +276,9 @@ func (w *lane) account(r reply, times []int64) (Loaded, error) {
 		out.Stored += n
 	}
 	missing := int64(len(times)) - out.Stored
-	out.Covered, _ = strconv.ParseInt(r.header.Get(coveredHeader), 10, 64)
+	for name, count := range map[string]*int64{"Covered": &out.Covered, "Guessed": &out.Guessed, "May-Repeat": &out.MayRepeat} {
+		*count, _ = strconv.ParseInt(r.header.Get(fmt.Sprintf(countHeaders, name)), 10, 64)
+	}
 	out.Stored -= out.Covered
 	if missing == 0 {
 		return out, nil

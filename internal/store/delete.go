@@ -94,7 +94,7 @@ func (sh *Shard) removalOf(d *batch.Deletion) (*segment.Removal, error) {
 		}
 		r.Keys = append(append(r.Keys, stored...), held...)
 		for _, k := range stored {
-			r.Keys = append(r.Keys, sourcesOf(k))
+			r.Keys = append(r.Keys, sourcesOf(k), loadsOf(k))
 		}
 	}
 	slices.SortFunc(r.Keys, segment.Key.Compare)

@@ -87,9 +87,13 @@ func (to *pairTarget) putHistory(from batch.Sender, list []offered, res *batch.R
 	}
 	to.ref = list[0].ref
 	slices.SortStableFunc(list, func(a, b offered) int { return cmp.Compare(a.T, b.T) })
-	history, covered := make([]pair.Sample, len(list)), make([]bool, len(list))
+	history, covered, unsure := make([]pair.Sample, len(list)), make([]bool, len(list)), make([]bool, len(list))
 	for i := range list {
 		history[i] = list[i].Sample
+	}
+	if from.Source == batch.Records {
+		to.restoreSources(history)
+		return
 	}
 	live := to.choice()
 	if live != nil && live.Meets(list[len(list)-1].T) {
@@ -99,23 +103,32 @@ func (to *pairTarget) putHistory(from batch.Sender, list []offered, res *batch.R
 		if to.released {
 			covered = pair.CoveredAsReleased(history, to.read, live)
 		} else {
-			covered = pair.Covered(history, from, to, live)
+			covered, unsure = pair.Covered(history, from, to, live)
 		}
 	}
 	if !to.released {
-		to.coverWithdrawn(history, covered)
+		to.coverWithdrawn(history, covered, unsure)
 	}
 	var stored []int64
+	isOwn := to.recordedAs(from.Source, history)
 	for i, s := range list {
-		if covered[i] {
+		if covered[i] && unsure[i] {
+			s.as.Cause = batch.Guessed
+		} else if covered[i] {
 			s.as.Cause = batch.Standby
-		} else if s.as.Cause = to.Put(s.Sample); s.as.Cause == batch.Conflict && from.Named() {
+		} else if s.as.Cause = to.Put(s.Sample); s.as.Cause == batch.Conflict && from.Named() && !isOwn(s.T) {
 			s.as.Cause = batch.Standby // replicas evaluate a rule at the same times
+		}
+		if s.as.Cause == 0 {
+			if stored = append(stored, s.T); live != nil {
+				live.Adopt(s.Sample)
+			}
+			if unsure[i] {
+				s.as.Cause = batch.MayRepeat
+			}
 		}
 		if s.as.Cause != 0 {
 			res.Rejects = append(res.Rejects, s.as)
-		} else if stored = append(stored, s.T); live != nil {
-			live.Adopt(s.Sample)
 		}
 	}
 	to.noteSource(from.Source, stored)

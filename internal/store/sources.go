@@ -2,7 +2,9 @@ package store
 
 import (
 	"cmp"
+	"math"
 	"slices"
+	"sync"
 
 	"harborline.example/tidemark/internal/store/head"
 	"harborline.example/tidemark/internal/store/pair"
@@ -16,9 +18,31 @@ import (
 // sourcesOf returns the key that holds the sources of a series' samples.
 func sourcesOf(k segment.Key) segment.Key { return segment.Key{Hi: ^k.Hi, Lo: ^k.Lo} }
 
+// loadsOf returns the key that marks a series' loads of no known source. It is not sourcesOf, so that a marked sample can still get one.
+func loadsOf(k segment.Key) segment.Key { return segment.Key{Hi: ^k.Hi, Lo: ^k.Lo ^ 1} }
+
+func (to *pairTarget) key() segment.Key { return to.sh.live.at(to.ref.Slot()).key }
+
 // Sources makes a pairTarget a pair.Past. A failure stops the shard.
 func (to *pairTarget) Sources(mint, maxt int64) []pair.Sample {
-	return to.sh.readRecord(sourcesOf(to.sh.live.at(to.ref.Slot()).key), mint, maxt)
+	both := append(to.sh.readRecord(sourcesOf(to.key()), mint, maxt), to.sh.readRecord(loadsOf(to.key()), mint, maxt)...)
+	slices.SortStableFunc(both, func(a, b pair.Sample) int { return atTime(a, b.T) })
+	return slices.CompactFunc(both, sameTime)
+}
+
+// LoadSources is Load for the sources that are on record of a series' samples.
+func (sh *Shard) LoadSources(s Series, mint, maxt int64, dst *Samples) error {
+	mint, maxt = s.life.clip(mint, maxt)
+	key := sourcesOf(s.key)
+	dst.Reset()
+	sh.mu.RLock()
+	files, mint := sh.files, max(mint, sh.floor)
+	err := sh.err
+	if err == nil {
+		err = cmp.Or(sh.frozen[key].Load(mint, maxt, dst), sh.extras[key].Load(mint, maxt, dst))
+	}
+	sh.mu.RUnlock()
+	return sh.wrap(cmp.Or(err, loadFiles(files, key, mint, maxt, dst)))
 }
 
 // readRecord returns the floats of a key that is no series'. A failure stops the shard.
@@ -37,29 +61,62 @@ func (sh *Shard) readRecord(key segment.Key, mint, maxt int64) []pair.Sample {
 // Samples is the other half of pair.Past.
 func (to *pairTarget) Samples(mint, maxt int64) []pair.Sample { return to.read(mint, maxt) }
 
-// noteSource records the source of the stored samples at some times, which ascend. One that has a source keeps it, and one
-// that is tentative gets none, since that would outlast it.
-//
-// A load of no known source gets 0, and only at its ends, where its next piece may adjoin it.
+// noteSource records the source of the stored samples at some times, which ascend. A load of no known source is only marked,
+// and only at its ends, where its next piece may adjoin it.
 func (to *pairTarget) noteSource(source uint32, times []int64) {
 	if len(times) == 0 || to.released || source == batch.OwnBackup {
 		return
-	} else if source == 0 {
-		times = []int64{times[0], times[len(times)-1]}
 	}
-	sh, slot := to.sh, to.ref.Slot()
-	has := func(list []pair.Sample, t int64) bool {
-		_, found := slices.BinarySearchFunc(list, t, atTime)
-		return found
+	key := sourcesOf(to.key())
+	if source == 0 {
+		key, times = loadsOf(to.key()), []int64{times[0], times[len(times)-1]}
 	}
-	key, noted := sourcesOf(sh.live.at(slot).key), to.Sources(times[0], times[len(times)-1])
-	for _, t := range slices.Compact(times) {
-		if has(noted, t) || has(sh.pairs.of(slot).Tentative(), t) {
-			continue
+	list := make([]pair.Sample, len(times))
+	for i, t := range times {
+		list[i] = pair.Sample{T: t, V: float64(source)}
+	}
+	to.note(key, list)
+}
+
+// restoreSources records the sources that a backup has, for those of their samples that are stored.
+func (to *pairTarget) restoreSources(list []pair.Sample) {
+	stored := to.read(list[0].T, list[len(list)-1].T)
+	to.note(sourcesOf(to.key()), slices.DeleteFunc(list, func(s pair.Sample) bool {
+		return !hasTime(stored, s.T) || s.H != nil || !(1 <= s.V && s.V <= math.MaxUint32)
+	}))
+}
+
+// note adds a list, which ascends, to a record of the series. A time that the record has keeps its value, and a tentative
+// sample gets none, since that would outlast it.
+func (to *pairTarget) note(key segment.Key, list []pair.Sample) {
+	if len(list) == 0 {
+		return
+	}
+	noted := to.sh.readRecord(key, list[0].T, list[len(list)-1].T)
+	for _, s := range slices.CompactFunc(list, sameTime) {
+		if !hasTime(noted, s.T) && !hasTime(to.sh.pairs.of(to.ref.Slot()).Tentative(), s.T) {
+			to.sh.record(key, s.T, s.V)
 		}
-		sh.record(key, t, float64(source))
 	}
 }
+
+// recordedAs returns whether the stored sample at one of a history's times has a source. It reads when it is first asked.
+func (to *pairTarget) recordedAs(source uint32, history []pair.Sample) func(t int64) bool {
+	sources := sync.OnceValue(func() []pair.Sample {
+		return to.sh.readRecord(sourcesOf(to.key()), history[0].T, history[len(history)-1].T)
+	})
+	return func(t int64) bool {
+		i, found := slices.BinarySearchFunc(sources(), t, atTime)
+		return found && sources()[i].V == float64(source)
+	}
+}
+
+func hasTime(list []pair.Sample, t int64) bool {
+	_, found := slices.BinarySearchFunc(list, t, atTime)
+	return found
+}
+
+func sameTime(a, b pair.Sample) bool { return a.T == b.T }
 
 // record adds a float to a key that is no series', and has none at that time.
 func (sh *Shard) record(key segment.Key, t int64, v float64) {

@@ -58,11 +58,11 @@ func (to *pairTarget) Hide(t int64) {
 func withdrawalsOf(k segment.Key) segment.Key { return segment.Key{Hi: ^k.Hi, Lo: k.Lo} }
 
 // coverWithdrawn marks the samples of a history that have given way here to others, which are still stored.
-func (to *pairTarget) coverWithdrawn(history []pair.Sample, covered []bool) {
+func (to *pairTarget) coverWithdrawn(history []pair.Sample, covered, unsure []bool) {
 	key := withdrawalsOf(to.sh.live.at(to.ref.Slot()).key)
 	for _, w := range to.sh.readRecord(key, history[0].T, history[len(history)-1].T) {
 		if i, found := slices.BinarySearchFunc(history, w.T, atTime); found && pair.Replaced(w.T, int64(w.V), to) {
-			covered[i] = true
+			covered[i], unsure[i] = true, false
 		}
 	}
 }

@@ -29,7 +29,7 @@ import (
 )
 
 const (
-	// Path answers with a Description, and Path/N?cluster=C&cursor=K with a page of part N.
+	// Path answers with a Description, and Path/N?cluster=C&cursor=K with a page of part N, to which sources=true adds those.
 	Path = "/api/v1/admin/backup"
 	// NextHeader is on every page. It holds the cursor of the next one, or Done.
 	NextHeader = "Tidemark-Next"
@@ -136,7 +136,7 @@ func (s *Server) page(h http.Header, r *http.Request, m *cluster.Map) ([]byte, e
 			return nil, err
 		}
 	}
-	next, err := s.samples(r.Context(), shard, at, enc)
+	next, err := s.samples(r.Context(), shard, at, r.FormValue("sources") == "true", enc)
 	if err != nil {
 		return nil, err
 	}
@@ -198,7 +198,7 @@ func (s *Server) metadata(ctx context.Context, shard []cluster.ShardID, enc *fra
 }
 
 // samples encodes as much of the span as fits in a page, and returns the next cursor.
-func (s *Server) samples(ctx context.Context, shard []cluster.ShardID, at span, enc *frame.Encoder) (string, error) {
+func (s *Server) samples(ctx context.Context, shard []cluster.ShardID, at span, withSources bool, enc *frame.Encoder) (string, error) {
 	// A span that reaches the horizon is the last, and has no end, so that a slow clock here loses nothing.
 	horizon := max(s.cfg.Now().UnixMilli(), at.start) + time.Hour.Milliseconds()
 	// Repeat is the class that an overloaded node sheds first.
@@ -212,13 +212,18 @@ func (s *Server) samples(ctx context.Context, shard []cluster.ShardID, at span, 
 			req.MaxBytes = 0 // only the node's own limit holds
 		}
 		raw, err := s.cfg.Reader.Samples(ctx, req, unlimited)
+		var sources gather.Raw
+		if second := req; err == nil && withSources && len(raw.Series) > 0 {
+			second.Sources = true
+			sources, err = s.cfg.Reader.Samples(ctx, second, unlimited)
+		}
 		if fault.KindOf(err) == fault.KindLimit && divisible {
 			at = narrower
 			continue
 		} else if err != nil {
 			return "", err
 		}
-		if bytes := encode(raw.Series, enc); req.End == math.MaxInt64 {
+		if bytes := max(encode(raw.Series, enc.Add), encode(sources.Series, enc.AddSources)); req.End == math.MaxInt64 {
 			return Done, nil
 		} else if bytes < s.pageBytes/3 {
 			return at.next(2).cursor(), nil
@@ -228,10 +233,10 @@ func (s *Server) samples(ctx context.Context, shard []cluster.ShardID, at span, 
 }
 
 // encode returns about how large the node took the series to be.
-func encode(all []shardapi.Series, enc *frame.Encoder) (bytes int64) {
+func encode(all []shardapi.Series, add func(*frame.Series)) (bytes int64) {
 	slices.SortFunc(all, func(a, b shardapi.Series) int { return labels.Compare(a.Labels, b.Labels) })
 	for _, s := range all {
-		enc.Add(&frame.Series{Labels: s.Labels, T: s.T, V: s.V, H: s.H})
+		add(&frame.Series{Labels: s.Labels, T: s.T, V: s.V, H: s.H})
 		bytes += int64(len(s.T)*sampleBytes) + int64(s.Labels.ByteSize())
 		for _, h := range s.H {
 			if h != nil {

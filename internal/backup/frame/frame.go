@@ -21,8 +21,10 @@ import (
 )
 
 const (
-	// Version is the format that an Encoder writes.
+	// Version is that of a frame of samples and metadata.
 	Version = 1
+	// sourcesVersion is that of a frame whose floats are the sources of the samples at their times.
+	sourcesVersion = 2
 	// MaxSamples is the most that one frame holds.
 	MaxSamples = 1 << 18
 
@@ -89,6 +91,7 @@ type Encoder struct {
 	// The columns of the open frame. Like values lie together, which is what makes them compress.
 	items, times, integers, bits []byte
 	samples                      int
+	sources                      bool // it is of sourcesVersion
 
 	previous []number // of the histogram before
 	body     []byte
@@ -105,6 +108,25 @@ func NewEncoder() *Encoder {
 
 // Add encodes a series.
 func (e *Encoder) Add(s *Series) {
+	e.hold(false)
+	e.add(s)
+}
+
+// AddSources encodes a series whose values are the sources of its samples.
+func (e *Encoder) AddSources(s *Series) {
+	e.hold(true)
+	e.add(s)
+}
+
+// hold ends the open frame if it is of the other kind.
+func (e *Encoder) hold(sources bool) {
+	if sources != e.sources {
+		e.flush()
+		e.sources = sources
+	}
+}
+
+func (e *Encoder) add(s *Series) {
 	for from, named := 0, false; from < len(s.T); {
 		to := s.Run(from)
 		if e.full(to - from) {
@@ -126,7 +148,7 @@ func (e *Encoder) Add(s *Series) {
 
 // Describe encodes metadata.
 func (e *Encoder) Describe(m Metadata) {
-	if e.full(0) {
+	if e.hold(false); e.full(0) {
 		e.flush()
 	}
 	e.items = append(e.items, itemMetadata)
@@ -158,7 +180,9 @@ func (e *Encoder) flush() {
 		e.out, *column = wire.AppendBytes(e.out, e.body), (*column)[:0]
 	}
 	frame := e.out[start:]
-	frame[0] = Version
+	if frame[0] = Version; e.sources {
+		frame[0] = sourcesVersion
+	}
 	binary.LittleEndian.PutUint32(frame[1:], uint32(e.samples))
 	binary.LittleEndian.PutUint32(frame[5:], uint32(len(frame)-headerBytes))
 	e.out, e.samples = binary.LittleEndian.AppendUint32(e.out, wire.Checksum(frame)), 0
@@ -167,8 +191,18 @@ func (e *Encoder) flush() {
 // Frame is a whole frame whose checksum is right.
 type Frame []byte
 
+// Sources reports whether the frame holds what AddSources was given. Its values are then no samples.
+func (f Frame) Sources() bool { return f[0] == sourcesVersion }
+
 // Samples is how many the frame holds.
-func (f Frame) Samples() int { return int(binary.LittleEndian.Uint32(f[1:])) }
+func (f Frame) Samples() int {
+	if f.Sources() {
+		return 0
+	}
+	return f.values()
+}
+
+func (f Frame) values() int { return int(binary.LittleEndian.Uint32(f[1:])) }
 
 // Each calls do for every frame up to the end of r. The frame is valid until do returns.
 func Each(r io.Reader, do func(Frame) error) error {
@@ -178,11 +212,11 @@ func Each(r io.Reader, do func(Frame) error) error {
 		} else if err != nil {
 			return err
 		}
-		if f[0] != Version {
+		if f[0] != Version && !f.Sources() {
 			return fmt.Errorf("%w %d in a frame", wire.ErrVersion, f[0])
 		}
 		length := binary.LittleEndian.Uint32(f[5:])
-		if length > maxBody || f.Samples() > MaxSamples {
+		if length > maxBody || f.values() > MaxSamples {
 			return fmt.Errorf("%w: a frame is too large", wire.ErrMalformed)
 		}
 		f = append(f, make([]byte, length+4)...)
@@ -234,7 +268,7 @@ func (d *Decoder) Decode(f Frame, sink Sink) (err error) {
 		*column = wire.NewReader(d.columns[i])
 	}
 	d.series.Labels = labels.EmptyLabels()
-	left := f.Samples()
+	left := f.values()
 	for d.items.Len() > 0 && d.err() == nil && err == nil {
 		switch kind := d.items.Byte(); kind {
 		case itemLabels:

@@ -28,7 +28,7 @@ func TestJudgingAHistoryReadsAboutItsOwnSize(t *testing.T) {
 		"another replica's": {[]Sample{{T: middle[0].T + 100}, {T: middle[1].T + 100}}, true},
 	} {
 		stored := &past{samples: dense}
-		covered := Covered(c.history, batch.Sender{Source: 'a'}, stored, nil)
+		covered, _ := Covered(c.history, batch.Sender{Source: 'a'}, stored, nil)
 		require.Equal(t, slices.Repeat([]bool{c.covered}, len(c.history)), covered, name)
 		require.Less(t, stored.read, 50, name)
 	}
@@ -37,7 +37,7 @@ func TestJudgingAHistoryReadsAboutItsOwnSize(t *testing.T) {
 // past is a Past, which load and times give times in tenths of a second.
 type past struct {
 	samples, sources []Sample
-	read             int
+	read, unsure     int
 }
 
 func (p *past) some(list []Sample, mint, maxt int64) []Sample {
@@ -60,7 +60,11 @@ func (p *past) load(from batch.Sender, blocks ...[]int64) *past {
 		for _, t := range block {
 			history = append(history, Sample{T: 100 * t, V: float64(t)})
 		}
-		for i, covered := range Covered(history, from, p, nil) {
+		left, unsure := Covered(history, from, p, nil)
+		for i, covered := range left {
+			if unsure[i] {
+				p.unsure++
+			}
 			if !covered {
 				insert(&p.samples, history[i])
 			}
@@ -155,8 +159,10 @@ func TestALateStaleMarkerOfOnePrometheusIsStored(t *testing.T) {
 		stored = append(stored, Sample{T: at})
 	}
 	marker := []Sample{{T: 100_000, V: math.Float64frombits(value.StaleNaN)}}
-	require.Equal(t, []bool{false}, Covered(marker, batch.Sender{}, &past{samples: stored}, nil))
-	require.Equal(t, []bool{true}, Covered(marker, fromB, &past{samples: stored}, nil), "a second replica's")
+	covered, _ := Covered(marker, batch.Sender{}, &past{samples: stored}, nil)
+	require.Equal(t, []bool{false}, covered)
+	covered, _ = Covered(marker, fromB, &past{samples: stored}, nil)
+	require.Equal(t, []bool{true}, covered, "a second replica's")
 }
 
 // Replica a has some scrapes from before remote write, which b then took up. Both are imported, in either order.
@@ -212,20 +218,46 @@ func TestLateSamplesOfNoReplicaAreNoEvidenceOfOne(t *testing.T) {
 	require.Equal(t, every(150, 0, 3000), both.times(), "a second replica that the others show")
 }
 
+// unsure returns for how many samples of a named history it is a guess whose the stored ones are, if that is not on record.
+func unsure(stored, history []int64) int {
+	p := new(past).load(batch.Sender{}, stored)
+	return p.load(fromA, history).unsure
+}
+
 // Each case has a twin with the same times, and the other source, that needs the other outcome.
-func TestKnownTimesAloneMisjudgeAnEdge(t *testing.T) {
-	for name, c := range map[string]struct {
-		stored, history []int64
-		leftOut         int
-	}{
-		"its own first scrape at a new interval":    {every(600, 0, 12_000), every(300, 12_090, 24_000), 0},
-		"a lone scrape 20 s from another replica's": {every(600, 200, 6000), []int64{0}, 1},
-		"three samples of two replicas":             {[]int64{0}, []int64{1, 601}, 1},
+func TestWhatTimesAloneCannotSettleIsReported(t *testing.T) {
+	for name, c := range map[string]struct{ stored, history []int64 }{
+		"its own first scrape at a new interval":    {every(600, 0, 12_000), every(300, 12_090, 24_000)},
+		"a lone scrape 20 s from another replica's": {every(600, 200, 6000), []int64{0}},
+		"three samples of two replicas":             {[]int64{0}, []int64{1, 601}},
+		"its own late samples, off the beat":        {every(600, 50, 18_000), every(150, 0, 18_000)},
+		"its own other samples, for the late ones":  {every(150, 0, 18_000), every(600, 50, 18_000)},
+		"half as many late samples":                 {every(300, 50, 18_000), every(150, 0, 18_000)},
 	} {
-		var err error
-		if got := len(c.stored) + len(c.history) - len(imported(c.stored, c.history)); got != c.leftOut {
-			err = fmt.Errorf("%s: %d samples are left out", name, got)
+		require.Positive(t, unsure(c.stored, c.history), name)
+		for _, from := range []batch.Sender{fromA, fromB} {
+			require.Zero(t, new(past).load(from, c.stored).load(fromA, c.history).unsure, "%s, on record", name)
 		}
-		knownbug.Open(t, "import-source-not-on-record", err)
 	}
+}
+
+func TestTwoSendersThatScrapeInTurnAreNoGuess(t *testing.T) {
+	for name, c := range map[string]struct{ stored, history []int64 }{
+		"throughout":                 {every(150, 20, 9000), every(150, 0, 9000)},
+		"for the last three scrapes": {every(150, 8570, 9000), every(150, 0, 9000)},
+		"around a hole of each":      {slices.Concat(every(150, 20, 2000), every(150, 4520, 9000)), slices.Concat(every(150, 0, 6000), every(150, 7500, 9000))},
+		"one that continues it":      {every(150, 9150, 18_000), every(150, 0, 9000)},
+	} {
+		require.Zero(t, unsure(c.stored, c.history), name)
+	}
+}
+
+// The twin is a second replica at the same interval, whose import beside unrecorded samples must succeed.
+func TestKnownEverySecondSampleLatePassesForAnotherReplica(t *testing.T) {
+	late, other := every(300, 150, 9000), every(300, 0, 9000)
+	var err error
+	if got := len(imported(late, other)); got < len(late)+len(other) && unsure(late, other) == 0 {
+		err = fmt.Errorf("%d of %d samples are stored, and none is in doubt", got, len(late)+len(other))
+	}
+	knownbug.Open(t, "import-source-not-on-record", err)
 }

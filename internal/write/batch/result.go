@@ -40,6 +40,11 @@ const (
 	Exists
 	// Crowded is SeriesLimit where room will come as other series of a backlog, or of a load of history, retire.
 	Crowded
+	// Guessed is Standby for a History, where nothing shows that the stored samples are another replica's.
+	Guessed
+	// MayRepeat is the one cause of a sample that is stored. It is a History's, and repeats a scrape if its neighbour, whose
+	// source is not on record, is another replica's.
+	MayRepeat
 )
 
 // HistoryAge is how old a sample must be to count as history that is being loaded, rather than as a sender's backlog.
@@ -75,6 +80,10 @@ func (c Cause) String() string {
 		return "found"
 	case Exists:
 		return "exists"
+	case Guessed:
+		return "guessed"
+	case MayRepeat:
+		return "may_repeat"
 	}
 	return fmt.Sprintf("cause_%d", uint8(c))
 }

@@ -40,8 +40,12 @@ const (
 	OwnBackup             // a backup of the cluster that it is restored into
 )
 
+// Records is the source of a History whose floats are no samples: each is the source of the stored sample at its time.
+// It is even, and so no replica.
+const Records = 1<<32 - 2
+
 // Named reports whether a History had the label of a replica.
-func (s Sender) Named() bool { return s.Source > OwnBackup }
+func (s Sender) Named() bool { return s.Source > OwnBackup && s.Source != Records }
 
 // Exclusive reports whether the sender shares no series with another such. The first to write a series has it until
 // all have stopped, and the others get Taken. A process that runs beside the one that has the series gets Beside.

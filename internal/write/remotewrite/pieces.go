@@ -212,7 +212,7 @@ func (s *splitter) store(ctx context.Context, piece []item) error {
 		return err
 	}
 	written, err := s.commit(ctx, piece)
-	s.written = route.Written{Floats: s.written.Floats + written.Floats, Histograms: s.written.Histograms + written.Histograms, Standby: s.written.Standby + written.Standby}
+	s.written = s.written.Plus(written)
 	switch kind, half := fault.KindOf(err), len(piece)/2; {
 	case err == nil:
 	case kind == fault.KindInvalid:

@@ -125,6 +125,10 @@ func (r *Request) settle(written *Written) {
 	for _, x := range r.rejects {
 		if x.Cause == batch.Standby || x.Cause == batch.Overdue && r.leavesHeld {
 			written.Standby++
+		} else if x.Cause == batch.Guessed {
+			written.Standby, written.Guessed = written.Standby+1, written.Guessed+1
+		} else if x.Cause == batch.MayRepeat {
+			written.MayRepeat++
 		} else if x.Histogram {
 			written.Histograms--
 			if s := r.histograms[x.Index]; r.again(s.series, s.t, x.Cause) {

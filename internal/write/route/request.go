@@ -53,6 +53,13 @@ type Written struct {
 	Floats, Histograms int
 	// Standby is how many of them were left to another replica of a pair. They count, or the sender would report them as lost.
 	Standby int
+	// Guessed and MayRepeat count a history's samples that got those causes. The first are among Standby.
+	Guessed, MayRepeat int
+}
+
+// Plus returns the sum of two counts.
+func (w Written) Plus(x Written) Written {
+	return Written{w.Floats + x.Floats, w.Histograms + x.Histograms, w.Standby + x.Standby, w.Guessed + x.Guessed, w.MayRepeat + x.MayRepeat}
 }
 
 // Request is one sender's batch, for use by one goroutine: Series and the samples

@@ -21,6 +21,7 @@ type SamplesRequest struct {
 	Shards     []cluster.ShardID
 	MaxBytes   int64 // if positive, a reply that takes more memory fails with fault.KindLimit
 	Share      Share
+	Sources    bool // in place of each value, its sample's batch.Sender.Source; samples that have none on record are left out
 }
 
 // Shares is how many parts a Share can tell apart.
@@ -56,7 +57,7 @@ func (r *SamplesRequest) Append(b []byte) []byte {
 	b = wire.AppendMatchers(b, r.Matchers)
 	b = binary.AppendVarint(binary.AppendVarint(b, r.Start), r.End)
 	b = binary.AppendVarint(appendShards(b, r.Shards), r.MaxBytes)
-	return binary.AppendUvarint(binary.AppendUvarint(b, r.Share.First), r.Share.Count)
+	return wire.AppendBool(binary.AppendUvarint(binary.AppendUvarint(b, r.Share.First), r.Share.Count), r.Sources)
 }
 
 // Decode replaces r with the request in b.
@@ -70,6 +71,7 @@ func (r *SamplesRequest) Decode(b []byte) error {
 		Shards:   list(d, d.shard),
 		MaxBytes: d.Varint(),
 		Share:    Share{d.Uvarint(), d.Uvarint()},
+		Sources:  d.Bool(),
 	}
 	return d.finish("samples request")
 }
