@@ -16,4 +16,4 @@ The primary now says which of the two it means. The gateway had guessed that fro
 
 **Cost.** Such a backlog pauses for about ten seconds at a time, or 15 minutes if its series end with no stale marker. The pauses were up to two minutes at first, in which a Prometheus seemed to drop its queue, so a nearly full node now looks for ended series every 5 s. Another sender of the same job or metric may wait with it.
 
-**A gap in the first fix.** The same model restarted the nodes while the backlog waited, and it got 400 again: a copy forgets which series came late. Those that a copy opens with now count as having come then. `TestABacklogStillWaitsAfterARestart`.
+The first fix [did not outlast a restart](backlog-at-limit-still-refused.md).

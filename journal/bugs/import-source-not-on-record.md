@@ -1,7 +1,7 @@
 # An import guessed from times whose the stored samples were
 
 **Found by** the models that tested the operator's tools and pairs, as three bugs: [a late block that comes first](import-late-block-named.md), [a lone scrape stored twice](import-pair-two-scrapes-twice.md),
-and [a new beat at a block's edge](import-named-new-beat-at-block-edge.md). It is fixed for imported samples, and open for others.
+and [a new beat at a block's edge](import-named-new-beat-at-block-edge.md). It is fixed for imported and restored samples. For others a guess now fails the command, but for two cases.
 
 **Cause.** The cluster did not know whose a stored sample was. One replica's uneven samples and two replicas' scrapes can have the same times.
 
@@ -21,10 +21,22 @@ Judging recorded rivals apart from the samples of no source saw a hole where the
 **Tests.** In internal/store/pair, `TestALoneScrapeFarFromTheOtherReplicasIsStoredOnce` and those after it. In internal/store, `TestASamplesSourceIsKeptAsLongAsTheSample` and the two after it.
 In e2e/operate, import_late_test.go. The import model now shuffles the late block too, and excuses a lone scrape only beside remote write of one replica alone.
 
-**Still open.** Samples that were restored, stored by 0.2.0, imported with no label, or remote-written by a pair that no longer tells, have no source. Take samples every minute, 5 s off an import's beat of 15 s.
-If they are the same replica's late ones, all must be stored. If they are another's that scraped more seldom, storing all gives false resets. The cluster holds the same bytes in both cases, and the command reads the same block.
-For 0.2.0's data and for no label, nothing can tell. Backups could carry sources, and remote write could record them at a second float for each sample; neither was built.
-`TestKnownRestoredSamplesCanPassForAnotherReplicas` and `TestKnownTimesAloneMisjudgeAnEdge` show it. So does the import model's seed 11, with two remote-written samples; seeds 0 to 10 pass.
+**Second fix.** A restore lost the sources, and a guess still gave exit code 0.
+- A backup holds the sources in frames of their own. A restore sends them once its samples are stored, so they have no part in which samples it stores.
+- The shard says which samples it left out without evidence, and which it stored close to one of no source. Either gives exit code 1. What is stored is decided as before.
+  Evidence is a source on record, a pair's state that names another replica as the neighbour's writer, or two sides that scrape in turn.
+- An import makes a second pass over the blocks in which it guessed, when all its blocks have recorded their samples. For that, the mark at a load's ends moved to a key of its own: it had kept those samples from getting a source.
+- A named import that met another value left it out as the other replica's, even where the record said that it was its own. That is now a conflict.
+
+Its tests are `TestWhatTimesAloneCannotSettleIsReported`, `TestTwoSendersThatScrapeInTurnAreNoGuess`, and in e2e/operate `TestARestoreKeepsItsSamplesSources` and those after it.
+Taking a folder for all that its Prometheus has was rejected: a snapshot looks like any folder of some blocks. So was recording a pair's turns when a series retires, which costs memory for every series that ends.
+
+**Still open.** Both cases need samples of no source: stored by 0.2.0, imported with no label, or remote-written by a pair that no longer tells.
+- Take stored samples every 30 s, midway between an import's. If they are its own late ones, all must be stored. If they are the other replica's, none may be, and the documented import of a pair must succeed.
+  The cluster holds the same bytes in both cases, and the command reads the same block. `TestKnownEverySecondSampleLatePassesForAnotherReplica`.
+- A lone sample 20 s before a beat of 60 s is the other replica's scrape, or the first of its own burst. It is stored and reported. A second run finds it there, as it would one that remote write had brought, and says nothing.
+  `TestKnownALoneScrapeBesideUnrecordedSamplesCountsTwice`.
 
 **Cost.** For 10,000 series of 470 samples with a label, the segment grew from 2.52 to 3.19 MB, and to 2.89 MB with none. An import of them into one node on three shared cores took 1.3 and 1.5 s, where it had taken 0.9 and 1.0 s.
-A deletion looks up two keys for each series. Remote write and queries do nothing new.
+A deletion looks up three keys for each series. A backup asks twice for each page, and a restore sends a second float for each sample that has a source; neither was timed.
+A right guess gives exit code 1 too, until both replicas have been imported. Remote write and queries do nothing new.

@@ -10,5 +10,4 @@
 
 **Test.** `TestALateSampleOfEachOfManySeriesBringsACheckpoint`, which fails without that.
 
-**Cost.** A sender that fills a gap scrape by scrape, in over about a fifth of the series limit, has every shard checkpoint at nearly every scrape. The model that tested this fix sent 120 such scrapes
-of 60,000 series to nodes of 128 MiB, on shared cores. A node made 1,970 checkpoints where 51e5966 made 29, used 245 CPU seconds for 82, and wrote 536 MiB for 27. It peaked at 127 MiB for 168.
+**Cost.** [Filling a gap brings many checkpoints](gap-fill-checkpoints-every-scrape.md).

@@ -1,6 +1,6 @@
 # A restore left out a sample that was alone in its run
 
-**Found by** the model that tested the last fixes for pairs, as a lead: one `restore --to` dropped a counter's only sample. The model that tested backup, restore and import then showed it at the edges of a window, in 5 of 200 series.
+**Found by** the model that tested the last fixes for pairs, as a lead: one `restore --to` dropped a counter's only sample. The model that tested backup, restore and import then showed the same cause [at the edges of a window](restore-window-drops-edge.md).
 
 **How it showed.** In 150 random histories of a pair, a few samples at a time were deleted and restored, and six lost one. Three had a sample alone in its run, beside a change of writer or a stale marker.
 The other three lost a stale marker to [the rule for tentative samples](pair-restore-revives-tentative.md), which is another bug.
