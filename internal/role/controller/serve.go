@@ -3,7 +3,6 @@ package controller
 import (
 	"context"
 	"errors"
-	"syscall"
 	"time"
 
 	"harborline.example/tidemark/internal/cluster"
@@ -105,9 +104,8 @@ func (t *term) admit(ctx context.Context, b controlapi.Beat) (err error) {
 	there, _, failure := controlapi.Call[controlapi.Offer](ctx, t.cfg.Pool, known.Address, controlapi.PeekMethod, controlapi.Encode(controlapi.From{}, nil))
 	t.do(func(l *leader.Leader, now time.Time) {
 		err = l.CheckGone(now, *known, b.From, leader.Probe{
-			There: there, Hung: errors.Is(failure, context.DeadlineExceeded), Refused: errors.Is(failure, syscall.ECONNREFUSED),
-			Moved: known.Folder != 0 && known.Folder == b.Member.Folder,
-			Taken: known.Address == b.Member.Address, Here: !b.Member.Displaces(*known),
+			There: there, Hung: errors.Is(failure, context.DeadlineExceeded),
+			Moved: known.Folder != 0 && known.Folder == b.Member.Folder, Here: !b.Member.Displaces(*known),
 		})
 	})
 	return err

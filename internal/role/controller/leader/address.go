@@ -10,14 +10,13 @@ import (
 	"harborline.example/tidemark/internal/fault"
 )
 
-// Probe is what came of a call to a member's last address.
+// Probe is what came of a call to a member's last address. No outcome of that call shows that the member has ended: a firewall
+// can refuse it, and the address may lead to another machine now.
 type Probe struct {
-	There   controlapi.From // who answered, if anyone
-	Hung    bool            // the call timed out
-	Refused bool            // nothing listens there
-	Moved   bool            // the caller has the very folder that the member had there, and no copy
-	Taken   bool            // the caller has that address itself, so the name may lead to another machine now
-	Here    bool            // and it has it in the same network, so nothing else listens there
+	There controlapi.From // who answered, if anyone
+	Hung  bool            // the call timed out
+	Moved bool            // the caller has the very folder that the member had there, and no copy
+	Here  bool            // the caller has that address itself, in the same network, so nothing else listens there
 }
 
 // CheckGone makes sure that a member has left its last address before the caller uses its id at another, or on another machine.
@@ -36,7 +35,7 @@ func (l *Leader) CheckGone(now time.Time, known cluster.Member, caller controlap
 	if now.Sub(heard) < silence {
 		return fault.Refused("%s may still be running at %s", known.ID, known.Address)
 	}
-	ended := p.Moved || p.Here || !p.Taken && (p.Refused || p.There.ID != "")
+	ended := p.Moved || p.Here
 	k := knock{at: now, ended: ended, copied: caller.Have.Cluster != "" && !p.Moved}
 	k.moves = k.copied && l.knocks[known.ID].moves && l.knocking(known.ID)
 	if l.knocks[known.ID] = k; ended && !l.forgetful(known, p.Moved) {

@@ -179,10 +179,12 @@ func TestANodeIsNotReplacedWhileItMayBeCutOffWithAnother(t *testing.T) {
 	f.down["n0000"], f.down["n0001"] = true, true
 	f.pass(time.Minute)
 	require.ErrorContains(t, replace("n0000", leader.Probe{Hung: true}), "cut off together with n0001")
+	require.ErrorContains(t, replace("n0000", leader.Probe{}), "cut off together with n0001", "a firewall may have refused the call")
+	require.ErrorContains(t, replace("n0000", leader.Probe{There: controlapi.From{ID: "other"}}), "cut off together with n0001", "its address was given away")
 	require.NoError(t, replace("n0000", leader.Probe{Hung: true, Moved: true}), "its process has lost its folder")
-	require.NoError(t, replace("n0000", leader.Probe{Refused: true}), "its process has ended")
+	require.NoError(t, replace("n0000", leader.Probe{Here: true}), "its process has ended")
 	require.NoError(t, f.insist(func() error {
-		require.NoError(t, replace("n0000", leader.Probe{Refused: true}))
+		require.NoError(t, replace("n0000", leader.Probe{Moved: true}))
 		return replace("n0001", leader.Probe{Hung: true})
 	}), "both have moved")
 	f.down["n0001"] = false
@@ -199,7 +201,7 @@ func (f *fleet) replace(id cluster.ID) error {
 	if known == nil {
 		return err
 	}
-	return f.CheckGone(f.now, *known, from, leader.Probe{There: from, Taken: true})
+	return f.CheckGone(f.now, *known, from, leader.Probe{There: from})
 }
 
 // cutOff returns a fleet in which some nodes have long been silent.
@@ -255,7 +257,7 @@ func TestANodeWithAnotherFolderDoesNotStandInForASilentOneAfterAnElection(t *tes
 	known, err = f.Admit(controlapi.Beat{From: from, Member: mb})
 	require.NoError(t, err)
 	require.NotNil(t, known)
-	probe := leader.Probe{There: from, Taken: true, Here: true}
+	probe := leader.Probe{There: from, Here: true}
 	require.ErrorContains(t, f.CheckGone(f.now, *known, from, probe), "only n0001 may know")
 	f.down["n0001"] = false
 	f.pass(time.Second)
