@@ -53,11 +53,8 @@ func (c *Controller) serveBeat(ctx context.Context, b controlapi.Beat, telemetry
 
 // beat records a heartbeat, and answers it when there is news or it has been held long enough.
 func (t *term) beat(ctx context.Context, b controlapi.Beat, telemetry []byte) (reply controlapi.BeatReply, _ []byte, _ error) {
-	if err := t.admit(ctx, b); err != nil {
-		return reply, nil, err
-	}
 	var news chan struct{}
-	t.do(func(l *leader.Leader, now time.Time) {
+	err := t.admit(ctx, b, func(l *leader.Leader, now time.Time) {
 		observe, hold := l.Beat(now, b)
 		if observe && len(telemetry) > 0 && !t.enqueue(observation{b.Member, telemetry}) {
 			l.LostReport(b.ID)
@@ -67,6 +64,9 @@ func (t *term) beat(ctx context.Context, b controlapi.Beat, telemetry []byte) (r
 			t.held[b.ID] = news
 		}
 	})
+	if err != nil {
+		return reply, nil, err
+	}
 	if news != nil {
 		select {
 		case <-news:
@@ -94,9 +94,15 @@ func (t *term) beat(ctx context.Context, b controlapi.Beat, telemetry []byte) (r
 	return reply, update.Encode(), nil
 }
 
-func (t *term) admit(ctx context.Context, b controlapi.Beat) (err error) {
+// admit calls record for a heartbeat that it accepts, before the map that this was decided by can change.
+func (t *term) admit(ctx context.Context, b controlapi.Beat, record func(*leader.Leader, time.Time)) (err error) {
 	var known *cluster.Member
-	if t.do(func(l *leader.Leader, _ time.Time) { known, err = l.Admit(b) }); known == nil {
+	t.do(func(l *leader.Leader, now time.Time) {
+		if known, err = l.Admit(b); known == nil && err == nil {
+			record(l, now)
+		}
+	})
+	if known == nil {
 		return err
 	}
 	ctx, cancel := context.WithTimeout(ctx, probePatience)
@@ -107,6 +113,9 @@ func (t *term) admit(ctx context.Context, b controlapi.Beat) (err error) {
 			There: there, Hung: errors.Is(failure, context.DeadlineExceeded),
 			Moved: known.Folder != 0 && known.Folder == b.Member.Folder, Here: !b.Member.Displaces(*known),
 		})
+		if err == nil {
+			record(l, now)
+		}
 	})
 	return err
 }

@@ -64,6 +64,17 @@ func (l *Leader) forgetful(known cluster.Member, sameFolder bool) bool {
 	return known.Network != "" && !sameFolder && l.sessions[known.ID] == nil
 }
 
+// readmit forgets the nodes that an adopted map knows in another place or with another folder. The log had no such record when they were
+// admitted, so their next heartbeats must pass CheckGone. They have shown what they have by now.
+func (l *Leader) readmit() {
+	for id, s := range l.sessions {
+		known, listed := l.state.Map.Members[id]
+		if listed && s.member.Role == cluster.Node && (s.member.Displaces(known) || known.Network != "" && known.Folder != s.member.Folder) {
+			delete(l.sessions, id)
+		}
+	}
+}
+
 // knock is a member's last request to be admitted in another place.
 type knock struct {
 	at      time.Time

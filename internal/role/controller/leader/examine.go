@@ -4,6 +4,8 @@ import (
 	"bytes"
 	"errors"
 	"fmt"
+	"maps"
+	"reflect"
 	"time"
 
 	"harborline.example/tidemark/internal/cluster"
@@ -176,6 +178,9 @@ func (l *Leader) adoptFound(d *Draft) bool {
 	}
 	if d.Adopts, d.Replaces, d.next, d.plan = true, f.instead, f.theirs.Clone(), f.plan; d.old != nil {
 		d.next = cluster.Merge(d.old, f.theirs)
+	}
+	if d.old == nil || !maps.Equal(d.old.Members, d.next.Members) || !reflect.DeepEqual(d.old.Shards, d.next.Shards) {
+		l.hearing.adopted = true
 	}
 	return true
 }

@@ -328,15 +328,78 @@ func TestKnownANewLeaderLacksTheCommitsOfTheLastMinutes(t *testing.T) {
 	knownbug.Open(t, "all-disks-go-back-a-little", broken)
 }
 
-func TestKnownEmptiedControllersAdmitANodeWithAnotherFolder(t *testing.T) {
-	f := cutOff(t, 3, "n0000", "n0001")
-	beat := controlapi.Beat{From: controlapi.From{ID: "n0000", Boot: 7, Have: f.log.Stamp()}, Member: f.log.Map.Members["n0000"]}
-	beat.Member.Folder = 2
+// inherit empties the log. Nodes that have its map then call, and show it when they are asked. call returns the last refusal of its first caller.
+func (f *fleet) inherit() (call func(callers ...cluster.Member) error) {
+	theirs := f.log
 	f.log = feed.Empty()
 	f.elect()
-	var broken error
-	if known, err := f.Admit(beat); known == nil && err == nil {
-		broken = errors.New("it stands in for n0000, although only n0001 may know of a later view")
+	served := map[cluster.ID]bool{}
+	beat := func(mb cluster.Member) error {
+		b := controlapi.Beat{From: controlapi.From{ID: mb.ID, Boot: 7, Have: f.have[mb.ID]}, Member: mb, Shuns: f.shuns[mb.ID]}
+		b.Diverged = !served[mb.ID] // so each new session is asked for its map, which must not begin another
+		known, err := f.Admit(b)
+		if known != nil {
+			err = f.CheckGone(f.now, *known, b.From, leader.Probe{Here: !mb.Displaces(*known)})
+		}
+		if err != nil {
+			return err
+		}
+		f.Beat(f.now, b)
+		if reply, _ := f.Answer(f.now, b); reply.Wanted != nil {
+			found, err := leader.ReadFinding(f.now, f.log, controlapi.Show{From: b.From}, theirs.Whole().Encode())
+			require.NoError(f, err)
+			f.Examined(f.now, mb.ID, found)
+		} else if reply.Admitted {
+			f.have[mb.ID], f.shuns[mb.ID], served[mb.ID] = f.log.Stamp(), f.log.Map.Shunned(), true
+		}
+		return nil
 	}
-	knownbug.Open(t, "k3-controllers-and-a-node-go-back", broken)
+	return func(callers ...cluster.Member) (first error) {
+		for range 40 {
+			f.now = f.now.Add(time.Second)
+			first = beat(callers[0])
+			for _, mb := range callers[1:] {
+				_ = beat(mb)
+			}
+			draft, _ := f.Round(f.now, leader.Group{Seats: []cluster.ID{"c"}}, nil)
+			update, _ := draft.Finish()
+			if f.commit(update); draft.Adopts {
+				f.Adopted(true)
+			}
+		}
+		return first
+	}
+}
+
+func TestEmptiedControllersHoldANodeAgainstTheMapThatTheyInherit(t *testing.T) {
+	for name, c := range map[string]struct {
+		change  func(*fleet, *cluster.Member)
+		refusal string
+	}{
+		"a copy of its folder": {func(_ *fleet, mb *cluster.Member) { mb.Folder = 2 }, "only n0001 may know"},
+		"an empty folder":      {func(f *fleet, mb *cluster.Member) { mb.Folder = 2; f.have[mb.ID] = feed.Empty().Stamp() }, "only n0001 may know"},
+		"another machine":      {func(_ *fleet, mb *cluster.Member) { mb.Folder, mb.Network = 2, "another" }, "cut off together with n0001"},
+	} {
+		f := cutOff(t, 3)
+		was := f.log.Map.Members
+		other := was["n0000"]
+		c.change(f, &other)
+		call := f.inherit()
+		require.ErrorContains(t, call(other, was["n0002"]), c.refusal, name)
+		require.Equal(t, was["n0000"].Folder, f.log.Map.Members["n0000"].Folder, name)
+		require.NoError(t, call(other, was["n0001"], was["n0002"]), name)
+		require.Equal(t, other.Folder, f.log.Map.Members["n0000"].Folder, name)
+	}
+}
+
+func TestEmptiedControllersAdmitNodesThatKeptTheirFoldersOrWereAllPutBack(t *testing.T) {
+	f := cutOff(t, 3)
+	nodes := f.log.Map.WithRole(cluster.Node)
+	require.NoError(t, f.inherit()(nodes[0], nodes[2]))
+	require.Equal(t, 2, f.log.Map.CountLive(cluster.Node))
+	for i := range nodes {
+		nodes[i].Folder = 2
+	}
+	require.NoError(t, f.inherit()(nodes...))
+	require.Equal(t, nodes, f.log.Map.WithRole(cluster.Node))
 }

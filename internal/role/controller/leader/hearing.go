@@ -21,6 +21,7 @@ type hearing struct {
 	upheld  bool // and the log has the plan that they follow
 	sure    bool // and no member is known to have claimed a plan beyond the log's, so the plan may be written
 
+	adopted   bool         // a member's map has brought news, which the sessions are yet to be held against
 	inherited *cluster.Map // the last before this term marked anyone down
 
 	first, most time.Time // when one node, and more than half, had been heard
@@ -37,6 +38,10 @@ func (l *Leader) settle(now time.Time) bool {
 	}
 	if state.Map == nil {
 		return true
+	}
+	if h.adopted {
+		h.adopted = false
+		l.readmit()
 	}
 	was := *h
 	if !h.settled {
