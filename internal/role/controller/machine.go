@@ -31,6 +31,8 @@ type entry struct {
 	Planner []byte `json:"planner,omitempty"`
 	// Changes is in a snapshot, and replaces the archive of plan changes. It has its own checksum.
 	Changes []byte `json:"changes,omitempty"`
+	// Commits, if set, replaces the commits that the primaries have reported. It has its own checksum.
+	Commits []byte `json:"commits,omitempty"`
 	// Packed says that the body is compressed.
 	Packed bool `json:"packed,omitempty"`
 	// Sum is the checksum of the body and the notes, because Raft's store has none.
@@ -53,16 +55,17 @@ func (e entry) checksum(body []byte) uint32 {
 	return wire.Checksum(body) ^ wire.Checksum(binary.AppendVarint(slices.Clip(e.Planner), int64(e.Clock)))
 }
 
-// notes is what one leader leaves to the next besides the map and the plan. Losing it only delays decisions.
+// notes is what one leader leaves to the next besides the map and the plan.
 type notes struct {
 	Clock   time.Duration
 	Planner []byte
+	Commits commits
 }
 
 func restate(s *feed.State, n *notes) []byte { return headerOf(s, n).with(s.Whole()) }
 
 func headerOf(s *feed.State, n *notes) entry {
-	return entry{Whole: new(s.Stamp()), Clock: n.Clock, Planner: n.Planner}
+	return entry{Whole: new(s.Stamp()), Clock: n.Clock, Planner: n.Planner, Commits: n.Commits.encode()}
 }
 
 // machine is the state that Raft replicates. The leader makes every decision, so applying one is only a swap.
@@ -99,6 +102,13 @@ func (m *machine) apply(data []byte) error {
 	n := *m.notes.Load()
 	if n.Clock = max(n.Clock, e.Clock); e.Planner != nil {
 		n.Planner = e.Planner
+	}
+	if e.Commits != nil {
+		if reported, err := decodeCommits(e.Commits); err != nil {
+			m.logger.Warn("ignoring a log entry's list of commits", "err", err)
+		} else {
+			n.Commits = reported
+		}
 	}
 	m.notes.Store(&n)
 	if e.Changes != nil {

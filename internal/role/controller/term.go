@@ -58,7 +58,7 @@ func newTerm(ctx context.Context, c *Controller) *term {
 		observations: make(chan observation, maxObservations), fetches: rate.NewLimiter(fetchRate, fetchRate/8), held: map[cluster.ID]chan struct{}{},
 		lead: leader.New(leader.Config{
 			Self: c.self, ExpectNodes: c.cfg.ExpectNodes, Layout: c.cfg.Layout, RebuildAfter: c.cfg.RebuildAfter, Halt: c.cfg.Halt, Random: rand.Uint64,
-		}, time.Now(), c.machine.state(), notes.Clock),
+		}, time.Now(), c.machine.state(), notes.Clock, notes.Commits),
 	}
 	t.planner = c.cfg.NewPlanner(t.clock, notes.Planner)
 	return t
@@ -116,9 +116,11 @@ func (t *term) run() {
 		pause := commitPause
 		if t.round(edits) {
 			pause += time.Duration(len(t.Map().Members)) * pausePerMember
-		} else if time.Now().After(noteAt) { // so that a leader which cannot commit finds out
-			t.do(func(l *leader.Leader, now time.Time) { noteAt = now.Add(l.LogClockEvery()) })
-			_ = t.commit(entry{}, feed.Update{}) // the term ends if it fails
+		}
+		if time.Now().After(noteAt) { // also so that a leader which cannot commit finds out
+			var reported commits
+			t.do(func(l *leader.Leader, now time.Time) { noteAt, reported = now.Add(l.LogClockEvery()), l.Commits() })
+			_ = t.commit(entry{Commits: reported.encode()}, feed.Update{}) // the term ends if it fails
 		}
 		time.Sleep(pause)
 	}

@@ -1,13 +1,15 @@
 package leader
 
 import (
+	"maps"
 	"time"
 
 	"harborline.example/tidemark/internal/cluster"
 )
 
 // Primaries report what has committed, so that a shard does not go on from disks that have all gone back. A leader holds a
-// recovery against the latest report. For its successors it records a share of the shards in each minute's map.
+// recovery against the latest report. Its successors get the reports from the log. For those that have lost the log, it records a
+// share of the shards in each minute's map.
 const recordCommitsOver = 10 // minutes
 
 // commits is what the primaries have reported.
@@ -28,6 +30,9 @@ func (c *commits) note(reported map[cluster.ShardID]cluster.Position) {
 		}
 	}
 }
+
+// Commits returns the latest reports. The caller logs them with the clock, and gives them to the next term's New.
+func (l *Leader) Commits() map[cluster.ShardID]cluster.Position { return maps.Clone(l.commits.latest) }
 
 // record raises the bases that are due, by the cluster's clock.
 func (c *commits) record(m *cluster.Map, clock time.Duration) {

@@ -312,20 +312,18 @@ func reportedCommit(t *testing.T, between func(*fleet)) (resumes func(index uint
 func TestAShardIsNotResumedFromBeforeACommitThatWasReported(t *testing.T) {
 	for name, between := range map[string]func(*fleet){
 		"by this leader":    func(f *fleet) { f.pass(time.Second) },
-		"by an earlier one": func(f *fleet) { f.pass(12 * time.Minute); f.tune = nil; f.elect(); f.pass(5 * time.Second) },
+		"by an earlier one": func(f *fleet) { f.pass(5 * time.Second); f.tune = nil; f.elect(); f.pass(5 * time.Second) },
+		"in the map alone": func(f *fleet) {
+			f.pass(12 * time.Minute)
+			f.tune, f.commits = nil, nil
+			f.elect()
+			f.pass(5 * time.Second)
+		},
 	} {
 		resumes := reportedCommit(t, between)
 		require.False(t, resumes(99), name)
 		require.True(t, resumes(100), name)
 	}
-}
-
-func TestKnownANewLeaderLacksTheCommitsOfTheLastMinutes(t *testing.T) {
-	var broken error
-	if reportedCommit(t, func(f *fleet) { f.pass(time.Minute); f.tune = nil; f.elect(); f.pass(5 * time.Second) })(99) {
-		broken = errors.New("a shard resumes from before a commit that was reported a minute before the election")
-	}
-	knownbug.Open(t, "all-disks-go-back-a-little", broken)
 }
 
 // inherit empties the log. Nodes that have its map then call, and show it when they are asked. call returns the last refusal of its first caller.

@@ -85,10 +85,11 @@ type Effects struct {
 	Halted   uint64       // call Halt.Reached with this version
 }
 
-// New begins a term from the log's state, and from the last reading of the cluster's clock in the log.
-func New(cfg Config, now time.Time, state *feed.State, clock time.Duration) *Leader {
+// New begins a term from the log's state, and from its last reading of the cluster's clock and of Commits.
+func New(cfg Config, now time.Time, state *feed.State, clock time.Duration, commits map[cluster.ShardID]cluster.Position) *Leader {
 	l := &Leader{cfg: cfg, state: feed.Empty(), began: now, clock: clock, lastRound: now, awake: now, lastFloor: now, sessions: map[cluster.ID]*session{}}
 	l.knocks = map[cluster.ID]knock{}
+	l.commits.note(commits)
 	l.Committed(state)
 	return l
 }

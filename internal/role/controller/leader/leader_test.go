@@ -26,13 +26,14 @@ const rebuildAfter = 3 * time.Minute
 type world struct {
 	*testing.T
 	*leader.Leader
-	now   time.Time
-	log   *feed.State
-	noted time.Duration // the cluster's clock, in the log
-	ids   []cluster.ID
-	have  map[cluster.ID]feed.Stamp
-	shuns map[cluster.ID][]uint32
-	down  map[cluster.ID]bool
+	now     time.Time
+	log     *feed.State
+	noted   time.Duration                        // the cluster's clock, in the log
+	commits map[cluster.ShardID]cluster.Position // logged with it
+	ids     []cluster.ID
+	have    map[cluster.ID]feed.Stamp
+	shuns   map[cluster.ID][]uint32
+	down    map[cluster.ID]bool
 
 	tune  func(*controlapi.Beat) // may be nil
 	edits func() []leader.Edit   // for each round; may be nil
@@ -55,7 +56,7 @@ func (w *world) elect() {
 	w.Leader = leader.New(leader.Config{
 		Self: cluster.Member{ID: "c", Role: cluster.Controller}, ExpectNodes: len(w.ids), Layout: placement.Layout{Shards: 16, Spread: 4},
 		RebuildAfter: rebuildAfter, Random: rand.New(rand.NewPCG(uint64(w.now.Unix()), 1)).Uint64,
-	}, w.now, w.log, w.noted)
+	}, w.now, w.log, w.noted, w.commits)
 }
 
 func (w *world) commit(u feed.Update) {
@@ -97,7 +98,7 @@ func (w *world) pass(d time.Duration) {
 			edits = w.edits()
 		}
 		if w.round(edits...); w.Clock(w.now)-w.noted >= w.LogClockEvery() {
-			w.noted = w.Clock(w.now)
+			w.noted, w.commits = w.Clock(w.now), w.Commits()
 		}
 	}
 }

@@ -26,7 +26,7 @@ func TestAFleetThatStartsTogetherIsGivenTime(t *testing.T) {
 		{"after an election", 1000, true, 0, DownAfter, 1000},
 		{"a small cold start", 50, false, 0, DownAfter, 50},
 	} {
-		l := New(Config{}, time.Now(), feed.Empty(), 0)
+		l := New(Config{}, time.Now(), feed.Empty(), 0, nil)
 		m := &cluster.Map{Members: map[cluster.ID]cluster.Member{}}
 		for i := range c.nodes {
 			mb := cluster.Member{ID: cluster.ID(fmt.Sprint("n", i)), Role: cluster.Node, State: cluster.Up}

@@ -1,0 +1,33 @@
+package controller
+
+import (
+	"encoding/binary"
+	"fmt"
+
+	"harborline.example/tidemark/internal/cluster"
+	"harborline.example/tidemark/internal/wire"
+)
+
+// commits is how far each shard is known to have committed, as the log keeps it.
+type commits map[cluster.ShardID]cluster.Position
+
+func (c commits) encode() []byte {
+	b := binary.AppendUvarint(nil, uint64(len(c)))
+	for id, pos := range c {
+		b = pos.Append(binary.AppendUvarint(b, uint64(id)))
+	}
+	return binary.LittleEndian.AppendUint32(b, wire.Checksum(b))
+}
+
+func decodeCommits(b []byte) (commits, error) {
+	end := len(b) - 4
+	if end < 0 || binary.LittleEndian.Uint32(b[end:]) != wire.Checksum(b[:end]) {
+		return nil, fmt.Errorf("wrong checksum: %w", wire.ErrMalformed)
+	}
+	r, c := wire.NewReader(b[:end]), commits{}
+	for range r.Count() {
+		id := cluster.ShardID(r.Uvarint())
+		c[id] = cluster.ReadPosition(r)
+	}
+	return c, r.Done()
+}
