@@ -1,6 +1,9 @@
 package cluster
 
-import "slices"
+import (
+	"math"
+	"slices"
+)
 
 // Hopeless reports whether a shard waits for writes that no node is left to bring. Each node that could have them is written
 // off or up, and each member of the view that is up says that it is stranded.
@@ -35,3 +38,15 @@ func (v *View) GivesUp() bool { return v.Fresh && len(v.Tokens) == 0 }
 
 // Redoing reports whether the shard's log may lack deletions after a loss. It then takes neither reads nor writes.
 func (v *View) Redoing() bool { return v.Resumed != Position{} }
+
+// Repair says that a log which ends at a position is to get the later deletions again, under an epoch.
+type Repair struct {
+	End   Position `json:"end"`
+	Epoch uint32   `json:"epoch"`
+}
+
+// Repair returns that of a view that is Redoing.
+func (v *View) Repair() Repair { return Repair{v.Resumed, v.Epoch} }
+
+// Done returns a position that only logs which have the deletions again are past. Those between End and it have taken no write.
+func (r Repair) Done() Position { return Position{Epoch: r.Epoch, Index: math.MaxUint64} }

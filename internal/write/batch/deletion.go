@@ -17,10 +17,10 @@ var PrepareMethod = rpc.Method{Name: "write.prepare", Lane: rpc.Bulk}
 // MissedMethod carries LogEnds from a node to a gateway, and returns a list of Missed. Both are JSON.
 var MissedMethod = rpc.Method{Name: "write.missed", Lane: rpc.Bulk}
 
-// LogEnds asks for the deletions that a gateway has seen commit after some positions.
+// LogEnds asks for the deletions that a gateway has seen commit after the ends of some logs.
 type LogEnds struct {
-	Cluster string                               `json:"cluster"`
-	Ends    map[cluster.ShardID]cluster.Position `json:"ends"`
+	Cluster string                             `json:"cluster"`
+	Ends    map[cluster.ShardID]cluster.Repair `json:"ends"`
 }
 
 // Missed is the entry of a deletion, and the shards whose logs end before it.

@@ -20,7 +20,7 @@ func (h *Host) runRedos() {
 	for pulse.Sleep(h.ctx, pulse.Until(time.Second)) {
 		var (
 			m    *cluster.Map
-			ends map[cluster.ShardID]cluster.Position
+			ends map[cluster.ShardID]cluster.Repair
 		)
 		h.step(func(n *replica.Node) { m, ends = h.m, n.Redos() })
 		deletions, err := h.deletionsAfter(m, ends)
@@ -36,7 +36,7 @@ func (h *Host) runRedos() {
 }
 
 // deletionsAfter needs the answer of every gateway that is not written off, since each knows only of its own.
-func (h *Host) deletionsAfter(m *cluster.Map, ends map[cluster.ShardID]cluster.Position) (map[cluster.ShardID][][]byte, error) {
+func (h *Host) deletionsAfter(m *cluster.Map, ends map[cluster.ShardID]cluster.Repair) (map[cluster.ShardID][][]byte, error) {
 	if len(ends) == 0 {
 		return nil, nil
 	}

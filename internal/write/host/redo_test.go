@@ -10,7 +10,7 @@ import (
 )
 
 func TestAShardWaitsAfterALossForAGatewayThatWasTakenOutForBeingDown(t *testing.T) {
-	h, ends := &Host{ctx: t.Context()}, map[cluster.ShardID]cluster.Position{0: {}}
+	h, ends := &Host{ctx: t.Context()}, map[cluster.ShardID]cluster.Repair{0: {}}
 	m := &cluster.Map{Led: time.Hour.Milliseconds(), Forgotten: []cluster.Member{{ID: "n", Role: cluster.Node}, {ID: "g", Role: cluster.Gateway}}}
 	_, err := h.deletionsAfter(m, ends)
 	require.ErrorContains(t, err, "g is down")

@@ -5,25 +5,25 @@ import "harborline.example/tidemark/internal/cluster"
 // The log from which a shard goes on after a loss may end before some deletions. Its views then name that end, and allow neither reads
 // nor writes, until a primary has logged those deletions again. With no write in between, it does no harm if the next does so once more.
 
-// Redos returns View.Resumed of the shards in which this node, as the primary, waits for a call of Redo.
-func (n *Node) Redos() map[cluster.ShardID]cluster.Position {
-	ends := map[cluster.ShardID]cluster.Position{}
+// Redos returns the shards in which this node, as the primary, waits for a call of Redo.
+func (n *Node) Redos() map[cluster.ShardID]cluster.Repair {
+	repairs := map[cluster.ShardID]cluster.Repair{}
 	for _, s := range n.shards {
 		if s.awaitsRedo() {
-			ends[s.id] = s.view.Resumed
+			repairs[s.id] = s.view.Repair()
 		}
 	}
-	return ends
+	return repairs
 }
 
 func (s *shard) awaitsRedo() bool {
 	return s.view.Redoing() && s.lead != nil && s.lead.opening != 0 && s.lead.redone == 0
 }
 
-// Redo logs all the deletions that a shard had committed after a position that Redos gave. It keeps them.
-func (n *Node) Redo(id cluster.ShardID, after cluster.Position, deletions [][]byte) {
+// Redo logs all the deletions that a shard lacks by a Repair that Redos gave. It keeps them.
+func (n *Node) Redo(id cluster.ShardID, r cluster.Repair, deletions [][]byte) {
 	s := n.find(id)
-	if !s.awaitsRedo() || s.view.Resumed != after {
+	if !s.awaitsRedo() || s.view.Repair() != r {
 		return
 	}
 	for _, d := range deletions {

@@ -8,6 +8,7 @@ import (
 	"fmt"
 	"io/fs"
 	"maps"
+	"math"
 	"os"
 	"path/filepath"
 	"slices"
@@ -32,7 +33,7 @@ const (
 	receiptSlack = 24 * time.Hour
 )
 
-// receipt says where one call of Delete has committed.
+// receipt says where one call of Delete has committed, or by where some deletions are to have been repeated.
 type receipt struct {
 	Cluster string         `json:"cluster"`
 	Pieces  []receiptPiece `json:"pieces"`
@@ -137,12 +138,16 @@ func (w *Writer) listMissed(_ context.Context, body []byte) ([]byte, error) {
 	if err := json.Unmarshal(body, &req); err != nil {
 		return nil, fault.Invalid("a question about deletions: %v", err)
 	}
-	shards := map[string][]cluster.ShardID{} // by entry
+	latest := map[string]map[cluster.ShardID]cluster.Position{} // by entry, of the shards that lack it
 	visit := func(r *receipt) {
 		for _, p := range r.Pieces {
+			entry := string(p.Entry)
 			for id, at := range p.At {
-				if end, asked := req.Ends[id]; asked && r.Cluster == req.Cluster && end.Compare(at) < 0 {
-					shards[string(p.Entry)] = append(shards[string(p.Entry)], id)
+				if repair, asked := req.Ends[id]; asked && r.Cluster == req.Cluster && repair.End.Compare(at) < 0 && latest[entry][id].Compare(at) < 0 {
+					if latest[entry] == nil {
+						latest[entry] = map[cluster.ShardID]cluster.Position{}
+					}
+					latest[entry][id] = at
 				}
 			}
 		}
@@ -155,10 +160,42 @@ func (w *Writer) listMissed(_ context.Context, body []byte) ([]byte, error) {
 	if err := eachSavedReceipt(w.cfg.DeletionsDir, visit); err != nil {
 		return nil, fmt.Errorf("read the record of deletions: %w", err)
 	}
-	var missed []batch.Missed
-	for _, entry := range slices.Sorted(maps.Keys(shards)) {
-		slices.Sort(shards[entry])
-		missed = append(missed, batch.Missed{Entry: []byte(entry), Shards: slices.Compact(shards[entry])})
+	var (
+		missed []batch.Missed
+		again  []receiptPiece
+	)
+	for _, entry := range slices.Sorted(maps.Keys(latest)) {
+		missed = append(missed, batch.Missed{Entry: []byte(entry), Shards: slices.Sorted(maps.Keys(latest[entry]))})
+		p := receiptPiece{[]byte(entry), map[cluster.ShardID]cluster.Position{}}
+		for id, at := range latest[entry] {
+			if done := req.Ends[id].Done(); at.Compare(done) < 0 {
+				p.At[id] = done
+			}
+		}
+		if len(p.At) > 0 {
+			again = append(again, p)
+		}
+	}
+	if err := w.noteRepeats(again); err != nil {
+		return nil, err
 	}
 	return json.Marshal(missed)
+}
+
+// noteRepeats keeps a receipt for deletions that are about to be logged again. A copy that is made before they are has a log
+// that ends after their first commit, and a second loss may go on from that.
+func (w *Writer) noteRepeats(pieces []receiptPiece) error {
+	if len(pieces) == 0 {
+		return nil
+	}
+	m := w.cfg.Source.Map()
+	if m == nil {
+		return fault.Refused("the gateway has no map yet")
+	}
+	r := w.openReceipt(m, batch.Deletion{MaxT: math.MaxInt64})
+	w.receipts.mu.Lock()
+	r.Pieces = pieces
+	w.receipts.mu.Unlock()
+	w.closeReceipt(r)
+	return nil
 }

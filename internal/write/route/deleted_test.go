@@ -34,7 +34,7 @@ func TestAGatewayNamesTheDeletionsThatALogLacks(t *testing.T) {
 		w.closeReceipt(r)
 	}
 	ask := func(w *Writer, name string, index uint64) (entries string, err error) {
-		req, _ := json.Marshal(batch.LogEnds{Cluster: name, Ends: map[cluster.ShardID]cluster.Position{3: at(index), 4: {}}})
+		req, _ := json.Marshal(batch.LogEnds{Cluster: name, Ends: map[cluster.ShardID]cluster.Repair{3: {End: at(index)}, 4: {}}})
 		reply, err := w.listMissed(context.Background(), req)
 		if err != nil {
 			return "", err
@@ -76,4 +76,33 @@ func TestAGatewayNamesTheDeletionsThatALogLacks(t *testing.T) {
 	require.NoError(t, os.WriteFile(filepath.Join(dir, "1_x"+receiptSuffix), []byte("torn"), 0o600))
 	_, err := ask(w, "c", 9)
 	require.ErrorContains(t, err, "1_x")
+}
+
+// The log lost a deletion, and was copied in an epoch after that loss, before the deletion was repeated.
+func TestASecondLossRepeatsADeletionThatTheFirstHadYetToRepeat(t *testing.T) {
+	m, dir := &cluster.Map{Cluster: "c"}, t.TempDir()
+	w := New(Config{Source: fixedMap{m}, DeletionsDir: dir})
+	r := w.openReceipt(m, batch.Deletion{MaxT: math.MaxInt64})
+	w.receipts.note(r, batch.Entry{Shard: 3, Data: []byte("deletion")}, cluster.Position{Epoch: 1, Index: 10})
+	w.closeReceipt(r)
+	require.NoError(t, w.Close())
+	missed := func(end cluster.Position, epoch uint32) (missed []batch.Missed) {
+		w := New(Config{Source: fixedMap{m}, DeletionsDir: dir})
+		defer w.Close()
+		req, err := json.Marshal(batch.LogEnds{Cluster: "c", Ends: map[cluster.ShardID]cluster.Repair{3: {End: end, Epoch: epoch}}})
+		require.NoError(t, err)
+		reply, err := w.listMissed(t.Context(), req)
+		require.NoError(t, err)
+		require.NoError(t, json.Unmarshal(reply, &missed))
+		return missed
+	}
+	for range 3 {
+		require.Len(t, missed(cluster.Position{Epoch: 1, Index: 5}, 3), 1)
+	}
+	files, err := os.ReadDir(dir)
+	require.NoError(t, err)
+	require.Len(t, files, 2, "a question that is asked again adds no receipt")
+	require.Empty(t, missed(cluster.Position{Epoch: 4, Index: 9}, 6), "this log has the repeat, and perhaps later writes")
+	require.Len(t, missed(cluster.Position{Epoch: 2, Index: 6}, 6), 1)
+	require.Len(t, missed(cluster.Position{Epoch: 6, Index: 7}, 9), 1, "and so on, after a third loss")
 }
