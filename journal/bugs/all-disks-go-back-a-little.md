@@ -13,7 +13,14 @@ a minute late, so that snapshots of all members from about one moment still fit 
 
 **Cost.** Each minute's map has a tenth of the shards in its delta. To go back on purpose, the controllers' and gateways' folders must go back too or be emptied, or the operator [accepts the loss](k15-no-way-to-accept-a-loss.md).
 
-**Fix, for the last seconds.** Reports leave out the last 5 s, or 11 minutes if the leader has changed too. But a reply to a write gives its position, and each gateway remembers the latest for each shard.
+**Fix, for a new leader.** It had only the map's record, which is up to 11 minutes old. The leader now puts all the latest reports in the controllers' log every 5 s, with the clock. They reach no member, so no map grows.
+On real processes, every node went back by 15 s, the gateway was emptied and the controller restarted. A query answered without the write, and now gets 503 until the loss is accepted.
+`TestReportedCommitsOutlastARestartOfEveryController`, and `TestAShardIsNotResumedFromBeforeACommitThatWasReported`, whose election now follows the report by 5 s.
+
+It costs that entry a few bytes for each shard. A controller's snapshot that is some seconds later than the nodes' now needs the operator's word, as a gateway's does.
+A report that is not logged yet still goes with its leader: `TestKnownANewLeaderLacksTheCommitsOfTheLastSeconds`. Logging each at once would take several entries a second, and leave the 5 s before it.
+
+**Fix, for the last seconds.** Reports leave out the last 5 s, or 10 s if the leader has changed too. But a reply to a write gives its position, and each gateway remembers the latest for each shard.
 A node asks all gateways before it proposes a view, and holds back a recovery from a log that ends earlier. `status` names the gateway. A report in the heartbeats lost to this, since it too is always late.
 `TestEveryDiskMayGoBackToAfterTheLastReportedCommit` and `TestRandomFaultsWithAWitness` in internal/write/sim, and `TestShardsWaitForAWriteThatOnlyAGatewayRemembers` in internal/write/host.
 

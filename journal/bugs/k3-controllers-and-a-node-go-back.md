@@ -15,7 +15,14 @@ A leader that has never heard from the former folder admits no such node while a
 even after c had returned. It now gets 503, and then the right answer. `TestANodeWithAnotherFolderDoesNotStandInForASilentOneAfterAnElection`.
 It costs a wait for the silent node, or its decommissioning, where an election, a lost disk and a silent node come together.
 
+**Fix, for emptied controllers.** They had no record of b's folder when they admitted it, and the next map overwrote the record that they had inherited. They must hear b first, since it may be the one that brings the map.
+So once a map has been adopted and no member has a later one, the leader forgets each node that it knows by another folder or place, and that node asks again under the usual rules.
+On real processes, with the controller and the gateway emptied, the write was lost for good. The query now gets 503, and the right answer once c is back. `TestEmptiedControllersHoldANodeAgainstTheMapThatTheyInherit`.
+It replaces a test that expected a refusal before any map was known. The cost is the same wait as above.
+
+My first version did that after every adoption. A node whose map has diverged is examined again in each new session, so it was never admitted. Only an adoption that changes members or shards counts now,
+and `TestEmptiedControllersAdmitNodesThatKeptTheirFoldersOrWereAllPutBack` failed before that.
+
 **Open.** For a snapshot of the block device, or a restore that keeps that file's inode, the argument stands: `TestDisksMayGoBackWhileNoGatewayRemembers`, expected to fail.
-Emptied controllers have no record of b's folder when they admit it. They could check it against the map that they inherit; that was not built.
 
 The controllers' own parts have entries too: [two that go on without the third](k3-two-controllers-go-on.md), and [an emptied one that founds a cluster](k3-emptied-controller-founds-a-cluster.md).

@@ -11,4 +11,4 @@ In the script writes go on after 13 s, and after 5 s if one node had stayed up.
 
 **Tests.** `TestANodeIsNotReplacedWhileItMayBeCutOffWithAnother` in internal/role/controller/leader, and `TestAFolderIsToldFromItsCopy` in internal/role/process.
 
-**Limits.** A snapshot of the block device passes for the folder itself. A node whose files were copied waits for the third node or until its old address refuses connections.
+**Limits.** A snapshot of the block device passes for the folder itself. A node whose files were copied waits for the third node, [even if its old address refuses connections](rejecting-cut-passes-for-ended.md).

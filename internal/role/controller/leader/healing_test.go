@@ -326,6 +326,14 @@ func TestAShardIsNotResumedFromBeforeACommitThatWasReported(t *testing.T) {
 	}
 }
 
+func TestKnownANewLeaderLacksTheCommitsOfTheLastSeconds(t *testing.T) {
+	var broken error
+	if reportedCommit(t, func(f *fleet) { f.beat("n0000"); f.tune = nil; f.elect(); f.pass(5 * time.Second) })(99) {
+		broken = errors.New("a shard resumes from before a commit that was reported just before the election")
+	}
+	knownbug.Open(t, "all-disks-go-back-a-little", broken)
+}
+
 // inherit empties the log. Nodes that have its map then call, and show it when they are asked. call returns the last refusal of its first caller.
 func (f *fleet) inherit() (call func(callers ...cluster.Member) error) {
 	theirs := f.log
