@@ -131,3 +131,40 @@ func TestKnownTwoNodesWithNewDisksNeedTheOperatorsWord(t *testing.T) {
 	f := cutOff(t, 3, "n0000", "n0001")
 	knownbug.Open(t, "two-nodes-wait-for-each-other", f.insist(func() error { return errors.Join(f.replace("n0000"), f.replace("n0001")) }))
 }
+
+// Its files were copied, or its disk is new. The same is seen if its old process runs on, cut off together with n0001.
+func TestKnownANodeWithoutItsFolderWaitsForASilentOne(t *testing.T) {
+	f := cutOff(t, 3, "n0000", "n0001")
+	knownbug.Open(t, "two-nodes-wait-for-each-other", f.insist(func() error { return f.replace("n0000") }))
+}
+
+// The same is seen if the cluster has moved, and its old machines are off.
+func TestKnownCopiesOfAllRunningNodesPassForAMove(t *testing.T) {
+	f := cutOff(t, 3, "n0000", "n0001", "n0002")
+	var broken error
+	for _, id := range f.ids {
+		if f.CheckGone(f.now, f.log.Map.Members[id], controlapi.From{ID: id, Boot: 7, Have: f.have[id]}, leader.Probe{Hung: true}) == nil {
+			broken = errors.New("a copy is admitted, although the old processes may still confirm each other's reads")
+		}
+	}
+	knownbug.Open(t, "replaced-node-keeps-granting-leases", broken)
+}
+
+func TestARequestForANewPlaceVouchesForNoLog(t *testing.T) {
+	f := cutOff(t, 3)
+	gateway := cluster.Member{ID: "g", Role: cluster.Gateway, Address: "g:1"}
+	f.Beat(f.now, controlapi.Beat{From: controlapi.From{ID: "g"}, Member: gateway})
+	f.round()
+	f.down["n0000"], f.down["n0001"], f.down["n0002"] = true, true, true
+	f.elect()
+	before := f.log.Map
+	require.NoError(t, f.CheckGone(f.now, gateway, controlapi.From{ID: "g", Boot: 7}, leader.Probe{}))
+	f.pass(time.Minute)
+	require.Equal(t, before.Version, f.log.Map.Version, "a gateway at a new address is no reason to write the map")
+
+	require.Error(t, f.replace("n0000"))
+	f.pass(time.Minute)
+	require.Greater(t, f.log.Map.Version, before.Version)
+	p, _ := f.MayPlan(f.now)
+	require.Nil(t, p, "no node has said which plan it has")
+}

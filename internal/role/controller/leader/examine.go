@@ -107,7 +107,7 @@ func (l *Leader) weighPlan(now time.Time) {
 	switch {
 	case 2*len(forked) > len(l.state.Map.WithRole(cluster.Node)):
 		l.askFurthest(now, forked, true)
-	case 2*len(forked) > nodes: // those that are down decide
+	case 2*len(forked) > nodes, nodes == 0: // those that are down decide
 	case 2*level >= nodes || now.Sub(l.hearing.heardAt) > listenFirst: // one that is behind finds a fork with the first version offered
 		l.hearing.upheld = true
 	}

@@ -123,3 +123,19 @@ func TestANodeWhoseSamplesExpireEndsTheTimeForARewind(t *testing.T) {
 	w.pass(61 * time.Second)
 	require.Zero(t, w.log.Map.Founded)
 }
+
+// The log may be from before the retention was raised, and only the nodes would know.
+func TestTheFloorStandsUntilANewLeaderHasHeardHalfOfTheNodes(t *testing.T) {
+	w := newWorld(t, 3)
+	w.tune = func(b *controlapi.Beat) { b.Clock += w.Clock(w.now).Milliseconds() }
+	w.down["n0000"], w.down["n0001"] = true, true
+	w.elect()
+	floor := w.log.Map.Floor
+	w.ids = append(w.ids, "new0", "new1", "new2")
+	w.pass(2 * time.Minute)
+	require.Contains(t, w.log.Map.Members, cluster.ID("new0"))
+	require.Equal(t, floor, w.log.Map.Floor)
+	w.down["n0001"] = false
+	w.pass(2 * time.Second)
+	require.Greater(t, w.log.Map.Floor, floor+time.Minute.Milliseconds())
+}

@@ -63,11 +63,16 @@ func (l *Leader) settle(now time.Time) bool {
 }
 
 func (l *Leader) heardEnough(now time.Time, m *cluster.Map) bool {
-	var nodes, heard, live, heardLive int
+	var (
+		nodes, heard, live, heardLive int
+		some                          bool
+	)
 	for id, mb := range m.Members {
 		if mb.Role != cluster.Node {
 			continue
 		}
+		// Nodes that are not admitted may wait for an edit of the map.
+		some = some || l.sessions[id] != nil || l.knocking(id)
 		one := 0
 		if l.sessions[id] != nil {
 			one = 1
@@ -80,8 +85,6 @@ func (l *Leader) heardEnough(now time.Time, m *cluster.Map) bool {
 		live, heardLive = nodes, heard
 	}
 	h := &l.hearing
-	// Nodes that are not admitted may wait for an edit of the map.
-	some := heard > 0 || len(l.knocks) > 0
 	if some && h.first.IsZero() {
 		h.first = now
 	}
@@ -105,6 +108,23 @@ func (l *Leader) heardEveryShard(now time.Time, m *cluster.Map) bool {
 		h.quorate = now
 	}
 	return now.Sub(h.quorate) >= waitForRest
+}
+
+// missesMost reports whether this term has yet to hear from most of the nodes that it began with. They may have an operator's
+// command that the log lacks, so nothing should be deleted by its word.
+func (l *Leader) missesMost(m *cluster.Map) bool {
+	if l.hearing.inherited == nil { // it founded the cluster
+		return false
+	}
+	var nodes, unheard int
+	for id := range l.hearing.inherited.Members {
+		if mb := m.Members[id]; mb.Role == cluster.Node && !mb.WrittenOff {
+			if nodes++; l.sessions[id] == nil {
+				unheard++
+			}
+		}
+	}
+	return 2*unheard > nodes
 }
 
 // witnessed returns the newest plan version that a member is on record as having.
