@@ -12,5 +12,6 @@
 `decommission ID --replaced` is the operator's word that one old process has ended, and keeps the node. On real processes the cluster was whole again after it.
 
 **Tests.** `TestANewOwnerOrLinkDoesNotMakeAnotherFolder` in internal/role/process, and `TestTheOperatorsWordAdmitsTwoReplacementsThatWaitForEachOther`. The wait is `TestKnownTwoNodesWithNewDisksNeedTheOperatorsWord`.
+One such node waits for a silent one for the same reason: `TestKnownANodeWithoutItsFolderWaitsForASilentOne`.
 
 **Cost.** A restore that writes over the files in place now passes for the folder itself.

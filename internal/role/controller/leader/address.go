@@ -35,6 +35,8 @@ func (l *Leader) CheckGone(now time.Time, known cluster.Member, caller controlap
 	if now.Sub(heard) < silence {
 		return fault.Refused("%s may still be running at %s", known.ID, known.Address)
 	}
+	// Releases up to 0.2.0 recorded no folder, and the upgrade from them begins with a stop of every member.
+	p.Moved = p.Moved || known.Folder == 0 && known.Network == "" && caller.Have.Cluster != ""
 	ended := p.Moved || p.Here
 	k := knock{at: now, ended: ended, copied: caller.Have.Cluster != "" && !p.Moved}
 	k.moves = k.copied && l.knocks[known.ID].moves && l.knocking(known.ID)

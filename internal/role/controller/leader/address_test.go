@@ -9,6 +9,7 @@ import (
 
 	"harborline.example/tidemark/internal/cluster"
 	"harborline.example/tidemark/internal/cluster/controlapi"
+	"harborline.example/tidemark/internal/cluster/feed"
 	"harborline.example/tidemark/internal/knownbug"
 	"harborline.example/tidemark/internal/role/controller/leader"
 )
@@ -167,4 +168,15 @@ func TestARequestForANewPlaceVouchesForNoLog(t *testing.T) {
 	require.Greater(t, f.log.Map.Version, before.Version)
 	p, _ := f.MayPlan(f.now)
 	require.Nil(t, p, "no node has said which plan it has")
+}
+
+func TestNodesMayComeBackFromAnUpgradeAtNewAddresses(t *testing.T) {
+	f := newFleet(t, 3, 0) // whose map names no folders, as that of 0.2.0
+	f.down["n0000"], f.down["n0001"] = true, true
+	f.pass(time.Minute)
+	ask := func(have feed.Stamp) error {
+		return f.CheckGone(f.now, f.log.Map.Members["n0000"], controlapi.From{ID: "n0000", Boot: 7, Have: have}, leader.Probe{Hung: true})
+	}
+	require.ErrorContains(t, ask(feed.Empty().Stamp()), "cut off together with n0001")
+	require.NoError(t, ask(f.have["n0000"]))
 }
