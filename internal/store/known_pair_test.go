@@ -3,7 +3,6 @@ package store_test
 import (
 	"errors"
 	"fmt"
-	"math"
 	"slices"
 	"testing"
 
@@ -165,20 +164,4 @@ func TestKnownAStandbysFirstSuccessShortensAnOutageThatItMissed(t *testing.T) {
 		err = errors.New("a true 0 has gone, and nothing is in its place")
 	}
 	knownbug.Open(t, "pair-backlog-shortens-true-outage", err)
-}
-
-// Every 2 s. Both end a new series after one scrape, then only a sees it once, and it is back for both within the first 40 s.
-func TestKnownAYoungSeriesThatComesAndGoesLosesAMarker(t *testing.T) {
-	sh := storetest.New(t)
-	once := func(replica byte, at int64) []scraped {
-		return slices.Concat(scrapes(replica, at, at, 2), valued(staleMarker, scrapes(replica, at+2, at+2, 2)))
-	}
-	b := changed(slices.Concat(once('b', 1), scrapes('b', 33, 47, 2)), func(s *scraped) { s.t, s.arrives = s.t+200, s.arrives+200 })
-	watched(sh, "m", 58, once('a', 2), once('a', 18), scrapes('a', 32, 46, 2), b)
-	got := storedOf(t, sh, "m")
-	var err error
-	if i, _ := slices.BinarySearch(got.T, 26_000); !math.IsNaN(got.V[i-1]) {
-		err = fmt.Errorf("neither replica had the series at 26 s, but it has %v at %v", got.V, got.T)
-	}
-	knownbug.Open(t, "pair-erases-true-marker", err)
 }

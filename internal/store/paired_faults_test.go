@@ -322,3 +322,16 @@ func TestAnEarlyMarkerOfARetiredSeriesIsNotItsInterval(t *testing.T) {
 	}
 	require.Equal(t, timesOf(scrapes('a', 200, 500, 15)), storedOf(t, sh, "m").T[2:])
 }
+
+// Every 2 s. Both end a new series after one scrape, then only a sees it once, and it is back for both within the first 40 s.
+func TestAYoungSeriesThatComesAndGoesKeepsItsMarker(t *testing.T) {
+	sh := storetest.New(t)
+	once := func(replica byte, at int64) []scraped {
+		return slices.Concat(scrapes(replica, at, at, 2), valued(staleMarker, scrapes(replica, at+2, at+2, 2)))
+	}
+	b := changed(slices.Concat(once('b', 1), scrapes('b', 33, 47, 2)), func(s *scraped) { s.t, s.arrives = s.t+200, s.arrives+200 })
+	watched(sh, "m", 58, once('a', 2), once('a', 18), scrapes('a', 32, 46, 2), b)
+	got := storedOf(t, sh, "m")
+	i, _ := slices.BinarySearch(got.T, 26_000)
+	require.True(t, math.IsNaN(got.V[i-1]), "neither replica had the series at 26 s, but it has %v at %v", got.V, got.T)
+}

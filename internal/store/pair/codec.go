@@ -60,7 +60,7 @@ func (p *Series) appendRule(dst []byte) []byte {
 	}
 	dst = binary.AppendUvarint(dst, uint64(len(p.replicas)))
 	for _, r := range p.replicas {
-		dst = append(wire.AppendBool(binary.AppendUvarint(dst, uint64(r.id)), r.silent), r.patchy)
+		dst = append(binary.AppendUvarint(dst, uint64(r.id)), r.flags(), r.patchy)
 		dst = appendVarints(dst, r.began-base, r.late-base, r.wait)
 		before := base
 		for _, t := range r.pace {
@@ -72,6 +72,18 @@ func (p *Series) appendRule(dst []byte) []byte {
 		}
 	}
 	return dst
+}
+
+const isSilent, hasLacked = 1, 2
+
+func (r *replica) flags() (flags byte) {
+	if r.silent {
+		flags |= isSilent
+	}
+	if r.lacked {
+		flags |= hasLacked
+	}
+	return flags
 }
 
 // Read decodes what Append wrote.
@@ -113,7 +125,8 @@ func ReadRule(in *wire.Reader) *Series {
 		p.turns = append(p.turns, turn{base + in.Varint(), uint32(in.Uvarint())})
 	}
 	for range in.Count() {
-		r := replica{id: uint32(in.Uvarint()), silent: in.Bool(), patchy: in.Byte(), pace: noPace, watch: watch{asked: None}}
+		id, flags := uint32(in.Uvarint()), in.Byte()
+		r := replica{id: id, silent: flags&isSilent != 0, lacked: flags&hasLacked != 0, patchy: in.Byte(), pace: noPace, watch: watch{asked: None}}
 		r.began, r.late, r.wait = base+in.Varint(), base+in.Varint(), in.Varint()
 		t := base
 		for range r.pace {

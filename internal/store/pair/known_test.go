@@ -60,9 +60,3 @@ func TestKnownATargetsSeriesSeldomDifferAtAChangeOfWriter(t *testing.T) {
 		})
 	}
 }
-
-// Four replicas, with slow scrapes and missed ones.
-func TestKnownAMarkerIsSeldomStoredAlthoughAReplicaHasTheTarget(t *testing.T) {
-	const seed = 10548
-	knownbug.Open(t, "pair-rare-worlds", worldOf(seed).check(pair.New, seed))
-}

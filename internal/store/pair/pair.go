@@ -204,7 +204,7 @@ func (p *Series) drainThrough(through, t int64, r *replica, st Store) batch.Caus
 	for w := p.find(p.writer); len(w.held) > 0 && w.held[0].T <= through; w = p.find(p.writer) {
 		s := w.held[0]
 		if p.failed(s) {
-			if next, refutes := p.successor(w, s.T); next != nil {
+			if next, refutes := p.successor(w, s); next != nil {
 				if p.keptUp(next, p.newest.T) {
 					p.Takeovers++
 				}
@@ -230,11 +230,12 @@ func (p *Series) advance(w *replica, s Sample, st Store) batch.Cause {
 	}
 	for r := p.filler(s.T); r != nil; r = p.filler(s.T) {
 		h := r.pop(st.Now())
-		if h.T <= p.newest.T || h.T == s.T || !p.fills(r, p.newest, h, s, false, st) {
+		ends := p.owns(r, p.newest) && !p.newest.stale() && w.lacks(h, s.T)
+		if h.T <= p.newest.T || h.T == s.T || !ends && !p.fills(r, p.newest, h, s, false, st) {
 			continue
 		}
 		if p.failed(h) {
-			if _, refutes := p.successor(r, h.T); refutes {
+			if _, refutes := p.successor(r, h); refutes || h.stale() && p.spanned(h.T) {
 				continue
 			}
 		}

@@ -51,3 +51,9 @@ func TestASuccessThatIsSentAgainRefutesNoMore(t *testing.T) {
 		assert.NoError(t, worldOf(seed).check(pair.New, seed), "seed %d", seed)
 	}
 }
+
+// Of four replicas, the writer misses a scrape and one loses the target. A third's next success is too near the writer's to be stored.
+func TestASuccessThatIsLeftOutStillRefutesAMarker(t *testing.T) {
+	const seed = 10548
+	assert.NoError(t, worldOf(seed).check(pair.New, seed))
+}

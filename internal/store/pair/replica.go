@@ -17,6 +17,7 @@ func wholeSeconds(interval int64) int64 { return (interval + 500) / 1000 * 1000 
 type replica struct {
 	id     uint32
 	silent bool // a failure has waited in vain for it
+	lacked bool // until began it lacked the series: it had ended it, or never sent it
 	// patchy is positive if since its pace was last even it has sent a backlog, which may come in any order. It is one more
 	// than the samples that must yet come in order before a longer interval is believed.
 	patchy   uint8
@@ -79,7 +80,7 @@ func (p *Series) note(r *replica, s Sample, now int64) (broke bool) {
 			p.noteLate(r, cmp.Or(least(known, p.usual), assumedInterval))
 		}
 		if r.last.T == None || p.failed(r.last) {
-			p.begin(r, s.T)
+			p.begin(r, s.T, r.last.T == None || r.last.stale())
 		} else {
 			p.follow(r.last, s)
 		}
@@ -102,7 +103,7 @@ func (p *Series) note(r *replica, s Sample, now int64) (broke bool) {
 	}
 	for i := 0; i < r.pace.gaps() && r.pace[i] > r.began; i++ {
 		if r.pace.gap(i) > r.interval+batchDelay {
-			p.begin(r, r.pace[i])
+			p.begin(r, r.pace[i], false)
 			return i == 0
 		}
 	}
@@ -121,10 +122,18 @@ func (p *Series) noteLate(r *replica, interval int64) {
 }
 
 // begin starts r's unbroken scrapes. It was away rather than late, unless these come as a backlog.
-func (p *Series) begin(r *replica, t int64) {
-	if r.began = t; p.newest.T-t <= assumedInterval {
+func (p *Series) begin(r *replica, t int64, lacked bool) {
+	if r.began, r.lacked = t, lacked; p.newest.T-t <= assumedInterval {
 		r.late = None
 	}
+}
+
+// lacks reports whether r's success at next follows a time without the series, and so says nothing against an earlier stale marker.
+func (r *replica) lacks(marker Sample, next int64) bool {
+	if r == nil || next > r.last.T && r.last.stale() {
+		return marker.stale() && marker.T < next
+	}
+	return marker.stale() && r.lacked && marker.T < r.began && r.began <= next
 }
 
 // hasSent reports whether one of r's last few samples has the time t.

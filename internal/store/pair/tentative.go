@@ -117,7 +117,7 @@ func (p *Series) refute(rule *Series, id uint32, s Sample, st Store) {
 		}
 	}
 	for _, f := range p.failuresIn(rule, id, from, s.T+interval/2-1) {
-		if waits(f, s) {
+		if waits(f, s) || r.lacks(f, s.T) {
 			continue
 		}
 		if rule.vacate(f.T, f.T); f.T <= s.T || !f.stale() { // a marker that follows may be right

@@ -92,9 +92,18 @@ func (p *Series) claim(r *replica, s Sample, interval int64) claim {
 	return overtake
 }
 
+// spanned reports whether a replica had the series before t and at its next scrape, which it need not hold any more.
+func (p *Series) spanned(t int64) bool {
+	next := func(at int64) bool { return t < at && at-t <= p.patience() }
+	return slices.ContainsFunc(p.replicas, func(r replica) bool {
+		return r.began <= t && !p.failed(r.last) && slices.ContainsFunc(r.pace[:], next)
+	})
+}
+
 // successor returns a replica that had the series when w lost it at t, or that may yet say so. It refutes the failure
 // if its next scrape succeeded. Otherwise all that it must store first is older than t, so the writer cannot go round.
-func (p *Series) successor(w *replica, t int64) (next *replica, refutes bool) {
+func (p *Series) successor(w *replica, failure Sample) (next *replica, refutes bool) {
+	t := failure.T
 	if len(w.held) > maxHeld {
 		return nil, false
 	}
@@ -104,7 +113,7 @@ func (p *Series) successor(w *replica, t int64) (next *replica, refutes bool) {
 			continue
 		}
 		after, _ := slices.BinarySearchFunc(r.held, t, byTime)
-		if after < len(r.held) && !p.failed(r.held[after]) && r.held[after].T-t <= p.patience() {
+		if after < len(r.held) && !p.failed(r.held[after]) && r.held[after].T-t <= p.patience() && !r.lacks(failure, r.held[after].T) {
 			return r, true
 		}
 		// Once w has the series again, that must not wait for a replica that is behind.
