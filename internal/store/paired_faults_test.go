@@ -335,3 +335,29 @@ func TestAYoungSeriesThatComesAndGoesKeepsItsMarker(t *testing.T) {
 	i, _ := slices.BinarySearch(got.T, 26_000)
 	require.True(t, math.IsNaN(got.V[i-1]), "neither replica had the series at 26 s, but it has %v at %v", got.V, got.T)
 }
+
+// Both have had the series for two minutes. Then each sees it for single scrapes, b's last one 38 s after a's.
+func TestTheGapsBetweenASeriesAppearancesAreNotItsInterval(t *testing.T) {
+	sh := storetest.New(t)
+	lives := func(replica byte, from, to int64, single ...int64) []scraped {
+		list := slices.Concat(scrapes(replica, from, to, 15), valued(staleMarker, scrapes(replica, to+15, to+15, 15)))
+		for _, at := range single {
+			list = slices.Concat(list, scrapes(replica, at, at, 15), valued(staleMarker, scrapes(replica, at+15, at+15, 15)))
+		}
+		return list
+	}
+	watched(sh, "m", 700, lives('a', 31, 136, 316, 601), lives('b', 24, 144, 174, 354))
+	require.Subset(t, storedOf(t, sh, "m").T, []int64{316_000, 331_000, 354_000, 369_000, 601_000, 616_000})
+}
+
+// All that a retired series has is single scrapes, five minutes apart.
+func TestTheGapsBetweenARetiredSeriesAppearancesAreNotItsInterval(t *testing.T) {
+	sh := storetest.New(t)
+	once := func(replica byte, at int64) []scraped {
+		return slices.Concat(scrapes(replica, at, at, 15), valued(staleMarker, scrapes(replica, at+15, at+15, 15)))
+	}
+	watched(sh, "m", 700, once('a', 0), once('a', 300), once('a', 600))
+	sh.RetireAll()
+	watched(sh, "m", 700, once('b', 667))
+	require.Contains(t, storedOf(t, sh, "m").T, int64(667_000))
+}

@@ -74,7 +74,8 @@ func (p *Series) appendRule(dst []byte) []byte {
 	return dst
 }
 
-const isSilent, hasLacked = 1, 2
+// A replica's flags have its absences above these.
+const isSilent, hasLacked, absentShift = 1, 2, 2
 
 func (r *replica) flags() (flags byte) {
 	if r.silent {
@@ -83,7 +84,7 @@ func (r *replica) flags() (flags byte) {
 	if r.lacked {
 		flags |= hasLacked
 	}
-	return flags
+	return flags | byte(r.absent)<<absentShift
 }
 
 // Read decodes what Append wrote.
@@ -127,6 +128,7 @@ func ReadRule(in *wire.Reader) *Series {
 	for range in.Count() {
 		id, flags := uint32(in.Uvarint()), in.Byte()
 		r := replica{id: id, silent: flags&isSilent != 0, lacked: flags&hasLacked != 0, patchy: in.Byte(), pace: noPace, watch: watch{asked: None}}
+		r.absent = absences(flags>>absentShift) & allAbsences
 		r.began, r.late, r.wait = base+in.Varint(), base+in.Varint(), in.Varint()
 		t := base
 		for range r.pace {

@@ -18,11 +18,11 @@ func flickering(seed uint64) *world {
 	const never = math.MaxInt64
 	r := rand.New(rand.NewPCG(seed, 3))
 	every := []int64{2000, 3000, 5000, 15_000, 60_000}[seed%5]
-	w := &world{first: every, second: every, change: never, retire: never, delete: never, end: 60 * every}
+	w := &world{first: every, second: every, change: never, retire: never, delete: never, end: 100 * every}
 	some := func(tenths ...int64) int64 { return tenths[r.IntN(len(tenths))] * every * (70 + r.Int64N(60)) / 1000 }
 	var present []span
-	for t := every; t < 40*every; t = present[len(present)-1].to + some(6, 12, 20, 50, 100) {
-		present = append(present, span{t, t + some(6, 6, 12, 20, 50)})
+	for t := every; t < 80*every; t = present[len(present)-1].to + some(6, 12, 20, 50, 100, 200) {
+		present = append(present, span{t, t + some(6, 6, 10, 10, 12, 20, 50)})
 	}
 	for replica := range 2 {
 		w.ids = append(w.ids, uint32(r.Int32N(1<<20))<<5|uint32(replica)<<2|3)
@@ -59,11 +59,11 @@ func (w *world) checkEnded(sh *shard) error {
 	return nil
 }
 
-func TestASeriesThatComesAndGoesKeepsItsMarkers(t *testing.T) {
+func TestASeriesThatComesAndGoesKeepsItsMarkersAndSamples(t *testing.T) {
 	t.Parallel()
 	for seed := range 5 * *worlds {
 		w := flickering(seed)
 		sh, err := w.play(pair.New, 1, nil)
-		require.NoError(t, cmp.Or(err, w.checkOnce(sh), w.checkEnded(sh)), "seed %d", seed)
+		require.NoError(t, cmp.Or(err, w.checkOnce(sh), w.checkNoLoss(sh, 1), w.checkEnded(sh)), "seed %d", seed)
 	}
 }

@@ -46,9 +46,9 @@ func TestKnownAScrapeIsMissingWhileTheIntervalIsMisjudged(t *testing.T) {
 	}
 }
 
-// The writer changes after a new interval, after both have missed scrapes, by seniority, and among six replicas.
+// The writer changes after a new interval, after both have missed scrapes, and by seniority.
 func TestKnownATargetsSeriesSeldomDifferAtAChangeOfWriter(t *testing.T) {
-	for _, seed := range []uint64{3752, 12116, 10388, 5730} {
+	for _, seed := range []uint64{3752, 12116, 10388} {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			w := worldOf(seed)
 			w.manyAgree = true

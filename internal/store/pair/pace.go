@@ -11,16 +11,46 @@ type pace [5]int64
 
 var noPace = pace{None, None, None, None, None}
 
-func (ts *pace) add(t int64) {
+// add returns the place that t has taken, or -1.
+func (ts *pace) add(t int64) int {
 	for i := range ts {
 		if t == ts[i] {
-			return
+			break
 		} else if t > ts[i] {
 			copy(ts[i+1:], ts[i:])
 			ts[i] = t
-			return
+			return i
 		}
 	}
+	return -1
+}
+
+// absences has a bit for each gap of a pace, the newest lowest. It is set if the replica had ended the series in that gap,
+// which then says nothing of the interval.
+type absences uint8
+
+const allAbsences absences = 1<<(len(noPace)-1) - 1
+
+func (a absences) has(i int) bool { return a>>i&1 != 0 }
+
+// keepPace adds a time to r's pace. resumes says that it is the first after a stale marker.
+func (r *replica) keepPace(t int64, resumes bool) {
+	i := r.pace.add(t)
+	if i < 0 {
+		return
+	}
+	newer := absences(1)<<max(i-1, 0) - 1 // of a gap that t splits, the older part keeps the bit
+	if r.absent = (r.absent&newer | r.absent&^newer<<1) & allAbsences; resumes {
+		r.absent |= 1
+	}
+}
+
+// lastGap is the time between r's two newest scrapes, or 0.
+func (r *replica) lastGap() int64 {
+	if r.absent.has(0) {
+		return 0
+	}
+	return r.pace.gap(0)
 }
 
 // gap returns the ith newest, or 0.
@@ -49,14 +79,19 @@ func (ts *pace) even() bool {
 
 // interval returns the time between scrapes, or 0. It is steady if it rests on more than one gap, so that it is no hole.
 // One short gap shows the longer ones to be holes only if it keeps the finest beat known, which may be 0: a reload gives any.
-func (ts *pace) interval(finest int64) (interval int64, steady bool) {
+func (ts *pace) interval(finest int64, absent absences) (interval int64, steady bool) {
 	divides := func(gap, of int64) bool {
 		return isMultiple(of, gap) && (finest == 0 || alike(gap, finest) || isMultiple(gap, finest))
 	}
 	var room [len(ts) - 1]int64
-	gaps := room[:ts.gaps()]
+	gaps := room[:0]
+	for i := range ts.gaps() {
+		if !absent.has(i) {
+			gaps = append(gaps, ts.gap(i))
+		}
+	}
 	for i := range gaps {
-		if gaps[i] = ts.gap(i); i > 0 && alike(gaps[i-1], gaps[i]) {
+		if i > 0 && alike(gaps[i-1], gaps[i]) {
 			interval = gaps[i-1]
 			for _, newer := range gaps[:i-1] { // shows that those two were holes
 				if divides(newer, interval) {
@@ -84,15 +119,15 @@ func isMultiple(gap, of int64) bool { return gap > of*3/2 && (gap+of/20)%of <= o
 func (p *Series) gauge() {
 	for i := range p.replicas {
 		r := &p.replicas[i]
-		r.interval, r.steady = r.pace.interval(p.finest)
+		r.interval, r.steady = r.pace.interval(p.finest, r.absent)
 	}
 }
 
 // intervalOf is r's interval. A longer gap is believed at once if another replica has just had the same.
 func (p *Series) intervalOf(r *replica) int64 {
-	if gap := r.pace.gap(0); gap > r.interval && gap <= longestInterval {
+	if gap := r.lastGap(); gap > r.interval && gap <= longestInterval {
 		for i := range p.replicas {
-			if other := &p.replicas[i]; other != r && alike(gap, other.pace.gap(0)) {
+			if other := &p.replicas[i]; other != r && alike(gap, other.lastGap()) {
 				return gap
 			}
 		}

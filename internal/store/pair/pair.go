@@ -130,8 +130,14 @@ func New(metric string, stored []Sample) *Series {
 		p.newest, p.whole = s.Flat(), s.T
 	}
 	// The median passes over holes, and over the shorter gap at a change of replica.
-	if real := slices.DeleteFunc(slices.Clone(stored[max(len(stored)-2*len(noPace), 0):]), Sample.stale); len(real) > 0 {
-		p.usual = usualGap(real)
+	var gaps []int64
+	for i := max(len(stored)-2*len(noPace), 0) + 1; i < len(stored); i++ {
+		if !stored[i-1].stale() && !stored[i].stale() {
+			gaps = append(gaps, stored[i].T-stored[i-1].T)
+		}
+	}
+	if slices.Sort(gaps); len(gaps) > 0 {
+		p.usual = gaps[len(gaps)/2]
 		p.finest = p.usual // or the queue would not be asked whether a longer gap is a new interval
 	}
 	return p

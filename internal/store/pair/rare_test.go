@@ -23,7 +23,7 @@ func TestAStandbyThatWasLateOnceGetsAllItsSeriesBack(t *testing.T) {
 }
 
 func TestTheSameOfSeveralStandbysStandsInForEachSeries(t *testing.T) {
-	for _, seed := range []uint64{3951, 4447, 5605, 7147} {
+	for _, seed := range []uint64{3951, 4447, 5605, 5730, 7147} {
 		w := worldOf(seed)
 		w.manyAgree = true
 		assert.NoError(t, w.check(pair.New, seed), "seed %d", seed)

@@ -24,6 +24,7 @@ type replica struct {
 	steady   bool // this and interval are as pace gives them
 	interval int64
 	pace     pace
+	absent   absences
 	began    int64    // its first scrape since it last failed or left a hole
 	late     int64    // the series' newest time when another replica was last too far ahead of it, or None
 	wait     int64    // how long after that it may not outrank the writer
@@ -71,6 +72,7 @@ func (p *Series) join(id uint32) *replica {
 
 // note learns from a replica's own samples, which no other clock has a part in. It reports whether s ends a hole in them.
 func (p *Series) note(r *replica, s Sample, now int64) (broke bool) {
+	resumes := s.T > r.last.T && r.last.stale()
 	if s.T > r.last.T {
 		known := p.knownInterval()
 		p.hear(r, s, now, known)
@@ -86,16 +88,17 @@ func (p *Series) note(r *replica, s Sample, now int64) (broke bool) {
 		}
 		r.last, r.silent = s.Flat(), false
 	}
-	if s.stale() && r.interval > 0 { // a marker need not keep the beat
+	// A marker need not keep the beat. One that does is all that a single scrape shows of the interval.
+	if s.stale() && r.interval > 0 && (r.began != r.pace[0] || !r.lacked || !alike(s.T-r.began, r.interval)) {
 		return false
 	}
 	before := r.pace
-	r.pace.add(s.T)
+	r.keepPace(s.T, resumes)
 	if s.T < r.last.T && (r.pace != before || r.patchy > 0 && !r.hasSent(s.T)) {
 		r.patchy = uint8(len(noPace))
 	}
-	r.interval, r.steady = r.pace.interval(p.finest)
-	if r.pace.even() && (r.patchy <= 1 || r.interval <= p.usual*3/2) {
+	r.interval, r.steady = r.pace.interval(p.finest, r.absent)
+	if r.absent == 0 && r.pace.even() && (r.patchy <= 1 || r.interval <= p.usual*3/2) {
 		if p.usual, r.patchy = r.interval, 0; p.finest == 0 || p.usual < p.finest && !alike(p.usual, p.finest) {
 			p.finest = p.usual
 			p.gauge()
