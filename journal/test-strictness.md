@@ -126,7 +126,7 @@ Another model that wrote none of these read them. It ran the old forms that are 
 |---|---|
 | `TestATargetThatWasNeverUpLeavesItsTwinAlone` | **Had lost two cases** while it gained others: a twin with only one good scrape, and a beat that drifts. Both are restored as tests of their own, and pass |
 | `TestAScrapedTargetKeepsItsSeries` | It has the new version again, but **had lost** the attribute that is no SDK's. Restored beside it, and passes |
-| the model of pairs: mixed replicas | **Weaker.** It excuses samples that are about four scrapes or 30 s late, where it took four minutes. With the old bound seeds 43, 84, 248 and 330 fail, so it is not restored. That is the [cost of a fix](bugs/pair-writer-stop-fills-nodes.md), and a known bug with a test |
+| the model of pairs: mixed replicas | **Weaker.** It excuses samples that are about four scrapes or 30 s late, where it took four minutes. With the old bound seeds 43, 84, 248 and 330 fail, so it is not restored. That is the [cost of a fix](bugs/pair-writer-stop-fills-nodes.md), and a known bug with a test. The excuse has since been narrowed by an interval, to the bound that the README gives, and `TestKnownATargetsSeriesDifferAfterAStallOfUnderFourMinutes` runs those four seeds with the old one |
 | the model of pairs: the other excuses | Stricter. A second check allows no doubt about the interval, nor twice the distance. Worlds with a retirement are spared it, and keep the old check |
 | `TestWhichReplicaIsStored` | As exact, for **a weaker rule**, at the same cost: a writer that is cut off for 140 s loses the series, which it had kept |
 | `TestAStalledBodyIsCutOffForAnother` | **Narrower:** only a gateway with no scratch folder must cut the body off. It also requires that another write is stored, which since c143d8e may be refused first. The old form hangs, so it is not restored |

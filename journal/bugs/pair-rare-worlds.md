@@ -13,4 +13,6 @@ Tentative samples moved the faults to four other seeds at first. Among them, zer
 
 **Cost.** None measured.
 
-**Later.** In world 10,548, with four replicas, slow scrapes and missed ones, a stale marker is stored although a replica has the target. It was not traced. `TestKnownAMarkerIsSeldomStoredAlthoughAReplicaHasTheTarget` shows it.
+**Later.** In world 10,548, with four replicas, slow scrapes and missed ones, a stale marker was stored although a replica had the target. The writer missed a scrape, and a standby's marker filled the hole.
+A third replica's next success would have refuted it, but had been left out as too near the writer's last. A marker that fills a hole is now tried by the replicas' own times too, held or not: `TestASuccessThatIsLeftOutStillRefutesAMarker`.
+No other of the first 12,000 worlds changed its verdict.

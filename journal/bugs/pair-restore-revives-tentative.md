@@ -16,7 +16,6 @@ The guess is gone. Leaving tentative samples out of backups was rejected: most b
 
 **Cost.** One more read for each run that is loaded. A series in which a sample gave way takes about 440 bytes more until the next checkpoint (50,000 series on one shard, one run), and a float on disk for each.
 
-**A gap in that fix.** The model that tested it deleted the series, and restored a newer backup and then an older one. The deletion had removed the record, so the sample came back, where the guess had kept it out.
-A deletion now keeps the record, which has times but no values: `TestWhatGaveWayStaysOutAfterADeletionAndARestore`.
+**A gap in that fix** showed [after a deletion](pair-older-backup-revives-tentative.md).
 
 **Still open.** No backup holds the record, so two such backups bring the sample to another cluster: `TestKnownAnOlderBackupBringsWhatGaveWayToAnotherCluster`. That needs a new version of the backup's format, and was not tried.

@@ -60,3 +60,18 @@ func TestKnownATargetsSeriesSeldomDifferAtAChangeOfWriter(t *testing.T) {
 		})
 	}
 }
+
+// Some samples are over four scrapes and 30 s late, but none is four minutes.
+func TestKnownATargetsSeriesDifferAfterAStallOfUnderFourMinutes(t *testing.T) {
+	for _, seed := range []uint64{43, 84, 248, 330} {
+		t.Run(fmt.Sprint(seed), func(t *testing.T) {
+			w := worldOf(seed)
+			w.patience = 4 * 60_000
+			err := w.check(pair.New, seed)
+			if err != nil {
+				require.ErrorContains(t, err, "mixed:")
+			}
+			knownbug.Open(t, "k7-pair-mixes-replicas", err)
+		})
+	}
+}
