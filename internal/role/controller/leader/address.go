@@ -38,7 +38,7 @@ func (l *Leader) CheckGone(now time.Time, known cluster.Member, caller controlap
 	// Releases up to 0.2.0 recorded no folder, and the upgrade from them begins with a stop of every member.
 	p.Moved = p.Moved || known.Folder == 0 && known.Network == "" && caller.Have.Cluster != ""
 	ended := p.Moved || p.Here
-	k := knock{at: now, ended: ended, copied: caller.Have.Cluster != "" && !p.Moved}
+	k := knock{at: now, ended: ended, here: p.Here, copied: caller.Have.Cluster != "" && !p.Moved}
 	k.moves = k.copied && l.knocks[known.ID].moves && l.knocking(known.ID)
 	if l.knocks[known.ID] = k; ended && !l.forgetful(known, p.Moved) {
 		return nil
@@ -49,7 +49,11 @@ func (l *Leader) CheckGone(now time.Time, known cluster.Member, caller controlap
 	}
 	advice := fmt.Sprintf("start %s, or decommission it if it is gone for good, or bring this node back with its own volume", other)
 	if l.knocking(other) {
-		advice = fmt.Sprintf("if the old process of %s has ended, say so with `tidemark decommission %[1]s --replaced`", other)
+		doubted := other
+		if l.knocks[other].here {
+			doubted = known.ID
+		}
+		advice = fmt.Sprintf("if the old process of %s has ended, say so with `tidemark decommission %[1]s --replaced`", doubted)
 	}
 	if ended {
 		k.refusal = fault.Refused("%s has another folder than it had, and only %s may know what became of their shards; %s", known.ID, other, advice)
@@ -81,6 +85,7 @@ func (l *Leader) readmit() {
 type knock struct {
 	at      time.Time
 	ended   bool // its former process has
+	here    bool // it is in that one's place
 	copied  bool // it brings a copy of a folder: neither an empty one nor the very same
 	moves   bool // together with all of a view
 	refusal error
@@ -103,9 +108,11 @@ func (l *Leader) knocking(id cluster.ID) bool {
 	return asked && (l.sessions[id] == nil || l.sessions[id].heard.Before(k.at))
 }
 
-// cleared reports whether a node is being replaced, and no one need wait for its former process.
-func (l *Leader) cleared(id cluster.ID) bool {
-	return (l.knocks[id].ended || l.knocks[id].moves) && l.knocking(id)
+// cleared reports whether a node is being replaced, and the process that asks for id need not wait for it. One that waits in its old place
+// trades leases meanwhile, also with a former process of id.
+func (l *Leader) cleared(other, id cluster.ID) bool {
+	k := l.knocks[other]
+	return l.knocking(other) && (k.ended || k.moves) && (!k.here || l.knocks[id].ended)
 }
 
 // silentPartner returns a node with which a former process of id could still be trading read leases. The new process would
@@ -120,7 +127,7 @@ func (l *Leader) silentPartner(now time.Time, id cluster.ID) cluster.ID {
 	unheard := func(other cluster.ID) bool {
 		s := l.sessions[other]
 		heard := s != nil && now.Sub(s.heard) < 2*controlapi.BeatInterval && (l.knocks[id].ended || slices.Contains(s.shuns, m.Members[id].Shunned))
-		return !heard && !m.Members[other].WrittenOff && !l.cleared(other)
+		return !heard && !m.Members[other].WrittenOff && !l.cleared(other, id)
 	}
 	stays := func(other cluster.ID) bool {
 		wentAhead := l.knocks[id].moves && l.knocks[other].moves

@@ -180,3 +180,21 @@ func TestNodesMayComeBackFromAnUpgradeAtNewAddresses(t *testing.T) {
 	require.ErrorContains(t, ask(feed.Empty().Stamp()), "cut off together with n0001")
 	require.NoError(t, ask(f.have["n0000"]))
 }
+
+// n0002 has its old address and network, so its peers take its frames while it waits, and it those of the old n0000.
+func TestANodeThatWaitsInItsOldPlaceClearsNoReplacement(t *testing.T) {
+	f := cutOff(t, 3, "n0000", "n0002")
+	f.elect()
+	waiting := func() error {
+		return f.CheckGone(f.now, f.log.Map.Members["n0002"], controlapi.From{ID: "n0002", Boot: 7, Have: f.have["n0002"]}, leader.Probe{Here: true})
+	}
+	for range 40 {
+		require.ErrorContains(t, waiting(), "only n0000 may know")
+		require.Error(t, f.replace("n0000"))
+		f.pass(time.Second)
+	}
+	require.ErrorContains(t, f.replace("n0000"), "decommission n0000 --replaced")
+	require.NoError(t, f.round(leader.WriteOff("n0000"))[0])
+	require.NoError(t, waiting())
+	require.NoError(t, f.replace("n0000"))
+}
