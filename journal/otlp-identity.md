@@ -30,7 +30,7 @@ That costs each OTLP series a pair's state without its replicas, and a sender wi
 ## Everything that the translator drops
 
 At first the version was no part of a scope's identity, so that an upgrade would not count its gauges twice for five minutes. That merged two versions in one process
-for as long as it ran, which is worse. A second reading found more of the kind: `a.b` and `a_b` as names of metrics or attributes, a unit that spells another's suffix, `1` and `"1"`, an empty
+for as long as it ran, which is worse. ([A later rule](bugs/otlp-collector-upgrade-breaks-ratios.md) has both.) A second reading found more of the kind: `a.b` and `a_b` as names of metrics or attributes, a unit that spells another's suffix, `1` and `"1"`, an empty
 attribute and none. Rather than list cases, a sender is now a hash of all that OpenTelemetry tells a stream by, and the loser's series gets that hash as a label.
 
 Two more faults came from the same reading. Once the first stream had gone and its series had retired, the second moved into it, and a long `rate` saw a jump from one count to the other. Being turned away now

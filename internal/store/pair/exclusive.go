@@ -7,7 +7,7 @@ import (
 // An OTLP stream has its series to itself, and one of its processes at a time. A sample that is turned away goes to a series
 // with more labels. These hold whatever the order of the requests, and model_test.go in package write/otlp checks them:
 //
-//  1. Apart: no series has samples of two streams, nor by turns of two processes that their start times tell apart.
+//  1. Apart: no series has samples of two streams, but for versions of one (versions.go), nor by turns of two processes that their start times tell apart.
 //  2. Together: processes that never ran side by side share a series, and a stale marker begins no other.
 //  3. Sending again changes nothing.
 //  4. A stream that was set apart stays so, even when this state is lost to retirement or a restore. What the state cannot
@@ -46,13 +46,14 @@ func (p *Series) Claim(from batch.Sender, s Sample, st Stream) batch.Cause {
 	resent := !follows && ((free || !mine) && s.T <= ls.taken || mine && from.Start != 0 && s.T <= ls.horizon) && st.Has(s)
 	// Nor does it say whether the series has been another's, or whether those that should follow it are.
 	vacated := !follows && free && (ls.horizon != None || from.Leads)
+	heir := !mine && !follows && ls.mayInherit(from, s, p.newest)
 	switch {
-	case from.Past == 0 && (resent || vacated):
+	case from.Past == 0 && (resent || vacated || heir):
 		return batch.Unsure
 	case resent && from.Past&batch.Then == 0:
 		return 0
-	case !mine, vacated && from.Past&(batch.WasTaken|batch.WasBeside) == batch.WasTaken:
-		return batch.Taken
+	case !mine && (!heir || from.Past&batch.WasTaken != 0), vacated && from.Past&(batch.WasTaken|batch.WasBeside) == batch.WasTaken:
+		return ls.refuse(from)
 	case vacated && from.Past&batch.WasBeside != 0:
 		return batch.Beside
 	}
@@ -63,14 +64,20 @@ func (p *Series) Claim(from batch.Sender, s Sample, st Stream) batch.Cause {
 	} else if from.Start != 0 {
 		cause = ls.judge(from, s, st)
 	}
-	if cause == 0 {
+	if cause == batch.Beside && heir && !from.Kin.Interchangeable() {
+		return ls.refuse(from) // Only the writer's version may get Beside, or a retry would get Taken.
+	} else if cause == 0 {
 		cause = st.Put(s)
 	}
 	if cause != 0 {
 		ls.parted = ls.parted || cause == batch.Beside
 		return cause
 	}
-	p.writer, ls.followed = from.Replica, follows
+	if !heir {
+		p.writer, ls.followed, ls.kin = from.Replica, follows, from.Kin
+	} else if s.T > p.newest.T {
+		p.writer, ls.taken = from.Replica, s.T-1
+	}
 	if from.Start != 0 && !ends {
 		ls.note(from, s)
 	}

@@ -45,6 +45,11 @@ func (l *life) mayHaveBegunAt(start int64, s Sample, st Stream) bool {
 	return 0 < start && millis(start) < l.first && s.T > l.last && l.risesWith(s) && (fall.T == l.first || st.Has(fall))
 }
 
+// carriesOn reports whether one count could have had an earlier life, if there is one, and then l.
+func (l *life) carriesOn(earlier *life) bool {
+	return earlier == nil || earlier.last < l.first && earlier.level <= l.level
+}
+
 // lives says which processes have written a series. A life only grows, so a sample that is turned away stays so.
 type lives struct {
 	list     []life
@@ -52,6 +57,7 @@ type lives struct {
 	taken    int64 // those after this time are all the writer's
 	parted   bool  // a process has been turned away
 	followed bool  // the writer is batch.Follows
+	versions
 }
 
 func millis(nanos int64) int64 { return nanos / int64(time.Millisecond) }
@@ -72,6 +78,8 @@ func (ls *lives) judge(from batch.Sender, s Sample, st Stream) batch.Cause {
 	switch {
 	case own != nil && s.T < own.first && repeats(from):
 		since, until = s.T, own.first
+	case own != nil && s.T < own.first && s.T <= ls.horizon && ls.parted: // It may have been turned away before its life began.
+		return byPast(from)
 	case own != nil && s.T <= own.last:
 		return 0
 	case own != nil:
@@ -90,7 +98,7 @@ func (ls *lives) judge(from batch.Sender, s Sample, st Stream) batch.Cause {
 		if spans && other.start > 0 {
 			overlaps = overlaps || min(s.T, other.last)-millis(max(from.Start, other.start)) > handover
 		}
-		if other != own && overlaps && (own != nil || ls.parted || !other.mayHaveBegunAt(from.Start, s, st)) {
+		if other != own && overlaps && (ls.parted || !other.carriesOn(own) || !other.mayHaveBegunAt(from.Start, s, st)) {
 			other.sure, beside = true, true
 		}
 	}
@@ -129,6 +137,12 @@ func twoProcesses(from batch.Sender, s Sample, own, other *life) bool {
 	case batch.Marked:
 		// After a longer spell of the other, it is the target's old version that has come back.
 		return s.T < other.last || own != nil && other.first == other.last
+	case batch.Spans:
+		// Starts within a millisecond, of counts that rise together, are one that is worked out anew each time.
+		if near := max(from.Start-other.start, other.start-from.Start) <= int64(time.Millisecond); near && own != nil {
+			return !other.risesWith(s) || !other.risesWith(Sample{T: own.last, V: own.level})
+		}
+		return own != nil || s.T < other.last
 	default:
 		return own != nil || s.T < other.last
 	}
@@ -197,9 +211,17 @@ func (ls *lives) note(from batch.Sender, s Sample) {
 	ls.list = slices.Delete(ls.list, gone, gone+1)
 }
 
+// hasKin stands in the place of followed. A series that follows has no kin.
+const hasKin = 2
+
 // append writes times relative to base.
 func (ls *lives) append(dst []byte, base int64) []byte {
-	dst = wire.AppendBool(wire.AppendBool(appendVarints(dst, ls.horizon-base, ls.taken-base), ls.parted), ls.followed)
+	dst = wire.AppendBool(appendVarints(dst, ls.horizon-base, ls.taken-base), ls.parted)
+	if ls.followed || ls.kin == 0 {
+		dst = wire.AppendBool(dst, ls.followed)
+	} else {
+		dst = binary.AppendUvarint(binary.AppendUvarint(append(dst, hasKin), uint64(ls.kin)), uint64(ls.refused))
+	}
 	dst = binary.AppendUvarint(dst, uint64(len(ls.list)))
 	for _, l := range ls.list {
 		dst = wire.AppendBool(wire.AppendFloat(appendVarints(dst, l.start, l.first-base, l.last-base), l.level), l.sure)
@@ -208,7 +230,12 @@ func (ls *lives) append(dst []byte, base int64) []byte {
 }
 
 func readLives(in *wire.Reader, base int64) lives {
-	ls := lives{horizon: base + in.Varint(), taken: base + in.Varint(), parted: in.Bool(), followed: in.Bool()}
+	ls := lives{horizon: base + in.Varint(), taken: base + in.Varint(), parted: in.Bool()}
+	if kind := in.Byte(); kind == hasKin {
+		ls.versions = versions{batch.Kin(in.Uvarint()), uint32(in.Uvarint())}
+	} else {
+		ls.followed = kind != 0
+	}
 	for range in.Count() {
 		ls.list = append(ls.list, life{in.Varint(), base + in.Varint(), base + in.Varint(), in.Float(), in.Bool()})
 	}

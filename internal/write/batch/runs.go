@@ -26,6 +26,8 @@ type Sender struct {
 	Interval uint16
 	// Source is whose a History is: the Replica that its label names, one of the constants below, or 0 if that is not known.
 	Source uint32
+	// Kin is shared by the versions of one exclusive sender.
+	Kin Kin
 	// Start tells apart its processes: it is when the count began, in Unix nanoseconds, unless Role says otherwise, or 0.
 	Start int64
 }
@@ -73,7 +75,7 @@ func (b *Builder) EndRun() { b.runs.add(b.appendRun(b.runs.data)) }
 
 func (b *Builder) appendRun(dst []byte) []byte {
 	var flags byte
-	for i, set := range [...]bool{b.sender.Patient, b.sender.Source != 0, b.sender.Replaying, b.sender.Eager, b.sender.role() != 0, b.sender.Leads} {
+	for i, set := range [...]bool{b.sender.Patient, b.sender.Source != 0, b.sender.Replaying, b.sender.Eager, b.sender.role() != 0, b.sender.Leads, b.sender.Kin != 0} {
 		if set {
 			flags |= 1 << i
 		}
@@ -88,6 +90,9 @@ func (b *Builder) appendRun(dst []byte) []byte {
 	if flags&roleFlag != 0 {
 		dst = append(dst, b.sender.role())
 	}
+	if flags&kinFlag != 0 {
+		dst = binary.AppendUvarint(dst, uint64(b.sender.Kin))
+	}
 	return binary.AppendUvarint(binary.AppendUvarint(dst, uint64(b.floats.n)), uint64(b.histograms.n))
 }
 
@@ -96,7 +101,7 @@ func readRuns(r *wire.Reader, floats, histograms int, b *Batch) {
 	var last Run
 	for n := r.Count(); n > 0 && r.Err() == nil; n-- {
 		replica, flags := uint32(r.Uvarint()), r.Byte()
-		if flags > patientFlag|sourceFlag|replayingFlag|eagerFlag|roleFlag|leadsFlag {
+		if flags > patientFlag|sourceFlag|replayingFlag|eagerFlag|roleFlag|leadsFlag|kinFlag {
 			r.Failf("a run with flags %d", flags)
 		}
 		from := Sender{Replica: replica, Patient: flags&patientFlag != 0}
@@ -109,6 +114,9 @@ func readRuns(r *wire.Reader, floats, histograms int, b *Batch) {
 		}
 		if flags&roleFlag != 0 {
 			from.readRole(r)
+		}
+		if flags&kinFlag != 0 {
+			from.Kin = Kin(r.Uvarint())
 		}
 		run := Run{from, int(r.Uvarint()), int(r.Uvarint())}
 		if run.Floats < last.Floats || run.Histograms < last.Histograms {

@@ -30,6 +30,12 @@ const (
 	Spans
 )
 
+// Kin is a hash of an exclusive Sender's stream without its scope's version, or 0. The lowest bit is Interchangeable.
+type Kin uint32
+
+// Interchangeable reports whether the version says nothing about the data, so that all of that kin are one stream.
+func (k Kin) Interchangeable() bool { return k&1 != 0 }
+
 // Past is what a gateway has found out after Unsure: whether the sender has been set apart from the series before.
 type Past uint8
 
@@ -62,8 +68,8 @@ func SoughtKey(from Sender, v float64) (hi, lo uint64) {
 	return uint64(from.Start), math.Float64bits(v)
 }
 
-// Among a run's flags, roleFlag says that a byte with the Role and the Past follows its start.
-const roleFlag, leadsFlag = 16, 32
+// Among a run's flags, roleFlag says that a byte with the Role and the Past follows its start, and kinFlag that the Kin follows that.
+const roleFlag, leadsFlag, kinFlag = 16, 32, 64
 
 func (s Sender) role() byte { return byte(s.Role) | byte(s.Past)<<4 }
 

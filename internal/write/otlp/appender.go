@@ -229,7 +229,7 @@ func (a *appender) sender(it *item) batch.Sender {
 	s := &a.streams[it.point-1]
 	from := s.sender()
 	if from.Leads = s.several && !it.follows; it.follows {
-		from.Role, from.Start = batch.Follows, 0
+		from.Role, from.Start, from.Kin = batch.Follows, 0, 0
 	}
 	return from
 }

@@ -94,16 +94,16 @@ func TestScopesStayApartHoweverTheyAreCutIntoRequests(t *testing.T) {
 	const resource = "service.name=api service.instance.id=i"
 	c, w := newCluster(t)
 	gateways := []*Receiver{w, NewReceiver(c.Writer(t, route.Config{}))}
-	upgraded := strings.Replace(gauge("a", at(7, "")), `"name":"a"`, `"name":"a","version":"2"`, 1)
+	beside := strings.Replace(gauge("a", at(5, ""), at(7, "")), `"name":"a"`, `"name":"a","version":"2"`, 1)
 	for i, scopes := range [][]string{
 		{gauge("a", at(1, ""))}, {gauge("b", at(2, ""))}, {gauge("b", at(3, "")), gauge("a", at(4, ""))},
-		{gauge("a", at(5, ""))}, {gauge("b", at(5, ""), at(6, ""))}, {upgraded}, {gauge("", at(8, ""))},
+		{gauge("a", at(5, ""))}, {gauge("b", at(5, ""), at(6, ""))}, {beside}, {gauge("", at(8, ""))},
 	} {
 		require.NoError(t, writeAll(t, gateways[i%2], Format{JSON: true}, request(resource, scopes...)))
 	}
 	require.Equal(t, map[string][]int64{
 		`instance="i", job="api"`: {1, 4, 5},
-		`instance="i", job="api", otel_scope_name="a", otel_scope_version="2", otel_stream="65da9a48c9d47b88"`: {7},
+		`instance="i", job="api", otel_scope_name="a", otel_scope_version="2", otel_stream="65da9a48c9d47b88"`: {5, 7},
 		`instance="i", job="api", otel_scope_name="b", otel_stream="228ed448a5fb4773"`:                         {2, 3, 5, 6},
 		`instance="i", job="api", otel_stream="ba374de29906b5fa"`:                                              {8},
 	}, stored(c, "m"))

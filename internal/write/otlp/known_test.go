@@ -164,3 +164,16 @@ func TestKnownACollectorsRestartSplitsACountThatNeverFell(t *testing.T) {
 		})
 	}
 }
+
+// Two processes under one id that start within a second, and count alike, send the same.
+func TestKnownAStartThatWobblesByOverAMillisecondSplitsItsCount(t *testing.T) {
+	r := newRig(t)
+	for i, start := range []float64{5, 5.1, 5, 5.1} {
+		r.send(reading{with(withID), "", "m", isSum, nil, start, float64(110 + 15*i), float64(i)})
+	}
+	var broken error
+	if got := r.times(); len(got) != 1 {
+		broken = fmt.Errorf("one process has the series %v", got)
+	}
+	knownbug.Open(t, "otlp-wobble-repeats-once", broken)
+}

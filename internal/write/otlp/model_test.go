@@ -14,6 +14,7 @@ import (
 	"github.com/stretchr/testify/require"
 	"go.opentelemetry.io/collector/pdata/pmetric"
 
+	"harborline.example/tidemark/internal/knownbug"
 	"harborline.example/tidemark/internal/store/storetest"
 )
 
@@ -25,6 +26,7 @@ type world struct {
 	*rand.Rand
 	kind            pmetric.MetricType
 	named, shuffled bool
+	repeatable      bool // requests that would race come in a fixed order
 	scopes, lines   int
 	readings        []reading // in order of time
 	forgotten       float64   // the time before which the shards have lost their state, or 0
@@ -84,7 +86,10 @@ func (w *world) deliver(r *rig, readings, earlier []reading) {
 	}
 	for earlier = slices.Clone(earlier); len(queue) > 0; {
 		n := min(len(queue), 1+w.IntN(3))
-		if n == 2 && w.shuffled {
+		if n == 2 && w.repeatable {
+			r.send(queue[1])
+			r.send(queue[0])
+		} else if n == 2 && w.shuffled {
 			r.race([2]reading(queue))
 		} else {
 			r.send(queue[:n]...)
@@ -95,30 +100,37 @@ func (w *world) deliver(r *rig, readings, earlier []reading) {
 	}
 }
 
+// play delivers the readings, with a fault half way.
+func (w *world) play(t *testing.T) *rig {
+	r := newRig(t)
+	t.Logf("%v, named: %v, shuffled: %v, %d scopes, %d lines", w.kind, w.named, w.shuffled, w.scopes, w.lines)
+	half := len(w.readings) / 2
+	w.deliver(r, w.readings[:half], nil)
+	fault := w.IntN(4)
+	if fault == 1 || fault == 2 {
+		w.forgotten = w.readings[half].at
+	}
+	switch fault {
+	case 0:
+		r.each((*storetest.Shard).Reopen)
+	case 1:
+		r.each((*storetest.Shard).RetireAll)
+		r.each((*storetest.Shard).Reopen)
+	case 2:
+		r = r.restored()
+	}
+	w.deliver(r, w.readings[half:], w.readings[:half])
+	return r
+}
+
 // TestSendersKeepTheInvariants checks those of pair.Series.Claim, on real shards.
 func TestSendersKeepTheInvariants(t *testing.T) {
 	for seed := range uint64(*worlds) {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			t.Parallel()
 			synctest.Test(t, func(t *testing.T) {
-				w, r := newWorld(seed), newRig(t)
-				t.Logf("%v, named: %v, shuffled: %v, %d scopes, %d lines", w.kind, w.named, w.shuffled, w.scopes, w.lines)
-				half := len(w.readings) / 2
-				w.deliver(r, w.readings[:half], nil)
-				fault := w.IntN(4)
-				if fault == 1 || fault == 2 {
-					w.forgotten = w.readings[half].at
-				}
-				switch fault {
-				case 0:
-					r.each((*storetest.Shard).Reopen)
-				case 1:
-					r.each((*storetest.Shard).RetireAll)
-					r.each((*storetest.Shard).Reopen)
-				case 2:
-					r = r.restored()
-				}
-				w.deliver(r, w.readings[half:], w.readings[:half])
+				w := newWorld(seed)
+				r := w.play(t)
 				stored := r.stored()
 				w.check(t, stored)
 				w.deliver(r, w.readings, nil)
@@ -126,6 +138,23 @@ func TestSendersKeepTheInvariants(t *testing.T) {
 			})
 		})
 	}
+}
+
+func TestKnownARetryAmongTwinsIsSeldomStoredTwice(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		w := newWorld(3599)
+		w.repeatable = true
+		r := w.play(t)
+		var broken error
+		if stored := len(slices.Concat(r.times()...)); stored != len(w.readings) {
+			broken = fmt.Errorf("%d points made %d samples", len(w.readings), stored)
+		}
+		w.deliver(r, w.readings, nil)
+		if stored := len(slices.Concat(r.times()...)); stored != len(w.readings) {
+			broken = fmt.Errorf("%d points, sent again, made %d samples", len(w.readings), stored)
+		}
+		knownbug.Open(t, "otlp-retry-among-twins", broken)
+	})
 }
 
 var apartLabels = regexp.MustCompile(`otel_stream="\w+"`)

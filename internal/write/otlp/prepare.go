@@ -31,14 +31,13 @@ func (a *appender) prepare(resource pmetric.ResourceMetrics, o *origin) (invalid
 		keepOnlyService(attributes)
 	}
 	for _, metrics := range resource.ScopeMetrics().All() {
-		o.stream.scope = &scope{InstrumentationScope: pcommon.NewInstrumentationScope()}
-		metrics.Scope().MoveTo(o.stream.scope.InstrumentationScope)
-		within := o.stream.scope.id()
+		o.stream.scope = takeScope(metrics.Scope())
+		within, kin := o.stream.scope.ids()
 		metrics.Metrics().RemoveIf(func(metric pmetric.Metric) bool {
 			err := checkMetric(metric)
 			unusable := err != nil
 			if !unusable {
-				o.stream.id = metricID(within, metric)
+				o.stream.id, o.stream.kin = metricID(within, metric), metricID(kin, metric)
 				err = a.prepareMetric(metric, o)
 			}
 			if err != nil && invalid == nil {
@@ -105,7 +104,7 @@ type point interface {
 func preparePoints[P point](removeIf func(func(P) bool), o *origin, a *appender) (first error) {
 	removeIf(func(p P) bool {
 		s := o.stream
-		s.id = streamID(s.id, p.Attributes())
+		s.addAttributes(p.Attributes())
 		if err := checkPoint(p); err != nil {
 			first = cmp.Or(first, err)
 			return true

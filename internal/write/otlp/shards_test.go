@@ -3,6 +3,7 @@ package otlp
 import (
 	"bytes"
 	"math"
+	"strings"
 	"sync"
 	"testing"
 	"time"
@@ -109,7 +110,7 @@ func (r *rig) stored() map[string][]sample {
 	return all
 }
 
-// reading is one data point, with its times in seconds.
+// reading is one data point, with its times in seconds. Its scope may have a version, as in name@1.
 type reading struct {
 	resource         pcommon.Map
 	scope, name      string
@@ -142,7 +143,9 @@ func encode(t *testing.T, readings ...reading) *bytes.Reader {
 		resource := all.ResourceMetrics().AppendEmpty()
 		x.resource.CopyTo(resource.Resource().Attributes())
 		scope := resource.ScopeMetrics().AppendEmpty()
-		scope.Scope().SetName(x.scope)
+		name, version, _ := strings.Cut(x.scope, "@")
+		scope.Scope().SetName(name)
+		scope.Scope().SetVersion(version)
 		m := scope.Metrics().AppendEmpty()
 		m.SetName(x.name)
 		p := x.addTo(m)

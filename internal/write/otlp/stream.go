@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"math/bits"
 	"slices"
+	"strings"
 
 	"github.com/cespare/xxhash/v2"
 	"github.com/prometheus/common/model"
@@ -23,6 +24,7 @@ const golden = 0x9e3779b97f4a7c15
 type stream struct {
 	scope   *scope
 	id      uint64 // a hash of all but the resource, the attributes' values and start. It names stored series, so it must never change.
+	kin     uint64 // the same without the scope's version
 	start   int64  // as in batch.Sender
 	role    batch.Role
 	several bool // the point becomes several series
@@ -33,7 +35,11 @@ type stream struct {
 }
 
 func (s *stream) sender() batch.Sender {
-	return batch.Sender{Replica: max(uint32(s.id)&^1, 2), Role: s.role, Start: s.start}
+	kin := batch.Kin(max(uint32(s.kin)&^1, 2))
+	if s.scope.ofCollector {
+		kin |= 1
+	}
+	return batch.Sender{Replica: max(uint32(s.id)&^1, 2), Kin: kin, Role: s.role, Start: s.start}
 }
 
 const streamLabel = "otel_stream"
@@ -59,6 +65,18 @@ func (s *stream) setApart(list []labels.Label, d route.Distance) []labels.Label 
 type scope struct {
 	pcommon.InstrumentationScope
 	named map[string]string
+	// ofCollector says that it is a part of a collector. Its version is then the collector's, which only observes the data.
+	ofCollector bool
+}
+
+// takeScope empties from.
+func takeScope(from pcommon.InstrumentationScope) *scope {
+	s := &scope{InstrumentationScope: pcommon.NewInstrumentationScope()}
+	from.MoveTo(s.InstrumentationScope)
+	for _, prefix := range [...]string{"github.com/open-telemetry/opentelemetry-collector-contrib/", "go.opentelemetry.io/collector/", "otelcol/"} {
+		s.ofCollector = s.ofCollector || strings.HasPrefix(s.Name(), prefix)
+	}
+	return s
 }
 
 // labels returns the scope's labels, or enough of them to be too many.
@@ -75,20 +93,23 @@ func (s *scope) labels() map[string]string {
 	return s.named
 }
 
-func (s *scope) id() uint64 {
-	return xxhash.Sum64String(s.Name() + "\xff" + s.Version() + "\xff" + digest(s.Attributes()))
+// ids returns a hash of the scope, and one without its version.
+func (s *scope) ids() (id, kin uint64) {
+	attributes := digest(s.Attributes())
+	return xxhash.Sum64String(s.Name() + "\xff" + s.Version() + "\xff" + attributes), xxhash.Sum64String(s.Name() + "\xff\xff" + attributes)
 }
 
 func metricID(scope uint64, m pmetric.Metric) uint64 {
 	return ((scope^xxhash.Sum64String(m.Name()))*golden^xxhash.Sum64String(m.Unit()))*golden + uint64(m.Type())
 }
 
-// streamID does not depend on the order of the attributes.
-func streamID(metric uint64, attributes pcommon.Map) uint64 {
+// addAttributes turns a metric's ids into a point's. Those do not depend on the order of the attributes.
+func (s *stream) addAttributes(attributes pcommon.Map) {
+	var sum uint64
 	for key, value := range attributes.All() {
-		metric += xxhash.Sum64String(key) * (2*uint64(value.Type()) + 1)
+		sum += xxhash.Sum64String(key) * (2*uint64(value.Type()) + 1)
 	}
-	return bits.RotateLeft64(metric*golden, 32)
+	s.id, s.kin = bits.RotateLeft64((s.id+sum)*golden, 32), bits.RotateLeft64((s.kin+sum)*golden, 32)
 }
 
 // process is what a resource says of the process that it comes from.

@@ -78,6 +78,8 @@ func TestWhichProcessesShareASeries(t *testing.T) {
 		"SDKs' counts that overlap":       {"i telemetry.sdk.name=go", isSum, []point{{1, 110, 1}, {2, 115, 1e6}}, [][]float64{{110}, {115}}},
 		"and whose first is late":         {"i telemetry.sdk.name=go", isSum, []point{{2, 115, 1e6}, {1, 110, 1}}, [][]float64{{110}, {115}}},
 		"an SDK's start that wobbles":     {"i telemetry.sdk.name=go", isSum, []point{{5, 110, 1}, {5.00002, 125, 2}, {4.7, 140, 1}, {9, 155, 4}, {5.1, 170, 5}}, [][]float64{{110, 125, 140, 155, 170}}},
+		"and that repeats":                {"i telemetry.sdk.name=go", isSum, []point{{5, 110, 1}, {5.001, 125, 2}, {5, 140, 3}, {5.001, 155, 3}, {5, 170, 5}}, [][]float64{{110, 125, 140, 155, 170}}},
+		"SDKs that start at one instant":  {"i telemetry.sdk.name=go", isSum, []point{{5, 110, 9}, {5.001, 115, 1}, {5, 170, 10}, {5.001, 175, 2}}, [][]float64{{110, 115, 175}, {170}}},
 		"SDKs that start together":        {"i telemetry.sdk.name=go", isSum, []point{{5, 110, 1}, {5.1, 115, 9}, {5, 170, 2}, {5.1, 175, 9}}, [][]float64{{110, 115, 175}, {170}}},
 		"an SDK's handover":               {"i telemetry.sdk.name=go", isSum, []point{{1, 110, 9}, {80, 140, 1}, {80, 200, 2}}, [][]float64{{110, 140, 200}}},
 		"a reset's true start comes late": {"", isSum, append(reset, point{25, 50, 3}, point{25, 60, 4}, reset[3]), [][]float64{{10, 20, 30, 40, 50, 60}}},
@@ -102,6 +104,7 @@ func TestWhichProcessesShareASeries(t *testing.T) {
 func TestACollectorsRestartKeepsATargetsCounts(t *testing.T) {
 	type point struct{ start, at, value float64 }
 	constant := []point{{1, 10, 7}, {1, 20, 7}, {1, 30, 7}}
+	blips := []point{{1, 10, 7}, {19.999, 20, ended}, {19.999, 30, 8}, {39.999, 40, ended}, {39.999, 50, 9}}
 	failed := []point{{1, 10, 9}, {19.999, 20, 1}, {29.999, 30, ended}, {29.999, 40, 2}}
 	for name, test := range map[string]struct {
 		resource string
@@ -110,6 +113,8 @@ func TestACollectorsRestartKeepsATargetsCounts(t *testing.T) {
 	}{
 		"a reset, and a failed scrape": {received, append(failed, point{15, 50, 3}, point{15, 60, 4}), [][]float64{{10, 20, 30, 40, 50, 60}}},
 		"a restart while scrapes fail": {received, append(failed, point{35, 50, 3}), [][]float64{{10, 20, 30, 40, 50}}},
+		"failed scrapes alone":         {received, append(blips, point{1, 60, 9}, point{1, 70, 9}), [][]float64{{10, 20, 30, 40, 50, 60, 70}}},
+		"a twin behind a failure":      {received, append(blips, point{1, 60, 7}), [][]float64{{10, 20, 30, 40, 50}, {60}}},
 		"a twin with another count":    {received, append(constant, point{15, 40, 8}), [][]float64{{10, 20, 30}, {40}}},
 		"a twin with the same count":   {received, append(constant, point{15, 35, 7}, point{1, 40, 7}, point{15, 45, 7}), [][]float64{{10, 20, 30, 40}, {35, 45}}},
 		"a twin whose count draws up":  {received, append(constant, point{15, 35, 6}, point{15, 45, 7}), [][]float64{{10, 20, 30}, {35, 45}}},
@@ -309,4 +314,20 @@ func TestAScrapedTargetWithAnAttributeOfItsOwnKeepsItsSeries(t *testing.T) {
 		r.scrape("", info, want[i], info != "")
 	}
 	require.Equal(t, [][]float64{want, want}, r.times())
+}
+
+// A process's first request has a point from a forgotten time, which is set apart, and a later one, which is not.
+func TestARetryFromAForgottenTimeIsStoredOnce(t *testing.T) {
+	r := newRig(t)
+	point := func(start, at float64) reading {
+		return reading{with("service.name=api"), "", "m", isSum, nil, start, at, 1}
+	}
+	for start := 1000.0; start <= 18000; start += 1000 {
+		r.send(point(start, start+100))
+	}
+	r.send(point(17990, 18150))
+	for range 2 {
+		r.send(point(1500, 1600), point(1500, 2500))
+		require.Len(t, slices.Concat(r.times()...), 21)
+	}
 }

@@ -4,6 +4,8 @@ import (
 	"fmt"
 	"testing"
 
+	"github.com/stretchr/testify/require"
+
 	"harborline.example/tidemark/internal/knownbug"
 	"harborline.example/tidemark/internal/store"
 )
@@ -21,4 +23,24 @@ func TestKnownALoadLetsARunawayPastTheLimit(t *testing.T) {
 		broken = fmt.Errorf("%d series count, with a limit of %d", counted, limit)
 	}
 	knownbug.Open(t, "restore-frees-runaway-job", broken)
+}
+
+func TestKnownJobsThatSeveralPrimariesAdmitPassTheReserve(t *testing.T) {
+	n := newNode()
+	n.scrape(of("base", "x"), 0, limit*85/100)
+	for job := range 3 {
+		n.scrape(of("base", "x"), 0, limit*85/100)
+		for i := range limit * 14 / 100 { // Each primary has let its part in, by its own ledger.
+			lset := of(fmt.Sprint("r", job), fmt.Sprint("r", job, "_", i%4))(i)
+			n.live[lset.String()] = store.Vitals{Labels: lset, Oldest: n.now.UnixMilli(), Newest: n.now.UnixMilli()}
+		}
+	}
+	n.scrape(of("base", "x"), 0, 0)
+	counted, _ := n.ledger.Size()
+	require.Greater(t, counted, int64(limit+limit/reservePart))
+	var broken error
+	if admitted := 100 - n.scrape(of("newcomer", "y"), 0, 100); admitted > 0 {
+		broken = fmt.Errorf("%d new series get in beside %d, with a limit of %d", admitted, counted, limit)
+	}
+	knownbug.Open(t, "quota-lets-jobs-past-a-quarter", broken)
 }
