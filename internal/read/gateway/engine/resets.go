@@ -296,7 +296,7 @@ func (s someSeries) fetch(ctx context.Context, ms []*labels.Matcher, start, end 
 	return m, nil
 }
 
-// bytesPerNode bounds the replies, which are charged only once they have come. A share of one hash comes from one node.
+// bytesPerNode stops a node early whose reply would not fit. A share of one hash comes from one node.
 func (s someSeries) bytesPerNode(shards int) int64 {
 	const least = 256 << 10 // A node also counts what it takes to select the series.
 	nodes := 1

@@ -1,6 +1,7 @@
 package gather
 
 import (
+	"cmp"
 	"context"
 	"math"
 
@@ -23,6 +24,7 @@ type Raw struct {
 func (g *Gatherer) Samples(ctx context.Context, req shardapi.SamplesRequest, charge func(bytes int) error) (Raw, error) {
 	raw := Raw{Applied: math.MaxUint64, Floor: math.MinInt64}
 	err := g.single(ctx, shardapi.SamplesMethod, req.Shards, single{
+		charge: func(bytes int) error { return charge(4 * bytes) }, // decoded, and then again as the engine's points
 		request: func(shards []cluster.ShardID) []byte {
 			req.Shards = shards
 			return req.Append(nil)
@@ -37,7 +39,7 @@ func (g *Gatherer) Samples(ctx context.Context, req shardapi.SamplesRequest, cha
 						raw.Floor = max(raw.Floor, a.Floor)
 					}
 				}
-				return charge(4 * len(b)) // decoded, and then again as the engine's points
+				return nil
 			}}, err
 		},
 	})
@@ -48,6 +50,7 @@ func (g *Gatherer) Samples(ctx context.Context, req shardapi.SamplesRequest, cha
 func (g *Gatherer) Lookup(ctx context.Context, req shardapi.LookupRequest, charge func(bytes int) error) ([]*shardapi.LookupResponse, error) {
 	var replies []*shardapi.LookupResponse
 	err := g.single(ctx, shardapi.LookupMethod, req.Shards, single{
+		charge: func(bytes int) error { return charge(2 * bytes) },
 		request: func(shards []cluster.ShardID) []byte {
 			req.Shards = shards
 			return req.Append(nil)
@@ -57,7 +60,7 @@ func (g *Gatherer) Lookup(ctx context.Context, req shardapi.LookupRequest, charg
 			err := resp.Decode(b)
 			return answer{attests: resp.Shards, accept: func() error {
 				replies = append(replies, resp)
-				return charge(2 * len(b))
+				return nil
 			}}, err
 		},
 	})
@@ -68,6 +71,7 @@ func (g *Gatherer) Lookup(ctx context.Context, req shardapi.LookupRequest, charg
 type single struct {
 	request func(shards []cluster.ShardID) []byte
 	reply   func(b []byte) (answer, error)
+	charge  func(bytes int) error // for so many bytes of replies
 }
 
 // shardsWorthAFrame take a node longer to open, one after the other, than a frame costs.
@@ -78,6 +82,7 @@ func (g *Gatherer) single(ctx context.Context, m rpc.Method, shards []cluster.Sh
 	j.spread = len(shards) >= shardsWorthAFrame*g.currentRoutes().nodes
 	r := round{g: g, method: m, proto: proto, seed: xxhash.Sum64(proto.request(nil)), jobs: []*job{j}}
 	r.offers.transfer = g.link.Begin(sched.Fresh)
+	r.offers.charge, r.offers.room = proto.charge, math.MaxInt // Each is fetched as soon as it is known to fit.
 	return r.run(ctx)
 }
 
@@ -85,6 +90,8 @@ func (s single) encode(items []item) []byte { return s.request(items[0].ids()) }
 
 func (s single) decode(reply []byte, _ []item) ([]answer, error) {
 	a, err := s.reply(reply)
+	keep := a.accept
+	a.accept = func() error { return cmp.Or(keep(), s.charge(len(reply))) }
 	return []answer{a}, err
 }
 

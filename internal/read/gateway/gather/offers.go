@@ -30,19 +30,19 @@ func (r *round) offered(c *call, o rpc.Offer) {
 
 // fetchOffers charges for the announced replies, so that a query which cannot hold them ends before they have moved.
 // While it looks as if they will not fit, they wait at their nodes for the other sizes. So a guess may delay a query,
-// but only the true sum refuses one. A call that has been hedged does not count, since its hedge does.
+// but only the true sum refuses one. Calls that have been hedged bring the same as their hedges, so the larger sum counts.
 func (r *round) fetchOffers() error {
 	var bytes, known, unknown int
 	for _, c := range r.flying {
 		switch o := c.offer.Load(); {
-		case c.overdue || c.wasteful():
+		case c.overdue || c.wasteful() || r.hedged && c.overtaken():
 		case o == nil:
 			unknown++
 		default:
 			bytes, known = bytes+o.Size, known+1
 		}
 	}
-	if err := r.offers.reserve(bytes); err != nil {
+	if err := r.offers.reserve(max(bytes, r.overdueBytes())); err != nil {
 		return err
 	}
 	whole := bytes / max(known, 1) * (known + unknown)
@@ -56,6 +56,40 @@ func (r *round) fetchOffers() error {
 		}
 	}
 	return nil
+}
+
+// overdueBytes sums the offers of calls that have been hedged, with no shard's data twice.
+func (r *round) overdueBytes() (bytes int) {
+	var late, counted []*call
+	for _, c := range r.flying {
+		if c.overdue && c.offer.Load() != nil && !c.wasteful() && !c.overtaken() {
+			late = append(late, c)
+		}
+	}
+	slices.SortFunc(late, func(a, b *call) int { return b.offer.Load().Size - a.offer.Load().Size })
+	for _, c := range late {
+		if !slices.ContainsFunc(counted, c.overlaps) {
+			counted, bytes = append(counted, c), bytes+c.offer.Load().Size
+		}
+	}
+	return bytes
+}
+
+// overtaken reports whether another call has brought some of c's data, which has been charged for.
+func (c *call) overtaken() bool {
+	return c.asksFor(func(j *job, shard int) bool { return j.state[shard] == answered })
+}
+
+func (c *call) overlaps(other *call) bool {
+	return c.asksFor(func(j *job, shard int) bool {
+		return slices.ContainsFunc(other.items, func(it item) bool { return it.job == j && slices.Contains(it.shards, shard) })
+	})
+}
+
+func (c *call) asksFor(some func(j *job, shard int) bool) bool {
+	return slices.ContainsFunc(c.items, func(it item) bool {
+		return slices.ContainsFunc(it.shards, func(i int) bool { return some(it.job, i) })
+	})
 }
 
 // wasteful reports whether some of c's reply is from a source that has been given up.
@@ -104,7 +138,7 @@ func (o *offers) arrived(c *call) {
 	if c.fetched {
 		o.transfer.Arrived(offer.Size)
 	}
-	if offer != nil && !c.overdue {
+	if offer != nil {
 		_ = o.reserve(max(o.reserved-offer.Size, 0)) // Giving back cannot fail.
 	}
 }

@@ -1,15 +1,18 @@
 package gather_test
 
 import (
+	"context"
 	"sync/atomic"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
+	"harborline.example/tidemark/internal/cluster"
 	"harborline.example/tidemark/internal/fault"
 	"harborline.example/tidemark/internal/read/gateway/gather"
 	"harborline.example/tidemark/internal/read/shared/leaf"
+	"harborline.example/tidemark/internal/read/shared/shardapi"
 	"harborline.example/tidemark/internal/rpc"
 	"harborline.example/tidemark/internal/sched"
 )
@@ -24,7 +27,7 @@ type offering struct {
 func (o *offering) Start(addr string, m rpc.Method, frame []byte, offered func(rpc.Offer), done func([]byte, error)) func() {
 	n := int(o.calls.Add(1))
 	timer := time.AfterFunc(time.Duration(n)*time.Millisecond, func() {
-		offered(rpc.Offer{Size: o.sizes[n-1], Fetch: func(sched.Rank) {
+		offered(rpc.Offer{Size: o.sizes[(n-1)%len(o.sizes)], Fetch: func(sched.Rank) {
 			o.fetched.Add(1)
 			o.fleet.Start(addr, m, frame, nil, done)
 		}})
@@ -89,5 +92,63 @@ func TestAReplyThatWaitsForTheLinkIsNotAskedForAgain(t *testing.T) {
 		require.Equal(t, 20*time.Second, o.took.Round(time.Second))
 		require.LessOrEqual(t, pool.calls.Load(), int32(3))
 		require.Zero(t, f.LinkDelay(sched.Established, 1<<30))
+	})
+}
+
+func TestListsAndSamplesThatCannotFitAreNeverFetched(t *testing.T) {
+	const room = 100 << 20
+	for name, read := range map[string]func(*gather.Gatherer, []cluster.ShardID, func(int) error) error{
+		"samples": func(g *gather.Gatherer, shards []cluster.ShardID, charge func(int) error) error {
+			_, err := g.Samples(context.Background(), shardapi.SamplesRequest{Shards: shards}, charge)
+			return err
+		},
+		"look-up": func(g *gather.Gatherer, shards []cluster.ShardID, charge func(int) error) error {
+			_, err := g.Lookup(context.Background(), shardapi.LookupRequest{Kind: shardapi.LookupSeries, Shards: shards}, charge)
+			return err
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			simulate(t, 3, func(t *testing.T, f *fleet) {
+				pool, charged := &offering{fleet: f, sizes: []int{room * 0.6, room * 0.6, room * 0.6}}, 0 // None fits once it is decoded.
+				err := read(gather.New(gather.Config{Source: f, Pool: pool}), f.Map().ShardsFor(nil), func(bytes int) error {
+					if charged += bytes; charged > room {
+						return fault.Limit("too large")
+					}
+					return nil
+				})
+				require.Zero(t, pool.fetched.Load())
+				require.Equal(t, fault.KindLimit, fault.KindOf(err), err)
+				require.Zero(t, charged)
+			})
+		})
+	}
+}
+
+// belated is a fleet whose nodes offer huge lists after they have been hedged. The hedges never end.
+type belated struct {
+	*fleet
+	calls, fetched atomic.Int32
+}
+
+func (b *belated) Start(addr string, m rpc.Method, frame []byte, offered func(rpc.Offer), done func([]byte, error)) func() {
+	if m != shardapi.LookupMethod {
+		return b.fleet.Start(addr, m, frame, offered, done)
+	}
+	if b.calls.Add(1) > 3 {
+		return func() {}
+	}
+	timer := time.AfterFunc(5*time.Second, func() { offered(rpc.Offer{Size: 1 << 30, Fetch: func(sched.Rank) { b.fetched.Add(1) }}) })
+	return func() { timer.Stop() }
+}
+
+func TestAReplyThatHasBeenHedgedIsChargedBeforeItIsFetched(t *testing.T) {
+	simulate(t, 3, func(t *testing.T, f *fleet) {
+		ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
+		defer cancel()
+		pool, req := &belated{fleet: f}, shardapi.LookupRequest{Kind: shardapi.LookupSeries, Shards: f.Map().ShardsFor(nil)}
+		_, err := gather.New(gather.Config{Source: f, Pool: pool}).Lookup(ctx, req, func(int) error { return fault.Limit("too large") })
+		require.Greater(t, pool.calls.Load(), int32(3), "none was hedged")
+		require.Zero(t, pool.fetched.Load())
+		require.Equal(t, fault.KindLimit, fault.KindOf(err), err)
 	})
 }
