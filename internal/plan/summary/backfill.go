@@ -1,6 +1,7 @@
 package summary
 
 import (
+	"context"
 	"slices"
 
 	"github.com/prometheus/prometheus/model/labels"
@@ -117,6 +118,8 @@ func (p *part) beginRun(oldest int64, sc *scratch) *run {
 
 // finishRuns computes and installs runs, or sets their errors.
 func finishRuns(runs []*run, sc *scratch) {
+	sc.runnerOf(runs[0].part.summary).Within(anyWanted{context.Background(), runs})
+	defer sc.releaseRunner()
 	compute(runs, commonMatchers(runs), sc, func() bool {
 		sc.pause()
 		for _, r := range runs {
@@ -130,6 +133,19 @@ func finishRuns(runs []*run, sc *scratch) {
 			r.install(r.slabs(r.part.summary.shelf, sc.pause))
 		}
 	}
+}
+
+// anyWanted stops a kernel within a series, which can take seconds, once none of the runs is wanted. A kernel only asks for Err.
+type anyWanted struct {
+	context.Context
+	runs []*run
+}
+
+func (a anyWanted) Err() error {
+	if slices.ContainsFunc(a.runs, (*run).wanted) {
+		return nil
+	}
+	return errFeedLost
 }
 
 func (r *run) install(slabs []*slab) {

@@ -82,11 +82,16 @@ func pacedScratch(ctx context.Context, f *feed, w *sched.Worker) *scratch {
 	return sc
 }
 
-func (sc *scratch) release() {
+func (sc *scratch) releaseRunner() {
 	if sc.runner != nil {
 		sc.runner.Release()
 	}
-	sc.store, sc.runner, sc.program, sc.worker, sc.ctx, sc.of = nil, nil, nil, nil, nil, nil
+	sc.runner, sc.program = nil, nil
+}
+
+func (sc *scratch) release() {
+	sc.releaseRunner()
+	sc.store, sc.worker, sc.ctx, sc.of = nil, nil, nil, nil
 	clear(sc.columns[:cap(sc.columns)])
 	clear(sc.hints[:cap(sc.hints)])
 	sc.histograms = nil
@@ -114,9 +119,7 @@ func (sc *scratch) whileWanted(wanted func() bool) func() error {
 
 func (sc *scratch) runnerOf(s *summary) *kernel.Runner {
 	if sc.program != s.program {
-		if sc.runner != nil {
-			sc.runner.Release()
-		}
+		sc.releaseRunner()
 		sc.runner, sc.program = s.program.Runner(), s.program
 		sc.runner.Charge(s.limitRunner())
 	}
