@@ -13,7 +13,7 @@ import (
 	"harborline.example/tidemark/internal/read/shared/split"
 )
 
-// maxRanked is the largest k for which keeping a sorted list beats the engine's heap.
+// maxRanked is the largest k for which keeping a sorted list beats the engine's heap in any group.
 const maxRanked = 128
 
 // maxNanosAStep makes each core that ranks a large group take at least a cache line of steps.
@@ -111,7 +111,8 @@ func extreme(group vector, highest bool) []float64 {
 // there the lesser labels win.
 func (ev *evaluator) rank(n *parser.AggregateExpr) (vector, bool) {
 	k, ok := split.Constant(n.Param)
-	if !ok || !(k >= 1 && k <= maxRanked) {
+	grouped := n.Without || len(n.Grouping) > 0
+	if !ok || !(k >= 1 && k < math.MaxInt64) || k > maxRanked && !grouped {
 		return nil, false
 	}
 	vec, ok := ev.vector(n.Expr)
@@ -119,12 +120,15 @@ func (ev *evaluator) rank(n *parser.AggregateExpr) (vector, bool) {
 		return nil, false
 	}
 	groups := []vector{vec}
-	if n.Without || len(n.Grouping) > 0 {
+	if grouped {
 		sorted := newGrouping(n.Grouping, n.Without).sort(vec)
 		groups = make([]vector, sorted.len())
 		for i := range groups {
 			groups[i] = sorted.at(i)
 		}
+	}
+	if k > maxRanked && !listsBeatHeaps(groups, min(int(k), len(vec))) {
+		return nil, false
 	}
 	var out vector
 	best := make([][]placed, ev.grid.N)
@@ -138,6 +142,16 @@ func (ev *evaluator) rank(n *parser.AggregateExpr) (vector, bool) {
 		out = appendBest(out, best, group)
 	}
 	return out, true
+}
+
+// listsBeatHeaps is for a k over maxRanked. At each step the engine makes room for k in every group, however small that is.
+func listsBeatHeaps(groups []vector, k int) bool {
+	const movesAPlace = 8 // A place in a heap is 40 bytes.
+	moves := 0
+	for _, group := range groups {
+		moves += len(group) * min(len(group), k)
+	}
+	return moves <= movesAPlace*len(groups)*k
 }
 
 // placed is a member of a group, with its value at one step.
