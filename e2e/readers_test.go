@@ -14,8 +14,9 @@ import (
 )
 
 // One shard has all the reads, so it must outgrow its three replicas. Each series counts once throughout, also when its holders die.
+// No node is hot below a tenth of a core, so three of them need about a core together with the gateway and the checks.
 func TestAHotShardGainsReaders(t *testing.T) {
-	rig.Parallel(t)
+	rig.WithACore(t)
 	gainReaders(t, rig.Start(t, rig.Options{Nodes: 9, Shards: 1, Spread: 1}), func(c *rig.Cluster, reader string) {
 		c.Restart(c.Member(reader))
 		c.Restart(c.Member(string(c.Status().Shards[0].Primary)))
@@ -23,7 +24,7 @@ func TestAHotShardGainsReaders(t *testing.T) {
 }
 
 func TestAHotShardGainsReadersInThreeZonesAndOutlivesOne(t *testing.T) {
-	rig.Parallel(t)
+	rig.WithACore(t)
 	zones, flags := map[string]int{}, map[string][]string{}
 	for i := range 9 {
 		id := fmt.Sprint("node-", i+1)

@@ -29,6 +29,7 @@ func TestTheStatusPageInABrowser(t *testing.T) {
 		form.Add("query", fmt.Sprintf(`sum by (job) (rate(filler%d{a="1",b="2"}[1m]))`, i))
 	}
 	rig.Decode[any](t, c.Post("/api/v1/admin/plan/pin", form))
+	c.Steer("freeze", rig.Query{}) // Or the misses while the next pin warms would earn further summaries.
 	c.Pin(rig.Query{Expr: "sum by (i) (m)", Start: end - 5*minute, End: end, Step: 15 * second})
 	const firstRow = "#summaries tr:nth-child(2)"
 
@@ -92,6 +93,9 @@ func TestTheStatusPageInABrowser(t *testing.T) {
 	act(b, chromedp.EmulateViewport(1400, 1000))
 
 	// A paused gateway greys the page, and a new query takes the old graph away at once.
+	b.await("#health", "An operator has frozen the plan.")
+	c.Steer("unfreeze", rig.Query{})
+	rig.Until(t, "the page knows of that", func() bool { return !strings.Contains(b.text("#health"), "frozen") })
 	require.Empty(t, b.text("#stale, #health p"))
 	c.Gateways[0].Signal(syscall.SIGSTOP)
 	b.click("#run")

@@ -58,6 +58,13 @@ func Parallel(t *testing.T) {
 	t.Cleanup(func() { <-shared.seats })
 }
 
+// WithACore is Parallel for a test that cannot pass with less than a core. Where the seats leave none for each, it runs alone.
+func WithACore(t *testing.T) {
+	if runtime.GOMAXPROCS(0) >= cap(shared.seats) {
+		Parallel(t)
+	}
+}
+
 // Program returns the path of the tidemark program.
 func Program() string { return shared.program }
 
