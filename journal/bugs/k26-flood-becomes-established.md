@@ -21,6 +21,6 @@ was refused stays fresh. `TestASpreadFloodThatPausesStaysFresh`, in which the ol
 **Still open: the cold start.** `TestKnownAColdStartIsRefusedWithNoFlood` sends 250 queries of 200 ms a second for 2 s. Take another history, in which they go on for a minute. The two are the same for 2 s.
 The flood's tests demand that each of its queries is answered within 30 s or refused at once, so at most 160 of the first 500 may be admitted. This test demands all 500. No rule does both.
 
-**Still open: a saturated gateway** slows established dashboards too. It is a matter of speed, whose cause [was not found](../scheduler.md), and nothing was tried here. It has no Go test.
+**Still open: a saturated gateway** [slows established dashboards too](saturated-gateway.md).
 
 **Cost.** A dashboard or an unmarked rule that is first seen during a flood is protected five minutes later.

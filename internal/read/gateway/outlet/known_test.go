@@ -1,0 +1,35 @@
+package outlet_test
+
+import (
+	"context"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"harborline.example/tidemark/internal/knownbug"
+	"harborline.example/tidemark/internal/read/gateway/outlet"
+)
+
+func TestKnownAClientThatStillReadsIsCutOffForOthers(t *testing.T) {
+	for _, eachPart := range []time.Duration{time.Second, 5 * time.Second} {
+		synctest.Test(t, func(t *testing.T) {
+			pool := outlet.NewPool(100)
+			uncut, cut := context.WithCancel(t.Context())
+			defer cut()
+			for _, answer := range []string{"first", "second", "third"} {
+				_, client := outlet.Begin(t.Context(), cut)
+				require.NoError(t, pool.Hold(t.Context(), client, answer, 100))
+				go func() {
+					defer client.End()
+					for began := time.Now(); uncut.Err() == nil && time.Since(began) < time.Minute; {
+						client.Write(func() { time.Sleep(eachPart) })
+					}
+				}()
+			}
+			time.Sleep(2 * time.Minute)
+			knownbug.Open(t, "slow-clients-are-cut-off", uncut.Err())
+		})
+	}
+}
