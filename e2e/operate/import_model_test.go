@@ -1,6 +1,7 @@
 package operate
 
 import (
+	"encoding/json"
 	"flag"
 	"fmt"
 	"maps"
@@ -18,6 +19,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"harborline.example/tidemark/e2e/rig"
+	"harborline.example/tidemark/internal/backup"
 )
 
 // The model of an import draws series at random, loads their blocks with the program, and checks that
@@ -236,26 +238,34 @@ func TestImportModelTwoReplicasGiveEachScrapeOnce(t *testing.T) {
 					commands = append(commands, []string{"import", path, "--label", label})
 				}
 			}
-			importAll := func() [][]int64 {
-				for _, args := range commands {
-					load(w.Client, 0, args...)
-				}
-				return w.stored(t, name)
+			var reported, repeated int64
+			for _, args := range commands {
+				var l backup.Loaded
+				out := w.Run(append(args, "--json")...)
+				require.NoError(t, json.Unmarshal([]byte(out.Out), &l), out.Err)
+				require.Zero(t, l.Guessed+l.Rejected, out.Err)
+				require.EqualValues(t, min(l.MayRepeat, 1), out.Code, out.Err)
+				reported += l.MayRepeat
 			}
-			got := importAll()
-			for i, again := range importAll() {
-				if err := targets[i].check(got[i], until); err != nil {
+			got := w.stored(t, name)
+			for _, args := range commands {
+				load(w.Client, 0, args...)
+			}
+			for i, again := range w.stored(t, name) {
+				if err := targets[i].check(got[i], until, &repeated); err != nil {
 					t.Errorf("%s %d, every %d: %v", name, i, targets[i].interval, err)
 				} else if !slices.Equal(got[i], again) {
 					t.Errorf("%s %d: importing again added %v", name, i, slices.DeleteFunc(again, func(at int64) bool { return slices.Contains(got[i], at) }))
 				}
 			}
+			assert.Equal(t, repeated, reported, "%s: the scrapes that are stored twice, and those that a command reported", name)
 		}
 	})
 }
 
 // check says what is wrong with the stored times of a target whose replicas were both imported until some time.
-func (g target) check(got []int64, until int64) error {
+// It adds to repeated the scrapes that a known bug has stored twice.
+func (g target) check(got []int64, until int64, repeated *int64) error {
 	scrapes := map[int64]reading{}
 	for _, s := range slices.Concat(g.scrapes[:]...) {
 		if !s.stale {
@@ -273,6 +283,8 @@ func (g target) check(got []int64, until int64) error {
 		known := until != math.MaxInt64 && got[i] >= 2*modelBlock && gap >= 10*second && (g.alone(got[i-1], until) || g.alone(got[i], until))
 		if gap < g.interval/2-3 && !known || scrapes[got[i]].level < scrapes[got[i-1]].level {
 			return fmt.Errorf("the scrape at %d is stored twice: %s", got[i], around(got[i]))
+		} else if gap < g.interval/2-3 {
+			*repeated++
 		}
 	}
 	for _, at := range slices.Sorted(maps.Keys(scrapes)) {
