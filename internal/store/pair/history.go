@@ -78,6 +78,8 @@ func Covered(history []Sample, from batch.Sender, past Past, live *Series) (cove
 	} else if paired && len(history) == 1 {
 		judge.trend = live.trend
 	}
+	// In its own cluster, with no pair writing and nothing loaded, samples midway between a backup's are its sender's late ones.
+	alone := from.Source == batch.OwnBackup && !paired && len(sources) == 0
 	twoSenders := guessed > 0 && takeTurns(by.own, by.suspects)
 	for i, s := range history {
 		if i+1 < len(history) {
@@ -93,9 +95,7 @@ func Covered(history []Sample, from batch.Sender, past Past, live *Series) (cove
 		}
 		if judge.interval = guessed; guessed > 0 && !covered[i] {
 			before, after := flanks(by.others, s.T)
-			// A missing scrape of the same Prometheus keeps its beat exactly, and its value needs no judging.
-			exact := func(a, b Sample) bool { return onBeat(b.T-a.T, guessed, guessed/100) }
-			ownScrape := before.T != None && exact(before, s) && (after.T == None || exact(s, after)) && judge.isHole(before, after)
+			ownScrape := completesBeat(before, s, after, guessed) || alone && completesBeat(before, s, after, guessed/2)
 			covered[i] = !ownScrape && !judge.fits(before, s, after)
 			unsure[i] = covered[i] && !twoSenders && !live.rivalSent(before, from) && !live.rivalSent(after, from)
 		}
@@ -107,6 +107,13 @@ func Covered(history []Sample, from batch.Sender, past Past, live *Series) (cove
 		}
 	}
 	return covered, unsure
+}
+
+// completesBeat reports whether s is a scrape that its neighbours lack, exactly on their beat. It is then the same sender's,
+// and its value needs no judging.
+func completesBeat(before, s, after Sample, interval int64) bool {
+	exact := func(a, b Sample) bool { return a.T == None || b.T == None || onBeat(b.T-a.T, interval, interval/100) }
+	return exact(before, s) && exact(s, after)
 }
 
 // sorted is samples by whose they are. Each list ascends.

@@ -218,6 +218,27 @@ func TestLateSamplesOfNoReplicaAreNoEvidenceOfOne(t *testing.T) {
 	require.Equal(t, every(150, 0, 3000), both.times(), "a second replica that the others show")
 }
 
+func TestARestoreLeavesNothingOutBesideItsSendersLateSamples(t *testing.T) {
+	restored := func(from batch.Sender, values []float64, late ...int) []bool {
+		var stored past
+		var history []Sample
+		for i, v := range values {
+			if s := (Sample{T: 15_000 * int64(i), V: v}); slices.Contains(late, i) {
+				stored.samples = append(stored.samples, s)
+			} else {
+				history = append(history, s)
+			}
+		}
+		covered, _ := Covered(history, from, &stored, nil)
+		return covered
+	}
+	own, falls := batch.Sender{Source: batch.OwnBackup}, []float64{1, 5, 2, 6, 7, 8, 9, 10, 11, 12, 13, 14}
+	for _, from := range []batch.Sender{own, {}} {
+		require.NotContains(t, restored(from, falls, 2, 5, 6, 9), true, "a gauge that falls at the first late one")
+	}
+	require.NotContains(t, restored(own, make([]float64, 8), 1, 3, 5), true, "every second one")
+}
+
 // unsure returns for how many samples of a named history it is a guess whose the stored ones are, if that is not on record.
 func unsure(stored, history []int64) int {
 	p := new(past).load(batch.Sender{}, stored)
