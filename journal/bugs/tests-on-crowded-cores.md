@@ -16,6 +16,6 @@
 
 **Cause.** No node is hot below a tenth of a core, averaged over two minutes. Half a core for a cluster and its checks does not give three nodes that.
 
-**Fix.** Where there are fewer cores than clusters that may run at once, these two run alone. Their load, waits and checks are the same. Other processes that take most of the cores can still fail them.
+**Fix.** Where there are fewer cores than clusters that may run at once, these two run alone. Their load, waits and checks are the same. Three copies of both on three cores then passed, in 40 to 45 s each. Other processes that take most of the cores can still fail them.
 
 **An option that lost.** A node with a backlog could count as hot however little it uses. One large query on an idle cluster would then earn readers for 26 hours.
