@@ -102,20 +102,6 @@ func TestKnownATentativeSampleGets202AndMayBeReplaced(t *testing.T) {
 	})
 }
 
-// Both replicas fail one scrape. The standby's next success comes before its failure.
-func TestKnownAShuffledBacklogShortensATrueOutage(t *testing.T) {
-	sh := storetest.New(t)
-	a := func(from, to int64) []scraped { return scrapes('a', from, to, 15) }
-	b := func(from, to int64) []scraped { return scrapes('b', from, to, 15) }
-	watched(sh, "up", 620, a(15, 435), valued(0, a(450, 450)), a(465, 600), b(18, 303),
-		heldUntil(610, slices.Concat(b(318, 438), b(468, 603))), heldUntil(612, valued(0, b(453, 453))))
-	var err error
-	if !slices.Contains(storedOf(t, sh, "up").V, 0) {
-		err = errors.New("up is never 0, although both replicas sent that")
-	}
-	knownbug.Open(t, "pair-backlog-shortens-true-outage", err)
-}
-
 // Until its backlog comes, the series has had only one replica.
 func TestKnownAStandbyThatWasNeverHeardLeavesAFalseOutage(t *testing.T) {
 	sh := storetest.New(t)
@@ -141,27 +127,15 @@ func TestKnownAnOlderBackupBringsWhatGaveWayToAnotherCluster(t *testing.T) {
 }
 
 // The standby is cut off while the target is down for both. Minutes later the writer alone loses the target.
-func TestKnownAStandbyThatWasLastHeardFailingLeavesAFalseOutage(t *testing.T) {
+func TestKnownAStandbyThatLastSentAMarkerLeavesAFalseOutage(t *testing.T) {
 	sh := storetest.New(t)
 	a := func(from, to int64) []scraped { return scrapes('a', from, to, 15) }
 	b := func(from, to int64) []scraped { return scrapes('b', from, to, 15) }
-	watched(sh, "up", 900, a(15, 135), valued(0, a(150, 150)), a(165, 435), valued(0, a(450, 450)), a(465, 885),
-		b(22, 142), valued(0, b(157, 157)), heldUntil(720, b(172, 877)))
+	watched(sh, "m", 900, a(15, 135), valued(staleMarker, a(150, 150)), a(165, 435), valued(staleMarker, a(450, 450)), a(465, 885),
+		b(22, 142), valued(staleMarker, b(157, 157)), heldUntil(720, b(172, 877)))
 	var err error
-	if slices.Contains(storedOf(t, sh, "up").T, 450_000) {
-		err = errors.New("up is 0 although the standby had the target again")
+	if slices.Contains(storedOf(t, sh, "m").T, 450_000) {
+		err = errors.New("a stale marker is stored although the standby had the target again")
 	}
 	knownbug.Open(t, "pair-false-outage-after-shared-one", err)
-}
-
-// The standby is down from before an outage of the target until just after it.
-func TestKnownAStandbysFirstSuccessShortensAnOutageThatItMissed(t *testing.T) {
-	sh := storetest.New(t)
-	a := func(from, to int64) []scraped { return scrapes('a', from, to, 15) }
-	watched(sh, "up", 600, a(15, 135), valued(0, a(150, 330)), a(345, 585), scrapes('b', 16, 61, 15), scrapes('b', 331, 586, 15))
-	var err error
-	if !slices.Contains(storedOf(t, sh, "up").T, 315_000) {
-		err = errors.New("a true 0 has gone, and nothing is in its place")
-	}
-	knownbug.Open(t, "pair-backlog-shortens-true-outage", err)
 }

@@ -361,3 +361,33 @@ func TestTheGapsBetweenARetiredSeriesAppearancesAreNotItsInterval(t *testing.T) 
 	watched(sh, "m", 700, once('b', 667))
 	require.Contains(t, storedOf(t, sh, "m").T, int64(667_000))
 }
+
+// Both replicas fail one scrape. The standby's next success comes before its failure.
+func TestAShuffledBacklogKeepsATrueOutage(t *testing.T) {
+	sh := storetest.New(t)
+	a := func(from, to int64) []scraped { return scrapes('a', from, to, 15) }
+	b := func(from, to int64) []scraped { return scrapes('b', from, to, 15) }
+	watched(sh, "up", 620, a(15, 435), valued(0, a(450, 450)), a(465, 600), b(18, 303),
+		heldUntil(610, slices.Concat(b(318, 438), b(468, 603))), heldUntil(612, valued(0, b(453, 453))))
+	require.Contains(t, storedOf(t, sh, "up").V, 0.0)
+}
+
+// The standby is cut off while the target is down for both. Minutes later the writer alone loses the target.
+func TestAStandbyThatWasLastHeardFailingUndoesALaterFalseZero(t *testing.T) {
+	sh := storetest.New(t)
+	a := func(from, to int64) []scraped { return scrapes('a', from, to, 15) }
+	b := func(from, to int64) []scraped { return scrapes('b', from, to, 15) }
+	watched(sh, "up", 900, a(15, 135), valued(0, a(150, 150)), a(165, 435), valued(0, a(450, 450)), a(465, 885),
+		b(22, 142), valued(0, b(157, 157)), heldUntil(720, b(172, 877)))
+	got := storedOf(t, sh, "up").T
+	require.NotContains(t, got, int64(450_000))
+	require.Subset(t, got, []int64{157_000, 457_000}, "the true 0 stays, and a success takes the false one's place")
+}
+
+// The standby is down from before an outage of the target until just after it.
+func TestAStandbysFirstSuccessKeepsAnOutageThatItMissed(t *testing.T) {
+	sh := storetest.New(t)
+	a := func(from, to int64) []scraped { return scrapes('a', from, to, 15) }
+	watched(sh, "up", 600, a(15, 135), valued(0, a(150, 330)), a(345, 585), scrapes('b', 16, 61, 15), scrapes('b', 331, 586, 15))
+	require.Contains(t, storedOf(t, sh, "up").T, int64(315_000))
+}

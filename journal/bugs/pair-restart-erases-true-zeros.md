@@ -6,8 +6,8 @@
 
 **Cause.** That fix made the writer's zeros tentative although the standby had last failed too. The standby's first success then withdrew those of the last interval and 5 s, when it had not been scraping.
 
-**Fix.** That fix was undone.
+**Fix.** That fix was undone. It came back once a 0 gave way [only to a success of its own scrape](pair-backlog-shortens-true-outage.md).
 
 **Test.** `TestAStandbyThatWasDownRefutesNoZeroOfAnOutageThatItSaw`.
 
-**Cost.** The false outage that it had mended came back.
+**Cost.** None measured.

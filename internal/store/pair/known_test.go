@@ -75,3 +75,14 @@ func TestKnownATargetsSeriesDifferAfterAStallOfUnderFourMinutes(t *testing.T) {
 		})
 	}
 }
+
+func TestKnownAnOutageIsSeldomOffByAScrapeOrTwo(t *testing.T) {
+	for name, err := range map[string]error{
+		"a shuffled backlog takes a true 0":      playOutages(t, 288, oneCutOff|anyOrder).lostZero,
+		"a shuffled backlog leaves a false 0":    playOutages(t, 427, oneCutOff|anyOrder).falseZero,
+		"a standby is cut off as an outage ends": playOutages(t, 136, oneCutOff).falseZero,
+		"a standby that was down leaves a hole":  playOutages(t, 1409, restarts).hole,
+	} {
+		t.Run(name, func(t *testing.T) { knownbug.Open(t, "pair-backlog-shortens-true-outage", err) })
+	}
+}

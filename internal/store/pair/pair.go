@@ -236,7 +236,7 @@ func (p *Series) advance(w *replica, s Sample, st Store) batch.Cause {
 	}
 	for r := p.filler(s.T); r != nil; r = p.filler(s.T) {
 		h := r.pop(st.Now())
-		ends := p.owns(r, p.newest) && !p.newest.stale() && w.lacks(h, s.T)
+		ends := p.owns(r, p.newest) && !p.newest.stale() && p.precedes(h, w, s)
 		if h.T <= p.newest.T || h.T == s.T || !ends && !p.fills(r, p.newest, h, s, false, st) {
 			continue
 		}

@@ -76,7 +76,9 @@ func (p *Series) doubts(s Sample) bool { return p.doubtsBut(0, s) }
 
 func (p *Series) doubtsBut(id uint32, s Sample) bool {
 	return p.failed(s) && slices.ContainsFunc(p.replicas, func(r replica) bool {
-		return r.id != id && r.last.T < s.T && s.T-r.last.T <= longestBacklog && !p.failed(r.last)
+		silence := s.T - r.last.T
+		// A 0 is sent at every scrape, so a replica that has stopped sending them may have the target again. After a marker nothing is sent.
+		return r.id != id && silence > 0 && silence <= longestBacklog && (!p.failed(r.last) || !r.last.stale() && !s.stale() && silence > p.Interval()+batchDelay)
 	})
 }
 
@@ -106,6 +108,11 @@ func (p *Series) refute(rule *Series, id uint32, s Sample, st Store) {
 	waits := func(f, success Sample) bool {
 		return inOrder && !rule.hasty && !f.stale() && f.H == nil && f.T > success.T+interval/100 && f.T < success.T+interval/2
 	}
+	// A 0 gives way only to a success of that scrape. So none does from before the replica's unbroken scrapes, as far as they have come.
+	since := s.T
+	if inOrder && !p.failed(r.last) && s.T-r.last.T <= interval*3/2 {
+		since = r.last.T
+	}
 	refills := false
 	if inOrder && !p.failed(r.last) && r.last.T > p.erased {
 		for _, f := range p.failuresIn(rule, id, r.last.T, r.last.T+interval/2) {
@@ -117,7 +124,7 @@ func (p *Series) refute(rule *Series, id uint32, s Sample, st Store) {
 		}
 	}
 	for _, f := range p.failuresIn(rule, id, from, s.T+interval/2-1) {
-		if waits(f, s) || r.lacks(f, s.T) {
+		if waits(f, s) || r.lacks(f, s.T) || !f.stale() && !rule.hasty && f.T < since-sameScrape(interval) {
 			continue
 		}
 		if rule.vacate(f.T, f.T); f.T <= s.T || !f.stale() { // a marker that follows may be right

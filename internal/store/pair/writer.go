@@ -92,6 +92,22 @@ func (p *Series) claim(r *replica, s Sample, interval int64) claim {
 	return overtake
 }
 
+// refutes reports whether s, which is r's next sample after another replica's failure, takes its place.
+func (p *Series) refutes(r *replica, s, failure Sample) bool {
+	return !p.failed(s) && s.T-failure.T <= p.patience() && !p.precedes(failure, r, s)
+}
+
+// precedes reports whether a failure is from before r's unbroken scrapes, so that its sample s tells nothing of that time.
+func (p *Series) precedes(failure Sample, r *replica, s Sample) bool {
+	if failure.stale() {
+		return r.lacks(failure, s.T)
+	}
+	return p.failed(failure) && !p.failed(s) && s.T == r.began && s.T-failure.T > sameScrape(p.interval)
+}
+
+// sameScrape is the most that lies between two replicas' samples of one scrape, with room for jitter.
+func sameScrape(interval int64) int64 { return interval * 6 / 10 }
+
 // spanned reports whether a replica had the series before t and at its next scrape, which it need not hold any more.
 func (p *Series) spanned(t int64) bool {
 	next := func(at int64) bool { return t < at && at-t <= p.patience() }
@@ -113,7 +129,7 @@ func (p *Series) successor(w *replica, failure Sample) (next *replica, refutes b
 			continue
 		}
 		after, _ := slices.BinarySearchFunc(r.held, t, byTime)
-		if after < len(r.held) && !p.failed(r.held[after]) && r.held[after].T-t <= p.patience() && !r.lacks(failure, r.held[after].T) {
+		if after < len(r.held) && p.refutes(r, r.held[after], failure) {
 			return r, true
 		}
 		// Once w has the series again, that must not wait for a replica that is behind.
