@@ -3,13 +3,16 @@ package store_test
 import (
 	"errors"
 	"fmt"
+	"math"
 	"slices"
 	"testing"
 
+	"github.com/prometheus/prometheus/model/labels"
 	"github.com/stretchr/testify/require"
 
 	"harborline.example/tidemark/internal/knownbug"
 	"harborline.example/tidemark/internal/store/storetest"
+	"harborline.example/tidemark/internal/write/batch"
 )
 
 // Two series of a target have the same scrapes, but the writer's samples of the second come much later, or never.
@@ -138,4 +141,23 @@ func TestKnownAStandbyThatLastSentAMarkerLeavesAFalseOutage(t *testing.T) {
 		err = errors.New("a stale marker is stored although the standby had the target again")
 	}
 	knownbug.Open(t, "pair-false-outage-after-shared-one", err)
+}
+
+// The first backup ends with the standby's samples, which then give way to the writer's backlog.
+func TestKnownBackupsInOrderBringBackWhatGaveWayAfterADeletion(t *testing.T) {
+	sh := storetest.New(t)
+	watched(sh, "m", 100, scrapes('a', 0, 60, 15), scrapes('b', 2, 92, 15))
+	older := storedOf(t, sh, "m")
+	watched(sh, "m", 300, heldUntil(101, byArrival(scrapes('a', 75, 285, 15), scrapes('b', 107, 287, 15))))
+	newer := storedOf(t, sh, "m")
+	require.NotSubset(t, newer.T, older.T)
+	sh.Entry((&batch.Deletion{Selectors: [][]*labels.Matcher{nil}, MaxT: math.MaxInt64}).Append(nil))
+	sh.RetireAll()
+	sh.Entry(restoring("m", older.T, older.V))
+	sh.Entry(restoring("m", newer.T, newer.V))
+	var err error
+	if got := storedOf(t, sh, "m").T; !slices.Equal(got, newer.T) {
+		err = fmt.Errorf("the samples were at %v, and are at %v", newer.T, got)
+	}
+	knownbug.Open(t, "pair-backups-in-order-revive-tentative", err)
 }

@@ -44,24 +44,31 @@ func (to *pairTarget) Show(t int64) bool {
 	return true
 }
 
-func (to *pairTarget) Hide(t int64) {
+func (to *pairTarget) Hide(t int64, refuted bool) {
 	sh, slot := to.sh, to.ref.Slot()
 	sh.noteLate(slot, t)
 	sh.reviewExtra(slot)
 	if key := withdrawalsOf(sh.live.at(slot).key); t >= sh.floor && len(sh.readRecord(key, t, t)) == 0 {
-		sh.record(key, t, float64(sh.pairs[slot].Interval()))
+		interval := sh.pairs[slot].Interval()
+		if refuted {
+			interval = -interval
+		}
+		sh.record(key, t, float64(interval))
 	}
 }
 
-// withdrawalsOf returns the key that holds, for each tentative sample that a series has taken back, the interval at its time.
+// withdrawalsOf returns the key that holds, for each tentative sample that a series has taken back, the interval at its time,
+// negated if the sample was refuted.
 // A backup may have such a sample, and may be restored long after the pair's state has gone, or after a deletion, which keeps these.
 func withdrawalsOf(k segment.Key) segment.Key { return segment.Key{Hi: ^k.Hi, Lo: k.Lo} }
 
 // coverWithdrawn marks the samples of a history that have given way here to others, which are still stored.
+// A failure that was refuted is false whatever is stored.
 func (to *pairTarget) coverWithdrawn(history []pair.Sample, covered, unsure []bool) {
 	key := withdrawalsOf(to.sh.live.at(to.ref.Slot()).key)
 	for _, w := range to.sh.readRecord(key, history[0].T, history[len(history)-1].T) {
-		if i, found := slices.BinarySearchFunc(history, w.T, atTime); found && pair.Replaced(w.T, int64(w.V), to) {
+		i, found := slices.BinarySearchFunc(history, w.T, atTime)
+		if found && (w.V < 0 && history[i].MayBeFailure() || pair.Replaced(w.T, int64(max(w.V, -w.V)), to)) {
 			covered[i], unsure[i] = true, false
 		}
 	}

@@ -446,3 +446,26 @@ func TestWhatGaveWayStaysOutAfterADeletionAndARestore(t *testing.T) {
 	sh.Entry(restoring("up", older.T, older.V))
 	require.Equal(t, newer.T, storedOf(t, sh, "up").T)
 }
+
+func TestARefutedFailureStaysOutIfItsBackupIsRestoredFirst(t *testing.T) {
+	sh, older, newer := refutedBetweenBackups(t)
+	sh.Entry((&batch.Deletion{Selectors: [][]*labels.Matcher{nil}, MaxT: math.MaxInt64}).Append(nil))
+	sh.RetireAll()
+	sh.Reopen()
+	require.NoError(t, sh.Compact())
+	sh.Entry(restoring("up", older.T, older.V))
+	sh.Entry(restoring("up", newer.T, newer.V))
+	require.Equal(t, newer.T, storedOf(t, sh, "up").T)
+}
+
+// The replicas scrape in step, so the success has the time of the failure that it refutes.
+func TestARestoreKeepsASuccessAtTheTimeOfARefutedFailure(t *testing.T) {
+	sh := storetest.New(t)
+	watched(sh, "up", 600, scrapes('a', 15, 285, 15), valued(0, scrapes('a', 300, 300, 15)), scrapes('a', 315, 585, 15),
+		scrapes('b', 15, 195, 15), heldUntil(500, scrapes('b', 210, 585, 15)))
+	backup := storedOf(t, sh, "up")
+	require.Contains(t, backup.V, 300.0)
+	sh.Entry((&batch.Deletion{Selectors: [][]*labels.Matcher{nil}, MaxT: math.MaxInt64}).Append(nil))
+	sh.Entry(restoring("up", backup.T, backup.V))
+	require.Equal(t, backup.V, storedOf(t, sh, "up").V)
+}

@@ -29,6 +29,7 @@ With 50,000 series of three replicas on one shard, in one run, heap rose from 1,
 - **One queue stalls for over four scrapes and 30 s.** The series looks the same if the writer has died, and then the standby must get 204 in the end. So there is a bound, and [memory](pair-writer-stop-fills-nodes.md) sets it.
   I weighed waiting longer while the shard hears the writer in other series. But names differ only among senders of one series, so `a` of another site would count. Shards with and without that site
   would then give up at different times, and mix a target where today they agree. Not built. So the model excuses samples that are later than that bound, and `TestKnownATargetsSeriesDifferAfterAStallOfUnderFourMinutes` has the worlds that fail with its old one.
+  Beyond the usual 640 worlds a few mix in the last interval before the bound, such as 1,497 and 2,185.
 - **Seldom, one change of writer.** Of worlds 8,000 to 19,999, ten with two replicas did, before the third fix. Those that I traced had a [misjudged interval](pair-interval-misjudged.md), or replicas exactly half an interval apart,
   where a jitter of 2 ms in the estimate decides. Not mended. None had a shuffled backlog, since the model excuses those as too late.
 

@@ -62,7 +62,7 @@ func (sh *shard) Show(t int64) bool {
 	return true
 }
 
-func (sh *shard) Hide(t int64) {
+func (sh *shard) Hide(t int64, _ bool) {
 	sh.hidden = append(sh.hidden, kept{sent{t: t}, sh.shown[t]})
 	delete(sh.shown, t)
 }

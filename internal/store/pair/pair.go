@@ -75,8 +75,8 @@ type Store interface {
 	Put(Sample) batch.Cause
 	// Show says that a sample at t is about to be among the Tentative ones. It reports false if that must not be.
 	Show(t int64) bool
-	// Hide says that a tentative sample has gone.
-	Hide(t int64)
+	// Hide says that a tentative sample has gone. It is refuted if it was a failure that a backlog has shown to be false.
+	Hide(t int64, refuted bool)
 	// Keep is Put for one that has been tentative until now.
 	Keep(Sample) batch.Cause
 	// Around returns the last sample at or before t and the first after it, within reach. A missing one has time None.

@@ -62,6 +62,9 @@ func (p *Series) Interval() int64 {
 // EndsWithMarker reports whether the newest sample that is stored for good is a stale marker at t.
 func (p *Series) EndsWithMarker(t int64) bool { return p.newest.T == t && p.newest.stale() }
 
+// MayBeFailure reports whether s is a stale marker or a 0.
+func (s Sample) MayBeFailure() bool { return s.stale() || s.H == nil && s.V == 0 }
+
 // Replaced reports whether a scrape is still stored in the place of a tentative sample that was withdrawn at t, under an interval.
 func Replaced(t, interval int64, st Store) bool {
 	before, after := st.Around(t, interval*3/2)
@@ -163,12 +166,12 @@ func (p *Series) cut(i, j int) {
 	}
 }
 
-// withdraw takes back the tentative samples in [mint, maxt].
+// withdraw takes back the tentative samples in [mint, maxt]. Those before the tip are doubted failures, which only refute takes back.
 func (p *Series) withdraw(mint, maxt int64, st Store) {
 	for i, _ := p.shownAt(mint); i < len(p.shown) && p.shown[i].T <= maxt; {
 		t := p.shown[i].T
 		p.cut(i, i+1)
-		st.Hide(t)
+		st.Hide(t, t <= p.newest.T)
 	}
 }
 
