@@ -161,3 +161,17 @@ func TestKnownBackupsInOrderBringBackWhatGaveWayAfterADeletion(t *testing.T) {
 	}
 	knownbug.Open(t, "pair-backups-in-order-revive-tentative", err)
 }
+
+// Both replicas fail one scrape. The standby's next success comes before its marker.
+func TestKnownAShuffledBacklogTakesOutATrueMarker(t *testing.T) {
+	sh := storetest.New(t)
+	a := func(from, to int64) []scraped { return scrapes('a', from, to, 15) }
+	b := func(from, to int64) []scraped { return scrapes('b', from, to, 15) }
+	watched(sh, "m", 620, a(15, 435), valued(staleMarker, a(450, 450)), a(465, 600), b(18, 303),
+		heldUntil(610, slices.Concat(b(318, 438), b(468, 603))), heldUntil(612, valued(staleMarker, b(453, 453))))
+	var err error
+	if !slices.ContainsFunc(storedOf(t, sh, "m").V, math.IsNaN) {
+		err = errors.New("there is no stale marker, although both replicas sent one")
+	}
+	knownbug.Open(t, "pair-backlog-shortens-true-outage", err)
+}

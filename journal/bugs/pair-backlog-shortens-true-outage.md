@@ -27,6 +27,7 @@ Changing `refute` alone left 32 holes in the first row, and so did `successor` w
 This fix alone added 11 false zeros to the last row: the wide window had taken them out by luck.
 
 **Still open.** What the table has left: `TestKnownAnOutageIsSeldomOffByAScrapeOrTwo`. In a shuffled backlog a success does not show whether its neighbours succeeded, and a replica's state has only its newest sample.
-A 0 that is stored less than an interval and 5 s after a standby's last 0 is final, or every outage would get 202. The four holes were not traced. Stale markers still give way within the wide window.
+A 0 that is stored less than an interval and 5 s after a standby's last 0 is final, or every outage would get 202. The four holes were not traced.
+A stale marker still gives way within the wide window: `TestKnownAShuffledBacklogTakesOutATrueMarker`. That success looks like the first after a lost request, for which the false marker must go.
 
 **Cost.** None measured.
