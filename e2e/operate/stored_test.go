@@ -12,10 +12,12 @@ import (
 	"slices"
 	"syscall"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
 	"harborline.example/tidemark/e2e/rig"
+	"harborline.example/tidemark/internal/plan/planner"
 )
 
 var writeFixture = flag.String("write-fixture", "", "make TestStoredFolders write testdata/NAME.zip with this build, before it opens them all")
@@ -35,6 +37,8 @@ type fixtureFacts struct {
 	PlanVersion, Summary uint64
 	// Senders says that it has what writeAsSenders wrote, at fixtureTail and fixtureEnd.
 	Senders bool
+	// Records says that it has what writeRecords wrote, at the same times.
+	Records bool
 }
 
 // TestStoredFolders opens what each release wrote: a three-node cluster after a crash, and a backup.
@@ -62,6 +66,10 @@ func TestStoredFolders(t *testing.T) {
 			require.Len(t, a.Matrix, 2)
 			c.AwaitHealthy()
 			facts.check(c.Client)
+			if facts.Records {
+				checkRecords(c.Client)
+				checkStates(c.Client)
+			}
 		})
 		t.Run(filepath.Base(path)+"/backup", func(t *testing.T) {
 			rig.Parallel(t)
@@ -69,6 +77,9 @@ func TestStoredFolders(t *testing.T) {
 			c := rig.Up(t, t.TempDir(), "--retention", forever, "--nodes", "1", "--shards", "8")
 			load(c.Client, 0, "restore", filepath.Join(dir, "backup"))
 			facts.check(c.Client)
+			if facts.Records {
+				checkRecords(c.Client)
+			}
 		})
 	}
 }
@@ -92,7 +103,7 @@ func writeAsSenders(c rig.Client, at int64) {
 		r := c.TryWrite(rig.Series(`paired{__replica__="`+replica+`"}`, at, at, second, func(int) float64 { return 1 }))
 		require.Less(c.T, r.Code, 300, r.Body)
 	}
-	r := c.Send(http.MethodPost, "/api/v1/otlp/v1/metrics", fmt.Sprintf(`{"resourceMetrics":[{"scopeMetrics":[{"metrics":[{"name":"pushed",
+	r := c.Send(http.MethodPost, "/api/v1/otlp/v1/metrics", fmt.Sprintf(`{"resourceMetrics":[{"scopeMetrics":[{"scope":{"name":"lib","version":"1"},"metrics":[{"name":"pushed",
 		"gauge":{"dataPoints":[{"startTimeUnixNano":"1000","timeUnixNano":"%d000000","asInt":"1"}]}}]}]}]}`, at), "Content-Type", "application/json")
 	require.Equal(c.T, http.StatusOK, r.Code, r.Body)
 }
@@ -122,7 +133,9 @@ func makeFixture(t *testing.T, path string) {
 			return first.At(node.HTTP).Metric("tidemark_store_file_samples") == float64(count(variety(fixtureStart, fixtureTail)))
 		})
 	}
+	writeRecords(first.Client, fixtureTail)
 	writeAsSenders(first.Client, fixtureTail)
+	time.Sleep(3 * time.Second) // for each shard's next checkpoint; no metric shows that of a tentative sample
 	first.Close()
 	data := filepath.Join(dir, "cluster")
 	for _, p := range first.All() {
@@ -130,11 +143,15 @@ func makeFixture(t *testing.T, path string) {
 	}
 
 	c := rig.Up(t, data, "--retention", forever)
+	writeRecords(c.Client, fixtureEnd)
 	c.Write(variety(fixtureStart, fixtureEnd)...)
 	writeAsSenders(c.Client, fixtureEnd)
 	require.Zero(t, c.Run("backup", filepath.Join(dir, "backup")).Code)
+	// The logs get the runs of a restore, and of its sources.
+	load(c.Client, 0, "restore", filepath.Join(dir, "backup"), "--from", fmt.Sprint((fixtureEnd-10*minute)/second), "--to", fmt.Sprint((fixtureEnd-5*minute)/second))
 	status, plan := c.Status(), c.Plan()
-	facts, err := json.Marshal(fixtureFacts{status.Cluster, plan.Version, uint64(plan.Summaries[0].ID), true})
+	pinned := slices.IndexFunc(plan.Summaries, func(s planner.SummaryReport) bool { return s.Pinned })
+	facts, err := json.Marshal(fixtureFacts{status.Cluster, plan.Version, uint64(plan.Summaries[pinned].ID), true, true})
 	require.NoError(t, err)
 	require.NoError(t, os.WriteFile(filepath.Join(dir, "facts.json"), facts, 0o600))
 

@@ -16,7 +16,17 @@ It then gives one answer for a sender that listed the bucket from the start and 
 Dropping the bucket is the attempt above. Padding with it back to the series' beginning would turn the 10 above into -4.25 everywhere.
 Dropping only the buckets that fill later in the same block is no such reader: it would make replicas differ for senders with a fixed layout.
 
-**Not built.** The replicas could agree by taking one's files. That needs a chosen copy that survives failovers, and every other copy of all old data replaced during the upgrade. The answers would agree and could still be wrong.
-A backup and a restore into a new cluster do the same, and the samples pass retention in the end.
+**Failed attempt: recopying at the upgrade.** It was played on real processes with the copy that exists. 0.2.0 stored 40 such series on three nodes, which were upgraded. Then each node in turn was emptied and caught up.
+The query was the one above, whose right answer is 10, with each node stopped in turn.
+
+| under 0.2.0 | after the upgrade | after recopying |
+|---|---|---|
+| other writes before and after the new bucket, one node restarted between | -4.25 three times | -4.25 three times |
+| other writes only after it, one node checkpointing every second (two runs) | -20 three times | 10 three times |
+
+No sample was lost, and neither setup showed the replicas differing beforehand. In the run that counted copies, the first node made none: it replayed its peers' log, which still began at the first entry and has the samples as sent.
+Old data has no log, so there a recopy can only spread one replica's padding, as in the first row. It also overwrites a replica that had a sample right, and nothing tells which one had.
+To make them agree for certain, one source must hold through failovers while the other two copies of all old data are replaced, just when there is no way back. That risk buys no right answer, so it was not built.
+A backup and a restore into a new cluster make the replicas agree with the old folders kept, and the samples pass retention in the end.
 
 **Test.** `TestKnownReplicasOfAReleaseDifferInEmptyBuckets`, expected to fail.
