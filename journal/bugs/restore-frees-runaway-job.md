@@ -11,3 +11,4 @@
 **Test.** `TestJobsThatComeBackBeyondTheLimitLeaveRoomForOthers`, which fails without that.
 
 **Still open.** The runaway itself keeps what the load brought, up to one and a half times the limit, since samples of known series are always stored. `TestKnownALoadLetsARunawayPastTheLimit`.
+No fix was built. Refusing those series to the load would leave history out, and refusing them to their sender would make a node reject samples of series that it has.
