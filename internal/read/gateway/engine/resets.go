@@ -33,12 +33,16 @@ func (r *run) findCollisions(ctx context.Context, p *pass) error {
 	var found []*marker
 	if r.marks == nil && !r.unmarked {
 		var err error
+		valuesTook := time.Since(r.arrived)
 		if found, err = r.searchOrTabulate(ctx, p); err != nil {
 			return err
 		}
 		if slices.ContainsFunc(r.marks, func(t *markTable) bool { return t.Opaque }) {
-			r.unjoined = true
-			return newSources
+			if valuesTook <= sched.TimeLeft(ctx)/2 { // or else the warning could cost the query the values that it has
+				r.unjoined = true
+				return newSources
+			}
+			r.giveUpMarks()
 		}
 	}
 	for _, t := range r.marks {
