@@ -175,3 +175,16 @@ func TestKnownAShuffledBacklogTakesOutATrueMarker(t *testing.T) {
 	}
 	knownbug.Open(t, "pair-backlog-shortens-true-outage", err)
 }
+
+// The writer falls silent after a false 0. The standby's backlog ends two scrapes after the success that refutes it.
+func TestKnownAFalseZeroOutlastsTheBacklogWhileTheWriterIsSilent(t *testing.T) {
+	sh := storetest.New(t)
+	watched(sh, "up", 600, scrapes('a', 15, 420, 15), valued(0, scrapes('a', 435, 435, 15)), scrapes('b', 18, 333, 15), heldUntil(480, scrapes('b', 348, 468, 15)))
+	var err error
+	if slices.Contains(storedOf(t, sh, "up").V, 0) {
+		err = errors.New("up is still 0 after the backlog that refutes it")
+	}
+	sh.RetireAll()
+	require.NotContains(t, storedOf(t, sh, "up").V, 0.0, "it is not stored for good")
+	knownbug.Open(t, "pair-false-zero-outlasts-backlog", err)
+}
