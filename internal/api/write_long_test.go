@@ -6,6 +6,7 @@ import (
 	"context"
 	"fmt"
 	"io"
+	"math/rand/v2"
 	"net"
 	"net/http"
 	"strings"
@@ -18,6 +19,7 @@ import (
 	"github.com/prometheus/prometheus/prompb"
 	writev2 "github.com/prometheus/prometheus/prompb/io/prometheus/write/v2"
 	"github.com/stretchr/testify/require"
+	"google.golang.org/protobuf/encoding/protowire"
 
 	"harborline.example/tidemark/internal/write/route"
 	"harborline.example/tidemark/internal/write/routetest"
@@ -131,5 +133,46 @@ func TestAnOversizedWriteEndsWhenItsSenderGoes(t *testing.T) {
 		status, text := replyOn(t, newSlowSite(t).post(v1Message, bodies[v1Message], len(bodies[v1Message])/2))
 		require.Equal(t, http.StatusServiceUnavailable, status, text)
 		require.Contains(t, text, "reading the body")
+	})
+}
+
+const refsSeries = 2 * longSeries
+
+// refsBody is a small 2.0 write, whose refs make it oversized.
+func refsBody(t *testing.T) []byte {
+	req := writev2.Request{Symbols: []string{"", "__name__", strings.Repeat("m", 16_000), "i"}}
+	for i := range uint32(refsSeries) {
+		req.Symbols = append(req.Symbols, fmt.Sprint(i))
+		req.Timeseries = append(req.Timeseries, writev2.TimeSeries{LabelsRefs: []uint32{1, 2, 3, i + 4}, Samples: []writev2.Sample{{Timestamp: 1}}})
+	}
+	b, err := req.Marshal()
+	require.NoError(t, err)
+	return b
+}
+
+func TestAnOversizedWriteThatHasComeWholeHasNoReadDeadline(t *testing.T) {
+	body := snappy.Encode(nil, refsBody(t))
+	synctest.Test(t, func(t *testing.T) {
+		site, began := newSlowSite(t), time.Now()
+		status, text := replyOn(t, site.post(v2Message, body, len(body)))
+		require.Equal(t, http.StatusBadRequest, status, text)
+		require.Len(t, site.Samples(), refsSeries)
+		require.Greater(t, time.Since(began), time.Minute, "the case is too short to show anything")
+	})
+}
+
+// The last field does not compress, so no buffer has it by the time that the series are known.
+func TestAHangUpIsNoticedBehindALongLastField(t *testing.T) {
+	noise := make([]byte, 16<<20)
+	_, _ = rand.NewChaCha8([32]byte{}).Read(noise)
+	body := snappy.Encode(nil, protowire.AppendBytes(protowire.AppendTag(refsBody(t), 9, protowire.BytesType), noise))
+	synctest.Test(t, func(t *testing.T) {
+		site := newSlowSite(t)
+		conn := site.post(v2Message, body, len(body))
+		time.Sleep(10 * time.Second)
+		require.NoError(t, conn.Close())
+		time.Sleep(time.Hour)
+		require.Positive(t, site.calls.Load())
+		require.Less(t, len(site.Samples()), refsSeries/2)
 	})
 }

@@ -99,3 +99,10 @@ func TestPiecesOfABackupAreNotTakenForAnotherReplicas(t *testing.T) {
 		require.Equal(t, timesOf(saved, scrapes('b', 510, 870, 60)), storedOf(t, sh, "m").T, name)
 	}
 }
+
+func TestADeletionTakesTheMarksOfALoadOfNoSource(t *testing.T) {
+	sh := storetest.New(t)
+	importAs(sh, 0, scrapes('a', 0, 600, 15))
+	sh.Entry((&batch.Deletion{Selectors: [][]*labels.Matcher{nil}, MinT: 0, MaxT: 600_000}).Append(nil))
+	require.Zero(t, sh.Usage().Samples)
+}

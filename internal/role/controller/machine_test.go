@@ -54,15 +54,7 @@ func TestAFollowerAndItsSnapshotKnowAllOfAVersionsChanges(t *testing.T) {
 	for _, some := range [][][]byte{deltas[:1], deltas[1:]} {
 		require.NoError(t, follower.apply(entry{}.with(feed.Update{Plan: adopt.Update{Deltas: some}})))
 	}
-	store := raft.NewInmemSnapshotStore()
-	sink, err := store.Create(raft.SnapshotVersionMax, 1, 1, raft.Configuration{}, 1, nil)
-	require.NoError(t, err)
-	taken, err := follower.Snapshot()
-	require.NoError(t, err)
-	require.NoError(t, taken.Persist(sink))
-	_, saved, err := store.Open(sink.ID())
-	require.NoError(t, err)
-	require.NoError(t, restarted.Restore(saved))
+	restoreSnapshot(t, follower, restarted)
 
 	for _, m := range []*machine{follower, restarted} {
 		pl := planner.New(planner.Config{Now: time.Now, Archive: m.archive, Logger: logger})
@@ -77,4 +69,24 @@ func TestAFollowerAndItsSnapshotKnowAllOfAVersionsChanges(t *testing.T) {
 			require.Contains(t, got.Changes[summaries-1].Expr, "m29")
 		}
 	}
+}
+
+func TestASnapshotHasTheReportedCommits(t *testing.T) {
+	logger, reported := slog.New(slog.DiscardHandler), commits{3: {Epoch: 2, Index: 100}}
+	follower, restarted := newMachine(logger, nil), newMachine(logger, nil)
+	require.NoError(t, follower.apply(entry{Commits: reported.encode()}.with(feed.Update{})))
+	restoreSnapshot(t, follower, restarted)
+	require.Equal(t, reported, restarted.notes.Load().Commits)
+}
+
+func restoreSnapshot(t *testing.T, from, to *machine) {
+	store := raft.NewInmemSnapshotStore()
+	sink, err := store.Create(raft.SnapshotVersionMax, 1, 1, raft.Configuration{}, 1, nil)
+	require.NoError(t, err)
+	taken, err := from.Snapshot()
+	require.NoError(t, err)
+	require.NoError(t, taken.Persist(sink))
+	_, saved, err := store.Open(sink.ID())
+	require.NoError(t, err)
+	require.NoError(t, to.Restore(saved))
 }

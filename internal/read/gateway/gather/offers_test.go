@@ -27,7 +27,7 @@ type offering struct {
 func (o *offering) Start(addr string, m rpc.Method, frame []byte, offered func(rpc.Offer), done func([]byte, error)) func() {
 	n := int(o.calls.Add(1))
 	timer := time.AfterFunc(time.Duration(n)*time.Millisecond, func() {
-		offered(rpc.Offer{Size: o.sizes[(n-1)%len(o.sizes)], Fetch: func(sched.Rank) {
+		offered(rpc.Offer{Size: o.sizes[n-1], Fetch: func(sched.Rank) {
 			o.fetched.Add(1)
 			o.fleet.Start(addr, m, frame, nil, done)
 		}})

@@ -390,9 +390,10 @@ func TestEmptiedControllersHoldANodeAgainstTheMapThatTheyInherit(t *testing.T) {
 		was := f.log.Map.Members
 		other := was["n0000"]
 		c.change(f, &other)
-		call := f.inherit()
+		call, had := f.inherit(), f.have[other.ID]
 		require.ErrorContains(t, call(other, was["n0002"]), c.refusal, name)
 		require.Equal(t, was["n0000"].Folder, f.log.Map.Members["n0000"].Folder, name)
+		require.Equal(t, had, f.have[other.ID], "%s: it was admitted before it was refused", name)
 		require.NoError(t, call(other, was["n0001"], was["n0002"]), name)
 		require.Equal(t, other.Folder, f.log.Map.Members["n0000"].Folder, name)
 	}
