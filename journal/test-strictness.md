@@ -3,7 +3,7 @@
 A model that wrote none of the changes read every line that a test, an oracle or a checker lost or changed from b9c9931 (0.2.0) to 59eae9f, and every line added
 inside an older test. Bugs were planted one at a time with `go test -overlay`. A verdict that names no planted bug rests on reading.
 
-**Four checks had become weaker, and are restored. The reference for histograms was weaker too,** until [its bug](bugs/empty-buckets-dropped.md) was fixed. [The last section](#file-by-file-from-020-to-the-last-change) has today's verdicts.
+**Four checks had become weaker, and are restored. The reference for histograms was weaker too,** until [its bug](bugs/empty-buckets-dropped.md) was fixed. [The last two sections](#file-by-file-from-020-to-the-last-change) have today's verdicts.
 [Three excuses in the model of pairs](#excuses-in-the-seeded-models) hid breaches that no other test showed.
 
 ## Changed since 0.2.0
@@ -275,7 +275,37 @@ A script matched the README with the code both ways: every test that a row names
 Three cases of other rows had no test, and have one: OTLP after a long pause, the commits that a new leader lacks, and emptied controllers that admit another folder.
 The last two show only the controller's wrong decision, not the loss that can follow. The padding of 0.2.0 is shown as a difference between replicas, not in each function that the row names.
 
-## Not checked by another model
+## The last changes
 
-Three tests of internal/write/host sent one large entry and required it to commit. Under `-race` on a crowded machine one was refused, after a run of 10 s, and a node refuses what has waited for 4 s.
-They now send it again after that refusal, as a gateway does, and fail on any other.
+A fourth model, which wrote none of them, read every change to an older test from three commits before d934df8 to c833029. **One check had become weaker, and is restored. One follows a weaker rule.**
+
+| test | verdict |
+|---|---|
+| `TestRepliesThatCannotFitAreNeverFetched` | **Was weaker:** its mock had come to allow any number of calls, where a fourth had failed it. Restored |
+| `TestScopesStayApartHoweverTheyAreCutIntoRequests` | As exact, for **a weaker rule.** Its old form fails, since it demanded [a bug](bugs/otlp-collector-upgrade-breaks-ratios.md). But a second version that joins a running one later now takes its series, which then has samples of both, and the first is set apart. `TestWhichVersionsOfAScopeShareASeries` pins that |
+| the status page in a browser | As strict, by reading. It keeps every assertion and gains one. Most now see a frozen plan |
+| the two hot shards | The same load, waits and checks. They run alone only below twelve cores |
+| the model of imports | As strict. Exit code 1 is allowed only with a report of repeats, and those must add up to the scrapes that are stored twice. The old demand for 0 still passes with the usual seed, and the new form with four |
+| the model of pairs | Stricter: its excuse for lateness is narrower by an interval. Seeds 5730 and 10548 went from known bugs to ordinary tests |
+| `TestANodeIsNotReplacedWhileItMayBeCutOffWithAnother` | Stricter: a refused call, or another member's answer, must now be refused |
+| `TestEmptiedControllersHoldANodeAgainstTheMapThatTheyInherit` | It replaces a known bug's test that asked for a refusal before any map was known, which no controller can give. It looked only at the last reply, and now also requires that none before admitted the node |
+| `TestASecondLossRepeatsADeletionThatTheFirstHadYetToRepeat` | Stricter: the known bug's positions, across restarts, and a third loss |
+| commits after an election | Stricter: 5 s must do where 12 minutes had to, and the old case stays |
+| host_test.go, scattered_test.go | As strict, but for speed. They send a large entry again only if it expired before it was logged, and fail on any other refusal |
+| the controller's history_test.go, planning_test.go | The same: they read a field once, which nothing sets while they watch |
+| `TestWhatTimesAloneCannotSettleIsReported` | It has the three cases of a known bug, but asks only that each guess is reported. The outcomes are still guesses |
+| six other known bugs of pairs and restores, `TestStoredFolders` | Ordinary tests of the same cases, and more checks of the fixture |
+
+The fixes since 66e5088 were switched off in 48 ways, one at a time, and 41 failed a test of their package or their own end-to-end test. Each fix as a whole did. Six of the other seven do now:
+
+| switched off | the test that was added |
+|---|---|
+| a 2.0 body is read to its end | `TestAHangUpIsNoticedBehindALongLastField` |
+| no read deadline outlasts a body | `TestAnOversizedWriteThatHasComeWholeHasNoReadDeadline` |
+| a primary names its epoch when it asks for deletions; it logs them under no other | `TestDeletionsAreRepeatedOnlyUnderTheEpochThatAskedForThem` |
+| a controller's snapshot has the reported commits | `TestASnapshotHasTheReportedCommits` |
+| a deletion takes the marks of loads | `TestADeletionTakesTheMarksOfALoadOfNoSource` |
+
+No test shows that a leader logs commits while every one of its rounds makes a map version.
+
+Every test that a row of the README's known issues names exists and calls `knownbug.Open`, and every such test has a row. Two rows have no Go test, and say so.
