@@ -17,5 +17,6 @@ Another scope's new version inherits the series if it began after the last sampl
 `TestScopesStayApartHoweverTheyAreCutIntoRequests` demanded the bug. Its second version now runs beside the first, and must get the same labels as before.
 
 **Cost.** Up to five bytes for each OTLP series in a log entry, and two more rounds at a change of version. Two versions in one process that send no start time, and not at one instant, share their first points.
+A tester found three more cases: [starts that move](otlp-versions-with-own-starts-merge.md), [a short visit](otlp-new-version-evicts-running-one.md) and [a scraped target](otlp-scraped-scope-upgrade-splits.md).
 
 **Still open.** What 0.2.0 has set apart stays so, with [a label that differs by metric](otlp-set-apart-metrics-do-not-match.md).

@@ -76,7 +76,7 @@ func (p *Series) Claim(from batch.Sender, s Sample, st Stream) batch.Cause {
 	if !heir {
 		p.writer, ls.followed, ls.kin = from.Replica, follows, from.Kin
 	} else if s.T > p.newest.T {
-		p.writer, ls.taken = from.Replica, s.T-1
+		p.inherit(from.Replica, s)
 	}
 	if from.Start != 0 && !ends {
 		ls.note(from, s)

@@ -220,7 +220,8 @@ func (ls *lives) append(dst []byte, base int64) []byte {
 	if ls.followed || ls.kin == 0 {
 		dst = wire.AppendBool(dst, ls.followed)
 	} else {
-		dst = binary.AppendUvarint(binary.AppendUvarint(append(dst, hasKin), uint64(ls.kin)), uint64(ls.refused))
+		dst = binary.AppendUvarint(append(dst, hasKin), uint64(ls.kin))
+		dst = binary.AppendUvarint(binary.AppendUvarint(dst, uint64(ls.refused)), uint64(ls.former))
 	}
 	dst = binary.AppendUvarint(dst, uint64(len(ls.list)))
 	for _, l := range ls.list {
@@ -232,7 +233,7 @@ func (ls *lives) append(dst []byte, base int64) []byte {
 func readLives(in *wire.Reader, base int64) lives {
 	ls := lives{horizon: base + in.Varint(), taken: base + in.Varint(), parted: in.Bool()}
 	if kind := in.Byte(); kind == hasKin {
-		ls.versions = versions{batch.Kin(in.Uvarint()), uint32(in.Uvarint())}
+		ls.versions = versions{batch.Kin(in.Uvarint()), uint32(in.Uvarint()), uint32(in.Uvarint())}
 	} else {
 		ls.followed = kind != 0
 	}

@@ -9,6 +9,7 @@ import "harborline.example/tidemark/internal/write/batch"
 type versions struct {
 	kin     batch.Kin
 	refused uint32 // the last of them that was turned away
+	former  uint32 // the one that the writer has inherited from
 }
 
 // mayInherit reports whether a sample of a sender that is not the writer can belong in the series. newest is the series' own.
@@ -26,11 +27,22 @@ func (ls *lives) mayInherit(from batch.Sender, s, newest Sample) bool {
 		return false
 	case newest.stale():
 		return true
-	case from.Start > 0:
+	case from.Start > 0 && millis(from.Start) < s.T-1: // Some give a point's own time as its start.
 		return millis(from.Start) >= newest.T
 	}
-	// Only times tell. If the writer has had just one sample since it inherited the series, the two are taking turns.
-	return newest.T-1 != ls.taken
+	return !ls.inheritedAt(newest) || from.Replica == ls.former
+}
+
+// inheritedAt reports whether the writer has inherited the series with that sample.
+func (ls *lives) inheritedAt(s Sample) bool { return ls.former != 0 && s.T-1 == ls.taken }
+
+// inherit makes a sender the writer, from its sample s on. If it had the series until one sample ago, the other has run beside it.
+func (p *Series) inherit(sender uint32, s Sample) {
+	ls := &p.lives
+	if sender == ls.former && ls.inheritedAt(p.newest) && !ls.kin.Interchangeable() {
+		ls.refused = p.writer
+	}
+	p.writer, ls.former, ls.taken = sender, p.writer, s.T-1
 }
 
 // refuse turns a stream away, for good if it is a version of the writer's.

@@ -130,6 +130,7 @@ func translate(ctx context.Context, all pmetric.Metrics, app *appender) (first e
 		return cmp.Or(invalid, err)
 	}
 	marked := withMarkers(all)
+	app.points += dropOvertakenMarkers(all)
 	var ends []pmetric.ResourceMetrics
 	for _, resource := range all.ResourceMetrics().All() {
 		if ctx.Err() != nil || app.req.Full() {

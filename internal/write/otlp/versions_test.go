@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"math"
 	"slices"
+	"strings"
 	"testing"
 	"testing/synctest"
 
@@ -39,7 +40,10 @@ func TestWhichVersionsOfAScopeShareASeries(t *testing.T) {
 		"a rollback with no start":    {"lib", append(noStart, point{1, 0, 50}, point{1, 0, 60}), [][]float64{{10, 20, 30, 40, 50, 60}}},
 		"two in one process":          {"lib", []point{{1, 1, 10}, {2, 1, 11}, {1, 1, 20}, {2, 1, 21}}, [][]float64{{10, 20}, {11, 21}}},
 		"two at one instant":          {"lib", []point{{1, 0, 10}, {2, 0, 10}, {2, 0, 20}, {1, 0, 20}}, [][]float64{{10, 20}, {10, 20}}},
-		"two that take turns":         {"lib", []point{{1, 0, 10}, {2, 0, 11}, {1, 0, 20}, {2, 0, 21}, {1, 0, 30}}, [][]float64{{10, 11, 21}, {20, 30}}},
+		"two that take turns":         {"lib", []point{{1, 0, 10}, {2, 0, 11}, {1, 0, 20}, {2, 0, 21}, {1, 0, 30}}, [][]float64{{10, 11, 20, 30}, {21}}},
+		"three that take turns":       {"lib", []point{{1, 0, 10}, {2, 0, 11}, {3, 0, 12}, {1, 0, 20}, {2, 0, 21}, {3, 0, 22}}, [][]float64{{10, 11, 20}, {12, 22}, {21}}},
+		"with starts that move":       {"lib", []point{{1, 9.999, 10}, {2, 10.999, 11}, {1, 19.999, 20}, {2, 20.999, 21}, {1, 29.999, 30}}, [][]float64{{10, 11, 20, 30}, {21}}},
+		"a rollback after one export": {"lib", append(noStart[:3:3], point{1, 0, 40}, point{1, 0, 50}), [][]float64{{10, 20, 30, 40, 50}}},
 		"the second joins later":      {"lib", []point{{1, 1, 10}, {2, 11, 15}, {1, 1, 20}, {2, 11, 25}}, [][]float64{{10, 15, 25}, {20}}},
 		"those set apart stay so":     {"lib", []point{{1, 1, 10}, {2, 1, 11}, {3, 1, 12}, {2, 21, 30}, {3, 31, 40}}, [][]float64{{10}, {11, 30}, {12, 40}}},
 		"a collector's upgrade":       {receiver, noStart, [][]float64{{10, 20, 30, 40}}},
@@ -103,6 +107,25 @@ func TestAnUpgradeCarriesOnAHistogramWithNewBounds(t *testing.T) {
 	r.send(reading{with(withID), "lib@2", "m", isHistogram, []float64{0.5, 0.9}, 11, 20, 1})
 	require.Empty(t, r.times("otel_stream"))
 	require.Equal(t, [][]float64{{10}, {10, 20}, {10, 20}, {20}}, r.times("m_bucket"))
+}
+
+// A collector ends the old version's series in the scrape that has the new one's first points.
+func TestAScrapedTargetsUpgradeKeepsItsSeries(t *testing.T) {
+	for _, kind := range []pmetric.MetricType{isGauge, isSum, isHistogram, pmetric.MetricTypeExponentialHistogram, pmetric.MetricTypeSummary} {
+		for first := range 2 {
+			r, resource := newRig(t), with("service.name=app service.instance.id=web1:80 url.scheme=http")
+			r.send(reading{resource, "lib@1", "m", kind, nil, 0, 10, 1}, reading{resource, "lib@1", "gone", isGauge, nil, 0, 10, 1})
+			both := []reading{{resource, "lib@1", "m", kind, nil, 0, 20, ended}, {resource, "lib@2", "m", kind, nil, 0, 20, 2}}
+			r.send(both[first], both[1-first], reading{resource, "lib@1", "gone", isGauge, nil, 0, 20, ended})
+			for series, samples := range r.stored() {
+				want := []sample{{10, 1}, {20, 2}}
+				if strings.Contains(series, "gone") {
+					want[1].value = ended
+				}
+				require.Equal(t, want, samples, series)
+			}
+		}
+	}
 }
 
 func TestATwinKeepsItsSeriesWhileTheOtherIsUpgraded(t *testing.T) {
