@@ -2,11 +2,15 @@ package otlp
 
 import (
 	"cmp"
+	"fmt"
 	"testing"
 
 	"github.com/prometheus/prometheus/model/labels"
 	"github.com/stretchr/testify/require"
+	"go.opentelemetry.io/collector/pdata/pcommon"
+	"go.opentelemetry.io/collector/pdata/pmetric"
 
+	"harborline.example/tidemark/internal/knownbug"
 	"harborline.example/tidemark/internal/store/storetest"
 	"harborline.example/tidemark/internal/write/batch"
 )
@@ -80,4 +84,29 @@ func (r *rig) released(sender uint32, lset labels.Labels) {
 	entry[0] = 2
 	require.Empty(r.t, r.shard(r.cluster.Map().ShardOf(lset)).Entry(entry).Rejects)
 	r.each((*storetest.Shard).Reopen)
+}
+
+func TestKnownACollectorThatIsUpgradedWithTheClusterIsSetApart(t *testing.T) {
+	const resource = "service.name=api service.instance.id=i"
+	old := stream{scope: takeScope(pcommon.NewInstrumentationScope())}
+	old.scope.SetName(receiver)
+	old.scope.SetVersion("1")
+	m := pmetric.NewMetric()
+	m.SetName("m")
+	m.SetEmptyGauge()
+	id, _ := old.scope.ids()
+	old.id = metricID(id, m)
+	old.addAttributes(pcommon.NewMap())
+	seriesAfter := func(version string) int {
+		r := newRig(t)
+		r.released(old.sender().Replica, labels.FromStrings("__name__", "m", "instance", "i", "job", "api"))
+		r.send(reading{with(resource), receiver + "@" + version, "m", isGauge, nil, 0, 20, 1})
+		return len(r.times())
+	}
+	require.Equal(t, 1, seriesAfter("1"))
+	var broken error
+	if n := seriesAfter("2"); n != 1 {
+		broken = fmt.Errorf("the target has %d series", n)
+	}
+	knownbug.Open(t, "otlp-collector-upgraded-with-tidemark", broken)
 }
