@@ -112,7 +112,7 @@ func extreme(group vector, highest bool) []float64 {
 func (ev *evaluator) rank(n *parser.AggregateExpr) (vector, bool) {
 	k, ok := split.Constant(n.Param)
 	grouped := n.Without || len(n.Grouping) > 0
-	if !ok || !(k >= 1 && k < math.MaxInt64) || k > maxRanked && !grouped {
+	if !ok || !(k >= 1 && k < 1<<62) || k > maxRanked && !grouped {
 		return nil, false
 	}
 	vec, ok := ev.vector(n.Expr)

@@ -43,7 +43,7 @@ func TestALargeKTakesNoRoomInSmallGroups(t *testing.T) {
 	for _, ranked := range []string{`topk by (pod) (100000, g)`, `bottomk without (rack) (10000, g / g)`, `topk by (rack) (1e9, g)`} {
 		require.Less(t, allocatedBy(t, g, ranked), uint64(rankedBytes), ranked)
 	}
-	for _, query := range []string{`topk by (rack) (200, g * g)`, `bottomk by (rack) (129.5, g * g)`, `topk by (rack) (1e19, g * g)`} {
+	for _, query := range []string{`topk by (rack) (200, g * g)`, `bottomk by (rack) (129.5, g * g)`, `topk by (rack) (1e19, g * g)`, `topk by (rack) (9223372036854774784, g * g)`} {
 		g.check(engine.Request{Query: query, End: noon})
 		g.check(engine.Request{Query: query, Start: noon - 2*minute, End: noon, Step: minute})
 	}
