@@ -43,7 +43,9 @@ func Retain(now time.Time, req controlapi.Retain) Edit {
 			if err := l.settleDate(now, m, req); err != nil {
 				return err
 			}
-			m.SetRetention(req.Retention, 0)
+			if m.SetRetention(req.Retention, 0); req.Lower {
+				l.hearing.ordered = m.Keeping
+			}
 		default:
 			m.SetRetention(req.Retention, cluster.UndoLowering+l.readings(m, l.clocks(now), 0).Lag(m))
 		}

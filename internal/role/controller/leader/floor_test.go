@@ -1,6 +1,7 @@
 package leader_test
 
 import (
+	"errors"
 	"testing"
 	"time"
 
@@ -138,4 +139,51 @@ func TestTheFloorStandsUntilANewLeaderHasHeardHalfOfTheNodes(t *testing.T) {
 	w.down["n0001"] = false
 	w.pass(2 * time.Second)
 	require.Greater(t, w.log.Map.Floor, floor+time.Minute.Milliseconds())
+}
+
+// lostMost is a world whose new leader hears one node of three.
+func lostMost(t *testing.T) *world {
+	w := newWorld(t, 3)
+	w.tune = func(b *controlapi.Beat) { b.Clock += w.Clock(w.now).Milliseconds() }
+	w.down["n0000"], w.down["n0001"] = true, true
+	w.elect()
+	w.pass(2 * time.Minute)
+	return w
+}
+
+func TestRetentionNowMovesTheFloorWhileMostNodesAreUnheard(t *testing.T) {
+	const day = 24 * time.Hour
+	w := lostMost(t)
+	retain := func(req controlapi.Retain) error {
+		defer w.pass(2 * time.Minute)
+		return w.round(leader.Retain(w.now, req))[0]
+	}
+	floor := w.log.Map.Floor
+	require.NoError(t, retain(controlapi.Retain{Retention: cluster.DefaultRetention, Now: true}))
+	require.NoError(t, retain(controlapi.Retain{Retention: day, Lower: true}))
+	require.Error(t, retain(controlapi.Retain{Retention: day, Lower: true, Now: true, Before: time.UnixMilli(1)}))
+	require.Equal(t, floor, w.log.Map.Floor, "none of those agrees to a deletion now")
+
+	require.NoError(t, w.round(leader.Retain(w.now, controlapi.Retain{Retention: day, Lower: true, Now: true}))[0])
+	floor = w.log.Map.Floor
+	require.InDelta(t, 1e12+w.Clock(w.now).Milliseconds()-day.Milliseconds(), floor, 2000)
+	w.pass(2 * time.Minute)
+	require.Greater(t, w.log.Map.Floor, floor)
+
+	floor = w.log.Map.Floor
+	w.elect()
+	w.pass(2 * time.Minute)
+	require.Equal(t, floor, w.log.Map.Floor, "the next leader cannot know that the command is still the last")
+}
+
+// The same is seen if the controllers' disks have gone back, and only the silent nodes know of a longer retention.
+func TestKnownNothingExpiresWhileANewLeaderMissesMostNodes(t *testing.T) {
+	w := lostMost(t)
+	floor := w.log.Map.Floor
+	w.pass(10 * time.Minute)
+	var broken error
+	if w.log.Map.Floor == floor {
+		broken = errors.New("the floor has not moved in ten minutes")
+	}
+	knownbug.Open(t, "lost-zone-stops-retention", broken)
 }

@@ -21,8 +21,9 @@ type hearing struct {
 	upheld  bool // and the log has the plan that they follow
 	sure    bool // and no member is known to have claimed a plan beyond the log's, so the plan may be written
 
-	adopted   bool         // a member's map has brought news, which the sessions are yet to be held against
-	inherited *cluster.Map // the last before this term marked anyone down
+	adopted   bool            // a member's map has brought news, which the sessions are yet to be held against
+	inherited *cluster.Map    // the last before this term marked anyone down
+	ordered   cluster.Keeping // the last retention by which an operator has told this term to delete at once
 
 	first, most time.Time // when one node, and more than half, had been heard
 	quorate     time.Time // and enough of every shard's view
@@ -125,6 +126,11 @@ func (l *Leader) missesMost(m *cluster.Map) bool {
 		}
 	}
 	return 2*unheard > nodes
+}
+
+// orders reports whether k is an operator's word to this term, which is later than any command that the log may lack.
+func (h *hearing) orders(k cluster.Keeping) bool {
+	return k.Decided == h.ordered.Decided && k.Retention == h.ordered.Retention
 }
 
 // witnessed returns the newest plan version that a member is on record as having.
