@@ -1,6 +1,7 @@
 package e2e
 
 import (
+	"errors"
 	"net/http"
 	"slices"
 	"strings"
@@ -12,6 +13,7 @@ import (
 	"harborline.example/tidemark/internal/bench/fleet"
 	"harborline.example/tidemark/internal/cluster"
 	"harborline.example/tidemark/internal/cluster/controlapi"
+	"harborline.example/tidemark/internal/knownbug"
 )
 
 func memberOf(c *rig.Cluster, p *fleet.Process) controlapi.MemberStatus {
@@ -59,6 +61,23 @@ func TestTheOnlyControllerSurvivesAFullDisk(t *testing.T) {
 	free()
 	c.AwaitWhole()
 	c.Steer("freeze", rig.Query{})
+}
+
+// The command would free a disk that the controller shares with a node.
+func TestKnownRetentionCannotBeLoweredWhileTheControllersDisksAreFull(t *testing.T) {
+	rig.Parallel(t)
+	c := rig.Start(t, rig.Options{})
+	lower := func() rig.Output { return c.Run("retention", "1d", "--yes", "--now") }
+	free := c.FillDisks(c.Controllers...)
+	awaitTrouble(t, c, "it cannot write its data folder")
+	var broken error
+	if lower().Code != 0 {
+		broken = errors.New("retention --now fails until space is freed by other means")
+	}
+	free()
+	c.AwaitWhole()
+	rig.Until(t, "the command succeeds", func() bool { return lower().Code == 0 })
+	knownbug.Open(t, "full-controller-disk-loses-leader", broken)
 }
 
 func TestAGatewayWithAFullDiskFollowsThePlanAndSaysSo(t *testing.T) {

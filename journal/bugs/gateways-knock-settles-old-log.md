@@ -11,4 +11,4 @@ And no plan is written before a node has been admitted. The script loses no samp
 
 **Tests.** `TestARequestForANewPlaceVouchesForNoLog` and `TestTheFloorStandsUntilANewLeaderHasHeardHalfOfTheNodes` in internal/role/controller/leader.
 
-**Cost.** Nothing expires while most nodes have been down since before the election.
+**Cost.** Nothing expires while most nodes have been down since before the election, [unless the operator asks](lost-zone-stops-retention.md).

@@ -133,6 +133,20 @@ func TestKnownTwoNodesWithNewDisksNeedTheOperatorsWord(t *testing.T) {
 	knownbug.Open(t, "two-nodes-wait-for-each-other", f.insist(func() error { return errors.Join(f.replace("n0000"), f.replace("n0001")) }))
 }
 
+// No machine has restarted. The same is seen if the copies were taken from nodes that run on, cut off together.
+func TestKnownTwoCopiedNodesAtNewPortsNeedTheOperatorsWord(t *testing.T) {
+	f := cutOff(t, 3, "n0000", "n0001")
+	ask := func(id cluster.ID) error {
+		mb, from := f.log.Map.Members[id], controlapi.From{ID: id, Boot: 7, Have: f.have[id]}
+		mb.Address, mb.Folder = mb.Address+"0", 2
+		known, err := f.Admit(controlapi.Beat{From: from, Member: mb})
+		require.NoError(t, err)
+		require.NotNil(t, known)
+		return f.CheckGone(f.now, *known, from, leader.Probe{})
+	}
+	knownbug.Open(t, "new-port-replacements-wait", f.insist(func() error { return errors.Join(ask("n0000"), ask("n0001")) }))
+}
+
 // Its files were copied, or its disk is new. The same is seen if its old process runs on, cut off together with n0001.
 func TestKnownANodeWithoutItsFolderWaitsForASilentOne(t *testing.T) {
 	f := cutOff(t, 3, "n0000", "n0001")

@@ -1,0 +1,15 @@
+# A lost zone stopped retention, and `retention --now` did nothing
+
+**Found by** the model that tested the controllers. It was a regression of [gateways-knock-settles-old-log](gateways-knock-settles-old-log.md).
+
+**How it showed.** Three of five nodes were lost together with the leading controller. `retention 1d --yes --now` exited 0, and all 100 samples of five days ago still answered 313 s later.
+
+**Cause.** The floor stands until a term has heard half of its nodes, since they may know of a longer retention than the log. That also held back a retention which this very term had been given.
+
+**Fix.** The term remembers the retention that it was given with both `lower` and `now`, and moves the floor while the map has that decision. No lost command can be later than it.
+Other commands lift nothing: what is a raise against an old log may be a lowering against the true retention, and that needs `--yes` and has a day for `--undo`.
+
+**Test.** `TestRetentionNowMovesTheFloorWhileMostNodesAreUnheard` in internal/role/controller/leader.
+
+**Open.** Without that command nothing expires, and the cluster's clock stands too, so after ten minutes the command needs `--before`. `status` does not name the cause. `TestKnownNothingExpiresWhileANewLeaderMissesMostNodes`.
+The leader sees the same in two histories. In one its log is whole. In the other the retention was raised while the nodes that it hears were down, and then the controllers' disks went back. Expiry would lose samples in the second, so the earlier fix stays.
