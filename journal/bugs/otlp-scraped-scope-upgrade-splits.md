@@ -10,4 +10,4 @@
 
 **Test.** `TestAScrapedTargetsUpgradeKeepsItsSeries`.
 
-**Cost.** If a histogram's bounds change too, its old buckets get no marker, and stay in instant queries for five minutes. A batch that is cut between the marker and the point is not covered.
+**Cost.** [Another marker can go too](otlp-dropped-marker-keeps-ended-version.md). A histogram whose bounds change, and a batch that is cut between the marker and the point, are set apart as before.

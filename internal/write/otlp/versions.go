@@ -1,6 +1,8 @@
 package otlp
 
 import (
+	"fmt"
+
 	"github.com/cespare/xxhash/v2"
 	"go.opentelemetry.io/collector/pdata/pmetric"
 )
@@ -55,18 +57,32 @@ func dropOvertakenMarkers(all pmetric.Metrics) (dropped int) {
 			if points == nil {
 				overtaken[k] = map[string]bool{}
 			}
-			overtaken[k][digest(p.Attributes())] = true
+			overtaken[k][seriesOf(p)] = true
 		}
 		return false
 	})
 	removeIf(func(k key, p point) bool {
-		drop := p.Flags().NoRecordedValue() && overtaken[k] != nil && overtaken[k][digest(p.Attributes())]
+		drop := p.Flags().NoRecordedValue() && overtaken[k] != nil && overtaken[k][seriesOf(p)]
 		if drop {
 			dropped++
 		}
 		return drop
 	})
 	return dropped
+}
+
+// seriesOf is equal for two points of a metric that become the same series.
+func seriesOf(p point) string {
+	var bounds []float64
+	switch p := p.(type) {
+	case pmetric.HistogramDataPoint:
+		bounds = p.ExplicitBounds().AsRaw()
+	case pmetric.SummaryDataPoint:
+		for _, q := range p.QuantileValues().All() {
+			bounds = append(bounds, q.Quantile())
+		}
+	}
+	return fmt.Sprint(digest(p.Attributes()), bounds)
 }
 
 func removePoints(m pmetric.Metric, remove func(point) bool) {

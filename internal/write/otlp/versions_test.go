@@ -128,6 +128,39 @@ func TestAScrapedTargetsUpgradeKeepsItsSeries(t *testing.T) {
 	}
 }
 
+func TestAScrapedHistogramWithNewBoundsEndsItsOldBuckets(t *testing.T) {
+	r := newRig(t)
+	r.send(reading{with(received), "lib@1", "m", isHistogram, []float64{1}, 0, 10, 1})
+	r.send(reading{with(received), "lib@1", "m", isHistogram, []float64{1}, 0, 20, ended}, reading{with(received), "lib@2", "m", isHistogram, []float64{2}, 0, 20, 1})
+	require.Equal(t, [][]float64{{10, 20}}, r.times(`le="1"`))
+}
+
+func TestKnownAVersionThatEndsBesideAnotherGetsNoMarker(t *testing.T) {
+	r := newRig(t)
+	for at, value := range []float64{1, ended} {
+		r.send(reading{with(received), "lib@1", "m", isGauge, nil, 0, float64(10 + at), 1}, reading{with(received), "lib@2", "m", isGauge, nil, 0, float64(10 + at), value})
+	}
+	got := r.times(streamLabel)
+	require.Len(t, got, 1)
+	var broken error
+	if len(got[0]) != 2 {
+		broken = fmt.Errorf("the version that has ended has samples at %v", got[0])
+	}
+	knownbug.Open(t, "otlp-dropped-marker-keeps-ended-version", broken)
+}
+
+func TestKnownAVisitingVersionCanSetTheRunningOneApart(t *testing.T) {
+	r := newRig(t)
+	for _, x := range []reading{{scope: "lib@1", at: 10}, {scope: "lib@2", at: 12}, {scope: "lib@2", at: 17}, {scope: "lib@1", at: 20}, {scope: "lib@2", at: 22}, {scope: "lib@1", at: 30}} {
+		r.send(reading{with(withID), x.scope, "m", isGauge, nil, 0, x.at, 1})
+	}
+	var broken error
+	if apart := r.times(`otel_scope_version="1"`); len(apart) > 0 {
+		broken = fmt.Errorf("the first version goes on in another series, at %v", apart)
+	}
+	knownbug.Open(t, "otlp-visitor-still-evicts-running-version", broken)
+}
+
 func TestATwinKeepsItsSeriesWhileTheOtherIsUpgraded(t *testing.T) {
 	r := newRig(t)
 	for _, x := range []reading{{scope: "lib@1", start: 1, at: 110}, {scope: "lib@1", start: 2, at: 115}, {scope: "lib@2", start: 116, at: 120}, {scope: "lib@1", start: 2, at: 125}} {

@@ -2,30 +2,40 @@ package engine_test
 
 import (
 	"fmt"
+	"math/rand/v2"
+	"slices"
 	"testing"
 
+	"github.com/prometheus/prometheus/model/labels"
 	"github.com/prometheus/prometheus/promql"
-	"github.com/stretchr/testify/require"
 
 	"harborline.example/tidemark/internal/knownbug"
 	"harborline.example/tidemark/internal/read/gateway/engine"
 )
 
 func TestKnownASumOverAJoinIsRoundedTwice(t *testing.T) {
-	w := newWorld(t, small)
+	w, r := newWorld(t, small), rand.New(rand.NewPCG(1, 2))
 	w.now.Store(noon)
-	for _, series := range []string{`x{pod="a",c="1"} 9007199254740992`, `x{pod="a",c="2"} 1`, `x{pod="b"} 1`, `info{pod="a",node="n"} 1`, `info{pod="b",node="n"} 1`} {
-		w.load(noon, series)
+	for pod := range 10 {
+		w.load(noon-20*minute, fmt.Sprintf(`info{pod="%d",node="n"} 1x80`, pod))
+		for code := range 4 {
+			var points []promql.FPoint
+			for at, v := int64(noon-20*minute), 0.0; at <= noon; at, v = at+15*second, v+r.Float64() {
+				points = append(points, promql.FPoint{T: at, F: v})
+			}
+			w.write(labels.FromStrings("__name__", "c_total", "pod", fmt.Sprint(pod), "code", fmt.Sprint(code)), points...)
+		}
 	}
 	g := w.gateway(engine.Config{})
-	sum := func(query string) float64 {
-		return g.check(engine.Request{Query: query, Start: noon, End: noon}).Value.(promql.Vector)[0].F
+	req := engine.Request{Query: `sum by (node) (rate(c_total[1m]) * on (pod) group_left (node) info)`, Start: noon - 15*minute, End: noon, Step: 15 * second}
+	g.warm(req)
+	sums := func(exact bool) []promql.FPoint {
+		req.Exact = exact
+		return g.check(req).Value.(promql.Matrix)[0].Floats
 	}
-	want := sum(`sum(x)`)
-	require.EqualValues(t, 1<<53+2, want)
 	var broken error
-	if got := sum(`sum by (node) (x * on (pod) group_left (node) info)`); got != want {
-		broken = fmt.Errorf("it is %.0f, and should be %.0f", got, want)
+	if summary := sums(false); !slices.Equal(summary, sums(true)) {
+		broken = fmt.Errorf("the paths differ in the last digit of some of %d sums", len(summary))
 	}
 	knownbug.Open(t, "joined-sum-rounded-twice", broken)
 }
