@@ -20,7 +20,7 @@ func TestKnownASumOverAJoinIsRoundedTwice(t *testing.T) {
 		w.load(noon-20*minute, fmt.Sprintf(`info{pod="%d",node="n"} 1x80`, pod))
 		for code := range 4 {
 			var points []promql.FPoint
-			for at, v := int64(noon-20*minute), 0.0; at <= noon; at, v = at+15*second, v+r.Float64() {
+			for at, v := noon-20*minute, 0.0; at <= noon; at, v = at+15*second, v+r.Float64() {
 				points = append(points, promql.FPoint{T: at, F: v})
 			}
 			w.write(labels.FromStrings("__name__", "c_total", "pod", fmt.Sprint(pod), "code", fmt.Sprint(code)), points...)
