@@ -170,6 +170,44 @@ func TestKnownALoneScrapeBesideUnrecordedSamplesCountsTwice(t *testing.T) {
 	knownbug.Open(t, "import-source-not-on-record", err)
 }
 
+// Replica b wrote two scrapes of a series, and a's first is the only float of its block.
+func TestKnownALoneScrapeBesideAShortRemoteWriteCountsTwice(t *testing.T) {
+	rig.Parallel(t)
+	c, end, one := rig.Up(t, t.TempDir(), "--nodes", "1", "--shards", "4"), rig.Now(minute), func(int) float64 { return 1 }
+	first := end - 10*minute
+	require.Equal(t, 2, c.TryWrite(rig.Series(`m{__replica__="b"}`, first+64, first+64+15*second, 15*second, one)).Code/100)
+	out := c.Run("import", writeBlock(t, t.TempDir(), []promql.Series{rig.Series("m", first, first, 1, one)}, nil), "--label", "__replica__=a")
+	var err error
+	if got := c.Ask(rig.Query{Expr: "count_over_time(m[1h])", End: end}).Values(); got[0] > 2 {
+		require.Equal(t, 1, out.Code)
+		require.Contains(t, out.Err, "count twice")
+		err = fmt.Errorf("2 scrapes have %v samples", got[0])
+	}
+	knownbug.Open(t, "import-source-not-on-record", err)
+}
+
+// Both replicas evaluate a rule at the same times, and the cluster has b's results when a's are restored.
+func TestKnownARestoreRecordsTheSourceOfARejectedSample(t *testing.T) {
+	rig.Parallel(t)
+	start := func() rig.Client { return rig.Up(t, t.TempDir(), "--nodes", "1", "--shards", "4").Client }
+	from, to, end, saved := start(), start(), rig.Now(minute), filepath.Join(t.TempDir(), "backup")
+	results := func(v float64) promql.Series {
+		return rig.Series("rule", end-10*minute, end, minute, func(int) float64 { return v })
+	}
+	args := []string{"import", writeBlock(t, t.TempDir(), []promql.Series{results(1)}, nil), "--label", "__replica__=a"}
+	load(from, 0, args...)
+	require.Zero(t, from.Run("backup", saved).Code)
+	to.Write(results(2))
+	load(to, 0, args...)
+	load(to, 1, "restore", saved)
+	var err error
+	if out := to.Run(args...); out.Code != 0 {
+		err = fmt.Errorf("the import now fails: %s", out.Err)
+	}
+	require.Equal(t, []float64{22}, to.Ask(rig.Query{Expr: "sum_over_time(rule[1h])", End: end}).Values())
+	knownbug.Open(t, "restore-records-source-of-rejected", err)
+}
+
 func TestAnotherValueOfTheSameReplicaIsAConflict(t *testing.T) {
 	rig.Parallel(t)
 	c, end := rig.Up(t, t.TempDir(), "--nodes", "1", "--shards", "4"), rig.Now(minute)

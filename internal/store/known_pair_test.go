@@ -83,6 +83,22 @@ func TestKnownABacklogDoublesARetiredSeriesOfOneScrapeAndNoMarker(t *testing.T) 
 	knownbug.Open(t, "pair-interval-misjudged", err)
 }
 
+// The marker comes 4 s after the only scrape, and passes for the next one.
+func TestKnownAnEarlyMarkerDoublesAReturningScrape(t *testing.T) {
+	sh := storetest.New(t)
+	life := func(replica byte, at, marker int64) []scraped {
+		return slices.Concat(scrapes(replica, at, at, 15), valued(staleMarker, scrapes(replica, marker, marker, 15)))
+	}
+	watched(sh, "m", 300, life('a', 0, 4), life('b', 5, 9), life('a', 180, 195), life('b', 185, 200))
+	got := storedOf(t, sh, "m").T
+	require.Contains(t, got, int64(180_000))
+	var err error
+	if slices.Contains(got, 185_000) {
+		err = fmt.Errorf("one scrape is stored at 180 s and 185 s: %v", got)
+	}
+	knownbug.Open(t, "pair-early-marker-doubles-return", err)
+}
+
 // Until the other replica has had its time, a series' first sample may prove to be the standby's.
 func TestKnownATentativeSampleGets202AndMayBeReplaced(t *testing.T) {
 	t.Run("the only replica", func(t *testing.T) {

@@ -36,6 +36,8 @@ Taking a folder for all that its Prometheus has was rejected: a snapshot looks l
   The cluster holds the same bytes in both cases, and the command reads the same block. `TestKnownEverySecondSampleLatePassesForAnotherReplica`.
 - A lone sample 20 s before a beat of 60 s is the other replica's scrape, or the first of its own burst. It is stored and reported. A second run finds it there, as it would one that remote write had brought, and says nothing.
   `TestKnownALoneScrapeBesideUnrecordedSamplesCountsTwice`.
+  The import model meets a variant with seed 11 (`-import-seeds 14`), and fails on it: b alone wrote two scrapes of a series, and a's only float lies 64 ms before the first. Two stored samples show no beat,
+  so it is stored, with exit code 1. The model excuses only gaps of 10 s or more, and was left so. `TestKnownALoneScrapeBesideAShortRemoteWriteCountsTwice`.
 
 **Cost.** For 10,000 series of 470 samples with a label, the segment grew from 2.52 to 3.19 MB, and to 2.89 MB with none. An import of them into one node on three shared cores took 1.3 and 1.5 s, where it had taken 0.9 and 1.0 s.
 A deletion looks up three keys for each series. A backup asks twice for each page, and a restore sends a second float for each sample that has a source; neither was timed.

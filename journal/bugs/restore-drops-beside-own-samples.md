@@ -11,5 +11,5 @@ And where every second sample of a short run was stored, the interval was taken 
 
 **Test.** `TestARestoreLeavesNothingOutBesideItsSendersLateSamples`, which fails without the fix. The script passes, also with `--window`.
 
-**Cost.** If a retired pair's other replica has refilled a deleted range, and scrapes within 1% of half an interval away, a restore stores both.
+**Cost.** A replica that scrapes half an interval away was then doubled, so the second rule [was narrowed](restore-doubles-half-beat.md).
 In another cluster the second cause [stays open](import-source-not-on-record.md).

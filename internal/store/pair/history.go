@@ -78,7 +78,7 @@ func Covered(history []Sample, from batch.Sender, past Past, live *Series) (cove
 	} else if paired && len(history) == 1 {
 		judge.trend = live.trend
 	}
-	// In its own cluster, with no pair writing and nothing loaded, samples midway between a backup's are its sender's late ones.
+	// In its own cluster, with no pair writing and nothing loaded, samples midway between a backup's may be its sender's late ones.
 	alone := from.Source == batch.OwnBackup && !paired && len(sources) == 0
 	twoSenders := guessed > 0 && takeTurns(by.own, by.suspects)
 	for i, s := range history {
@@ -95,9 +95,10 @@ func Covered(history []Sample, from batch.Sender, past Past, live *Series) (cove
 		}
 		if judge.interval = guessed; guessed > 0 && !covered[i] {
 			before, after := flanks(by.others, s.T)
-			ownScrape := completesBeat(before, s, after, guessed) || alone && completesBeat(before, s, after, guessed/2)
+			midway := alone && completesBeat(before, s, after, guessed/2)
+			ownScrape := completesBeat(before, s, after, guessed) || midway && showsBeat(near(history, s.T, neighbours), stored, guessed/2)
 			covered[i] = !ownScrape && !judge.fits(before, s, after)
-			unsure[i] = covered[i] && !twoSenders && !live.rivalSent(before, from) && !live.rivalSent(after, from)
+			unsure[i] = covered[i] && (midway || !twoSenders) && !live.rivalSent(before, from) && !live.rivalSent(after, from)
 		}
 		if guessed == 0 && !covered[i] && len(by.suspects) > len(by.rivals) {
 			half := sorted{own: by.own, rivals: by.suspects}.intervalAt(s.T, int64(from.Interval)*1000) / 2
@@ -114,6 +115,21 @@ func Covered(history []Sample, from batch.Sender, past Past, live *Series) (cove
 func completesBeat(before, s, after Sample, interval int64) bool {
 	exact := func(a, b Sample) bool { return a.T == None || b.T == None || onBeat(b.T-a.T, interval, interval/100) }
 	return exact(before, s) && exact(s, after)
+}
+
+// showsBeat reports whether two successive scrapes of a history are an interval apart. Neither may be stored, or the gap could be
+// a change of writer to or from the stored replica.
+func showsBeat(history, stored []Sample, interval int64) bool {
+	telling := func(s Sample) bool {
+		_, same := slices.BinarySearchFunc(stored, s.T, atTime)
+		return !same && !s.stale()
+	}
+	for i := 1; i < len(history); i++ {
+		if off := history[i].T - history[i-1].T - interval; max(off, -off) <= interval/100 && telling(history[i-1]) && telling(history[i]) {
+			return true
+		}
+	}
+	return false
 }
 
 // sorted is samples by whose they are. Each list ascends.

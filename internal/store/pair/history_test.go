@@ -239,6 +239,29 @@ func TestARestoreLeavesNothingOutBesideItsSendersLateSamples(t *testing.T) {
 	require.NotContains(t, restored(own, make([]float64, 8), 1, 3, 5), true, "every second one")
 }
 
+func TestARestoreDoesNotDoubleAReplicaThatScrapesMidway(t *testing.T) {
+	own, a, b := batch.Sender{Source: batch.OwnBackup}, every(300, 18_000, 36_000), every(300, 150, 72_000)
+	for name, backup := range map[string][]int64{"of one replica": a, "with a change of writer": slices.Concat(a, every(300, 36_150, 45_000))} {
+		p := new(past).load(batch.Sender{}, b)
+		for range 2 {
+			p.unsure = 0
+			seam := func(at int64) bool { return at == 36_000 && len(backup) > len(a) } // the pair itself stored it beside b's next
+			require.Equal(t, b, slices.DeleteFunc(p.load(own, backup).times(), seam), name)
+			require.Positive(t, p.unsure, "%s: one sender's late samples look the same", name)
+		}
+	}
+}
+
+// The twin is a lone sender whose late samples are the stored ones, which must all be kept.
+func TestKnownARefillThatEndsAtAChangeOfWriterIsDoubled(t *testing.T) {
+	refill, backup := []int64{150, 450, 750}, []int64{0, 300, 600, 900, 1050}
+	var err error
+	if p := new(past).load(batch.Sender{}, refill).load(batch.Sender{Source: batch.OwnBackup}, backup); len(p.samples) > len(backup) && p.unsure == 0 {
+		err = fmt.Errorf("both replicas' scrapes are stored, and none is in doubt: %v", p.times())
+	}
+	knownbug.Open(t, "restore-doubles-half-beat", err)
+}
+
 // unsure returns for how many samples of a named history it is a guess whose the stored ones are, if that is not on record.
 func unsure(stored, history []int64) int {
 	p := new(past).load(batch.Sender{}, stored)
