@@ -244,7 +244,7 @@ func TestARestoreDoesNotDoubleAReplicaThatScrapesMidway(t *testing.T) {
 	for name, backup := range map[string][]int64{"of one replica": a, "with a change of writer": slices.Concat(a, every(300, 36_150, 45_000))} {
 		p := new(past).load(batch.Sender{}, b)
 		for range 2 {
-			p.unsure, p.sources = 0, nil // a shard records none for its own backup
+			p.unsure, p.sources = 0, nil                                                // a shard records none for its own backup
 			seam := func(at int64) bool { return at == 36_000 && len(backup) > len(a) } // the pair itself stored it beside b's next
 			require.Equal(t, b, slices.DeleteFunc(p.load(own, backup).times(), seam), name)
 			require.Positive(t, p.unsure, "%s: one sender's late samples look the same", name)
