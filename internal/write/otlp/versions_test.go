@@ -43,6 +43,7 @@ func TestWhichVersionsOfAScopeShareASeries(t *testing.T) {
 		"two that take turns":         {"lib", []point{{1, 0, 10}, {2, 0, 11}, {1, 0, 20}, {2, 0, 21}, {1, 0, 30}}, [][]float64{{10, 11, 20, 30}, {21}}},
 		"three that take turns":       {"lib", []point{{1, 0, 10}, {2, 0, 11}, {3, 0, 12}, {1, 0, 20}, {2, 0, 21}, {3, 0, 22}}, [][]float64{{10, 11, 20}, {12, 22}, {21}}},
 		"with starts that move":       {"lib", []point{{1, 9.999, 10}, {2, 10.999, 11}, {1, 19.999, 20}, {2, 20.999, 21}, {1, 29.999, 30}}, [][]float64{{10, 11, 20, 30}, {21}}},
+		"and three with such starts":  {"lib", []point{{1, 9.999, 10}, {2, 10.999, 11}, {3, 11.999, 12}, {1, 19.999, 20}, {2, 20.999, 21}, {3, 21.999, 22}}, [][]float64{{10, 11, 20}, {12, 22}, {21}}},
 		"a rollback after one export": {"lib", append(noStart[:3:3], point{1, 0, 40}, point{1, 0, 50}), [][]float64{{10, 20, 30, 40, 50}}},
 		"the second joins later":      {"lib", []point{{1, 1, 10}, {2, 11, 15}, {1, 1, 20}, {2, 11, 25}}, [][]float64{{10, 15, 25}, {20}}},
 		"those set apart stay so":     {"lib", []point{{1, 1, 10}, {2, 1, 11}, {3, 1, 12}, {2, 21, 30}, {3, 31, 40}}, [][]float64{{10}, {11, 30}, {12, 40}}},
