@@ -277,13 +277,14 @@ The last two show only the controller's wrong decision, not the loss that can fo
 
 ## The last changes
 
-A fourth model, which wrote none of them, read every change to an older test from three commits before d934df8 to c833029. **One check had become weaker, and is restored. One follows a weaker rule.**
+A fourth model, which wrote none of them, read every change to an older test from three commits before d934df8 to 74483bc. **One check had become weaker, and is restored. One follows a weaker rule.**
 
 | test | verdict |
 |---|---|
 | `TestRepliesThatCannotFitAreNeverFetched` | **Was weaker:** its mock had come to allow any number of calls, where a fourth had failed it. Restored |
-| `TestScopesStayApartHoweverTheyAreCutIntoRequests` | As exact, for **a weaker rule.** Its old form fails, since it demanded [a bug](bugs/otlp-collector-upgrade-breaks-ratios.md). But a second version that joins a running one later now takes its series, which then has samples of both, and the first is set apart. `TestWhichVersionsOfAScopeShareASeries` pins that |
-| the status page in a browser | As strict, by reading. It keeps every assertion and gains one. Most now see a frozen plan |
+| `TestScopesStayApartHoweverTheyAreCutIntoRequests` | As exact, for **a weaker rule.** Its old form fails, since it demanded [a bug](bugs/otlp-collector-upgrade-breaks-ratios.md). But a second version that joins a running one later now takes its series, which then has samples of both, and the first is set apart, a known issue |
+| `TestWhichVersionsOfAScopeShareASeries` | As exact. Of two versions that take turns, the first now gets its series back |
+| the status page in a browser | As strict. It keeps every assertion and gains one. Most now see a frozen plan |
 | the two hot shards | The same load, waits and checks. They run alone only below twelve cores |
 | the model of imports | As strict. Exit code 1 is allowed only with a report of repeats, and those must add up to the scrapes that are stored twice. The old demand for 0 still passes with the usual seed, and the new form with four |
 | the model of pairs | Stricter: its excuse for lateness is narrower by an interval. Seeds 5730 and 10548 went from known bugs to ordinary tests |
@@ -296,7 +297,7 @@ A fourth model, which wrote none of them, read every change to an older test fro
 | `TestWhatTimesAloneCannotSettleIsReported` | It has the three cases of a known bug, but asks only that each guess is reported. The outcomes are still guesses |
 | six other known bugs of pairs and restores, `TestStoredFolders` | Ordinary tests of the same cases, and more checks of the fixture |
 
-The fixes since 66e5088 were switched off in 48 ways, one at a time, and 41 failed a test of their package or their own end-to-end test. Each fix as a whole did. Six of the other seven do now:
+The fixes since 66e5088 were switched off in 57 ways, one at a time, and the tests nearest to each were run. In 49 one failed, and at least once for every fix. Seven of the other eight do now:
 
 | switched off | the test that was added |
 |---|---|
@@ -305,7 +306,8 @@ The fixes since 66e5088 were switched off in 48 ways, one at a time, and 41 fail
 | a primary names its epoch when it asks for deletions; it logs them under no other | `TestDeletionsAreRepeatedOnlyUnderTheEpochThatAskedForThem` |
 | a controller's snapshot has the reported commits | `TestASnapshotHasTheReportedCommits` |
 | a deletion takes the marks of loads | `TestADeletionTakesTheMarksOfALoadOfNoSource` |
+| a start at a point's own time counts as none | a case of three versions in `TestWhichVersionsOfAScopeShareASeries` |
 
 No test shows that a leader logs commits while every one of its rounds makes a map version.
 
-Every test that a row of the README's known issues names exists and calls `knownbug.Open`, and every such test has a row. Two rows have no Go test, and say so.
+Every test that a row of the README's known issues names exists and calls `knownbug.Open`, and every such test has a row. Two rows have no Go test, and say so. Each bug that the last testers reported has a file in bugs/.
