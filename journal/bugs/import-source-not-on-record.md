@@ -40,5 +40,5 @@ Taking a folder for all that its Prometheus has was rejected: a snapshot looks l
   so it is stored, with exit code 1. The model excuses only gaps of 10 s or more, and was left so. `TestKnownALoneScrapeBesideAShortRemoteWriteCountsTwice`.
 
 **Cost.** For 10,000 series of 470 samples with a label, the segment grew from 2.52 to 3.19 MB, and to 2.89 MB with none. An import of them into one node on three shared cores took 1.3 and 1.5 s, where it had taken 0.9 and 1.0 s.
-A deletion looks up three keys for each series. A backup asks twice for each page, and a restore sends a second float for each sample that has a source; neither was timed.
+A deletion looks up three keys for each series. A backup asks twice for each page, and a restore sends a second float for each sample that has a source. A tester's restore at the series limit then took 239 s where it had taken 78, in one run each, and showed 100% meanwhile.
 A right guess gives exit code 1 too, until both replicas have been imported. Remote write and queries do nothing new.

@@ -37,6 +37,18 @@ The spared node had 73, 71, 69 and 60 MB live, and the gateway 76, 74, 75 and 73
 | its anonymous memory, MB | 179 | 212 | 247 | 248 |
 
 [The pacer](../collector.md) leaves more room the longer a collection takes, and the machine grew more crowded during this run. That room has a bound, which `TestRoomFollowsTheRateOfAllocationAndTheCostOfCollecting` checks.
-So I see no leak. I have not shown that memory stays flat on a quiet machine, so the known issue stands.
+So I see no leak.
 
-**Test.** `TestAShortRetentionKeepsLittleExpiredData`.
+A soak at 66e5088 had eight cores to itself, on a virtual machine whose other cores were busy. It passed. A simulation began on twelve of those in the fifth period:
+
+| ten minutes | 1 | 2 | 3 | 4 | 5 | 6 |
+|---|---|---|---|---|---|---|
+| all members, MB | 2,481 | 2,617 | 2,723 | 2,697 | 2,929 | 2,924 |
+| panel p50, ms | 19.9 | 12.0 | 9.9 | 11.3 | 19.5 | 15.7 |
+| summaries in the plan | 234 | 342 | 328 | 361 | 432 | 365 |
+| the gateway: live heap, MB | 76 | 74 | 76 | 76 | 81 | 80 |
+| its anonymous memory, MB | 153 | 145 | 152 | 157 | 176 | 177 |
+
+The rise is one step, when the plan was largest and everything ran slower. I have not shown that memory stays flat on a quiet machine, so the known issue stands. A fixed room would end it, at the cost in CPU that the pacer was built to save; I did not try that.
+
+**Tests.** `TestAShortRetentionKeepsLittleExpiredData` for the disk. `TestKnownResidentMemoryRisesWithoutTheLiveHeap` shows the pacer's part, with costs that I chose.

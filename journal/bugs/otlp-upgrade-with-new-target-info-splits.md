@@ -5,6 +5,6 @@
 **How it shows.** The collector has the strategy `start_time_metric` and a host name. A loopback target's scope version and `service_version` both change between two scrapes.
 In four runs of five, the new version's first point inherited the series and its later ones were set apart, with no marker. `count` was 2, and ratios left the live series out. With only one of the two changes it is right.
 
-**Cause.** Not traced. The first point seems to have another start than the later ones.
+**Cause.** I captured the requests. The new version's first point has its true start. The collector then takes the old version's marker for a reset, and gives all later points a start 1 ms before it. The two spans overlap by that millisecond.
 
-**Still open.** No fix was tried.
+**Still open.** No fix was tried. `TestKnownAScrapedUpgradeWithAGuessedStartSplitsItsCounts` has those starts.

@@ -1,10 +1,13 @@
 package process
 
 import (
+	"fmt"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
+
+	"harborline.example/tidemark/internal/knownbug"
 )
 
 const mib = 1 << 20
@@ -66,4 +69,16 @@ func TestOneBurstWinsLittleRoom(t *testing.T) {
 	h.now.allocated += 1024 * mib
 	_, percent := h.run(time.Second, 1024*mib, 4*mib, 300*time.Millisecond)
 	require.InDelta(t, goalRooms*29, percent, 2)
+}
+
+// A collection's cost is measured by the clock, so it rises when others take the cores.
+func TestKnownResidentMemoryRisesWithoutTheLiveHeap(t *testing.T) {
+	h := heap{now: reading{at: time.Now()}}
+	before, _ := h.run(10*riseSpan, 75*mib, 9*mib, 25*time.Millisecond)
+	after, _ := h.run(10*riseSpan, 75*mib, 9*mib, 50*time.Millisecond)
+	var broken error
+	if after > before*1.1 {
+		broken = fmt.Errorf("under the same load, the room between collections goes from %.0f to %.0f MiB", before/mib, after/mib)
+	}
+	knownbug.Open(t, "k27-soak-grows", broken)
 }

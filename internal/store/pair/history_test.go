@@ -262,6 +262,15 @@ func TestKnownARefillThatEndsAtAChangeOfWriterIsDoubled(t *testing.T) {
 	knownbug.Open(t, "restore-doubles-half-beat", err)
 }
 
+func TestKnownARefillThatBeginsAtAChangeOfWriterIsDoubled(t *testing.T) {
+	refill, backup := []int64{300, 600, 900}, []int64{0, 150, 450, 750, 1050}
+	var err error
+	if p := new(past).load(batch.Sender{}, refill).load(batch.Sender{Source: batch.OwnBackup}, backup); len(p.samples) > len(backup) && p.unsure == 0 {
+		err = fmt.Errorf("both replicas' scrapes are stored, and none is in doubt: %v", p.times())
+	}
+	knownbug.Open(t, "restore-doubles-refill-after-change", err)
+}
+
 // unsure returns for how many samples of a named history it is a guess whose the stored ones are, if that is not on record.
 func unsure(stored, history []int64) int {
 	p := new(past).load(batch.Sender{}, stored)

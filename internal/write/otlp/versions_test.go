@@ -162,6 +162,23 @@ func TestKnownAVisitingVersionCanSetTheRunningOneApart(t *testing.T) {
 	knownbug.Open(t, "otlp-visitor-still-evicts-running-version", broken)
 }
 
+// The starts are those of a collector with the strategy start_time_metric, which takes the old version's marker for a reset of the new one.
+func TestKnownAScrapedUpgradeWithAGuessedStartSplitsItsCounts(t *testing.T) {
+	r := newRig(t)
+	point := func(scope string, start, at, value float64) reading {
+		return reading{with(scraped), scope, "m", isSum, nil, start, at, value}
+	}
+	r.send(point("lib@1", 1, 10, 120))
+	r.send(point("lib@2", 11, 20, 4), point("lib@1", 19.999, 20, ended))
+	require.Len(t, r.times(), 1)
+	r.send(point("lib@2", 19.999, 30, 8))
+	var broken error
+	if got := r.times(); len(got) != 1 {
+		broken = fmt.Errorf("one count has the series %v", got)
+	}
+	knownbug.Open(t, "otlp-upgrade-with-new-target-info-splits", broken)
+}
+
 func TestATwinKeepsItsSeriesWhileTheOtherIsUpgraded(t *testing.T) {
 	r := newRig(t)
 	for _, x := range []reading{{scope: "lib@1", start: 1, at: 110}, {scope: "lib@1", start: 2, at: 115}, {scope: "lib@2", start: 116, at: 120}, {scope: "lib@1", start: 2, at: 125}} {
