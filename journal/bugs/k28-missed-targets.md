@@ -21,4 +21,6 @@ A soak at 51e5966 with every query logged showed what those kills have in common
 - **The p99** of some 300 panels is that of one dashboard's first load, and the calm minute has none. One of 12 faults missed it, with 215 ms against 49: a dashboard over the whole fleet opened a second after a restart, on a crowded machine.
   I first judged new panels against their like before the fault. The model that checked the tests found that weaker than the documented target, and put the old rule back. So this part is open.
 
+The soaks at 66e5088 and [at 74483bc](../last-check.md), each on eight cores of its own, met every target. Nothing was changed for that. The first had a slow calm, of 84 ms, and a kill with 163, so the issue stays listed.
+
 **Tests.** `TestAMissedRecoveryTargetFailsTheRun`, `TestAVictimMustHoldSomeOfTheLedger`, `TestJudgeCatchesEachBrokenPromise`.
